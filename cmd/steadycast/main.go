@@ -1,0 +1,47 @@
+// Command steadycast is the relay, its clients and its lab, in one binary.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// commands has a field for each subcommand, which lives in a file of its name.
+type commands struct {
+}
+
+// exitError ends the program with a status other than 1.
+type exitError struct {
+	status int
+	error
+}
+
+// badInput marks an error as the user's to fix, which exits with status 2.
+func badInput(err error) error { return exitError{2, err} }
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // a second signal kills
+	parser := kong.Must(&commands{},
+		kong.Name("steadycast"),
+		kong.Description("Live video relays whose picture holds steady on any network."),
+		kong.BindTo(ctx, (*context.Context)(nil)))
+	command, err := parser.Parse(os.Args[1:])
+	if err != nil {
+		err = badInput(fmt.Errorf("%w; see steadycast --help", err))
+	} else {
+		err = command.Run()
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "steadycast:", err)
+		exit := exitError{status: 1}
+		errors.As(err, &exit)
+		os.Exit(exit.status)
+	}
+}

@@ -1,0 +1,62 @@
+// Package control is what Steadycast's own clients and relays say to each
+// other beside the video. docs/protocol.md describes it for other clients.
+//
+// A message travels alone in an RTCP APP packet (RFC 3550 §6.7). Browsers
+// cannot send those, so for them the same bytes cross an unreliable data
+// channel. Any message may be lost, so each states how things are, and is
+// repeated; none is a command that must arrive once.
+package control
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+)
+
+// Kind is a message's type: the subtype of its APP packet.
+type Kind uint8
+
+// The kinds. Ping and Pong are frequent and binary; the rest are JSON.
+const (
+	KindPing Kind = iota + 1
+	KindPong
+	KindStatus
+	KindProof
+)
+
+const (
+	rtcpApp    = 204
+	name       = "STDY"
+	headerSize = 12
+)
+
+// ErrMalformed is returned for a message too short for its kind.
+var ErrMalformed = errors.New("control: malformed message")
+
+// Parse returns a datagram's kind and body, or false if it is no control message.
+func Parse(datagram []byte) (kind Kind, body []byte, ok bool) {
+	if len(datagram) < headerSize || datagram[1] != rtcpApp || string(datagram[8:12]) != name {
+		return 0, nil, false
+	}
+	return Kind(datagram[0] & 0x1f), datagram[headerSize:], true
+}
+
+// AppendJSON appends a message of a JSON kind to b.
+func AppendJSON(b []byte, kind Kind, message any) []byte {
+	body, err := json.Marshal(message)
+	if err != nil {
+		panic("control: " + err.Error()) // only a bug in a message's type can cause this
+	}
+	for len(body)%4 != 0 {
+		body = append(body, ' ')
+	}
+	return append(appendHeader(b, kind, len(body)), body...)
+}
+
+func appendHeader(b []byte, kind Kind, bodySize int) []byte {
+	const version2, senderSSRC = 0x80, 1
+	b = append(b, version2|byte(kind), rtcpApp)
+	b = binary.BigEndian.AppendUint16(b, uint16((headerSize+bodySize)/4-1))
+	b = binary.BigEndian.AppendUint32(b, senderSSRC)
+	return append(b, name...)
+}

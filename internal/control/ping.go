@@ -1,0 +1,120 @@
+package control
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// Stamp is an Instant cut to 32 bits of milliseconds, for its maker to read
+// back from an echo. Zero is no stamp.
+type Stamp uint32
+
+// StampAt returns the Stamp for now.
+func StampAt(now units.Instant) Stamp { return Stamp(now / units.Instant(time.Millisecond)) }
+
+// Instant returns when s was made, rounded down, or false if it cannot have
+// been made in the last minute.
+func (s Stamp) Instant(now units.Instant) (units.Instant, bool) {
+	ago := time.Duration(StampAt(now)-s) * time.Millisecond
+	return now.Add(-ago - time.Duration(now)%time.Millisecond), s != 0 && ago < time.Minute
+}
+
+// Epoch counts a client's activations. The highest is the only one in force.
+type Epoch uint32
+
+// Standby is the epoch of a session that must carry no video.
+const Standby Epoch = 0
+
+// Ping goes against the video: viewer to relay, relay to publisher. It asks
+// for the camera's clock, and from a viewer it also grants the lease.
+type Ping struct {
+	Sent  Stamp
+	Epoch Epoch
+	// Echo is the newest Pong.Sent heard. With a viewer's epoch, it lets the
+	// relay send until Lease after that stamp, on the relay's own clock.
+	Echo  Stamp
+	Lease time.Duration // fixed for an epoch; whole milliseconds
+}
+
+// Pong answers a Ping at once.
+type Pong struct {
+	Sent  Stamp
+	Epoch Epoch // the one in force on this session
+	Echo  Stamp // the Ping's Sent
+	// Clock is no earlier than the camera's clock when the Ping came.
+	Clock    media.Timestamp
+	HasClock bool
+	Layer    media.Layer // being sent to a viewer
+	Why      Why
+}
+
+// Why is the reason that a viewer has no picture, or not the best one.
+type Why uint8
+
+// The reasons.
+const (
+	Best       Why = iota // the camera's top layer is flowing
+	Starting              // waiting for a keyframe, or still measuring the link
+	Link                  // the viewer's link has no room for more
+	Unsteady              // the next layer keeps failing on this link
+	Shared                // others behind the same uplink need the room
+	CameraLink            // the camera has shed its higher layers
+	Capped                // the viewer asked for no more
+	NoCamera              // the relay gets nothing from the camera
+	TooSlow               // the link cannot bring even the base layer in time
+	NoLease               // the relay has not heard from the viewer
+)
+
+const pingSize, pongSize = 16, 20
+
+// Append appends the message to b.
+func (p Ping) Append(b []byte) []byte {
+	return appendWords(appendHeader(b, KindPing, pingSize),
+		uint32(p.Sent), uint32(p.Epoch), uint32(p.Echo), uint32(p.Lease.Milliseconds()))
+}
+
+// ParsePing reads the body of a KindPing message.
+func ParsePing(body []byte) (Ping, error) {
+	if len(body) < pingSize {
+		return Ping{}, ErrMalformed
+	}
+	return Ping{
+		Sent: Stamp(word(body, 0)), Epoch: Epoch(word(body, 1)), Echo: Stamp(word(body, 2)),
+		Lease: time.Duration(word(body, 3)) * time.Millisecond,
+	}, nil
+}
+
+// Append appends the message to b.
+func (p Pong) Append(b []byte) []byte {
+	b = appendWords(appendHeader(b, KindPong, pongSize),
+		uint32(p.Sent), uint32(p.Epoch), uint32(p.Echo), uint32(p.Clock))
+	var hasClock byte
+	if p.HasClock {
+		hasClock = 1
+	}
+	return append(b, hasClock, byte(p.Layer), byte(p.Why), 0)
+}
+
+// ParsePong reads the body of a KindPong message.
+func ParsePong(body []byte) (Pong, error) {
+	if len(body) < pongSize || media.Layer(body[17]) < media.NoLayer || media.Layer(body[17]) >= media.MaxLayers {
+		return Pong{}, ErrMalformed
+	}
+	return Pong{
+		Sent: Stamp(word(body, 0)), Epoch: Epoch(word(body, 1)), Echo: Stamp(word(body, 2)),
+		Clock: media.Timestamp(word(body, 3)), HasClock: body[16] != 0,
+		Layer: media.Layer(body[17]), Why: Why(body[18]),
+	}, nil
+}
+
+func appendWords(b []byte, words ...uint32) []byte {
+	for _, w := range words {
+		b = binary.BigEndian.AppendUint32(b, w)
+	}
+	return b
+}
+
+func word(body []byte, i int) uint32 { return binary.BigEndian.Uint32(body[4*i:]) }

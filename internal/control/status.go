@@ -1,0 +1,32 @@
+package control
+
+import (
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// Status is a relay's view of one viewer's link, for plots. A relay answers
+// any KindStatus message from the viewer with one, so only those who draw it
+// pay for it.
+type Status struct {
+	Layer       media.Layer   `json:"layer"`
+	Why         Why           `json:"why"`
+	Capacity    units.Bitrate `json:"capacity"` // measured; zero until it is
+	Target      units.Bitrate `json:"target"`   // GCC's target rate
+	TrendMs     float32       `json:"trend_ms"`
+	ThresholdMs float32       `json:"threshold_ms"`
+	QueueMs     float32       `json:"queue_ms"`
+	RTTMs       float32       `json:"rtt_ms"`
+	Loss        float32       `json:"loss"`
+}
+
+// Proof is what one relay learnt of a viewer's link. The relay sends it now
+// and then; the viewer keeps the newest, and sends it ahead of the Pings that
+// activate another session, so that the next relay need not start again.
+type Proof struct {
+	// Layer is the highest that the next relay may start on. The viewer fills
+	// it in, since only it knows what was delivered.
+	Layer media.Layer `json:"layer"`
+	// Link is the relays' own business, and opaque to the viewer.
+	Link []byte `json:"link,omitempty"`
+}

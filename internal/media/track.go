@@ -1,0 +1,94 @@
+package media
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// Packet is one RTP payload of a frame.
+type Packet struct {
+	Timestamp   Timestamp
+	Captured    units.Instant // on this relay's clock, no later than the truth
+	First, Last bool          // of its frame
+	Keyframe    bool          // set on every packet of a keyframe
+	// Payload is ready to send to anyone: a VP8 descriptor has been cut to its
+	// first byte, so there is no picture ID to rewrite at a switch.
+	Payload []byte
+}
+
+// Index is a packet's place in its Track. It never wraps.
+type Index int64
+
+const (
+	// keep is how long a packet stays: past the deadline nobody may send it.
+	keep = Deadline + 20*time.Millisecond
+	// maxSlots bounds a Track's memory. It holds the deadline's worth of 90 Mbps.
+	maxSlots = 4096
+)
+
+// Track is the recent packets of one layer, in order. Its writer keeps one
+// rule, on which all readers rely: read from any keyframe onward, it decodes.
+// So after a loss that cannot be repaired, the next packet appended is the
+// first of a keyframe, even if the frame before was left unfinished.
+//
+// The zero Track is empty and ready to use.
+type Track struct {
+	slots      []Packet // a ring whose length is a power of two
+	tail, head Index
+	meter      Meter
+	told       Rung
+	toldAt     units.Instant
+}
+
+// Append copies p to the end of the track.
+func (t *Track) Append(now units.Instant, p Packet) {
+	if int(t.head-t.tail) == len(t.slots) {
+		if len(t.slots) == 0 || len(t.slots) < maxSlots && now.Sub(t.slot(t.tail).Captured) < keep {
+			t.grow()
+		} else {
+			t.tail++
+		}
+	}
+	slot := t.slot(t.head)
+	p.Payload = append(slot.Payload[:0], p.Payload...)
+	*slot = p
+	t.head++
+	t.meter.Add(now, p.Timestamp, units.Bytes(len(p.Payload)), p.Keyframe)
+}
+
+// Head returns the Index that the next packet will get.
+func (t *Track) Head() Index { return t.head }
+
+// At returns the packet at i, or nil if it is gone or yet to come. The packet
+// is valid until the next Append.
+func (t *Track) At(i Index) *Packet {
+	if i < t.tail || i >= t.head {
+		return nil
+	}
+	return t.slot(i)
+}
+
+// Adopt takes a Rung measured nearer the camera, which has seen more of the
+// layer than this relay has. It stands for toldFor unless told again.
+func (t *Track) Adopt(now units.Instant, r Rung) { t.told, t.toldAt = r, now }
+
+const toldFor = 3 * time.Second
+
+// Rung returns what the layer costs, and whether it can be had.
+func (t *Track) Rung(now units.Instant) Rung {
+	if t.toldAt != 0 && now.Sub(t.toldAt) < toldFor {
+		return t.told
+	}
+	return t.meter.Rung(now)
+}
+
+func (t *Track) slot(i Index) *Packet { return &t.slots[int(i)&(len(t.slots)-1)] }
+
+func (t *Track) grow() {
+	grown := make([]Packet, max(16, 2*len(t.slots)))
+	for i := t.tail; i < t.head; i++ {
+		grown[int(i)&(len(grown)-1)] = *t.slot(i)
+	}
+	t.slots = grown
+}

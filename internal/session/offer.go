@@ -1,0 +1,79 @@
+package session
+
+import (
+	"net/netip"
+
+	"github.com/steadycast/steadycast/internal/media"
+)
+
+// Role is what a session is for.
+type Role uint8
+
+// The roles.
+const (
+	Watch   Role = iota + 1 // WHEP: one layer at a time, to a viewer
+	Publish                 // WHIP: all layers, from a camera
+	Pull                    // several layers, to another relay of the cluster
+)
+
+// Request is what an offer asks for.
+type Request struct {
+	Role   Role
+	Camera string
+	// Steered is set by clients that speak the control protocol. Their
+	// sessions are silent until activated; plain WHIP and WHEP ones start at once.
+	Steered bool
+	// Insist says that the client chose this relay on purpose, as a standby or
+	// after a failure, and must not be sent to a better one.
+	Insist bool
+	// Codec and Layers say what a publisher will send.
+	Codec  media.Codec
+	Layers int
+}
+
+// Reason is why a session was refused or has ended.
+type Reason uint8
+
+// The reasons, with the HTTP status of those that answer an offer.
+const (
+	Ended       Reason = iota // the far end closed it, or fell silent for good
+	Unreachable               // no answer to the offer, or a failed handshake
+	Elsewhere                 // 307: offer it to Refusal.Relay
+	NoCamera                  // 404: nobody is publishing that camera
+	Busy                      // 503: full, behind, starting or draining
+	Denied                    // other 4xx: a bad token or offer; retrying cannot help
+)
+
+// Refusal says why there is no session, and what to do about it.
+type Refusal struct {
+	Reason Reason
+	Relay  Address // where to go instead, if the relay knows
+	Detail string  // for a person
+}
+
+// Terms is what the offer and its answer agreed.
+type Terms struct {
+	Remote netip.AddrPort
+	// Formats has an entry for each codec that both ends accept. A viewer's
+	// session agrees on all it can, since a standby may not know the camera's.
+	Formats [media.Codecs]Format
+	// Streams are the video's RTP streams: one to a viewer, and one for each
+	// layer otherwise. Steered publishers and relays list them from Base upward.
+	Streams    []Stream
+	Extensions Extensions
+}
+
+// Format is one codec's payload types. Zero means not agreed.
+type Format struct{ Media, RTX uint8 }
+
+// Stream is one RTP stream and its repair stream. A simulcast offer may give
+// only the RID, and leave the SSRCs to be learnt from the packets.
+type Stream struct {
+	RID       string
+	SSRC, RTX uint32
+}
+
+// Extensions are the IDs of RTP header extensions. Zero means not agreed.
+type Extensions struct {
+	TransportSeq, MID, RID, RepairedRID, PlayoutDelay uint8
+}
