@@ -1,0 +1,48 @@
+package transport
+
+import (
+	"context"
+	"net"
+	"net/netip"
+
+	"github.com/steadycast/steadycast/internal/session"
+)
+
+// Config says where an Endpoint listens and how it dials. The zero value makes
+// an endpoint on any free port that cannot dial.
+type Config struct {
+	// Listen is the UDP address, such as ":8189". Empty means any free port.
+	Listen string
+	// Conn, if set, is used in place of Listen, and closed with the endpoint.
+	// Its addresses must be *net.UDPAddr.
+	Conn net.PacketConn
+	// TCP also takes ICE-TCP on the UDP port's number, for viewers whose
+	// network blocks UDP.
+	TCP bool
+	// Advertise lists the addresses that answers name, best first: the public
+	// ones, behind a NAT. A zero port stands for the port listened on. Empty
+	// means the address listened on, or all of this machine's if that is unspecified.
+	Advertise []netip.AddrPort
+	// Workers is how many goroutines share encrypting and sending when there is
+	// too much for the loop alone. Zero leaves it all to the loop.
+	Workers int
+
+	// Signal carries the offers of Dial.
+	Signal Signal
+	// Route, if set, turns a candidate from a relay's answer into the address to
+	// send to, which lets the lab put an emulated link in between. It is called
+	// off the loop, for the answer's best candidate alone.
+	Route func(relay session.Address, candidate netip.AddrPort) (netip.AddrPort, error)
+}
+
+// Signal takes an offer to a relay, as WHIP and WHEP do, and returns its answer
+// or its refusal. It is called off the loop, and must return when ctx ends.
+type Signal func(ctx context.Context, relay session.Address, request session.Request, offer string) (Answer, *session.Refusal)
+
+// Answer is a relay's yes to an offer.
+type Answer struct {
+	SDP string
+	// Hangup, if set, tells the relay that the session is over: WHIP's DELETE.
+	// It is called once, off the loop, however the session ended.
+	Hangup func(ctx context.Context)
+}
