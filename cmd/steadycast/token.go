@@ -1,0 +1,74 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/token"
+)
+
+type tokenCommand struct {
+	Sign   signCommand   `cmd:"" default:"withargs" help:"Print a token (the default)."`
+	Keygen keygenCommand `cmd:"" help:"Make a signing key, and the public key for relays."`
+	Secret secretCommand `cmd:"" help:"Print a secret for the relays of a cluster to share."`
+}
+
+type signCommand struct {
+	Key     string        `default:"steadycast.key" env:"STEADYCAST_SIGNING_KEY" placeholder:"FILE" help:"The signing key (default: ${default})."`
+	Watch   []string      `placeholder:"CAMERA" help:"Cameras that the holder may watch, such as 'turbine-*'."`
+	Publish []string      `placeholder:"CAMERA" help:"Cameras that the holder may publish."`
+	Operate bool          `help:"The holder may read the operator's page and API."`
+	For     time.Duration `default:"12h" help:"How long the token lasts."`
+	Name    string        `help:"Who holds it, for the logs and the operator's page."`
+}
+
+func (c *signCommand) Run() error {
+	if len(c.Watch)+len(c.Publish) == 0 && !c.Operate {
+		return badInput(errors.New("this token would allow nothing; give --watch CAMERA, --publish CAMERA or --operate"))
+	}
+	key, err := os.ReadFile(c.Key)
+	if err != nil {
+		return badInput(fmt.Errorf("%w; make a key with: steadycast token keygen", err))
+	}
+	signer, err := token.ParseSigner(key)
+	if err != nil {
+		return badInput(fmt.Errorf("%s: %w", c.Key, err))
+	}
+	text, err := signer.Sign(c.Name, token.Grant{Watch: c.Watch, Publish: c.Publish, Operate: c.Operate}, time.Now().Add(c.For))
+	if err != nil {
+		return badInput(err)
+	}
+	fmt.Println(text)
+	return nil
+}
+
+type keygenCommand struct {
+	Name string `arg:"" default:"steadycast" help:"Writes NAME.key and NAME.pub (default: ${default})."`
+}
+
+func (c *keygenCommand) Run() error {
+	private, public := c.Name+".key", c.Name+".pub"
+	file, err := os.OpenFile(private, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if errors.Is(err, fs.ErrExist) {
+		return badInput(fmt.Errorf("%s exists, and tokens may depend on it; name another, as in: steadycast token keygen next", private))
+	} else if err != nil {
+		return err
+	}
+	signer := token.NewSigner()
+	_, err = file.Write(signer.PrivatePEM())
+	if err := errors.Join(err, file.Close(), os.WriteFile(public, signer.PublicPEM(), 0o644)); err != nil {
+		return err
+	}
+	fmt.Printf("%s signs tokens: keep it to yourself.\n%s checks them: steadycast relay --keys %[2]s\n", private, public)
+	return nil
+}
+
+type secretCommand struct{}
+
+func (secretCommand) Run() error {
+	fmt.Println(token.NewSecret())
+	return nil
+}

@@ -1,0 +1,91 @@
+package token
+
+import (
+	"crypto"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+)
+
+// Keys are the public keys that a relay trusts. There are two during a rotation.
+type Keys []key
+
+type key struct {
+	id     string
+	public crypto.PublicKey
+}
+
+// ParseKeys reads one or more PEM public keys: Ed25519, or for a firm's own
+// issuer also ECDSA P-256 or RSA.
+func ParseKeys(text []byte) (Keys, error) {
+	var keys Keys
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type != "PUBLIC KEY" {
+			return nil, fmt.Errorf("found a %s; a relay wants only public keys, as in the .pub file from: steadycast token keygen", block.Type)
+		}
+		public, err := x509.ParsePKIXPublicKey(block.Bytes)
+		if err != nil {
+			return nil, fmt.Errorf("key %d: %w", len(keys)+1, err)
+		}
+		keys = append(keys, key{keyID(public), public})
+	}
+	if len(keys) == 0 {
+		return nil, errors.New("no PEM public key; make one with: steadycast token keygen")
+	}
+	return keys, nil
+}
+
+// Has reports whether the key that signed a Pass is still trusted.
+func (ks Keys) Has(id string) bool {
+	return slices.ContainsFunc(ks, func(k key) bool { return k.id == id })
+}
+
+// Why a token is refused. None repeats any of the token, so all may be logged.
+var (
+	ErrMissing   = errors.New("no token; send one as \"Authorization: Bearer TOKEN\", or as ?token=TOKEN")
+	ErrMalformed = errors.New("the token is not a JWT; was it cut short when it was copied?")
+	ErrUntrusted = errors.New("the token was not signed by a key that this relay trusts")
+	ErrExpired   = errors.New("the token has expired; ask for a new one")
+	ErrClaims    = errors.New("the token needs an \"exp\", the \"aud\" " + audience + ", and no \"nbf\" in the future")
+)
+
+// Check returns what a token allows at now.
+func (ks Keys) Check(text string, now time.Time) (Pass, error) {
+	if text == "" {
+		return Pass{}, ErrMissing
+	}
+	for _, k := range ks {
+		var c claims
+		switch err := parse(text, &c, k.public, now, audience, "EdDSA", "ES256", "RS256"); err {
+		case nil:
+			return Pass{Grant: c.Grant, Subject: c.Subject, Expires: c.ExpiresAt.Time, KeyID: k.id}, nil
+		case ErrUntrusted: // try the next
+		default:
+			return Pass{}, err
+		}
+	}
+	return Pass{}, ErrUntrusted
+}
+
+func parse(text string, into jwt.Claims, key any, now time.Time, audience string, methods ...string) error {
+	_, err := jwt.ParseWithClaims(text, into, func(*jwt.Token) (any, error) { return key, nil },
+		jwt.WithValidMethods(methods), jwt.WithAudience(audience), jwt.WithExpirationRequired(),
+		jwt.WithTimeFunc(func() time.Time { return now }))
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, jwt.ErrTokenMalformed):
+		return ErrMalformed
+	case errors.Is(err, jwt.ErrTokenExpired):
+		return ErrExpired
+	case errors.Is(err, jwt.ErrTokenInvalidClaims):
+		return ErrClaims
+	default:
+		return ErrUntrusted
+	}
+}

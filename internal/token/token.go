@@ -1,0 +1,75 @@
+// Package token makes and checks the signed, expiring tokens (RFC 7519) that
+// say who may watch or publish which cameras.
+//
+// Relays hold only public keys, so each checks a token alone, and one that is
+// broken into cannot mint any. Relays know each other by a Secret instead.
+package token
+
+import (
+	"fmt"
+	"path"
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+)
+
+// audience keeps out tokens that a firm's key signed for another service.
+const audience = "steadycast"
+
+// Grant is what a token allows. Cameras are named by patterns, as in "turbine-*".
+type Grant struct {
+	Watch   []string `json:"watch,omitempty"`
+	Publish []string `json:"publish,omitempty"`
+	Operate bool     `json:"operate,omitempty"` // read the operator's API
+}
+
+// Everything is what a relay that runs open grants to anybody.
+var Everything = Grant{Watch: []string{"*"}, Publish: []string{"*"}, Operate: true}
+
+// MayWatch reports whether g allows watching the camera.
+func (g Grant) MayWatch(camera string) bool { return matches(g.Watch, camera) }
+
+// MayPublish reports whether g allows publishing as the camera.
+func (g Grant) MayPublish(camera string) bool { return matches(g.Publish, camera) }
+
+func matches(patterns []string, camera string) bool {
+	return slices.ContainsFunc(patterns, func(pattern string) bool {
+		ok, _ := path.Match(pattern, camera) // a malformed pattern matches nothing
+		return ok
+	})
+}
+
+func (g Grant) validate() error {
+	for _, pattern := range slices.Concat(g.Watch, g.Publish) {
+		if _, err := path.Match(pattern, ""); err != nil {
+			return fmt.Errorf("%q is no camera pattern; write a name, or one with wildcards such as turbine-*", pattern)
+		}
+	}
+	return nil
+}
+
+// Names appear in URLs, logs and NATS subjects, and need escaping in none.
+var cameraName = regexp.MustCompile(`^[A-Za-z0-9_-]{1,64}$`)
+
+// CheckCamera returns an error if name cannot be a camera's.
+func CheckCamera(name string) error {
+	if !cameraName.MatchString(name) {
+		return fmt.Errorf("%.70q is no camera name; use 1 to 64 letters, digits, - and _", name)
+	}
+	return nil
+}
+
+// Pass is a token that has been checked.
+type Pass struct {
+	Grant
+	Subject string    // who holds it, for logs and operators
+	Expires time.Time // zero for never
+	KeyID   string    // the key that signed it
+}
+
+type claims struct {
+	jwt.RegisteredClaims
+	Grant
+}
