@@ -1,0 +1,74 @@
+// Package client watches and publishes Steadycast cameras from Go.
+//
+// A [Viewer] or a [Publisher] needs the URL of one relay, and learns of the
+// rest. It keeps a standby connection to a second, moves there when its own
+// fails, and goes on trying until it is closed or its token is refused.
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/relay"
+	"github.com/steadycast/steadycast/internal/whip"
+)
+
+// Codec is a video format.
+type Codec = media.Codec
+
+// The codecs.
+const (
+	VP8  = media.VP8
+	H264 = media.H264 // without B-frames
+)
+
+// Frame is one encoded picture.
+type Frame struct {
+	// Layer is its rank among the camera's layers by rate, from 0.
+	Layer    int
+	Keyframe bool
+	// Captured is when the picture was taken, the same on all layers. A viewer
+	// is given the earliest that this can have been, on its own clock.
+	Captured time.Time
+	// Data is a VP8 frame, or an H.264 access unit in Annex B form, whose
+	// keyframes carry their SPS and PPS.
+	Data []byte
+
+	// The rest is filled in for a viewer, and ignored when publishing.
+
+	Codec     Codec
+	Timestamp uint32 // the camera's clock at capture, in ticks of 90 kHz
+	Camera    string
+	Relay     string // the URL of the one that sent it
+	Session   uint64 // changes with each new connection
+}
+
+var (
+	// ErrRefused is wrapped by the error of a client that gave up because
+	// trying again cannot help, as with a bad or expired token.
+	ErrRefused = errors.New("refused")
+	// ErrClosed is the error of a client that has been closed.
+	ErrClosed = errors.New("the client is closed")
+)
+
+// Cameras returns the names of the live cameras that a token may watch.
+func Cameras(ctx context.Context, relayURL, token string) ([]string, error) {
+	address, err := whip.ParseAddress(relayURL)
+	if err != nil {
+		return nil, err
+	}
+	dialer := whip.NewDialer(nil, nil)
+	defer dialer.Close()
+	var list struct{ Cameras []relay.Listing }
+	if err := dialer.Get(ctx, address, "/api/cameras", token, &list); err != nil {
+		return nil, fmt.Errorf("listing cameras: %w", err)
+	}
+	names := make([]string, len(list.Cameras))
+	for i, camera := range list.Cameras {
+		names[i] = camera.Name
+	}
+	return names, nil
+}

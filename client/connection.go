@@ -1,0 +1,127 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"sync/atomic"
+
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/token"
+	"github.com/steadycast/steadycast/internal/transport"
+	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/whip"
+)
+
+// connection is the shell that a Viewer and a Publisher have in common.
+type connection struct {
+	relays   []session.Address
+	token    atomic.Pointer[string]
+	clock    skew
+	dialer   *whip.Dialer
+	endpoint *transport.Endpoint
+
+	life context.Context
+	stop context.CancelCauseFunc
+	done chan struct{}
+}
+
+// open opens the socket. start must follow.
+func open(relays []string, camera, bearer string, network Network) (*connection, error) {
+	if len(relays) == 0 {
+		return nil, errors.New("no relay to connect to; give the URL of one")
+	}
+	addresses, err := whip.ParseAddresses(relays)
+	if err := cmp.Or(err, token.CheckCamera(camera)); err != nil {
+		return nil, err
+	}
+	c := &connection{relays: addresses, clock: network.skew(), done: make(chan struct{})}
+	c.token.Store(&bearer)
+	c.dialer = whip.NewDialer(network.HTTP, func(session.Request) string { return *c.token.Load() })
+	config := transport.Config{Conn: network.Conn, Signal: c.dialer.Signal}
+	if network.Route != nil {
+		config.Route = func(relay session.Address, candidate netip.AddrPort) (netip.AddrPort, error) {
+			return network.Route(string(relay), candidate)
+		}
+	}
+	if c.endpoint, err = transport.Listen(config); err != nil {
+		return nil, err
+	}
+	c.life, c.stop = context.WithCancelCause(context.Background())
+	return c, nil
+}
+
+// start drives machine until the client is closed, or refusal says that it gave up.
+func (c *connection) start(machine session.Machine, refusal func() *session.Refusal) {
+	go func() {
+		c.stop(c.endpoint.Run(c.life, driven{machine, c, refusal}))
+		c.dialer.Close()
+		close(c.done)
+	}()
+}
+
+// do runs f on the loop, with the machine's own time.
+func (c *connection) do(f func(now units.Instant)) error {
+	if c.endpoint.Do(c.life, func(now units.Instant) { f(c.clock.local(now)) }) != nil {
+		return cmp.Or(c.Err(), ErrClosed)
+	}
+	return nil
+}
+
+// Renew replaces the token without a break in the video. A relay ends a
+// session when its token expires.
+func (c *connection) Renew(ctx context.Context, token string) error {
+	c.token.Store(&token)
+	return c.dialer.Renew(ctx)
+}
+
+// Done returns a channel that is closed once the client has stopped for good.
+func (c *connection) Done() <-chan struct{} { return c.done }
+
+// Err returns why the client stopped, or nil while it has not.
+func (c *connection) Err() error { return context.Cause(c.life) }
+
+// Close stops the client, and tells its relays. No callback runs after it
+// returns, so it must not be called from one.
+func (c *connection) Close() {
+	c.stop(ErrClosed)
+	<-c.done
+}
+
+// driven is a machine on the client's clock, watched for giving up.
+type driven struct {
+	machine session.Machine
+	*connection
+	refusal func() *session.Refusal
+}
+
+func (d driven) Opened(now units.Instant, id session.ID, terms session.Terms) {
+	d.machine.Opened(d.clock.local(now), id, terms)
+}
+
+func (d driven) Closed(now units.Instant, id session.ID, why session.Refusal) {
+	d.machine.Closed(d.clock.local(now), id, why)
+	if last := d.refusal(); last != nil && last.Reason == session.Denied {
+		d.stop(fmt.Errorf("%w: %s", ErrRefused, last.Detail))
+	}
+}
+
+func (d driven) Receive(now, arrived units.Instant, id session.ID, datagram []byte) {
+	d.machine.Receive(d.clock.local(now), d.clock.local(arrived), id, datagram)
+}
+
+func (d driven) Advance(now units.Instant) units.Instant {
+	return d.clock.actual(d.machine.Advance(d.clock.local(now)))
+}
+
+func newRand() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) }
+
+func detail(refusal *session.Refusal) string {
+	if refusal == nil {
+		return ""
+	}
+	return cmp.Or(refusal.Detail, "no relay answers")
+}

@@ -1,0 +1,97 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/publisher"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/transport"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// PublishConfig says what will be published.
+type PublishConfig struct {
+	Relays []string // URLs; one is enough
+	Camera string
+	Token  string
+	Codec  Codec
+	Layers int // one to three
+	// OnKeyframeRequest asks that a layer's next frame be a keyframe. It runs
+	// on the Publisher's own goroutine, must be quick, and must not call the
+	// Publisher. Without it, viewers wait for the encoder's next keyframe.
+	OnKeyframeRequest func(layer int)
+	Network           Network
+}
+
+// Publisher sends one camera's video. When its uplink is short of room it
+// leaves out the higher layers. Its methods are safe for concurrent use.
+type Publisher struct {
+	*connection
+	machine *publisher.Publisher
+	codec   Codec
+	layers  int
+	origin  media.Timestamp // random, as RFC 3550 §5.1 asks
+}
+
+// Publish starts publishing, and returns without waiting for a relay.
+func Publish(c PublishConfig) (*Publisher, error) {
+	if c.Layers < 1 || c.Layers > media.MaxLayers || c.Codec >= media.Codecs {
+		return nil, fmt.Errorf("a camera has 1 to %d layers of VP8 or H264, not %d of codec %d", media.MaxLayers, c.Layers, c.Codec)
+	}
+	conn, err := open(c.Relays, c.Camera, c.Token, c.Network)
+	if err != nil {
+		return nil, err
+	}
+	machine := publisher.New(publisher.Config{
+		Camera: c.Camera, Codec: c.Codec, Layers: c.Layers, Relays: conn.relays, Rand: newRand(),
+		RequestKeyframe: func(layer media.Layer) {
+			if c.OnKeyframeRequest != nil {
+				c.OnKeyframeRequest(int(layer))
+			}
+		},
+	}, conn.endpoint)
+	conn.start(machine, func() *session.Refusal { return machine.Stats().Refusal })
+	return &Publisher{conn, machine, c.Codec, c.Layers, media.Timestamp(rand.Uint32())}, nil
+}
+
+// Write sends a frame, and does not keep its Data. It never waits for the
+// network: a frame that cannot arrive in time is dropped, which is no error.
+func (p *Publisher) Write(f Frame) error {
+	switch {
+	case f.Layer < 0 || f.Layer >= p.layers:
+		return fmt.Errorf("a frame of layer %d, but this camera's are 0 to %d", f.Layer, p.layers-1)
+	case f.Captured.IsZero() || len(f.Data) == 0:
+		return errors.New("a frame needs its Data, and the time that it was Captured")
+	}
+	frame := media.Frame{
+		Codec: p.codec, Layer: media.Layer(f.Layer), Keyframe: f.Keyframe, Data: f.Data,
+		Timestamp: media.Timestamp(p.Timestamp(f.Captured)), Captured: p.clock.local(transport.InstantOf(f.Captured)),
+	}
+	return p.do(func(now units.Instant) { p.machine.WriteFrame(now, frame) })
+}
+
+// Timestamp returns the Timestamp that viewers will see on a frame captured
+// then, by which telemetry can be tied to it.
+func (p *Publisher) Timestamp(captured time.Time) uint32 {
+	return uint32(p.origin.Add(time.Duration(p.clock.local(transport.InstantOf(captured)))))
+}
+
+// PublisherStats is how publishing is going.
+type PublisherStats struct {
+	Relay, Standby string // URLs; empty while there is none
+	Problem        string // why the last offer failed, until one succeeds
+	Failovers      int
+}
+
+// Stats returns how publishing is going, or nothing once the Publisher has stopped.
+func (p *Publisher) Stats() PublisherStats {
+	var s publisher.Stats
+	if p.do(func(units.Instant) { s = p.machine.Stats() }) != nil {
+		return PublisherStats{}
+	}
+	return PublisherStats{Relay: string(s.Relay), Standby: string(s.Standby), Problem: detail(s.Refusal), Failovers: s.Failovers}
+}

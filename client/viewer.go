@@ -1,0 +1,94 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/token"
+	"github.com/steadycast/steadycast/internal/transport"
+	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/viewer"
+)
+
+// WatchConfig says what to watch.
+type WatchConfig struct {
+	Relays []string // URLs; one is enough
+	Camera string
+	Token  string
+	// OnFrame is given each frame, at most 400 ms after its capture, and after
+	// any gap a keyframe first. The frame's Data is valid until it returns.
+	//
+	// There is no queue, in which frames could grow old unseen: OnFrame runs
+	// on the Viewer's own goroutine, must be quick, and must not call the Viewer.
+	OnFrame func(Frame)
+	// ReportsPerSecond is how often the relay is told what has arrived. Zero means 20.
+	ReportsPerSecond int
+	Network          Network
+}
+
+// Viewer watches one camera at a time. Its methods are safe for concurrent use.
+type Viewer struct {
+	*connection
+	machine *viewer.Viewer
+}
+
+// Watch starts watching, and returns without waiting for a relay or the camera.
+func Watch(c WatchConfig) (*Viewer, error) {
+	if c.OnFrame == nil {
+		return nil, errors.New("WatchConfig.OnFrame is nil, so the video would go nowhere")
+	}
+	conn, err := open(c.Relays, c.Camera, c.Token, c.Network)
+	if err != nil {
+		return nil, err
+	}
+	machine := viewer.New(viewer.Config{
+		Camera: c.Camera, Relays: conn.relays, ReportsPerSecond: c.ReportsPerSecond, Rand: newRand(),
+		Deliver: func(_ units.Instant, f media.Frame, from viewer.Source) {
+			c.OnFrame(Frame{
+				Layer: int(f.Layer), Keyframe: f.Keyframe, Captured: transport.TimeOf(conn.clock.actual(f.Captured)), Data: f.Data,
+				Codec: f.Codec, Timestamp: uint32(f.Timestamp),
+				Camera: from.Camera, Relay: string(from.Relay), Session: uint64(from.Session),
+			})
+		},
+	}, conn.endpoint)
+	conn.start(machine, func() *session.Refusal { return machine.Stats().Refusal })
+	return &Viewer{conn, machine}, nil
+}
+
+// Hop leaves the camera for another. No frame of the old one follows.
+func (v *Viewer) Hop(camera string) error {
+	if err := token.CheckCamera(camera); err != nil {
+		return err
+	}
+	return v.do(func(now units.Instant) { v.machine.Hop(now, camera) })
+}
+
+// ViewerStats is how watching is going.
+type ViewerStats struct {
+	Relay, Standby string // URLs; empty while there is none
+	Layer          int    // of the last frame; -1 before the first
+	// Why says in plain words why there is no picture, or no better one.
+	Why           string
+	RTT           time.Duration
+	Frames, Bytes int64
+	Failovers     int
+}
+
+// Stats returns how watching is going, or nothing once the Viewer has stopped.
+func (v *Viewer) Stats() ViewerStats {
+	var s viewer.Stats
+	if v.do(func(units.Instant) { s = v.machine.Stats() }) != nil {
+		return ViewerStats{Layer: int(media.NoLayer)}
+	}
+	why := s.Why.String()
+	if s.Relay == "" {
+		why = cmp.Or(detail(s.Refusal), "connecting")
+	}
+	return ViewerStats{
+		Relay: string(s.Relay), Standby: string(s.Standby), Layer: int(s.Layer), Why: why,
+		RTT: s.RTT, Frames: s.Frames, Bytes: int64(s.Bytes), Failovers: s.Failovers,
+	}
+}

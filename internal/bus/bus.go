@@ -1,0 +1,200 @@
+// Package bus is a session.Bus on NATS.
+//
+// A relay's loop must never wait for NATS, whose client writes to its socket
+// under a lock. So the loop only leaves requests here, and a goroutine makes them.
+package bus
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"maps"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nats-io/nats.go"
+)
+
+const (
+	// prefix keeps apart from others on a NATS cluster that is shared.
+	prefix = "steadycast."
+	// queued bounds the messages waiting, in each direction.
+	queued = 4096
+	// ping is how soon a silent server is noticed: after three of these.
+	ping = time.Second
+)
+
+// Config says how to reach NATS.
+type Config struct {
+	// Embedded is used if it is set, and otherwise URLs, with Credentials, a
+	// .creds file, if that is set.
+	Embedded    *Embedded
+	URLs        []string
+	Credentials string
+	// Heard is given each message to keep, and returns false if it had no room.
+	Heard func(subject string, message []byte) bool
+	Log   *slog.Logger
+}
+
+// Stats is what a Bus has done.
+type Stats struct {
+	Connected   bool
+	Sent, Heard uint64
+	// Dropped for want of room, or because NATS was away.
+	Unsent, Unheard uint64
+}
+
+// Bus is a connection to NATS that mends itself. Its methods never wait.
+type Bus struct {
+	conn       *nats.Conn
+	out, in    chan *nats.Msg
+	changed    chan struct{}
+	stop       chan struct{}
+	goroutines sync.WaitGroup
+
+	// Subscriptions are state and not a queue, so that none is ever dropped.
+	mu      sync.Mutex
+	changes map[string]bool // whether each subject is wanted
+
+	sent, heard, unsent, unheard atomic.Uint64
+}
+
+// Connect returns a Bus even if NATS is down, since video does not need it.
+func Connect(c Config) (*Bus, error) {
+	b := &Bus{
+		out: make(chan *nats.Msg, queued), in: make(chan *nats.Msg, queued),
+		changed: make(chan struct{}, 1), stop: make(chan struct{}), changes: map[string]bool{},
+	}
+	var err error
+	if b.conn, err = nats.Connect(strings.Join(c.URLs, ","), b.options(c)...); err != nil {
+		return nil, fmt.Errorf("NATS: %w", err)
+	}
+	b.goroutines.Go(b.send)
+	b.goroutines.Go(func() { b.receive(c.Heard) })
+	return b, nil
+}
+
+func (b *Bus) options(c Config) []nats.Option {
+	options := []nats.Option{
+		nats.Name("steadycast"), nats.NoEcho(), nats.NoCallbacksAfterClientClose(),
+		nats.RetryOnFailedConnect(true), nats.MaxReconnects(-1), nats.IgnoreAuthErrorAbort(),
+		nats.ReconnectWait(250 * time.Millisecond), nats.ReconnectJitter(250*time.Millisecond, 250*time.Millisecond),
+		nats.PingInterval(ping), nats.MaxPingsOutstanding(2), nats.FlusherTimeout(2 * ping),
+		nats.ReconnectBufSize(-1), // soft state that waited out an outage is wrong
+		nats.DisconnectErrHandler(func(_ *nats.Conn, err error) { c.Log.Warn("lost NATS; video goes on without it", "error", err) }),
+		nats.ReconnectHandler(func(conn *nats.Conn) { c.Log.Info("reached NATS", "server", conn.ConnectedUrlRedacted()) }),
+		nats.ErrorHandler(func(_ *nats.Conn, _ *nats.Subscription, err error) {
+			if err == nats.ErrSlowConsumer {
+				b.unheard.Add(1)
+				return
+			}
+			c.Log.Warn("NATS", "error", err)
+		}),
+	}
+	if c.Embedded != nil {
+		return append(options, c.Embedded.access()...)
+	}
+	if c.Credentials != "" {
+		options = append(options, nats.UserCredentials(c.Credentials))
+	}
+	return options
+}
+
+// Subscribe implements session.Bus.
+func (b *Bus) Subscribe(subject string) { b.want(subject, true) }
+
+// Unsubscribe implements session.Bus.
+func (b *Bus) Unsubscribe(subject string) { b.want(subject, false) }
+
+func (b *Bus) want(subject string, wanted bool) {
+	b.mu.Lock()
+	b.changes[subject] = wanted
+	b.mu.Unlock()
+	select {
+	case b.changed <- struct{}{}:
+	default:
+	}
+}
+
+// Publish implements session.Bus.
+func (b *Bus) Publish(subject string, message []byte) {
+	select {
+	case b.out <- &nats.Msg{Subject: prefix + subject, Data: bytes.Clone(message)}:
+	default:
+		b.unsent.Add(1)
+	}
+}
+
+// Stats returns what the Bus has done. Unlike the rest, it may wait for NATS.
+func (b *Bus) Stats() Stats {
+	return Stats{b.conn.IsConnected(), b.sent.Load(), b.heard.Load(), b.unsent.Load(), b.unheard.Load()}
+}
+
+// Close ends the connection, after sending what is waiting if it can.
+func (b *Bus) Close() {
+	close(b.stop)
+	b.goroutines.Wait()
+	b.conn.Close()
+}
+
+func (b *Bus) send() {
+	subscriptions := map[string]*nats.Subscription{}
+	for {
+		select {
+		case <-b.changed:
+			b.resubscribe(subscriptions)
+		case message := <-b.out:
+			b.resubscribe(subscriptions) // so that who subscribes and then asks hears the answer
+			b.publish(message)
+		case <-b.stop:
+			for range len(b.out) {
+				b.publish(<-b.out)
+			}
+			return
+		}
+	}
+}
+
+func (b *Bus) publish(message *nats.Msg) {
+	if b.conn.PublishMsg(message) != nil {
+		b.unsent.Add(1)
+	} else {
+		b.sent.Add(1)
+	}
+}
+
+func (b *Bus) resubscribe(subscriptions map[string]*nats.Subscription) {
+	b.mu.Lock()
+	changes := maps.Clone(b.changes)
+	clear(b.changes)
+	b.mu.Unlock()
+	for subject, wanted := range changes {
+		switch have := subscriptions[subject]; {
+		case wanted && have == nil:
+			// The client subscribes again by itself after a reconnection.
+			if s, err := b.conn.ChanSubscribe(prefix+subject, b.in); err == nil {
+				subscriptions[subject] = s
+			}
+		case !wanted && have != nil:
+			have.Unsubscribe()
+			delete(subscriptions, subject)
+		}
+	}
+}
+
+func (b *Bus) receive(heard func(string, []byte) bool) {
+	for {
+		select {
+		case message := <-b.in:
+			if heard(strings.TrimPrefix(message.Subject, prefix), message.Data) {
+				b.heard.Add(1)
+			} else {
+				b.unheard.Add(1)
+			}
+		case <-b.stop:
+			return
+		}
+	}
+}

@@ -1,0 +1,22 @@
+package control
+
+var whyWords = [...]string{
+	Best:       "the camera's best picture",
+	Starting:   "starting, or still measuring the link",
+	Link:       "the link has no room for more",
+	Unsteady:   "the next layer keeps failing on this link",
+	Shared:     "others behind the same uplink need the room",
+	CameraLink: "the camera's own link has no room for more",
+	Capped:     "the viewer asked for no more",
+	NoCamera:   "nothing is coming from the camera",
+	TooSlow:    "the link cannot bring even the base layer in time",
+	NoLease:    "the relay has not heard from the viewer",
+}
+
+// String returns the reason in plain words.
+func (w Why) String() string {
+	if int(w) >= len(whyWords) {
+		return "for a reason that this version does not know"
+	}
+	return whyWords[w]
+}

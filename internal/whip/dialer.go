@@ -1,0 +1,143 @@
+package whip
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/transport"
+)
+
+// patience bounds a request. Machines give up on a slow relay much sooner.
+const patience = 10 * time.Second
+
+// Dialer makes the requests of one client, or of one relay toward the others.
+type Dialer struct {
+	http  http.Client
+	token func(session.Request) string
+
+	mu       sync.Mutex
+	sessions map[string]session.Request // the open ones, by URL
+}
+
+// NewDialer returns a Dialer that asks token for each request's bearer token.
+// A nil roundTripper means the ordinary network.
+func NewDialer(roundTripper http.RoundTripper, token func(session.Request) string) *Dialer {
+	if roundTripper == nil {
+		// A connection that sat out an outage is deep in TCP's back-off, and
+		// HTTP/2 would queue every later offer behind it.
+		roundTripper = &http.Transport{Proxy: http.ProxyFromEnvironment, IdleConnTimeout: 30 * time.Second}
+	}
+	return &Dialer{
+		http: http.Client{
+			Transport: roundTripper, Timeout: patience,
+			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		},
+		token:    token,
+		sessions: map[string]session.Request{},
+	}
+}
+
+// Signal is a transport.Signal.
+func (d *Dialer) Signal(ctx context.Context, relay session.Address, request session.Request, offer string) (transport.Answer, *session.Refusal) {
+	response, body, err := d.do(ctx, http.MethodPost, URL(relay, request), d.token(request), offer, MaxSDP)
+	if err != nil {
+		return transport.Answer{}, &session.Refusal{Reason: session.Unreachable, Detail: fmt.Sprintf("cannot reach %s: %v", relay, err)}
+	}
+	if response.StatusCode != http.StatusCreated {
+		return transport.Answer{}, refusal(response, body)
+	}
+	// The token follows this URL, so it is taken only as a path on the same relay.
+	location, err := url.Parse(response.Header.Get("Location"))
+	if err != nil || location.Path == "" {
+		return transport.Answer{SDP: string(body)}, nil
+	}
+	resource := response.Request.URL.ResolveReference(&url.URL{Path: location.Path}).String()
+	d.mu.Lock()
+	d.sessions[resource] = request
+	d.mu.Unlock()
+	return transport.Answer{SDP: string(body), Hangup: func(ctx context.Context) {
+		d.mu.Lock()
+		delete(d.sessions, resource)
+		d.mu.Unlock()
+		d.do(ctx, http.MethodDelete, resource, d.token(request), "", MaxSDP) // unheard, the relay times the session out
+	}}, nil
+}
+
+// Renew shows the current token to every open session, which then lasts as long as it does.
+func (d *Dialer) Renew(ctx context.Context) error {
+	results := make(chan error)
+	d.mu.Lock()
+	waiting := len(d.sessions)
+	for resource, request := range d.sessions {
+		go func() {
+			response, body, err := d.do(ctx, http.MethodPatch, resource, d.token(request), "", MaxSDP)
+			if err == nil && response.StatusCode != http.StatusNoContent && response.StatusCode != http.StatusNotFound {
+				err = errors.New(refusal(response, body).Detail)
+			}
+			results <- err
+		}()
+	}
+	d.mu.Unlock()
+	var err error
+	for range waiting {
+		err = errors.Join(err, <-results)
+	}
+	return err
+}
+
+// Get fetches JSON from a relay's API.
+func (d *Dialer) Get(ctx context.Context, relay session.Address, path, token string, into any) error {
+	const maxJSON = 16 << 20
+	response, body, err := d.do(ctx, http.MethodGet, string(relay)+path, token, "", maxJSON)
+	switch {
+	case err != nil:
+		return fmt.Errorf("cannot reach %s: %w", relay, err)
+	case response.StatusCode != http.StatusOK:
+		return errors.New(refusal(response, body).Detail)
+	default:
+		return json.Unmarshal(body, into)
+	}
+}
+
+// Close lets go of idle connections.
+func (d *Dialer) Close() { d.http.CloseIdleConnections() }
+
+func (d *Dialer) do(ctx context.Context, method, target, token, sdp string, limit int64) (*http.Response, []byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, target, strings.NewReader(sdp))
+	if err != nil {
+		return nil, nil, err
+	}
+	if sdp != "" {
+		request.Header.Set("Content-Type", SDP)
+	}
+	if token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	response, err := d.http.Do(request)
+	if err != nil {
+		return nil, nil, errors.Unwrap(err) // the wrapper only repeats the URL, and a session's is secret
+	}
+	defer response.Body.Close()
+	response.Request = request // a RoundTripper may have swapped it
+	body, err := io.ReadAll(io.LimitReader(response.Body, limit))
+	return response, body, err
+}
+
+func refusal(response *http.Response, body []byte) *session.Refusal {
+	var problem Problem
+	if json.Unmarshal(body, &problem) != nil || problem.Error == "" {
+		// It was a proxy that spoke, and another relay may do better.
+		return &session.Refusal{Reason: session.Unreachable, Detail: response.Request.URL.Host + " answered " + response.Status + ", as no relay would"}
+	}
+	better, _ := ParseAddress(string(problem.Relay))
+	return &session.Refusal{Reason: reason(response.StatusCode), Relay: better, Detail: problem.Error}
+}

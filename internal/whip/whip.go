@@ -1,0 +1,84 @@
+// Package whip is the HTTP side of a session, as both of its ends spell it:
+// WHIP (RFC 9725) for cameras, WHEP for viewers, and Pull between relays.
+package whip
+
+import (
+	"net/http"
+	"net/url"
+
+	"github.com/steadycast/steadycast/internal/session"
+)
+
+const (
+	// SDP is the media type of offers and answers.
+	SDP = "application/sdp"
+	// MaxSDP bounds their size. A browser's, with every codec it has, is under 10 KB.
+	MaxSDP = 64 << 10
+)
+
+// Prefix returns the path under which a role's offers go, before the camera's name.
+func Prefix(role session.Role) string {
+	return [...]string{session.Watch: "/whep/", session.Publish: "/whip/", session.Pull: "/pull/"}[role]
+}
+
+// URL returns where a relay takes the offer for a request.
+func URL(relay session.Address, request session.Request) string {
+	target, query := string(relay)+Prefix(request.Role)+url.PathEscape(request.Camera), url.Values{}
+	if request.Steered {
+		query.Set("steered", "1")
+	}
+	if request.Insist {
+		query.Set("insist", "1")
+	}
+	if len(query) == 0 {
+		return target
+	}
+	return target + "?" + query.Encode()
+}
+
+// Request is the inverse of URL, given what the path said.
+func Request(role session.Role, camera string, query url.Values) session.Request {
+	return session.Request{Role: role, Camera: camera, Steered: query.Get("steered") == "1", Insist: query.Get("insist") == "1"}
+}
+
+// Problem is the JSON body of every response that says no.
+type Problem struct {
+	Error string          `json:"error"`
+	Relay session.Address `json:"relay,omitempty"` // a better one to ask
+}
+
+// Status returns the HTTP status that tells a client of a refusal.
+func Status(reason session.Reason, steered bool) int {
+	switch reason {
+	case session.Elsewhere:
+		// A steered client must know which relay it ends up on, and a page can
+		// neither read a redirect nor keep its Authorization across one.
+		if steered {
+			return http.StatusMisdirectedRequest
+		}
+		return http.StatusTemporaryRedirect
+	case session.NoCamera:
+		return http.StatusNotFound
+	case session.Denied:
+		return http.StatusBadRequest
+	default:
+		return http.StatusServiceUnavailable
+	}
+}
+
+// reason is the inverse of Status, and also reads what a proxy may answer.
+func reason(status int) session.Reason {
+	switch status {
+	case http.StatusMisdirectedRequest, http.StatusTemporaryRedirect:
+		return session.Elsewhere
+	case http.StatusNotFound:
+		return session.NoCamera
+	case http.StatusServiceUnavailable, http.StatusTooManyRequests:
+		return session.Busy
+	case http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden,
+		http.StatusRequestEntityTooLarge, http.StatusUnsupportedMediaType:
+		return session.Denied
+	default:
+		return session.Unreachable
+	}
+}
