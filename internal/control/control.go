@@ -22,6 +22,8 @@ const (
 	KindPong
 	KindStatus
 	KindProof
+	KindLadder
+	KindWant
 )
 
 const (
