@@ -1,0 +1,176 @@
+package scenario
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"strings"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// Bounds on what a file may ask for, so that a slip of the finger gets an
+// error instead of all the memory.
+const (
+	maxClients = 500_000
+	maxMoves   = 2_000_000
+)
+
+// cameraGroup is a run of Scenario.Cameras.
+type cameraGroup struct{ first, count int }
+
+// members returns how many clients a group has.
+func (r *resolver) members(group node) int {
+	count := group.get("count").integer(0, maxClients, 1)
+	group.get("count").require(len(r.Scenario.Cameras)+len(r.Scenario.Viewers)+count <= maxClients,
+		"that makes over %d cameras and viewers", maxClients)
+	if group.doc.mistake != nil {
+		return 0
+	}
+	return count
+}
+
+// client draws what the ith camera or viewer of a group has in common with the other kind.
+func (r *resolver) client(group node, kind string, i int) (Client, dice) {
+	c := Client{Group: group.get("name").text}
+	c.Name = fmt.Sprintf("%s-%d", c.Group, i)
+	d := r.dice.of(kind).of(c.Name)
+	clock := group.get("clock")
+	clock.keys("offset", "drift_ppm")
+	c.Clock = Clock{Offset: d.duration(clock.get("offset"), offset, 0), DriftPPM: d.draw(clock.get("drift_ppm"), drift, 0)}
+	c.Path, c.Seed = r.path(group.get("path"), d), d.seed
+	return c, d
+}
+
+// nat returns the name of the link whose one public address a client shows,
+// given the part of its path that is nearest the relay, or "" if it has its own.
+func (r *resolver) nat(nearest []int) string {
+	for _, index := range nearest {
+		if link := r.Scenario.Links[index]; link.Shared && r.links.get(link.Name).get("nat").boolean(true) {
+			return link.Name
+		}
+	}
+	return ""
+}
+
+func (r *resolver) cameras(group node) {
+	group.keys("name", "count", "path", "layers", "fps", "frame_spread", "keyframe_ratio", "keyframe_every",
+		"keyframes_on_request", "encode_delay", "clock")
+	s := r.Scenario
+	count := r.members(group)
+	r.groups[group.get("name").text] = cameraGroup{len(s.Cameras), count}
+	for i := range count {
+		client, d := r.client(group, "camera", i)
+		client.Address = r.addresses.next(r.nat(client.Path[max(0, len(client.Path)-1):]))
+		s.Cameras = append(s.Cameras, Camera{
+			Client:             client,
+			Layers:             layersOf(group.get("layers"), d),
+			FPS:                d.draw(group.get("fps"), frameRate, 30),
+			FrameSpread:        d.draw(group.get("frame_spread"), share, 0.15),
+			KeyframeRatio:      d.draw(group.get("keyframe_ratio"), multiplier, 4),
+			KeyframeEvery:      d.duration(group.get("keyframe_every"), period, 10*time.Second),
+			KeyframesOnRequest: group.get("keyframes_on_request").boolean(true),
+			EncodeDelay:        d.duration(group.get("encode_delay"), span, 0),
+		})
+	}
+}
+
+func layersOf(n node, d dice) []units.Bitrate {
+	if !n.present() {
+		return []units.Bitrate{300 * units.Kbps, 1200 * units.Kbps, 3500 * units.Kbps}
+	}
+	var layers []units.Bitrate
+	for i, item := range n.items() {
+		layers = append(layers, units.Bitrate(math.Round(d.draw(item, layerRate, 0))))
+		item.require(item.present(), "must be %s", rate.example)
+		item.require(i == 0 || layers[i] > layers[i-1], "must be more than the layer before; list the lowest first")
+	}
+	n.require(len(layers) >= 1 && len(layers) <= media.MaxLayers, "has %d rates; give one to %d", len(layers), media.MaxLayers)
+	return layers
+}
+
+func (r *resolver) viewers(group node) {
+	group.keys("name", "count", "path", "watch", "join", "leave", "rebind_every", "hop_every", "reports_per_second", "clock")
+	s := r.Scenario
+	favour := r.popularity(group.need("watch", "{cameras: cam}"))
+	for i := range r.members(group) {
+		client, d := r.client(group, "viewer", i)
+		nat := r.nat(client.Path[:min(1, len(client.Path))])
+		client.Address = r.addresses.next(nat)
+		v := Viewer{Client: client, Leave: s.Duration, ReportsPerSecond: group.get("reports_per_second").integer(1, 1000, 20)}
+		if leave := group.get("leave"); leave.present() {
+			leave.need("at", "5m")
+			v.Leave = min(v.Leave, moment(leave, d, 0))
+		}
+		join := moment(group.get("join"), d, 5*time.Second)
+		if join < v.Leave {
+			choices := d.of("watch").rand()
+			v.Watches = []Watch{{join, favour.first + favour.pick(choices, -1)}}
+			for _, at := range r.poisson(group.get("hop_every"), d, join, v.Leave) {
+				if current := v.Watches[len(v.Watches)-1].Camera - favour.first; favour.count > 1 {
+					v.Watches = append(v.Watches, Watch{at, favour.first + favour.pick(choices, current)})
+				}
+			}
+		}
+		for _, at := range r.poisson(group.get("rebind_every"), d, join, v.Leave) {
+			v.Rebinds = append(v.Rebinds, Rebind{at, r.addresses.next(nat)})
+		}
+		s.Viewers = append(s.Viewers, v)
+	}
+}
+
+// moment draws a time from {at, over}.
+func moment(n node, d dice, over time.Duration) time.Duration {
+	n.keys("at", "over")
+	at, over := n.get("at").duration(span, 0), n.get("over").duration(span, over)
+	return at + time.Duration(d.of(n.name).rand().Float64()*float64(over))
+}
+
+// poisson draws times that lie a mean of n apart, or none if n is absent.
+func (r *resolver) poisson(n node, d dice, from, until time.Duration) (times []time.Duration) {
+	mean, random := n.duration(period, 0), d.of(n.name).rand()
+	for at := from; mean > 0 && n.doc.mistake == nil; r.moves++ {
+		if at += 1 + time.Duration(random.ExpFloat64()*float64(mean)); at >= until {
+			break
+		}
+		n.require(r.moves < maxMoves, "that makes over %d hops and rebinds; make it longer", maxMoves)
+		times = append(times, at)
+	}
+	return times
+}
+
+// popularity is a Zipf distribution over a group of cameras.
+type popularity struct {
+	cameraGroup
+	upTo []float64 // the weight of each camera and all before it
+}
+
+func (r *resolver) popularity(watch node) popularity {
+	watch.keys("cameras", "zipf")
+	name := watch.need("cameras", "cam")
+	group, known := r.groups[name.word("")]
+	name.require(known, "there is no camera group %q; the groups are %s", name.text,
+		cmp.Or(strings.Join(slices.Sorted(maps.Keys(r.groups)), ", "), "none"))
+	name.require(group.count > 0, "the group %q has no cameras", name.text)
+	p, exponent, sum := popularity{cameraGroup: group}, number(0, 10).read(watch.get("zipf"), 0), 0.0
+	for rank := range group.count {
+		sum += math.Pow(float64(rank+1), -exponent)
+		p.upTo = append(p.upTo, sum)
+	}
+	return p
+}
+
+// pick draws a camera's rank, other than the one given.
+func (p popularity) pick(random *rand.Rand, except int) int {
+	for {
+		if rank := sort.SearchFloat64s(p.upTo, random.Float64()*p.upTo[p.count-1]); rank != except {
+			return rank
+		}
+	}
+}

@@ -1,0 +1,113 @@
+package scenario
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/steadycast/steadycast/lab/netem"
+)
+
+// Options changes how a file is resolved.
+type Options struct {
+	// Seed, if set, stands in for the file's.
+	Seed *uint64
+	// Traces, if set, is the directory that holds every trace, whatever
+	// directory the file names.
+	Traces string
+}
+
+// Load reads and resolves a scenario file. A mistake in it is an [*Error].
+func Load(file string, o Options) (*Scenario, error) {
+	text, err := os.ReadFile(file)
+	if err != nil {
+		return nil, err
+	}
+	return Parse(file, text, o)
+}
+
+// Parse resolves the text of a scenario file. The file's name serves in errors
+// and to find traces.
+func Parse(file string, text []byte, o Options) (*Scenario, error) {
+	root := parse(file, text)
+	r := resolver{
+		Options: o, Scenario: new(Scenario),
+		shared: map[string]int{}, traces: map[string]*netem.Trace{}, groups: map[string]cameraGroup{},
+	}
+	r.resolve(root)
+	if root.doc.mistake != nil {
+		return nil, root.doc.mistake
+	}
+	return r.Scenario, nil
+}
+
+// resolver builds a Scenario from a file.
+type resolver struct {
+	Options
+	Scenario  *Scenario
+	dice      dice
+	links     node
+	shared    map[string]int // the one copy of each shared link in use
+	traces    map[string]*netem.Trace
+	groups    map[string]cameraGroup
+	addresses addresses
+	moves     int // hops and rebinds so far
+}
+
+func (r *resolver) resolve(root node) {
+	root.keys("name", "seed", "duration", "relays", "relay_capacity", "backbone", "links", "cameras", "viewers", "faults")
+	s := r.Scenario
+	s.Name = root.get("name").word(strings.TrimSuffix(filepath.Base(root.doc.file), filepath.Ext(root.doc.file)))
+	seed, err := strconv.ParseUint(root.get("seed").word("1"), 10, 64)
+	root.get("seed").require(err == nil, "must be a whole number, 0 or more")
+	s.Seed = *cmp.Or(r.Seed, &seed)
+	r.dice = dice{s.Seed}
+	s.Duration = root.need("duration", "5m").duration(period, 0)
+	s.Relays = root.get("relays").integer(1, 10_000, 1)
+	s.RelayCapacity = root.get("relay_capacity").integer(1, maxClients, 600)
+	s.Backbone = r.backbone(root.get("backbone"))
+
+	r.links = root.get("links")
+	for _, link := range r.links.fields() {
+		r.link(link, r.dice) // so that a mistake shows even in a link that no path names
+	}
+	for _, group := range named(root.need("cameras", "[{name: cam, count: 1}]")) {
+		r.cameras(group)
+	}
+	for _, group := range named(root.get("viewers")) {
+		r.viewers(group)
+	}
+	for _, fault := range root.get("faults").items() {
+		s.Faults = append(s.Faults, r.fault(fault))
+	}
+	slices.SortStableFunc(s.Faults, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
+}
+
+// named returns the groups of a list, and checks that no two have one name.
+func named(groups node) []node {
+	seen := map[string]int{}
+	for _, group := range groups.items() {
+		name := group.need("name", "office")
+		line, taken := seen[name.word("")]
+		name.require(!taken, "%q already names the group on line %d", name.text, line)
+		seen[name.text] = name.line
+	}
+	return groups.items()
+}
+
+// Only returns the scenario without the viewers of other groups. Those who are
+// left keep their names, links and draws.
+func (s *Scenario) Only(groups []string) (*Scenario, error) {
+	for _, group := range groups {
+		if !slices.ContainsFunc(s.Viewers, func(v Viewer) bool { return v.Group == group }) {
+			return nil, fmt.Errorf("%s has no viewer group %q", s.Name, group)
+		}
+	}
+	only := *s
+	only.Viewers = slices.DeleteFunc(slices.Clone(s.Viewers), func(v Viewer) bool { return !slices.Contains(groups, v.Group) })
+	return &only, nil
+}

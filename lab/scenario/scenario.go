@@ -1,0 +1,120 @@
+// Package scenario reads the files that say what the lab puts the system
+// through: cameras, viewers, the links between them and the relays, and faults.
+//
+// A file describes groups and ranges. [Load] resolves it, with a seed, into a
+// [Scenario] in which every camera, viewer and copy of a link is spelt out and
+// nothing is left to draw. The simulator, the drill and the checker all work
+// from that, and a record carries it as JSON. All times are true times since
+// the start of the run.
+package scenario
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/lab/netem"
+)
+
+// Scenario is a resolved scenario.
+type Scenario struct {
+	Name     string        `json:"name"`
+	Seed     uint64        `json:"seed"`
+	Duration time.Duration `json:"duration"`
+	Relays   int           `json:"relays"`
+	// RelayCapacity is the most viewers that one relay may carry.
+	RelayCapacity int `json:"relay_capacity"`
+	// Backbone describes the link between any two relays.
+	Backbone netem.Spec `json:"backbone"`
+	Links    []Link     `json:"links"`
+	Cameras  []Camera   `json:"cameras"`
+	Viewers  []Viewer   `json:"viewers"`
+	Faults   []Fault    `json:"faults,omitempty"` // in order of time
+}
+
+// Link is one copy of a link. Its forward direction is the video's.
+type Link struct {
+	Name   string     `json:"name"`
+	Shared bool       `json:"shared,omitempty"` // the only copy: every path that names it crosses it
+	Seed   uint64     `json:"seed"`             // for its loss, jitter and cross traffic
+	Trace  string     `json:"trace,omitempty"`  // the name of Spec.Trace, if it has one
+	Spec   netem.Spec `json:"spec"`
+}
+
+// Client is what cameras and viewers have in common.
+type Client struct {
+	Name  string `json:"name"` // the group's name and a number: turbine-0
+	Group string `json:"group"`
+	// Path holds indexes into Scenario.Links, in the order that video crosses them.
+	Path []int `json:"path"`
+	// Address is where relays see it at first.
+	Address netip.AddrPort `json:"address"`
+	Clock   Clock          `json:"clock,omitzero"`
+	Seed    uint64         `json:"seed"` // for whatever it does at random
+}
+
+// Camera is one camera. It runs from the start to the end.
+type Camera struct {
+	Client
+	Layers []units.Bitrate `json:"layers"` // payload rates, lowest first
+	FPS    float64         `json:"fps"`
+	// FrameSpread is the standard deviation of a frame's size, as a share of the mean.
+	FrameSpread float64 `json:"frame_spread"`
+	// KeyframeRatio is a keyframe's size in mean frames.
+	KeyframeRatio      float64       `json:"keyframe_ratio"`
+	KeyframeEvery      time.Duration `json:"keyframe_every"`
+	KeyframesOnRequest bool          `json:"keyframes_on_request"`
+	EncodeDelay        time.Duration `json:"encode_delay,omitempty"`
+}
+
+// FrameTime returns the time from one frame to the next.
+func (c *Camera) FrameTime() time.Duration { return time.Duration(float64(time.Second) / c.FPS) }
+
+// Viewer is one viewer.
+type Viewer struct {
+	Client
+	// Watches lists what it asks for, in order: its join, and then its hops.
+	// It is empty if the viewer would join only after it has to leave.
+	Watches []Watch `json:"watches"`
+	// Leave is when it stops watching: the scenario's Duration if it stays.
+	Leave            time.Duration `json:"leave"`
+	Rebinds          []Rebind      `json:"rebinds,omitempty"`
+	ReportsPerSecond int           `json:"reports_per_second"`
+}
+
+// Watch is a viewer's request for a camera.
+type Watch struct {
+	At     time.Duration `json:"at"`
+	Camera int           `json:"camera"` // an index into Scenario.Cameras
+}
+
+// Rebind is a change of the address at which relays see a viewer. Whatever is
+// sent to the old one is lost. Behind a shared NAT only the port changes.
+type Rebind struct {
+	At      time.Duration  `json:"at"`
+	Address netip.AddrPort `json:"address"`
+}
+
+// Clock is how a machine's clock differs from true time.
+type Clock struct {
+	Offset   time.Duration `json:"offset,omitempty"`
+	DriftPPM float64       `json:"drift_ppm,omitempty"`
+}
+
+// Read returns what the clock shows at a true time.
+func (c Clock) Read(at time.Duration) time.Duration {
+	return at + c.Offset + time.Duration(float64(at)*c.DriftPPM/1e6)
+}
+
+// When returns the first true time at which the clock shows reading or more.
+func (c Clock) When(reading time.Duration) time.Duration {
+	if c.DriftPPM == 0 {
+		return reading - c.Offset
+	}
+	const rounding = 2
+	at := time.Duration(float64(reading-c.Offset)/(1+c.DriftPPM/1e6)) - rounding
+	for c.Read(at) < reading {
+		at++
+	}
+	return at
+}

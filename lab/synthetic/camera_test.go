@@ -1,0 +1,108 @@
+package synthetic
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/lab/record"
+	"github.com/steadycast/steadycast/lab/scenario"
+)
+
+func usual() *scenario.Camera {
+	return &scenario.Camera{
+		Layers: []units.Bitrate{300 * units.Kbps, 1200 * units.Kbps}, FPS: 30, FrameSpread: 0.15,
+		KeyframeRatio: 4, KeyframeEvery: 10 * time.Second, KeyframesOnRequest: true,
+	}
+}
+
+// film runs a camera, asking for base keyframes at the given times, and
+// returns the frames of each layer.
+func film(spec *scenario.Camera, length time.Duration, requests ...time.Duration) (layers [2][]record.Capture) {
+	c := New(spec)
+	for now := time.Duration(0); now < length; {
+		if len(requests) > 0 && requests[0] <= now {
+			c.RequestKeyframe(0)
+			requests = requests[1:]
+		}
+		now = c.Advance(now, func(f Frame) { layers[f.Layer] = append(layers[f.Layer], f.Capture(0)) })
+	}
+	return layers
+}
+
+func keyframes(frames []record.Capture) []record.Capture {
+	return slices.DeleteFunc(slices.Clone(frames), func(f record.Capture) bool { return !f.Keyframe })
+}
+
+func TestTheRateIsNominalHoweverManyKeyframesAreMade(t *testing.T) {
+	for name, change := range map[string]func(*scenario.Camera){
+		"as usual":             func(*scenario.Camera) {},
+		"two a second":         func(c *scenario.Camera) { c.KeyframeEvery = 500 * time.Millisecond },
+		"wildly uneven frames": func(c *scenario.Camera) { c.FrameSpread = 0.6 },
+		"a keyframe that takes over a second to pay for": func(c *scenario.Camera) { c.FPS, c.KeyframeRatio = 10, 15 },
+	} {
+		spec := usual()
+		change(spec)
+		var total units.Bytes
+		for _, f := range film(spec, time.Hour)[0] {
+			total += f.Size
+		}
+		if got := total.Over(time.Hour); math.Abs(float64(got)/float64(spec.Layers[0])-1) > 0.005 {
+			t.Errorf("%s: the rate is %v, want %v", name, got, spec.Layers[0])
+		}
+	}
+}
+
+func TestAKeyframeIsPaidForOverTheNextSecond(t *testing.T) {
+	spec := usual()
+	spec.FrameSpread = 0
+	frames := film(spec, 2*time.Second)[0]
+	for frame, want := range map[int]units.Bytes{0: 4 * 1250, 1: 1125, 30: 1125, 31: 1250} {
+		if got := frames[frame].Size; got != want {
+			t.Errorf("frame %d has %d bytes, want %d", frame, got, want)
+		}
+	}
+}
+
+func TestARequestRestartsThePeriodOfItsLayerAlone(t *testing.T) {
+	const asked = 12 * time.Second
+	calm, got := film(usual(), 25*time.Second), film(usual(), 25*time.Second, asked)
+	keys := slices.DeleteFunc(keyframes(got[0]), func(f record.Capture) bool { return f.At < asked })
+	if len(keys) != 2 || keys[0].At-asked > 34*time.Millisecond || keys[1].At-keys[0].At != 10*time.Second {
+		t.Errorf("keyframes after the request: %v", keys)
+	}
+	if !slices.Equal(got[1], calm[1]) {
+		t.Error("the request changed another layer")
+	}
+	deaf := usual()
+	deaf.KeyframesOnRequest = false
+	if !slices.Equal(film(deaf, 25*time.Second, asked)[0], calm[0]) {
+		t.Error("a camera that ignores requests heeded one")
+	}
+}
+
+func TestFramesFollowTheCamerasClockAndWaitForTheEncoder(t *testing.T) {
+	spec := usual()
+	spec.Clock, spec.EncodeDelay = scenario.Clock{Offset: -time.Hour, DriftPPM: 1000}, 80*time.Millisecond
+	c, digests, frames := New(spec), map[uint32]bool{}, 0
+	var first, last Frame
+	for now := time.Duration(0); now < 100*time.Second; {
+		now = c.Advance(now, func(f Frame) {
+			if now-f.At != spec.EncodeDelay {
+				t.Fatalf("a frame left %v after its capture", now-f.At)
+			}
+			if frames++; frames == 1 {
+				first = f
+			}
+			last, digests[record.Digest(f.Data)] = f, true
+		})
+	}
+	if gain := last.Timestamp.Sub(first.Timestamp) - (last.At - first.At); (gain - 100*time.Millisecond).Abs() > time.Millisecond {
+		t.Errorf("timestamps gained %v in 100 s at 1000 ppm", gain)
+	}
+	if len(digests) != frames {
+		t.Errorf("%d frames have only %d digests", frames, len(digests))
+	}
+}
