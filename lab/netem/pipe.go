@@ -135,3 +135,13 @@ func (p *Pipe) InOrder() bool {
 // affect each other, so they may enter in any order, and each user of a shared
 // link may as well have a copy.
 func (p *Pipe) Plain() bool { return p.neck == nil && p.wire.plain }
+
+// Succeed makes a new pipe take over from an old one that holds no packets: it
+// stays busy until the old one's queue has drained, and keeps order with it.
+func (p *Pipe) Succeed(old *Pipe) {
+	p.counts, p.wire.latest = old.counts, old.wire.latest
+	if p.neck != nil && old.neck != nil && !p.neck.polices {
+		p.neck.free = old.neck.free
+		p.neck.promised = p.neck.service.by(old.neck.free)
+	}
+}

@@ -1,0 +1,188 @@
+package link
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+)
+
+// largestBody bounds the bodies that are read whole, to be rewritten.
+const largestBody = 16 << 20
+
+var loopback = netip.AddrFrom4([4]byte{127, 0, 0, 1})
+
+// Gateway is one client's way out. As an http.RoundTripper it takes requests
+// across its path, and steers the WebRTC sessions that they make across it too.
+// Set its fields before first use.
+type Gateway struct {
+	Path *Path
+	// Publishes says that TCP toward the server goes the way of the video. For
+	// UDP, each answer tells.
+	Publishes bool
+	// Cut, if set, reports whether packets to or from a server are being lost at
+	// its door. The server is named by the host and port of its URL.
+	Cut func(server string, heading Heading) bool
+	// Watch, if set, is shown each request that is answered with SDP, and may
+	// return a Tap for that session.
+	Watch func(request *http.Request, answer string) Tap
+
+	mu      sync.Mutex
+	public  netip.Addr
+	http    *http.Transport
+	tunnels map[*tunnel]bool
+}
+
+// Rebind moves the client's sessions to new ports, as a NAT or a handover does.
+// Servers on loopback see it at public from now on, where the system allows it.
+func (g *Gateway) Rebind(public netip.Addr) {
+	if !public.IsLoopback() || !local(public) {
+		public = netip.Addr{}
+	}
+	g.mu.Lock()
+	g.public = public
+	var tunnels []*tunnel
+	for t := range g.tunnels {
+		tunnels = append(tunnels, t)
+	}
+	g.mu.Unlock()
+	for _, t := range tunnels {
+		t.rebind()
+	}
+	g.transport().CloseIdleConnections()
+}
+
+// source returns the address from which to reach server. The zero Addr is any.
+func (g *Gateway) source(server netip.Addr) netip.Addr {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if server.IsLoopback() && server.Is4() {
+		return g.public
+	}
+	return netip.Addr{}
+}
+
+func (g *Gateway) cuts(server string, heading Heading) bool {
+	return g.Cut != nil && g.Cut(server, heading)
+}
+
+func (g *Gateway) transport() *http.Transport {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.http == nil {
+		g.http = &http.Transport{DialContext: g.DialContext, IdleConnTimeout: 90 * time.Second}
+	}
+	return g.http
+}
+
+// RoundTrip implements http.RoundTripper.
+func (g *Gateway) RoundTrip(request *http.Request) (*http.Response, error) {
+	if carriesSDP(request.Header) && request.Body != nil {
+		// A server that knew the client's own candidates could go around the link.
+		offer, err := readBody(request.Body)
+		if err != nil {
+			return nil, err
+		}
+		offer = replaceCandidates(offer, netip.AddrPort{})
+		request = request.Clone(request.Context())
+		request.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(strings.NewReader(offer)), nil }
+		request.Body, _ = request.GetBody()
+		request.ContentLength = int64(len(offer))
+	}
+	response, err := g.transport().RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	// So could a client that was told of a TURN server.
+	if strings.Contains(strings.Join(response.Header.Values("Link"), ","), "ice-server") {
+		response.Header.Del("Link")
+	}
+	if !carriesSDP(response.Header) || response.StatusCode/100 != 2 {
+		return response, nil
+	}
+	answer, err := readBody(response.Body)
+	if err == nil && strings.Contains(answer, candidatePrefix) {
+		answer, err = g.divert(request, answer)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("link: %w", err)
+	}
+	setBody(response, answer)
+	return response, nil
+}
+
+// divert opens a tunnel to an answer's best candidate, and returns the answer
+// with the tunnel in the candidates' place.
+func (g *Gateway) divert(request *http.Request, answer string) (string, error) {
+	server, err := bestCandidate(answer)
+	if err != nil {
+		return "", err
+	}
+	inner, err := listen(innerAddress(request, server.Addr()))
+	if err != nil {
+		return "", err
+	}
+	t := &tunnel{gateway: g, host: hostPort(request.URL), server: server, inner: inner, mappings: map[netip.AddrPort]*mapping{}}
+	t.up, t.down = g.Path.ways(receivesOnly(answer))
+	if g.Watch != nil {
+		t.tap = g.Watch(request, answer)
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.tunnels == nil {
+		g.tunnels = map[*tunnel]bool{}
+	}
+	g.tunnels[t] = true
+	go func() {
+		t.run()
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		delete(g.tunnels, t)
+	}()
+	return replaceCandidates(answer, inner.LocalAddr().(*net.UDPAddr).AddrPort()), nil
+}
+
+// innerAddress picks where a tunnel listens: where the client reached us, if it
+// came from afar. Firefox will not send to loopback, so for a local client the
+// server's own choice is best, if that is this machine.
+func innerAddress(request *http.Request, server netip.Addr) netip.Addr {
+	if door, ok := request.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr); ok && !door.IP.IsLoopback() {
+		return door.AddrPort().Addr().Unmap()
+	}
+	if local(server) {
+		return server
+	}
+	return loopback
+}
+
+func hostPort(u *url.URL) string {
+	switch {
+	case u.Port() != "":
+		return u.Host
+	case u.Scheme == "https":
+		return u.Host + ":443"
+	}
+	return u.Host + ":80"
+}
+
+func carriesSDP(header http.Header) bool {
+	kind := header.Get("Content-Type")
+	return strings.HasPrefix(kind, "application/sdp") || strings.HasPrefix(kind, "application/trickle-ice-sdpfrag")
+}
+
+func readBody(body io.ReadCloser) (string, error) {
+	defer body.Close()
+	text, err := io.ReadAll(http.MaxBytesReader(nil, body, largestBody))
+	return string(text), err
+}
+
+func setBody(response *http.Response, text string) {
+	response.Body, response.ContentLength = io.NopCloser(strings.NewReader(text)), int64(len(text))
+	response.Header.Set("Content-Length", strconv.Itoa(len(text)))
+}
