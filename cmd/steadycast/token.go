@@ -17,12 +17,13 @@ type tokenCommand struct {
 }
 
 type signCommand struct {
-	Key     string        `default:"steadycast.key" env:"STEADYCAST_SIGNING_KEY" placeholder:"FILE" help:"The signing key (default: ${default})."`
-	Watch   []string      `placeholder:"CAMERA" help:"Cameras that the holder may watch, such as 'turbine-*'."`
-	Publish []string      `placeholder:"CAMERA" help:"Cameras that the holder may publish."`
-	Operate bool          `help:"The holder may read the operator's page and API."`
-	For     time.Duration `default:"12h" help:"How long the token lasts."`
-	Name    string        `help:"Who holds it, for the logs and the operator's page."`
+	Key      string        `default:"steadycast.key" env:"STEADYCAST_SIGNING_KEY" placeholder:"FILE" help:"The signing key (default: ${default})."`
+	Watch    []string      `placeholder:"CAMERA" help:"Cameras that the holder may watch, such as 'turbine-*'."`
+	Publish  []string      `placeholder:"CAMERA" help:"Cameras that the holder may publish."`
+	Operate  bool          `help:"The holder may read the operator's page and API."`
+	Sessions int           `default:"64" help:"The most sessions that it may have on one relay at once; 0 for no limit."`
+	For      time.Duration `default:"12h" help:"How long the token lasts."`
+	Name     string        `help:"Who holds it, for the logs and the operator's page."`
 }
 
 func (c *signCommand) Run() error {
@@ -37,7 +38,8 @@ func (c *signCommand) Run() error {
 	if err != nil {
 		return badInput(fmt.Errorf("%s: %w", c.Key, err))
 	}
-	text, err := signer.Sign(c.Name, token.Grant{Watch: c.Watch, Publish: c.Publish, Operate: c.Operate}, time.Now().Add(c.For))
+	grant := token.Grant{Watch: c.Watch, Publish: c.Publish, Operate: c.Operate, Sessions: c.Sessions}
+	text, err := signer.Sign(c.Name, grant, time.Now().Add(c.For))
 	if err != nil {
 		return badInput(err)
 	}

@@ -23,6 +23,9 @@ type Grant struct {
 	Watch   []string `json:"watch,omitempty"`
 	Publish []string `json:"publish,omitempty"`
 	Operate bool     `json:"operate,omitempty"` // read the operator's API
+	// Sessions is the most that it may have on one relay at once, so that one
+	// holder cannot fill the relay. Zero is no limit.
+	Sessions int `json:"sessions,omitempty"`
 }
 
 // Everything is what a relay that runs open grants to anybody.

@@ -34,7 +34,9 @@ func NewDialer(roundTripper http.RoundTripper, token func(session.Request) strin
 	if roundTripper == nil {
 		// A connection that sat out an outage is deep in TCP's back-off, and
 		// HTTP/2 would queue every later offer behind it.
-		roundTripper = &http.Transport{Proxy: http.ProxyFromEnvironment, IdleConnTimeout: 30 * time.Second}
+		var http1 http.Protocols
+		http1.SetHTTP1(true)
+		roundTripper = &http.Transport{Proxy: http.ProxyFromEnvironment, Protocols: &http1, IdleConnTimeout: 30 * time.Second}
 	}
 	return &Dialer{
 		http: http.Client{

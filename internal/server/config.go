@@ -1,0 +1,130 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+
+	"github.com/steadycast/steadycast/internal/feed"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/token"
+	"github.com/steadycast/steadycast/internal/whip"
+)
+
+// Config is a relay's settings. The tags give each its flag, and so its key in
+// the config file and its variable in the environment. From Go, the defaults
+// do not apply: an empty Listen or UDP is any free port on loopback.
+type Config struct {
+	Listen    string   `group:"Addresses" default:":8080" placeholder:"HOST:PORT" help:"For the pages, the API and offers (default: ${default})."`
+	URL       string   `group:"Addresses" placeholder:"URL" help:"Where clients and other relays reach --listen. It is this relay's name in a cluster."`
+	UDP       string   `group:"Addresses" default:":8189" placeholder:"HOST:PORT" help:"For video, over UDP and over TCP (default: ${default})."`
+	Advertise []string `group:"Addresses" placeholder:"IP[:PORT]" help:"Where clients reach --udp, if this relay is behind a NAT."`
+	Admin     string   `group:"Addresses" placeholder:"HOST:PORT" help:"For metrics and profiles, which ask for no token: keep it private."`
+
+	Keys    string `group:"Access" placeholder:"FILE" help:"The public keys that tokens are checked with. Changes apply without a restart."`
+	Open    bool   `group:"Access" help:"Ask for no tokens: anybody may watch, publish and operate."`
+	TLSCert string `group:"Access" name:"tls-cert" placeholder:"FILE" help:"Serve HTTPS with this certificate chain. Renewals apply without a restart."`
+	TLSKey  string `group:"Access" name:"tls-key" placeholder:"FILE" help:"The certificate's private key."`
+
+	Secret       token.Secret `group:"Cluster" placeholder:"TEXT" help:"What the cluster's relays know each other by, from: steadycast token secret."`
+	Peers        []string     `group:"Cluster" placeholder:"URL" help:"Other relays, to be asked directly while NATS is away."`
+	Capacity     int          `group:"Cluster" default:"600" help:"The most viewers to carry, a dead neighbour's included."`
+	BusListen    string       `group:"Cluster" placeholder:"HOST:PORT" help:"Where the embedded NATS server takes those of other relays."`
+	BusAdvertise string       `group:"Cluster" placeholder:"HOST:PORT" help:"Where they reach --bus-listen, if that differs."`
+	BusRoutes    []string     `group:"Cluster" placeholder:"HOST:PORT" help:"The --bus-listen of some other relays."`
+	NATS         []string     `group:"Cluster" name:"nats" placeholder:"URL" help:"Use these NATS servers, and embed none."`
+	NATSCreds    string       `group:"Cluster" name:"nats-creds" placeholder:"FILE" help:"The .creds file for them."`
+
+	Log *slog.Logger `kong:"-"` // nil discards
+	Lab Lab          `kong:"-"`
+}
+
+// Lab is how experiments reach into a relay. The zero value leaves it alone.
+type Lab struct {
+	Policy feed.NewPolicy
+	// HTTP and Route carry what this relay starts toward the others.
+	HTTP  http.RoundTripper
+	Route func(relay session.Address, candidate netip.AddrPort) (netip.AddrPort, error)
+	// Tap stands between the relay and its shell. It calls build once, with the
+	// shell that the relay is to see, and returns what the real shell is to drive.
+	Tap func(shell session.Shell, build func(session.Shell) session.Server) session.Server
+}
+
+// ErrConfig is wrapped by the errors that only other settings can mend.
+var ErrConfig = errors.New("bad settings")
+
+func mistake(format string, a ...any) error {
+	return fmt.Errorf("%w: "+format, append([]any{ErrConfig}, a...)...)
+}
+
+func (c Config) clustered() bool { return len(c.Peers)+len(c.NATS) > 0 || c.BusListen != "" }
+
+// validate checks the settings against each other.
+func (c Config) validate() error {
+	switch {
+	case c.Keys == "" && !c.Open:
+		return mistake("there is no key to check tokens with; run `steadycast token keygen` and give --keys steadycast.pub, or let anybody watch and publish with --open")
+	case c.Keys != "" && c.Open:
+		return mistake("--open would let in those whom --keys keeps out; give one of the two")
+	case (c.TLSCert == "") != (c.TLSKey == ""):
+		return mistake("--tls-cert and --tls-key go together")
+	case c.Capacity < 0:
+		return mistake("--capacity is %d; give a number of viewers", c.Capacity)
+	case len(c.NATS) > 0 && c.BusListen != "":
+		return mistake("--nats replaces the embedded server that --bus-listen is for; give one of the two")
+	case c.BusListen == "" && (len(c.BusRoutes) > 0 || c.BusAdvertise != ""):
+		return mistake("--bus-routes and --bus-advertise need --bus-listen, such as :6222")
+	case c.NATSCreds != "" && len(c.NATS) == 0:
+		return mistake("--nats-creds needs --nats")
+	case c.clustered() && c.Secret == "":
+		return mistake("the relays of a cluster need a --secret in common; make one with: steadycast token secret")
+	case c.clustered() && c.URL == "" && everywhere(c.Listen):
+		return mistake("a relay in a cluster needs a name that others can reach it by; give --url, such as https://relay-1.example.com")
+	}
+	if c.Secret != "" {
+		if err := c.Secret.Validate(); err != nil {
+			return mistake("%w", err)
+		}
+	}
+	return nil
+}
+
+// everywhere reports whether a listening address names no host in particular.
+func everywhere(listen string) bool {
+	host, _, err := net.SplitHostPort(listen)
+	return err == nil && (host == "" || net.ParseIP(host).IsUnspecified())
+}
+
+// address returns the relay's name, given where it came to listen.
+func (c Config) address(listening *net.TCPAddr) (session.Address, error) {
+	scheme := "http://"
+	if c.TLSCert != "" {
+		scheme = "https://"
+	}
+	switch {
+	case c.URL != "":
+		return whip.ParseAddress(c.URL)
+	case listening.IP.IsUnspecified():
+		return whip.ParseAddress(fmt.Sprintf("%slocalhost:%d", scheme, listening.Port))
+	default:
+		return whip.ParseAddress(scheme + listening.String())
+	}
+}
+
+func (c Config) advertised() ([]netip.AddrPort, error) {
+	var all []netip.AddrPort
+	for _, text := range c.Advertise {
+		address, err := netip.ParseAddrPort(text)
+		if ip, noPort := netip.ParseAddr(text); noPort == nil {
+			address, err = netip.AddrPortFrom(ip, 0), nil
+		}
+		if err != nil {
+			return nil, mistake("--advertise %q is no IP address; write one such as 203.0.113.7 or 203.0.113.7:8189", text)
+		}
+		all = append(all, address)
+	}
+	return all, nil
+}

@@ -1,0 +1,96 @@
+package server
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/token"
+)
+
+// door decides who may do what.
+type door struct {
+	keys   *watched[token.Keys] // nil if the relay runs open
+	secret token.Secret
+}
+
+// The scopes of the credentials that relays show each other.
+const reportScope = "report"
+
+func pullScope(camera string) string { return "pull/" + camera }
+
+func (s *Server) openDoor() (err error) {
+	s.door = &door{secret: s.config.Secret}
+	if s.config.Open {
+		return nil
+	}
+	s.door.keys, err = watch(func(files [][]byte) (token.Keys, error) { return token.ParseKeys(files[0]) }, s.config.Keys)
+	if err != nil {
+		return mistake("--keys: %w", err)
+	}
+	s.files = append(s.files, s.door.keys)
+	return nil
+}
+
+// bearer returns a request's token. Some cameras have no setting but a URL.
+func bearer(r *http.Request) string {
+	if scheme, text, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") && text != "" {
+		return strings.TrimSpace(text)
+	}
+	return r.URL.Query().Get("token")
+}
+
+// check returns what a client's token allows.
+func (d *door) check(r *http.Request) (token.Pass, *problem) {
+	if d.keys == nil {
+		return token.Pass{Grant: token.Everything}, nil
+	}
+	pass, err := d.keys.current().Check(bearer(r), time.Now())
+	if err != nil {
+		return pass, refuse(http.StatusUnauthorized, "%v", err)
+	}
+	return pass, nil
+}
+
+// checkPeer lets in only the cluster's own relays, even if this one runs open.
+func (d *door) checkPeer(r *http.Request, scope string) *problem {
+	if err := d.secret.Check(bearer(r), scope, time.Now()); err != nil {
+		return refuse(http.StatusUnauthorized, "%v", err)
+	}
+	return nil
+}
+
+// admit returns the Pass on which a session may be had.
+func (d *door) admit(r *http.Request, want session.Request) (token.Pass, *problem) {
+	if want.Role == session.Pull {
+		return token.Pass{Subject: "relay"}, d.checkPeer(r, pullScope(want.Camera))
+	}
+	pass, no := d.check(r)
+	if no != nil {
+		return pass, no
+	}
+	if want.Role == session.Watch && !pass.MayWatch(want.Camera) || want.Role == session.Publish && !pass.MayPublish(want.Camera) {
+		return pass, refuse(http.StatusForbidden, "this token may not %[1]s %[2]s; ask for one made with --%[1]s %[2]s", verb(want.Role), want.Camera)
+	}
+	return pass, nil
+}
+
+// lapsed returns why a Pass no longer holds, or nil.
+func (d *door) lapsed(pass token.Pass, now time.Time) error {
+	switch {
+	case pass.KeyID == "": // a relay's, or from an open door
+		return nil
+	case now.After(pass.Expires):
+		return token.ErrExpired
+	case !d.keys.current().Has(pass.KeyID):
+		return fmt.Errorf("key %s, which signed the token, has been withdrawn", pass.KeyID)
+	default:
+		return nil
+	}
+}
+
+func verb(role session.Role) string {
+	return [...]string{session.Watch: "watch", session.Publish: "publish", session.Pull: "pull"}[role]
+}

@@ -1,0 +1,160 @@
+package server
+
+import (
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/relay"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/whip"
+	"github.com/steadycast/steadycast/web"
+)
+
+// routes returns everything on the public port. docs/api.md describes it.
+func (s *Server) routes() http.Handler {
+	mux := http.NewServeMux()
+	handle := func(pattern string, h handler) { mux.Handle(pattern, s.api(h)) }
+	for _, role := range []session.Role{session.Watch, session.Publish, session.Pull} {
+		handle("POST "+whip.Prefix(role)+"{camera}", s.offer(role))
+		handle("GET "+whip.Prefix(role)+"{camera}", describe)
+	}
+	handle("POST /rtc/v1/whip/{$}", s.offer(session.Publish)) // with ?stream=CAMERA: some DJI docks take no other path
+	handle("GET /session/{key}", describe)
+	handle("PATCH /session/{key}", s.patch)
+	handle("DELETE /session/{key}", s.hangUp)
+	handle("GET /api/cameras", s.cameras)
+	handle("GET /healthz", s.health(func(*relay.Relay, units.Instant) bool { return true }))
+	handle("GET /readyz", s.health(func(r *relay.Relay, _ units.Instant) bool { return r.Ready() }))
+	handle("OPTIONS /", preflight)
+	mux.Handle("GET /", web.Handler())
+	return mux
+}
+
+func (s *Server) listen(flag, address string) (net.Listener, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("%w; choose another address with %s", err, flag)
+	}
+	s.closers = append(s.closers, func() { listener.Close() })
+	return listener, nil
+}
+
+func (s *Server) servePublic(listener net.Listener) error {
+	if s.config.TLSCert != "" {
+		certificate, err := watch(func(files [][]byte) (*tls.Certificate, error) {
+			pair, err := tls.X509KeyPair(files[0], files[1])
+			return &pair, err
+		}, s.config.TLSCert, s.config.TLSKey)
+		if err != nil {
+			return mistake("--tls-cert: %w", err)
+		}
+		s.files = append(s.files, certificate)
+		listener = tls.NewListener(listener, &tls.Config{
+			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return certificate.current(), nil },
+		})
+	}
+	s.serve(listener, &http.Server{
+		Handler: s.routes(), ConnState: newCrowd().track, MaxHeaderBytes: headerLimit,
+		ReadTimeout: requestLimit, WriteTimeout: 3 * requestLimit, IdleTimeout: time.Minute,
+	})
+	return nil
+}
+
+func (s *Server) serve(listener net.Listener, server *http.Server) {
+	server.ErrorLog = slog.NewLogLogger(s.log.Handler(), slog.LevelDebug) // every port scan causes some
+	s.closers = append(s.closers, func() { server.Close() })
+	s.goroutines.Go(func() {
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			s.stop(err)
+		}
+	})
+}
+
+// handler serves a request, or returns why not.
+type handler func(http.ResponseWriter, *http.Request) *problem
+
+type problem struct {
+	status int
+	whip.Problem
+}
+
+func refuse(status int, format string, a ...any) *problem {
+	return &problem{status, whip.Problem{Error: fmt.Sprintf(format, a...)}}
+}
+
+func unavailable(err error) *problem {
+	return refuse(http.StatusServiceUnavailable, "the relay is not answering: %v", err)
+}
+
+// api gives a handler what all have in common. Any origin may call: a page
+// must bring a token, and nothing here reads a cookie.
+func (s *Server) api(h handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		header := w.Header()
+		header.Set("Access-Control-Allow-Origin", "*")
+		header.Set("Access-Control-Expose-Headers", "Location, Retry-After")
+		header.Set("Cache-Control", "no-store")
+		header.Set("X-Content-Type-Options", "nosniff")
+		no := h(w, r)
+		if no == nil {
+			return
+		}
+		switch no.status {
+		case http.StatusUnauthorized:
+			header.Set("WWW-Authenticate", "Bearer")
+		case http.StatusNotFound, http.StatusTooManyRequests, http.StatusServiceUnavailable:
+			header.Set("Retry-After", "1")
+		}
+		s.refusals.note(r, no)
+		reply(w, no.status, no.Problem)
+	})
+}
+
+func reply(w http.ResponseWriter, status int, body any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	json.NewEncoder(w).Encode(body)
+}
+
+func preflight(w http.ResponseWriter, _ *http.Request) *problem {
+	header := w.Header()
+	header.Set("Access-Control-Allow-Methods", "GET, POST, PATCH, DELETE")
+	header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, If-Match")
+	header.Set("Access-Control-Max-Age", "86400") // a failover has no round trip to spare
+	header.Set("Accept-Post", whip.SDP)
+	return nil
+}
+
+// health passes only if the loop answers, and then only if well says so.
+func (s *Server) health(well func(*relay.Relay, units.Instant) bool) handler {
+	return func(w http.ResponseWriter, r *http.Request) *problem {
+		if ok, err := ask(r.Context(), s, well); err != nil || !ok {
+			reply(w, http.StatusServiceUnavailable, whip.Problem{Error: "the relay is starting, draining or stopped"})
+		} else {
+			reply(w, http.StatusOK, struct{}{})
+		}
+		return nil // a probe that fails is no refusal
+	}
+}
+
+func (s *Server) cameras(w http.ResponseWriter, r *http.Request) *problem {
+	pass, no := s.door.check(r)
+	if no != nil {
+		return no
+	}
+	all, err := ask(r.Context(), s, (*relay.Relay).Cameras)
+	if err != nil {
+		return unavailable(err)
+	}
+	visible := slices.DeleteFunc(append([]relay.Listing{}, all...), func(l relay.Listing) bool { return !pass.MayWatch(l.Name) })
+	reply(w, http.StatusOK, map[string]any{"cameras": visible})
+	return nil
+}

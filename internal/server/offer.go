@@ -1,0 +1,152 @@
+package server
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"mime"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/token"
+	"github.com/steadycast/steadycast/internal/whip"
+)
+
+// offer returns the handler that answers one role's offers.
+func (s *Server) offer(role session.Role) handler {
+	return func(w http.ResponseWriter, r *http.Request) *problem {
+		query := r.URL.Query()
+		want := whip.Request(role, cmp.Or(r.PathValue("camera"), query.Get("stream")), query)
+		if err := token.CheckCamera(want.Camera); err != nil {
+			return refuse(http.StatusBadRequest, "%v", err)
+		}
+		pass, no := s.door.admit(r, want)
+		if no != nil {
+			return no
+		}
+		offer, no := readOffer(w, r)
+		if no != nil {
+			return no
+		}
+		holder := holderOf(r, pass)
+		if !s.sessions.reserve(holder, pass.Sessions) {
+			return refuse(http.StatusTooManyRequests, "this token already has its %d sessions on this relay; close some, or ask for a token with more", pass.Sessions)
+		}
+		id, answer, refusal := s.endpoint.Accept(r.Context(), want, offer)
+		if refusal != nil {
+			s.sessions.release(holder)
+			return turnAway(w, r, want, *refusal)
+		}
+		accepted := resource{id: id, request: want, pass: pass, holder: holder, began: time.Now()}
+		w.Header().Set("Location", "/session/"+s.sessions.add(accepted))
+		w.Header().Set("Content-Type", whip.SDP)
+		w.Header().Set("Content-Length", strconv.Itoa(len(answer))) // not every camera reads chunks
+		w.WriteHeader(http.StatusCreated)
+		io.WriteString(w, answer)
+		s.log.Info("session accepted", accepted.attrs("from", r.RemoteAddr)...)
+		return nil
+	}
+}
+
+// holderOf names a token by what was signed. The signature is left out, since
+// one token can be given several.
+func holderOf(r *http.Request, pass token.Pass) string {
+	if pass.Sessions == 0 {
+		return ""
+	}
+	text := bearer(r)
+	return text[:strings.LastIndexByte(text, '.')]
+}
+
+func readOffer(w http.ResponseWriter, r *http.Request) (string, *problem) {
+	if mediaType(r) != whip.SDP {
+		return "", refuse(http.StatusUnsupportedMediaType, "an offer is SDP; send it with \"Content-Type: %s\"", whip.SDP)
+	}
+	offer, err := io.ReadAll(http.MaxBytesReader(w, r.Body, whip.MaxSDP))
+	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
+		return "", refuse(http.StatusRequestEntityTooLarge, "the offer is over %d KB; offer fewer codecs", whip.MaxSDP>>10)
+	} else if err != nil {
+		return "", refuse(http.StatusRequestTimeout, "the offer did not arrive whole within %v", requestLimit)
+	}
+	return string(offer), nil
+}
+
+func mediaType(r *http.Request) string {
+	kind, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type"))
+	return kind
+}
+
+// Relays whose news differs could pass a client back and forth. So redirects
+// are counted in the URL: after a few the client insists, and then they stop.
+const insistAfter, giveUpAfter = 2, 5
+
+// turnAway passes on the relay's refusal. A plain client cannot read where else
+// to go, so whenever there is such a place, it is redirected.
+func turnAway(w http.ResponseWriter, r *http.Request, want session.Request, refusal session.Refusal) *problem {
+	query := r.URL.Query()
+	redirects, _ := strconv.Atoi(query.Get("redirects"))
+	switch {
+	case want.Steered || refusal.Relay == "":
+	case redirects >= giveUpAfter:
+		refusal.Reason = session.Busy
+	default:
+		refusal.Reason = session.Elsewhere
+		query.Set("redirects", strconv.Itoa(redirects+1))
+		if redirects+1 >= insistAfter {
+			query.Set("insist", "1")
+		}
+		w.Header().Set("Location", string(refusal.Relay)+r.URL.EscapedPath()+"?"+query.Encode())
+	}
+	status := whip.Status(refusal.Reason, want.Steered)
+	return &problem{status, whip.Problem{Error: cmp.Or(refusal.Detail, http.StatusText(status)), Relay: refusal.Relay}}
+}
+
+// describe answers the GET and HEAD with which players ask what a URL is (RFC 9725 §4.1).
+func describe(w http.ResponseWriter, _ *http.Request) *problem {
+	w.Header().Set("Content-Type", whip.SDP)
+	w.Header().Set("Content-Length", "0")
+	return nil
+}
+
+func (s *Server) resource(r *http.Request) (resource, *problem) {
+	found, ok := s.sessions.find(r.PathValue("key"))
+	if !ok {
+		return found, refuse(http.StatusNotFound, "there is no such session; it may have ended")
+	}
+	return found, nil
+}
+
+// hangUp ends a session. Its URL is proof enough: only who made the offer was
+// told it, and a camera whose token was in the offer's URL sends none here.
+func (s *Server) hangUp(_ http.ResponseWriter, r *http.Request) *problem {
+	found, no := s.resource(r)
+	if no == nil {
+		s.endpoint.End(r.Context(), found.id, session.Refusal{Reason: session.Ended})
+	}
+	return no
+}
+
+// patch takes trickled candidates, which an ICE-lite relay has no use for, or
+// with no body renews a session's token.
+func (s *Server) patch(w http.ResponseWriter, r *http.Request) *problem {
+	found, no := s.resource(r)
+	switch {
+	case no != nil:
+		return no
+	case r.ContentLength == 0:
+		pass, no := s.door.admit(r, found.request)
+		if no != nil {
+			return no
+		}
+		s.sessions.renew(found.key, pass)
+	case mediaType(r) != "application/trickle-ice-sdpfrag":
+		return refuse(http.StatusUnsupportedMediaType, "a session takes application/trickle-ice-sdpfrag, or no body and a new token")
+	case strings.Trim(r.Header.Get("If-Match"), `"`) == "*": // RFC 9725 §4.3.3
+		return refuse(http.StatusUnprocessableEntity, "ICE cannot be restarted; make a new offer")
+	}
+	w.WriteHeader(http.StatusNoContent)
+	return nil
+}

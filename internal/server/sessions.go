@@ -1,0 +1,143 @@
+package server
+
+import (
+	"crypto/rand"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/token"
+)
+
+// resource is a session as HTTP knows it.
+type resource struct {
+	id      session.ID
+	key     string // the secret in its URL
+	request session.Request
+	pass    token.Pass
+	holder  string // whose count of sessions it is in
+	began   time.Time
+}
+
+// sessions is the relay's resources. The loop takes its lock, so nothing slow
+// happens under it.
+type sessions struct {
+	mu    sync.Mutex
+	byID  map[session.ID]*resource
+	byKey map[string]*resource
+	held  map[string]int // by holder, offers being answered included
+	gone  []resource     // since the last sweep
+	// early has the sessions that ended without being listed, since one may end
+	// between the loop's yes and the handler's add.
+	early map[session.ID]time.Time
+}
+
+func newSessions() *sessions {
+	return &sessions{
+		byID: map[session.ID]*resource{}, byKey: map[string]*resource{},
+		held: map[string]int{}, early: map[session.ID]time.Time{},
+	}
+}
+
+// reserve counts one more session for a holder, unless it is at its limit.
+// Either add or release follows.
+func (ss *sessions) reserve(holder string, limit int) bool {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	if limit > 0 && ss.held[holder] >= limit {
+		return false
+	}
+	ss.held[holder]++
+	return true
+}
+
+func (ss *sessions) release(holder string) {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	ss.uncount(holder)
+}
+
+func (ss *sessions) uncount(holder string) {
+	if ss.held[holder]--; ss.held[holder] == 0 {
+		delete(ss.held, holder)
+	}
+}
+
+// add lists a session, and returns its key.
+func (ss *sessions) add(r resource) string {
+	r.key = rand.Text()
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	if _, over := ss.early[r.id]; over {
+		ss.uncount(r.holder)
+	} else {
+		ss.byID[r.id], ss.byKey[r.key] = &r, &r
+	}
+	return r.key
+}
+
+// ended is called on the loop for every session that ends.
+func (ss *sessions) ended(id session.ID) {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	r := ss.byID[id]
+	if r == nil {
+		ss.early[id] = time.Now()
+		return
+	}
+	delete(ss.byID, id)
+	delete(ss.byKey, r.key)
+	ss.uncount(r.holder)
+	ss.gone = append(ss.gone, *r)
+}
+
+func (ss *sessions) find(key string) (resource, bool) {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	if r := ss.byKey[key]; r != nil {
+		return *r, true
+	}
+	return resource{}, false
+}
+
+func (ss *sessions) renew(key string, pass token.Pass) {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	if r := ss.byKey[key]; r != nil {
+		r.pass = pass
+	}
+}
+
+// sweep returns the sessions that are open, and those that have ended since the last sweep.
+func (ss *sessions) sweep(now time.Time) (open, gone []resource) {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	maps.DeleteFunc(ss.early, func(_ session.ID, at time.Time) bool { return now.Sub(at) > requestLimit })
+	open = slices.Grow(open, len(ss.byID))
+	for _, r := range ss.byID {
+		open = append(open, *r)
+	}
+	gone, ss.gone = ss.gone, nil
+	return open, gone
+}
+
+// expire ends the sessions whose tokens have lapsed.
+func (s *Server) expire(now time.Time) {
+	open, gone := s.sessions.sweep(now)
+	for _, r := range gone {
+		s.log.Info("session ended", r.attrs("lasted", now.Sub(r.began).Round(time.Second))...)
+	}
+	for _, r := range open {
+		if err := s.door.lapsed(r.pass, now); err != nil {
+			s.log.Info("ending a session", r.attrs("why", err)...)
+			s.endpoint.End(s.life, r.id, session.Refusal{Reason: session.Denied, Detail: err.Error()})
+		}
+	}
+}
+
+// attrs is all that a log may say of a session: neither its key nor its token.
+func (r resource) attrs(more ...any) []any {
+	return append([]any{"session", r.id, "role", verb(r.request.Role), "camera", r.request.Camera, "name", r.pass.Subject}, more...)
+}
