@@ -167,3 +167,15 @@ func (r *resolver) linkNames() string {
 	}
 	return "the links are " + strings.Join(names, ", ")
 }
+
+// ParseLink resolves one link on its own, written as it would be under links.
+// The name serves in errors, and traces are found from the working directory.
+func ParseLink(name string, text []byte, seed uint64) (Link, error) {
+	root := parse(name, text)
+	r := resolver{traces: map[string]*netem.Trace{}}
+	link := r.link(root, dice{seed})
+	if root.doc.mistake != nil {
+		return Link{}, root.doc.mistake
+	}
+	return link, nil
+}
