@@ -67,7 +67,7 @@ func (r *resolver) resolve(root node) {
 	s.Seed = *cmp.Or(r.Seed, &seed)
 	r.dice = dice{s.Seed}
 	s.Duration = root.need("duration", "5m").duration(period, 0)
-	s.Relays = root.get("relays").integer(1, 10_000, 1)
+	s.Relays = root.get("relays").integer(1, 1000, 1)
 	s.RelayCapacity = root.get("relay_capacity").integer(1, maxClients, 600)
 	s.Backbone = r.backbone(root.get("backbone"))
 

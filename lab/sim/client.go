@@ -1,0 +1,74 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/publisher"
+	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/viewer"
+	"github.com/steadycast/steadycast/lab/record"
+	"github.com/steadycast/steadycast/lab/scenario"
+	"github.com/steadycast/steadycast/lab/synthetic"
+	"github.com/steadycast/steadycast/lab/vtime"
+)
+
+// startCamera runs an encoder and a publisher on a host.
+func startCamera(h *host, spec *scenario.Camera) {
+	encoder, random := synthetic.New(spec), rand.New(rand.NewPCG(spec.Seed, 0))
+	machine := publisher.New(publisher.Config{
+		Camera: spec.Name, Codec: media.VP8, Layers: len(spec.Layers), Relays: slices.Clone(h.sim.addresses),
+		RequestKeyframe: encoder.RequestKeyframe, Rand: random,
+	}, h)
+	h.machine = machine
+	h.timer.Set(camerasStart + time.Duration(random.Int64N(int64(-camerasStart/4))))
+
+	write := func(f synthetic.Frame) {
+		h.sim.sink.Capture(f.Capture(h.index))
+		f.Captured = h.instant(f.At)
+		machine.WriteFrame(h.now(), f.Frame)
+		h.touch()
+	}
+	var shutter *vtime.Timer
+	shutter = h.Timer(func() { shutter.Set(encoder.Advance(h.Now(), write)) })
+	shutter.Set(0)
+}
+
+// startViewer has a viewer on a host join, hop, rebind and leave.
+func startViewer(h *host, spec *scenario.Viewer) {
+	if len(spec.Watches) == 0 {
+		return
+	}
+	m := h.sim
+	cameraOf := func(w scenario.Watch) string { return m.scenario.Cameras[w.Camera].Name }
+	machine := viewer.New(viewer.Config{
+		Camera: cameraOf(spec.Watches[0]), Relays: slices.Clone(m.addresses), ReportsPerSecond: spec.ReportsPerSecond,
+		Rand: rand.New(rand.NewPCG(spec.Seed, 0)),
+		Deliver: func(_ units.Instant, frame media.Frame, from viewer.Source) {
+			m.sink.Deliver(record.Delivery{
+				At: h.Now(), Viewer: h.index, Relay: m.byAddress[from.Relay].index, Session: uint64(from.Session),
+				Stamp: uint32(frame.Timestamp), Size: units.Bytes(len(frame.Data)), Digest: record.Digest(frame.Data),
+			})
+		},
+	}, h)
+	at := func(when time.Duration, f func()) { h.Post(h.Island, when, vtime.Func(f)) }
+	for i, watch := range spec.Watches {
+		at(watch.At, func() {
+			m.sink.Watch(record.Watch{At: watch.At, Viewer: h.index, Camera: watch.Camera})
+			if h.machine = machine; i > 0 {
+				machine.Hop(h.now(), cameraOf(watch))
+			}
+			h.touch()
+		})
+	}
+	for _, rebind := range spec.Rebinds {
+		at(rebind.At, func() { h.address = rebind.Address })
+	}
+	at(spec.Leave, func() {
+		m.sink.Watch(record.Watch{At: spec.Leave, Viewer: h.index, Camera: record.NoCamera})
+		machine.Close()
+		h.machine = nil
+	})
+}

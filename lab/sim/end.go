@@ -1,0 +1,177 @@
+package sim
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// The times of package transport.
+const (
+	consentEvery = 2 * time.Second
+	silenceLimit = 30 * time.Second
+	connectLimit = 10 * time.Second
+)
+
+type state uint8
+
+const (
+	unknown state = iota // to its host: a relay that has not had the offer
+	connecting
+	open
+	closed
+)
+
+// end is one host's half of a session. Both are made at Dial. Of the far one a
+// host reads only what never changes.
+type end struct {
+	state   state
+	dialled bool
+	id      session.ID
+	host    *host
+	peer    *host
+	far     *end
+	flow    uint32
+	camera  int // its number in the scenario
+	request session.Request
+
+	remote   netip.AddrPort   // at the relay: where the far end last proved to be
+	heard    time.Duration    // when last
+	refusal  *session.Refusal // at the relay: what it said to the offer
+	answered bool             // at the dialler: the relay said yes
+}
+
+// Dial implements session.Shell.
+func (h *host) Dial(address session.Address, request session.Request) session.ID {
+	r := h.sim.byAddress[address]
+	near := &end{dialled: true, host: h, peer: r.host, camera: h.sim.cameras[request.Camera], request: request}
+	near.enrol()
+	near.flow = uint32(h.index)<<16 ^ uint32(len(h.kind))<<12 ^ uint32(near.id)
+	near.far = &end{host: r.host, peer: h, far: near, flow: near.flow, camera: near.camera, request: request}
+	near.await()
+	near.connect(handshake, 0)
+	return near.id
+}
+
+// Close implements session.Shell.
+func (h *host) Close(id session.ID) {
+	if e := h.ends[id]; e != nil {
+		e.hangUp()
+	}
+}
+
+func (e *end) enrol() {
+	e.id = session.ID(len(e.host.ends))
+	e.host.ends = append(e.host.ends, e)
+}
+
+// await gives a session its time to connect.
+func (e *end) await() {
+	e.state = connecting
+	e.after(connectLimit, connecting, func() {
+		e.fail(session.Refusal{Reason: session.Unreachable, Detail: "the handshake timed out"})
+	})
+}
+
+// forget ends the session on this host, and tells nobody.
+func (e *end) forget() { e.state, e.host.ends[e.id] = closed, nil }
+
+// fail ends the session and tells the machine, unless it has ended already.
+func (e *end) fail(why session.Refusal) {
+	if e.state == connecting || e.state == open {
+		e.forget()
+		e.host.machine.Closed(e.host.now(), e.id, why)
+		e.host.touch()
+	}
+}
+
+func (e *end) transmit(p *packet) {
+	if p.flow, p.client = e.flow, e.remote; e.dialled {
+		p.client = e.host.address
+	}
+	e.host.transmit(p, e.peer)
+}
+
+// hears reports whether a datagram from a client's address is taken, as it is
+// only from the address that ICE has checked.
+func (e *end) hears(client netip.AddrPort) bool {
+	if !e.dialled && client != e.remote {
+		return false
+	}
+	e.heard = e.host.Now()
+	return true
+}
+
+// after has f called when d has passed, if the session is still in that state.
+// A frozen process notices when it wakes.
+func (e *end) after(d time.Duration, still state, f func()) {
+	e.host.After(d, func() {
+		e.host.whenAwake(func() {
+			if e.state == still {
+				f()
+			}
+		})
+	})
+}
+
+// opened tells the machine of the session, and starts checking consent (RFC 7675).
+func (e *end) opened() {
+	e.state, e.heard = open, e.host.Now()
+	e.host.machine.Opened(e.host.now(), e.id, e.terms())
+	e.host.touch()
+	e.after(consentEvery, open, e.checkConsent)
+}
+
+func (e *end) checkConsent() {
+	if e.host.Now()-e.heard > silenceLimit {
+		e.fail(session.Refusal{Reason: session.Ended, Detail: "the far end fell silent"})
+		return
+	}
+	if e.dialled {
+		e.probe()
+	}
+	e.after(consentEvery, open, e.checkConsent)
+}
+
+// probe sends one STUN request, which also proves a new address.
+func (e *end) probe() {
+	far := e.far
+	e.signal(iceCheck.request, func(client netip.AddrPort) {
+		if far.state != open {
+			return
+		}
+		if far.heard = far.host.Now(); client != far.remote {
+			far.remote = client
+			far.host.machine.(session.Server).Moved(far.host.now(), far.id, client)
+			far.host.touch()
+		}
+		far.signal(iceCheck.reply, func(netip.AddrPort) { e.heard = e.host.Now() })
+	})
+}
+
+// signal sends the far host one packet that is not RTP or RTCP.
+func (e *end) signal(size units.Bytes, effect func(client netip.AddrPort)) {
+	p := newPacket(nil, nil)
+	p.size, p.effect = size, effect
+	e.transmit(p)
+}
+
+var vp8 = session.Format{Media: 96, RTX: 97}
+
+// terms returns what an offer and its answer would agree.
+func (e *end) terms() session.Terms {
+	t := session.Terms{Remote: e.remote, Extensions: session.Extensions{TransportSeq: 1}}
+	if e.dialled {
+		t.Remote = e.peer.address
+	}
+	t.Formats[media.VP8] = vp8
+	streams := map[session.Role]int{session.Watch: 1, session.Publish: e.request.Layers, session.Pull: media.MaxLayers}
+	for i := range uint32(streams[e.request.Role]) {
+		ssrc := e.flow<<4 + 2*i + 1
+		t.Streams = append(t.Streams, session.Stream{SSRC: ssrc, RTX: ssrc + 1})
+	}
+	return t
+}

@@ -1,0 +1,163 @@
+package sim
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/wire"
+	"github.com/steadycast/steadycast/lab/record"
+	"github.com/steadycast/steadycast/lab/scenario"
+	"github.com/steadycast/steadycast/lab/vtime"
+)
+
+const (
+	// boot is what a true clock reads at time zero: far enough above zero for
+	// any offset that a scenario may give.
+	boot = units.Instant(1000 * time.Hour)
+	// turn is the least time from one Advance to the next that it asks for.
+	turn = 5 * time.Microsecond
+)
+
+// host is a computer that runs one machine. It is that machine's session.Shell.
+type host struct {
+	*vtime.Island
+	sim     *sim
+	kind    scenario.Peers // Cluster, for a relay
+	index   int            // among its kind
+	clock   scenario.Clock
+	address netip.AddrPort
+
+	machine session.Machine // nil while no process runs
+	timer   *vtime.Timer
+	ends    []*end // by ID; nil once closed
+
+	up, down route             // a client's way to any relay, and back
+	backbone []route           // a relay's way to each other one
+	cuts     []*scenario.Fault // the isolations in force
+	backlog
+}
+
+var _ session.Shell = (*host)(nil)
+
+func (m *sim) newHost(island *vtime.Island, kind scenario.Peers, index int, clock scenario.Clock) *host {
+	h := &host{Island: island, sim: m, kind: kind, index: index, clock: clock, ends: []*end{nil}}
+	h.timer = island.Timer(h.advance)
+	return h
+}
+
+// instant returns what the host's clock reads at a true time.
+func (h *host) instant(at time.Duration) units.Instant { return boot.Add(h.clock.Read(at)) }
+
+func (h *host) now() units.Instant { return h.instant(h.Now()) }
+
+// touch has Advance called, after whatever else happens at this instant.
+func (h *host) touch() { h.timer.Set(h.Now()) }
+
+func (h *host) advance() {
+	if h.machine == nil || h.freezes > 0 {
+		return
+	}
+	next := h.machine.Advance(h.now())
+	if next == units.Never {
+		h.timer.Set(vtime.Never)
+	} else {
+		h.timer.Set(max(h.clock.When(max(next, 0).Sub(boot)), h.Now()+turn))
+	}
+}
+
+// arrive takes a packet from the network.
+func (h *host) arrive(p *packet) {
+	switch {
+	case h.kind != scenario.Cluster && p.client != h.address: // one that it had before
+		p.release()
+	case h.cuts != nil && h.isCut(p.from.kind, scenario.Inbound):
+		p.release()
+	case h.freezes > 0 && !p.kernel, h.lag > 0 && p.isFeedback():
+		h.hold(p)
+	default:
+		h.take(p)
+	}
+}
+
+// take hands a packet to the process.
+func (h *host) take(p *packet) {
+	switch e := p.end; {
+	case p.effect != nil:
+		p.effect(p.client)
+	case e.state == open && e.hears(p.client):
+		h.machine.Receive(h.now(), h.instant(p.arrived), e.id, p.datagram)
+		h.touch()
+	}
+	p.release()
+}
+
+// transmit sends a packet whose size and content are set.
+func (h *host) transmit(p *packet, to *host) {
+	p.from, p.to = h, to
+	switch {
+	case h.isCut(to.kind, scenario.Outbound):
+		p.release()
+	case h.kind != scenario.Cluster:
+		p.launch(h.Island, &h.up)
+	case to.kind != scenario.Cluster:
+		p.launch(h.Island, &to.down)
+	default:
+		p.launch(h.Island, &h.backbone[to.index])
+	}
+}
+
+func (h *host) isCut(from scenario.Peers, direction scenario.Direction) bool {
+	for _, cut := range h.cuts {
+		if cut.Cuts(from, direction) {
+			return true
+		}
+	}
+	return false
+}
+
+// srtcpIndex is what SRTP adds to RTCP beyond session.Overhead.
+const srtcpIndex units.Bytes = 4
+
+// Send implements session.Sender.
+func (h *host) Send(id session.ID, head, body []byte) {
+	e := h.ends[id]
+	if e == nil || e.state != open {
+		return
+	}
+	p := newPacket(head, body)
+	p.end, p.size = e.far, units.Bytes(len(p.datagram))+session.Overhead
+	if wire.IsRTCP(p.datagram) {
+		p.size += srtcpIndex
+	} else {
+		h.tap(e, p)
+	}
+	e.transmit(p)
+}
+
+// tap records an RTP packet, as someone with the keys would see it on the wire.
+func (h *host) tap(e *end, p *packet) {
+	const padded, payloadType = 0x20, 0x7f // RFC 3550 §5.1
+	kind, stamp := record.Video, binary.BigEndian.Uint32(p.datagram[4:])
+	if p.datagram[0]&padded != 0 {
+		kind = record.Padding
+	} else if p.datagram[1]&payloadType == vp8.RTX {
+		kind = record.Repair
+	}
+	switch to := e.peer; {
+	case h.Now() < 0:
+	case to.kind == scenario.Viewers:
+		h.sim.sink.Send(record.Send{
+			At: h.Now(), Viewer: to.index, Relay: h.index, Session: uint64(e.far.id), Camera: e.camera,
+			Kind: kind, Stamp: stamp, Size: p.size,
+		})
+	default:
+		from := h.index
+		if h.kind == scenario.Cameras {
+			from = record.NoRelay
+		}
+		h.sim.sink.Carry(record.Carry{At: h.Now(), Camera: e.camera, From: from, To: to.index, Kind: kind, Stamp: stamp, Size: p.size})
+	}
+}

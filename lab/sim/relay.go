@@ -1,0 +1,107 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	relays "github.com/steadycast/steadycast/internal/relay"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/lab/record"
+	"github.com/steadycast/steadycast/lab/scenario"
+)
+
+// observeEvery is how often a relay's view of its viewers is noted.
+const observeEvery = 250 * time.Millisecond
+
+// relay is a relay's host, and the process on it.
+type relay struct {
+	*host
+	process  *relays.Relay // nil while it is dead
+	starts   uint64
+	draining bool
+}
+
+func (m *sim) addRelay(i int) {
+	// Relays' clocks count from their own boot, and run at their own speed.
+	random := rand.New(rand.NewPCG(m.scenario.Seed, uint64(i)))
+	clock := scenario.Clock{Offset: time.Duration(random.Int64N(int64(time.Hour))), DriftPPM: 40*random.Float64() - 20}
+	r := &relay{host: m.newHost(m.world.Island(relayStage), scenario.Cluster, i, clock)}
+	r.address = netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, byte(i >> 8), byte(i)}), 8189)
+	r.reader = r.Timer(r.read)
+	address := session.Address(fmt.Sprintf("https://relay-%d.example", i))
+	m.relays, m.addresses, m.byAddress[address] = append(m.relays, r), append(m.addresses, address), r
+	r.After(-r.Now(), r.observe)
+}
+
+// start starts a process that knows nothing.
+func (r *relay) start() {
+	m := r.sim
+	r.starts++
+	r.process = relays.New(r.now(), relays.Config{
+		Address: m.addresses[r.index], Peers: m.addresses, Capacity: m.scenario.RelayCapacity, Policy: m.Policy,
+		Rand: rand.New(rand.NewPCG(m.scenario.Seed, r.starts<<32|uint64(r.index))),
+	}, r.host, busClient{m.bus, r})
+	r.machine = r.process
+	r.touch()
+}
+
+// kill ends the process, and tells nobody.
+func (r *relay) kill() {
+	for _, e := range r.ends {
+		if e != nil {
+			e.forget()
+		}
+	}
+	r.process, r.machine, r.draining = nil, nil, false
+	r.backlog = backlog{reader: r.reader}
+	busClient{r.sim.bus, r}.disconnect()
+}
+
+// drain has the process hand over its work and exit.
+func (r *relay) drain() {
+	r.draining = true
+	process := r.process
+	var poll func()
+	poll = func() {
+		switch {
+		case r.process != process:
+		case r.freezes > 0 || !process.Drained():
+			r.After(10*time.Millisecond, poll)
+		default:
+			for _, e := range r.ends {
+				if e != nil {
+					e.hangUp()
+				}
+			}
+			r.kill()
+		}
+	}
+	r.whenAwake(func() {
+		process.Drain(r.now())
+		r.touch()
+		poll()
+	})
+}
+
+func (r *relay) observe() {
+	r.After(observeEvery, r.observe)
+	if r.process == nil || r.freezes > 0 {
+		return
+	}
+	milliseconds := func(ms float32) time.Duration { return time.Duration(ms * float32(time.Millisecond)) }
+	for _, v := range r.process.Viewers() {
+		e := r.ends[v.Session]
+		if e == nil {
+			continue
+		}
+		r.sim.sink.Status(record.Status{
+			At: r.Now(), Viewer: e.peer.index, Capacity: v.Capacity, Target: v.Target,
+			Trend: milliseconds(v.TrendMs), Threshold: milliseconds(v.ThresholdMs),
+		})
+		if r.sim.Observe != nil {
+			r.sim.Observe(r.Now(), e.peer.index, r.index, v)
+		}
+	}
+}

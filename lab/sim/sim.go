@@ -1,0 +1,118 @@
+// Package sim runs a scenario in virtual time, packet by packet.
+//
+// It is a shell for package session, as package transport is: the relays,
+// viewers and publishers in it are the ones that ship, and exchange real RTP
+// and RTCP over package netem's links. Only encryption, handshakes and NATS are
+// stood in for, by packets of their size that cross the same links.
+package sim
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"runtime"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/feed"
+	relays "github.com/steadycast/steadycast/internal/relay"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/lab/record"
+	"github.com/steadycast/steadycast/lab/scenario"
+	"github.com/steadycast/steadycast/lab/vtime"
+)
+
+// Options is how to run a scenario.
+type Options struct {
+	Policy feed.NewPolicy // nil, except for a baseline
+	// Workers is the most cores to use. It changes nothing but the speed. Zero
+	// picks a number that suits the scenario's size.
+	Workers int
+	// Progress, if set, is told the virtual time once every second of it.
+	Progress func(time.Duration)
+	// Observe, if set, is told what a relay thinks of each of its viewers, four
+	// times a second. It may be called from several goroutines at once.
+	Observe func(at time.Duration, viewer, relay int, state relays.ViewerState)
+}
+
+// Before time zero the cluster forms and the cameras connect, as they would
+// have long before anybody came to watch.
+const (
+	relaysStart  = -6 * time.Second
+	camerasStart = -2 * time.Second
+)
+
+// The stages of a window follow the video, so that only the way back, which
+// seldom has jitter, limits the window's length.
+const (
+	cameraStage = iota
+	relayStage
+	viewerStage
+)
+
+// sim is one run.
+type sim struct {
+	Options
+	scenario *scenario.Scenario
+	sink     record.Sink
+	world    *vtime.World
+	window   time.Duration
+
+	relays    []*relay
+	addresses []session.Address // of the relays
+	byAddress map[session.Address]*relay
+	cameras   map[string]int
+	bus       *bus
+	agenda    []appointment
+}
+
+// Run plays a scenario and tells sink what happened. The same scenario gives
+// the same events from each source, in the same order. It fails only if ctx ends.
+func Run(ctx context.Context, s *scenario.Scenario, sink record.Sink, o Options) error {
+	m := &sim{
+		Options: o, scenario: s, sink: sink, window: longestWindow,
+		world:     vtime.NewWorld(relaysStart, cmp.Or(o.Workers, workersFor(s))),
+		byAddress: map[session.Address]*relay{}, cameras: map[string]int{},
+	}
+	m.populate()
+	for now := relaysStart; now < s.Duration; now = m.world.Now() {
+		if err := ctx.Err(); err != nil {
+			return fmt.Errorf("stopped at %v of %v: %w", now, s.Duration, err)
+		}
+		m.keepAppointments()
+		second := now.Truncate(time.Second) + time.Second
+		m.world.Run(min(second, s.Duration, m.nextAppointment()), m.window)
+		if o.Progress != nil && m.world.Now() == second && second > 0 {
+			o.Progress(second)
+		}
+	}
+	return nil
+}
+
+// workersFor gives each core enough clients to outweigh the cost of waking it
+// three times a window.
+func workersFor(s *scenario.Scenario) int {
+	const clientsPerWorker = 200
+	return max(1, min(runtime.GOMAXPROCS(0), (len(s.Cameras)+len(s.Viewers))/clientsPerWorker))
+}
+
+func (m *sim) populate() {
+	s := m.scenario
+	for i := range s.Relays {
+		m.addRelay(i)
+	}
+	m.bus = newBus(m)
+	for _, r := range m.relays {
+		r.start()
+	}
+	hosts := m.lay()
+	for i := range s.Cameras {
+		m.cameras[s.Cameras[i].Name] = i
+		startCamera(hosts[i], &s.Cameras[i])
+	}
+	for i := range s.Viewers {
+		startViewer(hosts[len(s.Cameras)+i], &s.Viewers[i])
+	}
+	for i := range s.Faults {
+		m.at(s.Faults[i].At, func() { m.strike(&s.Faults[i]) })
+	}
+}

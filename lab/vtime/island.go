@@ -1,0 +1,93 @@
+package vtime
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Handler is an event.
+type Handler interface{ Handle() }
+
+// Func makes a Handler of a function.
+type Func func()
+
+// Handle implements Handler.
+func (f Func) Handle() { f() }
+
+// Island is a part of the world that runs on one goroutine at a time. Its
+// methods are for its own handlers.
+type Island struct {
+	world  *World
+	stage  int
+	now    time.Duration
+	order  uint64 // the island's number, above a count of the events that it has made
+	events events
+	timers timers
+
+	hasMail atomic.Bool
+	mu      sync.Mutex
+	mail    []event
+}
+
+const counterBits = 42
+
+// Now returns the time of the event being handled.
+func (i *Island) Now() time.Duration { return max(i.now, i.world.now) }
+
+// Feeds reports whether an event that i posts to another may be due at once.
+func (i *Island) Feeds(to *Island) bool { return i == to || i.stage < to.stage }
+
+// After has f called when d has passed.
+func (i *Island) After(d time.Duration, f func()) { i.Post(i, i.Now()+d, Func(f)) }
+
+// Post has h handled on an island, which may be i itself. Events of one instant
+// are handled in the order of the islands that posted them, and then in the
+// order of posting, which no race between goroutines can change.
+func (i *Island) Post(to *Island, at time.Duration, h Handler) {
+	i.order++
+	e := event{at, i.order, h}
+	switch {
+	case at < i.Now() || at < i.world.horizon && !i.Feeds(to):
+		panic(fmt.Sprintf("vtime: an event posted at %v for %v may be in its island's past", i.Now(), at))
+	case to == i || i.world.workers == 1:
+		to.events.push(e)
+	default:
+		to.mu.Lock()
+		if to.mail = append(to.mail, e); len(to.mail) == 1 {
+			to.hasMail.Store(true)
+		}
+		to.mu.Unlock()
+	}
+}
+
+func (i *Island) run(until time.Duration) {
+	if i.hasMail.Load() {
+		i.collect()
+	}
+	for {
+		event, timer := i.events.next(), i.timers.next()
+		switch {
+		case min(event, timer) >= until:
+			return
+		case event <= timer:
+			i.now = event
+			i.events.pop().Handle()
+		default:
+			i.now = timer
+			i.timers.fire()
+		}
+	}
+}
+
+func (i *Island) collect() {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	for _, e := range i.mail {
+		i.events.push(e)
+	}
+	clear(i.mail)
+	i.mail = i.mail[:0]
+	i.hasMail.Store(false)
+}
