@@ -15,7 +15,8 @@ import (
 // commands has a field for each subcommand, which lives in a file of its name.
 type commands struct {
 	Link  linkCommand  `cmd:"" help:"Put an emulated network link in front of any WHIP or WHEP client."`
-	Relay relayCommand `cmd:"" help:"Run a relay."`
+	Relay relayCommand `cmd:"" envprefix:"STEADYCAST_" help:"Run a relay."`
+	Watch watchCommand `cmd:"" help:"Watch a camera: print its figures, and save its video."`
 	Token tokenCommand `cmd:"" help:"Make keys, and tokens that say who may watch or publish."`
 }
 

@@ -8,14 +8,17 @@ import (
 	"os"
 
 	"github.com/steadycast/steadycast/internal/server"
+	"github.com/steadycast/steadycast/internal/settings"
 )
 
 type relayCommand struct {
+	File settings.File `name:"config" placeholder:"FILE" help:"A YAML file whose keys are the names of these flags. Flags and the environment win over it."`
+
 	server.Config `embed:""`
 
-	LogLevel  slog.Level `group:"Output" default:"info" placeholder:"LEVEL" help:"debug, info, warn or error (default: ${default})."`
-	LogFormat string     `group:"Output" default:"text" enum:"text,json" help:"text or json."`
-	Announce  bool       `group:"Output" help:"Print the addresses listened on as a line of JSON, for whoever asked for port 0."`
+	LogLevel  slog.Level `group:"Output" env:"LOG_LEVEL" default:"info" placeholder:"LEVEL" help:"debug, info, warn or error (default: ${default})."`
+	LogFormat string     `group:"Output" env:"LOG_FORMAT" default:"text" enum:"text,json" help:"text or json."`
+	Announce  bool       `group:"Output" env:"ANNOUNCE" help:"Print the addresses listened on as a line of JSON, for whoever asked for port 0."`
 }
 
 func (c *relayCommand) Run(ctx context.Context) error {

@@ -18,25 +18,25 @@ import (
 // the config file and its variable in the environment. From Go, the defaults
 // do not apply: an empty Listen or UDP is any free port on loopback.
 type Config struct {
-	Listen    string   `group:"Addresses" default:":8080" placeholder:"HOST:PORT" help:"For the pages, the API and offers (default: ${default})."`
-	URL       string   `group:"Addresses" placeholder:"URL" help:"Where clients and other relays reach --listen. It is this relay's name in a cluster."`
-	UDP       string   `group:"Addresses" default:":8189" placeholder:"HOST:PORT" help:"For video, over UDP and over TCP (default: ${default})."`
-	Advertise []string `group:"Addresses" placeholder:"IP[:PORT]" help:"Where clients reach --udp, if this relay is behind a NAT."`
-	Admin     string   `group:"Addresses" placeholder:"HOST:PORT" help:"For metrics and profiles, which ask for no token: keep it private."`
+	Listen    string   `group:"Addresses" env:"LISTEN" default:":8080" placeholder:"HOST:PORT" help:"For the pages, the API and offers (default: ${default})."`
+	URL       string   `group:"Addresses" env:"URL" placeholder:"URL" help:"Where clients and other relays reach --listen. It is this relay's name in a cluster."`
+	UDP       string   `group:"Addresses" env:"UDP" default:":8189" placeholder:"HOST:PORT" help:"For video, over UDP and over TCP (default: ${default})."`
+	Advertise []string `group:"Addresses" env:"ADVERTISE" placeholder:"IP[:PORT]" help:"Where clients reach --udp, if this relay is behind a NAT."`
+	Admin     string   `group:"Addresses" env:"ADMIN" placeholder:"HOST:PORT" help:"For metrics and profiles, which ask for no token: keep it private."`
 
-	Keys    string `group:"Access" placeholder:"FILE" help:"The public keys that tokens are checked with. Changes apply without a restart."`
-	Open    bool   `group:"Access" help:"Ask for no tokens: anybody may watch, publish and operate."`
-	TLSCert string `group:"Access" name:"tls-cert" placeholder:"FILE" help:"Serve HTTPS with this certificate chain. Renewals apply without a restart."`
-	TLSKey  string `group:"Access" name:"tls-key" placeholder:"FILE" help:"The certificate's private key."`
+	Keys    string `group:"Access" env:"KEYS" placeholder:"FILE" help:"The public keys that tokens are checked with. Changes apply without a restart."`
+	Open    bool   `group:"Access" env:"OPEN" help:"Ask for no tokens: anybody may watch, publish and operate."`
+	TLSCert string `group:"Access" env:"TLS_CERT" name:"tls-cert" placeholder:"FILE" help:"Serve HTTPS with this certificate chain. Renewals apply without a restart."`
+	TLSKey  string `group:"Access" env:"TLS_KEY" name:"tls-key" placeholder:"FILE" help:"The certificate's private key."`
 
-	Secret       token.Secret `group:"Cluster" placeholder:"TEXT" help:"What the cluster's relays know each other by, from: steadycast token secret."`
-	Peers        []string     `group:"Cluster" placeholder:"URL" help:"Other relays, to be asked directly while NATS is away."`
-	Capacity     int          `group:"Cluster" default:"600" help:"The most viewers to carry, a dead neighbour's included."`
-	BusListen    string       `group:"Cluster" placeholder:"HOST:PORT" help:"Where the embedded NATS server takes those of other relays."`
-	BusAdvertise string       `group:"Cluster" placeholder:"HOST:PORT" help:"Where they reach --bus-listen, if that differs."`
-	BusRoutes    []string     `group:"Cluster" placeholder:"HOST:PORT" help:"The --bus-listen of some other relays."`
-	NATS         []string     `group:"Cluster" name:"nats" placeholder:"URL" help:"Use these NATS servers, and embed none."`
-	NATSCreds    string       `group:"Cluster" name:"nats-creds" placeholder:"FILE" help:"The .creds file for them."`
+	Secret       token.Secret `group:"Cluster" env:"SECRET" placeholder:"TEXT" help:"What the cluster's relays know each other by, from: steadycast token secret."`
+	Peers        []string     `group:"Cluster" env:"PEERS" placeholder:"URL" help:"Other relays, to be asked directly while NATS is away."`
+	Capacity     int          `group:"Cluster" env:"CAPACITY" default:"600" help:"The most viewers to carry, a dead neighbour's included."`
+	BusListen    string       `group:"Cluster" env:"BUS_LISTEN" placeholder:"HOST:PORT" help:"Where the embedded NATS server takes those of other relays."`
+	BusAdvertise string       `group:"Cluster" env:"BUS_ADVERTISE" placeholder:"HOST:PORT" help:"Where they reach --bus-listen, if that differs."`
+	BusRoutes    []string     `group:"Cluster" env:"BUS_ROUTES" placeholder:"HOST:PORT" help:"The --bus-listen of some other relays."`
+	NATS         []string     `group:"Cluster" env:"NATS" name:"nats" placeholder:"URL" help:"Use these NATS servers, and embed none."`
+	NATSCreds    string       `group:"Cluster" env:"NATS_CREDS" name:"nats-creds" placeholder:"FILE" help:"The .creds file for them."`
 
 	Log *slog.Logger `kong:"-"` // nil discards
 	Lab Lab          `kong:"-"`

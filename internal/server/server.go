@@ -13,6 +13,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/bus"
@@ -40,11 +41,13 @@ type Server struct {
 	addrs  Addrs
 	log    *slog.Logger
 
-	endpoint *transport.Endpoint
-	relay    *relay.Relay   // to be touched only on the endpoint's loop
-	machine  session.Server // the relay, as the loop sees it
-	bus      *bus.Bus
-	peers    *whip.Dialer
+	endpoint   *transport.Endpoint
+	relay      *relay.Relay   // to be touched only on the endpoint's loop
+	machine    session.Server // the relay, as the loop sees it
+	bus        *bus.Bus
+	peers      *whip.Dialer
+	namedPeers []session.Address
+	sample     atomic.Pointer[sample]
 
 	door     *door
 	sessions *sessions
@@ -77,9 +80,8 @@ func Start(c Config) (*Server, error) {
 	return s, nil
 }
 
-func (s *Server) open() error {
-	peers, err := whip.ParseAddresses(s.config.Peers)
-	if err != nil {
+func (s *Server) open() (err error) {
+	if s.namedPeers, err = whip.ParseAddresses(s.config.Peers); err != nil {
 		return mistake("--peers: %w", err)
 	}
 	if err := s.openDoor(); err != nil {
@@ -100,8 +102,10 @@ func (s *Server) open() error {
 		s.endpoint.Release()
 		return err
 	}
-	s.runRelay(peers)
-	if err := s.servePublic(public); err != nil {
+	s.runRelay()
+	s.sample.Store(&sample{})
+	s.takeSample()
+	if err := cmp.Or(s.servePublic(public), s.serveAdmin()); err != nil {
 		return err
 	}
 	s.goroutines.Go(s.keepHouse)
@@ -151,10 +155,10 @@ func (s *Server) openBus() (err error) {
 	return nil
 }
 
-func (s *Server) runRelay(peers []session.Address) {
+func (s *Server) runRelay() {
 	build := func(shell session.Shell) session.Server {
 		s.relay = relay.New(transport.Now(), relay.Config{
-			Address: s.addrs.URL, Peers: peers, Capacity: s.config.Capacity, Policy: s.config.Lab.Policy,
+			Address: s.addrs.URL, Peers: s.namedPeers, Capacity: s.config.Capacity, Policy: s.config.Lab.Policy,
 			Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		}, shell, s.bus)
 		return s.relay
@@ -178,6 +182,7 @@ func (s *Server) keepHouse() {
 				file.reload(s.log)
 			}
 			s.expire(now)
+			s.takeSample()
 		case <-s.life.Done():
 			return
 		}

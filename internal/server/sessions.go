@@ -102,6 +102,16 @@ func (ss *sessions) find(key string) (resource, bool) {
 	return resource{}, false
 }
 
+// name returns whom a session's token was made for.
+func (ss *sessions) name(id session.ID) string {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	if r := ss.byID[id]; r != nil {
+		return r.pass.Subject
+	}
+	return ""
+}
+
 func (ss *sessions) renew(key string, pass token.Pass) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()

@@ -1,0 +1,140 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/recording"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// access is how a client command reaches the cluster.
+type access struct {
+	Relay []string `default:"http://localhost:8080" env:"STEADYCAST_RELAY" placeholder:"URL" help:"A relay of the cluster, or several (default: ${default})."`
+	Token string   `env:"STEADYCAST_TOKEN" help:"From: steadycast token."`
+}
+
+// stopped turns the reason that a client stopped into the command's error.
+func stopped(err error) error {
+	if errors.Is(err, client.ErrRefused) {
+		return badInput(err)
+	}
+	return err
+}
+
+type watchCommand struct {
+	Camera string `arg:"" optional:"" help:"The camera to watch. Without one, lists those that are live."`
+	Access access `embed:""`
+
+	Save string        `placeholder:"FILE.mkv" help:"Save the video. With -, it goes to standard output, as for: | ffplay -"`
+	For  time.Duration `placeholder:"TIME" help:"Stop after this long, and fail if no picture came."`
+}
+
+func (c *watchCommand) Run(ctx context.Context) error {
+	if c.Camera == "" {
+		return c.list(ctx)
+	}
+	if c.For > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, c.For)
+		defer cancel()
+	}
+	if c.Save == "" {
+		return c.watch(ctx, os.Stdout, func(client.Frame) {}, nil)
+	}
+	file, figures := os.Stdout, os.Stderr
+	if c.Save != "-" {
+		var err error
+		if file, err = os.Create(c.Save); err != nil {
+			return badInput(err)
+		}
+		figures = os.Stdout
+	}
+	recorder := recording.Start(file)
+	err := c.watch(ctx, figures, recorder.Add, recorder.Failed())
+	dropped, saveErr := recorder.Close()
+	if dropped > 0 {
+		fmt.Fprintf(os.Stderr, "%d frames are not in %s, which could not be written fast enough\n", dropped, c.Save)
+	}
+	return cmp.Or(saveErr, err, file.Close())
+}
+
+func (c *watchCommand) list(ctx context.Context) error {
+	names, err := client.Cameras(ctx, c.Access.Relay[0], c.Access.Token)
+	if err != nil {
+		return err
+	}
+	if len(names) == 0 {
+		fmt.Fprintln(os.Stderr, "No camera that you may watch is live.")
+	} else {
+		fmt.Println(strings.Join(names, "\n"))
+	}
+	return nil
+}
+
+func (c *watchCommand) watch(ctx context.Context, figures *os.File, keep func(client.Frame), abort <-chan struct{}) error {
+	var second tally
+	viewer, err := client.Watch(client.WatchConfig{
+		Relays: c.Access.Relay, Camera: c.Camera, Token: c.Access.Token,
+		OnFrame: func(f client.Frame) { second.add(f); keep(f) },
+	})
+	if err != nil {
+		return badInput(err)
+	}
+	defer viewer.Close()
+	fmt.Fprintf(figures, tallyFormat, "TIME", "LAYER", "FPS", "RATE", "OLDEST", "RTT", "RELAY", "WHY")
+	for tick := time.Tick(time.Second); ; {
+		select {
+		case now := <-tick:
+			fmt.Fprint(figures, second.line(now, viewer.Stats()))
+		case <-viewer.Done():
+			return stopped(viewer.Err())
+		case <-abort:
+			return nil
+		case <-ctx.Done():
+			if stats := viewer.Stats(); c.For > 0 && stats.Frames == 0 {
+				return fmt.Errorf("no picture came: %s", stats.Why)
+			}
+			return nil
+		}
+	}
+}
+
+// tally is the frames of one second.
+type tally struct {
+	mu     sync.Mutex
+	frames int
+	size   units.Bytes
+	oldest time.Duration
+}
+
+const tallyFormat = "%-8s  %-7s %3v  %9v  %6v  %6v  %-24s  %s\n"
+
+func (t *tally) add(f client.Frame) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.frames++
+	t.size += units.Bytes(len(f.Data))
+	t.oldest = max(t.oldest, time.Since(f.Captured))
+}
+
+// line returns the second's figures, and starts the next.
+func (t *tally) line(now time.Time, s client.ViewerStats) string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	layer := "STOPPED"
+	if t.frames > 0 {
+		layer = fmt.Sprint(s.Layer)
+	}
+	line := fmt.Sprintf(tallyFormat, now.Format(time.TimeOnly), layer, t.frames, t.size.Over(time.Second),
+		t.oldest.Round(time.Millisecond), s.RTT.Round(time.Millisecond), cmp.Or(s.Relay, "-"), s.Why)
+	t.frames, t.size, t.oldest = 0, 0, 0
+	return line
+}

@@ -1,0 +1,65 @@
+package recording
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/at-wat/ebml-go/webm"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+
+	"github.com/steadycast/steadycast/client"
+)
+
+// describe reads from a keyframe what a player must know before it.
+func describe(keyframe client.Frame) (webm.TrackEntry, error) {
+	if keyframe.Codec == client.H264 {
+		return describeH264(keyframe.Data)
+	}
+	const sizeAt, sizeBits = 6, 0x3fff // RFC 6386 §9.1
+	if len(keyframe.Data) < sizeAt+4 {
+		return webm.TrackEntry{}, errors.New("the first frame is too short for a VP8 keyframe")
+	}
+	size := keyframe.Data[sizeAt:]
+	return webm.TrackEntry{CodecID: "V_VP8", Video: &webm.Video{
+		PixelWidth:  uint64(binary.LittleEndian.Uint16(size) & sizeBits),
+		PixelHeight: uint64(binary.LittleEndian.Uint16(size[2:]) & sizeBits),
+	}}, nil
+}
+
+func describeH264(keyframe []byte) (webm.TrackEntry, error) {
+	var units h264.AnnexB
+	if err := units.Unmarshal(keyframe); err != nil {
+		return webm.TrackEntry{}, fmt.Errorf("the first frame: %w", err)
+	}
+	byType := map[h264.NALUType][]byte{}
+	for _, unit := range units {
+		byType[h264.NALUType(unit[0]&0x1f)] = unit
+	}
+	sps, pps := byType[h264.NALUTypeSPS], byType[h264.NALUTypePPS]
+	var parsed h264.SPS
+	if parsed.Unmarshal(sps) != nil || pps == nil {
+		return webm.TrackEntry{}, errors.New("the first frame has no SPS and PPS")
+	}
+	// An AVCDecoderConfigurationRecord (ISO 14496-15): version, profile and
+	// level, four-byte lengths, one SPS, one PPS. Later keyframes bring their own.
+	record := []byte{1, sps[1], sps[2], sps[3], 0xff, 0xe1}
+	record = append(binary.BigEndian.AppendUint16(record, uint16(len(sps))), sps...)
+	record = append(binary.BigEndian.AppendUint16(append(record, 1), uint16(len(pps))), pps...)
+	return webm.TrackEntry{
+		CodecID: "V_MPEG4/ISO/AVC", CodecPrivate: record,
+		Video: &webm.Video{PixelWidth: uint64(parsed.Width()), PixelHeight: uint64(parsed.Height())},
+	}, nil
+}
+
+// sample returns a frame as Matroska holds it: H.264 with lengths for start codes.
+func sample(f client.Frame) ([]byte, error) {
+	if f.Codec != client.H264 {
+		return f.Data, nil
+	}
+	var units h264.AnnexB
+	if err := units.Unmarshal(f.Data); err != nil {
+		return nil, fmt.Errorf("an H.264 frame: %w", err)
+	}
+	return h264.AVCC(units).Marshal()
+}

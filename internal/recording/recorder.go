@@ -1,0 +1,59 @@
+package recording
+
+import (
+	"bytes"
+	"io"
+
+	"github.com/steadycast/steadycast/client"
+)
+
+// backlog is how many frames may wait for a slow disk: ten seconds' worth.
+const backlog = 300
+
+// Recorder is a Writer that never keeps a viewer waiting.
+type Recorder struct {
+	frames  chan client.Frame
+	done    chan struct{}
+	err     error
+	broken  bool // a frame was dropped, so the rest are useless until a keyframe
+	dropped int
+}
+
+// Start starts recording to out.
+func Start(out io.Writer) *Recorder {
+	r := &Recorder{frames: make(chan client.Frame, backlog), done: make(chan struct{})}
+	go func() {
+		defer close(r.done)
+		w := NewWriter(out)
+		for f := range r.frames {
+			if r.err = w.Write(f); r.err != nil {
+				w.Flush() // what came before is still good
+				return
+			}
+		}
+		r.err = w.Flush()
+	}()
+	return r
+}
+
+// Add is a client.WatchConfig's OnFrame.
+func (r *Recorder) Add(f client.Frame) {
+	r.broken = r.broken && !f.Keyframe || len(r.frames) == backlog
+	if r.broken {
+		r.dropped++
+		return
+	}
+	f.Data = bytes.Clone(f.Data)
+	r.frames <- f
+}
+
+// Failed returns a channel that is closed if recording stops before Close, which says why.
+func (r *Recorder) Failed() <-chan struct{} { return r.done }
+
+// Close finishes the file, after the last Add. It returns how many frames the
+// disk was too slow for.
+func (r *Recorder) Close() (dropped int, err error) {
+	close(r.frames)
+	<-r.done
+	return r.dropped, r.err
+}

@@ -1,0 +1,105 @@
+// Package recording saves what a viewer gets as a Matroska file (RFC 9559),
+// which holds either codec and lets the picture's size change at any keyframe.
+package recording
+
+import (
+	"bufio"
+	"cmp"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/at-wat/ebml-go"
+	"github.com/at-wat/ebml-go/webm"
+
+	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/media"
+)
+
+// clusterLength bounds what is held back, and so what a crash loses.
+const clusterLength = time.Second
+
+// Writer writes one file, front to back, so that it may be a pipe.
+type Writer struct {
+	out     *bufio.Writer
+	last    client.Frame  // without its Data; zero before the first
+	at      time.Duration // of last, in the file
+	cluster webm.Cluster
+}
+
+// NewWriter returns a Writer. Flush must follow the last frame.
+func NewWriter(out io.Writer) *Writer { return &Writer{out: bufio.NewWriter(out)} }
+
+// Write adds a frame, and keeps its Data. The first must be a keyframe.
+func (w *Writer) Write(f client.Frame) error {
+	switch {
+	case w.last.Captured.IsZero():
+		if err := w.begin(f); err != nil {
+			return err
+		}
+	case f.Codec != w.last.Codec:
+		return fmt.Errorf("the camera changed from %v to %v, and a file holds only one", w.last.Codec, f.Codec)
+	default:
+		w.at += max(between(w.last, f), time.Millisecond)
+	}
+	if f.Keyframe || w.at-time.Duration(w.cluster.Timecode)*time.Millisecond >= clusterLength {
+		if err := w.Flush(); err != nil {
+			return err
+		}
+		w.cluster.Timecode = uint64(w.at.Milliseconds())
+	}
+	data, err := sample(f)
+	if err != nil {
+		return err
+	}
+	w.cluster.SimpleBlock = append(w.cluster.SimpleBlock, ebml.Block{
+		TrackNumber: 1, Timecode: int16(uint64(w.at.Milliseconds()) - w.cluster.Timecode), Keyframe: f.Keyframe, Data: [][]byte{data},
+	})
+	w.last, w.last.Data = f, nil
+	return nil
+}
+
+// between returns the time from one frame to the next. The camera's timestamps
+// are exact, but begin anew if it restarts; capture times are only estimates.
+func between(a, b client.Frame) time.Duration {
+	stamped, estimated := media.Timestamp(b.Timestamp).Sub(media.Timestamp(a.Timestamp)), b.Captured.Sub(a.Captured)
+	if (stamped - estimated).Abs() > media.Deadline {
+		return estimated
+	}
+	return stamped
+}
+
+// Flush writes the frames that are held back.
+func (w *Writer) Flush() error {
+	if len(w.cluster.SimpleBlock) == 0 {
+		return nil
+	}
+	err := ebml.Marshal(&struct{ Cluster webm.Cluster }{w.cluster}, w.out)
+	w.cluster.SimpleBlock = nil
+	return cmp.Or(err, w.out.Flush())
+}
+
+func (w *Writer) begin(first client.Frame) error {
+	track, err := describe(first)
+	if err != nil {
+		return err
+	}
+	track.Name, track.TrackNumber, track.TrackUID, track.TrackType = first.Camera, 1, 1, 1
+	type segment struct {
+		Info   webm.Info
+		Tracks webm.Tracks
+	}
+	return ebml.Marshal(&struct {
+		EBML    webm.EBMLHeader
+		Segment segment `ebml:",size=unknown"`
+	}{
+		webm.EBMLHeader{
+			EBMLVersion: 1, EBMLReadVersion: 1, EBMLMaxIDLength: 4, EBMLMaxSizeLength: 8,
+			DocType: "matroska", DocTypeVersion: 4, DocTypeReadVersion: 2,
+		},
+		segment{
+			webm.Info{TimecodeScale: uint64(time.Millisecond), MuxingApp: "steadycast", WritingApp: "steadycast", DateUTC: first.Captured},
+			webm.Tracks{TrackEntry: []webm.TrackEntry{track}},
+		},
+	}, w.out)
+}

@@ -1,0 +1,126 @@
+package server
+
+import (
+	"net/http"
+	"net/http/pprof"
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/steadycast/steadycast/internal/transport"
+)
+
+// serveAdmin serves what asks for no token, and so stays off the public port.
+func (s *Server) serveAdmin() error {
+	if s.config.Admin == "" {
+		return nil
+	}
+	listener, err := s.listen("--admin", s.config.Admin)
+	if err != nil {
+		return err
+	}
+	s.addrs.Admin = listener.Addr().String()
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(prometheus.CollectorFunc(s.collect), s.refusals.counts,
+		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	s.serve(listener, &http.Server{Handler: mux, ReadHeaderTimeout: requestLimit})
+	return nil
+}
+
+// collect gives every metric. No label names a camera or a viewer, so a relay
+// has the same few dozen series at any load; those are for the operator's API.
+func (s *Server) collect(out chan<- prometheus.Metric) {
+	m, latest := metrics(out), s.sample.Load()
+	m.relay(latest)
+	m.transport(latest.transport)
+
+	bus := s.bus.Stats()
+	m.gauge("bus_connected", "1 while NATS can be reached.", truth(bus.Connected))
+	m.counters("bus_messages_total", "Messages to and from NATS, by what became of them.", "fate", map[string]float64{
+		"sent": float64(bus.Sent), "heard": float64(bus.Heard), "unsent": float64(bus.Unsent), "unheard": float64(bus.Unheard),
+	})
+}
+
+func (m metrics) relay(latest *sample) {
+	state, counts := latest.snapshot, latest.snapshot.Counts
+	m.gauge("ready", "1 if the relay takes new sessions.", truth(state.Ready))
+	m.gauge("isolated", "1 if the relay knows of others and hears none.", truth(state.Isolated))
+	m.gauge("peers", "Other relays that this one hears.", float64(len(state.Peers)))
+	m.gauge("capacity_viewers", "The most viewers that the relay carries.", float64(state.Capacity))
+	m.gauge("standbys", "Viewers connected in case their own relay fails.", float64(state.Standbys))
+	m.gauge("cameras", "Cameras that publish to this relay.", float64(state.Cameras))
+	m.gauge("lag_seconds", "How far behind the relay's loop has lately been.", state.Lag.Seconds())
+	m.gauge("sample_timestamp_seconds", "When the loop last answered. The other figures are as of then.", float64(latest.at.UnixMilli())/1000)
+
+	onLayer, stopped := latest.viewers.Tally()
+	viewers := map[string]float64{"none": float64(stopped)}
+	for layer, n := range onLayer {
+		viewers[strconv.Itoa(layer)] = float64(n)
+	}
+	m.family(prometheus.GaugeValue, "viewers", "Viewers, by the layer that they are sent.", "layer", viewers)
+
+	m.counters("offers_total", "Offers with a good token, by the relay's answer.", "answer", map[string]float64{
+		"admitted": float64(counts.Admitted), "redirected": float64(counts.Redirected), "refused": float64(counts.Refused),
+	})
+	m.counters("feed_bytes_total", "Bytes sent to viewers, by what for.", "kind", map[string]float64{
+		"video": float64(counts.Feeds.Video), "repair": float64(counts.Feeds.Repair), "padding": float64(counts.Feeds.Padding),
+	})
+	m.counter("late_frames_total", "Frames not sent to a viewer, since they could not have come in time.", float64(counts.Feeds.LateFrames))
+	m.counter("keyframe_requests_total", "Keyframes asked of cameras, after merging and rationing.", float64(counts.KeyframeRequests))
+	m.counter("stalls_total", "Times that the relay found itself behind.", float64(counts.Stalls))
+	m.counter("bad_messages_total", "Reports and messages that made no sense.", float64(counts.BadMessages+counts.Feeds.BadReports))
+}
+
+func (m metrics) transport(t transport.Stats) {
+	m.family(prometheus.GaugeValue, "sessions", "WebRTC sessions.", "state", map[string]float64{
+		"open": float64(t.Open), "handshaking": float64(t.Handshaking),
+	})
+	m.counters("packets_total", "Datagrams.", "direction", map[string]float64{"in": float64(t.PacketsIn), "out": float64(t.PacketsOut)})
+	m.counters("bytes_total", "Bytes in datagrams.", "direction", map[string]float64{"in": float64(t.BytesIn), "out": float64(t.BytesOut)})
+	dropped := map[string]float64{}
+	for reason, n := range t.Dropped {
+		dropped[transport.Drop(reason).String()] = float64(n)
+	}
+	m.counters("dropped_packets_total", "Datagrams that went no further, by reason.", "reason", dropped)
+	m.counter("failed_handshakes_total", "Sessions that were accepted and never connected.", float64(t.FailedHandshakes))
+	m.counter("loop_busy_seconds_total", "Time that the relay's one loop has worked. It is full at 1 a second.", t.Busy.Seconds())
+}
+
+type metrics chan<- prometheus.Metric
+
+func (m metrics) gauge(name, help string, value float64) {
+	m <- prometheus.MustNewConstMetric(describeMetric(name, help), prometheus.GaugeValue, value)
+}
+
+func (m metrics) counter(name, help string, value float64) {
+	m <- prometheus.MustNewConstMetric(describeMetric(name, help), prometheus.CounterValue, value)
+}
+
+func (m metrics) counters(name, help, label string, values map[string]float64) {
+	m.family(prometheus.CounterValue, name, help, label, values)
+}
+
+func (m metrics) family(kind prometheus.ValueType, name, help, label string, values map[string]float64) {
+	description := describeMetric(name, help, label)
+	for labelled, value := range values {
+		m <- prometheus.MustNewConstMetric(description, kind, value, labelled)
+	}
+}
+
+func describeMetric(name, help string, labels ...string) *prometheus.Desc {
+	return prometheus.NewDesc("steadycast_"+name, help, labels, nil)
+}
+
+func truth(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}

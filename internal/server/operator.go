@@ -1,0 +1,174 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/overview"
+	"github.com/steadycast/steadycast/internal/relay"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/transport"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// peerPatience is how long an operator waits for a relay that may be dead.
+	peerPatience           = time.Second
+	usualLimit, mostListed = 20, 1000
+)
+
+// sample is the relay's state as of the last second. Operators and Prometheus
+// read this, so that however often they ask, the loop is asked once a second.
+type sample struct {
+	at        time.Time
+	snapshot  relay.Snapshot
+	transport transport.Stats
+	viewers   overview.Viewers
+	busy      float64
+}
+
+func (s *Server) takeSample() {
+	last, next := s.sample.Load(), &sample{}
+	var viewers []relay.ViewerState
+	if s.endpoint.Do(s.life, func(now units.Instant) { next.snapshot, viewers = s.relay.Snapshot(now), s.relay.Viewers() }) != nil {
+		return
+	}
+	next.at, next.transport = time.Now(), s.endpoint.Stats()
+	next.viewers = last.viewers.Next(next.at, s.addrs.URL, viewers, s.sessions.name)
+	next.busy = min(1, (next.transport.Busy-last.transport.Busy).Seconds()/next.at.Sub(last.at).Seconds())
+	s.sample.Store(next)
+}
+
+func (sm *sample) report(f overview.Filter) overview.Report {
+	return overview.Report{
+		Relay: overview.Relay{
+			Load: sm.snapshot.Load, Isolated: sm.snapshot.Isolated, LagMs: sm.snapshot.Lag.Seconds() * 1000, Busy: sm.busy,
+		},
+		Sources: sm.snapshot.Sources, Uplinks: sm.viewers.Uplinks(), Worst: sm.viewers.Worst(f),
+	}
+}
+
+// query answers from the parameters of a request that has been let in.
+type query func(ctx context.Context, parameters url.Values) (any, *problem)
+
+func (q query) serve(w http.ResponseWriter, r *http.Request) *problem {
+	parameters := r.URL.Query()
+	parameters.Del("token") // they may be passed on to a peer
+	answer, no := q(r.Context(), parameters)
+	if no == nil {
+		reply(w, http.StatusOK, answer)
+	}
+	return no
+}
+
+func (s *Server) forOperators(q query) handler {
+	return func(w http.ResponseWriter, r *http.Request) *problem {
+		switch pass, no := s.door.check(r); {
+		case no != nil:
+			return no
+		case !pass.Operate:
+			return refuse(http.StatusForbidden, "this token is not an operator's; ask for one made with --operate")
+		default:
+			return q.serve(w, r)
+		}
+	}
+}
+
+func (s *Server) forPeers(q query) handler {
+	return func(w http.ResponseWriter, r *http.Request) *problem {
+		if no := s.door.checkPeer(r, reportScope); no != nil {
+			return no
+		}
+		return q.serve(w, r)
+	}
+}
+
+func filterOf(parameters url.Values) overview.Filter {
+	limit, err := strconv.Atoi(parameters.Get("limit"))
+	if err != nil || limit < 0 {
+		limit = usualLimit
+	}
+	return overview.Filter{Camera: parameters.Get("camera"), Name: parameters.Get("name"), Limit: min(limit, mostListed)}
+}
+
+func (s *Server) ownReport(_ context.Context, parameters url.Values) (any, *problem) {
+	return s.sample.Load().report(filterOf(parameters)), nil
+}
+
+func (s *Server) cluster(ctx context.Context, parameters url.Values) (any, *problem) {
+	return s.gather(ctx, parameters), nil
+}
+
+func (s *Server) viewers(ctx context.Context, parameters url.Values) (any, *problem) {
+	return map[string]any{"viewers": s.gather(ctx, parameters).Worst}, nil
+}
+
+// gather asks every relay, over HTTP and only now: what operators want costs
+// nothing while none is looking, and can be had while NATS is away.
+func (s *Server) gather(ctx context.Context, parameters url.Values) overview.Cluster {
+	own, filter := s.sample.Load(), filterOf(parameters)
+	peers := s.knownPeers()
+	reports := make([]overview.Report, len(peers))
+	var asking sync.WaitGroup
+	for i, peer := range peers {
+		asking.Go(func() {
+			if err := s.askPeer(ctx, peer.Address, "/peer/report", parameters, &reports[i]); err != nil {
+				reports[i] = overview.Report{Relay: overview.Relay{Load: peer, Error: err.Error()}}
+			}
+		})
+	}
+	asking.Wait()
+	return overview.Merge(append(reports, own.report(filter)), filter.Limit)
+}
+
+// knownPeers returns the relays that are heard, and those that were named at
+// the start, whose silence an operator will want to see.
+func (s *Server) knownPeers() []relay.Load {
+	peers := slices.Clone(s.sample.Load().snapshot.Peers)
+	for _, named := range s.namedPeers {
+		if named != s.addrs.URL && !lists(peers, named) {
+			peers = append(peers, relay.Load{Address: named})
+		}
+	}
+	return peers
+}
+
+func lists(peers []relay.Load, address session.Address) bool {
+	return slices.ContainsFunc(peers, func(l relay.Load) bool { return l.Address == address })
+}
+
+func (s *Server) askPeer(ctx context.Context, peer session.Address, path string, parameters url.Values, into any) error {
+	ctx, cancel := context.WithTimeout(ctx, peerPatience)
+	defer cancel()
+	return s.peers.Get(ctx, peer, fmt.Sprintf("%s?%s", path, parameters.Encode()), s.config.Secret.Credential(reportScope, time.Now()), into)
+}
+
+func (s *Server) ownViewer(_ context.Context, parameters url.Values) (any, *problem) {
+	id, _ := strconv.ParseUint(parameters.Get("session"), 10, 64)
+	viewer, ok := s.sample.Load().viewers.One(session.ID(id))
+	if !ok {
+		return nil, refuse(http.StatusNotFound, "that relay has no such viewer; they may have left, or moved to another")
+	}
+	return viewer, nil
+}
+
+func (s *Server) viewer(ctx context.Context, parameters url.Values) (any, *problem) {
+	on := session.Address(parameters.Get("relay"))
+	if on == s.addrs.URL {
+		return s.ownViewer(ctx, parameters)
+	}
+	if !lists(s.knownPeers(), on) { // or the cluster's credential would go wherever an operator said
+		return nil, refuse(http.StatusNotFound, "no such relay is known; give relay= an address from /api/cluster")
+	}
+	var viewer overview.Viewer
+	if err := s.askPeer(ctx, on, "/peer/viewer", parameters, &viewer); err != nil {
+		return nil, refuse(http.StatusNotFound, "%v", err)
+	}
+	return viewer, nil
+}

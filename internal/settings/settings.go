@@ -1,0 +1,118 @@
+// Package settings gives a command's flags their values from a YAML file, whose
+// keys are the flags' names. So a setting has one name, one type and one help
+// text. A flag wins over the environment, and that over the file.
+package settings
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/alecthomas/kong"
+	"github.com/goccy/go-yaml"
+	"github.com/goccy/go-yaml/ast"
+	"github.com/goccy/go-yaml/parser"
+)
+
+// File is the type of the flag that names the file.
+type File string
+
+// BeforeResolve is called by kong once the command line has been read.
+func (File) BeforeResolve(ctx *kong.Context, path *kong.Path) error {
+	name := string(ctx.FlagValue(path.Flag).(File))
+	text, err := os.ReadFile(name)
+	if err != nil {
+		return err
+	}
+	flags := slices.DeleteFunc(slices.Clone(ctx.Selected().Flags), func(f *kong.Flag) bool { return f == path.Flag })
+	values, err := parse(text, flags)
+	if err != nil {
+		return fmt.Errorf("%s:%w", name, err)
+	}
+	ctx.AddResolver(kong.ResolverFunc(func(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
+		if slices.ContainsFunc(flag.Envs, func(name string) bool { return os.Getenv(name) != "" }) {
+			return nil, nil
+		}
+		return values[flag], nil
+	}))
+	return nil
+}
+
+// parse returns the file's value for each flag that it has one for. Its errors
+// begin with a line number.
+func parse(text []byte, flags []*kong.Flag) (map[*kong.Flag]any, error) {
+	file, err := parser.ParseBytes(text, 0)
+	if syntax, ok := errors.AsType[yaml.Error](err); ok && syntax.GetToken() != nil {
+		return nil, fmt.Errorf("%d: %s", syntax.GetToken().Position.Line, syntax.GetMessage())
+	} else if err != nil {
+		return nil, fmt.Errorf("1: %w", err)
+	}
+	values := map[*kong.Flag]any{}
+	for _, document := range file.Docs {
+		if document.Body == nil {
+			continue
+		}
+		mapping, ok := document.Body.(*ast.MappingNode)
+		if !ok {
+			return nil, fmt.Errorf("%d: this is not a setting; write them as in \"capacity: 600\"", document.Body.GetToken().Position.Line)
+		}
+		for _, entry := range mapping.Values {
+			key := entry.Key.GetToken()
+			i := slices.IndexFunc(flags, func(f *kong.Flag) bool { return f.Name == key.Value })
+			if i < 0 {
+				return nil, fmt.Errorf("%d: there is no setting %q; did you mean %s?", key.Position.Line, key.Value, nearest(key.Value, flags))
+			}
+			if values[flags[i]], err = valueFor(flags[i], entry.Value); err != nil {
+				return nil, fmt.Errorf("%d: %s: %w", key.Position.Line, key.Value, err)
+			}
+		}
+	}
+	return values, nil
+}
+
+// valueFor returns a node as it would be written on the command line, having
+// tried it on the flag's own parser while the line is still known.
+func valueFor(flag *kong.Flag, node ast.Node) (any, error) {
+	items := []ast.Node{node}
+	if list, ok := node.(*ast.SequenceNode); ok && flag.IsSlice() {
+		items = list.Values
+	}
+	if len(items) == 0 || node.Type() == ast.NullType {
+		return nil, nil
+	}
+	var words []string
+	for _, item := range items {
+		if _, ok := item.(ast.ScalarNode); !ok {
+			return nil, errors.New("this takes plain values; put quotes round one that has brackets or a colon and a space in it")
+		}
+		words = append(words, item.GetToken().Value)
+	}
+	value := kong.JoinEscaped(words, flag.Tag.Sep)
+	scanner := kong.ScanFromTokens(kong.Token{Type: kong.FlagValueToken, Value: value})
+	if err := flag.Mapper.Decode(&kong.DecodeContext{Value: flag.Value, Scan: scanner}, reflect.New(flag.Target.Type()).Elem()); err != nil {
+		return nil, err
+	}
+	if flag.Enum != "" && !flag.EnumMap()[value] {
+		return nil, fmt.Errorf("%q is not one of %s", value, strings.Join(flag.EnumSlice(), ", "))
+	}
+	return value, nil
+}
+
+// nearest returns the name with the fewest pairs of letters that only it or key has.
+func nearest(key string, flags []*kong.Flag) string {
+	key = strings.ToLower(strings.ReplaceAll(key, "_", "-"))
+	missing := func(from, in string) (n int) {
+		from, in = " "+from+" ", " "+in+" "
+		for i := range len(from) - 1 {
+			if !strings.Contains(in, from[i:i+2]) {
+				n++
+			}
+		}
+		return n
+	}
+	distance := func(f *kong.Flag) int { return missing(key, f.Name) + missing(f.Name, key) }
+	return slices.MinFunc(flags, func(a, b *kong.Flag) int { return distance(a) - distance(b) }).Name
+}
