@@ -1,0 +1,44 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/steadycast/steadycast/lab/record"
+	"github.com/steadycast/steadycast/lab/report"
+)
+
+type checkCommand struct {
+	Records []string `arg:"" name:"record" help:"The record of a run, or one from each machine that took part."`
+	Out     string   `placeholder:"DIR" help:"Where to write report.html and report.json."`
+}
+
+func (c *checkCommand) Run(ctx context.Context) error {
+	reader, err := record.Open(c.Records...)
+	if err != nil {
+		return badInput(err)
+	}
+	defer reader.Close()
+	judge, err := report.Begin(reader.Scenario, report.Options{Dir: c.Out, Title: "from its record"})
+	if err != nil {
+		return badInput(err)
+	}
+	told := time.Now()
+	progress := func(at time.Duration) {
+		if time.Since(told) >= 5*time.Second {
+			told = time.Now()
+			fmt.Fprintf(os.Stderr, "checked %s of %s\n", at, reader.Scenario.Duration)
+		}
+	}
+	if err := reader.Replay(ctx, judge, progress); err != nil {
+		return badInput(err)
+	}
+	verdict, err := judge.Finish()
+	if err != nil {
+		return err
+	}
+	verdict.Summary(os.Stdout)
+	return verdict.Err()
+}

@@ -1,0 +1,235 @@
+// Package check judges a run by the promises of docs/promises.md.
+//
+// It knows the scenario and the record, and nothing else: it shares no logic
+// with the system, and believes nothing that the system says of itself.
+//
+// It works in three stages. While events stream by, each frame is judged alone
+// and each viewer's history is boiled down to a few runs (viewer.go, wire.go,
+// camera.go). At the end, the scenario is turned into sets of times: feasible,
+// steady, below target, forbidden (link.go, share.go, path.go, terms.go). Each
+// promise is then a comparison of those sets with what the viewer saw.
+package check
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+
+	"github.com/steadycast/steadycast/lab/record"
+	"github.com/steadycast/steadycast/lab/scenario"
+)
+
+// Result is the verdict on a run. As JSON it is report.json.
+type Result struct {
+	Scenario string  `json:"scenario"`
+	Seed     uint64  `json:"seed"`
+	Seconds  float64 `json:"duration_s"`
+	Relays   int     `json:"relays"`
+	Cameras  int     `json:"cameras"`
+	Figures
+	Groups      map[string]Figures `json:"groups"`
+	SharedLinks []SharedLink       `json:"shared_links"`
+
+	GroupOrder []string   `json:"-"` // as in the scenario
+	Faults     []Fault    `json:"-"`
+	Worst      []Timeline `json:"-"`
+}
+
+// Broken returns the promises that did not hold.
+func (f *Figures) Broken() (broken []Promise) {
+	for p := range Promises {
+		if f.Promises[p.String()].Violations > 0 {
+			broken = append(broken, p)
+		}
+	}
+	return broken
+}
+
+// Held reports whether every promise held.
+func (f *Figures) Held() bool { return len(f.Broken()) == 0 }
+
+// Checker is a record.Sink that judges what it is given. Events must name
+// cameras, viewers and layers that the scenario has.
+type Checker struct {
+	scenario *scenario.Scenario
+	queues   []*link // the links whose queue is shared
+	cameras  []*camera
+	viewers  []*viewer
+
+	mu     sync.Mutex
+	faults []record.Fault
+}
+
+// New returns a Checker for one run of s.
+func New(s *scenario.Scenario) *Checker {
+	c := &Checker{scenario: s}
+	links := make([]*link, len(s.Links))
+	inParallel(len(links), func(i int) { links[i] = newLink(&s.Links[i], s.Duration) })
+	c.queues = slices.DeleteFunc(slices.Clone(links), func(l *link) bool { return !l.queue })
+	pathOf := func(client *scenario.Client) (p path) {
+		for _, i := range client.Path {
+			p = append(p, links[i])
+		}
+		return p
+	}
+	for i := range s.Cameras {
+		c.cameras = append(c.cameras, newCamera(&s.Cameras[i], pathOf(&s.Cameras[i].Client)))
+	}
+	for i := range s.Viewers {
+		v := &s.Viewers[i]
+		c.viewers = append(c.viewers, &viewer{Viewer: v, path: pathOf(&v.Client), plot: newPlot(s.Duration, len(s.Viewers))})
+	}
+	return c
+}
+
+// Capture implements record.Sink.
+func (c *Checker) Capture(e record.Capture) { c.cameras[e.Camera].capture(e) }
+
+// Carry implements record.Sink.
+func (c *Checker) Carry(e record.Carry) { c.cameras[e.Camera].carry(e) }
+
+// Send implements record.Sink.
+func (c *Checker) Send(e record.Send) {
+	v := c.viewers[e.Viewer]
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.wire.send(&e, c.cameras[e.Camera])
+}
+
+// Watch implements record.Sink.
+func (c *Checker) Watch(e record.Watch) {
+	var asked *camera
+	if e.Camera != record.NoCamera {
+		asked = c.cameras[e.Camera]
+	}
+	v := c.viewers[e.Viewer]
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.request(e.At, asked)
+}
+
+// Deliver implements record.Sink.
+func (c *Checker) Deliver(e record.Delivery) {
+	v := c.viewers[e.Viewer]
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.deliver(e)
+}
+
+// Status implements record.Sink.
+func (c *Checker) Status(e record.Status) {
+	v := c.viewers[e.Viewer]
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.plot.status(e)
+}
+
+// Fault implements record.Sink.
+func (c *Checker) Fault(e record.Fault) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.faults = append(c.faults, e)
+}
+
+// Finish gives the verdict. Call it once, after the last event.
+func (c *Checker) Finish() *Result {
+	end, faults := c.scenario.Duration, pairFaults(c.faults)
+	c.workOutTerms()
+
+	// What a shared queue forbids depends on everyone's layers, and whether a
+	// long gap is a freeze depends on what is forbidden. So look twice.
+	inParallel(len(c.viewers), func(i int) { c.viewers[i].workOutPicture(faults) })
+	inParallel(len(c.queues), func(i int) { c.queues[i].weigh(end) })
+	scores := make([]score, len(c.viewers))
+	inParallel(len(c.viewers), func(i int) {
+		v := c.viewers[i]
+		v.addCrowding()
+		v.picture = picture{}
+		v.workOutPicture(faults)
+		scores[i] = v.judge(faults)
+	})
+
+	r := &Result{
+		Scenario: c.scenario.Name, Seed: c.scenario.Seed, Seconds: end.Seconds(),
+		Relays: c.scenario.Relays, Cameras: len(c.cameras), SharedLinks: []SharedLink{}, Faults: faults.all,
+	}
+	for _, q := range c.queues {
+		if len(q.viewers) > 0 {
+			r.SharedLinks = append(r.SharedLinks, q.judge(end))
+		}
+	}
+	for _, v := range c.viewers {
+		v.sign()
+	}
+	for _, cam := range c.cameras {
+		cam.stale.judge(&cam.tallies[Fresh], faults)
+		for _, t := range cam.tallies {
+			for i := range t.Examples {
+				t.Examples[i].Camera = cam.Name
+			}
+		}
+	}
+	r.Figures, r.Worst = sumUp(scores, c.cameras), worstOf(scores, faults)
+	r.GroupOrder, r.Groups = byGroup(scores)
+	return r
+}
+
+// workOutTerms turns the scenario into what is asked for each viewer.
+func (c *Checker) workOutTerms() {
+	end := c.scenario.Duration
+	for _, cam := range c.cameras {
+		cam.sortHops()
+		cam.path.claim(Span{0, end}, nil)
+	}
+	for _, v := range c.viewers {
+		v.endWatches(c.cameras)
+		v.wire.sortStints()
+		if n := len(v.watches); n > 0 {
+			v.wire.close(v.watches[n-1].To)
+			v.path.claim(Span{v.watches[0].From, v.watches[n-1].To}, v)
+		}
+	}
+	divide(c.queues, end)
+	lossyBackbone := c.scenario.Relays > 1 && c.scenario.Backbone.Loss.Rate > 0
+	inParallel(len(c.cameras), func(i int) { c.cameras[i].workOutTerms(end) })
+	inParallel(len(c.viewers), func(i int) { c.viewers[i].workOutTerms(lossyBackbone) })
+}
+
+// byGroup sums up each group of viewers, with the cameras that it watched.
+func byGroup(scores []score) (order []string, figures map[string]Figures) {
+	members := map[string][]score{}
+	for _, s := range scores {
+		if members[s.viewer.Group] == nil {
+			order = append(order, s.viewer.Group)
+		}
+		members[s.viewer.Group] = append(members[s.viewer.Group], s)
+	}
+	figures = map[string]Figures{}
+	for _, group := range order {
+		var cameras []*camera
+		seen := map[*camera]bool{}
+		for _, s := range members[group] {
+			for _, w := range s.viewer.watches {
+				if !seen[w.camera] {
+					seen[w.camera], cameras = true, append(cameras, w.camera)
+				}
+			}
+		}
+		figures[group] = sumUp(members[group], cameras)
+	}
+	return order, figures
+}
+
+// inParallel calls do with every number below n, on all cores.
+func inParallel(n int, do func(i int)) {
+	var wg sync.WaitGroup
+	workers := runtime.GOMAXPROCS(0)
+	for first := range workers {
+		wg.Go(func() {
+			for i := first; i < n; i += workers {
+				do(i)
+			}
+		})
+	}
+	wg.Wait()
+}

@@ -1,0 +1,183 @@
+package check
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	failoverLimit = 3 * time.Second  // from a fault to a keyframe
+	recovered     = time.Second      // unfrozen after that keyframe
+	grace         = 10 * time.Second // from a fault or a hop to being on target
+	proven        = 2 * time.Second  // unfrozen on a layer, before one may restart on it
+)
+
+// failover is one interruption by relay faults: the freezes from the first
+// until the picture has lasted a second.
+type failover struct {
+	faults  []Fault // the first, and each that restarted the clock
+	freezes []*freeze
+}
+
+func (f *failover) clock() Fault  { return f.faults[len(f.faults)-1] }
+func (f *failover) last() *freeze { return f.freezes[len(f.freezes)-1] }
+
+// findFailovers lays each freeze at the door of a relay fault, if one is to blame.
+func (v *viewer) findFailovers(faults *faults) {
+	for i := range v.freezes {
+		fz := &v.freezes[i]
+		n, from := len(v.failovers), fz.From
+		if n == 0 || v.failovers[n-1].last().watch != fz.watch || fz.From >= v.failovers[n-1].last().To+recovered {
+			cause, found := v.causeOf(fz.Span, fz.watch, faults)
+			if !found {
+				continue
+			}
+			v.failovers = append(v.failovers, failover{faults: []Fault{cause}})
+			if cause.From > fz.From+fz.limit {
+				from = cause.From // it was frozen already, and that much is its own doing
+			}
+		}
+		fo := &v.failovers[len(v.failovers)-1]
+		fo.freezes = append(fo.freezes, fz)
+		v.blamed.add(from, fz.To)
+		for _, f := range faults.breaking {
+			again := slices.ContainsFunc(fo.faults, func(old Fault) bool { return old.Relay == f.Relay && old.has(f.From) })
+			if f.From > fo.clock().From && f.From < fz.To && !again && v.crosses(f.Relay, f.From) && !v.late(fo, f.From) {
+				fo.faults = append(fo.faults, f)
+			}
+		}
+	}
+	var regaining Times
+	for _, fo := range v.failovers {
+		regaining = append(regaining, Span{fo.faults[0].From, fo.clock().From + grace + fo.last().watch.camera.keyframeWait()})
+	}
+	for before, after := range v.moves {
+		w := &v.watches[after.watch]
+		if cause, found := v.causeOf(Span{before.last.delivered, after.first.delivered}, w, faults); found {
+			regaining = append(regaining, Span{cause.From, cause.From + grace + w.camera.keyframeWait()})
+		}
+	}
+	v.regaining = union(regaining)
+}
+
+// moves yields the runs on either side of each change of relay within a watch.
+func (v *viewer) moves(yield func(before, after *run) bool) {
+	for i := 1; i < len(v.runs); i++ {
+		before, after := &v.runs[i-1], &v.runs[i]
+		if before.watch == after.watch && before.source.relay != after.source.relay && !yield(before, after) {
+			return
+		}
+	}
+}
+
+// causeOf returns the first kill, pause or cut on the viewer's path that can
+// have caused a gap. A one-way cut stops the picture only when a lease runs
+// out, so the gap may start well after the fault.
+func (v *viewer) causeOf(gap Span, w *watch, faults *faults) (Fault, bool) {
+	for _, f := range faults.breaking {
+		if f.From >= gap.To || gap.From >= min(f.From+failoverLimit, f.To+recovered) {
+			continue
+		}
+		if w.has(f.From) && v.crosses(f.Relay, f.From) || f.has(gap.From) && v.crosses(f.Relay, gap.From) {
+			return f, true
+		}
+	}
+	return Fault{}, false
+}
+
+// late reports whether, by until, a failover had left a feasible viewer frozen
+// for too long. One who joins or becomes feasible meanwhile has its usual 2 s.
+func (v *viewer) late(fo *failover, until time.Duration) bool {
+	w := fo.last().watch
+	for _, feasible := range v.feasible.within(w.From, w.To) {
+		due := max(fo.clock().From+failoverLimit, feasible.From+pictureLimit) + w.camera.keyframeWait()
+		for _, fz := range fo.freezes {
+			if end := min(fz.To, feasible.To, until); end > due && end > fz.From+fz.limit {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// judgeFailovers holds failover's time limits, and returns how long each took.
+func (v *viewer) judgeFailovers() (took []time.Duration) {
+	tally := &v.tallies[Failover]
+	onTarget := v.onLayer(func(layer int) Times { return v.belowHeld[layer] })
+	for i := range v.failovers {
+		fo := &v.failovers[i]
+		fault, last := fo.clock(), fo.last()
+		late := v.late(fo, forever)
+		if late || last.after != nil && v.feasible.covers(fault.From, last.To) {
+			took = append(took, last.To-fault.From)
+		}
+		if len(v.feasible.within(fault.From, last.To)) == 0 {
+			continue
+		}
+		tally.Checked++
+		due := fault.From + grace + last.watch.camera.keyframeWait()
+		interrupted := due > last.watch.To || !v.feasible.covers(fault.From, due) ||
+			i+1 < len(v.failovers) && v.failovers[i+1].faults[0] != fo.faults[0] && v.failovers[i+1].faults[0].From < due
+		switch {
+		case late && last.after == nil:
+			tally.fail(fault.From, "never had a picture again after the %s", fault)
+		case late:
+			tally.fail(fault.From, "had no lasting picture until %s after the %s", brief(last.To-fault.From), fault)
+		case !interrupted && len(onTarget.within(last.To, due+1)) == 0:
+			tally.fail(due, "was on %s, with layer %d its target, %s after the %s",
+				layerName(v.layers.At(due)), v.target.At(due), brief(due-fault.From), fault)
+		}
+	}
+	return took
+}
+
+// judgeRestarts holds safe_restart. It applies to every picture that a fault
+// had stopped, and to every change of relay but a drain's seamless one.
+func (v *viewer) judgeRestarts(faults *faults) {
+	judged := map[*run]bool{}
+	for _, fo := range v.failovers {
+		for i, fz := range fo.freezes {
+			if fz.before == nil || fz.after == nil || fz.resumes() || i > 0 && fz.before.source == fz.after.source {
+				continue
+			}
+			atFault := fz.before
+			if r := v.runAt(fo.faults[0].From); r != nil {
+				atFault = r
+			}
+			judged[fz.after] = true
+			v.judgeRestart(fz.after, atFault.layer)
+		}
+	}
+	for before, after := range v.moves {
+		gap := Span{before.last.delivered, after.first.delivered}
+		if judged[after] || faults.draining(before.source.relay, gap.From) && gap.Length() <= freezeLimit {
+			continue
+		}
+		v.judgeRestart(after, before.layer)
+	}
+}
+
+// resumes reports whether the same session went on with the very next frame:
+// the picture was held up, and nothing restarted.
+func (f *freeze) resumes() bool {
+	return f.before.source == f.after.source && f.before.layer == f.after.layer && f.after.first.number == f.before.last.number+1
+}
+
+func (v *viewer) judgeRestart(first *run, atFault int) {
+	tally, at := &v.tallies[SafeRestart], first.first.delivered
+	tally.Checked++
+	lasted := base
+	for span, layer := range v.layers.Spans(at) {
+		if layer != NoPicture && span.Length() >= proven {
+			lasted = layer
+		}
+	}
+	switch {
+	case first.layer > lasted:
+		tally.fail(at, "restarted on layer %d, though layer %d was the last to run for 2 s", first.layer, lasted)
+	case first.layer > atFault:
+		tally.fail(at, "restarted on layer %d, though it was on layer %d at the fault", first.layer, atFault)
+	case v.steady.has(at) && v.forbidden[first.layer].has(at):
+		tally.fail(at, "restarted on layer %d, which its link forbids", first.layer)
+	}
+}

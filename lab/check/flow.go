@@ -1,0 +1,102 @@
+package check
+
+import "time"
+
+// unexcused returns the time in which base_flows has a say about freezes: what
+// is counted, less what failover judges and any wait for a deaf camera's keyframe.
+func (v *viewer) unexcused() Times {
+	var waits Times
+	for _, w := range v.watches {
+		limit := pictureLimit + w.camera.keyframeWait()
+		for _, feasible := range v.feasible.within(w.From, w.To) {
+			waits = append(waits, Span{feasible.From, feasible.From + limit})
+		}
+		for _, fall := range v.falls {
+			if w.has(fall) {
+				waits = append(waits, Span{fall, fall + limit})
+			}
+		}
+	}
+	return v.counted.less(waits, v.blamed)
+}
+
+// calm returns the time that is steady and lossless, in which nothing may freeze.
+func (v *viewer) calm() Times { return v.unexcused().and(v.steady).less(v.impaired) }
+
+// judgeFlow holds base_flows.
+func (v *viewer) judgeFlow() {
+	tally, calm := &v.tallies[BaseFlows], v.calm()
+	tally.Checked += int64(len(calm) + len(v.falls))
+	for _, w := range v.watches {
+		tally.Checked += int64(len(v.feasible.within(w.From, w.To)))
+	}
+	for i := range v.freezes {
+		fz := &v.freezes[i]
+		if !v.judgeWait(fz) && len(fz.overdue(calm)) > 0 {
+			tally.fail(fz.From, "froze for %s on a steady, lossless link, %s", brief(fz.Length()), fz.between())
+		}
+	}
+
+	impaired := v.unexcused().and(v.impaired).less(v.harsh)
+	if len(impaired) == 0 {
+		return
+	}
+	tally.Checked++
+	if frozen := v.frozen().and(impaired); 100*frozen.length() > impaired.length() {
+		worst := frozen.longest()
+		tally.fail(worst.From, "was frozen for %s of %s under loss or cross traffic (%s), in %d freezes, of which this was the longest: %s",
+			brief(frozen.length()), brief(impaired.length()), percent(frozen.length(), impaired.length()), len(frozen), brief(worst.Length()))
+	}
+}
+
+// judgeWait holds the 2 s limits, and reports whether the freeze broke one.
+// The clock runs from the freeze's start or from becoming feasible, whichever
+// is later; or from the fall in capacity that brought the freeze on.
+func (v *viewer) judgeWait(fz *freeze) (broke bool) {
+	limit := pictureLimit + fz.watch.camera.keyframeWait()
+	for _, s := range v.feasible.within(fz.From, fz.To).less(v.blamed) {
+		from, since := s.From, "its last frame"
+		switch fall, fell := v.fallBefore(fz, limit); {
+		case s.From > fz.From:
+			since = "becoming feasible"
+		case fz.before == nil:
+			since = "asking for " + fz.watch.camera.Name
+		case fell:
+			from, since = fall, "a fall in capacity"
+		}
+		if s.To-from > limit {
+			v.tallies[BaseFlows].fail(from, "had no picture %s after %s, %s", brief(s.To-from), since, fz.between())
+			return true
+		}
+	}
+	return false
+}
+
+// fallBefore returns the last fall in capacity that a freeze began within limit
+// of. A trace falls all the time, so there it must be one that no frame got past.
+func (v *viewer) fallBefore(fz *freeze, limit time.Duration) (last time.Duration, found bool) {
+	if fz.before == nil {
+		return 0, false
+	}
+	earliest := fz.From + fz.limit - limit
+	if v.harsh.has(fz.From) {
+		earliest = fz.before.last.captured
+	}
+	for _, fall := range v.falls {
+		if fall > earliest && fall <= fz.From && fall >= max(last, fz.watch.From) && v.feasible.covers(fall, fz.From) {
+			last, found = fall, true
+		}
+	}
+	return last, found
+}
+
+// between says what was shown on either side of a freeze.
+func (f *freeze) between() string {
+	name := func(r *run) string {
+		if r == nil {
+			return "nothing"
+		}
+		return layerName(r.layer)
+	}
+	return "between " + name(f.before) + " and " + name(f.after)
+}

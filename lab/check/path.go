@@ -1,0 +1,103 @@
+package check
+
+import (
+	"math"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// calmJitter is the most jitter under which a layer is required at 85%.
+	calmJitter = 5 * time.Millisecond
+	// mildLoss is the most random loss that leaves a link steady.
+	mildLoss = 0.02
+)
+
+// path is the links between a client and the relays.
+type path []*link
+
+// pathState is what a path offers at one time.
+type pathState struct {
+	capacity    units.Bitrate // C; zero in an outage
+	private     units.Bitrate // C, were the shared queues not there
+	least, most units.Bitrate // C with all on/off traffic on, and off
+	burst       units.Bitrate // how fast one frame can cross, with the neighbours quiet
+	delay       time.Duration // propagation and others' queueing
+	down        bool
+	noisy       bool // a layer is required only at 80%
+	impaired    bool // loss or cross traffic: some freezing is allowed
+	harsh       bool // a trace or heavy loss: freezing is only reported
+	greedy      bool
+}
+
+// private returns the least that a link of the client's own gives it.
+func (p path) private(t time.Duration) units.Bitrate {
+	least := unlimited
+	for _, l := range p {
+		if !l.queue {
+			least = min(least, l.states.At(t).alone())
+		}
+	}
+	return least
+}
+
+func (p path) at(t time.Duration) pathState {
+	s := pathState{capacity: unlimited, private: p.private(t), least: unlimited, most: unlimited, burst: unlimited}
+	survive, jitter := 1.0, 0.0
+	for _, l := range p {
+		state := l.states.At(t)
+		rate := state.alone()
+		s.burst = min(s.burst, rate)
+		if l.queue {
+			rate = min(state.rate, l.shares.At(t).rate)
+		}
+		s.capacity = min(s.capacity, rate)
+		part := float64(rate) / float64(max(state.rate, 1))
+		s.least, s.most = min(s.least, state.least.Times(part)), min(s.most, state.most.Times(part))
+		s.delay += l.Spec.Delay + state.queueing
+		s.down = s.down || l.down.has(t)
+		s.noisy = s.noisy || l.Spec.Batch > 0
+		s.impaired = s.impaired || state.cross || l.Spec.Loss.Rate > 0
+		s.harsh = s.harsh || state.trace
+		s.greedy = s.greedy || state.greedy
+		survive *= 1 - l.Spec.Loss.Rate
+		jitter = math.Hypot(jitter, float64(l.Spec.Jitter))
+	}
+	const rounding = 1e-9
+	s.harsh = s.harsh || 1-survive > mildLoss+rounding
+	s.noisy = s.noisy || s.impaired || time.Duration(jitter) > calmJitter
+	if s.down {
+		s.capacity = 0
+	}
+	return s
+}
+
+// moments returns the times at which the path may change.
+func (p path) moments() (moments []time.Duration) {
+	for _, l := range p {
+		moments = append(append(moments, l.states.moments()...), l.shares.moments()...)
+		for _, s := range l.down {
+			moments = append(moments, s.From, s.To)
+		}
+	}
+	return moments
+}
+
+// churned reports whether a neighbour's join or leave changed a share at t.
+func (p path) churned(t time.Duration) bool {
+	for _, l := range p {
+		if l.queue && l.shares.At(t).churn == t {
+			return true
+		}
+	}
+	return false
+}
+
+// crossing returns how long a frame's bytes take over the path, propagation aside.
+func (s pathState) crossing(frame units.Bytes) time.Duration {
+	if s.burst == 0 {
+		return time.Hour
+	}
+	return s.burst.TimeFor(frame * 105 / 100) // the same headers as in W
+}

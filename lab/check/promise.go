@@ -1,0 +1,134 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// Promise is one of the things that must hold.
+type Promise int
+
+// The promises, in the order of docs/promises.md.
+const (
+	Decodable Promise = iota
+	Fresh
+	Failover
+	OneFeed
+	SafeRestart
+	RightLayer
+	Steady
+	BaseFlows
+	NoLockstep
+	NoPhantom
+	KeyframeBudget
+	// Promises is how many there are.
+	Promises
+)
+
+var promiseKeys = [Promises]string{
+	"decodable", "fresh", "failover", "one_feed", "safe_restart", "right_layer",
+	"steady", "base_flows", "no_lockstep", "no_phantom", "keyframe_budget",
+}
+
+// String returns the promise's key in report.json.
+func (p Promise) String() string { return promiseKeys[p] }
+
+// Violation is one case in which a promise broke.
+type Violation struct {
+	// Viewer is who saw it. It is empty if the wire or the camera alone showed it.
+	Viewer string  `json:"viewer,omitempty"`
+	Camera string  `json:"camera"`
+	At     float64 `json:"at_s"`
+	Saw    string  `json:"saw"`
+	// Link is what the viewer's link offered at the time.
+	Link string `json:"link,omitempty"`
+}
+
+func (v Violation) String() string {
+	if v.Viewer == "" {
+		return fmt.Sprintf("%.3fs: camera %s: %s", v.At, v.Camera, v.Saw)
+	}
+	return fmt.Sprintf("%.3fs: %s: %s [%s; %s]", v.At, v.Viewer, v.Saw, v.Camera, v.Link)
+}
+
+// Tally is how one promise fared.
+type Tally struct {
+	// Checked counts the cases to which it applied. Zero means never put to the test.
+	Checked    int64       `json:"checked"`
+	Violations int64       `json:"violations"`
+	Examples   []Violation `json:"examples"` // the earliest
+}
+
+type tallies [Promises]Tally
+
+// A few examples from each of many clients tell more than many from one.
+const (
+	examplesPerClient = 2
+	examplesKept      = 20
+)
+
+func (t *Tally) fail(at time.Duration, format string, args ...any) {
+	t.Violations++
+	if len(t.Examples) < examplesPerClient {
+		t.Examples = append(t.Examples, Violation{At: at.Seconds(), Saw: fmt.Sprintf(format, args...)})
+	}
+}
+
+func (t *Tally) add(other Tally) {
+	t.Checked += other.Checked
+	t.Violations += other.Violations
+	if len(other.Examples) > 0 {
+		t.Examples = append(t.Examples, other.Examples...)
+		slices.SortStableFunc(t.Examples, func(a, b Violation) int { return cmp.Compare(a.At, b.At) })
+		t.Examples = t.Examples[:min(len(t.Examples), examplesKept)]
+	}
+}
+
+// sign puts the viewer's name and circumstances on its violations.
+func (v *viewer) sign() {
+	for p := range v.tallies {
+		for i := range v.tallies[p].Examples {
+			e := &v.tallies[p].Examples[i]
+			e.Viewer = v.Name
+			if len(v.watches) > 0 {
+				at := time.Duration(e.At*float64(time.Second)) + time.Microsecond
+				e.Camera, e.Link = v.watchAt(at).camera.Name, v.circumstances(at)
+			}
+		}
+	}
+}
+
+func (v *viewer) circumstances(t time.Duration) string {
+	capacity, state := "unlimited", "unsteady"
+	if c := v.capacity.At(t); c < unlimited {
+		capacity = c.String()
+	}
+	switch {
+	case !v.feasible.has(t):
+		state = "infeasible"
+	case v.steady.has(t):
+		state = "steady"
+	}
+	return fmt.Sprintf("C %s, one way %s, target %d, %s", capacity, brief(v.path.at(t).delay), v.target.At(t), state)
+}
+
+// brief writes a time with enough digits to tell it from any limit.
+func brief(d time.Duration) string {
+	if d < time.Second {
+		return d.Round(100 * time.Microsecond).String()
+	}
+	return fmt.Sprintf("%gs", float64(d.Round(time.Millisecond).Milliseconds())/1000)
+}
+
+func percent(part, whole time.Duration) string {
+	return fmt.Sprintf("%.2f%%", 100*ratio(float64(part), float64(whole)))
+}
+
+func layerName(layer int) string {
+	if layer == NoPicture {
+		return "no picture"
+	}
+	return fmt.Sprintf("layer %d", layer)
+}

@@ -1,0 +1,162 @@
+package check
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// deadline is the greatest age at which a frame may be delivered.
+	deadline = 400 * time.Millisecond
+	// settling is how long nothing may change before a link is steady.
+	settling = 30 * time.Second
+	// pictureLimit is the longest wait for a picture that no relay fault explains.
+	pictureLimit = 2 * time.Second
+)
+
+// terms is what the scenario asks of the system for one viewer. Nothing that
+// the system did has a part in it.
+type terms struct {
+	watching Times
+	feasible Times
+	steady   Times
+	counted  Times // feasible, less the moments after an upset
+	impaired Times // loss or cross traffic on either path
+	harsh    Times // a trace or heavy loss on either path
+	falls    []time.Duration
+
+	capacity Steps[units.Bitrate]
+	target   Steps[int]
+	// Each of these is indexed by layer.
+	belowTarget [maxLayers]Times
+	belowHeld   [maxLayers]Times // below the target that held throughout the last 30 s
+	aboveFair   [maxLayers]Times // above the highest required layer
+	forbidden   [maxLayers]Times // by the viewer's own links, until crowding is added
+}
+
+// upsets collects the changes of one path, a viewer's or a camera's.
+type upsets struct {
+	unsettled Times           // the link is not steady
+	falls     []time.Duration // of capacity
+	returns   []time.Duration // from an outage
+}
+
+// note takes the path's next piece. before is its state until then, and moved
+// says whether the two call for different layers.
+//
+// A neighbour's join or leave is a change only if it moves a layer. The same
+// goes for whether a second of a trace is a fall: counting every dip would
+// leave out three quarters of the time, and most of it for no reason.
+func (u *upsets) note(piece Span, before, now pathState, churn, moved bool) {
+	t := piece.From
+	if moved || now.capacity != before.capacity && !churn {
+		u.unsettled.add(t, t+settling)
+	}
+	if now.capacity < before.capacity && !now.down && (moved || !churn && !now.harsh) {
+		u.falls = append(u.falls, t)
+	}
+	if before.down && !now.down {
+		u.returns = append(u.returns, t)
+	}
+}
+
+// uplinkTerms is what the scenario says of one camera's uplink.
+type uplinkTerms struct {
+	upsets
+	states  Steps[pathState]
+	carries [maxLayers]Times // by layer: the uplink has carried a higher one for 30 s
+}
+
+func (c *camera) workOutTerms(end time.Duration) {
+	u := &c.uplink
+	before := c.path.at(0)
+	for piece := range cut(Span{0, end}, c.path.moments()) {
+		now := c.path.at(piece.From)
+		u.states.set(piece.From, now)
+		moved := c.ladder.carried(now.capacity) != c.ladder.carried(before.capacity)
+		u.note(piece, before, now, c.path.churned(piece.From), moved)
+		if now.harsh || now.greedy || c.ladder.carried(now.least) != c.ladder.carried(now.most) {
+			u.unsettled.add(piece.From, piece.To+settling)
+		}
+		before = now
+	}
+	for layer := range u.carries {
+		higher := func(s pathState) bool { return c.ladder.carried(s.capacity) > layer }
+		u.carries[layer] = u.states.where(higher).heldFor(settling)
+	}
+}
+
+func (v *viewer) workOutTerms(lossyBackbone bool) {
+	if len(v.watches) == 0 {
+		return
+	}
+	join := v.watches[0].From
+	own := upsets{unsettled: Times{{join, join + settling}}}
+	var fromCameras upsets
+	var belowRequired, carried [maxLayers]Times
+	var starts []time.Duration
+	before, moments := v.path.at(join), v.path.moments()
+	for _, w := range v.watches {
+		ld, uplink := w.camera.ladder, &w.camera.uplink
+		for piece := range cut(w.Span, append(uplink.states.moments(), moments...)) {
+			now, up := v.path.at(piece.From), uplink.states.At(piece.From)
+			required := ld.required(now.capacity, now.noisy)
+			moved := required != ld.required(before.capacity, before.noisy) ||
+				ld.allowed(now.private) != ld.allowed(before.private) || ld.flows(now.capacity) != ld.flows(before.capacity)
+			own.note(piece, before, now, v.path.churned(piece.From), moved)
+			if now.harsh || now.greedy || ld.swings(now) {
+				own.unsettled.add(piece.From, piece.To+settling)
+			}
+			before = now
+
+			target := min(required, ld.carried(up.capacity))
+			v.capacity.set(piece.From, now.capacity)
+			v.target.set(piece.From, target)
+			v.feasible.addIf(w.camera.feasible(up, now), piece)
+			v.impaired.addIf(now.impaired || up.impaired || lossyBackbone, piece)
+			v.harsh.addIf(now.harsh || up.harsh, piece)
+			for layer := range ld {
+				belowRequired[layer].addIf(layer < required, piece)
+				v.belowTarget[layer].addIf(layer < target, piece)
+				v.aboveFair[layer].addIf(layer > required, piece)
+				v.forbidden[layer].addIf(layer > ld.allowed(now.private), piece)
+			}
+		}
+		v.watching.add(w.From, w.To)
+		starts = append(starts, w.From)
+		fromCameras.adopt(&uplink.upsets, w.Span)
+		for layer := range carried {
+			carried[layer] = union(carried[layer], uplink.carries[layer].within(w.From, w.To))
+		}
+	}
+	for layer := range v.belowHeld {
+		v.belowHeld[layer] = belowRequired[layer].heldFor(settling).and(carried[layer])
+	}
+	v.falls = append(own.falls, fromCameras.falls...)
+	v.steady = v.watching.less(own.unsettled, fromCameras.unsettled)
+	v.counted = v.feasible.less(following(starts, pictureLimit), following(v.falls, pictureLimit),
+		following(own.returns, pictureLimit), following(fromCameras.returns, pictureLimit))
+}
+
+// adopt adds those of a camera's upsets that a viewer meets while watching it.
+func (u *upsets) adopt(from *upsets, during Span) {
+	u.unsettled = union(u.unsettled, from.unsettled.within(during.From, during.To))
+	for _, t := range from.falls {
+		if during.has(t) {
+			u.falls = append(u.falls, t)
+		}
+	}
+	for _, t := range from.returns {
+		if during.has(t) {
+			u.returns = append(u.returns, t)
+		}
+	}
+}
+
+// feasible reports whether an ideal sender could deliver the base layer on time.
+func (c *camera) feasible(up, down pathState) bool {
+	keyframe := c.ladder[base].Times(c.KeyframeRatio).In(c.FrameTime())
+	return c.ladder.flows(up.capacity) && c.ladder.flows(down.capacity) &&
+		up.delay+down.delay+up.crossing(keyframe)+down.crossing(keyframe) <= deadline
+}
