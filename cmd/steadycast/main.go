@@ -18,6 +18,7 @@ type commands struct {
 	Relay relayCommand `cmd:"" envprefix:"STEADYCAST_" help:"Run a relay."`
 	Watch watchCommand `cmd:"" help:"Watch a camera: print its figures, and save its video."`
 	Token tokenCommand `cmd:"" help:"Make keys, and tokens that say who may watch or publish."`
+	Check checkCommand `cmd:"" help:"Judge the saved record of a run by every promise."`
 }
 
 // exitError ends the program with a status other than 1.
