@@ -28,7 +28,7 @@ type Options struct {
 	// picks a number that suits the scenario's size.
 	Workers int
 	// Progress, if set, is told the virtual time once every second of it.
-	Progress func(time.Duration)
+	Progress func(at, of time.Duration)
 	// Observe, if set, is told what a relay thinks of each of its viewers, four
 	// times a second. It may be called from several goroutines at once.
 	Observe func(at time.Duration, viewer, relay int, state relays.ViewerState)
@@ -82,7 +82,7 @@ func Run(ctx context.Context, s *scenario.Scenario, sink record.Sink, o Options)
 		second := now.Truncate(time.Second) + time.Second
 		m.world.Run(min(second, s.Duration, m.nextAppointment()), m.window)
 		if o.Progress != nil && m.world.Now() == second && second > 0 {
-			o.Progress(second)
+			o.Progress(second, s.Duration)
 		}
 	}
 	return nil

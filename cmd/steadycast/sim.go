@@ -1,0 +1,133 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"runtime/pprof"
+	"slices"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/feed"
+	"github.com/steadycast/steadycast/lab/check"
+	"github.com/steadycast/steadycast/lab/record"
+	"github.com/steadycast/steadycast/lab/report"
+	"github.com/steadycast/steadycast/lab/scenario"
+	"github.com/steadycast/steadycast/lab/sim"
+	"github.com/steadycast/steadycast/lab/sweep"
+)
+
+type simCommand struct {
+	File    string      `arg:"" help:"The scenario to run."`
+	Seed    *uint64     `placeholder:"N" xor:"seed" help:"Use this seed, and not the file's."`
+	Seeds   sweep.Seeds `placeholder:"1-20" xor:"seed,viewer" help:"Run once for each seed, side by side, and print a table."`
+	Out     string      `placeholder:"DIR" help:"Where to write report.html and report.json; with --seeds, in DIR/seed-N."`
+	Record  bool        `help:"Also write the record there, for steadycast check."`
+	Policy  string      `enum:"steadycast,plain-gcc,base-only" default:"steadycast" help:"What chooses layers: steadycast, or the baseline plain-gcc or base-only."`
+	Traces  string      `placeholder:"DIR" help:"Where the scenario's traces are, if not where it says."`
+	Only    []string    `placeholder:"GROUP" help:"Leave out the viewers of all other groups."`
+	Viewer  string      `placeholder:"NAME" xor:"viewer" help:"Print what happens to one viewer, such as office-7, four times a second."`
+	Workers int         `placeholder:"N" help:"The most cores to use. The result is the same with any number."`
+	Profile string      `placeholder:"FILE" help:"Write a CPU profile, for go tool pprof."`
+
+	policy feed.NewPolicy
+}
+
+func (c *simCommand) Run(ctx context.Context) (err error) {
+	switch {
+	case c.Record && c.Out == "":
+		return badInput(errors.New("--record needs --out DIR to write to"))
+	case c.Workers < 0:
+		return badInput(errors.New("--workers must be 1 or more"))
+	case c.Policy != "steadycast":
+		return badInput(errors.New("no baselines yet"))
+	}
+	if c.Profile != "" {
+		file, err := os.Create(c.Profile)
+		if err != nil {
+			return badInput(err)
+		}
+		defer file.Close()
+		if err := pprof.StartCPUProfile(file); err != nil {
+			return err
+		}
+		defer pprof.StopCPUProfile()
+	}
+	if c.Seeds != nil {
+		return c.sweep(ctx)
+	}
+	verdict, err := c.once(ctx, c.Seed, c.Out, sim.Options{Workers: c.Workers, Progress: simProgress()})
+	if err != nil {
+		return err
+	}
+	verdict.Summary(os.Stdout)
+	return verdict.Err()
+}
+
+func (c *simCommand) sweep(ctx context.Context) error {
+	results, err := sweep.Each(c.Seeds, cmp.Or(c.Workers, runtime.GOMAXPROCS(0)), func(seed uint64) (*check.Result, error) {
+		out := c.Out
+		if out != "" {
+			out = filepath.Join(out, fmt.Sprintf("seed-%d", seed))
+		}
+		verdict, err := c.once(ctx, &seed, out, sim.Options{Workers: 1})
+		if err != nil {
+			return nil, err
+		}
+		return verdict.Result, nil
+	})
+	if err != nil {
+		return err
+	}
+	sweep.Print(os.Stdout, results)
+	if broken := slices.DeleteFunc(results, (*check.Result).Held); len(broken) > 0 {
+		return fmt.Errorf("promises broke on %d of %d seeds", len(broken), len(c.Seeds))
+	}
+	return nil
+}
+
+func (c *simCommand) once(ctx context.Context, seed *uint64, out string, options sim.Options) (*report.Report, error) {
+	s, err := scenario.Load(c.File, scenario.Options{Seed: seed, Traces: c.Traces})
+	if err == nil && c.Only != nil {
+		s, err = s.Only(c.Only)
+	}
+	if err != nil {
+		return nil, badInput(err)
+	}
+	var diary *sim.Diary
+	if c.Viewer != "" {
+		if diary, err = sim.NewDiary(s, c.Viewer); err != nil {
+			return nil, badInput(err)
+		}
+		defer diary.Print(os.Stdout)
+	}
+	judge, err := report.Begin(s, report.Options{Dir: out, Record: c.Record, Title: "sim, " + c.Policy})
+	if err != nil {
+		return nil, badInput(err)
+	}
+	sink := judge.Sink
+	if options.Policy = c.policy; diary != nil {
+		sink, options.Observe = record.Tee(sink, diary), diary.Observe
+	}
+	if err := sim.Run(ctx, s, sink, options); err != nil {
+		return nil, err
+	}
+	return judge.Finish()
+}
+
+// simProgress says how far a long run has come, now and then.
+func simProgress() func(at, of time.Duration) {
+	began := time.Now()
+	told := began
+	return func(at, of time.Duration) {
+		if time.Since(told) >= 10*time.Second {
+			told = time.Now()
+			left := time.Duration(float64(told.Sub(began)) * float64(of-at) / float64(at))
+			fmt.Fprintf(os.Stderr, "simulated %v of %v; about %v to go\n", at, of, left.Round(time.Second))
+		}
+	}
+}

@@ -1,0 +1,155 @@
+// Package sweep runs many scenarios in virtual time, one to a core, and sums
+// up how they went.
+package sweep
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"text/tabwriter"
+
+	"github.com/steadycast/steadycast/internal/feed"
+	"github.com/steadycast/steadycast/lab/check"
+	"github.com/steadycast/steadycast/lab/scenario"
+	"github.com/steadycast/steadycast/lab/sim"
+)
+
+// Seeds is a list of seeds, written as in 1-20 or 3,7,10-12.
+type Seeds []uint64
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (s *Seeds) UnmarshalText(text []byte) error {
+	const most = 1_000_000
+	for part := range strings.SplitSeq(string(text), ",") {
+		from, to, isRange := strings.Cut(part, "-")
+		if !isRange {
+			to = from
+		}
+		first, err1 := strconv.ParseUint(from, 10, 63)
+		last, err2 := strconv.ParseUint(to, 10, 63)
+		if errors.Join(err1, err2) != nil || first > last || last-first > most {
+			return fmt.Errorf("%q is not a seed or a range of them; write, for example, 1-20 or 3,7", part)
+		}
+		for seed := first; seed <= last; seed++ {
+			*s = append(*s, seed)
+		}
+	}
+	return nil
+}
+
+// Judge runs a scenario on one core, and returns the checker's verdict.
+func Judge(ctx context.Context, s *scenario.Scenario, policy feed.NewPolicy) (*check.Result, error) {
+	checker := check.New(s)
+	if err := sim.Run(ctx, s, checker, sim.Options{Policy: policy, Workers: 1}); err != nil {
+		return nil, err
+	}
+	return checker.Finish(), nil
+}
+
+// Each calls do for each seed, so many at once, and returns the results in
+// the order of the seeds. After an error it starts no more.
+func Each[T any](seeds Seeds, workers int, do func(seed uint64) (T, error)) ([]T, error) {
+	results := make([]T, len(seeds))
+	var (
+		running sync.WaitGroup
+		mu      sync.Mutex
+		next    int
+		failure error
+	)
+	take := func(err error) (int, bool) {
+		mu.Lock()
+		defer mu.Unlock()
+		if next++; failure == nil {
+			failure = err
+		}
+		return next - 1, next <= len(seeds) && failure == nil
+	}
+	for range workers {
+		running.Go(func() {
+			var err error
+			for i, ok := take(nil); ok; i, ok = take(err) {
+				results[i], err = do(seeds[i])
+			}
+		})
+	}
+	running.Wait()
+	return results, failure
+}
+
+// Print writes a line for each run, a line for each group over all runs, and
+// the first violation of each promise in each group.
+func Print(w io.Writer, results []*check.Result) {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	const columns = "\tgood\tworst 1%\tfrozen\tchanges/min\tkbps\tpadding\tfirst p99\ttarget p99\tviolations"
+	fmt.Fprintln(table, "seed"+columns)
+	var all total
+	groups, examples := map[string]*total{}, map[string]string{}
+	for _, r := range results {
+		var one total
+		one.add(&r.Figures)
+		one.print(table, fmt.Sprint(r.Seed))
+		all.add(&r.Figures)
+		for name, f := range r.Groups {
+			if groups[name] == nil {
+				groups[name] = new(total)
+			}
+			groups[name].add(&f)
+			for promise, tally := range f.Promises {
+				if key := promise + " in " + name; examples[key] == "" && len(tally.Examples) > 0 {
+					examples[key] = fmt.Sprintf("%s, seed %d, %v", promise, r.Seed, tally.Examples[0])
+				}
+			}
+		}
+	}
+	all.print(table, "all")
+	fmt.Fprintln(table, "\ngroup"+columns)
+	for _, name := range results[0].GroupOrder {
+		groups[name].print(table, name)
+	}
+	table.Flush()
+	for _, key := range slices.Sorted(maps.Keys(examples)) {
+		fmt.Fprintln(w, examples[key])
+	}
+}
+
+// total adds up runs. It gives the mean of means, and the worst of worsts.
+type total struct {
+	runs                            float64
+	good, frozen, changes, kbps     float64
+	shortfall, firstFrame, toTarget float64
+	video, padding                  float64
+	violations                      [check.Promises]int64
+}
+
+func (t *total) add(f *check.Figures) {
+	t.runs++
+	t.good, t.frozen = t.good+f.GoodPicture.Mean, t.frozen+f.Frozen.Mean
+	t.changes, t.kbps = t.changes+f.ChangesPerMinute, t.kbps+f.MeanVideoKbps
+	t.video, t.padding = t.video+float64(f.Bytes.Video), t.padding+float64(f.Bytes.Padding)
+	t.shortfall = max(t.shortfall, 1-f.GoodPicture.Worst)
+	t.firstFrame, t.toTarget = max(t.firstFrame, f.FirstFrame.P99), max(t.toTarget, f.ToTarget.P99)
+	for p := range check.Promises {
+		t.violations[p] += f.Promises[p.String()].Violations
+	}
+}
+
+func (t *total) print(w io.Writer, name string) {
+	var broken []string
+	for p := range check.Promises {
+		if n := t.violations[p]; n > 0 {
+			broken = append(broken, fmt.Sprintf("%v %d", p, n))
+		}
+	}
+	if broken == nil {
+		broken = []string{"none"}
+	}
+	fmt.Fprintf(w, "%s\t%.2f%%\t%.2f%%\t%.3f%%\t%.2f\t%.0f\t%.1f%%\t%.2fs\t%.1fs\t%s\n", name,
+		100*t.good/t.runs, 100*(1-t.shortfall), 100*t.frozen/t.runs, t.changes/t.runs, t.kbps/t.runs,
+		100*t.padding/max(t.video, 1), t.firstFrame/1000, t.toTarget/1000, strings.Join(broken, ", "))
+}
