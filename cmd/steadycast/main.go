@@ -14,12 +14,14 @@ import (
 
 // commands has a field for each subcommand, which lives in a file of its name.
 type commands struct {
-	Link  linkCommand  `cmd:"" help:"Put an emulated network link in front of any WHIP or WHEP client."`
-	Relay relayCommand `cmd:"" envprefix:"STEADYCAST_" help:"Run a relay."`
-	Watch watchCommand `cmd:"" help:"Watch a camera: print its figures, and save its video."`
-	Sim   simCommand   `cmd:"" help:"Run a scenario in virtual time, and check every promise."`
-	Token tokenCommand `cmd:"" help:"Make keys, and tokens that say who may watch or publish."`
-	Check checkCommand `cmd:"" help:"Judge the saved record of a run by every promise."`
+	Link       linkCommand       `cmd:"" help:"Put an emulated network link in front of any WHIP or WHEP client."`
+	Relay      relayCommand      `cmd:"" envprefix:"STEADYCAST_" help:"Run a relay."`
+	Watch      watchCommand      `cmd:"" help:"Watch a camera: print its figures, and save its video."`
+	Sim        simCommand        `cmd:"" help:"Run a scenario in virtual time, and check every promise."`
+	Token      tokenCommand      `cmd:"" help:"Make keys, and tokens that say who may watch or publish."`
+	Drill      drillCommand      `cmd:"" help:"Run a scenario on real processes and sockets, and judge it."`
+	DrillRelay drillRelayCommand `cmd:"" hidden:""`
+	Check      checkCommand      `cmd:"" help:"Judge the saved record of a run by every promise."`
 }
 
 // exitError ends the program with a status other than 1.

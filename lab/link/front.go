@@ -66,7 +66,8 @@ func (f *Front) open(server, port string) (string, error) {
 		}
 		door = "http://" + listener.Addr().String()
 		f.doors[origin.String()] = door
-		f.gateway.serve(listener, &httputil.ReverseProxy{
+		f.gateway.Path.network.serve(listener, &httputil.ReverseProxy{
+			Transport: f.gateway,
 			Rewrite: func(r *httputil.ProxyRequest) {
 				r.SetURL(origin)
 				r.Out.Header.Del("Accept-Encoding") // so that bodies can be read
@@ -100,19 +101,18 @@ func (f *Front) leadBack(response *http.Response) error {
 	return err
 }
 
-// ServeProxy makes the gateway an HTTP proxy on listener, for a client that
-// must go on calling servers by their own names. It closes with the network.
-func (g *Gateway) ServeProxy(listener net.Listener) {
-	g.serve(listener, &httputil.ReverseProxy{Rewrite: func(*httputil.ProxyRequest) {}})
+// ServeProxy runs an HTTP proxy into gateways, for a client that must go on
+// calling servers by their own names. It closes with the network.
+func (n *Network) ServeProxy(listener net.Listener, gateways http.RoundTripper) {
+	n.serve(listener, &httputil.ReverseProxy{Rewrite: func(*httputil.ProxyRequest) {}, Transport: gateways})
 }
 
-func (g *Gateway) serve(listener net.Listener, proxy *httputil.ReverseProxy) {
-	proxy.Transport = g
+func (n *Network) serve(listener net.Listener, proxy *httputil.ReverseProxy) {
 	proxy.ErrorHandler = func(w http.ResponseWriter, r *http.Request, err error) {
 		w.Header().Set("Access-Control-Allow-Origin", "*")
 		http.Error(w, fmt.Sprintf("behind the emulated link: %v", err), http.StatusBadGateway)
 	}
 	server := &http.Server{Handler: proxy, ReadHeaderTimeout: time.Minute}
-	context.AfterFunc(g.Path.network.ctx, func() { server.Close() })
+	context.AfterFunc(n.ctx, func() { server.Close() })
 	go server.Serve(listener)
 }

@@ -32,6 +32,11 @@ type Gateway struct {
 	// Watch, if set, is shown each request that is answered with SDP, and may
 	// return a Tap for that session.
 	Watch func(request *http.Request, answer string) Tap
+	// Resolve, if set, turns a server's host and port into the TCP address to
+	// connect to. With the empty string, the connection is refused.
+	Resolve func(server string) string
+	// Bound, if set, is told each address at which a server will see the client.
+	Bound func(netip.AddrPort)
 
 	mu      sync.Mutex
 	public  netip.Addr

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/transport"
@@ -53,6 +54,11 @@ func (g *Gateway) connect(ctx context.Context, network, address string) (*stream
 		return nil, nil, &net.OpError{Op: "dial", Net: network, Err: context.DeadlineExceeded}
 	}
 	s.roundTrip = min(time.Since(began), firstTimeout)
+	if g.Resolve != nil {
+		if address = g.Resolve(address); address == "" {
+			return nil, nil, &net.OpError{Op: "dial", Net: network, Err: syscall.ECONNREFUSED}
+		}
+	}
 	var dialer net.Dialer
 	if server, err := netip.ParseAddrPort(address); err == nil {
 		dialer.LocalAddr = &net.TCPAddr{IP: g.source(server.Addr()).AsSlice()}

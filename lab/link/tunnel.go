@@ -117,6 +117,9 @@ func (t *tunnel) bind(m *mapping) bool {
 	}
 	t.outers = append(t.outers, outer)
 	m.outer.Store(outer)
+	if t.gateway.Bound != nil {
+		t.gateway.Bound(outer.LocalAddr().(*net.UDPAddr).AddrPort())
+	}
 	go func() {
 		receive(outer, func(at units.Instant, from netip.AddrPort, datagram []byte) {
 			if from.Port() != t.server.Port() {

@@ -1,0 +1,165 @@
+package drill
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/token"
+	"github.com/steadycast/steadycast/internal/whip"
+	"github.com/steadycast/steadycast/lab/link"
+	"github.com/steadycast/steadycast/lab/netem"
+	"github.com/steadycast/steadycast/lab/scenario"
+)
+
+const (
+	anyLoopbackPort = "127.0.0.1:0"
+	// startPatience is how long relays get to become ready, on however slow a machine.
+	startPatience = time.Minute
+	// leadIn leaves time to make the links and clients before time zero.
+	leadIn = 200 * time.Millisecond
+)
+
+// startRelays returns once every relay is ready, with the start of the run set.
+func (d *drill) startRelays(ctx context.Context) error {
+	if len(d.Relays) > 0 {
+		for i, text := range d.Relays {
+			address, _ := whip.ParseAddress(text) // checked already
+			d.addRelay(i, string(address))
+		}
+		d.start = time.Now().Add(leadIn)
+		if !d.Start.IsZero() {
+			d.start = d.start.Add(d.Start.Sub(d.start)) // the same time, on the monotonic clock
+		}
+		return nil
+	}
+	for i := range d.scenario.Relays {
+		// Cameras are placed by hashing these names, so they must not be ports.
+		d.addRelay(i, fmt.Sprintf("http://relay-%d.example", i))
+	}
+	d.nats = new(nats)
+	if err := d.nats.up(); err != nil {
+		return err
+	}
+	secret := token.NewSecret()
+	for _, n := range d.relays {
+		n.settings = settings{URL: n.url, Peers: d.urls(), Secret: secret, Capacity: d.scenario.RelayCapacity}
+		if err := n.connect(); err != nil {
+			return err
+		}
+		if err := n.spawn(); err != nil {
+			return err
+		}
+	}
+	for _, n := range d.relays {
+		select {
+		case <-n.process.Load().ready:
+		case <-time.After(startPatience):
+			return fmt.Errorf("relay %d was not ready within %v%s", n.index, startPatience, n.seeLog())
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	d.start = time.Now().Add(leadIn)
+	return nil
+}
+
+func (d *drill) stopRelays() {
+	for _, n := range d.relays {
+		n.kill()
+	}
+	if d.nats != nil {
+		d.nats.down()
+	}
+}
+
+func (d *drill) addRelay(index int, address string) {
+	u, _ := url.Parse(address)
+	n := &node{drill: d, index: index, url: address}
+	d.relays = append(d.relays, n)
+	for _, name := range []string{address, u.Host, u.Host + ":80"} {
+		d.named[name] = n
+	}
+}
+
+// relayAt finds a relay by its URL or its host. A relay that the scenario does
+// not have ends the run, since what it does cannot be recorded.
+func (d *drill) relayAt(name string) *node {
+	if n := d.named[name]; n != nil {
+		return n
+	}
+	d.fail(fmt.Errorf("a client was sent to %s; name every relay in --relays, spelt as in its own --url", name))
+	return d.relays[0]
+}
+
+func (d *drill) urls() []string {
+	var urls []string
+	for _, n := range d.relays {
+		urls = append(urls, n.url)
+	}
+	return urls
+}
+
+// resolve returns where a relay's process listens, if it has one.
+func (d *drill) resolve(host string) string {
+	if p := d.relayAt(host).process.Load(); p != nil {
+		return p.addresses().HTTP
+	}
+	return ""
+}
+
+// connect gives a relay its two ways to the rest of the cluster.
+func (n *node) connect() error {
+	proxy, err := net.Listen("tcp", anyLoopbackPort)
+	if err != nil {
+		return err
+	}
+	for _, peer := range n.relays {
+		n.peers = append(n.peers, n.gatewayTo(peer))
+	}
+	n.network.ServeProxy(proxy, backbone{n})
+	door, err := net.Listen("tcp", anyLoopbackPort)
+	if err != nil {
+		return err
+	}
+	n.settings.Proxy, n.settings.NATS = proxy.Addr().String(), "nats://"+door.Addr().String()
+	bus := &link.Gateway{
+		Path:    n.pathTo(n.index),
+		Resolve: func(string) string { return n.nats.address() },
+		Cut:     func(_ string, heading link.Heading) bool { return n.loses(scenario.Cluster, heading == link.Down) },
+	}
+	go bus.Forward(door, "nats")
+	return nil
+}
+
+// backbone carries what one relay starts toward the others: a gateway to each.
+type backbone struct{ *node }
+
+// RoundTrip implements http.RoundTripper.
+func (b backbone) RoundTrip(request *http.Request) (*http.Response, error) {
+	return b.peers[b.relayAt(request.URL.Host).index].RoundTrip(request)
+}
+
+func (n *node) gatewayTo(peer *node) *link.Gateway {
+	return &link.Gateway{
+		Path: n.pathTo(peer.index), Resolve: n.resolve,
+		Cut: func(_ string, heading link.Heading) bool {
+			return n.loses(scenario.Cluster, heading == link.Down) || peer.loses(scenario.Cluster, heading == link.Up)
+		},
+		Watch: func(request *http.Request, answer string) link.Tap {
+			camera := n.cameraAsked(request)
+			return n.tap(link.Down, answer, func(p packet) { n.sink.Carry(p.carry(camera, peer.index, n.index)) })
+		},
+	}
+}
+
+// pathTo makes a copy of the backbone's link. The relay's own number stands for NATS.
+func (n *node) pathTo(peer int) *link.Path {
+	s := n.scenario
+	l := link.NewLink(netem.Spec{}, time.Now(), s.Seed+uint64(n.index*s.Relays+peer))
+	n.backbones = append(n.backbones, l)
+	return n.network.NewPath(l)
+}

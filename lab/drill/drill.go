@@ -1,0 +1,142 @@
+// Package drill runs a scenario for real. Each relay is a process of its own,
+// and cameras and viewers are the Go clients, on WebRTC over real sockets.
+//
+// Every packet of a relay's, to a client, a peer or NATS, passes through this
+// process: that is where links are emulated, cuts are made and the wire is
+// recorded, all without the relay's knowledge and without root.
+package drill
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/transport"
+	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/lab/link"
+	"github.com/steadycast/steadycast/lab/record"
+	"github.com/steadycast/steadycast/lab/scenario"
+)
+
+// Options says how to run a scenario.
+type Options struct {
+	// Command starts a process that calls [ServeRelay].
+	Command []string
+	// Logs is a directory for the relays' logs. Empty discards them.
+	Logs string
+	// Progress, if set, gets a line for each fault, and one now and then.
+	Progress io.Writer
+
+	// Relays, if set, are the URLs of relays that are already up, and Token is
+	// what clients show them. The drill then starts none and harms none: it
+	// records the scenario's faults on the word of whoever inflicts them.
+	Relays []string
+	Token  string
+	// Part is this machine's share of the clients. Start is when all parts begin.
+	Part  Part
+	Start time.Time
+}
+
+// drill is one run.
+type drill struct {
+	Options
+	scenario *scenario.Scenario
+	sink     record.Sink
+	fail     context.CancelCauseFunc
+
+	start     time.Time
+	network   *link.Network
+	links     []*link.Link
+	backbones []*link.Link // perfect until time zero
+	relays    []*node
+	named     map[string]*node
+	nats      *nats
+	cameras   []*camera // nil where another part runs it
+	viewers   []*viewer // likewise
+	public    sync.Map  // *viewer by the netip.AddrPort at which a relay sees it
+
+	faulting sync.Mutex // keeps the record of faults in order
+}
+
+// Run runs a scenario, tells sink what happens, and leaves nothing running. The
+// Timing says whether the machine kept up.
+func Run(ctx context.Context, s *scenario.Scenario, sink record.Sink, o Options) (Timing, error) {
+	if err := o.Check(s); err != nil {
+		return Timing{}, err
+	}
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	network, err := link.NewNetwork()
+	if err != nil {
+		return Timing{}, err
+	}
+	defer network.Close()
+	d := &drill{Options: o, scenario: s, sink: sink, fail: fail, network: network, named: map[string]*node{}}
+	if d.Progress == nil {
+		d.Progress = io.Discard
+	}
+	defer d.stopRelays()
+	if err := d.startRelays(ctx); err != nil {
+		return Timing{}, err
+	}
+	d.play(ctx)
+	return Timing{network.Timing()}, context.Cause(ctx)
+}
+
+// play runs the clients and the faults, from time zero to the end.
+func (d *drill) play(ctx context.Context) {
+	s := d.scenario
+	for _, l := range s.Links {
+		d.links = append(d.links, link.NewLink(l.Spec, d.start, l.Seed))
+	}
+	d.castClients()
+	ctx, end := context.WithDeadline(ctx, d.start.Add(s.Duration))
+	defer end()
+	var actors sync.WaitGroup
+	for _, c := range d.cameras {
+		if c != nil {
+			actors.Go(func() { c.run(ctx) })
+		}
+	}
+	for _, v := range d.viewers {
+		if v != nil {
+			actors.Go(func() { v.run(ctx) })
+		}
+	}
+	for i := range s.Faults {
+		actors.Go(func() { d.strike(ctx, &s.Faults[i]) })
+	}
+	d.until(ctx, 0)
+	for _, l := range d.backbones {
+		l.Reshape(s.Backbone)
+	}
+	const progressEvery = 20 * time.Second
+	for at := progressEvery; at < s.Duration && d.until(ctx, at); at += progressEvery {
+		d.say("of %v: viewers with a picture, by relay: %v", s.Duration, d.audiences())
+	}
+	<-ctx.Done()
+	actors.Wait()
+}
+
+// now returns the scenario's time.
+func (d *drill) now() time.Duration { return time.Since(d.start) }
+
+func (d *drill) timeOf(t units.Instant) time.Duration { return t.Sub(transport.InstantOf(d.start)) }
+
+// running reports whether an event belongs in the record.
+func (d *drill) running(at time.Duration) bool { return 0 <= at && at < d.scenario.Duration }
+
+// until waits for a time in the scenario, and reports false if ctx ends first.
+func (d *drill) until(ctx context.Context, at time.Duration) bool {
+	select {
+	case <-time.After(at - d.now()):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+func (d *drill) say(format string, a ...any) {
+	fmt.Fprintf(d.Progress, "%6.1fs %s\n", d.now().Seconds(), fmt.Sprintf(format, a...))
+}

@@ -1,0 +1,98 @@
+package drill
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/whip"
+	"github.com/steadycast/steadycast/lab/scenario"
+)
+
+// Part is one machine's share of a scenario's clients: the Index of Count,
+// counted from zero. The zero Part is all of them.
+type Part struct{ Index, Count int }
+
+// UnmarshalText reads a part as people count: 1/3 is the first of three.
+func (p *Part) UnmarshalText(text []byte) error {
+	_, err := fmt.Sscanf(string(text), "%d/%d", &p.Index, &p.Count)
+	if p.Index--; err != nil || p.Index < 0 || p.Index >= p.Count {
+		return fmt.Errorf("%q is not a part; write 2/3 for the second of three machines", text)
+	}
+	return nil
+}
+
+// Check returns an error if the scenario cannot be run with these options.
+func (o *Options) Check(s *scenario.Scenario) error {
+	if len(o.Relays) == 0 {
+		if o.Part.Count > 1 || !o.Start.IsZero() {
+			return errors.New("--part and --start are for relays that are already up; name them with --relays")
+		}
+		return nil
+	}
+	switch {
+	case len(o.Relays) != s.Relays:
+		return fmt.Errorf("the scenario has %d relays, but --relays names %d", s.Relays, len(o.Relays))
+	case o.Start.IsZero() && (o.Part.Count > 1 || len(s.Faults) > 0):
+		return errors.New("parts and faults must agree on when the run begins; give --start, a few seconds ahead")
+	case !o.Start.IsZero() && o.Start.Before(time.Now()):
+		return fmt.Errorf("--start was %v ago; choose a time a few seconds ahead", time.Since(o.Start).Round(time.Millisecond))
+	}
+	for _, f := range s.Faults {
+		if f.Do != scenario.ControlDown && (f.Relay.Rule != scenario.Numbered || f.Relay.Count > 1) {
+			return fmt.Errorf("with --relays it is you who inflicts the %s at %v, so give its one relay by number", f.Do, f.At)
+		}
+	}
+	_, err := whip.ParseAddresses(o.Relays)
+	return err
+}
+
+// split returns the part that runs each camera and each viewer. Clients who
+// share a queue must share a machine. Beyond that a viewer goes with its first
+// camera, so that a frame's age is read from one clock.
+func split(s *scenario.Scenario, parts int) (cameras, viewers []int) {
+	// Clients are joined by their links, which need only be told apart from
+	// each other: a link that is not shared is on one path alone.
+	leader := make([]int, len(s.Links))
+	for i := range leader {
+		leader[i] = i
+	}
+	find := func(i int) int {
+		for leader[i] != i {
+			i = leader[i]
+		}
+		return i
+	}
+	join := func(path []int) {
+		for _, l := range path {
+			leader[find(l)] = find(path[0])
+		}
+	}
+	for _, c := range s.Cameras {
+		join(c.Path)
+	}
+	for _, v := range s.Viewers {
+		join(v.Path)
+	}
+	placed := map[int]int{}
+	place := func(path []int, wanted int) int {
+		if len(path) == 0 {
+			return wanted
+		}
+		if _, ok := placed[find(path[0])]; !ok {
+			placed[find(path[0])] = wanted
+		}
+		return placed[find(path[0])]
+	}
+	for i, c := range s.Cameras {
+		cameras = append(cameras, place(c.Path, i%parts))
+	}
+	for _, v := range s.Viewers {
+		wanted := 0
+		if len(v.Watches) > 0 {
+			wanted = cameras[v.Watches[0].Camera]
+		}
+		viewers = append(viewers, place(v.Path, wanted))
+	}
+	return cameras, viewers
+}
