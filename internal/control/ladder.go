@@ -20,7 +20,7 @@ type Want struct {
 	Serial uint32         `json:"serial"`
 	Layers media.LayerSet `json:"layers"`
 	// Held names the newest frame that the puller has of each layer, if it is
-	// recent. A layer that starts, starts with that frame again, which proves
+	// recent. A layer that starts goes on from that frame, and says so, which proves
 	// that none is missing. Otherwise it starts with a keyframe.
 	Held [media.MaxLayers]*media.Timestamp `json:"held"`
 }

@@ -4,11 +4,25 @@ package ingest
 
 import (
 	"math/rand/v2"
+	"time"
 
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/reorder"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/wire"
+)
+
+const (
+	// reportEvery is how soon a publisher hears that its uplink is filling.
+	reportEvery = 40 * time.Millisecond
+	tailWait    = 40 * time.Millisecond
+	// A lost repair freezes every viewer of the layer if it takes a second round
+	// trip to notice. So on a long path the request is repeated sooner than that.
+	minRetry, maxRetry = 15 * time.Millisecond, 50 * time.Millisecond
+	// quiet is the silence after which a layer is no longer worth a keyframe.
+	quiet = time.Second
 )
 
 // Config is what a Session is made from.
@@ -34,11 +48,41 @@ type Counts struct {
 }
 
 // Session is the receiving end of one Publish or Pull session.
-type Session struct{ Config }
+type Session struct {
+	Config
+	streams []stream
+	// Exactly one of these is set: a sender either tells of its clock and its
+	// layers, or they are worked out from its packets.
+	steered *steered
+	foreign *foreign
+
+	// What is known of the video, once described is set.
+	described bool
+	codec     media.Codec
+	timeline  uint32
+	time      control.Timekeeper
+
+	camera  *media.Camera
+	claimed bool // the camera has been put on this session's timeline
+	grown   media.LayerSet
+
+	arrivals wire.Recorder
+	reportAt units.Instant
+	reportOn uint32 // any SSRC of the sender's
+	datagram []byte
+}
 
 // New returns the receiving end of a session that has just opened. It keeps
 // the sender's clock from the start, but writes nothing until Attach.
-func New(now units.Instant, c Config) *Session { return &Session{c} }
+func New(now units.Instant, c Config) *Session {
+	s := &Session{Config: c, streams: newStreams(c.Terms.Streams, c.Steered)}
+	if c.Steered {
+		s.steered = &steered{}
+	} else {
+		s.foreign = &foreign{epoch: now}
+	}
+	return s
+}
 
 // Attach makes the session write to camera, or with nil stop writing. Call
 // Advance after it.
@@ -47,30 +91,122 @@ func New(now units.Instant, c Config) *Session { return &Session{c} }
 // from whichever has it first. But a session on another timeline empties the
 // camera and makes it its own, and the others then write nothing until they
 // are attached again.
-func (s *Session) Attach(camera *media.Camera) {}
-
-// Want tells the relay at the far end of a Pull session which layers to send.
-// Call Advance after it.
-func (s *Session) Want(now units.Instant, layers media.LayerSet) {}
+func (s *Session) Attach(camera *media.Camera) { s.camera, s.claimed = camera, false }
 
 // Receive takes one datagram. It acts on Pong and Ladder, and ignores other
 // control messages. Call Advance after it.
-func (s *Session) Receive(now, arrived units.Instant, datagram []byte) {}
+func (s *Session) Receive(now, arrived units.Instant, datagram []byte) {
+	switch {
+	case !wire.IsRTCP(datagram):
+		if st := s.receiveRTP(arrived, datagram); st != nil && s.writing(now) {
+			s.drain(now, st)
+		}
+	case s.Steered:
+		s.receiveControl(now, arrived, datagram)
+	default:
+		s.receiveSenderReports(now, arrived, datagram)
+	}
+}
 
 // Advance sends what is due, and returns when to call it again.
-func (s *Session) Advance(now units.Instant) units.Instant { return units.Never }
+func (s *Session) Advance(now units.Instant) units.Instant {
+	var next units.Instant
+	if s.Steered {
+		next = s.ask(now)
+	} else {
+		next = s.survey(now)
+	}
+
+	writing := s.writing(now)
+	timing := reorder.Timing{Retry: min(s.time.RTT*5/4+minRetry, maxRetry), Tail: tailWait}
+	for i := range s.streams {
+		st := &s.streams[i]
+		if writing {
+			next = min(next, s.drain(now, st))
+		} else {
+			next = min(next, s.expire(now, st))
+		}
+		s.send(st.buffer.AppendNACK(s.datagram[:0], now, st.ssrc, timing))
+		next = min(next, st.buffer.NACKDue(timing))
+	}
+
+	if s.arrivals.Pending() && now >= s.reportAt {
+		for s.arrivals.Pending() {
+			s.send(s.arrivals.Append(s.datagram[:0], s.reportOn))
+		}
+		s.reportAt = now.Add(reportEvery)
+	}
+	if s.arrivals.Pending() {
+		next = min(next, s.reportAt)
+	}
+	return next
+}
 
 // Grown returns the layers whose tracks have grown since it was last called.
 // Both Receive and Advance can grow them.
-func (s *Session) Grown() media.LayerSet { return 0 }
+func (s *Session) Grown() media.LayerSet {
+	grown := s.grown
+	s.grown = 0
+	return grown
+}
 
 // Broken returns the layers that are arriving but cannot go on without a
 // keyframe. Asking for one is the caller's job, since it is rationed.
-func (s *Session) Broken(now units.Instant) media.LayerSet { return 0 }
+func (s *Session) Broken(now units.Instant) (broken media.LayerSet) {
+	for i := range s.streams {
+		if st := &s.streams[i]; st.broken && now.Sub(st.heard) < quiet && !st.buffer.HasEntry() {
+			broken = broken.With(st.layer)
+		}
+	}
+	return broken
+}
 
 // RequestKeyframe sends one PLI for a layer.
-func (s *Session) RequestKeyframe(layer media.Layer) {}
+func (s *Session) RequestKeyframe(layer media.Layer) {
+	for i := range s.streams {
+		if st := &s.streams[i]; st.layer == layer && st.ssrc != 0 {
+			s.send(wire.AppendPLI(s.datagram[:0], st.ssrc))
+		}
+	}
+}
 
-// Epoch returns the epoch that the sender last stated, which is Standby until
-// a steered publisher starts on this session.
-func (s *Session) Epoch() control.Epoch { return control.Standby }
+// writing reports whether packets can go into the camera, and claims it for
+// this session the first time that they can.
+func (s *Session) writing(now units.Instant) bool {
+	if s.camera == nil || !s.described {
+		return false
+	}
+	if !s.claimed && s.foreign != nil {
+		s.adoptClock(now)
+	}
+	if !s.time.Known() {
+		return false
+	}
+	if !s.claimed {
+		s.claim(now)
+	}
+	return s.camera.Timeline == s.timeline
+}
+
+func (s *Session) claim(now units.Instant) {
+	s.claimed = true
+	if c := s.camera; c.Timeline != s.timeline || c.Codec != s.codec {
+		c.Timeline, c.Codec = s.timeline, s.codec
+		for l := range c.Tracks {
+			c.Tracks[l].Clear()
+		}
+	}
+	for i := range s.streams {
+		s.streams[i].splice = splice{}
+	}
+	s.camera.Clock = s.time.Clock
+	if s.Steered {
+		s.adoptRungs(now)
+	}
+}
+
+func (s *Session) send(datagram []byte) {
+	if s.datagram = datagram; len(datagram) > 0 {
+		s.Out.Send(s.Session, datagram, nil)
+	}
+}

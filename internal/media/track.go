@@ -57,6 +57,21 @@ func (t *Track) Append(now units.Instant, p Packet) {
 	t.meter.Add(now, p.Timestamp, units.Bytes(len(p.Payload)), p.Keyframe)
 }
 
+// Clear empties the track and forgets its rate, for video that has nothing to
+// do with what it held. Indices go on rising.
+func (t *Track) Clear() { *t = Track{slots: t.slots, tail: t.head, head: t.head} }
+
+// Newest returns the last packet of the newest whole frame stamped no later
+// than limit, or false if there is none.
+func (t *Track) Newest(limit Timestamp) (Index, bool) {
+	for i := t.head - 1; i >= t.tail; i-- {
+		if p := t.slot(i); p.Last && p.Timestamp.Sub(limit) <= 0 {
+			return i, true
+		}
+	}
+	return 0, false
+}
+
 // Head returns the Index that the next packet will get.
 func (t *Track) Head() Index { return t.head }
 

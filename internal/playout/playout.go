@@ -3,17 +3,23 @@
 package playout
 
 import (
+	"cmp"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/codec"
+	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/reorder"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/wire"
 )
 
-// Gate has the last word on which frames are shown. One Gate serves all of a
-// viewer's sessions for one camera, so time cannot go back at a failover, and
-// a new session need not wait to learn the clock. The zero Gate is ready to use.
-type Gate struct{}
+const (
+	defaultReportsPerSecond = 20
+	// maxFrame bounds what a relay can make a viewer hold.
+	maxFrame = 8 << 20
+)
 
 // Config is what a Session is made from.
 type Config struct {
@@ -29,19 +35,124 @@ type Config struct {
 }
 
 // Session is the receiving end of one Watch session.
-type Session struct{ Config }
+type Session struct {
+	Config
+	buffer   reorder.Buffer
+	framer   codec.Framer
+	feedback feedback
+
+	// following is set from the start of a keyframe until a frame is missed.
+	following bool
+	frame     []byte
+	layer     media.Layer
+}
 
 // New returns the receiving end of a session that is being activated. Its first
 // frame will be a keyframe. To stop it, stop calling it.
-func New(now units.Instant, c Config) *Session { return &Session{c} }
+func New(now units.Instant, c Config) *Session {
+	every := time.Second / time.Duration(cmp.Or(c.ReportsPerSecond, defaultReportsPerSecond))
+	return &Session{Config: c, feedback: feedback{reportEvery: every, reportAt: now}}
+}
 
 // Receive takes one datagram. The caller sends the Pings; Receive learns the
 // camera's clock from their Pongs, and ignores other control messages. Call
 // Advance after it.
-func (s *Session) Receive(now, arrived units.Instant, datagram []byte) {}
+func (s *Session) Receive(now, arrived units.Instant, datagram []byte) {
+	if !wire.IsRTCP(datagram) {
+		s.receiveRTP(arrived, datagram)
+	} else if kind, body, ok := control.Parse(datagram); ok && kind == control.KindPong {
+		if pong, err := control.ParsePong(body); err == nil {
+			s.Gate.time.Hear(arrived, pong)
+			if pong.Layer != media.NoLayer {
+				s.layer = pong.Layer
+			}
+		}
+	}
+	s.drain(now)
+}
 
 // Advance sends what is due, and returns when to call it again.
-func (s *Session) Advance(now units.Instant) units.Instant { return units.Never }
+func (s *Session) Advance(now units.Instant) units.Instant {
+	s.drain(now)
+	next := s.sendFeedback(now)
+	if s.Gate.time.Known() {
+		next = min(next, s.buffer.GivesUp(!s.following))
+	}
+	return next
+}
 
 // RTT returns the smoothed round trip to the relay.
-func (s *Session) RTT() time.Duration { return 0 }
+func (s *Session) RTT() time.Duration { return s.Gate.time.RTT }
+
+func (s *Session) receiveRTP(arrived units.Instant, datagram []byte) {
+	var p wire.Packet
+	if p.Parse(datagram, s.Terms.Extensions) != nil {
+		return
+	}
+	if p.HasTransportSeq {
+		s.feedback.arrivals.Record(p.TransportSeq, arrived)
+	}
+	c, repair, ok := codec.Identify(s.Terms.Formats, p.PayloadType)
+	if !ok || repair && !p.Unrepair() {
+		return
+	}
+	if !repair {
+		s.feedback.ssrc = p.SSRC
+	}
+	s.buffer.Add(reorder.Packet{
+		Seq: p.Seq, Timestamp: p.Timestamp, Marker: p.Marker, Codec: c, Payload: p.Payload,
+		Entry: codec.StartsKeyframe(c, p.Payload), Repair: repair,
+		Arrived: arrived, Expires: s.Gate.time.Expiry(arrived, p.Timestamp),
+	})
+}
+
+// drain takes what is in order. Until the camera's clock is known, packets wait.
+func (s *Session) drain(now units.Instant) {
+	for s.Gate.time.Known() {
+		p, gap := s.buffer.Peek(now, !s.following)
+		if p == nil {
+			return
+		}
+		if gap {
+			s.framer.Break()
+			s.miss()
+		}
+		for _, piece := range s.framer.Push(p.Codec, p.Timestamp, p.Marker, p.Payload) {
+			s.assemble(now, p.Codec, piece)
+		}
+		s.buffer.Pop(now)
+	}
+}
+
+func (s *Session) assemble(now units.Instant, c media.Codec, piece codec.Piece) {
+	if piece.First {
+		s.following = piece.Keyframe || s.following && piece.Linked
+		s.frame = s.frame[:0]
+	}
+	if !s.following {
+		s.miss()
+		return
+	}
+	var err error
+	s.frame, err = codec.Join(s.frame, c, piece.Payload)
+	captured, admitted := s.Gate.admits(now, piece.Timestamp)
+	if err != nil || !admitted || len(s.frame) > maxFrame {
+		s.miss()
+		return
+	}
+	if !piece.Last {
+		return
+	}
+	s.Gate.shown(now, piece.Timestamp)
+	s.feedback.plis = 0
+	s.Deliver(now, media.Frame{
+		Codec: c, Layer: s.layer, Keyframe: piece.Keyframe,
+		Timestamp: piece.Timestamp, Captured: captured, Data: s.frame,
+	})
+	if piece.Keyframe {
+		s.frame = nil // several times the room that the next frames need
+	}
+}
+
+// miss notes that a frame will not be shown, and so none until a keyframe.
+func (s *Session) miss() { s.following, s.feedback.missed = false, true }

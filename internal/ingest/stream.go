@@ -1,0 +1,204 @@
+package ingest
+
+import (
+	"github.com/steadycast/steadycast/internal/codec"
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/reorder"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/wire"
+)
+
+const (
+	// maxStreams is one more than there are layers, since OBS offers up to four.
+	maxStreams = 4
+	// maxPayload is the most that can be sent on in a datagram of 1500 bytes.
+	maxPayload = 1430
+)
+
+// stream is one layer as it arrives.
+type stream struct {
+	rid       string
+	ssrc, rtx uint32
+	layer     media.Layer
+	heard     units.Instant
+
+	buffer reorder.Buffer
+	framer codec.Framer
+	splice splice
+	broken bool // something was dropped that the track needed
+
+	stranger *stranger // for a foreign publisher's
+}
+
+func newStreams(agreed []session.Stream, steered bool) []stream {
+	if steered {
+		agreed = agreed[:min(len(agreed), media.MaxLayers)]
+	}
+	streams := make([]stream, min(max(len(agreed), 1), maxStreams))
+	for i := range streams {
+		st := &streams[i]
+		if i < len(agreed) {
+			st.rid, st.ssrc, st.rtx = agreed[i].RID, agreed[i].SSRC, agreed[i].RTX
+		}
+		if st.layer = media.Layer(i); !steered {
+			st.layer, st.stranger = media.NoLayer, &stranger{}
+		}
+	}
+	return streams
+}
+
+// receiveRTP files a packet under its stream, which it returns.
+func (s *Session) receiveRTP(arrived units.Instant, datagram []byte) *stream {
+	s.Counts.Packets++
+	s.Counts.Bytes += units.Bytes(len(datagram))
+	var p wire.Packet
+	if p.Parse(datagram, s.Terms.Extensions) != nil {
+		s.Counts.Malformed++
+		return nil
+	}
+	if p.HasTransportSeq { // audio and padding too, or the sender takes them for lost
+		s.arrivals.Record(p.TransportSeq, arrived)
+		s.reportOn = p.SSRC
+	}
+	c, repair, ok := codec.Identify(s.Terms.Formats, p.PayloadType)
+	var st *stream
+	if ok {
+		st = s.find(&p, repair)
+	}
+	switch {
+	case st == nil:
+		s.Counts.UnknownStream++
+		return nil
+	case repair && !p.Unrepair():
+		return nil
+	case len(p.Payload) > maxPayload:
+		s.Counts.Malformed++
+		return nil
+	}
+
+	packet := reorder.Packet{
+		Seq: p.Seq, Timestamp: p.Timestamp, Marker: p.Marker, Codec: c, Payload: p.Payload,
+		Entry: codec.StartsKeyframe(c, p.Payload), Repair: repair, Arrived: arrived,
+	}
+	if s.Steered {
+		packet.Entry = packet.Entry || s.isSeam(&packet)
+		packet.Expires = s.time.Expiry(arrived, p.Timestamp)
+	} else {
+		packet.Expires = s.observe(st, &packet)
+	}
+	st.heard = arrived
+	switch st.buffer.Add(packet) {
+	case reorder.Repaired:
+		s.Counts.Repaired++
+	case reorder.Duplicate:
+		s.Counts.Duplicate++
+	case reorder.Jumped:
+		s.Counts.Overflow++
+	}
+	return st
+}
+
+// find returns a packet's stream. A simulcast offer names its streams only by
+// RID, which senders put on their first packets, and the simplest name nothing.
+func (s *Session) find(p *wire.Packet, repair bool) *stream {
+	rid := p.RID
+	if repair && len(p.RepairedRID) > 0 {
+		rid = p.RepairedRID
+	}
+	for i := range s.streams {
+		if *s.streams[i].id(repair) == p.SSRC {
+			return &s.streams[i]
+		}
+	}
+	for i := range s.streams {
+		st := &s.streams[i]
+		named := len(rid) > 0 && string(rid) == st.rid || len(s.streams) == 1
+		if named && !s.Steered && (repair || p.SSRC != st.rtx && st.isVacant()) {
+			*st.id(repair) = p.SSRC
+			return st
+		}
+	}
+	return nil
+}
+
+func (st *stream) id(repair bool) *uint32 {
+	if repair {
+		return &st.rtx
+	}
+	return &st.ssrc
+}
+
+// isVacant keeps a second SSRC from mixing its packets with the first one's.
+func (st *stream) isVacant() bool { return st.heard == 0 || st.ssrc == 0 }
+
+// drain moves what is in order into the camera, and returns when to try again
+// if nothing more arrives.
+func (s *Session) drain(now units.Instant, st *stream) units.Instant {
+	for s.time.Known() {
+		p, gap := st.buffer.Peek(now, !st.splice.joined)
+		if p == nil {
+			return st.buffer.GivesUp(!st.splice.joined)
+		}
+		if gap {
+			st.framer.Break()
+			st.splice.joined, st.broken = false, true
+			s.Counts.Lost, st.buffer.Lost = s.Counts.Lost+st.buffer.Lost, 0
+		}
+		if s.isSeam(p) {
+			st.broken = false
+			if awaitsOtherWriter(now, &s.camera.Tracks[st.layer], p) {
+				return now.Add(seamPoll)
+			}
+			st.framer.Resume(p.Timestamp)
+			st.splice.joined = false
+		} else if p.Codec == s.codec {
+			for _, piece := range st.framer.Push(p.Codec, p.Timestamp, p.Marker, p.Payload) {
+				s.write(now, st, piece)
+			}
+		}
+		st.buffer.Pop(now)
+	}
+	return units.Never
+}
+
+func (s *Session) write(now units.Instant, st *stream, piece codec.Piece) {
+	if !s.Steered {
+		s.restamp(now, st, &piece)
+	}
+	if st.layer == media.NoLayer {
+		return
+	}
+	var dated bool
+	if piece.Captured, dated = s.time.Date(now, piece.Timestamp); !dated {
+		st.splice.joined = false
+		s.Counts.Undecodable++
+		return
+	}
+	fit := st.splice.write(now, &s.camera.Tracks[st.layer], piece)
+	switch st.broken = fit == unproven; fit {
+	case next:
+		s.grown = s.grown.With(st.layer)
+	case had:
+		s.Counts.Duplicate++
+	case unproven:
+		s.Counts.Undecodable++
+	}
+}
+
+// expire drops what has waited too long for somewhere to go.
+func (s *Session) expire(now units.Instant, st *stream) units.Instant {
+	for {
+		p, _ := st.buffer.Peek(now, true)
+		if p == nil {
+			return st.buffer.GivesUp(true)
+		}
+		if now < p.Expires {
+			return p.Expires
+		}
+		st.buffer.Pop(now)
+		st.framer.Break()
+		st.splice.joined, st.broken = false, false
+		s.Counts.Overflow++
+	}
+}

@@ -1,0 +1,61 @@
+package upload
+
+import (
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/wire"
+)
+
+// sendNext sends a lane's next packet, repairs first, and returns its size on
+// the wire, or zero if the lane has nothing to send.
+func (s *Sender) sendNext(now units.Instant, l *lane) units.Bytes {
+	if r, p := l.nextRepair(now); r != nil {
+		h := s.repairHeader(l)
+		h.Marker, h.Timestamp = p.Last, p.Timestamp
+		head := h.AppendRTX(s.datagram[:0], s.Terms.Extensions, r.seq)
+		if r.isSeam {
+			return s.send(now, head, nil)
+		}
+		return s.send(now, head, p.Payload)
+	}
+	p := l.peek(now)
+	if p == nil {
+		return 0
+	}
+	h := wire.Header{PayloadType: s.Terms.Formats[s.camera.Codec].Media, SSRC: l.SSRC, TransportSeq: s.flight.seq()}
+	if l.seam {
+		// A marker with no payload says: what comes next follows this frame.
+		h.Seq, h.Marker, h.Timestamp = l.number(record{index: l.next - 1, isSeam: true}), true, l.follows
+		l.seam = false
+		return s.send(now, h.AppendPadding(s.datagram[:0], s.Terms.Extensions, 0), nil)
+	}
+	h.Seq, h.Marker, h.Timestamp = l.number(record{index: l.next}), p.Last, p.Timestamp
+	l.next++
+	if p.Last && s.source != nil {
+		s.source.sent[l.layer] = p.Timestamp
+	}
+	return s.send(now, h.Append(s.datagram[:0], s.Terms.Extensions), p.Payload)
+}
+
+func (s *Sender) sendPadding(now units.Instant, size int) units.Bytes {
+	h := s.repairHeader(&s.lanes[media.Base])
+	return s.send(now, h.AppendPadding(s.datagram[:0], s.Terms.Extensions, size), nil)
+}
+
+func (s *Sender) repairHeader(l *lane) wire.Header {
+	l.rtxSeq++
+	return wire.Header{
+		PayloadType: s.Terms.Formats[s.camera.Codec].RTX, SSRC: l.RTX, Seq: l.rtxSeq, TransportSeq: s.flight.seq(),
+	}
+}
+
+func (s *Sender) send(now units.Instant, head, body []byte) units.Bytes {
+	s.datagram = head
+	s.Out.Send(s.Session, head, body)
+	size := units.Bytes(len(head)+len(body)) + session.Overhead
+	if s.source != nil {
+		s.flight.add(now, size)
+	}
+	return size
+}

@@ -1,0 +1,72 @@
+package upload
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/codec"
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/wire"
+)
+
+// Source is a publisher's video, and what it has learnt of its uplink. It
+// outlives the sessions that send it.
+type Source struct {
+	camera   media.Camera
+	splitter codec.Splitter
+	uplink   uplink
+
+	newest media.Timestamp
+	// encoding is how old each layer's last frame was when it was written.
+	encoding [media.MaxLayers]time.Duration
+	// sent is the last frame of each layer that some session sent whole.
+	sent [media.MaxLayers]media.Timestamp
+}
+
+// NewSource returns the Source for one run of an encoder.
+func NewSource(codec media.Codec, random *rand.Rand) *Source {
+	return &Source{
+		camera: media.Camera{Codec: codec, Timeline: random.Uint32() | 1},
+		uplink: uplink{carried: media.MaxLayers, random: random},
+	}
+}
+
+// Write takes a frame, whose Data it does not keep. Advance the senders after it.
+func (s *Source) Write(now units.Instant, frame media.Frame) {
+	if frame.Layer < media.Base || frame.Layer >= media.MaxLayers {
+		return
+	}
+	if clock := &s.camera.Clock; !clock.Known() || frame.Timestamp != s.newest {
+		*clock, s.newest = media.Clock{}, frame.Timestamp
+		clock.Learn(frame.Captured, frame.Timestamp)
+	}
+	frame.Codec, s.encoding[frame.Layer] = s.camera.Codec, now.Sub(frame.Captured)
+	track := &s.camera.Tracks[frame.Layer]
+	s.splitter.Split(frame, func(p media.Packet) { track.Append(now, p) })
+}
+
+// Carried returns how many layers, from Base upward, the uplink has room for.
+func (s *Source) Carried() int { return s.uplink.carried }
+
+// needs is what the lowest so many layers take on the wire, from none to all.
+type needs [media.MaxLayers + 1]struct {
+	mean units.Bitrate
+	// least allows for a mean that is not yet well measured.
+	least units.Bitrate
+}
+
+func needsOf(ladder media.Ladder) (n needs) {
+	const header = session.Overhead + 20
+	for l, rung := range ladder {
+		n[l+1] = n[l]
+		if rung.Live {
+			// Half of each frame's last packet is wasted, on average.
+			rate := rung.Rate.Times(1+float64(header)/wire.MaxPayload) + (header / 2).Over(rung.Interval)
+			n[l+1].mean += rate
+			n[l+1].least += rate.Times(max(0, 1-1.5*float64(rung.Doubt)))
+		}
+	}
+	return n
+}
