@@ -1,0 +1,110 @@
+package jsep
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/session"
+)
+
+// format is one payload type of a codec that relays forward.
+type format struct {
+	session.Format
+	codec      media.Codec
+	parameters string // a=fmtp
+	feedback   []string
+}
+
+// formats returns the section's formats of VP8 and H.264, in its author's order
+// of preference.
+func (s section) formats() (formats []format) {
+	repairs := map[string]uint8{}
+	names := s.Formats[:min(len(s.Formats), 128)]
+	for _, name := range names {
+		if s.encoding(name) == "RTX" {
+			repairs[parameter(cmp.Or(s.about("fmtp", name)...), "apt")] = payloadType(name)
+		}
+	}
+	for _, name := range names {
+		for codec := range media.Codec(media.Codecs) {
+			if s.encoding(name) != codec.String() || payloadType(name) == 0 {
+				continue
+			}
+			offered := s.about("rtcp-fb", name)
+			formats = append(formats, format{
+				Format:     session.Format{Media: payloadType(name), RTX: repairs[name]},
+				codec:      codec,
+				parameters: cmp.Or(s.about("fmtp", name)...),
+				feedback:   slices.DeleteFunc(slices.Clone(feedback), func(f string) bool { return !slices.Contains(offered, f) }),
+			})
+		}
+	}
+	return formats
+}
+
+func (s section) encoding(payloadType string) string {
+	name, _, _ := strings.Cut(cmp.Or(s.about("rtpmap", payloadType)...), "/")
+	return strings.ToUpper(name)
+}
+
+// payloadType returns zero for the types that would be taken for RTCP (RFC 5761 §4).
+func payloadType(name string) uint8 {
+	n := number(name, 7)
+	if n >= 64 && n < 96 || strconv.Itoa(int(n)) != name {
+		return 0
+	}
+	return uint8(n)
+}
+
+func parameter(parameters, name string) string {
+	for p := range strings.SplitSeq(parameters, ";") {
+		if key, value, _ := strings.Cut(strings.TrimSpace(p), "="); strings.EqualFold(key, name) {
+			return value
+		}
+	}
+	return ""
+}
+
+// fragments reports whether a frame may be split over packets in this format.
+func (f format) fragments() bool {
+	return f.codec != media.H264 || parameter(f.parameters, "packetization-mode") == "1"
+}
+
+// suitability ranks the formats of one codec. Relays pass H.264 on as it came,
+// so they prefer the profile that every decoder takes: Constrained Baseline.
+func (f format) suitability() int {
+	switch profile := strings.ToLower(parameter(f.parameters, "profile-level-id")); {
+	case !f.fragments():
+		return 0
+	case strings.HasPrefix(profile, "42e0"):
+		return 3
+	case strings.HasPrefix(profile, "42"):
+		return 2
+	default:
+		return 1
+	}
+}
+
+// best returns the most suitable format of each codec, keeping the codecs' order.
+func best(formats []format) (chosen []format) {
+	for _, f := range formats {
+		i := slices.IndexFunc(chosen, func(c format) bool { return c.codec == f.codec })
+		if i < 0 {
+			chosen = append(chosen, f)
+		} else if f.suitability() > chosen[i].suitability() {
+			chosen[i] = f
+		}
+	}
+	return chosen
+}
+
+// byCodec returns formats as session.Terms holds them.
+func byCodec(formats []format) (table [media.Codecs]session.Format) {
+	for _, f := range formats {
+		table[f.codec] = f.Format
+	}
+	return table
+}
