@@ -8,14 +8,11 @@ import (
 	"github.com/steadycast/steadycast/internal/session"
 )
 
-// Config says where an Endpoint listens and how it dials. The zero value makes
-// an endpoint on any free port that cannot dial.
+// Config says where an Endpoint takes sessions, and how it dials them.
 type Config struct {
-	// Listen is the UDP address, such as ":8189". Empty means any free port.
+	// Listen is the UDP address of accepted sessions, such as ":8189". An
+	// endpoint that only dials leaves it empty.
 	Listen string
-	// Conn, if set, is used in place of Listen, and closed with the endpoint.
-	// Its addresses must be *net.UDPAddr.
-	Conn net.PacketConn
 	// TCP also takes ICE-TCP on the UDP port's number, for viewers whose
 	// network blocks UDP.
 	TCP bool
@@ -33,6 +30,9 @@ type Config struct {
 	// send to, which lets the lab put an emulated link in between. It is called
 	// off the loop, for the answer's best candidate alone.
 	Route func(relay session.Address, candidate netip.AddrPort) (netip.AddrPort, error)
+	// Socket, if set, makes the socket of each dialled session, which closes it.
+	// Its addresses must be *net.UDPAddr.
+	Socket func(relay session.Address) (net.PacketConn, error)
 }
 
 // Signal takes an offer to a relay, as WHIP and WHEP do, and returns its answer

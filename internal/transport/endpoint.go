@@ -1,12 +1,24 @@
 // Package transport is the WebRTC shell that drives a session.Machine on real
-// sockets: ICE, DTLS and SRTP for any number of sessions on one UDP port.
+// sockets: ICE, DTLS and SRTP for any number of sessions.
+//
+// One goroutine, the loop, owns the machine and every session. Each turn it
+// reads what has arrived, advances the machine, and writes what the machine
+// sent, in as few system calls as it can. Whatever may block or is slow (DTLS,
+// SCTP, signalling, TCP) runs on other goroutines and reaches the loop through
+// its inbox.
 package transport
 
 import (
 	"context"
 	"errors"
+	"fmt"
+	"net"
 	"net/netip"
+	"sync"
 
+	"github.com/pion/stun/v4"
+
+	"github.com/steadycast/steadycast/internal/jsep"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 )
@@ -14,57 +26,120 @@ import (
 // ErrStopped is returned for work asked of an endpoint whose loop has ended.
 var ErrStopped = errors.New("transport: the endpoint has stopped")
 
-// Endpoint is one UDP port and the loop that drives one machine. It is that
+// Endpoint is the loop that drives one machine, with its sockets. It is that
 // machine's session.Shell: Send, Dial and Close belong to the loop (or to the
 // time before Run), and every other method is for other goroutines.
-type Endpoint struct{}
+type Endpoint struct {
+	config     Config
+	addr       netip.AddrPort
+	candidates []jsep.Candidate
+	port       link         // nil unless listening
+	tcp        net.Listener // nil unless listening with Config.TCP
+	poller     *poller
+	inbox      inbox
+	outbox     outbox
+	count      counters
+	background sync.WaitGroup // what should finish before Run returns
+	stopped    chan struct{}
+
+	// The rest belongs to the loop.
+	machine session.Machine
+	server  session.Server // the machine, if it is one
+	onEnd   func(session.ID)
+	now     units.Instant // as last told to the machine
+
+	lastID  session.ID
+	peers   map[session.ID]*peer
+	dialled map[session.ID]*peer // those that send checks on a timer
+	ufrags  map[string]*peer
+	routes  map[route]*path
+	checks  map[transactionID]*path // unanswered
+
+	nextCheck, nextSweep units.Instant
+	searches             allowance
+	message              stun.Message // scratch
+	plain                []byte       // scratch
+}
 
 var _ session.Shell = (*Endpoint)(nil)
 
 // Listen opens an endpoint. Run or Release must follow.
-func Listen(config Config) (*Endpoint, error) { return &Endpoint{}, nil }
-
-// Addr returns the UDP address listened on.
-func (e *Endpoint) Addr() netip.AddrPort { return netip.AddrPort{} }
-
-// Run drives machine until ctx ends, then closes every session and the port.
-// Only a session.Server can accept offers.
-func (e *Endpoint) Run(ctx context.Context, machine session.Machine) error { <-ctx.Done(); return nil }
-
-// Release closes the port of an endpoint that will not be Run.
-func (e *Endpoint) Release() {}
-
-// Do runs f on the loop, where it may call the machine, and waits for it.
-// Advance follows. If Do returns an error, f has not run and never will.
-func (e *Endpoint) Do(ctx context.Context, f func(now units.Instant)) error { return ErrStopped }
-
-// Post is Do without the wait. It reports false, and f never runs, if the loop
-// has ended or has too much waiting.
-func (e *Endpoint) Post(f func(now units.Instant)) bool { return false }
-
-// Accept judges an SDP offer whose token was good, and answers it. It fills in
-// request's Codec and Layers from the offer before it asks Server.Admit. An
-// unusable offer is refused as Denied, with what is wrong in the Detail.
-func (e *Endpoint) Accept(ctx context.Context, request session.Request, offer string) (id session.ID, answer string, refusal *session.Refusal) {
-	return 0, "", &session.Refusal{Reason: session.Busy}
+func Listen(config Config) (*Endpoint, error) {
+	poller, err := newPoller()
+	if err != nil {
+		return nil, fmt.Errorf("transport: %w", err)
+	}
+	e := &Endpoint{
+		config: config, poller: poller, stopped: make(chan struct{}), now: Now(),
+		peers: map[session.ID]*peer{}, dialled: map[session.ID]*peer{}, ufrags: map[string]*peer{},
+		routes: map[route]*path{}, checks: map[transactionID]*path{},
+		plain: make([]byte, maxDatagram),
+	}
+	e.inbox.wake = poller.wake
+	e.outbox.lanes = make([]lane, max(config.Workers, 1))
+	if config.Listen != "" {
+		if err := e.listen(); err != nil {
+			e.Release()
+			return nil, err
+		}
+	}
+	return e, nil
 }
 
-// End ends a session from outside the machine, which is told through Closed:
-// for a DELETE, or a token that has expired. It reports whether there was one.
-func (e *Endpoint) End(ctx context.Context, id session.ID, why session.Refusal) bool { return false }
+// Addr returns the UDP address listened on.
+func (e *Endpoint) Addr() netip.AddrPort { return e.addr }
+
+// Release closes the port of an endpoint that will not be Run.
+func (e *Endpoint) Release() {
+	for _, p := range e.peers {
+		p.cancel()
+	}
+	e.inbox.close()
+	close(e.stopped)
+	if e.tcp != nil {
+		e.tcp.Close()
+	}
+	if e.port != nil {
+		e.port.close()
+	}
+	e.poller.close()
+}
 
 // OnEnd has f called on the loop whenever a session ends, whoever ended it.
 // Call it before Run.
-func (e *Endpoint) OnEnd(f func(session.ID)) {}
+func (e *Endpoint) OnEnd(f func(session.ID)) { e.onEnd = f }
 
-// Send implements session.Sender.
-func (e *Endpoint) Send(id session.ID, head, body []byte) {}
-
-// Dial implements session.Shell.
-func (e *Endpoint) Dial(relay session.Address, request session.Request) session.ID { return 0 }
+// End ends a session from outside the machine, which is told through Closed:
+// for a DELETE, or a token that has expired. It reports whether there was one.
+func (e *Endpoint) End(ctx context.Context, id session.ID, why session.Refusal) (found bool) {
+	err := e.Do(ctx, func(units.Instant) {
+		var p *peer
+		if p, found = e.peers[id]; found {
+			e.end(p, why)
+		}
+	})
+	return err == nil && found
+}
 
 // Close implements session.Shell.
-func (e *Endpoint) Close(id session.ID) {}
+func (e *Endpoint) Close(id session.ID) {
+	if p := e.peers[id]; p != nil {
+		e.remove(p)
+	}
+}
 
-// Stats returns the endpoint's counts so far.
-func (e *Endpoint) Stats() Stats { return Stats{} }
+// Send implements session.Sender.
+func (e *Endpoint) Send(id session.ID, head, body []byte) {
+	p := e.peers[id]
+	if p == nil || p.state != open {
+		return
+	}
+	if p.wantsChannel && e.sendOnChannel(p, head, body) {
+		return
+	}
+	if size := len(head) + len(body); size < minDatagram || size > maxDatagram-maxTrailer {
+		e.count.drop(Unsendable, 1)
+		return
+	}
+	e.outbox.add(e.now, p, head, body)
+}

@@ -1,0 +1,125 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+
+	"github.com/steadycast/steadycast/internal/jsep"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// maxHandshakes bounds the sessions that are not yet open. It leaves room for
+// all the viewers of a failed neighbour to come at once.
+const maxHandshakes = 2048
+
+// Accept judges an SDP offer whose token was good, and answers it. It fills in
+// request's Codec and Layers from the offer before it asks Server.Admit. An
+// unusable offer is refused as Denied, with what is wrong in the Detail.
+func (e *Endpoint) Accept(ctx context.Context, request session.Request, sdp string) (id session.ID, answer string, refusal *session.Refusal) {
+	offer, err := jsep.ParseOffer(sdp, request.Role)
+	if err != nil {
+		return 0, "", &session.Refusal{Reason: session.Denied, Detail: err.Error()}
+	}
+	if request.Role == session.Publish {
+		request.Codec, request.Layers = offer.Codec, len(offer.Terms.Streams)
+	}
+	local := newParty()
+	local.Candidates = e.candidates
+	answer = offer.Answer(local) // before the machine has the terms, which it may change
+	err = e.Do(ctx, func(now units.Instant) {
+		id, refusal = e.admit(request, offer.Agreement, local)
+	})
+	if err != nil {
+		refusal = &session.Refusal{Reason: session.Busy, Detail: "the relay is stopping, or too far behind to answer"}
+	}
+	if refusal != nil {
+		return 0, "", refusal
+	}
+	return id, answer, nil
+}
+
+func (e *Endpoint) admit(request session.Request, agreed jsep.Agreement, local jsep.Party) (session.ID, *session.Refusal) {
+	if e.server == nil || e.port == nil {
+		return 0, &session.Refusal{Reason: session.Denied, Detail: "this endpoint takes no offers"}
+	}
+	if e.count.handshaking.Load() >= maxHandshakes {
+		return 0, &session.Refusal{Reason: session.Busy, Detail: "too many handshakes are under way; try again in a moment"}
+	}
+	id := e.newID()
+	if refusal := e.server.Admit(e.now, id, request); refusal != nil {
+		return 0, refusal
+	}
+	p := e.add(id, local)
+	p.Agreement, p.wantsChannel = agreed, agreed.DataChannel && request.Steered
+	e.ufrags[local.Ufrag] = p
+	return id, nil
+}
+
+// listen opens the port, and works out what answers will say of it.
+func (e *Endpoint) listen() error {
+	conn, err := e.bind()
+	if err != nil {
+		return fmt.Errorf("cannot open the media port: %w; choose another, or stop what holds it", err)
+	}
+	e.addr = addrPort(conn.LocalAddr())
+	if e.port, err = e.adopt(conn, portBuffer); err != nil {
+		return fmt.Errorf("cannot use the media port: %w", err)
+	}
+	advertised := e.config.Advertise
+	if len(advertised) == 0 {
+		if advertised, err = reachableAt(e.addr.Addr()); err != nil {
+			return fmt.Errorf("cannot list this machine's addresses: %w; say which to advertise", err)
+		}
+	}
+	for _, addr := range advertised {
+		if addr.Port() == 0 {
+			addr = netip.AddrPortFrom(addr.Addr(), e.addr.Port())
+		}
+		e.candidates = append(e.candidates, jsep.Candidate{Addr: addr})
+	}
+	if e.tcp != nil {
+		for _, udp := range e.candidates {
+			e.candidates = append(e.candidates, jsep.Candidate{Addr: udp.Addr, TCP: true})
+		}
+		go e.acceptTCP()
+	}
+	return nil
+}
+
+// bind opens the UDP port, and the TCP port of the same number if that is wanted.
+func (e *Endpoint) bind() (net.PacketConn, error) {
+	for tries := 1; ; tries++ {
+		conn, err := net.ListenPacket("udp", e.config.Listen)
+		if err != nil || !e.config.TCP {
+			return conn, err
+		}
+		if e.tcp, err = net.Listen("tcp", conn.LocalAddr().String()); err == nil {
+			return conn, nil
+		}
+		conn.Close()
+		if tries == 10 { // only a port that the system picks can do better next time
+			return nil, err
+		}
+	}
+}
+
+// reachableAt returns the addresses of a socket bound to addr, loopback last.
+func reachableAt(addr netip.Addr) (found []netip.AddrPort, err error) {
+	if !addr.IsUnspecified() {
+		return []netip.AddrPort{netip.AddrPortFrom(addr, 0)}, nil
+	}
+	networks, err := net.InterfaceAddrs()
+	for _, network := range networks {
+		prefix, _ := netip.ParsePrefix(network.String())
+		if a := prefix.Addr(); a.IsGlobalUnicast() && (a.Is4() || addr.Is6()) {
+			found = append(found, netip.AddrPortFrom(a, 0))
+		}
+	}
+	slices.SortStableFunc(found, func(a, b netip.AddrPort) int { return a.Addr().BitLen() - b.Addr().BitLen() })
+	const most = 6 // a client checks every one from each of its own
+	return append(found[:min(len(found), most)], netip.MustParseAddrPort("127.0.0.1:0")), err
+}

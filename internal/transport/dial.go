@@ -1,0 +1,151 @@
+package transport
+
+import (
+	"context"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/jsep"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// checkInterval is short, since a lost check delays a picture and costs little to repeat.
+	checkInterval = 80 * time.Millisecond
+	// consentInterval keeps consent fresh, and a NAT's binding alive.
+	consentInterval = 2500 * time.Millisecond
+	// videoGap is a silence longer than any between frames at 30 a second. The
+	// NAT may have given us a new address, which the relay can only learn from us.
+	videoGap = 60 * time.Millisecond
+	// udpHeadStart is how long UDP has to answer before TCP is tried too.
+	udpHeadStart = time.Second
+)
+
+// caller is what only the dialling end of a session has: it is ICE's
+// controlling agent.
+type caller struct {
+	socket   link // its own, since two sessions to one relay must differ in address
+	answered units.Instant
+	checked  units.Instant
+	video    units.Instant // when some last came
+	triedTCP bool
+}
+
+// Dial implements session.Shell.
+func (e *Endpoint) Dial(relay session.Address, request session.Request) session.ID {
+	p := e.add(e.newID(), jsep.Party{})
+	p.caller = &caller{}
+	e.background.Go(func() {
+		if refusal := e.call(p, relay, request); refusal != nil {
+			e.inbox.put(func(units.Instant) { e.end(p, *refusal) })
+		}
+	})
+	return p.id
+}
+
+// call is the signalling of a dialled session, and runs off the loop.
+func (e *Endpoint) call(p *peer, relay session.Address, request session.Request) *session.Refusal {
+	if e.config.Signal == nil {
+		return &session.Refusal{Reason: session.Denied, Detail: "this endpoint cannot dial"}
+	}
+	local, proposal := newParty(), jsep.Propose(request)
+	answer, refusal := e.config.Signal(p.ctx, relay, request, proposal.SDP(local))
+	if refusal != nil {
+		return refusal
+	}
+	if answer.Hangup != nil {
+		e.background.Add(1)
+		context.AfterFunc(p.ctx, func() {
+			defer e.background.Done()
+			ctx, cancel := context.WithTimeout(context.Background(), farewell)
+			defer cancel()
+			answer.Hangup(ctx)
+		})
+	}
+	agreed, err := proposal.ParseAnswer(answer.SDP)
+	if err == nil && e.config.Route != nil {
+		best := agreed.Remote.Candidates[0]
+		best.Addr, err = e.config.Route(relay, best.Addr)
+		agreed.Remote.Candidates = []jsep.Candidate{best}
+	}
+	var conn net.PacketConn
+	if err == nil {
+		conn, err = e.socketFor(relay)
+	}
+	if err != nil {
+		return &session.Refusal{Reason: session.Unreachable, Detail: err.Error()}
+	}
+	if !e.inbox.put(func(units.Instant) { e.connect(p, local, agreed, conn) }) {
+		conn.Close()
+	}
+	return nil
+}
+
+func (e *Endpoint) socketFor(relay session.Address) (net.PacketConn, error) {
+	if e.config.Socket != nil {
+		return e.config.Socket(relay)
+	}
+	return net.ListenPacket("udp", ":0")
+}
+
+// connect starts ICE for a session whose offer has been answered.
+func (e *Endpoint) connect(p *peer, local jsep.Party, agreed jsep.Agreement, conn net.PacketConn) {
+	if p.state == closed {
+		conn.Close()
+		return
+	}
+	socket, err := e.adopt(conn, sessionBuffer)
+	if err != nil {
+		e.end(p, session.Refusal{Reason: session.Unreachable, Detail: "cannot use the socket: " + err.Error()})
+		return
+	}
+	p.local, p.Agreement = local, agreed
+	p.caller.socket, p.caller.answered = socket, e.now
+	e.ufrags[local.Ufrag], e.dialled[p.id] = p, p
+	for _, c := range agreed.Remote.Candidates {
+		if !c.TCP {
+			e.pathOf(p, route{socket, c.Addr})
+		}
+	}
+	e.nextCheck = 0
+}
+
+// keepChecking sends a dialled session's checks, and returns when more are due.
+func (e *Endpoint) keepChecking(p *peer, now units.Instant) units.Instant {
+	c := p.caller
+	if now < c.due(p) {
+		return c.due(p)
+	}
+	c.checked = now
+	if p.path != nil {
+		e.check(p.path)
+		return c.due(p)
+	}
+	if !c.triedTCP && now.Sub(c.answered) >= udpHeadStart {
+		c.triedTCP = true
+		if i := slices.IndexFunc(p.Remote.Candidates, func(c jsep.Candidate) bool { return c.TCP }); i >= 0 {
+			go e.dialTCP(p, p.Remote.Candidates[i].Addr)
+		}
+	}
+	for _, path := range p.paths {
+		e.check(path)
+	}
+	return c.due(p)
+}
+
+// due returns when the next check should go.
+func (c *caller) due(p *peer) units.Instant {
+	switch {
+	case p.state == connecting:
+		return c.checked.Add(checkInterval)
+	case c.checked <= c.video:
+		return min(c.video.Add(videoGap), c.checked.Add(consentInterval))
+	case p.heard < c.checked:
+		// Unanswered: try again soon at first, and less often as the silence grows.
+		return c.checked.Add(min(max(c.checked.Sub(p.heard)/2, videoGap), 4*checkInterval))
+	default:
+		return c.checked.Add(consentInterval)
+	}
+}

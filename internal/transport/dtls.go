@@ -1,0 +1,170 @@
+package transport
+
+import (
+	"context"
+	"crypto"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pion/dtls/v3"
+	"github.com/pion/dtls/v3/pkg/crypto/selfsign"
+	"github.com/pion/dtls/v3/pkg/protocol/recordlayer"
+	"github.com/pion/logging"
+
+	"github.com/steadycast/steadycast/internal/jsep"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// flightInterval is how soon a DTLS flight is repeated. RFC 6347's second,
+// doubling, would let two losses spend all the time that a join may take.
+const flightInterval = 120 * time.Millisecond
+
+type certificate struct {
+	tls.Certificate
+	fingerprint jsep.Fingerprint
+}
+
+// identity is this process's certificate. It vouches for nothing by itself:
+// signalling says which certificate to expect.
+var identity = sync.OnceValue(func() certificate {
+	c, err := selfsign.GenerateSelfSigned()
+	if err != nil {
+		panic("transport: " + err.Error()) // only if the system has no randomness
+	}
+	return certificate{c, jsep.FingerprintOf(crypto.SHA256, c.Certificate[0])}
+})
+
+// silent keeps Pion from logging what any stranger can cause.
+var silent = &logging.DefaultLoggerFactory{Writer: io.Discard, DefaultLogLevel: logging.LogLevelDisabled}
+
+func (e *Endpoint) receiveDTLS(from route, data []byte) {
+	path := e.routes[from]
+	if path == nil {
+		e.count.drop(Stranger, 1)
+		return
+	}
+	p := path.peer
+	if p.path == nil {
+		e.choose(path) // the far end had our check, and its answer was lost or overtaken
+	}
+	path.credit += amplification * len(data)
+	e.follow(path)
+	if p.state == open {
+		if data = encryptedRecords(data); len(data) == 0 {
+			e.count.drop(Forged, 1)
+			return
+		}
+	}
+	if !p.dtls.feed(data) {
+		e.count.drop(Overflow, 1)
+	}
+}
+
+// encryptedRecords leaves out a datagram's records of epoch 0, which anyone can
+// forge, and which could otherwise end an open session with an alert.
+func encryptedRecords(data []byte) []byte {
+	records, _ := recordlayer.UnpackDatagram(data)
+	return slices.Concat(slices.DeleteFunc(records, func(record []byte) bool {
+		var header recordlayer.Header
+		return header.Unmarshal(record) != nil || header.Epoch == 0
+	})...)
+}
+
+func (e *Endpoint) startDTLS(p *peer) {
+	pipe := newPipe(func(data []byte) {
+		if !e.inbox.offer(func(units.Instant) { e.write(p.path, data) }) {
+			e.count.drop(Overflow, 1)
+		}
+	})
+	p.dtls = pipe
+	e.background.Go(func() {
+		why := e.runDTLS(p, pipe)
+		e.inbox.put(func(units.Instant) { e.end(p, why) })
+		<-pipe.closed // so that the goodbye is in the inbox, ahead of the release
+		e.inbox.put(func(units.Instant) { e.release(p) })
+	})
+}
+
+// runDTLS is a session's DTLS from first to last, and runs off the loop.
+func (e *Endpoint) runDTLS(p *peer, pipe *pipe) session.Refusal {
+	conn, k, err := handshake(p, pipe)
+	if err != nil {
+		pipe.Close()
+		return session.Refusal{Reason: session.Unreachable, Detail: "the DTLS handshake failed: " + err.Error()}
+	}
+	e.inbox.put(func(units.Instant) { e.open(p, k) })
+	context.AfterFunc(p.ctx, func() { conn.Close() })
+	if p.wantsChannel {
+		e.runChannel(p, records{conn})
+	} else {
+		records{conn}.discard()
+	}
+	return session.Refusal{Reason: session.Ended, Detail: "closed by the far end"}
+}
+
+func handshake(p *peer, pipe *pipe) (conn *dtls.Conn, k keys, err error) {
+	options := []dtls.Option{
+		dtls.WithCertificates(identity().Certificate),
+		dtls.WithInsecureSkipVerify(true), // no authority signs these; the fingerprint is checked instead
+		dtls.WithVerifyPeerCertificate(func(chain [][]byte, _ [][]*x509.Certificate) error {
+			if len(chain) == 0 || !p.Remote.Fingerprint.Matches(chain[0]) {
+				return errors.New("the certificate is not the one in the SDP's a=fingerprint")
+			}
+			return nil
+		}),
+		dtls.WithSRTPProtectionProfiles(dtls.SRTP_AEAD_AES_128_GCM, dtls.SRTP_AEAD_AES_256_GCM, dtls.SRTP_AES128_CM_HMAC_SHA1_80),
+		dtls.WithFlightInterval(flightInterval),
+		dtls.WithDisableRetransmitBackoff(true),
+		dtls.WithLoggerFactory(silent),
+	}
+	var asClient []dtls.ClientOption
+	// A cookie would cost a round trip to do what a path's proof does.
+	asServer := []dtls.ServerOption{dtls.WithClientAuth(dtls.RequireAnyClientCert), dtls.WithInsecureSkipVerifyHello(true)}
+	for _, option := range options {
+		asClient, asServer = append(asClient, option), append(asServer, option)
+	}
+	if p.Active {
+		conn, err = dtls.ClientWithOptions(pipe, pipe.LocalAddr(), asClient...)
+	} else {
+		conn, err = dtls.ServerWithOptions(pipe, pipe.LocalAddr(), asServer...)
+	}
+	if err != nil {
+		return nil, k, err
+	}
+	if err = conn.HandshakeContext(p.ctx); err == nil {
+		k, err = deriveKeys(conn, p.Active)
+	}
+	if err != nil {
+		conn.Close()
+	}
+	return conn, k, err
+}
+
+// records reads a DTLS connection past the errors that one bad record causes.
+type records struct{ *dtls.Conn }
+
+func (r records) Read(b []byte) (int, error) {
+	for {
+		n, err := r.Conn.Read(b)
+		var timeout net.Error
+		if err == nil || errors.Is(err, io.EOF) || errors.Is(err, dtls.ErrConnClosed) || errors.As(err, &timeout) && timeout.Timeout() {
+			return n, err
+		}
+	}
+}
+
+// discard reads until either end closes the connection.
+func (r records) discard() {
+	for {
+		if _, err := r.Read(nil); err != nil {
+			return
+		}
+	}
+}

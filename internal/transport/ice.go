@@ -1,0 +1,108 @@
+package transport
+
+import (
+	"bytes"
+	"encoding/binary"
+	"time"
+
+	"github.com/pion/stun/v4"
+)
+
+type transactionID = [stun.TransactionIDSize]byte
+
+// checkLifetime is how long a check is repeated under one ID, so that an answer
+// to any copy counts.
+const checkLifetime = 5 * time.Second
+
+// receiveSTUN handles ICE's checks and their answers (RFC 8445 §7).
+func (e *Endpoint) receiveSTUN(from route, data []byte) {
+	m := &e.message
+	handled := stun.Decode(data, m) == nil &&
+		(m.Type == stun.BindingRequest && e.answerCheck(from, m) ||
+			m.Type == stun.BindingSuccess && e.takeAnswer(from, m) ||
+			m.Type == stun.NewType(stun.MethodBinding, stun.ClassIndication)) // a keepalive
+	if !handled {
+		e.count.drop(BadCheck, 1)
+	}
+}
+
+func (e *Endpoint) answerCheck(from route, m *stun.Message) bool {
+	username, _ := m.Get(stun.AttrUsername)
+	ours, theirs, _ := bytes.Cut(username, []byte(":"))
+	p := e.ufrags[string(ours)]
+	if p == nil || string(theirs) != p.Remote.Ufrag {
+		return false
+	}
+	signature := stun.NewShortTermIntegrity(p.local.Password)
+	if signature.Check(m) != nil {
+		return false
+	}
+	path := e.pathOf(p, from)
+	path.credit += amplification * len(m.Raw)
+	nominated := m.Contains(stun.AttrUseCandidate)
+	e.writeSTUN(path, stun.NewTransactionIDSetter(m.TransactionID), stun.BindingSuccess,
+		&stun.XORMappedAddress{IP: from.addr.Addr().AsSlice(), Port: int(from.addr.Port())},
+		signature, stun.Fingerprint)
+
+	if p.path == nil && p.caller == nil {
+		e.choose(path)
+	}
+	if path == p.path {
+		p.heard = e.now
+	}
+	if path == p.path || nominated {
+		e.follow(path)
+	}
+	return true
+}
+
+func (e *Endpoint) takeAnswer(from route, m *stun.Message) bool {
+	path := e.checks[m.TransactionID]
+	if path == nil {
+		return e.routes[from] != nil // to a check that was sent twice
+	}
+	p := path.peer
+	if path.route != from || stun.NewShortTermIntegrity(p.Remote.Password).Check(m) != nil {
+		return false
+	}
+	delete(e.checks, path.check)
+	path.drawn, p.heard = 0, e.now
+	e.prove(path)
+	return true
+}
+
+// check asks the far end to show that it is on path. An ICE-lite agent is not
+// expected to, but every full agent answers.
+func (e *Endpoint) check(path *path) {
+	if e.now.Sub(path.drawn) > checkLifetime {
+		delete(e.checks, path.check)
+		path.check, path.drawn = stun.NewTransactionID(), e.now
+		e.checks[path.check] = path
+	}
+	path.checked = e.now
+
+	const peerReflexive = 110<<24 | 65535<<8 | 255 // RFC 8445 §7.1.1
+	p, role := path.peer, stun.AttrICEControlled
+	if p.caller != nil {
+		role = stun.AttrICEControlling
+	}
+	parts := []stun.Setter{
+		stun.NewTransactionIDSetter(path.check), stun.BindingRequest,
+		stun.NewUsername(p.Remote.Ufrag + ":" + p.local.Ufrag),
+		stun.RawAttribute{Type: role, Value: []byte(p.local.Ufrag[:8])}, // any random tie-breaker will do
+		stun.RawAttribute{Type: stun.AttrPriority, Value: binary.BigEndian.AppendUint32(nil, peerReflexive)},
+	}
+	if p.caller != nil && (path == p.path || len(p.paths) == 1) {
+		parts = append(parts, stun.RawAttribute{Type: stun.AttrUseCandidate})
+	}
+	e.writeSTUN(path, append(parts, stun.NewShortTermIntegrity(p.Remote.Password), stun.Fingerprint)...)
+}
+
+func (e *Endpoint) writeSTUN(path *path, parts ...stun.Setter) {
+	m, err := stun.Build(parts...)
+	if err != nil {
+		e.count.drop(Unsendable, 1)
+		return
+	}
+	e.write(path, m.Raw)
+}

@@ -1,0 +1,97 @@
+package transport
+
+import (
+	"context"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// farewell is how long a stopping endpoint waits for its goodbyes to go out.
+const farewell = time.Second
+
+// Run drives machine until ctx ends, then closes every session and the port.
+// Only a session.Server can accept offers.
+func (e *Endpoint) Run(ctx context.Context, machine session.Machine) error {
+	defer e.Release()
+	e.machine = machine
+	e.server, _ = machine.(session.Server)
+	e.outbox.start(e.config.Workers, e.server != nil, &e.count)
+	defer e.outbox.stop()
+	defer context.AfterFunc(ctx, e.poller.wake)()
+
+	var next units.Instant
+	var err error
+	for err == nil && ctx.Err() == nil {
+		if err = e.poller.wait(next); err == nil {
+			next = e.turn()
+		}
+	}
+	e.sayGoodbye()
+	return err
+}
+
+// turn does all that is waiting, and returns when the next turn is due.
+func (e *Endpoint) turn() units.Instant {
+	began := e.tick()
+	// Everything that came before this turn is handed over before any timer
+	// fires, so that waking from a stall is not mistaken for silence.
+	e.poller.drain(began)
+	tasks, datagrams := e.inbox.take()
+	for _, d := range datagrams {
+		e.tick()
+		e.receive(d.from, d.data, d.arrived)
+	}
+	for _, task := range tasks {
+		task(e.tick())
+	}
+	e.tend(began)
+	next := e.machine.Advance(e.tick())
+	e.outbox.flush()
+	e.count.busy.Add(int64(Now() - began))
+	return min(next, e.nextCheck, e.nextSweep)
+}
+
+// tick reads the clock for the calls that follow. It also tells the machine of
+// late writes, so that it knows of them before it sees their acknowledgements.
+func (e *Endpoint) tick() units.Instant {
+	e.now = Now()
+	if e.outbox.overdue(e.now) {
+		e.outbox.flush()
+		e.now = Now()
+	}
+	if from, until, late := e.outbox.lag.take(); late {
+		e.count.stalls.Add(1)
+		e.server.Delayed(from, until)
+	}
+	return e.now
+}
+
+// sayGoodbye ends every session, and lets their last words out. The machine is
+// told nothing, and is not called again.
+func (e *Endpoint) sayGoodbye() {
+	for _, p := range e.peers {
+		e.remove(p)
+	}
+	said := make(chan struct{})
+	go func() {
+		e.background.Wait()
+		close(said)
+		e.poller.wake()
+	}()
+	e.inbox.refuseOutsiders()
+	for deadline, last := Now().Add(farewell), false; !last; {
+		select {
+		case <-said:
+			last = true
+		default:
+			last = e.poller.wait(deadline) != nil || Now() >= deadline
+		}
+		e.poller.drain(Now())
+		tasks, _ := e.inbox.take()
+		for _, task := range tasks {
+			task(Now())
+		}
+	}
+}

@@ -1,0 +1,129 @@
+package transport
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	maxPaths = 16 // of one session: a browser tries each of its addresses with each of ours
+	// amplification is how many bytes an unproved address may be sent for each
+	// that came from it, as in QUIC (RFC 9000 §8). It lets a client that answers
+	// no checks get through DTLS, which is a proof as well.
+	amplification = 3
+	// challengeInterval spaces the checks that a run of datagrams calls for.
+	challengeInterval = 25 * time.Millisecond
+)
+
+// route is where a datagram came from, or goes to.
+type route struct {
+	link link
+	addr netip.AddrPort
+}
+
+// path is a route on which a session's far end may be.
+//
+// A datagram's signature says who made it, not where they are: anyone who has
+// seen it can send it again from a forged address. So a path is proved only by
+// a signed answer to a random check of ours, sent there and nowhere else, and
+// a session moves only on a new proof.
+type path struct {
+	route
+	peer    *peer
+	proved  bool
+	credit  int // bytes that may be sent while it is not
+	check   transactionID
+	checked units.Instant // when it was last sent
+	drawn   units.Instant // when it was first sent; zero once answered
+}
+
+// pathOf returns p's path on r, which it makes if there is none.
+func (e *Endpoint) pathOf(p *peer, r route) *path {
+	if i := slices.IndexFunc(p.paths, func(path *path) bool { return path.route == r }); i >= 0 {
+		return p.paths[i]
+	}
+	if len(p.paths) == maxPaths {
+		oldest := slices.IndexFunc(p.paths, func(path *path) bool { return path != p.path })
+		e.forget(p.paths[oldest])
+		p.paths[oldest].hangUp()
+		p.paths = slices.Delete(p.paths, oldest, oldest+1)
+	}
+	made := &path{route: r, peer: p}
+	p.paths = append(p.paths, made)
+	if e.routes[r] == nil { // taking it from another session needs a proof
+		e.routes[r] = made
+	}
+	return made
+}
+
+func (e *Endpoint) forget(path *path) {
+	if e.routes[path.route] == path {
+		delete(e.routes, path.route)
+	}
+	delete(e.checks, path.check)
+}
+
+// hangUp closes the path's TCP connection, if it is one.
+func (path *path) hangUp() {
+	if connection, ok := path.link.(*tcpLink); ok {
+		connection.close()
+	}
+}
+
+// follow notes that an accepted session's far end is using path, and asks for
+// proof if that is news.
+func (e *Endpoint) follow(path *path) {
+	p := path.peer
+	news := path != p.path || !path.proved
+	if news && p.caller == nil && e.now.Sub(path.checked) >= challengeInterval {
+		e.check(path)
+	}
+}
+
+// prove acts on the answer to a check.
+func (e *Endpoint) prove(path *path) {
+	p := path.peer
+	path.proved = true
+	if holder := e.routes[path.route]; holder != nil && holder != path && holder.peer.path == holder && holder.proved {
+		e.end(holder.peer, session.Refusal{Reason: session.Ended, Detail: "another session has proved to be at its address"})
+		if p.state == closed {
+			return
+		}
+	}
+	e.routes[path.route] = path
+	switch {
+	case p.path == nil:
+		e.choose(path)
+		if len(p.paths) > 1 {
+			e.check(path) // now to nominate it
+		}
+	case p.path != path && p.caller == nil:
+		p.path = path
+		if p.state == open {
+			e.count.moves.Add(1)
+			e.server.Moved(e.now, p.id, path.addr)
+		}
+	}
+}
+
+// choose gives a session its first path, and starts DTLS on it.
+func (e *Endpoint) choose(path *path) {
+	path.peer.path = path
+	e.startDTLS(path.peer)
+}
+
+// write sends STUN or DTLS at once, if the path has earned it.
+func (e *Endpoint) write(path *path, data []byte) {
+	if !path.proved && path.peer.caller == nil {
+		if path.credit < len(data) {
+			e.count.drop(Unproved, 1)
+			return
+		}
+		path.credit -= len(data)
+	}
+	path.link.write([]train{{to: path.addr, datagrams: [][]byte{data}}}, units.Never)
+}

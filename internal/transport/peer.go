@@ -1,0 +1,170 @@
+package transport
+
+import (
+	"context"
+	"crypto/rand"
+	"time"
+
+	"github.com/pion/sctp"
+
+	"github.com/steadycast/steadycast/internal/jsep"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// handshakeTimeout runs from the offer to the end of DTLS.
+	handshakeTimeout = 10 * time.Second
+	// consentTimeout is how long a far end may be silent (RFC 7675 §5.1).
+	consentTimeout = 30 * time.Second
+	sweepInterval  = time.Second
+)
+
+type state uint8
+
+const (
+	connecting state = iota
+	open
+	closed
+)
+
+// peer is one session. All of it belongs to the loop, but for what is noted.
+type peer struct {
+	id    session.ID
+	state state
+	heard units.Instant // the last datagram that only the far end could have made
+	path  *path         // that is sent on; nil until ICE has one
+	keys  keys
+	batch place // of the newest run in the outbox
+
+	// These are fixed before DTLS starts, and its goroutine may read them.
+	jsep.Agreement
+	local        jsep.Party
+	wantsChannel bool
+	ctx          context.Context // ends with the session
+
+	cancel  context.CancelFunc
+	began   units.Instant
+	paths   []*path
+	dtls    *pipe        // nil until there is a path
+	channel *sctp.Stream // nil until SCTP is up
+	early   []datagram   // SRTP that overtook the end of the handshake
+	caller  *caller      // nil for an accepted session
+}
+
+// newParty draws the credentials for one end of a session.
+func newParty() jsep.Party {
+	// RFC 8445 §5.3 asks for 24 and 128 random bits; Text has 5 in each character.
+	return jsep.Party{Ufrag: rand.Text()[:12], Password: rand.Text(), Fingerprint: identity().fingerprint}
+}
+
+func (e *Endpoint) newID() session.ID {
+	e.lastID++
+	return e.lastID
+}
+
+func (e *Endpoint) add(id session.ID, local jsep.Party) *peer {
+	p := &peer{id: id, local: local, began: e.now}
+	p.ctx, p.cancel = context.WithCancel(context.Background())
+	e.peers[id] = p
+	e.count.handshaking.Add(1)
+	return p
+}
+
+// open hands a session to the machine, once DTLS has made its keys.
+func (e *Endpoint) open(p *peer, k keys) {
+	if p.state != connecting {
+		return
+	}
+	p.state, p.keys, p.heard = open, k, e.now
+	// The handshake could not have ended without an answer to what was sent on
+	// this path, and the path changes only to one that is proved.
+	p.path.proved = true
+	e.count.handshaking.Add(-1)
+	e.count.open.Add(1)
+	terms := p.Terms
+	terms.Remote = p.path.addr
+	e.machine.Opened(e.now, p.id, terms)
+	for _, d := range p.early {
+		e.receive(d.from, d.data, d.arrived)
+	}
+	p.early = nil
+}
+
+// end ends a session that the machine did not close, and tells it.
+func (e *Endpoint) end(p *peer, why session.Refusal) {
+	if p.state == closed {
+		return
+	}
+	if p.state == connecting && why.Reason == session.Unreachable {
+		e.count.failedHandshakes.Add(1)
+	}
+	e.remove(p)
+	e.machine.Closed(e.now, p.id, why)
+}
+
+func (e *Endpoint) remove(p *peer) {
+	if p.state == open {
+		e.count.open.Add(-1)
+	} else {
+		e.count.handshaking.Add(-1)
+	}
+	p.state = closed
+	delete(e.peers, p.id)
+	delete(e.dialled, p.id)
+	delete(e.ufrags, p.local.Ufrag)
+	for _, path := range p.paths {
+		e.forget(path)
+	}
+	p.cancel() // DTLS says goodbye, and releases the session after that
+	if p.dtls == nil {
+		e.release(p)
+	}
+	if e.onEnd != nil {
+		e.onEnd(p.id)
+	}
+}
+
+// release closes the sockets that only p used.
+func (e *Endpoint) release(p *peer) {
+	if p.caller != nil && p.caller.socket != nil {
+		p.caller.socket.close()
+	}
+	for _, path := range p.paths {
+		path.hangUp()
+	}
+}
+
+// tend does what sessions have timers for. Datagrams have been read up to now.
+func (e *Endpoint) tend(now units.Instant) {
+	if now >= e.nextCheck {
+		e.nextCheck = units.Never
+		for _, p := range e.dialled {
+			e.nextCheck = min(e.nextCheck, e.keepChecking(p, now))
+		}
+	}
+	if now < e.nextSweep {
+		return
+	}
+	e.nextSweep = now.Add(sweepInterval)
+	for _, p := range e.peers {
+		switch {
+		case p.state == connecting && now.Sub(p.began) > handshakeTimeout:
+			e.end(p, session.Refusal{Reason: session.Unreachable, Detail: p.stuckAt()})
+		case p.state == open && now.Sub(p.heard) > consentTimeout:
+			e.end(p, session.Refusal{Reason: session.Ended, Detail: "nothing was heard for " + consentTimeout.String()})
+		}
+	}
+}
+
+// stuckAt says how far a handshake got.
+func (p *peer) stuckAt() string {
+	switch {
+	case p.Remote.Ufrag == "":
+		return "the offer was not answered"
+	case p.path == nil:
+		return "no ICE check got through; is the relay's media port open, and its advertised address right?"
+	default:
+		return "the DTLS handshake did not finish"
+	}
+}

@@ -1,0 +1,69 @@
+package transport
+
+import (
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pion/transport/v5/deadline"
+)
+
+// pipe is the net.PacketConn through which Pion's DTLS, on its own goroutines,
+// meets the loop. Neither side ever waits for the other to make room.
+type pipe struct {
+	in       chan []byte
+	out      func(data []byte)
+	deadline *deadline.Deadline
+	closed   chan struct{}
+	once     sync.Once
+}
+
+func newPipe(out func(data []byte)) *pipe {
+	return &pipe{in: make(chan []byte, 32), out: out, deadline: deadline.New(), closed: make(chan struct{})}
+}
+
+// feed queues a copy of data for DTLS to read, if there is room.
+func (p *pipe) feed(data []byte) bool {
+	select {
+	case p.in <- slices.Clone(data):
+		return true
+	default:
+		return false
+	}
+}
+
+func (p *pipe) ReadFrom(b []byte) (int, net.Addr, error) {
+	select {
+	case data := <-p.in:
+		return copy(b, data), p.LocalAddr(), nil
+	case <-p.deadline.Done():
+		return 0, nil, os.ErrDeadlineExceeded
+	case <-p.closed:
+		return 0, nil, net.ErrClosed
+	}
+}
+
+func (p *pipe) WriteTo(b []byte, _ net.Addr) (int, error) {
+	p.out(slices.Clone(b))
+	return len(b), nil
+}
+
+func (p *pipe) Close() error {
+	p.once.Do(func() { close(p.closed) })
+	return nil
+}
+
+var nowhere = &net.UDPAddr{}
+
+// LocalAddr stands for both ends: only the loop knows where the far one is.
+func (p *pipe) LocalAddr() net.Addr { return nowhere }
+
+func (p *pipe) SetReadDeadline(t time.Time) error {
+	p.deadline.Set(t)
+	return nil
+}
+
+func (p *pipe) SetDeadline(t time.Time) error    { return p.SetReadDeadline(t) }
+func (p *pipe) SetWriteDeadline(time.Time) error { return nil }

@@ -1,0 +1,121 @@
+package transport
+
+import (
+	"slices"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	minDatagram = 8 // an RTCP header and its sender
+	maxDatagram = 2048
+	maxEarly    = 64
+)
+
+// receive sorts a datagram by its first byte (RFC 7983 §7).
+func (e *Endpoint) receive(from route, data []byte, arrived units.Instant) {
+	switch {
+	case len(data) < minDatagram:
+		e.count.drop(Garbage, 1)
+	case data[0] >= 128 && data[0] < 192:
+		e.receiveSRTP(from, data, arrived)
+	case data[0] < 4:
+		e.receiveSTUN(from, data)
+	case data[0] >= 20 && data[0] < 64:
+		e.receiveDTLS(from, data)
+	default:
+		e.count.drop(Garbage, 1)
+	}
+}
+
+func (e *Endpoint) receiveSRTP(from route, data []byte, arrived units.Instant) {
+	path := e.routes[from]
+	if path == nil {
+		e.receiveFromStranger(from, data, arrived)
+		return
+	}
+	p := path.peer
+	if p.state == connecting {
+		if len(p.early) == maxEarly {
+			e.count.drop(Early, 1)
+			return
+		}
+		p.early = append(p.early, datagram{from, slices.Clone(data), arrived})
+		return
+	}
+	plain, ok := p.keys.opener.open(e.plain, data, e.now)
+	if !ok {
+		e.count.drop(Forged, 1)
+		return
+	}
+	e.deliver(path, plain, arrived)
+}
+
+// deliver hands the machine a datagram that was found authentic.
+func (e *Endpoint) deliver(path *path, plain []byte, arrived units.Instant) {
+	p := path.peer
+	p.heard = e.now
+	if path != p.path {
+		path.credit += amplification * len(plain)
+		e.follow(path)
+	}
+	if !isRTCP(plain) {
+		if !isVideo(&p.Terms, plain) {
+			return
+		}
+		if p.caller != nil {
+			p.caller.video = e.now
+			e.nextCheck = min(e.nextCheck, e.now.Add(videoGap))
+		}
+	}
+	e.machine.Receive(e.now, arrived, p.id, plain)
+}
+
+// isVideo tells video from the audio that some publishers insist on sending.
+func isVideo(terms *session.Terms, packet []byte) bool {
+	payloadType := packet[1] & 0x7f
+	for _, f := range terms.Formats {
+		if payloadType == f.Media || payloadType == f.RTX {
+			return payloadType != 0
+		}
+	}
+	return false
+}
+
+// receiveFromStranger looks for the session that SRTP from an unknown address
+// belongs to. A far end whose NAT has rebound does not know it, and its next
+// ICE check may be seconds away, while its next report comes within a frame or two.
+func (e *Endpoint) receiveFromStranger(from route, data []byte, arrived units.Instant) {
+	if from.link == e.port && e.searches.allows(e.now) {
+		defer e.searches.spend(e.now)
+		for _, p := range e.peers {
+			if p.state != open || p.caller != nil || !p.keys.opener.expects(data) {
+				continue
+			}
+			if plain, ok := p.keys.opener.open(e.plain, data, e.now); ok {
+				e.deliver(e.pathOf(p, from), plain, arrived)
+				return
+			}
+		}
+	}
+	e.count.drop(Stranger, 1)
+}
+
+// allowance limits work that strangers can cause to a share of the loop's time.
+type allowance struct{ clear units.Instant } // when all that was spent is paid off
+
+const (
+	allowanceShare = 20 // one part in
+	allowanceBurst = 3 * time.Millisecond
+)
+
+func (a *allowance) allows(now units.Instant) bool {
+	return a.clear.Sub(now) < allowanceShare*allowanceBurst
+}
+
+// spend charges for the time since began, but not for a stall within it.
+func (a *allowance) spend(began units.Instant) {
+	a.clear = max(a.clear, began).Add(allowanceShare * min(Now().Sub(began), allowanceBurst))
+}

@@ -1,0 +1,179 @@
+package transport
+
+import (
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"github.com/pion/dtls/v3"
+	"github.com/pion/rtcp"
+	"github.com/pion/rtp"
+	"github.com/pion/srtp/v3"
+
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	rtcpIndexSize = 4
+	maxTrailer    = 16 + rtcpIndexSize
+	// replayWindow spans a deadline's worth of the top layer several times over,
+	// for publishers that repair by sending the same packet again.
+	replayWindow = 1024
+	// maxSources bounds what a far end can make us remember. Three layers, their
+	// repairs and audio, each with its RTCP, come to fourteen.
+	maxSources = 32
+	// resyncAfter is far less than half the sequence numbers could take to pass.
+	resyncAfter = time.Second
+)
+
+// keys is a session's SRTP. The halves share nothing, so that the loop can open
+// while a worker seals.
+type keys struct {
+	sealer *sealer
+	opener *opener
+}
+
+// deriveKeys makes a session's keys from its finished handshake (RFC 5764 §4.2).
+func deriveKeys(conn *dtls.Conn, active bool) (keys, error) {
+	profile, agreed := conn.SelectedSRTPProtectionProfile()
+	state, finished := conn.ConnectionState()
+	if !agreed || !finished {
+		return keys{}, errors.New("no SRTP profile was agreed")
+	}
+	config := srtp.Config{Profile: srtp.ProtectionProfile(profile)}
+	if err := config.ExtractSessionKeysFromDTLS(&state, active); err != nil {
+		return keys{}, err
+	}
+	return newKeys(config.Profile, config.Keys)
+}
+
+func newKeys(profile srtp.ProtectionProfile, k srtp.SessionKeys) (keys, error) {
+	out, outErr := srtp.CreateContext(k.LocalMasterKey, k.LocalMasterSalt, profile)
+	in, inErr := srtp.CreateContext(k.RemoteMasterKey, k.RemoteMasterSalt, profile,
+		srtp.SRTPReplayProtection(replayWindow), srtp.SRTCPReplayProtection(replayWindow))
+	// A profile has one kind of tag or the other. Only HMAC's follows the index.
+	aeadTag, aeadErr := profile.AEADAuthTagLen()
+	hmacTag, hmacErr := profile.AuthTagRTPLen()
+	return keys{&sealer{context: out, tag: aeadTag + hmacTag}, &opener{context: in, afterIndex: hmacTag}},
+		errors.Join(outErr, inErr, aeadErr, hmacErr)
+}
+
+// isRTCP tells RTCP from RTP (RFC 5761 §4).
+func isRTCP(datagram []byte) bool { return datagram[1] >= 192 && datagram[1] < 224 }
+
+// sealer encrypts what a session sends.
+type sealer struct {
+	context *srtp.Context
+	tag     int // bytes
+}
+
+// headers is where Pion parses headers to, so that it need not allocate.
+type headers struct {
+	rtp  rtp.Header
+	rtcp rtcp.Header
+}
+
+// trailer returns how many bytes sealing will add to a datagram.
+func (s *sealer) trailer(datagram []byte) int {
+	if isRTCP(datagram) {
+		return s.tag + rtcpIndexSize
+	}
+	return s.tag
+}
+
+// seal encrypts, where it lies, a datagram that ends in room for its trailer.
+func (s *sealer) seal(datagram []byte, scratch *headers) (err error) {
+	plain := datagram[:len(datagram)-s.trailer(datagram)]
+	if isRTCP(plain) {
+		_, err = s.context.EncryptRTCP(datagram, plain, &scratch.rtcp)
+	} else {
+		_, err = s.context.EncryptRTP(datagram, plain, &scratch.rtp)
+	}
+	return err
+}
+
+// opener authenticates and decrypts what a session receives.
+type opener struct {
+	context    *srtp.Context
+	afterIndex int // bytes that follow SRTCP's index
+	sources    []source
+	scratch    headers
+}
+
+// source is one SSRC's RTP, or its RTCP.
+type source struct {
+	ssrc  uint32
+	rtcp  bool
+	index uint32 // the newest sequence number, or SRTCP index
+	heard units.Instant
+}
+
+// identify reads a datagram's source from what SRTP leaves in the clear.
+func (o *opener) identify(data []byte) (id source, known *source, ok bool) {
+	const rtpHeaderSize = 12
+	if len(data) < rtpHeaderSize+o.afterIndex {
+		return id, nil, false
+	}
+	if isRTCP(data) {
+		const encryptedFlag = 1 << 31
+		index := binary.BigEndian.Uint32(data[len(data)-o.afterIndex-rtcpIndexSize:])
+		id = source{ssrc: binary.BigEndian.Uint32(data[4:]), rtcp: true, index: index &^ encryptedFlag}
+	} else {
+		id = source{ssrc: binary.BigEndian.Uint32(data[8:]), index: uint32(binary.BigEndian.Uint16(data[2:]))}
+	}
+	for i := range o.sources {
+		if s := &o.sources[i]; s.ssrc == id.ssrc && s.rtcp == id.rtcp {
+			return id, s, true
+		}
+	}
+	return id, nil, len(o.sources) < maxSources
+}
+
+// expects guesses cheaply whether a datagram is this session's. Receivers often
+// share an SSRC, so for RTCP the index must follow closely too.
+func (o *opener) expects(data []byte) bool {
+	id, known, _ := o.identify(data)
+	return known != nil && (!id.rtcp || id.index-known.index-1 < 32)
+}
+
+// open decrypts data into buffer, if it is authentic and no replay.
+func (o *opener) open(buffer, data []byte, now units.Instant) (plain []byte, ok bool) {
+	id, known, ok := o.identify(data)
+	if !ok {
+		return nil, false
+	}
+	var err error
+	if id.rtcp {
+		plain, err = o.context.DecryptRTCP(buffer, data, &o.scratch.rtcp)
+	} else {
+		plain, err = o.context.DecryptRTP(buffer, data, &o.scratch.rtp)
+		if err != nil && known != nil && now.Sub(known.heard) > resyncAfter {
+			plain, err = o.resync(buffer, data, id.ssrc, known.index)
+		}
+	}
+	if err != nil {
+		return nil, false
+	}
+	id.heard = now
+	if known == nil {
+		o.sources = append(o.sources, id)
+	} else {
+		*known = id
+	}
+	return plain, true
+}
+
+// resync recovers from losing over half the sequence numbers in a row, after
+// which RFC 3711's guess of the rollover count would stay wrong for good.
+func (o *opener) resync(buffer, data []byte, ssrc, newest uint32) (plain []byte, err error) {
+	rollovers, _ := o.context.ROC(ssrc)
+	guess := rollovers
+	if uint32(binary.BigEndian.Uint16(data[2:])) <= newest {
+		guess++
+	}
+	o.context.SetROC(ssrc, guess)
+	if plain, err = o.context.DecryptRTP(buffer, data, &o.scratch.rtp); err != nil {
+		o.context.SetROC(ssrc, rollovers)
+	}
+	return plain, err
+}
