@@ -41,7 +41,7 @@ func open(relays []string, camera, bearer string, network Network) (*connection,
 	c := &connection{relays: addresses, clock: network.skew(), done: make(chan struct{})}
 	c.token.Store(&bearer)
 	c.dialer = whip.NewDialer(network.HTTP, func(session.Request) string { return *c.token.Load() })
-	config := transport.Config{Conn: network.Conn, Signal: c.dialer.Signal}
+	config := transport.Config{Signal: c.dialer.Signal}
 	if network.Route != nil {
 		config.Route = func(relay session.Address, candidate netip.AddrPort) (netip.AddrPort, error) {
 			return network.Route(string(relay), candidate)

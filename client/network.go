@@ -1,7 +1,6 @@
 package client
 
 import (
-	"net"
 	"net/http"
 	"net/netip"
 	"time"
@@ -14,8 +13,6 @@ import (
 type Network struct {
 	// HTTP carries the signalling.
 	HTTP http.RoundTripper
-	// Conn carries the video, in place of a new UDP socket, and is closed with the client.
-	Conn net.PacketConn
 	// Route turns a relay's UDP address into the one to send to.
 	Route func(relay string, address netip.AddrPort) (netip.AddrPort, error)
 	// ClockOffset and ClockDriftPPM make the client's clock wrong, and fast or

@@ -63,7 +63,7 @@ func (e *Endpoint) admit(request session.Request, agreed jsep.Agreement, local j
 func (e *Endpoint) listen() error {
 	conn, err := e.bind()
 	if err != nil {
-		return fmt.Errorf("cannot open the media port: %w; choose another, or stop what holds it", err)
+		return fmt.Errorf("cannot open the media port: %w", err)
 	}
 	e.addr = addrPort(conn.LocalAddr())
 	if e.port, err = e.adopt(conn, portBuffer); err != nil {
