@@ -17,6 +17,7 @@ type commands struct {
 	Link       linkCommand       `cmd:"" help:"Put an emulated network link in front of any WHIP or WHEP client."`
 	Relay      relayCommand      `cmd:"" envprefix:"STEADYCAST_" help:"Run a relay."`
 	Watch      watchCommand      `cmd:"" help:"Watch a camera: print its figures, and save its video."`
+	Search     searchCommand     `cmd:"" help:"Make up scenarios, and cut those that break a promise down to their cause."`
 	Sim        simCommand        `cmd:"" help:"Run a scenario in virtual time, and check every promise."`
 	Token      tokenCommand      `cmd:"" help:"Make keys, and tokens that say who may watch or publish."`
 	Drill      drillCommand      `cmd:"" help:"Run a scenario on real processes and sockets, and judge it."`

@@ -1,0 +1,63 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+
+	"github.com/steadycast/steadycast/lab/check"
+	"github.com/steadycast/steadycast/lab/search"
+	"github.com/steadycast/steadycast/lab/sweep"
+)
+
+type searchCommand struct {
+	Seeds   sweep.Seeds `default:"1-20" help:"Make up one scenario for each of these."`
+	Out     string      `placeholder:"DIR" help:"Where to write each failure, as a small scenario file."`
+	Shared  bool        `help:"Also try links that several viewers share."`
+	Faults  bool        `help:"Also try several relays, and faults among them."`
+	Workers int         `placeholder:"N" help:"The most cores to use."`
+}
+
+func (c *searchCommand) Run(ctx context.Context) error {
+	if c.Out != "" {
+		if err := os.MkdirAll(c.Out, 0o777); err != nil {
+			return badInput(err)
+		}
+	}
+	judge := func(p search.Plan) (*check.Result, error) {
+		s, err := p.Scenario()
+		if err != nil {
+			return nil, err
+		}
+		return sweep.Judge(ctx, s, nil)
+	}
+	held, err := sweep.Each(c.Seeds, cmp.Or(max(c.Workers, 0), runtime.GOMAXPROCS(0)), func(seed uint64) (bool, error) {
+		findings, err := search.Try(search.Generate(seed, search.Scope{Shared: c.Shared, Faults: c.Faults}), judge)
+		for _, f := range findings {
+			err = cmp.Or(err, c.keep(seed, f))
+		}
+		return len(findings) == 0, err
+	})
+	if err != nil {
+		return err
+	}
+	if broken := slices.DeleteFunc(held, func(held bool) bool { return held }); len(broken) > 0 {
+		return fmt.Errorf("promises broke in %d of %d scenarios", len(broken), len(c.Seeds))
+	}
+	fmt.Printf("Every promise held in %d scenarios.\n", len(c.Seeds))
+	return nil
+}
+
+func (c *searchCommand) keep(seed uint64, f search.Finding) error {
+	name := fmt.Sprintf("%v-%d.yaml", f.Promise, seed)
+	text := fmt.Sprintf("# Broke %v at %v\n%v", f.Promise, f.Violation, f.Plan)
+	fmt.Printf("%s\n%s\n", name, text)
+	if c.Out == "" {
+		return nil
+	}
+	return os.WriteFile(filepath.Join(c.Out, name), []byte(text), 0o666)
+}
