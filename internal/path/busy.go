@@ -1,0 +1,46 @@
+package path
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	busyMemory = 150 * time.Millisecond
+	// A wait this long, and this many times the one before, is the link
+	// standing still. A radio does that and then carries on at full speed.
+	hiccup, hiccupRatio = 60 * time.Millisecond, 4
+)
+
+// Busy measures the bottleneck while it has a queue. Only then is the spacing
+// of arrivals the link's own, and not the sender's.
+type Busy struct {
+	// For is how long the link has been serving this queue, hiccups aside.
+	For     time.Duration
+	served  fading
+	packets int
+	lastGap time.Duration
+}
+
+// Rate returns how fast the queue is being served, or zero if there is none.
+func (b *Busy) Rate() units.Bitrate {
+	if b.packets < 2 || b.For < 10*time.Millisecond {
+		return 0
+	}
+	return b.served.rate()
+}
+
+// add takes a packet that arrived gap after the one before it.
+func (b *Busy) add(s *Sample, gap, margin time.Duration) {
+	stoodStill := gap > hiccup && gap > hiccupRatio*b.lastGap
+	switch waitedBehind := s.Queue-gap > margin/2; {
+	case s.Queue <= margin:
+		*b = Busy{}
+	case waitedBehind && !stoodStill:
+		b.served.add(units.Bytes(s.Size), gap, busyMemory)
+		b.For += gap
+		b.packets++
+	}
+	b.lastGap = gap
+}

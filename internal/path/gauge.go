@@ -1,0 +1,142 @@
+package path
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// creep lets a remembered minimum rise by one part in so many of the time
+	// that passes, so that it follows clock drift and a longer route.
+	delayCreep, rttCreep = 3000, 500
+	// firstRTT and firstNoise stand in until there are measurements.
+	firstRTT   = 100 * time.Millisecond
+	firstNoise = 4 * time.Millisecond
+	// apart is how far apart two packets must leave for their jitter to differ.
+	apart          = 25 * time.Millisecond
+	standingMemory = 1500 * time.Millisecond
+	receivedMemory = 400 * time.Millisecond
+)
+
+// Gauge is what the reports so far say of the path. Make one with NewGauge.
+type Gauge struct {
+	RTT   time.Duration // with empty queues
+	Lag   time.Duration // from sending a packet to hearing of it, queues aside
+	Noise time.Duration // the standard deviation of delay from jitter and batching
+	// Queue is the newest packet's queueing delay, and Standing the recent mean
+	// of each report's least, probes aside.
+	Queue, Standing time.Duration
+	Loss            Loss
+	Busy            Busy
+	Reported        units.Instant // when the newest report came; zero before the first
+
+	least    time.Duration // one-way delay with empty queues, plus the clocks' offset
+	newest   Sample
+	lone     Sample // the last that was used to measure noise
+	samples  int    // how many were, up to the memory for them
+	received fading
+}
+
+// NewGauge returns a Gauge that knows nothing yet.
+func NewGauge() Gauge { return Gauge{RTT: firstRTT, Lag: firstRTT * 3 / 2, Noise: firstNoise} }
+
+// Take learns from one report's samples, and fills in their Queue.
+func (g *Gauge) Take(now units.Instant, samples []Sample) {
+	first, elapsed := g.newest.At == 0, now.Sub(g.Reported)
+	g.Reported = now
+	g.Loss.take(samples)
+
+	before := g.newest
+	lag, lowest := time.Duration(0), time.Duration(-1)
+	var bytes units.Bytes
+	for i := range samples {
+		s := &samples[i]
+		if s.Lost || s.Doubtful {
+			continue
+		}
+		g.arrived(s)
+		bytes += units.Bytes(s.Size)
+		lag = max(lag, now.Sub(s.At)-s.Queue)
+		if s.Train == 0 && (lowest < 0 || s.Queue < lowest) {
+			lowest = s.Queue
+		}
+	}
+	if bytes == 0 {
+		return
+	}
+	g.Queue = g.newest.Queue
+	rtt := max(0, now.Sub(g.newest.At)-g.Queue)
+	if first {
+		g.RTT, g.Lag = rtt, max(lag, rtt+apart)
+		return
+	}
+	g.RTT = min(rtt, g.RTT+elapsed/rttCreep)
+	g.Lag += (lag - g.Lag) / 8
+	span := max(0, g.newest.At.Sub(before.At))
+	if lowest >= 0 {
+		g.Standing += time.Duration(float64(lowest-g.Standing) * (1 - kept(span, standingMemory)))
+	}
+	g.received.add(bytes, max(0, g.newest.Arrived-before.Arrived), receivedMemory)
+}
+
+// Received returns the rate at which packets have lately been arriving.
+func (g *Gauge) Received() units.Bitrate { return g.received.rate() }
+
+// Margin returns the queueing delay that noise alone can account for.
+func (g *Gauge) Margin() time.Duration { return 8*time.Millisecond + 4*g.Noise }
+
+// Ahead returns the queueing delay in store for a packet sent now, if the
+// bottleneck keeps its present pace. It sees a collapse a round trip before
+// Queue does, because it counts the bytes that are still on their way.
+func (g *Gauge) Ahead(now units.Instant, inFlight units.Bytes) time.Duration {
+	rate := g.Busy.Rate()
+	if rate == 0 {
+		return g.Queue
+	}
+	return max(0, g.Queue+rate.TimeFor(inFlight)-now.Sub(g.newest.At))
+}
+
+func (g *Gauge) arrived(s *Sample) {
+	delay := s.Arrived - time.Duration(s.At)
+	if g.newest.At == 0 {
+		g.least, g.newest, g.lone = delay, *s, *s
+		return
+	}
+	g.least = min(delay, g.least+max(0, s.At.Sub(g.newest.At))/delayCreep)
+	s.Queue = delay - g.least
+	if s.At < g.newest.At || s.Arrived < g.newest.Arrived {
+		return // reordered
+	}
+	g.Busy.add(s, s.Arrived-g.newest.Arrived, g.Margin())
+	g.newest = *s
+
+	if s.At.Sub(g.lone.At) >= apart {
+		if s.Train == 0 && g.lone.Train == 0 {
+			// The mean difference of two normal values is 1.13 deviations. The
+			// cap keeps a collapsing link from passing for a noisy one.
+			g.samples = min(g.samples+1, 64)
+			difference := min((s.Queue-g.lone.Queue).Abs()*8/9, 3*g.Noise+2*time.Millisecond)
+			g.Noise += (difference - g.Noise) / time.Duration(g.samples+1)
+		}
+		g.lone = *s
+	}
+}
+
+// kept returns the weight left to the past after elapsed, given a memory.
+func kept(elapsed, memory time.Duration) float64 { return float64(memory) / float64(memory+elapsed) }
+
+// fading is a rate whose past counts for less and less.
+type fading struct{ bytes, seconds float64 }
+
+func (f *fading) add(size units.Bytes, took, memory time.Duration) {
+	k := kept(took, memory)
+	f.bytes, f.seconds = k*f.bytes+float64(size), k*f.seconds+took.Seconds()
+}
+
+func (f fading) rate() units.Bitrate {
+	if f.seconds <= 0 {
+		return 0
+	}
+	return units.Bitrate(8 * f.bytes / f.seconds)
+}

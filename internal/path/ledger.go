@@ -1,0 +1,131 @@
+// Package path keeps account of what was sent to one viewer, and turns the
+// viewer's reports into what is known of the way there.
+//
+// Delay comes from send times and the viewer's arrival times alone. When a
+// report is handled says nothing of the link, so a relay that falls behind on
+// feedback sees no congestion.
+package path
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/ring"
+	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/wire"
+)
+
+// TrainID tells a probe train's packets from the rest. Zero is no train.
+type TrainID uint8
+
+// Sent is one packet that left.
+type Sent struct {
+	At    units.Instant
+	Size  uint16 // in IP bytes
+	Seq   uint16 // of the video packet that it is or repeats
+	Video bool   // not padding
+	Train TrainID
+	// Doubtful says that it may have left later than At, or not at all.
+	Doubtful bool
+	fate     fate
+}
+
+type fate uint8
+
+const (
+	unreported fate = iota
+	lost
+	received
+)
+
+// Sample is what became of one packet.
+type Sample struct {
+	Sent
+	Lost    bool
+	Arrived time.Duration // on the viewer's clock
+	Queue   time.Duration // delay beyond the least seen; the Gauge fills it in
+}
+
+const (
+	// reconsider is how long a packet reported lost may still turn up.
+	reconsider = 100 * time.Millisecond
+	// maxUnreported bounds the ledger of a viewer who stops reporting.
+	maxUnreported = 4096
+)
+
+// Ledger holds packets from their sending until they are reported.
+// The zero Ledger is ready to use.
+type Ledger struct {
+	sent     ring.Ring[Sent] // numbered by transport sequence number
+	next     int64           // the first after the newest reported
+	inFlight units.Bytes     // of that one and all after it
+	acked    units.Instant
+}
+
+// NextSeq returns the transport sequence number of the next packet.
+func (l *Ledger) NextSeq() uint16 { return uint16(l.sent.Head()) }
+
+// Add enters the packet numbered NextSeq.
+func (l *Ledger) Add(s Sent) {
+	if l.sent.Len() == maxUnreported {
+		l.passTo(l.sent.Tail() + 1)
+		l.sent.Pop()
+	}
+	l.sent.Push(s)
+	l.inFlight += units.Bytes(s.Size)
+}
+
+// Settle appends to samples what is news in a report. It returns false for a
+// report about packets that were never sent.
+func (l *Ledger) Settle(samples []Sample, report *wire.Report) ([]Sample, bool) {
+	first := wire.Unwrap(l.next, report.Base)
+	if first < 0 || first+int64(len(report.Arrivals)) > l.sent.Head() {
+		return samples, false
+	}
+	for i, arrival := range report.Arrivals {
+		s := l.sent.At(first + int64(i))
+		switch {
+		case s == nil || s.fate == received:
+		case arrival.Received:
+			// One that others overtook was delayed, but not by a queue.
+			s.Doubtful = s.Doubtful || s.fate == lost
+			s.fate = received
+			l.acked = max(l.acked, s.At)
+			samples = append(samples, Sample{Sent: *s, Arrived: arrival.At})
+		case s.fate == unreported:
+			s.fate = lost
+			samples = append(samples, Sample{Sent: *s, Lost: true})
+		}
+	}
+	l.passTo(first + int64(len(report.Arrivals)))
+	for l.sent.Tail() < l.next && l.acked.Sub(l.sent.Oldest().At) > reconsider {
+		l.sent.Pop()
+	}
+	return samples, true
+}
+
+// Doubt marks what was sent between from and until as Doubtful.
+func (l *Ledger) Doubt(from, until units.Instant) {
+	for i := l.sent.Head() - 1; i >= l.next && l.sent.At(i).At >= from; i-- {
+		if s := l.sent.At(i); s.At <= until {
+			s.Doubtful = true
+		}
+	}
+}
+
+// Acked returns when the newest packet known to have arrived was sent.
+func (l *Ledger) Acked() units.Instant { return l.acked }
+
+// InFlight returns the size of all that was sent after the newest packet
+// reported, and when the first of it left, or Never.
+func (l *Ledger) InFlight() (units.Bytes, units.Instant) {
+	if s := l.sent.At(l.next); s != nil {
+		return l.inFlight, s.At
+	}
+	return 0, units.Never
+}
+
+func (l *Ledger) passTo(next int64) {
+	for ; l.next < next; l.next++ {
+		l.inFlight -= units.Bytes(l.sent.At(l.next).Size)
+	}
+}

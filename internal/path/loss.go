@@ -1,0 +1,69 @@
+package path
+
+import (
+	"math"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const recentLoss, usualLoss = 300 * time.Millisecond, 10 * time.Second
+
+// Loss tells a link that is overflowing from one that just loses packets.
+//
+// It counts runs of losses. A radio fade or an outage is one run however many
+// packets it takes, while a full queue drops a packet here and a packet there.
+// Probes are left out: they look for overflow on purpose.
+type Loss struct {
+	recent, usual tally
+	inRun         bool
+	newest, since units.Instant
+}
+
+type tally struct{ packets, lost, runs float64 }
+
+func (t *tally) add(news tally, kept float64) {
+	*t = tally{kept*t.packets + news.packets, kept*t.lost + news.lost, kept*t.runs + news.runs}
+}
+
+// Recent returns the share of packets lost in the last moments.
+func (l *Loss) Recent() float64 { return l.recent.lost / max(l.recent.packets, 1) }
+
+// Usual returns the share of packets that begin a run of losses when nothing
+// is wrong. It starts at 1%, so that a new link gets the benefit of the doubt.
+func (l *Loss) Usual() float64 { return (l.usual.runs + 1) / (l.usual.packets + 100) }
+
+// Unusual reports whether so many runs among so many packets are beyond chance.
+func (l *Loss) Unusual(runs, packets float64) bool {
+	expected := l.Usual() * packets
+	return runs > expected+3.5*math.Sqrt(expected)+1.5
+}
+
+// Overflowing reports whether recent losses are beyond chance.
+func (l *Loss) Overflowing() bool { return l.Unusual(l.recent.runs, l.recent.packets) }
+
+// Forget drops the recent losses, and those of packets sent before now: they
+// say nothing of the lower layer that has just been chosen.
+func (l *Loss) Forget(now units.Instant) { l.recent, l.since = tally{}, now }
+
+func (l *Loss) take(samples []Sample) {
+	var news tally
+	before := l.newest
+	for i := range samples {
+		s := &samples[i]
+		if s.Train != 0 || s.Doubtful || s.At < l.since {
+			continue
+		}
+		news.packets++
+		if s.Lost {
+			news.lost++
+			if !l.inRun {
+				news.runs++
+			}
+		}
+		l.inRun, l.newest = s.Lost, max(l.newest, s.At)
+	}
+	elapsed := l.newest.Sub(before)
+	l.recent.add(news, kept(elapsed, recentLoss))
+	l.usual.add(news, kept(elapsed, usualLoss))
+}

@@ -1,0 +1,56 @@
+package probe
+
+import (
+	"github.com/steadycast/steadycast/internal/path"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// overflow finds where a train began to be dropped, and how much got through
+// from there on.
+//
+// At each drop the policer's bucket is empty, or the queue full. So between two
+// drops the link passed exactly its rate, to within one packet.
+type overflow struct {
+	// score is a cumulative sum that losses raise and arrivals wear down. When
+	// it is back at zero the losses so far were chance, and the count restarts.
+	score         float64
+	from, to      units.Instant // the first and the latest loss
+	passed, since units.Bytes   // between those two, and after the latest
+	packets, runs float64
+	inRun         bool
+}
+
+// chance is the share of losses under which they are forgotten as they come.
+const chance = 0.06
+
+func (o *overflow) add(s *path.Sample) {
+	if !s.Lost {
+		o.since += units.Bytes(s.Size)
+		o.packets++
+		o.inRun = false
+		if o.score -= chance; o.score <= 0 {
+			*o = overflow{}
+		}
+		return
+	}
+	if o.from == 0 {
+		o.from = s.At
+	}
+	if !o.inRun {
+		o.runs++
+	}
+	o.to, o.passed, o.since, o.inRun = s.At, o.passed+o.since, 0, true
+	o.packets++
+	o.score += 1 - chance
+}
+
+// rate returns what got through, or zero if the losses could be chance.
+func (o *overflow) rate(loss *path.Loss) units.Bitrate {
+	if !loss.Unusual(o.runs, o.packets) {
+		return 0
+	}
+	return o.passed.Over(o.to.Sub(o.from))
+}
+
+// error returns the standard error of rate, as a share of it.
+func (o *overflow) error() float64 { return 600 / max(1, float64(o.passed)) }

@@ -1,0 +1,159 @@
+// Package probe asks a link whether it has room for a layer, with padding.
+//
+// Padding can be withdrawn at any moment and costs no keyframe, so a viewer
+// never finds out by climbing. A Train is one stretch of sending at a constant
+// rate; a Trial is as many trains as one question takes.
+package probe
+
+import (
+	"math"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/path"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// Order tells the pacer to send at exactly Rate, filling the gaps between video
+// packets with padding. The zero Order is no train.
+type Order struct {
+	ID    path.TrainID
+	Rate  units.Bitrate
+	Until units.Instant
+	// Guard, if set, asks for a silence before each video packet as long as the
+	// packet would take at this rate. A policer of at least that rate then has
+	// the tokens for it, and drops only padding.
+	Guard units.Bitrate
+	// Packet is the size of the padding packets.
+	Packet units.Bytes
+}
+
+// Reading is what a train found.
+type Reading struct {
+	Sent   units.Bitrate // the rate really achieved
+	Length time.Duration // of the part that was reported
+	// Slope is the queueing delay gained in each unit of time: the share by
+	// which the bottleneck was overloaded. Error is its standard error.
+	Slope, Error float64
+	// Overflow is the rate that got through once the link had begun to drop
+	// packets, or zero if it lost no more than usual.
+	Overflow units.Bitrate
+}
+
+// Delivered returns the rate at which the train arrived.
+func (r Reading) Delivered() units.Bitrate {
+	delayed := r.Sent.Times(1 / (1 + max(r.Slope, 0)))
+	if r.Overflow != 0 {
+		return min(r.Overflow, delayed)
+	}
+	return delayed
+}
+
+const (
+	// correlated is how long jitter holds its value: packets closer together
+	// than this do not average it out.
+	correlated = 25 * time.Millisecond
+	// resolution is the least noise to assume, from timers and report ticks.
+	resolution = 300 * time.Microsecond
+	// patience is how long after its end a train waits to be reported.
+	patience = time.Second
+)
+
+// Train is one Order and the reports on it.
+type Train struct {
+	Order
+	budget   time.Duration // the queue that it may build
+	line     line
+	overflow overflow
+	first    path.Sample
+	last     units.Instant
+	bytes    units.Bytes // after the first packet
+	reported bool
+}
+
+// NewTrain returns a train that runs from now for length, unless it has built a
+// queue of half its budget before then.
+func NewTrain(now units.Instant, id path.TrainID, rate units.Bitrate, length, budget time.Duration) Train {
+	const leastPackets = 8
+	size := min(max(rate.In(length)/leastPackets, 150), 1200)
+	return Train{Order: Order{ID: id, Rate: rate, Until: now.Add(length), Packet: size}, budget: budget}
+}
+
+// Take learns from one report, and ends the train if the link has had enough.
+func (t *Train) Take(now units.Instant, samples []path.Sample, g *path.Gauge) {
+	for i := range samples {
+		s := &samples[i]
+		if s.Train != t.ID {
+			// Ordinary packets after the train's own: it is over, or was cut short.
+			t.reported = t.reported || s.At > t.Until || t.first.At != 0 && s.At > t.last
+			continue
+		}
+		if s.Doubtful || s.At < t.last {
+			continue
+		}
+		if t.first.At == 0 {
+			t.first = *s
+		} else {
+			t.bytes += units.Bytes(s.Size)
+		}
+		t.last = s.At
+		t.overflow.add(s)
+		if !s.Lost {
+			t.line.add(s.At.Sub(t.first.At).Seconds(), s.Queue.Seconds())
+		}
+	}
+	if now >= t.Until {
+		return
+	}
+	r := t.Reading(g)
+	if risen := r.Slope * r.Length.Seconds(); risen > t.budget.Seconds()/2 && r.Slope > 3*r.Error {
+		t.Stop(now)
+	} else if r.Overflow != 0 && t.Guard == 0 {
+		t.Stop(now)
+	}
+}
+
+// Stop ends the sending early. What was sent still counts.
+func (t *Train) Stop(now units.Instant) { t.Until = min(t.Until, now) }
+
+// Done reports whether there is no more to learn.
+func (t *Train) Done(now units.Instant) bool { return t.reported || now.Sub(t.Until) >= patience }
+
+// Reading returns what the train has found so far. With too little to go by,
+// its Error is infinite.
+func (t *Train) Reading(g *path.Gauge) Reading {
+	r := Reading{Length: t.last.Sub(t.first.At), Error: math.Inf(1), Overflow: t.overflow.rate(&g.Loss)}
+	r.Sent = t.bytes.Over(r.Length)
+	if t.line.n < 4 || r.Length <= 0 {
+		return r
+	}
+	slope, scatter := t.line.fit()
+	// A short train can fall inside one lump of jitter, and look smooth.
+	noise := max(scatter, 0.7*g.Noise.Seconds(), resolution.Seconds())
+	independent := min(t.line.n, max(3, float64(r.Length)/float64(correlated)))
+	r.Slope, r.Error = slope, noise*math.Sqrt(12/independent)/r.Length.Seconds()
+	return r
+}
+
+// LengthFor returns how long a train must be to find a slope to within
+// wanted, on a link with that noise.
+func LengthFor(wanted float64, noise time.Duration) time.Duration {
+	perRoot := noise.Seconds() * math.Sqrt(12*correlated.Seconds()) / wanted
+	return time.Duration(math.Cbrt(perRoot*perRoot) * float64(time.Second))
+}
+
+// line is a least-squares fit of y on x.
+type line struct{ n, x, y, xx, xy, yy float64 }
+
+func (l *line) add(x, y float64) {
+	*l = line{l.n + 1, l.x + x, l.y + y, l.xx + x*x, l.xy + x*y, l.yy + y*y}
+}
+
+// fit returns the line's slope, and the standard deviation of y about it.
+func (l *line) fit() (slope, scatter float64) {
+	xx, xy, yy := l.xx-l.x*l.x/l.n, l.xy-l.x*l.y/l.n, l.yy-l.y*l.y/l.n
+	if xx <= 0 {
+		return 0, math.Inf(1)
+	}
+	slope = xy / xx
+	return slope, math.Sqrt(max(0, yy-slope*xy) / (l.n - 2))
+}

@@ -1,0 +1,246 @@
+package probe
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/path"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// Question asks whether a link can carry Rate.
+type Question struct {
+	Rate units.Bitrate
+	// Floor is a rate that the link is carrying now, or has just proved. The
+	// trial works up from it, since what was proved last time may be gone.
+	Floor units.Bitrate
+	// Audit is set when the rate is in use and the answer is presumed to be
+	// yes: a no must then be seen more than once.
+	Audit bool
+	// Deep asks to look for a policer, which passes any short train.
+	Deep bool
+	// Tolerance is the Slope that counts as none.
+	Tolerance float64
+}
+
+// Answer is how a trial ended.
+type Answer uint8
+
+// The answers.
+const (
+	Pending Answer = iota
+	Yes
+	No
+	Unclear
+)
+
+// Verdict is a trial's Answer and what it saw on the way.
+type Verdict struct {
+	Answer Answer
+	// Capacity is the most that was seen to get through. It is the link's limit
+	// if Saturated is set, and otherwise there is more.
+	Capacity  units.Bitrate
+	Saturated bool
+	Policed   bool // the link dropped packets without queueing them
+}
+
+// Conditions are what the sender can allow a trial at the moment.
+type Conditions struct {
+	Gauge  *path.Gauge
+	Budget time.Duration // the queue that a train may build
+	Ready  bool          // a train may start
+}
+
+// A trial goes through up to three stages.
+type stage uint8
+
+const (
+	// Scouts are too short to do harm whatever the link: each may go as far
+	// above the floor as its budget allows, and raises the floor if it passes.
+	scouting stage = iota
+	// A link that shows no limit at twice the rate may be a policer with a full
+	// bucket. One long train at that speed empties it.
+	draining
+	// Otherwise, a train at the rate itself must raise no queue. How fast a
+	// faster one arrives would not do: it elbows other traffic aside, and reads high.
+	holding
+)
+
+const (
+	drainSpeed = 2
+	// drainFor, at twice the rate, empties a bucket that holds 0.9 s of it.
+	drainFor = time.Second
+	// precision is the Slope error that a holding train aims for. A link that
+	// must fail shows a slope of 2.5% or more.
+	precision = 0.008
+	// flat is the Slope that clock drift and rounding can give an idle link.
+	flat = 0.005
+	// maxTrains ends a trial that is getting nowhere.
+	maxTrains, maxHolds = 24, 5
+)
+
+// Trial answers one Question.
+type Trial struct {
+	Question
+	verdict Verdict
+	stage   stage
+	train   Train
+	running bool
+	rest    units.Instant // no train starts before this
+	trains  int
+	// The holding trains so far, pooled by the inverse of their variance.
+	holds         int
+	weight, slope float64
+}
+
+// NewTrial returns a trial that has not yet sent anything.
+func NewTrial(q Question) Trial { return Trial{Question: q, verdict: Verdict{Capacity: q.Floor}} }
+
+// Order returns what the pacer should do now.
+func (t *Trial) Order() Order {
+	if !t.running {
+		return Order{}
+	}
+	return t.train.Order
+}
+
+// Interrupt stops the train in progress, if any. The trial goes on.
+func (t *Trial) Interrupt(now units.Instant) { t.train.Stop(now) }
+
+// Take learns from one report.
+func (t *Trial) Take(now units.Instant, samples []path.Sample, g *path.Gauge) {
+	if !t.running {
+		return
+	}
+	t.train.Take(now, samples, g)
+	if t.stage == draining {
+		// Once the policer has shown its rate, go on only while it is too close to call.
+		if r := t.train.Reading(g); r.Overflow != 0 {
+			off, err := math.Abs(float64(r.Overflow)/float64(t.Rate)-1), t.train.overflow.error()
+			if off > 3*err+0.02 || err < precision {
+				t.train.Stop(now)
+			}
+		}
+	}
+}
+
+// Advance judges a train that is done and starts the next. Each train takes
+// its ID from nextID.
+func (t *Trial) Advance(now units.Instant, c Conditions, random *rand.Rand, nextID func() path.TrainID) Verdict {
+	if t.running && t.train.Done(now) {
+		t.running = false
+		r := t.train.Reading(c.Gauge)
+		switch t.stage {
+		case scouting:
+			t.scouted(r)
+		case draining:
+			t.drained(r)
+		case holding:
+			t.held(r)
+			if t.Audit {
+				// Whatever spoilt this train should be over before the next.
+				t.rest = now.Add(time.Duration((0.3 + random.Float64()) * float64(time.Second)))
+			}
+		}
+		if t.verdict.Answer == Pending && (t.trains == maxTrains || t.holds == maxHolds) {
+			t.verdict.Answer = Unclear
+		}
+	}
+	if t.verdict.Answer == Pending && !t.running && c.Ready && now >= t.rest {
+		t.start(now, c, nextID())
+	}
+	return t.verdict
+}
+
+func (t *Trial) start(now units.Instant, c Conditions, id path.TrainID) {
+	g, goal := c.Gauge, t.Rate
+	if t.Deep {
+		goal *= drainSpeed
+	}
+	// reach is the fastest that a train may go if nothing stops it for so long.
+	reach := func(blind time.Duration) units.Bitrate {
+		return t.verdict.Capacity.Times(1 + float64(c.Budget)/float64(blind))
+	}
+	t.running = true
+	t.trains++
+	switch {
+	case goal > reach(g.Lag) && !t.verdict.Saturated && !(t.Audit && !t.Deep):
+		// Long enough that using up the budget stands four errors clear of the noise.
+		ratio := 4 * float64(g.Noise) / float64(c.Budget)
+		length := min(max(time.Duration(12*ratio*ratio*float64(correlated)), correlated), 300*time.Millisecond)
+		t.stage, t.train = scouting, NewTrain(now, id, min(goal, reach(min(length, g.Lag))), length, c.Budget)
+	case t.Deep:
+		t.stage, t.train = draining, NewTrain(now, id, goal, drainFor, c.Budget)
+		t.train.Guard = t.Floor
+	default:
+		length := min(max(LengthFor(precision, g.Noise), 250*time.Millisecond), time.Second)
+		t.stage, t.train = holding, NewTrain(now, id, goal, length, c.Budget)
+	}
+}
+
+func (t *Trial) scouted(r Reading) {
+	if r.Overflow != 0 && t.Deep && r.Slope < 0.1 {
+		t.verdict.Capacity = t.Rate * drainSpeed // a small bucket: measure it properly
+		return
+	}
+	if math.IsInf(r.Error, 1) {
+		return
+	}
+	if r.Overflow == 0 && r.Slope < 3*r.Error+0.05 {
+		t.verdict.Capacity = max(t.verdict.Capacity, r.Sent.Times(1/(1+max(r.Slope+r.Error, 0))))
+		return
+	}
+	t.saturated(r)
+}
+
+func (t *Trial) drained(r Reading) {
+	switch rose := r.Slope > 3*r.Error+0.02; {
+	case rose:
+		t.saturated(r)
+	case r.Overflow != 0:
+		t.verdict = Verdict{Answer: No, Capacity: r.Overflow, Saturated: true, Policed: true}
+		if r.Overflow.Times(1+flat) >= t.Rate {
+			t.verdict.Answer = Yes
+		}
+	case r.Length > drainFor*2/3:
+		t.verdict = Verdict{Answer: Yes, Capacity: r.Delivered()}
+	}
+}
+
+// saturated takes a train that found the link's limit, which is then a queue
+// and not a policer.
+func (t *Trial) saturated(r Reading) {
+	t.Deep = false
+	t.verdict.Capacity, t.verdict.Saturated = r.Delivered(), true
+	if atMost := r.Delivered().Times(1 + 2*min(r.Error, 1)/(1+max(r.Slope, 0))); !t.Audit && atMost < t.Rate.Times(0.93) {
+		t.verdict.Answer = No
+	}
+}
+
+func (t *Trial) held(r Reading) {
+	t.holds++
+	if r.Overflow != 0 {
+		r.Slope, r.Error = float64(r.Sent)/float64(r.Delivered())-1, max(precision, t.train.overflow.error())
+	}
+	if math.IsInf(r.Error, 1) || r.Sent < t.Rate.Times(0.97) {
+		return
+	}
+	excess := r.Slope - t.Tolerance
+	t.weight += 1 / (r.Error * r.Error)
+	t.slope += excess / (r.Error * r.Error)
+	mean, err := t.slope/t.weight, 1/math.Sqrt(t.weight)
+
+	yes := mean < max(flat, 2*err) && mean+2*err < 0.03
+	no := mean > max(flat, 2*err)
+	if t.Audit {
+		yes = excess < max(flat, 1.5*r.Error) && r.Error < 3*precision
+		no = mean > max(flat, 3.5*err) && t.holds >= 3
+	}
+	switch {
+	case yes:
+		t.verdict.Answer, t.verdict.Capacity = Yes, max(t.verdict.Capacity, t.Rate)
+	case no:
+		t.verdict.Answer, t.verdict.Capacity, t.verdict.Saturated = No, r.Delivered(), true
+	}
+}
