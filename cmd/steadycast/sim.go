@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/feed"
+	"github.com/steadycast/steadycast/lab/baseline"
 	"github.com/steadycast/steadycast/lab/check"
 	"github.com/steadycast/steadycast/lab/record"
 	"github.com/steadycast/steadycast/lab/report"
@@ -43,8 +44,9 @@ func (c *simCommand) Run(ctx context.Context) (err error) {
 		return badInput(errors.New("--record needs --out DIR to write to"))
 	case c.Workers < 0:
 		return badInput(errors.New("--workers must be 1 or more"))
-	case c.Policy != "steadycast":
-		return badInput(errors.New("no baselines yet"))
+	}
+	if c.policy, err = baseline.Named(c.Policy); err != nil {
+		return badInput(err)
 	}
 	if c.Profile != "" {
 		file, err := os.Create(c.Profile)

@@ -24,6 +24,7 @@ const (
 	KindProof
 	KindLadder
 	KindWant
+	KindWish
 )
 
 const (

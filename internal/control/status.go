@@ -30,3 +30,10 @@ type Proof struct {
 	// Link is the relays' own business, and opaque to the viewer.
 	Link []byte `json:"link,omitempty"`
 }
+
+// Wish is what a viewer asks of its feed. It repeats it now and then, and to
+// each session that it activates.
+type Wish struct {
+	// Cap is the highest layer wanted: for a metered link, or a small tile.
+	Cap media.Layer `json:"cap"`
+}

@@ -1,21 +1,22 @@
-// Package feed is one viewer's stream: which layer it gets, at what pace, what
-// is repaired and what is given up as late.
+// Package feed is one viewer's stream: the layer that its selector chose,
+// switched on keyframes, paced, repaired, and given up where it would be late.
 package feed
 
 import (
 	"math/rand/v2"
+	"time"
 
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/path"
+	"github.com/steadycast/steadycast/internal/selector"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/wire"
 )
 
-// Policy chooses a viewer's layers.
-type Policy interface{}
-
 // NewPolicy makes the Policy for one feed.
-type NewPolicy func(*rand.Rand) Policy
+type NewPolicy func(*rand.Rand) selector.Policy
 
 // Config is what a Feed is made from.
 type Config struct {
@@ -33,7 +34,9 @@ type Config struct {
 type Counts struct {
 	Packets                int64
 	Video, Repair, Padding units.Bytes
-	LateFrames, BadReports int64
+	LateFrames             int64 // given up, with all that followed until a keyframe
+	LateRepairs            int64 // not sent, since they could not arrive in time
+	BadReports             int64 // malformed, or about packets never sent
 }
 
 // Demand is what a feed needs from its camera.
@@ -49,27 +52,169 @@ type Demand struct {
 }
 
 // Feed is one viewer's stream.
-type Feed struct{ Config }
+type Feed struct {
+	Config
+	policy   selector.Policy
+	decision selector.Decision
+	view     selector.View
+	demand   Demand
+
+	lease    lease
+	timeline timeline
+	stream   stream
+	repairs  repairs
+	pacer    pacer
+	asks     asks
+	ledger   path.Ledger
+	gauge    path.Gauge
+
+	rtxSeq   uint16
+	lastSent units.Instant
+	delayed  units.Instant // when the relay was last held up
+
+	proof        string
+	proofChecked units.Instant
+	proofRepeats int
+
+	// Reused from one call to the next.
+	head    []byte
+	report  wire.Report
+	samples []path.Sample
+}
 
 // New returns a feed for a session that has just opened.
-func New(now units.Instant, c Config) *Feed { return &Feed{c} }
+func New(now units.Instant, c Config) *Feed {
+	if c.Policy == nil {
+		c.Policy = selector.New
+	}
+	f := &Feed{Config: c, policy: c.Policy(c.Rand), gauge: path.NewGauge(), stream: newStream(c.Camera), proofChecked: now}
+	f.view = selector.View{Gauge: &f.gauge, Cap: media.MaxLayers - 1}
+	f.decision.Layer, f.demand.Keyframe = media.NoLayer, media.NoLayer
+	return f
+}
 
 // Receive takes RTCP from the viewer, control messages included. It answers
-// Ping and Status, takes Proof, and ignores other kinds. Call Advance after it.
-func (f *Feed) Receive(now units.Instant, datagram []byte) {}
+// Ping and Status, takes Proof and Wish, and ignores other kinds. Call Advance
+// after it.
+func (f *Feed) Receive(now units.Instant, datagram []byte) {
+	if kind, body, ok := control.Parse(datagram); ok {
+		f.receiveControl(now, kind, body)
+		return
+	}
+	for kind, packet := range wire.Compound(datagram) {
+		switch kind {
+		case wire.KindReport:
+			f.receiveReport(now, packet)
+		case wire.KindNACK:
+			for seq := range wire.NACKed(packet) {
+				f.repairs.nacked(now, seq, f.gauge.RTT)
+			}
+		case wire.KindPLI, wire.KindFIR:
+			// A keyframe that the viewer cannot have seen yet is the answer already.
+			if f.stream.keyframeSent.Add(f.gauge.RTT+f.gauge.Queue+f.gauge.Margin()) < now {
+				f.giveUp(now)
+			}
+		}
+	}
+}
 
 // Advance sends what is due, and returns when to call it again.
-func (f *Feed) Advance(now units.Instant) units.Instant { return units.Never }
+func (f *Feed) Advance(now units.Instant) units.Instant {
+	if f.Steered && f.lease.epoch == control.Standby {
+		return units.Never
+	}
+	if f.timeline.follow(now, f.Camera) {
+		f.stream = newStream(f.Camera)
+	}
+	if now >= f.decision.Next || f.decision.Layer == media.NoLayer {
+		f.decide(now)
+	}
+	next := min(f.send(now), f.decision.Next)
+	f.demand = f.need(now)
+	return next
+}
 
 // Demand returns what the feed needs, as of the last Advance.
-func (f *Feed) Demand() Demand { return Demand{Keyframe: media.NoLayer} }
+func (f *Feed) Demand() Demand { return f.demand }
 
 // Epoch returns the viewer's epoch in force, which is Standby until activation.
-func (f *Feed) Epoch() control.Epoch { return control.Standby }
+func (f *Feed) Epoch() control.Epoch { return f.lease.epoch }
 
 // Delayed says that the relay was held up between from and until: the timing
 // of that span is not the link's doing, and probes can wait.
-func (f *Feed) Delayed(from, until units.Instant) {}
+func (f *Feed) Delayed(from, until units.Instant) {
+	f.ledger.Doubt(from, until)
+	f.policy.Interrupt(until)
+	f.delayed, f.decision.Next = until, 0
+}
 
 // Status returns the feed's view of the link.
-func (f *Feed) Status() control.Status { return control.Status{} }
+func (f *Feed) Status() control.Status {
+	const ms = float32(time.Millisecond)
+	s := control.Status{
+		Layer: f.stream.layer, Why: f.why(),
+		QueueMs: float32(f.gauge.Queue) / ms, RTTMs: float32(f.gauge.RTT) / ms, Loss: float32(f.gauge.Loss.Recent()),
+	}
+	f.policy.Describe(&s)
+	return s
+}
+
+func (f *Feed) receiveReport(now units.Instant, packet []byte) {
+	ok := f.report.Parse(packet) == nil
+	if ok {
+		f.samples, ok = f.ledger.Settle(f.samples[:0], &f.report)
+	}
+	if !ok {
+		f.Counts.BadReports++
+		return
+	}
+	f.gauge.Take(now, f.samples)
+	f.repairs.reported(f.samples)
+	f.policy.Report(now, f.samples, &f.gauge)
+	f.decision.Next = now
+}
+
+func (f *Feed) decide(now units.Instant) {
+	v := &f.view
+	v.Ladder, v.Sending = f.Camera.Ladder(now), f.stream.layer
+	v.Backlog = f.stream.backlog(now)
+	v.Spare = media.Deadline - f.stream.age - v.Backlog - f.gauge.RTT - f.ahead(now)
+	f.decision = f.policy.Decide(now, v)
+	f.stream.want(f.decision.Layer)
+	if f.Steered {
+		f.sendProof(now)
+	}
+}
+
+// giveUp stops the stream until a keyframe.
+func (f *Feed) giveUp(now units.Instant) {
+	if f.stream.layer == media.NoLayer {
+		return
+	}
+	f.stream.stop()
+	f.Counts.LateFrames++
+	if now.Sub(f.delayed) > time.Second && f.leased(now) {
+		f.view.Broken = now
+	}
+}
+
+func (f *Feed) need(now units.Instant) Demand {
+	s := &f.stream
+	d := Demand{Layers: media.LayerSet(0).With(s.layer).With(f.decision.Layer), Keyframe: media.NoLayer}
+	// A keyframe that could not be sent in time would cost the camera for nothing.
+	waiting := s.needsKeyframe() && f.leased(now) && f.blockedUntil(now) <= now.Add(f.stream.age)
+	if f.asks.allow(now, waiting) {
+		d.Keyframe, d.Urgent = s.wanted, s.layer == media.NoLayer || f.decision.Urgent
+	}
+	return d
+}
+
+func (f *Feed) why() control.Why {
+	switch {
+	case f.lease.lapsed:
+		return control.NoLease
+	case f.stream.layer == media.NoLayer && f.decision.Layer != media.NoLayer:
+		return control.Starting
+	}
+	return f.decision.Why
+}

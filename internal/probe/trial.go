@@ -22,6 +22,9 @@ type Question struct {
 	Deep bool
 	// Tolerance is the Slope that counts as none.
 	Tolerance float64
+	// Contested says that the queue is full of other traffic, so that any train
+	// raises it. Trains are then short, and judged by Tolerance.
+	Contested bool
 }
 
 // Answer is how a trial ended.
@@ -165,7 +168,10 @@ func (t *Trial) start(now units.Instant, c Conditions, id path.TrainID) {
 	t.running = true
 	t.trains++
 	switch {
-	case goal > reach(g.Lag) && !t.verdict.Saturated && !(t.Audit && !t.Deep):
+	case t.Contested && (t.Audit || goal <= reach(correlated)):
+		length := max(time.Duration(float64(c.Budget)/t.Tolerance), correlated)
+		t.stage, t.train = holding, NewTrain(now, id, goal, min(length, 3*correlated), c.Budget)
+	case goal > reach(g.Lag) && !t.verdict.Saturated && (t.Deep || !t.Audit):
 		// Long enough that using up the budget stands four errors clear of the noise.
 		ratio := 4 * float64(g.Noise) / float64(c.Budget)
 		length := min(max(time.Duration(12*ratio*ratio*float64(correlated)), correlated), 300*time.Millisecond)
@@ -185,6 +191,10 @@ func (t *Trial) scouted(r Reading) {
 		return
 	}
 	if math.IsInf(r.Error, 1) {
+		return
+	}
+	if t.Contested && r.Slope < t.Tolerance {
+		t.verdict.Capacity = max(t.verdict.Capacity, r.Sent)
 		return
 	}
 	if r.Overflow == 0 && r.Slope < 3*r.Error+0.05 {
@@ -236,6 +246,9 @@ func (t *Trial) held(r Reading) {
 	if t.Audit {
 		yes = excess < max(flat, 1.5*r.Error) && r.Error < 3*precision
 		no = mean > max(flat, 3.5*err) && t.holds >= 3
+	}
+	if t.Contested {
+		yes, no = mean < -err || mean < 0 && t.holds >= 3, mean > err && t.holds >= 3
 	}
 	switch {
 	case yes:

@@ -1,0 +1,68 @@
+package feed
+
+import (
+	"encoding/json"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const proofEvery = time.Second
+
+func (f *Feed) receiveControl(now units.Instant, kind control.Kind, body []byte) {
+	switch kind {
+	case control.KindPing:
+		if ping, err := control.ParsePing(body); err == nil {
+			f.lease.ping(now, ping)
+			f.sendPong(now, ping.Sent)
+		}
+	case control.KindStatus:
+		f.sendControl(control.AppendJSON(f.head[:0], control.KindStatus, f.Status()))
+	case control.KindProof:
+		var proof control.Proof
+		if f.lastSent == 0 && json.Unmarshal(body, &proof) == nil {
+			f.policy.Resume(now, proof.Layer, proof.Link)
+			f.decision.Next = now
+		}
+	case control.KindWish:
+		var wish control.Wish
+		if json.Unmarshal(body, &wish) == nil {
+			f.view.Cap, f.decision.Next = max(wish.Cap, media.Base), now
+		}
+	}
+}
+
+// sendPong answers the Ping stamped echo, or with zero announces a new layer.
+func (f *Feed) sendPong(now units.Instant, echo control.Stamp) {
+	pong := control.Pong{Sent: control.StampAt(now), Epoch: f.lease.epoch, Echo: echo, Layer: f.stream.layer, Why: f.why()}
+	if f.timeline.follow(now, f.Camera) {
+		f.stream = newStream(f.Camera)
+	}
+	if echo != 0 && f.Camera.Clock.Known() {
+		pong.Clock, pong.HasClock = f.Camera.Clock.Latest(now)+f.timeline.offset, true
+	}
+	f.sendControl(pong.Append(f.head[:0]))
+}
+
+// sendProof hands the viewer what has been learnt of its link: soon after it
+// changes, and otherwise rarely, in case the last was lost.
+func (f *Feed) sendProof(now units.Instant) {
+	if now.Sub(f.proofChecked) < proofEvery {
+		return
+	}
+	f.proofChecked = now
+	saved := f.policy.Save()
+	if string(saved) != f.proof {
+		f.proof, f.proofRepeats = string(saved), 0
+	}
+	if f.proofRepeats++; f.proofRepeats <= 2 || f.proofRepeats%8 == 0 {
+		f.sendControl(control.AppendJSON(f.head[:0], control.KindProof, control.Proof{Link: saved}))
+	}
+}
+
+func (f *Feed) sendControl(message []byte) {
+	f.head = message
+	f.Out.Send(f.Session, message, nil)
+}

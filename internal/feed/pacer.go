@@ -1,0 +1,79 @@
+package feed
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/path"
+	"github.com/steadycast/steadycast/internal/probe"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// burst is how much may leave at once: draft-ietf-rmcat-gcc-02 §4.
+	burst = 5 * time.Millisecond
+	// catchUp is how far a train that a late timer has set back makes it up.
+	catchUp = 4 * time.Millisecond
+)
+
+// pacer decides when the next packet may leave.
+//
+// Ordinarily that is when the one before has had its time on the link. In a
+// train each packet waits for its own time instead. Its arrival is then a
+// straight line in its send time whatever the sizes, on a full link or an idle one.
+type pacer struct {
+	free     units.Instant // when the link will have served what was sent
+	train    probe.Order
+	slot     units.Instant // the end of the train's last packet's time
+	lastSent units.Instant
+	ended    path.TrainID // was cut short by the feed
+}
+
+// follow takes up the order in force, and reports whether a train is running.
+func (p *pacer) follow(now units.Instant, order probe.Order) bool {
+	if order.ID == 0 || order.ID == p.ended || now >= order.Until {
+		p.train = probe.Order{}
+		return false
+	}
+	if order.ID != p.train.ID {
+		p.slot, p.ended = max(now, p.free), 0
+	}
+	p.train = order
+	return true
+}
+
+// cut ends the train.
+func (p *pacer) cut() { p.ended, p.train = p.train.ID, probe.Order{} }
+
+// due returns when a packet of that size may leave.
+func (p *pacer) due(now units.Instant, size units.Bytes, video bool) units.Instant {
+	if p.train.ID == 0 {
+		if p.free.Sub(now) < burst {
+			return now
+		}
+		return p.free
+	}
+	if video && p.train.Guard != 0 {
+		return p.lastSent.Add(p.train.Guard.TimeFor(size))
+	}
+	return p.slot.Add(p.train.Rate.TimeFor(size))
+}
+
+// sent records a packet, which outside a train is paced at rate.
+func (p *pacer) sent(now units.Instant, size units.Bytes, rate units.Bitrate) {
+	p.lastSent = now
+	if p.train.ID == 0 {
+		p.free = max(p.free, now).Add(rate.TimeFor(size))
+		return
+	}
+	owed := catchUp
+	if p.train.Guard != 0 {
+		owed += p.train.Guard.TimeFor(1500)
+	}
+	p.slot, p.free = max(p.slot.Add(p.train.Rate.TimeFor(size)), now.Add(-owed)), now
+}
+
+// owesPadding reports whether a guarded train has fallen a packet behind its
+// rate, which it makes up before the next silence.
+func (p *pacer) owesPadding(now units.Instant) bool {
+	return p.train.Guard != 0 && p.lastSent == now && p.slot.Add(p.train.Rate.TimeFor(p.train.Packet)) <= now
+}

@@ -1,0 +1,96 @@
+package feed
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/path"
+	"github.com/steadycast/steadycast/internal/ring"
+	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/wire"
+)
+
+const (
+	// maxTries bounds what a flood of NACKs can make a relay send.
+	maxTries = 6
+	// maxKept bounds the log. The deadline empties it long before.
+	maxKept = 4096
+)
+
+// sentPacket is where to find a packet again.
+type sentPacket struct {
+	index           media.Index
+	sent            units.Instant // most recently
+	transportSeq    uint16        // the first time
+	layer           media.Layer   // NoLayer for padding that took a sequence number
+	tries           uint8
+	queued, arrived bool
+}
+
+// repairs remembers the packets that could still be on time, and which of them
+// to send again. A NACK tells of a loss first; the reports also tell of a lost
+// repair, and of a lost NACK.
+type repairs struct {
+	log   ring.Ring[sentPacket] // numbered by RTP sequence number
+	queue ring.Ring[int64]      // holds each at most once, so the log bounds it
+}
+
+// nextSeq returns the RTP sequence number of the next packet.
+func (r *repairs) nextSeq() uint16 { return uint16(r.log.Head()) }
+
+func (r *repairs) add(p sentPacket) {
+	for r.log.Len() > 0 && (r.log.Len() == maxKept || p.sent.Sub(r.log.Oldest().sent) > media.Deadline) {
+		r.log.Pop()
+	}
+	r.log.Push(p)
+}
+
+func (r *repairs) nacked(now units.Instant, seq uint16, rtt time.Duration) {
+	n := wire.Unwrap(r.log.Head(), seq)
+	// A NACK that crossed with a repair says nothing of that repair.
+	if p := r.log.At(n); p != nil && (p.tries == 0 || now.Sub(p.sent) > rtt) {
+		r.enqueue(n, p)
+	}
+}
+
+func (r *repairs) reported(samples []path.Sample) {
+	for i := range samples {
+		s := &samples[i]
+		if !s.Video {
+			continue
+		}
+		n := wire.Unwrap(r.log.Head(), s.Seq)
+		switch p := r.log.At(n); {
+		case p == nil:
+		case !s.Lost:
+			p.arrived = true
+		case s.At == p.sent:
+			r.enqueue(n, p)
+		}
+	}
+}
+
+func (r *repairs) enqueue(n int64, p *sentPacket) {
+	if !p.queued && !p.arrived && p.tries < maxTries && p.layer != media.NoLayer {
+		p.queued = true
+		r.queue.Push(n)
+	}
+}
+
+// pending returns the next packet to repair, and its number.
+func (r *repairs) pending() (int64, *sentPacket) {
+	for r.queue.Len() > 0 {
+		n := *r.queue.Oldest()
+		if p := r.log.At(n); p != nil && !p.arrived {
+			return n, p
+		}
+		r.queue.Pop()
+	}
+	return 0, nil
+}
+
+// done takes p, the pending packet, off the queue.
+func (r *repairs) done(p *sentPacket) {
+	p.queued = false
+	r.queue.Pop()
+}

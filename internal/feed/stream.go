@@ -1,0 +1,140 @@
+package feed
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// stagger is how much later than one layer's frame another's may reach the relay.
+const stagger = 45 * time.Millisecond
+
+const noKeyframe media.Index = -1
+
+// stream reads a camera's tracks so that what it yields always decodes: one
+// layer in order, and another only from a keyframe captured after the last
+// frame begun.
+type stream struct {
+	camera *media.Camera
+	layer  media.Layer // being read; NoLayer until a keyframe
+	next   media.Index
+	// last is the newest frame begun, if any has been.
+	last            media.Timestamp
+	begun, midFrame bool
+	keyframeSent    units.Instant
+	// age is how old frames usually are when they are begun.
+	age time.Duration
+
+	wanted   media.Layer
+	scanned  media.Index // on the wanted layer's track
+	keyframe media.Index // the newest found there
+}
+
+func newStream(camera *media.Camera) stream {
+	return stream{camera: camera, layer: media.NoLayer, wanted: media.NoLayer, keyframe: noKeyframe}
+}
+
+// want sets the layer to move to at its next keyframe. NoLayer stops the stream.
+func (s *stream) want(l media.Layer) {
+	if l == s.wanted {
+		return
+	}
+	s.wanted, s.keyframe = l, noKeyframe
+	if l == media.NoLayer {
+		s.layer, s.midFrame = media.NoLayer, false
+	} else {
+		s.scanned = s.camera.Tracks[l].Head()
+	}
+}
+
+// stop abandons the layer being read. A keyframe already waiting in it will do
+// to start again.
+func (s *stream) stop() {
+	if s.layer == s.wanted {
+		s.scanned = s.next
+	}
+	s.layer, s.midFrame = media.NoLayer, false
+}
+
+func (s *stream) switching() bool { return s.wanted != s.layer && s.wanted != media.NoLayer }
+
+func (s *stream) needsKeyframe() bool { return s.switching() && s.keyframe == noKeyframe }
+
+// lost reports whether the track has let go of the next packet.
+func (s *stream) lost() bool {
+	return s.layer != media.NoLayer && s.pending() == nil && s.next < s.camera.Tracks[s.layer].Head()
+}
+
+// pending returns the next packet of the layer being read, if it has come.
+func (s *stream) pending() *media.Packet {
+	if s.layer == media.NoLayer {
+		return nil
+	}
+	return s.camera.Tracks[s.layer].At(s.next)
+}
+
+// backlog returns how much longer than usual the next packet has waited.
+func (s *stream) backlog(now units.Instant) time.Duration {
+	if p := s.pending(); p != nil {
+		return max(0, now.Sub(p.Captured)-s.age)
+	}
+	return 0
+}
+
+// trySwitch moves to the wanted layer if its keyframe has come, was captured
+// after oldest, and is next in turn. If urgent, it jumps the turn.
+func (s *stream) trySwitch(oldest units.Instant, urgent bool) bool {
+	if !s.switching() {
+		return false
+	}
+	track := &s.camera.Tracks[s.wanted]
+	for ; s.scanned < track.Head(); s.scanned++ {
+		if p := track.At(s.scanned); p != nil && p.First && p.Keyframe {
+			s.keyframe = s.scanned
+		}
+	}
+	k := track.At(s.keyframe)
+	if k == nil || k.Captured < oldest || s.begun && k.Timestamp.Sub(s.last) <= 0 {
+		s.keyframe = noKeyframe
+		return false
+	}
+	if p := s.pending(); p != nil && !urgent && p.Timestamp.Sub(k.Timestamp) < 0 {
+		return false
+	}
+	s.layer, s.next, s.keyframe, s.midFrame = s.wanted, s.keyframe, noKeyframe, false
+	return true
+}
+
+// heldUntil returns when p, the pending packet, may go. During a switch a frame
+// waits a moment for its twin on the wanted layer, which may be the keyframe:
+// once this one is begun, that one would no longer be later.
+func (s *stream) heldUntil(p *media.Packet) units.Instant {
+	if !s.switching() || !p.First || s.keyframe != noKeyframe {
+		return 0
+	}
+	track := &s.camera.Tracks[s.wanted]
+	if twin := track.At(track.Head() - 1); twin != nil && twin.Timestamp.Sub(p.Timestamp) >= 0 {
+		return 0
+	}
+	return p.Captured.Add(s.age + stagger)
+}
+
+// advance moves past p, the pending packet, which has been sent.
+func (s *stream) advance(now units.Instant, p *media.Packet) {
+	if p.First {
+		// The age follows a fall at once and a rise slowly, so it is that of
+		// frames which did not wait.
+		if age := now.Sub(p.Captured); !s.begun || age < s.age {
+			s.age = age
+		} else if !s.switching() {
+			s.age += (age - s.age) / 32
+		}
+		s.last, s.begun = p.Timestamp, true
+	}
+	if p.Keyframe {
+		s.keyframeSent = now
+	}
+	s.midFrame = !p.Last
+	s.next++
+}

@@ -1,0 +1,27 @@
+package feed
+
+import (
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// timeline keeps a viewer's timestamps running on when the camera's encoder
+// restarts with a new clock. The bound that the viewer holds on the old clock
+// then holds for the new one too. Until that happens the offset is zero.
+type timeline struct {
+	id     uint32
+	clock  media.Clock
+	offset media.Timestamp
+}
+
+// follow keeps up with the camera, and reports whether its clock was replaced.
+func (t *timeline) follow(now units.Instant, camera *media.Camera) (replaced bool) {
+	if !camera.Clock.Known() {
+		return false
+	}
+	if replaced = t.clock.Known() && t.id != camera.Timeline; replaced {
+		t.offset += t.clock.Latest(now) - camera.Clock.Latest(now)
+	}
+	t.id, t.clock = camera.Timeline, camera.Clock
+	return replaced
+}

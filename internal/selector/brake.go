@@ -1,0 +1,68 @@
+package selector
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/gcc"
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// reaction is the time from choosing a lower layer to sending its keyframe.
+	reaction = 100 * time.Millisecond
+	// A link must fall short for brief before it is believed, and for lasting
+	// before that alone is reason to act. A TCP flow that starts up takes the
+	// link for less than that, and then gives way.
+	brief, lasting = 100 * time.Millisecond, 700 * time.Millisecond
+	// heavyLoss is where the draft's loss controller starts to cut.
+	heavyLoss = 0.10
+	// So many frames given up, so close together, and the layer does not work
+	// here, whatever the rates say.
+	maxBreaks, breaksWithin = 3, 5 * time.Second
+)
+
+// brake notices that the layer being sent does not fit, and cannot wait for a
+// probe to say so. It goes by what arrived and when, never by silence.
+type brake struct {
+	overflowing units.Instant // since when, or zero
+	broken      units.Instant
+	breaks      int
+}
+
+// check returns the rate to fall back to, if the layer must go.
+func (b *brake) check(now units.Instant, v *View, rung media.Rung, e *gcc.Estimator) (units.Bitrate, bool) {
+	g, need := v.Gauge, Wire(rung)
+
+	if served := g.Busy.Rate(); served != 0 && served < need.Times(0.95) {
+		growth := time.Duration(float64(reaction) * min(float64(need)/float64(served)-1, 2))
+		if g.Busy.For >= brief && v.Spare < growth || g.Busy.For >= lasting && e.Target() < need {
+			return served, true
+		}
+	}
+
+	if loss := g.Loss.Recent(); loss < heavyLoss || !g.Loss.Overflowing() {
+		b.overflowing = 0
+	} else if b.overflowing == 0 {
+		b.overflowing = now
+	} else if since := now.Sub(b.overflowing); since >= lasting || since >= brief && loss > 2.5*heavyLoss {
+		return min(g.Received(), need.Times(1-loss)), true
+	}
+
+	if v.Broken != b.broken {
+		if v.Broken.Sub(b.broken) > breaksWithin {
+			b.breaks = 0
+		}
+		b.broken = v.Broken
+		if b.breaks++; b.breaks >= maxBreaks {
+			return need, true
+		}
+	}
+	return 0, false
+}
+
+// release starts afresh, for another layer.
+func (b *brake) release(now units.Instant, v *View) {
+	*b = brake{broken: v.Broken}
+	v.Gauge.Loss.Forget(now)
+}

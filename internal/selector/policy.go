@@ -1,0 +1,58 @@
+package selector
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/path"
+	"github.com/steadycast/steadycast/internal/probe"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// Policy chooses one viewer's layers. Selector is the one that ships; the lab
+// has others to compare it with.
+type Policy interface {
+	// Report takes the news in one report, which the gauge has already taken.
+	Report(now units.Instant, samples []path.Sample, g *path.Gauge)
+	// Decide is called after each report, and at the last Decision's Next.
+	Decide(now units.Instant, v *View) Decision
+	// Interrupt says that the relay was held up, which spoils a probe.
+	Interrupt(now units.Instant)
+	// Save returns what was learnt of the link, and Resume takes it up on
+	// another relay, starting no higher than layer.
+	Save() []byte
+	Resume(now units.Instant, layer media.Layer, saved []byte)
+	// Describe fills in the estimator's part of a Status.
+	Describe(*control.Status)
+}
+
+// View is how the feed stands.
+type View struct {
+	Ladder  media.Ladder
+	Gauge   *path.Gauge
+	Sending media.Layer // NoLayer while waiting for a keyframe
+	Cap     media.Layer // the highest that the viewer wants
+	// Spare is how much longer the next packet could take and still be on time.
+	Spare time.Duration
+	// Backlog is how much longer than usual it has waited at the relay.
+	Backlog time.Duration
+	// Broken is when a frame was last given up, for a reason other than the
+	// relay's own delay.
+	Broken units.Instant
+}
+
+// Decision is what the feed is to do.
+type Decision struct {
+	Layer media.Layer // NoLayer: send no video
+	// Urgent says that the layer being sent is doing harm: switch at the first
+	// keyframe, without finishing what is waiting.
+	Urgent bool
+	// Pace is the rate at which the link is known to take packets. If Tight it
+	// takes no more, so a keyframe gains nothing by going faster.
+	Pace  units.Bitrate
+	Tight bool
+	Train probe.Order
+	Why   control.Why
+	Next  units.Instant
+}

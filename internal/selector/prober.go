@@ -1,0 +1,227 @@
+package selector
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/gcc"
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/path"
+	"github.com/steadycast/steadycast/internal/probe"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// A question is asked again after soonest at first, and then ever more
+	// rarely. The limits leave time to act on any change within 30 s.
+	soonest                = 2 * time.Second
+	auditEvery, climbEvery = 14 * time.Second, 20 * time.Second
+	// reviveEvery is how often a link too slow for any video is tried.
+	reviveEvery = 300 * time.Millisecond
+	// settle is how long after a hold-up at the relay no train starts.
+	settle = 100 * time.Millisecond
+	// contestedShare is how much of a link to take when something else keeps its
+	// queue full: half, as against one TCP flow.
+	contestedShare = 0.5
+)
+
+// purpose is why a trial is being run.
+type purpose uint8
+
+const (
+	idle   purpose = iota
+	climb          // is there room for the next layer?
+	audit          // is there still room for this one?
+	revive         // is there room for the base layer again?
+)
+
+// prober holds the trial in progress, and when the next ones are due.
+type prober struct {
+	purpose purpose
+	layer   media.Layer // that the trial is about
+	trial   probe.Trial
+	lastID  path.TrainID
+	quiet   units.Instant // no train starts before this
+	// passed is the highest layer proved by a climb that is still going on.
+	// Taking each in turn would be a change and a keyframe for nothing.
+	passed         media.Layer
+	climbs, audits schedule
+}
+
+// schedule is when a question is next due, with a gap that grows.
+type schedule struct {
+	last units.Instant
+	gap  time.Duration
+}
+
+func (s schedule) due() units.Instant { return s.last.Add(s.gap) }
+
+// postpone puts the question off; spread is random, from 0 to 1.
+func (s *schedule) postpone(now units.Instant, least, most time.Duration, spread float64) {
+	s.last, s.gap = now, time.Duration(float64(min(max(s.gap*7/4, least), most))*(1-0.15*spread))
+}
+
+func (p *prober) take(now units.Instant, samples []path.Sample, g *path.Gauge) {
+	if p.purpose != idle {
+		p.trial.Take(now, samples, g)
+	}
+}
+
+func (p *prober) order() probe.Order {
+	if p.purpose == idle {
+		return probe.Order{}
+	}
+	return p.trial.Order()
+}
+
+func (p *prober) interrupt(now units.Instant) {
+	p.trial.Interrupt(now)
+	p.quiet = now.Add(settle)
+}
+
+// restart drops the trial and the schedules: the link has changed.
+func (p *prober) restart(now units.Instant) {
+	*p = prober{lastID: p.lastID, climbs: schedule{now, soonest}, audits: schedule{now, soonest}}
+}
+
+func (p *prober) nextID() path.TrainID {
+	p.lastID = p.lastID%255 + 1
+	return p.lastID
+}
+
+// probe begins whichever trial is due, and acts on one that has ended.
+func (s *Selector) probe(now units.Instant, v *View) {
+	p := &s.prober
+	for {
+		if p.purpose == idle && !s.begin(now, v) {
+			return
+		}
+		verdict := p.trial.Advance(now, s.conditions(now, v), s.random, p.nextID)
+		if verdict.Answer == probe.Pending {
+			return
+		}
+		ended := p.purpose
+		p.purpose = idle
+		switch ended {
+		case climb:
+			s.climbed(now, v, verdict)
+		case audit:
+			s.audited(now, v, verdict)
+		case revive:
+			s.starved = verdict.Answer != probe.Yes
+			p.restart(now)
+		}
+	}
+}
+
+func (s *Selector) begin(now units.Instant, v *View) bool {
+	p, layer := &s.prober, s.choice(v)
+	wire, next := Wire(v.Ladder[layer]), Above(&v.Ladder, layer)
+	switch {
+	case s.starved:
+		if now < p.climbs.last.Add(reviveEvery) {
+			return false
+		}
+		p.purpose, p.trial = revive, probe.NewTrial(probe.Question{Rate: wire.Times(1.1), Floor: wire, Tolerance: 0.15})
+	case v.Sending != layer:
+		return false
+	case layer > Highest(&v.Ladder, media.Base) && s.auditDue(now, v, wire):
+		s.ask(v, audit, layer, wire)
+	case next != media.NoLayer && next <= v.Cap && now >= max(p.climbs.due(), s.memory.allows(next)):
+		s.ask(v, climb, next, wire.Times(1.05))
+	default:
+		return false
+	}
+	return true
+}
+
+// auditDue also brings an audit forward when GCC sees a queue build that the
+// brake need not yet act on.
+func (s *Selector) auditDue(now units.Instant, v *View, wire units.Bitrate) bool {
+	g, a := v.Gauge, s.prober.audits
+	suspect := s.gcc.Usage() == gcc.Overuse && g.Queue > g.Margin() || g.Loss.Overflowing()
+	return now >= a.due() || suspect && now.Sub(a.last) >= soonest && !contested(g, wire)
+}
+
+// ask begins a trial of layer, on a link known to carry floor.
+func (s *Selector) ask(v *View, why purpose, layer media.Layer, floor units.Bitrate) {
+	rung, sending := v.Ladder[layer], Wire(v.Ladder[s.choice(v)])
+	q := probe.Question{Rate: needs(rung, climbAt), Floor: floor, Deep: true}
+	limit := contestedShare - 0.04
+	if why == audit {
+		q.Rate, q.Audit, q.Deep = needs(rung, stayAt), true, s.link.policed
+		limit = contestedShare + 0.04
+	}
+	if contested(v.Gauge, sending) {
+		// The link is full, so all that a train adds goes into the queue, and the
+		// slope is that addition over the link's whole rate.
+		q.Rate, q.Deep, q.Contested, q.Tolerance = sending+Wire(rung), false, true, limit
+	}
+	s.prober.purpose, s.prober.layer, s.prober.trial = why, layer, probe.NewTrial(q)
+}
+
+// contested reports whether something else keeps a queue standing on the link.
+// One packet's own time on a link that only just fits is no queue.
+func contested(g *path.Gauge, sending units.Bitrate) bool {
+	return g.Standing > g.Margin()+sending.TimeFor(1200)
+}
+
+func (s *Selector) conditions(now units.Instant, v *View) probe.Conditions {
+	g := v.Gauge
+	rung := v.Ladder[s.choice(v)]
+	// A keyframe may come at any time, and must still be on time behind the probe.
+	slack := v.Spare - max(s.link.capacity, Wire(rung)).TimeFor(rung.Keyframe)
+	return probe.Conditions{
+		Gauge:  g,
+		Budget: min(max(slack/2, 15*time.Millisecond), 30*time.Millisecond+4*g.Noise),
+		Ready: now >= s.prober.quiet && now.Sub(g.Reported) < 2*g.Lag && v.Backlog < 20*time.Millisecond &&
+			g.Queue < g.Standing+g.Margin() || s.starved,
+	}
+}
+
+func (s *Selector) climbed(now units.Instant, v *View, verdict probe.Verdict) {
+	p := &s.prober
+	s.measured(verdict)
+	if verdict.Answer == probe.Yes {
+		p.passed = p.layer
+		if next := Above(&v.Ladder, p.layer); next != media.NoLayer && next <= v.Cap && now >= s.memory.allows(next) {
+			s.ask(v, climb, next, p.trial.Rate)
+			return
+		}
+	}
+	if p.passed > s.proved {
+		s.proved, s.inUse = p.passed, now
+		p.audits, p.climbs = schedule{now, 2 * soonest}, schedule{}
+	}
+	p.passed = media.Base
+	// A near miss may be down to a layer's rate that is not yet well measured.
+	least := soonest
+	if verdict.Answer == probe.No && verdict.Capacity < p.trial.Rate.Times(0.9) {
+		least = 4 * soonest
+	}
+	p.climbs.postpone(now, least, climbEvery, s.random.Float64())
+}
+
+func (s *Selector) audited(now units.Instant, v *View, verdict probe.Verdict) {
+	p := &s.prober
+	switch verdict.Answer {
+	case probe.No:
+		s.measured(verdict)
+		s.stepDown(now, v, Fitting(&v.Ladder, p.layer, s.link.capacity.Times(gcc.Beta)))
+	case probe.Yes:
+		if p.trial.Deep || verdict.Capacity > s.link.capacity {
+			s.measured(verdict)
+		}
+		p.audits.postpone(now, soonest, auditEvery, s.random.Float64())
+	default:
+		p.audits = schedule{now, soonest}
+	}
+}
+
+func (s *Selector) measured(verdict probe.Verdict) {
+	if verdict.Answer == probe.Unclear {
+		return
+	}
+	// A policer that has been raised out of sight may come down again.
+	s.link = link{verdict.Capacity, verdict.Saturated, s.link.policed || verdict.Policed}
+	s.gcc.Reset(verdict.Capacity)
+}

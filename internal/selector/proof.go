@@ -1,0 +1,51 @@
+package selector
+
+import (
+	"bytes"
+	"encoding/binary"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// proof is what a viewer carries from one relay to the next. It is not signed:
+// a viewer who forges it gets a layer that its link cannot carry, until the
+// brake or the first audit takes it away.
+type proof struct {
+	CapacityKbps       uint16
+	Proved             media.Layer
+	Saturated, Policed bool
+	Failures           [media.MaxLayers]uint8
+}
+
+// Save implements Policy.
+func (s *Selector) Save() []byte {
+	saved, _ := binary.Append(nil, binary.BigEndian, proof{ // cannot fail: every field has a fixed size
+		CapacityKbps: uint16(min(s.link.capacity/units.Kbps, 1<<16-1)),
+		Proved:       s.proved, Saturated: s.link.saturated, Policed: s.link.policed, Failures: s.memory.failures,
+	})
+	return saved
+}
+
+// Resume implements Policy.
+func (s *Selector) Resume(now units.Instant, layer media.Layer, saved []byte) {
+	var p proof
+	if binary.Read(bytes.NewReader(saved), binary.BigEndian, &p) != nil {
+		return
+	}
+	s.proved, s.inUse = max(min(layer, p.Proved, media.MaxLayers-1), media.Base), now
+	s.link = link{units.Bitrate(p.CapacityKbps) * units.Kbps, p.Saturated, p.Policed}
+	s.gcc.Reset(s.link.capacity)
+	s.memory = memory{trouble: now, forgiven: now}
+	for l, failures := range p.Failures {
+		s.memory.failures[l] = min(failures, maxFailures)
+	}
+
+	// Hundreds of viewers arrive together after a failover. Their probes must not.
+	spread := time.Duration(s.random.Float64() * float64(auditEvery/2))
+	s.prober.audits, s.prober.climbs = schedule{now, soonest + spread}, schedule{now, soonest + spread}
+	if s.proved < p.Proved {
+		s.memory, s.prober.climbs.gap = memory{forgiven: now}, spread/4
+	}
+}

@@ -1,0 +1,170 @@
+// Package selector chooses a viewer's layer, and keeps it there.
+//
+// A layer is taken only after padding has proved room for it, and is audited
+// the same way while it is sent, because a link can cross the 85% line without
+// a packet being delayed. GCC and the brake answer what cannot wait for a probe.
+package selector
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/gcc"
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/path"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// tick is the longest between decisions when no reports come.
+	tick = 100 * time.Millisecond
+	// stale is how long a proof outlasts the sending of its layer.
+	stale = 10 * time.Second
+)
+
+// Selector is the Policy that ships.
+type Selector struct {
+	random *rand.Rand
+	gcc    *gcc.Estimator
+	brake  brake
+	memory memory
+	prober prober
+
+	proved  media.Layer   // the highest that the link has room for
+	inUse   units.Instant // when that layer was last the choice
+	starved bool          // the link cannot carry even the base layer
+	urgent  bool
+	link    link
+}
+
+// link is what has been measured of the link's capacity.
+type link struct {
+	capacity  units.Bitrate
+	saturated bool // capacity is the limit, and not just the most that was tried
+	policed   bool
+}
+
+// New returns a Selector that starts on the base layer.
+func New(random *rand.Rand) Policy {
+	return &Selector{random: random, gcc: gcc.New(&gcc.Trendline{}, 400*units.Kbps)}
+}
+
+// Report implements Policy.
+func (s *Selector) Report(now units.Instant, samples []path.Sample, g *path.Gauge) {
+	s.prober.take(now, samples, g)
+	for i := range samples {
+		switch sample := &samples[i]; {
+		case sample.Doubtful || sample.Train != 0: // a probe overuses on purpose
+		case sample.Lost:
+			s.gcc.Lost()
+		default:
+			s.gcc.Arrived(sample.At, sample.Arrived)
+		}
+	}
+	s.gcc.Update(now, g.Received(), g.RTT)
+}
+
+// Decide implements Policy.
+func (s *Selector) Decide(now units.Instant, v *View) Decision {
+	if s.choice(v) == media.NoLayer {
+		return Decision{Layer: media.NoLayer, Why: control.NoCamera, Next: now.Add(tick)}
+	}
+	if v.Gauge.Reported != 0 && v.Ladder[s.choice(v)].Rate > 0 {
+		s.checkBrake(now, v)
+		s.probe(now, v)
+	}
+	layer := s.choice(v)
+	if layer >= s.proved {
+		s.inUse = now
+	} else if now.Sub(s.inUse) > stale {
+		s.proved = layer
+	}
+	s.memory.hold(now, layer)
+	s.urgent = s.urgent && v.Sending > layer
+
+	d := Decision{
+		Layer: layer, Urgent: s.urgent, Why: s.why(now, v, layer), Next: now.Add(tick),
+		Pace: s.pace(v.Ladder[layer]), Tight: s.link.saturated, Train: s.prober.order(),
+	}
+	if s.starved {
+		d.Layer = media.NoLayer
+	}
+	return d
+}
+
+// Interrupt implements Policy.
+func (s *Selector) Interrupt(now units.Instant) { s.prober.interrupt(now) }
+
+// Describe implements Policy.
+func (s *Selector) Describe(status *control.Status) {
+	status.Capacity = s.link.capacity
+	DescribeGCC(status, s.gcc)
+}
+
+// DescribeGCC fills in what an estimator knows of a Status.
+func DescribeGCC(status *control.Status, e *gcc.Estimator) {
+	trend, threshold := e.Trend()
+	status.Target = e.Target()
+	status.TrendMs = float32(trend) / float32(time.Millisecond)
+	status.ThresholdMs = float32(threshold) / float32(time.Millisecond)
+}
+
+// choice returns the layer to send: the best of those proved, wanted and live.
+func (s *Selector) choice(v *View) media.Layer { return Highest(&v.Ladder, min(s.proved, v.Cap)) }
+
+func (s *Selector) checkBrake(now units.Instant, v *View) {
+	layer := s.choice(v)
+	if v.Gauge.Queue > v.Gauge.Margin()+brief && s.prober.order().ID == 0 {
+		s.memory.trouble = now
+	}
+	if s.starved || v.Sending != media.NoLayer && v.Sending < layer {
+		return
+	}
+	rate, hit := s.brake.check(now, v, v.Ladder[layer], s.gcc)
+	if !hit {
+		return
+	}
+	s.link = link{capacity: rate, saturated: true, policed: s.link.policed}
+	if layer == Highest(&v.Ladder, media.Base) {
+		s.starved = rate < Wire(v.Ladder[layer]).Times(0.8)
+		s.brake.release(now, v)
+		s.prober.restart(now)
+		return
+	}
+	s.stepDown(now, v, Fitting(&v.Ladder, layer, rate.Times(gcc.Beta)))
+	s.urgent = true
+}
+
+func (s *Selector) stepDown(now units.Instant, v *View, to media.Layer) {
+	s.memory.fail(now, to+1, s.random)
+	s.proved = to
+	s.brake.release(now, v)
+	s.prober.restart(now)
+	s.gcc.Reset(s.link.capacity.Times(gcc.Beta))
+}
+
+// pace keeps the queue at the relay, where a late frame can still be dropped.
+// It errs on the fast side, since a capacity read low must not starve a layer.
+func (s *Selector) pace(rung media.Rung) units.Bitrate {
+	return max(s.link.capacity.Times(1.05), Wire(rung).Times(1.25))
+}
+
+func (s *Selector) why(now units.Instant, v *View, layer media.Layer) control.Why {
+	next := Above(&v.Ladder, layer)
+	switch {
+	case s.starved:
+		return control.TooSlow
+	case next == media.NoLayer && layer+1 < media.MaxLayers && v.Ladder[layer+1].Rate > 0:
+		return control.CameraLink
+	case next == media.NoLayer:
+		return control.Best
+	case next > v.Cap:
+		return control.Capped
+	case s.memory.failures[next] > 1 && now < s.memory.allows(next):
+		return control.Unsteady
+	case !s.link.saturated:
+		return control.Starting
+	}
+	return control.Link
+}

@@ -1,0 +1,65 @@
+package baseline
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/gcc"
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/path"
+	"github.com/steadycast/steadycast/internal/selector"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// The fixed hysteresis: a layer is left when the target has been under its rate
+// for downAfter, and the next is tried when all has been well for upAfter.
+const downAfter, upAfter = 500 * time.Millisecond, 10 * time.Second
+
+// plainGCC is the draft's estimator with trial climbs. The estimate never
+// exceeds 1.5 times what is sent, and layers are three or four times apart, so
+// the only way up is to send the next layer and see.
+type plainGCC struct {
+	baseOnly
+	estimator *gcc.Estimator
+	layer     media.Layer
+	// When the target was last under the layer's rate, and last over it.
+	under, over units.Instant
+}
+
+func newPlainGCC() *plainGCC { return &plainGCC{estimator: gcc.New(&gcc.Kalman{}, 500*units.Kbps)} }
+
+func (p *plainGCC) Report(now units.Instant, samples []path.Sample, g *path.Gauge) {
+	for _, s := range samples {
+		if s.Lost {
+			p.estimator.Lost()
+		} else {
+			p.estimator.Arrived(s.At, s.Arrived)
+		}
+	}
+	p.estimator.Update(now, g.Received(), g.RTT)
+}
+
+func (p *plainGCC) Decide(now units.Instant, v *selector.View) selector.Decision {
+	target, next := p.estimator.Target(), selector.Above(&v.Ladder, p.layer)
+	switch {
+	case p.under == 0:
+		p.under, p.over = now.Add(time.Second-upAfter), now
+	case v.Sending != media.NoLayer && v.Sending < p.layer:
+		// Until the trial's keyframe, what is received says nothing of it.
+		p.estimator.Reset(v.Ladder[p.layer].Rate.Times(1.3))
+		p.over = now
+	case target < v.Ladder[p.layer].Rate.Times(gcc.Beta):
+		p.under = now
+		if now.Sub(p.over) >= downAfter {
+			p.layer, p.over = selector.Fitting(&v.Ladder, p.layer, target), now
+		}
+	case now.Sub(p.under) >= upAfter && next != media.NoLayer:
+		p.layer, p.under, p.over = next, now, now
+		p.estimator.Reset(v.Ladder[next].Rate.Times(1.3))
+	default:
+		p.over = now
+	}
+	return send(now, v, p.layer)
+}
+
+func (p *plainGCC) Describe(status *control.Status) { selector.DescribeGCC(status, p.estimator) }
