@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/lab/scenario"
 	"github.com/steadycast/steadycast/lab/vtime"
@@ -12,16 +11,15 @@ import (
 
 const (
 	// socketBuffer is what the kernel keeps for a process that is not reading.
-	socketBuffer units.Bytes = 4 << 20
+	socketBuffer units.Bytes = 16 << 20
 	// bufferOverhead is what Linux charges each datagram for its bookkeeping.
 	bufferOverhead units.Bytes = 768
 )
 
 // backlog is what waits for a host's process while it is frozen, or slow with feedback.
 type backlog struct {
-	freezes     int // faults that hold it frozen
-	frozenSince time.Duration
-	lag         time.Duration // of feedback
+	freezes int           // faults that hold it frozen
+	lag     time.Duration // of feedback
 
 	waiting  []*packet
 	buffered units.Bytes
@@ -76,17 +74,12 @@ func (h *host) whenAwake(f func()) {
 	}
 }
 
-func (h *host) freeze() {
-	if h.freezes++; h.freezes == 1 {
-		h.frozenSince = h.Now()
-	}
-}
-
+// thaw undoes one freeze. The process reads all that waited before any of its
+// timers fires, and is told nothing: it must notice the gap itself.
 func (h *host) thaw() {
 	if h.freezes--; h.freezes > 0 {
 		return
 	}
-	h.machine.(session.Server).Delayed(h.instant(h.frozenSince), h.now())
 	// Feedback that is to wait longer must not hold up the rest.
 	slices.SortStableFunc(h.waiting, func(a, b *packet) int { return h.lags(a) - h.lags(b) })
 	h.read()

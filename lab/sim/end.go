@@ -9,12 +9,8 @@ import (
 	"github.com/steadycast/steadycast/internal/units"
 )
 
-// The times of package transport.
-const (
-	consentEvery = 2 * time.Second
-	silenceLimit = 30 * time.Second
-	connectLimit = 10 * time.Second
-)
+// connectLimit runs from the offer to the end of DTLS.
+const connectLimit = 10 * time.Second
 
 type state uint8
 
@@ -38,8 +34,7 @@ type end struct {
 	camera  int // its number in the scenario
 	request session.Request
 
-	remote   netip.AddrPort   // at the relay: where the far end last proved to be
-	heard    time.Duration    // when last
+	consent
 	refusal  *session.Refusal // at the relay: what it said to the offer
 	answered bool             // at the dialler: the relay said yes
 }
@@ -88,21 +83,12 @@ func (e *end) fail(why session.Refusal) {
 	}
 }
 
-func (e *end) transmit(p *packet) {
-	if p.flow, p.client = e.flow, e.remote; e.dialled {
-		p.client = e.host.address
+// client returns the dialler's address, as this end knows it.
+func (e *end) client() netip.AddrPort {
+	if e.dialled {
+		return e.host.address
 	}
-	e.host.transmit(p, e.peer)
-}
-
-// hears reports whether a datagram from a client's address is taken, as it is
-// only from the address that ICE has checked.
-func (e *end) hears(client netip.AddrPort) bool {
-	if !e.dialled && client != e.remote {
-		return false
-	}
-	e.heard = e.host.Now()
-	return true
+	return e.remote
 }
 
 // after has f called when d has passed, if the session is still in that state.
@@ -117,46 +103,18 @@ func (e *end) after(d time.Duration, still state, f func()) {
 	})
 }
 
-// opened tells the machine of the session, and starts checking consent (RFC 7675).
+// opened tells the machine of the session.
 func (e *end) opened() {
-	e.state, e.heard = open, e.host.Now()
+	now := e.host.Now()
+	e.state, e.heard, e.checked, e.video = open, now, now, relaysStart
+	e.book()
 	e.host.machine.Opened(e.host.now(), e.id, e.terms())
 	e.host.touch()
-	e.after(consentEvery, open, e.checkConsent)
-}
-
-func (e *end) checkConsent() {
-	if e.host.Now()-e.heard > silenceLimit {
-		e.fail(session.Refusal{Reason: session.Ended, Detail: "the far end fell silent"})
-		return
-	}
-	if e.dialled {
-		e.probe()
-	}
-	e.after(consentEvery, open, e.checkConsent)
-}
-
-// probe sends one STUN request, which also proves a new address.
-func (e *end) probe() {
-	far := e.far
-	e.signal(iceCheck.request, func(client netip.AddrPort) {
-		if far.state != open {
-			return
-		}
-		if far.heard = far.host.Now(); client != far.remote {
-			far.remote = client
-			far.host.machine.(session.Server).Moved(far.host.now(), far.id, client)
-			far.host.touch()
-		}
-		far.signal(iceCheck.reply, func(netip.AddrPort) { e.heard = e.host.Now() })
-	})
 }
 
 // signal sends the far host one packet that is not RTP or RTCP.
-func (e *end) signal(size units.Bytes, effect func(client netip.AddrPort)) {
-	p := newPacket(nil, nil)
-	p.size, p.effect = size, effect
-	e.transmit(p)
+func (e *end) signal(size units.Bytes, client netip.AddrPort, effect func(client netip.AddrPort)) {
+	e.sendFlight(size, client, false, new(flight), effect)
 }
 
 var vp8 = session.Format{Media: 96, RTX: 97}

@@ -116,7 +116,7 @@ func (r *relay) ifSameProcess(f func()) func() {
 }
 
 func (r *relay) pause(f *scenario.Fault, d time.Duration) {
-	r.freeze()
+	r.freezes++
 	r.sim.inflict(f, r.index, d, r.ifSameProcess(r.thaw))
 }
 

@@ -12,9 +12,9 @@ import (
 // exchange is one round trip that the dialler starts, and repeats until it is answered.
 type exchange struct {
 	request, reply units.Bytes // with IP headers
-	// patience is the wait before the first repeat, and doubles with each.
+	// patience is the wait before a repeat.
 	patience time.Duration
-	tcp      bool // the wait grows with the connection's round trip
+	tcp      bool // the wait grows with the round trip, and doubles with each repeat
 	kernel   bool // a frozen relay's kernel answers for it
 	// serve runs on the relay's end.
 	serve func(e *end, client netip.AddrPort) (answers bool, no *session.Refusal)
@@ -23,20 +23,20 @@ type exchange struct {
 const leastTCPTimeout = 200 * time.Millisecond
 
 var (
-	iceCheck = exchange{request: 128, reply: 92, patience: 100 * time.Millisecond, serve: (*end).serveUDP}
+	iceCheck = exchange{request: 128, reply: 92, patience: 80 * time.Millisecond, serve: (*end).serveUDP}
 
 	// Every session pays for a new HTTPS connection: one to a standby or after
 	// a failure always does.
 	handshake = []exchange{
-		{request: 60, reply: 60, patience: time.Second, kernel: true, serve: (*end).serveTCP},        // SYN
-		{request: 1650, reply: 3900, patience: leastTCPTimeout, tcp: true, serve: (*end).serveTCP},   // TLS 1.3, ML-KEM, two certificates
-		{request: 1900, reply: 1500, patience: leastTCPTimeout, tcp: true, serve: (*end).serveOffer}, // POST
+		{request: 60, reply: 60, patience: time.Second, tcp: true, kernel: true, serve: (*end).serveTCP}, // SYN
+		{request: 1650, reply: 3900, patience: leastTCPTimeout, tcp: true, serve: (*end).serveTCP},       // TLS 1.3, ML-KEM, two certificates
+		{request: 1900, reply: 1500, patience: leastTCPTimeout, tcp: true, serve: (*end).serveOffer},     // POST
 		iceCheck,
-		{request: 220, reply: 760, patience: 250 * time.Millisecond, serve: (*end).serveUDP},      // DTLS hellos
-		{request: 620, reply: 110, patience: 250 * time.Millisecond, serve: (*end).serveFinished}, // DTLS keys
+		{request: 220, reply: 760, patience: 120 * time.Millisecond, serve: (*end).serveUDP},      // DTLS hellos
+		{request: 620, reply: 110, patience: 120 * time.Millisecond, serve: (*end).serveFinished}, // DTLS keys
 	}
 
-	httpDelete = exchange{request: 600, reply: 200, patience: 2 * leastTCPTimeout, serve: (*end).serveDelete}
+	httpDelete = exchange{request: 600, reply: 200, patience: 2 * leastTCPTimeout, tcp: true, serve: (*end).serveDelete}
 )
 
 const (
@@ -51,8 +51,8 @@ func (e *end) connect(left []exchange, roundTrip time.Duration) {
 		return
 	}
 	x := left[0]
-	e.answered = e.answered || !x.tcp && !x.kernel // what is not TCP comes after the answer
-	if x.tcp {
+	e.answered = e.answered || !x.tcp // what is not TCP comes after the answer
+	if x.tcp && !x.kernel {
 		x.patience += 2 * roundTrip
 	}
 	e.exchange(x, func(no *session.Refusal, took time.Duration) {
@@ -97,7 +97,9 @@ func (e *end) exchange(x exchange, done func(no *session.Refusal, took time.Dura
 		}
 		e.sendFlight(x.request, e.host.address, x.kernel, &request, serve)
 		e.after(patience, during, try)
-		patience *= 2
+		if x.tcp {
+			patience *= 2
+		}
 	}
 	try()
 }
@@ -171,7 +173,7 @@ func (e *end) hangUp() {
 	was := e.state
 	e.forget()
 	if was == open {
-		e.signal(closeNotify, func(netip.AddrPort) { e.far.fail(session.Refusal{Reason: session.Ended}) })
+		e.signal(closeNotify, e.client(), func(netip.AddrPort) { e.far.fail(session.Refusal{Reason: session.Ended}) })
 	}
 	if e.answered {
 		e.exchange(httpDelete, func(*session.Refusal, time.Duration) {})

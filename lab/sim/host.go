@@ -87,7 +87,8 @@ func (h *host) take(p *packet) {
 	switch e := p.end; {
 	case p.effect != nil:
 		p.effect(p.client)
-	case e.state == open && e.hears(p.client):
+	case e.state == open:
+		e.hears(p.client, !wire.IsRTCP(p.datagram))
 		h.machine.Receive(h.now(), h.instant(p.arrived), e.id, p.datagram)
 		h.touch()
 	}
@@ -134,7 +135,8 @@ func (h *host) Send(id session.ID, head, body []byte) {
 	} else {
 		h.tap(e, p)
 	}
-	e.transmit(p)
+	p.flow, p.client = e.flow, e.client()
+	h.transmit(p, e.peer)
 }
 
 // tap records an RTP packet, as someone with the keys would see it on the wire.
