@@ -69,7 +69,7 @@ func (e *Endpoint) tick() units.Instant {
 }
 
 // sayGoodbye ends every session, and lets their last words out. The machine is
-// told nothing, and is not called again.
+// not told.
 func (e *Endpoint) sayGoodbye() {
 	for _, p := range e.peers {
 		e.remove(p)

@@ -58,7 +58,7 @@ func (e *Endpoint) deliver(path *path, plain []byte, arrived units.Instant) {
 	p := path.peer
 	p.heard = e.now
 	if path != p.path {
-		path.credit += amplification * len(plain)
+		path.credit += amplification * (len(plain) + int(session.Overhead))
 		e.follow(path)
 	}
 	if !isRTCP(plain) {
