@@ -168,7 +168,7 @@ func (v *viewer) judgeRestart(first *run, atFault int) {
 	tally.Checked++
 	lasted := base
 	for span, layer := range v.layers.Spans(at) {
-		if layer != NoPicture && span.Length() >= proven {
+		if layer >= base && span.Length() >= proven {
 			lasted = layer
 		}
 	}

@@ -2,8 +2,9 @@ package check
 
 import "github.com/steadycast/steadycast/internal/units"
 
-// Layers are numbered from the base upward.
+// Layers are numbered from the base upward. Two more numbers stand for being on none.
 const (
+	Absent    = -2 // not watching
 	NoPicture = -1
 	base      = 0
 	maxLayers = 3

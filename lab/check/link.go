@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	unlimited = 1e6 * units.Gbps
+	// Unlimited is the capacity of a link that has no limit.
+	Unlimited = 1e6 * units.Gbps
 	// traceOutage is the longest gap in a trace that is not an outage.
 	traceOutage = 200 * time.Millisecond
 	// codelTarget is the standing queue that CoDel allows (RFC 8289 §4.3).
@@ -61,7 +62,7 @@ func newLink(of *scenario.Link, end time.Duration) *link {
 	for piece := range cut(Span{0, end}, moments) {
 		state := stateOf(&of.Spec.Lane, piece.From)
 		l.states.set(piece.From, state)
-		l.queue = l.queue || of.Shared && state.rate < unlimited
+		l.queue = l.queue || of.Shared && state.rate < Unlimited
 	}
 	if of.Spec.Trace != nil {
 		traced := l.states.where(func(s linkState) bool { return s.trace })
@@ -74,7 +75,7 @@ func newLink(of *scenario.Link, end time.Duration) *link {
 func stateOf(lane *netem.Lane, t time.Duration) linkState {
 	capacity, trace := capacityOf(lane, t)
 	s := linkState{rate: capacity, least: capacity, most: capacity, trace: trace}
-	if capacity == unlimited {
+	if capacity == Unlimited {
 		return s
 	}
 	var burst time.Duration
@@ -119,7 +120,7 @@ func capacityOf(lane *netem.Lane, t time.Duration) (capacity units.Bitrate, trac
 		chances := lane.Trace.CountBefore(second+time.Second) - lane.Trace.CountBefore(second)
 		return (units.Bytes(chances) * netem.MTU).Over(time.Second), true
 	case capacity == 0:
-		return unlimited, false
+		return Unlimited, false
 	}
 	return capacity, false
 }

@@ -33,7 +33,7 @@ type pathState struct {
 
 // private returns the least that a link of the client's own gives it.
 func (p path) private(t time.Duration) units.Bitrate {
-	least := unlimited
+	least := Unlimited
 	for _, l := range p {
 		if !l.queue {
 			least = min(least, l.states.At(t).alone())
@@ -43,7 +43,7 @@ func (p path) private(t time.Duration) units.Bitrate {
 }
 
 func (p path) at(t time.Duration) pathState {
-	s := pathState{capacity: unlimited, private: p.private(t), least: unlimited, most: unlimited, burst: unlimited}
+	s := pathState{capacity: Unlimited, private: p.private(t), least: Unlimited, most: Unlimited, burst: Unlimited}
 	survive, jitter := 1.0, 0.0
 	for _, l := range p {
 		state := l.states.At(t)

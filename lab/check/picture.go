@@ -52,6 +52,7 @@ func (v *viewer) runAt(t time.Duration) *run {
 
 // workOutPicture divides every watch into time on a layer and time frozen.
 func (v *viewer) workOutPicture(faults *faults) {
+	v.layers.set(0, Absent)
 	next := 0
 	for i := range v.watches {
 		w := &v.watches[i]
@@ -66,7 +67,7 @@ func (v *viewer) workOutPicture(faults *faults) {
 			before = after
 		}
 		v.bridge(w, before, nil, faults)
-		v.layers.set(w.To, NoPicture)
+		v.layers.set(w.To, Absent)
 	}
 }
 

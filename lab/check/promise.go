@@ -102,7 +102,7 @@ func (v *viewer) sign() {
 
 func (v *viewer) circumstances(t time.Duration) string {
 	capacity, state := "unlimited", "unsteady"
-	if c := v.capacity.At(t); c < unlimited {
+	if c := v.capacity.At(t); c < Unlimited {
 		capacity = c.String()
 	}
 	switch {
@@ -127,7 +127,7 @@ func percent(part, whole time.Duration) string {
 }
 
 func layerName(layer int) string {
-	if layer == NoPicture {
+	if layer < base {
 		return "no picture"
 	}
 	return fmt.Sprintf("layer %d", layer)

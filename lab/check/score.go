@@ -63,13 +63,6 @@ func appendWait(waits []time.Duration, w watch, until Times, telling time.Durati
 func (s *score) goodShare() float64   { return ratio(float64(s.good), float64(s.counted)) }
 func (s *score) frozenShare() float64 { return ratio(float64(s.frozen), float64(s.counted)) }
 
-func (s *score) violations() (n int64) {
-	for _, t := range s.viewer.tallies {
-		n += t.Violations
-	}
-	return n
-}
-
 func ratio(part, whole float64) float64 {
 	if whole == 0 {
 		return 0

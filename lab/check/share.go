@@ -69,7 +69,7 @@ func divide(queues []*link, end time.Duration) {
 		// Progressive filling: the queue that fills first fixes its clients'
 		// rates, which leaves the more for others in the queues that remain.
 		for open := slices.Clone(queues); len(open) > 0; {
-			first, level := 0, unlimited
+			first, level := 0, Unlimited
 			for i, q := range open {
 				if l := q.level(t); l < level {
 					first, level = i, l
@@ -91,8 +91,8 @@ func divide(queues []*link, end time.Duration) {
 // that or its own limit, whichever is less. Each TCP flow is one more client.
 func (l *link) level(t time.Duration) units.Bitrate {
 	state := l.states.At(t)
-	if state.rate == unlimited {
-		return unlimited
+	if state.rate == Unlimited {
+		return Unlimited
 	}
 	for level := units.Bitrate(0); ; {
 		left, hungry := state.rate, state.flows
@@ -104,7 +104,7 @@ func (l *link) level(t time.Duration) units.Bitrate {
 			}
 		}
 		if hungry == 0 {
-			return unlimited
+			return Unlimited
 		}
 		next := left / units.Bitrate(hungry)
 		if next <= level {

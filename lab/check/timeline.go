@@ -13,20 +13,18 @@ import (
 type Timeline struct {
 	Name, Group  string
 	Good, Frozen float64 // shares of counted time
-	Violations   int64
 	Examples     map[Promise][]Violation
 
-	Capacity Steps[units.Bitrate] // C, cut off at the Ceiling
-	Ceiling  units.Bitrate        // what stands for an unlimited link
-	Rates    []units.Bitrate      // of the layers
-	Target   Steps[int]
-	Layer    Steps[int]
-	Relay    Steps[int]
-	Watching Times
-	Feasible Times
-	Steady   Times
-	Freezes  Times
-	Faults   []Fault // those on its path, and control_down
+	Capacity   Steps[units.Bitrate] // C
+	Rates      []units.Bitrate      // of the layers
+	Target     Steps[int]
+	Layer      Steps[int]
+	Relay      Steps[int]
+	Watching   Times
+	Infeasible Times
+	Steady     Times
+	Freezes    Times
+	Faults     []Fault // those on its path, and control_down
 
 	Every   time.Duration // from one Sample to the next
 	Samples []Sample
@@ -97,9 +95,9 @@ func (s *score) timeline(faults *faults) Timeline {
 	v := s.viewer
 	t := Timeline{
 		Name: v.Name, Group: v.Group, Good: s.goodShare(), Frozen: s.frozenShare(),
-		Violations: s.violations(), Examples: map[Promise][]Violation{},
-		Capacity: v.capacity, Ceiling: unlimited, Rates: v.watches[0].camera.Layers, Target: v.target, Layer: v.layers,
-		Watching: v.watching, Feasible: v.feasible, Steady: v.steady, Freezes: v.frozen(),
+		Examples: map[Promise][]Violation{},
+		Capacity: v.capacity, Rates: v.watches[0].camera.Layers, Target: v.target, Layer: v.layers,
+		Watching: v.watching, Infeasible: v.watching.less(v.feasible), Steady: v.steady, Freezes: v.frozen(),
 		Every: v.plot.every, Samples: v.plot.samples,
 	}
 	for p, tally := range v.tallies {

@@ -1,10 +1,13 @@
 // Package report puts a run's verdict before people and programs: a summary
-// for the terminal, report.json, and a self-contained report.html.
+// for the terminal, report.json, a self-contained report.html, and for each
+// shared link the picture of its viewers' layers as shared-NAME.svg.
 package report
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
+	"net/url"
 	"os"
 	"path/filepath"
 
@@ -77,5 +80,16 @@ func (r *Report) write() error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(r.dir, "report.json"), append(figures, '\n'), 0o666)
+	var html bytes.Buffer
+	if err := r.writePage(&html); err != nil {
+		return err
+	}
+	files := map[string][]byte{"report.json": append(figures, '\n'), "report.html": html.Bytes()}
+	for _, l := range r.SharedLinks {
+		files["shared-"+url.PathEscape(l.Name)+".svg"] = []byte(r.drawShared(l))
+	}
+	for name, content := range files {
+		err = errors.Join(err, os.WriteFile(filepath.Join(r.dir, name), content, 0o666))
+	}
+	return err
 }

@@ -75,12 +75,10 @@ func (r *Report) Err() error {
 }
 
 func (r *Report) headline() string {
-	switch n := len(r.Broken()); n {
-	case 0:
+	if r.Held() {
 		return "No promise broke"
-	default:
-		return plural(n, "promise") + " broke"
 	}
+	return plural(len(r.Broken()), "promise") + " broke"
 }
 
 func (r *Report) size() string {
