@@ -25,6 +25,12 @@ const (
 	KindLadder
 	KindWant
 	KindWish
+	KindRoute
+	KindStanding
+	KindHandover
+	KindNeed
+	KindSupply
+	KindRelease
 )
 
 const (

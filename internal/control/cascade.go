@@ -1,0 +1,28 @@
+package control
+
+import (
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/session"
+)
+
+// Need goes up a Pull session ten times a second. It carries the merged
+// keyframe requests of everyone behind it, to be rationed at the camera's relay.
+type Need struct {
+	From    session.Address `json:"from"`
+	Viewers int             `json:"viewers,omitempty"`
+	// Wanted are the layers on which someone is waiting for a keyframe, and
+	// Urgent those on which someone has no picture until then.
+	Wanted media.LayerSet `json:"wanted,omitempty"`
+	Urgent media.LayerSet `json:"urgent,omitempty"`
+}
+
+// Supply goes down a Pull session ten times a second.
+type Supply struct {
+	// Flowing says that the relay is getting the camera's video, and Origin
+	// that it gets it from the camera itself.
+	Flowing bool `json:"flowing,omitempty"`
+	Origin  bool `json:"origin,omitempty"`
+	// Heir is the camera's standby, and Leaving says that it is about to go there.
+	Heir    session.Address `json:"heir,omitempty"`
+	Leaving bool            `json:"leaving,omitempty"`
+}

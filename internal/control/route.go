@@ -1,0 +1,49 @@
+package control
+
+import (
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/session"
+)
+
+// Route tells a client where else its camera can be had. A relay sends it in
+// answer to the Pings of an active session, until a Standing names its Version.
+type Route struct {
+	Version uint32 `json:"version"`
+	// Relays are the others to try, in order. The standby belongs on the first.
+	Relays []session.Address `json:"relays,omitempty"`
+	// Dry says that no video of the camera is reaching this relay.
+	Dry bool `json:"dry,omitempty"`
+	// Adrift adds that the fault may be this relay's own, so others are worth asking.
+	Adrift bool `json:"adrift,omitempty"`
+	// Leaving asks the client to hand over to its standby.
+	Leaving bool `json:"leaving,omitempty"`
+}
+
+// Standing tells a relay where a client's other session is. A standby's relay
+// learns whose viewers it must keep room for, and a camera's relay learns
+// where the camera will go next.
+type Standing struct {
+	Route   uint32          `json:"route,omitempty"` // the newest Version heard on this session
+	Partner session.Address `json:"partner,omitempty"`
+}
+
+// Handover moves a viewer from a relay that is leaving to its standby, between
+// two frames. The viewer sends it to the standby, which sends it back once it
+// has the camera. Then the viewer sends it to the old relay too.
+type Handover struct {
+	// Ticket is a secret of the viewer's choosing, by which the two relays know it.
+	Ticket uint32          `json:"ticket"`
+	To     session.Address `json:"to"`
+	// Epoch, Echo and LeaseMs are those of a Ping, which takes effect on Release.
+	Epoch   Epoch `json:"epoch"`
+	Echo    Stamp `json:"echo"`
+	LeaseMs int   `json:"lease_ms"`
+}
+
+// Release goes from the old relay of a Handover to the new one. It has stopped
+// for good, just before the keyframe that it names.
+type Release struct {
+	Ticket   uint32          `json:"ticket"`
+	Layer    media.Layer     `json:"layer"`
+	Keyframe media.Timestamp `json:"keyframe"`
+}

@@ -1,0 +1,268 @@
+package failover
+
+import (
+	"slices"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/placement"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// A dead relay refuses nothing, and a handshake takes six round trips, so
+	// a race does not wait for one dial to fail before it starts the next.
+	hedge = 300 * time.Millisecond
+	// Further dials of a race come ever slower, up to slowestHedge. That is
+	// also how soon one relay is dialled again, in case the offer was lost.
+	slowestHedge = 700 * time.Millisecond
+	maxDials     = 5
+	// afterRefusal is how soon a relay that said no is asked again, at first.
+	afterRefusal = 150 * time.Millisecond
+	// standbyTimeout is how long the dial for a standby may take.
+	standbyTimeout = 3 * time.Second
+	// A relay is shunned for twice as long each time.
+	leastShun, mostShun = 5 * time.Second, 5 * time.Minute
+	// maxRelays bounds how many are remembered, beyond those given at the start.
+	maxRelays = 16
+)
+
+// standing is what lines a client has to one relay.
+type standing uint8
+
+const (
+	unconnected standing = iota
+	silent
+	connected
+)
+
+type candidate struct {
+	relay     session.Address
+	dialled   units.Instant // last, in this race
+	notBefore units.Instant
+	refusals  int
+	shunned   units.Instant // until
+	shunFor   time.Duration
+}
+
+type pending struct {
+	id session.ID
+	to *candidate
+	at units.Instant
+}
+
+// dialer chooses which relays to offer sessions to, and when.
+type dialer struct {
+	shell   session.Shell
+	request session.Request
+	order   []*candidate // best first
+	limit   int
+	pending []pending
+	refusal *session.Refusal
+	stopped bool
+	// joining is true until the first session is active: till then a relay may
+	// send the client to a better one, though only once in a row.
+	joining    bool
+	redirected bool
+	raced      int // dials in this race
+	nextDial   units.Instant
+}
+
+func newDialer(request session.Request, relays []session.Address, shell session.Shell) dialer {
+	d := dialer{shell: shell, request: request, limit: len(relays) + maxRelays}
+	d.prefer(relays)
+	d.retarget(request.Camera)
+	return d
+}
+
+func (d *dialer) retarget(camera string) {
+	relays := make([]session.Address, len(d.order))
+	for i, c := range d.order {
+		relays[i] = c.relay
+	}
+	d.prefer(placement.Order(camera, relays))
+	d.cancel()
+	d.settled()
+	d.request.Camera, d.joining, d.stopped = camera, true, false
+}
+
+// prefer moves relays to the front of the order.
+func (d *dialer) prefer(relays []session.Address) {
+	for _, relay := range slices.Backward(relays) {
+		c := &candidate{relay: relay}
+		if i := d.rank(relay); i < len(d.order) {
+			c = d.order[i]
+			d.order = slices.Delete(d.order, i, i+1)
+		}
+		d.order = slices.Insert(d.order, 0, c)
+	}
+	d.order = d.order[:min(len(d.order), d.limit)]
+}
+
+func (d *dialer) rank(relay session.Address) int {
+	if i := slices.IndexFunc(d.order, func(c *candidate) bool { return c.relay == relay }); i >= 0 {
+		return i
+	}
+	return len(d.order)
+}
+
+func (d *dialer) shun(now units.Instant, relay session.Address) {
+	i := d.rank(relay)
+	if i == len(d.order) {
+		return
+	}
+	c := d.order[i]
+	if now.Sub(c.shunned) > 4*c.shunFor {
+		c.shunFor = 0
+	}
+	c.shunFor = min(max(2*c.shunFor, leastShun), mostShun)
+	c.shunned = now.Add(c.shunFor)
+}
+
+// race dials the next relay if it is time, and returns when it next will be.
+// It goes round the order, with those that have failed lately at the end.
+func (d *dialer) race(now units.Instant, lines func(session.Address) standing) units.Instant {
+	if d.stopped {
+		return units.Never
+	}
+	if now < d.nextDial {
+		return d.nextDial
+	}
+	var best *candidate
+	var bestSuspect bool
+	next := now.Add(slowestHedge)
+	for _, c := range d.order {
+		has := lines(c.relay)
+		suspect := has == silent || now < c.shunned
+		switch {
+		case has == connected:
+		case now < c.notBefore:
+			next = min(next, c.notBefore)
+		case best == nil, c.dialled < best.dialled, c.dialled == best.dialled && bestSuspect && !suspect:
+			best, bestSuspect = c, suspect
+		}
+	}
+	if best == nil {
+		return next
+	}
+	d.dial(now, best.relay, !d.joining || d.redirected || len(d.pending) > 0)
+	d.nextDial = now.Add(min(hedge+time.Duration(d.raced)*hedge/3, slowestHedge))
+	d.raced++
+	d.redirected = false
+	return d.nextDial
+}
+
+func (d *dialer) dial(now units.Instant, relay session.Address, insist bool) {
+	if len(d.pending) == maxDials {
+		d.shell.Close(d.pending[0].id)
+		d.pending = slices.Delete(d.pending, 0, 1)
+	}
+	c := d.order[d.rank(relay)]
+	c.dialled, c.notBefore = now, now.Add(slowestHedge)
+	request := d.request
+	request.Insist = insist
+	d.pending = append(d.pending, pending{d.shell.Dial(relay, request), c, now})
+}
+
+// settled ends a race. Dials under way may yet serve as the standby.
+func (d *dialer) settled() {
+	d.joining, d.redirected, d.raced, d.nextDial = false, false, 0, 0
+	for _, c := range d.order {
+		c.dialled, c.notBefore, c.refusals = 0, 0, 0
+	}
+}
+
+// standbyFor returns the relay to dial for a standby, if any. One that works
+// is given up only for the first in the order, where the camera would go.
+func (d *dialer) standbyFor(now units.Instant, active session.Address, have *Line) session.Address {
+	for _, c := range d.order {
+		switch {
+		case c.relay == active:
+		case d.stopped, have != nil && (c.relay == have.Relay || now < c.shunned):
+			return ""
+		case now >= c.shunned:
+			return c.relay
+		}
+	}
+	return ""
+}
+
+// keepOnly gives up all dials but one to relay, and reports whether there is one.
+func (d *dialer) keepOnly(now units.Instant, relay session.Address) (kept bool) {
+	if d.raced > 0 {
+		d.settled()
+	}
+	d.pending = slices.DeleteFunc(d.pending, func(p pending) bool {
+		if p.to.relay == relay && !kept {
+			kept = true
+			if now.Sub(p.at) < standbyTimeout {
+				return false
+			}
+			d.shun(now, relay)
+		}
+		d.shell.Close(p.id)
+		return true
+	})
+	return kept
+}
+
+func (d *dialer) cancel() { d.keepOnly(0, "") }
+
+func (d *dialer) stop() {
+	d.cancel()
+	d.stopped = true
+}
+
+func (d *dialer) take(id session.ID) *candidate {
+	i := slices.IndexFunc(d.pending, func(p pending) bool { return p.id == id })
+	if i < 0 {
+		return nil
+	}
+	c := d.pending[i].to
+	d.pending = slices.Delete(d.pending, i, i+1)
+	return c
+}
+
+func (d *dialer) opened(id session.ID) (session.Address, bool) {
+	c := d.take(id)
+	if c == nil {
+		return "", false
+	}
+	d.refusal = nil
+	return c.relay, true
+}
+
+func (d *dialer) refused(now units.Instant, id session.ID, why session.Refusal) {
+	c := d.take(id)
+	if c == nil {
+		return
+	}
+	c.notBefore = now.Add(min(afterRefusal<<min(c.refusals, 8), slowestHedge))
+	c.refusals++
+	d.nextDial = 0
+	switch {
+	case why.Reason == session.Elsewhere && why.Relay != "":
+		d.follow(now, why.Relay)
+		return
+	case why.Reason == session.Denied:
+		d.stop()
+	case why.Relay != "" && d.rank(why.Relay) == len(d.order):
+		d.prefer([]session.Address{why.Relay})
+	}
+	d.refusal = &why
+	if !d.joining {
+		d.shun(now, c.relay)
+	}
+}
+
+// follow makes relay the next to be dialled. Hedges to others are given up:
+// one that opened first would leave the client where it was told not to be.
+func (d *dialer) follow(now units.Instant, relay session.Address) {
+	d.prefer([]session.Address{relay})
+	d.raced = 0
+	if d.keepOnly(now, relay) {
+		d.nextDial = now.Add(hedge)
+		return
+	}
+	d.order[0].dialled, d.order[0].shunned, d.redirected = 0, 0, true
+}

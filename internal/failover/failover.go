@@ -1,0 +1,185 @@
+// Package failover keeps a client's lines to the cluster: one active, and a
+// warm standby on another relay. Viewers and publishers share it.
+//
+// Silence cannot tell a dead relay from a gap in the client's own link. The
+// standby can, because it crosses the same link: a relay is at fault only when
+// the standby keeps answering Pings that the active line does not.
+package failover
+
+import (
+	"encoding/json"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// lead is for how long a standby must outdo the active line. It spans
+	// several Pings, so chance loss does not do it.
+	lead = 3 * probeEvery
+	// When every line's Pings are this late, further relays are dialled.
+	allLate = 350 * time.Millisecond
+	// A standby this late, while the active line answers, is replaced.
+	standbyDead = 1500 * time.Millisecond
+	// A standby is dialled at a random time in this span, which keeps its
+	// handshake clear of the first keyframe, and a crowd's from coming at once.
+	standbyAfter, standbySpread = 300 * time.Millisecond, 1500 * time.Millisecond
+)
+
+// Lines is all of a client's sessions. Its owner decides when to leave the
+// active one and take another; Lines dials, pings, and says who is answering.
+type Lines struct {
+	// Active is nil while the client is joining or between relays.
+	Active *Line
+	// Doubt is set by the owner while it may soon want another line, or is
+	// waiting for this one to start. All lines are then pinged often.
+	Doubt bool
+	// Scout is set by the owner to have further relays dialled, although the
+	// active one answers.
+	Scout bool
+
+	shell     session.Shell
+	random    *rand.Rand
+	spares    []*Line // open and not active; mostly just the standby
+	dialer    dialer
+	stale     bool // the active line is for an earlier request
+	standbyAt units.Instant
+	buffer    []byte
+}
+
+// New returns Lines that start dialling at the first Advance.
+func New(request session.Request, relays []session.Address, shell session.Shell, random *rand.Rand) *Lines {
+	return &Lines{shell: shell, random: random, dialer: newDialer(request, relays, shell)}
+}
+
+// Retarget starts again for another camera. The active line stays until the
+// owner drops it.
+func (ls *Lines) Retarget(camera string) {
+	ls.closeSpares(nil)
+	ls.dialer.retarget(camera)
+	ls.stale = ls.Active != nil
+}
+
+// Close ends all sessions, and dials no more.
+func (ls *Lines) Close() {
+	ls.closeSpares(nil)
+	ls.dialer.stop()
+	if ls.Active != nil {
+		ls.Drop(ls.Active)
+	}
+}
+
+// Refusal returns why the last offer failed, unless one has succeeded since.
+func (ls *Lines) Refusal() *session.Refusal { return ls.dialer.refusal }
+
+// Standby returns the spare line that is first in the camera's order, or nil.
+func (ls *Lines) Standby() *Line { return ls.Spare(func(*Line) bool { return true }) }
+
+// Spare returns the first spare line that suits, or nil.
+func (ls *Lines) Spare(suits func(*Line) bool) *Line {
+	if i := slices.IndexFunc(ls.spares, suits); i >= 0 {
+		return ls.spares[i]
+	}
+	return nil
+}
+
+// Better returns a spare line that has kept answering while the active one
+// has not, or nil.
+func (ls *Lines) Better(now units.Instant) *Line {
+	return ls.Spare(func(l *Line) bool {
+		return l.Fresh(now) && l.answered.Sub(max(l.runStart, ls.Active.answered)) >= lead
+	})
+}
+
+// Activate makes a spare line the active one. Any other must have been dropped,
+// or is left for the owner to close.
+func (ls *Lines) Activate(l *Line) {
+	ls.spares = slices.DeleteFunc(ls.spares, func(s *Line) bool { return s == l })
+	ls.Active, ls.stale, ls.standbyAt = l, false, 0
+	ls.dialer.settled()
+	l.PingNow()
+}
+
+// Shun keeps standbys off a relay for a while, because it failed or is leaving.
+func (ls *Lines) Shun(now units.Instant, relay session.Address) { ls.dialer.shun(now, relay) }
+
+// Drop closes a line.
+func (ls *Lines) Drop(l *Line) {
+	ls.remove(l)
+	ls.shell.Close(l.Session)
+}
+
+func (ls *Lines) remove(l *Line) {
+	if l == ls.Active {
+		ls.Active, ls.stale = nil, false
+	}
+	ls.spares = slices.DeleteFunc(ls.spares, func(s *Line) bool { return s == l })
+}
+
+func (ls *Lines) closeSpares(keep *Line) {
+	for _, l := range slices.Clone(ls.spares) {
+		if l != keep {
+			ls.Drop(l)
+		}
+	}
+}
+
+// Line returns the open line with that session, or nil.
+func (ls *Lines) Line(id session.ID) *Line {
+	if ls.Active != nil && ls.Active.Session == id {
+		return ls.Active
+	}
+	return ls.Spare(func(l *Line) bool { return l.Session == id })
+}
+
+// Opened takes a session that has opened, as a spare line.
+func (ls *Lines) Opened(id session.ID, terms session.Terms) *Line {
+	relay, ok := ls.dialer.opened(id)
+	if !ok {
+		return nil
+	}
+	l := &Line{Session: id, Relay: relay, Terms: terms}
+	ls.spares = append(ls.spares, l)
+	ls.rank()
+	return l
+}
+
+// Closed takes a session that has ended, or never opened.
+func (ls *Lines) Closed(now units.Instant, id session.ID, why session.Refusal) {
+	if l := ls.Line(id); l != nil {
+		ls.remove(l)
+		ls.Shun(now, l.Relay)
+		return
+	}
+	ls.dialer.refused(now, id, why)
+}
+
+// Receive takes a control message from a line. It acts on Pong and Route, and
+// reports whether the message was a Pong that is now the line's newest.
+func (ls *Lines) Receive(now units.Instant, l *Line, kind control.Kind, body []byte) bool {
+	switch kind {
+	case control.KindPong:
+		pong, err := control.ParsePong(body)
+		return err == nil && l.heard(now, pong)
+	case control.KindRoute:
+		var route control.Route
+		if json.Unmarshal(body, &route) != nil || route.Version < l.Route.Version {
+			return false
+		}
+		l.Route = route
+		ls.sendStanding(l)
+		if l == ls.Active && !ls.stale {
+			ls.dialer.prefer(route.Relays)
+			ls.rank()
+		}
+	}
+	return false
+}
+
+func (ls *Lines) rank() {
+	slices.SortStableFunc(ls.spares, func(a, b *Line) int { return ls.dialer.rank(a.Relay) - ls.dialer.rank(b.Relay) })
+}

@@ -1,0 +1,126 @@
+package failover
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// How often a line is pinged: when in doubt, when active, and on standby.
+	probeEvery   = 80 * time.Millisecond
+	activeEvery  = 250 * time.Millisecond
+	standbyEvery = time.Second
+	// A Ping is overdue this long after its answer was expected.
+	overdue = 120 * time.Millisecond
+	// firstRTT stands in for a round trip that has not been measured.
+	firstRTT = 100 * time.Millisecond
+	// Answers to Pings sent further apart than this are not one run.
+	runGap = 4 * probeEvery
+	// Standing is said this many times, since nothing acknowledges it.
+	repeats = 3
+)
+
+// Line is one open session, and what its Pings have shown.
+type Line struct {
+	Session session.ID
+	Relay   session.Address
+	Terms   session.Terms
+	// Grant is the Epoch, Echo and Lease that its Pings carry. The owner sets it.
+	Grant control.Ping
+	// Pong is the newest heard, which came at PongAt.
+	Pong   control.Pong
+	PongAt units.Instant
+	// Route is the newest heard. Only an active line gets one.
+	Route control.Route
+
+	rtt    time.Duration
+	pinged units.Instant
+	// answered is when the newest Ping to be answered was sent. Those since
+	// runStart have been answered without a long gap.
+	answered, runStart units.Instant
+	waiting            units.Instant // when the first Ping after answered was sent, or zero
+	partner            session.Address
+	untold             int // how many more times to send Standing
+}
+
+// RTT returns the line's smoothed round trip.
+func (l *Line) RTT() time.Duration {
+	if l.rtt == 0 {
+		return firstRTT
+	}
+	return l.rtt
+}
+
+// Late returns how far past its expected answer the oldest open Ping is.
+func (l *Line) Late(now units.Instant) time.Duration {
+	if l.waiting == 0 {
+		return 0
+	}
+	return now.Sub(l.waiting) - l.RTT()
+}
+
+// Fresh reports whether the relay has just spoken, so that its stamp is worth echoing.
+func (l *Line) Fresh(now units.Instant) bool { return l.PongAt != 0 && now.Sub(l.PongAt) < 2*probeEvery }
+
+// PingNow makes the next Advance send a Ping.
+func (l *Line) PingNow() { l.pinged = 0 }
+
+// heard takes a Pong, and reports whether it is the newest.
+func (l *Line) heard(now units.Instant, pong control.Pong) bool {
+	if sent, ok := pong.Echo.Instant(now); ok && sent > l.answered {
+		if sent.Sub(l.answered) > runGap {
+			l.runStart = sent
+		}
+		l.answered, l.waiting = sent, 0
+		if control.StampAt(l.pinged) != pong.Echo {
+			l.waiting = l.pinged
+		}
+		// A fall is believed at once. A rise is mostly a queue, and passes.
+		if rtt := now.Sub(sent); l.rtt == 0 || rtt < l.rtt {
+			l.rtt = rtt
+		} else {
+			l.rtt += min(rtt-l.rtt, l.rtt) / 8
+		}
+	}
+	if l.PongAt != 0 && int32(pong.Sent-l.Pong.Sent) < 0 {
+		return false
+	}
+	l.Pong, l.PongAt = pong, now
+	return true
+}
+
+// ping sends a Ping if one is due, and returns when the next will be.
+func (ls *Lines) ping(now units.Instant, l *Line, every time.Duration, partner *Line) units.Instant {
+	if due := l.pinged.Add(every); l.pinged != 0 && now < due {
+		return due
+	}
+	l.pinged = now
+	if l.waiting == 0 {
+		l.waiting = now
+	}
+	if partner != nil && partner.Relay != l.partner {
+		l.partner, l.untold = partner.Relay, repeats
+	}
+	if l.untold > 0 {
+		l.untold--
+		ls.sendStanding(l)
+	}
+	ping := l.Grant
+	ping.Sent = control.StampAt(now)
+	ls.buffer = ping.Append(ls.buffer[:0])
+	ls.shell.Send(l.Session, ls.buffer, nil)
+	return now.Add(every)
+}
+
+func (ls *Lines) sendStanding(l *Line) {
+	ls.Send(l, control.KindStanding, control.Standing{Route: l.Route.Version, Partner: l.partner})
+}
+
+// Send sends a control message of a JSON kind.
+func (ls *Lines) Send(l *Line, kind control.Kind, message any) {
+	ls.buffer = control.AppendJSON(ls.buffer[:0], kind, message)
+	ls.shell.Send(l.Session, ls.buffer, nil)
+}

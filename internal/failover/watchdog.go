@@ -1,0 +1,110 @@
+package failover
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// Advance pings and dials, and returns when to call it again.
+func (ls *Lines) Advance(now units.Instant) units.Instant {
+	active := ls.Active
+	if ls.stale {
+		active = nil
+	}
+	troubled := active == nil || active.Late(now) > overdue
+	next := ls.pingAll(now, active, troubled || ls.Doubt)
+
+	answering := ls.Spare(func(l *Line) bool { return l.Late(now) < allLate }) != nil
+	switch {
+	case active != nil && ls.Scout,
+		!answering && (active == nil || active.Late(now) >= allLate):
+		return min(next, ls.search(now, active))
+	case troubled:
+		return next
+	default:
+		return min(next, ls.keepStandby(now))
+	}
+}
+
+func (ls *Lines) pingAll(now units.Instant, active *Line, probing bool) units.Instant {
+	next := units.Never
+	if l := ls.Active; l != nil {
+		every := activeEvery
+		if probing {
+			every = probeEvery
+		}
+		next = ls.ping(now, l, every, ls.Standby())
+	}
+	for _, l := range ls.spares {
+		every := standbyEvery
+		if probing {
+			every = probeEvery
+		} else if l.Late(now) > overdue {
+			every = activeEvery
+		}
+		next = min(next, ls.ping(now, l, every, active))
+	}
+	return next
+}
+
+// maxSpares bounds the lines that a search keeps open.
+const maxSpares = 3
+
+// search dials one relay after another, for as long as it is called.
+func (ls *Lines) search(now units.Instant, active *Line) units.Instant {
+	for len(ls.spares) > maxSpares {
+		stalest := ls.spares[0]
+		for _, l := range ls.spares {
+			if l.Late(now) >= stalest.Late(now) {
+				stalest = l
+			}
+		}
+		ls.Drop(stalest)
+	}
+	return ls.dialer.race(now, func(relay session.Address) standing {
+		found := unconnected
+		for _, l := range append([]*Line{active}, ls.spares...) {
+			switch {
+			case l == nil || l.Relay != relay:
+			case l.Late(now) < allLate:
+				return connected
+			default:
+				found = silent
+			}
+		}
+		return found
+	})
+}
+
+// keepStandby is the work of calm times: to have one spare line, that answers,
+// on the relay that the camera itself would move to.
+func (ls *Lines) keepStandby(now units.Instant) units.Instant {
+	if dead := ls.Spare(func(l *Line) bool { return l.Relay == ls.Active.Relay || ls.outdone(l) }); dead != nil {
+		ls.Shun(now, dead.Relay)
+		ls.Drop(dead)
+	}
+	if len(ls.spares) > 1 && !ls.Doubt && ls.spares[0].PongAt != 0 {
+		ls.closeSpares(ls.spares[0])
+	}
+	want := ls.dialer.standbyFor(now, ls.Active.Relay, ls.Standby())
+	if want == "" {
+		ls.standbyAt = 0
+	} else if ls.standbyAt == 0 {
+		ls.standbyAt = now.Add(standbyAfter + time.Duration(ls.random.Int64N(int64(standbySpread))))
+	}
+	if !ls.dialer.keepOnly(now, want) && want != "" && (now >= ls.standbyAt || ls.Active.Route.Leaving) {
+		ls.dialer.dial(now, want, true)
+	}
+	if ls.standbyAt > now {
+		return ls.standbyAt
+	}
+	return units.Never
+}
+
+// outdone reports whether the active line has long been answering Pings that
+// a spare has not.
+func (ls *Lines) outdone(l *Line) bool {
+	return l.waiting != 0 && ls.Active.answered.Sub(max(l.waiting, ls.Active.runStart)) > standbyDead
+}

@@ -1,0 +1,79 @@
+// Package keyframe decides when one layer of one camera may be asked for a
+// keyframe. Everyone on the layer pays for each, so however many viewers and
+// relays are waiting, they share one Ration.
+package keyframe
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// Need is how badly a keyframe is needed.
+type Need uint8
+
+// The needs.
+const (
+	None   Need = iota
+	Wanted      // for a better picture
+	Urgent      // for any picture at all
+)
+
+const (
+	// A keyframe costs at least leastCost of the ration, and one may be had on
+	// credit. That is at most nine in any five seconds, which leaves the tenth
+	// for a periodic one.
+	leastCost = 600 * time.Millisecond
+	mostCost  = time.Second
+	// share is the part of a layer's rate that keyframes may take, within those bounds.
+	share = 0.25
+	// apart is the least time between two. Chromium discards a request within
+	// 300 ms of a keyframe, and a slow link needs as long to drain one.
+	apart = 330 * time.Millisecond
+	// leisure is how long a keyframe that is only Wanted keeps behind the last.
+	leisure = time.Second
+	// retry covers a round trip and the keyframe's start on a busy uplink.
+	retry = 350 * time.Millisecond
+)
+
+// Ration is one layer's allowance. The zero Ration is full.
+type Ration struct {
+	last  units.Instant // capture of the newest keyframe
+	paid  units.Instant // when all keyframes so far will have been paid for
+	cost  time.Duration // of the newest
+	asked units.Instant // zero unless a request is unanswered
+}
+
+// Seen records a keyframe, asked for or not, of about size bytes on a layer of
+// that rate. Either may be zero if it is not known.
+func (r *Ration) Seen(captured units.Instant, size units.Bytes, rate units.Bitrate) {
+	r.cost = leastCost
+	if rate > 0 {
+		r.cost = min(max(rate.Times(share).TimeFor(size), leastCost), mostCost)
+	}
+	// An encoder that makes many of its own runs up no lasting debt.
+	r.paid = min(max(r.paid, captured).Add(r.cost), captured.Add(2*r.cost))
+	r.last, r.asked = captured, 0
+}
+
+// Ask reports whether to ask the camera now, and takes it that the caller
+// will. next is when to call again, if the need stays.
+func (r *Ration) Ask(now units.Instant, need Need) (ask bool, next units.Instant) {
+	if due := r.due(need); due > now {
+		return false, due
+	}
+	r.asked = now
+	return true, r.due(need)
+}
+
+func (r *Ration) due(need Need) units.Instant {
+	unanswered := r.asked.Add(retry)
+	switch need {
+	case Urgent:
+		return max(unanswered, r.last.Add(apart), r.paid.Add(-r.cost))
+	case Wanted: // never on credit, which is kept for those with no picture
+		return max(unanswered, r.last.Add(leisure), r.paid)
+	default:
+		return units.Never
+	}
+}

@@ -1,0 +1,127 @@
+package presence
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// Claim is a relay's word that a camera publishes to it.
+type Claim struct {
+	Camera string `json:"camera"`
+	// Epoch is the publisher's. It rises at each move, so a relay that wakes
+	// from a pause cannot take back a camera that has left it.
+	Epoch control.Epoch `json:"epoch,omitempty"`
+	// Door is where new viewers should go, if not to the claiming relay.
+	Door session.Address `json:"door,omitempty"`
+	// Dry says that the camera has stopped sending. Any other claim beats it.
+	Dry bool `json:"dry,omitempty"`
+}
+
+// Location is the best claim on a camera, and who made it.
+type Location struct {
+	Claim
+	Relay session.Address
+}
+
+type directory struct {
+	own       map[string]Claim
+	locations map[string]Location // claimed by peers
+	// Moved, if set, is called when a peer claims a camera that was elsewhere.
+	Moved func(now units.Instant, camera string)
+}
+
+// maxCameras bounds the directory, at a hundred times the fleet that we plan for.
+const maxCameras = 300_000
+
+func newDirectory() directory {
+	return directory{own: map[string]Claim{}, locations: map[string]Location{}}
+}
+
+// Claim says that a camera publishes to this relay. Only changes are announced.
+func (c *Cluster) Claim(now units.Instant, claim Claim) {
+	if c.own[claim.Camera] == claim {
+		return
+	}
+	c.own[claim.Camera] = claim
+	c.next.Claims = append(c.next.Claims, claim)
+	c.Announce(now)
+	// The next beat comes soon and repeats it, in case this one is lost.
+	c.nextBeat, c.beats = min(c.nextBeat, now.Add(leastBeat/2)), 0
+}
+
+// Disclaim says that a camera no longer publishes to this relay.
+func (c *Cluster) Disclaim(camera string) {
+	if _, ok := c.own[camera]; ok {
+		delete(c.own, camera)
+		c.beats = 0
+	}
+}
+
+// Locate returns the peer that a camera was last known to publish to.
+func (d *directory) Locate(camera string) (Location, bool) {
+	location, ok := d.locations[camera]
+	return location, ok
+}
+
+// Cameras returns the names of the cluster's cameras, in order.
+func (c *Cluster) Cameras() []string {
+	names := slices.Collect(maps.Keys(c.own))
+	for name, location := range c.locations {
+		if !c.byAddress[location.Relay].gone {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+func (d *directory) roster() []Claim {
+	return slices.SortedFunc(maps.Values(d.own), func(a, b Claim) int { return cmp.Compare(a.Camera, b.Camera) })
+}
+
+func (c *Cluster) learn(now units.Instant, p *peer, a announcement) {
+	before := p.claims
+	if a.Roster {
+		p.claims, p.rostered = make(map[string]bool, len(a.Claims)), true
+	}
+	for _, claim := range a.Claims {
+		held, ok := c.locations[claim.Camera]
+		if ok && held.Relay != p.Address && !c.beaten(held, claim) || !ok && len(c.locations) == maxCameras {
+			continue
+		}
+		p.claims[claim.Camera] = true
+		c.locations[claim.Camera] = Location{claim, p.Address}
+		if c.Moved != nil && !claim.Dry && (held.Relay != p.Address || held.Dry) {
+			c.Moved(now, claim.Camera)
+		}
+	}
+	if a.Roster {
+		for camera := range before {
+			if !p.claims[camera] {
+				c.unlocate(camera, p)
+			}
+		}
+	}
+}
+
+func (c *Cluster) beaten(held Location, by Claim) bool {
+	return c.byAddress[held.Relay].gone || !by.Dry && (held.Dry || by.Epoch >= held.Epoch)
+}
+
+func (d *directory) forget(p *peer) {
+	for camera := range p.claims {
+		d.unlocate(camera, p)
+	}
+	clear(p.claims)
+}
+
+func (d *directory) unlocate(camera string, from *peer) {
+	if d.locations[camera].Relay == from.Address {
+		delete(d.locations, camera)
+	}
+}

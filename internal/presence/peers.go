@@ -1,0 +1,161 @@
+package presence
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// A peer is gone when it has missed this many beats that others did not.
+	missedBeats = 2.5
+	forgetAfter = 10 * time.Minute
+	maxPeers    = 4096
+)
+
+type peer struct {
+	Load
+	heardAt  units.Instant
+	heardOn  time.Duration // heardAt, by peers.busTime
+	gone     bool
+	seed     bool
+	rostered bool
+	promised int // viewers sent there that its Load may not show yet
+	claims   map[string]bool
+}
+
+func (p *peer) usable() bool { return p.Ready && !p.Draining && !p.gone }
+
+type peers struct {
+	byAddress map[session.Address]*peer
+	list      []*peer // by address
+	seeded    bool
+	version   uint64
+	lastHeard units.Instant
+	// busTime runs only while the Bus is heard. Judged by it, nobody is gone
+	// merely because the Bus is, or because this relay was paused.
+	busTime time.Duration
+}
+
+func newPeers(self session.Address, seeds []session.Address) peers {
+	ps := peers{byAddress: map[session.Address]*peer{}, seeded: len(seeds) > 0}
+	for _, seed := range seeds {
+		if seed != self && ps.byAddress[seed] == nil {
+			ps.add(seed).seed = true
+		}
+	}
+	return ps
+}
+
+func (ps *peers) add(address session.Address) *peer {
+	p := &peer{Load: Load{Address: address, Ready: true}, claims: map[string]bool{}}
+	ps.byAddress[address] = p
+	at, _ := slices.BinarySearchFunc(ps.list, address, func(p *peer, a session.Address) int { return cmp.Compare(p.Address, a) })
+	ps.list = slices.Insert(ps.list, at, p)
+	ps.version++
+	return p
+}
+
+// heard records a peer's Load, and returns nil if there is no space for it.
+func (ps *peers) heard(now units.Instant, load Load) *peer {
+	ps.busTime += min(now.Sub(ps.lastHeard), ps.beat())
+	ps.lastHeard = now
+	p := ps.byAddress[load.Address]
+	if p == nil {
+		if len(ps.list) == maxPeers {
+			return nil
+		}
+		p = ps.add(load.Address)
+	}
+	was := p.usable()
+	p.Load, p.heardAt, p.heardOn, p.gone = load, now, ps.busTime, false
+	if p.usable() != was {
+		ps.version++
+	}
+	return p
+}
+
+func (ps *peers) beat() time.Duration {
+	return max(leastBeat, time.Duration(len(ps.list))*beatPerPeer)
+}
+
+func (ps *peers) patience() time.Duration { return time.Duration(missedBeats * float64(ps.beat())) }
+
+// expire is the work of each beat.
+func (c *Cluster) expire() {
+	patience := c.patience()
+	c.list = slices.DeleteFunc(c.list, func(p *peer) bool {
+		p.promised /= 2
+		silent := c.busTime - p.heardOn
+		if !p.gone && silent > patience {
+			p.gone = true
+			c.version++
+		}
+		if silent < forgetAfter {
+			return false
+		}
+		c.forget(p)
+		if !p.seed {
+			delete(c.byAddress, p.Address)
+		}
+		return !p.seed
+	})
+}
+
+// Version changes whenever Usable does.
+func (ps *peers) Version() uint64 { return ps.version }
+
+// Usable returns the other relays that, as far as is known, take sessions.
+func (ps *peers) Usable() []session.Address {
+	var usable []session.Address
+	for _, p := range ps.list {
+		if p.usable() {
+			usable = append(usable, p.Address)
+		}
+	}
+	return usable
+}
+
+// Loads returns the figures of the peers heard lately, by address.
+func (ps *peers) Loads(now units.Instant) []Load {
+	var loads []Load
+	for _, p := range ps.list {
+		if ps.current(now, p) {
+			loads = append(loads, p.Load)
+		}
+	}
+	return loads
+}
+
+func (ps *peers) current(now units.Instant, p *peer) bool {
+	return p.heardAt != 0 && now.Sub(p.heardAt) < ps.patience()
+}
+
+// Room returns how many more viewers a peer welcomes. It is false if clients
+// should not be sent there at all, as when it has not been heard lately.
+func (ps *peers) Room(now units.Instant, relay session.Address) (int, bool) {
+	p := ps.byAddress[relay]
+	if p == nil || !p.usable() || !ps.current(now, p) {
+		return 0, false
+	}
+	return p.Room - p.promised, true
+}
+
+// Promise notes that a viewer was sent to a peer. Without it, a crowd would
+// all be sent to the same one between two of its beats.
+func (ps *peers) Promise(relay session.Address) {
+	if p := ps.byAddress[relay]; p != nil {
+		p.promised++
+	}
+}
+
+// HeardSince reports whether any peer has spoken on the Bus since t.
+func (ps *peers) HeardSince(t units.Instant) bool { return ps.lastHeard >= t }
+
+// Isolated reports whether the Bus is silent, though there are peers to hear.
+func (ps *peers) Isolated(now units.Instant) bool {
+	return len(ps.list) > 0 && now.Sub(ps.lastHeard) > ps.beat()*5/4
+}
