@@ -28,6 +28,10 @@ type Epoch uint32
 // Standby is the epoch of a session that must carry no video.
 const Standby Epoch = 0
 
+// Farewell is the last epoch of a session. In a Ping it tells the relay to
+// stop for good, and in a Pong it says that the relay has.
+const Farewell = ^Epoch(0)
+
 // Ping goes against the video: viewer to relay, relay to publisher. It asks
 // for the camera's clock, and from a viewer it also grants the lease.
 type Ping struct {

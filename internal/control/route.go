@@ -34,6 +34,7 @@ type Handover struct {
 	// Ticket is a secret of the viewer's choosing, by which the two relays know it.
 	Ticket uint32          `json:"ticket"`
 	To     session.Address `json:"to"`
+	Layer  media.Layer     `json:"layer"` // being watched
 	// Epoch, Echo and LeaseMs are those of a Ping, which takes effect on Release.
 	Epoch   Epoch `json:"epoch"`
 	Echo    Stamp `json:"echo"`

@@ -63,7 +63,9 @@ func (l *Line) Late(now units.Instant) time.Duration {
 }
 
 // Fresh reports whether the relay has just spoken, so that its stamp is worth echoing.
-func (l *Line) Fresh(now units.Instant) bool { return l.PongAt != 0 && now.Sub(l.PongAt) < 2*probeEvery }
+func (l *Line) Fresh(now units.Instant) bool {
+	return l.PongAt != 0 && now.Sub(l.PongAt) < 2*probeEvery
+}
 
 // PingNow makes the next Advance send a Ping.
 func (l *Line) PingNow() { l.pinged = 0 }

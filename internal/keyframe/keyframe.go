@@ -21,8 +21,7 @@ const (
 
 const (
 	// A keyframe costs at least leastCost of the ration, and one may be had on
-	// credit. That is at most nine in any five seconds, which leaves the tenth
-	// for a periodic one.
+	// credit. That is at most ten in any five seconds.
 	leastCost = 600 * time.Millisecond
 	mostCost  = time.Second
 	// share is the part of a layer's rate that keyframes may take, within those bounds.

@@ -159,3 +159,6 @@ func (ps *peers) HeardSince(t units.Instant) bool { return ps.lastHeard >= t }
 func (ps *peers) Isolated(now units.Instant) bool {
 	return len(ps.list) > 0 && now.Sub(ps.lastHeard) > ps.beat()*5/4
 }
+
+// Knows reports whether an address is that of a peer.
+func (ps *peers) Knows(relay session.Address) bool { return ps.byAddress[relay] != nil }

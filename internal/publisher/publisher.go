@@ -4,10 +4,15 @@ package publisher
 
 import (
 	"math/rand/v2"
+	"slices"
 
+	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/failover"
+	"github.com/steadycast/steadycast/internal/keyframe"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/upload"
 )
 
 // Config is what a Publisher is made from.
@@ -33,29 +38,128 @@ type Stats struct {
 }
 
 // Publisher is a session.Machine.
-type Publisher struct{}
+type Publisher struct {
+	config  Config
+	shell   session.Shell
+	lines   *failover.Lines
+	source  *upload.Source
+	senders []*upload.Sender // one for each line
+	// rations repeat the relay's, which knows nothing of the keyframes that the
+	// relay before it asked for.
+	rations [media.MaxLayers]keyframe.Ration
+	meters  [media.MaxLayers]media.Meter
+
+	epoch     control.Epoch
+	confirmed units.Instant // the active sender's, when last read
+	heardAt   units.Instant // when that last moved
+	parted    session.ID    // the line left by a handover, still open for repairs
+	partedAt  units.Instant
+	failovers int
+}
 
 // New returns a publisher that connects at its first Advance.
-func New(c Config, shell session.Shell) *Publisher { return &Publisher{} }
+func New(c Config, shell session.Shell) *Publisher {
+	request := session.Request{Role: session.Publish, Camera: c.Camera, Steered: true, Codec: c.Codec, Layers: c.Layers}
+	return &Publisher{
+		config: c, shell: shell, lines: failover.New(request, c.Relays, shell, c.Rand),
+		source: upload.NewSource(c.Codec, c.Rand),
+	}
+}
 
 // WriteFrame sends a frame, whose Data it does not keep. All layers of one
 // capture carry the same Timestamp and Captured. Call Advance after it.
-func (p *Publisher) WriteFrame(now units.Instant, frame media.Frame) {}
+func (p *Publisher) WriteFrame(now units.Instant, frame media.Frame) {
+	size, meter := units.Bytes(len(frame.Data)), &p.meters[frame.Layer]
+	meter.Add(now, frame.Timestamp, size, frame.Keyframe)
+	if frame.Keyframe {
+		p.rations[frame.Layer].Seen(frame.Captured, size, meter.Rung(now).Rate)
+	}
+	p.source.Write(now, frame)
+}
 
 // Close ends all sessions, for good.
-func (p *Publisher) Close() {}
+func (p *Publisher) Close() {
+	p.closeParted()
+	p.lines.Close()
+}
 
 // Stats returns how publishing is going.
-func (p *Publisher) Stats() Stats { return Stats{} }
+func (p *Publisher) Stats() Stats {
+	stats := Stats{Failovers: p.failovers, Refusal: p.lines.Refusal()}
+	if l := p.lines.Active; l != nil {
+		stats.Relay = l.Relay
+	}
+	if l := p.lines.Standby(); l != nil {
+		stats.Standby = l.Relay
+	}
+	return stats
+}
 
 // Opened implements session.Machine.
-func (p *Publisher) Opened(now units.Instant, id session.ID, terms session.Terms) {}
+func (p *Publisher) Opened(_ units.Instant, id session.ID, terms session.Terms) {
+	if p.lines.Opened(id, terms) != nil {
+		p.senders = append(p.senders, upload.Publish(upload.Config{Session: id, Terms: terms, Out: p.shell}, p.source))
+	}
+}
 
 // Closed implements session.Machine.
-func (p *Publisher) Closed(now units.Instant, id session.ID, why session.Refusal) {}
+func (p *Publisher) Closed(now units.Instant, id session.ID, why session.Refusal) {
+	if id == p.parted {
+		p.parted = 0
+	}
+	if l := p.lines.Active; l != nil && l.Session == id {
+		p.sender(id).Stop()
+	}
+	p.lines.Closed(now, id, why)
+}
 
 // Receive implements session.Machine.
-func (p *Publisher) Receive(now, arrived units.Instant, id session.ID, datagram []byte) {}
+func (p *Publisher) Receive(now, _ units.Instant, id session.ID, datagram []byte) {
+	if kind, body, ok := control.Parse(datagram); ok {
+		if l := p.lines.Line(id); l != nil {
+			p.lines.Receive(now, l, kind, body)
+		}
+	}
+	if sender := p.sender(id); sender != nil {
+		sender.Receive(now, datagram)
+	}
+}
 
 // Advance implements session.Machine.
-func (p *Publisher) Advance(now units.Instant) units.Instant { return units.Never }
+func (p *Publisher) Advance(now units.Instant) units.Instant {
+	next := p.steer(now)
+	next = min(next, p.lines.Advance(now))
+	p.senders = slices.DeleteFunc(p.senders, func(s *upload.Sender) bool {
+		return s.Session != p.parted && p.lines.Line(s.Session) == nil
+	})
+	for _, sender := range p.senders {
+		next = min(next, sender.Advance(now))
+	}
+	return min(next, p.askEncoder(now))
+}
+
+func (p *Publisher) sender(id session.ID) *upload.Sender {
+	if i := slices.IndexFunc(p.senders, func(s *upload.Sender) bool { return s.Session == id }); i >= 0 {
+		return p.senders[i]
+	}
+	return nil
+}
+
+// askEncoder passes on the requests for keyframes that the rations allow.
+func (p *Publisher) askEncoder(now units.Instant) units.Instant {
+	next := units.Never
+	if p.lines.Active == nil {
+		return next
+	}
+	waiting := p.sender(p.lines.Active.Session).Keyframes()
+	for l := range media.Layer(p.config.Layers) {
+		if waiting.Has(l) {
+			ask, again := p.rations[l].Ask(now, keyframe.Urgent)
+			if ask {
+				p.config.RequestKeyframe(l)
+			}
+			next = min(next, again)
+		}
+	}
+	return next
+}

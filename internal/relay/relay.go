@@ -1,12 +1,22 @@
 // Package relay is one relay of the cluster, without its I/O: cameras come in,
 // feeds go out, and other relays are told what they need to know.
+//
+// Each session is a party to one camera:
+//
+//	source (a publisher) ──┐             ┌── watcher (a viewer)
+//	                       ├── camera ───┤
+//	upstream (our pull) ───┘             └── downstream (a peer's pull)
 package relay
 
 import (
+	"cmp"
+	"encoding/json"
 	"math/rand/v2"
 	"net/netip"
 
+	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/feed"
+	"github.com/steadycast/steadycast/internal/presence"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 )
@@ -27,44 +37,125 @@ type Config struct {
 	Rand     *rand.Rand
 }
 
-// Relay is a session.Server.
-type Relay struct{}
-
-// New returns a relay that has just started, and knows nothing.
-func New(now units.Instant, c Config, shell session.Shell, bus session.Bus) *Relay { return &Relay{} }
-
-// Ready reports whether the relay has caught up with the cluster, and is not draining.
-func (r *Relay) Ready() bool { return true }
-
-// Drain starts handing cameras and viewers to other relays. Call Advance after it.
-func (r *Relay) Drain(now units.Instant) {}
-
-// Drained reports whether a drain is over, so that the process may exit. It is
-// within ten seconds of Drain, even if some clients will not move.
-func (r *Relay) Drained() bool { return true }
-
-// Admit implements session.Server.
-func (r *Relay) Admit(now units.Instant, id session.ID, request session.Request) *session.Refusal {
-	return nil
+// party is the relay's side of one session.
+type party interface {
+	opened(now units.Instant, terms session.Terms)
+	receive(now, arrived units.Instant, datagram []byte)
+	// ended is called once, whichever end closed the session.
+	ended(now units.Instant)
 }
 
+// Relay is a session.Server.
+type Relay struct {
+	config  Config
+	shell   session.Shell
+	cluster *presence.Cluster
+	parties map[session.ID]party
+	cameras map[string]*camera
+	claimed int // cameras that publish here
+	agenda  agenda
+	seats   seats
+	lag     lag
+	drain   drain
+	counts  Counts
+	buffer  []byte
+}
+
+// New returns a relay that has just started, and knows nothing.
+func New(now units.Instant, c Config, shell session.Shell, bus session.Bus) *Relay {
+	c.Capacity = cmp.Or(c.Capacity, DefaultCapacity)
+	r := &Relay{
+		config: c, shell: shell, parties: map[session.ID]party{}, cameras: map[string]*camera{},
+		seats: newSeats(), drain: newDrain(), lag: lag{due: units.Never},
+	}
+	r.cluster = presence.Join(now, c.Address, c.Peers, bus, r.Load)
+	r.cluster.Moved = func(now units.Instant, name string) {
+		if c := r.cameras[name]; c != nil {
+			c.reviewNow(now)
+		}
+	}
+	return r
+}
+
+// Ready reports whether the relay has caught up with the cluster, and is not draining.
+func (r *Relay) Ready() bool { return r.cluster.CaughtUp() && !r.draining() }
+
 // Opened implements session.Machine.
-func (r *Relay) Opened(now units.Instant, id session.ID, terms session.Terms) {}
+func (r *Relay) Opened(now units.Instant, id session.ID, terms session.Terms) {
+	if p := r.parties[id]; p != nil {
+		p.opened(now, terms)
+	}
+}
 
 // Closed implements session.Machine.
-func (r *Relay) Closed(now units.Instant, id session.ID, why session.Refusal) {}
+func (r *Relay) Closed(now units.Instant, id session.ID, _ session.Refusal) {
+	if p := r.parties[id]; p != nil {
+		delete(r.parties, id)
+		p.ended(now)
+	}
+}
 
 // Receive implements session.Machine.
-func (r *Relay) Receive(now, arrived units.Instant, id session.ID, datagram []byte) {}
+func (r *Relay) Receive(now, arrived units.Instant, id session.ID, datagram []byte) {
+	r.noteLag(now, arrived)
+	if p := r.parties[id]; p != nil {
+		p.receive(now, arrived, datagram)
+	}
+}
+
+// tasksPerTurn keeps one Advance short, so that the shell can write what it
+// made, and read the clock again, while now is still true.
+const tasksPerTurn = 256
 
 // Advance implements session.Machine.
-func (r *Relay) Advance(now units.Instant) units.Instant { return units.Never }
+func (r *Relay) Advance(now units.Instant) units.Instant {
+	r.noteLag(now, now)
+	for range tasksPerTurn {
+		if !r.agenda.runOne(now) {
+			break
+		}
+	}
+	r.lag.due = max(now, min(r.agenda.next(), r.advanceDrain(now), r.cluster.Advance(now)))
+	return r.lag.due
+}
 
 // Moved implements session.Server.
-func (r *Relay) Moved(now units.Instant, id session.ID, remote netip.AddrPort) {}
-
-// Delayed implements session.Server.
-func (r *Relay) Delayed(from, until units.Instant) {}
+func (r *Relay) Moved(_ units.Instant, id session.ID, remote netip.AddrPort) {
+	if w, ok := r.parties[id].(*watcher); ok {
+		w.terms.Remote = remote
+	}
+}
 
 // Heard implements session.Server.
-func (r *Relay) Heard(now units.Instant, subject string, message []byte) {}
+func (r *Relay) Heard(now units.Instant, subject string, message []byte) {
+	if subject == presence.Subject && r.cluster.Heard(now, message) != nil {
+		r.counts.BadMessages++
+	}
+}
+
+// close ends a session from this side.
+func (r *Relay) close(now units.Instant, id session.ID) {
+	r.shell.Close(id)
+	r.Closed(now, id, session.Refusal{})
+}
+
+// send sends a control message of a JSON kind.
+func (r *Relay) send(id session.ID, kind control.Kind, message any) {
+	r.buffer = control.AppendJSON(r.buffer[:0], kind, message)
+	r.shell.Send(id, r.buffer, nil)
+}
+
+func (r *Relay) pong(now units.Instant, id session.ID, pong control.Pong) {
+	pong.Sent = control.StampAt(now)
+	r.buffer = pong.Append(r.buffer[:0])
+	r.shell.Send(id, r.buffer, nil)
+}
+
+// decode reads a control message of a JSON kind, and counts it if it is bad.
+func decode[T any](r *Relay, body []byte) (message T, ok bool) {
+	if json.Unmarshal(body, &message) != nil {
+		r.counts.BadMessages++
+		return message, false
+	}
+	return message, true
+}

@@ -1,12 +1,17 @@
 package relay
 
 import (
+	"cmp"
+	"maps"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/feed"
+	"github.com/steadycast/steadycast/internal/ingest"
 	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/presence"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 )
@@ -18,19 +23,12 @@ type Listing struct {
 }
 
 // Load is a relay's state in a few numbers.
-type Load struct {
-	Address  session.Address `json:"address"`
-	Ready    bool            `json:"ready"`
-	Draining bool            `json:"draining"`
-	Capacity int             `json:"capacity"`
-	Viewers  int             `json:"viewers"`  // being sent video
-	Standbys int             `json:"standbys"` // connected, in case their own relay fails
-	Cameras  int             `json:"cameras"`  // publishing to this relay
-}
+type Load = presence.Load
 
 // Counts is what a relay has done since it started.
 type Counts struct {
 	Feeds            feed.Counts
+	Ingest           ingest.Counts
 	Admitted         int64
 	Redirected       int64 // offers sent to a better relay
 	Refused          int64 // offers turned down: full, behind, starting or draining
@@ -67,16 +65,67 @@ type ViewerState struct {
 }
 
 // Load returns the relay's load. It is cheap.
-func (r *Relay) Load() Load { return Load{} }
+func (r *Relay) Load() Load {
+	return Load{
+		Address: r.config.Address, Ready: r.Ready(), Draining: r.draining(), Capacity: r.config.Capacity,
+		Viewers: r.seats.taken, Standbys: r.seats.standbys, Cameras: r.claimed, Room: r.room(),
+	}
+}
 
 // Snapshot returns the relay's state. It shares no memory with the relay.
-func (r *Relay) Snapshot(now units.Instant) Snapshot { return Snapshot{} }
+func (r *Relay) Snapshot(now units.Instant) Snapshot {
+	s := Snapshot{
+		Load: r.Load(), Isolated: r.cluster.Isolated(now), Lag: r.lag.recent(now),
+		Counts: r.counts, Peers: r.cluster.Loads(now),
+	}
+	for _, c := range r.camerasByName() {
+		if !c.claimed && len(c.upstreams) == 0 {
+			continue
+		}
+		state := CameraState{Name: c.name, Ladder: c.video.Ladder(now), Pulls: len(c.downstreams)}
+		if origin := c.origin(now); origin != r.config.Address {
+			state.Upstream = origin
+		}
+		for _, w := range c.watchers {
+			if layer := w.feed.Status().Layer; layer != media.NoLayer {
+				state.Viewers[layer]++
+			}
+		}
+		s.Sources = append(s.Sources, state)
+	}
+	return s
+}
 
 // Viewers returns the viewers that are being sent video, by session.
-func (r *Relay) Viewers() []ViewerState { return nil }
+func (r *Relay) Viewers() []ViewerState {
+	var viewers []ViewerState
+	for _, c := range r.cameras {
+		for _, w := range c.watchers {
+			if w.seated {
+				viewers = append(viewers, ViewerState{w.id, c.name, w.terms.Remote, w.feed.Status()})
+			}
+		}
+	}
+	slices.SortFunc(viewers, func(a, b ViewerState) int { return cmp.Compare(a.Session, b.Session) })
+	return viewers
+}
 
 // Cameras returns the cameras of the whole cluster, by name.
-func (r *Relay) Cameras(now units.Instant) []Listing { return nil }
+func (r *Relay) Cameras(now units.Instant) []Listing {
+	var listings []Listing
+	for _, name := range r.cluster.Cameras() {
+		relays := firstDistinct(routeLength, "", append([]session.Address{r.origin(now, name)}, r.order(name)...))
+		listings = append(listings, Listing{name, relays})
+	}
+	return listings
+}
 
 // Publishes reports whether a camera is sending its video to this relay.
-func (r *Relay) Publishes(camera string) bool { return false }
+func (r *Relay) Publishes(camera string) bool {
+	c := r.cameras[camera]
+	return c != nil && c.claimed && !c.claim.Dry
+}
+
+func (r *Relay) camerasByName() []*camera {
+	return slices.SortedFunc(maps.Values(r.cameras), func(a, b *camera) int { return cmp.Compare(a.name, b.name) })
+}

@@ -3,13 +3,17 @@
 package viewer
 
 import (
+	"encoding/json"
 	"math/rand/v2"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/failover"
 	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/playout"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/wire"
 )
 
 // Config is what a Viewer is made from.
@@ -48,28 +52,138 @@ type Stats struct {
 }
 
 // Viewer is a session.Machine.
-type Viewer struct{}
+type Viewer struct {
+	config Config
+	shell  session.Shell
+	lines  *failover.Lines
+	stats  Stats
+
+	gate    *playout.Gate
+	playout *playout.Session // of the active line; nil once the viewer is leaving it
+	videoAt units.Instant    // when the active line last brought a packet, or was activated
+
+	epoch    control.Epoch
+	lease    lease
+	proof    proof
+	proofAt  units.Instant // when next to repeat an activation
+	offered  units.Instant // since when a standby has had the camera that the active relay lacks
+	handover *handover
+	quietAt  units.Instant // until when a relay that has been left may still be sending
+}
 
 // New returns a viewer that connects at its first Advance.
-func New(c Config, shell session.Shell) *Viewer { return &Viewer{} }
+func New(c Config, shell session.Shell) *Viewer {
+	request := session.Request{Role: session.Watch, Camera: c.Camera, Steered: true}
+	return &Viewer{
+		config: c, shell: shell, lines: failover.New(request, c.Relays, shell, c.Rand),
+		stats: Stats{Camera: c.Camera, Layer: media.NoLayer, Why: control.Starting}, gate: new(playout.Gate),
+	}
+}
 
 // Hop leaves the camera being watched for another. Call Advance after it.
-func (v *Viewer) Hop(now units.Instant, camera string) {}
+func (v *Viewer) Hop(now units.Instant, camera string) {
+	v.abandonHandover()
+	v.sayFarewell()
+	v.lines.Retarget(camera)
+	v.gate = new(playout.Gate)
+	v.proof.hop()
+	v.stats.Camera, v.stats.Layer, v.stats.Why = camera, media.NoLayer, control.Starting
+}
 
 // Close ends all sessions, for good.
-func (v *Viewer) Close() {}
+func (v *Viewer) Close() {
+	v.playout, v.handover = nil, nil
+	v.lines.Close()
+}
 
 // Stats returns how watching is going.
-func (v *Viewer) Stats() Stats { return Stats{} }
+func (v *Viewer) Stats() Stats {
+	stats := v.stats
+	stats.Refusal = v.lines.Refusal()
+	if l := v.lines.Active; l != nil {
+		stats.Relay, stats.RTT = l.Relay, l.RTT()
+	}
+	if l := v.lines.Standby(); l != nil {
+		stats.Standby = l.Relay
+	}
+	return stats
+}
 
 // Opened implements session.Machine.
-func (v *Viewer) Opened(now units.Instant, id session.ID, terms session.Terms) {}
+func (v *Viewer) Opened(_ units.Instant, id session.ID, terms session.Terms) {
+	v.lines.Opened(id, terms)
+}
 
 // Closed implements session.Machine.
-func (v *Viewer) Closed(now units.Instant, id session.ID, why session.Refusal) {}
+func (v *Viewer) Closed(now units.Instant, id session.ID, why session.Refusal) {
+	if l := v.lines.Active; l != nil && l.Session == id {
+		v.leave()
+	}
+	if v.handover != nil && v.handover.heir.Session == id {
+		v.handover = nil
+	}
+	v.lines.Closed(now, id, why)
+}
 
 // Receive implements session.Machine.
-func (v *Viewer) Receive(now, arrived units.Instant, id session.ID, datagram []byte) {}
+func (v *Viewer) Receive(now, arrived units.Instant, id session.ID, datagram []byte) {
+	l := v.lines.Line(id)
+	if l == nil {
+		return
+	}
+	kind, body, isControl := control.Parse(datagram)
+	isVideo := !wire.IsRTCP(datagram)
+	newPong := isControl && v.lines.Receive(now, l, kind, body)
+	if h := v.handover; h != nil && l == h.heir {
+		h.ready = h.ready || kind == control.KindHandover
+		if isVideo || newPong && l.Pong.Epoch == h.Epoch {
+			v.completeHandover(now)
+		}
+	}
+	if l != v.lines.Active {
+		return
+	}
+	switch {
+	case newPong:
+		v.pong(now, l)
+	case v.playout == nil:
+	case isVideo:
+		v.videoAt = now
+		v.lease.extend(now)
+	case kind == control.KindProof:
+		var proof control.Proof
+		if json.Unmarshal(body, &proof) == nil {
+			v.proof.link = proof.Link
+		}
+	}
+	if v.playout != nil {
+		v.playout.Receive(now, arrived, datagram)
+	}
+}
 
 // Advance implements session.Machine.
-func (v *Viewer) Advance(now units.Instant) units.Instant { return units.Never }
+func (v *Viewer) Advance(now units.Instant) units.Instant {
+	next := units.Never
+	if v.playout != nil {
+		next = v.playout.Advance(now)
+	}
+	next = min(next, v.steer(now))
+	return min(next, v.lines.Advance(now))
+}
+
+// play starts taking video from the active line.
+func (v *Viewer) play(now units.Instant) {
+	l := v.lines.Active
+	from := Source{Camera: v.stats.Camera, Relay: l.Relay, Session: l.Session}
+	v.videoAt = now
+	v.playout = playout.New(now, playout.Config{
+		Session: l.Session, Terms: l.Terms, Out: v.shell, Gate: v.gate, ReportsPerSecond: v.config.ReportsPerSecond,
+		Deliver: func(now units.Instant, frame media.Frame) {
+			v.proof.delivered(now, frame.Layer)
+			v.stats.Layer = frame.Layer
+			v.stats.Frames++
+			v.stats.Bytes += units.Bytes(len(frame.Data))
+			v.config.Deliver(now, frame, from)
+		},
+	})
+}

@@ -1,0 +1,180 @@
+package relay
+
+import (
+	"fmt"
+
+	"github.com/steadycast/steadycast/internal/placement"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// hotShare is the most of a relay's capacity that one camera takes before
+	// it spills. Spilling the hot camera costs one copy on the backbone, while
+	// turning away the viewers of cold ones would cost a copy each. It also
+	// keeps small the crowd that a failure sends to any one standby.
+	hotShare = 4
+	// sessionsPerSeat bounds sessions of all kinds.
+	sessionsPerSeat, leastSessions = 16, 4096
+)
+
+// Admit implements session.Server.
+func (r *Relay) Admit(now units.Instant, id session.ID, request session.Request) *session.Refusal {
+	refusal := r.judge(now, request)
+	switch {
+	case refusal == nil:
+		r.counts.Admitted++
+		r.parties[id] = r.newParty(now, id, request)
+	case refusal.Reason == session.Elsewhere:
+		r.counts.Redirected++
+	case refusal.Reason == session.Busy:
+		r.counts.Refused++
+	}
+	return refusal
+}
+
+func (r *Relay) newParty(now units.Instant, id session.ID, request session.Request) party {
+	c := r.camera(now, request.Camera)
+	switch request.Role {
+	case session.Watch:
+		return newWatcher(now, c, id, request)
+	case session.Publish:
+		return newSource(c, id, request)
+	default:
+		return newDownstream(c, id)
+	}
+}
+
+func (r *Relay) judge(now units.Instant, request session.Request) *session.Refusal {
+	switch {
+	case !r.cluster.CaughtUp():
+		return busy("this relay is starting")
+	case len(r.parties) >= max(leastSessions, sessionsPerSeat*r.config.Capacity):
+		return busy("this relay has too many sessions")
+	case request.Role == session.Watch:
+		return r.judgeViewer(now, request)
+	case request.Role == session.Publish:
+		return r.judgePublisher(now, request)
+	}
+	// A camera's standby is worth pulling from: it starts when the camera arrives.
+	if c := r.cameras[request.Camera]; !request.Insist && (c == nil || len(c.sources) == 0) {
+		return &session.Refusal{Reason: session.NoCamera, Detail: "the camera does not publish to this relay"}
+	}
+	return nil
+}
+
+func (r *Relay) judgePublisher(now units.Instant, request session.Request) *session.Refusal {
+	if !request.Insist {
+		if to := r.firstOpen(now, r.origin(now, request.Camera), request.Camera, false); to != r.config.Address && to != "" {
+			return elsewhere(to)
+		}
+	}
+	if r.draining() {
+		return busy("this relay is shutting down")
+	}
+	return nil
+}
+
+func (r *Relay) judgeViewer(now units.Instant, request session.Request) *session.Refusal {
+	// Our own viewers wait for a camera. Others cannot be told to.
+	if !request.Steered && r.origin(now, request.Camera) == "" && !r.cluster.Isolated(now) {
+		return &session.Refusal{Reason: session.NoCamera, Detail: fmt.Sprintf("nobody is publishing %q; check the name, or start the camera", request.Camera)}
+	}
+	if !request.Insist {
+		if to := r.placeViewer(now, request.Camera); to != r.config.Address && to != "" {
+			r.cluster.Promise(to)
+			return elsewhere(to)
+		}
+	}
+	switch {
+	case r.draining():
+		return busy("this relay is shutting down")
+	case r.free() <= 0:
+		return busy("this relay is full")
+	case r.lag.behind() && !request.Insist:
+		return busy("this relay is short of CPU")
+	}
+	return nil
+}
+
+// placeViewer returns the best relay for a new viewer, or "" if all are full.
+func (r *Relay) placeViewer(now units.Instant, name string) session.Address {
+	door := r.origin(now, name)
+	if door == r.config.Address {
+		door = r.cameras[name].door(now)
+	} else if location, ok := r.cluster.Locate(name); ok && location.Door != "" {
+		door = location.Door
+	}
+	if to := r.firstOpen(now, door, name, true); to != "" {
+		return to
+	}
+	// Seats kept for a failure that may not come are better used than refused.
+	if r.Ready() && r.free() > 0 {
+		return r.config.Address
+	}
+	for _, load := range r.cluster.Loads(now) {
+		if load.Ready && load.Viewers < load.Capacity {
+			return load.Address
+		}
+	}
+	return ""
+}
+
+// door returns where the camera's next viewer should go, from its own relay.
+func (c *camera) door(now units.Instant) session.Address {
+	r := c.r
+	share := max(1, r.config.Capacity/hotShare)
+	if c.seated < share && r.room() > 0 {
+		return r.config.Address
+	}
+	for _, relay := range c.order() {
+		if relay != r.config.Address && r.open(now, relay, true) && c.viewersAt(relay) < share {
+			return relay
+		}
+	}
+	return r.config.Address
+}
+
+// firstOpen returns first, or else the first in the camera's order, that
+// takes sessions and if need be has room. It returns "" if none does.
+func (r *Relay) firstOpen(now units.Instant, first session.Address, name string, needsRoom bool) session.Address {
+	if r.open(now, first, needsRoom) {
+		return first
+	}
+	for _, relay := range r.order(name) {
+		if r.open(now, relay, needsRoom) {
+			return relay
+		}
+	}
+	return ""
+}
+
+func (r *Relay) open(now units.Instant, relay session.Address, needsRoom bool) bool {
+	if relay == r.config.Address {
+		return r.Ready() && (!needsRoom || r.room() > 0)
+	}
+	room, ok := r.cluster.Room(now, relay)
+	return ok && (!needsRoom || room > 0)
+}
+
+// order returns this relay and its usable peers, in a camera's order.
+func (r *Relay) order(name string) []session.Address {
+	return placement.Order(name, append(r.cluster.Usable(), r.config.Address))
+}
+
+// origin returns the relay that a camera is believed to publish to, or "".
+func (r *Relay) origin(now units.Instant, name string) session.Address {
+	if c := r.cameras[name]; c != nil {
+		return c.origin(now)
+	}
+	location, _ := r.cluster.Locate(name)
+	return location.Relay
+}
+
+func busy(why string) *session.Refusal {
+	return &session.Refusal{Reason: session.Busy, Detail: why + "; try another, or again in a moment"}
+}
+
+func elsewhere(relay session.Address) *session.Refusal {
+	return &session.Refusal{Reason: session.Elsewhere, Relay: relay, Detail: "another relay serves this camera"}
+}

@@ -1,0 +1,171 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/presence"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// A camera reviews its sources and routes this often, or seldom if all its
+	// sessions are standbys.
+	reviewEvery, idleReviewEvery = 100 * time.Millisecond, time.Second
+	// dryAfter is the silence after which video has stopped, not just bunched.
+	dryAfter = 300 * time.Millisecond
+	// A silent camera's claim is marked dry, and later withdrawn.
+	claimDryAfter, disclaimAfter = time.Second, 10 * time.Second
+)
+
+// camera is one camera on this relay, with all who send or want its video.
+type camera struct {
+	task
+	r     *Relay
+	name  string
+	video media.Camera
+
+	sources     []*source
+	upstreams   []*upstream
+	downstreams []*downstream
+	watchers    []*watcher // those that have a feed
+	audience    int        // viewers' sessions, standbys too
+	seated      int
+
+	grown    media.LayerSet // since the watchers were last woken
+	reviewAt units.Instant
+	demand
+	cascade
+	routes
+
+	publishedAt units.Instant // when video last came from a source
+	claimed     bool
+	claim       presence.Claim
+}
+
+// camera returns the camera with that name, which it makes if need be.
+func (r *Relay) camera(now units.Instant, name string) *camera {
+	c := r.cameras[name]
+	if c == nil {
+		c = &camera{r: r, name: name}
+		c.run = c.advance
+		r.cameras[name] = c
+	}
+	c.wake(now)
+	return c
+}
+
+// wake has the camera advanced in this turn, once, whatever else arrives first.
+func (c *camera) wake(now units.Instant) { c.r.agenda.set(&c.task, now) }
+
+func (c *camera) reviewNow(now units.Instant) {
+	c.reviewAt = now
+	c.wake(now)
+}
+
+// grew says that some tracks have new packets.
+func (c *camera) grew(now units.Instant, layers media.LayerSet) {
+	if layers != 0 {
+		c.grown |= layers
+		c.wake(now)
+	}
+}
+
+func (c *camera) advance(now units.Instant) units.Instant {
+	if c.grown != 0 {
+		c.forward(now)
+	}
+	review := now >= c.reviewAt
+	if review {
+		c.review(now)
+	}
+	return min(c.meetDemand(now, review), c.reviewAt)
+}
+
+// forward wakes everyone who is sending a layer that has grown. They are
+// taken from the end, because one that closes is replaced by the last.
+func (c *camera) forward(now units.Instant) {
+	grown := c.grown
+	c.grown = 0
+	c.noteKeyframes(now, grown)
+	for _, d := range slices.Backward(c.downstreams) {
+		if d.sender != nil && d.sender.Layers()&grown != 0 {
+			c.r.agenda.run(now, &d.task)
+		}
+	}
+	for _, w := range slices.Backward(c.watchers) {
+		if w.demand.Layers&grown != 0 {
+			c.r.agenda.run(now, &w.task)
+		}
+	}
+}
+
+func (c *camera) review(now units.Instant) {
+	c.reviewAt = now.Add(reviewEvery)
+	if !c.claimed && c.seated+len(c.upstreams)+len(c.downstreams) == 0 {
+		c.reviewAt = now.Add(idleReviewEvery)
+	}
+	c.reviewClaim(now)
+	c.reviewCascade(now)
+	c.reviewRoutes(now)
+	if c.audience+len(c.sources)+len(c.upstreams)+len(c.downstreams) == 0 {
+		c.r.agenda.end(&c.task)
+		delete(c.r.cameras, c.name)
+	}
+}
+
+// reviewClaim keeps the cluster told whether the camera publishes here.
+func (c *camera) reviewClaim(now units.Instant) {
+	s, silent := c.publisher(), now.Sub(c.publishedAt)
+	if s == nil || c.publishedAt == 0 || silent > disclaimAfter {
+		if c.claimed {
+			c.claimed = false
+			c.r.claimed--
+			c.r.cluster.Disclaim(c.name)
+		}
+		return
+	}
+	if !c.claimed {
+		c.claimed = true
+		c.r.claimed++
+	}
+	c.claim = presence.Claim{Camera: c.name, Epoch: s.epoch, Dry: silent > claimDryAfter+c.dryAfter()}
+	if door := c.door(now); door != c.r.config.Address {
+		c.claim.Door = door
+	}
+	c.r.cluster.Claim(now, c.claim)
+}
+
+// dryAfter allows for cameras that make only a few frames a second.
+func (c *camera) dryAfter() time.Duration { return max(dryAfter, 3*c.interval) }
+
+// local reports whether video is coming from the camera itself.
+func (c *camera) local(now units.Instant) bool {
+	return c.publishedAt != 0 && now.Sub(c.publishedAt) < c.dryAfter()
+}
+
+// flowing reports whether video is coming from anywhere, or would if wanted.
+func (c *camera) flowing(now units.Instant) bool {
+	return c.local(now) || slices.ContainsFunc(c.upstreams, func(u *upstream) bool { return u.flowing(now) })
+}
+
+// origin returns the relay that the camera is believed to publish to, or "".
+func (c *camera) origin(now units.Instant) session.Address {
+	if c.local(now) {
+		return c.r.config.Address
+	}
+	if u := c.direct(now); u != nil {
+		return u.relay
+	}
+	location, _ := c.r.cluster.Locate(c.name)
+	if _, heard := c.r.cluster.Room(now, location.Relay); c.publisher() != nil && (location.Dry || !heard) {
+		return c.r.config.Address
+	}
+	return location.Relay
+}
+
+func without[T comparable](list []T, item T) []T {
+	return slices.DeleteFunc(list, func(other T) bool { return other == item })
+}

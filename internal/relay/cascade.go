@@ -1,0 +1,151 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// A pull that is no longer needed lingers, in case it soon is again, and so
+	// that in a handover its last packets still arrive.
+	linger = time.Second
+	// While the Bus is heard, a claim will tell where a missing camera is. Only
+	// if none has come after trustBus are peers asked directly.
+	trustBus = time.Second
+	// sweepWidth is how many peers are asked at once, from the top of the
+	// camera's order. Each sweep asks one more from further down.
+	sweepWidth = 4
+	// Sweeps come less often as a camera stays missing.
+	fastestSweep, slowestSweep = 200 * time.Millisecond, 5 * time.Second
+	// rollCall is how long peers are given to answer on the Bus.
+	rollCall = 150 * time.Millisecond
+	// evictFor is how long a camera is asked to leave a relay that is cut off.
+	evictFor = 3 * time.Second
+)
+
+// cascade is a camera's search for its video on other relays.
+type cascade struct {
+	missingSince units.Instant // zero unless it is needed and not to be had directly
+	unsettledAt  units.Instant // when pulls other than the direct one were last of use
+	neededAt     units.Instant // when the direct one was
+	sweepAt      units.Instant
+	sweeps       int
+	tried        session.Address // the origin when the last sweep was made
+	lastHeir     session.Address
+
+	calledAt   units.Instant // when the roll was called, for stranded viewers
+	evictUntil units.Instant
+}
+
+// direct returns the pull that brings video from the camera's own relay, or
+// nil. During a handover there are two, and it is the one that will last.
+func (c *camera) direct(now units.Instant) (best *upstream) {
+	for _, u := range c.upstreams {
+		if u.flowing(now) && u.supply.Origin && (best == nil || best.supply.Leaving) {
+			best = u
+		}
+	}
+	return best
+}
+
+func (c *camera) needed() bool {
+	return c.seated > 0 || slices.ContainsFunc(c.downstreams, func(d *downstream) bool { return d.need.Viewers > 0 })
+}
+
+func (c *camera) reviewIfUnsupplied(now units.Instant) {
+	if c.missingSince == 0 && !c.flowing(now) || c.viewerRoute.Version == 0 {
+		c.reviewNow(now)
+	}
+}
+
+func (c *camera) reviewCascade(now units.Instant) {
+	c.lastHeir = c.heir(now)
+	c.reviewUpstreams(now)
+	c.reviewStranded(now)
+	// Video goes on only from the camera's relay or the one after it. Relays
+	// that pull from each other therefore cannot keep each other believing.
+	local, direct := c.local(now), c.direct(now)
+	supply := control.Supply{Flowing: local || direct != nil, Origin: local, Heir: c.lastHeir, Leaving: c.leaving(now)}
+	for _, d := range c.downstreams {
+		d.review(now, supply)
+	}
+}
+
+func (c *camera) reviewUpstreams(now units.Instant) {
+	local, direct := c.local(now), c.direct(now)
+	moving := local && c.leaving(now) || !local && direct != nil && direct.supply.Leaving
+	if c.needed() && (moving || !local && direct == nil) {
+		c.unsettledAt = now
+		if moving {
+			c.connect(now, c.lastHeir)
+		} else {
+			c.search(now)
+			return
+		}
+	}
+	c.missingSince = 0
+	if c.needed() && !local {
+		c.neededAt = now
+	}
+	for _, u := range slices.Backward(c.upstreams) {
+		if now.Sub(c.unsettledAt) > linger && (u != direct || now.Sub(c.neededAt) > linger) {
+			c.r.close(now, u.id)
+		}
+	}
+}
+
+// search looks for a camera that is needed here: where it is said to be, where
+// it was going next, and at last on the relays of its order.
+func (c *camera) search(now units.Instant) {
+	if c.missingSince == 0 {
+		c.missingSince, c.sweepAt = now, now
+	}
+	location, _ := c.r.cluster.Locate(c.name)
+	if now < c.sweepAt && location.Relay == c.tried {
+		return
+	}
+	missing := now.Sub(c.missingSince)
+	c.tried, c.sweepAt = location.Relay, now.Add(min(max(missing/8, fastestSweep), slowestSweep))
+	c.connect(now, location.Relay)
+	c.connect(now, c.lastHeir)
+	if missing < trustBus && !c.r.cluster.Isolated(now) {
+		return
+	}
+	order := c.order()
+	top := order[:min(len(order), sweepWidth)]
+	for _, relay := range top {
+		c.connect(now, relay)
+	}
+	if rest := order[len(top):]; len(rest) > 0 {
+		c.connect(now, rest[c.sweeps%len(rest)])
+		c.sweeps++
+	}
+}
+
+func (c *camera) connect(now units.Instant, relay session.Address) {
+	if relay != "" && relay != c.r.config.Address &&
+		!slices.ContainsFunc(c.upstreams, func(u *upstream) bool { return u.relay == relay }) {
+		c.pullFrom(now, relay)
+	}
+}
+
+// reviewStranded sends the camera away if this relay is cut off from the
+// cluster, and has no room for the viewers who got it through other relays.
+// With room it keeps the camera, and they come here.
+func (c *camera) reviewStranded(now units.Instant) {
+	r := c.r
+	switch {
+	case r.seats.stranded <= r.free() || !c.local(now) ||
+		!slices.ContainsFunc(c.downstreams, func(d *downstream) bool { return d.stranded > 0 }):
+		c.calledAt = 0
+	case c.calledAt == 0:
+		c.calledAt = now
+		r.cluster.CallRoll(now)
+	case now.Sub(c.calledAt) >= rollCall && !r.cluster.HeardSince(c.calledAt):
+		c.evictUntil = now.Add(evictFor)
+	}
+}

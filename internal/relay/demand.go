@@ -1,0 +1,130 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/feed"
+	"github.com/steadycast/steadycast/internal/keyframe"
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// stagger keeps keyframes that can wait from meeting those of other layers in
+// the uplink's queue.
+const stagger = 200 * time.Millisecond
+
+// tally counts how many want each layer.
+type tally [media.MaxLayers]int
+
+func (t *tally) add(layers media.LayerSet, n int) {
+	for l := range t {
+		if layers.Has(media.Layer(l)) {
+			t[l] += n
+		}
+	}
+}
+
+func (t *tally) set() (layers media.LayerSet) {
+	for l, n := range t {
+		if n > 0 {
+			layers = layers.With(media.Layer(l))
+		}
+	}
+	return layers
+}
+
+// demand is what all of a camera's viewers and pulls need, merged.
+type demand struct {
+	layers, waiting, urgent tally
+	playing                 tally // those who would freeze if the layer broke
+
+	rations  [media.MaxLayers]keyframe.Ration
+	scanned  [media.MaxLayers]media.Index
+	askedAt  units.Instant
+	interval time.Duration // between the base layer's frames
+}
+
+var noDemand = feed.Demand{Keyframe: media.NoLayer}
+
+// count adds one viewer's demand, or with n of -1 takes it away.
+func (d *demand) count(of feed.Demand, n int) {
+	waiting := media.LayerSet(0).With(of.Keyframe)
+	d.layers.add(of.Layers, n)
+	d.playing.add(of.Layers&^waiting, n)
+	d.waiting.add(waiting, n)
+	if of.Urgent {
+		d.urgent.add(waiting, n)
+	}
+}
+
+// noteKeyframes charges the rations for the keyframes among new packets.
+func (c *camera) noteKeyframes(now units.Instant, grown media.LayerSet) {
+	for l := range c.video.Tracks {
+		track := &c.video.Tracks[l]
+		for ; grown.Has(media.Layer(l)) && c.scanned[l] < track.Head(); c.scanned[l]++ {
+			if p := track.At(c.scanned[l]); p != nil && p.First && p.Keyframe {
+				rung := track.Rung(now)
+				c.rations[l].Seen(p.Captured, rung.Keyframe, rung.Rate)
+			}
+		}
+	}
+}
+
+// meetDemand asks for what is needed: of the camera if it publishes here, and
+// otherwise upstream. It returns when to call it again.
+func (c *camera) meetDemand(now units.Instant, repeat bool) units.Instant {
+	layers := c.layers.set()
+	need := control.Need{From: c.r.config.Address, Viewers: c.seated, Wanted: c.waiting.set(), Urgent: c.urgent.set()}
+	for _, d := range c.downstreams {
+		if d.sender != nil {
+			layers |= d.sender.Layers()
+			need.Wanted |= d.sender.Keyframes() | d.need.Wanted
+			need.Urgent |= d.need.Urgent
+		}
+	}
+	if repeat {
+		c.interval = c.video.Tracks[media.Base].Rung(now).Interval
+	}
+	for _, u := range c.upstreams {
+		u.ask(now, layers, need, repeat)
+	}
+	if s := c.publisher(); s != nil && c.local(now) {
+		return c.askPublisher(now, s, c.withBroken(need, s.ingest.Broken(now)))
+	}
+	return units.Never
+}
+
+// withBroken adds the layers that cannot go on without a keyframe.
+func (c *camera) withBroken(need control.Need, broken media.LayerSet) control.Need {
+	need.Wanted |= broken
+	need.Urgent |= broken & c.playing.set()
+	return need
+}
+
+func (c *camera) askPublisher(now units.Instant, s *source, need control.Need) units.Instant {
+	next := units.Never
+	for l := range media.Layer(media.MaxLayers) {
+		var how keyframe.Need
+		switch {
+		case need.Urgent.Has(l):
+			how = keyframe.Urgent
+		case !need.Wanted.Has(l):
+			continue
+		case now.Sub(c.askedAt) < stagger:
+			next = min(next, c.askedAt.Add(stagger))
+			continue
+		default:
+			how = keyframe.Wanted
+		}
+		ask, again := c.rations[l].Ask(now, how)
+		if ask {
+			s.ingest.RequestKeyframe(l)
+			c.r.agenda.set(&s.task, now)
+			c.askedAt = now
+			c.r.counts.KeyframeRequests++
+		}
+		next = min(next, again)
+	}
+	return next
+}

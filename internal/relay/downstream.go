@@ -1,0 +1,99 @@
+package relay
+
+import (
+	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/upload"
+)
+
+// downstream is a Pull session that another relay dialled.
+type downstream struct {
+	task
+	camera   *camera
+	id       session.ID
+	sender   *upload.Sender // nil until the session opens
+	heard    units.Instant
+	need     control.Need
+	stranded int // its viewers, while it is silent
+}
+
+func newDownstream(c *camera, id session.ID) *downstream {
+	d := &downstream{camera: c, id: id}
+	d.run = d.advance
+	c.downstreams = append(c.downstreams, d)
+	return d
+}
+
+// viewersAt returns how many of the camera's viewers a peer says it has.
+func (c *camera) viewersAt(relay session.Address) int {
+	for _, d := range c.downstreams {
+		if d.need.From == relay {
+			return d.need.Viewers
+		}
+	}
+	return 0
+}
+
+func (d *downstream) opened(now units.Instant, terms session.Terms) {
+	c := d.camera
+	d.heard = now
+	d.sender = upload.Serve(upload.Config{Session: d.id, Terms: terms, Out: c.r.shell}, &c.video)
+	c.reviewNow(now)
+}
+
+func (d *downstream) receive(now, _ units.Instant, datagram []byte) {
+	if d.sender == nil {
+		return
+	}
+	c := d.camera
+	d.heard = now
+	d.strand(0)
+	switch kind, body, _ := control.Parse(datagram); kind {
+	case control.KindNeed:
+		if need, ok := decode[control.Need](c.r, body); ok {
+			d.need = need
+		}
+	case control.KindRelease:
+		if release, ok := decode[control.Release](c.r, body); ok {
+			c.r.released(now, release)
+		}
+	default:
+		d.sender.Receive(now, datagram)
+	}
+	c.r.agenda.run(now, &d.task)
+	c.wake(now)
+}
+
+// review tells the far end how things stand here.
+func (d *downstream) review(now units.Instant, supply control.Supply) {
+	if d.sender == nil {
+		return
+	}
+	if now.Sub(d.heard) > dryAfter {
+		d.strand(d.need.Viewers)
+	}
+	r := d.camera.r
+	r.send(d.id, control.KindSupply, supply)
+	r.agenda.set(&d.task, now)
+}
+
+func (d *downstream) strand(viewers int) {
+	d.camera.r.seats.stranded += viewers - d.stranded
+	d.stranded = viewers
+}
+
+func (d *downstream) advance(now units.Instant) units.Instant {
+	deadline := d.heard.Add(pullTimeout)
+	if now >= deadline {
+		d.camera.r.close(now, d.id)
+		return units.Never
+	}
+	return min(d.sender.Advance(now), deadline)
+}
+
+func (d *downstream) ended(units.Instant) {
+	d.strand(0)
+	d.camera.r.agenda.end(&d.task)
+	d.camera.downstreams = without(d.camera.downstreams, d)
+}

@@ -1,0 +1,116 @@
+package relay
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// drainLimit ends a drain whatever is left. It allows for a camera that
+	// makes a keyframe only every ten seconds.
+	drainLimit = 25 * time.Second
+	// A camera leaves after its viewers, so that they can be handed over on its
+	// undisturbed video, but no sooner than others need to start pulling from
+	// its standby, and no later than lastEviction.
+	firstEviction, lastEviction = time.Second, 20 * time.Second
+	drainCheck                  = 100 * time.Millisecond
+)
+
+// drain is a relay's way out: viewers are handed over first, and then cameras.
+type drain struct {
+	began   units.Instant // zero unless draining
+	checkAt units.Instant
+	done    bool
+
+	couriers map[session.Address]*courier
+	arrivals map[uint32]*watcher // on their way from a relay that drains, by ticket
+}
+
+func newDrain() drain {
+	return drain{couriers: map[session.Address]*courier{}, arrivals: map[uint32]*watcher{}}
+}
+
+// Drain starts handing cameras and viewers to other relays. Call Advance after it.
+func (r *Relay) Drain(now units.Instant) {
+	if !r.draining() {
+		r.drain.began = now
+		r.cluster.Announce(now)
+	}
+}
+
+// Drained reports whether a drain is over, so that the process may exit. It is
+// within 25 seconds of Drain, even if some clients will not move.
+func (r *Relay) Drained() bool { return r.drain.done }
+
+func (r *Relay) draining() bool { return r.drain.began != 0 }
+
+// leaving reports whether the camera is to leave this relay.
+func (c *camera) leaving(now units.Instant) bool { return c.r.draining() || now < c.evictUntil }
+
+// evicted reports whether it is time for its publisher to go.
+func (c *camera) evicted(now units.Instant) bool {
+	if !c.r.draining() {
+		return now < c.evictUntil
+	}
+	since := now.Sub(c.r.drain.began)
+	return since >= lastEviction || since >= firstEviction && !c.hasMovableViewers()
+}
+
+func (c *camera) hasMovableViewers() bool {
+	for _, w := range c.watchers {
+		if w.steered && w.seated {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *Relay) advanceDrain(now units.Instant) units.Instant {
+	d := &r.drain
+	if !r.draining() || d.done {
+		return units.Never
+	}
+	if now >= d.checkAt {
+		d.checkAt = now.Add(drainCheck)
+		r.dismissStandbys(now)
+		d.done = now.Sub(d.began) >= drainLimit || len(r.cluster.Usable()) == 0 || r.vacated(now)
+	}
+	return d.checkAt
+}
+
+// dismissStandbys closes sessions that stand by, so that their clients find others.
+func (r *Relay) dismissStandbys(now units.Instant) {
+	for _, id := range slices.Sorted(maps.Keys(r.parties)) {
+		switch p := r.parties[id].(type) {
+		case *watcher:
+			if p.primary != "" {
+				r.close(now, id)
+			}
+		case *source:
+			if p.steered && p.partner != "" && p.epoch == control.Standby {
+				r.close(now, id)
+			}
+		}
+	}
+}
+
+// vacated reports whether everyone who can be handed over has been. Plain WHIP
+// and WHEP clients cannot: they reconnect when the relay has gone.
+func (r *Relay) vacated(now units.Instant) bool {
+	for _, c := range r.cameras {
+		if s := c.publisher(); c.hasMovableViewers() || s != nil && s.steered && c.local(now) {
+			return false
+		}
+	}
+	for _, p := range r.parties {
+		if w, ok := p.(*watcher); ok && w.handover != nil && now.Sub(w.heard) < unseatAfter {
+			return false
+		}
+	}
+	return true
+}

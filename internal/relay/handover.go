@@ -1,0 +1,183 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/feed"
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// A viewer is handed over between two frames. The new relay gets the camera
+// ready, the old one stops just before a keyframe and says so, and the new one
+// starts with that keyframe. The word passes from relay to relay: by way of the
+// viewer it would take a round trip, and the picture would freeze.
+
+// handoverTimeout ends a handover that the viewer has stopped asking for.
+const handoverTimeout = time.Second
+
+// handover is a viewer's move, on either relay.
+type handover struct {
+	control.Handover
+	askedAt  units.Instant
+	arriving bool
+	courier  *courier         // on the old relay
+	release  *control.Release // there, once it has stopped
+}
+
+func (w *watcher) handoverAsked(now units.Instant, body []byte) {
+	asked, ok := decode[control.Handover](w.r, body)
+	if !ok || !w.steered || asked.Layer < media.Base || asked.Layer >= media.MaxLayers {
+		return
+	}
+	if w.handover != nil && w.handover.Ticket != asked.Ticket {
+		w.endHandover()
+	}
+	if w.handover == nil {
+		arriving := w.feed == nil && !w.retired
+		if arriving && w.r.drain.arrivals[asked.Ticket] != nil || !arriving && (w.retired || !w.r.draining()) {
+			return
+		}
+		w.handover = &handover{arriving: arriving}
+	}
+	w.handover.Handover, w.handover.askedAt = asked, now
+	if w.handover.arriving {
+		w.prepare(now)
+	} else {
+		w.depart(now)
+	}
+}
+
+// prepare is the new relay's part, until the old one has stopped.
+func (w *watcher) prepare(now units.Instant) {
+	h, c := w.handover, w.camera
+	w.r.drain.arrivals[h.Ticket] = w
+	switch {
+	case w.retired:
+	case w.feed != nil:
+		w.grant(now)
+	case !w.sit():
+		w.r.counts.Refused++
+		w.r.close(now, w.id)
+	default:
+		w.setDemand(now, feed.Demand{Layers: media.LayerSet(0).With(h.Layer), Keyframe: h.Layer})
+		c.reviewIfUnsupplied(now)
+		if c.flowing(now) {
+			w.r.send(w.id, control.KindHandover, h.Handover)
+		}
+	}
+}
+
+// released starts the feed of a viewer whose old relay has stopped.
+func (r *Relay) released(now units.Instant, release control.Release) {
+	w := r.drain.arrivals[release.Ticket]
+	if w == nil || w.feed != nil || w.retired || release.Layer < media.Base || release.Layer >= media.MaxLayers {
+		return
+	}
+	w.start(now)
+	w.feed.StartAt(release.Layer, release.Keyframe)
+	w.grant(now)
+	r.agenda.run(now, &w.task)
+}
+
+// grant gives the feed the Ping that the viewer's Handover stands for.
+func (w *watcher) grant(now units.Instant) {
+	h := w.handover
+	ping := control.Ping{Epoch: h.Epoch, Echo: h.Echo, Lease: time.Duration(h.LeaseMs) * time.Millisecond}
+	w.feed.Receive(now, ping.Append(nil))
+}
+
+// depart is the old relay's part.
+func (w *watcher) depart(now units.Instant) {
+	h := w.handover
+	h.courier = w.r.courierTo(now, h.To, w.camera.name)
+	switch {
+	case h.courier == nil || !h.courier.open:
+	case h.release != nil:
+		w.r.send(h.courier.id, control.KindRelease, h.release)
+	case w.feed != nil:
+		w.feed.StopBeforeKeyframe(true)
+	}
+}
+
+func (w *watcher) advanceHandover(now units.Instant) units.Instant {
+	h := w.handover
+	if w.feed != nil && !h.arriving {
+		if layer, keyframe, ok := w.feed.StoppedBefore(); ok {
+			h.release = &control.Release{Ticket: h.Ticket, Layer: layer, Keyframe: keyframe}
+			w.retire(now)
+			w.depart(now)
+			w.answer(now, 0)
+		}
+	}
+	end := h.askedAt.Add(handoverTimeout)
+	if now < end {
+		return end
+	}
+	w.endHandover()
+	if w.feed == nil {
+		w.setDemand(now, noDemand)
+		w.release()
+	}
+	return units.Never
+}
+
+func (w *watcher) endHandover() {
+	switch h := w.handover; {
+	case h == nil:
+	case h.arriving:
+		delete(w.r.drain.arrivals, h.Ticket)
+	case w.feed != nil:
+		w.feed.StopBeforeKeyframe(false)
+	}
+	w.handover = nil
+}
+
+// courier is a session to another relay that carries only Releases. The Bus
+// would do, but a drain must not depend on it.
+type courier struct {
+	task
+	r     *Relay
+	id    session.ID
+	relay session.Address
+	open  bool
+}
+
+// courierTo returns the courier to a peer, which it dials if need be. It
+// returns nil for any other address: the viewer named it, and the offer would
+// carry the cluster's credentials.
+func (r *Relay) courierTo(now units.Instant, relay session.Address, camera string) *courier {
+	c := r.drain.couriers[relay]
+	if c == nil && r.cluster.Knows(relay) {
+		c = &courier{r: r, relay: relay}
+		c.run = c.advance
+		c.id = r.shell.Dial(relay, session.Request{Role: session.Pull, Camera: camera, Steered: true, Insist: true})
+		r.parties[c.id], r.drain.couriers[relay] = c, c
+		r.agenda.set(&c.task, now.Add(dialTimeout))
+	}
+	return c
+}
+
+func (c *courier) opened(now units.Instant, _ session.Terms) {
+	c.open = true
+	c.r.agenda.set(&c.task, now)
+}
+
+func (c *courier) receive(_, _ units.Instant, _ []byte) {}
+
+func (c *courier) advance(now units.Instant) units.Instant {
+	if !c.open {
+		c.r.close(now, c.id)
+		return units.Never
+	}
+	c.r.send(c.id, control.KindNeed, control.Need{}) // keeps the session alive
+	return now.Add(pullTimeout / 4)
+}
+
+func (c *courier) ended(units.Instant) {
+	c.open = false
+	c.r.agenda.end(&c.task)
+	delete(c.r.drain.couriers, c.relay)
+}

@@ -1,0 +1,89 @@
+package relay
+
+import (
+	"math"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// stall is the least lateness that the relay takes for its own fault.
+	stall = 20 * time.Millisecond
+	// The relay is behind, and takes no newcomers, while it has been stalled
+	// for more than behindShare of about the last lagMemory.
+	lagMemory   = 2 * time.Second
+	behindShare = 0.4
+)
+
+// lag is what the relay knows of its own lateness, which a feed would
+// otherwise take for a queue on its viewer's link.
+type lag struct {
+	due units.Instant // when Advance should next be called
+	// from and until are the newest span of lateness. Feeds pick it up by its
+	// serial when they next run, so a stall costs no pass over them all.
+	from, until units.Instant
+	serial      uint64
+
+	stalled   time.Duration // a decaying sum
+	stalledAt units.Instant
+	now       units.Instant
+}
+
+// Delayed implements session.Server.
+func (r *Relay) Delayed(from, until units.Instant) {
+	r.lag.note(from, until)
+	if until.Sub(from) >= stall {
+		r.stalled(from, until)
+	}
+}
+
+// noteLag looks for the two signs of lateness that need no help from the
+// shell: a missed deadline, and a datagram that waited to be read.
+func (r *Relay) noteLag(now, arrived units.Instant) {
+	l := &r.lag
+	l.now = now
+	if l.due != units.Never && now.Sub(l.due) >= stall {
+		r.Delayed(l.due, now)
+		l.due = now
+	}
+	if now.Sub(arrived) >= stall {
+		l.note(arrived, now)
+	}
+}
+
+func (l *lag) note(from, until units.Instant) {
+	if from <= l.until {
+		if from >= l.from && until <= l.until {
+			return
+		}
+		from, until = min(from, l.from), max(until, l.until)
+	}
+	l.from, l.until = from, until
+	l.serial++
+}
+
+func (r *Relay) stalled(from, until units.Instant) {
+	l := &r.lag
+	if until <= l.stalledAt {
+		return
+	}
+	r.counts.Stalls++
+	// One long pause says little about the load that follows it.
+	l.stalled = l.decayed(until) + min(until.Sub(max(from, l.stalledAt)), lagMemory/4)
+	l.stalledAt = until
+}
+
+func (l *lag) decayed(now units.Instant) time.Duration {
+	return time.Duration(float64(l.stalled) * math.Exp(-max(0, now.Sub(l.stalledAt).Seconds())/lagMemory.Seconds()))
+}
+
+func (l *lag) behind() bool { return l.decayed(l.now).Seconds() > behindShare*lagMemory.Seconds() }
+
+// recent returns the length of the newest span, unless it is long past.
+func (l *lag) recent(now units.Instant) time.Duration {
+	if now.Sub(l.until) > lagMemory {
+		return 0
+	}
+	return min(l.until.Sub(l.from), lagMemory)
+}

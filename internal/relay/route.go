@@ -1,0 +1,99 @@
+package relay
+
+import (
+	"slices"
+
+	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// routeLength is how many other relays a client is told of.
+const routeLength = 4
+
+// routes is what a camera's clients are told about the rest of the cluster.
+type routes struct {
+	viewerRoute, publisherRoute route
+	ranked                      []session.Address
+	rankedFor                   uint64 // the version of the cluster's membership
+}
+
+// route is a control.Route, encoded once for all who will be sent it.
+type route struct {
+	control.Route
+	datagram []byte
+}
+
+// update makes it say this, and reports whether that is news.
+func (rt *route) update(to control.Route) bool {
+	if rt.Version != 0 && slices.Equal(rt.Relays, to.Relays) &&
+		rt.Dry == to.Dry && rt.Adrift == to.Adrift && rt.Leaving == to.Leaving {
+		return false
+	}
+	to.Version, to.Relays = rt.Version+1, slices.Clone(to.Relays)
+	rt.Route, rt.datagram = to, control.AppendJSON(rt.datagram[:0], control.KindRoute, to)
+	return true
+}
+
+// offer sends the route to a client that has not said it has it.
+func (rt *route) offer(r *Relay, id session.ID, seen uint32) {
+	if seen < rt.Version {
+		r.shell.Send(id, rt.datagram, nil)
+	}
+}
+
+// order returns this relay and its usable peers, in the camera's order.
+func (c *camera) order() []session.Address {
+	if version := c.r.cluster.Version(); c.ranked == nil || c.rankedFor != version {
+		c.ranked, c.rankedFor = c.r.order(c.name), version
+	}
+	return c.ranked
+}
+
+// heir returns the relay that the camera would move to, if that is known.
+func (c *camera) heir(now units.Instant) session.Address {
+	if u := c.direct(now); u != nil && !c.local(now) {
+		return u.supply.Heir
+	}
+	if s := c.publisher(); s != nil && s.partner != "" {
+		return s.partner
+	}
+	return c.lastHeir
+}
+
+// reviewRoutes puts a viewer's standby where its camera would be if this relay
+// failed: on the camera's own relay, or if this is it, on the camera's standby.
+// One keyframe then serves all who move, and none of them needs the backbone.
+func (c *camera) reviewRoutes(now units.Instant) {
+	r, s := c.r, c.publisher()
+	if len(c.watchers) == 0 && s == nil {
+		return
+	}
+	origin, heir := c.origin(now), c.heir(now)
+	first := [2 + routeLength + 1]session.Address{origin, heir}
+	if u := c.direct(now); u != nil && u.supply.Leaving {
+		first[0] = ""
+	}
+	copy(first[2:], c.order())
+	relays := firstDistinct(routeLength, r.config.Address, first[:])
+
+	dry := !c.flowing(now)
+	c.viewerRoute.update(control.Route{
+		Relays: relays, Dry: dry, Leaving: r.draining(),
+		Adrift: dry && (origin != "" && origin != r.config.Address || r.cluster.Isolated(now)),
+	})
+	if s != nil && c.publisherRoute.update(control.Route{Relays: relays, Leaving: c.evicted(now)}) && s.steered {
+		c.publisherRoute.offer(r, s.id, s.routeSeen)
+	}
+}
+
+// firstDistinct returns the first n different relays, but for one. It reuses their memory.
+func firstDistinct(n int, except session.Address, relays []session.Address) []session.Address {
+	kept := relays[:0]
+	for _, relay := range relays {
+		if len(kept) < n && relay != "" && relay != except && !slices.Contains(kept, relay) {
+			kept = append(kept, relay)
+		}
+	}
+	return kept
+}

@@ -1,0 +1,77 @@
+package relay
+
+import "github.com/steadycast/steadycast/internal/session"
+
+// seats counts viewers against the relay's capacity.
+//
+// A standby takes no seat, but is promised one. Relays rarely fail together,
+// so the seats kept free are those of whichever one neighbour has the most
+// standbys here, not the sum.
+type seats struct {
+	taken    int
+	standbys int
+	backing  map[session.Address]int // standbys, by the relay that they watch from
+	// stranded are the viewers behind pulls that have gone silent.
+	stranded int
+}
+
+func newSeats() seats { return seats{backing: map[session.Address]int{}} }
+
+// free returns how many more viewers the relay can carry at all.
+func (r *Relay) free() int { return r.config.Capacity - r.seats.taken }
+
+// room returns how many more viewers it can carry and still keep its promises.
+func (r *Relay) room() int {
+	if r.lag.behind() {
+		return 0
+	}
+	kept := 0
+	for _, n := range r.seats.backing {
+		kept = max(kept, n)
+	}
+	return r.free() - kept
+}
+
+// sit gives the viewer a seat, and reports whether there was one.
+func (w *watcher) sit() bool {
+	if w.seated {
+		return true
+	}
+	if w.r.free() <= 0 {
+		return false
+	}
+	w.release()
+	w.seated = true
+	w.r.seats.taken++
+	w.camera.seated++
+	return true
+}
+
+// standBy promises the viewer a seat if primary fails, and reports whether it can.
+func (w *watcher) standBy(primary session.Address) bool {
+	w.release()
+	s := &w.r.seats
+	if s.backing[primary] >= w.r.free() {
+		return false
+	}
+	w.primary = primary
+	s.backing[primary]++
+	s.standbys++
+	return true
+}
+
+// release gives up the viewer's seat, or the promise of one.
+func (w *watcher) release() {
+	s := &w.r.seats
+	if w.seated {
+		s.taken--
+		w.camera.seated--
+	}
+	if w.primary != "" {
+		s.standbys--
+		if s.backing[w.primary]--; s.backing[w.primary] == 0 {
+			delete(s.backing, w.primary)
+		}
+	}
+	w.seated, w.primary = false, ""
+}

@@ -1,0 +1,155 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/ingest"
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/wire"
+)
+
+// abandonAfter is the silence after which a client's session is closed. It is
+// long, since a session that outlasts an outage resumes without a handshake.
+const abandonAfter = time.Minute
+
+// source is a publisher's session: the camera itself, or its standby.
+type source struct {
+	task
+	camera  *camera
+	id      session.ID
+	steered bool
+	ingest  *ingest.Session // nil until the session opens
+	heard   units.Instant
+
+	epoch     control.Epoch // Standby unless it is attached to the camera
+	routeSeen uint32
+	partner   session.Address // where the publisher's other session is
+}
+
+func newSource(c *camera, id session.ID, request session.Request) *source {
+	s := &source{camera: c, id: id, steered: request.Steered}
+	s.run = s.advance
+	c.sources = append(c.sources, s)
+	return s
+}
+
+// publisher returns the source that the camera's video comes from: of those
+// attached, the latest. So an encoder that restarts displaces its old session.
+func (c *camera) publisher() *source {
+	for _, s := range slices.Backward(c.sources) {
+		if s.epoch != control.Standby {
+			return s
+		}
+	}
+	return nil
+}
+
+func (s *source) opened(now units.Instant, terms session.Terms) {
+	r := s.camera.r
+	s.heard = now
+	s.ingest = ingest.New(now, ingest.Config{
+		Session: s.id, Terms: terms, Steered: s.steered, Out: r.shell, Rand: r.config.Rand, Counts: &r.counts.Ingest,
+	})
+	if s.steered {
+		s.answer(now, 0)
+	}
+	r.agenda.run(now, &s.task)
+}
+
+func (s *source) receive(now, arrived units.Instant, datagram []byte) {
+	if s.ingest == nil {
+		return
+	}
+	c := s.camera
+	s.heard = now
+	s.ingest.Receive(now, arrived, datagram)
+	s.follow(now)
+	if kind, body, ok := control.Parse(datagram); ok {
+		s.control(now, kind, body)
+	} else if !wire.IsRTCP(datagram) && s.epoch != control.Standby {
+		if !c.local(now) {
+			c.reviewNow(now)
+			s.attach(now)
+		}
+		c.publishedAt = arrived
+	}
+	c.r.agenda.run(now, &s.task)
+}
+
+// follow attaches the session when its publisher starts on it.
+func (s *source) follow(now units.Instant) {
+	epoch := s.ingest.Epoch()
+	if !s.steered {
+		epoch = 1
+	}
+	if epoch > s.epoch {
+		s.epoch = epoch
+		s.attach(now)
+	}
+}
+
+// attach makes this the camera's publisher.
+func (s *source) attach(now units.Instant) {
+	c := s.camera
+	c.sources = append(without(c.sources, s), s)
+	s.ingest.Attach(&c.video)
+	c.reviewNow(now)
+}
+
+func (s *source) control(now units.Instant, kind control.Kind, body []byte) {
+	c := s.camera
+	switch kind {
+	case control.KindPing:
+		ping, err := control.ParsePing(body)
+		if err != nil {
+			c.r.counts.BadMessages++
+			return
+		}
+		s.answer(now, ping.Sent)
+		if s.epoch != control.Standby {
+			c.publisherRoute.offer(c.r, s.id, s.routeSeen)
+		}
+	case control.KindStanding:
+		if standing, ok := decode[control.Standing](c.r, body); ok {
+			s.routeSeen, s.partner = max(s.routeSeen, standing.Route), ""
+			if c.r.cluster.Knows(standing.Partner) { // it will be dialled, so it must be one of ours
+				s.partner = standing.Partner
+			}
+		}
+	}
+}
+
+func (s *source) answer(now units.Instant, echo control.Stamp) {
+	s.camera.r.pong(now, s.id, control.Pong{Epoch: s.epoch, Echo: echo, Layer: media.NoLayer})
+}
+
+func (s *source) advance(now units.Instant) units.Instant {
+	abandon := s.heard.Add(abandonAfter)
+	if now >= abandon {
+		s.camera.r.close(now, s.id)
+		return units.Never
+	}
+	next := s.ingest.Advance(now)
+	s.camera.grew(now, s.ingest.Grown())
+	if s.epoch != control.Standby && s.ingest.Broken(now) != 0 {
+		s.camera.wake(now)
+	}
+	return min(next, abandon)
+}
+
+func (s *source) ended(now units.Instant) {
+	c := s.camera
+	c.r.agenda.end(&s.task)
+	if s == c.publisher() {
+		c.publishedAt = 0
+	}
+	if s.ingest != nil {
+		s.ingest.Attach(nil)
+	}
+	c.sources = without(c.sources, s)
+	c.reviewNow(now)
+}

@@ -1,0 +1,138 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/ingest"
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// pullTimeout is the silence after which either end closes a Pull session.
+	// One that is cut in one direction must fail soon, so that its viewers can
+	// move, and not limp on until the first keyframe that it cannot ask for.
+	pullTimeout = 900 * time.Millisecond
+	dialTimeout = 2 * time.Second
+)
+
+// upstream is a Pull session that this relay dialled, to fetch a camera.
+type upstream struct {
+	task
+	camera   *camera
+	id       session.ID
+	relay    session.Address
+	ingest   *ingest.Session // nil until the session opens
+	deadline units.Instant
+	heard    units.Instant
+
+	supply   control.Supply
+	attached bool
+	layers   media.LayerSet
+	need     control.Need
+}
+
+func (c *camera) pullFrom(now units.Instant, relay session.Address) {
+	r := c.r
+	u := &upstream{camera: c, relay: relay, deadline: now.Add(dialTimeout)}
+	u.run = u.advance
+	u.id = r.shell.Dial(relay, session.Request{Role: session.Pull, Camera: c.name, Steered: true})
+	r.parties[u.id] = u
+	c.upstreams = append(c.upstreams, u)
+	r.agenda.set(&u.task, u.deadline)
+}
+
+func (u *upstream) flowing(now units.Instant) bool {
+	return u.supply.Flowing && now.Sub(u.heard) < dryAfter
+}
+
+func (u *upstream) opened(now units.Instant, terms session.Terms) {
+	r := u.camera.r
+	u.ingest = ingest.New(now, ingest.Config{
+		Session: u.id, Terms: terms, Steered: true, Out: r.shell, Rand: r.config.Rand, Counts: &r.counts.Ingest,
+	})
+	u.deadline = now.Add(pullTimeout)
+	u.camera.reviewNow(now)
+	r.agenda.run(now, &u.task)
+}
+
+func (u *upstream) receive(now, arrived units.Instant, datagram []byte) {
+	if u.ingest == nil {
+		return
+	}
+	c := u.camera
+	was := u.flowing(now)
+	u.heard, u.deadline = arrived, now.Add(pullTimeout)
+	if kind, body, ok := control.Parse(datagram); ok && kind == control.KindSupply {
+		if supply, ok := decode[control.Supply](c.r, body); ok && supply != u.supply {
+			u.supply = supply
+			c.reviewNow(now)
+		}
+	} else {
+		u.ingest.Receive(now, arrived, datagram)
+	}
+	if !was && u.flowing(now) {
+		c.reviewNow(now)
+	}
+	c.r.agenda.run(now, &u.task)
+}
+
+// ask passes the camera's demand on, if it has changed or is to be repeated.
+func (u *upstream) ask(now units.Instant, layers media.LayerSet, need control.Need, repeat bool) {
+	if u.ingest == nil {
+		return
+	}
+	c := u.camera
+	// Two relays may pull from each other while a camera moves between them.
+	// Only what comes from the camera's side is of use.
+	useful := u.supply.Flowing && (u.supply.Origin || !c.local(now))
+	if useful != u.attached {
+		u.attached = useful
+		if useful {
+			u.ingest.Attach(&c.video)
+		} else {
+			u.ingest.Attach(nil)
+		}
+		c.r.agenda.set(&u.task, now)
+	}
+	if useful {
+		need = c.withBroken(need, u.ingest.Broken(now)&layers)
+	} else {
+		layers, need.Wanted, need.Urgent = 0, 0, 0
+	}
+	if layers != u.layers {
+		u.layers = layers
+		u.ingest.Want(now, layers)
+		c.r.agenda.set(&u.task, now)
+	}
+	if repeat || need.Wanted != u.need.Wanted || need.Urgent != u.need.Urgent {
+		u.need = need
+		c.r.send(u.id, control.KindNeed, need)
+	}
+}
+
+func (u *upstream) advance(now units.Instant) units.Instant {
+	if now >= u.deadline {
+		u.camera.r.close(now, u.id)
+		return units.Never
+	}
+	if u.ingest == nil {
+		return u.deadline
+	}
+	next := u.ingest.Advance(now)
+	u.camera.grew(now, u.ingest.Grown())
+	if u.ingest.Broken(now)&u.layers&^u.need.Wanted != 0 {
+		u.camera.wake(now)
+	}
+	return min(next, u.deadline)
+}
+
+func (u *upstream) ended(units.Instant) {
+	u.camera.r.agenda.end(&u.task)
+	if u.attached {
+		u.ingest.Attach(nil)
+	}
+	u.camera.upstreams = without(u.camera.upstreams, u)
+}

@@ -1,0 +1,204 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/feed"
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// unseatAfter is the silence after which a viewer's seat goes to others: it has
+// probably failed over, and could not say so.
+const unseatAfter = 3 * time.Second
+
+// watcher is a viewer's session. As a standby it only answers Pings. It gets a
+// feed when it is activated, and loses it for good when the viewer leaves.
+type watcher struct {
+	task
+	r       *Relay
+	camera  *camera
+	id      session.ID
+	steered bool
+	terms   session.Terms
+	heard   units.Instant
+
+	seated  bool
+	primary session.Address // the relay that it stands by for
+
+	feed      *feed.Feed
+	index     int // in camera.watchers
+	demand    feed.Demand
+	lagSeen   uint64
+	routeSeen uint32
+	proof     []byte // the newest Proof, kept for the feed
+	retired   bool
+	handover  *handover
+}
+
+func newWatcher(now units.Instant, c *camera, id session.ID, request session.Request) *watcher {
+	w := &watcher{r: c.r, camera: c, id: id, steered: request.Steered, heard: now, demand: noDemand}
+	w.run = w.advance
+	c.audience++
+	// One that does not insist has come to watch. Seating it now counts a crowd
+	// as it arrives, and fetches the camera while the handshake runs.
+	if !request.Insist || !request.Steered {
+		w.sit()
+		c.reviewIfUnsupplied(now)
+	}
+	return w
+}
+
+func (w *watcher) opened(now units.Instant, terms session.Terms) {
+	w.terms, w.heard = terms, now
+	if w.steered {
+		w.answer(now, 0) // a stamp to echo saves the viewer a round trip
+	} else {
+		w.start(now)
+	}
+	w.r.agenda.run(now, &w.task)
+}
+
+// start gives the viewer its feed.
+func (w *watcher) start(now units.Instant) {
+	r, c := w.r, w.camera
+	w.feed = feed.New(now, feed.Config{
+		Session: w.id, Terms: w.terms, Steered: w.steered, Out: r.shell, Camera: &c.video,
+		Rand: r.config.Rand, Policy: r.config.Policy, Counts: &r.counts.Feeds,
+	})
+	if w.proof != nil {
+		w.feed.Receive(now, w.proof)
+	}
+	w.index, w.lagSeen, w.proof = len(c.watchers), r.lag.serial, nil
+	c.watchers = append(c.watchers, w)
+	c.reviewIfUnsupplied(now)
+}
+
+// retire stops the viewer's video for good.
+func (w *watcher) retire(now units.Instant) {
+	if c := w.camera; w.feed != nil {
+		last := c.watchers[len(c.watchers)-1]
+		c.watchers[w.index], last.index = last, w.index
+		c.watchers = c.watchers[:len(c.watchers)-1]
+	}
+	w.feed, w.retired = nil, true
+	w.setDemand(now, noDemand)
+	w.release()
+}
+
+func (w *watcher) receive(now, _ units.Instant, datagram []byte) {
+	w.heard = now
+	w.tellLag()
+	kind, body, ok := control.Parse(datagram)
+	switch {
+	case ok && w.steered && kind == control.KindPing:
+		w.ping(now, body, datagram)
+	case ok && kind == control.KindStanding:
+		w.standing(now, body)
+	case ok && kind == control.KindHandover:
+		w.handoverAsked(now, body)
+	case w.feed != nil:
+		w.feed.Receive(now, datagram)
+	case ok && kind == control.KindProof:
+		w.proof = append(w.proof[:0], datagram...)
+	}
+	w.r.agenda.run(now, &w.task)
+}
+
+func (w *watcher) ping(now units.Instant, body, datagram []byte) {
+	ping, err := control.ParsePing(body)
+	switch {
+	case err != nil:
+		w.r.counts.BadMessages++
+	case ping.Epoch == control.Farewell:
+		w.retire(now)
+		w.answer(now, ping.Sent)
+	case ping.Epoch == control.Standby || w.retired:
+		w.answer(now, ping.Sent)
+	case !w.sit():
+		w.r.counts.Refused++
+		w.r.close(now, w.id)
+	default:
+		if w.feed == nil {
+			w.start(now)
+		}
+		w.feed.Receive(now, datagram)
+		w.camera.viewerRoute.offer(w.r, w.id, w.routeSeen)
+	}
+}
+
+// answer sends the Pong of a session that has no feed to do it.
+func (w *watcher) answer(now units.Instant, echo control.Stamp) {
+	pong := control.Pong{Echo: echo, Layer: media.NoLayer, Why: control.Starting}
+	switch {
+	case w.retired:
+		pong.Epoch = control.Farewell
+	case w.feed != nil:
+		return // an old Ping, overtaken by the activation
+	case !w.camera.flowing(now) || w.camera.leaving(now):
+		pong.Why = control.NoCamera
+	}
+	w.r.pong(now, w.id, pong)
+}
+
+func (w *watcher) standing(now units.Instant, body []byte) {
+	standing, ok := decode[control.Standing](w.r, body)
+	if !ok {
+		return
+	}
+	w.routeSeen = max(w.routeSeen, standing.Route)
+	isStandby := w.feed == nil && !w.retired && w.handover == nil
+	if isStandby && standing.Partner != "" && standing.Partner != w.primary && !w.standBy(standing.Partner) {
+		w.r.counts.Refused++
+		w.r.close(now, w.id)
+	}
+}
+
+func (w *watcher) advance(now units.Instant) units.Instant {
+	next := units.Never
+	if w.steered {
+		if next = w.heard.Add(abandonAfter); now >= next {
+			w.r.close(now, w.id)
+			return units.Never
+		}
+		if unseat := w.heard.Add(unseatAfter); w.seated && now >= unseat {
+			w.release()
+		} else if w.seated {
+			next = unseat
+		}
+	}
+	if w.feed != nil {
+		w.tellLag()
+		next = min(next, w.feed.Advance(now))
+		w.setDemand(now, w.feed.Demand())
+	}
+	if w.handover != nil {
+		next = min(next, w.advanceHandover(now))
+	}
+	return next
+}
+
+func (w *watcher) tellLag() {
+	if l := &w.r.lag; w.feed != nil && w.lagSeen != l.serial {
+		w.lagSeen = l.serial
+		w.feed.Delayed(l.from, l.until)
+	}
+}
+
+func (w *watcher) setDemand(now units.Instant, demand feed.Demand) {
+	if demand != w.demand {
+		w.camera.count(w.demand, -1)
+		w.camera.count(demand, +1)
+		w.demand = demand
+		w.camera.wake(now)
+	}
+}
+
+func (w *watcher) ended(now units.Instant) {
+	w.r.agenda.end(&w.task)
+	w.retire(now)
+	w.endHandover()
+	w.camera.audience--
+}

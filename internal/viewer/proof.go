@@ -1,0 +1,41 @@
+package viewer
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// A layer is proven by provenAfter of frames with no gap of freeze. Both
+	// are a little stricter than the promise, which another clock judges.
+	provenAfter = 2100 * time.Millisecond
+	freeze      = 190 * time.Millisecond
+)
+
+// proof is what the viewer carries from one relay to the next.
+type proof struct {
+	link   []byte      // the last relay's knowledge of the link
+	proven media.Layer // never above the layer being delivered
+	layer  media.Layer
+	since  units.Instant // of the unbroken run on layer
+	last   units.Instant
+}
+
+func (p *proof) delivered(now units.Instant, layer media.Layer) {
+	layer = max(layer, media.Base)
+	if layer != p.layer || now.Sub(p.last) > freeze {
+		p.layer, p.since = layer, now
+	}
+	p.last = now
+	if layer < p.proven || now.Sub(p.since) >= provenAfter {
+		p.proven = layer
+	}
+}
+
+// hop forgets the layer, since another camera's may cost more.
+func (p *proof) hop() { *p = proof{link: p.link} }
+
+func (p *proof) message() control.Proof { return control.Proof{Layer: p.proven, Link: p.link} }

@@ -1,0 +1,165 @@
+package viewer
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/failover"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// After this long without video the lines are probed, for up to doubtFor.
+	quiet, doubtFor = 150 * time.Millisecond, 3 * time.Second
+	// A viewer leaves a relay that has no video after dryFor, if its standby
+	// has had some for offeredFor. Both give its own relay time to find the camera.
+	dryFor, offeredFor = 600 * time.Millisecond, 250 * time.Millisecond
+	// After scoutAfter, a relay that is adrift is not waited for: others are dialled.
+	scoutAfter = time.Second
+	// repeatEvery is how often an activation or a handover is asked for again.
+	repeatEvery = 80 * time.Millisecond
+)
+
+// steer decides whether to leave the active line and which to take next. It
+// returns when it must look again; the lines' own Pings wake it too.
+func (v *Viewer) steer(now units.Instant) units.Instant {
+	if l := v.lines.Active; l != nil && v.lease.over(now) && (v.playout == nil || v.lines.Better(now) != nil) {
+		if v.playout != nil || l.Route.Leaving || l.Route.Dry {
+			v.lines.Shun(now, l.Relay)
+		}
+		v.leave()
+		v.lines.Drop(l)
+	}
+	if v.lines.Active == nil {
+		if next, ok := v.takeSpare(now); !ok {
+			return next
+		}
+	}
+
+	l := v.lines.Active
+	silent := now.Sub(v.videoAt)
+	v.lines.Doubt = v.playout == nil || silent >= quiet && silent < doubtFor || v.offered != 0 || l.Route.Leaving
+	next := units.Never
+	if !v.lease.over(now) {
+		next = v.lease.ends
+	}
+	if v.playout == nil {
+		return next
+	}
+	if silent < quiet {
+		next = min(next, v.videoAt.Add(quiet))
+	}
+	v.escapeDryRelay(now, silent)
+	return min(next, v.repeatActivation(now), v.handOver(now))
+}
+
+// takeSpare activates the best spare line. If it cannot yet, it returns when to try again.
+func (v *Viewer) takeSpare(now units.Instant) (units.Instant, bool) {
+	if h := v.handover; h != nil && h.heir.Fresh(now) {
+		v.completeHandover(now)
+		return 0, true
+	} else if h != nil && h.heir.Late(now) > offeredFor {
+		v.abandonHandover()
+	}
+	if v.handover != nil {
+		return units.Never, false
+	}
+	if now < v.quietAt {
+		return v.quietAt, false
+	}
+	l := v.lines.Spare(func(l *failover.Line) bool { return l.Fresh(now) && hasCamera(l) })
+	if l == nil {
+		l = v.lines.Spare(func(l *failover.Line) bool { return l.Fresh(now) })
+	}
+	if l == nil {
+		return units.Never, false
+	}
+	v.epoch++
+	v.activate(now, l, leaseFor(l.RTT(), v.config.ReportsPerSecond))
+	return 0, true
+}
+
+func hasCamera(l *failover.Line) bool { return l.PongAt != 0 && l.Pong.Why != control.NoCamera }
+
+func (v *Viewer) activate(now units.Instant, l *failover.Line, length time.Duration) {
+	v.lease = lease{length: length}
+	v.lease.echo(now, l.Pong)
+	l.Grant = control.Ping{Epoch: v.epoch, Echo: l.Pong.Sent, Lease: length}
+	v.lines.Activate(l)
+	v.proofAt = now
+	v.play(now)
+}
+
+// repeatActivation sends the proof ahead of each Ping, until the relay has started.
+func (v *Viewer) repeatActivation(now units.Instant) units.Instant {
+	l := v.lines.Active
+	if v.playout == nil || l.Pong.Epoch == v.epoch {
+		return units.Never
+	}
+	if now >= v.proofAt {
+		v.proofAt = now.Add(repeatEvery)
+		if v.proof.link != nil || v.proof.proven > 0 {
+			// Twice: if only the Ping arrived, the viewer would start from the base layer.
+			v.lines.Send(l, control.KindProof, v.proof.message())
+			v.lines.Send(l, control.KindProof, v.proof.message())
+		}
+		l.PingNow()
+	}
+	return v.proofAt
+}
+
+// pong takes the active line's newest Pong, and decides whether to echo it.
+func (v *Viewer) pong(now units.Instant, l *failover.Line) {
+	v.lease.hear(l.Pong)
+	if l.Pong.Epoch == control.Farewell {
+		v.playout = nil
+	}
+	if v.playout == nil {
+		return
+	}
+	v.stats.Why = l.Pong.Why
+	if l.Pong.Why == control.NoLease {
+		// A relay that cannot hear the viewer, or hears it later than the
+		// standby does, is left stopped.
+		if l.Pong.Echo == 0 || v.lines.Better(now) != nil {
+			return
+		}
+		l.PingNow()
+	}
+	v.lease.echo(now, l.Pong)
+	l.Grant.Echo = l.Pong.Sent
+}
+
+// escapeDryRelay leaves a relay that answers but has lost the camera, for one that has it.
+func (v *Viewer) escapeDryRelay(now units.Instant, silent time.Duration) {
+	route := v.lines.Active.Route
+	offer := v.lines.Spare(func(l *failover.Line) bool { return hasCamera(l) && l.Late(now) < offeredFor })
+	v.lines.Scout = route.Adrift && silent >= scoutAfter && silent < scoutAfter+doubtFor && offer == nil
+	switch {
+	case !route.Dry || silent < quiet || offer == nil:
+		v.offered = 0
+	case v.offered == 0:
+		v.offered = now
+	case silent >= dryFor && now.Sub(v.offered) >= offeredFor && offer.Fresh(now):
+		v.abandonHandover()
+		v.sayFarewell()
+	}
+}
+
+// sayFarewell asks the active relay to stop. The line is dropped when it has.
+func (v *Viewer) sayFarewell() {
+	if l := v.lines.Active; l != nil {
+		v.playout = nil
+		l.Grant.Epoch = control.Farewell
+		l.PingNow()
+	}
+}
+
+// leave forgets the active line, whose relay has stopped.
+func (v *Viewer) leave() {
+	if v.stats.Layer >= 0 {
+		v.stats.Failovers++
+	}
+	v.playout, v.offered = nil, 0
+	v.lines.Scout = false
+}
