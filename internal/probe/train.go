@@ -48,10 +48,30 @@ func (r Reading) Delivered() units.Bitrate {
 	return delayed
 }
 
+// Overload returns the share by which the train exceeded what got through.
+func (r Reading) Overload() float64 {
+	if r.Overflow == 0 {
+		return r.Slope
+	}
+	return float64(r.Sent)/float64(r.Delivered()) - 1
+}
+
+// IDs hands out one viewer's train IDs.
+type IDs struct{ last path.TrainID }
+
+// Next returns an ID that no recent train has had.
+func (i *IDs) Next() path.TrainID {
+	i.last = i.last%255 + 1
+	return i.last
+}
+
+// correlated returns how long jitter of that size holds its value: packets
+// closer together do not average it out.
+func correlated(noise time.Duration) time.Duration { return max(shortest, 4*noise) }
+
 const (
-	// correlated is how long jitter holds its value: packets closer together
-	// than this do not average it out.
-	correlated = 25 * time.Millisecond
+	// shortest is the least length of a train.
+	shortest = 25 * time.Millisecond
 	// resolution is the least noise to assume, from timers and report ticks.
 	resolution = 300 * time.Microsecond
 	// patience is how long after its end a train waits to be reported.
@@ -129,7 +149,7 @@ func (t *Train) Reading(g *path.Gauge) Reading {
 	slope, scatter := t.line.fit()
 	// A short train can fall inside one lump of jitter, and look smooth.
 	noise := max(scatter, 0.7*g.Noise.Seconds(), resolution.Seconds())
-	independent := min(t.line.n, max(3, float64(r.Length)/float64(correlated)))
+	independent := min(t.line.n, max(3, float64(r.Length)/float64(correlated(g.Noise))))
 	r.Slope, r.Error = slope, noise*math.Sqrt(12/independent)/r.Length.Seconds()
 	return r
 }
@@ -137,7 +157,7 @@ func (t *Train) Reading(g *path.Gauge) Reading {
 // LengthFor returns how long a train must be to find a slope to within
 // wanted, on a link with that noise.
 func LengthFor(wanted float64, noise time.Duration) time.Duration {
-	perRoot := noise.Seconds() * math.Sqrt(12*correlated.Seconds()) / wanted
+	perRoot := noise.Seconds() * math.Sqrt(12*correlated(noise).Seconds()) / wanted
 	return time.Duration(math.Cbrt(perRoot*perRoot) * float64(time.Second))
 }
 

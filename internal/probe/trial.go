@@ -128,9 +128,8 @@ func (t *Trial) Take(now units.Instant, samples []path.Sample, g *path.Gauge) {
 	}
 }
 
-// Advance judges a train that is done and starts the next. Each train takes
-// its ID from nextID.
-func (t *Trial) Advance(now units.Instant, c Conditions, random *rand.Rand, nextID func() path.TrainID) Verdict {
+// Advance judges a train that is done and starts the next.
+func (t *Trial) Advance(now units.Instant, c Conditions, random *rand.Rand, ids *IDs) Verdict {
 	if t.running && t.train.Done(now) {
 		t.running = false
 		r := t.train.Reading(c.Gauge)
@@ -151,7 +150,7 @@ func (t *Trial) Advance(now units.Instant, c Conditions, random *rand.Rand, next
 		}
 	}
 	if t.verdict.Answer == Pending && !t.running && c.Ready && now >= t.rest {
-		t.start(now, c, nextID())
+		t.start(now, c, ids.Next())
 	}
 	return t.verdict
 }
@@ -168,13 +167,13 @@ func (t *Trial) start(now units.Instant, c Conditions, id path.TrainID) {
 	t.running = true
 	t.trains++
 	switch {
-	case t.Contested && (t.Audit || goal <= reach(correlated)):
-		length := max(time.Duration(float64(c.Budget)/t.Tolerance), correlated)
-		t.stage, t.train = holding, NewTrain(now, id, goal, min(length, 3*correlated), c.Budget)
+	case t.Contested && (t.Audit || goal <= reach(shortest)):
+		length := max(time.Duration(float64(c.Budget)/t.Tolerance), shortest)
+		t.stage, t.train = holding, NewTrain(now, id, goal, min(length, 3*shortest), c.Budget)
 	case goal > reach(g.Lag) && !t.verdict.Saturated && (t.Deep || !t.Audit):
 		// Long enough that using up the budget stands four errors clear of the noise.
 		ratio := 4 * float64(g.Noise) / float64(c.Budget)
-		length := min(max(time.Duration(12*ratio*ratio*float64(correlated)), correlated), 300*time.Millisecond)
+		length := min(max(time.Duration(12*ratio*ratio*float64(correlated(g.Noise))), shortest), 300*time.Millisecond)
 		t.stage, t.train = scouting, NewTrain(now, id, min(goal, reach(min(length, g.Lag))), length, c.Budget)
 	case t.Deep:
 		t.stage, t.train = draining, NewTrain(now, id, goal, drainFor, c.Budget)
@@ -231,7 +230,7 @@ func (t *Trial) saturated(r Reading) {
 func (t *Trial) held(r Reading) {
 	t.holds++
 	if r.Overflow != 0 {
-		r.Slope, r.Error = float64(r.Sent)/float64(r.Delivered())-1, max(precision, t.train.overflow.error())
+		r.Slope, r.Error = r.Overload(), max(precision, t.train.overflow.error())
 	}
 	if math.IsInf(r.Error, 1) || r.Sent < t.Rate.Times(0.97) {
 		return

@@ -39,7 +39,7 @@ type prober struct {
 	purpose purpose
 	layer   media.Layer // that the trial is about
 	trial   probe.Trial
-	lastID  path.TrainID
+	ids     probe.IDs
 	quiet   units.Instant // no train starts before this
 	// passed is the highest layer proved by a climb that is still going on.
 	// Taking each in turn would be a change and a keyframe for nothing.
@@ -80,12 +80,7 @@ func (p *prober) interrupt(now units.Instant) {
 
 // restart drops the trial and the schedules: the link has changed.
 func (p *prober) restart(now units.Instant) {
-	*p = prober{lastID: p.lastID, climbs: schedule{now, soonest}, audits: schedule{now, soonest}}
-}
-
-func (p *prober) nextID() path.TrainID {
-	p.lastID = p.lastID%255 + 1
-	return p.lastID
+	*p = prober{ids: p.ids, climbs: schedule{now, soonest}, audits: schedule{now, soonest}}
 }
 
 // probe begins whichever trial is due, and acts on one that has ended.
@@ -95,7 +90,7 @@ func (s *Selector) probe(now units.Instant, v *View) {
 		if p.purpose == idle && !s.begin(now, v) {
 			return
 		}
-		verdict := p.trial.Advance(now, s.conditions(now, v), s.random, p.nextID)
+		verdict := p.trial.Advance(now, s.conditions(now, v), s.random, &p.ids)
 		if verdict.Answer == probe.Pending {
 			return
 		}
