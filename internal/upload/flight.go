@@ -33,8 +33,10 @@ type flight struct {
 	trustedFrom units.Instant
 	lastArrival time.Duration
 
-	floor, rtt units.Least // of one-way delay, on two clocks; of the round trip
+	delay      time.Duration // one way, on two clocks
+	floor, rtt units.Least
 	queue      time.Duration
+	bottleneck bottleneck
 	// bytes arrived in span, lately.
 	bytes, span float64
 }
@@ -52,6 +54,8 @@ type sample struct {
 	// queue is the least that any of its packets waited, so a burst that
 	// drained in time does not count.
 	queue time.Duration
+	// ceiling is the most that the uplink can be carrying.
+	ceiling units.Bitrate
 	// trusted is false from a break in the reports until what was sent in it is past.
 	trusted bool
 }
@@ -110,6 +114,7 @@ func (f *flight) read(now units.Instant, packet []byte) (s sample, ok bool) {
 			least, arrival = min(least, delay), max(arrival, a.At)
 		}
 		s.delivered += d.size
+		f.bottleneck.arrived(d, a.At)
 		newest, f.acked = d, n+1
 	}
 	if s.delivered == 0 {
@@ -119,9 +124,15 @@ func (f *flight) read(now units.Instant, packet []byte) (s sample, ok bool) {
 	if now.Sub(f.reportedAt) > reportGap {
 		f.trustedFrom = now
 	}
-	f.floor.Add(now, least, floorMemory)
+	// The floor is taken from a smoothed delay. Under jitter the very least is a
+	// freak, against which an idle link would always seem to have a queue.
+	if f.delay += (least - f.delay) / 4; !f.floor.Known() {
+		f.delay = least
+	}
+	f.floor.Add(now, f.delay, floorMemory)
 	f.rtt.Add(now, now.Sub(newest.at), rttMemory)
-	s.span, s.queue, s.trusted = arrival-f.lastArrival, least-f.floor.Value(), first.at >= f.trustedFrom
+	s.span, s.queue, s.trusted = arrival-f.lastArrival, max(0, least-f.floor.Value()), first.at >= f.trustedFrom
+	s.ceiling = f.bottleneck.ceiling()
 	if !whole || s.span < 0 || s.span > reportGap+rateMemory {
 		s.span, s.delivered, s.lost = 0, 0, 0
 	}

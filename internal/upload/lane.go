@@ -15,8 +15,6 @@ const (
 	// deadline's worth at 25 Mbps.
 	remembered = 1024
 	maxRepairs = 256
-	// repairSpacing keeps a flood of NACKs from becoming a flood of video.
-	repairSpacing = 12 * time.Millisecond
 )
 
 // lane is one layer's RTP stream.
@@ -94,9 +92,10 @@ func (l *lane) lookUp(seq uint16) *record {
 	return &l.history[seq%remembered]
 }
 
-func (l *lane) nack(now units.Instant, seq uint16) {
+// nack queues a repair, unless the last one of that packet left within spacing.
+func (l *lane) nack(now units.Instant, seq uint16, spacing time.Duration) {
 	r := l.lookUp(seq)
-	if r != nil && r.again != units.Never && now.Sub(r.again) >= repairSpacing && len(l.repairs) < maxRepairs {
+	if r != nil && r.again != units.Never && now.Sub(r.again) >= spacing && len(l.repairs) < maxRepairs {
 		r.again, l.repairs = units.Never, append(l.repairs, seq)
 	}
 }

@@ -18,6 +18,20 @@ const (
 	// outsize keyframe is not made late on an uplink that could have carried it.
 	hurryAfter = 60 * time.Millisecond
 
+	// But a queue is better kept here, where the base and repairs can pass it, so
+	// the pace stays near the bottleneck's. It stays above the video's rate, so
+	// that a bottleneck too narrow for it shows.
+	overBottleneck, overVideo = 1.05, 1.1
+	// A report that has lost this share met a queue too short for our bursts. The
+	// pace is then eased to its least, and comes back over easeFor.
+	overflow = 0.2
+	easeFor  = 30 * time.Second
+
+	// headStart is how much older a packet must be to go before one of the layer
+	// below. With no limit, the lower layers would keep passing a top keyframe on
+	// a tight uplink, and stretch it into a freeze.
+	headStart = 40 * time.Millisecond
+
 	// queueing is the delay from which the uplink is taken to be the limit.
 	queueing = 25 * time.Millisecond
 	// What may be in flight, beyond a round trip. The higher layers stop well
@@ -33,11 +47,13 @@ const (
 
 // pacer decides when a publisher's packets leave.
 type pacer struct {
-	at     units.Instant
-	budget units.Bytes // for video; negative is a debt
-	filler units.Bytes // what a probe still wants sent
-	held   media.LayerSet
-	sentAt units.Instant
+	at      units.Instant
+	budget  units.Bytes // for video; negative is a debt
+	filler  units.Bytes // what a probe still wants sent
+	capture media.Timestamp
+	held    media.LayerSet
+	sentAt  units.Instant
+	eased   units.Instant
 }
 
 // publish is Advance for a publisher's active session.
@@ -54,56 +70,85 @@ func (s *Sender) publish(now units.Instant) units.Instant {
 	next := s.tell(now, ladder)
 
 	probing := uplink.probeRate(now)
-	pace := max(paceFactor*needs[uplink.carried].mean, leastPace, probing.Times(1.25))
+	pace := s.pace(now, max(needs[uplink.carried].mean, probing))
 	rate := pace
 	if s.flight.queue > queueing {
-		rate = min(pace, s.flight.deliveryRate())
+		rate = min(rate, s.flight.deliveryRate())
 	}
-	pace = pace.Times(1 + float64(s.backlog(now))/float64(hurryAfter))
-	elapsed := min(now.Sub(p.at), time.Second)
-	p.at, p.held = now, 0
-	p.budget = min(p.budget+pace.In(elapsed), pace.In(burst))
-	p.filler = min(max(p.filler+probing.In(elapsed), -probing.In(probeDebt)), probing.In(2*burst)+wire.MaxPayload)
+	p.refill(now, pace, probing, s.source.newest)
 
-	window := func(allowance time.Duration) units.Bytes {
-		return max(rate.In(s.flight.roundTrip()+allowance), leastWindow)
+	l := s.choose(now, rate)
+	for ; l != nil && p.budget > 0; l = s.choose(now, rate) {
+		p.spend(now, s.sendNext(now, l))
 	}
-	for i := range s.lanes {
-		l, limit := &s.lanes[i], window(higherAllowance)
-		if l.layer == media.Base {
-			limit = window(baseAllowance)
-		}
-		for p.budget > 0 && s.flight.inFlight() < limit && p.spend(now, s.sendNext(now, l)) {
-		}
-		if waiting := l.peek(now) != nil || len(l.repairs) > 0; s.flight.inFlight() >= limit {
-			p.held = p.held.With(l.layer)
-		} else if waiting {
-			next = min(next, now.Add(max(burst, pace.TimeFor(-p.budget))))
-		}
+	if l != nil {
+		return min(next, p.resumes(now, pace))
 	}
 
-	switch {
-	case p.held != 0:
+	if p.held != 0 {
 		if now.Sub(p.sentAt) >= nudgeEvery {
 			p.spend(now, s.sendPadding(now, 0))
 		}
-		next = min(next, p.sentAt.Add(nudgeEvery))
-	case probing > 0:
-		for p.filler > 0 {
-			p.spend(now, s.sendPadding(now, wire.MaxPayload))
-		}
-		next = min(next, now.Add(max(burst, probing.TimeFor(-p.filler))))
+		return min(next, p.sentAt.Add(nudgeEvery))
+	}
+	for p.budget > 0 && p.filler > 0 {
+		p.spend(now, s.sendPadding(now, int(min(p.filler, wire.MaxPayload))))
+	}
+	if p.filler > 0 {
+		next = min(next, p.resumes(now, pace))
 	}
 	return next
 }
 
-// spend counts a packet against the pace, and reports whether there was one.
-func (p *pacer) spend(now units.Instant, size units.Bytes) bool {
-	if size == 0 {
-		return false
+// choose returns the lane to send from, or nil, and notes which are held back by
+// what is in flight. Repairs go first, and then the oldest packet, with a head
+// start for the lower layers.
+func (s *Sender) choose(now units.Instant, rate units.Bitrate) (chosen *lane) {
+	earliest := units.Never
+	s.pacer.held = 0
+	for i := range s.lanes {
+		l, allowance := &s.lanes[i], higherAllowance
+		if l.layer == media.Base {
+			allowance = baseAllowance
+		}
+		p := l.peek(now)
+		switch {
+		case s.flight.inFlight() >= max(rate.In(s.flight.roundTrip()+allowance), leastWindow):
+			s.pacer.held = s.pacer.held.With(l.layer)
+		case len(l.repairs) > 0 && earliest > 0:
+			chosen, earliest = l, 0
+		case p != nil && p.Captured.Add(time.Duration(i)*headStart) < earliest:
+			chosen, earliest = l, p.Captured.Add(time.Duration(i)*headStart)
+		}
 	}
+	return chosen
+}
+
+// refill gives the pacer what has accrued. A probe's padding comes due with each
+// capture and leaves right behind it, just as the missing layer would. So if a
+// queue or a policer's bucket runs out, it is padding that is lost.
+func (p *pacer) refill(now units.Instant, pace, probing units.Bitrate, capture media.Timestamp) {
+	p.budget = min(p.budget+pace.In(min(now.Sub(p.at), time.Second)), max(pace.In(burst), wire.MaxPayload))
+	if capture != p.capture || probing == 0 {
+		due := probing.In(min(capture.Sub(p.capture).Abs(), time.Second))
+		p.filler = min(max(p.filler, -probing.In(probeDebt)), due) + due
+	}
+	p.at, p.capture = now, capture
+}
+
+func (p *pacer) resumes(now units.Instant, pace units.Bitrate) units.Instant {
+	return now.Add(max(burst, pace.TimeFor(-p.budget)))
+}
+
+func (s *Sender) pace(now units.Instant, video units.Bitrate) units.Bitrate {
+	pace := max(paceFactor*video, leastPace).Times(1 + float64(s.backlog(now))/float64(hurryAfter))
+	pace = min(pace, s.flight.bottleneck.ceiling().Times(overBottleneck))
+	least := max(video.Times(overVideo), 100*units.Kbps)
+	return least + max(pace-least, 0).Times(min(1, float64(now.Sub(s.pacer.eased))/float64(easeFor)))
+}
+
+func (p *pacer) spend(now units.Instant, size units.Bytes) {
 	p.budget, p.filler, p.sentAt = p.budget-size, p.filler-size, now
-	return true
 }
 
 // backlog returns how long the oldest unsent packet has been waiting.
@@ -118,6 +163,9 @@ func (s *Sender) backlog(now units.Instant) (longest time.Duration) {
 
 func (s *Sender) receiveReport(now units.Instant, packet []byte) {
 	if sample, ok := s.flight.read(now, packet); ok {
+		if sample.trusted && sample.lost > 2*wire.MaxPayload && float64(sample.lost) > overflow*float64(sample.lost+sample.delivered) {
+			s.pacer.eased = now
+		}
 		if s.source.uplink.observe(now, sample, s.backlog(now), needsOf(s.camera.Ladder(now))) {
 			s.flight.trustedFrom = now // what is in flight was sent for more layers
 		}

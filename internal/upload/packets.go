@@ -1,11 +1,24 @@
 package upload
 
 import (
+	"time"
+
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/internal/wire"
 )
+
+// repairSpacing returns the least time between two repairs of one packet. The
+// far end asks again before the first can have arrived, in case it is lost too.
+// That is cheap insurance against random loss, but feeds congestion.
+func (s *Sender) repairSpacing() time.Duration {
+	const least = 12 * time.Millisecond
+	if s.source != nil && (s.source.uplink.loss > harmfulLoss || s.flight.queue > harmfulDelay/2) {
+		return least + s.flight.roundTrip() + s.flight.queue
+	}
+	return least
+}
 
 // sendNext sends a lane's next packet, repairs first, and returns its size on
 // the wire, or zero if the lane has nothing to send.

@@ -34,6 +34,8 @@ const (
 	// A probe stops when the queue rises by probeRise plus the usual unevenness.
 	probeRise, mostUneven = 25 * time.Millisecond, 50 * time.Millisecond
 	probeLoss             = 0.05
+	// A probe that the bottleneck rules out is put off, but not for ever.
+	hopelessFor = time.Minute
 	// The wait between probes doubles each time a restored layer is shed again
 	// within proven, which is what stops flicker on an uplink that comes and goes.
 	probeWait, maxProbeWait = 3 * time.Second, 2 * time.Minute
@@ -91,12 +93,20 @@ func (u *uplink) observe(now units.Instant, s sample, backlog time.Duration, n n
 	u.queue += (s.queue - u.queue) / 16
 	u.uneven += ((s.queue - u.queue).Abs() - u.uneven) / 16
 	if u.carried < media.MaxLayers && now >= u.probeAt && backlog < harmfulDelay {
-		u.probe = probe{
-			started: now, from: max(n[u.carried].mean, 100*units.Kbps), goal: n[u.carried+1].mean.Times(probeMargin),
-			queue: u.queue + probeRise + min(2*u.uneven, mostUneven), loss: u.loss + probeLoss,
-		}
+		u.startProbe(now, s.ceiling, n)
 	}
 	return false
+}
+
+func (u *uplink) startProbe(now units.Instant, ceiling units.Bitrate, n needs) {
+	next := n[u.carried+1].mean
+	if ceiling < next && now.Sub(u.probeAt) < hopelessFor {
+		return
+	}
+	u.probe = probe{
+		started: now, from: max(n[u.carried].mean, 100*units.Kbps), goal: next.Times(probeMargin),
+		queue: u.queue + probeRise + min(2*u.uneven, mostUneven), loss: u.loss + probeLoss,
+	}
 }
 
 // fallsShort returns the uplink's capacity, if it is too little for need.

@@ -106,7 +106,7 @@ func (s *Sender) Receive(now units.Instant, datagram []byte) {
 			s.receiveReport(now, packet)
 		case kind == wire.KindNACK && l != nil:
 			for seq := range wire.NACKed(packet) {
-				l.nack(now, seq)
+				l.nack(now, seq, s.repairSpacing())
 			}
 		case (kind == wire.KindPLI || kind == wire.KindFIR) && l != nil:
 			l.asked = true
