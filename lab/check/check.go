@@ -36,7 +36,7 @@ type Result struct {
 }
 
 // Broken returns the promises that did not hold.
-func (f *Figures) Broken() (broken []Promise) {
+func (f Figures) Broken() (broken []Promise) {
 	for p := range Promises {
 		if f.Promises[p.String()].Violations > 0 {
 			broken = append(broken, p)
@@ -46,7 +46,7 @@ func (f *Figures) Broken() (broken []Promise) {
 }
 
 // Held reports whether every promise held.
-func (f *Figures) Held() bool { return len(f.Broken()) == 0 }
+func (f Figures) Held() bool { return len(f.Broken()) == 0 }
 
 // Checker is a record.Sink that judges what it is given. Events must name
 // cameras, viewers and layers that the scenario has.
