@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/steadycast/steadycast/lab/baseline"
 	"github.com/steadycast/steadycast/lab/drill"
 	"github.com/steadycast/steadycast/lab/record"
 	"github.com/steadycast/steadycast/lab/report"
@@ -15,11 +16,13 @@ import (
 )
 
 type drillCommand struct {
-	File   string  `arg:"" help:"The scenario."`
-	Seed   *uint64 `placeholder:"N" help:"In place of the file's."`
-	Out    string  `placeholder:"DIR" help:"Where to write report.html, report.json and the relays' logs."`
-	Record bool    `help:"Also keep the record there."`
-	Traces string  `placeholder:"DIR" help:"Where the scenario's traces are."`
+	File   string   `arg:"" help:"The scenario."`
+	Seed   *uint64  `placeholder:"N" help:"In place of the file's."`
+	Out    string   `placeholder:"DIR" help:"Where to write report.html, report.json and the relays' logs."`
+	Record bool     `help:"Also keep the record there."`
+	Traces string   `placeholder:"DIR" help:"Where the scenario's traces are."`
+	Only   []string `placeholder:"GROUP" help:"Leave out the viewers of all other groups."`
+	Policy string   `enum:"steadycast,plain-gcc,base-only" default:"steadycast" help:"What chooses layers: steadycast, or the baseline plain-gcc or base-only."`
 
 	Relays []string   `group:"Relays that are already up" placeholder:"URL" help:"Use these, and start none. Faults are then yours to inflict."`
 	Token  string     `group:"Relays that are already up" env:"STEADYCAST_TOKEN" help:"One that may watch and publish every camera."`
@@ -28,7 +31,16 @@ type drillCommand struct {
 }
 
 func (c *drillCommand) Run(ctx context.Context) error {
+	switch {
+	case (c.Record || c.Part.Count > 1) && c.Out == "":
+		return badInput(errors.New("a record needs --out DIR to be written to"))
+	case c.Policy != "steadycast" && c.Relays != nil:
+		return badInput(errors.New("--policy needs relays that the drill starts; leave out one of --policy and --relays"))
+	}
 	s, err := scenario.Load(c.File, scenario.Options{Seed: c.Seed, Traces: c.Traces})
+	if err == nil && c.Only != nil {
+		s, err = s.Only(c.Only)
+	}
 	if err != nil {
 		return badInput(err)
 	}
@@ -37,7 +49,7 @@ func (c *drillCommand) Run(ctx context.Context) error {
 		return err
 	}
 	options := drill.Options{
-		Command: []string{self, "drill-relay"}, Logs: c.Out, Progress: os.Stderr,
+		Command: []string{self, "drill-relay", c.Policy}, Logs: c.Out, Progress: os.Stderr,
 		Relays: c.Relays, Token: c.Token, Part: c.Part, Start: c.Start,
 	}
 	if err := options.Check(s); err != nil {
@@ -46,7 +58,7 @@ func (c *drillCommand) Run(ctx context.Context) error {
 	if c.Part.Count > 1 {
 		return c.runPart(ctx, s, options)
 	}
-	judge, err := report.Begin(s, report.Options{Dir: c.Out, Record: c.Record, Title: "drill"})
+	judge, err := report.Begin(s, report.Options{Dir: c.Out, Record: c.Record, Title: "drill, " + c.Policy})
 	if err != nil {
 		return badInput(err)
 	}
@@ -65,9 +77,6 @@ func (c *drillCommand) Run(ctx context.Context) error {
 
 // runPart only records: one part of a run cannot be judged without the rest.
 func (c *drillCommand) runPart(ctx context.Context, s *scenario.Scenario, options drill.Options) error {
-	if c.Out == "" {
-		return badInput(errors.New("a part's record needs a place; give --out"))
-	}
 	if err := os.MkdirAll(c.Out, 0o777); err != nil {
 		return badInput(err)
 	}
@@ -85,8 +94,14 @@ func (c *drillCommand) runPart(ctx context.Context, s *scenario.Scenario, option
 }
 
 // drillRelayCommand is how a drill starts its relays.
-type drillRelayCommand struct{}
+type drillRelayCommand struct {
+	Policy string `arg:""`
+}
 
 func (c *drillRelayCommand) Run(ctx context.Context) error {
-	return drill.ServeRelay(ctx, nil, os.Stdin, os.Stdout)
+	policy, err := baseline.Named(c.Policy)
+	if err != nil {
+		return badInput(err)
+	}
+	return drill.ServeRelay(ctx, policy, os.Stdin, os.Stdout)
 }

@@ -37,8 +37,7 @@ func (d *drill) startRelays(ctx context.Context) error {
 		return nil
 	}
 	for i := range d.scenario.Relays {
-		// Cameras are placed by hashing these names, so they must not be ports.
-		d.addRelay(i, fmt.Sprintf("http://relay-%d.example", i))
+		d.addRelay(i, scenario.RelayURL(i))
 	}
 	d.nats = new(nats)
 	if err := d.nats.up(); err != nil {

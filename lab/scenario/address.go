@@ -1,6 +1,9 @@
 package scenario
 
-import "net/netip"
+import (
+	"fmt"
+	"net/netip"
+)
 
 // addresses hands out public addresses from 100.64.0.0/10, which belongs to
 // nobody on the Internet.
@@ -29,3 +32,7 @@ func (a *addresses) next(nat string) netip.AddrPort {
 	}
 	return next
 }
+
+// RelayURL names a scenario's relay. Cameras are placed by hashing the name, so
+// with one name they are placed alike in the simulator and in a drill.
+func RelayURL(i int) string { return fmt.Sprintf("http://relay-%d.example", i) }

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"time"
@@ -30,7 +29,7 @@ func (m *sim) addRelay(i int) {
 	r := &relay{host: m.newHost(m.world.Island(relayStage), scenario.Cluster, i, clock)}
 	r.address = netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, byte(i >> 8), byte(i)}), 8189)
 	r.reader = r.Timer(r.read)
-	address := session.Address(fmt.Sprintf("https://relay-%d.example", i))
+	address := session.Address(scenario.RelayURL(i))
 	m.relays, m.addresses, m.byAddress[address] = append(m.relays, r), append(m.addresses, address), r
 	r.After(-r.Now(), r.observe)
 }
