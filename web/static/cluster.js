@@ -1,0 +1,117 @@
+// The operator's page: the JSON API, in tables.
+
+import { api, byId, el, formatRate, learnRelays, poll, refill } from './page.js';
+import { LAYER_NAMES } from './player/words.js';
+import { linkPlots } from './plots.js';
+
+const MAX_ROWS = 200;
+
+const drawPlots = linkPlots(byId('plots'), 120_000);
+let chosen; // the viewer whose plots are shown
+
+const sum = (numbers) => numbers.reduce((a, b) => a + b, 0);
+const percent = (share) => `${+(100 * share).toFixed(1)}%`;
+const host = (address) => address.replace(/^https?:\/\//, '');
+const tinted = (className, text) => el('span', { className }, text);
+const layerName = (layer) => el('span', { style: `color: var(--layer-${layer}, var(--bad))` }, LAYER_NAMES[layer] ?? 'Stopped');
+
+/** A bar of `[share, colour]` parts, followed by words. */
+function bar(parts, words) {
+  const pieces = parts.map(([share, colour]) => el('i', { style: `width: ${percent(share || 0)}; background: var(--${colour})` }));
+  return el('span', {}, el('span', { className: 'bar' }, ...pieces), words);
+}
+
+const loadBar = (share, words) => bar([[share, share > 0.85 ? 'bad' : 'accent']], words);
+const layerBar = (counts) => bar(counts.map((count, layer) => [count / sum(counts), `layer-${layer}`]), counts.join(' / '));
+
+function table(id, items, whenEmpty, columns) {
+  if (!items?.length) return refill(byId(id), [el('p', { className: 'faint' }, whenEmpty)]);
+  const head = el('tr', {}, ...Object.keys(columns).map((title) => el('th', {}, title)));
+  const rows = items.slice(0, MAX_ROWS).map((item) => el('tr', {}, ...Object.values(columns).map((cell) => el('td', {}, cell(item)))));
+  const more = items.length > MAX_ROWS ? [el('p', { className: 'faint' }, `and ${items.length - MAX_ROWS} more`)] : [];
+  refill(byId(id), [el('table', {}, head, ...rows), ...more]);
+}
+
+function health(relay) {
+  if (relay.error) return el('span', { className: 'bad', title: relay.error }, '● No answer');
+  if (relay.draining) return tinted('fair', '● Draining');
+  if (relay.isolated) return tinted('fair', '● Cut off');
+  return relay.ready ? tinted('good', '● Ready') : tinted('fair', '● Starting');
+}
+
+function showCluster({ relays, cameras, uplinks }) {
+  const onLayer = LAYER_NAMES.map((_, layer) => sum((cameras ?? []).map(({ viewers }) => viewers[layer])));
+  const figures = {
+    'Relays ready': `${relays.filter(({ ready }) => ready).length} of ${relays.length}`,
+    Cameras: cameras?.length ?? 0,
+    Viewers: sum(relays.map(({ viewers }) => viewers)),
+    ...Object.fromEntries(LAYER_NAMES.map((name, layer) => [`On ${name}`, onLayer[layer]])),
+  };
+  refill(byId('figures'), Object.entries(figures).map(([title, value]) => el('div', {}, el('h2', {}, title), el('b', {}, value))));
+
+  table('relays', relays, 'None.', {
+    Relay: (r) => host(r.address),
+    State: health,
+    Viewers: (r) => (r.error ? '' : loadBar(r.viewers / r.capacity, `${r.viewers} of ${r.capacity}`)),
+    Standbys: (r) => (r.error ? '' : r.standbys),
+    Cameras: (r) => (r.error ? '' : r.cameras),
+    Busy: (r) => (r.error ? '' : loadBar(r.busy, percent(r.busy))),
+    Lag: (r) => (r.error ? '' : `${Math.round(r.lag_ms)} ms`),
+  });
+  table('cameras', cameras?.toSorted((a, b) => sum(b.viewers) - sum(a.viewers)), 'No camera is publishing.', {
+    Camera: (c) => c.name,
+    Relay: (c) => host(c.relay) + (c.copies?.length ? ` +${c.copies.length}` : ''),
+    'Layers, kbps': (c) => c.ladder.map(({ live, rate }) => (live ? Math.round(rate / 1e3) : '–')).join(' / '),
+    'Viewers on each': (c) => layerBar(c.viewers),
+  });
+  table('uplinks', uplinks, 'No two viewers come from one address.', {
+    Address: (u) => u.address,
+    'Viewers on each layer': (u) => layerBar(u.viewers),
+    Bottleneck: (u) => (u.shared ? tinted('fair', 'Shared, and rationed') : tinted('faint', 'None found')),
+  });
+}
+
+const nameOf = (viewer) => viewer.name || viewer.remote;
+
+function showViewers({ viewers }) {
+  const isChosen = (v) => v.relay === chosen?.relay && v.session === chosen?.session;
+  const choose = async (viewer) => {
+    chosen = viewer;
+    showViewers({ viewers });
+    await showChosen();
+    byId('viewer').scrollIntoView({ block: 'nearest', behavior: 'smooth' });
+  };
+  table('viewers', viewers, 'No viewers.', {
+    Viewer: (v) => el('button', { 'data-key': `${v.relay} ${v.session}`, 'aria-pressed': isChosen(v), onclick: () => choose(v) }, nameOf(v)),
+    Camera: (v) => v.camera,
+    Relay: (v) => host(v.relay),
+    Layer: (v) => layerName(v.layer),
+    Why: (v) => v.reason,
+    Stopped: (v) => tinted(v.stopped > 0.01 ? 'bad' : '', percent(v.stopped)),
+    Changes: (v) => v.changes,
+    Capacity: (v) => formatRate(v.capacity),
+    'Round trip': (v) => `${Math.round(v.rtt_ms)} ms`,
+    Loss: (v) => percent(v.loss),
+  });
+}
+
+async function showChosen() {
+  if (!chosen) return;
+  byId('viewer').hidden = false;
+  byId('who').textContent = `${nameOf(chosen)} watching ${chosen.camera}: the last two minutes`;
+  try {
+    const viewer = await api(`/api/viewer?${new URLSearchParams({ relay: chosen.relay, session: chosen.session })}`);
+    byId('why').replaceChildren(layerName(viewer.layer), `: ${viewer.reason}.`);
+    drawPlots(viewer.history ?? [], viewer.history?.at(-1)?.at);
+  } catch (error) {
+    byId('why').textContent = error.message;
+  }
+}
+
+poll(2000, async () => {
+  const filter = new URLSearchParams({ name: byId('name').value, camera: byId('camera').value, limit: 50 });
+  const [cluster, viewers] = await Promise.all([api('/api/cluster'), api(`/api/viewers?${filter}`), showChosen()]);
+  learnRelays(cluster.relays.map(({ address }) => address));
+  showCluster(cluster);
+  showViewers(viewers);
+});

@@ -1,0 +1,81 @@
+// The inspector's page: a list of cameras, and a wall of their pictures.
+
+import './player.js';
+import { api, byId, el, learnRelays, poll, refill, settings, token } from './page.js';
+
+const MAX_LISTED = 200;
+
+let cameras = []; // [{name, relays}]
+let focused = settings.get('camera');
+const kept = new Set(settings.getAll('wall')); // on the wall even when not focused
+const players = new Map();
+
+const listed = () => cameras.filter(({ name }) => name.toLowerCase().includes(byId('filter').value.toLowerCase()));
+
+function focus(name) {
+  focused = name;
+  render();
+}
+
+function toggleKept(name) {
+  if (!kept.delete(name)) kept.add(name);
+  render();
+}
+
+function step(by) {
+  const names = listed().map(({ name }) => name);
+  if (names.length) focus(names.at((names.indexOf(focused) + by) % names.length));
+}
+
+function render() {
+  refill(byId('cameras'), listed().slice(0, MAX_LISTED).map(listItem));
+  renderWall();
+  // The address brings the same wall back.
+  const address = new URLSearchParams([['camera', focused], ...[...kept].map((name) => ['wall', name]), ['token', token]].filter(([, value]) => value));
+  history.replaceState(null, '', `${location.pathname}#${address}`);
+}
+
+function listItem({ name }) {
+  const label = `Keep ${name} on the wall`;
+  return el('li', {},
+    el('button', { 'data-key': name, 'aria-pressed': name === focused, onclick: () => focus(name) }, name),
+    el('button', { 'data-key': label, 'aria-pressed': kept.has(name), 'aria-label': label, title: label, onclick: () => toggleKept(name) },
+      kept.has(name) ? '✓' : '+'));
+}
+
+// The other pictures are held to the base layer, so the focused one gets all
+// the room that is left, and the feeds do not compete for it.
+function renderWall() {
+  for (const [name, player] of players) {
+    if (name === focused || kept.has(name)) continue;
+    player.remove();
+    players.delete(name);
+  }
+  for (const { name, relays } of cameras) {
+    if (players.has(name) || (name !== focused && !kept.has(name))) continue;
+    const player = el('steadycast-player', { camera: name, relays: relays.join(' '), token, onclick: () => focus(name) });
+    players.set(name, byId('wall').appendChild(player));
+  }
+  for (const [name, player] of players) {
+    player.classList.toggle('focused', name === focused);
+    player.toggleAttribute('thumbnail', name !== focused);
+  }
+}
+
+byId('filter').oninput = render;
+
+addEventListener('keydown', (event) => {
+  if (event.defaultPrevented || event.ctrlKey || event.metaKey || event.altKey) return;
+  if (event.composedPath()[0].matches?.('input, select')) return;
+  const action = { ArrowLeft: () => step(-1), ArrowRight: () => step(1), w: () => focused && toggleKept(focused) }[event.key];
+  if (action) action();
+  else players.get(focused)?.press(event.key);
+});
+
+poll(5000, async () => {
+  cameras = (await api('/api/cameras')).cameras ?? [];
+  learnRelays(cameras.flatMap(({ relays }) => relays));
+  focus(focused ?? cameras[0]?.name);
+  if (!cameras.length) throw new Error('No camera that you may watch is sending video. It will appear here when one does.');
+  if (!players.has(focused)) throw new Error(`${focused} is not sending video. It will appear here when it does.`);
+});

@@ -1,0 +1,83 @@
+// What the pages share: making elements, and asking the relays.
+
+/** Makes an element. A property with a dash in its name is an attribute. */
+export function el(tag, properties = {}, ...children) {
+  const element = document.createElement(tag);
+  for (const [name, value] of Object.entries(properties)) {
+    if (name.includes('-')) element.setAttribute(name, value);
+    else element[name] = value;
+  }
+  element.append(...children);
+  return element;
+}
+
+export const byId = (id) => document.getElementById(id);
+
+/** Replaces an element's children, and keeps the keyboard on the one with the same data-key. */
+export function refill(parent, children) {
+  // Replacing a button between its press and release would lose the click.
+  if (parent.querySelector('button:active')) return;
+  const key = parent.contains(document.activeElement) && document.activeElement.dataset.key;
+  parent.replaceChildren(...children);
+  if (key) parent.querySelector(`[data-key="${CSS.escape(key)}"]`)?.focus({ preventScroll: true });
+}
+
+export function formatRate(bitsPerSecond) {
+  if (!bitsPerSecond) return '–';
+  return bitsPerSecond < 1e6 ? `${Math.round(bitsPerSecond / 1e3)} kbps` : `${+(bitsPerSecond / 1e6).toFixed(2)} Mbps`;
+}
+
+/** The page's settings, from after the # of its address, which no server sees, or else after the ?. */
+export const settings = new URLSearchParams(`${location.hash.slice(1)}&${location.search.slice(1)}`);
+
+export const token = settings.get('token') ?? '';
+
+/** The relays to ask, starting with the one that served the page. Any can answer for all. */
+const relays = [new URL('.', location).href.replace(/\/$/, '')];
+
+export function learnRelays(addresses) {
+  relays.push(...new Set(addresses.filter((address) => !relays.includes(address))));
+}
+
+/** Gets JSON from the API. A relay that gives no answer goes to the back of the line. */
+export async function api(path) {
+  const relay = relays[0];
+  const headers = token ? { Authorization: `Bearer ${token}` } : {};
+  let response, body;
+  try {
+    response = await fetch(relay + path, { headers, signal: AbortSignal.timeout(4000) });
+    body = await response.json();
+  } catch {
+    if (relays[0] === relay) relays.push(relays.shift());
+    throw new Error(`No answer from ${relay}. Still trying.`);
+  }
+  if (!response.ok) throw Object.assign(new Error(body.error), { status: response.status });
+  return body;
+}
+
+/** Calls refresh for ever, and shows in #notice what it throws. It stops for a bad token. */
+export async function poll(interval, refresh) {
+  const notice = byId('notice');
+  for (;;) {
+    try {
+      await refresh();
+      notice.hidden = true;
+    } catch (error) {
+      notice.hidden = false;
+      notice.textContent = error.message.replace(/^./, (first) => first.toUpperCase());
+      if (error.status === 401 || error.status === 403) return notice.append(tokenForm());
+    }
+    await new Promise((resolve) => setTimeout(resolve, interval));
+  }
+}
+
+function tokenForm() {
+  const input = el('input', { type: 'password', placeholder: 'Paste your token', required: true, 'aria-label': 'Token' });
+  const onsubmit = (event) => {
+    event.preventDefault();
+    settings.set('token', input.value.trim());
+    history.replaceState(null, '', `${location.pathname}#${settings}`);
+    location.reload();
+  };
+  return el('form', { onsubmit }, input, el('button', {}, 'Sign in'));
+}

@@ -1,0 +1,62 @@
+import { Clock, between } from './clock.js';
+
+/** The greatest age, from capture, at which a frame may be shown. */
+export const DEADLINE = 400;
+
+// From the gate to the screen: decoding, and the wait for a refresh.
+const TO_SCREEN = 40;
+// The browser repeats a keyframe request by itself, but not once any keyframe
+// has come, and that one may have been late.
+const ASK_AGAIN = 300;
+const MAX_HELD = 32;
+
+/**
+ * Stands before the decoder. It drops a frame that would be shown late, and all
+ * that follow until a keyframe.
+ *
+ * Frames come as they become whole, so one that needed repair comes after its
+ * successors. The browser puts them back in order behind the gate.
+ */
+export class Gate {
+  clock = new Clock();
+  #keyframe; // the newest passed, as a timestamp
+  #broken = true; // a frame since that one was dropped
+  #held = [];
+  #asked = -Infinity;
+
+  /**
+   * Judges a frame, `{timestamp, key}`. Returns the frames to decode, in order
+   * of arrival, whether this one was late, and whether to ask for a keyframe.
+   */
+  admit(now, frame) {
+    const fresh = (f) => this.clock.age(now, f.timestamp) <= DEADLINE - TO_SCREEN;
+    const late = !fresh(frame);
+    let pass = [];
+    if (this.#superseded(frame)) {
+      return { pass, late, ask: false };
+    } else if (late) {
+      this.#broken = true;
+    } else if (frame.key) {
+      pass = [...this.#held.filter((f) => between(frame.timestamp, f.timestamp) > 0), frame];
+      this.#keyframe = frame.timestamp;
+      this.#broken = false;
+      this.#held = [];
+    } else if (this.#broken) {
+      // Its keyframe may be just behind it, under repair.
+      this.#held = [...this.#held.filter(fresh).slice(1 - MAX_HELD), frame];
+    } else {
+      pass = [frame];
+    }
+    // While frames are late a keyframe would be too, and only add to the queue.
+    const ask = this.#broken && !late && now - this.#asked >= ASK_AGAIN;
+    if (ask) this.#asked = now;
+    return { pass, late, ask };
+  }
+
+  // A straggler from before the newest keyframe is of no use, and does no harm.
+  // One from much further back is on a new timeline: its camera has restarted.
+  #superseded(frame) {
+    const behind = between(frame.timestamp, this.#keyframe);
+    return this.#keyframe !== undefined && behind >= 0 && behind < 10 * DEADLINE;
+  }
+}
