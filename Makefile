@@ -1,5 +1,35 @@
-.PHONY: test
+# make test is all that CI runs. Each of its parts can be run alone.
+.PHONY: test tools lint test-units test-player test-sim test-real-time
 
-test:
+# These packages run on the real clock, so they run one at a time, and not
+# beside anything that would starve them.
+REAL_TIME := ./client/... ./cmd/... ./internal/server/... ./internal/transport/... ./lab/link/... ./lab/drill/... ./web/...
+# Whole scenarios in virtual time take ten times as long under the race
+# detector, so it sees only the short ones.
+SIM := ./lab/sim/...
+UNITS = $(filter-out $(shell go list $(REAL_TIME) $(SIM)),$(shell go list ./...))
+
+.NOTPARALLEL:
+test: tools lint test-units test-player test-sim test-real-time
+
+tools:
+	@scripts/install-tools
+
+lint:
+	@test -z "$$(gofmt -l .)" || { echo "Run gofmt -w on:"; gofmt -l .; exit 1; }
 	go vet ./...
-	go test -race ./...
+	GOOS=darwin go vet ./...
+	go tool staticcheck ./...
+
+test-units:
+	go test -race $(UNITS)
+
+test-player:
+	node --test web/test/*.test.js
+
+test-sim:
+	go test -race -short -timeout 30m $(SIM)
+	go test -timeout 60m $(SIM)
+
+test-real-time:
+	go test -race -count 1 -p 1 -timeout 20m $(REAL_TIME)

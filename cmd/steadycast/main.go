@@ -14,6 +14,7 @@ import (
 
 // commands has a field for each subcommand, which lives in a file of its name.
 type commands struct {
+	Demo       demoCommand       `cmd:"" help:"Start relays and cameras on this machine, with a page to watch and break them from."`
 	Link       linkCommand       `cmd:"" help:"Put an emulated network link in front of any WHIP or WHEP client."`
 	Relay      relayCommand      `cmd:"" envprefix:"STEADYCAST_" help:"Run a relay."`
 	Watch      watchCommand      `cmd:"" help:"Watch a camera: print its figures, and save its video."`

@@ -1,0 +1,80 @@
+package demo
+
+import (
+	"embed"
+	"encoding/json"
+	"net/http"
+	"strconv"
+
+	"github.com/steadycast/steadycast/web"
+)
+
+//go:embed page
+var page embed.FS
+
+// state is what the page polls for. It comes straight from the demo, so the
+// page works while the network is down and the relays are dead.
+type state struct {
+	Network setting       `json:"network"`
+	Relays  []relayState  `json:"relays"`
+	Cameras []cameraState `json:"cameras"`
+}
+
+type relayState struct {
+	URL       string    `json:"url"`
+	Door      string    `json:"door"`
+	Condition condition `json:"condition"`
+}
+
+type cameraState struct {
+	Name    string `json:"name"`
+	Relay   string `json:"relay"`
+	Standby string `json:"standby"`
+}
+
+func (d *demo) handler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /static/", web.Handler())
+	mux.Handle("GET /page/", http.FileServerFS(page))
+	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) { http.ServeFileFS(w, r, page, "page/demo.html") })
+	mux.HandleFunc("GET /state", d.serveState)
+	mux.HandleFunc("PUT /network", d.chooseNetwork)
+	mux.HandleFunc("POST /relays/{index}/kill", d.inflict(killed))
+	mux.HandleFunc("POST /relays/{index}/pause", d.inflict(paused))
+	return http.NewCrossOriginProtection().Handler(mux)
+}
+
+func (d *demo) serveState(w http.ResponseWriter, _ *http.Request) {
+	s := state{Network: d.network.current()}
+	for i, r := range d.relays {
+		s.Relays = append(s.Relays, relayState{r.url, d.doors[i], r.condition.Load().(condition)})
+	}
+	for i, camera := range d.cameras {
+		stats := camera.Stats()
+		s.Cameras = append(s.Cameras, cameraState{cameraNames[i], stats.Relay, stats.Standby})
+	}
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(s) // it fails only if the page has gone
+}
+
+func (d *demo) chooseNetwork(w http.ResponseWriter, r *http.Request) {
+	var s setting
+	err := json.NewDecoder(http.MaxBytesReader(w, r.Body, 1024)).Decode(&s)
+	if err == nil {
+		err = d.network.choose(s)
+	}
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+	}
+}
+
+func (d *demo) inflict(fault condition) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		i, err := strconv.Atoi(r.PathValue("index"))
+		if err != nil || i < 0 || i >= len(d.relays) {
+			http.Error(w, "there is no such relay", http.StatusNotFound)
+		} else if !d.relays[i].suffer(fault) {
+			http.Error(w, "that relay is down already", http.StatusConflict)
+		}
+	}
+}

@@ -1,0 +1,79 @@
+// The demo's page. The picture comes through the emulated network; the
+// controls go straight to the demo.
+
+import '../static/player.js';
+import { byId, el, formatRate, poll, refill } from '../static/page.js';
+import { linkPlots } from '../static/plots.js';
+
+const SPAN = 60_000;
+
+const player = byId('player');
+const slider = Object.assign(byId('capacity'), { min: Math.log10(200e3), max: Math.log10(10e6) });
+const drawPlots = linkPlots(byId('plots'), SPAN);
+let samples = [];
+let network = {};
+
+function choose(place, capacity) {
+  return fetch('network', { method: 'PUT', body: JSON.stringify({ place, capacity }) });
+}
+
+for (const button of byId('places').children) button.onclick = () => choose(button.value, 0);
+slider.oninput = () => choose(network.place, +(10 ** slider.value).toPrecision(2));
+addEventListener('keydown', (event) => event.defaultPrevented || event.ctrlKey || event.metaKey || player.press(event.key));
+
+function showNetwork() {
+  for (const button of byId('places').children) button.ariaPressed = button.value === network.place;
+  if (!slider.matches(':active, :focus-visible')) slider.value = Math.log10(network.capacity);
+  byId('rate').value = formatRate(network.capacity);
+}
+
+const CONDITIONS = {
+  running: ['good', '● Running'],
+  killed: ['bad', '● Killed, for 10 s'],
+  paused: ['bad', '● Paused, for 8 s'],
+};
+
+function relayCard({ url, door, condition }, index, cameras) {
+  const { relay, standby } = player.state;
+  const chips = [
+    [relay === door, 'you', 'You'],
+    [standby === door, 'you standby', 'Your standby'],
+    ...cameras.map((camera) => [camera.relay === url, '', camera.name]),
+    ...cameras.map((camera) => [camera.standby === url, 'standby', camera.name]),
+  ].filter(([here]) => here).map(([, kind, name]) => el('span', { className: `chip ${kind}`, title: kind.includes('standby') ? 'Connected, and silent until needed' : '' }, name));
+  const fault = (verb) => el('button', {
+    'data-key': `${verb} ${index}`,
+    disabled: condition !== 'running',
+    onclick: () => fetch(`relays/${index}/${verb.toLowerCase()}`, { method: 'POST' }),
+  }, verb);
+  const [className, words] = CONDITIONS[condition];
+  return el('div', { className: `card relay ${condition} ${relay === door ? 'serving' : ''}` },
+    el('div', {}, el('b', {}, `Relay ${'ABC'[index]}`), el('span', { className }, words)),
+    el('div', {}, ...chips),
+    el('div', {}, fault('Kill'), fault('Pause')));
+}
+
+function showPlots() {
+  const now = performance.now();
+  const { live, layer, report } = player.state;
+  samples = [...samples.filter(({ at }) => now - at <= SPAN), { ...report, at: now, link: network.capacity, layer: live ? layer : -1 }];
+  drawPlots(samples, now);
+}
+
+poll(200, async () => {
+  const response = await fetch('state').catch(() => {
+    throw new Error('The demo has stopped. Start it again with: go run ./cmd/steadycast demo');
+  });
+  const { relays, cameras, ...state } = await response.json();
+  network = state.network;
+  if (!player.camera) {
+    player.aliases = Object.fromEntries(relays.map(({ url, door }) => [url, door]));
+    Object.assign(player, { relays: relays.map(({ door }) => door).join(' '), camera: cameras[0].name });
+  }
+  const up = relays.find(({ condition }) => condition === 'running') ?? relays[0];
+  byId('wall-link').href = `${up.url}/#${new URLSearchParams(cameras.map(({ name }) => ['wall', name]))}`;
+  byId('cluster-link').href = `${up.url}/cluster`;
+  showNetwork();
+  refill(byId('relays'), relays.map((relay, index) => relayCard(relay, index, cameras)));
+  showPlots();
+});

@@ -1,0 +1,34 @@
+// Runs each session's Gate between the browser's receiver and its decoder. It
+// also keeps the page's time, because a hidden tab's own timers are slowed to
+// one a second, which would lose the lease.
+
+import { Clock } from './clock.js';
+import { Gate } from './gate.js';
+
+const TICK = 20;
+
+const gates = new Map(); // by session; one with no gate passes nothing
+
+// The page and the worker count from different moments.
+const now = () => performance.timeOrigin + performance.now();
+
+setInterval(() => postMessage({}), TICK);
+
+self.onmessage = ({ data: { id, clock } }) => {
+  if (!clock) return gates.delete(id);
+  if (!gates.has(id)) gates.set(id, new Gate());
+  gates.get(id).clock = new Clock(clock);
+};
+
+self.onrtctransform = async ({ transformer }) => {
+  const { id } = transformer.options;
+  const write = (encoded, output) => {
+    const frame = { timestamp: encoded.getMetadata().rtpTimestamp ?? encoded.timestamp, key: encoded.type === 'key', encoded };
+    const { pass = [], late, ask } = gates.get(id)?.admit(now(), frame) ?? {};
+    for (const { encoded } of pass) output.enqueue(encoded);
+    if (ask) transformer.sendKeyFrameRequest().catch(() => {}); // the gate will ask again
+    postMessage({ id, timestamp: frame.timestamp, passed: pass.length > 0, late });
+  };
+  // The pipe breaks when its session is closed.
+  await transformer.readable.pipeThrough(new TransformStream({ transform: write })).pipeTo(transformer.writable).catch(() => {});
+};

@@ -1,0 +1,52 @@
+// The inside of <steadycast-player>.
+
+const icon = (path) => `<svg viewBox="0 0 24 24" aria-hidden="true"><path d="${path}"/></svg>`;
+
+export const MARKUP = `
+<div id="frame">
+  <canvas id="last"></canvas>
+  <video id="video" autoplay muted playsinline disablepictureinpicture></video>
+  <div id="stopped" role="status"><b id="headline"></b><span id="cause"></span></div>
+  <div id="top">
+    <span id="badge"></span><span id="name"></span><span id="figures"></span>
+  </div>
+  <div id="bottom">
+    <span id="reduced" role="status"></span>
+    <button id="quality" title="Limit the quality, on a metered connection (Q)"></button>
+    <button id="still" title="Save a still (S)" aria-label="Save a still">${icon('M3 8h4l2-3h6l2 3h4v11H3zM12 16.5a3.5 3.5 0 1 0 0-7 3.5 3.5 0 0 0 0 7')}</button>
+    <button id="full" title="Full screen (F)" aria-label="Full screen">${icon('M4 9V4h5M15 4h5v5M20 15v5h-5M9 20H4v-5')}</button>
+  </div>
+</div>`;
+
+export const STYLE = `
+:host { display: block; position: relative; aspect-ratio: 16 / 9; overflow: hidden; border-radius: 10px; background: #000; }
+#frame { position: absolute; inset: 0; container-type: inline-size; color: #fff; font: 13px/1.3 system-ui, sans-serif; font-variant-numeric: tabular-nums; }
+#video, #last, #stopped { position: absolute; inset: 0; width: 100%; height: 100%; box-sizing: border-box; object-fit: contain; }
+
+/* No transition: an old frame must never look live. */
+#frame:not(.live) :is(#video, #last) { filter: grayscale(1) brightness(.45); }
+#stopped { display: grid; place-content: center; gap: 4px; padding: 0 8%; text-align: center; }
+#stopped b { font-size: clamp(13px, 2.6cqw, 24px); }
+#cause { color: #d5dbe3; font-size: clamp(11px, 1.7cqw, 15px); }
+.live #stopped { visibility: hidden; }
+.stale #stopped { border: 3px solid #ff6b6b; border-radius: 10px; }
+
+#top, #bottom { position: absolute; inset-inline: 0; display: flex; align-items: center; gap: 6px; padding: clamp(6px, 1.2cqw, 12px); }
+#bottom { bottom: 0; justify-content: end; }
+#top > *, #bottom > * { padding: 5px 9px; border: 0; border-radius: 6px; background: #0d1117c4; color: inherit; font: inherit; }
+#top > * { white-space: nowrap; }
+#frame span:empty { display: none; }
+#badge { font-size: 11px; font-weight: 700; letter-spacing: .06em; line-height: 17px; }
+.live #badge { background: #3fcf8e; color: #06210f; }
+.stale #badge { background: #ff6b6b; color: #2b0505; }
+#name { overflow: hidden; font-weight: 600; text-overflow: ellipsis; }
+#figures { margin-left: auto; }
+#bottom #reduced { margin-right: auto; color: #ffd58a; }
+#bottom button { flex: none; height: 32px; cursor: pointer; }
+#bottom button:hover { background: #2b3441; }
+button:disabled { opacity: .4; }
+button:focus-visible { outline: 2px solid #4cc2ff; }
+svg { display: block; width: 18px; fill: none; stroke: currentColor; stroke-width: 1.8; stroke-linejoin: round; stroke-linecap: round; }
+:host([thumbnail]) :is(#bottom, #figures) { display: none; }
+@container (max-width: 480px) { #top, #bottom { font-size: 11px; } #badge { font-size: 9px; line-height: 14px; } }
+@media (pointer: coarse) { #bottom button { height: 40px; min-width: 40px; } }`;

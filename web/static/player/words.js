@@ -1,0 +1,30 @@
+// What the player tells an inspector.
+
+import { Why } from './control.js';
+
+export const LAYER_NAMES = ['Low', 'Medium', 'High'];
+
+const REDUCED = {
+  [Why.STARTING]: 'Measuring your connection',
+  [Why.LINK]: 'Your connection has no room for more',
+  [Why.UNSTEADY]: 'Your connection keeps failing at higher quality',
+  [Why.SHARED]: 'Others on your network need the room',
+  [Why.CAMERA_LINK]: 'The camera’s own connection has no room for more',
+  [Why.CAPPED]: 'You have limited the quality',
+};
+
+const STOPPED = {
+  [Why.NO_CAMERA]: 'Nothing is coming from the camera.',
+  [Why.TOO_SLOW]: 'Your connection is too slow to bring the picture in time.',
+  [Why.NO_LEASE]: 'The relay cannot hear from you.',
+};
+
+/** Why a live picture is not the camera's best, or nothing if it is. */
+export const whyReduced = ({ why }) => REDUCED[why] ?? '';
+
+/** Why there is no live picture. */
+export function whyStopped({ why, heard, late, refusal, shown }) {
+  if (!heard && refusal) return refusal;
+  if (!heard) return shown ? 'The relay is silent. Trying another.' : 'Reaching a relay.';
+  return STOPPED[why] ?? (late ? 'Frames are arriving too late to be shown.' : 'Waiting for a fresh frame.');
+}
