@@ -1,0 +1,104 @@
+import { Kind } from './control.js';
+
+// A round trip that has not been measured is taken to be this.
+const FIRST_RTT = 100;
+// Answers to Pings sent further apart than this are not one run.
+const RUN_GAP = 320;
+// A relay that spoke this lately has a stamp worth echoing.
+const FRESH = 160;
+// Standing is said this many times, since nothing acknowledges it.
+const REPEATS = 3;
+
+const stampAt = (now) => Math.floor(now) >>> 0;
+
+/** When a stamp of ours was made, rounded down, or undefined if not in the last minute. */
+function instantOf(stamp, now) {
+  const ago = (stampAt(now) - stamp) >>> 0;
+  return stamp && ago < 60_000 ? Math.floor(now) - ago : undefined;
+}
+
+/** One open session, and what its Pings have shown. */
+export class Line {
+  /** What its Pings carry: epoch 0 is a standby's. */
+  grant = { epoch: 0, lease: 0 };
+  pong;
+  pongAt = -Infinity;
+  route = { version: 0 };
+  /** When the newest Ping to be answered was sent. Those since runStart were answered without a long gap. */
+  answered = -Infinity;
+  runStart = -Infinity;
+
+  #send;
+  #rtt;
+  #pinged = -Infinity;
+  #waiting; // when the first Ping after `answered` was sent
+  #partner;
+  #untold = 0;
+
+  constructor(id, relay, send) {
+    this.id = id;
+    this.relay = relay;
+    this.#send = send;
+  }
+
+  send(kind, fields) {
+    this.#send({ kind, ...fields });
+  }
+
+  /** How far past its expected answer the oldest open Ping is. */
+  late(now) {
+    return this.#waiting === undefined ? 0 : now - this.#waiting - (this.#rtt ?? FIRST_RTT);
+  }
+
+  fresh(now) {
+    return now - this.pongAt < FRESH;
+  }
+
+  /** For how long this line has kept answering Pings sent since the last that `other` answered or is owed. */
+  leadOver(other) {
+    return other.#waiting === undefined ? 0 : this.answered - Math.max(this.runStart, other.#waiting);
+  }
+
+  /** Makes its Pings carry a grant, starting at once. */
+  activate(grant) {
+    this.grant = grant;
+    this.#pinged = -Infinity;
+  }
+
+  due(now, every) {
+    return now - this.#pinged >= every;
+  }
+
+  /** Sends a Ping, and says where the viewer's other line is. */
+  ping(now, partner) {
+    this.#pinged = now;
+    this.#waiting ??= now;
+    if (partner && partner !== this.#partner) [this.#partner, this.#untold] = [partner, REPEATS];
+    if (this.#untold-- > 0) this.#sendStanding();
+    this.send(Kind.PING, { sent: stampAt(now), echo: this.pong?.sent ?? 0, ...this.grant });
+  }
+
+  /** Takes a Pong, and returns when its Ping was sent, if that is known. */
+  hearPong(now, pong) {
+    if (!this.pong || ((pong.sent - this.pong.sent) | 0) >= 0) [this.pong, this.pongAt] = [pong, now];
+    const asked = instantOf(pong.echo, now);
+    if (asked > this.answered) {
+      if (asked - this.answered > RUN_GAP) this.runStart = asked;
+      this.answered = asked;
+      this.#waiting = stampAt(this.#pinged) === pong.echo ? undefined : this.#pinged;
+      // A fall is believed at once. A rise is mostly a queue, and passes.
+      const rtt = now - asked;
+      this.#rtt = rtt > this.#rtt ? this.#rtt + Math.min(rtt - this.#rtt, this.#rtt) / 8 : rtt;
+    }
+    return asked;
+  }
+
+  hearRoute(route) {
+    if (route.version >= this.route.version) this.route = route;
+    this.#sendStanding();
+  }
+
+  #sendStanding() {
+    this.send(Kind.STANDING, { route: this.route.version, partner: this.#partner });
+  }
+}

@@ -1,0 +1,232 @@
+import { Clock } from './clock.js';
+import { Kind, Why } from './control.js';
+import { Dialer } from './dialer.js';
+import { Handover } from './handover.js';
+import { Line } from './line.js';
+import { Proof } from './proof.js';
+
+// The relay may send until this long after we last showed that we hear it.
+const LEASE = 800;
+// How often a line is pinged: when in doubt, when active, and on standby.
+const PROBE_EVERY = 80;
+const ACTIVE_EVERY = 250;
+const STANDBY_EVERY = 1000;
+// There is doubt when a Ping is this late, or no frame has come for this long.
+const OVERDUE = 120;
+const STALLED = 150;
+// For how long a standby must outdo the active line. It spans several Pings, so chance loss does not do it.
+const LEAD = 3 * PROBE_EVERY;
+// When every line's Pings are this late, further relays are dialled.
+const ALL_LATE = 350;
+// A standby that the active line has outdone for this long is replaced.
+const STANDBY_DEAD = 2500;
+const MAX_SPARES = 3;
+// A standby is dialled at a random time in this span, which keeps its handshake
+// clear of the first keyframe, and a crowd's from coming at once.
+const STANDBY_AFTER = 300;
+const STANDBY_SPREAD = 1500;
+const REPEAT_WISH = 2000;
+// Real cameras stamp their frames no more evenly than this.
+const WOBBLE = 30;
+
+/**
+ * Watches one camera across sessions: it connects, keeps a standby, and fails
+ * over, as docs/protocol.md lays down. It does no I/O and reads no clock.
+ *
+ * Silence cannot tell a dead relay from a gap in our own link. The standby can,
+ * because it crosses the same link: a relay is at fault only when the standby
+ * keeps answering Pings that the active line does not.
+ *
+ * The shell has dial(relay, insist), which returns a session's id; send(id,
+ * message); close(id); and admit(id, clock), which lets a session's frames through.
+ */
+export class Viewer {
+  clock = new Clock();
+  /** The highest layer to ask for, and whether to ask for the relay's view of the link. */
+  wants = { maxLayer: 2, reports: false };
+
+  #shell;
+  #random;
+  #dialer;
+  #active;
+  #spares = [];
+  #proof = new Proof();
+  #epoch = 0;
+  #failovers = 0;
+  #quietAt = -Infinity; // when the last relay's lease has surely run out
+  #standbyAt;
+  #handover;
+  #frame = { at: -Infinity };
+  #wished = {};
+  #report;
+
+  constructor(relays, shell, random) {
+    this.#shell = shell;
+    this.#random = random;
+    this.#dialer = new Dialer(relays, shell);
+  }
+
+  state(now) {
+    const active = this.#active;
+    return {
+      session: active?.id,
+      relay: active?.relay,
+      standby: this.#spares[0]?.relay,
+      heard: Boolean(active) && active.late(now) < OVERDUE,
+      layer: active?.pong.layer,
+      why: active?.pong.why,
+      late: this.#frame.late,
+      report: active && now - this.#report?.at < 2 * ACTIVE_EVERY ? this.#report : undefined,
+      refusal: this.#dialer.refusal?.detail,
+      denied: this.#dialer.refusal?.denied,
+      failovers: this.#failovers,
+    };
+  }
+
+  opened(id) {
+    const line = new Line(id, this.#dialer.opened(id), (message) => this.#shell.send(id, message));
+    this.#spares = this.#dialer.sorted([...this.#spares, line]);
+  }
+
+  /** Takes a session that has ended, or never opened. */
+  closed(now, id, refusal) {
+    const line = this.#line(id);
+    if (line) this.#abandon(now, line);
+    else this.#dialer.refused(now, id, refusal);
+  }
+
+  receive(now, id, message) {
+    const line = this.#line(id);
+    if (!line) return;
+    if (message.kind === Kind.PONG) this.#hearPong(now, line, message);
+    if (message.kind === Kind.HANDOVER && line === this.#handover?.line) this.#handover.hear(message);
+    if (line !== this.#active) return;
+    if (message.kind === Kind.PROOF) this.#proof.link = message.link;
+    if (message.kind === Kind.STATUS) this.#report = { ...message, at: now };
+    if (message.kind === Kind.ROUTE) {
+      line.hearRoute(message);
+      this.#dialer.prefer(line.route.relays ?? []);
+      this.#spares = this.#dialer.sorted(this.#spares);
+    }
+  }
+
+  /** Takes the gate's verdict on a frame. */
+  frame(now, id, { timestamp, passed, late }) {
+    if (id === this.#handover?.line.id) this.#completeHandover(now);
+    if (id !== this.#active?.id) return;
+    this.#frame = { at: now, late };
+    if (passed) this.#proof.delivered(now, this.#active.pong.layer);
+    // A frame from the future shows that the camera's clock has jumped.
+    if (this.clock.age(now, timestamp) < -WOBBLE) this.clock = new Clock();
+  }
+
+  /** Does what is due. It must be called every few tens of milliseconds. */
+  advance(now) {
+    if (this.#active && this.#spares.some((line) => this.#outdoes(now, line))) this.#abandon(now, this.#active);
+    const ready = this.#spares.find((line) => line.fresh(now));
+    if (!this.#active && ready && now >= this.#quietAt) this.#activate(ready, ++this.#epoch);
+    const active = this.#active;
+    if (active?.route.leaving && ready) this.#handover ??= new Handover(active, ready, { epoch: ++this.#epoch, lease: LEASE }, this.#random);
+
+    const troubled = !active || active.late(now) > OVERDUE;
+    const starting = active && active.pong.epoch !== active.grant.epoch;
+    const stalled = now - this.#frame.at > STALLED && now - this.#frame.at < 10 * STALLED;
+    this.#pingAll(now, troubled || starting || stalled || active.route.leaving || active.route.adrift);
+
+    const answering = this.#lines().filter((line) => line.late(now) < ALL_LATE);
+    if (!answering.length || active?.route.adrift) {
+      for (const line of this.#spares.slice(MAX_SPARES)) this.#drop(line);
+      this.#dialer.race(now, answering.map(({ relay }) => relay));
+    } else if (!troubled && !this.#handover) {
+      this.#keepStandby(now);
+    }
+  }
+
+  #lines() {
+    return this.#active ? [this.#active, ...this.#spares] : this.#spares;
+  }
+
+  #line(id) {
+    return this.#lines().find((line) => line.id === id);
+  }
+
+  #hearPong(now, line, pong) {
+    const asked = line.hearPong(now, pong);
+    if (asked !== undefined && pong.clock !== undefined) this.clock.learn(asked, pong.clock);
+    if (line === this.#active || line === this.#handover?.line) this.#shell.admit(line.id, this.clock);
+  }
+
+  #outdoes(now, spare) {
+    const hasCamera = this.#active.route.adrift && spare.pong?.why !== Why.NO_CAMERA;
+    return spare.fresh(now) && (hasCamera || spare.leadOver(this.#active) >= LEAD);
+  }
+
+  #activate(line, epoch) {
+    this.#spares = this.#spares.filter((spare) => spare !== line);
+    this.#active = line;
+    this.#standbyAt = undefined;
+    this.#wished = {};
+    this.#dialer.settle();
+    line.activate({ epoch, lease: LEASE });
+    this.#shell.admit(line.id, this.clock);
+  }
+
+  #completeHandover(now) {
+    const { line, grant } = this.#handover;
+    this.#dialer.shun(now, this.#active.relay);
+    this.#drop(this.#active);
+    this.#activate(line, grant.epoch);
+  }
+
+  // A browser acknowledges packets by itself, and does not say when the last
+  // one came. So the old relay's lease is counted from the closing.
+  #abandon(now, line) {
+    if (line === this.#active) {
+      this.#failovers++;
+      this.#quietAt = now + LEASE;
+    }
+    this.#dialer.shun(now, line.relay);
+    this.#drop(line);
+  }
+
+  #drop(line) {
+    if (line === this.#active || line === this.#handover?.line) this.#handover = undefined;
+    if (line === this.#active) this.#active = undefined;
+    this.#spares = this.#spares.filter((spare) => spare !== line);
+    this.#shell.close(line.id);
+  }
+
+  #pingAll(now, inDoubt) {
+    const active = this.#active;
+    if (active?.due(now, inDoubt ? PROBE_EVERY : ACTIVE_EVERY)) {
+      if (active.pong.epoch !== active.grant.epoch) active.send(Kind.PROOF, this.#proof.message());
+      active.ping(now, this.#spares[0]?.relay);
+      this.#wish(now);
+      if (this.wants.reports) active.send(Kind.STATUS);
+    }
+    for (const line of this.#spares) {
+      if (!line.due(now, inDoubt ? PROBE_EVERY : line.late(now) > OVERDUE ? ACTIVE_EVERY : STANDBY_EVERY)) continue;
+      line.ping(now, active?.relay);
+      if (line === this.#handover?.line) this.#handover.repeat(this.#proof.message());
+    }
+  }
+
+  #wish(now) {
+    const cap = this.wants.maxLayer;
+    const starting = !(this.#frame.at > this.#wished.at);
+    if (cap === this.#wished.cap && !starting && now - this.#wished.at < REPEAT_WISH) return;
+    this.#wished = { cap, at: now };
+    this.#active.send(Kind.WISH, { cap });
+  }
+
+  // The work of calm times: to have one spare line, that answers, on the relay
+  // that the camera itself would move to.
+  #keepStandby(now) {
+    const active = this.#active;
+    const dead = this.#spares.find((line) => line.relay === active.relay || active.leadOver(line) > STANDBY_DEAD);
+    if (dead) this.#abandon(now, dead);
+    if (this.#spares[0]?.pong) for (const line of this.#spares.slice(1)) this.#drop(line);
+    this.#standbyAt ??= now + STANDBY_AFTER + STANDBY_SPREAD * this.#random();
+    if (now >= this.#standbyAt || active.route.leaving) this.#dialer.seekStandby(now, active.relay, this.#spares[0]?.relay);
+  }
+}

@@ -1,0 +1,122 @@
+import { Session } from './session.js';
+import { Viewer } from './viewer.js';
+
+// One worker serves the page. It is made at once, while the relay that served
+// this module is alive, and through a blob, since a worker's own script cannot
+// come from another origin.
+const loader = new Blob([`import ${JSON.stringify(new URL('gate-worker.js', import.meta.url))};`], { type: 'text/javascript' });
+const worker = new Worker(URL.createObjectURL(loader), { type: 'module' });
+
+// The worker and the page count from different moments.
+const shared = (time) => performance.timeOrigin + time;
+const now = () => shared(performance.now());
+
+let lastId = 0;
+
+/** Drives a Viewer with real sessions, and real time. */
+export class Watch {
+  #options;
+  #viewer;
+  #sessions = new Map();
+  #playing;
+
+  /** `options` has camera, relays, token and aliases, and the callbacks onTrack and onTick. */
+  constructor(options) {
+    this.#options = options;
+    this.#viewer = new Viewer(options.relays, {
+      dial: (relay, insist) => this.#dial(relay, insist),
+      send: (id, message) => this.#sessions.get(id).send(this.#rename(message, true)),
+      close: (id) => this.#close(id),
+      admit: (id, { at, reading }) => worker.postMessage({ id, clock: { at, reading } }),
+    }, Math.random);
+    worker.addEventListener('message', this);
+    this.#advance();
+  }
+
+  /** Takes a tick from the worker, or its verdict on a frame. */
+  handleEvent({ data: { id, ...verdict } }) {
+    if (id === undefined) {
+      this.#advance();
+      this.#options.onTick(performance.now());
+    } else if (this.#sessions.has(id)) {
+      this.#viewer.frame(now(), id, verdict);
+      this.#follow();
+    }
+  }
+
+  state(time) {
+    return this.#viewer.state(shared(time));
+  }
+
+  /** The most that a frame's age can be at a time of the page's. */
+  age(time, timestamp) {
+    return this.#viewer.clock.age(shared(time), timestamp);
+  }
+
+  prefer(wants) {
+    this.#viewer.wants = wants;
+  }
+
+  renew(token) {
+    this.#options.token = token;
+    for (const session of this.#sessions.values()) session.renew(token);
+  }
+
+  getStats() {
+    return this.#sessions.get(this.#playing)?.getStats();
+  }
+
+  close() {
+    worker.removeEventListener('message', this);
+    for (const id of this.#sessions.keys()) this.#close(id);
+  }
+
+  #advance() {
+    this.#viewer.advance(now());
+    this.#follow();
+  }
+
+  #follow() {
+    this.#play(this.#viewer.state(now()).session);
+  }
+
+  #play(id) {
+    if (id === this.#playing) return;
+    this.#playing = id;
+    this.#options.onTrack(this.#sessions.get(id)?.track);
+  }
+
+  #dial(relay, insist) {
+    const id = ++lastId;
+    this.#sessions.set(id, new Session({
+      url: `${relay}/whep/${encodeURIComponent(this.#options.camera)}?steered=1${insist ? '&insist=1' : ''}`,
+      token: this.#options.token,
+      transform: new RTCRtpScriptTransform(worker, { id }),
+      onOpen: () => {
+        this.#viewer.opened(id);
+        this.#advance();
+      },
+      onMessage: (message) => this.#viewer.receive(now(), id, this.#rename(message, false)),
+      onEnd: (refusal) => {
+        this.#close(id);
+        this.#viewer.closed(now(), id, refusal);
+      },
+    }));
+    return id;
+  }
+
+  #close(id) {
+    if (id === this.#playing) this.#play(undefined); // first, or the picture would turn black
+    worker.postMessage({ id });
+    this.#sessions.get(id)?.close();
+    this.#sessions.delete(id);
+  }
+
+  // Relays name each other by their own addresses, and the viewer by the aliases.
+  #rename(message, outward) {
+    const names = new Map(Object.entries(this.#options.aliases).map((pair) => (outward ? pair.toReversed() : pair)));
+    const rename = (address) => names.get(address) ?? address;
+    if (!names.size) return message;
+    return { ...message, relays: message.relays?.map(rename), partner: rename(message.partner), to: rename(message.to) };
+  }
+}

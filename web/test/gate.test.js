@@ -1,0 +1,56 @@
+import assert from 'node:assert/strict';
+import test from 'node:test';
+
+import { Clock, TICKS_PER_MS } from '../static/player/clock.js';
+import { Gate } from '../static/player/gate.js';
+
+// The camera's clock is nothing like ours, and wraps one second in.
+const stamp = (ms) => (2 ** 32 + (ms - 1000) * TICKS_PER_MS) >>> 0;
+
+test('an age is never under the truth, however lopsided the path', () => {
+  for (const [there, back] of [[1, 200], [200, 1], [30, 30]]) {
+    const clock = new Clock();
+    clock.learn(500, stamp(500 + there));
+    const age = clock.age(1500 + back, stamp(1400 + back));
+    assert.ok(age >= 100 && age <= 100 + there + 1, `${there} ms there and ${back} back: ${age}`);
+  }
+});
+
+test('a slow answer does not loosen the bound, and a quick one tightens it', () => {
+  const clock = new Clock();
+  assert.equal(clock.age(0, 0), Infinity);
+  clock.learn(0, stamp(20));
+  clock.learn(250, stamp(250 + 300));
+  assert.equal(Math.round(clock.age(500, stamp(500))), 20);
+  clock.learn(500, stamp(505));
+  assert.equal(Math.round(clock.age(600, stamp(600))), 5);
+});
+
+// Frames are written as kind, capture time and arrival time. The result lists
+// the capture times of those passed, with ? where a keyframe was asked for.
+for (const [rule, frames, want] of [
+  ['nothing passes before a keyframe', 'd0@50 K33@80 d66@110', '? 33 66'],
+  ['a late frame stops all until a keyframe', 'K0@50 d33@400 d66@410 d100@420 K133@430 d166@440', '0 ? 133 166'],
+  ['a late keyframe opens nothing', 'K0@50 K33@500 d300@510', '0 ?'],
+  ['no keyframe is asked for while frames are still late', 'K0@50 d33@500 d66@600 d100@700', '0'],
+  ['the request is repeated, but not for each frame', 'd0@10 d33@40 d300@320 d333@340', '? ?'],
+  ['a frame repaired in time passes after its successors', 'K0@50 d66@110 d33@200 d100@210', '0 66 33 100'],
+  ['frames that overtook their keyframe follow it in', 'd0@40 d66@110 d100@140 K33@200 d133@210', '? 66 100 33 133'],
+  ['a straggler from before the keyframe stops nothing', 'K0@50 K400@450 d33@460 d433@480', '0 400 433'],
+  ['timestamps may wrap', 'K966@1000 d1000@1030 d1033@1060 d1066@1500', '966 1000 1033'],
+]) {
+  test(rule, () => {
+    const gate = new Gate();
+    gate.clock.learn(0, stamp(0));
+    const got = frames.split(' ').flatMap((text) => {
+      const [captured, arrived] = text.slice(1).split('@').map(Number);
+      const { pass, ask } = gate.admit(arrived, { timestamp: stamp(captured), key: text[0] === 'K', captured });
+      return [...pass.map((frame) => frame.captured), ...(ask ? ['?'] : [])];
+    });
+    assert.equal(got.join(' '), want);
+  });
+}
+
+test('nothing passes while the camera’s clock is unknown', () => {
+  assert.deepEqual(new Gate().admit(0, { timestamp: 0, key: true }).pass, []);
+});
