@@ -84,7 +84,7 @@ func (e *Endpoint) sendOnChannel(p *peer, head, body []byte) (taken bool) {
 	case p.channel.BufferedAmount() > maxBuffered:
 		e.count.drop(Overflow, 1)
 	default:
-		if _, err := p.channel.Write(message); err != nil {
+		if _, err := p.channel.WriteSCTP(message, sctp.PayloadTypeWebRTCBinary); err != nil {
 			e.count.drop(Unsendable, 1)
 		}
 	}
