@@ -41,6 +41,7 @@ func (d *demo) handler() http.Handler {
 	mux.HandleFunc("PUT /network", d.chooseNetwork)
 	mux.HandleFunc("POST /relays/{index}/kill", d.inflict(killed))
 	mux.HandleFunc("POST /relays/{index}/pause", d.inflict(paused))
+	mux.HandleFunc("POST /relays/{index}/upgrade", d.inflict(upgrading))
 	return http.NewCrossOriginProtection().Handler(mux)
 }
 

@@ -20,9 +20,10 @@ import (
 type condition string
 
 const (
-	running condition = "running"
-	killed  condition = "killed"
-	paused  condition = "paused"
+	running   condition = "running"
+	killed    condition = "killed"
+	paused    condition = "paused"
+	upgrading condition = "upgrading" // draining, and then starting again
 )
 
 // Faults heal by themselves, so that the demo can be played with for ever.
@@ -81,8 +82,6 @@ func (r *relay) run(ctx context.Context) error {
 		if err := r.live(ctx); err != nil {
 			return err
 		}
-		r.condition.Store(killed)
-		sleep(ctx, killedFor)
 	}
 	return nil
 }
@@ -108,21 +107,28 @@ func (r *relay) live(ctx context.Context) error {
 			}
 			return fmt.Errorf("the relay at %s ended by itself: %v", r.url, err)
 		case fault := <-r.faults:
+			r.condition.Store(fault)
 			// A signal fails only if the process has ended, which ended tells.
-			if fault == killed {
+			switch fault {
+			case killed:
 				_ = process.Process.Kill()
 				<-ended
+				sleep(ctx, killedFor)
 				return nil
+			case upgrading:
+				_ = process.Process.Signal(syscall.SIGTERM)
+				<-ended
+				return nil
+			case paused:
+				_ = process.Process.Signal(syscall.SIGSTOP)
+				sleep(ctx, pausedFor)
+				_ = process.Process.Signal(syscall.SIGCONT)
 			}
-			r.condition.Store(paused)
-			_ = process.Process.Signal(syscall.SIGSTOP)
-			sleep(ctx, pausedFor)
-			_ = process.Process.Signal(syscall.SIGCONT)
 		}
 	}
 }
 
-// suffer kills or pauses the relay, and reports false if it is down already.
+// suffer inflicts a fault on the relay, and reports false if it is down already.
 func (r *relay) suffer(fault condition) bool {
 	select {
 	case r.faults <- fault:

@@ -31,6 +31,7 @@ const CONDITIONS = {
   running: ['good', '● Running'],
   killed: ['bad', '● Killed, for 10 s'],
   paused: ['bad', '● Paused, for 8 s'],
+  upgrading: ['fair', '● Handing over'],
 };
 
 function relayCard({ url, door, condition }, index, cameras) {
@@ -50,7 +51,7 @@ function relayCard({ url, door, condition }, index, cameras) {
   return el('div', { className: `card relay ${condition} ${relay === door ? 'serving' : ''}` },
     el('div', {}, el('b', {}, `Relay ${'ABC'[index]}`), el('span', { className }, words)),
     el('div', {}, ...chips),
-    el('div', {}, fault('Kill'), fault('Pause')));
+    el('div', {}, fault('Kill'), fault('Pause'), fault('Upgrade')));
 }
 
 function showPlots() {

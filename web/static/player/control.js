@@ -1,6 +1,6 @@
 // The control messages of docs/protocol.md, as objects with a `kind`.
 
-export const Kind = { PING: 1, PONG: 2, STATUS: 3, PROOF: 4, ROUTE: 7, STANDING: 8, HANDOVER: 9, WISH: 13 };
+export const Kind = { PING: 1, PONG: 2, STATUS: 3, PROOF: 4, WISH: 7, ROUTE: 8, STANDING: 9, HANDOVER: 10 };
 
 /** Why a viewer has no picture, or not the best one. */
 export const Why = {

@@ -22,9 +22,9 @@ export class Handover {
   }
 
   /** Says it all again, since any message may be lost. */
-  repeat(proof) {
+  repeat(proof, layer) {
     const { line, grant } = this;
-    const message = { ticket: this.#ticket, to: line.relay, epoch: grant.epoch, echo: line.pong.sent, lease_ms: grant.lease };
+    const message = { ticket: this.#ticket, to: line.relay, layer, epoch: grant.epoch, echo: line.pong.sent, lease_ms: grant.lease };
     line.send(Kind.PROOF, proof);
     line.send(Kind.HANDOVER, message);
     if (this.#accepted) this.#from.send(Kind.HANDOVER, message);

@@ -6,6 +6,10 @@ const FIRST_RTT = 100;
 const RUN_GAP = 320;
 // A relay that spoke this lately has a stamp worth echoing.
 const FRESH = 160;
+// What a lease allows beyond the round trip: for queues, and for reports that
+// are waited for, lost, or read late.
+const LEASE_SLACK = 650;
+const LONGEST_LEASE = 1500;
 // Standing is said this many times, since nothing acknowledges it.
 const REPEATS = 3;
 
@@ -48,6 +52,11 @@ export class Line {
   /** How far past its expected answer the oldest open Ping is. */
   late(now) {
     return this.#waiting === undefined ? 0 : now - this.#waiting - (this.#rtt ?? FIRST_RTT);
+  }
+
+  /** A lease long enough for this line's round trip. */
+  lease() {
+    return Math.round(Math.min(LEASE_SLACK + (this.#rtt ?? FIRST_RTT), LONGEST_LEASE));
   }
 
   fresh(now) {

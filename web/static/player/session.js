@@ -74,8 +74,9 @@ export class Session {
   close() {
     clearTimeout(this.#timer);
     this.#offering.abort();
+    // Closing a connection tells the relay, if there is one yet.
+    if (['new', 'connecting'].includes(this.#connection.connectionState)) this.#tell({ method: 'DELETE' });
     this.#connection.close();
-    this.#tell({ method: 'DELETE' });
   }
 
   // A relay that does not hear this ends the session by itself.

@@ -5,8 +5,6 @@ import { Handover } from './handover.js';
 import { Line } from './line.js';
 import { Proof } from './proof.js';
 
-// The relay may send until this long after we last showed that we hear it.
-const LEASE = 800;
 // How often a line is pinged: when in doubt, when active, and on standby.
 const PROBE_EVERY = 80;
 const ACTIVE_EVERY = 250;
@@ -21,6 +19,8 @@ const ALL_LATE = 350;
 // A standby that the active line has outdone for this long is replaced.
 const STANDBY_DEAD = 2500;
 const MAX_SPARES = 3;
+// A relay that has lost the camera is given this long to find it again.
+const DRY_FOR = 850;
 // A standby is dialled at a random time in this span, which keeps its handshake
 // clear of the first keyframe, and a crowd's from coming at once.
 const STANDBY_AFTER = 300;
@@ -28,6 +28,8 @@ const STANDBY_SPREAD = 1500;
 const REPEAT_WISH = 2000;
 // Real cameras stamp their frames no more evenly than this.
 const WOBBLE = 30;
+
+const hasCamera = (line) => line.pong.why !== Why.NO_CAMERA;
 
 /**
  * Watches one camera across sessions: it connects, keeps a standby, and fails
@@ -123,18 +125,17 @@ export class Viewer {
   /** Does what is due. It must be called every few tens of milliseconds. */
   advance(now) {
     if (this.#active && this.#spares.some((line) => this.#outdoes(now, line))) this.#abandon(now, this.#active);
-    const ready = this.#spares.find((line) => line.fresh(now));
-    if (!this.#active && ready && now >= this.#quietAt) this.#activate(ready, ++this.#epoch);
-    const active = this.#active;
-    if (active?.route.leaving && ready) this.#handover ??= new Handover(active, ready, { epoch: ++this.#epoch, lease: LEASE }, this.#random);
+    if (this.#handover?.line.late(now) > DRY_FOR) this.#abandon(now, this.#handover.line);
+    if (now >= this.#quietAt && (!this.#active || this.#active.route.leaving)) this.#moveOn(now);
 
+    const active = this.#active;
     const troubled = !active || active.late(now) > OVERDUE;
     const starting = active && active.pong.epoch !== active.grant.epoch;
     const stalled = now - this.#frame.at > STALLED && now - this.#frame.at < 10 * STALLED;
-    this.#pingAll(now, troubled || starting || stalled || active.route.leaving || active.route.adrift);
+    this.#pingAll(now, troubled || starting || stalled || active.route.leaving || active.route.dry);
 
     const answering = this.#lines().filter((line) => line.late(now) < ALL_LATE);
-    if (!answering.length || active?.route.adrift) {
+    if (!answering.length || (active?.route.adrift && now - this.#frame.at >= DRY_FOR)) {
       for (const line of this.#spares.slice(MAX_SPARES)) this.#drop(line);
       this.#dialer.race(now, answering.map(({ relay }) => relay));
     } else if (!troubled && !this.#handover) {
@@ -153,44 +154,58 @@ export class Viewer {
   #hearPong(now, line, pong) {
     const asked = line.hearPong(now, pong);
     if (asked !== undefined && pong.clock !== undefined) this.clock.learn(asked, pong.clock);
+    if (line === this.#handover?.line && pong.epoch === this.#handover.grant.epoch) this.#completeHandover(now);
     if (line === this.#active || line === this.#handover?.line) this.#shell.admit(line.id, this.clock);
   }
 
   #outdoes(now, spare) {
-    const hasCamera = this.#active.route.adrift && spare.pong?.why !== Why.NO_CAMERA;
-    return spare.fresh(now) && (hasCamera || spare.leadOver(this.#active) >= LEAD);
+    const dry = this.#active.route.dry && now - this.#frame.at >= DRY_FOR;
+    return spare.fresh(now) && ((dry && hasCamera(spare)) || spare.leadOver(this.#active) >= LEAD);
   }
 
-  #activate(line, epoch) {
+  // An heir may start at any moment, so while there is one no other line is taken.
+  #moveOn(now) {
+    const ready = (this.#handover ? [this.#handover.line] : this.#spares).filter((line) => line.fresh(now));
+    const line = ready.find(hasCamera) ?? ready[0];
+    if (!line) return;
+    const grant = () => ({ epoch: ++this.#epoch, lease: line.lease() });
+    if (!this.#active) this.#activate(now, line, this.#handover?.grant ?? grant());
+    else this.#handover ??= new Handover(this.#active, line, grant(), this.#random);
+  }
+
+  #activate(now, line, grant) {
+    this.#handover = undefined;
+    this.#frame = { at: now };
     this.#spares = this.#spares.filter((spare) => spare !== line);
     this.#active = line;
     this.#standbyAt = undefined;
     this.#wished = {};
     this.#dialer.settle();
-    line.activate({ epoch, lease: LEASE });
+    line.activate(grant);
     this.#shell.admit(line.id, this.clock);
   }
 
   #completeHandover(now) {
     const { line, grant } = this.#handover;
-    this.#dialer.shun(now, this.#active.relay);
-    this.#drop(this.#active);
-    this.#activate(line, grant.epoch);
+    if (this.#active) {
+      this.#dialer.shun(now, this.#active.relay);
+      this.#drop(this.#active);
+    }
+    this.#activate(now, line, grant);
   }
 
   // A browser acknowledges packets by itself, and does not say when the last
   // one came. So the old relay's lease is counted from the closing.
   #abandon(now, line) {
-    if (line === this.#active) {
-      this.#failovers++;
-      this.#quietAt = now + LEASE;
-    }
+    const { lease } = line === this.#handover?.line ? this.#handover.grant : line.grant;
+    this.#quietAt = Math.max(this.#quietAt, now + lease);
+    if (line === this.#active) this.#failovers++;
     this.#dialer.shun(now, line.relay);
     this.#drop(line);
   }
 
   #drop(line) {
-    if (line === this.#active || line === this.#handover?.line) this.#handover = undefined;
+    if (line === this.#handover?.line) this.#handover = undefined;
     if (line === this.#active) this.#active = undefined;
     this.#spares = this.#spares.filter((spare) => spare !== line);
     this.#shell.close(line.id);
@@ -207,14 +222,13 @@ export class Viewer {
     for (const line of this.#spares) {
       if (!line.due(now, inDoubt ? PROBE_EVERY : line.late(now) > OVERDUE ? ACTIVE_EVERY : STANDBY_EVERY)) continue;
       line.ping(now, active?.relay);
-      if (line === this.#handover?.line) this.#handover.repeat(this.#proof.message());
+      if (line === this.#handover?.line) this.#handover.repeat(this.#proof.message(), Math.max(0, active?.pong.layer ?? 0));
     }
   }
 
   #wish(now) {
     const cap = this.wants.maxLayer;
-    const starting = !(this.#frame.at > this.#wished.at);
-    if (cap === this.#wished.cap && !starting && now - this.#wished.at < REPEAT_WISH) return;
+    if (cap === this.#wished.cap && this.#active.pong.epoch && now - this.#wished.at < REPEAT_WISH) return;
     this.#wished = { cap, at: now };
     this.#active.send(Kind.WISH, { cap });
   }

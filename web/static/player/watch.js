@@ -25,7 +25,7 @@ export class Watch {
     this.#options = options;
     this.#viewer = new Viewer(options.relays, {
       dial: (relay, insist) => this.#dial(relay, insist),
-      send: (id, message) => this.#sessions.get(id).send(this.#rename(message, true)),
+      send: (id, message) => this.#sessions.get(id)?.send(this.#rename(message, true)),
       close: (id) => this.#close(id),
       admit: (id, { at, reading }) => worker.postMessage({ id, clock: { at, reading } }),
     }, Math.random);

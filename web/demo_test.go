@@ -1,0 +1,90 @@
+package web_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/token"
+)
+
+// record is what test/probe.js saw of a player. Times are in milliseconds.
+type record struct {
+	Heights                 []int
+	Frames, Marks           int
+	LongestGap, SlowestMark float64
+}
+
+func TestTheDecodedPictureFollowsTheLinkDownAndUp(t *testing.T) {
+	b := open(t, startDemo(t).url)
+	drag := func(mbps float64) {
+		b.run(`capacity.value = Math.log10(%g * 1e6); capacity.dispatchEvent(new Event('input'))`, mbps)
+		b.await(fmt.Sprintf(`rate.value === '%g Mbps'`, mbps))
+	}
+	b.await(`rate.value`)
+	drag(5)
+	b.await(`liveHeight() === 720`)
+	b.run(`startRecord()`)
+	b.await(`record.frames > 60`)
+	drag(1)
+	b.await(`liveHeight() === 180 && part('reduced').textContent.includes('connection')`)
+	drag(5)
+	b.await(`liveHeight() === 720 && !part('reduced').textContent`)
+
+	heights := slices.DeleteFunc(eval[record](b, `record`).Heights, func(h int) bool { return h == 360 })
+	if want := []int{720, 180, 720}; !slices.Equal(heights, want) {
+		t.Errorf("the middle layer aside, the picture's heights were %v, want %v", heights, want)
+	}
+	// A frame that fails to decode is received, and neither decoded nor skipped.
+	const inTheDecoder = 3
+	stats := eval[struct{ FramesReceived, FramesDecoded, FramesDropped int }](b, `inbound()`)
+	if stats.FramesReceived-stats.FramesDecoded-stats.FramesDropped > inTheDecoder {
+		t.Errorf("frames went into the decoder and did not come out: %+v", stats)
+	}
+}
+
+func TestThePictureOutlivesItsRelay(t *testing.T) {
+	for _, fault := range []string{"Kill", "Pause", "Upgrade"} {
+		t.Run(fault, func(t *testing.T) {
+			b := open(t, startDemo(t).url)
+			b.await(`liveHeight() === 720 && player.state.standby`)
+			b.run(`startRecord()`)
+			b.await(`record.frames > 90`) // by when the layer is proven
+			before := eval[string](b, `player.state.relay`)
+			b.run(`document.querySelector('.serving [data-key^=%s]').click()`, fault)
+			b.await(fmt.Sprintf(`player.state.relay !== %q && player.state.standby && liveHeight() === 720 && record.frames > 180`, before))
+
+			r := eval[record](b, `record`)
+			t.Logf("%+v", r)
+			switch {
+			case fault == "Upgrade":
+				if r.Marks > 0 {
+					t.Errorf("a drain stopped the picture for %.0f ms", r.LongestGap)
+				}
+			case r.LongestGap > 3000:
+				t.Errorf("no picture for %.0f ms, and the promise is 3000", r.LongestGap)
+			case r.Marks == 0 || r.SlowestMark > 400:
+				t.Errorf("the stopped picture was marked %d times, after up to %.0f ms; want it marked within 400", r.Marks, r.SlowestMark)
+			}
+		})
+	}
+}
+
+func TestChromiumPublishesSimulcastAndIsWatched(t *testing.T) {
+	for _, codec := range []string{"video/VP8", "video/H264"} {
+		t.Run(codec, func(t *testing.T) {
+			relay := startRelay(t)
+			open(t, relay.url+"/healthz").run(`publish('/whip/canvas?token=%s', %q)`, relay.token(token.Everything, time.Hour), codec)
+			b := open(t, relay.page("/"))
+			b.await(`liveHeight() === 720`)
+			b.press("q")
+			b.await(`liveHeight() === 360`)
+			b.press("q")
+			b.await(`liveHeight() === 180`)
+			if got := eval[string](b, `Promise.all([players()[0].getStats(), inbound()]).then(([all, { codecId }]) => all.get(codecId).mimeType)`); got != codec {
+				t.Errorf("decoded %s, want %s", got, codec)
+			}
+		})
+	}
+}

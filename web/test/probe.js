@@ -1,0 +1,60 @@
+// What the browser tests put into a page, to watch it from outside the player.
+
+globalThis.players = () => [...document.querySelectorAll('steadycast-player')];
+globalThis.part = (id, player = players()[0]) => player.shadowRoot.getElementById(id);
+
+/** The height of a player's decoded picture, while it is marked as live. */
+globalThis.liveHeight = (player = players()[0]) => player && part('badge', player).textContent === 'LIVE' && part('video', player).videoHeight;
+
+globalThis.until = async (condition, patience) => {
+  for (const end = performance.now() + patience; performance.now() < end;) {
+    if (await condition()) return true;
+    await new Promise((resolve) => setTimeout(resolve, 20));
+  }
+  return false;
+};
+
+globalThis.inbound = async () => [...(await players()[0].getStats()).values()].find(({ type }) => type === 'inbound-rtp');
+
+/** Starts a record of the frames that the first player shows, and of when it says that it has stopped. */
+globalThis.startRecord = () => {
+  const record = { heights: [], frames: 0, longestGap: 0, slowestMark: 0, marks: 0 };
+  const video = part('video');
+  let last = performance.now();
+  video.requestVideoFrameCallback(function note(now, { height }) {
+    if (height !== record.heights.at(-1)) record.heights.push(height);
+    record.frames++;
+    record.longestGap = Math.max(record.longestGap, now - last);
+    last = now;
+    video.requestVideoFrameCallback(note);
+  });
+  players()[0].addEventListener('stopped', () => {
+    record.marks += part('badge').textContent === 'NOT LIVE';
+    record.slowestMark = Math.max(record.slowestMark, performance.now() - last);
+  });
+  globalThis.record = record;
+};
+
+/** Publishes a busy canvas in three layers over WHIP, as any web page could. */
+globalThis.publish = async (url, mimeType) => {
+  const canvas = Object.assign(document.createElement('canvas'), { width: 1280, height: 720 });
+  const pen = canvas.getContext('2d');
+  setInterval(() => {
+    for (let i = 0; i < 30; i++) {
+      pen.fillStyle = `hsl(${360 * Math.random()} 40% 50%)`;
+      pen.fillRect(1280 * Math.random(), 720 * Math.random(), 40, 40);
+    }
+  }, 1000 / 30);
+  const connection = new RTCPeerConnection();
+  const transceiver = connection.addTransceiver(canvas.captureStream().getVideoTracks()[0], {
+    direction: 'sendonly',
+    sendEncodings: [['q', 4, 300e3], ['h', 2, 1200e3], ['f', 1, 3500e3]].map(([rid, scaleResolutionDownBy, maxBitrate]) => ({ rid, scaleResolutionDownBy, maxBitrate })),
+  });
+  transceiver.setCodecPreferences(RTCRtpReceiver.getCapabilities('video').codecs.filter((codec) => [mimeType, 'video/rtx'].includes(codec.mimeType)));
+  await transceiver.sender.setParameters({ ...transceiver.sender.getParameters(), degradationPreference: 'maintain-resolution' });
+  await connection.setLocalDescription();
+  const response = await fetch(url, { method: 'POST', headers: { 'Content-Type': 'application/sdp' }, body: connection.localDescription.sdp });
+  if (response.status !== 201) throw new Error(`${response.status} ${await response.text()}`);
+  await connection.setRemoteDescription({ type: 'answer', sdp: await response.text() });
+  globalThis.publisher = connection;
+};

@@ -1,0 +1,206 @@
+import assert from 'node:assert/strict';
+import test from 'node:test';
+
+import { Kind, Why, decode, encode } from '../static/player/control.js';
+import { Viewer } from '../static/player/viewer.js';
+
+const ONE_WAY = 20;
+const STEP = 10;
+
+/** A viewer and three relays, a, b and c, that keep the protocol, in virtual time. */
+class World {
+  now = 1e6;
+  relays = { a: {}, b: {}, c: {} }; // each may be dead, leaving or adrift, or have a refusal
+  linkDown = false;
+  layer = 2;
+  sessions = [];
+  sent = []; // {at, relay, message}
+  frames = []; // {at, relay}, as the relays sent them
+  #events = [];
+
+  constructor(relays = ['a', 'b', 'c']) {
+    this.viewer = new Viewer(relays, {
+      dial: (relay, insist) => this.#dial(relay, insist),
+      send: (id, message) => this.#send(this.sessions[id], message),
+      close: (id) => (this.sessions[id].closed = true),
+      admit: () => {},
+    }, () => 0.5);
+  }
+
+  get state() { return this.viewer.state(this.now); }
+
+  run(duration) {
+    for (const end = this.now + duration; this.now < end; this.now += STEP) {
+      while (this.#events[0]?.at <= this.now) this.#events.shift().happen();
+      for (const session of this.sessions) this.#feed(session);
+      this.viewer.advance(this.now);
+    }
+    return this;
+  }
+
+  #cross(session, happen, delay = ONE_WAY) {
+    if (this.linkDown || this.relays[session.relay].dead) return;
+    this.#events.push({ at: this.now + delay, happen: () => session.closed || happen() });
+    this.#events.sort((x, y) => x.at - y.at);
+  }
+
+  #dial(relay, insist) {
+    const session = { id: this.sessions.length, relay, insist, epoch: 0 };
+    const { refusal } = this.relays[relay];
+    this.sessions.push(session);
+    if (refusal) this.#cross(session, () => this.viewer.closed(this.now, session.id, refusal));
+    else this.#cross(session, () => this.viewer.opened(session.id), 10 * ONE_WAY);
+    return session.id;
+  }
+
+  #send(session, message) {
+    this.sent.push({ at: this.now, relay: session.relay, message });
+    const reply = (answer) => this.#cross(session, () => this.viewer.receive(this.now, session.id, answer));
+    this.#cross(session, () => {
+      const { leaving, adrift } = this.relays[session.relay];
+      if (message.kind === Kind.HANDOVER && message.to === session.relay) {
+        session.handover = message;
+        reply(message);
+      } else if (message.kind === Kind.HANDOVER) {
+        const heir = this.sessions.find(({ handover }) => handover?.ticket === message.ticket);
+        session.released = true;
+        Object.assign(heir, { epoch: message.epoch, until: message.echo + message.lease_ms });
+      } else if (message.kind === Kind.PING) {
+        if (message.epoch) Object.assign(session, { epoch: message.epoch, until: message.echo + message.lease });
+        reply({ kind: Kind.PONG, sent: this.now, echo: message.sent, epoch: session.epoch, clock: 90 * this.now, layer: this.layer, why: adrift ? Why.NO_CAMERA : Why.BEST });
+        const relays = Object.keys(this.relays).filter((relay) => relay !== session.relay);
+        if (session.epoch) reply({ kind: Kind.ROUTE, version: 1, relays, leaving, dry: adrift, adrift });
+      }
+    });
+  }
+
+  #feed(session) {
+    const { dead, adrift } = this.relays[session.relay];
+    if (this.now % 30 || !(this.now < session.until) || session.released || dead || adrift) return;
+    const timestamp = 90 * this.now;
+    this.frames.push({ at: this.now, relay: session.relay });
+    this.#cross(session, () => this.viewer.frame(this.now, session.id, { timestamp, passed: true }));
+  }
+
+  longestGap() {
+    return Math.max(...this.frames.slice(1).map(({ at }, i) => at - this.frames[i].at));
+  }
+
+  /** The relays that sent video, in turn. One that sent beside another comes up more than once. */
+  senders() {
+    return this.frames.map(({ relay }) => relay).filter((relay, i, all) => relay !== all[i - 1]).join('');
+  }
+}
+
+test('a viewer joins its first relay, and keeps one standby on the next', () => {
+  const world = new World().run(20_000);
+  assert.deepEqual(world.sessions.map(({ relay, insist }) => [relay, insist]), [['a', false], ['b', true]]);
+  assert.equal(world.senders(), 'a');
+  assert.equal(world.state.standby, 'b');
+});
+
+test('one relay’s address is enough to find a standby', () => {
+  assert.equal(new World(['c']).run(3000).state.standby, 'a');
+});
+
+test('a viewer goes where it is sent, and insists there', () => {
+  const world = new World();
+  world.relays.a.refusal = { elsewhere: true, relay: 'c' };
+  world.run(1000);
+  assert.equal(world.state.relay, 'c');
+  assert.ok(world.sessions[1].insist);
+});
+
+test('a bad token is shown, and not tried again', () => {
+  const world = new World();
+  world.relays.a.refusal = { denied: true, detail: 'Expired.' };
+  world.run(10_000);
+  assert.equal(world.state.refusal, 'Expired.');
+  assert.equal(world.sessions.length, 1);
+});
+
+test('a camera that is away is asked for calmly, and watched when it comes', () => {
+  const world = new World();
+  for (const relay of Object.values(world.relays)) relay.refusal = { detail: 'Nobody is publishing.' };
+  world.run(30_000);
+  assert.ok(world.sessions.length < 70, `${world.sessions.length} offers`);
+  for (const relay of Object.values(world.relays)) relay.refusal = undefined;
+  assert.ok(world.run(2000).frames.length);
+});
+
+for (const [rule, dead, heir, limit] of [
+  ['a dead relay gives way to the standby', 'a', 'b', 1500],
+  ['a dead standby too gives way to a third', 'ab', 'c', 2500],
+]) {
+  test(rule, () => {
+    const world = new World().run(5000);
+    for (const relay of dead) world.relays[relay].dead = true;
+    world.run(10_000);
+    assert.equal(world.senders(), `a${heir}`);
+    assert.ok(world.longestGap() <= limit, `${world.longestGap()} ms`);
+  });
+}
+
+test('the standby is not activated while the old relay may still send', () => {
+  const world = new World().run(5000);
+  world.viewer.closed(world.now, world.state.session, {});
+  world.sessions[0].closed = true; // the relay does not know, and sends until its lease ends
+  assert.equal(world.run(5000).senders(), 'ab');
+});
+
+test('an outage of the viewer’s own link is not taken for a relay’s death', () => {
+  for (const outage of [300, 1000, 2040, 6000]) {
+    const world = new World().run(5000);
+    world.linkDown = true;
+    world.run(outage).linkDown = false;
+    world.run(5000);
+    assert.equal(world.senders(), 'a', `after ${outage} ms`);
+    assert.ok(world.now - world.frames.at(-1).at < 50);
+  }
+});
+
+test('a dead standby is replaced, and the picture does not notice', () => {
+  const world = new World().run(5000);
+  world.relays.b.dead = true;
+  assert.equal(world.run(4800).state.standby, 'c');
+  assert.equal(world.longestGap(), 30);
+});
+
+test('a relay that is leaving hands over with no gap', () => {
+  const world = new World().run(5000);
+  world.relays.a.leaving = true;
+  world.run(5000);
+  assert.equal(world.senders(), 'ab');
+  assert.equal(world.longestGap(), 30);
+  assert.deepEqual([world.state.failovers, world.state.standby], [0, 'c']);
+});
+
+test('a relay that has lost the camera is left for one that has it, and only then', () => {
+  const world = new World().run(5000);
+  for (const relay of Object.values(world.relays)) relay.adrift = true;
+  assert.equal(world.run(5000).state.relay, 'a');
+  world.relays.c.adrift = false;
+  assert.equal(world.run(3000).senders(), 'ac');
+});
+
+for (const [rule, steps, want] of [
+  ['a layer that has held for 2 s is carried to the next relay', [[2, 5000]], 2],
+  ['a layer that has not is not', [[1, 5000], [2, 1000]], 1],
+  ['nor is one that has been left', [[2, 5000], [0, 500]], 0],
+]) {
+  test(rule, () => {
+    const world = new World();
+    for (const [layer, duration] of steps) Object.assign(world, { layer }).run(duration);
+    world.relays.a.dead = true;
+    const toHeir = world.run(3000).sent.filter(({ relay, message }) => relay === 'b' && (message.kind === Kind.PROOF || message.epoch));
+    assert.deepEqual([toHeir[0].message.kind, toHeir[0].message.layer], [Kind.PROOF, want]);
+  });
+}
+
+test('a JSON message comes back as it was sent, and rubbish as nothing', () => {
+  const message = { kind: Kind.ROUTE, version: 7, relays: ['https://é.example'] };
+  const datagram = encode(message);
+  assert.equal(datagram.length % 4, 0);
+  assert.deepEqual(decode(datagram.buffer), message);
+  for (let length = 0; length < datagram.length - 4; length++) assert.equal(decode(datagram.slice(0, length).buffer), undefined);
+});
