@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net/netip"
 	"sync/atomic"
 
 	"github.com/steadycast/steadycast/internal/session"
@@ -41,13 +40,7 @@ func open(relays []string, camera, bearer string, network Network) (*connection,
 	c := &connection{relays: addresses, clock: network.skew(), done: make(chan struct{})}
 	c.token.Store(&bearer)
 	c.dialer = whip.NewDialer(network.HTTP, func(session.Request) string { return *c.token.Load() })
-	config := transport.Config{Signal: c.dialer.Signal}
-	if network.Route != nil {
-		config.Route = func(relay session.Address, candidate netip.AddrPort) (netip.AddrPort, error) {
-			return network.Route(string(relay), candidate)
-		}
-	}
-	if c.endpoint, err = transport.Listen(config); err != nil {
+	if c.endpoint, err = transport.Listen(transport.Config{Signal: c.dialer.Signal}); err != nil {
 		return nil, err
 	}
 	c.life, c.stop = context.WithCancelCause(context.Background())

@@ -2,7 +2,6 @@ package client
 
 import (
 	"net/http"
-	"net/netip"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/units"
@@ -13,8 +12,6 @@ import (
 type Network struct {
 	// HTTP carries the signalling.
 	HTTP http.RoundTripper
-	// Route turns a relay's UDP address into the one to send to.
-	Route func(relay string, address netip.AddrPort) (netip.AddrPort, error)
 	// ClockOffset and ClockDriftPPM make the client's clock wrong, and fast or
 	// slow. The times in Frames stay true.
 	ClockOffset   time.Duration

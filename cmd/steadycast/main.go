@@ -17,6 +17,7 @@ type commands struct {
 	Demo       demoCommand       `cmd:"" help:"Start relays and cameras on this machine, with a page to watch and break them from."`
 	Link       linkCommand       `cmd:"" help:"Put an emulated network link in front of any WHIP or WHEP client."`
 	Relay      relayCommand      `cmd:"" envprefix:"STEADYCAST_" help:"Run a relay."`
+	Camera     cameraCommand     `cmd:"" help:"Publish a real camera in three layers. Needs ffmpeg."`
 	Watch      watchCommand      `cmd:"" help:"Watch a camera: print its figures, and save its video."`
 	Search     searchCommand     `cmd:"" help:"Make up scenarios, and cut those that break a promise down to their cause."`
 	Sim        simCommand        `cmd:"" help:"Run a scenario in virtual time, and check every promise."`

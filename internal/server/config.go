@@ -45,9 +45,8 @@ type Config struct {
 // Lab is how experiments reach into a relay. The zero value leaves it alone.
 type Lab struct {
 	Policy feed.NewPolicy
-	// HTTP and Route carry what this relay starts toward the others.
-	HTTP  http.RoundTripper
-	Route func(relay session.Address, candidate netip.AddrPort) (netip.AddrPort, error)
+	// HTTP carries what this relay starts toward the others.
+	HTTP http.RoundTripper
 	// Tap stands between the relay and its shell. It calls build once, with the
 	// shell that the relay is to see, and returns what the real shell is to drive.
 	Tap func(shell session.Shell, build func(session.Shell) session.Server) session.Server

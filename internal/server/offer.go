@@ -79,9 +79,8 @@ func mediaType(r *http.Request) string {
 	return kind
 }
 
-// Relays whose news differs could pass a client back and forth. So redirects
-// are counted in the URL: after a few the client insists, and then they stop.
-const insistAfter, giveUpAfter = 2, 5
+// maxRedirects ends a client's tour of relays that are all full.
+const maxRedirects = 5
 
 // turnAway passes on the relay's refusal. A plain client cannot read where else
 // to go, so whenever there is such a place, it is redirected.
@@ -90,14 +89,12 @@ func turnAway(w http.ResponseWriter, r *http.Request, want session.Request, refu
 	redirects, _ := strconv.Atoi(query.Get("redirects"))
 	switch {
 	case want.Steered || refusal.Relay == "":
-	case redirects >= giveUpAfter:
+	case redirects >= maxRedirects:
 		refusal.Reason = session.Busy
 	default:
 		refusal.Reason = session.Elsewhere
 		query.Set("redirects", strconv.Itoa(redirects+1))
-		if redirects+1 >= insistAfter {
-			query.Set("insist", "1")
-		}
+		query.Set("insist", "1") // or relays whose news differs would pass it back and forth
 		w.Header().Set("Location", string(refusal.Relay)+r.URL.EscapedPath()+"?"+query.Encode())
 	}
 	status := whip.Status(refusal.Reason, want.Steered)

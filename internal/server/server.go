@@ -123,7 +123,7 @@ func (s *Server) openEndpoint() error {
 	s.closers = append(s.closers, s.peers.Close)
 	s.endpoint, err = transport.Listen(transport.Config{
 		Listen: cmp.Or(s.config.UDP, anyLoopbackPort), TCP: true, Advertise: advertise,
-		Workers: min(runtime.GOMAXPROCS(0)-1, 8), Signal: s.peers.Signal, Route: s.config.Lab.Route,
+		Workers: min(runtime.GOMAXPROCS(0)-1, 8), Signal: s.peers.Signal,
 	})
 	if err != nil {
 		return fmt.Errorf("%w; choose another address with --udp", err)

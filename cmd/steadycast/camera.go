@@ -1,0 +1,80 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/camera"
+	"github.com/steadycast/steadycast/internal/media"
+)
+
+type cameraCommand struct {
+	Source string `arg:"" help:"An rtsp://, rtmp:// or srt:// URL, a device such as /dev/video0, a file to loop, or the word test."`
+	Name   string `required:"" help:"The name to publish it under."`
+	Access access `embed:""`
+
+	Listen      bool          `help:"Wait for the camera to push to SOURCE, as drones do."`
+	Codec       string        `default:"h264" enum:"h264,vp8" help:"h264 or vp8."`
+	SourceDelay time.Duration `placeholder:"TIME" help:"How old pictures are when they get here. It counts toward the 400 ms."`
+}
+
+func (c *cameraCommand) Run(ctx context.Context) error {
+	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
+	codec := map[string]client.Codec{"h264": client.H264, "vp8": client.VP8}[c.Codec]
+	source, err := camera.New(camera.Config{
+		Source: camera.Source{Name: c.Source, Listen: c.Listen, Delay: c.SourceDelay}, Codec: codec, Log: log,
+	})
+	if err != nil {
+		return badInput(err)
+	}
+	publisher, err := client.Publish(client.PublishConfig{
+		Relays: c.Access.Relay, Camera: c.Name, Token: c.Access.Token,
+		Codec: codec, Layers: media.MaxLayers, OnKeyframeRequest: source.RequestKeyframe,
+	})
+	if err != nil {
+		return badInput(err)
+	}
+	defer publisher.Close()
+
+	ctx, stop := context.WithCancel(ctx)
+	var encoding sync.WaitGroup
+	defer encoding.Wait()
+	defer stop()
+	encoding.Go(func() {
+		source.Run(ctx, func(f client.Frame) { publisher.Write(f) }) // it fails only once Done
+	})
+	return reportCamera(ctx, log, source, publisher)
+}
+
+// reportCamera logs each change in the connection, and the figures now and
+// then, until it is time to stop.
+func reportCamera(ctx context.Context, log *slog.Logger, source *camera.Camera, publisher *client.Publisher) error {
+	const every = 10 * time.Second
+	var last client.PublisherStats
+	for often, seldom := time.Tick(time.Second), time.Tick(every); ; {
+		select {
+		case <-often:
+			switch now := publisher.Stats(); {
+			case now == last:
+			case now.Relay == "":
+				last = now
+				log.Warn("not connected", "why", cmp.Or(now.Problem, "no relay has answered yet"))
+			case now.Relay != last.Relay || now.Standby != last.Standby:
+				last = now
+				log.Info("connected", "relay", now.Relay, "standby", now.Standby)
+			}
+		case <-seldom:
+			s := source.TakeStats()
+			log.Info("encoding", "fps", s.Frames/media.MaxLayers/int(every.Seconds()), "skipped", s.Skipped, "delay", s.Delay.Round(time.Millisecond))
+		case <-publisher.Done():
+			return stopped(publisher.Err())
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}

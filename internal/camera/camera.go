@@ -1,0 +1,152 @@
+// Package camera turns any video source into three layers, each with a keyframe
+// on demand. One ffmpeg child decodes the source and one encodes each layer, so
+// the binary needs no cgo, and a codec that crashes takes only itself down.
+package camera
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// ladder is the layers from Base upward. Each is half as wide as the next.
+var ladder = [media.MaxLayers]units.Bitrate{300 * units.Kbps, 1200 * units.Kbps, 3500 * units.Kbps}
+
+// maxRate is the most frames a second that are kept: 60 becomes 30, and 50 becomes 25.
+const maxRate = 31
+
+// Config says what to encode.
+type Config struct {
+	Source Source
+	Codec  client.Codec
+	Log    *slog.Logger
+}
+
+// Camera is a source and its encoders.
+type Camera struct {
+	Config
+	keyframeWanted [media.MaxLayers]atomic.Bool
+
+	mu    sync.Mutex
+	stats Stats
+}
+
+// Stats is how encoding has gone since it was last asked.
+type Stats struct {
+	Frames  int           // on all layers
+	Skipped int           // because they came too late, or an encoder was behind
+	Delay   time.Duration // the longest, from capture until encoded
+}
+
+// New returns a camera, or says what this machine lacks for it.
+func New(c Config) (*Camera, error) {
+	if err := checkFFmpeg(c.Codec); err != nil {
+		return nil, err
+	}
+	if _, err := c.Source.input(); err != nil {
+		return nil, err
+	}
+	return &Camera{Config: c}, nil
+}
+
+// RequestKeyframe makes a layer's next frame a keyframe. It never waits.
+func (c *Camera) RequestKeyframe(layer int) { c.keyframeWanted[layer].Store(true) }
+
+// TakeStats returns the figures, and starts them anew.
+func (c *Camera) TakeStats() (s Stats) {
+	c.count(func(now *Stats) { s, *now = *now, Stats{} })
+	return s
+}
+
+func (c *Camera) count(f func(*Stats)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	f(&c.stats)
+}
+
+// Run gives write each frame until ctx ends, from one goroutine for each layer.
+// It outlives the source and the encoders, and starts them again.
+func (c *Camera) Run(ctx context.Context, write func(client.Frame)) {
+	var clock captureClock
+	keepRunning(ctx, c.Log.With("source", c.Source), func() error {
+		decoder, err := c.Source.open(ctx)
+		if err != nil {
+			return err
+		}
+		return decoder.close(c.encode(ctx, decoder, &clock, write))
+	})
+}
+
+// encode feeds one connection to the source into encoders made for it.
+func (c *Camera) encode(ctx context.Context, source *decoder, clock *captureClock, write func(client.Frame)) error {
+	rate, err := source.settle(clock)
+	if err != nil {
+		return err
+	}
+	keepEvery := int(math.Ceil(rate / maxRate))
+	rate /= float64(keepEvery)
+	c.Log.Info("the source is live", "size", fmt.Sprintf("%dx%d", source.width, source.height), "fps", math.Round(rate))
+
+	ctx, stop := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	var encoders [media.MaxLayers]encoder
+	for layer := range encoders {
+		encoders[layer] = encoder{
+			codec: c.Codec, layer: layer, width: source.width, height: source.height, rate: rate,
+			in: make(chan picture, 1), keyframeWanted: &c.keyframeWanted[layer],
+			out: func(f client.Frame) {
+				c.count(func(s *Stats) { s.Frames, s.Delay = s.Frames+1, max(s.Delay, time.Since(f.Captured)) })
+				write(f)
+			},
+		}
+		running.Go(func() {
+			keepRunning(ctx, c.Log.With("encoder", layer), func() error { return encoders[layer].run(ctx) })
+		})
+	}
+	for n := 0; ; n++ {
+		p, err := source.next(clock)
+		if err != nil {
+			return err
+		}
+		if n%keepEvery != 0 {
+			continue
+		}
+		for layer := range encoders {
+			if time.Since(p.captured) > media.Deadline || !encoders[layer].offer(p) {
+				c.count(func(s *Stats) { s.Skipped++ })
+			}
+		}
+	}
+}
+
+// keepRunning runs a child again whenever it ends: at once if it had worked for
+// a while, and ever more slowly if it keeps failing.
+func keepRunning(ctx context.Context, log *slog.Logger, run func() error) {
+	const shortest, longest = 100 * time.Millisecond, 2 * time.Second
+	for wait := shortest; ; wait = min(2*wait, longest) {
+		began := time.Now()
+		err := run()
+		if time.Since(began) > longest {
+			wait = shortest
+		}
+		select {
+		case <-time.After(wait):
+			log.Warn("starting again", "after", err)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+var errSilent = errors.New("it gave no picture for too long")

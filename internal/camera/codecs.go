@@ -1,0 +1,87 @@
+package camera
+
+import (
+	"bufio"
+	"encoding/binary"
+	"fmt"
+	"io"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+
+	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// codecs says how ffmpeg makes each codec without delay, and how to read it
+// back. Both containers give a frame's length; a bare stream shows where one
+// ends only when the next begins.
+var codecs = [media.Codecs]struct {
+	library string
+	options func(bitrate units.Bitrate, fps float64) string
+	read    func(*bufio.Reader) (client.Frame, error)
+}{
+	client.H264: {"libx264", func(bitrate units.Bitrate, fps float64) string {
+		return fmt.Sprintf(`-preset veryfast -tune zerolatency -profile:v baseline -threads 2 -forced-idr 1 -sc_threshold 0
+			-bufsize %d -x264-params repeat-headers=1:force-cfr=1:fps=%.2f -f flv`, bitrate.Times(keyframeRatio/fps), fps)
+	}, readFLV},
+	client.VP8: {"libvpx", func(bitrate units.Bitrate, _ float64) string {
+		return fmt.Sprintf(`-deadline realtime -cpu-used 8 -threads 2 -lag-in-frames 0 -auto-alt-ref 0 -error-resilient 1
+			-minrate %d -bufsize %d -max-intra-rate %d -qmin 2 -qmax 63 -f ivf`, bitrate, bitrate/2, 100*keyframeRatio)
+	}, readIVF},
+}
+
+// maxFrame is far beyond any real frame, and is all that an FLV tag can hold.
+const maxFrame = 1<<24 - 1
+
+// skipHeader passes over a file's header, if that is what comes next.
+func skipHeader(r *bufio.Reader, magic string, size int) {
+	if start, _ := r.Peek(len(magic)); string(start) == magic {
+		r.Discard(size)
+	}
+}
+
+func readBytes(r io.Reader, n uint32) ([]byte, error) {
+	if n > maxFrame {
+		return nil, fmt.Errorf("a frame of %d bytes", n)
+	}
+	b := make([]byte, n)
+	_, err := io.ReadFull(r, b)
+	return b, err
+}
+
+func readIVF(r *bufio.Reader) (client.Frame, error) {
+	skipHeader(r, "DKIF", 32)
+	header, err := readBytes(r, 12)
+	if err != nil {
+		return client.Frame{}, err
+	}
+	data, err := readBytes(r, binary.LittleEndian.Uint32(header))
+	return client.Frame{Data: data, Keyframe: len(data) > 0 && data[0]&1 == 0}, err // RFC 6386 §9.1
+}
+
+// readFLV returns the next picture, past the tags that hold none.
+func readFLV(r *bufio.Reader) (client.Frame, error) {
+	const videoTag, pictureTag, videoHeader, trailer = 9, 1, 5, 4
+	skipHeader(r, "FLV", 13)
+	for {
+		header, err := readBytes(r, 11)
+		if err != nil {
+			return client.Frame{}, err
+		}
+		body, err := readBytes(r, binary.BigEndian.Uint32(header)&maxFrame)
+		if err != nil {
+			return client.Frame{}, err
+		}
+		r.Discard(trailer)
+		if header[0] != videoTag || len(body) <= videoHeader || body[1] != pictureTag {
+			continue
+		}
+		var nalus h264.AVCC
+		if err := nalus.Unmarshal(body[videoHeader:]); err != nil {
+			return client.Frame{}, err
+		}
+		data, err := h264.AnnexB(nalus).Marshal()
+		return client.Frame{Data: data, Keyframe: h264.IsRandomAccess(nalus)}, err
+	}
+}

@@ -1,0 +1,125 @@
+package camera
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/media"
+)
+
+const (
+	// keyframeRatio bounds a keyframe, in mean frames. A larger one could not
+	// cross a link that just carries its layer before the deadline.
+	keyframeRatio = 4
+	// keyframeEvery is for players that ask for none.
+	keyframeEvery = 10 * time.Second
+	// inFlight bounds the pictures inside an encoder. When it falls behind,
+	// pictures are skipped before it, which breaks nothing.
+	inFlight        = 2
+	encoderPatience = 5 * time.Second
+	ticksPerSecond  = 90_000
+)
+
+// encoder makes one layer from pictures of one size and rate.
+type encoder struct {
+	codec         client.Codec
+	layer         int
+	width, height int // of the pictures
+	rate          float64
+
+	in             chan picture
+	keyframeWanted *atomic.Bool
+	out            func(client.Frame)
+}
+
+// offer reports whether the encoder had room for a picture.
+func (e *encoder) offer(p picture) bool {
+	select {
+	case e.in <- p:
+		return true
+	default:
+		return false
+	}
+}
+
+// args returns ffmpeg's arguments. It has no command for a keyframe, so the
+// request rides in the picture's timestamp: an odd one is a keyframe.
+func (e *encoder) args() []string {
+	shift, bitrate := media.MaxLayers-1-e.layer, ladder[e.layer]
+	return strings.Fields(fmt.Sprintf(`
+		-probesize 32 -analyzeduration 0 -f ivf -i pipe:0 -fps_mode passthrough -enc_time_base 1:%[1]d
+		-filter_threads 1 -vf scale=%[2]d:%[3]d:flags=area -c:v %[4]s -b:v %[5]d -maxrate %[5]d
+		-g %[6]d -force_key_frames expr:mod(round(t*%[1]d),2) %[7]s -flush_packets 1 pipe:1`,
+		ticksPerSecond, e.width>>shift, e.height>>shift, codecs[e.codec].library, bitrate,
+		int(e.rate*keyframeEvery.Seconds()), codecs[e.codec].options(bitrate, e.rate)))
+}
+
+// run runs one ffmpeg until it fails. The encoders are set to give one frame
+// for each picture, in order, so a queue carries the capture times round them.
+func (e *encoder) run(ctx context.Context) error {
+	ffmpeg := newChild(ctx, encoderPatience, e.args()...)
+	stdin, inErr := ffmpeg.StdinPipe()
+	stdout, outErr := ffmpeg.StdoutPipe()
+	if err := errors.Join(inErr, outErr, ffmpeg.Start()); err != nil {
+		return ffmpeg.close(err)
+	}
+	captures := make(chan time.Time, inFlight)
+	var feeding sync.WaitGroup
+	defer feeding.Wait()
+	feeding.Go(func() { e.feed(ffmpeg.life, stdin, captures) })
+
+	for frames := bufio.NewReader(stdout); ; {
+		frame, err := codecs[e.codec].read(frames)
+		if err != nil {
+			return ffmpeg.close(err)
+		}
+		ffmpeg.watchdog.Reset(encoderPatience)
+		select {
+		case frame.Captured = <-captures:
+		default:
+			return ffmpeg.close(errors.New("it made a frame from no picture"))
+		}
+		frame.Layer = e.layer
+		e.out(frame)
+	}
+}
+
+// feed writes pictures as IVF, until the encoder has gone.
+func (e *encoder) feed(life context.Context, ffmpeg io.Writer, captures chan<- time.Time) {
+	le := binary.LittleEndian
+	header := []byte("DKIF\x00\x00\x20\x00I420")
+	header = le.AppendUint16(le.AppendUint16(header, uint16(e.width)), uint16(e.height))
+	header = le.AppendUint64(le.AppendUint32(le.AppendUint32(header, ticksPerSecond), 1), 0)
+	step := 2 * uint64(math.Round(ticksPerSecond/e.rate/2))
+	for stamp := uint64(0); ; stamp += step {
+		var p picture
+		select {
+		case p = <-e.in:
+		case <-life.Done():
+			return
+		}
+		select {
+		case captures <- p.captured:
+		case <-life.Done():
+			return
+		}
+		marked := stamp
+		if e.keyframeWanted.Swap(false) && stamp > 0 { // the first is a keyframe anyway, and sets the origin
+			marked++
+		}
+		// A write fails only if ffmpeg has ended, which run is about to find.
+		ffmpeg.Write(le.AppendUint64(le.AppendUint32(header, uint32(len(p.pixels))), marked))
+		ffmpeg.Write(p.pixels)
+		header = header[:0]
+	}
+}

@@ -1,0 +1,83 @@
+package camera
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os/exec"
+	"regexp"
+	"strings"
+	"time"
+
+	"github.com/steadycast/steadycast/client"
+)
+
+func checkFFmpeg(codec client.Codec) error {
+	const install = "install version 5.1 or later with `sudo apt install ffmpeg`, or on macOS `brew install ffmpeg`"
+	encoders, err := exec.Command("ffmpeg", "-hide_banner", "-encoders").Output()
+	if err != nil {
+		return fmt.Errorf("a camera needs ffmpeg (%w); %s", err, install)
+	}
+	if name := codecs[codec].library; !bytes.Contains(encoders, []byte(" "+name+" ")) {
+		return fmt.Errorf("this ffmpeg was built without %s; try the other --codec, or %s", name, install)
+	}
+	return nil
+}
+
+// child is an ffmpeg that is killed if it falls silent.
+type child struct {
+	*exec.Cmd
+	life      context.Context
+	kill      context.CancelCauseFunc
+	watchdog  *time.Timer
+	lastWords tail
+}
+
+func newChild(ctx context.Context, patience time.Duration, args ...string) *child {
+	c := &child{}
+	c.life, c.kill = context.WithCancelCause(ctx)
+	c.watchdog = time.AfterFunc(patience, func() { c.kill(errSilent) })
+	c.Cmd = exec.CommandContext(c.life, "ffmpeg", append([]string{"-nostdin", "-loglevel", "error"}, args...)...)
+	c.Stderr = &c.lastWords
+	return c
+}
+
+// close ends the child, and returns the best account of why its pipe gave err.
+func (c *child) close(err error) error {
+	c.watchdog.Stop()
+	c.kill(err)
+	c.Wait()
+	switch words := c.lastWords.String(); {
+	case context.Cause(c.life) == errSilent:
+		return errSilent
+	case words != "":
+		return errors.New("ffmpeg: " + words)
+	case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):
+		return errors.New("it ended")
+	default:
+		return err
+	}
+}
+
+// tail keeps the last lines of what is written to it.
+type tail []byte
+
+func (t *tail) Write(p []byte) (int, error) {
+	const kept = 1000
+	if *t = append(*t, p...); len(*t) > kept {
+		_, *t, _ = bytes.Cut((*t)[len(*t)-kept:], []byte("\n")) // half a URL would escape redact
+	}
+	return len(p), nil
+}
+
+func (t tail) String() string {
+	return redact(strings.ReplaceAll(strings.TrimSpace(string(t)), "\n", "; "))
+}
+
+var address = regexp.MustCompile(`(\w+://)(?:\S*@)?([^/?\s]*)\S*`)
+
+// redact cuts each URL down to its host. The rest is where cameras keep their
+// passwords and stream keys.
+func redact(text string) string { return address.ReplaceAllString(text, "$1$2") }

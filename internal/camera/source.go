@@ -1,0 +1,173 @@
+package camera
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Source is where pictures come from.
+type Source struct {
+	// Name is a URL, a V4L2 device, a file, or "test" for a pattern.
+	Name string
+	// Listen waits for the camera to push to the URL, as drones do.
+	Listen bool
+	// Delay is how old pictures are by the time that they have been decoded,
+	// which nothing here can see.
+	Delay time.Duration
+}
+
+// LogValue keeps the URL's secrets out of logs.
+func (s Source) LogValue() slog.Value { return slog.StringValue(redact(s.Name)) }
+
+// input returns ffmpeg's arguments for reading the source.
+func (s Source) input() ([]string, error) {
+	scheme, _, isURL := strings.Cut(s.Name, "://")
+	var options []string
+	switch {
+	case s.Listen && scheme == "rtmp":
+		options = []string{"-listen", "1"}
+	case s.Listen && scheme == "srt":
+		options = []string{"-mode", "listener"}
+	case s.Listen && scheme == "rtsp":
+		options = []string{"-rtsp_flags", "listen"}
+	case s.Listen:
+		return nil, errors.New("--listen takes an rtmp://, srt:// or rtsp:// address, such as rtmp://0.0.0.0:1935/live")
+	case scheme == "rtsp" || scheme == "rtsps":
+		options = []string{"-rtsp_transport", "tcp"} // a loss over UDP would be encoded into every layer as a smear
+	case isURL:
+	case s.Name == "test":
+		return []string{"-re", "-f", "lavfi", "-i", "testsrc2=size=1280x720:rate=30"}, nil
+	case strings.HasPrefix(s.Name, "/dev/"): // it may be plugged in later
+		return []string{"-f", "v4l2", "-video_size", "1280x720", "-i", s.Name}, nil
+	default:
+		if _, err := os.Stat(s.Name); err != nil {
+			return nil, fmt.Errorf("%w; a source is a file, a device such as /dev/video0, an rtsp://, rtmp:// or srt:// URL, or the word test", err)
+		}
+		return []string{"-re", "-stream_loop", "-1", "-i", "file:" + s.Name}, nil
+	}
+	// Decoding frames in parallel holds back one for each thread, and looking
+	// for streams takes five seconds unless told otherwise.
+	return append(options, "-thread_type", "slice", "-analyzeduration", "500000", "-fpsprobesize", "0", "-i", s.Name), nil
+}
+
+// picture is one raw frame, in I420. Encoders share it, so none writes to it.
+type picture struct {
+	pixels   []byte
+	stamp    time.Duration // on the source's clock
+	captured time.Time
+}
+
+// decoder is one connection to a source.
+type decoder struct {
+	*child
+	pictures      *bufio.Reader
+	stamps        *bufio.Reader
+	stampPipe     *os.File
+	delay         time.Duration
+	width, height int
+}
+
+const (
+	connectPatience = 20 * time.Second // a camera's next keyframe may be ten seconds away
+	sourcePatience  = 3 * time.Second
+	// At most 720p, never enlarged, and even when quartered for the base layer.
+	fit = "scale='min(1280,iw)':'min(720,ih)':force_original_aspect_ratio=decrease:force_divisible_by=8,format=yuv420p"
+)
+
+// open starts ffmpeg. Raw video has no room for timestamps, so they come
+// through a second pipe, as a line of milliseconds for each frame.
+func (s Source) open(ctx context.Context) (*decoder, error) {
+	input, err := s.input()
+	if err != nil {
+		return nil, err
+	}
+	asIs := []string{"-fps_mode", "passthrough", "-enc_time_base", "1:1000", "-flush_packets", "1"}
+	d := &decoder{delay: s.Delay, child: newChild(ctx, connectPatience, slices.Concat(input,
+		[]string{"-map", "0:v:0", "-vf", fit, "-f", "yuv4mpegpipe"}, asIs, []string{"pipe:1"},
+		[]string{"-map", "0:v:0", "-c:v", "wrapped_avframe", "-f", "mkvtimestamp_v2"}, asIs, []string{"pipe:3"})...)}
+	if s.Listen {
+		d.watchdog.Stop() // the drone may be hours from taking off
+	}
+	pictures, err := d.StdoutPipe()
+	if err != nil {
+		return nil, d.close(err)
+	}
+	var theirs *os.File
+	if d.stampPipe, theirs, err = os.Pipe(); err != nil {
+		return nil, d.close(err)
+	}
+	d.ExtraFiles = []*os.File{theirs}
+	d.pictures, d.stamps = bufio.NewReader(pictures), bufio.NewReader(d.stampPipe)
+	if err := errors.Join(d.Start(), theirs.Close()); err != nil {
+		return nil, d.close(err)
+	}
+	if _, err := fmt.Fscanf(d.pictures, "YUV4MPEG2 W%d H%d", &d.width, &d.height); err != nil {
+		return nil, d.close(err)
+	}
+	d.pictures.ReadString('\n') // the rest of the header; a failure shows at the next read
+	return d, nil
+}
+
+func (d *decoder) close(err error) error {
+	defer d.stampPipe.Close()
+	return d.child.close(err)
+}
+
+// settle throws away the source's first pictures, which come in a rush and are
+// old. It learns from them where the source's clock stands, and its frame rate.
+func (d *decoder) settle(clock *captureClock) (rate float64, err error) {
+	const leastTime, leastFrames = 500 * time.Millisecond, 8
+	clock.forget()
+	last, err := d.next(clock)
+	var steps []time.Duration
+	for began := time.Now(); err == nil && (time.Since(began) < leastTime || len(steps) < leastFrames); {
+		var p picture
+		if p, err = d.next(clock); p.stamp > last.stamp {
+			steps = append(steps, p.stamp-last.stamp)
+		}
+		last = p
+	}
+	if err != nil {
+		return 0, err
+	}
+	// The mean of the middle half ignores gaps, and is finer than a millisecond.
+	slices.Sort(steps)
+	steps = steps[len(steps)/4 : len(steps)*3/4]
+	var sum time.Duration
+	for _, step := range steps {
+		sum += step
+	}
+	return float64(len(steps)) / sum.Seconds(), nil
+}
+
+func (d *decoder) next(clock *captureClock) (picture, error) {
+	if _, err := d.pictures.ReadString('\n'); err != nil { // "FRAME"
+		return picture{}, err
+	}
+	arrived := time.Now()
+	d.watchdog.Reset(sourcePatience)
+	p := picture{pixels: make([]byte, d.width*d.height*3/2)}
+	if _, err := io.ReadFull(d.pictures, p.pixels); err != nil {
+		return picture{}, err
+	}
+	line, err := d.stamps.ReadString('\n')
+	if strings.HasPrefix(line, "#") { // the header
+		line, err = d.stamps.ReadString('\n')
+	}
+	if err != nil {
+		return picture{}, err
+	}
+	ms, err := strconv.ParseInt(strings.TrimSpace(line), 10, 64)
+	p.stamp = time.Duration(ms) * time.Millisecond
+	p.captured = clock.captured(arrived, p.stamp).Add(-d.delay)
+	return p, err
+}
