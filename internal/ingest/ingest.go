@@ -17,7 +17,10 @@ import (
 const (
 	// reportEvery is how soon a publisher hears that its uplink is filling.
 	reportEvery = 40 * time.Millisecond
-	tailWait    = 40 * time.Millisecond
+	// A loss is reported sooner. Any layer's next packet shows it, so this starts
+	// the repair of a frame's end before a NACK could.
+	lossReportAfter = 5 * time.Millisecond
+	tailWait        = 50 * time.Millisecond
 	// A lost repair freezes every viewer of the layer if it takes a second round
 	// trip to notice. So on a long path the request is repeated sooner than that.
 	minRetry, maxRetry = 15 * time.Millisecond, 50 * time.Millisecond
@@ -67,6 +70,7 @@ type Session struct {
 	grown   media.LayerSet
 
 	arrivals wire.Recorder
+	reported units.Instant
 	reportAt units.Instant
 	reportOn uint32 // any SSRC of the sender's
 	datagram []byte
@@ -134,7 +138,7 @@ func (s *Session) Advance(now units.Instant) units.Instant {
 		for s.arrivals.Pending() {
 			s.send(s.arrivals.Append(s.datagram[:0], s.reportOn))
 		}
-		s.reportAt = now.Add(reportEvery)
+		s.reported, s.reportAt = now, now.Add(reportEvery)
 	}
 	if s.arrivals.Pending() {
 		next = min(next, s.reportAt)

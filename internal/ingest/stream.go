@@ -58,7 +58,9 @@ func (s *Session) receiveRTP(arrived units.Instant, datagram []byte) *stream {
 		return nil
 	}
 	if p.HasTransportSeq { // audio and padding too, or the sender takes them for lost
-		s.arrivals.Record(p.TransportSeq, arrived)
+		if s.arrivals.Record(p.TransportSeq, arrived) {
+			s.reportAt = min(s.reportAt, s.reported.Add(lossReportAfter))
+		}
 		s.reportOn = p.SSRC
 	}
 	c, repair, ok := codec.Identify(s.Terms.Formats, p.PayloadType)

@@ -29,6 +29,7 @@ type flight struct {
 	confirmed   units.Instant
 
 	report      wire.Report
+	lost        []cargo // by the last report
 	reportedAt  units.Instant
 	trustedFrom units.Instant
 	lastArrival time.Duration
@@ -45,6 +46,13 @@ type departure struct {
 	at    units.Instant
 	size  units.Bytes
 	total units.Bytes // of all packets so far
+	cargo
+}
+
+// cargo is the video in a packet, first sent or repeated. Padding has no lane.
+type cargo struct {
+	lane *lane
+	seq  uint16
 }
 
 // sample is what one report showed.
@@ -60,14 +68,16 @@ type sample struct {
 	trusted bool
 }
 
+func (s sample) lossShare() float64 { return float64(s.lost) / float64(max(1, s.lost+s.delivered)) }
+
 func (f *flight) seq() uint16 { return uint16(f.next) }
 
-func (f *flight) add(now units.Instant, size units.Bytes) {
+func (f *flight) add(now units.Instant, size units.Bytes, c cargo) {
 	if f.log == nil {
 		f.log = make([]departure, logged)
 	}
 	f.sent += size
-	f.log[f.next%logged] = departure{at: now, size: size, total: f.sent}
+	f.log[f.next%logged] = departure{at: now, size: size, total: f.sent, cargo: c}
 	f.next++
 }
 
@@ -91,6 +101,7 @@ func (f *flight) deliveryRate() units.Bitrate {
 
 // read takes a report, and returns false if it holds nothing new.
 func (f *flight) read(now units.Instant, packet []byte) (s sample, ok bool) {
+	f.lost = f.lost[:0]
 	if f.report.Parse(packet) != nil {
 		return s, false
 	}
@@ -106,6 +117,7 @@ func (f *flight) read(now units.Instant, packet []byte) (s sample, ok bool) {
 		d := f.log[n%logged]
 		if !a.Received {
 			s.lost += d.size
+			f.lost = append(f.lost, d.cargo)
 			continue
 		}
 		if delay := a.At - d.at.Sub(0); s.delivered == 0 {

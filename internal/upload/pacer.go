@@ -41,6 +41,9 @@ const (
 	leastWindow                    = 4 * wire.MaxPayload
 	// nudgeEvery is how often a sender with a full window draws a report.
 	nudgeEvery = 100 * time.Millisecond
+	// Frames further apart than sparse are followed by a scrap of padding, which
+	// shows a loss at their end without waiting for the next.
+	sparse = 45 * time.Millisecond
 	// probeDebt is how much of a burst of video a probe makes room for afterwards.
 	probeDebt = 200 * time.Millisecond
 )
@@ -53,6 +56,8 @@ type pacer struct {
 	capture media.Timestamp
 	held    media.LayerSet
 	sentAt  units.Instant
+	// exposed says that the loss of the last packet would go unnoticed for long.
+	exposed bool
 	eased   units.Instant
 }
 
@@ -80,6 +85,7 @@ func (s *Sender) publish(now units.Instant) units.Instant {
 	l := s.choose(now, rate)
 	for ; l != nil && p.budget > 0; l = s.choose(now, rate) {
 		p.spend(now, s.sendNext(now, l))
+		p.exposed = ladder[media.Base].Interval > sparse
 	}
 	if l != nil {
 		return min(next, p.resumes(now, pace))
@@ -94,7 +100,11 @@ func (s *Sender) publish(now units.Instant) units.Instant {
 	for p.budget > 0 && p.filler > 0 {
 		p.spend(now, s.sendPadding(now, int(min(p.filler, wire.MaxPayload))))
 	}
-	if p.filler > 0 {
+	if p.exposed && now.Sub(p.sentAt) >= burst {
+		p.spend(now, s.sendPadding(now, 0))
+		p.exposed = false
+	}
+	if p.filler > 0 || p.exposed {
 		next = min(next, p.resumes(now, pace))
 	}
 	return next
@@ -162,12 +172,19 @@ func (s *Sender) backlog(now units.Instant) (longest time.Duration) {
 }
 
 func (s *Sender) receiveReport(now units.Instant, packet []byte) {
-	if sample, ok := s.flight.read(now, packet); ok {
-		if sample.trusted && sample.lost > 2*wire.MaxPayload && float64(sample.lost) > overflow*float64(sample.lost+sample.delivered) {
-			s.pacer.eased = now
-		}
-		if s.source.uplink.observe(now, sample, s.backlog(now), needsOf(s.camera.Ladder(now))) {
-			s.flight.trustedFrom = now // what is in flight was sent for more layers
+	sample, ok := s.flight.read(now, packet)
+	if !ok {
+		return
+	}
+	if sample.trusted && sample.lost > 2*wire.MaxPayload && sample.lossShare() > overflow {
+		s.pacer.eased = now
+	}
+	if s.source.uplink.observe(now, sample, s.backlog(now), needsOf(s.camera.Ladder(now))) {
+		s.flight.trustedFrom = now // what is in flight was sent for more layers
+	}
+	for _, lost := range s.flight.lost {
+		if lost.lane != nil {
+			lost.lane.nack(now, lost.seq, s.repairSpacing())
 		}
 	}
 }

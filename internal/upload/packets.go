@@ -28,9 +28,9 @@ func (s *Sender) sendNext(now units.Instant, l *lane) units.Bytes {
 		h.Marker, h.Timestamp = p.Last, p.Timestamp
 		head := h.AppendRTX(s.datagram[:0], s.Terms.Extensions, r.seq)
 		if r.isSeam {
-			return s.send(now, head, nil)
+			return s.send(now, head, nil, cargo{l, r.seq})
 		}
-		return s.send(now, head, p.Payload)
+		return s.send(now, head, p.Payload, cargo{l, r.seq})
 	}
 	p := l.peek(now)
 	if p == nil {
@@ -41,19 +41,19 @@ func (s *Sender) sendNext(now units.Instant, l *lane) units.Bytes {
 		// A marker with no payload says: what comes next follows this frame.
 		h.Seq, h.Marker, h.Timestamp = l.number(record{index: l.next - 1, isSeam: true}), true, l.follows
 		l.seam = false
-		return s.send(now, h.AppendPadding(s.datagram[:0], s.Terms.Extensions, 0), nil)
+		return s.send(now, h.AppendPadding(s.datagram[:0], s.Terms.Extensions, 0), nil, cargo{l, h.Seq})
 	}
 	h.Seq, h.Marker, h.Timestamp = l.number(record{index: l.next}), p.Last, p.Timestamp
 	l.next++
 	if p.Last && s.source != nil {
 		s.source.sent[l.layer] = p.Timestamp
 	}
-	return s.send(now, h.Append(s.datagram[:0], s.Terms.Extensions), p.Payload)
+	return s.send(now, h.Append(s.datagram[:0], s.Terms.Extensions), p.Payload, cargo{l, h.Seq})
 }
 
 func (s *Sender) sendPadding(now units.Instant, size int) units.Bytes {
 	h := s.repairHeader(&s.lanes[media.Base])
-	return s.send(now, h.AppendPadding(s.datagram[:0], s.Terms.Extensions, size), nil)
+	return s.send(now, h.AppendPadding(s.datagram[:0], s.Terms.Extensions, size), nil, cargo{})
 }
 
 func (s *Sender) repairHeader(l *lane) wire.Header {
@@ -63,12 +63,12 @@ func (s *Sender) repairHeader(l *lane) wire.Header {
 	}
 }
 
-func (s *Sender) send(now units.Instant, head, body []byte) units.Bytes {
+func (s *Sender) send(now units.Instant, head, body []byte, c cargo) units.Bytes {
 	s.datagram = head
 	s.Out.Send(s.Session, head, body)
 	size := units.Bytes(len(head)+len(body)) + session.Overhead
 	if s.source != nil {
-		s.flight.add(now, size)
+		s.flight.add(now, size, c)
 	}
 	return size
 }

@@ -146,6 +146,7 @@ type reader struct {
 	last   media.Timestamp
 	lastAt units.Instant
 	whole  bool
+	adrift bool
 	record
 }
 
@@ -185,7 +186,9 @@ func (v *reader) noteGap(now units.Instant) {
 func (r *relay) read() {
 	for l := range media.Layer(media.MaxLayers) {
 		for v := &r.readers[l]; v.next < r.Tracks[l].Head(); v.next++ {
-			if p := r.Tracks[l].At(v.next); p != nil {
+			// A track drops what is past the deadline, read or not.
+			p := r.Tracks[l].At(v.next)
+			if v.adrift = p == nil || v.adrift && !(p.First && p.Keyframe); !v.adrift {
 				r.check(l, v, p)
 			}
 		}

@@ -22,6 +22,7 @@ const (
 	harmfulDelay = 120 * time.Millisecond
 	harmfulLoss  = 0.1
 	lossMemory   = 300 * time.Millisecond
+	fewBytes     = 30_000 // of which one lost packet is not a large share
 )
 
 // Restoring. Padding raises the total smoothly, so it overshoots a limit by
@@ -47,9 +48,9 @@ type uplink struct {
 	carried int
 	random  *rand.Rand
 
-	loss          float64
-	queue, uneven time.Duration // the queue's mean, and its mean deviation
-	busy          spell
+	lost, sent, loss float64       // lately
+	queue, uneven    time.Duration // the queue's mean, and its mean deviation
+	busy             spell
 
 	probe      probe
 	probeAt    units.Instant
@@ -79,9 +80,10 @@ func (u *uplink) observe(now units.Instant, s sample, backlog time.Duration, n n
 		u.interrupt(now)
 		return false
 	}
-	if total := s.delivered + s.lost; total > 0 {
-		u.loss += (float64(s.lost)/float64(total) - u.loss) * float64(s.span) / float64(s.span+lossMemory)
-	}
+	// Reports come early after a loss, so bytes are summed and shares are not.
+	kept := float64(lossMemory) / float64(lossMemory+s.span)
+	u.lost, u.sent = u.lost*kept+float64(s.lost), u.sent*kept+float64(s.lost+s.delivered)
+	u.loss = u.lost / max(u.sent, fewBytes)
 	if capacity, short := u.fallsShort(s, backlog, n[u.carried].least); short && n[u.carried].mean > n[1].mean {
 		u.shed(now, capacity, n)
 		return true
@@ -164,7 +166,7 @@ func (u *uplink) rest(now units.Instant, wait time.Duration) {
 
 // interrupt forgets what was being measured.
 func (u *uplink) interrupt(now units.Instant) {
-	u.busy, u.loss = spell{}, 0
+	u.busy, u.lost, u.loss = spell{}, 0, 0
 	if u.probe.started != 0 {
 		u.rest(now, probeWait/3)
 	}

@@ -26,8 +26,9 @@ type Recorder struct {
 	count      uint8
 }
 
-// Record notes that the packet with that TransportSeq arrived.
-func (r *Recorder) Record(seq uint16, arrived units.Instant) {
+// Record notes that the packet with that TransportSeq arrived, and reports
+// whether it shows that some before it are missing.
+func (r *Recorder) Record(seq uint16, arrived units.Instant) (gap bool) {
 	if r.ticks == nil {
 		r.ticks, r.unreported, r.end = make([]uint32, minRecorded), int64(seq), int64(seq)
 	}
@@ -39,7 +40,7 @@ func (r *Recorder) Record(seq uint16, arrived units.Instant) {
 	for n-r.unreported >= int64(len(r.ticks)) && len(r.ticks) < maxRecorded {
 		r.grow()
 	}
-	size := int64(len(r.ticks))
+	size, gap := int64(len(r.ticks)), n > r.end
 	for r.end = max(r.end, n-size); r.end <= n; r.end++ {
 		*r.slot(r.end) = 0
 	}
@@ -47,6 +48,7 @@ func (r *Recorder) Record(seq uint16, arrived units.Instant) {
 		*r.slot(n) = max(1, uint32(arrived/units.Instant(Tick)))
 		r.unreported = max(min(r.unreported, n), r.end-size)
 	}
+	return gap
 }
 
 // Pending reports whether there is anything to report.

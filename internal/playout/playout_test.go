@@ -1,0 +1,245 @@
+package playout
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/wire"
+)
+
+const (
+	ms    = time.Millisecond
+	start = units.Instant(time.Hour)
+	// Frame n is captured 30n ms after the start, and is packets 3n to 3n+2.
+	frameTime = 30 * ms
+	firstSeq  = 65530
+	rtt       = 40 * ms
+)
+
+var terms = session.Terms{
+	Formats:    [media.Codecs]session.Format{media.VP8: {Media: 96, RTX: 97}},
+	Extensions: session.Extensions{TransportSeq: 3},
+}
+
+// relay plays the far end of a Session by hand.
+type relay struct {
+	*Session
+	now, due     units.Instant
+	origin       media.Timestamp
+	keyframes    []int
+	transportSeq uint16
+
+	shown, nacked []int
+	plis, reports int
+}
+
+func watch(gate *Gate, keyframes ...int) *relay {
+	r := &relay{now: start, origin: media.Timestamp(0).Add(-100 * ms), keyframes: keyframes}
+	r.Session = New(start, Config{Terms: terms, Out: r, Gate: gate, Deliver: func(_ units.Instant, f media.Frame) {
+		r.shown = append(r.shown, int(f.Data[1]))
+	}})
+	return r
+}
+
+// watching has been told the camera's clock, which it overrates by 20 ms.
+func watching(keyframes ...int) *relay {
+	r := watch(&Gate{}, keyframes...)
+	r.pong()
+	return r
+}
+
+func (r *relay) Send(_ session.ID, datagram, _ []byte) {
+	for kind, packet := range wire.Compound(datagram) {
+		switch kind {
+		case wire.KindNACK:
+			for seq := range wire.NACKed(packet) {
+				r.nacked = append(r.nacked, int(int16(seq-firstSeq)))
+			}
+		case wire.KindPLI:
+			r.plis++
+		case wire.KindReport:
+			r.reports++
+		}
+	}
+}
+
+func (r *relay) wait(d time.Duration) {
+	end := r.now.Add(d)
+	for r.due = r.Advance(r.now); r.due <= end; r.due = r.Advance(r.now) {
+		r.now = r.due
+	}
+	r.now = end
+}
+
+func (r *relay) give(datagram []byte) {
+	r.Receive(r.now, r.now, datagram)
+	r.wait(0)
+}
+
+func (r *relay) pong() {
+	r.give(control.Pong{
+		Echo: control.StampAt(r.now.Add(-rtt)), Clock: r.origin.Add(r.now.Sub(start) - rtt/2), HasClock: true,
+	}.Append(nil))
+}
+
+func (r *relay) send(repair bool, packets ...int) {
+	for _, n := range packets {
+		frame, payload := n/3, []byte{0, 1, byte(n / 3)}
+		if n%3 == 0 {
+			if payload[0] = 0x10; slices.Contains(r.keyframes, frame) {
+				payload[1] = 0
+			}
+		}
+		r.transportSeq++
+		h := wire.Header{
+			PayloadType: 96, SSRC: 1, Seq: uint16(firstSeq + n), Marker: n%3 == 2,
+			Timestamp: r.origin.Add(time.Duration(frame) * frameTime), TransportSeq: r.transportSeq,
+		}
+		head := h.Append(nil, terms.Extensions)
+		if repair {
+			h.PayloadType, h.SSRC = 97, 2
+			head = h.AppendRTX(nil, terms.Extensions, h.Seq)
+		}
+		r.give(append(head, payload...))
+	}
+}
+
+// play sends the frames from first to last, each at its capture or at once,
+// without the lost packets.
+func (r *relay) play(first, last int, lost ...int) {
+	for n := 3 * first; n < 3*last+3; n++ {
+		r.wait(max(0, start.Add(time.Duration(n/3)*frameTime).Sub(r.now)))
+		if !slices.Contains(lost, n) {
+			r.send(false, n)
+		}
+	}
+}
+
+func frames(first, last int, more ...int) (all []int) {
+	for n := first; n <= last; n++ {
+		all = append(all, n)
+	}
+	return append(all, more...)
+}
+
+func TestWhatIsShown(t *testing.T) {
+	for _, tc := range []struct {
+		rule      string
+		keyframes []int
+		script    func(r *relay)
+		shown     []int
+		plis      int
+	}{
+		{"nothing before a keyframe", []int{3}, func(r *relay) { r.play(0, 4) }, frames(3, 4), 0},
+		{"reordered and doubled packets, once and in order", []int{0}, func(r *relay) {
+			r.wait(frameTime)
+			r.send(false, 1, 0, 0, 3, 4, 5, 2, 5)
+		}, frames(0, 1), 0},
+		{"everything, after a repair", []int{0}, func(r *relay) { r.play(0, 5, 4); r.send(true, 4) }, frames(0, 5), 0},
+		{"everything, after a repair of the very first packet", []int{0}, func(r *relay) { r.play(0, 2, 0); r.send(true, 0) }, frames(0, 2), 0},
+		{"nothing from a loss until a keyframe", []int{0, 18}, func(r *relay) { r.play(0, 18, 4) }, []int{0, 18}, 1},
+		{"a keyframe waits for a repair that is due", []int{0, 2}, func(r *relay) { r.play(0, 3, 4); r.send(true, 4) }, frames(0, 3), 0},
+		{"but not into a freeze", []int{0, 2}, func(r *relay) { r.play(0, 6, 4); r.send(true, 4) }, frames(0, 0, 2, 3, 4, 5, 6), 0},
+		{"a frame that is surely fresh", []int{0}, func(r *relay) { r.wait(370 * ms); r.play(0, 1) }, frames(0, 1), 0},
+		{"none that may be late, nor what depends on it", []int{0}, func(r *relay) { r.wait(381 * ms); r.play(0, 5) }, nil, 1},
+		{"none that turned late while it waited for a repair", []int{0}, func(r *relay) {
+			r.play(0, 1, 5)
+			r.wait(381 * ms)
+			r.send(true, 5)
+		}, []int{0}, 1},
+	} {
+		r := watching(tc.keyframes...)
+		if tc.script(r); !slices.Equal(r.shown, tc.shown) || r.plis != tc.plis {
+			t.Errorf("%s: shown %v after %d PLIs, want %v after %d", tc.rule, r.shown, r.plis, tc.shown, tc.plis)
+		}
+	}
+}
+
+func TestFramesWaitForTheClock(t *testing.T) {
+	r := watch(&Gate{}, 0)
+	if r.play(0, 3); len(r.shown) > 0 {
+		t.Fatalf("shown %v, of unknown age", r.shown)
+	}
+	if r.pong(); !slices.Equal(r.shown, frames(0, 3)) {
+		t.Errorf("shown %v", r.shown)
+	}
+}
+
+func TestTimeDoesNotGoBackAtAFailover(t *testing.T) {
+	old := watching(0)
+	old.play(0, 5)
+	r := watch(old.Gate, 4, 7)
+	r.now = old.now
+	if r.play(4, 8); !slices.Equal(r.shown, frames(7, 8)) {
+		t.Errorf("after frame 5, shown %v", r.shown)
+	}
+}
+
+func TestACameraThatRestartsItsClockIsFollowed(t *testing.T) {
+	for _, jump := range []time.Duration{time.Hour, -time.Hour} {
+		r := watching(0, 3, 40)
+		r.play(0, 2)
+		r.origin = r.origin.Add(jump)
+		r.play(3, 10)
+		r.pong()
+		if r.play(11, 41); !slices.Equal(r.shown, frames(0, 2, 40, 41)) {
+			t.Errorf("after a jump of %v: shown %v", jump, r.shown)
+		}
+	}
+}
+
+func TestALossIsAskedForAtOnceThenOnceARoundTripUntilTooLate(t *testing.T) {
+	r := watching(0)
+	if r.play(0, 1, 4); !slices.Equal(r.nacked, []int{4}) {
+		t.Fatalf("asked for %v", r.nacked)
+	}
+	if r.play(2, 60); len(r.nacked) != 7 {
+		t.Errorf("asked for %v, want every 60 ms for 380", r.nacked)
+	}
+}
+
+func TestTheLostEndOfTheLastFrameIsAskedFor(t *testing.T) {
+	r := watching(0)
+	r.play(0, 0, 2)
+	if r.wait(tailWait); !slices.Contains(r.nacked, 2) {
+		t.Errorf("asked for %v", r.nacked)
+	}
+}
+
+func TestFeedbackIsThrifty(t *testing.T) {
+	r := watching(0)
+	r.play(0, 250, 4) // 7.5 s in which no keyframe comes
+	if r.plis < 5 || r.plis > 9 || r.reports < 145 || r.reports > 151 {
+		t.Errorf("%d PLIs and %d reports", r.plis, r.reports)
+	}
+	if r.wait(2 * time.Second); r.due != units.Never {
+		t.Error("it goes on sending to a silent relay")
+	}
+}
+
+func BenchmarkPacket(b *testing.B) {
+	r := watching()
+	r.Out, r.Deliver = discard{}, func(units.Instant, media.Frame) {}
+	payload, datagram := make([]byte, wire.MaxPayload), []byte(nil)
+	for n := 0; b.Loop(); n++ {
+		const packets = 13
+		if payload[0], payload[1] = 0, byte(min(n, 1)); n%packets == 0 {
+			payload[0], r.now = 0x10, r.now.Add(frameTime)
+			r.Gate.time.Learn(r.now, r.origin.Add(r.now.Sub(start)))
+		}
+		datagram = append(wire.Header{
+			PayloadType: 96, Seq: uint16(n), TransportSeq: uint16(n), Marker: n%packets == packets-1, Timestamp: r.origin.Add(r.now.Sub(start)),
+		}.Append(datagram[:0], terms.Extensions), payload...)
+		r.Receive(r.now, r.now, datagram)
+		r.Advance(r.now)
+	}
+}
+
+type discard struct{}
+
+func (discard) Send(session.ID, []byte, []byte) {}
