@@ -25,6 +25,7 @@ type commands struct {
 	Drill      drillCommand      `cmd:"" help:"Run a scenario on real processes and sockets, and judge it."`
 	DrillRelay drillRelayCommand `cmd:"" hidden:""`
 	Check      checkCommand      `cmd:"" help:"Judge the saved record of a run by every promise."`
+	Bench      benchCommand      `cmd:"" help:"Load a relay with real viewers, and measure what each one costs."`
 }
 
 // exitError ends the program with a status other than 1.

@@ -1,0 +1,71 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/steadycast/steadycast/lab/bench"
+)
+
+type benchCommand struct {
+	Viewers int           `default:"300" help:"How many watch."`
+	Cameras int           `placeholder:"N" help:"How many publish (default: one for six viewers)."`
+	Zipf    float64       `placeholder:"S" help:"Spread viewers over cameras by Zipf's law, such as 1.1, and not evenly."`
+	Rush    int           `placeholder:"N" help:"This many more viewers arrive within one second, at full load."`
+	Ramp    time.Duration `placeholder:"TIME" help:"How long viewers take to join (default: a second for each 100)."`
+	Settle  time.Duration `default:"30s" help:"From then until the measurement. Links count as steady after 30s."`
+	Measure time.Duration `default:"20s" help:"How long to measure."`
+	Out     string        `placeholder:"DIR" help:"Where to write bench.json."`
+
+	Cores    int    `group:"Our own relay" placeholder:"N" help:"The most that it may use."`
+	Capacity int    `group:"Our own relay" placeholder:"N" help:"Its --capacity (default: twice the viewers)."`
+	Profile  string `group:"Our own relay" placeholder:"FILE" help:"Write its CPU profile."`
+	Binary   string `group:"Our own relay" placeholder:"FILE" help:"Another build of steadycast to run it from."`
+
+	WHIP  string `group:"Another server on this machine" name:"whip" placeholder:"URL" help:"Where to publish, with {camera} for the name."`
+	WHEP  string `group:"Another server on this machine" name:"whep" placeholder:"URL" help:"Where to watch, likewise."`
+	PID   int    `group:"Another server on this machine" name:"pid" placeholder:"N" help:"Its process."`
+	Token string `group:"Another server on this machine" env:"STEADYCAST_TOKEN" help:"A bearer token for both."`
+}
+
+func (c *benchCommand) Run(ctx context.Context) error {
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	options := bench.Options{
+		Viewers: c.Viewers, Cameras: cmp.Or(c.Cameras, (c.Viewers+5)/6), Zipf: c.Zipf, Rush: c.Rush,
+		Ramp: cmp.Or(c.Ramp, time.Duration(c.Viewers)*time.Second/100), Settle: c.Settle, Measure: c.Measure,
+		Command: []string{cmp.Or(c.Binary, self)}, Cores: c.Cores, Capacity: c.Capacity, Profile: c.Profile, Progress: os.Stderr,
+	}
+	if foreign := (bench.Foreign{WHIP: c.WHIP, WHEP: c.WHEP, PID: c.PID, Token: c.Token}); foreign != (bench.Foreign{Token: c.Token}) {
+		options.Foreign = &foreign
+	}
+	if err := options.Check(); err != nil {
+		return badInput(err)
+	}
+	if c.Out != "" {
+		if err := os.MkdirAll(c.Out, 0o777); err != nil {
+			return badInput(err)
+		}
+	}
+	result, err := bench.Run(ctx, options)
+	if err != nil {
+		return err
+	}
+	result.Summary(os.Stdout)
+	if c.Out != "" {
+		text, err := json.MarshalIndent(result, "", "  ")
+		if err == nil {
+			err = os.WriteFile(filepath.Join(c.Out, "bench.json"), append(text, '\n'), 0o666)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return result.Err()
+}

@@ -1,0 +1,218 @@
+// Package bench measures what a relay costs. It loads a relay in another
+// process with real WebRTC clients, all watching the top layer, and reads that
+// process's CPU time and memory from the kernel.
+//
+// A relay that drops its work is cheap, so a run counts only if the checker
+// finds every promise held and the viewers were on the top layer throughout.
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/transport"
+	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/lab/check"
+	"github.com/steadycast/steadycast/lab/record"
+	"github.com/steadycast/steadycast/lab/scenario"
+)
+
+// Options says what load to apply, and to what.
+type Options struct {
+	Viewers, Cameras int
+	Zipf             float64 // zero spreads viewers evenly
+	// Rush is how many more viewers arrive within one second, halfway through
+	// the settling. They are measured with the rest.
+	Rush int
+	// Ramp is how long the viewers take to join, Settle how long they then have
+	// to reach the top layer, and Measure how long they are measured.
+	Ramp, Settle, Measure time.Duration
+
+	// Command starts our own relay, when given `relay` and its flags.
+	Command []string
+	// Cores, if set, is all that it may use, and Capacity its --capacity.
+	Cores, Capacity int
+	// Profile, if set, is where to write its CPU profile.
+	Profile string
+	// Foreign, if set, is a server to load in place of our own.
+	Foreign *Foreign
+
+	Progress io.Writer
+}
+
+// Foreign is any WHIP and WHEP server that is already running on this machine.
+type Foreign struct {
+	WHIP, WHEP string // URLs, in which {camera} stands for a camera's name
+	Token      string
+	PID        int
+}
+
+// camerasFirst is how long the cameras have before the first viewer comes.
+const camerasFirst = 2 * time.Second
+
+// Check returns what is wrong with the options.
+func (o Options) Check() error {
+	switch f := o.Foreign; {
+	case o.Viewers < 1 || o.Cameras < 1 || o.Rush < 0 || o.Zipf < 0:
+		return errors.New("a bench needs a viewer and a camera at least, and no number below zero")
+	case o.Ramp < 0 || o.Settle < 0 || o.Measure < time.Second:
+		return errors.New("a bench must measure for a second at least")
+	case f != nil && (f.PID == 0 || !strings.Contains(f.WHIP, cameraMark) || !strings.Contains(f.WHEP, cameraMark)):
+		return errors.New("another server needs its --pid, and --whip and --whep URLs with {camera} in them, such as http://127.0.0.1:8889/{camera}/whep")
+	}
+	return nil
+}
+
+// scenario says what the bench does in the terms that the checker reads.
+func (o Options) scenario() (*scenario.Scenario, error) {
+	var text strings.Builder
+	settling := camerasFirst + o.Ramp
+	fmt.Fprintf(&text, "name: bench\nduration: %v\nrelays: 1\nrelay_capacity: %d\n", settling+o.Settle+o.Measure, o.Viewers+o.Rush)
+	fmt.Fprintf(&text, "cameras: [{name: camera, count: %d, path: []}]\nviewers:\n", o.Cameras)
+	group := func(name string, count int, at, over time.Duration) {
+		fmt.Fprintf(&text, "  - {name: %s, count: %d, path: [], watch: {cameras: camera, zipf: %g}, join: {at: %v, over: %v}}\n", name, count, o.Zipf, at, over)
+	}
+	group("viewer", o.Viewers, camerasFirst, o.Ramp)
+	if o.Rush > 0 {
+		group("rush", o.Rush, settling+o.Settle/2, time.Second)
+	}
+	return scenario.Parse("bench", []byte(text.String()), scenario.Options{})
+}
+
+// bench is one run.
+type bench struct {
+	Options
+	scenario *scenario.Scenario
+	sink     record.Sink
+	fail     context.CancelCauseFunc
+	relay    session.Address
+	signal   transport.Signal
+
+	start       units.Instant // the scenario's time zero
+	from, until units.Instant // the measurement
+	cameras     []*camera
+	viewers     []*viewer
+	delays      histogram
+}
+
+// Run runs a bench, and leaves nothing running that it started.
+func Run(ctx context.Context, o Options) (*Result, error) {
+	s, err := o.scenario()
+	if err = errors.Join(o.Check(), err); err != nil {
+		return nil, err
+	}
+	floor, err := measureFloor()
+	if err != nil {
+		return nil, fmt.Errorf("measuring the floor: %w", err)
+	}
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	checker := check.New(s)
+	b := &bench{Options: o, scenario: s, sink: checker, fail: fail}
+	server, err := b.findServer(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer server.stop()
+	samples, err := b.load(ctx, server)
+	if err != nil {
+		return nil, err
+	}
+	server.stop()
+	again, err := measureFloor()
+	if err != nil {
+		return nil, fmt.Errorf("measuring the floor: %w", err)
+	}
+	result := b.result(samples, min(floor, again)) // the harder to beat
+	if o.Foreign == nil {
+		result.judge(checker.Finish())
+	}
+	return result, nil
+}
+
+// samples is the server's usage before any client, and at each end of the measurement.
+type samples struct{ idle, first, last usage }
+
+// load runs every client from start to end, and samples the server meanwhile.
+func (b *bench) load(ctx context.Context, server *server) (s samples, err error) {
+	if s.idle, err = readUsage(server.pid); err != nil {
+		return s, err
+	}
+	b.start = transport.Now().Add(100 * time.Millisecond)
+	b.until = b.start.Add(b.scenario.Duration)
+	b.from = b.until.Add(-b.Measure)
+
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	playing, end := context.WithCancel(ctx)
+	defer end()
+	for i := range b.scenario.Cameras {
+		c := &camera{bench: b, index: i, spec: &b.scenario.Cameras[i]}
+		b.cameras = append(b.cameras, c)
+		clients.Go(func() { b.play(playing, time.Duration(i)*camerasFirst/2/time.Duration(b.Cameras), c.begin) })
+	}
+	for i := range b.scenario.Viewers {
+		spec := &b.scenario.Viewers[i]
+		v := &viewer{bench: b, index: i, camera: b.cameras[spec.Watches[0].Camera]}
+		b.viewers = append(b.viewers, v)
+		clients.Go(func() { b.play(playing, spec.Watches[0].At, v.begin) })
+	}
+
+	b.say("%d viewers of %d cameras join, and settle until %v", len(b.viewers), b.Cameras, b.from.Sub(b.start))
+	if !sleepUntil(ctx, b.from) {
+		return s, context.Cause(ctx)
+	}
+	b.say("measuring for %v", b.Measure)
+	if b.Profile != "" {
+		clients.Go(func() { b.say("%s", server.profile(ctx, b.Measure, b.Profile)) })
+	}
+	if s.first, err = readUsage(server.pid); err != nil {
+		return s, err
+	}
+	if !sleepUntil(ctx, b.until) {
+		return s, context.Cause(ctx)
+	}
+	s.last, err = readUsage(server.pid)
+	return s, err
+}
+
+// play runs one client, on an endpoint of its own, from a time in the scenario.
+func (b *bench) play(ctx context.Context, at time.Duration, begin func(session.Shell) session.Machine) {
+	if !sleepUntil(ctx, b.start.Add(at)) {
+		return
+	}
+	endpoint, err := transport.Listen(transport.Config{Signal: b.signal})
+	if err == nil {
+		err = endpoint.Run(ctx, begin(endpoint))
+	}
+	if err != nil {
+		b.fail(err)
+	}
+}
+
+// timeOf returns the scenario's time at t, and whether that is within the run.
+func (b *bench) timeOf(t units.Instant) (time.Duration, bool) {
+	return t.Sub(b.start), b.start <= t && t < b.until
+}
+
+func (b *bench) measuring(t units.Instant) bool { return b.from <= t && t < b.until }
+
+func (b *bench) say(format string, a ...any) {
+	if b.Progress != nil {
+		fmt.Fprintf(b.Progress, format+"\n", a...)
+	}
+}
+
+func sleepUntil(ctx context.Context, t units.Instant) bool {
+	select {
+	case <-time.After(t.Sub(transport.Now())):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,15 @@
+//go:build !linux
+
+package bench
+
+import (
+	"errors"
+	"os/exec"
+	"time"
+)
+
+var errNeedsLinux = errors.New("the bench reads /proc and measures UDP segmentation offload, so it runs on Linux only")
+
+func measureFloor() (time.Duration, error) { return 0, errNeedsLinux }
+func readUsage(int) (usage, error)         { return usage{}, errNeedsLinux }
+func dieWithParent(*exec.Cmd)              {}

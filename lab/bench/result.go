@@ -1,0 +1,135 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/lab/check"
+)
+
+// leastOnTop is the share of the top layer's frames that must reach the viewers.
+const leastOnTop = 0.99
+
+// usage is what the kernel says that a process has used.
+type usage struct {
+	at           units.Instant
+	user, kernel time.Duration
+	resident     units.Bytes
+}
+
+// Result is a run's figures, as bench.json has them.
+type Result struct {
+	// Faults is why the figures do not count. It is empty if they do.
+	Faults []string `json:"faults"`
+	// Promises is nil for another server, which has made none.
+	Promises map[string]check.Tally `json:"promises"`
+
+	Cameras    int     `json:"cameras"`
+	Viewers    int     `json:"viewers"` // that were let in
+	TurnedAway int     `json:"turned_away"`
+	OnTop      float64 `json:"top_layer_share"`
+
+	PacketsPerSecond float64 `json:"packets_per_second"` // of video, to viewers
+	Cores            float64 `json:"cores"`
+	KernelShare      float64 `json:"kernel_share"`
+	ViewersPerCore   float64 `json:"viewers_per_core"`
+	PerPacket        float64 `json:"us_per_packet"`
+	Floor            float64 `json:"floor_us_per_packet"`
+	TimesFloor       float64 `json:"times_floor"`
+	// PerViewer is all that the load added to the process, so it includes a
+	// viewer's standby and its share of the cameras.
+	PerViewer float64 `json:"kib_per_viewer"`
+	DelayP50  float64 `json:"added_delay_p50_ms"`
+	DelayP99  float64 `json:"added_delay_p99_ms"`
+}
+
+func (b *bench) result(s samples, floor time.Duration) *Result {
+	r := &Result{Cameras: b.Cameras, Floor: float64(floor) / float64(time.Microsecond), Faults: []string{}}
+	packets, topFrames := 0, 0
+	for _, v := range b.viewers {
+		if v.player == nil {
+			r.TurnedAway++
+			continue
+		}
+		r.Viewers++
+		packets, topFrames = packets+v.packets, topFrames+v.topFrames
+	}
+	if packets == 0 {
+		r.Faults = append(r.Faults, "no video came")
+		return r
+	}
+	kernel := s.last.kernel - s.first.kernel
+	cpu := max(s.last.user-s.first.user+kernel, time.Millisecond)
+	viewers := float64(r.Viewers)
+	r.OnTop = float64(topFrames) / (viewers * b.scenario.Cameras[0].FPS * b.Measure.Seconds())
+	r.PacketsPerSecond = float64(packets) / b.Measure.Seconds()
+	r.Cores, r.KernelShare = cpu.Seconds()/s.last.at.Sub(s.first.at).Seconds(), kernel.Seconds()/cpu.Seconds()
+	r.ViewersPerCore, r.PerPacket = viewers/r.Cores, 1e6*r.Cores/r.PacketsPerSecond
+	r.TimesFloor = r.PerPacket / r.Floor
+	r.PerViewer = float64(max(s.first.resident, s.last.resident)-s.idle.resident) / 1024 / viewers
+	r.DelayP50, r.DelayP99 = 1e3*b.delays.quantile(0.5).Seconds(), 1e3*b.delays.quantile(0.99).Seconds()
+	if r.OnTop < leastOnTop {
+		r.Faults = append(r.Faults, fmt.Sprintf("viewers got only %.1f%% of the top layer's frames", 100*r.OnTop))
+	}
+	return r
+}
+
+func (r *Result) judge(verdict *check.Result) {
+	r.Promises = verdict.Promises
+	for _, promise := range verdict.Broken() {
+		tally := r.Promises[promise.String()]
+		r.Faults = append(r.Faults, fmt.Sprintf("%v broke %d times, such as: %v", promise, tally.Violations, tally.Examples[0]))
+	}
+}
+
+// Err says why the figures do not count, if they do not.
+func (r *Result) Err() error {
+	if len(r.Faults) == 0 {
+		return nil
+	}
+	return errors.New("these figures do not count: " + strings.Join(r.Faults, "; "))
+}
+
+// Summary writes the figures for a terminal.
+func (r *Result) Summary(out io.Writer) {
+	fmt.Fprintf(out, "%d viewers of %d cameras", r.Viewers, r.Cameras)
+	if r.TurnedAway > 0 {
+		fmt.Fprintf(out, ", and %d turned away", r.TurnedAway)
+	}
+	fmt.Fprintf(out, ": %.0f packets a second, %.1f%% of the top layer's frames\n\n", r.PacketsPerSecond, 100*r.OnTop)
+	fmt.Fprintf(out, "  viewers per core   %.0f (%.2f cores, %.0f%% in the kernel)\n", r.ViewersPerCore, r.Cores, 100*r.KernelShare)
+	fmt.Fprintf(out, "  CPU per packet     %.2f us, %.2f times the floor of %.2f us\n", r.PerPacket, r.TimesFloor, r.Floor)
+	fmt.Fprintf(out, "  memory per viewer  %.0f KiB\n", r.PerViewer)
+	fmt.Fprintf(out, "  added delay        p50 %.2f ms, p99 %.2f ms\n\n", r.DelayP50, r.DelayP99)
+	if r.Promises == nil {
+		fmt.Fprintln(out, "Another server's video is counted, but not judged by our promises.")
+	} else if r.Err() == nil {
+		fmt.Fprintln(out, "No promise broke.")
+	}
+}
+
+// histogram counts delays of up to a second, from any goroutine.
+type histogram [time.Second / bucket]atomic.Int64
+
+const bucket = 50 * time.Microsecond
+
+func (h *histogram) add(d time.Duration) { h[min(max(int(d/bucket), 0), len(h)-1)].Add(1) }
+
+// quantile rounds up.
+func (h *histogram) quantile(q float64) time.Duration {
+	var total, seen int64
+	for i := range h {
+		total += h[i].Load()
+	}
+	for i := range h {
+		if seen += h[i].Load(); float64(seen) >= q*float64(total) {
+			return time.Duration(i+1) * bucket
+		}
+	}
+	return time.Second
+}

@@ -1,0 +1,149 @@
+package bench
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/transport"
+	"github.com/steadycast/steadycast/internal/units"
+	steered "github.com/steadycast/steadycast/internal/viewer"
+	"github.com/steadycast/steadycast/internal/wire"
+	"github.com/steadycast/steadycast/lab/record"
+)
+
+// standbyPing is how often a viewer's standby shows that it is alive.
+const standbyPing = time.Second
+
+// viewer is a real viewer, and an onlooker at its socket.
+//
+// In a cluster each relay holds as many standbys as viewers. Here there is one
+// relay, so each viewer keeps its standby on that.
+type viewer struct {
+	*bench
+	index  int
+	camera *camera
+	shell  session.Shell
+	player session.Machine // nil once it has been turned away
+
+	terms    session.Terms
+	seated   bool
+	newest   media.Timestamp
+	onTop    bool // the frame now arriving is of the top layer
+	standby  session.ID
+	nextPing units.Instant
+
+	// These count within the measurement.
+	packets, topFrames int
+}
+
+func (v *viewer) begin(shell session.Shell) session.Machine {
+	v.shell, v.nextPing = shell, units.Never
+	v.watch(transport.Now(), v.camera.index)
+	if v.Foreign != nil {
+		v.player = newPlainViewer(shell, v.relay, v.camera.spec.Name)
+		return v
+	}
+	v.player = steered.New(steered.Config{
+		Camera: v.camera.spec.Name, Relays: []session.Address{v.relay}, Deliver: v.deliver,
+		Rand: rand.New(rand.NewPCG(uint64(v.index), 0)),
+	}, shell)
+	return v
+}
+
+func (v *viewer) watch(now units.Instant, camera int) {
+	if at, running := v.timeOf(now); running {
+		v.sink.Watch(record.Watch{At: at, Viewer: v.index, Camera: camera})
+	}
+}
+
+func (v *viewer) deliver(_ units.Instant, f media.Frame, from steered.Source) {
+	if at, running := v.timeOf(transport.Now()); running {
+		v.sink.Deliver(record.Delivery{
+			At: at, Viewer: v.index, Session: uint64(from.Session),
+			Stamp: uint32(f.Timestamp), Size: units.Bytes(len(f.Data)), Digest: record.Digest(f.Data),
+		})
+	}
+}
+
+func (v *viewer) Opened(now units.Instant, id session.ID, terms session.Terms) {
+	switch {
+	case id == v.standby:
+		v.nextPing = now
+	case v.player != nil:
+		if !v.seated && v.Foreign == nil {
+			v.standby = v.shell.Dial(v.relay, session.Request{Role: session.Watch, Camera: v.camera.spec.Name, Steered: true, Insist: true})
+		}
+		v.terms, v.seated = terms, true
+		v.player.Opened(now, id, terms)
+	}
+}
+
+func (v *viewer) Closed(now units.Instant, id session.ID, why session.Refusal) {
+	switch {
+	case id == v.standby || v.player == nil:
+		v.nextPing = units.Never
+	case why.Reason == session.Busy && !v.seated:
+		v.player = nil // it would go to another relay, and is no longer this one's concern
+		v.watch(now, record.NoCamera)
+	case why.Reason == session.Denied || v.Foreign != nil:
+		v.fail(fmt.Errorf("a viewer of %s was refused or cut off: %s", v.camera.spec.Name, why.Detail))
+	default:
+		v.player.Closed(now, id, why)
+	}
+}
+
+func (v *viewer) Receive(now, arrived units.Instant, id session.ID, datagram []byte) {
+	if id == v.standby || v.player == nil {
+		return
+	}
+	var p wire.Packet
+	if !wire.IsRTCP(datagram) && p.Parse(datagram, v.terms.Extensions) == nil {
+		v.observe(arrived, id, &p, len(datagram))
+	}
+	v.player.Receive(now, arrived, id, datagram)
+}
+
+// observe notes an RTP packet. On loopback, it arrives in the very system call
+// that sends it, and the kernel stamps it then.
+func (v *viewer) observe(arrived units.Instant, id session.ID, p *wire.Packet, size int) {
+	kind := kindOf(&v.terms, p.PayloadType, p.Payload)
+	if at, running := v.timeOf(arrived); running && v.Foreign == nil {
+		v.sink.Send(record.Send{
+			At: at, Viewer: v.index, Session: uint64(id), Camera: v.camera.index,
+			Kind: kind, Stamp: uint32(p.Timestamp), Size: session.Overhead + units.Bytes(size),
+		})
+	}
+	if kind != record.Video {
+		return
+	}
+	measuring := v.measuring(arrived)
+	// Nothing paces a frame's first packet, unless the frame before was outsize.
+	if p.Timestamp != v.newest {
+		var sent units.Instant
+		v.newest = p.Timestamp
+		if sent, v.onTop = v.camera.sentAt(p.Payload); v.onTop && measuring {
+			v.delays.add(arrived.Sub(sent))
+		}
+	}
+	if measuring {
+		v.packets++
+		if v.onTop && p.Marker {
+			v.topFrames++
+		}
+	}
+}
+
+func (v *viewer) Advance(now units.Instant) units.Instant {
+	if v.player == nil {
+		return units.Never
+	}
+	if now >= v.nextPing {
+		v.shell.Send(v.standby, control.Ping{Sent: control.StampAt(now)}.Append(nil), nil)
+		v.nextPing = now.Add(standbyPing)
+	}
+	return min(v.player.Advance(now), v.nextPing)
+}
