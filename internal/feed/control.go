@@ -16,6 +16,7 @@ func (f *Feed) receiveControl(now units.Instant, kind control.Kind, body []byte)
 	case control.KindPing:
 		if ping, err := control.ParsePing(body); err == nil {
 			f.lease.ping(now, ping)
+			f.leased(now) // the Pong tells the outcome
 			f.sendPong(now, ping.Sent)
 		}
 	case control.KindStatus:

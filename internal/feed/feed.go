@@ -60,6 +60,7 @@ type Feed struct {
 	demand   Demand
 
 	lease    lease
+	seam     seam
 	timeline timeline
 	stream   stream
 	repairs  repairs
@@ -129,8 +130,8 @@ func (f *Feed) Advance(now units.Instant) units.Instant {
 	if now >= f.decision.Next || f.decision.Layer == media.NoLayer {
 		f.decide(now)
 	}
-	next := min(f.send(now), f.decision.Next)
-	f.demand = f.need(now)
+	next := min(f.send(now), f.decision.Next, f.watchLease(now))
+	f.demand = f.seam.add(f.need(now), f.stream.layer)
 	return next
 }
 

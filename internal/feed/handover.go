@@ -1,13 +1,75 @@
 package feed
 
-import "github.com/steadycast/steadycast/internal/media"
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// awaitSeam is how long a feed waits for the keyframe that it was told to start
+// with, which may reach this relay a little after the word of it.
+const awaitSeam = 200 * time.Millisecond
+
+// seam is the keyframe at which one relay's feed ends and another's begins.
+type seam struct {
+	layer    media.Layer
+	keyframe media.Timestamp
+	// stopping and stopped are for the feed that ends.
+	stopping, stopped bool
+	// awaited is for the feed that begins: zero, or when to stop waiting.
+	awaited units.Instant
+}
 
 // StopBeforeKeyframe makes the feed ask for a keyframe and stop just before it,
-// or with false takes that back.
-func (f *Feed) StopBeforeKeyframe(stop bool) {}
+// or with false takes that back. Call Advance after it.
+func (f *Feed) StopBeforeKeyframe(stop bool) { f.seam.stopping = stop }
 
-// StoppedBefore returns the keyframe before which the feed has stopped, if it has.
-func (f *Feed) StoppedBefore() (media.Layer, media.Timestamp, bool) { return media.NoLayer, 0, false }
+// StoppedBefore returns the keyframe before which the feed has stopped for
+// good, if it has.
+func (f *Feed) StoppedBefore() (media.Layer, media.Timestamp, bool) {
+	return f.seam.layer, f.seam.keyframe, f.seam.stopped
+}
 
 // StartAt makes a new feed start with the keyframe before which another stopped.
-func (f *Feed) StartAt(layer media.Layer, keyframe media.Timestamp) {}
+func (f *Feed) StartAt(now units.Instant, layer media.Layer, keyframe media.Timestamp) {
+	f.seam = seam{layer: layer, keyframe: keyframe, awaited: now.Add(awaitSeam)}
+}
+
+// atSeam reports whether the feed must not send now, and if so until when.
+func (f *Feed) atSeam(now units.Instant) (units.Instant, bool) {
+	s := &f.seam
+	if p := f.stream.pending(); s.stopping && !s.stopped && p != nil && p.First && p.Keyframe {
+		s.layer, s.keyframe, s.stopped = f.stream.layer, p.Timestamp, true
+	}
+	if s.stopped {
+		return units.Never, true
+	}
+	if s.awaited == 0 {
+		return 0, false
+	}
+	track := &f.Camera.Tracks[s.layer]
+	for i := track.Head() - 1; track.At(i) != nil && track.At(i).Timestamp.Sub(s.keyframe) >= 0; i-- {
+		if p := track.At(i); p.First && p.Keyframe && p.Timestamp == s.keyframe {
+			f.stream.layer, f.stream.next, s.awaited = s.layer, i, 0
+			f.sendPong(now, 0)
+			return now, true
+		}
+	}
+	if now >= s.awaited {
+		s.awaited = 0
+		return 0, false
+	}
+	return s.awaited, true
+}
+
+// add adds to a demand what the seam needs.
+func (s *seam) add(d Demand, sending media.Layer) Demand {
+	if s.awaited != 0 {
+		return Demand{Layers: d.Layers.With(s.layer), Keyframe: media.NoLayer}
+	}
+	if s.stopping && d.Keyframe == media.NoLayer {
+		d.Keyframe = sending
+	}
+	return d
+}

@@ -7,19 +7,28 @@ import (
 	"github.com/steadycast/steadycast/internal/units"
 )
 
-// maxLease bounds how long a viewer can have video sent into silence.
-const maxLease = 5 * time.Second
+const (
+	// maxLease bounds how long a viewer can have video sent into silence.
+	maxLease = 5 * time.Second
+	// A lapse is announced a few times, since the viewer's Pings may not be arriving.
+	notices, noticeEvery = 4, 60 * time.Millisecond
+)
 
 // lease is the relay's right to send to a steered viewer. It runs from a time
 // on the relay's own clock that the viewer has shown it heard: when an
 // acknowledged packet left, or an echoed Pong. So messages that waited in a
 // socket through a pause renew nothing, and a viewer that stops answering knows
 // by when this relay must be silent.
+//
+// Once it has lapsed, only the echo of a later Pong renews it. Those Pongs say
+// NoLease, so a viewer that hears one and keeps it to itself need not wait.
 type lease struct {
-	epoch  control.Epoch
-	length time.Duration
-	echoed units.Instant
-	lapsed bool
+	epoch    control.Epoch
+	length   time.Duration
+	echoed   units.Instant
+	lapsed   bool
+	lapsedAt units.Instant
+	noticed  int
 }
 
 func (l *lease) ping(now units.Instant, p control.Ping) {
@@ -31,8 +40,37 @@ func (l *lease) ping(now units.Instant, p control.Ping) {
 	}
 }
 
+func (f *Feed) leaseEnds() units.Instant {
+	return max(f.lease.echoed, f.ledger.Acked()).Add(f.lease.length)
+}
+
 // leased reports whether the feed may send now.
 func (f *Feed) leased(now units.Instant) bool {
-	f.lease.lapsed = f.Steered && now.Sub(max(f.lease.echoed, f.ledger.Acked())) >= f.lease.length
+	switch l := &f.lease; {
+	case !f.Steered:
+	case l.lapsed:
+		l.lapsed = l.echoed <= l.lapsedAt || now >= f.leaseEnds()
+	case now >= f.leaseEnds():
+		l.lapsed, l.lapsedAt, l.noticed = true, now, 0
+	}
 	return !f.lease.lapsed
+}
+
+// watchLease tells the viewer of a lapse, and returns when to call it again.
+func (f *Feed) watchLease(now units.Instant) units.Instant {
+	l := &f.lease
+	switch {
+	case !f.Steered:
+		return units.Never
+	case f.leased(now):
+		return f.leaseEnds()
+	}
+	for l.noticed < notices {
+		if due := l.lapsedAt.Add(time.Duration(l.noticed) * noticeEvery); due > now {
+			return due
+		}
+		l.noticed++
+		f.sendPong(now, 0)
+	}
+	return units.Never
 }

@@ -45,7 +45,11 @@ func (f *Feed) send(now units.Instant) units.Instant {
 		if f.stream.trySwitch(oldest, f.decision.Urgent) && f.Steered {
 			f.sendPong(now, 0)
 		}
-		if due := f.sendOne(now); due > now {
+		due, held := f.atSeam(now)
+		if !held {
+			due = f.sendOne(now)
+		}
+		if due > now {
 			return due
 		}
 	}

@@ -77,7 +77,7 @@ func (r *Relay) released(now units.Instant, release control.Release) {
 		return
 	}
 	w.start(now)
-	w.feed.StartAt(release.Layer, release.Keyframe)
+	w.feed.StartAt(now, release.Layer, release.Keyframe)
 	w.grant(now)
 	r.agenda.run(now, &w.task)
 }
