@@ -59,10 +59,15 @@ func (c *simCommand) Run(ctx context.Context) (err error) {
 		}
 		defer pprof.StopCPUProfile()
 	}
-	if c.Seeds != nil {
-		return c.sweep(ctx)
+	s, err := c.load(c.Seed)
+	if err != nil {
+		return err
 	}
-	verdict, err := c.once(ctx, c.Seed, c.Out, sim.Options{Workers: c.Workers, Progress: simProgress()})
+	sideBySide := max(1, min(len(c.Seeds), cmp.Or(c.Workers, runtime.GOMAXPROCS(0))))
+	if sim.Prepare(s, sideBySide); c.Seeds != nil {
+		return c.sweep(ctx, sideBySide)
+	}
+	verdict, err := c.once(ctx, s, c.Out, sim.Options{Workers: c.Workers, Progress: simProgress()})
 	if err != nil {
 		return err
 	}
@@ -70,13 +75,17 @@ func (c *simCommand) Run(ctx context.Context) (err error) {
 	return verdict.Err()
 }
 
-func (c *simCommand) sweep(ctx context.Context) error {
-	results, err := sweep.Each(c.Seeds, cmp.Or(c.Workers, runtime.GOMAXPROCS(0)), func(seed uint64) (*check.Result, error) {
+func (c *simCommand) sweep(ctx context.Context, sideBySide int) error {
+	results, err := sweep.Each(c.Seeds, sideBySide, func(seed uint64) (*check.Result, error) {
+		s, err := c.load(&seed)
+		if err != nil {
+			return nil, err
+		}
 		out := c.Out
 		if out != "" {
 			out = filepath.Join(out, fmt.Sprintf("seed-%d", seed))
 		}
-		verdict, err := c.once(ctx, &seed, out, sim.Options{Workers: 1})
+		verdict, err := c.once(ctx, s, out, sim.Options{Workers: 1})
 		if err != nil {
 			return nil, err
 		}
@@ -92,7 +101,7 @@ func (c *simCommand) sweep(ctx context.Context) error {
 	return nil
 }
 
-func (c *simCommand) once(ctx context.Context, seed *uint64, out string, options sim.Options) (*report.Report, error) {
+func (c *simCommand) load(seed *uint64) (*scenario.Scenario, error) {
 	s, err := scenario.Load(c.File, scenario.Options{Seed: seed, Traces: c.Traces})
 	if err == nil && c.Only != nil {
 		s, err = s.Only(c.Only)
@@ -100,6 +109,10 @@ func (c *simCommand) once(ctx context.Context, seed *uint64, out string, options
 	if err != nil {
 		return nil, badInput(err)
 	}
+	return s, nil
+}
+
+func (c *simCommand) once(ctx context.Context, s *scenario.Scenario, out string, options sim.Options) (_ *report.Report, err error) {
 	var diary *sim.Diary
 	if c.Viewer != "" {
 		if diary, err = sim.NewDiary(s, c.Viewer); err != nil {

@@ -88,10 +88,17 @@ func Run(ctx context.Context, s *scenario.Scenario, sink record.Sink, o Options)
 	return nil
 }
 
+// Prepare readies the process's memory for so many runs of s at once. It is
+// optional, and makes them faster.
+func Prepare(s *scenario.Scenario, runs int) {
+	const perCamera, perViewer, most = 3 << 20, 512 << 10, 8 << 30
+	adviseHugePages(min(most, runs*(perCamera*len(s.Cameras)+perViewer*len(s.Viewers))))
+}
+
 // workersFor gives each core enough clients to outweigh the cost of waking it
 // three times a window.
 func workersFor(s *scenario.Scenario) int {
-	const clientsPerWorker = 200
+	const clientsPerWorker = 400
 	return max(1, min(runtime.GOMAXPROCS(0), (len(s.Cameras)+len(s.Viewers))/clientsPerWorker))
 }
 
