@@ -179,7 +179,7 @@ func (f *Feed) decide(now units.Instant) {
 	v := &f.view
 	v.Ladder, v.Sending = f.Camera.Ladder(now), f.stream.layer
 	v.Backlog = f.stream.backlog(now)
-	v.Spare = media.Deadline - f.stream.age - v.Backlog - f.gauge.RTT - f.ahead(now)
+	v.Spare = media.Deadline - f.stream.age - v.Backlog - f.gauge.RTT - f.gauge.Queue
 	f.decision = f.policy.Decide(now, v)
 	f.stream.want(f.decision.Layer)
 	if f.Steered {

@@ -42,7 +42,11 @@ func (p *pacer) follow(now units.Instant, order probe.Order) bool {
 }
 
 // cut ends the train.
-func (p *pacer) cut() { p.ended, p.train = p.train.ID, probe.Order{} }
+func (p *pacer) cut() {
+	if p.train.ID != 0 {
+		p.ended, p.train = p.train.ID, probe.Order{}
+	}
+}
 
 // due returns when a packet of that size may leave.
 func (p *pacer) due(now units.Instant, size units.Bytes, video bool) units.Instant {

@@ -150,7 +150,7 @@ func (f *Feed) blockedUntil(now units.Instant) units.Instant {
 	if g.Busy.Rate() == 0 {
 		return now
 	}
-	return now.Add(f.ahead(now) - min(g.Standing, maxGrowth*2) - maxGrowth)
+	return now.Add(f.ahead(now) - g.Usual() - maxGrowth)
 }
 
 func (f *Feed) pace() units.Bitrate {

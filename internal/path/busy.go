@@ -32,10 +32,10 @@ func (b *Busy) Rate() units.Bitrate {
 }
 
 // add takes a packet that arrived gap after the one before it.
-func (b *Busy) add(s *Sample, gap, margin time.Duration) {
+func (b *Busy) add(s *Sample, gap, usual, margin time.Duration) {
 	stoodStill := gap > hiccup && gap > hiccupRatio*b.lastGap
-	switch waitedBehind := s.Queue-gap > margin/2; {
-	case s.Queue <= margin:
+	switch waitedBehind := s.Queue-gap > usual+margin/2; {
+	case s.Queue <= usual+margin:
 		*b = Busy{}
 	case waitedBehind && !stoodStill:
 		b.served.add(units.Bytes(s.Size), gap, busyMemory)

@@ -15,6 +15,7 @@ const (
 	firstNoise = 4 * time.Millisecond
 	// apart is how far apart two packets must leave for their jitter to differ.
 	apart          = 25 * time.Millisecond
+	maxUsual       = 200 * time.Millisecond
 	standingMemory = 1500 * time.Millisecond
 	receivedMemory = 400 * time.Millisecond
 )
@@ -86,6 +87,10 @@ func (g *Gauge) Received() units.Bitrate { return g.received.rate() }
 // Margin returns the queueing delay that noise alone can account for.
 func (g *Gauge) Margin() time.Duration { return 8*time.Millisecond + 4*g.Noise }
 
+// Usual returns the queueing delay that is the link's own habit: others'
+// traffic, or the mean of its jitter. Past maxUsual nothing is a habit.
+func (g *Gauge) Usual() time.Duration { return min(g.Standing, maxUsual) }
+
 // Ahead returns the queueing delay in store for a packet sent now, if the
 // bottleneck keeps its present pace. It sees a collapse a round trip before
 // Queue does, because it counts the bytes that are still on their way.
@@ -108,7 +113,7 @@ func (g *Gauge) arrived(s *Sample) {
 	if s.At < g.newest.At || s.Arrived < g.newest.Arrived {
 		return // reordered
 	}
-	g.Busy.add(s, s.Arrived-g.newest.Arrived, g.Margin())
+	g.Busy.add(s, s.Arrived-g.newest.Arrived, g.Usual(), g.Margin())
 	g.newest = *s
 
 	if s.At.Sub(g.lone.At) >= apart {

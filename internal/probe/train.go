@@ -116,6 +116,7 @@ func (t *Train) Take(now units.Instant, samples []path.Sample, g *path.Gauge) {
 			t.bytes += units.Bytes(s.Size)
 		}
 		t.last = s.At
+		t.reported = t.reported || s.At.Add(t.Rate.TimeFor(t.Packet)) >= t.Until // there was no time for another
 		t.overflow.add(s)
 		if !s.Lost {
 			t.line.add(s.At.Sub(t.first.At).Seconds(), s.Queue.Seconds())

@@ -15,6 +15,8 @@ const (
 	// before that alone is reason to act. A TCP flow that starts up takes the
 	// link for less than that, and then gives way.
 	brief, lasting = 100 * time.Millisecond, 700 * time.Millisecond
+	// collapse is a share of the layer's rate so small that waiting cannot pay.
+	collapse = 0.3
 	// heavyLoss is where the draft's loss controller starts to cut.
 	heavyLoss = 0.10
 	// So many frames given up, so close together, and the layer does not work
@@ -35,8 +37,8 @@ func (b *brake) check(now units.Instant, v *View, rung media.Rung, e *gcc.Estima
 	g, need := v.Gauge, Wire(rung)
 
 	if served := g.Busy.Rate(); served != 0 && served < need.Times(0.95) {
-		growth := time.Duration(float64(reaction) * min(float64(need)/float64(served)-1, 2))
-		if g.Busy.For >= brief && v.Spare < growth || g.Busy.For >= lasting && e.Target() < need {
+		doomed := v.Spare < reaction || served < need.Times(collapse)
+		if g.Busy.For >= brief && doomed || g.Busy.For >= lasting && e.Target() < need {
 			return served, true
 		}
 	}
@@ -45,11 +47,11 @@ func (b *brake) check(now units.Instant, v *View, rung media.Rung, e *gcc.Estima
 		b.overflowing = 0
 	} else if b.overflowing == 0 {
 		b.overflowing = now
-	} else if since := now.Sub(b.overflowing); since >= lasting || since >= brief && loss > 2.5*heavyLoss {
+	} else if since := now.Sub(b.overflowing); since >= lasting || since >= brief && loss > 1-2*collapse {
 		return min(g.Received(), need.Times(1-loss)), true
 	}
 
-	if v.Broken != b.broken {
+	if v.Broken.Sub(b.broken) > lasting {
 		if v.Broken.Sub(b.broken) > breaksWithin {
 			b.breaks = 0
 		}

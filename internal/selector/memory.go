@@ -10,7 +10,7 @@ import (
 
 const (
 	// firstWait follows a layer's first failure, and grows with each further one.
-	firstWait = 3 * time.Second
+	firstWait = 1500 * time.Millisecond
 	// longestWait leaves time, after a real recovery, to be on target in 30 s.
 	longestWait = 21 * time.Second
 	// forgiveAfter is how long a layer must hold for one failure to be forgotten.
@@ -54,6 +54,6 @@ func (m *memory) allows(l media.Layer) units.Instant {
 	if m.failures[l] == 0 {
 		return 0
 	}
-	wait := min(firstWait<<(m.failures[l]-1), longestWait)
+	wait := min(firstWait<<(2*(m.failures[l]-1)), longestWait)
 	return m.trouble.Add(time.Duration(float64(wait) * (1 - m.spread)))
 }

@@ -15,8 +15,6 @@ const (
 	// rarely. The limits leave time to act on any change within 30 s.
 	soonest                = 2 * time.Second
 	auditEvery, climbEvery = 14 * time.Second, 20 * time.Second
-	// reviveEvery is how often a link too slow for any video is tried.
-	reviveEvery = 300 * time.Millisecond
 	// settle is how long after a hold-up at the relay no train starts.
 	settle = 100 * time.Millisecond
 	// contestedShare is how much of a link to take when something else keeps its
@@ -28,10 +26,9 @@ const (
 type purpose uint8
 
 const (
-	idle   purpose = iota
-	climb          // is there room for the next layer?
-	audit          // is there still room for this one?
-	revive         // is there room for the base layer again?
+	idle  purpose = iota
+	climb         // is there room for the next layer?
+	audit         // is there still room for this one?
 )
 
 // prober holds the trial in progress, and when the next ones are due.
@@ -39,7 +36,6 @@ type prober struct {
 	purpose purpose
 	layer   media.Layer // that the trial is about
 	trial   probe.Trial
-	ids     probe.IDs
 	quiet   units.Instant // no train starts before this
 	// passed is the highest layer proved by a climb that is still going on.
 	// Taking each in turn would be a change and a keyframe for nothing.
@@ -80,7 +76,7 @@ func (p *prober) interrupt(now units.Instant) {
 
 // restart drops the trial and the schedules: the link has changed.
 func (p *prober) restart(now units.Instant) {
-	*p = prober{ids: p.ids, climbs: schedule{now, soonest}, audits: schedule{now, soonest}}
+	*p = prober{climbs: schedule{now, soonest}, audits: schedule{now, soonest}}
 }
 
 // probe begins whichever trial is due, and acts on one that has ended.
@@ -90,7 +86,7 @@ func (s *Selector) probe(now units.Instant, v *View) {
 		if p.purpose == idle && !s.begin(now, v) {
 			return
 		}
-		verdict := p.trial.Advance(now, s.conditions(now, v), s.random, &p.ids)
+		verdict := p.trial.Advance(now, s.conditions(now, v), s.random, &s.ids)
 		if verdict.Answer == probe.Pending {
 			return
 		}
@@ -101,9 +97,6 @@ func (s *Selector) probe(now units.Instant, v *View) {
 			s.climbed(now, v, verdict)
 		case audit:
 			s.audited(now, v, verdict)
-		case revive:
-			s.starved = verdict.Answer != probe.Yes
-			p.restart(now)
 		}
 	}
 }
@@ -112,11 +105,6 @@ func (s *Selector) begin(now units.Instant, v *View) bool {
 	p, layer := &s.prober, s.choice(v)
 	wire, next := Wire(v.Ladder[layer]), Above(&v.Ladder, layer)
 	switch {
-	case s.starved:
-		if now < p.climbs.last.Add(reviveEvery) {
-			return false
-		}
-		p.purpose, p.trial = revive, probe.NewTrial(probe.Question{Rate: wire.Times(1.1), Floor: wire, Tolerance: 0.15})
 	case v.Sending != layer:
 		return false
 	case layer > Highest(&v.Ladder, media.Base) && s.auditDue(now, v, wire):
@@ -140,7 +128,7 @@ func (s *Selector) auditDue(now units.Instant, v *View, wire units.Bitrate) bool
 // ask begins a trial of layer, on a link known to carry floor.
 func (s *Selector) ask(v *View, why purpose, layer media.Layer, floor units.Bitrate) {
 	rung, sending := v.Ladder[layer], Wire(v.Ladder[s.choice(v)])
-	q := probe.Question{Rate: needs(rung, climbAt), Floor: floor, Deep: true}
+	q := probe.Question{Rate: needs(rung, climbAt), Floor: floor, Deep: s.link.policed || layer > s.link.searched}
 	limit := contestedShare - 0.04
 	if why == audit {
 		q.Rate, q.Audit, q.Deep = needs(rung, stayAt), true, s.link.policed
@@ -169,7 +157,7 @@ func (s *Selector) conditions(now units.Instant, v *View) probe.Conditions {
 		Gauge:  g,
 		Budget: min(max(slack/2, 15*time.Millisecond), 30*time.Millisecond+4*g.Noise),
 		Ready: now >= s.prober.quiet && now.Sub(g.Reported) < 2*g.Lag && v.Backlog < 20*time.Millisecond &&
-			g.Queue < g.Standing+g.Margin() || s.starved,
+			g.Queue < g.Standing+g.Margin(),
 	}
 }
 
@@ -178,6 +166,9 @@ func (s *Selector) climbed(now units.Instant, v *View, verdict probe.Verdict) {
 	s.measured(verdict)
 	if verdict.Answer == probe.Yes {
 		p.passed = p.layer
+		if !p.trial.Contested {
+			s.link.searched = max(s.link.searched, p.layer)
+		}
 		if next := Above(&v.Ladder, p.layer); next != media.NoLayer && next <= v.Cap && now >= s.memory.allows(next) {
 			s.ask(v, climb, next, p.trial.Rate)
 			return
@@ -217,6 +208,6 @@ func (s *Selector) measured(verdict probe.Verdict) {
 		return
 	}
 	// A policer that has been raised out of sight may come down again.
-	s.link = link{verdict.Capacity, verdict.Saturated, s.link.policed || verdict.Policed}
+	s.link = link{verdict.Capacity, verdict.Saturated, s.link.policed || verdict.Policed, s.link.searched}
 	s.gcc.Reset(verdict.Capacity)
 }

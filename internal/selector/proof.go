@@ -14,7 +14,7 @@ import (
 // brake or the first audit takes it away.
 type proof struct {
 	CapacityKbps       uint16
-	Proved             media.Layer
+	Proved, Searched   media.Layer
 	Saturated, Policed bool
 	Failures           [media.MaxLayers]uint8
 }
@@ -23,7 +23,7 @@ type proof struct {
 func (s *Selector) Save() []byte {
 	saved, _ := binary.Append(nil, binary.BigEndian, proof{ // cannot fail: every field has a fixed size
 		CapacityKbps: uint16(min(s.link.capacity/units.Kbps, 1<<16-1)),
-		Proved:       s.proved, Saturated: s.link.saturated, Policed: s.link.policed, Failures: s.memory.failures,
+		Proved:       s.proved, Searched: s.link.searched, Saturated: s.link.saturated, Policed: s.link.policed, Failures: s.memory.failures,
 	})
 	return saved
 }
@@ -35,7 +35,8 @@ func (s *Selector) Resume(now units.Instant, layer media.Layer, saved []byte) {
 		return
 	}
 	s.proved, s.inUse = max(min(layer, p.Proved, media.MaxLayers-1), media.Base), now
-	s.link = link{units.Bitrate(p.CapacityKbps) * units.Kbps, p.Saturated, p.Policed}
+	s.link = link{units.Bitrate(p.CapacityKbps) * units.Kbps, p.Saturated, p.Policed, p.Searched}
+	s.resumed = true
 	s.gcc.Reset(s.link.capacity)
 	s.memory = memory{trouble: now, forgiven: now}
 	for l, failures := range p.Failures {
@@ -47,5 +48,14 @@ func (s *Selector) Resume(now units.Instant, layer media.Layer, saved []byte) {
 	s.prober.audits, s.prober.climbs = schedule{now, soonest + spread}, schedule{now, soonest + spread}
 	if s.proved < p.Proved {
 		s.memory, s.prober.climbs.gap = memory{forgiven: now}, spread/4
+	}
+}
+
+// fitToCamera lowers a resumed proof if this camera's layers are larger than
+// those that it was made with.
+func (s *Selector) fitToCamera(v *View) {
+	s.resumed = false
+	if layer := s.choice(v); v.Ladder[layer].Rate > s.link.capacity {
+		s.proved = Fitting(&v.Ladder, layer, s.link.capacity)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/steadycast/steadycast/internal/gcc"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/path"
+	"github.com/steadycast/steadycast/internal/probe"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
@@ -25,16 +26,18 @@ const (
 
 // Selector is the Policy that ships.
 type Selector struct {
-	random *rand.Rand
-	gcc    *gcc.Estimator
-	brake  brake
-	memory memory
-	prober prober
+	random  *rand.Rand
+	gcc     *gcc.Estimator
+	brake   brake
+	memory  memory
+	prober  prober
+	starved starvation
+	ids     probe.IDs
 
 	proved  media.Layer   // the highest that the link has room for
 	inUse   units.Instant // when that layer was last the choice
-	starved bool          // the link cannot carry even the base layer
 	urgent  bool
+	resumed bool // from a proof that may have been for another camera
 	link    link
 }
 
@@ -43,6 +46,7 @@ type link struct {
 	capacity  units.Bitrate
 	saturated bool // capacity is the limit, and not just the most that was tried
 	policed   bool
+	searched  media.Layer // for a policer, up to this layer's rate
 }
 
 // New returns a Selector that starts on the base layer.
@@ -53,6 +57,7 @@ func New(random *rand.Rand) Policy {
 // Report implements Policy.
 func (s *Selector) Report(now units.Instant, samples []path.Sample, g *path.Gauge) {
 	s.prober.take(now, samples, g)
+	s.starved.take(now, samples, g)
 	for i := range samples {
 		switch sample := &samples[i]; {
 		case sample.Doubtful || sample.Train != 0: // a probe overuses on purpose
@@ -71,8 +76,15 @@ func (s *Selector) Decide(now units.Instant, v *View) Decision {
 		return Decision{Layer: media.NoLayer, Why: control.NoCamera, Next: now.Add(tick)}
 	}
 	if v.Gauge.Reported != 0 && v.Ladder[s.choice(v)].Rate > 0 {
-		s.checkBrake(now, v)
-		s.probe(now, v)
+		if s.resumed {
+			s.fitToCamera(v)
+		}
+		if s.starved.on {
+			s.starved.advance(now, Wire(v.Ladder[s.choice(v)]), v.Gauge, &s.ids)
+		} else {
+			s.checkBrake(now, v)
+			s.probe(now, v)
+		}
 	}
 	layer := s.choice(v)
 	if layer >= s.proved {
@@ -87,8 +99,8 @@ func (s *Selector) Decide(now units.Instant, v *View) Decision {
 		Layer: layer, Urgent: s.urgent, Why: s.why(now, v, layer), Next: now.Add(tick),
 		Pace: s.pace(v.Ladder[layer]), Tight: s.link.saturated, Train: s.prober.order(),
 	}
-	if s.starved {
-		d.Layer = media.NoLayer
+	if s.starved.on {
+		d.Layer, d.Train = media.NoLayer, s.starved.train.Order
 	}
 	return d
 }
@@ -115,19 +127,20 @@ func (s *Selector) choice(v *View) media.Layer { return Highest(&v.Ladder, min(s
 
 func (s *Selector) checkBrake(now units.Instant, v *View) {
 	layer := s.choice(v)
-	if v.Gauge.Queue > v.Gauge.Margin()+brief && s.prober.order().ID == 0 {
+	if v.Gauge.Queue > v.Gauge.Usual()+v.Gauge.Margin()+brief && s.prober.order().ID == 0 {
 		s.memory.trouble = now
 	}
-	if s.starved || v.Sending != media.NoLayer && v.Sending < layer {
+	if v.Sending != media.NoLayer && v.Sending < layer {
 		return
 	}
 	rate, hit := s.brake.check(now, v, v.Ladder[layer], s.gcc)
 	if !hit {
 		return
 	}
-	s.link = link{capacity: rate, saturated: true, policed: s.link.policed}
+	s.link.capacity, s.link.saturated = rate, true
 	if layer == Highest(&v.Ladder, media.Base) {
-		s.starved = rate < Wire(v.Ladder[layer]).Times(0.8)
+		s.memory.trouble = now
+		s.starved.fellShort(now, rate < Wire(v.Ladder[layer]).Times(0.8))
 		s.brake.release(now, v)
 		s.prober.restart(now)
 		return
@@ -153,7 +166,7 @@ func (s *Selector) pace(rung media.Rung) units.Bitrate {
 func (s *Selector) why(now units.Instant, v *View, layer media.Layer) control.Why {
 	next := Above(&v.Ladder, layer)
 	switch {
-	case s.starved:
+	case s.starved.on:
 		return control.TooSlow
 	case next == media.NoLayer && layer+1 < media.MaxLayers && v.Ladder[layer+1].Rate > 0:
 		return control.CameraLink
