@@ -19,6 +19,7 @@ type searchCommand struct {
 	Out     string      `placeholder:"DIR" help:"Where to write each failure, as a small scenario file."`
 	Shared  bool        `help:"Also try links that several viewers share."`
 	Faults  bool        `help:"Also try several relays, and faults among them."`
+	Cluster bool        `help:"Instead, try short scenarios of plain links, small relays and many faults."`
 	Workers int         `placeholder:"N" help:"The most cores to use."`
 }
 
@@ -36,7 +37,7 @@ func (c *searchCommand) Run(ctx context.Context) error {
 		return sweep.Judge(ctx, s, nil)
 	}
 	held, err := sweep.Each(c.Seeds, cmp.Or(max(c.Workers, 0), runtime.GOMAXPROCS(0)), func(seed uint64) (bool, error) {
-		findings, err := search.Try(search.Generate(seed, search.Scope{Shared: c.Shared, Faults: c.Faults}), judge)
+		findings, err := search.Try(search.Generate(seed, search.Scope{Shared: c.Shared, Faults: c.Faults, Cluster: c.Cluster}), judge)
 		for _, f := range findings {
 			err = cmp.Or(err, c.keep(seed, f))
 		}

@@ -13,6 +13,8 @@ import (
 type Scope struct {
 	Shared bool // links that several viewers share
 	Faults bool // several relays, and faults among them
+	// Cluster replaces all that with short plans of plain links and many faults.
+	Cluster bool
 }
 
 const (
@@ -23,6 +25,9 @@ const (
 
 // Generate makes up a plan. The same seed and scope give the same one.
 func Generate(seed uint64, scope Scope) Plan {
+	if scope.Cluster {
+		return generateCluster(seed)
+	}
 	g := generator{rand.New(rand.NewPCG(seed, 0x5ea7c4))}
 	p := Plan{seed: seed, duration: length * time.Second, relays: 1}
 	for i := range cameraGroups {

@@ -16,6 +16,7 @@ type Plan struct {
 	seed     uint64
 	duration time.Duration
 	relays   int
+	settings []string // further keys at the top of the file
 	cameras  []group
 	viewers  []group
 	faults   []string
@@ -43,7 +44,11 @@ func (p Plan) clone() Plan {
 // String returns the plan as a scenario file.
 func (p Plan) String() string {
 	var b strings.Builder
-	fmt.Fprintf(&b, "seed: %d\nduration: %gs\nrelays: %d\nlinks:\n", p.seed, p.duration.Seconds(), p.relays)
+	fmt.Fprintf(&b, "seed: %d\nduration: %gs\nrelays: %d\n", p.seed, p.duration.Seconds(), p.relays)
+	for _, setting := range p.settings {
+		fmt.Fprintln(&b, setting)
+	}
+	b.WriteString("links:\n")
 	for _, g := range slices.Concat(p.cameras, p.viewers) {
 		fmt.Fprintf(&b, "  %s: {%s}\n", g.name, strings.Join(g.link, ", "))
 	}
