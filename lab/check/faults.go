@@ -74,9 +74,9 @@ func (fs *faults) woke(relay int, t time.Duration) time.Duration {
 	return woke
 }
 
-// draining reports whether a relay was being drained at t.
+// draining reports whether a relay was being drained when it sent what arrived at t.
 func (fs *faults) draining(relay int, t time.Duration) bool {
-	return slices.ContainsFunc(fs.harmless, func(f Fault) bool { return f.Relay == relay && f.has(t) })
+	return slices.ContainsFunc(fs.harmless, func(f Fault) bool { return f.Relay == relay && f.From <= t && t < f.To+deadline })
 }
 
 // crosses reports whether the viewer's video was passing through relay at t.

@@ -66,10 +66,10 @@ func (v *viewer) judgeWait(fz *freeze) (broke bool) {
 		}
 		if s.To-from > limit {
 			v.tallies[BaseFlows].fail(from, "had no picture %s after %s, %s", brief(s.To-from), since, fz.between())
-			return true
+			broke = true
 		}
 	}
-	return false
+	return broke
 }
 
 // fallBefore returns the last fall in capacity that a freeze began within limit

@@ -108,7 +108,7 @@ func (r *Report) byGroup(p check.Promise) string {
 	var parts []string
 	for _, group := range r.GroupOrder {
 		if n := r.Groups[group].Promises[p.String()].Violations; n > 0 {
-			parts = append(parts, fmt.Sprintf("%s %s", group, count(n)))
+			parts = append(parts, fmt.Sprintf("%s in %s", count(n), group))
 		}
 	}
 	return strings.Join(parts, ", ")

@@ -30,7 +30,7 @@ func (r *Report) drawTimeline(t check.Timeline) template.HTML {
 	drawRates(d, t, top, 130)
 	drawStrips(d, t, 164)
 	d.legend(238, key{ink, "delay trend"}, key{amber, "threshold"})
-	drawTrend(d, t, 246, 56)
+	drawTrend(d, t, 244, 54)
 	d.legend(320, key{layerColors[2], "age of frames at delivery"})
 	age := panel{drawing: d, top: 328, height: 56, high: 400}
 	age.rule(0, gridColor, "0")
