@@ -25,6 +25,7 @@ func (f *Feed) receiveControl(now units.Instant, kind control.Kind, body []byte)
 		var proof control.Proof
 		if f.lastSent == 0 && json.Unmarshal(body, &proof) == nil {
 			f.policy.Resume(now, proof.Layer, proof.Link)
+			f.restart.proven = min(max(proof.Layer, media.Base), media.MaxLayers-1)
 			f.decision.Next = now
 		}
 	case control.KindWish:

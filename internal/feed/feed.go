@@ -61,6 +61,7 @@ type Feed struct {
 
 	lease    lease
 	seam     seam
+	restart  restart
 	timeline timeline
 	stream   stream
 	repairs  repairs
@@ -181,6 +182,7 @@ func (f *Feed) decide(now units.Instant) {
 	v.Backlog = f.stream.backlog(now)
 	v.Spare = media.Deadline - f.stream.age - v.Backlog - f.gauge.RTT - f.gauge.Queue
 	f.decision = f.policy.Decide(now, v)
+	f.limitRestart(now)
 	f.stream.want(f.decision.Layer)
 	if f.Steered {
 		f.sendProof(now)
@@ -193,6 +195,7 @@ func (f *Feed) giveUp(now units.Instant) {
 		return
 	}
 	f.stream.stop()
+	f.decision.Next = now
 	f.Counts.LateFrames++
 	if now.Sub(f.delayed) > time.Second && f.leased(now) {
 		f.view.Broken = now

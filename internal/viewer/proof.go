@@ -35,7 +35,4 @@ func (p *proof) delivered(now units.Instant, layer media.Layer) {
 	}
 }
 
-// hop forgets the layer, since another camera's may cost more.
-func (p *proof) hop() { *p = proof{link: p.link} }
-
 func (p *proof) message() control.Proof { return control.Proof{Layer: p.proven, Link: p.link} }

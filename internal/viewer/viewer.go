@@ -86,7 +86,6 @@ func (v *Viewer) Hop(now units.Instant, camera string) {
 	v.sayFarewell()
 	v.lines.Retarget(camera)
 	v.gate = new(playout.Gate)
-	v.proof.hop()
 	v.stats.Camera, v.stats.Layer, v.stats.Why = camera, media.NoLayer, control.Starting
 }
 
