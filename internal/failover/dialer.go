@@ -119,6 +119,9 @@ func (d *dialer) shun(now units.Instant, relay session.Address) {
 	c.shunned = now.Add(c.shunFor)
 }
 
+// pardon stops shunning the first relay of the order.
+func (d *dialer) pardon() { d.order[0].shunned = 0 }
+
 // race dials the next relay if it is time, and returns when it next will be.
 // It goes round the order, with those that have failed lately at the end.
 func (d *dialer) race(now units.Instant, lines func(session.Address) standing) units.Instant {

@@ -183,6 +183,7 @@ func (f *Feed) decide(now units.Instant) {
 	v.Spare = media.Deadline - f.stream.age - v.Backlog - f.gauge.RTT - f.gauge.Queue
 	f.decision = f.policy.Decide(now, v)
 	f.limitRestart(now)
+	f.limitAtSeam()
 	f.stream.want(f.decision.Layer)
 	if f.Steered {
 		f.sendProof(now)

@@ -63,6 +63,14 @@ func (f *Feed) atSeam(now units.Instant) (units.Instant, bool) {
 	return s.awaited, true
 }
 
+// limitAtSeam keeps a feed that is about to stop from climbing to a layer that
+// the next relay has not fetched.
+func (f *Feed) limitAtSeam() {
+	if f.seam.stopping && f.stream.layer != media.NoLayer {
+		f.decision.Layer = min(f.decision.Layer, f.stream.layer)
+	}
+}
+
 // add adds to a demand what the seam needs.
 func (s *seam) add(d Demand, sending media.Layer) Demand {
 	if s.awaited != 0 {

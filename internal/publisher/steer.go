@@ -3,6 +3,7 @@ package publisher
 import (
 	"time"
 
+	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/failover"
 	"github.com/steadycast/steadycast/internal/units"
 )
@@ -46,7 +47,7 @@ func (p *Publisher) steer(now units.Instant) units.Instant {
 		p.lines.Drop(l)
 		p.activate(now, better)
 		p.sender(better.Session).Start(now, p.epoch)
-	} else if fresh != nil && l.Route.Leaving && p.parted == 0 {
+	} else if fresh != nil && p.parted == 0 && expects(l.Route, fresh) {
 		sender.Stop()
 		p.lines.Shun(now, l.Relay)
 		p.parted, p.partedAt = l.Session, now
@@ -59,6 +60,12 @@ func (p *Publisher) steer(now units.Instant) units.Instant {
 		}
 	}
 	return units.Never
+}
+
+// expects reports whether a relay that is leaving has had others start to pull
+// from that line's relay, so that their viewers will not notice the move.
+func expects(route control.Route, to *failover.Line) bool {
+	return route.Leaving && len(route.Relays) > 0 && route.Relays[0] == to.Relay
 }
 
 func (p *Publisher) activate(now units.Instant, l *failover.Line) {

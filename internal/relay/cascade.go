@@ -36,6 +36,7 @@ type cascade struct {
 	sweeps       int
 	tried        session.Address // the origin when the last sweep was made
 	lastHeir     session.Address
+	heirSince    units.Instant
 
 	calledAt   units.Instant // when the roll was called, for stranded viewers
 	evictUntil units.Instant
@@ -63,7 +64,9 @@ func (c *camera) reviewIfUnsupplied(now units.Instant) {
 }
 
 func (c *camera) reviewCascade(now units.Instant) {
-	c.lastHeir = c.heir(now)
+	if heir := c.heir(now); heir != c.lastHeir {
+		c.lastHeir, c.heirSince = heir, now
+	}
 	c.reviewUpstreams(now)
 	c.reviewStranded(now)
 	// Video goes on only from the camera's relay or the one after it. Relays
@@ -80,11 +83,13 @@ func (c *camera) reviewUpstreams(now units.Instant) {
 	moving := local && c.leaving(now) || !local && direct != nil && direct.supply.Leaving
 	if c.needed() && (moving || !local && direct == nil) {
 		c.unsettledAt = now
-		if moving {
-			c.connect(now, c.lastHeir)
-		} else {
+		if !moving {
 			c.search(now)
 			return
+		}
+		if now >= c.sweepAt {
+			c.sweepAt = now.Add(fastestSweep)
+			c.connect(now, c.lastHeir)
 		}
 	}
 	c.missingSince = 0

@@ -57,8 +57,8 @@ func (c *camera) evicted(now units.Instant) bool {
 	if !c.r.draining() {
 		return now < c.evictUntil
 	}
-	since := now.Sub(c.r.drain.began)
-	return since >= lastEviction || since >= firstEviction && !c.hasMovableViewers()
+	began := c.r.drain.began
+	return now.Sub(began) >= lastEviction || now.Sub(max(began, c.heirSince)) >= firstEviction && !c.hasMovableViewers()
 }
 
 func (c *camera) hasMovableViewers() bool {

@@ -62,7 +62,8 @@ func (w *watcher) prepare(now units.Instant) {
 		w.r.counts.Refused++
 		w.r.close(now, w.id)
 	default:
-		w.setDemand(now, feed.Demand{Layers: media.LayerSet(0).With(h.Layer), Keyframe: h.Layer})
+		upTo := media.LayerSet(0).With(h.Layer+1) - 1 // the old relay may yet step down
+		w.setDemand(now, feed.Demand{Layers: upTo, Keyframe: h.Layer})
 		c.reviewIfUnsupplied(now)
 		if c.flowing(now) {
 			w.r.send(w.id, control.KindHandover, h.Handover)

@@ -80,11 +80,23 @@ func (c *camera) reviewRoutes(now units.Instant) {
 	dry := !c.flowing(now)
 	c.viewerRoute.update(control.Route{
 		Relays: relays, Dry: dry, Leaving: r.draining(),
-		Adrift: dry && (origin != "" && origin != r.config.Address || r.cluster.Isolated(now)),
+		Adrift: dry && c.adrift(now, origin, heir),
 	})
 	if s != nil && c.publisherRoute.update(control.Route{Relays: relays, Leaving: c.evicted(now)}) && s.steered {
 		c.publisherRoute.offer(r, s.id, s.routeSeen)
 	}
+}
+
+// adrift reports whether a camera that is missing here may be flowing elsewhere.
+// It is not, if it last published here and its standby has no video either.
+func (c *camera) adrift(now units.Instant, origin, heir session.Address) bool {
+	if origin != "" && origin != c.r.config.Address {
+		return true
+	}
+	if heir == "" {
+		return c.r.cluster.Isolated(now)
+	}
+	return !slices.ContainsFunc(c.upstreams, func(u *upstream) bool { return u.relay == heir && now.Sub(u.heard) < dryAfter })
 }
 
 // firstDistinct returns the first n different relays, but for one. It reuses their memory.

@@ -24,7 +24,7 @@ const (
 // returns when it must look again; the lines' own Pings wake it too.
 func (v *Viewer) steer(now units.Instant) units.Instant {
 	if l := v.lines.Active; l != nil && v.lease.over(now) && (v.playout == nil || v.lines.Better(now) != nil) {
-		if v.playout != nil || l.Route.Leaving || l.Route.Dry {
+		if v.playout != nil || l.Route.Leaving {
 			v.lines.Shun(now, l.Relay)
 		}
 		v.leave()
