@@ -122,7 +122,7 @@ func (s *Server) openEndpoint() error {
 	})
 	s.closers = append(s.closers, s.peers.Close)
 	s.endpoint, err = transport.Listen(transport.Config{
-		Listen: cmp.Or(s.config.UDP, anyLoopbackPort), TCP: true, Advertise: advertise,
+		Listen: cmp.Or(s.config.UDP, anyLoopbackPort), TCP: true, Crowded: true, Advertise: advertise,
 		Workers: min(runtime.GOMAXPROCS(0)-1, 8), Signal: s.peers.Signal,
 	})
 	if err != nil {

@@ -20,19 +20,19 @@ type Config struct {
 	// ones, behind a NAT. A zero port stands for the port listened on. Empty
 	// means the address listened on, or all of this machine's if that is unspecified.
 	Advertise []netip.AddrPort
+	// Crowded suits an endpoint with many sessions. Its loop gets a thread to
+	// itself, and lets work gather for a millisecond where it would otherwise be
+	// woken for each datagram.
+	Crowded bool
 	// Workers is how many goroutines share encrypting and sending when there is
 	// too much for the loop alone. Zero leaves it all to the loop.
 	Workers int
 
 	// Signal carries the offers of Dial.
 	Signal Signal
-	// Route, if set, turns a candidate from a relay's answer into the address to
-	// send to, which lets the lab put an emulated link in between. It is called
-	// off the loop, for the answer's best candidate alone.
-	Route func(relay session.Address, candidate netip.AddrPort) (netip.AddrPort, error)
-	// Socket, if set, makes the socket of each dialled session, which closes it.
-	// Its addresses must be *net.UDPAddr.
-	Socket func(relay session.Address) (net.PacketConn, error)
+
+	// socket stands in for the UDP socket of each dialled session, in tests.
+	socket func() (net.PacketConn, error)
 }
 
 // Signal takes an offer to a relay, as WHIP and WHEP do, and returns its answer

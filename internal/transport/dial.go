@@ -65,14 +65,9 @@ func (e *Endpoint) call(p *peer, relay session.Address, request session.Request)
 		})
 	}
 	agreed, err := proposal.ParseAnswer(answer.SDP)
-	if err == nil && e.config.Route != nil {
-		best := agreed.Remote.Candidates[0]
-		best.Addr, err = e.config.Route(relay, best.Addr)
-		agreed.Remote.Candidates = []jsep.Candidate{best}
-	}
 	var conn net.PacketConn
 	if err == nil {
-		conn, err = e.socketFor(relay)
+		conn, err = e.newConn()
 	}
 	if err != nil {
 		return &session.Refusal{Reason: session.Unreachable, Detail: err.Error()}
@@ -83,9 +78,9 @@ func (e *Endpoint) call(p *peer, relay session.Address, request session.Request)
 	return nil
 }
 
-func (e *Endpoint) socketFor(relay session.Address) (net.PacketConn, error) {
-	if e.config.Socket != nil {
-		return e.config.Socket(relay)
+func (e *Endpoint) newConn() (net.PacketConn, error) {
+	if e.config.socket != nil {
+		return e.config.socket()
 	}
 	return net.ListenPacket("udp", ":0")
 }

@@ -65,7 +65,7 @@ var _ session.Shell = (*Endpoint)(nil)
 
 // Listen opens an endpoint. Run or Release must follow.
 func Listen(config Config) (*Endpoint, error) {
-	poller, err := newPoller()
+	poller, err := newPoller(config.Crowded)
 	if err != nil {
 		return nil, fmt.Errorf("transport: %w", err)
 	}

@@ -63,7 +63,7 @@ func start(t testing.TB, config Config) *probe {
 	return p
 }
 
-func startRelay(t testing.TB) *probe { return start(t, Config{Listen: "127.0.0.1:0"}) }
+func startRelay(t testing.TB) *probe { return start(t, Config{Listen: "127.0.0.1:0", Crowded: true}) }
 
 func report[T any](to chan T, event T) {
 	select {
@@ -212,7 +212,7 @@ func loopback(t testing.TB) net.PacketConn {
 }
 
 func (n *nat) config() Config {
-	return Config{Socket: func(session.Address) (net.PacketConn, error) { return n, nil }}
+	return Config{socket: func() (net.PacketConn, error) { return n, nil }}
 }
 
 func (n *nat) current() net.PacketConn {

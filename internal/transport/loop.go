@@ -8,8 +8,13 @@ import (
 	"github.com/steadycast/steadycast/internal/units"
 )
 
-// farewell is how long a stopping endpoint waits for its goodbyes to go out.
-const farewell = time.Second
+const (
+	// gather is the least time between a crowded endpoint's turns. Being woken
+	// costs as much as forwarding several packets.
+	gather = time.Millisecond
+	// farewell is how long a stopping endpoint waits for its goodbyes to go out.
+	farewell = time.Second
+)
 
 // Run drives machine until ctx ends, then closes every session and the port.
 // Only a session.Server can accept offers.
@@ -23,18 +28,23 @@ func (e *Endpoint) Run(ctx context.Context, machine session.Machine) error {
 
 	var next units.Instant
 	var err error
-	for err == nil && ctx.Err() == nil {
-		if err = e.poller.wait(next); err == nil {
-			next = e.turn()
+	for ctx.Err() == nil {
+		if err = e.poller.wait(next); err != nil {
+			break
+		}
+		began := e.tick()
+		var more bool
+		if next, more = e.turn(began); e.config.Crowded && !more {
+			e.poller.rest(began.Add(gather))
 		}
 	}
 	e.sayGoodbye()
 	return err
 }
 
-// turn does all that is waiting, and returns when the next turn is due.
-func (e *Endpoint) turn() units.Instant {
-	began := e.tick()
+// turn does what is waiting. It returns when the next turn is due, and whether
+// the machine left work undone.
+func (e *Endpoint) turn(began units.Instant) (next units.Instant, more bool) {
 	// Everything that came before this turn is handed over before any timer
 	// fires, so that waking from a stall is not mistaken for silence.
 	e.poller.drain(began)
@@ -47,10 +57,10 @@ func (e *Endpoint) turn() units.Instant {
 		task(e.tick())
 	}
 	e.tend(began)
-	next := e.machine.Advance(e.tick())
+	next = e.machine.Advance(e.tick())
 	e.outbox.flush()
 	e.count.busy.Add(int64(Now() - began))
-	return min(next, e.nextCheck, e.nextSweep)
+	return min(next, e.nextCheck, e.nextSweep), next <= e.now
 }
 
 // tick reads the clock for the calls that follow. It also tells the machine of

@@ -28,6 +28,7 @@ const (
 type outbox struct {
 	lanes   []lane
 	oldest  units.Instant // when the first datagram now held was sent; zero if none is
+	held    int           // datagrams since then
 	serial  uint64
 	strict  bool // a relay's: lag is reported, and stale batches are dropped
 	lag     lag
@@ -74,6 +75,7 @@ func (o *outbox) add(now units.Instant, p *peer, head, body []byte) {
 			o.oldest = now
 		}
 	}
+	o.held++
 	if l.filling.add(p, head, body); l.filling.full() {
 		o.dispatch(l)
 	}
@@ -87,16 +89,16 @@ func (o *outbox) flush() {
 			o.dispatch(l)
 		}
 	}
-	o.oldest = 0
+	o.oldest, o.held = 0, 0
 }
 
 // dispatch writes a lane's batch, or has its worker do so. Waking a worker
-// costs as much as writing a dozen packets, so the loop does small ones itself.
+// costs as much as writing a dozen packets, so the loop does what it has time for.
 func (o *outbox) dispatch(l *lane) {
-	const worthWaking = 32
+	const loopsShare = 192 // datagrams in a turn: about half a millisecond
 	b := l.filling
 	l.filling = nil
-	if l.queue == nil || len(b.packets) < worthWaking && l.pending.Load() == 0 {
+	if l.queue == nil || o.held < loopsShare && l.pending.Load() == 0 {
 		o.write(b)
 		return
 	}

@@ -1,53 +1,44 @@
 package transport
 
 import (
-	"errors"
 	"net"
 	"os"
-	"sync/atomic"
-	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/steadycast/steadycast/internal/units"
 )
 
-// poller is what the loop sleeps in: an epoll set of the endpoint's UDP
-// sockets, which the loop then reads itself. Go's own poller watches the set,
-// so a sleeping loop holds no thread and a process can have thousands.
+// poller is an epoll set of the endpoint's UDP sockets, which the loop sleeps
+// on and then reads itself.
 type poller struct {
+	sleeper
 	epoll   int
-	file    *os.File // of epoll
-	raw     syscall.RawConn
-	woken   atomic.Bool
 	sockets map[int32]*socket
-	events  [32]unix.EpollEvent
+	events  [64]unix.EpollEvent
 	ready   int // of events
-	poll    func(uintptr) bool
 }
 
-func newPoller() (*poller, error) {
+func newPoller(crowded bool) (*poller, error) {
 	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
 	}
-	err = unix.SetNonblock(epoll, true) // which is how NewFile knows to watch it
-	p := &poller{epoll: epoll, file: os.NewFile(uintptr(epoll), "epoll"), sockets: map[int32]*socket{}}
-	if err == nil {
-		p.raw, err = p.file.SyscallConn()
+	p := &poller{epoll: epoll, sockets: map[int32]*socket{}}
+	if crowded {
+		p.sleeper, err = newThreadSleeper(epoll)
+	} else {
+		p.sleeper, err = newGoroutineSleeper(epoll, p.poll)
 	}
-	if err != nil {
-		p.close()
-		return nil, err
+	return p, err
+}
+
+// poll reports whether any socket has something to read.
+func (p *poller) poll() bool {
+	for err := error(unix.EINTR); err == unix.EINTR; {
+		p.ready, err = unix.EpollWait(p.epoll, p.events[:], 0)
 	}
-	p.poll = func(uintptr) bool {
-		for err = unix.EINTR; err == unix.EINTR; {
-			p.ready, err = unix.EpollWait(epoll, p.events[:], 0)
-		}
-		return p.ready != 0
-	}
-	return p, nil
+	return p.ready > 0
 }
 
 // adopt makes a link of conn, whose datagrams then reach the loop.
@@ -77,36 +68,23 @@ func (p *poller) forget(fd int) {
 // wait returns at until, or sooner if there is something to do.
 func (p *poller) wait(until units.Instant) error {
 	p.ready = 0
-	if until > Now() {
-		deadline := time.Time{}
-		if until != units.Never {
-			deadline = TimeOf(until)
-		}
-		if err := p.file.SetReadDeadline(deadline); err != nil {
-			return err
-		}
-		// A wake before this point is seen here; a later one moves the deadline.
-		if !p.woken.Load() {
-			if err := p.raw.Read(p.poll); err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
-				return err
-			}
-		}
-	}
-	p.woken.Store(false)
-	return nil
+	return p.sleep(until)
 }
 
-func (p *poller) wake() {
-	p.woken.Store(true)
-	_ = p.file.SetReadDeadline(origin) // fails only once the loop has ended
+// rest returns at until, whatever there is to do. Unlike time.Sleep, it wakes
+// no other thread, and is not rounded up to a millisecond.
+func (p *poller) rest(until units.Instant) {
+	if left := until.Sub(Now()); left > 0 {
+		_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(left))), nil) // a signal may cut it short
+	}
 }
 
 // drain hands the loop every datagram that arrived before began.
 func (p *poller) drain(began units.Instant) {
 	if p.ready == 0 {
-		p.poll(0)
+		p.poll()
 	}
-	for rounds := len(p.sockets)/len(p.events) + 1; ; p.poll(0) {
+	for rounds := len(p.sockets)/len(p.events) + 1; ; p.poll() {
 		for _, event := range p.events[:max(p.ready, 0)] {
 			if s := p.sockets[event.Fd]; s != nil {
 				s.drain(began)
@@ -117,5 +95,3 @@ func (p *poller) drain(began units.Instant) {
 		}
 	}
 }
-
-func (p *poller) close() { p.file.Close() }

@@ -16,7 +16,7 @@ type poller struct {
 	timer *time.Timer
 }
 
-func newPoller() (*poller, error) {
+func newPoller(bool) (*poller, error) {
 	return &poller{make(chan struct{}, 1), time.NewTimer(time.Hour)}, nil
 }
 
@@ -34,6 +34,9 @@ func (p *poller) wait(until units.Instant) error {
 	}
 	return nil
 }
+
+// rest returns at until, whatever there is to do.
+func (p *poller) rest(until units.Instant) { time.Sleep(until.Sub(Now())) }
 
 func (p *poller) wake() {
 	select {

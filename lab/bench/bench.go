@@ -152,16 +152,8 @@ func (b *bench) load(ctx context.Context, server *server) (s samples, err error)
 	defer clients.Wait()
 	playing, end := context.WithCancel(ctx)
 	defer end()
-	for i := range b.scenario.Cameras {
-		c := &camera{bench: b, index: i, spec: &b.scenario.Cameras[i]}
-		b.cameras = append(b.cameras, c)
-		clients.Go(func() { b.play(playing, time.Duration(i)*camerasFirst/2/time.Duration(b.Cameras), c.begin) })
-	}
-	for i := range b.scenario.Viewers {
-		spec := &b.scenario.Viewers[i]
-		v := &viewer{bench: b, index: i, camera: b.cameras[spec.Watches[0].Camera]}
-		b.viewers = append(b.viewers, v)
-		clients.Go(func() { b.play(playing, spec.Watches[0].At, v.begin) })
+	for _, c := range b.cast() {
+		clients.Go(func() { b.play(playing, c) })
 	}
 
 	b.say("%d viewers of %d cameras join, and settle until %v", len(b.viewers), b.Cameras, b.from.Sub(b.start))
@@ -182,14 +174,36 @@ func (b *bench) load(ctx context.Context, server *server) (s samples, err error)
 	return s, err
 }
 
-// play runs one client, on an endpoint of its own, from a time in the scenario.
-func (b *bench) play(ctx context.Context, at time.Duration, begin func(session.Shell) session.Machine) {
-	if !sleepUntil(ctx, b.start.Add(at)) {
-		return
+// cast makes the clients, in crowds small enough for one core each.
+func (b *bench) cast() []*crowd {
+	const camerasEach, viewersEach = 100, 250
+	publishing := make([]*crowd, (len(b.scenario.Cameras)-1)/camerasEach+1)
+	watching := make([]*crowd, (len(b.scenario.Viewers)-1)/viewersEach+1)
+	join := func(crowds []*crowd, i int, at time.Duration, begin func(session.Shell) session.Machine) {
+		if i < len(crowds) {
+			crowds[i] = &crowd{owners: map[session.ID]*member{}}
+		}
+		crowds[i%len(crowds)].add(b.start.Add(at), begin)
 	}
-	endpoint, err := transport.Listen(transport.Config{Signal: b.signal})
+	for i := range b.scenario.Cameras {
+		c := &camera{bench: b, index: i, spec: &b.scenario.Cameras[i]}
+		b.cameras = append(b.cameras, c)
+		join(publishing, i, time.Duration(i)*camerasFirst/2/time.Duration(b.Cameras), c.begin)
+	}
+	for i := range b.scenario.Viewers {
+		first := b.scenario.Viewers[i].Watches[0]
+		v := &viewer{bench: b, index: i, camera: b.cameras[first.Camera]}
+		b.viewers = append(b.viewers, v)
+		join(watching, i, first.At, v.begin)
+	}
+	return append(publishing, watching...)
+}
+
+func (b *bench) play(ctx context.Context, c *crowd) {
+	endpoint, err := transport.Listen(transport.Config{Signal: b.signal, Crowded: true})
 	if err == nil {
-		err = endpoint.Run(ctx, begin(endpoint))
+		c.shell = endpoint
+		err = endpoint.Run(ctx, c)
 	}
 	if err != nil {
 		b.fail(err)
