@@ -18,6 +18,10 @@ func killed(took time.Duration, changes ...func(*script)) script {
 		relays: plan{40*s + 400*ms: 1},
 		delays: map[time.Duration]time.Duration{back: 40*s + took - toViewer - back},
 	}
+	return sc.with(changes...)
+}
+
+func (sc script) with(changes ...func(*script)) script {
 	for _, change := range changes {
 		change(&sc)
 	}
@@ -44,6 +48,8 @@ func TestFailover(t *testing.T) {
 	leaseRunsOut := func(sc *script) {
 		sc.layers[40*s], sc.layers[41*s], sc.relays = top, none, plan{41 * s: 1}
 	}
+	outage := func(sc *script) { sc.link = "capacity: 6Mbps, outages: [{at: 49s, for: 2s}]" }
+	hop := func(at time.Duration) func(*script) { return func(sc *script) { sc.hops = plan{at: 1} } }
 	deaf := func(sc *script) { sc.camera = "keyframes_on_request: false, keyframe_every: 2s" }
 	holdRules(t, []rule{
 		{"3 s", killed(3 * s), ""},
@@ -61,6 +67,13 @@ func TestFailover(t *testing.T) {
 		{"nor does control_down", killed(4*s, also(fault(record.ControlDown, record.NoRelay, 41*s, 9*s))), "failover"},
 		{"on target after 10 s", killed(s, layers(plan{41*s - toViewer: low, 50*s - toViewer: top})), ""},
 		{"one frame later", killed(s, layers(plan{41*s - toViewer: low, 50 * s: top})), "failover"},
+		{"nobody owes a target past the end of a watch", killed(s, layers(plan{41*s - toViewer: low}), func(sc *script) { sc.duration = 49 * s }), ""},
+		{"or across an outage", killed(s, layers(plan{41*s - toViewer: low, 49 * s: none, 51 * s: low}), outage), ""},
+		{"a hop to a dead relay's camera has until 3 s after the fault", killed(3*s, hop(40*s+200*ms)), ""},
+		{"and no longer", killed(3010*ms, hop(40*s+200*ms)), "failover"},
+		{"a later hop has its own 2 s", killed(4*s, func(sc *script) {
+			sc.hops, sc.relays = plan{42 * s: 1}, plan{43 * s: 1}
+		}), ""},
 		{"a deaf camera adds its period", killed(5*s, deaf), ""},
 		{"and no more", killed(5010*ms, deaf), "failover"},
 	})
@@ -78,6 +91,8 @@ func TestFaultsThatFreezeNobody(t *testing.T) {
 		{"on a lossy link too", drained(lossy, 201*ms), "failover"},
 		{"control_down without", frozen(200*ms, fault(record.ControlDown, record.NoRelay, 35*s, 10*s)), ""},
 		{"control_down with", frozen(201*ms, fault(record.ControlDown, record.NoRelay, 35*s, 10*s)), "failover base_flows"},
+		{"a freeze that began before it", frozen(300*ms, fault(record.ControlDown, record.NoRelay, 40*s+250*ms, 10*s)), "base_flows"},
+		{"one long after it", frozen(201*ms, fault(record.ControlDown, record.NoRelay, 31*s, s)), "base_flows"},
 		{"others' failover without", frozen(200*ms, fault(record.Kill, 1, 39*s, 10*s)), ""},
 		{"others' failover with", frozen(201*ms, fault(record.Kill, 1, 39*s, 10*s)), "failover base_flows keyframe_budget"},
 	})
@@ -104,6 +119,11 @@ func TestOneFeed(t *testing.T) {
 		{"a packet just before the new relay's first", moved(func(e *events) { e.send(40*s+19*ms, 0, record.Padding, 0) }), ""},
 		{"a packet just after it", moved(func(e *events) { e.send(40*s+21*ms, 0, record.Padding, 0) }), "one_feed"},
 		{"a frame delivered from the old relay", moved(func(e *events) { e.delivery(40*s + frameTime).Relay = 0 }), "one_feed"},
+		{"a keyframe too", moved(func(e *events) {
+			e.delivery(40*s+frameTime).Relay, e.capture(40*s+frameTime, 0, top).Keyframe = 0, true
+		}), "one_feed"},
+		{"another relay's waking excuses nothing", stray(record.Video, 48*s).with(also(fault(record.Pause, 3, 47*s, s))), "one_feed"},
+		{"nor does the end of a cut", stray(record.Video, 48*s).with(also(fault(record.Isolate, 0, 47*s, s))), "one_feed"},
 		{"a repair long after", stray(record.Repair, 48*s), "one_feed"},
 		{"one write 10 ms after waking", stray(record.Video, 45*s+10*ms, 45*s+10*ms), ""},
 		{"one write 11 ms after waking", stray(record.Video, 45*s+11*ms), "one_feed"},
@@ -120,6 +140,9 @@ func TestSafeRestart(t *testing.T) {
 	early := func(layer int) script {
 		return script{duration: 20 * s, faults: fault(record.Kill, 0, s, 100*s), layers: plan{s: none, 2 * s: layer}, relays: plan{2 * s: 1}}
 	}
+	justClimbed := func(faults []record.Fault, relays plan, d time.Duration) script {
+		return script{link: "capacity: 4.2Mbps", layers: plan{0: mid, 39 * s: top}, faults: faults, relays: relays, delays: gap(d)}
+	}
 	tooSlow := killed(s, layers(plan{42 * s: mid}), func(sc *script) { sc.link = "capacity: 4Mbps" })
 	holdRules(t, []rule{
 		{"on a layer that ran for 2 s", restart(plan{0: mid, 38*s - frameTime: top}, top), ""},
@@ -128,6 +151,16 @@ func TestSafeRestart(t *testing.T) {
 		{"above the layer at the fault", restart(plan{39 * s: mid}, top), "safe_restart"},
 		{"on base, if none was proven", early(low), ""},
 		{"and no higher", early(mid), "safe_restart"},
+		{"when only the camera's relay failed", restart(plan{0: mid, 38 * s: top}, top).with(func(sc *script) {
+			sc.relays, sc.homes = plan{0: 2}, plan{0: 0, 41 * s: 1}
+		}), "safe_restart"},
+		{"a stream that was only held up does not restart", justClimbed(fault(record.Pause, 0, 40*s, 250*ms), nil, 290*ms), ""},
+		{"a move that no fault called for is one", justClimbed(nil, plan{40 * s: 1}, frameTime), "safe_restart"},
+		{"a drain's handover is not", justClimbed(fault(record.Drain, 0, 39*s, s), plan{40 * s: 1}, frameTime), ""},
+		{"unless it freezes", justClimbed(fault(record.Drain, 0, 39*s, s), plan{40 * s: 1}, 201*ms), "failover safe_restart base_flows"},
+		{"another relay's drain excuses nothing", justClimbed(fault(record.Drain, 3, 39*s, s), plan{40 * s: 1}, frameTime), "safe_restart"},
+		{"nor does an earlier one", justClimbed(fault(record.Drain, 0, 30*s, s), plan{40 * s: 1}, frameTime), "safe_restart"},
+		{"a hop is no restart", justClimbed(nil, plan{40 * s: 1}, frameTime).with(func(sc *script) { sc.hops = plan{40 * s: 1} }), ""},
 		{"on a forbidden layer", tooSlow, "safe_restart right_layer"},
 	})
 }
@@ -141,6 +174,8 @@ func TestNoPhantom(t *testing.T) {
 		{"after a stall", demoted(41*s, fault(record.Stall, 0, 40*s, 100*ms)), "no_phantom"},
 		{"under slow feedback", demoted(45*s, fault(record.SlowFeedback, 0, 40*s, 10*s)), "no_phantom"},
 		{"when another relay lags", demoted(45*s, fault(record.SlowFeedback, 1, 40*s, 10*s)), ""},
+		{"a climb is none", script{link: "capacity: 4.2Mbps", layers: plan{0: mid, 41 * s: top}, faults: fault(record.Stall, 0, 40*s, 100*ms)}, ""},
+		{"well after it", demoted(45*s, fault(record.Stall, 0, 40*s, 100*ms)), ""},
 		{"before the link is steady", demoted(25*s, fault(record.SlowFeedback, 0, 20*s, 20*s)), ""},
 	})
 }

@@ -33,6 +33,7 @@ func TestGoodPictureTime(t *testing.T) {
 		{"a relay's death excuses nothing", killed(2 * s), 0.98, 0.02, 2},
 		{"a higher target is owed after 30 s", script{link: rise, layers: plan{0: mid}}, 0.78, 0, 2},
 		{"a forbidden layer is bad once steady", script{link: fall}, 76.0 / 98, 0, 4},
+		{"any step down is a fall", script{link: "capacity: 9Mbps, steps: [{at: 50s, capacity: 8Mbps}]"}, 1, 0, 4},
 		{"an outage and 2 s are left out", script{link: "outages: [{at: 50s, for: 8s}]", layers: plan{50 * s: none, 59 * s: top}}, 1, 0, 12},
 		{"so are 2 s after a hop", script{hops: plan{50 * s: 1}, layers: plan{50 * s: none, 51 * s: top}}, 1, 0, 4},
 	} {

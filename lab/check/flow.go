@@ -1,6 +1,9 @@
 package check
 
-import "time"
+import (
+	"fmt"
+	"time"
+)
 
 // unexcused returns the time in which base_flows has a say about freezes: what
 // is counted, less what failover judges and any wait for a deaf camera's keyframe.
@@ -33,7 +36,7 @@ func (v *viewer) judgeFlow() {
 	for i := range v.freezes {
 		fz := &v.freezes[i]
 		if !v.judgeWait(fz) && len(fz.overdue(calm)) > 0 {
-			tally.fail(fz.From, "froze for %s on a steady, lossless link, %s", brief(fz.Length()), fz.between())
+			tally.fail(fz.From, "froze for %s (limit %s) on a steady, lossless link, %s", brief(fz.Length()), brief(fz.limit), fz.between())
 		}
 	}
 
@@ -92,11 +95,16 @@ func (v *viewer) fallBefore(fz *freeze, limit time.Duration) (last time.Duration
 
 // between says what was shown on either side of a freeze.
 func (f *freeze) between() string {
-	name := func(r *run) string {
-		if r == nil {
-			return "nothing"
-		}
-		return layerName(r.layer)
+	before, after := "its request", "the end of its watch"
+	if f.before != nil {
+		before = layerName(f.before.layer)
 	}
-	return "between " + name(f.before) + " and " + name(f.after)
+	if r := f.after; r != nil {
+		kind := "delta frame"
+		if r.first.keyframe {
+			kind = "keyframe"
+		}
+		after = fmt.Sprintf("a %d-byte %s of layer %d from relay %d", r.first.size, kind, r.layer, r.source.relay)
+	}
+	return "between " + before + " and " + after
 }

@@ -58,6 +58,8 @@ func TestPictureWithinTwoSeconds(t *testing.T) {
 		{"the camera's outage", cameraOutage, 10 * s, 15 * s},
 		{"becoming feasible", starved, 10 * s, 15 * s},
 		{"the last frame", script{}, 10 * s, 10 * s},
+		{"the last frame, long after a fall", fall, 20 * s, 20 * s},
+		{"the last frame, though a fall follows", fall, 9 * s, 9 * s},
 		{"a deaf camera's keyframe period", deaf, 0, 4 * s},
 	} {
 		rules = append(rules,
@@ -91,6 +93,9 @@ func TestFrozenShareUnderLoss(t *testing.T) {
 		{"1%", frozen("loss: {rate: 2%}", s), ""},
 		{"one frame more", frozen("loss: {rate: 2%}", s+frameTime), "base_flows"},
 		{"the same under cross traffic", frozen("cross: [{kind: cbr, rate: 1Mbps}]", s+frameTime), "base_flows"},
+		{"loss on the uplink is loss too", frozen("delay: 0ms", s).with(func(sc *script) {
+			sc.uplink, sc.layers = "loss: {rate: 1%}", plan{50 * s: none, 50*s + 400*ms: top}
+		}), ""},
 		{"above 2% loss it is only reported", frozen("loss: {rate: 3%}", 2*s), ""},
 		{"though the 2 s limit holds", frozen("loss: {rate: 3%}", 2*s+frameTime), "base_flows"},
 	})

@@ -97,6 +97,13 @@ func TestAViolationSaysWhoWhenAndWhat(t *testing.T) {
 	}
 }
 
+func TestAViolationNamesTheCameraOfTheTime(t *testing.T) {
+	result := script{hops: plan{10 * s: 1}, layers: plan{10 * s: none}}.judge(t)
+	if got := result.Promises["base_flows"].Examples[0]; got.Camera != "cam-1" || got.At != 10 {
+		t.Errorf("got %v, want cam-1 at 10 s", got)
+	}
+}
+
 func TestAPromiseThatNeverAppliedSaysSo(t *testing.T) {
 	untested := []string{"failover", "one_feed", "safe_restart", "no_lockstep", "no_phantom"}
 	for key, tally := range (script{}).judge(t).Promises {

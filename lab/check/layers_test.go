@@ -48,7 +48,10 @@ func TestWhatIsSteady(t *testing.T) {
 		{"a policer", on("capacity: 6Mbps, queue: {kind: policer, size: 200ms}", low), "right_layer"},
 		{"not TCP in the same FIFO", on("capacity: 20Mbps, queue: {kind: codel}, cross: [{kind: tcp, flows: 1}]", low), ""},
 		{"on/off traffic that leaves the layer alone", on("capacity: 9Mbps, cross: [{kind: onoff, rate: 3Mbps, burst: 1s, idle: 4s}]", low), "right_layer"},
-		{"not one that changes it", on("capacity: 6Mbps, cross: [{kind: onoff, rate: 3Mbps, burst: 1s, idle: 4s}]", low), ""},
+		{"or that only crosses the 80% line", on("capacity: 6Mbps, cross: [{kind: onoff, rate: 2Mbps, burst: 1s, idle: 4s}]", low), "right_layer"},
+		{"not heavy loss on the uplink", script{uplink: "loss: {rate: 3%}", layers: plan{0: low}}, ""},
+		{"nor TCP in its queue", script{uplink: "capacity: 20Mbps, queue: {kind: codel}, cross: [{kind: tcp, flows: 1}]", layers: plan{0: low}}, ""},
+		{"not on/off traffic that changes the layer", on("capacity: 6Mbps, cross: [{kind: onoff, rate: 3Mbps, burst: 1s, idle: 4s}]", low), ""},
 	})
 }
 

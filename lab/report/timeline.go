@@ -19,11 +19,11 @@ func (r *Report) drawing() *drawing {
 func (r *Report) drawTimeline(t check.Timeline) template.HTML {
 	const top, bottom = 26, 384
 	d := r.drawing()
-	for _, s := range t.Infeasible {
-		d.band(s, top, bottom-top, shade, 1, "infeasible")
-	}
 	for _, s := range t.Freezes {
 		d.band(s, top, bottom-top, red, 0.16, "")
+	}
+	for _, s := range t.Infeasible {
+		d.band(s, top, bottom-top, shade, 1, "")
 	}
 	d.legend(14, key{ink, "capacity C"}, key{green, "relay's estimate"}, key{violet, "GCC target"},
 		key{layerColors[1], "layer delivered"}, key{red, "frozen"}, key{gridColor, "infeasible"})
