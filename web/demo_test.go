@@ -30,7 +30,7 @@ func TestTheDecodedPictureFollowsTheLinkDownAndUp(t *testing.T) {
 	drag(1)
 	b.await(`liveHeight() === 180 && part('reduced').textContent.includes('connection')`)
 	drag(5)
-	b.await(`liveHeight() === 720 && !part('reduced').textContent`)
+	b.await(`record.heights.at(-1) === 720 && !part('reduced').textContent`)
 
 	heights := slices.DeleteFunc(eval[record](b, `record`).Heights, func(h int) bool { return h == 360 })
 	if want := []int{720, 180, 720}; !slices.Equal(heights, want) {
