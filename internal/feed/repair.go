@@ -31,8 +31,29 @@ type sentPacket struct {
 // to send again. A NACK tells of a loss first; the reports also tell of a lost
 // repair, and of a lost NACK.
 type repairs struct {
-	log   ring.Ring[sentPacket] // numbered by RTP sequence number
-	queue ring.Ring[int64]      // holds each at most once, so the log bounds it
+	log    ring.Ring[sentPacket] // numbered by RTP sequence number
+	queue  ring.Ring[int64]      // holds each at most once, so the log bounds it
+	echoes ring.Ring[echo]       // one for each of a packet's tries at most
+}
+
+// echo is a repair to be sent once more, unasked.
+type echo struct {
+	n   int64
+	due units.Instant
+}
+
+// releaseEchoes queues those that are due, and returns when the next will be.
+func (r *repairs) releaseEchoes(now units.Instant) units.Instant {
+	for e := r.echoes.Oldest(); e != nil; e = r.echoes.Oldest() {
+		if e.due > now {
+			return e.due
+		}
+		if p := r.log.At(e.n); p != nil {
+			r.enqueue(e.n, p)
+		}
+		r.echoes.Pop()
+	}
+	return units.Never
 }
 
 // nextSeq returns the RTP sequence number of the next packet.

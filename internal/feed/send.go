@@ -30,7 +30,7 @@ const (
 // send sends all that is due, repairs first, and returns when more will be.
 func (f *Feed) send(now units.Instant) units.Instant {
 	for {
-		oldest := f.oldestOnTime(now)
+		oldest, echo := f.oldestOnTime(now), f.repairs.releaseEchoes(now)
 		f.dropLate(now, oldest)
 		if !f.leased(now) {
 			return units.Never // only the viewer can renew it
@@ -50,7 +50,7 @@ func (f *Feed) send(now units.Instant) units.Instant {
 			due = f.sendOne(now)
 		}
 		if due > now {
-			return due
+			return min(due, echo)
 		}
 	}
 }
@@ -194,10 +194,11 @@ func (f *Feed) sendRepair(now units.Instant, n int64, lost *sentPacket, p *media
 	f.Counts.Repair += f.emit(now, p.Payload, path.Sent{Seq: uint16(n), Video: true})
 
 	// A second loss would take a second round trip, and that is a freeze. So where
-	// the way is long, and the loss is chance and not a full queue, send two.
-	const long = 40 * time.Millisecond
-	if lost.tries%2 == 1 && f.gauge.RTT > long && !f.gauge.Loss.Overflowing() && f.gauge.Loss.Recent() < 0.3 {
-		f.repairs.enqueue(n, lost)
+	// the way is long, and the loss is chance and not an overflow, send two, far
+	// enough apart to miss the same burst.
+	const long, apart = 40 * time.Millisecond, 15 * time.Millisecond
+	if lost.tries%2 == 1 && f.gauge.RTT+f.gauge.Queue > long && !f.gauge.Loss.Overflowing() && f.gauge.Loss.Recent() < 0.3 {
+		f.repairs.echoes.Push(echo{n, now.Add(apart)})
 	}
 }
 

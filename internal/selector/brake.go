@@ -36,7 +36,7 @@ type brake struct {
 func (b *brake) check(now units.Instant, v *View, rung media.Rung, e *gcc.Estimator) (units.Bitrate, bool) {
 	g, need := v.Gauge, Wire(rung)
 
-	if served := g.Busy.Rate(); served != 0 && served < need.Times(0.95) {
+	if served := g.Busy.Rate(); served != 0 && served.Times(1+3*float64(g.Noise)/float64(g.Busy.For)) < need.Times(0.95) {
 		doomed := v.Spare < reaction || served < need.Times(collapse)
 		if g.Busy.For >= brief && doomed || g.Busy.For >= lasting && e.Target() < need {
 			return served, true

@@ -179,6 +179,9 @@ func (s *Selector) climbed(now units.Instant, v *View, verdict probe.Verdict) {
 		p.audits, p.climbs = schedule{now, 2 * soonest}, schedule{}
 	}
 	p.passed = media.Base
+	if verdict.Policed && verdict.Capacity >= needs(v.Ladder[s.choice(v)], climbAt) {
+		p.audits = schedule{now, climbEvery + soonest} // that measured the link for this layer too
+	}
 	// A near miss may be down to a layer's rate that is not yet well measured.
 	least := soonest
 	if verdict.Answer == probe.No && verdict.Capacity < p.trial.Rate.Times(0.9) {
@@ -197,7 +200,11 @@ func (s *Selector) audited(now units.Instant, v *View, verdict probe.Verdict) {
 		if p.trial.Deep || verdict.Capacity > s.link.capacity {
 			s.measured(verdict)
 		}
-		p.audits.postpone(now, soonest, auditEvery, s.random.Float64())
+		every := auditEvery
+		if p.trial.Deep {
+			every = climbEvery // it takes a bucketful of padding, but one train decides
+		}
+		p.audits.postpone(now, soonest, every, s.random.Float64())
 	default:
 		p.audits = schedule{now, soonest}
 	}

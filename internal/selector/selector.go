@@ -39,6 +39,13 @@ type Selector struct {
 	urgent  bool
 	resumed bool // from a proof that may have been for another camera
 	link    link
+	before  *standing // what a step down that is under way would give up
+}
+
+type standing struct {
+	proved media.Layer
+	link   link
+	memory memory
 }
 
 // link is what has been measured of the link's capacity.
@@ -99,6 +106,9 @@ func (s *Selector) Decide(now units.Instant, v *View) Decision {
 		Layer: layer, Urgent: s.urgent, Why: s.why(now, v, layer), Next: now.Add(tick),
 		Pace: s.pace(v.Ladder[layer]), Tight: s.link.saturated, Train: s.prober.order(),
 	}
+	if wire := Wire(v.Ladder[layer]); contested(v.Gauge, wire) {
+		d.Pace, d.Tight = wire.Times(1.5), true // a queue that is nearly full drops bursts
+	}
 	if s.starved.on {
 		d.Layer, d.Train = media.NoLayer, s.starved.train.Order
 	}
@@ -130,12 +140,18 @@ func (s *Selector) checkBrake(now units.Instant, v *View) {
 	if v.Gauge.Queue > v.Gauge.Usual()+v.Gauge.Margin()+brief && s.prober.order().ID == 0 {
 		s.memory.trouble = now
 	}
-	if v.Sending != media.NoLayer && v.Sending < layer {
+	if v.Sending != media.NoLayer && v.Sending < layer || s.reprieve(v) {
 		return
+	}
+	if layer == media.Base && v.Broken > s.memory.trouble {
+		s.memory.fail(now, layer+1, s.random) // a link that breaks the base layer is no place to probe
 	}
 	rate, hit := s.brake.check(now, v, v.Ladder[layer], s.gcc)
 	if !hit {
 		return
+	}
+	if s.before == nil {
+		s.before = &standing{s.proved, s.link, s.memory}
 	}
 	s.link.capacity, s.link.saturated = rate, true
 	if layer == Highest(&v.Ladder, media.Base) {
@@ -147,6 +163,23 @@ func (s *Selector) checkBrake(now units.Instant, v *View) {
 	}
 	s.stepDown(now, v, Fitting(&v.Ladder, layer, rate.Times(gcc.Beta)))
 	s.urgent = true
+}
+
+// reprieve takes back a step down whose keyframe has not yet been sent, if the
+// link has come back. A radio link falters for a moment, and the speed at which
+// it then empties its queue is as good as a probe.
+func (s *Selector) reprieve(v *View) bool {
+	if s.before == nil || v.Sending == s.choice(v) {
+		s.before = nil
+		return false
+	}
+	if layer := Highest(&v.Ladder, s.before.proved); v.Gauge.Busy.Rate() < needs(v.Ladder[layer], 1) {
+		return false
+	}
+	trouble := s.memory.trouble
+	s.proved, s.link, s.memory, s.before = s.before.proved, s.before.link, s.before.memory, nil
+	s.memory.trouble = trouble
+	return true
 }
 
 func (s *Selector) stepDown(now units.Instant, v *View, to media.Layer) {
