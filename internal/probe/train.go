@@ -67,7 +67,7 @@ func (i *IDs) Next() path.TrainID {
 
 // correlated returns how long jitter of that size holds its value: packets
 // closer together do not average it out.
-func correlated(noise time.Duration) time.Duration { return max(shortest, 4*noise) }
+func correlated(noise time.Duration) time.Duration { return max(shortest, 5*noise) }
 
 const (
 	// shortest is the least length of a train.
@@ -150,7 +150,7 @@ func (t *Train) Reading(g *path.Gauge) Reading {
 	slope, scatter := t.line.fit()
 	// A short train can fall inside one lump of jitter, and look smooth.
 	noise := max(scatter, 0.7*g.Noise.Seconds(), resolution.Seconds())
-	independent := min(t.line.n, max(3, float64(r.Length)/float64(correlated(g.Noise))))
+	independent := min(t.line.n, max(3, float64(r.Length)/float64(correlated(time.Duration(noise*float64(time.Second))))))
 	r.Slope, r.Error = slope, noise*math.Sqrt(12/independent)/r.Length.Seconds()
 	return r
 }

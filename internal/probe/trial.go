@@ -20,11 +20,10 @@ type Question struct {
 	Audit bool
 	// Deep asks to look for a policer, which passes any short train.
 	Deep bool
-	// Tolerance is the Slope that counts as none.
-	Tolerance float64
 	// Contested says that the queue is full of other traffic, so that any train
-	// raises it. Trains are then short, and judged by Tolerance.
+	// raises it. Trains are then short, and a Slope up to Tolerance passes.
 	Contested bool
+	Tolerance float64
 }
 
 // Answer is how a trial ended.
@@ -180,7 +179,10 @@ func (t *Trial) start(now units.Instant, c Conditions, id path.TrainID) {
 		t.train.Guard = t.Floor
 	default:
 		length := min(max(LengthFor(precision, g.Noise), 250*time.Millisecond), time.Second)
-		t.stage, t.train = holding, NewTrain(now, id, goal, length, c.Budget)
+		// A link with room to spare shows no slope, just as one that barely fits.
+		// Going a little faster, and allowing as much, sets the two apart.
+		t.Tolerance = min(g.Noise.Seconds()/0.2, 2.5*precision)
+		t.stage, t.train = holding, NewTrain(now, id, goal.Times(1+t.Tolerance), length, c.Budget)
 	}
 }
 
@@ -240,14 +242,14 @@ func (t *Trial) held(r Reading) {
 	t.slope += excess / (r.Error * r.Error)
 	mean, err := t.slope/t.weight, 1/math.Sqrt(t.weight)
 
-	yes := mean < max(flat, 2*err) && mean+2*err < 0.03
+	yes := mean < max(flat, err/2) && mean+2*err < 0.03
 	no := mean > max(flat, 2*err)
 	if t.Audit {
 		yes = excess < max(flat, 1.5*r.Error) && r.Error < 3*precision
 		no = mean > max(flat, 3.5*err) && t.holds >= 3
 	}
 	if t.Contested {
-		yes, no = mean < -err || mean < 0 && t.holds >= 3, mean > err && t.holds >= 3
+		yes, no = mean < -err || mean < 0 && t.holds >= 3, mean > err && t.holds >= 3 || mean > 2*err && !t.Audit
 	}
 	switch {
 	case yes:

@@ -19,9 +19,9 @@ const (
 	collapse = 0.3
 	// heavyLoss is where the draft's loss controller starts to cut.
 	heavyLoss = 0.10
-	// So many frames given up, so close together, and the layer does not work
-	// here, whatever the rates say.
-	maxBreaks, breaksWithin = 3, 5 * time.Second
+	// If frames keep being given up more often than breakEvery, the layer does
+	// not work here, whatever the rates say.
+	maxBreaks, breakEvery = 3, 3 * time.Second
 )
 
 // brake notices that the layer being sent does not fit, and cannot wait for a
@@ -29,7 +29,7 @@ const (
 type brake struct {
 	overflowing units.Instant // since when, or zero
 	broken      units.Instant
-	breaks      int
+	breaks      float64
 }
 
 // check returns the rate to fall back to, if the layer must go.
@@ -52,11 +52,9 @@ func (b *brake) check(now units.Instant, v *View, rung media.Rung, e *gcc.Estima
 	}
 
 	if v.Broken.Sub(b.broken) > lasting {
-		if v.Broken.Sub(b.broken) > breaksWithin {
-			b.breaks = 0
-		}
+		b.breaks = max(0, b.breaks-float64(v.Broken.Sub(b.broken))/float64(breakEvery)) + 1
 		b.broken = v.Broken
-		if b.breaks++; b.breaks >= maxBreaks {
+		if b.breaks >= maxBreaks {
 			return need, true
 		}
 	}
