@@ -10,6 +10,8 @@ import (
 type Need struct {
 	From    session.Address `json:"from"`
 	Viewers int             `json:"viewers,omitempty"`
+	// Unsupplied says that nothing is coming down the session, not even Supply.
+	Unsupplied bool `json:"unsupplied,omitempty"`
 	// Wanted are the layers on which someone is waiting for a keyframe, and
 	// Urgent those on which someone has no picture until then.
 	Wanted media.LayerSet `json:"wanted,omitempty"`

@@ -11,13 +11,13 @@ import (
 
 const proofEvery = time.Second
 
-func (f *Feed) receiveControl(now units.Instant, kind control.Kind, body []byte) {
+func (f *Feed) receiveControl(now, arrived units.Instant, kind control.Kind, body []byte) {
 	switch kind {
 	case control.KindPing:
 		if ping, err := control.ParsePing(body); err == nil {
 			f.lease.ping(now, ping)
 			f.leased(now) // the Pong tells the outcome
-			f.sendPong(now, ping.Sent)
+			f.sendPong(now, arrived, ping.Sent)
 		}
 	case control.KindStatus:
 		f.sendControl(control.AppendJSON(f.head[:0], control.KindStatus, f.Status()))
@@ -36,14 +36,18 @@ func (f *Feed) receiveControl(now units.Instant, kind control.Kind, body []byte)
 	}
 }
 
-// sendPong answers the Ping stamped echo, or with zero announces a new layer.
-func (f *Feed) sendPong(now units.Instant, echo control.Stamp) {
+// announce sends a Pong that nobody asked for, to tell of a change.
+func (f *Feed) announce(now units.Instant) { f.sendPong(now, now, 0) }
+
+// sendPong answers the Ping stamped echo. The clock is read as of its arrival,
+// or a relay that is slow to read would make every frame seem late.
+func (f *Feed) sendPong(now, arrived units.Instant, echo control.Stamp) {
 	pong := control.Pong{Sent: control.StampAt(now), Epoch: f.lease.epoch, Echo: echo, Layer: f.stream.layer, Why: f.why()}
 	if f.timeline.follow(now, f.Camera) {
 		f.stream = newStream(f.Camera)
 	}
 	if echo != 0 && f.Camera.Clock.Known() {
-		pong.Clock, pong.HasClock = f.Camera.Clock.Latest(now)+f.timeline.offset, true
+		pong.Clock, pong.HasClock = f.Camera.Clock.Latest(arrived)+f.timeline.offset, true
 	}
 	f.sendControl(pong.Append(f.head[:0]))
 }

@@ -98,9 +98,9 @@ func New(now units.Instant, c Config) *Feed {
 // Receive takes RTCP from the viewer, control messages included. It answers
 // Ping and Status, takes Proof and Wish, and ignores other kinds. Call Advance
 // after it.
-func (f *Feed) Receive(now units.Instant, datagram []byte) {
+func (f *Feed) Receive(now, arrived units.Instant, datagram []byte) {
 	if kind, body, ok := control.Parse(datagram); ok {
-		f.receiveControl(now, kind, body)
+		f.receiveControl(now, arrived, kind, body)
 		return
 	}
 	for kind, packet := range wire.Compound(datagram) {

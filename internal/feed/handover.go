@@ -52,7 +52,7 @@ func (f *Feed) atSeam(now units.Instant) (units.Instant, bool) {
 	for i := track.Head() - 1; track.At(i) != nil && track.At(i).Timestamp.Sub(s.keyframe) >= 0; i-- {
 		if p := track.At(i); p.First && p.Keyframe && p.Timestamp == s.keyframe {
 			f.stream.layer, f.stream.next, s.awaited = s.layer, i, 0
-			f.sendPong(now, 0)
+			f.announce(now)
 			return now, true
 		}
 	}

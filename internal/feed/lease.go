@@ -70,7 +70,7 @@ func (f *Feed) watchLease(now units.Instant) units.Instant {
 			return due
 		}
 		l.noticed++
-		f.sendPong(now, 0)
+		f.announce(now)
 	}
 	return units.Never
 }

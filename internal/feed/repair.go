@@ -91,6 +91,17 @@ func (r *repairs) reported(samples []path.Sample) {
 	}
 }
 
+// Moved says that the viewer has a new address. What is unacknowledged went to
+// the old one, and waiting to be told so would cost another round trip.
+func (f *Feed) Moved() {
+	r := &f.repairs
+	for n := r.log.Head() - int64(r.log.Len()); n < r.log.Head(); n++ {
+		if p := r.log.At(n); p.sent > f.ledger.Acked() {
+			r.enqueue(n, p)
+		}
+	}
+}
+
 func (r *repairs) enqueue(n int64, p *sentPacket) {
 	if !p.queued && !p.arrived && p.tries < maxTries && p.layer != media.NoLayer {
 		p.queued = true

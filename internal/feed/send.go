@@ -43,7 +43,7 @@ func (f *Feed) send(now units.Instant) units.Instant {
 			return min(until, max(f.lastSent, now.Add(-knock/2)).Add(knock))
 		}
 		if f.stream.trySwitch(oldest, f.decision.Urgent) && f.Steered {
-			f.sendPong(now, 0)
+			f.announce(now)
 		}
 		due, held := f.atSeam(now)
 		if !held {

@@ -152,9 +152,6 @@ func (ps *peers) Promise(relay session.Address) {
 	}
 }
 
-// HeardSince reports whether any peer has spoken on the Bus since t.
-func (ps *peers) HeardSince(t units.Instant) bool { return ps.lastHeard >= t }
-
 // Isolated reports whether the Bus is silent, though there are peers to hear.
 func (ps *peers) Isolated(now units.Instant) bool {
 	return len(ps.list) > 0 && now.Sub(ps.lastHeard) > ps.beat()*5/4

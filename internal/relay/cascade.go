@@ -25,6 +25,8 @@ const (
 	rollCall = 150 * time.Millisecond
 	// evictFor is how long a camera is asked to leave a relay that is cut off.
 	evictFor = 3 * time.Second
+	// evictNotice comes first, for any who can still hear to pull from its standby.
+	evictNotice = 200 * time.Millisecond
 )
 
 // cascade is a camera's search for its video on other relays.
@@ -150,7 +152,7 @@ func (c *camera) reviewStranded(now units.Instant) {
 	case c.calledAt == 0:
 		c.calledAt = now
 		r.cluster.CallRoll(now)
-	case now.Sub(c.calledAt) >= rollCall && !r.cluster.HeardSince(c.calledAt):
+	case now.Sub(c.calledAt) >= rollCall && !r.cluster.AnsweredSince(c.calledAt) && now >= c.evictUntil:
 		c.evictUntil = now.Add(evictFor)
 	}
 }

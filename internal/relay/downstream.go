@@ -15,7 +15,7 @@ type downstream struct {
 	sender   *upload.Sender // nil until the session opens
 	heard    units.Instant
 	need     control.Need
-	stranded int // its viewers, while it is silent
+	stranded int // its viewers, while it is cut in either direction
 }
 
 func newDownstream(c *camera, id session.ID) *downstream {
@@ -48,7 +48,6 @@ func (d *downstream) receive(now, _ units.Instant, datagram []byte) {
 	}
 	c := d.camera
 	d.heard = now
-	d.strand(0)
 	switch kind, body, _ := control.Parse(datagram); kind {
 	case control.KindNeed:
 		if need, ok := decode[control.Need](c.r, body); ok {
@@ -70,8 +69,10 @@ func (d *downstream) review(now units.Instant, supply control.Supply) {
 	if d.sender == nil {
 		return
 	}
-	if now.Sub(d.heard) > dryAfter {
+	if d.need.Unsupplied || now.Sub(d.heard) > dryAfter {
 		d.strand(d.need.Viewers)
+	} else {
+		d.strand(0)
 	}
 	r := d.camera.r
 	r.send(d.id, control.KindSupply, supply)

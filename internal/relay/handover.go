@@ -15,16 +15,19 @@ import (
 // starts with that keyframe. The word passes from relay to relay: by way of the
 // viewer it would take a round trip, and the picture would freeze.
 
-// handoverTimeout ends a handover that the viewer has stopped asking for.
-const handoverTimeout = time.Second
+const (
+	// handoverTimeout ends a handover that the viewer has stopped asking for.
+	handoverTimeout = time.Second
+	// A feed does not stop for a relay that has been silent for heirSilent.
+	heirSilent = reviewEvery * 3 / 2
+)
 
 // handover is a viewer's move, on either relay.
 type handover struct {
 	control.Handover
 	askedAt  units.Instant
 	arriving bool
-	courier  *courier         // on the old relay
-	release  *control.Release // there, once it has stopped
+	release  *control.Release // on the old relay, once it has stopped
 }
 
 func (w *watcher) handoverAsked(now units.Instant, body []byte) {
@@ -87,25 +90,22 @@ func (r *Relay) released(now units.Instant, release control.Release) {
 func (w *watcher) grant(now units.Instant) {
 	h := w.handover
 	ping := control.Ping{Epoch: h.Epoch, Echo: h.Echo, Lease: time.Duration(h.LeaseMs) * time.Millisecond}
-	w.feed.Receive(now, ping.Append(nil))
+	w.feed.Receive(now, now, ping.Append(nil))
 }
 
 // depart is the old relay's part.
 func (w *watcher) depart(now units.Instant) {
 	h := w.handover
-	h.courier = w.r.courierTo(now, h.To, w.camera.name)
-	switch {
-	case h.courier == nil || !h.courier.open:
-	case h.release != nil:
-		w.r.send(h.courier.id, control.KindRelease, h.release)
-	case w.feed != nil:
-		w.feed.StopBeforeKeyframe(true)
+	if c := w.r.courierTo(now, h.To, w.camera.name); c != nil && c.open && h.release != nil {
+		w.r.send(c.id, control.KindRelease, h.release)
 	}
 }
 
 func (w *watcher) advanceHandover(now units.Instant) units.Instant {
 	h := w.handover
 	if w.feed != nil && !h.arriving {
+		c := w.r.drain.couriers[h.To]
+		w.feed.StopBeforeKeyframe(c != nil && now.Sub(c.heard) < heirSilent)
 		if layer, keyframe, ok := w.feed.StoppedBefore(); ok {
 			h.release = &control.Release{Ticket: h.Ticket, Layer: layer, Keyframe: keyframe}
 			w.retire(now)
@@ -144,6 +144,7 @@ type courier struct {
 	id    session.ID
 	relay session.Address
 	open  bool
+	heard units.Instant
 }
 
 // courierTo returns the courier to a peer, which it dials if need be. It
@@ -166,7 +167,7 @@ func (c *courier) opened(now units.Instant, _ session.Terms) {
 	c.r.agenda.set(&c.task, now)
 }
 
-func (c *courier) receive(_, _ units.Instant, _ []byte) {}
+func (c *courier) receive(now, _ units.Instant, _ []byte) { c.heard = now }
 
 func (c *courier) advance(now units.Instant) units.Instant {
 	if !c.open {

@@ -120,9 +120,13 @@ func (r *Relay) Advance(now units.Instant) units.Instant {
 }
 
 // Moved implements session.Server.
-func (r *Relay) Moved(_ units.Instant, id session.ID, remote netip.AddrPort) {
+func (r *Relay) Moved(now units.Instant, id session.ID, remote netip.AddrPort) {
 	if w, ok := r.parties[id].(*watcher); ok {
 		w.terms.Remote = remote
+		if w.feed != nil {
+			w.feed.Moved()
+			r.agenda.run(now, &w.task)
+		}
 	}
 }
 

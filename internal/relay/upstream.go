@@ -108,6 +108,7 @@ func (u *upstream) ask(now units.Instant, layers media.LayerSet, need control.Ne
 		c.r.agenda.set(&u.task, now)
 	}
 	if repeat || need.Wanted != u.need.Wanted || need.Urgent != u.need.Urgent {
+		need.Unsupplied = u.heard != 0 && now.Sub(u.heard) > dryAfter
 		u.need = need
 		c.r.send(u.id, control.KindNeed, need)
 	}

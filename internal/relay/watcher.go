@@ -69,7 +69,7 @@ func (w *watcher) start(now units.Instant) {
 		Rand: r.config.Rand, Policy: r.config.Policy, Counts: &r.counts.Feeds,
 	})
 	if w.proof != nil {
-		w.feed.Receive(now, w.proof)
+		w.feed.Receive(now, now, w.proof)
 	}
 	w.index, w.lagSeen, w.proof = len(c.watchers), r.lag.serial, nil
 	c.watchers = append(c.watchers, w)
@@ -88,26 +88,26 @@ func (w *watcher) retire(now units.Instant) {
 	w.release()
 }
 
-func (w *watcher) receive(now, _ units.Instant, datagram []byte) {
+func (w *watcher) receive(now, arrived units.Instant, datagram []byte) {
 	w.heard = now
 	w.tellLag()
 	kind, body, ok := control.Parse(datagram)
 	switch {
 	case ok && w.steered && kind == control.KindPing:
-		w.ping(now, body, datagram)
+		w.ping(now, arrived, body, datagram)
 	case ok && kind == control.KindStanding:
 		w.standing(now, body)
 	case ok && kind == control.KindHandover:
 		w.handoverAsked(now, body)
 	case w.feed != nil:
-		w.feed.Receive(now, datagram)
+		w.feed.Receive(now, arrived, datagram)
 	case ok && kind == control.KindProof:
 		w.proof = append(w.proof[:0], datagram...)
 	}
 	w.r.agenda.run(now, &w.task)
 }
 
-func (w *watcher) ping(now units.Instant, body, datagram []byte) {
+func (w *watcher) ping(now, arrived units.Instant, body, datagram []byte) {
 	ping, err := control.ParsePing(body)
 	switch {
 	case err != nil:
@@ -124,7 +124,7 @@ func (w *watcher) ping(now units.Instant, body, datagram []byte) {
 		if w.feed == nil {
 			w.start(now)
 		}
-		w.feed.Receive(now, datagram)
+		w.feed.Receive(now, arrived, datagram)
 		w.camera.viewerRoute.offer(w.r, w.id, w.routeSeen)
 	}
 }

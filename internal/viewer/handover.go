@@ -33,7 +33,7 @@ func (v *Viewer) handOver(now units.Instant) units.Instant {
 	}
 	h := v.handover
 	if now >= h.sendAt {
-		h.sendAt = now.Add(2 * repeatEvery)
+		h.sendAt = now.Add(repeatEvery)
 		h.Echo, h.Layer = h.heir.Pong.Sent, max(v.stats.Layer, media.Base)
 		h.lease.echo(now, h.heir.Pong)
 		v.lines.Send(h.heir, control.KindProof, control.Proof{Layer: h.Layer, Link: v.proof.link})
