@@ -13,7 +13,8 @@ const (
 	// shortestWindow is also the least time in which a packet gets from its
 	// last queue to an island that has already run. Real hosts are no quicker.
 	shortestWindow = 500 * time.Microsecond
-	longestWindow  = 50 * time.Millisecond
+	// longestNotice keeps all islands well within record.Skew of each other.
+	longestNotice = 100 * time.Millisecond
 )
 
 // site is a set of clients whose packets meet in some queue, with their links.
@@ -23,6 +24,8 @@ type site struct {
 	// home has the clients and the pipes toward relays; back has the pipes from
 	// relays. They differ for cameras, which run before the relays do.
 	home, back *vtime.Island
+	// notice is the least that packets give on their way to an earlier stage.
+	notice time.Duration
 }
 
 // lay builds every client's host and routes: the cameras, and then the viewers.
@@ -64,7 +67,13 @@ func (m *sim) lay() []*host {
 		}
 		h.address = client.Address
 		h.up, h.down = m.route(at.home, forward, m.relays[0].Island), m.route(at.back, reverse, at.home)
-		hosts[i] = h
+		if hosts[i] = h; at.hasViewers {
+			at.notice = min(at.notice, h.up.notice)
+			at.home.GivesNotice(at.notice)
+		} else {
+			at.notice = min(at.notice, h.down.notice)
+			at.home.GetsNotice(at.notice)
+		}
 	}
 	return hosts
 }
@@ -106,7 +115,7 @@ func (m *sim) sites(clients []*scenario.Client) []*site {
 	}
 	for _, at := range sites {
 		if at.home == nil {
-			at.back = m.world.Island(viewerStage)
+			at.back, at.notice = m.world.Island(viewerStage), longestNotice
 			if at.home = at.back; !at.hasViewers {
 				at.home = m.world.Island(cameraStage)
 			}
@@ -129,8 +138,8 @@ func (m *sim) route(on *vtime.Island, pipes []*pipe, to *vtime.Island) route {
 		ordered = ordered && p.model.InOrder()
 		r.hops = append(r.hops, hop{p, early})
 	}
-	if !on.Feeds(to) {
-		m.window = min(m.window, max(notice, shortestWindow))
+	if r.notice = max(notice, shortestWindow); !on.Feeds(to) {
+		m.window = min(m.window, r.notice)
 	}
 	return r
 }

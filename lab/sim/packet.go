@@ -14,6 +14,7 @@ import (
 type route struct {
 	island *vtime.Island
 	hops   []hop
+	notice time.Duration // the least time from entering its last queue to arriving
 }
 
 type hop struct {

@@ -69,7 +69,7 @@ type sim struct {
 // the same events from each source, in the same order. It fails only if ctx ends.
 func Run(ctx context.Context, s *scenario.Scenario, sink record.Sink, o Options) error {
 	m := &sim{
-		Options: o, scenario: s, sink: sink, window: longestWindow,
+		Options: o, scenario: s, sink: sink, window: longestNotice,
 		world:     vtime.NewWorld(relaysStart, cmp.Or(o.Workers, workersFor(s))),
 		byAddress: map[session.Address]*relay{}, cameras: map[string]int{},
 	}

@@ -7,12 +7,16 @@ import (
 	"fmt"
 	"hash/crc32"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/selector"
+	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/lab/baseline"
 	"github.com/steadycast/steadycast/lab/check"
 	"github.com/steadycast/steadycast/lab/record"
@@ -125,6 +129,15 @@ cameras: [{name: cam, path: [up], layers: [300kbps, 1.2Mbps]}]
 viewers: [{name: home, path: [home], watch: {cameras: cam}, join: {at: 1s, over: 0s}}]
 `
 
+// mute is a policy that never sends anything.
+type mute struct{ selector.Policy }
+
+func newMute(random *rand.Rand) selector.Policy { return mute{selector.New(random)} }
+
+func (mute) Decide(now units.Instant, _ *selector.View) selector.Decision {
+	return selector.Decision{Layer: media.NoLayer, Next: now.Add(time.Second)}
+}
+
 func TestOnlyASystemThatDoesItsJobPasses(t *testing.T) {
 	t.Parallel()
 	baseOnly, err := baseline.Named("base-only")
@@ -138,7 +151,7 @@ func TestOnlyASystemThatDoesItsJobPasses(t *testing.T) {
 	}{
 		{"ours", calm, sim.Options{}, nil},
 		{"base only", calm, sim.Options{Policy: baseOnly}, []check.Promise{check.RightLayer}},
-		{"one that sends nothing", calm + "faults: [{at: 0s, do: kill, relay: 0}]", sim.Options{}, []check.Promise{check.BaseFlows}},
+		{"one that sends nothing", calm, sim.Options{Policy: newMute}, []check.Promise{check.BaseFlows, check.RightLayer}},
 	} {
 		_, result := run(t, tc.text, tc.options)
 		broken := result.Broken()

@@ -3,7 +3,6 @@ package vtime
 import (
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -19,22 +18,21 @@ func (f Func) Handle() { f() }
 // Island is a part of the world that runs on one goroutine at a time. Its
 // methods are for its own handlers.
 type Island struct {
-	world  *World
-	stage  int
-	now    time.Duration
-	order  uint64 // the island's number, above a count of the events that it has made
-	events events
-	timers timers
+	world        *World
+	stage, place int
+	now          time.Duration
+	order        uint64 // the island's number, above a count of the events that it has made
+	events       events
+	timers       timers
 
-	hasMail atomic.Bool
-	mu      sync.Mutex
-	mail    []event
+	mu   sync.Mutex
+	mail []event
 }
 
 const counterBits = 42
 
 // Now returns the time of the event being handled.
-func (i *Island) Now() time.Duration { return max(i.now, i.world.now) }
+func (i *Island) Now() time.Duration { return i.now }
 
 // Feeds reports whether an event that i posts to another may be due at once.
 func (i *Island) Feeds(to *Island) bool { return i == to || i.stage < to.stage }
@@ -49,28 +47,27 @@ func (i *Island) Post(to *Island, at time.Duration, h Handler) {
 	i.order++
 	e := event{at, i.order, h}
 	switch {
-	case at < i.Now() || at < i.world.horizon && !i.Feeds(to):
-		panic(fmt.Sprintf("vtime: an event posted at %v for %v may be in its island's past", i.Now(), at))
-	case to == i || i.world.workers == 1:
-		to.events.push(e)
+	case to == i:
+		i.events.push(e)
+	case i.world.workers == 1:
+		to.mail = append(to.mail, e)
 	default:
 		to.mu.Lock()
-		if to.mail = append(to.mail, e); len(to.mail) == 1 {
-			to.hasMail.Store(true)
-		}
+		to.mail = append(to.mail, e)
 		to.mu.Unlock()
 	}
 }
 
 func (i *Island) run(until time.Duration) {
-	if i.hasMail.Load() {
-		i.collect()
-	}
+	i.collect()
 	for {
 		event, timer := i.events.next(), i.timers.next()
 		switch {
 		case min(event, timer) >= until:
+			i.now = until
 			return
+		case event < i.now:
+			panic(fmt.Sprintf("vtime: an event for %v came with too little notice, at %v", event, i.now))
 		case event <= timer:
 			i.now = event
 			i.events.pop().Handle()
@@ -89,5 +86,4 @@ func (i *Island) collect() {
 	}
 	clear(i.mail)
 	i.mail = i.mail[:0]
-	i.hasMail.Store(false)
 }

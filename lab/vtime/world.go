@@ -5,13 +5,14 @@
 // only by posting events. Islands belong to stages. Time moves in windows, and
 // in each window the stages run one after another, the islands of a stage side
 // by side. So an event posted to a later stage may be due at once, and any
-// other must be due no sooner than one window ahead.
+// other must give at least a window's notice.
+//
+// An island whose events give or get more notice than that sits out windows,
+// and then does several windows' work while it is in the processor's cache.
 package vtime
 
 import (
 	"math"
-	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -21,16 +22,23 @@ const Never = time.Duration(math.MaxInt64)
 // World is a set of islands and their common time.
 type World struct {
 	now     time.Duration
-	horizon time.Duration // the end of the window that is running
-	stages  [][]*Island
+	stages  [][]member
 	islands uint64
 	workers int
+	turns   []turn
+}
+
+// member is an island, and what it takes to tell if it must run without touching it.
+type member struct {
+	island      *Island
+	reached     time.Duration
+	gets, gives time.Duration
 }
 
 // NewWorld returns a world whose time is start, and that runs on at most so
 // many goroutines.
 func NewWorld(start time.Duration, workers int) *World {
-	return &World{now: start, horizon: start, workers: workers}
+	return &World{now: start, workers: workers}
 }
 
 // Now returns the time that every island has reached.
@@ -42,49 +50,38 @@ func (w *World) Island(stage int) *Island {
 		w.stages = append(w.stages, nil)
 	}
 	w.islands++
-	i := &Island{world: w, stage: stage, order: w.islands << counterBits}
-	w.stages[stage] = append(w.stages[stage], i)
+	i := &Island{world: w, stage: stage, place: len(w.stages[stage]), now: w.now, order: w.islands << counterBits}
+	w.stages[stage] = append(w.stages[stage], member{island: i, reached: w.now})
 	return i
 }
+
+// GetsNotice promises that every event posted to the island is due at least d
+// after it is posted, by an island that keeps up. This one may then run ahead.
+func (i *Island) GetsNotice(d time.Duration) { i.world.stages[i.stage][i.place].gets = d }
+
+// GivesNotice promises that every event which the island posts to another is
+// due at least d later, on one that does not run ahead. This one may then fall behind.
+func (i *Island) GivesNotice(d time.Duration) { i.world.stages[i.stage][i.place].gives = d }
 
 // Run handles every event before until. Between two calls, the caller may use
 // any island as its own handlers do.
 func (w *World) Run(until, window time.Duration) {
+	crew := newCrew(w.workers)
+	defer crew.dismiss()
 	for w.now < until {
-		w.horizon = min(w.now+window, until)
-		for _, islands := range w.stages {
-			w.runStage(islands)
-		}
-		w.now = w.horizon
-	}
-}
-
-func (w *World) runStage(islands []*Island) {
-	workers := min(w.workers, len(islands))
-	if workers <= 1 {
-		for _, i := range islands {
-			i.run(w.horizon)
-		}
-		return
-	}
-	// Several batches for each worker even out islands of different weight.
-	batch := max(1, len(islands)/workers/8)
-	var taken atomic.Int64
-	work := func() {
-		for {
-			from := int(taken.Add(int64(batch))) - batch
-			if from >= len(islands) {
-				return
+		horizon := min(w.now+window, until)
+		for _, stage := range w.stages {
+			w.turns = w.turns[:0]
+			for i := range stage {
+				m := &stage[i]
+				mayWait := horizon < until && m.gives-window >= horizon-m.reached
+				if m.reached < horizon && !mayWait {
+					m.reached = max(horizon, w.now+min(m.gets, until-w.now))
+					w.turns = append(w.turns, turn{m.island, m.reached})
+				}
 			}
-			for _, i := range islands[from:min(from+batch, len(islands))] {
-				i.run(w.horizon)
-			}
+			crew.run(w.turns)
 		}
+		w.now = horizon
 	}
-	var others sync.WaitGroup
-	for range workers - 1 {
-		others.Go(work)
-	}
-	work()
-	others.Wait()
 }

@@ -7,11 +7,14 @@ import (
 	"time"
 )
 
-const ms = time.Millisecond
+const (
+	ms         = time.Millisecond
+	longNotice = 15 * ms
+)
 
 // gossip has islands pass tokens around, on a coarse grid of times so that ties
 // are common, and returns a digest of the order in which each saw them.
-func gossip(workers int, window time.Duration) []uint64 {
+func gossip(workers int, window, slack time.Duration) []uint64 {
 	const count, notice = 40, 4 * ms
 	w := NewWorld(0, workers)
 	islands, seen, dice := make([]*Island, count), make([]uint64, count), make([]*rand.Rand, count)
@@ -22,21 +25,29 @@ func gossip(workers int, window time.Duration) []uint64 {
 		if !islands[at].Feeds(islands[to]) {
 			delay += notice
 		}
+		if at != to && (at%3 == 2 || to%3 == 0) {
+			delay += 2 * longNotice
+		}
 		islands[at].Post(islands[to], islands[at].Now()+delay, Func(func() { pass(to, token) }))
 	}
 	for i := range islands {
 		islands[i], dice[i] = w.Island(i%3), rand.New(rand.NewPCG(uint64(i), 0))
+		if i%3 == 0 {
+			islands[i].GetsNotice(slack)
+		} else if i%3 == 2 {
+			islands[i].GivesNotice(slack)
+		}
 		for token := range uint64(5) {
 			islands[i].After(0, func() { pass(i, 5*uint64(i)+token) })
 		}
 	}
-	w.Run(500*ms, window)
+	w.Run(2*time.Second, window)
 	return seen
 }
 
-func TestNeitherCoresNorWindowsChangeTheResult(t *testing.T) {
-	want := gossip(1, 4*ms)
-	if !slices.Equal(gossip(8, 4*ms), want) || !slices.Equal(gossip(3, 700*time.Microsecond), want) {
+func TestNeitherCoresNorWindowsNorNoticeChangeTheResult(t *testing.T) {
+	want := gossip(1, 4*ms, 0)
+	if !slices.Equal(gossip(8, 4*ms, longNotice), want) || !slices.Equal(gossip(3, 700*time.Microsecond, 9*ms), want) {
 		t.Error("some island saw events in another order")
 	}
 }
