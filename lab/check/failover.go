@@ -3,6 +3,8 @@ package check
 import (
 	"slices"
 	"time"
+
+	"github.com/steadycast/steadycast/lab/record"
 )
 
 const (
@@ -41,8 +43,10 @@ func (v *viewer) findFailovers(faults *faults) {
 		fo.freezes = append(fo.freezes, fz)
 		v.blamed.add(from, fz.To)
 		for _, f := range faults.breaking {
-			again := slices.ContainsFunc(fo.faults, func(old Fault) bool { return old.Relay == f.Relay && old.has(f.From) })
-			if f.From > fo.clock().From && f.From < fz.To && !again && v.crosses(f.Relay, f.From) && !v.late(fo, f.From) {
+			if f.From > fo.clock().From && f.From < fz.To && v.onNewPath(f, fo) && !v.late(fo, f.From) {
+				if len(fo.freezes) == 1 && fo.clock().From+recovered < fz.From && f.From <= fz.From+fz.limit {
+					fo.faults = nil // the picture outlived those, so they earn no grace
+				}
 				fo.faults = append(fo.faults, f)
 			}
 		}
@@ -58,6 +62,20 @@ func (v *viewer) findFailovers(faults *faults) {
 		}
 	}
 	v.regaining = union(regaining)
+}
+
+// onNewPath reports whether a further fault hit the path that a failover is
+// heading for. A relay that is still out is not on it, and one that is only
+// cut off from its viewers is on it only if it has the camera.
+func (v *viewer) onNewPath(f Fault, fo *failover) bool {
+	out := func(old Fault) bool {
+		if old.Relay != f.Relay || !old.has(f.From) {
+			return false
+		}
+		return old.Side == record.All || old.Side == f.Side ||
+			old.Side == record.Viewers && !fo.last().watch.camera.publishesTo(f.Relay, f.From)
+	}
+	return v.crosses(f.Relay, f.From) && !slices.ContainsFunc(fo.faults, out)
 }
 
 // moves yields the runs on either side of each change of relay within a watch.

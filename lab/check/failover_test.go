@@ -48,6 +48,8 @@ func TestFailover(t *testing.T) {
 	leaseRunsOut := func(sc *script) {
 		sc.layers[40*s], sc.layers[41*s], sc.relays = top, none, plan{41 * s: 1}
 	}
+	lostViewers := func(sc *script) { sc.faults = []record.Fault{{At: 40 * s, Do: record.Isolate, From: record.Viewers}} }
+	home := func(relay int) func(*script) { return func(sc *script) { sc.homes = plan{0: relay, 42 * s: 1} } }
 	outage := func(sc *script) { sc.link = "capacity: 6Mbps, outages: [{at: 49s, for: 2s}]" }
 	hop := func(at time.Duration) func(*script) { return func(sc *script) { sc.hops = plan{at: 1} } }
 	deaf := func(sc *script) { sc.camera = "keyframes_on_request: false, keyframe_every: 2s" }
@@ -63,6 +65,10 @@ func TestFailover(t *testing.T) {
 		{"a picture that lasts under 1 s is no recovery", killed(2040*ms, layers(plan{43 * s: none, 43*s + 400*ms: top})), "failover"},
 		{"after 1 s, a freeze is another matter", killed(2040*ms, layers(plan{43*s + 40*ms: none, 43*s + 400*ms: top})), "base_flows"},
 		{"a fault on the new path restarts the clock", killed(4*s, also(fault(record.Pause, 1, 41*s, 2*s))), ""},
+		{"killing a relay that is still paused does not", killed(4*s, instead(record.Pause, 0), also(fault(record.Kill, 0, 41*s, s)), home(0)), "failover"},
+		{"one that has only lost its viewers may be on it", killed(4*s, lostViewers, also(fault(record.Kill, 0, 41*s, s)), home(0)), ""},
+		{"for 3 s from then", killed(4010*ms, lostViewers, also(fault(record.Kill, 0, 41*s, s)), home(0)), "failover"},
+		{"but not without the camera", killed(4*s, lostViewers, also(fault(record.Kill, 0, 41*s, s)), home(2)), "failover"},
 		{"a fault elsewhere does not", killed(4*s, also(fault(record.Pause, 3, 41*s, 2*s))), "failover"},
 		{"nor does control_down", killed(4*s, also(fault(record.ControlDown, record.NoRelay, 41*s, 9*s))), "failover"},
 		{"on target after 10 s", killed(s, layers(plan{41*s - toViewer: low, 50*s - toViewer: top})), ""},

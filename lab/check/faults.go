@@ -14,6 +14,7 @@ type Fault struct {
 	Span
 	Relay int
 	Do    record.Action
+	Side  record.Side // whom it takes the relay from
 }
 
 func (f Fault) String() string {
@@ -43,7 +44,7 @@ func pairFaults(events []record.Fault) *faults {
 		kind := record.Fault{Relay: e.Relay, Do: e.Do, From: e.From, Direction: e.Direction}
 		if !e.Over {
 			open[kind] = append(open[kind], len(fs.all))
-			fs.all = append(fs.all, Fault{Span{e.At, forever}, e.Relay, e.Do})
+			fs.all = append(fs.all, Fault{Span{e.At, forever}, e.Relay, e.Do, cmp.Or(e.From, record.All)})
 		} else if started := open[kind]; len(started) > 0 {
 			fs.all[started[0]].To, open[kind] = e.At, started[1:]
 		}
