@@ -60,12 +60,12 @@ type dialer struct {
 	pending []pending
 	refusal *session.Refusal
 	stopped bool
-	// joining is true until the first session is active: till then a relay may
-	// send the client to a better one, though only once in a row.
-	joining    bool
-	redirected bool
-	raced      int // dials in this race
-	nextDial   units.Instant
+	// joining is true until the first session is active. Till then a relay may
+	// send the client to a better one, unless it has been turned away already:
+	// each refusal costs three round trips, and there is time for only one.
+	joining, turnedAway bool
+	raced               int // dials in this race
+	nextDial            units.Instant
 }
 
 func newDialer(request session.Request, relays []session.Address, shell session.Shell) dialer {
@@ -148,10 +148,9 @@ func (d *dialer) race(now units.Instant, lines func(session.Address) standing) u
 	if best == nil {
 		return next
 	}
-	d.dial(now, best.relay, !d.joining || d.redirected || len(d.pending) > 0)
+	d.dial(now, best.relay, !d.joining || d.turnedAway || len(d.pending) > 0)
 	d.nextDial = now.Add(min(hedge+time.Duration(d.raced)*hedge/3, slowestHedge))
 	d.raced++
-	d.redirected = false
 	return d.nextDial
 }
 
@@ -167,9 +166,14 @@ func (d *dialer) dial(now units.Instant, relay session.Address, insist bool) {
 	d.pending = append(d.pending, pending{d.shell.Dial(relay, request), c, now})
 }
 
+// dialling reports whether some dial is under way, and not yet given up on.
+func (d *dialer) dialling(now units.Instant) bool {
+	return len(d.pending) > 0 && now.Sub(d.pending[len(d.pending)-1].at) < slowestHedge
+}
+
 // settled ends a race. Dials under way may yet serve as the standby.
 func (d *dialer) settled() {
-	d.joining, d.redirected, d.raced, d.nextDial = false, false, 0, 0
+	d.joining, d.turnedAway, d.raced, d.nextDial = false, false, 0, 0
 	for _, c := range d.order {
 		c.dialled, c.notBefore, c.refusals = 0, 0, 0
 	}
@@ -242,9 +246,12 @@ func (d *dialer) refused(now units.Instant, id session.ID, why session.Refusal) 
 	}
 	c.notBefore = now.Add(min(afterRefusal<<min(c.refusals, 8), slowestHedge))
 	c.refusals++
-	d.nextDial = 0
+	d.nextDial, d.turnedAway = 0, d.turnedAway || why.Reason != session.Unreachable
 	switch {
 	case why.Reason == session.Elsewhere && why.Relay != "":
+		if i := d.rank(why.Relay); i < len(d.order) && d.order[i].refusals > 0 {
+			why.Relay, c.notBefore = c.relay, 0 // the client knows better: that one has just failed
+		}
 		d.follow(now, why.Relay)
 		return
 	case why.Reason == session.Denied:
@@ -262,10 +269,10 @@ func (d *dialer) refused(now units.Instant, id session.ID, why session.Refusal) 
 // one that opened first would leave the client where it was told not to be.
 func (d *dialer) follow(now units.Instant, relay session.Address) {
 	d.prefer([]session.Address{relay})
-	d.raced = 0
+	d.raced = 0 // so that keepOnly does not end the join
 	if d.keepOnly(now, relay) {
 		d.nextDial = now.Add(hedge)
 		return
 	}
-	d.order[0].dialled, d.order[0].shunned, d.redirected = 0, 0, true
+	d.order[0].dialled, d.order[0].shunned = 0, 0
 }

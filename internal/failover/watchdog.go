@@ -21,7 +21,7 @@ func (ls *Lines) Advance(now units.Instant) units.Instant {
 	case active != nil && ls.Scout,
 		!answering && (active == nil || active.Late(now) >= allLate):
 		return min(next, ls.search(now, active))
-	case troubled:
+	case troubled, active.Route.Dry && len(ls.spares) == 0 && ls.dialer.dialling(now):
 		return next
 	default:
 		return min(next, ls.keepStandby(now))
@@ -97,7 +97,8 @@ func (ls *Lines) keepStandby(now units.Instant) units.Instant {
 	} else if ls.standbyAt == 0 {
 		ls.standbyAt = now.Add(standbyAfter + time.Duration(ls.random.Int64N(int64(standbySpread))))
 	}
-	if !ls.dialer.keepOnly(now, want) && want != "" && (now >= ls.standbyAt || ls.Active.Route.Leaving) {
+	urgent := ls.Active.Route.Leaving || ls.Active.Route.Dry
+	if !ls.dialer.keepOnly(now, want) && want != "" && (now >= ls.standbyAt || urgent) {
 		ls.dialer.dial(now, want, true)
 	}
 	if ls.standbyAt > now {

@@ -26,9 +26,11 @@ const (
 	mostCost  = time.Second
 	// share is the part of a layer's rate that keyframes may take, within those bounds.
 	share = 0.25
-	// apart is the least time between two. Chromium discards a request within
-	// 300 ms of a keyframe, and a slow link needs as long to drain one.
-	apart = 330 * time.Millisecond
+	// Even on credit, two are this far apart: Chromium discards a request within
+	// 300 ms of a keyframe. Larger ones keep to burstShare of the layer's rate,
+	// or a link that just fits the layer would not drain one before the next.
+	leastApart = 330 * time.Millisecond
+	burstShare = 0.4
 	// leisure is how long a keyframe that is only Wanted keeps behind the last.
 	leisure = time.Second
 	// retry covers a round trip and the keyframe's start on a busy uplink.
@@ -40,15 +42,17 @@ type Ration struct {
 	last  units.Instant // capture of the newest keyframe
 	paid  units.Instant // when all keyframes so far will have been paid for
 	cost  time.Duration // of the newest
+	apart time.Duration // from the newest to the next
 	asked units.Instant // zero unless a request is unanswered
 }
 
 // Seen records a keyframe, asked for or not, of about size bytes on a layer of
 // that rate. Either may be zero if it is not known.
 func (r *Ration) Seen(captured units.Instant, size units.Bytes, rate units.Bitrate) {
-	r.cost = leastCost
+	r.cost, r.apart = leastCost, leastApart
 	if rate > 0 {
 		r.cost = min(max(rate.Times(share).TimeFor(size), leastCost), mostCost)
+		r.apart = min(max(rate.Times(burstShare).TimeFor(size), leastApart), mostCost)
 	}
 	// An encoder that makes many of its own runs up no lasting debt.
 	r.paid = min(max(r.paid, captured).Add(r.cost), captured.Add(2*r.cost))
@@ -69,7 +73,7 @@ func (r *Ration) due(need Need) units.Instant {
 	unanswered := r.asked.Add(retry)
 	switch need {
 	case Urgent:
-		return max(unanswered, r.last.Add(apart), r.paid.Add(-r.cost))
+		return max(unanswered, r.last.Add(r.apart), r.paid.Add(-r.cost))
 	case Wanted: // never on credit, which is kept for those with no picture
 		return max(unanswered, r.last.Add(leisure), r.paid)
 	default:

@@ -58,7 +58,7 @@ const (
 	// if any has or it was given none. After giveUp it takes the Bus to be down.
 	recall = 100 * time.Millisecond
 	listen = 300 * time.Millisecond
-	giveUp = time.Second
+	giveUp = 600 * time.Millisecond
 )
 
 // Cluster is one relay's view of the others.

@@ -33,6 +33,7 @@ type camera struct {
 	watchers    []*watcher // those that have a feed
 	audience    int        // viewers' sessions, standbys too
 	seated      int
+	backing     backing
 
 	grown    media.LayerSet // since the watchers were last woken
 	reviewAt units.Instant
@@ -49,7 +50,7 @@ type camera struct {
 func (r *Relay) camera(now units.Instant, name string) *camera {
 	c := r.cameras[name]
 	if c == nil {
-		c = &camera{r: r, name: name}
+		c = &camera{r: r, name: name, backing: backing{}}
 		c.run = c.advance
 		r.cameras[name] = c
 	}

@@ -40,6 +40,7 @@ type cascade struct {
 	lastHeir     session.Address
 	heirSince    units.Instant
 
+	strandedAt units.Instant
 	calledAt   units.Instant // when the roll was called, for stranded viewers
 	evictUntil units.Instant
 }
@@ -143,15 +144,23 @@ func (c *camera) connect(now units.Instant, relay session.Address) {
 // reviewStranded sends the camera away if this relay is cut off from the
 // cluster, and has no room for the viewers who got it through other relays.
 // With room it keeps the camera, and they come here.
+//
+// It decides once, at the start: later, those who have come would count twice.
 func (c *camera) reviewStranded(now units.Instant) {
 	r := c.r
+	if !c.local(now) || !slices.ContainsFunc(c.downstreams, func(d *downstream) bool { return d.stranded > 0 }) {
+		c.strandedAt, c.calledAt = 0, 0
+		return
+	}
+	if c.strandedAt == 0 {
+		c.strandedAt = now
+	}
 	switch {
-	case r.seats.stranded <= r.free() || !c.local(now) ||
-		!slices.ContainsFunc(c.downstreams, func(d *downstream) bool { return d.stranded > 0 }):
-		c.calledAt = 0
 	case c.calledAt == 0:
-		c.calledAt = now
-		r.cluster.CallRoll(now)
+		if r.seats.stranded > r.free() && now.Sub(c.strandedAt) <= 2*reviewEvery {
+			c.calledAt = now
+			r.cluster.CallRoll(now)
+		}
 	case now.Sub(c.calledAt) >= rollCall && !r.cluster.AnsweredSince(c.calledAt) && now >= c.evictUntil:
 		c.evictUntil = now.Add(evictFor)
 	}

@@ -7,12 +7,17 @@ import (
 	"github.com/steadycast/steadycast/internal/feed"
 	"github.com/steadycast/steadycast/internal/keyframe"
 	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
 // stagger keeps keyframes that can wait from meeting those of other layers in
 // the uplink's queue.
 const stagger = 200 * time.Millisecond
+
+// gatherFor is how long the first viewer from a failed relay waits for the rest,
+// whose leases end at slightly different times. One keyframe then serves them all.
+const gatherFor = 150 * time.Millisecond
 
 // tally counts how many want each layer.
 type tally [media.MaxLayers]int
@@ -39,10 +44,12 @@ type demand struct {
 	layers, waiting, urgent tally
 	playing                 tally // those who would freeze if the layer broke
 
-	rations  [media.MaxLayers]keyframe.Ration
-	scanned  [media.MaxLayers]media.Index
-	askedAt  units.Instant
-	interval time.Duration // between the base layer's frames
+	rations     [media.MaxLayers]keyframe.Ration
+	scanned     [media.MaxLayers]media.Index
+	gatherFrom  session.Address // the relay whose viewers are arriving
+	gatherUntil units.Instant
+	askedAt     units.Instant
+	interval    time.Duration // between the base layer's frames
 }
 
 var noDemand = feed.Demand{Keyframe: media.NoLayer}
@@ -75,7 +82,12 @@ func (c *camera) noteKeyframes(now units.Instant, grown media.LayerSet) {
 // otherwise upstream. It returns when to call it again.
 func (c *camera) meetDemand(now units.Instant, repeat bool) units.Instant {
 	layers := c.layers.set()
-	need := control.Need{From: c.r.config.Address, Viewers: c.seated, Wanted: c.waiting.set(), Urgent: c.urgent.set()}
+	need, next := control.Need{From: c.r.config.Address, Viewers: c.seated}, units.Never
+	if now < c.gatherUntil && c.backing[c.gatherFrom] > 0 {
+		next = c.gatherUntil
+	} else {
+		need.Wanted, need.Urgent = c.waiting.set(), c.urgent.set()
+	}
 	for _, d := range c.downstreams {
 		if d.sender != nil {
 			layers |= d.sender.Layers()
@@ -90,9 +102,16 @@ func (c *camera) meetDemand(now units.Instant, repeat bool) units.Instant {
 		u.ask(now, layers, need, repeat)
 	}
 	if s := c.publisher(); s != nil && c.local(now) {
-		return c.askPublisher(now, s, c.withBroken(need, s.ingest.Broken(now)))
+		next = min(next, c.askPublisher(now, s, c.withBroken(need, s.ingest.Broken(now))))
 	}
-	return units.Never
+	return next
+}
+
+// gather notes that a viewer is failing over from a relay.
+func (c *camera) gather(now units.Instant, from session.Address) {
+	if from != "" && now.Sub(c.gatherUntil) > time.Second {
+		c.gatherFrom, c.gatherUntil = from, now.Add(gatherFor)
+	}
 }
 
 // withBroken adds the layers that cannot go on without a keyframe.

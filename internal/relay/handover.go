@@ -62,8 +62,7 @@ func (w *watcher) prepare(now units.Instant) {
 	case w.feed != nil:
 		w.grant(now)
 	case !w.sit():
-		w.r.counts.Refused++
-		w.r.close(now, w.id)
+		w.refuse(now)
 	default:
 		upTo := media.LayerSet(0).With(h.Layer+1) - 1 // the old relay may yet step down
 		w.setDemand(now, feed.Demand{Layers: upTo, Keyframe: h.Layer})

@@ -10,12 +10,19 @@ import "github.com/steadycast/steadycast/internal/session"
 type seats struct {
 	taken    int
 	standbys int
-	backing  map[session.Address]int // standbys, by the relay that they watch from
+	backing  backing
 	// stranded are the viewers behind pulls that have gone silent.
 	stranded int
 }
 
-func newSeats() seats { return seats{backing: map[session.Address]int{}} }
+// backing counts standbys by the relay that they watch from.
+type backing map[session.Address]int
+
+func (b backing) add(primary session.Address, n int) {
+	if b[primary] += n; b[primary] == 0 {
+		delete(b, primary)
+	}
+}
 
 // free returns how many more viewers the relay can carry at all.
 func (r *Relay) free() int { return r.config.Capacity - r.seats.taken }
@@ -55,7 +62,8 @@ func (w *watcher) standBy(primary session.Address) bool {
 		return false
 	}
 	w.primary = primary
-	s.backing[primary]++
+	s.backing.add(primary, 1)
+	w.camera.backing.add(primary, 1)
 	s.standbys++
 	return true
 }
@@ -69,9 +77,8 @@ func (w *watcher) release() {
 	}
 	if w.primary != "" {
 		s.standbys--
-		if s.backing[w.primary]--; s.backing[w.primary] == 0 {
-			delete(s.backing, w.primary)
-		}
+		s.backing.add(w.primary, -1)
+		w.camera.backing.add(w.primary, -1)
 	}
 	w.seated, w.primary = false, ""
 }

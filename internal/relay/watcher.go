@@ -117,10 +117,12 @@ func (w *watcher) ping(now, arrived units.Instant, body, datagram []byte) {
 		w.answer(now, ping.Sent)
 	case ping.Epoch == control.Standby || w.retired:
 		w.answer(now, ping.Sent)
-	case !w.sit():
-		w.r.counts.Refused++
-		w.r.close(now, w.id)
 	default:
+		w.camera.gather(now, w.primary)
+		if !w.sit() {
+			w.refuse(now)
+			return
+		}
 		if w.feed == nil {
 			w.start(now)
 		}
@@ -151,9 +153,14 @@ func (w *watcher) standing(now units.Instant, body []byte) {
 	w.routeSeen = max(w.routeSeen, standing.Route)
 	isStandby := w.feed == nil && !w.retired && w.handover == nil
 	if isStandby && standing.Partner != "" && standing.Partner != w.primary && !w.standBy(standing.Partner) {
-		w.r.counts.Refused++
-		w.r.close(now, w.id)
+		w.refuse(now)
 	}
+}
+
+// refuse closes the session of a viewer for whom there is no seat.
+func (w *watcher) refuse(now units.Instant) {
+	w.r.counts.Refused++
+	w.r.close(now, w.id)
 }
 
 func (w *watcher) advance(now units.Instant) units.Instant {

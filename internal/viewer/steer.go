@@ -5,6 +5,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/failover"
+	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
@@ -140,7 +141,7 @@ func (v *Viewer) escapeDryRelay(now units.Instant, silent time.Duration) {
 		v.offered = 0
 	case v.offered == 0:
 		v.offered = now
-	case silent >= dryFor && now.Sub(v.offered) >= offeredFor && offer.Fresh(now):
+	case (silent >= dryFor || v.stats.Layer == media.NoLayer) && now.Sub(v.offered) >= offeredFor && offer.Fresh(now):
 		v.abandonHandover()
 		v.sayFarewell()
 	}
