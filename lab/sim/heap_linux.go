@@ -2,6 +2,7 @@ package sim
 
 import (
 	"runtime"
+	"runtime/debug"
 
 	"golang.org/x/sys/unix"
 )
@@ -11,6 +12,13 @@ import (
 // pages spends a fifth of its time looking them up. Go never asks by itself,
 // but the advice outlives the allocation that it was given for.
 func adviseHugePages(bytes int) {
-	_ = unix.Madvise(make([]byte, bytes), unix.MADV_HUGEPAGE) // if refused, the run is only slower
-	runtime.GC()
+	// In pieces, because Go clears all of an allocation if any of it was used before.
+	const piece = 16 << 20
+	pieces := make([][]byte, bytes/piece)
+	for i := range pieces {
+		pieces[i] = make([]byte, piece)
+		_ = unix.Madvise(pieces[i], unix.MADV_HUGEPAGE) // if refused, the run is only slower
+	}
+	runtime.KeepAlive(pieces)
+	debug.FreeOSMemory()
 }
