@@ -51,10 +51,13 @@ func (t *Track) Append(now units.Instant, p Packet) {
 		}
 	}
 	slot := t.slot(t.head)
-	p.Payload = append(slot.Payload[:0], p.Payload...)
-	*slot = p
 	t.head++
 	t.meter.Add(now, p.Timestamp, units.Bytes(len(p.Payload)), p.Keyframe)
+	// The slot's buffer has long left the cache. Filling it last lets the
+	// processor finish that while it gets on with something else.
+	buffer := slot.Payload[:0]
+	*slot = p
+	slot.Payload = append(buffer, p.Payload...)
 }
 
 // Clear empties the track and forgets its rate, for video that has nothing to

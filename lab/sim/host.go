@@ -128,24 +128,25 @@ func (h *host) Send(id session.ID, head, body []byte) {
 	if e == nil || e.state != open {
 		return
 	}
-	p := newPacket(head, body)
-	p.end, p.size = e.far, units.Bytes(len(p.datagram))+session.Overhead
-	if wire.IsRTCP(p.datagram) {
-		p.size += srtcpIndex
+	size := units.Bytes(len(head)+len(body)) + session.Overhead
+	if wire.IsRTCP(head) {
+		size += srtcpIndex
 	} else {
-		h.tap(e, p)
+		h.tap(e, head, size)
 	}
+	p := newPacket(head, body)
+	p.end, p.size = e.far, size
 	p.flow, p.client = e.flow, e.client()
 	h.transmit(p, e.peer)
 }
 
 // tap records an RTP packet, as someone with the keys would see it on the wire.
-func (h *host) tap(e *end, p *packet) {
+func (h *host) tap(e *end, header []byte, size units.Bytes) {
 	const padded, payloadType = 0x20, 0x7f // RFC 3550 §5.1
-	kind, stamp := record.Video, binary.BigEndian.Uint32(p.datagram[4:])
-	if p.datagram[0]&padded != 0 {
+	kind, stamp := record.Video, binary.BigEndian.Uint32(header[4:])
+	if header[0]&padded != 0 {
 		kind = record.Padding
-	} else if p.datagram[1]&payloadType == vp8.RTX {
+	} else if header[1]&payloadType == vp8.RTX {
 		kind = record.Repair
 	}
 	switch to := e.peer; {
@@ -153,13 +154,13 @@ func (h *host) tap(e *end, p *packet) {
 	case to.kind == scenario.Viewers:
 		h.sim.sink.Send(record.Send{
 			At: h.Now(), Viewer: to.index, Relay: h.index, Session: uint64(e.far.id), Camera: e.camera,
-			Kind: kind, Stamp: stamp, Size: p.size,
+			Kind: kind, Stamp: stamp, Size: size,
 		})
 	default:
 		from := h.index
 		if h.kind == scenario.Cameras {
 			from = record.NoRelay
 		}
-		h.sim.sink.Carry(record.Carry{At: h.Now(), Camera: e.camera, From: from, To: to.index, Kind: kind, Stamp: stamp, Size: p.size})
+		h.sim.sink.Carry(record.Carry{At: h.Now(), Camera: e.camera, From: from, To: to.index, Kind: kind, Stamp: stamp, Size: size})
 	}
 }

@@ -41,12 +41,27 @@ type packet struct {
 	kernel   bool // it has its effect even on a host whose process is frozen
 }
 
-// Packets are pooled in two sizes, so that reports do not crowd the cache.
-const smallPacket, largePacket = 128, 1536
+// Packets are pooled in two sizes, so that reports do not crowd the cache. Each
+// lies right before its bytes, so that fetching one brings the other's header.
+const smallPacket, largePacket = 128, 1280
 
 var pools = [...]sync.Pool{
-	{New: func() any { return &packet{datagram: make([]byte, 0, smallPacket)} }},
-	{New: func() any { return &packet{datagram: make([]byte, 0, largePacket)} }},
+	{New: func() any {
+		both := new(struct {
+			packet
+			room [smallPacket]byte
+		})
+		both.datagram = both.room[:0]
+		return &both.packet
+	}},
+	{New: func() any {
+		both := new(struct {
+			packet
+			room [largePacket]byte
+		})
+		both.datagram = both.room[:0]
+		return &both.packet
+	}},
 }
 
 func poolFor(size int) *sync.Pool {
