@@ -21,11 +21,11 @@ const (
 	// But a queue is better kept here, where the base and repairs can pass it, so
 	// the pace stays near the bottleneck's. It stays above the video's rate, so
 	// that a bottleneck too narrow for it shows.
-	overBottleneck, overVideo = 1.05, 1.1
+	overBottleneck, overVideo = 1.02, 1.04
 	// A report that has lost this share met a queue too short for our bursts. The
-	// pace is then eased to its least, and comes back over easeFor.
-	overflow = 0.2
-	easeFor  = 30 * time.Second
+	// pace is then eased, and comes back over easeFor.
+	overflow, easedFactor = 0.2, 1.2
+	easeFor               = 30 * time.Second
 
 	// headStart is how much older a packet must be to go before one of the layer
 	// below. With no limit, the lower layers would keep passing a top keyframe on
@@ -74,7 +74,7 @@ func (s *Sender) publish(now units.Instant) units.Instant {
 	}
 	next := s.tell(now, ladder)
 
-	probing := uplink.probeRate(now)
+	probing := uplink.probe.rate(now)
 	pace := s.pace(now, max(needs[uplink.carried].mean, probing))
 	rate := pace
 	if s.flight.queue > queueing {
@@ -152,9 +152,9 @@ func (p *pacer) resumes(now units.Instant, pace units.Bitrate) units.Instant {
 
 func (s *Sender) pace(now units.Instant, video units.Bitrate) units.Bitrate {
 	pace := max(paceFactor*video, leastPace).Times(1 + float64(s.backlog(now))/float64(hurryAfter))
-	pace = min(pace, s.flight.bottleneck.ceiling().Times(overBottleneck))
-	least := max(video.Times(overVideo), 100*units.Kbps)
-	return least + max(pace-least, 0).Times(min(1, float64(now.Sub(s.pacer.eased))/float64(easeFor)))
+	gentle := video.Times(easedFactor)
+	pace = gentle + (pace - gentle).Times(min(1, float64(now.Sub(s.pacer.eased))/float64(easeFor)))
+	return max(min(pace, s.flight.bottleneck.ceiling().Times(overBottleneck)), video.Times(overVideo), 100*units.Kbps)
 }
 
 func (p *pacer) spend(now units.Instant, size units.Bytes) {

@@ -2,6 +2,7 @@ package upload_test
 
 import (
 	"bytes"
+	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
 	"slices"
@@ -67,6 +68,8 @@ type change struct {
 	at     time.Duration
 	layers int
 }
+
+func (c change) String() string { return fmt.Sprintf("%d at %.1fs", c.layers, c.at.Seconds()) }
 
 func camera() scenario.Camera {
 	return scenario.Camera{

@@ -1,7 +1,6 @@
 package upload
 
 import (
-	"math"
 	"math/rand/v2"
 	"time"
 
@@ -9,38 +8,35 @@ import (
 	"github.com/steadycast/steadycast/internal/units"
 )
 
-// Shedding. A queue alone proves nothing: a keyframe builds one on any uplink
-// that is only just enough. What counts is that a busy uplink delivers less than
-// the layers' mean rate, for long enough to matter.
+// A queue alone proves nothing: a keyframe builds one on any uplink that is only
+// just enough. So a layer is shed on one of two kinds of evidence.
 const (
-	busyQueue = 15 * time.Millisecond
-	busyLoss  = 0.03
-	// A layer is shed once the uplink has been busy for leastBusy, has fallen
-	// behind by shortfall, and is doing harm by delay or by loss.
-	leastBusy    = 250 * time.Millisecond
-	shortfall    = 50 * time.Millisecond
-	harmfulDelay = 120 * time.Millisecond
-	harmfulLoss  = 0.1
-	lossMemory   = 300 * time.Millisecond
-	fewBytes     = 30_000 // of which one lost packet is not a large share
+	// A fall: the uplink has been busy for leastBusy, has meanwhile delivered
+	// less than the layers' mean rate by shortfall, and is doing harm.
+	busyQueue, busyLoss       = 15 * time.Millisecond, 0.03
+	leastBusy, shortfall      = 250 * time.Millisecond, 50 * time.Millisecond
+	harmfulDelay, harmfulLoss = 120 * time.Millisecond, 0.1
+	// No slack: it delivers the mean rate, but never catches up. Harm has gone
+	// on for mostStrain, and calm makes up for only a part of its own length.
+	mostStrain, relief = 1500 * time.Millisecond, 4
+
+	lossMemory, usualLossMemory = 300 * time.Millisecond, 10 * time.Second
 )
 
-// Restoring. Padding raises the total smoothly, so it overshoots a limit by
-// little before the reports show it, and then holds the rate that the next layer
-// would need for long enough to empty a policer's bucket.
 const (
-	probeGrowth = 0.5 // of the rate's logarithm, each second
-	probeMargin = 1.02
-	probeHold   = 2 * time.Second
-	// A probe stops when the queue rises by probeRise plus the usual unevenness.
-	probeRise, mostUneven = 25 * time.Millisecond, 50 * time.Millisecond
-	probeLoss             = 0.05
+	// The wait before the first probe doubles each time a restored layer is shed
+	// again within proven. Its limit lets a real recovery be found in 30 s.
+	probeWait, maxProbeWait = 3 * time.Second, 12 * time.Second
+	proven                  = 2 * time.Minute
+	// A policer shows no queue, and passes anything until its bucket is empty.
+	// After one, probes hold for longer, and longer again if they were misled.
+	probeHold, policedHold, maxProbeHold = 2 * time.Second, 6 * time.Second, 48 * time.Second
+	// An uplink that nearly carried a layer must show more room than usual for a
+	// while, or chance would restore the layer and shed it again and again.
+	nearMiss, waryMargin = 0.9, 1.05
+	waryFor              = 5 * time.Minute
 	// A probe that the bottleneck rules out is put off, but not for ever.
 	hopelessFor = time.Minute
-	// The wait between probes doubles each time a restored layer is shed again
-	// within proven, which is what stops flicker on an uplink that comes and goes.
-	probeWait, maxProbeWait = 3 * time.Second, 2 * time.Minute
-	proven                  = 30 * time.Second
 )
 
 // uplink decides how many layers a publisher sends.
@@ -48,29 +44,42 @@ type uplink struct {
 	carried int
 	random  *rand.Rand
 
-	lost, sent, loss float64       // lately
-	queue, uneven    time.Duration // the queue's mean, and its mean deviation
-	busy             spell
+	loss   lossRate
+	busy   spell
+	strain time.Duration
+	usual  usual
 
 	probe      probe
 	probeAt    units.Instant
-	wait       time.Duration
+	wait, hold time.Duration
 	restoredAt units.Instant
+	waryUntil  units.Instant
 }
 
 // spell is a stretch in which the uplink always had something to carry.
 type spell struct {
-	on        bool
-	span      time.Duration
-	delivered units.Bytes
+	on              bool
+	span            time.Duration
+	delivered, lost units.Bytes
 }
 
-type probe struct {
-	started    units.Instant // zero when there is none
-	from, goal units.Bitrate
-	queue      time.Duration // the limits at which it fails
-	loss       float64
-	strikes    int
+// usual is how the uplink behaves between probes.
+type usual struct {
+	queue, uneven time.Duration // the queue's mean, and its mean deviation
+	loss          lossRate
+}
+
+// lossRate is the share of bytes lost lately.
+type lossRate struct{ lost, sent float64 }
+
+func (r *lossRate) add(s sample, memory time.Duration) {
+	kept := float64(memory) / float64(memory+s.span)
+	r.lost, r.sent = r.lost*kept+float64(s.lost), r.sent*kept+float64(s.lost+s.delivered)
+}
+
+func (r lossRate) share() float64 {
+	const fewBytes = 30_000 // of which one lost packet is not a large share
+	return r.lost / max(r.sent, fewBytes)
 }
 
 // observe takes a report's sample, and how long packets are waiting to be sent.
@@ -80,78 +89,81 @@ func (u *uplink) observe(now units.Instant, s sample, backlog time.Duration, n n
 		u.interrupt(now)
 		return false
 	}
-	// Reports come early after a loss, so bytes are summed and shares are not.
-	kept := float64(lossMemory) / float64(lossMemory+s.span)
-	u.lost, u.sent = u.lost*kept+float64(s.lost), u.sent*kept+float64(s.lost+s.delivered)
-	u.loss = u.lost / max(u.sent, fewBytes)
+	u.loss.add(s, lossMemory)
 	if capacity, short := u.fallsShort(s, backlog, n[u.carried].least); short && n[u.carried].mean > n[1].mean {
-		u.shed(now, capacity, n)
+		u.shed(now, capacity, s.queue < busyQueue, n)
 		return true
 	}
-	if u.probe.started != 0 {
+	if u.probe.running() {
 		u.judgeProbe(now, s)
 		return false
 	}
-	u.queue += (s.queue - u.queue) / 16
-	u.uneven += ((s.queue - u.queue).Abs() - u.uneven) / 16
+	u.usual.queue += (s.queue - u.usual.queue) / 16
+	u.usual.uneven += ((s.queue - u.usual.queue).Abs() - u.usual.uneven) / 16
+	u.usual.loss.add(s, usualLossMemory)
 	if u.carried < media.MaxLayers && now >= u.probeAt && backlog < harmfulDelay {
-		u.startProbe(now, s.ceiling, n)
+		next := n[u.carried+1].mean
+		if now < u.waryUntil {
+			next = next.Times(waryMargin)
+		}
+		if s.ceiling >= next || now.Sub(u.probeAt) >= hopelessFor {
+			u.probe = newProbe(now, n[u.carried].mean, next, u.hold, u.usual)
+		}
 	}
 	return false
 }
 
-func (u *uplink) startProbe(now units.Instant, ceiling units.Bitrate, n needs) {
-	next := n[u.carried+1].mean
-	if ceiling < next && now.Sub(u.probeAt) < hopelessFor {
-		return
+// fallsShort reports whether the uplink is too little for need, and how much it is.
+func (u *uplink) fallsShort(s sample, backlog time.Duration, need units.Bitrate) (capacity units.Bitrate, short bool) {
+	delayed := s.queue+backlog > harmfulDelay
+	if delayed || u.loss.share() > harmfulLoss {
+		u.strain += s.span
+	} else {
+		u.strain = max(0, u.strain-s.span/relief)
 	}
-	u.probe = probe{
-		started: now, from: max(n[u.carried].mean, 100*units.Kbps), goal: next.Times(probeMargin),
-		queue: u.queue + probeRise + min(2*u.uneven, mostUneven), loss: u.loss + probeLoss,
-	}
-}
 
-// fallsShort returns the uplink's capacity, if it is too little for need.
-func (u *uplink) fallsShort(s sample, backlog time.Duration, need units.Bitrate) (units.Bitrate, bool) {
-	switch {
-	case s.queue < busyQueue && u.loss < busyLoss:
-		u.busy = spell{}
-		return 0, false
-	case !u.busy.on: // this sample's span began before the spell did
-		u.busy.on = true
-		return 0, false
+	busy := s.queue >= busyQueue || u.loss.share() >= busyLoss
+	if !busy || !u.busy.on { // a first sample's span began before the spell did
+		u.busy = spell{on: busy}
+	} else {
+		u.busy.span += s.span
+		u.busy.delivered += s.delivered
+		u.busy.lost += s.lost
 	}
-	u.busy.span += s.span
-	u.busy.delivered += s.delivered
 	behind := need.In(u.busy.span) - u.busy.delivered
+	// One burst of loss is no fall, though the mean that it leaves looks like one.
+	harmful := delayed || u.busy.lost > need.In(2*shortfall)
+	if harmful && u.busy.span >= leastBusy && behind > need.In(shortfall) {
+		return u.busy.delivered.Over(u.busy.span), true
+	}
 	if behind < 0 {
 		u.busy = spell{on: true} // it is keeping up, and must not save that up against a fall
 	}
-	harmful := s.queue+backlog > harmfulDelay || u.loss > harmfulLoss
-	return u.busy.delivered.Over(u.busy.span), harmful && u.busy.span >= leastBusy && behind > need.In(shortfall)
+	return need, u.strain >= mostStrain
 }
 
-func (u *uplink) shed(now units.Instant, capacity units.Bitrate, n needs) {
+func (u *uplink) shed(now units.Instant, capacity units.Bitrate, policed bool, n needs) {
+	if policed || capacity >= n[u.carried].least.Times(nearMiss) {
+		u.waryUntil = now.Add(waryFor)
+	}
 	for u.carried--; u.carried > 1 && n[u.carried].least > capacity; u.carried-- {
 	}
-	if u.restoredAt != 0 && now.Sub(u.restoredAt) < proven {
-		u.wait = min(2*u.wait, maxProbeWait)
-	} else {
-		u.wait = probeWait
+	if u.restoredAt == 0 || now.Sub(u.restoredAt) >= proven {
+		u.wait, u.hold = 0, 0
 	}
-	u.busy, u.restoredAt = spell{}, 0
+	u.wait = min(max(2*u.wait, probeWait), maxProbeWait)
+	if u.hold = min(max(2*u.hold, policedHold), maxProbeHold); !policed {
+		u.hold = probeHold
+	}
+	u.strain, u.usual.loss, u.restoredAt = 0, lossRate{}, 0
 	u.rest(now, u.wait)
 }
 
 func (u *uplink) judgeProbe(now units.Instant, s sample) {
-	p := &u.probe
-	if p.strikes++; s.queue <= p.queue {
-		p.strikes = 0
-	}
-	switch {
-	case p.strikes >= 2 || u.loss > p.loss:
+	switch u.probe.judge(now, s, u.loss.share()) {
+	case failed:
 		u.rest(now, probeWait)
-	case p.strikes == 0 && p.rate(now.Add(-probeHold)) >= p.goal && now.Sub(p.started) >= probeHold:
+	case passed:
 		u.carried++
 		u.restoredAt = now
 		u.rest(now, probeWait/6)
@@ -166,20 +178,8 @@ func (u *uplink) rest(now units.Instant, wait time.Duration) {
 
 // interrupt forgets what was being measured.
 func (u *uplink) interrupt(now units.Instant) {
-	u.busy, u.lost, u.loss = spell{}, 0, 0
-	if u.probe.started != 0 {
+	u.busy, u.loss = spell{}, lossRate{}
+	if u.probe.running() {
 		u.rest(now, probeWait/3)
 	}
-}
-
-// probeRate returns the rate that padding should bring the total up to, or zero.
-func (u *uplink) probeRate(now units.Instant) units.Bitrate {
-	if u.probe.started == 0 {
-		return 0
-	}
-	return u.probe.rate(now)
-}
-
-func (p *probe) rate(at units.Instant) units.Bitrate {
-	return units.Bitrate(min(float64(p.goal), float64(p.from)*math.Exp(probeGrowth*at.Sub(p.started).Seconds())))
 }

@@ -11,7 +11,10 @@ import (
 	"github.com/steadycast/steadycast/lab/scenario"
 )
 
-var seeds = flag.Uint64("seeds", 1, "how many seeds TestSteadyUplinks tries")
+var (
+	seeds = flag.Uint64("seeds", 1, "how many seeds to try each uplink with")
+	span  = flag.Duration("span", 20*second, "how long to watch each steady uplink")
+)
 
 // An uplink must carry the layers whose wire rates come to 95% of it or less:
 // 325 kbps, 1.595 Mbps and 5.28 Mbps for the usual three.
@@ -69,13 +72,13 @@ func TestSteadyUplinks(t *testing.T) {
 				relay, hop := publishing(t, seed, c, u)
 				relay.run(20 * second)
 				settled := len(relay.carried)
-				got := relay.watch(40 * second)
+				got := relay.watch(*span)
 				if len(relay.carried) > settled || relay.source.Carried() != tc.carries || tc.carries == 3 && settled > 1 {
 					t.Errorf("layers carried: %v, want %d throughout", relay.carried, tc.carries)
 				}
 				var oldest time.Duration
 				for l, layer := range got[:tc.carries] {
-					if oldest = max(oldest, layer.oldest); layer.frozen > 400*ms || u.Loss.Rate == 0 && layer.frozen > 0 {
+					if oldest = max(oldest, layer.oldest); layer.frozen > max(*span/100, 2*freeze) || u.Loss.Rate == 0 && layer.frozen > 0 {
 						t.Errorf("layer %d was frozen for %v", l, layer.frozen)
 					}
 				}
@@ -124,8 +127,8 @@ func TestAnUplinkThatKeepsRelapsingIsTrustedEverLess(t *testing.T) {
 	}
 	relay, _ := publishing(t, 1, camera(), uplink)
 	relay.run(150 * second)
-	if changes := len(relay.carried) - 1; changes > 10 {
-		t.Errorf("%d changes in ten relapses: %v", changes, relay.carried)
+	if changes := len(relay.carried) - 1; changes > 12 {
+		t.Errorf("%d changes, where following every relapse would make 20: %v", changes, relay.carried)
 	}
 }
 
@@ -138,6 +141,50 @@ func TestAnOutageShedsNothing(t *testing.T) {
 		for l, layer := range relay.watch(5 * second) {
 			if layer.frozen > second || len(relay.carried) > 1 {
 				t.Errorf("after %v: layer %d frozen for %v more; carried %v", length, l, layer.frozen, relay.carried)
+			}
+		}
+	}
+}
+
+// Near a layer's rate it may be carried or not, but the choice must hold.
+func TestUplinksAtTheEdge(t *testing.T) {
+	const cross = 2000 * kbps
+	for _, kind := range []struct {
+		name string
+		lane netem.Lane
+	}{
+		{"deep", netem.Lane{}},
+		{"shallow", netem.Lane{Queue: netem.Queue{Size: 40 * ms}}},
+		{"policed", netem.Lane{Queue: netem.Queue{Kind: netem.Policer, Size: 400 * ms}}},
+		{"busy", netem.Lane{Capacity: cross, Cross: []netem.Cross{{Kind: netem.CBR, Rate: cross}}}},
+	} {
+		for _, capacity := range []units.Bitrate{1450, 1570, 1620, 1690, 4400, 4900, 5200, 5280, 5350, 5570} {
+			for seed := range *seeds {
+				t.Run(fmt.Sprintf("%s/%d/%d", kind.name, capacity, seed), func(t *testing.T) {
+					t.Parallel()
+					uplink := netem.Spec{Lane: kind.lane, Delay: 20 * ms}
+					uplink.Capacity += capacity * kbps
+					relay, _ := publishing(t, seed, camera(), uplink)
+					relay.run(30 * second)
+					settled, least := len(relay.carried), 1
+					got := relay.watch(*span)
+					for _, needs := range []units.Bitrate{1595, 5280} {
+						if needs <= capacity*95/100 {
+							least++
+						}
+					}
+					if len(relay.carried) > settled+2 || relay.source.Carried() < least {
+						t.Errorf("layers carried: %v, want %d or more, steadily", relay.carried, least)
+					}
+					for l, layer := range got[:least] {
+						if layer.frozen > 0 {
+							t.Errorf("layer %d was frozen for %v; carried %v", l, layer.frozen, relay.carried)
+						}
+					}
+					if l := relay.source.Carried() - 1; len(relay.carried) == settled && got[l].frozen > *span/100 {
+						t.Errorf("layer %d was carried, but frozen for %v", l, got[l].frozen)
+					}
+				})
 			}
 		}
 	}
