@@ -37,7 +37,7 @@ const (
 	// What may be in flight, beyond a round trip. The higher layers stop well
 	// before the base does, so when the uplink shrinks it is they that wait,
 	// here, and not everyone in the modem's queue.
-	higherAllowance, baseAllowance = 120 * time.Millisecond, media.Deadline
+	higherAllowance, baseAllowance = 120 * time.Millisecond, 220 * time.Millisecond
 	leastWindow                    = 4 * wire.MaxPayload
 	// nudgeEvery is how often a sender with a full window draws a report.
 	nudgeEvery = 100 * time.Millisecond

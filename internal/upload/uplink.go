@@ -19,6 +19,8 @@ const (
 	// No slack: it delivers the mean rate, but never catches up. Harm has gone
 	// on for mostStrain, and calm makes up for only a part of its own length.
 	mostStrain, relief = 1500 * time.Millisecond, 4
+	// After a shed, an uplink that is only just enough needs this long to catch up.
+	catchUp = 6 * time.Second
 
 	lossMemory, usualLossMemory = 300 * time.Millisecond, 10 * time.Second
 )
@@ -115,11 +117,11 @@ func (u *uplink) observe(now units.Instant, s sample, backlog time.Duration, n n
 
 // fallsShort reports whether the uplink is too little for need, and how much it is.
 func (u *uplink) fallsShort(s sample, backlog time.Duration, need units.Bitrate) (capacity units.Bitrate, short bool) {
-	delayed := s.queue+backlog > harmfulDelay
-	if delayed || u.loss.share() > harmfulLoss {
+	// Others' traffic can keep a queue standing, so the queue counts for less here.
+	if s.queue/2+backlog > harmfulDelay || u.loss.share() > harmfulLoss {
 		u.strain += s.span
 	} else {
-		u.strain = max(0, u.strain-s.span/relief)
+		u.strain -= min(max(u.strain, -s.span), s.span/relief) // toward zero
 	}
 
 	busy := s.queue >= busyQueue || u.loss.share() >= busyLoss
@@ -132,7 +134,7 @@ func (u *uplink) fallsShort(s sample, backlog time.Duration, need units.Bitrate)
 	}
 	behind := need.In(u.busy.span) - u.busy.delivered
 	// One burst of loss is no fall, though the mean that it leaves looks like one.
-	harmful := delayed || u.busy.lost > need.In(2*shortfall)
+	harmful := s.queue+backlog > harmfulDelay || u.busy.lost > need.In(2*shortfall)
 	if harmful && u.busy.span >= leastBusy && behind > need.In(shortfall) {
 		return u.busy.delivered.Over(u.busy.span), true
 	}
@@ -155,7 +157,7 @@ func (u *uplink) shed(now units.Instant, capacity units.Bitrate, policed bool, n
 	if u.hold = min(max(2*u.hold, policedHold), maxProbeHold); !policed {
 		u.hold = probeHold
 	}
-	u.strain, u.usual.loss, u.restoredAt = 0, lossRate{}, 0
+	u.strain, u.usual.loss, u.restoredAt = -catchUp, lossRate{}, 0
 	u.rest(now, u.wait)
 }
 
