@@ -10,11 +10,11 @@ import (
 )
 
 const (
-	// A dead relay refuses nothing, and a handshake takes six round trips, so
-	// a race does not wait for one dial to fail before it starts the next.
+	// A dead relay refuses nothing, so a race does not wait for one dial to fail.
+	// It starts the next when all have stalled this long, and no sooner: on a
+	// thin link, each handshake slows the others.
 	hedge = 300 * time.Millisecond
-	// Further dials of a race come ever slower, up to slowestHedge. That is
-	// also how soon one relay is dialled again, in case the offer was lost.
+	// Further dials of a race come ever slower, up to slowestHedge.
 	slowestHedge = 700 * time.Millisecond
 	maxDials     = 5
 	// afterRefusal is how soon a relay that said no is asked again, at first.
@@ -128,6 +128,9 @@ func (d *dialer) race(now units.Instant, lines func(session.Address) standing) u
 	if d.stopped {
 		return units.Never
 	}
+	for _, p := range d.pending {
+		d.nextDial = max(d.nextDial, now.Add(hedge-d.shell.Stalled(p.id)))
+	}
 	if now < d.nextDial {
 		return d.nextDial
 	}
@@ -160,7 +163,7 @@ func (d *dialer) dial(now units.Instant, relay session.Address, insist bool) {
 		d.pending = slices.Delete(d.pending, 0, 1)
 	}
 	c := d.order[d.rank(relay)]
-	c.dialled, c.notBefore = now, now.Add(slowestHedge)
+	c.dialled = now
 	request := d.request
 	request.Insist = insist
 	d.pending = append(d.pending, pending{d.shell.Dial(relay, request), c, now})
@@ -270,9 +273,7 @@ func (d *dialer) refused(now units.Instant, id session.ID, why session.Refusal) 
 func (d *dialer) follow(now units.Instant, relay session.Address) {
 	d.prefer([]session.Address{relay})
 	d.raced = 0 // so that keepOnly does not end the join
-	if d.keepOnly(now, relay) {
-		d.nextDial = now.Add(hedge)
-		return
+	if !d.keepOnly(now, relay) {
+		d.order[0].dialled, d.order[0].shunned = 0, 0
 	}
-	d.order[0].dialled, d.order[0].shunned = 0, 0
 }

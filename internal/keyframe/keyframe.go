@@ -22,10 +22,10 @@ const (
 const (
 	// A keyframe costs at least leastCost of the ration, and one may be had on
 	// credit. That is at most ten in any five seconds.
-	leastCost = 600 * time.Millisecond
+	leastCost = 565 * time.Millisecond
 	mostCost  = time.Second
 	// share is the part of a layer's rate that keyframes may take, within those bounds.
-	share = 0.25
+	share = 0.3
 	// Even on credit, two are this far apart: Chromium discards a request within
 	// 300 ms of a keyframe. Larger ones keep to burstShare of the layer's rate,
 	// or a link that just fits the layer would not drain one before the next.

@@ -11,6 +11,7 @@ package session
 
 import (
 	"net/netip"
+	"time"
 
 	"github.com/steadycast/steadycast/internal/units"
 )
@@ -68,6 +69,9 @@ type Shell interface {
 	// Dial offers a session to one relay. Opened or Closed follows, though a
 	// silent relay may take many seconds: a machine in a hurry keeps its own time.
 	Dial(relay Address, request Request) ID
+	// Stalled returns how long a dialled session has gone without a step toward
+	// opening. It tells a silent relay from a long or thin path.
+	Stalled(id ID) time.Duration
 	// Close ends a session, open or not, and tells the far end if it can.
 	Close(id ID)
 }

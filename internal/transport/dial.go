@@ -2,8 +2,11 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
+	"net/http/httptrace"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/jsep"
@@ -31,12 +34,14 @@ type caller struct {
 	checked  units.Instant
 	video    units.Instant // when some last came
 	triedTCP bool
+	stepped  atomic.Int64 // the Instant of signalling's last step, which is taken off the loop
 }
 
 // Dial implements session.Shell.
 func (e *Endpoint) Dial(relay session.Address, request session.Request) session.ID {
 	p := e.add(e.newID(), jsep.Party{})
 	p.caller = &caller{}
+	p.caller.step()
 	e.background.Go(func() {
 		if refusal := e.call(p, relay, request); refusal != nil {
 			e.inbox.put(func(units.Instant) { e.end(p, *refusal) })
@@ -45,13 +50,28 @@ func (e *Endpoint) Dial(relay session.Address, request session.Request) session.
 	return p.id
 }
 
+func (c *caller) step() { c.stepped.Store(int64(Now())) }
+
+// Stalled implements session.Shell.
+func (e *Endpoint) Stalled(id session.ID) time.Duration {
+	p := e.peers[id]
+	if p == nil || p.caller == nil {
+		return 0
+	}
+	return e.now.Sub(max(units.Instant(p.caller.stepped.Load()), p.caller.answered, p.heard))
+}
+
 // call is the signalling of a dialled session, and runs off the loop.
 func (e *Endpoint) call(p *peer, relay session.Address, request session.Request) *session.Refusal {
 	if e.config.Signal == nil {
 		return &session.Refusal{Reason: session.Denied, Detail: "this endpoint cannot dial"}
 	}
 	local, proposal := newParty(), jsep.Propose(request)
-	answer, refusal := e.config.Signal(p.ctx, relay, request, proposal.SDP(local))
+	traced := httptrace.WithClientTrace(p.ctx, &httptrace.ClientTrace{
+		ConnectDone:      func(_, _ string, _ error) { p.caller.step() },
+		TLSHandshakeDone: func(tls.ConnectionState, error) { p.caller.step() },
+	})
+	answer, refusal := e.config.Signal(traced, relay, request, proposal.SDP(local))
 	if refusal != nil {
 		return refusal
 	}

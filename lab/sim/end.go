@@ -36,6 +36,7 @@ type end struct {
 
 	consent
 	refusal  *session.Refusal // at the relay: what it said to the offer
+	stepped  time.Duration    // at the dialler: when the exchange under way began
 	answered bool             // at the dialler: the relay said yes
 }
 
@@ -49,6 +50,14 @@ func (h *host) Dial(address session.Address, request session.Request) session.ID
 	near.await()
 	near.connect(handshake, 0)
 	return near.id
+}
+
+// Stalled implements session.Shell.
+func (h *host) Stalled(id session.ID) time.Duration {
+	if e := h.ends[id]; e != nil {
+		return h.Now() - e.stepped
+	}
+	return 0
 }
 
 // Close implements session.Shell.

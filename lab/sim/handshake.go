@@ -51,6 +51,7 @@ func (e *end) connect(left []exchange, roundTrip time.Duration) {
 		return
 	}
 	x := left[0]
+	e.stepped = e.host.Now()
 	e.answered = e.answered || !x.tcp // what is not TCP comes after the answer
 	if x.tcp && !x.kernel {
 		x.patience += 2 * roundTrip
