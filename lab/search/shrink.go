@@ -64,9 +64,11 @@ func (f *Finding) simplifications() iter.Seq[Plan] {
 	for i := range p.viewers {
 		edit(len(p.viewers) > 1, func(p *Plan) { p.viewers = p.viewers[i : i+1]; p.dropUnwatched() })
 	}
+	// These two limit a share of time, which any one freeze exceeds in a short run.
+	isShare := f.Promise == check.RightLayer || f.Promise == check.BaseFlows
 	for _, after := range []time.Duration{5 * time.Second, 40 * time.Second} {
 		end := time.Duration(f.Violation.At)*time.Second + after
-		edit(end < p.duration, func(p *Plan) { p.duration = end })
+		edit(end < p.duration && !isShare, func(p *Plan) { p.duration = end })
 	}
 	for i := range p.viewers {
 		edit(len(p.viewers) > 1, func(p *Plan) { p.viewers = slices.Delete(p.viewers, i, i+1); p.dropUnwatched() })
