@@ -22,6 +22,12 @@ func Record(ctx context.Context, source []byte, dir string) error {
 			if err != nil {
 				return err
 			}
+			// The encoder falls a few percent short of its rate, so it is asked again for that much more.
+			corrected := format
+			corrected.Rate = format.Rate.Times(float64(format.Rate.In(Frames*FrameInterval)) / float64(len(file)-ivfOverhead))
+			if file, err = encode(ctx, source, media.VP8, corrected, n); err != nil {
+				return err
+			}
 			if err := os.WriteFile(filepath.Join(dir, takeName(layer, n)), file, 0o644); err != nil {
 				return err
 			}
@@ -74,9 +80,13 @@ func encode(ctx context.Context, source []byte, codec media.Codec, f Format, tak
 	return file, nil
 }
 
+const (
+	fileHeader, frameHeader = 32, 12
+	ivfOverhead             = fileHeader + Frames*frameHeader
+)
+
 // splitIVF returns the frames of a file that ffmpeg wrote.
 func splitIVF(file []byte) (frames take) {
-	const fileHeader, frameHeader = 32, 12
 	for rest := file[fileHeader:]; len(rest) > 0; {
 		end := frameHeader + int(binary.LittleEndian.Uint32(rest))
 		frames, rest = append(frames, rest[frameHeader:end:end]), rest[end:]

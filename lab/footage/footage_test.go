@@ -22,8 +22,8 @@ func TestEachLayerHasItsRateAndSmallKeyframes(t *testing.T) {
 	}
 	for l, format := range footage.Formats {
 		rate := total[l].Over(footage.Frames * footage.FrameInterval)
-		if rate < format.Rate.Times(0.94) || rate > format.Rate.Times(1.01) {
-			t.Errorf("layer %d runs at %v, want just under %v", l, rate, format.Rate)
+		if rate < format.Rate.Times(0.98) || rate > format.Rate.Times(1.02) {
+			t.Errorf("layer %d runs at %v, want %v", l, rate, format.Rate)
 		}
 		if mean := total[l] / footage.Frames; largest[l] > 5*mean {
 			t.Errorf("layer %d has a frame of %d bytes, over five times its mean of %d", l, largest[l], mean)
