@@ -36,7 +36,7 @@ func (v *viewer) judgeFlow() {
 	for i := range v.freezes {
 		fz := &v.freezes[i]
 		if !v.judgeWait(fz) && len(fz.overdue(calm)) > 0 {
-			tally.fail(fz.From, "froze for %s (limit %s) on a steady, lossless link, %s", brief(fz.Length()), brief(fz.limit), fz.between())
+			tally.fail(calm.within(fz.From, fz.To)[0].From, "froze for %s (limit %s) on a steady, lossless link, %s", brief(fz.Length()), brief(fz.limit), fz.between())
 		}
 	}
 

@@ -26,7 +26,7 @@ func (v *viewer) judgeLayer() {
 	}
 	low := wrong.less(v.onLayer(func(layer int) Times { return v.belowTarget[layer] }), v.frozen())
 	frozen, worst := wrong.and(v.frozen()), wrong.longest()
-	tally.fail(worst.From, "was wrong for %s of %s of steady time (%s): %s too low, %s forbidden, %s frozen; longest from here, on %s for %s",
+	tally.fail(worst.From, "was wrong for %s of %s of steady time (%s): %s too low, %s forbidden, %s frozen; the longest stretch began here with %s and lasted %s",
 		brief(wrong.length()), brief(judged.length()), percent(wrong.length(), judged.length()),
 		brief(low.length()), brief(wrong.length()-low.length()-frozen.length()), brief(frozen.length()),
 		layerName(v.layers.At(worst.From)), brief(worst.Length()))

@@ -37,7 +37,7 @@ func (r *Report) drawShared(l check.SharedLink) template.HTML {
 			most = max(most, step.Value)
 		}
 	}
-	d.legend(top+height+22, key{ink, "capacity"}, key{amber, "85% of it"}, key{layerColors[2], "video delivered"})
+	d.legend(top+height+22, key{ink, "capacity"}, key{amber, "85% of it"}, key{layerColors[2], "the viewers' layers, added up"})
 	load := panel{drawing: d, top: top + height + 30, height: loadHeight, high: 1.1 * float64(max(most, 1))}
 	load.rule(0, gridColor, "0")
 	load.rule(float64(most), gridColor, most.String())
