@@ -109,7 +109,7 @@ func (f *Feed) Receive(now, arrived units.Instant, datagram []byte) {
 			f.receiveReport(now, packet)
 		case wire.KindNACK:
 			for seq := range wire.NACKed(packet) {
-				f.repairs.nacked(now, seq, f.gauge.RTT)
+				f.repairs.nacked(now, seq, f.gauge.RTT+f.gauge.Queue)
 			}
 		case wire.KindPLI, wire.KindFIR:
 			// A keyframe that the viewer cannot have seen yet is the answer already.
@@ -207,7 +207,7 @@ func (f *Feed) need(now units.Instant) Demand {
 	s := &f.stream
 	d := Demand{Layers: media.LayerSet(0).With(s.layer).With(f.decision.Layer), Keyframe: media.NoLayer}
 	// A keyframe that could not be sent in time would cost the camera for nothing.
-	waiting := s.needsKeyframe() && f.leased(now) && f.blockedUntil(now) <= now.Add(f.stream.age)
+	waiting := s.needsKeyframe() && (f.leased(now) || now.Sub(f.gauge.Reported) < overdue) && f.blockedUntil(now) <= now.Add(f.stream.age)
 	if f.asks.allow(now, waiting) {
 		d.Keyframe, d.Urgent = s.wanted, s.layer == media.NoLayer || f.decision.Urgent
 	}

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"math"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/media"
@@ -128,7 +129,7 @@ func (f *Feed) dropLate(now, oldest units.Instant) {
 		f.repairs.done(lost)
 		lost.tries = maxTries
 		f.Counts.LateRepairs++
-		if lost.sent >= f.stream.keyframeSent {
+		if lost.lost && lost.sent >= f.stream.keyframeSent {
 			f.giveUp(now) // no keyframe since has made up for it
 		}
 	}
@@ -163,9 +164,22 @@ func (f *Feed) pace() units.Bitrate {
 		}
 		if rung.Rate == 0 {
 			rate = max(rate, leastPace)
+		} else if inFlight, _ := f.ledger.InFlight(); l > media.Base && inFlight > f.window(rung) {
+			rate = rung.Rate.Times(0.7)
 		}
 	}
 	return max(rate, leastPace/10)
+}
+
+// window is the most that a healthy link leaves unreported. Past it the feed
+// slows down: if the link has collapsed, every byte sent before the news comes
+// must drain through it before the picture can return.
+func (f *Feed) window(rung *media.Rung) units.Bytes {
+	g := &f.gauge
+	if g.Reported == 0 {
+		return math.MaxInt64
+	}
+	return max(rung.Rate.In(g.Lag+g.Usual()+g.Margin()), rung.Keyframe) + rung.Rate.In(rung.Interval)
 }
 
 func (f *Feed) sendVideo(now units.Instant, p *media.Packet) {
@@ -179,7 +193,7 @@ func (f *Feed) sendVideo(now units.Instant, p *media.Packet) {
 
 func (f *Feed) sendRepair(now units.Instant, n int64, lost *sentPacket, p *media.Packet) {
 	f.repairs.done(lost)
-	lost.sent = now
+	lost.sent, lost.lost = now, false
 	lost.tries++
 	h := f.header(p, uint16(n))
 	if !f.hasRTX() {

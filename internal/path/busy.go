@@ -19,13 +19,12 @@ type Busy struct {
 	// For is how long the link has been serving this queue, hiccups aside.
 	For     time.Duration
 	served  fading
-	packets int
 	lastGap time.Duration
 }
 
 // Rate returns how fast the queue is being served, or zero if there is none.
 func (b *Busy) Rate() units.Bitrate {
-	if b.packets < 2 || b.For < 10*time.Millisecond {
+	if b.For < 10*time.Millisecond {
 		return 0
 	}
 	return b.served.rate()
@@ -40,7 +39,6 @@ func (b *Busy) add(s *Sample, gap, usual, margin time.Duration) {
 	case waitedBehind && !stoodStill:
 		b.served.add(units.Bytes(s.Size), gap, busyMemory)
 		b.For += gap
-		b.packets++
 	}
 	b.lastGap = gap
 }

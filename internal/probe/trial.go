@@ -118,13 +118,17 @@ func (t *Trial) Take(now units.Instant, samples []path.Sample, g *path.Gauge) {
 	t.train.Take(now, samples, g)
 	if t.stage == draining {
 		// Once the policer has shown its rate, go on only while it is too close to call.
-		if r := t.train.Reading(g); r.Overflow != 0 {
-			off, err := math.Abs(float64(r.Overflow)/float64(t.Rate)-1), t.train.overflow.error()
-			if off > 3*err+0.02 || err < precision {
-				t.train.Stop(now)
-			}
+		if r := t.train.Reading(g); r.Overflow != 0 && t.callable(r, 1) {
+			t.train.Stop(now)
 		}
 	}
+}
+
+// callable reports whether an overflow's rate is known well enough to answer
+// by, with a larger lenience for less well.
+func (t *Trial) callable(r Reading, lenience float64) bool {
+	off, err := math.Abs(float64(r.Overflow)/float64(t.Rate)-1), t.train.overflow.error()/lenience
+	return off > 4*err+0.02 || err < precision
 }
 
 // Advance judges a train that is done and starts the next.
@@ -209,6 +213,7 @@ func (t *Trial) drained(r Reading) {
 	switch rose := r.Slope > 3*r.Error+0.02; {
 	case rose:
 		t.saturated(r)
+	case r.Overflow != 0 && !t.callable(r, 1.5): // try again, while the bucket is empty
 	case r.Overflow != 0:
 		t.verdict = Verdict{Answer: No, Capacity: r.Overflow, Saturated: true, Policed: true}
 		if r.Overflow.Times(1+flat) >= t.Rate {

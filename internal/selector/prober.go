@@ -122,7 +122,10 @@ func (s *Selector) begin(now units.Instant, v *View) bool {
 func (s *Selector) auditDue(now units.Instant, v *View, wire units.Bitrate) bool {
 	g, a := v.Gauge, s.prober.audits
 	suspect := s.gcc.Usage() == gcc.Overuse && g.Queue > g.Margin() || g.Loss.Overflowing()
-	return now >= a.due() || suspect && now.Sub(a.last) >= soonest && !contested(g, wire)
+	if contested(g, wire) {
+		suspect = !s.prober.trial.Contested // that is news, and the rest is its habit
+	}
+	return now >= a.due() || suspect && now.Sub(a.last) >= soonest
 }
 
 // ask begins a trial of layer, on a link known to carry floor.

@@ -20,6 +20,8 @@ import (
 const (
 	// tick is the longest between decisions when no reports come.
 	tick = 100 * time.Millisecond
+	// reprieveEvery keeps a link that falters again and again from being forgiven.
+	reprieveEvery = 3 * time.Second
 	// stale is how long a proof outlasts the sending of its layer.
 	stale = 10 * time.Second
 )
@@ -34,12 +36,13 @@ type Selector struct {
 	starved starvation
 	ids     probe.IDs
 
-	proved  media.Layer   // the highest that the link has room for
-	inUse   units.Instant // when that layer was last the choice
-	urgent  bool
-	resumed bool // from a proof that may have been for another camera
-	link    link
-	before  *standing // what a step down that is under way would give up
+	proved    media.Layer   // the highest that the link has room for
+	inUse     units.Instant // when that layer was last the choice
+	urgent    bool
+	resumed   bool // from a proof that may have been for another camera
+	link      link
+	before    *standing // what a step down that is under way would give up
+	reprieved units.Instant
 }
 
 type standing struct {
@@ -140,7 +143,7 @@ func (s *Selector) checkBrake(now units.Instant, v *View) {
 	if v.Gauge.Queue > v.Gauge.Usual()+v.Gauge.Margin()+brief && s.prober.order().ID == 0 {
 		s.memory.trouble = now
 	}
-	if v.Sending != media.NoLayer && v.Sending < layer || s.reprieve(v) {
+	if v.Sending != media.NoLayer && v.Sending < layer || s.reprieve(now, v) {
 		return
 	}
 	if layer == media.Base && v.Broken > s.memory.trouble {
@@ -168,14 +171,16 @@ func (s *Selector) checkBrake(now units.Instant, v *View) {
 // reprieve takes back a step down whose keyframe has not yet been sent, if the
 // link has come back. A radio link falters for a moment, and the speed at which
 // it then empties its queue is as good as a probe.
-func (s *Selector) reprieve(v *View) bool {
+func (s *Selector) reprieve(now units.Instant, v *View) bool {
 	if s.before == nil || v.Sending == s.choice(v) {
 		s.before = nil
 		return false
 	}
-	if layer := Highest(&v.Ladder, s.before.proved); v.Gauge.Busy.Rate() < needs(v.Ladder[layer], 1) {
+	if layer := Highest(&v.Ladder, s.before.proved); v.Gauge.Busy.Rate() < needs(v.Ladder[layer], 1) ||
+		v.Gauge.Loss.Overflowing() || now.Sub(s.reprieved) < reprieveEvery {
 		return false
 	}
+	s.reprieved = now
 	trouble := s.memory.trouble
 	s.proved, s.link, s.memory, s.before = s.before.proved, s.before.link, s.before.memory, nil
 	s.memory.trouble = trouble
@@ -193,6 +198,9 @@ func (s *Selector) stepDown(now units.Instant, v *View, to media.Layer) {
 // pace keeps the queue at the relay, where a late frame can still be dropped.
 // It errs on the fast side, since a capacity read low must not starve a layer.
 func (s *Selector) pace(rung media.Rung) units.Bitrate {
+	if s.link.policed && s.link.saturated {
+		return max(s.link.capacity.Times(0.97), Wire(rung).Times(1.05)) // the bucket may be empty
+	}
 	return max(s.link.capacity.Times(1.05), Wire(rung).Times(1.25))
 }
 
