@@ -16,7 +16,9 @@ const (
 	hedge = 300 * time.Millisecond
 	// Further dials of a race come ever slower, up to slowestHedge.
 	slowestHedge = 700 * time.Millisecond
-	maxDials     = 5
+	// A dial that was under way gets longer: time for TCP to resend a packet.
+	resend   = 450 * time.Millisecond
+	maxDials = 5
 	// afterRefusal is how soon a relay that said no is asked again, at first.
 	afterRefusal = 150 * time.Millisecond
 	// standbyTimeout is how long the dial for a standby may take.
@@ -129,7 +131,12 @@ func (d *dialer) race(now units.Instant, lines func(session.Address) standing) u
 		return units.Never
 	}
 	for _, p := range d.pending {
-		d.nextDial = max(d.nextDial, now.Add(hedge-d.shell.Stalled(p.id)))
+		stalled := d.shell.Stalled(p.id)
+		d.nextDial = max(d.nextDial, now.Add(hedge-stalled))
+		if stalled < now.Sub(p.at)*9/10 { // it has made a step
+			d.nextDial = max(d.nextDial, now.Add(resend-stalled))
+			p.to.notBefore = now.Add(slowestHedge - stalled)
+		}
 	}
 	if now < d.nextDial {
 		return d.nextDial

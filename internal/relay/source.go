@@ -54,9 +54,6 @@ func (s *source) opened(now units.Instant, terms session.Terms) {
 	s.ingest = ingest.New(now, ingest.Config{
 		Session: s.id, Terms: terms, Steered: s.steered, Out: r.shell, Rand: r.config.Rand, Counts: &r.counts.Ingest,
 	})
-	if s.steered {
-		s.answer(now, 0)
-	}
 	r.agenda.run(now, &s.task)
 }
 

@@ -14,6 +14,10 @@ import (
 // probably failed over, and could not say so.
 const unseatAfter = 3 * time.Second
 
+// A new session is greeted with a Pong, whose stamp saves the viewer a round
+// trip. It waits greetAfter, so as not to overtake the end of the handshake.
+const greetAfter = time.Millisecond
+
 // watcher is a viewer's session. As a standby it only answers Pings. It gets a
 // feed when it is activated, and loses it for good when the viewer leaves.
 type watcher struct {
@@ -24,6 +28,7 @@ type watcher struct {
 	steered bool
 	terms   session.Terms
 	heard   units.Instant
+	greetAt units.Instant // zero once done
 
 	seated  bool
 	primary session.Address // the relay that it stands by for
@@ -54,7 +59,7 @@ func newWatcher(now units.Instant, c *camera, id session.ID, request session.Req
 func (w *watcher) opened(now units.Instant, terms session.Terms) {
 	w.terms, w.heard = terms, now
 	if w.steered {
-		w.answer(now, 0) // a stamp to echo saves the viewer a round trip
+		w.greetAt = now.Add(greetAfter)
 	} else {
 		w.start(now)
 	}
@@ -175,6 +180,12 @@ func (w *watcher) advance(now units.Instant) units.Instant {
 		} else if w.seated {
 			next = unseat
 		}
+	}
+	if w.greetAt > now {
+		next = w.greetAt
+	} else if w.greetAt != 0 {
+		w.greetAt = 0
+		w.answer(now, 0)
 	}
 	if w.feed != nil {
 		w.tellLag()
