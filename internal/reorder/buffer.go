@@ -139,6 +139,8 @@ func (b *Buffer) Peek(now units.Instant, adrift bool) (p *Packet, gap bool) {
 func (b *Buffer) Pop(now units.Instant) {
 	b.discard(1)
 	b.gap, b.guessing, b.moved = false, false, now
+	// A reader that wakes from a stall has the rest of the frame waiting unread.
+	b.tail.since = max(b.tail.since, now)
 }
 
 // HasEntry reports whether a keyframe has begun to arrive.
