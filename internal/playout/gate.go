@@ -5,33 +5,83 @@ import (
 
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/ring"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
-// slack is left for the way from the gate to the application.
-const slack = 4 * time.Millisecond
+const (
+	// slack is left for the way from the gate to the application.
+	slack = 4 * time.Millisecond
+	// maxWaiting is more frames than any camera makes within the deadline.
+	maxWaiting = 128
+)
 
-// Gate has the last word on which frames are shown. One Gate serves all of a
-// viewer's sessions for one camera, so time cannot go back at a failover, and
-// a new session need not wait to learn the clock. The zero Gate is ready to use.
+// Gate has the last word on which frames are shown, and when. One Gate serves
+// all of a viewer's sessions for one camera, so time cannot go back at a
+// failover, and a new session need not wait to learn the clock. The zero Gate is
+// ready to use.
 type Gate struct {
-	time   control.Timekeeper
-	last   media.Timestamp
-	lastAt units.Instant
+	time    control.Timekeeper
+	cushion cushion
+
+	last    media.Timestamp // of the newest frame taken
+	lastAt  units.Instant
+	waiting ring.Ring[waiting]
+	shownAt units.Instant
+	adrift  bool   // a frame went stale while it waited
+	spare   []byte // a shown frame's memory, for the next
+}
+
+type waiting struct {
+	media.Frame
+	deliver func(units.Instant, media.Frame)
+}
+
+// Advance shows the frames that are due, and returns when to call it again. Call
+// it after any session's Advance, and also while there is no session.
+func (g *Gate) Advance(now units.Instant) units.Instant {
+	for w := g.waiting.Oldest(); w != nil; w = g.waiting.Oldest() {
+		if due := g.cushion.due(w.Captured, g.shownAt); now < due && g.waiting.Len() < maxWaiting {
+			return due
+		}
+		if g.adrift = g.adrift && !w.Keyframe || !fresh(now, w.Captured); !g.adrift {
+			g.shownAt = now
+			w.deliver(now, w.Frame)
+		}
+		if !w.Keyframe { // which takes several times the room that the next frames need
+			g.spare = w.Data[:0]
+		}
+		*w = waiting{}
+		g.waiting.Pop()
+	}
+	return units.Never
 }
 
 // admits returns the earliest that a frame stamped t can have been captured,
-// and whether it may be shown now.
+// and whether it could be shown now.
 func (g *Gate) admits(now units.Instant, t media.Timestamp) (captured units.Instant, ok bool) {
 	captured, ok = g.time.Date(now, t)
-	return captured, ok && now.Sub(captured) <= media.Deadline-slack && !g.goesBack(now, t)
+	return captured, ok && fresh(now, captured) && !g.goesBack(now, t)
 }
 
-// goesBack reports whether t is no later than the last frame shown. That one
+func fresh(now, captured units.Instant) bool { return now.Sub(captured) <= media.Deadline-slack }
+
+// goesBack reports whether t is no later than the last frame taken. That one
 // was fresh, so a while later the deadline alone rules out all before it, and
 // a camera that has restarted its clock is not held to the old one.
 func (g *Gate) goesBack(now units.Instant, t media.Timestamp) bool {
 	return g.lastAt != 0 && now.Sub(g.lastAt) < 2*media.Deadline && t.Sub(g.last) <= 0
 }
 
-func (g *Gate) shown(now units.Instant, t media.Timestamp) { g.last, g.lastAt = t, now }
+// take keeps a frame that was admitted, with its Data, and returns memory for the
+// next. It returns false if nothing more will be shown until a keyframe.
+func (g *Gate) take(now units.Instant, w waiting) (spare []byte, ok bool) {
+	if step := w.Timestamp.Sub(g.last); g.lastAt != 0 && step > 0 && step < hopeless {
+		g.cushion.whole(now, w.Captured, step)
+	}
+	g.last, g.lastAt = w.Timestamp, now
+	g.waiting.Push(w)
+	g.Advance(now)
+	spare, g.spare = g.spare, nil
+	return spare, !g.adrift || g.waiting.Len() > 0
+}

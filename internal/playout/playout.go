@@ -29,8 +29,8 @@ type Config struct {
 	Gate    *Gate
 	// ReportsPerSecond is the rate of transport-wide feedback. Zero means 20.
 	ReportsPerSecond int
-	// Deliver is given each frame that passes the gate, from Receive or Advance.
-	// Its Data is valid until it returns, and its Layer is the newest Pong's.
+	// Deliver is given each frame that passes the gate, from Receive or either
+	// Advance. Its Data is valid until it returns, and its Layer is as Pongs told.
 	Deliver func(now units.Instant, frame media.Frame)
 }
 
@@ -143,14 +143,12 @@ func (s *Session) assemble(now units.Instant, c media.Codec, piece codec.Piece) 
 	if !piece.Last {
 		return
 	}
-	s.Gate.shown(now, piece.Timestamp)
 	s.feedback.plis = 0
-	s.Deliver(now, media.Frame{
+	if s.frame, admitted = s.Gate.take(now, waiting{deliver: s.Deliver, Frame: media.Frame{
 		Codec: c, Layer: s.layer, Keyframe: piece.Keyframe,
 		Timestamp: piece.Timestamp, Captured: captured, Data: s.frame,
-	})
-	if piece.Keyframe {
-		s.frame = nil // several times the room that the next frames need
+	}}); !admitted {
+		s.miss()
 	}
 }
 

@@ -35,13 +35,14 @@ type relay struct {
 	transportSeq uint16
 
 	shown, nacked []int
+	shownAt       []time.Duration
 	plis, reports int
 }
 
 func watch(gate *Gate, keyframes ...int) *relay {
 	r := &relay{now: start, origin: media.Timestamp(0).Add(-100 * ms), keyframes: keyframes}
 	r.Session = New(start, Config{Terms: terms, Out: r, Gate: gate, Deliver: func(_ units.Instant, f media.Frame) {
-		r.shown = append(r.shown, int(f.Data[1]))
+		r.shown, r.shownAt = append(r.shown, int(f.Data[1])<<8|int(f.Data[2])), append(r.shownAt, r.now.Sub(start))
 	}})
 	return r
 }
@@ -68,9 +69,11 @@ func (r *relay) Send(_ session.ID, datagram, _ []byte) {
 	}
 }
 
+func (r *relay) advance() { r.due = min(r.Advance(r.now), r.Gate.Advance(r.now)) }
+
 func (r *relay) wait(d time.Duration) {
 	end := r.now.Add(d)
-	for r.due = r.Advance(r.now); r.due <= end; r.due = r.Advance(r.now) {
+	for r.advance(); r.due <= end; r.advance() {
 		r.now = r.due
 	}
 	r.now = end
@@ -89,7 +92,7 @@ func (r *relay) pong() {
 
 func (r *relay) send(repair bool, packets ...int) {
 	for _, n := range packets {
-		frame, payload := n/3, []byte{0, 1, byte(n / 3)}
+		frame, payload := n/3, []byte{0, 1, byte(n / 3 >> 8), byte(n / 3)}
 		if n%3 == 0 {
 			if payload[0] = 0x10; slices.Contains(r.keyframes, frame) {
 				payload[1] = 0
@@ -154,7 +157,8 @@ func TestWhatIsShown(t *testing.T) {
 		}, []int{0}, 1},
 	} {
 		r := watching(tc.keyframes...)
-		if tc.script(r); !slices.Equal(r.shown, tc.shown) || r.plis != tc.plis {
+		tc.script(r)
+		if r.wait(50 * ms); !slices.Equal(r.shown, tc.shown) || r.plis != tc.plis {
 			t.Errorf("%s: shown %v after %d PLIs, want %v after %d", tc.rule, r.shown, r.plis, tc.shown, tc.plis)
 		}
 	}

@@ -91,7 +91,7 @@ func (v *Viewer) Hop(now units.Instant, camera string) {
 
 // Close ends all sessions, for good.
 func (v *Viewer) Close() {
-	v.playout, v.handover = nil, nil
+	v.playout, v.handover, v.gate = nil, nil, new(playout.Gate)
 	v.lines.Close()
 }
 
@@ -166,7 +166,7 @@ func (v *Viewer) Advance(now units.Instant) units.Instant {
 	if v.playout != nil {
 		next = v.playout.Advance(now)
 	}
-	next = min(next, v.steer(now))
+	next = min(next, v.gate.Advance(now), v.steer(now))
 	return min(next, v.lines.Advance(now))
 }
 
