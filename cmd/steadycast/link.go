@@ -5,7 +5,9 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"os/signal"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/steadycast/steadycast/lab/link"
@@ -61,6 +63,7 @@ func (c *linkCommand) Run(ctx context.Context) error {
 
 // reshape gives l each link that is typed on standard input.
 func (c *linkCommand) reshape(l *link.Link) {
+	signal.Ignore(syscall.SIGTTIN) // in the background, reading would stop the whole process
 	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
 		if strings.TrimSpace(lines.Text()) == "" {
 			continue
