@@ -31,7 +31,7 @@ func (v *viewer) findFailovers(faults *faults) {
 		n, from := len(v.failovers), fz.From
 		if n == 0 || v.failovers[n-1].last().watch != fz.watch || fz.From >= v.failovers[n-1].last().To+recovered {
 			cause, found := v.causeOf(fz.Span, fz.watch, faults)
-			if !found {
+			if !found || v.shrugsOff(fz, cause) {
 				continue
 			}
 			v.failovers = append(v.failovers, failover{faults: []Fault{cause}})
@@ -62,6 +62,13 @@ func (v *viewer) findFailovers(faults *faults) {
 		}
 	}
 	v.regaining = union(regaining)
+}
+
+// shrugsOff reports whether a stream flowed through a faulty relay before a
+// freeze, and went on through it afterwards. Then that fault did not stop it.
+func (v *viewer) shrugsOff(fz *freeze, f Fault) bool {
+	return fz.before != nil && fz.after != nil && fz.resumes() &&
+		fz.before.last.captured > f.From && f.has(fz.To) && v.crosses(f.Relay, fz.To)
 }
 
 // onNewPath reports whether a further fault hit the path that a failover is
@@ -96,7 +103,10 @@ func (v *viewer) causeOf(gap Span, w *watch, faults *faults) (Fault, bool) {
 		if f.From >= gap.To || gap.From >= min(f.From+failoverLimit, f.To+recovered) {
 			continue
 		}
-		if w.has(f.From) && v.crosses(f.Relay, f.From) || f.has(gap.From) && v.crosses(f.Relay, gap.From) {
+		// The relay must still have been on the path, and not left long before.
+		// The last frame may have set out a deadline before the gap began.
+		onPath := v.crosses(f.Relay, max(f.From, w.From, gap.From-deadline)) || v.crosses(f.Relay, max(f.From, gap.From))
+		if onPath && f.To > w.From {
 			return f, true
 		}
 	}

@@ -64,6 +64,8 @@ func TestFailover(t *testing.T) {
 		{"from the cut, and not from the freeze", killed(3010*ms, instead(record.Isolate, 0), leaseRunsOut), "failover"},
 		{"a picture that lasts under 1 s is no recovery", killed(2040*ms, layers(plan{43 * s: none, 43*s + 400*ms: top})), "failover"},
 		{"after 1 s, a freeze is another matter", killed(2040*ms, layers(plan{43*s + 40*ms: none, 43*s + 400*ms: top})), "base_flows"},
+		{"even within the 3 s", killed(s, layers(plan{42*s + 400*ms: none, 42*s + 800*ms: top})), "base_flows"},
+		{"a cut that the stream goes on through excuses nothing", script{delays: gap(201 * ms), faults: fault(record.Isolate, 0, 39*s, 9*s)}, "base_flows"},
 		{"a fault on the new path restarts the clock", killed(4*s, also(fault(record.Pause, 1, 41*s, 2*s))), ""},
 		{"killing a relay that is still paused does not", killed(4*s, instead(record.Pause, 0), also(fault(record.Kill, 0, 41*s, s)), home(0)), "failover"},
 		{"one that has only lost its viewers may be on it", killed(4*s, lostViewers, also(fault(record.Kill, 0, 41*s, s)), home(0)), ""},
