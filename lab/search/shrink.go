@@ -3,6 +3,7 @@ package search
 import (
 	"iter"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/steadycast/steadycast/lab/check"
@@ -97,7 +98,10 @@ func (f *Finding) simplifications() iter.Seq[Plan] {
 
 func (p *Plan) dropUnwatched() {
 	p.cameras = slices.DeleteFunc(p.cameras, func(camera group) bool {
-		return !slices.ContainsFunc(p.viewers, func(viewer group) bool { return viewer.camera == camera.name })
+		return !slices.ContainsFunc(p.viewers, func(viewer group) bool {
+			name, _, _ := strings.Cut(viewer.camera, ",") // more keys may follow
+			return name == camera.name
+		})
 	})
 }
 
