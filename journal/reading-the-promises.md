@@ -32,7 +32,7 @@ A short spell of cross traffic therefore allows almost no freezing, and cannot b
 **TCP on a shared queue.** Each flow is one more party to the max-min division. Giving 400 viewers together 1/(n+1) of the link would have excused far more.
 
 **A pause too short to lose a frame.** A keyframe is owed after a fault *stops* the picture. If the very next frame follows on the same session, a keyframe would only add delay, so none is asked for. The 3 s still apply.
-This is the one place where the reading is kinder than the bare words.
+This is kinder than the bare words, which ask for a keyframe after any freeze that a fault caused.
 
 **A stall "within the gap".** The gap reaches the viewer one path delay after the stall. Clipping the stall to the gap would take that delay off the allowance, so it is clipped to the capture of the last frame before.
 
