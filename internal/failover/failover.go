@@ -137,12 +137,16 @@ func (ls *Lines) Line(id session.ID) *Line {
 }
 
 // Opened takes a session that has opened, as a spare line.
-func (ls *Lines) Opened(id session.ID, terms session.Terms) *Line {
+func (ls *Lines) Opened(now units.Instant, id session.ID, terms session.Terms) *Line {
 	relay, ok := ls.dialer.opened(id)
 	if !ok {
 		return nil
 	}
 	l := &Line{Session: id, Relay: relay, Terms: terms}
+	if active := ls.Active; active != nil {
+		// The last three round trips of its handshake count as Pings answered.
+		l.runStart, l.answered = now.Add(-3*active.RTT()), now.Add(-active.RTT())
+	}
 	ls.spares = append(ls.spares, l)
 	ls.rank()
 	return l

@@ -131,6 +131,9 @@ func (f *Feed) Advance(now units.Instant) units.Instant {
 	if now >= f.decision.Next || f.decision.Layer == media.NoLayer {
 		f.decide(now)
 	}
+	f.limitRestart(now)
+	f.limitAtSeam()
+	f.stream.want(f.decision.Layer)
 	next := min(f.send(now), f.decision.Next, f.watchLease(now))
 	f.demand = f.seam.add(f.need(now), f.stream.layer)
 	return next
@@ -182,9 +185,6 @@ func (f *Feed) decide(now units.Instant) {
 	v.Backlog = f.stream.backlog(now)
 	v.Spare = media.Deadline - f.stream.age - v.Backlog - f.gauge.RTT - f.gauge.Queue
 	f.decision = f.policy.Decide(now, v)
-	f.limitRestart(now)
-	f.limitAtSeam()
-	f.stream.want(f.decision.Layer)
 	if f.Steered {
 		f.sendProof(now)
 	}

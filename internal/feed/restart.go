@@ -38,16 +38,21 @@ func (r *restart) stopped(now units.Instant, interval time.Duration) bool {
 	return now.Sub(r.last) > max(broken, 2*interval)
 }
 
-// limitRestart lowers the decision while the picture is stopped.
+// limitRestart lowers the decision while the picture is stopped. One that was
+// only held up, and goes on with the next frame, is not restarted.
 func (f *Feed) limitRestart(now units.Instant) {
 	r, ladder := &f.restart, &f.view.Ladder
 	if r.last == 0 || f.decision.Layer <= r.proven || !ladder[r.proven].Live {
 		return
 	}
-	if f.stream.layer == media.NoLayer || f.stream.pending() == nil && r.stopped(now, ladder[r.layer].Interval) {
-		f.decision.Layer = r.proven
-		if f.stream.layer > r.proven {
+	if f.stream.layer != media.NoLayer {
+		p := f.stream.pending()
+		if !r.stopped(now, ladder[r.layer].Interval) || p != nil && !(p.First && p.Keyframe) {
+			return
+		}
+		if p != nil && f.stream.layer > r.proven {
 			f.stream.stop()
 		}
 	}
+	f.decision.Layer = r.proven
 }

@@ -96,8 +96,8 @@ func (p *Publisher) Stats() Stats {
 }
 
 // Opened implements session.Machine.
-func (p *Publisher) Opened(_ units.Instant, id session.ID, terms session.Terms) {
-	if p.lines.Opened(id, terms) != nil {
+func (p *Publisher) Opened(now units.Instant, id session.ID, terms session.Terms) {
+	if p.lines.Opened(now, id, terms) != nil {
 		p.senders = append(p.senders, upload.Publish(upload.Config{Session: id, Terms: terms, Out: p.shell}, p.source))
 	}
 }

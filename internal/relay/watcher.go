@@ -15,8 +15,9 @@ import (
 const unseatAfter = 3 * time.Second
 
 // A new session is greeted with a Pong, whose stamp saves the viewer a round
-// trip. It waits greetAfter, so as not to overtake the end of the handshake.
-const greetAfter = time.Millisecond
+// trip. It waits greetAfter, so as not to overtake the end of the handshake,
+// and is repeated until the viewer is heard, which a slow relay does late.
+const greetAfter, greetEvery, greetings = time.Millisecond, 100 * time.Millisecond, 8
 
 // watcher is a viewer's session. As a standby it only answers Pings. It gets a
 // feed when it is activated, and loses it for good when the viewer leaves.
@@ -28,7 +29,9 @@ type watcher struct {
 	steered bool
 	terms   session.Terms
 	heard   units.Instant
-	greetAt units.Instant // zero once done
+
+	greetAt   units.Instant
+	greetings int // still to send
 
 	seated  bool
 	primary session.Address // the relay that it stands by for
@@ -59,7 +62,7 @@ func newWatcher(now units.Instant, c *camera, id session.ID, request session.Req
 func (w *watcher) opened(now units.Instant, terms session.Terms) {
 	w.terms, w.heard = terms, now
 	if w.steered {
-		w.greetAt = now.Add(greetAfter)
+		w.greetAt, w.greetings = now.Add(greetAfter), greetings
 	} else {
 		w.start(now)
 	}
@@ -94,7 +97,7 @@ func (w *watcher) retire(now units.Instant) {
 }
 
 func (w *watcher) receive(now, arrived units.Instant, datagram []byte) {
-	w.heard = now
+	w.heard, w.greetings = now, 0
 	w.tellLag()
 	kind, body, ok := control.Parse(datagram)
 	switch {
@@ -181,11 +184,12 @@ func (w *watcher) advance(now units.Instant) units.Instant {
 			next = unseat
 		}
 	}
-	if w.greetAt > now {
+	if w.greetings > 0 {
+		if now >= w.greetAt {
+			w.greetAt, w.greetings = now.Add(greetEvery), w.greetings-1
+			w.answer(now, 0)
+		}
 		next = w.greetAt
-	} else if w.greetAt != 0 {
-		w.greetAt = 0
-		w.answer(now, 0)
 	}
 	if w.feed != nil {
 		w.tellLag()

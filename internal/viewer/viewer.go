@@ -60,7 +60,7 @@ type Viewer struct {
 
 	gate    *playout.Gate
 	playout *playout.Session // of the active line; nil once the viewer is leaving it
-	videoAt units.Instant    // when the active line last brought a packet, or was activated
+	videoAt units.Instant    // when the active line last brought video, or was activated
 
 	epoch    control.Epoch
 	lease    lease
@@ -109,8 +109,8 @@ func (v *Viewer) Stats() Stats {
 }
 
 // Opened implements session.Machine.
-func (v *Viewer) Opened(_ units.Instant, id session.ID, terms session.Terms) {
-	v.lines.Opened(id, terms)
+func (v *Viewer) Opened(now units.Instant, id session.ID, terms session.Terms) {
+	v.lines.Opened(now, id, terms)
 }
 
 // Closed implements session.Machine.
@@ -131,11 +131,11 @@ func (v *Viewer) Receive(now, arrived units.Instant, id session.ID, datagram []b
 		return
 	}
 	kind, body, isControl := control.Parse(datagram)
-	isVideo := !wire.IsRTCP(datagram)
+	isRTP := !wire.IsRTCP(datagram)
 	newPong := isControl && v.lines.Receive(now, l, kind, body)
 	if h := v.handover; h != nil && l == h.heir {
 		h.ready = h.ready || kind == control.KindHandover
-		if isVideo || newPong && l.Pong.Epoch == h.Epoch {
+		if isRTP || newPong && l.Pong.Epoch == h.Epoch {
 			v.completeHandover(now)
 		}
 	}
@@ -146,9 +146,11 @@ func (v *Viewer) Receive(now, arrived units.Instant, id session.ID, datagram []b
 	case newPong:
 		v.pong(now, l)
 	case v.playout == nil:
-	case isVideo:
-		v.videoAt = now
+	case isRTP:
 		v.lease.extend(now)
+		if !wire.IsPadded(datagram) { // a relay goes on probing when it has no video
+			v.videoAt = now
+		}
 	case kind == control.KindProof:
 		var proof control.Proof
 		if json.Unmarshal(body, &proof) == nil {

@@ -65,6 +65,9 @@ func (h Header) AppendRTX(b []byte, ext session.Extensions, original uint16) []b
 	return be.AppendUint16(h.Append(b, ext), original)
 }
 
+// IsPadded reports whether an RTP packet has padding. Ours that do hold nothing else.
+func IsPadded(datagram []byte) bool { return len(datagram) > 0 && datagram[0]&paddingBit != 0 }
+
 // AppendPadding appends a whole packet that holds nothing, of exactly size
 // bytes or the least possible, which is 21 with TransportSeq. RTP's padding
 // stops at 255 bytes, so the bulk is blank space among the header extensions.
