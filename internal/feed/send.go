@@ -43,7 +43,7 @@ func (f *Feed) send(now units.Instant) units.Instant {
 			}
 			return min(until, max(f.lastSent, now.Add(-knock/2)).Add(knock))
 		}
-		if f.stream.trySwitch(oldest, f.decision.Urgent) && f.Steered {
+		if f.stream.switching() && f.stream.trySwitch(f.oldestKeyframe(now, oldest), f.decision.Urgent) && f.Steered {
 			f.announce(now)
 		}
 		due, held := f.atSeam(now)
@@ -112,6 +112,17 @@ func (f *Feed) oldestOnTime(now units.Instant) units.Instant {
 		transit = 0
 	}
 	return now.Add(max(transit, writeSlack) - media.Deadline)
+}
+
+// oldestKeyframe is oldestOnTime for a keyframe to start from. One that has
+// waited must have time to spare: if it comes late, the next is a long way off.
+func (f *Feed) oldestKeyframe(now, oldest units.Instant) units.Instant {
+	if !f.stream.begun {
+		return oldest
+	}
+	takes := max(f.decision.Pace, leastPace/10).TimeFor(f.view.Ladder[f.stream.wanted].Keyframe)
+	fresh := now.Add(-f.stream.age - 2*stagger)
+	return max(oldest, min(fresh, oldest.Add(takes+f.gauge.RTT+f.gauge.Margin())))
 }
 
 func (f *Feed) dropLate(now, oldest units.Instant) {

@@ -82,12 +82,9 @@ func (s *stream) backlog(now units.Instant) time.Duration {
 	return 0
 }
 
-// trySwitch moves to the wanted layer if its keyframe has come, was captured
-// after oldest, and is next in turn. If urgent, it jumps the turn.
+// trySwitch, while switching, moves to the wanted layer if its keyframe has come,
+// was captured after oldest, and is next in turn. If urgent, it jumps the turn.
 func (s *stream) trySwitch(oldest units.Instant, urgent bool) bool {
-	if !s.switching() {
-		return false
-	}
 	track := &s.camera.Tracks[s.wanted]
 	for ; s.scanned < track.Head(); s.scanned++ {
 		if p := track.At(s.scanned); p != nil && p.First && p.Keyframe {
