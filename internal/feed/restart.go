@@ -42,7 +42,7 @@ func (r *restart) stopped(now units.Instant, interval time.Duration) bool {
 // only held up, and goes on with the next frame, is not restarted.
 func (f *Feed) limitRestart(now units.Instant) {
 	r, ladder := &f.restart, &f.view.Ladder
-	if r.last == 0 || f.decision.Layer <= r.proven || !ladder[r.proven].Live {
+	if r.last == 0 || max(f.decision.Layer, f.stream.layer) <= r.proven || !ladder[r.proven].Live {
 		return
 	}
 	if f.stream.layer != media.NoLayer {
@@ -54,5 +54,5 @@ func (f *Feed) limitRestart(now units.Instant) {
 			f.stream.stop()
 		}
 	}
-	f.decision.Layer = r.proven
+	f.decision.Layer = min(f.decision.Layer, r.proven)
 }
