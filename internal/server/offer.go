@@ -108,31 +108,26 @@ func describe(w http.ResponseWriter, _ *http.Request) *problem {
 	return nil
 }
 
-func (s *Server) resource(r *http.Request) (resource, *problem) {
-	found, ok := s.sessions.find(r.PathValue("key"))
-	if !ok {
-		return found, refuse(http.StatusNotFound, "there is no such session; it may have ended")
-	}
-	return found, nil
-}
+var noSession = refuse(http.StatusNotFound, "there is no such session; it may have ended")
 
 // hangUp ends a session. Its URL is proof enough: only who made the offer was
 // told it, and a camera whose token was in the offer's URL sends none here.
 func (s *Server) hangUp(_ http.ResponseWriter, r *http.Request) *problem {
-	found, no := s.resource(r)
-	if no == nil {
-		s.endpoint.End(r.Context(), found.id, session.Refusal{Reason: session.Ended})
+	id, ok := s.sessions.take(r.PathValue("key"))
+	if !ok {
+		return noSession
 	}
-	return no
+	s.endpoint.End(s.life, id, session.Refusal{Reason: session.Ended})
+	return nil
 }
 
 // patch takes trickled candidates, which an ICE-lite relay has no use for, or
 // with no body renews a session's token.
 func (s *Server) patch(w http.ResponseWriter, r *http.Request) *problem {
-	found, no := s.resource(r)
+	found, ok := s.sessions.find(r.PathValue("key"))
 	switch {
-	case no != nil:
-		return no
+	case !ok:
+		return noSession
 	case r.ContentLength == 0:
 		pass, no := s.door.admit(r, found.request)
 		if no != nil {

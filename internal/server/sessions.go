@@ -2,7 +2,6 @@ package server
 
 import (
 	"crypto/rand"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -29,15 +28,20 @@ type sessions struct {
 	byKey map[string]*resource
 	held  map[string]int // by holder, offers being answered included
 	gone  []resource     // since the last sweep
-	// early has the sessions that ended without being listed, since one may end
-	// between the loop's yes and the handler's add.
-	early map[session.ID]time.Time
+	// over has the sessions that ended lately. One may end between the loop's
+	// yes and the handler's add, and most end by DTLS just before their DELETE.
+	over map[session.ID]ending
+}
+
+type ending struct {
+	at  time.Time
+	key string // still in byKey; empty if the session was never added
 }
 
 func newSessions() *sessions {
 	return &sessions{
 		byID: map[session.ID]*resource{}, byKey: map[string]*resource{},
-		held: map[string]int{}, early: map[session.ID]time.Time{},
+		held: map[string]int{}, over: map[session.ID]ending{},
 	}
 }
 
@@ -70,7 +74,7 @@ func (ss *sessions) add(r resource) string {
 	r.key = rand.Text()
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	if _, over := ss.early[r.id]; over {
+	if _, over := ss.over[r.id]; over {
 		ss.uncount(r.holder)
 	} else {
 		ss.byID[r.id], ss.byKey[r.key] = &r, &r
@@ -84,22 +88,35 @@ func (ss *sessions) ended(id session.ID) {
 	defer ss.mu.Unlock()
 	r := ss.byID[id]
 	if r == nil {
-		ss.early[id] = time.Now()
+		ss.over[id] = ending{at: time.Now()}
 		return
 	}
 	delete(ss.byID, id)
-	delete(ss.byKey, r.key)
+	ss.over[id] = ending{time.Now(), r.key}
 	ss.uncount(r.holder)
 	ss.gone = append(ss.gone, *r)
 }
 
+// find returns a session that has not ended.
 func (ss *sessions) find(key string) (resource, bool) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	if r := ss.byKey[key]; r != nil {
+	if r := ss.byKey[key]; r != nil && ss.byID[r.id] != nil {
 		return *r, true
 	}
 	return resource{}, false
+}
+
+// take uses up the key of a session that is open, or has only just ended.
+func (ss *sessions) take(key string) (session.ID, bool) {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	r := ss.byKey[key]
+	if r == nil {
+		return 0, false
+	}
+	delete(ss.byKey, key)
+	return r.id, true
 }
 
 // name returns whom a session's token was made for.
@@ -124,7 +141,12 @@ func (ss *sessions) renew(key string, pass token.Pass) {
 func (ss *sessions) sweep(now time.Time) (open, gone []resource) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	maps.DeleteFunc(ss.early, func(_ session.ID, at time.Time) bool { return now.Sub(at) > requestLimit })
+	for id, e := range ss.over {
+		if now.Sub(e.at) > requestLimit {
+			delete(ss.over, id)
+			delete(ss.byKey, e.key)
+		}
+	}
 	open = slices.Grow(open, len(ss.byID))
 	for _, r := range ss.byID {
 		open = append(open, *r)

@@ -1,0 +1,151 @@
+package server_test
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/overview"
+	"github.com/steadycast/steadycast/internal/server"
+	"github.com/steadycast/steadycast/internal/token"
+	"github.com/steadycast/steadycast/lab/footage"
+)
+
+// cluster starts three relays, of which the later know only the first's bus.
+func (f *firm) cluster() []relay {
+	c := server.Config{BusListen: "127.0.0.1:0"}
+	c.BusRoutes = []string{f.start(c).Addrs().Bus}
+	f.start(c)
+	f.start(c)
+	for _, r := range f.relays {
+		eventually(f.T, "the relays find each other", func() bool {
+			relays := f.overview(r).Relays
+			return len(relays) == 3 && !slices.ContainsFunc(relays, func(r overview.Relay) bool { return !r.Ready })
+		})
+	}
+	return f.relays
+}
+
+func (f *firm) overview(r relay) overview.Cluster {
+	return get[overview.Cluster](r.url+"/api/cluster", f.token(token.Grant{Operate: true}))
+}
+
+// around returns the relay at url, and one that is not.
+func around(relays []relay, url string) (at, other relay) {
+	i := slices.IndexFunc(relays, func(r relay) bool { return r.url == url })
+	return relays[i], relays[(i+1)%len(relays)]
+}
+
+func TestVideoOutlivesItsRelay(t *testing.T) {
+	for how, stop := range map[string]func(relay){
+		"closed": relay.Close,
+		"drained": func(r relay) {
+			signalled, signal := context.WithCancel(context.Background())
+			signal()
+			r.Wait(signalled)
+		},
+	} {
+		t.Run(how, func(t *testing.T) {
+			f := newFirm(t)
+			relays := f.cluster()
+			publisher := f.publish(relays[0], "drone", footage.Pipeline())
+			home, other := around(relays, publisher.Stats().Relay)
+			v := f.watch(other, "drone", client.WatchConfig{})
+			v.awaitVideo()
+			eventually(t, "both have a standby", func() bool { return v.Stats().Standby != "" && publisher.Stats().Standby != "" })
+			stop(home)
+			v.await("video from another relay", func(frame client.Frame) bool { return frame.Relay != home.url })
+			decodes(t, v.got())
+		})
+	}
+}
+
+func TestAnyRelayLeadsToTheCameraAndAnswersForAll(t *testing.T) {
+	f := newFirm(t)
+	relays := f.cluster()
+	home, other := around(relays, f.publish(relays[0], "drone", footage.Pipeline()).Stats().Relay)
+	f.awaitListed(other, "drone")
+	bearer, operator := f.token(watching("drone")), f.token(token.Grant{Operate: true})
+
+	plain := call("POST", other.url+"/whep/drone?token="+bearer, "", offer("player"))
+	if to := plain.Header.Get("Location"); plain.StatusCode != http.StatusTemporaryRedirect || !strings.HasPrefix(to, home.url) {
+		t.Errorf("a plain player got %d to %q", plain.StatusCode, to)
+	} else if there := call("POST", to, "", offer("player")); there.StatusCode != http.StatusCreated {
+		t.Errorf("and there it got %s", there.body)
+	}
+	steered := call("POST", other.url+"/whep/drone?steered=1", bearer, offer("player"))
+	if steered.StatusCode != http.StatusMisdirectedRequest || !strings.Contains(steered.body, home.url) {
+		t.Errorf("a steered player got %d %s", steered.StatusCode, steered.body)
+	}
+
+	f.watch(other, "drone", client.WatchConfig{}).awaitVideo()
+	f.watch(other, "drone", client.WatchConfig{}).awaitVideo()
+	var seen overview.Cluster
+	eventually(t, "the operator sees two viewers behind one address", func() bool { seen = f.overview(other); return len(seen.Uplinks) == 1 })
+	if len(seen.Cameras) != 1 || string(seen.Cameras[0].Relay) != home.url {
+		t.Errorf("the operator sees the cameras %+v", seen.Cameras)
+	}
+	if nobody := get[struct{ Viewers []overview.Viewer }](other.url+"/api/viewers?camera=crane", operator); len(nobody.Viewers) > 0 {
+		t.Errorf("another camera has the viewers %+v", nobody)
+	}
+	worst := seen.Worst[0]
+	path := fmt.Sprintf("/api/viewer?relay=%s&session=%d", url.QueryEscape(string(worst.Relay)), worst.Session)
+	for _, r := range relays {
+		if got := get[overview.Viewer](r.url+path, operator); got.Name != "tester" || got.Reason == "" || len(got.History) == 0 {
+			t.Errorf("%s tells of the viewer %+v", r.url, got)
+		}
+	}
+}
+
+func TestAnOperatorSeesARelayThatIsDown(t *testing.T) {
+	f := newFirm(t)
+	gone := httptest.NewServer(nil)
+	gone.Close()
+	relays := f.overview(f.start(server.Config{Peers: []string{gone.URL}})).Relays
+	if !slices.ContainsFunc(relays, func(r overview.Relay) bool { return string(r.Address) == gone.URL && r.Error != "" }) {
+		t.Errorf("the operator sees %+v", relays)
+	}
+}
+
+func TestHTTPS(t *testing.T) {
+	f := newFirm(t)
+	donor := httptest.NewTLSServer(nil) // of a certificate for 127.0.0.1, and a client that trusts it
+	defer donor.Close()
+	pair, cert, key := donor.TLS.Certificates[0], f.keys+".crt", f.keys+".key"
+	f.write(cert, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: pair.Certificate[0]}))
+	f.write(key, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must(x509.MarshalPKCS8PrivateKey(pair.PrivateKey))}))
+	r := f.start(server.Config{TLSCert: cert, TLSKey: key})
+
+	trusting := f.watch(r, "drone", client.WatchConfig{Network: client.Network{HTTP: donor.Client().Transport}})
+	eventually(t, "a session", func() bool { return strings.HasPrefix(trusting.Stats().Relay, "https://") })
+	wary := f.watch(r, "drone", client.WatchConfig{})
+	eventually(t, "a complaint", func() bool { return strings.Contains(wary.Stats().Why, "certificate") })
+	old := &tls.Config{InsecureSkipVerify: true, MinVersion: tls.VersionTLS10, MaxVersion: tls.VersionTLS11}
+	if _, err := tls.Dial("tcp", r.Addrs().HTTP, old); err == nil {
+		t.Error("TLS 1.1 was accepted")
+	}
+}
+
+func TestTheDashboardAndAlertsUseOnlyMetricsThatExist(t *testing.T) {
+	r := newFirm(t).lone()
+	call("GET", r.url+"/api/cameras", "", "") // a counter with labels appears with its first count
+	metrics := call("GET", "http://"+r.Addrs().Admin+"/metrics", "", "").body
+	for _, file := range []string{"alerts.yaml", "dashboard.json"} {
+		for _, name := range regexp.MustCompile(`steadycast_\w+`).FindAll(must(os.ReadFile("../../deploy/"+file)), -1) {
+			if !strings.Contains(metrics, fmt.Sprintf("# TYPE %s ", name)) {
+				t.Errorf("%s uses %s", file, name)
+			}
+		}
+	}
+}
