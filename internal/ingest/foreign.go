@@ -108,7 +108,7 @@ func (s *Session) restamp(now units.Instant, st *stream, p *codec.Piece) {
 	f, x := s.foreign, st.stranger
 	if p.First {
 		p.Follows = x.timebase.last
-		x.timebase.next(p.Timestamp, f.read(min(now, x.timebase.captured(p.Timestamp, f.trip()))))
+		x.timebase.next(p.Timestamp, f.read(min(now, x.timebase.captured(p.Timestamp, f.trip()))), f.read(now))
 	}
 	p.Timestamp = x.timebase.last
 	x.meter.Add(now, p.Timestamp, units.Bytes(len(p.Payload)), p.Keyframe)

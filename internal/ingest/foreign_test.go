@@ -348,3 +348,17 @@ func FuzzSession(f *testing.F) {
 		}
 	})
 }
+
+// GStreamer holds its frames while it connects, and then sends them all at once.
+func TestABacklogAtTheStartIsOutlived(t *testing.T) {
+	b := publish(t, new(media.Camera), 500)
+	const backlog = 2 * second
+	b.now = b.now.Add(backlog)
+	for captured := start; captured < b.now; captured = captured.Add(frameTime) {
+		b.encode(b.encodings[0], captured)
+	}
+	b.run(second)
+	if got, want := len(b.run(second)[media.Base]), int(second/frameTime); got != want {
+		t.Errorf("%d frames in the second after, want %d", got, want)
+	}
+}

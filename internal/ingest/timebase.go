@@ -65,12 +65,15 @@ func (b *timebase) captured(t media.Timestamp, trip time.Duration) units.Instant
 
 // next chooses the timestamp under which a frame is sent on. It goes toward
 // ideal, but by steps near the stream's own, so that it always rises and a
-// player sees no jerk when the estimate moves.
-func (b *timebase) next(in, ideal media.Timestamp) {
+// player sees no jerk when the estimate moves. Frames that come in a rush are
+// a tick apart once they reach the present, since none may be from the future.
+func (b *timebase) next(in, ideal, present media.Timestamp) {
 	step, wanted := in.Sub(b.lastIn), ideal.Sub(b.last)
 	switch {
 	case !b.hasLast || wanted > time.Second:
 		b.last = ideal
+	case wanted < step/2 && present.Sub(b.last) < step/2:
+		b.last++
 	case step <= 0 || step-wanted > time.Second:
 		b.last = b.last.Add(max(wanted, time.Millisecond))
 	default:
