@@ -15,6 +15,9 @@ const (
 	// that came from it, as in QUIC (RFC 9000 §8). It lets a client that answers
 	// no checks get through DTLS, which is a proof as well.
 	amplification = 3
+	// helloCredit pays, once a session, for our ClientHello and a few repeats.
+	// ffmpeg sends one small check, answers none, and waits for us to begin.
+	helloCredit = 1200
 	// challengeInterval spaces the checks that a run of datagrams calls for.
 	challengeInterval = 25 * time.Millisecond
 )
@@ -113,6 +116,9 @@ func (e *Endpoint) prove(path *path) {
 // choose gives a session its first path, and starts DTLS on it.
 func (e *Endpoint) choose(path *path) {
 	path.peer.path = path
+	if path.peer.Active {
+		path.credit += helloCredit
+	}
 	e.startDTLS(path.peer)
 }
 
