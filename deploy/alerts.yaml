@@ -1,0 +1,52 @@
+# Prometheus rules, for relays scraped on their --admin port by a job named steadycast.
+# docs/troubleshooting.md says what to do about each.
+groups:
+  - name: steadycast
+    rules:
+      - alert: RelayDown
+        expr: up{job="steadycast"} == 0 or time() - steadycast_sample_timestamp_seconds > 120
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is down, or its loop is stuck. Its clients have moved."}
+
+      - alert: RelayIsolated
+        expr: steadycast_isolated == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} hears no other relay."}
+
+      - alert: BusDown
+        expr: steadycast_bus_connected == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot reach NATS. Video goes on, but lists of cameras go stale."}
+
+      - alert: RelayShortOfCPU
+        expr: rate(steadycast_loop_busy_seconds_total[2m]) > 0.7
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} could not take on a dead neighbour's viewers."}
+
+      - alert: NoRoomForAFailure
+        expr: sum(steadycast_viewers) > sum(steadycast_capacity_viewers) - max(steadycast_capacity_viewers) and count(steadycast_ready) > 1
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "If one relay fails, the rest cannot seat its viewers. Add a relay."}
+
+      - alert: OffersRefused
+        expr: sum(rate(steadycast_offers_total{answer="refused"}[5m])) > 0.1 * sum(rate(steadycast_offers_total[5m]))
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "Over a tenth of offers find a relay full or behind."}
+
+      - alert: HandshakesFail
+        expr: rate(steadycast_failed_handshakes_total[10m]) > 0.5 * ignoring(answer) rate(steadycast_offers_total{answer="admitted"}[10m])
+        for: 10m
+        labels: {severity: critical}
+        annotations: {summary: "Most clients of {{ $labels.instance }} never connect. Check --advertise and the firewall."}
+
+      - alert: ViewersWithoutPicture
+        expr: sum(steadycast_viewers{layer="none"}) > 0.05 * sum(steadycast_viewers) and sum(steadycast_viewers{layer="none"}) >= 5
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Over 5% of viewers have no video. The cluster page says who, and why."}

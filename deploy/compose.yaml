@@ -1,0 +1,34 @@
+# Three relays on one machine. In this folder:
+#   steadycast token keygen
+#   export HOST_IP=192.168.1.20 STEADYCAST_SECRET=$(steadycast token secret)
+#   docker compose up --build
+# HOST_IP is this machine's address, as cameras and viewers reach it.
+
+x-relay: &relay
+  build: {context: .., dockerfile: deploy/Dockerfile}
+  volumes: ["./steadycast.pub:/steadycast.pub:ro"]
+  read_only: true
+  restart: unless-stopped
+  stop_grace_period: 30s # for the drain
+
+x-settings: &settings
+  STEADYCAST_KEYS: /steadycast.pub
+  STEADYCAST_SECRET: ${STEADYCAST_SECRET:?make one with steadycast token secret}
+  STEADYCAST_PEERS: http://${HOST_IP:?set it to the address of this machine}:8081,http://${HOST_IP}:8082,http://${HOST_IP}:8083
+  STEADYCAST_BUS_LISTEN: :6222
+  STEADYCAST_BUS_ROUTES: relay-1:6222,relay-2:6222,relay-3:6222
+  STEADYCAST_ADMIN: :9189
+
+services:
+  relay-1:
+    <<: *relay
+    ports: ["8081:8080", "8181:8189", "8181:8189/udp"]
+    environment: {<<: *settings, STEADYCAST_URL: "http://${HOST_IP}:8081", STEADYCAST_ADVERTISE: "${HOST_IP}:8181"}
+  relay-2:
+    <<: *relay
+    ports: ["8082:8080", "8182:8189", "8182:8189/udp"]
+    environment: {<<: *settings, STEADYCAST_URL: "http://${HOST_IP}:8082", STEADYCAST_ADVERTISE: "${HOST_IP}:8182"}
+  relay-3:
+    <<: *relay
+    ports: ["8083:8080", "8183:8189", "8183:8189/udp"]
+    environment: {<<: *settings, STEADYCAST_URL: "http://${HOST_IP}:8083", STEADYCAST_ADVERTISE: "${HOST_IP}:8183"}

@@ -1,0 +1,59 @@
+# A relay's settings: steadycast relay --config steadycast.yaml
+#
+# Each key is the name of a flag. A flag wins over the environment, as in
+# STEADYCAST_TLS_CERT, and the environment wins over this file. What is commented
+# out is an example; the rest is the default, or is needed.
+
+### Addresses
+
+# For the pages, the API and offers.
+listen: ":8080"
+# Where clients and other relays reach that port. In a cluster it is this relay's
+# name: it must lead to this relay alone, not to a load balancer.
+#url: https://relay-1.example.com
+
+# For video, over UDP, and over TCP for viewers whose network blocks UDP.
+udp: ":8189"
+# Where clients reach that port, if not at this machine's own addresses: behind a
+# NAT, in a container, on most clouds. Best first, each with a port if that differs.
+#advertise: [203.0.113.7]
+
+# For /metrics and /debug/pprof/, which ask for no token. Keep it private.
+#admin: 127.0.0.1:9189
+
+### Access
+
+# One or more public keys, from `steadycast token keygen`. A change applies within
+# two seconds, and removing a key ends the sessions that it let in.
+keys: /etc/steadycast/steadycast.pub
+# In place of keys: let anybody watch, publish and operate.
+#open: true
+
+# Serve HTTPS. Without it, or a proxy that adds it, tokens cross the network in the clear.
+#tls-cert: /etc/steadycast/fullchain.pem
+#tls-key: /etc/steadycast/privkey.pem
+
+### Cluster
+
+# From `steadycast token secret`, and the same on all relays. Whoever has it can
+# see every camera, so prefer STEADYCAST_SECRET to a file that others can read.
+#secret: the-same-long-secret-on-every-relay
+# Other relays, to be asked directly while NATS is away. This one may be listed too.
+#peers: [https://relay-2.example.com, https://relay-3.example.com]
+# The most viewers to carry, a dead neighbour's included.
+capacity: 600
+
+# A few relays need no NATS servers but those embedded in them, joined like this...
+#bus-listen: ":6222"
+#bus-advertise: relay-1.example.com:6222
+#bus-routes: [relay-2.example.com:6222, relay-3.example.com:6222]
+# ...while for a fleet, run three, and give these in place of the above.
+#nats: [tls://nats-1.example.com, tls://nats-2.example.com, tls://nats-3.example.com]
+#nats-creds: /etc/steadycast/relay.creds
+
+### Output
+
+log-level: info # or debug, warn, error
+log-format: text # or json
+# Print the addresses listened on as a line of JSON, for whoever asked for port 0.
+#announce: true

@@ -1,0 +1,61 @@
+package camera
+
+import (
+	"bufio"
+	"bytes"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestPicturesAreDatedByTheQuickest(t *testing.T) {
+	type arrival struct{ at, stamp, want int } // in milliseconds
+	for rule, arrivals := range map[string][]arrival{
+		"jitter is smoothed away":                 {{0, 0, 0}, {55, 40, 40}, {81, 80, 80}},
+		"a rush after a stall is old":             {{0, 0, 0}, {2000, 40, 40}, {2001, 80, 80}},
+		"a quicker picture corrects the standard": {{100, 0, 100}, {150, 80, 150}, {230, 120, 190}},
+		"time never runs backward":                {{0, 500, 0}, {40, 0, 1}, {80, 40, 2}},
+		"a lasting delay is at last forgiven":     {{0, 0, 0}, {11_000, 10_000, 10_000}, {22_000, 21_000, 22_000}},
+	} {
+		var clock captureClock
+		for _, a := range arrivals {
+			if got := clock.captured(time.UnixMilli(int64(a.at)), time.Duration(a.stamp)*time.Millisecond).UnixMilli(); got != int64(a.want) {
+				t.Errorf("%s: %+v was dated %d", rule, a, got)
+			}
+		}
+	}
+}
+
+func TestPasswordsAndStreamKeysStayOutOfLogs(t *testing.T) {
+	var words tail
+	for range 100 {
+		words.Write([]byte("rtsp://admin:hunter2@x@gimbal:554/main?key=hunter2: 401 Unauthorized\nrtmp://dock/live/hunter2 failed\n"))
+		if got := words.String(); strings.Contains(got, "hunter2") || !strings.Contains(got, "rtsp://gimbal:554 401") {
+			t.Fatal(got)
+		}
+	}
+}
+
+func TestWhatIsMissingIsNamed(t *testing.T) {
+	for want, source := range map[string]Source{"a source is a file": {Name: "nothing.mp4"}, "--listen takes": {Name: "test", Listen: true}} {
+		if _, err := New(Config{Source: source}); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v", source.Name, err)
+		}
+	}
+	t.Setenv("PATH", "")
+	if _, err := New(Config{Source: Source{Name: "test"}}); err == nil || !strings.Contains(err.Error(), "apt install ffmpeg") {
+		t.Errorf("without ffmpeg: %v", err)
+	}
+}
+
+func FuzzContainers(f *testing.F) {
+	f.Add([]byte("DKIF" + strings.Repeat("\x00", 28) + "\x01\x00\x00\x00" + strings.Repeat("\x00", 9)))
+	f.Add([]byte("FLV\x01\x01\x00\x00\x00\x09\x00\x00\x00\x00" + "\x09\x00\x00\x0a\x00\x00\x00\x00\x00\x00\x00" + "\x17\x01\x00\x00\x00\x00\x00\x00\x01\x65"))
+	f.Fuzz(func(t *testing.T, stream []byte) {
+		for _, codec := range codecs {
+			for r, err := bufio.NewReader(bytes.NewReader(stream)), error(nil); err == nil; {
+				_, err = codec.read(r)
+			}
+		}
+	})
+}
