@@ -1,9 +1,9 @@
 # make test is all that CI runs. Each of its parts can be run alone.
-.PHONY: test tools lint test-units test-player test-sim test-real-time
+.PHONY: release test tools lint test-units test-player test-sim test-real-time
 
 # These packages run on the real clock, so they run one at a time, and not
 # beside anything that would starve them.
-REAL_TIME := ./client/... ./cmd/... ./internal/server/... ./internal/transport/... ./lab/link/... ./lab/drill/... ./web/...
+REAL_TIME := ./client/... ./cmd/... ./internal/camera/... ./internal/server/... ./internal/transport/... ./lab/link/... ./lab/drill/... ./web/...
 # Whole scenarios in virtual time take ten times as long under the race
 # detector, so it sees only the short ones.
 SIM := ./lab/sim/...
@@ -33,3 +33,13 @@ test-sim:
 
 test-real-time:
 	go test -race -count 1 -p 1 -timeout 20m $(REAL_TIME)
+
+# Static binaries in dist/, each packed with the licence and deploy/.
+PLATFORMS := linux-amd64 linux-arm64 darwin-amd64 darwin-arm64
+release:
+	rm -rf dist && mkdir dist
+	for platform in $(PLATFORMS); do \
+		CGO_ENABLED=0 GOOS=$${platform%-*} GOARCH=$${platform#*-} go build -trimpath -ldflags=-s -o dist/steadycast ./cmd/steadycast && \
+		tar -czf dist/steadycast-$$platform.tar.gz LICENSE deploy -C dist steadycast || exit; \
+	done
+	cd dist && rm steadycast && shasum -a 256 *.tar.gz > SHA256SUMS

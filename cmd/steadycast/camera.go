@@ -20,7 +20,7 @@ type cameraCommand struct {
 
 	Listen      bool          `help:"Wait for the camera to push to SOURCE, as drones do."`
 	Codec       string        `default:"h264" enum:"h264,vp8" help:"h264 or vp8."`
-	SourceDelay time.Duration `placeholder:"TIME" help:"How old pictures are when they get here. It counts toward the 400 ms."`
+	SourceDelay time.Duration `placeholder:"TIME" help:"How old pictures are when they reach this machine. It counts toward the 400 ms."`
 }
 
 func (c *cameraCommand) Run(ctx context.Context) error {

@@ -18,8 +18,11 @@ import (
 	"github.com/steadycast/steadycast/internal/units"
 )
 
-// ladder is the layers from Base upward. Each is half as wide as the next.
-var ladder = [media.MaxLayers]units.Bitrate{300 * units.Kbps, 1200 * units.Kbps, 3500 * units.Kbps}
+// ladder is the layers from Base upward.
+var ladder = [media.MaxLayers]struct {
+	bitrate units.Bitrate
+	pixels  int // what that rate suits
+}{{300 * units.Kbps, 320 * 180}, {1200 * units.Kbps, 640 * 360}, {3500 * units.Kbps, 1280 * 720}}
 
 // maxRate is the most frames a second that are kept: 60 becomes 30, and 50 becomes 25.
 const maxRate = 31
@@ -92,9 +95,10 @@ func (c *Camera) encode(ctx context.Context, source *decoder, clock *captureCloc
 	if err != nil {
 		return err
 	}
+	age := c.Source.age(time.Duration(float64(time.Second) / rate))
 	keepEvery := int(math.Ceil(rate / maxRate))
 	rate /= float64(keepEvery)
-	c.Log.Info("the source is live", "size", fmt.Sprintf("%dx%d", source.width, source.height), "fps", math.Round(rate))
+	c.Log.Info("the source is live", "size", fmt.Sprintf("%dx%d", source.width, source.height), "fps", math.Round(rate), "age", age.Round(time.Millisecond))
 
 	ctx, stop := context.WithCancel(ctx)
 	var running sync.WaitGroup
@@ -122,6 +126,7 @@ func (c *Camera) encode(ctx context.Context, source *decoder, clock *captureCloc
 		if n%keepEvery != 0 {
 			continue
 		}
+		p.captured = p.captured.Add(-age)
 		for layer := range encoders {
 			if time.Since(p.captured) > media.Deadline || !encoders[layer].offer(p) {
 				c.count(func(s *Stats) { s.Skipped++ })

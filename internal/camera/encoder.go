@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/client"
-	"github.com/steadycast/steadycast/internal/media"
 )
 
 const (
@@ -55,12 +54,15 @@ func (e *encoder) offer(p picture) bool {
 // args returns ffmpeg's arguments. It has no command for a keyframe, so the
 // request rides in the picture's timestamp: an odd one is a keyframe.
 func (e *encoder) args() []string {
-	shift, bitrate := media.MaxLayers-1-e.layer, ladder[e.layer]
+	width, height, bitrate := e.width, e.height, ladder[e.layer].bitrate
+	for width*height > 2*ladder[e.layer].pixels {
+		width, height = width/2, height/2
+	}
 	return strings.Fields(fmt.Sprintf(`
 		-probesize 32 -analyzeduration 0 -f ivf -i pipe:0 -fps_mode passthrough -enc_time_base 1:%[1]d
 		-filter_threads 1 -vf scale=%[2]d:%[3]d:flags=area -c:v %[4]s -b:v %[5]d -maxrate %[5]d
 		-g %[6]d -force_key_frames expr:mod(round(t*%[1]d),2) %[7]s -flush_packets 1 pipe:1`,
-		ticksPerSecond, e.width>>shift, e.height>>shift, codecs[e.codec].library, bitrate,
+		ticksPerSecond, width, height, codecs[e.codec].library, bitrate,
 		int(e.rate*keyframeEvery.Seconds()), codecs[e.codec].options(bitrate, e.rate)))
 }
 

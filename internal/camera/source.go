@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net/url"
 	"os"
 	"slices"
 	"strconv"
@@ -20,8 +21,8 @@ type Source struct {
 	Name string
 	// Listen waits for the camera to push to the URL, as drones do.
 	Listen bool
-	// Delay is how old pictures are by the time that they have been decoded,
-	// which nothing here can see.
+	// Delay is how old pictures are when they reach this machine, which nothing
+	// here can see.
 	Delay time.Duration
 }
 
@@ -59,6 +60,26 @@ func (s Source) input() ([]string, error) {
 	return append(options, "-thread_type", "slice", "-analyzeduration", "500000", "-fpsprobesize", "0", "-i", s.Name), nil
 }
 
+// age returns how old even the quickest picture is once it has been decoded,
+// given the time between pictures. journal/camera-agent.md has the measurements.
+func (s Source) age(interval time.Duration) time.Duration {
+	const decoding, usualSRTLatency = 10 * time.Millisecond, 120 * time.Millisecond
+	age := s.Delay + decoding
+	u, err := url.Parse(s.Name)
+	switch {
+	case err != nil || u.Scheme == "" || strings.HasPrefix(u.Scheme, "rtmp"):
+		return age
+	case strings.HasPrefix(u.Scheme, "rtsp"): // ffmpeg sees a frame end only when the next begins
+		return age + interval
+	case u.Scheme != "srt": // in MPEG-TS it does so twice over
+		return age + 2*interval
+	}
+	if microseconds, err := strconv.Atoi(u.Query().Get("latency")); err == nil {
+		return age + 2*interval + time.Duration(microseconds)*time.Microsecond
+	}
+	return age + 2*interval + usualSRTLatency
+}
+
 // picture is one raw frame, in I420. Encoders share it, so none writes to it.
 type picture struct {
 	pixels   []byte
@@ -72,7 +93,6 @@ type decoder struct {
 	pictures      *bufio.Reader
 	stamps        *bufio.Reader
 	stampPipe     *os.File
-	delay         time.Duration
 	width, height int
 }
 
@@ -91,7 +111,7 @@ func (s Source) open(ctx context.Context) (*decoder, error) {
 		return nil, err
 	}
 	asIs := []string{"-fps_mode", "passthrough", "-enc_time_base", "1:1000", "-flush_packets", "1"}
-	d := &decoder{delay: s.Delay, child: newChild(ctx, connectPatience, slices.Concat(input,
+	d := &decoder{child: newChild(ctx, connectPatience, slices.Concat(input,
 		[]string{"-map", "0:v:0", "-vf", fit, "-f", "yuv4mpegpipe"}, asIs, []string{"pipe:1"},
 		[]string{"-map", "0:v:0", "-c:v", "wrapped_avframe", "-f", "mkvtimestamp_v2"}, asIs, []string{"pipe:3"})...)}
 	if s.Listen {
@@ -168,6 +188,6 @@ func (d *decoder) next(clock *captureClock) (picture, error) {
 	}
 	ms, err := strconv.ParseInt(strings.TrimSpace(line), 10, 64)
 	p.stamp = time.Duration(ms) * time.Millisecond
-	p.captured = clock.captured(arrived, p.stamp).Add(-d.delay)
+	p.captured = clock.captured(arrived, p.stamp)
 	return p, err
 }

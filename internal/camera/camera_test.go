@@ -1,0 +1,263 @@
+package camera
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/recording"
+	"github.com/steadycast/steadycast/internal/server"
+	"github.com/steadycast/steadycast/lab/browser"
+)
+
+const patience = time.Minute
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// background runs f until the test ends.
+func background(t *testing.T, f func(context.Context)) {
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { f(t.Context()) })
+}
+
+// running is a Camera that keeps its frames.
+type running struct {
+	*Camera
+	t      *testing.T
+	mu     sync.Mutex
+	frames [media.MaxLayers][]encoded
+}
+
+type encoded struct {
+	client.Frame
+	at time.Time
+}
+
+func prepare(t *testing.T, source Source, codec client.Codec) *running {
+	return &running{t: t, Camera: must(New(Config{Source: source, Codec: codec, Log: slog.New(slog.NewTextHandler(t.Output(), nil))}))}
+}
+
+func (r *running) start(write func(client.Frame)) {
+	background(r.t, func(ctx context.Context) {
+		r.Run(ctx, func(f client.Frame) {
+			r.mu.Lock()
+			f.Codec, f.Timestamp = r.Codec, uint32(f.Captured.UnixMilli()*90)
+			r.frames[f.Layer] = append(r.frames[f.Layer], encoded{f, time.Now()})
+			r.mu.Unlock()
+			write(f)
+		})
+	})
+}
+
+func (r *running) got() [media.MaxLayers][]encoded {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.frames
+}
+
+// await waits for n more frames on every layer, and returns them.
+func (r *running) await(n int) (next [media.MaxLayers][]encoded) {
+	r.t.Helper()
+	before := r.got()
+	for tick, limit := time.Tick(10*time.Millisecond), time.After(patience); ; {
+		select {
+		case <-tick:
+		case <-limit:
+			r.t.Fatalf("%d more frames never came", n)
+		}
+		for layer, frames := range r.got() {
+			next[layer] = frames[len(before[layer]):]
+		}
+		if !slices.ContainsFunc(next[:], func(frames []encoded) bool { return len(frames) < n }) {
+			return next
+		}
+	}
+}
+
+func keyframes(frames []encoded) int {
+	return len(slices.DeleteFunc(slices.Clone(frames), func(f encoded) bool { return !f.Keyframe }))
+}
+
+// decode returns each frame as two grey pixels, and fails on any complaint.
+func decode(t *testing.T, frames []encoded) []byte {
+	var file, complaints bytes.Buffer
+	writer := recording.NewWriter(&file)
+	for _, f := range frames {
+		writer.Write(f.Frame)
+	}
+	writer.Flush()
+	decoder := exec.Command("ffmpeg", strings.Fields(
+		"-loglevel error -i - -fps_mode passthrough -enc_time_base 1:1000 -vf scale=2:1:flags=area,format=yuv444p,extractplanes=y -f rawvideo -")...)
+	decoder.Stdin, decoder.Stderr = &file, &complaints
+	pixels, _ := decoder.Output()
+	if complaints.Len() > 0 || len(pixels) != 2*len(frames) {
+		t.Fatalf("%d of %d frames decoded: %s", len(pixels)/2, len(frames), &complaints)
+	}
+	return pixels
+}
+
+func smallFile(t *testing.T) string {
+	file := filepath.Join(t.TempDir(), "flight.mp4")
+	must(exec.Command("ffmpeg", "-f", "lavfi", "-i", "testsrc2=size=322x182:rate=60:duration=1", file).Output())
+	return file
+}
+
+func TestEachLayerHasAKeyframeOnDemand(t *testing.T) {
+	for codec := range media.Codec(media.Codecs) {
+		t.Run(codec.String(), func(t *testing.T) {
+			t.Parallel()
+			r := prepare(t, Source{Name: smallFile(t)}, codec)
+			r.start(func(client.Frame) {})
+			r.await(5)
+			for asked := range media.MaxLayers {
+				r.RequestKeyframe(asked)
+				r.await(2*inFlight + 2)
+				for layer, frames := range r.got() {
+					if got, want := keyframes(frames), map[bool]int{true: 2, false: 1}[layer <= asked]; got != want {
+						t.Errorf("having asked up to layer %d: %d keyframes on layer %d, want %d", asked, got, layer, want)
+					}
+				}
+			}
+			r.await(45) // past the file's end
+			for _, frames := range r.got() {
+				decode(t, frames)
+			}
+		})
+	}
+}
+
+func TestItOutlivesItsChildren(t *testing.T) {
+	r := prepare(t, Source{Name: smallFile(t)}, client.H264)
+	r.start(func(client.Frame) {})
+	for _, fault := range []struct {
+		child  string // one of its arguments
+		signal syscall.Signal
+	}{{"libx264", syscall.SIGKILL}, {"yuv4mpegpipe", syscall.SIGKILL}, {"yuv4mpegpipe", syscall.SIGSTOP}, {"libx264", syscall.SIGSTOP}} {
+		r.await(5)
+		for pid := range strings.FieldsSeq(string(must(exec.Command("pgrep", "-P", strconv.Itoa(os.Getpid()), "-f", fault.child).Output()))) {
+			syscall.Kill(must(strconv.Atoi(pid)), fault.signal)
+		}
+		r.await(10)
+	}
+	for _, frames := range r.got() {
+		decode(t, frames)
+		if !slices.IsSortedFunc(frames, func(a, b encoded) int { return a.Captured.Compare(b.Captured) }) {
+			t.Error("capture times went backward")
+		}
+	}
+}
+
+// drone films a counter, as two shades of grey, and streams it with ffmpeg.
+type drone struct {
+	mu     sync.Mutex
+	filmed [shades * shades]time.Time
+}
+
+const shades, darkest, shadeStep = 16, 20, 14
+
+func (d *drone) fly(ctx context.Context, output string) {
+	const width, height = 640, 360
+	for n := 0; ctx.Err() == nil; { // it may have to try again until somebody listens
+		ffmpeg := exec.CommandContext(ctx, "ffmpeg", strings.Fields(fmt.Sprintf(`-probesize 32 -f rawvideo -s %dx%d -r 30 -i -
+			-c:v libx264 -preset ultrafast -tune zerolatency -g 30 -flush_packets 1 -muxdelay 0 %s`, width, height, output))...)
+		lens := must(ffmpeg.StdinPipe())
+		for tick, err := time.Tick(time.Second/30), ffmpeg.Start(); err == nil; n = (n + 1) % len(d.filmed) {
+			half := func(shade int) []byte { return bytes.Repeat([]byte{byte(darkest + shade*shadeStep)}, width/2) }
+			picture := append(bytes.Repeat(append(half(n/shades), half(n%shades)...), height), bytes.Repeat([]byte{128}, width*height/2)...)
+			<-tick
+			d.mu.Lock()
+			d.filmed[n] = time.Now()
+			d.mu.Unlock()
+			_, err = lens.Write(picture)
+		}
+		ffmpeg.Wait()
+	}
+}
+
+// truth returns when each of the pictures of the last few seconds was filmed.
+func (d *drone) truth() func(pixels []byte) time.Time {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	filmed := d.filmed
+	shade := func(grey byte) int { return (int(grey) - darkest + shadeStep/2) / shadeStep }
+	return func(pixels []byte) time.Time { return filmed[shade(pixels[0])*shades+shade(pixels[1])] }
+}
+
+// Run with -v, this also measures the delays in docs/cameras.md.
+func TestRealSourcesReachChromium(t *testing.T) {
+	for _, tc := range []struct {
+		name, source, push string
+		listen             bool
+	}{
+		{"RTSP", "rtsp://%s/main", "-f rtsp -rtsp_transport tcp rtsp://%s/main", false},
+		{"RTMP", "rtmp://%s/live/drone", "-f flv -tcp_nodelay 1 rtmp://%s/live/drone", true},
+		{"SRT", "srt://%s", "-f mpegts srt://%s", true},
+	} {
+		t.Run(tc.name, func(t *testing.T) {
+			free := must(net.Listen("tcp", "127.0.0.1:0"))
+			free.Close()
+			if !tc.listen {
+				serveRTSP(t, free.Addr().String())
+			}
+			relay := must(server.Start(server.Config{Open: true, UDP: ":0"})) // Chromium wants more than loopback
+			t.Cleanup(relay.Close)
+			url := string(relay.Addrs().URL)
+			r := prepare(t, Source{Name: fmt.Sprintf(tc.source, free.Addr()), Listen: tc.listen}, client.H264)
+			publisher := must(client.Publish(client.PublishConfig{
+				Relays: []string{url}, Camera: "drone", Codec: client.H264, Layers: media.MaxLayers, OnKeyframeRequest: r.RequestKeyframe,
+			}))
+			t.Cleanup(publisher.Close)
+			r.start(func(f client.Frame) { publisher.Write(f) })
+			var d drone
+			background(t, func(ctx context.Context) { d.fly(ctx, fmt.Sprintf(tc.push, free.Addr())) })
+
+			last := len(r.await(90)[media.MaxLayers-1])
+			frames, filmed := r.got()[media.MaxLayers-1], d.truth()
+			pixels := decode(t, frames)
+			var actual, claimed []time.Duration
+			for i := max(0, last-90); i < len(frames); i++ {
+				actual = append(actual, frames[i].at.Sub(filmed(pixels[2*i:])))
+				claimed = append(claimed, frames[i].at.Sub(frames[i].Captured))
+			}
+			slices.Sort(actual)
+			slices.Sort(claimed)
+			t.Logf("from the lens until encoded: least %v, median %v; counted as %v and %v", actual[0], actual[len(actual)/2], claimed[0], claimed[len(claimed)/2])
+
+			page := must(browser.Open(t.Context(), url+"/"))
+			defer page.Close()
+			if !must(browser.Eval[bool](page, fmt.Sprintf(playsScript, patience.Milliseconds()))) {
+				t.Error("Chromium showed no video")
+			}
+		})
+	}
+}
+
+const playsScript = `(async () => {
+	await import('/static/player.js');
+	document.body.innerHTML = '<steadycast-player camera="drone"></steadycast-player>';
+	for (const limit = Date.now() + %d; Date.now() < limit; await new Promise((r) => setTimeout(r, 100))) {
+		const video = document.body.firstChild.shadowRoot.querySelector('video');
+		if (video.getVideoPlaybackQuality().totalVideoFrames >= 30) return true;
+	}
+	return false;
+})()`
