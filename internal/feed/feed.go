@@ -65,6 +65,7 @@ type Feed struct {
 	timeline timeline
 	stream   stream
 	repairs  repairs
+	guard    guard
 	pacer    pacer
 	asks     asks
 	ledger   path.Ledger
@@ -175,6 +176,7 @@ func (f *Feed) receiveReport(now units.Instant, packet []byte) {
 	}
 	f.gauge.Take(now, f.samples)
 	f.repairs.reported(f.samples)
+	f.guard.count(f.samples, &f.gauge)
 	f.policy.Report(now, f.samples, &f.gauge)
 	f.decision.Next = now
 }
@@ -185,6 +187,7 @@ func (f *Feed) decide(now units.Instant) {
 	v.Backlog = f.stream.backlog(now)
 	v.Spare = media.Deadline - f.stream.age - v.Backlog - f.gauge.RTT - f.gauge.Queue
 	f.decision = f.policy.Decide(now, v)
+	f.planParity(now)
 	if f.Steered {
 		f.sendProof(now)
 	}

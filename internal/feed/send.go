@@ -70,6 +70,13 @@ func (f *Feed) sendOne(now units.Instant) units.Instant {
 			}
 			return due
 		}
+		if f.owesParity(now, inTrain) {
+			if due = f.pacer.due(now, header+wire.MaxPayload, true); due <= now {
+				f.sendParity(now)
+				return now
+			}
+			return due
+		}
 		if p := f.stream.pending(); p != nil {
 			if due = f.stream.heldUntil(p); due <= now {
 				f.spareKeyframe(p)
@@ -140,7 +147,8 @@ func (f *Feed) dropLate(now, oldest units.Instant) {
 		f.repairs.done(lost)
 		lost.tries = maxTries
 		f.Counts.LateRepairs++
-		if lost.lost && lost.sent >= f.stream.keyframeSent {
+		// Parity may have made up for it, which only the viewer can tell.
+		if lost.lost && lost.sent >= f.stream.keyframeSent && f.guard.share == 0 {
 			f.giveUp(now) // no keyframe since has made up for it
 		}
 	}
@@ -169,9 +177,9 @@ func (f *Feed) pace() units.Bitrate {
 	rate := f.decision.Pace
 	if l := f.stream.layer; l != media.NoLayer {
 		rung := &f.view.Ladder[l]
-		rate = max(rate, rung.Rate.Times(1.3)) // a higher layer, until the switch
+		rate = max(rate, rung.Rate.Times(1.3*(1+f.guard.share))) // a higher layer, until the switch
 		if !f.decision.Tight {
-			rate = max(rate, rung.Keyframe.Over(longestFrame/2))
+			rate = max(rate.Times(1+f.guard.share), rung.Keyframe.Over(longestFrame/2))
 		}
 		if rung.Rate == 0 {
 			rate = max(rate, leastPace)
@@ -190,11 +198,13 @@ func (f *Feed) window(rung *media.Rung) units.Bytes {
 	if g.Reported == 0 {
 		return math.MaxInt64
 	}
-	return max(rung.Rate.In(g.Lag+g.Usual()+g.Margin()), rung.Keyframe) + rung.Rate.In(rung.Interval)
+	rate := rung.Rate.Times(1 + f.guard.share)
+	return max(rate.In(g.Lag+g.Usual()+g.Margin()), rung.Keyframe) + rate.In(rung.Interval)
 }
 
 func (f *Feed) sendVideo(now units.Instant, p *media.Packet) {
 	h := f.header(p, f.repairs.nextSeq())
+	f.guard.sent(f.repairs.log.Head(), p)
 	f.repairs.add(sentPacket{index: f.stream.next, sent: now, transportSeq: h.TransportSeq, layer: f.stream.layer})
 	f.head = h.Append(f.head[:0], f.Terms.Extensions)
 	f.Counts.Video += f.emit(now, p.Payload, path.Sent{Seq: h.Seq, Video: true})

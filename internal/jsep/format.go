@@ -10,6 +10,8 @@ import (
 	"github.com/steadycast/steadycast/internal/session"
 )
 
+const parityEncoding = "X-STEADYCAST-PARITY"
+
 // format is one payload type of a codec that relays forward.
 type format struct {
 	session.Format
@@ -21,11 +23,14 @@ type format struct {
 // formats returns the section's formats of VP8 and H.264, in its author's order
 // of preference.
 func (s section) formats() (formats []format) {
-	repairs := map[string]uint8{}
+	repairs, parities := map[string]uint8{}, map[string]uint8{}
 	names := s.Formats[:min(len(s.Formats), 128)]
 	for _, name := range names {
-		if s.encoding(name) == "RTX" {
-			repairs[parameter(cmp.Or(s.about("fmtp", name)...), "apt")] = payloadType(name)
+		switch original := parameter(cmp.Or(s.about("fmtp", name)...), "apt"); s.encoding(name) {
+		case "RTX":
+			repairs[original] = payloadType(name)
+		case parityEncoding:
+			parities[original] = payloadType(name)
 		}
 	}
 	for _, name := range names {
@@ -35,7 +40,7 @@ func (s section) formats() (formats []format) {
 			}
 			offered := s.about("rtcp-fb", name)
 			formats = append(formats, format{
-				Format:     session.Format{Media: payloadType(name), RTX: repairs[name]},
+				Format:     session.Format{Media: payloadType(name), RTX: repairs[name], Parity: parities[name]},
 				codec:      codec,
 				parameters: cmp.Or(s.about("fmtp", name)...),
 				feedback:   slices.DeleteFunc(slices.Clone(feedback), func(f string) bool { return !slices.Contains(offered, f) }),

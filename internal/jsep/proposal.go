@@ -22,6 +22,9 @@ func Propose(request session.Request) Proposal {
 		media.H264: {session.Format{Media: 102, RTX: 103}, media.H264,
 			"level-asymmetry-allowed=1;packetization-mode=1;profile-level-id=42e01f", feedback},
 	}}
+	if request.Role == session.Watch {
+		p.formats[media.VP8].Parity, p.formats[media.H264].Parity = 98, 104
+	}
 	if request.Role == session.Publish {
 		p.formats = p.formats[request.Codec:][:1]
 		p.sending = newStreams(max(request.Layers, 1))

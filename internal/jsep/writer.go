@@ -56,8 +56,10 @@ func payloadTypes(formats []format) string {
 	var types []string
 	for _, f := range formats {
 		types = append(types, fmt.Sprint(f.Media))
-		if f.RTX != 0 {
-			types = append(types, fmt.Sprint(f.RTX))
+		for _, repair := range [...]uint8{f.RTX, f.Parity} {
+			if repair != 0 {
+				types = append(types, fmt.Sprint(repair))
+			}
 		}
 	}
 	return strings.Join(types, " ")
@@ -83,6 +85,10 @@ func (w *writer) video(direction string, formats []format, extensions session.Ex
 		if f.RTX != 0 {
 			w.line("a=rtpmap:%d rtx/90000", f.RTX)
 			w.line("a=fmtp:%d apt=%d", f.RTX, f.Media)
+		}
+		if f.Parity != 0 {
+			w.line("a=rtpmap:%d %s/90000", f.Parity, parityEncoding)
+			w.line("a=fmtp:%d apt=%d", f.Parity, f.Media)
 		}
 	}
 }

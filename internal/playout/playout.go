@@ -4,11 +4,13 @@ package playout
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/codec"
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/parity"
 	"github.com/steadycast/steadycast/internal/reorder"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
@@ -38,6 +40,7 @@ type Config struct {
 type Session struct {
 	Config
 	buffer   reorder.Buffer
+	parity   parity.Decoder
 	framer   codec.Framer
 	feedback feedback
 
@@ -92,18 +95,32 @@ func (s *Session) receiveRTP(arrived units.Instant, datagram []byte) {
 	if p.HasTransportSeq {
 		s.feedback.arrivals.Record(p.TransportSeq, arrived)
 	}
+	rebuilt := func(video parity.Packet) { s.add(arrived, video, true) }
 	c, repair, ok := codec.Identify(s.Terms.Formats, p.PayloadType)
-	if !ok || repair && !p.Unrepair() {
+	switch {
+	case !ok && slices.ContainsFunc(s.Terms.Formats[:], func(f session.Format) bool { return f.Parity == p.PayloadType }):
+		s.parity.Parity(p.Payload, rebuilt)
 		return
-	}
-	if !repair {
+	case !ok || repair && !p.Unrepair():
+		return
+	case !repair:
 		s.feedback.ssrc = p.SSRC
 	}
-	s.buffer.Add(reorder.Packet{
-		Seq: p.Seq, Timestamp: p.Timestamp, Marker: p.Marker, Codec: c, Payload: p.Payload,
-		Entry: codec.StartsKeyframe(c, p.Payload), Repair: repair,
-		Arrived: arrived, Expires: s.Gate.time.Expiry(arrived, p.Timestamp),
-	})
+	video := parity.Packet{
+		Seq: p.Seq, PayloadType: s.Terms.Formats[c].Media, Marker: p.Marker, Timestamp: p.Timestamp, Payload: p.Payload,
+	}
+	s.add(arrived, video, repair)
+	s.parity.Video(video, rebuilt)
+}
+
+func (s *Session) add(arrived units.Instant, p parity.Packet, repair bool) {
+	if c, _, ok := codec.Identify(s.Terms.Formats, p.PayloadType); ok {
+		s.buffer.Add(reorder.Packet{
+			Seq: p.Seq, Timestamp: p.Timestamp, Marker: p.Marker, Codec: c, Payload: p.Payload,
+			Entry: codec.StartsKeyframe(c, p.Payload), Repair: repair,
+			Arrived: arrived, Expires: s.Gate.time.Expiry(arrived, p.Timestamp),
+		})
+	}
 }
 
 // drain takes what is in order. Until the camera's clock is known, packets wait.

@@ -63,8 +63,9 @@ type Terms struct {
 	Extensions Extensions
 }
 
-// Format is one codec's payload types. Zero means not agreed.
-type Format struct{ Media, RTX uint8 }
+// Format is one codec's payload types. Zero means not agreed. Parity (see
+// package parity) travels on the repair stream, to viewers that offer to take it.
+type Format struct{ Media, RTX, Parity uint8 }
 
 // Stream is one RTP stream and its repair stream. A simulcast offer may give
 // only the RID, and leave the SSRCs to be learnt from the packets.

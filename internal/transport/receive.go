@@ -77,7 +77,7 @@ func (e *Endpoint) deliver(path *path, plain []byte, arrived units.Instant) {
 func isVideo(terms *session.Terms, packet []byte) bool {
 	payloadType := packet[1] & 0x7f
 	for _, f := range terms.Formats {
-		if payloadType == f.Media || payloadType == f.RTX {
+		if payloadType == f.Media || payloadType == f.RTX || payloadType == f.Parity {
 			return payloadType != 0
 		}
 	}

@@ -43,13 +43,14 @@ func (d *drill) tap(video link.Heading, answer string, see func(packet)) link.Ta
 	}
 }
 
-// repairTypes returns which payload types an answer gives to RTX.
+// repairTypes returns which payload types an answer gives to RTX or parity.
 func repairTypes(answer string) *[128]bool {
 	var repairs [128]bool
 	for line := range strings.Lines(answer) {
 		var payloadType uint8
-		if _, err := fmt.Sscanf(line, "a=rtpmap:%d rtx/", &payloadType); err == nil && payloadType < 128 {
-			repairs[payloadType] = true
+		var encoding string
+		if _, err := fmt.Sscanf(line, "a=rtpmap:%d %s", &payloadType, &encoding); err == nil && payloadType < 128 {
+			repairs[payloadType] = strings.HasPrefix(encoding, "rtx/") || strings.Contains(encoding, "PARITY")
 		}
 	}
 	return &repairs

@@ -126,7 +126,7 @@ func (e *end) signal(size units.Bytes, client netip.AddrPort, effect func(client
 	e.sendFlight(size, client, false, new(flight), effect)
 }
 
-var vp8 = session.Format{Media: 96, RTX: 97}
+var vp8 = session.Format{Media: 96, RTX: 97, Parity: 98}
 
 // terms returns what an offer and its answer would agree.
 func (e *end) terms() session.Terms {

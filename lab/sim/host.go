@@ -146,7 +146,7 @@ func (h *host) tap(e *end, header []byte, size units.Bytes) {
 	kind, stamp := record.Video, binary.BigEndian.Uint32(header[4:])
 	if header[0]&padded != 0 {
 		kind = record.Padding
-	} else if header[1]&payloadType == vp8.RTX {
+	} else if header[1]&payloadType != vp8.Media {
 		kind = record.Repair
 	}
 	switch to := e.peer; {
