@@ -150,6 +150,12 @@ func (f *Feed) Epoch() control.Epoch { return f.lease.epoch }
 // of that span is not the link's doing, and probes can wait.
 func (f *Feed) Delayed(from, until units.Instant) {
 	f.ledger.Doubt(from, until)
+	// A busy machine is held up briefly all the time. If that stopped probes, none
+	// would ever finish, and it costs a train only a few of its samples.
+	const brief = 20 * time.Millisecond
+	if until.Sub(from) < brief {
+		return
+	}
 	f.policy.Interrupt(until)
 	f.delayed, f.decision.Next = until, 0
 }
@@ -177,6 +183,7 @@ func (f *Feed) receiveReport(now units.Instant, packet []byte) {
 	f.gauge.Take(now, f.samples)
 	f.repairs.reported(f.samples)
 	f.guard.count(f.samples, &f.gauge)
+	f.pacer.reported(f.samples)
 	f.policy.Report(now, f.samples, &f.gauge)
 	f.decision.Next = now
 }

@@ -3,6 +3,7 @@ package feed
 import (
 	"time"
 
+	"github.com/steadycast/steadycast/internal/clump"
 	"github.com/steadycast/steadycast/internal/path"
 	"github.com/steadycast/steadycast/internal/probe"
 	"github.com/steadycast/steadycast/internal/units"
@@ -22,6 +23,8 @@ const (
 // straight line in its send time whatever the sizes, on a full link or an idle one.
 type pacer struct {
 	free     units.Instant // when the link will have served what was sent
+	clump    clump.Limit
+	lead     time.Duration // how far ahead of now the clump lets free run
 	train    probe.Order
 	slot     units.Instant // the end of the train's last packet's time
 	lastSent units.Instant
@@ -51,7 +54,7 @@ func (p *pacer) cut() {
 // due returns when a packet of that size may leave.
 func (p *pacer) due(now units.Instant, size units.Bytes, video bool) units.Instant {
 	if p.train.ID == 0 {
-		if p.free.Sub(now) < burst {
+		if p.free.Sub(now) < max(burst, p.lead) {
 			return now
 		}
 		return p.free
@@ -67,6 +70,7 @@ func (p *pacer) sent(now units.Instant, size units.Bytes, rate units.Bitrate) {
 	p.lastSent = now
 	if p.train.ID == 0 {
 		p.free = max(p.free, now).Add(rate.TimeFor(size))
+		p.lead = rate.TimeFor(p.clump.Bytes() - size)
 		return
 	}
 	owed := catchUp
@@ -74,6 +78,19 @@ func (p *pacer) sent(now units.Instant, size units.Bytes, rate units.Bitrate) {
 		owed += p.train.Guard.TimeFor(1500)
 	}
 	p.slot, p.free = max(p.slot.Add(p.train.Rate.TimeFor(size)), now.Add(-owed)), now
+}
+
+// reported learns how large a clump the path takes.
+func (p *pacer) reported(samples []path.Sample) {
+	for i := range samples {
+		switch s := &samples[i]; {
+		case s.Doubtful:
+		case s.Lost:
+			p.clump.Lost(s.At)
+		default:
+			p.clump.Arrived(s.At, units.Bytes(s.Size), s.Queue)
+		}
+	}
 }
 
 // owesPadding reports whether a guarded train has fallen a packet behind its

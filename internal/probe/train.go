@@ -107,7 +107,7 @@ func (t *Train) Take(now units.Instant, samples []path.Sample, g *path.Gauge) {
 			t.reported = t.reported || s.At > t.Until || t.first.At != 0 && s.At > t.last
 			continue
 		}
-		if s.Doubtful || s.At < t.last {
+		if s.At < t.last || s.Doubtful && t.first.At == 0 {
 			continue
 		}
 		if t.first.At == 0 {
@@ -117,6 +117,9 @@ func (t *Train) Take(now units.Instant, samples []path.Sample, g *path.Gauge) {
 		}
 		t.last = s.At
 		t.reported = t.reported || s.At.Add(t.Rate.TimeFor(t.Packet)) >= t.Until // there was no time for another
+		if s.Doubtful {
+			continue // it counts toward the rate, but its delay may be the relay's own
+		}
 		t.overflow.add(s)
 		if !s.Lost {
 			t.line.add(s.At.Sub(t.first.At).Seconds(), s.Queue.Seconds())

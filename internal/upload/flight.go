@@ -3,6 +3,7 @@ package upload
 import (
 	"time"
 
+	"github.com/steadycast/steadycast/internal/clump"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/internal/wire"
 )
@@ -38,6 +39,7 @@ type flight struct {
 	floor, rtt units.Least
 	queue      time.Duration
 	bottleneck bottleneck
+	clump      clump.Limit
 	// bytes arrived in span, lately.
 	bytes, span float64
 }
@@ -117,6 +119,7 @@ func (f *flight) read(now units.Instant, packet []byte) (s sample, ok bool) {
 		d := f.log[n%logged]
 		if !a.Received {
 			s.lost += d.size
+			f.clump.Lost(d.at)
 			f.lost = append(f.lost, d.cargo)
 			continue
 		}
@@ -127,6 +130,9 @@ func (f *flight) read(now units.Instant, packet []byte) (s sample, ok bool) {
 		}
 		s.delivered += d.size
 		f.bottleneck.arrived(d, a.At)
+		if f.floor.Known() {
+			f.clump.Arrived(d.at, d.size, a.At-d.at.Sub(0)-f.floor.Value())
+		}
 		newest, f.acked = d, n+1
 	}
 	if s.delivered == 0 {

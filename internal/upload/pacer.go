@@ -80,7 +80,7 @@ func (s *Sender) publish(now units.Instant) units.Instant {
 	if s.flight.queue > queueing {
 		rate = min(rate, s.flight.deliveryRate())
 	}
-	p.refill(now, pace, probing, s.source.newest)
+	p.refill(now, pace, s.flight.clump.Bytes(), probing, s.source.newest)
 
 	l := s.choose(now, rate)
 	for ; l != nil && p.budget > 0; l = s.choose(now, rate) {
@@ -137,8 +137,8 @@ func (s *Sender) choose(now units.Instant, rate units.Bitrate) (chosen *lane) {
 // refill gives the pacer what has accrued. A probe's padding comes due with each
 // capture and leaves right behind it, just as the missing layer would. So if a
 // queue or a policer's bucket runs out, it is padding that is lost.
-func (p *pacer) refill(now units.Instant, pace, probing units.Bitrate, capture media.Timestamp) {
-	p.budget = min(p.budget+pace.In(min(now.Sub(p.at), time.Second)), max(pace.In(burst), wire.MaxPayload))
+func (p *pacer) refill(now units.Instant, pace units.Bitrate, clump units.Bytes, probing units.Bitrate, capture media.Timestamp) {
+	p.budget = min(p.budget+pace.In(min(now.Sub(p.at), time.Second)), max(pace.In(burst), clump-wire.MaxPayload, wire.MaxPayload))
 	if capture != p.capture || probing == 0 {
 		due := probing.In(min(capture.Sub(p.capture).Abs(), time.Second))
 		p.filler = min(max(p.filler, -probing.In(probeDebt)), due) + due
