@@ -39,17 +39,11 @@ type packet struct {
 // have been sent one after another.
 type run struct {
 	to          route
-	sealer      *sealer
+	sealer      sealer
 	first, last int
 	size        int // of each, but that the last may be shorter
 	count       int
 	ended       bool // by a shorter packet
-}
-
-// place finds a session's newest run.
-type place struct {
-	serial uint64
-	run    int
 }
 
 // Endpoints share batches, so that an idle one holds none.
@@ -59,6 +53,9 @@ func (b *batch) full() bool {
 	return len(b.packets) == batchPackets || b.used+maxDatagram > batchBytes
 }
 
+// nearlyFull reports whether another frame might not fit.
+func (b *batch) nearlyFull() bool { return len(b.packets) >= batchPackets*3/4 }
+
 func (b *batch) add(p *peer, head, body []byte) {
 	start := b.used
 	b.used += copy(b.arena[b.used:], head)
@@ -67,15 +64,15 @@ func (b *batch) add(p *peer, head, body []byte) {
 	index, size := len(b.packets), b.used-start
 	b.packets = append(b.packets, packet{start: start, end: b.used})
 
-	if p.batch.serial == b.serial {
-		if r := &b.runs[p.batch.run]; r.takes(p.path.route, size) {
+	if p.place.serial == b.serial {
+		if r := &b.runs[p.place.run]; r.takes(p.route, size) {
 			b.packets[r.last].next = index
 			r.last, r.count, r.ended = index, r.count+1, size < r.size
 			return
 		}
 	}
-	p.batch = place{b.serial, len(b.runs)}
-	b.runs = append(b.runs, run{to: p.path.route, sealer: p.keys.sealer, first: index, last: index, size: size, count: 1})
+	p.place.serial, p.place.run = b.serial, len(b.runs)
+	b.runs = append(b.runs, run{to: p.route, sealer: p.keys.sealer, first: index, last: index, size: size, count: 1})
 }
 
 func (r *run) takes(to route, size int) bool {

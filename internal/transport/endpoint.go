@@ -55,6 +55,8 @@ type Endpoint struct {
 	routes  map[route]*path
 	checks  map[transactionID]*path // unanswered
 
+	addressee *peer // of the last Send, and most likely of the next
+
 	nextCheck, nextSweep units.Instant
 	searches             allowance
 	message              stun.Message // scratch
@@ -76,7 +78,6 @@ func Listen(config Config) (*Endpoint, error) {
 		plain: make([]byte, maxDatagram),
 	}
 	e.inbox.wake = poller.wake
-	e.outbox.lanes = make([]lane, max(config.Workers, 1))
 	if config.Listen != "" {
 		if err := e.listen(); err != nil {
 			e.Release()
@@ -130,7 +131,11 @@ func (e *Endpoint) Close(id session.ID) {
 
 // Send implements session.Sender.
 func (e *Endpoint) Send(id session.ID, head, body []byte) {
-	p := e.peers[id]
+	p := e.addressee
+	if p == nil || p.id != id {
+		p = e.peers[id]
+		e.addressee = p
+	}
 	if p == nil || p.state != open {
 		return
 	}

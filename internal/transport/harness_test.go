@@ -207,6 +207,7 @@ func loopback(t testing.TB) net.PacketConn {
 	if err != nil {
 		t.Fatal(err)
 	}
+	conn.(*net.UDPConn).SetReadBuffer(sessionBuffer)
 	t.Cleanup(func() { conn.Close() })
 	return conn
 }

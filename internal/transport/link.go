@@ -64,8 +64,7 @@ func (e *Endpoint) newConnLink(conn net.PacketConn, buffer int) link {
 
 // arrive takes a datagram that was read off the loop.
 func (e *Endpoint) arrive(from route, data []byte) {
-	e.count.packetsIn.Add(1)
-	e.count.bytesIn.Add(int64(len(data)))
+	e.count.received(1, len(data))
 	if !e.inbox.deliver(from, data) {
 		e.count.drop(Overflow, 1)
 	}

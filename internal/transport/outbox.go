@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"cmp"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,12 +25,15 @@ const (
 )
 
 // outbox collects what the machine sends during a turn, and gets it written.
-// Each session keeps to one lane, so its packets stay in order and its keys
-// need no lock.
+//
+// Each worker has a lane. Batches go to whichever is idlest, except that a
+// session keeps to a lane for as long as it has packets in it. So its packets
+// stay in order, and its keys need no lock.
 type outbox struct {
 	lanes   []lane
+	current *lane         // for sessions that are free to go anywhere
 	oldest  units.Instant // when the first datagram now held was sent; zero if none is
-	held    int           // datagrams since then
+	shared  bool          // the workers have been given some of this turn's
 	serial  uint64
 	strict  bool // a relay's: lag is reported, and stale batches are dropped
 	lag     lag
@@ -38,18 +43,30 @@ type outbox struct {
 
 type lane struct {
 	filling *batch
-	queue   chan *batch  // to its worker; nil if there are none
-	pending atomic.Int32 // batches that the worker has not finished
+	queue   chan *batch // to its worker; nil if there are none
+
+	_       [64]byte      // what the worker writes has a cache line to itself
+	pending atomic.Int32  // batches that the worker has not finished
+	written atomic.Uint64 // the serial of the newest batch that is gone
+	_       [64]byte
+}
+
+// place is where a session's newest packets are.
+type place struct {
+	lane   *lane
+	serial uint64 // of the batch
+	run    int
 }
 
 func (o *outbox) start(workers int, strict bool, count *counters) {
-	o.strict, o.count = strict, count
+	o.lanes = make([]lane, max(workers, 1))
+	o.current, o.strict, o.count = &o.lanes[0], strict, count
 	for i := range workers {
 		l := &o.lanes[i]
 		l.queue = make(chan *batch, laneDepth)
 		o.workers.Go(func() {
 			for b := range l.queue {
-				o.write(b)
+				o.write(l, b)
 				l.pending.Add(-1)
 			}
 		})
@@ -66,48 +83,77 @@ func (o *outbox) stop() {
 }
 
 func (o *outbox) add(now units.Instant, p *peer, head, body []byte) {
-	l := &o.lanes[int(p.id)%len(o.lanes)]
+	l := p.place.lane
+	if l == nil || !l.holds(p.place.serial) {
+		// Ending a batch early, between sessions, keeps their trains whole.
+		if b := o.current.filling; b != nil && b.nearlyFull() {
+			o.handOver(o.current)
+		}
+		l = o.current
+	}
 	if l.filling == nil {
 		o.serial++
 		l.filling = batches.Get().(*batch)
 		l.filling.decided, l.filling.serial = now, o.serial
-		if o.oldest == 0 {
-			o.oldest = now
-		}
+		o.oldest = cmp.Or(o.oldest, now)
 	}
-	o.held++
+	p.place.lane = l
 	if l.filling.add(p, head, body); l.filling.full() {
-		o.dispatch(l)
+		o.handOver(l)
 	}
+}
+
+// holds reports whether one of the lane's batches has yet to be written.
+func (l *lane) holds(serial uint64) bool {
+	return l.filling != nil && l.filling.serial == serial || l.written.Load() < serial
 }
 
 func (o *outbox) overdue(now units.Instant) bool { return o.oldest != 0 && now.Sub(o.oldest) > maxHold }
 
+// flush sends off all that is held. Waking a worker costs as much as writing a
+// dozen packets, so the loop writes what a quiet turn made itself.
 func (o *outbox) flush() {
 	for i := range o.lanes {
-		if l := &o.lanes[i]; l.filling != nil {
-			o.dispatch(l)
+		switch l := &o.lanes[i]; {
+		case l.filling == nil:
+		case o.shared || l.pending.Load() > 0:
+			o.handOver(l)
+		default:
+			o.write(l, l.take())
 		}
 	}
-	o.oldest, o.held = 0, 0
+	o.oldest, o.shared = 0, false
 }
 
-// dispatch writes a lane's batch, or has its worker do so. Waking a worker
-// costs as much as writing a dozen packets, so the loop does what it has time for.
-func (o *outbox) dispatch(l *lane) {
-	const loopsShare = 192 // datagrams in a turn: about half a millisecond
-	b := l.filling
-	l.filling = nil
-	if l.queue == nil || o.held < loopsShare && l.pending.Load() == 0 {
-		o.write(b)
+func (l *lane) take() (b *batch) {
+	b, l.filling = l.filling, nil
+	return b
+}
+
+// handOver gives a lane's batch to its worker, if it has one.
+func (o *outbox) handOver(l *lane) {
+	if l.queue == nil {
+		o.write(l, l.take())
 		return
 	}
 	l.pending.Add(1)
-	l.queue <- b
+	l.queue <- l.take()
+	o.shared = true
+	if l != o.current {
+		return
+	}
+	// The first lanes are preferred, since their workers' caches are warm.
+	least := int32(math.MaxInt32)
+	for i := 0; i < len(o.lanes) && least > 0; i++ {
+		if pending := o.lanes[i].pending.Load(); pending < least {
+			o.current, least = &o.lanes[i], pending
+		}
+	}
 }
 
-func (o *outbox) write(b *batch) {
+func (o *outbox) write(l *lane, b *batch) {
 	defer b.recycle()
+	defer l.written.Store(b.serial)
 	if !o.strict {
 		b.write(units.Never, o.count)
 		return

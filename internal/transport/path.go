@@ -105,7 +105,7 @@ func (e *Endpoint) prove(path *path) {
 			e.check(path) // now to nominate it
 		}
 	case p.path != path && p.caller == nil:
-		p.path = path
+		p.path, p.route = path, path.route
 		if p.state == open {
 			e.count.moves.Add(1)
 			e.server.Moved(e.now, p.id, path.addr)
@@ -115,11 +115,12 @@ func (e *Endpoint) prove(path *path) {
 
 // choose gives a session its first path, and starts DTLS on it.
 func (e *Endpoint) choose(path *path) {
-	path.peer.path = path
-	if path.peer.Active {
+	p := path.peer
+	p.path, p.route = path, path.route
+	if p.Active {
 		path.credit += helloCredit
 	}
-	e.startDTLS(path.peer)
+	e.startDTLS(p)
 }
 
 // write sends STUN or DTLS at once, if the path has earned it.

@@ -30,18 +30,20 @@ const (
 
 // peer is one session. All of it belongs to the loop, but for what is noted.
 type peer struct {
-	id    session.ID
-	state state
-	heard units.Instant // the last datagram that only the far end could have made
-	path  *path         // that is sent on; nil until ICE has one
-	keys  keys
-	batch place // of the newest run in the outbox
+	// What every packet needs comes first, to share cache lines.
+	id           session.ID
+	state        state
+	wantsChannel bool // fixed before DTLS starts
+	place        place
+	route        route // of path
+	keys         keys
+	path         *path         // that is sent on; nil until ICE has one
+	heard        units.Instant // the last datagram that only the far end could have made
 
 	// These are fixed before DTLS starts, and its goroutine may read them.
 	jsep.Agreement
-	local        jsep.Party
-	wantsChannel bool
-	ctx          context.Context // ends with the session
+	local jsep.Party
+	ctx   context.Context // ends with the session
 
 	cancel  context.CancelFunc
 	began   units.Instant

@@ -1,7 +1,9 @@
 package transport
 
 import (
+	"cmp"
 	"encoding/binary"
+	"slices"
 	"sync"
 	"time"
 	"unsafe"
@@ -11,31 +13,42 @@ import (
 	"github.com/steadycast/steadycast/internal/units"
 )
 
-const readPackets = 32
+const readMessages = 32
 
 // readVectors is the arguments of one recvmmsg.
 type readVectors struct {
-	messages [readPackets]mmsghdr
-	slots    [readPackets]struct {
-		control [8]uint64 // aligned for a cmsghdr
+	messages [readMessages]mmsghdr
+	slots    [readMessages]struct {
+		control [12]uint64 // aligned for a cmsghdr
 		iovec   unix.Iovec
 		from    sockaddr
-		data    [maxDatagram]byte
+		data    []byte
 	}
 }
 
-var readPool = sync.Pool{New: func() any {
-	v := new(readVectors)
+func newReadVectors(size int) *readVectors {
+	v, arena := new(readVectors), make([]byte, readMessages*size)
 	for i := range v.messages {
 		m, slot := &v.messages[i], &v.slots[i]
+		slot.data = arena[i*size:][:size]
 		slot.iovec.Base = &slot.data[0]
-		slot.iovec.SetLen(len(slot.data))
+		slot.iovec.SetLen(size)
 		m.Name, m.Control, m.Iov = &slot.from[0], (*byte)(unsafe.Pointer(&slot.control)), &slot.iovec
 		m.SetIovlen(1)
 		v.rearm(i)
 	}
 	return v
-}}
+}
+
+var readPool = sync.Pool{New: func() any { return newReadVectors(maxDatagram) }}
+
+// coalesce lets the kernel hand over a train as one message (UDP_GRO). That
+// takes far larger buffers, so it is for the port alone.
+func (s *socket) coalesce() {
+	if unix.SetsockoptInt(s.fd, unix.SOL_UDP, unix.UDP_GRO, 1) == nil {
+		s.vectors = newReadVectors(1<<16 + 1<<10) // not a power of two, lest all share their cache sets
+	}
+}
 
 // rearm restores the lengths that the kernel overwrites.
 func (v *readVectors) rearm(i int) {
@@ -45,36 +58,43 @@ func (v *readVectors) rearm(i int) {
 
 // drain hands the loop what arrived before began, and perhaps a little more.
 func (s *socket) drain(began units.Instant) {
-	e, v := s.endpoint, readPool.Get().(*readVectors)
-	defer readPool.Put(v)
-	for arrived, n := units.Instant(0), readPackets; n == readPackets && arrived < began && s.fd >= 0; {
+	e, v := s.endpoint, s.vectors
+	if v == nil {
+		v = readPool.Get().(*readVectors)
+		defer readPool.Put(v)
+	}
+	for arrived, n := units.Instant(0), readMessages; n == readMessages && arrived < began && s.fd >= 0; {
 		n, _ = s.mmsg(unix.SYS_RECVMMSG, v.messages[:])
 		// The kernel stamps by the wall clock, which may be set at any time.
 		wall := time.Now()
-		read, bytes := InstantOf(wall), 0
+		read, datagrams, bytes := InstantOf(wall), 0, 0
 		e.tick()
 		for i := range n {
 			m, slot := &v.messages[i], &v.slots[i]
-			arrived = read
-			if stamp := s.readControl(unsafe.Slice(m.Control, m.Controllen)); stamp != 0 {
+			stamp, segment := s.readControl(unsafe.Slice(m.Control, m.Controllen))
+			if arrived = read; stamp != 0 {
 				arrived -= units.Instant(min(max(wall.UnixNano()-stamp, 0), int64(consentTimeout)))
 			}
-			if m.Flags&unix.MSG_TRUNC != 0 {
+			train := slot.data[:m.size]
+			if m.Flags&unix.MSG_TRUNC != 0 || len(train) == 0 {
 				e.count.drop(Garbage, 1)
-			} else {
-				e.receive(route{s, slot.from.get()}, slot.data[:m.size], arrived)
+				train = nil
 			}
-			bytes += int(m.size)
+			for data := range slices.Chunk(train, cmp.Or(segment, len(slot.data))) {
+				e.receive(route{s, slot.from.get()}, data, arrived)
+				datagrams++
+			}
+			bytes += len(train)
 			v.rearm(i)
 		}
-		e.count.packetsIn.Add(uint64(n))
-		e.count.bytesIn.Add(int64(bytes))
+		e.count.received(datagrams, bytes)
 	}
 }
 
-// readControl returns a datagram's time of arrival in Unix nanoseconds, or zero,
-// and counts the datagrams that the kernel had no room for before it.
-func (s *socket) readControl(control []byte) (stamp int64) {
+// readControl returns a message's time of arrival in Unix nanoseconds, and the
+// size of its datagrams; either may be zero. It counts those that the kernel had
+// no room for.
+func (s *socket) readControl(control []byte) (stamp int64, segment int) {
 	for len(control) >= unix.CmsgLen(0) {
 		header, data, rest, err := unix.ParseOneSocketControlMessage(control)
 		if err != nil {
@@ -83,6 +103,8 @@ func (s *socket) readControl(control []byte) (stamp int64) {
 		switch header.Type {
 		case unix.SO_TIMESTAMPNS:
 			stamp = (*unix.Timespec)(unsafe.Pointer(&data[0])).Nano()
+		case unix.UDP_GRO:
+			segment = int(binary.NativeEndian.Uint32(data))
 		case unix.SO_RXQ_OVFL:
 			total := binary.NativeEndian.Uint32(data)
 			s.endpoint.count.drop(Overflow, int(total-s.overflow))
@@ -90,5 +112,5 @@ func (s *socket) readControl(control []byte) (stamp int64) {
 		}
 		control = rest
 	}
-	return stamp
+	return stamp, segment
 }

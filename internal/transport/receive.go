@@ -17,7 +17,7 @@ const (
 // receive sorts a datagram by its first byte (RFC 7983 §7).
 func (e *Endpoint) receive(from route, data []byte, arrived units.Instant) {
 	switch {
-	case len(data) < minDatagram:
+	case len(data) < minDatagram || len(data) > maxDatagram:
 		e.count.drop(Garbage, 1)
 	case data[0] >= 128 && data[0] < 192:
 		e.receiveSRTP(from, data, arrived)

@@ -45,7 +45,7 @@ func TestPacketsOfAnySizesArriveWholeAndInOrder(t *testing.T) {
 			relay := start(t, Config{Listen: ":0", Workers: workers, Advertise: []netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:0")}})
 			pairs := []pair{connect(t, relay, Config{}), connect(t, relay, newNAT(t, nil).config())}
 			var sent [][]byte
-			for _, size := range slices.Concat(slices.Repeat([]int{1200}, 70), []int{1199, 1199, 1200, 12, 1400, 300, 300}) {
+			for _, size := range slices.Concat(slices.Repeat([]int{100}, batchPackets), slices.Repeat([]int{1200}, 60), []int{1199, 1199, 1200, 12, 1400, 300, 300}) {
 				sent = append(sent, video(uint16(65500+len(sent)), size))
 			}
 			sent = slices.Insert(sent, 3, receiverReport())
@@ -57,9 +57,10 @@ func TestPacketsOfAnySizesArriveWholeAndInOrder(t *testing.T) {
 					}
 				}
 			})
-			for _, s := range pairs {
+			pairs[0].viewer.send(pairs[0].atViewer.id, sent...)
+			for _, to := range []*probe{pairs[0].viewer, pairs[1].viewer, relay} {
 				for i, want := range sent {
-					if got := await(t, s.viewer.received).data; !slices.Equal(got, want) {
+					if got := await(t, to.received).data; !slices.Equal(got, want) {
 						t.Fatalf("datagram %d: got %d bytes, %.12x; want %d, %.12x", i, len(got), got, len(want), want)
 					}
 				}

@@ -17,8 +17,9 @@ import (
 type socket struct {
 	endpoint *Endpoint
 	ipv6     bool
-	offload  atomic.Bool // the kernel can split a train (UDP_SEGMENT)
-	overflow uint32      // the kernel's count of drops, as last seen
+	offload  atomic.Bool  // the kernel can split a train (UDP_SEGMENT)
+	vectors  *readVectors // nil to borrow them
+	overflow uint32       // the kernel's count of drops, as last seen
 
 	mu sync.RWMutex // keeps a worker from writing to a number that has been reused
 	fd int          // -1 once closed
@@ -48,6 +49,9 @@ func newSocket(e *Endpoint, conn *net.UDPConn, buffer int) (*socket, error) {
 	_ = set(unix.SO_SNDBUFFORCE, buffer) || set(unix.SO_SNDBUF, buffer)
 	set(unix.SO_TIMESTAMPNS, 1)
 	set(unix.SO_RXQ_OVFL, 1)
+	if buffer == portBuffer {
+		s.coalesce()
+	}
 	return s, nil
 }
 

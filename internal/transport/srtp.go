@@ -16,9 +16,9 @@ import (
 const (
 	rtcpIndexSize = 4
 	maxTrailer    = 16 + rtcpIndexSize
-	// replayWindow spans a deadline's worth of the top layer several times over,
+	// replayWindow spans a deadline's worth of the top layer three times over,
 	// for publishers that repair by sending the same packet again.
-	replayWindow = 1024
+	replayWindow, rtcpReplayWindow = 512, 64
 	// maxSources bounds what a far end can make us remember. Three layers, their
 	// repairs and audio, each with its RTCP, come to fourteen.
 	maxSources = 32
@@ -29,8 +29,8 @@ const (
 // keys is a session's SRTP. The halves share nothing, so that the loop can open
 // while a worker seals.
 type keys struct {
-	sealer *sealer
-	opener *opener
+	sealer sealer
+	opener opener
 }
 
 // deriveKeys makes a session's keys from its finished handshake (RFC 5764 §4.2).
@@ -50,11 +50,11 @@ func deriveKeys(conn *dtls.Conn, active bool) (keys, error) {
 func newKeys(profile srtp.ProtectionProfile, k srtp.SessionKeys) (keys, error) {
 	out, outErr := srtp.CreateContext(k.LocalMasterKey, k.LocalMasterSalt, profile)
 	in, inErr := srtp.CreateContext(k.RemoteMasterKey, k.RemoteMasterSalt, profile,
-		srtp.SRTPReplayProtection(replayWindow), srtp.SRTCPReplayProtection(replayWindow))
+		srtp.SRTPReplayProtection(replayWindow), srtp.SRTCPReplayProtection(rtcpReplayWindow))
 	// A profile has one kind of tag or the other. Only HMAC's follows the index.
 	aeadTag, aeadErr := profile.AEADAuthTagLen()
 	hmacTag, hmacErr := profile.AuthTagRTPLen()
-	return keys{&sealer{context: out, tag: aeadTag + hmacTag}, &opener{context: in, afterIndex: hmacTag}},
+	return keys{sealer{context: out, tag: aeadTag + hmacTag}, opener{context: in, afterIndex: hmacTag}},
 		errors.Join(outErr, inErr, aeadErr, hmacErr)
 }
 

@@ -51,6 +51,11 @@ type counters struct {
 
 func (c *counters) drop(why Drop, datagrams int) { c.dropped[why].Add(uint64(datagrams)) }
 
+func (c *counters) received(datagrams, bytes int) {
+	c.packetsIn.Add(uint64(datagrams))
+	c.bytesIn.Add(int64(bytes))
+}
+
 func (c *counters) sent(datagrams, bytes int) {
 	c.packetsOut.Add(uint64(datagrams))
 	c.bytesOut.Add(int64(bytes))
