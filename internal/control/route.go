@@ -25,6 +25,9 @@ type Route struct {
 type Standing struct {
 	Route   uint32          `json:"route,omitempty"` // the newest Version heard on this session
 	Partner session.Address `json:"partner,omitempty"`
+	// Seeking says that the Partner is adrift, and asks a standby's relay to look
+	// for the camera, so that its Pongs can say whether it would do better.
+	Seeking bool `json:"seeking,omitempty"`
 }
 
 // Handover moves a viewer from a relay that is leaving to its standby, between

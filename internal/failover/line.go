@@ -42,7 +42,7 @@ type Line struct {
 	// runStart have been answered without a long gap.
 	answered, runStart units.Instant
 	waiting            units.Instant // when the first Ping after answered was sent, or zero
-	partner            session.Address
+	standing           control.Standing
 	untold             int // how many more times to send Standing
 }
 
@@ -103,8 +103,10 @@ func (ls *Lines) ping(now units.Instant, l *Line, every time.Duration, partner *
 	if l.waiting == 0 {
 		l.waiting = now
 	}
-	if partner != nil && partner.Relay != l.partner {
-		l.partner, l.untold = partner.Relay, repeats
+	if partner != nil {
+		if standing := (control.Standing{Partner: partner.Relay, Seeking: partner.Route.Adrift}); standing != l.standing {
+			l.standing, l.untold = standing, repeats
+		}
 	}
 	if l.untold > 0 {
 		l.untold--
@@ -118,7 +120,9 @@ func (ls *Lines) ping(now units.Instant, l *Line, every time.Duration, partner *
 }
 
 func (ls *Lines) sendStanding(l *Line) {
-	ls.Send(l, control.KindStanding, control.Standing{Route: l.Route.Version, Partner: l.partner})
+	standing := l.standing
+	standing.Route = l.Route.Version
+	ls.Send(l, control.KindStanding, standing)
 }
 
 // Send sends a control message of a JSON kind.

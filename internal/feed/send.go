@@ -195,7 +195,7 @@ func (f *Feed) pace() units.Bitrate {
 // must drain through it before the picture can return.
 func (f *Feed) window(rung *media.Rung) units.Bytes {
 	g := &f.gauge
-	if g.Reported == 0 {
+	if g.Reported == 0 || f.lastSent.Sub(f.delayed) < overdue { // reports that the relay has not read
 		return math.MaxInt64
 	}
 	rate := rung.Rate.Times(1 + f.guard.share)

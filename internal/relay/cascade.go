@@ -21,6 +21,8 @@ const (
 	sweepWidth = 4
 	// Sweeps come less often as a camera stays missing.
 	fastestSweep, slowestSweep = 200 * time.Millisecond, 5 * time.Second
+	// seekFor is how long a camera is fetched on the chance that a viewer comes.
+	seekFor = 3 * time.Second
 	// rollCall is how long peers are given to answer on the Bus.
 	rollCall = 150 * time.Millisecond
 	// evictFor is how long a camera is asked to leave a relay that is cut off.
@@ -31,6 +33,7 @@ const (
 
 // cascade is a camera's search for its video on other relays.
 type cascade struct {
+	soughtUntil  units.Instant // for a standby whose own relay is dry
 	missingSince units.Instant // zero unless it is needed and not to be had directly
 	unsettledAt  units.Instant // when pulls other than the direct one were last of use
 	neededAt     units.Instant // when the direct one was
@@ -56,8 +59,8 @@ func (c *camera) direct(now units.Instant) (best *upstream) {
 	return best
 }
 
-func (c *camera) needed() bool {
-	return c.seated > 0 || slices.ContainsFunc(c.downstreams, func(d *downstream) bool { return d.need.Viewers > 0 })
+func (c *camera) needed(now units.Instant) bool {
+	return c.seated > 0 || now < c.soughtUntil || slices.ContainsFunc(c.downstreams, func(d *downstream) bool { return d.need.Viewers > 0 })
 }
 
 func (c *camera) reviewIfUnsupplied(now units.Instant) {
@@ -84,7 +87,7 @@ func (c *camera) reviewCascade(now units.Instant) {
 func (c *camera) reviewUpstreams(now units.Instant) {
 	local, direct := c.local(now), c.direct(now)
 	moving := local && c.leaving(now) || !local && direct != nil && direct.supply.Leaving
-	if c.needed() && (moving || !local && direct == nil) {
+	if c.needed(now) && (moving || !local && direct == nil) {
 		c.unsettledAt = now
 		if !moving {
 			c.search(now)
@@ -96,7 +99,7 @@ func (c *camera) reviewUpstreams(now units.Instant) {
 		}
 	}
 	c.missingSince = 0
-	if c.needed() && !local {
+	if c.needed(now) && !local {
 		c.neededAt = now
 	}
 	for _, u := range slices.Backward(c.upstreams) {
@@ -143,7 +146,8 @@ func (c *camera) connect(now units.Instant, relay session.Address) {
 
 // reviewStranded sends the camera away if this relay is cut off from the
 // cluster, and has no room for the viewers who got it through other relays.
-// With room it keeps the camera, and they come here.
+// With room it keeps the camera, and they come here, unless nobody is watching
+// it here: then the move disturbs nobody, and viewers may be cut off as well.
 //
 // It decides once, at the start: later, those who have come would count twice.
 func (c *camera) reviewStranded(now units.Instant) {
@@ -157,11 +161,15 @@ func (c *camera) reviewStranded(now units.Instant) {
 	}
 	switch {
 	case c.calledAt == 0:
-		if r.seats.stranded > r.free() && now.Sub(c.strandedAt) <= 2*reviewEvery {
+		if (r.seats.stranded > r.free() || !c.watched(now)) && now.Sub(c.strandedAt) <= 2*reviewEvery {
 			c.calledAt = now
 			r.cluster.CallRoll(now)
 		}
 	case now.Sub(c.calledAt) >= rollCall && !r.cluster.AnsweredSince(c.calledAt) && now >= c.evictUntil:
 		c.evictUntil = now.Add(evictFor)
 	}
+}
+
+func (c *camera) watched(now units.Instant) bool {
+	return slices.ContainsFunc(c.watchers, func(w *watcher) bool { return now.Sub(w.heard) < dryAfter })
 }

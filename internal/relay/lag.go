@@ -14,6 +14,10 @@ const (
 	// for more than behindShare of about the last lagMemory.
 	lagMemory   = 2 * time.Second
 	behindShare = 0.4
+	// When this many viewers all fall silent for hush, the fault is the relay's:
+	// their reports are waiting somewhere that it cannot see.
+	chorus = 3
+	hush   = 80 * time.Millisecond
 )
 
 // lag is what the relay knows of its own lateness, which a feed would
@@ -24,6 +28,7 @@ type lag struct {
 	// serial when they next run, so a stall costs no pass over them all.
 	from, until units.Instant
 	serial      uint64
+	viewerHeard units.Instant
 
 	stalled   time.Duration // a decaying sum
 	stalledAt units.Instant
@@ -38,8 +43,8 @@ func (r *Relay) Delayed(from, until units.Instant) {
 	}
 }
 
-// noteLag looks for the two signs of lateness that need no help from the
-// shell: a missed deadline, and a datagram that waited to be read.
+// noteLag looks for the signs of lateness that need no help from the shell: a
+// missed deadline, a datagram that waited to be read, and a hush.
 func (r *Relay) noteLag(now, arrived units.Instant) {
 	l := &r.lag
 	l.now = now
@@ -49,6 +54,9 @@ func (r *Relay) noteLag(now, arrived units.Instant) {
 	}
 	if now.Sub(arrived) >= stall {
 		l.note(arrived, now)
+	}
+	if r.feeds >= chorus && now.Sub(l.viewerHeard) >= hush && now.Sub(l.until) >= stall {
+		l.note(now.Add(-stall), now)
 	}
 }
 

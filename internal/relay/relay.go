@@ -53,6 +53,7 @@ type Relay struct {
 	parties map[session.ID]party
 	cameras map[string]*camera
 	claimed int // cameras that publish here
+	feeds   int // that are sending video
 	agenda  agenda
 	seats   seats
 	lag     lag

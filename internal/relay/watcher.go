@@ -81,6 +81,7 @@ func (w *watcher) start(now units.Instant) {
 	}
 	w.index, w.lagSeen, w.proof = len(c.watchers), r.lag.serial, nil
 	c.watchers = append(c.watchers, w)
+	r.feeds++
 	c.reviewIfUnsupplied(now)
 }
 
@@ -90,6 +91,7 @@ func (w *watcher) retire(now units.Instant) {
 		last := c.watchers[len(c.watchers)-1]
 		c.watchers[w.index], last.index = last, w.index
 		c.watchers = c.watchers[:len(c.watchers)-1]
+		w.r.feeds--
 	}
 	w.feed, w.retired = nil, true
 	w.setDemand(now, noDemand)
@@ -97,7 +99,7 @@ func (w *watcher) retire(now units.Instant) {
 }
 
 func (w *watcher) receive(now, arrived units.Instant, datagram []byte) {
-	w.heard, w.greetings = now, 0
+	w.heard, w.greetings, w.r.lag.viewerHeard = now, 0, now
 	w.tellLag()
 	kind, body, ok := control.Parse(datagram)
 	switch {
@@ -159,6 +161,10 @@ func (w *watcher) standing(now units.Instant, body []byte) {
 		return
 	}
 	w.routeSeen = max(w.routeSeen, standing.Route)
+	if standing.Seeking {
+		w.camera.soughtUntil = now.Add(seekFor)
+		w.camera.reviewIfUnsupplied(now)
+	}
 	isStandby := w.feed == nil && !w.retired && w.handover == nil
 	if isStandby && standing.Partner != "" && standing.Partner != w.primary && !w.standBy(standing.Partner) {
 		w.refuse(now)
