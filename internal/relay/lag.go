@@ -14,10 +14,11 @@ const (
 	// for more than behindShare of about the last lagMemory.
 	lagMemory   = 2 * time.Second
 	behindShare = 0.4
-	// When this many viewers all fall silent for hush, the fault is the relay's:
-	// their reports are waiting somewhere that it cannot see.
-	chorus = 3
-	hush   = 80 * time.Millisecond
+	// When a chorus of viewers all fall silent at once, for hushGaps times the
+	// usual gap, their reports are waiting somewhere that the relay cannot see.
+	// After longestHush they are not waiting, but lost.
+	chorus, hushGaps          = 3, 8
+	shortestHush, longestHush = 60 * time.Millisecond, time.Second
 )
 
 // lag is what the relay knows of its own lateness, which a feed would
@@ -28,7 +29,9 @@ type lag struct {
 	// serial when they next run, so a stall costs no pass over them all.
 	from, until units.Instant
 	serial      uint64
+
 	viewerHeard units.Instant
+	usualGap    time.Duration // between datagrams from any viewer
 
 	stalled   time.Duration // a decaying sum
 	stalledAt units.Instant
@@ -55,9 +58,19 @@ func (r *Relay) noteLag(now, arrived units.Instant) {
 	if now.Sub(arrived) >= stall {
 		l.note(arrived, now)
 	}
-	if r.feeds >= chorus && now.Sub(l.viewerHeard) >= hush && now.Sub(l.until) >= stall {
+	if r.feeds >= chorus && l.hushed(now) && now.Sub(l.until) >= stall {
 		l.note(now.Add(-stall), now)
 	}
+}
+
+func (l *lag) heardViewer(now units.Instant) {
+	l.usualGap += (min(now.Sub(l.viewerHeard), longestHush/hushGaps) - l.usualGap) / 64
+	l.viewerHeard = now
+}
+
+func (l *lag) hushed(now units.Instant) bool {
+	silent := now.Sub(l.viewerHeard)
+	return silent >= max(shortestHush, hushGaps*l.usualGap) && silent < longestHush
 }
 
 func (l *lag) note(from, until units.Instant) {

@@ -67,7 +67,7 @@ func New(now units.Instant, c Config, shell session.Shell, bus session.Bus) *Rel
 	c.Capacity = cmp.Or(c.Capacity, DefaultCapacity)
 	r := &Relay{
 		config: c, shell: shell, parties: map[session.ID]party{}, cameras: map[string]*camera{},
-		seats: seats{backing: backing{}}, drain: newDrain(), lag: lag{due: units.Never},
+		seats: seats{backing: backing{}}, drain: newDrain(), lag: lag{due: units.Never, usualGap: longestHush / hushGaps},
 	}
 	r.cluster = presence.Join(now, c.Address, c.Peers, bus, r.Load)
 	r.cluster.Moved = func(now units.Instant, name string) {

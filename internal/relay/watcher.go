@@ -99,7 +99,8 @@ func (w *watcher) retire(now units.Instant) {
 }
 
 func (w *watcher) receive(now, arrived units.Instant, datagram []byte) {
-	w.heard, w.greetings, w.r.lag.viewerHeard = now, 0, now
+	w.heard, w.greetings = now, 0
+	w.r.lag.heardViewer(now)
 	w.tellLag()
 	kind, body, ok := control.Parse(datagram)
 	switch {
