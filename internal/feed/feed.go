@@ -206,7 +206,7 @@ func (f *Feed) giveUp(now units.Instant) {
 		return
 	}
 	f.stream.stop()
-	f.decision.Next = now
+	f.decision.Next, f.restart.since = now, 0
 	f.Counts.LateFrames++
 	if now.Sub(f.delayed) > time.Second && f.leased(now) {
 		f.view.Broken = now

@@ -12,6 +12,8 @@ const (
 	// promise counts what is delivered, so both leave some room.
 	provenAfter = 2300 * time.Millisecond
 	broken      = 170 * time.Millisecond
+	// A shorter gap is a freeze too, once the keyframe that ends it has crossed the link.
+	brokenBeforeKeyframe = 100 * time.Millisecond
 )
 
 // restart keeps a picture that has stopped from coming back on a layer that it
@@ -23,19 +25,15 @@ type restart struct {
 	last   units.Instant
 }
 
-// sent notes a packet of video.
-func (r *restart) sent(now units.Instant, layer media.Layer, interval time.Duration) {
-	if layer != r.layer || r.stopped(now, interval) {
+// sent notes a packet of video. Only what has been acknowledged proves anything.
+func (r *restart) sent(now, acked units.Instant, layer media.Layer, interval time.Duration) {
+	if layer != r.layer || r.since == 0 || now.Sub(r.last) > max(broken, 2*interval) {
 		r.layer, r.since = layer, now
 	}
 	r.last = now
-	if layer < r.proven || now.Sub(r.since) >= provenAfter {
+	if layer < r.proven || acked.Sub(r.since) >= provenAfter {
 		r.proven = layer
 	}
-}
-
-func (r *restart) stopped(now units.Instant, interval time.Duration) bool {
-	return now.Sub(r.last) > max(broken, 2*interval)
 }
 
 // limitRestart lowers the decision while the picture is stopped. One that was
@@ -47,7 +45,7 @@ func (f *Feed) limitRestart(now units.Instant) {
 	}
 	if f.stream.layer != media.NoLayer {
 		p := f.stream.pending()
-		if !r.stopped(now, ladder[r.layer].Interval) || p != nil && !(p.First && p.Keyframe) {
+		if now.Sub(r.last) <= max(brokenBeforeKeyframe, 2*ladder[r.layer].Interval) || p != nil && !(p.First && p.Keyframe) {
 			return
 		}
 		if p != nil && f.stream.layer > r.proven {

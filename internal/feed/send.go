@@ -208,7 +208,7 @@ func (f *Feed) sendVideo(now units.Instant, p *media.Packet) {
 	f.repairs.add(sentPacket{index: f.stream.next, sent: now, transportSeq: h.TransportSeq, layer: f.stream.layer})
 	f.head = h.Append(f.head[:0], f.Terms.Extensions)
 	f.Counts.Video += f.emit(now, p.Payload, path.Sent{Seq: h.Seq, Video: true})
-	f.restart.sent(now, f.stream.layer, f.view.Ladder[f.stream.layer].Interval)
+	f.restart.sent(now, f.ledger.Acked(), f.stream.layer, f.view.Ladder[f.stream.layer].Interval)
 	f.stream.advance(now, p)
 }
 

@@ -40,8 +40,6 @@ type announcement struct {
 	Roster bool    `json:"roster,omitempty"`
 	// Call asks everyone for their roster.
 	Call bool `json:"call,omitempty"`
-	// Answers are the relays whose Call this answers.
-	Answers []session.Address `json:"answers,omitempty"`
 }
 
 const (
@@ -71,7 +69,6 @@ type Cluster struct {
 
 	started  units.Instant
 	caughtUp bool
-	answered units.Instant
 	beats    int
 	nextBeat units.Instant
 	next     announcement // what is waiting to be said
@@ -105,27 +102,14 @@ func (c *Cluster) Heard(now units.Instant, message []byte) error {
 	}
 	c.learn(now, p, a)
 	if a.Call {
-		c.next.Roster, c.next.Answers = true, append(c.next.Answers, a.Address)
+		c.next.Roster = true
 		c.Announce(now)
-	}
-	if slices.Contains(a.Answers, c.self) {
-		c.answered = now
 	}
 	return nil
 }
 
 // Announce tells the others at once that this relay's Load has changed.
 func (c *Cluster) Announce(now units.Instant) { c.nextAt = min(c.nextAt, now.Add(gather)) }
-
-// CallRoll asks every other relay to speak, for AnsweredSince.
-func (c *Cluster) CallRoll(now units.Instant) {
-	c.next.Call = true
-	c.Announce(now)
-}
-
-// AnsweredSince reports whether any peer has answered a roll call since t,
-// which shows that the cluster both hears this relay and is heard by it.
-func (c *Cluster) AnsweredSince(t units.Instant) bool { return c.answered >= t }
 
 // Advance says what is due, and returns when to call it again.
 func (c *Cluster) Advance(now units.Instant) units.Instant {

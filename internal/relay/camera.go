@@ -39,6 +39,7 @@ type camera struct {
 	reviewAt units.Instant
 	demand
 	cascade
+	eviction
 	routes
 
 	publishedAt units.Instant // when video last came from a source

@@ -23,12 +23,6 @@ const (
 	fastestSweep, slowestSweep = 200 * time.Millisecond, 5 * time.Second
 	// seekFor is how long a camera is fetched on the chance that a viewer comes.
 	seekFor = 3 * time.Second
-	// rollCall is how long peers are given to answer on the Bus.
-	rollCall = 150 * time.Millisecond
-	// evictFor is how long a camera is asked to leave a relay that is cut off.
-	evictFor = 3 * time.Second
-	// evictNotice comes first, for any who can still hear to pull from its standby.
-	evictNotice = 200 * time.Millisecond
 )
 
 // cascade is a camera's search for its video on other relays.
@@ -37,15 +31,12 @@ type cascade struct {
 	missingSince units.Instant // zero unless it is needed and not to be had directly
 	unsettledAt  units.Instant // when pulls other than the direct one were last of use
 	neededAt     units.Instant // when the direct one was
+	refusedAt    units.Instant // when a peer last turned a dial down
 	sweepAt      units.Instant
 	sweeps       int
 	tried        session.Address // the origin when the last sweep was made
 	lastHeir     session.Address
 	heirSince    units.Instant
-
-	strandedAt units.Instant
-	calledAt   units.Instant // when the roll was called, for stranded viewers
-	evictUntil units.Instant
 }
 
 // direct returns the pull that brings video from the camera's own relay, or
@@ -142,34 +133,4 @@ func (c *camera) connect(now units.Instant, relay session.Address) {
 		!slices.ContainsFunc(c.upstreams, func(u *upstream) bool { return u.relay == relay }) {
 		c.pullFrom(now, relay)
 	}
-}
-
-// reviewStranded sends the camera away if this relay is cut off from the
-// cluster, and has no room for the viewers who got it through other relays.
-// With room it keeps the camera, and they come here, unless nobody is watching
-// it here: then the move disturbs nobody, and viewers may be cut off as well.
-//
-// It decides once, at the start: later, those who have come would count twice.
-func (c *camera) reviewStranded(now units.Instant) {
-	r := c.r
-	if !c.local(now) || !slices.ContainsFunc(c.downstreams, func(d *downstream) bool { return d.stranded > 0 }) {
-		c.strandedAt, c.calledAt = 0, 0
-		return
-	}
-	if c.strandedAt == 0 {
-		c.strandedAt = now
-	}
-	switch {
-	case c.calledAt == 0:
-		if (r.seats.stranded > r.free() || !c.watched(now)) && now.Sub(c.strandedAt) <= 2*reviewEvery {
-			c.calledAt = now
-			r.cluster.CallRoll(now)
-		}
-	case now.Sub(c.calledAt) >= rollCall && !r.cluster.AnsweredSince(c.calledAt) && now >= c.evictUntil:
-		c.evictUntil = now.Add(evictFor)
-	}
-}
-
-func (c *camera) watched(now units.Instant) bool {
-	return slices.ContainsFunc(c.watchers, func(w *watcher) bool { return now.Sub(w.heard) < dryAfter })
 }

@@ -25,6 +25,7 @@ type upstream struct {
 	id       session.ID
 	relay    session.Address
 	ingest   *ingest.Session // nil until the session opens
+	dialled  units.Instant
 	deadline units.Instant
 	heard    units.Instant
 
@@ -36,7 +37,7 @@ type upstream struct {
 
 func (c *camera) pullFrom(now units.Instant, relay session.Address) {
 	r := c.r
-	u := &upstream{camera: c, relay: relay, deadline: now.Add(dialTimeout)}
+	u := &upstream{camera: c, relay: relay, dialled: now, deadline: now.Add(dialTimeout)}
 	u.run = u.advance
 	u.id = r.shell.Dial(relay, session.Request{Role: session.Pull, Camera: c.name, Steered: true})
 	r.parties[u.id] = u
@@ -130,7 +131,10 @@ func (u *upstream) advance(now units.Instant) units.Instant {
 	return min(next, u.deadline)
 }
 
-func (u *upstream) ended(units.Instant) {
+func (u *upstream) ended(now units.Instant) {
+	if u.ingest == nil && now < u.deadline {
+		u.camera.refusedAt = now
+	}
 	u.camera.r.agenda.end(&u.task)
 	if u.attached {
 		u.ingest.Attach(nil)
