@@ -134,7 +134,9 @@ func (e *end) terms() session.Terms {
 	if e.dialled {
 		t.Remote = e.peer.address
 	}
-	t.Formats[media.VP8] = vp8
+	if t.Formats[media.VP8] = vp8; e.request.Role != session.Watch {
+		t.Formats[media.VP8].Parity = 0
+	}
 	streams := map[session.Role]int{session.Watch: 1, session.Publish: e.request.Layers, session.Pull: media.MaxLayers}
 	for i := range uint32(streams[e.request.Role]) {
 		ssrc := e.flow<<4 + 2*i + 1
