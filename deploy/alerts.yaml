@@ -40,7 +40,7 @@ groups:
         annotations: {summary: "Over a tenth of offers find a relay full or behind."}
 
       - alert: HandshakesFail
-        expr: rate(steadycast_failed_handshakes_total[10m]) > 0.5 * ignoring(answer) rate(steadycast_offers_total{answer="admitted"}[10m])
+        expr: rate(steadycast_failed_handshakes_total[10m]) / ignoring(answer) rate(steadycast_offers_total{answer="admitted"}[10m]) > 0.5
         for: 10m
         labels: {severity: critical}
         annotations: {summary: "Most clients of {{ $labels.instance }} never connect. Check --advertise and the firewall."}

@@ -16,12 +16,6 @@ import (
 	"github.com/steadycast/steadycast/internal/units"
 )
 
-// Listing is one camera of the cluster.
-type Listing struct {
-	Name   string            `json:"name"`
-	Relays []session.Address `json:"relays"` // to try in order; the first is where it publishes
-}
-
 // Load is a relay's state in a few numbers.
 type Load = presence.Load
 
@@ -108,16 +102,6 @@ func (r *Relay) Viewers() []ViewerState {
 	}
 	slices.SortFunc(viewers, func(a, b ViewerState) int { return cmp.Compare(a.Session, b.Session) })
 	return viewers
-}
-
-// Cameras returns the cameras of the whole cluster, by name.
-func (r *Relay) Cameras(now units.Instant) []Listing {
-	var listings []Listing
-	for _, name := range r.cluster.Cameras() {
-		relays := firstDistinct(routeLength, "", append([]session.Address{r.origin(now, name)}, r.order(name)...))
-		listings = append(listings, Listing{name, relays})
-	}
-	return listings
 }
 
 // Publishes reports whether a camera is sending its video to this relay.

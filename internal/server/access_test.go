@@ -86,8 +86,8 @@ func TestEachBadRequestIsToldWhyAndHarmsNobody(t *testing.T) {
 				t.Errorf("%s: got %d %s, want %d and %q", tc.rule, got.StatusCode, got.body, tc.status, tc.words)
 			}
 		}
-		if names := must(client.Cameras(t.Context(), r.url, elsewhere)); len(names) > 0 {
-			t.Errorf("a token for other cameras lists %v", names)
+		if list := call("GET", r.url+"/api/cameras?also=drone", elsewhere, "").body; strings.Contains(list, "drone") {
+			t.Errorf("a token for other cameras lists %s", list)
 		}
 	})
 }

@@ -8,12 +8,11 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"slices"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/relay"
+	"github.com/klauspost/compress/gzhttp"
+
 	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/internal/whip"
 	"github.com/steadycast/steadycast/web"
 )
@@ -30,16 +29,18 @@ func (s *Server) routes() http.Handler {
 	handle("GET /session/{key}", describe)
 	handle("PATCH /session/{key}", s.patch)
 	handle("DELETE /session/{key}", s.hangUp)
-	handle("GET /api/cameras", s.cameras)
-	handle("GET /api/cluster", s.forOperators(s.cluster))
-	handle("GET /api/viewers", s.forOperators(s.viewers))
-	handle("GET /api/viewer", s.forOperators(s.viewer))
-	handle("GET /peer/report", s.forPeers(s.ownReport))
-	handle("GET /peer/viewer", s.forPeers(s.ownViewer))
-	handle("GET /healthz", s.health(func(*relay.Relay, units.Instant) bool { return true }))
-	handle("GET /readyz", s.health(func(r *relay.Relay, _ units.Instant) bool { return r.Ready() }))
+	// What is large is compressed, since it may share a thin link with the video.
+	compressed := func(pattern string, h handler) { mux.Handle(pattern, gzhttp.GzipHandler(s.api(h))) }
+	compressed("GET /api/cameras", s.cameras)
+	compressed("GET /api/cluster", s.forOperators(s.cluster))
+	compressed("GET /api/viewers", s.forOperators(s.viewers))
+	compressed("GET /api/viewer", s.forOperators(s.viewer))
+	compressed("GET /peer/report", s.forPeers(s.ownReport))
+	compressed("GET /peer/viewer", s.forPeers(s.ownViewer))
+	handle("GET /healthz", s.health(false))
+	handle("GET /readyz", s.health(true))
 	handle("OPTIONS /", preflight)
-	mux.Handle("GET /", web.Handler())
+	mux.Handle("GET /", gzhttp.GzipHandler(web.Handler()))
 	return mux
 }
 
@@ -67,7 +68,7 @@ func (s *Server) servePublic(listener net.Listener) error {
 		})
 	}
 	s.serve(listener, &http.Server{
-		Handler: s.routes(), ConnState: newCrowd().track, MaxHeaderBytes: headerLimit,
+		Handler: s.crowd.pace(s.routes()), ConnState: s.crowd.track, MaxHeaderBytes: headerLimit,
 		ReadTimeout: requestLimit, WriteTimeout: 3 * requestLimit, IdleTimeout: time.Minute,
 	})
 	return nil
@@ -93,10 +94,6 @@ type problem struct {
 
 func refuse(status int, format string, a ...any) *problem {
 	return &problem{status, whip.Problem{Error: fmt.Sprintf(format, a...)}}
-}
-
-func unavailable(err error) *problem {
-	return refuse(http.StatusServiceUnavailable, "the relay is not answering: %v", err)
 }
 
 // api gives a handler what all have in common. Any origin may call: a page
@@ -135,31 +132,5 @@ func preflight(w http.ResponseWriter, _ *http.Request) *problem {
 	header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, If-Match")
 	header.Set("Access-Control-Max-Age", "86400") // a failover has no round trip to spare
 	header.Set("Accept-Post", whip.SDP)
-	return nil
-}
-
-// health passes only if the loop answers, and then only if well says so.
-func (s *Server) health(well func(*relay.Relay, units.Instant) bool) handler {
-	return func(w http.ResponseWriter, r *http.Request) *problem {
-		if ok, err := ask(r.Context(), s, well); err != nil || !ok {
-			reply(w, http.StatusServiceUnavailable, whip.Problem{Error: "the relay is starting, draining or stopped"})
-		} else {
-			reply(w, http.StatusOK, struct{}{})
-		}
-		return nil // a probe that fails is no refusal
-	}
-}
-
-func (s *Server) cameras(w http.ResponseWriter, r *http.Request) *problem {
-	pass, no := s.door.check(r)
-	if no != nil {
-		return no
-	}
-	all, err := ask(r.Context(), s, (*relay.Relay).Cameras)
-	if err != nil {
-		return unavailable(err)
-	}
-	visible := slices.DeleteFunc(append([]relay.Listing{}, all...), func(l relay.Listing) bool { return !pass.MayWatch(l.Name) })
-	reply(w, http.StatusOK, map[string]any{"cameras": visible})
 	return nil
 }

@@ -3,7 +3,10 @@ package server
 import (
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 type caller struct {
@@ -15,11 +18,14 @@ type caller struct {
 func (c *caller) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.ParseIP(c.from)} }
 func (c *caller) Close() error         { c.closed = true; return nil }
 
-func TestOneSiteCannotTakeEveryConnection(t *testing.T) {
+func TestOneSiteCannotTakeEveryConnection(t *testing.T) { synctest.Test(t, takeEveryConnection) }
+
+func takeEveryConnection(t *testing.T) {
 	c := newCrowd()
 	// admitted opens n connections as an http.Server would, and counts those that stay.
 	admitted := func(from string, n int) (stayed int) {
 		for range n {
+			time.Sleep(time.Second) // in virtual time, and slowly enough to meet no other limit
 			conn := &caller{from: from}
 			if c.track(conn, http.StateNew); conn.closed {
 				c.track(conn, http.StateClosed)
@@ -47,4 +53,38 @@ func TestOneSiteCannotTakeEveryConnection(t *testing.T) {
 	if admitted("203.0.113.7", 2) != 1 {
 		t.Error("a connection that closed did not make room for one")
 	}
+}
+
+func TestOneSiteCannotTakeAllTheTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCrowd()
+		paced := c.pace(http.NotFoundHandler())
+		// flood connects, makes requests one after another, and leaves.
+		flood := func(from string, requests int) time.Duration {
+			began, conn := time.Now(), &caller{from: from}
+			c.track(conn, http.StateNew)
+			for range requests {
+				paced.ServeHTTP(httptest.NewRecorder(), &http.Request{RemoteAddr: conn.RemoteAddr().String()})
+			}
+			c.track(conn, http.StateClosed)
+			c.sweep(time.Now())
+			return time.Since(began).Round(100 * time.Millisecond)
+		}
+		for _, tc := range []struct {
+			rule      string
+			got, want time.Duration
+		}{
+			{"an office may all come at once", flood("203.0.113.7", requestBurst-connectionCost), 0},
+			{"but not go on so, even by connecting again", flood("203.0.113.7", 3*requestRate), 3 * time.Second},
+			{"a neighbour does not wait", flood("203.0.113.8", requestRate), 0},
+			{"nor does a local proxy", flood("127.0.0.1", 2*requestBurst), 0},
+		} {
+			if tc.got != tc.want {
+				t.Errorf("%s: it took %v, want %v", tc.rule, tc.got, tc.want)
+			}
+		}
+		if c.sweep(time.Now().Add(time.Minute)); len(c.sites) > 0 {
+			t.Errorf("%d sites are remembered for good", len(c.sites))
+		}
+	})
 }

@@ -49,6 +49,10 @@ type Server struct {
 	namedPeers []session.Address
 	sample     atomic.Pointer[sample]
 
+	ready     glance[bool]
+	catalogue glance[relay.Catalogue]
+
+	crowd    *crowd
 	door     *door
 	sessions *sessions
 	refusals *refusals
@@ -67,7 +71,9 @@ func Start(c Config) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{config: c, log: cmp.Or(c.Log, slog.New(slog.DiscardHandler)), sessions: newSessions()}
-	s.refusals = newRefusals(s.log)
+	s.crowd, s.refusals = newCrowd(), newRefusals(s.log)
+	s.ready.question, s.ready.goodFor = isReady, 20*time.Millisecond
+	s.catalogue.question, s.catalogue.goodFor = (*relay.Relay).Catalogue, 500*time.Millisecond
 	s.life, s.stop = context.WithCancelCause(context.Background())
 	if err := s.open(); err != nil {
 		s.Close()
@@ -182,6 +188,7 @@ func (s *Server) keepHouse() {
 				file.reload(s.log)
 			}
 			s.expire(now)
+			s.crowd.sweep(now)
 			s.takeSample()
 		case <-s.life.Done():
 			return

@@ -91,6 +91,11 @@ func TestAViewerWaitsForItsCameraAndHopsToAnother(t *testing.T) {
 	v.await("frames that seem no younger than they are", func(frame client.Frame) bool {
 		return media.Timestamp(frame.Timestamp).Sub(media.Timestamp(publisher.Timestamp(frame.Captured))) >= 0
 	})
+	for query, want := range map[string]int{"": 2, "find=SEC": 1, "limit=1": 1, "limit=1&also=second": 2, "find=third&also=first": 1} {
+		if got := get[struct{ Cameras []any }](r.url+"/api/cameras?"+query, f.token(watching("*"))).Cameras; len(got) != want {
+			t.Errorf("%q lists %v, want %d", query, got, want)
+		}
+	}
 	if err := v.Hop("second"); err != nil {
 		t.Fatal(err)
 	}

@@ -3,7 +3,7 @@
 import './player.js';
 import { api, byId, el, learnRelays, poll, refill, settings, token } from './page.js';
 
-const MAX_LISTED = 200;
+const MAX_LISTED = 100; // the list shares the link with the video
 
 let cameras = []; // [{name, relays}]
 let focused = settings.get('camera');
@@ -62,7 +62,17 @@ function renderWall() {
   }
 }
 
-byId('filter').oninput = render;
+async function fetchCameras() {
+  const find = byId('filter').value;
+  const query = new URLSearchParams([['find', find], ['limit', MAX_LISTED], ...[focused ?? '', ...kept].map((name) => ['also', name])]);
+  const answer = await api(`/api/cameras?${query}`);
+  if (find === byId('filter').value) cameras = answer.cameras; // or a later search has overtaken it
+}
+
+byId('filter').oninput = () => {
+  render();
+  fetchCameras().then(render, () => {}); // the next poll reports a failure
+};
 
 addEventListener('keydown', (event) => {
   if (event.defaultPrevented || event.ctrlKey || event.metaKey || event.altKey) return;
@@ -73,7 +83,7 @@ addEventListener('keydown', (event) => {
 });
 
 poll(5000, async () => {
-  cameras = (await api('/api/cameras')).cameras ?? [];
+  await fetchCameras();
   learnRelays(cameras.flatMap(({ relays }) => relays));
   focus(focused ?? cameras[0]?.name);
   if (!cameras.length) throw new Error('No camera that you may watch is sending video. It will appear here when one does.');

@@ -1,0 +1,84 @@
+package server
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/relay"
+	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/whip"
+)
+
+// glance is a question to the relay's loop that is asked only so often, however
+// many want the answer. The loop's time is for video.
+type glance[T any] struct {
+	question func(*relay.Relay, units.Instant) T
+	goodFor  time.Duration
+
+	mu     sync.Mutex
+	at     time.Time
+	answer T
+	err    error
+}
+
+// loopPatience is how long a loop may take to answer before it counts as stuck.
+const loopPatience = 2 * time.Second
+
+func (g *glance[T]) take(s *Server) (T, error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if time.Since(g.at) >= g.goodFor {
+		ctx, cancel := context.WithTimeout(s.life, loopPatience)
+		defer cancel()
+		g.answer, g.err = ask(ctx, s, g.question)
+		g.at = time.Now()
+	}
+	return g.answer, g.err
+}
+
+func isReady(r *relay.Relay, _ units.Instant) bool { return r.Ready() }
+
+// health passes if the loop answers, and if need be says that it is ready.
+func (s *Server) health(needsReady bool) handler {
+	return func(w http.ResponseWriter, _ *http.Request) *problem {
+		switch ready, err := s.ready.take(s); {
+		case err != nil:
+			reply(w, http.StatusServiceUnavailable, whip.Problem{Error: "the relay is stuck, or has stopped"})
+		case needsReady && !ready:
+			reply(w, http.StatusServiceUnavailable, whip.Problem{Error: "the relay is starting or draining"})
+		default:
+			reply(w, http.StatusOK, struct{}{})
+		}
+		return nil // a probe that fails is no refusal
+	}
+}
+
+// cameras lists what a token may watch. A fleet's whole list would crowd the
+// video off a thin link, so a page asks for the first few that match a search,
+// and by name for those that it is showing.
+func (s *Server) cameras(w http.ResponseWriter, r *http.Request) *problem {
+	pass, no := s.door.check(r)
+	if no != nil {
+		return no
+	}
+	catalogue, err := s.catalogue.take(s)
+	if err != nil {
+		return refuse(http.StatusServiceUnavailable, "the relay is stuck, or has stopped; ask another")
+	}
+	query := r.URL.Query()
+	find, found := strings.ToLower(query.Get("find")), 0
+	limit, noLimit := strconv.Atoi(query.Get("limit"))
+	reply(w, http.StatusOK, map[string]any{"cameras": catalogue.List(func(name string) bool {
+		if (noLimit != nil || found < limit) && strings.Contains(strings.ToLower(name), find) && pass.MayWatch(name) {
+			found++
+			return true
+		}
+		return slices.Contains(query["also"], name) && pass.MayWatch(name)
+	})})
+	return nil
+}
