@@ -37,7 +37,7 @@ func (p Path) Share() float64 {
 	wait := min(max(p.Spare-margin, p.Interval), longestWait)
 	window := min(p.Packets*wait.Seconds(), MaxWindow)
 	allowed := tolerated * window / p.Packets / freezeCost.Seconds()
-	if p.Spare > p.RTT+margin {
+	if p.Spare > p.RTT+2*margin+p.Interval {
 		allowed /= min(1, 2*p.Runs*p.Burst) // unless the request or the repair is lost too
 	}
 	for extra := range int(window) {

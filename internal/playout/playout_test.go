@@ -7,6 +7,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/parity"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/internal/wire"
@@ -22,7 +23,7 @@ const (
 )
 
 var terms = session.Terms{
-	Formats:    [media.Codecs]session.Format{media.VP8: {Media: 96, RTX: 97}},
+	Formats:    [media.Codecs]session.Format{media.VP8: {Media: 96, RTX: 97, Parity: 98}},
 	Extensions: session.Extensions{TransportSeq: 3},
 }
 
@@ -33,6 +34,7 @@ type relay struct {
 	origin       media.Timestamp
 	keyframes    []int
 	transportSeq uint16
+	encoder      parity.Encoder
 
 	shown, nacked []int
 	shownAt       []time.Duration
@@ -90,25 +92,40 @@ func (r *relay) pong() {
 	}.Append(nil))
 }
 
+func (r *relay) packet(n int) parity.Packet {
+	frame := n / 3
+	payload := []byte{0, 1, byte(frame >> 8), byte(frame)}
+	if n%3 == 0 {
+		if payload[0] = 0x10; slices.Contains(r.keyframes, frame) {
+			payload[1] = 0
+		}
+	}
+	return parity.Packet{
+		Seq: uint16(firstSeq + n), PayloadType: 96, Marker: n%3 == 2,
+		Timestamp: r.origin.Add(time.Duration(frame) * frameTime), Payload: payload,
+	}
+}
+
+// sendParity covers the packets from first to last.
+func (r *relay) sendParity(first, last int) {
+	r.encoder.Begin(r.packet(first).Seq)
+	for n := first; n <= last; n++ {
+		r.encoder.Add(r.packet(n))
+	}
+	r.give(append(wire.Header{PayloadType: 98, SSRC: 2}.Append(nil, session.Extensions{}), r.encoder.Payload()...))
+}
+
 func (r *relay) send(repair bool, packets ...int) {
 	for _, n := range packets {
-		frame, payload := n/3, []byte{0, 1, byte(n / 3 >> 8), byte(n / 3)}
-		if n%3 == 0 {
-			if payload[0] = 0x10; slices.Contains(r.keyframes, frame) {
-				payload[1] = 0
-			}
-		}
+		p := r.packet(n)
 		r.transportSeq++
-		h := wire.Header{
-			PayloadType: 96, SSRC: 1, Seq: uint16(firstSeq + n), Marker: n%3 == 2,
-			Timestamp: r.origin.Add(time.Duration(frame) * frameTime), TransportSeq: r.transportSeq,
-		}
+		h := wire.Header{PayloadType: 96, SSRC: 1, Seq: p.Seq, Marker: p.Marker, Timestamp: p.Timestamp, TransportSeq: r.transportSeq}
 		head := h.Append(nil, terms.Extensions)
 		if repair {
 			h.PayloadType, h.SSRC = 97, 2
 			head = h.AppendRTX(nil, terms.Extensions, h.Seq)
 		}
-		r.give(append(head, payload...))
+		r.give(append(head, p.Payload...))
 	}
 }
 
@@ -145,6 +162,13 @@ func TestWhatIsShown(t *testing.T) {
 		}, frames(0, 1), 0},
 		{"everything, after a repair", []int{0}, func(r *relay) { r.play(0, 5, 4); r.send(true, 4) }, frames(0, 5), 0},
 		{"everything, after a repair of the very first packet", []int{0}, func(r *relay) { r.play(0, 2, 0); r.send(true, 0) }, frames(0, 2), 0},
+		{"everything, with parity and no repair", []int{0}, func(r *relay) {
+			r.play(0, 0)
+			r.sendParity(0, 2)
+			r.play(1, 2, 3, 8)
+			r.sendParity(3, 8)
+			r.sendParity(3, 8)
+		}, frames(0, 2), 0},
 		{"nothing from a loss until a keyframe", []int{0, 18}, func(r *relay) { r.play(0, 18, 4) }, []int{0, 18}, 1},
 		{"a keyframe waits for a repair that is due", []int{0, 2}, func(r *relay) { r.play(0, 3, 4); r.send(true, 4) }, frames(0, 3), 0},
 		{"but not into a freeze", []int{0, 2}, func(r *relay) { r.play(0, 6, 4); r.send(true, 4) }, frames(0, 0, 2, 3, 4, 5, 6), 0},

@@ -65,7 +65,8 @@ type sample struct {
 	// drained in time does not count.
 	queue time.Duration
 	// ceiling is the most that the uplink can be carrying.
-	ceiling units.Bitrate
+	ceiling   units.Bitrate
+	contested bool
 	// trusted is false from a break in the reports until what was sent in it is past.
 	trusted bool
 }
@@ -99,6 +100,12 @@ func (f *flight) roundTrip() time.Duration {
 
 func (f *flight) deliveryRate() units.Bitrate {
 	return units.Bytes(f.bytes).Over(time.Duration(f.span))
+}
+
+// contested reports whether the video is competing with other traffic, as
+// opposed to overflowing the uplink by itself.
+func (f *flight) contested(video units.Bitrate) bool {
+	return f.bottleneck.roomy(video) && f.deliveryRate() > video/4
 }
 
 // read takes a report, and returns false if it holds nothing new.

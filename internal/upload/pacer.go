@@ -79,6 +79,9 @@ func (s *Sender) publish(now units.Instant) units.Instant {
 	rate := pace
 	if s.flight.queue > queueing {
 		rate = min(rate, s.flight.deliveryRate())
+		if video := needs[uplink.carried].mean; s.flight.contested(video) {
+			rate = max(rate, video.Times(easedFactor))
+		}
 	}
 	p.refill(now, pace, s.flight.clump.Bytes(), probing, s.source.newest)
 
@@ -179,7 +182,9 @@ func (s *Sender) receiveReport(now units.Instant, packet []byte) {
 	if sample.trusted && sample.lost > 2*wire.MaxPayload && sample.lossShare() > overflow {
 		s.pacer.eased = now
 	}
-	if s.source.uplink.observe(now, sample, s.backlog(now), needsOf(s.camera.Ladder(now))) {
+	needs := needsOf(s.camera.Ladder(now))
+	sample.contested = s.flight.contested(needs[s.source.Carried()].mean)
+	if s.source.uplink.observe(now, sample, s.backlog(now), needs) {
 		s.flight.trustedFrom = now // what is in flight was sent for more layers
 	}
 	for _, lost := range s.flight.lost {

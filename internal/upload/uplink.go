@@ -16,6 +16,8 @@ const (
 	busyQueue, busyLoss       = 15 * time.Millisecond, 0.03
 	leastBusy, shortfall      = 250 * time.Millisecond, 50 * time.Millisecond
 	harmfulDelay, harmfulLoss = 120 * time.Millisecond, 0.1
+	// A TCP flow that starts up takes the link for less than this, and gives way.
+	leastContested = 800 * time.Millisecond
 	// No slack: it delivers the mean rate, but never catches up. Harm has gone
 	// on for mostStrain, and calm makes up for only a part of its own length.
 	mostStrain, relief = 1500 * time.Millisecond, 4
@@ -117,8 +119,11 @@ func (u *uplink) observe(now units.Instant, s sample, backlog time.Duration, n n
 
 // fallsShort reports whether the uplink is too little for need, and how much it is.
 func (u *uplink) fallsShort(s sample, backlog time.Duration, need units.Bitrate) (capacity units.Bitrate, short bool) {
-	// Others' traffic can keep a queue standing, so the queue counts for less here.
-	if s.queue/2+backlog > harmfulDelay || u.loss.share() > harmfulLoss {
+	delay, least := s.queue+backlog, leastBusy
+	if s.contested {
+		delay, least = s.queue/2+backlog, leastContested
+	}
+	if delay > harmfulDelay || u.loss.share() > harmfulLoss {
 		u.strain += s.span
 	} else {
 		u.strain -= min(max(u.strain, -s.span), s.span/relief) // toward zero
@@ -134,8 +139,8 @@ func (u *uplink) fallsShort(s sample, backlog time.Duration, need units.Bitrate)
 	}
 	behind := need.In(u.busy.span) - u.busy.delivered
 	// One burst of loss is no fall, though the mean that it leaves looks like one.
-	harmful := s.queue+backlog > harmfulDelay || u.busy.lost > need.In(2*shortfall)
-	if harmful && u.busy.span >= leastBusy && behind > need.In(shortfall) {
+	harmful := delay > harmfulDelay || u.busy.lost > need.In(2*shortfall)
+	if harmful && u.busy.span >= least && behind > need.In(shortfall) {
 		return u.busy.delivered.Over(u.busy.span), true
 	}
 	if behind < 0 {

@@ -93,13 +93,15 @@ func TestSteadyUplinks(t *testing.T) {
 func TestAShrinkingUplinkShedsFromTheTopAndRecovers(t *testing.T) {
 	for _, tc := range []struct {
 		to      units.Bitrate
+		jitter  time.Duration
 		carries int
-	}{{4500 * kbps, 2}, {2200 * kbps, 2}, {800 * kbps, 1}} {
+	}{{4500 * kbps, 0, 2}, {2200 * kbps, 0, 2}, {2200 * kbps, 10 * ms, 2}, {800 * kbps, 0, 1}, {800 * kbps, 10 * ms, 1}} {
 		for seed := range *seeds {
-			t.Run(fmt.Sprintf("%v/%d", tc.to, seed), func(t *testing.T) {
+			t.Run(fmt.Sprintf("%v/%v/%d", tc.to, tc.jitter, seed), func(t *testing.T) {
 				t.Parallel()
-				relay, _ := publishing(t, seed, camera(), link(8000*kbps, 30*ms,
-					netem.Step{At: 10 * second, Capacity: tc.to}, netem.Step{At: 30 * second, Capacity: 8000 * kbps}))
+				uplink := link(8000*kbps, 30*ms, netem.Step{At: 10 * second, Capacity: tc.to}, netem.Step{At: 30 * second, Capacity: 8000 * kbps})
+				uplink.Jitter = tc.jitter
+				relay, _ := publishing(t, seed, camera(), uplink)
 				relay.run(10 * second)
 				fall := relay.watch(2 * second)
 				if got := relay.source.Carried(); got != tc.carries || relay.Tracks[top].Rung(relay.now).Live {
@@ -188,6 +190,20 @@ func TestUplinksAtTheEdge(t *testing.T) {
 						t.Errorf("layer %d was carried, but frozen for %v", l, got[l].frozen)
 					}
 				})
+			}
+		}
+	}
+}
+
+func TestAnUploadBesideTheCameraCostsNoLayerThatFitsItsShare(t *testing.T) {
+	for _, capacity := range []units.Bitrate{13000 * kbps, 20000 * kbps} {
+		for seed := range *seeds {
+			uplink := link(capacity, 20*ms)
+			uplink.Queue.Size, uplink.Cross = 100*ms, []netem.Cross{{Kind: netem.TCP, Flows: 1, From: 5 * second}}
+			relay, _ := publishing(t, seed, camera(), uplink)
+			relay.run(8 * second)
+			if got := relay.watch(*span); len(relay.carried) > 1 || got[top].frozen > max(*span/100, 2*freeze) {
+				t.Errorf("%v: carried %v, the top frozen for %v", capacity, relay.carried, got[top].frozen)
 			}
 		}
 	}
