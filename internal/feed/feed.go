@@ -9,6 +9,7 @@ import (
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/path"
+	"github.com/steadycast/steadycast/internal/probe"
 	"github.com/steadycast/steadycast/internal/selector"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
@@ -24,6 +25,7 @@ type Config struct {
 	Terms   session.Terms
 	Steered bool // silent until a Ping with an epoch grants the lease
 	Out     session.Sender
+	Trains  *probe.Quota // shared by all of a relay's feeds
 	Camera  *media.Camera
 	Rand    *rand.Rand
 	Policy  NewPolicy // nil, except for the lab's baselines
@@ -91,7 +93,7 @@ func New(now units.Instant, c Config) *Feed {
 		c.Policy = selector.New
 	}
 	f := &Feed{Config: c, policy: c.Policy(c.Rand), gauge: path.NewGauge(), stream: newStream(c.Camera), proofChecked: now}
-	f.view = selector.View{Gauge: &f.gauge, Cap: media.MaxLayers - 1}
+	f.view = selector.View{Trains: c.Trains, Gauge: &f.gauge, Cap: media.MaxLayers - 1}
 	f.decision.Layer, f.demand.Keyframe = media.NoLayer, media.NoLayer
 	return f
 }

@@ -52,6 +52,7 @@ type Conditions struct {
 	Gauge  *path.Gauge
 	Budget time.Duration // the queue that a train may build
 	Ready  bool          // a train may start
+	Quota  *Quota
 }
 
 // A trial goes through up to three stages.
@@ -152,7 +153,7 @@ func (t *Trial) Advance(now units.Instant, c Conditions, random *rand.Rand, ids 
 			t.verdict.Answer = Unclear
 		}
 	}
-	if t.verdict.Answer == Pending && !t.running && c.Ready && now >= t.rest {
+	if t.verdict.Answer == Pending && !t.running && c.Ready && now >= t.rest && c.Quota.take() {
 		t.start(now, c, ids.Next())
 	}
 	return t.verdict

@@ -91,7 +91,7 @@ func (r *Relay) judgeViewer(now units.Instant, request session.Request) *session
 		return busy("this relay is shutting down")
 	case r.free() <= 0:
 		return busy("this relay is full")
-	case r.lag.behind() && !request.Insist:
+	case r.short(request.Insist):
 		return busy("this relay is short of CPU")
 	}
 	return nil

@@ -89,6 +89,7 @@ func (c *camera) advance(now units.Instant) units.Instant {
 // forward wakes everyone who is sending a layer that has grown. They are
 // taken from the end, because one that closes is replaced by the last.
 func (c *camera) forward(now units.Instant) {
+	const atOnce = 64
 	grown := c.grown
 	c.grown = 0
 	c.noteKeyframes(now, grown)
@@ -97,9 +98,13 @@ func (c *camera) forward(now units.Instant) {
 			c.r.agenda.run(now, &d.task)
 		}
 	}
-	for _, w := range slices.Backward(c.watchers) {
-		if w.demand.Layers&grown != 0 {
+	for i, w := range slices.Backward(c.watchers) {
+		switch {
+		case w.demand.Layers&grown == 0:
+		case i < atOnce:
 			c.r.agenda.run(now, &w.task)
+		case w.place == 0 || w.due > now:
+			c.r.agenda.set(&w.task, now) // a crowd is served over several turns
 		}
 	}
 }

@@ -55,6 +55,7 @@ type Relay struct {
 	claimed int // cameras that publish here
 	feeds   int // that are sending video
 	agenda  agenda
+	strain  strain
 	seats   seats
 	lag     lag
 	drain   drain
@@ -104,15 +105,16 @@ func (r *Relay) Receive(now, arrived units.Instant, id session.ID, datagram []by
 	}
 }
 
-// tasksPerTurn keeps one Advance short, so that the shell can write what it
+// These keep one Advance short, so that the shell can write what it
 // made, and read the clock again, while now is still true.
-const tasksPerTurn = 256
+const tasksPerTurn, packetsPerTurn = 256, 1000
 
 // Advance implements session.Machine.
 func (r *Relay) Advance(now units.Instant) units.Instant {
 	r.noteLag(now, now)
+	enough := r.counts.Feeds.Packets + packetsPerTurn
 	for range tasksPerTurn {
-		if !r.agenda.runOne(now) {
+		if r.counts.Feeds.Packets >= enough || !r.agenda.runOne(now) {
 			break
 		}
 	}

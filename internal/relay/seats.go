@@ -36,7 +36,7 @@ func (r *Relay) room() int {
 	for _, n := range r.seats.backing {
 		kept = max(kept, n)
 	}
-	return r.free() - kept
+	return min(r.free()-kept, r.strain.room(roomy))
 }
 
 // sit gives the viewer a seat, and reports whether there was one.
@@ -50,6 +50,7 @@ func (w *watcher) sit() bool {
 	w.release()
 	w.seated = true
 	w.r.seats.taken++
+	w.r.strain.arriving++
 	w.camera.seated++
 	return true
 }

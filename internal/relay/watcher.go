@@ -73,7 +73,7 @@ func (w *watcher) opened(now units.Instant, terms session.Terms) {
 func (w *watcher) start(now units.Instant) {
 	r, c := w.r, w.camera
 	w.feed = feed.New(now, feed.Config{
-		Session: w.id, Terms: w.terms, Steered: w.steered, Out: r.shell, Camera: &c.video,
+		Session: w.id, Terms: w.terms, Steered: w.steered, Out: r.shell, Camera: &c.video, Trains: &r.strain.trains,
 		Rand: r.config.Rand, Policy: r.config.Policy, Counts: &r.counts.Feeds,
 	})
 	if w.proof != nil {

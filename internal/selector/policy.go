@@ -29,6 +29,7 @@ type Policy interface {
 
 // View is how the feed stands.
 type View struct {
+	Trains  *probe.Quota
 	Ladder  media.Ladder
 	Gauge   *path.Gauge
 	Sending media.Layer // NoLayer while waiting for a keyframe

@@ -158,6 +158,7 @@ func (s *Selector) conditions(now units.Instant, v *View) probe.Conditions {
 	slack := v.Spare - max(s.link.capacity, Wire(rung)).TimeFor(rung.Keyframe)
 	return probe.Conditions{
 		Gauge:  g,
+		Quota:  v.Trains,
 		Budget: min(max(slack/2, 15*time.Millisecond), 30*time.Millisecond+4*g.Noise),
 		Ready: now >= s.prober.quiet && now.Sub(g.Reported) < 2*g.Lag && v.Backlog < 20*time.Millisecond &&
 			g.Queue < g.Standing+g.Margin(),

@@ -52,6 +52,9 @@ type Server interface {
 	// Delayed says that what the machine sent between from and until may have
 	// left as late as until, so its send times cannot be trusted.
 	Delayed(from, until units.Instant)
+	// Worked says what share of the time since the last call the shell's loop was
+	// not idle. A real shell calls it about ten times a second.
+	Worked(now units.Instant, share float64)
 	// Heard hands over a message from the Bus, valid until it returns.
 	Heard(now units.Instant, subject string, message []byte)
 }

@@ -15,6 +15,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"time"
 
 	"github.com/pion/stun/v4"
 
@@ -58,9 +59,13 @@ type Endpoint struct {
 	addressee *peer // of the last Send, and most likely of the next
 
 	nextCheck, nextSweep units.Instant
-	searches             allowance
-	message              stun.Message // scratch
-	plain                []byte       // scratch
+	work                 struct { // as last reported
+		at   units.Instant
+		busy time.Duration
+	}
+	searches allowance
+	message  stun.Message // scratch
+	plain    []byte       // scratch
 }
 
 var _ session.Shell = (*Endpoint)(nil)

@@ -108,6 +108,7 @@ func (p *probe) Advance(units.Instant) units.Instant                            
 func (p *probe) Admit(units.Instant, session.ID, session.Request) *session.Refusal { return nil }
 func (p *probe) Moved(_ units.Instant, _ session.ID, to netip.AddrPort)            { report(p.moved, to) }
 func (p *probe) Delayed(from, until units.Instant)                                 { report(p.delayed, until.Sub(from)) }
+func (p *probe) Worked(units.Instant, float64)                                     {}
 func (p *probe) Heard(units.Instant, string, []byte)                               {}
 
 func (p *probe) do(f func(now units.Instant)) {

@@ -11,7 +11,8 @@ import (
 const (
 	// gather is the least time between a crowded endpoint's turns. Being woken
 	// costs as much as forwarding several packets.
-	gather = time.Millisecond
+	gather     = time.Millisecond
+	workPeriod = 100 * time.Millisecond
 	// farewell is how long a stopping endpoint waits for its goodbyes to go out.
 	farewell = time.Second
 )
@@ -57,10 +58,20 @@ func (e *Endpoint) turn(began units.Instant) (next units.Instant, more bool) {
 		task(e.tick())
 	}
 	e.tend(began)
+	e.reportWork(began)
 	next = e.machine.Advance(e.tick())
 	e.outbox.flush()
 	e.count.busy.Add(int64(Now() - began))
 	return min(next, e.nextCheck, e.nextSweep), next <= e.now
+}
+
+// reportWork tells a server how busy the loop was in the turns before this one.
+func (e *Endpoint) reportWork(began units.Instant) {
+	if elapsed := began.Sub(e.work.at); e.server != nil && elapsed >= workPeriod {
+		busy := time.Duration(e.count.busy.Load())
+		e.server.Worked(e.now, float64(busy-e.work.busy)/float64(elapsed))
+		e.work.at, e.work.busy = began, busy
+	}
 }
 
 // tick reads the clock for the calls that follow. It also tells the machine of
