@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -36,9 +37,11 @@ type Options struct {
 
 	// Command starts our own relay, when given `relay` and its flags.
 	Command []string
-	// Cores, if set, is all that it may use, and Capacity its --capacity.
+	// Relays is how many to start, as one cluster. Their usage is added up.
+	Relays int
+	// Cores, if set, is all that each may use, and Capacity its --capacity.
 	Cores, Capacity int
-	// Profile, if set, is where to write its CPU profile.
+	// Profile, if set, is where to write the first one's CPU profile.
 	Profile string
 	// Foreign, if set, is a server to load in place of our own.
 	Foreign *Foreign
@@ -59,8 +62,8 @@ const camerasFirst = 2 * time.Second
 // Check returns what is wrong with the options.
 func (o Options) Check() error {
 	switch f := o.Foreign; {
-	case o.Viewers < 1 || o.Cameras < 1 || o.Rush < 0 || o.Zipf < 0:
-		return errors.New("a bench needs a viewer and a camera at least, and no number below zero")
+	case o.Viewers < 1 || o.Cameras < 1 || o.Relays < 1 || o.Rush < 0 || o.Zipf < 0:
+		return errors.New("a bench needs a viewer, a camera and a relay at least, and no number below zero")
 	case o.Ramp < 0 || o.Settle < 0 || o.Measure < time.Second:
 		return errors.New("a bench must measure for a second at least")
 	case f != nil && (f.PID == 0 || !strings.Contains(f.WHIP, cameraMark) || !strings.Contains(f.WHEP, cameraMark)):
@@ -73,7 +76,7 @@ func (o Options) Check() error {
 func (o Options) scenario() (*scenario.Scenario, error) {
 	var text strings.Builder
 	settling := camerasFirst + o.Ramp
-	fmt.Fprintf(&text, "name: bench\nduration: %v\nrelays: 1\nrelay_capacity: %d\n", settling+o.Settle+o.Measure, o.Viewers+o.Rush)
+	fmt.Fprintf(&text, "name: bench\nduration: %v\nrelays: %d\nrelay_capacity: %d\n", settling+o.Settle+o.Measure, o.Relays, o.Viewers+o.Rush)
 	fmt.Fprintf(&text, "cameras: [{name: camera, count: %d, path: []}]\nviewers:\n", o.Cameras)
 	group := func(name string, count int, at, over time.Duration) {
 		fmt.Fprintf(&text, "  - {name: %s, count: %d, path: [], watch: {cameras: camera, zipf: %g}, join: {at: %v, over: %v}}\n", name, count, o.Zipf, at, over)
@@ -91,7 +94,7 @@ type bench struct {
 	scenario *scenario.Scenario
 	sink     record.Sink
 	fail     context.CancelCauseFunc
-	relay    session.Address
+	relays   []session.Address
 	signal   transport.Signal
 
 	start       units.Instant // the scenario's time zero
@@ -141,7 +144,7 @@ type samples struct{ idle, first, last usage }
 
 // load runs every client from start to end, and samples the server meanwhile.
 func (b *bench) load(ctx context.Context, server *server) (s samples, err error) {
-	if s.idle, err = readUsage(server.pid); err != nil {
+	if s.idle, err = server.usage(); err != nil {
 		return s, err
 	}
 	b.start = transport.Now().Add(100 * time.Millisecond)
@@ -164,13 +167,13 @@ func (b *bench) load(ctx context.Context, server *server) (s samples, err error)
 	if b.Profile != "" {
 		clients.Go(func() { b.say("%s", server.profile(ctx, b.Measure, b.Profile)) })
 	}
-	if s.first, err = readUsage(server.pid); err != nil {
+	if s.first, err = server.usage(); err != nil {
 		return s, err
 	}
 	if !sleepUntil(ctx, b.until) {
 		return s, context.Cause(ctx)
 	}
-	s.last, err = readUsage(server.pid)
+	s.last, err = server.usage()
 	return s, err
 }
 
@@ -179,7 +182,7 @@ func (b *bench) cast() []*crowd {
 	const camerasEach, viewersEach = 100, 250
 	publishing := make([]*crowd, (len(b.scenario.Cameras)-1)/camerasEach+1)
 	watching := make([]*crowd, (len(b.scenario.Viewers)-1)/viewersEach+1)
-	join := func(crowds []*crowd, i int, at time.Duration, begin func(session.Shell) session.Machine) {
+	join := func(crowds []*crowd, i int, at time.Duration, begin func(*member) session.Machine) {
 		if i < len(crowds) {
 			crowds[i] = &crowd{owners: map[session.ID]*member{}}
 		}
@@ -214,6 +217,9 @@ func (b *bench) play(ctx context.Context, c *crowd) {
 func (b *bench) timeOf(t units.Instant) (time.Duration, bool) {
 	return t.Sub(b.start), b.start <= t && t < b.until
 }
+
+// relayOf returns the number of the relay that a client's session is with.
+func (b *bench) relayOf(m *member, id session.ID) int { return slices.Index(b.relays, m.dialled[id]) }
 
 func (b *bench) measuring(t units.Instant) bool { return b.from <= t && t < b.until }
 

@@ -31,10 +31,11 @@ type camera struct {
 	*bench
 	session.Shell
 	sender
+	member  *member
 	index   int
 	spec    *scenario.Camera
 	encoder *synthetic.Camera
-	terms   session.Terms
+	terms   map[session.ID]*session.Terms
 	newest  media.Timestamp // of the top layer, as sent
 
 	mu     sync.Mutex
@@ -56,22 +57,22 @@ func markOf(payload []byte) uint64 {
 	return binary.BigEndian.Uint64(payload[len(payload)-8:])
 }
 
-func (c *camera) begin(shell session.Shell) session.Machine {
-	c.Shell, c.encoder = shell, synthetic.New(c.spec)
+func (c *camera) begin(shell *member) session.Machine {
+	c.Shell, c.member, c.encoder, c.terms = shell, shell, synthetic.New(c.spec), map[session.ID]*session.Terms{}
 	c.encoder.Advance(transport.Now().Sub(c.start), func(synthetic.Frame) {}) // from before it was switched on
 	if c.Foreign != nil {
-		c.sender = newPlainPublisher(c, c.relay, c.spec.Name, c.encoder.RequestKeyframe)
+		c.sender = newPlainPublisher(c, c.relays[0], c.spec.Name, c.encoder.RequestKeyframe)
 		return c
 	}
 	c.sender = publisher.New(publisher.Config{
-		Camera: c.spec.Name, Codec: media.VP8, Layers: len(c.spec.Layers), Relays: []session.Address{c.relay},
+		Camera: c.spec.Name, Codec: media.VP8, Layers: len(c.spec.Layers), Relays: c.relays,
 		RequestKeyframe: c.encoder.RequestKeyframe, Rand: rand.New(rand.NewPCG(c.spec.Seed, 0)),
 	}, c)
 	return c
 }
 
 func (c *camera) Opened(now units.Instant, id session.ID, terms session.Terms) {
-	c.terms = terms
+	c.terms[id] = &terms
 	c.sender.Opened(now, id, terms)
 }
 
@@ -96,17 +97,18 @@ func (c *camera) Advance(now units.Instant) units.Instant {
 func (c *camera) Send(id session.ID, head, body []byte) {
 	c.Shell.Send(id, head, body)
 	var p wire.Packet
-	if wire.IsRTCP(head) || len(body) == 0 || p.Parse(head, c.terms.Extensions) != nil {
+	terms := c.terms[id]
+	if wire.IsRTCP(head) || len(body) == 0 || p.Parse(head, terms.Extensions) != nil {
 		return
 	}
 	now := transport.Now()
 	if at, running := c.timeOf(now); running {
 		c.sink.Carry(record.Carry{
-			At: at, Camera: c.index, From: record.NoRelay, Kind: kindOf(&c.terms, p.PayloadType, body),
+			At: at, Camera: c.index, From: record.NoRelay, To: c.relayOf(c.member, id), Kind: kindOf(terms, p.PayloadType, body),
 			Stamp: uint32(p.Timestamp), Size: session.Overhead + units.Bytes(len(head)+len(body)),
 		})
 	}
-	if streams := c.terms.Streams; p.SSRC == streams[len(streams)-1].SSRC && p.Timestamp != c.newest {
+	if streams := terms.Streams; p.SSRC == streams[len(streams)-1].SSRC && p.Timestamp != c.newest {
 		c.newest = p.Timestamp
 		c.mu.Lock()
 		defer c.mu.Unlock()

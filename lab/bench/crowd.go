@@ -20,18 +20,19 @@ type crowd struct {
 type member struct {
 	session.Shell
 	crowd   *crowd
-	begin   func(session.Shell) session.Machine
+	begin   func(*member) session.Machine
 	machine session.Machine // nil until it is first due
 	due     units.Instant
+	dialled map[session.ID]session.Address
 }
 
-func (c *crowd) add(at units.Instant, begin func(session.Shell) session.Machine) {
-	c.members = append(c.members, &member{crowd: c, begin: begin, due: at})
+func (c *crowd) add(at units.Instant, begin func(*member) session.Machine) {
+	c.members = append(c.members, &member{crowd: c, begin: begin, due: at, dialled: map[session.ID]session.Address{}})
 }
 
 func (m *member) Dial(relay session.Address, request session.Request) session.ID {
 	id := m.Shell.Dial(relay, request)
-	m.crowd.owners[id] = m
+	m.crowd.owners[id], m.dialled[id] = m, relay
 	return id
 }
 

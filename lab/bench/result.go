@@ -29,6 +29,7 @@ type Result struct {
 	// Promises is nil for another server, which has made none.
 	Promises map[string]check.Tally `json:"promises"`
 
+	Relays     int     `json:"relays"`
 	Cameras    int     `json:"cameras"`
 	Viewers    int     `json:"viewers"` // that were let in
 	TurnedAway int     `json:"turned_away"`
@@ -49,7 +50,7 @@ type Result struct {
 }
 
 func (b *bench) result(s samples, floor time.Duration) *Result {
-	r := &Result{Cameras: b.Cameras, Floor: float64(floor) / float64(time.Microsecond), Faults: []string{}}
+	r := &Result{Relays: b.Relays, Cameras: b.Cameras, Floor: float64(floor) / float64(time.Microsecond), Faults: []string{}}
 	packets, topFrames := 0, 0
 	for _, v := range b.viewers {
 		if v.player == nil {
@@ -98,6 +99,9 @@ func (r *Result) Err() error {
 // Summary writes the figures for a terminal.
 func (r *Result) Summary(out io.Writer) {
 	fmt.Fprintf(out, "%d viewers of %d cameras", r.Viewers, r.Cameras)
+	if r.Relays > 1 {
+		fmt.Fprintf(out, " on %d relays", r.Relays)
+	}
 	if r.TurnedAway > 0 {
 		fmt.Fprintf(out, ", and %d turned away", r.TurnedAway)
 	}

@@ -13,71 +13,104 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	relay "github.com/steadycast/steadycast/internal/server"
 	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/token"
 	"github.com/steadycast/steadycast/internal/transport"
 	"github.com/steadycast/steadycast/internal/whip"
 )
 
 const cameraMark = "{camera}"
 
-// server is the process under load.
+// server is the processes under load.
 type server struct {
-	pid   int
-	admin string
-	stop  func()
+	pids        []int
+	started     []*exec.Cmd
+	admin       string // of the first
+	connections *http.Transport
 }
 
-// findServer starts our relay or finds the other server, and tells b how to reach it.
+// findServer starts our relays or finds the other server, and tells b how to reach them.
 func (b *bench) findServer(ctx context.Context) (*server, error) {
-	connections := &http.Transport{MaxIdleConnsPerHost: 16}
+	s := &server{connections: &http.Transport{MaxIdleConnsPerHost: 16}}
 	if f := b.Foreign; f != nil {
 		u, err := url.Parse(f.WHEP)
 		if err != nil {
 			return nil, err
 		}
-		b.relay = session.Address(u.Scheme + "://" + u.Host)
-		b.signal = whip.NewDialer(readdresser{f, connections}, func(session.Request) string { return f.Token }).Signal
-		return &server{pid: f.PID, stop: connections.CloseIdleConnections}, nil
+		s.pids, b.relays = []int{f.PID}, []session.Address{session.Address(u.Scheme + "://" + u.Host)}
+		b.signal = whip.NewDialer(readdresser{f, s.connections}, func(session.Request) string { return f.Token }).Signal
+		return s, nil
 	}
+	b.signal = whip.NewDialer(s.connections, func(session.Request) string { return "" }).Signal
+	if err := b.startRelays(ctx, s); err != nil {
+		s.stop()
+		return nil, fmt.Errorf("a relay did not start: %w", err)
+	}
+	return s, nil
+}
 
+func (b *bench) startRelays(ctx context.Context, s *server) error {
 	const anyPort = "127.0.0.1:0"
-	capacity := cmp.Or(b.Capacity, 2*len(b.scenario.Viewers)) // room for a dead neighbour's
-	command := exec.Command(b.Command[0], slices.Concat(b.Command[1:], []string{
+	capacity := cmp.Or(b.Capacity, max(2*len(b.scenario.Viewers)/b.Relays, 1)) // room for a dead neighbour's
+	arguments := slices.Concat(b.Command[1:], []string{
 		"relay", "--open", "--announce", "--log-level=error", "--capacity=" + strconv.Itoa(capacity),
 		"--listen=" + anyPort, "--udp=" + anyPort, "--admin=" + anyPort,
-	})...)
-	command.Stderr = b.Progress
-	dieWithParent(command)
-	if b.Cores > 0 {
-		command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(b.Cores))
+	})
+	if b.Relays > 1 {
+		arguments = append(arguments, "--bus-listen="+anyPort, "--secret="+string(token.NewSecret()))
 	}
-	output, err := command.StdoutPipe()
-	if err == nil {
-		err = command.Start()
+	for range b.Relays {
+		command := exec.Command(b.Command[0], arguments...)
+		command.Stderr = b.Progress
+		dieWithParent(command)
+		if b.Cores > 0 {
+			command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(b.Cores))
+		}
+		output, err := command.StdoutPipe()
+		if err == nil {
+			err = command.Start()
+		}
+		if err != nil {
+			return err
+		}
+		s.started, s.pids = append(s.started, command), append(s.pids, command.Process.Pid)
+		var addrs relay.Addrs
+		if err := json.NewDecoder(output).Decode(&addrs); err != nil {
+			return err
+		}
+		b.relays, s.admin = append(b.relays, addrs.URL), cmp.Or(s.admin, addrs.Admin)
+		arguments = append(arguments, "--bus-routes="+addrs.Bus)
 	}
-	if err != nil {
-		return nil, fmt.Errorf("starting the relay: %w", err)
+	for _, address := range b.relays {
+		if err := awaitReady(ctx, &http.Client{Transport: s.connections}, address); err != nil {
+			return err
+		}
 	}
-	s := &server{pid: command.Process.Pid, stop: sync.OnceFunc(func() {
-		connections.CloseIdleConnections()
+	return nil
+}
+
+func (s *server) stop() {
+	s.connections.CloseIdleConnections()
+	for _, command := range s.started {
 		_ = command.Process.Kill() // fails only if it has ended
 		_ = command.Wait()
-	})}
-	var addrs relay.Addrs
-	if err = json.NewDecoder(output).Decode(&addrs); err == nil {
-		err = awaitReady(ctx, &http.Client{Transport: connections}, addrs.URL)
 	}
-	if err != nil {
-		s.stop()
-		return nil, fmt.Errorf("the relay did not start: %w", err)
+	s.started = nil
+}
+
+func (s *server) usage() (usage, error) {
+	sum := usage{at: transport.Now()}
+	for _, pid := range s.pids {
+		u, err := readUsage(pid)
+		if err != nil {
+			return sum, err
+		}
+		sum.user, sum.kernel, sum.resident = sum.user+u.user, sum.kernel+u.kernel, sum.resident+u.resident
 	}
-	b.relay, s.admin = addrs.URL, addrs.Admin
-	b.signal = whip.NewDialer(connections, func(session.Request) string { return "" }).Signal
-	return s, nil
+	return sum, nil
 }
 
 func awaitReady(ctx context.Context, client *http.Client, relay session.Address) error {

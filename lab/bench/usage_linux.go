@@ -9,7 +9,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/transport"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
@@ -27,7 +26,7 @@ func readUsage(pid int) (usage, error) {
 	}
 	const tick = time.Second / 100 // USER_HZ
 	return usage{
-		at: transport.Now(), user: time.Duration(field(14)) * tick, kernel: time.Duration(field(15)) * tick,
+		user: time.Duration(field(14)) * tick, kernel: time.Duration(field(15)) * tick,
 		resident: units.Bytes(field(24)) * units.Bytes(os.Getpagesize()),
 	}, nil
 }

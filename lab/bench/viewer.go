@@ -20,13 +20,13 @@ const standbyPing = time.Second
 
 // viewer is a real viewer, and an onlooker at its socket.
 //
-// In a cluster each relay holds as many standbys as viewers. Here there is one
-// relay, so each viewer keeps its standby on that.
+// In a cluster each relay holds as many standbys as viewers. So where there is
+// only one, each viewer keeps a standby on that.
 type viewer struct {
 	*bench
 	index  int
 	camera *camera
-	shell  session.Shell
+	shell  *member
 	player session.Machine // nil once it has been turned away
 
 	terms    session.Terms
@@ -40,15 +40,15 @@ type viewer struct {
 	packets, topFrames int
 }
 
-func (v *viewer) begin(shell session.Shell) session.Machine {
+func (v *viewer) begin(shell *member) session.Machine {
 	v.shell, v.nextPing = shell, units.Never
 	v.watch(transport.Now(), v.camera.index)
 	if v.Foreign != nil {
-		v.player = newPlainViewer(shell, v.relay, v.camera.spec.Name)
+		v.player = newPlainViewer(shell, v.relays[0], v.camera.spec.Name)
 		return v
 	}
 	v.player = steered.New(steered.Config{
-		Camera: v.camera.spec.Name, Relays: []session.Address{v.relay}, Deliver: v.deliver,
+		Camera: v.camera.spec.Name, Relays: v.relays, Deliver: v.deliver,
 		Rand: rand.New(rand.NewPCG(uint64(v.index), 0)),
 	}, shell)
 	return v
@@ -63,7 +63,7 @@ func (v *viewer) watch(now units.Instant, camera int) {
 func (v *viewer) deliver(_ units.Instant, f media.Frame, from steered.Source) {
 	if at, running := v.timeOf(transport.Now()); running {
 		v.sink.Deliver(record.Delivery{
-			At: at, Viewer: v.index, Session: uint64(from.Session),
+			At: at, Viewer: v.index, Relay: v.relayOf(v.shell, from.Session), Session: uint64(from.Session),
 			Stamp: uint32(f.Timestamp), Size: units.Bytes(len(f.Data)), Digest: record.Digest(f.Data),
 		})
 	}
@@ -74,8 +74,8 @@ func (v *viewer) Opened(now units.Instant, id session.ID, terms session.Terms) {
 	case id == v.standby:
 		v.nextPing = now
 	case v.player != nil:
-		if !v.seated && v.Foreign == nil {
-			v.standby = v.shell.Dial(v.relay, session.Request{Role: session.Watch, Camera: v.camera.spec.Name, Steered: true, Insist: true})
+		if !v.seated && v.Foreign == nil && v.Relays == 1 {
+			v.standby = v.shell.Dial(v.relays[0], session.Request{Role: session.Watch, Camera: v.camera.spec.Name, Steered: true, Insist: true})
 		}
 		v.terms, v.seated = terms, true
 		v.player.Opened(now, id, terms)
@@ -86,7 +86,7 @@ func (v *viewer) Closed(now units.Instant, id session.ID, why session.Refusal) {
 	switch {
 	case id == v.standby || v.player == nil:
 		v.nextPing = units.Never
-	case why.Reason == session.Busy && !v.seated:
+	case why.Reason == session.Busy && !v.seated && v.Relays == 1:
 		v.player = nil // it would go to another relay, and is no longer this one's concern
 		v.watch(now, record.NoCamera)
 	case why.Reason == session.Denied || v.Foreign != nil:
@@ -113,7 +113,7 @@ func (v *viewer) observe(arrived units.Instant, id session.ID, p *wire.Packet, s
 	kind := kindOf(&v.terms, p.PayloadType, p.Payload)
 	if at, running := v.timeOf(arrived); running && v.Foreign == nil {
 		v.sink.Send(record.Send{
-			At: at, Viewer: v.index, Session: uint64(id), Camera: v.camera.index,
+			At: at, Viewer: v.index, Relay: v.relayOf(v.shell, id), Session: uint64(id), Camera: v.camera.index,
 			Kind: kind, Stamp: uint32(p.Timestamp), Size: session.Overhead + units.Bytes(size),
 		})
 	}
