@@ -98,6 +98,7 @@ func (c *Cluster) expire() {
 			return false
 		}
 		c.forget(p)
+		c.version++
 		if !p.seed {
 			delete(c.byAddress, p.Address)
 		}
@@ -105,18 +106,26 @@ func (c *Cluster) expire() {
 	})
 }
 
-// Version changes whenever Usable does.
+// Version changes whenever Peers does.
 func (ps *peers) Version() uint64 { return ps.version }
 
-// Usable returns the other relays that, as far as is known, take sessions.
-func (ps *peers) Usable() []session.Address {
-	var usable []session.Address
+// Peers returns the other relays: those believed to take sessions, and the
+// rest. While the Bus is down, any of the rest may have come back unnoticed.
+func (ps *peers) Peers() (usable, rest []session.Address) {
 	for _, p := range ps.list {
 		if p.usable() {
 			usable = append(usable, p.Address)
+		} else {
+			rest = append(rest, p.Address)
 		}
 	}
-	return usable
+	return usable, rest
+}
+
+// Usable reports whether a peer is believed to take sessions.
+func (ps *peers) Usable(relay session.Address) bool {
+	p := ps.byAddress[relay]
+	return p != nil && p.usable()
 }
 
 // Loads returns the figures of the peers heard lately, by address.
@@ -159,3 +168,10 @@ func (ps *peers) Isolated(now units.Instant) bool {
 
 // Knows reports whether an address is that of a peer.
 func (ps *peers) Knows(relay session.Address) bool { return ps.byAddress[relay] != nil }
+
+// Unheard reports whether a peer has fallen silent without saying goodbye,
+// and had room when last heard.
+func (ps *peers) Unheard(now units.Instant, relay session.Address) bool {
+	p := ps.byAddress[relay]
+	return p != nil && !ps.current(now, p) && p.Ready && p.Room > p.promised
+}

@@ -81,7 +81,7 @@ func (r *Relay) judgeViewer(now units.Instant, request session.Request) *session
 		return &session.Refusal{Reason: session.NoCamera, Detail: fmt.Sprintf("nobody is publishing %q; check the name, or start the camera", request.Camera)}
 	}
 	if !request.Insist {
-		if to := r.placeViewer(now, request.Camera); to != r.config.Address && to != "" {
+		if to := r.placeViewer(now, request); to != r.config.Address && to != "" {
 			r.cluster.Promise(to)
 			return elsewhere(to)
 		}
@@ -90,6 +90,9 @@ func (r *Relay) judgeViewer(now units.Instant, request session.Request) *session
 	case r.draining():
 		return busy("this relay is shutting down")
 	case r.free() <= 0:
+		if c := r.cameras[request.Camera]; c != nil && r.cluster.Isolated(now) {
+			c.turnedAwayAt = now
+		}
 		return busy("this relay is full")
 	case r.short(request.Insist):
 		return busy("this relay is short of CPU")
@@ -98,11 +101,18 @@ func (r *Relay) judgeViewer(now units.Instant, request session.Request) *session
 }
 
 // placeViewer returns the best relay for a new viewer, or "" if all are full.
-func (r *Relay) placeViewer(now units.Instant, name string) session.Address {
+func (r *Relay) placeViewer(now units.Instant, request session.Request) session.Address {
+	name := request.Camera
 	door := r.origin(now, name)
-	if door == r.config.Address {
+	location, _ := r.cluster.Locate(name)
+	switch {
+	case door == r.config.Address:
 		door = r.cameras[name].door(now)
-	} else if location, ok := r.cluster.Locate(name); ok && location.Door != "" {
+	case door != "" && request.Steered && !location.Dry && r.cluster.Unheard(now, door):
+		// Had that relay died, the camera would be claimed by another. So it may
+		// be out of reach only from here. Our own viewers come back if not.
+		return door
+	case location.Door != "":
 		door = location.Door
 	}
 	if to := r.firstOpen(now, door, name, true); to != "" {
@@ -124,7 +134,7 @@ func (r *Relay) placeViewer(now units.Instant, name string) session.Address {
 func (c *camera) door(now units.Instant) session.Address {
 	r := c.r
 	share := max(1, r.config.Capacity/hotShare)
-	if c.seated < share && r.room() > 0 {
+	if c.seated < share && r.room() > 0 || r.cluster.Isolated(now) {
 		return r.config.Address
 	}
 	for _, relay := range c.order() {
@@ -157,9 +167,11 @@ func (r *Relay) open(now units.Instant, relay session.Address, needsRoom bool) b
 	return ok && (!needsRoom || room > 0)
 }
 
-// order returns this relay and its usable peers, in a camera's order.
+// order returns all relays in a camera's order, but with those last that are
+// believed to be gone.
 func (r *Relay) order(name string) []session.Address {
-	return placement.Order(name, append(r.cluster.Usable(), r.config.Address))
+	usable, rest := r.cluster.Peers()
+	return append(placement.Order(name, append(usable, r.config.Address)), placement.Order(name, rest)...)
 }
 
 // origin returns the relay that a camera is believed to publish to, or "".

@@ -158,6 +158,12 @@ func (c *camera) flowing(now units.Instant) bool {
 	return c.local(now) || slices.ContainsFunc(c.upstreams, func(u *upstream) bool { return u.flowing(now) })
 }
 
+// live reports whether a feed would find a layer to send.
+func (c *camera) live(now units.Instant) bool {
+	ladder := c.video.Ladder(now)
+	return slices.ContainsFunc(ladder[:], func(rung media.Rung) bool { return rung.Live })
+}
+
 // origin returns the relay that the camera is believed to publish to, or "".
 func (c *camera) origin(now units.Instant) session.Address {
 	if c.local(now) {

@@ -69,8 +69,8 @@ func (c *camera) reviewCascade(now units.Instant) {
 	// Video goes on only from the camera's relay or the one after it. Relays
 	// that pull from each other therefore cannot keep each other believing.
 	local, direct := c.local(now), c.direct(now)
-	supply := control.Supply{Flowing: local || direct != nil, Origin: local, Heir: c.lastHeir, Leaving: c.leaving(now)}
-	for _, d := range c.downstreams {
+	supply := control.Supply{Flowing: (local || direct != nil) && c.live(now), Origin: local, Heir: c.lastHeir, Leaving: c.leaving(now)}
+	for _, d := range slices.Backward(c.downstreams) {
 		d.review(now, supply)
 	}
 }

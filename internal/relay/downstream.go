@@ -75,8 +75,10 @@ func (d *downstream) review(now units.Instant, supply control.Supply) {
 		d.strand(0)
 	}
 	r := d.camera.r
-	r.send(d.id, control.KindSupply, supply)
-	r.agenda.set(&d.task, now)
+	r.agenda.run(now, &d.task) // the Ladder goes first
+	if !d.task.ended {
+		r.send(d.id, control.KindSupply, supply)
+	}
 }
 
 func (d *downstream) strand(viewers int) {

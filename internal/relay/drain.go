@@ -1,11 +1,8 @@
 package relay
 
 import (
-	"maps"
-	"slices"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 )
@@ -18,7 +15,10 @@ const (
 	// undisturbed video, but no sooner than others need to start pulling from
 	// its standby, and no later than lastEviction.
 	firstEviction, lastEviction = time.Second, 20 * time.Second
-	drainCheck                  = 100 * time.Millisecond
+	// Those who stand by here hear of the drain from their own relays, and are
+	// given standbyGrace to find another.
+	standbyGrace = 4 * time.Second
+	drainCheck   = 100 * time.Millisecond
 )
 
 // drain is a relay's way out: viewers are handed over first, and then cameras.
@@ -77,31 +77,18 @@ func (r *Relay) advanceDrain(now units.Instant) units.Instant {
 	}
 	if now >= d.checkAt {
 		d.checkAt = now.Add(drainCheck)
-		r.dismissStandbys(now)
-		d.done = now.Sub(d.began) >= drainLimit || len(r.cluster.Usable()) == 0 || r.vacated(now)
+		heirs, _ := r.cluster.Peers()
+		d.done = now.Sub(d.began) >= drainLimit || len(heirs) == 0 || r.vacated(now)
 	}
 	return d.checkAt
-}
-
-// dismissStandbys closes sessions that stand by, so that their clients find others.
-func (r *Relay) dismissStandbys(now units.Instant) {
-	for _, id := range slices.Sorted(maps.Keys(r.parties)) {
-		switch p := r.parties[id].(type) {
-		case *watcher:
-			if p.primary != "" {
-				r.close(now, id)
-			}
-		case *source:
-			if p.steered && p.partner != "" && p.epoch == control.Standby {
-				r.close(now, id)
-			}
-		}
-	}
 }
 
 // vacated reports whether everyone who can be handed over has been. Plain WHIP
 // and WHEP clients cannot: they reconnect when the relay has gone.
 func (r *Relay) vacated(now units.Instant) bool {
+	if r.seats.standbys > 0 && now.Sub(r.drain.began) < standbyGrace {
+		return false
+	}
 	for _, c := range r.cameras {
 		if s := c.publisher(); c.hasMovableViewers() || s != nil && s.steered && c.local(now) {
 			return false

@@ -21,15 +21,17 @@ const (
 )
 
 type eviction struct {
-	strandedAt units.Instant
-	soundedAt  units.Instant // zero unless peers are being dialled
-	evictUntil units.Instant
+	strandedAt   units.Instant
+	turnedAwayAt units.Instant // when a newcomer last found the relay full, and the Bus silent
+	soundedAt    units.Instant // zero unless peers are being dialled
+	evictUntil   units.Instant
 }
 
 // reviewStranded decides at the start only: later, those who have come here
 // would count twice.
 func (c *camera) reviewStranded(now units.Instant) {
-	if !c.local(now) || !slices.ContainsFunc(c.downstreams, func(d *downstream) bool { return d.stranded > 0 }) {
+	overflowing := now.Sub(c.turnedAwayAt) < dryAfter+sounding
+	if !c.local(now) || !overflowing && !slices.ContainsFunc(c.downstreams, func(d *downstream) bool { return d.stranded > 0 }) {
 		c.strandedAt, c.soundedAt = 0, 0
 		return
 	}
@@ -42,12 +44,17 @@ func (c *camera) reviewStranded(now units.Instant) {
 		// If nobody is watching here, the move costs nothing, and it may be
 		// that viewers are cut off as well.
 		mustGo := c.r.seats.stranded > c.r.free() || !c.watched(now)
-		if mustGo && now.Sub(c.strandedAt) <= 2*reviewEvery {
+		if overflowing || mustGo && now.Sub(c.strandedAt) <= 2*reviewEvery {
 			c.sound(now)
 		}
 	case now.Sub(c.soundedAt) >= sounding && !c.reachesPeers(now):
 		c.evictUntil = now.Add(evictFor)
 	}
+}
+
+// inDoubt reports whether the camera may be about to be sent away.
+func (c *camera) inDoubt(now units.Instant) bool {
+	return c.soundedAt != 0 && now.Sub(c.soundedAt) <= sounding+reviewEvery
 }
 
 func (c *camera) watched(now units.Instant) bool {

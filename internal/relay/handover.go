@@ -30,6 +30,8 @@ type handover struct {
 	release  *control.Release // on the old relay, once it has stopped
 }
 
+func (h *handover) lease() time.Duration { return time.Duration(h.LeaseMs) * time.Millisecond }
+
 func (w *watcher) handoverAsked(now units.Instant, body []byte) {
 	asked, ok := decode[control.Handover](w.r, body)
 	if !ok || !w.steered || asked.Layer < media.Base || asked.Layer >= media.MaxLayers {
@@ -67,7 +69,9 @@ func (w *watcher) prepare(now units.Instant) {
 		upTo := media.LayerSet(0).With(h.Layer+1) - 1 // the old relay may yet step down
 		w.setDemand(now, feed.Demand{Layers: upTo, Keyframe: h.Layer})
 		c.reviewIfUnsupplied(now)
-		if c.flowing(now) {
+		// The lease must outlast the wait for the next Handover, even if one is lost.
+		echoed, _ := h.Echo.Instant(now)
+		if c.flowing(now) && c.live(now) && now.Sub(echoed)+heirSilent < h.lease() {
 			w.r.send(w.id, control.KindHandover, h.Handover)
 		}
 	}
@@ -88,7 +92,7 @@ func (r *Relay) released(now units.Instant, release control.Release) {
 // grant gives the feed the Ping that the viewer's Handover stands for.
 func (w *watcher) grant(now units.Instant) {
 	h := w.handover
-	ping := control.Ping{Epoch: h.Epoch, Echo: h.Echo, Lease: time.Duration(h.LeaseMs) * time.Millisecond}
+	ping := control.Ping{Epoch: h.Epoch, Echo: h.Echo, Lease: h.lease()}
 	w.feed.Receive(now, now, ping.Append(nil))
 }
 
@@ -162,14 +166,14 @@ func (r *Relay) courierTo(now units.Instant, relay session.Address, camera strin
 }
 
 func (c *courier) opened(now units.Instant, _ session.Terms) {
-	c.open = true
+	c.open, c.heard = true, now
 	c.r.agenda.set(&c.task, now)
 }
 
 func (c *courier) receive(now, _ units.Instant, _ []byte) { c.heard = now }
 
 func (c *courier) advance(now units.Instant) units.Instant {
-	if !c.open {
+	if !c.open || now.Sub(c.heard) > pullTimeout {
 		c.r.close(now, c.id)
 		return units.Never
 	}

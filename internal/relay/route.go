@@ -42,7 +42,7 @@ func (rt *route) offer(r *Relay, id session.ID, seen uint32) {
 	}
 }
 
-// order returns this relay and its usable peers, in the camera's order.
+// order is Relay.order, remembered.
 func (c *camera) order() []session.Address {
 	if version := c.r.cluster.Version(); c.ranked == nil || c.rankedFor != version {
 		c.ranked, c.rankedFor = c.r.order(c.name), version
@@ -73,6 +73,9 @@ func (c *camera) reviewRoutes(now units.Instant) {
 	first := [2 + routeLength + 1]session.Address{origin, heir}
 	if u := c.direct(now); u != nil && u.supply.Leaving {
 		first[0] = ""
+	}
+	if !r.cluster.Usable(heir) && !r.cluster.Isolated(now) {
+		first[1] = "" // it is draining or gone, so the publisher is about to choose another
 	}
 	copy(first[2:], c.order())
 	relays := firstDistinct(routeLength, r.config.Address, first[:])

@@ -150,7 +150,7 @@ func (w *watcher) answer(now units.Instant, echo control.Stamp) {
 		pong.Epoch = control.Farewell
 	case w.feed != nil:
 		return // an old Ping, overtaken by the activation
-	case !w.camera.flowing(now) || w.camera.leaving(now):
+	case !w.camera.flowing(now) || now < w.camera.evictUntil || w.camera.inDoubt(now):
 		pong.Why = control.NoCamera
 	}
 	w.r.pong(now, w.id, pong)

@@ -59,7 +59,7 @@ func (v *Viewer) takeSpare(now units.Instant) (units.Instant, bool) {
 	if h := v.handover; h != nil && h.heir.Fresh(now) {
 		v.completeHandover(now)
 		return 0, true
-	} else if h != nil && h.heir.Late(now) > offeredFor {
+	} else if h != nil && h.heir.Late(now) > offeredFor && now.Sub(v.videoAt) > quiet {
 		v.abandonHandover()
 	}
 	if v.handover != nil {
@@ -141,7 +141,10 @@ func (v *Viewer) escapeDryRelay(now units.Instant, silent time.Duration) {
 		v.offered = 0
 	case v.offered == 0:
 		v.offered = now
-	case (silent >= dryFor || v.stats.Layer == media.NoLayer) && now.Sub(v.offered) >= offeredFor && offer.Fresh(now):
+	case !offer.Fresh(now):
+	case silent >= scoutAfter,
+		v.stats.Layer == media.NoLayer && route.Adrift && silent >= dryFor,
+		now.Sub(v.offered) >= offeredFor && (silent >= dryFor || v.stats.Layer == media.NoLayer):
 		v.abandonHandover()
 		v.sayFarewell()
 	}
