@@ -91,7 +91,7 @@ func (r *Relay) judgeViewer(now units.Instant, request session.Request) *session
 		return busy("this relay is shutting down")
 	case r.free() <= 0:
 		if c := r.cameras[request.Camera]; c != nil && r.cluster.Isolated(now) {
-			c.turnedAwayAt = now
+			c.failedAt = now
 		}
 		return busy("this relay is full")
 	case r.short(request.Insist):

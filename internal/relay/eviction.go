@@ -21,17 +21,25 @@ const (
 )
 
 type eviction struct {
-	strandedAt   units.Instant
-	turnedAwayAt units.Instant // when a newcomer last found the relay full, and the Bus silent
-	soundedAt    units.Instant // zero unless peers are being dialled
-	evictUntil   units.Instant
+	strandedAt units.Instant
+	// failedAt is when, with the Bus silent, a newcomer last found the relay
+	// full or all the viewers fell silent.
+	failedAt   units.Instant
+	wasWatched bool
+	soundedAt  units.Instant // zero unless peers are being dialled
+	evictUntil units.Instant
 }
 
 // reviewStranded decides at the start only: later, those who have come here
 // would count twice.
 func (c *camera) reviewStranded(now units.Instant) {
-	overflowing := now.Sub(c.turnedAwayAt) < dryAfter+sounding
-	if !c.local(now) || !overflowing && !slices.ContainsFunc(c.downstreams, func(d *downstream) bool { return d.stranded > 0 }) {
+	watched := c.watched(now)
+	if c.wasWatched && !watched && c.r.cluster.Isolated(now) {
+		c.failedAt = now
+	}
+	c.wasWatched = watched
+	failing := now.Sub(c.failedAt) < dryAfter+sounding
+	if !c.local(now) || !failing && !slices.ContainsFunc(c.downstreams, func(d *downstream) bool { return d.stranded > 0 }) {
 		c.strandedAt, c.soundedAt = 0, 0
 		return
 	}
@@ -43,8 +51,8 @@ func (c *camera) reviewStranded(now units.Instant) {
 	case c.soundedAt == 0:
 		// If nobody is watching here, the move costs nothing, and it may be
 		// that viewers are cut off as well.
-		mustGo := c.r.seats.stranded > c.r.free() || !c.watched(now)
-		if overflowing || mustGo && now.Sub(c.strandedAt) <= 2*reviewEvery {
+		mustGo := c.r.seats.stranded > c.r.free() || !watched
+		if failing || mustGo && now.Sub(c.strandedAt) <= 2*reviewEvery {
 			c.sound(now)
 		}
 	case now.Sub(c.soundedAt) >= sounding && !c.reachesPeers(now):

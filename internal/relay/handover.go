@@ -27,6 +27,7 @@ type handover struct {
 	control.Handover
 	askedAt  units.Instant
 	arriving bool
+	renewing bool             // each Handover brings a newer echo
 	release  *control.Release // on the old relay, once it has stopped
 }
 
@@ -47,6 +48,7 @@ func (w *watcher) handoverAsked(now units.Instant, body []byte) {
 		}
 		w.handover = &handover{arriving: arriving}
 	}
+	w.handover.renewing = w.handover.askedAt != 0 && asked.Echo != w.handover.Echo
 	w.handover.Handover, w.handover.askedAt = asked, now
 	if w.handover.arriving {
 		w.prepare(now)
@@ -71,7 +73,7 @@ func (w *watcher) prepare(now units.Instant) {
 		c.reviewIfUnsupplied(now)
 		// The lease must outlast the wait for the next Handover, even if one is lost.
 		echoed, _ := h.Echo.Instant(now)
-		if c.flowing(now) && c.live(now) && now.Sub(echoed)+heirSilent < h.lease() {
+		if c.flowing(now) && c.live(now) && h.renewing && now.Sub(echoed)+heirSilent < h.lease() {
 			w.r.send(w.id, control.KindHandover, h.Handover)
 		}
 	}

@@ -23,7 +23,8 @@ type Catalogue struct {
 
 // Catalogue returns the cameras that the relay knows of.
 func (r *Relay) Catalogue(now units.Instant) Catalogue {
-	c := Catalogue{names: r.cluster.Cameras(), relays: append(r.cluster.Usable(), r.config.Address)}
+	usable, _ := r.cluster.Peers()
+	c := Catalogue{names: r.cluster.Cameras(), relays: append(usable, r.config.Address)}
 	for _, name := range c.names {
 		c.origins = append(c.origins, r.origin(now, name))
 	}

@@ -74,18 +74,19 @@ func (c *camera) reviewRoutes(now units.Instant) {
 	if u := c.direct(now); u != nil && u.supply.Leaving {
 		first[0] = ""
 	}
-	if !r.cluster.Usable(heir) && !r.cluster.Isolated(now) {
+	dry := !c.flowing(now)
+	if !dry && !r.cluster.Usable(heir) && !r.cluster.Isolated(now) {
 		first[1] = "" // it is draining or gone, so the publisher is about to choose another
 	}
 	copy(first[2:], c.order())
 	relays := firstDistinct(routeLength, r.config.Address, first[:])
 
-	dry := !c.flowing(now)
 	c.viewerRoute.update(control.Route{
 		Relays: relays, Dry: dry, Leaving: r.draining(),
 		Adrift: dry && c.adrift(now, origin, heir),
 	})
-	if s != nil && c.publisherRoute.update(control.Route{Relays: relays, Leaving: c.evicted(now)}) && s.steered {
+	leaving := len(relays) > 0 && relays[0] == heir && c.evicted(now)
+	if s != nil && c.publisherRoute.update(control.Route{Relays: relays, Leaving: leaving}) && s.steered {
 		c.publisherRoute.offer(r, s.id, s.routeSeen)
 	}
 }
