@@ -110,7 +110,6 @@ export class SteadycastPlayer extends HTMLElement {
       relays: this.relays.split(/\s+/).filter(Boolean).map((address) => address.replace(/\/$/, '')),
       token: this.token,
       aliases: this.aliases,
-      smoothing: Number(this.getAttribute('smoothing')),
       onTrack: (track) => this.#picture.play(track),
       onTick: (now) => this.#refresh(now),
     });

@@ -40,7 +40,6 @@ var (
 	via      = flag.String("via", "", "a command to start the browser under, such as nsenter")
 	duration = flag.Duration("for", 30*time.Second, "how long to watch")
 	settle   = flag.Duration("settle", 0, "how much of the start to leave out of the figures")
-	smooth   = flag.String("smoothing", "", "the player's smoothing attribute")
 	emulated netem.Spec
 )
 
@@ -102,8 +101,8 @@ func run(ctx context.Context) error {
 	go http.Serve(listener, mux)
 
 	query := url.Values{
-		"relay": {address}, "smoothing": {*smooth},
-		"for": {fmt.Sprint(duration.Milliseconds())}, "settle": {fmt.Sprint(settle.Milliseconds())},
+		"relay": {address},
+		"for":   {fmt.Sprint(duration.Milliseconds())}, "settle": {fmt.Sprint(settle.Milliseconds())},
 	}
 	closeBrowser, err := open(flag.Arg(0), fmt.Sprintf("http://%s/witness.html?%s", listener.Addr(), query.Encode()))
 	if err != nil {

@@ -16,10 +16,9 @@ export class Session {
    * `transform` stands before the decoder. Either onOpen or onEnd follows, and
    * onEnd is given `{detail, denied, elsewhere, relay}`. After close, nothing is called.
    */
-  constructor({ url, token, transform, smoothing, onOpen, onMessage, onEnd }) {
+  constructor({ url, token, transform, onOpen, onMessage, onEnd }) {
     const { receiver } = this.#connection.addTransceiver('video', { direction: 'recvonly' });
     receiver.transform = transform; // now: after an await, Chromium would silently bypass it
-    if (smoothing) receiver.jitterBufferTarget = smoothing;
     this.track = receiver.track;
 
     const whileOpen = (handler) => (event) => this.#offering.signal.aborted || handler(event);

@@ -91,7 +91,6 @@ export class Watch {
     this.#sessions.set(id, new Session({
       url: `${relay}/whep/${encodeURIComponent(this.#options.camera)}?steered=1${insist ? '&insist=1' : ''}`,
       token: this.#options.token,
-      smoothing: this.#options.smoothing,
       transform: new RTCRtpScriptTransform(worker, { id }),
       onOpen: () => {
         this.#viewer.opened(id);
