@@ -81,7 +81,21 @@ func TestTheWallServesTheFocusedCameraFirstAndWorksByKeyboard(t *testing.T) {
 	b.await(`document.fullscreenElement?.camera === 'b'`)
 	b.press("f")
 	b.press(kb.ArrowRight)
-	wall("a:720")
+	wall("a:360") // the limit is on the link, whichever camera is watched
+}
+
+func TestAWallOnAThinLinkPausesItsSmallPicturesForTheFocusedOne(t *testing.T) {
+	b := open(t, startDemo(t).url+"/wall#camera=pipeline-north&wall=pipeline-east&wall=pipeline-south")
+	squeeze := func(kbps int) {
+		b.run(`fetch('network', { method: 'PUT', body: JSON.stringify({ place: 'office', capacity: %d000 }) })`, kbps)
+	}
+	const focused = `document.querySelector('.focused')`
+	all := `players().length === 3 && players().every((p) => liveHeight(p) === (p === ` + focused + ` ? 720 : 180))`
+	b.await(all)
+	squeeze(500)
+	b.await(`players().filter((p) => p.hasAttribute('paused')).length === 2 && liveHeight(` + focused + `) === 180`)
+	squeeze(8000)
+	b.await(all)
 }
 
 func TestAStillCarriesItsCameraAndCaptureTime(t *testing.T) {
@@ -150,8 +164,7 @@ func TestTheOperatorSeesWhyAViewerIsOnItsLayer(t *testing.T) {
 
 func TestThePagesFitAPhone(t *testing.T) {
 	d := startDemo(t)
-	relay := d.relays()[0].URL
-	for _, url := range []string{d.url, relay + "/#wall=pipeline-east&wall=pipeline-south", relay + "/cluster"} {
+	for _, url := range []string{d.url, d.url + "/wall#wall=pipeline-east&wall=pipeline-south", d.url + "/cluster"} {
 		b := open(t, url)
 		must(t, b.Do(chromedp.EmulateViewport(360, 740, chromedp.EmulateTouch)))
 		b.await(`players().length ? players().every((p) => liveHeight(p)) : document.querySelector('table')`)

@@ -3,8 +3,13 @@ package demo
 import (
 	"embed"
 	"encoding/json"
+	"fmt"
 	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/steadycast/steadycast/web"
 )
@@ -34,7 +39,17 @@ type cameraState struct {
 
 func (d *demo) handler() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("GET /static/", web.Handler())
+	// The relays' own pages are served from here, so that their pictures cross the network too.
+	pages := web.Handler()
+	mux.Handle("GET /static/", pages)
+	mux.Handle("GET /cluster", pages)
+	mux.HandleFunc("GET /wall", func(w http.ResponseWriter, r *http.Request) {
+		r.URL.Path = "/"
+		pages.ServeHTTP(w, r)
+	})
+	mux.HandleFunc("GET /static/player/aliases.js", d.serveAliases)
+	mux.HandleFunc("GET /api/", d.askRelay)
+
 	mux.Handle("GET /page/", http.FileServerFS(page))
 	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) { http.ServeFileFS(w, r, page, "page/demo.html") })
 	mux.HandleFunc("GET /state", d.serveState)
@@ -56,6 +71,27 @@ func (d *demo) serveState(w http.ResponseWriter, _ *http.Request) {
 	}
 	w.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(w).Encode(s) // it fails only if the page has gone
+}
+
+func (d *demo) serveAliases(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Content-Type", "text/javascript")
+	fmt.Fprint(w, "export default [")
+	for i, r := range d.relays {
+		fmt.Fprintf(w, "[%q, %q],", r.url, d.doors[i])
+	}
+	fmt.Fprintln(w, "];")
+}
+
+// askRelay sends a request to any relay that is running. Only the inspector's
+// crosses the network: the operator is not in the van.
+func (d *demo) askRelay(w http.ResponseWriter, r *http.Request) {
+	i := max(0, slices.IndexFunc(d.relays, func(r *relay) bool { return r.condition.Load() == running }))
+	if r.URL.Path == "/api/cameras" {
+		http.Redirect(w, r, d.doors[i]+r.URL.RequestURI(), http.StatusTemporaryRedirect)
+		return
+	}
+	relay := &url.URL{Scheme: "http", Host: strings.TrimPrefix(d.relays[i].url, "http://")}
+	httputil.NewSingleHostReverseProxy(relay).ServeHTTP(w, r)
 }
 
 func (d *demo) chooseNetwork(w http.ResponseWriter, r *http.Request) {

@@ -2,13 +2,16 @@
 
 import './player.js';
 import { api, byId, el, learnRelays, poll, refill, settings, token } from './page.js';
+import { Thrift } from './thrift.js';
 
 const MAX_LISTED = 100; // the list shares the link with the video
 
 let cameras = []; // [{name, relays}]
 let focused = settings.get('camera');
 const kept = new Set(settings.getAll('wall')); // on the wall even when not focused
+let maxLayer = settings.get('max-layer'); // for all cameras, since it is the link that is metered
 const players = new Map();
+const thrift = new Thrift();
 
 const listed = () => cameras.filter(({ name }) => name.toLowerCase().includes(byId('filter').value.toLowerCase()));
 
@@ -31,7 +34,8 @@ function render() {
   refill(byId('cameras'), listed().slice(0, MAX_LISTED).map(listItem));
   renderWall();
   // The address brings the same wall back.
-  const address = new URLSearchParams([['camera', focused], ...[...kept].map((name) => ['wall', name]), ['token', token]].filter(([, value]) => value));
+  const choices = [['camera', focused], ...[...kept].map((name) => ['wall', name]), ['max-layer', maxLayer], ['token', token]];
+  const address = new URLSearchParams(choices.filter(([, value]) => value));
   history.replaceState(null, '', `${location.pathname}#${address}`);
 }
 
@@ -56,9 +60,13 @@ function renderWall() {
     const player = el('steadycast-player', { camera: name, relays: relays.join(' '), token, onclick: () => focus(name) });
     players.set(name, byId('wall').appendChild(player));
   }
+  let others = 0;
   for (const [name, player] of players) {
     player.classList.toggle('focused', name === focused);
     player.toggleAttribute('thumbnail', name !== focused);
+    if (maxLayer) player.maxLayer = maxLayer;
+    if (name !== focused && ++others > thrift.allowed) player.setAttribute('paused', 'To leave room for the main picture.');
+    else player.removeAttribute('paused');
   }
 }
 
@@ -72,6 +80,17 @@ async function fetchCameras() {
 byId('filter').oninput = () => {
   render();
   fetchCameras().then(render, () => {}); // the next poll reports a failure
+};
+
+setInterval(() => {
+  if (document.hidden || !players.has(focused)) return; // a hidden tab shows no frames
+  thrift.observe(performance.now(), players.get(focused).state, players.size - 1);
+  renderWall();
+}, 250);
+
+byId('wall').onchange = ({ target }) => {
+  maxLayer = `${target.maxLayer}`;
+  render();
 };
 
 addEventListener('keydown', (event) => {

@@ -13,10 +13,7 @@ const style = new CSSStyleSheet();
 style.replaceSync(STYLE);
 
 export class SteadycastPlayer extends HTMLElement {
-  static observedAttributes = ['camera', 'token'];
-
-  /** Other addresses for relays, by their own, where a proxy stands between. */
-  aliases = {};
+  static observedAttributes = ['camera', 'token', 'paused'];
 
   #parts = {};
   #picture;
@@ -31,7 +28,7 @@ export class SteadycastPlayer extends HTMLElement {
     root.innerHTML = MARKUP;
     for (const part of root.querySelectorAll('[id]')) this.#parts[part.id] = part;
     const { video, last, quality, still, full } = this.#parts;
-    this.#picture = new Picture(video, last, (now, timestamp) => this.#watch.age(now, timestamp));
+    this.#picture = new Picture(video, last, (now, timestamp) => this.#watch?.age(now, timestamp));
     quality.onclick = () => this.press('q');
     still.onclick = () => this.press('s');
     full.onclick = video.ondblclick = () => this.press('f');
@@ -75,7 +72,10 @@ export class SteadycastPlayer extends HTMLElement {
   press(key) {
     const action = {
       f: () => (this.matches(':fullscreen') ? document.exitFullscreen() : this.requestFullscreen()),
-      q: () => (this.maxLayer = (this.maxLayer + TOP) % (TOP + 1)),
+      q: () => {
+        this.maxLayer = (this.maxLayer + TOP) % (TOP + 1);
+        this.dispatchEvent(new Event('change', { bubbles: true }));
+      },
       s: () => this.state.shown && this.#saveStill(),
     }[key.toLowerCase()];
     action?.();
@@ -100,16 +100,22 @@ export class SteadycastPlayer extends HTMLElement {
     this.#watch?.close();
     this.#watch = undefined;
     this.#picture.clear();
-    if (!this.isConnected || !this.camera) return;
-    if (!globalThis.RTCRtpScriptTransform) {
+    this.#parts.frame.className = '';
+    this.#write({ badge: '', name: this.camera, figures: '', reduced: '', headline: '', cause: '' });
+    if (this.hasAttribute('paused')) {
+      this.#write({ headline: 'Paused', cause: this.getAttribute('paused') });
+    } else if (!globalThis.RTCRtpScriptTransform) {
       this.#write({ headline: 'This browser is too old', cause: 'It cannot hold back late frames. Use a current Chrome, Edge or Firefox.' });
-      return;
+    } else if (this.isConnected && this.camera) {
+      this.#start();
     }
+  }
+
+  #start() {
     this.#watch = new Watch({
       camera: this.camera,
       relays: this.relays.split(/\s+/).filter(Boolean).map((address) => address.replace(/\/$/, '')),
       token: this.token,
-      aliases: this.aliases,
       onTrack: (track) => this.#picture.play(track),
       onTick: (now) => this.#refresh(now),
     });
@@ -125,7 +131,6 @@ export class SteadycastPlayer extends HTMLElement {
     this.#parts.still.disabled = !shown;
     this.#write({
       badge: live ? 'LIVE' : shown ? 'NOT LIVE' : '',
-      name: this.camera,
       headline: shown ? 'Picture stopped' : state.refusal ? 'No picture' : 'Connecting',
       cause: live ? '' : whyStopped(state),
       reduced: live ? whyReduced(state) : '',

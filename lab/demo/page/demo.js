@@ -68,12 +68,9 @@ poll(200, async () => {
   const { relays, cameras, ...state } = await response.json();
   network = state.network;
   if (!player.camera) {
-    player.aliases = Object.fromEntries(relays.map(({ url, door }) => [url, door]));
     Object.assign(player, { relays: relays.map(({ door }) => door).join(' '), camera: cameras[0].name });
+    byId('wall-link').href = `wall#${new URLSearchParams(cameras.map(({ name }) => ['wall', name]))}`;
   }
-  const up = relays.find(({ condition }) => condition === 'running') ?? relays[0];
-  byId('wall-link').href = `${up.url}/#${new URLSearchParams(cameras.map(({ name }) => ['wall', name]))}`;
-  byId('cluster-link').href = `${up.url}/cluster`;
   showNetwork();
   refill(byId('relays'), relays.map((relay, index) => relayCard(relay, index, cameras)));
   showPlots();

@@ -1,3 +1,4 @@
+import aliases from './aliases.js';
 import { Session } from './session.js';
 import { Viewer } from './viewer.js';
 
@@ -11,6 +12,14 @@ const worker = new Worker(URL.createObjectURL(loader), { type: 'module' });
 const shared = (time) => performance.timeOrigin + time;
 const now = () => shared(performance.now());
 
+const toAlias = new Map(aliases);
+const toOwn = new Map(aliases.map(([own, alias]) => [alias, own]));
+
+function renamed(message, names) {
+  const rename = (address) => names.get(address) ?? address;
+  return { ...message, relays: message.relays?.map(rename), partner: rename(message.partner), to: rename(message.to) };
+}
+
 let lastId = 0;
 
 /** Drives a Viewer with real sessions, and real time. */
@@ -20,12 +29,12 @@ export class Watch {
   #sessions = new Map();
   #playing;
 
-  /** `options` has camera, relays, token and aliases, and the callbacks onTrack and onTick. */
+  /** `options` has camera, relays and token, and the callbacks onTrack and onTick. */
   constructor(options) {
     this.#options = options;
     this.#viewer = new Viewer(options.relays, {
       dial: (relay, insist) => this.#dial(relay, insist),
-      send: (id, message) => this.#sessions.get(id)?.send(this.#rename(message, true)),
+      send: (id, message) => this.#sessions.get(id)?.send(renamed(message, toOwn)),
       close: (id) => this.#close(id),
       admit: (id, { at, reading }) => worker.postMessage({ id, clock: { at, reading } }),
     }, Math.random);
@@ -96,7 +105,7 @@ export class Watch {
         this.#viewer.opened(id);
         this.#advance();
       },
-      onMessage: (message) => this.#viewer.receive(now(), id, this.#rename(message, false)),
+      onMessage: (message) => this.#viewer.receive(now(), id, renamed(message, toAlias)),
       onEnd: (refusal) => {
         this.#close(id);
         this.#viewer.closed(now(), id, refusal);
@@ -110,13 +119,5 @@ export class Watch {
     worker.postMessage({ id });
     this.#sessions.get(id)?.close();
     this.#sessions.delete(id);
-  }
-
-  // Relays name each other by their own addresses, and the viewer by the aliases.
-  #rename(message, outward) {
-    const names = new Map(Object.entries(this.#options.aliases).map((pair) => (outward ? pair.toReversed() : pair)));
-    const rename = (address) => names.get(address) ?? address;
-    if (!names.size) return message;
-    return { ...message, relays: message.relays?.map(rename), partner: rename(message.partner), to: rename(message.to) };
   }
 }

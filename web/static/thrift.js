@@ -1,0 +1,45 @@
+import { Why } from './player/control.js';
+
+// The focused picture is struggling if it was stopped for half of this long. One failover is shorter.
+const WINDOW = 5000;
+// How long it must have had room to spare before the others come back. That
+// doubles each time that they turn out not to fit.
+const LEAST_WAIT = 5000;
+const MOST_WAIT = 160_000;
+
+/**
+ * Decides how many of a wall's small pictures may play. They are on the base
+ * layer already, so when the link cannot carry that for all, the only way to
+ * serve the focused camera first is to pause some.
+ */
+export class Thrift {
+  allowed = Infinity;
+
+  #samples = [];
+  #roomySince;
+  #restored = -Infinity;
+  #wait = LEAST_WAIT;
+
+  /** Takes the focused player's state, a few times a second, and how many others there are. */
+  observe(now, { live, layer, why, refusal }, others) {
+    const stopped = !live && why !== Why.NO_CAMERA && !refusal;
+    this.#samples.push({ at: now, stopped });
+    const seenEnough = now - this.#samples[0].at >= WINDOW;
+    if (seenEnough) this.#samples.shift();
+
+    // A step up is the relay's proof of room for several base layers. Where
+    // there is no step up to take, trying is the only way to know.
+    const roomy = live && (layer > 0 || [Why.BEST, Why.CAPPED, Why.CAMERA_LINK].includes(why));
+    this.#roomySince = roomy ? (this.#roomySince ?? now) : undefined;
+
+    const playing = Math.min(this.allowed, others);
+    if (playing && seenEnough && 2 * this.#samples.filter((s) => s.stopped).length >= this.#samples.length) {
+      if (this.allowed === Infinity) this.#wait = now - this.#restored < MOST_WAIT ? Math.min(2 * this.#wait, MOST_WAIT) : LEAST_WAIT;
+      this.allowed = playing >> 1;
+      this.#samples = [];
+    } else if (this.allowed < Infinity && now - this.#roomySince >= this.#wait) {
+      this.allowed = Infinity;
+      this.#restored = now;
+    }
+  }
+}

@@ -1,0 +1,30 @@
+import assert from 'node:assert/strict';
+import test from 'node:test';
+
+import { Why } from '../static/player/control.js';
+import { Thrift } from '../static/thrift.js';
+
+const STOPPED = { live: false, why: Why.TOO_SLOW };
+const NO_CAMERA = { live: false, why: Why.NO_CAMERA };
+const ON_BASE = { live: true, layer: 0, why: Why.LINK };
+const ROOMY = { live: true, layer: 1, why: Why.LINK };
+
+// Each step is the focused picture's state, and for how many seconds. There are four others.
+for (const [rule, steps, want] of [
+  ['a failover pauses nothing', [[ROOMY, 10], [STOPPED, 2], [ROOMY, 1]], 4],
+  ['a camera that is away pauses nothing', [[NO_CAMERA, 60]], 4],
+  ['half are paused when the focused picture struggles', [[ROOMY, 10], [STOPPED, 3]], 2],
+  ['and in the end all', [[STOPPED, 16]], 0],
+  ['they stay paused while there is only just room', [[STOPPED, 16], [ON_BASE, 300]], 0],
+  ['they come back when there is more', [[STOPPED, 16], [ROOMY, 6]], 4],
+  ['but later, if they did not fit last time', [[STOPPED, 16], [ROOMY, 6], [STOPPED, 16], [ROOMY, 9]], 0],
+]) {
+  test(rule, () => {
+    const thrift = new Thrift();
+    let now = 0;
+    for (const [state, seconds] of steps) {
+      for (const end = now + 1000 * seconds; now < end; now += 250) thrift.observe(now, state, 4);
+    }
+    assert.equal(Math.min(thrift.allowed, 4), want);
+  });
+}
