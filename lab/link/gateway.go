@@ -154,11 +154,19 @@ func (g *Gateway) divert(request *http.Request, answer string) (string, error) {
 }
 
 // innerAddress picks where a tunnel listens: where the client reached us, if it
-// came from afar. Firefox will not send to loopback, so for a local client the
-// server's own choice is best, if that is this machine.
+// came from afar, or else at the server's own address, if that is this machine's.
+// Firefox will not send to loopback, so it is given some other.
 func innerAddress(request *http.Request, server netip.Addr) netip.Addr {
 	if door, ok := request.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr); ok && !door.IP.IsLoopback() {
 		return door.AddrPort().Addr().Unmap()
+	}
+	if strings.Contains(request.UserAgent(), "Firefox/") {
+		addresses, _ := net.InterfaceAddrs() // without any, loopback is all there is to try
+		for _, address := range addresses {
+			if own, err := netip.ParsePrefix(address.String()); err == nil && own.Addr().Is4() && own.Addr().IsGlobalUnicast() {
+				return own.Addr()
+			}
+		}
 	}
 	if local(server) {
 		return server

@@ -111,7 +111,12 @@ func (t *tunnel) mappingOf(client netip.AddrPort) *mapping {
 
 // bind gives a mapping a new outer socket.
 func (t *tunnel) bind(m *mapping) bool {
-	outer, err := listen(t.gateway.source(t.server.Addr()))
+	source := t.gateway.source(t.server.Addr())
+	// Firefox also rejects an answer to its check that says it came from loopback.
+	if inner := t.inner.LocalAddr().(*net.UDPAddr).AddrPort().Addr(); !source.IsValid() && t.server.Addr().IsLoopback() && inner.Is4() == t.server.Addr().Is4() {
+		source = inner
+	}
+	outer, err := listen(source)
 	if err != nil {
 		return false
 	}
