@@ -1,10 +1,16 @@
 package web_test
 
 import (
+	"bytes"
 	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/chromedp/chromedp"
 
 	"github.com/steadycast/steadycast/internal/token"
 )
@@ -17,7 +23,11 @@ type record struct {
 }
 
 func TestTheDecodedPictureFollowsTheLinkDownAndUp(t *testing.T) {
-	b := open(t, startDemo(t).url)
+	log, err := os.Create(filepath.Join(t.TempDir(), "chromium.log"))
+	must(t, err)
+	defer log.Close()
+	b := open(t, startDemo(t).url,
+		chromedp.CombinedOutput(log), chromedp.Flag("enable-logging", "stderr"), chromedp.Flag("vmodule", "*/webrtc/*=1"))
 	drag := func(mbps float64) {
 		b.run(`capacity.value = Math.log10(%g * 1e6); capacity.dispatchEvent(new Event('input'))`, mbps)
 		b.await(fmt.Sprintf(`rate.value === '%g Mbps'`, mbps))
@@ -36,11 +46,15 @@ func TestTheDecodedPictureFollowsTheLinkDownAndUp(t *testing.T) {
 	if want := []int{720, 180, 720}; !slices.Equal(heights, want) {
 		t.Errorf("the middle layer aside, the picture's heights were %v, want %v", heights, want)
 	}
-	// A frame that fails to decode is received, and neither decoded nor skipped.
-	const inTheDecoder = 3
-	stats := eval[struct{ FramesReceived, FramesDecoded, FramesDropped int }](b, `inbound()`)
-	if stats.FramesReceived-stats.FramesDecoded-stats.FramesDropped > inTheDecoder {
-		t.Errorf("frames went into the decoder and did not come out: %+v", stats)
+	// A page is not told of decode errors, but Chromium's log is.
+	b.Close()
+	text, err := os.ReadFile(log.Name())
+	must(t, err)
+	if !bytes.Contains(text, []byte("generic_decoder.cc")) {
+		t.Error("Chromium's log has nothing from its decoder, so it proves nothing")
+	}
+	if failure := regexp.MustCompile(`(?i).*failed to decode.*`).Find(text); failure != nil {
+		t.Errorf("Chromium logged %s", failure)
 	}
 }
 
