@@ -3,6 +3,7 @@ package server
 import (
 	"fmt"
 	"net/http"
+	"runtime"
 	"strings"
 	"time"
 
@@ -14,6 +15,9 @@ import (
 type door struct {
 	keys   *watched[token.Keys] // nil if the relay runs open
 	secret token.Secret
+	// checking bounds the signatures being checked at once. Anybody can ask for
+	// that, and with a crowd of them runnable the loop would wait its turn.
+	checking chan struct{}
 }
 
 // The scopes of the credentials that relays show each other.
@@ -22,7 +26,7 @@ const reportScope = "report"
 func pullScope(camera string) string { return "pull/" + camera }
 
 func (s *Server) openDoor() (err error) {
-	s.door = &door{secret: s.config.Secret}
+	s.door = &door{secret: s.config.Secret, checking: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))}
 	if s.config.Open {
 		return nil
 	}
@@ -47,7 +51,9 @@ func (d *door) check(r *http.Request) (token.Pass, *problem) {
 	if d.keys == nil {
 		return token.Pass{Grant: token.Everything}, nil
 	}
+	d.checking <- struct{}{}
 	pass, err := d.keys.current().Check(bearer(r), time.Now())
+	<-d.checking
 	if err != nil {
 		return pass, refuse(http.StatusUnauthorized, "%v", err)
 	}
