@@ -1,0 +1,109 @@
+package feed_test
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/feed"
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/wire"
+)
+
+// fleet is every viewer of the target fleet on one core, each watching 3.5 Mbps
+// over a link with a little jitter.
+type fleet struct {
+	now     units.Instant
+	random  *rand.Rand
+	cameras []media.Camera
+	feeds   []*feed.Feed
+	far     []wire.Recorder
+	reports [][]byte
+	frames  int
+}
+
+var fleetTerms = session.Terms{
+	Formats: [media.Codecs]session.Format{{Media: 96, RTX: 97}}, Streams: []session.Stream{{SSRC: 1, RTX: 2}},
+	Extensions: session.Extensions{TransportSeq: 3},
+}
+
+func newFleet(viewers int) *fleet {
+	f := &fleet{
+		now: units.Instant(time.Hour), random: rand.New(rand.NewPCG(1, 1)),
+		cameras: make([]media.Camera, viewers/6), far: make([]wire.Recorder, viewers), reports: make([][]byte, viewers),
+	}
+	counts := new(feed.Counts)
+	for i := range viewers {
+		f.feeds = append(f.feeds, feed.New(f.now, feed.Config{
+			Session: session.ID(i + 1), Terms: fleetTerms, Out: f, Camera: &f.cameras[i/6], Rand: f.random, Counts: counts,
+		}))
+	}
+	return f
+}
+
+func (f *fleet) Send(id session.ID, head, _ []byte) {
+	var p wire.Packet
+	if p.Parse(head, fleetTerms.Extensions) == nil {
+		f.far[id-1].Record(p.TransportSeq, f.now.Add(time.Duration(f.random.IntN(500))*time.Microsecond))
+	}
+}
+
+// play sends 50 ms of video, and makes each viewer's report of it.
+func (f *fleet) play() {
+	payload := make([]byte, wire.MaxPayload)
+	for range 10 {
+		f.now = f.now.Add(5 * time.Millisecond)
+		if due := time.Duration(f.frames) * time.Second / 30; f.now.Sub(units.Instant(time.Hour)) >= due {
+			for c := range f.cameras {
+				for i := range 12 {
+					f.cameras[c].Tracks[media.Base].Append(f.now, media.Packet{
+						Timestamp: media.Timestamp(0).Add(due), Captured: f.now, First: i == 0, Last: i == 11, Keyframe: f.frames%15 == 3, Payload: payload,
+					})
+				}
+			}
+			f.frames++
+		}
+		for _, feed := range f.feeds {
+			feed.Advance(f.now)
+		}
+	}
+	f.now = f.now.Add(time.Millisecond)
+	for i := range f.far {
+		if f.reports[i] = f.reports[i][:0]; f.far[i].Pending() {
+			f.reports[i] = f.far[i].Append(f.reports[i], 1)
+		}
+	}
+}
+
+// BenchmarkReports takes reports from their bytes through the estimator to the
+// choice of layer, in an order that gives the cache no help.
+func BenchmarkReports(b *testing.B) {
+	const viewers = 18000
+	f := newFleet(viewers)
+	order := f.random.Perm(viewers)
+	take := func(i int) {
+		f.feeds[i].Receive(f.now, f.now, f.reports[i])
+		f.feeds[i].Advance(f.now)
+	}
+	for range 20 {
+		f.play()
+		for _, i := range order {
+			take(i)
+		}
+	}
+	b.ReportAllocs()
+	for n := 0; b.Loop(); n++ {
+		if n%viewers == 0 {
+			b.StopTimer()
+			f.play()
+			if status := f.feeds[0].Status(); status.Layer != media.Base || len(f.reports[0]) < 30 {
+				b.Fatalf("video is not flowing: %+v", status)
+			}
+			b.StartTimer()
+		}
+		take(order[n%viewers])
+	}
+	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "reports/s")
+}
