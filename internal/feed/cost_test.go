@@ -20,7 +20,8 @@ type fleet struct {
 	cameras []media.Camera
 	feeds   []*feed.Feed
 	far     []wire.Recorder
-	reports [][]byte
+	order   []int    // in which the viewers report
+	reports [][]byte // in that order, side by side as they are in a read
 	frames  int
 }
 
@@ -34,6 +35,7 @@ func newFleet(viewers int) *fleet {
 		now: units.Instant(time.Hour), random: rand.New(rand.NewPCG(1, 1)),
 		cameras: make([]media.Camera, viewers/6), far: make([]wire.Recorder, viewers), reports: make([][]byte, viewers),
 	}
+	f.order = f.random.Perm(viewers)
 	counts := new(feed.Counts)
 	for i := range viewers {
 		f.feeds = append(f.feeds, feed.New(f.now, feed.Config{
@@ -70,10 +72,13 @@ func (f *fleet) play() {
 		}
 	}
 	f.now = f.now.Add(time.Millisecond)
-	for i := range f.far {
-		if f.reports[i] = f.reports[i][:0]; f.far[i].Pending() {
-			f.reports[i] = f.far[i].Append(f.reports[i], 1)
+	read := make([]byte, 0, 64*len(f.order))
+	for n, i := range f.order {
+		start := len(read)
+		if f.far[i].Pending() {
+			read = f.far[i].Append(read, 1)
 		}
+		f.reports[n] = read[start:]
 	}
 }
 
@@ -82,15 +87,15 @@ func (f *fleet) play() {
 func BenchmarkReports(b *testing.B) {
 	const viewers = 18000
 	f := newFleet(viewers)
-	order := f.random.Perm(viewers)
-	take := func(i int) {
-		f.feeds[i].Receive(f.now, f.now, f.reports[i])
-		f.feeds[i].Advance(f.now)
+	take := func(n int) {
+		feed := f.feeds[f.order[n]]
+		feed.Receive(f.now, f.now, f.reports[n])
+		feed.Advance(f.now)
 	}
 	for range 20 {
 		f.play()
-		for _, i := range order {
-			take(i)
+		for n := range viewers {
+			take(n)
 		}
 	}
 	b.ReportAllocs()
@@ -103,7 +108,7 @@ func BenchmarkReports(b *testing.B) {
 			}
 			b.StartTimer()
 		}
-		take(order[n%viewers])
+		take(n % viewers)
 	}
 	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "reports/s")
 }

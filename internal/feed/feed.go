@@ -82,9 +82,8 @@ type Feed struct {
 	proofRepeats int
 
 	// Reused from one call to the next.
-	head    []byte
-	report  wire.Report
-	samples []path.Sample
+	head   []byte
+	report wire.Report
 }
 
 // New returns a feed for a session that has just opened.
@@ -106,6 +105,7 @@ func (f *Feed) Receive(now, arrived units.Instant, datagram []byte) {
 		f.receiveControl(now, arrived, kind, body)
 		return
 	}
+	f.prefetchForReport()
 	for kind, packet := range wire.Compound(datagram) {
 		switch kind {
 		case wire.KindReport:
@@ -174,19 +174,23 @@ func (f *Feed) Status() control.Status {
 }
 
 func (f *Feed) receiveReport(now units.Instant, packet []byte) {
+	room := scratches.Get().(*scratch)
+	defer scratches.Put(room)
+	f.report.Arrivals = room.arrivals
 	ok := f.report.Parse(packet) == nil
+	room.arrivals = f.report.Arrivals
 	if ok {
-		f.samples, ok = f.ledger.Settle(f.samples[:0], &f.report)
+		room.samples, ok = f.ledger.Settle(room.samples[:0], &f.report)
 	}
 	if !ok {
 		f.Counts.BadReports++
 		return
 	}
-	f.gauge.Take(now, f.samples)
-	f.repairs.reported(f.samples)
-	f.guard.count(f.samples, &f.gauge)
-	f.pacer.reported(f.samples)
-	f.policy.Report(now, f.samples, &f.gauge)
+	f.gauge.Take(now, room.samples)
+	f.repairs.reported(room.samples)
+	f.guard.count(room.samples, &f.gauge)
+	f.pacer.reported(room.samples)
+	f.policy.Report(now, room.samples, &f.gauge)
 	f.decision.Next = now
 }
 

@@ -112,6 +112,13 @@ func (l *Ledger) Doubt(from, until units.Instant) {
 	}
 }
 
+// Prefetch readies the cache for settling so many packets, and adding so many.
+func (l *Ledger) Prefetch(settling, adding int) {
+	l.sent.Prefetch(l.sent.Tail(), settling) // as many are let go
+	l.sent.Prefetch(l.next, settling)
+	l.sent.Prefetch(l.sent.Head(), adding)
+}
+
 // Acked returns when the newest packet known to have arrived was sent.
 func (l *Ledger) Acked() units.Instant { return l.acked }
 

@@ -15,7 +15,13 @@ type task struct {
 }
 
 // agenda holds the tasks that have a deadline, soonest first.
-type agenda []*task
+type agenda []entry
+
+// entry repeats a task's due, so that sorting the agenda need not visit it.
+type entry struct {
+	due units.Instant
+	*task
+}
 
 // set moves t to due, or with units.Never takes it off.
 func (a *agenda) set(t *task, due units.Instant) {
@@ -28,7 +34,7 @@ func (a *agenda) set(t *task, due units.Instant) {
 		t.due = due
 		heap.Push(a, t)
 	case t.due != due:
-		t.due = due
+		t.due, (*a)[t.place-1].due = due, due
 		heap.Fix(a, t.place-1)
 	}
 }
@@ -51,7 +57,7 @@ func (a *agenda) runOne(now units.Instant) bool {
 	if a.next() > now {
 		return false
 	}
-	a.run(now, (*a)[0])
+	a.run(now, (*a)[0].task)
 	return true
 }
 
@@ -72,14 +78,14 @@ func (a agenda) Swap(i, j int) {
 
 func (a *agenda) Push(x any) {
 	t := x.(*task)
-	*a = append(*a, t)
+	*a = append(*a, entry{t.due, t})
 	t.place = len(*a)
 }
 
 func (a *agenda) Pop() any {
 	last := len(*a) - 1
-	t := (*a)[last]
-	(*a)[last], t.place = nil, 0
+	t := (*a)[last].task
+	(*a)[last], t.place = entry{}, 0
 	*a = (*a)[:last]
 	return t
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/prefetch"
 	"github.com/steadycast/steadycast/internal/presence"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
@@ -96,6 +97,15 @@ func (c *camera) forward(now units.Instant) {
 	for _, d := range slices.Backward(c.downstreams) {
 		if d.sender != nil && d.sender.Layers()&grown != 0 {
 			c.r.agenda.run(now, &d.task)
+		}
+	}
+	first := c.watchers[:min(len(c.watchers), atOnce)]
+	for _, w := range first {
+		prefetch.Of(w)
+	}
+	for _, w := range first {
+		if w.demand.Layers&grown != 0 {
+			w.feed.Prefetch()
 		}
 	}
 	for i, w := range slices.Backward(c.watchers) {

@@ -74,7 +74,7 @@ func (s *source) receive(now, arrived units.Instant, datagram []byte) {
 		}
 		c.publishedAt = arrived
 	}
-	c.r.agenda.run(now, &s.task)
+	c.r.agenda.set(&s.task, now) // once, for all the packets of this turn
 }
 
 // follow attaches the session when its publisher starts on it.

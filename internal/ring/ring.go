@@ -1,6 +1,8 @@
 // Package ring is a queue whose items keep the number they were pushed under.
 package ring
 
+import "github.com/steadycast/steadycast/internal/prefetch"
+
 // Ring is a first-in, first-out queue that grows as needed. Its owner bounds
 // it, by popping. The zero Ring is empty, and numbers its items from zero.
 type Ring[T any] struct {
@@ -43,3 +45,12 @@ func (r *Ring[T]) At(i int64) *T {
 
 // Oldest returns the item at the tail, or nil if there is none.
 func (r *Ring[T]) Oldest() *T { return r.At(r.tail) }
+
+// Prefetch brings the places of n items into the cache, from number i on.
+func (r *Ring[T]) Prefetch(i int64, n int) {
+	if n = min(n, len(r.slots)); n > 0 {
+		rest := r.slots[int(i)&(len(r.slots)-1):]
+		prefetch.Slice(rest[:min(n, len(rest))])
+		prefetch.Slice(r.slots[:max(n-len(rest), 0)])
+	}
+}

@@ -29,7 +29,8 @@ const (
 // Selector is the Policy that ships.
 type Selector struct {
 	random  *rand.Rand
-	gcc     *gcc.Estimator
+	gcc     gcc.Estimator
+	trend   gcc.Trendline // its filter, kept here to be fetched with the rest
 	brake   brake
 	memory  memory
 	prober  prober
@@ -61,7 +62,9 @@ type link struct {
 
 // New returns a Selector that starts on the base layer.
 func New(random *rand.Rand) Policy {
-	return &Selector{random: random, gcc: gcc.New(&gcc.Trendline{}, 400*units.Kbps)}
+	s := &Selector{random: random}
+	s.gcc = *gcc.New(&s.trend, 400*units.Kbps)
+	return s
 }
 
 // Report implements Policy.
@@ -124,7 +127,7 @@ func (s *Selector) Interrupt(now units.Instant) { s.prober.interrupt(now) }
 // Describe implements Policy.
 func (s *Selector) Describe(status *control.Status) {
 	status.Capacity = s.link.capacity
-	DescribeGCC(status, s.gcc)
+	DescribeGCC(status, &s.gcc)
 }
 
 // DescribeGCC fills in what an estimator knows of a Status.
@@ -149,7 +152,7 @@ func (s *Selector) checkBrake(now units.Instant, v *View) {
 	if layer == media.Base && v.Broken > s.memory.trouble {
 		s.memory.fail(now, layer+1, s.random) // a link that breaks the base layer is no place to probe
 	}
-	rate, hit := s.brake.check(now, v, v.Ladder[layer], s.gcc)
+	rate, hit := s.brake.check(now, v, v.Ladder[layer], &s.gcc)
 	if !hit {
 		return
 	}

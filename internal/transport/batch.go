@@ -3,6 +3,7 @@ package transport
 import (
 	"sync"
 
+	"github.com/steadycast/steadycast/internal/prefetch"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
@@ -83,6 +84,9 @@ func (r *run) takes(to route, size int) bool {
 func (b *batch) write(expires units.Instant, count *counters) {
 	if b.datagrams == nil {
 		b.datagrams = make([][]byte, 0, batchPackets) // never grows, since trains point into it
+	}
+	for i := range b.runs {
+		prefetch.Of(b.runs[i].sealer.context)
 	}
 	for i := range b.runs {
 		r := &b.runs[i]

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/steadycast/steadycast/internal/prefetch"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
@@ -69,6 +70,9 @@ func (s *socket) drain(began units.Instant) {
 		wall := time.Now()
 		read, datagrams, bytes := InstantOf(wall), 0, 0
 		e.tick()
+		if n > 1 {
+			s.prefetch(v, n)
+		}
 		for i := range n {
 			m, slot := &v.messages[i], &v.slots[i]
 			stamp, segment := s.readControl(unsafe.Slice(m.Control, m.Controllen))
@@ -88,6 +92,26 @@ func (s *socket) drain(began units.Instant) {
 			v.rearm(i)
 		}
 		e.count.received(datagrams, bytes)
+	}
+}
+
+// prefetch fetches the sessions that n messages are for. Each step needs what
+// the one before fetched, so it is taken for all of them before the next.
+func (s *socket) prefetch(v *readVectors, n int) {
+	var room [readMessages]*path
+	paths := room[:0]
+	for i := range n {
+		if path := s.endpoint.routes[route{s, v.slots[i].from.get()}]; path != nil {
+			prefetch.Of(path)
+			paths = append(paths, path)
+		}
+	}
+	for _, path := range paths {
+		prefetch.Of(path.peer)
+	}
+	for _, path := range paths {
+		prefetch.Slice(path.peer.keys.opener.sources)
+		prefetch.Of(path.peer.keys.opener.context)
 	}
 }
 

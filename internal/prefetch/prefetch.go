@@ -1,0 +1,19 @@
+// Package prefetch asks the processor to start fetching memory into its cache.
+//
+// Video flowing through a relay evicts everything else, so each time a viewer's
+// state is needed it is in main memory. Met one by one, its twenty or so cache
+// lines cost more than all the work done on them. Asked for together, they
+// arrive together. A prefetch changes nothing but speed.
+package prefetch
+
+import "unsafe"
+
+// Of fetches the value that p points to.
+func Of[T any](p *T) { lines(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
+
+// Slice fetches the elements of s.
+func Slice[T any](s []T) {
+	if len(s) > 0 {
+		lines(unsafe.Pointer(&s[0]), uintptr(len(s))*unsafe.Sizeof(s[0]))
+	}
+}
