@@ -108,6 +108,16 @@ func TestAnyRelayLeadsToTheCameraAndAnswersForAll(t *testing.T) {
 	}
 }
 
+func TestALoneRelayGoesByWhateverItIsCalled(t *testing.T) {
+	f := newFirm(t)
+	r := f.start(server.Config{Listen: ":0"})
+	r.url = strings.Replace(r.url, "localhost", "127.0.0.1", 1)
+	f.publish(r, "drone", footage.Pipeline())
+	if list := call("GET", r.url+"/api/cameras", f.token(watching("*")), "").body; !strings.Contains(list, r.url) {
+		t.Errorf("a page at %s is sent to %s", r.url, list)
+	}
+}
+
 func TestAnOperatorSeesARelayThatIsDown(t *testing.T) {
 	f := newFirm(t)
 	gone := httptest.NewServer(nil)

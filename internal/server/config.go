@@ -80,7 +80,7 @@ func (c Config) validate() error {
 		return mistake("--nats-creds needs --nats")
 	case c.clustered() && c.Secret == "":
 		return mistake("the relays of a cluster need a --secret in common; make one with: steadycast token secret")
-	case c.clustered() && c.URL == "" && everywhere(c.Listen):
+	case c.clustered() && c.nameless():
 		return mistake("a relay in a cluster needs a name that others can reach it by; give --url, such as https://relay-1.example.com")
 	}
 	if c.Secret != "" {
@@ -91,10 +91,11 @@ func (c Config) validate() error {
 	return nil
 }
 
-// everywhere reports whether a listening address names no host in particular.
-func everywhere(listen string) bool {
-	host, _, err := net.SplitHostPort(listen)
-	return err == nil && (host == "" || net.ParseIP(host).IsUnspecified())
+// nameless reports whether the relay cannot know what clients call it. It then
+// calls itself localhost, which will do while it is alone.
+func (c Config) nameless() bool {
+	host, _, err := net.SplitHostPort(c.Listen)
+	return c.URL == "" && err == nil && (host == "" || net.ParseIP(host).IsUnspecified())
 }
 
 // address returns the relay's name, given where it came to listen.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/relay"
+	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/internal/whip"
 )
@@ -73,12 +74,26 @@ func (s *Server) cameras(w http.ResponseWriter, r *http.Request) *problem {
 	query := r.URL.Query()
 	find, found := strings.ToLower(query.Get("find")), 0
 	limit, noLimit := strconv.Atoi(query.Get("limit"))
-	reply(w, http.StatusOK, map[string]any{"cameras": catalogue.List(func(name string) bool {
+	listings := catalogue.List(func(name string) bool {
 		if (noLimit != nil || found < limit) && strings.Contains(strings.ToLower(name), find) && pass.MayWatch(name) {
 			found++
 			return true
 		}
 		return slices.Contains(query["also"], name) && pass.MayWatch(name)
-	})})
+	})
+	if s.config.nameless() {
+		for i := range listings {
+			listings[i].Relays = []session.Address{calledAs(r)}
+		}
+	}
+	reply(w, http.StatusOK, map[string]any{"cameras": listings})
 	return nil
+}
+
+// calledAs returns the address at which a client found this relay.
+func calledAs(r *http.Request) session.Address {
+	if r.TLS != nil || r.Header.Get("X-Forwarded-Proto") == "https" {
+		return session.Address("https://" + r.Host)
+	}
+	return session.Address("http://" + r.Host)
 }

@@ -12,11 +12,11 @@ import (
 // and hashed as text, so this is where they get their one spelling.
 func ParseAddress(text string) (session.Address, error) {
 	u, err := url.Parse(text)
-	if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Hostname() == "" || u.User != nil || u.RawQuery != "" {
+	if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Hostname() == "" || u.User != nil || strings.Trim(u.Path, "/")+u.RawQuery != "" {
 		shown, _, _ := strings.Cut(text, "?") // the rest may be a token
-		return "", fmt.Errorf("%q is no relay's URL; write one such as https://relay.example.com or http://localhost:8080, with no query", shown)
+		return "", fmt.Errorf("%q is no relay's URL; write one such as https://relay.example.com or http://localhost:8080, with nothing after it", shown)
 	}
-	return session.Address(u.Scheme + "://" + strings.ToLower(u.Host) + strings.TrimRight(u.EscapedPath(), "/")), nil
+	return session.Address(u.Scheme + "://" + strings.ToLower(u.Host)), nil
 }
 
 // ParseAddresses is ParseAddress for a list.

@@ -14,6 +14,7 @@ func TestAnAddressHasOneSpelling(t *testing.T) {
 	for text, want := range map[string]session.Address{
 		"HTTPS://Relay-1.Example.com/": "https://relay-1.example.com",
 		"http://[::1]:8080":            "http://[::1]:8080",
+		"http://relay-1/whep/drone":    "",
 		"relay-1:8080":                 "",
 		"http://relay-1/?token=eyJ":    "",
 	} {
