@@ -73,6 +73,7 @@ type Feed struct {
 	ledger   path.Ledger
 	gauge    path.Gauge
 
+	switched bool // and the new layer's first frame is not all sent
 	rtxSeq   uint16
 	lastSent units.Instant
 	delayed  units.Instant // when the relay was last held up

@@ -45,6 +45,7 @@ func (f *Feed) send(now units.Instant) units.Instant {
 		}
 		if f.stream.switching() && f.stream.trySwitch(f.oldestKeyframe(now, oldest), f.decision.Urgent) && f.Steered {
 			f.announce(now)
+			f.switched = true
 		}
 		due, held := f.atSeam(now)
 		if !held {
@@ -203,6 +204,11 @@ func (f *Feed) window(rung *media.Rung) units.Bytes {
 }
 
 func (f *Feed) sendVideo(now units.Instant, p *media.Packet) {
+	if f.switched && p.Last {
+		// Once more, or one lost Pong would have the viewer misname the layer.
+		f.announce(now)
+		f.switched = false
+	}
 	h := f.header(p, f.repairs.nextSeq())
 	f.guard.sent(f.repairs.log.Head(), p)
 	f.repairs.add(sentPacket{index: f.stream.next, sent: now, transportSeq: h.TransportSeq, layer: f.stream.layer})

@@ -79,8 +79,8 @@ func (s *Sender) publish(now units.Instant) units.Instant {
 	rate := pace
 	if s.flight.queue > queueing {
 		rate = min(rate, s.flight.deliveryRate())
-		if video := needs[uplink.carried].mean; s.flight.contested(video) {
-			rate = max(rate, video.Times(easedFactor))
+		if s.contested {
+			rate = max(rate, needs[uplink.carried].mean.Times(easedFactor))
 		}
 	}
 	p.refill(now, pace, s.flight.clump.Bytes(), probing, s.source.newest)
@@ -183,7 +183,8 @@ func (s *Sender) receiveReport(now units.Instant, packet []byte) {
 		s.pacer.eased = now
 	}
 	needs := needsOf(s.camera.Ladder(now))
-	sample.contested = s.flight.contested(needs[s.source.Carried()].mean)
+	s.contested = s.flight.contested(needs[s.source.Carried()].mean)
+	sample.contested = s.contested
 	if s.source.uplink.observe(now, sample, s.backlog(now), needs) {
 		s.flight.trustedFrom = now // what is in flight was sent for more layers
 	}

@@ -14,7 +14,7 @@ import (
 // That is cheap insurance against random loss, but feeds congestion.
 func (s *Sender) repairSpacing() time.Duration {
 	const least = 12 * time.Millisecond
-	if s.source != nil && (s.source.uplink.loss.share() > harmfulLoss || s.flight.queue > harmfulDelay/2) {
+	if s.source != nil && (s.source.uplink.loss.share() > harmfulLoss || s.flight.queue > harmfulDelay/2 && !s.contested) {
 		return least + s.flight.roundTrip() + s.flight.queue
 	}
 	return least

@@ -32,9 +32,10 @@ type Sender struct {
 	want   uint32 // the Serial of the newest Want
 
 	// A publisher has these. Between relays there is no bottleneck to respect.
-	source *Source
-	flight flight
-	pacer  pacer
+	source    *Source
+	flight    flight
+	pacer     pacer
+	contested bool // as of the last report
 
 	told     control.Ladder
 	tellAt   units.Instant

@@ -1,0 +1,30 @@
+# Changing a camera's source without a keyframe
+
+**The problem.** In a drain the camera moves to the next relay while viewers of both are watching. The easy way is to start
+every new session on a keyframe. But that is three keyframes at once on an uplink that is nearly full, and they are rationed.
+
+Every session of one timeline carries the same packets, so a packet is known by its timestamp and its place in its frame. A
+relay appends one only if it comes directly after its track's end, from whichever session has it first. What is left is to
+prove that a new session's first frame follows the last one held.
+
+- *Send the last frames again.* It proves itself, but costs an uplink that has no room. Not built.
+- *Send only the last packet of the frame before.* Dropped on paper: on a session that is being used a second time, a frame
+  of one packet would seem to follow whatever that session sent last, and a viewer would get a gap with no keyframe.
+- *Name it.* A marker with no payload, the *seam*, carries that frame's timestamp. It has a sequence number, so it is
+  repaired and ordered like the video. This is what ships.
+
+The direct path beats the one through the old relay, so a seam usually names a frame that has not yet come. The new stream
+waits up to 120 ms for it, and then settles for a keyframe.
+
+`go test ./internal/upload -run Handover` moves a camera on 6.5 Mbps at twelve points of a frame's sending, with a backbone
+of 10 ms. Neither relay misses a frame on any layer, and no keyframe is asked for.
+
+## Publishers that cannot be asked the time
+
+A browser or OBS answers no Ping, and starts each layer's timestamps anywhere. Most do repeat a packet when asked, so the
+relay asks for one a second and has a round trip. The packet that arrives soonest after its timestamp took no longer than
+that, and sender reports add the time spent encoding. In `go test ./internal/ingest`, with clocks 300 ppm off and 2% loss,
+frames are dated 0 to 50 ms early and never late, and the layers agree within 3 ms.
+
+This is an estimate and not a bound. A sender that repeats nothing is taken to be 50 ms away, and one that sends no reports to
+encode in 10 ms. Where that is wrong, its frames are older than they seem.
