@@ -72,13 +72,19 @@ func (e *end) exchange(x exchange, done func(no *session.Refusal, took time.Dura
 		far, during    = e.far, e.state
 		request, reply flight // the first is the relay's to touch, the second the dialler's
 		began, sent    = e.host.Now(), e.host.Now()
+		replied        bool // this and the next are the relay's too
+		repeatsAt      time.Duration
 		answered       bool
 		try            func()
 	)
 	serve := func(client netip.AddrPort) {
 		answers, no := x.serve(far, client)
-		if !answers {
+		if !answers || replied && far.host.Now() < repeatsAt {
 			return
+		}
+		if x.tcp && !x.kernel {
+			// TCP drops copies of a request, and repeats a reply only once that seems lost.
+			replied, repeatsAt = true, far.host.Now()+leastTCPTimeout
 		}
 		size := x.reply
 		if no != nil {
