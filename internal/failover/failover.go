@@ -143,7 +143,7 @@ func (ls *Lines) Opened(now units.Instant, id session.ID, terms session.Terms) *
 		return nil
 	}
 	l := &Line{Session: id, Relay: relay, Terms: terms}
-	if active := ls.Active; active != nil {
+	if active := ls.Active; active != nil && active.Late(now) >= allLate {
 		// The last three round trips of its handshake count as Pings answered.
 		l.runStart, l.answered = now.Add(-3*active.RTT()), now.Add(-active.RTT())
 	}

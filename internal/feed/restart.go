@@ -23,11 +23,13 @@ type restart struct {
 	layer  media.Layer
 	since  units.Instant // of the unbroken run on layer
 	last   units.Instant
+	// unheard is when reports were last so late that the picture may have stopped.
+	unheard units.Instant
 }
 
 // sent notes a packet of video. Only what has been acknowledged proves anything.
 func (r *restart) sent(now, acked units.Instant, layer media.Layer, interval time.Duration) {
-	if layer != r.layer || r.since == 0 || now.Sub(r.last) > max(broken, 2*interval) {
+	if layer != r.layer || r.since == 0 || r.since < r.unheard || now.Sub(r.last) > max(broken, 2*interval) {
 		r.layer, r.since = layer, now
 	}
 	r.last = now
@@ -40,12 +42,17 @@ func (r *restart) sent(now, acked units.Instant, layer media.Layer, interval tim
 // only held up, and goes on with the next frame, is not restarted.
 func (f *Feed) limitRestart(now units.Instant) {
 	r, ladder := &f.restart, &f.view.Ladder
+	if g := &f.gauge; r.last.Sub(max(f.ledger.Acked(), f.delayed, r.since)) > g.Lag+g.Queue+broken {
+		r.unheard = r.last
+	}
 	if r.last == 0 || max(f.decision.Layer, f.stream.layer) <= r.proven || !ladder[r.proven].Live {
 		return
 	}
 	if f.stream.layer != media.NoLayer {
 		p := f.stream.pending()
-		if now.Sub(r.last) <= max(brokenBeforeKeyframe, 2*ladder[r.layer].Interval) || p != nil && !(p.First && p.Keyframe) {
+		atKeyframe := p != nil && p.First && p.Keyframe
+		gap := now.Sub(r.last) > max(brokenBeforeKeyframe, 2*ladder[r.layer].Interval)
+		if !(gap && p == nil || atKeyframe && (gap || now.Sub(r.unheard) < media.Deadline)) {
 			return
 		}
 		if p != nil && f.stream.layer > r.proven {

@@ -1,0 +1,286 @@
+package relay
+
+import (
+	"encoding/json"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/placement"
+	"github.com/steadycast/steadycast/internal/presence"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// These are the rules of one relay's door. Whole clusters, with video and
+// faults, are run by lab/sim and lab/search.
+
+const ms = time.Millisecond
+
+// The relay under test is the camera's first choice.
+var (
+	order             = placement.Order("cam", []session.Address{"a", "b", "c"})
+	self, next, third = order[0], order[1], order[2]
+)
+
+var (
+	newcomer = session.Request{Role: session.Watch, Camera: "cam", Steered: true}
+	insister = session.Request{Role: session.Watch, Camera: "cam", Steered: true, Insist: true}
+)
+
+// bench is a relay's shell and Bus.
+type bench struct {
+	*Relay
+	now     units.Instant
+	lastID  session.ID
+	closed  map[session.ID]bool
+	pongs   map[session.ID]control.Pong
+	dialled map[session.Address]bool
+}
+
+func startBench(capacity int) *bench {
+	b := &bench{
+		now: units.Instant(time.Hour), closed: map[session.ID]bool{},
+		pongs: map[session.ID]control.Pong{}, dialled: map[session.Address]bool{},
+	}
+	b.Relay = New(b.now, Config{Address: self, Peers: order, Capacity: capacity, Rand: rand.New(rand.NewPCG(1, 1))}, b, b)
+	return b
+}
+
+// newBench returns a relay that is ready, and whose peers have room.
+func newBench(capacity int) *bench {
+	b := startBench(capacity)
+	b.hear(next, 100)
+	b.hear(third, 100)
+	b.run(ms)
+	return b
+}
+
+func (b *bench) Subscribe(string)                 {}
+func (b *bench) Unsubscribe(string)               {}
+func (b *bench) Publish(string, []byte)           {}
+func (b *bench) Stalled(session.ID) time.Duration { return 0 }
+func (b *bench) Close(id session.ID)              { b.closed[id] = true }
+
+func (b *bench) Dial(relay session.Address, _ session.Request) session.ID {
+	b.dialled[relay] = true
+	b.lastID++
+	return b.lastID
+}
+
+func (b *bench) Send(id session.ID, head, _ []byte) {
+	if kind, body, _ := control.Parse(head); kind == control.KindPong {
+		b.pongs[id], _ = control.ParsePong(body)
+	}
+}
+
+func (b *bench) run(d time.Duration) {
+	end := b.now.Add(d)
+	for next := b.Advance(b.now); next <= end; next = b.Advance(b.now) {
+		b.now = next
+	}
+	b.now = end
+}
+
+func (b *bench) hear(from session.Address, room int, claims ...presence.Claim) {
+	message, _ := json.Marshal(map[string]any{"address": from, "ready": true, "room": room, "roster": true, "claims": claims})
+	b.Heard(b.now, presence.Subject, message)
+}
+
+func (b *bench) offer(request session.Request) (session.ID, session.Refusal) {
+	b.lastID++
+	id := b.lastID
+	if refusal := b.Admit(b.now, id, request); refusal != nil {
+		return 0, *refusal
+	}
+	terms := session.Terms{Streams: []session.Stream{{SSRC: 1, RTX: 2}}, Extensions: session.Extensions{TransportSeq: 1}}
+	terms.Formats[media.VP8] = session.Format{Media: 96, RTX: 97}
+	b.Opened(b.now, id, terms)
+	return id, session.Refusal{}
+}
+
+func (b *bench) ping(id session.ID, epoch control.Epoch, echo units.Instant) control.Pong {
+	ping := control.Ping{Sent: 1, Epoch: epoch, Echo: control.StampAt(echo), Lease: 700 * ms}
+	b.Receive(b.now, b.now, id, ping.Append(nil))
+	return b.pongs[id]
+}
+
+// standBy reports whether the relay keeps a standby for a viewer of primary.
+func (b *bench) standBy(primary session.Address) (session.ID, bool) {
+	id, _ := b.offer(insister)
+	b.Receive(b.now, b.now, id, control.AppendJSON(nil, control.KindStanding, control.Standing{Partner: primary}))
+	return id, id != 0 && !b.closed[id]
+}
+
+func TestARelayAnswersNothingUntilItHasCaughtUp(t *testing.T) {
+	b := startBench(10)
+	b.hear(next, 100)
+	b.run(50 * ms)
+	if _, no := b.offer(insister); no.Reason != session.Busy || b.Ready() {
+		t.Errorf("with one peer unheard: %+v, ready: %v", no, b.Ready())
+	}
+	b.hear(third, 100)
+	if b.run(ms); !b.Ready() {
+		t.Error("not ready with all peers heard")
+	}
+}
+
+func TestWhereAViewerIsSent(t *testing.T) {
+	plain := session.Request{Role: session.Watch, Camera: "cam"}
+	at := func(claim presence.Claim, room int) func(*bench) {
+		return func(b *bench) { claim.Camera = "cam"; b.hear(third, room, claim) }
+	}
+	for _, tc := range []struct {
+		rule    string
+		given   func(*bench)
+		request session.Request
+		reason  session.Reason
+		relay   session.Address // self if it is admitted
+	}{
+		{"ours may wait for a camera", func(*bench) {}, newcomer, 0, self},
+		{"a plain player is told that there is none", func(*bench) {}, plain, session.NoCamera, ""},
+		{"to its camera", at(presence.Claim{}, 100), plain, session.Elsewhere, third},
+		{"unless it insists", at(presence.Claim{}, 100), insister, 0, self},
+		{"or that relay is full", at(presence.Claim{}, 0), newcomer, 0, self},
+		{"to where a hot camera spills", at(presence.Claim{Door: next}, 100), newcomer, session.Elsewhere, next},
+		{"away from a relay that drains", func(b *bench) { b.Drain(b.now) }, newcomer, session.Elsewhere, next},
+		{"away from one that is short of CPU", func(b *bench) {
+			for range 10 {
+				b.now = b.now.Add(200 * ms)
+				b.Delayed(b.now.Add(-150*ms), b.now)
+			}
+			b.run(0)
+		}, newcomer, session.Elsewhere, next},
+	} {
+		b := newBench(10)
+		tc.given(b)
+		id, got := b.offer(tc.request)
+		if id != 0 {
+			got.Relay = self
+		}
+		if got.Reason != tc.reason || got.Relay != tc.relay {
+			t.Errorf("%s: got %+v, want reason %d and relay %q", tc.rule, got, tc.reason, tc.relay)
+		}
+	}
+}
+
+func TestSeatsAreKeptForAnyOneNeighbour(t *testing.T) {
+	b := newBench(5)
+	for range 3 {
+		b.standBy(next)
+		b.standBy(third)
+	}
+	for i, want := range []session.Reason{0, 0, session.Elsewhere} {
+		if _, got := b.offer(newcomer); got.Reason != want {
+			t.Errorf("newcomer %d: %+v, want reason %d", i, got, want)
+		}
+	}
+	if _, ok := b.standBy(next); ok {
+		t.Error("promised a sixth seat of five")
+	}
+}
+
+func TestFailoversDoNotExceedTheCapacity(t *testing.T) {
+	b := newBench(1)
+	first, _ := b.standBy(next)
+	second, _ := b.standBy(third)
+	b.ping(first, 1, b.now)
+	b.ping(second, 1, b.now)
+	if b.closed[first] || !b.closed[second] || b.Load().Viewers != 1 {
+		t.Errorf("closed %v, with %d viewers", b.closed, b.Load().Viewers)
+	}
+	if b.run(unseatAfter); b.Load().Viewers != 0 {
+		t.Error("a viewer that has fallen silent keeps its seat")
+	}
+}
+
+func TestALapsedLeaseNeedsALaterEcho(t *testing.T) {
+	b := newBench(10)
+	id, _ := b.offer(newcomer)
+	began := b.now
+	b.ping(id, 1, began)
+	b.run(699 * ms)
+	if b.pongs[id].Why == control.NoLease {
+		t.Fatal("the lease lapsed early")
+	}
+	if b.run(10 * ms); b.pongs[id].Why != control.NoLease {
+		t.Fatal("the lapse was not announced")
+	}
+	if b.ping(id, 1, began.Add(650*ms)).Why != control.NoLease {
+		t.Error("an echo from before the lapse renewed it, though the viewer may have moved on")
+	}
+	if b.ping(id, 1, b.now).Why == control.NoLease {
+		t.Error("a later echo did not renew it")
+	}
+	b.ping(id, control.Farewell, b.now)
+	if b.ping(id, 2, b.now).Epoch != control.Farewell {
+		t.Error("a session came back after its farewell")
+	}
+}
+
+func TestPeersAreAskedDirectlyOnlyWhenTheBusDoesNotTell(t *testing.T) {
+	b := newBench(10)
+	b.hear(third, 100, presence.Claim{Camera: "cam"})
+	id, _ := b.offer(insister)
+	b.ping(id, 1, b.now)
+	if b.run(ms); !b.dialled[third] || b.dialled[next] {
+		t.Errorf("with a claim, dialled %v", b.dialled)
+	}
+
+	b = newBench(10)
+	b.run(time.Minute)
+	b.offer(newcomer)
+	if b.run(ms); !b.dialled[third] || !b.dialled[next] {
+		t.Errorf("with the Bus silent, dialled %v", b.dialled)
+	}
+}
+
+func TestAViewerCannotMakeARelayDialAStranger(t *testing.T) {
+	b := newBench(10)
+	id, _ := b.offer(newcomer)
+	b.ping(id, 1, b.now)
+	b.Drain(b.now)
+	b.Receive(b.now, b.now, id, control.AppendJSON(nil, control.KindHandover, control.Handover{To: "stranger"}))
+	if b.run(100 * ms); b.dialled["stranger"] {
+		t.Error("the cluster's credentials went to an address that a viewer named")
+	}
+}
+
+func FuzzReceive(f *testing.F) {
+	for kind, message := range map[control.Kind]any{
+		control.KindStanding: control.Standing{Route: 1, Partner: next, Seeking: true},
+		control.KindHandover: control.Handover{Ticket: 1, To: next, Epoch: 2, LeaseMs: 700},
+		control.KindRelease:  control.Release{Ticket: 1},
+		control.KindNeed:     control.Need{Viewers: 3, Urgent: 7},
+		control.KindProof:    control.Proof{Layer: 2},
+	} {
+		f.Add(control.AppendJSON(nil, kind, message), control.Ping{Epoch: 1}.Append(nil), true)
+	}
+	f.Fuzz(func(t *testing.T, first, second []byte, drain bool) {
+		b := newBench(10)
+		var ids []session.ID
+		for _, role := range []session.Role{session.Watch, session.Watch, session.Publish, session.Pull} {
+			id, _ := b.offer(session.Request{Role: role, Camera: "cam", Steered: true, Insist: true, Layers: 1})
+			ids = append(ids, id)
+		}
+		b.ping(ids[0], 1, b.now)
+		if drain {
+			b.Drain(b.now)
+		}
+		for _, datagram := range [][]byte{first, second, first} {
+			for _, id := range ids {
+				b.Receive(b.now, b.now, id, datagram)
+			}
+			b.run(150 * ms)
+		}
+		for _, id := range ids {
+			b.Closed(b.now, id, session.Refusal{})
+		}
+		b.run(10 * time.Second)
+		if load := b.Load(); len(b.cameras)+len(b.Relay.drain.arrivals)+b.feeds+load.Viewers+load.Standbys+load.Cameras != 0 {
+			t.Errorf("with every session closed, there is left: %+v, %d cameras", load, len(b.cameras))
+		}
+	})
+}

@@ -1,0 +1,74 @@
+package viewer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	start = units.Instant(time.Hour)
+	ms    = time.Millisecond
+)
+
+func TestWhenTheOldRelayIsSureToHaveStopped(t *testing.T) {
+	var (
+		standby  = control.Pong{}
+		running  = control.Pong{Epoch: 1}
+		lapsed   = control.Pong{Epoch: 1, Why: control.NoLease}
+		farewell = control.Pong{Epoch: control.Farewell}
+	)
+	for _, tc := range []struct {
+		rule          string
+		echoed, heard control.Pong
+		after         time.Duration
+		want          bool
+	}{
+		{"not within the lease", running, running, 700 * ms, false},
+		{"once it has run out", running, running, 700*ms + margin, true},
+		{"when it says that it has lapsed", running, lapsed, 0, true},
+		{"unless an echo that restarts it is on its way", lapsed, lapsed, 0, false},
+		{"or it may not have started yet", standby, lapsed, 0, false},
+		{"when it says farewell, whatever was echoed", lapsed, farewell, 0, true},
+	} {
+		l := lease{length: 700 * ms}
+		l.echo(start, tc.echoed)
+		l.hear(tc.heard)
+		if got := l.over(start.Add(tc.after)); got != tc.want {
+			t.Errorf("%s: over = %v, want %v", tc.rule, got, tc.want)
+		}
+	}
+}
+
+func TestWhichLayerIsProven(t *testing.T) {
+	type stretch struct {
+		layer media.Layer // NoLayer for a freeze
+		lasts time.Duration
+	}
+	for _, tc := range []struct {
+		rule      string
+		delivered []stretch
+		want      media.Layer
+	}{
+		{"base, if none has lasted", []stretch{{2, time.Second}}, 0},
+		{"the last to run for two seconds", []stretch{{1, 3 * time.Second}, {2, time.Second}}, 1},
+		{"a freeze starts the two seconds again", []stretch{{2, 1500 * ms}, {media.NoLayer, 300 * ms}, {2, 1500 * ms}}, 0},
+		{"a step down counts at once", []stretch{{2, 3 * time.Second}, {1, 100 * ms}}, 1},
+	} {
+		var p proof
+		now := start
+		for _, s := range tc.delivered {
+			for end := now.Add(s.lasts); now < end; now = now.Add(33 * ms) {
+				if s.layer != media.NoLayer {
+					p.delivered(now, s.layer)
+				}
+			}
+		}
+		if got := p.message().Layer; got != tc.want {
+			t.Errorf("%s: layer %d, want %d", tc.rule, got, tc.want)
+		}
+	}
+}
