@@ -13,6 +13,7 @@ import (
 	"github.com/steadycast/steadycast/internal/selector"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/uplink"
 	"github.com/steadycast/steadycast/internal/wire"
 )
 
@@ -28,8 +29,9 @@ type Config struct {
 	Trains  *probe.Quota // shared by all of a relay's feeds
 	Camera  *media.Camera
 	Rand    *rand.Rand
-	Policy  NewPolicy // nil, except for the lab's baselines
-	Counts  *Counts   // shared by all of a relay's feeds
+	Beat    *uplink.Clock // the relay's own
+	Policy  NewPolicy     // nil, except for the lab's baselines
+	Counts  *Counts       // shared by all of a relay's feeds
 }
 
 // Counts is what feeds have sent, and what they have dropped and why.
@@ -93,7 +95,7 @@ func New(now units.Instant, c Config) *Feed {
 		c.Policy = selector.New
 	}
 	f := &Feed{Config: c, policy: c.Policy(c.Rand), gauge: path.NewGauge(), stream: newStream(c.Camera), proofChecked: now}
-	f.view = selector.View{Trains: c.Trains, Gauge: &f.gauge, Cap: media.MaxLayers - 1}
+	f.view = selector.View{Trains: c.Trains, Gauge: &f.gauge, Beat: c.Beat, Cap: media.MaxLayers - 1}
 	f.decision.Layer, f.demand.Keyframe = media.NoLayer, media.NoLayer
 	return f
 }
@@ -117,7 +119,7 @@ func (f *Feed) Receive(now, arrived units.Instant, datagram []byte) {
 			}
 		case wire.KindPLI, wire.KindFIR:
 			// A keyframe that the viewer cannot have seen yet is the answer already.
-			if f.stream.keyframeSent.Add(f.gauge.RTT+f.gauge.Queue+f.gauge.Margin()) < now {
+			if sent := f.stream.keyframeSent; f.ledger.Acked() >= sent || sent.Add(f.gauge.RTT*3/4+f.gauge.Queue) < now {
 				f.giveUp(now)
 			}
 		}

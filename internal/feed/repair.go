@@ -25,7 +25,7 @@ type sentPacket struct {
 	layer           media.Layer   // NoLayer for padding that took a sequence number
 	tries           uint8
 	queued, arrived bool
-	lost            bool // its latest sending is known to have failed
+	lost            bool // its latest sending failed, by a report: a NACK may be a guess
 }
 
 // repairs remembers the packets that could still be on time, and which of them
@@ -71,7 +71,6 @@ func (r *repairs) nacked(now units.Instant, seq uint16, rtt time.Duration) {
 	n := wire.Unwrap(r.log.Head(), seq)
 	// A NACK that crossed with a repair says nothing of that repair.
 	if p := r.log.At(n); p != nil && (p.tries == 0 || now.Sub(p.sent) > rtt) {
-		p.lost = p.tries == 0
 		r.enqueue(n, p)
 	}
 }

@@ -145,11 +145,13 @@ func (f *Feed) dropLate(now, oldest units.Instant) {
 		if p := f.Camera.Tracks[lost.layer].At(lost.index); p != nil && p.Captured >= oldest {
 			return
 		}
-		f.repairs.done(lost)
+		if f.repairs.done(lost); !lost.lost {
+			continue // the picture may be whole, and a report will tell if it is not
+		}
 		lost.tries = maxTries
 		f.Counts.LateRepairs++
 		// Parity may have made up for it, which only the viewer can tell.
-		if lost.lost && lost.sent >= f.stream.keyframeSent && f.guard.share == 0 {
+		if lost.sent >= f.stream.keyframeSent && f.guard.share == 0 {
 			f.giveUp(now) // no keyframe since has made up for it
 		}
 	}

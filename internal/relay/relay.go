@@ -13,12 +13,14 @@ import (
 	"encoding/json"
 	"math/rand/v2"
 	"net/netip"
+	"time"
 
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/feed"
 	"github.com/steadycast/steadycast/internal/presence"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/uplink"
 )
 
 // DefaultCapacity is the most viewers that a relay carries unless told otherwise.
@@ -58,6 +60,7 @@ type Relay struct {
 	strain  strain
 	seats   seats
 	lag     lag
+	beat    uplink.Clock
 	drain   drain
 	counts  Counts
 	buffer  []byte
@@ -78,6 +81,10 @@ func New(now units.Instant, c Config, shell session.Shell, bus session.Bus) *Rel
 	}
 	return r
 }
+
+// SetWallClock says what the wall clock reads at now. Viewers of different relays
+// probe a shared uplink together by it, so a shell repeats it every few seconds.
+func (r *Relay) SetWallClock(now units.Instant, wall time.Time) { r.beat.Set(now, wall) }
 
 // Ready reports whether the relay has caught up with the cluster, and is not draining.
 func (r *Relay) Ready() bool { return r.cluster.CaughtUp() && !r.draining() }

@@ -12,7 +12,7 @@ const (
 	// firstWait follows a layer's first failure, and grows with each further one.
 	firstWait = 1500 * time.Millisecond
 	// longestWait leaves time, after a real recovery, to be on target in 30 s.
-	longestWait = 21 * time.Second
+	longestWait = 17 * time.Second
 	// forgiveAfter is how long a layer must hold for one failure to be forgotten.
 	forgiveAfter = time.Minute
 	maxFailures  = 5

@@ -8,6 +8,7 @@ import (
 	"github.com/steadycast/steadycast/internal/path"
 	"github.com/steadycast/steadycast/internal/probe"
 	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/uplink"
 )
 
 // Policy chooses one viewer's layers. Selector is the one that ships; the lab
@@ -32,6 +33,7 @@ type View struct {
 	Trains  *probe.Quota
 	Ladder  media.Ladder
 	Gauge   *path.Gauge
+	Beat    *uplink.Clock
 	Sending media.Layer // NoLayer while waiting for a keyframe
 	Cap     media.Layer // the highest that the viewer wants
 	// Spare is how much longer the next packet could take and still be on time.

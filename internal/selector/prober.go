@@ -14,7 +14,7 @@ const (
 	// A question is asked again after soonest at first, and then ever more
 	// rarely. The limits leave time to act on any change within 30 s.
 	soonest                = 2 * time.Second
-	auditEvery, climbEvery = 14 * time.Second, 20 * time.Second
+	auditEvery, climbEvery = 14 * time.Second, 16 * time.Second
 	// settle is how long after a hold-up at the relay no train starts.
 	settle = 100 * time.Millisecond
 	// contestedShare is how much of a link to take when something else keeps its
@@ -103,26 +103,34 @@ func (s *Selector) probe(now units.Instant, v *View) {
 
 func (s *Selector) begin(now units.Instant, v *View) bool {
 	p, layer := &s.prober, s.choice(v)
-	wire, next := Wire(v.Ladder[layer]), Above(&v.Ladder, layer)
+	wire, next := Wire(v.Ladder[layer]), Above(&v.Ladder, max(layer, s.alone))
 	switch {
-	case v.Sending != layer:
+	case v.Sending != layer || s.member.Busy():
 		return false
-	case layer > Highest(&v.Ladder, media.Base) && s.auditDue(now, v, wire):
+	case layer > Highest(&v.Ladder, media.Base) && s.auditDue(now, v):
 		s.ask(v, audit, layer, wire)
-	case next != media.NoLayer && next <= v.Cap && now >= max(p.climbs.due(), s.memory.allows(next)):
-		s.ask(v, climb, next, wire.Times(1.05))
-	default:
+	case next == media.NoLayer || next > v.Cap || now < max(p.climbs.due(), s.memory.allows(next)):
 		return false
+	case s.crowded && !s.link.policed && next <= s.link.searched:
+		// A bid finds out the same, and neighbours do not take it for an overload.
+		s.alone, s.aloneAt = next, now
+		return false
+	default:
+		s.ask(v, climb, next, wire.Times(1.05))
 	}
 	return true
 }
 
 // auditDue also brings an audit forward when GCC sees a queue build that the
 // brake need not yet act on.
-func (s *Selector) auditDue(now units.Instant, v *View, wire units.Bitrate) bool {
+func (s *Selector) auditDue(now units.Instant, v *View) bool {
 	g, a := v.Gauge, s.prober.audits
+	if s.member.Crowded(now) {
+		// The beat audits a crowd, though its trains are too short for a policer.
+		return s.link.policed && now >= a.due()
+	}
 	suspect := s.gcc.Usage() == gcc.Overuse && g.Queue > g.Margin() || g.Loss.Overflowing()
-	if contested(g, wire) {
+	if s.contest.on {
 		suspect = !s.prober.trial.Contested // that is news, and the rest is its habit
 	}
 	return now >= a.due() || suspect && now.Sub(a.last) >= soonest
@@ -137,18 +145,12 @@ func (s *Selector) ask(v *View, why purpose, layer media.Layer, floor units.Bitr
 		q.Rate, q.Audit, q.Deep = needs(rung, stayAt), true, s.link.policed
 		limit = contestedShare + 0.04
 	}
-	if contested(v.Gauge, sending) {
+	if s.contest.on && !s.crowded {
 		// The link is full, so all that a train adds goes into the queue, and the
 		// slope is that addition over the link's whole rate.
 		q.Rate, q.Deep, q.Contested, q.Tolerance = sending+Wire(rung), false, true, limit
 	}
 	s.prober.purpose, s.prober.layer, s.prober.trial = why, layer, probe.NewTrial(q)
-}
-
-// contested reports whether something else keeps a queue standing on the link.
-// One packet's own time on a link that only just fits is no queue.
-func contested(g *path.Gauge, sending units.Bitrate) bool {
-	return g.Standing > g.Margin()+sending.TimeFor(1200)
 }
 
 func (s *Selector) conditions(now units.Instant, v *View) probe.Conditions {
@@ -160,7 +162,7 @@ func (s *Selector) conditions(now units.Instant, v *View) probe.Conditions {
 		Gauge:  g,
 		Quota:  v.Trains,
 		Budget: min(max(slack/2, 15*time.Millisecond), 30*time.Millisecond+4*g.Noise),
-		Ready: now >= s.prober.quiet && now.Sub(g.Reported) < 2*g.Lag && v.Backlog < 20*time.Millisecond &&
+		Ready: now >= s.prober.quiet && !s.contest.undecided() && s.member.Order().ID == 0 && now.Sub(g.Reported) < 2*g.Lag && v.Backlog < 20*time.Millisecond &&
 			g.Queue < g.Standing+g.Margin(),
 	}
 }
@@ -168,6 +170,9 @@ func (s *Selector) conditions(now units.Instant, v *View) probe.Conditions {
 func (s *Selector) climbed(now units.Instant, v *View, verdict probe.Verdict) {
 	p := &s.prober
 	s.measured(verdict)
+	if s.crowded && verdict.Saturated && !verdict.Policed {
+		s.link.searched = max(s.link.searched, p.layer) // the limit is the crowd's queue
+	}
 	if verdict.Answer == probe.Yes {
 		p.passed = p.layer
 		if !p.trial.Contested {
@@ -178,9 +183,8 @@ func (s *Selector) climbed(now units.Instant, v *View, verdict probe.Verdict) {
 			return
 		}
 	}
-	if p.passed > s.proved {
-		s.proved, s.inUse = p.passed, now
-		p.audits, p.climbs = schedule{now, 2 * soonest}, schedule{}
+	if p.passed > max(s.proved, s.alone) {
+		s.alone, s.aloneAt, p.climbs = p.passed, now, schedule{}
 	}
 	p.passed = media.Base
 	if verdict.Policed && verdict.Capacity >= needs(v.Ladder[s.choice(v)], climbAt) {

@@ -6,6 +6,7 @@
 package selector
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/steadycast/steadycast/internal/path"
 	"github.com/steadycast/steadycast/internal/probe"
 	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/uplink"
 )
 
 const (
@@ -22,6 +24,9 @@ const (
 	tick = 100 * time.Millisecond
 	// reprieveEvery keeps a link that falters again and again from being forgiven.
 	reprieveEvery = 3 * time.Second
+	// longestKeyframe keeps the wait for one well short of a freeze.
+	longestKeyframe = 115 * time.Millisecond
+	leastRate       = 100 * units.Kbps
 	// stale is how long a proof outlasts the sending of its layer.
 	stale = 10 * time.Second
 )
@@ -31,14 +36,24 @@ type Selector struct {
 	random  *rand.Rand
 	gcc     gcc.Estimator
 	trend   gcc.Trendline // its filter, kept here to be fetched with the rest
+	contest contest
+	sending units.Bitrate // as of the last decision
 	brake   brake
 	memory  memory
 	prober  prober
+	member  uplink.Member
 	starved starvation
 	ids     probe.IDs
 
-	proved    media.Layer   // the highest that the link has room for
+	proved media.Layer // the highest that the link has room for, beside others
+	// alone is the highest that it had room for when probed alone, at aloneAt.
+	// The beat decides whether that room is this viewer's to take.
+	alone     media.Layer
+	aloneAt   units.Instant
+	began     units.Instant
+	spared    units.Instant // the brake is overruled until then
 	inUse     units.Instant // when that layer was last the choice
+	crowded   bool          // as of the last decision
 	urgent    bool
 	resumed   bool // from a proof that may have been for another camera
 	link      link
@@ -70,6 +85,8 @@ func New(random *rand.Rand) Policy {
 // Report implements Policy.
 func (s *Selector) Report(now units.Instant, samples []path.Sample, g *path.Gauge) {
 	s.prober.take(now, samples, g)
+	s.member.Take(now, samples, g)
+	s.contest.take(now, samples, g, max(s.sending, leastRate))
 	s.starved.take(now, samples, g)
 	for i := range samples {
 		switch sample := &samples[i]; {
@@ -88,6 +105,8 @@ func (s *Selector) Decide(now units.Instant, v *View) Decision {
 	if s.choice(v) == media.NoLayer {
 		return Decision{Layer: media.NoLayer, Why: control.NoCamera, Next: now.Add(tick)}
 	}
+	s.began = cmp.Or(s.began, now)
+	next := now.Add(tick)
 	if v.Gauge.Reported != 0 && v.Ladder[s.choice(v)].Rate > 0 {
 		if s.resumed {
 			s.fitToCamera(v)
@@ -97,6 +116,7 @@ func (s *Selector) Decide(now units.Instant, v *View) Decision {
 		} else {
 			s.checkBrake(now, v)
 			s.probe(now, v)
+			next = min(next, s.keepBeat(now, v))
 		}
 	}
 	layer := s.choice(v)
@@ -106,14 +126,19 @@ func (s *Selector) Decide(now units.Instant, v *View) Decision {
 		s.proved = layer
 	}
 	s.memory.hold(now, layer)
+	s.crowded, s.sending = s.member.Crowded(now), Wire(v.Ladder[layer])
 	s.urgent = s.urgent && v.Sending > layer
 
 	d := Decision{
-		Layer: layer, Urgent: s.urgent, Why: s.why(now, v, layer), Next: now.Add(tick),
-		Pace: s.pace(v.Ladder[layer]), Tight: s.link.saturated, Train: s.prober.order(),
+		Layer: layer, Urgent: s.urgent, Why: s.why(now, v, layer), Next: next,
+		Pace: s.pace(v.Ladder[layer]), Tight: s.link.saturated, Train: s.order(),
 	}
-	if wire := Wire(v.Ladder[layer]); contested(v.Gauge, wire) {
-		d.Pace, d.Tight = wire.Times(1.5), true // a queue that is nearly full drops bursts
+	if s.contest.on {
+		d.Pace, d.Tight = Wire(v.Ladder[layer]).Times(1.5), true // a queue that is nearly full drops bursts
+	}
+	if rung := v.Ladder[layer]; s.member.Crowded(now) {
+		// One keyframe goes to many behind the same queue, at the same moment.
+		d.Pace, d.Tight = max(needs(rung, 1), rung.Keyframe.Over(longestKeyframe)), true
 	}
 	if s.starved.on {
 		d.Layer, d.Train = media.NoLayer, s.starved.train.Order
@@ -122,7 +147,14 @@ func (s *Selector) Decide(now units.Instant, v *View) Decision {
 }
 
 // Interrupt implements Policy.
-func (s *Selector) Interrupt(now units.Instant) { s.prober.interrupt(now) }
+func (s *Selector) Interrupt(now units.Instant) {
+	s.prober.interrupt(now)
+	s.member.Interrupt(now)
+}
+
+func (s *Selector) order() probe.Order {
+	return cmp.Or(s.prober.order(), s.member.Order())
+}
 
 // Describe implements Policy.
 func (s *Selector) Describe(status *control.Status) {
@@ -143,7 +175,7 @@ func (s *Selector) choice(v *View) media.Layer { return Highest(&v.Ladder, min(s
 
 func (s *Selector) checkBrake(now units.Instant, v *View) {
 	layer := s.choice(v)
-	if v.Gauge.Queue > v.Gauge.Usual()+v.Gauge.Margin()+brief && s.prober.order().ID == 0 {
+	if v.Gauge.Busy.For > brief && s.order().ID == 0 {
 		s.memory.trouble = now
 	}
 	if v.Sending != media.NoLayer && v.Sending < layer || s.reprieve(now, v) {
@@ -154,6 +186,9 @@ func (s *Selector) checkBrake(now units.Instant, v *View) {
 	}
 	rate, hit := s.brake.check(now, v, v.Ladder[layer], &s.gcc)
 	if !hit {
+		return
+	}
+	if layer > media.Base && s.spare(now, float64(rate)/float64(Wire(v.Ladder[layer]))) {
 		return
 	}
 	if s.before == nil {
@@ -180,7 +215,7 @@ func (s *Selector) reprieve(now units.Instant, v *View) bool {
 		return false
 	}
 	if layer := Highest(&v.Ladder, s.before.proved); v.Gauge.Busy.Rate() < needs(v.Ladder[layer], 1) ||
-		v.Gauge.Loss.Overflowing() || now.Sub(s.reprieved) < reprieveEvery {
+		v.Gauge.Loss.Overflowing() || s.crowded || s.contest.on || now.Sub(s.reprieved) < reprieveEvery {
 		return false
 	}
 	s.reprieved = now
@@ -192,9 +227,13 @@ func (s *Selector) reprieve(now units.Instant, v *View) bool {
 
 func (s *Selector) stepDown(now units.Instant, v *View, to media.Layer) {
 	s.memory.fail(now, to+1, s.random)
-	s.proved = to
+	s.proved, s.alone = to, to
 	s.brake.release(now, v)
+	s.member.Cancel()
 	s.prober.restart(now)
+	if s.member.Crowded(now) {
+		s.prober.climbs.gap += time.Duration(s.random.Float64() * float64(auditEvery/2))
+	}
 	s.gcc.Reset(s.link.capacity.Times(gcc.Beta))
 }
 
@@ -220,7 +259,9 @@ func (s *Selector) why(now units.Instant, v *View, layer media.Layer) control.Wh
 		return control.Capped
 	case s.memory.failures[next] > 1 && now < s.memory.allows(next):
 		return control.Unsteady
-	case !s.link.saturated:
+	case s.alone > layer && s.member.Crowded(now):
+		return control.Shared
+	case s.alone > layer || !s.link.saturated:
 		return control.Starting
 	}
 	return control.Link

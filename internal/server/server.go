@@ -167,6 +167,7 @@ func (s *Server) runRelay() {
 			Address: s.addrs.URL, Peers: s.namedPeers, Capacity: s.config.Capacity, Policy: s.config.Lab.Policy,
 			Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		}, shell, s.bus)
+		s.relay.SetWallClock(transport.Now(), time.Now())
 		return s.relay
 	}
 	if tap := s.config.Lab.Tap; tap != nil {
@@ -189,6 +190,7 @@ func (s *Server) keepHouse() {
 			}
 			s.expire(now)
 			s.crowd.sweep(now)
+			s.endpoint.Post(func(units.Instant) { s.relay.SetWallClock(transport.Now(), time.Now()) })
 			s.takeSample()
 		case <-s.life.Done():
 			return

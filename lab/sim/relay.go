@@ -17,9 +17,10 @@ const observeEvery = 250 * time.Millisecond
 // relay is a relay's host, and the process on it.
 type relay struct {
 	*host
-	process  *relays.Relay // nil while it is dead
-	starts   uint64
-	draining bool
+	process   *relays.Relay // nil while it is dead
+	starts    uint64
+	draining  bool
+	wallError time.Duration // what NTP leaves
 }
 
 func (m *sim) addRelay(i int) {
@@ -27,6 +28,7 @@ func (m *sim) addRelay(i int) {
 	random := rand.New(rand.NewPCG(m.scenario.Seed, uint64(i)))
 	clock := scenario.Clock{Offset: time.Duration(random.Int64N(int64(time.Hour))), DriftPPM: 40*random.Float64() - 20}
 	r := &relay{host: m.newHost(m.world.Island(relayStage), scenario.Cluster, i, clock)}
+	r.wallError = time.Duration((10*random.Float64() - 5) * float64(time.Millisecond))
 	r.address = netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, byte(i >> 8), byte(i)}), 8189)
 	r.reader = r.Timer(r.read)
 	address := session.Address(scenario.RelayURL(i))
@@ -89,6 +91,7 @@ func (r *relay) observe() {
 	if r.process == nil || r.freezes > 0 {
 		return
 	}
+	r.process.SetWallClock(r.now(), time.Unix(0, int64(r.Now())).Add(r.wallError))
 	milliseconds := func(ms float32) time.Duration { return time.Duration(ms * float32(time.Millisecond)) }
 	for _, v := range r.process.Viewers() {
 		e := r.ends[v.Session]

@@ -1,0 +1,49 @@
+package selector
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/path"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// contestWindow is longer than the queue of a keyframe or of a failed probe
+// lasts, ours or a neighbour's.
+const contestWindow = 1300 * time.Millisecond
+
+// contest notices something that keeps the link's queue from ever emptying, as
+// TCP does. Backing off would not drain such a queue, only hand over the link,
+// so probes are then judged by a fair share and not by a flat delay.
+type contest struct {
+	on      bool
+	score   int // windows in which the queue never emptied, less those in which it did
+	windows int // for which it has been on
+	since   units.Instant
+	emptied bool
+}
+
+// take learns from one report, on a link that is carrying sending.
+func (c *contest) take(now units.Instant, samples []path.Sample, g *path.Gauge, sending units.Bitrate) {
+	for i := range samples {
+		// A packet's own time on a link that only just fits is no queue.
+		if s := &samples[i]; !c.emptied && !s.Lost && !s.Doubtful {
+			c.emptied = s.Queue < g.Margin()/2+sending.TimeFor(units.Bytes(s.Size))
+		}
+	}
+	if now.Sub(c.since) < contestWindow {
+		return
+	}
+	if c.emptied || now.Sub(c.since) > 2*contestWindow {
+		c.score = max(c.score-1, 0)
+	} else {
+		c.score = min(c.score+1, 3)
+	}
+	c.on, c.since, c.emptied = c.score >= 2 || c.on && c.score > 0, now, false
+	if c.windows++; !c.on {
+		c.windows = 0
+	}
+}
+
+// undecided reports whether a queue has begun to stand that may be only the
+// probes of neighbours. If all of them hold off for a moment, it will drain.
+func (c *contest) undecided() bool { return c.score > 0 && c.windows < 2 }

@@ -1,0 +1,87 @@
+package selector
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/uplink"
+)
+
+// How long a proof made alone entitles a viewer to bid. In a crowd it may wait
+// long for room, and hundreds proving it afresh would use up what there is.
+const claimAlone, claimInCrowd = 11 * time.Second, 90 * time.Second
+
+// newcomer is how long a viewer counts as one.
+const newcomer = 15 * time.Second
+
+// keepBeat takes part in the beat, and returns when to call it again.
+func (s *Selector) keepBeat(now units.Instant, v *View) units.Instant {
+	claim := claimAlone
+	if s.member.Crowded(now) {
+		claim = claimInCrowd
+	}
+	if s.alone > s.proved && now.Sub(s.aloneAt) > claim && !s.member.Busy() {
+		s.alone = s.proved
+	}
+
+	layer := s.choice(v)
+	stance := s.stance(now, v, layer)
+	move, next := s.member.Advance(now, v.Beat, &stance, v.Gauge, s.random, &s.ids)
+	switch move {
+	case uplink.Keep:
+		if !s.link.policed {
+			s.prober.audits = schedule{now, auditEvery/2 + time.Duration(s.random.Float64()*float64(auditEvery/2))}
+		}
+	case uplink.Climb, uplink.ClimbBest:
+		s.proved = Highest(&v.Ladder, min(s.alone, v.Cap))
+		if move == uplink.Climb {
+			s.proved = max(layer, min(s.proved, Above(&v.Ladder, layer)))
+		}
+		s.inUse, s.prober.audits = now, schedule{now, 2 * soonest}
+	case uplink.Yield:
+		lower := Highest(&v.Ladder, layer-1)
+		if s.member.Crowded(now) {
+			s.alone, s.aloneAt, s.proved = max(s.alone, layer), now, lower
+		} else {
+			s.stepDown(now, v, lower)
+		}
+	}
+	return next
+}
+
+func (s *Selector) stance(now units.Instant, v *View, layer media.Layer) uplink.Stance {
+	rung := v.Ladder[layer]
+	st := uplink.Stance{
+		Wire: Wire(rung), Stay: needs(rung, stayAt), Hold: needs(rung, climbAt),
+		Newcomer:  now.Sub(s.began) < newcomer,
+		Contested: s.contest.on, Budget: s.conditions(now, v).Budget,
+		Busy: s.prober.order().ID != 0 || v.Sending == media.NoLayer || now < s.prober.quiet,
+	}
+	for l := range layer {
+		if v.Ladder[l].Live {
+			st.Height++
+		}
+	}
+	if st.Height == 0 && !s.crowded && !s.contest.on && s.link.saturated && s.link.capacity < st.Hold.Times(1.2) {
+		st.Stay, st.Hold = 0, 0 // nothing to give up, and no room for padding
+	}
+	if best := Highest(&v.Ladder, min(s.alone, v.Cap)); best > layer && !s.contest.undecided() {
+		st.Next, st.Best = needs(v.Ladder[Above(&v.Ladder, layer)], climbAt), needs(v.Ladder[best], climbAt)
+	}
+	return st
+}
+
+// spare overrules the brake for most of a crowd whose link is a little short.
+// All of them see the same queue, and it takes only a few to empty it.
+func (s *Selector) spare(now units.Instant, served float64) bool {
+	if now < s.spared {
+		return true
+	}
+	// A step down sheds about two thirds of a viewer's load; aim for the 85% line.
+	if !s.member.Crowded(now) || s.random.Float64() < 1.5*(1-share*served) {
+		return false
+	}
+	s.spared = now.Add(lasting)
+	return true
+}

@@ -1,0 +1,82 @@
+package uplink
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/probe"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// press is how far past its share a viewer goes when it cannot have the next
+// layer. That is enough for its neighbours to notice, and too little to harm them.
+const press = 1.15
+
+// bid is a viewer's claim to a higher layer.
+type bid struct {
+	rate, goal units.Bitrate // to send at in this slot, or zero; and to win
+	prize      Move
+	spread     time.Duration // over which winners take it
+	scouting   bool
+	// share is what got through when a bid last failed, in each kind of slot: the
+	// viewer's part of what those who did not bid leave. Zero means not known.
+	share [kinds]units.Bitrate
+	// blocked says that the lowest are still waiting for room, which is then theirs.
+	blocked bool
+}
+
+// place decides whether to bid in a slot, and how.
+func (b *bid) place(s slot, st *Stance, crowded bool, random *rand.Rand) {
+	b.goal, b.prize, b.spread, b.scouting = st.Next, Climb, 4*time.Second, true
+	switch kind := s.kind(); {
+	case !crowded:
+		// Out of turn, neighbours who are content send no padding, so it may win
+		// too much. A newcomer takes that chance to get its picture sooner.
+		if kind == everyone || kind == some && st.Newcomer {
+			b.rate, b.goal, b.prize, b.spread = st.Best, st.Best, ClimbBest, 0
+		}
+	case kind == everyone, kind == lowest && st.Height == 0:
+		if b.rate = b.goal; b.share[kind] != 0 {
+			b.rate, b.scouting = min(b.goal, b.share[kind].Times(press)), false
+		}
+	case kind == some && (st.Height == 0 || !b.blocked):
+		part := s.caution() * float64(b.share[everyone]-st.Hold) / float64(st.Next-st.Hold)
+		if random.Float64() < part {
+			b.rate, b.spread = b.goal, time.Second+time.Duration(min(part, 0.5)*float64(14*time.Second))
+		}
+	}
+}
+
+// scout returns the rate of the slot's nth scout, or zero.
+func (b *bid) scout(n int, sending units.Bitrate) units.Bitrate {
+	switch {
+	case !b.scouting:
+		return 0
+	case n == 0:
+		return units.Bitrate(math.Sqrt(float64(sending) * float64(b.rate))) // half-way there
+	}
+	return b.rate
+}
+
+// scouted lowers the bid to a mere press if a scout met the link's limit.
+func (b *bid) scouted(r probe.Reading, tolerance float64) {
+	if r.Sent != 0 && r.Overload()-tolerance > min(1.5*r.Error, 0.5)+0.15 {
+		b.rate, b.scouting = min(b.rate, r.Delivered().Times(press)), false
+	}
+}
+
+// settle takes the reading of the long train, and returns what it won.
+func (b *bid) settle(k kind, r probe.Reading, passed, whole bool) Move {
+	rate := b.rate
+	b.rate = 0
+	switch {
+	case passed && whole && rate >= b.goal:
+		return b.prize
+	case passed && whole:
+		b.share[k] = 0 // there is more room than there was
+	case !passed:
+		b.share[k] = r.Delivered()
+	}
+	return None
+}

@@ -1,0 +1,44 @@
+package uplink
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// remembered is how long a sign of others on the link counts.
+	remembered = 40 * time.Second
+	// A reading with a larger error is of a link too unsteady to tell anything by.
+	blurred = 0.05
+	// plain is an overload too large to be a layer at the edge of its band.
+	plain = 0.025
+)
+
+// company is what a viewer has seen of others on its link.
+//
+// Any slot that fails makes it alert: it takes part in every slot. One that fails
+// where its own link cannot be the cause shows a crowd.
+type company struct {
+	alertUntil, crowdedUntil units.Instant
+	unexplained              bool // a slot with bids failed, and no stay slot has been since
+}
+
+func (c *company) confirm(now units.Instant) {
+	c.alertUntil, c.crowdedUntil = now.Add(remembered), now.Add(remembered)
+}
+
+// take learns from a slot's reading. If ownRuledOut, the viewer's own link is
+// known to pass such a train.
+func (c *company) take(now units.Instant, k kind, over, err float64, ownRuledOut bool) {
+	failed := over > max(2*flat, 2.5*err) && err < blurred
+	clearly := failed && over > max(plain, 4*err)
+	if failed {
+		c.alertUntil = now.Add(remembered)
+	}
+	switch {
+	case clearly && ownRuledOut, failed && now < c.crowdedUntil, k == stay && c.unexplained && over < max(flat, err):
+		c.confirm(now)
+	}
+	c.unexplained = clearly && k != stay
+}

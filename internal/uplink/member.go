@@ -1,0 +1,209 @@
+package uplink
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/path"
+	"github.com/steadycast/steadycast/internal/probe"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// Stance is where one viewer stands.
+type Stance struct {
+	Height int           // how many layers it could step down
+	Wire   units.Bitrate // what it is sending
+	// The capacity that its layer needs to be kept, and to have been taken.
+	// Both are zero if it is to send no padding for that.
+	Stay, Hold units.Bitrate
+	// What the next layer needs, and the best that its own link has proved.
+	// Both are zero if it wants no more.
+	Next, Best units.Bitrate
+	Newcomer   bool // it has only just begun to watch
+	Contested  bool // something keeps a queue standing on its link
+	Busy       bool // it cannot send a train now
+	Budget     time.Duration
+}
+
+// Move is what a viewer is to do.
+type Move uint8
+
+// The moves.
+const (
+	None      Move = iota
+	Keep           // its layer has just been shown to fit
+	Climb          // to the next layer
+	ClimbBest      // to the best
+	Yield          // one layer
+)
+
+const (
+	// late is how long after its time a train is still worth starting.
+	late = 15 * time.Millisecond
+	// flat is the Slope that clock drift and rounding can give an idle link.
+	flat = 0.005
+	// sharp is a Slope error small enough for one train to settle that a layer fits.
+	sharp = 0.01
+)
+
+// Member is one viewer's part in the beat. The zero Member has seen nobody else.
+type Member struct {
+	slot    slot
+	step    int // the next in the slot
+	train   probe.Train
+	running bool
+	long    bool
+
+	company company
+	bid     bid
+	// overfull follows the stay slots, and starving the lowest.
+	overfull, starving overload
+	// A move waits for a random moment, so that neighbours do not change together.
+	move   Move
+	moveAt units.Instant
+}
+
+// Crowded reports whether others have lately been seen on this viewer's link.
+func (m *Member) Crowded(now units.Instant) bool { return now < m.company.crowdedUntil }
+
+// Rejoin takes it as known that others are on the link.
+func (m *Member) Rejoin(now units.Instant) { m.company.confirm(now) }
+
+// Cancel drops the bid and the move in hand: the viewer's layer has changed.
+func (m *Member) Cancel() {
+	m.bid, m.move, m.running, m.step = bid{}, None, false, scouts+1
+}
+
+// Interrupt stops the train in progress, if any.
+func (m *Member) Interrupt(now units.Instant) { m.train.Stop(now) }
+
+// Order returns what the pacer should do now.
+func (m *Member) Order() probe.Order {
+	if !m.running {
+		return probe.Order{}
+	}
+	return m.train.Order
+}
+
+// Busy reports whether a train, a bid or a move is under way.
+func (m *Member) Busy() bool { return m.running || m.bid.rate != 0 || m.move != None }
+
+// Take learns from one report.
+func (m *Member) Take(now units.Instant, samples []path.Sample, g *path.Gauge) {
+	if m.running {
+		m.train.Take(now, samples, g)
+	}
+}
+
+// Advance returns the move to make now, if any, and when to be called again.
+func (m *Member) Advance(now units.Instant, c *Clock, st *Stance, g *path.Gauge, random *rand.Rand, ids *probe.IDs) (Move, units.Instant) {
+	if m.running && (m.train.Done(now) || now >= m.due(c)) {
+		m.running = false
+		if r := m.train.Reading(g); !m.long {
+			m.bid.scouted(r, m.tolerance(now, st))
+		} else if !math.IsInf(r.Error, 1) {
+			m.judge(now, r, st, random)
+		}
+	}
+	if current := c.slotAt(now); current != m.slot {
+		m.slot, m.step, m.bid.rate = current, 0, 0
+		if st.Next != 0 && m.move == None && m.overfull.slots == 0 {
+			m.bid.place(m.slot, st, m.Crowded(now), random)
+		}
+	}
+	for ; m.step <= scouts && now >= m.due(c); m.step++ {
+		if st.Busy || now.Sub(m.due(c)) > late {
+			m.bid.rate = 0
+		} else if rate, length := m.plan(now, st); rate != 0 {
+			m.train, m.running, m.long = probe.NewTrain(now, ids.Next(), rate, length, st.Budget), true, m.step == scouts
+		}
+	}
+	move := None
+	if now >= m.moveAt {
+		move, m.move = m.move, None
+	}
+	if move != None && move != Keep {
+		m.bid = bid{blocked: true}
+	}
+	return move, m.due(c)
+}
+
+// due returns when the next train would start.
+func (m *Member) due(c *Clock) units.Instant {
+	if m.step > scouts {
+		return c.step(m.slot+1, 0)
+	}
+	return c.step(m.slot, m.step)
+}
+
+// plan returns the train for this step of the slot, if there is to be one.
+func (m *Member) plan(now units.Instant, st *Stance) (units.Bitrate, time.Duration) {
+	switch kind := m.slot.kind(); {
+	case m.step < scouts:
+		return m.bid.scout(m.step, st.Wire), scoutLength
+	case m.bid.rate != 0 && st.Contested && !m.Crowded(now):
+		return m.bid.rate, 3 * scoutLength
+	case m.bid.rate != 0:
+		return max(m.bid.rate, st.Hold), longLength
+	case m.move == Climb:
+		return st.Next, longLength // the room that it won is not on offer again
+	case kind != everyone && now >= m.company.alertUntil:
+		return 0, 0
+	case m.Crowded(now) && (kind == everyone || kind == some):
+		// Bidders must leave a little more than 15%, or the next stay slot would undo them.
+		return st.Hold, longLength
+	}
+	return st.Stay, longLength
+}
+
+// tolerance returns the Slope that is no failure. On a link that TCP keeps
+// full, anything added goes into the queue until TCP gives way.
+func (m *Member) tolerance(now units.Instant, st *Stance) float64 {
+	switch {
+	case !st.Contested:
+		return 0
+	case m.bid.rate == 0:
+		return 0.10
+	case m.Crowded(now):
+		return 0
+	}
+	return 0.45
+}
+
+// judge takes the reading of a slot's long train.
+func (m *Member) judge(now units.Instant, r probe.Reading, st *Stance, random *rand.Rand) {
+	over, kind, bidding := r.Overload()-m.tolerance(now, st), m.slot.kind(), m.bid.rate != 0
+	passed := over < max(flat, r.Error)
+	m.company.take(now, kind, over, r.Error, bidding && !st.Contested || !bidding && st.Contested)
+
+	if kind == lowest {
+		m.bid.blocked = over > max(2*flat, 2*r.Error)
+	}
+
+	var chance float64
+	switch {
+	case bidding:
+		whole := r.Length > longLength/2 || st.Contested && r.Error < 0.2
+		if won := m.bid.settle(kind, r, passed, whole); won != None {
+			m.schedule(now, won, m.bid.spread, random)
+		}
+	// Nobody bids in a lowest slot that follows a failed stay slot, so it is another.
+	case kind == stay || kind == lowest && m.overfull.slots > 0:
+		chance = m.overfull.take(over, r.Error, st.Height, 0.06)
+	case kind == lowest && st.Height > 1:
+		chance = m.starving.take(over, r.Error, st.Height, 0.02) // it comes half as often
+	}
+	switch {
+	case m.move != Yield && random.Float64() < chance:
+		m.schedule(now, Yield, 2*time.Second, random)
+	case m.move == Climb && m.overfull.slots > 0:
+		m.move = None
+	case m.move == None && passed && r.Error < sharp:
+		m.move, m.moveAt = Keep, now
+	}
+}
+
+func (m *Member) schedule(now units.Instant, move Move, spread time.Duration, random *rand.Rand) {
+	m.move, m.moveAt = move, now.Add(time.Duration(random.Float64()*float64(spread)))
+}
