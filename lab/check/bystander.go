@@ -14,7 +14,7 @@ const aftermath = 3 * time.Second
 // freeze nobody. A cause cannot be seen in a record, so a freeze is put down to
 // such a fault where the link gives no other reason for one.
 func (v *viewer) judgeBystanding(faults *faults) {
-	calm := v.calm()
+	calm := v.unexcused().less(v.harsh, v.impaired)
 	for _, f := range faults.breaking {
 		window := calm.within(f.From, f.From+failoverLimit+recovered)
 		if len(window) == 0 || v.crosses(f.Relay, f.From) {

@@ -72,15 +72,22 @@ func (v *viewer) shrugsOff(fz *freeze, f Fault) bool {
 }
 
 // onNewPath reports whether a further fault hit the path that a failover is
-// heading for. A relay that is still out is not on it, and one that is only
-// cut off from its viewers is on it only if it has the camera.
+// heading for. A relay that is still out is not on it. One that is only cut off
+// from its viewers is on it if it has the camera; one cut off from another side,
+// if the viewer has been shown a frame captured since.
 func (v *viewer) onNewPath(f Fault, fo *failover) bool {
 	out := func(old Fault) bool {
 		if old.Relay != f.Relay || !old.has(f.From) {
 			return false
 		}
-		return old.Side == record.All || old.Side == f.Side ||
-			old.Side == record.Viewers && !fo.last().watch.camera.publishesTo(f.Relay, f.From)
+		switch old.Side {
+		case record.All, f.Side:
+			return true
+		case record.Viewers:
+			return !fo.last().watch.camera.publishesTo(f.Relay, f.From)
+		}
+		shown := fo.last().before
+		return shown == nil || shown.last.captured <= old.From
 	}
 	return v.crosses(f.Relay, f.From) && !slices.ContainsFunc(fo.faults, out)
 }
@@ -131,7 +138,6 @@ func (v *viewer) late(fo *failover, until time.Duration) bool {
 // judgeFailovers holds failover's time limits, and returns how long each took.
 func (v *viewer) judgeFailovers() (took []time.Duration) {
 	tally := &v.tallies[Failover]
-	onTarget := v.onLayer(func(layer int) Times { return v.belowHeld[layer] })
 	for i := range v.failovers {
 		fo := &v.failovers[i]
 		fault, last := fo.clock(), fo.last()
@@ -146,11 +152,20 @@ func (v *viewer) judgeFailovers() (took []time.Duration) {
 		due := fault.From + grace + last.watch.camera.keyframeWait()
 		interrupted := due > last.watch.To || !v.feasible.covers(fault.From, due) ||
 			i+1 < len(v.failovers) && v.failovers[i+1].faults[0] != fo.faults[0] && v.failovers[i+1].faults[0].From < due
+		// A target that moves meanwhile is owed only as far as it has held.
+		onTarget := v.onLayer(func(layer int) Times {
+			if v.belowTarget[layer].covers(fault.From, due) {
+				return Times{{fault.From, due + 1}}
+			}
+			return v.belowHeld[layer]
+		})
 		switch {
 		case late && last.after == nil:
 			tally.fail(fault.From, "never had a picture again after the %s", fault)
 		case late:
 			tally.fail(fault.From, "had no lasting picture until %s after the %s", brief(last.To-fault.From), fault)
+		case last.after != nil && !last.after.first.keyframe:
+			tally.fail(last.To, "went on without a keyframe after the %s had frozen it", fault)
 		case !interrupted && len(onTarget.within(last.To, due+1)) == 0:
 			tally.fail(due, "was on %s, with layer %d its target, %s after the %s",
 				layerName(v.layers.At(due)), v.target.At(due), brief(due-fault.From), fault)

@@ -122,6 +122,14 @@ func TestOneFeed(t *testing.T) {
 	moved := func(damage func(*events)) script { return script{relays: plan{40 * s: 1}, damage: damage} }
 	andBack := killed(s, also(fault(record.Kill, 1, 50*s, s)), layers(plan{50 * s: none, 51 * s: top}), func(sc *script) {
 		sc.faults[1].At, sc.relays[51*s] = 45*s, 0
+		sc.damage = func(e *events) { // on a new session
+			for i := range e.sends {
+				e.sends[i].Session = uint64(e.sends[i].At / (51 * s))
+			}
+			for i := range e.deliveries {
+				e.deliveries[i].Session = uint64(e.deliveries[i].At / (51 * s))
+			}
+		}
 	})
 	holdRules(t, []rule{
 		{"a packet just before the new relay's first", moved(func(e *events) { e.send(40*s+19*ms, 0, record.Padding, 0) }), ""},
@@ -146,7 +154,7 @@ func TestSafeRestart(t *testing.T) {
 		return killed(s, layers(before), layers(plan{41*s - toViewer: layer}), func(sc *script) { sc.link = "capacity: 4.2Mbps" })
 	}
 	early := func(layer int) script {
-		return script{duration: 20 * s, faults: fault(record.Kill, 0, s, 100*s), layers: plan{s: none, 2 * s: layer}, relays: plan{2 * s: 1}}
+		return script{duration: 20 * s, faults: fault(record.Kill, 0, s, 100*s), layers: plan{s: none, 2 * s: layer, 5 * s: top}, relays: plan{2 * s: 1}}
 	}
 	justClimbed := func(faults []record.Fault, relays plan, d time.Duration) script {
 		return script{link: "capacity: 4.2Mbps", layers: plan{0: mid, 39 * s: top}, faults: faults, relays: relays, delays: gap(d)}
@@ -162,7 +170,7 @@ func TestSafeRestart(t *testing.T) {
 		{"when only the camera's relay failed", restart(plan{0: mid, 38 * s: top}, top).with(func(sc *script) {
 			sc.relays, sc.homes = plan{0: 2}, plan{0: 0, 41 * s: 1}
 		}), "safe_restart"},
-		{"a stream that was only held up does not restart", justClimbed(fault(record.Pause, 0, 40*s, 250*ms), nil, 290*ms), ""},
+		{"a stream that was only held up does not restart", justClimbed(fault(record.Pause, 0, 40*s, 250*ms), nil, 290*ms), "failover"},
 		{"a move that no fault called for is one", justClimbed(nil, plan{40 * s: 1}, frameTime), "safe_restart"},
 		{"a drain's handover is not", justClimbed(fault(record.Drain, 0, 39*s, s), plan{40 * s: 1}, frameTime), ""},
 		{"unless it freezes", justClimbed(fault(record.Drain, 0, 39*s, s), plan{40 * s: 1}, 201*ms), "failover safe_restart base_flows"},

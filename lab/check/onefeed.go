@@ -3,7 +3,6 @@ package check
 import (
 	"cmp"
 	"slices"
-	"sort"
 	"time"
 )
 
@@ -11,8 +10,7 @@ import (
 const wakingWrite = 10 * time.Millisecond
 
 // judgeDeliveredFeed holds that no frame comes from a relay that was left.
-// Going back to one is a failover of its own: on a new session, or from a
-// keyframe after the picture has stopped.
+// Going back to one is a failover of its own: on a new session.
 func (v *viewer) judgeDeliveredFeed() {
 	tally := &v.tallies[OneFeed]
 	left := map[source]bool{}
@@ -22,20 +20,16 @@ func (v *viewer) judgeDeliveredFeed() {
 			continue
 		}
 		tally.Checked++
-		restart := after.first.keyframe && after.first.delivered-before.last.delivered > freezeLimit
-		if left[after.source] && !restart {
+		if left[after.source] {
 			tally.fail(after.first.delivered, "was handed a frame from relay %d after one from its successor, relay %d",
 				after.source.relay, before.source.relay)
 			continue
 		}
 		left[before.source] = true
-		delete(left, after.source)
 	}
 }
 
 // judgeSentFeed holds that on the wire each relay stops before the next starts.
-// A session that was left may send again only if the viewer went back to it,
-// which shows in where the next frame comes from.
 func (v *viewer) judgeSentFeed(faults *faults) {
 	tally, stints := &v.tallies[OneFeed], v.wire.stints
 	seen := map[source]bool{}
@@ -45,7 +39,7 @@ func (v *viewer) judgeSentFeed(faults *faults) {
 		case i == 0:
 		case s.relay == current.relay:
 			s.last = max(s.last, current.last)
-		case !seen[s.source] || v.nextFrameFrom(s.relay, s.first):
+		case !seen[s.source]:
 			tally.Checked++
 			if current.last > s.first {
 				tally.fail(s.first, "was sent to by relay %d until %s after relay %d had begun", current.relay, brief(current.last-s.first), s.relay)
@@ -59,12 +53,6 @@ func (v *viewer) judgeSentFeed(faults *faults) {
 		}
 		seen[s.source], current = true, s
 	}
-}
-
-// nextFrameFrom reports whether the first frame after t came from relay.
-func (v *viewer) nextFrameFrom(relay int, t time.Duration) bool {
-	i := sort.Search(len(v.runs), func(i int) bool { return v.runs[i].last.delivered > t })
-	return i < len(v.runs) && v.runs[i].source.relay == relay
 }
 
 // sortStints puts stints that were recorded on different threads into one order.
