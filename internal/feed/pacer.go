@@ -14,6 +14,9 @@ const (
 	burst = 5 * time.Millisecond
 	// catchUp is how far a train that a late timer has set back makes it up.
 	catchUp = 4 * time.Millisecond
+	// A link that takes looseClump at one go is fast enough for a loose train,
+	// whose padding waits up to looseWait for a frame to go with.
+	looseClump, looseWait = units.Bytes(12_000), 45 * time.Millisecond
 )
 
 // pacer decides when the next packet may leave.
@@ -28,6 +31,7 @@ type pacer struct {
 	train    probe.Order
 	slot     units.Instant // the end of the train's last packet's time
 	lastSent units.Instant
+	loose    bool         // the train is being sent in clumps
 	ended    path.TrainID // was cut short by the feed
 }
 
@@ -39,6 +43,7 @@ func (p *pacer) follow(now units.Instant, order probe.Order) bool {
 	}
 	if order.ID != p.train.ID {
 		p.slot, p.ended = max(now, p.free), 0
+		p.loose = order.Loose && p.clump.Bytes() >= looseClump
 	}
 	p.train = order
 	return true
@@ -53,7 +58,7 @@ func (p *pacer) cut() {
 
 // due returns when a packet of that size may leave.
 func (p *pacer) due(now units.Instant, size units.Bytes, video bool) units.Instant {
-	if p.train.ID == 0 {
+	if p.train.ID == 0 || p.loose && video {
 		if p.free.Sub(now) < max(burst, p.lead) {
 			return now
 		}
@@ -62,13 +67,20 @@ func (p *pacer) due(now units.Instant, size units.Bytes, video bool) units.Insta
 	if video && p.train.Guard != 0 {
 		return p.lastSent.Add(p.train.Guard.TimeFor(size))
 	}
-	return p.slot.Add(p.train.Rate.TimeFor(size))
+	due := p.slot.Add(p.train.Rate.TimeFor(size))
+	if p.loose && (due > now || p.lastSent != now) {
+		return max(due, p.lastSent.Add(looseWait))
+	}
+	return due
 }
 
 // sent records a packet, which outside a train is paced at rate.
 func (p *pacer) sent(now units.Instant, size units.Bytes, rate units.Bitrate) {
 	p.lastSent = now
-	if p.train.ID == 0 {
+	if p.train.ID != 0 && p.loose {
+		p.slot = p.slot.Add(p.train.Rate.TimeFor(size))
+	}
+	if p.train.ID == 0 || p.loose {
 		p.free = max(p.free, now).Add(rate.TimeFor(size))
 		p.lead = rate.TimeFor(p.clump.Bytes() - size)
 		return

@@ -23,6 +23,9 @@ type Order struct {
 	// packet would take at this rate. A policer of at least that rate then has
 	// the tokens for it, and drops only padding.
 	Guard units.Bitrate
+	// Loose says that only the mean rate matters. On a fast link the padding may
+	// then go in clumps with the frames, which costs a relay next to nothing.
+	Loose bool
 	// Packet is the size of the padding packets.
 	Packet units.Bytes
 }

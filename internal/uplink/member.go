@@ -117,6 +117,7 @@ func (m *Member) Advance(now units.Instant, c *Clock, st *Stance, g *path.Gauge,
 			m.bid.rate = 0
 		} else if rate, length := m.plan(now, st); rate != 0 {
 			m.train, m.running, m.long = probe.NewTrain(now, ids.Next(), rate, length, st.Budget), true, m.step == scouts
+			m.train.Loose = m.bid.rate == 0 && now >= m.company.alertUntil
 		}
 	}
 	move := None
