@@ -147,6 +147,7 @@ func TestGarbageIsCountedAndHarmsNobody(t *testing.T) {
 		{"a stranger's DTLS", stranger, fatalAlert, Stranger},
 		{"unsigned RTP in the viewer's name", n, video(1, 200), Forged},
 		{"an unsigned alert in the viewer's name", n, fatalAlert, Forged},
+		{"a malformed ChangeCipherSpec in its name", n, []byte{20, 0xfe, 0xfd, 0, 1, 0, 0, 0, 0, 0, 99, 0, 2, 7, 7}, Forged},
 	} {
 		before := s.relay.Stats().Dropped[tc.want]
 		tc.from.WriteTo(tc.data, relay)
@@ -211,7 +212,7 @@ func FuzzReceive(f *testing.F) {
 			s.relay.receive(route{s.relay.port, s.atRelay.Remote}, data, now)
 			s.relay.receive(route{link: s.relay.port}, data, now)
 		})
-		if err != nil || len(s.relay.closed)+len(s.relay.moved) > 0 {
+		if err != nil || len(s.relay.closed)+len(s.viewer.closed)+len(s.relay.moved) > 0 {
 			t.Fatalf("the session was disturbed (%v)", err)
 		}
 	})

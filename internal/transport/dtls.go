@@ -14,6 +14,7 @@ import (
 
 	"github.com/pion/dtls/v3"
 	"github.com/pion/dtls/v3/pkg/crypto/selfsign"
+	"github.com/pion/dtls/v3/pkg/protocol"
 	"github.com/pion/dtls/v3/pkg/protocol/recordlayer"
 	"github.com/pion/logging"
 
@@ -67,13 +68,14 @@ func (e *Endpoint) receiveDTLS(from route, data []byte) {
 	}
 }
 
-// encryptedRecords leaves out a datagram's records of epoch 0, which anyone can
-// forge, and which could otherwise end an open session with an alert.
+// encryptedRecords leaves out a datagram's records that anyone can forge, and
+// that could otherwise end an open session with an alert: those of epoch 0, and
+// ChangeCipherSpec, which Pion takes as plain text in any epoch.
 func encryptedRecords(data []byte) []byte {
 	records, _ := recordlayer.UnpackDatagram(data)
 	return slices.Concat(slices.DeleteFunc(records, func(record []byte) bool {
 		var header recordlayer.Header
-		return header.Unmarshal(record) != nil || header.Epoch == 0
+		return header.Unmarshal(record) != nil || header.Epoch == 0 || header.ContentType == protocol.ContentTypeChangeCipherSpec
 	})...)
 }
 
