@@ -64,6 +64,7 @@ func (m Mesh) configure(options *server.Options) error {
 	// The server opens its routes only once it listens for clients, so it gets
 	// a port on loopback whose password nobody else has.
 	options.DontListen, options.Host, options.Port = false, "127.0.0.1", server.RANDOM_PORT
+	options.ConnectErrorReports, options.ReconnectErrorReports = 60, 60 // a dead relay is logged once a minute
 	options.Cluster = server.ClusterOpts{
 		Name: "steadycast", Port: cmp.Or(listen.Port, server.RANDOM_PORT), Advertise: m.Advertise, TLSConfig: m.TLS,
 		PoolSize:     -1, // one connection for each pair of relays

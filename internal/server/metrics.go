@@ -73,6 +73,12 @@ func (m metrics) relay(latest *sample) {
 		"video": float64(counts.Feeds.Video), "repair": float64(counts.Feeds.Repair), "padding": float64(counts.Feeds.Padding),
 	})
 	m.counter("late_frames_total", "Frames not sent to a viewer, since they could not have come in time.", float64(counts.Feeds.LateFrames))
+	m.counter("late_repairs_total", "Lost packets not sent again, since they could not have come in time.", float64(counts.Feeds.LateRepairs))
+	in := counts.Ingest
+	m.counters("ingest_packets_total", "Packets from cameras and other relays that were lost or dropped, by what became of them.", "fate", map[string]float64{
+		"repaired": float64(in.Repaired), "lost": float64(in.Lost), "malformed": float64(in.Malformed), "unknown_stream": float64(in.UnknownStream),
+		"duplicate": float64(in.Duplicate), "undecodable": float64(in.Undecodable), "overflow": float64(in.Overflow),
+	})
 	m.counter("keyframe_requests_total", "Keyframes asked of cameras, after merging and rationing.", float64(counts.KeyframeRequests))
 	m.counter("stalls_total", "Times that the relay found itself behind.", float64(counts.Stalls))
 	m.counter("bad_messages_total", "Reports and messages that made no sense.", float64(counts.BadMessages+counts.Feeds.BadReports))
