@@ -91,7 +91,7 @@ func (ls *Lines) Spare(suits func(*Line) bool) *Line {
 // has not, or nil.
 func (ls *Lines) Better(now units.Instant) *Line {
 	return ls.Spare(func(l *Line) bool {
-		return trial == "timeout" || l.Fresh(now) && l.answered.Sub(max(l.runStart, ls.Active.answered)) >= lead
+		return l.Fresh(now) && l.answered.Sub(max(l.runStart, ls.Active.answered)) >= lead
 	})
 }
 

@@ -84,11 +84,6 @@ func (ls *Lines) search(now units.Instant, active *Line) units.Instant {
 // keepStandby is the work of calm times: to have one spare line, that answers,
 // on the relay that the camera itself would move to.
 func (ls *Lines) keepStandby(now units.Instant) units.Instant {
-	if trial == "cold" && !ls.Active.Route.Leaving && !ls.Active.Route.Dry {
-		ls.closeSpares(nil)
-		ls.dialer.keepOnly(now, "")
-		return units.Never
-	}
 	if dead := ls.Spare(func(l *Line) bool { return l.Relay == ls.Active.Relay || ls.outdone(l) }); dead != nil {
 		ls.Shun(now, dead.Relay)
 		ls.Drop(dead)

@@ -102,9 +102,6 @@ func (r *Relay) judgeViewer(now units.Instant, request session.Request) *session
 
 // placeViewer returns the best relay for a new viewer, or "" if all are full.
 func (r *Relay) placeViewer(now units.Instant, request session.Request) session.Address {
-	if trial == "load" {
-		return r.leastLoaded(now)
-	}
 	name := request.Camera
 	door := r.origin(now, name)
 	location, _ := r.cluster.Locate(name)

@@ -22,7 +22,7 @@ func leaseFor(rtt time.Duration, reportsPerSecond int) time.Duration {
 	if reportsPerSecond <= 0 {
 		reportsPerSecond = usualReports
 	}
-	return min(slack()+rtt+time.Second/time.Duration(reportsPerSecond), longestLease).Round(time.Millisecond)
+	return min(leaseSlack+rtt+time.Second/time.Duration(reportsPerSecond), longestLease).Round(time.Millisecond)
 }
 
 // lease is the viewer's bound on how long the active relay may go on sending.
