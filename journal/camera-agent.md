@@ -1,0 +1,36 @@
+# The camera agent
+
+**The problem.** Real cameras give one stream, with keyframes when they please. We need three layers, a keyframe on
+demand for each, and true capture times, from a binary without cgo.
+
+**ffmpeg as children.** One decodes, and one encodes each layer. A keyframe is asked for by making the picture's timestamp
+odd. With a 720p test pattern for 8 s, asking every 60 frames, each request made one keyframe:
+
+| | kbps (asked: 300, 1200, 3500) | largest keyframe, in mean frames | mean delay from decoded to encoded |
+|---|---|---|---|
+| libx264, buffer of 4 frames | 288, 1141, 3111 | 3.4, 3.4, 2.9 | 15, 16, 19 ms |
+| libvpx, intra rate 400% | 295, 1180, 3450 | 2.8, 1.9, 1.7 | 15, 18, 24 ms |
+
+The buffer is 4 frames because that is the keyframe that a link which just carries its layer can bring in time.
+
+**A wrong guess: that a picture is fresh when it leaves the decoder.** A drone made of ffmpeg films a counter, and the
+test reads it back from our top layer (`go test -v -run RealSources ./internal/camera`, medians, on a loaded machine):
+
+| | true delay | counted at first | counted now |
+|---|---|---|---|
+| RTMP | 11-16 ms | 12 ms | 19 ms |
+| RTSP | 45-49 ms | 12 ms | 52 ms |
+| SRT | 199-202 ms | 12 ms | 205 ms |
+
+Over SRT a frame 590 ms old would have been shown as under 400. The differences are 10 ms of decoding at most, one frame for
+RTSP, and two frames and SRT's 120 ms for SRT, which fits ffmpeg's parsers ending a frame only when the next begins. So the agent
+adds those. We did not try to switch the parsers off: they are what copes with odd cameras.
+
+**Timestamps, not arrivals.** Raw video through a pipe has no timestamps, so they come through a second one. Dating by
+arrival would be simpler, and would pass off as live whatever a stalled TCP connection then delivers in a rush. The
+price is half a second at each start, in which pictures are thrown away while the source's clock and frame rate are learnt.
+
+**What failed.** Reading that second pipe's header first: ffmpeg flushes it only with the first line, which it cannot write
+until the first picture has been read.
+
+**Not done.** Rates are fixed, since changing one restarts an encoder; a thin uplink sheds layers instead. No hardware encoders.
