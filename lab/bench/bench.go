@@ -97,11 +97,11 @@ type bench struct {
 	relays   []session.Address
 	signal   transport.Signal
 
-	start       units.Instant // the scenario's time zero
-	from, until units.Instant // the measurement
-	cameras     []*camera
-	viewers     []*viewer
-	delays      histogram
+	start           units.Instant // the scenario's time zero
+	from, until     units.Instant // the measurement
+	cameras         []*camera
+	viewers         []*viewer
+	delays, unpaced histogram
 }
 
 // Run runs a bench, and leaves nothing running that it started.

@@ -45,8 +45,11 @@ type Result struct {
 	// PerViewer is all that the load added to the process, so it includes a
 	// viewer's standby and its share of the cameras.
 	PerViewer float64 `json:"kib_per_viewer"`
-	DelayP50  float64 `json:"added_delay_p50_ms"`
-	DelayP99  float64 `json:"added_delay_p99_ms"`
+	// The delay is that of each frame's first packet, from the camera's send to
+	// the viewer's socket. Only the last figure includes those that were paced.
+	DelayP50 float64 `json:"added_delay_p50_ms"`
+	DelayP99 float64 `json:"added_delay_p99_ms"`
+	PacedP99 float64 `json:"delay_with_pacing_p99_ms"`
 }
 
 func (b *bench) result(s samples, floor time.Duration) *Result {
@@ -73,7 +76,8 @@ func (b *bench) result(s samples, floor time.Duration) *Result {
 	r.ViewersPerCore, r.PerPacket = viewers/r.Cores, 1e6*r.Cores/r.PacketsPerSecond
 	r.TimesFloor = r.PerPacket / r.Floor
 	r.PerViewer = float64(max(s.first.resident, s.last.resident)-s.idle.resident) / 1024 / viewers
-	r.DelayP50, r.DelayP99 = 1e3*b.delays.quantile(0.5).Seconds(), 1e3*b.delays.quantile(0.99).Seconds()
+	r.DelayP50, r.DelayP99 = b.unpaced.millis(0.5), b.unpaced.millis(0.99)
+	r.PacedP99 = b.delays.millis(0.99)
 	if r.OnTop < leastOnTop {
 		r.Faults = append(r.Faults, fmt.Sprintf("viewers got only %.1f%% of the top layer's frames", 100*r.OnTop))
 	}
@@ -109,7 +113,7 @@ func (r *Result) Summary(out io.Writer) {
 	fmt.Fprintf(out, "  viewers per core   %.0f (%.2f cores, %.0f%% in the kernel)\n", r.ViewersPerCore, r.Cores, 100*r.KernelShare)
 	fmt.Fprintf(out, "  CPU per packet     %.2f us, %.2f times the floor of %.2f us\n", r.PerPacket, r.TimesFloor, r.Floor)
 	fmt.Fprintf(out, "  memory per viewer  %.0f KiB\n", r.PerViewer)
-	fmt.Fprintf(out, "  added delay        p50 %.2f ms, p99 %.2f ms\n\n", r.DelayP50, r.DelayP99)
+	fmt.Fprintf(out, "  added delay        p50 %.2f ms, p99 %.2f ms; with pacing, p99 %.2f ms\n\n", r.DelayP50, r.DelayP99, r.PacedP99)
 	if r.Promises == nil {
 		fmt.Fprintln(out, "Another server's video is counted, but not judged by our promises.")
 	} else if r.Err() == nil {
@@ -124,16 +128,16 @@ const bucket = 50 * time.Microsecond
 
 func (h *histogram) add(d time.Duration) { h[min(max(int(d/bucket), 0), len(h)-1)].Add(1) }
 
-// quantile rounds up.
-func (h *histogram) quantile(q float64) time.Duration {
+// millis returns a quantile in milliseconds, rounded up.
+func (h *histogram) millis(q float64) float64 {
 	var total, seen int64
 	for i := range h {
 		total += h[i].Load()
 	}
 	for i := range h {
 		if seen += h[i].Load(); float64(seen) >= q*float64(total) {
-			return time.Duration(i+1) * bucket
+			return float64(time.Duration(i+1)*bucket) / float64(time.Millisecond)
 		}
 	}
-	return time.Second
+	return 1000
 }

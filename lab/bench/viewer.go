@@ -15,8 +15,12 @@ import (
 	"github.com/steadycast/steadycast/lab/record"
 )
 
-// standbyPing is how often a viewer's standby shows that it is alive.
-const standbyPing = time.Second
+const (
+	// standbyPing is how often a viewer's standby shows that it is alive.
+	standbyPing = time.Second
+	// probeGap is the longest that a probe goes without padding.
+	probeGap = 100 * time.Millisecond
+)
 
 // viewer is a real viewer, and an onlooker at its socket.
 //
@@ -29,12 +33,13 @@ type viewer struct {
 	shell  *member
 	player session.Machine // nil once it has been turned away
 
-	terms    session.Terms
-	seated   bool
-	newest   media.Timestamp
-	onTop    bool // the frame now arriving is of the top layer
-	standby  session.ID
-	nextPing units.Instant
+	terms           session.Terms
+	seated          bool
+	newest          media.Timestamp
+	arrived, padded units.Instant // the last packet, and the last padding
+	onTop           bool          // the frame now arriving is of the top layer
+	standby         session.ID
+	nextPing        units.Instant
 
 	// These count within the measurement.
 	packets, topFrames int
@@ -117,16 +122,23 @@ func (v *viewer) observe(arrived units.Instant, id session.ID, p *wire.Packet, s
 			Kind: kind, Stamp: uint32(p.Timestamp), Size: session.Overhead + units.Bytes(size),
 		})
 	}
+	previous := v.arrived
+	if v.arrived = arrived; kind == record.Padding {
+		v.padded = arrived
+	}
 	if kind != record.Video {
 		return
 	}
 	measuring := v.measuring(arrived)
-	// Nothing paces a frame's first packet, unless the frame before was outsize.
 	if p.Timestamp != v.newest {
 		var sent units.Instant
 		v.newest = p.Timestamp
 		if sent, v.onTop = v.camera.sentAt(p.Payload); v.onTop && measuring {
 			v.delays.add(arrived.Sub(sent))
+			// A frame's first packet is paced only in a probe, or behind earlier ones.
+			if previous < sent && arrived.Sub(v.padded) > probeGap {
+				v.unpaced.add(arrived.Sub(sent))
+			}
 		}
 	}
 	if measuring {
