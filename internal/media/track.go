@@ -25,6 +25,8 @@ const (
 	keep = Deadline + 20*time.Millisecond
 	// maxSlots bounds a Track's memory. It holds the deadline's worth of 90 Mbps.
 	maxSlots = 4096
+	// usualRoom holds any packet of a publisher that keeps to 1,200 bytes.
+	usualRoom = 1280
 )
 
 // Track is the recent packets of one layer, in order. Its writer keeps one
@@ -56,6 +58,9 @@ func (t *Track) Append(now units.Instant, p Packet) {
 	// The slot's buffer has long left the cache. Filling it last lets the
 	// processor finish that while it gets on with something else.
 	buffer := slot.Payload[:0]
+	if cap(buffer) < len(p.Payload) {
+		buffer = make([]byte, 0, max(len(p.Payload), usualRoom)) // append would overshoot by half
+	}
 	*slot = p
 	slot.Payload = append(buffer, p.Payload...)
 }

@@ -12,10 +12,10 @@ import (
 // suffers, so probes give way first, and then newcomers.
 const (
 	// Newcomers are taken up to roomy, and those with nowhere else to go up to full.
-	roomy, full = 0.72, 0.85
+	roomy, full = 0.8, 0.9
 	// What a viewer of the top layer and a probe train take on an ordinary server.
 	// They only forecast: on a slower one, the measured share stops the intake.
-	viewerCost, trainCost = 0.0007, 0.003
+	viewerCost, trainCost = 0.0005, 0.003
 	trainRate             = 8 * units.Mbps
 	// arrivalMemory is about how long a new viewer takes to reach its full cost.
 	arrivalMemory = 4 * time.Second
@@ -45,7 +45,7 @@ func (r *Relay) Worked(now units.Instant, share float64) {
 	s.busy += weight * (max(share-probing, share/3) - s.busy)
 	s.arriving *= math.Exp(-elapsed.Seconds() / arrivalMemory.Seconds())
 	s.at, s.padding = now, padding
-	s.trains.Refill(max(leastTrains, int((full-share)/trainCost/2)))
+	s.trains.Refill(max(leastTrains, int((roomy-share)/trainCost/2)))
 }
 
 // room returns how many more viewers would bring the loop to that share.

@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"bytes"
+	"encoding/binary"
 	"sync"
 
 	"github.com/steadycast/steadycast/internal/prefetch"
@@ -8,7 +10,7 @@ import (
 )
 
 const (
-	batchPackets = 128 // small enough to stay in cache from the copy to the write
+	batchPackets = 128 // few enough to stay in the cache from their sealing to their write
 	batchBytes   = batchPackets * 1280
 	// The limits of one UDP segmentation offload.
 	maxTrainPackets = 64
@@ -16,24 +18,24 @@ const (
 )
 
 // batch is datagrams that the machine has sent and the kernel has not yet had.
-// They are copied in once, sealed where they lie, and written from there.
+// A body that goes to several viewers is held once, which spares the loop most
+// of the copying and a worker most of the fetching from another core.
 type batch struct {
 	decided units.Instant // the machine's now for the first of them
 	serial  uint64        // differs between uses
-	arena   [batchBytes]byte
-	used    int
+	size    int           // of them all, once sealed
 	packets []packet
 	runs    []run
-
-	// For writing.
-	datagrams [][]byte
-	trains    []train
-	headers   headers
+	parts   []byte    // their heads and bodies
+	bodies  [256]span // recent ones, by a hash of their last bytes
 }
 
+// span is a part of batch.parts.
+type span struct{ start, end int32 }
+
 type packet struct {
-	start, end int // in the arena, with room for the trailer
-	next       int // in its run; zero for the last
+	head, body span
+	next       int32 // in its run
 }
 
 // run is the packets of one session that will make one train. They need not
@@ -41,8 +43,8 @@ type packet struct {
 type run struct {
 	to          route
 	sealer      sealer
-	first, last int
-	size        int // of each, but that the last may be shorter
+	first, last int32
+	size        int // of each when sealed, but that the last may be shorter
 	count       int
 	ended       bool // by a shorter packet
 }
@@ -51,20 +53,16 @@ type run struct {
 var batches = sync.Pool{New: func() any { return new(batch) }}
 
 func (b *batch) full() bool {
-	return len(b.packets) == batchPackets || b.used+maxDatagram > batchBytes
+	return len(b.packets) == batchPackets || b.size+maxDatagram > batchBytes
 }
 
 // nearlyFull reports whether another frame might not fit.
 func (b *batch) nearlyFull() bool { return len(b.packets) >= batchPackets*3/4 }
 
 func (b *batch) add(p *peer, head, body []byte) {
-	start := b.used
-	b.used += copy(b.arena[b.used:], head)
-	b.used += copy(b.arena[b.used:], body)
-	b.used += p.keys.sealer.trailer(b.arena[start:])
-	index, size := len(b.packets), b.used-start
-	b.packets = append(b.packets, packet{start: start, end: b.used})
-
+	index, size := int32(len(b.packets)), len(head)+len(body)+p.keys.sealer.trailer(head)
+	b.packets = append(b.packets, packet{head: b.keep(head), body: b.share(body)})
+	b.size += size
 	if p.place.serial == b.serial {
 		if r := &b.runs[p.place.run]; r.takes(p.route, size) {
 			b.packets[r.last].next = index
@@ -80,37 +78,68 @@ func (r *run) takes(to route, size int) bool {
 	return !r.ended && size <= r.size && r.count < maxTrainPackets && (r.count+1)*r.size <= maxTrainBytes && to == r.to
 }
 
+func (b *batch) part(s span) []byte { return b.parts[s.start:s.end] }
+
+func (b *batch) keep(part []byte) span {
+	start := len(b.parts)
+	b.parts = append(b.parts, part...)
+	return span{int32(start), int32(len(b.parts))}
+}
+
+// share is keep for a part that the batch may hold already.
+func (b *batch) share(body []byte) span {
+	if len(body) < 8 {
+		return b.keep(body)
+	}
+	const golden = 0x9e3779b97f4a7c15 // mixes all the bits into the top ones
+	known := &b.bodies[binary.LittleEndian.Uint64(body[len(body)-8:])*golden>>56]
+	if int(known.end) > len(b.parts) || !bytes.Equal(b.part(*known), body) {
+		*known = b.keep(body)
+	}
+	return *known
+}
+
+// stage is where a batch is put together and sealed.
+type stage struct {
+	bytes     [batchBytes]byte
+	datagrams [batchPackets][]byte
+	trains    []train
+	headers   headers
+}
+
+var stages = sync.Pool{New: func() any { return new(stage) }}
+
 // write seals the batch and writes it, with one call for each change of link.
 func (b *batch) write(expires units.Instant, count *counters) {
-	if b.datagrams == nil {
-		b.datagrams = make([][]byte, 0, batchPackets) // never grows, since trains point into it
-	}
+	s := stages.Get().(*stage)
+	defer stages.Put(s)
 	for i := range b.runs {
 		prefetch.Of(b.runs[i].sealer.context)
 	}
+	free, datagrams := s.bytes[:], s.datagrams[:0]
 	for i := range b.runs {
-		r := &b.runs[i]
-		from := len(b.datagrams)
+		r, from := &b.runs[i], len(datagrams)
 		for next, left := r.first, r.count; left > 0; next, left = b.packets[next].next, left-1 {
 			p := b.packets[next]
-			if datagram := b.arena[p.start:p.end]; r.sealer.seal(datagram, &b.headers) == nil {
-				b.datagrams = append(b.datagrams, datagram)
-			} else {
+			sealed, err := r.sealer.seal(append(append(free[:0], b.part(p.head)...), b.part(p.body)...), &s.headers)
+			if err != nil {
 				count.drop(Unsendable, 1)
+				continue
 			}
+			free, datagrams = free[len(sealed):], append(datagrams, sealed)
 		}
-		if len(b.datagrams) > from {
-			b.trains = append(b.trains, train{r.to.addr, b.datagrams[from:]})
+		if len(datagrams) > from {
+			s.trains = append(s.trains, train{r.to.addr, datagrams[from:]})
 		}
 		if i+1 == len(b.runs) || b.runs[i+1].to.link != r.to.link {
-			r.to.link.write(b.trains, expires)
-			b.trains = b.trains[:0]
+			r.to.link.write(s.trains, expires)
+			s.trains = s.trains[:0]
 		}
 	}
 }
 
 func (b *batch) recycle() {
 	clear(b.runs) // lets go of their sessions
-	b.used, b.packets, b.runs, b.datagrams = 0, b.packets[:0], b.runs[:0], b.datagrams[:0]
+	b.size, b.packets, b.runs, b.parts = 0, b.packets[:0], b.runs[:0], b.parts[:0]
 	batches.Put(b)
 }

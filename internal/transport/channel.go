@@ -70,11 +70,7 @@ func (e *Endpoint) receiveOnChannel(p *peer, message []byte) {
 }
 
 // sendOnChannel takes a datagram if it is a control message.
-func (e *Endpoint) sendOnChannel(p *peer, head, body []byte) (taken bool) {
-	if len(head) >= minDatagram && !isRTCP(head) {
-		return false
-	}
-	message := slices.Concat(head, body)
+func (e *Endpoint) sendOnChannel(p *peer, message []byte) (taken bool) {
 	if _, _, ok := control.Parse(message); !ok {
 		return false
 	}

@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -63,9 +64,9 @@ type Endpoint struct {
 		at   units.Instant
 		busy time.Duration
 	}
-	searches allowance
-	message  stun.Message // scratch
-	plain    []byte       // scratch
+	searches       allowance
+	message, reply stun.Message // scratch
+	plain          []byte       // scratch
 }
 
 var _ session.Shell = (*Endpoint)(nil)
@@ -144,12 +145,14 @@ func (e *Endpoint) Send(id session.ID, head, body []byte) {
 	if p == nil || p.state != open {
 		return
 	}
-	if p.wantsChannel && e.sendOnChannel(p, head, body) {
-		return
+	if len(head) < minDatagram {
+		head, body = slices.Concat(head, body), nil // the head must say what kind it is
 	}
-	if size := len(head) + len(body); size < minDatagram || size > maxDatagram-maxTrailer {
+	switch {
+	case len(head) < minDatagram || len(head)+len(body) > maxDatagram-maxTrailer:
 		e.count.drop(Unsendable, 1)
-		return
+	case p.wantsChannel && isRTCP(head) && e.sendOnChannel(p, slices.Concat(head, body)):
+	default:
+		e.outbox.add(e.now, p, head, body)
 	}
-	e.outbox.add(e.now, p, head, body)
 }

@@ -99,10 +99,9 @@ func (e *Endpoint) check(path *path) {
 }
 
 func (e *Endpoint) writeSTUN(path *path, parts ...stun.Setter) {
-	m, err := stun.Build(parts...)
-	if err != nil {
+	if e.reply.Build(parts...) != nil {
 		e.count.drop(Unsendable, 1)
 		return
 	}
-	e.write(path, m.Raw)
+	e.write(path, e.reply.Raw)
 }

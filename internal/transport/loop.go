@@ -69,7 +69,9 @@ func (e *Endpoint) turn(began units.Instant) (next units.Instant, more bool) {
 func (e *Endpoint) reportWork(began units.Instant) {
 	if elapsed := began.Sub(e.work.at); e.server != nil && elapsed >= workPeriod {
 		busy := time.Duration(e.count.busy.Load())
-		e.server.Worked(e.now, float64(busy-e.work.busy)/float64(elapsed))
+		share := float64(busy-e.work.busy) / float64(elapsed)
+		e.server.Worked(e.now, share)
+		e.outbox.pressed = share > 0.4
 		e.work.at, e.work.busy = began, busy
 	}
 }

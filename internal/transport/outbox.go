@@ -34,6 +34,7 @@ type outbox struct {
 	current *lane         // for sessions that are free to go anywhere
 	oldest  units.Instant // when the first datagram now held was sent; zero if none is
 	shared  bool          // the workers have been given some of this turn's
+	pressed bool          // the loop has no time to write
 	serial  uint64
 	strict  bool // a relay's: lag is reported, and stale batches are dropped
 	lag     lag
@@ -116,7 +117,7 @@ func (o *outbox) flush() {
 	for i := range o.lanes {
 		switch l := &o.lanes[i]; {
 		case l.filling == nil:
-		case o.shared || l.pending.Load() > 0:
+		case o.shared || o.pressed || l.pending.Load() > 0:
 			o.handOver(l)
 		default:
 			o.write(l, l.take())

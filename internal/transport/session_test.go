@@ -53,7 +53,7 @@ func TestPacketsOfAnySizesArriveWholeAndInOrder(t *testing.T) {
 				relay.now = relay.now.Add(patience)
 				for _, d := range sent {
 					for _, s := range pairs {
-						relay.Send(s.atRelay.id, d, nil)
+						relay.Send(s.atRelay.id, d[:len(d)/2], d[len(d)/2:])
 					}
 				}
 			})

@@ -81,15 +81,12 @@ func (s *sealer) trailer(datagram []byte) int {
 	return s.tag
 }
 
-// seal encrypts, where it lies, a datagram that ends in room for its trailer.
-func (s *sealer) seal(datagram []byte, scratch *headers) (err error) {
-	plain := datagram[:len(datagram)-s.trailer(datagram)]
+// seal encrypts a datagram where it lies, if it has the capacity for its trailer.
+func (s *sealer) seal(plain []byte, scratch *headers) ([]byte, error) {
 	if isRTCP(plain) {
-		_, err = s.context.EncryptRTCP(datagram, plain, &scratch.rtcp)
-	} else {
-		_, err = s.context.EncryptRTP(datagram, plain, &scratch.rtp)
+		return s.context.EncryptRTCP(plain, plain, &scratch.rtcp)
 	}
-	return err
+	return s.context.EncryptRTP(plain, plain, &scratch.rtp)
 }
 
 // opener authenticates and decrypts what a session receives.

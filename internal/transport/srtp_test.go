@@ -33,9 +33,9 @@ func eachProfile(t *testing.T, test func(*wire)) {
 }
 
 func (w *wire) seal(plain []byte) []byte {
-	data := slices.Concat(plain, make([]byte, w.sealer.trailer(plain)))
-	if err := w.sealer.seal(data, &headers{}); err != nil {
-		w.t.Fatal(err)
+	data, err := w.sealer.seal(slices.Clone(plain), &headers{})
+	if err != nil || len(data) != len(plain)+w.sealer.trailer(plain) {
+		w.t.Fatalf("%d bytes were sealed into %d: %v", len(plain), len(data), err)
 	}
 	return data
 }
