@@ -58,7 +58,8 @@ func Watch(c WatchConfig) (*Viewer, error) {
 	return &Viewer{conn, machine}, nil
 }
 
-// Hop leaves the camera for another. No frame of the old one follows.
+// Hop leaves the camera for another. No frame of the old one follows. If the
+// token is not for the new one, the Viewer stops with [ErrRefused].
 func (v *Viewer) Hop(camera string) error {
 	if err := token.CheckCamera(camera); err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -14,6 +15,8 @@ import (
 
 // commands has a field for each subcommand, which lives in a file of its name.
 type commands struct {
+	Version kong.VersionFlag `help:"Print the version."`
+
 	Demo       demoCommand       `cmd:"" help:"Start relays and cameras on this machine, with a page to watch and break them from."`
 	Link       linkCommand       `cmd:"" help:"Put an emulated network link in front of any WHIP or WHEP client."`
 	Relay      relayCommand      `cmd:"" envprefix:"STEADYCAST_" help:"Run a relay."`
@@ -37,12 +40,21 @@ type exitError struct {
 // badInput marks an error as the user's to fix, which exits with status 2.
 func badInput(err error) error { return exitError{2, err} }
 
+// version returns the tag or commit that the go command stamped on this binary.
+func version() string {
+	if build, ok := debug.ReadBuildInfo(); ok {
+		return build.Main.Version
+	}
+	return "unknown"
+}
+
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal kills
 	parser := kong.Must(&commands{},
 		kong.Name("steadycast"),
 		kong.Description("Live video relays whose picture holds steady on any network."),
+		kong.Vars{"version": version()},
 		kong.BindTo(ctx, (*context.Context)(nil)))
 	command, err := parser.Parse(os.Args[1:])
 	if err != nil {
