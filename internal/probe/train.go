@@ -91,6 +91,7 @@ type Train struct {
 	last     units.Instant
 	bytes    units.Bytes // after the first packet
 	reported bool
+	risen    bool // it was stopped for the queue that it built
 }
 
 // NewTrain returns a train that runs from now for length, unless it has built a
@@ -133,6 +134,7 @@ func (t *Train) Take(now units.Instant, samples []path.Sample, g *path.Gauge) {
 	}
 	r := t.Reading(g)
 	if risen := r.Slope * r.Length.Seconds(); risen > t.budget.Seconds()/2 && r.Slope > 3*r.Error {
+		t.risen = true
 		t.Stop(now)
 	} else if r.Overflow != 0 && t.Guard == 0 {
 		t.Stop(now)

@@ -211,8 +211,8 @@ func (t *Trial) scouted(r Reading) {
 }
 
 func (t *Trial) drained(r Reading) {
-	switch rose := r.Slope > 3*r.Error+0.02; {
-	case rose:
+	switch {
+	case t.train.risen || r.Slope > 3*r.Error+0.02:
 		t.saturated(r)
 	case r.Overflow != 0 && !t.callable(r, 1.5): // try again, while the bucket is empty
 	case r.Overflow != 0:
@@ -230,7 +230,7 @@ func (t *Trial) drained(r Reading) {
 func (t *Trial) saturated(r Reading) {
 	t.Deep = false
 	t.verdict.Capacity, t.verdict.Saturated = r.Delivered(), true
-	if atMost := r.Delivered().Times(1 + 2*min(r.Error, 1)/(1+max(r.Slope, 0))); !t.Audit && atMost < t.Rate.Times(0.93) {
+	if atMost := r.Delivered().Times(1 + 2*min(r.Error, 1)/(1+max(r.Slope, 0))); !t.Audit && atMost < t.Rate.Times(0.96) {
 		t.verdict.Answer = No
 	}
 }

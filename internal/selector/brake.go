@@ -27,6 +27,8 @@ const (
 // brake notices that the layer being sent does not fit, and cannot wait for a
 // probe to say so. It goes by what arrived and when, never by silence.
 type brake struct {
+	checked     units.Instant
+	short       time.Duration // how long the link has lately served less than the layer
 	overflowing units.Instant // since when, or zero
 	broken      units.Instant
 	breaks      float64
@@ -36,11 +38,16 @@ type brake struct {
 func (b *brake) check(now units.Instant, v *View, rung media.Rung, e *gcc.Estimator) (units.Bitrate, bool) {
 	g, need := v.Gauge, Wire(rung)
 
+	elapsed := min(now.Sub(b.checked), tick)
+	b.checked = now
 	if served := g.Busy.Rate(); served != 0 && served.Times(1+3*float64(g.Noise)/float64(g.Busy.For)) < need.Times(0.95) {
-		doomed := v.Spare < reaction || served < need.Times(collapse)
-		if g.Busy.For >= brief && doomed || g.Busy.For >= lasting && e.Target() < need {
+		b.short += elapsed
+		doomed := v.Spare+v.Backlog < reaction || served < need.Times(collapse)
+		if g.Busy.For >= brief && doomed || b.short >= lasting && e.Target() < need {
 			return served, true
 		}
+	} else if v.Sending != media.NoLayer {
+		b.short = max(0, b.short-elapsed/2)
 	}
 
 	if loss := g.Loss.Recent(); loss < heavyLoss || !g.Loss.Overflowing() {

@@ -12,7 +12,7 @@ import (
 // long for room, and hundreds proving it afresh would use up what there is.
 const claimAlone, claimInCrowd = 11 * time.Second, 90 * time.Second
 
-// newcomer is how long a viewer counts as one.
+// newcomer is how long a viewer counts as one, from its start or a step down.
 const newcomer = 15 * time.Second
 
 // keepBeat takes part in the beat, and returns when to call it again.
@@ -42,7 +42,7 @@ func (s *Selector) keepBeat(now units.Instant, v *View) units.Instant {
 	case uplink.Yield:
 		lower := Highest(&v.Ladder, layer-1)
 		if s.member.Crowded(now) {
-			s.alone, s.aloneAt, s.proved = max(s.alone, layer), now, lower
+			s.alone, s.aloneAt, s.presumed, s.proved = max(s.alone, layer), now, true, lower
 		} else {
 			s.stepDown(now, v, lower)
 		}
@@ -55,6 +55,7 @@ func (s *Selector) stance(now units.Instant, v *View, layer media.Layer) uplink.
 	st := uplink.Stance{
 		Wire: Wire(rung), Stay: needs(rung, stayAt), Hold: needs(rung, climbAt),
 		Newcomer:  now.Sub(s.began) < newcomer,
+		Proved:    !s.presumed && now.Sub(s.aloneAt) < claimAlone,
 		Contested: s.contest.on, Budget: s.conditions(now, v).Budget,
 		Busy: s.prober.order().ID != 0 || v.Sending == media.NoLayer || now < s.prober.quiet,
 	}

@@ -82,6 +82,9 @@ func (p *prober) restart(now units.Instant) {
 // probe begins whichever trial is due, and acts on one that has ended.
 func (s *Selector) probe(now units.Instant, v *View) {
 	p := &s.prober
+	if p.purpose != idle && p.trial.Contested != s.againstTCP() {
+		p.purpose = idle // it was asking the wrong question
+	}
 	for {
 		if p.purpose == idle && !s.begin(now, v) {
 			return
@@ -113,7 +116,7 @@ func (s *Selector) begin(now units.Instant, v *View) bool {
 		return false
 	case s.crowded && !s.link.policed && next <= s.link.searched:
 		// A bid finds out the same, and neighbours do not take it for an overload.
-		s.alone, s.aloneAt = next, now
+		s.alone, s.aloneAt, s.presumed = next, now, true
 		return false
 	default:
 		s.ask(v, climb, next, wire.Times(1.05))
@@ -145,13 +148,15 @@ func (s *Selector) ask(v *View, why purpose, layer media.Layer, floor units.Bitr
 		q.Rate, q.Audit, q.Deep = needs(rung, stayAt), true, s.link.policed
 		limit = contestedShare + 0.04
 	}
-	if s.contest.on && !s.crowded {
+	if s.againstTCP() {
 		// The link is full, so all that a train adds goes into the queue, and the
 		// slope is that addition over the link's whole rate.
 		q.Rate, q.Deep, q.Contested, q.Tolerance = sending+Wire(rung), false, true, limit
 	}
 	s.prober.purpose, s.prober.layer, s.prober.trial = why, layer, probe.NewTrial(q)
 }
+
+func (s *Selector) againstTCP() bool { return s.contest.on && !s.crowded }
 
 func (s *Selector) conditions(now units.Instant, v *View) probe.Conditions {
 	g := v.Gauge
@@ -184,7 +189,7 @@ func (s *Selector) climbed(now units.Instant, v *View, verdict probe.Verdict) {
 		}
 	}
 	if p.passed > max(s.proved, s.alone) {
-		s.alone, s.aloneAt, p.climbs = p.passed, now, schedule{}
+		s.alone, s.aloneAt, s.presumed, p.climbs = p.passed, now, false, schedule{}
 	}
 	p.passed = media.Base
 	if verdict.Policed && verdict.Capacity >= needs(v.Ladder[s.choice(v)], climbAt) {

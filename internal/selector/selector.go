@@ -51,6 +51,7 @@ type Selector struct {
 	alone     media.Layer
 	aloneAt   units.Instant
 	began     units.Instant
+	presumed  bool          // alone was not probed for
 	spared    units.Instant // the brake is overruled until then
 	inUse     units.Instant // when that layer was last the choice
 	crowded   bool          // as of the last decision
@@ -181,8 +182,8 @@ func (s *Selector) checkBrake(now units.Instant, v *View) {
 	if v.Sending != media.NoLayer && v.Sending < layer || s.reprieve(now, v) {
 		return
 	}
-	if layer == media.Base && v.Broken > s.memory.trouble {
-		s.memory.fail(now, layer+1, s.random) // a link that breaks the base layer is no place to probe
+	if layer == media.Base && v.Broken > s.memory.trouble && v.Gauge.Queue > v.Gauge.Usual()+brief {
+		s.memory.fail(now, layer+1, s.random) // a link whose queue breaks the base layer is no place to probe
 	}
 	rate, hit := s.brake.check(now, v, v.Ladder[layer], &s.gcc)
 	if !hit {
@@ -227,7 +228,7 @@ func (s *Selector) reprieve(now units.Instant, v *View) bool {
 
 func (s *Selector) stepDown(now units.Instant, v *View, to media.Layer) {
 	s.memory.fail(now, to+1, s.random)
-	s.proved, s.alone = to, to
+	s.proved, s.alone, s.began = to, to, now
 	s.brake.release(now, v)
 	s.member.Cancel()
 	s.prober.restart(now)

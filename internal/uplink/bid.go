@@ -33,12 +33,12 @@ func (b *bid) place(s slot, st *Stance, crowded bool, random *rand.Rand) {
 	case !crowded:
 		// Out of turn, neighbours who are content send no padding, so it may win
 		// too much. A newcomer takes that chance to get its picture sooner.
-		if kind == everyone || kind == some && st.Newcomer {
+		if kind == everyone || kind == some && st.Newcomer || kind != stay && st.Contested {
 			b.rate, b.goal, b.prize, b.spread = st.Best, st.Best, ClimbBest, 0
 		}
 	case kind == everyone, kind == lowest && st.Height == 0:
 		if b.rate = b.goal; b.share[kind] != 0 {
-			b.rate, b.scouting = min(b.goal, b.share[kind].Times(press)), false
+			b.rate = min(b.goal, b.share[kind].Times(press))
 		}
 	case kind == some && (st.Height == 0 || !b.blocked):
 		part := s.caution() * float64(b.share[everyone]-st.Hold) / float64(st.Next-st.Hold)

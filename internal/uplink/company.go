@@ -8,7 +8,7 @@ import (
 
 const (
 	// remembered is how long a sign of others on the link counts.
-	remembered = 40 * time.Second
+	remembered = 60 * time.Second
 	// A reading with a larger error is of a link too unsteady to tell anything by.
 	blurred = 0.05
 	// plain is an overload too large to be a layer at the edge of its band.
@@ -28,17 +28,22 @@ func (c *company) confirm(now units.Instant) {
 	c.alertUntil, c.crowdedUntil = now.Add(remembered), now.Add(remembered)
 }
 
+// fading reports whether a crowd was seen, but not lately.
+func (c *company) fading(now units.Instant) bool {
+	return now < c.crowdedUntil && c.crowdedUntil.Sub(now) < remembered/2
+}
+
 // take learns from a slot's reading. If ownRuledOut, the viewer's own link is
 // known to pass such a train.
-func (c *company) take(now units.Instant, k kind, over, err float64, ownRuledOut bool) {
+func (c *company) take(now units.Instant, k kind, over, err float64, bidding, ownRuledOut bool) {
 	failed := over > max(2*flat, 2.5*err) && err < blurred
 	clearly := failed && over > max(plain, 4*err)
 	if failed {
-		c.alertUntil = now.Add(remembered)
+		c.alertUntil = max(c.alertUntil, now.Add(remembered/3))
 	}
 	switch {
-	case clearly && ownRuledOut, failed && now < c.crowdedUntil, k == stay && c.unexplained && over < max(flat, err):
+	case clearly && ownRuledOut, failed && !bidding && k != stay && now < c.crowdedUntil, k == stay && c.unexplained && over < max(flat, err):
 		c.confirm(now)
 	}
-	c.unexplained = clearly && k != stay
+	c.unexplained = clearly && k != stay && !bidding
 }

@@ -20,7 +20,8 @@ type Stance struct {
 	// What the next layer needs, and the best that its own link has proved.
 	// Both are zero if it wants no more.
 	Next, Best units.Bitrate
-	Newcomer   bool // it has only just begun to watch
+	Proved     bool // its own link has just passed a probe for Best
+	Newcomer   bool // it has only just begun to watch, or to recover
 	Contested  bool // something keeps a queue standing on its link
 	Busy       bool // it cannot send a train now
 	Budget     time.Duration
@@ -54,6 +55,7 @@ type Member struct {
 	train   probe.Train
 	running bool
 	long    bool
+	placed  bool // whether to bid in the slot has been decided
 
 	company company
 	bid     bid
@@ -73,6 +75,7 @@ func (m *Member) Rejoin(now units.Instant) { m.company.confirm(now) }
 // Cancel drops the bid and the move in hand: the viewer's layer has changed.
 func (m *Member) Cancel() {
 	m.bid, m.move, m.running, m.step = bid{}, None, false, scouts+1
+	m.company.unexplained = false
 }
 
 // Interrupt stops the train in progress, if any.
@@ -107,10 +110,13 @@ func (m *Member) Advance(now units.Instant, c *Clock, st *Stance, g *path.Gauge,
 		}
 	}
 	if current := c.slotAt(now); current != m.slot {
+		// A bidder cannot tell its neighbours' failure from its own, so now and then it only listens.
 		m.slot, m.step, m.bid.rate = current, 0, 0
-		if st.Next != 0 && m.move == None && m.overfull.slots == 0 {
-			m.bid.place(m.slot, st, m.Crowded(now), random)
-		}
+		m.placed = current.kind() == everyone && m.company.fading(now) && random.Float64() < 0.3
+	}
+	if !m.placed && m.step < scouts && st.Next != 0 && m.move == None && m.overfull.slots == 0 {
+		m.placed = true
+		m.bid.place(m.slot, st, m.Crowded(now), random)
 	}
 	for ; m.step <= scouts && now >= m.due(c); m.step++ {
 		if st.Busy || now.Sub(m.due(c)) > late {
@@ -125,7 +131,7 @@ func (m *Member) Advance(now units.Instant, c *Clock, st *Stance, g *path.Gauge,
 		move, m.move = m.move, None
 	}
 	if move != None && move != Keep {
-		m.bid = bid{blocked: true}
+		m.bid, m.company.unexplained = bid{blocked: true}, false
 	}
 	return move, m.due(c)
 }
@@ -176,7 +182,7 @@ func (m *Member) tolerance(now units.Instant, st *Stance) float64 {
 func (m *Member) judge(now units.Instant, r probe.Reading, st *Stance, random *rand.Rand) {
 	over, kind, bidding := r.Overload()-m.tolerance(now, st), m.slot.kind(), m.bid.rate != 0
 	passed := over < max(flat, r.Error)
-	m.company.take(now, kind, over, r.Error, bidding && !st.Contested || !bidding && st.Contested)
+	m.company.take(now, kind, over, r.Error, bidding, bidding && st.Proved && !st.Contested || !bidding && st.Contested)
 
 	if kind == lowest {
 		m.bid.blocked = over > max(2*flat, 2*r.Error)
