@@ -179,6 +179,9 @@ func (ls *Lines) Receive(now units.Instant, l *Line, kind control.Kind, body []b
 		if l == ls.Active && !ls.stale {
 			ls.dialer.prefer(route.Relays)
 			ls.rank()
+			if route.Adrift {
+				ls.dialer.pardon() // whatever it did before, the camera is most likely there
+			}
 		}
 	}
 	return false

@@ -63,9 +63,6 @@ func (ls *Lines) search(now units.Instant, active *Line) units.Instant {
 		}
 		ls.Drop(stalest)
 	}
-	if ls.Scout {
-		ls.dialer.pardon()
-	}
 	return ls.dialer.race(now, func(relay session.Address) standing {
 		found := unconnected
 		for _, l := range append([]*Line{active}, ls.spares...) {

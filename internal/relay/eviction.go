@@ -79,9 +79,10 @@ func (c *camera) sound(now units.Instant) {
 	}
 }
 
-// reachesPeers reports whether any dial has been answered since the sounding, even with a no.
+// reachesPeers reports whether any dial has been answered since the sounding,
+// even with a no, or is still making steps. One step may be only a local proxy.
 func (c *camera) reachesPeers(now units.Instant) bool {
 	return c.refusedAt >= c.soundedAt || slices.ContainsFunc(c.upstreams, func(u *upstream) bool {
-		return u.heard > c.soundedAt || u.ingest == nil && c.r.shell.Stalled(u.id) < now.Sub(u.dialled)*9/10
+		return u.heard > c.soundedAt || u.ingest == nil && c.r.shell.Stalled(u.id) < sounding
 	})
 }

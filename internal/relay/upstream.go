@@ -25,7 +25,6 @@ type upstream struct {
 	id       session.ID
 	relay    session.Address
 	ingest   *ingest.Session // nil until the session opens
-	dialled  units.Instant
 	deadline units.Instant
 	heard    units.Instant
 
@@ -37,7 +36,7 @@ type upstream struct {
 
 func (c *camera) pullFrom(now units.Instant, relay session.Address) {
 	r := c.r
-	u := &upstream{camera: c, relay: relay, dialled: now, deadline: now.Add(dialTimeout)}
+	u := &upstream{camera: c, relay: relay, deadline: now.Add(dialTimeout)}
 	u.run = u.advance
 	u.id = r.shell.Dial(relay, session.Request{Role: session.Pull, Camera: c.name, Steered: true})
 	r.parties[u.id] = u
