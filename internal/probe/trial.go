@@ -79,8 +79,10 @@ const (
 	precision = 0.008
 	// flat is the Slope that clock drift and rounding can give an idle link.
 	flat = 0.005
+	// leastScout is enough bytes to hold several packets beside a full one of video.
+	leastScout units.Bytes = 3500
 	// maxTrains ends a trial that is getting nowhere.
-	maxTrains, maxHolds = 24, 5
+	maxTrains, maxHolds = 32, 5
 )
 
 // Trial answers one Question.
@@ -92,6 +94,8 @@ type Trial struct {
 	running bool
 	rest    units.Instant // no train starts before this
 	trains  int
+	// scoutedGoal says that a scout has gone as fast as the train that will decide.
+	scoutedGoal bool
 	// The holding trains so far, pooled by the inverse of their variance.
 	holds         int
 	weight, slope float64
@@ -107,6 +111,9 @@ func (t *Trial) Order() Order {
 	}
 	return t.train.Order
 }
+
+// Capacity returns the most that has been seen to get through so far.
+func (t *Trial) Capacity() units.Bitrate { return t.verdict.Capacity }
 
 // Interrupt stops the train in progress, if any. The trial goes on.
 func (t *Trial) Interrupt(now units.Instant) { t.train.Stop(now) }
@@ -159,11 +166,16 @@ func (t *Trial) Advance(now units.Instant, c Conditions, random *rand.Rand, ids 
 	return t.verdict
 }
 
-func (t *Trial) start(now units.Instant, c Conditions, id path.TrainID) {
-	g, goal := c.Gauge, t.Rate
+// goal returns the rate of the train that will decide.
+func (t *Trial) goal() units.Bitrate {
 	if t.Deep {
-		goal *= drainSpeed
+		return t.Rate * drainSpeed
 	}
+	return t.Rate
+}
+
+func (t *Trial) start(now units.Instant, c Conditions, id path.TrainID) {
+	g, goal := c.Gauge, t.goal()
 	// reach is the fastest that a train may go if nothing stops it for so long.
 	reach := func(blind time.Duration) units.Bitrate {
 		return t.verdict.Capacity.Times(1 + float64(c.Budget)/float64(blind))
@@ -174,10 +186,11 @@ func (t *Trial) start(now units.Instant, c Conditions, id path.TrainID) {
 	case t.Contested && (t.Audit || goal <= reach(shortest)):
 		length := max(time.Duration(float64(c.Budget)/t.Tolerance), shortest)
 		t.stage, t.train = holding, NewTrain(now, id, goal, min(length, 3*shortest), c.Budget)
-	case goal > reach(g.Lag) && !t.verdict.Saturated && (t.Deep || !t.Audit):
+	case goal > reach(g.Lag) && !t.verdict.Saturated && !t.scoutedGoal && (t.Deep || !t.Audit):
 		// Long enough that using up the budget stands four errors clear of the noise.
 		ratio := 4 * float64(g.Noise) / float64(c.Budget)
 		length := min(max(time.Duration(12*ratio*ratio*float64(correlated(g.Noise))), shortest), 300*time.Millisecond)
+		length = max(length, t.verdict.Capacity.TimeFor(leastScout)-c.Budget)
 		t.stage, t.train = scouting, NewTrain(now, id, min(goal, reach(min(length, g.Lag))), length, c.Budget)
 	case t.Deep:
 		t.stage, t.train = draining, NewTrain(now, id, goal, drainFor, c.Budget)
@@ -203,8 +216,9 @@ func (t *Trial) scouted(r Reading) {
 		t.verdict.Capacity = max(t.verdict.Capacity, r.Sent)
 		return
 	}
-	if r.Overflow == 0 && r.Slope < 3*r.Error+0.05 {
-		t.verdict.Capacity = max(t.verdict.Capacity, r.Sent.Times(1/(1+max(r.Slope+r.Error, 0))))
+	if r.Overflow == 0 && r.Slope < 3*r.Error+0.02 {
+		t.verdict.Capacity = max(t.verdict.Capacity, r.Sent.Times(1/(1+max(r.Slope+r.Error/2, 0))))
+		t.scoutedGoal = t.train.Rate >= t.goal() && r.Slope+r.Error < 0.25
 		return
 	}
 	t.saturated(r)
@@ -255,7 +269,8 @@ func (t *Trial) held(r Reading) {
 		no = mean > max(flat, 3.5*err) && t.holds >= 3
 	}
 	if t.Contested {
-		yes, no = mean < -err || mean < 0 && t.holds >= 3, mean > err && t.holds >= 3 || mean > 2*err && !t.Audit
+		// Whenever TCP backs off a train reads far too well, so one is never enough.
+		yes, no = mean < 0 && t.holds >= 3, mean > err && t.holds >= 3 || excess > 1.5*r.Error && !t.Audit
 	}
 	switch {
 	case yes:

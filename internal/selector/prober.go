@@ -162,11 +162,11 @@ func (s *Selector) conditions(now units.Instant, v *View) probe.Conditions {
 	g := v.Gauge
 	rung := v.Ladder[s.choice(v)]
 	// A keyframe may come at any time, and must still be on time behind the probe.
-	slack := v.Spare - max(s.link.capacity, Wire(rung)).TimeFor(rung.Keyframe)
+	slack := v.Spare - max(s.link.capacity, s.prober.trial.Capacity(), Wire(rung)).TimeFor(rung.Keyframe)
 	return probe.Conditions{
 		Gauge:  g,
 		Quota:  v.Trains,
-		Budget: min(max(slack/2, 15*time.Millisecond), 30*time.Millisecond+4*g.Noise),
+		Budget: min(max(slack/2, 18*time.Millisecond+3*g.Noise), 30*time.Millisecond+4*g.Noise),
 		Ready: now >= s.prober.quiet && !s.contest.undecided() && s.member.Order().ID == 0 && now.Sub(g.Reported) < 2*g.Lag && v.Backlog < 20*time.Millisecond &&
 			g.Queue < g.Standing+g.Margin(),
 	}

@@ -176,7 +176,7 @@ func (s *Selector) choice(v *View) media.Layer { return Highest(&v.Ladder, min(s
 
 func (s *Selector) checkBrake(now units.Instant, v *View) {
 	layer := s.choice(v)
-	if v.Gauge.Busy.For > brief && s.order().ID == 0 {
+	if v.Gauge.Busy.For > brief && s.order().ID == 0 && !s.contest.on {
 		s.memory.trouble = now
 	}
 	if v.Sending != media.NoLayer && v.Sending < layer || s.reprieve(now, v) {
