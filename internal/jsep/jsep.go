@@ -59,7 +59,6 @@ type Agreement struct {
 // The header extensions that have a place in session.Extensions.
 const (
 	uriTransportSeq = "http://www.ietf.org/id/draft-holmer-rmcat-transport-wide-cc-extensions-01"
-	uriPlayoutDelay = "http://www.webrtc.org/experiments/rtp-hdrext/playout-delay"
 	uriMID          = "urn:ietf:params:rtp-hdrext:sdes:mid"
 	uriRID          = "urn:ietf:params:rtp-hdrext:sdes:rtp-stream-id"
 	uriRepairedRID  = "urn:ietf:params:rtp-hdrext:sdes:repaired-rtp-stream-id"

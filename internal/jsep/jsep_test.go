@@ -30,7 +30,7 @@ c=IN IP4 0.0.0.0
 ` + credentials + `a=setup:actpass
 a=mid:0
 a=extmap:4 ` + uriTransportSeq + `
-a=extmap:5 ` + uriPlayoutDelay + `
+a=extmap:5 http://www.webrtc.org/experiments/rtp-hdrext/playout-delay
 a=extmap:9 ` + uriMID + `
 a=extmap:10 ` + uriRID + `
 a=extmap:11 ` + uriRepairedRID + `
@@ -83,7 +83,7 @@ func TestOffersAreAnsweredInKind(t *testing.T) {
 			name: "a viewer gets both codecs, and the H.264 that any decoder takes", offer: browserViewer, role: session.Watch,
 			formats: [...]session.Format{{Media: 96, RTX: 97}, {Media: 102, RTX: 103}},
 			has: []string{"a=group:BUNDLE 0 1", "a=ice-lite", "a=setup:passive", "a=sendonly", "a=rtcp-fb:96 transport-cc",
-				"a=extmap:5 ", "a=ssrc-group:FID", "a=sctp-port:5000", "203.0.113.7 8189 typ host tcptype passive"},
+				"a=ssrc-group:FID", "a=sctp-port:5000", "203.0.113.7 8189 typ host tcptype passive"},
 			lacks: []string{"VP9", "goog-remb", uriMID, "a=rtcp-fb:102"},
 		},
 		{

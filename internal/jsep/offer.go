@@ -95,7 +95,6 @@ func (o *Offer) agreeToSend(video section) error {
 	if len(o.formats) == 0 {
 		return errors.New("the offer has neither VP8 nor H.264 with packetization-mode=1; the player needs a decoder for one of them")
 	}
-	o.Terms.Extensions.PlayoutDelay = video.extension(uriPlayoutDelay)
 	layers := 1
 	if o.role == session.Pull {
 		layers = media.MaxLayers

@@ -70,7 +70,6 @@ func (w *writer) video(direction string, formats []format, extensions session.Ex
 	w.line("a=rtcp-mux")
 	w.line("a=rtcp-rsize")
 	w.extension(extensions.TransportSeq, uriTransportSeq)
-	w.extension(extensions.PlayoutDelay, uriPlayoutDelay)
 	w.extension(extensions.MID, uriMID)
 	w.extension(extensions.RID, uriRID)
 	w.extension(extensions.RepairedRID, uriRepairedRID)

@@ -76,5 +76,5 @@ type Stream struct {
 
 // Extensions are the IDs of RTP header extensions. Zero means not agreed.
 type Extensions struct {
-	TransportSeq, MID, RID, RepairedRID, PlayoutDelay uint8
+	TransportSeq, MID, RID, RepairedRID uint8
 }

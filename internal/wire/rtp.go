@@ -6,7 +6,6 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
-	"time"
 
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/session"
@@ -46,17 +45,9 @@ type Header struct {
 	TransportSeq uint16
 }
 
-// PlayoutDelay asks a browser to hold frames for between Min and Max, in steps of 10 ms.
-type PlayoutDelay struct{ Min, Max time.Duration }
-
 // Append appends the header to b, with TransportSeq if ext has an ID for it.
 func (h Header) Append(b []byte, ext session.Extensions) []byte {
-	return h.append(b, ext.TransportSeq, 0, PlayoutDelay{}, 0)
-}
-
-// AppendWithDelay is Append, and adds the delay if ext has an ID for it.
-func (h Header) AppendWithDelay(b []byte, ext session.Extensions, delay PlayoutDelay) []byte {
-	return h.append(b, ext.TransportSeq, ext.PlayoutDelay, delay, 0)
+	return h.append(b, ext.TransportSeq, 0)
 }
 
 // AppendRTX appends the head of a retransmission (RFC 4588 §4): h, which names
@@ -73,38 +64,33 @@ func IsPadded(datagram []byte) bool { return len(datagram) > 0 && datagram[0]&pa
 // stops at 255 bytes, so the bulk is blank space among the header extensions.
 func (h Header) AppendPadding(b []byte, ext session.Extensions, size int) []byte {
 	start := len(b)
-	b = h.append(b, ext.TransportSeq, 0, PlayoutDelay{}, (size-1)&^3)
+	b = h.append(b, ext.TransportSeq, (size-1)&^3)
 	b[start] |= paddingBit
 	padding := max(1, size-(len(b)-start))
 	return append(appendZeros(b, padding-1), byte(padding))
 }
 
 // append writes a header, stretched to atLeast bytes, a multiple of four.
-func (h Header) append(b []byte, seqID, delayID uint8, delay PlayoutDelay, atLeast int) []byte {
+func (h Header) append(b []byte, seqID uint8, atLeast int) []byte {
 	start, second := len(b), h.PayloadType
 	if h.Marker {
 		second |= markerBit
 	}
 	b = append(b, version2, second, byte(h.Seq>>8), byte(h.Seq))
 	b = be.AppendUint32(be.AppendUint32(b, uint32(h.Timestamp)), h.SSRC)
-	if seqID == 0 && delayID == 0 && atLeast <= fixedHeader {
+	if seqID == 0 && atLeast <= fixedHeader {
 		return b
 	}
 
 	b[start] |= extensionBit
 	profile := uint16(oneByteProfile)
-	if max(seqID, delayID) > maxOneByteID {
+	if seqID > maxOneByteID {
 		profile = twoByteProfile
 	}
 	b = append(be.AppendUint16(b, profile), 0, 0)
 	elements := len(b)
 	if seqID != 0 {
 		b = be.AppendUint16(appendElementHead(b, profile, seqID, 2), h.TransportSeq)
-	}
-	if delayID != 0 {
-		const step, most = 10 * time.Millisecond, 0xfff
-		both := min(delay.Min/step, most)<<12 | min(delay.Max/step, most)
-		b = append(appendElementHead(b, profile, delayID, 3), byte(both>>16), byte(both>>8), byte(both))
 	}
 	b = appendZeros(b, max(atLeast-(len(b)-start), (start-len(b))&3))
 	be.PutUint16(b[elements-2:], uint16((len(b)-elements)/4))

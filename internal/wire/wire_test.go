@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/pion/rtcp"
 	"github.com/pion/rtp"
@@ -27,13 +26,11 @@ func readByPion(t *testing.T, datagram []byte) (p rtp.Packet) {
 }
 
 func TestPionReadsOurHeaders(t *testing.T) {
-	for _, ext := range []session.Extensions{{}, {TransportSeq: 3}, {TransportSeq: 14, PlayoutDelay: 1}, {TransportSeq: 15, PlayoutDelay: 200}} {
-		delay := PlayoutDelay{Min: 20 * time.Millisecond, Max: 100 * time.Millisecond}
-		datagram := append(header.AppendWithDelay([]byte("x"), ext, delay), "video"...)[1:]
+	for _, ext := range []session.Extensions{{}, {TransportSeq: 3}, {TransportSeq: 14}, {TransportSeq: 15}} {
+		datagram := append(header.Append([]byte("x"), ext), "video"...)[1:]
 		p := readByPion(t, datagram)
 		if string(p.Payload) != "video" ||
-			ext.TransportSeq != 0 && !bytes.Equal(p.GetExtension(ext.TransportSeq), []byte{0x12, 0x34}) ||
-			ext.PlayoutDelay != 0 && !bytes.Equal(p.GetExtension(ext.PlayoutDelay), []byte{0x00, 0x20, 0x0a}) {
+			ext.TransportSeq != 0 && !bytes.Equal(p.GetExtension(ext.TransportSeq), []byte{0x12, 0x34}) {
 			t.Errorf("with %+v, Pion reads %v, %v", ext, p.Extensions, p.Payload)
 		}
 	}
