@@ -130,7 +130,7 @@ test('a camera that is away is asked for calmly, and watched when it comes', () 
 
 for (const [rule, dead, heir, limit] of [
   ['a dead relay gives way to the standby', 'a', 'b', 1500],
-  ['a dead standby too gives way to a third', 'ab', 'c', 2500],
+  ['a dead standby too gives way to a third', 'ab', 'c', 2000],
 ]) {
   test(rule, () => {
     const world = new World().run(5000);

@@ -46,17 +46,21 @@ export class Dialer {
     candidate.shunned = now + candidate.shunFor;
   }
 
-  /** Dials the next relay if it is time, going round all that are not among `answering`. */
-  race(now, answering) {
+  /**
+   * Dials the next relay if it is time, going round all but those `answering`.
+   * Those that are `silent`, or have failed lately, come last: they may have restarted.
+   */
+  race(now, answering, silent) {
     if (now < this.#nextDial || this.refusal?.denied) return;
     const rested = (c) => now - c.dialled >= Math.min(SOONEST_AGAIN * 2 ** c.refusals, LATEST_AGAIN);
+    const suspect = (c) => now < c.shunned || silent.includes(c.relay);
     const [next] = this.#order
       .filter((c) => rested(c) && !answering.includes(c.relay))
-      .sort((a, b) => a.dialled - b.dialled || (now < a.shunned) - (now < b.shunned));
+      .sort((a, b) => a.dialled - b.dialled || suspect(a) - suspect(b));
     if (!next) return;
     if (this.#pending.size === MAX_DIALS) this.#giveUp(this.#pending.keys().next().value);
     // On a slow link, more handshakes at once would only slow each other.
-    this.#nextDial = now + HEDGE * (this.#pending.size + 1) ** 2;
+    this.#nextDial = now + HEDGE * (this.#pending.size + 1);
     this.#dial(now, next, this.#insist || this.#pending.size > 0);
   }
 

@@ -3,6 +3,8 @@ import { decode, encode } from './control.js';
 // A handshake that takes longer has failed, though the browser would wait on.
 const PATIENCE = 10_000;
 const DENIALS = [400, 401, 403, 413, 415];
+const UNREACHABLE = 'No relay can be reached. Still trying.';
+const BLOCKED = 'A relay answered, but no video connection could be made. A firewall may be in the way.';
 
 /** One WHEP session: the offer, the connection and its control channel. It decides nothing. */
 export class Session {
@@ -23,7 +25,7 @@ export class Session {
 
     const whileOpen = (handler) => (event) => this.#offering.signal.aborted || handler(event);
     const end = whileOpen(onEnd);
-    this.#timer = setTimeout(end, PATIENCE, { detail: 'A relay answered, but no video connection could be made. A firewall may be in the way.' });
+    this.#timer = setTimeout(() => end({ detail: this.#resource ? BLOCKED : UNREACHABLE }), PATIENCE);
     this.#channel.binaryType = 'arraybuffer';
     this.#channel.onopen = whileOpen(() => {
       clearTimeout(this.#timer);
@@ -34,8 +36,8 @@ export class Session {
       if (message) onMessage(message);
     });
     this.#channel.onclose = () => end({});
-    this.#connection.onconnectionstatechange = () => this.#connection.connectionState === 'failed' && end({});
-    this.#offer(url, token).then((refusal) => refusal && end(refusal), () => end({ detail: 'No relay can be reached. Still trying.' }));
+    this.#connection.onconnectionstatechange = () => this.#connection.connectionState === 'failed' && end({ detail: BLOCKED });
+    this.#offer(url, token).then((refusal) => refusal && end(refusal), () => end({ detail: UNREACHABLE }));
   }
 
   // The relay is ICE-lite and learns our address from our checks, so the offer

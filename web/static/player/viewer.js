@@ -134,10 +134,11 @@ export class Viewer {
     const stalled = now - this.#frame.at > STALLED && now - this.#frame.at < 10 * STALLED;
     this.#pingAll(now, troubled || starting || stalled || active.route.leaving || active.route.dry);
 
-    const answering = this.#lines().filter((line) => line.late(now) < ALL_LATE);
+    const relays = (late) => this.#lines().filter((line) => (line.late(now) >= ALL_LATE) === late).map(({ relay }) => relay);
+    const answering = relays(false);
     if (!answering.length || (active?.route.adrift && now - this.#frame.at >= DRY_FOR)) {
       for (const line of this.#spares.slice(MAX_SPARES)) this.#drop(line);
-      this.#dialer.race(now, answering.map(({ relay }) => relay));
+      this.#dialer.race(now, answering, relays(true));
     } else if (!troubled && !this.#handover) {
       this.#keepStandby(now);
     }
