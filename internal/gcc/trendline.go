@@ -12,6 +12,7 @@ type Trendline struct {
 	// Weighted sums over past groups, of their time (x) and delay (y) in
 	// seconds relative to the newest, which keeps them small for ever.
 	n, x, y, xx, xy float64
+	groups          int // seen so far, up to the three that a line needs
 }
 
 // Update implements Filter.
@@ -22,10 +23,10 @@ func (t *Trendline) Update(g Gradient) Trend {
 	t.xx = kept * (t.xx - 2*dx*t.x + t.n*dx*dx)
 	t.x = kept * (t.x - t.n*dx)
 	t.y = kept * (t.y - t.n*dy)
-	t.n = kept*t.n + 1
+	t.n, t.groups = kept*t.n+1, min(t.groups+1, 3)
 
 	spread := t.n*t.xx - t.x*t.x
-	if t.n < 3 || spread <= 0 {
+	if t.groups < 3 || spread <= 0 {
 		return 0
 	}
 	return Trend((t.n*t.xy - t.x*t.y) / spread * float64(trendSpan))
