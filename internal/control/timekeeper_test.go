@@ -1,0 +1,84 @@
+package control_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	ms    = time.Millisecond
+	start = units.Instant(time.Hour)
+)
+
+func TestAnEchoedStampIsReadBackNoLaterThanItWasMade(t *testing.T) {
+	const wrap = units.Instant(1 << 32 * ms) // after 50 days
+	for _, tc := range []struct {
+		rule     string
+		made     units.Instant
+		echoedIn time.Duration
+		valid    bool
+	}{
+		{"it is rounded down", start.Add(999 * time.Microsecond), 80500 * time.Microsecond, true},
+		{"it survives the wrap", wrap.Add(-5 * ms), 80 * ms, true},
+		{"an old one counts for nothing", start, 2 * time.Minute, false},
+		{"nor does one from the future", start, -ms, false},
+		{"zero is no stamp", wrap, ms, false},
+	} {
+		got, ok := control.StampAt(tc.made).Instant(tc.made.Add(tc.echoedIn))
+		if early := tc.made.Sub(got); ok != tc.valid || ok && (early < 0 || early >= ms) {
+			t.Errorf("%s: valid = %v, and %v early", tc.rule, ok, early)
+		}
+	}
+}
+
+// camera is a clock that reads zero at the start.
+func camera(now units.Instant) media.Timestamp { return media.Timestamp(0).Add(now.Sub(start)) }
+
+// exchange returns a Timekeeper that asked at the start, over a path with those delays.
+func exchange(there, back time.Duration) *control.Timekeeper {
+	var k control.Timekeeper
+	k.Hear(start.Add(there+back), control.Pong{Echo: control.StampAt(start), Clock: camera(start.Add(there)), HasClock: true})
+	return &k
+}
+
+func TestAFrameSeemsOlderByTheQuestionsTripHoweverLopsidedThePath(t *testing.T) {
+	for _, there := range []time.Duration{0, 50 * ms, 100 * ms} {
+		k, captured := exchange(there, 100*ms-there), start.Add(time.Second)
+		dated, ok := k.Date(captured.Add(50*ms), camera(captured))
+		if early := captured.Sub(dated); !ok || early < there || early > there+ms || k.RTT != 100*ms {
+			t.Errorf("%v there: dated %v early, with a round trip of %v", there, early, k.RTT)
+		}
+		if expiry := k.Expiry(captured.Add(50*ms), camera(captured)); expiry != dated.Add(media.Deadline) {
+			t.Errorf("%v there: it expires %v after its date", there, expiry.Sub(dated))
+		}
+	}
+}
+
+func TestOnlyTheAnswerToARecentPingSetsTheClock(t *testing.T) {
+	for rule, pong := range map[string]control.Pong{
+		"nobody asked":       {HasClock: true},
+		"asked long ago":     {HasClock: true, Echo: control.StampAt(start.Add(-time.Hour / 2))},
+		"the relay has none": {Echo: control.StampAt(start)},
+	} {
+		var k control.Timekeeper
+		k.Hear(start, pong)
+		if _, ok := k.Date(start, 0); ok {
+			t.Errorf("%s: a frame was dated", rule)
+		}
+	}
+}
+
+func TestAFrameFromTheFutureDisprovesTheBound(t *testing.T) {
+	k, now := exchange(0, 0), start.Add(time.Second)
+	if dated, ok := k.Date(now, camera(now.Add(10*ms))); !ok || dated != now {
+		t.Errorf("an uneven stamp was dated %v from now, known = %v", dated.Sub(now), ok)
+	}
+	k.Date(now, camera(now.Add(time.Minute)))
+	if _, ok := k.Date(now, camera(now)); ok {
+		t.Error("the bound outlived a jump of a minute")
+	}
+}
