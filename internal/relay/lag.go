@@ -4,6 +4,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
@@ -29,6 +31,8 @@ type lag struct {
 	// serial when they next run, so a stall costs no pass over them all.
 	from, until units.Instant
 	serial      uint64
+	// What was sent in this span, the newest such, may never have been written.
+	unwritten struct{ from, until units.Instant }
 
 	viewerHeard units.Instant
 	usualGap    time.Duration // between datagrams from any viewer
@@ -41,6 +45,13 @@ type lag struct {
 // Delayed implements session.Server.
 func (r *Relay) Delayed(from, until units.Instant) {
 	r.lag.note(from, until)
+	if stale := until.Add(-session.StaleAfter); stale > from {
+		u := &r.lag.unwritten
+		if from > u.until || stale.Sub(u.from) > media.Deadline {
+			u.from = from
+		}
+		u.from, u.until = min(u.from, from), max(u.until, stale)
+	}
 	if until.Sub(from) >= stall {
 		r.stalled(from, until)
 	}

@@ -213,6 +213,9 @@ func (w *watcher) tellLag() {
 	if l := &w.r.lag; w.feed != nil && w.lagSeen != l.serial {
 		w.lagSeen = l.serial
 		w.feed.Delayed(l.from, l.until)
+		if l.unwritten.until >= l.from {
+			w.feed.Resend(l.unwritten.from, l.unwritten.until)
+		}
 	}
 }
 

@@ -26,6 +26,10 @@ type Address string
 // costs four bytes more, for its index.
 const Overhead units.Bytes = 20 + 8 + 16
 
+// StaleAfter is when a relay's decision to send stops counting. A frame may have
+// grown too old since, or the viewer may have gone to another relay.
+const StaleAfter = 30 * time.Millisecond
+
 // Machine is a state machine that a shell drives.
 type Machine interface {
 	// Opened says that a session's handshake is done. It may now be sent on.
@@ -50,7 +54,8 @@ type Server interface {
 	// Moved says that a session's far end has proved a new address.
 	Moved(now units.Instant, id ID, remote netip.AddrPort)
 	// Delayed says that what the machine sent between from and until may have
-	// left as late as until, so its send times cannot be trusted.
+	// left as late as until, so its send times cannot be trusted. RTP that was
+	// StaleAfter old by then may have been dropped.
 	Delayed(from, until units.Instant)
 	// Worked says what share of the time since the last call the shell's loop was
 	// not idle. A real shell calls it about ten times a second.

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
@@ -16,9 +17,6 @@ const (
 	// tolerableLag is what a write may trail the machine's now by before the
 	// machine is told. Less is no worse than the jitter of an ordinary link.
 	tolerableLag = 5 * time.Millisecond
-	// staleAfter is when a relay's decision to send stops counting. A frame may
-	// have grown too old since, or the viewer may have gone to another relay.
-	staleAfter = 30 * time.Millisecond
 	// laneDepth is the batches that a worker may have waiting before the loop
 	// must wait for it.
 	laneDepth = 16
@@ -159,7 +157,7 @@ func (o *outbox) write(l *lane, b *batch) {
 		b.write(units.Never, o.count)
 		return
 	}
-	b.write(b.decided.Add(staleAfter), o.count)
+	b.write(b.decided.Add(session.StaleAfter), o.count)
 	if now := Now(); now.Sub(b.decided) > tolerableLag {
 		o.lag.add(b.decided, now)
 	}
