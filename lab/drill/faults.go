@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -51,17 +52,24 @@ func (n *node) suffer(ctx context.Context, f *scenario.Fault) {
 	p := n.process.Load()
 	lasting := func(begin, end func()) { n.during(ctx, f, n.index, f.At, f.For, begin, end) }
 	freeze, thaw := func() { p.freeze(+1) }, func() { p.freeze(-1) }
-	restart := func() { n.kill(); n.must(n.spawn()) }
+	restart := func() {
+		select {
+		case <-p.exited: // a drain may outlast its time
+			n.must(n.spawn())
+		case <-ctx.Done():
+		}
+	}
 	switch f.Do {
 	case scenario.Kill:
 		lasting(func() { p.end(syscall.SIGKILL) }, restart)
 	case scenario.Drain:
-		lasting(func() { p.end(syscall.SIGTERM) }, func() { <-p.exited; restart() })
+		lasting(func() { p.end(syscall.SIGTERM) }, restart)
 	case scenario.Pause:
 		lasting(freeze, thaw)
 	case scenario.Stall:
-		for at := f.At; (f.For == 0 || at < f.At+f.For) && n.until(ctx, at); at += f.Every {
-			n.during(ctx, f, n.index, at, f.Each, freeze, thaw)
+		end := f.At + cmp.Or(f.For, n.scenario.Duration)
+		for at := f.At; at < end && n.until(ctx, at); at += f.Every {
+			n.during(ctx, f, n.index, at, min(f.Each, end-at), freeze, thaw)
 		}
 	case scenario.SlowFeedback:
 		lasting(func() { p.order(order{MoreLag: f.Lag}) }, func() { p.order(order{MoreLag: -f.Lag}) })

@@ -1,0 +1,83 @@
+# The drill, and how far it agrees with the simulator
+
+**The problem.** A simulator proves nothing about sockets, threads and signals. We need the same scenario on real processes,
+without root, with a record that does not come from the relay.
+
+## Every packet through one process
+
+Namespaces and `tc` need root. Handing clients a fake socket would leave their real one untested, and do nothing for the
+backbone or a browser. So there is one mechanism for all: an HTTP round-tripper that swaps each SDP answer's candidate for a
+UDP tunnel (`lab/link`). It costs two more system calls a packet. In return each session has a socket of its own, so the tap
+knows whose packet it sees; SRTP's header is in the clear; and on loopback the kernel's stamp is the true send time.
+
+Relays are called `relay-N.example` and not by their ports, because cameras are placed by hashing the name. With the same
+names, `sim` and `drill` put the same cameras on the same relays.
+
+All figures below are from otherwise idle 8-core VMs. On a shared 32-core machine at a load of 12, the drill declared itself
+too busy (one packet in a thousand 83 ms late), which is what that verdict is for.
+
+| `steadycast drill` | viewers | cores for links and clients | 99.9% of packets on time within |
+|---|---|---|---|
+| `steady-sweep.yaml` | 120 | 2.0 | 1 ms |
+| `relay-faults.yaml` | 240 | 3.2 | 1 ms |
+| `office.yaml`'s links, with 40 cameras and 3 relays | 400 | 4.0 | 8 ms |
+
+## `steady-sweep.yaml`, side by side
+
+At b460395 with the first stall fix below, seed 1, `--record` for both.
+
+| | `sim` | `drill` |
+|---|---|---|
+| promises broken | 0 | 0 |
+| frozen; good picture, worst 1% | 0.00%; 100.00% | 0.00%; 100.00% |
+| frames delivered | 1,213,117 | 1,213,273 |
+| mean rate | 1,574 kbps | 1,581 kbps |
+| first frame, p50 and p99 | 601 ms, 1.30 s | 586 ms, 1.15 s |
+| to target, p50 and longest | 2.43 s, 4.47 s | 2.50 s, 13.93 s |
+| frame age, p99 | 148 ms | 146 ms |
+| padding | 1.24% | 1.39% |
+
+From 30 s on, 119 of the 120 viewers were on the same layer in both, for every frame. The other, `any-63`, has 1.46 Mbps,
+where either layer will do: it took the middle layer at once in the drill, and only near the end in `sim`. That
+one viewer is the whole difference in the mean rate.
+
+- **The longest climb** is a probe that failed by chance and was tried again. An earlier pair of runs (aad32e3) had 9.35 s
+  in `sim` and 8.95 s in the drill.
+- **First frames** come a little sooner in the drill. `sim` charges for a TLS handshake, and the drill's relays speak
+  plain HTTP.
+
+## What a stall showed
+
+The first `relay-faults.yaml` drill kept `failover`, `one_feed`, `fresh` and `decodable`, and froze 61 times where `sim` froze 7,
+from the 120 ms stalls on. Reading one viewer's frames out of the record gave four causes.
+
+1. **A guess was taken for a loss.** A viewer that hears silence in mid-frame asks for the next packets. After a stall they
+   were only late, but too old to repair, and the feed gave up a whole stream. Now only a report can end one. With 120 viewers
+   through 14 stalls in `sim`, freezes fell from 34 to 2.
+2. **A waking relay asked for what lay unread in its own socket**, about 40 packets a camera, which then held up new frames
+   on the uplink by 50 ms. Silence now counts from the read. We first blamed a full socket buffer.
+3. **A stall can fall between deciding and writing.** The shell drops what is then stale, and the repair waited for the
+   viewer to notice. `sim` cannot show this, since its turns take no time. The feed now repairs those packets unasked: the first
+   repair left 84 ms after waking at the median, and now leaves after 3 ms (60 viewers, two stalls a second for 32 s). A run of stalls hides the
+   gain from the checker, because the viewer's playout delay rises after the first.
+4. **A keyframe caught by the stall, on a tight link, is refused.** One was about 325 ms old, and over 390 ms by the clock's
+   bound, which must assume that all of each round trip was spent on the way here. This is the price of never showing a late
+   frame, and it is not cured.
+
+## A relay that is really short of CPU
+
+`steady-sweep.yaml` for 100 s at 8f1b77b; from 40 s to 80 s, `taskset` pins the relay to one core with some busy loops.
+
+| busy loops | the relay used, of the core | frozen | layer changes a minute | promises |
+|---|---|---|---|---|
+| 1 | 15% | 0.00% | 0.44 | all held |
+| 4 | 17% | 1.20% | 0.43 | `base_flows` and `right_layer` broke, by freezes |
+
+Starved, it drops late frames on the tightest links, and the rate of layer changes does not move: it does not take its own lag for congestion.
+
+## Several machines
+
+Three relays on three VMs with embedded NATS, and 40 viewers and 8 cameras in two parts (64ae8a2): a SIGKILL, a 6 s SIGSTOP
+and a 10 s partition of the real network. 78 failovers took 1.15 s at the median and 1.30 s at most. The partition struck 3.5 s
+after the scenario said, so the records as written failed `base_flows` and `right_layer` for all 40. With those two `fault` lines set to
+the times in the partitioner's log, every promise held.
