@@ -19,7 +19,7 @@ type benchCommand struct {
 	Ramp    time.Duration `placeholder:"TIME" help:"How long viewers take to join (default: a second for each 100)."`
 	Settle  time.Duration `default:"30s" help:"From then until the measurement. Links count as steady after 30s."`
 	Measure time.Duration `default:"20s" help:"How long to measure."`
-	Out     string        `placeholder:"DIR" help:"Where to write bench.json."`
+	Out     string        `placeholder:"DIR" help:"Where to write bench.json, and the relay's metrics."`
 
 	Relays   int    `group:"Our own relay" default:"1" help:"Start a cluster of so many, and add up what they use."`
 	Cores    int    `group:"Our own relay" placeholder:"N" help:"The most that each may use."`
@@ -53,6 +53,7 @@ func (c *benchCommand) Run(ctx context.Context) error {
 		if err := os.MkdirAll(c.Out, 0o777); err != nil {
 			return badInput(err)
 		}
+		options.Metrics = filepath.Join(c.Out, "metrics.txt")
 	}
 	result, err := bench.Run(ctx, options)
 	if err != nil {

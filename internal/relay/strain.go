@@ -15,14 +15,14 @@ const (
 	roomy, full = 0.8, 0.9
 	// What a viewer of the top layer and a probe train take on an ordinary server.
 	// They only forecast: on a slower one, the measured share stops the intake.
-	viewerCost, trainCost = 0.0005, 0.003
+	viewerCost, trainCost = 0.0005, 0.002
 	trainRate             = 8 * units.Mbps
 	// arrivalMemory is about how long a new viewer takes to reach its full cost.
 	arrivalMemory = 4 * time.Second
 	busyMemory    = 500 * time.Millisecond
 	// leastTrains may start in each of the shell's periods however busy the loop
 	// is, so that a link that has shrunk is still found out.
-	leastTrains = 8
+	leastTrains = 16
 )
 
 // strain is how near the relay's loop is to having no time left. A shell that
@@ -45,7 +45,7 @@ func (r *Relay) Worked(now units.Instant, share float64) {
 	s.busy += weight * (max(share-probing, share/3) - s.busy)
 	s.arriving *= math.Exp(-elapsed.Seconds() / arrivalMemory.Seconds())
 	s.at, s.padding = now, padding
-	s.trains.Refill(max(leastTrains, int((roomy-share)/trainCost/2)))
+	s.trains.Refill(max(leastTrains, int((full-share)/trainCost/2)))
 }
 
 // room returns how many more viewers would bring the loop to that share.

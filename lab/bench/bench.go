@@ -41,8 +41,9 @@ type Options struct {
 	Relays int
 	// Cores, if set, is all that each may use, and Capacity its --capacity.
 	Cores, Capacity int
-	// Profile, if set, is where to write the first one's CPU profile.
-	Profile string
+	// Profile, if set, is where to write the first one's CPU profile, and Metrics
+	// its metrics as they stand at the end.
+	Profile, Metrics string
 	// Foreign, if set, is a server to load in place of our own.
 	Foreign *Foreign
 
@@ -165,7 +166,9 @@ func (b *bench) load(ctx context.Context, server *server) (s samples, err error)
 	}
 	b.say("measuring for %v", b.Measure)
 	if b.Profile != "" {
-		clients.Go(func() { b.say("%s", server.profile(ctx, b.Measure, b.Profile)) })
+		clients.Go(func() {
+			b.save(ctx, server, fmt.Sprintf("/debug/pprof/profile?seconds=%d", b.Measure/time.Second), b.Profile)
+		})
 	}
 	if s.first, err = server.usage(); err != nil {
 		return s, err
@@ -173,13 +176,15 @@ func (b *bench) load(ctx context.Context, server *server) (s samples, err error)
 	if !sleepUntil(ctx, b.until) {
 		return s, context.Cause(ctx)
 	}
-	s.last, err = server.usage()
+	if s.last, err = server.usage(); b.Metrics != "" && b.Foreign == nil {
+		b.save(ctx, server, "/metrics", b.Metrics)
+	}
 	return s, err
 }
 
 // cast makes the clients, in crowds small enough for one core each.
 func (b *bench) cast() []*crowd {
-	const camerasEach, viewersEach = 100, 250
+	const camerasEach, viewersEach = 100, 160
 	publishing := make([]*crowd, (len(b.scenario.Cameras)-1)/camerasEach+1)
 	watching := make([]*crowd, (len(b.scenario.Viewers)-1)/viewersEach+1)
 	join := func(crowds []*crowd, i int, at time.Duration, begin func(*member) session.Machine) {

@@ -129,25 +129,24 @@ func awaitReady(ctx context.Context, client *http.Client, relay session.Address)
 	}
 }
 
-// profile saves the relay's CPU profile, and says how that went.
-func (s *server) profile(ctx context.Context, length time.Duration, file string) string {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%d", s.admin, length/time.Second), nil)
+// save copies a page of the first relay's admin port to a file. The figures stand without it.
+func (b *bench) save(ctx context.Context, s *server, page, file string) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+s.admin+page, nil)
 	var response *http.Response
 	if err == nil {
-		response, err = http.DefaultClient.Do(request)
+		response, err = s.connections.RoundTrip(request)
 	}
-	var profile []byte
+	var content []byte
 	if err == nil {
 		defer response.Body.Close()
-		profile, err = io.ReadAll(response.Body)
+		content, err = io.ReadAll(response.Body)
 	}
 	if err == nil {
-		err = os.WriteFile(file, profile, 0o666)
+		err = os.WriteFile(file, content, 0o666)
 	}
 	if err != nil {
-		return "no profile: " + err.Error()
+		b.say("could not write %s: %v", file, err)
 	}
-	return "wrote " + file
 }
 
 // readdresser sends offers to another server's URLs in place of ours.
