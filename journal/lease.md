@@ -37,8 +37,8 @@ to their standbys, after a freeze.
 
 ## A relay says when it has stopped
 
-If only the viewer's reports are cut, video flows for one lease, and the viewer would then wait another from the last packet: 2.3 s
-in all was the first design's arithmetic. So a relay announces a lapse, and from then on only the echo of a later stamp renews the
+If only the viewer's reports are cut, video flows for one lease, and the viewer would then wait another from the last packet. That
+would nearly double the failover. So a relay announces a lapse, and from then on only the echo of a later stamp renews the
 lease. A viewer that hears the announcement and does not echo it may move at once.
 
 ## Considered, and not done

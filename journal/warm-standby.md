@@ -35,7 +35,7 @@ now waits up to 150 ms for the other standbys of the same neighbour, and keeps l
 At first a second offer went out 300 ms after the first, whatever it was doing. On a 100 kbps return link the two handshakes
 slowed each other: `noisy-links.yaml` with four relays, 14 s, seeds 1-6, had 41 breaks of `base_flows` among its thin-return
 viewers. Hedging only an offer that has stopped making steps left 10. The relay's first Pong also overtook the last packet of the
-handshake, and was dropped. Sending it a millisecond later left 3, and took the worst seed's first-frame p99 in `steady-sweep.yaml` from
+handshake, and was dropped. Sending it a millisecond later, and giving TCP time to resend before a hedge, left 3, and took the worst seed's first-frame p99 in `steady-sweep.yaml` from
 1.71 to 1.51 s (seeds 1-3: 1.30 to 1.35 s).
 
 **Still missed.** With 5% loss on that return link, 6 joins of 400 (seeds 1-20) took over 2 s, the worst 2.08 s.

@@ -159,6 +159,9 @@ func (ls *Lines) Closed(now units.Instant, id session.ID, why session.Refusal) {
 		ls.Shun(now, l.Relay)
 		return
 	}
+	if why.Reason == session.Denied && ls.Active != nil && !ls.stale {
+		why.Reason = session.Busy // one relay with the wrong key must not end a session that works
+	}
 	ls.dialer.refused(now, id, why)
 }
 

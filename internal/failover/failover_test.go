@@ -162,6 +162,12 @@ func TestABadTokenIsNotTriedAgain(t *testing.T) {
 	}
 }
 
+func TestAStandbyThatRejectsTheTokenIsSkipped(t *testing.T) {
+	w := newWorld(50 * ms)
+	w.refusals[relays[1]] = session.Refusal{Reason: session.Denied}
+	w.run(4*time.Second).has(t, relays[0], relays[2])
+}
+
 func TestAStandbyIsReplacedOnceUsed(t *testing.T) {
 	w := settled(100 * ms)
 	w.dead[relays[0]] = true
