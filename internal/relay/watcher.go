@@ -19,6 +19,10 @@ const unseatAfter = 3 * time.Second
 // and is repeated until the viewer is heard, which a slow relay does late.
 const greetAfter, greetEvery, greetings = time.Millisecond, 100 * time.Millisecond, 8
 
+// A Ping that waited longer than stalePing to be read gets no answer. After a
+// pause there are dozens, and the viewer's link is busy with another relay.
+const stalePing = time.Second
+
 // watcher is a viewer's session. As a standby it only answers Pings. It gets a
 // feed when it is activated, and loses it for good when the viewer leaves.
 type watcher struct {
@@ -126,6 +130,7 @@ func (w *watcher) ping(now, arrived units.Instant, body, datagram []byte) {
 	case ping.Epoch == control.Farewell:
 		w.retire(now)
 		w.answer(now, ping.Sent)
+	case now.Sub(arrived) > stalePing:
 	case ping.Epoch == control.Standby || w.retired:
 		w.answer(now, ping.Sent)
 	default:
