@@ -59,20 +59,26 @@ func TestTheDecodedPictureFollowsTheLinkDownAndUp(t *testing.T) {
 }
 
 func TestThePictureOutlivesItsRelay(t *testing.T) {
-	for _, fault := range []string{"Kill", "Pause", "Upgrade"} {
-		t.Run(fault, func(t *testing.T) {
+	const own, standby = ".serving", ".relay:has(.you.standby)"
+	for _, tc := range []struct{ name, fault, relays string }{
+		{"a kill", "Kill", own},
+		{"a pause", "Pause", own},
+		{"a pause of its standby too", "Pause", own + "," + standby},
+		{"a drain", "Upgrade", own},
+	} {
+		t.Run(tc.name, func(t *testing.T) {
 			b := open(t, startDemo(t).url)
 			b.await(`liveHeight() === 720 && player.state.standby`)
 			b.run(`startRecord()`)
 			b.await(`record.frames > 90`) // by when the layer is proven
 			before := eval[string](b, `player.state.relay`)
-			b.run(`document.querySelector('.serving [data-key^=%s]').click()`, fault)
+			b.run(`document.querySelectorAll(':is(%s) [data-key^=%s]').forEach((button) => button.click())`, tc.relays, tc.fault)
 			b.await(fmt.Sprintf(`player.state.relay !== %q && player.state.standby && liveHeight() === 720 && record.frames > 180`, before))
 
 			r := eval[record](b, `record`)
 			t.Logf("%+v", r)
 			switch {
-			case fault == "Upgrade":
+			case tc.fault == "Upgrade":
 				if r.Marks > 0 {
 					t.Errorf("a drain stopped the picture for %.0f ms", r.LongestGap)
 				}

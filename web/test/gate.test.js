@@ -37,6 +37,7 @@ for (const [rule, frames, want] of [
   ['a frame repaired in time passes after its successors', 'K0@50 d66@110 d33@200 d100@210', '0 66 33 100'],
   ['frames that overtook their keyframe follow it in', 'd0@40 d66@110 d100@140 K33@200 d133@210', '? 66 100 33 133'],
   ['a straggler from before the keyframe stops nothing', 'K0@50 K400@450 d33@460 d433@480', '0 400 433'],
+  ['a frame from the future has no known age', 'K0@50 K900@100 d933@130', '0'],
   ['timestamps may wrap', 'K966@1000 d1000@1030 d1033@1060 d1066@1500', '966 1000 1033'],
 ]) {
   test(rule, () => {

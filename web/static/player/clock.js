@@ -5,6 +5,8 @@ export const TICKS_PER_MS = 90;
 
 // How far two clocks may differ in speed: quartz, plus a slewing NTP.
 const DRIFT = 600e-6;
+// Real cameras stamp their frames no more evenly than this.
+const WOBBLE = 30;
 const TOO_OLD_TO_COMPARE = 3600_000;
 
 /** The milliseconds from timestamp `earlier` to timestamp `later`. */
@@ -40,5 +42,10 @@ export class Clock {
     if (!this.known) return Infinity;
     const since = now - this.at;
     return between(timestamp, this.reading) + since + Math.abs(since) * DRIFT;
+  }
+
+  /** Whether a frame is from the future: the camera's clock has jumped, or ours has slept. */
+  disprovedBy(now, timestamp) {
+    return this.age(now, timestamp) < -WOBBLE;
   }
 }

@@ -30,7 +30,7 @@ export class Gate {
    */
   admit(now, frame) {
     const fresh = (f) => this.clock.age(now, f.timestamp) <= DEADLINE - TO_SCREEN;
-    const late = !fresh(frame);
+    const late = !fresh(frame) || this.clock.disprovedBy(now, frame.timestamp);
     let pass = [];
     if (this.#superseded(frame)) {
       return { pass, late, ask: false };

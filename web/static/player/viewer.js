@@ -26,8 +26,6 @@ const DRY_FOR = 850;
 const STANDBY_AFTER = 300;
 const STANDBY_SPREAD = 1500;
 const REPEAT_WISH = 2000;
-// Real cameras stamp their frames no more evenly than this.
-const WOBBLE = 30;
 
 const hasCamera = (line) => line.pong.why !== Why.NO_CAMERA;
 
@@ -118,8 +116,7 @@ export class Viewer {
     if (id !== this.#active?.id) return;
     this.#frame = { at: now, late };
     if (passed) this.#proof.delivered(now, this.#active.pong.layer);
-    // A frame from the future shows that the camera's clock has jumped.
-    if (this.clock.age(now, timestamp) < -WOBBLE) this.clock = new Clock();
+    if (this.clock.disprovedBy(now, timestamp)) this.clock = new Clock();
   }
 
   /** Does what is due. It must be called every few tens of milliseconds. */
