@@ -96,11 +96,17 @@ func (c *Cluster) Heard(now units.Instant, message []byte) error {
 	if a.Address == "" || a.Address == c.self {
 		return errors.New("presence: an announcement must come from another relay")
 	}
+	wasIsolated := c.Isolated(now)
 	p := c.peers.heard(now, a.Load)
 	if p == nil {
 		return errors.New("presence: too many relays")
 	}
 	c.learn(now, p, a)
+	// Cameras may have moved while the Bus was away, or before it was first reached.
+	if c.caughtUp && wasIsolated {
+		c.next.Call = true
+		c.Announce(now)
+	}
 	if a.Call {
 		c.next.Roster = true
 		c.Announce(now)

@@ -92,6 +92,16 @@ func TestARelayStartsWithoutTheBus(t *testing.T) {
 	}
 }
 
+func TestWhatWasMissedIsAskedForWhenTheBusReturns(t *testing.T) {
+	w := newWorld("a", "b")
+	w.busDown = true
+	w.members[1].Claim(w.now, Claim{Camera: "cam"})
+	w.run(2 * time.Second)
+	w.busDown = false
+	w.run(leastBeat + 5*gather)
+	w.members[0].finds(t, "cam", "b", "a beat later")
+}
+
 func TestSilenceIsDeathOnlyWhileOthersAreHeard(t *testing.T) {
 	w := newWorld("a", "b", "c")
 	a := w.members[0]
