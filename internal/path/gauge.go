@@ -87,6 +87,12 @@ func (g *Gauge) Received() units.Bitrate { return g.received.rate() }
 // Margin returns the queueing delay that noise alone can account for.
 func (g *Gauge) Margin() time.Duration { return 8*time.Millisecond + 4*g.Noise }
 
+// Empty returns the queueing delay under which no queue is standing, on a link
+// that carries sending. A packet's own time on one that only just fits is none.
+func (g *Gauge) Empty(sending units.Bitrate) time.Duration {
+	return g.Margin()/2 + sending.TimeFor(1200)
+}
+
 // Usual returns the queueing delay that is the link's own habit: others'
 // traffic, or the mean of its jitter. Past maxUsual nothing is a habit.
 func (g *Gauge) Usual() time.Duration { return min(g.Standing, maxUsual) }

@@ -37,6 +37,9 @@ type Reading struct {
 	// Slope is the queueing delay gained in each unit of time: the share by
 	// which the bottleneck was overloaded. Error is its standard error.
 	Slope, Error float64
+	// Behind says that it began behind a queue. If something keeps the link full,
+	// the slope is then what the train added, and no sign that it does not fit.
+	Behind bool
 	// Overflow is the rate that got through once the link had begun to drop
 	// packets, or zero if it lost no more than usual.
 	Overflow units.Bitrate
@@ -152,6 +155,7 @@ func (t *Train) Done(now units.Instant) bool { return t.reported || now.Sub(t.Un
 func (t *Train) Reading(g *path.Gauge) Reading {
 	r := Reading{Length: t.last.Sub(t.first.At), Error: math.Inf(1), Overflow: t.overflow.rate(&g.Loss)}
 	r.Sent = t.bytes.Over(r.Length)
+	r.Behind = t.first.Queue > g.Empty(t.Rate)+g.Margin()/2
 	if t.line.n < 4 || r.Length <= 0 {
 		return r
 	}

@@ -96,6 +96,7 @@ type Trial struct {
 	trains  int
 	// scoutedGoal says that a scout has gone as fast as the train that will decide.
 	scoutedGoal bool
+	stretch     time.Duration // added to scouts, after one that held too few packets
 	// The holding trains so far, pooled by the inverse of their variance.
 	holds         int
 	weight, slope float64
@@ -190,7 +191,7 @@ func (t *Trial) start(now units.Instant, c Conditions, id path.TrainID) {
 		// Long enough that using up the budget stands four errors clear of the noise.
 		ratio := 4 * float64(g.Noise) / float64(c.Budget)
 		length := min(max(time.Duration(12*ratio*ratio*float64(correlated(g.Noise))), shortest), 300*time.Millisecond)
-		length = max(length, t.verdict.Capacity.TimeFor(leastScout)-c.Budget)
+		length = max(length, t.verdict.Capacity.TimeFor(leastScout)-c.Budget) + t.stretch
 		t.stage, t.train = scouting, NewTrain(now, id, min(goal, reach(min(length, g.Lag))), length, c.Budget)
 	case t.Deep:
 		t.stage, t.train = draining, NewTrain(now, id, goal, drainFor, c.Budget)
@@ -210,6 +211,7 @@ func (t *Trial) scouted(r Reading) {
 		return
 	}
 	if math.IsInf(r.Error, 1) {
+		t.stretch += shortest / 2
 		return
 	}
 	if t.Contested && r.Slope < t.Tolerance {

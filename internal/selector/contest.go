@@ -25,9 +25,8 @@ type contest struct {
 // take learns from one report, on a link that is carrying sending.
 func (c *contest) take(now units.Instant, samples []path.Sample, g *path.Gauge, sending units.Bitrate) {
 	for i := range samples {
-		// A packet's own time on a link that only just fits is no queue.
-		if s := &samples[i]; !c.emptied && !s.Lost && !s.Doubtful {
-			c.emptied = s.Queue < g.Margin()/2+sending.TimeFor(units.Bytes(s.Size))
+		if s := &samples[i]; !c.emptied && !s.Lost {
+			c.emptied = s.Doubtful || s.Queue < g.Empty(sending)
 		}
 	}
 	if now.Sub(c.since) < contestWindow {

@@ -112,6 +112,8 @@ func (s *Selector) begin(now units.Instant, v *View) bool {
 		return false
 	case layer > Highest(&v.Ladder, media.Base) && s.auditDue(now, v):
 		s.ask(v, audit, layer, wire)
+	case s.alone > layer && !s.crowded: // first take what is proved
+		return false
 	case next == media.NoLayer || next > v.Cap || now < max(p.climbs.due(), s.memory.allows(next)):
 		return false
 	case s.crowded && !s.link.policed && next <= s.link.searched:
@@ -163,12 +165,17 @@ func (s *Selector) conditions(now units.Instant, v *View) probe.Conditions {
 	rung := v.Ladder[s.choice(v)]
 	// A keyframe may come at any time, and must still be on time behind the probe.
 	slack := v.Spare - max(s.link.capacity, s.prober.trial.Capacity(), Wire(rung)).TimeFor(rung.Keyframe)
+	calm := g.Standing + g.Margin()
+	if s.prober.purpose == audit && !s.prober.trial.Contested {
+		// TCP lets the queue empty now and then, and only then is a rise our own.
+		calm = g.Empty(Wire(rung))
+	}
 	return probe.Conditions{
 		Gauge:  g,
 		Quota:  v.Trains,
 		Budget: min(max(slack/2, 18*time.Millisecond+3*g.Noise), 30*time.Millisecond+4*g.Noise),
 		Ready: now >= s.prober.quiet && !s.contest.undecided() && s.member.Order().ID == 0 && now.Sub(g.Reported) < 2*g.Lag && v.Backlog < 20*time.Millisecond &&
-			g.Queue < g.Standing+g.Margin(),
+			g.Queue < calm,
 	}
 }
 

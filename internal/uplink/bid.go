@@ -60,8 +60,12 @@ func (b *bid) scout(n int, sending units.Bitrate) units.Bitrate {
 }
 
 // scouted lowers the bid to a mere press if a scout met the link's limit.
-func (b *bid) scouted(r probe.Reading, tolerance float64) {
-	if r.Sent != 0 && r.Overload()-tolerance > min(1.5*r.Error, 0.5)+0.15 {
+func (b *bid) scouted(r probe.Reading, tolerance float64, crowded bool) {
+	doubt := 3 * r.Error
+	if crowded {
+		doubt = min(1.5*r.Error, 0.5)
+	}
+	if r.Sent != 0 && r.Overload()-tolerance > doubt+0.15 {
 		b.rate, b.scouting = min(b.rate, r.Delivered().Times(press)), false
 	}
 }

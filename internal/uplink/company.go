@@ -35,14 +35,14 @@ func (c *company) fading(now units.Instant) bool {
 
 // take learns from a slot's reading. If ownRuledOut, the viewer's own link is
 // known to pass such a train.
-func (c *company) take(now units.Instant, k kind, over, err float64, bidding, ownRuledOut bool) {
+func (c *company) take(now units.Instant, k kind, slope, over, err float64, bidding, ownRuledOut bool) {
 	failed := over > max(2*flat, 2.5*err) && err < blurred
 	clearly := failed && over > max(plain, 4*err)
 	if failed {
 		c.alertUntil = max(c.alertUntil, now.Add(remembered/3))
 	}
 	switch {
-	case clearly && ownRuledOut, failed && !bidding && k != stay && now < c.crowdedUntil, k == stay && c.unexplained && over < max(flat, err):
+	case clearly && ownRuledOut, failed && !bidding && k != stay && now < c.crowdedUntil, k == stay && c.unexplained && slope < max(flat, err):
 		c.confirm(now)
 	}
 	c.unexplained = clearly && k != stay && !bidding

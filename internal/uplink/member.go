@@ -44,6 +44,8 @@ const (
 	late = 15 * time.Millisecond
 	// flat is the Slope that clock drift and rounding can give an idle link.
 	flat = 0.005
+	// fullLink is more Slope than one viewer's own padding gives a link that TCP keeps full.
+	fullLink = 0.10
 	// sharp is a Slope error small enough for one train to settle that a layer fits.
 	sharp = 0.01
 )
@@ -104,7 +106,7 @@ func (m *Member) Advance(now units.Instant, c *Clock, st *Stance, g *path.Gauge,
 	if m.running && (m.train.Done(now) || now >= m.due(c)) {
 		m.running = false
 		if r := m.train.Reading(g); !m.long {
-			m.bid.scouted(r, m.tolerance(now, st))
+			m.bid.scouted(r, m.tolerance(now, st), m.Crowded(now))
 		} else if !math.IsInf(r.Error, 1) {
 			m.judge(now, r, st, random)
 		}
@@ -112,6 +114,9 @@ func (m *Member) Advance(now units.Instant, c *Clock, st *Stance, g *path.Gauge,
 	if current := c.slotAt(now); current != m.slot {
 		// A bidder cannot tell its neighbours' failure from its own, so now and then it only listens.
 		m.slot, m.step, m.bid.rate = current, 0, 0
+		if now >= m.company.alertUntil {
+			m.overfull, m.starving = overload{}, overload{}
+		}
 		m.placed = current.kind() == everyone && m.company.fading(now) && random.Float64() < 0.3
 	}
 	if !m.placed && m.step < scouts && st.Next != 0 && m.move == None && m.overfull.slots == 0 {
@@ -171,7 +176,7 @@ func (m *Member) tolerance(now units.Instant, st *Stance) float64 {
 	case !st.Contested:
 		return 0
 	case m.bid.rate == 0:
-		return 0.10
+		return fullLink
 	case m.Crowded(now):
 		return 0
 	}
@@ -181,8 +186,11 @@ func (m *Member) tolerance(now units.Instant, st *Stance) float64 {
 // judge takes the reading of a slot's long train.
 func (m *Member) judge(now units.Instant, r probe.Reading, st *Stance, random *rand.Rand) {
 	over, kind, bidding := r.Overload()-m.tolerance(now, st), m.slot.kind(), m.bid.rate != 0
+	if r.Behind && !st.Contested && !bidding && !m.Crowded(now) {
+		over -= fullLink
+	}
 	passed := over < max(flat, r.Error)
-	m.company.take(now, kind, over, r.Error, bidding, bidding && st.Proved && !st.Contested || !bidding && st.Contested)
+	m.company.take(now, kind, r.Overload(), over, r.Error, bidding, bidding && st.Proved && !st.Contested || !bidding && st.Contested)
 
 	if kind == lowest {
 		m.bid.blocked = over > max(2*flat, 2*r.Error)
