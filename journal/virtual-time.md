@@ -1,0 +1,69 @@
+# Virtual time
+
+**The problem.** The simulator has two jobs that pull apart. A sweep wants the least CPU for one small run (120 viewers
+for 340 s, about 13 million packets). The fleet wants 32 cores on one run of billions. Both must give the same bytes for the
+same seed, with the shipped machines and real RTP inside.
+
+All times here are from a 32-core virtual machine that others were using heavily (load 8 to 50). Runs that are compared were
+made side by side or back to back; they still differ by 10% from one minute to the next.
+
+## Islands and stages
+
+State is cut into islands: each relay, and each set of clients whose packets meet in a queue, with their links. Events of one
+instant are ordered by who posted them, never by when they were posted, so neither the number of cores nor the length of
+a window can change a result. Tests compare both.
+
+A conservative simulation's window is the least delay between islands, and a camera's link with `delay: 10ms, jitter: 3ms`
+has a least delay of 1 ms. So a window runs cameras, then relays, then viewers: video is handed on with no notice at all, and
+only the way back, which seldom has jitter, bounds the window. That makes `harrowgate`'s 5 ms.
+
+## What made one run faster, and what did not
+
+The first whole run of `steady-sweep.yaml` took 34 s. Its profile was flat but for the first touch of each buffer. The same
+traffic from one camera and six viewers, run twenty times as long, took half the time: the cost is cache misses, in all packages alike.
+
+`steadycast sim steady-sweep.yaml`, cut to 80 s, on one core unless it says otherwise:
+
+| Change | Before | After | |
+|---|---|---|---|
+| Ask for huge pages under the heap | 8.2-8.3 s | 6.4-6.7 s | kept |
+| An island with long links sits out windows, and does several at once | 7.0 s | 6.3 s | kept |
+| Write cold buffers last, and keep a packet beside its bytes | 6.6-6.9 s | 6.2-6.7 s | kept |
+| One slab for a track's payloads | 6.5-6.6 s | 6.2-6.5 s | within the noise |
+| Profile-guided build | 6.5-6.6 s | 6.6-6.8 s | nothing |
+| Prefetch the next event and the next slot, in assembly | 7.7-9.8 s | 7.7-8.4 s | nothing |
+| 2, 4 or 8 cores, with goroutines started for each stage | 6.4 s | 12.7-13.2 s | worse |
+| 2, 4 or 6 cores, with workers that spin between stages | 6.1 s | 6.4, 7.0, 9.6 s | nothing |
+
+Wrong guesses. We expected a second core to help one relay. It does not: half the work is the relay's own, and that half gets
+slower when every packet comes from another core's cache. We expected sitting out windows to matter most where there are many
+clients and the window is 1 ms; on `stampede.yaml` it changed nothing (72 s both ways), because the misses are on packets and on the relays'
+state, and not on the clients'. And the first way of asking for huge pages failed in about one run in ten, most likely because Go had cleared, and so
+mapped, the whole allocation before the advice was given. It now asks in pieces, and returns them to the system.
+
+Spinning workers do pay once there are several relays. `stampede.yaml` cut to 25 s:
+
+| | Wall | CPU |
+|---|---|---|
+| one core | 72 s | 73 s |
+| six, started for each stage | 44 s | 108 s |
+| six, spinning for a moment before they sleep | 29 s | 135 s |
+
+So a run takes a core for every 400 clients, and a sweep gives each seed one.
+
+## Where it stands
+
+None of these had the machine to itself.
+
+| | Wall | CPU | Memory |
+|---|---|---|---|
+| `steady-sweep.yaml`, one core, load 25 (653bbdd) | 34 s | 35 s | 0.1 GiB |
+| `harrowgate.yaml` with 2,500 viewers, 400 cameras and 12 relays, `--workers 6`, load 40-95 (8cd380f) | 13 min | 48 min | 2.0 GiB |
+| The first 103 s of `harrowgate.yaml`, `--workers 20` at low priority, load 45-58 (747726a) | 18 min | 113 min | 13.0 GiB |
+
+The first misses the aim of 20 s. One build took between 6.9 and 9.1 s for the 80 s cut, as the machine's other work came and
+went, so an idle machine will do better; by how much has not been measured. The fleet's run was stopped, since it got only
+six cores. Its memory had levelled off. At that rate the whole of it takes about seven hours of CPU, which is under half an hour on 32 cores
+if they are kept half busy. That is an estimate.
+
+A worker that the system sets aside holds up its whole stage, so on a busy machine more workers can be slower than fewer.
