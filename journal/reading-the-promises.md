@@ -22,7 +22,7 @@ On a trace some fall is always 2 s old, and every short freeze would break that 
 Since video must flow whenever it can, no other freeze may hold more than 2 s of feasible time either.
 
 **Do changes at a hop count?** Nothing exempts them, and the link has not changed. The first relay restarted every hop on base, and broke `steady` 126 times among ten viewers of `changing-links`.
-It now carries the layer across. Only a change that a different target forces is forgiven.
+It now carries the layer across. Only a change that the other camera's uplink forces is forgiven.
 
 **Is 1% frozen a share of steady time?** No: it also covers TCP in the same queue, which is never steady. It is a share of the time that has loss or cross traffic.
 A short spell of cross traffic therefore allows almost no freezing, and cannot borrow from calm time around it.
@@ -31,10 +31,13 @@ A short spell of cross traffic therefore allows almost no freezing, and cannot b
 
 **TCP on a shared queue.** Each flow is one more party to the max-min division. Giving 400 viewers together 1/(n+1) of the link would have excused far more.
 
-**A pause too short to lose a frame.** A keyframe is owed after a fault *stops* the picture. If the very next frame follows on the same session, a keyframe would only add delay, so none is asked for. The 3 s still apply.
-This is kinder than the bare words, which ask for a keyframe after any freeze that a fault caused.
+**A pause too short to lose a frame.** A keyframe is owed after a fault *stops* the picture. At first none was asked for if the very next frame followed on the same session, since it would only add delay.
+That was kinder than the words, and an independent review said so. Since 8c180c6 any freeze that a fault caused must end in a keyframe.
 
 **A stall "within the gap".** The gap reaches the viewer one path delay after the stall. Clipping the stall to the gap would take that delay off the allowance, so it is clipped to the capture of the last frame before.
 
 **Who froze a bystander?** A record shows no causes. On a lossy link some viewer freezes during every fault by chance, so there such freezes count only toward the 1%.
-On a steady, lossless link there is no other suspect, and the freeze breaks `failover` as well as `base_flows`.
+On a lossless link, steady or not, there is no other suspect, and the freeze breaks `failover` as well as `base_flows`.
+
+**Other loopholes that the review found** (8c180c6; `lab/check/loopholes_test.go` has a run for each that used to pass). Killing a relay that a cut had already left dry restarted the failover's clock.
+The target after a failover was the one that had held for 30 s, so base would do for a fault early in a watch. And a session that had been left could take over again.

@@ -17,6 +17,7 @@ import (
 type commands struct {
 	Version kong.VersionFlag `help:"Print the version."`
 
+	Compare    compareCommand    `cmd:"" help:"Make a table of many runs, by scenario and policy."`
 	Demo       demoCommand       `cmd:"" help:"Start relays and cameras on this machine, with a page to watch and break them from."`
 	Link       linkCommand       `cmd:"" help:"Put an emulated network link in front of any WHIP or WHEP client."`
 	Relay      relayCommand      `cmd:"" envprefix:"STEADYCAST_" help:"Run a relay."`

@@ -33,12 +33,13 @@ func (v *viewer) judgeLayer() {
 }
 
 // steadyChanges returns the changes of layer in steady time. A hop between
-// cameras that call for different layers forces one, which is left out.
+// cameras whose uplinks call for different layers forces one, which is left out.
 func (v *viewer) steadyChanges() (changes []change) {
 	forgiven := 0
 	for _, c := range v.changes {
 		hop := v.watches[c.after.watch].From
-		forced := c.after.watch > forgiven && c.at < hop+grace && v.target.At(hop) != v.target.At(hop-1)
+		forced := c.after.watch > forgiven && c.at < hop+grace && v.target.At(hop) != v.target.At(hop-1) &&
+			v.watches[c.after.watch].camera.carried(hop) != v.watches[c.after.watch-1].camera.carried(hop)
 		if forced {
 			forgiven = c.after.watch
 		} else if v.steady.has(c.at) {
@@ -46,6 +47,11 @@ func (v *viewer) steadyChanges() (changes []change) {
 		}
 	}
 	return changes
+}
+
+// carried returns the highest layer that a camera's uplink carries at t.
+func (c *camera) carried(t time.Duration) int {
+	return c.ladder.carried(c.uplink.states.At(t).capacity)
 }
 
 // judgeChanges holds steady. The window slides over steady time alone, so an

@@ -4,15 +4,15 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
+	"regexp"
 	"testing"
 
-	"github.com/steadycast/steadycast/lab/check"
 	"github.com/steadycast/steadycast/lab/report"
 	"github.com/steadycast/steadycast/lab/scenario"
 	"github.com/steadycast/steadycast/lab/sim"
 )
+
+const root = "../../scenarios"
 
 // elsewhere lists the scenarios that a test cannot run, and why.
 var elsewhere = map[string]string{
@@ -24,7 +24,7 @@ func TestThePromisesHoldInTheScenarios(t *testing.T) {
 	if testing.Short() {
 		t.Skip("whole scenarios take minutes")
 	}
-	const root = "../../scenarios"
+	misses := knownMisses(t)
 	err := fs.WalkDir(os.DirFS(root), ".", func(name string, _ fs.DirEntry, err error) error {
 		if filepath.Ext(name) == ".yaml" {
 			t.Run(name, func(t *testing.T) {
@@ -32,7 +32,7 @@ func TestThePromisesHoldInTheScenarios(t *testing.T) {
 					t.Skip(why)
 				}
 				t.Parallel()
-				mustHold(t, filepath.Join(root, name))
+				mustHold(t, name, misses)
 			})
 		}
 		return err
@@ -42,8 +42,8 @@ func TestThePromisesHoldInTheScenarios(t *testing.T) {
 	}
 }
 
-func mustHold(t *testing.T, file string) {
-	s, err := scenario.Load(file, scenario.Options{})
+func mustHold(t *testing.T, name string, misses map[miss]string) {
+	s, err := scenario.Load(filepath.Join(root, name), scenario.Options{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -59,15 +59,27 @@ func mustHold(t *testing.T, file string) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	broken := verdict.Broken()
-	if strings.Contains(file, "rfc8867") {
-		// These cases are yardsticks: how often the picture falls short in them
-		// is reported, and no bar is set. It must still never be wrong.
-		broken = slices.DeleteFunc(broken, func(p check.Promise) bool { return p == check.RightLayer || p == check.BaseFlows })
+	for _, promise := range verdict.Broken() {
+		if why, known := misses[miss{name, promise.String()}]; known {
+			t.Logf("%v broke, as is known: %s", promise, why)
+			continue
+		}
+		tally := verdict.Promises[promise.String()]
+		t.Errorf("%v broke %d times, first at %v", promise, tally.Violations, tally.Examples[0])
 	}
-	if len(broken) > 0 {
-		var summary strings.Builder
-		verdict.Summary(&summary)
-		t.Error(summary.String())
+}
+
+type miss struct{ scenario, promise string }
+
+// knownMisses reads the table of promises that are known to break, and why.
+func knownMisses(t *testing.T) map[miss]string {
+	text, err := os.ReadFile(filepath.Join(root, "known-misses.md"))
+	if err != nil {
+		t.Fatal(err)
 	}
+	misses := map[miss]string{}
+	for _, row := range regexp.MustCompile("(?m)^\\| `(.+?)` \\| `(\\w+)` \\| (.+) \\|$").FindAllStringSubmatch(string(text), -1) {
+		misses[miss{row[1], row[2]}] = row[3]
+	}
+	return misses
 }

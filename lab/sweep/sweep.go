@@ -3,6 +3,7 @@
 package sweep
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -120,6 +121,7 @@ func Print(w io.Writer, results []*check.Result) {
 
 // total adds up runs. It gives the mean of means, and the worst of worsts.
 type total struct {
+	held                            int
 	runs                            float64
 	good, frozen, changes, kbps     float64
 	shortfall, firstFrame, toTarget float64
@@ -128,7 +130,9 @@ type total struct {
 }
 
 func (t *total) add(f *check.Figures) {
-	t.runs++
+	if t.runs++; f.Held() {
+		t.held++
+	}
 	t.good, t.frozen = t.good+f.GoodPicture.Mean, t.frozen+f.Frozen.Mean
 	t.changes, t.kbps = t.changes+f.ChangesPerMinute, t.kbps+f.MeanVideoKbps
 	t.video, t.padding = t.video+float64(f.Bytes.Video), t.padding+float64(f.Bytes.Padding)
@@ -140,16 +144,21 @@ func (t *total) add(f *check.Figures) {
 }
 
 func (t *total) print(w io.Writer, name string) {
+	fmt.Fprintf(w, "%s\t%s\t%.2fs\t%.1fs\t%s\n", name, strings.Join(t.figures(), "\t"), t.firstFrame/1000, t.toTarget/1000, t.broken())
+}
+
+// figures returns good-picture time, its worst 1%, frozen time, changes a minute, kbps and padding.
+func (t *total) figures() []string {
+	return strings.Fields(fmt.Sprintf("%.2f%% %.2f%% %.3f%% %.2f %.0f %.1f%%", 100*t.good/t.runs, 100*(1-t.shortfall),
+		100*t.frozen/t.runs, t.changes/t.runs, t.kbps/t.runs, 100*t.padding/max(t.video, 1)))
+}
+
+func (t *total) broken() string {
 	var broken []string
 	for p := range check.Promises {
 		if n := t.violations[p]; n > 0 {
 			broken = append(broken, fmt.Sprintf("%v %d", p, n))
 		}
 	}
-	if broken == nil {
-		broken = []string{"none"}
-	}
-	fmt.Fprintf(w, "%s\t%.2f%%\t%.2f%%\t%.3f%%\t%.2f\t%.0f\t%.1f%%\t%.2fs\t%.1fs\t%s\n", name,
-		100*t.good/t.runs, 100*(1-t.shortfall), 100*t.frozen/t.runs, t.changes/t.runs, t.kbps/t.runs,
-		100*t.padding/max(t.video, 1), t.firstFrame/1000, t.toTarget/1000, strings.Join(broken, ", "))
+	return cmp.Or(strings.Join(broken, ", "), "none")
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/fstest"
 
 	"github.com/steadycast/steadycast/lab/check"
 )
@@ -27,6 +28,21 @@ func TestEachKeepsOrderAndStopsAtAnError(t *testing.T) {
 	_, err = Each(Seeds{1, 2, 3}, 1, func(uint64) (bool, error) { calls++; return false, errors.ErrUnsupported })
 	if calls != 1 || err == nil {
 		t.Errorf("made %d calls, and returned %v", calls, err)
+	}
+}
+
+func TestAComparisonHasARowForEachPolicyOverItsSeeds(t *testing.T) {
+	held := &fstest.MapFile{Data: []byte(`{"promises": {}, "good_picture": {"mean": 1, "worst_1pct": 0.98}}`)}
+	broke := &fstest.MapFile{Data: []byte(`{"promises": {"steady": {"violations": 3}}, "good_picture": {"mean": 0.5, "worst_1pct": 0.2}}`)}
+	dir := fstest.MapFS{"a@base-only@1.json": broke, "a@steadycast@1.json": held, "a@steadycast@2.json": broke}
+	var text strings.Builder
+	err := Compare(&text, dir)
+	if lines := strings.Split(text.String(), "\n"); err != nil || !strings.HasPrefix(lines[2], "| `a` | steadycast | 1 of 2 | 75.00% | 20.00% |") ||
+		!strings.HasPrefix(lines[3], "|  | base-only | 0 of 1 |") || !strings.HasSuffix(lines[3], "| steady 3 |") {
+		t.Errorf("got %v and\n%s", err, &text)
+	}
+	if dir["a@steadycast@3.json"] = new(fstest.MapFile); Compare(&text, dir) == nil {
+		t.Error("a run that never finished was passed over in silence")
 	}
 }
 
