@@ -13,7 +13,8 @@ import (
 
 // The fixed hysteresis: a layer is left when the target has been under its rate
 // for downAfter, and the next is tried when all has been well for upAfter.
-const downAfter, upAfter = 500 * time.Millisecond, 10 * time.Second
+// These gave the most good picture of the pairs tried: see journal/gcc.md.
+const downAfter, upAfter = 500 * time.Millisecond, 5 * time.Second
 
 // plainGCC is the draft's estimator with trial climbs. The estimate never
 // exceeds 1.5 times what is sent, and layers are three or four times apart, so
@@ -22,6 +23,7 @@ type plainGCC struct {
 	baseOnly
 	estimator *gcc.Estimator
 	layer     media.Layer
+	climbing  bool // and the new layer's keyframe has not yet come
 	// When the target was last under the layer's rate, and last over it.
 	under, over units.Instant
 }
@@ -41,10 +43,11 @@ func (p *plainGCC) Report(now units.Instant, samples []path.Sample, g *path.Gaug
 
 func (p *plainGCC) Decide(now units.Instant, v *selector.View) selector.Decision {
 	target, next := p.estimator.Target(), selector.Above(&v.Ladder, p.layer)
+	p.climbing = p.climbing && v.Sending < p.layer
 	switch {
 	case p.under == 0:
 		p.under, p.over = now.Add(time.Second-upAfter), now
-	case v.Sending != media.NoLayer && v.Sending < p.layer:
+	case p.climbing && v.Sending != media.NoLayer:
 		// Until the trial's keyframe, what is received says nothing of it.
 		p.estimator.Reset(v.Ladder[p.layer].Rate.Times(1.3))
 		p.over = now
@@ -54,7 +57,7 @@ func (p *plainGCC) Decide(now units.Instant, v *selector.View) selector.Decision
 			p.layer, p.over = selector.Fitting(&v.Ladder, p.layer, target), now
 		}
 	case now.Sub(p.under) >= upAfter && next != media.NoLayer:
-		p.layer, p.under, p.over = next, now, now
+		p.layer, p.under, p.over, p.climbing = next, now, now, true
 		p.estimator.Reset(v.Ladder[next].Rate.Times(1.3))
 	default:
 		p.over = now
