@@ -284,3 +284,37 @@ func FuzzReceive(f *testing.F) {
 		}
 	})
 }
+
+func TestNewcomersAreTurnedAwayBeforeTheLoopIsFull(t *testing.T) {
+	admitted := func(busy float64, request session.Request) (n int) {
+		b := newBench(100_000)
+		for range 30 {
+			b.run(100 * ms)
+			b.Worked(b.now, busy)
+		}
+		b.hear(next, 0)
+		b.hear(third, 0)
+		for ; n < 2000; n++ {
+			if _, refusal := b.offer(request); refusal != (session.Refusal{}) {
+				break
+			}
+		}
+		return n
+	}
+	for _, tc := range []struct {
+		rule        string
+		busy        float64
+		request     session.Request
+		least, most int
+	}{
+		{"a relay with its usual share takes a crowd at once", 0.3, newcomer, 600, 900},
+		{"it counts those who cost nothing yet", 0.65, newcomer, 50, 200},
+		{"a busy one takes no newcomer", 0.8, newcomer, 0, 0},
+		{"but still those who have nowhere else", 0.8, insister, 1, 2000},
+		{"a full one takes nobody", 0.95, insister, 0, 0},
+	} {
+		if n := admitted(tc.busy, tc.request); n < tc.least || n > tc.most {
+			t.Errorf("%s: it took %d", tc.rule, n)
+		}
+	}
+}

@@ -12,10 +12,10 @@ import (
 // suffers, so probes give way first, and then newcomers.
 const (
 	// Newcomers are taken up to roomy, and those with nowhere else to go up to full.
-	roomy, full = 0.8, 0.9
+	roomy, full = 0.72, 0.85
 	// What a viewer of the top layer and a probe train take on an ordinary server.
 	// They only forecast: on a slower one, the measured share stops the intake.
-	viewerCost, trainCost = 0.0005, 0.002
+	viewerCost, trainCost = 0.0006, 0.002
 	trainRate             = 8 * units.Mbps
 	// arrivalMemory is about how long a new viewer takes to reach its full cost.
 	arrivalMemory = 4 * time.Second

@@ -2,10 +2,13 @@ package transport
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"net/netip"
 	"reflect"
 	"regexp"
+	"runtime"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"testing"
@@ -184,11 +187,30 @@ func TestArrivalIsWhenTheNetworkDeliveredNotWhenTheLoopLooked(t *testing.T) {
 	}
 }
 
-func TestWithUDPBlockedASessionRunsOverTCP(t *testing.T) {
-	t.Parallel()
-	relay := start(t, Config{Listen: "127.0.0.1:0", TCP: true})
-	s := connect(t, relay, newNAT(t, func(bool, []byte) bool { return false }).config())
-	s.works(t, 1)
-	s.viewer.stop()
-	await(t, relay.closed)
+func TestForwardingAllocatesNothing(t *testing.T) {
+	build, _ := debug.ReadBuildInfo()
+	if slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) || runtime.GOOS != "linux" {
+		t.Skip("the race detector empties pools, and the portable socket allocates")
+	}
+	s := connect(t, startRelay(t), Config{})
+	s.viewer.do(func(units.Instant) { s.viewer.machine = deaf{s.viewer} })
+	packet, sequence := video(0, 1200), uint16(0)
+	s.relay.do(func(units.Instant) {
+		allocations := testing.AllocsPerRun(200, func() {
+			for range 12 {
+				sequence++
+				binary.BigEndian.PutUint16(packet[2:], sequence)
+				s.relay.Send(s.atRelay.id, packet[:12], packet[12:])
+			}
+			s.relay.outbox.flush()
+			s.relay.tick()
+		})
+		if allocations > 0 { // at either end, since it counts the whole process's
+			t.Errorf("a frame took %v allocations", allocations)
+		}
+	})
 }
+
+type deaf struct{ *probe }
+
+func (deaf) Receive(_, _ units.Instant, _ session.ID, _ []byte) {}

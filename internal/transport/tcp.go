@@ -43,6 +43,12 @@ type framed struct {
 	expires units.Instant
 }
 
+func newTCPLink(conn net.Conn, count *counters) *tcpLink {
+	l := &tcpLink{conn: conn, count: count, queue: make(chan framed, maxTCPQueue), done: make(chan struct{})}
+	go l.writeAll()
+	return l
+}
+
 func (e *Endpoint) acceptTCP() {
 	var strangers atomic.Int32
 	for {
@@ -105,9 +111,8 @@ func (e *Endpoint) dialTCP(p *peer, to netip.AddrPort) {
 
 func (e *Endpoint) serveTCP(conn net.Conn) route {
 	limitUnsent(conn)
-	l := &tcpLink{conn: conn, count: &e.count, queue: make(chan framed, maxTCPQueue), done: make(chan struct{})}
+	l := newTCPLink(conn, &e.count)
 	r := route{l, addrPort(conn.RemoteAddr())}
-	go l.writeAll()
 	go func() {
 		e.readTCP(conn, r)
 		l.close()

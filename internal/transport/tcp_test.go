@@ -1,0 +1,77 @@
+package transport
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+func TestWithUDPBlockedASessionRunsOverTCP(t *testing.T) {
+	t.Parallel()
+	relay := start(t, Config{Listen: "127.0.0.1:0", TCP: true})
+	s := connect(t, relay, newNAT(t, func(bool, []byte) bool { return false }).config())
+	s.works(t, 1)
+	s.viewer.stop()
+	await(t, relay.closed)
+}
+
+func TestWhatTCPCannotTakeInTimeIsDropped(t *testing.T) {
+	near, far := net.Pipe() // takes nothing until it is read
+	defer far.Close()
+	var count counters
+	l := newTCPLink(near, &count)
+	defer l.close()
+	send := func(sequence int) { l.write([]train{{datagrams: [][]byte{video(uint16(sequence), 100)}}}, units.Never) }
+	read := func() int {
+		frame := make([]byte, 2+100)
+		if _, err := io.ReadFull(far, frame); err != nil {
+			t.Fatal(err)
+		}
+		return int(binary.BigEndian.Uint16(frame[2+2:]))
+	}
+
+	const burst = 2 * maxTCPQueue
+	for sequence := range burst {
+		send(sequence) // never waits
+	}
+	blockedUntil := Now().Add(maxTCPWait + time.Millisecond)
+	eventually(t, "they have grown old", func() bool { return Now() > blockedUntil })
+	go func() {
+		for tick := time.Tick(time.Millisecond); count.packetsOut.Load() < 2; <-tick {
+			send(burst)
+		}
+	}()
+	read() // the one that was being written
+	if next := read(); next < burst {
+		t.Errorf("datagram %d was sent, though it had waited for over %v", next, maxTCPWait)
+	}
+	if dropped := count.dropped[Overflow].Load() + count.dropped[Stale].Load(); dropped < burst-1 {
+		t.Errorf("%d drops were counted, want %d", dropped, burst-1)
+	}
+}
+
+func TestTCPConnectionsThatClaimNoSessionAreClosed(t *testing.T) {
+	t.Parallel()
+	relay := start(t, Config{Listen: "127.0.0.1:0", TCP: true})
+	s := connect(t, relay, Config{})
+	var conns []net.Conn
+	for _, says := range []string{"", "\x00", "\xff\xffGET", "\x00\x08 garbage"} {
+		conn := must(net.Dial("tcp", relay.Addr().String()))
+		defer conn.Close()
+		conn.Write([]byte(says))
+		conn.SetReadDeadline(time.Now().Add(patience))
+		conns = append(conns, conn)
+	}
+	for i, conn := range conns {
+		if n, err := conn.Read(make([]byte, 1)); n > 0 || errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("connection %d: read %d bytes, %v", i, n, err)
+		}
+	}
+	s.works(t, 1)
+}
