@@ -12,14 +12,14 @@ import (
 	"github.com/steadycast/steadycast/internal/units"
 )
 
-// Trend is the queueing delay that a link would gain in trendSpan at its
+// Trend is the queueing delay that a link would gain in TrendSpan at its
 // present pace.
 type Trend time.Duration
 
-// trendSpan turns a slope into a Trend. The draft compares the gain of a single
+// TrendSpan turns a slope into a Trend. The draft compares the gain of a single
 // group with a threshold of at least 6 ms, which 5 ms groups reach only at 120%
 // overload. Over this span its first threshold, 12.5 ms, means 5%.
-const trendSpan = 240 * time.Millisecond
+const TrendSpan = 240 * time.Millisecond
 
 // Filter turns noisy delay gradients into a Trend (§5.3).
 type Filter interface {

@@ -46,7 +46,7 @@ func TestATrendlineReadsTheSameSlopeAtAnyRateOfGroups(t *testing.T) {
 		for range 3 * time.Second / elapsed {
 			got = line.Update(Gradient{Delay: elapsed / 10, Elapsed: elapsed})
 		}
-		if want := trendSpan / 10; (time.Duration(got) - want).Abs() > want/100 {
+		if want := TrendSpan / 10; (time.Duration(got) - want).Abs() > want/100 {
 			t.Errorf("a group every %v: got %v, want %v", elapsed, time.Duration(got), want)
 		}
 	}

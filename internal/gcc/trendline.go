@@ -29,5 +29,5 @@ func (t *Trendline) Update(g Gradient) Trend {
 	if t.groups < 3 || spread <= 0 {
 		return 0
 	}
-	return Trend((t.n*t.xy - t.x*t.y) / spread * float64(trendSpan))
+	return Trend((t.n*t.xy - t.x*t.y) / spread * float64(TrendSpan))
 }

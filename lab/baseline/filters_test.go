@@ -10,6 +10,7 @@ import (
 	"github.com/steadycast/steadycast/internal/gcc"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/internal/wire"
+	"github.com/steadycast/steadycast/lab/baseline"
 	"github.com/steadycast/steadycast/lab/netem"
 	"github.com/steadycast/steadycast/lab/scenario"
 	"github.com/steadycast/steadycast/lab/synthetic"
@@ -66,7 +67,7 @@ func TestBothFiltersFindAFallOnACleanLink(t *testing.T) {
 	for _, layer := range []units.Bitrate{300 * units.Kbps, 3500 * units.Kbps} {
 		for _, lane := range []netem.Lane{{}, {Jitter: 5 * ms, Batch: 8 * ms}, {Jitter: 15 * ms, Batch: 10 * ms}} {
 			for i, filter := range []func() gcc.Filter{
-				func() gcc.Filter { return new(gcc.Kalman) },
+				func() gcc.Filter { return new(baseline.Kalman) },
 				func() gcc.Filter { return new(gcc.Trendline) },
 			} {
 				row, alarms := fmt.Sprintf("%v, jitter %v, %s:", layer, lane.Jitter, []string{"Kalman", "trendline"}[i]), 0

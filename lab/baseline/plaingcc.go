@@ -28,7 +28,7 @@ type plainGCC struct {
 	under, over units.Instant
 }
 
-func newPlainGCC() *plainGCC { return &plainGCC{estimator: gcc.New(&gcc.Kalman{}, 500*units.Kbps)} }
+func newPlainGCC() *plainGCC { return &plainGCC{estimator: gcc.New(&Kalman{}, 500*units.Kbps)} }
 
 func (p *plainGCC) Report(now units.Instant, samples []path.Sample, g *path.Gauge) {
 	for _, s := range samples {

@@ -1,19 +1,21 @@
-package gcc
+package baseline
 
 import (
 	"math"
 	"time"
+
+	"github.com/steadycast/steadycast/internal/gcc"
 )
 
-// Kalman is the draft's own Filter (§5.3), in milliseconds as there. The zero
-// Kalman is ready to use.
+// Kalman is the filter of draft-ietf-rmcat-gcc-02 §5.3, in milliseconds as
+// there. The zero Kalman is ready to use.
 type Kalman struct {
 	m, e, noise float64 // the mean gradient, its error, and the variance about it
 	elapsed     float64 // the mean time between groups
 }
 
-// Update implements Filter.
-func (k *Kalman) Update(g Gradient) Trend {
+// Update implements gcc.Filter.
+func (k *Kalman) Update(g gcc.Gradient) gcc.Trend {
 	const q, chi, ms = 1e-3, 0.01, float64(time.Millisecond)
 	elapsed := max(float64(g.Elapsed)/ms, 1)
 	if k.elapsed == 0 {
@@ -27,5 +29,5 @@ func (k *Kalman) Update(g Gradient) Trend {
 	gain := (k.e + q) / (k.noise + k.e + q)
 	k.m += gain * z
 	k.e = (1 - gain) * (k.e + q)
-	return Trend(k.m / k.elapsed * float64(trendSpan))
+	return gcc.Trend(k.m / k.elapsed * float64(gcc.TrendSpan))
 }
