@@ -2,7 +2,6 @@ package probe_test
 
 import (
 	"flag"
-	"slices"
 	"testing"
 	"time"
 
@@ -45,41 +44,27 @@ func TestATrialTellsTheEdgesOfTheBandApart(t *testing.T) {
 		for _, link := range links {
 			t.Run(band.name+"/"+link.name, func(t *testing.T) {
 				t.Parallel()
-				var trains, pooled, median float64
+				var right uint64
 				var wrongYes int
 				var extra units.Bytes
 				var took time.Duration
-				var pooledOff, medianOff []float64
 				runs := 2 * *seeds
 				for run := range runs {
 					room, lane := []units.Bitrate{band.forbidden, band.required}[run%2], link.lane
 					lane.Capacity += room
-					right := func(yes bool) float64 {
-						if yes == (room == band.required) {
-							return 1 / float64(runs)
-						}
-						return 0
-					}
 					r := newRig(lane, band.sending, run)
-					var bursts probe.Bursts
-					bursts.Take(r.idle(5 * second))
-					line := (band.forbidden + band.required) / 2
-					pooled, median = pooled+right(bursts.Pooled() > line), median+right(bursts.Median() > line)
-					pooledOff = append(pooledOff, float64(bursts.Pooled())/float64(room)-1)
-					medianOff = append(medianOff, float64(bursts.Median())/float64(room)-1)
-
+					r.idle(5 * second)
 					began := r.now
 					yes := r.ask(probe.Question{Rate: band.asked, Deep: true}).Answer == probe.Yes
-					trains, extra, took = trains+right(yes), extra+r.extra, took+r.now.Sub(began)
-					if yes && room == band.forbidden {
+					extra, took = extra+r.extra, took+r.now.Sub(began)
+					if yes == (room == band.required) {
+						right++
+					} else if yes {
 						wrongYes++
 					}
 				}
-				slices.Sort(pooledOff)
-				slices.Sort(medianOff)
-				t.Logf("pooled bursts: %.0f%% right, %+.0f%% off; median: %.0f%% right, %+.0f%% off", 100*pooled, 100*pooledOff[runs/2], 100*median, 100*medianOff[runs/2])
-				t.Logf("trains: %.0f%% right, %d wrongly yes, in %v with %d kB of padding", 100*trains, wrongYes, (took / time.Duration(runs)).Round(100*ms), extra/units.Bytes(runs)/1000)
-				if trains < link.right-1e-9 {
+				t.Logf("%d of %d right, %d wrongly yes, in %v with %d kB of padding", right, runs, wrongYes, (took / time.Duration(runs)).Round(100*ms), extra/units.Bytes(runs)/1000)
+				if float64(right) < link.right*float64(runs) {
 					t.Errorf("want %.0f%% right", 100*link.right)
 				}
 			})

@@ -42,12 +42,11 @@ func newRig(lane netem.Lane, video units.Bitrate, seed uint64) *rig {
 	}
 }
 
-// idle sends only video, and returns the reports on it.
-func (r *rig) idle(d time.Duration) (samples []path.Sample) {
+// idle sends only video.
+func (r *rig) idle(d time.Duration) {
 	for range d / ms {
-		samples = append(samples, r.step(probe.Order{})...)
+		r.step(probe.Order{})
 	}
-	return samples
 }
 
 // ask runs a trial to its end, or for a minute.
