@@ -24,8 +24,9 @@ type lane struct {
 	track       *media.Track
 	seq, rtxSeq uint16
 
-	on   bool
-	next media.Index
+	on       bool
+	next     media.Index
+	finished units.Instant // when a frame's last packet was last sent
 	// adrift says that the next packet sent must start a keyframe; asked, that
 	// the far end would like one.
 	adrift, asked bool
@@ -93,10 +94,13 @@ func (l *lane) lookUp(seq uint16) *record {
 }
 
 // nack queues a repair, unless the last one of that packet left within spacing.
-func (l *lane) nack(now units.Instant, seq uint16, spacing time.Duration) {
+func (l *lane) nack(now units.Instant, seq uint16, spacing time.Duration, twice bool) {
 	r := l.lookUp(seq)
 	if r != nil && r.again != units.Never && now.Sub(r.again) >= spacing && len(l.repairs) < maxRepairs {
 		r.again, l.repairs = units.Never, append(l.repairs, seq)
+		if twice {
+			l.repairs = append(l.repairs, seq)
+		}
 	}
 }
 

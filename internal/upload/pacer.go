@@ -31,6 +31,9 @@ const (
 	// below. With no limit, the lower layers would keep passing a top keyframe on
 	// a tight uplink, and stretch it into a freeze.
 	headStart = 40 * time.Millisecond
+	// But a lower layer that has finished no frame for this long passes anything:
+	// at ten frames a second, a top keyframe alone lasts longer than a freeze.
+	nearFreeze = 140 * time.Millisecond
 
 	// queueing is the delay from which the uplink is taken to be the limit.
 	queueing = 25 * time.Millisecond
@@ -130,6 +133,8 @@ func (s *Sender) choose(now units.Instant, rate units.Bitrate) (chosen *lane) {
 			s.pacer.held = s.pacer.held.With(l.layer)
 		case len(l.repairs) > 0 && earliest > 0:
 			chosen, earliest = l, 0
+		case p != nil && earliest > 1 && i+1 < s.source.Carried() && now.Sub(l.finished) > nearFreeze:
+			chosen, earliest = l, 1
 		case p != nil && p.Captured.Add(time.Duration(i)*headStart) < earliest:
 			chosen, earliest = l, p.Captured.Add(time.Duration(i)*headStart)
 		}
@@ -156,6 +161,9 @@ func (p *pacer) resumes(now units.Instant, pace units.Bitrate) units.Instant {
 func (s *Sender) pace(now units.Instant, video units.Bitrate) units.Bitrate {
 	pace := max(paceFactor*video, leastPace).Times(1 + float64(s.backlog(now))/float64(hurryAfter))
 	gentle := video.Times(easedFactor)
+	if u := &s.source.uplink; u.policed && !u.probe.running() {
+		gentle = video // a probe has emptied the bucket, and only the mean rate gets through
+	}
 	pace = gentle + (pace - gentle).Times(min(1, float64(now.Sub(s.pacer.eased))/float64(easeFor)))
 	return max(min(pace, s.flight.bottleneck.ceiling().Times(overBottleneck)), video.Times(overVideo), 100*units.Kbps)
 }
@@ -183,14 +191,15 @@ func (s *Sender) receiveReport(now units.Instant, packet []byte) {
 		s.pacer.eased = now
 	}
 	needs := needsOf(s.camera.Ladder(now))
-	s.contested = s.flight.contested(needs[s.source.Carried()].mean)
+	// Just after a shed the queue is our own, though jitter can make its trains look roomy.
+	s.contested = s.flight.contested(needs[s.source.Carried()].mean) && s.source.uplink.strain >= 0
 	sample.contested = s.contested
 	if s.source.uplink.observe(now, sample, s.backlog(now), needs) {
 		s.flight.trustedFrom = now // what is in flight was sent for more layers
 	}
 	for _, lost := range s.flight.lost {
 		if lost.lane != nil {
-			lost.lane.nack(now, lost.seq, s.repairSpacing())
+			s.repair(now, lost.lane, lost.seq)
 		}
 	}
 }

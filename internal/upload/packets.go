@@ -9,15 +9,20 @@ import (
 	"github.com/steadycast/steadycast/internal/wire"
 )
 
-// repairSpacing returns the least time between two repairs of one packet. The
-// far end asks again before the first can have arrived, in case it is lost too.
-// That is cheap insurance against random loss, but feeds congestion.
-func (s *Sender) repairSpacing() time.Duration {
-	const least = 12 * time.Millisecond
-	if s.source != nil && (s.source.uplink.loss.share() > harmfulLoss || s.flight.queue > harmfulDelay/2 && !s.contested) {
-		return least + s.flight.roundTrip() + s.flight.queue
+// repair queues a packet to be sent again. The far end asks again before a repair
+// can have arrived, in case it is lost too, and where frames are so sparse that
+// even that would be a freeze, each is sent twice. Both are cheap insurance
+// against random loss, but feed congestion.
+func (s *Sender) repair(now units.Instant, l *lane, seq uint16) {
+	const spacing = 12 * time.Millisecond
+	dropping := s.source != nil && s.source.uplink.loss.share() > harmfulLoss
+	switch queued := s.flight.queue > harmfulDelay/2 && !s.contested; {
+	case queued, dropping && l.layer != media.Base:
+		l.nack(now, seq, spacing+s.flight.roundTrip()+s.flight.queue, false)
+	default:
+		// Where a policer is dropping, the base must win its tokens from the rest.
+		l.nack(now, seq, spacing, dropping || l.track.Rung(now).Interval > sparse)
 	}
-	return least
 }
 
 // sendNext sends a lane's next packet, repairs first, and returns its size on
@@ -46,7 +51,7 @@ func (s *Sender) sendNext(now units.Instant, l *lane) units.Bytes {
 	h.Seq, h.Marker, h.Timestamp = l.number(record{index: l.next}), p.Last, p.Timestamp
 	l.next++
 	if p.Last && s.source != nil {
-		s.source.sent[l.layer] = p.Timestamp
+		s.source.sent[l.layer], l.finished = p.Timestamp, now
 	}
 	return s.send(now, h.Append(s.datagram[:0], s.Terms.Extensions), p.Payload, cargo{l, h.Seq})
 }

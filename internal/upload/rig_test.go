@@ -46,6 +46,9 @@ type rig struct {
 	made    map[frameID]madeFrame
 	askedAt [media.MaxLayers]units.Instant
 	asked   int // keyframes
+	// If set, these say when a frame is too large for any sender to avoid a gap.
+	capacity units.Bitrate
+	interval time.Duration
 
 	hops   []*hop
 	relays []*relay
@@ -173,14 +176,22 @@ func (r *relay) watch(d time.Duration) (records [media.MaxLayers]record) {
 	}
 	r.run(d)
 	for l := range r.readers {
-		r.readers[l].noteGap(r.now)
+		r.readers[l].noteGap(r.now, freeze)
 		records[l] = r.readers[l].record
 	}
 	return records
 }
 
-func (v *reader) noteGap(now units.Instant) {
-	if gap := now.Sub(v.lastAt); gap > freeze {
+// leastGap is what docs/promises.md allows before a frame of that size.
+func (r *rig) leastGap(size int) time.Duration {
+	if r.capacity == 0 {
+		return 0
+	}
+	return r.interval + r.capacity.TimeFor(units.Bytes(size)*105/100) + 20*ms
+}
+
+func (v *reader) noteGap(now units.Instant, limit time.Duration) {
+	if gap := now.Sub(v.lastAt); gap > limit {
 		v.frozen += gap
 	}
 	v.lastAt = now
@@ -224,7 +235,7 @@ func (r *relay) check(l media.Layer, v *reader, p *media.Packet) {
 	v.frames++
 	v.oldest, v.doubt = max(v.oldest, r.now.Sub(made.at)), max(v.doubt, made.at.Sub(p.Captured))
 	if r.now.Sub(p.Captured) < media.Deadline {
-		v.noteGap(r.now)
+		v.noteGap(r.now, max(freeze, r.leastGap(len(v.frame))))
 	}
 }
 

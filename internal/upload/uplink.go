@@ -17,7 +17,7 @@ const (
 	leastBusy, shortfall      = 250 * time.Millisecond, 50 * time.Millisecond
 	harmfulDelay, harmfulLoss = 120 * time.Millisecond, 0.1
 	// A TCP flow that starts up takes the link for less than this, and gives way.
-	leastContested = 800 * time.Millisecond
+	leastContested = time.Second
 	// No slack: it delivers the mean rate, but never catches up. Harm has gone
 	// on for mostStrain, and calm makes up for only a part of its own length.
 	mostStrain, relief = 1500 * time.Millisecond, 4
@@ -28,13 +28,15 @@ const (
 )
 
 const (
-	// The wait before the first probe doubles each time a restored layer is shed
-	// again within proven. Its limit lets a real recovery be found in 30 s.
-	probeWait, maxProbeWait = 3 * time.Second, 12 * time.Second
+	probeWait = 3 * time.Second
+	// A probe holds for longer each time a restored layer is shed again within
+	// proven. A longer wait would not do: with the layer shed, a relapse goes
+	// unseen. The limit lets a real recovery be found in 30 s.
+	probeHold, maxProbeHold = 2 * time.Second, 14 * time.Second
 	proven                  = 2 * time.Minute
 	// A policer shows no queue, and passes anything until its bucket is empty.
-	// After one, probes hold for longer, and longer again if they were misled.
-	probeHold, policedHold, maxProbeHold = 2 * time.Second, 6 * time.Second, 48 * time.Second
+	// After one, probes hold for longer, and leave the bucket time to fill again.
+	policedHold, maxPolicedHold, policedWait = 6 * time.Second, 48 * time.Second, 7 * time.Second
 	// An uplink that nearly carried a layer must show more room than usual for a
 	// while, or chance would restore the layer and shed it again and again.
 	nearMiss, waryMargin = 0.9, 1.05
@@ -55,7 +57,8 @@ type uplink struct {
 
 	probe      probe
 	probeAt    units.Instant
-	wait, hold time.Duration
+	hold       time.Duration
+	policed    bool // by how the last layer was shed
 	restoredAt units.Instant
 	waryUntil  units.Instant
 }
@@ -111,7 +114,11 @@ func (u *uplink) observe(now units.Instant, s sample, backlog time.Duration, n n
 			next = next.Times(waryMargin)
 		}
 		if s.ceiling >= next || now.Sub(u.probeAt) >= hopelessFor {
-			u.probe = newProbe(now, n[u.carried].mean, next, u.hold, u.usual)
+			hold := u.hold
+			if u.restoredAt != 0 && !u.policed {
+				hold = probeHold // the layer below has just outlasted the relapses
+			}
+			u.probe = newProbe(now, n[u.carried].mean, next, hold, u.usual)
 		}
 	}
 	return false
@@ -150,26 +157,31 @@ func (u *uplink) fallsShort(s sample, backlog time.Duration, need units.Bitrate)
 }
 
 func (u *uplink) shed(now units.Instant, capacity units.Bitrate, policed bool, n needs) {
-	if policed || capacity >= n[u.carried].least.Times(nearMiss) {
+	if u.policed = policed; policed || capacity >= n[u.carried].least.Times(nearMiss) {
 		u.waryUntil = now.Add(waryFor)
 	}
 	for u.carried--; u.carried > 1 && n[u.carried].least > capacity; u.carried-- {
 	}
 	if u.restoredAt == 0 || now.Sub(u.restoredAt) >= proven {
-		u.wait, u.hold = 0, 0
+		u.hold = 0
 	}
-	u.wait = min(max(2*u.wait, probeWait), maxProbeWait)
-	if u.hold = min(max(2*u.hold, policedHold), maxProbeHold); !policed {
-		u.hold = probeHold
+	if policed {
+		u.hold = min(max(2*u.hold, policedHold), maxPolicedHold)
+	} else {
+		u.hold = min(max(3*u.hold, probeHold), maxProbeHold)
 	}
 	u.strain, u.usual.loss, u.restoredAt = -catchUp, lossRate{}, 0
-	u.rest(now, u.wait)
+	u.rest(now, probeWait)
 }
 
 func (u *uplink) judgeProbe(now units.Instant, s sample) {
 	switch u.probe.judge(now, s, u.loss.share()) {
 	case failed:
-		u.rest(now, probeWait)
+		if u.policed {
+			u.rest(now, policedWait)
+		} else {
+			u.rest(now, probeWait)
+		}
 	case passed:
 		u.carried++
 		u.restoredAt = now

@@ -12,9 +12,12 @@ import (
 )
 
 var (
-	seeds = flag.Uint64("seeds", 1, "how many seeds to try each uplink with")
-	span  = flag.Duration("span", 20*second, "how long to watch each steady uplink")
+	seeds  = flag.Uint64("seeds", 1, "how many seeds to try each uplink with")
+	span   = flag.Duration("span", 40*second, "how long to watch each steady uplink")
+	misses = flag.Bool("misses", false, "also run the case that is known to fail")
 )
+
+const knownMiss = "ten frames a second with random loss"
 
 // An uplink must carry the layers whose wire rates come to 95% of it or less:
 // 325 kbps, 1.595 Mbps and 5.28 Mbps for the usual three.
@@ -55,13 +58,18 @@ func TestSteadyUplinks(t *testing.T) {
 		{"a shallow queue with room", 6000 * kbps, shallow, nil, 3},
 		{"a shallow queue without", 3000 * kbps, shallow, nil, 2},
 		{"ten frames a second", 20000 * kbps, func(u *uplink) { u.Loss.Rate = 0.002 }, func(c *cam) { c.FPS, c.KeyframeRatio = 10, 2 }, 3},
+		{"ten frames a second on a tight uplink", 6000 * kbps, nil, func(c *cam) { c.FPS = 10 }, 3},
+		{"fifteen frames a second on a tight uplink", 6000 * kbps, nil, func(c *cam) { c.FPS = 15 }, 3},
+		{"ten frames a second with random loss", 6500 * kbps, lossy, func(c *cam) { c.FPS = 10 }, 3},
 		{"sixty frames a second", 6000 * kbps, nil, func(c *cam) { c.FPS = 60 }, 3},
 		{"outsize keyframes", 50000 * kbps, nil, func(c *cam) { c.KeyframeRatio = 15 }, 3},
 		{"a slow encoder", 6000 * kbps, nil, func(c *cam) { c.EncodeDelay = 120 * ms }, 3},
 	} {
 		for seed := range *seeds {
 			t.Run(fmt.Sprintf("%s/%d", tc.rule, seed), func(t *testing.T) {
-				t.Parallel()
+				if t.Parallel(); tc.rule == knownMiss && !*misses {
+					t.Skip("a known miss, in journal/uplink-shedding.md; -misses runs it")
+				}
 				u, c := link(tc.capacity, 30*ms), camera()
 				if tc.uplink != nil {
 					tc.uplink(&u)
@@ -70,6 +78,9 @@ func TestSteadyUplinks(t *testing.T) {
 					tc.camera(&c)
 				}
 				relay, hop := publishing(t, seed, c, u)
+				if c.FPS < 30 {
+					relay.capacity, relay.interval = tc.capacity, time.Duration(float64(second)/c.FPS)
+				}
 				relay.run(20 * second)
 				settled := len(relay.carried)
 				got := relay.watch(*span)
@@ -78,7 +89,7 @@ func TestSteadyUplinks(t *testing.T) {
 				}
 				var oldest time.Duration
 				for l, layer := range got[:tc.carries] {
-					if oldest = max(oldest, layer.oldest); layer.frozen > max(*span/100, 2*freeze) || u.Loss.Rate == 0 && layer.frozen > 0 {
+					if oldest = max(oldest, layer.oldest); layer.frozen > *span/100 || u.Loss.Rate == 0 && layer.frozen > 0 {
 						t.Errorf("layer %d was frozen for %v", l, layer.frozen)
 					}
 				}
@@ -123,14 +134,29 @@ func TestAShrinkingUplinkShedsFromTheTopAndRecovers(t *testing.T) {
 }
 
 func TestAnUplinkThatKeepsRelapsingIsTrustedEverLess(t *testing.T) {
+	for _, to := range []units.Bitrate{2500 * kbps, 800 * kbps} {
+		for seed := range *seeds {
+			t.Run(fmt.Sprintf("%v/%d", to, seed), func(t *testing.T) {
+				t.Parallel()
+				relapse(t, seed+1, to)
+			})
+		}
+	}
+}
+
+func relapse(t *testing.T, seed uint64, to units.Bitrate) {
 	uplink := link(8000*kbps, 30*ms)
 	for at := 5 * second; at < 150*second; at += 15 * second {
-		uplink.Steps = append(uplink.Steps, netem.Step{At: at, Capacity: 2500 * kbps}, netem.Step{At: at + 3*second, Capacity: 8000 * kbps})
+		uplink.Steps = append(uplink.Steps, netem.Step{At: at, Capacity: to}, netem.Step{At: at + 3*second, Capacity: 8000 * kbps})
 	}
-	relay, _ := publishing(t, 1, camera(), uplink)
+	relay, _ := publishing(t, seed, camera(), uplink)
 	relay.run(150 * second)
-	if changes := len(relay.carried) - 1; changes > 12 {
+	if changes := len(relay.carried) - 1; changes > 10 {
 		t.Errorf("%d changes, where following every relapse would make 20: %v", changes, relay.carried)
+	}
+	const recovered = 143 * second
+	if relay.run(recovered + 30*second - relay.elapsed()); relay.source.Carried() != 3 {
+		t.Errorf("not all layers are back 30 s after the last relapse: %v", relay.carried)
 	}
 }
 
@@ -161,9 +187,6 @@ func TestUplinksAtTheEdge(t *testing.T) {
 		{"busy", netem.Lane{Capacity: cross, Cross: []netem.Cross{{Kind: netem.CBR, Rate: cross}}}},
 	} {
 		for _, capacity := range []units.Bitrate{1450, 1570, 1620, 1690, 4400, 4900, 5200, 5280, 5350, 5570} {
-			if kind.name == "policed" && capacity == 1690 {
-				continue // a known miss, in journal/uplink-shedding.md
-			}
 			for seed := range *seeds {
 				t.Run(fmt.Sprintf("%s/%d/%d", kind.name, capacity, seed), func(t *testing.T) {
 					t.Parallel()
@@ -202,7 +225,7 @@ func TestAnUploadBesideTheCameraCostsNoLayerThatFitsItsShare(t *testing.T) {
 			uplink.Queue.Size, uplink.Cross = 100*ms, []netem.Cross{{Kind: netem.TCP, Flows: 1, From: 5 * second}}
 			relay, _ := publishing(t, seed, camera(), uplink)
 			relay.run(8 * second)
-			if got := relay.watch(*span); len(relay.carried) > 1 || got[top].frozen > max(*span/100, 2*freeze) {
+			if got := relay.watch(*span); len(relay.carried) > 1 || got[top].frozen > *span/100 {
 				t.Errorf("%v: carried %v, the top frozen for %v", capacity, relay.carried, got[top].frozen)
 			}
 		}

@@ -107,7 +107,7 @@ func (s *Sender) Receive(now units.Instant, datagram []byte) {
 			s.receiveReport(now, packet)
 		case kind == wire.KindNACK && l != nil:
 			for seq := range wire.NACKed(packet) {
-				l.nack(now, seq, s.repairSpacing())
+				s.repair(now, l, seq)
 			}
 		case (kind == wire.KindPLI || kind == wire.KindFIR) && l != nil:
 			l.asked = true
