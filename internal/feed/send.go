@@ -180,9 +180,9 @@ func (f *Feed) pace() units.Bitrate {
 	rate := f.decision.Pace
 	if l := f.stream.layer; l != media.NoLayer {
 		rung := &f.view.Ladder[l]
-		rate = max(rate, rung.Rate.Times(1.3*(1+f.guard.share))) // a higher layer, until the switch
+		rate = max(rate, rung.Rate.Times(1.2*(1+f.guard.share))) // a higher layer, until the switch
 		if !f.decision.Tight {
-			rate = max(rate.Times(1+f.guard.share), rung.Keyframe.Over(longestFrame/2))
+			rate = max(rate.Times(1+f.guard.share), rung.Keyframe.Over(longestFrame*5/6))
 		}
 		if rung.Rate == 0 {
 			rate = max(rate, leastPace)

@@ -20,23 +20,29 @@ type contest struct {
 	windows int // for which it has been on
 	since   units.Instant
 	emptied bool
+	balance int // packets that met a queue in this window, less those that did not
 }
 
 // take learns from one report, on a link that is carrying sending.
 func (c *contest) take(now units.Instant, samples []path.Sample, g *path.Gauge, sending units.Bitrate) {
 	for i := range samples {
-		if s := &samples[i]; !c.emptied && !s.Lost {
-			c.emptied = s.Doubtful || s.Queue < g.Empty(sending)
+		if s := &samples[i]; !s.Lost {
+			empty := s.Doubtful || s.Queue < g.Empty(sending)
+			if c.emptied, c.balance = c.emptied || empty, c.balance+1; empty {
+				c.balance -= 2
+			}
 		}
 	}
 	if now.Sub(c.since) < contestWindow {
 		return
 	}
-	if c.emptied || now.Sub(c.since) > 2*contestWindow {
+	switch {
+	case now.Sub(c.since) > 2*contestWindow || c.emptied && (!c.on || c.balance <= 0):
 		c.score = max(c.score-1, 0)
-	} else {
+	case !c.emptied || c.balance > 0: // once TCP is known, a moment's emptiness is only its sawtooth
 		c.score = min(c.score+1, 3)
 	}
+	c.balance = 0
 	c.on, c.since, c.emptied = c.score >= 2 || c.on && c.score > 0, now, false
 	if c.windows++; !c.on {
 		c.windows = 0

@@ -53,11 +53,11 @@ func (s *Selector) keepBeat(now units.Instant, v *View) units.Instant {
 func (s *Selector) stance(now units.Instant, v *View, layer media.Layer) uplink.Stance {
 	rung := v.Ladder[layer]
 	st := uplink.Stance{
-		Wire: Wire(rung), Stay: needs(rung, stayAt), Hold: needs(rung, climbAt),
+		Wire: Wire(rung), Stay: s.link.toStay(rung), Hold: s.link.toClimb(rung),
 		Newcomer:  now.Sub(s.began) < newcomer,
 		Proved:    !s.presumed && now.Sub(s.aloneAt) < claimAlone,
 		Contested: s.contest.on, Budget: s.conditions(now, v).Budget,
-		Busy: s.prober.order().ID != 0 || v.Sending == media.NoLayer || now < s.prober.quiet,
+		Busy: s.prober.order().ID != 0 || s.auditing(now, v) || v.Sending == media.NoLayer || now < s.prober.quiet,
 	}
 	for l := range layer {
 		if v.Ladder[l].Live {
@@ -68,9 +68,15 @@ func (s *Selector) stance(now units.Instant, v *View, layer media.Layer) uplink.
 		st.Stay, st.Hold = 0, 0 // nothing to give up, and no room for padding
 	}
 	if best := Highest(&v.Ladder, min(s.alone, v.Cap)); best > layer && !s.contest.undecided() {
-		st.Next, st.Best = needs(v.Ladder[Above(&v.Ladder, layer)], climbAt), needs(v.Ladder[best], climbAt)
+		st.Next, st.Best = s.link.toClimb(v.Ladder[Above(&v.Ladder, layer)]), s.link.toClimb(v.Ladder[best])
 	}
 	return st
+}
+
+// auditing reports whether an audit is due or under way. It goes before the beat,
+// which would otherwise leave it no gap on a link where every slot fails.
+func (s *Selector) auditing(now units.Instant, v *View) bool {
+	return !s.crowded && s.member.Alert(now) && s.choice(v) > media.Base && (s.prober.purpose == audit || now >= s.prober.audits.due())
 }
 
 // spare overrules the brake for most of a crowd whose link is a little short.

@@ -144,10 +144,10 @@ func (s *Selector) auditDue(now units.Instant, v *View) bool {
 // ask begins a trial of layer, on a link known to carry floor.
 func (s *Selector) ask(v *View, why purpose, layer media.Layer, floor units.Bitrate) {
 	rung, sending := v.Ladder[layer], Wire(v.Ladder[s.choice(v)])
-	q := probe.Question{Rate: needs(rung, climbAt), Floor: floor, Deep: s.link.policed || layer > s.link.searched}
+	q := probe.Question{Rate: s.link.toClimb(rung), Floor: floor, Deep: s.link.policed || layer > s.link.searched}
 	limit := contestedShare - 0.04
 	if why == audit {
-		q.Rate, q.Audit, q.Deep = needs(rung, stayAt), true, s.link.policed
+		q.Rate, q.Audit, q.Deep = s.link.toStay(rung), true, s.link.policed
 		limit = contestedShare + 0.04
 	}
 	if s.againstTCP() {
@@ -199,7 +199,7 @@ func (s *Selector) climbed(now units.Instant, v *View, verdict probe.Verdict) {
 		s.alone, s.aloneAt, s.presumed, p.climbs = p.passed, now, false, schedule{}
 	}
 	p.passed = media.Base
-	if verdict.Policed && verdict.Capacity >= needs(v.Ladder[s.choice(v)], climbAt) {
+	if verdict.Policed && verdict.Capacity >= s.link.toClimb(v.Ladder[s.choice(v)]) {
 		p.audits = schedule{now, climbEvery + soonest} // that measured the link for this layer too
 	}
 	// A near miss may be down to a layer's rate that is not yet well measured.
@@ -234,7 +234,6 @@ func (s *Selector) measured(verdict probe.Verdict) {
 	if verdict.Answer == probe.Unclear {
 		return
 	}
-	// A policer that has been raised out of sight may come down again.
-	s.link = link{verdict.Capacity, verdict.Saturated, s.link.policed || verdict.Policed, s.link.searched}
+	s.link.measured(verdict)
 	s.gcc.Reset(verdict.Capacity)
 }

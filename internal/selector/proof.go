@@ -13,17 +13,17 @@ import (
 // a viewer who forges it gets a layer that its link cannot carry, until the
 // brake or the first audit takes it away.
 type proof struct {
-	CapacityKbps                uint16
-	Proved, Searched            media.Layer
-	Saturated, Policed, Crowded bool
-	Failures                    [media.MaxLayers]uint8
+	CapacityKbps                       uint16
+	Proved, Searched                   media.Layer
+	Saturated, Policed, Lossy, Crowded bool
+	Failures                           [media.MaxLayers]uint8
 }
 
 // Save implements Policy.
 func (s *Selector) Save() []byte {
 	saved, _ := binary.Append(nil, binary.BigEndian, proof{ // cannot fail: every field has a fixed size
 		CapacityKbps: uint16(min(s.link.capacity/units.Kbps, 1<<16-1)),
-		Proved:       s.proved, Searched: s.link.searched, Saturated: s.link.saturated, Policed: s.link.policed, Crowded: s.crowded, Failures: s.memory.failures,
+		Proved:       s.proved, Searched: s.link.searched, Saturated: s.link.saturated, Policed: s.link.policed, Lossy: s.link.lossy, Crowded: s.crowded, Failures: s.memory.failures,
 	})
 	return saved
 }
@@ -35,7 +35,10 @@ func (s *Selector) Resume(now units.Instant, layer media.Layer, saved []byte) {
 		return
 	}
 	s.proved, s.inUse = max(min(layer, p.Proved, media.MaxLayers-1), media.Base), now
-	s.link = link{units.Bitrate(p.CapacityKbps) * units.Kbps, p.Saturated, p.Policed, p.Searched}
+	s.link = link{
+		capacity:  units.Bitrate(p.CapacityKbps) * units.Kbps,
+		saturated: p.Saturated, policed: p.Policed, lossy: p.Lossy, searched: p.Searched,
+	}
 	s.resumed = true
 	if p.Crowded {
 		s.member.Rejoin(now)

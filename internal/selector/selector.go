@@ -68,14 +68,6 @@ type standing struct {
 	memory memory
 }
 
-// link is what has been measured of the link's capacity.
-type link struct {
-	capacity  units.Bitrate
-	saturated bool // capacity is the limit, and not just the most that was tried
-	policed   bool
-	searched  media.Layer // for a policer, up to this layer's rate
-}
-
 // New returns a Selector that starts on the base layer.
 func New(random *rand.Rand) Policy {
 	s := &Selector{random: random}
@@ -88,6 +80,7 @@ func (s *Selector) Report(now units.Instant, samples []path.Sample, g *path.Gaug
 	s.prober.take(now, samples, g)
 	s.member.Take(now, samples, g)
 	s.contest.take(now, samples, g, max(s.sending, leastRate))
+	s.link.take(samples, g)
 	s.starved.take(now, samples, g)
 	for i := range samples {
 		switch sample := &samples[i]; {
@@ -132,7 +125,7 @@ func (s *Selector) Decide(now units.Instant, v *View) Decision {
 
 	d := Decision{
 		Layer: layer, Urgent: s.urgent, Why: s.why(now, v, layer), Next: next,
-		Pace: s.pace(v.Ladder[layer]), Tight: s.link.saturated, Train: s.order(),
+		Pace: s.link.pace(v.Ladder[layer]), Tight: s.link.saturated, Train: s.order(),
 	}
 	if s.contest.on {
 		d.Pace, d.Tight = Wire(v.Ladder[layer]).Times(1.5), true // a queue that is nearly full drops bursts
@@ -236,15 +229,6 @@ func (s *Selector) stepDown(now units.Instant, v *View, to media.Layer) {
 		s.prober.climbs.gap += time.Duration(s.random.Float64() * float64(auditEvery/2))
 	}
 	s.gcc.Reset(s.link.capacity.Times(gcc.Beta))
-}
-
-// pace keeps the queue at the relay, where a late frame can still be dropped.
-// It errs on the fast side, since a capacity read low must not starve a layer.
-func (s *Selector) pace(rung media.Rung) units.Bitrate {
-	if s.link.policed && s.link.saturated {
-		return max(s.link.capacity.Times(0.97), Wire(rung).Times(1.05)) // the bucket may be empty
-	}
-	return max(s.link.capacity.Times(1.05), Wire(rung).Times(1.25))
 }
 
 func (s *Selector) why(now units.Instant, v *View, layer media.Layer) control.Why {

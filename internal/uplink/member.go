@@ -71,6 +71,9 @@ type Member struct {
 // Crowded reports whether others have lately been seen on this viewer's link.
 func (m *Member) Crowded(now units.Instant) bool { return now < m.company.crowdedUntil }
 
+// Alert reports whether a slot has lately failed, so that it takes part in all.
+func (m *Member) Alert(now units.Instant) bool { return now < m.company.alertUntil }
+
 // Rejoin takes it as known that others are on the link.
 func (m *Member) Rejoin(now units.Instant) { m.company.confirm(now) }
 

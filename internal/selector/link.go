@@ -1,0 +1,80 @@
+package selector
+
+import (
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/path"
+	"github.com/steadycast/steadycast/internal/probe"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// A link is lossy once it has lost so many lone packets by chance, at that rate or more.
+const lossyAfter, lossyShare = 8, 0.008
+
+// link is what has been measured of a viewer's link.
+type link struct {
+	capacity  units.Bitrate
+	saturated bool // capacity is the limit, and not just the most that was tried
+	policed   bool
+	searched  media.Layer // for a policer, up to this layer's rate
+
+	// lossy is never taken back: it moves the thresholds, and must not flicker.
+	lossy          bool
+	packets, alone int
+	lastLost       bool
+}
+
+// take counts the losses that no queue and no policer accounts for.
+func (l *link) take(samples []path.Sample, g *path.Gauge) {
+	if l.lossy || l.policed || g.Loss.Overflowing() || g.Queue > g.Margin() {
+		return
+	}
+	for i := range samples {
+		if s := &samples[i]; s.Train == 0 && !s.Doubtful {
+			if l.packets++; s.Lost && !l.lastLost {
+				l.alone++
+			}
+			l.lastLost = s.Lost
+		}
+	}
+	if l.alone >= lossyAfter {
+		l.lossy = float64(l.alone) >= lossyShare*float64(l.packets)
+		l.packets, l.alone = 0, 0
+	}
+}
+
+// measured takes a trial's verdict.
+func (l *link) measured(v probe.Verdict) {
+	// A policer that has been raised out of sight may come down again.
+	l.policed = l.policed || v.Policed
+	// A rate that passes just about where the limit was found has not moved it.
+	l.saturated = v.Saturated || l.saturated && v.Capacity < l.capacity.Times(1.05)
+	l.capacity = v.Capacity
+}
+
+// toClimb returns the capacity that a layer needs to be taken.
+func (l *link) toClimb(r media.Rung) units.Bitrate {
+	if l.lossy {
+		return needs(r, lossyClimbAt)
+	}
+	return needs(r, climbAt)
+}
+
+// toStay returns the capacity that a layer needs to be kept.
+func (l *link) toStay(r media.Rung) units.Bitrate {
+	if l.lossy {
+		return needs(r, lossyStayAt)
+	}
+	return needs(r, stayAt)
+}
+
+// pace keeps the queue at the relay, where a late frame can still be dropped.
+// It errs on the fast side, since a capacity read low must not starve a layer.
+func (l *link) pace(r media.Rung) units.Bitrate {
+	switch {
+	case l.policed && l.saturated:
+		return max(l.capacity.Times(0.97), Wire(r).Times(1.05)) // the bucket may be empty
+	case l.saturated:
+		return max(l.capacity.Times(1.05), Wire(r).Times(1.2))
+	}
+	return max(l.capacity.Times(1.05), Wire(r).Times(1.25))
+}
