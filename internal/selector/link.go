@@ -1,6 +1,8 @@
 package selector
 
 import (
+	"time"
+
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/path"
 	"github.com/steadycast/steadycast/internal/probe"
@@ -9,6 +11,9 @@ import (
 
 // A link is lossy once it has lost so many lone packets by chance, at that rate or more.
 const lossyAfter, lossyShare = 8, 0.008
+
+// activeQueue is the least queue at which CoDel drops.
+const activeQueue = 4 * time.Millisecond
 
 // link is what has been measured of a viewer's link.
 type link struct {
@@ -20,16 +25,21 @@ type link struct {
 	// lossy is never taken back: it moves the thresholds, and must not flicker.
 	lossy          bool
 	packets, alone int
+	queued         units.Instant
 	lastLost       bool
 }
 
 // take counts the losses that no queue and no policer accounts for.
 func (l *link) take(samples []path.Sample, g *path.Gauge) {
-	if l.lossy || l.policed || g.Loss.Overflowing() || g.Queue > g.Margin() {
+	if l.lossy || l.policed || g.Loss.Overflowing() {
 		return
 	}
 	for i := range samples {
-		if s := &samples[i]; s.Train == 0 && !s.Doubtful {
+		s := &samples[i]
+		if s.Queue > activeQueue+g.Noise {
+			l.queued = s.At
+		}
+		if s.Train == 0 && !s.Doubtful && s.At.Sub(l.queued) > brief {
 			if l.packets++; s.Lost && !l.lastLost {
 				l.alone++
 			}

@@ -215,6 +215,7 @@ func (s *Selector) audited(now units.Instant, v *View, verdict probe.Verdict) {
 	switch verdict.Answer {
 	case probe.No:
 		s.measured(verdict)
+		s.contest = contest{} // the queue may have been that layer's own
 		s.stepDown(now, v, Fitting(&v.Ladder, p.layer, s.link.capacity.Times(gcc.Beta)))
 	case probe.Yes:
 		if p.trial.Deep || verdict.Capacity > s.link.capacity {

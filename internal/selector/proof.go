@@ -14,7 +14,7 @@ import (
 // brake or the first audit takes it away.
 type proof struct {
 	CapacityKbps                       uint16
-	Proved, Searched                   media.Layer
+	Proved, Alone, Searched            media.Layer
 	Saturated, Policed, Lossy, Crowded bool
 	Failures                           [media.MaxLayers]uint8
 }
@@ -23,7 +23,8 @@ type proof struct {
 func (s *Selector) Save() []byte {
 	saved, _ := binary.Append(nil, binary.BigEndian, proof{ // cannot fail: every field has a fixed size
 		CapacityKbps: uint16(min(s.link.capacity/units.Kbps, 1<<16-1)),
-		Proved:       s.proved, Searched: s.link.searched, Saturated: s.link.saturated, Policed: s.link.policed, Lossy: s.link.lossy, Crowded: s.crowded, Failures: s.memory.failures,
+		Proved:       s.proved, Alone: s.alone, Searched: s.link.searched, Failures: s.memory.failures,
+		Saturated: s.link.saturated, Policed: s.link.policed, Lossy: s.link.lossy, Crowded: s.crowded,
 	})
 	return saved
 }
@@ -52,8 +53,10 @@ func (s *Selector) Resume(now units.Instant, layer media.Layer, saved []byte) {
 	// Hundreds of viewers arrive together after a failover. Their probes must not.
 	spread := time.Duration(s.random.Float64() * float64(auditEvery/2))
 	s.prober.audits, s.prober.climbs = schedule{now, soonest + spread}, schedule{now, soonest + spread}
-	if s.proved < p.Proved {
-		s.memory, s.prober.climbs.gap = memory{forgiven: now}, spread/4
+	// One that was still on its way up goes on at once.
+	s.alone, s.aloneAt, s.presumed = min(max(p.Proved, p.Alone, s.proved), media.MaxLayers-1), now, true
+	if s.proved < s.alone || !p.Saturated {
+		s.memory, s.prober.climbs.gap = memory{forgiven: now}, spread/8
 	}
 }
 
@@ -63,5 +66,6 @@ func (s *Selector) fitToCamera(v *View) {
 	s.resumed = false
 	if layer := s.choice(v); v.Ladder[layer].Rate > s.link.capacity {
 		s.proved = Fitting(&v.Ladder, layer, s.link.capacity)
+		s.alone = s.proved
 	}
 }

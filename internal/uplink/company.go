@@ -21,7 +21,8 @@ const (
 // where its own link cannot be the cause shows a crowd.
 type company struct {
 	alertUntil, crowdedUntil units.Instant
-	unexplained              bool // a slot with bids failed, and no stay slot has been since
+	sign                     units.Instant // when a slot last failed clearly
+	unexplained              bool          // a slot with bids failed, and no stay slot has been since
 }
 
 func (c *company) confirm(now units.Instant) {
@@ -42,8 +43,13 @@ func (c *company) take(now units.Instant, k kind, slope, over, err float64, bidd
 		c.alertUntil = max(c.alertUntil, now.Add(remembered/3))
 	}
 	switch {
-	case clearly && ownRuledOut, failed && !bidding && k != stay && now < c.crowdedUntil, k == stay && c.unexplained && slope < max(flat, err):
+	case clearly && ownRuledOut, clearly && !bidding && k != stay && now < c.crowdedUntil, k == stay && c.unexplained && slope < max(flat, err):
 		c.confirm(now)
 	}
-	c.unexplained = clearly && k != stay && !bidding
+	c.unexplained = false
+	if clearly && k != stay && !bidding {
+		// Among thousands of readings some are clear by chance, but not two together.
+		c.unexplained = over > max(2*plain, 8*err) || now.Sub(c.sign) < remembered/5
+		c.sign = now
+	}
 }

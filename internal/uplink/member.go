@@ -218,7 +218,7 @@ func (m *Member) judge(now units.Instant, r probe.Reading, st *Stance, random *r
 		m.schedule(now, Yield, 2*time.Second, random)
 	case m.move == Climb && m.overfull.slots > 0:
 		m.move = None
-	case m.move == None && passed && r.Error < sharp:
+	case m.move == None && r.Overload() < max(flat, r.Error) && r.Error < sharp:
 		m.move, m.moveAt = Keep, now
 	}
 }
