@@ -38,6 +38,10 @@ type flight struct {
 	delay      time.Duration // one way, on two clocks
 	floor, rtt units.Least
 	queue      time.Duration
+	// What the newest packet waited, and the rate of the last report alone. They
+	// show a fall sooner than any mean.
+	lastRate   units.Bitrate
+	lastQueue  time.Duration
 	bottleneck bottleneck
 	clump      clump.Limit
 	// bytes arrived in span, lately.
@@ -86,7 +90,7 @@ func (f *flight) add(now units.Instant, size units.Bytes, c cargo) {
 
 // resume forgets what was in flight when the session last carried video.
 func (f *flight) resume(now units.Instant) {
-	f.acked, f.gone, f.queue, f.trustedFrom = f.next, f.sent, 0, now
+	f.acked, f.gone, f.queue, f.lastQueue, f.trustedFrom = f.next, f.sent, 0, 0, now
 }
 
 func (f *flight) inFlight() units.Bytes { return f.sent - f.gone }
@@ -157,9 +161,13 @@ func (f *flight) read(now units.Instant, packet []byte) (s sample, ok bool) {
 	f.floor.Add(now, f.delay, floorMemory)
 	f.rtt.Add(now, now.Sub(newest.at), rttMemory)
 	s.span, s.queue, s.trusted = arrival-f.lastArrival, max(0, least-f.floor.Value()), first.at >= f.trustedFrom
+	f.lastQueue = arrival - newest.at.Sub(0) - f.floor.Value()
 	s.ceiling = f.bottleneck.ceiling()
 	if !whole || s.span < 0 || s.span > reportGap+rateMemory {
 		s.span, s.delivered, s.lost = 0, 0, 0
+	}
+	if s.span > 0 {
+		f.lastRate = s.delivered.Over(s.span)
 	}
 	kept := float64(rateMemory) / float64(rateMemory+s.span)
 	f.bytes, f.span = f.bytes*kept+float64(s.delivered), f.span*kept+float64(s.span)

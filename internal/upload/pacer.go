@@ -80,8 +80,8 @@ func (s *Sender) publish(now units.Instant) units.Instant {
 	probing := uplink.probe.rate(now)
 	pace := s.pace(now, max(needs[uplink.carried].mean, probing))
 	rate := pace
-	if s.flight.queue > queueing {
-		rate = min(rate, s.flight.deliveryRate())
+	if s.flight.lastQueue > queueing {
+		rate = min(rate, s.flight.deliveryRate(), 2*s.flight.lastRate)
 		if s.contested {
 			rate = max(rate, needs[uplink.carried].mean.Times(easedFactor))
 		}
