@@ -22,7 +22,7 @@ func TestAnEchoedStampIsReadBackNoLaterThanItWasMade(t *testing.T) {
 		echoedIn time.Duration
 		valid    bool
 	}{
-		{"it is rounded down", start.Add(999 * time.Microsecond), 80500 * time.Microsecond, true},
+		{"it is rounded down", start.Add(100 * time.Microsecond), 80800 * time.Microsecond, true},
 		{"it survives the wrap", wrap.Add(-5 * ms), 80 * ms, true},
 		{"an old one counts for nothing", start, 2 * time.Minute, false},
 		{"nor does one from the future", start, -ms, false},

@@ -1,6 +1,7 @@
 package feed_test
 
 import (
+	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
@@ -31,6 +32,20 @@ func TestASwitchWaitsForAKeyframeAndMissesNoFrame(t *testing.T) {
 		if !slices.Equal(got.layers, []media.Layer{from, to}) || r.keyframes != asked+1 || r.Demand().Layers != media.LayerSet(0).With(to) {
 			t.Errorf("to layer %d: saw %+v after %d keyframes, with a demand of %+v", to, got, r.keyframes-asked, r.Demand())
 		}
+	}
+}
+
+func TestAKeyframeNoLaterThanTheLastFrameIsPassedOver(t *testing.T) {
+	layer := media.Base
+	r := newRig(t, link(20_000*kbps), fixed(&layer))
+	r.run(second)
+	layer, r.stopped = top, r.stopped.With(top)
+	r.run(200 * ms)
+	shown := r.frames[len(r.frames)-1]
+	payload := binary.BigEndian.AppendUint64([]byte{byte(top), first | key}, uint64(shown.captured))
+	r.source.Tracks[top].Append(r.now, media.Packet{Timestamp: shown.stamp, Captured: shown.captured, First: true, Last: true, Keyframe: true, Payload: payload})
+	if got := r.watch(second); !got.steadyOn(media.Base) {
+		t.Errorf("saw %+v", got)
 	}
 }
 

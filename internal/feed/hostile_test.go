@@ -11,6 +11,7 @@ import (
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/internal/wire"
+	"github.com/steadycast/steadycast/lab/netem"
 )
 
 // Whatever a viewer says, its feed costs the relay no more than a few honest
@@ -94,6 +95,22 @@ func TestALiarGetsABoundedAmountMore(t *testing.T) {
 			r.forge = forge(r)
 			t.Log("sent", r.bounded(20*second))
 		})
+	}
+}
+
+func TestOnePacketIsRepairedOnlyAFewTimes(t *testing.T) {
+	layer := media.Base
+	r := newRig(t, netem.Spec{Delay: ms}, fixed(&layer))
+	r.run(2 * second)
+	r.mute = true
+	r.run(50 * ms)
+	nack := wire.AppendNACK(nil, videoSSRC, []uint16{uint16(r.end - 1)})
+	for range 400 {
+		r.tell(nack)
+		r.run(ms)
+	}
+	if r.Counts.Repair == 0 || r.Counts.Repair > 8*700 {
+		t.Errorf("sent %d bytes to repair a packet of 700", r.Counts.Repair)
 	}
 }
 

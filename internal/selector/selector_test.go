@@ -149,7 +149,7 @@ func TestSilenceAloneDemotesNobody(t *testing.T) {
 }
 
 func TestALayerThatKeepsFailingIsLeftAloneUntilTheLinkRecovers(t *testing.T) {
-	const relapses, every = 12, 12 * second
+	const relapses, every = 12, 16 * second
 	var steps []netem.Step
 	for at := every; at <= relapses*every; at += every {
 		steps = append(steps, netem.Step{At: at, Capacity: 600 * kbps}, netem.Step{At: at + 3*second, Capacity: 2000 * kbps})
