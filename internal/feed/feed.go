@@ -115,7 +115,7 @@ func (f *Feed) Receive(now, arrived units.Instant, datagram []byte) {
 			f.receiveReport(now, packet)
 		case wire.KindNACK:
 			for seq := range wire.NACKed(packet) {
-				f.repairs.nacked(now, seq, f.gauge.RTT+f.gauge.Queue)
+				f.repairs.nacked(now, seq, f.gauge.RTT, f.gauge.Queue)
 			}
 		case wire.KindPLI, wire.KindFIR:
 			// A keyframe that the viewer cannot have seen yet is the answer already.
@@ -137,6 +137,7 @@ func (f *Feed) Advance(now units.Instant) units.Instant {
 	if now >= f.decision.Next || f.decision.Layer == media.NoLayer {
 		f.decide(now)
 	}
+	f.skipToKeyframe(now)
 	f.limitRestart(now)
 	f.limitAtSeam()
 	f.stream.want(f.decision.Layer)

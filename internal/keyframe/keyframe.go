@@ -4,6 +4,7 @@
 package keyframe
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/units"
@@ -43,7 +44,8 @@ type Ration struct {
 	paid  units.Instant // when all keyframes so far will have been paid for
 	cost  time.Duration // of the newest
 	apart time.Duration // from the newest to the next
-	asked units.Instant // zero unless a request is unanswered
+	// When the first and the last unanswered requests were made, or zero.
+	firstAsked, asked units.Instant
 }
 
 // Seen records a keyframe, asked for or not, of about size bytes on a layer of
@@ -56,7 +58,7 @@ func (r *Ration) Seen(captured units.Instant, size units.Bytes, rate units.Bitra
 	}
 	// An encoder that makes many of its own runs up no lasting debt.
 	r.paid = min(max(r.paid, captured).Add(r.cost), captured.Add(2*r.cost))
-	r.last, r.asked = captured, 0
+	r.last, r.firstAsked, r.asked = captured, 0, 0
 }
 
 // Ask reports whether to ask the camera now, and takes it that the caller
@@ -65,8 +67,13 @@ func (r *Ration) Ask(now units.Instant, need Need) (ask bool, next units.Instant
 	if due := r.due(need); due > now {
 		return false, due
 	}
-	r.asked = now
+	r.firstAsked, r.asked = cmp.Or(r.firstAsked, now), now
 	return true, r.due(need)
+}
+
+// Waited returns how long a request has gone unanswered, if one has.
+func (r *Ration) Waited(now units.Instant) (time.Duration, bool) {
+	return now.Sub(r.firstAsked), r.firstAsked != 0
 }
 
 func (r *Ration) due(need Need) units.Instant {

@@ -48,8 +48,10 @@ type demand struct {
 	scanned     [media.MaxLayers]media.Index
 	gatherFrom  session.Address // the relay whose viewers are arriving
 	gatherUntil units.Instant
-	askedAt     units.Instant
-	interval    time.Duration // between the base layer's frames
+	// obeys says that the camera answered the last request for a keyframe promptly.
+	obeys    bool
+	askedAt  units.Instant
+	interval time.Duration // between the base layer's frames
 }
 
 var noDemand = feed.Demand{Keyframe: media.NoLayer}
@@ -72,6 +74,9 @@ func (c *camera) noteKeyframes(now units.Instant, grown media.LayerSet) {
 		for ; grown.Has(media.Layer(l)) && c.scanned[l] < track.Head(); c.scanned[l]++ {
 			if p := track.At(c.scanned[l]); p != nil && p.First && p.Keyframe {
 				rung := track.Rung(now)
+				if waited, ok := c.rations[l].Waited(now); ok {
+					c.obeys = waited < media.Deadline
+				}
 				c.rations[l].Seen(p.Captured, rung.Keyframe, rung.Rate)
 			}
 		}
