@@ -67,7 +67,7 @@ func (s *Selector) stance(now units.Instant, v *View, layer media.Layer) uplink.
 	if st.Height == 0 && !s.crowded && !s.contest.on && s.link.saturated && s.link.capacity < st.Hold.Times(1.2) {
 		st.Stay, st.Hold = 0, 0 // nothing to give up, and no room for padding
 	}
-	if best := Highest(&v.Ladder, min(s.alone, v.Cap)); best > layer && !s.contest.undecided() {
+	if best := Highest(&v.Ladder, min(s.alone, v.Cap)); best > layer && v.Ladder[best].Rate > 0 && !s.contest.undecided() {
 		st.Next, st.Best = s.link.toClimb(v.Ladder[Above(&v.Ladder, layer)]), s.link.toClimb(v.Ladder[best])
 	}
 	return st
