@@ -116,6 +116,7 @@ func (f *Feed) Receive(now, arrived units.Instant, datagram []byte) {
 		case wire.KindNACK:
 			for seq := range wire.NACKed(packet) {
 				f.repairs.nacked(now, seq, f.gauge.RTT, f.gauge.Queue)
+				f.repeatPadding(now, seq)
 			}
 		case wire.KindPLI, wire.KindFIR:
 			// A keyframe that the viewer cannot have seen yet is the answer already.

@@ -20,9 +20,11 @@ const (
 // sentPacket is where to find a packet again.
 type sentPacket struct {
 	index           media.Index
-	sent            units.Instant // most recently
-	transportSeq    uint16        // the first time
-	layer           media.Layer   // NoLayer for padding that took a sequence number
+	sent            units.Instant   // most recently
+	transportSeq    uint16          // the first time
+	layer           media.Layer     // NoLayer for padding that took a sequence number
+	padding         uint16          // the size of such padding
+	stamp           media.Timestamp // and its timestamp
 	tries           uint8
 	queued, arrived bool
 	lost            bool // its latest sending failed, by a report: a NACK may be a guess
