@@ -96,7 +96,7 @@ type Trial struct {
 	trains  int
 	// scoutedGoal says that a scout has gone as fast as the train that will decide.
 	scoutedGoal bool
-	stretch     time.Duration // added to scouts, after one that held too few packets
+	stretch     time.Duration // added to scouts, after one that was too short to tell
 	// The holding trains so far, pooled by the inverse of their variance.
 	holds         int
 	weight, slope float64
@@ -221,6 +221,9 @@ func (t *Trial) scouted(r Reading) {
 	if r.Overflow == 0 && r.Slope < 3*r.Error+0.02 {
 		t.verdict.Capacity = max(t.verdict.Capacity, r.Sent.Times(1/(1+max(r.Slope+r.Error/2, 0))))
 		t.scoutedGoal = t.train.Rate >= t.goal() && r.Slope+r.Error < 0.25
+		if t.train.Rate >= t.goal() && !t.scoutedGoal {
+			t.stretch += shortest / 2 // the rise may be noise, and the same scout again would not tell
+		}
 		return
 	}
 	t.saturated(r)
@@ -254,6 +257,8 @@ func (t *Trial) saturated(r Reading) {
 func (t *Trial) held(r Reading) {
 	t.holds++
 	if r.Overflow != 0 {
+		// So much too fast, any queue would have been seen to rise before it overflowed.
+		t.verdict.Policed = t.verdict.Policed || r.Overload() > 0.5 && r.Slope+3*r.Error < 0.05
 		r.Slope, r.Error = r.Overload(), max(precision, t.train.overflow.error())
 	}
 	if math.IsInf(r.Error, 1) || r.Sent < t.Rate.Times(0.97) {
