@@ -203,7 +203,8 @@ func (f *Feed) decide(now units.Instant) {
 	v := &f.view
 	v.Ladder, v.Sending = f.Camera.Ladder(now), f.stream.layer
 	v.Backlog = f.stream.backlog(now)
-	v.Spare = media.Deadline - f.stream.age - v.Backlog - f.gauge.RTT - f.gauge.Queue
+	v.Room = media.Deadline - f.stream.age - f.gauge.RTT
+	v.Spare = v.Room - v.Backlog - f.gauge.Queue
 	f.decision = f.policy.Decide(now, v)
 	f.planParity(now)
 	if f.Steered {

@@ -58,14 +58,19 @@ func (b *brake) check(now units.Instant, v *View, rung media.Rung, e *gcc.Estima
 		return min(g.Received(), need.Times(1-loss)), true
 	}
 
+	if b.keepsBreaking(v) {
+		return need, true
+	}
+	return 0, false
+}
+
+// keepsBreaking counts the frames given up, and reports whether they are too many.
+func (b *brake) keepsBreaking(v *View) bool {
 	if v.Broken.Sub(b.broken) > lasting {
 		b.breaks = max(0, b.breaks-float64(v.Broken.Sub(b.broken))/float64(breakEvery)) + 1
 		b.broken = v.Broken
-		if b.breaks >= maxBreaks {
-			return need, true
-		}
 	}
-	return 0, false
+	return b.breaks >= maxBreaks
 }
 
 // release starts afresh, for another layer.

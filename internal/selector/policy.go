@@ -38,6 +38,8 @@ type View struct {
 	Cap     media.Layer // the highest that the viewer wants
 	// Spare is how much longer the next packet could take and still be on time.
 	Spare time.Duration
+	// Room is how long a frame may take to cross the link when no queue is ahead of it.
+	Room time.Duration
 	// Backlog is how much longer than usual it has waited at the relay.
 	Backlog time.Duration
 	// Broken is when a frame was last given up, for a reason other than the

@@ -144,7 +144,7 @@ func (s *Selector) auditDue(now units.Instant, v *View) bool {
 // ask begins a trial of layer, on a link known to carry floor.
 func (s *Selector) ask(v *View, why purpose, layer media.Layer, floor units.Bitrate) {
 	rung, sending := v.Ladder[layer], Wire(v.Ladder[s.choice(v)])
-	q := probe.Question{Rate: s.link.toClimb(rung), Floor: floor, Deep: s.link.policed || layer > s.link.searched}
+	q := probe.Question{Rate: max(s.link.toClimb(rung), s.keyframeNeeds(v, layer)), Floor: floor, Deep: s.link.policed || layer > s.link.searched}
 	limit := contestedShare - 0.04
 	if why == audit {
 		q.Rate, q.Audit, q.Deep = s.link.toStay(rung), true, s.link.policed
@@ -195,6 +195,10 @@ func (s *Selector) climbed(now units.Instant, v *View, verdict probe.Verdict) {
 			return
 		}
 	}
+	// A deep bucket may last through one layer's trial, and run out in the next one's.
+	for p.passed > media.Base && verdict.Policed && verdict.Capacity < v.Ladder[p.passed].Rate.Times(1/share) {
+		p.passed--
+	}
 	if p.passed > max(s.proved, s.alone) {
 		s.alone, s.aloneAt, s.presumed, p.climbs = p.passed, now, false, schedule{}
 	}
@@ -208,6 +212,18 @@ func (s *Selector) climbed(now units.Instant, v *View, verdict probe.Verdict) {
 		least = 4 * soonest
 	}
 	p.climbs.postpone(now, least, climbEvery, s.random.Float64())
+}
+
+// keyframeNeeds returns the capacity at which a layer's keyframes are on time.
+// With few frames a second, or on a long path, that is more than its rate needs.
+// The sum is rough, so a layer that has not yet failed gets the benefit of the doubt.
+func (s *Selector) keyframeNeeds(v *View, l media.Layer) units.Bitrate {
+	const leastRoom = 50 * time.Millisecond
+	room := v.Room
+	if s.memory.failures[l] > 0 {
+		room -= room / 6
+	}
+	return v.Ladder[l].Keyframe.Over(max(room, leastRoom))
 }
 
 func (s *Selector) audited(now units.Instant, v *View, verdict probe.Verdict) {

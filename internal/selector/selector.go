@@ -172,7 +172,8 @@ func (s *Selector) checkBrake(now units.Instant, v *View) {
 	if v.Gauge.Busy.For > brief && s.order().ID == 0 && !s.contest.on {
 		s.memory.trouble = now
 	}
-	if v.Sending != media.NoLayer && v.Sending < layer || s.reprieve(now, v) {
+	// The feed restarts lower after a layer that broke at once, which must count against it.
+	if v.Sending != media.NoLayer && v.Sending < layer && !s.brake.keepsBreaking(v) || s.reprieve(now, v) {
 		return
 	}
 	if layer == media.Base && v.Broken > s.memory.trouble && v.Gauge.Queue > v.Gauge.Usual()+brief {
@@ -208,7 +209,7 @@ func (s *Selector) reprieve(now units.Instant, v *View) bool {
 		s.before = nil
 		return false
 	}
-	if layer := Highest(&v.Ladder, s.before.proved); v.Gauge.Busy.Rate() < needs(v.Ladder[layer], 1) ||
+	if layer := Highest(&v.Ladder, s.before.proved); v.Gauge.Busy.Rate() < max(needs(v.Ladder[layer], 1), s.keyframeNeeds(v, layer)) ||
 		v.Gauge.Loss.Overflowing() || s.crowded || s.contest.on || now.Sub(s.reprieved) < reprieveEvery {
 		return false
 	}
