@@ -6,7 +6,6 @@ import (
 
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/units"
 )
 
 // connectLimit runs from the offer to the end of DTLS.
@@ -35,9 +34,10 @@ type end struct {
 	request session.Request
 
 	consent
-	refusal  *session.Refusal // at the relay: what it said to the offer
-	stepped  time.Duration    // at the dialler: when the exchange under way began
-	answered bool             // at the dialler: the relay said yes
+	roundTrip time.Duration    // at the dialler: as its SYN found
+	refusal   *session.Refusal // at the relay: what it said to the offer
+	stepped   time.Duration    // at the dialler: when the exchange under way began
+	answered  bool             // at the dialler: the relay said yes
 }
 
 // Dial implements session.Shell.
@@ -48,7 +48,7 @@ func (h *host) Dial(address session.Address, request session.Request) session.ID
 	near.flow = uint32(h.index)<<16 ^ uint32(len(h.kind))<<12 ^ uint32(near.id)
 	near.far = &end{host: r.host, peer: h, far: near, flow: near.flow, camera: near.camera, request: request}
 	near.await()
-	near.connect(handshake, 0)
+	near.connect(handshake)
 	return near.id
 }
 
@@ -119,11 +119,6 @@ func (e *end) opened() {
 	e.book()
 	e.host.machine.Opened(e.host.now(), e.id, e.terms())
 	e.host.touch()
-}
-
-// signal sends the far host one packet that is not RTP or RTCP.
-func (e *end) signal(size units.Bytes, client netip.AddrPort, effect func(client netip.AddrPort)) {
-	e.sendFlight(size, client, false, new(flight), effect)
 }
 
 var vp8 = session.Format{Media: 96, RTX: 97, Parity: 98}

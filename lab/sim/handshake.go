@@ -6,37 +6,40 @@ import (
 
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
-	"github.com/steadycast/steadycast/lab/netem"
 )
 
-// exchange is one round trip that the dialler starts, and repeats until it is answered.
+// exchange is one round trip that the dialler starts.
 type exchange struct {
 	request, reply units.Bytes // with IP headers
-	// patience is the wait before a repeat.
-	patience time.Duration
-	tcp      bool // the wait grows with the round trip, and doubles with each repeat
-	kernel   bool // a frozen relay's kernel answers for it
+	by             carrier
+	patience       time.Duration // before a request that is one packet is repeated
 	// serve runs on the relay's end.
 	serve func(e *end, client netip.AddrPort) (answers bool, no *session.Refusal)
 }
 
-const leastTCPTimeout = 200 * time.Millisecond
+type carrier uint8
+
+const (
+	syn carrier = iota // repeated ever more rarely; a frozen relay's kernel answers it
+	tcp
+	udp
+)
 
 var (
-	iceCheck = exchange{request: 128, reply: 92, patience: 80 * time.Millisecond, serve: (*end).serveUDP}
+	iceCheck = exchange{128, 92, udp, 80 * time.Millisecond, (*end).serveUDP}
 
 	// Every session pays for a new HTTPS connection: one to a standby or after
 	// a failure always does.
 	handshake = []exchange{
-		{request: 60, reply: 60, patience: time.Second, tcp: true, kernel: true, serve: (*end).serveTCP}, // SYN
-		{request: 1650, reply: 3900, patience: leastTCPTimeout, tcp: true, serve: (*end).serveTCP},       // TLS 1.3, ML-KEM, two certificates
-		{request: 1900, reply: 1500, patience: leastTCPTimeout, tcp: true, serve: (*end).serveOffer},     // POST
+		{60, 60, syn, time.Second, (*end).serveTCP},
+		{1650, 3900, tcp, 0, (*end).serveTCP},   // TLS 1.3, ML-KEM, two certificates
+		{1900, 1500, tcp, 0, (*end).serveOffer}, // POST
 		iceCheck,
-		{request: 220, reply: 760, patience: 120 * time.Millisecond, serve: (*end).serveUDP},      // DTLS hellos
-		{request: 620, reply: 110, patience: 120 * time.Millisecond, serve: (*end).serveFinished}, // DTLS keys
+		{220, 760, udp, 120 * time.Millisecond, (*end).serveUDP},      // DTLS hellos
+		{620, 110, udp, 120 * time.Millisecond, (*end).serveFinished}, // DTLS keys
 	}
 
-	httpDelete = exchange{request: 600, reply: 200, patience: 2 * leastTCPTimeout, tcp: true, serve: (*end).serveDelete}
+	httpDelete = exchange{600, 200, tcp, 0, (*end).serveDelete}
 )
 
 const (
@@ -45,90 +48,66 @@ const (
 )
 
 // connect takes a dialled session through the exchanges that are left.
-func (e *end) connect(left []exchange, roundTrip time.Duration) {
+func (e *end) connect(left []exchange) {
 	if len(left) == 0 {
 		e.opened()
 		return
 	}
-	x := left[0]
 	e.stepped = e.host.Now()
-	e.answered = e.answered || !x.tcp // what is not TCP comes after the answer
-	if x.tcp && !x.kernel {
-		x.patience += 2 * roundTrip
-	}
-	e.exchange(x, func(no *session.Refusal, took time.Duration) {
+	e.answered = e.answered || left[0].by == udp // ICE comes after the answer
+	e.exchange(left[0], func(no *session.Refusal) {
 		if no != nil {
 			e.fail(*no)
 		} else {
-			e.connect(left[1:], took)
+			e.connect(left[1:])
 		}
 	})
 }
 
-// exchange calls done with the answer, and the time since the request was last
-// sent. It gives up if the session's state changes, or after connectLimit.
-func (e *end) exchange(x exchange, done func(no *session.Refusal, took time.Duration)) {
-	var (
-		far, during    = e.far, e.state
-		request, reply flight // the first is the relay's to touch, the second the dialler's
-		began, sent    = e.host.Now(), e.host.Now()
-		replied        bool // this and the next are the relay's too
-		repeatsAt      time.Duration
-		answered       bool
-		try            func()
-	)
-	serve := func(client netip.AddrPort) {
-		answers, no := x.serve(far, client)
-		if !answers || replied && far.host.Now() < repeatsAt {
-			return
+// exchange calls done with the answer, unless the session's state has changed by then.
+func (e *end) exchange(x exchange, done func(no *session.Refusal)) {
+	far, during, roundTrip, answered := e.far, e.state, e.roundTrip, false
+	send := func(from *end, size units.Bytes, client netip.AddrPort, effect func(netip.AddrPort)) {
+		if x.by == tcp {
+			from.write(size, client, roundTrip, effect)
+		} else {
+			from.emit(size, client, x.by == syn && from.dialled, effect)
 		}
-		if x.tcp && !x.kernel {
-			// TCP drops copies of a request, and repeats a reply only once that seems lost.
-			replied, repeatsAt = true, far.host.Now()+leastTCPTimeout
-		}
-		size := x.reply
-		if no != nil {
-			size = min(size, httpRefusal)
-		}
-		far.sendFlight(size, client, false, &reply, func(netip.AddrPort) {
-			if !answered && e.state == during {
-				answered = true
-				done(no, e.host.Now()-sent)
-			}
-		})
 	}
 	patience := x.patience
+	var try func()
 	try = func() {
-		if sent = e.host.Now(); answered || sent-began > connectLimit {
+		if answered {
 			return
 		}
-		e.sendFlight(x.request, e.host.address, x.kernel, &request, serve)
-		e.after(patience, during, try)
-		if x.tcp {
+		sent := e.host.Now()
+		send(e, x.request, e.host.address, func(client netip.AddrPort) {
+			answers, no := x.serve(far, client)
+			if !answers {
+				return
+			}
+			size := x.reply
+			if no != nil {
+				size = min(size, httpRefusal)
+			}
+			send(far, size, client, func(netip.AddrPort) {
+				if answered || e.state != during {
+					return
+				}
+				if answered = true; x.by == syn {
+					e.roundTrip = e.host.Now() - sent
+				}
+				done(no)
+			})
+		})
+		if x.by != tcp {
+			e.after(patience, during, try)
+		}
+		if x.by == syn {
 			patience *= 2
 		}
 	}
 	try()
-}
-
-// flight is which packets of a message have arrived, a bit for each.
-type flight uint8
-
-// sendFlight sends a message in as many packets as it takes. Copies fill in for
-// lost ones, and whole runs on the far host each time that the set is complete.
-func (e *end) sendFlight(size units.Bytes, client netip.AddrPort, kernel bool, got *flight, whole func(client netip.AddrPort)) {
-	count := (size + netem.MTU - 1) / netem.MTU
-	for i := range count {
-		p := newPacket(nil, nil)
-		p.size, p.kernel, p.flow, p.client = min(netem.MTU, size-i*netem.MTU), kernel, e.flow, client
-		p.effect = func(client netip.AddrPort) {
-			if *got |= 1 << i; *got == 1<<count-1 {
-				*got = 0
-				whole(client)
-			}
-		}
-		e.host.transmit(p, e.peer)
-	}
 }
 
 func (e *end) serveTCP(netip.AddrPort) (bool, *session.Refusal) {
@@ -183,6 +162,6 @@ func (e *end) hangUp() {
 		e.signal(closeNotify, e.client(), func(netip.AddrPort) { e.far.fail(session.Refusal{Reason: session.Ended}) })
 	}
 	if e.answered {
-		e.exchange(httpDelete, func(*session.Refusal, time.Duration) {})
+		e.exchange(httpDelete, func(*session.Refusal) {})
 	}
 }

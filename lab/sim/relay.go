@@ -56,7 +56,11 @@ func (r *relay) kill() {
 		}
 	}
 	r.process, r.machine, r.draining = nil, nil, false
+	unread := r.overdue
 	r.backlog = backlog{reader: r.reader}
+	for _, f := range unread {
+		f() // the kernel resets the connections that were waiting
+	}
 	busClient{r.sim.bus, r}.disconnect()
 }
 
@@ -79,11 +83,11 @@ func (r *relay) drain() {
 			r.kill()
 		}
 	}
-	r.whenAwake(func() {
+	r.whenAwake(r.ifSameProcess(func() {
 		process.Drain(r.now())
 		r.touch()
 		poll()
-	})
+	}))
 }
 
 func (r *relay) observe() {

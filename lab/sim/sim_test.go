@@ -171,6 +171,14 @@ func TestAJoinPaysForEveryRoundTrip(t *testing.T) {
 	}
 }
 
+func TestAHandshakeGetsThroughAQueueSmallerThanItsFlights(t *testing.T) {
+	t.Parallel()
+	w, _ := run(t, strings.NewReplacer("45s", "4s", "3Mbps", "400kbps, queue: {size: 1ms}").Replace(calm), sim.Options{})
+	if len(w.sends) == 0 || w.sends[0].At > 2500*time.Millisecond {
+		t.Error("the session took over 1.5 s to open, though only one segment had to be sent again")
+	}
+}
+
 func TestFaultsDoWhatTheySay(t *testing.T) {
 	t.Parallel()
 	const from, until, inFlight = 5 * time.Second, 7 * time.Second, 150 * time.Millisecond
