@@ -36,7 +36,7 @@ type Network struct {
 func NewNetwork() (*Network, error) {
 	n := &Network{}
 	n.ctx, n.stop = context.WithCancel(context.Background())
-	for range max(1, runtime.GOMAXPROCS(0)/4) {
+	for range runtime.GOMAXPROCS(0) {
 		alarm, err := newAlarm()
 		if err != nil {
 			n.Close()
