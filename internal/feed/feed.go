@@ -112,7 +112,7 @@ func (f *Feed) Receive(now, arrived units.Instant, datagram []byte) {
 	for kind, packet := range wire.Compound(datagram) {
 		switch kind {
 		case wire.KindReport:
-			f.receiveReport(now, packet)
+			f.receiveReport(now, arrived, packet)
 		case wire.KindNACK:
 			for seq := range wire.NACKed(packet) {
 				f.repairs.nacked(now, seq, f.gauge.RTT, f.gauge.Queue)
@@ -178,7 +178,7 @@ func (f *Feed) Status() control.Status {
 	return s
 }
 
-func (f *Feed) receiveReport(now units.Instant, packet []byte) {
+func (f *Feed) receiveReport(now, arrived units.Instant, packet []byte) {
 	room := scratches.Get().(*scratch)
 	defer scratches.Put(room)
 	f.report.Arrivals = room.arrivals

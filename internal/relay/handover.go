@@ -6,7 +6,6 @@ import (
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/feed"
 	"github.com/steadycast/steadycast/internal/media"
-	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
@@ -18,8 +17,11 @@ import (
 const (
 	// handoverTimeout ends a handover that the viewer has stopped asking for.
 	handoverTimeout = time.Second
-	// A feed does not stop for a relay that has been silent for heirSilent.
-	heirSilent = reviewEvery * 3 / 2
+	// The new relay is pinged often, and a feed does not stop for one that has
+	// been silent for heirSilent: if it has just failed, so would the picture.
+	courierPing, heirSilent = 15 * time.Millisecond, 40 * time.Millisecond
+	// renewal is the wait for a viewer's next Handover, if one is lost.
+	renewal = 160 * time.Millisecond
 )
 
 // handover is a viewer's move, on either relay.
@@ -71,9 +73,8 @@ func (w *watcher) prepare(now units.Instant) {
 		upTo := media.LayerSet(0).With(h.Layer+1) - 1 // the old relay may yet step down
 		w.setDemand(now, feed.Demand{Layers: upTo, Keyframe: h.Layer})
 		c.reviewIfUnsupplied(now)
-		// The lease must outlast the wait for the next Handover, even if one is lost.
 		echoed, _ := h.Echo.Instant(now)
-		if c.flowing(now) && c.live(now) && h.renewing && now.Sub(echoed)+heirSilent < h.lease() {
+		if c.flowing(now) && c.live(now) && h.renewing && now.Sub(echoed)+renewal < h.lease() {
 			w.r.send(w.id, control.KindHandover, h.Handover)
 		}
 	}
@@ -110,7 +111,7 @@ func (w *watcher) advanceHandover(now units.Instant) units.Instant {
 	h := w.handover
 	if w.feed != nil && !h.arriving {
 		c := w.r.drain.couriers[h.To]
-		w.feed.StopBeforeKeyframe(c != nil && now.Sub(c.heard) < heirSilent)
+		w.feed.StopBeforeKeyframe(c != nil && now.Sub(c.heard) < heirSilent && now.Sub(h.askedAt) < renewal)
 		if layer, keyframe, ok := w.feed.StoppedBefore(); ok {
 			h.release = &control.Release{Ticket: h.Ticket, Layer: layer, Keyframe: keyframe}
 			w.retire(now)
@@ -139,52 +140,4 @@ func (w *watcher) endHandover() {
 		w.feed.StopBeforeKeyframe(false)
 	}
 	w.handover = nil
-}
-
-// courier is a session to another relay that carries only Releases. The Bus
-// would do, but a drain must not depend on it.
-type courier struct {
-	task
-	r     *Relay
-	id    session.ID
-	relay session.Address
-	open  bool
-	heard units.Instant
-}
-
-// courierTo returns the courier to a peer, which it dials if need be. It
-// returns nil for any other address: the viewer named it, and the offer would
-// carry the cluster's credentials.
-func (r *Relay) courierTo(now units.Instant, relay session.Address, camera string) *courier {
-	c := r.drain.couriers[relay]
-	if c == nil && r.cluster.Knows(relay) {
-		c = &courier{r: r, relay: relay}
-		c.run = c.advance
-		c.id = r.shell.Dial(relay, session.Request{Role: session.Pull, Camera: camera, Steered: true, Insist: true})
-		r.parties[c.id], r.drain.couriers[relay] = c, c
-		r.agenda.set(&c.task, now.Add(dialTimeout))
-	}
-	return c
-}
-
-func (c *courier) opened(now units.Instant, _ session.Terms) {
-	c.open, c.heard = true, now
-	c.r.agenda.set(&c.task, now)
-}
-
-func (c *courier) receive(now, _ units.Instant, _ []byte) { c.heard = now }
-
-func (c *courier) advance(now units.Instant) units.Instant {
-	if !c.open || now.Sub(c.heard) > pullTimeout {
-		c.r.close(now, c.id)
-		return units.Never
-	}
-	c.r.send(c.id, control.KindNeed, control.Need{}) // keeps the session alive
-	return now.Add(pullTimeout / 4)
-}
-
-func (c *courier) ended(units.Instant) {
-	c.open = false
-	c.r.agenda.end(&c.task)
-	delete(c.r.drain.couriers, c.relay)
 }
