@@ -9,6 +9,7 @@ import (
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/uplink"
 	"github.com/steadycast/steadycast/internal/wire"
 )
 
@@ -36,10 +37,10 @@ func newFleet(viewers int) *fleet {
 		cameras: make([]media.Camera, viewers/6), far: make([]wire.Recorder, viewers), reports: make([][]byte, viewers),
 	}
 	f.order = f.random.Perm(viewers)
-	counts := new(feed.Counts)
+	counts, beat := new(feed.Counts), new(uplink.Clock)
 	for i := range viewers {
 		f.feeds = append(f.feeds, feed.New(f.now, feed.Config{
-			Session: session.ID(i + 1), Terms: fleetTerms, Out: f, Camera: &f.cameras[i/6], Rand: f.random, Counts: counts,
+			Session: session.ID(i + 1), Terms: fleetTerms, Out: f, Camera: &f.cameras[i/6], Rand: f.random, Beat: beat, Counts: counts,
 		}))
 	}
 	return f

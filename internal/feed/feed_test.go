@@ -69,7 +69,7 @@ func TestPlainViewersGetWhatTheirTermsAllow(t *testing.T) {
 	}{
 		{"with everything, the best layer", 0.01, nil, top},
 		{"without RTX, padding goes between frames", 0, []option{withoutRTX}, top},
-		{"without RTX, a repair is the packet itself", 0.01, []option{withoutRTX}, top},
+		{"without RTX, a repair is the packet itself, and padding needs them too", 0.01, []option{withoutRTX}, top},
 		{"without reports nothing is proved, but NACKs are answered", 0.01, []option{withoutTransportCC}, media.Base},
 		{"with neither, too", 0.01, []option{withoutRTX, withoutTransportCC}, media.Base},
 	} {
@@ -79,7 +79,7 @@ func TestPlainViewersGetWhatTheirTermsAllow(t *testing.T) {
 			spec.Loss.Rate = tc.loss
 			r := newRig(t, spec, tc.options...)
 			r.run(30 * second)
-			if got := r.watch(20 * second); !got.steadyOn(tc.want) || tc.want == media.Base && r.Counts.Padding != 0 {
+			if got := r.watch(20 * second); !got.steadyOn(tc.want) || r.Counts.LateFrames != 0 || tc.want == media.Base && r.Counts.Padding != 0 {
 				t.Errorf("saw %+v with counts of %+v, want layer %d", got, *r.Counts, tc.want)
 			}
 		})

@@ -50,6 +50,7 @@ type rig struct {
 	viewer
 	forward, back lane
 	sent          units.Bytes
+	numbered      map[string][]byte
 	lastVideo     units.Instant // when RTP last left
 	keyframes     int           // made because the feed asked
 }
@@ -80,7 +81,7 @@ func (o obedient) Decide(now units.Instant, _ *selector.View) selector.Decision 
 func newRig(t testing.TB, spec netem.Spec, options ...option) *rig {
 	pipes := netem.New(spec, start, 1)
 	r := &rig{t: t, now: start, forward: lane{pipe: pipes.Forward}, back: lane{pipe: pipes.Reverse}}
-	r.held, r.wants = map[int64]wire.Packet{}, map[int64]units.Instant{}
+	r.held, r.wants, r.numbered = map[int64]wire.Packet{}, map[int64]units.Instant{}, map[string][]byte{}
 	r.restart(start, math.MaxUint32-400_000) // timestamps wrap in the first seconds of every test
 	c := feed.Config{
 		Session: 1, Out: r, Camera: &r.source, Rand: rand.New(rand.NewPCG(1, 1)), Beat: new(uplink.Clock), Counts: new(feed.Counts),
@@ -144,6 +145,14 @@ func (r *rig) Send(_ session.ID, head, body []byte) {
 	}
 	if len(body) > 0 && r.now.Sub(captured(body)) >= media.Deadline {
 		r.t.Fatalf("%v: sent a packet %v old", r.now.Sub(start), r.now.Sub(captured(body)))
+	}
+	if r.Terms.Formats[media.VP8].RTX == 0 && !wire.IsRTCP(datagram) {
+		// Other bytes under one sequence number would reuse an SRTP nonce.
+		seq := string(datagram[2:4])
+		if before, ok := r.numbered[seq]; ok && !slices.Equal(before, datagram) {
+			r.t.Fatalf("%v: a repair differs from the packet that it repeats", r.now.Sub(start))
+		}
+		r.numbered[seq] = datagram
 	}
 	r.forward.send(r.now, datagram)
 }
