@@ -25,7 +25,7 @@ That rule alone was not enough, twice:
   which tells the two apart. Waiting 0.8 s for TCP to give way still shed a layer in 3 runs of 12 at 13 Mbps, and 1 s in none.
 
 In a collapse, all that is sent before the news must drain through what is left. Going by the newest packet and the last report,
-and not by means, cut `scenarios/hard-uplinks.yaml --only cliff` (8 Mbps to 500 kbps) from 22 broken promises to 6, on seeds 1 to 8.
+and not by means, cut `scenarios/hard-uplinks.yaml --only cliff` (8 Mbps to 500 kbps) from 22 broken promises to 5, on seeds 1 to 8.
 
 ## Pacing
 
@@ -53,14 +53,14 @@ Waiting longer after each relapse was a wrong guess: with the layer shed, the ne
 
 ## What still falls short
 
-These are from `go test ./internal/upload -seeds 20 -misses`, in which 32 runs of 1,420 fail.
+These are from `go test ./internal/upload -seeds 20 -misses`, in which 31 runs of 1,420 fail.
 
 - **Ten frames a second with 2% loss** on 6.5 Mbps misses on all 20 seeds. Some layer is frozen for over 1% of the time: the base
   for 2% at worst, the top for 12%. One frame time and one repair use up nearly all of 200 ms. Sending repairs twice helped, and
   pacing faster hardly did. It needs parity on the uplink. The suite skips this case, and says so; `-misses` runs it.
 - Without loss, on 6 Mbps, a top keyframe at that frame rate takes over 230 ms of the link, and on 3 seeds of 20 that layer froze.
 - A policer with no slack at all (5.28 Mbps for three layers) passes them until chance empties its bucket, and on 5 seeds of 20
-  that freezes a layer that should have been safe. So did an uplink with 1.57 Mbps left beside other traffic, once.
+  that freezes a layer that should have been safe.
 - After a fall to 800 kbps under 10 ms of jitter, the second layer is shed late on 3 seeds of 20, and the base is gone for over 2 s.
 - After a fall to 500 kbps behind a queue of up to a second, the picture can come back just after the 2 s that are promised.
 - Where trains say nothing, behind a policer or heavy jitter, an uplink that is short of a layer is probed every few seconds, and

@@ -107,9 +107,14 @@ func (f *flight) deliveryRate() units.Bitrate {
 }
 
 // contested reports whether the video is competing with other traffic, as
-// opposed to overflowing the uplink by itself.
-func (f *flight) contested(video units.Bitrate) bool {
-	return f.bottleneck.roomy(video) && f.deliveryRate() > video/4
+// opposed to overflowing the uplink by itself. Jitter can make a narrow uplink
+// look roomy, so just after a shed most of the video must be getting through.
+func (f *flight) contested(video units.Bitrate, justShed bool) bool {
+	least := video / 4
+	if justShed {
+		least = video * 2 / 3
+	}
+	return f.bottleneck.roomy(video) && f.deliveryRate() > least
 }
 
 // read takes a report, and returns false if it holds nothing new.

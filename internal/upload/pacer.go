@@ -191,8 +191,7 @@ func (s *Sender) receiveReport(now units.Instant, packet []byte) {
 		s.pacer.eased = now
 	}
 	needs := needsOf(s.camera.Ladder(now))
-	// Just after a shed the queue is our own, though jitter can make its trains look roomy.
-	s.contested = s.flight.contested(needs[s.source.Carried()].mean) && s.source.uplink.strain >= 0
+	s.contested = s.flight.contested(needs[s.source.Carried()].mean, s.source.uplink.strain < 0)
 	sample.contested = s.contested
 	if s.source.uplink.observe(now, sample, s.backlog(now), needs) {
 		s.flight.trustedFrom = now // what is in flight was sent for more layers
