@@ -65,3 +65,6 @@ These are from `go test ./internal/upload -seeds 20 -misses`, in which 31 runs o
 - After a fall to 500 kbps behind a queue of up to a second, the picture can come back just after the 2 s that are promised.
 - Where trains say nothing, behind a policer or heavy jitter, an uplink that is short of a layer is probed every few seconds, and
   padding was 22% and 15% of its bytes.
+
+In `sim`, a camera beside a TCP upload with up to 100 ms of queue (`scenarios/hard-uplinks.yaml --only backup`) still leaves some
+viewer frozen for over 1% of the time on 7 seeds of 12, the file's own among them.
