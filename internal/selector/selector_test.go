@@ -71,7 +71,7 @@ func newRig(capacity units.Bitrate, steps ...netem.Step) *rig {
 	gauge := path.NewGauge()
 	return &rig{
 		Policy: selector.New(rand.New(rand.NewPCG(1, 1))), now: start, next: start,
-		view: selector.View{Ladder: ladder(300, 1200, 3500), Gauge: &gauge, Beat: new(uplink.Clock), Cap: top},
+		view: selector.View{Ladder: ladder(300, 1200, 3500), Gauge: &gauge, Beat: new(uplink.Clock), Cap: top, Room: media.Deadline - 2*oneWay},
 		pipe: netem.New(netem.Spec{Lane: netem.Lane{Capacity: capacity, Steps: steps}, Delay: oneWay}, start, 1).Forward,
 	}
 }
