@@ -1,0 +1,43 @@
+# Choosing a layer on a link of one's own
+
+**The problem.** GCC's target stays under 1.5 times what is sent, and layers are three or four times apart, so it cannot
+climb. And a layer at 86 to 99% of a link raises no queue, so it cannot step down in time either. `plain-gcc` climbs on trial,
+and [the table](../docs/results.md) shows the flicker.
+
+## The design
+
+- **One question, asked with padding:** does the link carry this rate without a queue? [Probing](probing.md) has the method.
+- **The hysteresis lies inside the 85% rule's own band.** A layer is required from 1.055 times the capacity at which it stops
+  being forbidden. We climb 75% of the way up that band and leave at 45%. A link that loses packets has a wider band, and we
+  use its upper part, which leaves room for repairs.
+- **Every trial starts from the rate being sent**, never from what was proved last time. A proof can be stale, and a train at
+  1.5 Mbps on a link that has quietly become 380 kbps is a freeze.
+- **The brake goes by what arrived, never by silence**, so a relay that is slow to read reports demotes nobody. Silence only
+  makes the feed hold its packets, where they can still be dropped.
+- **Memory waits for quiet, not for time.** A failed layer is tried after 1.5, 6 and then 17 s without trouble.
+
+`steady-sweep` held on the first run of this. Everything else took the lessons below.
+
+## What failed
+
+Figures are good-picture time of the worst 1% of the group named, over 4 to 20 seeds of `steadycast sim FILE --seeds`.
+
+| We thought | What happened | Now |
+|---|---|---|
+| Any queue above the least delay seen shows the link's rate | With 15 ms of jitter the mean is 35 ms above the least. `jittery` stepped down for nothing: 84% | Only a queue above the link's habit counts, and the shortfall must stand clear of the noise |
+| A holding train should go at just the rate in question | A link with room to spare and one that barely fits both show a slope of zero, so noise failed both alike | It goes up to 2% faster, and allows as much |
+| The brake should act when a frame is predicted late | TCP's slow start fills a queue for half a second. Nearly every `download` viewer stepped down: 79% | It waits 700 ms, unless the link has collapsed or the queue alone spends the deadline |
+| A standing queue means TCP | So does one's own layer at 95%. A quiet fall to 3.9 Mbps stayed on the top layer for 43 s | An audit counts only if it began on an empty queue, and goes before the beat |
+| TCP has gone when its queue empties | Reno empties it every few seconds. `download` fell to 76% | Once known, it stays known until the queue is mostly empty |
+| When the base layer fails once, stop the video | A 3G link does that all day. `evdo` was frozen 25% of the time, against 4% with `base-only` | Only after 1.5 s of failing |
+| A step down is final | A radio falters for a moment. We changed layer 2.65 times a minute at 830 kbps | It is taken back if the queue drains fast before the keyframe comes: 2.15 at 841 kbps, with the base layer's breaks counted as trouble |
+| After a collapse, any keyframe not yet late will do | One that had waited 250 ms arrived late, and the next was a second away. 21 of 60 `cliff` viewers missed their 2 s | A keyframe that has waited needs time to spare: none missed |
+| A probe's loss shows a policer's rate at once | Four losses in 8 ms read 5.3 Mbps as 3.7 | It is called only when the error is small beside the margin |
+| A repair that is too late means a broken picture | The second of a doubled repair is often late after the first has arrived | Only a report of loss gives up the picture |
+| Keyframes should go as fast as may be | On a 40 ms queue they overflowed, and the layer flapped | In 100 ms, or at the link's rate if that is known |
+
+## A collapse
+
+When 6 Mbps becomes 450 kbps, every byte sent before the news arrives must drain through the slow link first, and each 100 ms
+of delay in reacting costs 0.8 s. So the feed predicts the queue from the first delayed packet and the bytes still in flight,
+and holds at 120 ms. With a keyframe in flight at the fall it takes nearly all of the 2 s that are allowed.
