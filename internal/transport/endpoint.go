@@ -64,6 +64,7 @@ type Endpoint struct {
 		at   units.Instant
 		busy time.Duration
 	}
+	flood          flood
 	searches       allowance
 	message, reply stun.Message // scratch
 	plain          []byte       // scratch

@@ -58,6 +58,7 @@ func (e *Endpoint) turn(began units.Instant) (next units.Instant, more bool) {
 		task(e.tick())
 	}
 	e.tend(began)
+	e.watchForFlood(began)
 	e.reportWork(began)
 	next = e.machine.Advance(e.tick())
 	e.outbox.flush()

@@ -131,7 +131,11 @@ func (s *socket) readControl(control []byte) (stamp int64, segment int) {
 			segment = int(binary.NativeEndian.Uint32(data))
 		case unix.SO_RXQ_OVFL:
 			total := binary.NativeEndian.Uint32(data)
-			s.endpoint.count.drop(Overflow, int(total-s.overflow))
+			why := Overflow
+			if s.sifting {
+				why = Flood
+			}
+			s.endpoint.count.drop(why, int(total-s.overflow))
 			s.overflow = total
 		}
 		control = rest

@@ -19,6 +19,7 @@ type socket struct {
 	ipv6     bool
 	offload  atomic.Bool  // the kernel can split a train (UDP_SEGMENT)
 	vectors  *readVectors // nil to borrow them
+	sifting  bool         // so the kernel's drops are mostly the sieve's
 	overflow uint32       // the kernel's count of drops, as last seen
 
 	mu sync.RWMutex // keeps a worker from writing to a number that has been reused

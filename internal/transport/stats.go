@@ -21,11 +21,12 @@ const (
 	Stale                    // decided before a stall, and too old to send after it
 	Unsendable               // too large, or refused by the kernel
 	Unproved                 // more than an address that has not proved itself may be sent
+	Flood                    // from a stranger, while there were too many to read
 	Drops      = iota        // how many reasons there are
 )
 
 func (d Drop) String() string {
-	return [...]string{"garbage", "stranger", "bad_check", "forged", "early", "overflow", "stale", "unsendable", "unproved"}[d]
+	return [...]string{"garbage", "stranger", "bad_check", "forged", "early", "overflow", "stale", "unsendable", "unproved", "flood"}[d]
 }
 
 // Stats is what an endpoint has done since it began.
