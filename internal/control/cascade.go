@@ -24,8 +24,6 @@ type Supply struct {
 	// that it gets it from the camera itself.
 	Flowing bool `json:"flowing,omitempty"`
 	Origin  bool `json:"origin,omitempty"`
-	// Obeys says that the camera makes keyframes when asked.
-	Obeys bool `json:"obeys,omitempty"`
 	// Heir is the camera's standby, and Leaving says that it is about to go there.
 	Heir    session.Address `json:"heir,omitempty"`
 	Leaving bool            `json:"leaving,omitempty"`

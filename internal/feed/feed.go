@@ -191,6 +191,11 @@ func (f *Feed) receiveReport(now, arrived units.Instant, packet []byte) {
 		f.Counts.BadReports++
 		return
 	}
+	if now.Sub(arrived) >= unread {
+		for i := range room.samples {
+			room.samples[i].Doubtful = true
+		}
+	}
 	f.gauge.Take(now, room.samples)
 	f.repairs.reported(room.samples)
 	f.guard.count(room.samples, &f.gauge)

@@ -8,15 +8,14 @@ import (
 )
 
 const (
+	// A report that waited this long to be read would inflate the round trip.
+	unread = 50 * time.Millisecond
 	// For catchUpFor after the relay was held up, a backlog is its doing.
 	catchUpFor = 150 * time.Millisecond
 	// A keyframe is worth skipping to if it has waited this much longer than usual,
 	// and would not otherwise arrive with time to spare.
 	worthSkipping, safely = 30 * time.Millisecond, 50 * time.Millisecond
 )
-
-// Restart stops the picture until a keyframe. Call Advance after it.
-func (f *Feed) Restart(now units.Instant) { f.giveUp(now) }
 
 // skipToKeyframe drops the part of a stall's backlog that a keyframe has made
 // needless. Were the keyframe to wait its turn and come late, the picture would

@@ -4,7 +4,6 @@
 package keyframe
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/units"
@@ -44,8 +43,7 @@ type Ration struct {
 	paid  units.Instant // when all keyframes so far will have been paid for
 	cost  time.Duration // of the newest
 	apart time.Duration // from the newest to the next
-	// When the first and the last unanswered requests were made, or zero.
-	firstAsked, asked units.Instant
+	asked units.Instant // zero unless a request is unanswered
 }
 
 // Seen records a keyframe, asked for or not, of about size bytes on a layer of
@@ -58,7 +56,7 @@ func (r *Ration) Seen(captured units.Instant, size units.Bytes, rate units.Bitra
 	}
 	// An encoder that makes many of its own runs up no lasting debt.
 	r.paid = min(max(r.paid, captured).Add(r.cost), captured.Add(2*r.cost))
-	r.last, r.firstAsked, r.asked = captured, 0, 0
+	r.last, r.asked = captured, 0
 }
 
 // Ask reports whether to ask the camera now, and takes it that the caller
@@ -67,13 +65,8 @@ func (r *Ration) Ask(now units.Instant, need Need) (ask bool, next units.Instant
 	if due := r.due(need); due > now {
 		return false, due
 	}
-	r.firstAsked, r.asked = cmp.Or(r.firstAsked, now), now
+	r.asked = now
 	return true, r.due(need)
-}
-
-// Waited returns how long a request has gone unanswered, if one has.
-func (r *Ration) Waited(now units.Instant) (time.Duration, bool) {
-	return now.Sub(r.firstAsked), r.firstAsked != 0
 }
 
 func (r *Ration) due(need Need) units.Instant {

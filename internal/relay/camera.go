@@ -93,6 +93,7 @@ func (c *camera) forward(now units.Instant) {
 	const atOnce = 64
 	grown := c.grown
 	c.grown = 0
+	c.noteGap(now)
 	c.noteKeyframes(now, grown)
 	for _, d := range slices.Backward(c.downstreams) {
 		if d.sender != nil && d.sender.Layers()&grown != 0 {

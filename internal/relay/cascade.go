@@ -69,10 +69,7 @@ func (c *camera) reviewCascade(now units.Instant) {
 	// Video goes on only from the camera's relay or the one after it. Relays
 	// that pull from each other therefore cannot keep each other believing.
 	local, direct := c.local(now), c.direct(now)
-	if !local && direct != nil {
-		c.obeys = direct.supply.Obeys
-	}
-	supply := control.Supply{Obeys: c.obeys, Flowing: (local || direct != nil) && c.live(now), Origin: local, Heir: c.lastHeir, Leaving: c.leaving(now)}
+	supply := control.Supply{Flowing: (local || direct != nil) && c.live(now), Origin: local, Heir: c.lastHeir, Leaving: c.leaving(now)}
 	for _, d := range slices.Backward(c.downstreams) {
 		d.review(now, supply)
 	}

@@ -44,14 +44,13 @@ type demand struct {
 	layers, waiting, urgent tally
 	playing                 tally // those who would freeze if the layer broke
 
+	refresh     refresh
 	rations     [media.MaxLayers]keyframe.Ration
 	scanned     [media.MaxLayers]media.Index
 	gatherFrom  session.Address // the relay whose viewers are arriving
 	gatherUntil units.Instant
-	// obeys says that the camera answered the last request for a keyframe promptly.
-	obeys    bool
-	askedAt  units.Instant
-	interval time.Duration // between the base layer's frames
+	askedAt     units.Instant
+	interval    time.Duration // between the base layer's frames
 }
 
 var noDemand = feed.Demand{Keyframe: media.NoLayer}
@@ -74,9 +73,7 @@ func (c *camera) noteKeyframes(now units.Instant, grown media.LayerSet) {
 		for ; grown.Has(media.Layer(l)) && c.scanned[l] < track.Head(); c.scanned[l]++ {
 			if p := track.At(c.scanned[l]); p != nil && p.First && p.Keyframe {
 				rung := track.Rung(now)
-				if waited, ok := c.rations[l].Waited(now); ok {
-					c.obeys = waited < media.Deadline
-				}
+				c.refresh.layers &^= media.LayerSet(0).With(media.Layer(l))
 				c.rations[l].Seen(p.Captured, rung.Keyframe, rung.Rate)
 			}
 		}
@@ -91,7 +88,7 @@ func (c *camera) meetDemand(now units.Instant, repeat bool) units.Instant {
 	if now < c.gatherUntil && c.backing[c.gatherFrom] > 0 {
 		next = c.gatherUntil
 	} else {
-		need.Wanted, need.Urgent = c.waiting.set(), c.urgent.set()
+		need.Wanted, need.Urgent = c.waiting.set()|c.refresh.wanted(now, c.playing.set()), c.urgent.set()
 	}
 	for _, d := range c.downstreams {
 		if d.sender != nil {

@@ -16,10 +16,6 @@ const (
 	// for more than behindShare of about the last lagMemory.
 	lagMemory   = 2 * time.Second
 	behindShare = 0.4
-	// A stall this long freezes every picture, which must then start again with
-	// a keyframe, as after any fault. But stalls less than habit apart are a lack
-	// of CPU, and waiting for a keyframe each time would only add to them.
-	freezing, habit = 155 * time.Millisecond, 5 * time.Second
 	// When a chorus of viewers all fall silent at once, for hushGaps times the
 	// usual gap, their reports are waiting somewhere that the relay cannot see.
 	// After longestHush they are not waiting, but lost.
@@ -43,8 +39,6 @@ type lag struct {
 
 	stalled   time.Duration // a decaying sum
 	stalledAt units.Instant
-	frozeAt   units.Instant
-	pauses    uint64 // that feeds must restart after
 	now       units.Instant
 }
 
@@ -107,12 +101,6 @@ func (r *Relay) stalled(from, until units.Instant) {
 		return
 	}
 	r.counts.Stalls++
-	if until.Sub(from) >= freezing {
-		if until.Sub(l.frozeAt) > habit {
-			l.pauses++
-		}
-		l.frozeAt = until
-	}
 	// One long pause says little about the load that follows it.
 	l.stalled = l.decayed(until) + min(until.Sub(max(from, l.stalledAt)), lagMemory/4)
 	l.stalledAt = until

@@ -40,15 +40,14 @@ type watcher struct {
 	seated  bool
 	primary session.Address // the relay that it stands by for
 
-	feed       *feed.Feed
-	index      int // in camera.watchers
-	demand     feed.Demand
-	pausesSeen uint64
-	lagSeen    uint64
-	routeSeen  uint32
-	proof      []byte // the newest Proof, kept for the feed
-	retired    bool
-	handover   *handover
+	feed      *feed.Feed
+	index     int // in camera.watchers
+	demand    feed.Demand
+	lagSeen   uint64
+	routeSeen uint32
+	proof     []byte // the newest Proof, kept for the feed
+	retired   bool
+	handover  *handover
 }
 
 func newWatcher(now units.Instant, c *camera, id session.ID, request session.Request) *watcher {
@@ -85,7 +84,6 @@ func (w *watcher) start(now units.Instant) {
 		w.feed.Receive(now, now, w.proof)
 	}
 	w.index, w.lagSeen, w.proof = len(c.watchers), r.lag.serial, nil
-	w.pausesSeen = r.lag.pauses
 	c.watchers = append(c.watchers, w)
 	r.feeds++
 	c.reviewIfUnsupplied(now)
@@ -220,10 +218,6 @@ func (w *watcher) tellLag() {
 	if l := &w.r.lag; w.feed != nil && w.lagSeen != l.serial {
 		w.lagSeen = l.serial
 		w.feed.Delayed(l.from, l.until)
-		if w.pausesSeen != l.pauses && w.camera.obeys {
-			w.feed.Restart(l.now)
-		}
-		w.pausesSeen = l.pauses
 		if l.unwritten.until >= l.from {
 			w.feed.Resend(l.unwritten.from, l.unwritten.until)
 		}
