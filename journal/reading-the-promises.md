@@ -32,7 +32,8 @@ A short spell of cross traffic therefore allows almost no freezing, and cannot b
 **TCP on a shared queue.** Each flow is one more party to the max-min division. Giving 400 viewers together 1/(n+1) of the link would have excused far more.
 
 **A pause too short to lose a frame.** A keyframe is owed after a fault *stops* the picture. At first none was asked for if the very next frame followed on the same session, since it would only add delay.
-That was kinder than the words, and an independent review said so. Since 8c180c6 any freeze that a fault caused must end in a keyframe.
+That was kinder than the words, and an independent review said so. Since 8c180c6 any freeze that a fault caused was to end in a keyframe.
+A relay was built that met this (656bd38), but it cannot tell a 200 ms pause from a stall as long, in which waiting for a keyframe breaks `base_flows`. So the rule is now the words and no more: a keyframe within 3 s of the fault, and a second unfrozen after it.
 
 **A stall "within the gap".** The gap reaches the viewer one path delay after the stall. Clipping the stall to the gap would take that delay off the allowance, so it is clipped to the capture of the last frame before.
 
