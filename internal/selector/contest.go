@@ -33,6 +33,9 @@ func (c *contest) take(now units.Instant, samples []path.Sample, g *path.Gauge, 
 			}
 		}
 	}
+	if !c.emptied && g.Loss.Recent() > heavyLoss && g.Loss.Overflowing() {
+		c.windows = 0 // TCP would have backed off
+	}
 	if now.Sub(c.since) < contestWindow {
 		return
 	}

@@ -64,6 +64,7 @@ func (s *Selector) stance(now units.Instant, v *View, layer media.Layer) uplink.
 			st.Height++
 		}
 	}
+	st.Roomy = st.Height == 0 && s.link.capacity > st.Hold.Times(1.5)
 	if st.Height == 0 && !s.crowded && !s.contest.on && s.link.saturated && s.link.capacity < st.Hold.Times(1.2) {
 		st.Stay, st.Hold = 0, 0 // nothing to give up, and no room for padding
 	}

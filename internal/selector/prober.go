@@ -82,7 +82,7 @@ func (p *prober) restart(now units.Instant) {
 // probe begins whichever trial is due, and acts on one that has ended.
 func (s *Selector) probe(now units.Instant, v *View) {
 	p := &s.prober
-	if p.purpose != idle && p.trial.Contested != s.againstTCP() {
+	if p.purpose != idle && (p.trial.Contested != s.againstTCP() || s.crowded && !s.link.policed) {
 		p.purpose = idle // it was asking the wrong question
 	}
 	for {
@@ -114,11 +114,14 @@ func (s *Selector) begin(now units.Instant, v *View) bool {
 		s.ask(v, audit, layer, wire)
 	case s.alone > layer && !s.crowded: // first take what is proved
 		return false
-	case next == media.NoLayer || next > v.Cap || now < max(p.climbs.due(), s.memory.allows(next)):
+	case next == media.NoLayer || next > v.Cap || now < s.memory.allows(next):
 		return false
-	case s.crowded && !s.link.policed && next <= s.link.searched:
+	case s.crowded && !s.link.policed:
 		// A bid finds out the same, and neighbours do not take it for an overload.
 		s.alone, s.aloneAt, s.presumed = next, now, true
+		p.climbs = schedule{now, time.Duration(s.random.Float64() * float64(climbEvery))} // should the crowd seem gone to all at once
+		return false
+	case now < p.climbs.due():
 		return false
 	default:
 		s.ask(v, climb, next, wire.Times(1.05))
@@ -169,12 +172,15 @@ func (s *Selector) conditions(now units.Instant, v *View) probe.Conditions {
 	if s.prober.purpose == audit && !s.prober.trial.Contested {
 		// TCP lets the queue empty now and then, and only then is a rise our own.
 		calm = g.Empty(Wire(rung))
+	} else if !s.contest.on {
+		// Neighbours who all probed on top of each other's queue would keep it full.
+		calm = min(calm, g.Empty(max(s.prober.trial.Capacity(), Wire(rung)))+g.Margin()/2)
 	}
 	return probe.Conditions{
 		Gauge:  g,
 		Quota:  v.Trains,
 		Budget: min(max(slack/2, 18*time.Millisecond+3*g.Noise), 30*time.Millisecond+4*g.Noise),
-		Ready: now >= s.prober.quiet && !s.contest.undecided() && s.member.Order().ID == 0 && now.Sub(g.Reported) < 2*g.Lag && v.Backlog < 20*time.Millisecond &&
+		Ready: now >= s.prober.quiet && !s.contest.undecided() && s.member.Order().ID == 0 && (s.prober.purpose == audit || s.member.OffBeat(now)) && now.Sub(g.Reported) < 2*g.Lag && v.Backlog < 20*time.Millisecond &&
 			g.Queue < calm,
 	}
 }

@@ -26,6 +26,8 @@ const (
 	reprieveEvery = 3 * time.Second
 	// longestKeyframe keeps the wait for one well short of a freeze.
 	longestKeyframe = 115 * time.Millisecond
+	// catchUp is how long after a hold-up at the relay a crowd is paced faster.
+	catchUp = 400 * time.Millisecond
 	leastRate       = 100 * units.Kbps
 	// stale is how long a proof outlasts the sending of its layer.
 	stale = 10 * time.Second
@@ -133,6 +135,9 @@ func (s *Selector) Decide(now units.Instant, v *View) Decision {
 	if rung := v.Ladder[layer]; s.member.Crowded(now) {
 		// One keyframe goes to many behind the same queue, at the same moment.
 		d.Pace, d.Tight = max(needs(rung, 1), rung.Keyframe.Over(longestKeyframe)), true
+		if now.Sub(s.prober.quiet) < catchUp {
+			d.Pace = d.Pace.Times(2)
+		}
 	}
 	if s.starved.on {
 		d.Layer, d.Train = media.NoLayer, s.starved.train.Order

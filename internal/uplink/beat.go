@@ -26,11 +26,13 @@ func (c *Clock) Set(now units.Instant, wall time.Time) {
 }
 
 // A slot has two scouts, which stop a hopeless bid before it can fill the
-// queue, and then the one long train in which everybody takes part.
+// queue, and then the one long train in which everybody takes part. Its length
+// fits no usual frame rate or keyframe period, or the same frame would spoil the
+// same train every time.
 const (
-	slotLength  = 1250 * time.Millisecond
+	slotLength  = 1210 * time.Millisecond
 	scoutEvery  = 300 * time.Millisecond
-	scoutLength = 25 * time.Millisecond
+	scoutLength = 40 * time.Millisecond
 	scouts      = 2
 	longLength  = 350 * time.Millisecond
 )

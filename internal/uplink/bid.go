@@ -13,15 +13,20 @@ import (
 // layer. That is enough for its neighbours to notice, and too little to harm them.
 const press = 1.15
 
+// growth is how much more room is supposed when a press has met no limit.
+const growth = 1.4
+
 // bid is a viewer's claim to a higher layer.
 type bid struct {
 	rate, goal units.Bitrate // to send at in this slot, or zero; and to win
 	prize      Move
 	spread     time.Duration // over which winners take it
 	scouting   bool
+	carried units.Bitrate // by the last bid, if it passed but fell short of the goal
 	// share is what got through when a bid last failed, in each kind of slot: the
 	// viewer's part of what those who did not bid leave. Zero means not known.
 	share [kinds]units.Bitrate
+	left units.Bitrate // share in the last slot for everyone, if that failed
 	// blocked says that the lowest are still waiting for room, which is then theirs.
 	blocked bool
 }
@@ -41,7 +46,7 @@ func (b *bid) place(s slot, st *Stance, crowded bool, random *rand.Rand) {
 			b.rate = min(b.goal, b.share[kind].Times(press))
 		}
 	case kind == some && (st.Height == 0 || !b.blocked):
-		part := s.caution() * float64(b.share[everyone]-st.Hold) / float64(st.Next-st.Hold)
+		part := s.caution() * float64(b.left-st.Hold) / float64(st.Next-st.Hold)
 		if random.Float64() < part {
 			b.rate, b.spread = b.goal, time.Second+time.Duration(min(part, 0.5)*float64(14*time.Second))
 		}
@@ -66,7 +71,7 @@ func (b *bid) scouted(r probe.Reading, tolerance float64, crowded bool) {
 		doubt = min(1.5*r.Error, 0.5)
 	}
 	if r.Sent != 0 && r.Overload()-tolerance > doubt+0.15 {
-		b.rate, b.scouting = min(b.rate, r.Delivered().Times(press)), false
+		b.rate, b.scouting = min(b.rate, max(r.Delivered(), b.carried).Times(press)), false
 	}
 }
 
@@ -74,13 +79,18 @@ func (b *bid) scouted(r probe.Reading, tolerance float64, crowded bool) {
 func (b *bid) settle(k kind, r probe.Reading, passed, whole bool) Move {
 	rate := b.rate
 	b.rate = 0
+	if k == everyone {
+		if b.left = 0; !passed {
+			b.left = r.Delivered()
+		}
+	}
 	switch {
 	case passed && whole && rate >= b.goal:
 		return b.prize
 	case passed && whole:
-		b.share[k] = 0 // there is more room than there was
+		b.share[k], b.carried = rate.Times(growth), rate
 	case !passed:
-		b.share[k] = r.Delivered()
+		b.share[k], b.carried = r.Delivered(), 0
 	}
 	return None
 }

@@ -37,7 +37,7 @@ func (c *company) fading(now units.Instant) bool {
 // take learns from a slot's reading. If ownRuledOut, the viewer's own link is
 // known to pass such a train.
 func (c *company) take(now units.Instant, k kind, slope, over, err float64, bidding, ownRuledOut bool) {
-	failed := over > max(2*flat, 2.5*err) && err < blurred
+	failed := over > max(2*flat, 2.5*err) && err < max(blurred, over/8)
 	clearly := failed && over > max(plain, 4*err)
 	if failed {
 		c.alertUntil = max(c.alertUntil, now.Add(remembered/3))

@@ -21,6 +21,7 @@ type Stance struct {
 	// Both are zero if it wants no more.
 	Next, Best units.Bitrate
 	Proved     bool // its own link has just passed a probe for Best
+	Roomy      bool // it is on the base layer of a link that has carried far more
 	Newcomer   bool // it has only just begun to watch, or to recover
 	Contested  bool // something keeps a queue standing on its link
 	Busy       bool // it cannot send a train now
@@ -73,6 +74,12 @@ func (m *Member) Crowded(now units.Instant) bool { return now < m.company.crowde
 
 // Alert reports whether a slot has lately failed, so that it takes part in all.
 func (m *Member) Alert(now units.Instant) bool { return now < m.company.alertUntil }
+
+// OffBeat reports whether a probe of the viewer's own may start now. Where others
+// may be listening it waits for the slot in which a failure moves nobody down.
+func (m *Member) OffBeat(now units.Instant) bool {
+	return now >= m.company.alertUntil || m.slot.kind() == some || m.slot.kind() == stay && m.step > scouts
+}
 
 // Rejoin takes it as known that others are on the link.
 func (m *Member) Rejoin(now units.Instant) { m.company.confirm(now) }
@@ -158,7 +165,7 @@ func (m *Member) plan(now units.Instant, st *Stance) (units.Bitrate, time.Durati
 	case m.step < scouts:
 		return m.bid.scout(m.step, st.Wire), scoutLength
 	case m.bid.rate != 0 && st.Contested && !m.Crowded(now):
-		return m.bid.rate, 3 * scoutLength
+		return m.bid.rate, 2 * scoutLength
 	case m.bid.rate != 0:
 		return max(m.bid.rate, st.Hold), longLength
 	case m.move == Climb:
@@ -193,7 +200,7 @@ func (m *Member) judge(now units.Instant, r probe.Reading, st *Stance, random *r
 		over -= fullLink
 	}
 	passed := over < max(flat, r.Error)
-	m.company.take(now, kind, r.Overload(), over, r.Error, bidding, bidding && st.Proved && !st.Contested || !bidding && st.Contested)
+	m.company.take(now, kind, r.Overload(), over, r.Error, bidding, bidding && st.Proved && !st.Contested || !bidding && (st.Contested || st.Roomy))
 
 	if kind == lowest {
 		m.bid.blocked = over > max(2*flat, 2*r.Error)
@@ -202,6 +209,10 @@ func (m *Member) judge(now units.Instant, r probe.Reading, st *Stance, random *r
 	var chance float64
 	switch {
 	case bidding:
+		if r.Behind && passed && m.Crowded(now) && !st.Contested {
+			m.bid.rate = 0 // a queue that is full cannot rise
+			break
+		}
 		whole := r.Length > longLength/2 || st.Contested && r.Error < 0.2
 		if won := m.bid.settle(kind, r, passed, whole); won != None {
 			m.schedule(now, won, m.bid.spread, random)
