@@ -20,6 +20,7 @@ type contest struct {
 	windows int // for which it has been on
 	since   units.Instant
 	emptied bool
+	stood bool // for most of the last window
 	balance int // packets that met a queue in this window, less those that did not
 }
 
@@ -33,7 +34,7 @@ func (c *contest) take(now units.Instant, samples []path.Sample, g *path.Gauge, 
 			}
 		}
 	}
-	if !c.emptied && g.Loss.Recent() > heavyLoss && g.Loss.Overflowing() {
+	if !c.emptied && (g.Loss.Recent() > heavyLoss || g.Loss.Usual() > heavyLoss/2) {
 		c.windows = 0 // TCP would have backed off
 	}
 	if now.Sub(c.since) < contestWindow {
@@ -45,7 +46,7 @@ func (c *contest) take(now units.Instant, samples []path.Sample, g *path.Gauge, 
 	case !c.emptied || c.balance > 0: // once TCP is known, a moment's emptiness is only its sawtooth
 		c.score = min(c.score+1, 3)
 	}
-	c.balance = 0
+	c.stood, c.balance = c.balance > 0, 0
 	c.on, c.since, c.emptied = c.score >= 2 || c.on && c.score > 0, now, false
 	if c.windows++; !c.on {
 		c.windows = 0

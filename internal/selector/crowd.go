@@ -55,6 +55,7 @@ func (s *Selector) stance(now units.Instant, v *View, layer media.Layer) uplink.
 	st := uplink.Stance{
 		Wire: Wire(rung), Stay: s.link.toStay(rung), Hold: s.link.toClimb(rung),
 		Newcomer:  now.Sub(s.began) < newcomer,
+		Unsettled: now.Sub(s.began) < 2*newcomer,
 		Proved:    !s.presumed && now.Sub(s.aloneAt) < claimAlone,
 		Contested: s.contest.on, Budget: s.conditions(now, v).Budget,
 		Busy: s.prober.order().ID != 0 || s.auditing(now, v) || v.Sending == media.NoLayer || now < s.prober.quiet,
@@ -64,11 +65,18 @@ func (s *Selector) stance(now units.Instant, v *View, layer media.Layer) uplink.
 			st.Height++
 		}
 	}
+	st.Standing = s.contest.score > 0 && s.contest.stood
+	if s.crowded {
+		st.Contested = false // the beat has its own test for TCP
+	} else if s.contest.undecided() {
+		st.Busy = true
+	}
+	st.Wanting = Above(&v.Ladder, layer) != media.NoLayer
 	st.Roomy = st.Height == 0 && s.link.capacity > st.Hold.Times(1.5)
 	if st.Height == 0 && !s.crowded && !s.contest.on && s.link.saturated && s.link.capacity < st.Hold.Times(1.2) {
 		st.Stay, st.Hold = 0, 0 // nothing to give up, and no room for padding
 	}
-	if best := Highest(&v.Ladder, min(s.alone, v.Cap)); best > layer && v.Ladder[best].Rate > 0 && !s.contest.undecided() {
+	if best := Highest(&v.Ladder, min(s.alone, v.Cap)); best > layer && v.Ladder[best].Rate > 0 {
 		st.Next, st.Best = s.link.toClimb(v.Ladder[Above(&v.Ladder, layer)]), s.link.toClimb(v.Ladder[best])
 	}
 	return st

@@ -25,7 +25,7 @@ const (
 	// reprieveEvery keeps a link that falters again and again from being forgiven.
 	reprieveEvery = 3 * time.Second
 	// longestKeyframe keeps the wait for one well short of a freeze.
-	longestKeyframe = 115 * time.Millisecond
+	longestKeyframe = 95 * time.Millisecond
 	// catchUp is how long after a hold-up at the relay a crowd is paced faster.
 	catchUp = 400 * time.Millisecond
 	leastRate       = 100 * units.Kbps
@@ -122,7 +122,9 @@ func (s *Selector) Decide(now units.Instant, v *View) Decision {
 		s.proved = layer
 	}
 	s.memory.hold(now, layer)
-	s.crowded, s.sending = s.member.Crowded(now), Wire(v.Ladder[layer])
+	if s.crowded, s.sending = s.member.Crowded(now), Wire(v.Ladder[layer]); s.crowded {
+		s.sending = max(s.sending, s.link.capacity)
+	}
 	s.urgent = s.urgent && v.Sending > layer
 
 	d := Decision{

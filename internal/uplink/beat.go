@@ -59,6 +59,13 @@ const (
 
 func (s slot) kind() kind { return kind(s % slot(kinds)) }
 
+// census reports whether the slot is one of the stay slots that those below the top
+// take part in unasked. A fair queue shows an overload only to the largest flows.
+func (s slot) census() bool { return s%(2*slot(kinds)) == slot(stay) }
+
+// hush reports whether the slot is in a round that is silent where a queue stands.
+func (s slot) hush() bool { return s/slot(kinds)%2 == 1 }
+
 // caution returns how much of the room that seems to be left is bid for in a
 // slot of kind some. It varies, since a bid a little too large wins nothing.
 func (s slot) caution() float64 { return [...]float64{0.8, 0.4, 1}[s/slot(kinds)%3] }

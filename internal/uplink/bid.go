@@ -49,6 +49,9 @@ func (b *bid) place(s slot, st *Stance, crowded bool, random *rand.Rand) {
 		part := s.caution() * float64(b.left-st.Hold) / float64(st.Next-st.Hold)
 		if random.Float64() < part {
 			b.rate, b.spread = b.goal, time.Second+time.Duration(min(part, 0.5)*float64(14*time.Second))
+			if st.Unsettled && st.Height == 0 {
+				b.spread /= 3
+			}
 		}
 	}
 }

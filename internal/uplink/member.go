@@ -22,6 +22,9 @@ type Stance struct {
 	Next, Best units.Bitrate
 	Proved     bool // its own link has just passed a probe for Best
 	Roomy      bool // it is on the base layer of a link that has carried far more
+	Wanting bool // there is a higher layer, whether or not it may bid for it
+	Standing bool // a queue has stood on its link for the last moments
+	Unsettled bool // it is still owed its first good picture
 	Newcomer   bool // it has only just begun to watch, or to recover
 	Contested  bool // something keeps a queue standing on its link
 	Busy       bool // it cannot send a train now
@@ -45,8 +48,8 @@ const (
 	late = 15 * time.Millisecond
 	// flat is the Slope that clock drift and rounding can give an idle link.
 	flat = 0.005
-	// fullLink is more Slope than one viewer's own padding gives a link that TCP keeps full.
-	fullLink = 0.10
+	// humbled is as long as it takes for a change of layer to be forgotten.
+	humbled = 5 * time.Minute
 	// sharp is a Slope error small enough for one train to settle that a layer fits.
 	sharp = 0.01
 )
@@ -58,15 +61,20 @@ type Member struct {
 	train   probe.Train
 	running bool
 	long    bool
+	// sounding says that it scouts in this slot, when nobody else does.
+	sounding bool
 	placed  bool // whether to bid in the slot has been decided
 
 	company company
+	rival rival
 	bid     bid
 	// overfull follows the stay slots, and starving the lowest.
 	overfull, starving overload
 	// A move waits for a random moment, so that neighbours do not change together.
 	move   Move
 	moveAt units.Instant
+	// One who soon had to give back what it won asks for no more than its share.
+	climbed, humbledUntil units.Instant
 }
 
 // Crowded reports whether others have lately been seen on this viewer's link.
@@ -116,7 +124,7 @@ func (m *Member) Advance(now units.Instant, c *Clock, st *Stance, g *path.Gauge,
 	if m.running && (m.train.Done(now) || now >= m.due(c)) {
 		m.running = false
 		if r := m.train.Reading(g); !m.long {
-			m.bid.scouted(r, m.tolerance(now, st), m.Crowded(now))
+			m.scouted(now, r, st)
 		} else if !math.IsInf(r.Error, 1) {
 			m.judge(now, r, st, random)
 		}
@@ -127,11 +135,17 @@ func (m *Member) Advance(now units.Instant, c *Clock, st *Stance, g *path.Gauge,
 		if now >= m.company.alertUntil {
 			m.overfull, m.starving = overload{}, overload{}
 		}
-		m.placed = current.kind() == everyone && m.company.fading(now) && random.Float64() < 0.3
+		if m.rival.begin(now, current, st.Standing && m.Crowded(now)) {
+			m.step = scouts + 1
+		}
+		asking := m.company.fading(now) && random.Float64() < 0.3
+		m.placed, m.sounding = asking && current.kind() == everyone, asking && current.kind() == stay
 	}
 	if !m.placed && m.step < scouts && st.Next != 0 && m.move == None && m.overfull.slots == 0 {
 		m.placed = true
-		m.bid.place(m.slot, st, m.Crowded(now), random)
+		if m.slot.kind() != some || now >= max(m.humbledUntil, m.rival.until) {
+			m.bid.place(m.slot, st, m.Crowded(now), random)
+		}
 	}
 	for ; m.step <= scouts && now >= m.due(c); m.step++ {
 		if st.Busy || now.Sub(m.due(c)) > late {
@@ -147,6 +161,11 @@ func (m *Member) Advance(now units.Instant, c *Clock, st *Stance, g *path.Gauge,
 	}
 	if move != None && move != Keep {
 		m.bid, m.company.unexplained = bid{blocked: true}, false
+		if move != Yield {
+			m.climbed = now
+		} else if now.Sub(m.climbed) < remembered {
+			m.humbledUntil = now.Add(humbled)
+		}
 	}
 	return move, m.due(c)
 }
@@ -162,6 +181,8 @@ func (m *Member) due(c *Clock) units.Instant {
 // plan returns the train for this step of the slot, if there is to be one.
 func (m *Member) plan(now units.Instant, st *Stance) (units.Bitrate, time.Duration) {
 	switch kind := m.slot.kind(); {
+	case m.step == 0 && m.sounding:
+		return m.bid.left.Times(1.6), scoutLength
 	case m.step < scouts:
 		return m.bid.scout(m.step, st.Wire), scoutLength
 	case m.bid.rate != 0 && st.Contested && !m.Crowded(now):
@@ -170,7 +191,7 @@ func (m *Member) plan(now units.Instant, st *Stance) (units.Bitrate, time.Durati
 		return max(m.bid.rate, st.Hold), longLength
 	case m.move == Climb:
 		return st.Next, longLength // the room that it won is not on offer again
-	case kind != everyone && now >= m.company.alertUntil:
+	case kind != everyone && now >= m.company.alertUntil && !(st.Wanting && m.slot.census()):
 		return 0, 0
 	case m.Crowded(now) && (kind == everyone || kind == some):
 		// Bidders must leave a little more than 15%, or the next stay slot would undo them.
@@ -183,14 +204,25 @@ func (m *Member) plan(now units.Instant, st *Stance) (units.Bitrate, time.Durati
 // full, anything added goes into the queue until TCP gives way.
 func (m *Member) tolerance(now units.Instant, st *Stance) float64 {
 	switch {
+	case m.Crowded(now):
+		return m.rival.tolerance(now, m.bid.rate, st)
 	case !st.Contested:
 		return 0
 	case m.bid.rate == 0:
 		return fullLink
-	case m.Crowded(now):
-		return 0
 	}
 	return 0.45
+}
+
+// scouted takes the reading of a scout.
+func (m *Member) scouted(now units.Instant, r probe.Reading, st *Stance) {
+	if !m.sounding {
+		m.bid.scouted(r, m.tolerance(now, st), m.Crowded(now))
+	} else if r.Overflow == 0 && r.Slope+2*r.Error < 0.3 {
+		// Behind a fair queue only bidders feel a bid, so listening shows nothing.
+		// But a link that gives more off the beat than on it is shared.
+		m.company.confirm(now)
+	}
 }
 
 // judge takes the reading of a slot's long train.
@@ -202,32 +234,43 @@ func (m *Member) judge(now units.Instant, r probe.Reading, st *Stance, random *r
 	passed := over < max(flat, r.Error)
 	m.company.take(now, kind, r.Overload(), over, r.Error, bidding, bidding && st.Proved && !st.Contested || !bidding && (st.Contested || st.Roomy))
 
+	contested := st.Contested || now < m.rival.until
+	if kind == stay {
+		m.rival.stayed(r)
+	}
 	if kind == lowest {
-		m.bid.blocked = over > max(2*flat, 2*r.Error)
+		m.bid.blocked = over > max(flat, 2*r.Error)
 	}
 
-	var chance float64
+	// The last to have climbed are the first to give way.
+	var chance, head float64
+	if now.Sub(m.climbed) < remembered/2 {
+		head = 1
+	}
 	switch {
 	case bidding:
-		if r.Behind && passed && m.Crowded(now) && !st.Contested {
+		if r.Behind && passed && !contested {
 			m.bid.rate = 0 // a queue that is full cannot rise
 			break
 		}
-		whole := r.Length > longLength/2 || st.Contested && r.Error < 0.2
+		whole := r.Length > longLength/2 || contested && r.Error < 0.2
+		if kind == everyone && passed {
+			m.humbledUntil = 0
+		}
 		if won := m.bid.settle(kind, r, passed, whole); won != None {
 			m.schedule(now, won, m.bid.spread, random)
 		}
 	case r.Error > 2*sharp && over < 5*r.Error: // one train on so noisy a link is no ground to act on
 	// Nobody bids in a lowest slot that follows a failed stay slot, so it is another.
 	case kind == stay || kind == lowest && m.overfull.slots > 0:
-		chance = m.overfull.take(over, r.Error, st.Height, 0.06)
+		chance = m.overfull.take(over, r.Error, st.Height, 0.06, head)
 	case kind == lowest && st.Height > 1:
-		chance = m.starving.take(over, r.Error, st.Height, 0.02) // it comes half as often
+		chance = m.starving.take(over, r.Error, st.Height, 0.02, 2*head) // it comes half as often
 	}
 	switch {
 	case m.move != Yield && random.Float64() < chance:
 		m.schedule(now, Yield, 2*time.Second, random)
-	case m.move == Climb && m.overfull.slots > 0:
+	case m.move == Climb && (m.overfull.slots > 0 || kind == lowest && m.bid.blocked && st.Height > 0):
 		m.move = None
 	case m.move == None && r.Overload() < max(flat, r.Error) && r.Error < sharp:
 		m.move, m.moveAt = Keep, now

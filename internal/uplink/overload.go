@@ -21,8 +21,9 @@ var leastChance = [...]float64{0, 0.15, 0.5, 1}
 
 // take returns the chance of yielding after a slot that was overloaded by over,
 // give or take err, for a viewer that many layers above the base. An overload of
-// hurry doubles the speed at which the chance grows.
-func (o *overload) take(over, err float64, height int, hurry float64) float64 {
+// hurry doubles the speed at which the chance grows, and head is a start along
+// leastChance.
+func (o *overload) take(over, err float64, height int, hurry, head float64) float64 {
 	if over < max(flat, err) {
 		if o.slots == 0 {
 			*o = overload{} // one pass may be noise, but not two
@@ -34,6 +35,7 @@ func (o *overload) take(over, err float64, height int, hurry float64) float64 {
 		return 0
 	}
 	o.slots++
+	o.top = max(o.top, head)
 	var middle float64
 	if o.topsGone {
 		middle = escalate(&o.middle, over, 1)

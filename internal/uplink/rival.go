@@ -1,0 +1,63 @@
+package uplink
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/probe"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// fullLink is more Slope than one viewer's own padding gives a link that TCP
+	// keeps full, and about what a crowd's does once it has 80% of one.
+	fullLink = 0.10
+	// lightLoad is the Slope that a crowd's padding gives such a link when a
+	// layer more for each of them would still fit.
+	lightLoad = 0.045
+	// rivalLasts outlasts the wait for the next hush.
+	rivalLasts = 15 * time.Second
+)
+
+// rival tells TCP on a crowd's link from the crowd's own probes, which can keep
+// a queue standing too. All who see one fall silent for the same round of slots.
+// Only a queue that outlasts the silence is somebody else's.
+type rival struct {
+	hushed int // slots in a row
+	until  units.Instant
+	light  bool // the last stay slot showed a light load
+}
+
+// begin starts a slot, and reports whether it is to be silent.
+func (r *rival) begin(now units.Instant, s slot, standing bool) bool {
+	if standing && s.hush() {
+		r.hushed++
+		return true
+	}
+	if standing && r.hushed >= int(kinds)-1 {
+		r.until = now.Add(rivalLasts)
+	} else if r.hushed > 0 {
+		r.until = 0
+	}
+	r.hushed = 0
+	return false
+}
+
+// stayed takes the reading of a stay slot.
+func (r *rival) stayed(reading probe.Reading) { r.light = reading.Overload() < lightLoad }
+
+// tolerance returns the Slope that is no failure for a member of a crowd, with
+// that bid. On a link that TCP keeps full, anything added goes into the queue.
+func (r *rival) tolerance(now units.Instant, bid units.Bitrate, st *Stance) float64 {
+	switch {
+	case now >= r.until:
+		return 0
+	case bid == 0:
+		return fullLink
+	case !r.light:
+		return 0
+	}
+	// If all bid alike, and their bids would just fill the link without TCP, this
+	// is the share of it that they add.
+	added := 1 - float64(st.Wire)/float64(bid)
+	return 0.7 * added / float64(1+st.Height)
+}
