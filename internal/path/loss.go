@@ -9,6 +9,9 @@ import (
 
 const recentLoss, usualLoss = 300 * time.Millisecond, 10 * time.Second
 
+// worstChance keeps an overflow that goes on from becoming the usual thing.
+const worstChance = 0.06
+
 // Loss tells a link that is overflowing from one that just loses packets.
 //
 // It counts runs of losses. A radio fade or an outage is one run however many
@@ -35,7 +38,7 @@ func (l *Loss) Usual() float64 { return (l.usual.runs + 1) / (l.usual.packets + 
 
 // Unusual reports whether so many runs among so many packets are beyond chance.
 func (l *Loss) Unusual(runs, packets float64) bool {
-	expected := l.Usual() * packets
+	expected := min(l.Usual(), worstChance) * packets
 	return runs > expected+3.5*math.Sqrt(expected)+1.5
 }
 

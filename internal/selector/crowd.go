@@ -65,11 +65,15 @@ func (s *Selector) stance(now units.Instant, v *View, layer media.Layer) uplink.
 			st.Height++
 		}
 	}
-	st.Standing = s.contest.score > 0 && s.contest.stood
+	st.Stood = s.contest.score > 0 && s.contest.stood
+	st.Standing = s.contest.on || st.Stood
 	if s.crowded {
 		st.Contested = false // the beat has its own test for TCP
 	} else if s.contest.undecided() {
 		st.Busy = true
+	}
+	if s.link.saturated {
+		st.Limit = s.link.capacity
 	}
 	st.Wanting = Above(&v.Ladder, layer) != media.NoLayer
 	st.Roomy = st.Height == 0 && s.link.capacity > st.Hold.Times(1.5)
@@ -88,6 +92,12 @@ func (s *Selector) auditing(now units.Instant, v *View) bool {
 	return !s.crowded && s.member.Alert(now) && s.choice(v) > media.Base && (s.prober.purpose == audit || now >= s.prober.audits.due())
 }
 
+// onlyBids reports whether the beat is to stand in for all of the viewer's own
+// probes. Its trains are too short for a policer, or for much jitter.
+func (s *Selector) onlyBids(v *View) bool {
+	return s.crowded && !s.link.policed && v.Gauge.Noise < 8*time.Millisecond
+}
+
 // spare overrules the brake for most of a crowd whose link is a little short.
 // All of them see the same queue, and it takes only a few to empty it.
 func (s *Selector) spare(now units.Instant, served float64) bool {
@@ -100,4 +110,16 @@ func (s *Selector) spare(now units.Instant, served float64) bool {
 	}
 	s.spared = now.Add(lasting)
 	return true
+}
+
+// jostled takes it for a crowd when a link that has carried far more is a little
+// too full for the base layer. Newcomers who all probe alone do that to a thin
+// link, and leave no slot clear enough to find each other in.
+func (s *Selector) jostled(now units.Instant, v *View, braked bool) {
+	g, wire := v.Gauge, Wire(v.Ladder[media.Base])
+	s.carried = max(s.carried, s.prober.trial.Capacity())
+	hurt := braked || g.Loss.Recent() > heavyLoss && g.Loss.Overflowing()
+	if hurt && !s.hasClimbed && s.carried > wire.Times(1.8) && g.Received() > wire.Times(0.7) {
+		s.member.Rejoin(now)
+	}
 }

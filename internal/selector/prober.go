@@ -41,6 +41,7 @@ type prober struct {
 	// Taking each in turn would be a change and a keyframe for nothing.
 	passed         media.Layer
 	climbs, audits schedule
+	shallow bool // the trial has put off looking for a policer
 }
 
 // schedule is when a question is next due, with a gap that grows.
@@ -82,7 +83,7 @@ func (p *prober) restart(now units.Instant) {
 // probe begins whichever trial is due, and acts on one that has ended.
 func (s *Selector) probe(now units.Instant, v *View) {
 	p := &s.prober
-	if p.purpose != idle && (p.trial.Contested != s.againstTCP() || s.crowded && !s.link.policed) {
+	if p.purpose != idle && (p.trial.Contested != s.againstTCP() || s.onlyBids(v)) {
 		p.purpose = idle // it was asking the wrong question
 	}
 	for {
@@ -116,7 +117,7 @@ func (s *Selector) begin(now units.Instant, v *View) bool {
 		return false
 	case next == media.NoLayer || next > v.Cap || now < s.memory.allows(next):
 		return false
-	case s.crowded && !s.link.policed:
+	case s.onlyBids(v):
 		// A bid finds out the same, and neighbours do not take it for an overload.
 		s.alone, s.aloneAt, s.presumed = next, now, true
 		p.climbs = schedule{now, time.Duration(s.random.Float64() * float64(climbEvery))} // should the crowd seem gone to all at once
@@ -148,6 +149,10 @@ func (s *Selector) auditDue(now units.Instant, v *View) bool {
 func (s *Selector) ask(v *View, why purpose, layer media.Layer, floor units.Bitrate) {
 	rung, sending := v.Ladder[layer], Wire(v.Ladder[s.choice(v)])
 	q := probe.Question{Rate: max(s.link.toClimb(rung), s.keyframeNeeds(v, layer)), Floor: floor, Deep: s.link.policed || layer > s.link.searched}
+	// Twice the rate is too much to try on a link that lately could not carry it once.
+	if s.prober.shallow = q.Deep && !s.link.policed && s.link.saturated && s.link.capacity < q.Rate; s.prober.shallow {
+		q.Deep = false
+	}
 	limit := contestedShare - 0.04
 	if why == audit {
 		q.Rate, q.Audit, q.Deep = s.link.toStay(rung), true, s.link.policed
@@ -190,6 +195,10 @@ func (s *Selector) climbed(now units.Instant, v *View, verdict probe.Verdict) {
 	s.measured(verdict)
 	if s.crowded && verdict.Saturated && !verdict.Policed {
 		s.link.searched = max(s.link.searched, p.layer) // the limit is the crowd's queue
+	}
+	if verdict.Answer == probe.Yes && p.shallow && !p.trial.Contested {
+		s.ask(v, climb, p.layer, p.trial.Rate)
+		return
 	}
 	if verdict.Answer == probe.Yes {
 		p.passed = p.layer

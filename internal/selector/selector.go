@@ -57,6 +57,8 @@ type Selector struct {
 	spared    units.Instant // the brake is overruled until then
 	inUse     units.Instant // when that layer was last the choice
 	crowded   bool          // as of the last decision
+	carried units.Bitrate // the most that a probe has got through
+	hasClimbed bool
 	urgent    bool
 	resumed   bool // from a proof that may have been for another camera
 	link      link
@@ -122,6 +124,7 @@ func (s *Selector) Decide(now units.Instant, v *View) Decision {
 		s.proved = layer
 	}
 	s.memory.hold(now, layer)
+	s.hasClimbed = s.hasClimbed || layer > media.Base
 	if s.crowded, s.sending = s.member.Crowded(now), Wire(v.Ladder[layer]); s.crowded {
 		s.sending = max(s.sending, s.link.capacity)
 	}
@@ -187,6 +190,9 @@ func (s *Selector) checkBrake(now units.Instant, v *View) {
 		s.memory.fail(now, layer+1, s.random) // a link whose queue breaks the base layer is no place to probe
 	}
 	rate, hit := s.brake.check(now, v, v.Ladder[layer], &s.gcc)
+	if layer == media.Base {
+		s.jostled(now, v, hit)
+	}
 	if !hit {
 		return
 	}

@@ -11,7 +11,8 @@ import (
 
 // press is how far past its share a viewer goes when it cannot have the next
 // layer. That is enough for its neighbours to notice, and too little to harm them.
-const press = 1.15
+// Where nobody is meant to give way, a nudge will do.
+const press, nudge = 1.15, 1.08
 
 // growth is how much more room is supposed when a press has met no limit.
 const growth = 1.4
@@ -42,8 +43,14 @@ func (b *bid) place(s slot, st *Stance, crowded bool, random *rand.Rand) {
 			b.rate, b.goal, b.prize, b.spread = st.Best, st.Best, ClimbBest, 0
 		}
 	case kind == everyone, kind == lowest && st.Height == 0:
+		lean := press
+		if kind == everyone {
+			lean = nudge
+		}
 		if b.rate = b.goal; b.share[kind] != 0 {
-			b.rate = min(b.goal, b.share[kind].Times(press))
+			b.rate = min(b.goal, b.share[kind].Times(lean))
+		} else if st.Limit != 0 {
+			b.rate = min(b.goal, max(st.Limit, st.Hold).Times(1.5))
 		}
 	case kind == some && (st.Height == 0 || !b.blocked):
 		part := s.caution() * float64(b.left-st.Hold) / float64(st.Next-st.Hold)

@@ -20,10 +20,12 @@ type Stance struct {
 	// What the next layer needs, and the best that its own link has proved.
 	// Both are zero if it wants no more.
 	Next, Best units.Bitrate
+	Limit units.Bitrate // where its link was last found full, or zero
 	Proved     bool // its own link has just passed a probe for Best
 	Roomy      bool // it is on the base layer of a link that has carried far more
 	Wanting bool // there is a higher layer, whether or not it may bid for it
-	Standing bool // a queue has stood on its link for the last moments
+	Standing bool // a queue has lately stood on its link
+	Stood bool // and did so in the last moments
 	Unsettled bool // it is still owed its first good picture
 	Newcomer   bool // it has only just begun to watch, or to recover
 	Contested  bool // something keeps a queue standing on its link
@@ -135,7 +137,7 @@ func (m *Member) Advance(now units.Instant, c *Clock, st *Stance, g *path.Gauge,
 		if now >= m.company.alertUntil {
 			m.overfull, m.starving = overload{}, overload{}
 		}
-		if m.rival.begin(now, current, st.Standing && m.Crowded(now)) {
+		if m.Crowded(now) && m.rival.begin(now, current, st) {
 			m.step = scouts + 1
 		}
 		asking := m.company.fading(now) && random.Float64() < 0.3
@@ -218,7 +220,7 @@ func (m *Member) tolerance(now units.Instant, st *Stance) float64 {
 func (m *Member) scouted(now units.Instant, r probe.Reading, st *Stance) {
 	if !m.sounding {
 		m.bid.scouted(r, m.tolerance(now, st), m.Crowded(now))
-	} else if r.Overflow == 0 && r.Slope+2*r.Error < 0.3 {
+	} else if r.Overflow == 0 && !r.Behind && !st.Standing && r.Slope+2*r.Error < 0.3 {
 		// Behind a fair queue only bidders feel a bid, so listening shows nothing.
 		// But a link that gives more off the beat than on it is shared.
 		m.company.confirm(now)
@@ -232,7 +234,7 @@ func (m *Member) judge(now units.Instant, r probe.Reading, st *Stance, random *r
 		over -= fullLink
 	}
 	passed := over < max(flat, r.Error)
-	m.company.take(now, kind, r.Overload(), over, r.Error, bidding, bidding && st.Proved && !st.Contested || !bidding && (st.Contested || st.Roomy))
+	m.company.take(now, kind, r.Overload(), over, r.Error, bidding, bidding && st.Proved && !st.Contested || !bidding && (st.Contested || st.Roomy && over > fullLink))
 
 	contested := st.Contested || now < m.rival.until
 	if kind == stay {
@@ -249,11 +251,11 @@ func (m *Member) judge(now units.Instant, r probe.Reading, st *Stance, random *r
 	}
 	switch {
 	case bidding:
-		if r.Behind && passed && !contested {
-			m.bid.rate = 0 // a queue that is full cannot rise
+		if r.Full && passed && !contested {
+			m.bid.rate = 0
 			break
 		}
-		whole := r.Length > longLength/2 || contested && r.Error < 0.2
+		whole := r.Length > longLength/2 && (st.Proved || r.Error < plain) || contested && r.Error < 0.2
 		if kind == everyone && passed {
 			m.humbledUntil = 0
 		}
@@ -263,7 +265,7 @@ func (m *Member) judge(now units.Instant, r probe.Reading, st *Stance, random *r
 	case r.Error > 2*sharp && over < 5*r.Error: // one train on so noisy a link is no ground to act on
 	// Nobody bids in a lowest slot that follows a failed stay slot, so it is another.
 	case kind == stay || kind == lowest && m.overfull.slots > 0:
-		chance = m.overfull.take(over, r.Error, st.Height, 0.06, head)
+		chance = m.overfull.take(over, r.Error, st.Height, 0.04, head)
 	case kind == lowest && st.Height > 1:
 		chance = m.starving.take(over, r.Error, st.Height, 0.02, 2*head) // it comes half as often
 	}

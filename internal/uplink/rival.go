@@ -11,11 +11,14 @@ const (
 	// fullLink is more Slope than one viewer's own padding gives a link that TCP
 	// keeps full, and about what a crowd's does once it has 80% of one.
 	fullLink = 0.10
+	// thinLink takes its place for the middle layer, which must still yield where
+	// the crowd itself all but fills the link and no silence can drain it.
+	thinLink = 0.06
 	// lightLoad is the Slope that a crowd's padding gives such a link when a
 	// layer more for each of them would still fit.
 	lightLoad = 0.045
-	// rivalLasts outlasts the wait for the next hush.
-	rivalLasts = 15 * time.Second
+	// rivalLasts spans several silences, since TCP too lets the queue empty at times.
+	rivalLasts = 32 * time.Second
 )
 
 // rival tells TCP on a crowd's link from the crowd's own probes, which can keep
@@ -28,18 +31,14 @@ type rival struct {
 }
 
 // begin starts a slot, and reports whether it is to be silent.
-func (r *rival) begin(now units.Instant, s slot, standing bool) bool {
-	if standing && s.hush() {
-		r.hushed++
-		return true
-	}
-	if standing && r.hushed >= int(kinds)-1 {
+func (r *rival) begin(now units.Instant, s slot, st *Stance) bool {
+	if st.Stood && r.hushed >= int(kinds)-1 {
 		r.until = now.Add(rivalLasts)
-	} else if r.hushed > 0 {
-		r.until = 0
 	}
-	r.hushed = 0
-	return false
+	if r.hushed++; !s.hush() || r.hushed == 1 && !st.Standing && now >= r.until {
+		r.hushed = 0
+	}
+	return r.hushed > 0
 }
 
 // stayed takes the reading of a stay slot.
@@ -49,15 +48,16 @@ func (r *rival) stayed(reading probe.Reading) { r.light = reading.Overload() < l
 // that bid. On a link that TCP keeps full, anything added goes into the queue.
 func (r *rival) tolerance(now units.Instant, bid units.Bitrate, st *Stance) float64 {
 	switch {
-	case now >= r.until:
-		return 0
-	case bid == 0:
+	case bid == 0 && (now < r.until || st.Standing):
+		if st.Height == 1 {
+			return thinLink
+		}
 		return fullLink
-	case !r.light:
+	case now >= r.until || !r.light:
 		return 0
 	}
 	// If all bid alike, and their bids would just fill the link without TCP, this
-	// is the share of it that they add.
+	// is the share of it that they add. TCP slows as the queue grows, and hides part.
 	added := 1 - float64(st.Wire)/float64(bid)
-	return 0.7 * added / float64(1+st.Height)
+	return 0.55 * added / float64(1+st.Height)
 }
