@@ -40,9 +40,9 @@ type Reading struct {
 	// Behind says that it began behind a queue. If something keeps the link full,
 	// the slope is then what the train added, and no sign that it does not fit.
 	Behind bool
-	// Full says that it met a queue for most of its length, or lost much. A queue
-	// that is full cannot rise, so a flat slope then proves nothing.
-	Full bool
+	// Full says that it met a queue for most of its length, and Lossy that it lost
+	// much. A queue that is full cannot rise, so a flat slope then proves nothing.
+	Full, Lossy bool
 	// Overflow is the rate that got through once the link had begun to drop
 	// packets, or zero if it lost no more than usual.
 	Overflow units.Bitrate
@@ -96,7 +96,7 @@ type Train struct {
 	first    path.Sample
 	last     units.Instant
 	bytes    units.Bytes // after the first packet
-	lost float64 // packets
+	lost     float64     // packets
 	reported bool
 	risen    bool // it was stopped for the queue that it built
 }
@@ -165,7 +165,8 @@ func (t *Train) Reading(g *path.Gauge) Reading {
 	if t.line.n < 4 || r.Length <= 0 {
 		return r
 	}
-	r.Full = t.line.y/t.line.n > (g.Empty(t.Rate)+g.Margin()/2).Seconds() || t.lost > 3+t.line.n/8
+	r.Full = t.line.y/t.line.n > (g.Empty(t.Rate) + g.Margin()/2).Seconds()
+	r.Lossy = t.lost > 2+t.line.n/10
 	slope, scatter := t.line.fit()
 	// A short train can fall inside one lump of jitter, and look smooth.
 	noise := max(scatter, 0.7*g.Noise.Seconds(), resolution.Seconds())

@@ -20,8 +20,8 @@ type contest struct {
 	windows int // for which it has been on
 	since   units.Instant
 	emptied bool
-	stood bool // for most of the last window
-	balance int // packets that met a queue in this window, less those that did not
+	stood   bool // for most of the last window
+	balance int  // packets that met a queue in this window, less those that did not
 }
 
 // take learns from one report, on a link that is carrying sending.
@@ -35,7 +35,7 @@ func (c *contest) take(now units.Instant, samples []path.Sample, g *path.Gauge, 
 		}
 	}
 	if !c.emptied && (g.Loss.Recent() > heavyLoss || g.Loss.Usual() > heavyLoss/2) {
-		c.windows = 0 // TCP would have backed off
+		c.windows, c.balance = 0, min(c.balance, 0)-len(samples) // TCP would have backed off
 	}
 	if now.Sub(c.since) < contestWindow {
 		return

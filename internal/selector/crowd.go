@@ -15,6 +15,9 @@ const claimAlone, claimInCrowd = 11 * time.Second, 90 * time.Second
 // newcomer is how long a viewer counts as one, from its start or a step down.
 const newcomer = 15 * time.Second
 
+// smooth is the most Noise of a link on which single trains can be trusted.
+const smooth = 8 * time.Millisecond
+
 // keepBeat takes part in the beat, and returns when to call it again.
 func (s *Selector) keepBeat(now units.Instant, v *View) units.Instant {
 	claim := claimAlone
@@ -95,7 +98,7 @@ func (s *Selector) auditing(now units.Instant, v *View) bool {
 // onlyBids reports whether the beat is to stand in for all of the viewer's own
 // probes. Its trains are too short for a policer, or for much jitter.
 func (s *Selector) onlyBids(v *View) bool {
-	return s.crowded && !s.link.policed && v.Gauge.Noise < 8*time.Millisecond
+	return s.crowded && !s.link.policed && v.Gauge.Noise < smooth
 }
 
 // spare overrules the brake for most of a crowd whose link is a little short.
@@ -119,7 +122,7 @@ func (s *Selector) jostled(now units.Instant, v *View, braked bool) {
 	g, wire := v.Gauge, Wire(v.Ladder[media.Base])
 	s.carried = max(s.carried, s.prober.trial.Capacity())
 	hurt := braked || g.Loss.Recent() > heavyLoss && g.Loss.Overflowing()
-	if hurt && !s.hasClimbed && s.carried > wire.Times(1.8) && g.Received() > wire.Times(0.7) {
+	if hurt && now.Sub(s.joined) < 3*newcomer && g.Noise < smooth && s.carried > wire.Times(1.8) && g.Received() > wire.Times(0.7) {
 		s.member.Rejoin(now)
 	}
 }

@@ -41,7 +41,7 @@ type prober struct {
 	// Taking each in turn would be a change and a keyframe for nothing.
 	passed         media.Layer
 	climbs, audits schedule
-	shallow bool // the trial has put off looking for a policer
+	shallow        bool // the trial has put off looking for a policer
 }
 
 // schedule is when a question is next due, with a gap that grows.
@@ -185,7 +185,7 @@ func (s *Selector) conditions(now units.Instant, v *View) probe.Conditions {
 		Gauge:  g,
 		Quota:  v.Trains,
 		Budget: min(max(slack/2, 18*time.Millisecond+3*g.Noise), 30*time.Millisecond+4*g.Noise),
-		Ready: now >= s.prober.quiet && !s.contest.undecided() && s.member.Order().ID == 0 && (s.prober.purpose == audit || s.member.OffBeat(now)) && now.Sub(g.Reported) < 2*g.Lag && v.Backlog < 20*time.Millisecond &&
+		Ready: now >= s.prober.quiet && !s.contest.undecided() && s.member.Order().ID == 0 && (s.prober.purpose == audit || s.contest.on || s.member.OffBeat(now)) && now.Sub(g.Reported) < 2*g.Lag && v.Backlog < 20*time.Millisecond &&
 			g.Queue < calm,
 	}
 }

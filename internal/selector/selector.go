@@ -27,8 +27,8 @@ const (
 	// longestKeyframe keeps the wait for one well short of a freeze.
 	longestKeyframe = 95 * time.Millisecond
 	// catchUp is how long after a hold-up at the relay a crowd is paced faster.
-	catchUp = 400 * time.Millisecond
-	leastRate       = 100 * units.Kbps
+	catchUp   = 400 * time.Millisecond
+	leastRate = 100 * units.Kbps
 	// stale is how long a proof outlasts the sending of its layer.
 	stale = 10 * time.Second
 )
@@ -52,13 +52,13 @@ type Selector struct {
 	// The beat decides whether that room is this viewer's to take.
 	alone     media.Layer
 	aloneAt   units.Instant
+	joined    units.Instant
 	began     units.Instant
 	presumed  bool          // alone was not probed for
 	spared    units.Instant // the brake is overruled until then
 	inUse     units.Instant // when that layer was last the choice
 	crowded   bool          // as of the last decision
-	carried units.Bitrate // the most that a probe has got through
-	hasClimbed bool
+	carried   units.Bitrate // the most that a probe has got through
 	urgent    bool
 	resumed   bool // from a proof that may have been for another camera
 	link      link
@@ -103,7 +103,7 @@ func (s *Selector) Decide(now units.Instant, v *View) Decision {
 	if s.choice(v) == media.NoLayer {
 		return Decision{Layer: media.NoLayer, Why: control.NoCamera, Next: now.Add(tick)}
 	}
-	s.began = cmp.Or(s.began, now)
+	s.joined, s.began = cmp.Or(s.joined, now), cmp.Or(s.began, now)
 	next := now.Add(tick)
 	if v.Gauge.Reported != 0 && v.Ladder[s.choice(v)].Rate > 0 {
 		if s.resumed {
@@ -124,7 +124,6 @@ func (s *Selector) Decide(now units.Instant, v *View) Decision {
 		s.proved = layer
 	}
 	s.memory.hold(now, layer)
-	s.hasClimbed = s.hasClimbed || layer > media.Base
 	if s.crowded, s.sending = s.member.Crowded(now), Wire(v.Ladder[layer]); s.crowded {
 		s.sending = max(s.sending, s.link.capacity)
 	}

@@ -23,11 +23,11 @@ type bid struct {
 	prize      Move
 	spread     time.Duration // over which winners take it
 	scouting   bool
-	carried units.Bitrate // by the last bid, if it passed but fell short of the goal
+	carried    units.Bitrate // by the last bid, if it passed but fell short of the goal
 	// share is what got through when a bid last failed, in each kind of slot: the
 	// viewer's part of what those who did not bid leave. Zero means not known.
 	share [kinds]units.Bitrate
-	left units.Bitrate // share in the last slot for everyone, if that failed
+	left  units.Bitrate // share in the last slot for everyone, if that failed
 	// blocked says that the lowest are still waiting for room, which is then theirs.
 	blocked bool
 }

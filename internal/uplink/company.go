@@ -43,7 +43,7 @@ func (c *company) take(now units.Instant, k kind, slope, over, err float64, bidd
 		c.alertUntil = max(c.alertUntil, now.Add(remembered/3))
 	}
 	switch {
-	case clearly && ownRuledOut, clearly && !bidding && k != stay && now < c.crowdedUntil, k == stay && c.unexplained && slope < max(flat, err):
+	case clearly && ownRuledOut, clearly && !bidding && k != stay && now < c.crowdedUntil, k == stay && c.unexplained && slope < max(flat, err) && slope > -plain:
 		c.confirm(now)
 	}
 	c.unexplained = false

@@ -20,16 +20,16 @@ type Stance struct {
 	// What the next layer needs, and the best that its own link has proved.
 	// Both are zero if it wants no more.
 	Next, Best units.Bitrate
-	Limit units.Bitrate // where its link was last found full, or zero
-	Proved     bool // its own link has just passed a probe for Best
-	Roomy      bool // it is on the base layer of a link that has carried far more
-	Wanting bool // there is a higher layer, whether or not it may bid for it
-	Standing bool // a queue has lately stood on its link
-	Stood bool // and did so in the last moments
-	Unsettled bool // it is still owed its first good picture
-	Newcomer   bool // it has only just begun to watch, or to recover
-	Contested  bool // something keeps a queue standing on its link
-	Busy       bool // it cannot send a train now
+	Limit      units.Bitrate // where its link was last found full, or zero
+	Proved     bool          // its own link has just passed a probe for Best
+	Roomy      bool          // it is on the base layer of a link that has carried far more
+	Wanting    bool          // there is a higher layer, whether or not it may bid for it
+	Standing   bool          // a queue has lately stood on its link
+	Stood      bool          // and did so in the last moments
+	Unsettled  bool          // it is still owed its first good picture
+	Newcomer   bool          // it has only just begun to watch, or to recover
+	Contested  bool          // something keeps a queue standing on its link
+	Busy       bool          // it cannot send a train now
 	Budget     time.Duration
 }
 
@@ -65,10 +65,10 @@ type Member struct {
 	long    bool
 	// sounding says that it scouts in this slot, when nobody else does.
 	sounding bool
-	placed  bool // whether to bid in the slot has been decided
+	placed   bool // whether to bid in the slot has been decided
 
 	company company
-	rival rival
+	rival   rival
 	bid     bid
 	// overfull follows the stay slots, and starving the lowest.
 	overfull, starving overload
@@ -220,7 +220,7 @@ func (m *Member) tolerance(now units.Instant, st *Stance) float64 {
 func (m *Member) scouted(now units.Instant, r probe.Reading, st *Stance) {
 	if !m.sounding {
 		m.bid.scouted(r, m.tolerance(now, st), m.Crowded(now))
-	} else if r.Overflow == 0 && !r.Behind && !st.Standing && r.Slope+2*r.Error < 0.3 {
+	} else if r.Overflow == 0 && r.Error < 0.1 && !r.Behind && !st.Standing && r.Slope+2*r.Error < 0.3 {
 		// Behind a fair queue only bidders feel a bid, so listening shows nothing.
 		// But a link that gives more off the beat than on it is shared.
 		m.company.confirm(now)
@@ -234,7 +234,12 @@ func (m *Member) judge(now units.Instant, r probe.Reading, st *Stance, random *r
 		over -= fullLink
 	}
 	passed := over < max(flat, r.Error)
-	m.company.take(now, kind, r.Overload(), over, r.Error, bidding, bidding && st.Proved && !st.Contested || !bidding && (st.Contested || st.Roomy && over > fullLink))
+	// TCP overflows a queue by itself, so there a loss is no sign of neighbours.
+	sign := over
+	if st.Standing {
+		sign -= r.Overload() - r.Slope
+	}
+	m.company.take(now, kind, r.Overload(), sign, r.Error, bidding, bidding && st.Proved && !st.Contested || !bidding && (st.Contested || st.Roomy && st.Unsettled && sign > fullLink))
 
 	contested := st.Contested || now < m.rival.until
 	if kind == stay {
@@ -246,12 +251,14 @@ func (m *Member) judge(now units.Instant, r probe.Reading, st *Stance, random *r
 
 	// The last to have climbed are the first to give way.
 	var chance, head float64
-	if now.Sub(m.climbed) < remembered/2 {
-		head = 1
+	if m.Crowded(now) && now.Sub(m.climbed) < remembered/2 {
+		if head = 1; st.Standing {
+			head = 3
+		}
 	}
 	switch {
 	case bidding:
-		if r.Full && passed && !contested {
+		if passed && (r.Lossy || r.Full && !contested) {
 			m.bid.rate = 0
 			break
 		}
@@ -267,7 +274,7 @@ func (m *Member) judge(now units.Instant, r probe.Reading, st *Stance, random *r
 	case kind == stay || kind == lowest && m.overfull.slots > 0:
 		chance = m.overfull.take(over, r.Error, st.Height, 0.04, head)
 	case kind == lowest && st.Height > 1:
-		chance = m.starving.take(over, r.Error, st.Height, 0.02, 2*head) // it comes half as often
+		chance = m.starving.take(over, r.Error, st.Height, 0.02, min(2*head, 3)) // it comes half as often
 	}
 	switch {
 	case m.move != Yield && random.Float64() < chance:

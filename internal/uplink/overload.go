@@ -38,6 +38,7 @@ func (o *overload) take(over, err float64, height int, hurry, head float64) floa
 	o.top = max(o.top, head)
 	var middle float64
 	if o.topsGone {
+		o.middle = max(o.middle, head-1)
 		middle = escalate(&o.middle, over, 1)
 	}
 	// The greater the overload, the less likely that the top layer alone can end it.
