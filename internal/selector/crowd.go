@@ -73,7 +73,7 @@ func (s *Selector) stance(now units.Instant, v *View, layer media.Layer) uplink.
 	if s.crowded {
 		st.Contested = false // the beat has its own test for TCP
 	} else if s.contest.undecided() {
-		st.Busy = true
+		st.Busy = st.Busy || st.Height == 0 // even this padding can keep a thin link from draining
 	}
 	if s.link.saturated {
 		st.Limit = s.link.capacity
@@ -83,7 +83,7 @@ func (s *Selector) stance(now units.Instant, v *View, layer media.Layer) uplink.
 	if st.Height == 0 && !s.crowded && !s.contest.on && s.link.saturated && s.link.capacity < st.Hold.Times(1.2) {
 		st.Stay, st.Hold = 0, 0 // nothing to give up, and no room for padding
 	}
-	if best := Highest(&v.Ladder, min(s.alone, v.Cap)); best > layer && v.Ladder[best].Rate > 0 {
+	if best := Highest(&v.Ladder, min(s.alone, v.Cap)); best > layer && v.Ladder[best].Rate > 0 && (s.crowded || !s.contest.undecided()) {
 		st.Next, st.Best = s.link.toClimb(v.Ladder[Above(&v.Ladder, layer)]), s.link.toClimb(v.Ladder[best])
 	}
 	return st

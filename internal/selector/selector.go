@@ -195,6 +195,9 @@ func (s *Selector) checkBrake(now units.Instant, v *View) {
 	if !hit {
 		return
 	}
+	if s.crowded && v.Gauge.Loss.Overflowing() && v.Gauge.Standing+v.Gauge.Queue < v.Gauge.Margin() {
+		s.link.policed = true // a bid won this layer, and its train was too short to tell
+	}
 	if layer > media.Base && s.spare(now, float64(rate)/float64(Wire(v.Ladder[layer]))) {
 		return
 	}
