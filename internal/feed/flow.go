@@ -64,5 +64,9 @@ func (f *Feed) window(rung *media.Rung) units.Bytes {
 		return math.MaxInt64
 	}
 	rate := rung.Rate.Times(1 + f.guard.share)
-	return max(rate.In(g.Lag+g.Usual()+g.Margin()), rung.Keyframe) + rate.In(rung.Interval)
+	usual := rate.In(g.Lag + g.Usual() + g.Margin())
+	if f.stream.keyframeSent > f.ledger.Acked() {
+		usual = max(usual, rung.Keyframe)
+	}
+	return usual + rate.In(rung.Interval)
 }

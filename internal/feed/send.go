@@ -84,13 +84,14 @@ func (f *Feed) sendOne(now units.Instant) units.Instant {
 	return now
 }
 
-// spareKeyframe ends a train that would hold a keyframe back for too long.
+// spareKeyframe ends a train that would hold a keyframe back for too long, or
+// that matters too little to hold it back at all.
 func (f *Feed) spareKeyframe(p *media.Packet) {
 	rate := f.pacer.train.Rate
 	if f.pacer.train.Guard != 0 {
 		rate = f.pacer.train.Guard
 	}
-	if rate != 0 && p.Keyframe && rate.TimeFor(f.view.Ladder[f.stream.layer].Keyframe) > longestFrame {
+	if rate != 0 && p.Keyframe && (f.pacer.train.Loose || rate.TimeFor(f.view.Ladder[f.stream.layer].Keyframe) > longestFrame) {
 		f.pacer.cut()
 	}
 }

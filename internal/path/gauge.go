@@ -88,9 +88,10 @@ func (g *Gauge) Received() units.Bitrate { return g.received.rate() }
 func (g *Gauge) Margin() time.Duration { return 8*time.Millisecond + 4*g.Noise }
 
 // Empty returns the queueing delay under which no queue is standing, on a link
-// that carries sending. A packet's own time on one that only just fits is none.
+// that carries sending. A packet's own time on one that only just fits is none,
+// and nor is jitter, whose mean lies three deviations above its least.
 func (g *Gauge) Empty(sending units.Bitrate) time.Duration {
-	return g.Margin()/2 + sending.TimeFor(1200)
+	return 4*time.Millisecond + g.Noise*13/4 + sending.TimeFor(1200)
 }
 
 // Usual returns the queueing delay that is the link's own habit: others'

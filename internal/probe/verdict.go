@@ -84,7 +84,7 @@ func (t *Trial) held(r Reading) {
 	}
 	if t.Contested {
 		// Whenever TCP backs off a train reads far too well, so one is never enough.
-		yes, no = mean < 0 && t.holds >= 3, mean > err && t.holds >= 3 || excess > 1.5*r.Error && !t.Audit
+		yes, no = mean < 0 && t.holds >= 3, mean > 1.5*err && t.holds >= 3 || excess > 1.5*r.Error && !t.Audit
 	}
 	switch {
 	case yes:

@@ -21,7 +21,7 @@ const (
 	heavyLoss = 0.10
 	// If frames keep being given up more often than breakEvery, the layer does
 	// not work here, whatever the rates say.
-	maxBreaks, breakEvery = 3, 3 * time.Second
+	maxBreaks, breakEvery = 2.7, 3 * time.Second
 )
 
 // brake notices that the layer being sent does not fit, and cannot wait for a
@@ -66,8 +66,12 @@ func (b *brake) check(now units.Instant, v *View, rung media.Rung, e *gcc.Estima
 
 // keepsBreaking counts the frames given up, and reports whether they are too many.
 func (b *brake) keepsBreaking(v *View) bool {
-	if v.Broken.Sub(b.broken) > lasting {
-		b.breaks = max(0, b.breaks-float64(v.Broken.Sub(b.broken))/float64(breakEvery)) + 1
+	// Closer together than a keyframe takes to come, two breaks are one.
+	if since := v.Broken.Sub(b.broken); since > 3*reaction {
+		b.breaks = max(0, b.breaks-float64(since)/float64(breakEvery)) + 1
+		if since < lasting && v.Gauge.Loss.Overflowing() {
+			b.breaks++ // even the keyframe that was to mend it did not get through the queue
+		}
 		b.broken = v.Broken
 	}
 	return b.breaks >= maxBreaks
