@@ -270,6 +270,7 @@ func (m *Member) judge(now units.Instant, r probe.Reading, st *Stance, random *r
 			m.schedule(now, won, m.bid.spread, random)
 		}
 	case r.Error > 2*sharp && over < 5*r.Error: // one train on so noisy a link is no ground to act on
+	case !passed && !m.Crowded(now) && over < 2.5*r.Error: // nobody shares the chance of its being wrong
 	// Nobody bids in a lowest slot that follows a failed stay slot, so it is another.
 	case kind == stay || kind == lowest && m.overfull.slots > 0:
 		chance = m.overfull.take(over, r.Error, st.Height, 0.04, head)

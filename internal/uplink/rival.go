@@ -9,14 +9,12 @@ import (
 
 const (
 	// fullLink is more Slope than one viewer's own padding gives a link that TCP
-	// keeps full, and about what a crowd's does once it has 80% of one.
+	// keeps full.
 	fullLink = 0.10
-	// thinLink takes its place for the middle layer, which must still yield where
-	// the crowd itself all but fills the link and no silence can drain it.
-	thinLink = 0.06
-	// lightLoad is the Slope that a crowd's padding gives such a link when a
-	// layer more for each of them would still fit.
-	lightLoad = 0.045
+	// A crowd's padding gives such a link a Slope that grows with the crowd's part
+	// of it. Under lightLoad there may be room for a layer more. Over heavyLoad the
+	// queue could as well be the crowd's own.
+	lightLoad, heavyLoad = 0.045, 0.06
 	// rivalLasts spans several silences, since TCP too lets the queue empty at times.
 	rivalLasts = 32 * time.Second
 )
@@ -27,7 +25,7 @@ const (
 type rival struct {
 	hushed int // slots in a row
 	until  units.Instant
-	light  bool // the last stay slot showed a light load
+	light  bool // the last stay slot met a queue, though the crowd's load is light
 }
 
 // begin starts a slot, and reports whether it is to be silent.
@@ -35,24 +33,23 @@ func (r *rival) begin(now units.Instant, s slot, st *Stance) bool {
 	if st.Stood && r.hushed >= int(kinds)-1 {
 		r.until = now.Add(rivalLasts)
 	}
-	if r.hushed++; !s.hush() || r.hushed == 1 && !st.Standing && now >= r.until {
+	if r.hushed++; !s.hush() || r.hushed == 1 && !(st.Standing && r.light) && now >= r.until {
 		r.hushed = 0
 	}
 	return r.hushed > 0
 }
 
 // stayed takes the reading of a stay slot.
-func (r *rival) stayed(reading probe.Reading) { r.light = reading.Overload() < lightLoad }
+func (r *rival) stayed(reading probe.Reading) {
+	r.light = reading.Behind && reading.Overload() < lightLoad
+}
 
 // tolerance returns the Slope that is no failure for a member of a crowd, with
 // that bid. On a link that TCP keeps full, anything added goes into the queue.
 func (r *rival) tolerance(now units.Instant, bid units.Bitrate, st *Stance) float64 {
 	switch {
 	case bid == 0 && (now < r.until || st.Standing):
-		if st.Height == 1 {
-			return thinLink
-		}
-		return fullLink
+		return heavyLoad
 	case now >= r.until || !r.light:
 		return 0
 	}
