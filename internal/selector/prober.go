@@ -91,6 +91,7 @@ func (s *Selector) probe(now units.Instant, v *View) {
 			return
 		}
 		verdict := p.trial.Advance(now, s.conditions(now, v), s.random, &s.ids)
+		s.carried = max(s.carried, verdict.Capacity)
 		if verdict.Answer == probe.Pending {
 			return
 		}
@@ -98,6 +99,7 @@ func (s *Selector) probe(now units.Instant, v *View) {
 		p.purpose = idle
 		switch ended {
 		case climb:
+			s.elbowed(now, v, verdict)
 			s.climbed(now, v, verdict)
 		case audit:
 			s.audited(now, v, verdict)

@@ -52,6 +52,7 @@ type Selector struct {
 	// The beat decides whether that room is this viewer's to take.
 	alone     media.Layer
 	aloneAt   units.Instant
+	nextElbow units.Instant
 	joined    units.Instant
 	began     units.Instant
 	presumed  bool          // alone was not probed for

@@ -271,8 +271,8 @@ func (m *Member) judge(now units.Instant, r probe.Reading, st *Stance, random *r
 		}
 	case r.Error > 2*sharp && over < 5*r.Error: // one train on so noisy a link is no ground to act on
 	case !passed && !m.Crowded(now) && over < 2.5*r.Error: // nobody shares the chance of its being wrong
-	// Nobody bids in a lowest slot that follows a failed stay slot, so it is another.
-	case kind == stay || kind == lowest && m.overfull.slots > 0:
+	// Nobody bids in a lowest slot that follows a plainly failed stay slot, so it is another.
+	case kind == stay || kind == lowest && m.overfull.slots > 0 && m.overfull.plain:
 		chance = m.overfull.take(over, r.Error, st.Height, 0.04, head)
 	case kind == lowest && st.Height > 1:
 		chance = m.starving.take(over, r.Error, st.Height, 0.02, min(2*head, 3)) // it comes half as often

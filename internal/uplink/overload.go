@@ -13,6 +13,7 @@ type overload struct {
 	// How far along leastChance the top layer is, and the middle one.
 	top, middle float64
 	topsGone    bool
+	plain       bool // the last failure was one that every neighbour saw
 }
 
 // leastChance is what gets a few viewers to act, where a small overload alone
@@ -34,7 +35,7 @@ func (o *overload) take(over, err float64, height int, hurry, head float64) floa
 	if o.evidence += over/err - 1; o.evidence < 2 {
 		return 0
 	}
-	o.slots++
+	o.slots, o.plain = o.slots+1, over > max(2*flat, 2*err)
 	o.top = max(o.top, head)
 	var middle float64
 	if o.topsGone {
