@@ -1,5 +1,5 @@
 # make test is all that CI runs. Each of its parts can be run alone.
-.PHONY: release test tools lint test-units test-player test-sim test-real-time
+.PHONY: release test test-rest tools lint test-units test-player test-sim test-real-time
 
 # These packages run on the real clock, so they run one at a time, and not
 # beside anything that would starve them.
@@ -9,8 +9,16 @@ REAL_TIME := ./client/... ./cmd/... ./internal/camera/... ./internal/server/... 
 SIM := ./lab/sim/...
 UNITS = $(filter-out $(shell go list $(REAL_TIME) $(SIM)),$(shell go list ./...))
 
-.NOTPARALLEL:
-test: tools lint test-units test-player test-sim test-real-time
+# The longest scenario takes minutes on one core. A large machine has room to
+# run the other tests meanwhile; a small one does one thing at a time.
+LANES := $(shell [ "$$(nproc 2>/dev/null || sysctl -n hw.ncpu)" -ge 16 ] && echo 2 || echo 1)
+
+test:
+	@$(MAKE) -j1 tools lint
+	@$(MAKE) -j$(LANES) --keep-going test-rest test-sim
+
+test-rest:
+	@MAKEFLAGS= $(MAKE) --keep-going test-units test-player test-real-time
 
 tools:
 	@scripts/install-tools
@@ -29,7 +37,7 @@ test-player:
 
 test-sim:
 	go test -race -short -timeout 30m $(SIM)
-	go test -timeout 60m $(SIM)
+	nice go test -timeout 60m $(SIM)
 
 test-real-time:
 	go test -race -count 1 -p 1 -timeout 20m $(REAL_TIME)
