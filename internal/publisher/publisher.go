@@ -48,6 +48,7 @@ type Publisher struct {
 	// relay before it asked for.
 	rations [media.MaxLayers]keyframe.Ration
 	meters  [media.MaxLayers]media.Meter
+	stagger stagger
 
 	epoch     control.Epoch
 	confirmed units.Instant // the active sender's, when last read
@@ -153,13 +154,20 @@ func (p *Publisher) askEncoder(now units.Instant) units.Instant {
 	}
 	waiting := p.sender(p.lines.Active.Session).Keyframes()
 	for l := range media.Layer(p.config.Layers) {
+		need := keyframe.None
 		if waiting.Has(l) {
-			ask, again := p.rations[l].Ask(now, keyframe.Urgent)
-			if ask {
-				p.config.RequestKeyframe(l)
-			}
-			next = min(next, again)
+			need = keyframe.Urgent
+		} else if p.stagger.movesAt(l) <= now {
+			need = keyframe.Wanted
+		} else {
+			next = min(next, p.stagger.movesAt(l))
 		}
+		ask, again := p.rations[l].Ask(now, need)
+		if ask {
+			p.config.RequestKeyframe(l)
+			p.stagger.note(now, l, p.config.Rand)
+		}
+		next = min(next, again)
 	}
 	return next
 }
