@@ -39,11 +39,12 @@ const (
 
 // Ration is one layer's allowance. The zero Ration is full.
 type Ration struct {
-	last  units.Instant // capture of the newest keyframe
-	paid  units.Instant // when all keyframes so far will have been paid for
-	cost  time.Duration // of the newest
-	apart time.Duration // from the newest to the next
-	asked units.Instant // zero unless a request is unanswered
+	last   units.Instant // capture of the newest keyframe
+	paid   units.Instant // when all keyframes so far will have been paid for
+	cost   time.Duration // of the newest
+	apart  time.Duration // from the newest to the next
+	period time.Duration // before the newest that nobody asked for
+	asked  units.Instant // zero unless a request is unanswered
 }
 
 // Seen records a keyframe, asked for or not, of about size bytes on a layer of
@@ -56,6 +57,9 @@ func (r *Ration) Seen(captured units.Instant, size units.Bytes, rate units.Bitra
 	}
 	// An encoder that makes many of its own runs up no lasting debt.
 	r.paid = min(max(r.paid, captured).Add(r.cost), captured.Add(2*r.cost))
+	if r.last != 0 && r.asked == 0 {
+		r.period = captured.Sub(r.last)
+	}
 	r.last, r.asked = captured, 0
 }
 
@@ -67,6 +71,14 @@ func (r *Ration) Ask(now units.Instant, need Need) (ask bool, next units.Instant
 	}
 	r.asked = now
 	return true, r.due(need)
+}
+
+// Periodic returns when the encoder will next make one unasked, as far as is known.
+func (r *Ration) Periodic() units.Instant {
+	if r.period == 0 {
+		return units.Never
+	}
+	return r.last.Add(r.period)
 }
 
 func (r *Ration) due(need Need) units.Instant {

@@ -59,6 +59,17 @@ func TestARequestIsRepeatedUntilAKeyframeComes(t *testing.T) {
 	}
 }
 
+func TestThePeriodIsLearntFromKeyframesThatNobodyAskedFor(t *testing.T) {
+	var r Ration
+	r.Seen(start, small, rate)
+	r.Seen(start.Add(10*time.Second), small, rate)
+	r.Ask(start.Add(12*time.Second), Urgent)
+	r.Seen(start.Add(12*time.Second), small, rate)
+	if got := r.Periodic().Sub(start); got != 22*time.Second {
+		t.Errorf("the next is expected at %v, want 22s", got)
+	}
+}
+
 func TestNoFiveSecondsHoldMoreThanTen(t *testing.T) {
 	for seed := range uint64(50) {
 		random := rand.New(rand.NewPCG(seed, 0))
