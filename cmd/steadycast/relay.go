@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"runtime/debug"
 
 	"github.com/steadycast/steadycast/internal/server"
 	"github.com/steadycast/steadycast/internal/settings"
@@ -26,6 +27,11 @@ func (c *relayCommand) Run(ctx context.Context) error {
 	c.Log = slog.New(slog.NewTextHandler(os.Stderr, options))
 	if c.LogFormat == "json" {
 		c.Log = slog.New(slog.NewJSONHandler(os.Stderr, options))
+	}
+	// Forwarding makes no garbage, so collections are rare, and Go's habit of
+	// letting the heap double between them would only waste memory.
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(40)
 	}
 	relay, err := server.Start(c.Config)
 	if errors.Is(err, server.ErrConfig) {
