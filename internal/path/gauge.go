@@ -91,7 +91,8 @@ func (g *Gauge) Margin() time.Duration { return 8*time.Millisecond + 4*g.Noise }
 // that carries sending. A packet's own time on one that only just fits is none,
 // and nor is jitter, whose mean lies three deviations above its least.
 func (g *Gauge) Empty(sending units.Bitrate) time.Duration {
-	return 4*time.Millisecond + g.Noise*13/4 + sending.TimeFor(1200)
+	const sawtooth = 6 * time.Millisecond // as much Noise as a queue's own movement makes
+	return g.Margin()/2 + max(g.Noise-sawtooth, 0)*5/2 + sending.TimeFor(1200)
 }
 
 // Usual returns the queueing delay that is the link's own habit: others'

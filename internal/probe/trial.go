@@ -15,6 +15,8 @@ type Question struct {
 	// Floor is a rate that the link is carrying now, or has just proved. The
 	// trial works up from it, since what was proved last time may be gone.
 	Floor units.Bitrate
+	// Limit is where the link was last found to end, or zero.
+	Limit units.Bitrate
 	// Audit is set when the rate is in use and the answer is presumed to be
 	// yes: a no must then be seen more than once.
 	Audit bool

@@ -12,6 +12,11 @@ func (t *Trial) scouted(r Reading) {
 		t.stretch += shortest / 2
 		return
 	}
+	// A thin link has no room for a second look, and a reading that agrees with the last needs none.
+	if d := r.Delivered(); !t.Contested && !t.Audit && r.Slope > 1.5*r.Error && d < t.Limit.Times(1.1) && d > t.Limit.Times(0.9) && d < t.Rate/2 {
+		t.verdict = Verdict{Answer: No, Capacity: d, Saturated: true}
+		return
+	}
 	if t.Contested && r.Slope < t.Tolerance {
 		t.verdict.Capacity = max(t.verdict.Capacity, r.Sent)
 		return

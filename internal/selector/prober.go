@@ -155,6 +155,9 @@ func (s *Selector) ask(v *View, why purpose, layer media.Layer, floor units.Bitr
 	if s.prober.shallow = q.Deep && !s.link.policed && s.link.saturated && s.link.capacity < q.Rate; s.prober.shallow {
 		q.Deep = false
 	}
+	if s.link.saturated {
+		q.Limit = s.link.capacity
+	}
 	limit := contestedShare - 0.04
 	if why == audit {
 		q.Rate, q.Audit, q.Deep = s.link.toStay(rung), true, s.link.policed
@@ -223,9 +226,11 @@ func (s *Selector) climbed(now units.Instant, v *View, verdict probe.Verdict) {
 	if verdict.Policed && verdict.Capacity >= s.link.toClimb(v.Ladder[s.choice(v)]) {
 		p.audits = schedule{now, climbEvery + soonest} // that measured the link for this layer too
 	}
-	// A near miss may be down to a layer's rate that is not yet well measured.
+	// A near miss may be down to a layer's rate that is not yet well measured,
+	// and on a noisy link any miss may be chance.
+	const noisy = 7 * time.Millisecond
 	least := soonest
-	if verdict.Answer == probe.No && verdict.Capacity < p.trial.Rate.Times(0.9) {
+	if verdict.Answer == probe.No && verdict.Capacity < p.trial.Rate.Times(0.9) && v.Gauge.Noise < noisy {
 		least = 4 * soonest
 	}
 	p.climbs.postpone(now, least, climbEvery, s.random.Float64())

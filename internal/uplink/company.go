@@ -38,7 +38,8 @@ func (c *company) fading(now units.Instant) bool {
 // known to pass such a train.
 func (c *company) take(now units.Instant, k kind, slope, over, err float64, bidding, ownRuledOut bool) {
 	failed := over > max(2*flat, 2.5*err) && err < max(blurred, over/8)
-	clearly := failed && over > max(plain, 4*err)
+	// Heavy jitter has longer tails than its error admits.
+	clearly := failed && over > max(plain, 4*err) && (err < 2*sharp || over > 7*err)
 	if failed {
 		c.alertUntil = max(c.alertUntil, now.Add(remembered/3))
 	}

@@ -234,6 +234,9 @@ func (m *Member) judge(now units.Instant, r probe.Reading, st *Stance, random *r
 		over -= fullLink
 	}
 	passed := over < max(flat, r.Error)
+	if bidding && st.Proved && !m.Crowded(now) && r.Error > 1.5*sharp {
+		passed = over < 3*r.Error // a longer train has just said yes, and this one can only blur that
+	}
 	// TCP overflows a queue by itself, so there a loss is no sign of neighbours.
 	sign := over
 	if st.Standing {
