@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/media"
-	"github.com/steadycast/steadycast/internal/probe"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/internal/uplink"
 )
@@ -18,9 +17,6 @@ const newcomer = 15 * time.Second
 
 // smooth is the most Noise of a link on which single trains can be trusted.
 const smooth = 8 * time.Millisecond
-
-// elbowEvery bounds the padding spent on asking, if the other traffic is not video.
-const elbowEvery = 5 * time.Minute
 
 // keepBeat takes part in the beat, and returns when to call it again.
 func (s *Selector) keepBeat(now units.Instant, v *View) units.Instant {
@@ -117,27 +113,4 @@ func (s *Selector) spare(now units.Instant, served float64) bool {
 	}
 	s.spared = now.Add(lasting)
 	return true
-}
-
-// elbowed takes it for a crowd, now and then, when the base layer's next is refused
-// though a faster train got that much through. Such a train elbows other traffic
-// aside. If that is content neighbours on the top layer, they must be asked for room.
-func (s *Selector) elbowed(now units.Instant, v *View, verdict probe.Verdict) {
-	trial := &s.prober.trial
-	if verdict.Answer == probe.No && !verdict.Policed && !trial.Contested && s.choice(v) == media.Base && s.prober.passed == media.Base &&
-		s.carried > max(trial.Rate, verdict.Capacity.Times(1.2)) && v.Gauge.Noise < smooth && now >= s.nextElbow {
-		s.member.Rejoin(now)
-		s.nextElbow = now.Add(elbowEvery)
-	}
-}
-
-// jostled takes it for a crowd when a link that has carried far more is a little
-// too full for the base layer. Newcomers who all probe alone do that to a thin
-// link, and leave no slot clear enough to find each other in.
-func (s *Selector) jostled(now units.Instant, v *View, braked bool) {
-	g, wire := v.Gauge, Wire(v.Ladder[media.Base])
-	hurt := braked || g.Loss.Recent() > heavyLoss && g.Loss.Overflowing()
-	if hurt && now.Sub(s.joined) < 3*newcomer && g.Noise < smooth && s.carried > wire.Times(1.8) && g.Received() > wire.Times(0.7) {
-		s.member.Rejoin(now)
-	}
 }

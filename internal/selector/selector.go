@@ -52,7 +52,7 @@ type Selector struct {
 	// The beat decides whether that room is this viewer's to take.
 	alone     media.Layer
 	aloneAt   units.Instant
-	nextElbow units.Instant
+	nextElbow units.Instant // when a failed probe may next be taken for neighbours
 	joined    units.Instant
 	began     units.Instant
 	presumed  bool          // alone was not probed for

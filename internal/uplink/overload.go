@@ -29,7 +29,7 @@ func (o *overload) take(over, err float64, height int, hurry, head float64) floa
 		if o.slots == 0 {
 			*o = overload{} // one pass may be noise, but not two
 		}
-		o.slots = 0
+		o.slots, o.evidence = 0, min(o.evidence, 1)
 		return 0
 	}
 	if o.evidence += over/err - 1; o.evidence < 2 {

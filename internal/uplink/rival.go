@@ -30,7 +30,7 @@ type rival struct {
 
 // begin starts a slot, and reports whether it is to be silent.
 func (r *rival) begin(now units.Instant, s slot, st *Stance) bool {
-	if st.Stood && r.hushed >= int(kinds)-1 {
+	if st.Stood && r.hushed >= int(kinds)/2 {
 		r.until = now.Add(rivalLasts)
 	}
 	if r.hushed++; !s.hush() || r.hushed == 1 && !(st.Standing && r.light) && now >= r.until {
@@ -48,8 +48,10 @@ func (r *rival) stayed(reading probe.Reading) {
 // that bid. On a link that TCP keeps full, anything added goes into the queue.
 func (r *rival) tolerance(now units.Instant, bid units.Bitrate, st *Stance) float64 {
 	switch {
-	case bid == 0 && (now < r.until || st.Standing):
+	case bid == 0 && now < r.until:
 		return heavyLoad
+	case bid == 0 && st.Standing:
+		return lightLoad
 	case now >= r.until || !r.light:
 		return 0
 	}

@@ -1,0 +1,46 @@
+package uplink
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// Stance is where one viewer stands.
+type Stance struct {
+	Height  int           // how many layers it could step down
+	Wanting bool          // there is a higher layer, whether or not it may bid for it
+	Wire    units.Bitrate // what it is sending
+	// The capacity that its layer needs to be kept, and to have been taken.
+	// Both are zero if it is to send no padding for that.
+	Stay, Hold units.Bitrate
+	// What the next layer needs, and the best that its own link has proved.
+	// Both are zero if it is not to bid.
+	Next, Best units.Bitrate
+
+	Newcomer  bool // it has only just begun to watch, or to recover
+	Unsettled bool // it began lately enough that its layer may still be changing
+
+	Proved bool          // its own link has just passed a probe for Best
+	Roomy  bool          // it is on the base layer of a link that has carried far more
+	Limit  units.Bitrate // where its link was last found full, or zero
+
+	Standing  bool // a queue has lately stood on its link
+	Stood     bool // and did so in the last moments
+	Contested bool // it has the link to itself, but for TCP
+
+	Busy   bool          // it cannot send a train now
+	Budget time.Duration // the queue that a train may build
+}
+
+// Move is what a viewer is to do.
+type Move uint8
+
+// The moves.
+const (
+	None      Move = iota
+	Keep           // its layer has just been shown to fit
+	Climb          // to the next layer
+	ClimbBest      // to the best
+	Yield          // one layer
+)
