@@ -3,6 +3,7 @@ package demo
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -64,16 +65,21 @@ func newCluster(executable string, count int) ([]*relay, error) {
 }
 
 // freeAddresses returns loopback addresses that nothing listens on just now.
+// They are below the ports that systems hand out by themselves, any of which an
+// outgoing connection could take before a relay starts, or while it is dead.
 func freeAddresses(count int) (addresses []string, err error) {
-	for range count {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			return nil, err
+	const first, ports = 20000, 10000
+	for _, n := range rand.Perm(ports) {
+		var listener net.Listener
+		if listener, err = net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", first+n)); err != nil {
+			continue
 		}
-		defer listener.Close()
-		addresses = append(addresses, listener.Addr().String())
+		listener.Close()
+		if addresses = append(addresses, listener.Addr().String()); len(addresses) == count {
+			return addresses, nil
+		}
 	}
-	return addresses, nil
+	return nil, fmt.Errorf("no free ports for the relays: %w", err)
 }
 
 // run keeps the relay's process going, faults aside, until ctx ends.
