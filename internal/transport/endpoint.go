@@ -16,7 +16,6 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/pion/stun/v4"
 
@@ -60,14 +59,11 @@ type Endpoint struct {
 	addressee *peer // of the last Send, and most likely of the next
 
 	nextCheck, nextSweep units.Instant
-	work                 struct { // as last reported
-		at   units.Instant
-		busy time.Duration
-	}
-	flood          flood
-	searches       allowance
-	message, reply stun.Message // scratch
-	plain          []byte       // scratch
+	work                 work
+	flood                flood
+	searches             allowance
+	message, reply       stun.Message // scratch
+	plain                []byte       // scratch
 }
 
 var _ session.Shell = (*Endpoint)(nil)

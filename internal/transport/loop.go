@@ -11,8 +11,11 @@ import (
 const (
 	// gather is the least time between a crowded endpoint's turns. Being woken
 	// costs as much as forwarding several packets.
-	gather     = time.Millisecond
-	workPeriod = 100 * time.Millisecond
+	gather = time.Millisecond
+	// Unless pressed for that share of its time, the loop writes about half a
+	// millisecond's datagrams between rests, and leaves only the others to workers.
+	pressed, spareWrites = 0.45, 256
+	workPeriod           = 100 * time.Millisecond
 	// farewell is how long a stopping endpoint waits for its goodbyes to go out.
 	farewell = time.Second
 )
@@ -35,8 +38,14 @@ func (e *Endpoint) Run(ctx context.Context, machine session.Machine) error {
 		}
 		began := e.tick()
 		var more bool
-		if next, more = e.turn(began); e.config.Crowded && !more {
+		if next, more = e.turn(began); more {
+			continue
+		}
+		if e.config.Crowded {
 			e.poller.rest(began.Add(gather))
+		}
+		if e.work.share < pressed {
+			e.outbox.spare = spareWrites
 		}
 	}
 	e.sayGoodbye()
@@ -62,18 +71,24 @@ func (e *Endpoint) turn(began units.Instant) (next units.Instant, more bool) {
 	e.reportWork(began)
 	next = e.machine.Advance(e.tick())
 	e.outbox.flush()
-	e.count.busy.Add(int64(Now() - began))
+	e.count.busy.Add(int64(Now().Sub(began) - e.outbox.helped))
+	e.outbox.helped = 0
 	return min(next, e.nextCheck, e.nextSweep), next <= e.now
+}
+
+// work is the loop's load, as last reported.
+type work struct {
+	at    units.Instant
+	busy  time.Duration // in all, by then
+	share float64       // of the period before
 }
 
 // reportWork tells a server how busy the loop was in the turns before this one.
 func (e *Endpoint) reportWork(began units.Instant) {
 	if elapsed := began.Sub(e.work.at); e.server != nil && elapsed >= workPeriod {
 		busy := time.Duration(e.count.busy.Load())
-		share := float64(busy-e.work.busy) / float64(elapsed)
-		e.server.Worked(e.now, share)
-		e.outbox.pressed = share > 0.4
-		e.work.at, e.work.busy = began, busy
+		e.work = work{began, busy, float64(busy-e.work.busy) / float64(elapsed)}
+		e.server.Worked(e.now, e.work.share)
 	}
 }
 

@@ -31,8 +31,8 @@ type outbox struct {
 	lanes   []lane
 	current *lane         // for sessions that are free to go anywhere
 	oldest  units.Instant // when the first datagram now held was sent; zero if none is
-	shared  bool          // the workers have been given some of this turn's
-	pressed bool          // the loop has no time to write
+	spare   int           // datagrams that the loop may yet write before it next rests
+	helped  time.Duration // that the loop has spent on what a worker could have done
 	serial  uint64
 	strict  bool // a relay's: lag is reported, and stale batches are dropped
 	lag     lag
@@ -109,35 +109,33 @@ func (l *lane) holds(serial uint64) bool {
 
 func (o *outbox) overdue(now units.Instant) bool { return o.oldest != 0 && now.Sub(o.oldest) > maxHold }
 
-// flush sends off all that is held. Waking a worker costs as much as writing a
-// dozen packets, so the loop writes what a quiet turn made itself.
+// flush sends off all that is held.
 func (o *outbox) flush() {
 	for i := range o.lanes {
-		switch l := &o.lanes[i]; {
-		case l.filling == nil:
-		case o.shared || o.pressed || l.pending.Load() > 0:
+		if l := &o.lanes[i]; l.filling != nil {
 			o.handOver(l)
-		default:
-			o.write(l, l.take())
 		}
 	}
-	o.oldest, o.shared = 0, false
+	o.oldest = 0
 }
 
-func (l *lane) take() (b *batch) {
-	b, l.filling = l.filling, nil
-	return b
-}
-
-// handOver gives a lane's batch to its worker, if it has one.
+// handOver gets a lane's batch written. Waking a worker costs as much as writing
+// a dozen packets, so the loop does what it has time for itself.
 func (o *outbox) handOver(l *lane) {
+	b := l.filling
+	l.filling = nil
 	if l.queue == nil {
-		o.write(l, l.take())
+		o.write(l, b)
+		return
+	}
+	if o.spare -= len(b.packets); o.spare >= 0 && l.pending.Load() == 0 {
+		began := Now()
+		o.write(l, b)
+		o.helped += Now().Sub(began)
 		return
 	}
 	l.pending.Add(1)
-	l.queue <- l.take()
-	o.shared = true
+	l.queue <- b
 	if l != o.current {
 		return
 	}

@@ -3,6 +3,10 @@ package transport
 import (
 	"net"
 	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -71,13 +75,27 @@ func (p *poller) wait(until units.Instant) error {
 	return p.sleep(until)
 }
 
-// rest returns at until, whatever there is to do. Unlike time.Sleep, it wakes
-// no other thread, and is not rounded up to a millisecond.
+// rest returns at until, whatever there is to do, or sooner on a signal. Unlike
+// time.Sleep, it wakes no other thread, and is not rounded up to a millisecond.
 func (p *poller) rest(until units.Instant) {
-	if left := until.Sub(Now()); left > 0 {
-		_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(left))), nil) // a signal may cut it short
+	left := unix.NsecToTimespec(int64(until.Sub(Now())))
+	if left.Nano() <= 0 {
+		return
+	}
+	// Told of a blocking call, Go's scheduler wakes several times to look after it.
+	// It is not told while there are processors to spare.
+	defer resting.Add(-1)
+	if resting.Add(1) <= spareProcessors() {
+		unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&left)), 0, 0)
+	} else {
+		_ = unix.Nanosleep(&left, nil)
 	}
 }
+
+var (
+	resting         atomic.Int32 // loops in this process
+	spareProcessors = sync.OnceValue(func() int32 { return int32(runtime.GOMAXPROCS(0) / 4) })
+)
 
 // drain hands the loop every datagram that arrived before began.
 func (p *poller) drain(began units.Instant) {

@@ -53,7 +53,7 @@ func TestPacketsOfAnySizesArriveWholeAndInOrder(t *testing.T) {
 			}
 			sent = slices.Insert(sent, 3, receiverReport())
 			relay.do(func(units.Instant) {
-				relay.now = relay.now.Add(patience)
+				relay.now, relay.outbox.spare = relay.now.Add(patience), batchPackets
 				for _, d := range sent {
 					for _, s := range pairs {
 						relay.Send(s.atRelay.id, d[:len(d)/2], d[len(d)/2:])

@@ -38,7 +38,7 @@ type Stats struct {
 	FailedHandshakes      uint64
 	Moves                 uint64        // sessions that proved a new address
 	Stalls                uint64        // times that Server.Delayed was called
-	Busy                  time.Duration // that the loop spent not waiting
+	Busy                  time.Duration // that the loop spent on what nothing else can do
 }
 
 // counters is Stats as the endpoint's goroutines write it.
