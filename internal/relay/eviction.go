@@ -22,8 +22,8 @@ const (
 
 type eviction struct {
 	strandedAt units.Instant
-	// failedAt is when, with the Bus silent, a newcomer last found the relay
-	// full or all the viewers fell silent.
+	// failedAt is when the viewers here all fell silent or, with the Bus silent
+	// too, a newcomer found the relay full.
 	failedAt   units.Instant
 	wasWatched bool
 	soundedAt  units.Instant // zero unless peers are being dialled
@@ -34,7 +34,7 @@ type eviction struct {
 // would count twice.
 func (c *camera) reviewStranded(now units.Instant) {
 	watched := c.watched(now)
-	if c.wasWatched && !watched && c.r.cluster.Isolated(now) {
+	if c.wasWatched && !watched && (len(c.watchers) > 1 || c.r.cluster.Isolated(now)) {
 		c.failedAt = now
 	}
 	c.wasWatched = watched
@@ -55,6 +55,8 @@ func (c *camera) reviewStranded(now units.Instant) {
 		if failing || mustGo && now.Sub(c.strandedAt) <= 2*reviewEvery {
 			c.sound(now)
 		}
+	case c.r.lag.stalledAt > c.soundedAt: // the dials stood still with this relay
+		c.soundedAt = 0
 	case now.Sub(c.soundedAt) >= sounding && !c.reachesPeers(now):
 		c.evictUntil = now.Add(evictFor)
 	}
