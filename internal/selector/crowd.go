@@ -75,9 +75,7 @@ func (s *Selector) stance(now units.Instant, v *View, layer media.Layer) uplink.
 	} else if s.contest.undecided() {
 		st.Busy = st.Busy || st.Height == 0 // even this padding can keep a thin link from draining
 	}
-	if s.link.saturated {
-		st.Limit = s.link.capacity
-	}
+	st.Limit = s.link.limit()
 	st.Wanting = Above(&v.Ladder, layer) != media.NoLayer
 	st.Roomy = st.Height == 0 && s.link.capacity > st.Hold.Times(1.5)
 	if st.Height == 0 && !s.crowded && !s.contest.on && s.link.saturated && s.link.capacity < st.Hold.Times(1.2) {
@@ -103,9 +101,10 @@ func (s *Selector) onlyBids(v *View) bool {
 
 // spare overrules the brake for most of a crowd whose link is a little short.
 // All of them see the same queue, and it takes only a few to empty it.
-func (s *Selector) spare(now units.Instant, served float64) bool {
-	if now < s.spared {
-		return true
+// One whose picture has broken meanwhile, or who was spared just now, is not.
+func (s *Selector) spare(now units.Instant, v *View, served float64) bool {
+	if now.Sub(s.spared) < lasting {
+		return now < s.spared && v.Broken < s.spared.Add(-lasting)
 	}
 	// A step down sheds about two thirds of a viewer's load; aim for the 85% line.
 	if !s.member.Crowded(now) || s.random.Float64() < 1.5*(1-share*served) {

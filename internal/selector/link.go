@@ -61,6 +61,14 @@ func (l *link) measured(v probe.Verdict) {
 	l.capacity = v.Capacity
 }
 
+// limit returns where the link was found to end, or zero.
+func (l *link) limit() units.Bitrate {
+	if !l.saturated {
+		return 0
+	}
+	return l.capacity
+}
+
 // toClimb returns the capacity that a layer needs to be taken.
 func (l *link) toClimb(r media.Rung) units.Bitrate {
 	if l.lossy {

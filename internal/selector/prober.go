@@ -150,13 +150,10 @@ func (s *Selector) auditDue(now units.Instant, v *View) bool {
 // ask begins a trial of layer, on a link known to carry floor.
 func (s *Selector) ask(v *View, why purpose, layer media.Layer, floor units.Bitrate) {
 	rung, sending := v.Ladder[layer], Wire(v.Ladder[s.choice(v)])
-	q := probe.Question{Rate: max(s.link.toClimb(rung), s.keyframeNeeds(v, layer)), Floor: floor, Deep: s.link.policed || layer > s.link.searched}
+	q := probe.Question{Rate: max(s.link.toClimb(rung), s.keyframeNeeds(v, layer)), Floor: floor, Limit: s.link.limit(), Deep: s.link.policed || layer > s.link.searched}
 	// Twice the rate is too much to try on a link that lately could not carry it once.
 	if s.prober.shallow = q.Deep && !s.link.policed && s.link.saturated && s.link.capacity < q.Rate; s.prober.shallow {
 		q.Deep = false
-	}
-	if s.link.saturated {
-		q.Limit = s.link.capacity
 	}
 	limit := contestedShare - 0.04
 	if why == audit {

@@ -84,7 +84,7 @@ func New(random *rand.Rand) Policy {
 func (s *Selector) Report(now units.Instant, samples []path.Sample, g *path.Gauge) {
 	s.prober.take(now, samples, g)
 	s.member.Take(now, samples, g)
-	s.contest.take(now, samples, g, max(s.sending, leastRate))
+	s.contest.take(now, samples, g, max(s.sending, s.link.limit(), leastRate))
 	s.link.take(samples, g)
 	s.starved.take(now, samples, g)
 	for i := range samples {
@@ -199,13 +199,13 @@ func (s *Selector) checkBrake(now units.Instant, v *View) {
 	if s.crowded && v.Gauge.Loss.Overflowing() && v.Gauge.Standing+v.Gauge.Queue < v.Gauge.Margin() {
 		s.link.policed = true // a bid won this layer, and its train was too short to tell
 	}
-	if layer > media.Base && s.spare(now, float64(rate)/float64(Wire(v.Ladder[layer]))) {
+	if layer > media.Base && s.spare(now, v, float64(rate)/float64(Wire(v.Ladder[layer]))) {
 		return
 	}
 	if s.before == nil {
 		s.before = &standing{s.proved, s.link, s.memory}
 	}
-	s.link.capacity, s.link.saturated = rate, true
+	s.link.capacity, s.link.saturated, s.carried = rate, true, min(s.carried, rate)
 	if layer == Highest(&v.Ladder, media.Base) {
 		s.memory.trouble = now
 		s.starved.fellShort(now, rate < Wire(v.Ladder[layer]).Times(0.8))
