@@ -59,6 +59,7 @@ type Selector struct {
 	spared    units.Instant // the brake is overruled until then
 	inUse     units.Instant // when that layer was last the choice
 	crowded   bool          // as of the last decision
+	fellTo    units.Bitrate // what the link still served when a layer last had to go
 	carried   units.Bitrate // the most that a probe has got through
 	urgent    bool
 	resumed   bool // from a proof that may have been for another camera
@@ -84,7 +85,7 @@ func New(random *rand.Rand) Policy {
 func (s *Selector) Report(now units.Instant, samples []path.Sample, g *path.Gauge) {
 	s.prober.take(now, samples, g)
 	s.member.Take(now, samples, g)
-	s.contest.take(now, samples, g, max(s.sending, s.link.limit(), leastRate))
+	s.contest.take(now, samples, g, max(s.sending, s.fellTo, leastRate))
 	s.link.take(samples, g)
 	s.starved.take(now, samples, g)
 	for i := range samples {
@@ -205,7 +206,7 @@ func (s *Selector) checkBrake(now units.Instant, v *View) {
 	if s.before == nil {
 		s.before = &standing{s.proved, s.link, s.memory}
 	}
-	s.link.capacity, s.link.saturated, s.carried = rate, true, min(s.carried, rate)
+	s.link.capacity, s.link.saturated = rate, true
 	if layer == Highest(&v.Ladder, media.Base) {
 		s.memory.trouble = now
 		s.starved.fellShort(now, rate < Wire(v.Ladder[layer]).Times(0.8))
@@ -214,7 +215,7 @@ func (s *Selector) checkBrake(now units.Instant, v *View) {
 		return
 	}
 	s.stepDown(now, v, Fitting(&v.Ladder, layer, rate.Times(gcc.Beta)))
-	s.urgent = true
+	s.urgent, s.carried, s.fellTo = true, min(s.carried, rate), rate
 }
 
 // reprieve takes back a step down whose keyframe has not yet been sent, if the
