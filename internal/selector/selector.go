@@ -26,8 +26,9 @@ const (
 	reprieveEvery = 3 * time.Second
 	// longestKeyframe keeps the wait for one well short of a freeze.
 	longestKeyframe = 95 * time.Millisecond
-	// catchUp is how long after a hold-up at the relay a crowd is paced faster.
-	catchUp   = 400 * time.Millisecond
+	// catchUp is how long after a hold-up at the relay a crowd is paced faster, to
+	// clear the backlog and to leave less for the next hold-up to catch.
+	catchUp   = 2 * time.Second
 	leastRate = 100 * units.Kbps
 	// stale is how long a proof outlasts the sending of its layer.
 	stale = 10 * time.Second

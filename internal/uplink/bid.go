@@ -28,6 +28,8 @@ type bid struct {
 	// viewer's part of what those who did not bid leave. Zero means not known.
 	share [kinds]units.Bitrate
 	left  units.Bitrate // share in the last slot for everyone, if that failed
+	// heard says that it listened to the last slot for everyone, and nobody bid.
+	heard bool
 	// blocked says that the lowest are still waiting for room, which is then theirs.
 	blocked bool
 }
@@ -39,7 +41,12 @@ func (b *bid) place(s slot, st *Stance, crowded bool, random *rand.Rand) {
 	case !crowded:
 		// Out of turn, neighbours who are content send no padding, so it may win
 		// too much. A newcomer takes that chance to get its picture sooner.
-		if kind == everyone || kind == some && st.Newcomer || kind != stay && st.Contested {
+		turn := kind == everyone || kind == some && st.Newcomer || kind != stay && st.Contested
+		if st.Contested && st.Height == 0 {
+			// A crowd can keep a queue standing too, and would be heard when everyone bids.
+			turn = b.heard && (kind == some || kind == lowest)
+		}
+		if turn {
 			b.rate, b.goal, b.prize, b.spread = st.Best, st.Best, ClimbBest, 0
 		}
 	case kind == everyone, kind == lowest && st.Height == 0:

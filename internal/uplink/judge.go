@@ -51,6 +51,8 @@ func (m *Member) judge(now units.Instant, r probe.Reading, st *Stance, random *r
 	}
 	m.company.take(now, kind, r, over, bidding, st)
 	switch kind {
+	case everyone:
+		m.bid.heard = !bidding && r.Slope < fullLink && !r.Lossy
 	case stay:
 		m.rival.stayed(r)
 	case lowest:

@@ -99,7 +99,7 @@ func (m *Member) Advance(now units.Instant, c *Clock, st *Stance, g *path.Gauge,
 	}
 	if !m.placed && m.step < scouts && st.Next != 0 && m.move == None && m.overfull.slots == 0 {
 		m.placed = true
-		if m.slot.kind() != some || now >= max(m.humbledUntil, m.rival.until) {
+		if m.mayBid(now, st) {
 			m.bid.place(m.slot, st, m.Crowded(now), random)
 		}
 	}
@@ -129,6 +129,7 @@ func (m *Member) Advance(now units.Instant, c *Clock, st *Stance, g *path.Gauge,
 // begin starts a slot.
 func (m *Member) begin(now units.Instant, s slot, st *Stance, random *rand.Rand) {
 	m.slot, m.step, m.bid.rate = s, 0, 0
+	m.bid.heard = m.bid.heard && s.kind() != everyone
 	if !m.Alert(now) {
 		m.overfull, m.starving = overload{}, overload{}
 	}
@@ -140,6 +141,15 @@ func (m *Member) begin(now units.Instant, s slot, st *Stance, random *rand.Rand)
 	// only bidders feel a bid, so it also sounds the link while they are quiet.
 	asking := m.company.fading(now) && random.Float64() < 0.3
 	m.placed, m.sounding = asking && s.kind() == everyone, asking && s.kind() == stay
+}
+
+// mayBid reports whether the viewer is free to bid in this slot.
+func (m *Member) mayBid(now units.Instant, st *Stance) bool {
+	if now < m.rival.until {
+		// Any bid can overflow TCP's queue, so none is made idly.
+		return m.slot.kind() != some && (m.rival.light || st.Height == 0)
+	}
+	return m.slot.kind() != some || now >= m.humbledUntil
 }
 
 // due returns when the next train would start.

@@ -47,6 +47,7 @@ type viewer struct {
 	due     units.Instant
 	layer   int
 	changed []time.Duration
+	claims  func(elapsed time.Duration) time.Duration // the queue that it reports, if it lies
 }
 
 func newOffice(viewers int, capacity units.Bitrate) *office {
@@ -84,7 +85,11 @@ func (o *office) send(v *viewer) units.Bitrate {
 		rate, sent.Train = max(rate, order.Rate), order.ID
 	}
 	sent.Size = uint16(rate.In(step))
-	v.sent = append(v.sent, path.Sample{Sent: sent, Arrived: o.elapsed + o.queue})
+	queue := o.queue
+	if v.claims != nil {
+		queue = v.claims(o.elapsed)
+	}
+	v.sent = append(v.sent, path.Sample{Sent: sent, Arrived: o.elapsed + queue})
 	return rate
 }
 
@@ -167,5 +172,46 @@ func TestNobodyTakesAFastLinkOfItsOwnForACrowd(t *testing.T) {
 	o.run(time.Minute)
 	if v := o.viewers[0]; v.Crowded(v.booted.Add(o.elapsed)) || len(v.changed) != 1 {
 		t.Errorf("crowded, or not straight to the top: changed at %v", v.changed)
+	}
+}
+
+func TestALiarPushesNoNeighbourBelowTheFairShare(t *testing.T) {
+	for lie, claims := range map[string]func(time.Duration) time.Duration{
+		"there is never a queue": func(time.Duration) time.Duration { return 0 },
+		"there is always one":    func(elapsed time.Duration) time.Duration { return elapsed % second / 4 },
+	} {
+		t.Run(lie, func(t *testing.T) {
+			t.Parallel()
+			o := newOffice(20, 20*2000*kbps)
+			o.viewers[0].claims = claims
+			o.run(30 * second)
+			for range 300 {
+				o.run(second)
+				if i := slices.IndexFunc(o.viewers[1:], func(v *viewer) bool { return v.layer == 0 }); i >= 0 {
+					t.Fatalf("at %v an honest viewer is on the base layer", o.elapsed)
+				}
+			}
+		})
+	}
+}
+
+func TestANewcomerOrALeaverMovesHardlyAnyone(t *testing.T) {
+	o := newOffice(101, 100*2250*kbps)
+	all := o.viewers
+	o.viewers = all[:100]
+	o.run(2 * time.Minute)
+	for _, present := range [][]*viewer{all, all[1:]} {
+		from := o.elapsed
+		o.viewers = present
+		o.run(time.Minute)
+		moved := 0
+		for _, v := range all[1:100] {
+			if v.changed[len(v.changed)-1] >= from {
+				moved++
+			}
+		}
+		if moved > 5 || all[100].layer == 0 {
+			t.Errorf("with %d present, %d others moved and the newcomer is on layer %d", len(present), moved, all[100].layer)
+		}
 	}
 }
