@@ -28,6 +28,8 @@ type bid struct {
 	// viewer's part of what those who did not bid leave. Zero means not known.
 	share [kinds]units.Bitrate
 	left  units.Bitrate // share in the last slot for everyone, if that failed
+	// overreached says that a bid for the best has failed. The next layer may still fit.
+	overreached bool
 	// heard says that it listened to the last slot for everyone, and nobody bid.
 	heard bool
 	// blocked says that the lowest are still waiting for room, which is then theirs.
@@ -46,7 +48,9 @@ func (b *bid) place(s slot, st *Stance, crowded bool, random *rand.Rand) {
 			// A crowd can keep a queue standing too, and would be heard when everyone bids.
 			turn = b.heard && (kind == some || kind == lowest)
 		}
-		if turn {
+		if turn && b.overreached {
+			b.rate, b.spread = b.goal, 0
+		} else if turn {
 			b.rate, b.goal, b.prize, b.spread = st.Best, st.Best, ClimbBest, 0
 		}
 	case kind == everyone, kind == lowest && st.Height == 0:
@@ -95,7 +99,7 @@ func (b *bid) scouted(r probe.Reading, tolerance float64, crowded bool) {
 // settle takes the reading of the long train, and returns what it won.
 func (b *bid) settle(k kind, r probe.Reading, passed, whole bool) Move {
 	rate := b.rate
-	b.rate = 0
+	b.rate, b.overreached = 0, b.overreached || b.prize == ClimbBest && !passed
 	if k == everyone {
 		if b.left = 0; !passed {
 			b.left = r.Delivered()
