@@ -56,7 +56,7 @@ type Bus struct {
 
 	// Subscriptions are state and not a queue, so that none is ever dropped.
 	mu      sync.Mutex
-	changes map[string]bool // whether each subject is wanted
+	changes map[string]bool // the subjects newly wanted
 
 	sent, heard, unsent, unheard atomic.Uint64
 }
@@ -103,14 +103,9 @@ func (b *Bus) options(c Config) []nats.Option {
 }
 
 // Subscribe implements session.Bus.
-func (b *Bus) Subscribe(subject string) { b.want(subject, true) }
-
-// Unsubscribe implements session.Bus.
-func (b *Bus) Unsubscribe(subject string) { b.want(subject, false) }
-
-func (b *Bus) want(subject string, wanted bool) {
+func (b *Bus) Subscribe(subject string) {
 	b.mu.Lock()
-	b.changes[subject] = wanted
+	b.changes[subject] = true
 	b.mu.Unlock()
 	select {
 	case b.changed <- struct{}{}:
@@ -170,16 +165,12 @@ func (b *Bus) resubscribe(subscriptions map[string]*nats.Subscription) {
 	changes := maps.Clone(b.changes)
 	clear(b.changes)
 	b.mu.Unlock()
-	for subject, wanted := range changes {
-		switch have := subscriptions[subject]; {
-		case wanted && have == nil:
+	for subject := range changes {
+		if subscriptions[subject] == nil {
 			// The client subscribes again by itself after a reconnection.
 			if s, err := b.conn.ChanSubscribe(prefix+subject, b.in); err == nil {
 				subscriptions[subject] = s
 			}
-		case !wanted && have != nil:
-			have.Unsubscribe()
-			delete(subscriptions, subject)
 		}
 	}
 }

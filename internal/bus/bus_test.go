@@ -128,22 +128,6 @@ func TestOneOfThreeExternalServersDies(t *testing.T) {
 	b.tell(t, "and it can speak again", a)
 }
 
-func TestWhatWasUnsubscribedIsNotHeard(t *testing.T) {
-	lone := embed(t, "", "")
-	a, b := join(t, Config{Embedded: lone}), join(t, Config{Embedded: lone})
-	b.Subscribe("gossip")
-	b.tell(t, "subscribed", a)
-	a.Publish("gossip", []byte("early"))
-	a.tell(t, "the early gossip is behind us", b)
-	b.Unsubscribe("gossip")
-	b.tell(t, "unsubscribed", a)
-	a.Publish("gossip", []byte("late"))
-	a.tell(t, "so is the late", b)
-	if !b.has("gossip: early") || b.has("gossip: late") {
-		t.Errorf("heard %q", b.heard)
-	}
-}
-
 // A server that has been paused takes connections, and then reads nothing.
 func TestNothingWaitsForAServerThatIsStuck(t *testing.T) {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))

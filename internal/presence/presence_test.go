@@ -41,8 +41,7 @@ func (w *world) join(name session.Address, seeds ...session.Address) *member {
 	return m
 }
 
-func (m *member) Subscribe(string)   {}
-func (m *member) Unsubscribe(string) {}
+func (m *member) Subscribe(string) {}
 
 func (m *member) Publish(_ string, message []byte) {
 	for _, other := range m.world.members {
