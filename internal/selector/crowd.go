@@ -41,6 +41,7 @@ func (s *Selector) keepBeat(now units.Instant, v *View) units.Instant {
 		if move == uplink.Climb {
 			s.proved = max(layer, min(s.proved, Above(&v.Ladder, layer)))
 		}
+		s.link.capacity = max(s.link.capacity, s.link.toClimb(v.Ladder[s.choice(v)]))
 		s.inUse, s.prober.audits = now, schedule{now, 2 * soonest}
 	case uplink.Yield:
 		lower := Highest(&v.Ladder, layer-1)

@@ -54,6 +54,9 @@ func (b *bid) place(s slot, st *Stance, crowded bool, random *rand.Rand) {
 			b.rate, b.goal, b.prize, b.spread = st.Best, st.Best, ClimbBest, 0
 		}
 	case kind == everyone, kind == lowest && st.Height == 0:
+		if st.Newcomer && st.Height == 0 {
+			b.spread /= 2 // after a failover it has ten seconds to be back
+		}
 		lean := press
 		if kind == everyone {
 			lean = nudge

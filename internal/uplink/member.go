@@ -149,6 +149,9 @@ func (m *Member) mayBid(now units.Instant, st *Stance) bool {
 		// Any bid can overflow TCP's queue, so none is made idly.
 		return m.slot.kind() != some && (m.rival.light || st.Height == 0)
 	}
+	if m.Crowded(now) && st.Standing {
+		return m.slot.kind() == everyone // enough to be heard, and the queue gets time to drain
+	}
 	return m.slot.kind() != some || now >= m.humbledUntil
 }
 
