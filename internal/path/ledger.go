@@ -87,10 +87,14 @@ func (l *Ledger) Settle(samples []Sample, report *wire.Report) ([]Sample, bool) 
 		case s == nil || s.fate == received:
 		case arrival.Received:
 			// One that others overtook was delayed, but not by a queue.
-			s.Doubtful = s.Doubtful || s.fate == lost
-			s.fate = received
-			l.acked = max(l.acked, s.At)
-			samples = append(samples, Sample{Sent: *s, Arrived: arrival.At})
+			if s.fate == lost {
+				s.Doubtful = true
+			}
+			// Filled in where it lies: copying what was just written stalls the processor.
+			samples = append(samples, Sample{})
+			sample := &samples[len(samples)-1]
+			sample.Sent, sample.Arrived = *s, arrival.At
+			s.fate, l.acked = received, max(l.acked, s.At)
 		case s.fate == unreported:
 			s.fate = lost
 			samples = append(samples, Sample{Sent: *s, Lost: true})
