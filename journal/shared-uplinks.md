@@ -76,7 +76,8 @@ broke no promise. `scenarios/crowds/` keeps the cases that taught us something.
 - **TCP in a crowd's queue.** With two flows beside 100 viewers from the start, the crowd never saw the queue empty, did not
   know of them, and mostly stayed on base: good picture 42%. With the flows starting at 40 s it was 88%.
 - **CoDel drops a packet in a slot that fails.** If it is part of a keyframe, the picture freezes for 200 to 260 ms: 3 times
-  among 100 viewers in 120 s behind FQ-CoDel. A few viewers behind FQ-CoDel can also stay just over 85% for 20 s.
+  among 100 viewers in 120 s behind FQ-CoDel. A few viewers behind FQ-CoDel can also stay just over 85% for 10 to 20 s.
 - **Over 90% full on base alone**, 50 viewers behind FQ-CoDel or a 50 ms queue can keep each other freezing.
-- **A stalled relay's viewers miss slots**, so a neighbour's bid can pass wrongly, for some seconds.
+- **A stalled relay's viewers miss slots**, so a neighbour's bid can pass wrongly, for some seconds. In 2 of 16 runs a viewer
+  also spent 14 and 27 s a layer too low. In the one read, it had lost sight of the crowd and took the others' catching up for a fall.
 - Padding does not fall once a crowd is calm.
