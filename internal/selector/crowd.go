@@ -8,6 +8,24 @@ import (
 	"github.com/steadycast/steadycast/internal/uplink"
 )
 
+// claim is a layer that the link had room for when probed alone. The beat decides
+// whether that room is this viewer's to take.
+type claim struct {
+	layer    media.Layer
+	at       units.Instant
+	presumed bool // it was not probed for: in a crowd, a bid finds out the same
+}
+
+// crowd is what the selector keeps for sharing a link.
+type crowd struct {
+	known bool // others are on the link, as of the last decision
+	// When the viewer joined, and when it last started out: that, or a step down.
+	joined, began units.Instant
+	spared        units.Instant // the brake is overruled until then
+	carried       units.Bitrate // the most that a probe has got through
+	nextElbow     units.Instant // when a failed probe may next be taken for neighbours
+}
+
 // How long a proof made alone entitles a viewer to bid. In a crowd it may wait
 // long for room, and hundreds proving it afresh would use up what there is.
 const claimAlone, claimInCrowd = 11 * time.Second, 90 * time.Second
@@ -20,12 +38,12 @@ const smooth = 8 * time.Millisecond
 
 // keepBeat takes part in the beat, and returns when to call it again.
 func (s *Selector) keepBeat(now units.Instant, v *View) units.Instant {
-	claim := claimAlone
+	lasts := claimAlone
 	if s.member.Crowded(now) {
-		claim = claimInCrowd
+		lasts = claimInCrowd
 	}
-	if s.alone > s.proved && now.Sub(s.aloneAt) > claim && !s.member.Busy() {
-		s.alone = s.proved
+	if s.alone.layer > s.proved && now.Sub(s.alone.at) > lasts && !s.member.Busy() {
+		s.alone.layer = s.proved
 	}
 
 	layer := s.choice(v)
@@ -37,7 +55,7 @@ func (s *Selector) keepBeat(now units.Instant, v *View) units.Instant {
 			s.prober.audits = schedule{now, auditEvery/2 + time.Duration(s.random.Float64()*float64(auditEvery/2))}
 		}
 	case uplink.Climb, uplink.ClimbBest:
-		s.proved = Highest(&v.Ladder, min(s.alone, v.Cap))
+		s.proved = Highest(&v.Ladder, min(s.alone.layer, v.Cap))
 		if move == uplink.Climb {
 			s.proved = max(layer, min(s.proved, Above(&v.Ladder, layer)))
 		}
@@ -46,7 +64,7 @@ func (s *Selector) keepBeat(now units.Instant, v *View) units.Instant {
 	case uplink.Yield:
 		lower := Highest(&v.Ladder, layer-1)
 		if s.member.Crowded(now) {
-			s.alone, s.aloneAt, s.presumed, s.proved = max(s.alone, layer), now, true, lower
+			s.alone.layer, s.alone.at, s.alone.presumed, s.proved = max(s.alone.layer, layer), now, true, lower
 		} else {
 			s.stepDown(now, v, lower)
 		}
@@ -58,9 +76,9 @@ func (s *Selector) stance(now units.Instant, v *View, layer media.Layer) uplink.
 	rung := v.Ladder[layer]
 	st := uplink.Stance{
 		Wire: Wire(rung), Stay: s.link.toStay(rung), Hold: s.link.toClimb(rung),
-		Newcomer:  now.Sub(s.began) < newcomer,
-		Unsettled: now.Sub(s.began) < 2*newcomer,
-		Proved:    !s.presumed && now.Sub(s.aloneAt) < claimAlone,
+		Newcomer:  now.Sub(s.crowd.began) < newcomer,
+		Unsettled: now.Sub(s.crowd.began) < 2*newcomer,
+		Proved:    !s.alone.presumed && now.Sub(s.alone.at) < claimAlone,
 		Contested: s.contest.on, Budget: s.conditions(now, v).Budget,
 		Busy: s.prober.order().ID != 0 || s.auditing(now, v) || v.Sending == media.NoLayer || now < s.prober.quiet,
 	}
@@ -71,7 +89,7 @@ func (s *Selector) stance(now units.Instant, v *View, layer media.Layer) uplink.
 	}
 	st.Stood = s.contest.score > 0 && s.contest.stood
 	st.Standing = s.contest.on || st.Stood
-	if s.crowded {
+	if s.crowd.known {
 		st.Contested = false // the beat has its own test for TCP
 	} else if s.contest.undecided() {
 		st.Busy = st.Busy || st.Height == 0 // even this padding can keep a thin link from draining
@@ -79,10 +97,10 @@ func (s *Selector) stance(now units.Instant, v *View, layer media.Layer) uplink.
 	st.Limit = s.link.limit()
 	st.Wanting = Above(&v.Ladder, layer) != media.NoLayer
 	st.Roomy = st.Height == 0 && s.link.capacity > st.Hold.Times(1.5)
-	if st.Height == 0 && !s.crowded && !s.contest.on && s.link.saturated && s.link.capacity < st.Hold.Times(1.2) {
+	if st.Height == 0 && !s.crowd.known && !s.contest.on && s.link.saturated && s.link.capacity < st.Hold.Times(1.2) {
 		st.Stay, st.Hold = 0, 0 // nothing to give up, and no room for padding
 	}
-	if best := Highest(&v.Ladder, min(s.alone, v.Cap)); best > layer && v.Ladder[best].Rate > 0 && (s.crowded || !s.contest.undecided()) {
+	if best := Highest(&v.Ladder, min(s.alone.layer, v.Cap)); best > layer && v.Ladder[best].Rate > 0 && (s.crowd.known || !s.contest.undecided()) {
 		st.Next, st.Best = s.link.toClimb(v.Ladder[Above(&v.Ladder, layer)]), s.link.toClimb(v.Ladder[best])
 	}
 	return st
@@ -91,26 +109,26 @@ func (s *Selector) stance(now units.Instant, v *View, layer media.Layer) uplink.
 // auditing reports whether an audit is due or under way. It goes before the beat,
 // which would otherwise leave it no gap on a link where every slot fails.
 func (s *Selector) auditing(now units.Instant, v *View) bool {
-	return !s.crowded && s.member.Alert(now) && s.choice(v) > media.Base && (s.prober.purpose == audit || now >= s.prober.audits.due())
+	return !s.crowd.known && s.member.Alert(now) && s.choice(v) > media.Base && (s.prober.purpose == audit || now >= s.prober.audits.due())
 }
 
 // onlyBids reports whether the beat is to stand in for all of the viewer's own
 // probes. Its trains are too short for a policer, or for much jitter.
 func (s *Selector) onlyBids(v *View) bool {
-	return s.crowded && !s.link.policed && v.Gauge.Noise < smooth
+	return s.crowd.known && !s.link.policed && v.Gauge.Noise < smooth
 }
 
 // spare overrules the brake for most of a crowd whose link is a little short.
 // All of them see the same queue, and it takes only a few to empty it.
 // One whose picture has broken meanwhile, or who was spared just now, is not.
 func (s *Selector) spare(now units.Instant, v *View, served float64) bool {
-	if now.Sub(s.spared) < lasting {
-		return now < s.spared && v.Broken < s.spared.Add(-lasting)
+	if now.Sub(s.crowd.spared) < lasting {
+		return now < s.crowd.spared && v.Broken < s.crowd.spared.Add(-lasting)
 	}
 	// A step down sheds about two thirds of a viewer's load; aim for the 85% line.
 	if !s.member.Crowded(now) || s.random.Float64() < 1.5*(1-share*served) {
 		return false
 	}
-	s.spared = now.Add(lasting)
+	s.crowd.spared = now.Add(lasting)
 	return true
 }

@@ -20,9 +20,9 @@ const elbowEvery = 5 * time.Minute
 func (s *Selector) elbowed(now units.Instant, v *View, verdict probe.Verdict) {
 	trial := &s.prober.trial
 	if verdict.Answer == probe.No && !verdict.Policed && !trial.Contested && s.choice(v) == media.Base && s.prober.passed == media.Base &&
-		s.carried > max(trial.Rate, verdict.Capacity.Times(1.2)) && v.Gauge.Noise < smooth && now >= s.nextElbow {
+		s.crowd.carried > max(trial.Rate, verdict.Capacity.Times(1.2)) && v.Gauge.Noise < smooth && now >= s.crowd.nextElbow {
 		s.member.Rejoin(now)
-		s.nextElbow = now.Add(elbowEvery)
+		s.crowd.nextElbow = now.Add(elbowEvery)
 	}
 }
 
@@ -32,7 +32,7 @@ func (s *Selector) elbowed(now units.Instant, v *View, verdict probe.Verdict) {
 func (s *Selector) jostled(now units.Instant, v *View, braked bool) {
 	g, wire := v.Gauge, Wire(v.Ladder[media.Base])
 	hurt := braked || g.Loss.Recent() > heavyLoss && g.Loss.Overflowing()
-	if hurt && now.Sub(s.joined) < 3*newcomer && g.Noise < smooth && s.carried > wire.Times(1.8) && g.Received() > wire.Times(0.7) {
+	if hurt && now.Sub(s.crowd.joined) < 3*newcomer && g.Noise < smooth && s.crowd.carried > wire.Times(1.8) && g.Received() > wire.Times(0.7) {
 		s.member.Rejoin(now)
 	}
 }

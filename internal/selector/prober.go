@@ -91,7 +91,7 @@ func (s *Selector) probe(now units.Instant, v *View) {
 			return
 		}
 		verdict := p.trial.Advance(now, s.conditions(now, v), s.random, &s.ids)
-		s.carried = max(s.carried, verdict.Capacity)
+		s.crowd.carried = max(s.crowd.carried, verdict.Capacity)
 		if verdict.Answer == probe.Pending {
 			return
 		}
@@ -109,19 +109,19 @@ func (s *Selector) probe(now units.Instant, v *View) {
 
 func (s *Selector) begin(now units.Instant, v *View) bool {
 	p, layer := &s.prober, s.choice(v)
-	wire, next := Wire(v.Ladder[layer]), Above(&v.Ladder, max(layer, s.alone))
+	wire, next := Wire(v.Ladder[layer]), Above(&v.Ladder, max(layer, s.alone.layer))
 	switch {
 	case v.Sending != layer || s.member.Busy():
 		return false
 	case layer > Highest(&v.Ladder, media.Base) && s.auditDue(now, v):
 		s.ask(v, audit, layer, wire)
-	case s.alone > layer && !s.crowded: // first take what is proved
+	case s.alone.layer > layer && !s.crowd.known: // first take what is proved
 		return false
 	case next == media.NoLayer || next > v.Cap || now < s.memory.allows(next):
 		return false
 	case s.onlyBids(v):
 		// A bid finds out the same, and neighbours do not take it for an overload.
-		s.alone, s.aloneAt, s.presumed = next, now, true
+		s.alone = claim{layer: next, at: now, presumed: true}
 		p.climbs = schedule{now, time.Duration(s.random.Float64() * float64(climbEvery))} // should the crowd seem gone to all at once
 		return false
 	case now < p.climbs.due():
@@ -168,7 +168,7 @@ func (s *Selector) ask(v *View, why purpose, layer media.Layer, floor units.Bitr
 	s.prober.purpose, s.prober.layer, s.prober.trial = why, layer, probe.NewTrial(q)
 }
 
-func (s *Selector) againstTCP() bool { return s.contest.on && !s.crowded }
+func (s *Selector) againstTCP() bool { return s.contest.on && !s.crowd.known }
 
 func (s *Selector) conditions(now units.Instant, v *View) probe.Conditions {
 	g := v.Gauge
@@ -195,7 +195,7 @@ func (s *Selector) conditions(now units.Instant, v *View) probe.Conditions {
 func (s *Selector) climbed(now units.Instant, v *View, verdict probe.Verdict) {
 	p := &s.prober
 	s.measured(verdict)
-	if s.crowded && verdict.Saturated && !verdict.Policed {
+	if s.crowd.known && verdict.Saturated && !verdict.Policed {
 		s.link.searched = max(s.link.searched, p.layer) // the limit is the crowd's queue
 	}
 	if verdict.Answer == probe.Yes && p.shallow && !p.trial.Contested {
@@ -216,8 +216,8 @@ func (s *Selector) climbed(now units.Instant, v *View, verdict probe.Verdict) {
 	for p.passed > media.Base && verdict.Policed && verdict.Capacity < v.Ladder[p.passed].Rate.Times(1/share) {
 		p.passed--
 	}
-	if p.passed > max(s.proved, s.alone) {
-		s.alone, s.aloneAt, s.presumed, p.climbs = p.passed, now, false, schedule{}
+	if p.passed > max(s.proved, s.alone.layer) {
+		s.alone.layer, s.alone.at, s.alone.presumed, p.climbs = p.passed, now, false, schedule{}
 	}
 	p.passed = media.Base
 	if verdict.Policed && verdict.Capacity >= s.link.toClimb(v.Ladder[s.choice(v)]) {

@@ -23,8 +23,8 @@ type proof struct {
 func (s *Selector) Save() []byte {
 	saved, _ := binary.Append(nil, binary.BigEndian, proof{ // cannot fail: every field has a fixed size
 		CapacityKbps: uint16(min(s.link.capacity/units.Kbps, 1<<16-1)),
-		Proved:       s.proved, Alone: s.alone, Searched: s.link.searched, Failures: s.memory.failures,
-		Saturated: s.link.saturated, Policed: s.link.policed, Lossy: s.link.lossy, Crowded: s.crowded,
+		Proved:       s.proved, Alone: s.alone.layer, Searched: s.link.searched, Failures: s.memory.failures,
+		Saturated: s.link.saturated, Policed: s.link.policed, Lossy: s.link.lossy, Crowded: s.crowd.known,
 	})
 	return saved
 }
@@ -54,8 +54,8 @@ func (s *Selector) Resume(now units.Instant, layer media.Layer, saved []byte) {
 	spread := time.Duration(s.random.Float64() * float64(auditEvery/2))
 	s.prober.audits, s.prober.climbs = schedule{now, soonest + spread}, schedule{now, soonest + spread}
 	// One that was still on its way up goes on at once.
-	s.alone, s.aloneAt, s.presumed = min(max(p.Proved, p.Alone, s.proved), media.MaxLayers-1), now, true
-	if s.proved < s.alone || !p.Saturated {
+	s.alone = claim{layer: min(max(p.Proved, p.Alone, s.proved), media.MaxLayers-1), at: now, presumed: true}
+	if s.proved < s.alone.layer || !p.Saturated {
 		s.memory, s.prober.climbs.gap = memory{forgiven: now}, spread/8
 	}
 }
@@ -66,6 +66,6 @@ func (s *Selector) fitToCamera(v *View) {
 	s.resumed = false
 	if layer := s.choice(v); v.Ladder[layer].Rate > s.link.capacity {
 		s.proved = Fitting(&v.Ladder, layer, s.link.capacity)
-		s.alone = s.proved
+		s.alone.layer = s.proved
 	}
 }

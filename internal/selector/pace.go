@@ -1,0 +1,31 @@
+package selector
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// longestKeyframe keeps the wait for one well short of a freeze.
+	longestKeyframe = 95 * time.Millisecond
+	// catchUp is how long after a hold-up at the relay a crowd is paced faster, to
+	// clear the backlog and to leave less for the next hold-up to catch.
+	catchUp = 2 * time.Second
+)
+
+// pace fills in how fast a layer is to be sent.
+func (s *Selector) pace(now units.Instant, rung media.Rung, d *Decision) {
+	d.Pace, d.Tight = s.link.pace(rung), s.link.saturated
+	if s.contest.on {
+		d.Pace, d.Tight = Wire(rung).Times(1.5), true // a queue that is nearly full drops bursts
+	}
+	if s.member.Crowded(now) {
+		// One keyframe goes to many behind the same queue, at the same moment.
+		d.Pace, d.Tight = max(needs(rung, 1), rung.Keyframe.Over(longestKeyframe)), true
+		if now.Sub(s.prober.quiet) < catchUp {
+			d.Pace = d.Pace.Times(2)
+		}
+	}
+}

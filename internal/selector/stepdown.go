@@ -1,0 +1,94 @@
+package selector
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/gcc"
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// reprieveEvery keeps a link that falters again and again from being forgiven.
+	reprieveEvery = 3 * time.Second
+)
+
+// standing is what a step down gives up.
+type standing struct {
+	proved media.Layer
+	link   link
+	memory memory
+}
+
+// checkBrake steps down if the layer being sent cannot wait for an audit.
+func (s *Selector) checkBrake(now units.Instant, v *View) {
+	layer := s.choice(v)
+	if v.Gauge.Busy.For > brief && s.order().ID == 0 && !s.contest.on {
+		s.memory.trouble = now
+	}
+	// The feed restarts lower after a layer that broke at once, which must count against it.
+	if v.Sending != media.NoLayer && v.Sending < layer && !s.brake.keepsBreaking(v) || s.reprieve(now, v) {
+		return
+	}
+	if layer == media.Base && v.Broken > s.memory.trouble && v.Gauge.Queue > v.Gauge.Usual()+brief {
+		s.memory.fail(now, layer+1, s.random) // a link whose queue breaks the base layer is no place to probe
+	}
+	rate, hit := s.brake.check(now, v, v.Ladder[layer], &s.gcc)
+	if layer == media.Base {
+		s.jostled(now, v, hit)
+	}
+	if !hit {
+		return
+	}
+	if s.crowd.known && v.Gauge.Loss.Overflowing() && v.Gauge.Standing+v.Gauge.Queue < v.Gauge.Margin() {
+		s.link.policed = true // a bid won this layer, and its train was too short to tell
+	}
+	if layer > media.Base && s.spare(now, v, float64(rate)/float64(Wire(v.Ladder[layer]))) {
+		return
+	}
+	if s.before == nil {
+		s.before = &standing{s.proved, s.link, s.memory}
+	}
+	s.link.capacity, s.link.saturated = rate, true
+	if layer == Highest(&v.Ladder, media.Base) {
+		s.memory.trouble = now
+		s.starved.fellShort(now, rate < Wire(v.Ladder[layer]).Times(0.8))
+		s.brake.release(now, v)
+		s.prober.restart(now)
+		return
+	}
+	s.stepDown(now, v, Fitting(&v.Ladder, layer, rate.Times(gcc.Beta)))
+	s.urgent, s.crowd.carried, s.fellTo = true, min(s.crowd.carried, rate), rate
+}
+
+// reprieve takes back a step down whose keyframe has not yet been sent, if the
+// link has come back. A radio link falters for a moment, and the speed at which
+// it then empties its queue is as good as a probe.
+func (s *Selector) reprieve(now units.Instant, v *View) bool {
+	if s.before == nil || v.Sending == s.choice(v) {
+		s.before = nil
+		return false
+	}
+	if layer := Highest(&v.Ladder, s.before.proved); v.Gauge.Busy.Rate() < max(needs(v.Ladder[layer], 1), s.keyframeNeeds(v, layer)) ||
+		v.Gauge.Loss.Overflowing() || s.crowd.known || s.contest.on || now.Sub(s.reprieved) < reprieveEvery {
+		return false
+	}
+	s.reprieved = now
+	trouble := s.memory.trouble
+	s.proved, s.link, s.memory, s.before = s.before.proved, s.before.link, s.before.memory, nil
+	s.memory.trouble = trouble
+	return true
+}
+
+// stepDown gives up the layers above to, and remembers that they failed.
+func (s *Selector) stepDown(now units.Instant, v *View, to media.Layer) {
+	s.memory.fail(now, to+1, s.random)
+	s.proved, s.alone.layer, s.crowd.began = to, to, now
+	s.brake.release(now, v)
+	s.member.Cancel()
+	s.prober.restart(now)
+	if s.member.Crowded(now) {
+		s.prober.climbs.gap += time.Duration(s.random.Float64() * float64(auditEvery/2))
+	}
+	s.gcc.Reset(s.link.capacity.Times(gcc.Beta))
+}
