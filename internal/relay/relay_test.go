@@ -317,3 +317,26 @@ func TestNewcomersAreTurnedAwayBeforeTheLoopIsFull(t *testing.T) {
 		}
 	}
 }
+
+func TestAViewerCountsAtItsFullCostUntilItIsSentThatMuch(t *testing.T) {
+	for _, tc := range []struct {
+		rate units.Bitrate
+		room bool
+	}{{300 * units.Kbps, false}, {viewerRate, true}} {
+		const viewers = 1000
+		b := newBench(100_000)
+		b.Worked(b.now, 0)
+		for range viewers {
+			b.offer(insister)
+			b.ping(b.lastID, 1, b.now)
+		}
+		for range 50 {
+			b.now = b.now.Add(100 * ms)
+			b.counts.Feeds.Video += viewers * tc.rate.In(100*ms)
+			b.Worked(b.now, 0.45)
+		}
+		if room := b.strain.room(roomy); room > 0 != tc.room {
+			t.Errorf("5 s after they came, with each at %v, there is room for %d", tc.rate, room)
+		}
+	}
+}
