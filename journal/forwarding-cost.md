@@ -1,0 +1,73 @@
+# What forwarding costs
+
+**The problem.** Five times the floor for each packet, 400 KiB for each viewer, and 3,000 viewers on a relay. Figures are from
+`steadycast bench` with 300 viewers on an idle 32-core EPYC machine unless they say otherwise, and all runs of each step are shown.
+The floor there was 1.25 to 1.6 us. [docs/performance.md](../docs/performance.md) has the end result.
+
+| commit | change | us for each packet |
+|---|---|---|
+| `03c0860` | recvmmsg, sendmmsg, segmentation offload, no allocation | 9.2, 9.6, 9.8 |
+| `3598a58` | turns 1 ms apart, on a thread of its own; **also a lighter load generator** | 6.4, 7.2, 7.3; later 6.2, 7.5, 7.6 |
+| `b460395` | whole frames on clean paths; receive offload; batches to the idlest worker | 5.7, 6.2 |
+| `9f01a8a` | prefetching | 5.7 (5.8 just before) |
+| `afd5be5` | a shared body copied once; and a flood defence, which costs nothing here | 5.2, 5.8, 5.8 |
+| `0f0edd4` | fewer threads woken | 4.3, 4.9, 5.0 |
+
+The second step is not all the relay's gain. Its first clients were woken by each packet, and on loopback the sender pays for that:
+a tenth of the relay's profile. They now read by the clock, as the floor's do.
+
+## It was never the cryptography
+
+AES-GCM was under a tenth of the profile throughout. The rest is of two kinds.
+
+**Waking threads**, which is dear in a virtual machine. Workers were first given every batch of 32 packets, and later of 96. At 300
+viewers `perf` still put a fifth of the time in Go's scheduler and its monitor thread. Now the loop writes up to 256 packets a turn by
+itself unless it is pressed, and rests without telling the scheduler. Alternating on a busy Xeon: 7.3 and 8.3 us before, 6.2 and 6.0 after.
+
+**Cache misses.** Video evicts everything, and the line that first touches a session cost about 400 ns. So the cost is for each train,
+not each packet, and pacing in 5 ms bursts makes trains of three or four. Waiting at the relay for whole frames would spend the
+deadline. Instead both pacers learn how large a clump the path takes with under 6 ms of queue and no loss (`internal/clump`).
+
+We feared for the picture. `sim scenarios/noisy-links.yaml --seeds 1-6` with and without it differs by at most 0.01 points of good
+picture in seven of nine groups. `jittery` was better by 0.14, and `download` worse by 0.75; on 20 more seeds `download` was better by 4.1,
+so that is chance.
+
+## What did less than we hoped
+
+- **Prefetching** took the feedback benchmark from 238,000 reports a second to 395,000, and did nothing that shows at 300 viewers.
+- **Huge pages**, forced on a running relay, took a fifth off its user time, and its kernel time rose by half as much. Not kept.
+
+## Memory
+
+It was 415 to 451 KiB after a minute. A third of the heap is the cameras' last 400 ms, and sizing those buffers exactly gave 404 to 434.
+Much of the rest was room for garbage, which forwarding does not make, so the relay now collects at 40% growth: 329 to 342 KiB.
+Each session keeps three goroutines for DTLS, about 40 KiB of stack a viewer. Ending them after the handshake would mean verifying
+close_notify some other way, and browsers need them for their data channel anyway.
+
+## The loop is the limit
+
+At 1,200 viewers the loop was 97% busy: 36% in taking datagrams into the machine, 29% in advancing it, and 34% in reading and decrypting
+(`b460395`). For 3,000 it would have to be over three times as fast.
+
+- Reading and decrypting on another thread would give perhaps half as many viewers again, and cost more CPU for each.
+- Several loops, each with its own cameras, would do it. But they share seats, presence and drains, so either the machine gets locks
+  that the simulator never runs, or each loop is a relay of its own, which one can already have by starting another process.
+
+The fleet needs 600 a relay, so we built neither, and **3,000 on one relay is a miss**.
+
+## Overload
+
+The first relay knew that it was overloaded only from being late. Offered 2,000 viewers it let in 1,348, and gave them 0.2% of the top layer's
+frames: probes, whose packets leave one by one, made it late, lateness stopped the probes, and they all began again together.
+
+Now the shell tells the machine how busy the loop is. Probes may start only in the time that is left, and a newcomer counts at its future
+cost until it has reached it.
+
+| newcomers stop at | offered | let in | result |
+|---|---|---|---|
+| 80% busy | 2,200 | 1,325 | p99 31 ms; `right_layer` broke 61 times, `base_flows` once |
+| 72% busy | 2,200 | 938 | p99 12 ms; every promise held |
+| 72%, after the loop had got faster (`0489e58`) | 2,000 | 1,215 | p99 25 ms; `right_layer` broke 111 times, `base_flows` 18 |
+
+That last was a wrong guess: that a newcomer reaches its full cost in about 4 s. On a busy relay it takes longer, so the forecast faded
+before the cost came. A newcomer now counts until the relay is really sending that much more.
