@@ -13,7 +13,7 @@ knows whose packet it sees; SRTP's header is in the clear; and on loopback the k
 Relays are called `relay-N.example` and not by their ports, because cameras are placed by hashing the name. With the same
 names, `sim` and `drill` put the same cameras on the same relays.
 
-All figures below are from otherwise idle 8-core VMs. On a shared 32-core machine at a load of 12, the drill declared itself
+Whole scenarios below were run on otherwise idle 8-core VMs, which differ in speed by up to a factor of two. On a shared 32-core machine at a load of 12, the drill declared itself
 too busy (one packet in a thousand 83 ms late), which is what that verdict is for.
 
 | `steadycast drill` | viewers | cores for links and clients | 99.9% of packets on time within |
@@ -62,7 +62,41 @@ from the 120 ms stalls on. Reading one viewer's frames out of the record gave fo
    gain from the checker, because the viewer's playout delay rises after the first.
 4. **A keyframe caught by the stall, on a tight link, is refused.** One was about 325 ms old, and over 390 ms by the clock's
    bound, which must assume that all of each round trip was spent on the way here. This is the price of never showing a late
-   frame, and it is not cured.
+   frame. We can only make such keyframes rarer. A failover asked for all three layers' at once, and so left their periods in
+   step for ever, with the top one 30 ms older each time; the publisher now moves them apart. Over `sim` seeds 1 to 24 that took
+   `base_flows` from 106 violations to 31, but the drill's gain was small. A stalled relay now also brings forward a keyframe
+   that is nearly due, which did most of the rest.
+
+## Every run of `relay-faults.yaml`
+
+`decodable`, `fresh`, `failover`, `one_feed`, `safe_restart`, `steady` and `keyframe_budget` held in all of them.
+
+| commit | violations, by run | longest failover | what had changed |
+|---|---|---|---|
+| aad32e3 | `base_flows` 61, `right_layer` 2 | 2.32 s | |
+| b460395, patched | `base_flows` 852, `right_layer` 103 | 2.00 s | 1 and 2 fixed; but `slow_feedback` now froze viewers, in `sim` too |
+| 657ff94 | `base_flows` 31, 12, 22; `no_phantom` 1, 3, 1 | 2.87 s | that fixed; 1 still open on this commit |
+| 7a9897b | `base_flows` 9 | 1.31 s | 1 and 3 fixed. Other work shared the machine for two minutes, so it does not count |
+| 7c21a43 | `base_flows` 16, 11, 14 | 1.37 s | |
+| 8dfaf4c | `base_flows` 13, 8, 13 | 1.34 s | layers' keyframes moved apart |
+| f4d9870 | none, none, `base_flows` 1 | 1.31 s | keyframes brought forward |
+| eb65477 | `base_flows` 1, 2, 1 | 1.31 s | |
+
+**So the goal of three clean runs in three is missed.** What is left is one or two freezes a run, of 350 to 890 ms, all during the
+stalls, and all for two viewers of the middle layer on links of 1.5 and 1.7 Mbps. We traced one: a keyframe was brought forward
+on to a link that was still draining the last stall's backlog. In the last six runs, 934 to 944 failovers took 1.08 s at the
+median and at most 1.28 s at p99.
+
+## Other scenarios
+
+| | first run | at f7c95dd |
+|---|---|---|
+| `changing-links.yaml` | `right_layer` 1, `base_flows` 1 (8f1b77b) | all held; worst 1% 99.79% |
+| `noisy-links.yaml` | `right_layer` 11, `steady` 11 (aad32e3) | `right_layer` 1, a climb 7 s late after a download; worst 1% 99.26% |
+| 400 viewers on one uplink, halved at 120 s | oscillates; worst 1% 66.02% (aad32e3) | all held; worst 1% 100.00% |
+
+Once viewers padded together, the 400 made bursts that the slowest of our VMs could only just carry. Giving the links a loop for
+each core, not each fourth, took its p99.9 lateness from 11 ms to 6 ms. On faster VMs it was 2 to 4 ms either way.
 
 ## A relay that is really short of CPU
 
