@@ -28,4 +28,7 @@ viewer 30 ms, the deadline is in effect 350 ms. That is rarely felt, but it is t
 - A keyframe that meets a relay's 120 ms stall on a long, nearly full link is refused at a true age of about 325 ms.
 
 Assuming that the way back takes at least a quarter of the round trip would cure most of that. We did not: it is false behind
-any standing queue, and a wrong "live" is worse than a short freeze. `fresh` has never been broken in a run.
+any standing queue, and a wrong "live" is worse than a short freeze.
+
+`fresh` has broken in no simulated run. In one drill on an overloaded machine two frames came at 400.2 and 419 ms; the gate leaves
+only 4 ms for the way to the application.

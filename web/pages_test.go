@@ -95,7 +95,6 @@ func TestAWallOnAThinLinkPausesItsSmallPicturesForTheFocusedOne(t *testing.T) {
 	squeeze(500)
 	b.await(`players().filter((p) => p.hasAttribute('paused')).length === 2 && liveHeight(` + focused + `) === 180`)
 	squeeze(8000)
-	b.await(`liveHeight(` + focused + `) > 180`) // the relay's part; the wall's follows
 	b.await(all)
 }
 

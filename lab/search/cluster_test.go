@@ -27,7 +27,7 @@ func TestNoScheduleOfFaultsShowsAWrongFrame(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			for _, promise := range []check.Promise{check.Decodable, check.Fresh, check.OneFeed} {
+			for _, promise := range []check.Promise{check.Decodable, check.Fresh, check.OneFeed, check.SafeRestart, check.Steady, check.NoPhantom} {
 				if tally := result.Promises[promise.String()]; tally.Violations > 0 {
 					t.Errorf("%v broke at %v, in\n%v", promise, tally.Examples[0], p)
 				}

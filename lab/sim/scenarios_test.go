@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"testing"
 
 	"github.com/steadycast/steadycast/lab/report"
@@ -42,7 +43,7 @@ func TestThePromisesHoldInTheScenarios(t *testing.T) {
 	}
 }
 
-func mustHold(t *testing.T, name string, misses map[miss]string) {
+func mustHold(t *testing.T, name string, misses map[miss]int64) {
 	s, err := scenario.Load(filepath.Join(root, name), scenario.Options{})
 	if err != nil {
 		t.Fatal(err)
@@ -59,27 +60,30 @@ func mustHold(t *testing.T, name string, misses map[miss]string) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, promise := range verdict.Broken() {
-		if why, known := misses[miss{name, promise.String()}]; known {
-			t.Logf("%v broke, as is known: %s", promise, why)
-			continue
+	for promise, tally := range verdict.Promises {
+		switch most, known := misses[miss{name, promise}]; {
+		case tally.Violations > most:
+			t.Errorf("%v broke %d times, where %d are known; first at %v", promise, tally.Violations, most, tally.Examples[0])
+		case known && tally.Violations == 0:
+			t.Errorf("%v holds now: take its row out of known-misses.md", promise)
 		}
-		tally := verdict.Promises[promise.String()]
-		t.Errorf("%v broke %d times, first at %v", promise, tally.Violations, tally.Examples[0])
 	}
 }
 
 type miss struct{ scenario, promise string }
 
-// knownMisses reads the table of promises that are known to break, and why.
-func knownMisses(t *testing.T) map[miss]string {
+// knownMisses reads the table of promises that are known to break, and how often.
+func knownMisses(t *testing.T) map[miss]int64 {
 	text, err := os.ReadFile(filepath.Join(root, "known-misses.md"))
 	if err != nil {
 		t.Fatal(err)
 	}
-	misses := map[miss]string{}
-	for _, row := range regexp.MustCompile("(?m)^\\| `(.+?)` \\| `(\\w+)` \\| (.+) \\|$").FindAllStringSubmatch(string(text), -1) {
-		misses[miss{row[1], row[2]}] = row[3]
+	misses := map[miss]int64{}
+	for _, row := range regexp.MustCompile("(?m)^\\| `(.+?)` \\| `(\\w+)` \\| (\\d+) \\| .+ \\|$").FindAllStringSubmatch(string(text), -1) {
+		if row[2] == "decodable" || row[2] == "fresh" || row[2] == "one_feed" {
+			t.Fatalf("%s: %s is a wrong picture, which is never a miss to live with", row[1], row[2])
+		}
+		misses[miss{row[1], row[2]}], _ = strconv.ParseInt(row[3], 10, 64)
 	}
 	return misses
 }
