@@ -152,7 +152,8 @@ func (s *Selector) ask(v *View, why purpose, layer media.Layer, floor units.Bitr
 	rung, sending := v.Ladder[layer], Wire(v.Ladder[s.choice(v)])
 	q := probe.Question{Rate: max(s.link.toClimb(rung), s.keyframeNeeds(v, layer)), Floor: floor, Limit: s.link.limit(), Deep: s.link.policed || layer > s.link.searched}
 	// Twice the rate is too much to try on a link that lately could not carry it once.
-	if s.prober.shallow = q.Deep && !s.link.policed && s.link.saturated && s.link.capacity < q.Rate; s.prober.shallow {
+	// Far below that, scouts go on toward twice the rate, which is what gets them past a shaper's burst.
+	if s.prober.shallow = q.Deep && !s.link.policed && s.link.saturated && s.link.capacity < q.Rate && s.link.capacity > q.Rate/2; s.prober.shallow {
 		q.Deep = false
 	}
 	limit := contestedShare - 0.04
