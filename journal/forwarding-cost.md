@@ -68,6 +68,7 @@ cost until it has reached it.
 | 80% busy | 2,200 | 1,325 | p99 31 ms; `right_layer` broke 61 times, `base_flows` once |
 | 72% busy | 2,200 | 938 | p99 12 ms; every promise held |
 | 72%, after the loop had got faster (`0489e58`) | 2,000 | 1,215 | p99 25 ms; `right_layer` broke 111 times, `base_flows` 18 |
+| 72%, with the forecast mended (`d103e90`) | 2,000 | 805, 813, 936 | p99 5 to 7 ms; every promise held in all three |
 
-That last was a wrong guess: that a newcomer reaches its full cost in about 4 s. On a busy relay it takes longer, so the forecast faded
+The third row was a wrong guess: that a newcomer reaches its full cost in about 4 s. On a busy relay it takes longer, so the forecast faded
 before the cost came. A newcomer now counts until the relay is really sending that much more.
