@@ -8,7 +8,23 @@ packets, no added delay), at six rates at once, for 330 s each. It plays the dem
 are the heights of the decoded pictures, and freezes are Chromium's own `freezeCount`. Changes and freezes are counted after
 the first 30 s.
 
-At 99ef18c, on a quiet machine:
+The last run, with the one-line change of c9e2a8b applied just before it was committed, at a load of 20 to 50 on 32 cores:
+
+| link | layers, with the time of each change | changes | freezes | longest gap | age p50 / p99 |
+|---|---|---|---|---|---|
+| 0.4 Mbps | base | 0 | 0 | 150 ms | 92 / 118 ms |
+| 1 | base | 0 | 0 | 183 | 60 / 113 |
+| 1.35 | base, middle at 2.4 s, base at 14.5 s | 0 | 0 | 167 | 54 / 91 |
+| 2 | base, middle at 4.9 s | 0 | 0 | 117 | 81 / 92 |
+| 3.9 | base, top at 3.3 s, middle at 9.9 s | 0 | 0 | 167 | 84 / 126 |
+| 5 | base, top at 4.3 s | 0 | 0 | 133 | 106 / 132 |
+
+At 1.35 and 3.9 Mbps it climbs too far at the start, and steps back. The camera starts with the viewer here, and the
+first second of its footage is 10 to 17% under its mean rate, which may be why.
+
+## It found what the simulator could not
+
+The run before, at 99ef18c on a quiet machine:
 
 | link | layers, with the time of each change | changes | freezes | longest gap | age p50 / p99 |
 |---|---|---|---|---|---|
@@ -18,8 +34,6 @@ At 99ef18c, on a quiet machine:
 | 2 | base, middle at 3.2 s | 0 | 0 | 133 | 83 / 100 |
 | 3.9 | base, middle at 5.7 s | 0 | 0 | 167 | 58 / 113 |
 | 5 | base, top at 3.3 s | 0 | 0 | 150 | 105 / 147 |
-
-## It found what the simulator could not
 
 The freezes at 0.4 Mbps were new, and the same link in the simulator had none. Eight more runs of 120 s, with the padding
 logged, froze in five. The spikes in age followed trials of the middle layer that sent 13 to 24 kB of padding, where 4 to 12 is usual.
@@ -39,7 +53,7 @@ Three builds side by side, four runs of 135 s each, on a busy machine. An oversh
 An earlier batch with the longer scouts, run beside our own sweeps, froze in three runs of eight. Neither change removes the overshoot
 altogether, and the emulator still lacks such a shaper.
 
-At eb65477 neither change is in, so **the promise of no freeze on a steady 400 kbps link does not hold behind `tbf`**.
+We took the second change (c9e2a8b).
 
 ## Earlier runs
 
