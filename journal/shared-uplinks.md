@@ -14,9 +14,10 @@ overflows, and they all fall. They sit on different relays, and an address says 
 | design, scenario | good picture | worst 1% | frozen | median changes | most in a second | fill |
 |---|---|---|---|---|---|---|
 | independent, `office.yaml` seed 5 | 53.5% | 27.5% | 8.5% | 28 | 171 of 400 | 83.4% |
+| beat, `office.yaml` seeds 1-10 (`c9e2a8b`) | 100.00% | 99.92% at worst | 0.000% | 0 | 10 of 400 | 81-82% |
 | beat, `crowds/floor.yaml` (a quarter of it) seeds 1-8 | 100.00% | 100.00% | 0.000% | 0 | 4 of 100 | 79-82% |
 
-The second row is of commit `55afaf2`. On `misleading-addresses.yaml` seed 6 the independent viewers had 51.8% (worst 1%: 34.0%)
+The last row is of commit `55afaf2`. On `misleading-addresses.yaml` seed 6 the independent viewers had 51.8% (worst 1%: 34.0%)
 on the campus and 56.0% (48.2%) in the guesthouse. Spread and memory slow the swing down, but no viewer ever learns where 85% is.
 
 The beat has no message to lose and no leader to kill: `crowds/floor-faults.yaml`, with a relay killed and the coordinator down,
@@ -80,4 +81,6 @@ broke no promise. `scenarios/crowds/` keeps the cases that taught us something.
 - **Over 90% full on base alone**, 50 viewers behind FQ-CoDel or a 50 ms queue can keep each other freezing.
 - **A stalled relay's viewers miss slots**, so a neighbour's bid can pass wrongly, for some seconds. In 2 of 16 runs a viewer
   also spent 14 and 27 s a layer too low. In the one read, it had lost sight of the crowd and took the others' catching up for a fall.
+- On real processes, after the viewers' own machine stalled, two of ten on a shared link stayed on base for 35 s. In another run a
+  first climb took 44 s.
 - Padding does not fall once a crowd is calm.

@@ -61,9 +61,7 @@ None of these had the machine to itself.
 | `harrowgate.yaml` with 2,500 viewers, 400 cameras and 12 relays, `--workers 6`, load 40-95 (8cd380f) | 13 min | 48 min | 2.0 GiB |
 | The first 103 s of `harrowgate.yaml`, `--workers 20` at low priority, load 45-58 (747726a) | 18 min | 113 min | 13.0 GiB |
 
-The first misses the aim of 20 s. One build took between 6.9 and 9.1 s for the 80 s cut, as the machine's other work came and
-went, so an idle machine will do better; by how much has not been measured. The fleet's run was stopped, since it got only
-six cores. Its memory had levelled off. At that rate the whole of it takes about seven hours of CPU, which is under half an hour on 32 cores
-if they are kept half busy. That is an estimate.
+With a machine to itself, at c9e2a8b, `steady-sweep.yaml` takes 13.8 to 15.5 s on an EPYC core, within the aim of 20 s. On our Xeon
+at a load of 9 it takes 27.6 s, which is not. The whole of `harrowgate.yaml` took 27 min 51 s and 204 minutes of CPU on 8 cores (cd82d43).
 
 A worker that the system sets aside holds up its whole stage, so on a busy machine more workers can be slower than fewer.
