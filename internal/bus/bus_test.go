@@ -12,28 +12,13 @@ import (
 	"github.com/nats-io/nats-server/v2/server"
 	"github.com/nats-io/nats.go"
 
+	"github.com/steadycast/steadycast/internal/testkit"
 	"github.com/steadycast/steadycast/internal/token"
 )
 
 var quiet = slog.New(slog.DiscardHandler)
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
-func eventually(t *testing.T, what string, holds func() bool) {
-	t.Helper()
-	for tick, limit := time.Tick(10*time.Millisecond), time.After(time.Minute); !holds(); {
-		select {
-		case <-tick:
-		case <-limit:
-			t.Fatalf("never happened: %s", what)
-		}
-	}
-}
+var eventually = testkit.Poll{Every: 10 * time.Millisecond, Patience: time.Minute}.Until
 
 // member is a Bus that listens to the subject "news".
 type member struct {
@@ -50,7 +35,7 @@ func join(t *testing.T, c Config) *member {
 		m.heard = append(m.heard, subject+": "+string(message))
 		return true
 	}
-	m.Bus = must(Connect(c))
+	m.Bus = testkit.Must(Connect(c))
 	t.Cleanup(m.Close)
 	m.Subscribe("news")
 	return m
@@ -75,7 +60,7 @@ func (m *member) tell(t *testing.T, message string, others ...*member) {
 }
 
 func embed(t *testing.T, secret token.Secret, listen string, routes ...string) *Embedded {
-	e := must(Embed(Mesh{Listen: listen, Routes: routes, TLS: must(secret.TLS())}, quiet))
+	e := testkit.Must(Embed(Mesh{Listen: listen, Routes: routes, TLS: testkit.Must(secret.TLS())}, quiet))
 	t.Cleanup(e.Close)
 	return e
 }
@@ -111,7 +96,7 @@ func TestOneOfThreeExternalServersDies(t *testing.T) {
 	var urls []string
 	var routes []*url.URL
 	for range 3 {
-		s := must(server.NewServer(&server.Options{
+		s := testkit.Must(server.NewServer(&server.Options{
 			Host: "127.0.0.1", Port: -1, NoSigs: true, Username: "relay", Password: "hunter2",
 			Cluster: server.ClusterOpts{Name: "fleet", Host: "127.0.0.1", Port: -1}, Routes: slices.Clone(routes),
 		}))
@@ -130,11 +115,11 @@ func TestOneOfThreeExternalServersDies(t *testing.T) {
 
 // A server that has been paused takes connections, and then reads nothing.
 func TestNothingWaitsForAServerThatIsStuck(t *testing.T) {
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	listener := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
 	greeted := make(chan net.Conn, 1)
 	go func() {
-		conn := must(listener.Accept())
+		conn := testkit.Must(listener.Accept())
 		conn.Write([]byte("INFO {\"max_payload\":1048576,\"proto\":1}\r\nPONG\r\n"))
 		greeted <- conn
 	}()

@@ -21,17 +21,11 @@ import (
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/recording"
 	"github.com/steadycast/steadycast/internal/server"
+	"github.com/steadycast/steadycast/internal/testkit"
 	"github.com/steadycast/steadycast/lab/browser"
 )
 
 const patience = time.Minute
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 // background runs f until the test ends.
 func background(t *testing.T, f func(context.Context)) {
@@ -54,7 +48,7 @@ type encoded struct {
 }
 
 func prepare(t *testing.T, source Source, codec client.Codec) *running {
-	return &running{t: t, Camera: must(New(Config{Source: source, Codec: codec, Log: slog.New(slog.NewTextHandler(t.Output(), nil))}))}
+	return &running{t: t, Camera: testkit.Must(New(Config{Source: source, Codec: codec, Log: slog.New(slog.NewTextHandler(t.Output(), nil))}))}
 }
 
 func (r *running) start(write func(client.Frame)) {
@@ -118,7 +112,7 @@ func decode(t *testing.T, frames []encoded) []byte {
 
 func smallFile(t *testing.T) string {
 	file := filepath.Join(t.TempDir(), "flight.mp4")
-	must(exec.Command("ffmpeg", "-f", "lavfi", "-i", "testsrc2=size=322x182:rate=60:duration=1", file).Output())
+	testkit.Must(exec.Command("ffmpeg", "-f", "lavfi", "-i", "testsrc2=size=322x182:rate=60:duration=1", file).Output())
 	return file
 }
 
@@ -154,8 +148,8 @@ func TestItOutlivesItsChildren(t *testing.T) {
 		signal syscall.Signal
 	}{{"libx264", syscall.SIGKILL}, {"yuv4mpegpipe", syscall.SIGKILL}, {"yuv4mpegpipe", syscall.SIGSTOP}, {"libx264", syscall.SIGSTOP}} {
 		r.await(5)
-		for pid := range strings.FieldsSeq(string(must(exec.Command("pgrep", "-P", strconv.Itoa(os.Getpid()), "-f", fault.child).Output()))) {
-			syscall.Kill(must(strconv.Atoi(pid)), fault.signal)
+		for pid := range strings.FieldsSeq(string(testkit.Must(exec.Command("pgrep", "-P", strconv.Itoa(os.Getpid()), "-f", fault.child).Output()))) {
+			syscall.Kill(testkit.Must(strconv.Atoi(pid)), fault.signal)
 		}
 		r.await(10)
 	}
@@ -180,7 +174,7 @@ func (d *drone) fly(ctx context.Context, output string) {
 	for n := 0; ctx.Err() == nil; { // it may have to try again until somebody listens
 		ffmpeg := exec.CommandContext(ctx, "ffmpeg", strings.Fields(fmt.Sprintf(`-probesize 32 -f rawvideo -s %dx%d -r 30 -i -
 			-c:v libx264 -preset ultrafast -tune zerolatency -g 30 -flush_packets 1 -muxdelay 0 %s`, width, height, output))...)
-		lens := must(ffmpeg.StdinPipe())
+		lens := testkit.Must(ffmpeg.StdinPipe())
 		for tick, err := time.Tick(time.Second/30), ffmpeg.Start(); err == nil; n = (n + 1) % len(d.filmed) {
 			half := func(shade int) []byte { return bytes.Repeat([]byte{byte(darkest + shade*shadeStep)}, width/2) }
 			picture := append(bytes.Repeat(append(half(n/shades), half(n%shades)...), height), bytes.Repeat([]byte{128}, width*height/2)...)
@@ -214,16 +208,16 @@ func TestRealSourcesReachChromium(t *testing.T) {
 		{"SRT", "srt://%s", "-f mpegts srt://%s", true},
 	} {
 		t.Run(tc.name, func(t *testing.T) {
-			free := must(net.Listen("tcp", "127.0.0.1:0"))
+			free := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
 			free.Close()
 			if !tc.listen {
 				serveRTSP(t, free.Addr().String())
 			}
-			relay := must(server.Start(server.Config{Open: true, UDP: ":0"})) // Chromium wants more than loopback
+			relay := testkit.Must(server.Start(server.Config{Open: true, UDP: ":0"})) // Chromium wants more than loopback
 			t.Cleanup(relay.Close)
 			url := string(relay.Addrs().URL)
 			r := prepare(t, Source{Name: fmt.Sprintf(tc.source, free.Addr()), Listen: tc.listen}, client.H264)
-			publisher := must(client.Publish(client.PublishConfig{
+			publisher := testkit.Must(client.Publish(client.PublishConfig{
 				Relays: []string{url}, Camera: "drone", Codec: client.H264, Layers: media.MaxLayers, OnKeyframeRequest: r.RequestKeyframe,
 			}))
 			t.Cleanup(publisher.Close)
@@ -243,9 +237,9 @@ func TestRealSourcesReachChromium(t *testing.T) {
 			slices.Sort(claimed)
 			t.Logf("from the lens until encoded: least %v, median %v; counted as %v and %v", actual[0], actual[len(actual)/2], claimed[0], claimed[len(claimed)/2])
 
-			page := must(browser.Open(t.Context(), url+"/"))
+			page := testkit.Must(browser.Open(t.Context(), url+"/"))
 			defer page.Close()
-			if !must(browser.Eval[bool](page, fmt.Sprintf(playsScript, patience.Milliseconds()))) {
+			if !testkit.Must(browser.Eval[bool](page, fmt.Sprintf(playsScript, patience.Milliseconds()))) {
 				t.Error("Chromium showed no video")
 			}
 		})

@@ -14,6 +14,7 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/server"
+	"github.com/steadycast/steadycast/internal/testkit"
 	"github.com/steadycast/steadycast/internal/token"
 	"github.com/steadycast/steadycast/lab/footage"
 )
@@ -36,8 +37,8 @@ func TestEachBadRequestIsToldWhyAndHarmsNobody(t *testing.T) {
 		var (
 			viewer, camera, operator = f.token(watching("*")), f.token(mayPublish), f.token(token.Grant{Operate: true})
 			elsewhere                = f.token(token.Grant{Watch: []string{"crane-*"}, Publish: []string{"crane-*"}})
-			expired                  = must(f.signer.Sign("", token.Everything, time.Now().Add(-time.Second)))
-			forged                   = must(token.NewSigner().Sign("", token.Everything, time.Now().Add(time.Hour)))
+			expired                  = testkit.Must(f.signer.Sign("", token.Everything, time.Now().Add(-time.Second)))
+			forged                   = testkit.Must(token.NewSigner().Sign("", token.Everything, time.Now().Add(time.Hour)))
 			everything               = f.token(token.Everything)
 			peer                     = f.secret.Credential("pull/crane", time.Now())
 			player, encoder          = offer("player"), offer("ffmpeg")
@@ -138,7 +139,7 @@ func awaitRefusal(t *testing.T, v *viewer, words string) {
 
 func TestASessionEndsWithItsTokenUnlessRenewed(t *testing.T) {
 	watched(t, func(f *firm, r relay) {
-		brief := client.WatchConfig{Token: must(f.signer.Sign("", watching("drone"), time.Now().Add(8*time.Second)))}
+		brief := client.WatchConfig{Token: testkit.Must(f.signer.Sign("", watching("drone"), time.Now().Add(8*time.Second)))}
 		lapsing, renewing := f.watch(r, "drone", brief), f.watch(r, "drone", brief)
 		eventually(t, "both watch", func() bool { return len(lapsing.got()) > 0 && len(renewing.got()) > 0 })
 		if err := renewing.Renew(t.Context(), f.token(watching("drone"))); err != nil {
@@ -152,7 +153,7 @@ func TestASessionEndsWithItsTokenUnlessRenewed(t *testing.T) {
 func TestKeysRotateWithoutARestart(t *testing.T) {
 	watched(t, func(f *firm, r relay) {
 		visitor := token.NewSigner()
-		bearer := must(visitor.Sign("", watching("drone"), time.Now().Add(time.Hour)))
+		bearer := testkit.Must(visitor.Sign("", watching("drone"), time.Now().Add(time.Hour)))
 		f.write(f.keys, visitor.PublicPEM(), f.signer.PublicPEM())
 		eventually(t, "the new key is trusted", func() bool { return call("GET", r.url+"/api/cameras", bearer, "").StatusCode == 200 })
 		v := f.watch(r, "drone", client.WatchConfig{Token: bearer})
@@ -188,14 +189,14 @@ func TestFloodsAreBoundedAndHarmNobody(t *testing.T) {
 			t.Errorf("%d refusals were logged", logged)
 		}
 
-		garbage, datagram := must(net.Dial("udp", r.Addrs().UDP)), make([]byte, 1400)
+		garbage, datagram := testkit.Must(net.Dial("udp", r.Addrs().UDP)), make([]byte, 1400)
 		defer garbage.Close()
 		for i := range 5000 {
 			rand.Read(datagram)
 			garbage.Write(datagram[:i%len(datagram)])
 		}
 
-		slow := must(net.Dial("tcp", r.Addrs().HTTP))
+		slow := testkit.Must(net.Dial("tcp", r.Addrs().HTTP))
 		defer slow.Close()
 		slow.Write([]byte("POST /whep/drone HTTP/1.1\r\nHost: never finished"))
 		f.watch(r, "drone", client.WatchConfig{}).awaitVideo()

@@ -18,6 +18,7 @@ import (
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/overview"
 	"github.com/steadycast/steadycast/internal/server"
+	"github.com/steadycast/steadycast/internal/testkit"
 	"github.com/steadycast/steadycast/internal/token"
 	"github.com/steadycast/steadycast/lab/footage"
 )
@@ -134,7 +135,7 @@ func TestHTTPS(t *testing.T) {
 	defer donor.Close()
 	pair, cert, key := donor.TLS.Certificates[0], f.keys+".crt", f.keys+".key"
 	f.write(cert, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: pair.Certificate[0]}))
-	f.write(key, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must(x509.MarshalPKCS8PrivateKey(pair.PrivateKey))}))
+	f.write(key, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: testkit.Must(x509.MarshalPKCS8PrivateKey(pair.PrivateKey))}))
 	r := f.start(server.Config{TLSCert: cert, TLSKey: key})
 
 	trusting := f.watch(r, "drone", client.WatchConfig{Network: client.Network{HTTP: donor.Client().Transport}})
@@ -152,7 +153,7 @@ func TestTheDashboardAndAlertsUseOnlyMetricsThatExist(t *testing.T) {
 	call("GET", r.url+"/api/cameras", "", "") // a counter with labels appears with its first count
 	metrics := call("GET", "http://"+r.Addrs().Admin+"/metrics", "", "").body
 	for _, file := range []string{"alerts.yaml", "dashboard.json"} {
-		for _, name := range regexp.MustCompile(`steadycast_\w+`).FindAll(must(os.ReadFile("../../deploy/"+file)), -1) {
+		for _, name := range regexp.MustCompile(`steadycast_\w+`).FindAll(testkit.Must(os.ReadFile("../../deploy/"+file)), -1) {
 			if !strings.Contains(metrics, fmt.Sprintf("# TYPE %s ", name)) {
 				t.Errorf("%s uses %s", file, name)
 			}

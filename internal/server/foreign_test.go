@@ -22,6 +22,7 @@ import (
 	"github.com/pion/stun/v4"
 
 	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/testkit"
 	"github.com/steadycast/steadycast/internal/token"
 	"github.com/steadycast/steadycast/lab/footage"
 )
@@ -97,8 +98,8 @@ type bareEncoder struct {
 
 // publish starts sending, and returns the session's URL.
 func (e bareEncoder) publish(f *firm, r relay) string {
-	camera := must(h264Clip()).Camera(0)
-	certificate := must(selfsign.GenerateSelfSigned())
+	camera := testkit.Must(h264Clip()).Camera(0)
+	certificate := testkit.Must(selfsign.GenerateSelfSigned())
 	fingerprint := strings.ReplaceAll(fmt.Sprintf("% X", sha256.Sum256(certificate.Certificate[0])), " ", ":")
 	url, bearer := r.url+e.path, f.token(mayPublish)
 	if strings.HasSuffix(url, "token=") {
@@ -126,11 +127,11 @@ func (e bareEncoder) publish(f *firm, r relay) string {
 					packet.SetExtension(1, []byte("1"))
 					packet.SetExtension(2, fmt.Append(nil, i))
 				}
-				socket.Write(must(cipher.EncryptRTP(nil, must(packet.Marshal()), nil)))
+				socket.Write(testkit.Must(cipher.EncryptRTP(nil, testkit.Must(packet.Marshal()), nil)))
 			}
 			if e.senderReports && frames%30 == 0 {
 				ntp := uint64(now.Sub(began).Seconds()*(1<<32)) + 1<<63
-				socket.Write(must(cipher.EncryptRTCP(nil, must(rtcp.SenderReport{SSRC: 100 + uint32(i), NTPTime: ntp, RTPTime: stamp}.Marshal()), nil)))
+				socket.Write(testkit.Must(cipher.EncryptRTCP(nil, testkit.Must(rtcp.SenderReport{SSRC: 100 + uint32(i), NTPTime: ntp, RTPTime: stamp}.Marshal()), nil)))
 			}
 		}
 		if frames++; frames%100 == 0 {
@@ -152,16 +153,16 @@ func check(answer string) []byte {
 
 // connect makes one ICE check to the answer's first candidate, and shakes hands.
 func connect(t *testing.T, answer string, certificate tls.Certificate) (net.Conn, *srtp.Context) {
-	socket := must(net.Dial("udp", "127.0.0.1:"+attribute(answer, `(?i)candidate:.* udp \d+ 127.0.0.1 (\d+)`)))
+	socket := testkit.Must(net.Dial("udp", "127.0.0.1:"+attribute(answer, `(?i)candidate:.* udp \d+ 127.0.0.1 (\d+)`)))
 	socket.Write(check(answer))
 	const profile = dtls.SRTP_AES128_CM_HMAC_SHA1_80
 	own, only := dtls.WithCertificates(certificate), dtls.WithSRTPProtectionProfiles(profile)
 	var conn *dtls.Conn
 	isClient := strings.Contains(answer, "a=setup:passive")
 	if isClient {
-		conn = must(dtls.ClientWithOptions(onlyDTLS{socket.(*net.UDPConn)}, socket.RemoteAddr(), own, only, dtls.WithInsecureSkipVerify(true)))
+		conn = testkit.Must(dtls.ClientWithOptions(onlyDTLS{socket.(*net.UDPConn)}, socket.RemoteAddr(), own, only, dtls.WithInsecureSkipVerify(true)))
 	} else {
-		conn = must(dtls.ServerWithOptions(onlyDTLS{socket.(*net.UDPConn)}, socket.RemoteAddr(), own, only))
+		conn = testkit.Must(dtls.ServerWithOptions(onlyDTLS{socket.(*net.UDPConn)}, socket.RemoteAddr(), own, only))
 	}
 	t.Cleanup(func() { conn.Close() })
 	socket.SetDeadline(time.Now().Add(patience))
@@ -173,7 +174,7 @@ func connect(t *testing.T, answer string, certificate tls.Certificate) (net.Conn
 	if err := config.ExtractSessionKeysFromDTLS(&state, isClient); err != nil {
 		t.Fatal(err)
 	}
-	return socket, must(srtp.CreateContext(config.Keys.LocalMasterKey, config.Keys.LocalMasterSalt, config.Profile))
+	return socket, testkit.Must(srtp.CreateContext(config.Keys.LocalMasterKey, config.Keys.LocalMasterSalt, config.Profile))
 }
 
 // onlyDTLS drops all else that comes (RFC 7983).

@@ -10,6 +10,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/testkit"
 	"github.com/steadycast/steadycast/internal/transport"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/internal/whip"
@@ -59,13 +60,13 @@ func (p *pest) Advance(now units.Instant) units.Instant {
 func TestAFloodOfFeedbackGetsLittleAndHarmsNobody(t *testing.T) {
 	watched(t, func(f *firm, r relay) {
 		dialer := whip.NewDialer(nil, func(session.Request) string { return f.token(watching("drone")) })
-		endpoint := must(transport.Listen(transport.Config{Signal: dialer.Signal}))
+		endpoint := testkit.Must(transport.Listen(transport.Config{Signal: dialer.Signal}))
 		p := &pest{shell: endpoint}
 		endpoint.Dial(r.Addrs().URL, session.Request{Role: session.Watch, Camera: "drone", Insist: true})
 		began := time.Now()
 		keyframes := func() float64 {
 			metrics := call("GET", "http://"+r.Addrs().Admin+"/metrics", "", "").body
-			return must(strconv.ParseFloat(regexp.MustCompile(`(?m)^steadycast_keyframe_requests_total (.*)`).FindStringSubmatch(metrics)[1], 64))
+			return testkit.Must(strconv.ParseFloat(regexp.MustCompile(`(?m)^steadycast_keyframe_requests_total (.*)`).FindStringSubmatch(metrics)[1], 64))
 		}
 		before := keyframes()
 		ctx, stop := context.WithCancel(t.Context())

@@ -16,6 +16,7 @@ import (
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/server"
+	"github.com/steadycast/steadycast/internal/testkit"
 	"github.com/steadycast/steadycast/internal/token"
 	"github.com/steadycast/steadycast/internal/whip"
 	"github.com/steadycast/steadycast/lab/footage"
@@ -25,23 +26,7 @@ import (
 // happen and set no limit on how fast; the drill holds relays to the times.
 const patience = 60 * time.Second
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
-func eventually(t *testing.T, what string, holds func() bool) {
-	t.Helper()
-	for tick, limit := time.Tick(20*time.Millisecond), time.After(patience); !holds(); {
-		select {
-		case <-tick:
-		case <-limit:
-			t.Fatalf("never happened: %s", what)
-		}
-	}
-}
+var eventually = testkit.Poll{Every: 20 * time.Millisecond, Patience: patience}.Until
 
 // firm is a signing key and a cluster secret, and the relays that it runs.
 type firm struct {
@@ -78,7 +63,7 @@ func (f *firm) write(path string, contents ...[]byte) {
 }
 
 func (f *firm) token(grant token.Grant) string {
-	return must(f.signer.Sign("tester", grant, time.Now().Add(time.Hour)))
+	return testkit.Must(f.signer.Sign("tester", grant, time.Now().Add(time.Hour)))
 }
 
 func watching(camera string) token.Grant { return token.Grant{Watch: []string{camera}} }
@@ -110,7 +95,7 @@ type relay struct {
 func (f *firm) start(c server.Config) relay {
 	c.Keys, c.Secret = f.keys, f.secret
 	c.Log = slog.New(slog.NewTextHandler(&f.log, &slog.HandlerOptions{Level: slog.LevelDebug}))
-	s := must(server.Start(c))
+	s := testkit.Must(server.Start(c))
 	f.Cleanup(s.Close)
 	f.relays = append(f.relays, relay{s, string(s.Addrs().URL)})
 	return f.relays[len(f.relays)-1]
@@ -131,7 +116,7 @@ type response struct {
 // call makes a request, and follows no redirect. A body is sent as SDP, unless
 // the headers, which come in pairs, say otherwise.
 func call(method, url, bearer, body string, headers ...string) response {
-	request := must(http.NewRequest(method, url, strings.NewReader(body)))
+	request := testkit.Must(http.NewRequest(method, url, strings.NewReader(body)))
 	if bearer != "" {
 		request.Header.Set("Authorization", "Bearer "+bearer)
 	}
@@ -142,9 +127,9 @@ func call(method, url, bearer, body string, headers ...string) response {
 		request.Header.Set(headers[i], headers[i+1])
 	}
 	request.Close = true
-	answer := must(http.DefaultTransport.RoundTrip(request))
+	answer := testkit.Must(http.DefaultTransport.RoundTrip(request))
 	defer answer.Body.Close()
-	return response{answer, string(must(io.ReadAll(answer.Body)))}
+	return response{answer, string(testkit.Must(io.ReadAll(answer.Body)))}
 }
 
 func get[T any](url, bearer string) (answer T) {
@@ -154,7 +139,7 @@ func get[T any](url, bearer string) (answer T) {
 
 // offer returns one of the offers in testdata.
 func offer(name string) string {
-	return strings.ReplaceAll(string(must(os.ReadFile("testdata/"+name+".sdp"))), "\n", "\r\n")
+	return strings.ReplaceAll(string(testkit.Must(os.ReadFile("testdata/"+name+".sdp"))), "\n", "\r\n")
 }
 
 // repeat calls f every interval until the test ends.
@@ -172,7 +157,7 @@ func repeat(t *testing.T, interval time.Duration, f func(now time.Time)) {
 // publish plays a clip as a camera, and waits until the cluster lists it.
 func (f *firm) publish(r relay, name string, clip *footage.Clip) *client.Publisher {
 	camera := clip.Camera(0)
-	publisher := must(client.Publish(client.PublishConfig{
+	publisher := testkit.Must(client.Publish(client.PublishConfig{
 		Relays: []string{r.url}, Camera: name, Token: f.token(token.Grant{Publish: []string{name}}), Codec: clip.Codec, Layers: 3,
 		OnKeyframeRequest: func(layer int) { camera.RequestKeyframe(media.Layer(layer)) },
 	}))
@@ -213,7 +198,7 @@ func (f *firm) watch(r relay, camera string, c client.WatchConfig) *viewer {
 		frame.Data = bytes.Clone(frame.Data)
 		v.frames = append(v.frames, frame)
 	}
-	v.Viewer = must(client.Watch(c))
+	v.Viewer = testkit.Must(client.Watch(c))
 	f.Cleanup(v.Close)
 	return v
 }

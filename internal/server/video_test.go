@@ -14,6 +14,7 @@ import (
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/recording"
+	"github.com/steadycast/steadycast/internal/testkit"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/lab/footage"
 	"github.com/steadycast/steadycast/lab/link"
@@ -37,8 +38,8 @@ func decodes(t *testing.T, frames []client.Frame) (widths []int) {
 	var complaints strings.Builder
 	decoder := exec.Command("ffprobe", "-loglevel", "warning", "-err_detect", "aggressive", "-show_entries", "frame=width", "-of", "default=nw=1:nk=1", "-")
 	decoder.Stdin, decoder.Stderr = &file, &complaints
-	for width := range strings.FieldsSeq(string(must(decoder.Output()))) {
-		widths = append(widths, must(strconv.Atoi(width)))
+	for width := range strings.FieldsSeq(string(testkit.Must(decoder.Output()))) {
+		widths = append(widths, testkit.Must(strconv.Atoi(width)))
 	}
 	if complaints.Len() > 0 || len(widths) != len(frames) {
 		t.Fatalf("%d of %d frames decoded:\n%s", len(widths), len(frames), &complaints)
@@ -55,11 +56,11 @@ func TestWhatIsSavedAcrossSwitchesAndLossesDecodes(t *testing.T) {
 			f := newFirm(t)
 			clip := footage.Pipeline()
 			if codec == media.H264 {
-				clip = must(h264Clip())
+				clip = testkit.Must(h264Clip())
 			}
 			r := f.lone()
 			f.publish(r, "drone", clip)
-			network := must(link.NewNetwork())
+			network := testkit.Must(link.NewNetwork())
 			t.Cleanup(network.Close)
 			wire := link.NewLink(lossy(20*units.Mbps), time.Now(), 1)
 			v := f.watch(r, "drone", client.WatchConfig{Network: client.Network{

@@ -12,16 +12,11 @@ import (
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/steadycast/steadycast/internal/testkit"
 )
 
 var now = time.Unix(1_800_000_000, 0)
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 func TestAGrantNamesCamerasByPattern(t *testing.T) {
 	g := Grant{Watch: []string{"turbine-*", "crane", "["}, Publish: []string{"drone-?"}}
@@ -36,26 +31,26 @@ func TestAGrantNamesCamerasByPattern(t *testing.T) {
 }
 
 func TestOnlyOurOwnTokensPass(t *testing.T) {
-	ours := must(ParseSigner(NewSigner().PrivatePEM()))
-	portal := must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
-	portalPEM := pem.EncodeToMemory(&pem.Block{Type: "PUBLIC KEY", Bytes: must(x509.MarshalPKIXPublicKey(portal.Public()))})
-	keys := must(ParseKeys(append(portalPEM, ours.PublicPEM()...)))
+	ours := testkit.Must(ParseSigner(NewSigner().PrivatePEM()))
+	portal := testkit.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
+	portalPEM := pem.EncodeToMemory(&pem.Block{Type: "PUBLIC KEY", Bytes: testkit.Must(x509.MarshalPKIXPublicKey(portal.Public()))})
+	keys := testkit.Must(ParseKeys(append(portalPEM, ours.PublicPEM()...)))
 
 	later := now.Add(time.Hour)
 	sign := func(method jwt.SigningMethod, key any, claims jwt.MapClaims) string {
-		return must(jwt.NewWithClaims(method, claims).SignedString(key))
+		return testkit.Must(jwt.NewWithClaims(method, claims).SignedString(key))
 	}
 	good := jwt.MapClaims{"aud": audience, "exp": later.Unix(), "watch": []string{"*"}}
 	for _, tc := range []struct {
 		rule, token string
 		want        error
 	}{
-		{"ours passes", must(ours.Sign("ada", Everything, later)), nil},
+		{"ours passes", testkit.Must(ours.Sign("ada", Everything, later)), nil},
 		{"so does one from a firm's own issuer", sign(jwt.SigningMethodES256, portal, good), nil},
-		{"another's does not", must(NewSigner().Sign("eve", Everything, later)), ErrUntrusted},
+		{"another's does not", testkit.Must(NewSigner().Sign("eve", Everything, later)), ErrUntrusted},
 		{"nor an unsigned one", sign(jwt.SigningMethodNone, jwt.UnsafeAllowNoneSignatureType, good), ErrUntrusted},
 		{"nor one that uses our public key as a password", sign(jwt.SigningMethodHS256, ours.PublicPEM(), good), ErrUntrusted},
-		{"it expires", must(ours.Sign("ada", Everything, now)), ErrExpired},
+		{"it expires", testkit.Must(ours.Sign("ada", Everything, now)), ErrExpired},
 		{"it must expire", sign(jwt.SigningMethodES256, portal, jwt.MapClaims{"aud": audience}), ErrClaims},
 		{"it must be meant for us", sign(jwt.SigningMethodES256, portal, jwt.MapClaims{"aud": "payroll", "exp": later.Unix()}), ErrClaims},
 	} {
@@ -86,27 +81,27 @@ func TestACredentialIsForOneClusterOneScopeAndAWhile(t *testing.T) {
 
 func TestEachEndOfTLSRefusesAStranger(t *testing.T) {
 	secret := NewSecret()
-	ours := must(secret.TLS())
-	stranger := must(NewSecret().TLS())
+	ours := testkit.Must(secret.TLS())
+	stranger := testkit.Must(NewSecret().TLS())
 	stranger.VerifyConnection = nil // it would talk to anybody
 	for _, tc := range []struct {
 		rule           string
 		server, client *tls.Config
 		connects       bool
 	}{
-		{"two relays connect", ours, must(secret.TLS()), true},
+		{"two relays connect", ours, testkit.Must(secret.TLS()), true},
 		{"a stranger cannot call", ours, stranger, false},
 		{"nor one with no certificate", ours, &tls.Config{InsecureSkipVerify: true}, false},
 		{"a stranger cannot answer", stranger, ours, false},
 	} {
-		listener := must(tls.Listen("tcp", "127.0.0.1:0", tc.server))
+		listener := testkit.Must(tls.Listen("tcp", "127.0.0.1:0", tc.server))
 		go func() {
 			if conn, err := listener.Accept(); err == nil {
 				conn.Write([]byte("hello"))
 				conn.Close()
 			}
 		}()
-		conn := tls.Client(must(net.Dial("tcp", listener.Addr().String())), tc.client)
+		conn := tls.Client(testkit.Must(net.Dial("tcp", listener.Addr().String())), tc.client)
 		if n, err := conn.Read(make([]byte, 5)); (n > 0) != tc.connects {
 			t.Errorf("%s: read %d bytes, %v", tc.rule, n, err)
 		}
@@ -116,8 +111,8 @@ func TestEachEndOfTLSRefusesAStranger(t *testing.T) {
 }
 
 func FuzzCheck(f *testing.F) {
-	keys := must(ParseKeys(NewSigner().PublicPEM()))
-	f.Add(must(NewSigner().Sign("eve", Everything, now.Add(time.Hour))))
+	keys := testkit.Must(ParseKeys(NewSigner().PublicPEM()))
+	f.Add(testkit.Must(NewSigner().Sign("eve", Everything, now.Add(time.Hour))))
 	f.Fuzz(func(t *testing.T, text string) {
 		if _, err := keys.Check(text, now); err == nil {
 			t.Errorf("%q passed, though nothing was ever signed with the key", text)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/testkit"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
@@ -85,17 +86,7 @@ func await[T any](t testing.TB, from chan T) T {
 }
 
 // eventually repeats step until it holds.
-func eventually(t testing.TB, what string, step func() bool) {
-	t.Helper()
-	tick, deadline := time.Tick(2*time.Millisecond), time.After(patience)
-	for !step() {
-		select {
-		case <-tick:
-		case <-deadline:
-			t.Fatal("never happened:", what)
-		}
-	}
-}
+var eventually = testkit.Poll{Every: 2 * time.Millisecond, Patience: patience}.Until
 
 func (p *probe) Opened(_ units.Instant, id session.ID, terms session.Terms) {
 	report(p.opened, opening{id, terms})

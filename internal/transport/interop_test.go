@@ -16,17 +16,11 @@ import (
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/testkit"
 )
 
 // These tests have Pion's PeerConnection at the far end: a full ICE agent and an
 // SDP engine that share nothing with ours.
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 func peerConnection(t *testing.T, adjust func(*webrtc.SettingEngine)) *webrtc.PeerConnection {
 	var settings webrtc.SettingEngine
@@ -36,19 +30,19 @@ func peerConnection(t *testing.T, adjust func(*webrtc.SettingEngine)) *webrtc.Pe
 	settings.SetNetworkTypes([]webrtc.NetworkType{webrtc.NetworkTypeUDP4})
 	settings.SetICEMulticastDNSMode(1) // disabled
 	adjust(&settings)
-	pc := must(webrtc.NewAPI(webrtc.WithSettingEngine(settings)).NewPeerConnection(webrtc.Configuration{}))
+	pc := testkit.Must(webrtc.NewAPI(webrtc.WithSettingEngine(settings)).NewPeerConnection(webrtc.Configuration{}))
 	t.Cleanup(func() { pc.Close() })
 	return pc
 }
 
 func offerTo(t *testing.T, relay *probe, pc *webrtc.PeerConnection, request session.Request) opening {
-	offer := must(pc.CreateOffer(nil))
-	must(0, pc.SetLocalDescription(offer))
+	offer := testkit.Must(pc.CreateOffer(nil))
+	testkit.Must(0, pc.SetLocalDescription(offer))
 	_, answer, refusal := relay.Accept(context.Background(), request, offer.SDP)
 	if refusal != nil {
 		t.Fatal(refusal.Detail)
 	}
-	must(0, pc.SetRemoteDescription(webrtc.SessionDescription{Type: webrtc.SDPTypeAnswer, SDP: answer}))
+	testkit.Must(0, pc.SetRemoteDescription(webrtc.SessionDescription{Type: webrtc.SDPTypeAnswer, SDP: answer}))
 	return await(t, relay.opened)
 }
 
@@ -60,9 +54,9 @@ func TestAForeignViewerGetsVideoAndAControlChannel(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			relay, pc := start(t, Config{Listen: "127.0.0.1:0", TCP: true}), peerConnection(t, adjust)
 			for _, kind := range []webrtc.RTPCodecType{webrtc.RTPCodecTypeAudio, webrtc.RTPCodecTypeVideo} {
-				must(pc.AddTransceiverFromKind(kind, webrtc.RTPTransceiverInit{Direction: webrtc.RTPTransceiverDirectionRecvonly}))
+				testkit.Must(pc.AddTransceiverFromKind(kind, webrtc.RTPTransceiverInit{Direction: webrtc.RTPTransceiverDirectionRecvonly}))
 			}
-			channel := must(pc.CreateDataChannel("control", &webrtc.DataChannelInit{
+			channel := testkit.Must(pc.CreateDataChannel("control", &webrtc.DataChannelInit{
 				Negotiated: new(true), ID: new(uint16(0)), Ordered: new(false), MaxRetransmits: new(uint16(0)),
 			}))
 			payloads, messages := make(chan []byte, 1), make(chan []byte, 1)
@@ -89,7 +83,7 @@ func TestAForeignViewerGetsVideoAndAControlChannel(t *testing.T) {
 			packet := rtp.Packet{Header: rtp.Header{Version: 2, PayloadType: s.Formats[media.H264].Media, SSRC: s.Streams[0].SSRC}, Payload: []byte("picture")}
 			eventually(t, "video arrives", func() bool {
 				packet.SequenceNumber++
-				relay.send(s.id, must(packet.Marshal()))
+				relay.send(s.id, testkit.Must(packet.Marshal()))
 				return len(payloads) > 0
 			})
 			if got := string(<-payloads); got != "picture" {
@@ -106,10 +100,10 @@ func TestAForeignPublisherMayChooseItsCipherAndItsAudioIsIgnored(t *testing.T) {
 		t.Run(fmt.Sprint("profile ", profile), func(t *testing.T) {
 			relay := startRelay(t)
 			pc := peerConnection(t, func(s *webrtc.SettingEngine) { s.SetSRTPProtectionProfiles(profile) })
-			sound := must(webrtc.NewTrackLocalStaticRTP(webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeOpus}, "a", "s"))
-			picture := must(webrtc.NewTrackLocalStaticRTP(webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeVP8}, "v", "s"))
-			must(pc.AddTrack(sound))
-			sender := must(pc.AddTrack(picture))
+			sound := testkit.Must(webrtc.NewTrackLocalStaticRTP(webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeOpus}, "a", "s"))
+			picture := testkit.Must(webrtc.NewTrackLocalStaticRTP(webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeVP8}, "v", "s"))
+			testkit.Must(pc.AddTrack(sound))
+			sender := testkit.Must(pc.AddTrack(picture))
 			s := offerTo(t, relay, pc, session.Request{Role: session.Publish})
 
 			var sequence uint16
@@ -128,7 +122,7 @@ func TestAForeignPublisherMayChooseItsCipherAndItsAudioIsIgnored(t *testing.T) {
 					videos++
 				}
 			}
-			relay.send(s.id, must((&rtcp.PictureLossIndication{MediaSSRC: s.Streams[0].SSRC}).Marshal()))
+			relay.send(s.id, testkit.Must((&rtcp.PictureLossIndication{MediaSSRC: s.Streams[0].SSRC}).Marshal()))
 			if packets, _, err := sender.ReadRTCP(); err != nil || len(packets) != 1 {
 				t.Errorf("the publisher got %v, %v; want the PLI", packets, err)
 			}
@@ -139,13 +133,13 @@ func TestAForeignPublisherMayChooseItsCipherAndItsAudioIsIgnored(t *testing.T) {
 func TestWeCanWatchAForeignServerInEitherDTLSRole(t *testing.T) {
 	for _, role := range []webrtc.DTLSRole{webrtc.DTLSRoleClient, webrtc.DTLSRoleServer} {
 		t.Run(role.String(), func(t *testing.T) {
-			pc := peerConnection(t, func(s *webrtc.SettingEngine) { must(0, s.SetAnsweringDTLSRole(role)) })
-			track := must(webrtc.NewTrackLocalStaticRTP(webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeH264}, "v", "s"))
-			must(pc.AddTrack(track))
+			pc := peerConnection(t, func(s *webrtc.SettingEngine) { testkit.Must(0, s.SetAnsweringDTLSRole(role)) })
+			track := testkit.Must(webrtc.NewTrackLocalStaticRTP(webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeH264}, "v", "s"))
+			testkit.Must(pc.AddTrack(track))
 			viewer := start(t, Config{Signal: func(_ context.Context, _ session.Address, _ session.Request, offer string) (Answer, *session.Refusal) {
-				must(0, pc.SetRemoteDescription(webrtc.SessionDescription{Type: webrtc.SDPTypeOffer, SDP: offer}))
+				testkit.Must(0, pc.SetRemoteDescription(webrtc.SessionDescription{Type: webrtc.SDPTypeOffer, SDP: offer}))
 				gathered := webrtc.GatheringCompletePromise(pc)
-				must(0, pc.SetLocalDescription(must(pc.CreateAnswer(nil))))
+				testkit.Must(0, pc.SetLocalDescription(testkit.Must(pc.CreateAnswer(nil))))
 				<-gathered
 				return Answer{SDP: pc.LocalDescription().SDP}, nil
 			}})

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/steadycast/steadycast/internal/testkit"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
@@ -15,7 +16,7 @@ func TestTrainsGetThroughWithoutSegmentationOffload(t *testing.T) {
 	for name, cripple := range map[string]func(*socket){
 		"a kernel that lacks it": func(s *socket) { s.offload.Store(false) },
 		// Without checksums, Linux refuses each train as it does on a narrow route.
-		"a kernel that refuses it": func(s *socket) { must(0, unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_NO_CHECK, 1)) },
+		"a kernel that refuses it": func(s *socket) { testkit.Must(0, unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_NO_CHECK, 1)) },
 	} {
 		s := connect(t, startRelay(t), Config{})
 		cripple(s.relay.port.(*socket))
@@ -38,7 +39,7 @@ func TestTheSievePassesSessionsAndStopsStrangers(t *testing.T) {
 		trial.Close()
 		relay := start(t, Config{Listen: ":0", Advertise: []netip.AddrPort{netip.AddrPortFrom(netip.MustParseAddr(host), 0)}})
 		s := connect(t, relay, Config{})
-		stranger := must(net.Dial("udp", relay.candidates[0].Addr.String()))
+		stranger := testkit.Must(net.Dial("udp", relay.candidates[0].Addr.String()))
 		defer stranger.Close()
 		key := uint32(0x9e3779b9)
 		for sieveHash(addrPort(stranger.LocalAddr()), key) == sieveHash(s.atRelay.Remote, key) {

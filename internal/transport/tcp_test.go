@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/testkit"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
@@ -62,7 +63,7 @@ func TestTCPConnectionsThatClaimNoSessionAreClosed(t *testing.T) {
 	s := connect(t, relay, Config{})
 	var conns []net.Conn
 	for _, says := range []string{"", "\x00", "\xff\xffGET", "\x00\x08 garbage"} {
-		conn := must(net.Dial("tcp", relay.Addr().String()))
+		conn := testkit.Must(net.Dial("tcp", relay.Addr().String()))
 		defer conn.Close()
 		conn.Write([]byte(says))
 		conn.SetReadDeadline(time.Now().Add(patience))

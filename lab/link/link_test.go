@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/testkit"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/lab/netem"
 )
@@ -21,21 +22,14 @@ import (
 
 const patience = 30 * time.Second
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func newGateway(t *testing.T, links ...*Link) *Gateway {
-	network := must(NewNetwork())
+	network := testkit.Must(NewNetwork())
 	t.Cleanup(network.Close)
 	return &Gateway{Path: network.NewPath(links...)}
 }
 
 func newSocket(t *testing.T) *net.UDPConn {
-	conn := must(listen(loopback))
+	conn := testkit.Must(listen(loopback))
 	t.Cleanup(func() { conn.Close() })
 	conn.SetDeadline(time.Now().Add(patience))
 	return conn
@@ -60,7 +54,7 @@ type call struct {
 func newCall(t *testing.T, g *Gateway, direction string) *call {
 	c := &call{client: newSocket(t), server: newSocket(t)}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if offer := must(io.ReadAll(r.Body)); string(offer) != "v=0\r\n" {
+		if offer := testkit.Must(io.ReadAll(r.Body)); string(offer) != "v=0\r\n" {
 			t.Errorf("the server was offered %q", offer)
 		}
 		w.Header().Set("Content-Type", "application/sdp")
@@ -69,18 +63,18 @@ func newCall(t *testing.T, g *Gateway, direction string) *call {
 	}))
 	t.Cleanup(server.Close)
 	offer := strings.NewReader("v=0\r\na=candidate:1 1 udp 1 192.0.2.9 9 typ host\r\n")
-	answer := must(readBody(must((&http.Client{Transport: g}).Post(server.URL, "application/sdp", offer)).Body))
+	answer := testkit.Must(readBody(testkit.Must((&http.Client{Transport: g}).Post(server.URL, "application/sdp", offer)).Body))
 	if strings.Count(answer, candidatePrefix) != 1 {
 		t.Fatalf("the answer leaves a way around the link: %s", answer)
 	}
-	c.tunnel = must(bestCandidate(answer))
+	c.tunnel = testkit.Must(bestCandidate(answer))
 	c.up("hello")
 	_, c.public = read(t, c.server)
 	return c
 }
 
-func (c *call) up(text string)   { must(c.client.WriteToUDPAddrPort([]byte(text), c.tunnel)) }
-func (c *call) down(text string) { must(c.server.WriteToUDPAddrPort([]byte(text), c.public)) }
+func (c *call) up(text string)   { testkit.Must(c.client.WriteToUDPAddrPort([]byte(text), c.tunnel)) }
+func (c *call) down(text string) { testkit.Must(c.server.WriteToUDPAddrPort([]byte(text), c.public)) }
 
 func TestVideoCrossesEveryLinkInItsOwnDirection(t *testing.T) {
 	for _, direction := range []string{"sendonly", "recvonly"} {
@@ -152,7 +146,7 @@ func TestTCPPaysItsRoundTripsAndSurvivesLoss(t *testing.T) {
 	defer server.Close()
 	l := NewLink(netem.Spec{Lane: netem.Lane{Capacity: 2 * units.Mbps, Loss: netem.Loss{Rate: 0.15}}, Delay: 20 * time.Millisecond}, time.Now(), 1)
 	began := time.Now()
-	got := must(readBody(must((&http.Client{Transport: newGateway(t, l)}).Get(server.URL)).Body))
+	got := testkit.Must(readBody(testkit.Must((&http.Client{Transport: newGateway(t, l)}).Get(server.URL)).Body))
 	forward, _ := l.Counts()
 	if took := time.Since(began); got != string(page) || forward[netem.Lost] == 0 || took < 200*time.Millisecond+leastTimeout {
 		t.Errorf("got %d of %d bytes in %v, with %d segments lost", len(got), len(page), took, forward[netem.Lost])
@@ -168,9 +162,9 @@ func TestAFrontLeadsEveryAddressBackThroughItself(t *testing.T) {
 	defer second.Close()
 	first := httptest.NewServer(http.RedirectHandler(second.URL+"/whep/cam?token=x", http.StatusTemporaryRedirect))
 	defer first.Close()
-	front := must(NewFront(newGateway(t), "127.0.0.1:0", first.URL))
-	got := must(readBody(must(http.Get(must(front.URL(first.URL + "/whep/cam")))).Body))
-	if want := fmt.Sprintf(`[%q,"/whep/cam?token=x"]`, must(front.URL(second.URL))); got != want {
+	front := testkit.Must(NewFront(newGateway(t), "127.0.0.1:0", first.URL))
+	got := testkit.Must(readBody(testkit.Must(http.Get(testkit.Must(front.URL(first.URL + "/whep/cam")))).Body))
+	if want := fmt.Sprintf(`[%q,"/whep/cam?token=x"]`, testkit.Must(front.URL(second.URL))); got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
 }
@@ -179,7 +173,7 @@ func FuzzCandidates(f *testing.F) {
 	f.Add("m=video\r\na=candidate:1 1 UDP 7 ::1 9 typ host\r\na=candidate:1 1 udp 5 10.0.0.1 9 typ host\r\nm=application\na=candidate:")
 	f.Fuzz(func(t *testing.T, sdp string) {
 		tunnel := netip.AddrPortFrom(loopback, 4000)
-		if _, err := bestCandidate(sdp); err == nil && must(bestCandidate(replaceCandidates(sdp, tunnel))) != tunnel {
+		if _, err := bestCandidate(sdp); err == nil && testkit.Must(bestCandidate(replaceCandidates(sdp, tunnel))) != tunnel {
 			t.Error("another candidate survived")
 		}
 	})
