@@ -15,12 +15,15 @@ import (
 )
 
 type searchCommand struct {
-	Seeds   sweep.Seeds `default:"1-20" help:"Make up one scenario for each of these."`
-	Out     string      `placeholder:"DIR" help:"Where to write each failure, as a small scenario file."`
-	Shared  bool        `help:"Also try links that several viewers share."`
-	Faults  bool        `help:"Also try several relays, and faults among them."`
-	Cluster bool        `help:"Instead, try short scenarios of plain links, small relays and many faults."`
-	Workers int         `placeholder:"N" help:"The most cores to use."`
+	Seeds    sweep.Seeds `default:"1-20" help:"Make up one scenario for each of these."`
+	Out      string      `placeholder:"DIR" help:"Where to write each failure, as a small scenario file."`
+	Shared   bool        `help:"Also try links that several viewers share."`
+	Faults   bool        `help:"Also try several relays, and faults among them."`
+	Cluster  bool        `help:"Instead, try short scenarios of plain links, small relays and many faults."`
+	Uplinks  bool        `help:"Instead, try one camera on a hard uplink."`
+	Encoders bool        `help:"Instead, try one camera of an odd kind, and plain links."`
+	Survey   bool        `help:"Boil nothing down: list who lost picture, and sum up. --out then gets every scenario."`
+	Workers  int         `placeholder:"N" help:"The most cores to use."`
 }
 
 func (c *searchCommand) Run(ctx context.Context) error {
@@ -36,8 +39,12 @@ func (c *searchCommand) Run(ctx context.Context) error {
 		}
 		return sweep.Judge(ctx, s, nil)
 	}
-	held, err := sweep.Each(c.Seeds, cmp.Or(max(c.Workers, 0), runtime.GOMAXPROCS(0)), func(seed uint64) (bool, error) {
-		findings, err := search.Try(search.Generate(seed, search.Scope{Shared: c.Shared, Faults: c.Faults, Cluster: c.Cluster}), judge)
+	workers := cmp.Or(max(c.Workers, 0), runtime.GOMAXPROCS(0))
+	if c.Survey {
+		return c.survey(workers, judge)
+	}
+	held, err := sweep.Each(c.Seeds, workers, func(seed uint64) (bool, error) {
+		findings, err := search.Try(c.plan(seed), judge)
 		for _, f := range findings {
 			err = cmp.Or(err, c.keep(seed, f))
 		}
@@ -53,10 +60,33 @@ func (c *searchCommand) Run(ctx context.Context) error {
 	return nil
 }
 
+func (c *searchCommand) plan(seed uint64) search.Plan {
+	return search.Generate(seed, search.Scope{Shared: c.Shared, Faults: c.Faults, Cluster: c.Cluster, Uplinks: c.Uplinks, Encoders: c.Encoders})
+}
+
+func (c *searchCommand) survey(workers int, judge search.Judge) error {
+	outcomes, err := sweep.Each(c.Seeds, workers, func(seed uint64) ([]search.Outcome, error) {
+		plan := c.plan(seed)
+		result, err := judge(plan)
+		if err != nil {
+			return nil, err
+		}
+		return search.Outcomes(plan, result), c.write(fmt.Sprintf("%d.yaml", seed), plan.String())
+	})
+	if err == nil {
+		search.PrintSurvey(os.Stdout, slices.Concat(outcomes...))
+	}
+	return err
+}
+
 func (c *searchCommand) keep(seed uint64, f search.Finding) error {
 	name := fmt.Sprintf("%v-%d.yaml", f.Promise, seed)
 	text := fmt.Sprintf("# Broke %v at %v\n%v", f.Promise, f.Violation, f.Plan)
 	fmt.Printf("%s\n%s\n", name, text)
+	return c.write(name, text)
+}
+
+func (c *searchCommand) write(name, text string) error {
 	if c.Out == "" {
 		return nil
 	}

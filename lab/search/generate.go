@@ -15,6 +15,8 @@ type Scope struct {
 	Faults bool // several relays, and faults among them
 	// Cluster replaces all that with short plans of plain links and many faults.
 	Cluster bool
+	// Uplinks and Encoders each replace it with one camera that is hard in that way.
+	Uplinks, Encoders bool
 }
 
 const (
@@ -25,8 +27,13 @@ const (
 
 // Generate makes up a plan. The same seed and scope give the same one.
 func Generate(seed uint64, scope Scope) Plan {
-	if scope.Cluster {
+	switch {
+	case scope.Cluster:
 		return generateCluster(seed)
+	case scope.Uplinks:
+		return generateUplink(seed)
+	case scope.Encoders:
+		return generateEncoder(seed)
 	}
 	g := generator{rand.New(rand.NewPCG(seed, 0x5ea7c4))}
 	p := Plan{seed: seed, duration: length * time.Second, relays: 1}
@@ -73,17 +80,13 @@ func (g generator) clock(list *[]string) {
 }
 
 func (g generator) camera(name string) (group, []float64) {
-	c, layers := group{name: name}, []float64{300, 1200, 3500}
+	c, layers := group{name: name}, usualLayers
 	if g.IntN(2) == 0 {
 		layers = []float64{g.scaled(150, 600)}
 		for range []int{0, 1, 1, 2, 2, 2}[g.IntN(6)] {
 			layers = append(layers, layers[len(layers)-1]*g.scaled(1.8, 4.5))
 		}
-		var rates []string
-		for _, rate := range layers {
-			rates = append(rates, fmt.Sprintf("%.0fkbps", rate))
-		}
-		c.traits = append(c.traits, "layers: ["+strings.Join(rates, ", ")+"]")
+		c.traits = append(c.traits, layersTrait(layers))
 	}
 	g.maybe(&c.traits, 0.3, "count: 2")
 	g.maybe(&c.traits, 0.4, "fps: %s", g.oneOf("10", "15", "24", "25", "50", "60"))
