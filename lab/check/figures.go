@@ -27,6 +27,7 @@ type Figures struct {
 	Failover         Spread           `json:"failover_ms"`
 	Latency          Spread           `json:"latency_ms"`
 	Bytes            Bytes            `json:"bytes"`
+	Laggards         []Laggard        `json:"worst_viewers"`
 }
 
 // Share is a share of counted time, for the mean viewer and the worst 1%.
@@ -109,7 +110,7 @@ func sumUp(scores []score, cameras []*camera) Figures {
 	}
 	f.GoodPicture.Share = shareOf(scores, (*score).goodShare, false)
 	f.GoodPicture.Excluded = ratio(float64(watched-counted), float64(watched))
-	f.Frozen = shareOf(scores, (*score).frozenShare, true)
+	f.Frozen, f.Laggards = shareOf(scores, (*score).frozenShare, true), laggardsOf(scores)
 	f.ChangesPerMinute = ratio(float64(changes), watched.Minutes())
 	f.MeanVideoKbps = float64(payload.Over(watched)) / float64(units.Kbps)
 	f.FirstFrame, f.ToTarget, f.Failover, f.Latency = spreadOf(firstFrames), spreadOf(toTargets), spreadOf(failovers), ages.spread()

@@ -86,3 +86,12 @@ func TestASharedLinksFigures(t *testing.T) {
 		t.Errorf("changes: median %d, most %d, at once %d; want 0, 1, 2", l.MedianChanges, l.MostChanges, l.MostAtOnce)
 	}
 }
+
+func TestTheWorstOffAreToldWhereTheirTimeWent(t *testing.T) {
+	t.Parallel()
+	run := script{link: "capacity: 2Mbps", duration: 102 * s, layers: plan{0: mid, 40 * s: low, 50 * s: top, 70 * s: mid}}
+	worst := run.judge(t).Laggards[0]
+	near(t, "too low", worst.TooLow, 0.1)
+	near(t, "too high", worst.TooHigh, 0.2)
+	near(t, "seconds in the longest bad stretch", math.Round(worst.For), 30)
+}

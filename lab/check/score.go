@@ -10,6 +10,8 @@ type score struct {
 
 	watched, counted time.Duration
 	good, frozen     time.Duration // of counted
+	tooLow, tooHigh  time.Duration // of counted, by the layer shown
+	longestBad       Span
 	firstFrames      []time.Duration
 	toTargets        []time.Duration
 	failovers        []time.Duration
@@ -40,6 +42,10 @@ func (v *viewer) judge(faults *faults) score {
 	}
 
 	shown := union(v.on[:]...)
+	s.tooLow = v.counted.and(shown).less(v.onLayer(func(layer int) Times { return v.belowHeld[layer] })).length()
+	s.tooHigh = v.counted.and(shown).less(good).length() - s.tooLow
+	s.longestBad = v.counted.less(good).longest()
+
 	onTarget := v.onLayer(func(layer int) Times { return v.belowTarget[layer] })
 	for _, w := range v.watches {
 		s.firstFrames = appendWait(s.firstFrames, w, shown, pictureLimit)

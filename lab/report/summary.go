@@ -42,6 +42,9 @@ func (r *Report) Summary(out io.Writer) {
 	}
 	fmt.Fprintf(out, "  beside the video sent: padding %s, repair %s, late %s, backbone %s\n",
 		r.ofVideo(r.Bytes.Padding), r.ofVideo(r.Bytes.Repair), r.ofVideo(r.Bytes.Late), r.ofVideo(r.Bytes.Backbone))
+	if len(r.Laggards) > 0 {
+		fmt.Fprintf(out, "  worst off is %s\n", r.Laggards[0])
+	}
 	for _, l := range r.SharedLinks {
 		fmt.Fprintf(out, "  shared link %s: %s\n", l.Name, together(l))
 	}
