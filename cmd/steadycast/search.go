@@ -22,6 +22,7 @@ type searchCommand struct {
 	Cluster  bool        `help:"Instead, try short scenarios of plain links, small relays and many faults."`
 	Uplinks  bool        `help:"Instead, try one camera on a hard uplink."`
 	Encoders bool        `help:"Instead, try one camera of an odd kind, and plain links."`
+	Crowds   bool        `help:"Instead, survey crowds of 2 to 1,000 behind one link, and sum up by kind."`
 	Survey   bool        `help:"Boil nothing down: list who lost picture, and sum up. --out then gets every scenario."`
 	Workers  int         `placeholder:"N" help:"The most cores to use."`
 }
@@ -40,6 +41,9 @@ func (c *searchCommand) Run(ctx context.Context) error {
 		return sweep.Judge(ctx, s, nil)
 	}
 	workers := cmp.Or(max(c.Workers, 0), runtime.GOMAXPROCS(0))
+	if c.Crowds {
+		return c.surveyByKind(workers, judge)
+	}
 	if c.Survey {
 		return c.survey(workers, judge)
 	}
@@ -61,7 +65,7 @@ func (c *searchCommand) Run(ctx context.Context) error {
 }
 
 func (c *searchCommand) plan(seed uint64) search.Plan {
-	return search.Generate(seed, search.Scope{Shared: c.Shared, Faults: c.Faults, Cluster: c.Cluster, Uplinks: c.Uplinks, Encoders: c.Encoders})
+	return search.Generate(seed, search.Scope{Shared: c.Shared, Faults: c.Faults, Cluster: c.Cluster, Uplinks: c.Uplinks, Encoders: c.Encoders, Crowds: c.Crowds})
 }
 
 func (c *searchCommand) survey(workers int, judge search.Judge) error {
@@ -75,6 +79,19 @@ func (c *searchCommand) survey(workers int, judge search.Judge) error {
 	})
 	if err == nil {
 		search.PrintSurvey(os.Stdout, slices.Concat(outcomes...))
+	}
+	return err
+}
+
+// surveyByKind is for crowds, whose failures belong to a whole run and not to one group.
+func (c *searchCommand) surveyByKind(workers int, judge search.Judge) error {
+	runs, err := sweep.Each(c.Seeds, workers, func(seed uint64) (sweep.Labelled, error) {
+		plan := c.plan(seed)
+		result, err := judge(plan)
+		return sweep.Labelled{Result: result, Labels: plan.Labels}, cmp.Or(err, c.write(fmt.Sprintf("%d.yaml", seed), plan.String()))
+	})
+	if err == nil {
+		sweep.Survey(os.Stdout, runs)
 	}
 	return err
 }

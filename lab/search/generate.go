@@ -17,6 +17,8 @@ type Scope struct {
 	Cluster bool
 	// Uplinks and Encoders each replace it with one camera that is hard in that way.
 	Uplinks, Encoders bool
+	// Crowds replaces it with one link, and up to a thousand viewers behind it.
+	Crowds bool
 }
 
 const (
@@ -30,6 +32,8 @@ func Generate(seed uint64, scope Scope) Plan {
 	switch {
 	case scope.Cluster:
 		return generateCluster(seed)
+	case scope.Crowds:
+		return generateCrowd(seed)
 	case scope.Uplinks:
 		return generateUplink(seed)
 	case scope.Encoders:

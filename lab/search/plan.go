@@ -13,10 +13,14 @@ import (
 
 // Plan is a made-up scenario, in a form that is easy to take things out of.
 type Plan struct {
+	// Labels say what kind of plan it is, for a survey to sum up by.
+	Labels []string
+
 	seed     uint64
 	duration time.Duration
 	relays   int
 	settings []string // further keys at the top of the file
+	links    []group  // that belong to no one group
 	cameras  []group
 	viewers  []group
 	faults   []string
@@ -27,6 +31,7 @@ type Plan struct {
 type group struct {
 	name   string
 	camera string // that viewers watch
+	behind string // a link that their video crosses before their own
 	traits []string
 	link   []string
 }
@@ -49,13 +54,16 @@ func (p Plan) String() string {
 		fmt.Fprintln(&b, setting)
 	}
 	b.WriteString("links:\n")
-	for _, g := range slices.Concat(p.cameras, p.viewers) {
+	for _, g := range slices.Concat(p.links, p.cameras, p.viewers) {
 		fmt.Fprintf(&b, "  %s: {%s}\n", g.name, strings.Join(g.link, ", "))
 	}
 	list := func(key string, groups []group) {
 		fmt.Fprintf(&b, "%s:\n", key)
 		for _, g := range groups {
 			keys := []string{"name: " + g.name, "path: [" + g.name + "]"}
+			if g.behind != "" {
+				keys[1] = "path: [" + g.behind + ", " + g.name + "]"
+			}
 			if g.camera != "" {
 				keys = append(keys, "watch: {cameras: "+g.camera+"}")
 			}

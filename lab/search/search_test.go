@@ -9,7 +9,7 @@ import (
 
 func TestEveryPlanIsAValidScenario(t *testing.T) {
 	for seed := range uint64(200) {
-		scope := Scope{Shared: seed%2 == 0, Faults: seed%3 == 0, Cluster: seed%5 == 0, Uplinks: seed%5 == 1, Encoders: seed%5 == 2}
+		scope := Scope{Shared: seed%2 == 0, Faults: seed%3 == 0, Cluster: seed%5 == 0, Crowds: seed%4 == 1, Uplinks: seed%5 == 1, Encoders: seed%5 == 2}
 		p := Generate(seed, scope)
 		if _, err := p.Scenario(); err != nil {
 			t.Fatalf("%v, in\n%v", err, p)
