@@ -8,7 +8,6 @@ import (
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/token"
-	"github.com/steadycast/steadycast/internal/transport"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/internal/viewer"
 )
@@ -44,15 +43,9 @@ func Watch(c WatchConfig) (*Viewer, error) {
 	if err != nil {
 		return nil, err
 	}
+	last := &lastWord{clock: conn.clock, now: bothClocks, show: c.OnFrame}
 	machine := viewer.New(viewer.Config{
-		Camera: c.Camera, Relays: conn.relays, ReportsPerSecond: c.ReportsPerSecond, Rand: newRand(),
-		Deliver: func(_ units.Instant, f media.Frame, from viewer.Source) {
-			c.OnFrame(Frame{
-				Layer: int(f.Layer), Keyframe: f.Keyframe, Captured: transport.TimeOf(conn.clock.actual(f.Captured)), Data: f.Data,
-				Codec: f.Codec, Timestamp: uint32(f.Timestamp),
-				Camera: from.Camera, Relay: string(from.Relay), Session: uint64(from.Session),
-			})
-		},
+		Camera: c.Camera, Relays: conn.relays, ReportsPerSecond: c.ReportsPerSecond, Rand: newRand(), Deliver: last.deliver,
 	}, conn.endpoint)
 	conn.start(machine, func() *session.Refusal { return machine.Stats().Refusal })
 	return &Viewer{conn, machine}, nil

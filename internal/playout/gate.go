@@ -16,7 +16,7 @@ const (
 	maxWaiting = 128
 )
 
-// Gate has the last word on which frames are shown, and when. One Gate serves
+// Gate decides which frames are shown, and when. One Gate serves
 // all of a viewer's sessions for one camera, so time cannot go back at a
 // failover, and a new session need not wait to learn the clock. The zero Gate is
 // ready to use.
@@ -34,7 +34,7 @@ type Gate struct {
 
 type waiting struct {
 	media.Frame
-	deliver func(units.Instant, media.Frame)
+	deliver func(units.Instant, media.Frame) bool
 }
 
 // Advance shows the frames that are due, and returns when to call it again. Call
@@ -44,9 +44,8 @@ func (g *Gate) Advance(now units.Instant) units.Instant {
 		if due := g.cushion.due(w.Captured, g.shownAt); now < due && g.waiting.Len() < maxWaiting {
 			return due
 		}
-		if g.adrift = g.adrift && !w.Keyframe || !fresh(now, w.Captured); !g.adrift {
+		if g.adrift = g.adrift && !w.Keyframe || !Fresh(now, w.Captured) || !w.deliver(now, w.Frame); !g.adrift {
 			g.shownAt = now
-			w.deliver(now, w.Frame)
 		}
 		if !w.Keyframe { // which takes several times the room that the next frames need
 			g.spare = w.Data[:0]
@@ -61,10 +60,11 @@ func (g *Gate) Advance(now units.Instant) units.Instant {
 // and whether it could be shown now.
 func (g *Gate) admits(now units.Instant, t media.Timestamp) (captured units.Instant, ok bool) {
 	captured, ok = g.time.Date(now, t)
-	return captured, ok && fresh(now, captured) && !g.goesBack(now, t)
+	return captured, ok && Fresh(now, captured) && !g.goesBack(now, t)
 }
 
-func fresh(now, captured units.Instant) bool { return now.Sub(captured) <= media.Deadline-slack }
+// Fresh reports whether a frame may still be shown at now.
+func Fresh(now, captured units.Instant) bool { return now.Sub(captured) <= media.Deadline-slack }
 
 // goesBack reports whether t is no later than the last frame taken. That one
 // was fresh, so a while later the deadline alone rules out all before it, and

@@ -33,7 +33,11 @@ type Config struct {
 	ReportsPerSecond int
 	// Deliver is given each frame that passes the gate, from Receive or either
 	// Advance. Its Data is valid until it returns, and its Layer is as Pongs told.
-	Deliver func(now units.Instant, frame media.Frame)
+	//
+	// A real process can stall at any point, after which now is no longer true.
+	// So there Deliver has the last word: it reads the clock again, and returns
+	// false for a frame that is no longer [Fresh]. None then follows until a keyframe.
+	Deliver func(now units.Instant, frame media.Frame) (shown bool)
 }
 
 // Session is the receiving end of one Watch session.

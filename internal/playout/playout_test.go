@@ -39,12 +39,18 @@ type relay struct {
 	shown, nacked []int
 	shownAt       []time.Duration
 	plis, reports int
+	behindGate    time.Duration // a stall, between the gate and the application
 }
 
 func watch(gate *Gate, keyframes ...int) *relay {
 	r := &relay{now: start, origin: media.Timestamp(0).Add(-100 * ms), keyframes: keyframes}
-	r.Session = New(start, Config{Terms: terms, Out: r, Gate: gate, Deliver: func(_ units.Instant, f media.Frame) {
+	r.Session = New(start, Config{Terms: terms, Out: r, Gate: gate, Deliver: func(_ units.Instant, f media.Frame) bool {
+		if r.now = r.now.Add(r.behindGate); !Fresh(r.now, f.Captured) {
+			r.behindGate = 0
+			return false
+		}
 		r.shown, r.shownAt = append(r.shown, int(f.Data[1])<<8|int(f.Data[2])), append(r.shownAt, r.now.Sub(start))
+		return true
 	}})
 	return r
 }
@@ -179,6 +185,11 @@ func TestWhatIsShown(t *testing.T) {
 			r.wait(381 * ms)
 			r.send(true, 5)
 		}, []int{0}, 1},
+		{"none that turned late in a stall behind the gate, nor what depends on it", []int{0, 9}, func(r *relay) {
+			r.play(0, 1)
+			r.behindGate = 380 * ms
+			r.play(2, 10)
+		}, frames(0, 1, 9, 10), 1},
 	} {
 		r := watching(tc.keyframes...)
 		tc.script(r)
@@ -252,7 +263,7 @@ func TestFeedbackIsThrifty(t *testing.T) {
 
 func BenchmarkPacket(b *testing.B) {
 	r := watching()
-	r.Out, r.Deliver = discard{}, func(units.Instant, media.Frame) {}
+	r.Out, r.Deliver = discard{}, func(units.Instant, media.Frame) bool { return true }
 	payload, datagram := make([]byte, wire.MaxPayload), []byte(nil)
 	for n := 0; b.Loop(); n++ {
 		const packets = 13

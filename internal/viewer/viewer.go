@@ -25,7 +25,8 @@ type Config struct {
 	ReportsPerSecond int
 	// Deliver is given each frame that is whole, fresh and decodable. The
 	// frame's Data is valid until it returns. It must not call the Viewer.
-	Deliver func(now units.Instant, frame media.Frame, from Source)
+	// It returns false if the frame has grown late since now: see [playout.Config].
+	Deliver func(now units.Instant, frame media.Frame, from Source) (shown bool)
 	Rand    *rand.Rand
 }
 
@@ -179,12 +180,15 @@ func (v *Viewer) play(now units.Instant) {
 	v.videoAt = now
 	v.playout = playout.New(now, playout.Config{
 		Session: l.Session, Terms: l.Terms, Out: v.shell, Gate: v.gate, ReportsPerSecond: v.config.ReportsPerSecond,
-		Deliver: func(now units.Instant, frame media.Frame) {
+		Deliver: func(now units.Instant, frame media.Frame) bool {
+			if !v.config.Deliver(now, frame, from) {
+				return false
+			}
 			v.proof.delivered(now, frame.Layer)
 			v.stats.Layer = frame.Layer
 			v.stats.Frames++
 			v.stats.Bytes += units.Bytes(len(frame.Data))
-			v.config.Deliver(now, frame, from)
+			return true
 		},
 	})
 }

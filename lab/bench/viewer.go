@@ -7,6 +7,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/playout"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/transport"
 	"github.com/steadycast/steadycast/internal/units"
@@ -65,13 +66,17 @@ func (v *viewer) watch(now units.Instant, camera int) {
 	}
 }
 
-func (v *viewer) deliver(_ units.Instant, f media.Frame, from steered.Source) {
+func (v *viewer) deliver(_ units.Instant, f media.Frame, from steered.Source) bool {
+	if !playout.Fresh(transport.Now(), f.Captured) {
+		return false
+	}
 	if at, running := v.timeOf(transport.Now()); running {
 		v.sink.Deliver(record.Delivery{
 			At: at, Viewer: v.index, Relay: v.relayOf(v.shell, from.Session), Session: uint64(from.Session),
 			Stamp: uint32(f.Timestamp), Size: units.Bytes(len(f.Data)), Digest: record.Digest(f.Data),
 		})
 	}
+	return true
 }
 
 func (v *viewer) Opened(now units.Instant, id session.ID, terms session.Terms) {

@@ -204,9 +204,9 @@ func (v *viewer) ask(camera int) {
 }
 
 func (v *viewer) deliver(f client.Frame) {
+	at := v.now() // before the lock, which would add the drill's own waits to the frame's age
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	at := v.now()
 	if !v.watching || !v.running(at) {
 		return
 	}

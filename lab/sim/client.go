@@ -46,11 +46,12 @@ func startViewer(h *host, spec *scenario.Viewer) {
 	machine := viewer.New(viewer.Config{
 		Camera: cameraOf(spec.Watches[0]), Relays: slices.Clone(m.addresses), ReportsPerSecond: spec.ReportsPerSecond,
 		Rand: rand.New(rand.NewPCG(spec.Seed, 0)),
-		Deliver: func(_ units.Instant, frame media.Frame, from viewer.Source) {
+		Deliver: func(_ units.Instant, frame media.Frame, from viewer.Source) bool {
 			m.sink.Deliver(record.Delivery{
 				At: h.Now(), Viewer: h.index, Relay: m.byAddress[from.Relay].index, Session: uint64(from.Session),
 				Stamp: uint32(frame.Timestamp), Size: units.Bytes(len(frame.Data)), Digest: record.Digest(frame.Data),
 			})
+			return true
 		},
 	}, h)
 	at := func(when time.Duration, f func()) { h.Post(h.Island, when, vtime.Func(f)) }

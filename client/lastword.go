@@ -1,0 +1,68 @@
+package client
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/playout"
+	"github.com/steadycast/steadycast/internal/transport"
+	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/viewer"
+)
+
+// lastWord stands between a viewer's machine and its application. The machine
+// judged a frame by the time at which its turn began. Since then the process may
+// have waited for a core, or the application may have dwelt on the frame before.
+type lastWord struct {
+	clock skew
+	now   func() (now units.Instant, wall int64)
+	show  func(Frame)
+	sleep sleep
+}
+
+// bothClocks reads the monotonic clock, and the wall clock in Unix nanoseconds.
+func bothClocks() (now units.Instant, wall int64) {
+	t := time.Now()
+	return transport.InstantOf(t), t.UnixNano()
+}
+
+func (w *lastWord) deliver(_ units.Instant, f media.Frame, from viewer.Source) bool {
+	captured := w.clock.actual(f.Captured)
+	frame := Frame{
+		Layer: int(f.Layer), Keyframe: f.Keyframe, Captured: transport.TimeOf(captured), Data: f.Data,
+		Codec: f.Codec, Timestamp: uint32(f.Timestamp),
+		Camera: from.Camera, Relay: string(from.Relay), Session: uint64(from.Session),
+	}
+	// Nothing that could take time belongs between this reading and the application.
+	now, wall := w.now()
+	if !playout.Fresh(now.Add(w.sleep.since(captured, now, wall)), captured) {
+		return false
+	}
+	w.show(frame)
+	return true
+}
+
+// sleep finds the time for which the computer was suspended. The monotonic clock
+// leaves that out, so frames that waited through it would pass for new. The wall
+// clock does not, and if it was merely set forward the cost is one keyframe.
+type sleep struct {
+	lead    int64 // of the wall clock over the monotonic, at the last reading
+	lasted  time.Duration
+	noticed units.Instant
+}
+
+// shortestSleep is more than NTP slews a clock by between two frames.
+const shortestSleep = 10 * time.Millisecond
+
+// since takes a reading of both clocks, and returns how long the computer may
+// have slept since t.
+func (s *sleep) since(t, now units.Instant, wall int64) time.Duration {
+	lead := wall - int64(now)
+	if gained := time.Duration(lead - s.lead); s.lead != 0 && gained > shortestSleep {
+		s.lasted, s.noticed = gained, now
+	}
+	if s.lead = lead; t >= s.noticed {
+		return 0
+	}
+	return s.lasted
+}
