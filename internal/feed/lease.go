@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
@@ -40,8 +41,10 @@ func (l *lease) ping(now units.Instant, p control.Ping) {
 	}
 }
 
+// leaseEnds returns when the feed must stop deciding to send, so that a shell
+// that is short of CPU has started its last write by the time that the viewer counts on.
 func (f *Feed) leaseEnds() units.Instant {
-	return max(f.lease.echoed, f.ledger.Acked()).Add(f.lease.length)
+	return max(f.lease.echoed, f.ledger.Acked()).Add(f.lease.length - session.StaleAfter)
 }
 
 // leased reports whether the feed may send now.

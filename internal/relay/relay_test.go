@@ -200,7 +200,7 @@ func TestALapsedLeaseNeedsALaterEcho(t *testing.T) {
 	id, _ := b.offer(newcomer)
 	began := b.now
 	b.ping(id, 1, began)
-	b.run(699 * ms)
+	b.run(699*ms - session.StaleAfter) // what is decided now may be written that much later
 	if b.pongs[id].Why == control.NoLease {
 		t.Fatal("the lease lapsed early")
 	}

@@ -68,6 +68,8 @@ type Server interface {
 type Sender interface {
 	// Send sends one datagram, head followed by body. The two parts let many
 	// viewers share one body. The shell is done with both when Send returns.
+	// Only one session's datagrams keep their order, except that a
+	// control.Release overtakes none of any session.
 	Send(id ID, head, body []byte)
 }
 

@@ -19,6 +19,7 @@ import (
 
 	"github.com/pion/stun/v4"
 
+	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/jsep"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
@@ -144,6 +145,9 @@ func (e *Endpoint) Send(id session.ID, head, body []byte) {
 	}
 	if len(head) < minDatagram {
 		head, body = slices.Concat(head, body), nil // the head must say what kind it is
+	}
+	if kind, _, ok := control.Parse(head); ok && kind == control.KindRelease {
+		e.outbox.settle()
 	}
 	switch {
 	case len(head) < minDatagram || len(head)+len(body) > maxDatagram-maxTrailer:

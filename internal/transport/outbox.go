@@ -119,6 +119,19 @@ func (o *outbox) flush() {
 	o.oldest = 0
 }
 
+// settle returns once nothing that was sent can still be written. Lanes keep no
+// order among themselves, so it goes before any word that a feed has stopped.
+func (o *outbox) settle() {
+	const aWrite = 50 * time.Microsecond
+	o.flush()
+	stale := Now().Add(session.StaleAfter)
+	for i := range o.lanes {
+		for o.lanes[i].pending.Load() > 0 && Now() <= stale {
+			time.Sleep(aWrite)
+		}
+	}
+}
+
 // handOver gets a lane's batch written. Waking a worker costs as much as writing
 // a dozen packets, so the loop does what it has time for itself.
 func (o *outbox) handOver(l *lane) {

@@ -106,6 +106,9 @@ func (e *Endpoint) end(p *peer, why session.Refusal) {
 }
 
 func (e *Endpoint) remove(p *peer) {
+	if lane := p.place.lane; lane != nil && lane.holds(p.place.serial) {
+		e.outbox.settle() // a viewer takes the goodbye to mean that no video follows
+	}
 	if p.state == open {
 		e.count.open.Add(-1)
 	} else {
