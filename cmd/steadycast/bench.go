@@ -61,13 +61,17 @@ func (c *benchCommand) Run(ctx context.Context) error {
 	}
 	result.Summary(os.Stdout)
 	if c.Out != "" {
-		text, err := json.MarshalIndent(result, "", "  ")
-		if err == nil {
-			err = os.WriteFile(filepath.Join(c.Out, "bench.json"), append(text, '\n'), 0o666)
-		}
-		if err != nil {
+		if err := writeJSON(filepath.Join(c.Out, "bench.json"), result); err != nil {
 			return err
 		}
 	}
 	return result.Err()
+}
+
+func writeJSON(path string, value any) error {
+	text, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(text, '\n'), 0o666)
 }

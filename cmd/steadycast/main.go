@@ -30,6 +30,7 @@ type commands struct {
 	DrillRelay drillRelayCommand `cmd:"" hidden:""`
 	Check      checkCommand      `cmd:"" help:"Judge the saved record of a run by every promise."`
 	Bench      benchCommand      `cmd:"" help:"Load a relay with real viewers, and measure what each one costs."`
+	Soak       soakCommand       `cmd:"" help:"Have clients come and go on a cluster for an hour, and see whether anything leaks."`
 }
 
 // exitError ends the program with a status other than 1.

@@ -165,7 +165,7 @@ func (b *bench) load(ctx context.Context, server *server) (s samples, err error)
 		return s, context.Cause(ctx)
 	}
 	b.say("measuring for %v", b.Measure)
-	if b.Profile != "" {
+	if b.Profile != "" && b.Foreign == nil {
 		clients.Go(func() {
 			b.save(ctx, server, fmt.Sprintf("/debug/pprof/profile?seconds=%d", b.Measure/time.Second), b.Profile)
 		})

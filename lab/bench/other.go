@@ -4,7 +4,6 @@ package bench
 
 import (
 	"errors"
-	"os/exec"
 	"time"
 )
 
@@ -12,4 +11,3 @@ var errNeedsLinux = errors.New("the bench reads /proc and measures UDP segmentat
 
 func measureFloor() (time.Duration, error) { return 0, errNeedsLinux }
 func readUsage(int) (usage, error)         { return usage{}, errNeedsLinux }
-func dieWithParent(*exec.Cmd)              {}

@@ -3,23 +3,16 @@ package bench
 import (
 	"cmp"
 	"context"
-	"encoding/json"
-	"fmt"
-	"io"
 	"net/http"
 	"net/url"
 	"os"
-	"os/exec"
-	"slices"
 	"strconv"
 	"strings"
-	"time"
 
-	relay "github.com/steadycast/steadycast/internal/server"
 	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/token"
 	"github.com/steadycast/steadycast/internal/transport"
 	"github.com/steadycast/steadycast/internal/whip"
+	"github.com/steadycast/steadycast/lab/cluster"
 )
 
 const cameraMark = "{camera}"
@@ -27,8 +20,7 @@ const cameraMark = "{camera}"
 // server is the processes under load.
 type server struct {
 	pids        []int
-	started     []*exec.Cmd
-	admin       string // of the first
+	started     cluster.Cluster
 	connections *http.Transport
 }
 
@@ -45,60 +37,25 @@ func (b *bench) findServer(ctx context.Context) (*server, error) {
 		return s, nil
 	}
 	b.signal = whip.NewDialer(s.connections, func(session.Request) string { return "" }).Signal
-	if err := b.startRelays(ctx, s); err != nil {
-		s.stop()
-		return nil, fmt.Errorf("a relay did not start: %w", err)
-	}
-	return s, nil
-}
-
-func (b *bench) startRelays(ctx context.Context, s *server) error {
-	const anyPort = "127.0.0.1:0"
 	capacity := cmp.Or(b.Capacity, max(2*len(b.scenario.Viewers)/b.Relays, 1)) // room for a dead neighbour's
-	arguments := slices.Concat(b.Command[1:], []string{
-		"relay", "--open", "--announce", "--log-level=error", "--capacity=" + strconv.Itoa(capacity),
-		"--listen=" + anyPort, "--udp=" + anyPort, "--admin=" + anyPort,
-	})
-	if b.Relays > 1 {
-		arguments = append(arguments, "--bus-listen="+anyPort, "--secret="+string(token.NewSecret()))
+	ours := cluster.Options{
+		Command: b.Command, Relays: b.Relays, Log: b.Progress,
+		Flags: []string{"--open", "--log-level=error", "--capacity=" + strconv.Itoa(capacity)},
 	}
-	for range b.Relays {
-		command := exec.Command(b.Command[0], arguments...)
-		command.Stderr = b.Progress
-		dieWithParent(command)
-		if b.Cores > 0 {
-			command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(b.Cores))
-		}
-		output, err := command.StdoutPipe()
-		if err == nil {
-			err = command.Start()
-		}
-		if err != nil {
-			return err
-		}
-		s.started, s.pids = append(s.started, command), append(s.pids, command.Process.Pid)
-		var addrs relay.Addrs
-		if err := json.NewDecoder(output).Decode(&addrs); err != nil {
-			return err
-		}
-		b.relays, s.admin = append(b.relays, addrs.URL), cmp.Or(s.admin, addrs.Admin)
-		arguments = append(arguments, "--bus-routes="+addrs.Bus)
+	if b.Cores > 0 {
+		ours.Env = []string{"GOMAXPROCS=" + strconv.Itoa(b.Cores)}
 	}
-	for _, address := range b.relays {
-		if err := awaitReady(ctx, &http.Client{Transport: s.connections}, address); err != nil {
-			return err
-		}
+	var err error
+	s.started, err = cluster.Start(ctx, ours)
+	for _, relay := range s.started {
+		s.pids, b.relays = append(s.pids, relay.Pid), append(b.relays, relay.URL)
 	}
-	return nil
+	return s, err
 }
 
 func (s *server) stop() {
 	s.connections.CloseIdleConnections()
-	for _, command := range s.started {
-		_ = command.Process.Kill() // fails only if it has ended
-		_ = command.Wait()
-	}
-	s.started = nil
+	s.started.Stop()
 }
 
 func (s *server) usage() (usage, error) {
@@ -113,34 +70,9 @@ func (s *server) usage() (usage, error) {
 	return sum, nil
 }
 
-func awaitReady(ctx context.Context, client *http.Client, relay session.Address) error {
-	for {
-		response, err := client.Get(string(relay) + "/readyz")
-		if err != nil {
-			return err
-		}
-		response.Body.Close()
-		if response.StatusCode == http.StatusOK {
-			return nil
-		}
-		if !sleepUntil(ctx, transport.Now().Add(50*time.Millisecond)) {
-			return context.Cause(ctx)
-		}
-	}
-}
-
 // save copies a page of the first relay's admin port to a file. The figures stand without it.
 func (b *bench) save(ctx context.Context, s *server, page, file string) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+s.admin+page, nil)
-	var response *http.Response
-	if err == nil {
-		response, err = s.connections.RoundTrip(request)
-	}
-	var content []byte
-	if err == nil {
-		defer response.Body.Close()
-		content, err = io.ReadAll(response.Body)
-	}
+	content, err := cluster.Page(ctx, s.started[0].Admin, page)
 	if err == nil {
 		err = os.WriteFile(file, content, 0o666)
 	}

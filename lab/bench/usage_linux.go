@@ -3,10 +3,8 @@ package bench
 import (
 	"fmt"
 	"os"
-	"os/exec"
 	"strconv"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/units"
@@ -29,8 +27,4 @@ func readUsage(pid int) (usage, error) {
 		user: time.Duration(field(14)) * tick, kernel: time.Duration(field(15)) * tick,
 		resident: units.Bytes(field(24)) * units.Bytes(os.Getpagesize()),
 	}, nil
-}
-
-func dieWithParent(command *exec.Cmd) {
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 }
