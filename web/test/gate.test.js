@@ -55,3 +55,11 @@ for (const [rule, frames, want] of [
 test('nothing passes while the camera’s clock is unknown', () => {
   assert.deepEqual(new Gate().admit(0, { timestamp: 0, key: true }).pass, []);
 });
+
+test('a frame that waited while the computer slept is late', () => {
+  const gate = new Gate();
+  const passes = (now, captured, wall) => gate.admit(now, { timestamp: stamp(captured), key: true }, wall).pass.length > 0;
+  const hour = 3600_000;
+  gate.clock.learn(0, stamp(0));
+  assert.deepEqual([passes(50, 0, 50), passes(90, 33, hour + 90), passes(150, 100, hour + 150)], [true, false, true]);
+});

@@ -49,3 +49,28 @@ export class Clock {
     return this.age(now, timestamp) < -WOBBLE;
   }
 }
+
+// Some browsers blur both clocks by 100 ms, to keep pages from telling machines apart.
+const SHORTEST_SLEEP = 200;
+
+/**
+ * The time for which the computer was suspended. The monotonic clock may leave
+ * that out, so frames that waited through it would pass for new.
+ */
+export class Sleep {
+  #lead = Infinity; // of the wall clock over the monotonic
+  #lasted = 0;
+  #noticed = -Infinity;
+
+  /** Takes a reading of both clocks. */
+  read(now, wall) {
+    const gained = wall - now - this.#lead;
+    if (gained > SHORTEST_SLEEP) [this.#lasted, this.#noticed] = [gained, now];
+    this.#lead = wall - now;
+  }
+
+  /** An age by the monotonic clock, with any sleep that fell within it. */
+  addTo(now, age) {
+    return now - age < this.#noticed ? age + this.#lasted : age;
+  }
+}

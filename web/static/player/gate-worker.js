@@ -24,7 +24,7 @@ self.onrtctransform = async ({ transformer }) => {
   const { id } = transformer.options;
   const write = (encoded, output) => {
     const frame = { timestamp: encoded.getMetadata().rtpTimestamp ?? encoded.timestamp, key: encoded.type === 'key', encoded };
-    const { pass = [], late, ask } = gates.get(id)?.admit(now(), frame) ?? {};
+    const { pass = [], late, ask } = gates.get(id)?.admit(now(), frame, Date.now()) ?? {};
     for (const { encoded } of pass) output.enqueue(encoded);
     if (ask) transformer.sendKeyFrameRequest().catch(() => {}); // the gate will ask again
     postMessage({ id, timestamp: frame.timestamp, passed: pass.length > 0, late });

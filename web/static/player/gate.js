@@ -1,4 +1,4 @@
-import { Clock, between } from './clock.js';
+import { Clock, Sleep, between } from './clock.js';
 
 /** The greatest age, from capture, at which a frame may be shown. */
 export const DEADLINE = 400;
@@ -23,13 +23,16 @@ export class Gate {
   #broken = true; // a frame since that one was dropped
   #held = [];
   #asked = -Infinity;
+  #sleep = new Sleep();
 
   /**
    * Judges a frame, `{timestamp, key}`. Returns the frames to decode, in order
    * of arrival, whether this one was late, and whether to ask for a keyframe.
+   * `wall` is the wall clock's reading at `now`.
    */
-  admit(now, frame) {
-    const fresh = (f) => this.clock.age(now, f.timestamp) <= DEADLINE - TO_SCREEN;
+  admit(now, frame, wall = now) {
+    this.#sleep.read(now, wall);
+    const fresh = (f) => this.#sleep.addTo(now, this.clock.age(now, f.timestamp)) <= DEADLINE - TO_SCREEN;
     const late = !fresh(frame) || this.clock.disprovedBy(now, frame.timestamp);
     let pass = [];
     if (this.#superseded(frame)) {
