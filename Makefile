@@ -30,10 +30,10 @@ lint:
 	go tool staticcheck ./...
 
 test-units:
-	go test -race $(UNITS)
+	@go test -race $(UNITS)
 
 test-player:
-	node --test web/test/*.test.js
+	node --test --test-reporter=dot web/test/*.test.js
 
 test-sim:
 	go test -race -short -timeout 30m $(SIM)

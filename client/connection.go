@@ -65,10 +65,20 @@ func (c *connection) do(f func(now units.Instant)) error {
 }
 
 // Renew replaces the token without a break in the video. A relay ends a
-// session when its token expires.
+// session when its token expires. If one refuses the new token, the error wraps
+// [ErrRefused], and the client carries on with the old. After any other error,
+// call Renew again.
 func (c *connection) Renew(ctx context.Context, token string) error {
-	c.token.Store(&token)
-	return c.dialer.Renew(ctx)
+	old := c.token.Swap(&token)
+	switch refusal := c.dialer.Renew(ctx); {
+	case refusal == nil:
+		return nil
+	case refusal.Reason == session.Denied:
+		c.token.CompareAndSwap(&token, old) // or the next failover would be the last
+		return fmt.Errorf("%w: %s", ErrRefused, refusal.Detail)
+	default:
+		return errors.New(refusal.Detail)
+	}
 }
 
 // Done returns a channel that is closed once the client has stopped for good.

@@ -95,7 +95,7 @@ func TestChromiumPublishesSimulcastAndIsWatched(t *testing.T) {
 	for _, codec := range []string{"video/VP8", "video/H264"} {
 		t.Run(codec, func(t *testing.T) {
 			relay := startRelay(t)
-			open(t, relay.url+"/healthz").run(`publish('/whip/canvas?token=%s', %q)`, relay.token(token.Everything, time.Hour), codec)
+			open(t, relay.url+"/healthz").run(`publish('/whip/canvas', %q, %q)`, relay.token(token.Everything, time.Hour), codec)
 			b := open(t, relay.page("/"))
 			b.await(`liveHeight() === 720`)
 			b.press("q")
@@ -107,4 +107,19 @@ func TestChromiumPublishesSimulcastAndIsWatched(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A browser drops its Authorization when it is redirected to another origin.
+func TestAPlainPageIsServedByWhicheverRelayItAsks(t *testing.T) {
+	first, second := startPair(t)
+	first.publish("mast")
+	b, bearer := open(t, first.url+"/healthz"), first.token(token.Everything, time.Hour)
+	for _, r := range []relay{first, second} {
+		b.await(fmt.Sprintf(`fetch('%s/api/cluster?token=%s').then((answer) => answer.json()).then(({ relays }) => relays.filter((r) => r.ready).length === 2)`, r.url, bearer))
+		b.await(fmt.Sprintf(`fetch('%s/api/cameras?token=%s').then((answer) => answer.json()).then(({ cameras }) => cameras.length)`, r.url, bearer))
+	}
+	for _, r := range []relay{first, second} {
+		b.run(`watch('%s/whep/mast', %q)`, r.url, bearer)
+	}
+	b.await(`[...document.querySelectorAll('video')].every((video) => video.videoHeight === 720)`)
 }

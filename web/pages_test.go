@@ -25,18 +25,31 @@ type relay struct {
 }
 
 func startRelay(t *testing.T) relay {
-	signer, keys := token.NewSigner(), filepath.Join(t.TempDir(), "keys.pub")
+	r, _ := startRelayWith(t, token.NewSigner())
+	return r
+}
+
+// startPair starts a cluster of two.
+func startPair(t *testing.T) (first, second relay) {
+	t.Setenv("STEADYCAST_SECRET", string(token.NewSecret()))
+	first, bus := startRelayWith(t, token.NewSigner(), "--bus-listen=127.0.0.1:0")
+	second, _ = startRelayWith(t, first.signer, "--bus-listen=127.0.0.1:0", "--bus-routes="+bus)
+	return first, second
+}
+
+func startRelayWith(t *testing.T, signer *token.Signer, flags ...string) (r relay, bus string) {
+	keys := filepath.Join(t.TempDir(), "keys.pub")
 	must(t, os.WriteFile(keys, signer.PublicPEM(), 0o600))
 	process := exec.CommandContext(t.Context(), filepath.Join(binaries, "steadycast"),
 		"relay", "--listen=127.0.0.1:0", "--udp=127.0.0.1:0", "--announce", "--log-level=warn", "--keys", keys)
-	process.Stderr = t.Output()
+	process.Args, process.Stderr = append(process.Args, flags...), t.Output()
 	out, err := process.StdoutPipe()
 	must(t, err)
 	must(t, process.Start())
 	t.Cleanup(func() { _ = process.Wait() }) // it is killed when the test's context ends
-	var announced struct{ URL string }
+	var announced struct{ URL, Bus string }
 	must(t, json.NewDecoder(out).Decode(&announced))
-	return relay{t, announced.URL, signer}
+	return relay{t, announced.URL, signer}, announced.Bus
 }
 
 func (r relay) token(grant token.Grant, life time.Duration) string {
@@ -78,10 +91,13 @@ func TestTheWallServesTheFocusedCameraFirstAndWorksByKeyboard(t *testing.T) {
 	wall("a:180 b:360")
 	b.await(`part('reduced', players()[1]).textContent.includes('You have limited')`)
 	b.press("f")
-	b.await(`document.fullscreenElement?.camera === 'b'`)
-	b.press("f")
+	filling := `document.fullscreenElement?.querySelector('.focused[camera=%s]')?.clientHeight === innerHeight`
+	b.await(fmt.Sprintf(filling, "b"))
 	b.press(kb.ArrowRight)
 	wall("a:360") // the limit is on the link, whichever camera is watched
+	b.await(fmt.Sprintf(filling, "a"))
+	b.press("f")
+	b.await(`!document.fullscreenElement`)
 }
 
 func TestAWallOnAThinLinkPausesItsSmallPicturesForTheFocusedOne(t *testing.T) {
@@ -131,6 +147,7 @@ func TestThePagesAskForATokenAndSayWhatIsWrongWithIt(t *testing.T) {
 	r.publish("mast")
 	b := open(t, r.url+"/#token="+r.token(token.Everything, -time.Hour))
 	b.await(`notice.textContent.includes('expired') && notice.querySelector('input') && !players().length`)
+	must(t, b.Do(chromedp.Navigate(r.page("/")), chromedp.WaitReady("steadycast-player"))) // a new link, in the same tab
 
 	b = open(t, r.url+"/cluster#token="+r.token(token.Grant{Watch: []string{"*"}}, time.Hour))
 	b.await(`notice.querySelector('input') && !document.querySelector('table')`)

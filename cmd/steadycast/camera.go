@@ -32,8 +32,12 @@ func (c *cameraCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return badInput(err)
 	}
+	token, err := c.Access.token()
+	if err != nil {
+		return badInput(err)
+	}
 	publisher, err := client.Publish(client.PublishConfig{
-		Relays: c.Access.Relay, Camera: c.Name, Token: c.Access.Token,
+		Relays: c.Access.Relay, Camera: c.Name, Token: token,
 		Codec: codec, Layers: media.MaxLayers, OnKeyframeRequest: source.RequestKeyframe,
 	})
 	if err != nil {
@@ -48,6 +52,7 @@ func (c *cameraCommand) Run(ctx context.Context) error {
 	encoding.Go(func() {
 		source.Run(ctx, func(f client.Frame) { publisher.Write(f) }) // it fails only once Done
 	})
+	go c.Access.keepRenewing(ctx, log, token, publisher.Renew)
 	return reportCamera(ctx, log, source, publisher)
 }
 

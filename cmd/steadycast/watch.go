@@ -3,8 +3,8 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"strings"
 	"sync"
@@ -14,20 +14,6 @@ import (
 	"github.com/steadycast/steadycast/internal/recording"
 	"github.com/steadycast/steadycast/internal/units"
 )
-
-// access is how a client command reaches the cluster.
-type access struct {
-	Relay []string `default:"http://localhost:8080" env:"STEADYCAST_RELAY" placeholder:"URL" help:"A relay of the cluster, or several (default: ${default})."`
-	Token string   `env:"STEADYCAST_TOKEN" help:"From: steadycast token."`
-}
-
-// stopped turns the reason that a client stopped into the command's error.
-func stopped(err error) error {
-	if errors.Is(err, client.ErrRefused) {
-		return badInput(err)
-	}
-	return err
-}
 
 type watchCommand struct {
 	Camera string `arg:"" optional:"" help:"The camera to watch. Without one, lists those that are live."`
@@ -67,7 +53,16 @@ func (c *watchCommand) Run(ctx context.Context) error {
 }
 
 func (c *watchCommand) list(ctx context.Context) error {
-	names, err := client.Cameras(ctx, c.Access.Relay[0], c.Access.Token)
+	token, err := c.Access.token()
+	if err != nil {
+		return badInput(err)
+	}
+	var names []string
+	for _, relay := range c.Access.Relay {
+		if names, err = client.Cameras(ctx, relay, token); err == nil {
+			break
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -80,15 +75,20 @@ func (c *watchCommand) list(ctx context.Context) error {
 }
 
 func (c *watchCommand) watch(ctx context.Context, figures *os.File, keep func(client.Frame), abort <-chan struct{}) error {
+	token, err := c.Access.token()
+	if err != nil {
+		return badInput(err)
+	}
 	var second tally
 	viewer, err := client.Watch(client.WatchConfig{
-		Relays: c.Access.Relay, Camera: c.Camera, Token: c.Access.Token,
+		Relays: c.Access.Relay, Camera: c.Camera, Token: token,
 		OnFrame: func(f client.Frame) { second.add(f); keep(f) },
 	})
 	if err != nil {
 		return badInput(err)
 	}
 	defer viewer.Close()
+	go c.Access.keepRenewing(ctx, slog.Default(), token, viewer.Renew)
 	fmt.Fprintf(figures, tallyFormat, "TIME", "LAYER", "FPS", "RATE", "OLDEST", "RTT", "RELAY", "WHY")
 	for tick := time.Tick(time.Second); ; {
 		select {

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/control"
@@ -33,7 +34,7 @@ type Viewer struct {
 	control.Status
 	Reason string `json:"reason"` // Why, in words
 
-	Stopped   float64  `json:"stopped"` // the share of it with no video
+	Stopped   int      `json:"stopped_s"` // seconds with no video
 	MeanLayer float64  `json:"mean_layer"`
 	Changes   int      `json:"changes"` // of layer
 	History   []Sample `json:"history,omitempty"`
@@ -65,19 +66,18 @@ func (vs Viewers) Next(at time.Time, self session.Address, states []relay.Viewer
 }
 
 func (v *Viewer) summarise() {
-	stopped, layers, last := 0, 0, media.NoLayer
-	for _, s := range v.History {
+	shown, layers, last := 0, 0, media.NoLayer
+	for i, s := range v.History {
 		if s.Layer == media.NoLayer {
-			stopped++
+			v.Stopped += min(i, 1) // any newcomer may be caught before its first keyframe
 			continue
 		}
 		if last != media.NoLayer && s.Layer != last {
 			v.Changes++
 		}
-		layers, last = layers+int(s.Layer), s.Layer
+		shown, layers, last = shown+1, layers+int(s.Layer), s.Layer
 	}
-	v.Stopped = float64(stopped) / float64(len(v.History))
-	v.MeanLayer = float64(layers) / float64(max(1, len(v.History)-stopped))
+	v.MeanLayer = float64(layers) / float64(max(1, shown))
 }
 
 // One returns a viewer with its History.
@@ -86,7 +86,7 @@ func (vs Viewers) One(id session.ID) (Viewer, bool) {
 	return v, ok
 }
 
-// Filter picks viewers. An empty Camera or Name matches all.
+// Filter picks the viewers whose camera and name contain its own, in either case.
 type Filter struct {
 	Camera, Name string
 	Limit        int
@@ -96,12 +96,16 @@ type Filter struct {
 func (vs Viewers) Worst(f Filter) []Viewer {
 	var found []Viewer
 	for _, v := range vs.bySession {
-		if cmp.Or(f.Camera, v.Camera) == v.Camera && cmp.Or(f.Name, v.Name) == v.Name {
+		if contains(v.Camera, f.Camera) && contains(v.Name, f.Name) {
 			v.History = nil
 			found = append(found, v)
 		}
 	}
 	return worstOf(found, f.Limit)
+}
+
+func contains(text, part string) bool {
+	return strings.Contains(strings.ToLower(text), strings.ToLower(part))
 }
 
 func worstOf(viewers []Viewer, limit int) []Viewer {

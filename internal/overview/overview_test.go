@@ -24,18 +24,26 @@ func lived(on session.Address, stories ...string) (vs Viewers) {
 			layer := max(media.Layer(story[second])-'0', media.NoLayer)
 			states = append(states, relay.ViewerState{Session: session.ID(i + 1), Remote: office, Status: control.Status{Layer: layer}})
 		}
-		vs = vs.Next(time.Unix(int64(second), 0), on, states, func(session.ID) string { return "" })
+		vs = vs.Next(time.Unix(int64(second), 0), on, states, func(session.ID) string { return "Ada Lovelace" })
 	}
 	return vs
 }
 
 func TestNoVideoIsWorstThenLowLayersThenRestlessOnes(t *testing.T) {
 	var order []session.ID
-	for _, v := range lived("a", "2222", "1111", "0202", "22-2", "0000").Worst(Filter{Limit: 4}) {
+	for _, v := range lived("a", "-222", "1111", "0202", "22-2", "0000").Worst(Filter{Limit: 4}) {
 		order = append(order, v.Session)
 	}
 	if want := []session.ID{4, 5, 3, 2}; !reflect.DeepEqual(order, want) {
 		t.Errorf("got %v, want %v", order, want)
+	}
+}
+
+func TestAViewerIsFoundByPartOfTheirName(t *testing.T) {
+	for part, want := range map[string]int{"": 1, "love": 1, "Grace": 0} {
+		if got := len(lived("a", "2").Worst(Filter{Name: part, Limit: 1})); got != want {
+			t.Errorf("%q found %d, want %d", part, got, want)
+		}
 	}
 }
 

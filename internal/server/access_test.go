@@ -150,6 +150,19 @@ func TestASessionEndsWithItsTokenUnlessRenewed(t *testing.T) {
 	})
 }
 
+func TestATokenThatIsRefusedDoesNotReplaceAGoodOne(t *testing.T) {
+	watched(t, func(f *firm, r relay) {
+		v := f.watch(r, "drone", client.WatchConfig{})
+		v.awaitVideo()
+		if err := v.Renew(t.Context(), "forged"); !errors.Is(err, client.ErrRefused) {
+			t.Errorf("Renew gave %v", err)
+		}
+		f.publish(r, "crane", footage.Pipeline())
+		v.Hop("crane") // which takes a new session
+		v.await("the other camera", func(frame client.Frame) bool { return frame.Camera == "crane" })
+	})
+}
+
 func TestKeysRotateWithoutARestart(t *testing.T) {
 	watched(t, func(f *firm, r relay) {
 		visitor := token.NewSigner()

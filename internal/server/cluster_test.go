@@ -82,8 +82,8 @@ func TestAnyRelayLeadsToTheCameraAndAnswersForAll(t *testing.T) {
 	plain := call("POST", other.url+"/whep/drone?token="+bearer, "", offer("player"))
 	if to := plain.Header.Get("Location"); plain.StatusCode != http.StatusTemporaryRedirect || !strings.HasPrefix(to, home.url) {
 		t.Errorf("a plain player got %d to %q", plain.StatusCode, to)
-	} else if there := call("POST", to, "", offer("player")); there.StatusCode != http.StatusCreated {
-		t.Errorf("and there it got %s", there.body)
+	} else if there := call("POST", to, "", offer("player")); !strings.HasPrefix(there.Header.Get("Location"), home.url+"/session/") {
+		t.Errorf("and there it got %v: %s", there.Header, there.body)
 	}
 	steered := call("POST", other.url+"/whep/drone?steered=1", bearer, offer("player"))
 	if steered.StatusCode != http.StatusMisdirectedRequest || !strings.Contains(steered.body, home.url) {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"mime"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 	"time"
@@ -20,6 +21,7 @@ func (s *Server) offer(role session.Role) handler {
 	return func(w http.ResponseWriter, r *http.Request) *problem {
 		query := r.URL.Query()
 		want := whip.Request(role, cmp.Or(r.PathValue("camera"), query.Get("stream")), query)
+		want.Insist = want.Insist || !want.Steered && wouldDropToken(r)
 		if err := token.CheckCamera(want.Camera); err != nil {
 			return refuse(http.StatusBadRequest, "%v", err)
 		}
@@ -41,7 +43,7 @@ func (s *Server) offer(role session.Role) handler {
 			return turnAway(w, r, want, *refusal)
 		}
 		accepted := resource{id: id, request: want, pass: pass, holder: holder, began: time.Now()}
-		w.Header().Set("Location", "/session/"+s.sessions.add(accepted))
+		w.Header().Set("Location", s.sessionURL(query, s.sessions.add(accepted)))
 		w.Header().Set("Content-Type", whip.SDP)
 		w.Header().Set("Content-Length", strconv.Itoa(len(answer))) // not every camera reads chunks
 		w.WriteHeader(http.StatusCreated)
@@ -49,6 +51,22 @@ func (s *Server) offer(role session.Role) handler {
 		s.log.Info("session accepted", accepted.attrs("from", r.RemoteAddr)...)
 		return nil
 	}
+}
+
+// wouldDropToken reports whether a redirect would cost a request its token: a
+// browser sends no Authorization on to another origin. Such a client is served
+// where it asks, at the price of a copy between relays.
+func wouldDropToken(r *http.Request) bool {
+	return r.Header.Get("Origin") != "" && r.Header.Get("Authorization") != ""
+}
+
+// sessionURL is a path, which is right by whatever name a client knows the relay.
+// But one that was redirected may resolve a path against the relay that it first asked.
+func (s *Server) sessionURL(query url.Values, key string) string {
+	if query.Has("redirects") {
+		return string(s.addrs.URL) + "/session/" + key
+	}
+	return "/session/" + key
 }
 
 // holderOf names a token by what was signed. The signature is left out, since

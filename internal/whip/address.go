@@ -16,7 +16,8 @@ func ParseAddress(text string) (session.Address, error) {
 		shown, _, _ := strings.Cut(text, "?") // the rest may be a token
 		return "", fmt.Errorf("%q is no relay's URL; write one such as https://relay.example.com or http://localhost:8080, with nothing after it", shown)
 	}
-	return session.Address(u.Scheme + "://" + strings.ToLower(u.Host)), nil
+	usualPort := map[string]string{"http": ":80", "https": ":443"}[u.Scheme]
+	return session.Address(u.Scheme + "://" + strings.TrimSuffix(strings.ToLower(u.Host), usualPort)), nil
 }
 
 // ParseAddresses is ParseAddress for a list.

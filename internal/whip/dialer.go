@@ -74,26 +74,33 @@ func (d *Dialer) Signal(ctx context.Context, relay session.Address, request sess
 	}}, nil
 }
 
-// Renew shows the current token to every open session, which then lasts as long as it does.
-func (d *Dialer) Renew(ctx context.Context) error {
-	results := make(chan error)
+// Renew shows the current token to every open session, which then lasts as long
+// as it does. Of the failures it returns one, and a denial before any other.
+func (d *Dialer) Renew(ctx context.Context) (worst *session.Refusal) {
+	results := make(chan *session.Refusal)
 	d.mu.Lock()
 	waiting := len(d.sessions)
 	for resource, request := range d.sessions {
-		go func() {
-			response, body, err := d.do(ctx, http.MethodPatch, resource, d.token(request), "", MaxSDP)
-			if err == nil && response.StatusCode != http.StatusNoContent && response.StatusCode != http.StatusNotFound {
-				err = errors.New(refusal(response, body).Detail)
-			}
-			results <- err
-		}()
+		go func() { results <- d.renew(ctx, resource, request) }()
 	}
 	d.mu.Unlock()
-	var err error
 	for range waiting {
-		err = errors.Join(err, <-results)
+		if no := <-results; no != nil && (worst == nil || no.Reason == session.Denied) {
+			worst = no
+		}
 	}
-	return err
+	return worst
+}
+
+func (d *Dialer) renew(ctx context.Context, resource string, request session.Request) *session.Refusal {
+	switch response, body, err := d.do(ctx, http.MethodPatch, resource, d.token(request), "", MaxSDP); {
+	case err != nil:
+		return &session.Refusal{Reason: session.Unreachable, Detail: err.Error()}
+	case response.StatusCode == http.StatusNoContent, response.StatusCode == http.StatusNotFound: // it has ended meanwhile
+		return nil
+	default:
+		return refusal(response, body)
+	}
 }
 
 // Get fetches JSON from a relay's API.

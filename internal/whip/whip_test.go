@@ -13,6 +13,7 @@ import (
 func TestAnAddressHasOneSpelling(t *testing.T) {
 	for text, want := range map[string]session.Address{
 		"HTTPS://Relay-1.Example.com/": "https://relay-1.example.com",
+		"https://relay-1:443":          "https://relay-1",
 		"http://[::1]:8080":            "http://[::1]:8080",
 		"http://relay-1/whep/drone":    "",
 		"relay-1:8080":                 "",

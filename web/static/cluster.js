@@ -27,7 +27,7 @@ const layerBar = (counts) => bar(counts.map((count, layer) => [count / sum(count
 function table(id, items, whenEmpty, columns) {
   if (!items?.length) return refill(byId(id), [el('p', { className: 'faint' }, whenEmpty)]);
   const head = el('tr', {}, ...Object.keys(columns).map((title) => el('th', {}, title)));
-  const rows = items.slice(0, MAX_ROWS).map((item) => el('tr', {}, ...Object.values(columns).map((cell) => el('td', {}, cell(item)))));
+  const rows = items.slice(0, MAX_ROWS).map((item) => el('tr', {}, ...Object.entries(columns).map(([title, cell]) => el('td', { 'data-title': title }, cell(item)))));
   const more = items.length > MAX_ROWS ? [el('p', { className: 'faint' }, `and ${items.length - MAX_ROWS} more`)] : [];
   refill(byId(id), [el('table', {}, head, ...rows), ...more]);
 }
@@ -41,10 +41,14 @@ function health(relay) {
 
 function showCluster({ relays, cameras, uplinks }) {
   const onLayer = LAYER_NAMES.map((_, layer) => sum((cameras ?? []).map(({ viewers }) => viewers[layer])));
+  const ready = relays.filter((r) => r.ready && !r.error).length;
+  const viewers = sum(relays.map((r) => (r.error ? 0 : r.viewers)));
+  const dark = Math.max(0, viewers - sum(onLayer));
   const figures = {
-    'Relays ready': `${relays.filter(({ ready }) => ready).length} of ${relays.length}`,
+    'Relays ready': tinted(ready < relays.length ? 'bad' : '', `${ready} of ${relays.length}`),
     Cameras: cameras?.length ?? 0,
-    Viewers: sum(relays.map(({ viewers }) => viewers)),
+    Viewers: viewers,
+    'No picture': tinted(dark ? 'bad' : '', dark),
     ...Object.fromEntries(LAYER_NAMES.map((name, layer) => [`On ${name}`, onLayer[layer]])),
   };
   refill(byId('figures'), Object.entries(figures).map(([title, value]) => el('div', {}, el('h2', {}, title), el('b', {}, value))));
@@ -87,7 +91,7 @@ function showViewers({ viewers }) {
     Relay: (v) => host(v.relay),
     Layer: (v) => layerName(v.layer),
     Why: (v) => v.reason,
-    Stopped: (v) => tinted(v.stopped > 0.01 ? 'bad' : '', percent(v.stopped)),
+    Stopped: (v) => tinted(v.stopped_s ? 'bad' : '', `${v.stopped_s} s`),
     Changes: (v) => v.changes,
     Capacity: (v) => formatRate(v.capacity),
     'Round trip': (v) => `${Math.round(v.rtt_ms)} ms`,

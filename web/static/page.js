@@ -32,6 +32,9 @@ export const settings = new URLSearchParams(`${location.hash.slice(1)}&${locatio
 
 export const token = settings.get('token') ?? '';
 
+// A browser loads nothing for a link that differs only after the #, such as one with a new token.
+addEventListener('hashchange', () => location.reload());
+
 /** The relays to ask, starting with the one that served the page. Any can answer for all. */
 const relays = [new URL('.', location).href.replace(/\/$/, '')];
 

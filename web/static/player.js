@@ -71,7 +71,10 @@ export class SteadycastPlayer extends HTMLElement {
   /** Does what a key does, and reports whether it does anything. */
   press(key) {
     const action = {
-      f: () => (this.matches(':fullscreen') ? document.exitFullscreen() : this.requestFullscreen()),
+      f: () => {
+        const screen = this.closest('[data-fullscreen]') ?? this;
+        return screen.matches(':fullscreen') ? document.exitFullscreen() : screen.requestFullscreen();
+      },
       q: () => {
         this.maxLayer = (this.maxLayer + TOP) % (TOP + 1);
         this.dispatchEvent(new Event('change', { bubbles: true }));

@@ -22,8 +22,8 @@ const CHARTS = [
     label: (rate) => (rate ? formatRate(rate) : '0'),
     series: [
       { name: 'true', colour: 'faint', value: (s) => s.link, fill: true },
-      { name: 'measured', colour: 'accent', value: (s) => s.capacity || undefined },
       { name: 'GCC target', colour: 'fair', value: (s) => s.target || undefined },
+      { name: 'measured', colour: 'accent', value: (s) => s.capacity || undefined },
     ],
   },
   {
@@ -59,7 +59,8 @@ const CHARTS = [
  */
 export function linkPlots(parent, span) {
   const figures = CHARTS.map((chart) => ({ chart, caption: el('figcaption'), canvas: el('canvas', { role: 'img', 'aria-label': chart.title, style: `height: ${chart.height}px` }) }));
-  parent.replaceChildren(...figures.map(({ caption, canvas }) => el('figure', { className: 'plot' }, caption, canvas)));
+  const axis = el('div', { className: 'ago' }, ...[`${span / 1000} s ago`, `${span / 2000} s`, 'now'].map((time) => el('span', {}, time)));
+  parent.replaceChildren(...figures.map(({ caption, canvas }) => el('figure', { className: 'plot' }, caption, canvas)), axis);
   return (samples, now) => {
     const recent = samples.filter(({ at }) => now - at <= span);
     for (const { chart, caption, canvas } of figures) {

@@ -35,8 +35,25 @@ globalThis.startRecord = () => {
   globalThis.record = record;
 };
 
+/** Makes a connection's offer as plain WHIP and WHEP clients do. */
+globalThis.offer = async (connection, url, token) => {
+  await connection.setLocalDescription();
+  const headers = { 'Content-Type': 'application/sdp', Authorization: `Bearer ${token}` };
+  const response = await fetch(url, { method: 'POST', headers, body: connection.localDescription.sdp });
+  if (response.status !== 201) throw new Error(`${response.status} ${await response.text()}`);
+  await connection.setRemoteDescription({ type: 'answer', sdp: await response.text() });
+};
+
+/** Watches over WHEP in a video element, as any web page could. */
+globalThis.watch = (url, token) => {
+  const connection = new RTCPeerConnection();
+  const { track } = connection.addTransceiver('video', { direction: 'recvonly' }).receiver;
+  document.body.append(Object.assign(document.createElement('video'), { srcObject: new MediaStream([track]), muted: true, autoplay: true, width: 320, connection }));
+  return offer(connection, url, token);
+};
+
 /** Publishes a busy canvas in three layers over WHIP, as any web page could. */
-globalThis.publish = async (url, mimeType) => {
+globalThis.publish = async (url, token, mimeType) => {
   const canvas = Object.assign(document.createElement('canvas'), { width: 1280, height: 720 });
   const pen = canvas.getContext('2d');
   setInterval(() => {
@@ -52,9 +69,6 @@ globalThis.publish = async (url, mimeType) => {
   });
   transceiver.setCodecPreferences(RTCRtpReceiver.getCapabilities('video').codecs.filter((codec) => [mimeType, 'video/rtx'].includes(codec.mimeType)));
   await transceiver.sender.setParameters({ ...transceiver.sender.getParameters(), degradationPreference: 'maintain-resolution' });
-  await connection.setLocalDescription();
-  const response = await fetch(url, { method: 'POST', headers: { 'Content-Type': 'application/sdp' }, body: connection.localDescription.sdp });
-  if (response.status !== 201) throw new Error(`${response.status} ${await response.text()}`);
-  await connection.setRemoteDescription({ type: 'answer', sdp: await response.text() });
+  await offer(connection, url, token);
   globalThis.publisher = connection;
 };

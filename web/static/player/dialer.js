@@ -35,7 +35,7 @@ export class Dialer {
   /** Returns lines in the order of their relays. */
   sorted(lines) {
     const rank = ({ relay }) => this.#order.indexOf(this.#candidate(relay)) >>> 0;
-    return lines.toSorted((a, b) => rank(a) - rank(b));
+    return [...lines].sort((a, b) => rank(a) - rank(b));
   }
 
   shun(now, relay) {

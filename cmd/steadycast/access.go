@@ -1,0 +1,68 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/steadycast/steadycast/client"
+)
+
+// access is how a client command reaches the cluster.
+type access struct {
+	Relay     []string `default:"http://localhost:8080" env:"STEADYCAST_RELAY" placeholder:"URL" help:"A relay of the cluster, or several (default: ${default})."`
+	Token     string   `env:"STEADYCAST_TOKEN" help:"From: steadycast token."`
+	TokenFile string   `env:"STEADYCAST_TOKEN_FILE" placeholder:"FILE" help:"Take the token from a file instead. Write a new one there before the old expires, and the video goes on unbroken."`
+}
+
+// token returns the token as it is now.
+func (a access) token() (string, error) {
+	if a.TokenFile == "" {
+		return a.Token, nil
+	}
+	text, err := os.ReadFile(a.TokenFile)
+	if err != nil {
+		return "", fmt.Errorf("--token-file: %w", err)
+	}
+	if token := strings.TrimSpace(string(text)); token != "" {
+		return token, nil
+	}
+	return "", fmt.Errorf("--token-file %s is empty; fill it with the output of: steadycast token", a.TokenFile)
+}
+
+// keepRenewing gives renew each token that follows the last in the file, until ctx ends.
+func (a access) keepRenewing(ctx context.Context, log *slog.Logger, last string, renew func(context.Context, string) error) {
+	for tick := time.Tick(time.Second); a.TokenFile != ""; {
+		select {
+		case <-tick:
+		case <-ctx.Done():
+			return
+		}
+		next, err := a.token()
+		if err != nil || next == last { // a file that is being rewritten is empty for a moment
+			continue
+		}
+		switch err := renew(ctx, next); {
+		case err == nil:
+			last = next
+			log.Info("renewed the token")
+		case errors.Is(err, client.ErrRefused):
+			last = next
+			log.Error("keeping the old token", "why", err)
+		default:
+			log.Warn("not every relay has the new token yet", "why", err)
+		}
+	}
+}
+
+// stopped turns the reason that a client stopped into the command's error.
+func stopped(err error) error {
+	if errors.Is(err, client.ErrRefused) {
+		return badInput(err)
+	}
+	return err
+}

@@ -1,0 +1,76 @@
+# Each alert fires for its own trouble and no other: promtool test rules deploy/alerts_test.yaml
+rule_files: [alerts.yaml]
+tests:
+  - name: a busy cluster that is well raises nothing
+    interval: 1m
+    input_series:
+      - {series: 'up{job="steadycast",instance="a"}', values: 1x30}
+      - {series: 'steadycast_sample_timestamp_seconds{instance="a"}', values: 0+60x30}
+      - {series: 'steadycast_isolated{instance="a"}', values: 0x30}
+      - {series: 'steadycast_bus_connected{instance="a"}', values: 1x30}
+      - {series: 'steadycast_loop_busy_seconds_total{instance="a"}', values: 0+30x30}
+      - &aReady {series: 'steadycast_ready{instance="a"}', values: 1x30}
+      - &bReady {series: 'steadycast_ready{instance="b"}', values: 1x30}
+      - &aSeats {series: 'steadycast_capacity_viewers{instance="a"}', values: 600x30}
+      - &bSeats {series: 'steadycast_capacity_viewers{instance="b"}', values: 600x30}
+      - &watching {series: 'steadycast_viewers{instance="a",layer="2"}', values: 550x30}
+      - {series: 'steadycast_viewers{instance="a",layer="none"}', values: 10x30}
+      - &admitted {series: 'steadycast_offers_total{instance="a",answer="admitted"}', values: 0+100x30}
+      - {series: 'steadycast_offers_total{instance="a",answer="refused"}', values: 0+5x30}
+      - {series: 'steadycast_failed_handshakes_total{instance="a"}', values: 0+10x30}
+    promql_expr_test:
+      - {expr: &firing 'count by (alertname) (ALERTS{alertstate="firing"})', eval_time: 25m, exp_samples: []}
+
+  - name: one relay is gone, and another is stuck
+    interval: 1m
+    input_series:
+      - {series: 'up{job="steadycast",instance="a"}', values: 0x30}
+      - {series: 'steadycast_sample_timestamp_seconds{instance="b"}', values: 60x30}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="RelayDown"}', value: 2}]}
+
+  - name: NATS is away
+    interval: 1m
+    input_series:
+      - {series: 'steadycast_isolated{instance="a"}', values: 1x30}
+      - {series: 'steadycast_bus_connected{instance="a"}', values: 0x30}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 25m
+        exp_samples: [{labels: '{alertname="RelayIsolated"}', value: 1}, {labels: '{alertname="BusDown"}', value: 1}]
+
+  - name: the cluster is too small
+    interval: 1m
+    input_series:
+      - *aReady
+      - *bReady
+      - *aSeats
+      - *bSeats
+      - *watching
+      - *admitted
+      - {series: 'steadycast_viewers{instance="b",layer="2"}', values: 100x30}
+      - {series: 'steadycast_loop_busy_seconds_total{instance="a"}', values: 0+50x30}
+      - {series: 'steadycast_offers_total{instance="a",answer="refused"}', values: 0+20x30}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 25m
+        exp_samples:
+          - {labels: '{alertname="RelayShortOfCPU"}', value: 1}
+          - {labels: '{alertname="NoRoomForAFailure"}', value: 1}
+          - {labels: '{alertname="OffersRefused"}', value: 1}
+
+  - name: the media port is closed
+    interval: 1m
+    input_series:
+      - *admitted
+      - {series: 'steadycast_failed_handshakes_total{instance="a"}', values: 0+90x30}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="HandshakesFail"}', value: 1}]}
+
+  - name: a camera with many viewers has stopped
+    interval: 1m
+    input_series:
+      - *watching
+      - {series: 'steadycast_viewers{instance="a",layer="none"}', values: 40x30}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="ViewersWithoutPicture"}', value: 1}]}
