@@ -15,7 +15,8 @@ import (
 // have waited for a core, or the application may have dwelt on the frame before.
 type lastWord struct {
 	clock skew
-	now   func() (now units.Instant, wall int64)
+	now   func() units.Instant
+	both  func() (now units.Instant, wall int64)
 	show  func(Frame)
 	sleep sleep
 }
@@ -33,9 +34,10 @@ func (w *lastWord) deliver(_ units.Instant, f media.Frame, from viewer.Source) b
 		Codec: f.Codec, Timestamp: uint32(f.Timestamp),
 		Camera: from.Camera, Relay: string(from.Relay), Session: uint64(from.Session),
 	}
-	// Nothing that could take time belongs between this reading and the application.
-	now, wall := w.now()
-	if !playout.Fresh(now.Add(w.sleep.since(captured, now, wall)), captured) {
+	now, wall := w.both()
+	captured = captured.Add(-w.sleep.since(captured, now, wall))
+	// A stall after this reading is the application's own, so nothing else belongs there.
+	if !playout.Fresh(w.now(), captured) {
 		return false
 	}
 	w.show(frame)

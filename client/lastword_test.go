@@ -26,7 +26,8 @@ func TestAFrameIsJudgedByTheClockAtItsHandingOver(t *testing.T) {
 		now, slept, shown := units.Instant(time.Hour), time.Duration(0), 0
 		w := lastWord{
 			clock: skew{offset: time.Minute}, show: func(Frame) { shown++ },
-			now: func() (units.Instant, int64) { return now, int64(now.Add(24*time.Hour + slept)) },
+			now:  func() units.Instant { return now },
+			both: func() (units.Instant, int64) { return now, int64(now.Add(24*time.Hour + slept)) },
 		}
 		deliver := func(captured units.Instant) bool {
 			return w.deliver(0, media.Frame{Captured: w.clock.local(captured)}, viewer.Source{})

@@ -8,6 +8,7 @@ import (
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/token"
+	"github.com/steadycast/steadycast/internal/transport"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/internal/viewer"
 )
@@ -43,7 +44,7 @@ func Watch(c WatchConfig) (*Viewer, error) {
 	if err != nil {
 		return nil, err
 	}
-	last := &lastWord{clock: conn.clock, now: bothClocks, show: c.OnFrame}
+	last := &lastWord{clock: conn.clock, now: transport.Now, both: bothClocks, show: c.OnFrame}
 	machine := viewer.New(viewer.Config{
 		Camera: c.Camera, Relays: conn.relays, ReportsPerSecond: c.ReportsPerSecond, Rand: newRand(), Deliver: last.deliver,
 	}, conn.endpoint)

@@ -10,7 +10,7 @@ import (
 )
 
 type soakCommand struct {
-	For     time.Duration `default:"1h" help:"How long under load. A warm-up of a tenth of that, and two rests, come on top."`
+	For     time.Duration `default:"1h" help:"How long under load. A warm-up and two rests add 8 to 11 minutes."`
 	Relays  int           `default:"3" help:"How many to start, as one cluster."`
 	Cameras int           `default:"15" help:"How many publish at any moment."`
 	Viewers int           `default:"90" help:"How many watch at any moment."`

@@ -60,8 +60,11 @@ func (g *Gateway) Rebind(public netip.Addr) {
 	for _, t := range tunnels {
 		t.rebind()
 	}
-	g.transport().CloseIdleConnections()
+	g.CloseIdleConnections()
 }
+
+// CloseIdleConnections is what an http.Client calls for its own of that name.
+func (g *Gateway) CloseIdleConnections() { g.transport().CloseIdleConnections() }
 
 // source returns the address from which to reach server. The zero Addr is any.
 func (g *Gateway) source(server netip.Addr) netip.Addr {

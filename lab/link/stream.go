@@ -21,6 +21,9 @@ const (
 	firstTimeout   = time.Second // RFC 6298, before any round trip is known
 	leastTimeout   = 200 * time.Millisecond
 	longestTimeout = 4 * time.Second
+	// giveUp breaks a connection that gets nothing through. It is longer than a
+	// relay waits, so that it is never what tells the relay of a client's going.
+	giveUp = 65 * time.Second
 )
 
 // stream makes a TCP connection pay its way across a path. The bytes travel on
@@ -110,8 +113,11 @@ func (s *stream) pump(ctx context.Context, heading Heading, from, to net.Conn) {
 	s.cross(ctx, heading, 0, timeout) // a close, too, is heard only if it gets through
 }
 
-// cross returns once every segment of size bytes has arrived, or false if ctx ends first.
+// cross returns once every segment of size bytes has arrived, or false if ctx ends
+// or it gives up first.
 func (s *stream) cross(ctx context.Context, heading Heading, size units.Bytes, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, giveUp)
+	defer cancel()
 	var mu sync.Mutex
 	missing := map[units.Bytes]bool{0: true} // by offset
 	for offset := segmentSize; offset < size; offset += segmentSize {

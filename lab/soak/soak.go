@@ -28,7 +28,7 @@ type Options struct {
 	// Command starts a relay, when given `relay` and its flags.
 	Command                  []string
 	Relays, Cameras, Viewers int // at any moment
-	// For is the time under load between the two rests. A tenth as much warms up.
+	// For is the time under load between the two rests. A warm-up comes before them.
 	For time.Duration
 	// Profiles, if set, is a directory for each process's heap and goroutines at each rest.
 	Profiles string
@@ -36,8 +36,9 @@ type Options struct {
 }
 
 const (
-	// restFor outlasts the longest timeout, which is that of an idle HTTP connection.
-	restFor = 100 * time.Second
+	// restFor outlasts the longest chain of timeouts: a relay closes an idle HTTP
+	// connection, and the link gives up on telling a client that has vanished.
+	restFor = 150 * time.Second
 	// samples is how many are taken under load.
 	samples = 120
 	// One relay is paused now and then, so that clients fail over and cameras cascade.
@@ -46,8 +47,11 @@ const (
 
 // Check returns what is wrong with the options.
 func (o Options) Check() error {
-	if o.Relays < 1 || o.Cameras < 1 || o.Viewers < 1 || o.For < time.Second {
-		return errors.New("a soak needs a relay, a camera, a viewer and a second at least")
+	switch {
+	case o.Relays < 1 || o.Cameras < 1 || o.Viewers < 1:
+		return errors.New("a soak needs a relay, a camera and a viewer at least")
+	case o.For < 4*restFor:
+		return fmt.Errorf("sessions that were abandoned pile up for a while before they time out, so soak for %v at least", 4*restFor)
 	}
 	return nil
 }
@@ -93,7 +97,7 @@ func Run(ctx context.Context, o Options) (*Result, error) {
 	defer closeOwn()
 	s.processes = append(s.processes, &Process{Name: "clients", admin: own})
 
-	s.load(ctx, o.For/10, func() {})
+	s.load(ctx, max(o.For/10, restFor), func() {})
 	s.rest(ctx, "warm", func(p *Process) *Holdings { return &p.Warm })
 	s.load(ctx, o.For, func() { s.sample(ctx) })
 	s.rest(ctx, "end", func(p *Process) *Holdings { return &p.End })
