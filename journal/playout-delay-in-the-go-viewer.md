@@ -1,28 +1,32 @@
 # How much delay the Go viewer spends
 
 **The problem.** A freeze is a gap of 200 ms, and the deadline is 400. A frame that waits for a repair, or sits through a
-radio's pause, is often fresh when it comes and yet ends a freeze, only because the frames before it were shown so early.
+radio's pause or a relay's stall, is often fresh when it comes and yet ends a freeze, only because the frames before it were shown so early.
 
-A fixed delay would charge every inspector on a clean link for that. So the gate keeps the worst lateness of the last 20 to
-40 s, and holds frames to the least age that would have kept that gap to 140 ms. It holds none beyond 350 ms, and checks the
-deadline again when it lets one go. After a gap the next frame is shown at once, and the delay builds up again at a quarter of
-real time. Frames that are held belong to the gate and not to a session, so a handover neither drops nor reorders them.
+## First: a delay that follows the worst hitch
 
-Commit 3cd27e5, without and with the change that became b37afd6; `steadycast sim scenarios/NAME.yaml`:
+From b37afd6 to 758837a the gate kept the worst lateness of the last 20 to 40 s, and held frames to the least age that would have kept
+that gap to 140 ms. Against no delay at all it took `field-vans` from 1.51% frozen to 0.90%, and `long-lossy`'s `far` from 3.59% to 1.50%.
 
-| scenario, group | frozen: no delay | adaptive | age p99: no delay | adaptive |
-|---|---|---|---|---|
-| field-vans, all | 1.51% | 0.90% | 257 ms | 305 ms |
-| field-vans, tmobile | 1.30% | 0.79% | 233 ms | 305 ms |
-| long-lossy, far | 3.59% | 1.50% | 268 ms | 282 ms |
-| noisy-links, download | 0.47% | 0.35% | 259 ms | 310 ms |
-| noisy-links, wifi | 0.03% | 0.01% | 166 ms | 190 ms |
-| noisy-links, codel | 0% | 0% | 134 ms | 154 ms |
-| noisy-links, shallow | 0% | 0% | 121 ms | 121 ms |
-| long-lossy, clean | 0.04% | 0.04% | 205 ms | 204 ms |
+But it could not hide a first hitch, and a link that had one hitch paid for up to 40 s: the median age on `field-vans` was 243 ms.
 
-**The cost** falls on links that had one hitch and no second: they pay for up to 40 s and gain nothing. The viewers of
-`weak-camera` in `changing-links` went from an age p99 of 103 ms to 309 ms, over one fall of their camera's uplink.
+## Now: one frame in hand
 
-**What it cannot do** is hide a first hitch, or one after which frames are really late. We had expected it to cure
-`download`, and it removed only a quarter of those freezes.
+What ends a gap is the next frame, and what begins it is the last one before. Only that one needs to be late. So the gate shows each frame
+when the next is whole. If the next does not come, it shows the one in hand 180 ms after the one before, or at an age of 375 ms.
+Any wait that leaves the next frame fresh is then two short gaps, and a real freeze begins up to 180 ms later. It needs no memory, and no warning.
+
+All on 758837a with only the gate changed. `field-vans` is seeds 1-5; the stalls are 36 viewers on tight links through five patterns of
+stall, 60 to 200 ms each, on seeds 1-4.
+
+| The gate | `field-vans`: frozen | median age | stalls: frozen | median age |
+|---|--:|--:|--:|--:|
+| follows the worst hitch | 0.99% | 243 ms | 0.63% | 158 ms |
+| **keeps one frame in hand** | 0.87% | 106 ms | 0.42% | 140 ms |
+| keeps two | 0.86% | 139 ms | 0.43% | 174 ms |
+| keeps one, and follows the worst hitch | 0.88% | 245 ms | 0.40% | 169 ms |
+| holds every frame to 375 ms | | | 0.39% | 305 ms |
+
+**The cost** is one frame's time on every link, 33 ms at 30 frames a second. And the picture is no smoother than the link: a hitch is
+still seen, as two short ones. We had expected more frames in hand to do clearly better. They do not, since the deadline, and not the
+number of frames, limits how late the last can be shown.

@@ -5,28 +5,34 @@ import (
 
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/media"
-	"github.com/steadycast/steadycast/internal/ring"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
 const (
 	// slack is left for the way from the gate to the application.
 	slack = 4 * time.Millisecond
-	// maxWaiting is more frames than any camera makes within the deadline.
-	maxWaiting = 128
+	// The frame in hand is shown at most longestGap after the one before, and at
+	// most oldestHeld after its capture. Both leave room for a timer that is late.
+	longestGap = 180 * time.Millisecond
+	oldestHeld = media.Deadline - 25*time.Millisecond
 )
 
 // Gate decides which frames are shown, and when. One Gate serves
 // all of a viewer's sessions for one camera, so time cannot go back at a
-// failover, and a new session need not wait to learn the clock. The zero Gate is
-// ready to use.
+// failover, and a new session need not wait to learn the clock.
+//
+// It keeps one frame in hand, and shows it when the next is whole. If the next is
+// held up, the one in hand is shown as late as it can be, and so parts the wait
+// into two gaps that are each too short to be a freeze. That costs one frame's
+// time, and needs no warning of the hitch.
+//
+// The zero Gate is ready to use.
 type Gate struct {
-	time    control.Timekeeper
-	cushion cushion
+	time control.Timekeeper
 
 	last    media.Timestamp // of the newest frame taken
 	lastAt  units.Instant
-	waiting ring.Ring[waiting]
+	inHand  waiting // its deliver is nil if there is none
 	shownAt units.Instant
 	adrift  bool   // a frame went stale while it waited
 	spare   []byte // a shown frame's memory, for the next
@@ -37,23 +43,30 @@ type waiting struct {
 	deliver func(units.Instant, media.Frame) bool
 }
 
-// Advance shows the frames that are due, and returns when to call it again. Call
-// it after any session's Advance, and also while there is no session.
+// Advance shows the frame in hand if it can wait no longer, and returns when to
+// call it again. Call it after any session's Advance, and also while there is no
+// session.
 func (g *Gate) Advance(now units.Instant) units.Instant {
-	for w := g.waiting.Oldest(); w != nil; w = g.waiting.Oldest() {
-		if due := g.cushion.due(w.Captured, g.shownAt); now < due && g.waiting.Len() < maxWaiting {
-			return due
-		}
-		if g.adrift = g.adrift && !w.Keyframe || !Fresh(now, w.Captured) || !w.deliver(now, w.Frame); !g.adrift {
-			g.shownAt = now
-		}
-		if !w.Keyframe { // which takes several times the room that the next frames need
-			g.spare = w.Data[:0]
-		}
-		*w = waiting{}
-		g.waiting.Pop()
+	if g.inHand.deliver == nil {
+		return units.Never
 	}
+	if due := min(g.shownAt.Add(longestGap), g.inHand.Captured.Add(oldestHeld)); now < due {
+		return due
+	}
+	g.show(now)
 	return units.Never
+}
+
+// show hands over the frame in hand, unless it has gone stale there.
+func (g *Gate) show(now units.Instant) {
+	w := g.inHand
+	if g.adrift = g.adrift && !w.Keyframe || !Fresh(now, w.Captured) || !w.deliver(now, w.Frame); !g.adrift {
+		g.shownAt = now
+	}
+	if !w.Keyframe { // which takes several times the room that the next frames need
+		g.spare = w.Data[:0]
+	}
+	g.inHand = waiting{}
 }
 
 // admits returns the earliest that a frame stamped t can have been captured,
@@ -76,12 +89,11 @@ func (g *Gate) goesBack(now units.Instant, t media.Timestamp) bool {
 // take keeps a frame that was admitted, with its Data, and returns memory for the
 // next. It returns false if nothing more will be shown until a keyframe.
 func (g *Gate) take(now units.Instant, w waiting) (spare []byte, ok bool) {
-	if step := w.Timestamp.Sub(g.last); g.lastAt != 0 && step > 0 && step < hopeless {
-		g.cushion.whole(now, w.Captured, step)
+	if g.inHand.deliver != nil {
+		g.show(now)
 	}
-	g.last, g.lastAt = w.Timestamp, now
-	g.waiting.Push(w)
+	g.last, g.lastAt, g.inHand = w.Timestamp, now, w
 	g.Advance(now)
 	spare, g.spare = g.spare, nil
-	return spare, !g.adrift || g.waiting.Len() > 0
+	return spare, !g.adrift || g.inHand.Keyframe
 }

@@ -146,6 +146,12 @@ func (r *relay) play(first, last int, lost ...int) {
 	}
 }
 
+// seen returns the frames shown, once the one in hand has been let go.
+func (r *relay) seen() []int {
+	r.Gate.Advance(r.Gate.Advance(r.now))
+	return r.shown
+}
+
 func frames(first, last int, more ...int) (all []int) {
 	for n := first; n <= last; n++ {
 		all = append(all, n)
@@ -186,14 +192,14 @@ func TestWhatIsShown(t *testing.T) {
 			r.send(true, 5)
 		}, []int{0}, 1},
 		{"none that turned late in a stall behind the gate, nor what depends on it", []int{0, 9}, func(r *relay) {
-			r.play(0, 1)
+			r.play(0, 2)
 			r.behindGate = 380 * ms
-			r.play(2, 10)
+			r.play(3, 10)
 		}, frames(0, 1, 9, 10), 1},
 	} {
 		r := watching(tc.keyframes...)
 		tc.script(r)
-		if r.wait(50 * ms); !slices.Equal(r.shown, tc.shown) || r.plis != tc.plis {
+		if r.wait(50 * ms); !slices.Equal(r.seen(), tc.shown) || r.plis != tc.plis {
 			t.Errorf("%s: shown %v after %d PLIs, want %v after %d", tc.rule, r.shown, r.plis, tc.shown, tc.plis)
 		}
 	}
@@ -204,7 +210,7 @@ func TestFramesWaitForTheClock(t *testing.T) {
 	if r.play(0, 3); len(r.shown) > 0 {
 		t.Fatalf("shown %v, of unknown age", r.shown)
 	}
-	if r.pong(); !slices.Equal(r.shown, frames(0, 3)) {
+	if r.pong(); !slices.Equal(r.seen(), frames(0, 3)) {
 		t.Errorf("shown %v", r.shown)
 	}
 }
@@ -214,7 +220,7 @@ func TestTimeDoesNotGoBackAtAFailover(t *testing.T) {
 	old.play(0, 5)
 	r := watch(old.Gate, 4, 7)
 	r.now = old.now
-	if r.play(4, 8); !slices.Equal(r.shown, frames(7, 8)) {
+	if r.play(4, 8); !slices.Equal(r.seen(), frames(7, 8)) {
 		t.Errorf("after frame 5, shown %v", r.shown)
 	}
 }
@@ -226,7 +232,7 @@ func TestACameraThatRestartsItsClockIsFollowed(t *testing.T) {
 		r.origin = r.origin.Add(jump)
 		r.play(3, 10)
 		r.pong()
-		if r.play(11, 41); !slices.Equal(r.shown, frames(0, 2, 40, 41)) {
+		if r.play(11, 41); !slices.Equal(r.seen(), frames(0, 2, 40, 41)) {
 			t.Errorf("after a jump of %v: shown %v", jump, r.shown)
 		}
 	}

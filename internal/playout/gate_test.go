@@ -1,0 +1,64 @@
+package playout
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func (r *relay) longestGap() (longest time.Duration) {
+	for n := 1; n < len(r.shownAt); n++ {
+		longest = max(longest, r.shownAt[n]-r.shownAt[n-1])
+	}
+	return longest
+}
+
+func TestAFrameIsHeldOnlyUntilTheNextIsWhole(t *testing.T) {
+	r := watching(0)
+	r.play(0, 50)
+	if first, later := r.shownAt[0], r.shownAt[49]-49*frameTime; first != 0 || later != frameTime {
+		t.Errorf("the first frame was held for %v, and a later one for %v", first, later)
+	}
+}
+
+func TestAHitchThatLeavesFramesFreshIsNoFreeze(t *testing.T) {
+	for _, hitch := range []time.Duration{100 * ms, 200 * ms, 340 * ms} {
+		r := watching(0)
+		r.play(0, 9)
+		r.wait(frameTime + hitch)
+		r.play(10, 30)
+		if r.wait(time.Second); !slices.Equal(r.shown, frames(0, 30)) || r.longestGap() > 200*ms {
+			t.Errorf("a hitch of %v: shown %v, with a gap of %v", hitch, r.shown, r.longestGap())
+		}
+	}
+}
+
+func TestAnOldFrameIsNotHeldPastTheDeadline(t *testing.T) {
+	r := watching(0)
+	r.wait(300 * ms)
+	r.play(0, 1)
+	if r.wait(time.Second); !slices.Equal(r.shown, frames(0, 1)) {
+		t.Errorf("shown %v", r.shown)
+	}
+}
+
+func TestAFrameThatGoesStaleWhileHeldIsNotShown(t *testing.T) {
+	r := watching(0, 30)
+	r.play(0, 10)
+	r.now = r.now.Add(390 * ms) // the viewer's own machine is held up
+	r.play(11, 40)
+	if r.wait(time.Second); !slices.Equal(r.shown, append(frames(0, 9), frames(30, 40)...)) || r.plis == 0 {
+		t.Errorf("shown %v, after %d PLIs", r.shown, r.plis)
+	}
+}
+
+func TestTheFrameInHandOutlivesItsSession(t *testing.T) {
+	old := watching(0)
+	old.play(0, 60)
+	r := watch(old.Gate, 61)
+	r.now = old.now
+	r.play(61, 70)
+	if r.wait(time.Second); !slices.Equal(append(old.shown, r.shown...), frames(0, 70)) {
+		t.Errorf("shown %v, and then %v", old.shown, r.shown)
+	}
+}
