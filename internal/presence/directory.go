@@ -50,8 +50,7 @@ func (c *Cluster) Claim(now units.Instant, claim Claim) {
 	c.own[claim.Camera] = claim
 	c.next.Claims = append(c.next.Claims, claim)
 	c.Announce(now)
-	// The next beat comes soon and repeats it, in case this one is lost.
-	c.nextBeat, c.beats = min(c.nextBeat, now.Add(leastBeat/2)), 0
+	c.repeatAt = min(c.repeatAt, now.Add(repeatAfter))
 }
 
 // Disclaim says that a camera no longer publishes to this relay.

@@ -6,6 +6,7 @@
 package presence
 
 import (
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"slices"
@@ -17,6 +18,9 @@ import (
 
 // Subject is the Bus subject that relays announce themselves on.
 const Subject = "presence"
+
+// inbox is the subject that one relay alone listens to. A URL cannot be one as it is.
+func inbox(relay session.Address) string { return Subject + "." + hex.EncodeToString([]byte(relay)) }
 
 // Load is a relay's state in a few numbers.
 type Load struct {
@@ -38,19 +42,19 @@ type announcement struct {
 	// Claims are those that have changed or, if Roster is set, all of them.
 	Claims []Claim `json:"claims,omitempty"`
 	Roster bool    `json:"roster,omitempty"`
-	// Call asks everyone for their roster.
+	// Call asks everyone to send their roster to the caller's inbox.
 	Call bool `json:"call,omitempty"`
+	// News says that this is no beat, and counts against the fleet's budget.
+	News bool `json:"news,omitempty"`
 }
 
 const (
-	// A relay speaks every second, or less often in a fleet so large that each
-	// would hear more than 64 a second. RTCP bounds its cost in the same way.
-	leastBeat   = time.Second
-	beatPerPeer = time.Second / 64
 	// Every rosterEvery beats, the whole roster repairs what was lost.
 	rosterEvery = 5
 	// gather is how long news waits for more: a failover brings many claims at once.
 	gather = 10 * time.Millisecond
+	// A new claim is said again after repeatAfter, in case it was lost.
+	repeatAfter = leastBeat / 2
 	// A relay that starts calls the roll every recall. It has caught up when
 	// all the peers that it was given have answered, or listen after the start
 	// if any has or it was given none. After giveUp it takes the Bus to be down.
@@ -73,13 +77,16 @@ type Cluster struct {
 	nextBeat units.Instant
 	next     announcement // what is waiting to be said
 	nextAt   units.Instant
+	repeatAt units.Instant
+	budget   newsBudget
 }
 
 // Join starts listening to the cluster. load gives this relay's own figures.
 func Join(now units.Instant, self session.Address, seeds []session.Address, bus session.Bus, load func() Load) *Cluster {
-	c := &Cluster{self: self, bus: bus, load: load, started: now, nextBeat: now, nextAt: units.Never}
+	c := &Cluster{self: self, bus: bus, load: load, started: now, nextBeat: now, nextAt: units.Never, repeatAt: units.Never}
 	c.peers, c.directory = newPeers(self, seeds), newDirectory()
 	c.caughtUp = len(seeds) > 0 && len(c.byAddress) == 0
+	bus.Subscribe(inbox(self))
 	bus.Subscribe(Subject)
 	return c
 }
@@ -107,14 +114,17 @@ func (c *Cluster) Heard(now units.Instant, message []byte) error {
 		c.next.Call = true
 		c.Announce(now)
 	}
+	if a.News {
+		c.budget.spend(now)
+	}
 	if a.Call {
-		c.next.Roster = true
-		c.Announce(now)
+		c.say(inbox(a.Address), announcement{Roster: true})
 	}
 	return nil
 }
 
-// Announce tells the others at once that this relay's Load has changed.
+// Announce tells the others that this relay's Load has changed: at once, or with
+// the next beat if the fleet has more news than its budget.
 func (c *Cluster) Announce(now units.Instant) { c.nextAt = min(c.nextAt, now.Add(gather)) }
 
 // Advance says what is due, and returns when to call it again.
@@ -122,20 +132,28 @@ func (c *Cluster) Advance(now units.Instant) units.Instant {
 	if !c.caughtUp {
 		c.catchUp(now)
 	}
-	if now >= c.nextBeat {
+	if now >= c.repeatAt {
+		c.next.Roster, c.nextAt, c.repeatAt = true, now, units.Never
+	}
+	switch {
+	case now >= c.nextBeat:
 		c.next.Roster = c.next.Roster || c.beats%rosterEvery == 0
 		c.next.Call = c.next.Call || !c.caughtUp
 		c.beats++
-		c.nextAt, c.nextBeat = now, now.Add(c.beat())
+		c.nextBeat = now.Add(c.beat())
 		if !c.caughtUp {
 			c.nextBeat = now.Add(recall)
 		}
 		c.expire()
-	}
-	if now >= c.nextAt {
 		c.speak()
+	case now >= c.nextAt && c.budget.allows(now):
+		c.budget.spend(now)
+		c.next.News = true
+		c.speak()
+	case now >= c.nextAt:
+		c.nextAt = units.Never
 	}
-	return min(c.nextAt, c.nextBeat)
+	return min(c.nextAt, c.repeatAt, c.nextBeat)
 }
 
 func (c *Cluster) catchUp(now units.Instant) {
@@ -148,12 +166,16 @@ func (c *Cluster) catchUp(now units.Instant) {
 	}
 }
 
+// speak tells everyone what has been waiting.
 func (c *Cluster) speak() {
-	c.next.Load = c.load()
-	if c.next.Roster {
-		c.next.Claims = c.roster()
-	}
-	message, _ := json.Marshal(c.next) // its types cannot fail
-	c.bus.Publish(Subject, message)
+	c.say(Subject, c.next)
 	c.next, c.nextAt = announcement{}, units.Never
+}
+
+func (c *Cluster) say(subject string, a announcement) {
+	if a.Load = c.load(); a.Roster {
+		a.Claims = c.roster()
+	}
+	message, _ := json.Marshal(a) // its types cannot fail
+	c.bus.Publish(subject, message)
 }

@@ -13,6 +13,7 @@ import (
 	"encoding/json"
 	"math/rand/v2"
 	"net/netip"
+	"strings"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/control"
@@ -142,7 +143,7 @@ func (r *Relay) Moved(now units.Instant, id session.ID, remote netip.AddrPort) {
 
 // Heard implements session.Server.
 func (r *Relay) Heard(now units.Instant, subject string, message []byte) {
-	if subject == presence.Subject && r.cluster.Heard(now, message) != nil {
+	if strings.HasPrefix(subject, presence.Subject) && r.cluster.Heard(now, message) != nil {
 		r.counts.BadMessages++
 	}
 }
