@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/steadycast/steadycast/lab/record"
@@ -11,11 +12,19 @@ import (
 )
 
 type checkCommand struct {
-	Records []string `arg:"" name:"record" help:"The record of a run, or one from each machine that took part."`
+	Records []string `arg:"" name:"record" help:"The record of a run, or the record or part-N.json of each machine that took part."`
 	Out     string   `placeholder:"DIR" help:"Where to write report.html and report.json."`
 }
 
 func (c *checkCommand) Run(ctx context.Context) error {
+	if filepath.Ext(c.Records[0]) == ".json" {
+		verdict, err := report.Join(c.Records, c.Out)
+		if err != nil {
+			return badInput(err)
+		}
+		verdict.Summary(os.Stdout)
+		return verdict.Err()
+	}
 	reader, err := record.Open(c.Records...)
 	if err != nil {
 		return badInput(err)

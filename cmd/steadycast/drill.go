@@ -26,7 +26,7 @@ type drillCommand struct {
 
 	Relays []string   `group:"Relays that are already up" placeholder:"URL" help:"Use these, and start none. Faults are then yours to inflict."`
 	Token  string     `group:"Relays that are already up" env:"STEADYCAST_TOKEN" help:"One that may watch and publish every camera."`
-	Part   drill.Part `group:"Relays that are already up" placeholder:"I/N" help:"Run this machine's share of the clients, and write its record for steadycast check."`
+	Part   drill.Part `group:"Relays that are already up" placeholder:"I/N" help:"Run this machine's share of the clients, and write its verdict or its record for steadycast check."`
 	Start  time.Time  `group:"Relays that are already up" placeholder:"TIME" help:"When the run begins, such as 2027-01-04T15:04:05Z."`
 }
 
@@ -56,7 +56,11 @@ func (c *drillCommand) Run(ctx context.Context) error {
 		return badInput(err)
 	}
 	if c.Part.Count > 1 {
-		return c.runPart(ctx, s, options)
+		alone, ok := c.Part.Alone(s)
+		if !ok {
+			return c.recordPart(ctx, s, options)
+		}
+		s, options.Part = alone, drill.Part{}
 	}
 	judge, err := report.Begin(s, report.Options{Dir: c.Out, Record: c.Record, Title: "drill, " + c.Policy})
 	if err != nil {
@@ -72,11 +76,18 @@ func (c *drillCommand) Run(ctx context.Context) error {
 		return err
 	}
 	verdict.Summary(os.Stdout)
+	if c.Part.Count > 1 {
+		file, err := verdict.WritePart(report.Part{Number: c.Part.Index + 1, Of: c.Part.Count, Start: c.Start})
+		if err != nil {
+			return err
+		}
+		fmt.Printf("That is this part alone. Give %s and those of all %d parts to: steadycast check\n", file, c.Part.Count)
+	}
 	return verdict.Err()
 }
 
-// runPart only records: one part of a run cannot be judged without the rest.
-func (c *drillCommand) runPart(ctx context.Context, s *scenario.Scenario, options drill.Options) error {
+// recordPart runs a part that cannot be judged without the rest.
+func (c *drillCommand) recordPart(ctx context.Context, s *scenario.Scenario, options drill.Options) error {
 	if err := os.MkdirAll(c.Out, 0o777); err != nil {
 		return badInput(err)
 	}

@@ -169,7 +169,7 @@ func (c *Checker) Finish() *Result {
 			}
 		}
 	}
-	r.Figures, r.Worst = sumUp(scores, c.cameras), worstOf(scores, faults)
+	r.Figures, r.Worst = sheetOf(scores, c.cameras).Figures(), worstOf(scores, faults)
 	r.GroupOrder, r.Groups = byGroup(scores)
 	return r
 }
@@ -215,7 +215,7 @@ func byGroup(scores []score) (order []string, figures map[string]Figures) {
 				}
 			}
 		}
-		figures[group] = sumUp(members[group], cameras)
+		figures[group] = sheetOf(members[group], cameras).Figures()
 	}
 	return order, figures
 }

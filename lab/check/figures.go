@@ -28,6 +28,8 @@ type Figures struct {
 	Latency          Spread           `json:"latency_ms"`
 	Bytes            Bytes            `json:"bytes"`
 	Laggards         []Laggard        `json:"worst_viewers"`
+
+	Sheet *Sheet `json:"-"`
 }
 
 // Share is a share of counted time, for the mean viewer and the worst 1%.
@@ -75,66 +77,6 @@ func (b *Bytes) add(other Bytes) {
 	b.Uplink += other.Uplink
 }
 
-func sumUp(scores []score, cameras []*camera) Figures {
-	f := Figures{Viewers: len(scores), Promises: map[string]Tally{}}
-	var all tallies
-	var ages histogram
-	var watched, counted time.Duration
-	var firstFrames, toTargets, failovers []time.Duration
-	var changes int
-	var payload units.Bytes
-	for _, s := range scores {
-		v := s.viewer
-		for p := range all {
-			all[p].add(v.tallies[p])
-		}
-		ages.merge(&v.ages)
-		f.Bytes.add(v.wire.bytes)
-		watched, counted = watched+s.watched, counted+s.counted
-		changes, payload = changes+len(v.changes), payload+v.payload
-		firstFrames, toTargets = append(firstFrames, s.firstFrames...), append(toTargets, s.toTargets...)
-		failovers = append(failovers, s.failovers...)
-		if s.counted >= ranked {
-			f.GoodPicture.Ranked++
-		}
-	}
-	for _, c := range cameras {
-		f.Bytes.add(c.bytes)
-		for p := range all {
-			all[p].add(c.tallies[p])
-		}
-	}
-	for p, t := range all {
-		t.Examples = append([]Violation{}, t.Examples...) // [] in JSON, and not null
-		f.Promises[Promise(p).String()] = t
-	}
-	f.GoodPicture.Share = shareOf(scores, (*score).goodShare, false)
-	f.GoodPicture.Excluded = ratio(float64(watched-counted), float64(watched))
-	f.Frozen, f.Laggards = shareOf(scores, (*score).frozenShare, true), laggardsOf(scores)
-	f.ChangesPerMinute = ratio(float64(changes), watched.Minutes())
-	f.MeanVideoKbps = float64(payload.Over(watched)) / float64(units.Kbps)
-	f.FirstFrame, f.ToTarget, f.Failover, f.Latency = spreadOf(firstFrames), spreadOf(toTargets), spreadOf(failovers), ages.spread()
-	return f
-}
-
-func shareOf(scores []score, of func(*score) float64, highIsBad bool) Share {
-	var all, long []float64
-	for i := range scores {
-		if s := &scores[i]; s.counted >= ranked {
-			all, long = append(all, of(s)), append(long, of(s))
-		} else if s.counted > 0 {
-			all = append(all, of(s))
-		}
-	}
-	if len(long) == 0 {
-		long = slices.Clone(all)
-	}
-	if slices.Sort(long); highIsBad {
-		slices.Reverse(long)
-	}
-	return Share{Mean: mean(all), Worst: mean(long[:min(len(long), max(fewestWorst, len(long)/100))])}
-}
-
 func mean(xs []float64) float64 {
 	var sum float64
 	for _, x := range xs {
@@ -160,30 +102,30 @@ func spreadOf(times []time.Duration) Spread {
 
 // histogram counts frames by age, rounded up to a millisecond.
 type histogram struct {
-	counts [512]uint32 // the last is for all that are older
-	max    time.Duration
+	Counts [512]uint32 // the last is for all that are older
+	Max    time.Duration
 }
 
 func (h *histogram) add(age time.Duration) {
-	h.counts[min(int(max(0, age+time.Millisecond-1).Milliseconds()), len(h.counts)-1)]++
-	h.max = max(h.max, age)
+	h.Counts[min(int(max(0, age+time.Millisecond-1).Milliseconds()), len(h.Counts)-1)]++
+	h.Max = max(h.Max, age)
 }
 
 func (h *histogram) merge(other *histogram) {
-	for i, n := range other.counts {
-		h.counts[i] += n
+	for i, n := range other.Counts {
+		h.Counts[i] += n
 	}
-	h.max = max(h.max, other.max)
+	h.Max = max(h.Max, other.Max)
 }
 
 func (h *histogram) spread() Spread {
-	s := Spread{Max: milliseconds(h.max)}
-	for _, n := range h.counts {
+	s := Spread{Max: milliseconds(h.Max)}
+	for _, n := range h.Counts {
 		s.Count += int64(n)
 	}
 	at := func(q float64) float64 {
 		left := rank(q, s.Count)
-		for ms, n := range h.counts[:len(h.counts)-1] {
+		for ms, n := range h.Counts[:len(h.Counts)-1] {
 			if left -= int64(n); left <= 0 {
 				return min(float64(ms), s.Max)
 			}

@@ -25,9 +25,8 @@ func (l Laggard) String() string {
 		l.Viewer, 100*l.Good, 100*l.Frozen, 100*l.TooLow, 100*l.TooHigh, l.For, l.From)
 }
 
-// laggardsOf returns the few worst off, worst first. One who lost nothing is none.
-func laggardsOf(scores []score) []Laggard {
-	laggards := []Laggard{}
+// laggardsOf returns those who lost any time.
+func laggardsOf(scores []score) (laggards []Laggard) {
 	for i := range scores {
 		if s := &scores[i]; s.good < s.counted {
 			share := func(d time.Duration) float64 { return ratio(float64(d), float64(s.counted)) }
@@ -37,6 +36,11 @@ func laggardsOf(scores []score) []Laggard {
 			})
 		}
 	}
+	return laggards
+}
+
+// worstFew keeps the few worst off, worst first.
+func worstFew(laggards []Laggard) []Laggard {
 	slices.SortStableFunc(laggards, func(a, b Laggard) int { return cmp.Compare(a.Good, b.Good) })
 	return laggards[:min(len(laggards), fewestWorst)]
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"os/signal"
 	"slices"
@@ -154,6 +155,28 @@ viewers:
 		if viewers[i] != want {
 			t.Errorf("%s goes to part %d, want %d", v.Name, viewers[i], want)
 		}
+	}
+}
+
+func TestAPartIsJudgedAloneOnlyIfNoViewerLeavesIt(t *testing.T) {
+	const cameras = "cameras: [{name: cam, count: 6}]\n"
+	s := parse(t, cameras+"viewers: [{name: v, count: 20, watch: {cameras: cam}}]")
+	wanted := map[string]string{}
+	for _, v := range s.Viewers {
+		wanted[v.Name] = s.Cameras[v.Watches[0].Camera].Name
+	}
+	got := map[string]string{}
+	for i := range 3 {
+		alone, _ := Part{i, 3}.Alone(s)
+		for _, v := range alone.Viewers {
+			got[v.Name] += alone.Cameras[v.Watches[0].Camera].Name
+		}
+	}
+	if !maps.Equal(got, wanted) {
+		t.Errorf("the parts' viewers watch %v, want %v", got, wanted)
+	}
+	if _, ok := (Part{0, 3}).Alone(parse(t, cameras+"viewers: [{name: v, count: 20, watch: {cameras: cam}, hop_every: 10s}]")); ok {
+		t.Error("viewers who hop between parts can be judged without the other parts' captures")
 	}
 }
 

@@ -3,6 +3,7 @@ package drill
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/whip"
@@ -45,6 +46,34 @@ func (o *Options) Check(s *scenario.Scenario) error {
 	}
 	_, err := whip.ParseAddresses(o.Relays)
 	return err
+}
+
+// Alone returns a scenario of this part's clients and no others, which can be
+// judged where it runs. There is none if any viewer of any part is ever to watch
+// a camera of another, since only both parts' records show what that viewer got.
+func (p Part) Alone(s *scenario.Scenario) (alone *scenario.Scenario, ok bool) {
+	cameraParts, viewerParts := split(s, p.Count)
+	alone = new(*s)
+	alone.Cameras, alone.Viewers = nil, nil
+	places := make([]int, len(s.Cameras))
+	for i, c := range s.Cameras {
+		if cameraParts[i] == p.Index {
+			places[i], alone.Cameras = len(alone.Cameras), append(alone.Cameras, c)
+		}
+	}
+	for i, v := range s.Viewers {
+		v.Watches = slices.Clone(v.Watches)
+		for j, w := range v.Watches {
+			if cameraParts[w.Camera] != viewerParts[i] {
+				return nil, false
+			}
+			v.Watches[j].Camera = places[w.Camera]
+		}
+		if viewerParts[i] == p.Index {
+			alone.Viewers = append(alone.Viewers, v)
+		}
+	}
+	return alone, true
 }
 
 // split returns the part that runs each camera and each viewer. Clients who

@@ -123,3 +123,33 @@ func TestThePageAndThePictureStandAlone(t *testing.T) {
 		t.Errorf("the picture is not well-formed: %v", err)
 	}
 }
+
+func TestPartsAddUpToAWholeRunOnlyIfAllAreThere(t *testing.T) {
+	start, alone := time.Unix(1e9, 0), run(t, t.TempDir())
+	part := func(number int, start time.Time) string {
+		file, err := run(t, t.TempDir()).WritePart(report.Part{Number: number, Of: 2, Start: start})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return file
+	}
+	first, second := part(1, start), part(2, start)
+	whole, err := report.Join([]string{second, first}, t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if whole.Viewers != 4 || whole.Groups["starved"].Viewers != 2 || whole.Latency.Count != 2*alone.Latency.Count ||
+		whole.GoodPicture != alone.GoodPicture || whole.Promises["base_flows"].Violations != 2*alone.Promises["base_flows"].Violations || whole.Held() {
+		t.Errorf("two parts of %+v add up to %+v", alone.Figures, whole.Figures)
+	}
+	for want, files := range map[string][]string{
+		"part 2 of 2 is missing": {first},
+		"given twice":            {first, first},
+		"different runs":         {first, part(2, start.Add(time.Hour))},
+		"not a part's verdict":   {filepath.Join(filepath.Dir(first), "report.json")},
+	} {
+		if _, err := report.Join(files, ""); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
