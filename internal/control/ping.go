@@ -41,6 +41,10 @@ type Ping struct {
 	// relay send until Lease after that stamp, on the relay's own clock.
 	Echo  Stamp
 	Lease time.Duration // fixed for an epoch; whole milliseconds
+	// Wait, in an activation, is how much longer the viewer's last relay may
+	// send. Bond is what that relay pledged for the last Credit of it, if anything.
+	Wait time.Duration
+	Bond Bond
 }
 
 // Pong answers a Ping at once.
@@ -53,6 +57,7 @@ type Pong struct {
 	HasClock bool
 	Layer    media.Layer // being sent to a viewer
 	Why      Why
+	Bond     Bond // what the relay pledges
 }
 
 // Why is the reason that a viewer has no picture, or not the best one.
@@ -72,12 +77,19 @@ const (
 	NoLease               // the relay has not heard from the viewer
 )
 
+// These are the least sizes. Wait and Bond follow only if they are set.
 const pingSize, pongSize = 16, 20
 
 // Append appends the message to b.
 func (p Ping) Append(b []byte) []byte {
-	return appendWords(appendHeader(b, KindPing, pingSize),
-		uint32(p.Sent), uint32(p.Epoch), uint32(p.Echo), uint32(p.Lease.Milliseconds()))
+	words := []uint32{
+		uint32(p.Sent), uint32(p.Epoch), uint32(p.Echo), uint32(p.Lease.Milliseconds()),
+		uint32(p.Wait.Milliseconds()), uint32(p.Bond),
+	}
+	if p.Wait == 0 && p.Bond == 0 {
+		words = words[:pingSize/4]
+	}
+	return appendWords(appendHeader(b, KindPing, 4*len(words)), words...)
 }
 
 // ParsePing reads the body of a KindPing message.
@@ -88,18 +100,26 @@ func ParsePing(body []byte) (Ping, error) {
 	return Ping{
 		Sent: Stamp(word(body, 0)), Epoch: Epoch(word(body, 1)), Echo: Stamp(word(body, 2)),
 		Lease: time.Duration(word(body, 3)) * time.Millisecond,
+		Wait:  time.Duration(word(body, 4)) * time.Millisecond, Bond: Bond(word(body, 5)),
 	}, nil
 }
 
 // Append appends the message to b.
 func (p Pong) Append(b []byte) []byte {
-	b = appendWords(appendHeader(b, KindPong, pongSize),
+	size := pongSize
+	if p.Bond != 0 {
+		size += 4
+	}
+	b = appendWords(appendHeader(b, KindPong, size),
 		uint32(p.Sent), uint32(p.Epoch), uint32(p.Echo), uint32(p.Clock))
 	var hasClock byte
 	if p.HasClock {
 		hasClock = 1
 	}
-	return append(b, hasClock, byte(p.Layer), byte(p.Why), 0)
+	if b = append(b, hasClock, byte(p.Layer), byte(p.Why), 0); p.Bond != 0 {
+		b = appendWords(b, uint32(p.Bond))
+	}
+	return b
 }
 
 // ParsePong reads the body of a KindPong message.
@@ -110,7 +130,7 @@ func ParsePong(body []byte) (Pong, error) {
 	return Pong{
 		Sent: Stamp(word(body, 0)), Epoch: Epoch(word(body, 1)), Echo: Stamp(word(body, 2)),
 		Clock: media.Timestamp(word(body, 3)), HasClock: body[16] != 0,
-		Layer: media.Layer(body[17]), Why: Why(body[18]),
+		Layer: media.Layer(body[17]), Why: Why(body[18]), Bond: Bond(word(body, 5)),
 	}, nil
 }
 
@@ -121,4 +141,10 @@ func appendWords(b []byte, words ...uint32) []byte {
 	return b
 }
 
-func word(body []byte, i int) uint32 { return binary.BigEndian.Uint32(body[4*i:]) }
+// word returns the ith word of a body, or zero past its end.
+func word(body []byte, i int) uint32 {
+	if len(body) < 4*(i+1) {
+		return 0
+	}
+	return binary.BigEndian.Uint32(body[4*i:])
+}

@@ -20,7 +20,7 @@ import (
 const (
 	// lead is for how long a standby must outdo the active line. It spans
 	// several Pings, so chance loss does not do it.
-	lead = 3 * probeEvery
+	lead = 2 * probeEvery
 	// When every line's Pings are this late, further relays are dialled.
 	allLate = 350 * time.Millisecond
 	// A standby this late, while the active line answers, is replaced.

@@ -10,11 +10,13 @@ import (
 
 const (
 	// How often a line is pinged: when in doubt, when active, and on standby.
-	probeEvery   = 80 * time.Millisecond
+	probeEvery   = 60 * time.Millisecond
 	activeEvery  = 250 * time.Millisecond
 	standbyEvery = time.Second
 	// A Ping is overdue this long after its answer was expected.
 	overdue = 120 * time.Millisecond
+	// freshFor is how long a relay's stamp is worth echoing.
+	freshFor = 160 * time.Millisecond
 	// firstRTT stands in for a round trip that has not been measured.
 	firstRTT = 100 * time.Millisecond
 	// Answers to Pings sent further apart than this are not one run.
@@ -64,7 +66,7 @@ func (l *Line) Late(now units.Instant) time.Duration {
 
 // Fresh reports whether the relay has just spoken, so that its stamp is worth echoing.
 func (l *Line) Fresh(now units.Instant) bool {
-	return l.PongAt != 0 && now.Sub(l.PongAt) < 2*probeEvery
+	return l.PongAt != 0 && now.Sub(l.PongAt) < freshFor
 }
 
 // PingNow makes the next Advance send a Ping.

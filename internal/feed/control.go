@@ -46,6 +46,9 @@ func (f *Feed) sendPong(now, arrived units.Instant, echo control.Stamp) {
 	if f.timeline.follow(now, f.Camera) {
 		f.stream = newStream(f.Camera)
 	}
+	if echo != 0 {
+		pong.Bond = f.renewPledge(now)
+	}
 	if echo != 0 && f.Camera.Clock.Known() {
 		pong.Clock, pong.HasClock = f.Camera.Clock.Latest(arrived)+f.timeline.offset, true
 	}

@@ -64,6 +64,7 @@ type Feed struct {
 	demand   Demand
 
 	lease    lease
+	pledge   pledge
 	seam     seam
 	restart  restart
 	timeline timeline

@@ -21,6 +21,10 @@ func (f *Feed) send(now units.Instant) units.Instant {
 		if !f.leased(now) {
 			return units.Never // only the viewer can renew it
 		}
+		if f.unvouched(now) {
+			f.pacer.cut()
+			return now.Add(creditRetry)
+		}
 		if until := f.blockedUntil(now); until > now {
 			f.pacer.cut()
 			if now.Sub(f.lastSent) >= knock {

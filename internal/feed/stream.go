@@ -45,6 +45,20 @@ func (s *stream) want(l media.Layer) {
 		s.layer, s.midFrame = media.NoLayer, false
 	} else {
 		s.scanned = s.camera.Tracks[l].Head()
+		s.lookBack()
+	}
+}
+
+// lookBack lets a stream begin with a keyframe that it has only just missed.
+// Those who fail over together arrive a few round trips apart, and the ration
+// would keep the last of them waiting for a second one.
+func (s *stream) lookBack() {
+	const justMissed = 110 * time.Millisecond
+	track := &s.camera.Tracks[s.wanted]
+	for newest := track.At(s.scanned - 1); !s.begun; s.scanned-- {
+		if p := track.At(s.scanned - 1); p == nil || newest.Timestamp.Sub(p.Timestamp) > justMissed {
+			return
+		}
 	}
 }
 

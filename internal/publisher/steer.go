@@ -10,11 +10,11 @@ import (
 
 const (
 	// After this long without a report the lines are probed, for up to doubtFor.
-	quiet, doubtFor = 150 * time.Millisecond, 3 * time.Second
+	quiet, doubtFor = 120 * time.Millisecond, 3 * time.Second
 	// After giveUp the publisher moves, if its standby does better. It needs no
 	// lease, since each frame goes to one relay only. It moves a little before
 	// its viewers can, so that they find it there.
-	giveUp = 500 * time.Millisecond
+	giveUp = 370 * time.Millisecond
 	// repairFor is how long the line left by a handover stays open.
 	repairFor = 400 * time.Millisecond
 )

@@ -34,6 +34,9 @@ func (r *Relay) Admit(now units.Instant, id session.ID, request session.Request)
 }
 
 func (r *Relay) newParty(now units.Instant, id session.ID, request session.Request) party {
+	if request.Role == session.Pull && request.Insist {
+		return newGuarantor(r, id)
+	}
 	c := r.camera(now, request.Camera)
 	switch request.Role {
 	case session.Watch:

@@ -54,6 +54,12 @@ func (c *camera) needed(now units.Instant) bool {
 	return c.seated > 0 || now < c.soughtUntil || slices.ContainsFunc(c.downstreams, func(d *downstream) bool { return d.need.Viewers > 0 })
 }
 
+// seek fetches the camera on the chance that a viewer comes.
+func (c *camera) seek(now units.Instant) {
+	c.soughtUntil = now.Add(seekFor)
+	c.reviewIfUnsupplied(now)
+}
+
 func (c *camera) reviewIfUnsupplied(now units.Instant) {
 	if c.missingSince == 0 && !c.flowing(now) || c.viewerRoute.Version == 0 {
 		c.reviewNow(now)

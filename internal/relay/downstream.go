@@ -53,10 +53,6 @@ func (d *downstream) receive(now, _ units.Instant, datagram []byte) {
 		if need, ok := decode[control.Need](c.r, body); ok {
 			d.need = need
 		}
-	case control.KindRelease:
-		if release, ok := decode[control.Release](c.r, body); ok {
-			c.r.released(now, release)
-		}
 	default:
 		d.sender.Receive(now, datagram)
 	}

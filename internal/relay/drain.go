@@ -3,7 +3,6 @@ package relay
 import (
 	"time"
 
-	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
@@ -27,12 +26,11 @@ type drain struct {
 	checkAt units.Instant
 	done    bool
 
-	couriers map[session.Address]*courier
 	arrivals map[uint32]*watcher // on their way from a relay that drains, by ticket
 }
 
 func newDrain() drain {
-	return drain{couriers: map[session.Address]*courier{}, arrivals: map[uint32]*watcher{}}
+	return drain{arrivals: map[uint32]*watcher{}}
 }
 
 // Drain starts handing cameras and viewers to other relays. Call Advance after it.

@@ -17,9 +17,9 @@ import (
 const (
 	// handoverTimeout ends a handover that the viewer has stopped asking for.
 	handoverTimeout = time.Second
-	// The new relay is pinged often, and a feed does not stop for one that has
-	// been silent for heirSilent: if it has just failed, so would the picture.
-	courierPing, heirSilent = 15 * time.Millisecond, 40 * time.Millisecond
+	// A feed does not stop for a relay that has been silent for heirSilent: if
+	// it has just failed, so would the picture.
+	heirSilent = 40 * time.Millisecond
 	// renewal is the wait for a viewer's next Handover, if one is lost.
 	renewal = 160 * time.Millisecond
 )
@@ -102,16 +102,16 @@ func (w *watcher) grant(now units.Instant) {
 // depart is the old relay's part.
 func (w *watcher) depart(now units.Instant) {
 	h := w.handover
-	if c := w.r.courierTo(now, h.To, w.camera.name); c != nil && c.open && h.release != nil {
-		w.r.send(c.id, control.KindRelease, h.release)
+	if n := w.r.neighbour(now, h.To, w.camera.name); n != nil && n.open && h.release != nil {
+		w.r.send(n.id, control.KindRelease, h.release)
 	}
 }
 
 func (w *watcher) advanceHandover(now units.Instant) units.Instant {
 	h := w.handover
 	if w.feed != nil && !h.arriving {
-		c := w.r.drain.couriers[h.To]
-		w.feed.StopBeforeKeyframe(c != nil && now.Sub(c.heard) < heirSilent && now.Sub(h.askedAt) < renewal)
+		n := w.r.neighbours[h.To]
+		w.feed.StopBeforeKeyframe(n != nil && now.Sub(n.heard) < heirSilent && now.Sub(h.askedAt) < renewal)
 		if layer, keyframe, ok := w.feed.StoppedBefore(); ok {
 			h.release = &control.Release{Ticket: h.Ticket, Layer: layer, Keyframe: keyframe}
 			w.retire(now)

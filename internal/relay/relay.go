@@ -55,6 +55,10 @@ type Relay struct {
 	cluster *presence.Cluster
 	parties map[session.ID]party
 	cameras map[string]*camera
+	// The two ends of sessions between relays that carry no video.
+	neighbours map[session.Address]*neighbour
+	guarantors map[control.Bond]*guarantor
+
 	claimed int // cameras that publish here
 	feeds   int // that are sending video
 	agenda  agenda
@@ -72,6 +76,7 @@ func New(now units.Instant, c Config, shell session.Shell, bus session.Bus) *Rel
 	c.Capacity = cmp.Or(c.Capacity, DefaultCapacity)
 	r := &Relay{
 		config: c, shell: shell, parties: map[session.ID]party{}, cameras: map[string]*camera{},
+		neighbours: map[session.Address]*neighbour{}, guarantors: map[control.Bond]*guarantor{},
 		seats: seats{backing: backing{}}, drain: newDrain(), lag: lag{due: units.Never, usualGap: longestHush / hushGaps},
 	}
 	r.cluster = presence.Join(now, c.Address, c.Peers, bus, r.Load)

@@ -23,6 +23,9 @@ const greetAfter, greetEvery, greetings = time.Millisecond, 100 * time.Milliseco
 // pause there are dozens, and the viewer's link is busy with another relay.
 const stalePing = time.Second
 
+// longestWait bounds how long an activation is kept for another relay's lease.
+const longestWait = 5 * time.Second
+
 // watcher is a viewer's session. As a standby it only answers Pings. It gets a
 // feed when it is activated, and loses it for good when the viewer leaves.
 type watcher struct {
@@ -39,6 +42,10 @@ type watcher struct {
 
 	seated  bool
 	primary session.Address // the relay that it stands by for
+	partner session.Address // where its other session is
+	// An activation is kept until startAt, when the viewer's last relay has stopped.
+	activation control.Ping
+	startAt    units.Instant
 
 	feed      *feed.Feed
 	index     int // in camera.watchers
@@ -109,7 +116,7 @@ func (w *watcher) receive(now, arrived units.Instant, datagram []byte) {
 	kind, body, ok := control.Parse(datagram)
 	switch {
 	case ok && w.steered && kind == control.KindPing:
-		w.ping(now, arrived, body, datagram)
+		w.ping(now, arrived, body)
 	case ok && kind == control.KindStanding:
 		w.standing(now, body)
 	case ok && kind == control.KindHandover:
@@ -122,7 +129,7 @@ func (w *watcher) receive(now, arrived units.Instant, datagram []byte) {
 	w.r.agenda.run(now, &w.task)
 }
 
-func (w *watcher) ping(now, arrived units.Instant, body, datagram []byte) {
+func (w *watcher) ping(now, arrived units.Instant, body []byte) {
 	ping, err := control.ParsePing(body)
 	switch {
 	case err != nil:
@@ -133,18 +140,42 @@ func (w *watcher) ping(now, arrived units.Instant, body, datagram []byte) {
 	case now.Sub(arrived) > stalePing:
 	case ping.Epoch == control.Standby || w.retired:
 		w.answer(now, ping.Sent)
+	case w.feed == nil && w.mustWait(now, ping):
+		w.answer(now, ping.Sent)
 	default:
-		w.camera.gather(now, w.primary)
-		if !w.sit() {
-			w.refuse(now)
-			return
-		}
-		if w.feed == nil {
-			w.start(now)
-		}
-		w.feed.Receive(now, arrived, datagram)
-		w.camera.viewerRoute.offer(w.r, w.id, w.routeSeen)
+		w.activate(now, arrived, ping)
 	}
+}
+
+// mustWait keeps an activation that has come early, and reports whether it has.
+// The time is used to fetch the camera.
+func (w *watcher) mustWait(now units.Instant, ping control.Ping) bool {
+	if w.startAt == 0 {
+		w.startAt = w.r.callIn(now, ping.Bond, ping.Wait)
+		w.camera.seek(now)
+	}
+	w.activation, w.activation.Sent = ping, 0 // by then it will have been answered
+	return now < w.startAt
+}
+
+// activate gives a Ping with an epoch to the feed, which it starts if need be.
+func (w *watcher) activate(now, arrived units.Instant, ping control.Ping) {
+	r, c := w.r, w.camera
+	c.gather(now, w.primary)
+	if !w.sit() {
+		w.refuse(now)
+		return
+	}
+	if w.feed == nil {
+		w.start(now)
+	}
+	var surety *feed.Surety
+	if now.Sub(arrived) < stall { // a relay that reads late lives on its credit, and keeps it
+		surety = r.neighbour(now, w.partner, c.name).pledgeable(now)
+	}
+	w.feed.Pledge(surety)
+	w.feed.Receive(now, arrived, ping.Append(r.buffer[:0]))
+	c.viewerRoute.offer(r, w.id, w.routeSeen)
 }
 
 // answer sends the Pong of a session that has no feed to do it.
@@ -166,12 +197,11 @@ func (w *watcher) standing(now units.Instant, body []byte) {
 	if !ok {
 		return
 	}
-	w.routeSeen = max(w.routeSeen, standing.Route)
+	w.routeSeen, w.partner = max(w.routeSeen, standing.Route), standing.Partner
 	if standing.Seeking {
-		w.camera.soughtUntil = now.Add(seekFor)
-		w.camera.reviewIfUnsupplied(now)
+		w.camera.seek(now)
 	}
-	isStandby := w.feed == nil && !w.retired && w.handover == nil
+	isStandby := w.feed == nil && !w.retired && w.handover == nil && w.startAt == 0
 	if isStandby && standing.Partner != "" && standing.Partner != w.primary && !w.standBy(standing.Partner) {
 		w.refuse(now)
 	}
@@ -202,6 +232,12 @@ func (w *watcher) advance(now units.Instant) units.Instant {
 			w.answer(now, 0)
 		}
 		next = w.greetAt
+	}
+	if w.feed == nil && !w.retired && w.startAt != 0 {
+		if now < w.startAt {
+			return min(next, w.startAt)
+		}
+		w.activate(now, now, w.activation)
 	}
 	if w.feed != nil {
 		w.tellLag()

@@ -26,7 +26,7 @@ func (v *Viewer) handOver(now units.Instant) units.Instant {
 		return units.Never
 	}
 	if h := v.handover; h != nil && (v.lines.Line(h.heir.Session) == nil || h.heir.Late(now) > dryFor) {
-		v.abandonHandover()
+		v.abandonHandover(now)
 	}
 	if v.handover == nil && !v.beginHandover(now) {
 		return units.Never
@@ -47,7 +47,7 @@ func (v *Viewer) handOver(now units.Instant) units.Instant {
 
 func (v *Viewer) beginHandover(now units.Instant) bool {
 	heir := v.lines.Spare(func(l *failover.Line) bool { return l.Fresh(now) })
-	if heir == nil || now < v.quietAt {
+	if heir == nil || now < v.remnant.ends {
 		return false
 	}
 	if v.stats.Layer == media.NoLayer || now.Sub(v.videoAt) > dryFor {
@@ -75,9 +75,10 @@ func (v *Viewer) completeHandover(now units.Instant) {
 }
 
 // abandonHandover gives up on the heir, which may yet start and must be waited out.
-func (v *Viewer) abandonHandover() {
+func (v *Viewer) abandonHandover(now units.Instant) {
 	if h := v.handover; h != nil {
-		v.handover, v.quietAt = nil, h.lease.ends
+		v.handover = nil
+		v.remnant.add(now, h.lease)
 		if v.lines.Line(h.heir.Session) != nil {
 			v.lines.Drop(h.heir)
 		}

@@ -35,6 +35,9 @@ type lease struct {
 	// that had stopped. Its word that it has stopped may then be out of date.
 	revived  bool
 	released bool
+	// The relay has pledged bond for leases that end by pledged.
+	bond    control.Bond
+	pledged units.Instant
 }
 
 // extend notes something that the viewer will acknowledge.
@@ -48,7 +51,10 @@ func (l *lease) echo(now units.Instant, pong control.Pong) {
 
 // hear takes a Pong in which the relay may say that it has stopped. After a
 // lapse only the echo of a later stamp restarts it, so there is no need to wait.
-func (l *lease) hear(pong control.Pong) {
+func (l *lease) hear(now units.Instant, pong control.Pong) {
+	if asked, ok := pong.Echo.Instant(now); ok && pong.Bond != 0 {
+		l.bond, l.pledged = pong.Bond, asked.Add(l.length+control.PledgeFor-margin)
+	}
 	if pong.Epoch == control.Farewell || pong.Why == control.NoLease && !l.revived {
 		l.released = true
 	}
@@ -56,3 +62,39 @@ func (l *lease) hear(pong control.Pong) {
 
 // over reports whether the relay is sure to have stopped.
 func (l *lease) over(now units.Instant) bool { return l.released || now >= l.ends }
+
+// due returns when the relay has been silent for long enough to be left. Under
+// a pledge, what is then left of its lease is for the standby to call in.
+func (l *lease) due() units.Instant {
+	switch {
+	case l.released:
+		return 0
+	case l.ends <= l.pledged:
+		return l.ends.Add(-control.Credit)
+	}
+	return l.ends
+}
+
+// remnant is what is left of the leases of relays that the viewer has left.
+// The next relay is told, and waits it out.
+type remnant struct {
+	ends units.Instant
+	bond control.Bond // covers the last control.Credit of it
+}
+
+func (r *remnant) add(now units.Instant, l lease) {
+	switch {
+	case l.over(now):
+	case now >= r.ends && l.ends <= l.pledged:
+		*r = remnant{l.ends, l.bond}
+	default:
+		*r = remnant{ends: max(r.ends, l.ends)}
+	}
+}
+
+// tell writes it into an activation.
+func (r *remnant) tell(now units.Instant, ping *control.Ping) {
+	if ping.Wait, ping.Bond = 0, 0; now < r.ends {
+		ping.Wait, ping.Bond = r.ends.Sub(now)+time.Millisecond, r.bond // rounded up
+	}
+}

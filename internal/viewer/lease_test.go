@@ -36,7 +36,7 @@ func TestWhenTheOldRelayIsSureToHaveStopped(t *testing.T) {
 	} {
 		l := lease{length: 700 * ms}
 		l.echo(start, tc.echoed)
-		l.hear(tc.heard)
+		l.hear(start, tc.heard)
 		if got := l.over(start.Add(tc.after)); got != tc.want {
 			t.Errorf("%s: over = %v, want %v", tc.rule, got, tc.want)
 		}

@@ -11,7 +11,7 @@ import (
 
 const (
 	// After this long without video the lines are probed, for up to doubtFor.
-	quiet, doubtFor = 150 * time.Millisecond, 3 * time.Second
+	quiet, doubtFor = 120 * time.Millisecond, 3 * time.Second
 	// A viewer leaves a relay that has no video after dryFor, if its standby
 	// has had some for offeredFor. Both give its own relay time to find the camera.
 	dryFor, offeredFor = 600 * time.Millisecond, 250 * time.Millisecond
@@ -24,25 +24,24 @@ const (
 // steer decides whether to leave the active line and which to take next. It
 // returns when it must look again; the lines' own Pings wake it too.
 func (v *Viewer) steer(now units.Instant) units.Instant {
-	if l := v.lines.Active; l != nil && v.lease.over(now) && (v.playout == nil || v.lines.Better(now) != nil) {
+	if l := v.lines.Active; l != nil && now >= v.lease.due() && (v.playout == nil || v.lines.Better(now) != nil) {
 		if v.playout != nil || l.Route.Leaving {
 			v.lines.Shun(now, l.Relay)
 		}
+		v.remnant.add(now, v.lease)
 		v.leave()
 		v.lines.Drop(l)
 	}
-	if v.lines.Active == nil {
-		if next, ok := v.takeSpare(now); !ok {
-			return next
-		}
+	if v.lines.Active == nil && !v.takeSpare(now) {
+		return units.Never
 	}
 
 	l := v.lines.Active
 	silent := now.Sub(v.videoAt)
 	v.lines.Doubt = v.playout == nil || silent >= quiet && silent < doubtFor || v.offered != 0 || l.Route.Leaving
 	next := units.Never
-	if !v.lease.over(now) {
-		next = v.lease.ends
+	if due := v.lease.due(); now < due {
+		next = due
 	}
 	if v.playout == nil {
 		return next
@@ -54,30 +53,24 @@ func (v *Viewer) steer(now units.Instant) units.Instant {
 	return min(next, v.repeatActivation(now), v.handOver(now))
 }
 
-// takeSpare activates the best spare line. If it cannot yet, it returns when to try again.
-func (v *Viewer) takeSpare(now units.Instant) (units.Instant, bool) {
+// takeSpare activates the best spare line, and reports whether there was one.
+func (v *Viewer) takeSpare(now units.Instant) bool {
 	if h := v.handover; h != nil && h.heir.Fresh(now) {
 		v.completeHandover(now)
-		return 0, true
+		return true
 	} else if h != nil && h.heir.Late(now) > offeredFor && now.Sub(v.videoAt) > quiet {
-		v.abandonHandover()
-	}
-	if v.handover != nil {
-		return units.Never, false
-	}
-	if now < v.quietAt {
-		return v.quietAt, false
+		v.abandonHandover(now)
 	}
 	l := v.lines.Spare(func(l *failover.Line) bool { return l.Fresh(now) && hasCamera(l) })
 	if l == nil {
 		l = v.lines.Spare(func(l *failover.Line) bool { return l.Fresh(now) })
 	}
-	if l == nil {
-		return units.Never, false
+	if l == nil || v.handover != nil {
+		return false
 	}
 	v.epoch++
 	v.activate(now, l, leaseFor(l.RTT(), v.config.ReportsPerSecond))
-	return 0, true
+	return true
 }
 
 func hasCamera(l *failover.Line) bool { return l.PongAt != 0 && l.Pong.Why != control.NoCamera }
@@ -86,6 +79,7 @@ func (v *Viewer) activate(now units.Instant, l *failover.Line, length time.Durat
 	v.lease = lease{length: length}
 	v.lease.echo(now, l.Pong)
 	l.Grant = control.Ping{Epoch: v.epoch, Echo: l.Pong.Sent, Lease: length}
+	v.remnant.tell(now, &l.Grant)
 	v.lines.Activate(l)
 	v.proofAt = now
 	v.play(now)
@@ -94,7 +88,7 @@ func (v *Viewer) activate(now units.Instant, l *failover.Line, length time.Durat
 // repeatActivation sends the proof ahead of each Ping, until the relay has started.
 func (v *Viewer) repeatActivation(now units.Instant) units.Instant {
 	l := v.lines.Active
-	if v.playout == nil || l.Pong.Epoch == v.epoch {
+	if v.remnant.tell(now, &l.Grant); v.playout == nil || l.Pong.Epoch == v.epoch {
 		return units.Never
 	}
 	if now >= v.proofAt {
@@ -111,7 +105,7 @@ func (v *Viewer) repeatActivation(now units.Instant) units.Instant {
 
 // pong takes the active line's newest Pong, and decides whether to echo it.
 func (v *Viewer) pong(now units.Instant, l *failover.Line) {
-	v.lease.hear(l.Pong)
+	v.lease.hear(now, l.Pong)
 	if l.Pong.Epoch == control.Farewell {
 		v.playout = nil
 	}
@@ -145,7 +139,7 @@ func (v *Viewer) escapeDryRelay(now units.Instant, silent time.Duration) {
 	case silent >= scoutAfter,
 		v.stats.Layer == media.NoLayer && route.Adrift && silent >= dryFor,
 		now.Sub(v.offered) >= offeredFor && (silent >= dryFor || v.stats.Layer == media.NoLayer):
-		v.abandonHandover()
+		v.abandonHandover(now)
 		v.sayFarewell()
 	}
 }

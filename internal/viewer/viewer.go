@@ -69,7 +69,7 @@ type Viewer struct {
 	proofAt  units.Instant // when next to repeat an activation
 	offered  units.Instant // since when a standby has had the camera that the active relay lacks
 	handover *handover
-	quietAt  units.Instant // until when a relay that has been left may still be sending
+	remnant  remnant
 }
 
 // New returns a viewer that connects at its first Advance.
@@ -83,7 +83,7 @@ func New(c Config, shell session.Shell) *Viewer {
 
 // Hop leaves the camera being watched for another. Call Advance after it.
 func (v *Viewer) Hop(now units.Instant, camera string) {
-	v.abandonHandover()
+	v.abandonHandover(now)
 	v.sayFarewell()
 	v.lines.Retarget(camera)
 	v.gate = new(playout.Gate)

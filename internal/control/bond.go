@@ -1,0 +1,21 @@
+package control
+
+import "time"
+
+// Bond lets a viewer leave a relay before its lease is over.
+//
+// A lease must be long, to outlast reports that are late. But a relay whose
+// reports are late can still talk to its neighbours, and a dead one cannot. So a
+// relay pledges to use the last Credit of a viewer's leases only while the
+// viewer's standby vouches for it. The standby need then wait out only the rest,
+// and whatever it has vouched itself. A Bond is the number that the standby's
+// relay gave to the session on which it vouches. Zero is none.
+type Bond uint32
+
+const (
+	// Credit is the part of a lease that a Bond covers.
+	Credit = 400 * time.Millisecond
+	// A Pong's pledge lasts for the lease and PledgeFor more, which allows for a
+	// round trip and a lost Ping before the next one.
+	PledgeFor = 700 * time.Millisecond
+)

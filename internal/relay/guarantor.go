@@ -1,0 +1,86 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// drift is more than two clocks can part by within a lease.
+const drift = 5 * time.Millisecond
+
+// guarantor is the far end of a neighbour's session. It vouches that none of
+// that relay's viewers is about to be started here (see control.Bond).
+type guarantor struct {
+	task
+	r     *Relay
+	id    session.ID
+	bond  control.Bond
+	heard units.Instant
+
+	vouched  units.Instant // until
+	withheld units.Instant // until
+}
+
+func newGuarantor(r *Relay, id session.ID) *guarantor {
+	g := &guarantor{r: r, id: id}
+	g.run = g.advance
+	for g.bond == 0 || r.guarantors[g.bond] != nil {
+		g.bond = control.Bond(r.config.Rand.Uint32())
+	}
+	r.guarantors[g.bond] = g
+	return g
+}
+
+// callIn returns when a viewer may be started whose last relay could otherwise
+// send for wait more. If it names a Bond of ours, that is no longer vouched for.
+func (r *Relay) callIn(now units.Instant, bond control.Bond, wait time.Duration) units.Instant {
+	over := now.Add(min(wait, longestWait))
+	g := r.guarantors[bond]
+	if g == nil || wait > control.Credit+drift {
+		return over
+	}
+	g.withheld = max(g.withheld, over.Add(drift))
+	return min(over, max(g.vouched, over.Add(-control.Credit)))
+}
+
+func (g *guarantor) opened(now units.Instant, _ session.Terms) {
+	g.heard = now
+	g.r.agenda.run(now, &g.task)
+}
+
+func (g *guarantor) receive(now, _ units.Instant, datagram []byte) {
+	g.heard = now
+	switch kind, body, _ := control.Parse(datagram); kind {
+	case control.KindPing:
+		ping, err := control.ParsePing(body)
+		if err != nil {
+			g.r.counts.BadMessages++
+			return
+		}
+		pong := control.Pong{Echo: ping.Sent, Bond: g.bond}
+		if ping.Lease > 0 && now >= g.withheld {
+			pong.Epoch, g.vouched = 1, max(g.vouched, now.Add(ping.Lease+drift))
+		}
+		g.r.pong(now, g.id, pong)
+	case control.KindRelease:
+		if release, ok := decode[control.Release](g.r, body); ok {
+			g.r.released(now, release)
+		}
+	}
+}
+
+func (g *guarantor) advance(now units.Instant) units.Instant {
+	deadline := g.heard.Add(pullTimeout)
+	if now >= deadline {
+		g.r.close(now, g.id)
+	}
+	return deadline
+}
+
+func (g *guarantor) ended(units.Instant) {
+	g.r.agenda.end(&g.task)
+	delete(g.r.guarantors, g.bond)
+}

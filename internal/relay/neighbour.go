@@ -1,0 +1,135 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/feed"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// A neighbour is pinged just enough to keep the session, unless it is being
+	// asked to vouch, or a feed is about to be handed to it.
+	keepAlive, vouchEvery, heirEvery = 300 * time.Millisecond, 50 * time.Millisecond, 15 * time.Millisecond
+	// vouchFor, with a round trip, is what is asked. It outlasts a lost Ping.
+	vouchFor = 3*vouchEvery + session.StaleAfter
+	// A neighbour that has failed is dialled again after redial, and one that
+	// nobody has needed for estranged is let go.
+	redial, estranged = 500 * time.Millisecond, 10 * time.Second
+)
+
+// neighbour is a session that this relay keeps to another, on which some of its
+// viewers stand by. It carries no video. The Bus would do for what it does
+// carry, but neither a failover nor a drain may depend on that.
+type neighbour struct {
+	task
+	r     *Relay
+	relay session.Address
+	id    session.ID // zero between two dials
+	open  bool
+	// surety is nil until the far end has given its Bond. Feeds may keep one
+	// after its session has ended, and it then runs out.
+	surety *feed.Surety
+
+	rtt                    time.Duration
+	dialled, pinged, heard units.Instant
+	neededAt, askUntil     units.Instant
+}
+
+// neighbour returns the session to a peer, which it dials if need be. It returns
+// nil for any other address: a viewer named it, and the offer would carry the
+// cluster's credentials. An offer must name some camera, for its token.
+func (r *Relay) neighbour(now units.Instant, relay session.Address, camera string) *neighbour {
+	n := r.neighbours[relay]
+	if n == nil {
+		if !r.cluster.Knows(relay) {
+			return nil
+		}
+		n = &neighbour{r: r, relay: relay}
+		n.run = n.advance
+		r.neighbours[relay] = n
+	}
+	if n.neededAt = now; n.id == 0 && now.Sub(n.dialled) >= redial {
+		n.id = r.shell.Dial(relay, session.Request{Role: session.Pull, Camera: camera, Steered: true, Insist: true})
+		n.dialled, r.parties[n.id] = now, n
+		r.agenda.set(&n.task, now.Add(dialTimeout))
+	}
+	return n
+}
+
+func (n *neighbour) opened(now units.Instant, _ session.Terms) {
+	n.open, n.heard = true, now
+	n.r.agenda.set(&n.task, now)
+}
+
+func (n *neighbour) receive(now, arrived units.Instant, datagram []byte) {
+	kind, body, _ := control.Parse(datagram)
+	pong, err := control.ParsePong(body)
+	asked, ok := pong.Echo.Instant(now)
+	if kind != control.KindPong || err != nil || !ok {
+		return
+	}
+	if n.heard = arrived; n.surety == nil {
+		n.surety, n.rtt = &feed.Surety{Bond: pong.Bond, Ask: n.askToVouch}, arrived.Sub(asked)
+	}
+	if pong.Epoch != control.Standby && pong.Bond == n.surety.Bond {
+		n.surety.Until = max(n.surety.Until, asked.Add(n.term()))
+	}
+}
+
+// term returns for how long the neighbour is asked to vouch. It is fixed for
+// the session, so that an answer need not say what it grants.
+func (n *neighbour) term() time.Duration {
+	return (vouchFor + min(max(n.rtt, 0), control.Credit/2)).Truncate(time.Millisecond)
+}
+
+// pledgeable returns the surety that new pledges may rest on, or nil.
+func (n *neighbour) pledgeable(now units.Instant) *feed.Surety {
+	if n == nil || now.Sub(n.heard) > keepAlive+n.term() {
+		return nil
+	}
+	return n.surety
+}
+
+// askToVouch says that a feed is about to need its Credit.
+func (n *neighbour) askToVouch(now units.Instant) {
+	if n.open && now >= n.askUntil {
+		n.pinged = 0
+		n.r.agenda.set(&n.task, now)
+	}
+	n.askUntil = now.Add(2 * vouchEvery)
+}
+
+func (n *neighbour) advance(now units.Instant) units.Instant {
+	r, unneeded := n.r, n.neededAt.Add(estranged)
+	if n.id != 0 && (!n.open || now.Sub(n.heard) > pullTimeout || now >= unneeded) {
+		r.close(now, n.id)
+	}
+	if n.id == 0 {
+		if now < unneeded {
+			return unneeded
+		}
+		delete(r.neighbours, n.relay)
+		return units.Never
+	}
+	ping, every := control.Ping{Sent: control.StampAt(now)}, keepAlive
+	if now < n.askUntil && n.surety != nil {
+		ping.Lease, every = n.term(), vouchEvery
+	}
+	if r.draining() {
+		every = heirEvery
+	}
+	if due := n.pinged.Add(every); now < due {
+		return due
+	}
+	n.pinged, r.buffer = now, ping.Append(r.buffer[:0])
+	r.shell.Send(n.id, r.buffer, nil)
+	return now.Add(every)
+}
+
+func (n *neighbour) ended(units.Instant) {
+	n.id, n.open, n.surety = 0, false, nil
+	n.r.agenda.set(&n.task, n.neededAt.Add(estranged))
+}
