@@ -29,6 +29,9 @@ type Proof struct {
 	Layer media.Layer `json:"layer"`
 	// Link is the relays' own business, and opaque to the viewer.
 	Link []byte `json:"link,omitempty"`
+	// Refused, to a relay that is already sending, says that the picture froze and
+	// the viewer will not have it back on a layer above Layer.
+	Refused bool `json:"refused,omitempty"`
 }
 
 // Wish is what a viewer asks of its feed. It repeats it now and then, and to

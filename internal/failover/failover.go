@@ -19,8 +19,9 @@ import (
 
 const (
 	// lead is for how long a standby must outdo the active line. It spans
-	// several Pings, so chance loss does not do it.
-	lead = 2 * probeEvery
+	// several Pings, so chance loss does not do it. It is doubled for shaken
+	// after the standby has been late too, since the link is then at fault.
+	lead, shaken = 2 * probeEvery, 3 * time.Second
 	// When every line's Pings are this late, further relays are dialled.
 	allLate = 350 * time.Millisecond
 	// A standby this late, while the active line answers, is replaced.
@@ -91,8 +92,18 @@ func (ls *Lines) Spare(suits func(*Line) bool) *Line {
 // has not, or nil.
 func (ls *Lines) Better(now units.Instant) *Line {
 	return ls.Spare(func(l *Line) bool {
-		return l.Fresh(now) && l.answered.Sub(max(l.runStart, ls.Active.answered)) >= lead
+		wanted := lead
+		if now.Sub(l.stumbled) < shaken {
+			wanted *= 2
+		}
+		return l.Fresh(now) && l.answered.Sub(max(l.runStart, ls.Active.answered)) >= wanted
 	})
+}
+
+// Suspect reports whether a spare line has answered a Ping that was sent well
+// after one which the active line has not. It is a hint, and no ground to move.
+func (ls *Lines) Suspect() bool {
+	return ls.Active.waiting != 0 && ls.Spare(func(l *Line) bool { return l.answered.Sub(ls.Active.waiting) >= probeEvery }) != nil
 }
 
 // Activate makes a spare line the active one. Any other must have been dropped,

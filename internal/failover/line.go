@@ -20,7 +20,7 @@ const (
 	// firstRTT stands in for a round trip that has not been measured.
 	firstRTT = 100 * time.Millisecond
 	// Answers to Pings sent further apart than this are not one run.
-	runGap = 4 * probeEvery
+	runGap = activeEvery + probeEvery
 	// Standing is said this many times, since nothing acknowledges it.
 	repeats = 3
 )
@@ -44,6 +44,7 @@ type Line struct {
 	// runStart have been answered without a long gap.
 	answered, runStart units.Instant
 	waiting            units.Instant // when the first Ping after answered was sent, or zero
+	stumbled           units.Instant // when an answer last came late, or after some were lost
 	standing           control.Standing
 	untold             int // how many more times to send Standing
 }
@@ -77,6 +78,9 @@ func (l *Line) heard(now units.Instant, pong control.Pong) bool {
 	if sent, ok := pong.Echo.Instant(now); ok && sent > l.answered {
 		if sent.Sub(l.answered) > runGap {
 			l.runStart = sent
+		}
+		if l.Late(now) > overdue {
+			l.stumbled = now
 		}
 		l.answered, l.waiting = sent, 0
 		if control.StampAt(l.pinged) != pong.Echo {

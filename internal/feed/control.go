@@ -23,10 +23,8 @@ func (f *Feed) receiveControl(now, arrived units.Instant, kind control.Kind, bod
 		f.sendControl(control.AppendJSON(f.head[:0], control.KindStatus, f.Status()))
 	case control.KindProof:
 		var proof control.Proof
-		if f.lastSent == 0 && json.Unmarshal(body, &proof) == nil {
-			f.policy.Resume(now, proof.Layer, proof.Link)
-			f.restart.proven = min(max(proof.Layer, media.Base), media.MaxLayers-1)
-			f.decision.Next = now
+		if json.Unmarshal(body, &proof) == nil {
+			f.takeProof(now, proof)
 		}
 	case control.KindWish:
 		var wish control.Wish

@@ -30,7 +30,7 @@ type Surety struct {
 type pledge struct {
 	offered *Surety // for the next Pongs to name
 	surety  *Surety
-	until   units.Instant
+	until   units.Instant // it covers the leases that begin before this
 }
 
 // Pledge says what the feed's Pongs are to name from now on, which may be nil.
@@ -40,21 +40,23 @@ func (f *Feed) Pledge(s *Surety) { f.pledge.offered = s }
 // before another can be made.
 func (f *Feed) renewPledge(now units.Instant) control.Bond {
 	p := &f.pledge
-	if p.offered == nil || p.offered != p.surety && now < p.until {
+	if p.offered == nil || p.offered != p.surety && f.pledged() {
 		return 0
 	}
-	p.surety, p.until = p.offered, now.Add(f.lease.length+control.PledgeFor)
+	p.surety, p.until = p.offered, now.Add(control.PledgeFor)
 	return p.surety.Bond
 }
 
+func (f *Feed) pledged() bool { return f.leaseBegins() < f.pledge.until }
+
 func (f *Feed) onCredit(at units.Instant) bool {
-	return at < f.pledge.until && at >= f.leaseEnds().Add(-control.Credit)
+	return f.pledged() && at >= f.leaseEnds().Add(-control.Credit)
 }
 
 // unvouched reports whether the pledge forbids what the lease would allow.
 // It asks in time to be vouched for.
 func (f *Feed) unvouched(now units.Instant) bool {
-	if f.onCredit(now) || f.onCredit(now.Add(creditNotice)) {
+	if f.onCredit(now.Add(creditNotice)) {
 		f.pledge.surety.Ask(now)
 	}
 	return f.onCredit(now) && now >= f.pledge.surety.Until.Add(-session.StaleAfter)

@@ -34,7 +34,7 @@ func (f *Feed) StoppedBefore() (media.Layer, media.Timestamp, bool) {
 // StartAt makes a new feed start with the keyframe before which another stopped.
 func (f *Feed) StartAt(now units.Instant, layer media.Layer, keyframe media.Timestamp) {
 	f.seam = seam{layer: layer, keyframe: keyframe, awaited: now.Add(awaitSeam)}
-	f.restart.proven = media.Base // the viewer named the layer that it is on, proven or not
+	f.restart = restart{} // the viewer named the layer that it is on, proven or not
 }
 
 // atSeam reports whether the feed must not send now, and if so until when.

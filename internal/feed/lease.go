@@ -41,10 +41,12 @@ func (l *lease) ping(now units.Instant, p control.Ping) {
 	}
 }
 
+func (f *Feed) leaseBegins() units.Instant { return max(f.lease.echoed, f.ledger.Acked()) }
+
 // leaseEnds returns when the feed must stop deciding to send, so that a shell
 // that is short of CPU has started its last write by the time that the viewer counts on.
 func (f *Feed) leaseEnds() units.Instant {
-	return max(f.lease.echoed, f.ledger.Acked()).Add(f.lease.length - session.StaleAfter)
+	return f.leaseBegins().Add(f.lease.length - session.StaleAfter)
 }
 
 // leased reports whether the feed may send now.

@@ -3,6 +3,7 @@ package feed
 import (
 	"time"
 
+	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/units"
 )
@@ -14,6 +15,8 @@ const (
 	broken      = 170 * time.Millisecond
 	// A shorter gap is a freeze too, once the keyframe that ends it has crossed the link.
 	brokenBeforeKeyframe = 100 * time.Millisecond
+	// firmAfter lets the keyframes of a failover pass before any that can wait.
+	firmAfter = 1200 * time.Millisecond
 )
 
 // restart keeps a picture that has stopped from coming back on a layer that it
@@ -25,6 +28,8 @@ type restart struct {
 	last   units.Instant
 	// unheard is when reports were last so late that the picture may have stopped.
 	unheard units.Instant
+	// firmAt is when a picture that the viewer had start on proven may go higher.
+	firmAt units.Instant
 }
 
 // sent notes a packet of video. Only what has been acknowledged proves anything.
@@ -32,10 +37,25 @@ func (r *restart) sent(now, acked units.Instant, layer media.Layer, interval tim
 	if layer != r.layer || r.since == 0 || r.since < r.unheard || now.Sub(r.last) > max(broken, 2*interval) {
 		r.layer, r.since = layer, now
 	}
-	r.last = now
+	r.last, r.firmAt = now, min(r.firmAt, now.Add(firmAfter))
 	if layer < r.proven || acked.Sub(r.since) >= provenAfter {
 		r.proven = layer
 	}
+}
+
+// takeProof takes the viewer's word on where its picture may start.
+func (f *Feed) takeProof(now units.Instant, proof control.Proof) {
+	switch layer := min(max(proof.Layer, media.Base), media.MaxLayers-1); {
+	case f.lastSent == 0:
+		f.policy.Resume(now, proof.Link)
+		f.restart.proven = layer
+	case proof.Refused && max(f.stream.layer, f.stream.wanted) > layer:
+		f.stream.stop()
+		f.restart = restart{proven: layer}
+	default:
+		return
+	}
+	f.restart.firmAt, f.decision.Next = units.Never, now
 }
 
 // limitRestart lowers the decision while the picture is stopped. One that was
@@ -44,6 +64,9 @@ func (f *Feed) limitRestart(now units.Instant) {
 	r, ladder := &f.restart, &f.view.Ladder
 	if g := &f.gauge; r.last.Sub(max(f.ledger.Acked(), f.delayed, r.since)) > g.Lag+g.Queue+broken {
 		r.unheard = r.last
+	}
+	if now < r.firmAt && ladder[r.proven].Live {
+		f.decision.Layer = min(f.decision.Layer, r.proven)
 	}
 	if r.last == 0 || max(f.decision.Layer, f.stream.layer) <= r.proven || !ladder[r.proven].Live {
 		return

@@ -72,7 +72,7 @@ type obedient struct{ layer *media.Layer }
 func (obedient) Report(units.Instant, []path.Sample, *path.Gauge) {}
 func (obedient) Interrupt(units.Instant)                          {}
 func (obedient) Save() []byte                                     { return nil }
-func (obedient) Resume(units.Instant, media.Layer, []byte)        {}
+func (obedient) Resume(units.Instant, []byte)                     {}
 func (obedient) Describe(*control.Status)                         {}
 func (o obedient) Decide(now units.Instant, _ *selector.View) selector.Decision {
 	return selector.Decision{Layer: *o.layer, Pace: 10 * units.Mbps, Next: now.Add(10 * ms)}

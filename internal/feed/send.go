@@ -34,7 +34,7 @@ func (f *Feed) send(now units.Instant) units.Instant {
 		}
 		if f.stream.switching() && f.stream.trySwitch(f.oldestKeyframe(now, oldest), f.decision.Urgent) && f.Steered {
 			f.announce(now)
-			f.switched = true
+			f.switched, f.proofChecked = true, 0
 		}
 		due, held := f.atSeam(now)
 		if !held {

@@ -12,7 +12,7 @@ import (
 const (
 	// A neighbour is pinged just enough to keep the session, unless it is being
 	// asked to vouch, or a feed is about to be handed to it.
-	keepAlive, vouchEvery, heirEvery = 300 * time.Millisecond, 50 * time.Millisecond, 15 * time.Millisecond
+	keepAlive, vouchEvery, heirEvery = 200 * time.Millisecond, 50 * time.Millisecond, 15 * time.Millisecond
 	// vouchFor, with a round trip, is what is asked. It outlasts a lost Ping.
 	vouchFor = 3*vouchEvery + session.StaleAfter
 	// A neighbour that has failed is dialled again after redial, and one that
@@ -87,7 +87,7 @@ func (n *neighbour) term() time.Duration {
 
 // pledgeable returns the surety that new pledges may rest on, or nil.
 func (n *neighbour) pledgeable(now units.Instant) *feed.Surety {
-	if n == nil || now.Sub(n.heard) > keepAlive+n.term() {
+	if n == nil || now.Sub(n.heard) > keepAlive+n.rtt+vouchEvery {
 		return nil
 	}
 	return n.surety

@@ -21,9 +21,9 @@ type Policy interface {
 	// Interrupt says that the relay was held up, which spoils a probe.
 	Interrupt(now units.Instant)
 	// Save returns what was learnt of the link, and Resume takes it up on
-	// another relay, starting no higher than layer.
+	// another relay.
 	Save() []byte
-	Resume(now units.Instant, layer media.Layer, saved []byte)
+	Resume(now units.Instant, saved []byte)
 	// Describe fills in the estimator's part of a Status.
 	Describe(*control.Status)
 }

@@ -30,12 +30,12 @@ func (s *Selector) Save() []byte {
 }
 
 // Resume implements Policy.
-func (s *Selector) Resume(now units.Instant, layer media.Layer, saved []byte) {
+func (s *Selector) Resume(now units.Instant, saved []byte) {
 	var p proof
 	if binary.Read(bytes.NewReader(saved), binary.BigEndian, &p) != nil {
 		return
 	}
-	s.proved, s.inUse = max(min(layer, p.Proved, media.MaxLayers-1), media.Base), now
+	s.proved, s.inUse = max(min(p.Proved, media.MaxLayers-1), media.Base), now
 	s.link = link{
 		capacity:  units.Bitrate(p.CapacityKbps) * units.Kbps,
 		saturated: p.Saturated, policed: p.Policed, lossy: p.Lossy, searched: p.Searched,

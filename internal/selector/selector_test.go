@@ -169,7 +169,7 @@ func TestAProofHoldsOnlyForLayersNoLargerThanItWasMadeWith(t *testing.T) {
 	for want, camera := range map[media.Layer]media.Ladder{top: ladder(300, 1200, 3500), middle: ladder(300, 1200, 9000)} {
 		r := newRig(5000 * kbps)
 		r.view.Ladder = camera
-		r.Resume(r.now, top, old.Save())
+		r.Resume(r.now, old.Save())
 		if r.run(110 * ms); r.decision.Layer != want {
 			t.Errorf("with a top layer of %v: on layer %d after the first report, want %d", camera[top].Rate, r.decision.Layer, want)
 		}

@@ -53,7 +53,7 @@ func (l *lease) echo(now units.Instant, pong control.Pong) {
 // lapse only the echo of a later stamp restarts it, so there is no need to wait.
 func (l *lease) hear(now units.Instant, pong control.Pong) {
 	if asked, ok := pong.Echo.Instant(now); ok && pong.Bond != 0 {
-		l.bond, l.pledged = pong.Bond, asked.Add(l.length+control.PledgeFor-margin)
+		l.bond, l.pledged = pong.Bond, asked.Add(control.PledgeFor+l.length)
 	}
 	if pong.Epoch == control.Farewell || pong.Why == control.NoLease && !l.revived {
 		l.released = true

@@ -22,6 +22,16 @@ type proof struct {
 	layer  media.Layer
 	since  units.Instant // of the unbroken run on layer
 	last   units.Instant
+	// faulted says that since then a relay has been left, or seemed at fault.
+	faulted bool
+}
+
+// allows reports whether a frame may be shown. A picture that a relay's fault
+// has frozen must not come back on an unproven layer. The relay tries to see to
+// that, but cannot know what was lost on the way, so the viewer has the last word.
+func (p *proof) allows(now units.Instant, frame media.Frame) bool {
+	restarts := frame.Keyframe && p.faulted && now.Sub(p.last) > freeze
+	return !restarts || frame.Layer <= p.proven
 }
 
 func (p *proof) delivered(now units.Instant, layer media.Layer) {
@@ -29,7 +39,7 @@ func (p *proof) delivered(now units.Instant, layer media.Layer) {
 	if layer != p.layer || now.Sub(p.last) > freeze {
 		p.layer, p.since = layer, now
 	}
-	p.last = now
+	p.last, p.faulted = now, false
 	if layer < p.proven || now.Sub(p.since) >= provenAfter {
 		p.proven = layer
 	}

@@ -49,6 +49,7 @@ func (v *Viewer) steer(now units.Instant) units.Instant {
 	if silent < quiet {
 		next = min(next, v.videoAt.Add(quiet))
 	}
+	v.proof.faulted = v.proof.faulted || v.stats.Layer >= 0 && (v.lines.Suspect() || l.Route.Dry)
 	v.escapeDryRelay(now, silent)
 	return min(next, v.repeatActivation(now), v.handOver(now))
 }
@@ -156,6 +157,7 @@ func (v *Viewer) sayFarewell() {
 // leave forgets the active line, whose relay has stopped.
 func (v *Viewer) leave() {
 	if v.stats.Layer >= 0 {
+		v.proof.faulted = true
 		v.stats.Failovers++
 	}
 	v.playout, v.offered = nil, 0

@@ -181,6 +181,10 @@ func (v *Viewer) play(now units.Instant) {
 	v.playout = playout.New(now, playout.Config{
 		Session: l.Session, Terms: l.Terms, Out: v.shell, Gate: v.gate, ReportsPerSecond: v.config.ReportsPerSecond,
 		Deliver: func(now units.Instant, frame media.Frame) bool {
+			if !v.proof.allows(now, frame) {
+				v.lines.Send(l, control.KindProof, control.Proof{Layer: v.proof.proven, Refused: true})
+				return false
+			}
 			if !v.config.Deliver(now, frame, from) {
 				return false
 			}

@@ -42,7 +42,7 @@ type baseOnly struct{}
 func (baseOnly) Report(units.Instant, []path.Sample, *path.Gauge) {}
 func (baseOnly) Interrupt(units.Instant)                          {}
 func (baseOnly) Save() []byte                                     { return nil }
-func (baseOnly) Resume(units.Instant, media.Layer, []byte)        {}
+func (baseOnly) Resume(units.Instant, []byte)                     {}
 func (baseOnly) Describe(*control.Status)                         {}
 
 func (baseOnly) Decide(now units.Instant, v *selector.View) selector.Decision {
