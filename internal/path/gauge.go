@@ -30,6 +30,7 @@ type Gauge struct {
 	Queue, Standing time.Duration
 	Loss            Loss
 	Busy            Busy
+	Tide            Tide
 	Reported        units.Instant // when the newest report came; zero before the first
 
 	least    time.Duration // one-way delay with empty queues, plus the clocks' offset
@@ -37,6 +38,7 @@ type Gauge struct {
 	lone     Sample // the last that was used to measure noise
 	samples  int    // how many were, up to the memory for them
 	received fading
+	batch    batch
 }
 
 // NewGauge returns a Gauge that knows nothing yet.
@@ -122,6 +124,8 @@ func (g *Gauge) arrived(s *Sample) {
 		return // reordered
 	}
 	g.Busy.add(s, s.Arrived-g.newest.Arrived, g.Usual(), g.Margin())
+	g.batch.add(s)
+	g.Tide.add(s, s.At.Sub(g.newest.At), g)
 	g.newest = *s
 
 	if s.At.Sub(g.lone.At) >= apart {

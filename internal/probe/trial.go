@@ -100,8 +100,8 @@ type Trial struct {
 	scoutedGoal bool
 	stretch     time.Duration // added to scouts, after one that was too short to tell
 	// The holding trains so far, pooled by the inverse of their variance.
-	holds         int
-	weight, slope float64
+	holds, counted int
+	weight, slope  float64
 }
 
 // NewTrial returns a trial that has not yet sent anything.

@@ -65,10 +65,10 @@ func (t *Trial) saturated(r Reading) {
 // held takes a train at the rate in question, and weighs it with those before.
 func (t *Trial) held(r Reading) {
 	t.holds++
-	if r.Overflow != 0 && t.Contested && t.Audit {
-		return // it met TCP's queue at its fullest, which says nothing of the link's rate
+	if t.Contested && (r.Slope < -r.Error || r.Lossy && r.Slope < t.Tolerance) {
+		return // it met TCP's queue falling, or at its fullest, which says nothing of the link's rate
 	}
-	if r.Overflow != 0 {
+	if r.Overflow != 0 && !t.Contested {
 		// So much too fast, any queue would have been seen to rise before it overflowed.
 		t.verdict.Policed = t.verdict.Policed || r.Overload() > 0.5 && r.Slope+3*r.Error < 0.05
 		r.Slope, r.Error = r.Overload(), max(precision, t.train.overflow.error())
@@ -89,7 +89,8 @@ func (t *Trial) held(r Reading) {
 	}
 	if t.Contested {
 		// Whenever TCP backs off a train reads far too well, so one is never enough.
-		yes, no = mean < 0 && t.holds >= 3, mean > 1.5*err && t.holds >= 3 || excess > 1.5*r.Error && !t.Audit
+		t.counted++
+		yes, no = mean < 0 && t.counted >= 2, mean > 1.5*err && t.counted >= 2 && (t.counted >= 3 || !t.Audit)
 	}
 	switch {
 	case yes:

@@ -14,7 +14,10 @@ const (
 	// A link must fall short for brief before it is believed, and for lasting
 	// before that alone is reason to act. A TCP flow that starts up takes the
 	// link for less than that, and then gives way.
-	brief, lasting = 100 * time.Millisecond, 700 * time.Millisecond
+	brief, lasting       = 100 * time.Millisecond, 700 * time.Millisecond
+	// On a link with room for the layer twice over, a download's start is the
+	// likelier cause, and gets longer. One that is known to be running gets longest.
+	slowStart, besideTCP = 1100 * time.Millisecond, 1500 * time.Millisecond
 	// collapse is a share of the layer's rate so small that waiting cannot pay.
 	collapse = 0.3
 	// heavyLoss is where the draft's loss controller starts to cut.
@@ -35,7 +38,7 @@ type brake struct {
 }
 
 // check returns the rate to fall back to, if the layer must go.
-func (b *brake) check(now units.Instant, v *View, rung media.Rung, e *gcc.Estimator) (units.Bitrate, bool) {
+func (b *brake) check(now units.Instant, v *View, rung media.Rung, e *gcc.Estimator, patience time.Duration) (units.Bitrate, bool) {
 	g, need := v.Gauge, Wire(rung)
 
 	elapsed := min(now.Sub(b.checked), tick)
@@ -43,7 +46,7 @@ func (b *brake) check(now units.Instant, v *View, rung media.Rung, e *gcc.Estima
 	if served := g.Busy.Rate(); served != 0 && served.Times(1+3*float64(g.Noise)/float64(g.Busy.For)) < need.Times(0.95) {
 		b.short += elapsed
 		doomed := v.Spare+v.Backlog < reaction || served < need.Times(collapse)
-		if g.Busy.For >= brief && doomed || b.short >= lasting && e.Target() < need {
+		if g.Busy.For >= brief && doomed || b.short >= patience && e.Target() < need {
 			return served, true
 		}
 	} else if v.Sending != media.NoLayer {
@@ -54,22 +57,22 @@ func (b *brake) check(now units.Instant, v *View, rung media.Rung, e *gcc.Estima
 		b.overflowing = 0
 	} else if b.overflowing == 0 {
 		b.overflowing = now
-	} else if since := now.Sub(b.overflowing); since >= lasting || since >= brief && loss > 1-2*collapse {
+	} else if since := now.Sub(b.overflowing); since >= patience || since >= brief && loss > 1-2*collapse {
 		return min(g.Received(), need.Times(1-loss)), true
 	}
 
-	if b.keepsBreaking(v) {
+	if b.keepsBreaking(v, patience) {
 		return need, true
 	}
 	return 0, false
 }
 
 // keepsBreaking counts the frames given up, and reports whether they are too many.
-func (b *brake) keepsBreaking(v *View) bool {
+func (b *brake) keepsBreaking(v *View, patience time.Duration) bool {
 	// Closer together than a keyframe takes to come, two breaks are one.
 	if since := v.Broken.Sub(b.broken); since > 3*reaction {
 		b.breaks = max(0, b.breaks-float64(since)/float64(breakEvery)) + 1
-		if since < lasting && v.Gauge.Loss.Overflowing() {
+		if since < lasting && patience == lasting && v.Gauge.Loss.Overflowing() {
 			b.breaks++ // even the keyframe that was to mend it did not get through the queue
 		}
 		b.broken = v.Broken

@@ -51,6 +51,7 @@ func (s *Selector) keepBeat(now units.Instant, v *View) units.Instant {
 	move, next := s.member.Advance(now, v.Beat, &stance, v.Gauge, s.random, &s.ids)
 	switch move {
 	case uplink.Keep:
+		s.fitted = now
 		if !s.link.policed {
 			s.prober.audits = schedule{now, auditEvery/2 + time.Duration(s.random.Float64()*float64(auditEvery/2))}
 		}
@@ -65,7 +66,7 @@ func (s *Selector) keepBeat(now units.Instant, v *View) units.Instant {
 		lower := Highest(&v.Ladder, layer-1)
 		if s.member.Crowded(now) {
 			s.alone.layer, s.alone.at, s.alone.presumed, s.proved = max(s.alone.layer, layer), now, true, lower
-		} else {
+		} else if !s.tcp && now.Sub(s.fitted) >= doubted {
 			s.stepDown(now, v, lower)
 		}
 	}
@@ -79,7 +80,7 @@ func (s *Selector) stance(now units.Instant, v *View, layer media.Layer) uplink.
 		Newcomer:  now.Sub(s.crowd.began) < newcomer,
 		Unsettled: now.Sub(s.crowd.began) < 2*newcomer,
 		Proved:    !s.alone.presumed && now.Sub(s.alone.at) < claimAlone,
-		Contested: s.contest.on, Budget: s.conditions(now, v).Budget,
+		Contested: s.tcp, Budget: s.conditions(now, v).Budget,
 		Busy: s.prober.order().ID != 0 || s.auditing(now, v) || v.Sending == media.NoLayer || now < s.prober.quiet,
 	}
 	for l := range layer {
@@ -88,7 +89,7 @@ func (s *Selector) stance(now units.Instant, v *View, layer media.Layer) uplink.
 		}
 	}
 	st.Stood = s.contest.score > 0 && s.contest.stood
-	st.Standing = s.contest.on || st.Stood
+	st.Standing = s.contest.on || st.Stood || s.tcp
 	if s.crowd.known {
 		st.Contested = false // the beat has its own test for TCP
 	} else if s.contest.undecided() {
@@ -97,10 +98,10 @@ func (s *Selector) stance(now units.Instant, v *View, layer media.Layer) uplink.
 	st.Limit = s.link.limit()
 	st.Wanting = Above(&v.Ladder, layer) != media.NoLayer
 	st.Roomy = st.Height == 0 && s.link.capacity > st.Hold.Times(1.5)
-	if st.Height == 0 && !s.crowd.known && !s.contest.on && s.link.saturated && s.link.capacity < st.Hold.Times(1.2) {
+	if st.Height == 0 && !s.crowd.known && !s.tcp && s.link.saturated && s.link.capacity < st.Hold.Times(1.2) {
 		st.Stay, st.Hold = 0, 0 // nothing to give up, and no room for padding
 	}
-	if best := Highest(&v.Ladder, min(s.alone.layer, v.Cap)); best > layer && v.Ladder[best].Rate > 0 && (s.crowd.known || !s.contest.undecided()) {
+	if best := Highest(&v.Ladder, min(s.alone.layer, v.Cap)); best > layer && v.Ladder[best].Rate > 0 && (s.crowd.known || s.tcp || !s.contest.undecided()) {
 		st.Next, st.Best = s.link.toClimb(v.Ladder[Above(&v.Ladder, layer)]), s.link.toClimb(v.Ladder[best])
 	}
 	return st
@@ -109,7 +110,7 @@ func (s *Selector) stance(now units.Instant, v *View, layer media.Layer) uplink.
 // auditing reports whether an audit is due or under way. It goes before the beat,
 // which would otherwise leave it no gap on a link where every slot fails.
 func (s *Selector) auditing(now units.Instant, v *View) bool {
-	return !s.crowd.known && s.member.Alert(now) && s.choice(v) > media.Base && (s.prober.purpose == audit || now >= s.prober.audits.due())
+	return !s.crowd.known && s.member.Alert(now) && s.choice(v) > media.Base && (s.prober.purpose == audit || s.auditDue(now, v))
 }
 
 // onlyBids reports whether the beat is to stand in for all of the viewer's own

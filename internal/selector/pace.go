@@ -18,7 +18,7 @@ const (
 // pace fills in how fast a layer is to be sent.
 func (s *Selector) pace(now units.Instant, rung media.Rung, d *Decision) {
 	d.Pace, d.Tight = s.link.pace(rung), s.link.saturated
-	if s.contest.on {
+	if s.tcp {
 		d.Pace, d.Tight = Wire(rung).Times(1.5), true // a queue that is nearly full drops bursts
 	}
 	if s.member.Crowded(now) {

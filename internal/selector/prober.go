@@ -15,6 +15,9 @@ const (
 	// rarely. The limits leave time to act on any change within 30 s.
 	soonest                = 2 * time.Second
 	auditEvery, climbEvery = 14 * time.Second, 16 * time.Second
+	// doubted is how long a layer that gets through may go without being seen to
+	// fit. Most other traffic is over by then.
+	doubted = 14 * time.Second
 	// settle is how long after a hold-up at the relay no train starts.
 	settle = 100 * time.Millisecond
 	// contestedShare is how much of a link to take when something else keeps its
@@ -140,10 +143,10 @@ func (s *Selector) auditDue(now units.Instant, v *View) bool {
 		// The beat audits a crowd, though its trains are too short for a policer.
 		return s.link.policed && now >= a.due()
 	}
-	suspect := s.gcc.Usage() == gcc.Overuse && g.Queue > g.Margin() || g.Loss.Overflowing()
-	if s.contest.on {
-		suspect = !s.prober.trial.Contested // that is news, and the rest is its habit
+	if s.tcp {
+		return now.Sub(s.fitted) >= doubted && now >= a.due() && now.Sub(s.crowd.began) >= doubted
 	}
+	suspect := s.gcc.Usage() == gcc.Overuse && g.Queue > g.Margin() || g.Loss.Overflowing()
 	return now >= a.due() || suspect && now.Sub(a.last) >= soonest
 }
 
@@ -156,10 +159,10 @@ func (s *Selector) ask(v *View, why purpose, layer media.Layer, floor units.Bitr
 	if s.prober.shallow = q.Deep && !s.link.policed && s.link.saturated && s.link.capacity < q.Rate && s.link.capacity > q.Rate/2; s.prober.shallow {
 		q.Deep = false
 	}
-	limit := contestedShare - 0.04
+	limit := contestedShare - 0.02
 	if why == audit {
 		q.Rate, q.Audit, q.Deep = s.link.toStay(rung), true, s.link.policed
-		limit = contestedShare + 0.04
+		limit = contestedShare + 0.1
 	}
 	if s.againstTCP() {
 		// The link is full, so all that a train adds goes into the queue, and the
@@ -169,28 +172,38 @@ func (s *Selector) ask(v *View, why purpose, layer media.Layer, floor units.Bitr
 	s.prober.purpose, s.prober.layer, s.prober.trial = why, layer, probe.NewTrial(q)
 }
 
-func (s *Selector) againstTCP() bool { return s.contest.on && !s.crowd.known }
+func (s *Selector) againstTCP() bool { return s.tcp && !s.crowd.known }
 
 func (s *Selector) conditions(now units.Instant, v *View) probe.Conditions {
 	g := v.Gauge
 	rung := v.Ladder[s.choice(v)]
 	// A keyframe may come at any time, and must still be on time behind the probe.
 	slack := v.Spare - max(s.link.capacity, s.prober.trial.Capacity(), Wire(rung)).TimeFor(rung.Keyframe)
-	calm := g.Standing + g.Margin()
-	if s.prober.purpose == audit && !s.prober.trial.Contested {
-		// TCP lets the queue empty now and then, and only then is a rise our own.
-		calm = g.Empty(Wire(rung))
-	} else if !s.contest.on {
-		// Neighbours who all probed on top of each other's queue would keep it full.
-		calm = min(calm, g.Empty(max(s.prober.trial.Capacity(), Wire(rung)))+g.Margin()/2)
-	}
-	return probe.Conditions{
+	c := probe.Conditions{
 		Gauge:  g,
 		Quota:  v.Trains,
 		Budget: min(max(slack/2, 18*time.Millisecond+3*g.Noise), 30*time.Millisecond+4*g.Noise),
-		Ready: now >= s.prober.quiet && !s.contest.undecided() && s.member.Order().ID == 0 && (s.prober.purpose == audit || s.contest.on || s.member.OffBeat(now)) && now.Sub(g.Reported) < 2*g.Lag && v.Backlog < 20*time.Millisecond &&
-			g.Queue < calm,
+		Ready:  now >= s.prober.quiet && s.member.Order().ID == 0 && now.Sub(g.Reported) < 2*g.Lag && v.Backlog < 20*time.Millisecond,
 	}
+	switch {
+	case s.againstTCP():
+		// The link must be full for a slope to tell its width, but its queue not.
+		const least = 18 * time.Millisecond
+		c.Ready = c.Ready && g.Tide.Full
+		if headroom := g.Tide.High - g.Queue; headroom > -least && g.Tide.High > least {
+			c.Ready, c.Budget = c.Ready && headroom > min(least, g.Tide.High/2), min(c.Budget, max(headroom*3/4, least))
+		}
+	case s.contest.undecided():
+		c.Ready = false
+	case s.prober.purpose == audit:
+		// Only a rise from an empty queue is our own.
+		c.Ready = c.Ready && g.Queue < g.Empty(Wire(rung))
+	default:
+		// Neighbours who all probed on top of each other's queue would keep it full.
+		calm := min(g.Standing+g.Margin(), g.Empty(max(s.prober.trial.Capacity(), Wire(rung)))+g.Margin()/2)
+		c.Ready = c.Ready && g.Queue < calm && s.member.OffBeat(now)
+	}
+	return c
 }
 
 func (s *Selector) climbed(now units.Instant, v *View, verdict probe.Verdict) {
@@ -228,7 +241,7 @@ func (s *Selector) climbed(now units.Instant, v *View, verdict probe.Verdict) {
 	// and on a noisy link any miss may be chance.
 	const noisy = 7 * time.Millisecond
 	least := soonest
-	if verdict.Answer == probe.No && verdict.Capacity < p.trial.Rate.Times(0.9) && v.Gauge.Noise < noisy {
+	if verdict.Answer == probe.No && verdict.Capacity < p.trial.Rate.Times(0.9) && v.Gauge.Noise < noisy && !p.trial.Contested {
 		least = 4 * soonest
 	}
 	p.climbs.postpone(now, least, climbEvery, s.random.Float64())
@@ -250,12 +263,19 @@ func (s *Selector) audited(now units.Instant, v *View, verdict probe.Verdict) {
 	p := &s.prober
 	switch verdict.Answer {
 	case probe.No:
+		if until := s.fitted.Add(doubted); now < until && !verdict.Policed {
+			p.audits = schedule{until.Add(-soonest), 0}
+			return
+		}
 		s.measured(verdict)
 		s.contest = contest{} // the queue may have been that layer's own
 		s.stepDown(now, v, Fitting(&v.Ladder, p.layer, s.link.capacity.Times(gcc.Beta)))
 	case probe.Yes:
 		if p.trial.Deep || verdict.Capacity > s.link.capacity {
 			s.measured(verdict)
+		}
+		if s.fitted = now; p.trial.Contested {
+			s.fitted = now.Add(time.Minute)
 		}
 		every := auditEvery
 		if p.trial.Deep {

@@ -37,6 +37,7 @@ type Selector struct {
 	trend   gcc.Trendline // its filter, kept here to be fetched with the rest
 	link    link
 	contest contest
+	tcp     bool // shares its queue
 	crowd   crowd
 	memory  memory
 
@@ -49,6 +50,7 @@ type Selector struct {
 	// The layer.
 	proved  media.Layer   // the highest that the link has room for, beside others
 	alone   claim         // and the highest when probed alone
+	fitted  units.Instant // when proved was last seen to fit
 	inUse   units.Instant // when proved was last the choice
 	sending units.Bitrate // as of the last decision
 	resumed bool          // from a proof that may have been for another camera
@@ -74,6 +76,9 @@ func (s *Selector) Report(now units.Instant, samples []path.Sample, g *path.Gaug
 	s.member.Take(now, samples, g)
 	s.contest.take(now, samples, g, max(s.sending, s.fellTo, leastRate))
 	s.link.take(samples, g)
+	if s.tcp != g.Tide.Running {
+		s.tcp, s.prober.climbs = !s.tcp, schedule{} // the link's answers have changed
+	}
 	s.starved.take(now, samples, g)
 	for i := range samples {
 		switch sample := &samples[i]; {

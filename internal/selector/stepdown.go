@@ -23,17 +23,17 @@ type standing struct {
 // checkBrake steps down if the layer being sent cannot wait for an audit.
 func (s *Selector) checkBrake(now units.Instant, v *View) {
 	layer := s.choice(v)
-	if v.Gauge.Busy.For > brief && s.order().ID == 0 && !s.contest.on {
+	if v.Gauge.Busy.For > brief && s.order().ID == 0 && !s.tcp {
 		s.memory.trouble = now
 	}
 	// The feed restarts lower after a layer that broke at once, which must count against it.
-	if v.Sending != media.NoLayer && v.Sending < layer && !s.brake.keepsBreaking(v) || s.reprieve(now, v) {
+	if v.Sending != media.NoLayer && v.Sending < layer && !s.brake.keepsBreaking(v, s.patience(v)) || s.reprieve(now, v) {
 		return
 	}
 	if layer == media.Base && v.Broken > s.memory.trouble && v.Gauge.Queue > v.Gauge.Usual()+brief {
 		s.memory.fail(now, layer+1, s.random) // a link whose queue breaks the base layer is no place to probe
 	}
-	rate, hit := s.brake.check(now, v, v.Ladder[layer], &s.gcc)
+	rate, hit := s.brake.check(now, v, v.Ladder[layer], &s.gcc, s.patience(v))
 	if layer == media.Base {
 		s.jostled(now, v, hit)
 	}
@@ -61,6 +61,17 @@ func (s *Selector) checkBrake(now units.Instant, v *View) {
 	s.urgent, s.crowd.carried, s.fellTo = true, min(s.crowd.carried, rate), rate
 }
 
+// patience returns how long the link may fall short of the layer.
+func (s *Selector) patience(v *View) time.Duration {
+	switch {
+	case s.tcp:
+		return besideTCP
+	case s.link.capacity > Wire(v.Ladder[s.choice(v)]).Times(2) && !s.crowd.known:
+		return slowStart
+	}
+	return lasting
+}
+
 // reprieve takes back a step down whose keyframe has not yet been sent, if the
 // link has come back. A radio link falters for a moment, and the speed at which
 // it then empties its queue is as good as a probe.
@@ -70,7 +81,7 @@ func (s *Selector) reprieve(now units.Instant, v *View) bool {
 		return false
 	}
 	if layer := Highest(&v.Ladder, s.before.proved); v.Gauge.Busy.Rate() < max(needs(v.Ladder[layer], 1), s.keyframeNeeds(v, layer)) ||
-		v.Gauge.Loss.Overflowing() || s.crowd.known || s.contest.on || now.Sub(s.reprieved) < reprieveEvery {
+		v.Gauge.Loss.Overflowing() || s.crowd.known || s.tcp || now.Sub(s.reprieved) < reprieveEvery {
 		return false
 	}
 	s.reprieved = now
@@ -83,9 +94,12 @@ func (s *Selector) reprieve(now units.Instant, v *View) bool {
 // stepDown gives up the layers above to, and remembers that they failed.
 func (s *Selector) stepDown(now units.Instant, v *View, to media.Layer) {
 	s.memory.fail(now, to+1, s.random)
-	s.proved, s.alone.layer, s.crowd.began = to, to, now
+	s.proved, s.alone.layer, s.crowd.began, s.fitted = to, to, now, 0
 	s.brake.release(now, v)
 	s.member.Cancel()
+	if v.Gauge.Tide.High == 0 {
+		v.Gauge.Tide.Forget()
+	}
 	s.prober.restart(now)
 	if s.member.Crowded(now) {
 		s.prober.climbs.gap += time.Duration(s.random.Float64() * float64(auditEvery/2))
