@@ -13,6 +13,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/relay"
+	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/whip"
 )
 
@@ -54,6 +55,13 @@ var (
 	ErrClosed = errors.New("the client is closed")
 )
 
+func errorOf(refusal *session.Refusal) error {
+	if refusal.Reason == session.Denied {
+		return fmt.Errorf("%w: %s", ErrRefused, refusal.Detail)
+	}
+	return errors.New(refusal.Detail)
+}
+
 // Cameras returns the names of the live cameras that a token may watch.
 func Cameras(ctx context.Context, relayURL, token string) ([]string, error) {
 	address, err := whip.ParseAddress(relayURL)
@@ -63,8 +71,8 @@ func Cameras(ctx context.Context, relayURL, token string) ([]string, error) {
 	dialer := whip.NewDialer(nil, nil)
 	defer dialer.Close()
 	var list struct{ Cameras []relay.Listing }
-	if err := dialer.Get(ctx, address, "/api/cameras", token, &list); err != nil {
-		return nil, fmt.Errorf("listing cameras: %w", err)
+	if refusal := dialer.Get(ctx, address, "/api/cameras", token, &list); refusal != nil {
+		return nil, errorOf(refusal)
 	}
 	names := make([]string, len(list.Cameras))
 	for i, camera := range list.Cameras {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
 
@@ -70,15 +69,14 @@ func (c *connection) do(f func(now units.Instant)) error {
 // call Renew again.
 func (c *connection) Renew(ctx context.Context, token string) error {
 	old := c.token.Swap(&token)
-	switch refusal := c.dialer.Renew(ctx); {
-	case refusal == nil:
+	refusal := c.dialer.Renew(ctx)
+	if refusal == nil {
 		return nil
-	case refusal.Reason == session.Denied:
-		c.token.CompareAndSwap(&token, old) // or the next failover would be the last
-		return fmt.Errorf("%w: %s", ErrRefused, refusal.Detail)
-	default:
-		return errors.New(refusal.Detail)
 	}
+	if refusal.Reason == session.Denied {
+		c.token.CompareAndSwap(&token, old) // or the next failover would be the last
+	}
+	return errorOf(refusal)
 }
 
 // Done returns a channel that is closed once the client has stopped for good.
@@ -108,7 +106,7 @@ func (d driven) Opened(now units.Instant, id session.ID, terms session.Terms) {
 func (d driven) Closed(now units.Instant, id session.ID, why session.Refusal) {
 	d.machine.Closed(d.clock.local(now), id, why)
 	if last := d.refusal(); last != nil && last.Reason == session.Denied {
-		d.stop(fmt.Errorf("%w: %s", ErrRefused, last.Detail))
+		d.stop(errorOf(last))
 	}
 }
 

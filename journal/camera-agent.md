@@ -33,4 +33,8 @@ price is half a second at each start, in which pictures are thrown away while th
 **What failed.** Reading that second pipe's header first: ffmpeg flushes it only with the first line, which it cannot write
 until the first picture has been read.
 
+**A looped file went dark for 20 s.** ffmpeg's `-re` paces what goes into the decoder, which on a large machine holds
+back sixteen frames and lets them all go at the end of the file. That rush set the standard, so every other picture seemed
+late. Files are now paced after decoding. Our own test file had 60 frames a second, at which sixteen are still in time.
+
 **Not done.** Rates are fixed, since changing one restarts an encoder; a thin uplink sheds layers instead. No hardware encoders.

@@ -60,9 +60,13 @@ func (a access) keepRenewing(ctx context.Context, log *slog.Logger, last string,
 }
 
 // stopped turns the reason that a client stopped into the command's error.
-func stopped(err error) error {
-	if errors.Is(err, client.ErrRefused) {
+func (a access) stopped(err error) error {
+	switch {
+	case !errors.Is(err, client.ErrRefused):
+		return err
+	case a.Token == "" && a.TokenFile == "":
+		return badInput(errors.New("the relay asks for a token; make one with `steadycast token`, and give it as --token or --token-file"))
+	default:
 		return badInput(err)
 	}
-	return err
 }

@@ -53,7 +53,7 @@ func (c *cameraCommand) Run(ctx context.Context) error {
 		source.Run(ctx, func(f client.Frame) { publisher.Write(f) }) // it fails only once Done
 	})
 	go c.Access.keepRenewing(ctx, log, token, publisher.Renew)
-	return reportCamera(ctx, log, source, publisher)
+	return c.Access.stopped(reportCamera(ctx, log, source, publisher))
 }
 
 // reportCamera logs each change in the connection, and the figures now and
@@ -74,10 +74,11 @@ func reportCamera(ctx context.Context, log *slog.Logger, source *camera.Camera, 
 				log.Info("connected", "relay", now.Relay, "standby", now.Standby)
 			}
 		case <-seldom:
-			s := source.TakeStats()
-			log.Info("encoding", "fps", s.Frames/media.MaxLayers/int(every.Seconds()), "skipped", s.Skipped, "delay", s.Delay.Round(time.Millisecond))
+			if s := source.TakeStats(); s != (camera.Stats{}) {
+				log.Info("encoding", "fps", s.Frames/media.MaxLayers/int(every.Seconds()), "skipped", s.Skipped, "delay", s.Delay.Round(time.Millisecond))
+			}
 		case <-publisher.Done():
-			return stopped(publisher.Err())
+			return publisher.Err()
 		case <-ctx.Done():
 			return nil
 		}

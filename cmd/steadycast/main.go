@@ -17,20 +17,21 @@ import (
 type commands struct {
 	Version kong.VersionFlag `help:"Print the version."`
 
-	Compare    compareCommand    `cmd:"" help:"Make a table of many runs, by scenario and policy."`
-	Demo       demoCommand       `cmd:"" help:"Start relays and cameras on this machine, with a page to watch and break them from."`
-	Link       linkCommand       `cmd:"" help:"Put an emulated network link in front of any WHIP or WHEP client."`
-	Relay      relayCommand      `cmd:"" envprefix:"STEADYCAST_" help:"Run a relay."`
-	Camera     cameraCommand     `cmd:"" help:"Publish a real camera in three layers. Needs ffmpeg."`
-	Watch      watchCommand      `cmd:"" help:"Watch a camera: print its figures, and save its video."`
-	Search     searchCommand     `cmd:"" help:"Make up scenarios, and cut those that break a promise down to their cause."`
-	Sim        simCommand        `cmd:"" help:"Run a scenario in virtual time, and check every promise."`
-	Token      tokenCommand      `cmd:"" help:"Make keys, and tokens that say who may watch or publish."`
-	Drill      drillCommand      `cmd:"" help:"Run a scenario on real processes and sockets, and judge it."`
+	Demo   demoCommand   `cmd:"" help:"Start relays and cameras on this machine, with a page to watch and break them from."`
+	Relay  relayCommand  `cmd:"" envprefix:"STEADYCAST_" help:"Run a relay."`
+	Camera cameraCommand `cmd:"" help:"Publish a real camera in three layers. Needs ffmpeg."`
+	Watch  watchCommand  `cmd:"" help:"Watch a camera: print its figures, and save its video."`
+	Token  tokenCommand  `cmd:"" help:"Make keys, and tokens that say who may watch or publish."`
+
+	Sim        simCommand        `cmd:"" group:"The lab:" help:"Run a scenario in virtual time, and check every promise."`
+	Drill      drillCommand      `cmd:"" group:"The lab:" help:"Run a scenario on real processes and sockets, and judge it."`
+	Search     searchCommand     `cmd:"" group:"The lab:" help:"Make up scenarios, and cut those that break a promise down to their cause."`
+	Compare    compareCommand    `cmd:"" group:"The lab:" help:"Make a table of many runs, by scenario and policy."`
+	Check      checkCommand      `cmd:"" group:"The lab:" help:"Judge the saved record of a run by every promise."`
+	Link       linkCommand       `cmd:"" group:"The lab:" help:"Put an emulated network link in front of any WHIP or WHEP client."`
+	Bench      benchCommand      `cmd:"" group:"The lab:" help:"Load a relay with real viewers, and measure what each one costs."`
+	Soak       soakCommand       `cmd:"" group:"The lab:" help:"Have clients come and go on a cluster for an hour, and see whether anything leaks."`
 	DrillRelay drillRelayCommand `cmd:"" hidden:""`
-	Check      checkCommand      `cmd:"" help:"Judge the saved record of a run by every promise."`
-	Bench      benchCommand      `cmd:"" help:"Load a relay with real viewers, and measure what each one costs."`
-	Soak       soakCommand       `cmd:"" help:"Have clients come and go on a cluster for an hour, and see whether anything leaks."`
 }
 
 // exitError ends the program with a status other than 1.
@@ -56,9 +57,14 @@ func main() {
 	parser := kong.Must(&commands{},
 		kong.Name("steadycast"),
 		kong.Description("Live video relays whose picture holds steady on any network."),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.Vars{"version": version()},
 		kong.BindTo(ctx, (*context.Context)(nil)))
-	command, err := parser.Parse(os.Args[1:])
+	args := os.Args[1:]
+	if len(args) == 0 {
+		args = []string{"--help"}
+	}
+	command, err := parser.Parse(args)
 	if err != nil {
 		err = badInput(fmt.Errorf("%w; see steadycast --help", err))
 	} else {

@@ -16,6 +16,15 @@ type tokenCommand struct {
 	Secret secretCommand `cmd:"" help:"Print a secret for the relays of a cluster to share."`
 }
 
+func (tokenCommand) Help() string {
+	return `For example:
+
+    steadycast token keygen
+    steadycast token --publish drone-1 --for 720h
+    steadycast token --watch 'drone-*' --name ada
+    steadycast token --operate`
+}
+
 type signCommand struct {
 	Key      string        `default:"steadycast.key" env:"STEADYCAST_SIGNING_KEY" placeholder:"FILE" help:"The signing key (default: ${default})."`
 	Watch    []string      `placeholder:"CAMERA" help:"Cameras that the holder may watch, such as 'turbine-*'."`

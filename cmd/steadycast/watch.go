@@ -64,7 +64,7 @@ func (c *watchCommand) list(ctx context.Context) error {
 		}
 	}
 	if err != nil {
-		return err
+		return c.Access.stopped(err)
 	}
 	if len(names) == 0 {
 		fmt.Fprintln(os.Stderr, "No camera that you may watch is live.")
@@ -95,7 +95,7 @@ func (c *watchCommand) watch(ctx context.Context, figures *os.File, keep func(cl
 		case now := <-tick:
 			fmt.Fprint(figures, second.line(now, viewer.Stats()))
 		case <-viewer.Done():
-			return stopped(viewer.Err())
+			return c.Access.stopped(viewer.Err())
 		case <-abort:
 			return nil
 		case <-ctx.Done():
@@ -133,7 +133,7 @@ func (t *tally) line(now time.Time, s client.ViewerStats) string {
 	if t.frames > 0 {
 		layer = fmt.Sprint(s.Layer)
 	}
-	line := fmt.Sprintf(tallyFormat, now.Format(time.TimeOnly), layer, t.frames, t.size.Over(time.Second),
+	line := fmt.Sprintf(tallyFormat, now.Format(time.TimeOnly), layer, t.frames, fmt.Sprintf("%.0fkbps", float64(t.size.Over(time.Second))/float64(units.Kbps)),
 		t.oldest.Round(time.Millisecond), s.RTT.Round(time.Millisecond), cmp.Or(s.Relay, "-"), s.Why)
 	t.frames, t.size, t.oldest = 0, 0, 0
 	return line

@@ -79,6 +79,9 @@ func (c *Camera) count(f func(*Stats)) {
 // Run gives write each frame until ctx ends, from one goroutine for each layer.
 // It outlives the source and the encoders, and starts them again.
 func (c *Camera) Run(ctx context.Context, write func(client.Frame)) {
+	if c.Source.Listen {
+		c.Log.Info("waiting for the camera to push", "to", c.Source)
+	}
 	var clock captureClock
 	keepRunning(ctx, c.Log.With("source", c.Source), func() error {
 		decoder, err := c.Source.open(ctx)
@@ -136,20 +139,25 @@ func (c *Camera) encode(ctx context.Context, source *decoder, clock *captureCloc
 }
 
 // keepRunning runs a child again whenever it ends: at once if it had worked for
-// a while, and ever more slowly if it keeps failing.
+// a while, and ever more slowly and quietly if it keeps failing, as it will all
+// night while a camera is switched off.
 func keepRunning(ctx context.Context, log *slog.Logger, run func() error) {
-	const shortest, longest = 100 * time.Millisecond, 2 * time.Second
+	const shortest, longest, remindEvery = 100 * time.Millisecond, 2 * time.Second, time.Minute
+	var said time.Time
 	for wait := shortest; ; wait = min(2*wait, longest) {
 		began := time.Now()
 		err := run()
 		if time.Since(began) > longest {
-			wait = shortest
+			wait, said = shortest, time.Time{}
 		}
 		select {
 		case <-time.After(wait):
-			log.Warn("starting again", "after", err)
 		case <-ctx.Done():
 			return
+		}
+		if time.Since(said) >= remindEvery {
+			said = time.Now()
+			log.Warn("starting again until it works", "after", err)
 		}
 	}
 }

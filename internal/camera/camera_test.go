@@ -110,9 +110,12 @@ func decode(t *testing.T, frames []encoded) []byte {
 	return pixels
 }
 
-func smallFile(t *testing.T) string {
+const small = "size=322x182:rate=60"
+
+// film returns a file with a test pattern, of one second unless format says otherwise.
+func film(t *testing.T, format string) string {
 	file := filepath.Join(t.TempDir(), "flight.mp4")
-	testkit.Must(exec.Command("ffmpeg", "-f", "lavfi", "-i", "testsrc2=size=322x182:rate=60:duration=1", file).Output())
+	testkit.Must(exec.Command("ffmpeg", "-f", "lavfi", "-i", "testsrc2=duration=1:"+format, file).Output())
 	return file
 }
 
@@ -120,7 +123,7 @@ func TestEachLayerHasAKeyframeOnDemand(t *testing.T) {
 	for codec := range media.Codec(media.Codecs) {
 		t.Run(codec.String(), func(t *testing.T) {
 			t.Parallel()
-			r := prepare(t, Source{Name: smallFile(t)}, codec)
+			r := prepare(t, Source{Name: film(t, small)}, codec)
 			r.start(func(client.Frame) {})
 			r.await(5)
 			for asked := range media.MaxLayers {
@@ -140,8 +143,41 @@ func TestEachLayerHasAKeyframeOnDemand(t *testing.T) {
 	}
 }
 
+// A decoder holds frames back, and lets them all go at the end of a file. If
+// that rush set the standard, every other picture would seem late.
+func TestALoopedFileStaysLive(t *testing.T) {
+	const pictures = 60
+	d := testkit.Must(Source{Name: film(t, "size=320x180:rate=10:duration=2")}.open(t.Context()))
+	defer d.close(nil)
+	var clock captureClock
+	late := 0
+	for range pictures {
+		if time.Since(testkit.Must(d.next(&clock)).captured) > media.Deadline {
+			late++
+		}
+	}
+	if late > pictures/3 {
+		t.Errorf("%d of %d pictures seemed too late to send", late, pictures)
+	}
+}
+
+func TestPicturesKeepTheirShape(t *testing.T) {
+	for _, tc := range []struct{ rule, source, want string }{
+		{"a large one is cut down to 720p", "size=1920x1080", "1280x720"},
+		{"as is an upright one", "size=1080x1920", "720x1280"},
+		{"a small one is left alone", "size=640x480", "640x480"},
+		{"an analogue camera's wide pixels are made square", "size=720x576:sar=16/15", "768x576"},
+	} {
+		d := testkit.Must(Source{Name: film(t, tc.source+":rate=2")}.open(t.Context()))
+		d.close(nil)
+		if got := fmt.Sprintf("%dx%d", d.width, d.height); got != tc.want {
+			t.Errorf("%s: got %s, want %s", tc.rule, got, tc.want)
+		}
+	}
+}
+
 func TestItOutlivesItsChildren(t *testing.T) {
-	r := prepare(t, Source{Name: smallFile(t)}, client.H264)
+	r := prepare(t, Source{Name: film(t, small)}, client.H264)
 	r.start(func(client.Frame) {})
 	for _, fault := range []struct {
 		child  string // one of its arguments

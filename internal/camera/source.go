@@ -46,14 +46,14 @@ func (s Source) input() ([]string, error) {
 		options = []string{"-rtsp_transport", "tcp"} // a loss over UDP would be encoded into every layer as a smear
 	case isURL:
 	case s.Name == "test":
-		return []string{"-re", "-f", "lavfi", "-i", "testsrc2=size=1280x720:rate=30"}, nil
+		return []string{"-f", "lavfi", "-i", "testsrc2=size=1280x720:rate=30"}, nil
 	case strings.HasPrefix(s.Name, "/dev/"): // it may be plugged in later
 		return []string{"-f", "v4l2", "-video_size", "1280x720", "-i", s.Name}, nil
 	default:
 		if _, err := os.Stat(s.Name); err != nil {
 			return nil, fmt.Errorf("%w; a source is a file, a device such as /dev/video0, an rtsp://, rtmp:// or srt:// URL, or the word test", err)
 		}
-		return []string{"-re", "-stream_loop", "-1", "-i", "file:" + s.Name}, nil
+		return []string{"-stream_loop", "-1", "-i", "file:" + s.Name}, nil
 	}
 	// Decoding frames in parallel holds back one for each thread, and looking
 	// for streams takes five seconds unless told otherwise.
@@ -99,9 +99,20 @@ type decoder struct {
 const (
 	connectPatience = 20 * time.Second // a camera's next keyframe may be ten seconds away
 	sourcePatience  = 3 * time.Second
-	// At most 720p, never enlarged, and even when quartered for the base layer.
-	fit = "scale='min(1280,iw)':'min(720,ih)':force_original_aspect_ratio=decrease:force_divisible_by=8,format=yuv420p"
+	// Square pixels, at most 720p either way up, and even when quartered for the base layer.
+	fit = "scale=iw*sar:ih,scale='min(iw,if(gt(iw,ih),1280,720))':'min(ih,if(gt(iw,ih),720,1280))'" +
+		":force_original_aspect_ratio=decrease:force_divisible_by=8,format=yuv420p"
 )
+
+// filters returns what is done to each picture. A source that has no pace of its
+// own is given one after decoding: a decoder holds pictures back, and lets them
+// all go at the end of a file.
+func (s Source) filters() string {
+	if strings.Contains(s.Name, "://") || strings.HasPrefix(s.Name, "/dev/") {
+		return fit
+	}
+	return fit + ",realtime"
+}
 
 // open starts ffmpeg. Raw video has no room for timestamps, so they come
 // through a second pipe, as a line of milliseconds for each frame.
@@ -112,7 +123,7 @@ func (s Source) open(ctx context.Context) (*decoder, error) {
 	}
 	asIs := []string{"-fps_mode", "passthrough", "-enc_time_base", "1:1000", "-flush_packets", "1"}
 	d := &decoder{child: newChild(ctx, connectPatience, slices.Concat(input,
-		[]string{"-map", "0:v:0", "-vf", fit, "-f", "yuv4mpegpipe"}, asIs, []string{"pipe:1"},
+		[]string{"-map", "0:v:0", "-vf", s.filters(), "-f", "yuv4mpegpipe"}, asIs, []string{"pipe:1"},
 		[]string{"-map", "0:v:0", "-c:v", "wrapped_avframe", "-f", "mkvtimestamp_v2"}, asIs, []string{"pipe:3"})...)}
 	if s.Listen {
 		d.watchdog.Stop() // the drone may be hours from taking off

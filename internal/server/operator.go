@@ -118,8 +118,8 @@ func (s *Server) gather(ctx context.Context, parameters url.Values) overview.Clu
 	var asking sync.WaitGroup
 	for i, peer := range peers {
 		asking.Go(func() {
-			if err := s.askPeer(ctx, peer.Address, "/peer/report", parameters, &reports[i]); err != nil {
-				reports[i] = overview.Report{Relay: overview.Relay{Load: peer, Error: err.Error()}}
+			if no := s.askPeer(ctx, peer.Address, "/peer/report", parameters, &reports[i]); no != nil {
+				reports[i] = overview.Report{Relay: overview.Relay{Load: peer, Error: no.Detail}}
 			}
 		})
 	}
@@ -143,7 +143,7 @@ func lists(peers []relay.Load, address session.Address) bool {
 	return slices.ContainsFunc(peers, func(l relay.Load) bool { return l.Address == address })
 }
 
-func (s *Server) askPeer(ctx context.Context, peer session.Address, path string, parameters url.Values, into any) error {
+func (s *Server) askPeer(ctx context.Context, peer session.Address, path string, parameters url.Values, into any) *session.Refusal {
 	ctx, cancel := context.WithTimeout(ctx, peerPatience)
 	defer cancel()
 	return s.peers.Get(ctx, peer, fmt.Sprintf("%s?%s", path, parameters.Encode()), s.config.Secret.Credential(reportScope, time.Now()), into)
@@ -167,8 +167,8 @@ func (s *Server) viewer(ctx context.Context, parameters url.Values) (any, *probl
 		return nil, refuse(http.StatusNotFound, "no such relay is known; give relay= an address from /api/cluster")
 	}
 	var viewer overview.Viewer
-	if err := s.askPeer(ctx, on, "/peer/viewer", parameters, &viewer); err != nil {
-		return nil, refuse(http.StatusNotFound, "%v", err)
+	if no := s.askPeer(ctx, on, "/peer/viewer", parameters, &viewer); no != nil {
+		return nil, refuse(http.StatusNotFound, "%s", no.Detail)
 	}
 	return viewer, nil
 }

@@ -52,7 +52,7 @@ func NewDialer(roundTripper http.RoundTripper, token func(session.Request) strin
 func (d *Dialer) Signal(ctx context.Context, relay session.Address, request session.Request, offer string) (transport.Answer, *session.Refusal) {
 	response, body, err := d.do(ctx, http.MethodPost, URL(relay, request), d.token(request), offer, MaxSDP)
 	if err != nil {
-		return transport.Answer{}, &session.Refusal{Reason: session.Unreachable, Detail: fmt.Sprintf("cannot reach %s: %v", relay, err)}
+		return transport.Answer{}, unreachable(relay, err)
 	}
 	if response.StatusCode != http.StatusCreated {
 		return transport.Answer{}, refusal(response, body)
@@ -95,7 +95,7 @@ func (d *Dialer) Renew(ctx context.Context) (worst *session.Refusal) {
 func (d *Dialer) renew(ctx context.Context, resource string, request session.Request) *session.Refusal {
 	switch response, body, err := d.do(ctx, http.MethodPatch, resource, d.token(request), "", MaxSDP); {
 	case err != nil:
-		return &session.Refusal{Reason: session.Unreachable, Detail: err.Error()}
+		return unreachable("a relay", err)
 	case response.StatusCode == http.StatusNoContent, response.StatusCode == http.StatusNotFound: // it has ended meanwhile
 		return nil
 	default:
@@ -104,16 +104,18 @@ func (d *Dialer) renew(ctx context.Context, resource string, request session.Req
 }
 
 // Get fetches JSON from a relay's API.
-func (d *Dialer) Get(ctx context.Context, relay session.Address, path, token string, into any) error {
+func (d *Dialer) Get(ctx context.Context, relay session.Address, path, token string, into any) *session.Refusal {
 	const maxJSON = 16 << 20
 	response, body, err := d.do(ctx, http.MethodGet, string(relay)+path, token, "", maxJSON)
 	switch {
 	case err != nil:
-		return fmt.Errorf("cannot reach %s: %w", relay, err)
+		return unreachable(relay, err)
 	case response.StatusCode != http.StatusOK:
-		return errors.New(refusal(response, body).Detail)
+		return refusal(response, body)
+	case json.Unmarshal(body, into) != nil:
+		return unreachable(relay, errors.New("what answered was no relay"))
 	default:
-		return json.Unmarshal(body, into)
+		return nil
 	}
 }
 
@@ -139,6 +141,10 @@ func (d *Dialer) do(ctx context.Context, method, target, token, sdp string, limi
 	response.Request = request // a RoundTripper may have swapped it
 	body, err := io.ReadAll(io.LimitReader(response.Body, limit))
 	return response, body, err
+}
+
+func unreachable(relay session.Address, err error) *session.Refusal {
+	return &session.Refusal{Reason: session.Unreachable, Detail: fmt.Sprintf("cannot reach %s: %v", relay, err)}
 }
 
 func refusal(response *http.Response, body []byte) *session.Refusal {
