@@ -13,6 +13,16 @@ odd. With a 720p test pattern for 8 s, asking every 60 frames, each request made
 
 The buffer is 4 frames because that is the keyframe that a link which just carries its layer can bring in time.
 
+**VP8 is the default.** It was H.264, until the quick start showed "Connecting" for ever in Debian's Firefox, which has none.
+(The relay now says so too, and sends nothing.) Ten seconds of the demo's footage through each encoder's options cost about the same:
+
+| | 720p: CPU, PSNR | 180p |
+|---|---|---|
+| libx264 | 8.6 s, 44.3 dB | 2.3 s, 38.1 dB |
+| libvpx | 9.5 s, 45.2 dB | 2.9 s, 38.2 dB |
+
+That footage was VP8 already, which may flatter libvpx at 720p.
+
 **A wrong guess: that a picture is fresh when it leaves the decoder.** A drone made of ffmpeg films a counter, and the
 test reads it back from our top layer (`go test -v -run RealSources ./internal/camera`, medians, on a loaded machine):
 

@@ -19,7 +19,7 @@ type cameraCommand struct {
 	Access access `embed:""`
 
 	Listen      bool          `help:"Wait for the camera to push to SOURCE, as drones do."`
-	Codec       string        `default:"h264" enum:"h264,vp8" help:"h264 or vp8."`
+	Codec       string        `default:"vp8" enum:"vp8,h264" help:"vp8, which every browser plays, or h264."`
 	SourceDelay time.Duration `placeholder:"TIME" help:"How old pictures are when they reach this machine. It counts toward the 400 ms."`
 }
 

@@ -70,7 +70,7 @@ func TestOtherRTCPIsNoControlMessage(t *testing.T) {
 
 func TestEveryReasonHasWordsOfItsOwn(t *testing.T) {
 	seen := map[string]bool{"": true, control.Why(255).String(): true}
-	for why := control.Best; why <= control.NoLease; why++ {
+	for why := control.Best; why <= control.NoCodec; why++ {
 		if seen[why.String()] {
 			t.Errorf("reason %d reads %q", why, why)
 		}

@@ -75,6 +75,7 @@ const (
 	NoCamera              // the relay gets nothing from the camera
 	TooSlow               // the link cannot bring even the base layer in time
 	NoLease               // the relay has not heard from the viewer
+	NoCodec               // the viewer did not offer the camera's codec
 )
 
 // These are the least sizes. Wait and Bond follow only if they are set.

@@ -11,6 +11,7 @@ var whyWords = [...]string{
 	NoCamera:   "nothing is coming from the camera",
 	TooSlow:    "the link cannot bring even the base layer in time",
 	NoLease:    "the relay has not heard from the viewer",
+	NoCodec:    "the viewer cannot decode the camera's codec",
 }
 
 // String returns the reason in plain words.

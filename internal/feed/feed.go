@@ -206,6 +206,10 @@ func (f *Feed) receiveReport(now, arrived units.Instant, packet []byte) {
 }
 
 func (f *Feed) decide(now units.Instant) {
+	if f.Terms.Formats[f.Camera.Codec].Media == 0 { // the session may be older than the camera, so its offer was not refused
+		f.decision = selector.Decision{Layer: media.NoLayer, Why: control.NoCodec, Next: now.Add(time.Second)}
+		return
+	}
 	v := &f.view
 	v.Ladder, v.Sending = f.Camera.Ladder(now), f.stream.layer
 	v.Backlog = f.stream.backlog(now)

@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/feed"
 	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/lab/netem"
 )
@@ -214,5 +216,14 @@ func TestTheLayerFollowsTheCameraAndTheViewersWish(t *testing.T) {
 		if got := r.watch(second); !got.steadyOn(step.want) || r.Status().Why != step.why {
 			t.Errorf("%s: saw %+v (%v), want layer %d (%v)", step.rule, got, r.Status().Why, step.want, step.why)
 		}
+	}
+}
+
+func TestAViewerThatCannotDecodeTheCameraIsToldSoAndSentNothing(t *testing.T) {
+	r := newRig(t, link(5000*kbps), func(c *feed.Config) {
+		c.Terms.Formats = [media.Codecs]session.Format{media.H264: {Media: 102}}
+	})
+	if r.run(3 * second); r.Counts.Packets > 0 || r.Status().Why != control.NoCodec || r.Demand().Keyframe != media.NoLayer {
+		t.Errorf("sent %+v, since %v, and asked for %+v", r.Counts, r.Status().Why, r.Demand())
 	}
 }

@@ -58,6 +58,8 @@ export async function api(path) {
   return body;
 }
 
+const SIGN_IN = 'To sign in, open the link that you were sent, or paste your token here.';
+
 /** Calls refresh for ever, and shows in #notice what it throws. It stops for a bad token. */
 export async function poll(interval, refresh) {
   const notice = byId('notice');
@@ -67,7 +69,7 @@ export async function poll(interval, refresh) {
       notice.hidden = true;
     } catch (error) {
       notice.hidden = false;
-      notice.textContent = error.message.replace(/^./, (first) => first.toUpperCase());
+      notice.textContent = error.status === 401 && !token ? SIGN_IN : error.message.replace(/^./, (first) => first.toUpperCase());
       if (error.status === 401 || error.status === 403) return notice.append(tokenForm());
     }
     await new Promise((resolve) => setTimeout(resolve, interval));

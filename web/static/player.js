@@ -4,7 +4,7 @@
 import { MARKUP, STYLE } from './player/look.js';
 import { Picture } from './player/picture.js';
 import { Watch } from './player/watch.js';
-import { LAYER_NAMES, whyReduced, whyStopped } from './player/words.js';
+import { LAYER_NAMES, headline, whyReduced, whyStopped } from './player/words.js';
 
 const TOP = LAYER_NAMES.length - 1;
 const FIGURES_EVERY = 500; // slow enough to read
@@ -134,7 +134,7 @@ export class SteadycastPlayer extends HTMLElement {
     this.#parts.still.disabled = !shown;
     this.#write({
       badge: live ? 'LIVE' : shown ? 'NOT LIVE' : '',
-      headline: shown ? 'Picture stopped' : state.refusal ? 'No picture' : 'Connecting',
+      headline: headline(state),
       cause: live ? '' : whyStopped(state),
       reduced: live ? whyReduced(state) : '',
       quality: this.maxLayer === TOP ? 'Auto' : `Up to ${LAYER_NAMES[this.maxLayer]}`,

@@ -17,10 +17,17 @@ const STOPPED = {
   [Why.NO_CAMERA]: 'Nothing is coming from the camera.',
   [Why.TOO_SLOW]: 'Your connection is too slow to bring the picture in time.',
   [Why.NO_LEASE]: 'The relay cannot hear from you.',
+  [Why.NO_CODEC]: 'This browser cannot decode the camera’s video. Try another, or have the camera send VP8.',
 };
 
 /** Why a live picture is not the camera's best, or nothing if it is. */
 export const whyReduced = ({ why }) => REDUCED[why] ?? '';
+
+/** What stands in place of a live picture. */
+export function headline({ why, refusal, shown }) {
+  if (shown) return 'Picture stopped';
+  return refusal || STOPPED[why] ? 'No picture' : 'Connecting';
+}
 
 /** Why there is no live picture. */
 export function whyStopped({ why, heard, late, refusal, shown }) {
