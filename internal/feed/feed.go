@@ -66,6 +66,7 @@ type Feed struct {
 	lease    lease
 	pledge   pledge
 	seam     seam
+	move     move
 	restart  restart
 	timeline timeline
 	stream   stream

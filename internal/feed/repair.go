@@ -96,10 +96,6 @@ func (r *repairs) reported(samples []path.Sample) {
 	}
 }
 
-// Moved says that the viewer has a new address. What is unacknowledged went to
-// the old one, and waiting to be told so would cost another round trip.
-func (f *Feed) Moved() { f.Resend(0, units.Never) }
-
 // Resend repairs, unasked, what was sent from one time to another and has not
 // been acknowledged.
 func (f *Feed) Resend(from, until units.Instant) {

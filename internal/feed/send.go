@@ -25,6 +25,9 @@ func (f *Feed) send(now units.Instant) units.Instant {
 			f.pacer.cut()
 			return now.Add(creditRetry)
 		}
+		if until := f.awaitMove(now); until > now {
+			return until
+		}
 		if until := f.blockedUntil(now); until > now {
 			f.pacer.cut()
 			if now.Sub(f.lastSent) >= knock {

@@ -116,6 +116,15 @@ func (l *Ledger) Doubt(from, until units.Instant) {
 	}
 }
 
+// WriteOff takes what is in flight to have gone to an address that the viewer
+// has left. It fills no queue, and its loss says nothing of the link.
+func (l *Ledger) WriteOff() {
+	for i := l.next; i < l.sent.Head(); i++ {
+		l.sent.At(i).fate = lost
+	}
+	l.passTo(l.sent.Head())
+}
+
 // Prefetch readies the cache for settling so many packets, and adding so many.
 func (l *Ledger) Prefetch(settling, adding int) {
 	l.sent.Prefetch(l.sent.Tail(), settling) // as many are let go

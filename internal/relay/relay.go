@@ -135,12 +135,20 @@ func (r *Relay) Advance(now units.Instant) units.Instant {
 	return r.lag.due
 }
 
+// Moving implements session.Server.
+func (r *Relay) Moving(now units.Instant, id session.ID) {
+	if w, ok := r.parties[id].(*watcher); ok && w.feed != nil {
+		w.feed.Moving(now)
+		r.agenda.set(&w.task, now)
+	}
+}
+
 // Moved implements session.Server.
 func (r *Relay) Moved(now units.Instant, id session.ID, remote netip.AddrPort) {
 	if w, ok := r.parties[id].(*watcher); ok {
 		w.terms.Remote = remote
 		if w.feed != nil {
-			w.feed.Moved()
+			w.feed.Moved(now)
 			r.agenda.run(now, &w.task)
 		}
 	}

@@ -84,6 +84,9 @@ func (e *Endpoint) follow(path *path) {
 	news := path != p.path || !path.proved
 	if news && p.caller == nil && e.now.Sub(path.checked) >= challengeInterval {
 		e.check(path)
+		if path != p.path && p.state == open {
+			e.server.Moving(e.now, p.id)
+		}
 	}
 }
 

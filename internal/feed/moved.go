@@ -1,0 +1,85 @@
+package feed
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// proofTime, with two round trips, is how long a new address is waited for.
+	proofTime = 100 * time.Millisecond
+	// After a wait in vain the next is a long way off, or anyone who can forge
+	// an address could keep the picture stopped.
+	wary = 10 * time.Second
+	// sizeRoom is for frames that are larger than usual.
+	sizeRoom = 30 * time.Millisecond
+)
+
+// move is a viewer's change of address. Nothing may go to the new one until it
+// has answered a challenge, and what goes to the old one is lost. That round
+// trip is the time in which to get ready whatever the viewer will need.
+type move struct {
+	heldUntil units.Instant // zero once the address is proved
+}
+
+// Moving says that the viewer has been heard from an address not yet proved.
+// If what it has missed would come too late by then, a keyframe is asked for now.
+func (f *Feed) Moving(now units.Instant) {
+	if f.move.heldUntil != 0 && now.Sub(f.move.heldUntil) < wary {
+		return
+	}
+	f.move.heldUntil = now.Add(2*f.gauge.RTT + proofTime)
+	f.pacer.cut()
+}
+
+// Moved says that the viewer's new address is proved. What is unacknowledged
+// went to the old one, and waiting to be told so would cost another round trip.
+func (f *Feed) Moved(now units.Instant) {
+	f.abandonMissed(now, now)
+	f.move = move{}
+	f.Resend(0, units.Never)
+	f.ledger.WriteOff()
+	f.policy.Interrupt(now)
+}
+
+// awaitMove returns until when the feed waits for a new address.
+func (f *Feed) awaitMove(now units.Instant) units.Instant {
+	if until := f.move.heldUntil; now < until {
+		f.abandonMissed(now, max(now, until.Add(-f.gauge.RTT-proofTime)))
+	}
+	return f.move.heldUntil
+}
+
+// abandonMissed gives up what is unacknowledged, if it would be late when sent at resume.
+func (f *Feed) abandonMissed(now, resume units.Instant) {
+	r, late := &f.repairs, false
+	for n := r.log.Tail(); n < r.log.Head(); n++ {
+		p := r.log.At(n)
+		if p.layer == media.NoLayer || p.sent <= f.ledger.Acked() || p.tries == maxTries {
+			continue
+		}
+		if !late {
+			first := f.Camera.Tracks[p.layer].At(p.index)
+			if first != nil && resume.Add(f.gauge.RTT+f.crossing(p.layer, first.Keyframe)).Sub(first.Captured) < media.Deadline-sizeRoom {
+				return
+			}
+		}
+		late, p.tries = true, maxTries
+	}
+	if late && f.stream.layer != media.NoLayer {
+		f.stream.stop()
+		f.decision.Next = now
+		f.Counts.LateFrames++
+	}
+}
+
+// crossing returns how long a frame takes to be paced out.
+func (f *Feed) crossing(layer media.Layer, keyframe bool) time.Duration {
+	rung := &f.view.Ladder[layer]
+	if keyframe {
+		return f.pace().TimeFor(rung.Keyframe)
+	}
+	return f.pace().TimeFor(rung.Rate.In(rung.Interval))
+}
