@@ -10,8 +10,8 @@ import (
 type Need struct {
 	From    session.Address `json:"from"`
 	Viewers int             `json:"viewers,omitempty"`
-	// Unsupplied says that nothing is coming down the session, not even Supply.
-	Unsupplied bool `json:"unsupplied,omitempty"`
+	// Playing are the layers on which someone's picture stops if the session's does.
+	Playing media.LayerSet `json:"playing,omitempty"`
 	// Wanted are the layers on which someone is waiting for a keyframe, and
 	// Urgent those on which someone has no picture until then.
 	Wanted media.LayerSet `json:"wanted,omitempty"`

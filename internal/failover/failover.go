@@ -23,7 +23,8 @@ const (
 	// after the standby has been late too, since the link is then at fault.
 	lead, shaken = 2 * probeEvery, 3 * time.Second
 	// When every line's Pings are this late, further relays are dialled.
-	allLate = 350 * time.Millisecond
+	// On a link that has not stumbled for calm, there is less reason to wait.
+	allLate, allLateIfCalm, calm = 350 * time.Millisecond, 180 * time.Millisecond, 30 * time.Second
 	// A standby this late, while the active line answers, is replaced.
 	standbyDead = 1500 * time.Millisecond
 	// A standby is dialled at a random time in this span, which keeps its
@@ -49,6 +50,7 @@ type Lines struct {
 	dialer    dialer
 	stale     bool // the active line is for an earlier request
 	standbyAt units.Instant
+	stumbled  units.Instant // when a spare line last answered late
 	buffer    []byte
 }
 
@@ -91,13 +93,18 @@ func (ls *Lines) Spare(suits func(*Line) bool) *Line {
 // Better returns a spare line that has kept answering while the active one
 // has not, or nil.
 func (ls *Lines) Better(now units.Instant) *Line {
+	wanted := lead
+	if now.Sub(ls.stumbled) < shaken {
+		wanted *= 2
+	}
 	return ls.Spare(func(l *Line) bool {
-		wanted := lead
-		if now.Sub(l.stumbled) < shaken {
-			wanted *= 2
-		}
 		return l.Fresh(now) && l.answered.Sub(max(l.runStart, ls.Active.answered)) >= wanted
 	})
+}
+
+// silent reports whether a line is so late that it may be dead.
+func (ls *Lines) silent(now units.Instant, l *Line) bool {
+	return l.Late(now) >= allLate || l.Late(now) >= allLateIfCalm && now.Sub(ls.stumbled) > calm
 }
 
 // Suspect reports whether a spare line has answered a Ping that was sent well
@@ -154,7 +161,7 @@ func (ls *Lines) Opened(now units.Instant, id session.ID, terms session.Terms) *
 		return nil
 	}
 	l := &Line{Session: id, Relay: relay, Terms: terms}
-	if active := ls.Active; active != nil && active.Late(now) >= allLate {
+	if active := ls.Active; active != nil && ls.silent(now, active) {
 		// The last three round trips of its handshake count as Pings answered.
 		l.runStart, l.answered = now.Add(-3*active.RTT()), now.Add(-active.RTT())
 	}
@@ -182,6 +189,9 @@ func (ls *Lines) Receive(now units.Instant, l *Line, kind control.Kind, body []b
 	switch kind {
 	case control.KindPong:
 		pong, err := control.ParsePong(body)
+		if l != ls.Active && l.Late(now) > overdue {
+			ls.stumbled = now
+		}
 		return err == nil && l.heard(now, pong)
 	case control.KindRoute:
 		var route control.Route

@@ -44,7 +44,6 @@ type Line struct {
 	// runStart have been answered without a long gap.
 	answered, runStart units.Instant
 	waiting            units.Instant // when the first Ping after answered was sent, or zero
-	stumbled           units.Instant // when an answer last came late, or after some were lost
 	standing           control.Standing
 	untold             int // how many more times to send Standing
 }
@@ -78,9 +77,6 @@ func (l *Line) heard(now units.Instant, pong control.Pong) bool {
 	if sent, ok := pong.Echo.Instant(now); ok && sent > l.answered {
 		if sent.Sub(l.answered) > runGap {
 			l.runStart = sent
-		}
-		if l.Late(now) > overdue {
-			l.stumbled = now
 		}
 		l.answered, l.waiting = sent, 0
 		if control.StampAt(l.pinged) != pong.Echo {

@@ -16,10 +16,10 @@ func (ls *Lines) Advance(now units.Instant) units.Instant {
 	troubled := active == nil || active.Late(now) > overdue
 	next := ls.pingAll(now, active, troubled || ls.Doubt)
 
-	answering := ls.Spare(func(l *Line) bool { return l.Late(now) < allLate }) != nil
+	answering := ls.Spare(func(l *Line) bool { return !ls.silent(now, l) }) != nil
 	switch {
 	case active != nil && ls.Scout,
-		!answering && (active == nil || active.Late(now) >= allLate):
+		!answering && (active == nil || ls.silent(now, active)):
 		return min(next, ls.search(now, active))
 	case troubled, active.Route.Dry && len(ls.spares) == 0 && ls.dialer.dialling(now):
 		return next
@@ -68,7 +68,7 @@ func (ls *Lines) search(now units.Instant, active *Line) units.Instant {
 		for _, l := range append([]*Line{active}, ls.spares...) {
 			switch {
 			case l == nil || l.Relay != relay:
-			case l.Late(now) < allLate:
+			case !ls.silent(now, l):
 				return connected
 			default:
 				found = silent

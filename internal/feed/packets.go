@@ -50,7 +50,7 @@ func (f *Feed) sendRepair(now units.Instant, n int64, lost *sentPacket, p *media
 	// the way is long, and the loss is chance and not an overflow, send two, far
 	// enough apart to miss the same burst.
 	const long, apart = 40 * time.Millisecond, 15 * time.Millisecond
-	if lost.tries%2 == 1 && f.gauge.RTT+f.gauge.Queue > long && !f.gauge.Loss.Overflowing() && f.gauge.Loss.Recent() < 0.3 {
+	if lost.tries%2 == 1 && !lost.strayed && f.gauge.RTT+f.gauge.Queue > long && !f.gauge.Loss.Overflowing() && f.gauge.Loss.Recent() < 0.3 {
 		f.repairs.echoes.Push(echo{n, now.Add(apart)})
 	}
 }

@@ -27,6 +27,7 @@ type sentPacket struct {
 	stamp           media.Timestamp // and its timestamp
 	tries           uint8
 	queued, arrived bool
+	strayed         bool // it was not lost on the link, but never got on to it
 	lost            bool // its latest sending failed, by a report: a NACK may be a guess
 }
 
@@ -102,6 +103,7 @@ func (f *Feed) Resend(from, until units.Instant) {
 	r := &f.repairs
 	for n := r.log.Head() - int64(r.log.Len()); n < r.log.Head(); n++ {
 		if p := r.log.At(n); p.sent > f.ledger.Acked() && from <= p.sent && p.sent <= until {
+			p.strayed = true
 			r.enqueue(n, p)
 		}
 	}

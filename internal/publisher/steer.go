@@ -41,7 +41,14 @@ func (p *Publisher) steer(now units.Instant) units.Instant {
 	}
 	silent := now.Sub(p.heardAt)
 	p.lines.Doubt = silent >= quiet && silent < doubtFor || l.Route.Leaving
-	if better := p.lines.Better(now); better != nil && silent >= giveUp {
+	better := p.lines.Better(now)
+	if silent < giveUp {
+		better = nil
+	}
+	if l.Route.Leaving && l.Route.Adrift { // its relay is cut off, and there is no picture to keep
+		better = fresh
+	}
+	if better != nil {
 		sender.Stop()
 		p.lines.Shun(now, l.Relay)
 		p.lines.Drop(l)

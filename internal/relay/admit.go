@@ -93,8 +93,8 @@ func (r *Relay) judgeViewer(now units.Instant, request session.Request) *session
 	case r.draining():
 		return busy("this relay is shutting down")
 	case r.free() <= 0:
-		if c := r.cameras[request.Camera]; c != nil && r.cluster.Isolated(now) {
-			c.failedAt = now
+		if c := r.cameras[request.Camera]; c != nil && r.cutOff() {
+			c.evict(now) // this viewer can get it nowhere else
 		}
 		return busy("this relay is full")
 	case r.short(request.Insist):

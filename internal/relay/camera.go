@@ -148,6 +148,7 @@ func (c *camera) reviewClaim(now units.Instant) {
 	if !c.claimed {
 		c.claimed = true
 		c.r.claimed++
+		c.r.listen(now)
 	}
 	c.claim = presence.Claim{Camera: c.name, Epoch: s.epoch, Dry: silent > claimDryAfter+c.dryAfter()}
 	if door := c.door(now); door != c.r.config.Address {

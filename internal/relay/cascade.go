@@ -31,7 +31,6 @@ type cascade struct {
 	missingSince units.Instant // zero unless it is needed and not to be had directly
 	unsettledAt  units.Instant // when pulls other than the direct one were last of use
 	neededAt     units.Instant // when the direct one was
-	refusedAt    units.Instant // when a peer last turned a dial down
 	sweepAt      units.Instant
 	sweeps       int
 	tried        session.Address // the origin when the last sweep was made
@@ -71,7 +70,7 @@ func (c *camera) reviewCascade(now units.Instant) {
 		c.lastHeir, c.heirSince = heir, now
 	}
 	c.reviewUpstreams(now)
-	c.reviewStranded(now)
+	c.reviewEviction(now)
 	// Video goes on only from the camera's relay or the one after it. Relays
 	// that pull from each other therefore cannot keep each other believing.
 	local, direct := c.local(now), c.direct(now)

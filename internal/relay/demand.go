@@ -84,7 +84,7 @@ func (c *camera) noteKeyframes(now units.Instant, grown media.LayerSet) {
 // otherwise upstream. It returns when to call it again.
 func (c *camera) meetDemand(now units.Instant, repeat bool) units.Instant {
 	layers := c.layers.set()
-	need, next := control.Need{From: c.r.config.Address, Viewers: c.seated}, units.Never
+	need, next := control.Need{From: c.r.config.Address, Viewers: c.seated, Playing: c.playing.set()}, units.Never
 	if now < c.gatherUntil && c.backing[c.gatherFrom] > 0 {
 		next = c.gatherUntil
 	} else {
@@ -94,7 +94,7 @@ func (c *camera) meetDemand(now units.Instant, repeat bool) units.Instant {
 		if d.sender != nil {
 			layers |= d.sender.Layers()
 			need.Wanted |= d.sender.Keyframes() | d.need.Wanted
-			need.Urgent |= d.need.Urgent
+			need.Urgent |= d.sender.Keyframes()&d.need.Playing | d.need.Urgent
 		}
 	}
 	if repeat {

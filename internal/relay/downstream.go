@@ -10,12 +10,11 @@ import (
 // downstream is a Pull session that another relay dialled.
 type downstream struct {
 	task
-	camera   *camera
-	id       session.ID
-	sender   *upload.Sender // nil until the session opens
-	heard    units.Instant
-	need     control.Need
-	stranded int // its viewers, while it is cut in either direction
+	camera *camera
+	id     session.ID
+	sender *upload.Sender // nil until the session opens
+	heard  units.Instant
+	need   control.Need
 }
 
 func newDownstream(c *camera, id session.ID) *downstream {
@@ -65,21 +64,11 @@ func (d *downstream) review(now units.Instant, supply control.Supply) {
 	if d.sender == nil {
 		return
 	}
-	if d.need.Unsupplied || now.Sub(d.heard) > dryAfter {
-		d.strand(d.need.Viewers)
-	} else {
-		d.strand(0)
-	}
 	r := d.camera.r
 	r.agenda.run(now, &d.task) // the Ladder goes first
 	if !d.task.ended {
 		r.send(d.id, control.KindSupply, supply)
 	}
-}
-
-func (d *downstream) strand(viewers int) {
-	d.camera.r.seats.stranded += viewers - d.stranded
-	d.stranded = viewers
 }
 
 func (d *downstream) advance(now units.Instant) units.Instant {
@@ -92,7 +81,6 @@ func (d *downstream) advance(now units.Instant) units.Instant {
 }
 
 func (d *downstream) ended(units.Instant) {
-	d.strand(0)
 	d.camera.r.agenda.end(&d.task)
 	d.camera.downstreams = without(d.camera.downstreams, d)
 }

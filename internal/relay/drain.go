@@ -53,7 +53,7 @@ func (c *camera) leaving(now units.Instant) bool { return c.r.draining() || now 
 // evicted reports whether it is time for its publisher to go.
 func (c *camera) evicted(now units.Instant) bool {
 	if !c.r.draining() {
-		return now < c.evictUntil && now.Sub(max(c.evictUntil.Add(-evictFor), c.heirSince)) >= evictNotice
+		return c.fleeing(now) || now < c.evictUntil && now.Sub(max(c.evictUntil.Add(-evictFor), c.heirSince)) >= evictNotice
 	}
 	began := c.r.drain.began
 	return now.Sub(began) >= lastEviction || now.Sub(max(began, c.heirSince)) >= firstEviction && !c.hasMovableViewers()

@@ -1,90 +1,96 @@
 package relay
 
 import (
-	"slices"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
-// When a camera's relay is cut off from the cluster, the viewers who got it
-// through other relays are stranded. If there is room they come here, and
-// nobody else is disturbed. If not, the camera is sent to its standby.
+// A camera belongs where its viewers are. After a fault they may be elsewhere,
+// and then it is sent to its standby.
+//
+// If they can still pull it from here there is no hurry, and the move is made
+// between two frames. It spares the backbone, and leaves them one relay to lose
+// and not two. If this relay is cut off, either the camera moves or they must.
 
 const (
-	// sounding is how long peers have to show that they can be reached.
-	sounding = 150 * time.Millisecond
-	// evictFor is how long the camera is then asked to leave.
+	// A camera follows viewers who have been on its standby for deserted.
+	deserted = 3 * time.Second
+	// evictFor is how long the camera is asked to leave.
 	evictFor = 3 * time.Second
-	// evictNotice comes first, for any who can still hear to pull from its standby.
-	evictNotice = 200 * time.Millisecond
+	// evictNotice comes first, for those who pull it to connect to its standby.
+	evictNotice = time.Second
 )
 
 type eviction struct {
-	strandedAt units.Instant
-	// failedAt is when the viewers here all fell silent or, with the Bus silent
-	// too, a newcomer found the relay full.
-	failedAt   units.Instant
-	wasWatched bool
-	soundedAt  units.Instant // zero unless peers are being dialled
+	homeAt     units.Instant // when it last had no reason to follow its viewers
 	evictUntil units.Instant
 }
 
-// reviewStranded decides at the start only: later, those who have come here
-// would count twice.
-func (c *camera) reviewStranded(now units.Instant) {
-	watched := c.watched(now)
-	if c.wasWatched && !watched && (len(c.watchers) > 1 || c.r.cluster.Isolated(now)) {
-		c.failedAt = now
-	}
-	c.wasWatched = watched
-	failing := now.Sub(c.failedAt) < dryAfter+sounding
-	if !c.local(now) || !failing && !slices.ContainsFunc(c.downstreams, func(d *downstream) bool { return d.stranded > 0 }) {
-		c.strandedAt, c.soundedAt = 0, 0
-		return
-	}
-	if c.strandedAt == 0 {
-		c.strandedAt = now
-	}
-	switch {
-	case now < c.evictUntil:
-	case c.soundedAt == 0:
-		// If nobody is watching here, the move costs nothing, and it may be
-		// that viewers are cut off as well.
-		mustGo := c.r.seats.stranded > c.r.free() || !watched
-		if failing || mustGo && now.Sub(c.strandedAt) <= 2*reviewEvery {
-			c.sound(now)
-		}
-	case c.r.lag.stalledAt > c.soundedAt: // the dials stood still with this relay
-		c.soundedAt = 0
-	case now.Sub(c.soundedAt) >= sounding && !c.reachesPeers(now):
+func (c *camera) evict(now units.Instant) {
+	if now >= c.evictUntil && c.local(now) {
 		c.evictUntil = now.Add(evictFor)
+		c.reviewNow(now)
 	}
 }
 
-// inDoubt reports whether the camera may be about to be sent away.
-func (c *camera) inDoubt(now units.Instant) bool {
-	return c.soundedAt != 0 && now.Sub(c.soundedAt) <= sounding+reviewEvery
-}
-
-func (c *camera) watched(now units.Instant) bool {
-	return slices.ContainsFunc(c.watchers, func(w *watcher) bool { return now.Sub(w.heard) < dryAfter })
-}
-
-// sound dials some peers, since silent pulls may only mean that their relays
-// have died. The Bus could not tell: it may be down too.
-func (c *camera) sound(now units.Instant) {
-	c.soundedAt, c.unsettledAt = now, now
-	order := c.order()
-	for _, relay := range order[:min(len(order), sweepWidth)] {
-		c.connect(now, relay)
+// weighCameras decides, as the relay finds itself cut off, which cameras go. A
+// viewer who has to move is frozen for about twice as long as one whose camera
+// comes to it.
+func (r *Relay) weighCameras(now units.Instant) {
+	seats := r.free()
+	for _, c := range r.camerasByName() {
+		stranded := 0
+		for _, d := range c.downstreams {
+			stranded += d.need.Viewers
+		}
+		if stranded > seats || stranded >= 2*c.watching(now) {
+			c.evict(now)
+		} else {
+			seats -= stranded
+		}
 	}
 }
 
-// reachesPeers reports whether any dial has been answered since the sounding,
-// even with a no, or is still making steps. One step may be only a local proxy.
-func (c *camera) reachesPeers(now units.Instant) bool {
-	return c.refusedAt >= c.soundedAt || slices.ContainsFunc(c.upstreams, func(u *upstream) bool {
-		return u.heard > c.soundedAt || u.ingest == nil && c.r.shell.Stalled(u.id) < sounding
-	})
+func (c *camera) reviewEviction(now units.Instant) {
+	switch {
+	case !c.local(now):
+		c.homeAt = now
+	case c.r.cutOff():
+		if c.watching(now) == 0 { // they may be cut off as well
+			c.evict(now)
+		}
+	case c.lastHeir == "" || c.watchedAt(now) != c.lastHeir:
+		c.homeAt, c.evictUntil = now, 0
+	case now.Sub(c.homeAt) >= deserted:
+		c.evict(now)
+	}
 }
+
+// watchedAt returns the relay with most of a camera's viewers, if it has none here.
+func (c *camera) watchedAt(now units.Instant) (relay session.Address) {
+	most := 0
+	for _, d := range c.downstreams {
+		if d.need.Viewers > most && now.Sub(d.heard) < dryAfter && c.r.cluster.Usable(d.need.From) {
+			relay, most = d.need.From, d.need.Viewers
+		}
+	}
+	if most == 0 || c.watching(now) > 0 {
+		return ""
+	}
+	return relay
+}
+
+// watching counts the viewers here who have just been heard.
+func (c *camera) watching(now units.Instant) (n int) {
+	for _, w := range c.watchers {
+		if now.Sub(w.heard) < dryAfter {
+			n++
+		}
+	}
+	return n
+}
+
+// fleeing reports whether the camera is about to leave a relay that is cut off.
+func (c *camera) fleeing(now units.Instant) bool { return now < c.evictUntil && c.r.cutOff() }

@@ -102,7 +102,7 @@ func (w *watcher) grant(now units.Instant) {
 // depart is the old relay's part.
 func (w *watcher) depart(now units.Instant) {
 	h := w.handover
-	if n := w.r.neighbour(now, h.To, w.camera.name); n != nil && n.open && h.release != nil {
+	if n := w.r.neighbour(now, h.To); n != nil && n.open && h.release != nil {
 		w.r.send(n.id, control.KindRelease, h.release)
 	}
 }

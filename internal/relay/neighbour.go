@@ -20,8 +20,11 @@ const (
 	redial, estranged = 500 * time.Millisecond, 10 * time.Second
 )
 
-// neighbour is a session that this relay keeps to another, on which some of its
-// viewers stand by. It carries no video. The Bus would do for what it does
+// noCamera is named in a neighbour's offer, which must name some camera.
+const noCamera = "none"
+
+// neighbour is a session that this relay keeps to another: one on which some of
+// its viewers stand by, or a sentinel (see reach). It carries no video. The Bus would do for what it does
 // carry, but neither a failover nor a drain may depend on that.
 type neighbour struct {
 	task
@@ -33,15 +36,15 @@ type neighbour struct {
 	// after its session has ended, and it then runs out.
 	surety *feed.Surety
 
-	rtt                    time.Duration
-	dialled, pinged, heard units.Instant
-	neededAt, askUntil     units.Instant
+	rtt                            time.Duration
+	dialled, pinged, heard         units.Instant
+	neededAt, askUntil, hurryUntil units.Instant
 }
 
 // neighbour returns the session to a peer, which it dials if need be. It returns
 // nil for any other address: a viewer named it, and the offer would carry the
-// cluster's credentials. An offer must name some camera, for its token.
-func (r *Relay) neighbour(now units.Instant, relay session.Address, camera string) *neighbour {
+// cluster's credentials.
+func (r *Relay) neighbour(now units.Instant, relay session.Address) *neighbour {
 	n := r.neighbours[relay]
 	if n == nil {
 		if !r.cluster.Knows(relay) {
@@ -52,7 +55,7 @@ func (r *Relay) neighbour(now units.Instant, relay session.Address, camera strin
 		r.neighbours[relay] = n
 	}
 	if n.neededAt = now; n.id == 0 && now.Sub(n.dialled) >= redial {
-		n.id = r.shell.Dial(relay, session.Request{Role: session.Pull, Camera: camera, Steered: true, Insist: true})
+		n.id = r.shell.Dial(relay, session.Request{Role: session.Pull, Camera: noCamera, Steered: true, Insist: true})
 		n.dialled, r.parties[n.id] = now, n
 		r.agenda.set(&n.task, now.Add(dialTimeout))
 	}
@@ -71,6 +74,7 @@ func (n *neighbour) receive(now, arrived units.Instant, datagram []byte) {
 	if kind != control.KindPong || err != nil || !ok {
 		return
 	}
+	n.r.reach.heard = arrived
 	if n.heard = arrived; n.surety == nil {
 		n.surety, n.rtt = &feed.Surety{Bond: pong.Bond, Ask: n.askToVouch}, arrived.Sub(asked)
 	}
@@ -102,6 +106,9 @@ func (n *neighbour) askToVouch(now units.Instant) {
 	n.askUntil = now.Add(2 * vouchEvery)
 }
 
+// hurry has the neighbour pinged as a sentinel, for a while.
+func (n *neighbour) hurry(now units.Instant) { n.hurryUntil = now.Add(keepAlive) }
+
 func (n *neighbour) advance(now units.Instant) units.Instant {
 	r, unneeded := n.r, n.neededAt.Add(estranged)
 	if n.id != 0 && (!n.open || now.Sub(n.heard) > pullTimeout || now >= unneeded) {
@@ -115,6 +122,9 @@ func (n *neighbour) advance(now units.Instant) units.Instant {
 		return units.Never
 	}
 	ping, every := control.Ping{Sent: control.StampAt(now)}, keepAlive
+	if now < n.hurryUntil {
+		every = sentinelEvery
+	}
 	if now < n.askUntil && n.surety != nil {
 		ping.Lease, every = n.term(), vouchEvery
 	}

@@ -62,6 +62,7 @@ type Relay struct {
 	claimed int // cameras that publish here
 	feeds   int // that are sending video
 	agenda  agenda
+	reach   reach
 	strain  strain
 	seats   seats
 	lag     lag
@@ -79,6 +80,7 @@ func New(now units.Instant, c Config, shell session.Shell, bus session.Bus) *Rel
 		neighbours: map[session.Address]*neighbour{}, guarantors: map[control.Bond]*guarantor{},
 		seats: seats{backing: backing{}}, drain: newDrain(), lag: lag{due: units.Never, usualGap: longestHush / hushGaps},
 	}
+	r.reach.run = r.advanceReach
 	r.cluster = presence.Join(now, c.Address, c.Peers, bus, r.Load)
 	r.cluster.Moved = func(now units.Instant, name string) {
 		if c := r.cameras[name]; c != nil {

@@ -85,8 +85,11 @@ func (c *camera) reviewRoutes(now units.Instant) {
 		Relays: relays, Dry: dry, Leaving: r.draining(),
 		Adrift: dry && c.adrift(now, origin, heir),
 	})
+	if elsewhere := c.watchedAt(now); elsewhere != "" && !r.draining() {
+		relays = firstDistinct(routeLength, r.config.Address, append([]session.Address{elsewhere}, relays...))
+	}
 	leaving := len(relays) > 0 && relays[0] == heir && c.evicted(now)
-	if s != nil && c.publisherRoute.update(control.Route{Relays: relays, Leaving: leaving}) && s.steered {
+	if s != nil && c.publisherRoute.update(control.Route{Relays: relays, Leaving: leaving, Adrift: c.fleeing(now)}) && s.steered {
 		c.publisherRoute.offer(r, s.id, s.routeSeen)
 	}
 }

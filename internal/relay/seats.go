@@ -11,8 +11,6 @@ type seats struct {
 	taken    int
 	standbys int
 	backing  backing
-	// stranded are the viewers behind pulls that have gone silent.
-	stranded int
 }
 
 // backing counts standbys by the relay that they watch from.

@@ -107,8 +107,7 @@ func (u *upstream) ask(now units.Instant, layers media.LayerSet, need control.Ne
 		u.ingest.Want(now, layers)
 		c.r.agenda.set(&u.task, now)
 	}
-	if repeat || need.Wanted != u.need.Wanted || need.Urgent != u.need.Urgent {
-		need.Unsupplied = u.heard != 0 && now.Sub(u.heard) > dryAfter
+	if repeat || need.Wanted != u.need.Wanted || need.Urgent != u.need.Urgent || need.Playing != u.need.Playing {
 		u.need = need
 		c.r.send(u.id, control.KindNeed, need)
 	}
@@ -130,10 +129,7 @@ func (u *upstream) advance(now units.Instant) units.Instant {
 	return min(next, u.deadline)
 }
 
-func (u *upstream) ended(now units.Instant) {
-	if u.ingest == nil && now < u.deadline {
-		u.camera.refusedAt = now
-	}
+func (u *upstream) ended(units.Instant) {
 	u.camera.r.agenda.end(&u.task)
 	if u.attached {
 		u.ingest.Attach(nil)

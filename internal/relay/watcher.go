@@ -171,7 +171,7 @@ func (w *watcher) activate(now, arrived units.Instant, ping control.Ping) {
 	}
 	var surety *feed.Surety
 	if now.Sub(arrived) < stall { // a relay that reads late lives on its credit, and keeps it
-		surety = r.neighbour(now, w.partner, c.name).pledgeable(now)
+		surety = r.neighbour(now, w.partner).pledgeable(now)
 	}
 	w.feed.Pledge(surety)
 	w.feed.Receive(now, arrived, ping.Append(r.buffer[:0]))
@@ -186,7 +186,7 @@ func (w *watcher) answer(now units.Instant, echo control.Stamp) {
 		pong.Epoch = control.Farewell
 	case w.feed != nil:
 		return // an old Ping, overtaken by the activation
-	case !w.camera.flowing(now) || now < w.camera.evictUntil || w.camera.inDoubt(now):
+	case !w.camera.flowing(now) || w.camera.fleeing(now):
 		pong.Why = control.NoCamera
 	}
 	w.r.pong(now, w.id, pong)

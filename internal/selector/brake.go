@@ -14,7 +14,7 @@ const (
 	// A link must fall short for brief before it is believed, and for lasting
 	// before that alone is reason to act. A TCP flow that starts up takes the
 	// link for less than that, and then gives way.
-	brief, lasting       = 100 * time.Millisecond, 700 * time.Millisecond
+	brief, lasting = 100 * time.Millisecond, 700 * time.Millisecond
 	// On a link with room for the layer twice over, a download's start is the
 	// likelier cause, and gets longer. One that is known to be running gets longest.
 	slowStart, besideTCP = 1100 * time.Millisecond, 1500 * time.Millisecond

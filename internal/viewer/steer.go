@@ -14,7 +14,9 @@ const (
 	quiet, doubtFor = 120 * time.Millisecond, 3 * time.Second
 	// A viewer leaves a relay that has no video after dryFor, if its standby
 	// has had some for offeredFor. Both give its own relay time to find the camera.
-	dryFor, offeredFor = 600 * time.Millisecond, 250 * time.Millisecond
+	dryFor, offeredFor = 450 * time.Millisecond, 130 * time.Millisecond
+	// A standby whose Pings are this late is not counted on.
+	unanswered = 250 * time.Millisecond
 	// After scoutAfter, a relay that is adrift is not waited for: others are dialled.
 	scoutAfter = time.Second
 	// repeatEvery is how often an activation or a handover is asked for again.
@@ -59,7 +61,7 @@ func (v *Viewer) takeSpare(now units.Instant) bool {
 	if h := v.handover; h != nil && h.heir.Fresh(now) {
 		v.completeHandover(now)
 		return true
-	} else if h != nil && h.heir.Late(now) > offeredFor && now.Sub(v.videoAt) > quiet {
+	} else if h != nil && h.heir.Late(now) > unanswered && now.Sub(v.videoAt) > quiet {
 		v.abandonHandover(now)
 	}
 	l := v.lines.Spare(func(l *failover.Line) bool { return l.Fresh(now) && hasCamera(l) })
@@ -129,7 +131,7 @@ func (v *Viewer) pong(now units.Instant, l *failover.Line) {
 // escapeDryRelay leaves a relay that answers but has lost the camera, for one that has it.
 func (v *Viewer) escapeDryRelay(now units.Instant, silent time.Duration) {
 	route := v.lines.Active.Route
-	offer := v.lines.Spare(func(l *failover.Line) bool { return hasCamera(l) && l.Late(now) < offeredFor })
+	offer := v.lines.Spare(func(l *failover.Line) bool { return hasCamera(l) && l.Late(now) < unanswered })
 	v.lines.Scout = route.Adrift && silent >= scoutAfter && silent < scoutAfter+doubtFor && offer == nil
 	switch {
 	case !route.Dry || silent < quiet || offer == nil:
