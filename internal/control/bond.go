@@ -12,11 +12,5 @@ import "time"
 // relay gave to the session on which it vouches. Zero is none.
 type Bond uint32
 
-const (
-	// Credit is the part of a lease that a Bond covers.
-	Credit = 400 * time.Millisecond
-	// A Pong's pledge covers the leases that run from what is sent within PledgeFor
-	// of it. That reaches to the next Pong, and no further than it must: a relay
-	// that loses its surety has only a short lease until its pledges are over.
-	PledgeFor = 450 * time.Millisecond
-)
+// Credit is the part of a lease that a Bond covers.
+const Credit = 400 * time.Millisecond

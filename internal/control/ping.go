@@ -41,6 +41,10 @@ type Ping struct {
 	// relay send until Lease after that stamp, on the relay's own clock.
 	Echo  Stamp
 	Lease time.Duration // fixed for an epoch; whole milliseconds
+	// Pledge asks for a Bond on the leases that run from what is sent within so
+	// long of the answer. It should reach to the next answer and little further: a
+	// relay that loses its surety has only a short lease until its pledges are over.
+	Pledge time.Duration
 	// Wait, in an activation, is how much longer the viewer's last relay may
 	// send. Bond is what that relay pledged for the last Credit of it, if anything.
 	Wait time.Duration
@@ -78,17 +82,17 @@ const (
 	NoCodec               // the viewer did not offer the camera's codec
 )
 
-// These are the least sizes. Wait and Bond follow only if they are set.
+// These are the least sizes. Words beyond them are left off while they are zero.
 const pingSize, pongSize = 16, 20
 
 // Append appends the message to b.
 func (p Ping) Append(b []byte) []byte {
 	words := []uint32{
 		uint32(p.Sent), uint32(p.Epoch), uint32(p.Echo), uint32(p.Lease.Milliseconds()),
-		uint32(p.Wait.Milliseconds()), uint32(p.Bond),
+		uint32(p.Pledge.Milliseconds()), uint32(p.Wait.Milliseconds()), uint32(p.Bond),
 	}
-	if p.Wait == 0 && p.Bond == 0 {
-		words = words[:pingSize/4]
+	for len(words) > pingSize/4 && words[len(words)-1] == 0 {
+		words = words[:len(words)-1]
 	}
 	return appendWords(appendHeader(b, KindPing, 4*len(words)), words...)
 }
@@ -100,8 +104,7 @@ func ParsePing(body []byte) (Ping, error) {
 	}
 	return Ping{
 		Sent: Stamp(word(body, 0)), Epoch: Epoch(word(body, 1)), Echo: Stamp(word(body, 2)),
-		Lease: time.Duration(word(body, 3)) * time.Millisecond,
-		Wait:  time.Duration(word(body, 4)) * time.Millisecond, Bond: Bond(word(body, 5)),
+		Lease: millis(word(body, 3)), Pledge: millis(word(body, 4)), Wait: millis(word(body, 5)), Bond: Bond(word(body, 6)),
 	}, nil
 }
 
@@ -134,6 +137,8 @@ func ParsePong(body []byte) (Pong, error) {
 		Layer: media.Layer(body[17]), Why: Why(body[18]), Bond: Bond(word(body, 5)),
 	}, nil
 }
+
+func millis(n uint32) time.Duration { return time.Duration(n) * time.Millisecond }
 
 func appendWords(b []byte, words ...uint32) []byte {
 	for _, w := range words {

@@ -17,7 +17,7 @@ func (f *Feed) receiveControl(now, arrived units.Instant, kind control.Kind, bod
 		if ping, err := control.ParsePing(body); err == nil {
 			f.lease.ping(now, ping)
 			f.leased(now) // the Pong tells the outcome
-			f.sendPong(now, arrived, ping.Sent)
+			f.sendPong(now, arrived, ping)
 		}
 	case control.KindStatus:
 		f.sendControl(control.AppendJSON(f.head[:0], control.KindStatus, f.Status()))
@@ -35,19 +35,17 @@ func (f *Feed) receiveControl(now, arrived units.Instant, kind control.Kind, bod
 }
 
 // announce sends a Pong that nobody asked for, to tell of a change.
-func (f *Feed) announce(now units.Instant) { f.sendPong(now, now, 0) }
+func (f *Feed) announce(now units.Instant) { f.sendPong(now, now, control.Ping{}) }
 
-// sendPong answers the Ping stamped echo. The clock is read as of its arrival,
+// sendPong answers a Ping. The clock is read as of its arrival,
 // or a relay that is slow to read would make every frame seem late.
-func (f *Feed) sendPong(now, arrived units.Instant, echo control.Stamp) {
-	pong := control.Pong{Sent: control.StampAt(now), Epoch: f.lease.epoch, Echo: echo, Layer: f.stream.layer, Why: f.why()}
+func (f *Feed) sendPong(now, arrived units.Instant, ping control.Ping) {
+	pong := control.Pong{Sent: control.StampAt(now), Epoch: f.lease.epoch, Echo: ping.Sent, Layer: f.stream.layer, Why: f.why()}
 	if f.timeline.follow(now, f.Camera) {
 		f.stream = newStream(f.Camera)
 	}
-	if echo != 0 {
-		pong.Bond = f.renewPledge(now)
-	}
-	if echo != 0 && f.Camera.Clock.Known() {
+	pong.Bond = f.renewPledge(now, ping.Pledge)
+	if ping.Sent != 0 && f.Camera.Clock.Known() {
 		pong.Clock, pong.HasClock = f.Camera.Clock.Latest(arrived)+f.timeline.offset, true
 	}
 	f.sendControl(pong.Append(f.head[:0]))

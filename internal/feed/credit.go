@@ -38,12 +38,12 @@ func (f *Feed) Pledge(s *Surety) { f.pledge.offered = s }
 
 // renewPledge returns the Bond for a Pong sent now. One pledge must run out
 // before another can be made.
-func (f *Feed) renewPledge(now units.Instant) control.Bond {
+func (f *Feed) renewPledge(now units.Instant, lasts time.Duration) control.Bond {
 	p := &f.pledge
-	if p.offered == nil || p.offered != p.surety && f.pledged() {
+	if p.offered == nil || lasts == 0 || lasts > maxLease || p.offered != p.surety && f.pledged() {
 		return 0
 	}
-	p.surety, p.until = p.offered, now.Add(control.PledgeFor)
+	p.surety, p.until = p.offered, max(p.until, now.Add(lasts))
 	return p.surety.Bond
 }
 

@@ -8,8 +8,12 @@ import (
 	"github.com/steadycast/steadycast/internal/units"
 )
 
-// drift is more than two clocks can part by within a lease.
-const drift = 5 * time.Millisecond
+const (
+	// drift is more than two clocks can part by within a lease.
+	drift = 5 * time.Millisecond
+	// longestWait bounds how long one viewer can keep a neighbour from its credit.
+	longestWait = 2 * time.Second
+)
 
 // guarantor is the far end of a neighbour's session. It vouches that none of
 // that relay's viewers is about to be started here (see control.Bond).
@@ -37,9 +41,9 @@ func newGuarantor(r *Relay, id session.ID) *guarantor {
 // callIn returns when a viewer may be started whose last relay could otherwise
 // send for wait more. If it names a Bond of ours, that is no longer vouched for.
 func (r *Relay) callIn(now units.Instant, bond control.Bond, wait time.Duration) units.Instant {
-	over := now.Add(min(wait, longestWait))
+	over := now.Add(wait)
 	g := r.guarantors[bond]
-	if g == nil || wait > control.Credit+drift {
+	if g == nil || wait > longestWait {
 		return over
 	}
 	g.withheld = max(g.withheld, over.Add(drift))

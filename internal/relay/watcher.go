@@ -23,9 +23,6 @@ const greetAfter, greetEvery, greetings = time.Millisecond, 100 * time.Milliseco
 // pause there are dozens, and the viewer's link is busy with another relay.
 const stalePing = time.Second
 
-// longestWait bounds how long an activation is kept for another relay's lease.
-const longestWait = 5 * time.Second
-
 // watcher is a viewer's session. As a standby it only answers Pings. It gets a
 // feed when it is activated, and loses it for good when the viewer leaves.
 type watcher struct {

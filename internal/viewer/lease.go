@@ -13,6 +13,8 @@ const (
 	// journal/lease.md has the trade against the time that a failover takes.
 	leaseSlack   = 600 * time.Millisecond
 	longestLease = 1500 * time.Millisecond
+	// A pledge lasts for a round trip and betweenPongs, and so reaches the next.
+	betweenPongs = 330 * time.Millisecond
 	// margin covers the two clocks' drift, and a write that was under way.
 	margin = 10 * time.Millisecond
 )
@@ -35,7 +37,8 @@ type lease struct {
 	// that had stopped. Its word that it has stopped may then be out of date.
 	revived  bool
 	released bool
-	// The relay has pledged bond for leases that end by pledged.
+	// The relay is asked for pledge, and has given bond for leases that end by pledged.
+	pledge  time.Duration
 	bond    control.Bond
 	pledged units.Instant
 }
@@ -53,7 +56,7 @@ func (l *lease) echo(now units.Instant, pong control.Pong) {
 // lapse only the echo of a later stamp restarts it, so there is no need to wait.
 func (l *lease) hear(now units.Instant, pong control.Pong) {
 	if asked, ok := pong.Echo.Instant(now); ok && pong.Bond != 0 {
-		l.bond, l.pledged = pong.Bond, asked.Add(control.PledgeFor+l.length)
+		l.bond, l.pledged = pong.Bond, asked.Add(l.pledge+l.length)
 	}
 	if pong.Epoch == control.Farewell || pong.Why == control.NoLease && !l.revived {
 		l.released = true

@@ -79,9 +79,9 @@ func (v *Viewer) takeSpare(now units.Instant) bool {
 func hasCamera(l *failover.Line) bool { return l.PongAt != 0 && l.Pong.Why != control.NoCamera }
 
 func (v *Viewer) activate(now units.Instant, l *failover.Line, length time.Duration) {
-	v.lease = lease{length: length}
+	v.lease = lease{length: length, pledge: (l.RTT() + betweenPongs).Round(time.Millisecond)}
 	v.lease.echo(now, l.Pong)
-	l.Grant = control.Ping{Epoch: v.epoch, Echo: l.Pong.Sent, Lease: length}
+	l.Grant = control.Ping{Epoch: v.epoch, Echo: l.Pong.Sent, Lease: length, Pledge: v.lease.pledge}
 	v.remnant.tell(now, &l.Grant)
 	v.lines.Activate(l)
 	v.proofAt = now

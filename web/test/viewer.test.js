@@ -6,6 +6,7 @@ import { Viewer } from '../static/player/viewer.js';
 
 const ONE_WAY = 20;
 const STEP = 10;
+const BOND = 77;
 
 /** A viewer and three relays, a, b and c, that keep the protocol, in virtual time. */
 class World {
@@ -66,8 +67,11 @@ class World {
         session.released = true;
         Object.assign(heir, { epoch: message.epoch, until: message.echo + message.lease_ms });
       } else if (message.kind === Kind.PING) {
-        if (message.epoch) Object.assign(session, { epoch: message.epoch, until: message.echo + message.lease });
-        reply({ kind: Kind.PONG, sent: this.now, echo: message.sent, epoch: session.epoch, clock: 90 * this.now, layer: this.layer, why: adrift ? Why.NO_CAMERA : Why.BEST });
+        if (message.epoch) {
+          session.from ??= this.now + (message.wait ?? 0);
+          Object.assign(session, { epoch: message.epoch, until: message.echo + message.lease });
+        }
+        reply({ kind: Kind.PONG, bond: message.pledge && BOND, sent: this.now, echo: message.sent, epoch: session.epoch, clock: 90 * this.now, layer: this.layer, why: adrift ? Why.NO_CAMERA : Why.BEST });
         const relays = Object.keys(this.relays).filter((relay) => relay !== session.relay);
         if (session.epoch) reply({ kind: Kind.ROUTE, version: 1, relays, leaving, dry: adrift, adrift });
       }
@@ -76,7 +80,7 @@ class World {
 
   #feed(session) {
     const { dead, adrift } = this.relays[session.relay];
-    if (this.now % 30 || !(this.now < session.until) || session.released || dead || adrift) return;
+    if (this.now % 30 || !(this.now < session.until) || this.now < session.from || session.released || dead || adrift) return;
     const timestamp = 90 * this.now;
     this.frames.push({ at: this.now, relay: session.relay });
     this.#cross(session, () => this.viewer.frame(this.now, session.id, { timestamp, passed: true }));
@@ -141,11 +145,22 @@ for (const [rule, dead, heir, limit] of [
   });
 }
 
-test('the standby is not activated while the old relay may still send', () => {
+test('the standby does not start while the old relay may still send', () => {
   const world = new World().run(5000);
   world.viewer.closed(world.now, world.state.session, {});
   world.sessions[0].closed = true; // the relay does not know, and sends until its lease ends
   assert.equal(world.run(5000).senders(), 'ab');
+});
+
+test('the standby is given the bond of a relay that has just pledged it, and no other', () => {
+  for (const [unheardFor, want] of [[0, BOND], [2000, 0]]) {
+    const world = new World().run(5000);
+    world.relays.a.dead = true;
+    world.linkDown = true;
+    world.run(unheardFor).linkDown = false;
+    const { message } = world.run(3000).sent.find(({ relay, message }) => relay !== 'a' && message.epoch);
+    assert.equal(message.bond, want, `after ${unheardFor} ms`);
+  }
 });
 
 test('an outage of the viewer’s own link is not taken for a relay’s death', () => {

@@ -8,6 +8,7 @@ export const Why = {
 };
 
 const HEADER_SIZE = 12;
+const PING_WORDS = 4; // at least
 const PONG_SIZE = 20;
 const VERSION_2 = 0x80;
 const RTCP_APP = 204;
@@ -15,7 +16,7 @@ const NAME = 0x53544459; // STDY
 
 /** Returns the datagram for a message. */
 export function encode({ kind, ...fields }) {
-  const body = kind === Kind.PING ? words(fields.sent, fields.epoch, fields.echo, fields.lease) : new TextEncoder().encode(JSON.stringify(fields));
+  const body = kind === Kind.PING ? ping(fields) : new TextEncoder().encode(JSON.stringify(fields));
   const length = Math.ceil((HEADER_SIZE + body.length) / 4);
   const datagram = new Uint8Array(4 * length).fill(' '.charCodeAt(0));
   datagram.set(words(((VERSION_2 | kind) << 24) | (RTCP_APP << 16) | (length - 1), 1, NAME));
@@ -37,6 +38,11 @@ export function decode(datagram) {
   }
 }
 
+function ping({ sent, epoch, echo, lease, pledge = 0, wait = 0, bond = 0 }) {
+  const all = [sent, epoch, echo, lease, pledge, wait, bond];
+  return words(...all.slice(0, Math.max(PING_WORDS, all.findLastIndex(Boolean) + 1)));
+}
+
 function pong(body) {
   return {
     kind: Kind.PONG,
@@ -46,6 +52,7 @@ function pong(body) {
     clock: body.getUint8(16) ? body.getUint32(12) : undefined,
     layer: body.getInt8(17),
     why: body.getUint8(18),
+    ...(body.byteLength >= PONG_SIZE + 4 && { bond: body.getUint32(PONG_SIZE) }),
   };
 }
 

@@ -3,13 +3,15 @@ import { Kind } from './control.js';
 // A round trip that has not been measured is taken to be this.
 const FIRST_RTT = 100;
 // Answers to Pings sent further apart than this are not one run.
-const RUN_GAP = 320;
+const RUN_GAP = 310;
 // A relay that spoke this lately has a stamp worth echoing.
 const FRESH = 160;
 // What a lease allows beyond the round trip: for queues, and for reports that
 // are waited for, lost, or read late.
 const LEASE_SLACK = 650;
 const LONGEST_LEASE = 1500;
+// A pledge must last from one Pong until the line is closed, round trips aside.
+const PLEDGE = 700;
 // Standing is said this many times, since nothing acknowledges it.
 const REPEATS = 3;
 
@@ -38,6 +40,7 @@ export class Line {
   #waiting; // when the first Ping after `answered` was sent
   #partner;
   #untold = 0;
+  #pledged = { bond: 0, until: -Infinity };
 
   constructor(id, relay, send) {
     this.id = id;
@@ -54,9 +57,15 @@ export class Line {
     return this.#waiting === undefined ? 0 : now - this.#waiting - (this.#rtt ?? FIRST_RTT);
   }
 
-  /** A lease long enough for this line's round trip. */
-  lease() {
-    return Math.round(Math.min(LEASE_SLACK + (this.#rtt ?? FIRST_RTT), LONGEST_LEASE));
+  /** A lease and a pledge long enough for this line's round trip. */
+  terms() {
+    const rtt = Math.round(this.#rtt ?? FIRST_RTT);
+    return { lease: Math.min(LEASE_SLACK + rtt, LONGEST_LEASE), pledge: PLEDGE + 2 * rtt };
+  }
+
+  /** The bond that the relay has pledged for whatever it has sent until now, or 0. */
+  bond(now) {
+    return now < this.#pledged.until ? this.#pledged.bond : 0;
   }
 
   fresh(now) {
@@ -78,13 +87,13 @@ export class Line {
     return now - this.#pinged >= every;
   }
 
-  /** Sends a Ping, and says where the viewer's other line is. */
-  ping(now, partner) {
+  /** Sends a Ping, and says where the viewer's other line is and what is left of earlier leases. */
+  ping(now, partner, remnant) {
     this.#pinged = now;
     this.#waiting ??= now;
     if (partner && partner !== this.#partner) [this.#partner, this.#untold] = [partner, REPEATS];
     if (this.#untold-- > 0) this.#sendStanding();
-    this.send(Kind.PING, { sent: stampAt(now), echo: this.pong?.sent ?? 0, ...this.grant });
+    this.send(Kind.PING, { sent: stampAt(now), echo: this.pong?.sent ?? 0, ...this.grant, ...remnant });
   }
 
   /** Takes a Pong, and returns when its Ping was sent, if that is known. */
@@ -92,6 +101,7 @@ export class Line {
     if (!this.pong || ((pong.sent - this.pong.sent) | 0) >= 0) [this.pong, this.pongAt] = [pong, now];
     const asked = instantOf(pong.echo, now);
     if (asked > this.answered) {
+      if (pong.bond) this.#pledged = { bond: pong.bond, until: asked + this.grant.pledge };
       if (asked - this.answered > RUN_GAP) this.runStart = asked;
       this.answered = asked;
       this.#waiting = stampAt(this.#pinged) === pong.echo ? undefined : this.#pinged;

@@ -4,16 +4,19 @@ import { Dialer } from './dialer.js';
 import { Handover } from './handover.js';
 import { Line } from './line.js';
 import { Proof } from './proof.js';
+import { Remnant } from './remnant.js';
 
 // How often a line is pinged: when in doubt, when active, and on standby.
-const PROBE_EVERY = 80;
+const PROBE_EVERY = 60;
 const ACTIVE_EVERY = 250;
 const STANDBY_EVERY = 1000;
 // There is doubt when a Ping is this late, or no frame has come for this long.
 const OVERDUE = 120;
-const STALLED = 150;
+const STALLED = 120;
 // For how long a standby must outdo the active line. It spans several Pings, so chance loss does not do it.
-const LEAD = 3 * PROBE_EVERY;
+// It is doubled for SHAKEN after the standby has been late too, since the link is then at fault.
+const LEAD = 2 * PROBE_EVERY;
+const SHAKEN = 3000;
 // When every line's Pings are this late, further relays are dialled.
 const ALL_LATE = 350;
 // A standby that the active line has outdone for this long is replaced.
@@ -53,7 +56,8 @@ export class Viewer {
   #proof = new Proof();
   #epoch = 0;
   #failovers = 0;
-  #quietAt = -Infinity; // when the last relay's lease has surely run out
+  #remnant = new Remnant();
+  #stumbled = -Infinity; // when a spare line last answered late
   #standbyAt;
   #handover;
   #frame = { at: -Infinity };
@@ -123,7 +127,7 @@ export class Viewer {
   advance(now) {
     if (this.#active && this.#spares.some((line) => this.#outdoes(now, line))) this.#abandon(now, this.#active);
     if (this.#handover?.line.late(now) > DRY_FOR) this.#abandon(now, this.#handover.line);
-    if (now >= this.#quietAt && (!this.#active || this.#active.route.leaving)) this.#moveOn(now);
+    if (!this.#active || (this.#active.route.leaving && !this.#remnant.at(now))) this.#moveOn(now);
 
     const active = this.#active;
     const troubled = !active || active.late(now) > OVERDUE;
@@ -150,6 +154,7 @@ export class Viewer {
   }
 
   #hearPong(now, line, pong) {
+    if (line !== this.#active && line.late(now) > OVERDUE) this.#stumbled = now;
     const asked = line.hearPong(now, pong);
     if (asked !== undefined && pong.clock !== undefined) this.clock.learn(asked, pong.clock);
     if (line === this.#handover?.line && pong.epoch === this.#handover.grant.epoch) this.#completeHandover(now);
@@ -158,7 +163,8 @@ export class Viewer {
 
   #outdoes(now, spare) {
     const dry = this.#active.route.dry && now - this.#frame.at >= DRY_FOR;
-    return spare.fresh(now) && ((dry && hasCamera(spare)) || spare.leadOver(this.#active) >= LEAD);
+    const lead = now - this.#stumbled < SHAKEN ? 2 * LEAD : LEAD;
+    return spare.fresh(now) && ((dry && hasCamera(spare)) || spare.leadOver(this.#active) >= lead);
   }
 
   // An heir may start at any moment, so while there is one no other line is taken.
@@ -166,7 +172,7 @@ export class Viewer {
     const ready = (this.#handover ? [this.#handover.line] : this.#spares).filter((line) => line.fresh(now));
     const line = ready.find(hasCamera) ?? ready[0];
     if (!line) return;
-    const grant = () => ({ epoch: ++this.#epoch, lease: line.lease() });
+    const grant = () => ({ epoch: ++this.#epoch, ...line.terms() });
     if (!this.#active) this.#activate(now, line, this.#handover?.grant ?? grant());
     else this.#handover ??= new Handover(this.#active, line, grant(), this.#random);
   }
@@ -196,7 +202,7 @@ export class Viewer {
   // one came. So the old relay's lease is counted from the closing.
   #abandon(now, line) {
     const { lease } = line === this.#handover?.line ? this.#handover.grant : line.grant;
-    this.#quietAt = Math.max(this.#quietAt, now + lease);
+    this.#remnant.add(now, lease, line.bond(now));
     if (line === this.#active) this.#failovers++;
     this.#dialer.shun(now, line.relay);
     this.#drop(line);
@@ -213,7 +219,7 @@ export class Viewer {
     const active = this.#active;
     if (active?.due(now, inDoubt ? PROBE_EVERY : ACTIVE_EVERY)) {
       if (active.pong.epoch !== active.grant.epoch) active.send(Kind.PROOF, this.#proof.message());
-      active.ping(now, this.#spares[0]?.relay);
+      active.ping(now, this.#spares[0]?.relay, this.#remnant.at(now));
       this.#wish(now);
       if (this.wants.reports) active.send(Kind.STATUS);
     }
