@@ -17,7 +17,7 @@ import (
 // Holdings is what a process holds at one moment.
 type Holdings struct {
 	ResidentMiB float64 `json:"resident_mib"`
-	HeapMiB     float64 `json:"heap_mib"` // at a rest, just after a collection
+	HeapMiB     float64 `json:"heap_mib"` // that the last collection found live
 	Goroutines  float64 `json:"goroutines"`
 	Files       float64 `json:"file_descriptors"`
 }
@@ -49,8 +49,10 @@ func (p *Process) holdings(ctx context.Context) (Holdings, error) {
 		values[name], _ = strconv.ParseFloat(value, 64)
 	}
 	const mib = 1 << 20
+	// The heap's size is a sawtooth, but its goal follows from what is live.
+	live := values["go_memstats_next_gc_bytes"] / (1 + values["go_gc_gogc_percent"]/100)
 	return Holdings{
-		ResidentMiB: values["process_resident_memory_bytes"] / mib, HeapMiB: values["go_memstats_heap_alloc_bytes"] / mib,
+		ResidentMiB: values["process_resident_memory_bytes"] / mib, HeapMiB: live / mib,
 		Goroutines: values["go_goroutines"], Files: values["process_open_fds"],
 	}, nil
 }

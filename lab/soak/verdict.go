@@ -12,7 +12,7 @@ import (
 const (
 	// wander is how far a figure may rise under load, from the run's second
 	// quarter to its last. The first is left out, since a rest came before it.
-	wander = 0.15
+	wander = 0.1
 	// leastServed is the share of long stays that must have had a picture. It is
 	// not all: a camera may leave just as its viewer comes.
 	leastServed = 0.9
@@ -39,23 +39,40 @@ type Result struct {
 	Processes []*Process `json:"processes"`
 }
 
+// judge takes the relays, and last the clients' process.
 func judge(processes []*Process, visits Visits) *Result {
 	r := &Result{Faults: []string{}, Visits: visits, Processes: processes}
 	fault := func(format string, a ...any) { r.Faults = append(r.Faults, fmt.Sprintf(format, a...)) }
 	if visits.Served == 0 || float64(visits.Served) < leastServed*float64(visits.LongStays) {
 		fault("only %d of the %d viewers who stayed %v had a picture, so the relays were not put to work", visits.Served, visits.LongStays, longStay)
 	}
-	for _, p := range processes {
-		for _, g := range gauges {
+	// A relay's load comes and goes with its cameras, and only the cluster's is even.
+	relays, clients := processes[:len(processes)-1], processes[len(processes)-1]
+	for _, g := range gauges {
+		for _, p := range []*Process{together(relays), clients} {
 			if early, late := p.quarter(1, g.of), p.quarter(3, g.of); late > early*(1+wander)+g.slack {
 				fault("%s: %s rose from %.1f to %.1f under load", p.Name, g.name, early, late)
 			}
+		}
+		for _, p := range processes {
 			if warm, end := g.of(p.Warm), g.of(p.End); !g.kept && end > warm+g.slack {
 				fault("%s: %s rose from %.1f to %.1f between the rests", p.Name, g.name, warm, end)
 			}
 		}
 	}
 	return r
+}
+
+// together adds up what relays held under load.
+func together(relays []*Process) *Process {
+	sum := &Process{Name: "the relays together", Loaded: make([]Holdings, samples)}
+	for _, p := range relays {
+		for i, h := range p.Loaded {
+			s := sum.Loaded[i]
+			sum.Loaded[i] = Holdings{s.ResidentMiB + h.ResidentMiB, s.HeapMiB + h.HeapMiB, s.Goroutines + h.Goroutines, s.Files + h.Files}
+		}
+	}
+	return sum
 }
 
 // quarter returns a figure's median in one quarter of the run, counted from 0.

@@ -1,6 +1,7 @@
 package soak
 
 import (
+	"slices"
 	"strings"
 	"testing"
 )
@@ -27,11 +28,10 @@ func TestTheVerdict(t *testing.T) {
 		{"relays that serve nobody prove nothing", func(_ *Process, v *Visits) { v.Served /= 2 }, "not put to work"},
 	} {
 		p, visits := &Process{Name: "relay-0", Warm: idle, End: idle}, Visits{Viewers: 30000, LongStays: 15000, Served: 14900}
-		for range samples {
-			p.Loaded = append(p.Loaded, busy)
-		}
+		clients := &Process{Name: "clients", Loaded: slices.Repeat([]Holdings{busy}, samples)}
+		p.Loaded = slices.Clone(clients.Loaded)
 		tc.change(p, &visits)
-		got := strings.Join(judge([]*Process{p}, visits).Faults, "; ")
+		got := strings.Join(judge([]*Process{p, clients}, visits).Faults, "; ")
 		if (got == "") != (tc.fault == "") || !strings.Contains(got, tc.fault) {
 			t.Errorf("%s: got %q, want %q", tc.rule, got, tc.fault)
 		}
