@@ -217,6 +217,7 @@ func (f *Feed) decide(now units.Instant) {
 	v.Room = media.Deadline - f.stream.age - f.gauge.RTT
 	v.Spare = v.Room - v.Backlog - f.gauge.Queue
 	f.decision = f.policy.Decide(now, v)
+	f.pacer.even = f.decision.Even
 	f.planParity(now)
 	if f.Steered {
 		f.sendProof(now)

@@ -31,6 +31,7 @@ type pacer struct {
 	train    probe.Order
 	slot     units.Instant // the end of the train's last packet's time
 	lastSent units.Instant
+	even     bool         // the link drops bursts, so each packet waits its turn
 	loose    bool         // the train is being sent in clumps
 	ended    path.TrainID // was cut short by the feed
 }
@@ -59,7 +60,7 @@ func (p *pacer) cut() {
 // due returns when a packet of that size may leave.
 func (p *pacer) due(now units.Instant, size units.Bytes, video bool) units.Instant {
 	if p.train.ID == 0 || p.loose && video {
-		if p.free.Sub(now) < max(burst, p.lead) {
+		if p.free.Sub(now) < max(burst, p.lead) && !p.even {
 			return now
 		}
 		return p.free

@@ -21,7 +21,9 @@ const (
 	patientFor                = 400 * time.Millisecond
 	usualMemory, widestMemory = 3 * time.Second, 20 * time.Second
 	// It is forgotten by one part in so many of the time that passes.
-	forgetting = 8
+	forgetFull, forgetSlack = 20, 6
+	// unevenness is how much packets differ in size, and so in their own time on the link.
+	unevenness units.Bytes = 300
 )
 
 // Tide notices TCP in the bottleneck's queue, by the shape that it gives it.
@@ -34,8 +36,8 @@ const (
 type Tide struct {
 	// Running says that there is such traffic.
 	Running bool
-	// Full says that the link is busy now, with or without it.
-	Full bool
+	// Slack is how long the link has had room. It is zero while a queue stands or rises.
+	Slack time.Duration
 	// High is where the queue has lately turned.
 	High time.Duration
 
@@ -45,11 +47,12 @@ type Tide struct {
 	usual  fading        // what is sent, trains aside
 	widest units.Bitrate // the most that has lately arrived
 
-	trough   mark          // of the present rise
-	crest    time.Duration // its highest
+	trough   mark // of the present rise
+	crest    mark
 	highs    int
 	pending  time.Duration // of the rise, not yet counted
 	evidence time.Duration
+	turned   bool
 }
 
 // mark is a packet's place in the stream, and the queue that it met.
@@ -59,8 +62,14 @@ type mark struct {
 	queue time.Duration
 }
 
+// Turned reports whether it is running, and has been seen to give way.
+func (t *Tide) Turned() bool { return t.Running && t.turned }
+
 // Forget starts afresh, when the rise may have been a layer's own overload.
-func (t *Tide) Forget() { t.Running, t.evidence, t.highs, t.pending, t.widest = false, 0, 0, 0, 0 }
+func (t *Tide) Forget() {
+	t.Running, t.evidence, t.widest = false, 0, 0
+	t.beginRise()
+}
 
 // add takes a packet that was sent gap after the one before.
 func (t *Tide) add(s *Sample, gap time.Duration, g *Gauge) {
@@ -77,31 +86,54 @@ func (t *Tide) add(s *Sample, gap time.Duration, g *Gauge) {
 }
 
 func (t *Tide) step(length time.Duration, g *Gauge) {
-	level, blur := t.low.queue, leastHeight+max(g.Noise*3/2, g.batch.holds-2*g.Noise)
-	t.evidence, t.pending = max(0, t.evidence-length/forgetting), min(t.pending+length, patientFor)
-	switch gain := level - t.crest; {
-	case gain.Seconds() > steepest*length.Seconds()+2*g.Noise.Seconds():
-		t.crest, t.trough, t.highs, t.pending = level, t.low, 0, 0
+	// blur is the most that the level moves by with nobody else on the link.
+	blur := leastHeight + max(g.Noise*3/2, g.batch.holds-2*g.Noise) + t.timeFor(unevenness)
+	t.age(length, g)
+	switch gain := t.low.queue - t.crest.queue; {
+	case gain.Seconds() > steepest*length.Seconds()+2*g.Noise.Seconds(): // a burst
+		t.beginRise()
 	case gain > 0:
-		if t.crest, t.highs = level, t.highs+1; t.highs >= leastHighs && t.others() > blur {
+		if t.crest, t.highs = t.low, t.highs+1; t.highs >= leastHighs && t.others() > blur {
 			t.evidence, t.pending = min(t.evidence+t.pending, remembered), 0
 		}
-	case -gain > min(max((t.crest-t.trough.queue)/2, g.Noise), blur):
-		if -gain > blur {
-			t.High = max(t.High, t.crest)
-		}
-		t.crest, t.trough, t.highs, t.pending = level, t.low, 0, 0
+	case -gain > blur:
+		t.High = max(t.High, t.crest.queue)
+		t.turned = t.turned || -gain > blur+t.timeFor(-t.extra(t.crest)) // more than any pause of ours
+		t.beginRise()
+	case -gain > max((t.crest.queue-t.trough.queue)/2, g.Noise):
+		t.beginRise()
 	}
+	if t.Slack += length; t.low.queue > blur+g.Noise || t.highs > 0 && t.others() > leastHeight {
+		t.Slack = 0
+	}
+	t.Running = t.evidence >= running || t.Running && t.evidence > 0
+	t.turned = t.turned && t.evidence > 0
+}
+
+func (t *Tide) age(length time.Duration, g *Gauge) {
+	forgotten := length / forgetSlack
+	if t.Slack == 0 && t.turned {
+		forgotten = length / forgetFull // a deep queue takes half a minute to fill
+	}
+	t.evidence, t.pending = max(0, t.evidence-forgotten), min(t.pending+length, patientFor)
 	t.widest = max(g.Received(), t.widest.Times(kept(length, widestMemory)))
 	t.High = max(0, t.High-length/500)
-	t.Full = level > blur+g.Noise || t.highs > 0 && t.others() > leastHeight
-	t.Running = t.evidence >= running || t.Running && t.evidence > 0
 }
+
+func (t *Tide) beginRise() { t.trough, t.crest, t.highs, t.pending = t.low, t.low, 0, 0 }
 
 // others returns how much of the rise cannot be down to large frames or padding,
 // on any link that carries the usual rate.
 func (t *Tide) others() time.Duration {
-	rate := max(t.usual.rate(), 1)
-	extra := t.low.sent - t.trough.sent - rate.In(t.low.at.Sub(t.trough.at))
-	return t.crest - t.trough.queue - max(rate, t.widest).TimeFor(max(extra, 0))
+	return t.crest.queue - t.trough.queue - t.timeFor(t.extra(t.trough))
+}
+
+// extra returns how much more than usual was sent since from.
+func (t *Tide) extra(from mark) units.Bytes {
+	return t.low.sent - from.sent - t.usual.rate().In(t.low.at.Sub(from.at))
+}
+
+// timeFor returns the most queue that so many bytes can make.
+func (t *Tide) timeFor(size units.Bytes) time.Duration {
+	return max(t.usual.rate(), t.widest, 1).TimeFor(max(size, 0))
 }

@@ -13,15 +13,19 @@ import (
 type overflow struct {
 	// score is a cumulative sum that losses raise and arrivals wear down. When
 	// it is back at zero the losses so far were chance, and the count restarts.
-	score         float64
-	from, to      units.Instant // the first and the latest loss
-	passed, since units.Bytes   // between those two, and after the latest
-	packets, runs float64
-	inRun         bool
+	score              float64
+	began              units.Instant // the first loss
+	from, to           units.Instant // the first that counts, and the latest
+	passed, since      units.Bytes   // between those two, and after the latest
+	packets, runs      float64
+	inRun, established bool
 }
 
 // chance is the share of losses under which they are forgotten as they come.
 const chance = 0.06
+
+// established is how many runs of losses show that the link is full.
+const established = 3
 
 func (o *overflow) add(s *path.Sample) {
 	if !s.Lost {
@@ -34,14 +38,17 @@ func (o *overflow) add(s *path.Sample) {
 		return
 	}
 	if o.from == 0 {
-		o.from = s.At
+		o.began, o.from = s.At, s.At
 	}
 	if !o.inRun {
 		o.runs++
 	}
 	o.to, o.passed, o.since, o.inRun = s.At, o.passed+o.since, 0, true
 	o.packets++
-	o.score += 1 - chance
+	// The first loss may have been chance, with the bucket far from empty.
+	if o.score += 1 - chance; !o.established && o.runs >= established {
+		o.established, o.from, o.passed = true, s.At, 0
+	}
 }
 
 // rate returns what got through, or zero if the losses could be chance.

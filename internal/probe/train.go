@@ -37,6 +37,8 @@ type Reading struct {
 	// Slope is the queueing delay gained in each unit of time: the share by
 	// which the bottleneck was overloaded. Error is its standard error.
 	Slope, Error float64
+	// Scatter is the standard deviation of delay about that slope.
+	Scatter time.Duration
 	// Behind says that it began behind a queue. If something keeps the link full,
 	// the slope is then what the train added, and no sign that it does not fit.
 	Behind bool
@@ -167,7 +169,11 @@ func (t *Train) Reading(g *path.Gauge) Reading {
 	}
 	r.Full = t.line.y/t.line.n > (g.Empty(t.Rate) + g.Margin()/2).Seconds()
 	r.Lossy = t.lost > 2+t.line.n/10
+	if r.Overflow == 0 && r.Full && t.lost > 1+t.line.n/5 {
+		r.Overflow = r.Sent.Times(t.line.n / (t.line.n + t.lost)) // in runs too long to count
+	}
 	slope, scatter := t.line.fit()
+	r.Scatter = time.Duration(scatter * float64(time.Second))
 	// A short train can fall inside one lump of jitter, and look smooth.
 	noise := max(scatter, 0.7*g.Noise.Seconds(), resolution.Seconds())
 	independent := min(t.line.n, max(3, float64(r.Length)/float64(correlated(time.Duration(noise*float64(time.Second))))))

@@ -21,7 +21,8 @@ type Question struct {
 	// yes: a no must then be seen more than once.
 	Audit bool
 	// Deep asks to look for a policer, which passes any short train.
-	Deep bool
+	// Policed says that one has been met before.
+	Deep, Policed bool
 	// Contested says that the queue is full of other traffic, so that any train
 	// raises it. Trains are then short, and a Slope up to Tolerance passes.
 	Contested bool
@@ -47,6 +48,9 @@ type Verdict struct {
 	Capacity  units.Bitrate
 	Saturated bool
 	Policed   bool // the link dropped packets without queueing them
+	Brittle   bool // it drops bursts, even of a rate that it carries
+	// Scatter is that of the last train at the rate in question.
+	Scatter time.Duration
 }
 
 // Conditions are what the sender can allow a trial at the moment.
@@ -67,6 +71,9 @@ const (
 	// A link that shows no limit at twice the rate may be a policer with a full
 	// bucket. One long train at that speed empties it.
 	draining
+	// That train is uneven, to spare the video. If it was dropped from its start,
+	// an even one tells a policer from a queue of a packet or two.
+	checking
 	// Otherwise, a train at the rate itself must raise no queue. How fast a
 	// faster one arrives would not do: it elbows other traffic aside, and reads high.
 	holding
@@ -75,7 +82,10 @@ const (
 const (
 	drainSpeed = 2
 	// drainFor, at twice the rate, empties a bucket that holds 0.9 s of it.
-	drainFor = time.Second
+	// A bucket that is known to be there is waited for longer.
+	drainFor, drainKnownFor = time.Second, 2500 * time.Millisecond
+	// A drain that overflows within atOnce is checked, so much faster than what got through.
+	atOnce, checkFor, checkSpeed = 70 * time.Millisecond, 500 * time.Millisecond, 1.3
 	// precision is the Slope error that a holding train aims for. A link that
 	// must fail shows a slope of 2.5% or more.
 	precision = 0.008
@@ -85,6 +95,8 @@ const (
 	leastScout units.Bytes = 3500
 	// maxTrains ends a trial that is getting nowhere.
 	maxTrains, maxHolds = 32, 5
+	// So many scouts in a row that get no more through have met the limit, however noisy each was.
+	maxStalled = 3
 )
 
 // Trial answers one Question.
@@ -99,6 +111,8 @@ type Trial struct {
 	// scoutedGoal says that a scout has gone as fast as the train that will decide.
 	scoutedGoal bool
 	stretch     time.Duration // added to scouts, after one that was too short to tell
+	stalled     int
+	suspected   units.Bitrate // of a policer that is yet to be checked
 	// The holding trains so far, pooled by the inverse of their variance.
 	holds, counted int
 	weight, slope  float64
@@ -152,6 +166,8 @@ func (t *Trial) Advance(now units.Instant, c Conditions, random *rand.Rand, ids 
 			t.scouted(r)
 		case draining:
 			t.drained(r)
+		case checking:
+			t.checked(r)
 		case holding:
 			t.held(r)
 			if t.Audit {
@@ -177,6 +193,13 @@ func (t *Trial) goal() units.Bitrate {
 	return t.Rate
 }
 
+func (t *Trial) drainFor() time.Duration {
+	if t.Question.Policed && t.Limit < t.goal() {
+		return drainKnownFor
+	}
+	return drainFor
+}
+
 func (t *Trial) start(now units.Instant, c Conditions, id path.TrainID) {
 	g, goal := c.Gauge, t.goal()
 	// reach is the fastest that a train may go if nothing stops it for so long.
@@ -189,6 +212,8 @@ func (t *Trial) start(now units.Instant, c Conditions, id path.TrainID) {
 	case t.Contested && (t.Audit || goal <= reach(shortest)):
 		length := max(time.Duration(float64(c.Budget)/t.Tolerance), shortest)
 		t.stage, t.train = holding, NewTrain(now, id, goal, min(length, 3*shortest), c.Budget)
+	case t.suspected != 0:
+		t.stage, t.train = checking, NewTrain(now, id, t.suspected.Times(checkSpeed), checkFor, c.Budget)
 	case goal > reach(g.Lag) && !t.verdict.Saturated && !t.scoutedGoal && (t.Deep || !t.Audit):
 		// Long enough that using up the budget stands four errors clear of the noise.
 		ratio := 4 * float64(g.Noise) / float64(c.Budget)
@@ -196,7 +221,7 @@ func (t *Trial) start(now units.Instant, c Conditions, id path.TrainID) {
 		length = max(length, t.verdict.Capacity.TimeFor(leastScout)-c.Budget) + t.stretch
 		t.stage, t.train = scouting, NewTrain(now, id, min(goal, reach(min(length, g.Lag))), length, c.Budget)
 	case t.Deep:
-		t.stage, t.train = draining, NewTrain(now, id, goal, drainFor, c.Budget)
+		t.stage, t.train = draining, NewTrain(now, id, goal, t.drainFor(), c.Budget)
 		t.train.Guard = t.Floor
 	default:
 		length := min(max(LengthFor(precision, g.Noise), 250*time.Millisecond), time.Second)

@@ -1,10 +1,18 @@
 package probe
 
-import "math"
+import (
+	"math"
+
+	"github.com/steadycast/steadycast/internal/units"
+)
 
 // scouted takes a scout: it raises the floor, or has met the link's limit.
 func (t *Trial) scouted(r Reading) {
-	if r.Overflow != 0 && t.Deep && r.Slope < 0.1 {
+	if r.Overflow != 0 && r.Overflow < t.Rate/3 && !t.Audit {
+		t.verdict = Verdict{Answer: No, Capacity: r.Delivered(), Saturated: true}
+		return
+	}
+	if r.Overflow != 0 && t.Deep && r.Slope < 0.1 && !r.Full {
 		t.verdict.Capacity = t.Rate * drainSpeed // a small bucket: measure it properly
 		return
 	}
@@ -13,7 +21,7 @@ func (t *Trial) scouted(r Reading) {
 		return
 	}
 	// A thin link has no room for a second look, and a reading that agrees with the last needs none.
-	if d := r.Delivered(); !t.Contested && !t.Audit && r.Slope > 1.5*r.Error && d < t.Limit.Times(1.1) && d > t.Limit.Times(0.9) && d < t.Rate/2 {
+	if d := r.Delivered(); !t.Audit && r.Slope > 1.5*r.Error+t.Tolerance/2 && d < t.Limit.Times(1.1) && d > t.Limit.Times(0.9) && d < t.Rate/2 {
 		t.verdict = Verdict{Answer: No, Capacity: d, Saturated: true}
 		return
 	}
@@ -21,7 +29,10 @@ func (t *Trial) scouted(r Reading) {
 		t.verdict.Capacity = max(t.verdict.Capacity, r.Sent)
 		return
 	}
-	if r.Overflow == 0 && r.Slope < 3*r.Error+0.02 {
+	if t.stalled++; r.Delivered() > t.verdict.Capacity.Times(1.15) || r.Slope < r.Error {
+		t.stalled = 0
+	}
+	if r.Overflow == 0 && r.Slope < 3*r.Error+0.02 && t.stalled < maxStalled {
 		t.verdict.Capacity = max(t.verdict.Capacity, r.Sent.Times(1/(1+max(r.Slope+r.Error/2, 0))))
 		t.scoutedGoal = t.train.Rate >= t.goal() && r.Slope+r.Error < 0.25
 		if t.train.Rate >= t.goal() && !t.scoutedGoal {
@@ -29,7 +40,11 @@ func (t *Trial) scouted(r Reading) {
 		}
 		return
 	}
-	if t.stretch == 0 && r.Overflow == 0 && r.Error > 0.2 {
+	if t.Deep && t.Question.Policed && r.Delivered() > t.Rate {
+		t.scoutedGoal = true // whatever that was, the policer is still to be measured
+		return
+	}
+	if t.stretch == 0 && r.Overflow == 0 && (r.Error > 0.2 || t.Deep && r.Delivered() > t.Rate && r.Slope < 5*r.Error) {
 		t.stretch = shortest / 2 // one lump of jitter can do as much: look again
 		return
 	}
@@ -42,13 +57,37 @@ func (t *Trial) drained(r Reading) {
 	case t.train.risen || r.Slope > 3*r.Error+0.02:
 		t.saturated(r)
 	case r.Overflow != 0 && !t.callable(r, 1.5): // try again, while the bucket is empty
+	case r.Overflow != 0 && !t.Question.Policed && t.train.overflow.began.Sub(t.train.first.At) < atOnce:
+		t.suspected = r.Overflow
 	case r.Overflow != 0:
-		t.verdict = Verdict{Answer: No, Capacity: r.Overflow, Saturated: true, Policed: true}
-		if r.Overflow.Times(1+flat) >= t.Rate {
-			t.verdict.Answer = Yes
-		}
-	case r.Length > drainFor*2/3:
+		t.policed(r.Overflow)
+	case r.Length > t.drainFor()*2/3:
 		t.verdict = Verdict{Answer: Yes, Capacity: r.Delivered()}
+	}
+}
+
+// checked takes the even train that follows a drain which overflowed at once.
+func (t *Trial) checked(r Reading) {
+	suspected := t.suspected
+	switch t.suspected = 0; {
+	case r.Slope > 3*r.Error+0.02 || r.Full:
+		t.saturated(r)
+	case r.Overflow != 0 && r.Overflow < suspected.Times(1.15):
+		t.policed(suspected)
+	case r.Overflow != 0 || r.Length > checkFor*2/3 && !r.Lossy:
+		t.Deep, t.verdict = false, Verdict{Capacity: r.Delivered(), Brittle: true}
+	case r.Lossy:
+		t.policed(suspected)
+	default:
+		t.suspected = suspected
+	}
+}
+
+// policed answers by a policer's rate.
+func (t *Trial) policed(rate units.Bitrate) {
+	t.verdict = Verdict{Answer: No, Capacity: rate, Saturated: true, Policed: true}
+	if rate.Times(1+flat) >= t.Rate {
+		t.verdict.Answer = Yes
 	}
 }
 
@@ -77,14 +116,17 @@ func (t *Trial) held(r Reading) {
 		return
 	}
 	excess := r.Slope - t.Tolerance
+	t.verdict.Scatter = r.Scatter
 	t.weight += 1 / (r.Error * r.Error)
 	t.slope += excess / (r.Error * r.Error)
 	mean, err := t.slope/t.weight, 1/math.Sqrt(t.weight)
 
-	yes := mean < max(flat, err/2) && mean+2*err < 0.03
+	// A link that has said no is asked again and again, and must not say yes by chance.
+	chancy := t.Limit != 0 && t.Limit < t.Rate && r.Error > precision && t.holds < 2
+	yes := mean < max(flat, err/2) && mean+2*err < 0.03 && !chancy
 	no := mean > max(flat, 2*err)
 	if t.Audit {
-		yes = excess < max(flat, 1.5*r.Error) && r.Error < 3*precision
+		yes = excess < max(flat, 1.5*min(r.Error, precision)) && r.Error < 3*precision
 		no = mean > max(flat, 3.5*err) && t.holds >= 3
 	}
 	if t.Contested {

@@ -17,7 +17,7 @@ const (
 	brief, lasting = 100 * time.Millisecond, 700 * time.Millisecond
 	// On a link with room for the layer twice over, a download's start is the
 	// likelier cause, and gets longer. One that is known to be running gets longest.
-	slowStart, besideTCP = 1100 * time.Millisecond, 1500 * time.Millisecond
+	slowStart, sawtooth = 1100 * time.Millisecond, 1500 * time.Millisecond
 	// collapse is a share of the layer's rate so small that waiting cannot pay.
 	collapse = 0.3
 	// heavyLoss is where the draft's loss controller starts to cut.
@@ -43,7 +43,8 @@ func (b *brake) check(now units.Instant, v *View, rung media.Rung, e *gcc.Estima
 
 	elapsed := min(now.Sub(b.checked), tick)
 	b.checked = now
-	if served := g.Busy.Rate(); served != 0 && served.Times(1+3*float64(g.Noise)/float64(g.Busy.For)) < need.Times(0.95) {
+	// Behind TCP's queue we are served as fast as we send, so that is no limit unless we are holding back.
+	if served := g.Busy.Rate(); served != 0 && (!g.Tide.Turned() || v.Backlog > reaction) && served.Times(1+3*float64(g.Noise)/float64(g.Busy.For)) < need.Times(0.95) {
 		b.short += elapsed
 		doomed := v.Spare+v.Backlog < reaction || served < need.Times(collapse)
 		if g.Busy.For >= brief && doomed || b.short >= patience && e.Target() < need {

@@ -66,7 +66,7 @@ func (s *Selector) keepBeat(now units.Instant, v *View) units.Instant {
 		lower := Highest(&v.Ladder, layer-1)
 		if s.member.Crowded(now) {
 			s.alone.layer, s.alone.at, s.alone.presumed, s.proved = max(s.alone.layer, layer), now, true, lower
-		} else if !s.tcp && now.Sub(s.fitted) >= doubted {
+		} else if !s.tcp && s.inDoubt(now) {
 			s.stepDown(now, v, lower)
 		}
 	}
@@ -92,7 +92,7 @@ func (s *Selector) stance(now units.Instant, v *View, layer media.Layer) uplink.
 	st.Standing = s.contest.on || st.Stood || s.tcp
 	if s.crowd.known {
 		st.Contested = false // the beat has its own test for TCP
-	} else if s.contest.undecided() {
+	} else if s.contest.undecided() && !s.tcp {
 		st.Busy = st.Busy || st.Height == 0 // even this padding can keep a thin link from draining
 	}
 	st.Limit = s.link.limit()

@@ -12,6 +12,9 @@ import (
 // A link is lossy once it has lost so many lone packets by chance, at that rate or more.
 const lossyAfter, lossyShare = 8, 0.008
 
+// roughAfter is a scatter of delays that cannot be a jitter of 5 ms.
+const roughAfter = 8 * time.Millisecond
+
 // activeQueue is the least queue at which CoDel drops.
 const activeQueue = 4 * time.Millisecond
 
@@ -20,10 +23,11 @@ type link struct {
 	capacity  units.Bitrate
 	saturated bool // capacity is the limit, and not just the most that was tried
 	policed   bool
+	brittle   bool        // its queue holds only a packet or two
 	searched  media.Layer // for a policer, up to this layer's rate
 
-	// lossy is never taken back: it moves the thresholds, and must not flicker.
-	lossy          bool
+	// rough says that it loses packets or jitters. That is never taken back: it moves the thresholds, and must not flicker.
+	rough          bool
 	packets, alone int
 	queued         units.Instant
 	lastLost       bool
@@ -31,7 +35,7 @@ type link struct {
 
 // take counts the losses that no queue and no policer accounts for.
 func (l *link) take(samples []path.Sample, g *path.Gauge) {
-	if l.lossy || l.policed || g.Loss.Overflowing() {
+	if l.rough || l.policed || l.brittle || g.Loss.Overflowing() {
 		return
 	}
 	for i := range samples {
@@ -47,9 +51,14 @@ func (l *link) take(samples []path.Sample, g *path.Gauge) {
 		}
 	}
 	if l.alone >= lossyAfter {
-		l.lossy = float64(l.alone) >= lossyShare*float64(l.packets)
+		l.rough = float64(l.alone) >= lossyShare*float64(l.packets)
 		l.packets, l.alone = 0, 0
 	}
+}
+
+// jitters takes the scatter of an even train.
+func (l *link) jitters(scatter time.Duration, g *path.Gauge) {
+	l.rough = l.rough || min(scatter, g.Noise) > roughAfter
 }
 
 // measured takes a trial's verdict.
@@ -59,6 +68,14 @@ func (l *link) measured(v probe.Verdict) {
 	// A rate that passes just about where the limit was found has not moved it.
 	l.saturated = v.Saturated || l.saturated && v.Capacity < l.capacity.Times(1.05)
 	l.capacity = v.Capacity
+	if v.Brittle {
+		l.brittle, l.searched = true, media.MaxLayers-1
+	}
+}
+
+// question asks whether the link, which is known to carry floor, carries rate.
+func (l *link) question(rate, floor units.Bitrate) probe.Question {
+	return probe.Question{Rate: rate, Floor: floor, Limit: l.limit(), Deep: l.policed, Policed: l.policed}
 }
 
 // limit returns where the link was found to end, or zero.
@@ -71,16 +88,16 @@ func (l *link) limit() units.Bitrate {
 
 // toClimb returns the capacity that a layer needs to be taken.
 func (l *link) toClimb(r media.Rung) units.Bitrate {
-	if l.lossy {
-		return needs(r, lossyClimbAt)
+	if l.rough {
+		return needs(r, roughClimbAt)
 	}
 	return needs(r, climbAt)
 }
 
 // toStay returns the capacity that a layer needs to be kept.
 func (l *link) toStay(r media.Rung) units.Bitrate {
-	if l.lossy {
-		return needs(r, lossyStayAt)
+	if l.rough {
+		return needs(r, roughStayAt)
 	}
 	return needs(r, stayAt)
 }
@@ -91,6 +108,8 @@ func (l *link) pace(r media.Rung) units.Bitrate {
 	switch {
 	case l.policed && l.saturated:
 		return max(l.capacity.Times(0.97), Wire(r).Times(1.05)) // the bucket may be empty
+	case l.brittle:
+		return l.toClimb(r)
 	case l.saturated:
 		return max(l.capacity.Times(1.05), Wire(r).Times(1.2))
 	}

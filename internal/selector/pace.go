@@ -17,7 +17,8 @@ const (
 
 // pace fills in how fast a layer is to be sent.
 func (s *Selector) pace(now units.Instant, rung media.Rung, d *Decision) {
-	d.Pace, d.Tight = s.link.pace(rung), s.link.saturated
+	d.Pace, d.Tight = s.link.pace(rung), s.link.saturated || s.link.brittle
+	d.Even = s.link.brittle
 	if s.tcp {
 		d.Pace, d.Tight = Wire(rung).Times(1.5), true // a queue that is nearly full drops bursts
 	}

@@ -57,6 +57,8 @@ type Decision struct {
 	// takes no more, so a keyframe gains nothing by going faster.
 	Pace  units.Bitrate
 	Tight bool
+	// Even says that the link drops bursts of any size.
+	Even  bool
 	Train probe.Order
 	Why   control.Why
 	Next  units.Instant

@@ -15,7 +15,7 @@ import (
 type proof struct {
 	CapacityKbps                       uint16
 	Proved, Alone, Searched            media.Layer
-	Saturated, Policed, Lossy, Crowded bool
+	Saturated, Policed, Rough, Crowded bool
 	Failures                           [media.MaxLayers]uint8
 }
 
@@ -24,7 +24,7 @@ func (s *Selector) Save() []byte {
 	saved, _ := binary.Append(nil, binary.BigEndian, proof{ // cannot fail: every field has a fixed size
 		CapacityKbps: uint16(min(s.link.capacity/units.Kbps, 1<<16-1)),
 		Proved:       s.proved, Alone: s.alone.layer, Searched: s.link.searched, Failures: s.memory.failures,
-		Saturated: s.link.saturated, Policed: s.link.policed, Lossy: s.link.lossy, Crowded: s.crowd.known,
+		Saturated: s.link.saturated, Policed: s.link.policed, Rough: s.link.rough, Crowded: s.crowd.known,
 	})
 	return saved
 }
@@ -38,7 +38,7 @@ func (s *Selector) Resume(now units.Instant, saved []byte) {
 	s.proved, s.inUse = max(min(p.Proved, media.MaxLayers-1), media.Base), now
 	s.link = link{
 		capacity:  units.Bitrate(p.CapacityKbps) * units.Kbps,
-		saturated: p.Saturated, policed: p.Policed, lossy: p.Lossy, searched: p.Searched,
+		saturated: p.Saturated, policed: p.Policed, rough: p.Rough, searched: p.Searched,
 	}
 	s.resumed = true
 	if p.Crowded {

@@ -12,9 +12,9 @@ const (
 	share = 0.85
 	// How far up the band a link must be to climb on to a layer, and to stay.
 	climbAt, stayAt = 0.75, 0.45
-	// On a lossy link a layer need only be sent within 80%, so the band is over
+	// On a rough link a layer need only be sent within 80%, so the band is over
 	// twice as wide. Its upper part leaves room for repairs.
-	lossyClimbAt, lossyStayAt = 1.6, 1.1
+	roughClimbAt, roughStayAt = 1.6, 1.1
 )
 
 // Wire returns a layer's rate with its headers.

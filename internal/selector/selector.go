@@ -76,9 +76,7 @@ func (s *Selector) Report(now units.Instant, samples []path.Sample, g *path.Gaug
 	s.member.Take(now, samples, g)
 	s.contest.take(now, samples, g, max(s.sending, s.fellTo, leastRate))
 	s.link.take(samples, g)
-	if s.tcp != g.Tide.Running {
-		s.tcp, s.prober.climbs = !s.tcp, schedule{} // the link's answers have changed
-	}
+	s.followTide(now, g)
 	s.starved.take(now, samples, g)
 	for i := range samples {
 		switch sample := &samples[i]; {

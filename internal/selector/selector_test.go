@@ -68,11 +68,15 @@ type rig struct {
 const oneWay = 20 * ms
 
 func newRig(capacity units.Bitrate, steps ...netem.Step) *rig {
+	return rigOn(netem.Lane{Capacity: capacity, Steps: steps})
+}
+
+func rigOn(lane netem.Lane) *rig {
 	gauge := path.NewGauge()
 	return &rig{
 		Policy: selector.New(rand.New(rand.NewPCG(1, 1))), now: start, next: start,
 		view: selector.View{Ladder: ladder(300, 1200, 3500), Gauge: &gauge, Beat: new(uplink.Clock), Cap: top, Room: media.Deadline - 2*oneWay},
-		pipe: netem.New(netem.Spec{Lane: netem.Lane{Capacity: capacity, Steps: steps}, Delay: oneWay}, start, 1).Forward,
+		pipe: netem.New(netem.Spec{Lane: lane, Delay: oneWay}, start, 1).Forward,
 	}
 }
 
@@ -160,6 +164,35 @@ func TestALayerThatKeepsFailingIsLeftAloneUntilTheLinkRecovers(t *testing.T) {
 	}
 	if r.run(30 * second); r.decision.Layer != middle {
 		t.Errorf("30 s after the last, got %+v", r.decision)
+	}
+}
+
+func TestBesideTCPALayerIsJudgedByItsShareOfTheLink(t *testing.T) {
+	for capacity, want := range map[units.Bitrate]media.Layer{1500 * kbps: base, 4000 * kbps: middle, 10_000 * kbps: top} {
+		r := rigOn(netem.Lane{Capacity: capacity, Queue: netem.Queue{Size: 100 * ms}, Cross: []netem.Cross{{Kind: netem.TCP}}})
+		if r.run(60 * second); r.decision.Layer != want {
+			t.Errorf("%v: on layer %d, want %d", capacity, r.decision.Layer, want)
+		}
+	}
+}
+
+func TestALayerThatGetsThroughOutlastsOtherTrafficButNotASmallerLink(t *testing.T) {
+	for lasts, want := range map[time.Duration]int{6 * second: 0, 30 * second: 1} {
+		r := rigOn(netem.Lane{Capacity: 5000 * kbps, Cross: []netem.Cross{{Kind: netem.CBR, Rate: 1100 * kbps, From: 30 * second, Until: 30*second + lasts}}})
+		r.run(30 * second)
+		r.changes = 0
+		if r.run(30 * second); r.changes != want {
+			t.Errorf("with the link at 3.9Mbps for %v: %d changes, want %d", lasts, r.changes, want)
+		}
+	}
+}
+
+func TestAPolicerThatHasFallenIsFoundThroughItsOldBucket(t *testing.T) {
+	r := rigOn(netem.Lane{Capacity: 6000 * kbps, Queue: netem.Queue{Kind: netem.Policer, Size: 400 * ms}, Steps: []netem.Step{{At: 20 * second, Capacity: 1380 * kbps}}})
+	r.run(50 * second)
+	r.changes = 0
+	if r.run(60 * second); r.decision.Layer != base || r.changes != 0 {
+		t.Errorf("on layer %d after %d more changes, want base and none", r.decision.Layer, r.changes)
 	}
 }
 

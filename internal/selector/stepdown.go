@@ -26,6 +26,9 @@ func (s *Selector) checkBrake(now units.Instant, v *View) {
 	if v.Gauge.Busy.For > brief && s.order().ID == 0 && !s.tcp {
 		s.memory.trouble = now
 	}
+	if v.Sending > layer {
+		v.Gauge.Loss.Forget(now) // until the switch, losses are the old layer's
+	}
 	// The feed restarts lower after a layer that broke at once, which must count against it.
 	if v.Sending != media.NoLayer && v.Sending < layer && !s.brake.keepsBreaking(v, s.patience(v)) || s.reprieve(now, v) {
 		return
@@ -34,6 +37,9 @@ func (s *Selector) checkBrake(now units.Instant, v *View) {
 		s.memory.fail(now, layer+1, s.random) // a link whose queue breaks the base layer is no place to probe
 	}
 	rate, hit := s.brake.check(now, v, v.Ladder[layer], &s.gcc, s.patience(v))
+	if !hit && layer > media.Base && s.chokes(now, v) {
+		rate, hit = Wire(v.Ladder[layer]), true
+	}
 	if layer == media.Base {
 		s.jostled(now, v, hit)
 	}
@@ -61,12 +67,24 @@ func (s *Selector) checkBrake(now units.Instant, v *View) {
 	s.urgent, s.crowd.carried, s.fellTo = true, min(s.crowd.carried, rate), rate
 }
 
+// chokes reports whether the picture has just broken in a queue that the layer
+// may well be keeping up by itself. A link that is short by a hair shows no more
+// than that, and never empties for an audit.
+func (s *Selector) chokes(now units.Instant, v *View) bool {
+	g := v.Gauge
+	return now.Sub(v.Broken) < brief && v.Broken > s.crowd.began && g.Standing > g.Margin()+brief/2 && g.Queue > brief &&
+		!g.Tide.Turned() && !s.wide(v) && !s.crowd.known
+}
+
+// wide reports whether the link was last found to carry the layer twice over.
+func (s *Selector) wide(v *View) bool { return s.link.capacity > Wire(v.Ladder[s.choice(v)]).Times(2) }
+
 // patience returns how long the link may fall short of the layer.
 func (s *Selector) patience(v *View) time.Duration {
 	switch {
 	case s.tcp:
-		return besideTCP
-	case s.link.capacity > Wire(v.Ladder[s.choice(v)]).Times(2) && !s.crowd.known:
+		return sawtooth
+	case s.wide(v) && !s.crowd.known:
 		return slowStart
 	}
 	return lasting
@@ -97,7 +115,7 @@ func (s *Selector) stepDown(now units.Instant, v *View, to media.Layer) {
 	s.proved, s.alone.layer, s.crowd.began, s.fitted = to, to, now, 0
 	s.brake.release(now, v)
 	s.member.Cancel()
-	if v.Gauge.Tide.High == 0 {
+	if !v.Gauge.Tide.Turned() {
 		v.Gauge.Tide.Forget()
 	}
 	s.prober.restart(now)

@@ -1,0 +1,126 @@
+package selector
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/probe"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// For so long after a step down, the link is asked again at least so often.
+	// Whatever took it is as likely to be gone soon as to stay.
+	hopefulFor, hopefulEvery = 40 * time.Second, 5 * time.Second
+	// noisy is the Noise at which any one miss may be chance.
+	noisy = 7 * time.Millisecond
+)
+
+// considerClimb begins a trial of the next layer, if one is due.
+func (s *Selector) considerClimb(now units.Instant, v *View) {
+	p, layer := &s.prober, s.choice(v)
+	switch next := Above(&v.Ladder, max(layer, s.alone.layer)); {
+	case s.alone.layer > layer && !s.crowd.known: // first take what is proved
+	case !s.mayTry(now, v, next):
+	case s.onlyBids(v):
+		// A bid finds out the same, and neighbours do not take it for an overload.
+		s.alone = claim{layer: next, at: now, presumed: true}
+		p.climbs = schedule{now, time.Duration(s.random.Float64() * float64(climbEvery))} // should the crowd seem gone to all at once
+	case now >= p.climbs.due():
+		s.beginClimb(v, next, Wire(v.Ladder[layer]).Times(1.05))
+	}
+}
+
+func (s *Selector) mayTry(now units.Instant, v *View, l media.Layer) bool {
+	return l != media.NoLayer && l <= v.Cap && now >= s.memory.allows(l)
+}
+
+// beginClimb asks whether a link that is known to carry floor has room for layer.
+func (s *Selector) beginClimb(v *View, layer media.Layer, floor units.Bitrate) {
+	p, link := &s.prober, &s.link
+	if p.shallow = false; s.besideTCP(v) {
+		p.begin(climb, layer, s.shareQuestion(v, layer, floor, climbShare))
+		return
+	}
+	q := link.question(max(link.toClimb(v.Ladder[layer]), s.keyframeNeeds(v, layer)), floor)
+	if !link.policed && layer > link.searched {
+		// Twice the rate is too much to try on a link that lately could not carry it once.
+		// Far below that, scouts go on toward twice the rate, which is what gets them past a shaper's burst.
+		p.shallow = link.limit() < q.Rate && link.limit() > q.Rate/2
+		q.Deep = !p.shallow
+	}
+	p.begin(climb, layer, q)
+}
+
+// keyframeNeeds returns the capacity at which a layer's keyframes are on time.
+// With few frames a second, or on a long path, that is more than its rate needs.
+// The sum is rough, so a layer that has not yet failed gets the benefit of the doubt.
+func (s *Selector) keyframeNeeds(v *View, l media.Layer) units.Bitrate {
+	const leastRoom = 50 * time.Millisecond
+	room := v.Room
+	if s.memory.failures[l] > 0 {
+		room -= room / 6
+	}
+	return v.Ladder[l].Keyframe.Over(max(room, leastRoom))
+}
+
+// climbed takes a climb's verdict. It goes on to the next layer while it can,
+// and then claims the highest that passed.
+func (s *Selector) climbed(now units.Instant, v *View, verdict probe.Verdict) {
+	p := &s.prober
+	s.measured(verdict)
+	if s.crowd.known && verdict.Saturated && !verdict.Policed {
+		s.link.searched = max(s.link.searched, p.layer) // the limit is the crowd's queue
+	}
+	if verdict.Answer == probe.Yes && s.goOn(now, v) {
+		return
+	}
+	if verdict.Policed && s.policedBelow(now, v, verdict.Capacity) {
+		return
+	}
+	if p.passed > max(s.proved, s.alone.layer) {
+		s.alone, p.climbs = claim{layer: p.passed, at: now}, schedule{}
+	}
+	p.passed = media.Base
+
+	// A near miss may be down to a layer's rate that is not yet well measured.
+	least, most := soonest, climbEvery
+	if s.memory.failures[p.layer] > 0 && now.Sub(s.crowd.began) < hopefulFor && !verdict.Policed && !s.crowd.known {
+		most = hopefulEvery
+	} else if verdict.Answer == probe.No && verdict.Capacity < p.trial.Rate.Times(0.9) && v.Gauge.Noise < noisy && !p.trial.Contested {
+		least = 4 * soonest
+	}
+	p.climbs.postpone(now, least, most, s.random.Float64())
+}
+
+// goOn takes a trial that has passed, and reports whether it has begun another.
+func (s *Selector) goOn(now units.Instant, v *View) bool {
+	p, next := &s.prober, s.prober.layer
+	if !p.shallow {
+		if p.passed, next = p.layer, Above(&v.Ladder, p.layer); !p.trial.Contested {
+			s.link.searched = max(s.link.searched, p.layer)
+		}
+	}
+	if !s.mayTry(now, v, next) {
+		return false
+	}
+	s.beginClimb(v, next, p.trial.Rate)
+	return true
+}
+
+// policedBelow takes the rate of a policer that a climb has met, which settles
+// every layer at once. It reports whether the present one had to go.
+func (s *Selector) policedBelow(now units.Instant, v *View, rate units.Bitrate) bool {
+	p, layer := &s.prober, s.choice(v)
+	// A deep bucket may last through one layer's trial, and run out in the next one's.
+	for p.passed > media.Base && rate < needs(v.Ladder[p.passed], 0) {
+		p.passed--
+	}
+	if rate >= s.link.toClimb(v.Ladder[layer]) {
+		p.audits = schedule{now, climbEvery + soonest}
+	} else if rate < needs(v.Ladder[layer], 0) && layer > Highest(&v.Ladder, media.Base) && !s.crowd.known {
+		s.giveUp(now, v)
+		return true
+	}
+	return false
+}

@@ -1,0 +1,63 @@
+package selector
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/path"
+	"github.com/steadycast/steadycast/internal/probe"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// TCP takes whatever is left of a link, so beside it there is never room, and
+// backing off would only hand over more. A layer is then judged by the share of
+// the whole link that it would take.
+
+const (
+	// A layer is taken if it is under half of the link, and kept up to two thirds.
+	climbShare, stayShare = 0.48, 0.66
+	// shareLasts is how long a share that was measured is taken on trust.
+	shareLasts = time.Minute
+	// slack is how long TCP may leave the link with room, before we ask for that instead.
+	slack = 1500 * time.Millisecond
+)
+
+// followTide decides whether the viewer has a link to itself but for TCP.
+func (s *Selector) followTide(now units.Instant, g *path.Gauge) {
+	// Newcomers who all probe at once make a tide too, until they find each other.
+	tcp := g.Tide.Running && !s.crowd.known && now.Sub(s.crowd.joined) > newcomer
+	// The link's answers have changed, unless it is so thin that the queue is our own.
+	if tcp != s.tcp && max(s.link.capacity, s.crowd.carried) > s.sending.Times(1.5) {
+		s.prober.climbs = schedule{}
+	}
+	s.tcp = tcp
+}
+
+// besideTCP reports whether a trial is to ask for a share, and not for room.
+func (s *Selector) besideTCP(v *View) bool {
+	return s.tcp && v.Gauge.Tide.Slack < slack
+}
+
+// misjudgesTCP reports whether the trial in progress is of the other kind.
+func (s *Selector) misjudgesTCP(v *View) bool {
+	return s.prober.trial.Contested != s.besideTCP(v) && s.prober.order().ID == 0
+}
+
+// shareQuestion asks whether layer is at most share of the link. On a full link
+// all that a train adds goes into the queue, so if it adds the layer's rate, its
+// slope is that share.
+func (s *Selector) shareQuestion(v *View, layer media.Layer, floor units.Bitrate, share float64) probe.Question {
+	rate := Wire(v.Ladder[s.choice(v)]) + Wire(v.Ladder[layer])
+	return probe.Question{Rate: rate, Floor: floor, Contested: true, Tolerance: share}
+}
+
+// ride times such a train: the link must be full, but its queue far from it.
+func ride(tide *path.Tide, queue time.Duration, c *probe.Conditions) {
+	const least = 18 * time.Millisecond
+	c.Ready = c.Ready && tide.Slack == 0
+	// A queue that is well past where it last turned is deeper than we thought.
+	if headroom := tide.High - queue; tide.High > least && headroom > -least {
+		c.Ready = c.Ready && headroom > min(least, tide.High/2)
+		c.Budget = min(c.Budget, max(headroom*3/4, least))
+	}
+}
