@@ -13,7 +13,7 @@ But it could not hide a first hitch, and a link that had one hitch paid for up t
 ## Now: one frame in hand
 
 What ends a gap is the next frame, and what begins it is the last one before. Only that one needs to be late. So the gate shows each frame
-when the next is whole. If the next does not come, it shows the one in hand 180 ms after the one before, or at an age of 375 ms.
+when the next is whole. If the next does not come, it shows the one in hand 180 ms after the one before, or at an age of 365 ms (375 in the table).
 Any wait that leaves the next frame fresh is then two short gaps, and a real freeze begins up to 180 ms later. It needs no memory, and no warning.
 
 All on 758837a with only the gate changed. `field-vans` is seeds 1-5; the stalls are 36 viewers on tight links through five patterns of

@@ -14,7 +14,7 @@ const (
 	// The frame in hand is shown at most longestGap after the one before, and at
 	// most oldestHeld after its capture. Both leave room for a timer that is late.
 	longestGap = 180 * time.Millisecond
-	oldestHeld = media.Deadline - 25*time.Millisecond
+	oldestHeld = media.Deadline - 35*time.Millisecond
 )
 
 // Gate decides which frames are shown, and when. One Gate serves

@@ -200,9 +200,16 @@ func TestFaultsDoWhatTheySay(t *testing.T) {
 		delivered := func(from, until time.Duration) bool {
 			return slices.ContainsFunc(w.deliveries, func(d record.Delivery) bool { return from <= d.At && d.At < until })
 		}
+		// The viewer shows its frame in hand late, so that one is excused: the
+		// first after those in flight, if it had left the relay before the fault.
+		during := slices.DeleteFunc(slices.Clone(w.deliveries), func(d record.Delivery) bool { return d.At < from+inFlight || d.At >= until })
+		if len(during) > 0 && slices.ContainsFunc(w.sends, func(s record.Send) bool { return s.Stamp == during[0].Stamp && s.At < from }) {
+			during = during[1:]
+		}
+		delivers := len(during) > 0
 		sent := slices.ContainsFunc(w.sends, func(s record.Send) bool { return from <= s.At && s.At < until })
-		if sent && !tc.sends || delivered(from+inFlight, until) != tc.delivers || len(w.faults) != tc.noted {
-			t.Errorf("%s: sent %v, delivered %v, and noted %v", tc.fault, sent, delivered(from+inFlight, until), w.faults)
+		if sent && !tc.sends || delivers != tc.delivers || len(w.faults) != tc.noted {
+			t.Errorf("%s: sent %v, delivered %v, and noted %v", tc.fault, sent, delivers, w.faults)
 		}
 		if !delivered(0, from) || !delivered(13*time.Second, time.Hour) {
 			t.Errorf("%s: there was no picture before it, or none after", tc.fault)
