@@ -66,7 +66,7 @@ func main() {
 	}
 	command, err := parser.Parse(args)
 	if err != nil {
-		err = badInput(fmt.Errorf("%w; see steadycast --help", err))
+		err = badInput(fmt.Errorf("%w (see steadycast --help)", err))
 	} else {
 		err = command.Run()
 	}

@@ -35,9 +35,9 @@ func (c *relayCommand) Run(ctx context.Context) error {
 	}
 	relay, err := server.Start(c.Config)
 	if errors.Is(err, server.ErrConfig) {
-		return badInput(err)
+		return badInput(c.File.Locate(err))
 	} else if err != nil {
-		return err
+		return c.File.Locate(err)
 	}
 	if c.Announce {
 		json.NewEncoder(os.Stdout).Encode(relay.Addrs())

@@ -31,7 +31,7 @@ type signCommand struct {
 	Publish  []string      `placeholder:"CAMERA" help:"Cameras that the holder may publish."`
 	Operate  bool          `help:"The holder may read the operator's page and API."`
 	Sessions int           `default:"64" help:"The most sessions that it may have on one relay at once; 0 for no limit."`
-	For      time.Duration `default:"12h" help:"How long the token lasts."`
+	For      time.Duration `default:"12h" help:"How long the token lasts, such as 30m or 720h."`
 	Name     string        `help:"Who holds it, for the logs and the operator's page."`
 }
 

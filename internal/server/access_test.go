@@ -243,6 +243,7 @@ func TestBadSettingsSayWhatToDo(t *testing.T) {
 		"no relay's URL":                            {Open: true, URL: "relay-1:8080"},
 		"no IP address":                             {Open: true, Advertise: []string{"relay-1"}},
 		"need --bus-listen":                         {Open: true, BusRoutes: []string{"relay-2:6222"}},
+		"colon before its port":                     {Open: true, UDP: "8189"},
 		"go together":                               {Open: true, TLSCert: "cert.pem"},
 	} {
 		if _, err := server.Start(c); !errors.Is(err, server.ErrConfig) || !strings.Contains(err.Error(), words) {

@@ -63,6 +63,11 @@ func (c Config) clustered() bool { return len(c.Peers)+len(c.NATS) > 0 || c.BusL
 
 // validate checks the settings against each other.
 func (c Config) validate() error {
+	for flag, address := range map[string]string{"--listen": c.Listen, "--udp": c.UDP, "--admin": c.Admin, "--bus-listen": c.BusListen} {
+		if _, _, err := net.SplitHostPort(address); address != "" && err != nil {
+			return mistake("%s %q needs a colon before its port, as in :8000 or 192.0.2.1:8000", flag, address)
+		}
+	}
 	switch {
 	case c.Keys == "" && !c.Open:
 		return mistake("there is no key to check tokens with; run `steadycast token keygen` and give --keys steadycast.pub, or let anybody watch and publish with --open")

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -39,6 +40,19 @@ func (File) BeforeResolve(ctx *kong.Context, path *kong.Path) error {
 		return values[flag], nil
 	}))
 	return nil
+}
+
+// Locate adds to an error the line of the first flag that it names and the file
+// sets. It is for mistakes that show only once the settings are put to use.
+func (f File) Locate(err error) error {
+	text, _ := os.ReadFile(string(f)) // with no file, there is no line
+	lines := strings.Split(string(text), "\n")
+	for _, flag := range regexp.MustCompile(`--([a-z-]+)`).FindAllStringSubmatch(err.Error(), -1) {
+		if i := slices.IndexFunc(lines, func(line string) bool { return strings.HasPrefix(line, flag[1]+":") }); i >= 0 {
+			return fmt.Errorf("%w (%s is set at %s:%d)", err, flag[1], f, i+1)
+		}
+	}
+	return err
 }
 
 // parse returns the file's value for each flag that it has one for. Its errors

@@ -1,6 +1,7 @@
 package settings
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -72,6 +73,21 @@ func TestAMistakeNamesItsLineAndTheFix(t *testing.T) {
 	for file, want := range mistakes {
 		if _, err := load(t, file); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %s", file, err, want)
+		}
+	}
+}
+
+func TestAMistakeThatShowsLaterStillNamesItsLine(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "relay.yaml")
+	if err := os.WriteFile(file, []byte("#keys: a.pub\nopen: true\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for mistake, want := range map[string]string{
+		"--keys and --open clash": "--keys and --open clash (open is set at " + file + ":2)",
+		"--udp is in use":         "--udp is in use",
+	} {
+		if got := File(file).Locate(errors.New(mistake)).Error(); got != want {
+			t.Errorf("got %q, want %q", got, want)
 		}
 	}
 }

@@ -46,7 +46,7 @@ func matches(patterns []string, camera string) bool {
 
 func (g Grant) validate() error {
 	for _, pattern := range slices.Concat(g.Watch, g.Publish) {
-		if _, err := path.Match(pattern, ""); err != nil {
+		if _, err := path.Match(pattern, ""); err != nil || !cameraPattern.MatchString(pattern) {
 			return fmt.Errorf("%q is no camera pattern; write a name, or one with wildcards such as turbine-*", pattern)
 		}
 	}
@@ -54,7 +54,10 @@ func (g Grant) validate() error {
 }
 
 // Names appear in URLs, logs and NATS subjects, and need escaping in none.
-var cameraName = regexp.MustCompile(`^[A-Za-z0-9_-]{1,64}$`)
+var (
+	cameraName    = regexp.MustCompile(`^[\w-]{1,64}$`)
+	cameraPattern = regexp.MustCompile(`^[\w*?[\]^-]+$`)
+)
 
 // CheckCamera returns an error if name cannot be a camera's.
 func CheckCamera(name string) error {

@@ -30,6 +30,14 @@ func TestAGrantNamesCamerasByPattern(t *testing.T) {
 	}
 }
 
+func TestNoTokenIsMadeForACameraThatCannotExist(t *testing.T) {
+	for pattern, possible := range map[string]bool{"turbine-[1-4]?_*": true, "my drone": false, "drone.1": false, "drone-[": false} {
+		if _, err := NewSigner().Sign("", Grant{Watch: []string{pattern}}, time.Now()); (err == nil) != possible {
+			t.Errorf("%q: %v", pattern, err)
+		}
+	}
+}
+
 func TestOnlyOurOwnTokensPass(t *testing.T) {
 	ours := testkit.Must(ParseSigner(NewSigner().PrivatePEM()))
 	portal := testkit.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))

@@ -1,0 +1,71 @@
+// Package docs has only tests, which keep the documents from naming what is gone.
+package docs
+
+import (
+	"io/fs"
+	"os"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/steadycast/steadycast/internal/testkit"
+)
+
+var repository = os.DirFS("..")
+
+func read(name string) string { return string(testkit.Must(fs.ReadFile(repository, name))) }
+
+func glob(patterns ...string) (names []string) {
+	for _, pattern := range patterns {
+		names = append(names, testkit.Must(fs.Glob(repository, pattern))...)
+	}
+	return names
+}
+
+// captures returns what the pattern's one group holds in each match.
+func captures(pattern, text string) (all []string) {
+	for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(text, -1) {
+		all = append(all, match[1])
+	}
+	return all
+}
+
+func anchors(document string) (all []string) {
+	punctuation := regexp.MustCompile(`[^\w -]`)
+	for _, heading := range captures(`(?m)^#+ (.*)`, read(document)) {
+		all = append(all, strings.ReplaceAll(punctuation.ReplaceAllString(strings.ToLower(heading), ""), " ", "-"))
+	}
+	return all
+}
+
+func TestEveryLinkLeadsSomewhere(t *testing.T) {
+	for _, document := range glob("*.md", "docs/*.md", "journal/*.md", "scenarios/*.md") {
+		for _, link := range captures(`\]\(([^:)]+)\)`, read(document)) {
+			target, anchor, _ := strings.Cut(link, "#")
+			if target == "" {
+				target = path.Base(document)
+			}
+			target = path.Join(path.Dir(document), target)
+			if _, err := fs.Stat(repository, target); err != nil || anchor != "" && !slices.Contains(anchors(target), anchor) {
+				t.Errorf("%s links to %s", document, link)
+			}
+		}
+	}
+}
+
+// The journal may tell of tests that are gone. The other documents give them as proof.
+func TestEveryTestThatIsCitedExists(t *testing.T) {
+	var tests []string
+	for _, file := range glob("*/*_test.go", "*/*/*_test.go") {
+		tests = append(tests, captures(`(?m)^func (\w+)`, read(file))...)
+	}
+	for _, document := range glob("*.md", "docs/*.md") {
+		for _, cited := range captures("`((?:Test|Fuzz)\\w+)`", read(document)) {
+			if !slices.Contains(tests, cited) {
+				t.Errorf("%s cites %s", document, cited)
+			}
+		}
+	}
+}
