@@ -13,4 +13,4 @@ import "time"
 type Bond uint32
 
 // Credit is the part of a lease that a Bond covers.
-const Credit = 400 * time.Millisecond
+const Credit = 550 * time.Millisecond

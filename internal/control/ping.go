@@ -61,6 +61,7 @@ type Pong struct {
 	HasClock bool
 	Layer    media.Layer // being sent to a viewer
 	Why      Why
+	CutOff   bool // on a standby: the relay can reach no other
 	Bond     Bond // what the relay pledges
 }
 
@@ -116,11 +117,7 @@ func (p Pong) Append(b []byte) []byte {
 	}
 	b = appendWords(appendHeader(b, KindPong, size),
 		uint32(p.Sent), uint32(p.Epoch), uint32(p.Echo), uint32(p.Clock))
-	var hasClock byte
-	if p.HasClock {
-		hasClock = 1
-	}
-	if b = append(b, hasClock, byte(p.Layer), byte(p.Why), 0); p.Bond != 0 {
+	if b = append(b, flag(p.HasClock), byte(p.Layer), byte(p.Why), flag(p.CutOff)); p.Bond != 0 {
 		b = appendWords(b, uint32(p.Bond))
 	}
 	return b
@@ -134,8 +131,15 @@ func ParsePong(body []byte) (Pong, error) {
 	return Pong{
 		Sent: Stamp(word(body, 0)), Epoch: Epoch(word(body, 1)), Echo: Stamp(word(body, 2)),
 		Clock: media.Timestamp(word(body, 3)), HasClock: body[16] != 0,
-		Layer: media.Layer(body[17]), Why: Why(body[18]), Bond: Bond(word(body, 5)),
+		Layer: media.Layer(body[17]), Why: Why(body[18]), CutOff: body[19] != 0, Bond: Bond(word(body, 5)),
 	}, nil
+}
+
+func flag(set bool) byte {
+	if set {
+		return 1
+	}
+	return 0
 }
 
 func millis(n uint32) time.Duration { return time.Duration(n) * time.Millisecond }

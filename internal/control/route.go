@@ -17,6 +17,9 @@ type Route struct {
 	Adrift bool `json:"adrift,omitempty"`
 	// Leaving asks the client to hand over to its standby.
 	Leaving bool `json:"leaving,omitempty"`
+	// CutOff says that the relay can reach no other. A publisher should move at once
+	// to one that can, and so should a viewer if the Route is also Dry.
+	CutOff bool `json:"cut_off,omitempty"`
 }
 
 // Standing tells a relay where a client's other session is. A standby's relay

@@ -25,6 +25,8 @@ const (
 	// When every line's Pings are this late, further relays are dialled.
 	// On a link that has not stumbled for calm, there is less reason to wait.
 	allLate, allLateIfCalm, calm = 350 * time.Millisecond, 180 * time.Millisecond, 30 * time.Second
+	// For this long after the active relay is cut off, a refuge is looked for.
+	refugeSearch = 3 * time.Second
 	// A standby this late, while the active line answers, is replaced.
 	standbyDead = 1500 * time.Millisecond
 	// A standby is dialled at a random time in this span, which keeps its
@@ -50,6 +52,7 @@ type Lines struct {
 	dialer    dialer
 	stale     bool // the active line is for an earlier request
 	standbyAt units.Instant
+	cutOffAt  units.Instant // when the active relay said that it was cut off
 	stumbled  units.Instant // when a spare line last answered late
 	buffer    []byte
 }
@@ -100,6 +103,16 @@ func (ls *Lines) Better(now units.Instant) *Line {
 	return ls.Spare(func(l *Line) bool {
 		return l.Fresh(now) && l.answered.Sub(max(l.runStart, ls.Active.answered)) >= wanted
 	})
+}
+
+// Refuge returns a spare line to a relay that is in touch with the cluster, if
+// the active one is not. One that has just woken from a pause will not do: its
+// silence may be why the other thinks so.
+func (ls *Lines) Refuge(now units.Instant) *Line {
+	if now.Sub(ls.stumbled) < allLate {
+		return nil
+	}
+	return ls.Spare(func(l *Line) bool { return ls.Active.Route.CutOff && l.Fresh(now) && !l.Pong.CutOff })
 }
 
 // silent reports whether a line is so late that it may be dead.
@@ -197,6 +210,9 @@ func (ls *Lines) Receive(now units.Instant, l *Line, kind control.Kind, body []b
 		var route control.Route
 		if json.Unmarshal(body, &route) != nil || route.Version < l.Route.Version {
 			return false
+		}
+		if route.CutOff && !l.Route.CutOff {
+			ls.cutOffAt = now
 		}
 		l.Route = route
 		ls.sendStanding(l)

@@ -14,11 +14,13 @@ func (ls *Lines) Advance(now units.Instant) units.Instant {
 		active = nil
 	}
 	troubled := active == nil || active.Late(now) > overdue
-	next := ls.pingAll(now, active, troubled || ls.Doubt)
+	cutOff := active != nil && active.Route.CutOff && now.Sub(ls.cutOffAt) < refugeSearch
+	next := ls.pingAll(now, active, troubled || cutOff || ls.Doubt)
 
 	answering := ls.Spare(func(l *Line) bool { return !ls.silent(now, l) }) != nil
 	switch {
 	case active != nil && ls.Scout,
+		cutOff && ls.Spare(func(l *Line) bool { return !l.Pong.CutOff && !ls.silent(now, l) }) == nil,
 		!answering && (active == nil || ls.silent(now, active)):
 		return min(next, ls.search(now, active))
 	case troubled, active.Route.Dry && len(ls.spares) == 0 && ls.dialer.dialling(now):
@@ -81,7 +83,7 @@ func (ls *Lines) search(now units.Instant, active *Line) units.Instant {
 // keepStandby is the work of calm times: to have one spare line, that answers,
 // on the relay that the camera itself would move to.
 func (ls *Lines) keepStandby(now units.Instant) units.Instant {
-	if dead := ls.Spare(func(l *Line) bool { return l.Relay == ls.Active.Relay || ls.outdone(l) }); dead != nil {
+	if dead := ls.Spare(func(l *Line) bool { return l.Relay == ls.Active.Relay || ls.outdone(l) || ls.remote(l) }); dead != nil {
 		ls.Shun(now, dead.Relay)
 		ls.Drop(dead)
 	}
@@ -102,6 +104,11 @@ func (ls *Lines) keepStandby(now units.Instant) units.Instant {
 		return ls.standbyAt
 	}
 	return units.Never
+}
+
+// remote reports whether a spare's relay is cut off from a cluster that has the camera.
+func (ls *Lines) remote(l *Line) bool {
+	return l.Pong.CutOff && !ls.Active.Route.CutOff && !ls.Active.Route.Dry
 }
 
 // outdone reports whether the active line has long been answering Pings that

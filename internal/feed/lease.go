@@ -56,9 +56,14 @@ func (f *Feed) leased(now units.Instant) bool {
 	case l.lapsed:
 		l.lapsed = l.echoed <= l.lapsedAt || now >= f.leaseEnds()
 	case now >= f.leaseEnds():
-		l.lapsed, l.lapsedAt, l.noticed = true, now, 0
+		f.Surrender(now)
 	}
 	return !f.lease.lapsed
+}
+
+// Surrender ends the lease now, as if it had lapsed. Call Advance after it.
+func (f *Feed) Surrender(now units.Instant) {
+	f.lease.lapsed, f.lease.lapsedAt, f.lease.noticed = true, now, 0
 }
 
 // watchLease tells the viewer of a lapse, and returns when to call it again.

@@ -41,12 +41,9 @@ func (p *Publisher) steer(now units.Instant) units.Instant {
 	}
 	silent := now.Sub(p.heardAt)
 	p.lines.Doubt = silent >= quiet && silent < doubtFor || l.Route.Leaving
-	better := p.lines.Better(now)
-	if silent < giveUp {
-		better = nil
-	}
-	if l.Route.Leaving && l.Route.Adrift { // its relay is cut off, and there is no picture to keep
-		better = fresh
+	better := p.lines.Refuge(now)
+	if better == nil && silent >= giveUp {
+		better = p.lines.Better(now)
 	}
 	if better != nil {
 		sender.Stop()

@@ -54,6 +54,8 @@ func (r *Relay) judge(now units.Instant, request session.Request) *session.Refus
 		return busy("this relay is starting")
 	case len(r.parties) >= max(leastSessions, sessionsPerSeat*r.config.Capacity):
 		return busy("this relay has too many sessions")
+	case r.reach.cutOff && request.Steered && !request.Insist && request.Role != session.Pull && !r.Publishes(request.Camera):
+		return busy("this relay is cut off from the others")
 	case request.Role == session.Watch:
 		return r.judgeViewer(now, request)
 	case request.Role == session.Publish:
@@ -93,9 +95,6 @@ func (r *Relay) judgeViewer(now units.Instant, request session.Request) *session
 	case r.draining():
 		return busy("this relay is shutting down")
 	case r.free() <= 0:
-		if c := r.cameras[request.Camera]; c != nil && r.cutOff() {
-			c.evict(now) // this viewer can get it nowhere else
-		}
 		return busy("this relay is full")
 	case r.short(request.Insist):
 		return busy("this relay is short of CPU")

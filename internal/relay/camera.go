@@ -40,7 +40,7 @@ type camera struct {
 	reviewAt units.Instant
 	demand
 	cascade
-	eviction
+	following
 	routes
 
 	publishedAt units.Instant // when video last came from a source
@@ -52,7 +52,7 @@ type camera struct {
 func (r *Relay) camera(now units.Instant, name string) *camera {
 	c := r.cameras[name]
 	if c == nil {
-		c = &camera{r: r, name: name, backing: backing{}}
+		c = &camera{r: r, name: name, backing: backing{}, following: following{now}}
 		c.run = c.advance
 		r.cameras[name] = c
 	}
@@ -148,7 +148,6 @@ func (c *camera) reviewClaim(now units.Instant) {
 	if !c.claimed {
 		c.claimed = true
 		c.r.claimed++
-		c.r.listen(now)
 	}
 	c.claim = presence.Claim{Camera: c.name, Epoch: s.epoch, Dry: silent > claimDryAfter+c.dryAfter()}
 	if door := c.door(now); door != c.r.config.Address {

@@ -70,7 +70,7 @@ func (c *camera) reviewCascade(now units.Instant) {
 		c.lastHeir, c.heirSince = heir, now
 	}
 	c.reviewUpstreams(now)
-	c.reviewEviction(now)
+	c.reviewFollowing(now)
 	// Video goes on only from the camera's relay or the one after it. Relays
 	// that pull from each other therefore cannot keep each other believing.
 	local, direct := c.local(now), c.direct(now)

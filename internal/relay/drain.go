@@ -48,12 +48,14 @@ func (r *Relay) Drained() bool { return r.drain.done }
 func (r *Relay) draining() bool { return r.drain.began != 0 }
 
 // leaving reports whether the camera is to leave this relay.
-func (c *camera) leaving(now units.Instant) bool { return c.r.draining() || now < c.evictUntil }
+func (c *camera) leaving(now units.Instant) bool {
+	return c.r.draining() || c.local(now) && now.Sub(c.homeAt) >= deserted
+}
 
 // evicted reports whether it is time for its publisher to go.
 func (c *camera) evicted(now units.Instant) bool {
 	if !c.r.draining() {
-		return c.fleeing(now) || now < c.evictUntil && now.Sub(max(c.evictUntil.Add(-evictFor), c.heirSince)) >= evictNotice
+		return c.local(now) && now.Sub(c.homeAt) >= deserted+firstEviction
 	}
 	began := c.r.drain.began
 	return now.Sub(began) >= lastEviction || now.Sub(max(began, c.heirSince)) >= firstEviction && !c.hasMovableViewers()

@@ -14,7 +14,8 @@ const (
 	// asked to vouch, or a feed is about to be handed to it.
 	keepAlive, vouchEvery, heirEvery = 200 * time.Millisecond, 50 * time.Millisecond, 15 * time.Millisecond
 	// vouchFor, with a round trip, is what is asked. It outlasts a lost Ping.
-	vouchFor = 3*vouchEvery + session.StaleAfter
+	vouchFor    = 3*vouchEvery + session.StaleAfter
+	longestTrip = 200 * time.Millisecond
 	// A neighbour that has failed is dialled again after redial, and one that
 	// nobody has needed for estranged is let go.
 	redial, estranged = 500 * time.Millisecond, 10 * time.Second
@@ -86,7 +87,7 @@ func (n *neighbour) receive(now, arrived units.Instant, datagram []byte) {
 // term returns for how long the neighbour is asked to vouch. It is fixed for
 // the session, so that an answer need not say what it grants.
 func (n *neighbour) term() time.Duration {
-	return (vouchFor + min(max(n.rtt, 0), control.Credit/2)).Truncate(time.Millisecond)
+	return (vouchFor + min(max(n.rtt, 0), longestTrip)).Truncate(time.Millisecond)
 }
 
 // pledgeable returns the surety that new pledges may rest on, or nil.

@@ -10,39 +10,36 @@ import (
 const (
 	// A relay listens for this many others, so that two may be down without its
 	// taking itself for cut off.
+	// With only one it could not tell which of the two was.
 	sentinels     = 3
 	sentinelEvery = 60 * time.Millisecond
 	// cutAfter, with a round trip, spans three of their answers.
 	cutAfter = 3 * sentinelEvery
 )
 
-// reach is whether a relay that has cameras can talk to the rest of the
-// cluster. Silent pulls could not tell it, since their relays may have died. Nor
-// could the Bus, which may be down.
+// reach is whether the relay can talk to the rest of the cluster. Silent pulls
+// could not tell it, since their relays may have died. Nor could the Bus, which
+// may be down.
+//
+// A relay that is cut off says so, and serves on. Its cameras leave if they can
+// reach one that is not, since nobody elsewhere could get them from here. Their
+// viewers then go too.
 type reach struct {
 	task
 	sentinels []session.Address
 	chosenFor uint64 // the version of the cluster's membership
 	heard     units.Instant
-	cutAt     units.Instant // zero unless the relay is cut off
+	cutOff    bool
 }
 
-func (r *Relay) cutOff() bool { return r.reach.cutAt != 0 }
-
-// listen starts listening for the sentinels, if the relay was not.
+// listen starts listening for the sentinels, which are given time to answer.
 func (r *Relay) listen(now units.Instant) {
-	if r.reach.place == 0 {
-		r.reach.heard = now.Add(dialTimeout)
-		r.agenda.set(&r.reach.task, now)
-	}
+	r.reach.run, r.reach.heard = r.advanceReach, now.Add(dialTimeout)
+	r.agenda.set(&r.reach.task, now)
 }
 
 func (r *Relay) advanceReach(now units.Instant) units.Instant {
 	s := &r.reach
-	if r.claimed == 0 {
-		s.cutAt = 0
-		return units.Never
-	}
 	if version := r.cluster.Version(); s.sentinels == nil || s.chosenFor != version {
 		// Each relay has its own order, so none is listened for by all.
 		s.sentinels = firstDistinct(sentinels, r.config.Address, r.order(string(r.config.Address)))
@@ -55,13 +52,15 @@ func (r *Relay) advanceReach(now units.Instant) units.Instant {
 			rtt = max(rtt, n.rtt)
 		}
 	}
-	// While the relay stood still it asked nobody.
-	silent := now.Sub(max(s.heard, r.lag.stalledAt))
-	if cut := len(s.sentinels) > 0 && silent > cutAfter+rtt; cut && !r.cutOff() {
-		s.cutAt = now
-		r.weighCameras(now)
-	} else if now.Sub(s.heard) < cutAfter {
-		s.cutAt = 0
+	since := s.heard
+	if !s.cutOff { // while the relay stood still it asked nobody
+		since = max(since, r.lag.stalledAt)
+	}
+	if cut := len(s.sentinels) > 1 && now.Sub(since) > cutAfter+rtt; cut != s.cutOff {
+		s.cutOff = cut
+		for _, c := range r.camerasByName() {
+			c.reviewNow(now)
+		}
 	}
 	return now.Add(sentinelEvery / 2)
 }

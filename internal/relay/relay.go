@@ -80,7 +80,7 @@ func New(now units.Instant, c Config, shell session.Shell, bus session.Bus) *Rel
 		neighbours: map[session.Address]*neighbour{}, guarantors: map[control.Bond]*guarantor{},
 		seats: seats{backing: backing{}}, drain: newDrain(), lag: lag{due: units.Never, usualGap: longestHush / hushGaps},
 	}
-	r.reach.run = r.advanceReach
+	r.listen(now)
 	r.cluster = presence.Join(now, c.Address, c.Peers, bus, r.Load)
 	r.cluster.Moved = func(now units.Instant, name string) {
 		if c := r.cameras[name]; c != nil {
@@ -176,7 +176,7 @@ func (r *Relay) send(id session.ID, kind control.Kind, message any) {
 }
 
 func (r *Relay) pong(now units.Instant, id session.ID, pong control.Pong) {
-	pong.Sent = control.StampAt(now)
+	pong.Sent, pong.CutOff = control.StampAt(now), r.reach.cutOff
 	r.buffer = pong.Append(r.buffer[:0])
 	r.shell.Send(id, r.buffer, nil)
 }

@@ -17,7 +17,10 @@ import (
 // These are the rules of one relay's door. Whole clusters, with video and
 // faults, are run by lab/sim and lab/search.
 
-const ms = time.Millisecond
+const (
+	ms   = time.Millisecond
+	bond = control.Bond(77) // that all neighbours give
+)
 
 // The relay under test is the camera's first choice.
 var (
@@ -37,13 +40,18 @@ type bench struct {
 	lastID  session.ID
 	closed  map[session.ID]bool
 	pongs   map[session.ID]control.Pong
-	dialled map[session.Address]bool
+	dialled map[session.Address]bool // for a camera
+	// Neighbours answer at once, unless they are mute.
+	neighbourAt map[session.ID]session.Address
+	mute        map[session.Address]bool
+	replies     []func()
 }
 
 func startBench(capacity int) *bench {
 	b := &bench{
 		now: units.Instant(time.Hour), closed: map[session.ID]bool{},
 		pongs: map[session.ID]control.Pong{}, dialled: map[session.Address]bool{},
+		neighbourAt: map[session.ID]session.Address{}, mute: map[session.Address]bool{},
 	}
 	b.Relay = New(b.now, Config{Address: self, Peers: order, Capacity: capacity, Rand: rand.New(rand.NewPCG(1, 1))}, b, b)
 	return b
@@ -63,22 +71,37 @@ func (b *bench) Publish(string, []byte)           {}
 func (b *bench) Stalled(session.ID) time.Duration { return 0 }
 func (b *bench) Close(id session.ID)              { b.closed[id] = true }
 
-func (b *bench) Dial(relay session.Address, _ session.Request) session.ID {
-	b.dialled[relay] = true
-	b.lastID++
+func (b *bench) Dial(relay session.Address, request session.Request) session.ID {
+	if b.lastID++; request.Insist {
+		id := b.lastID
+		b.neighbourAt[id] = relay
+		b.replies = append(b.replies, func() { b.Opened(b.now, id, session.Terms{}) })
+	}
+	b.dialled[relay] = b.dialled[relay] || !request.Insist
 	return b.lastID
 }
 
 func (b *bench) Send(id session.ID, head, _ []byte) {
-	if kind, body, _ := control.Parse(head); kind == control.KindPong {
+	switch kind, body, _ := control.Parse(head); {
+	case kind == control.KindPong:
 		b.pongs[id], _ = control.ParsePong(body)
+	case kind == control.KindPing && b.neighbourAt[id] != "" && !b.mute[b.neighbourAt[id]]:
+		ping, _ := control.ParsePing(body)
+		pong := control.Pong{Echo: ping.Sent, Epoch: 1, Bond: bond}.Append(nil)
+		b.replies = append(b.replies, func() { b.Receive(b.now, b.now, id, pong) })
 	}
 }
 
 func (b *bench) run(d time.Duration) {
 	end := b.now.Add(d)
-	for next := b.Advance(b.now); next <= end; next = b.Advance(b.now) {
-		b.now = next
+	for next := b.Advance(b.now); next <= end || len(b.replies) > 0; next = b.Advance(b.now) {
+		replies := b.replies
+		if b.replies = nil; replies == nil {
+			b.now = next
+		}
+		for _, reply := range replies {
+			reply()
+		}
 	}
 	b.now = end
 }
@@ -242,7 +265,9 @@ func TestAViewerCannotMakeARelayDialAStranger(t *testing.T) {
 	b.ping(id, 1, b.now)
 	b.Drain(b.now)
 	b.Receive(b.now, b.now, id, control.AppendJSON(nil, control.KindHandover, control.Handover{To: "stranger"}))
-	if b.run(100 * ms); b.dialled["stranger"] {
+	b.Receive(b.now, b.now, id, control.AppendJSON(nil, control.KindStanding, control.Standing{Partner: "stranger"}))
+	b.ping(id, 1, b.now)
+	if b.run(100 * ms); b.neighbours["stranger"] != nil {
 		t.Error("the cluster's credentials went to an address that a viewer named")
 	}
 }

@@ -27,7 +27,7 @@ type route struct {
 // update makes it say this, and reports whether that is news.
 func (rt *route) update(to control.Route) bool {
 	if rt.Version != 0 && slices.Equal(rt.Relays, to.Relays) &&
-		rt.Dry == to.Dry && rt.Adrift == to.Adrift && rt.Leaving == to.Leaving {
+		rt.Dry == to.Dry && rt.Adrift == to.Adrift && rt.Leaving == to.Leaving && rt.CutOff == to.CutOff {
 		return false
 	}
 	to.Version, to.Relays = rt.Version+1, slices.Clone(to.Relays)
@@ -74,23 +74,38 @@ func (c *camera) reviewRoutes(now units.Instant) {
 	if u := c.direct(now); u != nil && u.supply.Leaving {
 		first[0] = ""
 	}
-	dry := !c.flowing(now)
+	dry := !c.flowing(now) || r.reach.cutOff && !c.local(now)
 	if !dry && !r.cluster.Usable(heir) && !r.cluster.Isolated(now) {
 		first[1] = "" // it is draining or gone, so the publisher is about to choose another
 	}
 	copy(first[2:], c.order())
 	relays := firstDistinct(routeLength, r.config.Address, first[:])
 
-	c.viewerRoute.update(control.Route{
-		Relays: relays, Dry: dry, Leaving: r.draining(),
-		Adrift: dry && c.adrift(now, origin, heir),
-	})
+	if c.viewerRoute.update(control.Route{
+		Relays: relays, Dry: dry, Adrift: dry && c.adrift(now, origin, heir), Leaving: r.draining(), CutOff: r.reach.cutOff,
+	}) && (dry || r.reach.cutOff) {
+		c.warnViewers(now)
+	}
 	if elsewhere := c.watchedAt(now); elsewhere != "" && !r.draining() {
 		relays = firstDistinct(routeLength, r.config.Address, append([]session.Address{elsewhere}, relays...))
 	}
 	leaving := len(relays) > 0 && relays[0] == heir && c.evicted(now)
-	if s != nil && c.publisherRoute.update(control.Route{Relays: relays, Leaving: leaving, Adrift: c.fleeing(now)}) && s.steered {
+	if s != nil && c.publisherRoute.update(control.Route{Relays: relays, Leaving: leaving, CutOff: r.reach.cutOff}) && s.steered {
 		c.publisherRoute.offer(r, s.id, s.routeSeen)
+	}
+}
+
+// warnViewers sends a route that cannot wait for their next Pings. A relay that
+// has no way to get the camera also gives up its leases, so that none is waited out.
+func (c *camera) warnViewers(now units.Instant) {
+	for _, w := range c.watchers {
+		if !w.steered {
+			continue
+		}
+		if c.viewerRoute.offer(c.r, w.id, w.routeSeen); c.viewerRoute.Dry && c.viewerRoute.CutOff {
+			w.feed.Surrender(now)
+			c.r.agenda.set(&w.task, now)
+		}
 	}
 }
 

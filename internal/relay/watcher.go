@@ -183,7 +183,7 @@ func (w *watcher) answer(now units.Instant, echo control.Stamp) {
 		pong.Epoch = control.Farewell
 	case w.feed != nil:
 		return // an old Ping, overtaken by the activation
-	case !w.camera.flowing(now) || w.camera.fleeing(now):
+	case !w.camera.flowing(now):
 		pong.Why = control.NoCamera
 	}
 	w.r.pong(now, w.id, pong)

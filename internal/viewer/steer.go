@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/control"
@@ -26,7 +27,7 @@ const (
 // steer decides whether to leave the active line and which to take next. It
 // returns when it must look again; the lines' own Pings wake it too.
 func (v *Viewer) steer(now units.Instant) units.Instant {
-	if l := v.lines.Active; l != nil && now >= v.lease.due() && (v.playout == nil || v.lines.Better(now) != nil) {
+	if l := v.lines.Active; l != nil && now >= v.lease.due() && (v.playout == nil || v.outclassed(now)) {
 		if v.playout != nil || l.Route.Leaving {
 			v.lines.Shun(now, l.Relay)
 		}
@@ -56,6 +57,11 @@ func (v *Viewer) steer(now units.Instant) units.Instant {
 	return min(next, v.repeatActivation(now), v.handOver(now))
 }
 
+// outclassed reports whether a spare line's relay is well, and the active one's is not.
+func (v *Viewer) outclassed(now units.Instant) bool {
+	return v.lines.Better(now) != nil || v.lines.Active.Route.Dry && v.lines.Refuge(now) != nil
+}
+
 // takeSpare activates the best spare line, and reports whether there was one.
 func (v *Viewer) takeSpare(now units.Instant) bool {
 	if h := v.handover; h != nil && h.heir.Fresh(now) {
@@ -64,10 +70,11 @@ func (v *Viewer) takeSpare(now units.Instant) bool {
 	} else if h != nil && h.heir.Late(now) > unanswered && now.Sub(v.videoAt) > quiet {
 		v.abandonHandover(now)
 	}
-	l := v.lines.Spare(func(l *failover.Line) bool { return l.Fresh(now) && hasCamera(l) })
-	if l == nil {
-		l = v.lines.Spare(func(l *failover.Line) bool { return l.Fresh(now) })
-	}
+	l := cmp.Or(
+		v.lines.Spare(func(l *failover.Line) bool { return l.Fresh(now) && hasCamera(l) }),
+		v.lines.Spare(func(l *failover.Line) bool { return l.Fresh(now) && !l.Pong.CutOff }),
+		v.lines.Spare(func(l *failover.Line) bool { return l.Fresh(now) }),
+	)
 	if l == nil || v.handover != nil {
 		return false
 	}
@@ -119,7 +126,7 @@ func (v *Viewer) pong(now units.Instant, l *failover.Line) {
 	if l.Pong.Why == control.NoLease {
 		// A relay that cannot hear the viewer, or hears it later than the
 		// standby does, is left stopped.
-		if l.Pong.Echo == 0 || v.lines.Better(now) != nil {
+		if l.Pong.Echo == 0 || v.outclassed(now) {
 			return
 		}
 		l.PingNow()
@@ -131,6 +138,11 @@ func (v *Viewer) pong(now units.Instant, l *failover.Line) {
 // escapeDryRelay leaves a relay that answers but has lost the camera, for one that has it.
 func (v *Viewer) escapeDryRelay(now units.Instant, silent time.Duration) {
 	route := v.lines.Active.Route
+	if route.Dry && v.lines.Refuge(now) != nil {
+		v.abandonHandover(now)
+		v.sayFarewell()
+		return
+	}
 	offer := v.lines.Spare(func(l *failover.Line) bool { return hasCamera(l) && l.Late(now) < unanswered })
 	v.lines.Scout = route.Adrift && silent >= scoutAfter && silent < scoutAfter+doubtFor && offer == nil
 	switch {

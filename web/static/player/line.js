@@ -8,7 +8,7 @@ const RUN_GAP = 310;
 const FRESH = 160;
 // What a lease allows beyond the round trip: for queues, and for reports that
 // are waited for, lost, or read late.
-const LEASE_SLACK = 650;
+const LEASE_SLACK = 800;
 const LONGEST_LEASE = 1500;
 // A pledge must last from one Pong until the line is closed, round trips aside.
 const PLEDGE = 700;
