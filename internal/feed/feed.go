@@ -24,7 +24,8 @@ type NewPolicy func(*rand.Rand) selector.Policy
 type Config struct {
 	Session session.ID
 	Terms   session.Terms
-	Steered bool // silent until a Ping with an epoch grants the lease
+	Opened  units.Instant // when the session did; its viewer may refuse what was captured before
+	Steered bool          // silent until a Ping with an epoch grants the lease
 	Out     session.Sender
 	Trains  *probe.Quota // shared by all of a relay's feeds
 	Camera  *media.Camera
@@ -143,7 +144,9 @@ func (f *Feed) Advance(now units.Instant) units.Instant {
 	f.skipToKeyframe(now)
 	f.limitRestart(now)
 	f.limitAtSeam()
-	f.stream.want(f.decision.Layer)
+	if f.stream.want(f.decision.Layer) && !f.stream.begun {
+		f.stream.lookBack(f.Opened)
+	}
 	next := min(f.send(now), f.decision.Next, f.watchLease(now))
 	f.demand = f.seam.add(f.need(now), f.stream.layer)
 	return next

@@ -35,28 +35,29 @@ func newStream(camera *media.Camera) stream {
 	return stream{camera: camera, layer: media.NoLayer, wanted: media.NoLayer, keyframe: noKeyframe}
 }
 
-// want sets the layer to move to at its next keyframe. NoLayer stops the stream.
-func (s *stream) want(l media.Layer) {
+// want sets the layer to move to at its next keyframe, and reports whether that
+// begins a wait for one. NoLayer stops the stream.
+func (s *stream) want(l media.Layer) bool {
 	if l == s.wanted {
-		return
+		return false
 	}
 	s.wanted, s.keyframe = l, noKeyframe
 	if l == media.NoLayer {
 		s.layer, s.midFrame = media.NoLayer, false
-	} else {
-		s.scanned = s.camera.Tracks[l].Head()
-		s.lookBack()
+		return false
 	}
+	s.scanned = s.camera.Tracks[l].Head()
+	return true
 }
 
 // lookBack lets a stream begin with a keyframe that it has only just missed.
 // Those who fail over together arrive a few round trips apart, and the ration
 // would keep the last of them waiting for a second one.
-func (s *stream) lookBack() {
+func (s *stream) lookBack(since units.Instant) {
 	const justMissed = 110 * time.Millisecond
 	track := &s.camera.Tracks[s.wanted]
-	for newest := track.At(s.scanned - 1); !s.begun; s.scanned-- {
-		if p := track.At(s.scanned - 1); p == nil || newest.Timestamp.Sub(p.Timestamp) > justMissed {
+	for newest := track.At(s.scanned - 1); ; s.scanned-- {
+		if p := track.At(s.scanned - 1); p == nil || p.Captured < since || newest.Timestamp.Sub(p.Timestamp) > justMissed {
 			return
 		}
 	}

@@ -58,6 +58,7 @@ func (r *Relay) advanceReach(now units.Instant) units.Instant {
 	}
 	if cut := len(s.sentinels) > 1 && now.Sub(since) > cutAfter+rtt; cut != s.cutOff {
 		s.cutOff = cut
+		r.cluster.Announce(now) // which may still be heard
 		for _, c := range r.camerasByName() {
 			c.reviewNow(now)
 		}

@@ -27,7 +27,7 @@ func (r *Relay) free() int { return r.config.Capacity - r.seats.taken }
 
 // room returns how many more viewers it can carry and still keep its promises.
 func (r *Relay) room() int {
-	if r.lag.behind() {
+	if r.lag.behind() || r.reach.cutOff {
 		return 0
 	}
 	kept := 0

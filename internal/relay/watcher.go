@@ -27,12 +27,12 @@ const stalePing = time.Second
 // feed when it is activated, and loses it for good when the viewer leaves.
 type watcher struct {
 	task
-	r       *Relay
-	camera  *camera
-	id      session.ID
-	steered bool
-	terms   session.Terms
-	heard   units.Instant
+	r               *Relay
+	camera          *camera
+	id              session.ID
+	steered         bool
+	terms           session.Terms
+	openedAt, heard units.Instant
 
 	greetAt   units.Instant
 	greetings int // still to send
@@ -68,7 +68,7 @@ func newWatcher(now units.Instant, c *camera, id session.ID, request session.Req
 }
 
 func (w *watcher) opened(now units.Instant, terms session.Terms) {
-	w.terms, w.heard = terms, now
+	w.terms, w.openedAt, w.heard = terms, now, now
 	if w.steered {
 		w.greetAt, w.greetings = now.Add(greetAfter), greetings
 	} else {
@@ -81,7 +81,7 @@ func (w *watcher) opened(now units.Instant, terms session.Terms) {
 func (w *watcher) start(now units.Instant) {
 	r, c := w.r, w.camera
 	w.feed = feed.New(now, feed.Config{
-		Session: w.id, Terms: w.terms, Steered: w.steered, Out: r.shell, Camera: &c.video, Trains: &r.strain.trains,
+		Session: w.id, Terms: w.terms, Opened: w.openedAt, Steered: w.steered, Out: r.shell, Camera: &c.video, Trains: &r.strain.trains,
 		Rand: r.config.Rand, Beat: &r.beat, Policy: r.config.Policy, Counts: &r.counts.Feeds,
 	})
 	if w.proof != nil {

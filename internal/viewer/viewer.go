@@ -59,9 +59,10 @@ type Viewer struct {
 	lines  *failover.Lines
 	stats  Stats
 
-	gate    *playout.Gate
-	playout *playout.Session // of the active line; nil once the viewer is leaving it
-	videoAt units.Instant    // when the active line last brought video, or was activated
+	gate     *playout.Gate
+	playout  *playout.Session // of the active line; nil once the viewer is leaving it
+	hoppedAt units.Instant    // when the last frame of another camera was shown
+	videoAt  units.Instant    // when the active line last brought video, or was activated
 
 	epoch    control.Epoch
 	lease    lease
@@ -86,6 +87,7 @@ func (v *Viewer) Hop(now units.Instant, camera string) {
 	v.abandonHandover(now)
 	v.sayFarewell()
 	v.lines.Retarget(camera)
+	v.hoppedAt = v.proof.last
 	v.gate = new(playout.Gate)
 	v.stats.Camera, v.stats.Layer, v.stats.Why = camera, media.NoLayer, control.Starting
 }
@@ -181,6 +183,9 @@ func (v *Viewer) play(now units.Instant) {
 	v.playout = playout.New(now, playout.Config{
 		Session: l.Session, Terms: l.Terms, Out: v.shell, Gate: v.gate, ReportsPerSecond: v.config.ReportsPerSecond,
 		Deliver: func(now units.Instant, frame media.Frame) bool {
+			if frame.Captured < v.hoppedAt {
+				return false // it may be older than the last frame of the camera before
+			}
 			if !v.proof.allows(now, frame) {
 				v.lines.Send(l, control.KindProof, control.Proof{Layer: v.proof.proven, Refused: true})
 				return false
