@@ -109,6 +109,27 @@ each core, not each fourth, took its p99.9 lateness from 11 ms to 6 ms. On faste
 
 Starved, it drops late frames on the tightest links, and the rate of layer changes does not move: it does not take its own lag for congestion.
 
+## Sixty relays on one machine
+
+`lab/drill/fleet.yaml` with a sixtieth of its clients (300 viewers, 50 cameras), in two parts, against 60 `steadycast relay` processes
+on one 8-core VM, a little after `bf68a87`. The busiest relay was killed, and came back after 30 s. One run each:
+
+| NATS | 29 failovers, at most | violations | 99.9% of packets on time within |
+|---|---|---|---|
+| embedded, each to each | 1.15 s | `base_flows` 13 | 46 ms |
+| three servers, one of them killed first | 1.10 s | none | 11 ms |
+
+Nothing broke for being sixty: the cluster formed within 25 s, no message was dropped, and no route after the first seconds but the
+dead relay's. The limit is the machine. The freezes that we read came at 36.9, 46.9 and 57.0 s, on the beat on which all viewers pad.
+With 600 viewers the load average was 90, and 1% of all time was frozen, though `decodable` and `fresh` still held.
+
+## Judging a fleet
+
+A record has a line for each packet, and the fleet sends a million a second. Bringing those to one place would be the hardest part of
+the run. But a viewer is judged by its own events and its camera's, so a part that no viewer leaves is a whole scenario, and is checked as
+it runs. What does not add up is the worst 1% and the percentiles. So a part writes what they are made from (`check.Sheet`), and not
+its figures. Averaging the parts' figures would have been less code, and wrong just when one part holds all the worst viewers.
+
 ## Several machines
 
 Three relays on three VMs with embedded NATS, and 40 viewers and 8 cameras in two parts (64ae8a2): a SIGKILL, a 6 s SIGSTOP

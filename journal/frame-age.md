@@ -30,5 +30,43 @@ viewer 30 ms, the deadline is in effect 350 ms. That is rarely felt, but it is t
 Assuming that the way back takes at least a quarter of the round trip would cure most of that. We did not: it is false behind
 any standing queue, and a wrong "live" is worse than a short freeze.
 
-`fresh` has broken in no simulated run. In one drill on an overloaded machine two frames came at 400.2 and 419 ms; the gate leaves
-only 4 ms for the way to the application.
+## The last word
+
+`fresh` has broken in no simulated run, where computing takes no time. But in a drill on an overloaded machine two frames came at
+400.2 and 419 ms. The gate judges by the time at which its turn began, and a process can lose its core at any point after that.
+
+So the Go client reads the clock again with the frame in its hand (`client/lastword.go`), and may refuse it. The gate then drops all
+up to the next keyframe, as for any late frame. The machine still reads no clock: it is only told yes or no.
+
+To make it happen, a drill of 200 base-layer viewers ran for 90 s, and from 8 s on `taskset` held its process to one core with three
+busy loops. One run each:
+
+| | frames delivered | over 400 ms |
+|---|---|---|
+| the gate alone | 67,475 | 51 |
+| a second reading (`082c751`) | 168,044 | 4 |
+| with nothing between it and the call (`ad61a2a`) | 173,325 | 1 |
+
+(The first row's drill also took a lock before it read its own clock, and it delivered far fewer frames. We did not find out why.)
+
+**It is not zero.** We logged both our reading and the application's. Each of the three late frames in that run was fresh at ours,
+and its goroutine then waited 74 to 103 ms between the two. No library can close that gap, since the application's own first
+instruction can be held up too. One that must be exact has `Frame.Captured`, to compare with the clock when it uses the frame.
+
+**A wrong guess: that SIGSTOP would show it.** 114 stops of about 440 ms found no late frame even before the fix. A signal comes at any
+time, mostly while the viewer sleeps, but a core is taken away only from a thread that is running.
+
+Both clients also watch the wall clock gain on the monotonic one, which stands still while a laptop sleeps. Frames that waited through
+that would otherwise pass for new. The browser's gate already read its clock at the last moment that a page has.
+
+## On the wire
+
+A relay starts no write more than 30 ms after deciding on it, and decides only on frames under 365 ms old. Reading that path for the
+same flaw showed two holes, both in `one_feed`, and neither seen in a run:
+
+- A feed could decide until its lease ended, and so write 30 ms beyond, where the viewer allows 10. It now stops 30 ms early.
+- Workers keep no order among themselves, so a goodbye, or the word to a viewer's next relay, could overtake video that a starved
+  worker still held. Both now wait for the workers.
+
+With three relays held to one core beside three busy loops, through 15 cuts and drains, `fresh` held for 4 million packets and frames,
+and `one_feed` in 2,200 cases, before these changes and after. Over ICE-TCP a relay can promise neither: the kernel sends when it can.
