@@ -16,6 +16,9 @@ import (
 var (
 	ping = control.Ping{Sent: 1, Epoch: 2, Echo: 3, Lease: 600 * time.Millisecond}
 	pong = control.Pong{Sent: 4, Epoch: 2, Echo: 1, Clock: 0xfffffffe, HasClock: true, Layer: media.NoLayer, Why: control.Shared}
+
+	bondedPing = control.Ping{Sent: 1, Epoch: 2, Echo: 3, Lease: 600 * time.Millisecond, Pledge: 400 * time.Millisecond, Wait: time.Millisecond, Bond: 77}
+	bondedPong = control.Pong{Sent: 4, CutOff: true, Bond: 77}
 )
 
 // The player writes and reads these bytes by hand, and so may any other client.
@@ -23,6 +26,9 @@ func TestPingAndPongKeepTheirLayout(t *testing.T) {
 	for want, got := range map[string][]byte{
 		"81cc0006 00000001 53544459 00000001 00000002 00000003 00000258":          ping.Append(nil),
 		"82cc0007 00000001 53544459 00000004 00000002 00000001 fffffffe 01ff0400": pong.Append(nil),
+
+		"81cc0009 00000001 53544459 00000001 00000002 00000003 00000258 00000190 00000001 0000004d": bondedPing.Append(nil),
+		"82cc0008 00000001 53544459 00000004 00000000 00000000 00000000 00000001 0000004d":          bondedPong.Append(nil),
 	} {
 		if hex.EncodeToString(got) != strings.ReplaceAll(want, " ", "") {
 			t.Errorf("got %x, want %s", got, want)

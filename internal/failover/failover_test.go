@@ -25,6 +25,7 @@ type world struct {
 	rtt      time.Duration
 	heldTill units.Instant // the link queues everything until then
 	dead     map[session.Address]bool
+	cutOff   map[session.Address]bool
 	refusals map[session.Address]session.Refusal
 
 	dials  []dial
@@ -46,7 +47,7 @@ type event struct {
 
 func newWorld(rtt time.Duration) *world {
 	w := &world{
-		now: units.Instant(time.Hour), rtt: rtt, dead: map[session.Address]bool{},
+		now: units.Instant(time.Hour), rtt: rtt, dead: map[session.Address]bool{}, cutOff: map[session.Address]bool{},
 		refusals: map[session.Address]session.Refusal{},
 	}
 	w.Lines = New(session.Request{Camera: "cam"}, relays, w, rand.New(rand.NewPCG(1, 1)))
@@ -89,7 +90,9 @@ func (w *world) Close(id session.ID) { w.dials[id-1].closed = true }
 func (w *world) Send(id session.ID, datagram, _ []byte) {
 	if kind, body, _ := control.Parse(datagram); kind == control.KindPing {
 		ping, _ := control.ParsePing(body)
-		w.reply(id, w.rtt, func() { w.tell(id, control.Pong{Sent: control.StampAt(w.now), Echo: ping.Sent}.Append(nil)) })
+		w.reply(id, w.rtt, func() {
+			w.tell(id, control.Pong{Sent: control.StampAt(w.now), Echo: ping.Sent, CutOff: w.cutOff[w.dials[id-1].relay]}.Append(nil))
+		})
 	}
 }
 
@@ -211,5 +214,23 @@ func TestTheStandbyFollowsTheCamera(t *testing.T) {
 	w.has(t, relays[0], relays[3])
 	if !w.dials[1].closed {
 		t.Error("the old standby is still open")
+	}
+}
+
+func TestAStandbyThatIsCutOffIsReplaced(t *testing.T) {
+	w := settled(100 * ms)
+	w.cutOff[relays[1]] = true
+	w.run(4*time.Second).has(t, relays[0], relays[2])
+}
+
+func TestARelayThatIsCutOffIsLeftOnlyForOneThatIsNot(t *testing.T) {
+	w := settled(50 * ms)
+	w.cutOff[relays[0]], w.cutOff[relays[1]] = true, true
+	w.tell(w.Active.Session, control.AppendJSON(nil, control.KindRoute, control.Route{Version: 1, CutOff: true}))
+	if l := w.run(200 * ms).Refuge(w.now); l != nil {
+		t.Errorf("%s is a refuge, though it is cut off too", l.Relay)
+	}
+	if l := w.run(600 * ms).Refuge(w.now); l == nil || l.Relay != relays[2] {
+		t.Errorf("the refuge is %+v, want %s", l, relays[2])
 	}
 }

@@ -72,3 +72,54 @@ func TestWhichLayerIsProven(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatTheNextRelayIsToldToWaitOut(t *testing.T) {
+	const length, pledge, bond = 900 * ms, 400 * ms, 77
+	// heard returns a lease whose relay was last heard so long after its pledge.
+	heard := func(after time.Duration) lease {
+		l := lease{length: length, pledge: pledge}
+		l.hear(start, control.Pong{Epoch: 1, Echo: control.StampAt(start), Bond: bond})
+		l.extend(start.Add(after))
+		return l
+	}
+	for _, tc := range []struct {
+		rule     string
+		leases   []lease // the viewer leaves each when the first is due
+		wait     time.Duration
+		wantBond control.Bond
+	}{
+		{"the credit, with the bond on it", []lease{heard(300 * ms)}, control.Credit, bond},
+		{"nothing, if the pledge had run out: the viewer has waited itself", []lease{heard(pledge)}, 0, 0},
+		{"one bond does not speak for two leases", []lease{heard(300 * ms), heard(100 * ms)}, control.Credit, 0},
+	} {
+		var left remnant
+		var ping control.Ping
+		now := tc.leases[0].due()
+		for _, l := range tc.leases {
+			left.add(now, l)
+		}
+		if left.tell(now, &ping); ping.Wait < tc.wait || ping.Wait > tc.wait+ms || ping.Bond != tc.wantBond {
+			t.Errorf("%s: wait %v and bond %d, want %v and %d", tc.rule, ping.Wait, ping.Bond, tc.wait, tc.wantBond)
+		}
+	}
+}
+
+func TestWhichKeyframesMayEndAFreeze(t *testing.T) {
+	for _, tc := range []struct {
+		rule    string
+		layer   media.Layer
+		gap     time.Duration
+		faulted bool
+		want    bool
+	}{
+		{"one of the proven layer", 1, 500 * ms, true, true},
+		{"not one of a layer only just reached", 2, 500 * ms, true, false},
+		{"unless the gap was no freeze", 2, 150 * ms, true, true},
+		{"or no relay was at fault", 2, 500 * ms, false, true},
+	} {
+		p := proof{proven: 1, layer: 2, last: start, faulted: tc.faulted}
+		if got := p.allows(start.Add(tc.gap), media.Frame{Layer: tc.layer, Keyframe: true}); got != tc.want {
+			t.Errorf("%s: allowed = %v", tc.rule, got)
+		}
+	}
+}

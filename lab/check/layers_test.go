@@ -1,6 +1,7 @@
 package check_test
 
 import (
+	"maps"
 	"testing"
 	"time"
 )
@@ -90,6 +91,27 @@ func TestSteady(t *testing.T) {
 		{"a change before it is steady", changes(29*s, 40*s, 50*s, 60*s, 70*s), ""},
 		{"unsteady time does not part them", unsettled, "steady"},
 		{"a change at a hop counts", hopping, "steady"},
+	})
+}
+
+func TestAHopForgivesOnlyTheChangeThatItForces(t *testing.T) {
+	// The viewer makes its four changes on the first camera, and ends on the top layer.
+	hop := func(uplink string, after plan) script {
+		sc := script{hops: plan{80 * s: 1}, layers: plan{40 * s: mid, 40*s + frameTime: top, 50 * s: mid, 50*s + frameTime: top}, scenario: `
+duration: 120s
+relays: 1
+links: {down: {capacity: 6Mbps}, wide: {capacity: 100Mbps}, other: {capacity: ` + uplink + `}}
+cameras: [{name: a, path: [wide], fps: 25}, {name: b, path: [other], fps: 25}]
+viewers: [{name: v, path: [down], watch: {cameras: a}, join: {at: 0s, over: 0s}}]`}
+		maps.Copy(sc.layers, after)
+		return sc
+	}
+	holdRules(t, []rule{
+		{"to a camera whose uplink carries less", hop("2Mbps", plan{80 * s: mid}), ""},
+		{"made a little after the hop", hop("2Mbps", plan{89 * s: mid}), ""},
+		{"but not after its 10 s of grace", hop("2Mbps", plan{91 * s: mid}), "steady"},
+		{"nor a second change", hop("2Mbps", plan{80 * s: low, 82 * s: mid}), "steady"},
+		{"nor one where the target stays", hop("50Mbps", plan{80 * s: mid, 80*s + frameTime: top}), "steady"},
 	})
 }
 
