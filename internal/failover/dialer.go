@@ -201,6 +201,12 @@ func (d *dialer) standbyFor(now units.Instant, active session.Address, have *Lin
 			return c.relay
 		}
 	}
+	// All have failed lately, but any standby is better than none.
+	for _, c := range d.order {
+		if c.relay != active && now.Sub(c.shunned.Add(-c.shunFor)) >= leastShun {
+			return c.relay
+		}
+	}
 	return ""
 }
 

@@ -7,6 +7,7 @@
 package failover
 
 import (
+	"cmp"
 	"encoding/json"
 	"math/rand/v2"
 	"slices"
@@ -82,8 +83,11 @@ func (ls *Lines) Close() {
 // Refusal returns why the last offer failed, unless one has succeeded since.
 func (ls *Lines) Refusal() *session.Refusal { return ls.dialer.refusal }
 
-// Standby returns the spare line that is first in the camera's order, or nil.
-func (ls *Lines) Standby() *Line { return ls.Spare(func(*Line) bool { return true }) }
+// Standby returns the spare line that is first in the camera's order, or nil. One
+// that has not answered may yet be refused a seat, so any that has comes before it.
+func (ls *Lines) Standby() *Line {
+	return cmp.Or(ls.Spare(func(l *Line) bool { return l.answered != 0 }), ls.Spare(func(*Line) bool { return true }))
+}
 
 // Spare returns the first spare line that suits, or nil.
 func (ls *Lines) Spare(suits func(*Line) bool) *Line {
@@ -217,10 +221,11 @@ func (ls *Lines) Receive(now units.Instant, l *Line, kind control.Kind, body []b
 		l.Route = route
 		ls.sendStanding(l)
 		if l == ls.Active && !ls.stale {
+			first := ls.dialer.order[0]
 			ls.dialer.prefer(route.Relays)
 			ls.rank()
-			if route.Adrift {
-				ls.dialer.pardon() // whatever it did before, the camera is most likely there
+			if route.Adrift || ls.dialer.order[0] != first && !route.Dry && route.Version > 1 {
+				ls.dialer.pardon() // whatever it did before, the camera is there, or now stands by there
 			}
 		}
 	}

@@ -230,7 +230,7 @@ func TestARelayThatIsCutOffIsLeftOnlyForOneThatIsNot(t *testing.T) {
 	if l := w.run(200 * ms).Refuge(w.now); l != nil {
 		t.Errorf("%s is a refuge, though it is cut off too", l.Relay)
 	}
-	if l := w.run(600 * ms).Refuge(w.now); l == nil || l.Relay != relays[2] {
+	if l := w.run(400 * ms).Refuge(w.now); l == nil || l.Relay != relays[2] {
 		t.Errorf("the refuge is %+v, want %s", l, relays[2])
 	}
 }

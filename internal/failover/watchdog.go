@@ -23,7 +23,7 @@ func (ls *Lines) Advance(now units.Instant) units.Instant {
 		cutOff && ls.Spare(func(l *Line) bool { return !l.Pong.CutOff && !ls.silent(now, l) }) == nil,
 		!answering && (active == nil || ls.silent(now, active)):
 		return min(next, ls.search(now, active))
-	case troubled, active.Route.Dry && len(ls.spares) == 0 && ls.dialer.dialling(now):
+	case troubled, cutOff, active.Route.Dry && len(ls.spares) == 0 && ls.dialer.dialling(now):
 		return next
 	default:
 		return min(next, ls.keepStandby(now))
@@ -87,10 +87,10 @@ func (ls *Lines) keepStandby(now units.Instant) units.Instant {
 		ls.Shun(now, dead.Relay)
 		ls.Drop(dead)
 	}
-	if len(ls.spares) > 1 && !ls.Doubt && ls.spares[0].PongAt != 0 {
+	if len(ls.spares) > 1 && !ls.Doubt && ls.spares[0].answered != 0 {
 		ls.closeSpares(ls.spares[0])
 	}
-	want := ls.dialer.standbyFor(now, ls.Active.Relay, ls.Standby())
+	want := ls.dialer.standbyFor(now, ls.Active.Relay, ls.Spare(func(*Line) bool { return true }))
 	if want == "" {
 		ls.standbyAt = 0
 	} else if ls.standbyAt == 0 {

@@ -109,6 +109,14 @@ func (c *camera) meetDemand(now units.Instant, repeat bool) units.Instant {
 	return next
 }
 
+// expectKeyframes is for a publisher that is starting, and makes them unasked.
+// A request would cross with them, and fill its uplink a second time.
+func (c *camera) expectKeyframes(now units.Instant) {
+	for l := range c.rations {
+		c.rations[l].Ask(now, keyframe.Urgent)
+	}
+}
+
 // gather notes that a viewer is failing over from a relay.
 func (c *camera) gather(now units.Instant, from session.Address) {
 	if from != "" && now.Sub(c.gatherUntil) > time.Second {

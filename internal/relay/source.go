@@ -84,7 +84,9 @@ func (s *source) follow(now units.Instant) {
 		epoch = 1
 	}
 	if epoch > s.epoch {
-		s.epoch = epoch
+		if s.epoch = epoch; s.steered && !s.camera.flowing(now) {
+			s.camera.expectKeyframes(now)
+		}
 		s.attach(now)
 	}
 }

@@ -31,6 +31,9 @@ func (v *Viewer) steer(now units.Instant) units.Instant {
 		if v.playout != nil || l.Route.Leaving {
 			v.lines.Shun(now, l.Relay)
 		}
+		if v.playout == nil {
+			v.lease.pledged = 0 // a relay that is merely slow to say farewell needs its credit for others
+		}
 		v.remnant.add(now, v.lease)
 		v.leave()
 		v.lines.Drop(l)
