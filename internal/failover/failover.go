@@ -25,7 +25,7 @@ const (
 	lead, shaken = 2 * probeEvery, 3 * time.Second
 	// When every line's Pings are this late, further relays are dialled.
 	// On a link that has not stumbled for calm, there is less reason to wait.
-	allLate, allLateIfCalm, calm = 350 * time.Millisecond, 180 * time.Millisecond, 30 * time.Second
+	allLate, allLateIfCalm, calm = 350 * time.Millisecond, 130 * time.Millisecond, 30 * time.Second
 	// For this long after the active relay is cut off, a refuge is looked for.
 	refugeSearch = 3 * time.Second
 	// A standby this late, while the active line answers, is replaced.
@@ -218,13 +218,13 @@ func (ls *Lines) Receive(now units.Instant, l *Line, kind control.Kind, body []b
 		if route.CutOff && !l.Route.CutOff {
 			ls.cutOffAt = now
 		}
+		before := l.Route
 		l.Route = route
 		ls.sendStanding(l)
 		if l == ls.Active && !ls.stale {
-			first := ls.dialer.order[0]
 			ls.dialer.prefer(route.Relays)
 			ls.rank()
-			if route.Adrift || ls.dialer.order[0] != first && !route.Dry && route.Version > 1 {
+			if route.Adrift || !route.Dry && len(before.Relays) > 0 && before.Relays[0] != ls.dialer.order[0].relay {
 				ls.dialer.pardon() // whatever it did before, the camera is there, or now stands by there
 			}
 		}

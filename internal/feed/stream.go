@@ -50,16 +50,12 @@ func (s *stream) want(l media.Layer) bool {
 	return true
 }
 
-// lookBack lets a stream begin with a keyframe that it has only just missed.
-// Those who fail over together arrive a few round trips apart, and the ration
-// would keep the last of them waiting for a second one.
+// lookBack lets a stream begin with a keyframe that it has only just missed,
+// unless that was captured before since.
 func (s *stream) lookBack(since units.Instant) {
-	const justMissed = 110 * time.Millisecond
 	track := &s.camera.Tracks[s.wanted]
-	for newest := track.At(s.scanned - 1); ; s.scanned-- {
-		if p := track.At(s.scanned - 1); p == nil || p.Captured < since || newest.Timestamp.Sub(p.Timestamp) > justMissed {
-			return
-		}
+	if from := track.JustMissed(); from < s.scanned && track.At(from).Captured >= since {
+		s.scanned = from
 	}
 }
 

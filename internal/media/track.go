@@ -80,6 +80,18 @@ func (t *Track) Newest(limit Timestamp) (Index, bool) {
 	return 0, false
 }
 
+// JustMissed returns where one who starts to read now may look for a keyframe. Those
+// who fail over together arrive a few round trips apart, and the ration would keep
+// the last of them waiting for a second one.
+func (t *Track) JustMissed() Index {
+	const span = 110 * time.Millisecond
+	i := t.head
+	for i > t.tail && t.slot(t.head-1).Timestamp.Sub(t.slot(i-1).Timestamp) <= span {
+		i--
+	}
+	return i
+}
+
 // Head returns the Index that the next packet will get.
 func (t *Track) Head() Index { return t.head }
 

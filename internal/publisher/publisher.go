@@ -49,6 +49,11 @@ type Publisher struct {
 	rations [media.MaxLayers]keyframe.Ration
 	meters  [media.MaxLayers]media.Meter
 	stagger stagger
+	// ahead is the highest keyframe lately asked for, and when it will have left.
+	ahead struct {
+		layer media.Layer
+		until units.Instant
+	}
 
 	epoch     control.Epoch
 	confirmed units.Instant // the active sender's, when last read
@@ -146,6 +151,19 @@ func (p *Publisher) sender(id session.ID) *upload.Sender {
 	return nil
 }
 
+// queueKeyframe holds back the keyframes of higher layers while this one has the
+// uplink. They would leave no sooner for being made at once, and would be that
+// much older: on a tight uplink, too old.
+func (p *Publisher) queueKeyframe(now units.Instant, layer media.Layer) {
+	var all units.Bitrate
+	for l := range p.meters {
+		all += p.meters[l].Rung(now).Rate
+	}
+	if rung := p.meters[layer].Rung(now); layer > media.Base && all > 0 {
+		p.ahead.layer, p.ahead.until = layer, now.Add(all.TimeFor(rung.Keyframe))
+	}
+}
+
 // askEncoder passes on the requests for keyframes that the rations allow.
 func (p *Publisher) askEncoder(now units.Instant) units.Instant {
 	next := units.Never
@@ -162,8 +180,13 @@ func (p *Publisher) askEncoder(now units.Instant) units.Instant {
 		} else {
 			next = min(next, p.stagger.movesAt(l))
 		}
+		if need != keyframe.None && l > p.ahead.layer && now < p.ahead.until {
+			next = min(next, p.ahead.until)
+			continue
+		}
 		ask, again := p.rations[l].Ask(now, need)
 		if ask {
+			p.queueKeyframe(now, l)
 			p.config.RequestKeyframe(l)
 			p.stagger.note(now, l, p.config.Rand)
 		}

@@ -187,7 +187,9 @@ func (s *Sender) receiveControl(now units.Instant, packet []byte) {
 			if l := &s.lanes[i]; !want.Layers.Has(l.layer) {
 				l.on, l.asked = false, false
 			} else if !l.on {
-				l.start(want.Held[i])
+				if l.start(want.Held[i]); want.Held[i] == nil {
+					l.next = l.track.JustMissed()
+				}
 			}
 		}
 	}

@@ -11,7 +11,7 @@ const BOND = 77;
 /** A viewer and three relays, a, b and c, that keep the protocol, in virtual time. */
 class World {
   now = 1e6;
-  relays = { a: {}, b: {}, c: {} }; // each may be dead, leaving or adrift, or have a refusal
+  relays = { a: {}, b: {}, c: {} }; // each may be dead, leaving, adrift or cutOff, or have a refusal
   linkDown = false;
   layer = 2;
   sessions = [];
@@ -58,7 +58,7 @@ class World {
     this.sent.push({ at: this.now, relay: session.relay, message });
     const reply = (answer) => this.#cross(session, () => this.viewer.receive(this.now, session.id, answer));
     this.#cross(session, () => {
-      const { leaving, adrift } = this.relays[session.relay];
+      const { leaving, adrift, cutOff } = this.relays[session.relay];
       if (message.kind === Kind.HANDOVER && message.to === session.relay) {
         session.handover = message;
         reply(message);
@@ -71,9 +71,9 @@ class World {
           session.from ??= this.now + (message.wait ?? 0);
           Object.assign(session, { epoch: message.epoch, until: message.echo + message.lease });
         }
-        reply({ kind: Kind.PONG, bond: message.pledge && BOND, sent: this.now, echo: message.sent, epoch: session.epoch, clock: 90 * this.now, layer: this.layer, why: adrift ? Why.NO_CAMERA : Why.BEST });
+        reply({ kind: Kind.PONG, bond: message.pledge && BOND, cutOff, sent: this.now, echo: message.sent, epoch: session.epoch, clock: 90 * this.now, layer: this.layer, why: adrift ? Why.NO_CAMERA : Why.BEST });
         const relays = Object.keys(this.relays).filter((relay) => relay !== session.relay);
-        if (session.epoch) reply({ kind: Kind.ROUTE, version: 1, relays, leaving, dry: adrift, adrift });
+        if (session.epoch) reply({ kind: Kind.ROUTE, version: 1, relays, leaving, dry: adrift, adrift, cut_off: cutOff });
       }
     });
   }
@@ -196,6 +196,16 @@ test('a relay that has lost the camera is left for one that has it, and only the
   assert.equal(world.run(5000).state.relay, 'a');
   world.relays.c.adrift = false;
   assert.equal(world.run(3000).senders(), 'ac');
+});
+
+test('a relay that is cut off is left once its camera has gone, and is no place to stand by', () => {
+  const world = new World().run(5000);
+  world.relays.a.cutOff = true;
+  assert.equal(world.run(1000).state.relay, 'a');
+  world.relays.a.adrift = world.relays.b.adrift = true;
+  assert.equal(world.run(400).state.relay, 'b');
+  world.relays.b.adrift = false;
+  assert.equal(world.run(12_000).state.standby, 'c');
 });
 
 for (const [rule, steps, want] of [

@@ -52,6 +52,7 @@ function pong(body) {
     clock: body.getUint8(16) ? body.getUint32(12) : undefined,
     layer: body.getInt8(17),
     why: body.getUint8(18),
+    cutOff: Boolean(body.getUint8(19)),
     ...(body.byteLength >= PONG_SIZE + 4 && { bond: body.getUint32(PONG_SIZE) }),
   };
 }

@@ -164,13 +164,15 @@ export class Viewer {
   #outdoes(now, spare) {
     const dry = this.#active.route.dry && now - this.#frame.at >= DRY_FOR;
     const lead = now - this.#stumbled < SHAKEN ? 2 * LEAD : LEAD;
-    return spare.fresh(now) && ((dry && hasCamera(spare)) || spare.leadOver(this.#active) >= lead);
+    if (!spare.fresh(now)) return false;
+    const refuge = this.#active.route.dry && this.#active.route.cut_off && !spare.pong.cutOff;
+    return refuge || (dry && hasCamera(spare)) || spare.leadOver(this.#active) >= lead;
   }
 
   // An heir may start at any moment, so while there is one no other line is taken.
   #moveOn(now) {
     const ready = (this.#handover ? [this.#handover.line] : this.#spares).filter((line) => line.fresh(now));
-    const line = ready.find(hasCamera) ?? ready[0];
+    const line = ready.find(hasCamera) ?? ready.find(({ pong }) => !pong.cutOff) ?? ready[0];
     if (!line) return;
     const grant = () => ({ epoch: ++this.#epoch, ...line.terms() });
     if (!this.#active) this.#activate(now, line, this.#handover?.grant ?? grant());
@@ -241,9 +243,10 @@ export class Viewer {
   // that the camera itself would move to.
   #keepStandby(now) {
     const active = this.#active;
-    const dead = this.#spares.find((line) => line.relay === active.relay || active.leadOver(line) > STANDBY_DEAD);
+    const remote = (line) => line.pong?.cutOff && !active.route.cut_off && !active.route.dry;
+    const dead = this.#spares.find((line) => line.relay === active.relay || remote(line) || active.leadOver(line) > STANDBY_DEAD);
     if (dead) this.#abandon(now, dead);
-    if (this.#spares[0]?.pong) for (const line of this.#spares.slice(1)) this.#drop(line);
+    if (this.#spares[0]?.answered > -Infinity) for (const line of this.#spares.slice(1)) this.#drop(line);
     this.#standbyAt ??= now + STANDBY_AFTER + STANDBY_SPREAD * this.#random();
     if (now >= this.#standbyAt || active.route.leaving) this.#dialer.seekStandby(now, active.relay, this.#spares[0]?.relay);
   }
