@@ -17,22 +17,26 @@ const (
 // Ours is measured long, and the viewer has the last word, so the doubt goes to
 // the frame.
 func (f *Feed) oldestOnTime(now units.Instant) units.Instant {
-	transit := f.gauge.RTT*3/4 + min(f.gauge.Queue, f.ahead(now))
+	transit := f.gauge.RTT*3/4 + f.queued(now)
 	if now.Sub(f.gauge.Reported) > overdue {
 		transit = 0
 	}
 	return now.Add(max(transit, writeSlack) - media.Deadline)
 }
 
-// oldestKeyframe is oldestOnTime for a keyframe to start from. One that has
-// waited must have time to spare: if it comes late, the next is a long way off.
+// oldestKeyframe is oldestOnTime for a keyframe to start from. One that has waited
+// must be likely to make it, and sure to if a picture is given up for it.
 func (f *Feed) oldestKeyframe(now, oldest units.Instant) units.Instant {
-	if !f.stream.begun {
+	s, margin := &f.stream, f.gauge.Margin()
+	if !s.begun {
 		return oldest
 	}
-	takes := max(f.decision.Pace, leastPace/10).TimeFor(f.view.Ladder[f.stream.wanted].Keyframe)
-	fresh := now.Add(-f.stream.age - 2*stagger)
-	return max(oldest, min(fresh, oldest.Add(takes+f.gauge.RTT+f.gauge.Margin())))
+	if s.layer == media.NoLayer {
+		margin = -margin
+	}
+	takes := max(f.decision.Pace, leastPace/10).TimeFor(onWire(f.view.Ladder[s.wanted].Keyframe))
+	inTime := now.Add(margin - f.spare(now, now.Add(f.queued(now)+takes)))
+	return max(oldest, min(inTime, now.Add(-s.age-2*stagger)))
 }
 
 func (f *Feed) dropLate(now, oldest units.Instant) {
@@ -44,7 +48,7 @@ func (f *Feed) dropLate(now, oldest units.Instant) {
 		if lost == nil {
 			return
 		}
-		if p := f.Camera.Tracks[lost.layer].At(lost.index); p != nil && p.Captured >= oldest {
+		if p := f.video(lost); p != nil && p.Captured >= oldest {
 			return
 		}
 		if f.repairs.done(lost); !lost.lost {

@@ -17,6 +17,9 @@ import (
 	"github.com/steadycast/steadycast/internal/wire"
 )
 
+// A report that waited this long to be read would inflate the round trip.
+const unread = 50 * time.Millisecond
+
 // NewPolicy makes the Policy for one feed.
 type NewPolicy func(*rand.Rand) selector.Policy
 
@@ -73,8 +76,10 @@ type Feed struct {
 	stream   stream
 	repairs  repairs
 	guard    guard
+	cover    cover
 	pacer    pacer
 	asks     asks
+	outlook  outlook
 	ledger   path.Ledger
 	gauge    path.Gauge
 
@@ -97,7 +102,7 @@ func New(now units.Instant, c Config) *Feed {
 	if c.Policy == nil {
 		c.Policy = selector.New
 	}
-	f := &Feed{Config: c, policy: c.Policy(c.Rand), gauge: path.NewGauge(), stream: newStream(c.Camera), proofChecked: now}
+	f := &Feed{Config: c, policy: c.Policy(c.Rand), gauge: path.NewGauge(), pacer: pacer{awake: 1}, stream: newStream(c.Camera), proofChecked: now}
 	f.view = selector.View{Trains: c.Trains, Gauge: &f.gauge, Beat: c.Beat, Cap: media.MaxLayers - 1}
 	f.decision.Layer, f.demand.Keyframe = media.NoLayer, media.NoLayer
 	return f
@@ -141,7 +146,7 @@ func (f *Feed) Advance(now units.Instant) units.Instant {
 	if now >= f.decision.Next || f.decision.Layer == media.NoLayer {
 		f.decide(now)
 	}
-	f.skipToKeyframe(now)
+	f.lookAhead(now)
 	f.limitRestart(now)
 	f.limitAtSeam()
 	if f.stream.want(f.decision.Layer) && !f.stream.begun {
@@ -168,6 +173,8 @@ func (f *Feed) Delayed(from, until units.Instant) {
 	if until.Sub(from) < brief {
 		return
 	}
+	f.pacer.stalled(f.delayed, from, until)
+	f.gauge.Tide.Ignore(until.Add(stallMemory))
 	f.policy.Interrupt(until)
 	f.delayed, f.decision.Next = until, 0
 }
@@ -202,7 +209,7 @@ func (f *Feed) receiveReport(now, arrived units.Instant, packet []byte) {
 		}
 	}
 	f.gauge.Take(now, room.samples)
-	f.repairs.reported(room.samples)
+	f.lookBack(now, f.repairs.reported(room.samples))
 	f.guard.count(room.samples, &f.gauge)
 	f.pacer.reported(room.samples)
 	f.policy.Report(now, room.samples, &f.gauge)
@@ -244,9 +251,10 @@ func (f *Feed) need(now units.Instant) Demand {
 	s := &f.stream
 	d := Demand{Layers: media.LayerSet(0).With(s.layer).With(f.decision.Layer), Keyframe: media.NoLayer}
 	// A keyframe that could not be sent in time would cost the camera for nothing.
-	waiting := s.needsKeyframe() && (f.leased(now) || now.Sub(f.gauge.Reported) < overdue) && f.blockedUntil(now) <= now.Add(f.stream.age)
+	doubted := f.outlook.inDoubt(now) && s.layer != media.NoLayer && !s.switching()
+	waiting := (s.needsKeyframe() || doubted) && (f.leased(now) || now.Sub(f.gauge.Reported) < overdue) && f.blockedUntil(now) <= now.Add(f.stream.age)
 	if f.asks.allow(now, waiting) {
-		d.Keyframe, d.Urgent = s.wanted, s.layer == media.NoLayer || f.decision.Urgent
+		d.Keyframe, d.Urgent = s.wanted, s.layer == media.NoLayer || f.decision.Urgent || doubted
 	}
 	return d
 }

@@ -15,6 +15,11 @@ const (
 	// overdue is how long reports may be missing before the feed stops filling
 	// what may be a stalled queue. It then sends a tiny packet every knock.
 	overdue, knock = 280 * time.Millisecond, 80 * time.Millisecond
+	// For stallMemory after the relay was held up, it is expected to be again, and
+	// what is unreported may only be unread.
+	stallMemory = time.Second
+	// mostHurry is how many times the pace a frame may go at, to be on time.
+	mostHurry = 4
 	// leastPace serves a layer whose rate is not yet known.
 	leastPace = 500 * units.Kbps
 )
@@ -24,6 +29,10 @@ func (f *Feed) ahead(now units.Instant) time.Duration {
 	inFlight, _ := f.ledger.InFlight()
 	return f.gauge.Ahead(now, inFlight)
 }
+
+// queued returns the queue that a packet sent now will meet, as far as the
+// reports and the bytes in flight agree.
+func (f *Feed) queued(now units.Instant) time.Duration { return min(f.gauge.Queue, f.ahead(now)) }
 
 // blockedUntil returns when the link will be fit to send on, if it is not now.
 func (f *Feed) blockedUntil(now units.Instant) units.Instant {
@@ -38,18 +47,53 @@ func (f *Feed) blockedUntil(now units.Instant) units.Instant {
 	return now.Add(f.ahead(now) - g.Usual() - maxGrowth)
 }
 
-func (f *Feed) pace() units.Bitrate {
+// pace returns how fast to send, on a link that takes packets at rate.
+func (f *Feed) pace(now units.Instant, rate units.Bitrate) units.Bitrate {
+	awake := 1.0
+	if now.Sub(f.delayed) < stallMemory {
+		awake = f.pacer.awake
+	} else if l := f.stream.layer; l > media.Base && f.view.Ladder[l].Rate > 0 {
+		if inFlight, _ := f.ledger.InFlight(); inFlight > f.window(&f.view.Ladder[l]) {
+			return f.view.Ladder[l].Rate.Times(0.7)
+		}
+	}
+	if f.pacer.train.ID != 0 { // which would take a queue of our making for the link's limit
+		return rate
+	}
+	return f.hurried(now, rate.Times(1/awake))
+}
+
+// hurried returns the pace, from rate upward, at which the pending frame is on
+// time. Pacing spares a link's queue, but a frame that it makes late is lost as
+// surely as one that overflows.
+func (f *Feed) hurried(now units.Instant, rate units.Bitrate) units.Bitrate {
+	p := f.stream.pending()
+	if p == nil || f.linkIsLimit() {
+		return rate
+	}
+	left := f.spare(p.Captured, now.Add(f.gauge.Queue)) - 2*f.gauge.Margin()
+	needed := onWire(f.stream.restOfFrame(&f.view.Ladder[f.stream.layer])).Over(max(left, time.Millisecond))
+	return min(max(rate, needed), mostHurry*rate)
+}
+
+// linkIsLimit reports whether nothing is gained by sending faster than the pace.
+// Beside TCP a burst gets the whole of the link, and not just our share.
+func (f *Feed) linkIsLimit() bool { return f.decision.Tight && !f.gauge.Tide.Running }
+
+// linkRate returns the rate at which the link is taken to serve the feed.
+func (f *Feed) linkRate() units.Bitrate {
 	rate := f.decision.Pace
 	if l := f.stream.layer; l != media.NoLayer {
 		rung := &f.view.Ladder[l]
-		rate = max(rate, rung.Rate.Times(1.2*(1+f.guard.share))) // a higher layer, until the switch
+		rate = max(rate, (rung.Rate + f.guard.rate).Times(1.2)) // a higher layer, until the switch
+		if !f.linkIsLimit() {
+			rate = max(rate, f.decision.Pace+f.guard.rate.Times(1.5))
+		}
 		if !f.decision.Tight {
-			rate = max(rate.Times(1+f.guard.share), rung.Keyframe.Over(longestFrame*5/6))
+			rate = max(rate, rung.Keyframe.Over(longestFrame*5/6))
 		}
 		if rung.Rate == 0 {
 			rate = max(rate, leastPace)
-		} else if inFlight, _ := f.ledger.InFlight(); l > media.Base && inFlight > f.window(rung) {
-			rate = rung.Rate.Times(0.7)
 		}
 	}
 	return max(rate, leastPace/10)
@@ -60,10 +104,10 @@ func (f *Feed) pace() units.Bitrate {
 // must drain through it before the picture can return.
 func (f *Feed) window(rung *media.Rung) units.Bytes {
 	g := &f.gauge
-	if g.Reported == 0 || f.lastSent.Sub(f.delayed) < overdue { // reports that the relay has not read
+	if g.Reported == 0 {
 		return math.MaxInt64
 	}
-	rate := rung.Rate.Times(1 + f.guard.share)
+	rate := rung.Rate + f.guard.rate
 	usual := rate.In(g.Lag + g.Usual() + g.Margin())
 	if f.stream.keyframeSent > f.ledger.Acked() {
 		usual = max(usual, rung.Keyframe)

@@ -79,7 +79,7 @@ func (f *Feed) abandonMissed(now, resume units.Instant) {
 func (f *Feed) crossing(layer media.Layer, keyframe bool) time.Duration {
 	rung := &f.view.Ladder[layer]
 	if keyframe {
-		return f.pace().TimeFor(rung.Keyframe)
+		return f.linkRate().TimeFor(rung.Keyframe)
 	}
-	return f.pace().TimeFor(rung.Rate.In(rung.Interval))
+	return f.linkRate().TimeFor(rung.Rate.In(rung.Interval))
 }

@@ -26,6 +26,8 @@ const (
 // straight line in its send time whatever the sizes, on a full link or an idle one.
 type pacer struct {
 	free     units.Instant // when the link will have served what was sent
+	drained  units.Instant // and when one that takes no more than its known rate will
+	awake    float64 // the share of the time that the relay ran, up to its last stall
 	clump    clump.Limit
 	lead     time.Duration // how far ahead of now the clump lets free run
 	train    probe.Order
@@ -91,6 +93,15 @@ func (p *pacer) sent(now units.Instant, size units.Bytes, rate units.Bitrate) {
 		owed += p.train.Guard.TimeFor(1500)
 	}
 	p.slot, p.free = max(p.slot.Add(p.train.Rate.TimeFor(size)), now.Add(-owed)), now
+}
+
+// stalled notes that the relay, having woken at woke, was held up again between
+// from and until. One that runs only part of the time must send that much faster
+// while it does, so that the link has work for the rest.
+func (p *pacer) stalled(woke, from, until units.Instant) {
+	if from > woke {
+		p.awake = max(0.5, float64(from.Sub(woke))/float64(until.Sub(woke)))
+	}
 }
 
 // reported learns how large a clump the path takes.

@@ -21,9 +21,13 @@ func (f *Feed) sendVideo(now units.Instant, p *media.Packet) {
 		f.announce(now)
 		f.switched = false
 	}
+	f.outlook.sent(p)
 	h := f.header(p, f.repairs.nextSeq())
-	f.guard.sent(f.repairs.log.Head(), p)
-	f.repairs.add(sentPacket{index: f.stream.next, sent: now, transportSeq: h.TransportSeq, layer: f.stream.layer})
+	if p.First && p.Keyframe {
+		f.repairs.keyframe = f.repairs.log.Head()
+	}
+	f.cover.sent(f.repairs.log.Head(), p, f.guard.share)
+	f.repairs.add(sentPacket{index: f.stream.next, sent: now, transportSeq: h.TransportSeq, layer: f.stream.layer, age: uint16(now.Sub(p.Captured).Milliseconds())})
 	f.head = h.Append(f.head[:0], f.Terms.Extensions)
 	f.Counts.Video += f.emit(now, p.Payload, path.Sent{Seq: h.Seq, Video: true})
 	f.restart.sent(now, f.ledger.Acked(), f.stream.layer, f.view.Ladder[f.stream.layer].Interval)
@@ -98,7 +102,11 @@ func (f *Feed) emit(now units.Instant, body []byte, sent path.Sent) units.Bytes 
 	if f.Terms.Extensions.TransportSeq != 0 {
 		f.ledger.Add(sent)
 	}
-	f.pacer.sent(now, size, f.pace())
+	rate := f.linkRate()
+	f.pacer.sent(now, size, f.pace(now, rate))
+	if f.decision.Tight {
+		f.pacer.drained = min(max(f.pacer.drained, now).Add(rate.TimeFor(size)), now.Add(maxGrowth))
+	}
 	f.lastSent = now
 	f.Counts.Packets++
 	return size

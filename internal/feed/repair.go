@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/parity"
 	"github.com/steadycast/steadycast/internal/path"
 	"github.com/steadycast/steadycast/internal/ring"
 	"github.com/steadycast/steadycast/internal/units"
@@ -25,9 +26,12 @@ type sentPacket struct {
 	layer           media.Layer     // NoLayer for padding that took a sequence number
 	padding         uint16          // the size of such padding
 	stamp           media.Timestamp // and its timestamp
+	age             uint16          // of its frame when it was first sent, in milliseconds
 	tries           uint8
+	covers          uint8 // how many parity packets do, of those not known to be lost
 	queued, arrived bool
 	strayed         bool // it was not lost on the link, but never got on to it
+	missed          bool // some sending of it failed, by a report
 	lost            bool // its latest sending failed, by a report: a NACK may be a guess
 }
 
@@ -35,9 +39,10 @@ type sentPacket struct {
 // to send again. A NACK tells of a loss first; the reports also tell of a lost
 // repair, and of a lost NACK.
 type repairs struct {
-	log    ring.Ring[sentPacket] // numbered by RTP sequence number
-	queue  ring.Ring[int64]      // holds each at most once, so the log bounds it
-	echoes ring.Ring[echo]       // one for each of a packet's tries at most
+	log      ring.Ring[sentPacket] // numbered by RTP sequence number
+	queue    ring.Ring[int64]      // holds each at most once, so the log bounds it
+	keyframe int64                 // the number that the last one began at
+	echoes   ring.Ring[echo]       // one for each of a packet's tries at most
 }
 
 // echo is a repair to be sent once more, unasked.
@@ -79,23 +84,47 @@ func (r *repairs) nacked(now units.Instant, seq uint16, rtt, queue time.Duration
 	}
 }
 
-func (r *repairs) reported(samples []path.Sample) {
+// news is what one report says of the frames since the last keyframe.
+type news struct {
+	losses bool
+	// The packet that was oldest when it left the bottleneck, repairs aside.
+	captured units.Instant
+	age      time.Duration
+}
+
+func (r *repairs) reported(samples []path.Sample) (told news) {
 	for i := range samples {
 		s := &samples[i]
-		if !s.Video {
-			continue
-		}
 		n := wire.Unwrap(r.log.Head(), s.Seq)
+		told.losses = told.losses || s.Lost
 		switch p := r.log.At(n); {
 		case p == nil:
+		case !s.Video:
+			if s.Lost && s.Seq != 0 { // parity, and not padding
+				r.uncover(n)
+			}
 		case !s.Lost:
 			p.arrived = true
+			if age := time.Duration(p.age) * time.Millisecond; age+s.Queue > told.age && p.tries == 0 && n >= r.keyframe {
+				told.captured, told.age = s.At.Add(-age), age+s.Queue
+			}
 		case s.At == p.sent:
-			p.lost = true
+			p.lost, p.missed = true, true
 			r.enqueue(n, p)
 		}
 	}
+	return told
 }
+
+// uncover takes back a parity packet whose window ended at last.
+func (r *repairs) uncover(last int64) {
+	for n := max(r.log.Tail(), last-parity.MaxWindow+1); n <= last; n++ {
+		r.log.At(n).covers = max(r.log.At(n).covers, 1) - 1
+	}
+}
+
+// video returns the packet that was sent, unless its track has let go of it.
+func (f *Feed) video(p *sentPacket) *media.Packet { return f.Camera.Tracks[p.layer].At(p.index) }
 
 // Resend repairs, unasked, what was sent from one time to another and has not
 // been acknowledged.

@@ -56,14 +56,14 @@ func (f *Feed) sendOne(now units.Instant) units.Instant {
 	due := units.Never
 	if !f.pacer.owesPadding(now) || !f.canPad() {
 		if n, lost := f.repairs.pending(); lost != nil {
-			p := f.Camera.Tracks[lost.layer].At(lost.index)
+			p := f.video(lost)
 			if due = f.pacer.due(now, header+units.Bytes(len(p.Payload)), true); due <= now {
 				f.sendRepair(now, n, lost, p)
 				return now
 			}
 			return due
 		}
-		if f.owesParity(now, inTrain) {
+		if f.owesParity(now) {
 			if due = f.pacer.due(now, header+wire.MaxPayload, true); due <= now {
 				f.sendParity(now)
 				return now
@@ -87,7 +87,10 @@ func (f *Feed) sendOne(now units.Instant) units.Instant {
 	if padding := f.pacer.due(now, f.pacer.train.Packet, false); padding > now {
 		return min(due, padding)
 	}
-	f.sendPadding(now, f.pacer.train.Packet)
+	// Where parity is wanted at all, it makes better padding than zeros do.
+	if f.guard.share == 0 || !f.sendParity(now) {
+		f.sendPadding(now, f.pacer.train.Packet)
+	}
 	return now
 }
 

@@ -22,6 +22,7 @@ type stream struct {
 	// last is the newest frame begun, if any has been.
 	last            media.Timestamp
 	begun, midFrame bool
+	ofFrame units.Bytes // how much of it has been read
 	keyframeSent    units.Instant
 	// age is how old frames usually are when they are begun.
 	age time.Duration
@@ -93,6 +94,32 @@ func (s *stream) backlog(now units.Instant) time.Duration {
 	return 0
 }
 
+// restOfFrame returns about how much of the pending frame is still to be read.
+func (s *stream) restOfFrame(rung *media.Rung) units.Bytes {
+	p, size := s.pending(), rung.Rate.In(rung.Interval)
+	if p.Keyframe {
+		size = rung.Keyframe
+	}
+	if !p.First {
+		size -= s.ofFrame
+	}
+	return max(size, units.Bytes(len(p.Payload)))
+}
+
+// keyframeAhead returns the start of a keyframe that waits behind the pending
+// packet, or nil.
+func (s *stream) keyframeAhead() *media.Packet {
+	if track := &s.camera.Tracks[s.layer]; track.LastKeyframe() > s.next {
+		return track.At(track.LastKeyframe())
+	}
+	return nil
+}
+
+// skipToKeyframe passes over all that is before keyframeAhead.
+func (s *stream) skipToKeyframe() {
+	s.next, s.midFrame = s.camera.Tracks[s.layer].LastKeyframe(), false
+}
+
 // trySwitch, while switching, moves to the wanted layer if its keyframe has come,
 // was captured after oldest, and is next in turn. If urgent, it jumps the turn.
 func (s *stream) trySwitch(oldest units.Instant, urgent bool) bool {
@@ -138,8 +165,9 @@ func (s *stream) advance(now units.Instant, p *media.Packet) {
 		} else if !s.switching() {
 			s.age += (age - s.age) / 32
 		}
-		s.last, s.begun = p.Timestamp, true
+		s.last, s.begun, s.ofFrame = p.Timestamp, true, 0
 	}
+	s.ofFrame += units.Bytes(len(p.Payload))
 	if p.Keyframe {
 		s.keyframeSent = now
 	}

@@ -43,7 +43,6 @@ type Ration struct {
 	paid   units.Instant // when all keyframes so far will have been paid for
 	cost   time.Duration // of the newest
 	apart  time.Duration // from the newest to the next
-	period time.Duration // before the newest that nobody asked for
 	asked  units.Instant // zero unless a request is unanswered
 }
 
@@ -57,9 +56,6 @@ func (r *Ration) Seen(captured units.Instant, size units.Bytes, rate units.Bitra
 	}
 	// An encoder that makes many of its own runs up no lasting debt.
 	r.paid = min(max(r.paid, captured).Add(r.cost), captured.Add(2*r.cost))
-	if r.last != 0 && r.asked == 0 {
-		r.period = captured.Sub(r.last)
-	}
 	r.last, r.asked = captured, 0
 }
 
@@ -73,12 +69,12 @@ func (r *Ration) Ask(now units.Instant, need Need) (ask bool, next units.Instant
 	return true, r.due(need)
 }
 
-// Periodic returns when the encoder will next make one unasked, as far as is known.
-func (r *Ration) Periodic() units.Instant {
-	if r.period == 0 {
-		return units.Never
+// HeldUp says that the relay stood still until then. A keyframe from before may
+// have been made late by it, so the next need not keep its distance.
+func (r *Ration) HeldUp(until units.Instant) {
+	if until > r.last {
+		r.apart = 0
 	}
-	return r.last.Add(r.period)
 }
 
 func (r *Ration) due(need Need) units.Instant {

@@ -59,14 +59,14 @@ func TestARequestIsRepeatedUntilAKeyframeComes(t *testing.T) {
 	}
 }
 
-func TestThePeriodIsLearntFromKeyframesThatNobodyAskedFor(t *testing.T) {
-	var r Ration
-	r.Seen(start, small, rate)
-	r.Seen(start.Add(10*time.Second), small, rate)
-	r.Ask(start.Add(12*time.Second), Urgent)
-	r.Seen(start.Add(12*time.Second), small, rate)
-	if got := r.Periodic().Sub(start); got != 22*time.Second {
-		t.Errorf("the next is expected at %v, want 22s", got)
+func TestAKeyframeThatAStallCaughtMayBeReplacedAtOnce(t *testing.T) {
+	for woke, want := range map[time.Duration]bool{-10 * ms: false, 150 * ms: true} {
+		var r Ration
+		r.Seen(start, small, rate)
+		r.HeldUp(start.Add(woke))
+		if ask, _ := r.Ask(start.Add(150*ms), Urgent); ask != want {
+			t.Errorf("after a stall that ended %v from the keyframe's capture, asked = %v", woke, ask)
+		}
 	}
 }
 

@@ -38,6 +38,7 @@ const (
 type Track struct {
 	slots      []Packet // a ring whose length is a power of two
 	tail, head Index
+	keyframe Index
 	meter      Meter
 	told       Rung
 	toldAt     units.Instant
@@ -51,6 +52,9 @@ func (t *Track) Append(now units.Instant, p Packet) {
 		} else {
 			t.tail++
 		}
+	}
+	if p.First && p.Keyframe {
+		t.keyframe = t.head
 	}
 	slot := t.slot(t.head)
 	t.head++
@@ -94,6 +98,9 @@ func (t *Track) JustMissed() Index {
 
 // Head returns the Index that the next packet will get.
 func (t *Track) Head() Index { return t.head }
+
+// LastKeyframe returns where the newest keyframe begins, or zero before the first.
+func (t *Track) LastKeyframe() Index { return t.keyframe }
 
 // At returns the packet at i, or nil if it is gone or yet to come. The packet
 // is valid until the next Append.

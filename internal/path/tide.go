@@ -41,6 +41,7 @@ type Tide struct {
 	// High is where the queue has lately turned.
 	High time.Duration
 
+	deaf   units.Instant // to what was sent before this
 	began  units.Instant // the step
 	low    mark          // its packet that met the least queue
 	sent   units.Bytes   // ever
@@ -71,6 +72,10 @@ func (t *Tide) Forget() {
 	t.beginRise()
 }
 
+// Ignore passes over what is sent until then, while the sender clears a backlog:
+// that queue rises slowly too.
+func (t *Tide) Ignore(until units.Instant) { t.deaf = until }
+
 // add takes a packet that was sent gap after the one before.
 func (t *Tide) add(s *Sample, gap time.Duration, g *Gauge) {
 	if t.sent += units.Bytes(s.Size); s.Train == 0 {
@@ -86,6 +91,10 @@ func (t *Tide) add(s *Sample, gap time.Duration, g *Gauge) {
 }
 
 func (t *Tide) step(length time.Duration, g *Gauge) {
+	if t.low.at < t.deaf {
+		t.beginRise()
+		return
+	}
 	// blur is the most that the level moves by with nobody else on the link.
 	blur := leastHeight + max(g.Noise*3/2, g.batch.holds-2*g.Noise) + t.timeFor(unevenness)
 	t.age(length, g)

@@ -146,6 +146,9 @@ func (c *camera) askPublisher(now units.Instant, s *source, need control.Need) u
 		default:
 			how = keyframe.Wanted
 		}
+		if s.steered { // Chromium would discard the request
+			c.rations[l].HeldUp(c.r.lag.stalledAt)
+		}
 		ask, again := c.rations[l].Ask(now, how)
 		if ask {
 			s.ingest.RequestKeyframe(l)

@@ -10,10 +10,6 @@ import (
 const (
 	// A gap this long in a camera's video freezes its pictures.
 	freezing = 170 * time.Millisecond
-	// One of catching is enough to make a keyframe late. A layer is forestalled
-	// after each, so foresight has room for three.
-	catching, foresight = 90 * time.Millisecond, 3500 * time.Millisecond
-	forestallAfter      = 300 * time.Millisecond
 	// The keyframe waits for the backlog to clear. Gaps less than habit apart
 	// are a lack of CPU, and a keyframe that the next one caught would come late.
 	refreshAfter, habit = 400 * time.Millisecond, 3 * time.Second
@@ -39,25 +35,7 @@ func (c *camera) noteGap(now units.Instant) {
 		}
 		f.gapAt = now
 	}
-	if now.Sub(f.grownAt) >= catching && c.r.lag.stalledAt > f.grownAt {
-		c.forestall(now)
-	}
 	f.grownAt = now
-}
-
-// forestall brings forward a periodic keyframe that is nearly due. A relay that
-// has stalled will probably stall again, but least probably just now, and a
-// keyframe that a stall catches comes too late on a tight link.
-func (c *camera) forestall(now units.Instant) {
-	f, first, at := &c.refresh, media.NoLayer, now.Add(foresight)
-	for l := range media.Layer(media.MaxLayers) {
-		if due := c.rations[l].Periodic(); c.playing[l] > 0 && due > now && due <= at {
-			first, at = l, due
-		}
-	}
-	if first != media.NoLayer {
-		f.layers, f.due = f.layers.With(first), now.Add(forestallAfter)
-	}
 }
 
 // wanted returns the layers on which the keyframe is due.

@@ -1,0 +1,134 @@
+package feed
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/parity"
+	"github.com/steadycast/steadycast/internal/path"
+	"github.com/steadycast/steadycast/internal/selector"
+	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/wire"
+)
+
+const (
+	planEvery  = 250 * time.Millisecond
+	lossMemory = 30 * time.Second
+	// longestRun is the most losses in a row that parity tries to cover. More is an outage.
+	longestRun = 12
+	// When TCP fills a queue, so many of our packets begin a run of losses, of so many.
+	crestRuns, crestBurst = 0.02, 1.2
+	// parityFill is the share of the link that video and parity may take.
+	parityFill   = 0.95
+	mostUnproved = 600 * units.Kbps
+	limitMemory  = 10 * time.Second
+)
+
+// guard decides how much parity to send, on a path that loses packets and is too
+// long, or too deeply queued, for a repair to be counted on.
+type guard struct {
+	share float64 // of parity packets to video packets; zero on most paths
+	rate  units.Bitrate // that they take
+	spare time.Duration // by which a frame may be later than usual
+
+	planned   units.Instant
+	plannedAt media.Layer
+	limit     units.Bitrate // that the link was last seen to have
+	limited   units.Instant
+
+	packets, lost, runs float64
+	run                 int
+}
+
+// count learns the path's chance losses. Those of a probe or a full queue are
+// left out, since parity would only add to them.
+func (g *guard) count(samples []path.Sample, gauge *path.Gauge) {
+	if gauge.Loss.Overflowing() {
+		return
+	}
+	for i := range samples {
+		s := &samples[i]
+		if s.Train != 0 || s.Doubtful {
+			continue
+		}
+		if g.packets++; s.Lost {
+			g.run++
+		} else if g.run > 0 {
+			if g.run <= longestRun {
+				g.runs, g.lost = g.runs+1, g.lost+float64(g.run)
+			}
+			g.run = 0
+		}
+	}
+}
+
+// expects returns the losses to plan for, and the queue that a repair would meet.
+// TCP gives warning of its own: they come when its queue is back where it last turned.
+func (g *guard) expects(gauge *path.Gauge) (runs, burst float64, queue time.Duration) {
+	const forgotten = 0.2 // of one loss
+	if g.runs >= forgotten {
+		runs, burst = g.runs/g.packets, g.lost/g.runs
+	}
+	if !gauge.Tide.Running {
+		return runs, burst, 0
+	}
+	if crest := gauge.Tide.High; gauge.Queue+max(gauge.Margin(), crest/8) > crest {
+		runs, burst = max(runs, crestRuns), max(burst, crestBurst)
+	}
+	return runs, burst, gauge.Queue
+}
+
+func (f *Feed) planParity(now units.Instant) {
+	g, layer := &f.guard, f.stream.layer
+	if layer == media.NoLayer || now.Sub(g.planned) < planEvery && layer == g.plannedAt {
+		return
+	}
+	kept := float64(lossMemory) / float64(lossMemory+min(now.Sub(g.planned), planEvery))
+	g.packets, g.lost, g.runs = kept*g.packets, kept*g.lost, kept*g.runs
+	g.share, g.rate, g.planned, g.plannedAt = 0, 0, now, layer
+
+	rung := f.view.Ladder[layer]
+	runs, burst, queue := g.expects(&f.gauge)
+	if runs == 0 || rung.Rate == 0 || rung.Interval == 0 || f.Terms.Formats[f.Camera.Codec].Parity == 0 || !f.hasRTX() {
+		return
+	}
+	g.spare = media.Deadline - f.stream.age - f.gauge.RTT - queue
+	perFrame := max(float64(rung.Rate.In(rung.Interval))/wire.MaxPayload+0.5, 1)
+	wanted := parity.Path{
+		Packets: perFrame / rung.Interval.Seconds(), Interval: rung.Interval,
+		RTT: f.gauge.RTT + queue, Spare: g.spare, Runs: runs, Burst: burst,
+	}.Share()
+	if wanted > 0 {
+		// A parity packet is as large as the largest that it covers.
+		oneForOne := (wire.MaxPayload + header).Over(rung.Interval).Times(perFrame)
+		g.rate = max(0, min(oneForOne.Times(wanted), f.room(now, selector.Wire(rung))))
+		g.share = float64(g.rate) / float64(oneForOne)
+	}
+}
+
+// room returns how much parity the link will take beside the video. Probes stop
+// once they have proved a layer, so where none has met a limit, it is the queue
+// that shows one.
+func (f *Feed) room(now units.Instant, video units.Bitrate) units.Bitrate {
+	var link control.Status
+	f.policy.Describe(&link)
+	if f.gauge.Tide.Running {
+		// TCP's queue shows nothing. An eighth fits wherever the layer is allowed,
+		// should the tide turn out to be of our own making.
+		return min(max(link.Capacity.Times(parityFill)-video, video/8), video/2)
+	}
+	g, limit := &f.guard, max(video+max(video/2, mostUnproved), link.Capacity)
+	if f.decision.Tight && link.Capacity > video {
+		limit = link.Capacity
+	}
+	if served := f.gauge.Busy.Rate(); served != 0 && f.gauge.Busy.For >= planEvery {
+		g.limit, g.limited = served, now
+	} else if f.gauge.Loss.Overflowing() && f.gauge.Loss.Recent() > 0.1 {
+		g.limit, g.limited = f.gauge.Received(), now
+	}
+	if now.Sub(g.limited) < limitMemory {
+		limit = min(limit, g.limit)
+	}
+	return limit.Times(parityFill) - video
+}

@@ -1,0 +1,124 @@
+package feed
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// A frame that has waited less than behind is in no more danger than any other.
+	behind = 25 * time.Millisecond
+	// gateSlack is what a viewer keeps back of the deadline, rounding included.
+	gateSlack = 6 * time.Millisecond
+	// verdict is the age by which a viewer will have said so, if a frame came late.
+	verdict = media.Deadline + 50*time.Millisecond
+)
+
+// outlook is how the frame being sent is likely to fare.
+//
+// A late frame stops the picture until the next keyframe, and the viewer's
+// complaint takes a round trip. So the feed works out for itself how old the
+// frame will be when it is whole, and acts while that is still to come: it
+// hurries, skips to a keyframe, or asks for one.
+type outlook struct {
+	// doubted is the capture of the newest frame that may not have been shown,
+	// unless a keyframe has been begun since.
+	doubted units.Instant
+}
+
+// doubt has a keyframe asked for, in case the frame captured then is not shown.
+// The stream goes on meanwhile, in case it is.
+func (o *outlook) doubt(captured units.Instant) { o.doubted = max(o.doubted, captured) }
+
+func (o *outlook) inDoubt(now units.Instant) bool { return now.Sub(o.doubted) < verdict }
+
+// sent notes a packet of video.
+func (o *outlook) sent(p *media.Packet) {
+	if p.First && p.Keyframe && p.Captured > o.doubted {
+		o.doubted = 0
+	}
+}
+
+// spare returns how much later a frame could leave the bottleneck, and still be
+// shown. The viewer counts a whole round trip toward its age: see media.Clock.
+func (f *Feed) spare(captured, leaves units.Instant) time.Duration {
+	return media.Deadline - gateSlack - f.gauge.RTT - leaves.Sub(captured)
+}
+
+// lookAhead does what can be done for a stream that has fallen behind.
+func (f *Feed) lookAhead(now units.Instant) {
+	s, o, g := &f.stream, &f.outlook, &f.gauge
+	if s.backlog(now) < behind {
+		return
+	}
+	rung, rate := &f.view.Ladder[s.layer], f.linkRate()
+	p, keyframeTakes := s.pending(), rate.TimeFor(onWire(rung.Keyframe))
+	linkFree := max(now.Add(f.queued(now)), f.pacer.drained)
+	whole := linkFree.Add(rate.TimeFor(onWire(s.restOfFrame(rung))))
+	spare := f.spare(p.Captured, whole)
+
+	if k := s.keyframeAhead(); k != nil {
+		// Each frame that goes before the keyframe is one fewer missed, so it
+		// jumps the queue only when it must.
+		atOnce, inTurn := f.spare(k.Captured, linkFree.Add(keyframeTakes)), f.spare(k.Captured, whole.Add(keyframeTakes))
+		needed := spare < 0 || !p.Keyframe && (o.inDoubt(now) || inTurn < g.Margin())
+		if needed && atOnce > -g.Margin() {
+			s.skipToKeyframe()
+			f.Counts.LateFrames++
+		}
+		p, spare = k, atOnce
+	}
+
+	// Where a new keyframe would fare no better, asking for one only adds to the queue.
+	others := min(g.Standing, g.Queue)
+	if g.Tide.Running {
+		others = g.Queue
+	}
+	anew := f.spare(now.Add(-s.age), now.Add(others+keyframeTakes))
+	if spare >= 0 || anew < spare+behind {
+		return
+	}
+	o.doubt(p.Captured)
+}
+
+// lookBack learns from a report what the viewer is about to complain of. That is
+// sooner than its PLI, and surer, since it sends few.
+func (f *Feed) lookBack(now units.Instant, told news) {
+	if told.losses {
+		f.countHoles(now)
+	}
+	switch spare := f.spare(told.captured, told.captured.Add(told.age)); {
+	case told.captured == 0 || spare > 0:
+	case spare < -f.gauge.Margin():
+		f.giveUp(now)
+	default:
+		f.outlook.doubt(told.captured)
+	}
+}
+
+// countHoles doubts a frame that has lost a packet with no time for a repair, if
+// there are more such from there on than there is parity to cover it.
+func (f *Feed) countHoles(now units.Instant) {
+	log, holes := &f.repairs.log, 0
+	for n := log.Head() - 1; n >= max(log.Tail(), f.repairs.keyframe); n-- {
+		p := log.At(n)
+		if !p.missed || p.arrived || f.video(p) == nil {
+			continue
+		}
+		captured, repaired := f.video(p).Captured, p.sent
+		if p.lost {
+			repaired = now
+		}
+		if f.spare(captured, repaired.Add(f.queued(now))) >= 0 {
+			continue
+		}
+		if holes++; holes > int(p.covers) {
+			f.outlook.doubt(captured)
+		}
+	}
+}
+
+// onWire adds the headers to a frame's size.
+func onWire(frame units.Bytes) units.Bytes { return frame + frame/20 }
