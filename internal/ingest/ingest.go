@@ -20,7 +20,10 @@ const (
 	// A loss is reported sooner. Any layer's next packet shows it, so this starts
 	// the repair of a frame's end before a NACK could.
 	lossReportAfter = 5 * time.Millisecond
-	tailWait        = 50 * time.Millisecond
+	// So is a wait this long between two packets of a frame. If the uplink has
+	// collapsed, all that is sent before the news must drain through what is left.
+	stretched = 12 * time.Millisecond
+	tailWait  = 50 * time.Millisecond
 	// A lost repair freezes every viewer of the layer if it takes a second round
 	// trip to notice. So on a long path the request is repeated sooner than that.
 	minRetry, maxRetry = 15 * time.Millisecond, 50 * time.Millisecond
@@ -72,7 +75,8 @@ type Session struct {
 	arrivals wire.Recorder
 	reported units.Instant
 	reportAt units.Instant
-	reportOn uint32 // any SSRC of the sender's
+	midFrame units.Instant // when the last packet came, unless it ended a frame
+	reportOn uint32        // any SSRC of the sender's
 	datagram []byte
 }
 

@@ -3,6 +3,7 @@ package ingest
 import (
 	"github.com/steadycast/steadycast/internal/codec"
 	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/parity"
 	"github.com/steadycast/steadycast/internal/reorder"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
@@ -24,6 +25,7 @@ type stream struct {
 	heard     units.Instant
 
 	buffer reorder.Buffer
+	parity parity.Decoder
 	framer codec.Framer
 	splice splice
 	broken bool // something was dropped that the track needed
@@ -61,24 +63,43 @@ func (s *Session) receiveRTP(arrived units.Instant, datagram []byte) *stream {
 		if s.arrivals.Record(p.TransportSeq, arrived) {
 			s.reportAt = min(s.reportAt, s.reported.Add(lossReportAfter))
 		}
-		s.reportOn = p.SSRC
+		if s.midFrame != 0 && arrived.Sub(s.midFrame) > stretched {
+			s.reportAt = min(s.reportAt, s.reported.Add(stretched))
+		}
+		if s.reportOn, s.midFrame = p.SSRC, 0; !p.Marker && len(p.Payload) > 0 {
+			s.midFrame = arrived
+		}
 	}
 	c, repair, ok := codec.Identify(s.Terms.Formats, p.PayloadType)
+	isParity := s.Steered && p.PayloadType != 0 && p.PayloadType == s.Terms.Formats[s.codec].Parity
 	var st *stream
-	if ok {
-		st = s.find(&p, repair)
+	if ok || isParity {
+		st = s.find(&p, repair || isParity)
 	}
+	rebuilt := func(video parity.Packet) { s.file(arrived, st, s.codec, video, true) }
 	switch {
 	case st == nil:
 		s.Counts.UnknownStream++
-		return nil
+	case isParity:
+		st.parity.Parity(p.Payload, rebuilt)
 	case repair && !p.Unrepair():
 		return nil
-	case len(p.Payload) > maxPayload:
-		s.Counts.Malformed++
-		return nil
+	default:
+		video := parity.Packet{
+			Seq: p.Seq, PayloadType: s.Terms.Formats[c].Media, Marker: p.Marker, Timestamp: p.Timestamp, Payload: p.Payload,
+		}
+		s.file(arrived, st, c, video, repair)
+		st.parity.Video(video, rebuilt)
 	}
+	return st
+}
 
+// file puts a packet of video in its stream's buffer.
+func (s *Session) file(arrived units.Instant, st *stream, c media.Codec, p parity.Packet, repair bool) {
+	if len(p.Payload) > maxPayload {
+		s.Counts.Malformed++
+		return
+	}
 	packet := reorder.Packet{
 		Seq: p.Seq, Timestamp: p.Timestamp, Marker: p.Marker, Codec: c, Payload: p.Payload,
 		Entry: codec.StartsKeyframe(c, p.Payload), Repair: repair, Arrived: arrived,
@@ -98,7 +119,6 @@ func (s *Session) receiveRTP(arrived units.Instant, datagram []byte) *stream {
 	case reorder.Jumped:
 		s.Counts.Overflow++
 	}
-	return st
 }
 
 // find returns a packet's stream. A simulcast offer names its streams only by

@@ -22,7 +22,7 @@ func Propose(request session.Request) Proposal {
 		media.H264: {session.Format{Media: 102, RTX: 103}, media.H264,
 			"level-asymmetry-allowed=1;packetization-mode=1;profile-level-id=42e01f", feedback},
 	}}
-	if request.Role == session.Watch {
+	if request.Role != session.Pull {
 		p.formats[media.VP8].Parity, p.formats[media.H264].Parity = 98, 104
 	}
 	if request.Role == session.Publish {

@@ -64,7 +64,7 @@ type Terms struct {
 }
 
 // Format is one codec's payload types. Zero means not agreed. Parity (see
-// package parity) travels on the repair stream, to viewers that offer to take it.
+// package parity) travels on the repair stream, where both ends offer it.
 type Format struct{ Media, RTX, Parity uint8 }
 
 // Stream is one RTP stream and its repair stream. A simulcast offer may give

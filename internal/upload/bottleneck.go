@@ -1,56 +1,60 @@
 package upload
 
 import (
+	"math"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/path"
 	"github.com/steadycast/steadycast/internal/units"
-	"github.com/steadycast/steadycast/internal/wire"
 )
 
-const (
-	trainMemory, moment = 5 * time.Second, 70 * time.Millisecond
-	yardstick           = units.Bytes(1 << 20)
-)
+// trainMemory is counted in the trains' own time on the link, so a link that has
+// slowed is soon known by its new rate alone.
+// Where trains are few, the time between them counts for one part in aging.
+const trainMemory, aging = 120 * time.Millisecond, 10
 
-// bottleneck bounds the uplink's rate from above, for free. Packets that leave
-// together arrive spread out by the narrowest link on the way. Jitter, batching
-// and a policer can all make that look faster than it is; taking the fastest
-// recent train means that nothing makes it look slower.
+// unbounded stands for a rate of which nothing is known.
+const unbounded = 10 * units.Gbps
+
+// bottleneck measures the uplink's whole rate, for free. Packets that leave
+// together arrive spread out by the narrowest link on the way, and nobody else's
+// come between them. A policer does not show.
 type bottleneck struct {
-	fastest, lately units.Least // the time for a yardstick
+	// Fading sums over trains: of bytes after the first packet, of the seconds
+	// that they took, and of the squares of those seconds' errors.
+	bytes, seconds, scatter float64
 
-	sent        units.Instant // of the train being read
-	first, last time.Duration
-	bytes       units.Bytes // after its first packet
+	at units.Instant // of the newest
+
+	first, last path.Sample // of the train being read
+	behind      units.Bytes
 }
 
-// arrived takes each reported packet, in the order of sending.
-func (b *bottleneck) arrived(d departure, at time.Duration) {
-	if d.at == b.sent {
-		b.bytes += d.size
-		b.first, b.last = min(b.first, at), max(b.last, at)
+// add takes each reported packet, in the order of sending.
+func (b *bottleneck) add(s *path.Sample) {
+	if !s.Lost && !b.last.Lost && s.At == b.first.At && s.Arrived >= b.last.Arrived {
+		b.last, b.behind = *s, b.behind+units.Bytes(s.Size)
 		return
 	}
-	if b.bytes > 0 {
-		span := min(b.last-b.first+wire.Tick, time.Second) // a tick may have been rounded away
-		span = span * time.Duration(yardstick) / time.Duration(b.bytes)
-		b.fastest.Add(b.sent, span, trainMemory)
-		b.lately.Add(b.sent, span, moment)
+	if b.behind > 0 {
+		took := min(b.last.Arrived-b.first.Arrived, trainMemory)
+		weight := kept(max(took, b.first.At.Sub(b.at)/aging), trainMemory)
+		b.bytes, b.seconds, b.at = weight*b.bytes+float64(b.behind), weight*b.seconds+took.Seconds(), b.first.At
+		off := took.Seconds() - float64(b.behind)*b.seconds/b.bytes
+		b.scatter = weight*weight*b.scatter + off*off
 	}
-	b.sent, b.first, b.last, b.bytes = d.at, at, at, 0
+	b.first, b.last, b.behind = *s, *s, 0
 }
 
-// roomy reports whether the very latest trains were much faster than the video.
-// A queue is then most likely someone else's, and yielding to it would not
-// drain it, only give our share away.
-func (b *bottleneck) roomy(video units.Bitrate) bool {
-	return b.lately.Known() && yardstick.Over(b.lately.Value()) > video.Times(1.8)
-}
+// rate returns the best guess.
+func (b *bottleneck) rate() units.Bitrate { return b.over(b.seconds) }
 
-// ceiling returns the most that the uplink can be carrying.
-func (b *bottleneck) ceiling() units.Bitrate {
-	if !b.fastest.Known() {
-		return 10 * units.Gbps
+// ceiling returns the most that the rate can be, for all that jitter and batching hide.
+func (b *bottleneck) ceiling() units.Bitrate { return b.over(b.seconds - 2*math.Sqrt(b.scatter)) }
+
+func (b *bottleneck) over(seconds float64) units.Bitrate {
+	if seconds <= 0 {
+		return unbounded
 	}
-	return yardstick.Over(b.fastest.Value())
+	return units.Bitrate(min(8*b.bytes/seconds, float64(unbounded)))
 }

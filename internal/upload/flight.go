@@ -4,55 +4,41 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/clump"
+	"github.com/steadycast/steadycast/internal/path"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/internal/wire"
 )
 
 const (
-	logged = 2048
-	// floorMemory outlasts any queue that we let stand. rttMemory is short on
-	// purpose: a queue that others keep full is not ours to drain.
-	floorMemory, rttMemory = 15 * time.Second, time.Second
-	// rateMemory is how much of the recent past the delivery rate reflects.
-	rateMemory = 100 * time.Millisecond
-	// A silence of the reports longer than this is an outage or a stalled relay,
+	// A silence this much longer than a frame time is an outage or a stalled relay,
 	// and says nothing of the uplink's capacity.
-	reportGap = 150 * time.Millisecond
-	// firstRTT stands in until one is measured.
-	firstRTT = 200 * time.Millisecond
+	standstill = 150 * time.Millisecond
+	// A relay that is short of CPU may report this late.
+	lateReports = 100 * time.Millisecond
+	// rateMemory is how much of the past the recent delivery reflects.
+	rateMemory = 80 * time.Millisecond
+	// logged is how many packets in flight can be repaired on a report's word.
+	logged = 2048
 )
 
-// flight is the packets that a publisher has sent, and what reports say of them.
+// flight is the packets that a publisher has sent on one session, and what the
+// reports say of them.
 type flight struct {
-	log         []departure // by transport sequence number
-	next, acked int64       // acked is one past the newest reported
-	sent, gone  units.Bytes // in all, and up to acked
-	confirmed   units.Instant
-
-	report      wire.Report
-	lost        []cargo // by the last report
-	reportedAt  units.Instant
-	trustedFrom units.Instant
-	lastArrival time.Duration
-
-	delay      time.Duration // one way, on two clocks
-	floor, rtt units.Least
-	queue      time.Duration
-	// What the newest packet waited, and the rate of the last report alone. They
-	// show a fall sooner than any mean.
-	lastRate   units.Bitrate
-	lastQueue  time.Duration
+	ledger     path.Ledger
+	gauge      path.Gauge
+	losses     losses
 	bottleneck bottleneck
 	clump      clump.Limit
-	// bytes arrived in span, lately.
-	bytes, span float64
-}
 
-type departure struct {
-	at    units.Instant
-	size  units.Bytes
-	total units.Bytes // of all packets so far
-	cargo
+	cargo   []cargo       // by transport sequence number, which the ledger keeps as Seq
+	since   units.Instant // what left before this was sent under another load
+	arrival time.Duration // the newest
+	queue   time.Duration // by the newest reading
+	recent  delivery
+
+	// Reused from one report to the next.
+	report  wire.Report
+	samples []path.Sample
 }
 
 // cargo is the video in a packet, first sent or repeated. Padding has no lane.
@@ -61,121 +47,122 @@ type cargo struct {
 	seq  uint16
 }
 
-// sample is what one report showed.
-type sample struct {
-	span            time.Duration // since the last report's last arrival
-	delivered, lost units.Bytes
-	// queue is the least that any of its packets waited, so a burst that
-	// drained in time does not count.
-	queue time.Duration
-	// ceiling is the most that the uplink can be carrying.
-	ceiling   units.Bitrate
-	contested bool
-	// trusted is false from a break in the reports until what was sent in it is past.
-	trusted bool
+// delivery is what arrived in a span of time.
+type delivery struct {
+	bytes units.Bytes
+	span  time.Duration
 }
 
-func (s sample) lossShare() float64 { return float64(s.lost) / float64(max(1, s.lost+s.delivered)) }
+func (d delivery) rate() units.Bitrate { return d.bytes.Over(d.span) }
 
-func (f *flight) seq() uint16 { return uint16(f.next) }
+// kept returns the weight left to the past after elapsed, given a memory.
+func kept(elapsed, memory time.Duration) float64 { return float64(memory) / float64(memory+elapsed) }
+
+// reading is what one report showed.
+type reading struct {
+	delivery          // since the last report's last arrival; zero if it measures nothing
+	packets, runs int // and how many runs of them were lost
+	// queue is the least that any of its packets waited beyond what jitter explains,
+	// so a burst that drained in time does not count.
+	queue   time.Duration
+	resumed bool // it ends a silence of the reports
+}
 
 func (f *flight) add(now units.Instant, size units.Bytes, c cargo) {
-	if f.log == nil {
-		f.log = make([]departure, logged)
+	if f.cargo == nil {
+		f.cargo = make([]cargo, logged)
 	}
-	f.sent += size
-	f.log[f.next%logged] = departure{at: now, size: size, total: f.sent, cargo: c}
-	f.next++
+	seq := f.ledger.NextSeq()
+	f.cargo[seq%logged] = c
+	f.ledger.Add(path.Sent{At: now, Size: uint16(size), Seq: seq})
 }
 
-// resume forgets what was in flight when the session last carried video.
-func (f *flight) resume(now units.Instant) {
-	f.acked, f.gone, f.queue, f.lastQueue, f.trustedFrom = f.next, f.sent, 0, 0, now
+// restart disregards what is in flight.
+func (f *flight) restart(now units.Instant) {
+	f.since = now
+	f.losses.forget()
 }
 
-func (f *flight) inFlight() units.Bytes { return f.sent - f.gone }
-
-func (f *flight) roundTrip() time.Duration {
-	if !f.rtt.Known() {
-		return firstRTT
-	}
-	return f.rtt.Value()
-}
-
-func (f *flight) deliveryRate() units.Bitrate {
-	return units.Bytes(f.bytes).Over(time.Duration(f.span))
-}
-
-// contested reports whether the video is competing with other traffic, as
-// opposed to overflowing the uplink by itself. Jitter can make a narrow uplink
-// look roomy, so just after a shed most of the video must be getting through.
-func (f *flight) contested(video units.Bitrate, justShed bool) bool {
-	least := video / 4
-	if justShed {
-		least = video * 2 / 3
-	}
-	return f.bottleneck.roomy(video) && f.deliveryRate() > least
-}
-
-// read takes a report, and returns false if it holds nothing new.
-func (f *flight) read(now units.Instant, packet []byte) (s sample, ok bool) {
-	f.lost = f.lost[:0]
+// read takes a report on video of that rate and frame time, and returns false if
+// it holds nothing new.
+func (f *flight) read(now units.Instant, packet []byte, video units.Bitrate, interval time.Duration) (r reading, ok bool) {
 	if f.report.Parse(packet) != nil {
-		return s, false
+		return r, false
 	}
-	base := wire.Unwrap(f.next, f.report.Base)
-	whole := base <= f.acked // or a report was lost, and with it the measure of a span
-	var first, newest departure
-	var least, arrival time.Duration
-	for i, a := range f.report.Arrivals {
-		n := base + int64(i)
-		if n < max(f.acked, f.next-logged) || n >= f.next {
-			continue
-		}
-		d := f.log[n%logged]
-		if !a.Received {
-			s.lost += d.size
-			f.clump.Lost(d.at)
-			f.lost = append(f.lost, d.cargo)
-			continue
-		}
-		if delay := a.At - d.at.Sub(0); s.delivered == 0 {
-			first, least, arrival = d, delay, a.At
-		} else {
-			least, arrival = min(least, delay), max(arrival, a.At)
-		}
-		s.delivered += d.size
-		f.bottleneck.arrived(d, a.At)
-		if f.floor.Known() {
-			f.clump.Arrived(d.at, d.size, a.At-d.at.Sub(0)-f.floor.Value())
-		}
-		newest, f.acked = d, n+1
+	before, _ := f.ledger.InFlight()
+	if f.samples, _ = f.ledger.Settle(f.samples[:0], &f.report); len(f.samples) == 0 {
+		return r, false
 	}
-	if s.delivered == 0 {
-		return s, false
-	}
+	after, _ := f.ledger.InFlight()
+	r.bytes = before - after // which takes in those of any report that was lost
+	r.resumed = f.gauge.Reported != 0 && now.Sub(f.gauge.Reported) > interval+standstill
+	f.gauge.Take(now, f.samples)
 
-	if now.Sub(f.reportedAt) > reportGap {
-		f.trustedFrom = now
+	previous, least := f.arrival, f.gauge.Queue
+	for i := range f.samples {
+		if s := &f.samples[i]; !s.Doubtful {
+			if f.take(s, &r); !s.Lost {
+				least = min(least, s.Queue)
+			}
+		}
 	}
-	// The floor is taken from a smoothed delay. Under jitter the very least is a
-	// freak, against which an idle link would always seem to have a queue.
-	if f.delay += (least - f.delay) / 4; !f.floor.Known() {
-		f.delay = least
+	r.span, r.queue = f.arrival-previous, max(0, least-f.gauge.Empty(video))
+	if f.queue = r.queue; r.span > interval+standstill {
+		r.delivery = delivery{}
 	}
-	f.floor.Add(now, f.delay, floorMemory)
-	f.rtt.Add(now, now.Sub(newest.at), rttMemory)
-	s.span, s.queue, s.trusted = arrival-f.lastArrival, max(0, least-f.floor.Value()), first.at >= f.trustedFrom
-	f.lastQueue = arrival - newest.at.Sub(0) - f.floor.Value()
-	s.ceiling = f.bottleneck.ceiling()
-	if !whole || s.span < 0 || s.span > reportGap+rateMemory {
-		s.span, s.delivered, s.lost = 0, 0, 0
+	if k := kept(r.span, rateMemory); r.span > 0 {
+		f.recent = delivery{units.Bytes(k*float64(f.recent.bytes)) + r.bytes, time.Duration(k*float64(f.recent.span)) + r.span}
 	}
-	if s.span > 0 {
-		f.lastRate = s.delivered.Over(s.span)
+	if f.samples[0].At < f.since {
+		r.delivery = delivery{}
 	}
-	kept := float64(rateMemory) / float64(rateMemory+s.span)
-	f.bytes, f.span = f.bytes*kept+float64(s.delivered), f.span*kept+float64(s.span)
-	f.gone, f.confirmed, f.reportedAt, f.lastArrival, f.queue = newest.total, newest.at, now, arrival, s.queue
-	return s, true
+	return r, true
+}
+
+func (f *flight) take(s *path.Sample, r *reading) {
+	if r.packets++; s.Lost && f.losses.run == 0 {
+		r.runs++
+	}
+	f.bottleneck.add(s)
+	if s.At >= f.since {
+		f.losses.add(s, f.queue > 0)
+	}
+	if s.Lost {
+		r.bytes -= units.Bytes(s.Size)
+		f.clump.Lost(s.At)
+	} else {
+		f.arrival = max(f.arrival, s.Arrived)
+		f.clump.Arrived(s.At, units.Bytes(s.Size), s.Queue)
+	}
+}
+
+// repairLost queues again the video that the last report showed to be lost,
+// unless it has been repeated since.
+func (f *flight) repairLost(now units.Instant) {
+	for i := range f.samples {
+		if s := &f.samples[i]; s.Lost {
+			if lost := f.cargo[s.Seq%logged]; lost.lane != nil {
+				lost.lane.nack(now, lost.seq, now.Sub(s.At))
+			}
+		}
+	}
+}
+
+// wait returns the queueing delay in store for a packet sent now. It sees a
+// collapse a round trip before the queue shows it, by what is still in flight.
+func (f *flight) wait(now units.Instant, besideTCP bool) (wait time.Duration) {
+	inFlight, oldest := f.ledger.InFlight()
+	switch {
+	case besideTCP:
+		wait = f.gauge.Queue // our share of the link moves too much to forecast by
+	case inFlight >= wire.MaxPayload:
+		wait = f.gauge.Ahead(now, inFlight)
+		if served := f.recent.rate(); f.queue > 0 && served > 0 {
+			wait = max(wait, served.TimeFor(inFlight)-f.gauge.Lag) // the gauge takes neighbours' turns for hiccups
+		}
+	}
+	if oldest != units.Never { // and silence bounds it from below
+		wait = max(wait, now.Sub(max(oldest.Add(f.gauge.Lag), f.gauge.Reported, f.since))-lateReports)
+	}
+	return wait
 }

@@ -24,18 +24,21 @@ type lane struct {
 	track       *media.Track
 	seq, rtxSeq uint16
 
-	on       bool
-	next     media.Index
-	finished units.Instant // when a frame's last packet was last sent
+	on                   bool
+	next                 media.Index
+	frameStart, frameEnd media.Index   // of the frame that is next
+	finished             units.Instant // when a frame's last packet was last sent
 	// adrift says that the next packet sent must start a keyframe; asked, that
 	// the far end would like one.
 	adrift, asked bool
+	broke         bool // it went adrift, and the uplink has not been told
 	// seam is set until the far end has been told which frame the lane follows.
 	seam    bool
 	follows media.Timestamp
 
 	history []record // by sequence number
 	repairs []uint16
+	parity  guard
 }
 
 // record is what was sent under one sequence number.
@@ -62,12 +65,12 @@ func (l *lane) start(held *media.Timestamp) {
 	}
 }
 
-// peek returns the next packet worth sending, or nil.
-func (l *lane) peek(now units.Instant) *media.Packet {
+// peek returns the next packet worth sending, which was captured after oldest, or nil.
+func (l *lane) peek(oldest units.Instant) *media.Packet {
 	for ; l.on && l.next < l.track.Head(); l.next++ {
 		p := l.track.At(l.next)
-		if p == nil || now.Sub(p.Captured) >= tooOld {
-			l.adrift, l.seam = true, false
+		if p == nil || p.Captured <= oldest {
+			l.broke, l.adrift, l.seam = l.broke || !l.adrift, true, false
 		} else if p.First && p.Keyframe {
 			l.adrift, l.asked, l.seam = false, false, false
 			return p
@@ -76,6 +79,17 @@ func (l *lane) peek(now units.Instant) *media.Packet {
 		}
 	}
 	return nil
+}
+
+// frame returns the size of the frame that is next, and of what is unsent of it.
+func (l *lane) frame() (whole, rest units.Bytes) {
+	if l.frameEnd <= l.next {
+		l.frameStart = l.next
+		for l.frameEnd = l.next + 1; l.frameEnd < l.track.Head() && !l.track.At(l.frameEnd-1).Last; l.frameEnd++ {
+		}
+	}
+	each := units.Bytes(len(l.track.At(l.next).Payload)) + header
+	return each * units.Bytes(l.frameEnd-l.frameStart), each * units.Bytes(l.frameEnd-l.next)
 }
 
 // number returns the next sequence number, and remembers what it stands for.
@@ -94,19 +108,16 @@ func (l *lane) lookUp(seq uint16) *record {
 }
 
 // nack queues a repair, unless the last one of that packet left within spacing.
-func (l *lane) nack(now units.Instant, seq uint16, spacing time.Duration, twice bool) {
+func (l *lane) nack(now units.Instant, seq uint16, spacing time.Duration) {
 	r := l.lookUp(seq)
 	if r != nil && r.again != units.Never && now.Sub(r.again) >= spacing && len(l.repairs) < maxRepairs {
 		r.again, l.repairs = units.Never, append(l.repairs, seq)
-		if twice {
-			l.repairs = append(l.repairs, seq)
-		}
 	}
 }
 
 // nextRepair takes the next repair that can still be of use off the queue. A
 // seam comes back as the packet that it follows.
-func (l *lane) nextRepair(now units.Instant) (*record, *media.Packet) {
+func (l *lane) nextRepair(now, oldest units.Instant) (*record, *media.Packet) {
 	for len(l.repairs) > 0 {
 		r := l.lookUp(l.repairs[0])
 		l.repairs = append(l.repairs[:0], l.repairs[1:]...)
@@ -114,7 +125,7 @@ func (l *lane) nextRepair(now units.Instant) (*record, *media.Packet) {
 			continue
 		}
 		r.again = now
-		if p := l.track.At(r.index); p != nil && now.Sub(p.Captured) < tooOld {
+		if p := l.track.At(r.index); p != nil && p.Captured > oldest {
 			return r, p
 		}
 	}

@@ -30,7 +30,7 @@ const (
 )
 
 var terms = session.Terms{
-	Formats:    [media.Codecs]session.Format{media.VP8: {Media: 96, RTX: 97}},
+	Formats:    [media.Codecs]session.Format{media.VP8: {Media: 96, RTX: 97, Parity: 98}},
 	Streams:    []session.Stream{{SSRC: 10, RTX: 11}, {SSRC: 20, RTX: 21}, {SSRC: 30, RTX: 31}},
 	Extensions: session.Extensions{TransportSeq: 3},
 }

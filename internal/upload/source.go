@@ -20,7 +20,8 @@ type Source struct {
 
 	newest media.Timestamp
 	// encoding is how old each layer's last frame was when it was written.
-	encoding [media.MaxLayers]time.Duration
+	encoding  [media.MaxLayers]time.Duration
+	keyframes [media.MaxLayers]media.Index // where the newest starts
 	// sent is the last frame of each layer that some session sent whole.
 	sent [media.MaxLayers]media.Timestamp
 }
@@ -44,6 +45,9 @@ func (s *Source) Write(now units.Instant, frame media.Frame) {
 	}
 	frame.Codec, s.encoding[frame.Layer] = s.camera.Codec, now.Sub(frame.Captured)
 	track := &s.camera.Tracks[frame.Layer]
+	if frame.Keyframe {
+		s.keyframes[frame.Layer] = track.Head()
+	}
 	s.splitter.Split(frame, func(p media.Packet) { track.Append(now, p) })
 }
 
@@ -51,20 +55,32 @@ func (s *Source) Write(now units.Instant, frame media.Frame) {
 func (s *Source) Carried() int { return s.uplink.carried }
 
 // needs is what the lowest so many layers take on the wire, from none to all.
-type needs [media.MaxLayers + 1]struct {
+type needs [media.MaxLayers + 1]need
+
+type need struct {
 	mean units.Bitrate
 	// least allows for a mean that is not yet well measured.
-	least units.Bitrate
+	least    units.Bitrate
+	keyframe units.Bytes // of the highest layer
 }
 
+// keyframeWait returns by how much a keyframe's wait, on an uplink that is just
+// enough, exceeds the usual one's.
+func (n need) keyframeWait() time.Duration {
+	return max(0, max(n.mean, units.Kbps).TimeFor(n.keyframe)-100*time.Millisecond)
+}
+
+// header is what a packet takes on the wire beside its payload.
+const header = session.Overhead + 20
+
 func needsOf(ladder media.Ladder) (n needs) {
-	const header = session.Overhead + 20
 	for l, rung := range ladder {
 		n[l+1] = n[l]
 		if rung.Live {
 			// Half of each frame's last packet is wasted, on average.
 			rate := rung.Rate.Times(1+float64(header)/wire.MaxPayload) + (header / 2).Over(rung.Interval)
 			n[l+1].mean += rate
+			n[l+1].keyframe = rung.Keyframe
 			n[l+1].least += rate.Times(max(0, 1-1.5*float64(rung.Doubt)))
 		}
 	}

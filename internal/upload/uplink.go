@@ -8,185 +8,135 @@ import (
 	"github.com/steadycast/steadycast/internal/units"
 )
 
-// A queue alone proves nothing: a keyframe builds one on any uplink that is only
-// just enough. So a layer is shed on one of two kinds of evidence.
 const (
-	// A fall: the uplink has been busy for leastBusy, has meanwhile delivered
-	// less than the layers' mean rate by shortfall, and is doing harm.
-	busyQueue, busyLoss       = 15 * time.Millisecond, 0.03
-	leastBusy, shortfall      = 250 * time.Millisecond, 50 * time.Millisecond
-	harmfulDelay, harmfulLoss = 120 * time.Millisecond, 0.1
-	// A TCP flow that starts up takes the link for less than this, and gives way.
-	leastContested = time.Second
-	// No slack: it delivers the mean rate, but never catches up. Harm has gone
-	// on for mostStrain, and calm makes up for only a part of its own length.
-	mostStrain, relief = 1500 * time.Millisecond, 4
-	// After a shed, an uplink that is only just enough needs this long to catch up.
-	catchUp = 6 * time.Second
-
-	lossMemory, usualLossMemory = 300 * time.Millisecond, 10 * time.Second
-)
-
-const (
-	probeWait = 3 * time.Second
+	// The wait for a probe grows with each failure, up to maxProbeWait for each layer
+	// carried: the more a camera has, the more turns it leaves to a neighbour with
+	// less. With the hold, it leaves time to find a recovery in 30 s.
+	probeWait, maxProbeWait = 2500 * time.Millisecond, 4 * time.Second
+	longestCycle            = 14 * time.Second
+	// A policer's bucket needs time to fill again.
+	policedWait = 6 * time.Second
 	// A probe holds for longer each time a restored layer is shed again within
-	// proven. A longer wait would not do: with the layer shed, a relapse goes
-	// unseen. The limit lets a real recovery be found in 30 s.
-	probeHold, maxProbeHold = 2 * time.Second, 14 * time.Second
+	// proven. A longer wait would not do: with the layer shed, a relapse goes unseen.
+	probeHold, maxProbeHold = 1500 * time.Millisecond, 11 * time.Second
 	proven                  = 2 * time.Minute
-	// A policer shows no queue, and passes anything until its bucket is empty.
-	// After one, probes hold for longer, and leave the bucket time to fill again.
-	policedHold, maxPolicedHold, policedWait = 6 * time.Second, 48 * time.Second, 7 * time.Second
-	// An uplink that nearly carried a layer must show more room than usual for a
-	// while, or chance would restore the layer and shed it again and again.
-	nearMiss, waryMargin = 0.9, 1.05
-	waryFor              = 5 * time.Minute
 	// A probe that the bottleneck rules out is put off, but not for ever.
-	hopelessFor = time.Minute
+	hopelessFor = 2 * time.Minute
+	// Beside TCP, a layer comes back if all would then take no more than this of the link.
+	fairShare = 0.53
 )
 
-// uplink decides how many layers a publisher sends.
+// uplink decides how many layers a publisher sends. It outlives sessions.
 type uplink struct {
 	carried int
 	random  *rand.Rand
 
-	loss   lossRate
-	busy   spell
-	strain time.Duration
-	usual  usual
+	limit    limit
+	rival    rival
+	shortage shortage
 
 	probe      probe
 	probeAt    units.Instant
+	failures   int // of probes, in a row
 	hold       time.Duration
-	policed    bool // by how the last layer was shed
-	restoredAt units.Instant
-	waryUntil  units.Instant
+	restoredAt units.Instant // zero from a shed until then
+	shared     bool          // others had a part in the last shed
 }
 
-// spell is a stretch in which the uplink always had something to carry.
-type spell struct {
-	on              bool
-	span            time.Duration
-	delivered, lost units.Bytes
+// load is what the camera asks of the uplink.
+type load struct {
+	needs   needs
+	backlog time.Duration // how long packets are waiting to be sent
+	broke   bool          // a frame has gone stale while it waited
+	// spare is how long a new packet could wait, here or on the way, and still be of use.
+	spare time.Duration
 }
 
-// usual is how the uplink behaves between probes.
-type usual struct {
-	queue, uneven time.Duration // the queue's mean, and its mean deviation
-	loss          lossRate
-}
-
-// lossRate is the share of bytes lost lately.
-type lossRate struct{ lost, sent float64 }
-
-func (r *lossRate) add(s sample, memory time.Duration) {
-	kept := float64(memory) / float64(memory+s.span)
-	r.lost, r.sent = r.lost*kept+float64(s.lost), r.sent*kept+float64(s.lost+s.delivered)
-}
-
-func (r lossRate) share() float64 {
-	const fewBytes = 30_000 // of which one lost packet is not a large share
-	return r.lost / max(r.sent, fewBytes)
-}
-
-// observe takes a report's sample, and how long packets are waiting to be sent.
-// It reports whether a layer was shed.
-func (u *uplink) observe(now units.Instant, s sample, backlog time.Duration, n needs) (shed bool) {
-	if !s.trusted {
-		u.interrupt(now)
+// observe takes a report's reading. It reports whether a layer was shed or a probe
+// ended, so that what is in flight says nothing of the load from now on.
+func (u *uplink) observe(now units.Instant, r reading, f *flight, l load) (changed bool) {
+	if r.resumed {
+		u.shortage.resume()
+	}
+	if r.span == 0 {
+		u.shortage.interrupt()
 		return false
 	}
-	u.loss.add(s, lossMemory)
-	if capacity, short := u.fallsShort(s, backlog, n[u.carried].least); short && n[u.carried].mean > n[1].mean {
-		u.shed(now, capacity, s.queue < busyQueue, n)
-		return true
-	}
-	if u.probe.running() {
-		u.judgeProbe(now, s)
+	u.rival.observe(now, r, f, max(l.needs[u.carried].mean, u.probe.rate(now)))
+	u.limit.observe(now, r, f, l.backlog)
+	capacity, short := u.shortage.observe(r, f, l, u)
+	switch {
+	case short && l.needs[u.carried].mean > l.needs[1].mean:
+		u.shed(now, capacity, l.needs)
+	case u.probe.running():
+		if u.conclude(now, u.probe.judge(now, r, f)); u.probe.running() {
+			return false
+		}
+	default:
+		u.reach(now, f, l)
 		return false
 	}
-	u.usual.queue += (s.queue - u.usual.queue) / 16
-	u.usual.uneven += ((s.queue - u.usual.queue).Abs() - u.usual.uneven) / 16
-	u.usual.loss.add(s, usualLossMemory)
-	if u.carried < media.MaxLayers && now >= u.probeAt && backlog < harmfulDelay {
-		next := n[u.carried+1].mean
-		if now < u.waryUntil {
-			next = next.Times(waryMargin)
-		}
-		if s.ceiling >= next || now.Sub(u.probeAt) >= hopelessFor {
-			hold := u.hold
-			if u.restoredAt != 0 && !u.policed {
-				hold = probeHold // the layer below has just outlasted the relapses
-			}
-			u.probe = newProbe(now, n[u.carried].mean, next, hold, u.usual)
-		}
-	}
-	return false
+	// Only where TCP would have to give a layer back is it worth the risk of a wrong guess.
+	wanted := l.needs[min(u.carried+1, media.MaxLayers)].mean
+	u.rival.relieved(now, f.bottleneck.rate().Times(fairShare) > wanted)
+	return true
 }
 
-// fallsShort reports whether the uplink is too little for need, and how much it is.
-func (u *uplink) fallsShort(s sample, backlog time.Duration, need units.Bitrate) (capacity units.Bitrate, short bool) {
-	delay, least := s.queue+backlog, leastBusy
-	if s.contested {
-		delay, least = s.queue/2+backlog, leastContested
-	}
-	if delay > harmfulDelay || u.loss.share() > harmfulLoss {
-		u.strain += s.span
-	} else {
-		u.strain -= min(max(u.strain, -s.span), s.span/relief) // toward zero
-	}
-
-	busy := s.queue >= busyQueue || u.loss.share() >= busyLoss
-	if !busy || !u.busy.on { // a first sample's span began before the spell did
-		u.busy = spell{on: busy}
-	} else {
-		u.busy.span += s.span
-		u.busy.delivered += s.delivered
-		u.busy.lost += s.lost
-	}
-	behind := need.In(u.busy.span) - u.busy.delivered
-	// One burst of loss is no fall, though the mean that it leaves looks like one.
-	harmful := delay > harmfulDelay || u.busy.lost > need.In(2*shortfall)
-	if harmful && u.busy.span >= least && behind > need.In(shortfall) {
-		return u.busy.delivered.Over(u.busy.span), true
-	}
-	if behind < 0 {
-		u.busy = spell{on: true} // it is keeping up, and must not save that up against a fall
-	}
-	return need, u.strain >= mostStrain
-}
-
-func (u *uplink) shed(now units.Instant, capacity units.Bitrate, policed bool, n needs) {
-	if u.policed = policed; policed || capacity >= n[u.carried].least.Times(nearMiss) {
-		u.waryUntil = now.Add(waryFor)
-	}
-	for u.carried--; u.carried > 1 && n[u.carried].least > capacity; u.carried-- {
+func (u *uplink) shed(now units.Instant, capacity units.Bitrate, n needs) {
+	u.shared = u.rival.present
+	for all := n[u.carried].mean; u.carried > 1 && (n[u.carried].mean == all || n[u.carried].least > capacity.Times(1.1)); {
+		u.carried--
 	}
 	if u.restoredAt == 0 || now.Sub(u.restoredAt) >= proven {
 		u.hold = 0
 	}
-	if policed {
-		u.hold = min(max(2*u.hold, policedHold), maxPolicedHold)
-	} else {
-		u.hold = min(max(3*u.hold, probeHold), maxProbeHold)
+	u.hold = min(max(3*u.hold, probeHold), maxProbeHold)
+	if u.restoredAt, u.failures = 0, 0; u.shared {
+		u.failures = u.carried - 1
 	}
-	u.strain, u.usual.loss, u.restoredAt = -catchUp, lossRate{}, 0
-	u.rest(now, probeWait)
+	u.shortage.forgive()
+	u.rest(now, probeWait*time.Duration(1+u.failures))
 }
 
-func (u *uplink) judgeProbe(now units.Instant, s sample) {
-	switch u.probe.judge(now, s, u.loss.share()) {
-	case failed:
-		if u.policed {
-			u.rest(now, policedWait)
-		} else {
-			u.rest(now, probeWait)
-		}
-	case passed:
-		u.carried++
-		u.restoredAt = now
-		u.rest(now, probeWait/6)
+// reach tries for the next layer, if that is due and the bottleneck does not rule it out.
+func (u *uplink) reach(now units.Instant, f *flight, l load) {
+	if u.carried == media.MaxLayers || now < u.probeAt || l.backlog > harmfulDelay {
+		return
 	}
+	next, hold := l.needs[u.carried+1], u.hold
+	if u.restoredAt != 0 {
+		hold = probeHold // the layer below has just outlasted the relapses
+	}
+	switch whole, most := f.bottleneck.rate(), f.bottleneck.ceiling(); {
+	case u.rival.greedy() && now.Sub(u.rival.since) > hold+yieldIn && whole.Times(fairShare) > next.mean:
+		u.conclude(now, passed) // padding would only overflow a queue that is full anyway
+	case most >= next.mean && most.TimeFor(next.keyframe) < l.spare, now.Sub(u.probeAt) >= hopelessFor:
+		u.probe = newProbe(now, l.needs[u.carried].mean, next.mean, hold, u.limit.policed && whole > 2*next.mean, f)
+	}
+}
+
+func (u *uplink) conclude(now units.Instant, v verdict) {
+	var wait time.Duration
+	switch v {
+	case undecided:
+		return
+	case passed:
+		if u.limit.at < u.probe.started {
+			u.limit.lift()
+		}
+		u.carried++
+		u.restoredAt, u.failures, u.shortage = now, 0, shortage{}
+		if wait = probeWait / 8; u.shared {
+			wait = probeWait // neighbours get their second layer before we take a third
+		}
+	case failed:
+		u.failures++
+		wait = min(probeWait*time.Duration(u.failures), maxProbeWait*time.Duration(u.carried), longestCycle-u.hold)
+		if u.limit.policed {
+			wait = policedWait
+		}
+	}
+	u.rest(now, wait)
 }
 
 // rest ends any probe. The wait is spread so that cameras on one uplink do not
@@ -197,7 +147,7 @@ func (u *uplink) rest(now units.Instant, wait time.Duration) {
 
 // interrupt forgets what was being measured.
 func (u *uplink) interrupt(now units.Instant) {
-	u.busy, u.loss = spell{}, lossRate{}
+	u.shortage.interrupt()
 	if u.probe.running() {
 		u.rest(now, probeWait/3)
 	}

@@ -12,12 +12,9 @@ import (
 )
 
 var (
-	seeds  = flag.Uint64("seeds", 1, "how many seeds to try each uplink with")
-	span   = flag.Duration("span", 40*second, "how long to watch each steady uplink")
-	misses = flag.Bool("misses", false, "also run the case that is known to fail")
+	seeds = flag.Uint64("seeds", 1, "how many seeds to try each uplink with")
+	span  = flag.Duration("span", 40*second, "how long to watch each steady uplink")
 )
-
-const knownMiss = "ten frames a second with random loss"
 
 // An uplink must carry the layers whose wire rates come to 95% of it or less:
 // 325 kbps, 1.595 Mbps and 5.28 Mbps for the usual three.
@@ -67,9 +64,7 @@ func TestSteadyUplinks(t *testing.T) {
 	} {
 		for seed := range *seeds {
 			t.Run(fmt.Sprintf("%s/%d", tc.rule, seed), func(t *testing.T) {
-				if t.Parallel(); tc.rule == knownMiss && !*misses {
-					t.Skip("a known miss, in journal/uplink-shedding.md; -misses runs it")
-				}
+				t.Parallel()
 				u, c := link(tc.capacity, 30*ms), camera()
 				if tc.uplink != nil {
 					tc.uplink(&u)

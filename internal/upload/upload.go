@@ -8,6 +8,8 @@ import (
 
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/parity"
+	"github.com/steadycast/steadycast/internal/path"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/internal/wire"
@@ -32,10 +34,11 @@ type Sender struct {
 	want   uint32 // the Serial of the newest Want
 
 	// A publisher has these. Between relays there is no bottleneck to respect.
-	source    *Source
-	flight    flight
-	pacer     pacer
-	contested bool // as of the last report
+	source  *Source
+	flight  flight
+	pacer   pacer
+	encoder parity.Encoder
+	planned units.Instant // when parity last was
 
 	told     control.Ladder
 	tellAt   units.Instant
@@ -47,7 +50,7 @@ type Sender struct {
 // once, but sends no video until Start or Continue.
 func Publish(c Config, source *Source) *Sender {
 	s := newSender(c, &source.camera)
-	s.source = source
+	s.source, s.flight.gauge = source, path.NewGauge()
 	return s
 }
 
@@ -71,7 +74,7 @@ func newSender(c Config, camera *media.Camera) *Sender {
 // and state epoch in its Pongs and Ladders. Call Advance after it.
 func (s *Sender) Start(now units.Instant, epoch control.Epoch) {
 	s.epoch = epoch
-	s.flight.resume(now)
+	s.flight.restart(now)
 	s.source.uplink.interrupt(now)
 }
 
@@ -155,7 +158,7 @@ func (s *Sender) Keyframes() (layers media.LayerSet) {
 
 // Confirmed returns when the newest packet that the far end has reported was
 // sent, or zero. It stands still if either direction is cut.
-func (s *Sender) Confirmed() units.Instant { return s.flight.confirmed }
+func (s *Sender) Confirmed() units.Instant { return s.flight.ledger.Acked() }
 
 func (s *Sender) publishing() bool { return s.source != nil && s.epoch != control.Standby }
 

@@ -129,7 +129,7 @@ func (e *end) terms() session.Terms {
 	if e.dialled {
 		t.Remote = e.peer.address
 	}
-	if t.Formats[media.VP8] = vp8; e.request.Role != session.Watch {
+	if t.Formats[media.VP8] = vp8; e.request.Role == session.Pull {
 		t.Formats[media.VP8].Parity = 0
 	}
 	streams := map[session.Role]int{session.Watch: 1, session.Publish: e.request.Layers, session.Pull: media.MaxLayers}

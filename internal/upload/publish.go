@@ -1,0 +1,91 @@
+package upload
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/wire"
+)
+
+const (
+	// nudgeEvery is how often a sender that is held back draws a report.
+	nudgeEvery = 100 * time.Millisecond
+	// Frames further apart than sparse are followed by a scrap of padding, which
+	// shows a loss at their end without waiting for the next.
+	sparse = 45 * time.Millisecond
+	// Packets that have long left singly get a companion, to measure the bottleneck by.
+	pairEvery, pairSize = time.Second, 150
+)
+
+// publish is Advance for a publisher's active session.
+func (s *Sender) publish(now units.Instant) units.Instant {
+	ladder, uplink, p := s.camera.Ladder(now), &s.source.uplink, &s.pacer
+	video, probing := needsOf(ladder)[uplink.carried].mean, uplink.probe.rate(now)
+	for i := range s.lanes {
+		switch l := &s.lanes[i]; {
+		case i >= uplink.carried:
+			l.on, l.asked, l.repairs, ladder[i].Live = false, false, l.repairs[:0], false
+		case l.on:
+			s.skipToKeyframe(l, ladder[i])
+		default:
+			l.start(nil)
+		}
+	}
+	next := s.tell(now, ladder)
+	s.planParity(now, &ladder, video)
+	p.rate, p.burst = s.pace(now, video, probing)
+	p.refill(now, s.flight.clump.Bytes(), probing, s.source.newest)
+
+	l := s.choose(now, &ladder)
+	for ; l != nil && p.budget > 0; l = s.choose(now, &ladder) {
+		p.spend(now, s.sendNext(now, l))
+		p.exposed = ladder[media.Base].Interval > sparse
+	}
+	if p.sentAt == now && now.Sub(p.paired) >= pairEvery {
+		p.spend(now, s.sendPadding(now, pairSize))
+	}
+	if l != nil {
+		return min(next, p.resumes(now))
+	}
+	return min(next, s.pad(now))
+}
+
+// pad sends what padding is due while no video can go, and returns when more will be.
+func (s *Sender) pad(now units.Instant) units.Instant {
+	p := &s.pacer
+	if p.held != 0 {
+		if now.Sub(p.sentAt) >= nudgeEvery {
+			p.spend(now, s.sendPadding(now, 0))
+		}
+		return p.sentAt.Add(nudgeEvery)
+	}
+	for p.budget > 0 && p.filler > 0 {
+		p.spend(now, s.sendPadding(now, int(min(p.filler, wire.MaxPayload))))
+	}
+	if p.exposed && now.Sub(p.sentAt) >= burst {
+		p.spend(now, s.sendPadding(now, 0))
+		p.exposed = false
+	}
+	if p.filler > 0 || p.exposed {
+		return p.resumes(now)
+	}
+	return units.Never
+}
+
+func (s *Sender) receiveReport(now units.Instant, packet []byte) {
+	ladder, u, f := s.camera.Ladder(now), &s.source.uplink, &s.flight
+	l := load{needs: needsOf(ladder), backlog: s.backlog(now)}
+	r, ok := f.read(now, packet, max(l.needs[u.carried].mean, u.probe.rate(now), 100*units.Kbps), ladder[media.Base].Interval)
+	if !ok {
+		return
+	}
+	l.spare = s.spare()
+	for i := range s.lanes {
+		l.broke, s.lanes[i].broke = l.broke || s.lanes[i].broke, false
+	}
+	if u.observe(now, r, f, l) {
+		f.restart(now)
+	}
+	f.repairLost(now)
+}
