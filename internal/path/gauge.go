@@ -86,6 +86,9 @@ func (g *Gauge) Take(now units.Instant, samples []Sample) {
 // Received returns the rate at which packets have lately been arriving.
 func (g *Gauge) Received() units.Bitrate { return g.received.rate() }
 
+// Held returns how long the link holds packets back even with no queue.
+func (g *Gauge) Held() time.Duration { return g.Noise + g.batch.holds }
+
 // Margin returns the queueing delay that noise alone can account for.
 func (g *Gauge) Margin() time.Duration { return 8*time.Millisecond + 4*g.Noise }
 

@@ -25,7 +25,7 @@ type overflow struct {
 const chance = 0.06
 
 // established is how many runs of losses show that the link is full.
-const established = 3
+const established = 6
 
 func (o *overflow) add(s *path.Sample) {
 	if !s.Lost {

@@ -45,6 +45,8 @@ type Reading struct {
 	// Full says that it met a queue for most of its length, and Lossy that it lost
 	// much. A queue that is full cannot rise, so a flat slope then proves nothing.
 	Full, Lossy bool
+	// Queued says that it met even a small queue, which a policer does not have.
+	Queued bool
 	// Overflow is the rate that got through once the link had begun to drop
 	// packets, or zero if it lost no more than usual.
 	Overflow units.Bitrate
@@ -168,8 +170,9 @@ func (t *Train) Reading(g *path.Gauge) Reading {
 		return r
 	}
 	r.Full = t.line.y/t.line.n > (g.Empty(t.Rate) + g.Margin()/2).Seconds()
+	r.Queued = t.line.y/t.line.n > (g.Standing + 3*g.Noise + 2*time.Millisecond).Seconds()
 	r.Lossy = t.lost > 2+t.line.n/10
-	if r.Overflow == 0 && r.Full && t.lost > 1+t.line.n/5 {
+	if r.Overflow == 0 && (r.Queued || r.Full) && t.lost > 1+t.line.n/5 {
 		r.Overflow = r.Sent.Times(t.line.n / (t.line.n + t.lost)) // in runs too long to count
 	}
 	slope, scatter := t.line.fit()

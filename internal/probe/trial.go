@@ -95,8 +95,9 @@ const (
 	leastScout units.Bytes = 3500
 	// maxTrains ends a trial that is getting nowhere.
 	maxTrains, maxHolds = 32, 5
-	// So many scouts in a row that get no more through have met the limit, however noisy each was.
-	maxStalled = 3
+	// Scouts that rise one after another have met the limit, however noisy each
+	// was. What each rises by beyond chanceRise is added up, in standard errors.
+	chanceRise, maxRises = 0.75, 2.5
 )
 
 // Trial answers one Question.
@@ -111,7 +112,7 @@ type Trial struct {
 	// scoutedGoal says that a scout has gone as fast as the train that will decide.
 	scoutedGoal bool
 	stretch     time.Duration // added to scouts, after one that was too short to tell
-	stalled     int
+	rises       float64
 	suspected   units.Bitrate // of a policer that is yet to be checked
 	// The holding trains so far, pooled by the inverse of their variance.
 	holds, counted int

@@ -12,7 +12,7 @@ func (t *Trial) scouted(r Reading) {
 		t.verdict = Verdict{Answer: No, Capacity: r.Delivered(), Saturated: true}
 		return
 	}
-	if r.Overflow != 0 && t.Deep && r.Slope < 0.1 && !r.Full {
+	if r.Overflow != 0 && t.Deep && r.Slope < 0.1 && !r.Queued {
 		t.verdict.Capacity = t.Rate * drainSpeed // a small bucket: measure it properly
 		return
 	}
@@ -29,10 +29,8 @@ func (t *Trial) scouted(r Reading) {
 		t.verdict.Capacity = max(t.verdict.Capacity, r.Sent)
 		return
 	}
-	if t.stalled++; r.Delivered() > t.verdict.Capacity.Times(1.15) || r.Slope < r.Error {
-		t.stalled = 0
-	}
-	if r.Overflow == 0 && r.Slope < 3*r.Error+0.02 && t.stalled < maxStalled {
+	t.rises = max(0, t.rises+r.Slope/r.Error-chanceRise)
+	if r.Overflow == 0 && r.Slope < 3*r.Error+0.02 && (t.rises < maxRises || r.Slope < 0.1) {
 		t.verdict.Capacity = max(t.verdict.Capacity, r.Sent.Times(1/(1+max(r.Slope+r.Error/2, 0))))
 		t.scoutedGoal = t.train.Rate >= t.goal() && r.Slope+r.Error < 0.25
 		if t.train.Rate >= t.goal() && !t.scoutedGoal {
@@ -57,8 +55,10 @@ func (t *Trial) drained(r Reading) {
 	case t.train.risen || r.Slope > 3*r.Error+0.02:
 		t.saturated(r)
 	case r.Overflow != 0 && !t.callable(r, 1.5): // try again, while the bucket is empty
-	case r.Overflow != 0 && !t.Question.Policed && t.train.overflow.began.Sub(t.train.first.At) < atOnce:
+	case r.Overflow != 0 && !t.Question.Policed && (r.Queued || t.train.overflow.began.Sub(t.train.first.At) < atOnce):
 		t.suspected = r.Overflow
+	case r.Overflow >= t.Rate && t.surprising() && t.holds == 0:
+		t.holds++
 	case r.Overflow != 0:
 		t.policed(r.Overflow)
 	case r.Length > t.drainFor()*2/3:
@@ -72,7 +72,7 @@ func (t *Trial) checked(r Reading) {
 	switch t.suspected = 0; {
 	case r.Slope > 3*r.Error+0.02 || r.Full:
 		t.saturated(r)
-	case r.Overflow != 0 && r.Overflow < suspected.Times(1.15):
+	case r.Overflow != 0 && r.Overflow < suspected.Times(1.15) && !r.Queued:
 		t.policed(suspected)
 	case r.Overflow != 0 || r.Length > checkFor*2/3 && !r.Lossy:
 		t.Deep, t.verdict = false, Verdict{Capacity: r.Delivered(), Brittle: true}
@@ -82,6 +82,10 @@ func (t *Trial) checked(r Reading) {
 		t.suspected = suspected
 	}
 }
+
+// surprising reports whether a yes would go against what was found last time. Such
+// a link is asked again and again, and must not be able to say yes by chance.
+func (t *Trial) surprising() bool { return t.Limit != 0 && t.Limit < t.Rate }
 
 // policed answers by a policer's rate.
 func (t *Trial) policed(rate units.Bitrate) {
@@ -109,7 +113,7 @@ func (t *Trial) held(r Reading) {
 	}
 	if r.Overflow != 0 && !t.Contested {
 		// So much too fast, any queue would have been seen to rise before it overflowed.
-		t.verdict.Policed = t.verdict.Policed || r.Overload() > 0.5 && r.Slope+3*r.Error < 0.05
+		t.verdict.Policed = t.verdict.Policed || r.Overload() > 0.5 && r.Slope+3*r.Error < 0.05 && !r.Queued
 		r.Slope, r.Error = r.Overload(), max(precision, t.train.overflow.error())
 	}
 	if math.IsInf(r.Error, 1) || r.Sent < t.Rate.Times(0.97) {
@@ -121,8 +125,7 @@ func (t *Trial) held(r Reading) {
 	t.slope += excess / (r.Error * r.Error)
 	mean, err := t.slope/t.weight, 1/math.Sqrt(t.weight)
 
-	// A link that has said no is asked again and again, and must not say yes by chance.
-	chancy := t.Limit != 0 && t.Limit < t.Rate && r.Error > precision && t.holds < 2
+	chancy := t.surprising() && r.Error > precision && t.holds < 2
 	yes := mean < max(flat, err/2) && mean+2*err < 0.03 && !chancy
 	no := mean > max(flat, 2*err)
 	if t.Audit {

@@ -12,8 +12,8 @@ const (
 	// For so long after a step down, the link is asked again at least so often.
 	// Whatever took it is as likely to be gone soon as to stay.
 	hopefulFor, hopefulEvery = 40 * time.Second, 5 * time.Second
-	// noisy is the Noise at which any one miss may be chance.
-	noisy = 7 * time.Millisecond
+	// A wire has no more Noise than wired. From noisy, any one miss may be chance.
+	wired, noisy = 2500 * time.Microsecond, 7 * time.Millisecond
 )
 
 // considerClimb begins a trial of the next layer, if one is due.
@@ -75,22 +75,33 @@ func (s *Selector) climbed(now units.Instant, v *View, verdict probe.Verdict) {
 	if verdict.Answer == probe.Yes && s.goOn(now, v) {
 		return
 	}
-	if verdict.Policed && s.policedBelow(now, v, verdict.Capacity) {
-		return
+	if verdict.Policed {
+		s.policedAt(now, v, verdict.Capacity)
 	}
 	if p.passed > max(s.proved, s.alone.layer) {
 		s.alone, p.climbs = claim{layer: p.passed, at: now}, schedule{}
 	}
 	p.passed = media.Base
 
-	// A near miss may be down to a layer's rate that is not yet well measured.
-	least, most := soonest, climbEvery
-	if s.memory.failures[p.layer] > 0 && now.Sub(s.crowd.began) < hopefulFor && !verdict.Policed && !s.crowd.known {
-		most = hopefulEvery
-	} else if verdict.Answer == probe.No && verdict.Capacity < p.trial.Rate.Times(0.9) && v.Gauge.Noise < noisy && !p.trial.Contested {
-		least = 4 * soonest
-	}
+	least, most := s.retry(now, v, verdict)
 	p.climbs.postpone(now, least, most, s.random.Float64())
+}
+
+// retry returns the least and the most to wait before the next climb.
+func (s *Selector) retry(now units.Instant, v *View, verdict probe.Verdict) (least, most time.Duration) {
+	p, noise := &s.prober, v.Gauge.Noise
+	// A near miss may be down to a layer's rate that is not yet well measured.
+	far := verdict.Answer == probe.No && verdict.Capacity < p.trial.Rate.Times(0.9) && !p.trial.Contested
+	fell := s.memory.failures[p.layer] > 0 && now.Sub(s.crowd.began) < hopefulFor && !verdict.Policed && !s.crowd.known
+	switch {
+	case fell && far && noise > wired:
+		return climbEvery * 3 / 4, climbEvery // a radio that has faded is best left to settle
+	case fell:
+		return soonest, hopefulEvery
+	case far && noise < noisy:
+		return 4 * soonest, climbEvery
+	}
+	return soonest, climbEvery
 }
 
 // goOn takes a trial that has passed, and reports whether it has begun another.
@@ -108,19 +119,18 @@ func (s *Selector) goOn(now units.Instant, v *View) bool {
 	return true
 }
 
-// policedBelow takes the rate of a policer that a climb has met, which settles
-// every layer at once. It reports whether the present one had to go.
-func (s *Selector) policedBelow(now units.Instant, v *View, rate units.Bitrate) bool {
+// policedAt takes the rate of a policer that a climb has met, which speaks for
+// the lower layers too.
+func (s *Selector) policedAt(now units.Instant, v *View, rate units.Bitrate) {
 	p, layer := &s.prober, s.choice(v)
 	// A deep bucket may last through one layer's trial, and run out in the next one's.
 	for p.passed > media.Base && rate < needs(v.Ladder[p.passed], 0) {
 		p.passed--
 	}
-	if rate >= s.link.toClimb(v.Ladder[layer]) {
+	// So far from what was asked, the rate is known only roughly.
+	if stay := s.link.toStay(v.Ladder[layer]); rate >= stay.Times(1.1) {
 		p.audits = schedule{now, climbEvery + soonest}
-	} else if rate < needs(v.Ladder[layer], 0) && layer > Highest(&v.Ladder, media.Base) && !s.crowd.known {
-		s.giveUp(now, v)
-		return true
+	} else if rate < stay {
+		p.audits = schedule{}
 	}
-	return false
 }

@@ -98,7 +98,7 @@ func (s *Selector) stance(now units.Instant, v *View, layer media.Layer) uplink.
 	st.Limit = s.link.limit()
 	st.Wanting = Above(&v.Ladder, layer) != media.NoLayer
 	st.Roomy = st.Height == 0 && s.link.capacity > st.Hold.Times(1.5)
-	if st.Height == 0 && !s.crowd.known && !s.tcp && s.link.saturated && s.link.capacity < st.Hold.Times(1.2) {
+	if st.Height == 0 && !s.crowd.known && !s.tcp && (s.laden(v) || s.link.saturated && s.link.capacity < st.Hold.Times(1.2)) {
 		st.Stay, st.Hold = 0, 0 // nothing to give up, and no room for padding
 	}
 	if best := Highest(&v.Ladder, min(s.alone.layer, v.Cap)); best > layer && v.Ladder[best].Rate > 0 && (s.crowd.known || s.tcp || !s.contest.undecided()) {

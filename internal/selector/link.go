@@ -1,6 +1,7 @@
 package selector
 
 import (
+	"slices"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/media"
@@ -10,19 +11,20 @@ import (
 )
 
 // A link is lossy once it has lost so many lone packets by chance, at that rate or more.
-const lossyAfter, lossyShare = 8, 0.008
+const lossyAfter, lossyShare = 6, 0.002
 
 // roughAfter is a scatter of delays that cannot be a jitter of 5 ms.
 const roughAfter = 8 * time.Millisecond
 
-// activeQueue is the least queue at which CoDel drops.
-const activeQueue = 4 * time.Millisecond
+// CoDel drops from a queue of activeQueue or more, and keeps it under shortQueue.
+const activeQueue, shortQueue = 4 * time.Millisecond, 40 * time.Millisecond
 
 // link is what has been measured of a viewer's link.
 type link struct {
 	capacity  units.Bitrate
 	saturated bool // capacity is the limit, and not just the most that was tried
 	policed   bool
+	strict    bool        // it has dropped a packet from a short queue, as CoDel does
 	brittle   bool        // its queue holds only a packet or two
 	searched  media.Layer // for a policer, up to this layer's rate
 
@@ -35,12 +37,18 @@ type link struct {
 
 // take counts the losses that no queue and no policer accounts for.
 func (l *link) take(samples []path.Sample, g *path.Gauge) {
-	if l.rough || l.policed || l.brittle || g.Loss.Overflowing() {
+	if l.policed || l.brittle {
+		return
+	}
+	if !l.strict && g.Queue > activeQueue && g.Queue < shortQueue+g.Held() {
+		l.strict = slices.ContainsFunc(samples, func(s path.Sample) bool { return s.Lost && s.Train == 0 && !s.Doubtful })
+	}
+	if l.rough || g.Loss.Overflowing() {
 		return
 	}
 	for i := range samples {
 		s := &samples[i]
-		if s.Queue > activeQueue+g.Noise {
+		if s.Queue > activeQueue+g.Held() {
 			l.queued = s.At
 		}
 		if s.Train == 0 && !s.Doubtful && s.At.Sub(l.queued) > brief {
@@ -102,13 +110,19 @@ func (l *link) toStay(r media.Rung) units.Bitrate {
 	return needs(r, stayAt)
 }
 
+// delicate reports whether the link would drop some of a layer that came in
+// bursts, or faster than was proved.
+func (l *link) delicate(r media.Rung) bool {
+	return l.brittle || l.strict && !l.policed && l.saturated && l.capacity < l.toClimb(r).Times(1.25)
+}
+
 // pace keeps the queue at the relay, where a late frame can still be dropped.
 // It errs on the fast side, since a capacity read low must not starve a layer.
 func (l *link) pace(r media.Rung) units.Bitrate {
 	switch {
 	case l.policed && l.saturated:
 		return max(l.capacity.Times(0.97), Wire(r).Times(1.05)) // the bucket may be empty
-	case l.brittle:
+	case l.delicate(r):
 		return l.toClimb(r)
 	case l.saturated:
 		return max(l.capacity.Times(1.05), Wire(r).Times(1.2))

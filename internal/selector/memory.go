@@ -13,8 +13,9 @@ const (
 	firstWait = 1500 * time.Millisecond
 	// longestWait leaves time, after a real recovery, to be on target in 30 s.
 	longestWait = 17 * time.Second
-	// forgiveAfter is how long a layer must hold for one failure to be forgotten.
-	forgiveAfter = time.Minute
+	// forgiveAfter is how long a layer must hold to have been worth taking. What
+	// ends it after that is something new, and most often over in a moment.
+	forgiveAfter = 18 * time.Second
 	maxFailures  = 5
 )
 
@@ -25,9 +26,18 @@ const (
 // has recovered waits no longer than longestWait, whatever its past.
 type memory struct {
 	failures [media.MaxLayers]uint8
+	below    [media.MaxLayers]units.Instant // when a lower layer was last sent
 	trouble  units.Instant
-	forgiven units.Instant
 	spread   float64 // keeps viewers who failed together from retrying together
+}
+
+// recall returns a memory of failures on another relay.
+func recall(now units.Instant, failures [media.MaxLayers]uint8) memory {
+	m := memory{trouble: now}
+	for l := range failures {
+		m.failures[l], m.below[l] = min(failures[l], maxFailures), now
+	}
+	return m
 }
 
 // fail records that l was being sent, and had to be given up.
@@ -35,17 +45,17 @@ func (m *memory) fail(now units.Instant, l media.Layer, random *rand.Rand) {
 	for ; l < media.MaxLayers; l++ {
 		m.failures[l] = min(m.failures[l]+1, maxFailures)
 	}
-	m.trouble, m.forgiven, m.spread = now, now, 0.2*random.Float64()
+	m.trouble, m.spread = now, 0.2*random.Float64()
 }
 
-// hold records that l is being sent.
-func (m *memory) hold(now units.Instant, l media.Layer) {
-	if now.Sub(m.forgiven) < forgiveAfter {
-		return
-	}
-	m.forgiven = now
-	for ; l > media.Base; l-- {
-		m.failures[l] -= min(m.failures[l], 1)
+// hold records that sent is being sent.
+func (m *memory) hold(now units.Instant, sent media.Layer) {
+	for l := range m.below {
+		if media.Layer(l) > sent {
+			m.below[l] = now
+		} else if now.Sub(m.below[l]) >= forgiveAfter {
+			m.failures[l] = 0
+		}
 	}
 }
 

@@ -10,15 +10,21 @@ import (
 const (
 	// longestKeyframe keeps the wait for one well short of a freeze.
 	longestKeyframe = 95 * time.Millisecond
+	// deepQueue is one that has room for a keyframe of the base layer.
+	deepQueue = 150 * time.Millisecond
 	// catchUp is how long after a hold-up at the relay a crowd is paced faster, to
 	// clear the backlog and to leave less for the next hold-up to catch.
 	catchUp = 2 * time.Second
 )
 
 // pace fills in how fast a layer is to be sent.
-func (s *Selector) pace(now units.Instant, rung media.Rung, d *Decision) {
+func (s *Selector) pace(now units.Instant, v *View, d *Decision) {
+	rung := v.Ladder[d.Layer]
 	d.Pace, d.Tight = s.link.pace(rung), s.link.saturated || s.link.brittle
-	d.Even = s.link.brittle
+	d.Even = s.link.delicate(rung)
+	if g := v.Gauge; d.Layer == media.Base && g.Noise > noisy && g.Tide.High > deepQueue && !s.link.strict {
+		d.Pace, d.Tight = max(d.Pace, rung.Rate.Times(2.5)), false // a radio is as often faster than we think
+	}
 	if s.tcp {
 		d.Pace, d.Tight = Wire(rung).Times(1.5), true // a queue that is nearly full drops bursts
 	}

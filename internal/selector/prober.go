@@ -138,11 +138,20 @@ func (s *Selector) conditions(now units.Instant, v *View) probe.Conditions {
 	case p.purpose == audit:
 		// Only a rise from an empty queue is our own.
 		c.Ready = c.Ready && g.Queue < g.Empty(Wire(rung))
+	case s.laden(v):
+		c.Ready = false
 	default:
 		// Neighbours who all probed on top of each other's queue would keep it full.
 		c.Ready = c.Ready && g.Queue < min(g.Standing+g.Margin(), g.Empty(proved)+g.Margin()/2) && s.member.OffBeat(now)
 	}
 	return c
+}
+
+// laden reports whether the link's own queue leaves no time for a probe's.
+func (s *Selector) laden(v *View) bool {
+	g, rung := v.Gauge, v.Ladder[s.choice(v)]
+	keyframe := max(s.link.capacity, Wire(rung)).TimeFor(rung.Keyframe)
+	return g.Standing > 3*noisy && v.Room-g.Standing-keyframe < 18*time.Millisecond+3*g.Noise
 }
 
 // measured takes what a trial found of the link.

@@ -45,10 +45,7 @@ func (s *Selector) Resume(now units.Instant, saved []byte) {
 		s.member.Rejoin(now)
 	}
 	s.gcc.Reset(s.link.capacity)
-	s.memory = memory{trouble: now, forgiven: now}
-	for l, failures := range p.Failures {
-		s.memory.failures[l] = min(failures, maxFailures)
-	}
+	s.memory = recall(now, p.Failures)
 
 	// Hundreds of viewers arrive together after a failover. Their probes must not.
 	spread := time.Duration(s.random.Float64() * float64(auditEvery/2))
@@ -56,7 +53,7 @@ func (s *Selector) Resume(now units.Instant, saved []byte) {
 	// One that was still on its way up goes on at once.
 	s.alone = claim{layer: min(max(p.Proved, p.Alone, s.proved), media.MaxLayers-1), at: now, presumed: true}
 	if s.proved < s.alone.layer || !p.Saturated {
-		s.memory, s.prober.climbs.gap = memory{forgiven: now}, spread/8
+		s.memory, s.prober.climbs.gap = memory{}, spread/8
 	}
 }
 

@@ -124,7 +124,7 @@ func (s *Selector) Decide(now units.Instant, v *View) Decision {
 	d := Decision{
 		Layer: layer, Urgent: s.urgent, Why: s.why(now, v, layer), Train: s.order(), Next: next,
 	}
-	s.pace(now, v.Ladder[layer], &d)
+	s.pace(now, v, &d)
 	if s.starved.on {
 		d.Layer, d.Train = media.NoLayer, s.starved.train.Order
 	}

@@ -11,7 +11,7 @@ import (
 const (
 	// starveAfter is how long the base layer must go on failing before it is
 	// given up. A radio link is often that slow for a moment.
-	starveAfter = 1500 * time.Millisecond
+	starveAfter = 3 * time.Second
 	// A starved link is tried with a train of sip, and then left for rest.
 	sip, rest = 100 * time.Millisecond, 150 * time.Millisecond
 )
