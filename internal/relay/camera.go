@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/agenda"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/prefetch"
 	"github.com/steadycast/steadycast/internal/presence"
@@ -23,7 +24,7 @@ const (
 
 // camera is one camera on this relay, with all who send or want its video.
 type camera struct {
-	task
+	agenda.Task
 	r     *Relay
 	name  string
 	video media.Camera
@@ -53,7 +54,7 @@ func (r *Relay) camera(now units.Instant, name string) *camera {
 	c := r.cameras[name]
 	if c == nil {
 		c = &camera{r: r, name: name, backing: backing{}, following: following{now}}
-		c.run = c.advance
+		c.Run = c.advance
 		r.cameras[name] = c
 	}
 	c.wake(now)
@@ -61,7 +62,7 @@ func (r *Relay) camera(now units.Instant, name string) *camera {
 }
 
 // wake has the camera advanced in this turn, once, whatever else arrives first.
-func (c *camera) wake(now units.Instant) { c.r.agenda.set(&c.task, now) }
+func (c *camera) wake(now units.Instant) { c.r.agenda.Set(&c.Task, now) }
 
 func (c *camera) reviewNow(now units.Instant) {
 	c.reviewAt = now
@@ -97,7 +98,7 @@ func (c *camera) forward(now units.Instant) {
 	c.noteKeyframes(now, grown)
 	for _, d := range slices.Backward(c.downstreams) {
 		if d.sender != nil && d.sender.Layers()&grown != 0 {
-			c.r.agenda.run(now, &d.task)
+			c.r.agenda.Run(now, &d.Task)
 		}
 	}
 	first := c.watchers[:min(len(c.watchers), atOnce)]
@@ -113,9 +114,9 @@ func (c *camera) forward(now units.Instant) {
 		switch {
 		case w.demand.Layers&grown == 0:
 		case i < atOnce:
-			c.r.agenda.run(now, &w.task)
-		case w.place == 0 || w.due > now:
-			c.r.agenda.set(&w.task, now) // a crowd is served over several turns
+			c.r.agenda.Run(now, &w.Task)
+		case !w.DueBy(now):
+			c.r.agenda.Set(&w.Task, now) // a crowd is served over several turns
 		}
 	}
 }
@@ -129,7 +130,7 @@ func (c *camera) review(now units.Instant) {
 	c.reviewCascade(now)
 	c.reviewRoutes(now)
 	if c.audience+len(c.sources)+len(c.upstreams)+len(c.downstreams) == 0 {
-		c.r.agenda.end(&c.task)
+		c.r.agenda.End(&c.Task)
 		delete(c.r.cameras, c.name)
 	}
 }

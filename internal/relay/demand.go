@@ -152,7 +152,7 @@ func (c *camera) askPublisher(now units.Instant, s *source, need control.Need) u
 		ask, again := c.rations[l].Ask(now, how)
 		if ask {
 			s.ingest.RequestKeyframe(l)
-			c.r.agenda.set(&s.task, now)
+			c.r.agenda.Set(&s.Task, now)
 			c.askedAt = now
 			c.r.counts.KeyframeRequests++
 		}

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"github.com/steadycast/steadycast/internal/agenda"
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
@@ -9,7 +10,7 @@ import (
 
 // downstream is a Pull session that another relay dialled.
 type downstream struct {
-	task
+	agenda.Task
 	camera *camera
 	id     session.ID
 	sender *upload.Sender // nil until the session opens
@@ -19,7 +20,7 @@ type downstream struct {
 
 func newDownstream(c *camera, id session.ID) *downstream {
 	d := &downstream{camera: c, id: id}
-	d.run = d.advance
+	d.Run = d.advance
 	c.downstreams = append(c.downstreams, d)
 	return d
 }
@@ -55,7 +56,7 @@ func (d *downstream) receive(now, _ units.Instant, datagram []byte) {
 	default:
 		d.sender.Receive(now, datagram)
 	}
-	c.r.agenda.run(now, &d.task)
+	c.r.agenda.Run(now, &d.Task)
 	c.wake(now)
 }
 
@@ -65,8 +66,8 @@ func (d *downstream) review(now units.Instant, supply control.Supply) {
 		return
 	}
 	r := d.camera.r
-	r.agenda.run(now, &d.task) // the Ladder goes first
-	if !d.task.ended {
+	r.agenda.Run(now, &d.Task) // the Ladder goes first
+	if !d.Ended() {
 		r.send(d.id, control.KindSupply, supply)
 	}
 }
@@ -81,6 +82,6 @@ func (d *downstream) advance(now units.Instant) units.Instant {
 }
 
 func (d *downstream) ended(units.Instant) {
-	d.camera.r.agenda.end(&d.task)
+	d.camera.r.agenda.End(&d.Task)
 	d.camera.downstreams = without(d.camera.downstreams, d)
 }

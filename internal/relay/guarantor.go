@@ -3,6 +3,7 @@ package relay
 import (
 	"time"
 
+	"github.com/steadycast/steadycast/internal/agenda"
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
@@ -18,7 +19,7 @@ const (
 // guarantor is the far end of a neighbour's session. It vouches that none of
 // that relay's viewers is about to be started here (see control.Bond).
 type guarantor struct {
-	task
+	agenda.Task
 	r     *Relay
 	id    session.ID
 	bond  control.Bond
@@ -30,7 +31,7 @@ type guarantor struct {
 
 func newGuarantor(r *Relay, id session.ID) *guarantor {
 	g := &guarantor{r: r, id: id}
-	g.run = g.advance
+	g.Run = g.advance
 	for g.bond == 0 || r.guarantors[g.bond] != nil {
 		g.bond = control.Bond(r.config.Rand.Uint32())
 	}
@@ -52,7 +53,7 @@ func (r *Relay) callIn(now units.Instant, bond control.Bond, wait time.Duration)
 
 func (g *guarantor) opened(now units.Instant, _ session.Terms) {
 	g.heard = now
-	g.r.agenda.run(now, &g.task)
+	g.r.agenda.Run(now, &g.Task)
 }
 
 func (g *guarantor) receive(now, _ units.Instant, datagram []byte) {
@@ -85,6 +86,6 @@ func (g *guarantor) advance(now units.Instant) units.Instant {
 }
 
 func (g *guarantor) ended(units.Instant) {
-	g.r.agenda.end(&g.task)
+	g.r.agenda.End(&g.Task)
 	delete(g.r.guarantors, g.bond)
 }

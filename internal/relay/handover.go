@@ -89,7 +89,7 @@ func (r *Relay) released(now units.Instant, release control.Release) {
 	w.start(now)
 	w.feed.StartAt(now, release.Layer, release.Keyframe)
 	w.grant(now)
-	r.agenda.run(now, &w.task)
+	r.agenda.Run(now, &w.Task)
 }
 
 // grant gives the feed the Ping that the viewer's Handover stands for.

@@ -3,6 +3,7 @@ package relay
 import (
 	"time"
 
+	"github.com/steadycast/steadycast/internal/agenda"
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/feed"
 	"github.com/steadycast/steadycast/internal/session"
@@ -14,8 +15,7 @@ const (
 	// asked to vouch, or a feed is about to be handed to it.
 	keepAlive, vouchEvery, heirEvery = 200 * time.Millisecond, 50 * time.Millisecond, 15 * time.Millisecond
 	// vouchFor, with a round trip, is what is asked. It outlasts a lost Ping.
-	vouchFor    = 3*vouchEvery + session.StaleAfter
-	longestTrip = 200 * time.Millisecond
+	vouchFor = 3*vouchEvery + session.StaleAfter
 	// A neighbour that has failed is dialled again after redial, and one that
 	// nobody has needed for estranged is let go.
 	redial, estranged = 500 * time.Millisecond, 10 * time.Second
@@ -25,10 +25,10 @@ const (
 const noCamera = "none"
 
 // neighbour is a session that this relay keeps to another: one on which some of
-// its viewers stand by, or a sentinel (see reach). It carries no video. The Bus would do for what it does
-// carry, but neither a failover nor a drain may depend on that.
+// its viewers stand by, or a sentinel (see reach). It carries no video. The Bus
+// would do for what it does carry, but neither a failover nor a drain may depend on that.
 type neighbour struct {
-	task
+	agenda.Task
 	r     *Relay
 	relay session.Address
 	id    session.ID // zero between two dials
@@ -37,9 +37,14 @@ type neighbour struct {
 	// after its session has ended, and it then runs out.
 	surety *feed.Surety
 
-	rtt                            time.Duration
-	dialled, pinged, heard         units.Instant
-	neededAt, askUntil, hurryUntil units.Instant
+	// term is for how long it is asked to vouch. That is fixed for the session, so
+	// that an answer need not say what it grants.
+	term time.Duration
+
+	rtt                    time.Duration // the least seen
+	dialled, pinged, heard units.Instant
+	neededAt               units.Instant
+	askUntil, hurryUntil   units.Instant // it is to vouch, and to serve as a sentinel
 }
 
 // neighbour returns the session to a peer, which it dials if need be. It returns
@@ -52,20 +57,20 @@ func (r *Relay) neighbour(now units.Instant, relay session.Address) *neighbour {
 			return nil
 		}
 		n = &neighbour{r: r, relay: relay}
-		n.run = n.advance
+		n.Run = n.advance
 		r.neighbours[relay] = n
 	}
 	if n.neededAt = now; n.id == 0 && now.Sub(n.dialled) >= redial {
 		n.id = r.shell.Dial(relay, session.Request{Role: session.Pull, Camera: noCamera, Steered: true, Insist: true})
 		n.dialled, r.parties[n.id] = now, n
-		r.agenda.set(&n.task, now.Add(dialTimeout))
+		r.agenda.Set(&n.Task, now.Add(dialTimeout))
 	}
 	return n
 }
 
 func (n *neighbour) opened(now units.Instant, _ session.Terms) {
 	n.open, n.heard = true, now
-	n.r.agenda.set(&n.task, now)
+	n.r.agenda.Set(&n.Task, now)
 }
 
 func (n *neighbour) receive(now, arrived units.Instant, datagram []byte) {
@@ -76,18 +81,15 @@ func (n *neighbour) receive(now, arrived units.Instant, datagram []byte) {
 		return
 	}
 	n.r.reach.heard = arrived
-	if n.heard = arrived; n.surety == nil {
-		n.surety, n.rtt = &feed.Surety{Bond: pong.Bond, Ask: n.askToVouch}, arrived.Sub(asked)
+	rtt := max(arrived.Sub(asked), 0)
+	if n.surety == nil {
+		n.surety, n.rtt = &feed.Surety{Bond: pong.Bond, Ask: n.askToVouch}, rtt
+		n.term = min(vouchFor+rtt, control.Credit).Truncate(time.Millisecond)
 	}
+	n.heard, n.rtt = arrived, min(n.rtt, rtt)
 	if pong.Epoch != control.Standby && pong.Bond == n.surety.Bond {
-		n.surety.Until = max(n.surety.Until, asked.Add(n.term()))
+		n.surety.Until = max(n.surety.Until, asked.Add(n.term))
 	}
-}
-
-// term returns for how long the neighbour is asked to vouch. It is fixed for
-// the session, so that an answer need not say what it grants.
-func (n *neighbour) term() time.Duration {
-	return (vouchFor + min(max(n.rtt, 0), longestTrip)).Truncate(time.Millisecond)
 }
 
 // pledgeable returns the surety that new pledges may rest on, or nil.
@@ -102,7 +104,7 @@ func (n *neighbour) pledgeable(now units.Instant) *feed.Surety {
 func (n *neighbour) askToVouch(now units.Instant) {
 	if n.open && now >= n.askUntil {
 		n.pinged = 0
-		n.r.agenda.set(&n.task, now)
+		n.r.agenda.Set(&n.Task, now)
 	}
 	n.askUntil = now.Add(2 * vouchEvery)
 }
@@ -127,7 +129,7 @@ func (n *neighbour) advance(now units.Instant) units.Instant {
 		every = sentinelEvery
 	}
 	if now < n.askUntil && n.surety != nil {
-		ping.Lease, every = n.term(), vouchEvery
+		ping.Lease, every = n.term, vouchEvery
 	}
 	if r.draining() {
 		every = heirEvery
@@ -142,5 +144,5 @@ func (n *neighbour) advance(now units.Instant) units.Instant {
 
 func (n *neighbour) ended(units.Instant) {
 	n.id, n.open, n.surety = 0, false, nil
-	n.r.agenda.set(&n.task, n.neededAt.Add(estranged))
+	n.r.agenda.Set(&n.Task, n.neededAt.Add(estranged))
 }

@@ -3,14 +3,14 @@ package relay
 import (
 	"time"
 
+	"github.com/steadycast/steadycast/internal/agenda"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
 const (
 	// A relay listens for this many others, so that two may be down without its
-	// taking itself for cut off.
-	// With only one it could not tell which of the two was.
+	// taking itself for cut off. With only one, it could not tell which of the two was.
 	sentinels     = 3
 	sentinelEvery = 60 * time.Millisecond
 	// cutAfter, with a round trip, spans three of their answers.
@@ -25,7 +25,7 @@ const (
 // reach one that is not, since nobody elsewhere could get them from here. Their
 // viewers then go too.
 type reach struct {
-	task
+	agenda.Task
 	sentinels []session.Address
 	chosenFor uint64 // the version of the cluster's membership
 	heard     units.Instant
@@ -34,8 +34,8 @@ type reach struct {
 
 // listen starts listening for the sentinels, which are given time to answer.
 func (r *Relay) listen(now units.Instant) {
-	r.reach.run, r.reach.heard = r.advanceReach, now.Add(dialTimeout)
-	r.agenda.set(&r.reach.task, now)
+	r.reach.Run, r.reach.heard = r.advanceReach, now.Add(dialTimeout)
+	r.agenda.Set(&r.reach.Task, now)
 }
 
 func (r *Relay) advanceReach(now units.Instant) units.Instant {

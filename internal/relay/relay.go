@@ -6,6 +6,18 @@
 //	source (a publisher) ──┐             ┌── watcher (a viewer)
 //	                       ├── camera ───┤
 //	upstream (our pull) ───┘             └── downstream (a peer's pull)
+//
+// except for those between two relays that carry no video:
+//
+//	neighbour (we dialled) ───── guarantor (a peer did)
+//
+// Besides a file for each of those, there is one for each question:
+//
+//	who is let in         admit, seats, strain
+//	when a feed starts    activation, handover
+//	what a camera needs   demand, refresh, cascade
+//	where clients go      route, follow, drain
+//	how the relay is      lag, reach, snapshot, listing
 package relay
 
 import (
@@ -16,6 +28,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/agenda"
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/feed"
 	"github.com/steadycast/steadycast/internal/presence"
@@ -61,7 +74,7 @@ type Relay struct {
 
 	claimed int // cameras that publish here
 	feeds   int // that are sending video
-	agenda  agenda
+	agenda  agenda.Agenda
 	reach   reach
 	strain  strain
 	seats   seats
@@ -129,11 +142,11 @@ func (r *Relay) Advance(now units.Instant) units.Instant {
 	r.noteLag(now, now)
 	enough := r.counts.Feeds.Packets + packetsPerTurn
 	for range tasksPerTurn {
-		if r.counts.Feeds.Packets >= enough || !r.agenda.runOne(now) {
+		if r.counts.Feeds.Packets >= enough || !r.agenda.RunOne(now) {
 			break
 		}
 	}
-	r.lag.due = max(now, min(r.agenda.next(), r.advanceDrain(now), r.cluster.Advance(now)))
+	r.lag.due = max(now, min(r.agenda.Next(), r.advanceDrain(now), r.cluster.Advance(now)))
 	return r.lag.due
 }
 
@@ -141,7 +154,7 @@ func (r *Relay) Advance(now units.Instant) units.Instant {
 func (r *Relay) Moving(now units.Instant, id session.ID) {
 	if w, ok := r.parties[id].(*watcher); ok && w.feed != nil {
 		w.feed.Moving(now)
-		r.agenda.set(&w.task, now)
+		r.agenda.Set(&w.Task, now)
 	}
 }
 
@@ -151,7 +164,7 @@ func (r *Relay) Moved(now units.Instant, id session.ID, remote netip.AddrPort) {
 		w.terms.Remote = remote
 		if w.feed != nil {
 			w.feed.Moved(now)
-			r.agenda.run(now, &w.task)
+			r.agenda.Run(now, &w.Task)
 		}
 	}
 }

@@ -104,7 +104,7 @@ func (c *camera) warnViewers(now units.Instant) {
 		}
 		if c.viewerRoute.offer(c.r, w.id, w.routeSeen); c.viewerRoute.Dry && c.viewerRoute.CutOff {
 			w.feed.Surrender(now)
-			c.r.agenda.set(&w.task, now)
+			c.r.agenda.Set(&w.Task, now)
 		}
 	}
 }

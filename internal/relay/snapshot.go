@@ -35,6 +35,7 @@ type Counts struct {
 type Snapshot struct {
 	Load
 	Isolated bool          `json:"isolated"` // it hears no peer, though it knows of some
+	CutOff   bool          `json:"cut_off"`  // it can reach no peer, even directly
 	Lag      time.Duration `json:"lag"`      // how far behind it has lately been
 	Counts   Counts        `json:"counts"`
 	Peers    []Load        `json:"peers"` // the other relays that it hears, by address
@@ -69,7 +70,7 @@ func (r *Relay) Load() Load {
 // Snapshot returns the relay's state. It shares no memory with the relay.
 func (r *Relay) Snapshot(now units.Instant) Snapshot {
 	s := Snapshot{
-		Load: r.Load(), Isolated: r.cluster.Isolated(now), Lag: r.lag.recent(now),
+		Load: r.Load(), Isolated: r.cluster.Isolated(now), CutOff: r.reach.cutOff, Lag: r.lag.recent(now),
 		Counts: r.counts, Peers: r.cluster.Loads(now),
 	}
 	for _, c := range r.camerasByName() {

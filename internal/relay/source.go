@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/agenda"
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/ingest"
 	"github.com/steadycast/steadycast/internal/media"
@@ -18,7 +19,7 @@ const abandonAfter = time.Minute
 
 // source is a publisher's session: the camera itself, or its standby.
 type source struct {
-	task
+	agenda.Task
 	camera  *camera
 	id      session.ID
 	steered bool
@@ -32,7 +33,7 @@ type source struct {
 
 func newSource(c *camera, id session.ID, request session.Request) *source {
 	s := &source{camera: c, id: id, steered: request.Steered}
-	s.run = s.advance
+	s.Run = s.advance
 	c.sources = append(c.sources, s)
 	return s
 }
@@ -54,7 +55,7 @@ func (s *source) opened(now units.Instant, terms session.Terms) {
 	s.ingest = ingest.New(now, ingest.Config{
 		Session: s.id, Terms: terms, Steered: s.steered, Out: r.shell, Rand: r.config.Rand, Counts: &r.counts.Ingest,
 	})
-	r.agenda.run(now, &s.task)
+	r.agenda.Run(now, &s.Task)
 }
 
 func (s *source) receive(now, arrived units.Instant, datagram []byte) {
@@ -74,7 +75,7 @@ func (s *source) receive(now, arrived units.Instant, datagram []byte) {
 		}
 		c.publishedAt = arrived
 	}
-	c.r.agenda.set(&s.task, now) // once, for all the packets of this turn
+	c.r.agenda.Set(&s.Task, now) // once, for all the packets of this turn
 }
 
 // follow attaches the session when its publisher starts on it.
@@ -142,7 +143,7 @@ func (s *source) advance(now units.Instant) units.Instant {
 
 func (s *source) ended(now units.Instant) {
 	c := s.camera
-	c.r.agenda.end(&s.task)
+	c.r.agenda.End(&s.Task)
 	if s == c.publisher() {
 		c.publishedAt = 0
 	}

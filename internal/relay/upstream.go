@@ -3,6 +3,7 @@ package relay
 import (
 	"time"
 
+	"github.com/steadycast/steadycast/internal/agenda"
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/ingest"
 	"github.com/steadycast/steadycast/internal/media"
@@ -20,7 +21,7 @@ const (
 
 // upstream is a Pull session that this relay dialled, to fetch a camera.
 type upstream struct {
-	task
+	agenda.Task
 	camera   *camera
 	id       session.ID
 	relay    session.Address
@@ -37,11 +38,11 @@ type upstream struct {
 func (c *camera) pullFrom(now units.Instant, relay session.Address) {
 	r := c.r
 	u := &upstream{camera: c, relay: relay, deadline: now.Add(dialTimeout)}
-	u.run = u.advance
+	u.Run = u.advance
 	u.id = r.shell.Dial(relay, session.Request{Role: session.Pull, Camera: c.name, Steered: true})
 	r.parties[u.id] = u
 	c.upstreams = append(c.upstreams, u)
-	r.agenda.set(&u.task, u.deadline)
+	r.agenda.Set(&u.Task, u.deadline)
 }
 
 func (u *upstream) flowing(now units.Instant) bool {
@@ -55,7 +56,7 @@ func (u *upstream) opened(now units.Instant, terms session.Terms) {
 	})
 	u.deadline = now.Add(pullTimeout)
 	u.camera.reviewNow(now)
-	r.agenda.run(now, &u.task)
+	r.agenda.Run(now, &u.Task)
 }
 
 func (u *upstream) receive(now, arrived units.Instant, datagram []byte) {
@@ -76,7 +77,7 @@ func (u *upstream) receive(now, arrived units.Instant, datagram []byte) {
 	if !was && u.flowing(now) {
 		c.reviewNow(now)
 	}
-	c.r.agenda.run(now, &u.task)
+	c.r.agenda.Run(now, &u.Task)
 }
 
 // ask passes the camera's demand on, if it has changed or is to be repeated.
@@ -95,7 +96,7 @@ func (u *upstream) ask(now units.Instant, layers media.LayerSet, need control.Ne
 		} else {
 			u.ingest.Attach(nil)
 		}
-		c.r.agenda.set(&u.task, now)
+		c.r.agenda.Set(&u.Task, now)
 	}
 	if useful {
 		need = c.withBroken(need, u.ingest.Broken(now)&layers)
@@ -105,7 +106,7 @@ func (u *upstream) ask(now units.Instant, layers media.LayerSet, need control.Ne
 	if layers != u.layers {
 		u.layers = layers
 		u.ingest.Want(now, layers)
-		c.r.agenda.set(&u.task, now)
+		c.r.agenda.Set(&u.Task, now)
 	}
 	if repeat || need.Wanted != u.need.Wanted || need.Urgent != u.need.Urgent || need.Playing != u.need.Playing {
 		u.need = need
@@ -130,7 +131,7 @@ func (u *upstream) advance(now units.Instant) units.Instant {
 }
 
 func (u *upstream) ended(units.Instant) {
-	u.camera.r.agenda.end(&u.task)
+	u.camera.r.agenda.End(&u.Task)
 	if u.attached {
 		u.ingest.Attach(nil)
 	}

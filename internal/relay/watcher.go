@@ -3,9 +3,9 @@ package relay
 import (
 	"time"
 
+	"github.com/steadycast/steadycast/internal/agenda"
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/feed"
-	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 )
@@ -14,19 +14,10 @@ import (
 // probably failed over, and could not say so.
 const unseatAfter = 3 * time.Second
 
-// A new session is greeted with a Pong, whose stamp saves the viewer a round
-// trip. It waits greetAfter, so as not to overtake the end of the handshake,
-// and is repeated until the viewer is heard, which a slow relay does late.
-const greetAfter, greetEvery, greetings = time.Millisecond, 100 * time.Millisecond, 8
-
-// A Ping that waited longer than stalePing to be read gets no answer. After a
-// pause there are dozens, and the viewer's link is busy with another relay.
-const stalePing = time.Second
-
 // watcher is a viewer's session. As a standby it only answers Pings. It gets a
 // feed when it is activated, and loses it for good when the viewer leaves.
 type watcher struct {
-	task
+	agenda.Task
 	r               *Relay
 	camera          *camera
 	id              session.ID
@@ -34,15 +25,11 @@ type watcher struct {
 	terms           session.Terms
 	openedAt, heard units.Instant
 
-	greetAt   units.Instant
-	greetings int // still to send
+	activation
 
 	seated  bool
 	primary session.Address // the relay that it stands by for
 	partner session.Address // where its other session is
-	// An activation is kept until startAt, when the viewer's last relay has stopped.
-	activation control.Ping
-	startAt    units.Instant
 
 	feed      *feed.Feed
 	index     int // in camera.watchers
@@ -56,7 +43,7 @@ type watcher struct {
 
 func newWatcher(now units.Instant, c *camera, id session.ID, request session.Request) *watcher {
 	w := &watcher{r: c.r, camera: c, id: id, steered: request.Steered, heard: now, demand: noDemand}
-	w.run = w.advance
+	w.Run = w.advance
 	c.audience++
 	// One that does not insist has come to watch. Seating it now counts a crowd
 	// as it arrives, and fetches the camera while the handshake runs.
@@ -74,7 +61,7 @@ func (w *watcher) opened(now units.Instant, terms session.Terms) {
 	} else {
 		w.start(now)
 	}
-	w.r.agenda.run(now, &w.task)
+	w.r.agenda.Run(now, &w.Task)
 }
 
 // start gives the viewer its feed.
@@ -123,70 +110,7 @@ func (w *watcher) receive(now, arrived units.Instant, datagram []byte) {
 	case ok && kind == control.KindProof:
 		w.proof = append(w.proof[:0], datagram...)
 	}
-	w.r.agenda.run(now, &w.task)
-}
-
-func (w *watcher) ping(now, arrived units.Instant, body []byte) {
-	ping, err := control.ParsePing(body)
-	switch {
-	case err != nil:
-		w.r.counts.BadMessages++
-	case ping.Epoch == control.Farewell:
-		w.retire(now)
-		w.answer(now, ping.Sent)
-	case now.Sub(arrived) > stalePing:
-	case ping.Epoch == control.Standby || w.retired:
-		w.answer(now, ping.Sent)
-	case w.feed == nil && w.mustWait(now, ping):
-		w.answer(now, ping.Sent)
-	default:
-		w.activate(now, arrived, ping)
-	}
-}
-
-// mustWait keeps an activation that has come early, and reports whether it has.
-// The time is used to fetch the camera.
-func (w *watcher) mustWait(now units.Instant, ping control.Ping) bool {
-	if w.startAt == 0 {
-		w.startAt = w.r.callIn(now, ping.Bond, ping.Wait)
-		w.camera.seek(now)
-	}
-	w.activation, w.activation.Sent = ping, 0 // by then it will have been answered
-	return now < w.startAt
-}
-
-// activate gives a Ping with an epoch to the feed, which it starts if need be.
-func (w *watcher) activate(now, arrived units.Instant, ping control.Ping) {
-	r, c := w.r, w.camera
-	c.gather(now, w.primary)
-	if !w.sit() {
-		w.refuse(now)
-		return
-	}
-	if w.feed == nil {
-		w.start(now)
-	}
-	var surety *feed.Surety
-	if now.Sub(arrived) < stall { // a relay that reads late lives on its credit, and keeps it
-		surety = r.neighbour(now, w.partner).pledgeable(now)
-	}
-	w.feed.Pledge(surety)
-	w.feed.Receive(now, arrived, ping.Append(r.buffer[:0]))
-	c.viewerRoute.offer(r, w.id, w.routeSeen)
-}
-
-// answer sends the Pong of a session that has no feed to do it.
-func (w *watcher) answer(now units.Instant, echo control.Stamp) {
-	pong := control.Pong{Echo: echo, Layer: media.NoLayer, Why: control.Starting}
-	switch {
-	case w.retired:
-		pong.Epoch = control.Farewell
-	case w.feed != nil:
-		return // an old Ping, overtaken by the activation
-	case !w.camera.flowing(now):
-		pong.Why = control.NoCamera
-	}
-	w.r.pong(now, w.id, pong)
+	w.r.agenda.Run(now, &w.Task)
 }
 
 func (w *watcher) standing(now units.Instant, body []byte) {
@@ -223,18 +147,8 @@ func (w *watcher) advance(now units.Instant) units.Instant {
 			next = unseat
 		}
 	}
-	if w.greetings > 0 {
-		if now >= w.greetAt {
-			w.greetAt, w.greetings = now.Add(greetEvery), w.greetings-1
-			w.answer(now, 0)
-		}
-		next = w.greetAt
-	}
-	if w.feed == nil && !w.retired && w.startAt != 0 {
-		if now < w.startAt {
-			return min(next, w.startAt)
-		}
-		w.activate(now, now, w.activation)
+	if w.feed == nil && !w.retired {
+		next = min(next, w.advanceActivation(now))
 	}
 	if w.feed != nil {
 		w.tellLag()
@@ -267,7 +181,7 @@ func (w *watcher) setDemand(now units.Instant, demand feed.Demand) {
 }
 
 func (w *watcher) ended(now units.Instant) {
-	w.r.agenda.end(&w.task)
+	w.r.agenda.End(&w.Task)
 	w.retire(now)
 	w.endHandover()
 	w.camera.audience--

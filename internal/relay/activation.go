@@ -1,0 +1,110 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/feed"
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// A new session is greeted with a Pong, whose stamp saves the viewer a round
+// trip. It waits greetAfter, so as not to overtake the end of the handshake,
+// and is repeated until the viewer is heard, which a slow relay does late.
+const greetAfter, greetEvery, greetings = time.Millisecond, 100 * time.Millisecond, 8
+
+// A Ping that waited longer than stalePing to be read gets no answer. After a
+// pause there are dozens, and the viewer's link is busy with another relay.
+const stalePing = time.Second
+
+// activation is a steered viewer's way from its session's opening to a feed.
+type activation struct {
+	greetAt   units.Instant
+	greetings int // still to send
+	// kept is a Ping that came before startAt, when the viewer's last relay has stopped.
+	kept    control.Ping
+	startAt units.Instant
+}
+
+// advanceActivation greets a viewer that has not been heard, and starts one
+// whose wait is over. It returns when to call it again.
+func (w *watcher) advanceActivation(now units.Instant) units.Instant {
+	switch {
+	case w.greetings > 0:
+		if now >= w.greetAt {
+			w.greetAt, w.greetings = now.Add(greetEvery), w.greetings-1
+			w.answer(now, 0)
+		}
+		return w.greetAt
+	case w.startAt == 0:
+	case now < w.startAt:
+		return w.startAt
+	default:
+		w.activate(now, now, w.kept)
+	}
+	return units.Never
+}
+
+func (w *watcher) ping(now, arrived units.Instant, body []byte) {
+	ping, err := control.ParsePing(body)
+	switch {
+	case err != nil:
+		w.r.counts.BadMessages++
+	case ping.Epoch == control.Farewell:
+		w.retire(now)
+		w.answer(now, ping.Sent)
+	case now.Sub(arrived) > stalePing:
+	case ping.Epoch == control.Standby || w.retired:
+		w.answer(now, ping.Sent)
+	case w.feed == nil && w.mustWait(now, ping):
+		w.answer(now, ping.Sent)
+	default:
+		w.activate(now, arrived, ping)
+	}
+}
+
+// mustWait keeps an activation that has come early, and reports whether it has.
+// The time is used to fetch the camera.
+func (w *watcher) mustWait(now units.Instant, ping control.Ping) bool {
+	if w.startAt == 0 {
+		w.startAt = w.r.callIn(now, ping.Bond, ping.Wait)
+		w.camera.seek(now)
+	}
+	w.kept, w.kept.Sent = ping, 0 // by then it will have been answered
+	return now < w.startAt
+}
+
+// activate gives a Ping with an epoch to the feed, which it starts if need be.
+func (w *watcher) activate(now, arrived units.Instant, ping control.Ping) {
+	r, c := w.r, w.camera
+	c.gather(now, w.primary)
+	if !w.sit() {
+		w.refuse(now)
+		return
+	}
+	if w.feed == nil {
+		w.start(now)
+	}
+	var surety *feed.Surety
+	if now.Sub(arrived) < stall { // a relay that reads late lives on its credit, and keeps it
+		surety = r.neighbour(now, w.partner).pledgeable(now)
+	}
+	w.feed.Pledge(surety)
+	w.feed.Receive(now, arrived, ping.Append(r.buffer[:0]))
+	c.viewerRoute.offer(r, w.id, w.routeSeen)
+}
+
+// answer sends the Pong of a session that has no feed to do it.
+func (w *watcher) answer(now units.Instant, echo control.Stamp) {
+	pong := control.Pong{Echo: echo, Layer: media.NoLayer, Why: control.Starting}
+	switch {
+	case w.retired:
+		pong.Epoch = control.Farewell
+	case w.feed != nil:
+		return // an old Ping, overtaken by the activation
+	case !w.camera.flowing(now):
+		pong.Why = control.NoCamera
+	}
+	w.r.pong(now, w.id, pong)
+}
