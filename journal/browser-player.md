@@ -53,6 +53,9 @@ on the demo's link, sampled twice a second:
   our side had opened the stream, the stream had no payload type, and Chromium dropped all that we sent on it.
 - **Firefox would not connect to the demo.** We knew that it refuses a loopback candidate. It also refuses an answer to its
   check that says it came from loopback, so both ends of the emulator's tunnel need another address.
+- **A page died for good after 500 dials.** Chromium refuses to make a connection while 500 closed ones await collection, and
+  an idle page collects nothing. Twelve players on a dead relay got there in a minute, and were still dark after it came
+  back. Each connection now carries 4 MB that nobody touches, which the collector counts: after 976 dials all twelve came back.
 - **The first test for decode errors was unsound.** It compared frames received with frames decoded and dropped, and we
   could not show that a failed frame is not counted as dropped. It now reads Chromium's log, and cutting one frame short
   makes it fail.

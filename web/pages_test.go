@@ -167,6 +167,17 @@ func TestAPlayerOutlivesItsTokenOnlyIfGivenANewOne(t *testing.T) {
 	b.await(fmt.Sprintf(`liveHeight() && players()[0].state.session === %d`, session))
 }
 
+func TestAPageCanRedialAllNight(t *testing.T) {
+	b := open(t, startRelay(t).url+"/healthz")
+	b.run(`import('/static/player/session.js').then(async ({ Session }) => {
+		for (let dials = 0; dials < 700; dials++) {
+			let session;
+			await new Promise((onEnd) => (session = new Session({ url: '/whep/mast', onEnd })));
+			session.close();
+		}
+	})`)
+}
+
 func TestTheOperatorSeesWhyAViewerIsOnItsLayer(t *testing.T) {
 	r := startRelay(t)
 	r.publish("mast")

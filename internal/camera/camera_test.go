@@ -233,6 +233,23 @@ func (d *drone) truth() func(pixels []byte) time.Time {
 	return func(pixels []byte) time.Time { return filmed[shade(pixels[0])*shades+shade(pixels[1])] }
 }
 
+func TestACallerThatSaysNothingDoesNotKeepTheDroneOut(t *testing.T) {
+	free := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+	free.Close()
+	url := fmt.Sprintf("rtmp://%s/live/drone", free.Addr())
+	r := prepare(t, Source{Name: url, Listen: true}, client.VP8)
+	r.start(func(client.Frame) {})
+	testkit.Poll{Every: 10 * time.Millisecond, Patience: patience}.Until(t, "it listens", func() bool {
+		silent, err := net.Dial("tcp", free.Addr().String())
+		if err == nil {
+			t.Cleanup(func() { silent.Close() })
+		}
+		return err == nil
+	})
+	background(t, func(ctx context.Context) { new(drone).fly(ctx, "-f flv "+url) })
+	r.await(10)
+}
+
 // Run with -v, this also measures the delays in docs/cameras.md.
 func TestRealSourcesReachChromium(t *testing.T) {
 	for _, tc := range []struct {

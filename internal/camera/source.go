@@ -35,7 +35,8 @@ func (s Source) input() ([]string, error) {
 	var options []string
 	switch {
 	case s.Listen && scheme == "rtmp":
-		options = []string{"-listen", "1"}
+		// ffmpeg takes one caller, and would wait for ever on one whose link died before its first picture.
+		options = []string{"-listen", "1", "-rw_timeout", fmt.Sprint(callerPatience.Microseconds())}
 	case s.Listen && scheme == "srt":
 		options = []string{"-mode", "listener"}
 	case s.Listen && scheme == "rtsp":
@@ -98,6 +99,7 @@ type decoder struct {
 
 const (
 	connectPatience = 20 * time.Second // a camera's next keyframe may be ten seconds away
+	callerPatience  = 10 * time.Second
 	sourcePatience  = 3 * time.Second
 	// Square pixels, at most 720p either way up, and even when quartered for the base layer.
 	fit = "scale=iw*sar:ih,scale='min(iw,if(gt(iw,ih),1280,720))':'min(ih,if(gt(iw,ih),720,1280))'" +

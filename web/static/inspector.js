@@ -94,6 +94,7 @@ byId('wall').onchange = ({ target }) => {
 };
 
 addEventListener('keydown', (event) => {
+  if (event.repeat) return; // a held arrow would open thirty sessions a second
   if (event.defaultPrevented || event.ctrlKey || event.metaKey || event.altKey) return;
   if (event.composedPath()[0].matches?.('input, select')) return;
   const action = { ArrowLeft: () => step(-1), ArrowRight: () => step(1), w: () => focused && toggleKept(focused) }[event.key];

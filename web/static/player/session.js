@@ -6,9 +6,13 @@ const DENIALS = [400, 401, 403, 413, 415];
 const UNREACHABLE = 'No relay can be reached. Still trying.';
 const BLOCKED = 'A relay answered, but no video connection could be made. A firewall may be in the way.';
 
+// Chromium makes no connection while 500 await collection, and is in no hurry to collect what
+// seems so small. Without a weight, a page that redials through a long outage never connects again.
+const weighted = (connection) => Object.assign(connection, { weight: new ArrayBuffer(4 << 20) });
+
 /** One WHEP session: the offer, the connection and its control channel. It decides nothing. */
 export class Session {
-  #connection = new RTCPeerConnection({ bundlePolicy: 'max-bundle' });
+  #connection = weighted(new RTCPeerConnection({ bundlePolicy: 'max-bundle' }));
   #channel = this.#connection.createDataChannel('control', { negotiated: true, id: 0, ordered: false, maxRetransmits: 0 });
   #offering = new AbortController();
   #timer;
