@@ -28,7 +28,7 @@ const (
 // guard decides how much parity to send, on a path that loses packets and is too
 // long, or too deeply queued, for a repair to be counted on.
 type guard struct {
-	share float64 // of parity packets to video packets; zero on most paths
+	share float64       // of parity packets to video packets; zero on most paths
 	rate  units.Bitrate // that they take
 	spare time.Duration // by which a frame may be later than usual
 

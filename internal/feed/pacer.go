@@ -27,7 +27,7 @@ const (
 type pacer struct {
 	free     units.Instant // when the link will have served what was sent
 	drained  units.Instant // and when one that takes no more than its known rate will
-	awake    float64 // the share of the time that the relay ran, up to its last stall
+	awake    float64       // the share of the time that the relay ran, up to its last stall
 	clump    clump.Limit
 	lead     time.Duration // how far ahead of now the clump lets free run
 	train    probe.Order

@@ -22,7 +22,7 @@ type stream struct {
 	// last is the newest frame begun, if any has been.
 	last            media.Timestamp
 	begun, midFrame bool
-	ofFrame units.Bytes // how much of it has been read
+	ofFrame         units.Bytes // how much of it has been read
 	keyframeSent    units.Instant
 	// age is how old frames usually are when they are begun.
 	age time.Duration

@@ -362,3 +362,37 @@ func TestABacklogAtTheStartIsOutlived(t *testing.T) {
 		t.Errorf("%d frames in the second after, want %d", got, want)
 	}
 }
+
+func TestNoFrameOfABacklogPassesForFresh(t *testing.T) {
+	for _, tc := range []struct {
+		rule          string
+		after, length time.Duration
+		speed         float64 // at which it is worked off
+	}{
+		{"all at once, at the start", 0, 2 * second, 1000},
+		{"through a pacer", 0, 2 * second, 2.5},
+		{"on an uplink with little to spare", 0, second, 1.2},
+		{"after a stall so long that timestamps seem to leap", 2 * second, 5 * second, 2.5},
+	} {
+		b := publish(t, new(media.Camera), 500)
+		e, from := b.encodings[0], start.Add(tc.after)
+		b.run(tc.after)
+		e.size = 0 // from here on, the test does the encoding
+		for captured := from; captured < from.Add(12*second); captured = captured.Add(frameTime) {
+			leaves := max(tc.length+time.Duration(float64(captured.Sub(from))/tc.speed), captured.Sub(from)+b.encoding)
+			b.later(leaves, func() { b.encode(e, captured) })
+		}
+		fresh := 0
+		for _, f := range b.run(12 * second)[media.Base] {
+			if late := f.Captured.Sub(f.captured); late > 0 {
+				t.Fatalf("%s: a frame is dated %v after its capture", tc.rule, late)
+			}
+			if f.captured > from.Add(10*second) {
+				fresh++
+			}
+		}
+		if fresh < 45 {
+			t.Errorf("%s: only %d frames in the last 2 s", tc.rule, fresh)
+		}
+	}
+}

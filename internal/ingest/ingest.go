@@ -106,7 +106,7 @@ func (s *Session) Attach(camera *media.Camera) { s.camera, s.claimed = camera, f
 func (s *Session) Receive(now, arrived units.Instant, datagram []byte) {
 	switch {
 	case !wire.IsRTCP(datagram):
-		if st := s.receiveRTP(arrived, datagram); st != nil && s.writing(now) {
+		if st := s.receiveRTP(arrived, datagram); st != nil && s.writing(now) && st.dated() {
 			s.drain(now, st)
 		}
 	case s.Steered:
@@ -129,7 +129,7 @@ func (s *Session) Advance(now units.Instant) units.Instant {
 	timing := reorder.Timing{Retry: min(s.time.RTT*5/4+minRetry, maxRetry), Tail: tailWait}
 	for i := range s.streams {
 		st := &s.streams[i]
-		if writing {
+		if writing && st.dated() {
 			next = min(next, s.drain(now, st))
 		} else {
 			next = min(next, s.expire(now, st))

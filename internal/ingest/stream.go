@@ -151,6 +151,9 @@ func (st *stream) id(repair bool) *uint32 {
 	return &st.ssrc
 }
 
+// dated reports whether its frames' ages can be told. Until then they wait.
+func (st *stream) dated() bool { return st.stranger == nil || st.stranger.timebase.settled }
+
 // isVacant keeps a second SSRC from mixing its packets with the first one's.
 func (st *stream) isVacant() bool { return st.heard == 0 || st.ssrc == 0 }
 

@@ -16,6 +16,9 @@ const (
 	leastEncoding, mostEncoding = 10 * time.Millisecond, 120 * time.Millisecond
 	// leap is a disagreement between timestamps and arrivals that no queue explains.
 	leap = 3 * time.Second
+	// A sender that is working off a backlog sends frames faster than it stamped them.
+	// Dates are believed once frames have gained no more than gaining in probation.
+	probation, gaining = 200 * time.Millisecond, 20 * time.Millisecond
 )
 
 // timebase works out when a foreign stream's frames were captured, from
@@ -31,6 +34,11 @@ type timebase struct {
 	// When the stream's clock started, as frames and as sender reports have it.
 	byFrames, byReports units.Least
 
+	// The first frame of a backlog looks like any other. Only those behind it show its age.
+	settled  bool
+	gained   time.Duration // byFrames, when frames last gained on their timestamps
+	gainedAt units.Instant
+
 	// The last frame's timestamp as it came, and as it was sent on.
 	lastIn, last media.Timestamp
 	hasLast      bool
@@ -39,10 +47,17 @@ type timebase struct {
 func (b *timebase) sawFrame(arrived units.Instant, t media.Timestamp) {
 	if !b.byFrames.Known() || (b.startBy(arrived, t)-b.byFrames.Value()).Abs() > leap {
 		b.newest, b.ticks, b.elapsed, b.byFrames, b.byReports = t, 0, 0, units.Least{}, units.Least{}
+		b.settled, b.gainedAt = false, 0
 	}
+	later := t != b.newest
 	b.ticks += int64(int32(t - b.newest))
 	b.newest, b.elapsed = t, time.Duration(b.ticks)*100_000/9
 	b.byFrames.Add(arrived, b.startBy(arrived, t), lagMemory)
+	if b.gainedAt == 0 || b.byFrames.Value() < b.gained-gaining {
+		b.gained, b.gainedAt = b.byFrames.Value(), arrived
+	}
+	// A later frame must bear it out: a keyframe alone can take that long to come.
+	b.settled = b.settled || later && arrived.Sub(b.gainedAt) >= probation
 }
 
 func (b *timebase) sawClock(arrived units.Instant, t media.Timestamp) {

@@ -20,8 +20,10 @@ const (
 )
 
 const (
+	// However unevenly requests reach the encoder, there are at most budget in any window.
+	budget, window = 10, 5 * time.Second
 	// A keyframe costs at least leastCost of the ration, and one may be had on
-	// credit. That is at most ten in any five seconds.
+	// credit. That spreads the budget out.
 	leastCost = 565 * time.Millisecond
 	mostCost  = time.Second
 	// share is the part of a layer's rate that keyframes may take, within those bounds.
@@ -39,11 +41,14 @@ const (
 
 // Ration is one layer's allowance. The zero Ration is full.
 type Ration struct {
-	last   units.Instant // capture of the newest keyframe
-	paid   units.Instant // when all keyframes so far will have been paid for
-	cost   time.Duration // of the newest
-	apart  time.Duration // from the newest to the next
-	asked  units.Instant // zero unless a request is unanswered
+	last  units.Instant // capture of the newest keyframe
+	paid  units.Instant // when all keyframes so far will have been paid for
+	cost  time.Duration // of the newest
+	apart time.Duration // from the newest to the next
+	asked units.Instant // zero unless a request is unanswered
+	// recent is the last captures, from the oldest. It is one short of the budget,
+	// since the encoder may be making another, unasked or asked for twice.
+	recent [budget - 1]units.Instant
 }
 
 // Seen records a keyframe, asked for or not, of about size bytes on a layer of
@@ -57,6 +62,7 @@ func (r *Ration) Seen(captured units.Instant, size units.Bytes, rate units.Bitra
 	// An encoder that makes many of its own runs up no lasting debt.
 	r.paid = min(max(r.paid, captured).Add(r.cost), captured.Add(2*r.cost))
 	r.last, r.asked = captured, 0
+	r.recent[copy(r.recent[:], r.recent[1:])] = captured
 }
 
 // Ask reports whether to ask the camera now, and takes it that the caller
@@ -78,12 +84,12 @@ func (r *Ration) HeldUp(until units.Instant) {
 }
 
 func (r *Ration) due(need Need) units.Instant {
-	unanswered := r.asked.Add(retry)
+	allowed := max(r.asked.Add(retry), r.recent[0].Add(window))
 	switch need {
 	case Urgent:
-		return max(unanswered, r.last.Add(r.apart), r.paid.Add(-r.cost))
+		return max(allowed, r.last.Add(r.apart), r.paid.Add(-r.cost))
 	case Wanted: // never on credit, which is kept for those with no picture
-		return max(unanswered, r.last.Add(leisure), r.paid)
+		return max(allowed, r.last.Add(leisure), r.paid)
 	default:
 		return units.Never
 	}

@@ -93,3 +93,26 @@ func TestNoFiveSecondsHoldMoreThanTen(t *testing.T) {
 		}
 	}
 }
+
+// An encoder that is short of CPU heeds requests late, and so may heed one twice.
+func TestASlowEncoderKeepsToTheBudgetToo(t *testing.T) {
+	for seed := range uint64(50) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var r Ration
+		var made, coming []units.Instant
+		for now := start; now < start.Add(time.Minute); now = now.Add(5 * ms) {
+			for ; len(coming) > 0 && coming[0] <= now; coming = coming[1:] {
+				r.Seen(now, small, rate)
+				made = append(made, now)
+			}
+			if ask, _ := r.Ask(now, Urgent); ask {
+				coming = append(coming, now.Add(time.Duration(random.IntN(2))*400*ms))
+			}
+		}
+		for i := budget; i < len(made); i++ {
+			if span := made[i].Sub(made[i-budget]); span < window {
+				t.Fatalf("seed %d: eleven keyframes in %v", seed, span)
+			}
+		}
+	}
+}

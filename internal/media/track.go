@@ -38,7 +38,7 @@ const (
 type Track struct {
 	slots      []Packet // a ring whose length is a power of two
 	tail, head Index
-	keyframe Index
+	keyframe   Index
 	meter      Meter
 	told       Rung
 	toldAt     units.Instant
