@@ -227,3 +227,18 @@ func TestAViewerThatCannotDecodeTheCameraIsToldSoAndSentNothing(t *testing.T) {
 		t.Errorf("sent %+v, since %v, and asked for %+v", r.Counts, r.Status().Why, r.Demand())
 	}
 }
+
+func TestALayerThatOutgrowsTheLinkIsLeft(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, link(1800*kbps))
+	for _, step := range []struct {
+		swollen float64
+		want    media.Layer
+	}{{0, middle}, {0.35, media.Base}, {0, middle}} { // 1.62 Mbps still gets through, but is over 85%
+		r.swollen = step.swollen
+		r.run(30 * second)
+		if got := r.watch(10 * second); !got.steadyOn(step.want) {
+			t.Errorf("%v over its rate: saw %+v, want layer %d", step.swollen, got, step.want)
+		}
+	}
+}

@@ -165,6 +165,7 @@ type camera struct {
 	asked   [media.MaxLayers]units.Instant
 	owed    media.LayerSet // keyframes
 	stopped media.LayerSet
+	swollen float64 // the share by which all layers exceed their usual rates
 }
 
 // A payload begins with its layer, these flags, and its time of capture.
@@ -201,7 +202,7 @@ func (c *camera) capture(now units.Instant) bool {
 	c.next = now.Add(interval)
 	c.source.Clock.Learn(now, c.stamp(now))
 	for l := range media.Layer(media.MaxLayers) {
-		size, flags := int(rates[l].In(interval)), byte(first)
+		size, flags := int(rates[l].Times(1+c.swollen).In(interval)), byte(first)
 		if c.owed.Has(l) {
 			size, flags = 2*size, first|key
 		}

@@ -41,6 +41,7 @@ type rig struct {
 	t       *testing.T
 	now     units.Instant
 	random  *rand.Rand
+	spec    scenario.Camera
 	encoder *synthetic.Camera
 	source  *upload.Source
 	made    map[frameID]madeFrame
@@ -93,6 +94,7 @@ func newRig(t *testing.T, seed uint64, spec scenario.Camera) *rig {
 
 func (r *rig) restartEncoder(spec scenario.Camera) {
 	spec.Seed = r.random.Uint64()
+	r.spec = spec
 	r.encoder, r.source = synthetic.New(&spec), upload.NewSource(media.VP8, r.random)
 	r.encoder.Advance(r.elapsed(), func(synthetic.Frame) {})
 	if r.made == nil {
@@ -248,6 +250,7 @@ type hop struct {
 	forward, back       lane
 	senderDue, inputDue units.Instant
 	pliAt               [media.MaxLayers]units.Instant
+	forge               func(datagram []byte) []byte // if set, changes what the sender is told
 }
 
 func (r *rig) newHop(spec netem.Spec, to *relay, sender func(upload.Config) *upload.Sender) *hop {
@@ -279,7 +282,13 @@ func (h *hop) close() { h.hops = slices.DeleteFunc(h.hops, func(o *hop) bool { r
 
 // step advances each end only when it asked to be, so a forgotten timer shows.
 func (h *hop) step() {
-	h.back.deliver(func(_ units.Instant, b []byte) { h.sender.Receive(h.now, b); h.senderDue = 0 })
+	h.back.deliver(func(_ units.Instant, b []byte) {
+		if h.forge != nil {
+			b = h.forge(b)
+		}
+		h.sender.Receive(h.now, b)
+		h.senderDue = 0
+	})
 	if h.now >= h.senderDue {
 		h.senderDue = h.sender.Advance(h.now)
 	}
