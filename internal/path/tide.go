@@ -17,6 +17,10 @@ const (
 	leastHighs, leastHeight = 3, 3 * time.Millisecond
 	// The tide is running after so much rising, and is remembered up to so much.
 	running, remembered = 900 * time.Millisecond, 1500 * time.Millisecond
+	// tooth is what a rise is worth besides, if it ends in a fall. Under CoDel they are short and far apart.
+	tooth = 400 * time.Millisecond
+	// overshoot is how far a keyframe can lift the queue past where it turns.
+	overshoot = 30 * time.Millisecond
 	// patientFor is the most of a rise that one new high can account for.
 	patientFor                = 400 * time.Millisecond
 	usualMemory, widestMemory = 3 * time.Second, 20 * time.Second
@@ -51,9 +55,10 @@ type Tide struct {
 	trough   mark // of the present rise
 	crest    mark
 	highs    int
+	counted  bool
 	pending  time.Duration // of the rise, not yet counted
 	evidence time.Duration
-	turned   bool
+	gaveWay  time.Duration // the highest queue from which others have backed off
 }
 
 // mark is a packet's place in the stream, and the queue that it met.
@@ -63,8 +68,15 @@ type mark struct {
 	queue time.Duration
 }
 
-// Turned reports whether it is running, and has been seen to give way.
-func (t *Tide) Turned() bool { return t.Running && t.turned }
+// Turned reports whether it is running, and has been seen to give way to a queue
+// about as high as the present one.
+func (t *Tide) Turned() bool {
+	return t.Running && t.gaveWay > 0 && t.low.queue < t.gaveWay*5/4+overshoot
+}
+
+// Passed takes a rate that a probe has got through. The wider the link, the less
+// of a rise can be our own.
+func (t *Tide) Passed(rate units.Bitrate) { t.widest = max(t.widest, rate) }
 
 // Forget starts afresh, when the rise may have been a layer's own overload.
 func (t *Tide) Forget() {
@@ -103,11 +115,16 @@ func (t *Tide) step(length time.Duration, g *Gauge) {
 		t.beginRise()
 	case gain > 0:
 		if t.crest, t.highs = t.low, t.highs+1; t.highs >= leastHighs && t.others() > blur {
-			t.evidence, t.pending = min(t.evidence+t.pending, remembered), 0
+			t.evidence, t.pending, t.counted = min(t.evidence+t.pending, remembered), 0, true
 		}
 	case -gain > blur:
 		t.High = max(t.High, t.crest.queue)
-		t.turned = t.turned || -gain > blur+t.timeFor(-t.extra(t.crest)) // more than any pause of ours
+		if t.counted {
+			t.evidence = min(t.evidence+tooth, remembered)
+		}
+		if -gain > blur+t.timeFor(-t.extra(t.crest)) { // more than any pause of ours
+			t.gaveWay = max(t.gaveWay, t.crest.queue)
+		}
 		t.beginRise()
 	case -gain > max((t.crest.queue-t.trough.queue)/2, g.Noise):
 		t.beginRise()
@@ -116,12 +133,14 @@ func (t *Tide) step(length time.Duration, g *Gauge) {
 		t.Slack = 0
 	}
 	t.Running = t.evidence >= running || t.Running && t.evidence > 0
-	t.turned = t.turned && t.evidence > 0
+	if t.evidence == 0 {
+		t.gaveWay = 0
+	}
 }
 
 func (t *Tide) age(length time.Duration, g *Gauge) {
 	forgotten := length / forgetSlack
-	if t.Slack == 0 && t.turned {
+	if t.Slack == 0 && t.gaveWay > 0 {
 		forgotten = length / forgetFull // a deep queue takes half a minute to fill
 	}
 	t.evidence, t.pending = max(0, t.evidence-forgotten), min(t.pending+length, patientFor)
@@ -129,7 +148,9 @@ func (t *Tide) age(length time.Duration, g *Gauge) {
 	t.High = max(0, t.High-length/500)
 }
 
-func (t *Tide) beginRise() { t.trough, t.crest, t.highs, t.pending = t.low, t.low, 0, 0 }
+func (t *Tide) beginRise() {
+	t.trough, t.crest, t.highs, t.pending, t.counted = t.low, t.low, 0, 0, false
+}
 
 // others returns how much of the rise cannot be down to large frames or padding,
 // on any link that carries the usual rate.

@@ -49,6 +49,8 @@ type Verdict struct {
 	Saturated bool
 	Policed   bool // the link dropped packets without queueing them
 	Brittle   bool // it drops bursts, even of a rate that it carries
+	// Share is the mean Slope of a contested trial.
+	Share float64
 	// Scatter is that of the last train at the rate in question.
 	Scatter time.Duration
 }
@@ -90,7 +92,7 @@ const (
 	// must fail shows a slope of 2.5% or more.
 	precision = 0.008
 	// flat is the Slope that clock drift and rounding can give an idle link.
-	flat = 0.005
+	flat = 0.002
 	// leastScout is enough bytes to hold several packets beside a full one of video.
 	leastScout units.Bytes = 3500
 	// maxTrains ends a trial that is getting nowhere.

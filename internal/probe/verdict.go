@@ -135,7 +135,11 @@ func (t *Trial) held(r Reading) {
 	if t.Contested {
 		// Whenever TCP backs off a train reads far too well, so one is never enough.
 		t.counted++
-		yes, no = mean < 0 && t.counted >= 2, mean > 1.5*err && t.counted >= 2 && (t.counted >= 3 || !t.Audit)
+		t.verdict.Share = mean + t.Tolerance
+		yes, no = mean < 0 && t.counted >= 2, mean > 1.5*err && t.counted >= 2
+		if t.Audit {
+			yes, no = yes && mean < -err, mean > err && t.counted >= 3
+		}
 	}
 	switch {
 	case yes:

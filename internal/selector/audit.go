@@ -58,6 +58,8 @@ func (s *Selector) audited(now units.Instant, v *View, verdict probe.Verdict) {
 			every = climbEvery // it takes a bucketful of padding, but one train decides
 		}
 		p.audits.postpone(now, soonest, every, s.random.Float64())
+	case verdict.Answer == probe.Unclear && p.trial.Contested:
+		p.audits = schedule{now, auditEvery}
 	case verdict.Answer == probe.Unclear:
 		p.audits = schedule{now, soonest}
 	case !s.inDoubt(now) && !verdict.Policed && v.Broken < s.fitted:

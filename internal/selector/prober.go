@@ -92,9 +92,12 @@ func (s *Selector) probe(now units.Instant, v *View) {
 		if verdict.Answer == probe.Pending {
 			return
 		}
-		if !p.trial.Contested && !s.crowd.known {
+		if p.trial.Contested {
+			s.shared(v, &verdict)
+		} else if !s.crowd.known {
 			s.link.jitters(verdict.Scatter, v.Gauge)
 		}
+		v.Gauge.Tide.Passed(verdict.Capacity)
 		ended := p.purpose
 		p.purpose = idle
 		if ended == audit {

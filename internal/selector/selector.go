@@ -57,6 +57,7 @@ type Selector struct {
 
 	// Stepping down.
 	brake     brake
+	sent      media.Layer // as of the last check
 	urgent    bool
 	before    *standing // what a step down that is under way would give up
 	reprieved units.Instant

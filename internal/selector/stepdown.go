@@ -5,12 +5,15 @@ import (
 
 	"github.com/steadycast/steadycast/internal/gcc"
 	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/path"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
 const (
 	// reprieveEvery keeps a link that falters again and again from being forgiven.
 	reprieveEvery = 3 * time.Second
+	// inherited is how long after a step down a queue may still be the old layer's.
+	inherited = 3 * time.Second
 )
 
 // standing is what a step down gives up.
@@ -26,7 +29,10 @@ func (s *Selector) checkBrake(now units.Instant, v *View) {
 	if v.Gauge.Busy.For > brief && s.order().ID == 0 && !s.tcp {
 		s.memory.trouble = now
 	}
-	if v.Sending > layer {
+	if v.Sending > s.sent && s.sent != media.NoLayer {
+		v.Gauge.Busy = path.Busy{} // behind others' queue, it was served as slowly as it was sent
+	}
+	if s.sent = v.Sending; v.Sending > layer {
 		v.Gauge.Loss.Forget(now) // until the switch, losses are the old layer's
 	}
 	// The feed restarts lower after a layer that broke at once, which must count against it.
@@ -72,7 +78,7 @@ func (s *Selector) checkBrake(now units.Instant, v *View) {
 // than that, and never empties for an audit.
 func (s *Selector) chokes(now units.Instant, v *View) bool {
 	g := v.Gauge
-	return now.Sub(v.Broken) < brief && v.Broken > s.crowd.began && g.Standing > g.Margin()+brief/2 && g.Queue > brief &&
+	return now.Sub(v.Broken) < brief && v.Broken > s.crowd.began.Add(inherited) && g.Standing > g.Margin()+brief/2 && g.Queue > brief &&
 		!g.Tide.Turned() && !s.wide(v) && !s.crowd.known
 }
 
@@ -82,7 +88,7 @@ func (s *Selector) wide(v *View) bool { return s.link.capacity > Wire(v.Ladder[s
 // patience returns how long the link may fall short of the layer.
 func (s *Selector) patience(v *View) time.Duration {
 	switch {
-	case s.tcp:
+	case s.tcp && (v.Gauge.Tide.Turned() || s.wide(v)):
 		return sawtooth
 	case s.wide(v) && !s.crowd.known:
 		return slowStart

@@ -14,8 +14,8 @@ import (
 // the whole link that it would take.
 
 const (
-	// A layer is taken if it is under half of the link, and kept up to two thirds.
-	climbShare, stayShare = 0.48, 0.66
+	// A layer is taken if it is under half of the link, and kept up to three fifths.
+	climbShare, stayShare = 0.48, 0.6
 	// shareLasts is how long a share that was measured is taken on trust.
 	shareLasts = time.Minute
 	// slack is how long TCP may leave the link with room, before we ask for that instead.
@@ -30,7 +30,9 @@ func (s *Selector) followTide(now units.Instant, g *path.Gauge) {
 	if tcp != s.tcp && max(s.link.capacity, s.crowd.carried) > s.sending.Times(1.5) {
 		s.prober.climbs = schedule{}
 	}
-	s.tcp = tcp
+	if s.tcp = tcp; !tcp && s.fitted > now {
+		s.fitted = 0 // a share is no longer reason enough
+	}
 }
 
 // besideTCP reports whether a trial is to ask for a share, and not for room.
@@ -49,6 +51,14 @@ func (s *Selector) misjudgesTCP(v *View) bool {
 func (s *Selector) shareQuestion(v *View, layer media.Layer, floor units.Bitrate, share float64) probe.Question {
 	rate := Wire(v.Ladder[s.choice(v)]) + Wire(v.Ladder[layer])
 	return probe.Question{Rate: rate, Floor: floor, Contested: true, Tolerance: share}
+}
+
+// shared takes the answer to a shareQuestion, which tells the link's whole rate.
+func (s *Selector) shared(v *View, verdict *probe.Verdict) {
+	const least = 0.25 // a smaller share is too rough to divide by
+	if verdict.Answer == probe.Yes {
+		verdict.Capacity = max(verdict.Capacity, Wire(v.Ladder[s.prober.layer]).Times(1/max(verdict.Share, least)))
+	}
 }
 
 // ride times such a train: the link must be full, but its queue far from it.
