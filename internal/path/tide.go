@@ -17,8 +17,6 @@ const (
 	leastHighs, leastHeight = 3, 3 * time.Millisecond
 	// The tide is running after so much rising, and is remembered up to so much.
 	running, remembered = 900 * time.Millisecond, 1500 * time.Millisecond
-	// tooth is what a rise is worth besides, if it ends in a fall. Under CoDel they are short and far apart.
-	tooth = 400 * time.Millisecond
 	// overshoot is how far a keyframe can lift the queue past where it turns.
 	overshoot = 30 * time.Millisecond
 	// patientFor is the most of a rise that one new high can account for.
@@ -55,7 +53,6 @@ type Tide struct {
 	trough   mark // of the present rise
 	crest    mark
 	highs    int
-	counted  bool
 	pending  time.Duration // of the rise, not yet counted
 	evidence time.Duration
 	gaveWay  time.Duration // the highest queue from which others have backed off
@@ -115,13 +112,10 @@ func (t *Tide) step(length time.Duration, g *Gauge) {
 		t.beginRise()
 	case gain > 0:
 		if t.crest, t.highs = t.low, t.highs+1; t.highs >= leastHighs && t.others() > blur {
-			t.evidence, t.pending, t.counted = min(t.evidence+t.pending, remembered), 0, true
+			t.evidence, t.pending = min(t.evidence+t.pending, remembered), 0
 		}
 	case -gain > blur:
 		t.High = max(t.High, t.crest.queue)
-		if t.counted {
-			t.evidence = min(t.evidence+tooth, remembered)
-		}
 		if -gain > blur+t.timeFor(-t.extra(t.crest)) { // more than any pause of ours
 			t.gaveWay = max(t.gaveWay, t.crest.queue)
 		}
@@ -148,9 +142,7 @@ func (t *Tide) age(length time.Duration, g *Gauge) {
 	t.High = max(0, t.High-length/500)
 }
 
-func (t *Tide) beginRise() {
-	t.trough, t.crest, t.highs, t.pending, t.counted = t.low, t.low, 0, 0, false
-}
+func (t *Tide) beginRise() { t.trough, t.crest, t.highs, t.pending = t.low, t.low, 0, 0 }
 
 // others returns how much of the rise cannot be down to large frames or padding,
 // on any link that carries the usual rate.
