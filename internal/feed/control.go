@@ -15,6 +15,7 @@ func (f *Feed) receiveControl(now, arrived units.Instant, kind control.Kind, bod
 	switch kind {
 	case control.KindPing:
 		if ping, err := control.ParsePing(body); err == nil {
+			f.timeGreeting(arrived, ping)
 			f.lease.ping(now, ping)
 			f.leased(now) // the Pong tells the outcome
 			f.sendPong(now, arrived, ping)
@@ -31,6 +32,15 @@ func (f *Feed) receiveControl(now, arrived units.Instant, kind control.Kind, bod
 		if json.Unmarshal(body, &wish) == nil {
 			f.view.Cap, f.decision.Next = max(wish.Cap, media.Base), now
 		}
+	}
+}
+
+// timeGreeting takes a first round trip from a newcomer's activation, which echoes
+// the relay's greeting at once. On a long path the first keyframe must hurry, and
+// a report would say so too late.
+func (f *Feed) timeGreeting(arrived units.Instant, ping control.Ping) {
+	if greeted, ok := ping.Echo.Instant(arrived); ok && f.lease.epoch == control.Standby && ping.Epoch == 1 {
+		f.gauge.RTT = max(f.gauge.RTT, min(arrived.Sub(greeted), media.Deadline*4/5))
 	}
 }
 

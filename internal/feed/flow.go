@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"math"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/media"
@@ -13,8 +12,8 @@ const (
 	// The rest waits here, where it can still be dropped.
 	maxGrowth = 120 * time.Millisecond
 	// overdue is how long reports may be missing before the feed stops filling
-	// what may be a stalled queue. It then sends a tiny packet every knock.
-	overdue, knock = 280 * time.Millisecond, 80 * time.Millisecond
+	// what may be a stalled queue. It then only knocks.
+	overdue, knockEvery = 280 * time.Millisecond, 80 * time.Millisecond
 	// For stallMemory after the relay was held up, it is expected to be again, and
 	// what is unreported may only be unread.
 	stallMemory = time.Second
@@ -52,10 +51,8 @@ func (f *Feed) pace(now units.Instant, rate units.Bitrate) units.Bitrate {
 	awake := 1.0
 	if now.Sub(f.delayed) < stallMemory {
 		awake = f.pacer.awake
-	} else if l := f.stream.layer; l > media.Base && f.view.Ladder[l].Rate > 0 {
-		if inFlight, _ := f.ledger.InFlight(); inFlight > f.window(&f.view.Ladder[l]) {
-			return f.view.Ladder[l].Rate.Times(0.7)
-		}
+	} else if f.overdrawn(now, rate) {
+		return f.view.Ladder[f.stream.layer].Rate.Times(0.7)
 	}
 	if f.pacer.train.ID != 0 { // which would take a queue of our making for the link's limit
 		return rate
@@ -77,8 +74,7 @@ func (f *Feed) hurried(now units.Instant, rate units.Bitrate) units.Bitrate {
 }
 
 // linkIsLimit reports whether nothing is gained by sending faster than the pace.
-// Beside TCP a burst gets the whole of the link, and not just our share.
-func (f *Feed) linkIsLimit() bool { return f.decision.Tight && !f.gauge.Tide.Running }
+func (f *Feed) linkIsLimit() bool { return f.decision.Tight && !f.decision.Shared }
 
 // linkRate returns the rate at which the link is taken to serve the feed.
 func (f *Feed) linkRate() units.Bitrate {
@@ -99,18 +95,24 @@ func (f *Feed) linkRate() units.Bitrate {
 	return max(rate, leastPace/10)
 }
 
-// window is the most that a healthy link leaves unreported. Past it the feed
-// slows down: if the link has collapsed, every byte sent before the news comes
-// must drain through it before the picture can return.
-func (f *Feed) window(rung *media.Rung) units.Bytes {
-	g := &f.gauge
-	if g.Reported == 0 {
-		return math.MaxInt64
+// overdrawn reports whether more is unreported than a healthy link leaves. The
+// feed then slows down: if the link has collapsed, every byte sent before the
+// news comes must drain through it before the picture can return. But it may be
+// only the reports that are late, so no frame is made late for it.
+func (f *Feed) overdrawn(now units.Instant, rate units.Bitrate) bool {
+	g, s := &f.gauge, &f.stream
+	if s.layer <= media.Base || g.Reported == 0 {
+		return false
 	}
-	rate := rung.Rate + f.guard.rate
-	usual := rate.In(g.Lag + g.Usual() + g.Margin())
-	if f.stream.keyframeSent > f.ledger.Acked() {
+	rung := &f.view.Ladder[s.layer]
+	sending := rung.Rate + f.guard.rate
+	usual := sending.In(g.Lag + g.Usual() + g.Margin())
+	if s.keyframeSent > f.ledger.Acked() {
 		usual = max(usual, rung.Keyframe)
 	}
-	return usual + rate.In(rung.Interval)
+	if inFlight, _ := f.ledger.InFlight(); rung.Rate == 0 || inFlight <= usual+sending.In(rung.Interval) {
+		return false
+	}
+	p := s.pending()
+	return p == nil || f.spare(p.Captured, now.Add(g.Usual()+rate.TimeFor(rung.Keyframe))) > 2*g.Margin()
 }

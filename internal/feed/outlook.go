@@ -12,7 +12,8 @@ const (
 	behind = 25 * time.Millisecond
 	// gateSlack is what a viewer keeps back of the deadline, rounding included.
 	gateSlack = 6 * time.Millisecond
-	// verdict is the age by which a viewer will have said so, if a frame came late.
+	// Within verdict of a frame's capture, the reports or the viewer will have said if
+	// it was late. A doubt that they raise lasts as long, for the ration to catch up.
 	verdict = media.Deadline + 50*time.Millisecond
 )
 
@@ -26,18 +27,21 @@ type outlook struct {
 	// doubted is the capture of the newest frame that may not have been shown,
 	// unless a keyframe has been begun since.
 	doubted units.Instant
+	until   units.Instant // when it will be plain that it was
 }
 
 // doubt has a keyframe asked for, in case the frame captured then is not shown.
 // The stream goes on meanwhile, in case it is.
-func (o *outlook) doubt(captured units.Instant) { o.doubted = max(o.doubted, captured) }
+func (o *outlook) doubt(captured, until units.Instant) {
+	o.doubted, o.until = max(o.doubted, captured), max(o.until, until)
+}
 
-func (o *outlook) inDoubt(now units.Instant) bool { return now.Sub(o.doubted) < verdict }
+func (o *outlook) inDoubt(now units.Instant) bool { return now < o.until }
 
 // sent notes a packet of video.
 func (o *outlook) sent(p *media.Packet) {
 	if p.First && p.Keyframe && p.Captured > o.doubted {
-		o.doubted = 0
+		*o = outlook{}
 	}
 }
 
@@ -80,7 +84,7 @@ func (f *Feed) lookAhead(now units.Instant) {
 	if spare >= 0 || anew < spare+behind {
 		return
 	}
-	o.doubt(p.Captured)
+	o.doubt(p.Captured, p.Captured.Add(verdict))
 }
 
 // lookBack learns from a report what the viewer is about to complain of. That is
@@ -94,7 +98,7 @@ func (f *Feed) lookBack(now units.Instant, told news) {
 	case spare < -f.gauge.Margin():
 		f.giveUp(now)
 	default:
-		f.outlook.doubt(told.captured)
+		f.outlook.doubt(told.captured, now.Add(verdict))
 	}
 }
 
@@ -115,7 +119,7 @@ func (f *Feed) countHoles(now units.Instant) {
 			continue
 		}
 		if holes++; holes > int(p.covers) {
-			f.outlook.doubt(captured)
+			f.outlook.doubt(captured, now.Add(verdict))
 		}
 	}
 }

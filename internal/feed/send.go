@@ -3,6 +3,7 @@ package feed
 import (
 	"time"
 
+	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/internal/wire"
@@ -30,10 +31,7 @@ func (f *Feed) send(now units.Instant) units.Instant {
 		}
 		if until := f.blockedUntil(now); until > now {
 			f.pacer.cut()
-			if now.Sub(f.lastSent) >= knock {
-				f.sendPadding(now, 0)
-			}
-			return min(until, max(f.lastSent, now.Add(-knock/2)).Add(knock))
+			return min(until, f.knock(now))
 		}
 		if f.stream.switching() && f.stream.trySwitch(f.oldestKeyframe(now, oldest), f.decision.Urgent) && f.Steered {
 			f.announce(now)
@@ -43,16 +41,32 @@ func (f *Feed) send(now units.Instant) units.Instant {
 		if !held {
 			due = f.sendOne(now)
 		}
+		if due > now && f.stream.broken() && f.decision.Why != control.NoCamera && !held && f.pacer.train.ID == 0 {
+			due = min(due, f.knock(now))
+		}
 		if due > now {
 			return min(due, echo)
 		}
 	}
 }
 
+// knock draws a report from a link that is being sent nothing else, and returns
+// when to do so again. Without one, nobody would learn that its queue has gone.
+func (f *Feed) knock(now units.Instant) units.Instant {
+	if now.Sub(f.lastSent) >= knockEvery {
+		f.sendPadding(now, 0)
+	}
+	return max(f.lastSent, now.Add(-knockEvery/2)).Add(knockEvery)
+}
+
 // sendOne sends the packet whose turn it is and returns now, or returns when
 // there may be one.
 func (f *Feed) sendOne(now units.Instant) units.Instant {
 	inTrain := f.pacer.follow(now, f.decision.Train)
+	if inTrain && f.troubled(now) {
+		f.pacer.cut()
+		inTrain = false
+	}
 	due := units.Never
 	if !f.pacer.owesPadding(now) || !f.canPad() {
 		if n, lost := f.repairs.pending(); lost != nil {
@@ -92,6 +106,11 @@ func (f *Feed) sendOne(now units.Instant) units.Instant {
 		f.sendPadding(now, f.pacer.train.Packet)
 	}
 	return now
+}
+
+// troubled reports whether the picture needs all that the link has, and a probe must wait.
+func (f *Feed) troubled(now units.Instant) bool {
+	return f.stream.broken() && f.stream.switching() || f.outlook.inDoubt(now)
 }
 
 // spareKeyframe ends a train that would hold a keyframe back for too long, or

@@ -69,6 +69,9 @@ func (s *stream) stop() {
 	s.layer, s.midFrame = media.NoLayer, false
 }
 
+// broken reports whether there was a picture, and it has stopped.
+func (s *stream) broken() bool { return s.begun && s.layer == media.NoLayer }
+
 func (s *stream) switching() bool { return s.wanted != s.layer && s.wanted != media.NoLayer }
 
 func (s *stream) needsKeyframe() bool { return s.switching() && s.keyframe == noKeyframe }

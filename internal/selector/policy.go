@@ -57,6 +57,9 @@ type Decision struct {
 	// takes no more, so a keyframe gains nothing by going faster.
 	Pace  units.Bitrate
 	Tight bool
+	// Shared says that a Tight pace is only a share of a link that is faster, so
+	// a frame that would be late does gain.
+	Shared bool
 	// Even says that the link drops bursts of any size.
 	Even  bool
 	Train probe.Order
