@@ -51,6 +51,13 @@ capacity: 600
 #nats: [tls://nats-1.example.com, tls://nats-2.example.com, tls://nats-3.example.com]
 #nats-creds: /etc/steadycast/relay.creds
 
+### Viewers
+
+# Viewers who share an uplink: a name, their public addresses, and what the link
+# has for video, if you know. Relays find such groups by themselves, but do better
+# when told. Give all relays the same list.
+#sites: [office 203.0.113.0/24 900Mbps, depot 198.51.100.7 198.51.100.9]
+
 ### Output
 
 log-level: info # or debug, warn, error

@@ -23,6 +23,7 @@ type searchCommand struct {
 	Uplinks  bool        `help:"Instead, try one camera on a hard uplink."`
 	Encoders bool        `help:"Instead, try one camera of an odd kind, and plain links."`
 	Crowds   bool        `help:"Instead, survey crowds of 2 to 1,000 behind one link, and sum up by kind."`
+	Told     search.Told `enum:"nothing,addresses,capacity" default:"nothing" help:"What the relays are told of each crowd, as a named site: nothing, addresses or capacity."`
 	Survey   bool        `help:"Boil nothing down: list who lost picture, and sum up. --out then gets every scenario."`
 	Workers  int         `placeholder:"N" help:"The most cores to use."`
 }
@@ -65,7 +66,7 @@ func (c *searchCommand) Run(ctx context.Context) error {
 }
 
 func (c *searchCommand) plan(seed uint64) search.Plan {
-	return search.Generate(seed, search.Scope{Shared: c.Shared, Faults: c.Faults, Cluster: c.Cluster, Uplinks: c.Uplinks, Encoders: c.Encoders, Crowds: c.Crowds})
+	return search.Generate(seed, search.Scope{Shared: c.Shared, Faults: c.Faults, Cluster: c.Cluster, Uplinks: c.Uplinks, Encoders: c.Encoders, Crowds: c.Crowds, Told: c.Told})
 }
 
 func (c *searchCommand) survey(workers int, judge search.Judge) error {

@@ -30,7 +30,8 @@ func (f *Feed) receiveControl(now, arrived units.Instant, kind control.Kind, bod
 	case control.KindWish:
 		var wish control.Wish
 		if json.Unmarshal(body, &wish) == nil {
-			f.view.Cap, f.decision.Next = max(wish.Cap, media.Base), now
+			f.wished, f.decision.Next = min(max(wish.Cap, media.Base), media.MaxLayers-1), now
+			f.limit()
 		}
 	}
 }

@@ -66,6 +66,7 @@ type Feed struct {
 	decision selector.Decision
 	view     selector.View
 	demand   Demand
+	wished   media.Layer // the highest that the viewer wants
 
 	lease    lease
 	pledge   pledge
@@ -104,6 +105,7 @@ func New(now units.Instant, c Config) *Feed {
 	}
 	f := &Feed{Config: c, policy: c.Policy(c.Rand), gauge: path.NewGauge(), pacer: pacer{awake: 1}, stream: newStream(c.Camera), proofChecked: now}
 	f.view = selector.View{Trains: c.Trains, Gauge: &f.gauge, Beat: c.Beat, Cap: media.MaxLayers - 1}
+	f.wished = f.view.Cap
 	f.decision.Layer, f.demand.Keyframe = media.NoLayer, media.NoLayer
 	return f
 }

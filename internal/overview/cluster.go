@@ -15,7 +15,8 @@ type Relay struct {
 	relay.Load
 	Isolated bool    `json:"isolated"`
 	LagMs    float64 `json:"lag_ms"`
-	Busy     float64 `json:"busy"` // the share of the last second that its loop worked
+	SkewMs   float64 `json:"skew_ms"` // how far its clock is ahead of the cluster's, if beyond doubt
+	Busy     float64 `json:"busy"`    // the share of the last second that its loop worked
 	// Error is why it gave no report. Its Load is then as last heard.
 	Error string `json:"error,omitempty"`
 }
@@ -41,7 +42,7 @@ type Camera struct {
 type Cluster struct {
 	Relays  []Relay  `json:"relays"`  // by address
 	Cameras []Camera `json:"cameras"` // by name
-	Uplinks []Uplink `json:"uplinks"` // those with several viewers, the most first
+	Uplinks []Uplink `json:"uplinks"` // named sites, and addresses with several viewers, the most first
 	Worst   []Viewer `json:"worst"`
 }
 
@@ -60,7 +61,7 @@ func Merge(reports []Report, limit int) Cluster {
 	}
 	all.Cameras = slices.AppendSeq([]Camera{}, maps.Values(cameras))
 	slices.SortFunc(all.Cameras, func(a, b Camera) int { return cmp.Compare(a.Name, b.Name) })
-	all.Uplinks = slices.DeleteFunc(append([]Uplink{}, addUp(all.Uplinks)...), func(u Uplink) bool { return total(u.Viewers) < 2 })
+	all.Uplinks = slices.DeleteFunc(append([]Uplink{}, addUp(all.Uplinks)...), func(u Uplink) bool { return total(u.Viewers) < 2 && u.Site == "" })
 	slices.SortStableFunc(all.Uplinks, func(a, b Uplink) int { return total(b.Viewers) - total(a.Viewers) })
 	all.Worst = worstOf(all.Worst, limit)
 	return all

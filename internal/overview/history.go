@@ -13,6 +13,8 @@ import (
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/relay"
 	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/site"
+	"github.com/steadycast/steadycast/internal/units"
 )
 
 // remembered is how many samples are kept of a viewer: at one a second, two minutes.
@@ -38,6 +40,8 @@ type Viewer struct {
 	MeanLayer float64  `json:"mean_layer"`
 	Changes   int      `json:"changes"` // of layer
 	History   []Sample `json:"history,omitempty"`
+
+	site *site.Site
 }
 
 // worse orders viewers, the worst off first.
@@ -56,7 +60,7 @@ func (vs Viewers) Next(at time.Time, self session.Address, states []relay.Viewer
 	for _, s := range states {
 		history := append(vs.bySession[s.Session].History, Sample{at.UnixMilli(), s.Status})
 		v := Viewer{
-			Relay: self, Session: s.Session, Name: name(s.Session), Camera: s.Camera, Remote: s.Remote,
+			Relay: self, Session: s.Session, Name: name(s.Session), Camera: s.Camera, Remote: s.Remote, site: s.Site,
 			Status: s.Status, Reason: s.Why.String(), History: history[max(0, len(history)-remembered):],
 		}
 		v.summarise()
@@ -113,10 +117,12 @@ func worstOf(viewers []Viewer, limit int) []Viewer {
 	return append([]Viewer{}, viewers[:min(limit, len(viewers))]...)
 }
 
-// Uplink is the viewers who come from one public address.
+// Uplink is the viewers who come from one named site, or else from one public address.
 type Uplink struct {
-	Address netip.Addr           `json:"address"`
-	Viewers [media.MaxLayers]int `json:"viewers"` // on each layer
+	Site     string               `json:"site,omitempty"`
+	Capacity units.Bitrate        `json:"capacity,omitempty"` // as the operator gave it
+	Address  netip.Addr           `json:"address,omitzero"`
+	Viewers  [media.MaxLayers]int `json:"viewers"` // on each layer
 	// Shared says that some are held back for the others' sake.
 	Shared bool `json:"shared"`
 }
@@ -127,6 +133,9 @@ func (vs Viewers) Uplinks() []Uplink {
 	for _, v := range vs.bySession {
 		if v.Layer != media.NoLayer {
 			u := Uplink{Address: v.Remote.Addr(), Shared: v.Why == control.Shared}
+			if v.site != nil {
+				u.Site, u.Capacity, u.Address = v.site.Name, v.site.Capacity, netip.Addr{}
+			}
 			u.Viewers[v.Layer] = 1
 			all = append(all, u)
 		}
@@ -134,12 +143,13 @@ func (vs Viewers) Uplinks() []Uplink {
 	return addUp(all)
 }
 
-// addUp leaves one Uplink for each address.
+// addUp leaves one Uplink for each site or address.
 func addUp(all []Uplink) (sums []Uplink) {
-	slices.SortFunc(all, func(a, b Uplink) int { return a.Address.Compare(b.Address) })
+	order := func(a, b Uplink) int { return cmp.Or(cmp.Compare(a.Site, b.Site), a.Address.Compare(b.Address)) }
+	slices.SortStableFunc(all, order)
 	for _, u := range all {
-		if len(sums) == 0 || sums[len(sums)-1].Address != u.Address {
-			sums = append(sums, Uplink{Address: u.Address})
+		if len(sums) == 0 || order(sums[len(sums)-1], u) != 0 {
+			sums = append(sums, Uplink{Site: u.Site, Capacity: u.Capacity, Address: u.Address})
 		}
 		sum := &sums[len(sums)-1]
 		sum.Viewers, sum.Shared = add(sum.Viewers, u.Viewers), sum.Shared || u.Shared

@@ -43,12 +43,13 @@ type Tide struct {
 	// High is where the queue has lately turned.
 	High time.Duration
 
-	deaf   units.Instant // to what was sent before this
-	began  units.Instant // the step
-	low    mark          // its packet that met the least queue
-	sent   units.Bytes   // ever
-	usual  fading        // what is sent, trains aside
-	widest units.Bitrate // the most that has lately arrived
+	deaf       units.Instant    // to what was sent before this
+	discounted [2]units.Instant // a rise between the two is no evidence
+	began      units.Instant    // the step
+	low        mark             // its packet that met the least queue
+	sent       units.Bytes      // ever
+	usual      fading           // what is sent, trains aside
+	widest     units.Bitrate    // the most that has lately arrived
 
 	trough   mark // of the present rise
 	crest    mark
@@ -85,6 +86,10 @@ func (t *Tide) Forget() {
 // that queue rises slowly too.
 func (t *Tide) Ignore(until units.Instant) { t.deaf = until }
 
+// Discount says that neighbours may raise the queue in just TCP's way, from one time
+// until another. A rise that goes on afterwards still counts.
+func (t *Tide) Discount(from, until units.Instant) { t.discounted = [2]units.Instant{from, until} }
+
 // add takes a packet that was sent gap after the one before.
 func (t *Tide) add(s *Sample, gap time.Duration, g *Gauge) {
 	if t.sent += units.Bytes(s.Size); s.Train == 0 {
@@ -110,6 +115,8 @@ func (t *Tide) step(length time.Duration, g *Gauge) {
 	switch gain := t.low.queue - t.crest.queue; {
 	case gain.Seconds() > steepest*length.Seconds()+2*g.Noise.Seconds(): // a burst
 		t.beginRise()
+	case gain > 0 && t.low.at > t.discounted[0] && t.low.at < t.discounted[1]:
+		t.trough.queue, t.crest, t.pending = t.trough.queue+gain, t.low, 0
 	case gain > 0:
 		if t.crest, t.highs = t.low, t.highs+1; t.highs >= leastHighs && t.others() > blur {
 			t.evidence, t.pending = min(t.evidence+t.pending, remembered), 0

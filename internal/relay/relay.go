@@ -25,6 +25,7 @@ import (
 	"encoding/json"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"strings"
 	"time"
 
@@ -33,6 +34,7 @@ import (
 	"github.com/steadycast/steadycast/internal/feed"
 	"github.com/steadycast/steadycast/internal/presence"
 	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/site"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/internal/uplink"
 )
@@ -49,6 +51,7 @@ type Config struct {
 	Peers []session.Address
 	// Capacity is the most viewers to carry, failovers included. Zero means DefaultCapacity.
 	Capacity int
+	Sites    site.List
 	Policy   feed.NewPolicy // nil, except for the lab's baselines
 	Rand     *rand.Rand
 }
@@ -65,6 +68,7 @@ type party interface {
 type Relay struct {
 	config  Config
 	shell   session.Shell
+	bus     session.Bus
 	cluster *presence.Cluster
 	parties map[session.ID]party
 	cameras map[string]*camera
@@ -79,7 +83,9 @@ type Relay struct {
 	strain  strain
 	seats   seats
 	lag     lag
-	beat    uplink.Clock
+	beat    *uplink.Chorus
+	streets map[netip.Addr]*street
+	budgets map[string]*site.Budget // by site
 	drain   drain
 	counts  Counts
 	buffer  []byte
@@ -91,6 +97,7 @@ func New(now units.Instant, c Config, shell session.Shell, bus session.Bus) *Rel
 	r := &Relay{
 		config: c, shell: shell, parties: map[session.ID]party{}, cameras: map[string]*camera{},
 		neighbours: map[session.Address]*neighbour{}, guarantors: map[control.Bond]*guarantor{},
+		bus: bus, beat: uplink.NewChorus(c.Address, bus), streets: map[netip.Addr]*street{}, budgets: map[string]*site.Budget{},
 		seats: seats{backing: backing{}}, drain: newDrain(), lag: lag{due: units.Never, usualGap: longestHush / hushGaps},
 	}
 	r.listen(now)
@@ -100,12 +107,19 @@ func New(now units.Instant, c Config, shell session.Shell, bus session.Bus) *Rel
 			c.reviewNow(now)
 		}
 	}
+	r.agenda.Run(now, &agenda.Task{Run: r.tune})
 	return r
 }
 
 // SetWallClock says what the wall clock reads at now. Viewers of different relays
 // probe a shared uplink together by it, so a shell repeats it every few seconds.
 func (r *Relay) SetWallClock(now units.Instant, wall time.Time) { r.beat.Set(now, wall) }
+
+// tune keeps the beat to the clock of the first relay by address, which all can agree on.
+func (r *Relay) tune(now units.Instant) units.Instant {
+	usable, _ := r.cluster.Peers()
+	return r.beat.Ask(now, slices.Min(append(usable, r.config.Address)))
+}
 
 // Ready reports whether the relay has caught up with the cluster, and is not draining.
 func (r *Relay) Ready() bool { return r.cluster.CaughtUp() && !r.draining() }
@@ -164,6 +178,7 @@ func (r *Relay) Moved(now units.Instant, id session.ID, remote netip.AddrPort) {
 		w.terms.Remote = remote
 		if w.feed != nil {
 			w.feed.Moved(now)
+			w.moveIn(now)
 			r.agenda.Run(now, &w.Task)
 		}
 	}
@@ -171,7 +186,16 @@ func (r *Relay) Moved(now units.Instant, id session.ID, remote netip.AddrPort) {
 
 // Heard implements session.Server.
 func (r *Relay) Heard(now units.Instant, subject string, message []byte) {
-	if strings.HasPrefix(subject, presence.Subject) && r.cluster.Heard(now, message) != nil {
+	var err error
+	switch {
+	case strings.HasPrefix(subject, presence.Subject):
+		err = r.cluster.Heard(now, message)
+	case strings.HasPrefix(subject, uplink.Subject):
+		err = r.beat.Heard(now, message)
+	default:
+		err = r.heardOfSite(subject, message)
+	}
+	if err != nil {
 		r.counts.BadMessages++
 	}
 }

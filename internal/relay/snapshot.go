@@ -13,6 +13,7 @@ import (
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/presence"
 	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/site"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
@@ -37,6 +38,7 @@ type Snapshot struct {
 	Isolated bool          `json:"isolated"` // it hears no peer, though it knows of some
 	CutOff   bool          `json:"cut_off"`  // it can reach no peer, even directly
 	Lag      time.Duration `json:"lag"`      // how far behind it has lately been
+	Skew     time.Duration `json:"skew"`     // how far its wall clock is known to be ahead of the cluster's
 	Counts   Counts        `json:"counts"`
 	Peers    []Load        `json:"peers"` // the other relays that it hears, by address
 	Sources  []CameraState `json:"sources"`
@@ -56,6 +58,7 @@ type ViewerState struct {
 	Session session.ID     `json:"session"`
 	Camera  string         `json:"camera"`
 	Remote  netip.AddrPort `json:"remote"`
+	Site    *site.Site     `json:"-"` // or nil; it never changes
 	control.Status
 }
 
@@ -71,7 +74,7 @@ func (r *Relay) Load() Load {
 func (r *Relay) Snapshot(now units.Instant) Snapshot {
 	s := Snapshot{
 		Load: r.Load(), Isolated: r.cluster.Isolated(now), CutOff: r.reach.cutOff, Lag: r.lag.recent(now),
-		Counts: r.counts, Peers: r.cluster.Loads(now),
+		Skew: r.beat.Offset(), Counts: r.counts, Peers: r.cluster.Loads(now),
 	}
 	for _, c := range r.camerasByName() {
 		if !c.claimed && len(c.upstreams) == 0 {
@@ -97,7 +100,7 @@ func (r *Relay) Viewers() []ViewerState {
 	for _, c := range r.cameras {
 		for _, w := range c.watchers {
 			if w.seated {
-				viewers = append(viewers, ViewerState{w.id, c.name, w.terms.Remote, w.feed.Status()})
+				viewers = append(viewers, ViewerState{w.id, c.name, w.terms.Remote, w.street.site, w.feed.Status()})
 			}
 		}
 	}

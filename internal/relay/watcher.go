@@ -34,6 +34,8 @@ type watcher struct {
 	feed      *feed.Feed
 	index     int // in camera.watchers
 	demand    feed.Demand
+	street    *street
+	witness   bool
 	lagSeen   uint64
 	routeSeen uint32
 	proof     []byte // the newest Proof, kept for the feed
@@ -69,7 +71,7 @@ func (w *watcher) start(now units.Instant) {
 	r, c := w.r, w.camera
 	w.feed = feed.New(now, feed.Config{
 		Session: w.id, Terms: w.terms, Opened: w.openedAt, Steered: w.steered, Out: r.shell, Camera: &c.video, Trains: &r.strain.trains,
-		Rand: r.config.Rand, Beat: &r.beat, Policy: r.config.Policy, Counts: &r.counts.Feeds,
+		Rand: r.config.Rand, Beat: &r.beat.Clock, Policy: r.config.Policy, Counts: &r.counts.Feeds,
 	})
 	if w.proof != nil {
 		w.feed.Receive(now, now, w.proof)
@@ -77,6 +79,7 @@ func (w *watcher) start(now units.Instant) {
 	w.index, w.lagSeen, w.proof = len(c.watchers), r.lag.serial, nil
 	c.watchers = append(c.watchers, w)
 	r.feeds++
+	w.moveIn(now)
 	c.reviewIfUnsupplied(now)
 }
 
@@ -87,6 +90,7 @@ func (w *watcher) retire(now units.Instant) {
 		c.watchers[w.index], last.index = last, w.index
 		c.watchers = c.watchers[:len(c.watchers)-1]
 		w.r.feeds--
+		w.moveOut()
 	}
 	w.feed, w.retired = nil, true
 	w.setDemand(now, noDemand)
@@ -154,6 +158,7 @@ func (w *watcher) advance(now units.Instant) units.Instant {
 		w.tellLag()
 		next = min(next, w.feed.Advance(now))
 		w.setDemand(now, w.feed.Demand())
+		w.testify(w.feed.Witness())
 	}
 	if w.handover != nil {
 		next = min(next, w.advanceHandover(now))

@@ -18,11 +18,15 @@ type claim struct {
 
 // crowd is what the selector keeps for sharing a link.
 type crowd struct {
-	known bool // others are on the link, as of the last decision
+	resumed bool // it came from another relay
+	known   bool // others are on the link, as of the last decision
 	// When the viewer joined, and when it last started out: that, or a step down.
 	joined, began units.Instant
 	spared        units.Instant // the brake is overruled until then
 	carried       units.Bitrate // the most that a probe has got through
+	slope         float64       // that a probe last gave the link, beside TCP
+	jostled       units.Instant
+	broken        units.Instant // when the picture last broke on the base layer
 	nextElbow     units.Instant // when a failed probe may next be taken for neighbours
 }
 
@@ -32,6 +36,9 @@ const claimAlone, claimInCrowd = 11 * time.Second, 90 * time.Second
 
 // newcomer is how long a viewer counts as one, from its start or a step down.
 const newcomer = 15 * time.Second
+
+// hurtFor is how long a viewer in a crowd asks for nothing, once even the base layer has broken.
+const hurtFor = 5 * time.Second
 
 // smooth is the most Noise of a link on which single trains can be trusted.
 const smooth = 8 * time.Millisecond
@@ -47,6 +54,9 @@ func (s *Selector) keepBeat(now units.Instant, v *View) units.Instant {
 	}
 
 	layer := s.choice(v)
+	if v.Site.Budgeted && s.alone.layer > layer && s.alone.presumed {
+		s.alone.layer = max(v.Site.Allowed, s.proved)
+	}
 	stance := s.stance(now, v, layer)
 	move, next := s.member.Advance(now, v.Beat, &stance, v.Gauge, s.random, &s.ids)
 	switch move {
@@ -77,10 +87,11 @@ func (s *Selector) stance(now units.Instant, v *View, layer media.Layer) uplink.
 	rung := v.Ladder[layer]
 	st := uplink.Stance{
 		Wire: Wire(rung), Stay: s.link.toStay(rung), Hold: s.link.toClimb(rung),
+		Resumed:   s.crowd.resumed,
 		Newcomer:  now.Sub(s.crowd.began) < newcomer,
 		Unsettled: now.Sub(s.crowd.began) < 2*newcomer,
 		Proved:    !s.alone.presumed && now.Sub(s.alone.at) < claimAlone,
-		Contested: s.tcp, Budget: s.conditions(now, v).Budget,
+		Contested: s.tcp, Alone: s.crowd.slope, Budget: s.conditions(now, v).Budget,
 		Busy: s.prober.order().ID != 0 || s.auditing(now, v) || v.Sending == media.NoLayer || now < s.prober.quiet,
 	}
 	for l := range layer {
@@ -88,15 +99,14 @@ func (s *Selector) stance(now units.Instant, v *View, layer media.Layer) uplink.
 			st.Height++
 		}
 	}
-	st.Stood = s.contest.score > 0 && s.contest.stood
-	st.Standing = s.contest.on || st.Stood || s.tcp
 	if s.crowd.known {
 		st.Contested = false // the beat has its own test for TCP
 	} else if s.contest.undecided() && !s.tcp {
 		st.Busy = st.Busy || st.Height == 0 // even this padding can keep a thin link from draining
 	}
-	st.Limit = s.link.limit()
-	st.Wanting = Above(&v.Ladder, layer) != media.NoLayer
+	st.Hurt = s.crowd.known && st.Height == 0 && now.Sub(s.crowd.broken) < hurtFor
+	st.Limit, st.Carried = s.link.limit(), s.crowd.carried
+	st.Wanting, st.Granted = Highest(&v.Ladder, v.Cap) > layer, v.Site.Budgeted && v.Site.Allowed > layer
 	st.Roomy = st.Height == 0 && s.link.capacity > st.Hold.Times(1.5)
 	if st.Height == 0 && !s.crowd.known && !s.tcp && (s.laden(v) || s.link.saturated && s.link.capacity < st.Hold.Times(1.2)) {
 		st.Stay, st.Hold = 0, 0 // nothing to give up, and no room for padding
@@ -112,6 +122,9 @@ func (s *Selector) stance(now units.Instant, v *View, layer media.Layer) uplink.
 func (s *Selector) auditing(now units.Instant, v *View) bool {
 	return !s.crowd.known && s.member.Alert(now) && s.choice(v) > media.Base && (s.prober.purpose == audit || s.auditDue(now, v))
 }
+
+// overfull reports whether the link is short of room even for the present layer.
+func (s *Selector) overfull() bool { return s.member.Overfull() && !s.tcp }
 
 // onlyBids reports whether the beat is to stand in for all of the viewer's own
 // probes. Its trains are too short for a policer, or for much jitter.

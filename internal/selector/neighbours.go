@@ -21,7 +21,7 @@ func (s *Selector) elbowed(now units.Instant, v *View, verdict probe.Verdict) {
 	trial := &s.prober.trial
 	if verdict.Answer == probe.No && !verdict.Policed && !trial.Contested && s.choice(v) == media.Base && s.prober.passed == media.Base &&
 		s.crowd.carried > max(trial.Rate, verdict.Capacity.Times(1.2)) && v.Gauge.Noise < smooth && now >= s.crowd.nextElbow {
-		s.member.Rejoin(now)
+		s.member.Suspect(now)
 		s.crowd.nextElbow = now.Add(elbowEvery)
 	}
 }
@@ -31,8 +31,33 @@ func (s *Selector) elbowed(now units.Instant, v *View, verdict probe.Verdict) {
 // link, and leave no slot clear enough to find each other in.
 func (s *Selector) jostled(now units.Instant, v *View, braked bool) {
 	g, wire := v.Gauge, Wire(v.Ladder[media.Base])
-	hurt := braked || g.Loss.Recent() > heavyLoss && g.Loss.Overflowing()
-	if hurt && now.Sub(s.crowd.joined) < 3*newcomer && g.Noise < smooth && s.crowd.carried > wire.Times(1.8) && g.Received() > wire.Times(0.7) {
+	hurt := braked || g.Loss.Recent() > heavyLoss && (g.Loss.Overflowing() || v.Broken > s.crowd.broken && g.Queue > g.Margin())
+	if v.Broken > s.crowd.broken {
+		if s.crowd.broken = v.Broken; g.Loss.Overflowing() || s.crowd.known || g.Queue > g.Margin() && (!s.tcp || g.Loss.Recent() > heavyLoss) {
+			s.memory.fail(now, media.Base+1, s.random)
+		}
+	}
+	if hurt && g.Noise < smooth && s.crowd.carried > wire.Times(1.8) && g.Received() > wire.Times(0.7) {
+		// TCP does as much as it starts, but not again and again.
+		if since := now.Sub(s.crowd.jostled); since > newcomer {
+			s.member.Suspect(now)
+			s.crowd.jostled = now
+		} else if since > 2*time.Second {
+			s.member.Rejoin(now)
+			s.crowd.jostled = now
+		}
+	}
+}
+
+// dwarfed takes it for a crowd when TCP fills a link that is many top layers wide.
+// Each viewer could take any layer and still have less than half. All of them could not.
+func (s *Selector) dwarfed(now units.Instant, v *View, verdict probe.Verdict) {
+	const wide, least = 5, 0.005
+	if verdict.Share == 0 {
+		return
+	}
+	s.crowd.slope = max(verdict.Share, least)
+	if top := Wire(v.Ladder[Highest(&v.Ladder, media.MaxLayers-1)]); Wire(v.Ladder[s.prober.layer]) > top.Times(wide*s.crowd.slope) {
 		s.member.Rejoin(now)
 	}
 }

@@ -29,7 +29,7 @@ func (s *Selector) pace(now units.Instant, v *View, d *Decision) {
 	if s.tcp {
 		d.Pace, d.Tight = Wire(rung).Times(1.5), true // a queue that is nearly full drops bursts
 	}
-	if s.member.Crowded(now) {
+	if s.member.Crowded(now) || s.overfull() {
 		// One keyframe goes to many behind the same queue, at the same moment.
 		d.Pace, d.Tight = max(needs(rung, 1), rung.Keyframe.Over(longestKeyframe)), true
 		if now.Sub(s.prober.quiet) < catchUp {

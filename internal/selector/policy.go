@@ -35,7 +35,8 @@ type View struct {
 	Gauge   *path.Gauge
 	Beat    *uplink.Clock
 	Sending media.Layer // NoLayer while waiting for a keyframe
-	Cap     media.Layer // the highest that the viewer wants
+	Cap     media.Layer // the highest that the viewer wants, and its site allows
+	Site    Site
 	// Spare is how much longer the next packet could take and still be on time.
 	Spare time.Duration
 	// Room is how long a frame may take to cross the link when no queue is ahead of it.
@@ -45,6 +46,13 @@ type View struct {
 	// Broken is when a frame was last given up, for a reason other than the
 	// relay's own delay.
 	Broken units.Instant
+}
+
+// Site is what an operator has said of the viewer's link.
+type Site struct {
+	Shared   bool        // with other viewers
+	Budgeted bool        // and its capacity is known
+	Allowed  media.Layer // by that budget; NoLayer until it has said
 }
 
 // Decision is what the feed is to do.
@@ -64,5 +72,7 @@ type Decision struct {
 	Even  bool
 	Train probe.Order
 	Why   control.Why
-	Next  units.Instant
+	// Witness says that the viewer has itself seen signs of others on its link.
+	Witness bool
+	Next    units.Instant
 }

@@ -83,7 +83,7 @@ func (p *prober) restart(now units.Instant) {
 // probe begins whichever trial is due, and acts on one that has ended.
 func (s *Selector) probe(now units.Instant, v *View) {
 	p := &s.prober
-	if p.purpose != idle && (s.misjudgesTCP(v) || s.onlyBids(v)) {
+	if p.purpose != idle && (s.misjudgesTCP(v) || s.onlyBids(v) || p.purpose == climb && s.overfull()) {
 		p.purpose = idle // it was asking the wrong question
 	}
 	for p.purpose != idle || s.beginTrial(now, v) {
@@ -104,6 +104,7 @@ func (s *Selector) probe(now units.Instant, v *View) {
 			s.audited(now, v, verdict)
 		} else {
 			s.elbowed(now, v, verdict)
+			s.dwarfed(now, v, verdict)
 			s.climbed(now, v, verdict)
 		}
 	}

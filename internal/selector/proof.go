@@ -40,7 +40,7 @@ func (s *Selector) Resume(now units.Instant, saved []byte) {
 		capacity:  units.Bitrate(p.CapacityKbps) * units.Kbps,
 		saturated: p.Saturated, policed: p.Policed, rough: p.Rough, searched: p.Searched,
 	}
-	s.resumed = true
+	s.resumed, s.crowd.resumed = true, true
 	if p.Crowded {
 		s.member.Rejoin(now)
 	}

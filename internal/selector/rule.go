@@ -25,6 +25,9 @@ func needs(r media.Rung, up float64) units.Bitrate {
 	return (r.Rate + (Wire(r) - r.Rate).Times(up)).Times(1 / share)
 }
 
+// Needs returns the capacity that a layer needs to be taken, on a link that loses nothing.
+func Needs(r media.Rung) units.Bitrate { return needs(r, climbAt) }
+
 // Highest returns the highest live layer up to limit, or else the lowest live
 // one, or NoLayer.
 func Highest(ladder *media.Ladder, limit media.Layer) media.Layer {

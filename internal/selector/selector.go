@@ -97,6 +97,10 @@ func (s *Selector) Decide(now units.Instant, v *View) Decision {
 		return Decision{Layer: media.NoLayer, Why: control.NoCamera, Next: now.Add(tick)}
 	}
 	s.crowd.joined, s.crowd.began = cmp.Or(s.crowd.joined, now), cmp.Or(s.crowd.began, now)
+	if v.Site.Shared {
+		s.member.Belong(now)
+		s.crowd.known = true
+	}
 	next := now.Add(tick)
 	if v.Gauge.Reported != 0 && v.Ladder[s.choice(v)].Rate > 0 {
 		if s.resumed {
@@ -124,6 +128,7 @@ func (s *Selector) Decide(now units.Instant, v *View) Decision {
 
 	d := Decision{
 		Layer: layer, Urgent: s.urgent, Why: s.why(now, v, layer), Train: s.order(), Next: next,
+		Witness: s.member.Witness(now),
 	}
 	s.pace(now, v, &d)
 	if s.starved.on {
@@ -168,6 +173,8 @@ func (s *Selector) why(now units.Instant, v *View, layer media.Layer) control.Wh
 		return control.CameraLink
 	case next == media.NoLayer:
 		return control.Best
+	case next > v.Cap && v.Site.Budgeted && v.Cap == v.Site.Allowed:
+		return control.Shared
 	case next > v.Cap:
 		return control.Capped
 	case s.memory.failures[next] > 1 && now < s.memory.allows(next):

@@ -58,6 +58,9 @@ func (s *Selector) checkBrake(now units.Instant, v *View) {
 	if layer > media.Base && s.spare(now, v, float64(rate)/float64(Wire(v.Ladder[layer]))) {
 		return
 	}
+	if layer > media.Base && s.prober.trial.Contested && s.member.JustClimbed(now) {
+		s.member.Suspect(now) // TCP would have given way
+	}
 	if s.before == nil {
 		s.before = &standing{s.proved, s.link, s.memory}
 	}

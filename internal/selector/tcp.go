@@ -30,6 +30,9 @@ func (s *Selector) followTide(now units.Instant, g *path.Gauge) {
 	if tcp != s.tcp && max(s.link.capacity, s.crowd.carried) > s.sending.Times(1.5) {
 		s.prober.climbs = schedule{}
 	}
+	if tcp && !s.tcp {
+		s.alone.layer = min(s.alone.layer, s.proved) // it was proved in a moment when TCP had backed off
+	}
 	if s.tcp = tcp; !tcp && s.fitted > now {
 		s.fitted = 0 // a share is no longer reason enough
 	}

@@ -7,9 +7,11 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"time"
 
 	"github.com/steadycast/steadycast/internal/feed"
 	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/site"
 	"github.com/steadycast/steadycast/internal/token"
 	"github.com/steadycast/steadycast/internal/whip"
 )
@@ -38,6 +40,8 @@ type Config struct {
 	NATS         []string     `group:"Cluster" env:"NATS" name:"nats" placeholder:"URL" help:"Use these NATS servers, and embed none."`
 	NATSCreds    string       `group:"Cluster" env:"NATS_CREDS" name:"nats-creds" placeholder:"FILE" help:"The .creds file for them."`
 
+	Sites []site.Site `group:"Viewers" env:"SITES" placeholder:"'NAME RANGE... [CAPACITY]'" help:"Viewers who share an uplink, such as 'office 203.0.113.0/24 900Mbps'. Give every relay the same."`
+
 	Log *slog.Logger `kong:"-"` // nil discards
 	Lab Lab          `kong:"-"`
 }
@@ -45,6 +49,8 @@ type Config struct {
 // Lab is how experiments reach into a relay. The zero value leaves it alone.
 type Lab struct {
 	Policy feed.NewPolicy
+	// ClockError is added to the wall clock that the relay keeps the beat by.
+	ClockError time.Duration
 	// HTTP carries what this relay starts toward the others.
 	HTTP http.RoundTripper
 	// Tap stands between the relay and its shell. It calls build once, with the
@@ -87,6 +93,9 @@ func (c Config) validate() error {
 		return mistake("the relays of a cluster need a --secret in common; make one with: steadycast token secret")
 	case c.clustered() && c.nameless():
 		return mistake("a relay in a cluster needs a name that others can reach it by; give --url, such as https://relay-1.example.com")
+	}
+	if err := site.List(c.Sites).Check(); err != nil {
+		return mistake("--sites: %w", err)
 	}
 	if c.Secret != "" {
 		if err := c.Secret.Validate(); err != nil {

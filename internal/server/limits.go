@@ -16,43 +16,43 @@ const (
 	// on a link that barely carries the base layer.
 	requestLimit = 10 * time.Second
 	headerLimit  = 16 << 10
-	// connectionLimit bounds the memory that connections take. One site gets an
+	// connectionLimit bounds the memory that connections take. One network gets an
 	// eighth of it, which is several for each viewer in an office of 400.
 	connectionLimit = 16384
 	addressLimit    = connectionLimit / 8
-	// One site may make requestRate requests a second, after a burst that lets
+	// One network may make requestRate requests a second, after a burst that lets
 	// that office load the page together. A connection counts as several, for its TLS.
 	requestRate, requestBurst = 500, 8000
 	connectionCost            = 4
 )
 
-// crowd keeps any one site from taking all the connections, or the CPU that video needs.
+// crowd keeps any one network from taking all the connections, or the CPU that video needs.
 type crowd struct {
-	mu    sync.Mutex
-	total int
-	sites map[netip.Prefix]*site
+	mu       sync.Mutex
+	total    int
+	networks map[netip.Prefix]*network
 }
 
-// site is the addresses that one client can be taken to command.
-type site struct {
+// network is the addresses that one client can be taken to command.
+type network struct {
 	connections, limit int
 	budget             *rate.Limiter
 }
 
-func newCrowd() *crowd { return &crowd{sites: map[netip.Prefix]*site{}} }
+func newCrowd() *crowd { return &crowd{networks: map[netip.Prefix]*network{}} }
 
-func (c *crowd) site(remote string) *site {
+func (c *crowd) network(remote string) *network {
 	address, _ := netip.ParseAddrPort(remote)
 	ip := address.Addr().Unmap()
 	prefix, _ := ip.Prefix(min(ip.BitLen(), 64))
-	if c.sites[prefix] == nil {
-		c.sites[prefix] = &site{limit: addressLimit, budget: rate.NewLimiter(requestRate, requestBurst)}
+	if c.networks[prefix] == nil {
+		c.networks[prefix] = &network{limit: addressLimit, budget: rate.NewLimiter(requestRate, requestBurst)}
 		// A proxy on this machine speaks for everybody, and must do its own limiting.
 		if ip == netip.IPv6Loopback() || ip == netip.AddrFrom4([4]byte{127, 0, 0, 1}) {
-			c.sites[prefix] = &site{limit: connectionLimit, budget: rate.NewLimiter(rate.Inf, 0)}
+			c.networks[prefix] = &network{limit: connectionLimit, budget: rate.NewLimiter(rate.Inf, 0)}
 		}
 	}
-	return c.sites[prefix]
+	return c.networks[prefix]
 }
 
 // track is an http.Server's ConnState. It closes connections that are over a limit.
@@ -62,7 +62,7 @@ func (c *crowd) track(conn net.Conn, state http.ConnState) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	from := c.site(conn.RemoteAddr().String())
+	from := c.network(conn.RemoteAddr().String())
 	if state == http.StateClosed {
 		c.total, from.connections = c.total-1, from.connections-1
 		return
@@ -73,23 +73,23 @@ func (c *crowd) track(conn net.Conn, state http.ConnState) {
 	}
 }
 
-// pace makes requests wait for their site's budget. To refuse one would cost as
+// pace makes requests wait for their network's budget. To refuse one would cost as
 // much as to serve it, and bring the next at once.
 func (c *crowd) pace(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c.mu.Lock()
-		turn := c.site(r.RemoteAddr).budget.Reserve()
+		turn := c.network(r.RemoteAddr).budget.Reserve()
 		c.mu.Unlock()
 		time.Sleep(turn.Delay()) // at most addressLimit / requestRate
 		next.ServeHTTP(w, r)
 	})
 }
 
-// sweep forgets the sites that have left, and owe nothing.
+// sweep forgets the networks that have left, and owe nothing.
 func (c *crowd) sweep(now time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	maps.DeleteFunc(c.sites, func(_ netip.Prefix, s *site) bool {
+	maps.DeleteFunc(c.networks, func(_ netip.Prefix, s *network) bool {
 		return s.connections == 0 && s.budget.TokensAt(now) >= float64(s.budget.Burst())
 	})
 }

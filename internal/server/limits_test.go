@@ -83,8 +83,8 @@ func TestOneSiteCannotTakeAllTheTime(t *testing.T) {
 				t.Errorf("%s: it took %v, want %v", tc.rule, tc.got, tc.want)
 			}
 		}
-		if c.sweep(time.Now().Add(time.Minute)); len(c.sites) > 0 {
-			t.Errorf("%d sites are remembered for good", len(c.sites))
+		if c.sweep(time.Now().Add(time.Minute)); len(c.networks) > 0 {
+			t.Errorf("%d networks are remembered for good", len(c.networks))
 		}
 	})
 }

@@ -56,6 +56,7 @@ func (m metrics) relay(latest *sample) {
 	m.gauge("capacity_viewers", "The most viewers that the relay carries.", float64(state.Capacity))
 	m.gauge("standbys", "Viewers connected in case their own relay fails.", float64(state.Standbys))
 	m.gauge("cameras", "Cameras that publish to this relay.", float64(state.Cameras))
+	m.gauge("clock_skew_seconds", "How far the wall clock is known to be ahead of the first relay's. The beat makes up for it.", state.Skew.Seconds())
 	m.gauge("lag_seconds", "How far behind the relay's loop has lately been.", state.Lag.Seconds())
 	m.gauge("sample_timestamp_seconds", "When the loop last answered. The other figures are as of then.", float64(latest.at.UnixMilli())/1000)
 

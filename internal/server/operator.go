@@ -49,6 +49,7 @@ func (sm *sample) report(f overview.Filter) overview.Report {
 	return overview.Report{
 		Relay: overview.Relay{
 			Load: sm.snapshot.Load, Isolated: sm.snapshot.Isolated, LagMs: sm.snapshot.Lag.Seconds() * 1000, Busy: sm.busy,
+			SkewMs: sm.snapshot.Skew.Seconds() * 1000,
 		},
 		Sources: sm.snapshot.Sources, Uplinks: sm.viewers.Uplinks(), Worst: sm.viewers.Worst(f),
 	}

@@ -164,10 +164,10 @@ func (s *Server) openBus() (err error) {
 func (s *Server) runRelay() {
 	build := func(shell session.Shell) session.Server {
 		s.relay = relay.New(transport.Now(), relay.Config{
-			Address: s.addrs.URL, Peers: s.namedPeers, Capacity: s.config.Capacity, Policy: s.config.Lab.Policy,
+			Address: s.addrs.URL, Peers: s.namedPeers, Capacity: s.config.Capacity, Sites: s.config.Sites, Policy: s.config.Lab.Policy,
 			Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		}, shell, s.bus)
-		s.relay.SetWallClock(transport.Now(), time.Now())
+		s.setWallClock()
 		return s.relay
 	}
 	if tap := s.config.Lab.Tap; tap != nil {
@@ -176,6 +176,10 @@ func (s *Server) runRelay() {
 		s.machine = build(s.endpoint)
 	}
 	s.goroutines.Go(func() { s.stop(s.endpoint.Run(s.life, s.machine)) })
+}
+
+func (s *Server) setWallClock() {
+	s.relay.SetWallClock(transport.Now(), time.Now().Add(s.config.Lab.ClockError))
 }
 
 // keepHouse does what is too slow for the loop, or needs the wall clock.
@@ -190,7 +194,7 @@ func (s *Server) keepHouse() {
 			}
 			s.expire(now)
 			s.crowd.sweep(now)
-			s.endpoint.Post(func(units.Instant) { s.relay.SetWallClock(transport.Now(), time.Now()) })
+			s.endpoint.Post(func(units.Instant) { s.setWallClock() })
 			s.takeSample()
 		case <-s.life.Done():
 			return

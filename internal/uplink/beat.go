@@ -17,12 +17,18 @@ import (
 )
 
 // Clock places the beat on one relay's monotonic clock. Relays that serve the
-// same viewers need wall clocks within about 20 ms, which NTP gives.
+// same viewers must agree within about 20 ms, which a Chorus sees to.
 type Clock struct{ origin units.Instant }
 
 // Set says that the wall clock reads wall at now.
 func (c *Clock) Set(now units.Instant, wall time.Time) {
 	c.origin = now - units.Instant(wall.UnixNano())
+}
+
+// Count returns how many periods have passed since the wall clock's zero, and when the next begins.
+func (c *Clock) Count(now units.Instant, period time.Duration) (int64, units.Instant) {
+	n := now.Sub(c.origin) / period
+	return int64(n), c.origin.Add((n + 1) * period)
 }
 
 // A slot has two scouts, which stop a hopeless bid before it can fill the
@@ -34,6 +40,7 @@ const (
 	scoutEvery  = 300 * time.Millisecond
 	scoutLength = 40 * time.Millisecond
 	scouts      = 2
+	peekLength  = 60 * time.Millisecond
 	longLength  = 350 * time.Millisecond
 )
 
@@ -63,8 +70,12 @@ func (s slot) kind() kind { return kind(s % slot(kinds)) }
 // take part in unasked. A fair queue shows an overload only to the largest flows.
 func (s slot) census() bool { return s%(2*slot(kinds)) == slot(stay) }
 
-// hush reports whether the slot is in a round that is silent where a queue stands.
-func (s slot) hush() bool { return s/slot(kinds)%2 == 1 }
+// rollCall reports whether the slot is in one of the rare rounds in which those
+// who rest bid too. It hands out what leavers have left, and shows that the crowd is still there.
+func (s slot) rollCall() bool { return s/slot(kinds)%16 == 0 }
+
+// third reports whether the slot is in a round in which those who nearly won bid again.
+func (s slot) third() bool { return s/slot(kinds)%3 == 0 }
 
 // caution returns how much of the room that seems to be left is bid for in a
 // slot of kind some. It varies, since a bid a little too large wins nothing.

@@ -14,20 +14,26 @@ import (
 // Where nobody is meant to give way, a nudge will do.
 const press, nudge = 1.15, 1.08
 
-// growth is how much more room is supposed when a press has met no limit.
-const growth = 1.4
-
-// bid is a viewer's claim to a higher layer.
+// bid is a viewer's try for a higher layer, in one slot.
 type bid struct {
-	rate, goal units.Bitrate // to send at in this slot, or zero; and to win
+	rate, goal units.Bitrate // to send at, or zero; and to win
 	prize      Move
 	spread     time.Duration // over which winners take it
 	scouting   bool
-	carried    units.Bitrate // by the last bid, if it passed but fell short of the goal
-	// share is what got through when a bid last failed, in each kind of slot: the
-	// viewer's part of what those who did not bid leave. Zero means not known.
-	share [kinds]units.Bitrate
-	left  units.Bitrate // share in the last slot for everyone, if that failed
+	peeking    bool // it goes no further than the first scout, unless that finds room
+}
+
+// bidder decides a viewer's bids, by how its bids on this layer have gone.
+type bidder struct {
+	bid
+	claims  [kinds]claim
+	carried units.Bitrate // by the last bid, if it passed but fell short of the goal
+	// left is the viewer's share in the last slot for everyone, if that failed, and
+	// refused what that was when a bid for the leftovers fell far short.
+	left, refused units.Bitrate
+	lastLeft      units.Bitrate
+	// full says that the last slot for everyone failed.
+	full bool
 	// overreached says that a bid for the best has failed. The next layer may still fit.
 	overreached bool
 	// heard says that it listened to the last slot for everyone, and nobody bid.
@@ -36,85 +42,130 @@ type bid struct {
 	blocked bool
 }
 
-// place decides whether to bid in a slot, and how.
-func (b *bid) place(s slot, st *Stance, crowded bool, random *rand.Rand) {
-	b.goal, b.prize, b.spread, b.scouting = st.Next, Climb, 4*time.Second, true
-	switch kind := s.kind(); {
-	case !crowded:
-		// Out of turn, neighbours who are content send no padding, so it may win
-		// too much. A newcomer takes that chance to get its picture sooner.
-		turn := kind == everyone || kind == some && st.Newcomer || kind != stay && st.Contested
-		if st.Contested && st.Height == 0 {
-			// A crowd can keep a queue standing too, and would be heard when everyone bids.
-			turn = b.heard && (kind == some || kind == lowest)
-		}
-		if turn && b.overreached {
-			b.rate, b.spread = b.goal, 0
-		} else if turn {
-			b.rate, b.goal, b.prize, b.spread = st.Best, st.Best, ClimbBest, 0
-		}
-	case kind == everyone, kind == lowest && st.Height == 0:
-		if st.Newcomer && st.Height == 0 {
-			b.spread /= 2 // after a failover it has ten seconds to be back
-		}
-		lean := press
-		if kind == everyone {
-			lean = nudge
-		}
-		if b.rate = b.goal; b.share[kind] != 0 {
-			b.rate = min(b.goal, b.share[kind].Times(lean))
-		} else if st.Limit != 0 {
-			b.rate = min(b.goal, max(st.Limit, st.Hold).Times(1.5))
-		}
-	case kind == some && (st.Height == 0 || !b.blocked):
-		part := s.caution() * float64(b.left-st.Hold) / float64(st.Next-st.Hold)
-		if random.Float64() < part {
-			b.rate, b.spread = b.goal, time.Second+time.Duration(min(part, 0.5)*float64(14*time.Second))
-			if st.Unsettled && st.Height == 0 {
-				b.spread /= 3
-			}
-		}
+// placeAlone bids for one who knows of no neighbours, and has proved its own link.
+func (b *bidder) placeAlone(k kind, st *Stance) {
+	// Out of turn, neighbours who are content send no padding, so it may win
+	// too much. A newcomer takes that chance to get its picture sooner.
+	turn := k == everyone || st.Newcomer && (k == some || k == lowest && st.Resumed) || k != stay && st.Contested
+	if st.Contested && st.Height == 0 {
+		// A crowd can keep a queue standing too, and would be heard when everyone bids.
+		turn = b.heard && (k == some || k == lowest)
+	}
+	if turn && b.overreached {
+		b.bid = bid{rate: st.Next, goal: st.Next, prize: Climb, scouting: true}
+	} else if turn {
+		b.bid = bid{rate: st.Best, goal: st.Best, prize: ClimbBest, scouting: true}
+	}
+}
+
+// placeFair bids for the fair share, in a slot for everyone or for the lowest.
+func (b *bidder) placeFair(s slot, st *Stance) {
+	own, lean := &b.claims[everyone], nudge // where it would first notice more room
+	if st.Height == 0 {
+		own = &b.claims[lowest]
+	}
+	c := &b.claims[s.kind()]
+	b.bid = bid{rate: st.Next, goal: st.Next, prize: Climb, spread: 4 * time.Second, scouting: true}
+	if st.Newcomer && st.Height == 0 {
+		b.spread /= 2 // after a failover it has ten seconds to be back
+	}
+	if s.kind() == lowest {
+		lean = press
+	}
+	switch resting := own.resting(s, b.goal); {
+	case st.Granted && !b.overreached && s.kind() == everyone:
+		b.rate, b.goal, b.prize = st.Best, st.Best, ClimbBest
+	case resting && c != own:
+		b.rate = 0
+	case resting:
+		b.peeking = true
+	case st.Unsettled && st.Height == 0 && s.kind() == lowest && c.share > st.Hold.Times(1.5): // the scouts will say
+	case c.share != 0:
+		b.rate = min(b.goal, c.share.Times(lean))
+	case b.full && c == &b.claims[everyone]:
+		b.rate = st.Hold.Times(press)
+	case st.Limit != 0:
+		b.rate = min(b.goal, max(st.Limit, st.Hold).Times(1.5))
+	}
+}
+
+// placeLeftover bids for what the fair share leaves, with such a chance that all
+// who do will about fill it.
+func (b *bidder) placeLeftover(s slot, st *Stance, random *rand.Rand) {
+	part := s.caution() * float64(b.left-st.Hold) / float64(st.Next-st.Hold)
+	if st.Height > 0 && b.blocked || b.left <= b.refused.Times(1.2) || random.Float64() >= part {
+		return
+	}
+	b.bid = bid{rate: st.Next, goal: st.Next, prize: Climb, scouting: true}
+	if b.spread = time.Second + time.Duration(min(part, 0.5)*float64(14*time.Second)); st.Unsettled && st.Height == 0 {
+		b.spread /= 3
 	}
 }
 
 // scout returns the rate of the slot's nth scout, or zero.
-func (b *bid) scout(n int, sending units.Bitrate) units.Bitrate {
+func (b *bidder) scout(k kind, n int, st *Stance) units.Bitrate {
 	switch {
 	case !b.scouting:
 		return 0
+	case b.peeking:
+		return peek * max(b.claims[k].share, st.Hold)
 	case n == 0:
-		return units.Bitrate(math.Sqrt(float64(sending) * float64(b.rate))) // half-way there
+		return units.Bitrate(math.Sqrt(float64(max(st.Wire, b.carried)) * float64(b.rate))) // half-way there
 	}
 	return b.rate
 }
 
 // scouted lowers the bid to a mere press if a scout met the link's limit.
-func (b *bid) scouted(r probe.Reading, tolerance float64, crowded bool) {
+func (b *bidder) scouted(k kind, r probe.Reading, tolerance float64, crowded bool) {
 	doubt := 3 * r.Error
 	if crowded {
 		doubt = min(1.5*r.Error, 0.5)
 	}
-	if r.Sent != 0 && r.Overload()-tolerance > doubt+0.15 {
+	switch c := &b.claims[k]; {
+	case b.peeking:
+		if !c.peeked(r.Overload() > 0.2 || r.Lossy || r.Behind, b.goal) {
+			b.rate = 0
+		}
+		b.peeking = false
+	case r.Sent != 0 && r.Overload()-tolerance > doubt+0.15:
 		b.rate, b.scouting = min(b.rate, max(r.Delivered(), b.carried).Times(press)), false
 	}
 }
 
-// settle takes the reading of the long train, and returns what it won.
-func (b *bid) settle(k kind, r probe.Reading, passed, whole bool) Move {
-	rate := b.rate
+// settle takes the reading of the long train, and returns what it won. A viewer
+// may have to win several slots in a row.
+func (b *bidder) settle(k kind, r probe.Reading, passed, whole bool, wins int, st *Stance) Move {
+	rate, c := b.rate, &b.claims[k]
 	b.rate, b.overreached = 0, b.overreached || b.prize == ClimbBest && !passed
-	if k == everyone {
-		if b.left = 0; !passed {
-			b.left = r.Delivered()
-		}
+	if k == everyone && !passed && r.Overload() > max(plain, 3*r.Error) { // so all who must pad for the leftovers will
+		b.left = r.Delivered().Times(1 - min(r.Error, 1))
 	}
 	switch {
-	case passed && whole && rate >= b.goal:
-		return b.prize
 	case passed && whole:
-		b.share[k], b.carried = rate.Times(growth), rate
+		c.passed(rate, b.goal, st.Unsettled || r.Error < flat)
+		if b.carried = rate; rate >= b.goal && c.wins >= wins {
+			return b.prize
+		}
 	case !passed:
-		b.share[k], b.carried = r.Delivered(), 0
+		c.failed(r.Delivered())
+		if b.carried = 0; k == some && c.share.Times(press) < b.goal {
+			b.refused = b.left
+		}
 	}
 	return None
+}
+
+// overheard takes a slot that failed without it. Had it bid, it would have got that much less.
+func (b *bidder) overheard(k kind, r probe.Reading) {
+	if c := &b.claims[k]; c.failures < futile {
+		c.share = c.share.Times(min(1, press/(1+max(r.Overload(), 0))))
+	}
+}
+
+// retreat starts again from what the viewer has, after bids may have done harm.
+func (b *bidder) retreat(st *Stance) {
+	for k := range b.claims {
+		b.claims[k].failed(st.Hold)
+	}
+	b.left, b.carried = 0, 0
 }

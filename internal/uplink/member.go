@@ -18,6 +18,9 @@ const (
 	humbled = 5 * time.Minute
 	// sound is how far past its share on the beat a viewer scouts off it.
 	sound = 1.6
+	// After vain stay slots that failed, all who could step down have. The link is
+	// over 85% on the base layer alone, and has no room to spare for padding.
+	vain = 5
 )
 
 // Member is one viewer's part in the beat. The zero Member has seen nobody else.
@@ -32,18 +35,22 @@ type Member struct {
 
 	company company
 	rival   rival
-	bid     bid
+	bid     bidder
 	// overfull follows the stay slots, and starving the lowest.
 	overfull, starving overload
 	// A move waits for a random moment, so that neighbours do not change together.
 	move   Move
 	moveAt units.Instant
 
-	climbed, humbledUntil units.Instant
+	climbed, humbledUntil, toldUntil units.Instant
+	humbled                          int
+	yieldFor                         kind
 }
 
 // Crowded reports whether others have lately been seen on this viewer's link.
-func (m *Member) Crowded(now units.Instant) bool { return now < m.company.crowdedUntil }
+func (m *Member) Crowded(now units.Instant) bool {
+	return now < max(m.company.crowdedUntil, m.toldUntil)
+}
 
 // Alert reports whether a slot has lately failed, so that it takes part in all.
 func (m *Member) Alert(now units.Instant) bool { return now < m.company.alertUntil }
@@ -54,12 +61,27 @@ func (m *Member) OffBeat(now units.Instant) bool {
 	return !m.Alert(now) || m.slot.kind() == some || m.slot.kind() == stay && m.step > scouts
 }
 
+// Overfull reports whether the link has no room even for the padding of the present layers.
+func (m *Member) Overfull() bool { return m.overfull.slots > 0 }
+
+// JustClimbed reports whether the viewer's layer is only moments old.
+func (m *Member) JustClimbed(now units.Instant) bool { return now.Sub(m.climbed) < 4*slotLength }
+
+// Witness reports whether the viewer has itself seen signs of a crowd.
+func (m *Member) Witness(now units.Instant) bool { return now < m.company.crowdedUntil }
+
 // Rejoin takes it as known that others are on the link.
-func (m *Member) Rejoin(now units.Instant) { m.company.confirm(now) }
+func (m *Member) Rejoin(now units.Instant) { m.company.convince(now) }
+
+// Belong takes it on trust. With no slot failing, the viewer need not be alert.
+func (m *Member) Belong(now units.Instant) { m.toldUntil = now.Add(benefit) }
+
+// Suspect takes it as likely, for as long as the beat needs to find out.
+func (m *Member) Suspect(now units.Instant) { m.company.suspect(now) }
 
 // Cancel drops the bid and the move in hand: the viewer's layer has changed.
 func (m *Member) Cancel() {
-	m.bid, m.move, m.running, m.step = bid{}, None, false, scouts+1
+	m.bid, m.move, m.running, m.step = bidder{}, None, false, scouts+1
 	m.company.unexplained = false
 }
 
@@ -95,13 +117,17 @@ func (m *Member) Advance(now units.Instant, c *Clock, st *Stance, g *path.Gauge,
 		}
 	}
 	if current := c.slotAt(now); current != m.slot {
-		m.begin(now, current, st, random)
+		m.begin(now, current, st, g, random)
 	}
-	if !m.placed && m.step < scouts && st.Next != 0 && m.move == None && m.overfull.slots == 0 {
-		m.placed = true
-		if m.mayBid(now, st) {
-			m.bid.place(m.slot, st, m.Crowded(now), random)
+	if m.step == scouts && now >= m.due(c) {
+		m.rival.look(g, st)
+		if m.Alert(now) {
+			g.Tide.Discount(now, now.Add(longLength+peekLength))
 		}
+	}
+	if !m.placed && m.step < scouts && st.Next != 0 && m.move == None && m.entitled(st) {
+		m.placed = true
+		m.place(now, st, random)
 	}
 	for ; m.step <= scouts && now >= m.due(c); m.step++ {
 		if st.Busy || now.Sub(m.due(c)) > late {
@@ -116,44 +142,67 @@ func (m *Member) Advance(now units.Instant, c *Clock, st *Stance, g *path.Gauge,
 		move, m.move = m.move, None
 	}
 	if move != None && move != Keep {
-		m.bid, m.company.unexplained = bid{blocked: true}, false
+		m.bid, m.company.unexplained = bidder{blocked: true, full: m.bid.full}, false
+		m.rival.owedUntil, m.rival.part = 0, 0
 		if move != Yield {
 			m.climbed = now
-		} else if now.Sub(m.climbed) < remembered {
-			m.humbledUntil = now.Add(humbled)
+		} else if now.Sub(m.climbed) < remembered && !st.Unsettled {
+			if now >= m.humbledUntil {
+				m.humbled = 0
+			}
+			m.humbled, m.humbledUntil = m.humbled+1, now.Add(humbled)
 		}
 	}
 	return move, m.due(c)
 }
 
 // begin starts a slot.
-func (m *Member) begin(now units.Instant, s slot, st *Stance, random *rand.Rand) {
-	m.slot, m.step, m.bid.rate = s, 0, 0
-	m.bid.heard = m.bid.heard && s.kind() != everyone
+func (m *Member) begin(now units.Instant, s slot, st *Stance, g *path.Gauge, random *rand.Rand) {
+	m.slot, m.step, m.bid.bid = s, 0, bid{}
+	if s.kind() == everyone {
+		m.bid.heard, m.company.unexplained, m.company.passed = false, false, false
+	} else if s.kind() == lowest && m.bid.left != 0 {
+		m.bid.lastLeft, m.bid.left = m.bid.left, 0
+	}
 	if !m.Alert(now) {
 		m.overfull, m.starving = overload{}, overload{}
 	}
-	if m.Crowded(now) && m.rival.begin(now, s, st) {
-		m.step = scouts + 1
+	if g.Tide.Turned() && !st.Hurt {
+		m.company.doubt(now)
 	}
 	// A bidder cannot tell its neighbours' failure from its own, so when it has
 	// long had no sign of them it sits a bid out and listens. Behind a fair queue
 	// only bidders feel a bid, so it also sounds the link while they are quiet.
-	asking := m.company.fading(now) && random.Float64() < 0.3
+	asking := m.company.fading(now) && !m.rival.on && random.Float64() < 0.3
 	m.placed, m.sounding = asking && s.kind() == everyone, asking && s.kind() == stay
 }
 
-// mayBid reports whether the viewer is free to bid in this slot.
-func (m *Member) mayBid(now units.Instant, st *Stance) bool {
-	if now < m.rival.until {
-		// Any bid can overflow TCP's queue, so none is made idly.
-		return m.slot.kind() != some && (m.rival.light || st.Height == 0)
+// place decides whether to bid in this slot, and how.
+func (m *Member) place(now units.Instant, st *Stance, random *rand.Rand) {
+	switch kind := m.slot.kind(); {
+	case !m.Crowded(now):
+		m.bid.placeAlone(kind, st)
+	case st.Hurt:
+		m.bid.retreat(st)
+	case m.rival.on:
+		if kind == some && (m.company.signs >= ample || now < m.toldUntil) && m.rival.mayBid(now, st, random) {
+			m.bid.bid = bid{rate: st.Next, goal: st.Next, prize: Climb, spread: 2 * time.Second}
+		}
+	case kind == everyone, kind == lowest && st.Height == 0 && !m.rival.queued:
+		m.bid.placeFair(m.slot, st)
+	case kind == some && now >= m.humbledUntil && !m.rival.queued:
+		m.bid.placeLeftover(m.slot, st, random)
 	}
-	if m.Crowded(now) && st.Standing {
-		return m.slot.kind() == everyone // enough to be heard, and the queue gets time to drain
-	}
-	return m.slot.kind() != some || now >= m.humbledUntil
 }
+
+// entitled reports whether to bid at all. On a link that is over 85% only a newcomer
+// on the base layer does, since that hurries those who must give way.
+func (m *Member) entitled(st *Stance) bool {
+	return !m.Overfull() || m.slot.kind() == lowest && st.Height == 0 && st.Unsettled && m.bid.claims[lowest].failures < futile && m.bid.claims[lowest].share != st.Hold
+}
+
+// rivalled reports whether the viewer is in a crowd that is beside TCP.
+func (m *Member) rivalled(now units.Instant) bool { return m.rival.on && m.Crowded(now) }
 
 // due returns when the next train would start.
 func (m *Member) due(c *Clock) units.Instant {
@@ -167,16 +216,22 @@ func (m *Member) due(c *Clock) units.Instant {
 func (m *Member) plan(now units.Instant, st *Stance) (units.Bitrate, time.Duration) {
 	switch kind := m.slot.kind(); {
 	case m.step == 0 && m.sounding:
-		return m.bid.left.Times(sound), scoutLength
+		return m.bid.lastLeft.Times(sound), scoutLength
+	case m.step < scouts && m.bid.peeking:
+		return m.bid.scout(kind, m.step, st), peekLength
 	case m.step < scouts:
-		return m.bid.scout(m.step, st.Wire), scoutLength
-	case m.bid.rate != 0 && st.Contested && !m.Crowded(now):
+		return m.bid.scout(kind, m.step, st), scoutLength
+	case m.bid.rate != 0 && (st.Contested || m.rivalled(now)):
 		return m.bid.rate, 2 * scoutLength
+	case m.rivalled(now) && kind != stay:
+		return 0, 0 // any padding can overflow TCP's queue
 	case m.bid.rate != 0:
 		return max(m.bid.rate, st.Hold), longLength
 	case m.move == Climb:
 		return st.Next, longLength // the room that it won is not on offer again
-	case kind != everyone && !m.Alert(now) && !(st.Wanting && m.slot.census()):
+	case kind != stay && st.Height == 0 && (m.overfull.slots > vain || st.Hurt):
+		return 0, 0
+	case kind != everyone && !m.Alert(now) && !m.rivalled(now) && !(st.Wanting && m.slot.census()):
 		return 0, 0
 	case m.Crowded(now) && (kind == everyone || kind == some):
 		// Bidders must leave a little more than 15%, or the next stay slot would undo them.

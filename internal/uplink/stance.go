@@ -19,16 +19,20 @@ type Stance struct {
 	Next, Best units.Bitrate
 
 	Newcomer  bool // it has only just begun to watch, or to recover
+	Resumed   bool // it came from another relay, which would have known of a crowd
 	Unsettled bool // it began lately enough that its layer may still be changing
 
-	Proved bool          // its own link has just passed a probe for Best
-	Roomy  bool          // it is on the base layer of a link that has carried far more
-	Limit  units.Bitrate // where its link was last found full, or zero
+	Proved  bool          // its own link has just passed a probe for Best
+	Granted bool          // a site's budget has room for Best
+	Roomy   bool          // it is on the base layer of a link that has carried far more
+	Carried units.Bitrate // the most that its link has been seen to carry
+	Limit   units.Bitrate // where its link was last found full, or zero
 
-	Standing  bool // a queue has lately stood on its link
-	Stood     bool // and did so in the last moments
 	Contested bool // it has the link to itself, but for TCP
 
+	Alone float64 // the Slope that its own last probe then gave the link, or zero
+
+	Hurt   bool          // its picture lately broke on the base layer, in a queue that overflowed
 	Busy   bool          // it cannot send a train now
 	Budget time.Duration // the queue that a train may build
 }

@@ -46,13 +46,13 @@ func (d *drill) gateway(c *scenario.Client, side scenario.Peers) *link.Gateway {
 		g.Resolve = d.resolve
 		g.Cut = func(host string, heading link.Heading) bool { return d.relayAt(host).loses(side, heading == link.Up) }
 	}
-	g.Rebind(onLoopback(c.Address))
+	g.Rebind(onLoopback(c.Address.Addr()))
 	return g
 }
 
 // onLoopback maps a scenario's public address into 127/8, all of which is ours.
-func onLoopback(public netip.AddrPort) netip.Addr {
-	ip := public.Addr().As4()
+func onLoopback(public netip.Addr) netip.Addr {
+	ip := public.As4()
 	ip[0] = 127
 	return netip.AddrFrom4(ip)
 }
@@ -166,7 +166,7 @@ func (v *viewer) run(ctx context.Context) {
 	go func() {
 		for _, rebind := range v.spec.Rebinds {
 			if v.until(ctx, rebind.At) {
-				g.Rebind(onLoopback(rebind.Address))
+				g.Rebind(onLoopback(rebind.Address.Addr()))
 			}
 		}
 	}()

@@ -44,8 +44,9 @@ func (d *drill) startRelays(ctx context.Context) error {
 		return err
 	}
 	secret := token.NewSecret()
-	for _, n := range d.relays {
+	for i, n := range d.relays {
 		n.settings = settings{URL: n.url, Peers: d.urls(), Secret: secret, Capacity: d.scenario.RelayCapacity}
+		n.settings.Sites, n.settings.ClockError = d.scenario.SiteList(onLoopback), d.scenario.RelayClock(i)
 		if err := n.connect(); err != nil {
 			return err
 		}

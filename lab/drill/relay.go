@@ -16,6 +16,7 @@ import (
 	"github.com/steadycast/steadycast/internal/relay"
 	"github.com/steadycast/steadycast/internal/server"
 	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/site"
 	"github.com/steadycast/steadycast/internal/token"
 )
 
@@ -23,12 +24,14 @@ import (
 // orders one way, and bulletins the other.
 
 type settings struct {
-	URL, UDP string
-	Peers    []string
-	Proxy    string // for HTTP to the peers
-	NATS     string
-	Secret   token.Secret
-	Capacity int
+	URL, UDP   string
+	Peers      []string
+	Proxy      string // for HTTP to the peers
+	NATS       string
+	Secret     token.Secret
+	Capacity   int
+	Sites      site.List
+	ClockError time.Duration
 }
 
 type order struct {
@@ -55,14 +58,14 @@ func ServeRelay(ctx context.Context, policy feed.NewPolicy, input io.Reader, out
 	probe := new(probe)
 	config := server.Config{
 		URL: s.URL, UDP: s.UDP, Peers: s.Peers, NATS: []string{s.NATS}, Secret: s.Secret, Capacity: s.Capacity, Open: true,
-		Log: slog.New(slog.NewTextHandler(os.Stderr, nil)),
+		Sites: s.Sites, Log: slog.New(slog.NewTextHandler(os.Stderr, nil)),
 	}
 	config.Lab.HTTP = &http.Transport{Proxy: http.ProxyURL(&url.URL{Scheme: "http", Host: s.Proxy})}
 	config.Lab.Tap = func(shell session.Shell, build func(session.Shell) session.Server) session.Server {
 		probe.attach(shell, build)
 		return probe
 	}
-	config.Lab.Policy = policy
+	config.Lab.Policy, config.Lab.ClockError = policy, s.ClockError
 	if taken(s.UDP) {
 		config.UDP = ""
 	}

@@ -59,7 +59,8 @@ type resolver struct {
 }
 
 func (r *resolver) resolve(root node) {
-	root.keys("name", "seed", "duration", "relays", "relay_capacity", "backbone", "links", "cameras", "viewers", "faults")
+	root.keys("name", "seed", "duration", "relays", "relay_capacity", "backbone", "links", "cameras", "viewers", "faults",
+		"sites", "relay_clock_error")
 	s := r.Scenario
 	s.Name = root.get("name").word(strings.TrimSuffix(filepath.Base(root.doc.file), filepath.Ext(root.doc.file)))
 	seed, err := strconv.ParseUint(root.get("seed").word("1"), 10, 64)
@@ -80,6 +81,12 @@ func (r *resolver) resolve(root node) {
 	}
 	for _, group := range named(root.get("viewers")) {
 		r.viewers(group)
+	}
+	for _, site := range named(root.get("sites")) {
+		s.Sites = append(s.Sites, r.site(site))
+	}
+	for i := 0; i < s.Relays && root.get("relay_clock_error").present(); i++ {
+		s.RelayClocks = append(s.RelayClocks, r.dice.of(RelayURL(i)).duration(root.get("relay_clock_error"), offset, 0))
 	}
 	for _, fault := range root.get("faults").items() {
 		s.Faults = append(s.Faults, r.fault(fault))

@@ -29,7 +29,10 @@ type Scenario struct {
 	Links    []Link     `json:"links"`
 	Cameras  []Camera   `json:"cameras"`
 	Viewers  []Viewer   `json:"viewers"`
-	Faults   []Fault    `json:"faults,omitempty"` // in order of time
+	Sites    []Site     `json:"sites,omitempty"`
+	// RelayClocks is how far each relay's wall clock is out, beyond what NTP leaves. It may be empty.
+	RelayClocks []time.Duration `json:"relay_clocks,omitempty"`
+	Faults      []Fault         `json:"faults,omitempty"` // in order of time
 }
 
 // Link is one copy of a link. Its forward direction is the video's.

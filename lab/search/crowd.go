@@ -10,6 +10,15 @@ import (
 // crowdLength leaves steady time before and after a change half-way.
 const crowdLength = 200 // seconds
 
+// Told is what a crowd's operator has told the relays of it.
+type Told string
+
+// Either may be told, or nothing.
+const (
+	Addresses Told = "addresses"
+	Capacity  Told = "capacity" // too: the link's at the start, which steps and other traffic make wrong
+)
+
 // crowd is a plan in the making, of many viewers behind one queue.
 type crowd struct {
 	generator
@@ -24,7 +33,7 @@ type crowd struct {
 // generateCrowd makes up a plan of one shared link. Its size, its queue and how
 // full it is are drawn freely, but it gets only one twist, which a survey can
 // then blame.
-func generateCrowd(seed uint64) Plan {
+func generateCrowd(seed uint64, told Told) Plan {
 	c := crowd{generator: generator{rand.New(rand.NewPCG(seed, 0xc20fd))}, Plan: Plan{seed: seed, duration: crowdLength * time.Second}}
 	c.size = int(math.Round(c.scaled(2, 100)))
 	if c.IntN(40) == 0 {
@@ -40,6 +49,12 @@ func generateCrowd(seed uint64) Plan {
 	c.Labels = append(c.Labels, "twist: "+twist.name)
 	twist.apply(&c)
 	c.links = append(c.links, group{name: "uplink", link: c.uplink})
+	switch told {
+	case Addresses:
+		c.settings = []string{"sites: [{name: uplink}]"}
+	case Capacity:
+		c.settings = []string{fmt.Sprintf("sites: [{name: uplink, capacity: %.0fkbps}]", c.capacity)}
+	}
 	return c.Plan
 }
 

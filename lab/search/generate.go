@@ -19,6 +19,7 @@ type Scope struct {
 	Uplinks, Encoders bool
 	// Crowds replaces it with one link, and up to a thousand viewers behind it.
 	Crowds bool
+	Told   Told
 }
 
 const (
@@ -33,7 +34,7 @@ func Generate(seed uint64, scope Scope) Plan {
 	case scope.Cluster:
 		return generateCluster(seed)
 	case scope.Crowds:
-		return generateCrowd(seed)
+		return generateCrowd(seed, scope.Told)
 	case scope.Uplinks:
 		return generateUplink(seed)
 	case scope.Encoders:

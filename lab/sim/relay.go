@@ -14,6 +14,9 @@ import (
 // observeEvery is how often a relay's view of its viewers is noted.
 const observeEvery = 250 * time.Millisecond
 
+// wallZero is the time of day when a run starts.
+var wallZero = time.Unix(1_799_512_000, 0)
+
 // relay is a relay's host, and the process on it.
 type relay struct {
 	*host
@@ -28,7 +31,7 @@ func (m *sim) addRelay(i int) {
 	random := rand.New(rand.NewPCG(m.scenario.Seed, uint64(i)))
 	clock := scenario.Clock{Offset: time.Duration(random.Int64N(int64(time.Hour))), DriftPPM: 40*random.Float64() - 20}
 	r := &relay{host: m.newHost(m.world.Island(relayStage), scenario.Cluster, i, clock)}
-	r.wallError = time.Duration((10*random.Float64() - 5) * float64(time.Millisecond))
+	r.wallError = m.scenario.RelayClock(i) + time.Duration((10*random.Float64()-5)*float64(time.Millisecond))
 	r.address = netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, byte(i >> 8), byte(i)}), 8189)
 	r.reader = r.Timer(r.read)
 	address := session.Address(scenario.RelayURL(i))
@@ -42,9 +45,11 @@ func (r *relay) start() {
 	r.starts++
 	r.process = relays.New(r.now(), relays.Config{
 		Address: m.addresses[r.index], Peers: m.addresses, Capacity: m.scenario.RelayCapacity, Policy: m.Policy,
-		Rand: rand.New(rand.NewPCG(m.scenario.Seed, r.starts<<32|uint64(r.index))),
+		Sites: m.scenario.SiteList(netip.Addr.Unmap),
+		Rand:  rand.New(rand.NewPCG(m.scenario.Seed, r.starts<<32|uint64(r.index))),
 	}, r.host, busClient{m.bus, r})
 	r.machine = r.process
+	r.setWallClock()
 	r.touch()
 }
 
@@ -90,12 +95,16 @@ func (r *relay) drain() {
 	}))
 }
 
+func (r *relay) setWallClock() {
+	r.process.SetWallClock(r.now(), wallZero.Add(r.Now()+r.wallError))
+}
+
 func (r *relay) observe() {
 	r.After(observeEvery, r.observe)
 	if r.process == nil || r.freezes > 0 {
 		return
 	}
-	r.process.SetWallClock(r.now(), time.Unix(0, int64(r.Now())).Add(r.wallError))
+	r.setWallClock()
 	milliseconds := func(ms float32) time.Duration { return time.Duration(ms * float32(time.Millisecond)) }
 	for _, v := range r.process.Viewers() {
 		e := r.ends[v.Session]

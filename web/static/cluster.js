@@ -61,6 +61,7 @@ function showCluster({ relays, cameras, uplinks }) {
     Cameras: (r) => (r.error ? '' : r.cameras),
     Busy: (r) => (r.error ? '' : loadBar(r.busy, percent(r.busy))),
     Lag: (r) => (r.error ? '' : `${Math.round(r.lag_ms)} ms`),
+    Clock: (r) => (r.skew_ms ? tinted('fair', `${Math.round(Math.abs(r.skew_ms))} ms ${r.skew_ms > 0 ? 'ahead' : 'behind'}`) : ''),
   });
   table('cameras', cameras?.toSorted((a, b) => sum(b.viewers) - sum(a.viewers)), 'No camera is publishing.', {
     Camera: (c) => c.name,
@@ -69,7 +70,8 @@ function showCluster({ relays, cameras, uplinks }) {
     'Viewers on each': (c) => layerBar(c.viewers),
   });
   table('uplinks', uplinks, 'No two viewers come from one address.', {
-    Address: (u) => u.address,
+    From: (u) => u.site ?? u.address,
+    Capacity: (u) => (u.capacity ? `${u.capacity / 1e6} Mbps` : ''),
     'Viewers on each layer': (u) => layerBar(u.viewers),
     Bottleneck: (u) => (u.shared ? tinted('fair', 'Shared, and rationed') : tinted('faint', 'None found')),
   });
