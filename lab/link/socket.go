@@ -36,12 +36,16 @@ func listen(ip netip.Addr) (*net.UDPConn, error) {
 // receive hands each datagram to handle, until conn is closed or its deadline passes.
 func receive(conn *net.UDPConn, handle func(at units.Instant, from netip.AddrPort, datagram []byte)) {
 	buffer, control := make([]byte, 2048), make([]byte, 64)
+	var at units.Instant
 	for {
 		n, controlled, _, from, err := conn.ReadMsgUDPAddrPort(buffer, control)
 		var failure net.Error
 		switch {
 		case err == nil:
-			handle(arrival(control[:controlled]), netip.AddrPortFrom(from.Addr().Unmap(), from.Port()), buffer[:n])
+			// A train's datagrams share one stamp, and each conversion of it errs by
+			// some nanoseconds. Links go by time, and would shuffle them.
+			at = max(at, arrival(control[:controlled]))
+			handle(at, netip.AddrPortFrom(from.Addr().Unmap(), from.Port()), buffer[:n])
 		case errors.Is(err, net.ErrClosed), errors.As(err, &failure) && failure.Timeout():
 			return
 		}
