@@ -17,6 +17,8 @@ const (
 	// For stallMemory after the relay was held up, it is expected to be again, and
 	// what is unreported may only be unread.
 	stallMemory = time.Second
+	// keepUp is a layer's rate with its headers, and enough over to clear a backlog.
+	keepUp = 1.15
 	// mostHurry is how many times the pace a frame may go at, to be on time.
 	mostHurry = 4
 	// leastPace serves a layer whose rate is not yet known.
@@ -48,16 +50,17 @@ func (f *Feed) blockedUntil(now units.Instant) units.Instant {
 
 // pace returns how fast to send, on a link that takes packets at rate.
 func (f *Feed) pace(now units.Instant, rate units.Bitrate) units.Bitrate {
-	awake := 1.0
-	if now.Sub(f.delayed) < stallMemory {
-		awake = f.pacer.awake
-	} else if f.overdrawn(now, rate) {
-		return f.view.Ladder[f.stream.layer].Rate.Times(0.7)
-	}
-	if f.pacer.train.ID != 0 { // which would take a queue of our making for the link's limit
+	stalling := now.Sub(f.delayed) < stallMemory
+	switch l := f.stream.layer; {
+	case !stalling && f.overdrawn(now, rate):
+		return f.view.Ladder[l].Rate.Times(0.7)
+	case l == media.NoLayer || f.pacer.train.ID != 0: // a train would take our queue for the link's limit
 		return rate
+	case stalling:
+		// No faster than keeps up: a keyframe can jump a backlog here, but not on the link.
+		rate = max(rate, (f.view.Ladder[l].Rate + f.guard.rate).Times(keepUp/f.pacer.awake))
 	}
-	return f.hurried(now, rate.Times(1/awake))
+	return f.hurried(now, rate)
 }
 
 // hurried returns the pace, from rate upward, at which the pending frame is on
@@ -71,6 +74,15 @@ func (f *Feed) hurried(now units.Instant, rate units.Bitrate) units.Bitrate {
 	left := f.spare(p.Captured, now.Add(f.gauge.Queue)) - 2*f.gauge.Margin()
 	needed := onWire(f.stream.restOfFrame(&f.view.Ladder[f.stream.layer])).Over(max(left, time.Millisecond))
 	return min(max(rate, needed), mostHurry*rate)
+}
+
+// served returns the rate at which the link will deliver what is paced at rate.
+// A pace that is set by the link's limit errs on the fast side.
+func (f *Feed) served(rate units.Bitrate) units.Bitrate {
+	if f.linkIsLimit() {
+		return rate.Times(0.94)
+	}
+	return rate
 }
 
 // linkIsLimit reports whether nothing is gained by sending faster than the pace.

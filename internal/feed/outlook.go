@@ -57,7 +57,7 @@ func (f *Feed) lookAhead(now units.Instant) {
 	if s.backlog(now) < behind {
 		return
 	}
-	rung, rate := &f.view.Ladder[s.layer], f.linkRate()
+	rung, rate := &f.view.Ladder[s.layer], f.served(f.linkRate())
 	p, keyframeTakes := s.pending(), rate.TimeFor(onWire(rung.Keyframe))
 	linkFree := max(now.Add(f.queued(now)), f.pacer.drained)
 	whole := linkFree.Add(rate.TimeFor(onWire(s.restOfFrame(rung))))

@@ -105,7 +105,7 @@ func (f *Feed) emit(now units.Instant, body []byte, sent path.Sent) units.Bytes 
 	rate := f.linkRate()
 	f.pacer.sent(now, size, f.pace(now, rate))
 	if f.decision.Tight {
-		f.pacer.drained = min(max(f.pacer.drained, now).Add(rate.TimeFor(size)), now.Add(maxGrowth))
+		f.pacer.drained = min(max(f.pacer.drained, now).Add(f.served(rate).TimeFor(size)), now.Add(maxGrowth))
 	}
 	f.lastSent = now
 	f.Counts.Packets++

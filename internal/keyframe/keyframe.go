@@ -17,6 +17,7 @@ const (
 	None   Need = iota
 	Wanted      // for a better picture
 	Urgent      // for any picture at all
+	Again // the same, when the last may have come to nothing
 )
 
 const (
@@ -75,17 +76,14 @@ func (r *Ration) Ask(now units.Instant, need Need) (ask bool, next units.Instant
 	return true, r.due(need)
 }
 
-// HeldUp says that the relay stood still until then. A keyframe from before may
-// have been made late by it, so the next need not keep its distance.
-func (r *Ration) HeldUp(until units.Instant) {
-	if until > r.last {
-		r.apart = 0
-	}
-}
+// Newest returns when the newest keyframe was captured.
+func (r *Ration) Newest() units.Instant { return r.last }
 
 func (r *Ration) due(need Need) units.Instant {
 	allowed := max(r.asked.Add(retry), r.recent[0].Add(window))
 	switch need {
+	case Again:
+		return max(allowed, r.last.Add(r.apart/2), r.paid.Add(-r.cost))
 	case Urgent:
 		return max(allowed, r.last.Add(r.apart), r.paid.Add(-r.cost))
 	case Wanted: // never on credit, which is kept for those with no picture

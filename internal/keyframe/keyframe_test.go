@@ -25,6 +25,7 @@ func TestWhenTheNextMayBeAskedFor(t *testing.T) {
 	}{
 		{"the first is asked for at once", nil, small, Wanted, 0},
 		{"an urgent one waits out the span in which Chromium would discard it", []time.Duration{0}, small, Urgent, 330 * ms},
+		{"one that replaces a keyframe that came late waits half as long", []time.Duration{0}, small, Again, 165 * ms},
 		{"only one is had on credit", []time.Duration{0, 330 * ms}, small, Urgent, 660 * ms},
 		{"then they come at the ration's pace", []time.Duration{0, 330 * ms, 660 * ms}, small, Urgent, 1130 * ms},
 		{"one that can wait leaves room for those that cannot", []time.Duration{0}, small, Wanted, time.Second},
@@ -59,17 +60,6 @@ func TestARequestIsRepeatedUntilAKeyframeComes(t *testing.T) {
 	}
 }
 
-func TestAKeyframeThatAStallCaughtMayBeReplacedAtOnce(t *testing.T) {
-	for woke, want := range map[time.Duration]bool{-10 * ms: false, 150 * ms: true} {
-		var r Ration
-		r.Seen(start, small, rate)
-		r.HeldUp(start.Add(woke))
-		if ask, _ := r.Ask(start.Add(150*ms), Urgent); ask != want {
-			t.Errorf("after a stall that ended %v from the keyframe's capture, asked = %v", woke, ask)
-		}
-	}
-}
-
 func TestNoFiveSecondsHoldMoreThanTen(t *testing.T) {
 	for seed := range uint64(50) {
 		random := rand.New(rand.NewPCG(seed, 0))
@@ -79,7 +69,7 @@ func TestNoFiveSecondsHoldMoreThanTen(t *testing.T) {
 		need := Urgent
 		for now := start; now < start.Add(time.Minute); now = now.Add(5 * ms) {
 			if random.IntN(400) == 0 {
-				need = Need(random.IntN(3))
+				need = Need(random.IntN(4))
 			}
 			if ask, _ := r.Ask(now, need); ask || now.Sub(made[len(made)-1]) >= period {
 				r.Seen(now, small, rate)

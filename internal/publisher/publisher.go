@@ -174,7 +174,7 @@ func (p *Publisher) askEncoder(now units.Instant) units.Instant {
 	for l := range media.Layer(p.config.Layers) {
 		need := keyframe.None
 		if waiting.Has(l) {
-			need = keyframe.Urgent
+			need = keyframe.Again // the relay keeps its requests apart, where it should
 		} else if p.stagger.movesAt(l) <= now {
 			need = keyframe.Wanted
 		} else {

@@ -136,6 +136,8 @@ func (c *camera) askPublisher(now units.Instant, s *source, need control.Need) u
 	for l := range media.Layer(media.MaxLayers) {
 		var how keyframe.Need
 		switch {
+		case need.Urgent.Has(l) && c.r.lag.stalledAt > c.rations[l].Newest() && s.steered: // Chromium would discard it
+			how = keyframe.Again
 		case need.Urgent.Has(l):
 			how = keyframe.Urgent
 		case !need.Wanted.Has(l):
@@ -145,9 +147,6 @@ func (c *camera) askPublisher(now units.Instant, s *source, need control.Need) u
 			continue
 		default:
 			how = keyframe.Wanted
-		}
-		if s.steered { // Chromium would discard the request
-			c.rations[l].HeldUp(c.r.lag.stalledAt)
 		}
 		ask, again := c.rations[l].Ask(now, how)
 		if ask {
