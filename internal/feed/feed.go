@@ -152,7 +152,7 @@ func (f *Feed) Advance(now units.Instant) units.Instant {
 	f.limitRestart(now)
 	f.limitAtSeam()
 	if f.stream.want(f.decision.Layer) && !f.stream.begun {
-		f.stream.lookBack(f.Opened)
+		f.stream.rewind(f.Opened)
 	}
 	next := min(f.send(now), f.decision.Next, f.watchLease(now))
 	f.demand = f.seam.add(f.need(now), f.stream.layer)
@@ -212,7 +212,7 @@ func (f *Feed) receiveReport(now, arrived units.Instant, packet []byte) {
 	}
 	f.gauge.Take(now, room.samples)
 	f.lookBack(now, f.repairs.reported(room.samples))
-	f.guard.count(room.samples, &f.gauge)
+	f.guard.count(room.samples, &f.gauge, now.Sub(arrived))
 	f.pacer.reported(room.samples)
 	f.policy.Report(now, room.samples, &f.gauge)
 	f.decision.Next = now

@@ -32,6 +32,7 @@ type guard struct {
 	rate  units.Bitrate // that they take
 	spare time.Duration // by which a frame may be later than usual
 
+	waited    time.Duration // by the last report, as a request for a repair would
 	planned   units.Instant
 	plannedAt media.Layer
 	limit     units.Bitrate // that the link was last seen to have
@@ -42,14 +43,21 @@ type guard struct {
 }
 
 // count learns the path's chance losses. Those of a probe or a full queue are
-// left out, since parity would only add to them.
-func (g *guard) count(samples []path.Sample, gauge *path.Gauge) {
+// left out, since parity would only add to them. A report that waited to be
+// read says nothing sure of delay, but what it says was lost was.
+func (g *guard) count(samples []path.Sample, gauge *path.Gauge, waited time.Duration) {
+	if waited < unread {
+		waited = 0
+	} else if g.waited == 0 {
+		g.planned = g.planned.Add(-planEvery)
+	}
+	g.waited = waited
 	if gauge.Loss.Overflowing() {
 		return
 	}
 	for i := range samples {
 		s := &samples[i]
-		if s.Train != 0 || s.Doubtful {
+		if s.Train != 0 || s.Doubtful && waited == 0 {
 			continue
 		}
 		if g.packets++; s.Lost {
@@ -97,7 +105,7 @@ func (f *Feed) planParity(now units.Instant) {
 	perFrame := max(float64(rung.Rate.In(rung.Interval))/wire.MaxPayload+0.5, 1)
 	wanted := parity.Path{
 		Packets: perFrame / rung.Interval.Seconds(), Interval: rung.Interval,
-		RTT: f.gauge.RTT + queue, Spare: g.spare, Runs: runs, Burst: burst,
+		RTT: f.gauge.RTT + queue + g.waited, Spare: g.spare, Runs: runs, Burst: burst,
 	}.Share()
 	if wanted > 0 {
 		// A parity packet is as large as the largest that it covers.

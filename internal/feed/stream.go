@@ -51,9 +51,9 @@ func (s *stream) want(l media.Layer) bool {
 	return true
 }
 
-// lookBack lets a stream begin with a keyframe that it has only just missed,
+// rewind lets a stream begin with a keyframe that it has only just missed,
 // unless that was captured before since.
-func (s *stream) lookBack(since units.Instant) {
+func (s *stream) rewind(since units.Instant) {
 	track := &s.camera.Tracks[s.wanted]
 	if from := track.JustMissed(); from < s.scanned && track.At(from).Captured >= since {
 		s.scanned = from
