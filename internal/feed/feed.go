@@ -177,6 +177,9 @@ func (f *Feed) Delayed(from, until units.Instant) {
 	}
 	f.pacer.stalled(f.delayed, from, until)
 	f.gauge.Tide.Ignore(until.Add(stallMemory))
+	if from > f.gauge.Reported && f.lastSent > from { // it goes on sending, but has stopped reading
+		f.guard.waits(media.Deadline)
+	}
 	f.policy.Interrupt(until)
 	f.delayed, f.decision.Next = until, 0
 }

@@ -46,18 +46,13 @@ type guard struct {
 // left out, since parity would only add to them. A report that waited to be
 // read says nothing sure of delay, but what it says was lost was.
 func (g *guard) count(samples []path.Sample, gauge *path.Gauge, waited time.Duration) {
-	if waited < unread {
-		waited = 0
-	} else if g.waited == 0 {
-		g.planned = g.planned.Add(-planEvery)
-	}
-	g.waited = waited
+	g.waits(waited)
 	if gauge.Loss.Overflowing() {
 		return
 	}
 	for i := range samples {
 		s := &samples[i]
-		if s.Train != 0 || s.Doubtful && waited == 0 {
+		if s.Train != 0 || s.Doubtful && g.waited == 0 {
 			continue
 		}
 		if g.packets++; s.Lost {
@@ -69,6 +64,16 @@ func (g *guard) count(samples []path.Sample, gauge *path.Gauge, waited time.Dura
 			g.run = 0
 		}
 	}
+}
+
+// waits notes how long reports wait to be read. The plan cannot wait for its turn.
+func (g *guard) waits(d time.Duration) {
+	if d < unread {
+		d = 0
+	} else if g.waited == 0 {
+		g.planned = g.planned.Add(-planEvery)
+	}
+	g.waited = d
 }
 
 // expects returns the losses to plan for, and the queue that a repair would meet.

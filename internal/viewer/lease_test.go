@@ -109,15 +109,15 @@ func TestWhichKeyframesMayEndAFreeze(t *testing.T) {
 		rule    string
 		layer   media.Layer
 		gap     time.Duration
-		faulted bool
+		faulted time.Duration // before the last frame
 		want    bool
 	}{
-		{"one of the proven layer", 1, 500 * ms, true, true},
-		{"not one of a layer only just reached", 2, 500 * ms, true, false},
-		{"unless the gap was no freeze", 2, 150 * ms, true, true},
-		{"or no relay was at fault", 2, 500 * ms, false, true},
+		{"one of the proven layer", 1, 500 * ms, 0, true},
+		{"not one of a layer only just reached", 2, 500 * ms, 2 * time.Second, false},
+		{"unless the gap was no freeze", 2, 150 * ms, 0, true},
+		{"or no relay has lately been at fault", 2, 500 * ms, aftermath, true},
 	} {
-		p := proof{proven: 1, layer: 2, last: start, faulted: tc.faulted}
+		p := proof{proven: 1, layer: 2, last: start, faulted: start.Add(-tc.faulted)}
 		if got := p.allows(start.Add(tc.gap), media.Frame{Layer: tc.layer, Keyframe: true}); got != tc.want {
 			t.Errorf("%s: allowed = %v", tc.rule, got)
 		}

@@ -35,7 +35,7 @@ func (v *Viewer) steer(now units.Instant) units.Instant {
 			v.lease.pledged = 0 // a relay that is merely slow to say farewell needs its credit for others
 		}
 		v.remnant.add(now, v.lease)
-		v.leave()
+		v.leave(now)
 		v.lines.Drop(l)
 	}
 	if v.lines.Active == nil && !v.takeSpare(now) {
@@ -55,7 +55,9 @@ func (v *Viewer) steer(now units.Instant) units.Instant {
 	if silent < quiet {
 		next = min(next, v.videoAt.Add(quiet))
 	}
-	v.proof.faulted = v.proof.faulted || v.stats.Layer >= 0 && (v.lines.Suspect() || l.Route.Dry)
+	if v.stats.Layer >= 0 && silent >= quiet && (v.lines.Suspect() || l.Route.Dry) {
+		v.proof.faulted = now
+	}
 	v.escapeDryRelay(now, silent)
 	return min(next, v.repeatActivation(now), v.handOver(now))
 }
@@ -172,9 +174,9 @@ func (v *Viewer) sayFarewell() {
 }
 
 // leave forgets the active line, whose relay has stopped.
-func (v *Viewer) leave() {
+func (v *Viewer) leave(now units.Instant) {
 	if v.stats.Layer >= 0 {
-		v.proof.faulted = true
+		v.proof.faulted = now
 		v.stats.Failovers++
 	}
 	v.playout, v.offered = nil, 0

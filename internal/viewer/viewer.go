@@ -119,7 +119,7 @@ func (v *Viewer) Opened(now units.Instant, id session.ID, terms session.Terms) {
 // Closed implements session.Machine.
 func (v *Viewer) Closed(now units.Instant, id session.ID, why session.Refusal) {
 	if l := v.lines.Active; l != nil && l.Session == id {
-		v.leave()
+		v.leave(now)
 	}
 	if v.handover != nil && v.handover.heir.Session == id {
 		v.handover = nil
