@@ -224,7 +224,7 @@ func (ls *Lines) Receive(now units.Instant, l *Line, kind control.Kind, body []b
 		if l == ls.Active && !ls.stale {
 			ls.dialer.prefer(route.Relays)
 			ls.rank()
-			if route.Adrift || !route.Dry && len(before.Relays) > 0 && before.Relays[0] != ls.dialer.order[0].relay {
+			if route.Adrift && !route.CutOff || !route.Dry && len(before.Relays) > 0 && before.Relays[0] != ls.dialer.order[0].relay {
 				ls.dialer.pardon() // whatever it did before, the camera is there, or now stands by there
 			}
 		}

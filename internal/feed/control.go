@@ -9,7 +9,8 @@ import (
 	"github.com/steadycast/steadycast/internal/units"
 )
 
-const proofEvery = time.Second
+// A proof is looked at for changes every proofEvery, and more often during a first climb.
+const proofEvery, startingProofEvery = time.Second, 250 * time.Millisecond
 
 func (f *Feed) receiveControl(now, arrived units.Instant, kind control.Kind, body []byte) {
 	switch kind {
@@ -65,7 +66,7 @@ func (f *Feed) sendPong(now, arrived units.Instant, ping control.Ping) {
 // sendProof hands the viewer what has been learnt of its link: soon after it
 // changes, and otherwise rarely, in case the last was lost.
 func (f *Feed) sendProof(now units.Instant) {
-	if now.Sub(f.proofChecked) < proofEvery {
+	if since := now.Sub(f.proofChecked); since < startingProofEvery || since < proofEvery && f.decision.Why != control.Starting {
 		return
 	}
 	f.proofChecked = now

@@ -34,7 +34,7 @@ func (r *Relay) Admit(now units.Instant, id session.ID, request session.Request)
 }
 
 func (r *Relay) newParty(now units.Instant, id session.ID, request session.Request) party {
-	if request.Role == session.Pull && request.Insist {
+	if isNeighbour(request) {
 		return newGuarantor(r, id)
 	}
 	c := r.camera(now, request.Camera)
@@ -50,10 +50,12 @@ func (r *Relay) newParty(now units.Instant, id session.ID, request session.Reque
 
 func (r *Relay) judge(now units.Instant, request session.Request) *session.Refusal {
 	switch {
-	case !r.cluster.CaughtUp():
-		return busy("this relay is starting")
 	case len(r.parties) >= max(leastSessions, sessionsPerSeat*r.config.Capacity):
 		return busy("this relay has too many sessions")
+	case isNeighbour(request): // which asks nothing that the relay must have caught up on
+		return nil
+	case !r.cluster.CaughtUp():
+		return busy("this relay is starting")
 	case r.reach.cutOff && request.Steered && !request.Insist && request.Role != session.Pull && !r.Publishes(request.Camera):
 		return busy("this relay is cut off from the others")
 	case request.Role == session.Watch:
@@ -62,7 +64,7 @@ func (r *Relay) judge(now units.Instant, request session.Request) *session.Refus
 		return r.judgePublisher(now, request)
 	}
 	// A camera's standby is worth pulling from: it starts when the camera arrives.
-	if c := r.cameras[request.Camera]; !request.Insist && (c == nil || len(c.sources) == 0) {
+	if c := r.cameras[request.Camera]; c == nil || len(c.sources) == 0 {
 		return &session.Refusal{Reason: session.NoCamera, Detail: "the camera does not publish to this relay"}
 	}
 	return nil

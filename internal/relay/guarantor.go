@@ -52,7 +52,7 @@ func (r *Relay) callIn(now units.Instant, bond control.Bond, wait time.Duration)
 }
 
 func (g *guarantor) opened(now units.Instant, _ session.Terms) {
-	g.heard = now
+	g.heard, g.r.reach.heard = now, now // a handshake goes both ways
 	g.r.agenda.Run(now, &g.Task)
 }
 

@@ -18,11 +18,13 @@ const (
 	vouchFor = 3*vouchEvery + session.StaleAfter
 	// A neighbour that has failed is dialled again after redial, and one that
 	// nobody has needed for estranged is let go.
-	redial, estranged = 500 * time.Millisecond, 10 * time.Second
+	redial, estranged = 250 * time.Millisecond, 10 * time.Second
 )
 
 // noCamera is named in a neighbour's offer, which must name some camera.
 const noCamera = "none"
+
+func isNeighbour(r session.Request) bool { return r.Role == session.Pull && r.Insist }
 
 // neighbour is a session that this relay keeps to another: one on which some of
 // its viewers stand by, or a sentinel (see reach). It carries no video. The Bus

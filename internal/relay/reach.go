@@ -26,15 +26,15 @@ const (
 // viewers then go too.
 type reach struct {
 	agenda.Task
-	sentinels []session.Address
-	chosenFor uint64 // the version of the cluster's membership
-	heard     units.Instant
-	cutOff    bool
+	sentinels    []session.Address
+	chosenFor    uint64 // the version of the cluster's membership
+	began, heard units.Instant
+	cutOff       bool
 }
 
 // listen starts listening for the sentinels, which are given time to answer.
 func (r *Relay) listen(now units.Instant) {
-	r.reach.Run, r.reach.heard = r.advanceReach, now.Add(dialTimeout)
+	r.reach.Run, r.reach.began = r.advanceReach, now
 	r.agenda.Set(&r.reach.Task, now)
 }
 
@@ -52,7 +52,7 @@ func (r *Relay) advanceReach(now units.Instant) units.Instant {
 			rtt = max(rtt, n.rtt)
 		}
 	}
-	since := s.heard
+	since := max(s.heard, s.began.Add(dialTimeout))
 	if !s.cutOff { // while the relay stood still it asked nobody
 		since = max(since, r.lag.stalledAt)
 	}

@@ -26,7 +26,8 @@ func (s *Selector) considerClimb(now units.Instant, v *View) {
 		// A bid finds out the same, and neighbours do not take it for an overload.
 		s.alone = claim{layer: next, at: now, presumed: true}
 		p.climbs = schedule{now, time.Duration(s.random.Float64() * float64(climbEvery))} // should the crowd seem gone to all at once
-	case now >= p.climbs.due() && !s.overfull():
+	case s.overfull(), s.finishClimb(now, v):
+	case now >= p.climbs.due():
 		s.beginClimb(v, next, Wire(v.Ladder[layer]).Times(1.05))
 	}
 }

@@ -17,13 +17,27 @@ type proof struct {
 	Proved, Alone, Searched            media.Layer
 	Saturated, Policed, Rough, Crowded bool
 	Failures                           [media.MaxLayers]uint8
+	Climb                              unfinished
 }
+
+// unfinished is a climb that was under way. A viewer has ten seconds from a fault
+// to be on its layer, which leaves no time to start again.
+type unfinished struct {
+	Trying, Passed media.Layer // Trying is Base if there is none
+	CarriedKbps    uint16
+}
+
+func kbps(rate units.Bitrate) uint16 { return uint16(min(rate/units.Kbps, 1<<16-1)) }
 
 // Save implements Policy.
 func (s *Selector) Save() []byte {
+	climbing := s.unfinished
+	if p := &s.prober; p.purpose == climb && !p.trial.Contested {
+		climbing = unfinished{p.layer, p.passed, kbps(p.trial.Capacity())}
+	}
 	saved, _ := binary.Append(nil, binary.BigEndian, proof{ // cannot fail: every field has a fixed size
-		CapacityKbps: uint16(min(s.link.capacity/units.Kbps, 1<<16-1)),
-		Proved:       s.proved, Alone: s.alone.layer, Searched: s.link.searched, Failures: s.memory.failures,
+		CapacityKbps: kbps(s.link.capacity), Climb: climbing,
+		Proved: s.proved, Alone: s.alone.layer, Searched: s.link.searched, Failures: s.memory.failures,
 		Saturated: s.link.saturated, Policed: s.link.policed, Rough: s.link.rough, Crowded: s.crowd.known,
 	})
 	return saved
@@ -40,7 +54,7 @@ func (s *Selector) Resume(now units.Instant, saved []byte) {
 		capacity:  units.Bitrate(p.CapacityKbps) * units.Kbps,
 		saturated: p.Saturated, policed: p.Policed, rough: p.Rough, searched: p.Searched,
 	}
-	s.resumed, s.crowd.resumed = true, true
+	s.resumed, s.crowd.resumed, s.unfinished = true, true, p.Climb
 	if p.Crowded {
 		s.member.Rejoin(now)
 	}
@@ -58,11 +72,26 @@ func (s *Selector) Resume(now units.Instant, saved []byte) {
 }
 
 // fitToCamera lowers a resumed proof if this camera's layers are larger than
-// those that it was made with.
+// those that it was made with, and hastens the next climb if that may well pass.
 func (s *Selector) fitToCamera(v *View) {
 	s.resumed = false
-	if layer := s.choice(v); v.Ladder[layer].Rate > s.link.capacity {
+	layer, climbs := s.choice(v), &s.prober.climbs
+	if v.Ladder[layer].Rate > s.link.capacity {
 		s.proved = Fitting(&v.Ladder, layer, s.link.capacity)
-		s.alone.layer = s.proved
+		s.alone.layer, s.unfinished = s.proved, unfinished{}
+	} else if next := Above(&v.Ladder, layer); next != media.NoLayer && s.link.capacity >= s.link.toClimb(v.Ladder[next]).Times(0.9) {
+		climbs.gap /= 8
 	}
+}
+
+// finishClimb takes up a climb where the last relay left it, and reports whether there was one.
+func (s *Selector) finishClimb(now units.Instant, v *View) bool {
+	u, layer := s.unfinished, s.choice(v)
+	s.unfinished = unfinished{}
+	if u.Trying <= max(layer, s.alone.layer) || u.Trying >= media.MaxLayers || v.Ladder[u.Trying].Rate == 0 || !s.mayTry(now, v, u.Trying) {
+		return false
+	}
+	s.prober.passed = max(min(u.Passed, u.Trying-1), media.Base)
+	s.beginClimb(v, u.Trying, max((units.Bitrate(u.CarriedKbps)*units.Kbps).Times(0.9), Wire(v.Ladder[layer]).Times(1.05)))
+	return true
 }

@@ -42,10 +42,11 @@ type Selector struct {
 	memory  memory
 
 	// What asks it for more.
-	prober  prober
-	member  uplink.Member
-	starved starvation
-	ids     probe.IDs
+	prober     prober
+	member     uplink.Member
+	starved    starvation
+	unfinished unfinished // at the last relay
+	ids        probe.IDs
 
 	// The layer.
 	proved  media.Layer   // the highest that the link has room for, beside others

@@ -156,6 +156,7 @@ func (v *Viewer) escapeDryRelay(now units.Instant, silent time.Duration) {
 	case v.offered == 0:
 		v.offered = now
 	case !offer.Fresh(now):
+	case offer.Pong.CutOff && now.Sub(v.offered) < scoutAfter: // the camera is about to leave it
 	case silent >= scoutAfter,
 		v.stats.Layer == media.NoLayer && route.Adrift && silent >= dryFor,
 		now.Sub(v.offered) >= offeredFor && (silent >= dryFor || v.stats.Layer == media.NoLayer):
