@@ -125,8 +125,12 @@ func (ls *Lines) silent(now units.Instant, l *Line) bool {
 }
 
 // Suspect reports whether a spare line has answered a Ping that was sent well
-// after one which the active line has not. It is a hint, and no ground to move.
-func (ls *Lines) Suspect() bool {
+// after one which the active line has not; or, while a standby is yet to be had,
+// whether that line is late. It is a hint, and no ground to move.
+func (ls *Lines) Suspect(now units.Instant) bool {
+	if len(ls.spares) == 0 {
+		return len(ls.Active.Route.Relays) > 0 && ls.Active.Late(now) > probeEvery
+	}
 	return ls.Active.waiting != 0 && ls.Spare(func(l *Line) bool { return l.answered.Sub(ls.Active.waiting) >= probeEvery }) != nil
 }
 

@@ -65,6 +65,9 @@ func (f *Feed) limitRestart(now units.Instant) {
 	if g := &f.gauge; r.last.Sub(max(f.ledger.Acked(), f.delayed, r.since)) > g.Lag+g.Queue+broken {
 		r.unheard = r.last
 	}
+	if f.stream.layer != media.NoLayer && now.Sub(r.unheard) < media.Deadline {
+		f.decision.Layer = min(f.decision.Layer, max(f.stream.layer, r.proven)) // a climb's keyframe may be the one that restarts it
+	}
 	if now < r.firmAt && ladder[r.proven].Live {
 		f.decision.Layer = min(f.decision.Layer, r.proven)
 	}

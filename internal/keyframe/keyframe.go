@@ -24,8 +24,9 @@ const (
 	// However unevenly requests reach the encoder, there are at most budget in any window.
 	budget, window = 10, 5 * time.Second
 	// A keyframe costs at least leastCost of the ration, and one may be had on
-	// credit. That spreads the budget out.
-	leastCost = 565 * time.Millisecond
+	// credit. That spreads the budget out, so that it never runs out within a window
+	// and leaves a newcomer waiting for the next.
+	leastCost = window / (budget - 2)
 	mostCost  = time.Second
 	// share is the part of a layer's rate that keyframes may take, within those bounds.
 	share = 0.3

@@ -27,10 +27,10 @@ func TestWhenTheNextMayBeAskedFor(t *testing.T) {
 		{"an urgent one waits out the span in which Chromium would discard it", []time.Duration{0}, small, Urgent, 330 * ms},
 		{"one that replaces a keyframe that came late waits half as long", []time.Duration{0}, small, Again, 165 * ms},
 		{"only one is had on credit", []time.Duration{0, 330 * ms}, small, Urgent, 660 * ms},
-		{"then they come at the ration's pace", []time.Duration{0, 330 * ms, 660 * ms}, small, Urgent, 1130 * ms},
+		{"then they come at the ration's pace", []time.Duration{0, 330 * ms, 660 * ms}, small, Urgent, 1250 * ms},
 		{"one that can wait leaves room for those that cannot", []time.Duration{0}, small, Wanted, time.Second},
 		{"large ones keep further apart", []time.Duration{0}, 9000, Urgent, 600 * ms},
-		{"an encoder's own burst is not held against viewers for long", []time.Duration{0, ms, 2 * ms, 3 * ms, 4 * ms, 5 * ms}, small, Urgent, 570 * ms},
+		{"an encoder's own burst is not held against viewers for long", []time.Duration{0, ms, 2 * ms, 3 * ms, 4 * ms, 5 * ms}, small, Urgent, 630 * ms},
 	} {
 		var r Ration
 		for _, at := range tc.seen {

@@ -97,7 +97,7 @@ func TestWhenARelayTakesItselfForCutOff(t *testing.T) {
 	} {
 		b := newBench(10)
 		id, _ := b.standBy(next)
-		b.run(100 * ms)
+		b.run(dialTimeout)
 		for _, relay := range tc.mute {
 			b.mute[relay] = true
 		}
