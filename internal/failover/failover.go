@@ -134,6 +134,12 @@ func (ls *Lines) Suspect(now units.Instant) bool {
 	return ls.Active.waiting != 0 && ls.Spare(func(l *Line) bool { return l.answered.Sub(ls.Active.waiting) >= probeEvery }) != nil
 }
 
+// Bereft reports whether a spare's relay seems to have failed. The active one
+// may be getting the camera from there.
+func (ls *Lines) Bereft(now units.Instant) bool {
+	return ls.Active.Late(now) < overdue && ls.Spare(func(l *Line) bool { return l.Late(now) > standbyEvery }) != nil
+}
+
 // Activate makes a spare line the active one. Any other must have been dropped,
 // or is left for the owner to close.
 func (ls *Lines) Activate(l *Line) {

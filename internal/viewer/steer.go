@@ -55,7 +55,7 @@ func (v *Viewer) steer(now units.Instant) units.Instant {
 	if silent < quiet {
 		next = min(next, v.videoAt.Add(quiet))
 	}
-	if v.stats.Layer >= 0 && silent >= quiet && (v.lines.Suspect(now) || l.Route.Dry) {
+	if v.stats.Layer >= 0 && (v.lines.Bereft(now) || silent >= quiet && (v.lines.Suspect(now) || l.Route.Dry)) {
 		v.proof.faulted = now
 	}
 	v.escapeDryRelay(now, silent)
