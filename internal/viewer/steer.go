@@ -55,11 +55,23 @@ func (v *Viewer) steer(now units.Instant) units.Instant {
 	if silent < quiet {
 		next = min(next, v.videoAt.Add(quiet))
 	}
-	if v.stats.Layer >= 0 && (v.lines.Bereft(now) || silent >= quiet && (v.lines.Suspect(now) || l.Route.Dry)) {
-		v.proof.faulted = now
-	}
+	v.noteFault(now, silent)
 	v.escapeDryRelay(now, silent)
 	return min(next, v.repeatActivation(now), v.handOver(now))
+}
+
+// noteFault watches for signs that a relay is at fault. The standby is then given
+// the proof ahead of time: were an activation to overtake it, the picture would
+// restart on the base layer.
+func (v *Viewer) noteFault(now units.Instant, silent time.Duration) {
+	stopped := silent >= quiet && (v.lines.Suspect(now) || v.lines.Active.Route.Dry)
+	if v.stats.Layer == media.NoLayer || !stopped && !v.lines.Bereft(now) {
+		return
+	}
+	if standby := v.lines.Standby(); standby != nil && stopped && v.proof.faulted < v.videoAt {
+		v.lines.Send(standby, control.KindProof, v.proof.message())
+	}
+	v.proof.faulted = now
 }
 
 // outclassed reports whether a spare line's relay is well, and the active one's is not.
