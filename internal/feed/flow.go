@@ -68,11 +68,14 @@ func (f *Feed) pace(now units.Instant, rate units.Bitrate) units.Bitrate {
 // surely as one that overflows.
 func (f *Feed) hurried(now units.Instant, rate units.Bitrate) units.Bitrate {
 	p := f.stream.pending()
-	if p == nil || f.linkIsLimit() {
+	if p == nil {
 		return rate
 	}
 	left := f.spare(p.Captured, now.Add(f.gauge.Queue)) - 2*f.gauge.Margin()
 	needed := onWire(f.stream.restOfFrame(&f.view.Ladder[f.stream.layer])).Over(max(left, time.Millisecond))
+	if f.linkIsLimit() { // which may have been read low
+		return min(max(rate, needed), rate.Times(1.2))
+	}
 	return min(max(rate, needed), mostHurry*rate)
 }
 

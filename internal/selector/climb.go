@@ -69,11 +69,6 @@ func (s *Selector) keyframeNeeds(v *View, l media.Layer) units.Bitrate {
 // and then claims the highest that passed.
 func (s *Selector) climbed(now units.Instant, v *View, verdict probe.Verdict) {
 	p := &s.prober
-	if limit := s.link.limit(); verdict.Saturated && !verdict.Policed && v.Gauge.Noise < wired && !s.crowd.known && s.choice(v) > media.Base {
-		// A hopeless climb ends on one short scout. Should that read low, a layer
-		// that fits would be paced until its keyframes were late.
-		verdict.Capacity = max(verdict.Capacity, limit.Times(0.9))
-	}
 	s.measured(verdict)
 	if s.crowd.known && verdict.Saturated && !verdict.Policed {
 		s.link.searched = max(s.link.searched, p.layer) // the limit is the crowd's queue
