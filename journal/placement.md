@@ -31,6 +31,7 @@ The full `stampede.yaml` (seed 8) gave 0.56% on the backbone, against a limit of
 - **The camera's claim names the door**, the relay that its next viewer should go to. A refusal costs three round trips, and a
   2 s join at 140 ms has time for one. Our first client followed any number, and in the fault search some took 2.6 s, going
   round a relay that had just died.
+- **A camera follows its viewers** when a fault has left them all elsewhere: [cut-off.md](cut-off.md).
 
 ## What grows with the fleet
 

@@ -30,6 +30,10 @@ Leases end at slightly different times, so the first viewer's keyframe missed th
 `stampede.yaml` (seed 8), five viewers who had stayed put on links of 4.3 to 4.8 Mbps froze for 750 ms at that moment. The relay
 now waits up to 150 ms for the other standbys of the same neighbour, and keeps large keyframes further apart.
 
+A failover wants a keyframe on every layer at once. On a tight uplink the top one waited behind the others and came late, so all
+were asked for again. The publisher now makes it when the one before has left. With keyframes of six frames on 5.6 Mbps, that and
+letting a pull start with a keyframe just missed took the median failover from 830 to 704 ms. Where the uplink has room it costs about 7 ms.
+
 ## Hedging offers
 
 At first a second offer went out 300 ms after the first, whatever it was doing. On a 100 kbps return link the two handshakes

@@ -1,0 +1,33 @@
+# When a camera and its viewers are on different relays
+
+**The problem.** A relay that is cut off from the cluster still has its cameras, and nobody elsewhere can get them. Either the
+viewers come to it, or the cameras go.
+
+## First: move whoever is fewer
+
+The relay waited for pulls to fall silent, dialled some peers to see whose fault that was, and sent a camera away only if its
+stranded viewers would not fit. The others came to the camera. That was 944 ms of freeze at the median in `relay-faults.yaml`
+(seeds 1-4). Commit `2d252b4` made it quicker, and weighed each camera's viewers here against those elsewhere.
+
+Weighing kept failing the same way in [the search](fault-search.md): a camera that stayed was out of reach of everyone who came
+later. In seven of the ten slowest failovers that we read, the camera was still on a relay that was cut off. They took 3.3 to 5.7 s.
+
+## Chosen: a relay that is cut off gives up everything
+
+`194376e` removed the weighing. Each relay pings three others every 60 ms, and is cut off when none has answered for 180 ms. It says
+so and serves on. A publisher moves at once if its standby is not cut off too. When the camera has gone the relay gives up its
+leases, and the viewers follow it.
+
+We had feared that this would freeze the many who were well served, to help the few. It does not: the old relay sends to the last
+frame, the camera makes keyframes as it moves, and the gap is mostly short enough for the frame in hand to hide.
+In `relay-faults.yaml`, seeds 1-8, that fault had frozen 798 viewers for 953 ms at the median. It now freezes 161, for 301 ms.
+
+- A relay with a single peer never says it, since it cannot tell which of the two is cut off. Stranded viewers then come to the camera.
+- One whose peers have all died says it too. That is harmless, because its clients find nowhere better.
+- **The cost** falls on a camera that ignores requests for keyframes. Its viewers wait for the next one, where some need not have moved.
+
+## A camera follows its viewers
+
+After a cut from its viewers, a relay is left with cameras whose viewers are all elsewhere. They stayed so for good, on the backbone,
+and with two relays to lose. Now the publisher's standby goes to where most of them are, and 3 s later the camera is handed over as
+in a drain. Moving the viewers back would have cost a keyframe and a handover for each.
