@@ -17,7 +17,7 @@ const (
 	None   Need = iota
 	Wanted      // for a better picture
 	Urgent      // for any picture at all
-	Again // the same, when the last may have come to nothing
+	Again       // the same, when the last may have come to nothing
 )
 
 const (

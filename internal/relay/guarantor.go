@@ -66,7 +66,9 @@ func (g *guarantor) receive(now, _ units.Instant, datagram []byte) {
 			return
 		}
 		pong := control.Pong{Echo: ping.Sent, Bond: g.bond}
-		if ping.Lease > 0 && now >= g.withheld {
+		if now < g.withheld {
+			pong.Why = control.NoLease
+		} else if ping.Lease > 0 {
 			pong.Epoch, g.vouched = 1, max(g.vouched, now.Add(ping.Lease+drift))
 		}
 		g.r.pong(now, g.id, pong)

@@ -46,6 +46,7 @@ type neighbour struct {
 	rtt                    time.Duration // the least seen
 	dialled, pinged, heard units.Instant
 	neededAt               units.Instant
+	refused                units.Instant // when it last said that its bond was called in
 	askUntil, hurryUntil   units.Instant // it is to vouch, and to serve as a sentinel
 }
 
@@ -89,14 +90,19 @@ func (n *neighbour) receive(now, arrived units.Instant, datagram []byte) {
 		n.term = min(vouchFor+rtt, control.Credit).Truncate(time.Millisecond)
 	}
 	n.heard, n.rtt = arrived, min(n.rtt, rtt)
+	if pong.Why == control.NoLease {
+		n.refused = now
+	}
 	if pong.Epoch != control.Standby && pong.Bond == n.surety.Bond {
 		n.surety.Until = max(n.surety.Until, asked.Add(n.term))
 	}
 }
 
-// pledgeable returns the surety that new pledges may rest on, or nil.
+// pledgeable returns the surety that new pledges may rest on, or nil. Any viewer
+// can call a bond in, so one who does it over and over must cost the others only
+// their quick failover, and not their credit.
 func (n *neighbour) pledgeable(now units.Instant) *feed.Surety {
-	if n == nil || now.Sub(n.heard) > keepAlive+n.rtt+vouchEvery {
+	if n == nil || now.Sub(n.heard) > keepAlive+n.rtt+vouchEvery || now.Sub(n.refused) < longestWait {
 		return nil
 	}
 	return n.surety

@@ -78,6 +78,15 @@ func TestARelayPledgesOnlyAStandbyThatAnswersIt(t *testing.T) {
 	if pledged(100*ms) != 0 {
 		t.Error("a relay that reads reports late gave up its credit")
 	}
+	b.neighboursSay = control.NoLease
+	if b.run(300 * ms); pledged(0) != 0 {
+		t.Error("a pledge on a standby that will not vouch")
+	}
+	b.neighboursSay = control.Best
+	for range 3 {
+		pledged(0)
+		b.run(time.Second)
+	}
 	b.mute[next] = true
 	if b.run(400 * ms); pledged(0) != 0 {
 		t.Error("a pledge on a standby that has fallen silent")

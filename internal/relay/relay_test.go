@@ -42,9 +42,10 @@ type bench struct {
 	pongs   map[session.ID]control.Pong
 	dialled map[session.Address]bool // for a camera
 	// Neighbours answer at once, unless they are mute.
-	neighbourAt map[session.ID]session.Address
-	mute        map[session.Address]bool
-	replies     []func()
+	neighbourAt   map[session.ID]session.Address
+	mute          map[session.Address]bool
+	neighboursSay control.Why
+	replies       []func()
 }
 
 func startBench(capacity int) *bench {
@@ -87,7 +88,7 @@ func (b *bench) Send(id session.ID, head, _ []byte) {
 		b.pongs[id], _ = control.ParsePong(body)
 	case kind == control.KindPing && b.neighbourAt[id] != "" && !b.mute[b.neighbourAt[id]]:
 		ping, _ := control.ParsePing(body)
-		pong := control.Pong{Echo: ping.Sent, Epoch: 1, Bond: bond}.Append(nil)
+		pong := control.Pong{Echo: ping.Sent, Epoch: 1, Bond: bond, Why: b.neighboursSay}.Append(nil)
 		b.replies = append(b.replies, func() { b.Receive(b.now, b.now, id, pong) })
 	}
 }
