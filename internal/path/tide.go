@@ -19,6 +19,8 @@ const (
 	running, remembered = 900 * time.Millisecond, 1500 * time.Millisecond
 	// overshoot is how far a keyframe can lift the queue past where it turns.
 	overshoot = 30 * time.Millisecond
+	// A link of allBut the usual rate has no room for TCP to show in.
+	allBut = 1.25
 	// patientFor is the most of a rise that one new high can account for.
 	patientFor                = 400 * time.Millisecond
 	usualMemory, widestMemory = 3 * time.Second, 20 * time.Second
@@ -51,12 +53,13 @@ type Tide struct {
 	usual      fading           // what is sent, trains aside
 	widest     units.Bitrate    // the most that has lately arrived
 
-	trough   mark // of the present rise
-	crest    mark
-	highs    int
-	pending  time.Duration // of the rise, not yet counted
-	evidence time.Duration
-	gaveWay  time.Duration // the highest queue from which others have backed off
+	trough    mark // of the present rise
+	crest     mark
+	highs     int
+	pending   time.Duration // of the rise, not yet counted
+	evidence  time.Duration
+	oursUntil units.Instant
+	gaveWay   time.Duration // the highest queue from which others have backed off
 }
 
 // mark is a packet's place in the stream, and the queue that it met.
@@ -72,9 +75,14 @@ func (t *Tide) Turned() bool {
 	return t.Running && t.gaveWay > 0 && t.low.queue < t.gaveWay*5/4+overshoot
 }
 
-// Passed takes a rate that a probe has got through. The wider the link, the less
-// of a rise can be our own.
-func (t *Tide) Passed(rate units.Bitrate) { t.widest = max(t.widest, rate) }
+// Passed takes a rate that a probe has got through, and whether that was the limit.
+// The wider the link, the less of a rise can be our own. On one that we all but
+// fill ourselves, any of it can.
+func (t *Tide) Passed(rate units.Bitrate, limit bool) {
+	if t.widest, t.oursUntil = max(t.widest, rate), 0; limit && rate < t.usual.rate().Times(allBut) {
+		t.oursUntil = t.began.Add(widestMemory)
+	}
+}
 
 // Forget starts afresh, when the rise may have been a layer's own overload.
 func (t *Tide) Forget() {
@@ -134,6 +142,9 @@ func (t *Tide) step(length time.Duration, g *Gauge) {
 		t.Slack = 0
 	}
 	t.Running = t.evidence >= running || t.Running && t.evidence > 0
+	if t.began < t.oursUntil {
+		t.Running, t.evidence = false, 0
+	}
 	if t.evidence == 0 {
 		t.gaveWay = 0
 	}

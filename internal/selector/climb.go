@@ -95,6 +95,8 @@ func (s *Selector) retry(now units.Instant, v *View, verdict probe.Verdict) (lea
 	far := verdict.Answer == probe.No && verdict.Capacity < p.trial.Rate.Times(0.9) && !p.trial.Contested
 	fell := s.memory.failures[p.layer] > 0 && now.Sub(s.crowd.began) < hopefulFor && !verdict.Policed && !s.crowd.known
 	switch {
+	case p.trial.Contested && verdict.Share > stayShare:
+		return climbEvery, climbEvery // the link will be no wider, and TCP's going is noticed
 	case fell && far && noise > wired:
 		return climbEvery * 3 / 4, climbEvery // a radio that has faded is best left to settle
 	case fell:

@@ -89,6 +89,7 @@ func (s *Selector) stance(now units.Instant, v *View, layer media.Layer) uplink.
 		Wire: Wire(rung), Stay: s.link.toStay(rung), Hold: s.link.toClimb(rung),
 		Resumed:   s.crowd.resumed,
 		Newcomer:  now.Sub(s.crowd.began) < newcomer,
+		Seasoned:  now.Sub(s.crowd.joined) > 3*newcomer,
 		Unsettled: now.Sub(s.crowd.began) < 2*newcomer,
 		Proved:    !s.alone.presumed && now.Sub(s.alone.at) < claimAlone,
 		Contested: s.tcp, Alone: s.crowd.slope, Budget: s.conditions(now, v).Budget,

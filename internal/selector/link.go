@@ -23,10 +23,12 @@ const activeQueue, shortQueue = 4 * time.Millisecond, 40 * time.Millisecond
 type link struct {
 	capacity  units.Bitrate
 	saturated bool // capacity is the limit, and not just the most that was tried
-	policed   bool
-	strict    bool        // it has dropped a packet from a short queue, as CoDel does
-	brittle   bool        // its queue holds only a packet or two
-	searched  media.Layer // for a policer, up to this layer's rate
+	// whole is its rate with TCP's part included, or zero if that is not known.
+	whole    units.Bitrate
+	policed  bool
+	strict   bool        // it has dropped a packet from a short queue, as CoDel does
+	brittle  bool        // its queue holds only a packet or two
+	searched media.Layer // for a policer, up to this layer's rate
 
 	// rough says that it loses packets or jitters. That is never taken back: it moves the thresholds, and must not flicker.
 	rough          bool
@@ -75,7 +77,9 @@ func (l *link) measured(v probe.Verdict) {
 	l.policed = l.policed || v.Policed
 	// A rate that passes just about where the limit was found has not moved it.
 	l.saturated = v.Saturated || l.saturated && v.Capacity < l.capacity.Times(1.05)
-	l.capacity = v.Capacity
+	if l.capacity = v.Capacity; v.Answer == probe.Yes && (v.Saturated || v.Capacity > l.whole) {
+		l.whole = l.limit()
+	}
 	if v.Brittle {
 		l.brittle, l.searched = true, media.MaxLayers-1
 	}

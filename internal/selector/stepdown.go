@@ -43,7 +43,7 @@ func (s *Selector) checkBrake(now units.Instant, v *View) {
 		s.memory.fail(now, layer+1, s.random) // a link whose queue breaks the base layer is no place to probe
 	}
 	rate, hit := s.brake.check(now, v, v.Ladder[layer], &s.gcc, s.patience(v))
-	if !hit && layer > media.Base && s.chokes(now, v) {
+	if !hit && layer > media.Base && (s.chokes(now, v) || s.overreaches(now, v)) {
 		rate, hit = Wire(v.Ladder[layer]), true
 	}
 	if layer == media.Base {
@@ -64,7 +64,7 @@ func (s *Selector) checkBrake(now units.Instant, v *View) {
 	if s.before == nil {
 		s.before = &standing{s.proved, s.link, s.memory}
 	}
-	s.link.capacity, s.link.saturated = rate, true
+	s.link.capacity, s.link.saturated, s.link.whole = rate, true, 0
 	if layer == Highest(&v.Ladder, media.Base) {
 		s.memory.trouble = now
 		s.starved.fellShort(now, rate < Wire(v.Ladder[layer]).Times(0.8))

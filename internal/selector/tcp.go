@@ -59,9 +59,19 @@ func (s *Selector) shareQuestion(v *View, layer media.Layer, floor units.Bitrate
 // shared takes the answer to a shareQuestion, which tells the link's whole rate.
 func (s *Selector) shared(v *View, verdict *probe.Verdict) {
 	const least = 0.25 // a smaller share is too rough to divide by
+	if s.prober.purpose == audit && verdict.Share > 0 {
+		// TCP slows down for a train, so the link is rather narrower than it reads.
+		s.link.whole = Wire(v.Ladder[s.prober.layer]).Times(0.85 / verdict.Share)
+	}
 	if verdict.Answer == probe.Yes {
 		verdict.Capacity = max(verdict.Capacity, Wire(v.Ladder[s.prober.layer]).Times(1/max(verdict.Share, least)))
 	}
+}
+
+// overreaches reports whether the picture has just broken on a layer that is known
+// to be more than its share.
+func (s *Selector) overreaches(now units.Instant, v *View) bool {
+	return s.tcp && now.Sub(v.Broken) < brief && s.link.whole != 0 && Wire(v.Ladder[s.choice(v)]) > s.link.whole.Times(stayShare)
 }
 
 // ride times such a train: the link must be full, but its queue far from it.

@@ -47,7 +47,7 @@ func (b *bidder) placeAlone(k kind, st *Stance) {
 	// Out of turn, neighbours who are content send no padding, so it may win
 	// too much. A newcomer takes that chance to get its picture sooner.
 	turn := k == everyone || st.Newcomer && (k == some || k == lowest && st.Resumed) || k != stay && st.Contested
-	if st.Contested && st.Height == 0 {
+	if st.Contested && st.Height == 0 && !st.Seasoned {
 		// A crowd can keep a queue standing too, and would be heard when everyone bids.
 		turn = b.heard && (k == some || k == lowest)
 	}

@@ -96,7 +96,7 @@ func (m *Member) judge(now units.Instant, r probe.Reading, st *Stance, random *r
 		m.move = None // enough have gone before it, or the trouble has passed
 	case m.move == Climb && (m.overfull.slots > 0 || kind == lowest && m.bid.blocked && st.Height > 0):
 		m.move = None
-	case m.move == None && r.Overload() < max(flat, r.Error) && r.Error < sharp:
+	case m.move == None && r.Overload() < max(flat/2, r.Error) && r.Error < sharp:
 		m.move, m.moveAt = Keep, now
 	}
 }

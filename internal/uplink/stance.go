@@ -20,6 +20,7 @@ type Stance struct {
 
 	Newcomer  bool // it has only just begun to watch, or to recover
 	Resumed   bool // it came from another relay, which would have known of a crowd
+	Seasoned bool // it has watched for long enough to have met any crowd
 	Unsettled bool // it began lately enough that its layer may still be changing
 
 	Proved  bool          // its own link has just passed a probe for Best
