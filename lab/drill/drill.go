@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/transport"
@@ -47,6 +48,7 @@ type drill struct {
 	fail     context.CancelCauseFunc
 
 	start     time.Time
+	playing   atomic.Bool // start is set; relays talk to each other before that
 	network   *link.Network
 	links     []*link.Link
 	backbones []*link.Link // perfect until time zero
@@ -81,6 +83,7 @@ func Run(ctx context.Context, s *scenario.Scenario, sink record.Sink, o Options)
 	if err := d.startRelays(ctx); err != nil {
 		return Timing{}, err
 	}
+	d.playing.Store(true)
 	d.play(ctx)
 	return Timing{network.Timing()}, context.Cause(ctx)
 }

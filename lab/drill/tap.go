@@ -32,7 +32,7 @@ func (d *drill) tap(video link.Heading, answer string, see func(packet)) link.Ta
 	repairs := repairTypes(answer)
 	var latest time.Duration
 	return func(at units.Instant, heading link.Heading, datagram []byte) {
-		if heading != video {
+		if heading != video || !d.playing.Load() {
 			return
 		}
 		p, ok := classify(datagram, repairs)
