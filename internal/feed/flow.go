@@ -42,6 +42,11 @@ func (f *Feed) blockedUntil(now units.Instant) units.Instant {
 	if g.Reported != 0 && since != units.Never && now.Sub(max(since.Add(g.RTT), g.Reported, f.delayed)) > overdue {
 		return units.Never
 	}
+	// A keyframe would only wait in the queue that the broken picture left behind,
+	// and one made when that has drained is whole as soon, and younger.
+	if drained := f.restart.last.Add(g.Queue - g.Margin()); f.stream.broken() && f.linkIsLimit() && g.Queue < media.Deadline && drained > now {
+		return max(drained, now.Add(f.ahead(now)-g.Usual()-maxGrowth))
+	}
 	if g.Busy.Rate() == 0 {
 		return now
 	}
@@ -58,7 +63,7 @@ func (f *Feed) pace(now units.Instant, rate units.Bitrate) units.Bitrate {
 		return rate
 	case stalling:
 		// No faster than keeps up: a keyframe can jump a backlog here, but not on the link.
-		rate = max(rate, (f.view.Ladder[l].Rate + f.guard.rate).Times(keepUp/f.pacer.awake))
+		rate = max(rate, (f.view.Ladder[l].Rate + f.guard.rate).Times(keepUp / f.pacer.awake))
 	}
 	return f.hurried(now, rate)
 }

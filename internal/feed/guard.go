@@ -42,27 +42,31 @@ type guard struct {
 	run                 int
 }
 
-// count learns the path's chance losses. Those of a probe or a full queue are
-// left out, since parity would only add to them. A report that waited to be
-// read says nothing sure of delay, but what it says was lost was.
+// count learns the path's chance losses. Those of a probe, or that a queue may have
+// caused, are left out, since parity would only add to them. A report that waited
+// to be read says nothing sure of delay, but what it says was lost was.
 func (g *guard) count(samples []path.Sample, gauge *path.Gauge, waited time.Duration) {
 	g.waits(waited)
 	if gauge.Loss.Overflowing() {
 		return
+	}
+	clear := gauge.Empty(gauge.Received()) + gauge.Margin()/2
+	if gauge.Tide.Running {
+		clear = max(clear, gauge.Tide.High*3/4)
 	}
 	for i := range samples {
 		s := &samples[i]
 		if s.Train != 0 || s.Doubtful && g.waited == 0 {
 			continue
 		}
-		if g.packets++; s.Lost {
+		if s.Lost {
 			g.run++
-		} else if g.run > 0 {
-			if g.run <= longestRun {
-				g.runs, g.lost = g.runs+1, g.lost+float64(g.run)
-			}
-			g.run = 0
+			continue
 		}
+		if s.Queue < clear && g.run <= longestRun {
+			g.packets, g.runs, g.lost = g.packets+float64(g.run+1), g.runs+float64(min(g.run, 1)), g.lost+float64(g.run)
+		}
+		g.run = 0
 	}
 }
 
@@ -127,17 +131,21 @@ func (f *Feed) room(now units.Instant, video units.Bitrate) units.Bitrate {
 	var link control.Status
 	f.policy.Describe(&link)
 	if f.gauge.Tide.Running {
-		// TCP's queue shows nothing. An eighth fits wherever the layer is allowed,
-		// should the tide turn out to be of our own making.
-		return min(max(link.Capacity.Times(parityFill)-video, video/8), video/2)
+		// TCP's queue shows nothing, and the tide may yet be of our own making. But an
+		// eighth fits wherever a layer above the base is allowed.
+		room := min(link.Capacity.Times(parityFill)-video, video/2)
+		if f.stream.layer > media.Base {
+			room = max(room, video/8)
+		}
+		return room
 	}
 	g, limit := &f.guard, max(video+max(video/2, mostUnproved), link.Capacity)
-	if f.decision.Tight && link.Capacity > video {
+	if f.decision.Tight && link.Capacity > 0 {
 		limit = link.Capacity
 	}
 	if served := f.gauge.Busy.Rate(); served != 0 && f.gauge.Busy.For >= planEvery {
 		g.limit, g.limited = served, now
-	} else if f.gauge.Loss.Overflowing() && f.gauge.Loss.Recent() > 0.1 {
+	} else if f.gauge.Loss.Overflowing() && f.gauge.Loss.Recent() > 0.1 || f.gauge.Standing > f.gauge.Empty(video)+f.gauge.Margin() {
 		g.limit, g.limited = f.gauge.Received(), now
 	}
 	if now.Sub(g.limited) < limitMemory {
