@@ -107,7 +107,7 @@ func (f *Feed) planParity(now units.Instant) {
 
 	rung := f.view.Ladder[layer]
 	runs, burst, queue := g.expects(&f.gauge)
-	if runs == 0 || rung.Rate == 0 || rung.Interval == 0 || f.Terms.Formats[f.Camera.Codec].Parity == 0 || !f.hasRTX() {
+	if runs == 0 || f.decision.Scarce || rung.Rate == 0 || rung.Interval == 0 || f.Terms.Formats[f.Camera.Codec].Parity == 0 || !f.hasRTX() {
 		return
 	}
 	g.spare = media.Deadline - f.stream.age - f.gauge.RTT - queue

@@ -21,8 +21,7 @@ func (s *Selector) auditDue(now units.Instant, v *View) bool {
 	g, a := v.Gauge, s.prober.audits
 	switch {
 	case s.member.Crowded(now):
-		// The beat audits a crowd, though its trains are too short for a policer.
-		return s.link.policed && now >= a.due()
+		return s.link.policed && !s.onlyBids(v) && now >= a.due() // otherwise the beat audits a crowd
 	case s.tcp:
 		// Any train can overflow TCP's queue, and there is no hurry.
 		return s.inDoubt(now) && now >= a.due() && now.Sub(s.crowd.began) >= doubted

@@ -11,17 +11,15 @@ import (
 // lasts, ours or a neighbour's.
 const contestWindow = 1300 * time.Millisecond
 
-// contest notices something that keeps the link's queue from ever emptying, as
-// TCP does. Backing off would not drain such a queue, only hand over the link,
-// so probes are then judged by a fair share and not by a flat delay.
+// contest notices a queue that never empties. Probes wait a moment, in case it is
+// only those of neighbours, but not for long, in case it is TCP's.
 type contest struct {
 	on      bool
 	score   int // windows in which the queue never emptied, less those in which it did
 	windows int // for which it has been on
 	since   units.Instant
 	emptied bool
-	stood   bool // for most of the last window
-	balance int  // packets that met a queue in this window, less those that did not
+	balance int // packets that met a queue in this window, less those that did not
 }
 
 // take learns from one report, on a link that is carrying sending.
@@ -46,7 +44,7 @@ func (c *contest) take(now units.Instant, samples []path.Sample, g *path.Gauge, 
 	case !c.emptied || c.balance > 0: // once TCP is known, a moment's emptiness is only its sawtooth
 		c.score = min(c.score+1, 3)
 	}
-	c.stood, c.balance = c.balance > 0, 0
+	c.balance = 0
 	c.on, c.since, c.emptied = c.score >= 2 || c.on && c.score > 0, now, false
 	if c.windows++; !c.on {
 		c.windows = 0

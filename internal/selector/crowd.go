@@ -18,16 +18,18 @@ type claim struct {
 
 // crowd is what the selector keeps for sharing a link.
 type crowd struct {
-	resumed bool // it came from another relay
 	known   bool // others are on the link, as of the last decision
-	// When the viewer joined, and when it last started out: that, or a step down.
+	resumed bool // the viewer came from another relay
+	// When it joined, and when it last started out: that, or a step down.
 	joined, began units.Instant
 	spared        units.Instant // the brake is overruled until then
-	carried       units.Bitrate // the most that a probe has got through
-	slope         float64       // that a probe last gave the link, beside TCP
-	jostled       units.Instant
-	broken        units.Instant // when the picture last broke on the base layer
-	nextElbow     units.Instant // when a failed probe may next be taken for neighbours
+
+	// For telling that there are neighbours.
+	carried   units.Bitrate // the most that a probe has got through
+	slope     float64       // that a probe last gave the link, beside TCP
+	broken    units.Instant // when the picture last broke
+	jostled   units.Instant // when that was last put down to them
+	nextElbow units.Instant // when a failed probe may next be
 }
 
 // How long a proof made alone entitles a viewer to bid. In a crowd it may wait
@@ -55,10 +57,11 @@ func (s *Selector) keepBeat(now units.Instant, v *View) units.Instant {
 
 	layer := s.choice(v)
 	if v.Site.Budgeted && s.alone.layer > layer && s.alone.presumed {
-		s.alone.layer = max(v.Site.Allowed, s.proved)
+		s.alone.layer = max(v.Site.Allowed, s.proved) // it bids for all that it is allowed at once
 	}
 	stance := s.stance(now, v, layer)
 	move, next := s.member.Advance(now, v.Beat, &stance, v.Gauge, s.random, &s.ids)
+	s.link.policed = s.link.policed || s.member.Policed()
 	switch move {
 	case uplink.Keep:
 		s.fitted = now
@@ -106,6 +109,7 @@ func (s *Selector) stance(now units.Instant, v *View, layer media.Layer) uplink.
 		st.Busy = st.Busy || st.Height == 0 // even this padding can keep a thin link from draining
 	}
 	st.Hurt = s.crowd.known && st.Height == 0 && now.Sub(s.crowd.broken) < hurtFor
+	st.Policed, st.Budgeted = s.link.policed, v.Site.Budgeted
 	st.Limit, st.Carried = s.link.limit(), s.crowd.carried
 	st.Wanting, st.Granted = Highest(&v.Ladder, v.Cap) > layer, v.Site.Budgeted && v.Site.Allowed > layer
 	st.Roomy = st.Height == 0 && s.link.capacity > st.Hold.Times(1.5)
@@ -127,10 +131,15 @@ func (s *Selector) auditing(now units.Instant, v *View) bool {
 // overfull reports whether the link is short of room even for the present layer.
 func (s *Selector) overfull() bool { return s.member.Overfull() && !s.tcp }
 
+// scarce reports whether a crowd has filled the link.
+func (s *Selector) scarce(now units.Instant) bool {
+	return s.crowd.known && (s.member.Overfull() || now.Sub(s.crowd.broken) < 3*hurtFor)
+}
+
 // onlyBids reports whether the beat is to stand in for all of the viewer's own
-// probes. Its trains are too short for a policer, or for much jitter.
+// probes. Its trains are too short for much jitter, and for a policer that it has not met.
 func (s *Selector) onlyBids(v *View) bool {
-	return s.crowd.known && !s.link.policed && v.Gauge.Noise < smooth
+	return s.crowd.known && (!s.link.policed || s.member.Policed() || v.Site.Budgeted) && v.Gauge.Noise < smooth
 }
 
 // spare overrules the brake for most of a crowd whose link is a little short.

@@ -8,8 +8,8 @@ import (
 	"github.com/steadycast/steadycast/internal/units"
 )
 
-// The beat finds most crowds by itself. These are the two that it cannot, since
-// a viewer on the base layer never gets as far as a bid.
+// The beat finds most crowds by itself. These are the ones that it cannot, since
+// the viewer never gets as far as a bid, or wins it.
 
 // elbowEvery bounds the padding spent on asking, if the other traffic is not video.
 const elbowEvery = 5 * time.Minute
@@ -27,26 +27,29 @@ func (s *Selector) elbowed(now units.Instant, v *View, verdict probe.Verdict) {
 }
 
 // jostled takes it for a crowd when a link that has carried far more is a little
-// too full for the base layer. Newcomers who all probe alone do that to a thin
-// link, and leave no slot clear enough to find each other in.
+// too full for the layer. Newcomers who all probe alone do that to a thin link,
+// and leave no slot clear enough to find each other in.
 func (s *Selector) jostled(now units.Instant, v *View, braked bool) {
-	g, wire := v.Gauge, Wire(v.Ladder[media.Base])
-	hurt := braked || g.Loss.Recent() > heavyLoss && (g.Loss.Overflowing() || v.Broken > s.crowd.broken && g.Queue > g.Margin())
-	if v.Broken > s.crowd.broken {
-		if s.crowd.broken = v.Broken; g.Loss.Overflowing() || s.crowd.known || g.Queue > g.Margin() && (!s.tcp || g.Loss.Recent() > heavyLoss) {
-			s.memory.fail(now, media.Base+1, s.random)
-		}
+	g, layer := v.Gauge, s.choice(v)
+	wire, broke, queued, lossy := Wire(v.Ladder[layer]), v.Broken > s.crowd.broken, g.Queue > g.Margin(), g.Loss.Recent() > heavyLoss
+	s.crowd.broken = v.Broken
+	if broke && layer == media.Base && (g.Loss.Overflowing() || s.crowd.known || queued && (lossy || !s.tcp)) {
+		s.memory.fail(now, layer+1, s.random) // whoever the others are, probes would make it worse
 	}
-	if hurt && g.Noise < smooth && s.crowd.carried > wire.Times(1.8) && g.Received() > wire.Times(0.7) {
-		// TCP does as much as it starts, but not again and again.
-		if since := now.Sub(s.crowd.jostled); since > newcomer {
-			s.member.Suspect(now)
-			s.crowd.jostled = now
-		} else if since > 2*time.Second {
-			s.member.Rejoin(now)
-			s.crowd.jostled = now
-		}
+	hurt := braked || lossy && (g.Loss.Overflowing() || broke && queued)
+	if !hurt || g.Noise >= smooth || s.crowd.carried <= wire.Times(1.8) && !s.tcp || g.Received() <= wire.Times(0.7) {
+		return
 	}
+	// TCP does as much when it starts, but not again and again.
+	switch since := now.Sub(s.crowd.jostled); {
+	case since > newcomer:
+		s.member.Suspect(now)
+	case since > 2*time.Second:
+		s.member.Rejoin(now)
+	default:
+		return
+	}
+	s.crowd.jostled = now
 }
 
 // dwarfed takes it for a crowd when TCP fills a link that is many top layers wide.

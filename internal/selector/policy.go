@@ -72,6 +72,8 @@ type Decision struct {
 	Even  bool
 	Train probe.Order
 	Why   control.Why
+	// Scarce says that the link's losses are of our own making, so parity would only add to them.
+	Scarce bool
 	// Witness says that the viewer has itself seen signs of others on its link.
 	Witness bool
 	Next    units.Instant

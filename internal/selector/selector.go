@@ -129,7 +129,7 @@ func (s *Selector) Decide(now units.Instant, v *View) Decision {
 
 	d := Decision{
 		Layer: layer, Urgent: s.urgent, Why: s.why(now, v, layer), Train: s.order(), Next: next,
-		Witness: s.member.Witness(now),
+		Scarce: s.scarce(now), Witness: s.member.Witness(now),
 	}
 	s.pace(now, v, &d)
 	if s.starved.on {

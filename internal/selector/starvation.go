@@ -22,6 +22,7 @@ const (
 type starvation struct {
 	on           bool
 	since, until units.Instant // the link has been falling short
+	aside        units.Instant // the link is not even tried before this
 	train        probe.Train
 }
 
@@ -34,6 +35,9 @@ func (s *starvation) fellShort(now units.Instant, byFar bool) {
 	s.on = now.Sub(s.since) >= starveAfter
 }
 
+// stepAside stops the video for a while.
+func (s *starvation) stepAside(until units.Instant) { *s = starvation{on: true, aside: until} }
+
 func (s *starvation) take(now units.Instant, samples []path.Sample, g *path.Gauge) {
 	if s.on && s.train.ID != 0 {
 		s.train.Take(now, samples, g)
@@ -43,6 +47,9 @@ func (s *starvation) take(now units.Instant, samples []path.Sample, g *path.Gaug
 // advance tries the link again and again, until it carries base. Any doubt goes
 // to the picture: the brake will say so if that was wrong.
 func (s *starvation) advance(now units.Instant, base units.Bitrate, g *path.Gauge, ids *probe.IDs) {
+	if now < s.aside {
+		return
+	}
 	if s.train.ID != 0 {
 		if !s.train.Done(now) {
 			return

@@ -46,7 +46,7 @@ func (s *Selector) checkBrake(now units.Instant, v *View) {
 	if !hit && layer > media.Base && (s.chokes(now, v) || s.overreaches(now, v)) {
 		rate, hit = Wire(v.Ladder[layer]), true
 	}
-	if layer == media.Base {
+	if layer == media.Base || s.tcp {
 		s.jostled(now, v, hit)
 	}
 	if !hit {
@@ -68,6 +68,10 @@ func (s *Selector) checkBrake(now units.Instant, v *View) {
 	if layer == Highest(&v.Ladder, media.Base) {
 		s.memory.trouble = now
 		s.starved.fellShort(now, rate < Wire(v.Ladder[layer]).Times(0.8))
+		if s.crowd.known && now.Sub(v.Broken) < brief && v.Gauge.Standing > v.Gauge.Margin() {
+			// The keyframes of those who have no picture can keep a thin link full for good.
+			s.starved.stepAside(now.Add(time.Duration(s.random.Float64() * float64(lasting))))
+		}
 		s.brake.release(now, v)
 		s.prober.restart(now)
 		return

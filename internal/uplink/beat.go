@@ -6,8 +6,8 @@
 // wall clock, and on it each viewer sends at the rate that its layer needs under
 // the 85% rule. If no queue builds, the layers of all who share that queue fit,
 // whoever they are. If one builds, exactly those behind it see it. The link
-// itself does the adding up, so there is no group to find, no leader and no
-// message, and a viewer who lies in its reports misleads only its own feed.
+// itself does the adding up, so there is no group to find and no leader,
+// and a viewer who lies in its reports misleads only its own feed.
 package uplink
 
 import (
@@ -37,6 +37,7 @@ func (c *Clock) Count(now units.Instant, period time.Duration) (int64, units.Ins
 // same train every time.
 const (
 	slotLength  = 1210 * time.Millisecond
+	round       = slotLength * time.Duration(kinds)
 	scoutEvery  = 300 * time.Millisecond
 	scoutLength = 40 * time.Millisecond
 	scouts      = 2

@@ -28,11 +28,11 @@ type bidder struct {
 	bid
 	claims  [kinds]claim
 	carried units.Bitrate // by the last bid, if it passed but fell short of the goal
-	// left is the viewer's share in the last slot for everyone, if that failed, and
-	// refused what that was when a bid for the leftovers fell far short.
-	left, refused units.Bitrate
-	lastLeft      units.Bitrate
-	// full says that the last slot for everyone failed.
+	// left is the viewer's share in this round's slot for everyone, if that plainly
+	// failed. lastLeft outlasts the round, and refused is what it was when a bid for
+	// the leftovers fell far short.
+	left, lastLeft, refused units.Bitrate
+	// full says that the last slot for everyone plainly failed.
 	full bool
 	// overreached says that a bid for the best has failed. The next layer may still fit.
 	overreached bool
@@ -40,6 +40,15 @@ type bidder struct {
 	heard bool
 	// blocked says that the lowest are still waiting for room, which is then theirs.
 	blocked bool
+}
+
+// begin starts a slot.
+func (b *bidder) begin(k kind) {
+	if b.bid = (bid{}); k == everyone {
+		b.heard = false
+	} else if k == lowest && b.left != 0 {
+		b.lastLeft, b.left = b.left, 0
+	}
 }
 
 // placeAlone bids for one who knows of no neighbours, and has proved its own link.
@@ -89,6 +98,14 @@ func (b *bidder) placeFair(s slot, st *Stance) {
 	}
 }
 
+// unscouted bounds a bid that no scout can go ahead of.
+func (b *bidder) unscouted(k kind, st *Stance) {
+	if b.peeking {
+		b.rate = 0
+	}
+	b.rate = min(b.rate, max(b.claims[k].share.Times(press), 2*b.carried, st.Hold.Times(1.5)))
+}
+
 // placeLeftover bids for what the fair share leaves, with such a chance that all
 // who do will about fill it.
 func (b *bidder) placeLeftover(s slot, st *Stance, random *rand.Rand) {
@@ -102,17 +119,17 @@ func (b *bidder) placeLeftover(s slot, st *Stance, random *rand.Rand) {
 	}
 }
 
-// scout returns the rate of the slot's nth scout, or zero.
-func (b *bidder) scout(k kind, n int, st *Stance) units.Bitrate {
+// scout returns the slot's nth scout, or zero.
+func (b *bidder) scout(k kind, n int, st *Stance) (units.Bitrate, time.Duration) {
 	switch {
 	case !b.scouting:
-		return 0
+		return 0, 0
 	case b.peeking:
-		return peek * max(b.claims[k].share, st.Hold)
-	case n == 0:
-		return units.Bitrate(math.Sqrt(float64(max(st.Wire, b.carried)) * float64(b.rate))) // half-way there
+		return peek * max(b.claims[k].share, st.Hold), peekLength
+	case n == 0: // half-way there
+		return units.Bitrate(math.Sqrt(float64(max(st.Wire, b.carried)) * float64(b.rate))), scoutLength
 	}
-	return b.rate
+	return b.rate, scoutLength
 }
 
 // scouted lowers the bid to a mere press if a scout met the link's limit.
@@ -132,34 +149,39 @@ func (b *bidder) scouted(k kind, r probe.Reading, tolerance float64, crowded boo
 	}
 }
 
-// settle takes the reading of the long train, and returns what it won. A viewer
-// may have to win several slots in a row.
-func (b *bidder) settle(k kind, r probe.Reading, passed, whole bool, wins int, st *Stance) Move {
-	rate, c := b.rate, &b.claims[k]
-	b.rate, b.overreached = 0, b.overreached || b.prize == ClimbBest && !passed
-	if k == everyone && !passed && r.Overload() > max(plain, 3*r.Error) { // so all who must pad for the leftovers will
-		b.left = r.Delivered().Times(1 - min(r.Error, 1))
+// take learns from any slot, whether or not the viewer bid in it.
+func (b *bidder) take(o outcome) {
+	switch o.kind {
+	case everyone:
+		b.full, b.heard = o.plainly(), !o.bidding && o.Slope < fullLink && !o.Lossy
+	case lowest:
+		b.blocked = o.failed(2)
 	}
+	if c := &b.claims[o.kind]; !o.bidding && c.failures < futile {
+		c.share = c.share.Times(min(1, press/(1+max(o.Overload(), 0)))) // had it bid, it would have got that much less
+	}
+}
+
+// settle ends a bid, and returns what it won. A viewer may have to win several slots in a row.
+func (b *bidder) settle(o outcome, passed, whole bool, wins int, st *Stance) Move {
+	rate, c := b.rate, &b.claims[o.kind]
+	b.rate, b.overreached = 0, b.overreached || b.prize == ClimbBest && !passed
 	switch {
 	case passed && whole:
-		c.passed(rate, b.goal, st.Unsettled || r.Error < flat)
+		c.passed(rate, b.goal, st.Unsettled || o.Error < flat)
 		if b.carried = rate; rate >= b.goal && c.wins >= wins {
 			return b.prize
 		}
 	case !passed:
-		c.failed(r.Delivered())
-		if b.carried = 0; k == some && c.share.Times(press) < b.goal {
+		c.failed(o.Delivered())
+		b.carried = 0
+		if o.kind == everyone && o.plainly() { // so all who must pad for the leftovers will
+			b.left = c.share.Times(1 - min(o.Error, 1))
+		} else if o.kind == some && c.share.Times(press) < b.goal {
 			b.refused = b.left
 		}
 	}
 	return None
-}
-
-// overheard takes a slot that failed without it. Had it bid, it would have got that much less.
-func (b *bidder) overheard(k kind, r probe.Reading) {
-	if c := &b.claims[k]; c.failures < futile {
-		c.share = c.share.Times(min(1, press/(1+max(r.Overload(), 0))))
-	}
 }
 
 // retreat starts again from what the viewer has, after bids may have done harm.

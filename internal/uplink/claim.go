@@ -39,6 +39,9 @@ func (c *claim) failed(delivered units.Bitrate) {
 	*c = claim{share: delivered, failures: c.failures + 1}
 }
 
+// hopeful reports whether it has neither given up nor had to retreat.
+func (c *claim) hopeful(st *Stance) bool { return c.failures < futile && c.share != st.Hold }
+
 // resting reports whether to sit a slot out. Every press builds a queue, and behind
 // a fair one squeezes whoever has the leftovers. A peek will notice most changes.
 func (c *claim) resting(s slot, goal units.Bitrate) bool {

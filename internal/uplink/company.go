@@ -8,17 +8,19 @@ import (
 )
 
 const (
-	// remembered is how long a sign of others on the link keeps a viewer alert.
-	remembered = 60 * time.Second
-	// A crowd is believed in for benefit on suspicion, and twice as long with
-	// each sign of it, up to longest. A sign against it takes back two.
-	benefit, longest = 18 * time.Second, 5 * time.Minute
+	// A crowd is believed in for benefit on suspicion, and twice as long with each
+	// sign of it, up to longest. With less than fading left, it looks for more.
+	benefit, fading, longest = 18 * time.Second, time.Minute, 5 * time.Minute
+	// alertFor is how long after a slot has failed a viewer takes part in all.
+	alertFor = 15 * time.Second
+	// Two failures within together are no chance. Among thousands of readings, one can be.
+	together = 12 * time.Second
 	// ample is more signs than TCP gives by chance.
 	ample = 2
 	// A reading with a larger error is of a link too unsteady to tell anything by.
 	blurred = 0.05
-	// plain is an overload too large to be a layer at the edge of its band.
-	plain = 0.025
+	// ownPadding is the most overload that a viewer's padding makes of a link that carries its video.
+	ownPadding = 0.15
 )
 
 // company is what a viewer has seen of others on its link.
@@ -27,105 +29,137 @@ const (
 // traffic fails slots too. Only neighbours keep the beat, so a crowd shows as a
 // rate that fails when everyone bids, and passes when nobody does.
 type company struct {
-	alertUntil, crowdedUntil units.Instant
-	sign                     units.Instant // when a slot for everyone last failed clearly
-	refused                  units.Instant // when a bid last failed that had passed alone
+	alertUntil, until, toldUntil units.Instant
+	signs                        int // since it last believed in no crowd
+
+	overheard units.Instant // when a slot for everyone last failed clearly without it
+	refused   units.Instant // when it last got less on the beat than it had alone
 	// How the last slot for everyone went: it failed with no bid of the viewer's
 	// own to blame, or it passed.
 	unexplained, passed bool
-	signs               int // since it last believed in no crowd
 }
 
+func (c *company) crowded(now units.Instant) bool { return now < max(c.until, c.toldUntil) }
+
+// sure reports whether the belief is safe to climb on.
+func (c *company) sure(now units.Instant) bool { return c.signs >= ample || now < c.toldUntil }
+
+// fading reports whether a crowd was seen, but not lately.
+func (c *company) fading(now units.Instant) bool { return now < c.until && c.until.Sub(now) < fading }
+
+func (c *company) alert(now units.Instant) { c.alertUntil = max(c.alertUntil, now.Add(alertFor)) }
+
 func (c *company) suspect(now units.Instant) {
-	if now >= c.crowdedUntil {
+	if now >= c.until {
 		c.signs = 0
 	}
-	c.alertUntil, c.crowdedUntil = max(c.alertUntil, now.Add(benefit)), max(c.crowdedUntil, now.Add(benefit))
+	c.until = max(c.until, now.Add(benefit))
+	c.alert(now)
 }
 
 func (c *company) confirm(now units.Instant) {
 	c.suspect(now)
-	c.signs++
-	c.crowdedUntil = now.Add(min(2*c.crowdedUntil.Sub(now), longest))
+	c.signs, c.until = c.signs+1, now.Add(min(2*c.until.Sub(now), longest))
 }
 
-// convince settles it.
 func (c *company) convince(now units.Instant) {
 	for range ample {
 		c.confirm(now)
 	}
 }
 
-// doubt ends a belief that rests on few signs, when TCP could account for them.
-func (c *company) doubt(now units.Instant) {
-	if c.signs < ample {
-		c.crowdedUntil = min(c.crowdedUntil, now)
+// keep lets a belief stand while the beat cannot test it.
+func (c *company) keep(now units.Instant) {
+	if now < c.until {
+		c.until = max(c.until, now.Add(fading/2))
 	}
 }
 
-// keep lets a belief stand while it cannot be tested.
-func (c *company) keep(now units.Instant, yes bool) {
-	if yes && now < c.crowdedUntil {
-		c.crowdedUntil = max(c.crowdedUntil, now.Add(remembered/2))
+// heldBack takes a bid that failed. Far less than the link once carried is still the neighbours' doing.
+func (c *company) heldBack(now units.Instant, r probe.Reading, st *Stance) {
+	if c.signs >= ample && st.Carried > r.Delivered().Times(1.5) {
+		c.keep(now)
 	}
 }
 
-// fading reports whether a crowd was seen, but not lately.
-func (c *company) fading(now units.Instant) bool {
-	return now < c.crowdedUntil && c.crowdedUntil.Sub(now) < remembered
+// begin starts a slot. If tcp has been seen, it accounts for a few signs.
+func (c *company) begin(now units.Instant, k kind, tcp bool) {
+	if k == everyone {
+		c.unexplained, c.passed = false, false
+	}
+	if tcp && c.signs < ample {
+		c.until = min(c.until, now)
+	}
 }
 
-// take learns from a slot's reading, which was over what can be tolerated by so much.
-func (c *company) take(now units.Instant, k kind, r probe.Reading, over float64, bidding bool, st *Stance) {
+// take learns from a slot.
+func (c *company) take(now units.Instant, o outcome, st *Stance) {
 	if st.Contested {
-		over -= r.Overload() - r.Slope // TCP overflows a queue by itself
+		o.over -= o.Overload() - o.Slope // TCP overflows a queue by itself
 	}
-	failed := over > min(max(2*flat, sure*r.Error), max(flat, 4*r.Error)) && r.Error < max(blurred, over/8)
+	failed := o.over > min(max(2*flat, sure*o.Error), max(flat, 4*o.Error)) && o.Error < max(blurred, o.over/8)
 	// Heavy jitter has longer tails than its error admits.
-	clearly := failed && over > max(plain, 4*r.Error) && (r.Error < 2*sharp || over > 7*r.Error)
+	clearly := failed && o.over > max(plain, 4*o.Error) && (o.Error < 2*sharp || o.failed(7))
 	// A slope far below zero is TCP backing off, and no pass.
-	passed := over < max(flat, r.Error) && r.Overload() > -plain && r.Error < blurred
+	passed := o.Overload() < max(flat, o.Error) && o.Overload() > -plain && o.Error < blurred
 	if failed {
-		c.alertUntil = max(c.alertUntil, now.Add(remembered/4))
+		c.alert(now)
+	}
+	if o.bidding && o.over > plain {
+		c.heldBack(now, o.Reading, st)
+	} else if !o.bidding && st.Height == 0 && (failed || o.Full || st.Hurt) {
+		c.keep(now) // a link too full for the base layer's padding leaves no slot to pass
 	}
 
-	// A link too full for the base layer's padding leaves no slot to pass.
-	c.keep(now, st.Height == 0 && !bidding && (failed || r.Full || st.Hurt))
-
-	// Among thousands of readings some fail by chance, but not two together.
-	again := now.Sub(c.sign) < remembered/5
-	var seen bool
+	again := now.Sub(c.overheard) < together
 	switch {
 	case st.Contested && st.Alone != 0:
-		// Beside TCP a slope is what was added over the link's width, which its own probe has shown.
-		if k == everyone || k == stay || bidding {
-			excess := r.Slope - st.Alone
-			more := r.Full && excess > max(plain, 4*r.Error) && (!bidding || excess > fullLink)
-			if more && now.Sub(c.refused) < remembered/5 {
-				c.convince(now)
-			} else if more {
-				c.refused = now
+		c.compare(now, o, st)
+	case o.bidding:
+		if failed && st.Proved && !st.Contested {
+			if c.refusedAgain(now) && st.Height == 0 && o.Error < flat || clearly {
+				c.confirm(now)
 			}
 		}
-	case bidding:
-		if failed && st.Proved && !st.Contested {
-			seen, c.refused = clearly || st.Height == 0 && r.Error < flat && now.Sub(c.refused) < remembered/5, now
+	case o.kind == stay && c.passed && clearly && st.Height > 0: // neighbours would have failed both
+		c.until = now.Add(c.until.Sub(now) / 4)
+	case o.kind == stay:
+		if c.unexplained && passed {
+			c.confirm(now)
 		}
-	case k == stay && c.passed && clearly && st.Height > 0:
-		c.crowdedUntil = now.Add(c.crowdedUntil.Sub(now) / 4)
-	case k == stay:
-		seen = c.unexplained && passed
-	case clearly && (st.Contested && again && over > 2*plain || st.Unsettled && (st.Roomy && over > fullLink || !st.Resumed && over > 0.15)):
-		seen = true // its own padding cannot have done that
-	}
-	if seen {
+	case clearly && (st.Contested && again && o.over > 2*plain || swamped(o, st)):
 		c.confirm(now)
 	}
-	if k == everyone {
+	if o.kind == everyone {
 		c.passed = passed
-		c.unexplained = clearly && !bidding && (again || now < c.crowdedUntil || st.Unsettled && over > max(2*plain, 8*r.Error))
-		if clearly && !bidding {
-			c.sign = now
+		if c.unexplained = false; clearly && !o.bidding {
+			c.unexplained = again || now < c.until || st.Unsettled && o.over > max(2*plain, 8*o.Error)
+			c.overheard = now
 		}
 	}
+}
+
+// swamped reports whether a newcomer has met more overload than it can have made.
+// Those who join together leave each other no slot that passes.
+func swamped(o outcome, st *Stance) bool {
+	return st.Unsettled && (st.Roomy && o.over > fullLink || !st.Resumed && o.over > ownPadding)
+}
+
+// compare takes a slot beside TCP. A slope is then what was added over the link's
+// width, so one beyond that of the viewer's own probe is others' padding.
+func (c *company) compare(now units.Instant, o outcome, st *Stance) {
+	least := max(plain, 4*o.Error)
+	if o.bidding {
+		least = max(least, fullLink)
+	}
+	if (o.bidding || o.kind == everyone || o.kind == stay) && o.Full && o.Slope-st.Alone > least && c.refusedAgain(now) {
+		c.convince(now)
+	}
+}
+
+// refusedAgain records a refusal, and reports whether it follows another.
+func (c *company) refusedAgain(now units.Instant) bool {
+	again := now.Sub(c.refused) < together
+	c.refused = now
+	return again
 }

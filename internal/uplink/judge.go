@@ -2,7 +2,6 @@ package uplink
 
 import (
 	"math/rand/v2"
-	"time"
 
 	"github.com/steadycast/steadycast/internal/probe"
 	"github.com/steadycast/steadycast/internal/units"
@@ -11,6 +10,8 @@ import (
 const (
 	// flat is the Slope that clock drift and rounding can give an idle link.
 	flat = 0.005
+	// plain is an overload too large to be a layer at the edge of its band.
+	plain = 0.025
 	// sharp is a Slope error small enough for one train to settle that a layer fits.
 	sharp = 0.01
 	// sure is how many errors a failure must be for one viewer to act on it alone.
@@ -19,25 +20,37 @@ const (
 	// fullLink is more Slope than one viewer's own padding gives a link that TCP
 	// keeps full.
 	fullLink = 0.10
-	// besideTCP is the Slope that a lone bid may give a link that TCP keeps full.
+	// besideTCP is the most Slope that a lone bid may give such a link.
 	besideTCP = 0.45
 )
+
+// outcome is how a slot went for one viewer.
+type outcome struct {
+	probe.Reading
+	kind    kind
+	bidding bool
+	// over is by how much the link was overloaded, beyond what other traffic accounts for.
+	over float64
+}
+
+// failed reports whether there was an overload of more than so many errors.
+func (o outcome) failed(errors float64) bool { return o.over >= max(flat, errors*o.Error) }
+
+// plainly reports whether all the neighbours will have seen it fail too.
+func (o outcome) plainly() bool { return o.over > max(plain, 3*o.Error) }
 
 // tolerance returns the Slope that is no failure. On a link that TCP keeps
 // full, anything added goes into the queue until TCP gives way.
 func (m *Member) tolerance(now units.Instant, st *Stance) float64 {
-	switch {
-	case m.rivalled(now):
-		return m.rival.tolerance(m.bid.rate != 0)
-	case m.Crowded(now) && m.bid.rate == 0 && m.rival.evidence > 1:
-		return overrun
+	switch bidding := m.bid.rate != 0; {
+	case m.Crowded(now):
+		return m.rival.tolerance(bidding)
 	case !st.Contested:
 		return 0
-	case m.bid.rate == 0:
+	case !bidding:
 		return fullLink
-	}
-	if st.Alone != 0 {
-		return min(besideTCP, 1.5*st.Alone+fullLink)
+	case st.Alone != 0:
+		return min(besideTCP, 1.5*st.Alone+fullLink) // any more is the neighbours' bids
 	}
 	return besideTCP
 }
@@ -45,7 +58,9 @@ func (m *Member) tolerance(now units.Instant, st *Stance) float64 {
 // scouted takes the reading of a scout.
 func (m *Member) scouted(now units.Instant, r probe.Reading, st *Stance) {
 	if !m.sounding {
-		m.company.keep(now, m.bid.peeking && r.Slope > 3*r.Error && st.Carried > r.Delivered().Times(1.5))
+		if m.bid.peeking && r.Slope > 3*r.Error {
+			m.company.heldBack(now, r, st)
+		}
 		m.bid.scouted(m.slot.kind(), r, m.tolerance(now, st), m.Crowded(now))
 	} else if r.Overflow == 0 && !r.Behind && r.Error < 0.1 && r.Slope+2*r.Error < (sound-1)/2 {
 		m.company.confirm(now) // a link that gives more off the beat than on it is shared
@@ -54,115 +69,98 @@ func (m *Member) scouted(now units.Instant, r probe.Reading, st *Stance) {
 
 // judge takes the reading of a slot's long train.
 func (m *Member) judge(now units.Instant, r probe.Reading, st *Stance, random *rand.Rand) {
-	over, kind, bidding := r.Overload()-m.tolerance(now, st), m.slot.kind(), m.bid.rate != 0
-	if r.Behind && !st.Contested && !bidding && !m.Crowded(now) {
-		over -= fullLink
+	if m.Crowded(now) {
+		m.bucket.take(r)
 	}
-	if m.rivalled(now) && !bidding {
-		over = r.Slope - overrun // TCP overflows a queue by itself
-		m.company.keep(now, kind == stay && r.Slope > 0)
+	o := m.outcome(now, r, st)
+	if m.rivalled(now) && o.kind == stay && r.Slope > 0 {
+		m.company.keep(now)
 	}
-	m.company.keep(now, bidding && over > plain && st.Carried > r.Delivered().Times(1.5))
-	m.company.take(now, kind, r, over, bidding, st)
-	switch kind {
-	case everyone:
-		m.bid.full = over > max(plain, 3*r.Error)
-		m.bid.heard = !bidding && r.Slope < fullLink && !r.Lossy
-	case stay:
+	m.company.take(now, o, st)
+	m.bid.take(o)
+	if o.kind == stay {
 		m.rival.stayed(r)
-	case lowest:
-		m.bid.blocked = over > max(flat, 2*r.Error)
 	}
-
 	var chance float64
-	if bidding {
-		m.settle(now, r, over, st, random)
+	if o.bidding {
+		m.settle(now, o, st, random)
 	} else {
-		m.bid.overheard(kind, r)
-		chance = m.chanceToYield(now, r, over, st)
+		chance = m.chanceToYield(now, o, st)
 	}
-	switch {
-	case m.move != Yield && random.Float64() < chance:
-		spread := 2 * time.Second
-		if !st.Unsettled && m.Crowded(now) {
-			spread += time.Duration(5 * min(chance, 1) * float64(time.Second))
-		}
-		m.schedule(now, Yield, spread, random)
-		m.yieldFor = kind
-		if m.overfull.slots > 0 {
-			m.yieldFor = stay
-		}
-	case m.move == Yield && m.Crowded(now) && over < max(flat, r.Error/2) && r.Error < 2*sharp && (m.yieldFor == stay || kind == lowest):
-		m.move = None // enough have gone before it, or the trouble has passed
-	case m.move == Climb && (m.overfull.slots > 0 || kind == lowest && m.bid.blocked && st.Height > 0):
-		m.move = None
-	case m.move == None && r.Overload() < max(flat/2, r.Error) && r.Error < sharp:
-		m.move, m.moveAt = Keep, now
-	}
+	m.reconsider(now, o, chance, st, random)
 }
 
-// settle ends a bid whose train overloaded the link by over.
-func (m *Member) settle(now units.Instant, r probe.Reading, over float64, st *Stance, random *rand.Rand) {
-	contested, doubt := st.Contested || m.rivalled(now), r.Error
-	if st.Proved && !m.Crowded(now) && !r.Behind && r.Error > 1.5*sharp {
-		doubt = 3 * r.Error // a longer train has just said yes, and this one can only blur that
+func (m *Member) outcome(now units.Instant, r probe.Reading, st *Stance) outcome {
+	if m.stretched {
+		r = spillage(r)
 	}
-	passed := over < max(flat, doubt)
-	if m.rivalled(now) && r.Slope > m.rival.tolerance(true)+r.Error {
-		m.rival.quietUntil = now.Add(chastened)
+	o := outcome{r, m.slot.kind(), m.bid.rate != 0, r.Overload() - m.tolerance(now, st)}
+	switch {
+	case o.bidding:
+	case m.rivalled(now):
+		o.over -= r.Overload() - r.Slope // TCP overflows a queue by itself
+	case r.Behind && !st.Contested && !m.Crowded(now):
+		o.over -= fullLink
 	}
-	if passed && (r.Lossy || r.Full && !contested) {
-		if m.bid.rate = 0; r.Lossy && m.Crowded(now) && !contested {
+	return o
+}
+
+// settle ends a bid.
+func (m *Member) settle(now units.Instant, o outcome, st *Stance, random *rand.Rand) {
+	crowded, rivalled, errors := m.Crowded(now), m.rivalled(now), 1.0
+	if st.Proved && !crowded && !o.Behind && o.Error > 1.5*sharp {
+		errors = 3 // a longer train has just said yes, and this one can only blur that
+	}
+	if rivalled {
+		m.rival.settle(now, o.Reading)
+	}
+	passed, contested := !o.failed(errors), st.Contested || rivalled
+	if passed && (o.Lossy || o.Full && !contested) { // a queue that is full cannot rise
+		if m.bid.rate = 0; o.Lossy && crowded && !contested {
 			m.bid.retreat(st)
 		}
 		return
 	}
-	whole := r.Length > longLength/2 && (st.Proved || r.Error < plain) || contested && r.Error < 0.2
-	if won := m.bid.settle(m.slot.kind(), r, passed, whole, m.winsNeeded(now, st), st); won != None {
+	whole := o.Length > longLength/2 && (st.Proved || o.Error < plain) || contested && o.Error < 0.2
+	wins := 1
+	if crowded && !rivalled {
+		wins = m.yield.winsNeeded(now, st)
+	}
+	if won := m.bid.settle(o, passed, whole, wins, st); won != None && m.stretched {
+		m.schedule(now.Add(probation), won, m.bid.spread, random)
+	} else if won != None {
 		m.schedule(now, won, m.bid.spread, random)
 	}
 }
 
-// winsNeeded returns how many bids in a row must pass. One who has had to give a
-// layer back wants to see that the room lasts.
-func (m *Member) winsNeeded(now units.Instant, st *Stance) int {
-	if now >= m.humbledUntil || !m.Crowded(now) || m.rivalled(now) {
-		return 1
-	}
-	return 1 + min(m.humbled, 1+st.Height)
-}
-
 // chanceToYield takes a slot in which the viewer did not bid.
-func (m *Member) chanceToYield(now units.Instant, r probe.Reading, over float64, st *Stance) float64 {
-	err := r.Error
-	// The last to have climbed are the first to give way.
-	var head float64
-	tenure := now.Sub(m.climbed)
-	if m.Crowded(now) && tenure < remembered/2 {
-		if head = 1; m.rival.queued {
-			head = 3
-		}
-	}
-	switch kind := m.slot.kind(); {
-	case m.company.passed && m.Crowded(now) && over >= max(flat, err): // a keyframe, or the slot for everyone would have failed too
-	case err > 2*sharp && over < 5*err: // one train on so noisy a link is no ground to act on
-	case !m.Crowded(now) && over >= max(flat, err) && over < sure*err:
-	// Nobody bids in a lowest slot that follows a plainly failed stay slot, so it is another.
-	case kind == stay || kind == lowest && m.overfull.slots > 0 && m.overfull.plain:
-		chance := m.overfull.take(over, err, st.Height, 0.04, head)
-		if m.overfull.slots > vain/2 && st.Height == 0 && !st.Unsettled {
+func (m *Member) chanceToYield(now units.Instant, o outcome, st *Stance) float64 {
+	switch crowded := m.Crowded(now); {
+	case crowded && o.failed(1) && m.company.passed: // a keyframe, or the slot for everyone would have failed too
+	case !crowded && o.failed(1) && !o.failed(sure):
+	case o.Error > 2*sharp && !o.failed(5): // one train on so noisy a link is no ground to act on
+	default:
+		chance := m.yield.take(now, o, m.yield.head(now, crowded, m.rival.queued), st)
+		if m.yield.overfull.slots > vain/2 && st.Height == 0 && !st.Unsettled {
 			m.bid.retreat(st)
 		}
-		if st.Height > 0 && !st.Unsettled && tenure < remembered/4 && m.overfull.slots > 1 {
-			return max(chance, 0.5) // the link was calm until it climbed
-		}
 		return chance
-	case kind == lowest && st.Height > 1 && (st.Unsettled || !r.Behind): // or something began before the bids did
-		return m.starving.take(over, err, st.Height, 0.02, min(2*head, 3)) // it comes half as often
 	}
 	return 0
 }
 
-func (m *Member) schedule(now units.Instant, move Move, spread time.Duration, random *rand.Rand) {
-	m.move, m.moveAt = move, now.Add(time.Duration(random.Float64()*float64(spread)))
+// reconsider decides on a move, or takes back one that the slot has shown to be wrong.
+func (m *Member) reconsider(now units.Instant, o outcome, chance float64, st *Stance, random *rand.Rand) {
+	switch {
+	case m.move != Yield && random.Float64() < chance:
+		m.schedule(now, Yield, m.yield.decide(chance, m.Crowded(now) && !st.Unsettled), random)
+	case m.move == Yield && m.Crowded(now) && m.yield.needless(o):
+		m.move = None
+	case m.move == Climb && (m.Overfull() || o.kind == lowest && m.bid.blocked && st.Height > 0):
+		m.move = None
+	case m.move == Climb && m.stretched && o.plainly() && (o.kind == stay || o.kind == some): // it has failed its probation
+		m.move = None
+	case m.move == None && o.Overload() < max(flat/2, o.Error) && o.Error < sharp:
+		m.move, m.moveAt = Keep, now
+	}
 }

@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -10,19 +11,18 @@ import (
 )
 
 const (
-	// wholeLink is the Slope of a stay slot on a full link that the crowd has to itself.
-	// Its padding adds 14%, and TCP gives way to a little of that at once.
+	// wholeLink is the Slope that a stay slot gives a full link, for the whole of it
+	// that the crowd has. Its padding adds 14%, but TCP gives way to a third of that at once.
 	wholeLink = 0.095
-	// overrun is the Slope at which the crowd is too much for the link, with TCP or without.
-	overrun = 0.08
-	// ceiling is the most of such a link that a crowd takes.
-	ceiling = 0.8
-	// A rival is believed in from so much evidence, until none is left.
-	convinced, certain, mostEvidence = 3, 6, 10
+	// ceiling is the most of such a link that a crowd takes, and overrun the Slope past it.
+	ceiling, overrun = 0.8, 0.08
+	// So much evidence makes a crowd hold off, fall silent, and climb. A queue of its
+	// own making drains in the silence.
+	suspected, convinced, certain, mostEvidence = 2, 3, 6, 10
 	// fierce is more loss than TCP would keep up.
 	fierce = 0.08
 	// owed is how long one who missed a climb that all could make may still make it.
-	owed = 60 * time.Second
+	owed = time.Minute
 	// chastened is how long a viewer lets the queue be, after a bid too large for it.
 	chastened = 20 * time.Second
 )
@@ -35,32 +35,42 @@ const (
 type rival struct {
 	on       bool
 	evidence int
-	queued   bool    // the slot begins behind a long queue
-	heavy    bool    // the crowd is load enough to keep a queue by itself
-	load     float64 // its part of the link
-	weighed  bool    // in this round
+	least    time.Duration // queue met since the slot began
+	queued   bool          // that was long, before the last long train
 
-	part float64 // of those on its layer who could have climbed, in the last round
+	load    float64 // the crowd's part of the link
+	weighed bool    // in this round
+	heavy   bool    // enough to keep a queue by itself
+	roomy   bool    // in the last round, nearly all could have climbed
 
 	owedUntil, quietUntil units.Instant
 }
 
-// look takes the queue as it is before a slot's padding. One that a crowd has
-// left behind drains from slot to slot, while TCP's mostly grows.
+func (r *rival) begin() { r.least = math.MaxInt64 }
+
+func (r *rival) take(samples []path.Sample) {
+	for i := range samples {
+		if !samples[i].Lost {
+			r.least = min(r.least, samples[i].Queue)
+		}
+	}
+}
+
+// look asks, just before the long train, whether the queue has emptied since the last.
 func (r *rival) look(g *path.Gauge, st *Stance) {
-	sending := max(4*st.Wire, st.Carried)
-	r.queued = g.Queue >= g.Empty(sending)+g.Margin()
-	switch {
+	least, empty := min(r.least, g.Queue), g.Empty(max(4*st.Wire, st.Carried)) // a shared link is wide
+	switch r.queued = least >= empty+g.Margin(); {
 	case st.Hurt, g.Loss.Recent() > fierce, g.Loss.Usual() > fierce/3:
-		r.evidence = max(r.evidence-2, 0)
-	case g.Queue < g.Empty(sending):
-		r.evidence = max(r.evidence-1, 0)
+		r.evidence -= 2
+	case least < empty:
+		r.evidence--
 	case r.heavy:
 	case g.Tide.Running, r.queued:
-		r.evidence = min(r.evidence+2, mostEvidence)
+		r.evidence += 2
 	default:
-		r.evidence = min(r.evidence+1, mostEvidence)
+		r.evidence++
 	}
+	r.evidence = min(max(r.evidence, 0), mostEvidence)
 	if r.on = r.evidence >= convinced || r.on && r.evidence > 0; !r.on {
 		r.load = 0
 	}
@@ -68,8 +78,7 @@ func (r *rival) look(g *path.Gauge, st *Stance) {
 
 // stayed takes the reading of a stay slot.
 func (r *rival) stayed(reading probe.Reading) {
-	r.heavy = reading.Slope > overrun
-	if r.heavy && !reading.Behind {
+	if r.heavy = reading.Slope > overrun; r.heavy && !reading.Behind {
 		r.evidence = 0 // the link had room until the crowd filled it
 	}
 	if r.weighed = reading.Full && !reading.Lossy && reading.Slope > 0 && reading.Error < 2*sharp; r.weighed {
@@ -78,15 +87,15 @@ func (r *rival) stayed(reading probe.Reading) {
 	}
 }
 
-// mayBid decides whether to bid, once in a round.
+// mayBid decides whether to bid, once in a round. Only the base layer gets leftovers.
 func (r *rival) mayBid(now units.Instant, st *Stance, random *rand.Rand) bool {
 	if r.evidence < certain || !r.weighed || r.load > ceiling-0.05 || now < r.quietUntil {
 		return false
 	}
 	// If all were on this viewer's layer, there would be room for so many to climb.
 	part := (ceiling/r.load - 1) / (float64(st.Next)/float64(st.Hold) - 1)
-	before := r.part
-	if r.part = part; part > 0.7 && (st.Height == 0 || before > 0.7) { // the lowest go first
+	first := st.Height == 0 || r.roomy // the lowest have a round's start
+	if r.roomy = part > 0.7; r.roomy && first {
 		r.owedUntil = now.Add(owed)
 	}
 	return now < r.owedUntil || st.Height == 0 && random.Float64() < max(2*part, 0.3)
@@ -94,8 +103,20 @@ func (r *rival) mayBid(now units.Instant, st *Stance, random *rand.Rand) bool {
 
 // tolerance returns the Slope that is no failure.
 func (r *rival) tolerance(bidding bool) float64 {
-	if bidding {
+	switch {
+	case bidding && r.on:
 		return ceiling - r.load
+	case !bidding && (r.on || r.evidence >= suspected):
+		return overrun
 	}
-	return overrun
+	return 0
 }
+
+// settle takes the reading of a bid.
+func (r *rival) settle(now units.Instant, reading probe.Reading) {
+	if reading.Slope > r.tolerance(true)+reading.Error {
+		r.quietUntil = now.Add(chastened)
+	}
+}
+
+func (r *rival) moved() { r.owedUntil, r.roomy = 0, false }

@@ -19,21 +19,23 @@ type Stance struct {
 	Next, Best units.Bitrate
 
 	Newcomer  bool // it has only just begun to watch, or to recover
-	Resumed   bool // it came from another relay, which would have known of a crowd
-	Seasoned bool // it has watched for long enough to have met any crowd
 	Unsettled bool // it began lately enough that its layer may still be changing
+	Resumed   bool // it came from another relay, which would have known of a crowd
+	Seasoned  bool // it has watched for long enough to have met any crowd
+	Hurt      bool // it is in a crowd, and its picture lately broke on the base layer
 
-	Proved  bool          // its own link has just passed a probe for Best
-	Granted bool          // a site's budget has room for Best
-	Roomy   bool          // it is on the base layer of a link that has carried far more
-	Carried units.Bitrate // the most that its link has been seen to carry
-	Limit   units.Bitrate // where its link was last found full, or zero
+	// What it has found of its link by itself.
+	Proved    bool          // it has just passed a probe for Best
+	Roomy     bool          // it is on the base layer, though far more would fit
+	Carried   units.Bitrate // the most that has got through
+	Limit     units.Bitrate // where it was last found full, or zero
+	Policed   bool
+	Contested bool    // it has the link to itself, but for TCP
+	Alone     float64 // the Slope that its last probe then gave the link, or zero
 
-	Contested bool // it has the link to itself, but for TCP
+	Budgeted bool // its site's capacity is known
+	Granted  bool // and has room for Best
 
-	Alone float64 // the Slope that its own last probe then gave the link, or zero
-
-	Hurt   bool          // its picture lately broke on the base layer, in a queue that overflowed
 	Busy   bool          // it cannot send a train now
 	Budget time.Duration // the queue that a train may build
 }
