@@ -14,14 +14,28 @@ odd. With a 720p test pattern for 8 s, asking every 60 frames, each request made
 The buffer is 4 frames because that is the keyframe that a link which just carries its layer can bring in time.
 
 **VP8 is the default.** It was H.264, until the quick start showed "Connecting" for ever in Debian's Firefox, which has none.
-(The relay now says so too, and sends nothing.) Ten seconds of the demo's footage through each encoder's options cost about the same:
+(The relay now says so too, and sends nothing.) Ten seconds of the demo's footage, which is VP8 already and may flatter libvpx:
 
 | | 720p: CPU, PSNR | 180p |
 |---|---|---|
 | libx264 | 8.6 s, 44.3 dB | 2.3 s, 38.1 dB |
-| libvpx | 9.5 s, 45.2 dB | 2.9 s, 38.2 dB |
+| libvpx, two threads, choosing its own speed | 9.5 s, 45.2 dB | 2.9 s, 38.2 dB |
+| **libvpx, one thread, a fixed speed** | 3.8 s, 43.0 dB | 1.8 s, 36.2 dB |
 
-That footage was VP8 already, which may flatter libvpx at 720p.
+The second row looked best, and was the default for half an hour. Side by side on a machine at a load of about 50, it skipped
+over 700 pictures in 90 s and libx264 14. The third skipped none after its start. The first table on this page is of the second row.
+
+**A still picture is filled up to its rate.** A parked crawler gives an encoder nothing to say, and libvpx's top layer fell to
+between an eighth and two fifths of its rate. The pace follows the measured rate, so the next keyframe or movement came late even on a
+100 Mbps link. With footage that moves for 10 s and rests for 20, and `steadycast watch` behind `steadycast link` at 0.5, 2, 5 and 100 Mbps for 95 s:
+
+| libvpx | viewers' seconds with under 25 frames, of about 375 |
+|---|--:|
+| as the encoder makes it | 47 |
+| **filled to 85% of the rate** | 3, all at 0.5 Mbps, 30 s apart |
+
+It costs a still camera the data of a moving one. Faint noise holds the rate too (98%), but spoils the picture that is being inspected.
+The cause remains for other publishers whose rate varies that much, so the documents ask them for a constant one.
 
 **A wrong guess: that a picture is fresh when it leaves the decoder.** A drone made of ffmpeg films a counter, and the
 test reads it back from our top layer (`go test -v -run RealSources ./internal/camera`, medians, on a loaded machine):

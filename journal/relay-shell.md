@@ -43,13 +43,16 @@ Our own clients had passed everything before these.
   relay distrusted the clock, and the camera stayed dead. Such a backlog's first frames still pass for fresh: nothing shows their age yet.
 - **An encoder as bare as ffmpeg's** sends one small ICE check, answers none, and waits for our ClientHello, which the rule of
   three bytes out for one in could not pay for. It now has a credit of its own, once a session.
+- **A plain web page** could not watch through a relay that sent it elsewhere: Chromium follows the redirect and drops the token. We
+  could have put the token in the new URL, where proxies would log it. Instead such a request is served where it is made.
 - Debian 12's `whip-client` crashes at its start, on two versions of libsoup. So the test drives `webrtcbin` itself.
 
 ## Fuzzing
 
 `go test -fuzz NAME -fuzztime 10m -parallel 1`, in millions of inputs: HTTP requests 0.8, tokens 5.3, SDP 6.0, datagrams 0.5,
 RTP and RTCP 15.7, payloads 9.7, a publisher's session 8.7, control messages 3.8, the bus 2.6, parity 12.6, the config file 4.3,
-ffmpeg's output 0.4.
+ffmpeg's output 0.4, a whole relay's sessions 3.4, a viewer's feedback 0.1 and its proof 0.1. And the lab's readers: scenarios 2.8,
+records 9.6, traces 8.8, candidates 4.6.
 
 One failed, after eight minutes. Pion reads a ChangeCipherSpec record as plain text in any epoch, and answers a malformed one with
 a fatal alert. So 15 forged bytes from a viewer's address ended its session. The fuzzer blamed a harmless input, as the relay's end

@@ -255,10 +255,11 @@ func TestRealSourcesReachChromium(t *testing.T) {
 	for _, tc := range []struct {
 		name, source, push string
 		listen             bool
+		codec              client.Codec
 	}{
-		{"RTSP", "rtsp://%s/main", "-f rtsp -rtsp_transport tcp rtsp://%s/main", false},
-		{"RTMP", "rtmp://%s/live/drone", "-f flv -tcp_nodelay 1 rtmp://%s/live/drone", true},
-		{"SRT", "srt://%s", "-f mpegts srt://%s", true},
+		{"RTSP", "rtsp://%s/main", "-f rtsp -rtsp_transport tcp rtsp://%s/main", false, client.VP8},
+		{"RTMP", "rtmp://%s/live/drone", "-f flv -tcp_nodelay 1 rtmp://%s/live/drone", true, client.H264},
+		{"SRT", "srt://%s", "-f mpegts srt://%s", true, client.VP8},
 	} {
 		t.Run(tc.name, func(t *testing.T) {
 			free := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
@@ -269,9 +270,9 @@ func TestRealSourcesReachChromium(t *testing.T) {
 			relay := testkit.Must(server.Start(server.Config{Open: true, UDP: ":0"})) // Chromium wants more than loopback
 			t.Cleanup(relay.Close)
 			url := string(relay.Addrs().URL)
-			r := prepare(t, Source{Name: fmt.Sprintf(tc.source, free.Addr()), Listen: tc.listen}, client.H264)
+			r := prepare(t, Source{Name: fmt.Sprintf(tc.source, free.Addr()), Listen: tc.listen}, tc.codec)
 			publisher := testkit.Must(client.Publish(client.PublishConfig{
-				Relays: []string{url}, Camera: "drone", Codec: client.H264, Layers: media.MaxLayers, OnKeyframeRequest: r.RequestKeyframe,
+				Relays: []string{url}, Camera: "drone", Codec: tc.codec, Layers: media.MaxLayers, OnKeyframeRequest: r.RequestKeyframe,
 			}))
 			t.Cleanup(publisher.Close)
 			r.start(func(f client.Frame) { publisher.Write(f) })
