@@ -21,14 +21,20 @@ type batch struct {
 	holds   time.Duration
 	sent    units.Instant // the first packet of the newest batch
 	arrived time.Duration
+	span    time.Duration // over which its packets were sent
 }
 
 func (b *batch) add(s *Sample) {
 	since := s.At.Sub(b.sent)
 	if s.Arrived-b.arrived < together {
-		b.holds = max(b.holds, min(since, longestBatch))
+		b.span = since
 		return
 	}
-	b.holds = max(0, b.holds-since/5000)
-	b.sent, b.arrived = s.At, s.Arrived
+	// A queue that empties at once makes a long batch too, but only now and then.
+	if span := min(b.span, longestBatch); span > b.holds {
+		b.holds += min(span-b.holds, span/8)
+	} else if span > 0 {
+		b.holds -= (b.holds - span) / 64
+	}
+	b.sent, b.arrived, b.span = s.At, s.Arrived, 0
 }

@@ -20,7 +20,7 @@ const (
 	// overshoot is how far a keyframe can lift the queue past where it turns.
 	overshoot = 30 * time.Millisecond
 	// A link of allBut the usual rate has no room for TCP to show in.
-	allBut = 1.25
+	allBut = 1.15
 	// patientFor is the most of a rise that one new high can account for.
 	patientFor                = 400 * time.Millisecond
 	usualMemory, widestMemory = 3 * time.Second, 20 * time.Second

@@ -136,7 +136,7 @@ func (t *Trial) held(r Reading) {
 		// Whenever TCP backs off a train reads far too well, so one is never enough.
 		t.counted++
 		t.verdict.Share = mean + t.Tolerance
-		yes, no = mean < 0 && t.counted >= 2, mean > 1.5*err && t.counted >= 2
+		yes, no = mean < -err/2 && t.counted >= 2 && (mean < -2*err || t.counted >= 3), mean > 1.5*err && t.counted >= 2
 		if t.Audit {
 			yes, no = yes && mean < -err, mean > err && t.counted >= 3
 		}

@@ -32,6 +32,9 @@ type crowd struct {
 	nextElbow units.Instant // when a failed probe may next be
 }
 
+// seasoned reports whether the viewer has watched for long enough to have met any crowd.
+func (c *crowd) seasoned(now units.Instant) bool { return now.Sub(c.joined) > 3*newcomer }
+
 // How long a proof made alone entitles a viewer to bid. In a crowd it may wait
 // long for room, and hundreds proving it afresh would use up what there is.
 const claimAlone, claimInCrowd = 11 * time.Second, 90 * time.Second
@@ -92,7 +95,7 @@ func (s *Selector) stance(now units.Instant, v *View, layer media.Layer) uplink.
 		Wire: Wire(rung), Stay: s.link.toStay(rung), Hold: s.link.toClimb(rung),
 		Resumed:   s.crowd.resumed,
 		Newcomer:  now.Sub(s.crowd.began) < newcomer,
-		Seasoned:  now.Sub(s.crowd.joined) > 3*newcomer,
+		Seasoned:  s.crowd.seasoned(now),
 		Unsettled: now.Sub(s.crowd.began) < 2*newcomer,
 		Proved:    !s.alone.presumed && now.Sub(s.alone.at) < claimAlone,
 		Contested: s.tcp, Alone: s.crowd.slope, Budget: s.conditions(now, v).Budget,

@@ -60,7 +60,7 @@ func (s *Selector) dwarfed(now units.Instant, v *View, verdict probe.Verdict) {
 		return
 	}
 	s.crowd.slope = max(verdict.Share, least)
-	if top := Wire(v.Ladder[Highest(&v.Ladder, media.MaxLayers-1)]); Wire(v.Ladder[s.prober.layer]) > top.Times(wide*s.crowd.slope) {
+	if top := Wire(v.Ladder[Highest(&v.Ladder, media.MaxLayers-1)]); Wire(v.Ladder[s.prober.layer]) > top.Times(wide*s.crowd.slope) && !s.crowd.seasoned(now) {
 		s.member.Rejoin(now)
 	}
 }

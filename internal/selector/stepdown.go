@@ -1,6 +1,7 @@
 package selector
 
 import (
+	"math"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/gcc"
@@ -26,7 +27,8 @@ type standing struct {
 // checkBrake steps down if the layer being sent cannot wait for an audit.
 func (s *Selector) checkBrake(now units.Instant, v *View) {
 	layer := s.choice(v)
-	if v.Gauge.Busy.For > brief && s.order().ID == 0 && !s.tcp {
+	// Behind a queue that others keep up, we are served just as fast as we send.
+	if served := float64(v.Gauge.Busy.Rate()) / float64(s.sending); v.Gauge.Busy.For > brief && s.order().ID == 0 && !s.tcp && math.Abs(served-1) > 0.2 {
 		s.memory.trouble = now
 	}
 	if v.Sending > s.sent && s.sent != media.NoLayer {
@@ -39,14 +41,17 @@ func (s *Selector) checkBrake(now units.Instant, v *View) {
 	if v.Sending != media.NoLayer && v.Sending < layer && !s.brake.keepsBreaking(v, s.patience(v)) || s.reprieve(now, v) {
 		return
 	}
-	if layer == media.Base && v.Broken > s.memory.trouble && v.Gauge.Queue > v.Gauge.Usual()+brief {
+	settled := now.Sub(s.crowd.began) > inherited || s.crowd.known || !s.crowd.seasoned(now)
+	if layer == media.Base && settled && v.Broken > s.memory.trouble && v.Gauge.Queue > v.Gauge.Usual()+brief {
 		s.memory.fail(now, layer+1, s.random) // a link whose queue breaks the base layer is no place to probe
 	}
 	rate, hit := s.brake.check(now, v, v.Ladder[layer], &s.gcc, s.patience(v))
 	if !hit && layer > media.Base && (s.chokes(now, v) || s.overreaches(now, v)) {
 		rate, hit = Wire(v.Ladder[layer]), true
 	}
-	if layer == media.Base || s.tcp {
+	if layer == media.Base && !settled {
+		s.crowd.broken = v.Broken
+	} else if layer == media.Base || s.tcp {
 		s.jostled(now, v, hit)
 	}
 	if !hit {
