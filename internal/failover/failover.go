@@ -124,22 +124,6 @@ func (ls *Lines) silent(now units.Instant, l *Line) bool {
 	return l.Late(now) >= allLate || l.Late(now) >= allLateIfCalm && now.Sub(ls.stumbled) > calm
 }
 
-// Suspect reports whether a spare line has answered a Ping that was sent well
-// after one which the active line has not; or, while a standby is yet to be had,
-// whether that line is late. It is a hint, and no ground to move.
-func (ls *Lines) Suspect(now units.Instant) bool {
-	if len(ls.spares) == 0 {
-		return len(ls.Active.Route.Relays) > 0 && ls.Active.Late(now) > probeEvery
-	}
-	return ls.Active.waiting != 0 && ls.Spare(func(l *Line) bool { return l.answered.Sub(ls.Active.waiting) >= probeEvery }) != nil
-}
-
-// Bereft reports whether a spare's relay seems to have failed. The active one
-// may be getting the camera from there.
-func (ls *Lines) Bereft(now units.Instant) bool {
-	return ls.Active.Late(now) < overdue && ls.Spare(func(l *Line) bool { return l.Late(now) > standbyEvery }) != nil
-}
-
 // Activate makes a spare line the active one. Any other must have been dropped,
 // or is left for the owner to close.
 func (ls *Lines) Activate(l *Line) {

@@ -74,9 +74,6 @@ func (f *Feed) limitRestart(now units.Instant) {
 	if r.last == 0 || max(f.decision.Layer, f.stream.layer) <= r.proven || !ladder[r.proven].Live {
 		return
 	}
-	if f.stream.layer == media.NoLayer && f.view.Broken >= r.last && r.unheard < r.since {
-		return // the viewer's own link lost a frame, and the selector judges that
-	}
 	if f.stream.layer != media.NoLayer {
 		p := f.stream.pending()
 		atKeyframe := p != nil && p.First && p.Keyframe

@@ -66,7 +66,7 @@ func (v *Viewer) completeHandover(now units.Instant) {
 	h := v.handover
 	v.handover = nil
 	if old := v.lines.Active; old != nil {
-		v.leave(now)
+		v.leave()
 		v.lines.Shun(now, old.Relay)
 		v.lines.Drop(old)
 	}

@@ -63,7 +63,7 @@ func TestWhichLayerIsProven(t *testing.T) {
 		for _, s := range tc.delivered {
 			for end := now.Add(s.lasts); now < end; now = now.Add(33 * ms) {
 				if s.layer != media.NoLayer {
-					p.delivered(now, s.layer)
+					p.delivered(now, media.Frame{Layer: s.layer, Keyframe: true})
 				}
 			}
 		}
@@ -106,19 +106,18 @@ func TestWhatTheNextRelayIsToldToWaitOut(t *testing.T) {
 
 func TestWhichKeyframesMayEndAFreeze(t *testing.T) {
 	for _, tc := range []struct {
-		rule    string
-		layer   media.Layer
-		gap     time.Duration
-		faulted time.Duration // before the last frame
-		want    bool
+		rule      string
+		layer     media.Layer
+		gap, step time.Duration // since the last frame was shown, and captured
+		want      bool
 	}{
-		{"one of the proven layer", 1, 500 * ms, 0, true},
-		{"not one of a layer only just reached", 2, 500 * ms, 2 * time.Second, false},
-		{"unless the gap was no freeze", 2, 150 * ms, 0, true},
-		{"or no relay has lately been at fault", 2, 500 * ms, aftermath, true},
+		{"one of the proven layer", 1, 500 * ms, 500 * ms, true},
+		{"not one of a layer only just reached", 2, 500 * ms, 500 * ms, false},
+		{"unless the gap was no freeze", 2, 150 * ms, 150 * ms, true},
+		{"or no frame was missed", 2, 250 * ms, 40 * ms, true},
 	} {
-		p := proof{proven: 1, layer: 2, last: start, faulted: start.Add(-tc.faulted)}
-		if got := p.allows(start.Add(tc.gap), media.Frame{Layer: tc.layer, Keyframe: true}); got != tc.want {
+		p := proof{proven: 1, layer: 2, last: start, interval: 40 * ms}
+		if got := p.allows(start.Add(tc.gap), media.Frame{Layer: tc.layer, Keyframe: true, Timestamp: p.stamp.Add(tc.step)}, false); got != tc.want {
 			t.Errorf("%s: allowed = %v", tc.rule, got)
 		}
 	}

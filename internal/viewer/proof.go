@@ -13,8 +13,6 @@ const (
 	// are a little stricter than the promise, which another clock judges.
 	provenAfter = 2100 * time.Millisecond
 	freeze      = 190 * time.Millisecond
-	// A freeze that begins within aftermath of a fault may be its doing.
-	aftermath = 3 * time.Second
 )
 
 // proof is what the viewer carries from one relay to the next.
@@ -23,25 +21,35 @@ type proof struct {
 	proven media.Layer // never above the layer being delivered
 	layer  media.Layer
 	since  units.Instant // of the unbroken run on layer
-	last   units.Instant
-	// faulted is when a relay was last left, or seemed at fault.
-	faulted units.Instant
+	// The last frame shown, and the time between the camera's frames.
+	last     units.Instant
+	stamp    media.Timestamp
+	interval time.Duration
+	// foresent is when the standby was last sent the proof ahead of an activation.
+	foresent units.Instant
 }
 
-// allows reports whether a frame may be shown. A picture that a relay's fault
-// has frozen must not come back on an unproven layer. The relay tries to see to
-// that, but cannot know what was lost on the way, so the viewer has the last word.
-func (p *proof) allows(now units.Instant, frame media.Frame) bool {
-	restarts := frame.Keyframe && p.last.Sub(p.faulted) < aftermath && now.Sub(p.last) > freeze
-	return !restarts || frame.Layer <= p.proven
+// allows reports whether a frame may be shown. A picture that has frozen, or moved
+// to another relay, must not come back on an unproven layer: nobody can know whether a relay or the climb was
+// to blame. The relay tries to see to that, but cannot know what was lost on the
+// way, so the viewer has the last word.
+func (p *proof) allows(now units.Instant, frame media.Frame, moved bool) bool {
+	missed := frame.Timestamp.Sub(p.stamp) > p.interval*3/2 // or else it was only held up
+	return !frame.Keyframe || !missed || !moved && !p.frozen(now) || frame.Layer <= p.proven
 }
 
-func (p *proof) delivered(now units.Instant, layer media.Layer) {
-	layer = max(layer, media.Base)
-	if layer != p.layer || now.Sub(p.last) > freeze {
+// frozen allows for cameras whose every frame comes later than a freeze.
+func (p *proof) frozen(now units.Instant) bool { return now.Sub(p.last) > max(freeze, p.interval*5/4) }
+
+func (p *proof) delivered(now units.Instant, frame media.Frame) {
+	layer := max(frame.Layer, media.Base)
+	if !frame.Keyframe {
+		p.interval = frame.Timestamp.Sub(p.stamp)
+	}
+	if layer != p.layer || p.frozen(now) {
 		p.layer, p.since = layer, now
 	}
-	p.last = now
+	p.last, p.stamp = now, frame.Timestamp
 	if layer < p.proven || now.Sub(p.since) >= provenAfter {
 		p.proven = layer
 	}

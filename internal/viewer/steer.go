@@ -35,7 +35,7 @@ func (v *Viewer) steer(now units.Instant) units.Instant {
 			v.lease.pledged = 0 // a relay that is merely slow to say farewell needs its credit for others
 		}
 		v.remnant.add(now, v.lease)
-		v.leave(now)
+		v.leave()
 		v.lines.Drop(l)
 	}
 	if v.lines.Active == nil && !v.takeSpare(now) {
@@ -55,23 +55,18 @@ func (v *Viewer) steer(now units.Instant) units.Instant {
 	if silent < quiet {
 		next = min(next, v.videoAt.Add(quiet))
 	}
-	v.noteFault(now, silent)
+	v.sendProofAhead(now)
 	v.escapeDryRelay(now, silent)
 	return min(next, v.repeatActivation(now), v.handOver(now))
 }
 
-// noteFault watches for signs that a relay is at fault. The standby is then given
-// the proof ahead of time: were an activation to overtake it, the picture would
-// restart on the base layer.
-func (v *Viewer) noteFault(now units.Instant, silent time.Duration) {
-	stopped := silent >= quiet && (v.lines.Suspect(now) || v.lines.Active.Route.Dry)
-	if v.stats.Layer == media.NoLayer || !stopped && !v.lines.Bereft(now) {
-		return
-	}
-	if standby := v.lines.Standby(); standby != nil && stopped && v.proof.faulted < v.videoAt {
+// sendProofAhead gives the standby the proof once video has stopped. Were the
+// activation to overtake it, the picture would restart on the base layer.
+func (v *Viewer) sendProofAhead(now units.Instant) {
+	if standby := v.lines.Standby(); standby != nil && v.proof.foresent < v.videoAt && now.Sub(v.videoAt) >= 2*quiet {
+		v.proof.foresent = now
 		v.lines.Send(standby, control.KindProof, v.proof.message())
 	}
-	v.proof.faulted = now
 }
 
 // outclassed reports whether a spare line's relay is well, and the active one's is not.
@@ -187,9 +182,8 @@ func (v *Viewer) sayFarewell() {
 }
 
 // leave forgets the active line, whose relay has stopped.
-func (v *Viewer) leave(now units.Instant) {
+func (v *Viewer) leave() {
 	if v.stats.Layer >= 0 {
-		v.proof.faulted = now
 		v.stats.Failovers++
 	}
 	v.playout, v.offered = nil, 0

@@ -119,7 +119,7 @@ func (v *Viewer) Opened(now units.Instant, id session.ID, terms session.Terms) {
 // Closed implements session.Machine.
 func (v *Viewer) Closed(now units.Instant, id session.ID, why session.Refusal) {
 	if l := v.lines.Active; l != nil && l.Session == id {
-		v.leave(now)
+		v.leave()
 	}
 	if v.handover != nil && v.handover.heir.Session == id {
 		v.handover = nil
@@ -180,20 +180,22 @@ func (v *Viewer) play(now units.Instant) {
 	l := v.lines.Active
 	from := Source{Camera: v.stats.Camera, Relay: l.Relay, Session: l.Session}
 	v.videoAt = now
+	shown := false
 	v.playout = playout.New(now, playout.Config{
 		Session: l.Session, Terms: l.Terms, Out: v.shell, Gate: v.gate, ReportsPerSecond: v.config.ReportsPerSecond,
 		Deliver: func(now units.Instant, frame media.Frame) bool {
 			if frame.Captured < v.hoppedAt {
 				return false // it may be older than the last frame of the camera before
 			}
-			if !v.proof.allows(now, frame) {
+			if !v.proof.allows(now, frame, !shown) {
 				v.lines.Send(l, control.KindProof, control.Proof{Layer: v.proof.proven, Refused: true})
 				return false
 			}
 			if !v.config.Deliver(now, frame, from) {
 				return false
 			}
-			v.proof.delivered(now, frame.Layer)
+			shown = true
+			v.proof.delivered(now, frame)
 			v.stats.Layer = frame.Layer
 			v.stats.Frames++
 			v.stats.Bytes += units.Bytes(len(frame.Data))

@@ -1,37 +1,45 @@
 package search
 
 import (
-	"fmt"
+	"runtime"
 	"testing"
 
 	"github.com/steadycast/steadycast/lab/check"
 	"github.com/steadycast/steadycast/lab/sweep"
 )
 
-// Faults may cost time, and in some of these plans they cost more than is
-// promised (journal/fault-search.md). They may never cost a right answer.
-func TestNoScheduleOfFaultsShowsAWrongFrame(t *testing.T) {
-	seeds := uint64(24)
+// missed is in how many of the schedules a promise is known to break. These are
+// the three about time, and journal/fault-search.md says why. Every other
+// promise must hold in all: faults may never cost a right answer.
+var missed = map[check.Promise]int{check.Failover: 1, check.RightLayer: 3, check.BaseFlows: 3}
+
+func TestThePromisesHoldUnderRandomFaults(t *testing.T) {
+	seeds := make(sweep.Seeds, 24)
 	if testing.Short() {
-		seeds = 2
+		seeds = seeds[:2]
 	}
-	for seed := uint64(1); seed <= seeds; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			p := Generate(seed, Scope{Cluster: true})
-			s, err := p.Scenario()
-			if err != nil {
-				t.Fatal(err)
+	for i := range seeds {
+		seeds[i] = uint64(i + 1)
+	}
+	results, err := sweep.Each(seeds, runtime.GOMAXPROCS(0), func(seed uint64) (*check.Result, error) {
+		s, err := Generate(seed, Scope{Cluster: true}).Scenario()
+		if err != nil {
+			return nil, err
+		}
+		return sweep.Judge(t.Context(), s, nil)
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for promise := range check.Promises {
+		broken := map[uint64]check.Violation{}
+		for i, result := range results {
+			if tally := result.Promises[promise.String()]; tally.Violations > 0 {
+				broken[seeds[i]] = tally.Examples[0]
 			}
-			result, err := sweep.Judge(t.Context(), s, nil)
-			if err != nil {
-				t.Fatal(err)
-			}
-			for _, promise := range []check.Promise{check.Decodable, check.Fresh, check.OneFeed, check.SafeRestart, check.Steady, check.NoPhantom} {
-				if tally := result.Promises[promise.String()]; tally.Violations > 0 {
-					t.Errorf("%v broke at %v, in\n%v", promise, tally.Examples[0], p)
-				}
-			}
-		})
+		}
+		if len(broken) > missed[promise] {
+			t.Errorf("%v broke in %d schedules, where %d are known; by seed of steadycast search --cluster: %v", promise, len(broken), missed[promise], broken)
+		}
 	}
 }
