@@ -19,6 +19,7 @@ const (
 	longestRun = 12
 	// When TCP fills a queue, so many of our packets begin a run of losses, of so many.
 	crestRuns, crestBurst = 0.02, 1.2
+	crestMemory = 2 * time.Minute
 	// parityFill is the share of the link that video and parity may take.
 	parityFill   = 0.95
 	mostUnproved = 600 * units.Kbps
@@ -40,6 +41,7 @@ type guard struct {
 
 	packets, lost, runs float64
 	run                 int
+	overflowed units.Instant // when a packet was last lost behind a queue
 }
 
 // count learns the path's chance losses. Those of a probe, or that a queue may have
@@ -47,16 +49,16 @@ type guard struct {
 // to be read says nothing sure of delay, but what it says was lost was.
 func (g *guard) count(samples []path.Sample, gauge *path.Gauge, waited time.Duration) {
 	g.waits(waited)
-	if gauge.Loss.Overflowing() {
-		return
-	}
-	clear := gauge.Empty(gauge.Received()) + gauge.Margin()/2
+	overflowing, clear := gauge.Loss.Overflowing(), gauge.Empty(gauge.Received())+gauge.Margin()/2
 	if gauge.Tide.Running {
 		clear = max(clear, gauge.Tide.High*3/4)
 	}
 	for i := range samples {
 		s := &samples[i]
-		if s.Train != 0 || s.Doubtful && g.waited == 0 {
+		if s.Lost && gauge.Queue > gauge.Margin() {
+			g.overflowed = s.At
+		}
+		if s.Train != 0 || s.Doubtful && g.waited == 0 || overflowing {
 			continue
 		}
 		if s.Lost {
@@ -82,7 +84,8 @@ func (g *guard) waits(d time.Duration) {
 
 // expects returns the losses to plan for, and the queue that a repair would meet.
 // TCP gives warning of its own: they come when its queue is back where it last turned.
-func (g *guard) expects(gauge *path.Gauge) (runs, burst float64, queue time.Duration) {
+// Until one has, the tide may be our own, and parity would only raise it.
+func (g *guard) expects(now units.Instant, gauge *path.Gauge) (runs, burst float64, queue time.Duration) {
 	const forgotten = 0.2 // of one loss
 	if g.runs >= forgotten {
 		runs, burst = g.runs/g.packets, g.lost/g.runs
@@ -90,7 +93,7 @@ func (g *guard) expects(gauge *path.Gauge) (runs, burst float64, queue time.Dura
 	if !gauge.Tide.Running {
 		return runs, burst, 0
 	}
-	if crest := gauge.Tide.High; gauge.Queue+max(gauge.Margin(), crest/8) > crest {
+	if crest := gauge.Tide.High; now.Sub(g.overflowed) < crestMemory && gauge.Queue+max(gauge.Margin(), crest/8) > crest {
 		runs, burst = max(runs, crestRuns), max(burst, crestBurst)
 	}
 	return runs, burst, gauge.Queue
@@ -106,7 +109,7 @@ func (f *Feed) planParity(now units.Instant) {
 	g.share, g.rate, g.planned, g.plannedAt = 0, 0, now, layer
 
 	rung := f.view.Ladder[layer]
-	runs, burst, queue := g.expects(&f.gauge)
+	runs, burst, queue := g.expects(now, &f.gauge)
 	if runs == 0 || f.decision.Scarce || rung.Rate == 0 || rung.Interval == 0 || f.Terms.Formats[f.Camera.Codec].Parity == 0 || !f.hasRTX() {
 		return
 	}

@@ -15,6 +15,8 @@ const (
 	// most oldestHeld after its capture. Both leave room for a timer that is late.
 	longestGap = 180 * time.Millisecond
 	oldestHeld = media.Deadline - 35*time.Millisecond
+	// A camera too slow for that has each gap stretched a little, until its frames have a delay to spend.
+	stretch = 10 * time.Millisecond
 )
 
 // Gate decides which frames are shown, and when. One Gate serves
@@ -32,6 +34,7 @@ type Gate struct {
 
 	last    media.Timestamp // of the newest frame taken
 	lastAt  units.Instant
+	interval time.Duration // between frames
 	inHand  waiting // its deliver is nil if there is none
 	shownAt units.Instant
 	adrift  bool   // a frame went stale while it waited
@@ -50,7 +53,7 @@ func (g *Gate) Advance(now units.Instant) units.Instant {
 	if g.inHand.deliver == nil {
 		return units.Never
 	}
-	if due := min(g.shownAt.Add(longestGap), g.inHand.Captured.Add(oldestHeld)); now < due {
+	if due := min(g.shownAt.Add(max(longestGap, g.interval+stretch)), g.inHand.Captured.Add(oldestHeld)); now < due {
 		return due
 	}
 	g.show(now)
@@ -91,6 +94,9 @@ func (g *Gate) goesBack(now units.Instant, t media.Timestamp) bool {
 func (g *Gate) take(now units.Instant, w waiting) (spare []byte, ok bool) {
 	if g.inHand.deliver != nil {
 		g.show(now)
+	}
+	if !w.Keyframe { // so the very next frame
+		g.interval = w.Timestamp.Sub(g.last)
 	}
 	g.last, g.lastAt, g.inHand = w.Timestamp, now, w
 	g.Advance(now)

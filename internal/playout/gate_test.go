@@ -4,6 +4,9 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/units"
 )
 
 func (r *relay) longestGap() (longest time.Duration) {
@@ -60,5 +63,26 @@ func TestTheFrameInHandOutlivesItsSession(t *testing.T) {
 	r.play(61, 70)
 	if r.wait(time.Second); !slices.Equal(append(old.shown, r.shown...), frames(0, 70)) {
 		t.Errorf("shown %v, and then %v", old.shown, r.shown)
+	}
+}
+
+func TestASlowCamerasFramesComeToBeHeldAndShownEvenly(t *testing.T) {
+	const interval = 500 * ms
+	var gate Gate
+	var shown []units.Instant
+	deliver := func(now units.Instant, _ media.Frame) bool { shown = append(shown, now); return true }
+	for n := range 60 {
+		captured, late := start.Add(time.Duration(n)*interval), 30*ms
+		if n == 50 {
+			late = 300 * ms
+		}
+		frame := media.Frame{Keyframe: n == 0, Timestamp: media.Timestamp(0).Add(captured.Sub(start)), Captured: captured}
+		gate.take(captured.Add(late), waiting{frame, deliver})
+		gate.Advance(gate.Advance(captured.Add(late)))
+	}
+	for n := 1; n < 60; n++ {
+		if gap := shown[n].Sub(shown[n-1]); gap > interval+stretch {
+			t.Errorf("frame %d came %v after the one before", n, gap)
+		}
 	}
 }
