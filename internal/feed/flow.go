@@ -63,7 +63,7 @@ func (f *Feed) pace(now units.Instant, rate units.Bitrate) units.Bitrate {
 		return rate
 	case stalling:
 		// No faster than keeps up: a keyframe can jump a backlog here, but not on the link.
-		rate = max(rate, (f.view.Ladder[l].Rate + f.guard.rate).Times(keepUp / f.pacer.awake))
+		rate = max(rate, (f.view.Ladder[l].Rate + f.guard.rate).Times(keepUp/f.pacer.awake))
 	}
 	return f.hurried(now, rate)
 }

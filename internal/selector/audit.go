@@ -46,6 +46,9 @@ func (s *Selector) audited(now units.Instant, v *View, verdict probe.Verdict) {
 	p := &s.prober
 	switch {
 	case verdict.Answer == probe.Yes:
+		if !p.trial.Contested {
+			s.member.Audited(now)
+		}
 		if p.trial.Deep || verdict.Capacity > s.link.capacity && !p.trial.Contested {
 			s.measured(verdict)
 		}

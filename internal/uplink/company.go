@@ -34,6 +34,7 @@ type company struct {
 
 	overheard units.Instant // when a slot for everyone last failed clearly without it
 	refused   units.Instant // when it last got less on the beat than it had alone
+	cleared   units.Instant // when its layer last fitted off the beat, though slots kept failing
 	// How the last slot for everyone went: it failed with no bid of the viewer's
 	// own to blame, or it passed.
 	unexplained, passed bool
@@ -121,6 +122,9 @@ func (c *company) take(now units.Instant, o outcome, st *Stance) {
 				c.confirm(now)
 			}
 		}
+	case failed && now.Sub(c.cleared) < 2*slotLength:
+		c.cleared = 0
+		c.confirm(now)
 	case o.kind == stay && c.passed && clearly && st.Height > 0: // neighbours would have failed both
 		c.until = now.Add(c.until.Sub(now) / 4)
 	case o.kind == stay:

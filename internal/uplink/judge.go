@@ -29,6 +29,7 @@ type outcome struct {
 	probe.Reading
 	kind    kind
 	bidding bool
+	stale   bool // the queue was there before anybody bid
 	// over is by how much the link was overloaded, beyond what other traffic accounts for.
 	over float64
 }
@@ -94,7 +95,7 @@ func (m *Member) outcome(now units.Instant, r probe.Reading, st *Stance) outcome
 	if m.stretched {
 		r = spillage(r)
 	}
-	o := outcome{r, m.slot.kind(), m.bid.rate != 0, r.Overload() - m.tolerance(now, st)}
+	o := outcome{r, m.slot.kind(), m.bid.rate != 0, m.rival.queued, r.Overload() - m.tolerance(now, st)}
 	switch {
 	case o.bidding:
 	case m.rivalled(now):

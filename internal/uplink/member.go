@@ -42,6 +42,13 @@ func (m *Member) Suspect(now units.Instant) { m.company.suspect(now) }
 // Rejoin takes it as shown.
 func (m *Member) Rejoin(now units.Instant) { m.company.convince(now) }
 
+// Audited says that the viewer's layer has just been seen to fit, off the beat.
+func (m *Member) Audited(now units.Instant) {
+	if m.yield.overfull.slots > 1 {
+		m.company.cleared = now
+	}
+}
+
 // Belong takes it on trust, for a while.
 func (m *Member) Belong(now units.Instant) { m.company.toldUntil = now.Add(benefit) }
 

@@ -33,15 +33,17 @@ const (
 // on a full link all padding goes into the queue. The slope of a stay slot then
 // tells what part of the link the crowd has, and so whether it could have more.
 type rival struct {
-	on       bool
-	evidence int
-	least    time.Duration // queue met since the slot began
-	queued   bool          // that was long, before the last long train
+	on            bool
+	evidence      int
+	least, before time.Duration // queue met since the slot began, and in the last
+	queued        bool          // that was long, before the last long train
 
 	load    float64 // the crowd's part of the link
 	weighed bool    // in this round
 	heavy   bool    // enough to keep a queue by itself
 	roomy   bool    // in the last round, nearly all could have climbed
+
+	waited int // rounds with room since it last bid
 
 	owedUntil, quietUntil units.Instant
 }
@@ -64,13 +66,13 @@ func (r *rival) look(g *path.Gauge, st *Stance) {
 		r.evidence -= 2
 	case least < empty:
 		r.evidence--
-	case r.heavy:
+	case r.heavy, least < r.before-g.Noise: // what an overload has left is draining
 	case g.Tide.Running, r.queued:
 		r.evidence += 2
 	default:
 		r.evidence++
 	}
-	r.evidence = min(max(r.evidence, 0), mostEvidence)
+	r.evidence, r.before = min(max(r.evidence, 0), mostEvidence), least
 	if r.on = r.evidence >= convinced || r.on && r.evidence > 0; !r.on {
 		r.load = 0
 	}
@@ -89,7 +91,7 @@ func (r *rival) stayed(reading probe.Reading) {
 
 // mayBid decides whether to bid, once in a round. Only the base layer gets leftovers.
 func (r *rival) mayBid(now units.Instant, st *Stance, random *rand.Rand) bool {
-	if r.evidence < certain || !r.weighed || r.load > ceiling-0.05 || now < r.quietUntil {
+	if r.evidence < certain || r.load == 0 || !r.weighed && st.Height > 0 || r.load > ceiling-0.05 || now < r.quietUntil {
 		return false
 	}
 	// If all were on this viewer's layer, there would be room for so many to climb.
@@ -98,7 +100,10 @@ func (r *rival) mayBid(now units.Instant, st *Stance, random *rand.Rand) bool {
 	if r.roomy = part > 0.7; r.roomy && first {
 		r.owedUntil = now.Add(owed)
 	}
-	return now < r.owedUntil || st.Height == 0 && random.Float64() < max(2*part, 0.3)
+	if r.waited++; now < r.owedUntil || st.Height == 0 && random.Float64() < max(2*part, 0.35*float64(r.waited)) {
+		r.waited = 0
+	}
+	return r.waited == 0
 }
 
 // tolerance returns the Slope that is no failure.

@@ -48,7 +48,7 @@ func (y *yielder) take(now units.Instant, o outcome, head float64, st *Stance) f
 			return max(chance, 0.5) // the link was calm until it climbed
 		}
 		return chance
-	case o.kind == lowest && st.Height > 1 && (st.Unsettled || !o.Behind): // or something began before the bids did
+	case o.kind == lowest && st.Height > 1 && (st.Unsettled || !o.stale):
 		return y.starving.take(o.over, o.Error, st.Height, 0.02, min(2*head, 3)) // it comes half as often
 	}
 	return 0
