@@ -149,18 +149,13 @@ func (s *Selector) onlyBids(v *View) bool {
 // All of them see the same queue, and it takes only a few to empty it.
 // One whose picture has broken meanwhile, or who was spared just now, is not.
 func (s *Selector) spare(now units.Instant, v *View, served float64) bool {
-	// If it is only just short, those on the top layer have a moment to go first.
-	top := Above(&v.Ladder, s.choice(v)) == media.NoLayer
-	if s.crowd.known && served > share && !top && v.Gauge.Busy.For < 3*lasting && now.Sub(v.Broken) > lasting {
-		return true
-	}
 	if now.Sub(s.crowd.spared) < lasting {
 		return now < s.crowd.spared && v.Broken < s.crowd.spared.Add(-lasting)
 	}
 	// A step down sheds about two thirds of a viewer's load; aim for the 85% line.
 	chance := 1.5 * (1 - share*served)
-	if top {
-		chance *= 2 // they may be few
+	if Above(&v.Ladder, s.choice(v)) == media.NoLayer {
+		chance *= 2 // the top layer goes first, and few may be on it
 	}
 	if !s.member.Crowded(now) || s.random.Float64() < chance {
 		return false

@@ -89,6 +89,8 @@ func (b *bidder) placeFair(s slot, st *Stance) {
 	case resting:
 		b.peeking = true
 	case st.Unsettled && st.Height == 0 && s.kind() == lowest && c.share > st.Hold.Times(1.5): // the scouts will say
+	case c != own && own.share > c.share: // the top layer heeds a lowest slot only if this one failed too
+		b.rate = min(b.goal, own.share.Times(press))
 	case c.share != 0:
 		b.rate = min(b.goal, c.share.Times(lean))
 	case b.full && c == &b.claims[everyone]:
@@ -99,11 +101,11 @@ func (b *bidder) placeFair(s slot, st *Stance) {
 }
 
 // unscouted bounds a bid that no scout can go ahead of.
-func (b *bidder) unscouted(k kind, st *Stance) {
-	if b.peeking {
+func (b *bidder) unscouted(s slot, st *Stance) {
+	if b.peeking && !s.third() {
 		b.rate = 0
 	}
-	b.rate = min(b.rate, max(b.claims[k].share.Times(press), 2*b.carried, st.Hold.Times(1.5)))
+	b.rate = min(b.rate, max(b.claims[s.kind()].share.Times(press), 2*b.carried, st.Hold.Times(1.5)))
 }
 
 // placeLeftover bids for what the fair share leaves, with such a chance that all

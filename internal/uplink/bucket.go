@@ -29,6 +29,8 @@ type bucket struct {
 func (b *bucket) take(r probe.Reading) {
 	if r.Overflow != 0 && r.Overload() > fullLink && !r.Full && r.Slope < max(flat, 2*r.Error) {
 		b.spills++
+	} else if r.Slope > max(plain, 4*r.Error) {
+		b.spills = 0 // CoDel drops early too, but it has a queue
 	}
 }
 

@@ -82,6 +82,8 @@ func (r *rival) look(g *path.Gauge, st *Stance) {
 func (r *rival) stayed(reading probe.Reading) {
 	if r.heavy = reading.Slope > overrun; r.heavy && !reading.Behind {
 		r.evidence = 0 // the link had room until the crowd filled it
+	} else if !reading.Full && math.Abs(reading.Slope) < flat {
+		r.evidence /= 2
 	}
 	if r.weighed = reading.Full && !reading.Lossy && reading.Slope > 0 && reading.Error < 2*sharp; r.weighed {
 		load := reading.Slope / wholeLink

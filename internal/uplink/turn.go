@@ -79,7 +79,7 @@ func (m *Member) place(now units.Instant, st *Stance, random *rand.Rand) {
 		}
 	case kind == everyone, kind == lowest && st.Height == 0 && !m.rival.queued:
 		if m.bid.placeFair(m.slot, st); m.stretched {
-			m.bid.unscouted(kind, st)
+			m.bid.unscouted(m.slot, st)
 		}
 	case kind == some && !m.yield.humbled(now) && !m.rival.queued && !m.stretched:
 		m.bid.placeLeftover(m.slot, st, random)

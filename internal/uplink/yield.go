@@ -59,6 +59,8 @@ func (y *yielder) take(now units.Instant, o outcome, head float64, st *Stance) f
 func (y *yielder) decide(chance float64, settled bool) time.Duration {
 	if y.forLowest = y.overfull.slots == 0; !settled {
 		chance = 0
+	} else if y.forLowest {
+		chance /= 2 // they are waiting
 	}
 	return time.Duration((2 + 5*min(chance, 1)) * float64(time.Second))
 }
