@@ -149,8 +149,8 @@ func (f *Feed) Advance(now units.Instant) units.Instant {
 		f.decide(now)
 	}
 	f.lookAhead(now)
+	f.limitAtSeam(now)
 	f.limitRestart(now)
-	f.limitAtSeam()
 	if f.stream.want(f.decision.Layer) && !f.stream.begun {
 		f.stream.rewind(f.Opened)
 	}

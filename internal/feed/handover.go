@@ -34,7 +34,7 @@ func (f *Feed) StoppedBefore() (media.Layer, media.Timestamp, bool) {
 // StartAt makes a new feed start with the keyframe before which another stopped.
 func (f *Feed) StartAt(now units.Instant, layer media.Layer, keyframe media.Timestamp) {
 	f.seam = seam{layer: layer, keyframe: keyframe, awaited: now.Add(awaitSeam)}
-	f.restart = restart{} // the viewer named the layer that it is on, proven or not
+	f.restart.firmAt = 0 // a picture that goes on unbroken need not be on a proven layer
 }
 
 // atSeam reports whether the feed must not send now, and if so until when.
@@ -65,8 +65,11 @@ func (f *Feed) atSeam(now units.Instant) (units.Instant, bool) {
 }
 
 // limitAtSeam keeps a feed that is about to stop from climbing to a layer that
-// the next relay has not fetched.
-func (f *Feed) limitAtSeam() {
+// the next relay has not fetched. One that begins, and has missed its seam, is a restart.
+func (f *Feed) limitAtSeam(now units.Instant) {
+	if f.seam.awaited != 0 && now >= f.seam.awaited {
+		f.restart.firmAt = units.Never
+	}
 	if f.seam.stopping && f.stream.layer != media.NoLayer {
 		f.decision.Layer = min(f.decision.Layer, f.stream.layer)
 	}
