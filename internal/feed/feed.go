@@ -228,7 +228,7 @@ func (f *Feed) decide(now units.Instant) {
 	}
 	v := &f.view
 	v.Ladder, v.Sending = f.Camera.Ladder(now), f.stream.layer
-	v.Backlog = f.stream.backlog(now)
+	v.Backlog, v.Missed = f.stream.backlog(now), f.stream.missed
 	v.Room = media.Deadline - f.stream.age - f.gauge.RTT
 	v.Spare = v.Room - v.Backlog - f.gauge.Queue
 	f.decision = f.policy.Decide(now, v)

@@ -30,6 +30,7 @@ type stream struct {
 	wanted   media.Layer
 	scanned  media.Index // on the wanted layer's track
 	keyframe media.Index // the newest found there
+	missed   int         // how many in a row were too old to start a stopped picture from
 }
 
 func newStream(camera *media.Camera) stream {
@@ -42,7 +43,7 @@ func (s *stream) want(l media.Layer) bool {
 	if l == s.wanted {
 		return false
 	}
-	s.wanted, s.keyframe = l, noKeyframe
+	s.wanted, s.keyframe, s.missed = l, noKeyframe, 0
 	if l == media.NoLayer {
 		s.layer, s.midFrame = media.NoLayer, false
 		return false
@@ -134,13 +135,16 @@ func (s *stream) trySwitch(oldest units.Instant, urgent bool) bool {
 	}
 	k := track.At(s.keyframe)
 	if k == nil || k.Captured < oldest || s.begun && k.Timestamp.Sub(s.last) <= 0 {
+		if k != nil && k.Captured < oldest && s.layer == media.NoLayer {
+			s.missed++
+		}
 		s.keyframe = noKeyframe
 		return false
 	}
 	if p := s.pending(); p != nil && !urgent && p.Timestamp.Sub(k.Timestamp) < 0 {
 		return false
 	}
-	s.layer, s.next, s.keyframe, s.midFrame = s.wanted, s.keyframe, noKeyframe, false
+	s.layer, s.next, s.keyframe, s.midFrame, s.missed = s.wanted, s.keyframe, noKeyframe, false, 0
 	return true
 }
 

@@ -108,8 +108,10 @@ type Train struct {
 // NewTrain returns a train that runs from now for length, unless it has built a
 // queue of half its budget before then.
 func NewTrain(now units.Instant, id path.TrainID, rate units.Bitrate, length, budget time.Duration) Train {
-	const leastPackets = 8
-	size := min(max(rate.In(length)/leastPackets, 150), 1200)
+	// Each packet waits for its own time. A long wait would be cut short by the next
+	// frame, again and again, and the train would never reach its rate.
+	const leastPackets, longestWait = 8, 7 * time.Millisecond
+	size := min(max(rate.In(min(length/leastPackets, longestWait)), 150), 1200)
 	return Train{Order: Order{ID: id, Rate: rate, Until: now.Add(length), Packet: size}, budget: budget}
 }
 

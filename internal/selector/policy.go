@@ -46,6 +46,8 @@ type View struct {
 	// Broken is when a frame was last given up, for a reason other than the
 	// relay's own delay.
 	Broken units.Instant
+	// Missed is how many keyframes in a row were too old to start a stopped picture from.
+	Missed int
 }
 
 // Site is what an operator has said of the viewer's link.

@@ -82,6 +82,13 @@ func (s *Selector) fitToCamera(v *View) {
 	} else if next := Above(&v.Ladder, layer); next != media.NoLayer && s.link.capacity >= s.link.toClimb(v.Ladder[next]).Times(0.9) {
 		climbs.gap /= 8
 	}
+	// A layer that the link was measured to fit, and only the last camera did not send, needs no second trial.
+	for l := Above(&v.Ladder, s.alone.layer); l != media.NoLayer && !s.crowd.known; l = Above(&v.Ladder, l) {
+		if s.memory.failures[l] > 0 || s.link.capacity < max(s.link.toClimb(v.Ladder[l]), s.keyframeNeeds(v, l)) {
+			break
+		}
+		s.alone.layer = l
+	}
 }
 
 // finishClimb takes up a climb where the last relay left it, and reports whether there was one.

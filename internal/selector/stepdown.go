@@ -11,6 +11,9 @@ import (
 )
 
 const (
+	// When so many keyframes in a row have come from the camera too old for this link,
+	// only a smaller one will bring the picture back.
+	maxMissed = 2
 	// reprieveEvery keeps a link that falters again and again from being forgiven.
 	reprieveEvery = 3 * time.Second
 	// inherited is how long after a step down a queue may still be the old layer's.
@@ -46,7 +49,7 @@ func (s *Selector) checkBrake(now units.Instant, v *View) {
 		s.memory.fail(now, layer+1, s.random) // a link whose queue breaks the base layer is no place to probe
 	}
 	rate, hit := s.brake.check(now, v, v.Ladder[layer], &s.gcc, s.patience(v))
-	if !hit && layer > media.Base && (s.chokes(now, v) || s.overreaches(now, v)) {
+	if !hit && layer > media.Base && (s.chokes(now, v) || s.overreaches(now, v) || v.Missed >= maxMissed) {
 		rate, hit = Wire(v.Ladder[layer]), true
 	}
 	if layer == media.Base && !settled {
