@@ -125,7 +125,7 @@ func (f *flight) take(s *path.Sample, r *reading) {
 	}
 	f.bottleneck.add(s)
 	if s.At >= f.since {
-		f.losses.add(s, f.queue > 0)
+		f.losses.add(s, f.queue)
 	}
 	if s.Lost {
 		r.bytes -= units.Bytes(s.Size)

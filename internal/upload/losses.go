@@ -47,21 +47,21 @@ func (t *tally) add(more tally, weight float64) {
 	*t = tally{weight*t.packets + more.packets, weight*t.lost + more.lost, weight*t.runs + more.runs}
 }
 
-// add takes each reported packet, in the order of sending. What is lost
+// add takes each reported packet, in the order of sending, and the queue then. What is lost
 // behind a queue is never put down to chance.
-func (l *losses) add(s *path.Sample, queued bool) {
+func (l *losses) add(s *path.Sample, queue time.Duration) {
 	chance := min(max((l.usual.runs+1)/(l.usual.packets+100), leastChance), mostChance)
 	if s.Lost {
 		if l.run++; l.run == 1 {
 			l.odds = min(l.odds+math.Log(overflowRuns/chance), mostOdds)
 		}
 		if l.from == 0 {
-			l.from, l.since = s.At, 0
+			l.from, l.since = s.At.Add(queue), 0
 		}
-		l.to, l.passed, l.since = s.At, l.passed+l.since, 0
+		l.to, l.passed, l.since = s.At.Add(queue), l.passed+l.since, 0
 		return
 	}
-	if !queued && l.run <= longestRun {
+	if queue == 0 && l.run <= longestRun {
 		l.suspect.add(tally{float64(1 + l.run), float64(l.run), float64(min(l.run, 1))}, 1)
 	}
 	l.run, l.since = 0, l.since+units.Bytes(s.Size)

@@ -21,11 +21,12 @@ const (
 // publish is Advance for a publisher's active session.
 func (s *Sender) publish(now units.Instant) units.Instant {
 	ladder, uplink, p := s.camera.Ladder(now), &s.source.uplink, &s.pacer
-	video, probing := needsOf(ladder)[uplink.carried].mean, uplink.probe.rate(now)
+	video, probing := needsOf(ladder)[uplink.sending(now)].mean, uplink.probe.rate(now)
 	for i := range s.lanes {
+		ladder[i].Live = ladder[i].Live && i < uplink.carried
 		switch l := &s.lanes[i]; {
-		case i >= uplink.carried:
-			l.on, l.asked, l.repairs, ladder[i].Live = false, false, l.repairs[:0], false
+		case i >= uplink.sending(now):
+			l.on, l.asked, l.repairs = false, false, l.repairs[:0]
 		case l.on:
 			s.skipToKeyframe(l, ladder[i])
 		default:

@@ -21,8 +21,6 @@ const (
 	// It counts for less behind a queue that may yet prove to be TCP's, and for more
 	// when a frame has gone stale, since that hides the shortfall.
 	patientStrain, breakStrain = 0.6, 700 * time.Millisecond
-	// A link that is no faster than this, against its layers, will do harm sooner or later.
-	leastSlack = 1.02
 	// After a shed or a silence, an uplink that is only just enough needs this long to catch up.
 	catchUp = 3 * time.Second
 )
@@ -46,7 +44,7 @@ func (s *shortage) observe(r reading, f *flight, l load, u *uplink) (capacity un
 	switch {
 	case l.broke && !patient && !r.resumed:
 		s.strain += breakStrain
-	case overflowing && !u.probe.running(), f.bottleneck.ceiling() < need.least.Times(leastSlack), late && (!patient || delay > l.spare):
+	case overflowing && !u.probe.running(), f.bottleneck.barely(need.least), late && (!patient || delay > l.spare):
 		s.strain += r.span
 	case late:
 		s.strain += time.Duration(patientStrain * float64(r.span))

@@ -64,6 +64,12 @@ type need struct {
 	keyframe units.Bytes // of the highest layer
 }
 
+// keyframeTakes returns how long a keyframe is on a link that is fast enough for n.
+// The layers below pass it now and then, to keep from freezing.
+func (n need) keyframeTakes(link units.Bitrate, below need) time.Duration {
+	return (link - below.mean/2).TimeFor(n.keyframe)
+}
+
 // keyframeWait returns by how much a keyframe's wait, on an uplink that is just
 // enough, exceeds the usual one's.
 func (n need) keyframeWait() time.Duration {

@@ -22,6 +22,9 @@ const (
 	proven                  = 2 * time.Minute
 	// A probe that the bottleneck rules out is put off, but not for ever.
 	hopelessFor = 2 * time.Minute
+	// A layer that is shed before it has done harm goes on for this long, so that its
+	// viewers can move down without a freeze.
+	notice = time.Second
 	// Beside TCP, a layer comes back if all would then take no more than this of the link.
 	fairShare = 0.53
 )
@@ -29,6 +32,8 @@ const (
 // uplink decides how many layers a publisher sends. It outlives sessions.
 type uplink struct {
 	carried int
+	parting int // how many were carried before, and are sent until partsAt
+	partsAt units.Instant
 	random  *rand.Rand
 
 	limit    limit
@@ -52,6 +57,14 @@ type load struct {
 	spare time.Duration
 }
 
+// sending returns how many layers are being sent.
+func (u *uplink) sending(now units.Instant) int {
+	if now < u.partsAt {
+		return u.parting
+	}
+	return u.carried
+}
+
 // observe takes a report's reading. It reports whether a layer was shed or a probe
 // ended, so that what is in flight says nothing of the load from now on.
 func (u *uplink) observe(now units.Instant, r reading, f *flight, l load) (changed bool) {
@@ -67,6 +80,9 @@ func (u *uplink) observe(now units.Instant, r reading, f *flight, l load) (chang
 	capacity, short := u.shortage.observe(r, f, l, u)
 	switch {
 	case short && l.needs[u.carried].mean > l.needs[1].mean:
+		if u.parting, u.partsAt = u.carried, 0; r.queue+l.backlog < harmfulDelay && !f.losses.overflowing {
+			u.partsAt = now.Add(notice)
+		}
 		u.shed(now, capacity, l.needs)
 	case u.probe.running():
 		if u.conclude(now, u.probe.judge(now, r, f)); u.probe.running() {
@@ -110,7 +126,7 @@ func (u *uplink) reach(now units.Instant, f *flight, l load) {
 	switch whole, most := f.bottleneck.rate(), f.bottleneck.ceiling(); {
 	case u.rival.greedy() && now.Sub(u.rival.since) > hold+yieldIn && whole.Times(fairShare) > next.mean:
 		u.conclude(now, passed) // padding would only overflow a queue that is full anyway
-	case most >= next.mean && most.TimeFor(next.keyframe) < l.spare, now.Sub(u.probeAt) >= hopelessFor:
+	case most >= next.mean && whole > next.mean/2 && next.keyframeTakes(most, l.needs[u.carried]) < l.spare, now.Sub(u.probeAt) >= hopelessFor:
 		u.probe = newProbe(now, l.needs[u.carried].mean, next.mean, hold, u.limit.policed && whole > 2*next.mean, f)
 	}
 }
