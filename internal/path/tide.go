@@ -19,8 +19,6 @@ const (
 	running, remembered = 900 * time.Millisecond, 1500 * time.Millisecond
 	// overshoot is how far a keyframe can lift the queue past where it turns.
 	overshoot = 30 * time.Millisecond
-	// A link of allBut the usual rate has no room for TCP to show in.
-	allBut = 1.15
 	// patientFor is the most of a rise that one new high can account for.
 	patientFor                = 400 * time.Millisecond
 	usualMemory, widestMemory = 3 * time.Second, 20 * time.Second
@@ -75,14 +73,12 @@ func (t *Tide) Turned() bool {
 	return t.Running && t.gaveWay > 0 && t.low.queue < t.gaveWay*5/4+overshoot
 }
 
-// Passed takes a rate that a probe has got through, and whether that was the limit.
-// The wider the link, the less of a rise can be our own. On one that we all but
-// fill ourselves, any of it can.
-func (t *Tide) Passed(rate units.Bitrate, limit bool) {
-	if t.widest, t.oursUntil = max(t.widest, rate), 0; limit && rate < t.usual.rate().Times(allBut) {
-		t.oursUntil = t.began.Add(widestMemory)
-	}
-}
+// Passed takes a rate that a probe has got through. The wider the link, the less
+// of a rise can be our own.
+func (t *Tide) Passed(rate units.Bitrate) { t.widest, t.oursUntil = max(t.widest, rate), 0 }
+
+// Filled says that we all but fill the link ourselves, so any rise may be our own.
+func (t *Tide) Filled() { t.oursUntil = t.began.Add(widestMemory) }
 
 // Forget starts afresh, when the rise may have been a layer's own overload.
 func (t *Tide) Forget() {

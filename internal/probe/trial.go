@@ -27,6 +27,8 @@ type Question struct {
 	// raises it. Trains are then short, and a Slope up to Tolerance passes.
 	Contested bool
 	Tolerance float64
+	// Unlikely says that such a train has failed before.
+	Unlikely bool
 }
 
 // Answer is how a trial ended.

@@ -140,6 +140,7 @@ func (t *Trial) held(r Reading) {
 		if t.Audit {
 			yes, no = yes && mean < -err, mean > err && t.counted >= 3
 		}
+		yes = yes && (!t.Unlikely || t.counted >= 4 && mean < -2*err)
 	}
 	switch {
 	case yes:

@@ -65,7 +65,7 @@ func (s *Selector) audited(now units.Instant, v *View, verdict probe.Verdict) {
 	case verdict.Answer == probe.Unclear:
 		p.audits = schedule{now, soonest}
 	case !s.inDoubt(now) && !verdict.Policed && v.Broken < s.fitted:
-		p.audits = schedule{s.fitted.Add(doubted - soonest), 0}
+		p.audits, p.climbs = schedule{s.fitted.Add(doubted - soonest), 0}, schedule{} // a climb will tell how wide the link is
 	default:
 		s.measured(verdict)
 		s.contest = contest{} // the queue may have been that layer's own

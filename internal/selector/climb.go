@@ -28,6 +28,9 @@ func (s *Selector) considerClimb(now units.Instant, v *View) {
 		p.climbs = schedule{now, time.Duration(s.random.Float64() * float64(climbEvery))} // should the crowd seem gone to all at once
 	case s.overfull(), s.finishClimb(now, v):
 	case now >= p.climbs.due():
+		if !s.crowd.known && s.crowd.seasoned(now) {
+			s.crowd.carried = 0 // a link can fall quietly, and this trial will tell
+		}
 		s.beginClimb(v, next, Wire(v.Ladder[layer]).Times(1.05))
 	}
 }

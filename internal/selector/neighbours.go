@@ -37,7 +37,7 @@ func (s *Selector) jostled(now units.Instant, v *View, braked bool) {
 		s.memory.fail(now, layer+1, s.random) // whoever the others are, probes would make it worse
 	}
 	hurt := braked || lossy && (g.Loss.Overflowing() || broke && queued)
-	if !hurt || g.Noise >= smooth || s.crowd.carried <= wire.Times(1.8) && !s.tcp || g.Received() <= wire.Times(0.7) {
+	if !hurt || s.tcp && s.crowd.seasoned(now) || g.Noise >= smooth || s.crowd.carried <= wire.Times(1.8) && !s.tcp || g.Received() <= wire.Times(0.7) {
 		return
 	}
 	// TCP does as much when it starts, but not again and again.

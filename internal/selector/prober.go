@@ -97,7 +97,7 @@ func (s *Selector) probe(now units.Instant, v *View) {
 		} else if !s.crowd.known {
 			s.link.jitters(verdict.Scatter, v.Gauge)
 		}
-		v.Gauge.Tide.Passed(verdict.Capacity, verdict.Saturated && verdict.Answer == probe.No && p.purpose == climb && !p.trial.Contested)
+		s.sized(v, verdict)
 		ended := p.purpose
 		p.purpose = idle
 		if ended == audit {

@@ -72,7 +72,7 @@ func (s *Selector) checkBrake(now units.Instant, v *View) {
 	if s.before == nil {
 		s.before = &standing{s.proved, s.link, s.memory}
 	}
-	s.link.capacity, s.link.saturated, s.link.whole = rate, true, 0
+	s.link.capacity, s.link.saturated = rate, true
 	if layer == Highest(&v.Ladder, media.Base) {
 		s.memory.trouble = now
 		s.starved.fellShort(now, rate < Wire(v.Ladder[layer]).Times(0.8))

@@ -38,6 +38,19 @@ func (s *Selector) followTide(now units.Instant, g *path.Gauge) {
 	}
 }
 
+// sized tells the tide what a trial has shown of the link's width. A climb that gets
+// little more through than the layer, however hard it presses, has met nobody else.
+func (s *Selector) sized(v *View, verdict probe.Verdict) {
+	const allBut = 1.15
+	if s.prober.purpose == audit && verdict.Answer != probe.Yes {
+		return
+	}
+	v.Gauge.Tide.Passed(verdict.Capacity)
+	if verdict.Answer == probe.No && verdict.Capacity < Wire(v.Ladder[s.choice(v)]).Times(allBut) && !v.Gauge.Tide.Turned() {
+		v.Gauge.Tide.Filled()
+	}
+}
+
 // besideTCP reports whether a trial is to ask for a share, and not for room.
 func (s *Selector) besideTCP(v *View) bool {
 	return s.tcp && v.Gauge.Tide.Slack < slack
@@ -52,14 +65,20 @@ func (s *Selector) misjudgesTCP(v *View) bool {
 // all that a train adds goes into the queue, so if it adds the layer's rate, its
 // slope is that share.
 func (s *Selector) shareQuestion(v *View, layer media.Layer, floor units.Bitrate, share float64) probe.Question {
-	rate := Wire(v.Ladder[s.choice(v)]) + Wire(v.Ladder[layer])
-	return probe.Question{Rate: rate, Floor: floor, Contested: true, Tolerance: share}
+	sending := Wire(v.Ladder[s.choice(v)])
+	sending = min(max(sending, v.Gauge.Received()), sending.Times(1.5)) // with repairs and parity
+	return probe.Question{Rate: sending + Wire(v.Ladder[layer]), Floor: floor, Contested: true, Tolerance: share, Unlikely: s.overShare(v, layer)}
+}
+
+// overShare reports whether layer is known to be more than its share of the link.
+func (s *Selector) overShare(v *View, layer media.Layer) bool {
+	return s.link.whole != 0 && Wire(v.Ladder[layer]) > s.link.whole.Times(stayShare)
 }
 
 // shared takes the answer to a shareQuestion, which tells the link's whole rate.
 func (s *Selector) shared(v *View, verdict *probe.Verdict) {
 	const least = 0.25 // a smaller share is too rough to divide by
-	if s.prober.purpose == audit && verdict.Share > 0 {
+	if verdict.Answer != probe.Yes && verdict.Share > 0 {
 		// TCP slows down for a train, so the link is rather narrower than it reads.
 		s.link.whole = Wire(v.Ladder[s.prober.layer]).Times(0.85 / verdict.Share)
 	}
@@ -71,7 +90,7 @@ func (s *Selector) shared(v *View, verdict *probe.Verdict) {
 // overreaches reports whether the picture has just broken on a layer that is known
 // to be more than its share.
 func (s *Selector) overreaches(now units.Instant, v *View) bool {
-	return s.tcp && now.Sub(v.Broken) < brief && s.link.whole != 0 && Wire(v.Ladder[s.choice(v)]) > s.link.whole.Times(stayShare)
+	return s.tcp && now.Sub(v.Broken) < brief && s.overShare(v, s.choice(v))
 }
 
 // ride times such a train: the link must be full, but its queue far from it.
