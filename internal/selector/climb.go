@@ -87,6 +87,10 @@ func (s *Selector) climbed(now units.Instant, v *View, verdict probe.Verdict) {
 	}
 	p.passed = media.Base
 
+	if p.noRoom = s.tcp && !p.trial.Contested && verdict.Answer == probe.No; p.noRoom {
+		p.climbs = schedule{}
+		return
+	}
 	least, most := s.retry(now, v, verdict)
 	p.climbs.postpone(now, least, most, s.random.Float64())
 }

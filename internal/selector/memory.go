@@ -28,7 +28,9 @@ type memory struct {
 	failures [media.MaxLayers]uint8
 	below    [media.MaxLayers]units.Instant // when a lower layer was last sent
 	trouble  units.Instant
-	spread   float64 // keeps viewers who failed together from retrying together
+	failed   units.Instant // when a layer last did
+	lowest   media.Layer   // that failed then
+	spread   float64       // keeps viewers who failed together from retrying together
 }
 
 // recall returns a memory of failures on another relay.
@@ -42,7 +44,13 @@ func recall(now units.Instant, failures [media.MaxLayers]uint8) memory {
 
 // fail records that l was being sent, and had to be given up.
 func (m *memory) fail(now units.Instant, l media.Layer, random *rand.Rand) {
-	for ; l < media.MaxLayers; l++ {
+	// A fall in two steps is one failure of the upper layer.
+	last := media.Layer(media.MaxLayers)
+	if now.Sub(m.failed) < firstWait && l < m.lowest {
+		last = m.lowest
+	}
+	m.failed, m.lowest = now, l
+	for ; l < last; l++ {
 		m.failures[l] = min(m.failures[l]+1, maxFailures)
 	}
 	m.trouble, m.spread = now, 0.2*random.Float64()

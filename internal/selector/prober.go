@@ -37,6 +37,7 @@ type prober struct {
 	// Taking each in turn would be a change and a keyframe for nothing.
 	passed         media.Layer
 	climbs, audits schedule
+	noRoom         bool // the last climb asked for room beside TCP, and found none
 	shallow        bool // the trial has put off looking for a policer
 }
 

@@ -53,7 +53,7 @@ func (s *Selector) sized(v *View, verdict probe.Verdict) {
 
 // besideTCP reports whether a trial is to ask for a share, and not for room.
 func (s *Selector) besideTCP(v *View) bool {
-	return s.tcp && v.Gauge.Tide.Slack < slack
+	return s.tcp && (v.Gauge.Tide.Slack < slack || s.prober.noRoom)
 }
 
 // misjudgesTCP reports whether the trial in progress is of the other kind.
