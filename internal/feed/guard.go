@@ -17,6 +17,10 @@ const (
 	lossMemory = 30 * time.Second
 	// longestRun is the most losses in a row that parity tries to cover. More is an outage.
 	longestRun = 12
+	// forgotten is what is left of one loss when it no longer counts.
+	forgotten = 0.2
+	// On a path too long for a repair, TCP keeps no queue once so many of its packets begin a run of losses.
+	stuntsTCP = 0.001
 	// When TCP fills a queue, so many of our packets begin a run of losses, of so many.
 	crestRuns, crestBurst = 0.02, 1.2
 	crestMemory = 2 * time.Minute
@@ -47,12 +51,9 @@ type guard struct {
 // count learns the path's chance losses. Those of a probe, or that a queue may have
 // caused, are left out, since parity would only add to them. A report that waited
 // to be read says nothing sure of delay, but what it says was lost was.
-func (g *guard) count(samples []path.Sample, gauge *path.Gauge, waited time.Duration) {
+func (g *guard) count(samples []path.Sample, gauge *path.Gauge, waited time.Duration, scarce bool) {
 	g.waits(waited)
-	overflowing, clear := gauge.Loss.Overflowing(), gauge.Empty(gauge.Received())+gauge.Margin()/2
-	if gauge.Tide.Running {
-		clear = max(clear, gauge.Tide.High*3/4)
-	}
+	overflowing, clear := scarce || gauge.Loss.Overflowing(), gauge.Empty(gauge.Received())+gauge.Margin()/2
 	for i := range samples {
 		s := &samples[i]
 		if s.Lost && gauge.Queue > gauge.Margin() {
@@ -82,25 +83,8 @@ func (g *guard) waits(d time.Duration) {
 	g.waited = d
 }
 
-// expects returns the losses to plan for, and the queue that a repair would meet.
-// TCP gives warning of its own: they come when its queue is back where it last turned.
-// Until one has, the tide may be our own, and parity would only raise it.
-func (g *guard) expects(now units.Instant, gauge *path.Gauge) (runs, burst float64, queue time.Duration) {
-	const forgotten = 0.2 // of one loss
-	if g.runs >= forgotten {
-		runs, burst = g.runs/g.packets, g.lost/g.runs
-	}
-	if !gauge.Tide.Running {
-		return runs, burst, 0
-	}
-	if crest := gauge.Tide.High; now.Sub(g.overflowed) < crestMemory && gauge.Queue+max(gauge.Margin(), crest/8) > crest {
-		runs, burst = max(runs, crestRuns), max(burst, crestBurst)
-	}
-	return runs, burst, gauge.Queue
-}
-
 func (f *Feed) planParity(now units.Instant) {
-	g, layer := &f.guard, f.stream.layer
+	g, gauge, layer := &f.guard, &f.gauge, f.stream.layer
 	if layer == media.NoLayer || now.Sub(g.planned) < planEvery && layer == g.plannedAt {
 		return
 	}
@@ -109,50 +93,76 @@ func (f *Feed) planParity(now units.Instant) {
 	g.share, g.rate, g.planned, g.plannedAt = 0, 0, now, layer
 
 	rung := f.view.Ladder[layer]
-	runs, burst, queue := g.expects(now, &f.gauge)
-	if runs == 0 || f.decision.Scarce || rung.Rate == 0 || rung.Interval == 0 || f.Terms.Formats[f.Camera.Codec].Parity == 0 || !f.hasRTX() {
+	if g.runs < forgotten && !gauge.Tide.Running || rung.Rate == 0 || rung.Interval == 0 || f.Terms.Formats[f.Camera.Codec].Parity == 0 || !f.hasRTX() {
 		return
 	}
-	g.spare = media.Deadline - f.stream.age - f.gauge.RTT - queue
 	perFrame := max(float64(rung.Rate.In(rung.Interval))/wire.MaxPayload+0.5, 1)
-	wanted := parity.Path{
+	way := parity.Path{
 		Packets: perFrame / rung.Interval.Seconds(), Interval: rung.Interval,
-		RTT: f.gauge.RTT + queue + g.waited, Spare: g.spare, Runs: runs, Burst: burst,
-	}.Share()
-	if wanted > 0 {
+		RTT: gauge.RTT + g.waited, Spare: media.Deadline - f.stream.age - gauge.RTT,
+	}
+	if g.runs >= forgotten {
+		way.Runs, way.Burst = g.runs/g.packets, g.lost/g.runs
+	}
+	wanted, room := way.Share(), f.room
+	switch {
+	case wanted > 0 && g.runs > max(1, stuntsTCP*g.packets) && g.waited == 0:
+		gauge.Tide.Forget() // it would be the parity's own
+	case gauge.Tide.Running && !f.decision.Scarce:
+		way = g.besideTCP(now, way, gauge)
+		wanted, room = way.Share(), f.roomBesideTCP
+	}
+	if g.spare = way.Spare; wanted > 0 {
 		// A parity packet is as large as the largest that it covers.
 		oneForOne := (wire.MaxPayload + header).Over(rung.Interval).Times(perFrame)
-		g.rate = max(0, min(oneForOne.Times(wanted), f.room(now, selector.Wire(rung))))
+		g.rate = max(0, min(oneForOne.Times(wanted), room(now, selector.Wire(rung))))
 		g.share = float64(g.rate) / float64(oneForOne)
 	}
+}
+
+// besideTCP adds to a path the queue that a repair would meet, and the losses
+// that come when that queue is back where it last turned. Until some have, the
+// tide may be our own, and parity would only raise it.
+func (g *guard) besideTCP(now units.Instant, way parity.Path, gauge *path.Gauge) parity.Path {
+	way.RTT, way.Spare = way.RTT+gauge.Queue, way.Spare-gauge.Queue
+	if crest := gauge.Tide.High; now.Sub(g.overflowed) < crestMemory && gauge.Queue+max(gauge.Margin(), crest/8) > crest {
+		way.Runs, way.Burst = max(way.Runs, crestRuns), max(way.Burst, crestBurst)
+	}
+	return way
 }
 
 // room returns how much parity the link will take beside the video. Probes stop
 // once they have proved a layer, so where none has met a limit, it is the queue
 // that shows one.
 func (f *Feed) room(now units.Instant, video units.Bitrate) units.Bitrate {
-	var link control.Status
-	f.policy.Describe(&link)
-	if f.gauge.Tide.Running {
-		// TCP's queue shows nothing, and the tide may yet be of our own making. But an
-		// eighth fits wherever a layer above the base is allowed.
-		room := min(link.Capacity.Times(parityFill)-video, video/2)
-		if f.stream.layer > media.Base {
-			room = max(room, video/8)
-		}
-		return room
+	g, gauge, capacity := &f.guard, &f.gauge, f.capacity()
+	limit := max(video+max(video/2, mostUnproved), capacity)
+	if capacity > 0 && f.decision.Tight {
+		limit = capacity
 	}
-	g, limit := &f.guard, max(video+max(video/2, mostUnproved), link.Capacity)
-	if f.decision.Tight && link.Capacity > 0 {
-		limit = link.Capacity
-	}
-	if served := f.gauge.Busy.Rate(); served != 0 && f.gauge.Busy.For >= planEvery {
+	if served := gauge.Busy.Rate(); served != 0 && gauge.Busy.For >= planEvery {
 		g.limit, g.limited = served, now
-	} else if f.gauge.Loss.Overflowing() && f.gauge.Loss.Recent() > 0.1 || f.gauge.Standing > f.gauge.Empty(video)+f.gauge.Margin() {
-		g.limit, g.limited = f.gauge.Received(), now
+	} else if gauge.Loss.Overflowing() && gauge.Loss.Recent() > 0.1 || gauge.Standing > gauge.Empty(video)+gauge.Margin() {
+		g.limit, g.limited = gauge.Received(), now
 	}
 	if now.Sub(g.limited) < limitMemory {
 		limit = min(limit, g.limit)
 	}
 	return limit.Times(parityFill) - video
+}
+
+// roomBesideTCP is room where the queue shows nothing. An eighth fits wherever a
+// layer above the base is allowed.
+func (f *Feed) roomBesideTCP(_ units.Instant, video units.Bitrate) units.Bitrate {
+	room := min(f.capacity().Times(parityFill)-video, video/2)
+	if f.stream.layer > media.Base {
+		return max(room, video/8)
+	}
+	return room
+}
+
+func (f *Feed) capacity() units.Bitrate {
+	var link control.Status
+	f.policy.Describe(&link)
+	return link.Capacity
 }
