@@ -81,11 +81,22 @@ from the 120 ms stalls on. Reading one viewer's frames out of the record gave fo
 | 8dfaf4c | `base_flows` 13, 8, 13 | 1.34 s | layers' keyframes moved apart |
 | f4d9870 | none, none, `base_flows` 1 | 1.31 s | keyframes brought forward |
 | eb65477 | `base_flows` 1, 2, 1 | 1.31 s | |
+| 0a9de2e | `steady` 2, `base_flows` 2 | 1.27 s | standbys vouch for a lease; the viewer keeps a frame in hand |
+| f2eebdd | `steady` 2, `failover` 1, `base_flows` 1 | 1.19 s | |
+| f629cc3 | `base_flows` 1, none, 2 | 1.33 s | the drill's links keep a train in order |
 
-**So the goal of three clean runs in three is missed.** What is left is one or two freezes a run, of 350 to 890 ms, all during the
-stalls, and all for two viewers of the middle layer on links of 1.5 and 1.7 Mbps. We traced one: a keyframe was brought forward
-on to a link that was still draining the last stall's backlog. In the last six runs, 934 to 944 failovers took 1.08 s at the
-median and at most 1.28 s at p99.
+**So the goal of three clean runs in three is missed.** What is left is up to two freezes a run, of 320 to 370 ms, during the stalls.
+We traced the one that came back: it is cause 4, a top keyframe refused at a true age of about 305 ms. In the last three runs, 643 to 680
+failovers took 0.59 s at the median and at most 1.15 s at p99.
+
+### The drill's own bug
+
+In the two runs before those, the worst 1% had 95.7% good picture, where `sim` gave 99.3%. The record showed distant viewers
+restarting on the base layer, at a relay that knew nothing of their link. Their proof had been overtaken by the Ping that followed it.
+
+The three had left in one system call, so the kernel stamped them alike. Turning that stamp into monotonic time errs by some
+nanoseconds, and a link that only delays delivers by time: a train of 26 came out as `zyvbxlnoqdfgtcewmapishkjur`. A socket's
+times now never run back, and the worst 1% is 99.2%. Every earlier drill had this on its plain links, which are mostly the way back.
 
 ## Other scenarios
 
