@@ -23,7 +23,7 @@ const (
 	stuntsTCP = 0.001
 	// When TCP fills a queue, so many of our packets begin a run of losses, of so many.
 	crestRuns, crestBurst = 0.02, 1.2
-	crestMemory = 2 * time.Minute
+	crestMemory           = 2 * time.Minute
 	// parityFill is the share of the link that video and parity may take.
 	parityFill   = 0.95
 	mostUnproved = 600 * units.Kbps
@@ -45,7 +45,7 @@ type guard struct {
 
 	packets, lost, runs float64
 	run                 int
-	overflowed units.Instant // when a packet was last lost behind a queue
+	overflowed          units.Instant // when a packet was last lost behind a queue
 }
 
 // count learns the path's chance losses. Those of a probe, or that a queue may have

@@ -32,13 +32,13 @@ const (
 type Gate struct {
 	time control.Timekeeper
 
-	last    media.Timestamp // of the newest frame taken
-	lastAt  units.Instant
+	last     media.Timestamp // of the newest frame taken
+	lastAt   units.Instant
 	interval time.Duration // between frames
-	inHand  waiting // its deliver is nil if there is none
-	shownAt units.Instant
-	adrift  bool   // a frame went stale while it waited
-	spare   []byte // a shown frame's memory, for the next
+	inHand   waiting       // its deliver is nil if there is none
+	shownAt  units.Instant
+	adrift   bool   // a frame went stale while it waited
+	spare    []byte // a shown frame's memory, for the next
 }
 
 type waiting struct {

@@ -208,3 +208,17 @@ func TestAProofHoldsOnlyForLayersNoLargerThanItWasMadeWith(t *testing.T) {
 		}
 	}
 }
+
+func TestAStoppedPictureDoesNotWaitOnKeyframesThatComeTooOld(t *testing.T) {
+	r := newRig(6000 * kbps)
+	r.run(20 * second)
+	r.view.Ladder[top-1].Keyframe = 100_000 // two thirds of a second of its video
+	r.view.Sending, r.view.Missed = media.NoLayer, 1
+	if d := r.Decide(r.now, &r.view); d.Layer != top {
+		t.Errorf("one may be chance, but got %+v", d)
+	}
+	r.view.Missed = 2
+	if d := r.Decide(r.now, &r.view); d.Layer != top-1 || d.Pace.TimeFor(100_000) > r.view.Room {
+		t.Errorf("after two, want the layer below, paced for its keyframes to be on time; got %+v", d)
+	}
+}

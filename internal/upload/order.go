@@ -18,7 +18,8 @@ const (
 
 	// The queue that a packet may be sent into. The higher layers stop well before
 	// the base does, so when the uplink shrinks it is they that wait, here, and not
-	// everyone in the modem's queue.
+	// everyone in the modem's queue. Alone or adrift, the base stops as soon: a
+	// keyframe needs the time for itself, and can skip a backlog only here.
 	higherAllowance, baseAllowance = 110 * time.Millisecond, 200 * time.Millisecond
 )
 
@@ -33,9 +34,9 @@ func (s *Sender) choose(now units.Instant, ladder *media.Ladder) (chosen *lane) 
 	s.pacer.held = 0
 	for i := range s.lanes {
 		l, allowance, place := &s.lanes[i], higherAllowance, never
-		if rival.mayYield(most) {
+		if rival.mayYield(most) || l.layer == media.Base && rival.stays(now) {
 			allowance = s.spare()
-		} else if l.layer == media.Base && !l.adrift { // a keyframe needs the time for itself
+		} else if l.layer == media.Base && !l.adrift && s.source.Carried() > 1 {
 			allowance = baseAllowance
 		}
 		switch p := l.peek(s.oldestUseful(now)); {

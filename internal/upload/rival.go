@@ -52,7 +52,9 @@ func (v *rival) observe(now units.Instant, r reading, f *flight, sending units.B
 		v.until = now
 	}
 	if v.present = ample && now.Sub(v.until) < lull; !v.present {
-		v.since, v.relievedAt = now, 0
+		if v.since, v.relievedAt = now, 0; v.begun && now.Sub(v.until) >= lull {
+			v.before = whole
+		}
 	} else if r.runs > 0 {
 		v.loss = loss{cmp.Or(v.loss.at, now), max(v.loss.queue, r.queue), v.loss.overflow || f.losses.overflowing}
 		v.relievedAt = 0
@@ -80,6 +82,9 @@ func (v *rival) relieved(now units.Instant, watch bool) {
 
 // greedy reports whether the present queue is TCP's.
 func (v *rival) greedy() bool { return v.present && v.yields }
+
+// stays reports whether the queue has outlasted all that we could do about it.
+func (v *rival) stays(now units.Instant) bool { return v.present && now.Sub(v.since) > catchUp }
 
 // mayYield reports whether it may be: it came out of a calm, on a link that is
 // no slower than it was.

@@ -20,7 +20,8 @@ const (
 	// proven. A longer wait would not do: with the layer shed, a relapse goes unseen.
 	probeHold, maxProbeHold = 1500 * time.Millisecond, 11 * time.Second
 	proven                  = 2 * time.Minute
-	// A probe that the bottleneck rules out is put off, but not for ever.
+	// A probe that the bottleneck rules out is put off, but not for ever, unless a full
+	// link has borne its measure out.
 	hopelessFor = 2 * time.Minute
 	// A layer that is shed before it has done harm goes on for this long, so that its
 	// viewers can move down without a freeze.
@@ -126,7 +127,7 @@ func (u *uplink) reach(now units.Instant, f *flight, l load) {
 	switch whole, most := f.bottleneck.rate(), f.bottleneck.ceiling(); {
 	case u.rival.greedy() && now.Sub(u.rival.since) > hold+yieldIn && whole.Times(fairShare) > next.mean:
 		u.conclude(now, passed) // padding would only overflow a queue that is full anyway
-	case most >= next.mean && whole > next.mean/2 && next.keyframeTakes(most, l.needs[u.carried]) < l.spare, now.Sub(u.probeAt) >= hopelessFor:
+	case most >= next.mean && whole > next.mean/2 && next.keyframeTakes(most, l.needs[u.carried]) < l.spare, now.Sub(u.probeAt) >= hopelessFor && !u.limit.agrees(whole):
 		u.probe = newProbe(now, l.needs[u.carried].mean, next.mean, hold, u.limit.policed && whole > 2*next.mean, f)
 	}
 }
