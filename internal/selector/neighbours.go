@@ -15,12 +15,17 @@ import (
 const elbowEvery = 5 * time.Minute
 
 // elbowed takes it for a crowd, now and then, when the base layer's next is refused
-// though a faster train got that much through. Such a train elbows other traffic
-// aside. If that is content neighbours on the top layer, they must be asked for room.
+// on a link that may be wide and nearly full. If that is content neighbours on the
+// top layer, they must be asked for room. On such a link a faster train elbows
+// other traffic aside and gets more through, and any train misses only narrowly.
 func (s *Selector) elbowed(now units.Instant, v *View, verdict probe.Verdict) {
-	trial := &s.prober.trial
-	if verdict.Answer == probe.No && !verdict.Policed && !trial.Contested && s.choice(v) == media.Base && s.prober.passed == media.Base &&
-		s.crowd.carried > max(trial.Rate, verdict.Capacity.Times(1.2)) && v.Gauge.Noise < smooth && now >= s.crowd.nextElbow {
+	trial, noise := &s.prober.trial, v.Gauge.Noise
+	if verdict.Answer != probe.No || verdict.Policed || trial.Contested || max(s.choice(v), s.prober.passed) > media.Base || now < s.crowd.nextElbow {
+		return
+	}
+	more := s.crowd.carried > max(trial.Rate, verdict.Capacity.Times(1.2))
+	narrowly := verdict.Capacity > trial.Rate.Times(0.7) && verdict.Capacity < trial.Rate.Times(0.95) && verdict.Scatter > time.Millisecond
+	if more && noise < smooth || narrowly && noise < smooth/2 && now.Sub(s.crowd.joined) < 2*newcomer {
 		s.member.Suspect(now)
 		s.crowd.nextElbow = now.Add(elbowEvery)
 	}

@@ -25,7 +25,7 @@ const (
 // followTide decides whether the viewer has a link to itself but for TCP.
 func (s *Selector) followTide(now units.Instant, g *path.Gauge) {
 	// Newcomers who all probe at once make a tide too, until they find each other.
-	tcp := g.Tide.Running && !s.crowd.known && now.Sub(s.crowd.joined) > newcomer
+	tcp := (g.Tide.Turned() || g.Tide.Running && (s.tcp || s.member.Standing())) && !s.crowd.known && now.Sub(s.crowd.joined) > newcomer
 	// The link's answers have changed, unless it is so thin that the queue is our own.
 	if tcp != s.tcp && max(s.link.capacity, s.crowd.carried) > s.sending.Times(1.5) {
 		s.prober.climbs = schedule{}

@@ -81,7 +81,7 @@ func (b *bidder) placeFair(s slot, st *Stance) {
 	if s.kind() == lowest {
 		lean = press
 	}
-	switch resting := own.resting(s, b.goal); {
+	switch resting := own.resting(s, b.goal) && !(st.Unsettled && st.Height == 0 && st.Carried > 2*st.Hold); {
 	case st.Granted && !b.overreached && s.kind() == everyone:
 		b.rate, b.goal, b.prize = st.Best, st.Best, ClimbBest
 	case resting && c != own:
@@ -89,6 +89,7 @@ func (b *bidder) placeFair(s slot, st *Stance) {
 	case resting:
 		b.peeking = true
 	case st.Unsettled && st.Height == 0 && s.kind() == lowest && c.share > st.Hold.Times(1.5): // the scouts will say
+	case own.openings > 0: // the last peek found room
 	case c != own && own.share > c.share: // the top layer heeds a lowest slot only if this one failed too
 		b.rate = min(b.goal, own.share.Times(press))
 	case c.share != 0:
@@ -112,11 +113,14 @@ func (b *bidder) unscouted(s slot, st *Stance) {
 // who do will about fill it.
 func (b *bidder) placeLeftover(s slot, st *Stance, random *rand.Rand) {
 	part := s.caution() * float64(b.left-st.Hold) / float64(st.Next-st.Hold)
+	if st.Height == 0 && b.claims[lowest].passes > 0 {
+		part = 1 // there seems to be room for all of the lowest
+	}
 	if st.Height > 0 && b.blocked || b.left <= b.refused.Times(1.2) || random.Float64() >= part {
 		return
 	}
 	b.bid = bid{rate: st.Next, goal: st.Next, prize: Climb, scouting: true}
-	if b.spread = time.Second + time.Duration(min(part, 0.5)*float64(14*time.Second)); st.Unsettled && st.Height == 0 {
+	if b.spread = time.Second + time.Duration(min(part, 0.5)*float64(14*time.Second)); st.Height == 0 {
 		b.spread /= 3
 	}
 }
@@ -142,7 +146,10 @@ func (b *bidder) scouted(k kind, r probe.Reading, tolerance float64, crowded boo
 	}
 	switch c := &b.claims[k]; {
 	case b.peeking:
-		if !c.peeked(r.Overload() > 0.2 || r.Lossy || r.Behind, b.goal) {
+		if k == lowest && r.Overload()+r.Error < 0.15 && !r.Lossy && !r.Behind {
+			c.openings = 1 // the lowest must be up before the rest have taken the room
+		}
+		if !c.peeked(r.Overload() > max(0.2, min(r.Error, 0.5)) || r.Lossy || r.Behind, b.goal) {
 			b.rate = 0
 		}
 		b.peeking = false
@@ -170,7 +177,7 @@ func (b *bidder) settle(o outcome, passed, whole bool, wins int, st *Stance) Mov
 	b.rate, b.overreached = 0, b.overreached || b.prize == ClimbBest && !passed
 	switch {
 	case passed && whole:
-		c.passed(rate, b.goal, st.Unsettled || o.Error < flat)
+		c.passed(rate, b.goal, st.Unsettled || o.Error < flat || c.openings > 0 || o.kind == lowest && o.Error < sharp && c.share > st.Hold.Times(1.5))
 		if b.carried = rate; rate >= b.goal && c.wins >= wins {
 			return b.prize
 		}

@@ -32,12 +32,12 @@ type company struct {
 	alertUntil, until, toldUntil units.Instant
 	signs                        int // since it last believed in no crowd
 
-	overheard units.Instant // when a slot for everyone last failed clearly without it
-	refused   units.Instant // when it last got less on the beat than it had alone
-	cleared   units.Instant // when its layer last fitted off the beat, though slots kept failing
-	// How the last slot for everyone went: it failed with no bid of the viewer's
-	// own to blame, or it passed.
-	unexplained, passed bool
+	overheard   units.Instant // when others' bids last seemed to fail a slot
+	refused     units.Instant // when it last got less on the beat than it had alone
+	cleared     units.Instant // when its layer last fitted off the beat, though slots kept failing
+	unexplained bool          // that was since the last stay slot, and is enough to go by
+	passed      bool          // the last slot for everyone did
+	pressed     bool          // the last for the lowest failed, and not for the first time
 }
 
 func (c *company) crowded(now units.Instant) bool { return now < max(c.until, c.toldUntil) }
@@ -76,9 +76,10 @@ func (c *company) keep(now units.Instant) {
 	}
 }
 
-// heldBack takes a bid that failed. Far less than the link once carried is still the neighbours' doing.
+// heldBack takes a bid that failed. Far less than the link once carried is still the
+// neighbours' doing, and a newcomer must give them time to hear it.
 func (c *company) heldBack(now units.Instant, r probe.Reading, st *Stance) {
-	if c.signs >= ample && st.Carried > r.Delivered().Times(1.5) {
+	if c.signs >= ample && st.Carried > r.Delivered().Times(1.5) || st.Newcomer && st.Height == 0 {
 		c.keep(now)
 	}
 }
@@ -86,7 +87,9 @@ func (c *company) heldBack(now units.Instant, r probe.Reading, st *Stance) {
 // begin starts a slot. If tcp has been seen, it accounts for a few signs.
 func (c *company) begin(now units.Instant, k kind, tcp bool) {
 	if k == everyone {
-		c.unexplained, c.passed = false, false
+		c.passed = false
+	} else if k == some {
+		c.unexplained = false
 	}
 	if tcp && c.signs < ample {
 		c.until = min(c.until, now)
@@ -134,12 +137,20 @@ func (c *company) take(now units.Instant, o outcome, st *Stance) {
 	case clearly && (st.Contested && again && o.over > 2*plain || swamped(o, st)):
 		c.confirm(now)
 	}
-	if o.kind == everyone {
+	switch o.kind {
+	case everyone:
 		c.passed = passed
-		if c.unexplained = false; clearly && !o.bidding {
-			c.unexplained = again || now < c.until || st.Unsettled && o.over > max(2*plain, 8*o.Error)
-			c.overheard = now
-		}
+		c.listen(now, o, clearly, again || st.Unsettled && o.over > max(2*plain, 8*o.Error))
+	case lowest:
+		c.pressed = clearly && again
+		c.listen(now, o, clearly, again)
+	}
+}
+
+// listen takes a slot in which others may have bid.
+func (c *company) listen(now units.Instant, o outcome, clearly, telling bool) {
+	if clearly && !o.bidding {
+		c.overheard, c.unexplained = now, telling || now < c.until
 	}
 }
 

@@ -58,6 +58,9 @@ func (m *Member) Alert(now units.Instant) bool { return now < m.company.alertUnt
 // Overfull reports whether the link lacks room even for the padding of the present layers.
 func (m *Member) Overfull() bool { return m.yield.overfull.slots > 0 }
 
+// Standing reports whether a queue has lately lasted from slot to slot.
+func (m *Member) Standing() bool { return m.rival.evidence > 0 }
+
 // Policed reports whether the viewer is measuring a policer together with others.
 func (m *Member) Policed() bool { return m.stretched }
 

@@ -51,7 +51,7 @@ func (m *Member) begin(now units.Instant, s slot, st *Stance, g *path.Gauge, ran
 		m.stretched = true
 		m.company.keep(now)
 		m.company.alert(now) // a bucket adds up only what goes on
-	case m.company.fading(now) && !m.rival.on && random.Float64() < 0.3:
+	case m.company.fading(now) && !m.rival.on && (st.Height > 0 || !st.Unsettled) && random.Float64() < 0.3:
 		// A bidder cannot tell its neighbours' failure from its own, so when it has
 		// long had no sign of them it sits a bid out and listens. Behind a fair queue
 		// only bidders feel a bid, so it also sounds the link while they are quiet.
