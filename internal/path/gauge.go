@@ -128,6 +128,7 @@ func (g *Gauge) arrived(s *Sample) {
 	}
 	g.Busy.add(s, s.Arrived-g.newest.Arrived, g.Usual(), g.Margin())
 	g.batch.add(s)
+	g.Noise = max(g.Noise, g.batch.holds*2/7) // the deviation of a wait that may be any part of that
 	g.Tide.add(s, s.At.Sub(g.newest.At), g)
 	g.newest = *s
 

@@ -19,6 +19,8 @@ const (
 	running, remembered = 900 * time.Millisecond, 1500 * time.Millisecond
 	// overshoot is how far a keyframe can lift the queue past where it turns.
 	overshoot = 30 * time.Millisecond
+	// ownNoise is as much Noise as TCP makes itself. What is beyond it has long tails.
+	ownNoise = 3500 * time.Microsecond
 	// patientFor is the most of a rise that one new high can account for.
 	patientFor                = 400 * time.Millisecond
 	usualMemory, widestMemory = 3 * time.Second, 20 * time.Second
@@ -114,7 +116,7 @@ func (t *Tide) step(length time.Duration, g *Gauge) {
 		return
 	}
 	// blur is the most that the level moves by with nobody else on the link.
-	blur := leastHeight + max(g.Noise*3/2, g.batch.holds-2*g.Noise) + t.timeFor(unevenness)
+	blur := leastHeight + max(g.Noise*3/2, 5*(g.Noise-ownNoise), g.batch.holds-2*g.Noise) + t.timeFor(unevenness)
 	t.age(length, g)
 	switch gain := t.low.queue - t.crest.queue; {
 	case gain.Seconds() > steepest*length.Seconds()+2*g.Noise.Seconds(): // a burst
