@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"math"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/control"
@@ -81,6 +82,31 @@ func (g *guard) waits(d time.Duration) {
 		g.planned = g.planned.Add(-planEvery)
 	}
 	g.waited = d
+}
+
+// save appends the path's losses to a proof, so that the next relay need not
+// learn them from a freeze. They are rounded, or the proof would never rest.
+func (g *guard) save(proof []byte) []byte {
+	if g.runs < forgotten {
+		return append(proof, 0, 0)
+	}
+	halvings := math.Round(math.Log2(g.packets / g.runs))
+	return append(proof, byte(max(halvings, 1)), byte(math.Round(g.lost/g.runs)))
+}
+
+// resume takes that off the end of a proof, and returns the rest. It counts for
+// a few seconds of packets.
+func (g *guard) resume(proof []byte) []byte {
+	const worth, mostRuns = 1000, 0.125
+	if len(proof) < 2 {
+		return nil
+	}
+	rest, saved := proof[:len(proof)-2], proof[len(proof)-2:]
+	if saved[0] != 0 {
+		g.packets, g.runs = worth, worth*min(math.Exp2(-float64(saved[0])), mostRuns)
+		g.lost = g.runs * float64(min(max(saved[1], 1), longestRun))
+	}
+	return rest
 }
 
 func (f *Feed) planParity(now units.Instant) {
