@@ -105,12 +105,16 @@ func (g *guard) resume(proof []byte) []byte {
 	if saved[0] != 0 {
 		g.packets, g.runs = worth, worth*min(math.Exp2(-float64(saved[0])), mostRuns)
 		g.lost = g.runs * float64(min(max(saved[1], 1), longestRun))
+		g.waits(media.Deadline) // until the first report, no repair is counted on
 	}
 	return rest
 }
 
 func (f *Feed) planParity(now units.Instant) {
 	g, gauge, layer := &f.guard, &f.gauge, f.stream.layer
+	if !f.stream.begun {
+		layer = f.decision.Layer // the first keyframe is the worst to lose
+	}
 	if layer == media.NoLayer || now.Sub(g.planned) < planEvery && layer == g.plannedAt {
 		return
 	}
