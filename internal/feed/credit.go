@@ -11,6 +11,9 @@ import (
 const (
 	// creditNotice is how long before a feed needs its credit the surety is asked.
 	creditNotice = 80 * time.Millisecond
+	// For reliant after a feed has needed its credit it makes no pledge, or its
+	// picture would hang on a second relay.
+	reliant = 2 * time.Second
 	// creditRetry is how often a feed that is held back looks for the answer.
 	creditRetry = 5 * time.Millisecond
 )
@@ -30,6 +33,7 @@ type Surety struct {
 type pledge struct {
 	offered *Surety // for the next Pongs to name
 	surety  *Surety
+	needed  units.Instant // when the credit last was
 	until   units.Instant // it covers the leases that begin before this
 }
 
@@ -40,7 +44,7 @@ func (f *Feed) Pledge(s *Surety) { f.pledge.offered = s }
 // before another can be made.
 func (f *Feed) renewPledge(now units.Instant, lasts time.Duration) control.Bond {
 	p := &f.pledge
-	if p.offered == nil || lasts == 0 || lasts > maxLease || p.offered != p.surety && f.pledged() {
+	if p.offered == nil || now.Sub(p.needed) < reliant || lasts == 0 || lasts > maxLease || p.offered != p.surety && f.pledged() {
 		return 0
 	}
 	p.surety, p.until = p.offered, max(p.until, now.Add(lasts))
@@ -58,6 +62,9 @@ func (f *Feed) onCredit(at units.Instant) bool {
 func (f *Feed) unvouched(now units.Instant) bool {
 	if f.onCredit(now.Add(creditNotice)) {
 		f.pledge.surety.Ask(now)
+	}
+	if now.Add(creditNotice) >= f.leaseEnds().Add(-control.Credit) && f.ledger.Acked() != 0 {
+		f.pledge.needed = now
 	}
 	return f.onCredit(now) && now >= f.pledge.surety.Until.Add(-session.StaleAfter)
 }

@@ -169,9 +169,9 @@ func (ps *peers) Isolated(now units.Instant) bool {
 // Knows reports whether an address is that of a peer.
 func (ps *peers) Knows(relay session.Address) bool { return ps.byAddress[relay] != nil }
 
-// Unheard reports whether a peer has fallen silent without saying goodbye,
-// and had room when last heard.
-func (ps *peers) Unheard(now units.Instant, relay session.Address) bool {
+// Remote reports whether a peer may be serving clients though no relay can reach
+// it, and have a seat: it says so, or it has fallen silent without a goodbye.
+func (ps *peers) Remote(now units.Instant, relay session.Address) bool {
 	p := ps.byAddress[relay]
-	return p != nil && !ps.current(now, p) && p.Ready && p.Room > p.promised
+	return p != nil && p.Ready && (p.CutOff && p.Viewers < p.Capacity || !ps.current(now, p) && p.Room > p.promised)
 }

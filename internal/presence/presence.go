@@ -34,6 +34,8 @@ type Load struct {
 	// Room is how many more viewers it welcomes, keeping space for those of any
 	// one neighbour. It is zero while the relay is behind with its work.
 	Room int `json:"room"`
+	// CutOff says that it can reach no other relay, though the Bus may still hear it.
+	CutOff bool `json:"cut_off,omitempty"`
 }
 
 // announcement is the one message on the Bus.

@@ -110,9 +110,11 @@ func (r *Relay) placeViewer(now units.Instant, request session.Request) session.
 	door := r.origin(now, name)
 	location, _ := r.cluster.Locate(name)
 	switch {
+	case door == r.config.Address && r.reach.cutOff:
+		return door // no other could get the camera
 	case door == r.config.Address:
 		door = r.cameras[name].door(now)
-	case door != "" && request.Steered && !location.Dry && r.cluster.Unheard(now, door):
+	case door != "" && request.Steered && !location.Dry && r.cluster.Remote(now, door):
 		// Had that relay died, the camera would be claimed by another. So it may
 		// be out of reach only from here. Our own viewers come back if not.
 		return door

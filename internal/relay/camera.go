@@ -42,6 +42,7 @@ type camera struct {
 	demand
 	cascade
 	following
+	fleeing bool // from this relay, which is cut off
 	routes
 
 	publishedAt units.Instant // when video last came from a source
@@ -127,6 +128,7 @@ func (c *camera) review(now units.Instant) {
 		c.reviewAt = now.Add(idleReviewEvery)
 	}
 	c.reviewClaim(now)
+	c.reviewFlight(now)
 	c.reviewCascade(now)
 	c.reviewRoutes(now)
 	if c.audience+len(c.sources)+len(c.upstreams)+len(c.downstreams) == 0 {

@@ -106,7 +106,7 @@ func TestWhenARelayTakesItselfForCutOff(t *testing.T) {
 	} {
 		b := newBench(10)
 		id, _ := b.standBy(next)
-		b.run(dialTimeout)
+		b.run(100 * ms)
 		for _, relay := range tc.mute {
 			b.mute[relay] = true
 		}

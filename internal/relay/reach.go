@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/agenda"
@@ -21,15 +23,16 @@ const (
 // could not tell it, since their relays may have died. Nor could the Bus, which
 // may be down.
 //
-// A relay that is cut off says so, and serves on. Its cameras leave if they can
-// reach one that is not, since nobody elsewhere could get them from here. Their
-// viewers then go too.
+// A relay that is cut off says so, and serves on. Those of its cameras that are
+// needed elsewhere leave for a relay that is not, and their viewers go too.
 type reach struct {
 	agenda.Task
 	sentinels    []session.Address
 	chosenFor    uint64 // the version of the cluster's membership
 	began, heard units.Instant
 	cutOff       bool
+	// unadvertised says that the Bus had failed first, so others may not know what is here.
+	unadvertised bool
 }
 
 // listen starts listening for the sentinels, which are given time to answer.
@@ -52,16 +55,25 @@ func (r *Relay) advanceReach(now units.Instant) units.Instant {
 			rtt = max(rtt, n.rtt)
 		}
 	}
-	since := max(s.heard, s.began.Add(dialTimeout))
+	since := cmp.Or(s.heard, s.began.Add(dialTimeout))
 	if !s.cutOff { // while the relay stood still it asked nobody
 		since = max(since, r.lag.stalledAt)
 	}
 	if cut := len(s.sentinels) > 1 && now.Sub(since) > cutAfter+rtt; cut != s.cutOff {
-		s.cutOff = cut
+		s.cutOff, s.unadvertised = cut, r.cluster.Isolated(now)
 		r.cluster.Announce(now) // which may still be heard
 		for _, c := range r.camerasByName() {
 			c.reviewNow(now)
 		}
 	}
 	return now.Add(sentinelEvery / 2)
+}
+
+// reviewFlight decides whether a camera must leave a relay that is cut off. It
+// stays only while all who watch it are here, and any who come can be sent here.
+func (c *camera) reviewFlight(now units.Instant) {
+	r := c.r
+	c.fleeing = r.reach.cutOff && (c.fleeing || r.reach.unadvertised || r.free() <= 0 ||
+		slices.ContainsFunc(c.downstreams, func(d *downstream) bool { return d.need.Viewers > 0 }) ||
+		!slices.ContainsFunc(c.watchers, func(w *watcher) bool { return now.Sub(w.heard) < unseatAfter/3 }))
 }

@@ -90,7 +90,7 @@ func (c *camera) reviewRoutes(now units.Instant) {
 		relays = firstDistinct(routeLength, r.config.Address, append([]session.Address{elsewhere}, relays...))
 	}
 	leaving := len(relays) > 0 && relays[0] == heir && c.evicted(now)
-	if s != nil && c.publisherRoute.update(control.Route{Relays: relays, Leaving: leaving, CutOff: r.reach.cutOff}) && s.steered {
+	if s != nil && c.publisherRoute.update(control.Route{Relays: relays, Leaving: leaving, CutOff: c.fleeing}) && s.steered {
 		c.publisherRoute.offer(r, s.id, s.routeSeen)
 	}
 }

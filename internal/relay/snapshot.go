@@ -36,7 +36,6 @@ type Counts struct {
 type Snapshot struct {
 	Load
 	Isolated bool          `json:"isolated"` // it hears no peer, though it knows of some
-	CutOff   bool          `json:"cut_off"`  // it can reach no peer, even directly
 	Lag      time.Duration `json:"lag"`      // how far behind it has lately been
 	Skew     time.Duration `json:"skew"`     // how far its wall clock is known to be ahead of the cluster's
 	Counts   Counts        `json:"counts"`
@@ -66,14 +65,14 @@ type ViewerState struct {
 func (r *Relay) Load() Load {
 	return Load{
 		Address: r.config.Address, Ready: r.Ready(), Draining: r.draining(), Capacity: r.config.Capacity,
-		Viewers: r.seats.taken, Standbys: r.seats.standbys, Cameras: r.claimed, Room: r.room(),
+		Viewers: r.seats.taken, Standbys: r.seats.standbys, Cameras: r.claimed, Room: r.room(), CutOff: r.reach.cutOff,
 	}
 }
 
 // Snapshot returns the relay's state. It shares no memory with the relay.
 func (r *Relay) Snapshot(now units.Instant) Snapshot {
 	s := Snapshot{
-		Load: r.Load(), Isolated: r.cluster.Isolated(now), CutOff: r.reach.cutOff, Lag: r.lag.recent(now),
+		Load: r.Load(), Isolated: r.cluster.Isolated(now), Lag: r.lag.recent(now),
 		Skew: r.beat.Offset(), Counts: r.counts, Peers: r.cluster.Loads(now),
 	}
 	for _, c := range r.camerasByName() {
