@@ -52,12 +52,14 @@ func (r *Relay) callIn(now units.Instant, bond control.Bond, wait time.Duration)
 }
 
 func (g *guarantor) opened(now units.Instant, _ session.Terms) {
-	g.heard, g.r.reach.heard = now, now // a handshake goes both ways
+	g.heard = now
 	g.r.agenda.Run(now, &g.Task)
 }
 
 func (g *guarantor) receive(now, _ units.Instant, datagram []byte) {
-	g.heard = now
+	if g.heard = now; !g.r.reach.connected {
+		g.r.reach.heard = now // the far end's dial has got through, and ours soon will
+	}
 	switch kind, body, _ := control.Parse(datagram); kind {
 	case control.KindPing:
 		ping, err := control.ParsePing(body)

@@ -31,6 +31,7 @@ type reach struct {
 	chosenFor    uint64 // the version of the cluster's membership
 	began, heard units.Instant
 	cutOff       bool
+	connected    bool // to any sentinel
 	// unadvertised says that the Bus had failed first, so others may not know what is here.
 	unadvertised bool
 }
@@ -49,10 +50,11 @@ func (r *Relay) advanceReach(now units.Instant) units.Instant {
 		s.chosenFor = version
 	}
 	var rtt time.Duration
+	s.connected = false
 	for _, relay := range s.sentinels {
 		if n := r.neighbour(now, relay); n != nil {
 			n.hurry(now)
-			rtt = max(rtt, n.rtt)
+			rtt, s.connected = max(rtt, n.rtt), s.connected || n.open
 		}
 	}
 	since := cmp.Or(s.heard, s.began.Add(dialTimeout))
@@ -73,7 +75,7 @@ func (r *Relay) advanceReach(now units.Instant) units.Instant {
 // stays only while all who watch it are here, and any who come can be sent here.
 func (c *camera) reviewFlight(now units.Instant) {
 	r := c.r
-	c.fleeing = r.reach.cutOff && (c.fleeing || r.reach.unadvertised || r.free() <= 0 ||
+	c.fleeing = r.reach.cutOff && (c.fleeing || r.reach.unadvertised || r.draining() || r.free() <= 0 ||
 		slices.ContainsFunc(c.downstreams, func(d *downstream) bool { return d.need.Viewers > 0 }) ||
 		!slices.ContainsFunc(c.watchers, func(w *watcher) bool { return now.Sub(w.heard) < unseatAfter/3 }))
 }

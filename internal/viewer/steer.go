@@ -150,9 +150,8 @@ func (v *Viewer) pong(now units.Instant, l *failover.Line) {
 // escapeDryRelay leaves a relay that answers but has lost the camera, for one that has it.
 func (v *Viewer) escapeDryRelay(now units.Instant, silent time.Duration) {
 	route := v.lines.Active.Route
-	if route.Dry && v.lines.Refuge(now) != nil {
-		v.abandonHandover(now)
-		v.sayFarewell()
+	if refuge := v.lines.Refuge(now); route.Dry && refuge != nil {
+		v.leaveFor(now, refuge)
 		return
 	}
 	offer := v.lines.Spare(func(l *failover.Line) bool { return hasCamera(l) && l.Late(now) < unanswered })
@@ -167,9 +166,16 @@ func (v *Viewer) escapeDryRelay(now units.Instant, silent time.Duration) {
 	case silent >= scoutAfter,
 		v.stats.Layer == media.NoLayer && route.Adrift && silent >= dryFor,
 		now.Sub(v.offered) >= offeredFor && (silent >= dryFor || v.stats.Layer == media.NoLayer):
-		v.abandonHandover(now)
-		v.sayFarewell()
+		v.leaveFor(now, offer)
 	}
+}
+
+// leaveFor says farewell. A handover to that very line is completed by it.
+func (v *Viewer) leaveFor(now units.Instant, l *failover.Line) {
+	if v.handover != nil && v.handover.heir != l {
+		v.abandonHandover(now)
+	}
+	v.sayFarewell()
 }
 
 // sayFarewell asks the active relay to stop. The line is dropped when it has.
