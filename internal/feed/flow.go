@@ -106,7 +106,7 @@ func (f *Feed) linkRate() units.Bitrate {
 			rate = max(rate, f.decision.Pace+f.guard.rate.Times(1.5))
 		}
 		if !f.decision.Tight {
-			rate = max(rate, rung.Keyframe.Over(longestFrame*5/6))
+			rate = max(rate, max(rung.Keyframe, f.stream.sizeOfFrame(rung)).Over(longestFrame*5/6))
 		}
 		if rung.Rate == 0 {
 			rate = max(rate, leastPace)
@@ -130,6 +130,7 @@ func (f *Feed) overdrawn(now units.Instant, rate units.Bitrate) bool {
 	if s.keyframeSent > f.ledger.Acked() {
 		usual = max(usual, rung.Keyframe)
 	}
+	usual = max(usual, s.sizeOfFrame(rung))
 	if inFlight, _ := f.ledger.InFlight(); rung.Rate == 0 || inFlight <= usual+sending.In(rung.Interval) {
 		return false
 	}

@@ -27,9 +27,12 @@ const (
 	crestMemory           = 2 * time.Minute
 	// parityFill is the share of the link that video and parity may take.
 	parityFill   = 0.95
+	// misread is how far out a thin link's capacity may be: its trains hold few packets.
+	misread = 70 * units.Kbps
 	mostUnproved = 600 * units.Kbps
 	limitMemory  = 10 * time.Second
 )
+
 
 // guard decides how much parity to send, on a path that loses packets and is too
 // long, or too deeply queued, for a repair to be counted on.
@@ -178,13 +181,13 @@ func (f *Feed) room(now units.Instant, video units.Bitrate) units.Bitrate {
 	if now.Sub(g.limited) < limitMemory {
 		limit = min(limit, g.limit)
 	}
-	return limit.Times(parityFill) - video
+	return limit.Times(parityFill) - video - misread
 }
 
 // roomBesideTCP is room where the queue shows nothing. An eighth fits wherever a
 // layer above the base is allowed.
 func (f *Feed) roomBesideTCP(_ units.Instant, video units.Bitrate) units.Bitrate {
-	room := min(f.capacity().Times(parityFill)-video, video/2)
+	room := min(f.capacity().Times(parityFill)-video-misread, video/2)
 	if f.stream.layer > media.Base {
 		return max(room, video/8)
 	}

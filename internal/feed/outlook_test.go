@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/feed"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/selector"
@@ -104,5 +105,20 @@ func TestARelayThatKeepsStallingKeepsItsViewersLinkBusy(t *testing.T) {
 	}
 	if r.Counts.LateFrames != 0 || r.keyframes != 0 {
 		t.Errorf("gave up %d times, and asked for %d keyframes", r.Counts.LateFrames, r.keyframes)
+	}
+}
+
+// A real encoder sends little of a still scene, and a great deal when it moves.
+func TestAFrameFarAboveTheLayersRateIsOnTimeWhereTheLinkHasRoom(t *testing.T) {
+	for _, layer := range []media.Layer{media.Base, middle} {
+		r := newRig(t, link(100_000*kbps))
+		r.tell(control.AppendJSON(nil, control.KindWish, control.Wish{Cap: layer}))
+		r.run(15 * second)
+		for range 10 {
+			r.outsize = 30 * int(rates[layer].In(2*interval))
+			if got := r.watch(1700 * ms); r.Counts.LateFrames != 0 || !got.steadyOn(layer) {
+				t.Fatalf("layer %d: gave up %d times, and saw %+v", layer, r.Counts.LateFrames, got)
+			}
+		}
 	}
 }

@@ -165,6 +165,7 @@ type camera struct {
 	asked   [media.MaxLayers]units.Instant
 	owed    media.LayerSet // keyframes
 	stopped media.LayerSet
+	outsize int // of the next frame, on every layer
 	swollen float64 // the share by which all layers exceed their usual rates
 }
 
@@ -206,6 +207,7 @@ func (c *camera) capture(now units.Instant) bool {
 		if c.owed.Has(l) {
 			size, flags = 2*size, first|key
 		}
+		size = max(size, c.outsize)
 		packets := (size-1)/wire.MaxPayload + 1
 		payload := make([]byte, max(size/packets, described))
 		binary.BigEndian.PutUint64(payload[2:], uint64(now))
@@ -216,7 +218,7 @@ func (c *camera) capture(now units.Instant) bool {
 			})
 		}
 	}
-	c.owed = 0
+	c.owed, c.outsize = 0, 0
 	return true
 }
 

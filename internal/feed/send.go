@@ -86,7 +86,7 @@ func (f *Feed) sendOne(now units.Instant) units.Instant {
 		}
 		if p := f.stream.pending(); p != nil {
 			if due = f.stream.heldUntil(p); due <= now {
-				f.spareKeyframe(p)
+				f.spareFrame(now, p)
 				if due = f.pacer.due(now, header+units.Bytes(len(p.Payload)), true); due <= now {
 					f.sendVideo(now, p)
 					return now
@@ -113,14 +113,19 @@ func (f *Feed) troubled(now units.Instant) bool {
 	return f.stream.broken() && f.stream.switching() || f.outlook.inDoubt(now)
 }
 
-// spareKeyframe ends a train that would hold a keyframe back for too long, or
-// that matters too little to hold it back at all.
-func (f *Feed) spareKeyframe(p *media.Packet) {
+// spareFrame ends a train that would make a frame late, that would hold a
+// keyframe back for too long, or that matters too little to hold one back at all.
+func (f *Feed) spareFrame(now units.Instant, p *media.Packet) {
 	rate := f.pacer.train.Rate
 	if f.pacer.train.Guard != 0 {
 		rate = f.pacer.train.Guard
 	}
-	if rate != 0 && p.Keyframe && (f.pacer.train.Loose || rate.TimeFor(f.view.Ladder[f.stream.layer].Keyframe) > longestFrame) {
+	if rate == 0 {
+		return
+	}
+	rung := &f.view.Ladder[f.stream.layer]
+	late := f.spare(p.Captured, now.Add(f.queued(now)+rate.TimeFor(f.stream.restOfFrame(rung)))) < f.gauge.Margin()
+	if late || p.Keyframe && (f.pacer.train.Loose || rate.TimeFor(rung.Keyframe) > longestFrame) {
 		f.pacer.cut()
 	}
 }

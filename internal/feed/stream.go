@@ -98,16 +98,33 @@ func (s *stream) backlog(now units.Instant) time.Duration {
 	return 0
 }
 
-// restOfFrame returns about how much of the pending frame is still to be read.
+// restOfFrame returns about how much of the pending frame is still to be read. A
+// real encoder's frames may be many times the usual size. What has come of such a
+// frame shows it, and all that waits is then taken to be part of it.
 func (s *stream) restOfFrame(rung *media.Rung) units.Bytes {
-	p, size := s.pending(), rung.Rate.In(rung.Interval)
+	track := &s.camera.Tracks[s.layer]
+	p, usual, read, packets := track.At(s.next), rung.Rate.In(rung.Interval), s.ofFrame, units.Bytes(1)
 	if p.Keyframe {
-		size = rung.Keyframe
+		usual = rung.Keyframe
 	}
-	if !p.First {
-		size -= s.ofFrame
+	if p.First {
+		read = 0
 	}
-	return max(size, units.Bytes(len(p.Payload)))
+	if read > 2*usual || track.At(track.Head()-1).Timestamp == p.Timestamp {
+		packets = units.Bytes(track.Head() - s.next)
+	}
+	return max(usual-read, packets*units.Bytes(len(p.Payload)))
+}
+
+// sizeOfFrame returns about how large the frame being read is.
+func (s *stream) sizeOfFrame(rung *media.Rung) units.Bytes {
+	switch p := s.pending(); {
+	case p == nil:
+		return s.ofFrame
+	case p.First:
+		return s.restOfFrame(rung)
+	}
+	return s.ofFrame + s.restOfFrame(rung)
 }
 
 // keyframeAhead returns the start of a keyframe that waits behind the pending

@@ -201,9 +201,10 @@ func TestFaultsDoWhatTheySay(t *testing.T) {
 			return slices.ContainsFunc(w.deliveries, func(d record.Delivery) bool { return from <= d.At && d.At < until })
 		}
 		// The viewer shows its frame in hand late, so that one is excused: the
-		// first after those in flight, if it had left the relay before the fault.
+		// first after those in flight, if it left the relay before the fault and is still fresh.
 		during := slices.DeleteFunc(slices.Clone(w.deliveries), func(d record.Delivery) bool { return d.At < from+inFlight || d.At >= until })
-		if len(during) > 0 && slices.ContainsFunc(w.sends, func(s record.Send) bool { return s.Stamp == during[0].Stamp && s.At < from }) {
+		if len(during) > 0 && during[0].At < from+400*time.Millisecond &&
+			slices.ContainsFunc(w.sends, func(s record.Send) bool { return s.Stamp == during[0].Stamp && s.At < from }) {
 			during = during[1:]
 		}
 		delivers := len(during) > 0
