@@ -69,36 +69,44 @@ func (b *bidder) placeAlone(k kind, st *Stance) {
 
 // placeFair bids for the fair share, in a slot for everyone or for the lowest.
 func (b *bidder) placeFair(s slot, st *Stance) {
-	own, lean := &b.claims[everyone], nudge // where it would first notice more room
-	if st.Height == 0 {
-		own = &b.claims[lowest]
-	}
-	c := &b.claims[s.kind()]
 	b.bid = bid{rate: st.Next, goal: st.Next, prize: Climb, spread: 4 * time.Second, scouting: true}
 	if st.Newcomer && st.Height == 0 {
 		b.spread /= 2 // after a failover it has ten seconds to be back
 	}
-	if s.kind() == lowest {
-		lean = press
+	watched := everyone // where it would first notice more room
+	if st.Height == 0 {
+		watched = lowest
 	}
-	switch resting := own.resting(s, b.goal) && !(st.Unsettled && st.Height == 0 && st.Carried > 2*st.Hold); {
+	waiting := st.Unsettled && st.Height == 0 && st.Carried > 2*st.Hold // for the top layer to hear it
+	switch resting := b.claims[watched].resting(s, b.goal) && !waiting; {
 	case st.Granted && !b.overreached && s.kind() == everyone:
 		b.rate, b.goal, b.prize = st.Best, st.Best, ClimbBest
-	case resting && c != own:
-		b.rate = 0
-	case resting:
+	case resting && s.kind() == watched:
 		b.peeking = true
-	case st.Unsettled && st.Height == 0 && s.kind() == lowest && c.share > st.Hold.Times(1.5): // the scouts will say
-	case own.openings > 0: // the last peek found room
-	case c != own && own.share > c.share: // the top layer heeds a lowest slot only if this one failed too
-		b.rate = min(b.goal, own.share.Times(press))
-	case c.share != 0:
-		b.rate = min(b.goal, c.share.Times(lean))
-	case b.full && c == &b.claims[everyone]:
-		b.rate = st.Hold.Times(press)
-	case st.Limit != 0:
-		b.rate = min(b.goal, max(st.Limit, st.Hold).Times(1.5))
+	case resting:
+		b.rate = 0
+	default:
+		b.rate = min(b.goal, b.reach(s.kind(), watched, st))
 	}
+}
+
+// reach returns how far to go in a slot of kind k.
+func (b *bidder) reach(k, watched kind, st *Stance) units.Bitrate {
+	switch share, best := b.claims[k].share, b.claims[watched].share; {
+	case b.claims[watched].openings > 0, k == lowest && st.Unsettled && share > st.Hold.Times(1.5):
+		return st.Next // there may well be room, and the scouts will say
+	case best > share: // the top layer heeds a lowest slot sooner if this one failed too
+		return best.Times(press)
+	case share != 0 && k == lowest:
+		return share.Times(press)
+	case share != 0:
+		return share.Times(nudge)
+	case b.full && k == everyone:
+		return st.Hold.Times(press)
+	case st.Limit != 0:
+		return max(st.Limit, st.Hold).Times(1.5)
+	}
+	return st.Next
 }
 
 // unscouted bounds a bid that no scout can go ahead of.
@@ -177,7 +185,8 @@ func (b *bidder) settle(o outcome, passed, whole bool, wins int, st *Stance) Mov
 	b.rate, b.overreached = 0, b.overreached || b.prize == ClimbBest && !passed
 	switch {
 	case passed && whole:
-		c.passed(rate, b.goal, st.Unsettled || o.Error < flat || c.openings > 0 || o.kind == lowest && o.Error < sharp && c.share > st.Hold.Times(1.5))
+		roomy := o.kind == lowest && o.Error < sharp && c.share > st.Hold.Times(1.5)
+		c.passed(rate, b.goal, roomy || st.Unsettled || o.Error < flat || c.openings > 0)
 		if b.carried = rate; rate >= b.goal && c.wins >= wins {
 			return b.prize
 		}

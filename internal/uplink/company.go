@@ -17,6 +17,8 @@ const (
 	together = 12 * time.Second
 	// ample is more signs than TCP gives by chance.
 	ample = 2
+	// many is more than any traffic does.
+	many = 6
 	// A reading with a larger error is of a link too unsteady to tell anything by.
 	blurred = 0.05
 	// ownPadding is the most overload that a viewer's padding makes of a link that carries its video.
@@ -35,15 +37,26 @@ type company struct {
 	overheard   units.Instant // when others' bids last seemed to fail a slot
 	refused     units.Instant // when it last got less on the beat than it had alone
 	cleared     units.Instant // when its layer last fitted off the beat, though slots kept failing
-	unexplained bool          // that was since the last stay slot, and is enough to go by
-	passed      bool          // the last slot for everyone did
-	pressed     bool          // the last for the lowest failed, and not for the first time
+	overfull    int           // stay slots in a row that have failed
+	fickleUntil units.Instant
+
+	unexplained bool // that was since the last stay slot, and is enough to go by
+	passed      bool // the last slot for everyone did
+	presses     int  // slots for the lowest in a row that have failed
 }
 
 func (c *company) crowded(now units.Instant) bool { return now < max(c.until, c.toldUntil) }
 
 // sure reports whether the belief is safe to climb on.
 func (c *company) sure(now units.Instant) bool { return c.signs >= ample || now < c.toldUntil }
+
+// heeds reports whether a slot for the lowest that failed is to be taken for their bids.
+func (c *company) heeds(now units.Instant, st *Stance) bool {
+	if st.Unsettled || c.signs >= many || now < c.toldUntil {
+		return !c.passed || c.presses > 1 // one alone may be a keyframe
+	}
+	return c.presses > 1 && now >= c.fickleUntil
+}
 
 // fading reports whether a crowd was seen, but not lately.
 func (c *company) fading(now units.Instant) bool { return now < c.until && c.until.Sub(now) < fading }
@@ -128,10 +141,10 @@ func (c *company) take(now units.Instant, o outcome, st *Stance) {
 	case failed && now.Sub(c.cleared) < 2*slotLength:
 		c.cleared = 0
 		c.confirm(now)
-	case o.kind == stay && c.passed && clearly && st.Height > 0: // neighbours would have failed both
-		c.until = now.Add(c.until.Sub(now) / 4)
+	case o.kind == stay && c.passed && clearly && (st.Height > 0 || !st.Hurt): // neighbours would have failed both
+		c.until, c.signs = now.Add(c.until.Sub(now)/4), 0
 	case o.kind == stay:
-		if c.unexplained && passed {
+		if c.unexplained && passed && now >= c.fickleUntil {
 			c.confirm(now)
 		}
 	case clearly && (st.Contested && again && o.over > 2*plain || swamped(o, st)):
@@ -141,9 +154,25 @@ func (c *company) take(now units.Instant, o outcome, st *Stance) {
 	case everyone:
 		c.passed = passed
 		c.listen(now, o, clearly, again || st.Unsettled && o.over > max(2*plain, 8*o.Error))
+	case stay:
+		c.stayed(now, clearly && !st.Unsettled && st.Height > 0, passed)
 	case lowest:
-		c.pressed = clearly && again
+		if c.presses++; !clearly {
+			c.presses = 0
+		}
 		c.listen(now, o, clearly, again)
+	}
+}
+
+// stayed takes a stay slot. When a crowd's link is over 85% it stays so until some
+// have stepped down. One that soon passes again may have traffic that comes and goes,
+// and for a while fails others by the same chance.
+func (c *company) stayed(now units.Instant, failed, passed bool) {
+	if passed && (c.overfull == 1 || c.overfull == 2) && c.signs < many {
+		c.fickleUntil = now.Add(fading)
+	}
+	if c.overfull++; !failed {
+		c.overfull = 0
 	}
 }
 

@@ -137,7 +137,8 @@ func (m *Member) settle(now units.Instant, o outcome, st *Stance, random *rand.R
 // chanceToYield takes a slot in which the viewer did not bid.
 func (m *Member) chanceToYield(now units.Instant, o outcome, st *Stance) float64 {
 	switch crowded := m.Crowded(now); {
-	case crowded && o.failed(1) && m.company.passed && (o.kind != lowest || !m.company.pressed): // a keyframe, or the slot for everyone would have failed too
+	case crowded && o.failed(1) && o.kind == stay && m.company.passed: // a keyframe, or the slot for everyone would have failed too
+	case crowded && o.failed(1) && o.kind == lowest && !m.Overfull() && !m.company.heeds(now, st):
 	case !crowded && o.failed(1) && !o.failed(sure):
 	case o.Error > 2*sharp && !o.failed(5): // one train on so noisy a link is no ground to act on
 	default:
