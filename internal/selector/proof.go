@@ -68,6 +68,8 @@ func (s *Selector) Resume(now units.Instant, saved []byte) {
 	s.alone = claim{layer: min(max(p.Proved, p.Alone, s.proved), media.MaxLayers-1), at: now, presumed: true}
 	if s.proved < s.alone.layer || !p.Saturated {
 		s.memory, s.prober.climbs.gap = memory{}, spread/8
+	} else if !p.Crowded && s.proved == media.Base {
+		s.prober.climbs.gap = spread / 4 // the limit may be one unlucky trial's, and there is no time to be sure of it slowly
 	}
 }
 
