@@ -14,7 +14,9 @@ and [the table](../docs/results.md) shows the flicker.
   1.5 Mbps on a link that has quietly become 380 kbps is a freeze.
 - **The brake goes by what arrived, never by silence**, so a relay that is slow to read reports demotes nobody. Silence only
   makes the feed hold its packets, where they can still be dropped.
-- **Memory waits for quiet, not for time.** A failed layer is tried after 1.5, 6 and then 17 s without trouble.
+- **Memory waits for quiet, not for time.** A failed layer is tried after 1.5, 6 and then 17 s without trouble. One that then
+  holds for 18 s is forgiven.
+- **Other traffic** has [its own page](other-traffic.md).
 
 `steady-sweep` held on the first run of this. Everything else took the lessons below.
 
@@ -27,14 +29,33 @@ Figures are good-picture time of the worst 1% of the group named, over 4 to 20 s
 | Any queue above the least delay seen shows the link's rate | With 15 ms of jitter the mean is 35 ms above the least. `jittery` stepped down for nothing: 84% | Only a queue above the link's habit counts, and the shortfall must stand clear of the noise |
 | A holding train should go at just the rate in question | A link with room to spare and one that barely fits both show a slope of zero, so noise failed both alike | It goes up to 2% faster, and allows as much |
 | The brake should act when a frame is predicted late | TCP's slow start fills a queue for half a second. Nearly every `download` viewer stepped down: 79% | It waits 700 ms, unless the link has collapsed or the queue alone spends the deadline |
-| A standing queue means TCP | So does one's own layer at 95%. A quiet fall to 3.9 Mbps stayed on the top layer for 43 s | An audit counts only if it began on an empty queue, and goes before the beat |
-| TCP has gone when its queue empties | Reno empties it every few seconds. `download` fell to 76% | Once known, it stays known until the queue is mostly empty |
-| When the base layer fails once, stop the video | A 3G link does that all day. `evdo` was frozen 25% of the time, against 4% with `base-only` | Only after 1.5 s of failing |
+| A standing queue means TCP | So does one's own layer at 95%. A quiet fall to 3.9 Mbps stayed on the top layer for 43 s | An audit counts only if it began on an empty queue, and TCP is known by its rising |
+| When the base layer fails once, stop the video | A 3G link does that all day. `evdo` was frozen 25% of the time, against 4% with `base-only` | Only after 3 s of failing |
 | A step down is final | A radio falters for a moment. We changed layer 2.65 times a minute at 830 kbps | It is taken back if the queue drains fast before the keyframe comes: 2.15 at 841 kbps, with the base layer's breaks counted as trouble |
 | After a collapse, any keyframe not yet late will do | One that had waited 250 ms arrived late, and the next was a second away. 21 of 60 `cliff` viewers missed their 2 s | A keyframe that has waited needs time to spare: none missed |
 | A probe's loss shows a policer's rate at once | Four losses in 8 ms read 5.3 Mbps as 3.7 | It is called only when the error is small beside the margin |
 | A repair that is too late means a broken picture | The second of a doubled repair is often late after the first has arrived | Only a report of loss gives up the picture |
 | Keyframes should go as fast as may be | On a 40 ms queue they overflowed, and the layer flapped | In 100 ms, or at the link's rate if that is known |
+| A policer's bucket lasts under a second | One that falls keeps its bucket. The viewer climbed and fell every 5 s | Once a policer is known, its bucket is waited for 2.5 s |
+| Loss with no rise in delay is a policer | A queue of two packets drops the uneven train that looks for one, and held viewers on base for good: 41% | An even train checks, and such a link is then sent to evenly |
+| A pace 5% over the link does no harm | CoDel dropped from each keyframe's small queue, too far away for a repair: up to 6.7% frozen | After one such drop, no faster than was proved |
+| Each trial stands alone | A link just short of a layer is asked 20 times a run, and once says yes | A yes that contradicts the last no is needed twice |
+| A flat slope means room | CoDel drops just enough to flatten it. After a fall, 7 viewers in 128 kept a forbidden layer | The queue that dropped packets would have made is added back |
+
+## Cellular links
+
+Good-picture time here is lost in one way. The link fades for half a second, which leaves the second's mean, and so the target, where
+it was. We step down, and having failed often before, wait 17 s. These are the six traces of `field-vans.yaml`, seeds 1-6, as means over them:
+
+| A layer's failures are forgotten | Worst five | Frozen | Changes a minute | kbps |
+|---|--:|--:|--:|--:|
+| One for each minute that it holds | 96.4% | 0.93% | 2.37 | 934 |
+| All, once it has held 20 s | 97.2% | 0.96% | 2.82 | 998 |
+| All, once it has held 10 s | 97.1% | 0.97% | 2.92 | 1,036 |
+| **18 s; a retry that fails by far waits 12 s; no probes behind a standing queue; base paced freely** | 97.3% | 0.73% | 2.83 | 983 |
+
+So the gain was paid for in changes, of which three a minute are allowed. On EV-DO we are still frozen 3.0% of the time against
+`base-only`'s 2.3%. Switching our probes off there recovered 0.65 of a point, so most of that is their price.
 
 ## A collapse
 

@@ -87,6 +87,8 @@ const (
 	shortest = 25 * time.Millisecond
 	// resolution is the least noise to assume, from timers and report ticks.
 	resolution = 300 * time.Microsecond
+	// On a link with less Noise than quiet, a loss behind activeQueue is that queue's doing.
+	quiet, activeQueue = 4500 * time.Microsecond, 4 * time.Millisecond
 	// patience is how long after its end a train waits to be reported.
 	patience = time.Second
 )
@@ -101,8 +103,11 @@ type Train struct {
 	last     units.Instant
 	bytes    units.Bytes // after the first packet
 	lost     float64     // packets
-	reported bool
-	risen    bool // it was stopped for the queue that it built
+	// shed is the queue that its packets would have added, had a queue not dropped
+	// them. CoDel would otherwise flatten the slope of any small overload.
+	queue, shed time.Duration
+	reported    bool
+	risen       bool // it was stopped for the queue that it built
 }
 
 // NewTrain returns a train that runs from now for length, unless it has built a
@@ -138,10 +143,11 @@ func (t *Train) Take(now units.Instant, samples []path.Sample, g *path.Gauge) {
 			continue // it counts toward the rate, but its delay may be the relay's own
 		}
 		t.overflow.add(s)
-		if s.Lost {
-			t.lost++
-		} else {
-			t.line.add(s.At.Sub(t.first.At).Seconds(), s.Queue.Seconds())
+		if !s.Lost {
+			t.queue = s.Queue
+			t.line.add(s.At.Sub(t.first.At).Seconds(), (s.Queue + t.shed).Seconds())
+		} else if t.lost++; g.Noise < quiet && t.queue > activeQueue+t.Rate.TimeFor(t.Packet)+g.Noise {
+			t.shed += t.Rate.TimeFor(units.Bytes(s.Size))
 		}
 	}
 	if now >= t.Until {

@@ -127,7 +127,7 @@ func (l *link) pace(r media.Rung) units.Bitrate {
 	case l.policed && l.saturated:
 		return max(l.capacity.Times(0.97), Wire(r).Times(1.05)) // the bucket may be empty
 	case l.delicate(r):
-		return l.toClimb(r)
+		return l.toStay(r)
 	case l.saturated:
 		return max(l.capacity.Times(1.05), Wire(r).Times(1.2))
 	}
