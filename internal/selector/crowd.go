@@ -80,8 +80,7 @@ func (s *Selector) keepBeat(now units.Instant, v *View) units.Instant {
 		s.inUse, s.prober.audits = now, schedule{now, 2 * soonest}
 	case uplink.Yield:
 		lower := Highest(&v.Ladder, layer-1)
-		// On one sign of a crowd, an overload may as well be traffic that will pass.
-		if s.member.Crowded(now) && (s.member.Sure(now) || !s.member.Overfull() || stance.Unsettled || s.inDoubt(now)) {
+		if s.member.Crowded(now) {
 			s.alone.layer, s.alone.at, s.alone.presumed, s.proved = max(s.alone.layer, layer), now, true, lower
 		} else if !s.tcp && s.inDoubt(now) {
 			s.stepDown(now, v, lower)
