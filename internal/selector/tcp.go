@@ -24,6 +24,9 @@ const (
 
 // followTide decides whether the viewer has a link to itself but for TCP.
 func (s *Selector) followTide(now units.Instant, g *path.Gauge) {
+	if s.link.whole != 0 && s.link.whole < s.sending.Times(1/0.8) && !s.inDoubt(now) && !s.crowd.known {
+		g.Tide.Filled() // and should TCP come after all, this layer could not stay
+	}
 	// Newcomers who all probe at once make a tide too, until they find each other.
 	tcp := (g.Tide.Turned() || g.Tide.Running && (s.tcp || s.member.Standing())) && !s.crowd.known && now.Sub(s.crowd.joined) > newcomer
 	// The link's answers have changed, unless it is so thin that the queue is our own.
