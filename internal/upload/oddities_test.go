@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/internal/wire"
 	"github.com/steadycast/steadycast/lab/synthetic"
@@ -14,10 +13,10 @@ import (
 func TestTimestampsWrap(t *testing.T) {
 	lossy := link(8000*kbps, 60*ms) // far enough for parity, which carries them too
 	lossy.Loss.Rate = 0.01
-	for seed := uint64(0); ; seed++ {
+	for seed := range uint64(200) { // some cameras start just short of the wrap
 		relay, _ := publishing(t, seed, camera(), lossy)
 		relay.run(300 * ms)
-		if wraps := media.Timestamp(0).Sub(relay.Clock.Latest(relay.now)); wraps < 5*second || wraps > 20*second {
+		if wraps := time.Duration(-relay.Clock.Latest(relay.now)) * second / 90_000; wraps < 5*second || wraps > 20*second {
 			continue
 		}
 		relay.run(4 * second)
@@ -28,6 +27,7 @@ func TestTimestampsWrap(t *testing.T) {
 		}
 		return
 	}
+	t.Fatal("no camera's timestamps wrapped")
 }
 
 func TestALayerThatChangesItsRateIsCarriedOnlyWhileItFits(t *testing.T) {

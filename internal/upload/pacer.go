@@ -50,7 +50,7 @@ type pacer struct {
 func (s *Sender) pace(now units.Instant, video, probing units.Bitrate) (units.Bitrate, time.Duration) {
 	u, f := &s.source.uplink, &s.flight
 	if probing != 0 && u.probe.policed {
-		return paceFactor * probing, burst // the bucket then fills between frames, for the video
+		return paceFactor * probing, leastBurst // the bucket then fills between frames, for the video
 	}
 	pace, together := max(paceFactor*video, leastPace).Times(1+float64(s.backlog(now))/float64(hurryAfter)), burst
 	if u.limit.drops {
@@ -69,6 +69,9 @@ func (s *Sender) pace(now units.Instant, video, probing units.Bitrate) (units.Bi
 // capture and leaves right behind it, just as the missing layer would. So if a
 // queue or a policer's bucket runs out, it is padding that is lost.
 func (p *pacer) refill(now units.Instant, clump units.Bytes, probing units.Bitrate, capture media.Timestamp) {
+	if p.burst == leastBurst {
+		clump = 0
+	}
 	p.budget = min(p.budget+p.rate.In(min(now.Sub(p.at), time.Second)), max(p.rate.In(p.burst), clump-wire.MaxPayload, wire.MaxPayload))
 	if capture != p.capture || probing == 0 {
 		due := probing.In(min(capture.Sub(p.capture).Abs(), time.Second))

@@ -21,7 +21,10 @@ const (
 // room returns what the uplink has left for insurance against loss: parity, and
 // repairs that may prove needless.
 func (s *Sender) room(now units.Instant, video units.Bitrate) units.Bitrate {
-	u := &s.source.uplink
+	u, g := &s.source.uplink, &s.flight.gauge
+	if g.Standing > g.Empty(max(video, units.Kbps))+g.Margin() && !u.rival.greedy() {
+		return 0 // whatever got through that queue was taken from a neighbour
+	}
 	most := min(s.flight.bottleneck.rate(), u.limit.over(now, video), video*2)
 	room := max(0, most.Times(fill)-video.Times(1+s.flight.losses.share()))
 	if u.limit.policed {

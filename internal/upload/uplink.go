@@ -127,6 +127,7 @@ func (u *uplink) reach(now units.Instant, f *flight, l load) {
 	switch whole, most := f.bottleneck.rate(), f.bottleneck.ceiling(); {
 	case u.rival.greedy() && now.Sub(u.rival.since) > hold+yieldIn && whole.Times(fairShare) > next.mean:
 		u.conclude(now, passed) // padding would only overflow a queue that is full anyway
+	case f.bottleneck.barely(next.mean.Times(1.01)): // a probe might pass, but the layer would soon be shed again
 	case most >= next.mean && whole > next.mean/2 && next.keyframeTakes(most, l.needs[u.carried]) < l.spare, now.Sub(u.probeAt) >= hopelessFor && !u.limit.agrees(whole):
 		u.probe = newProbe(now, l.needs[u.carried].mean, next.mean, hold, u.limit.policed && whole > 2*next.mean, f)
 	}
