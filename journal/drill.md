@@ -147,3 +147,15 @@ Three relays on three VMs with embedded NATS, and 40 viewers and 8 cameras in tw
 and a 10 s partition of the real network. 78 failovers took 1.15 s at the median and 1.30 s at most. The partition struck 3.5 s
 after the scenario said, so the records as written failed `base_flows` and `right_layer` for all 40. With those two `fault` lines set to
 the times in the partitioner's log, every promise held.
+
+Then four relays at their full share, on 6-core VMs, with 1,200 viewers and 200 cameras in four parts on 8-core ones: `fleet.yaml` cut to
+size, at `c6298ab`, run once. One relay was paused for 5 s, one killed, and one cut off by a partition of the real network, so that
+for a time two carried nearly 600 each. The faults struck 0.05 to 0.35 s after their recorded times, and nothing was corrected.
+
+1,345 failovers took 0.73 s at the median, 1.49 s at p99 and 1.90 s at most. `decodable`, `fresh`, `failover`, `one_feed`, `safe_restart`,
+`steady` and `keyframe_budget` held. **`base_flows` broke 364 times and `right_layer` 19**, and the worst 1% had 93.3% good picture.
+
+Away from the faults, every freeze came at one of four moments, each on one or two client machines only. A heartbeat that we sent beside
+the video, from one relay's machine, stopped for 190 to 270 ms at the two moments and on just the machines where that relay's viewers
+froze. So those were outages of the VMs' network, which no scenario told the checker of. It could not see the other two. What is ours is
+the price: some viewers then stayed a layer too low for up to 20 s.

@@ -14,6 +14,8 @@ import (
 	"github.com/steadycast/steadycast/lab/cluster"
 )
 
+const mib = 1 << 20
+
 // Holdings is what a process holds at one moment.
 type Holdings struct {
 	ResidentMiB float64 `json:"resident_mib"`
@@ -48,7 +50,6 @@ func (p *Process) holdings(ctx context.Context) (Holdings, error) {
 		name, value, _ := strings.Cut(strings.TrimSpace(line), " ")
 		values[name], _ = strconv.ParseFloat(value, 64)
 	}
-	const mib = 1 << 20
 	// The heap's size is a sawtooth, but its goal follows from what is live.
 	live := values["go_memstats_next_gc_bytes"] / (1 + values["go_gc_gogc_percent"]/100)
 	return Holdings{
@@ -57,14 +58,34 @@ func (p *Process) holdings(ctx context.Context) (Holdings, error) {
 	}, nil
 }
 
-// profiles has the garbage collected, and returns what is left.
+// profiles returns what is left after a collection.
 func (p *Process) profiles(ctx context.Context) (heap, goroutines []byte, err error) {
-	const collections = 2 // a sync.Pool lets go only at the second
-	goroutines, err = cluster.Page(ctx, p.admin, "/debug/pprof/goroutine?debug=1")
-	for i := 0; i < collections && err == nil; i++ {
+	if goroutines, err = cluster.Page(ctx, p.admin, "/debug/pprof/goroutine?debug=1"); err == nil {
 		heap, err = cluster.Page(ctx, p.admin, "/debug/pprof/heap?gc=1")
 	}
 	return heap, goroutines, err
+}
+
+// atRest is holdings, with the heap as a collection leaves it. Writing a profile
+// or the metrics takes a megabyte, which this one figure is read before.
+func (p *Process) atRest(ctx context.Context) (Holdings, error) {
+	const collections = 3 // a sync.Pool lets go only at the second
+	var page []byte
+	var err error
+	for i := 0; i < collections && err == nil; i++ {
+		page, err = cluster.Page(ctx, p.admin, "/debug/pprof/heap?gc=1&debug=1")
+	}
+	if err != nil {
+		return Holdings{}, err
+	}
+	var live float64
+	_, figure, _ := strings.Cut(string(page), "# HeapAlloc = ")
+	if _, err := fmt.Sscan(figure, &live); err != nil {
+		return Holdings{}, fmt.Errorf("%s's heap profile gives no HeapAlloc: %w", p.Name, err)
+	}
+	held, err := p.holdings(ctx)
+	held.HeapMiB = live / mib
+	return held, err
 }
 
 // serveOwnMetrics lets this process be read as a relay is.

@@ -174,13 +174,14 @@ func (s *soak) rest(ctx context.Context, name string, into func(*Process) *Holdi
 	s.say("resting for %v", restFor)
 	sleep(ctx, restFor)
 	for _, p := range s.processes {
+		held, err := p.atRest(ctx)
+		s.must(err)
+		*into(p) = held
 		heap, goroutines, err := p.profiles(ctx)
 		if s.must(err); s.Profiles != "" {
 			s.must(os.WriteFile(filepath.Join(s.Profiles, p.Name+"-"+name+".heap"), heap, 0o666))
 			s.must(os.WriteFile(filepath.Join(s.Profiles, p.Name+"-"+name+".goroutines"), goroutines, 0o666))
 		}
-		*into(p), err = p.holdings(ctx)
-		s.must(err)
 	}
 }
 
