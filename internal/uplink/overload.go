@@ -44,7 +44,7 @@ func (o *overload) take(over, err float64, height int, hurry, head float64) floa
 	}
 	// The greater the overload, the less likely that the top layer alone can end it.
 	top := escalate(&o.top, over, 1+over/hurry)
-	o.topsGone = top >= 1
+	o.topsGone = top >= 1 && height < 2 // not while it is one of them
 	return [...]float64{0, middle, top}[height]
 }
 
