@@ -19,6 +19,7 @@ type claim struct {
 // crowd is what the selector keeps for sharing a link.
 type crowd struct {
 	known   bool // others are on the link, as of the last decision
+	sure    bool // and that is more than a suspicion, which the next relay would take for a fact
 	resumed bool // the viewer came from another relay
 	// When it joined, and when it last started out: that, or a step down.
 	joined, began units.Instant

@@ -38,7 +38,7 @@ func (s *Selector) Save() []byte {
 	saved, _ := binary.Append(nil, binary.BigEndian, proof{ // cannot fail: every field has a fixed size
 		CapacityKbps: kbps(s.link.capacity), Climb: climbing,
 		Proved: s.proved, Alone: s.alone.layer, Searched: s.link.searched, Failures: s.memory.failures,
-		Saturated: s.link.saturated, Policed: s.link.policed, Rough: s.link.rough, Crowded: s.crowd.known,
+		Saturated: s.link.saturated, Policed: s.link.policed, Rough: s.link.rough, Crowded: s.crowd.known && s.crowd.sure,
 	})
 	return saved
 }

@@ -122,6 +122,7 @@ func (s *Selector) Decide(now units.Instant, v *View) Decision {
 		s.proved = layer
 	}
 	s.memory.hold(now, layer)
+	s.crowd.sure = s.member.Sure(now)
 	if s.crowd.known, s.sending = s.member.Crowded(now), Wire(v.Ladder[layer]); s.crowd.known {
 		s.sending = max(s.sending, s.link.capacity)
 	}

@@ -33,6 +33,9 @@ type Member struct {
 // Crowded reports whether the viewer is believed to share its link with others.
 func (m *Member) Crowded(now units.Instant) bool { return m.company.crowded(now) }
 
+// Sure reports whether that belief rests on more than chance could give.
+func (m *Member) Sure(now units.Instant) bool { return m.company.sure(now) }
+
 // Witness reports whether it has seen signs of others for itself.
 func (m *Member) Witness(now units.Instant) bool { return now < m.company.until }
 
