@@ -215,7 +215,7 @@ func (f *Feed) receiveReport(now, arrived units.Instant, packet []byte) {
 	}
 	f.gauge.Take(now, room.samples)
 	f.lookBack(now, f.repairs.reported(room.samples))
-	f.guard.count(room.samples, &f.gauge, now.Sub(arrived), f.decision.Scarce)
+	f.guard.count(room.samples, &f.gauge, now.Sub(arrived))
 	f.pacer.reported(room.samples)
 	f.policy.Report(now, room.samples, &f.gauge)
 	f.decision.Next = now

@@ -26,13 +26,12 @@ const (
 	crestRuns, crestBurst = 0.02, 1.2
 	crestMemory           = 2 * time.Minute
 	// parityFill is the share of the link that video and parity may take.
-	parityFill   = 0.95
+	parityFill = 0.95
 	// misread is how far out a thin link's capacity may be: its trains hold few packets.
-	misread = 70 * units.Kbps
+	misread      = 70 * units.Kbps
 	mostUnproved = 600 * units.Kbps
 	limitMemory  = 10 * time.Second
 )
-
 
 // guard decides how much parity to send, on a path that loses packets and is too
 // long, or too deeply queued, for a repair to be counted on.
@@ -55,9 +54,9 @@ type guard struct {
 // count learns the path's chance losses. Those of a probe, or that a queue may have
 // caused, are left out, since parity would only add to them. A report that waited
 // to be read says nothing sure of delay, but what it says was lost was.
-func (g *guard) count(samples []path.Sample, gauge *path.Gauge, waited time.Duration, scarce bool) {
+func (g *guard) count(samples []path.Sample, gauge *path.Gauge, waited time.Duration) {
 	g.waits(waited)
-	overflowing, clear := scarce || gauge.Loss.Overflowing(), gauge.Empty(gauge.Received())+gauge.Margin()/2
+	overflowing, clear := gauge.Loss.Overflowing(), gauge.Empty(gauge.Received())+gauge.Margin()/2
 	for i := range samples {
 		s := &samples[i]
 		if s.Lost && gauge.Queue > gauge.Margin() {

@@ -165,7 +165,7 @@ type camera struct {
 	asked   [media.MaxLayers]units.Instant
 	owed    media.LayerSet // keyframes
 	stopped media.LayerSet
-	outsize int // of the next frame, on every layer
+	outsize int     // of the next frame, on every layer
 	swollen float64 // the share by which all layers exceed their usual rates
 }
 

@@ -60,6 +60,12 @@ func (s *Selector) checkBrake(now units.Instant, v *View) {
 	if !hit {
 		return
 	}
+	if g := v.Gauge; layer == media.Base && rate == Wire(v.Ladder[layer]) && !s.link.policed && !g.Loss.Overflowing() && g.Standing < g.Margin() {
+		// Chance broke it, which says nothing of capacity. Taking it for a limit
+		// would leave no room for the parity that is the cure.
+		s.brake.release(now, v)
+		return
+	}
 	if s.crowd.known && v.Gauge.Loss.Overflowing() && v.Gauge.Standing+v.Gauge.Queue < v.Gauge.Margin() {
 		s.link.policed = true // a bid won this layer, and its train was too short to tell
 	}
