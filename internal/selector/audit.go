@@ -68,7 +68,6 @@ func (s *Selector) audited(now units.Instant, v *View, verdict probe.Verdict) {
 		p.audits, p.climbs = schedule{s.fitted.Add(doubted - soonest), 0}, schedule{} // a climb will tell how wide the link is
 	default:
 		s.measured(verdict)
-		s.contest = contest{} // the queue may have been that layer's own
 		s.giveUp(now, v)
 	}
 }

@@ -109,7 +109,7 @@ func (s *Selector) stance(now units.Instant, v *View, layer media.Layer) uplink.
 	}
 	if s.crowd.known {
 		st.Contested = false // the beat has its own test for TCP
-	} else if s.contest.undecided() && !s.tcp {
+	} else if s.hush.on(now) && !s.tcp {
 		st.Busy = st.Busy || st.Height == 0 // even this padding can keep a thin link from draining
 	}
 	st.Hurt = s.crowd.known && st.Height == 0 && now.Sub(s.crowd.broken) < hurtFor
@@ -120,7 +120,7 @@ func (s *Selector) stance(now units.Instant, v *View, layer media.Layer) uplink.
 	if st.Height == 0 && !s.crowd.known && !s.tcp && (s.laden(v) || s.link.saturated && s.link.capacity < st.Hold.Times(1.2)) {
 		st.Stay, st.Hold = 0, 0 // nothing to give up, and no room for padding
 	}
-	if best := Highest(&v.Ladder, min(s.alone.layer, v.Cap)); best > layer && v.Ladder[best].Rate > 0 && (s.crowd.known || s.tcp || !s.contest.undecided()) {
+	if best := Highest(&v.Ladder, min(s.alone.layer, v.Cap)); best > layer && v.Ladder[best].Rate > 0 && (s.crowd.known || s.tcp || !s.hush.on(now)) {
 		st.Next, st.Best = s.link.toClimb(v.Ladder[Above(&v.Ladder, layer)]), s.link.toClimb(v.Ladder[best])
 	}
 	return st

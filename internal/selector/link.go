@@ -30,7 +30,8 @@ type link struct {
 	brittle  bool        // its queue holds only a packet or two
 	searched media.Layer // for a policer, up to this layer's rate
 
-	// rough says that it loses packets or jitters. That is never taken back: it moves the thresholds, and must not flicker.
+	// rough says that it loses packets or jitters. That moves the thresholds, so it
+	// is never taken back.
 	rough          bool
 	packets, alone int
 	queued         units.Instant

@@ -138,7 +138,7 @@ func (s *Selector) conditions(now units.Instant, v *View) probe.Conditions {
 	switch {
 	case p.purpose != idle && p.trial.Contested:
 		ride(&g.Tide, g.Queue, &c)
-	case s.contest.undecided() && !s.tcp:
+	case s.hush.on(now) && !s.tcp:
 		c.Ready = false
 	case p.purpose == audit:
 		// Only a rise from an empty queue is our own.

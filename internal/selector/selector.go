@@ -33,13 +33,13 @@ type Selector struct {
 	random *rand.Rand
 
 	// What is known of the link.
-	gcc     gcc.Estimator
-	trend   gcc.Trendline // its filter, kept here to be fetched with the rest
-	link    link
-	contest contest
-	tcp     bool // shares its queue
-	crowd   crowd
-	memory  memory
+	gcc    gcc.Estimator
+	trend  gcc.Trendline // its filter, kept here to be fetched with the rest
+	link   link
+	hush   hush
+	tcp    bool // shares its queue
+	crowd  crowd
+	memory memory
 
 	// What asks it for more.
 	prober     prober
@@ -76,7 +76,7 @@ func New(random *rand.Rand) Policy {
 func (s *Selector) Report(now units.Instant, samples []path.Sample, g *path.Gauge) {
 	s.prober.take(now, samples, g)
 	s.member.Take(now, samples, g)
-	s.contest.take(now, samples, g, max(s.sending, s.fellTo, leastRate))
+	s.hush.take(now, samples, g, max(s.sending, s.fellTo, leastRate))
 	s.link.take(samples, g)
 	s.followTide(now, g)
 	s.starved.take(now, samples, g)

@@ -30,68 +30,101 @@ type standing struct {
 // checkBrake steps down if the layer being sent cannot wait for an audit.
 func (s *Selector) checkBrake(now units.Instant, v *View) {
 	layer := s.choice(v)
-	// Behind a queue that others keep up, we are served just as fast as we send.
-	if served := float64(v.Gauge.Busy.Rate()) / float64(s.sending); v.Gauge.Busy.For > brief && s.order().ID == 0 && !s.tcp && math.Abs(served-1) > 0.2 {
-		s.memory.trouble = now
-	}
-	if v.Sending > s.sent && s.sent != media.NoLayer {
-		v.Gauge.Busy = path.Busy{} // behind others' queue, it was served as slowly as it was sent
-	}
-	if s.sent = v.Sending; v.Sending > layer {
-		v.Gauge.Loss.Forget(now) // until the switch, losses are the old layer's
-	}
+	s.followSwitch(now, v)
 	// The feed restarts lower after a layer that broke at once, which must count against it.
 	if v.Sending != media.NoLayer && v.Sending < layer && !s.brake.keepsBreaking(v, s.patience(v)) || s.reprieve(now, v) {
 		return
-	}
-	settled := now.Sub(s.crowd.began) > inherited || s.crowd.known || !s.crowd.seasoned(now)
-	if layer == media.Base && settled && v.Broken > s.memory.trouble && v.Gauge.Queue > v.Gauge.Usual()+brief {
-		s.memory.fail(now, layer+1, s.random) // a link whose queue breaks the base layer is no place to probe
 	}
 	rate, hit := s.brake.check(now, v, v.Ladder[layer], &s.gcc, s.patience(v))
 	if !hit && layer > media.Base && (s.chokes(now, v) || s.overreaches(now, v) || v.Missed >= maxMissed) {
 		rate, hit = Wire(v.Ladder[layer]), true
 	}
-	if layer == media.Base && !settled {
+	s.takeTrouble(now, v, hit)
+	switch {
+	case !hit:
+	case s.byChance(v, rate):
+		s.brake.release(now, v)
+	case !s.crowdOverrules(now, v, rate):
+		s.fallBack(now, v, rate)
+	}
+}
+
+// byChance reports whether it is random loss that keeps breaking the base layer.
+// To take that for the link's limit would leave no room for the parity that cures it.
+func (s *Selector) byChance(v *View, rate units.Bitrate) bool {
+	g, layer := v.Gauge, s.choice(v)
+	return layer == media.Base && rate == Wire(v.Ladder[layer]) && !s.link.policed && !g.Loss.Overflowing() && g.Standing < g.Margin()
+}
+
+// followSwitch keeps what was seen of one layer from being held against the next.
+func (s *Selector) followSwitch(now units.Instant, v *View) {
+	g := v.Gauge
+	// Behind a queue that others keep up, we are served just as fast as we send.
+	if served := float64(g.Busy.Rate()) / float64(s.sending); g.Busy.For > brief && s.order().ID == 0 && !s.tcp && math.Abs(served-1) > 0.2 {
+		s.memory.trouble = now
+	}
+	if v.Sending > s.sent && s.sent != media.NoLayer {
+		g.Busy = path.Busy{}
+	}
+	if s.sent = v.Sending; v.Sending > s.choice(v) {
+		g.Loss.Forget(now)
+	}
+}
+
+// takeTrouble learns from a picture that has broken, or a brake that has been hit,
+// where a lower layer is not the answer.
+func (s *Selector) takeTrouble(now units.Instant, v *View, hit bool) {
+	switch g, layer := v.Gauge, s.choice(v); {
+	case layer == media.Base && now.Sub(s.crowd.began) <= inherited && !s.crowd.known && s.crowd.seasoned(now):
 		s.crowd.broken = v.Broken
-	} else if layer == media.Base || s.tcp {
+	case layer == media.Base:
+		if v.Broken > s.memory.trouble && g.Queue > g.Usual()+brief {
+			s.memory.fail(now, layer+1, s.random) // a link whose queue breaks the base layer is no place to probe
+		}
+		s.jostled(now, v, hit)
+	case s.tcp:
 		s.jostled(now, v, hit)
 	}
-	if !hit {
-		return
-	}
-	if g := v.Gauge; layer == media.Base && rate == Wire(v.Ladder[layer]) && !s.link.policed && !g.Loss.Overflowing() && g.Standing < g.Margin() {
-		// Chance broke it, which says nothing of capacity. Taking it for a limit
-		// would leave no room for the parity that is the cure.
-		s.brake.release(now, v)
-		return
-	}
-	if s.crowd.known && v.Gauge.Loss.Overflowing() && v.Gauge.Standing+v.Gauge.Queue < v.Gauge.Margin() {
+}
+
+// crowdOverrules takes a brake that has been hit, and reports whether it is for neighbours to step down.
+func (s *Selector) crowdOverrules(now units.Instant, v *View, rate units.Bitrate) bool {
+	g, layer := v.Gauge, s.choice(v)
+	if s.crowd.known && g.Loss.Overflowing() && g.Standing+g.Queue < g.Margin() {
 		s.link.policed = true // a bid won this layer, and its train was too short to tell
 	}
-	if layer > media.Base && s.spare(now, v, float64(rate)/float64(Wire(v.Ladder[layer]))) {
-		return
+	if layer == media.Base {
+		return false
 	}
-	if layer > media.Base && s.prober.trial.Contested && s.member.JustClimbed(now) {
+	if s.spare(now, v, float64(rate)/float64(Wire(v.Ladder[layer]))) {
+		return true
+	}
+	if s.prober.trial.Contested && s.member.JustClimbed(now) {
 		s.member.Suspect(now) // TCP would have given way
 	}
+	return false
+}
+
+// fallBack moves to what a link that serves rate can carry, which may be nothing.
+func (s *Selector) fallBack(now units.Instant, v *View, rate units.Bitrate) {
+	layer := s.choice(v)
 	if s.before == nil {
 		s.before = &standing{s.proved, s.link, s.memory}
 	}
 	s.link.capacity, s.link.saturated = rate, true
-	if layer == Highest(&v.Ladder, media.Base) {
-		s.memory.trouble = now
-		s.starved.fellShort(now, rate < Wire(v.Ladder[layer]).Times(0.8))
-		if s.crowd.known && now.Sub(v.Broken) < brief && v.Gauge.Standing > v.Gauge.Margin() {
-			// The keyframes of those who have no picture can keep a thin link full for good.
-			s.starved.stepAside(now.Add(time.Duration(s.random.Float64() * float64(lasting))))
-		}
-		s.brake.release(now, v)
-		s.prober.restart(now)
+	if layer > Highest(&v.Ladder, media.Base) {
+		s.stepDown(now, v, Fitting(&v.Ladder, layer, rate.Times(gcc.Beta)))
+		s.urgent, s.crowd.carried, s.fellTo = true, min(s.crowd.carried, rate), rate
 		return
 	}
-	s.stepDown(now, v, Fitting(&v.Ladder, layer, rate.Times(gcc.Beta)))
-	s.urgent, s.crowd.carried, s.fellTo = true, min(s.crowd.carried, rate), rate
+	s.memory.trouble = now
+	s.starved.fellShort(now, rate < Wire(v.Ladder[layer]).Times(0.8))
+	if s.crowd.known && now.Sub(v.Broken) < brief && v.Gauge.Standing > v.Gauge.Margin() {
+		// The keyframes of those who have no picture can keep a thin link full for good.
+		s.starved.stepAside(now.Add(time.Duration(s.random.Float64() * float64(lasting))))
+	}
+	s.brake.release(now, v)
+	s.prober.restart(now)
 }
 
 // chokes reports whether the picture has just broken in a queue that the layer
