@@ -64,8 +64,8 @@ from the 120 ms stalls on. Reading one viewer's frames out of the record gave fo
    bound, which must assume that all of each round trip was spent on the way here. This is the price of never showing a late
    frame. We can only make such keyframes rarer. A failover asked for all three layers' at once, and so left their periods in
    step for ever, with the top one 30 ms older each time; the publisher now moves them apart. Over `sim` seeds 1 to 24 that took
-   `base_flows` from 106 violations to 31, but the drill's gain was small. A stalled relay now also brings forward a keyframe
-   that is nearly due, which did most of the rest.
+   `base_flows` from 106 violations to 31, but the drill's gain was small. Bringing forward a keyframe that was nearly due did more.
+   What cured it was to [ask for another on waking](late-frames.md), so that the refusal is no freeze.
 
 ## Every run of `relay-faults.yaml`
 
@@ -84,10 +84,11 @@ from the 120 ms stalls on. Reading one viewer's frames out of the record gave fo
 | 0a9de2e | `steady` 2, `base_flows` 2 | 1.27 s | standbys vouch for a lease; the viewer keeps a frame in hand |
 | f2eebdd | `steady` 2, `failover` 1, `base_flows` 1 | 1.19 s | |
 | f629cc3 | `base_flows` 1, none, 2 | 1.33 s | the drill's links keep a train in order |
+| c5d090e | none, none, none | 1.36 s | the feed [asks for a keyframe on waking](late-frames.md) |
 
-**So the goal of three clean runs in three is missed.** What is left is up to two freezes a run, of 320 to 370 ms, during the stalls.
-We traced the one that came back: it is cause 4, a top keyframe refused at a true age of about 305 ms. In the last three runs, 643 to 680
-failovers took 0.59 s at the median and at most 1.15 s at p99.
+**The goal of three clean runs in three was met at c5d090e.** Until then up to two freezes a run were left, of 320 to 370 ms, and the one
+that we traced was cause 4. In those three runs the worst 1% had a good picture 99.26% of the time or more, and 685 to 708 failovers
+took 0.59 s at the median and at most 1.18 s at p99.
 
 ### The drill's own bug
 

@@ -33,8 +33,7 @@ on it. Three things helped. The count is of `base_flows` violations over seeds 1
 | skip a stall's backlog to a keyframe that waits behind it (the same) | 10 | 0 |
 | bring forward a periodic keyframe that is nearly due (20 viewers, all on tight links of 40-60 ms) | 51 | 10 |
 
-The last asks 300 ms after a stall. At 150 ms it left 19, and at 450 ms 24; so it suits stalls about a second apart, and may not
-suit others. Nothing can help a keyframe that the first stall catches.
+The last suited only stalls about a second apart. It and the skip have since given way to [one rule](late-frames.md).
 
 ## Where it stands
 

@@ -21,11 +21,12 @@ own and pass unchanged, so they cost nothing, work in every browser, and name a 
 ## What it costs
 
 A frame seems older than it is by the time that the questions took: one way on each hop. With a camera 20 ms away and a
-viewer 30 ms, the deadline is in effect 350 ms. That is rarely felt, but it is the cause of several
-[known misses](../scenarios/known-misses.md):
+viewer 30 ms, the deadline is in effect 350 ms. That is rarely felt, but it is behind several
+[known misses](../scenarios/known-misses.md), and a deep queue makes it tell:
 
 - At 150 ms one way, a keyframe has under 70 ms to cross the link.
-- A keyframe that meets a relay's 120 ms stall on a long, nearly full link is refused at a true age of about 325 ms.
+- A keyframe that meets a relay's 120 ms stall on a long, nearly full link is refused at a true age of about 325 ms. The feed
+  [sees that coming](late-frames.md), and has another made.
 
 Assuming that the way back takes at least a quarter of the round trip would cure most of that. We did not: it is false behind
 any standing queue, and a wrong "live" is worse than a short freeze.

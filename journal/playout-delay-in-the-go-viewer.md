@@ -27,6 +27,8 @@ stall, 60 to 200 ms each, on seeds 1-4.
 | keeps one, and follows the worst hitch | 0.88% | 245 ms | 0.40% | 169 ms |
 | holds every frame to 375 ms | | | 0.39% | 305 ms |
 
+A camera too slow for that, under about six frames a second, has each gap stretched by 10 ms until its frames are held to that age.
+
 **The cost** is one frame's time on every link, 33 ms at 30 frames a second. And the picture is no smoother than the link: a hitch is
 still seen, as two short ones. We had expected more frames in hand to do clearly better. They do not, since the deadline, and not the
 number of frames, limits how late the last can be shown.

@@ -39,9 +39,30 @@ it**. A browser on such a path still has retransmission alone.
 - Counting on one repair wherever a round trip just fits was too hopeful: a burst is noticed late. One viewer at 92 ms with
   bursts of four was frozen 4.1% of the time, and 0.7% once a frame and a margin more were asked for.
 
+## Where parity goes, and how much
+
+On `long-lossy.yaml` most freezes that were left came at a probe, or from parity itself.
+
+- **In a probe train** parity used to give way to video, so each audit was an unguarded stretch. It now keeps its place, and the train's
+  padding is parity too. Zeros for padding left 0.61% frozen, against 0.53% (seeds 1-4).
+- **It yields to a frame that it would make late.** When we let it fill all the measured room without that, late frames in `bursty` numbered 180
+  on two seeds; with it, 46.
+- **Beside TCP** losses come when the queue is back at its crest, where a repair would wait twice. Parity is sent there, but only once a
+  queue has dropped something.
+
+Each rule for its room comes from a spiral that we caused:
+
+| What happened | The rule |
+|---|---|
+| Parity kept a queue rising, which was taken for TCP's, which called for parity | On a long lossy path TCP keeps no queue, so the tide is forgotten |
+| On a 345 kbps link it overflowed the queue, and those losses called for more | Only losses with no queue behind them count, and 70 kbps is left for a capacity read high |
+| A base layer that kept breaking was taken for a full link, or for a crowd, so it got no parity and went on breaking: one viewer was frozen 22% of the time | Chance loss measures no capacity, and a crowd stops only the parity that is meant for TCP |
+
+Over seeds 1-6 `long-lossy` went from 0.80% frozen at 758837a to 0.35% at 6b3b072, and its violations from 200 to 73.
+
 ## What still falls short
 
-The scenario does not hold every promise. Parity starts only after a loss has been seen, so the first one is a freeze.
-From about 110 ms one way some viewers stay below their target, because their probes never reach a verdict; that is most
-of what `farther` and `bursty` lose. A link that only just carries the base layer has no room for parity. The camera's
-uplink has none either, and repeats its repairs instead.
+The scenario does not hold every promise. Parity starts only after a loss has been seen outside a probe, so the first is a freeze. Bursts
+of three at 1% want 40% of parity or more, which a link that just fits its layer has no room for: `bursty` is frozen 1.3% of the time. From about
+90 ms one way, a loss in the handshake makes a join take over 2 s. Behind a policer of under 600 kbps, the picture is frozen 0.7 to 1% of the time,
+against 0.5% at 758837a; in those that we read, a probe had emptied the bucket.
