@@ -31,11 +31,47 @@ On 24 viewers of such cameras (200, 500 and 1,200 kbps; links of 0.4 to 3 Mbps),
 Comparing with the measured capacity fails because most trials stop once they have proved the layer's rate, and never learn the limit.
 These viewers are now steady one layer down, and so still break `right_layer`.
 
+## Measuring, and not only finding
+
+A list of failures does not say which matter. `--survey` gives the spread of good-picture time, and `--uplinks` and `--encoders`
+put all the difficulty on the camera's side, so that a loss has one place to come from. We worked on seeds under 3000. These are others:
+
+| `steadycast search --survey` | Groups | Good picture | Frozen | Broke a promise | Under 75% |
+|---|--:|--:|--:|--:|--:|
+| `--seeds 5001-5120` | 1,004 | 96.3%, 96.5% | 2.2%, 1.8% | 221, 168 | 44, 46 |
+| `--encoders --seeds 5001-5400` | 1,172 | 96.4%, 96.7% | 1.0%, 0.9% | 62, 55 | 48, 42 |
+| `--uplinks --seeds 5001-6000` | 946 | 92.5%, 97.1% | 3.1%, 1.0% | 265, 149 | 106, 38 |
+
+Each pair is before and after: `898e415` and `854b73e`. [The uplink](uplink-shedding.md) was much the largest loss, and has its own page. The others:
+
+| Finding | Cause and cure |
+|---|---|
+| `sixty-small-frames`: 55% good, now 100% | We had blamed trains with too few packets, and tried longer ones in vain. In truth a full packet of padding waited for longer than the gap between two frames, so a train never reached its rate. Padding is now small where the rate is low |
+| Frozen for 140 s, with the base layer there to be had | The picture had stopped, and each keyframe of its layer reached the relay too old. Nothing was sent, so nothing broke, and nothing stepped it down. Two such keyframes now do |
+| Frozen on the base layer ever after | A step down guessed the link at the layer's own rate, and at that pace a large keyframe is late. The pace now always allows for one |
+| 12 s on the base layer, after a hop from a camera that had shed layers | The viewer proved again what it had measured. It now claims such a layer at once |
+
+## What no sender can do
+
+Most of what odd encoders still lose is one sum. A keyframe is `keyframe_ratio / fps` seconds of video, and a layer is required
+when it fills 85% of the link. So its keyframe may need `0.85 × keyframe_ratio / fps` seconds to cross: 113 ms for the usual camera,
+340 ms at ten frames a second, and 680 ms with a ratio of 8 as well. No layer can be entered without one, and it must be under 400 ms old.
+The promises allow for that on the base layer, where they call it infeasible, but not on the others. Nor do they allow for `encode_delay`.
+
+For each group that lost picture in the survey of encoders above, we added the encoder's delay, both paths' delays, and the target
+layer's keyframe over the slower path:
+
+| That least age is | Groups | Share of their loss, before | After |
+|---|--:|--:|--:|
+| over 400 ms: no sender could | 21 | 44% | 48% |
+| under, but not with [the clock's margin](frame-age.md) | 18 | 39% | 43% |
+| within 50 ms of that | 14 | 9% | 8% |
+| ample | 1, from 7 | 8% | under 1% |
+| ample, but the first keyframe is a period away, since the camera ignores requests | 30 | under 1% | under 1% |
+
 ## Still open
 
-Of 1,080 generated groups of viewers (seeds 100 to 219, before shrinking), 37 had a good picture under 75% of the time.
-
-- Most have a camera of 10 or 15 frames a second, or very large keyframes. Where even the base layer's keyframe needs nearly all of the 400 ms, the margin for clock error leaves no picture at all.
-- On links under about 600 kbps, with layers close together, a train holds too few packets to reach a verdict, and the viewer stays low. Making each further train longer did not clearly help, and was dropped.
-- Constant cross traffic that overloads a link by a few percent looks like TCP, so a forbidden layer can be kept while the queue slowly fills.
-- A change of address costs four one-way trips, since the new one must answer a check. From about 50 ms one way, that is a freeze.
+- In the general survey, the groups under 75% did not become fewer. Of the 46, 19 have TCP or on/off traffic, and 26 of the rest have slow,
+  late or outsize frames, or a camera that ignores requests.
+- A keyframe that only just fits is made late by any probe, repair or other layer's keyframe before it.
+- A viewer of a camera that has shed a layer does not prove its link for that layer. After a hop to a better camera it needs some seconds.

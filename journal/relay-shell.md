@@ -40,7 +40,7 @@ A steered client is sent elsewhere with 421 and not 307, because a page can neit
 Our own clients had passed everything before these.
 
 - **GStreamer** holds its frames while it connects, and then sent two seconds of them at once. Timestamps ran into the future, the
-  relay distrusted the clock, and the camera stayed dead. Such a backlog's first frames still pass for fresh: nothing shows their age yet.
+  relay distrusted the clock, and the camera stayed dead. Its first frames also passed for fresh, which has [a page of its own](a-strangers-backlog.md).
 - **An encoder as bare as ffmpeg's** sends one small ICE check, answers none, and waits for our ClientHello, which the rule of
   three bytes out for one in could not pay for. It now has a credit of its own, once a session.
 - **A plain web page** could not watch through a relay that sent it elsewhere: Chromium follows the redirect and drops the token. We

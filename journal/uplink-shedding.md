@@ -2,69 +2,112 @@
 
 **The problem.** An uplink must carry every layer that fits in 95% of it. At that load each keyframe builds a queue, so a
 detector that goes by delay would shed layers that must stay. Yet when the uplink really falls, every byte sent before the
-news comes delays the base layer. The figures are from `go test ./internal/upload -v`, at 30 ms one way; its flags `-seeds`
-and `-span` make the runs longer.
+news comes delays the base layer. And whatever goes wrong here goes wrong for every viewer of the camera.
+
+## The first design, and how we knew that it would not do
+
+It paced at twice the video's rate, limited the bytes in flight, and eased off by a fixed factor after a loss. It is in the
+tree up to `328c5dd`. It passed nearly all of the seventy cases written for it. Then we generated uplinks at random
+(`steadycast search --survey --uplinks`), and one in nine had a good picture under 75% of the time. Each special case had been
+right for its own test, and none of them knew the one thing that mattered: at what rate this link is full, and who fills it.
+
+The present design measures that, with one small estimator for each question, on the same `path.Gauge` that serves viewers.
+
+| Question | Answered by | From |
+|---|---|---|
+| How fast is the link itself? | `bottleneck` | The spread of packets that left together |
+| Is this loss an overflow, or chance? | `losses` | Page's test on *runs* of losses. A fade is one run; a full queue makes many |
+| At what rate is it full, policer and others included? | `limit` | What got through between two drops, or while there was a queue |
+| Whose is the queue? | `rival` | Others', if the link is much faster than the video. TCP's, if it falls by itself after a loss |
+| Must a layer go? | `shortage` | Too little delivered by a full link, or harm that goes on |
+| May it come back? | `probe` | Padding, raised smoothly and held |
+
+On uplinks that we had not looked at (`steadycast search --survey --uplinks --seeds 5001-6000`, 946 viewers):
+
+| | Good picture | Frozen | Under 95% | Under 75% |
+|---|--:|--:|--:|--:|
+| `898e415` | 92.5% | 3.1% | 171 | 106 |
+| `854b73e` | 97.1% | 1.0% | 75 | 38 |
+
+Relays and viewers changed between the two as well. But on seeds 1 to 400 their first changes moved 92.39% only to 92.44%, and this one to 96.4%.
+Of the 75 that are left, 32 are beside TCP, 23 have slow, late or outsize frames or ignore requests, 9 have on/off traffic, and 7 share a link.
+
+Each cause is a file in `scenarios/regressions/`. Good-picture time with `steadycast sim FILE --seeds 1-6`, at `328c5dd` and at `854b73e`:
+
+| | What was wrong | Before | After |
+|---|---|--:|--:|
+| `lossy-uplink` | Bursts of loss passed for overflow, and repairs came too late | 72.7% | 100% |
+| `thin-policed-uplink` | Bursts were dropped, and so were their doubled repairs | 78.9% | 100% |
+| `uplink-back-behind-codel` | Padding in bursts was dropped though its rate fitted | 61.5% | 99.97% |
+| `uplink-falls-to-base` | The base layer kept a queue in the modem that it could not drain | 86.3% | 100% |
 
 ## Shedding
 
-A layer goes when a *busy* uplink delivers less than the layers' mean rate, and packets are waiting or being lost. A keyframe
-makes it busy, but does not lower what it delivers. Meanwhile a limit on bytes in flight holds the higher layers back.
+From `go test ./internal/upload -v -run Shrinking`, at 30 ms one way:
 
 | from 8 Mbps to | shed after | the base layer meanwhile | all back, after the recovery |
 |---|---|---|---|
-| 4.5 Mbps | 0.8 s | never frozen; 126 ms old at most | 4.6 s |
-| 2.2 Mbps | 0.4 s | never frozen; 246 ms old at most | 4.6 s |
-| 800 kbps | 0.4 s, two layers | frozen for 0.5 s | 10.4 s |
+| 4.5 Mbps | 0.9 s | never frozen; 147 ms old at most | 3.5 s |
+| 2.2 Mbps | 0.4 s | never frozen; 156 ms old at most | 4.1 s |
+| 800 kbps | 0.3 s, two layers | frozen for 0.3 s | 7.9 s |
 
-That rule alone was not enough, twice:
+**A collapse is arithmetic.** News of a fall takes a round trip and a report, about 100 ms, in which 65 KB leave; a top keyframe
+makes that over 100 KB. At 500 kbps they take 1.7 s to drain, of the 2 s that are promised. So the sender forecasts the queue from
+what is in flight, sends nothing into it, and asks for a keyframe just as it ends. The relay reports at once when a frame's packets
+come far apart. On 100 falls from 8 Mbps to 500 kbps the promise broke 16 times with the first design, twice with the forecast, and
+never with the early report too. It still can, by a tenth of a second, and at 350 kbps no sender could be sure of it.
 
-- Just at a layer's rate the uplink does deliver the mean, and never catches up. With a shallow queue the top layer was
-  frozen for all of 200 s, and never shed. So harm that goes on for 1.5 s sheds it too.
-- Beside a TCP upload the limit on bytes in flight gave our share away, and we then read our own yielding as a fall: in all
-  of 8 runs, half a second after the upload began. Packets that leave together still arrive at the link's whole rate,
-  which tells the two apart. Waiting 0.8 s for TCP to give way still shed a layer in 3 runs of 12 at 13 Mbps, and 1 s in none.
+**Just at a layer's rate** the uplink delivers the mean and never catches up. Where trains show that clearly, the layer is shed
+before it has done harm, and goes on for a second so that its viewers move down without a freeze. At first a probe could then pass
+on the same link: one at 5.39 Mbps shed the top layer six times in 150 s. No probe is now made where it would barely pass.
 
-In a collapse, all that is sent before the news must drain through what is left. Going by the newest packet and the last report,
-and not by means, cut `scenarios/hard-uplinks.yaml --only cliff` (8 Mbps to 500 kbps) from 22 broken promises to 5, on seeds 1 to 8.
+**Beside TCP**, yielding only gives our share away. But a standing queue may as well be other cameras', where shedding is the cure.
+Two guesses were wrong. Taking any queue on a wide link for TCP's left a camera on a shared link frozen 16% of the time. Taking
+any queue that fell for TCP's mistook neighbours who had just shed, and all of them took their layers back at once. What is left
+is patience for 1.3 s, when a queue comes out of a calm, and then belief only in a fall that follows a loss.
 
 ## Pacing
 
-At twice the video's rate, 6 Mbps with a 40 ms queue overflowed on every keyframe, and the repairs kept it so: the top layer
-was frozen for 39.9 s of 40. Packets that leave together show the bottleneck's rate for free, and pacing to that froze nothing.
-The same bound saves probes that cannot pass: on a clean uplink that is short of a layer, there is no padding for a minute.
+A queue is better kept at the camera, where the base layer and repairs can pass it and a keyframe can skip it. So the pace keeps to
+the bottleneck, and to the limit where going faster loses packets. A limit must be able to rise by itself: one measured beside TCP
+outlived it, and held every keyframe late for 26 s more.
 
 Strict priority for the lower layers was a wrong guess. With keyframes five times the mean on all layers at once, on 5.8 Mbps,
-they kept passing the top keyframe and stretched it into a freeze: 3.4 s in 40, on one seed of ten. A head start of 40 ms for
-each layer down froze nothing on 30 seeds, and cost the base layer 7 ms. At ten frames a second that alone froze the
-lower layers at every top keyframe, 1.1 s in 40 on 6 Mbps. So a lower layer that is about to freeze passes anything.
+they kept passing the top keyframe and stretched it into a freeze: 3.4 s in 40, on one seed of ten. Each layer down has a head
+start of 40 ms instead, and any frame that is about to freeze passes the rest.
+
+Moving a layer's keyframes whenever they happened to meet another's, and not only after a failover, made no difference that we could
+measure (96.55% against 96.59% on 250 odd encoders), and was dropped.
+
+## Parity
+
+Ten frames a second with 2% loss cannot live on repairs: a frame time and one round trip use up 200 ms, and all 20 seeds of that
+test failed. [Parity](repair-or-parity.md) now follows each frame where the uplink loses packets and has room. More is not better,
+since it delays the keyframe behind it. When it might fill 95% of the link, a layer froze too long 14 times in 20 seeds; at 92%, 12 times; at 89%, 5. It is 90%.
+
+Parity in readiness for TCP's losses was a wrong guess. On a link that steady cross traffic nearly filled, it made the very queue
+that called for it.
 
 ## Restoring
 
-Padding raises the total by 65% a second, and holds it. Sent evenly, it emptied a policer's bucket so that the video's bursts
-were what was dropped, and the middle layer froze on 9 seeds of 10. Sent right behind each frame, as the missing layer would
-be, it takes the losses itself: none of 10 froze.
-
-A failed probe still leaves a policer's bucket empty. With probes every 3 s and the video paced in bursts, 1.69 Mbps, which must
-carry two layers, froze or shed the middle one on 12 seeds of 20. With 7 s between probes, the video paced at its mean rate after
-one, and the base layer's repairs sent twice while packets are being dropped, it does so on none.
+Padding comes due with each frame, as the missing layer would. Behind a policer it leaves in a rush, so that the bucket fills again
+for the video and it is padding that is lost. Elsewhere it goes evenly, since CoDel drops bursts whatever their mean.
 
 Waiting longer after each relapse was a wrong guess: with the layer shed, the next relapse goes unseen. An uplink that falls every
-15 s made 12 changes in 150 s. A probe that *holds* for longer meets the relapse itself, in padding.
+15 s made 12 changes in 150 s. A probe that *holds* for longer meets the relapse itself, in padding. But a radio hiccups every few
+seconds, and no long hold ever passed: on the T-Mobile LTE trace the picture was good 90% of the time. On a wide link a probe now
+pauses for an abrupt rise and goes on, which made that 98%.
 
 ## What still falls short
 
-These are from `go test ./internal/upload -seeds 20 -misses`, in which 31 runs of 1,420 fail.
-
-- **Ten frames a second with 2% loss** on 6.5 Mbps misses on all 20 seeds. Some layer is frozen for over 1% of the time: the base
-  for 2% at worst, the top for 12%. One frame time and one repair use up nearly all of 200 ms. Sending repairs twice helped, and
-  pacing faster hardly did. It needs parity on the uplink. The suite skips this case, and says so; `-misses` runs it.
-- Without loss, on 6 Mbps, a top keyframe at that frame rate takes over 230 ms of the link, and on 3 seeds of 20 that layer froze.
-- A policer with no slack at all (5.28 Mbps for three layers) passes them until chance empties its bucket, and on 5 seeds of 20
-  that freezes a layer that should have been safe.
-- After a fall to 800 kbps under 10 ms of jitter, the second layer is shed late on 3 seeds of 20, and the base is gone for over 2 s.
-- After a fall to 500 kbps behind a queue of up to a second, the picture can come back just after the 2 s that are promised.
-- Where trains say nothing, behind a policer or heavy jitter, an uplink that is short of a layer is probed every few seconds, and
-  padding was 22% and 15% of its bytes.
-
-In `sim`, a camera beside a TCP upload with up to 100 ms of queue (`scenarios/hard-uplinks.yaml --only backup`) still leaves some
-viewer frozen for over 1% of the time on 7 seeds of 12, the file's own among them.
+- `go test ./internal/upload -seeds 20` fails 9 runs of about 1,420, where it failed 31. Eight are at ten frames a second, six of them
+  with loss: a top keyframe takes 290 ms of the link, and is late if a middle one comes just before it.
+- `scenarios/hard-uplinks.yaml` breaks a promise 3 times on seeds 1 to 8, where it did 10 times: a collapse by 0.09 s, TCP by 0.1% of the time,
+  and a CoDel link just at the top layer's rate still takes that layer back too often.
+- **TCP in a deep queue.** At its crest 300 ms of queue and [the clock's margin](frame-age.md) leave a keyframe no time, whatever the
+  camera does. If it sheds at TCP's start, it may take a whole sawtooth to learn that it need not have.
+- **On/off traffic that overloads the uplink.** The promises go by the mean, but the camera takes each burst for a relapse and stays low.
+- **Cameras that share an uplink** have no word with each other. They shed together and climb a layer at a time, which is usually
+  fair. But one that keeps its top layer can hold the others on the base, and on a link that barely carries all their base layers
+  a queue can stand for long.
+- A base layer alone on 5% to spare has no room for parity, so loss there still freezes it.
