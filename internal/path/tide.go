@@ -75,6 +75,9 @@ func (t *Tide) Turned() bool {
 	return t.Running && t.gaveWay > 0 && t.low.queue < t.gaveWay*5/4+overshoot
 }
 
+// Usual returns the rate that has lately been sent, trains aside.
+func (t *Tide) Usual() units.Bitrate { return t.usual.rate() }
+
 // Passed takes a rate that a probe has got through. The wider the link, the less
 // of a rise can be our own.
 func (t *Tide) Passed(rate units.Bitrate) { t.widest, t.oursUntil = max(t.widest, rate), 0 }

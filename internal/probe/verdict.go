@@ -138,7 +138,7 @@ func (t *Trial) held(r Reading) {
 		t.verdict.Share = mean + t.Tolerance
 		yes, no = mean < -err/2 && t.counted >= 2 && (mean < -2*err || t.counted >= 3), mean > 1.5*err && t.counted >= 2
 		if t.Audit {
-			yes, no = yes && mean < -err, mean > err && t.counted >= 3
+			yes, no = yes && mean < -err, mean > 2*err && t.counted >= 3
 		}
 		yes = yes && (!t.Unlikely || t.counted >= 4 && mean < -2*err)
 	}

@@ -82,6 +82,9 @@ func (s *Selector) climbed(now units.Instant, v *View, verdict probe.Verdict) {
 	if verdict.Policed {
 		s.policedAt(now, v, verdict.Capacity)
 	}
+	for p.trial.Contested && p.passed > media.Base && s.overShare(v, p.passed) {
+		p.passed-- // a faster train has shown how narrow the link is
+	}
 	if p.passed > max(s.proved, s.alone.layer) {
 		s.alone, p.climbs = claim{layer: p.passed, at: now}, schedule{}
 	}

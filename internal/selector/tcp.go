@@ -1,6 +1,7 @@
 package selector
 
 import (
+	"math"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/media"
@@ -15,7 +16,7 @@ import (
 
 const (
 	// A layer is taken if it is under half of the link, and kept up to three fifths.
-	climbShare, stayShare = 0.48, 0.6
+	climbShare, stayShare = 0.5, 0.6
 	// shareLasts is how long a share that was measured is taken on trust.
 	shareLasts = time.Minute
 	// slack is how long TCP may leave the link with room, before we ask for that instead.
@@ -49,7 +50,9 @@ func (s *Selector) sized(v *View, verdict probe.Verdict) {
 		return
 	}
 	v.Gauge.Tide.Passed(verdict.Capacity)
-	if verdict.Answer == probe.No && verdict.Capacity < Wire(v.Ladder[s.choice(v)]).Times(allBut) && !v.Gauge.Tide.Turned() {
+	// TCP can hold a train back as much, but not twice to the same rate.
+	again := math.Abs(float64(verdict.Capacity-s.link.limit())) < 0.01*float64(verdict.Capacity)
+	if verdict.Answer == probe.No && verdict.Capacity < Wire(v.Ladder[s.choice(v)]).Times(allBut) && (again || !v.Gauge.Tide.Turned()) {
 		v.Gauge.Tide.Filled()
 	}
 }
@@ -69,7 +72,7 @@ func (s *Selector) misjudgesTCP(v *View) bool {
 // slope is that share.
 func (s *Selector) shareQuestion(v *View, layer media.Layer, floor units.Bitrate, share float64) probe.Question {
 	sending := Wire(v.Ladder[s.choice(v)])
-	sending = min(max(sending, v.Gauge.Received()), sending.Times(1.5)) // with repairs and parity
+	sending = min(max(sending, v.Gauge.Tide.Usual()), sending.Times(1.25)) // with repairs and parity
 	return probe.Question{Rate: sending + Wire(v.Ladder[layer]), Floor: floor, Contested: true, Tolerance: share, Unlikely: s.overShare(v, layer)}
 }
 
