@@ -12,7 +12,7 @@ stranded viewers would not fit. The others came to the camera. That was 944 ms o
 Weighing kept failing the same way in [the search](fault-search.md): a camera that stayed was out of reach of everyone who came
 later. In seven of the ten slowest failovers that we read, the camera was still on a relay that was cut off. They took 3.3 to 5.7 s.
 
-## Chosen: a relay that is cut off gives up everything
+## Then: a relay that is cut off gives up everything
 
 `194376e` removed the weighing. Each relay pings three others every 60 ms, and is cut off when none has answered for 180 ms. It says
 so and serves on. A publisher moves at once if its standby is not cut off too. When the camera has gone the relay gives up its
@@ -25,6 +25,13 @@ In `relay-faults.yaml`, seeds 1-8, that fault had frozen 798 viewers for 953 ms 
 - A relay with a single peer never says it, since it cannot tell which of the two is cut off. Stranded viewers then come to the camera.
 - One whose peers have all died says it too. That is harmless, because its clients find nowhere better.
 - **The cost** falls on a camera that ignores requests for keyframes. Its viewers wait for the next one, where some need not have moved.
+
+## Chosen: but a camera that nobody else wants stays
+
+Review found the case that this got wrong: every viewer of a camera on its relay, and long paths to the others. Leaving froze them
+for 4.1% of the time, where staying had cost 0.02%. Since `1ef08c8` a camera stays while all its viewers are here, the relay has room
+and is not draining, and the bus was up when the cut came, so that the others know where to send a newcomer (`relay/reach.go`). That
+case is at 0.00%. Once a camera has begun to leave, it does not turn back.
 
 ## A camera follows its viewers
 

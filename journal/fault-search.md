@@ -14,11 +14,16 @@ that it ran; 52 of the first 60 random schedules broke some promise.
 | Unread reports looked like a collapsed link. | When all viewers fall silent at once, the relay blames itself. |
 | A viewer stayed on a relay that had no video, because it was still being sent padding. | Padding is not video. |
 | A relay that could hear the cluster, but not be heard, kept a camera that it had no room to serve. | Pullers say that nothing is coming, and the camera is sent to its standby. |
-| Our first test for being cut off was a roll call on the bus. With the bus down, it sent cameras away for nothing. | The relay dials its peers instead (`relay/eviction.go`). |
+| Our first test for being cut off was a roll call on the bus. With the bus down, it sent cameras away for nothing. | The relay [pings its neighbours](cut-off.md) instead. |
 | With the bus down, a relay that had restarted was never asked for a camera. | Those believed gone are asked last, not never. |
 | A draining relay closed a standby as its viewer was failing over to it. | Standbys stay until their clients have others. |
 | A relay waking from a pause answered dozens of old Pings, and froze a 410 kbps viewer that had left it. | Old Pings get no answer. |
 | A relay crashed on a layer that was live but not yet measured. | One seed in 500 showed it. |
+| The keyframe that ended a freeze was sometimes on a layer not yet proven, since the relay cannot know what was lost on the way. | The viewer refuses it (`viewer/proof.go`). On `field-vans.yaml` the worst 1% went from 89.7% to 89.4% over 16 seeds, which is within the noise. |
+| A relay that read reports late also repaired late, so each loss was a freeze. | It sends parity meanwhile: 1,162 freezes became 15. |
+| The next relay learned a path's losses from a freeze of its own. | The proof carries them, and the first keyframe has parity. |
+| A viewer hit during a climb began it again, and had no time left. | The proof carries the climb: 68 schedules slow to their target became 52. |
+| The next relay took one unlucky trial, or a suspected crowd, for a fact. | A viewer on the base layer asks again soon after a move, and suspicions are not carried. |
 
 Several are now in `scenarios/regressions/`.
 
@@ -37,27 +42,45 @@ The last suited only stalls about a second apart. It and the skip have since giv
 
 ## Where it stands
 
-Seeds 1-500 at 058e2b8, counting the schedules in which a promise broke. The second column is the same schedules with the viewers'
-and cameras' random loss and address changes taken out, which leaves what faults alone do.
+`steadycast search --cluster --seeds 1-500`, counting the schedules in which a promise broke. The generator is as hard as it was.
+The last column counts only viewers with no random loss on their link or their camera's, and no change of address.
 
-| | as generated | faults alone |
-|---|---|---|
-| `decodable`, `fresh`, `one_feed` | 0 | 0 |
-| `safe_restart` | 2 | 1 |
-| `failover` | 156 | 81 |
-| ... not on target 10 s after the fault | 55 | 57 |
-| ... no lasting picture in 3 s | 19 | 11 |
-| ... a freeze during a drain, or a fault off the path | 72 | 10 |
-| ... no keyframe after a very short fault | 10 | 3 |
-| any promise | 275 | 114 |
+| | at first | `9a67d2f` | of them, on clean links |
+|---|--:|--:|--:|
+| `decodable`, `fresh`, `one_feed` | 0 | 0 | 0 |
+| `safe_restart` | 3 | 0 | 0 |
+| `keyframe_budget` | 49 | 19 | 4 |
+| `right_layer` | 139 | 36 | 5 |
+| `failover` | 158 | 70 | 37 |
+| `base_flows` | 205 | 77 | 12 |
+| any promise | 276 | 134 | 48 |
 
-`failover` is split by each schedule's first example. **The aim was none, and this misses it.** In the cases that we read:
+**The aim was none, and this misses it.** Nothing below is taken out of those counts. A schedule may be in several rows.
 
-- Those slow to their target were hit before or during their first climb.
-- Over 3 s took two or three faults within seconds, most often a one-way cut from the cluster and a small relay that was full.
-- A drain freezes a viewer for about a second if the relay taking it over fails within 40 ms of the handover.
-- A join or hop takes over 2 s when its relay fails in the middle of it.
-- An address change freezes the picture for over 200 ms from about 40 ms one way, since the new address must first answer a challenge.
-  That, and loss, is most of the difference between the columns.
+| what is left | schedules | could it be avoided? |
+|---|--:|---|
+| Not on its target 10 s after a fault. | 39 | Mostly, yes. Those that we read were hit before their first climb ended. About a third spent the time on a relay that read reports late, where no trial can be timed. A trial that passed late, or failed by chance, did the rest. |
+| Frozen over 1% of the time on a lossy link, most often a long or tight one. | 37 | In part. Parity needs room, and has to learn of the loss first; a run is a minute, so one freeze can be enough. |
+| A freeze at a change of address, on a link otherwise clean. | 21 | [In part](new-address.md). The checker blames it on any fault going on, so this is 15 of the 19 under `keyframe_budget`, and most freezes "off the path". |
+| A join or hop took over 2 s. | 15 | In part. In those that we read, its relay failed during the handshake, on a long path, and a second handshake follows the first. |
+| No lasting picture in 3 s (3.1 to 4.4 s). | 4 | Probably. Each is blamed on a cut. The like cases that we read had other faults within seconds. |
+| A freeze from a fault off the path. | 4 | Yes, [at a price](lease.md): the standby fails while the relay reads reports late. |
 
-The test suite runs the first 24 seeds, and holds them to the first row only.
+Two cases cannot be avoided by any system that keeps the other promises:
+
+- **A change of address on a long path.** Video may not go to an address that has not answered. From the change to the first new
+  frame is four one-way trips, and the frames lost meanwhile are too old to show. From 50 ms one way that alone is 200 ms. A
+  buffer can hide only what the 400 ms leave over after the trip and a keyframe. A second change before the proof starts it again.
+- **A drain whose taker fails at the handover.** The old relay must stop before the new one starts, or there are two feeds. It cannot
+  know of a failure in the last one-way trip before that, and the viewer must then see the silence before it may go elsewhere.
+
+We have not counted how many of the rows' cases are just these two.
+
+## The test
+
+`lab/search` runs the first 24 seeds. It holds them to every promise but three, and those to a count. **At `9a67d2f` it fails**, by one
+schedule each for `failover` and `base_flows`. Both are seed 8: a viewer on 650 kbps with 0.4% loss loses a packet just after a
+drain's handover, with no room for parity and no time for a repair. Which lossy viewers are unlucky changes with any change to what
+is sent. We have not raised the counts.
+
+The browser player does not refuse an unproven keyframe as the Go viewer does. There `safe_restart` rests on the relay alone.

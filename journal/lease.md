@@ -69,13 +69,20 @@ with a keyframe that it has missed by up to 110 ms, and the relay asks for none 
 | fault to keyframe, p50 and p99 | 1,060; 1,499 | 1,063; 1,528 | 579; 964 |
 | good picture, worst 1% | 95.0% | 95.7% | 98.0% |
 
+`relay-faults.yaml` at `9a67d2f` breaks no promise on seeds 1-20. Its worst 1% is 99.2%, fault to keyframe is 573 ms at the median,
+and the p99 is 1,090 ms in the mean and 1,427 ms on the worst seed.
+
 False failovers on the three-relay `field-vans.yaml`, over seeds 1-8, were 7 at `bf68a87`. The quicker watchdog made that 33. They
 went once a standby that had stumbled had to do better for twice as long: 0 then, and 1 now.
 
 **What it costs.** A relay whose standby fails is on a short lease until its pledges run out, for up to about 0.7 s. If it begins
-to read reports late just then, its viewers freeze for some 300 ms, which the long lease would have spared them. That is in 2 or 3
+to read reports late just then, its viewers freeze for some 300 ms, which the long lease would have spared them. That is in about 3
 of [500 random schedules](fault-search.md). Pledges at first lasted 1.4 s, and then it was in 8. A second guarantor would close the
 gap, but the standby would have to reach it before every failover.
+
+Review put the two faults in the other order: reports 400 ms late for a long time, and then the standby killed. All 32 viewers froze,
+for 950 ms at the median. A feed that has needed its credit now pledges none for 2 s, which leaves 21 of them frozen, for 337 ms.
+**That is still a freeze from a fault off the path.**
 
 Our other mistake was to let a viewer who hops call in the bond. A slow relay is slow to say farewell too, so each hop cost all its
 other viewers their credit (`regressions/hop-under-slow-feedback.yaml`).
