@@ -21,6 +21,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} cannot reach NATS. Video goes on, but lists of cameras go stale."}
 
+      - alert: RelaysDisagree
+        expr: steadycast_discordant_peers > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} hears relays with another --loops, which cannot stand in for it."}
+
       - alert: RelayShortOfCPU
         expr: rate(steadycast_loop_busy_seconds_total[2m]) > 0.7
         for: 5m

@@ -74,3 +74,10 @@ tests:
       - {series: 'steadycast_viewers{instance="a",layer="none"}', values: 40x30}
     promql_expr_test:
       - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="ViewersWithoutPicture"}', value: 1}]}
+
+  - name: a relay was started with another number of loops
+    interval: 1m
+    input_series:
+      - {series: 'steadycast_discordant_peers{instance="a"}', values: 1x30}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="RelaysDisagree"}', value: 1}]}

@@ -42,6 +42,9 @@ keys: /etc/steadycast/steadycast.pub
 #peers: [https://relay-2.example.com, https://relay-3.example.com]
 # The most viewers to carry, a dead neighbour's included.
 capacity: 600
+# One for each 600 of that, with two cores each, and the same on all relays. Each
+# loop takes the next port after udp's, and after advertise's.
+loops: 1
 
 # A few relays need no NATS servers but those embedded in them, joined like this...
 #bus-listen: ":6222"

@@ -13,10 +13,11 @@ import (
 // Relay is one relay's state.
 type Relay struct {
 	relay.Load
+	Loops    int     `json:"loops"`
 	Isolated bool    `json:"isolated"`
 	LagMs    float64 `json:"lag_ms"`
 	SkewMs   float64 `json:"skew_ms"` // how far its clock is ahead of the cluster's, if beyond doubt
-	Busy     float64 `json:"busy"`    // the share of the last second that its loop worked
+	Busy     float64 `json:"busy"`    // the share of the last second that its busiest loop worked
 	// Error is why it gave no report. Its Load is then as last heard.
 	Error string `json:"error,omitempty"`
 }

@@ -33,6 +33,10 @@ func Order(camera string, relays []session.Address) []session.Address {
 	return slices.Compact(order)
 }
 
+// Loop returns which of a relay's loops carries a camera, from zero. It is the
+// same on every relay, and says nothing of the camera's order of relays.
+func Loop(camera string, loops int) int { return int(score(camera, "") % uint64(loops)) }
+
 // score is FNV-1a of both names, and then SplitMix64's finaliser. FNV alone
 // would leave names that differ in their last digit in much the same order.
 func score(camera string, relay session.Address) uint64 {

@@ -34,7 +34,7 @@ func (r *Relay) Admit(now units.Instant, id session.ID, request session.Request)
 }
 
 func (r *Relay) newParty(now units.Instant, id session.ID, request session.Request) party {
-	if isNeighbour(request) {
+	if IsNeighbour(request) {
 		return newGuarantor(r, id)
 	}
 	c := r.camera(now, request.Camera)
@@ -52,7 +52,7 @@ func (r *Relay) judge(now units.Instant, request session.Request) *session.Refus
 	switch {
 	case len(r.parties) >= max(leastSessions, sessionsPerSeat*r.config.Capacity):
 		return busy("this relay has too many sessions")
-	case isNeighbour(request): // which asks nothing that the relay must have caught up on
+	case IsNeighbour(request): // which asks nothing that the relay must have caught up on
 		return nil
 	case !r.cluster.CaughtUp():
 		return busy("this relay is starting")

@@ -1,6 +1,9 @@
 package relay
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/steadycast/steadycast/internal/placement"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
@@ -15,29 +18,38 @@ type Listing struct {
 // Catalogue is the cameras of the whole cluster. It shares no memory with the
 // relay, whose loop would stand still for tens of milliseconds if it put a
 // fleet's relays in order for every camera.
-type Catalogue struct {
-	names   []string
-	origins []session.Address
-	relays  []session.Address
+type Catalogue []entry
+
+type entry struct {
+	name   string
+	origin session.Address
+	relays []session.Address
 }
 
 // Catalogue returns the cameras that the relay knows of.
-func (r *Relay) Catalogue(now units.Instant) Catalogue {
+func (r *Relay) Catalogue(now units.Instant) (c Catalogue) {
 	usable, _ := r.cluster.Peers()
-	c := Catalogue{names: r.cluster.Cameras(), relays: append(usable, r.config.Address)}
-	for _, name := range c.names {
-		c.origins = append(c.origins, r.origin(now, name))
+	relays := append(usable, r.config.Address)
+	for _, name := range r.cluster.Cameras() {
+		c = append(c, entry{name, r.origin(now, name), relays})
 	}
 	return c
+}
+
+// Combine makes one Catalogue of those of siblings.
+func Combine(parts []Catalogue) Catalogue {
+	all := slices.Concat(parts...)
+	slices.SortFunc(all, func(a, b entry) int { return cmp.Compare(a.name, b.name) })
+	return all
 }
 
 // List returns the cameras that are wanted, by name.
 func (c Catalogue) List(wanted func(name string) bool) []Listing {
 	listings := []Listing{}
-	for i, name := range c.names {
-		if wanted(name) {
-			order := append([]session.Address{c.origins[i]}, placement.Order(name, c.relays)...)
-			listings = append(listings, Listing{name, firstDistinct(routeLength, "", order)})
+	for _, e := range c {
+		if wanted(e.name) {
+			order := append([]session.Address{e.origin}, placement.Order(e.name, e.relays)...)
+			listings = append(listings, Listing{e.name, firstDistinct(routeLength, "", order)})
 		}
 	}
 	return listings

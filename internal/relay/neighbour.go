@@ -24,7 +24,8 @@ const (
 // noCamera is named in a neighbour's offer, which must name some camera.
 const noCamera = "none"
 
-func isNeighbour(r session.Request) bool { return r.Role == session.Pull && r.Insist }
+// IsNeighbour reports whether an offer is for a session between relays that carries no video.
+func IsNeighbour(r session.Request) bool { return r.Role == session.Pull && r.Insist }
 
 // neighbour is a session that this relay keeps to another: one on which some of
 // its viewers stand by, or a sentinel (see reach). It carries no video. The Bus

@@ -13,7 +13,7 @@
 //
 // Besides a file for each of those, there is one for each question:
 //
-//	who is let in         admit, seats, strain
+//	who is let in         admit, seats, siblings, strain
 //	when a feed starts    activation, handover
 //	what a camera needs   demand, refresh, cascade
 //	where clients go      route, follow, drain
@@ -54,6 +54,8 @@ type Config struct {
 	Sites    site.List
 	Policy   feed.NewPolicy // nil, except for the lab's baselines
 	Rand     *rand.Rand
+	// Siblings is nil unless the process runs several Relays under the one Address.
+	Siblings Siblings
 }
 
 // party is the relay's side of one session.
@@ -94,6 +96,9 @@ type Relay struct {
 // New returns a relay that has just started, and knows nothing.
 func New(now units.Instant, c Config, shell session.Shell, bus session.Bus) *Relay {
 	c.Capacity = cmp.Or(c.Capacity, DefaultCapacity)
+	if c.Siblings == nil {
+		c.Siblings = onlyChild{}
+	}
 	r := &Relay{
 		config: c, shell: shell, parties: map[session.ID]party{}, cameras: map[string]*camera{},
 		neighbours: map[session.Address]*neighbour{}, guarantors: map[control.Bond]*guarantor{},

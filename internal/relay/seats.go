@@ -22,19 +22,30 @@ func (b backing) add(primary session.Address, n int) {
 	}
 }
 
+func (s *seats) held() Seats {
+	held := Seats{Taken: s.taken}
+	for _, n := range s.backing {
+		held.Kept = max(held.Kept, n)
+	}
+	return held
+}
+
+// capacity returns the seats that the relay's siblings have left it.
+func (r *Relay) capacity() int { return r.config.Capacity - r.config.Siblings.Held().Taken }
+
 // free returns how many more viewers the relay can carry at all.
-func (r *Relay) free() int { return r.config.Capacity - r.seats.taken }
+func (r *Relay) free() int { return r.capacity() - r.seats.taken }
+
+// unpromised returns the free seats that no sibling keeps. A neighbour's loops
+// fail together, so what each keeps adds up.
+func (r *Relay) unpromised() int { return r.free() - r.config.Siblings.Held().Kept }
 
 // room returns how many more viewers it can carry and still keep its promises.
 func (r *Relay) room() int {
 	if r.lag.behind() || r.reach.cutOff {
 		return 0
 	}
-	kept := 0
-	for _, n := range r.seats.backing {
-		kept = max(kept, n)
-	}
-	return min(r.free()-kept, r.strain.room(roomy))
+	return min(r.unpromised()-r.seats.held().Kept, r.strain.room(roomy))
 }
 
 // sit gives the viewer a seat, and reports whether there was one.
@@ -50,6 +61,7 @@ func (w *watcher) sit() bool {
 	w.r.seats.taken++
 	w.r.strain.arriving++
 	w.camera.seated++
+	w.r.config.Siblings.Hold(w.r.seats.held())
 	return true
 }
 
@@ -57,18 +69,22 @@ func (w *watcher) sit() bool {
 func (w *watcher) standBy(primary session.Address) bool {
 	w.release()
 	s := &w.r.seats
-	if s.backing[primary] >= w.r.free() {
+	if s.backing[primary] >= w.r.unpromised() {
 		return false
 	}
 	w.primary = primary
 	s.backing.add(primary, 1)
 	w.camera.backing.add(primary, 1)
 	s.standbys++
+	w.r.config.Siblings.Hold(s.held())
 	return true
 }
 
 // release gives up the viewer's seat, or the promise of one.
 func (w *watcher) release() {
+	if !w.seated && w.primary == "" {
+		return
+	}
 	s := &w.r.seats
 	if w.seated {
 		s.taken--
@@ -80,4 +96,5 @@ func (w *watcher) release() {
 		w.camera.backing.add(w.primary, -1)
 	}
 	w.seated, w.primary = false, ""
+	w.r.config.Siblings.Hold(s.held())
 }

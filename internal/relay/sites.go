@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/steadycast/steadycast/internal/agenda"
+	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/site"
 	"github.com/steadycast/steadycast/internal/units"
 )
@@ -71,7 +72,7 @@ func (w *watcher) testify(witness bool) {
 // only from its first viewer there.
 func (r *Relay) budget(now units.Instant, s *site.Site) *site.Budget {
 	if r.budgets[s.Name] == nil {
-		budget := site.NewBudget(now, s, r.config.Address, r.bus)
+		budget := site.NewBudget(now, s, r.config.Address+session.Address(r.config.Siblings.Name()), r.bus)
 		r.budgets[s.Name] = budget
 		played := int64(-1)
 		r.agenda.Run(now, &agenda.Task{Run: func(now units.Instant) units.Instant {

@@ -64,7 +64,7 @@ type ViewerState struct {
 // Load returns the relay's load. It is cheap.
 func (r *Relay) Load() Load {
 	return Load{
-		Address: r.config.Address, Ready: r.Ready(), Draining: r.draining(), Capacity: r.config.Capacity,
+		Address: r.config.Address, Ready: r.Ready(), Draining: r.draining(), Capacity: r.capacity(),
 		Viewers: r.seats.taken, Standbys: r.seats.standbys, Cameras: r.claimed, Room: r.room(), CutOff: r.reach.cutOff,
 	}
 }

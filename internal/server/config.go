@@ -1,12 +1,15 @@
 package server
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"net/netip"
+	"strconv"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/feed"
@@ -34,6 +37,7 @@ type Config struct {
 	Secret       token.Secret `group:"Cluster" env:"SECRET" placeholder:"TEXT" help:"What the cluster's relays know each other by, from: steadycast token secret."`
 	Peers        []string     `group:"Cluster" env:"PEERS" placeholder:"URL" help:"Other relays, to be asked directly while NATS is away."`
 	Capacity     int          `group:"Cluster" env:"CAPACITY" default:"600" help:"The most viewers to carry, a dead neighbour's included."`
+	Loops        int          `group:"Cluster" env:"LOOPS" default:"1" help:"One for each 600 of --capacity, and the same on all relays. Each takes the next port after --udp."`
 	BusListen    string       `group:"Cluster" env:"BUS_LISTEN" placeholder:"HOST:PORT" help:"Where the embedded NATS server takes those of other relays."`
 	BusAdvertise string       `group:"Cluster" env:"BUS_ADVERTISE" placeholder:"HOST:PORT" help:"Where they reach --bus-listen, if that differs."`
 	BusRoutes    []string     `group:"Cluster" env:"BUS_ROUTES" placeholder:"HOST:PORT" help:"The --bus-listen of some other relays."`
@@ -53,8 +57,8 @@ type Lab struct {
 	ClockError time.Duration
 	// HTTP carries what this relay starts toward the others.
 	HTTP http.RoundTripper
-	// Tap stands between the relay and its shell. It calls build once, with the
-	// shell that the relay is to see, and returns what the real shell is to drive.
+	// Tap stands between the relay and its shell. For each loop it calls build once, with
+	// the shell that the relay is to see, and returns what the real shell is to drive.
 	Tap func(shell session.Shell, build func(session.Shell) session.Server) session.Server
 }
 
@@ -83,6 +87,8 @@ func (c Config) validate() error {
 		return mistake("--tls-cert and --tls-key go together")
 	case c.Capacity < 0:
 		return mistake("--capacity is %d; give a number of viewers", c.Capacity)
+	case c.Loops < 0 || c.Loops > maxLoops:
+		return mistake("--loops is %d; give from 1 to %d", c.Loops, maxLoops)
 	case len(c.NATS) > 0 && c.BusListen != "":
 		return mistake("--nats replaces the embedded server that --bus-listen is for; give one of the two")
 	case c.BusListen == "" && (len(c.BusRoutes) > 0 || c.BusAdvertise != ""):
@@ -128,7 +134,29 @@ func (c Config) address(listening *net.TCPAddr) (session.Address, error) {
 	}
 }
 
-func (c Config) advertised() ([]netip.AddrPort, error) {
+// media returns where one of the loops listens: so many ports after the first, unless any will do.
+func (c Config) media(loop int) (string, error) {
+	host, service, _ := net.SplitHostPort(cmp.Or(c.UDP, anyLoopbackPort))
+	first, err := net.LookupPort("udp", service)
+	if err != nil {
+		return "", mistake("--udp: %w", err)
+	}
+	port, err := portAfter(uint16(first), loop, "--udp")
+	return net.JoinHostPort(host, strconv.Itoa(int(port))), err
+}
+
+func portAfter(first uint16, n int, flag string) (uint16, error) {
+	switch {
+	case first == 0:
+		return 0, nil
+	case int(first)+n > math.MaxUint16:
+		return 0, mistake("each of --loops takes the next port, and there are too few after %d; give %s a lower one", first, flag)
+	}
+	return first + uint16(n), nil
+}
+
+// advertised returns where clients reach one of the loops.
+func (c Config) advertised(loop int) ([]netip.AddrPort, error) {
 	var all []netip.AddrPort
 	for _, text := range c.Advertise {
 		address, err := netip.ParseAddrPort(text)
@@ -138,7 +166,11 @@ func (c Config) advertised() ([]netip.AddrPort, error) {
 		if err != nil {
 			return nil, mistake("--advertise %q is no IP address; write one such as 203.0.113.7 or 203.0.113.7:8189", text)
 		}
-		all = append(all, address)
+		port, err := portAfter(address.Port(), loop, "--advertise")
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, netip.AddrPortFrom(address.Addr(), port))
 	}
 	return all, nil
 }

@@ -15,10 +15,11 @@ import (
 	"github.com/steadycast/steadycast/internal/whip"
 )
 
-// glance is a question to the relay's loop that is asked only so often, however
-// many want the answer. The loop's time is for video.
+// glance is a question to the relay's loops that is asked only so often, however
+// many want the answer. A loop's time is for video.
 type glance[T any] struct {
 	question func(*relay.Relay, units.Instant) T
+	combine  func([]T) T
 	goodFor  time.Duration
 
 	mu     sync.Mutex
@@ -36,15 +37,15 @@ func (g *glance[T]) take(s *Server) (T, error) {
 	if time.Since(g.at) >= g.goodFor {
 		ctx, cancel := context.WithTimeout(s.life, loopPatience)
 		defer cancel()
-		g.answer, g.err = ask(ctx, s, g.question)
-		g.at = time.Now()
+		answers, err := ask(ctx, s, g.question)
+		g.at, g.answer, g.err = time.Now(), g.combine(answers), err
 	}
 	return g.answer, g.err
 }
 
 func isReady(r *relay.Relay, _ units.Instant) bool { return r.Ready() }
 
-// health passes if the loop answers, and if need be says that it is ready.
+// health passes if every loop answers, and if need be says that it is ready.
 func (s *Server) health(needsReady bool) handler {
 	return func(w http.ResponseWriter, _ *http.Request) *problem {
 		switch ready, err := s.ready.take(s); {

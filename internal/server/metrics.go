@@ -4,11 +4,14 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"strconv"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/steadycast/steadycast/internal/bus"
+	"github.com/steadycast/steadycast/internal/relay"
 	"github.com/steadycast/steadycast/internal/transport"
 )
 
@@ -37,28 +40,41 @@ func (s *Server) serveAdmin() error {
 // collect gives every metric. No label names a camera or a viewer, so a relay
 // has the same few dozen series at any load; those are for the operator's API.
 func (s *Server) collect(out chan<- prometheus.Metric) {
-	m, latest := metrics(out), s.sample.Load()
+	m, latest := metrics{}, s.sample.Load()
 	m.relay(latest)
-	m.transport(latest.transport)
+	connected := true
+	for i, l := range latest.loops {
+		bus := s.loops[i].bus.Stats()
+		connected = connected && bus.Connected
+		m.bus(bus)
+		m.counts(l.Counts)
+		m.transport(l.transport)
+		m.counters("loop_busy_seconds_total", "Time that each of the relay's loops has worked. One is full at 1 a second.", "loop", map[string]float64{
+			strconv.Itoa(i + 1): l.transport.Busy.Seconds(),
+		})
+	}
+	m.gauge("bus_connected", "1 while NATS can be reached.", truth(connected))
+	m.send(out)
+}
 
-	bus := s.bus.Stats()
-	m.gauge("bus_connected", "1 while NATS can be reached.", truth(bus.Connected))
+func (m metrics) bus(bus bus.Stats) {
 	m.counters("bus_messages_total", "Messages to and from NATS, by what became of them.", "fate", map[string]float64{
 		"sent": float64(bus.Sent), "heard": float64(bus.Heard), "unsent": float64(bus.Unsent), "unheard": float64(bus.Unheard),
 	})
 }
 
 func (m metrics) relay(latest *sample) {
-	state, counts := latest.snapshot, latest.snapshot.Counts
+	state := latest.snapshot
 	m.gauge("ready", "1 if the relay takes new sessions.", truth(state.Ready))
 	m.gauge("isolated", "1 if the relay knows of others and hears none.", truth(state.Isolated))
 	m.gauge("peers", "Other relays that this one hears.", float64(len(state.Peers)))
+	m.gauge("discordant_peers", "Other relays that have another number of loops, and so are no help to this one.", float64(len(latest.dissenters)))
 	m.gauge("capacity_viewers", "The most viewers that the relay carries.", float64(state.Capacity))
 	m.gauge("standbys", "Viewers connected in case their own relay fails.", float64(state.Standbys))
 	m.gauge("cameras", "Cameras that publish to this relay.", float64(state.Cameras))
 	m.gauge("clock_skew_seconds", "How far the wall clock is known to be ahead of the first relay's. The beat makes up for it.", state.Skew.Seconds())
-	m.gauge("lag_seconds", "How far behind the relay's loop has lately been.", state.Lag.Seconds())
-	m.gauge("sample_timestamp_seconds", "When the loop last answered. The other figures are as of then.", float64(latest.at.UnixMilli())/1000)
+	m.gauge("lag_seconds", "How far behind the relay's slowest loop has lately been.", state.Lag.Seconds())
+	m.gauge("sample_timestamp_seconds", "When the loops last answered. The other figures are as of then.", float64(latest.at.UnixMilli())/1000)
 
 	onLayer, stopped := latest.viewers.Tally()
 	viewers := map[string]float64{"none": float64(stopped)}
@@ -66,7 +82,9 @@ func (m metrics) relay(latest *sample) {
 		viewers[strconv.Itoa(layer)] = float64(n)
 	}
 	m.family(prometheus.GaugeValue, "viewers", "Viewers, by the layer that they are sent.", "layer", viewers)
+}
 
+func (m metrics) counts(counts relay.Counts) {
 	m.counters("offers_total", "Offers with a good token, by the relay's answer.", "answer", map[string]float64{
 		"admitted": float64(counts.Admitted), "redirected": float64(counts.Redirected), "refused": float64(counts.Refused),
 	})
@@ -97,17 +115,23 @@ func (m metrics) transport(t transport.Stats) {
 	}
 	m.counters("dropped_packets_total", "Datagrams that went no further, by reason.", "reason", dropped)
 	m.counter("failed_handshakes_total", "Sessions that were accepted and never connected.", float64(t.FailedHandshakes))
-	m.counter("loop_busy_seconds_total", "Time that the relay's one loop has worked. It is full at 1 a second.", t.Busy.Seconds())
 }
 
-type metrics chan<- prometheus.Metric
+// metrics is families by name. What is given for one series twice, by two loops, adds up.
+type metrics map[string]*family
+
+type family struct {
+	kind        prometheus.ValueType
+	help, label string
+	values      map[string]float64 // by the label's value
+}
 
 func (m metrics) gauge(name, help string, value float64) {
-	m <- prometheus.MustNewConstMetric(describeMetric(name, help), prometheus.GaugeValue, value)
+	m.family(prometheus.GaugeValue, name, help, "", map[string]float64{"": value})
 }
 
 func (m metrics) counter(name, help string, value float64) {
-	m <- prometheus.MustNewConstMetric(describeMetric(name, help), prometheus.CounterValue, value)
+	m.counters(name, help, "", map[string]float64{"": value})
 }
 
 func (m metrics) counters(name, help, label string, values map[string]float64) {
@@ -115,14 +139,21 @@ func (m metrics) counters(name, help, label string, values map[string]float64) {
 }
 
 func (m metrics) family(kind prometheus.ValueType, name, help, label string, values map[string]float64) {
-	description := describeMetric(name, help, label)
+	if m[name] == nil {
+		m[name] = &family{kind, help, label, map[string]float64{}}
+	}
 	for labelled, value := range values {
-		m <- prometheus.MustNewConstMetric(description, kind, value, labelled)
+		m[name].values[labelled] += value
 	}
 }
 
-func describeMetric(name, help string, labels ...string) *prometheus.Desc {
-	return prometheus.NewDesc("steadycast_"+name, help, labels, nil)
+func (m metrics) send(out chan<- prometheus.Metric) {
+	for name, f := range m {
+		description := prometheus.NewDesc("steadycast_"+name, f.help, strings.Fields(f.label), nil)
+		for labelled, value := range f.values {
+			out <- prometheus.MustNewConstMetric(description, f.kind, value, strings.Fields(labelled)...)
+		}
+	}
 }
 
 func truth(b bool) float64 {

@@ -29,6 +29,10 @@ func (s *Server) offer(role session.Role) handler {
 		if no != nil {
 			return no
 		}
+		carrier := s.loopFor(want)
+		if carrier == nil {
+			return refuse(http.StatusConflict, "this relay has --loops %d and the one that asks has not; give all relays the same", len(s.loops))
+		}
 		offer, no := readOffer(w, r)
 		if no != nil {
 			return no
@@ -37,7 +41,7 @@ func (s *Server) offer(role session.Role) handler {
 		if !s.sessions.reserve(holder, pass.Sessions) {
 			return refuse(http.StatusTooManyRequests, "this token already has its %d sessions on this relay; close some, or ask for a token with more", pass.Sessions)
 		}
-		id, answer, refusal := s.endpoint.Accept(r.Context(), want, offer)
+		id, answer, refusal := carrier.endpoint.Accept(r.Context(), want, offer)
 		if refusal != nil {
 			s.sessions.release(holder)
 			return turnAway(w, r, want, *refusal)
@@ -131,11 +135,11 @@ var noSession = refuse(http.StatusNotFound, "there is no such session; it may ha
 // hangUp ends a session. Its URL is proof enough: only who made the offer was
 // told it, and a camera whose token was in the offer's URL sends none here.
 func (s *Server) hangUp(_ http.ResponseWriter, r *http.Request) *problem {
-	id, ok := s.sessions.take(r.PathValue("key"))
+	found, ok := s.sessions.take(r.PathValue("key"))
 	if !ok {
 		return noSession
 	}
-	s.endpoint.End(s.life, id, session.Refusal{Reason: session.Ended})
+	s.end(found, session.Refusal{Reason: session.Ended})
 	return nil
 }
 

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -13,8 +14,6 @@ import (
 	"github.com/steadycast/steadycast/internal/overview"
 	"github.com/steadycast/steadycast/internal/relay"
 	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/transport"
-	"github.com/steadycast/steadycast/internal/units"
 )
 
 const (
@@ -22,38 +21,6 @@ const (
 	peerPatience           = time.Second
 	usualLimit, mostListed = 20, 1000
 )
-
-// sample is the relay's state as of the last second. Operators and Prometheus
-// read this, so that however often they ask, the loop is asked once a second.
-type sample struct {
-	at        time.Time
-	snapshot  relay.Snapshot
-	transport transport.Stats
-	viewers   overview.Viewers
-	busy      float64
-}
-
-func (s *Server) takeSample() {
-	last, next := s.sample.Load(), &sample{}
-	var viewers []relay.ViewerState
-	if s.endpoint.Do(s.life, func(now units.Instant) { next.snapshot, viewers = s.relay.Snapshot(now), s.relay.Viewers() }) != nil {
-		return
-	}
-	next.at, next.transport = time.Now(), s.endpoint.Stats()
-	next.viewers = last.viewers.Next(next.at, s.addrs.URL, viewers, s.sessions.name)
-	next.busy = min(1, (next.transport.Busy-last.transport.Busy).Seconds()/next.at.Sub(last.at).Seconds())
-	s.sample.Store(next)
-}
-
-func (sm *sample) report(f overview.Filter) overview.Report {
-	return overview.Report{
-		Relay: overview.Relay{
-			Load: sm.snapshot.Load, Isolated: sm.snapshot.Isolated, LagMs: sm.snapshot.Lag.Seconds() * 1000, Busy: sm.busy,
-			SkewMs: sm.snapshot.Skew.Seconds() * 1000,
-		},
-		Sources: sm.snapshot.Sources, Uplinks: sm.viewers.Uplinks(), Worst: sm.viewers.Worst(f),
-	}
-}
 
 // query answers from the parameters of a request that has been let in.
 type query func(ctx context.Context, parameters url.Values) (any, *problem)
@@ -118,6 +85,11 @@ func (s *Server) gather(ctx context.Context, parameters url.Values) overview.Clu
 	reports := make([]overview.Report, len(peers))
 	var asking sync.WaitGroup
 	for i, peer := range peers {
+		// One that is heard as a peer too has been put right since.
+		if other, dissents := own.dissenters[peer.Address]; dissents && !lists(own.snapshot.Peers, peer.Address) {
+			reports[i].Relay = overview.Relay{Load: peer, Error: other.why}
+			continue
+		}
 		asking.Go(func() {
 			if no := s.askPeer(ctx, peer.Address, "/peer/report", parameters, &reports[i]); no != nil {
 				reports[i] = overview.Report{Relay: overview.Relay{Load: peer, Error: no.Detail}}
@@ -128,11 +100,12 @@ func (s *Server) gather(ctx context.Context, parameters url.Values) overview.Clu
 	return overview.Merge(append(reports, own.report(filter)), filter.Limit)
 }
 
-// knownPeers returns the relays that are heard, and those that were named at
-// the start, whose silence an operator will want to see.
+// knownPeers returns the relays that are heard, and those whose silence an
+// operator will want to see: named at the start, or with another number of loops.
 func (s *Server) knownPeers() []relay.Load {
-	peers := slices.Clone(s.sample.Load().snapshot.Peers)
-	for _, named := range s.namedPeers {
+	latest := s.sample.Load()
+	peers := slices.Clone(latest.snapshot.Peers)
+	for _, named := range slices.AppendSeq(slices.Clone(s.namedPeers), maps.Keys(latest.dissenters)) {
 		if named != s.addrs.URL && !lists(peers, named) {
 			peers = append(peers, relay.Load{Address: named})
 		}

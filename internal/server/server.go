@@ -1,5 +1,6 @@
 // Package server is a relay's shell: it gives the relay's state machine its
-// sockets, its HTTP API, its bus and its clock, and checks tokens for it.
+// sockets, its HTTP API, its bus and its clock, and checks tokens for it. A large
+// relay runs several such machines, each on a loop of its own.
 package server
 
 import (
@@ -8,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"runtime"
 	"slices"
@@ -19,7 +19,6 @@ import (
 	"github.com/steadycast/steadycast/internal/bus"
 	"github.com/steadycast/steadycast/internal/relay"
 	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/transport"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/internal/whip"
 )
@@ -30,7 +29,7 @@ const anyLoopbackPort = "127.0.0.1:0"
 type Addrs struct {
 	URL   session.Address `json:"url"`
 	HTTP  string          `json:"http"`
-	UDP   string          `json:"udp"`
+	UDP   string          `json:"udp"` // of the first loop
 	Bus   string          `json:"bus,omitempty"`
 	Admin string          `json:"admin,omitempty"`
 }
@@ -41,10 +40,8 @@ type Server struct {
 	addrs  Addrs
 	log    *slog.Logger
 
-	endpoint   *transport.Endpoint
-	relay      *relay.Relay   // to be touched only on the endpoint's loop
-	machine    session.Server // the relay, as the loop sees it
-	bus        *bus.Bus
+	loops      []*loop
+	discord    *discord
 	peers      *whip.Dialer
 	namedPeers []session.Address
 	sample     atomic.Pointer[sample]
@@ -70,18 +67,22 @@ func Start(c Config) (*Server, error) {
 	if err := c.validate(); err != nil {
 		return nil, err
 	}
+	c.Loops = max(c.Loops, 1)
 	s := &Server{config: c, log: cmp.Or(c.Log, slog.New(slog.DiscardHandler)), sessions: newSessions()}
-	s.crowd, s.refusals = newCrowd(), newRefusals(s.log)
-	s.ready.question, s.ready.goodFor = isReady, 20*time.Millisecond
-	s.catalogue.question, s.catalogue.goodFor = (*relay.Relay).Catalogue, 500*time.Millisecond
+	s.crowd, s.refusals, s.discord = newCrowd(), newRefusals(s.log), newDiscord(c.Loops, s.log)
+	s.ready.question, s.ready.combine, s.ready.goodFor = isReady, all, 20*time.Millisecond
+	s.catalogue.question, s.catalogue.combine, s.catalogue.goodFor = (*relay.Relay).Catalogue, relay.Combine, 500*time.Millisecond
 	s.life, s.stop = context.WithCancelCause(context.Background())
 	if err := s.open(); err != nil {
 		s.Close()
 		return nil, err
 	}
-	s.log.Info("listening", "url", s.addrs.URL, "http", s.addrs.HTTP, "udp", s.addrs.UDP, "bus", s.addrs.Bus, "admin", s.addrs.Admin)
+	s.log.Info("listening", "url", s.addrs.URL, "http", s.addrs.HTTP, "udp", s.addrs.UDP, "loops", c.Loops, "bus", s.addrs.Bus, "admin", s.addrs.Admin)
 	if c.Open {
 		s.log.Warn("running open: anybody who can reach this relay may watch and publish")
+	}
+	if cores := runtime.GOMAXPROCS(0); c.Loops > cores {
+		s.log.Warn("there are more loops than cores, so video will wait for one; lower --loops on all relays", "loops", c.Loops, "cores", cores)
 	}
 	return s, nil
 }
@@ -101,14 +102,17 @@ func (s *Server) open() (err error) {
 	if s.addrs.URL, err = s.config.address(public.Addr().(*net.TCPAddr)); err != nil {
 		return mistake("--url: %w", err)
 	}
-	if err := s.openEndpoint(); err != nil {
+	s.peers = whip.NewDialer(s.config.Lab.HTTP, func(r session.Request) string {
+		return s.config.Secret.Credential(pullScope(r.Camera), time.Now())
+	})
+	s.closers = append(s.closers, s.peers.Close)
+	nats, err := s.findNATS()
+	if err != nil {
 		return err
 	}
-	if err := s.openBus(); err != nil {
-		s.endpoint.Release()
+	if err := s.openLoops(nats); err != nil {
 		return err
 	}
-	s.runRelay()
 	s.sample.Store(&sample{})
 	s.takeSample()
 	if err := cmp.Or(s.servePublic(public), s.serveAdmin()); err != nil {
@@ -118,68 +122,22 @@ func (s *Server) open() (err error) {
 	return nil
 }
 
-func (s *Server) openEndpoint() error {
-	advertise, err := s.config.advertised()
-	if err != nil {
-		return err
+// findNATS says how to reach NATS, and first starts a server if none was given.
+func (s *Server) findNATS() (c bus.Config, err error) {
+	c = bus.Config{URLs: s.config.NATS, Credentials: s.config.NATSCreds, Log: s.log}
+	if len(c.URLs) > 0 {
+		return c, nil
 	}
-	s.peers = whip.NewDialer(s.config.Lab.HTTP, func(r session.Request) string {
-		return s.config.Secret.Credential(pullScope(r.Camera), time.Now())
-	})
-	s.closers = append(s.closers, s.peers.Close)
-	s.endpoint, err = transport.Listen(transport.Config{
-		Listen: cmp.Or(s.config.UDP, anyLoopbackPort), TCP: true, Crowded: true, Advertise: advertise,
-		Workers: min(runtime.GOMAXPROCS(0)-1, 8), Signal: s.peers.Signal,
-	})
-	if err != nil {
-		return fmt.Errorf("%w; choose another address with --udp", err)
+	mesh := bus.Mesh{Listen: s.config.BusListen, Advertise: s.config.BusAdvertise, Routes: s.config.BusRoutes}
+	if mesh.TLS, err = s.config.Secret.TLS(); err != nil {
+		return c, err
 	}
-	s.addrs.UDP = s.endpoint.Addr().String()
-	s.endpoint.OnEnd(s.sessions.ended)
-	return nil
-}
-
-func (s *Server) openBus() (err error) {
-	c := bus.Config{URLs: s.config.NATS, Credentials: s.config.NATSCreds, Log: s.log, Heard: func(subject string, message []byte) bool {
-		return s.endpoint.Post(func(now units.Instant) { s.machine.Heard(now, subject, message) })
-	}}
-	if len(c.URLs) == 0 {
-		mesh := bus.Mesh{Listen: s.config.BusListen, Advertise: s.config.BusAdvertise, Routes: s.config.BusRoutes}
-		if mesh.TLS, err = s.config.Secret.TLS(); err != nil {
-			return err
-		}
-		if c.Embedded, err = bus.Embed(mesh, s.log); err != nil {
-			return fmt.Errorf("%w; choose another address with --bus-listen", err)
-		}
-		s.closers = append(s.closers, c.Embedded.Close)
-		s.addrs.Bus = c.Embedded.Addr()
+	if c.Embedded, err = bus.Embed(mesh, s.log); err != nil {
+		return c, fmt.Errorf("%w; choose another address with --bus-listen", err)
 	}
-	if s.bus, err = bus.Connect(c); err != nil {
-		return mistake("%w", err)
-	}
-	s.closers = append(s.closers, s.bus.Close)
-	return nil
-}
-
-func (s *Server) runRelay() {
-	build := func(shell session.Shell) session.Server {
-		s.relay = relay.New(transport.Now(), relay.Config{
-			Address: s.addrs.URL, Peers: s.namedPeers, Capacity: s.config.Capacity, Sites: s.config.Sites, Policy: s.config.Lab.Policy,
-			Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		}, shell, s.bus)
-		s.setWallClock()
-		return s.relay
-	}
-	if tap := s.config.Lab.Tap; tap != nil {
-		s.machine = tap(s.endpoint, build)
-	} else {
-		s.machine = build(s.endpoint)
-	}
-	s.goroutines.Go(func() { s.stop(s.endpoint.Run(s.life, s.machine)) })
-}
-
-func (s *Server) setWallClock() {
-	s.relay.SetWallClock(transport.Now(), time.Now().Add(s.config.Lab.ClockError))
+	s.closers = append(s.closers, c.Embedded.Close)
+	s.addrs.Bus = c.Embedded.Addr()
+	return c, nil
 }
 
 // keepHouse does what is too slow for the loop, or needs the wall clock.
@@ -194,18 +152,14 @@ func (s *Server) keepHouse() {
 			}
 			s.expire(now)
 			s.crowd.sweep(now)
-			s.endpoint.Post(func(units.Instant) { s.setWallClock() })
+			for _, l := range s.loops {
+				l.endpoint.Post(l.setWallClock)
+			}
 			s.takeSample()
 		case <-s.life.Done():
 			return
 		}
 	}
-}
-
-// ask returns what f makes of the relay, on its loop.
-func ask[T any](ctx context.Context, s *Server, f func(*relay.Relay, units.Instant) T) (answer T, err error) {
-	err = s.endpoint.Do(ctx, func(now units.Instant) { answer = f(s.relay, now) })
-	return answer, err
 }
 
 // Addrs returns where the relay listens.
@@ -229,9 +183,11 @@ func (s *Server) Wait(ctx context.Context) error {
 func (s *Server) drain() {
 	s.log.Info("draining; a second signal stops at once")
 	began := time.Now()
-	s.endpoint.Do(s.life, s.relay.Drain)
+	for _, l := range s.loops {
+		l.endpoint.Do(s.life, l.relay.Drain)
+	}
 	for range time.Tick(20 * time.Millisecond) {
-		if drained, err := ask(s.life, s, func(r *relay.Relay, _ units.Instant) bool { return r.Drained() }); drained || err != nil {
+		if drained, err := ask(s.life, s, func(r *relay.Relay, _ units.Instant) bool { return r.Drained() }); err != nil || all(drained) {
 			break
 		}
 	}

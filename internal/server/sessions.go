@@ -20,7 +20,7 @@ type resource struct {
 	began   time.Time
 }
 
-// sessions is the relay's resources. The loop takes its lock, so nothing slow
+// sessions is the relay's resources. The loops take its lock, so nothing slow
 // happens under it.
 type sessions struct {
 	mu    sync.Mutex
@@ -108,15 +108,15 @@ func (ss *sessions) find(key string) (resource, bool) {
 }
 
 // take uses up the key of a session that is open, or has only just ended.
-func (ss *sessions) take(key string) (session.ID, bool) {
+func (ss *sessions) take(key string) (resource, bool) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	r := ss.byKey[key]
 	if r == nil {
-		return 0, false
+		return resource{}, false
 	}
 	delete(ss.byKey, key)
-	return r.id, true
+	return *r, true
 }
 
 // name returns whom a session's token was made for.
@@ -164,9 +164,13 @@ func (s *Server) expire(now time.Time) {
 	for _, r := range open {
 		if err := s.door.lapsed(r.pass, now); err != nil {
 			s.log.Info("ending a session", r.attrs("why", err)...)
-			s.endpoint.End(s.life, r.id, session.Refusal{Reason: session.Denied, Detail: err.Error()})
+			s.end(r, session.Refusal{Reason: session.Denied, Detail: err.Error()})
 		}
 	}
+}
+
+func (s *Server) end(r resource, why session.Refusal) {
+	s.loopFor(r.request).endpoint.End(s.life, r.id, why)
 }
 
 // attrs is all that a log may say of a session: neither its key nor its token.

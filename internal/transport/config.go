@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"sync/atomic"
 
 	"github.com/steadycast/steadycast/internal/session"
 )
@@ -27,6 +28,8 @@ type Config struct {
 	// Workers is how many goroutines share encrypting and sending when there is
 	// too much for the loop alone. Zero leaves it all to the loop.
 	Workers int
+	// IDs, if set, counts the sessions of several endpoints, which then use no ID twice between them.
+	IDs *atomic.Uint64
 
 	// Signal carries the offers of Dial.
 	Signal Signal

@@ -9,6 +9,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/pion/stun/v4"
 
@@ -50,7 +52,6 @@ type Endpoint struct {
 	onEnd   func(session.ID)
 	now     units.Instant // as last told to the machine
 
-	lastID  session.ID
 	peers   map[session.ID]*peer
 	dialled map[session.ID]*peer // those that send checks on a timer
 	ufrags  map[string]*peer
@@ -75,6 +76,7 @@ func Listen(config Config) (*Endpoint, error) {
 	if err != nil {
 		return nil, fmt.Errorf("transport: %w", err)
 	}
+	config.IDs = cmp.Or(config.IDs, new(atomic.Uint64))
 	e := &Endpoint{
 		config: config, poller: poller, stopped: make(chan struct{}), now: Now(),
 		peers: map[session.ID]*peer{}, dialled: map[session.ID]*peer{}, ufrags: map[string]*peer{},

@@ -60,10 +60,7 @@ func newParty() jsep.Party {
 	return jsep.Party{Ufrag: rand.Text()[:12], Password: rand.Text(), Fingerprint: identity().fingerprint}
 }
 
-func (e *Endpoint) newID() session.ID {
-	e.lastID++
-	return e.lastID
-}
+func (e *Endpoint) newID() session.ID { return session.ID(e.config.IDs.Add(1)) }
 
 func (e *Endpoint) add(id session.ID, local jsep.Party) *peer {
 	p := &peer{id: id, local: local, began: e.now}

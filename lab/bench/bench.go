@@ -39,8 +39,8 @@ type Options struct {
 	Command []string
 	// Relays is how many to start, as one cluster. Their usage is added up.
 	Relays int
-	// Cores, if set, is all that each may use, and Capacity its --capacity.
-	Cores, Capacity int
+	// Cores, if set, is all that each may use, and Capacity and Loops its flags of those names.
+	Cores, Capacity, Loops int
 	// Profile, if set, is where to write the first one's CPU profile, and Metrics
 	// its metrics as they stand at the end.
 	Profile, Metrics string
@@ -63,7 +63,7 @@ const camerasFirst = 2 * time.Second
 // Check returns what is wrong with the options.
 func (o Options) Check() error {
 	switch f := o.Foreign; {
-	case o.Viewers < 1 || o.Cameras < 1 || o.Relays < 1 || o.Rush < 0 || o.Zipf < 0:
+	case o.Viewers < 1 || o.Cameras < 1 || o.Relays < 1 || o.Rush < 0 || o.Loops < 0 || o.Zipf < 0:
 		return errors.New("a bench needs a viewer, a camera and a relay at least, and no number below zero")
 	case o.Ramp < 0 || o.Settle < 0 || o.Measure < time.Second:
 		return errors.New("a bench must measure for a second at least")

@@ -42,6 +42,9 @@ func (b *bench) findServer(ctx context.Context) (*server, error) {
 		Command: b.Command, Relays: b.Relays, Log: b.Progress,
 		Flags: []string{"--open", "--log-level=error", "--capacity=" + strconv.Itoa(capacity)},
 	}
+	if b.Loops > 1 { // a build from before there were loops has no such flag
+		ours.Flags = append(ours.Flags, "--loops="+strconv.Itoa(b.Loops))
+	}
 	if b.Cores > 0 {
 		ours.Env = []string{"GOMAXPROCS=" + strconv.Itoa(b.Cores)}
 	}
