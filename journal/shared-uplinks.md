@@ -17,7 +17,7 @@ overflows, and they all fall. They sit on different relays, and an address says 
 | beat, `office.yaml` seeds 1-10 (`c9e2a8b`) | 100.00% | 99.92% at worst | 0.000% | 0 | 10 of 400 | 81-82% |
 | budget, `office.yaml` seed 5 (`82ae490`) | 100.00% | 100.00% | 0.00% | 0 | 3 of 400 | 81.0% |
 
-At `82ae490` the beat held on seeds 1-5 with a worst 1% of 100.00%, and with a relay killed (seed 1) and NATS down (seed 3), each of
+At `9102e90` the beat held on seeds 1-10 with a worst 1% of 100.00%. At `82ae490` it held with a relay killed (seed 1) and NATS down (seed 3), each of
 which had broken a promise before. On `misleading-addresses.yaml` seed 6 the independent viewers had 51.8% (worst 1%: 34.0%) on
 the campus. Spread and memory slow the swing down, but no viewer ever learns where 85% is.
 
@@ -99,6 +99,7 @@ takes no leftovers. That costs over 20% in padding.
 - **Beside TCP** up to a few per cent of the time is frozen, and a straggler can take over a minute to climb.
 - **On/off traffic**, and many joining at once, leave a link over 85% for some seconds, or move too many together.
 - A lone viewer beside on/off traffic is still taken for a crowd at times: `regressions/passing-traffic.yaml` breaks on 3 seeds of 12.
-- On `misleading-addresses.yaml` seed 5 (`3ca8fcf`) one lone viewer reached the top 3.6 s late. Seven other seeds held. The cause is not known.
+- On `misleading-addresses.yaml` seed 5 (`9102e90`) a lone viewer, `fading-19`, reaches the top 3.6 s late. The other nine seeds hold,
+  and all ten once did. The cause is not known, and it does not happen with `--only fading`.
 - A stalled relay's viewers miss slots, so a neighbour's bid can pass wrongly. After the viewers' own machine stalled, two of ten
   once stayed on base for 35 s. Neither has been looked at again.
