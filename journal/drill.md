@@ -85,10 +85,15 @@ from the 120 ms stalls on. Reading one viewer's frames out of the record gave fo
 | f2eebdd | `steady` 2, `failover` 1, `base_flows` 1 | 1.19 s | |
 | f629cc3 | `base_flows` 1, none, 2 | 1.33 s | the drill's links keep a train in order |
 | c5d090e | none, none, none | 1.36 s | the feed [asks for a keyframe on waking](late-frames.md) |
+| 11e1bfe | none, `base_flows` 38 | 1.19 s | only two runs |
 
 **The goal of three clean runs in three was met at c5d090e.** Until then up to two freezes a run were left, of 320 to 370 ms, and the one
 that we traced was cause 4. In those three runs the worst 1% had a good picture 99.26% of the time or more, and 685 to 708 failovers
 took 0.59 s at the median and at most 1.18 s at p99.
+
+**It did not stay met.** In the second run at 11e1bfe, viewers of at least three cameras froze for 245 to 300 ms, half a second after their
+relay's cut from the cluster had ended. The 20 that the report lists were all on that relay, within 50 ms, and the drill had kept up.
+So the relay itself may have stood still. We have not found why.
 
 ### The drill's own bug
 
