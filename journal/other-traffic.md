@@ -55,3 +55,5 @@ picture has broken. Without that second clause, a link 1% short kept its layer f
 - **A fair queue or a policer hides other traffic.** Our trains get through at its expense, so we keep a layer that arrives whole but
   is over 85% of what the scenario says is left.
 - **A wide link that is nearly all taken.** With 18.7 of 20 Mbps in use, a layer that is just forbidden gives a slope of 0.3%.
+- **A policer that is shared** gives each lone probe another answer. Taking two such disagreements for a crowd lifted that group of
+  `crowds/small.yaml` from 87.0% to 89.8% over 16 seeds, but cost private policers that change their rate (worst five 99.8% to 98.1%). Not kept.

@@ -146,7 +146,7 @@ func (t *Train) Take(now units.Instant, samples []path.Sample, g *path.Gauge) {
 		if !s.Lost {
 			t.queue = s.Queue
 			t.line.add(s.At.Sub(t.first.At).Seconds(), (s.Queue + t.shed).Seconds())
-		} else if t.lost++; g.Noise < quiet && t.queue > activeQueue+t.Rate.TimeFor(t.Packet)+g.Noise {
+		} else if t.lost++; t.Guard == 0 && g.Noise < quiet && t.queue > activeQueue+t.Rate.TimeFor(t.Packet)+g.Held() {
 			t.shed += t.Rate.TimeFor(units.Bytes(s.Size))
 		}
 	}
