@@ -56,6 +56,9 @@ type Config struct {
 	Rand     *rand.Rand
 	// Siblings is nil unless the process runs several Relays under the one Address.
 	Siblings Siblings
+	// ViewerCost is what one more viewer adds to the share that Worked is given,
+	// if that is more than it takes of a loop.
+	ViewerCost float64
 }
 
 // party is the relay's side of one session.
@@ -103,7 +106,8 @@ func New(now units.Instant, c Config, shell session.Shell, bus session.Bus) *Rel
 		config: c, shell: shell, parties: map[session.ID]party{}, cameras: map[string]*camera{},
 		neighbours: map[session.Address]*neighbour{}, guarantors: map[control.Bond]*guarantor{},
 		bus: bus, beat: uplink.NewChorus(c.Address, bus), streets: map[netip.Addr]*street{}, budgets: map[string]*site.Budget{},
-		seats: seats{backing: backing{}}, drain: newDrain(), lag: lag{due: units.Never, usualGap: longestHush / hushGaps},
+		seats: seats{backing: backing{}}, strain: strain{viewerCost: max(c.ViewerCost, viewerCost)}, drain: newDrain(),
+		lag: lag{due: units.Never, usualGap: longestHush / hushGaps},
 	}
 	r.listen(now)
 	r.cluster = presence.Join(now, c.Address, c.Peers, bus, r.Load)

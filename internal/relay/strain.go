@@ -28,6 +28,7 @@ const (
 // strain is how near the relay's loop is to having no time left. A shell that
 // has no such limit never calls Worked, and then nothing is held back.
 type strain struct {
+	viewerCost     float64
 	at             units.Instant
 	busy           float64     // smoothed, and probes aside
 	arriving       float64     // viewers whose cost is not yet in busy
@@ -56,7 +57,7 @@ func (s *strain) room(share float64) int {
 	if s.at == 0 {
 		return math.MaxInt
 	}
-	return int((share-s.busy)/viewerCost - s.arriving)
+	return int((share-s.busy)/s.viewerCost - s.arriving)
 }
 
 // short reports whether a viewer's offer must be refused for want of CPU.

@@ -83,7 +83,7 @@ func (l *loop) run() {
 	build := func(shell session.Shell) session.Server {
 		l.relay = relay.New(transport.Now(), relay.Config{
 			Address: s.addrs.URL, Peers: s.namedPeers, Capacity: s.config.Capacity, Sites: s.config.Sites, Policy: s.config.Lab.Policy,
-			Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Siblings: l,
+			Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Siblings: l, ViewerCost: viewerCost(l.of),
 		}, shell, l)
 		l.setWallClock(transport.Now())
 		return l.relay
@@ -92,6 +92,9 @@ func (l *loop) run() {
 		l.machine = tap(l.endpoint, build)
 	} else {
 		l.machine = build(l.endpoint)
+	}
+	if l.of > 1 {
+		l.machine = newTenant(l.machine, s.loops)
 	}
 	s.goroutines.Go(func() { s.stop(l.endpoint.Run(s.life, l.machine)) })
 }

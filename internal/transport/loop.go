@@ -72,6 +72,7 @@ func (e *Endpoint) turn(began units.Instant) (next units.Instant, more bool) {
 	next = e.machine.Advance(e.tick())
 	e.outbox.flush()
 	e.count.busy.Add(int64(Now().Sub(began) - e.outbox.helped))
+	e.count.writing.Add(int64(e.outbox.helped))
 	e.outbox.helped = 0
 	return min(next, e.nextCheck, e.nextSweep), next <= e.now
 }

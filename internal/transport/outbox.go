@@ -65,8 +65,10 @@ func (o *outbox) start(workers int, strict bool, count *counters) {
 		l.queue = make(chan *batch, laneDepth)
 		o.workers.Go(func() {
 			for b := range l.queue {
+				began := Now()
 				o.write(l, b)
 				l.pending.Add(-1)
+				count.writing.Add(int64(Now().Sub(began)))
 			}
 		})
 	}

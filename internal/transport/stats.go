@@ -39,11 +39,12 @@ type Stats struct {
 	Moves                 uint64        // sessions that proved a new address
 	Stalls                uint64        // times that Server.Delayed was called
 	Busy                  time.Duration // that the loop spent on what nothing else can do
+	Writing               time.Duration // that it and the workers spent besides, on encrypting and sending
 }
 
 // counters is Stats as the endpoint's goroutines write it.
 type counters struct {
-	open, handshaking, bytesIn, bytesOut, busy atomic.Int64
+	open, handshaking, bytesIn, bytesOut, busy, writing atomic.Int64
 
 	packetsIn, packetsOut, failedHandshakes, moves, stalls atomic.Uint64
 
@@ -70,7 +71,7 @@ func (e *Endpoint) Stats() Stats {
 		PacketsIn: c.packetsIn.Load(), PacketsOut: c.packetsOut.Load(),
 		BytesIn: units.Bytes(c.bytesIn.Load()), BytesOut: units.Bytes(c.bytesOut.Load()),
 		FailedHandshakes: c.failedHandshakes.Load(), Moves: c.moves.Load(), Stalls: c.stalls.Load(),
-		Busy: time.Duration(c.busy.Load()),
+		Busy: time.Duration(c.busy.Load()), Writing: time.Duration(c.writing.Load()),
 	}
 	for why := range s.Dropped {
 		s.Dropped[why] = c.dropped[why].Load()

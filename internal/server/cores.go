@@ -1,0 +1,48 @@
+package server
+
+import (
+	"runtime"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// viewerCores is what one more viewer of the top layer takes, of a loop and its workers.
+const viewerCores = 0.0013
+
+// tenant is the machine of one loop among several. Between them they can run out
+// of cores while each has time to spare, so it is told of whichever is scarcer.
+type tenant struct {
+	session.Server
+	loops []*loop
+	cores float64
+
+	at     units.Instant
+	worked time.Duration // by all loops and their workers, until then
+}
+
+func newTenant(machine session.Server, loops []*loop) *tenant {
+	return &tenant{Server: machine, loops: loops, cores: float64(runtime.GOMAXPROCS(0))}
+}
+
+// viewerCost returns the share of the cores that one more viewer on each loop
+// would take. Newcomers come to all of them alike.
+func viewerCost(loops int) float64 {
+	if loops == 1 {
+		return 0
+	}
+	return viewerCores * float64(loops) / float64(runtime.GOMAXPROCS(0))
+}
+
+// Worked implements session.Server.
+func (t *tenant) Worked(now units.Instant, share float64) {
+	var worked time.Duration
+	for _, l := range t.loops {
+		stats := l.endpoint.Stats()
+		worked += stats.Busy + stats.Writing
+	}
+	ofCores := (worked - t.worked).Seconds() / now.Sub(t.at).Seconds() / t.cores
+	t.at, t.worked = now, worked
+	t.Server.Worked(now, max(share, min(ofCores, 1)))
+}
