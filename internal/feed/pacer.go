@@ -12,6 +12,8 @@ import (
 const (
 	// burst is how much may leave at once: draft-ietf-rmcat-gcc-02 §4.
 	burst = 5 * time.Millisecond
+	// lateTimer is how much of a late wake an even pace makes up.
+	lateTimer = 2 * time.Millisecond
 	// catchUp is how far a train that a late timer has set back makes it up.
 	catchUp = 4 * time.Millisecond
 	// A link that takes looseClump at one go is fast enough for a loose train,
@@ -84,7 +86,11 @@ func (p *pacer) sent(now units.Instant, size units.Bytes, rate units.Bitrate) {
 		p.slot = p.slot.Add(p.train.Rate.TimeFor(size))
 	}
 	if p.train.ID == 0 || p.loose {
-		p.free = max(p.free, now).Add(rate.TimeFor(size))
+		from := now
+		if p.even {
+			from = now.Add(-lateTimer) // or each late wake would come off the rate
+		}
+		p.free = max(p.free, from).Add(rate.TimeFor(size))
 		p.lead = rate.TimeFor(p.clump.Bytes() - size)
 		return
 	}

@@ -26,7 +26,7 @@ func (f *Feed) sendVideo(now units.Instant, p *media.Packet) {
 	if p.First && p.Keyframe {
 		f.repairs.keyframe = f.repairs.log.Head()
 	}
-	f.cover.sent(f.repairs.log.Head(), p, f.guard.share)
+	f.cover.sent(f.repairs.log.Head(), f.repairs.keyframe, p, f.guard.share)
 	f.repairs.add(sentPacket{index: f.stream.next, sent: now, transportSeq: h.TransportSeq, layer: f.stream.layer, age: uint16(now.Sub(p.Captured).Milliseconds())})
 	f.head = h.Append(f.head[:0], f.Terms.Extensions)
 	f.Counts.Video += f.emit(now, p.Payload, path.Sent{Seq: h.Seq, Video: true})

@@ -15,13 +15,18 @@ type cover struct {
 	paidTo  int64   // the sequence number at which none was last owed
 }
 
-// sent notes the video packet numbered n. A keyframe wipes out what was owed,
-// since it mends the picture sooner than parity for the frames before it could.
-func (c *cover) sent(n int64, p *media.Packet, share float64) {
+// sent notes the video packet numbered n, when the last keyframe began at keyframe.
+// One wipes out what was owed, since it mends the picture sooner than parity for the frames before it could.
+func (c *cover) sent(n, keyframe int64, p *media.Packet, share float64) {
 	if p.First && p.Keyframe {
 		c.owed, c.paidTo = 0, n
 	}
-	c.owed = min(c.owed+share, share*parity.MaxWindow)
+	c.owed = min(c.owed+share, max(share*parity.MaxWindow, min(c.owed, 1)))
+	// Where there is room for little, a keyframe still gets one. It is the slowest
+	// frame to cross the link, so it has the least time left for a repair.
+	if p.Last && p.Keyframe && share > 0 && c.paidTo <= keyframe {
+		c.owed = max(c.owed, 1)
+	}
 }
 
 // owesParity reports whether parity goes next. It waits for the end of a frame,
