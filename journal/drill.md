@@ -165,3 +165,33 @@ Away from the faults, every freeze came at one of four moments, each on one or t
 the video, from one relay's machine, stopped for 190 to 270 ms at the two moments and on just the machines where that relay's viewers
 froze. So those were outages of the VMs' network, which no scenario told the checker of. It could not see the other two. What is ours is
 the price: some viewers then stayed a layer too low for up to 20 s.
+
+## The whole fleet, on 120 machines
+
+`lab/drill/fleet.yaml` at `8fd36d9`, run once: 60 relays on 6-core VMs, three NATS servers, and 60 parts on 8-core VMs. The plan was to do
+this only after the four relays above had passed. They had not, cleanly, but what they missed seemed to be the VMs' network, which no
+second try would mend. So this time every relay's machine and every part's sent each other a heartbeat 20 times a second.
+
+A viewer ran with its camera, so every age was read from one clock. Only the kill's time crossed machines, and it struck 63 ms late.
+The network allowed 1,200 viewers of the top layer, 4,200 of the middle and 12,600 of the base: 1.9 million packets and 13.6 Gbit/s out.
+
+**Seven promises broke, and the worst 1% had 23.8% good picture.** By part:
+
+| parts | viewers | violations |
+|---|---|---|
+| 36 | 10,796 | none |
+| 22 | 6,576 | `base_flows` 355, `right_layer` 40; on the wire, `fresh` 521 and `one_feed` 50 |
+| 2 | 628 | the other 34,356 |
+
+- **The two** were machines that could not keep up, and said so. They lost the heartbeat 1,996 times, from dozens of relays, which
+  served most other parts well. Without them the worst 1% is 98.5%. We did not choose them beforehand, so that is no result.
+- **No wrong frame was handed over**, even there: `decodable` held for 82.7 million, and the oldest was 388 ms.
+- **`fresh` and `one_feed` broke on the wire**, which across machines is seen where packets arrive. Each example that the 22 kept falls in a
+  silence of that relay's heartbeat, of up to a second, after which the network let go of what it had held. That is likely all there is to it,
+  but only a tap at the relay could prove it.
+- **The kill** moved 366 viewers, in 0.65 s at the median and 0.76 s at most.
+- **One viewer may show a fault of ours.** `top-341`, on a clean 6.1 Mbps link, froze 55 times from 124 s to the end, on the top layer
+  throughout, with no hole in the heartbeat. Next to nothing was repaired, and its frames seem to have been steadily old, as if paced too slowly.
+  Its relay was the one that stalled most. The record was gone before we saw this, and brief dips in capacity under short stalls did not
+  bring it about in `sim`.
+- Other viewers lost a layer for 5 to 8 s after a hole of about 200 ms.
