@@ -32,7 +32,11 @@ type lag struct {
 	from, until units.Instant
 	serial      uint64
 	// What was sent in this span, the newest such, may never have been written.
-	unwritten struct{ from, until units.Instant }
+	unwritten span
+	// writes is the shell's last spans. On a busy machine several come between two
+	// runs of a feed, which would put all but the newest down to its link.
+	writes  [16]span
+	written uint64 // how many there have been
 
 	viewerHeard units.Instant
 	usualGap    time.Duration // between datagrams from any viewer
@@ -42,8 +46,36 @@ type lag struct {
 	now       units.Instant
 }
 
+type span struct{ from, until units.Instant }
+
 // Delayed implements session.Server.
 func (r *Relay) Delayed(from, until units.Instant) {
+	r.lag.wrote(span{from, until})
+	r.late(from, until)
+}
+
+func (l *lag) write(n uint64) *span { return &l.writes[n%uint64(len(l.writes))] }
+
+func (l *lag) wrote(s span) {
+	if last := l.write(l.written - 1); l.written > 0 && s.from <= last.until {
+		*last = span{min(s.from, last.from), max(s.until, last.until)}
+		return
+	}
+	*l.write(l.written) = s
+	l.written++
+}
+
+// missed calls tell with the late writes that the newest span has displaced,
+// from the one numbered since. It returns the number to go on from.
+func (l *lag) missed(since uint64, tell func(from, until units.Instant)) uint64 {
+	n := max(since, l.written-min(l.written, uint64(len(l.writes))))
+	for ; n < l.written && l.write(n).until < l.from; n++ {
+		tell(l.write(n).from, l.write(n).until)
+	}
+	return n
+}
+
+func (r *Relay) late(from, until units.Instant) {
 	r.lag.note(from, until)
 	if stale := until.Add(-session.StaleAfter); stale > from {
 		u := &r.lag.unwritten
@@ -63,7 +95,7 @@ func (r *Relay) noteLag(now, arrived units.Instant) {
 	l := &r.lag
 	l.now = now
 	if l.due != units.Never && now.Sub(l.due) >= stall {
-		r.Delayed(l.due, now)
+		r.late(l.due, now)
 		l.due = now
 	}
 	if now.Sub(arrived) >= stall {

@@ -37,6 +37,7 @@ type watcher struct {
 	street    *street
 	witness   bool
 	lagSeen   uint64
+	writeSeen uint64
 	routeSeen uint32
 	proof     []byte // the newest Proof, kept for the feed
 	retired   bool
@@ -76,7 +77,7 @@ func (w *watcher) start(now units.Instant) {
 	if w.proof != nil {
 		w.feed.Receive(now, now, w.proof)
 	}
-	w.index, w.lagSeen, w.proof = len(c.watchers), r.lag.serial, nil
+	w.index, w.lagSeen, w.writeSeen, w.proof = len(c.watchers), r.lag.serial, r.lag.written, nil
 	c.watchers = append(c.watchers, w)
 	r.feeds++
 	w.moveIn(now)
@@ -168,7 +169,7 @@ func (w *watcher) advance(now units.Instant) units.Instant {
 
 func (w *watcher) tellLag() {
 	if l := &w.r.lag; w.feed != nil && w.lagSeen != l.serial {
-		w.lagSeen = l.serial
+		w.lagSeen, w.writeSeen = l.serial, l.missed(w.writeSeen, w.feed.Delayed)
 		w.feed.Delayed(l.from, l.until)
 		if l.unwritten.until >= l.from {
 			w.feed.Resend(l.unwritten.from, l.unwritten.until)
