@@ -16,10 +16,12 @@ const idleAfter = 2000
 // Only the packets that are missing have coefficients.
 type equation [columns + maxSymbol]byte
 
-// Decoder rebuilds one stream's lost packets. It keeps nothing until the first
-// parity comes, so it costs a viewer on a good link nothing. The zero Decoder is
-// ready to use.
+// Decoder rebuilds one stream's lost packets. It keeps the first few, since a
+// stream that has moved from another relay starts with a keyframe and its parity.
+// After those it keeps nothing until parity comes, so it costs a viewer on a good
+// link nothing. The zero Decoder is ready to use.
 type Decoder struct {
+	begun   bool
 	symbols *[columns][]byte // by sequence number; empty if missing
 	newest  uint16
 	idle    int
@@ -33,11 +35,15 @@ type Decoder struct {
 // Video takes a packet that arrived, and calls found with any that it lets be
 // rebuilt. Their payloads are valid until found returns.
 func (d *Decoder) Video(p Packet, found func(Packet)) {
+	if !d.begun {
+		d.wake(p.Seq)
+		d.idle = idleAfter - columns
+	}
 	if d.symbols == nil || symbolHeader+len(p.Payload) > maxSymbol {
 		return
 	}
 	if d.idle++; d.idle > idleAfter {
-		*d = Decoder{}
+		*d = Decoder{begun: true}
 		return
 	}
 	column := p.Seq % columns
@@ -63,7 +69,7 @@ func (d *Decoder) Parity(payload []byte, found func(Packet)) {
 		return
 	}
 	if d.idle = 0; d.symbols == nil {
-		d.symbols, d.newest = new([columns][]byte), first
+		d.wake(first)
 	}
 	if !d.reach(first, first+count-1) || !d.lacks(first, count) {
 		return
@@ -77,6 +83,8 @@ func (d *Decoder) Parity(payload []byte, found func(Packet)) {
 	d.equations = append(d.equations, e)
 	d.solve(found)
 }
+
+func (d *Decoder) wake(seq uint16) { d.begun, d.symbols, d.newest = true, new([columns][]byte), seq }
 
 // reach moves the columns on to last, and reports whether first is still among them.
 func (d *Decoder) reach(first, last uint16) bool {

@@ -84,6 +84,23 @@ func TestWhatIsRebuilt(t *testing.T) {
 	}
 }
 
+func TestAStreamsFirstKeyframeIsRebuiltFromItsOwnParity(t *testing.T) {
+	s := &stream{t: t}
+	s.video(0, 40, 0, 7)
+	s.parity(0, 40)
+	s.parity(0, 40)
+	if slices.Sort(s.rebuilt); !slices.Equal(s.rebuilt, []int{0, 7}) {
+		t.Errorf("rebuilt %v, want 0 and 7", s.rebuilt)
+	}
+}
+
+func TestAStreamWithoutParityIsSoonNotKept(t *testing.T) {
+	s := &stream{t: t}
+	if s.video(0, 200); s.symbols != nil {
+		t.Error("packets are still kept")
+	}
+}
+
 func TestOneParityInSixUndoesTwoPercentLoss(t *testing.T) {
 	s, random := &stream{t: t}, rand.New(rand.NewPCG(1, 1))
 	s.parity(0, 1)
