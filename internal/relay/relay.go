@@ -56,7 +56,7 @@ type Config struct {
 	Rand     *rand.Rand
 	// Siblings is nil unless the process runs several Relays under the one Address.
 	Siblings Siblings
-	// ViewerCost is what one more viewer adds to the share that Worked is given,
+	// ViewerCost is what a newcomer is expected to add to the share that Worked is given,
 	// if that is more than it takes of a loop.
 	ViewerCost float64
 }

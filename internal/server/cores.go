@@ -8,8 +8,10 @@ import (
 	"github.com/steadycast/steadycast/internal/units"
 )
 
-// viewerCores is what one more viewer of the top layer takes, of a loop and its workers.
-const viewerCores = 0.0013
+// newcomerCores is what is set aside for a viewer until it has its best layer:
+// over twice what it will then take. All newcomers bid on the same beat, and if
+// the cores cannot send that on time, all fail and all bid again.
+const newcomerCores = 0.005
 
 // tenant is the machine of one loop among several. Between them they can run out
 // of cores while each has time to spare, so it is told of whichever is scarcer.
@@ -26,13 +28,13 @@ func newTenant(machine session.Server, loops []*loop) *tenant {
 	return &tenant{Server: machine, loops: loops, cores: float64(runtime.GOMAXPROCS(0))}
 }
 
-// viewerCost returns the share of the cores that one more viewer on each loop
-// would take. Newcomers come to all of them alike.
+// viewerCost returns the share of the cores that one newcomer on each loop
+// would take. They come to all of them alike.
 func viewerCost(loops int) float64 {
 	if loops == 1 {
 		return 0
 	}
-	return viewerCores * float64(loops) / float64(runtime.GOMAXPROCS(0))
+	return newcomerCores * float64(loops) / float64(runtime.GOMAXPROCS(0))
 }
 
 // Worked implements session.Server.

@@ -40,6 +40,7 @@ var (
 	via      = flag.String("via", "", "a command to start the browser under, such as nsenter")
 	duration = flag.Duration("for", 30*time.Second, "how long to watch")
 	settle   = flag.Duration("settle", 0, "how much of the start to leave out of the figures")
+	loops    = flag.Int("loops", 1, "the relay's loops")
 	emulated netem.Spec
 )
 
@@ -58,7 +59,7 @@ func main() {
 
 func run(ctx context.Context) error {
 	anyPort := net.JoinHostPort(*host, "0")
-	relay, err := server.Start(server.Config{Open: true, Listen: anyPort, UDP: anyPort})
+	relay, err := server.Start(server.Config{Open: true, Listen: anyPort, UDP: anyPort, Loops: *loops})
 	if err != nil {
 		return err
 	}
