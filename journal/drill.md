@@ -86,6 +86,7 @@ from the 120 ms stalls on. Reading one viewer's frames out of the record gave fo
 | f629cc3 | `base_flows` 1, none, 2 | 1.33 s | the drill's links keep a train in order |
 | c5d090e | none, none, none | 1.36 s | the feed [asks for a keyframe on waking](late-frames.md) |
 | 11e1bfe | none, `base_flows` 38 | 1.19 s | only two runs |
+| 5763e8c | none, none, none | not noted | an even pace makes up for late wakes |
 
 **The goal of three clean runs in three was met at c5d090e.** Until then up to two freezes a run were left, of 320 to 370 ms, and the one
 that we traced was cause 4. In those three runs the worst 1% had a good picture 99.26% of the time or more, and 685 to 708 failovers
@@ -112,8 +113,19 @@ times now never run back, and the worst 1% is 99.2%. Every earlier drill had thi
 | `noisy-links.yaml` | `right_layer` 11, `steady` 11 (aad32e3) | `right_layer` 1, a climb 7 s late after a download; worst 1% 99.26% |
 | 400 viewers on one uplink, halved at 120 s | oscillates; worst 1% 66.02% (aad32e3) | all held; worst 1% 100.00% |
 
+At `5763e8c`, once each, `steady-sweep.yaml`, `noisy-links.yaml` and `changing-links.yaml` held every promise. Their worst 1% had a good picture
+100.00%, 99.75% and 99.85% of the time.
+
 Once viewers padded together, the 400 made bursts that the slowest of our VMs could only just carry. Giving the links a loop for
 each core, not each fourth, took its p99.9 lateness from 11 ms to 6 ms. On faster VMs it was 2 to 4 ms either way.
+
+## A pace that only a real clock could slow
+
+On real relays about one viewer in a hundred, on a 6 Mbps link with 1% loss, had frames that were steadily 130 to 310 ms old where 100 is
+usual, and froze every ten seconds. The link's queue was empty, so the backlog was ours. Such a link can be taken for one whose queue holds only a packet
+or two, and is then paced evenly: no credit is kept for time not used. In `sim` every wake is on time. A real one is a little late, and
+so the pace fell under the layer's rate. The pacer now makes up for a late wake (`5763e8c`). Of 200 such viewers, two had a median age of 125 and 233 ms
+before, and none had over 119 ms after. That is too few to prove it gone.
 
 ## A relay that is really short of CPU
 
@@ -193,5 +205,5 @@ The network allowed 1,200 viewers of the top layer, 4,200 of the middle and 12,6
 - **One viewer may show a fault of ours.** `top-341`, on a clean 6.1 Mbps link, froze 55 times from 124 s to the end, on the top layer
   throughout, with no hole in the heartbeat. Next to nothing was repaired, and its frames seem to have been steadily old, as if paced too slowly.
   Its relay was the one that stalled most. The record was gone before we saw this, and brief dips in capacity under short stalls did not
-  bring it about in `sim`.
+  bring it about in `sim`. It looks like [the slow pace](#a-pace-that-only-a-real-clock-could-slow) that we found and mended just after.
 - Other viewers lost a layer for 5 to 8 s after a hole of about 200 ms.

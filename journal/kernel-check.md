@@ -8,7 +8,18 @@ packets, no added delay), at six rates at once, for 330 s each. It plays the dem
 are the heights of the decoded pictures, and freezes are Chromium's own `freezeCount`. Changes and freezes are counted after
 the first 30 s.
 
-The last run, with the one-line change of c9e2a8b applied just before it was committed, at a load of 20 to 50 on 32 cores:
+The last run, at about `c6298ab`:
+
+| link | layers, with the time of each change | changes | freezes | longest gap | age p50 / p99 |
+|---|---|---|---|---|---|
+| 0.4 Mbps | base | 0 | 0 | 117 ms | 101 / 125 ms |
+| 1 | base | 0 | 0 | 133 | 70 / 94 |
+| 1.35 | base | 0 | 0 | 150 | 67 / 120 |
+| 2 | base, middle at 4.4 s | 0 | 0 | 100 | 84 / 116 |
+| 3.9 | base, middle at 6.7 s | 0 | 0 | 133 | 64 / 125 |
+| 5 | base, top at 5.0 s | 0 | 0 | 150 | 120 / 144 |
+
+An earlier one, with the one-line change of c9e2a8b applied just before it was committed, at a load of 20 to 50 on 32 cores:
 
 | link | layers, with the time of each change | changes | freezes | longest gap | age p50 / p99 |
 |---|---|---|---|---|---|
@@ -19,7 +30,7 @@ The last run, with the one-line change of c9e2a8b applied just before it was com
 | 3.9 | base, top at 3.3 s, middle at 9.9 s | 0 | 0 | 167 | 84 / 126 |
 | 5 | base, top at 4.3 s | 0 | 0 | 133 | 106 / 132 |
 
-At 1.35 and 3.9 Mbps it climbs too far at the start, and steps back. The camera starts with the viewer here, and the
+At 1.35 and 3.9 Mbps that one climbed too far at the start, and stepped back. The camera starts with the viewer here, and the
 first second of its footage is 10 to 17% under its mean rate, which may be why.
 
 ## It found what the simulator could not

@@ -60,6 +60,15 @@ Each rule for its room comes from a spiral that we caused:
 
 Over seeds 1-6 `long-lossy` went from 0.80% frozen at 758837a to 0.35% at 6b3b072, and its violations from 200 to 73.
 
+## The first keyframe at a new relay
+
+A rolling upgrade of real relays froze viewers at 110 ms one way and 1.5% loss for 0.4 s, in 14 of 55 handovers. Lossless ones froze in none of 582.
+We guessed that the new relay sent no parity, since it starts with a round trip of 100 ms. It did: the proof carries the losses. But the
+viewer's decoder kept no packets until the first parity came, to cost nothing on a good link, and so had nothing to rebuild that keyframe from.
+Every unit test woke the decoder first. It now keeps a stream's first 64 packets. In `sim`, 14 of 24 such handovers froze before, and none of 72 after.
+
+On a link with hardly any room, the share of parity could round to none for a whole keyframe. A keyframe now always gets one packet.
+
 ## What still falls short
 
 The scenario does not hold every promise. Parity starts only after a loss has been seen outside a probe, so the first is a freeze. Bursts
