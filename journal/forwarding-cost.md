@@ -53,7 +53,7 @@ At 1,200 viewers the loop was 97% busy: 36% in taking datagrams into the machine
 - Several loops, each with its own cameras, would do it. But they share seats, presence and drains, so either the machine gets locks
   that the simulator never runs, or each loop is a relay of its own, which one can already have by starting another process.
 
-The fleet needs 600 a relay, so we built neither, and **3,000 on one relay is a miss**.
+There turned out to be a third way, [with no lock](several-loops.md). It takes eight cores to 2,000 viewers, so **3,000 on eight is still a miss**.
 
 ## Overload
 

@@ -37,7 +37,7 @@ type Config struct {
 	Secret       token.Secret `group:"Cluster" env:"SECRET" placeholder:"TEXT" help:"What the cluster's relays know each other by, from: steadycast token secret."`
 	Peers        []string     `group:"Cluster" env:"PEERS" placeholder:"URL" help:"Other relays, to be asked directly while NATS is away."`
 	Capacity     int          `group:"Cluster" env:"CAPACITY" default:"600" help:"The most viewers to carry, a dead neighbour's included."`
-	Loops        int          `group:"Cluster" env:"LOOPS" default:"1" help:"One for each 600 of --capacity, and the same on all relays. Each takes the next port after --udp."`
+	Loops        int          `group:"Cluster" env:"LOOPS" default:"1" help:"One for each 600 of --capacity, with two cores, and the same on all relays. Each takes the next port after --udp."`
 	BusListen    string       `group:"Cluster" env:"BUS_LISTEN" placeholder:"HOST:PORT" help:"Where the embedded NATS server takes those of other relays."`
 	BusAdvertise string       `group:"Cluster" env:"BUS_ADVERTISE" placeholder:"HOST:PORT" help:"Where they reach --bus-listen, if that differs."`
 	BusRoutes    []string     `group:"Cluster" env:"BUS_ROUTES" placeholder:"HOST:PORT" help:"The --bus-listen of some other relays."`
