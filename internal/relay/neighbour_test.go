@@ -120,3 +120,24 @@ func TestWhenARelayTakesItselfForCutOff(t *testing.T) {
 		}
 	}
 }
+
+func TestACutThatHealsByFitsIsStillOneThatCameBeforeTheBusFailed(t *testing.T) {
+	b := newBench(10)
+	cut := func(mute bool, d time.Duration) {
+		t.Helper()
+		b.mute[next], b.mute[third] = mute, mute
+		if b.run(d); b.reach.cutOff != mute {
+			t.Fatalf("cut off: %v, want %v", b.reach.cutOff, mute)
+		}
+	}
+	cut(false, 100*ms)
+	cut(true, 8*time.Second)
+	cut(false, 500*ms)
+	if cut(true, 500*ms); b.reach.unadvertised {
+		t.Error("the relapse would send away the cameras that had stayed")
+	}
+	cut(false, 5*time.Second)
+	if cut(true, 500*ms); !b.reach.unadvertised {
+		t.Error("a new cut, with the Bus still silent, would strand newcomers")
+	}
+}

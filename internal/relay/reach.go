@@ -30,6 +30,7 @@ type reach struct {
 	sentinels    []session.Address
 	chosenFor    uint64 // the version of the cluster's membership
 	began, heard units.Instant
+	healed       units.Instant // when it last stopped being cut off
 	cutOff       bool
 	connected    bool // to any sentinel
 	// unadvertised says that the Bus had failed first, so others may not know what is here.
@@ -62,7 +63,13 @@ func (r *Relay) advanceReach(now units.Instant) units.Instant {
 		since = max(since, r.lag.stalledAt)
 	}
 	if cut := len(s.sentinels) > 1 && now.Sub(since) > cutAfter+rtt; cut != s.cutOff {
-		s.cutOff, s.unadvertised = cut, r.cluster.Isolated(now)
+		// A cut heals one session at a time, so the relay may relapse before the
+		// Bus is back. That is the same cut, and no reason for cameras to leave.
+		if s.cutOff = cut; !cut {
+			s.healed = now
+		} else if s.healed == 0 || now.Sub(s.healed) > dialTimeout {
+			s.unadvertised = r.cluster.Isolated(now)
+		}
 		r.cluster.Announce(now) // which may still be heard
 		for _, c := range r.camerasByName() {
 			c.reviewNow(now)
