@@ -51,7 +51,9 @@ type Session struct {
 	// following is set from the start of a keyframe until a frame is missed.
 	following bool
 	frame     []byte
-	layer     media.Layer
+	// layer is that of the frame being assembled. The Pongs have named told since toldAt.
+	layer, told media.Layer
+	toldAt      units.Instant
 }
 
 // New returns the receiving end of a session that is being activated. Its first
@@ -70,8 +72,8 @@ func (s *Session) Receive(now, arrived units.Instant, datagram []byte) {
 	} else if kind, body, ok := control.Parse(datagram); ok && kind == control.KindPong {
 		if pong, err := control.ParsePong(body); err == nil {
 			s.Gate.time.Hear(arrived, pong)
-			if pong.Layer != media.NoLayer {
-				s.layer = pong.Layer
+			if pong.Layer != media.NoLayer && pong.Layer != s.told {
+				s.told, s.toldAt = pong.Layer, arrived
 			}
 		}
 	}
@@ -139,9 +141,19 @@ func (s *Session) drain(now units.Instant) {
 			s.miss()
 		}
 		for _, piece := range s.framer.Push(p.Codec, p.Timestamp, p.Marker, p.Payload) {
+			s.label(p, piece)
 			s.assemble(now, p.Codec, piece)
 		}
 		s.buffer.Pop(now)
+	}
+}
+
+// label keeps a Pong that announces a switch from renaming the frames before it,
+// which may still wait for a repair. The new layer begins at a keyframe or, if
+// the Pongs ahead of that were lost, at a packet first sent after one that came.
+func (s *Session) label(p *reorder.Packet, piece codec.Piece) {
+	if piece.Keyframe || !p.Repair && p.Arrived > s.toldAt {
+		s.layer = s.told
 	}
 }
 

@@ -38,6 +38,7 @@ type relay struct {
 
 	shown, nacked []int
 	shownAt       []time.Duration
+	layers        []media.Layer
 	plis, reports int
 	behindGate    time.Duration // a stall, between the gate and the application
 }
@@ -50,6 +51,7 @@ func watch(gate *Gate, keyframes ...int) *relay {
 			return false
 		}
 		r.shown, r.shownAt = append(r.shown, int(f.Data[1])<<8|int(f.Data[2])), append(r.shownAt, r.now.Sub(start))
+		r.layers = append(r.layers, f.Layer)
 		return true
 	}})
 	return r
@@ -288,3 +290,35 @@ func BenchmarkPacket(b *testing.B) {
 type discard struct{}
 
 func (discard) Send(session.ID, []byte, []byte) {}
+
+func TestAFrameIsLabelledWithTheLayerThatItWasSentOn(t *testing.T) {
+	// Frame 3 is the first on layer 1.
+	announce := func(r *relay) { r.give(control.Pong{Layer: 1}.Append(nil)) }
+	repaired := func(lost ...int) func(*relay) {
+		return func(r *relay) { r.play(0, 2, lost...); announce(r); r.play(3, 4); r.send(true, lost...) }
+	}
+	right := []media.Layer{0, 0, 0, 1, 1}
+	for _, tc := range []struct {
+		rule   string
+		script func(r *relay)
+		want   []media.Layer
+	}{
+		{"with nothing lost", repaired(), right},
+		{"when the last frame before the switch is repaired", repaired(8), right},
+		{"when all of it is", repaired(6, 7, 8), right},
+		{"when it waits behind a repair", repaired(4), right},
+		{"when the keyframe is repaired and its first Pong lost", func(r *relay) {
+			r.play(0, 3, 11)
+			announce(r)
+			r.send(true, 11)
+			r.play(4, 4)
+		}, right},
+		{"from the next Pong on, when both were lost", func(r *relay) { r.play(0, 3); announce(r); r.play(4, 4) }, []media.Layer{0, 0, 0, 0, 1}},
+	} {
+		r := watching(0, 3)
+		tc.script(r)
+		if r.seen(); !slices.Equal(r.layers, tc.want) {
+			t.Errorf("%s: layers %v, want %v", tc.rule, r.layers, tc.want)
+		}
+	}
+}
