@@ -85,4 +85,7 @@ gets parity [however little room there is](repair-or-parity.md#the-first-keyfram
 One count was raised, and should not have been: `base_flows` was set at three, and went to four in `f2b3aaa`. We have not won it back. The
 four are two lossy links frozen 1.3% of the time, a join of 2.15 s, and two changes of address 190 ms apart.
 
-The browser player does not refuse an unproven keyframe as the Go viewer does. There `safe_restart` rests on the relay alone.
+The browser player refuses an unproven keyframe by the Go viewer's rule (`web/static/player/restart.js`). Its gate knows less, in two ways,
+and there `safe_restart` rests on the relay alone. It learns the layer from Pongs that pass through the page, so a keyframe that overtakes
+both of its Pongs is judged by the layer before, or as base on a new session. And it sees whole frames, not sequence numbers, so a decoder
+that waits for a lost frame while later ones still come is not seen as frozen. The refusal is tested in `web/test`, and not in a real browser.

@@ -3,6 +3,7 @@ import test from 'node:test';
 
 import { Clock, TICKS_PER_MS } from '../static/player/clock.js';
 import { Gate } from '../static/player/gate.js';
+import { Restart } from '../static/player/restart.js';
 
 // The camera's clock is nothing like ours, and wraps one second in.
 const stamp = (ms) => (2 ** 32 + (ms - 1000) * TICKS_PER_MS) >>> 0;
@@ -49,6 +50,33 @@ for (const [rule, frames, want] of [
       return [...pass.map((frame) => frame.captured), ...(ask ? ['?'] : [])];
     });
     assert.equal(got.join(' '), want);
+  });
+}
+
+// Layer 1 is proven, and relay a has sent frames 0 and 33 on layer 2. What follows is written as relay, kind,
+// layer, capture time and arrival time. The result lists those passed, with ! where one was refused.
+for (const [rule, frames, want] of [
+  ['a handover that skips nothing keeps an unproven layer', 'bK2:66@110 bd2:100@140', '66 100'],
+  ['so does one that was only held up', 'bK2:66@300', '66'],
+  ['one that freezes comes back no higher than is proven', 'bK2:400@450 bd2:433@480 bK1:600@650 bd1:633@680', '! 600 633'],
+  ['so does one that skips a frame', 'bK2:100@140 bK0:200@240', '! 200'],
+  ['so does a freeze on the same relay', 'aK2:400@450 ad2:433@480 aK1:600@650', '! 600'],
+  ['a refusal is repeated for as long as the relay insists', 'bK2:400@450 bK2:800@850', '! !'],
+  ['a climb may skip a frame', 'aK1:66@110 aK2:133@180', '66 133'],
+  ['a climb may follow a restart', 'bK1:400@450 bd1:433@480 bK2:466@510', '400 433 466'],
+  ['a repaired frame is not taken for the newest', 'ad2:100@140 ad2:133@170 ad2:66@180 bK2:166@210', '100 133 66 166'],
+]) {
+  test(rule, () => {
+    const restart = new Restart();
+    const gates = { a: new Gate(restart), b: new Gate(restart) };
+    for (const gate of Object.values(gates)) gate.clock.learn(0, stamp(0));
+    const got = `aK2:0@50 ad2:33@80 ${frames}`.split(' ').flatMap((text) => {
+      const [layer, captured, arrived] = text.slice(2).split(/[:@]/).map(Number);
+      const gate = Object.assign(gates[text[0]], { layer, proven: 1 });
+      const { pass, refused } = gate.admit(arrived, { timestamp: stamp(captured), key: text[1] === 'K', captured });
+      return refused ? ['!'] : pass.map((frame) => frame.captured);
+    });
+    assert.equal(got.join(' '), `0 33 ${want}`);
   });
 }
 

@@ -24,7 +24,7 @@ class World {
       dial: (relay, insist) => this.#dial(relay, insist),
       send: (id, message) => this.#send(this.sessions[id], message),
       close: (id) => (this.sessions[id].closed = true),
-      admit: () => {},
+      admit: (id, _, layers) => (this.sessions[id].layers = layers),
     }, () => 0.5);
   }
 
@@ -212,6 +212,7 @@ for (const [rule, steps, want] of [
   ['a layer that has held for 2 s is carried to the next relay', [[2, 5000]], 2],
   ['a layer that has not is not', [[1, 5000], [2, 1000]], 1],
   ['nor is one that has been left', [[2, 5000], [0, 500]], 0],
+  ['even if it has just been reached again', [[2, 5000], [0, 500], [2, 500]], 0],
 ]) {
   test(rule, () => {
     const world = new World();
@@ -221,6 +222,16 @@ for (const [rule, steps, want] of [
     assert.deepEqual([toHeir[0].message.kind, toHeir[0].message.layer], [Kind.PROOF, want]);
   });
 }
+
+test('the heir’s gate is told what is proven, and the heir what the gate has refused', () => {
+  const world = new World();
+  for (const [layer, duration] of [[1, 5000], [2, 500]]) Object.assign(world, { layer }).run(duration);
+  world.relays.a.leaving = true;
+  const { session, relay } = world.run(800).state;
+  assert.deepEqual([relay, world.sessions[session].layers], ['b', { layer: 2, proven: 1 }]);
+  world.viewer.frame(world.now, session, { timestamp: 90 * world.now, passed: false, refused: true });
+  assert.deepEqual(world.sent.at(-1), { at: world.now, relay, message: { kind: Kind.PROOF, layer: 1, refused: true } });
+});
 
 test('a JSON message comes back as it was sent, and rubbish as nothing', () => {
   const message = { kind: Kind.ROUTE, version: 7, relays: ['https://é.example'] };

@@ -4,30 +4,34 @@
 
 import { Clock } from './clock.js';
 import { Gate } from './gate.js';
+import { Restart } from './restart.js';
 
 const TICK = 20;
 
 const gates = new Map(); // by session; one with no gate passes nothing
+const restarts = new Map(); // by watch
 
 // The page and the worker count from different moments.
 const now = () => performance.timeOrigin + performance.now();
 
 setInterval(() => postMessage({}), TICK);
 
-self.onmessage = ({ data: { id, clock } }) => {
+self.onmessage = ({ data: { watch, id, clock, layers } }) => {
+  if (!id) return restarts.delete(watch);
   if (!clock) return gates.delete(id);
-  if (!gates.has(id)) gates.set(id, new Gate());
-  gates.get(id).clock = new Clock(clock);
+  if (!restarts.has(watch)) restarts.set(watch, new Restart());
+  if (!gates.has(id)) gates.set(id, new Gate(restarts.get(watch)));
+  Object.assign(gates.get(id), layers, { clock: new Clock(clock) });
 };
 
 self.onrtctransform = async ({ transformer }) => {
   const { id } = transformer.options;
   const write = (encoded, output) => {
     const frame = { timestamp: encoded.getMetadata().rtpTimestamp ?? encoded.timestamp, key: encoded.type === 'key', encoded };
-    const { pass = [], late, ask } = gates.get(id)?.admit(now(), frame, Date.now()) ?? {};
+    const { pass = [], late, refused, ask } = gates.get(id)?.admit(now(), frame, Date.now()) ?? {};
     for (const { encoded } of pass) output.enqueue(encoded);
     if (ask) transformer.sendKeyFrameRequest().catch(() => {}); // the gate will ask again
-    postMessage({ id, timestamp: frame.timestamp, passed: pass.length > 0, late });
+    postMessage({ id, timestamp: frame.timestamp, passed: pass.length > 0, late, refused });
   };
   // The pipe breaks when its session is closed.
   await transformer.readable.pipeThrough(new TransformStream({ transform: write })).pipeTo(transformer.writable).catch(() => {});

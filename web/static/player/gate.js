@@ -1,4 +1,5 @@
 import { Clock, Sleep, between } from './clock.js';
+import { Restart } from './restart.js';
 
 /** The greatest age, from capture, at which a frame may be shown. */
 export const DEADLINE = 400;
@@ -11,23 +12,32 @@ const ASK_AGAIN = 300;
 const MAX_HELD = 32;
 
 /**
- * Stands before the decoder. It drops a frame that would be shown late, and all
- * that follow until a keyframe.
+ * Stands before the decoder. It drops a frame that would be shown late, or that
+ * would restart the picture on an unproven layer, and all that follow until a keyframe.
  *
  * Frames come as they become whole, so one that needed repair comes after its
  * successors. The browser puts them back in order behind the gate.
  */
 export class Gate {
   clock = new Clock();
+  /** The layer that the relay last said it sends, and the highest that is safe to restart on. */
+  layer = 0;
+  proven = 0;
+
+  #restart;
   #keyframe; // the newest passed, as a timestamp
   #broken = true; // a frame since that one was dropped
   #held = [];
   #asked = -Infinity;
   #sleep = new Sleep();
 
+  constructor(restart = new Restart()) {
+    this.#restart = restart;
+  }
+
   /**
    * Judges a frame, `{timestamp, key}`. Returns the frames to decode, in order
-   * of arrival, whether this one was late, and whether to ask for a keyframe.
+   * of arrival, whether this one was late or refused, and whether to ask for a keyframe.
    * `wall` is the wall clock's reading at `now`.
    */
   admit(now, frame, wall = now) {
@@ -35,10 +45,13 @@ export class Gate {
     const fresh = (f) => this.#sleep.addTo(now, this.clock.age(now, f.timestamp)) <= DEADLINE - TO_SCREEN;
     const late = !fresh(frame) || this.clock.disprovedBy(now, frame.timestamp);
     let pass = [];
+    let refused = false;
     if (this.#superseded(frame)) {
-      return { pass, late, ask: false };
+      return { pass, late, refused, ask: false };
     } else if (late) {
       this.#broken = true;
+    } else if (frame.key && !this.#restart.allows(now, frame, this)) {
+      this.#broken = refused = true;
     } else if (frame.key) {
       pass = [...this.#held.filter((f) => between(frame.timestamp, f.timestamp) > 0), frame];
       this.#keyframe = frame.timestamp;
@@ -50,10 +63,12 @@ export class Gate {
     } else {
       pass = [frame];
     }
+    const inOrder = pass.toSorted((a, b) => between(b.timestamp, a.timestamp));
+    for (const f of inOrder) this.#restart.passed(now, f, this);
     // While frames are late a keyframe would be too, and only add to the queue.
     const ask = this.#broken && !late && now - this.#asked >= ASK_AGAIN;
     if (ask) this.#asked = now;
-    return { pass, late, ask };
+    return { pass, late, refused, ask };
   }
 
   // A straggler from before the newest keyframe is of no use, and does no harm.

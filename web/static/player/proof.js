@@ -1,12 +1,13 @@
-const FREEZE = 200;
-const PROVEN_AFTER = 2000;
+// Both are a little stricter than the promise, which another clock judges.
+export const FREEZE = 190;
+const PROVEN_AFTER = 2100;
 
 /** What a viewer carries to its next relay, so that it starts no higher than is safe, and need not start lower. */
 export class Proof {
   /** What the last relay learnt of the link. It is opaque to us. */
   link;
 
-  #proven = 0; // the last layer to be delivered for long enough without a freeze
+  #proven = 0; // the last layer to be delivered for long enough without a freeze, or any lower since
   #run = { layer: 0, since: -Infinity, until: -Infinity };
 
   delivered(now, layer) {
@@ -14,10 +15,10 @@ export class Proof {
     if (layer < 0) return;
     if (layer !== run.layer || now - run.until > FREEZE) Object.assign(run, { layer, since: now });
     run.until = now;
-    if (now - run.since >= PROVEN_AFTER) this.#proven = layer;
+    if (layer < this.#proven || now - run.since >= PROVEN_AFTER) this.#proven = layer;
   }
 
   message() {
-    return { layer: Math.min(this.#proven, this.#run.layer), link: this.link };
+    return { layer: this.#proven, link: this.link };
   }
 }

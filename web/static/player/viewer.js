@@ -41,7 +41,8 @@ const hasCamera = (line) => line.pong.why !== Why.NO_CAMERA;
  * keeps answering Pings that the active line does not.
  *
  * The shell has dial(relay, insist), which returns a session's id; send(id,
- * message); close(id); and admit(id, clock), which lets a session's frames through.
+ * message); close(id); and admit(id, clock, {layer, proven}), which lets a
+ * session's frames through its Gate.
  */
 export class Viewer {
   clock = new Clock();
@@ -115,11 +116,12 @@ export class Viewer {
   }
 
   /** Takes the gate's verdict on a frame. */
-  frame(now, id, { timestamp, passed, late }) {
+  frame(now, id, { timestamp, passed, late, refused }) {
     if (id === this.#handover?.line.id) this.#completeHandover(now);
     if (id !== this.#active?.id) return;
     this.#frame = { at: now, late };
     if (passed) this.#proof.delivered(now, this.#active.pong.layer);
+    if (refused) this.#active.send(Kind.PROOF, { layer: this.#proof.message().layer, refused });
     if (this.clock.disprovedBy(now, timestamp)) this.clock = new Clock();
   }
 
@@ -158,7 +160,11 @@ export class Viewer {
     const asked = line.hearPong(now, pong);
     if (asked !== undefined && pong.clock !== undefined) this.clock.learn(asked, pong.clock);
     if (line === this.#handover?.line && pong.epoch === this.#handover.grant.epoch) this.#completeHandover(now);
-    if (line === this.#active || line === this.#handover?.line) this.#shell.admit(line.id, this.clock);
+    if (line === this.#active || line === this.#handover?.line) this.#admit(line);
+  }
+
+  #admit({ id, layer }) {
+    this.#shell.admit(id, this.clock, { layer, proven: this.#proof.message().layer });
   }
 
   #outdoes(now, spare) {
@@ -188,7 +194,7 @@ export class Viewer {
     this.#wished = {};
     this.#dialer.settle();
     line.activate(grant);
-    this.#shell.admit(line.id, this.clock);
+    this.#admit(line);
   }
 
   #completeHandover(now) {

@@ -24,6 +24,7 @@ let lastId = 0;
 
 /** Drives a Viewer with real sessions, and real time. */
 export class Watch {
+  #id = ++lastId;
   #options;
   #viewer;
   #sessions = new Map();
@@ -36,7 +37,7 @@ export class Watch {
       dial: (relay, insist) => this.#dial(relay, insist),
       send: (id, message) => this.#sessions.get(id)?.send(renamed(message, toOwn)),
       close: (id) => this.#close(id),
-      admit: (id, { at, reading }) => worker.postMessage({ id, clock: { at, reading } }),
+      admit: (id, { at, reading }, layers) => worker.postMessage({ watch: this.#id, id, clock: { at, reading }, layers }),
     }, Math.random);
     worker.addEventListener('message', this);
     this.#advance();
@@ -78,6 +79,7 @@ export class Watch {
   close() {
     worker.removeEventListener('message', this);
     for (const id of this.#sessions.keys()) this.#close(id);
+    worker.postMessage({ watch: this.#id });
   }
 
   #advance() {
