@@ -33,6 +33,13 @@ for 4.1% of the time, where staying had cost 0.02%. Since `1ef08c8` a camera sta
 and is not draining, and the bus was up when the cut came, so that the others know where to send a newcomer (`relay/reach.go`). That
 case is at 0.00%. Once a camera has begun to leave, it does not turn back.
 
+## A cut heals by fits
+
+Cameras that had stayed through a cut of 8 s left just as it ended, in three real drills of eight, and their viewers froze for a quarter of a
+second. `sim` never showed it. In the logs, one session came back half a second before the others and before the bus. Our reading is that the
+relay took the cut for over, heard nothing more for 180 ms, and began a new one, this time with the bus "already down": the one case in which every
+camera must leave. A test of that sequence failed. Now a relapse within 2 s is the same cut (`4919599`), and six drills since have not shown it.
+
 ## A camera follows its viewers
 
 After a cut from its viewers, a relay is left with cameras whose viewers are all elsewhere. They stayed so for good, on the backbone,

@@ -87,6 +87,8 @@ from the 120 ms stalls on. Reading one viewer's frames out of the record gave fo
 | c5d090e | none, none, none | 1.36 s | the feed [asks for a keyframe on waking](late-frames.md) |
 | 11e1bfe | none, `base_flows` 38 | 1.19 s | only two runs |
 | 5763e8c | none, none, none | not noted | an even pace makes up for late wakes |
+| 58557ee | `base_flows` 11, none, `base_flows` (not counted) | 1.18 s | |
+| 4919599 | none in four; `right_layer` 1; `right_layer` 1 and `base_flows` 4 | 1.24 s | a relapse as a cut heals sends no camera away. Six runs |
 
 **The goal of three clean runs in three was met at c5d090e.** Until then up to two freezes a run were left, of 320 to 370 ms, and the one
 that we traced was cause 4. In those three runs the worst 1% had a good picture 99.26% of the time or more, and 685 to 708 failovers
@@ -94,7 +96,10 @@ took 0.59 s at the median and at most 1.18 s at p99.
 
 **It did not stay met.** In the second run at 11e1bfe, viewers of at least three cameras froze for 245 to 300 ms, half a second after their
 relay's cut from the cluster had ended. The 20 that the report lists were all on that relay, within 50 ms, and the drill had kept up.
-So the relay itself may have stood still. We have not found why.
+We guessed that it had stood still, and were wrong. It came again twice at 58557ee, and the logs showed that [its cameras had fled](cut-off.md#a-cut-heals-by-fits).
+
+None of the six runs since has had that, but only four were clean. In both others one viewer, whose 1.386 Mbps is 2% short of the middle
+layer, was on it for 7 s. One also had four freezes of about 0.3 s. We have traced neither.
 
 ### The drill's own bug
 
@@ -115,6 +120,8 @@ times now never run back, and the worst 1% is 99.2%. Every earlier drill had thi
 
 At `5763e8c`, once each, `steady-sweep.yaml`, `noisy-links.yaml` and `changing-links.yaml` held every promise. Their worst 1% had a good picture
 100.00%, 99.75% and 99.85% of the time.
+
+At `58557ee` the 400 viewers held every promise over five relays too. Video filled 81% of the uplink, and the median viewer never changed layer.
 
 Once viewers padded together, the 400 made bursts that the slowest of our VMs could only just carry. Giving the links a loop for
 each core, not each fourth, took its p99.9 lateness from 11 ms to 6 ms. On faster VMs it was 2 to 4 ms either way.

@@ -55,6 +55,8 @@ The last column counts only viewers with no random loss on their link or their c
 | `base_flows` | 205 | 77 | 12 |
 | any promise | 276 | 134 | 48 |
 
+At `v0.1.0` the counts are much the same: 131 in all, with `failover` 71, `base_flows` 74, `right_layer` 34, `keyframe_budget` 19 and `steady` 1.
+
 **The aim was none, and this misses it.** Nothing below is taken out of those counts. A schedule may be in several rows.
 
 | what is left | schedules | could it be avoided? |

@@ -46,6 +46,21 @@ An audit used to give a layer up after three failed trains, in about 4 s. But a 
 for a while, and a real fall leaves 30 s to act. So a layer now goes only when it has not been seen to fit for 14 s, or when its
 picture has broken. Without that second clause, a link 1% short kept its layer for a minute, freezing every 10 s.
 
+## What it gained
+
+Mean good-picture time in `lab/surveys/tcp.yaml` and `cross.yaml`, on seeds 21 to 24:
+
+| Beside TCP | before | `58557ee` | Beside other traffic | before | `58557ee` |
+|---|--:|--:|---|--:|--:|
+| 100 ms queue | 99.3% | 100.0% | steady | 100.0% | 99.9% |
+| 120-220 ms | 93.6% | 98.2% | steady, on a wide link | 97.0% | 98.6% |
+| 30-80 ms | 72.1% | 99.2% | on and off | 97.5% | 98.2% |
+| three flows | 95.4% | 99.3% | in short bursts | 98.2% | 99.4% |
+| running at the join | 73.8% | 99.8% | in large bursts | 88.4% | 90.0% |
+| CoDel | 92.6% | 97.9% | on and off, CoDel | 94.8% | 97.4% |
+| FQ-CoDel | 96.7% | 96.8% | steady, FQ-CoDel | 98.4% | 98.4% |
+| Wi-Fi | 94.8% | 99.2% | steady, a policer | 93.6% | 93.2% |
+
 ## What is still lost
 
 - **Bursts that the layer cannot get through.** The promises ask for the layer that fits beside the *mean* of on/off traffic. To score
