@@ -134,6 +134,27 @@ or two, and is then paced evenly: no credit is kept for time not used. In `sim` 
 so the pace fell under the layer's rate. The pacer now makes up for a late wake (`5763e8c`). Of 200 such viewers, two had a median age of 125 and 233 ms
 before, and none had over 119 ms after. That is too few to prove it gone.
 
+## Faults that overlap, on a good host and a bad one
+
+A second harness and checker, which share no code with ours, ran four relays and 112 viewers through 29 faults in five minutes, many of them at once.
+At `v0.1.0` it first broke half the promises, and delivered three frames up to 429 ms old, on a VM that stalled 212 times. To tell a bad host from
+a regression we ran the same plan on six VMs at once. These are all six runs:
+
+| | `d6802c2` | `v0.1.0` | `v0.1.0`, on that first VM |
+|---|---|---|---|
+| CPU taken by the host, of 2,400 s | 1, 269, 3 s | 1, 7 s | 1,164 s |
+| wrong or late frames, two feeds, unsafe restarts | none | none | none |
+| failovers over 3 s, of about 1,050 | 3, 3, 2 | 0, 0 | 10 |
+| lossy viewers frozen at a handover, of about 50 | 11, 13, 13 | 1, 0 | 15 |
+| freezes on clean links | 14, 0, 0 | 8, 0 | 42 |
+| `right_layer` | 6, 1, 0 | 0, 1 | 26 |
+| `steady` | 1, 1, 0 | 0, 1 | 0 |
+| `no_lockstep` | 0, 4, 1 | 0, 0 | 0 |
+| joins over 2 s | 1, 2, 1 | 1, 1 | 2 |
+
+So it was the host. But no run was clean, the eight freezes came during a drain and are not traced, and with half its CPU gone the system keeps
+its frames whole and little else.
+
 ## A relay that is really short of CPU
 
 `steady-sweep.yaml` for 100 s at 8f1b77b; from 40 s to 80 s, `taskset` pins the relay to one core with some busy loops.
