@@ -131,7 +131,7 @@ func (f *Feed) planParity(now units.Instant) {
 	perFrame := max(float64(rung.Rate.In(rung.Interval))/wire.MaxPayload+0.5, 1)
 	way := parity.Path{
 		Packets: perFrame / rung.Interval.Seconds(), Interval: rung.Interval,
-		RTT: gauge.RTT + g.waited, Spare: media.Deadline - f.stream.age - gauge.RTT,
+		RTT: gauge.RTT + g.waited, Spare: f.view.Room,
 	}
 	if g.runs >= forgotten {
 		way.Runs, way.Burst = g.runs/g.packets, g.lost/g.runs
