@@ -48,15 +48,17 @@ func around(relays []relay, url string) (at, other relay) {
 	return relays[i], relays[(i+1)%len(relays)]
 }
 
+var waysToStop = map[string]func(relay){
+	"closed": relay.Close,
+	"drained": func(r relay) {
+		signalled, signal := context.WithCancel(context.Background())
+		signal()
+		r.Wait(signalled)
+	},
+}
+
 func TestVideoOutlivesItsRelay(t *testing.T) {
-	for how, stop := range map[string]func(relay){
-		"closed": relay.Close,
-		"drained": func(r relay) {
-			signalled, signal := context.WithCancel(context.Background())
-			signal()
-			r.Wait(signalled)
-		},
-	} {
+	for how, stop := range waysToStop {
 		t.Run(how, func(t *testing.T) {
 			f := newFirm(t)
 			relays := f.cluster()

@@ -1,7 +1,6 @@
 package server_test
 
 import (
-	"context"
 	"fmt"
 	"net"
 	"net/http"
@@ -127,14 +126,7 @@ func TestASitesBudgetAddsUpOverLoops(t *testing.T) {
 }
 
 func TestVideoOnEveryLoopOutlivesItsRelay(t *testing.T) {
-	for how, stop := range map[string]func(relay){
-		"closed": relay.Close,
-		"drained": func(r relay) {
-			signalled, signal := context.WithCancel(context.Background())
-			signal()
-			r.Wait(signalled)
-		},
-	} {
+	for how, stop := range waysToStop {
 		t.Run(how, func(t *testing.T) {
 			f := newFirm(t)
 			doomed, heir := f.pair(2, 2)
