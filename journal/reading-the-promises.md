@@ -33,7 +33,8 @@ A short spell of cross traffic therefore allows almost no freezing, and cannot b
 
 **A pause too short to lose a frame.** A keyframe is owed after a fault *stops* the picture. At first none was asked for if the very next frame followed on the same session, since it would only add delay.
 That was kinder than the words, and an independent review said so. Since 8c180c6 any freeze that a fault caused was to end in a keyframe.
-A relay was built that met this (656bd38), but it cannot tell a 200 ms pause from a stall as long, in which waiting for a keyframe breaks `base_flows`. So the rule is now the words and no more: a keyframe within 3 s of the fault, and a second unfrozen after it.
+A relay was built that met this (656bd38), but it cannot tell a 200 ms pause from a stall as long, in which waiting for a keyframe breaks `base_flows`. So for a time (da724e1) the rule was the words and no more: a keyframe within 3 s of the fault, and a second unfrozen after it.
+The stricter rule is back. Each scenario with a pause or a cut meets it on its own seed, and the reports of 500 random schedules list one breach, in seed 254. The figures for `v0.1.0` were judged by the kinder one.
 
 **A stall "within the gap".** The gap reaches the viewer one path delay after the stall. Clipping the stall to the gap would take that delay off the allowance, so it is clipped to the capture of the last frame before.
 

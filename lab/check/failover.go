@@ -135,21 +135,6 @@ func (v *viewer) late(fo *failover, until time.Duration) bool {
 	return false
 }
 
-// keyframeFollows reports whether a picture that went on without a keyframe had
-// one within the limit all the same, and a second without a freeze after it.
-func (v *viewer) keyframeFollows(fo *failover) bool {
-	last := fo.last()
-	due := fo.clock().From + failoverLimit + last.watch.camera.keyframeWait()
-	if due > last.watch.To {
-		return true // the watch was over first
-	}
-	return slices.ContainsFunc(v.keyed, func(at time.Duration) bool {
-		return at >= last.To && at <= due && !slices.ContainsFunc(v.freezes, func(fz freeze) bool {
-			return fz.From >= at && fz.From < at+recovered
-		})
-	})
-}
-
 // judgeFailovers holds failover's time limits, and returns how long each took.
 func (v *viewer) judgeFailovers() (took []time.Duration) {
 	tally := &v.tallies[Failover]
@@ -179,8 +164,8 @@ func (v *viewer) judgeFailovers() (took []time.Duration) {
 			tally.fail(fault.From, "never had a picture again after the %s", fault)
 		case late:
 			tally.fail(fault.From, "had no lasting picture until %s after the %s", brief(last.To-fault.From), fault)
-		case last.after != nil && !last.after.first.keyframe && !v.keyframeFollows(fo):
-			tally.fail(last.To, "had no keyframe and a second of picture in time, after the %s had frozen it", fault)
+		case last.after != nil && !last.after.first.keyframe:
+			tally.fail(last.To, "went on without a keyframe after the %s had frozen it", fault)
 		case !interrupted && len(onTarget.within(last.To, due+1)) == 0:
 			tally.fail(due, "was on %s, with layer %d its target, %s after the %s",
 				layerName(v.layers.At(due)), v.target.At(due), brief(due-fault.From), fault)

@@ -22,7 +22,6 @@ type viewer struct {
 	mu      sync.Mutex
 	watches []watch
 	runs    []run
-	keyed   []time.Duration // when each keyframe was delivered
 	wire    wire
 	ages    histogram
 	payload units.Bytes
@@ -121,9 +120,6 @@ func (v *viewer) deliver(e record.Delivery) {
 		decodable.fail(e.At, "began with a delta frame")
 	default:
 		decodable.fail(e.At, "was handed delta frame %d of layer %d after frame %d of layer %d", f.number, layer, last.last.number, last.layer)
-	}
-	if f.keyframe {
-		v.keyed = append(v.keyed, e.At)
 	}
 	from := source{e.Relay, e.Session}
 	if follows && last.watch == current && last.source == from && e.At-last.last.delivered <= freezeLimit {

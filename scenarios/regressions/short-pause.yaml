@@ -1,4 +1,4 @@
-# A pause too short for a failover freezes every picture, which is then owed a keyframe.
+# A pause too short for a failover freezes every picture, which must start again with a keyframe.
 name: short-pause
 duration: 42s
 relays: 1
