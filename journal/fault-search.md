@@ -87,7 +87,18 @@ gets parity [however little room there is](repair-or-parity.md#the-first-keyfram
 One count was raised, and should not have been: `base_flows` was set at three, and went to four in `f2b3aaa`. We have not won it back. The
 four are two lossy links frozen 1.3% of the time, a join of 2.15 s, and two changes of address 190 ms apart.
 
-The browser player refuses an unproven keyframe by the Go viewer's rule (`web/static/player/restart.js`). Its gate knows less, in two ways,
-and there `safe_restart` rests on the relay alone. It learns the layer from Pongs that pass through the page, so a keyframe that overtakes
-both of its Pongs is judged by the layer before, or as base on a new session. And it sees whole frames, not sequence numbers, so a decoder
-that waits for a lost frame while later ones still come is not seen as frozen. The refusal is tested in `web/test`, and not in a real browser.
+## The same rule in a browser
+
+The player refuses an unproven keyframe by the Go viewer's rule (`web/static/player/restart.js`). At first its gate knew less, in two ways. It learned the
+layer from Pongs that pass through the page, so a keyframe that overtook both was judged by the layer before. And it saw whole frames, so a decoder
+that waited for a lost one, while later ones still came, did not seem frozen.
+
+Both wanted something that travels with the frame. A keyframe's size is not its layer, a camera's timestamps are too uneven to show a hole, and Firefox has no
+dependency descriptor. But every browser shows a frame's contributing sources, so the relay writes [a label](../docs/protocol.md#labels) there, for four bytes a packet.
+The proof moved into the gate's worker too, since the page's copy could be a Pong out of date.
+
+A test in Chromium makes the player overstate its proof, climbs, and kills the relay: the top layer's keyframe is refused, and the picture comes back on the base.
+It fails without the labels. The lost frame is tested in `web/test` only.
+
+The Go viewer still takes the layer from Pongs. They come in the video's own order, but if both around a keyframe are lost it is judged by the layer before, and
+the rule then rests on the relay alone. No run has shown that.

@@ -91,6 +91,22 @@ func TestThePictureOutlivesItsRelay(t *testing.T) {
 	}
 }
 
+func TestAPictureDoesNotRestartOnALayerThatItHadOnlyJustReached(t *testing.T) {
+	b := open(t, startDemo(t).url)
+	b.await(`liveHeight() === 720 && player.state.standby`)
+	b.run(`player.setAttribute('max-layer', 0)`)
+	b.await(`liveHeight() === 180`)
+	before := eval[string](b, `player.state.relay`)
+	b.run(`overclaim(); player.setAttribute('max-layer', 2)`)
+	b.await(`liveHeight() === 720 && (document.querySelector('.serving [data-key^=Kill]').click(), startRecord(), true)`)
+	b.await(fmt.Sprintf(`player.state.relay !== %q && record.marks && liveHeight() === 720`, before))
+
+	heights := eval[record](b, `record`).Heights
+	if refusals := eval[int](b, `refusals`); refusals == 0 || !slices.Contains(heights, 180) {
+		t.Errorf("the player refused %d keyframes, and showed heights %v; want the top layer refused, and the base before it", refusals, heights)
+	}
+}
+
 func TestChromiumPublishesSimulcastAndIsWatched(t *testing.T) {
 	for _, codec := range []string{"video/VP8", "video/H264"} {
 		t.Run(codec, func(t *testing.T) {

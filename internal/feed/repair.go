@@ -26,6 +26,7 @@ type sentPacket struct {
 	layer           media.Layer     // NoLayer for padding that took a sequence number
 	padding         uint16          // the size of such padding
 	stamp           media.Timestamp // and its timestamp
+	frame           uint16          // counted from the feed's first
 	age             uint16          // of its frame when it was first sent, in milliseconds
 	tries           uint8
 	covers          uint8 // how many parity packets do, of those not known to be lost

@@ -61,6 +61,9 @@ type Terms struct {
 	// layer otherwise. Steered publishers and relays list them from Base upward.
 	Streams    []Stream
 	Extensions Extensions
+	// Labelled says that the viewer is our player in a browser, which sees frames
+	// and not packets. Its video must say what it is: see wire.Label.
+	Labelled bool
 }
 
 // Format is one codec's payload types. Zero means not agreed. Parity (see

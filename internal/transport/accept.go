@@ -55,6 +55,7 @@ func (e *Endpoint) admit(request session.Request, agreed jsep.Agreement, local j
 	}
 	p := e.add(id, local)
 	p.Agreement, p.wantsChannel = agreed, agreed.DataChannel && request.Steered
+	p.Terms.Labelled = p.wantsChannel
 	e.ufrags[local.Ufrag] = p
 	return id, nil
 }

@@ -72,3 +72,16 @@ globalThis.publish = async (url, token, mimeType) => {
   await offer(connection, url, token);
   globalThis.publisher = connection;
 };
+
+/** Has the player tell its next relay that the top layer is proven, whatever is true, and counts the keyframes that it refuses. */
+globalThis.overclaim = () => {
+  const PROOF = 4;
+  const { send } = RTCDataChannel.prototype;
+  globalThis.refusals = 0;
+  RTCDataChannel.prototype.send = function (datagram) {
+    const body = (datagram[0] & 0x1f) === PROOF ? new TextDecoder().decode(datagram.subarray(12)) : '';
+    if (body.includes('refused')) globalThis.refusals++;
+    else if (body) datagram.set(new TextEncoder().encode(body.replace(/"layer":\d/, '"layer":2')), 12);
+    send.call(this, datagram);
+  };
+};

@@ -13,7 +13,7 @@ class World {
   now = 1e6;
   relays = { a: {}, b: {}, c: {} }; // each may be dead, leaving, adrift or cutOff, or have a refusal
   linkDown = false;
-  layer = 2;
+  proven = 2;
   sessions = [];
   sent = []; // {at, relay, message}
   frames = []; // {at, relay}, as the relays sent them
@@ -24,7 +24,7 @@ class World {
       dial: (relay, insist) => this.#dial(relay, insist),
       send: (id, message) => this.#send(this.sessions[id], message),
       close: (id) => (this.sessions[id].closed = true),
-      admit: (id, _, layers) => (this.sessions[id].layers = layers),
+      admit: (id) => (this.sessions[id].admitted = true),
     }, () => 0.5);
   }
 
@@ -71,7 +71,7 @@ class World {
           session.from ??= this.now + (message.wait ?? 0);
           Object.assign(session, { epoch: message.epoch, until: message.echo + message.lease });
         }
-        reply({ kind: Kind.PONG, bond: message.pledge && BOND, cutOff, sent: this.now, echo: message.sent, epoch: session.epoch, clock: 90 * this.now, layer: this.layer, why: adrift ? Why.NO_CAMERA : Why.BEST });
+        reply({ kind: Kind.PONG, bond: message.pledge && BOND, cutOff, sent: this.now, echo: message.sent, epoch: session.epoch, clock: 90 * this.now, layer: 2, why: adrift ? Why.NO_CAMERA : Why.BEST });
         const relays = Object.keys(this.relays).filter((relay) => relay !== session.relay);
         if (session.epoch) reply({ kind: Kind.ROUTE, version: 1, relays, leaving, dry: adrift, adrift, cut_off: cutOff });
       }
@@ -83,7 +83,7 @@ class World {
     if (this.now % 30 || !(this.now < session.until) || this.now < session.from || session.released || dead || adrift) return;
     const timestamp = 90 * this.now;
     this.frames.push({ at: this.now, relay: session.relay });
-    this.#cross(session, () => this.viewer.frame(this.now, session.id, { timestamp, passed: true }));
+    this.#cross(session, () => this.viewer.frame(this.now, session.id, { timestamp, proven: this.proven }));
   }
 
   longestGap() {
@@ -208,28 +208,19 @@ test('a relay that is cut off is left once its camera has gone, and is no place 
   assert.equal(world.run(12_000).state.standby, 'c');
 });
 
-for (const [rule, steps, want] of [
-  ['a layer that has held for 2 s is carried to the next relay', [[2, 5000]], 2],
-  ['a layer that has not is not', [[1, 5000], [2, 1000]], 1],
-  ['nor is one that has been left', [[2, 5000], [0, 500]], 0],
-  ['even if it has just been reached again', [[2, 5000], [0, 500], [2, 500]], 0],
-]) {
-  test(rule, () => {
-    const world = new World();
-    for (const [layer, duration] of steps) Object.assign(world, { layer }).run(duration);
-    world.relays.a.dead = true;
-    const toHeir = world.run(3000).sent.filter(({ relay, message }) => relay === 'b' && (message.kind === Kind.PROOF || message.epoch));
-    assert.deepEqual([toHeir[0].message.kind, toHeir[0].message.layer], [Kind.PROOF, want]);
-  });
-}
+test('the layer that the gate has proved is carried to the next relay', () => {
+  const world = new World().run(5000);
+  Object.assign(world, { proven: 1 }).run(500).relays.a.dead = true;
+  const toHeir = world.run(3000).sent.filter(({ relay, message }) => relay === 'b' && (message.kind === Kind.PROOF || message.epoch));
+  assert.deepEqual([toHeir[0].message.kind, toHeir[0].message.layer], [Kind.PROOF, 1]);
+});
 
-test('the heir’s gate is told what is proven, and the heir what the gate has refused', () => {
-  const world = new World();
-  for (const [layer, duration] of [[1, 5000], [2, 500]]) Object.assign(world, { layer }).run(duration);
+test('the heir’s gate is opened, and the heir is told what it has refused', () => {
+  const world = new World().run(5000);
   world.relays.a.leaving = true;
   const { session, relay } = world.run(800).state;
-  assert.deepEqual([relay, world.sessions[session].layers], ['b', { layer: 2, proven: 1 }]);
-  world.viewer.frame(world.now, session, { timestamp: 90 * world.now, passed: false, refused: true });
+  assert.deepEqual([relay, world.sessions[session].admitted], ['b', true]);
+  world.viewer.frame(world.now, session, { timestamp: 90 * world.now, refused: true, proven: 1 });
   assert.deepEqual(world.sent.at(-1), { at: world.now, relay, message: { kind: Kind.PROOF, layer: 1, refused: true } });
 });
 

@@ -4,6 +4,7 @@
 
 import { Clock } from './clock.js';
 import { Gate } from './gate.js';
+import { label } from './order.js';
 import { Restart } from './restart.js';
 
 const TICK = 20;
@@ -16,22 +17,23 @@ const now = () => performance.timeOrigin + performance.now();
 
 setInterval(() => postMessage({}), TICK);
 
-self.onmessage = ({ data: { watch, id, clock, layers } }) => {
+self.onmessage = ({ data: { watch, id, clock } }) => {
   if (!id) return restarts.delete(watch);
   if (!clock) return gates.delete(id);
   if (!restarts.has(watch)) restarts.set(watch, new Restart());
   if (!gates.has(id)) gates.set(id, new Gate(restarts.get(watch)));
-  Object.assign(gates.get(id), layers, { clock: new Clock(clock) });
+  gates.get(id).clock = new Clock(clock);
 };
 
 self.onrtctransform = async ({ transformer }) => {
-  const { id } = transformer.options;
+  const { watch, id } = transformer.options;
   const write = (encoded, output) => {
-    const frame = { timestamp: encoded.getMetadata().rtpTimestamp ?? encoded.timestamp, key: encoded.type === 'key', encoded };
+    const { rtpTimestamp = encoded.timestamp, contributingSources } = encoded.getMetadata();
+    const frame = { timestamp: rtpTimestamp, key: encoded.type === 'key', ...label(contributingSources), encoded };
     const { pass = [], late, refused, ask } = gates.get(id)?.admit(now(), frame, Date.now()) ?? {};
     for (const { encoded } of pass) output.enqueue(encoded);
     if (ask) transformer.sendKeyFrameRequest().catch(() => {}); // the gate will ask again
-    postMessage({ id, timestamp: frame.timestamp, passed: pass.length > 0, late, refused });
+    postMessage({ id, timestamp: frame.timestamp, late, refused, proven: restarts.get(watch)?.proven ?? 0 });
   };
   // The pipe breaks when its session is closed.
   await transformer.readable.pipeThrough(new TransformStream({ transform: write })).pipeTo(transformer.writable).catch(() => {});

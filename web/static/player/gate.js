@@ -1,4 +1,5 @@
 import { Clock, Sleep, between } from './clock.js';
+import { Order } from './order.js';
 import { Restart } from './restart.js';
 
 /** The greatest age, from capture, at which a frame may be shown. */
@@ -20,14 +21,12 @@ const MAX_HELD = 32;
  */
 export class Gate {
   clock = new Clock();
-  /** The layer that the relay last said it sends, and the highest that is safe to restart on. */
-  layer = 0;
-  proven = 0;
 
   #restart;
   #keyframe; // the newest passed, as a timestamp
   #broken = true; // a frame since that one was dropped
   #held = [];
+  #order = new Order();
   #asked = -Infinity;
   #sleep = new Sleep();
 
@@ -36,7 +35,7 @@ export class Gate {
   }
 
   /**
-   * Judges a frame, `{timestamp, key}`. Returns the frames to decode, in order
+   * Judges a frame, `{timestamp, key, layer, number}`. Returns the frames to decode, in order
    * of arrival, whether this one was late or refused, and whether to ask for a keyframe.
    * `wall` is the wall clock's reading at `now`.
    */
@@ -46,6 +45,8 @@ export class Gate {
     const late = !fresh(frame) || this.clock.disprovedBy(now, frame.timestamp);
     let pass = [];
     let refused = false;
+    // What they are waiting for is older still, so it is too late now.
+    if (!this.#order.waiting.every(fresh)) this.#broken = true;
     if (this.#superseded(frame)) {
       return { pass, late, refused, ask: false };
     } else if (late) {
@@ -64,7 +65,7 @@ export class Gate {
       pass = [frame];
     }
     const inOrder = pass.toSorted((a, b) => between(b.timestamp, a.timestamp));
-    for (const f of inOrder) this.#restart.passed(now, f, this);
+    for (const f of inOrder.flatMap((passed) => this.#order.add(passed))) this.#restart.shown(now, f, this);
     // While frames are late a keyframe would be too, and only add to the queue.
     const ask = this.#broken && !late && now - this.#asked >= ASK_AGAIN;
     if (ask) this.#asked = now;

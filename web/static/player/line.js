@@ -29,8 +29,6 @@ export class Line {
   grant = { epoch: 0, lease: 0 };
   pong;
   pongAt = -Infinity;
-  /** The last that a Pong named. One sent while the video is stopped names none. */
-  layer = 0;
   route = { version: 0 };
   /** When the newest Ping to be answered was sent. Those since runStart were answered without a long gap. */
   answered = -Infinity;
@@ -101,7 +99,6 @@ export class Line {
   /** Takes a Pong, and returns when its Ping was sent, if that is known. */
   hearPong(now, pong) {
     if (!this.pong || ((pong.sent - this.pong.sent) | 0) >= 0) [this.pong, this.pongAt] = [pong, now];
-    if (this.pong.layer >= 0) this.layer = this.pong.layer;
     const asked = instantOf(pong.echo, now);
     if (asked > this.answered) {
       if (pong.bond) this.#pledged = { bond: pong.bond, until: asked + this.grant.pledge };

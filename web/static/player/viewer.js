@@ -3,7 +3,6 @@ import { Kind, Why } from './control.js';
 import { Dialer } from './dialer.js';
 import { Handover } from './handover.js';
 import { Line } from './line.js';
-import { Proof } from './proof.js';
 import { Remnant } from './remnant.js';
 
 // How often a line is pinged: when in doubt, when active, and on standby.
@@ -41,8 +40,8 @@ const hasCamera = (line) => line.pong.why !== Why.NO_CAMERA;
  * keeps answering Pings that the active line does not.
  *
  * The shell has dial(relay, insist), which returns a session's id; send(id,
- * message); close(id); and admit(id, clock, {layer, proven}), which lets a
- * session's frames through its Gate.
+ * message); close(id); and admit(id, clock), which lets a session's frames
+ * through its Gate.
  */
 export class Viewer {
   clock = new Clock();
@@ -54,7 +53,8 @@ export class Viewer {
   #dialer;
   #active;
   #spares = [];
-  #proof = new Proof();
+  // For the next relay: the layer that the gate has proved, and what the last relay learnt of the link, unread.
+  #proof = { layer: 0 };
   #epoch = 0;
   #failovers = 0;
   #remnant = new Remnant();
@@ -116,12 +116,12 @@ export class Viewer {
   }
 
   /** Takes the gate's verdict on a frame. */
-  frame(now, id, { timestamp, passed, late, refused }) {
+  frame(now, id, { timestamp, late, refused, proven }) {
+    this.#proof.layer = proven;
     if (id === this.#handover?.line.id) this.#completeHandover(now);
     if (id !== this.#active?.id) return;
     this.#frame = { at: now, late };
-    if (passed) this.#proof.delivered(now, this.#active.pong.layer);
-    if (refused) this.#active.send(Kind.PROOF, { layer: this.#proof.message().layer, refused });
+    if (refused) this.#active.send(Kind.PROOF, { layer: proven, refused });
     if (this.clock.disprovedBy(now, timestamp)) this.clock = new Clock();
   }
 
@@ -160,11 +160,7 @@ export class Viewer {
     const asked = line.hearPong(now, pong);
     if (asked !== undefined && pong.clock !== undefined) this.clock.learn(asked, pong.clock);
     if (line === this.#handover?.line && pong.epoch === this.#handover.grant.epoch) this.#completeHandover(now);
-    if (line === this.#active || line === this.#handover?.line) this.#admit(line);
-  }
-
-  #admit({ id, layer }) {
-    this.#shell.admit(id, this.clock, { layer, proven: this.#proof.message().layer });
+    if (line === this.#active || line === this.#handover?.line) this.#shell.admit(line.id, this.clock);
   }
 
   #outdoes(now, spare) {
@@ -194,7 +190,7 @@ export class Viewer {
     this.#wished = {};
     this.#dialer.settle();
     line.activate(grant);
-    this.#admit(line);
+    this.#shell.admit(line.id, this.clock);
   }
 
   #completeHandover(now) {
@@ -226,7 +222,7 @@ export class Viewer {
   #pingAll(now, inDoubt) {
     const active = this.#active;
     if (active?.due(now, inDoubt ? PROBE_EVERY : ACTIVE_EVERY)) {
-      if (active.pong.epoch !== active.grant.epoch) active.send(Kind.PROOF, this.#proof.message());
+      if (active.pong.epoch !== active.grant.epoch) active.send(Kind.PROOF, this.#proof);
       active.ping(now, this.#spares[0]?.relay, this.#remnant.at(now));
       this.#wish(now);
       if (this.wants.reports) active.send(Kind.STATUS);
@@ -234,7 +230,7 @@ export class Viewer {
     for (const line of this.#spares) {
       if (!line.due(now, inDoubt ? PROBE_EVERY : line.late(now) > OVERDUE ? ACTIVE_EVERY : STANDBY_EVERY)) continue;
       line.ping(now, active?.relay);
-      if (line === this.#handover?.line) this.#handover.repeat(this.#proof.message(), Math.max(0, active?.pong.layer ?? 0));
+      if (line === this.#handover?.line) this.#handover.repeat(this.#proof, Math.max(0, active?.pong.layer ?? 0));
     }
   }
 

@@ -37,7 +37,7 @@ export class Watch {
       dial: (relay, insist) => this.#dial(relay, insist),
       send: (id, message) => this.#sessions.get(id)?.send(renamed(message, toOwn)),
       close: (id) => this.#close(id),
-      admit: (id, { at, reading }, layers) => worker.postMessage({ watch: this.#id, id, clock: { at, reading }, layers }),
+      admit: (id, { at, reading }) => worker.postMessage({ watch: this.#id, id, clock: { at, reading } }),
     }, Math.random);
     worker.addEventListener('message', this);
     this.#advance();
@@ -102,7 +102,7 @@ export class Watch {
     this.#sessions.set(id, new Session({
       url: `${relay}/whep/${encodeURIComponent(this.#options.camera)}?steered=1${insist ? '&insist=1' : ''}`,
       token: this.#options.token,
-      transform: new RTCRtpScriptTransform(worker, { id }),
+      transform: new RTCRtpScriptTransform(worker, { watch: this.#id, id }),
       onOpen: () => {
         this.#viewer.opened(id);
         this.#advance();
