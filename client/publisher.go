@@ -20,6 +20,10 @@ type PublishConfig struct {
 	Token  string
 	Codec  Codec
 	Layers int // one to three
+	// Bitrates are what the layers' encoders are set to, in bits a second, from the
+	// lowest. An encoder that makes less of a still scene should give them: otherwise,
+	// until the scene first moves, viewers are given layers that will then not fit.
+	Bitrates []int
 	// OnKeyframeRequest asks that a layer's next frame be a keyframe. It runs
 	// on the Publisher's own goroutine, must be quick, and must not call the
 	// Publisher. Without it, viewers wait for the encoder's next keyframe.
@@ -42,12 +46,16 @@ func Publish(c PublishConfig) (*Publisher, error) {
 	if c.Layers < 1 || c.Layers > media.MaxLayers || c.Codec >= media.Codecs {
 		return nil, fmt.Errorf("a camera has 1 to %d layers of VP8 or H264, not %d of codec %d", media.MaxLayers, c.Layers, c.Codec)
 	}
+	rates, err := c.rates()
+	if err != nil {
+		return nil, err
+	}
 	conn, err := open(c.Relays, c.Camera, c.Token, c.Network)
 	if err != nil {
 		return nil, err
 	}
 	machine := publisher.New(publisher.Config{
-		Camera: c.Camera, Codec: c.Codec, Layers: c.Layers, Relays: conn.relays, Rand: newRand(),
+		Camera: c.Camera, Codec: c.Codec, Layers: c.Layers, Rates: rates, Relays: conn.relays, Rand: newRand(),
 		RequestKeyframe: func(layer media.Layer) {
 			if c.OnKeyframeRequest != nil {
 				c.OnKeyframeRequest(int(layer))
@@ -56,6 +64,17 @@ func Publish(c PublishConfig) (*Publisher, error) {
 	}, conn.endpoint)
 	conn.start(machine, func() *session.Refusal { return machine.Stats().Refusal })
 	return &Publisher{conn, machine, c.Codec, c.Layers, media.Timestamp(rand.Uint32())}, nil
+}
+
+func (c PublishConfig) rates() (rates []units.Bitrate, err error) {
+	for _, bits := range c.Bitrates {
+		rate := units.Bitrate(bits)
+		if len(c.Bitrates) != c.Layers || rate < 10*units.Kbps || rate > units.Gbps {
+			return nil, fmt.Errorf("the Bitrates are %v; give none, or one for each of the %d layers, in bits a second, such as 300_000", c.Bitrates, c.Layers)
+		}
+		rates = append(rates, rate)
+	}
+	return rates, nil
 }
 
 // Write sends a frame, and does not keep its Data. It never waits for the

@@ -25,17 +25,8 @@ The buffer is 4 frames because that is the keyframe that a link which just carri
 The second row looked best, and was the default for half an hour. Side by side on a machine at a load of about 50, it skipped
 over 700 pictures in 90 s and libx264 14. The third skipped none after its start. The first table on this page is of the second row.
 
-**A still picture is filled up to its rate.** A parked crawler gives an encoder nothing to say, and libvpx's top layer fell to
-between an eighth and two fifths of its rate. The pace follows the measured rate, so the next keyframe or movement came late even on a
-100 Mbps link. With footage that moves for 10 s and rests for 20, and `steadycast watch` behind `steadycast link` at 0.5, 2, 5 and 100 Mbps for 95 s:
-
-| libvpx | viewers' seconds with under 25 frames, of about 375 |
-|---|--:|
-| as the encoder makes it | 47 |
-| **filled to 85% of the rate** | 3, all at 0.5 Mbps, 30 s apart |
-
-It costs a still camera the data of a moving one. Faint noise holds the rate too (98%), but spoils the picture that is being inspected.
-The cause remains for other publishers whose rate varies that much, so the documents ask them for a constant one.
+**A still picture was once filled up to its rate**, because relays took a parked camera's small frames for what it would need.
+The agent now declares its rates instead, and sends no more than the encoder makes: see [still scenes](still-scenes.md).
 
 **A wrong guess: that a picture is fresh when it leaves the decoder.** A drone made of ffmpeg films a counter, and the
 test reads it back from our top layer (`go test -v -run RealSources ./internal/camera`, medians, on a loaded machine):

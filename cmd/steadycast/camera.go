@@ -38,7 +38,7 @@ func (c *cameraCommand) Run(ctx context.Context) error {
 	}
 	publisher, err := client.Publish(client.PublishConfig{
 		Relays: c.Access.Relay, Camera: c.Name, Token: token,
-		Codec: codec, Layers: media.MaxLayers, OnKeyframeRequest: source.RequestKeyframe,
+		Codec: codec, Layers: media.MaxLayers, Bitrates: camera.Bitrates(), OnKeyframeRequest: source.RequestKeyframe,
 	})
 	if err != nil {
 		return badInput(err)

@@ -24,6 +24,14 @@ var ladder = [media.MaxLayers]struct {
 	pixels  int // what that rate suits
 }{{300 * units.Kbps, 320 * 180}, {1200 * units.Kbps, 640 * 360}, {3500 * units.Kbps, 1280 * 720}}
 
+// Bitrates returns what the layers' encoders are set to, in bits a second.
+func Bitrates() (rates []int) {
+	for _, layer := range ladder {
+		rates = append(rates, int(layer.bitrate))
+	}
+	return rates
+}
+
 // maxRate is the most frames a second that are kept: 60 becomes 30, and 50 becomes 25.
 const maxRate = 31
 

@@ -20,18 +20,17 @@ var codecs = [media.Codecs]struct {
 	library string
 	options func(bitrate units.Bitrate, fps float64) string
 	read    func(*bufio.Reader) (client.Frame, error)
-	fill    func(frame []byte, n int) []byte
 }{
 	client.H264: {"libx264", func(bitrate units.Bitrate, fps float64) string {
 		return fmt.Sprintf(`-preset veryfast -tune zerolatency -profile:v baseline -threads 2 -forced-idr 1 -sc_threshold 0
 			-bufsize %d -x264-params repeat-headers=1:force-cfr=1:fps=%.2f -f flv`, bitrate.Times(keyframeRatio/fps), fps)
-	}, readFLV, fillH264},
+	}, readFLV},
 	client.VP8: {"libvpx", func(bitrate units.Bitrate, _ float64) string {
 		// Its threads wait for each other by spinning, which a busy machine cannot afford. And below
 		// that least quantiser, a still picture is polished until the first movement costs ten frames.
 		return fmt.Sprintf(`-deadline realtime -cpu-used -12 -threads 1 -lag-in-frames 0 -auto-alt-ref 0 -error-resilient 1
 			-minrate %d -bufsize %d -max-intra-rate %d -qmin 6 -qmax 63 -f ivf`, bitrate, bitrate/2, 100*keyframeRatio)
-	}, readIVF, fillVP8},
+	}, readIVF},
 }
 
 // maxFrame is far beyond any real frame, and is all that an FLV tag can hold.

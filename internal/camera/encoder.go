@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/client"
-	"github.com/steadycast/steadycast/internal/units"
 )
 
 const (
@@ -81,7 +80,6 @@ func (e *encoder) run(ctx context.Context) error {
 	defer feeding.Wait()
 	feeding.Go(func() { e.feed(ffmpeg.life, stdin, captures) })
 
-	filler := filler{perFrame: ladder[e.layer].bitrate.Times(fullShare / e.rate).In(time.Second)}
 	for frames := bufio.NewReader(stdout); ; {
 		frame, err := codecs[e.codec].read(frames)
 		if err != nil {
@@ -92,9 +90,6 @@ func (e *encoder) run(ctx context.Context) error {
 		case frame.Captured = <-captures:
 		default:
 			return ffmpeg.close(errors.New("it made a frame from no picture"))
-		}
-		if n := filler.lacking(units.Bytes(len(frame.Data))); n > 0 {
-			frame.Data = codecs[e.codec].fill(frame.Data, int(n))
 		}
 		frame.Layer = e.layer
 		e.out(frame)

@@ -6,8 +6,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/steadycast/steadycast/internal/units"
 )
 
 func TestPicturesAreDatedByTheQuickest(t *testing.T) {
@@ -23,23 +21,6 @@ func TestPicturesAreDatedByTheQuickest(t *testing.T) {
 		for _, a := range arrivals {
 			if got := clock.captured(time.UnixMilli(int64(a.at)), time.Duration(a.stamp)*time.Millisecond).UnixMilli(); got != int64(a.want) {
 				t.Errorf("%s: %+v was dated %d", rule, a, got)
-			}
-		}
-	}
-}
-
-func TestAStillPictureIsFilledUpToItsRate(t *testing.T) {
-	for _, tc := range []struct {
-		rule         string
-		sizes, added []units.Bytes
-	}{
-		{"a small frame is filled", []units.Bytes{10, 100}, []units.Bytes{90, 0}},
-		{"those that pay back a keyframe are not", []units.Bytes{300, 0, 50, 0}, []units.Bytes{0, 0, 0, 50}},
-	} {
-		f := filler{perFrame: 100}
-		for i, size := range tc.sizes {
-			if got := f.lacking(size); got != tc.added[i] {
-				t.Errorf("%s: frame %d got %d more, want %d", tc.rule, i, got, tc.added[i])
 			}
 		}
 	}

@@ -125,6 +125,9 @@ func (f *Feed) overdrawn(now units.Instant, rate units.Bitrate) bool {
 		return false
 	}
 	rung := &f.view.Ladder[s.layer]
+	if s.outsize(rung) { // the scene has begun to move, and the rung does not know yet
+		return false
+	}
 	sending := rung.Rate + f.guard.rate
 	usual := sending.In(g.Lag + g.Usual() + g.Margin())
 	if s.keyframeSent > f.ledger.Acked() {

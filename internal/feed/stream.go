@@ -127,6 +127,12 @@ func (s *stream) sizeOfFrame(rung *media.Rung) units.Bytes {
 	return s.ofFrame + s.restOfFrame(rung)
 }
 
+// outsize reports whether the pending frame is no keyframe, and yet far larger than the layer's rate explains.
+func (s *stream) outsize(rung *media.Rung) bool {
+	p := s.pending()
+	return p != nil && !p.Keyframe && s.sizeOfFrame(rung) > 3*rung.Rate.In(rung.Interval)
+}
+
 // keyframeAhead returns the start of a keyframe that waits behind the pending
 // packet, or nil.
 func (s *stream) keyframeAhead() *media.Packet {

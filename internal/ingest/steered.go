@@ -133,7 +133,7 @@ func (s *Session) adoptRungs(now units.Instant) {
 func plausible(ladder control.Ladder) bool {
 	const fastest, largest, slowest = units.Gbps, 64 << 20, 10 * time.Second
 	for _, r := range ladder.Rungs {
-		if r.Rate < 0 || r.Rate > fastest || r.Keyframe < 0 || r.Keyframe > largest ||
+		if r.Rate < 0 || r.Rate > fastest || r.Unused < 0 || r.Unused > r.Rate || r.Keyframe < 0 || r.Keyframe > largest ||
 			r.Interval < 0 || r.Interval > slowest || r.Doubt < 0 || r.Doubt > 1 {
 			return false
 		}

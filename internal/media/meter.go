@@ -1,6 +1,7 @@
 package media
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -9,12 +10,22 @@ import (
 
 // Rung describes one layer to whoever chooses between them.
 type Rung struct {
-	Live     bool          `json:"live"`     // the camera is sending it
-	Rate     units.Bitrate `json:"rate"`     // mean payload rate; zero until measured
-	Doubt    float32       `json:"doubt"`    // the standard error of Rate, as a share of it
+	Live bool `json:"live"` // the camera is sending it
+	// Rate is the mean payload rate while the scene moves, and zero until measured.
+	// A still scene leaves some of it Unused, but may take it all with the next frame.
+	Rate     units.Bitrate `json:"rate"`
+	Unused   units.Bitrate `json:"unused,omitempty"`
+	Doubt    float32       `json:"doubt"`    // the standard error of Current, as a share of it
 	Keyframe units.Bytes   `json:"keyframe"` // the size of a recent keyframe
 	Interval time.Duration `json:"interval"` // from one frame to the next
 }
+
+// Current returns what the layer takes at present. That is for judging what has
+// been delivered; whatever is planned must have room for Rate.
+func (r Rung) Current() units.Bitrate { return r.Rate - r.Unused }
+
+// Risen is a growth in a Rate that no pace or proof has room for, so it is acted on at once.
+const Risen = 1.25
 
 // Ladder is a camera's rungs, from the base layer upward.
 type Ladder [MaxLayers]Rung
@@ -28,20 +39,54 @@ const (
 	shortMemory = 2 * time.Second
 	// changed is how many standard errors the two may differ by.
 	changed = 4.5
+	// A fall to under this share of a rate is a scene gone still. A smaller one is
+	// the encoder's new rate, once it has lasted for settled.
+	still, settled = 2.0 / 3, 10 * time.Second
+	// A rise cannot wait for that. So many outsize frames in a row are a new rate.
+	surgeFrames = 3
+	// A rate that the layer has not come back to for busyMemory is taken to be given up.
+	busyMemory = 10 * time.Minute
 )
 
 // Meter measures a layer's rate. It goes by timestamps, not arrivals, so the
 // network's bursts and gaps do not move it. The zero Meter is ready to use.
+//
+// An encoder's output is a series of spells, each with a rate of its own. The
+// meter averages over the present one, and remembers the busiest.
 type Meter struct {
-	heard       units.Instant
-	stamp       Timestamp   // of the frame being counted
-	size        units.Bytes // of that frame so far
-	isKeyframe  bool
-	keyframe    units.Bytes
-	interval    time.Duration
-	long, short meanRate
-	spread      float64 // variance of a delta frame's size, over the mean's square
+	heard      units.Instant
+	stamp      Timestamp   // of the frame being counted
+	size       units.Bytes // of that frame so far
+	isKeyframe bool
+	keyframe   units.Bytes
+	before     units.Bytes // the keyframe before, since a change may begin with one
+	interval   time.Duration
+	spread     float64 // variance of a delta frame's size, over the mean's square
+
+	long, short meanRate // of the present spell
+	surge       surge
+	busiest     spell
+	declared    units.Bitrate
 }
+
+// surge is the outsize frames that have just come. It goes by the smallest, since
+// an encoder overshoots with the first frame of a movement.
+type surge struct {
+	frames   int
+	smallest units.Bytes
+}
+
+// spell is a stretch of video at one rate.
+type spell struct {
+	rate     units.Bitrate
+	least    units.Bitrate // what it surely reached, so that a brief spike does not outrank a long spell
+	keyframe units.Bytes
+	ended    units.Instant
+}
+
+// Declare says what rate the encoder is set to, which no measurement can tell
+// before the scene has moved.
+func (m *Meter) Declare(rate units.Bitrate) { m.declared = rate }
 
 // Add counts size bytes of the frame stamped t. Frames come in order.
 func (m *Meter) Add(now units.Instant, t Timestamp, size units.Bytes, keyframe bool) {
@@ -55,9 +100,17 @@ func (m *Meter) Add(now units.Instant, t Timestamp, size units.Bytes, keyframe b
 
 // Rung returns the measurement so far.
 func (m *Meter) Rung(now units.Instant) Rung {
+	current, rate := m.long.rate(), m.busier(m.long).rate
+	if current > rate.Times(still) && m.long.seconds >= settled.Seconds() {
+		rate = current
+	}
+	if current > 0 {
+		rate = max(rate, m.declared)
+	}
 	return Rung{
 		Live:     m.heard != 0 && now.Sub(m.heard) < max(stopped, 3*m.interval),
-		Rate:     m.long.rate(),
+		Rate:     rate,
+		Unused:   max(rate-current, 0),
 		Doubt:    float32(m.doubt(m.long)),
 		Keyframe: m.keyframe,
 		Interval: m.interval,
@@ -79,17 +132,68 @@ func (m *Meter) endFrame(lasted time.Duration) {
 		return
 	}
 	if m.isKeyframe {
-		m.keyframe = m.size
-	} else if mean := float64(m.long.rate().In(lasted)); mean > 0 {
-		off := min(float64(m.size)/mean-1, 1)
-		m.spread += (off*off - m.spread) / 256
+		m.keyframe, m.before = m.size, m.keyframe
+	} else {
+		m.weigh(lasted)
 	}
 	m.long.add(m.size, lasted, longMemory)
 	m.short.add(m.size, lasted, shortMemory)
-	if long := float64(m.long.rate()); math.Abs(float64(m.short.rate())-long) > changed*m.doubt(m.short)*long {
-		m.short.halve()
-		m.long = m.short
+
+	switch long, short := float64(m.long.rate()), float64(m.short.rate()); {
+	case m.surge.frames == surgeFrames:
+		m.beginSpell(meanRate{surgeFrames * float64(m.surge.smallest), surgeFrames * m.interval.Seconds()})
+		m.surge = surge{}
+	case math.Abs(short-long) > changed*m.doubt(m.short)*long,
+		short < still*long: // such frames can be too uneven to pass that test
+		m.beginSpell(meanRate{m.short.bytes / 2, m.short.seconds / 2})
+	case m.turnedDown():
+		m.busiest = spell{}
 	}
+}
+
+// weigh compares a delta frame with the usual one.
+func (m *Meter) weigh(lasted time.Duration) {
+	mean := float64(m.long.rate().In(lasted))
+	if mean == 0 {
+		return
+	}
+	off := float64(m.size)/mean - 1
+	if off > min(max(3*math.Sqrt(m.spread), 1), 2) {
+		m.surge = surge{m.surge.frames + 1, min(m.size, cmp.Or(m.surge.smallest, m.size))}
+	} else {
+		m.surge = surge{}
+	}
+	off = min(off, 1)
+	m.spread += (off*off - m.spread) / 256
+}
+
+// turnedDown reports whether keyframes have shrunk along with the rate. The encoder
+// has then been given less, whereas a still scene's keyframes are as large as ever.
+func (m *Meter) turnedDown() bool {
+	if m.busiest.keyframe == 0 || m.long.seconds < 2*shortMemory.Seconds() {
+		return false
+	}
+	keyframe, rate := float64(m.keyframe)/float64(m.busiest.keyframe), float64(m.long.rate())/float64(m.busiest.rate)
+	return keyframe < min(1.2*rate, 0.9)
+}
+
+// beginSpell ends the present spell, and starts the next from what has been seen of it.
+func (m *Meter) beginSpell(first meanRate) {
+	past := m.long
+	if past.seconds > 2*m.short.seconds { // its last frames belong to the next
+		past = meanRate{past.bytes - m.short.bytes, past.seconds - m.short.seconds}
+	}
+	m.busiest = m.busier(past)
+	m.long, m.short = first, first
+}
+
+// busier returns the busiest spell that is remembered, or the one that ends with r.
+func (m *Meter) busier(r meanRate) spell {
+	s := spell{rate: r.rate(), least: r.rate().Times(1 / (1 + 3*m.doubt(r))), keyframe: max(m.keyframe, m.before), ended: m.heard}
+	if s.least < m.busiest.least && m.heard.Sub(m.busiest.ended) < busyMemory {
+		return m.busiest
+	}
+	return s
 }
 
 // doubt allows for the spread of frame sizes, and for one keyframe that the
@@ -112,8 +216,6 @@ func (r *meanRate) add(size units.Bytes, lasted, memory time.Duration) {
 		r.bytes, r.seconds = r.bytes*kept, r.seconds*kept
 	}
 }
-
-func (r *meanRate) halve() { r.bytes, r.seconds = r.bytes/2, r.seconds/2 }
 
 func (r meanRate) rate() units.Bitrate {
 	if r.seconds == 0 {

@@ -111,6 +111,9 @@ func (t *Track) At(i Index) *Packet {
 	return t.slot(i)
 }
 
+// Declare says what rate the layer's encoder is set to.
+func (t *Track) Declare(rate units.Bitrate) { t.meter.Declare(rate) }
+
 // Adopt takes a Rung measured nearer the camera, which has seen more of the
 // layer than this relay has. It stands for toldFor unless told again.
 func (t *Track) Adopt(now units.Instant, r Rung) { t.told, t.toldAt = r, now }

@@ -25,9 +25,12 @@ func (e *encoder) now() units.Instant { return start.Add(time.Duration(e.frames)
 
 func stamp(frame int) media.Timestamp { return nearWrap.Add(time.Duration(frame) * interval) }
 
-func (e *encoder) run(d time.Duration, rate units.Bitrate) {
+func (e *encoder) run(d time.Duration, rate units.Bitrate) { e.film(d, rate, 1) }
+
+// film runs on a scene whose motion calls for that share of the rate.
+func (e *encoder) film(d time.Duration, rate units.Bitrate, motion float64) {
 	for range d / interval {
-		keyframe, ratio := e.frames%100 == 0, 96.0/99*(1+0.15*e.random.NormFloat64())
+		keyframe, ratio := e.frames%100 == 0, motion*96.0/99*(1+0.15*e.random.NormFloat64())
 		if keyframe {
 			ratio = 4
 		}
@@ -105,6 +108,16 @@ func TestALayersRateIsMeasured(t *testing.T) {
 		{"well inside the 5% band", func(*encoder) {}, units.Mbps, 0.015},
 		{"a rise is followed in seconds", func(e *encoder) { e.run(6*time.Second, 2*units.Mbps) }, 2 * units.Mbps, 0.1},
 		{"and a fall", func(e *encoder) { e.run(6*time.Second, units.Mbps/2) }, units.Mbps / 2, 0.1},
+		{"a leap in a few frames", func(e *encoder) { e.film(6*interval, units.Mbps, 8) }, 8 * units.Mbps, 0.25},
+		{"a still scene may move again", func(e *encoder) { e.film(5*time.Minute, units.Mbps, 0.1) }, units.Mbps, 0.015},
+		{"but is at last taken to stay so", func(e *encoder) { e.film(11*time.Minute, units.Mbps, 0.5) }, units.Mbps / 2, 0.06},
+		{"an encoder that overshoots for a moment does not move it", func(e *encoder) {
+			e.film(time.Minute+time.Second, units.Mbps, 0.1)
+			e.film(interval, units.Mbps, 7)
+			e.film(3*interval, units.Mbps, 0.7)
+		}, units.Mbps, 0.015},
+		{"a declared rate counts, though it was never reached", func(e *encoder) { e.Declare(3 * units.Mbps) }, 3 * units.Mbps, 0},
+		{"and one that is exceeded does not", func(e *encoder) { e.Declare(units.Mbps / 2) }, units.Mbps, 0.015},
 		{"frames lost on the way do not lower it", func(e *encoder) {
 			for range 20 {
 				e.frames += 10
@@ -118,6 +131,15 @@ func TestALayersRateIsMeasured(t *testing.T) {
 		if got := e.Rung(e.now()); math.Abs(float64(got.Rate)/float64(tc.want)-1) > tc.within || !got.Live {
 			t.Errorf("%s: got %+v, want %v within %v%%", tc.rule, got, tc.want, 100*tc.within)
 		}
+	}
+}
+
+func TestAStillSceneLeavesSomeOfTheRateUnused(t *testing.T) {
+	e := newEncoder()
+	e.run(time.Minute, units.Mbps)
+	e.film(6*time.Second, units.Mbps, 0.5)
+	if got := e.Rung(e.now()); math.Abs(float64(got.Current())/float64(525*units.Kbps)-1) > 0.1 {
+		t.Errorf("got %+v, want 525 kbps in use, keyframes included, within 10%%", got)
 	}
 }
 

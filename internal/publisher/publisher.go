@@ -20,6 +20,8 @@ type Config struct {
 	Camera string
 	Codec  media.Codec
 	Layers int // one to media.MaxLayers
+	// Rates are what the layers' encoders are set to, if that is known.
+	Rates []units.Bitrate
 	// Relays are some relays of the cluster, in any order. One is enough: it names others.
 	Relays []session.Address
 	// RequestKeyframe asks the encoder to make a layer's next frame a keyframe.
@@ -66,10 +68,15 @@ type Publisher struct {
 // New returns a publisher that connects at its first Advance.
 func New(c Config, shell session.Shell) *Publisher {
 	request := session.Request{Role: session.Publish, Camera: c.Camera, Steered: true, Codec: c.Codec, Layers: c.Layers}
-	return &Publisher{
+	p := &Publisher{
 		config: c, shell: shell, lines: failover.New(request, c.Relays, shell, c.Rand),
 		source: upload.NewSource(c.Codec, c.Rand),
 	}
+	for l, rate := range c.Rates {
+		p.source.Declare(media.Layer(l), rate)
+		p.meters[l].Declare(rate)
+	}
+	return p
 }
 
 // WriteFrame sends a frame, whose Data it does not keep. All layers of one

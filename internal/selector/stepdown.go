@@ -39,6 +39,9 @@ func (s *Selector) checkBrake(now units.Instant, v *View) {
 	if !hit && layer > media.Base && (s.chokes(now, v) || s.overreaches(now, v) || v.Missed >= maxMissed) {
 		rate, hit = Wire(v.Ladder[layer]), true
 	}
+	if !hit && s.outgrown(v) {
+		rate, hit = s.link.limit(), true
+	}
 	s.takeTrouble(now, v, hit)
 	switch {
 	case !hit:
@@ -47,6 +50,14 @@ func (s *Selector) checkBrake(now units.Instant, v *View) {
 	case !s.crowdOverrules(now, v, rate):
 		s.fallBack(now, v, rate)
 	}
+}
+
+// outgrown reports whether the layer has just grown past where the link is known to
+// end. It was proved while the scene was still, and there is no need to see it fail.
+func (s *Selector) outgrown(v *View) bool {
+	layer := s.choice(v)
+	rung := v.Ladder[layer]
+	return layer > media.Base && v.Sending == layer && Wire(rung) > s.sending.Times(media.Risen) && s.link.saturated && s.link.capacity < rung.Rate
 }
 
 // byChance reports whether it is random loss that keeps breaking the base layer.

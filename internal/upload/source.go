@@ -34,6 +34,9 @@ func NewSource(codec media.Codec, random *rand.Rand) *Source {
 	}
 }
 
+// Declare says what rate a layer's encoder is set to.
+func (s *Source) Declare(l media.Layer, rate units.Bitrate) { s.camera.Tracks[l].Declare(rate) }
+
 // Write takes a frame, whose Data it does not keep. Advance the senders after it.
 func (s *Source) Write(now units.Instant, frame media.Frame) {
 	if frame.Layer < media.Base || frame.Layer >= media.MaxLayers {
@@ -58,9 +61,10 @@ func (s *Source) Carried() int { return s.uplink.carried }
 type needs [media.MaxLayers + 1]need
 
 type need struct {
-	mean units.Bitrate
-	// least allows for a mean that is not yet well measured.
+	mean units.Bitrate // while the scene moves
+	// least is what they surely take at present.
 	least    units.Bitrate
+	idle     bool        // the highest layer leaves most of its rate unused
 	keyframe units.Bytes // of the highest layer
 }
 
@@ -83,12 +87,15 @@ func needsOf(ladder media.Ladder) (n needs) {
 	for l, rung := range ladder {
 		n[l+1] = n[l]
 		if rung.Live {
-			// Half of each frame's last packet is wasted, on average.
-			rate := rung.Rate.Times(1+float64(header)/wire.MaxPayload) + (header / 2).Over(rung.Interval)
-			n[l+1].mean += rate
-			n[l+1].keyframe = rung.Keyframe
-			n[l+1].least += rate.Times(max(0, 1-1.5*float64(rung.Doubt)))
+			n[l+1].mean += onWire(rung.Rate, rung.Interval)
+			n[l+1].keyframe, n[l+1].idle = rung.Keyframe, rung.Unused > rung.Rate/2
+			n[l+1].least += onWire(rung.Current(), rung.Interval).Times(max(0, 1-1.5*float64(rung.Doubt)))
 		}
 	}
 	return n
+}
+
+// onWire adds the headers to a rate. Half of each frame's last packet is wasted, on average.
+func onWire(payload units.Bitrate, interval time.Duration) units.Bitrate {
+	return payload.Times(1+float64(header)/wire.MaxPayload) + (header / 2).Over(interval)
 }

@@ -85,6 +85,9 @@ func (u *uplink) observe(now units.Instant, r reading, f *flight, l load) (chang
 			u.partsAt = now.Add(notice)
 		}
 		u.shed(now, capacity, l.needs)
+	case u.carried > 1 && u.sparedByStillness(f, l.needs[u.carried]):
+		u.parting, u.partsAt = u.carried, now.Add(notice)
+		u.shed(now, unbounded, l.needs)
 	case u.probe.running():
 		if u.conclude(now, u.probe.judge(now, r, f)); u.probe.running() {
 			return false
@@ -97,6 +100,12 @@ func (u *uplink) observe(now units.Instant, r reading, f *flight, l load) (chang
 	wanted := l.needs[min(u.carried+1, media.MaxLayers)].mean
 	u.rival.relieved(now, f.bottleneck.rate().Times(fairShare) > wanted)
 	return true
+}
+
+// sparedByStillness reports whether the uplink carries its layers only because nothing
+// moves. It is better to shed one now than when there is something to see.
+func (u *uplink) sparedByStillness(f *flight, n need) bool {
+	return n.idle && f.bottleneck.ceiling() < n.mean && u.limit.agrees(f.bottleneck.rate())
 }
 
 func (u *uplink) shed(now units.Instant, capacity units.Bitrate, n needs) {

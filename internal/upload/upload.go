@@ -205,7 +205,8 @@ func (s *Sender) tell(now units.Instant, rungs media.Ladder) units.Instant {
 	}
 	changed := s.told.Epoch != s.epoch || s.told.Timeline != s.camera.Timeline
 	for l, rung := range rungs {
-		changed = changed || rung.Live != s.told.Rungs[l].Live
+		told := s.told.Rungs[l]
+		changed = changed || rung.Live != told.Live || told.Rate > 0 && rung.Rate > told.Rate.Times(media.Risen)
 	}
 	if changed {
 		s.tellAt, s.tellWait = now, 0

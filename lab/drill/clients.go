@@ -96,9 +96,13 @@ func (c *camera) run(ctx context.Context) {
 	}
 	var mu sync.Mutex
 	var requested []media.Layer
+	var bitrates []int
+	for _, rate := range c.spec.Declared() {
+		bitrates = append(bitrates, int(rate))
+	}
 	publisher, err := client.Publish(client.PublishConfig{
 		Relays: c.urls(), Camera: c.spec.Name, Token: c.Token, Codec: client.VP8, Layers: len(c.spec.Layers),
-		Network: clientNetwork(g, c.spec.Clock),
+		Bitrates: bitrates, Network: clientNetwork(g, c.spec.Clock),
 		OnKeyframeRequest: func(layer int) {
 			mu.Lock()
 			defer mu.Unlock()

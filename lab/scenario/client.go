@@ -61,7 +61,7 @@ func (r *resolver) nat(nearest []int) string {
 
 func (r *resolver) cameras(group node) {
 	group.keys("name", "count", "path", "layers", "fps", "frame_spread", "keyframe_ratio", "keyframe_every",
-		"keyframes_on_request", "encode_delay", "clock")
+		"keyframes_on_request", "encode_delay", "still", "declares_layers", "clock")
 	s := r.Scenario
 	count := r.members(group)
 	r.groups[group.get("name").text] = cameraGroup{len(s.Cameras), count}
@@ -77,8 +77,22 @@ func (r *resolver) cameras(group node) {
 			KeyframeEvery:      d.duration(group.get("keyframe_every"), period, 10*time.Second),
 			KeyframesOnRequest: group.get("keyframes_on_request").boolean(true),
 			EncodeDelay:        d.duration(group.get("encode_delay"), span, 0),
+			Still:              stillOf(group.get("still"), d),
+			DeclaresLayers:     group.get("declares_layers").boolean(false),
 		})
 	}
+}
+
+func stillOf(n node, d dice) (spells []Still) {
+	for _, item := range n.items() {
+		item.keys("at", "for", "share")
+		spells = append(spells, Still{
+			At:    d.duration(item.need("at", "10s"), span, 0),
+			For:   d.duration(item.need("for", "20s"), period, 0),
+			Share: d.draw(item.get("share"), share, 0.1),
+		})
+	}
+	return spells
 }
 
 func layersOf(n node, d dice) []units.Bitrate {

@@ -55,6 +55,7 @@ func TestEveryKeyHasItsMeaning(t *testing.T) {
 		{[]any{radio.Jitter, radio.Batch, radio.Loss, radio.Reorder, radio.Duplicate}, []any{2 * ms, 6 * ms, netem.Loss{Rate: 0.005, Burst: 2}, 0.002, 0.001}},
 		{[]any{camera.Name, camera.Layers, camera.FPS, camera.FrameSpread, camera.KeyframeRatio},
 			[]any{"mast-1", []units.Bitrate{250 * units.Kbps, 1500 * units.Kbps}, 25.0, 0.1, 3.0}},
+		{[]any{camera.Motion(4 * second), camera.Motion(5 * second), camera.Motion(15 * second), camera.DeclaresLayers}, []any{1.0, 0.2, 1.0, true}},
 		{[]any{camera.KeyframeEvery, camera.KeyframesOnRequest, camera.EncodeDelay, camera.Clock}, []any{2 * second, false, 20 * ms, Clock{-3 * second, 50}}},
 		{[]any{viewer.ReportsPerSecond, viewer.Watches[0].At, viewer.Leave}, []any{10, second, 80 * second}},
 		{[]any{s.Faults[0].Relay.Rule, s.Faults[0].Relay.Index, s.Faults[1].Relay.Count}, []any{OfCamera, 1, 2}},

@@ -68,6 +68,34 @@ type Camera struct {
 	KeyframeEvery      time.Duration `json:"keyframe_every"`
 	KeyframesOnRequest bool          `json:"keyframes_on_request"`
 	EncodeDelay        time.Duration `json:"encode_delay,omitempty"`
+	Still              []Still       `json:"still,omitempty"`
+	DeclaresLayers     bool          `json:"declares_layers,omitempty"`
+}
+
+// Still is a spell in which nothing moves, so that frames between keyframes
+// take only Share of their usual size.
+type Still struct {
+	At    time.Duration `json:"at"`
+	For   time.Duration `json:"for"`
+	Share float64       `json:"share"`
+}
+
+// Motion returns the share of its rate that the scene calls for at a time.
+func (c *Camera) Motion(at time.Duration) float64 {
+	for _, s := range c.Still {
+		if at >= s.At && at < s.At+s.For {
+			return s.Share
+		}
+	}
+	return 1
+}
+
+// Declared returns the rates that the encoder tells its publisher of, if any.
+func (c *Camera) Declared() []units.Bitrate {
+	if !c.DeclaresLayers {
+		return nil
+	}
+	return c.Layers
 }
 
 // FrameTime returns the time from one frame to the next.

@@ -19,7 +19,7 @@ import (
 func startCamera(h *host, spec *scenario.Camera) {
 	encoder, random := synthetic.New(spec), rand.New(rand.NewPCG(spec.Seed, 0))
 	machine := publisher.New(publisher.Config{
-		Camera: spec.Name, Codec: media.VP8, Layers: len(spec.Layers), Relays: slices.Clone(h.sim.addresses),
+		Camera: spec.Name, Codec: media.VP8, Layers: len(spec.Layers), Rates: spec.Declared(), Relays: slices.Clone(h.sim.addresses),
 		RequestKeyframe: encoder.RequestKeyframe, Rand: random,
 	}, h)
 	h.machine = machine

@@ -99,7 +99,7 @@ func (c *Camera) Advance(now time.Duration, emit func(Frame)) (next time.Duratio
 func (c *Camera) capture() {
 	stamp := c.origin.Add(c.elapsed())
 	for l := range c.layers {
-		size, keyframe := c.layers[l].next()
+		size, keyframe := c.layers[l].next(c.spec.Motion(c.next))
 		c.encoding = append(c.encoding, outline{c.next, stamp, media.Layer(l), keyframe, size})
 	}
 	c.captures++

@@ -55,6 +55,17 @@ func TestTheRateIsNominalHoweverManyKeyframesAreMade(t *testing.T) {
 	}
 }
 
+func TestAStillSceneShrinksAllButKeyframes(t *testing.T) {
+	spec := usual()
+	spec.FrameSpread, spec.Still = 0, []scenario.Still{{At: 2 * time.Second, For: 30 * time.Second, Share: 0.1}}
+	for _, f := range film(spec, 40*time.Second)[0] {
+		still := f.At >= 2*time.Second && f.At < 32*time.Second
+		if small := f.Size <= 125; small != (still && !f.Keyframe) || f.Keyframe && f.Size != 5000 {
+			t.Fatalf("at %v: %d bytes, keyframe: %v", f.At, f.Size, f.Keyframe)
+		}
+	}
+}
+
 func TestAKeyframeIsPaidForOverTheNextSecond(t *testing.T) {
 	spec := usual()
 	spec.FrameSpread = 0

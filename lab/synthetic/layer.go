@@ -33,8 +33,9 @@ func newLayer(spec *scenario.Camera, rate units.Bitrate, random *rand.Rand) laye
 	}
 }
 
-// next returns the size and kind of the layer's next frame.
-func (l *layer) next() (size int, keyframe bool) {
+// next returns the size and kind of the layer's next frame, of a scene that
+// calls for that share of the rate. A still scene's keyframe is as large as any.
+func (l *layer) next(motion float64) (size int, keyframe bool) {
 	l.arrears += l.instalments[l.cursor]
 	l.instalments[l.cursor] = 0
 	l.cursor = (l.cursor + 1) % len(l.instalments)
@@ -45,6 +46,9 @@ func (l *layer) next() (size int, keyframe bool) {
 		l.untilKeyframe--
 		budget := max(l.mean-l.arrears, 0)
 		wanted := budget * (1 + deviation)
+		if motion < 1 {
+			wanted = min(wanted, motion*l.mean*(1+deviation))
+		}
 		size = max(int(wanted), smallestFrame)
 		l.arrears += budget - l.mean + float64(size) - wanted
 		return size, false

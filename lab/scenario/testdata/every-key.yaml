@@ -37,6 +37,8 @@ cameras:
     keyframe_every: 2s
     keyframes_on_request: false
     encode_delay: 20ms
+    still: [{at: 5s, for: 10s, share: 20%}]
+    declares_layers: true
     clock: {offset: -3s, drift_ppm: 50}
 viewers:
   - name: crew
