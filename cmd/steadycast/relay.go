@@ -10,6 +10,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/server"
 	"github.com/steadycast/steadycast/internal/settings"
+	"github.com/steadycast/steadycast/internal/transport"
 )
 
 type relayCommand struct {
@@ -33,6 +34,7 @@ func (c *relayCommand) Run(ctx context.Context) error {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(40)
 	}
+	transport.Reserve(max(c.Loops, 1))
 	relay, err := server.Start(c.Config)
 	if errors.Is(err, server.ErrConfig) {
 		return badInput(c.File.Locate(err))

@@ -3,12 +3,12 @@ package server
 import (
 	"fmt"
 	"net/http"
-	"runtime"
 	"strings"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/token"
+	"github.com/steadycast/steadycast/internal/transport"
 )
 
 // door decides who may do what.
@@ -26,7 +26,7 @@ const reportScope = "report"
 func pullScope(camera string) string { return "pull/" + camera }
 
 func (s *Server) openDoor() (err error) {
-	s.door = &door{secret: s.config.Secret, checking: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))}
+	s.door = &door{secret: s.config.Secret, checking: make(chan struct{}, max(1, transport.Cores()/4))}
 	if s.config.Open {
 		return nil
 	}

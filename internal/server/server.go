@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,6 +18,7 @@ import (
 	"github.com/steadycast/steadycast/internal/bus"
 	"github.com/steadycast/steadycast/internal/relay"
 	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/transport"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/internal/whip"
 )
@@ -81,7 +81,7 @@ func Start(c Config) (*Server, error) {
 	if c.Open {
 		s.log.Warn("running open: anybody who can reach this relay may watch and publish")
 	}
-	if cores := runtime.GOMAXPROCS(0); c.Loops > cores {
+	if cores := transport.Cores(); c.Loops > cores {
 		s.log.Warn("there are more loops than cores, so video will wait for one; lower --loops on all relays", "loops", c.Loops, "cores", cores)
 	}
 	return s, nil

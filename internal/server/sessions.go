@@ -2,7 +2,6 @@ package server
 
 import (
 	"crypto/rand"
-	"slices"
 	"sync"
 	"time"
 
@@ -137,8 +136,8 @@ func (ss *sessions) renew(key string, pass token.Pass) {
 	}
 }
 
-// sweep returns the sessions that are open, and those that have ended since the last sweep.
-func (ss *sessions) sweep(now time.Time) (open, gone []resource) {
+// sweep returns the sessions whose passes have lapsed, and those that have ended since the last sweep.
+func (ss *sessions) sweep(now time.Time, hasLapsed func(token.Pass) bool) (lapsed, gone []resource) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	for id, e := range ss.over {
@@ -147,21 +146,22 @@ func (ss *sessions) sweep(now time.Time) (open, gone []resource) {
 			delete(ss.byKey, e.key)
 		}
 	}
-	open = slices.Grow(open, len(ss.byID))
 	for _, r := range ss.byID {
-		open = append(open, *r)
+		if hasLapsed(r.pass) {
+			lapsed = append(lapsed, *r)
+		}
 	}
 	gone, ss.gone = ss.gone, nil
-	return open, gone
+	return lapsed, gone
 }
 
 // expire ends the sessions whose tokens have lapsed.
 func (s *Server) expire(now time.Time) {
-	open, gone := s.sessions.sweep(now)
+	lapsed, gone := s.sessions.sweep(now, func(pass token.Pass) bool { return s.door.lapsed(pass, now) != nil })
 	for _, r := range gone {
 		s.log.Info("session ended", r.attrs("lasted", now.Sub(r.began).Round(time.Second))...)
 	}
-	for _, r := range open {
+	for _, r := range lapsed {
 		if err := s.door.lapsed(r.pass, now); err != nil {
 			s.log.Info("ending a session", r.attrs("why", err)...)
 			s.end(r, session.Refusal{Reason: session.Denied, Detail: err.Error()})

@@ -63,6 +63,7 @@ func (e *Endpoint) receiveDTLS(from route, data []byte) {
 			return
 		}
 	}
+	p.rouseDTLS()
 	if !p.dtls.feed(data) {
 		e.count.drop(Overflow, 1)
 	}
@@ -80,33 +81,56 @@ func encryptedRecords(data []byte) []byte {
 }
 
 func (e *Endpoint) startDTLS(p *peer) {
-	pipe := newPipe(func(data []byte) {
+	p.dtls = e.newPipe(p)
+	e.attend(p, func(pipe *pipe) session.Refusal {
+		conn, k, err := handshake(p, pipe)
+		if err != nil {
+			pipe.Close()
+			return session.Refusal{Reason: session.Unreachable, Detail: "the DTLS handshake failed: " + err.Error()}
+		}
+		e.inbox.put(func(units.Instant) { e.open(p, k) })
+		return e.converse(p, pipe, conn)
+	})
+}
+
+func (e *Endpoint) newPipe(p *peer) *pipe {
+	return newPipe(func(data []byte) {
 		if !e.inbox.offer(func(units.Instant) { e.write(p.path, data) }) {
 			e.count.drop(Overflow, 1)
 		}
 	})
-	p.dtls = pipe
+}
+
+// attend runs DTLS on p's pipe, off the loop. The session ends when that does, unless it has only dozed off.
+func (e *Endpoint) attend(p *peer, run func(*pipe) session.Refusal) {
+	pipe := p.dtls
 	e.background.Go(func() {
-		why := e.runDTLS(p, pipe)
-		e.inbox.put(func(units.Instant) { e.end(p, why) })
+		why := run(pipe)
+		e.inbox.put(func(units.Instant) {
+			if p.dtls == pipe {
+				e.end(p, why)
+			}
+		})
 		<-pipe.closed // so that the goodbye is in the inbox, ahead of the release
-		e.inbox.put(func(units.Instant) { e.release(p) })
+		e.inbox.put(func(units.Instant) {
+			if p.dtls == pipe {
+				e.release(p)
+			}
+		})
 	})
 }
 
-// runDTLS is a session's DTLS from first to last, and runs off the loop.
-func (e *Endpoint) runDTLS(p *peer, pipe *pipe) session.Refusal {
-	conn, k, err := handshake(p, pipe)
-	if err != nil {
-		pipe.Close()
-		return session.Refusal{Reason: session.Unreachable, Detail: "the DTLS handshake failed: " + err.Error()}
-	}
-	e.inbox.put(func(units.Instant) { e.open(p, k) })
-	context.AfterFunc(p.ctx, func() { conn.Close() })
+// converse is DTLS after its handshake.
+func (e *Endpoint) converse(p *peer, pipe *pipe, conn *dtls.Conn) session.Refusal {
+	stop := context.AfterFunc(p.ctx, func() { conn.Close() })
 	if p.wantsChannel {
 		e.runChannel(p, records{conn})
 	} else {
 		records{conn}.discard()
+		stop()
+		conn.Close()
+		state, _ := conn.ConnectionState() // there is one, after a handshake
+		pipe.state <- &state               // in case it is only dozing
 	}
 	return session.Refusal{Reason: session.Ended, Detail: "closed by the far end"}
 }

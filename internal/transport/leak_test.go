@@ -15,10 +15,13 @@ import (
 )
 
 // running reports whether any goroutine is in a function whose name has that in it.
-func running(name string) bool {
+func running(name string) bool { return count(name) > 0 }
+
+// count returns how many calls of such functions are under way.
+func count(name string) int {
 	var stacks strings.Builder
-	pprof.Lookup("goroutine").WriteTo(&stacks, 1)
-	return strings.Contains(stacks.String(), name)
+	pprof.Lookup("goroutine").WriteTo(&stacks, 2)
+	return strings.Count(stacks.String(), name)
 }
 
 // A soak's clients are not browsers, so it never sees an SCTP association end.
@@ -42,7 +45,7 @@ func TestABrowserThatVanishesLeavesNoGoroutine(t *testing.T) {
 			gone.Store(true)
 			relay.send(id, control.Pong{Echo: 1}.Append(nil))
 			relay.do(func(units.Instant) { relay.Close(id) })
-			eventually(t, "the session's own goroutine ends", func() bool { return !running(".startDTLS") })
+			eventually(t, "the session's own goroutine ends", func() bool { return !running(".attend") })
 			pc.Close()
 			eventually(t, "Pion's goroutines end", func() bool { return !running("pion/sctp") && !running("pion/dtls") })
 		})

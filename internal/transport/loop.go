@@ -55,6 +55,7 @@ func (e *Endpoint) Run(ctx context.Context, machine session.Machine) error {
 // turn does what is waiting. It returns when the next turn is due, and whether
 // the machine left work undone.
 func (e *Endpoint) turn(began units.Instant) (next units.Instant, more bool) {
+	e.outbox.relieve(began)
 	// Everything that came before this turn is handed over before any timer
 	// fires, so that waking from a stall is not mistaken for silence.
 	e.poller.drain(began)

@@ -17,9 +17,6 @@ const (
 	// tolerableLag is what a write may trail the machine's now by before the
 	// machine is told. Less is no worse than the jitter of an ordinary link.
 	tolerableLag = 5 * time.Millisecond
-	// laneDepth is the batches that a worker may have waiting before the loop
-	// must wait for it.
-	laneDepth = 16
 )
 
 // outbox collects what the machine sends during a turn, and gets it written.
@@ -40,16 +37,6 @@ type outbox struct {
 	workers sync.WaitGroup
 }
 
-type lane struct {
-	filling *batch
-	queue   chan *batch // to its worker; nil if there are none
-
-	_       [64]byte      // what the worker writes has a cache line to itself
-	pending atomic.Int32  // batches that the worker has not finished
-	written atomic.Uint64 // the serial of the newest batch that is gone
-	_       [64]byte
-}
-
 // place is where a session's newest packets are.
 type place struct {
 	lane   *lane
@@ -62,13 +49,11 @@ func (o *outbox) start(workers int, strict bool, count *counters) {
 	o.current, o.strict, o.count = &o.lanes[0], strict, count
 	for i := range workers {
 		l := &o.lanes[i]
-		l.queue = make(chan *batch, laneDepth)
+		bell := make(chan struct{}, 1)
+		l.queue, l.bell = make(chan *batch, laneDepth), bell
 		o.workers.Go(func() {
-			for b := range l.queue {
-				began := Now()
-				o.write(l, b)
-				l.pending.Add(-1)
-				count.writing.Add(int64(Now().Sub(began)))
+			for range bell {
+				l.empty(o.writeAside)
 			}
 		})
 	}
@@ -76,8 +61,8 @@ func (o *outbox) start(workers int, strict bool, count *counters) {
 
 func (o *outbox) stop() {
 	for i := range o.lanes {
-		if queue := o.lanes[i].queue; queue != nil {
-			close(queue)
+		if bell := o.lanes[i].bell; bell != nil {
+			close(bell)
 		}
 	}
 	o.workers.Wait()
@@ -104,11 +89,6 @@ func (o *outbox) add(now units.Instant, p *peer, head, body []byte) {
 	}
 }
 
-// holds reports whether one of the lane's batches has yet to be written.
-func (l *lane) holds(serial uint64) bool {
-	return l.filling != nil && l.filling.serial == serial || l.written.Load() < serial
-}
-
 func (o *outbox) overdue(now units.Instant) bool { return o.oldest != 0 && now.Sub(o.oldest) > maxHold }
 
 // flush sends off all that is held.
@@ -121,6 +101,15 @@ func (o *outbox) flush() {
 	o.oldest = 0
 }
 
+// relieve writes what no worker has come for.
+func (o *outbox) relieve(now units.Instant) {
+	for i := range o.lanes {
+		if l := &o.lanes[i]; l.neglected(now) {
+			l.empty(o.writeOnLoop)
+		}
+	}
+}
+
 // settle returns once nothing that was sent can still be written. Lanes keep no
 // order among themselves, so it goes before any word that a feed has stopped.
 func (o *outbox) settle() {
@@ -128,7 +117,8 @@ func (o *outbox) settle() {
 	o.flush()
 	stale := Now().Add(session.StaleAfter)
 	for i := range o.lanes {
-		for o.lanes[i].pending.Load() > 0 && Now() <= stale {
+		l := &o.lanes[i]
+		for l.empty(o.writeOnLoop); l.pending.Load() > 0 && Now() <= stale; {
 			time.Sleep(aWrite)
 		}
 	}
@@ -139,18 +129,18 @@ func (o *outbox) settle() {
 func (o *outbox) handOver(l *lane) {
 	b := l.filling
 	l.filling = nil
-	if l.queue == nil {
+	if l.bell == nil {
 		o.write(l, b)
 		return
 	}
 	if o.spare -= len(b.packets); o.spare >= 0 && l.pending.Load() == 0 {
-		began := Now()
-		o.write(l, b)
-		o.helped += Now().Sub(began)
+		o.writeOnLoop(l, b)
 		return
 	}
-	l.pending.Add(1)
-	l.queue <- b
+	if len(l.queue) == laneDepth {
+		l.empty(o.writeOnLoop)
+	}
+	l.push(b)
 	if l != o.current {
 		return
 	}
@@ -161,6 +151,18 @@ func (o *outbox) handOver(l *lane) {
 			o.current, least = &o.lanes[i], pending
 		}
 	}
+}
+
+func (o *outbox) writeOnLoop(l *lane, b *batch) {
+	began := Now()
+	o.write(l, b)
+	o.helped += Now().Sub(began)
+}
+
+func (o *outbox) writeAside(l *lane, b *batch) {
+	began := Now()
+	o.write(l, b)
+	o.count.writing.Add(int64(Now().Sub(began)))
 }
 
 func (o *outbox) write(l *lane, b *batch) {

@@ -44,3 +44,29 @@ func TestNoVideoFollowsTheWordThatItHasStopped(t *testing.T) {
 		}
 	}
 }
+
+// witness is a link that tells of each write.
+type witness struct {
+	link
+	wrote chan bool
+}
+
+func (w witness) write([]train, units.Instant) { report(w.wrote, true) }
+
+func TestTheLoopWritesWhatNoWorkerComesFor(t *testing.T) {
+	s := connect(t, start(t, Config{Listen: "127.0.0.1:0", Crowded: true, Workers: 1}), Config{})
+	port := witness{s.relay.port, make(chan bool, 1)}
+	s.relay.do(func(now units.Instant) {
+		o, l := &s.relay.outbox, &s.relay.outbox.lanes[0]
+		defer func(bell chan struct{}) { l.bell = bell }(l.bell)
+		s.relay.peers[s.atRelay.id].route.link, o.spare, l.bell = port, 0, make(chan struct{})
+		s.relay.Send(s.atRelay.id, video(1, 100), nil)
+		o.flush()
+		if o.relieve(l.rung.Add(wakeTime)); len(port.wrote) != 0 {
+			t.Error("the worker was given no time to come")
+		}
+		if o.relieve(l.rung.Add(2 * wakeTime)); len(port.wrote) != 1 {
+			t.Error("the video is still waiting")
+		}
+	})
+}

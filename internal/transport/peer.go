@@ -49,6 +49,7 @@ type peer struct {
 	began   units.Instant
 	paths   []*path
 	dtls    *pipe        // nil until there is a path
+	rouse   func()       // nil unless DTLS has dozed off
 	channel *sctp.Stream // nil until SCTP is up
 	early   []datagram   // SRTP that overtook the end of the handshake
 	caller  *caller      // nil for an accepted session
@@ -119,6 +120,7 @@ func (e *Endpoint) remove(p *peer) {
 		e.forget(path)
 	}
 	p.cancel() // DTLS says goodbye, and releases the session after that
+	p.rouseDTLS()
 	if p.dtls == nil {
 		e.release(p)
 	}
@@ -155,6 +157,8 @@ func (e *Endpoint) tend(now units.Instant) {
 			e.end(p, session.Refusal{Reason: session.Unreachable, Detail: p.stuckAt()})
 		case p.state == open && now.Sub(p.heard) > consentTimeout:
 			e.end(p, session.Refusal{Reason: session.Ended, Detail: "nothing was heard for " + consentTimeout.String()})
+		case e.config.Crowded && p.mayDoze():
+			e.doze(p)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pion/dtls/v3"
 	"github.com/pion/transport/v5/deadline"
 )
 
@@ -18,10 +19,11 @@ type pipe struct {
 	deadline *deadline.Deadline
 	closed   chan struct{}
 	once     sync.Once
+	state    chan *dtls.State // as DTLS left it
 }
 
 func newPipe(out func(data []byte)) *pipe {
-	return &pipe{in: make(chan []byte, 32), out: out, deadline: deadline.New(), closed: make(chan struct{})}
+	return &pipe{in: make(chan []byte, 32), out: out, deadline: deadline.New(), closed: make(chan struct{}), state: make(chan *dtls.State, 1)}
 }
 
 // feed queues a copy of data for DTLS to read, if there is room.
@@ -46,8 +48,13 @@ func (p *pipe) ReadFrom(b []byte) (int, net.Addr, error) {
 }
 
 func (p *pipe) WriteTo(b []byte, _ net.Addr) (int, error) {
-	p.out(slices.Clone(b))
-	return len(b), nil
+	select {
+	case <-p.closed:
+		return 0, net.ErrClosed
+	default:
+		p.out(slices.Clone(b))
+		return len(b), nil
+	}
 }
 
 func (p *pipe) Close() error {

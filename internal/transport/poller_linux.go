@@ -3,8 +3,6 @@ package transport
 import (
 	"net"
 	"os"
-	"runtime"
-	"sync"
 	"sync/atomic"
 	"unsafe"
 
@@ -83,19 +81,16 @@ func (p *poller) rest(until units.Instant) {
 		return
 	}
 	// Told of a blocking call, Go's scheduler wakes several times to look after it.
-	// It is not told while there are processors to spare.
+	// It is not told by a loop that has a processor of its own.
 	defer resting.Add(-1)
-	if resting.Add(1) <= spareProcessors() {
+	if resting.Add(1) <= max(reserved.Load(), int32(Cores()/4)) {
 		unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&left)), 0, 0)
 	} else {
 		_ = unix.Nanosleep(&left, nil)
 	}
 }
 
-var (
-	resting         atomic.Int32 // loops in this process
-	spareProcessors = sync.OnceValue(func() int32 { return int32(runtime.GOMAXPROCS(0) / 4) })
-)
+var resting atomic.Int32 // loops in this process
 
 // drain hands the loop every datagram that arrived before began.
 func (p *poller) drain(began units.Instant) {
