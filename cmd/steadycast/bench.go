@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"time"
 
 	"github.com/steadycast/steadycast/lab/bench"
@@ -22,7 +23,7 @@ type benchCommand struct {
 	Out     string        `placeholder:"DIR" help:"Where to write bench.json, and the relay's metrics."`
 
 	Relays   int    `group:"Our own relay" default:"1" help:"Start a cluster of so many, and add up what they use."`
-	Cores    int    `group:"Our own relay" placeholder:"N" help:"The most that each may use."`
+	Cores    int    `group:"Our own relay" placeholder:"N" help:"Keep the relays to so many, and the clients to the rest."`
 	Capacity int    `group:"Our own relay" placeholder:"N" help:"Its --capacity (default: twice its share of the viewers)."`
 	Loops    int    `group:"Our own relay" default:"1" help:"Its --loops."`
 	Profile  string `group:"Our own relay" placeholder:"FILE" help:"Write its CPU profile."`
@@ -56,6 +57,10 @@ func (c *benchCommand) Run(ctx context.Context) error {
 			return badInput(err)
 		}
 		options.Metrics = filepath.Join(c.Out, "metrics.txt")
+	}
+	// Real clients do not all stop for one collector.
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(400)
 	}
 	result, err := bench.Run(ctx, options)
 	if err != nil {

@@ -39,7 +39,7 @@ type Options struct {
 	Command []string
 	// Relays is how many to start, as one cluster. Their usage is added up.
 	Relays int
-	// Cores, if set, is all that each may use, and Capacity and Loops its flags of those names.
+	// Cores, if set, is how many they have to themselves. Capacity and Loops are their flags of those names.
 	Cores, Capacity, Loops int
 	// Profile, if set, is where to write the first one's CPU profile, and Metrics
 	// its metrics as they stand at the end.
@@ -156,7 +156,9 @@ func (b *bench) load(ctx context.Context, server *server) (s samples, err error)
 	defer clients.Wait()
 	playing, end := context.WithCancel(ctx)
 	defer end()
-	for _, c := range b.cast() {
+	crowds := b.cast()
+	transport.Reserve(len(crowds))
+	for _, c := range crowds {
 		clients.Go(func() { b.play(playing, c) })
 	}
 

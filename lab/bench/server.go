@@ -21,6 +21,7 @@ const cameraMark = "{camera}"
 type server struct {
 	pids        []int
 	started     cluster.Cluster
+	unpin       func() // nil unless they have cores of their own
 	connections *http.Transport
 }
 
@@ -45,11 +46,16 @@ func (b *bench) findServer(ctx context.Context) (*server, error) {
 	if b.Loops > 1 { // a build from before there were loops has no such flag
 		ours.Flags = append(ours.Flags, "--loops="+strconv.Itoa(b.Loops))
 	}
-	if b.Cores > 0 {
-		ours.Env = []string{"GOMAXPROCS=" + strconv.Itoa(b.Cores)}
+	start := func() (err error) {
+		s.started, err = cluster.Start(ctx, ours)
+		return err
 	}
 	var err error
-	s.started, err = cluster.Start(ctx, ours)
+	if b.Cores > 0 {
+		s.unpin, err = apart(b.Cores, start)
+	} else {
+		err = start()
+	}
 	for _, relay := range s.started {
 		s.pids, b.relays = append(s.pids, relay.Pid), append(b.relays, relay.URL)
 	}
@@ -59,6 +65,9 @@ func (b *bench) findServer(ctx context.Context) (*server, error) {
 func (s *server) stop() {
 	s.connections.CloseIdleConnections()
 	s.started.Stop()
+	if s.unpin != nil {
+		s.unpin()
+	}
 }
 
 func (s *server) usage() (usage, error) {
