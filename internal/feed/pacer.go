@@ -19,6 +19,9 @@ const (
 	// A link that takes looseClump at one go is fast enough for a loose train,
 	// whose padding waits up to looseWait for a frame to go with.
 	looseClump, looseWait = units.Bytes(12_000), 45 * time.Millisecond
+	// A pressed relay sends a train of longTrain or more in clumps, up to coarsest apart.
+	// That many are enough to show a slope.
+	longTrain, coarsest = 150 * time.Millisecond, 10 * time.Millisecond
 )
 
 // pacer decides when the next packet may leave.
@@ -37,11 +40,12 @@ type pacer struct {
 	lastSent units.Instant
 	even     bool         // the link drops bursts, so each packet waits its turn
 	loose    bool         // the train is being sent in clumps
+	coarse   bool         // it is long, and the relay is pressed
 	ended    path.TrainID // was cut short by the feed
 }
 
 // follow takes up the order in force, and reports whether a train is running.
-func (p *pacer) follow(now units.Instant, order probe.Order) bool {
+func (p *pacer) follow(now units.Instant, order probe.Order, pressed bool) bool {
 	if order.ID == 0 || order.ID == p.ended || now >= order.Until {
 		p.train = probe.Order{}
 		return false
@@ -49,6 +53,7 @@ func (p *pacer) follow(now units.Instant, order probe.Order) bool {
 	if order.ID != p.train.ID {
 		p.slot, p.ended = max(now, p.free), 0
 		p.loose = order.Loose && p.clump.Bytes() >= looseClump
+		p.coarse = pressed && !p.even && order.Until.Sub(now) >= longTrain
 	}
 	p.train = order
 	return true
@@ -73,10 +78,21 @@ func (p *pacer) due(now units.Instant, size units.Bytes, video bool) units.Insta
 		return p.lastSent.Add(p.train.Guard.TimeFor(size))
 	}
 	due := p.slot.Add(p.train.Rate.TimeFor(size))
-	if p.loose && (due > now || p.lastSent != now) {
+	switch {
+	case p.loose && (due > now || p.lastSent != now):
 		return max(due, p.lastSent.Add(looseWait))
+	case due > now:
+		return max(due, p.lastSent.Add(p.grain()))
 	}
 	return due
+}
+
+// grain returns how long a train's packets may wait for others to go with.
+func (p *pacer) grain() time.Duration {
+	if !p.coarse {
+		return 0
+	}
+	return min(p.train.Rate.TimeFor(p.clump.Bytes()), coarsest)
 }
 
 // sent records a packet, which outside a train is paced at rate.
@@ -94,7 +110,7 @@ func (p *pacer) sent(now units.Instant, size units.Bytes, rate units.Bitrate) {
 		p.lead = rate.TimeFor(p.clump.Bytes() - size)
 		return
 	}
-	owed := catchUp
+	owed := catchUp + p.grain()
 	if p.train.Guard != 0 {
 		owed += p.train.Guard.TimeFor(1500)
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/probe"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
@@ -19,5 +20,36 @@ func TestAnEvenPaceKeepsItsRateThoughEveryWakeIsLate(t *testing.T) {
 	}
 	if got := sent.Over(now.Sub(start)); got < rate.Times(0.99) || got > rate.Times(1.01) {
 		t.Errorf("sent at %v, want %v", got, rate)
+	}
+}
+
+func TestAPressedRelaySendsALongTrainInClumpsThatTheLinkHasTaken(t *testing.T) {
+	const rate, size, ms = 9600 * units.Kbps, 1200, time.Millisecond // a packet each millisecond
+	for _, tc := range []struct {
+		rule     string
+		pressed  bool
+		harmless units.Bytes
+		length   time.Duration
+		wakes    int
+	}{
+		{"a relay with time to spare sends packets singly", false, 20_000, 400 * ms, 400},
+		{"a pressed one is woken a tenth as often", true, 20_000, 400 * ms, 40},
+		{"but not on a link that has taken no clump", true, 0, 400 * ms, 400},
+		{"nor for a scout, which is too short", true, 20_000, 40 * ms, 40},
+	} {
+		start := units.Instant(time.Hour)
+		p, order := pacer{lastSent: start}, probe.Order{ID: 1, Rate: rate, Until: start.Add(tc.length + 1), Packet: size}
+		if tc.harmless > 0 {
+			p.clump.Arrived(start, tc.harmless, 0)
+		}
+		wakes, packets := -1, 0
+		for now := start; p.follow(now, order, tc.pressed); now = p.due(now, size, false) {
+			for wakes++; p.due(now, size, false) <= now; packets++ {
+				p.sent(now, size, rate)
+			}
+		}
+		if wakes != tc.wakes || packets != int(tc.length/ms) {
+			t.Errorf("%s: %d packets in %d wakes", tc.rule, packets, wakes)
+		}
 	}
 }

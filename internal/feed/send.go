@@ -62,7 +62,7 @@ func (f *Feed) knock(now units.Instant) units.Instant {
 // sendOne sends the packet whose turn it is and returns now, or returns when
 // there may be one.
 func (f *Feed) sendOne(now units.Instant) units.Instant {
-	inTrain := f.pacer.follow(now, f.decision.Train)
+	inTrain := f.pacer.follow(now, f.decision.Train, f.Trains.Pressed())
 	if inTrain && f.troubled(now) {
 		f.pacer.cut()
 		inTrain = false

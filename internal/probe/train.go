@@ -101,7 +101,7 @@ type Train struct {
 	overflow overflow
 	first    path.Sample
 	last     units.Instant
-	bytes    units.Bytes // after the first packet
+	bytes    units.Bytes // after those that left first
 	lost     float64     // packets
 	// shed is the queue that its packets would have added, had a queue not dropped
 	// them. CoDel would otherwise flatten the slope of any small overload.
@@ -134,7 +134,7 @@ func (t *Train) Take(now units.Instant, samples []path.Sample, g *path.Gauge) {
 		}
 		if t.first.At == 0 {
 			t.first = *s
-		} else {
+		} else if s.At > t.first.At {
 			t.bytes += units.Bytes(s.Size)
 		}
 		t.last = s.At

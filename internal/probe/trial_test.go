@@ -63,11 +63,11 @@ func TestATrialThatHearsNothingProvesNothingAndEnds(t *testing.T) {
 func TestATrialWaitsForTheRelaysQuota(t *testing.T) {
 	r := settled(netem.Lane{}, base)
 	r.quota = new(probe.Quota)
-	r.quota.Refill(0)
+	r.quota.Refill(0, true)
 	if got := r.ask(probe.Question{Rate: middle}); got.Answer != probe.Pending || r.extra != 0 {
 		t.Errorf("with none: got %+v after %d bytes of padding", got, r.extra)
 	}
-	r.quota.Refill(100)
+	r.quota.Refill(100, false)
 	if got := r.ask(probe.Question{Rate: middle}); got.Answer != probe.Yes {
 		t.Errorf("with plenty: got %+v", got)
 	}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/steadycast/steadycast/internal/agenda"
 	"github.com/steadycast/steadycast/internal/media"
-	"github.com/steadycast/steadycast/internal/prefetch"
 	"github.com/steadycast/steadycast/internal/presence"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
@@ -38,6 +37,7 @@ type camera struct {
 	backing     backing
 
 	grown    media.LayerSet // since the watchers were last woken
+	round    round
 	reviewAt units.Instant
 	demand
 	cascade
@@ -82,17 +82,22 @@ func (c *camera) advance(now units.Instant) units.Instant {
 	if c.grown != 0 {
 		c.forward(now)
 	}
+	if c.round.left > 0 {
+		c.serve(now)
+	}
 	review := now >= c.reviewAt
 	if review {
 		c.review(now)
 	}
-	return min(c.meetDemand(now, review), c.reviewAt)
+	next := min(c.meetDemand(now, review), c.reviewAt)
+	if c.round.left > 0 {
+		return now
+	}
+	return next
 }
 
-// forward wakes everyone who is sending a layer that has grown. They are
-// taken from the end, because one that closes is replaced by the last.
+// forward wakes the peers that pull a layer that has grown, and begins the viewers' round.
 func (c *camera) forward(now units.Instant) {
-	const atOnce = 64
 	grown := c.grown
 	c.grown = 0
 	c.noteGap(now)
@@ -102,24 +107,7 @@ func (c *camera) forward(now units.Instant) {
 			c.r.agenda.Run(now, &d.Task)
 		}
 	}
-	first := c.watchers[:min(len(c.watchers), atOnce)]
-	for _, w := range first {
-		prefetch.Of(w)
-	}
-	for _, w := range first {
-		if w.demand.Layers&grown != 0 {
-			w.feed.Prefetch()
-		}
-	}
-	for i, w := range slices.Backward(c.watchers) {
-		switch {
-		case w.demand.Layers&grown == 0:
-		case i < atOnce:
-			c.r.agenda.Run(now, &w.Task)
-		case !w.DueBy(now):
-			c.r.agenda.Set(&w.Task, now) // a crowd is served over several turns
-		}
-	}
+	c.round.begin(grown, len(c.watchers))
 }
 
 func (c *camera) review(now units.Instant) {

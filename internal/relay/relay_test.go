@@ -361,7 +361,7 @@ func TestAViewerCountsAtItsFullCostUntilItIsSentThatMuch(t *testing.T) {
 			b.counts.Feeds.Video += viewers * tc.rate.In(100*ms)
 			b.Worked(b.now, 0.45)
 		}
-		if room := b.strain.room(roomy); room > 0 != tc.room {
+		if room := b.spare(roomy); room > 0 != tc.room {
 			t.Errorf("5 s after they came, with each at %v, there is room for %d", tc.rate, room)
 		}
 	}

@@ -45,7 +45,7 @@ func (r *Relay) room() int {
 	if r.lag.behind() || r.reach.cutOff {
 		return 0
 	}
-	return min(r.unpromised()-r.seats.held().Kept, r.strain.room(roomy))
+	return min(r.unpromised()-r.seats.held().Kept, r.spare(roomy))
 }
 
 // sit gives the viewer a seat, and reports whether there was one.
@@ -59,7 +59,6 @@ func (w *watcher) sit() bool {
 	w.release()
 	w.seated = true
 	w.r.seats.taken++
-	w.r.strain.arriving++
 	w.camera.seated++
 	w.r.config.Siblings.Hold(w.r.seats.held())
 	return true

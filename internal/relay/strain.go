@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/feed"
 	"github.com/steadycast/steadycast/internal/probe"
 	"github.com/steadycast/steadycast/internal/units"
 )
@@ -13,13 +14,13 @@ import (
 const (
 	// Newcomers are taken up to roomy, and those with nowhere else to go up to full.
 	roomy, full = 0.72, 0.85
+	// Past pressed, trains are sent in clumps.
+	pressed = 0.3
 	// What a viewer of the top layer and a probe train take on an ordinary server.
 	// They only forecast: on a slower one, the measured share stops the intake.
-	viewerCost, trainCost = 0.0005, 0.002
-	viewerRate, trainRate = 3700 * units.Kbps, 8 * units.Mbps
-	// arrivalMemory is about how long a viewer may take to reach its best layer.
-	arrivalMemory = 20 * time.Second
-	busyMemory    = 500 * time.Millisecond
+	viewerCost, trainCost = 0.0005, 0.0007
+	viewerRate            = 3700 * units.Kbps
+	busyMemory            = 500 * time.Millisecond
 	// leastTrains may start in each of the shell's periods however busy the loop
 	// is, so that a link that has shrunk is still found out.
 	leastTrains = 16
@@ -27,43 +28,46 @@ const (
 
 // strain is how near the relay's loop is to having no time left. A shell that
 // has no such limit never calls Worked, and then nothing is held back.
+//
+// Every viewer is provided for as if on the top layer, since any link may come to
+// carry it, and a climb sends about as much.
 type strain struct {
-	viewerCost     float64
-	at             units.Instant
-	busy           float64     // smoothed, and probes aside
-	arriving       float64     // viewers whose cost is not yet in busy
-	video, padding units.Bytes // sent by then
-	trains         probe.Quota
+	viewerCost float64
+	at         units.Instant
+	sent       feed.Counts // by then
+	// These are smoothed alike. What is being sent is counted in viewers of the top layer.
+	busy, video, padding float64
+	trains               probe.Quota
 }
 
 // Worked implements session.Server.
 func (r *Relay) Worked(now units.Instant, share float64) {
-	s, video, padding := &r.strain, r.counts.Feeds.Video, r.counts.Feeds.Padding
+	s, sent := &r.strain, r.counts.Feeds
 	elapsed := now.Sub(s.at)
-	probing := trainCost * float64((padding - s.padding).Over(elapsed)) / float64(trainRate)
 	// One long pause says little about the load that follows it.
 	weight := min(elapsed.Seconds()/busyMemory.Seconds(), 0.3)
-	s.busy += weight * (max(share-probing, share/3) - s.busy)
-	s.arriving *= math.Exp(-elapsed.Seconds() / arrivalMemory.Seconds())
-	// What is being sent already is no longer to come.
-	flowing := float64((video - s.video).Over(elapsed)) / float64(viewerRate)
-	s.arriving -= weight * max(0, s.arriving-max(0, float64(r.seats.taken)-flowing))
-	s.at, s.video, s.padding = now, video, padding
-	s.trains.Refill(max(leastTrains, int((full-share)/trainCost/2)))
+	viewers := func(bytes units.Bytes) float64 { return float64(bytes.Over(elapsed)) / float64(viewerRate) }
+	s.busy += weight * (share - s.busy)
+	s.video += weight * (viewers(sent.Video-s.sent.Video) - s.video)
+	s.padding += weight * (viewers(sent.Padding-s.sent.Padding) - s.padding)
+	s.at, s.sent = now, sent
+	s.trains.Refill(max(leastTrains, int((full-share)/trainCost/2)), share > pressed)
 }
 
-// room returns how many more viewers would bring the loop to that share.
-func (s *strain) room(share float64) int {
+// spare returns how many more viewers would bring the loop to that share.
+func (r *Relay) spare(share float64) int {
+	s := &r.strain
 	if s.at == 0 {
 		return math.MaxInt
 	}
-	return int((share-s.busy)/s.viewerCost - s.arriving)
+	toCome := max(0, float64(r.seats.taken)-s.video) - s.padding
+	return int((share-s.busy)/s.viewerCost - toCome)
 }
 
 // short reports whether a viewer's offer must be refused for want of CPU.
 func (r *Relay) short(insists bool) bool {
 	if insists {
-		return r.strain.room(full) <= 0
+		return r.spare(full) <= 0
 	}
-	return r.lag.behind() || r.strain.room(roomy) <= 0
+	return r.lag.behind() || r.spare(roomy) <= 0
 }

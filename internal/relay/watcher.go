@@ -90,6 +90,9 @@ func (w *watcher) retire(now units.Instant) {
 		last := c.watchers[len(c.watchers)-1]
 		c.watchers[w.index], last.index = last, w.index
 		c.watchers = c.watchers[:len(c.watchers)-1]
+		if c.round.left > 0 {
+			c.round.begin(0, len(c.watchers)) // the last may have moved to a place that has been passed
+		}
 		w.r.feeds--
 		w.moveOut()
 	}

@@ -1,17 +1,15 @@
 package server
 
 import (
-	"runtime"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/transport"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
-// newcomerCores is what is set aside for a viewer until it has its best layer:
-// over twice what it will then take. All newcomers bid on the same beat, and if
-// the cores cannot send that on time, all fail and all bid again.
-const newcomerCores = 0.005
+// newcomerCores is what a viewer of the top layer takes of an ordinary server's cores, writes included.
+const newcomerCores = 0.0014
 
 // tenant is the machine of one loop among several. Between them they can run out
 // of cores while each has time to spare, so it is told of whichever is scarcer.
@@ -25,7 +23,7 @@ type tenant struct {
 }
 
 func newTenant(machine session.Server, loops []*loop) *tenant {
-	return &tenant{Server: machine, loops: loops, cores: float64(runtime.GOMAXPROCS(0))}
+	return &tenant{Server: machine, loops: loops, cores: float64(transport.Cores())}
 }
 
 // viewerCost returns the share of the cores that one newcomer on each loop
@@ -34,7 +32,7 @@ func viewerCost(loops int) float64 {
 	if loops == 1 {
 		return 0
 	}
-	return newcomerCores * float64(loops) / float64(runtime.GOMAXPROCS(0))
+	return newcomerCores * float64(loops) / float64(transport.Cores())
 }
 
 // Worked implements session.Server.
