@@ -52,4 +52,8 @@ until the first picture has been read.
 back sixteen frames and lets them all go at the end of the file. That rush set the standard, so every other picture seemed
 late. Files are now paced after decoding. Our own test file had 60 frames a second, at which sixteen are still in time.
 
+**A silent caller kept the drone out.** ffmpeg listens for one caller, and its RTSP server applies no timeout to that one. For RTMP a
+timeout had cut the wait to 10 s. Restarting an idle ffmpeg every so often would now and then cut off a drone in mid-handshake. So the agent
+listens itself, to up to 64 callers, and starts ffmpeg for the first that speaks, which then has 20 s to send a picture.
+
 **Not done.** Rates are fixed, since changing one restarts an encoder; a thin uplink sheds layers instead. No hardware encoders.

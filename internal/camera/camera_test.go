@@ -233,21 +233,36 @@ func (d *drone) truth() func(pixels []byte) time.Time {
 	return func(pixels []byte) time.Time { return filmed[shade(pixels[0])*shades+shade(pixels[1])] }
 }
 
-func TestACallerThatSaysNothingDoesNotKeepTheDroneOut(t *testing.T) {
-	free := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
-	free.Close()
-	url := fmt.Sprintf("rtmp://%s/live/drone", free.Addr())
-	r := prepare(t, Source{Name: url, Listen: true}, client.VP8)
-	r.start(func(client.Frame) {})
-	testkit.Poll{Every: 10 * time.Millisecond, Patience: patience}.Until(t, "it listens", func() bool {
-		silent, err := net.Dial("tcp", free.Addr().String())
-		if err == nil {
-			t.Cleanup(func() { silent.Close() })
-		}
-		return err == nil
-	})
-	background(t, func(ctx context.Context) { new(drone).fly(ctx, "-f flv "+url) })
-	r.await(10)
+func TestCallersThatSayNothingDoNotKeepTheDroneOut(t *testing.T) {
+	for _, tc := range []struct{ name, scheme, push, words string }{
+		{"RTMP", "rtmp", "-f flv", ""},
+		{"RTSP", "rtsp", "-f rtsp -rtsp_transport tcp", ""},
+		{"RTSP with video over UDP", "rtsp", "-f rtsp -rtsp_transport udp", ""},
+		{"nor does one that stops in mid-sentence", "rtsp", "-f rtsp -rtsp_transport tcp", "OPTIONS rtsp"},
+	} {
+		t.Run(tc.name, func(t *testing.T) {
+			t.Parallel()
+			free := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+			free.Close()
+			url := fmt.Sprintf("%s://%s/live/drone", tc.scheme, free.Addr())
+			r := prepare(t, Source{Name: url, Listen: true}, client.VP8)
+			r.start(func(client.Frame) {})
+			call := func(words string) bool {
+				silent, err := net.Dial("tcp", free.Addr().String())
+				if err == nil {
+					t.Cleanup(func() { silent.Close() })
+					silent.Write([]byte(words))
+				}
+				return err == nil
+			}
+			testkit.Poll{Every: 10 * time.Millisecond, Patience: patience}.Until(t, "it listens", func() bool { return call(tc.words) })
+			for range 2 * maxSilent {
+				call("")
+			}
+			background(t, func(ctx context.Context) { new(drone).fly(ctx, tc.push+" "+url) })
+			r.await(10)
+		})
+	}
 }
 
 // Run with -v, this also measures the delays in docs/cameras.md.

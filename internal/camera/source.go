@@ -35,8 +35,7 @@ func (s Source) input() ([]string, error) {
 	var options []string
 	switch {
 	case s.Listen && scheme == "rtmp":
-		// ffmpeg takes one caller, and would wait for ever on one whose link died before its first picture.
-		options = []string{"-listen", "1", "-rw_timeout", fmt.Sprint(callerPatience.Microseconds())}
+		options = []string{"-listen", "1"}
 	case s.Listen && scheme == "srt":
 		options = []string{"-mode", "listener"}
 	case s.Listen && scheme == "rtsp":
@@ -99,7 +98,6 @@ type decoder struct {
 
 const (
 	connectPatience = 20 * time.Second // a camera's next keyframe may be ten seconds away
-	callerPatience  = 10 * time.Second
 	sourcePatience  = 3 * time.Second
 	// Square pixels, at most 720p either way up, and even when quartered for the base layer.
 	fit = "scale=iw*sar:ih,scale='min(iw,if(gt(iw,ih),1280,720))':'min(ih,if(gt(iw,ih),720,1280))'" +
@@ -116,9 +114,28 @@ func (s Source) filters() string {
 	return fit + ",realtime"
 }
 
-// open starts ffmpeg. Raw video has no room for timestamps, so they come
-// through a second pipe, as a line of milliseconds for each frame.
+// open returns when the source's first picture is there. A drone that is to push
+// may be hours from taking off, but once it has spoken it must get on with it.
 func (s Source) open(ctx context.Context) (*decoder, error) {
+	u, err := url.Parse(s.Name)
+	if !s.Listen || err != nil || usualPorts[u.Scheme] == "" {
+		return s.decode(ctx, func(ffmpeg *child) {
+			if s.Listen { // over SRT, where only ffmpeg can tell that somebody has called
+				ffmpeg.watchdog.Stop()
+			}
+		})
+	}
+	c, err := awaitCaller(ctx, *u)
+	if err != nil {
+		return nil, err
+	}
+	s.Name = c.inner.String()
+	return s.decode(ctx, func(ffmpeg *child) { go c.putThrough(ffmpeg.life) })
+}
+
+// decode starts ffmpeg, once prepare has seen it. Raw video has no room for timestamps,
+// so they come through a second pipe, as a line of milliseconds for each frame.
+func (s Source) decode(ctx context.Context, prepare func(*child)) (*decoder, error) {
 	input, err := s.input()
 	if err != nil {
 		return nil, err
@@ -127,9 +144,7 @@ func (s Source) open(ctx context.Context) (*decoder, error) {
 	d := &decoder{child: newChild(ctx, connectPatience, slices.Concat(input,
 		[]string{"-map", "0:v:0", "-vf", s.filters(), "-f", "yuv4mpegpipe"}, asIs, []string{"pipe:1"},
 		[]string{"-map", "0:v:0", "-c:v", "wrapped_avframe", "-f", "mkvtimestamp_v2"}, asIs, []string{"pipe:3"})...)}
-	if s.Listen {
-		d.watchdog.Stop() // the drone may be hours from taking off
-	}
+	prepare(d.child)
 	pictures, err := d.StdoutPipe()
 	if err != nil {
 		return nil, d.close(err)
