@@ -166,16 +166,14 @@ func (f *Feed) Demand() Demand { return f.demand }
 // Epoch returns the viewer's epoch in force, which is Standby until activation.
 func (f *Feed) Epoch() control.Epoch { return f.lease.epoch }
 
+// Doubt says that what was sent between from and until may have left a little late.
+// That happens all the time on a busy machine, and costs a probe only a few of its samples.
+func (f *Feed) Doubt(from, until units.Instant) { f.ledger.Doubt(from, until) }
+
 // Delayed says that the relay was held up between from and until: the timing
 // of that span is not the link's doing, and probes can wait.
 func (f *Feed) Delayed(from, until units.Instant) {
 	f.ledger.Doubt(from, until)
-	// A busy machine is held up briefly all the time. If that stopped probes, none
-	// would ever finish, and it costs a train only a few of its samples.
-	const brief = 20 * time.Millisecond
-	if until.Sub(from) < brief {
-		return
-	}
 	f.pacer.stalled(f.delayed, from, until)
 	f.gauge.Tide.Ignore(until.Add(stallMemory))
 	if from > f.gauge.Reported && f.lastSent > from { // it goes on sending, but has stopped reading

@@ -31,6 +31,8 @@ type lag struct {
 	// serial when they next run, so a stall costs no pass over them all.
 	from, until units.Instant
 	serial      uint64
+	// held says that it has a stall in it, and is not only writes that each trailed by a little.
+	held bool
 	// What was sent in this span, the newest such, may never have been written.
 	unwritten span
 	// writes is the shell's last spans. On a busy machine several come between two
@@ -117,13 +119,14 @@ func (l *lag) hushed(now units.Instant) bool {
 }
 
 func (l *lag) note(from, until units.Instant) {
+	held := until.Sub(from) >= stall
 	if from <= l.until {
-		if from >= l.from && until <= l.until {
+		if from >= l.from && until <= l.until && (l.held || !held) {
 			return
 		}
-		from, until = min(from, l.from), max(until, l.until)
+		from, until, held = min(from, l.from), max(until, l.until), held || l.held
 	}
-	l.from, l.until = from, until
+	l.from, l.until, l.held = from, until, held
 	l.serial++
 }
 

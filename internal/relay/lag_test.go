@@ -3,6 +3,7 @@ package relay
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/steadycast/steadycast/internal/units"
 )
@@ -26,5 +27,20 @@ func TestAFeedIsToldOfEveryLateWriteSinceItLastRan(t *testing.T) {
 	}
 	if r.lag.missed(seen, tell); len(told) != len(r.lag.writes)-1 || told[len(told)-1].from != 1080 {
 		t.Errorf("after a long sleep, told of %v", told)
+	}
+}
+
+func TestWritesThatEachTrailALittleDoNotAddUpToAStall(t *testing.T) {
+	var r Relay
+	at := units.Instant(time.Hour)
+	for range 10 {
+		r.Delayed(at, at.Add(6*ms))
+		at = at.Add(5 * ms)
+	}
+	if r.lag.held {
+		t.Error("probes would be stopped at every frame of a crowd's")
+	}
+	if r.Delayed(at.Add(-stall), at); !r.lag.held {
+		t.Error("a stall among them went unnoticed")
 	}
 }

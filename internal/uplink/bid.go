@@ -36,6 +36,8 @@ type bidder struct {
 	full bool
 	// overreached says that a bid for the best has failed. The next layer may still fit.
 	overreached bool
+	// owed says that the relay's own lateness spoilt the last bid, so that its turn is not used up.
+	owed bool
 	// heard says that it listened to the last slot for everyone, and nobody bid.
 	heard bool
 	// blocked says that the lowest are still waiting for room, which is then theirs.
@@ -55,7 +57,7 @@ func (b *bidder) begin(k kind) {
 func (b *bidder) placeAlone(k kind, st *Stance) {
 	// Out of turn, neighbours who are content send no padding, so it may win
 	// too much. A newcomer takes that chance to get its picture sooner.
-	turn := k == everyone || st.Newcomer && (k == some || k == lowest && st.Resumed) || k != stay && st.Contested
+	turn := k == everyone || st.Newcomer && (k == some || k == lowest && st.Resumed) || k != stay && (st.Contested || b.owed)
 	if st.Contested && st.Height == 0 && !st.Seasoned {
 		// A crowd can keep a queue standing too, and would be heard when everyone bids.
 		turn = b.heard && (k == some || k == lowest)
@@ -182,6 +184,7 @@ func (b *bidder) take(o outcome) {
 // settle ends a bid, and returns what it won. A viewer may have to win several slots in a row.
 func (b *bidder) settle(o outcome, passed, whole bool, wins int, st *Stance) Move {
 	rate, c := b.rate, &b.claims[o.kind]
+	b.owed = b.owed && passed && !whole
 	b.rate, b.overreached = 0, b.overreached || b.prize == ClimbBest && !passed
 	switch {
 	case passed && whole:

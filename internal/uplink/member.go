@@ -85,8 +85,11 @@ func (m *Member) Cancel() {
 	m.company.unexplained = false
 }
 
-// Interrupt stops the train in progress, if any.
-func (m *Member) Interrupt(now units.Instant) { m.train.Stop(now) }
+// Interrupt stops the train in progress, if any: the relay was held up.
+func (m *Member) Interrupt(now units.Instant) {
+	m.bid.owed = m.bid.owed || m.bid.rate != 0
+	m.train.Stop(now)
+}
 
 // Order returns what the pacer should do now.
 func (m *Member) Order() probe.Order {
@@ -126,7 +129,21 @@ func (m *Member) Advance(now units.Instant, c *Clock, st *Stance, g *path.Gauge,
 	for m.step <= scouts && now >= m.due(c) {
 		m.play(now, now.Sub(m.due(c)) <= late, st, g, ids)
 	}
-	return m.moved(now, st), m.due(c)
+	return m.moved(now, st), m.wake(now, c, st)
+}
+
+// wake returns when the member must next be advanced. The beat falls on all of a
+// relay's viewers at once, and with thousands the last would be too late for it.
+// So those who bid go first, and one who has nothing to do with scouts sleeps through them.
+func (m *Member) wake(now units.Instant, c *Clock, st *Stance) units.Instant {
+	const after = time.Microsecond
+	switch {
+	case st.Wanting || st.Next != 0 || m.Alert(now) || m.Crowded(now):
+		return m.due(c)
+	case m.step > scouts:
+		return c.step(m.slot+1, scouts).Add(after)
+	}
+	return c.step(m.slot, scouts).Add(after)
 }
 
 // moved returns the move that has come due, if any.

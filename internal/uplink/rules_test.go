@@ -99,3 +99,27 @@ func TestLossIsAPolicerOnlyWhereNoQueueIsSeen(t *testing.T) {
 		}
 	}
 }
+
+func TestABidThatTheRelayWasLateForIsMadeInTheNextSlot(t *testing.T) {
+	for lateness, want := range map[time.Duration]bool{0: false, 2 * late: true} {
+		m, c, g, ids := Member{}, Clock{origin: start}, path.NewGauge(), probe.IDs{}
+		st := &Stance{Wire: 300 * units.Kbps, Next: 1400 * units.Kbps, Best: 4300 * units.Kbps, Proved: true}
+		first := slot(kinds) + slot(everyone)
+		m.Advance(c.step(first, 0).Add(lateness), &c, st, &g, nil, &ids)
+		m.Advance(c.step(first+slot(some), 0), &c, st, &g, nil, &ids)
+		if again := m.Order().ID != 0; again != want {
+			t.Errorf("%v late, it bids out of turn: %v", lateness, again)
+		}
+	}
+}
+
+func TestThoseWhoBidAreWokenFirst(t *testing.T) {
+	c, g := Clock{origin: start}, path.NewGauge()
+	wake := func(st Stance) units.Instant {
+		_, next := new(Member).Advance(c.step(slot(kinds), 1), &c, &st, &g, nil, new(probe.IDs))
+		return next
+	}
+	if bidder, content := wake(Stance{Wanting: true}), wake(Stance{Height: 2}); bidder >= content || content.Sub(bidder) > late/10 {
+		t.Errorf("one that wants more is woken %v before one that does not", content.Sub(bidder))
+	}
+}

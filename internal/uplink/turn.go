@@ -97,7 +97,7 @@ func (m *Member) play(now units.Instant, onTime bool, st *Stance, g *path.Gauge,
 	}
 	rate, length := m.plan(now, st)
 	if st.Busy || !onTime {
-		m.bid.rate = 0
+		m.bid.rate, m.bid.owed = 0, m.bid.owed || m.bid.rate != 0 && !onTime
 	} else if rate != 0 {
 		if m.stretched {
 			rate, length = stretch(rate, st.Wire)
