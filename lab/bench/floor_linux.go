@@ -59,9 +59,12 @@ func measureFloor() (time.Duration, error) {
 		}
 		spent += threadTime() - began
 		for _, v := range viewers {
-			for range framePackets {
-				if size, err := unix.Read(v.socket, frame); size != packetSize {
-					return 0, fmt.Errorf("a packet did not arrive whole: %d bytes, %v", size, err)
+			for left := framePackets; left > 0; {
+				switch size, err := unix.Read(v.socket, frame); {
+				case err != nil:
+					return 0, fmt.Errorf("a packet did not arrive whole: %w", err)
+				case size == packetSize: // any other was meant for whoever had the port before
+					left--
 				}
 			}
 		}
