@@ -8,6 +8,7 @@ import (
 	"os"
 	"runtime/debug"
 
+	"github.com/steadycast/steadycast/internal/prefetch"
 	"github.com/steadycast/steadycast/internal/server"
 	"github.com/steadycast/steadycast/internal/settings"
 	"github.com/steadycast/steadycast/internal/transport"
@@ -23,6 +24,9 @@ type relayCommand struct {
 	Announce  bool       `group:"Output" env:"ANNOUNCE" help:"Print the addresses listened on as a line of JSON, for whoever asked for port 0."`
 }
 
+// viewerHeap is what a viewer adds to the heap, with its standby and its share of a camera.
+const viewerHeap = 256 << 10
+
 func (c *relayCommand) Run(ctx context.Context) error {
 	options := &slog.HandlerOptions{Level: c.LogLevel}
 	c.Log = slog.New(slog.NewTextHandler(os.Stderr, options))
@@ -34,6 +38,7 @@ func (c *relayCommand) Run(ctx context.Context) error {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(40)
 	}
+	prefetch.HugePages(min(c.Capacity, 1<<15) * viewerHeap)
 	transport.Reserve(max(c.Loops, 1))
 	relay, err := server.Start(c.Config)
 	if errors.Is(err, server.ErrConfig) {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/feed"
+	"github.com/steadycast/steadycast/internal/prefetch"
 	relays "github.com/steadycast/steadycast/internal/relay"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/lab/record"
@@ -92,7 +93,7 @@ func Run(ctx context.Context, s *scenario.Scenario, sink record.Sink, o Options)
 // optional, and makes them faster.
 func Prepare(s *scenario.Scenario, runs int) {
 	const perCamera, perViewer, most = 3 << 20, 512 << 10, 8 << 30
-	adviseHugePages(min(most, runs*(perCamera*len(s.Cameras)+perViewer*len(s.Viewers))))
+	prefetch.HugePages(min(most, runs*(perCamera*len(s.Cameras)+perViewer*len(s.Viewers))))
 }
 
 // workersFor gives each core enough clients to outweigh the cost of waking it

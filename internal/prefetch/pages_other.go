@@ -1,0 +1,6 @@
+//go:build !linux
+
+package prefetch
+
+// HugePages does nothing but on Linux.
+func HugePages(int) {}
