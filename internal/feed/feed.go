@@ -126,7 +126,7 @@ func (f *Feed) Receive(now, arrived units.Instant, datagram []byte) {
 			f.receiveReport(now, arrived, packet)
 		case wire.KindNACK:
 			for seq := range wire.NACKed(packet) {
-				f.repairs.nacked(now, seq, f.gauge.RTT, f.gauge.Queue)
+				f.repairs.nacked(arrived, seq, f.gauge.RTT, f.gauge.Queue)
 				f.repeatPadding(now, seq)
 			}
 		case wire.KindPLI, wire.KindFIR:
@@ -165,23 +165,6 @@ func (f *Feed) Demand() Demand { return f.demand }
 
 // Epoch returns the viewer's epoch in force, which is Standby until activation.
 func (f *Feed) Epoch() control.Epoch { return f.lease.epoch }
-
-// Doubt says that what was sent between from and until may have left a little late.
-// That happens all the time on a busy machine, and costs a probe only a few of its samples.
-func (f *Feed) Doubt(from, until units.Instant) { f.ledger.Doubt(from, until) }
-
-// Delayed says that the relay was held up between from and until: the timing
-// of that span is not the link's doing, and probes can wait.
-func (f *Feed) Delayed(from, until units.Instant) {
-	f.ledger.Doubt(from, until)
-	f.pacer.stalled(f.delayed, from, until)
-	f.gauge.Tide.Ignore(until.Add(stallMemory))
-	if from > f.gauge.Reported && f.lastSent > from { // it goes on sending, but has stopped reading
-		f.guard.waits(media.Deadline)
-	}
-	f.policy.Interrupt(until)
-	f.delayed, f.decision.Next = until, 0
-}
 
 // Status returns the feed's view of the link.
 func (f *Feed) Status() control.Status {

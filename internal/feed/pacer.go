@@ -14,6 +14,8 @@ const (
 	burst = 5 * time.Millisecond
 	// lateTimer is how much of a late wake an even pace makes up.
 	lateTimer = 2 * time.Millisecond
+	// refill is how long a policer needs, beside the video, to save up for a burst.
+	refill = 150 * time.Millisecond
 	// catchUp is how far a train that a late timer has set back makes it up.
 	catchUp = 4 * time.Millisecond
 	// A link that takes looseClump at one go is fast enough for a loose train,
@@ -38,16 +40,17 @@ type pacer struct {
 	train    probe.Order
 	slot     units.Instant // the end of the train's last packet's time
 	lastSent units.Instant
-	even     bool         // the link drops bursts, so each packet waits its turn
-	loose    bool         // the train is being sent in clumps
-	coarse   bool         // it is long, and the relay is pressed
-	ended    path.TrainID // was cut short by the feed
+	even     bool          // the link drops bursts, so each packet waits its turn
+	refilled units.Instant // and so it does until then
+	loose    bool          // the train is being sent in clumps
+	coarse   bool          // it is long, and the relay is pressed
+	ended    path.TrainID  // was cut short by the feed
 }
 
 // follow takes up the order in force, and reports whether a train is running.
 func (p *pacer) follow(now units.Instant, order probe.Order, pressed bool) bool {
 	if order.ID == 0 || order.ID == p.ended || now >= order.Until {
-		p.train = probe.Order{}
+		p.leave()
 		return false
 	}
 	if order.ID != p.train.ID {
@@ -62,14 +65,24 @@ func (p *pacer) follow(now units.Instant, order probe.Order, pressed bool) bool 
 // cut ends the train.
 func (p *pacer) cut() {
 	if p.train.ID != 0 {
-		p.ended, p.train = p.train.ID, probe.Order{}
+		p.ended = p.train.ID
+		p.leave()
 	}
+}
+
+// leave goes back to the ordinary pace. A guarded train may have left a policer's
+// bucket empty, so there are no bursts until it has had time to fill.
+func (p *pacer) leave() {
+	if p.train.Guard != 0 {
+		p.free, p.refilled = p.lastSent.Add(burst), p.lastSent.Add(refill)
+	}
+	p.train = probe.Order{}
 }
 
 // due returns when a packet of that size may leave.
 func (p *pacer) due(now units.Instant, size units.Bytes, video bool) units.Instant {
 	if p.train.ID == 0 || p.loose && video {
-		if p.free.Sub(now) < max(burst, p.lead) && !p.even {
+		if p.free.Sub(now) < max(burst, p.lead) && !p.even && now >= p.refilled {
 			return now
 		}
 		return p.free

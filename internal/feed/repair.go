@@ -76,11 +76,12 @@ func (r *repairs) add(p sentPacket) {
 	r.log.Push(p)
 }
 
-func (r *repairs) nacked(now units.Instant, seq uint16, rtt, queue time.Duration) {
+// nacked takes a NACK by when it arrived, which may be long before it was read.
+func (r *repairs) nacked(arrived units.Instant, seq uint16, rtt, queue time.Duration) {
 	n := wire.Unwrap(r.log.Head(), seq)
 	// A NACK that crossed with a repair says nothing of that repair. Nor does one
 	// that crossed with the packet itself, as a viewer's guess after a stall does.
-	if p := r.log.At(n); p != nil && (p.tries == 0 && now.Sub(p.sent) > rtt*2/3 || now.Sub(p.sent) > rtt+queue) {
+	if p := r.log.At(n); p != nil && (p.tries == 0 && arrived.Sub(p.sent) > rtt*2/3 || arrived.Sub(p.sent) > rtt+queue) {
 		r.enqueue(n, p)
 	}
 }

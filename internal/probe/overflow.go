@@ -28,6 +28,12 @@ const chance = 0.06
 const established = 6
 
 func (o *overflow) add(s *path.Sample) {
+	if s.Doubtful { // its loss may be the relay's doing, but if it arrived it took its tokens like any other
+		if !s.Lost && o.from != 0 {
+			o.since += units.Bytes(s.Size)
+		}
+		return
+	}
 	if !s.Lost {
 		o.since += units.Bytes(s.Size)
 		o.packets++

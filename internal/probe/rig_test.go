@@ -27,6 +27,8 @@ type rig struct {
 	video  units.Bitrate
 	quota  *probe.Quota
 	gauge  path.Gauge
+	// stallEvery is how often the train in progress is cut short, or zero.
+	stallEvery time.Duration
 
 	frameAt, packetAt units.Instant
 	flying            []path.Sample
@@ -52,11 +54,14 @@ func (r *rig) idle(d time.Duration) {
 // ask runs a trial to its end, or for a minute.
 func (r *rig) ask(q probe.Question) (verdict probe.Verdict) {
 	var ids probe.IDs
-	q.Floor, r.queue = r.video, 0
+	q.Floor, q.Video, r.queue = r.video, r.video, 0
 	trial, g := probe.NewTrial(q), &r.gauge
 	for end := r.now.Add(time.Minute); verdict.Answer == probe.Pending && r.now < end; {
 		if samples := r.step(trial.Order()); len(samples) > 0 {
 			trial.Take(r.now, samples, g)
+		}
+		if r.stallEvery != 0 && r.now.Sub(start)%r.stallEvery == 0 {
+			trial.Interrupt(r.now)
 		}
 		conditions := probe.Conditions{Gauge: g, Quota: r.quota, Budget: 30*ms + 4*g.Noise, Ready: r.least < g.Standing+g.Margin()}
 		verdict = trial.Advance(r.now, conditions, r.random, &ids)

@@ -139,10 +139,9 @@ func (t *Train) Take(now units.Instant, samples []path.Sample, g *path.Gauge) {
 		}
 		t.last = s.At
 		t.reported = t.reported || s.At.Add(t.Rate.TimeFor(t.Packet)) >= t.Until // there was no time for another
-		if s.Doubtful {
+		if t.overflow.add(s); s.Doubtful {
 			continue // it counts toward the rate, but its delay may be the relay's own
 		}
-		t.overflow.add(s)
 		if !s.Lost {
 			t.queue = s.Queue
 			t.line.add(s.At.Sub(t.first.At).Seconds(), (s.Queue + t.shed).Seconds())

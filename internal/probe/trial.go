@@ -15,6 +15,8 @@ type Question struct {
 	// Floor is a rate that the link is carrying now, or has just proved. The
 	// trial works up from it, since what was proved last time may be gone.
 	Floor units.Bitrate
+	// Video is the rate that is sent whether or not there is a train.
+	Video units.Bitrate
 	// Limit is where the link was last found to end, or zero.
 	Limit units.Bitrate
 	// Audit is set when the rate is in use and the answer is presumed to be
@@ -117,6 +119,7 @@ type Trial struct {
 	scoutedGoal bool
 	stretch     time.Duration // added to scouts, after one that was too short to tell
 	rises       float64
+	bucket      bucket
 	suspected   units.Bitrate // of a policer that is yet to be checked
 	// The holding trains so far, pooled by the inverse of their variance.
 	holds, counted int

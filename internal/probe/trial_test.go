@@ -3,6 +3,7 @@ package probe_test
 import (
 	"math"
 	"testing"
+	"time"
 
 	"github.com/steadycast/steadycast/internal/path"
 	"github.com/steadycast/steadycast/internal/probe"
@@ -85,6 +86,34 @@ func TestATrainsSlopeLeavesOutWhatTheRelayHeldUp(t *testing.T) {
 	}
 	if got := train.Reading(&g); math.Abs(got.Slope-0.02) > 1e-6 || got.Sent != 1600*kbps {
 		t.Errorf("got %+v, want a slope of 0.02 at 1.6Mbps", got)
+	}
+}
+
+func TestAPolicersRateCountsWhatWasReportedWhileTheRelaySlept(t *testing.T) {
+	g := path.NewGauge()
+	train := probe.NewTrain(start, 1, 3200*kbps, second, 50*ms)
+	train.Guard = base
+	for n := range 160 { // every second packet is dropped
+		at := start.Add(time.Duration(n) * 2500 * time.Microsecond)
+		s := path.Sample{Sent: path.Sent{At: at, Size: 1000, Train: 1, Doubtful: n > 40 && n < 120}, Lost: n%2 == 1}
+		train.Take(at.Add(2*oneWay), []path.Sample{s}, &g)
+	}
+	if got := train.Reading(&g).Overflow; got != 1600*kbps {
+		t.Errorf("got %v, want 1.6Mbps", got)
+	}
+}
+
+func TestTrainsThatStallsCutShortAddUpToFindAPolicerOrToRuleOneOut(t *testing.T) {
+	deep := netem.Queue{Kind: netem.Policer, Size: 600 * ms}
+	for _, tc := range []struct {
+		lane netem.Lane
+		want probe.Answer
+	}{{netem.Lane{Capacity: 20_000 * kbps}, probe.Yes}, {netem.Lane{Capacity: 1300 * kbps, Queue: deep}, probe.No}} {
+		r := settled(tc.lane, base)
+		r.stallEvery = 600 * ms
+		if got := r.ask(probe.Question{Rate: middle, Deep: true}); got.Answer != tc.want {
+			t.Errorf("%v: got %+v, want answer %d", tc.lane.Capacity, got, tc.want)
+		}
 	}
 }
 

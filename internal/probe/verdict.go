@@ -51,9 +51,12 @@ func (t *Trial) scouted(r Reading) {
 
 // drained takes the long train that looks for a policer.
 func (t *Trial) drained(r Reading) {
+	t.bucket.draw(t.train.first.At, r, t.Rate, t.Video)
 	switch {
 	case t.train.risen || r.Slope > 3*r.Error+0.02:
 		t.saturated(r)
+	case r.Overflow >= t.Rate && t.Audit && t.Question.Policed:
+		t.policed(r.Overflow)
 	case r.Overflow != 0 && !t.callable(r, 1.5): // try again, while the bucket is empty
 	case r.Overflow != 0 && !t.Question.Policed && (r.Queued || t.train.overflow.began.Sub(t.train.first.At) < atOnce):
 		t.suspected = r.Overflow
@@ -63,6 +66,8 @@ func (t *Trial) drained(r Reading) {
 		t.policed(r.Overflow)
 	case r.Length > t.drainFor()*2/3:
 		t.verdict = Verdict{Answer: Yes, Capacity: r.Delivered()}
+	case t.bucket.drawn > t.drainFor()*2/3:
+		t.verdict = Verdict{Answer: Yes, Capacity: t.Rate} // a faster policer would have refilled between the trains
 	}
 }
 

@@ -173,10 +173,13 @@ func (w *watcher) advance(now units.Instant) units.Instant {
 func (w *watcher) tellLag() {
 	if l := &w.r.lag; w.feed != nil && w.lagSeen != l.serial {
 		w.lagSeen, w.writeSeen = l.serial, l.missed(w.writeSeen, w.feed.Doubt)
-		if l.held {
-			w.feed.Delayed(l.from, l.until)
-		} else {
+		switch {
+		case !l.held:
 			w.feed.Doubt(l.from, l.until)
+		case l.stalledAt > l.from:
+			w.feed.Delayed(l.from, l.until)
+		default:
+			w.feed.Deaf(l.from, l.until)
 		}
 		if l.unwritten.until >= l.from {
 			w.feed.Resend(l.unwritten.from, l.unwritten.until)

@@ -38,7 +38,7 @@ func (s *Selector) beginAudit(v *View) {
 	if s.besideTCP(v) {
 		q = s.shareQuestion(v, layer, Wire(rung), stayShare)
 	}
-	q.Audit = true
+	q.Audit, q.Video = true, Wire(rung)
 	s.prober.begin(audit, layer, q)
 }
 
@@ -64,6 +64,8 @@ func (s *Selector) audited(now units.Instant, v *View, verdict probe.Verdict) {
 		p.audits = schedule{now, auditEvery}
 	case verdict.Answer == probe.Unclear:
 		p.audits = schedule{now, soonest}
+	case p.lagged(now) && verdict.Capacity >= needs(v.Ladder[p.layer], 0):
+		p.audits = schedule{now, auditEvery / 2} // the layer is still allowed, and the relay may have cost the train its margin
 	case !s.inDoubt(now) && !verdict.Policed && v.Broken < s.fitted:
 		p.audits, p.climbs = schedule{s.fitted.Add(doubted - soonest), 0}, schedule{} // a climb will tell how wide the link is
 	default:

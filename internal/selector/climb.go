@@ -47,6 +47,7 @@ func (s *Selector) beginClimb(v *View, layer media.Layer, floor units.Bitrate) {
 		return
 	}
 	q := link.question(max(link.toClimb(v.Ladder[layer]), s.keyframeNeeds(v, layer)), floor)
+	q.Video = Wire(v.Ladder[s.choice(v)])
 	if !link.policed && layer > link.searched {
 		// Twice the rate is too much to try on a link that lately could not carry it once.
 		// Far below that, scouts go on toward twice the rate, which is what gets them past a shaper's burst.
@@ -135,13 +136,18 @@ func (s *Selector) goOn(now units.Instant, v *View) bool {
 // policedAt takes the rate of a policer that a climb has met, which speaks for
 // the lower layers too.
 func (s *Selector) policedAt(now units.Instant, v *View, rate units.Bitrate) {
+	const roughly = 1.1 // is how well a rate is known, so far from what was asked
 	p, layer := &s.prober, s.choice(v)
 	// A deep bucket may last through one layer's trial, and run out in the next one's.
-	for p.passed > media.Base && rate < needs(v.Ladder[p.passed], 0) {
+	// If it had been met by then, that trial was the more exact.
+	most := rate
+	if p.trial.Question.Policed {
+		most = rate.Times(roughly)
+	}
+	for p.passed > media.Base && most < needs(v.Ladder[p.passed], 0) {
 		p.passed--
 	}
-	// So far from what was asked, the rate is known only roughly.
-	if stay := s.link.toStay(v.Ladder[layer]); rate >= stay.Times(1.1) {
+	if stay := s.link.toStay(v.Ladder[layer]); rate >= stay.Times(roughly) {
 		p.audits = schedule{now, climbEvery + soonest}
 	} else if rate < stay {
 		p.audits = schedule{}

@@ -56,6 +56,9 @@ func (s *Selector) keepBeat(now units.Instant, v *View) units.Instant {
 		lasts = claimInCrowd
 	}
 	if s.alone.layer > s.proved && now.Sub(s.alone.at) > lasts && !s.member.Busy() {
+		if s.forestalled(now) {
+			s.proved, s.inUse = Highest(&v.Ladder, min(s.alone.layer, v.Cap)), now
+		}
 		s.alone.layer = s.proved
 	}
 
@@ -88,6 +91,12 @@ func (s *Selector) keepBeat(now units.Instant, v *View) units.Instant {
 		}
 	}
 	return next
+}
+
+// forestalled reports whether it is the relay that has kept the viewer from bidding
+// for its claim. Stalls that keep time with the beat would do so for good.
+func (s *Selector) forestalled(now units.Instant) bool {
+	return s.prober.lagged(now) && s.member.LastBid() < s.alone.at && !s.alone.presumed && !s.crowd.known && !s.tcp && !s.overfull()
 }
 
 func (s *Selector) stance(now units.Instant, v *View, layer media.Layer) uplink.Stance {

@@ -16,6 +16,8 @@ const (
 	auditEvery, climbEvery = 14 * time.Second, 16 * time.Second
 	// settle is how long after a hold-up at the relay no train starts.
 	settle = 100 * time.Millisecond
+	// lagMemory is how long it may still be to blame for a trial's verdict.
+	lagMemory = 5 * time.Second
 )
 
 // purpose is why a trial is being run.
@@ -76,9 +78,12 @@ func (p *prober) interrupt(now units.Instant) {
 	p.quiet = now.Add(settle)
 }
 
+// lagged reports whether the relay was lately held up.
+func (p *prober) lagged(now units.Instant) bool { return p.quiet != 0 && now.Sub(p.quiet) < lagMemory }
+
 // restart drops the trial and the schedules: the link has changed.
 func (p *prober) restart(now units.Instant) {
-	*p = prober{climbs: schedule{now, soonest}, audits: schedule{now, soonest}}
+	*p = prober{quiet: p.quiet, climbs: schedule{now, soonest}, audits: schedule{now, soonest}}
 }
 
 // probe begins whichever trial is due, and acts on one that has ended.

@@ -84,6 +84,7 @@ func (m *Member) judge(now units.Instant, r probe.Reading, st *Stance, random *r
 	}
 	var chance float64
 	if o.bidding {
+		m.lastBid = now
 		m.settle(now, o, st, random)
 	} else {
 		chance = m.chanceToYield(now, o, st)

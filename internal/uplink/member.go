@@ -23,8 +23,9 @@ type Member struct {
 	bucket  bucket
 
 	// Its way up, and its way down.
-	bid   bidder
-	yield yielder
+	bid     bidder
+	lastBid units.Instant // when one was last judged
+	yield   yielder
 	// A move waits for a random moment, so that neighbours do not change together.
 	move   Move
 	moveAt units.Instant
@@ -69,6 +70,9 @@ func (m *Member) Policed() bool { return m.stretched }
 
 // JustClimbed reports whether the viewer's layer is only a round old.
 func (m *Member) JustClimbed(now units.Instant) bool { return now.Sub(m.yield.climbed) < round }
+
+// LastBid returns when a bid of the viewer's was last judged, or zero.
+func (m *Member) LastBid() units.Instant { return m.lastBid }
 
 // OffBeat reports whether a probe of the viewer's own may start now. Where others
 // may be listening it waits for the slot in which a failure moves nobody down.

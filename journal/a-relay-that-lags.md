@@ -1,0 +1,57 @@
+# A relay that lags, on links that we had not tried it with
+
+**The problem.** `harrowgate.yaml` broke a promise 73 times, and 69 were viewers behind a policer who stepped down while their relay stalled.
+Our stall scenarios had deep queues, and viewers who had settled long before. The whole fleet takes half an hour to simulate, so we
+first cut it down to 160 such viewers on two relays. That takes 20 s, and 26 of them were demoted.
+
+Then we asked what else had never been tried together. [`lab/surveys/lag.yaml`](../lab/surveys/lag.yaml) puts 210 viewers on seven kinds of link,
+under six kinds of lag. It found two faults that were worse than the one we were looking for.
+
+| on both relays | worst 1% before | after | violations before | after |
+|---|--:|--:|--:|--:|
+| stalls of 100 ms every 800 ms | 65.95% | 99.87% | 19 | 0 |
+| stalls of 150 ms every second | 81.24% | 97.89% | 16 | 1 |
+| stalls of 40 ms every 200 ms | 99.99% | 99.99% | 0 | 0 |
+| reports read 300 ms late | 67.36% | 99.17% | 85 | 5 |
+| reports read 100 ms late | 81.78% | 99.82% | 33 | 0 |
+| viewers join during the first kind of stall | 48.85% | 99.39% | 149 | 1 |
+
+That is seed 9, on which the faults were found, so it flatters. On seeds 1 and 3, the second, fourth and last rows had 3 to 7 violations each,
+and a worst 1% of 95.4% to 98.7%.
+
+## What was wrong
+
+**A policer's rate left bytes out.** It is what passed between two drops, over the time between them. A report that waited to be read makes
+its packets doubtful, and those were skipped, bytes and all. One link of 4.7 Mbps read as 0.8. A doubtful packet that arrived now counts.
+
+**A relay that read late thought that it was asleep.** One that runs half the time must send twice as fast while it runs. Late reading was
+told to the feed as a string of short stalls, so it paced at 8 Mbps into a 4.3 Mbps link. A deep queue hid that. A shallow one dropped
+part of every keyframe, with no repair to be had, and the picture stayed frozen for the whole 30 s. The relay now says which kind of
+lateness it was, and a deaf feed keeps under the link's rate. A NACK is also judged by when it arrived, not by when it was read.
+
+**Nobody could climb during stalls**, for two reasons.
+
+- Ruling out a policer took one unbroken train of two thirds of a second. Viewers tried for ever, and padding came to half of the video.
+  Now short trains add up, less what the bucket could have regained between them. We also considered adding up their bare lengths. That always
+  ends, but would pass a policer that every gap refills.
+- Stalls every 800 ms keep time with [the beat](shared-uplinks.md), whose round is 4.8 s, so a bid met a stall at the same place each time. A viewer who has proved its
+  link, knows of no neighbours, and has not had one bid through in 11 s of stalls, now takes the layer without one.
+
+**The test for a policer ended with its bucket empty**, and the next burst of video lost a packet. A repair had always hidden that. There
+are now no bursts for 150 ms after it.
+
+**The band was too tight for a policer.** Its rate is read to about one packet in a hundred. Twelve readings of one 1,495 kbps link ran from 1,468
+to 1,502, with a mean of 1,488, and 1,485 was needed twice running. Both thresholds are now 0.15 of the band lower on such a link. And while the relay lags,
+an audit that fails by less than the band's width is put off. With 200 viewers near the edges, none was left on a forbidden layer.
+
+## Wrong guesses
+
+- Our first cure for the deaf relay was only to cap its pace. That left the second after the lag, when the cap had gone and the belief had not.
+- Our second told deafness from sleep by whether the feed had sent anything meanwhile. Between two frames it had not. Only the relay knows.
+- Parity for what was sent just before a relay turned deaf changed nothing, and was not kept.
+
+## What is left
+
+- With reports 300 ms late, a loss in the first tenth of a second, or a burst that parity does not cover, costs a freeze of about 650 ms.
+- A top layer that fills 84% of a link with CoDel or a shallow queue has no room to make up for a relay that sleeps 15% of the time. It freezes now and then.
+- A viewer who suspects neighbours during stalls still waits for a bid, and may be a few seconds late on its layer.
