@@ -26,7 +26,6 @@ type link struct {
 	// whole is its rate with TCP's part included, or zero if that is not known.
 	whole    units.Bitrate
 	policed  bool
-	shared   bool        // with other viewers, so that only the beat measures it
 	strict   bool        // it has dropped a packet from a short queue, as CoDel does
 	brittle  bool        // its queue holds only a packet or two
 	searched media.Layer // for a policer, up to this layer's rate
@@ -101,20 +100,19 @@ func (l *link) limit() units.Bitrate {
 }
 
 // toClimb returns the capacity that a layer needs to be taken.
-func (l *link) toClimb(r media.Rung) units.Bitrate { return needs(r, climbAt+l.shift()) }
+func (l *link) toClimb(r media.Rung) units.Bitrate {
+	if l.rough {
+		return needs(r, roughClimbAt)
+	}
+	return needs(r, climbAt)
+}
 
 // toStay returns the capacity that a layer needs to be kept.
-func (l *link) toStay(r media.Rung) units.Bitrate { return needs(r, stayAt+l.shift()) }
-
-// shift returns how far both of those are moved up a layer's band.
-func (l *link) shift() float64 {
-	switch {
-	case l.rough:
-		return roughShift
-	case l.policed && !l.shared:
-		return policedShift
+func (l *link) toStay(r media.Rung) units.Bitrate {
+	if l.rough {
+		return needs(r, roughStayAt)
 	}
-	return 0
+	return needs(r, stayAt)
 }
 
 // delicate reports whether the link would drop some of a layer that came in

@@ -14,9 +14,7 @@ const (
 	climbAt, stayAt = 0.75, 0.45
 	// On a rough link a layer need only be sent within 80%, so the band is over
 	// twice as wide. Its upper part leaves room for repairs.
-	roughShift = 1
-	// A policer's rate is read only to a packet in a hundred, and rather low than high.
-	policedShift = -0.15
+	roughClimbAt, roughStayAt = 1.75, 1.45
 )
 
 // Wire returns a layer's rate with its headers.

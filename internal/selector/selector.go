@@ -126,7 +126,7 @@ func (s *Selector) Decide(now units.Instant, v *View) Decision {
 	if s.crowd.known, s.sending = s.member.Crowded(now), Wire(v.Ladder[layer]); s.crowd.known {
 		s.sending = max(s.sending, s.link.capacity)
 	}
-	s.link.shared, s.urgent = s.crowd.known, s.urgent && v.Sending > layer
+	s.urgent = s.urgent && v.Sending > layer
 
 	d := Decision{
 		Layer: layer, Urgent: s.urgent, Why: s.why(now, v, layer), Train: s.order(), Next: next,
