@@ -1,6 +1,7 @@
 package playout
 
 import (
+	"sync"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/control"
@@ -39,6 +40,7 @@ type Gate struct {
 	shownAt  units.Instant
 	adrift   bool   // a frame went stale while it waited
 	spare    []byte // a shown frame's memory, for the next
+	aside    []byte // another's, while a keyframe has its place
 }
 
 type waiting struct {
@@ -66,10 +68,22 @@ func (g *Gate) show(now units.Instant) {
 	if g.adrift = g.adrift && !w.Keyframe || !Fresh(now, w.Captured) || !w.deliver(now, w.Frame); !g.adrift {
 		g.shownAt = now
 	}
-	if !w.Keyframe { // which takes several times the room that the next frames need
-		g.spare = w.Data[:0]
+	if g.spare = w.Data[:0]; w.Keyframe {
+		keyframeRoom.Put(new(g.spare))
+		g.spare, g.aside = g.aside, nil
 	}
 	g.inHand = waiting{}
+}
+
+// keyframeRoom is memory for keyframes, which take several times what other frames
+// do. A viewer that kept its own would waste it, and one that grew it each time
+// would keep the collector busy.
+var keyframeRoom = sync.Pool{New: func() any { return new([]byte) }}
+
+// forKeyframe takes a frame's memory, and lends more in its place.
+func (g *Gate) forKeyframe(frame []byte) []byte {
+	g.aside = frame[:0]
+	return *keyframeRoom.Get().(*[]byte)
 }
 
 // admits returns the earliest that a frame stamped t can have been captured,

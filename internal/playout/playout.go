@@ -160,7 +160,9 @@ func (s *Session) label(p *reorder.Packet, piece codec.Piece) {
 func (s *Session) assemble(now units.Instant, c media.Codec, piece codec.Piece) {
 	if piece.First {
 		s.following = piece.Keyframe || s.following && piece.Linked
-		s.frame = s.frame[:0]
+		if s.frame = s.frame[:0]; piece.Keyframe {
+			s.frame = s.Gate.forKeyframe(s.frame)
+		}
 	}
 	if !s.following {
 		s.miss()
