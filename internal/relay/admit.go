@@ -83,11 +83,12 @@ func (r *Relay) judgePublisher(now units.Instant, request session.Request) *sess
 }
 
 func (r *Relay) judgeViewer(now units.Instant, request session.Request) *session.Refusal {
+	borrowed := r.config.Siblings.Lends(request.Camera)
 	// Our own viewers wait for a camera. Others cannot be told to.
-	if !request.Steered && r.origin(now, request.Camera) == "" && !r.cluster.Isolated(now) {
+	if !request.Steered && !borrowed && r.origin(now, request.Camera) == "" && !r.cluster.Isolated(now) {
 		return &session.Refusal{Reason: session.NoCamera, Detail: fmt.Sprintf("nobody is publishing %q; check the name, or start the camera", request.Camera)}
 	}
-	if !request.Insist {
+	if !request.Insist && !borrowed {
 		if to := r.placeViewer(now, request); to != r.config.Address && to != "" {
 			r.cluster.Promise(to)
 			return elsewhere(to)

@@ -24,9 +24,10 @@ const (
 // camera is one camera on this relay, with all who send or want its video.
 type camera struct {
 	agenda.Task
-	r     *Relay
-	name  string
-	video media.Camera
+	r        *Relay
+	name     string
+	borrowed bool // from a sibling
+	video    media.Camera
 
 	sources     []*source
 	upstreams   []*upstream
@@ -54,7 +55,7 @@ type camera struct {
 func (r *Relay) camera(now units.Instant, name string) *camera {
 	c := r.cameras[name]
 	if c == nil {
-		c = &camera{r: r, name: name, backing: backing{}, following: following{now}}
+		c = &camera{r: r, name: name, borrowed: r.config.Siblings.Lends(name), backing: backing{}, following: following{now}}
 		c.Run = c.advance
 		r.cameras[name] = c
 	}
@@ -168,7 +169,7 @@ func (c *camera) live(now units.Instant) bool {
 
 // origin returns the relay that the camera is believed to publish to, or "".
 func (c *camera) origin(now units.Instant) session.Address {
-	if c.local(now) {
+	if c.local(now) || c.borrowed {
 		return c.r.config.Address
 	}
 	if u := c.direct(now); u != nil {

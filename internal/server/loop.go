@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/bus"
-	"github.com/steadycast/steadycast/internal/placement"
 	"github.com/steadycast/steadycast/internal/relay"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/transport"
@@ -20,8 +19,8 @@ import (
 const maxLoops, maxWorkers = 16, 8
 
 // loop is a relay.Relay with a thread, a port and a Bus of its own. It carries
-// the cameras that hash to it, and every session of theirs, so no packet ever
-// passes between two loops.
+// the cameras that hash to it, and every session of theirs, so no packet
+// passes between two loops, unless a camera spills.
 type loop struct {
 	plane
 	server   *Server
@@ -105,6 +104,9 @@ func (l *loop) setWallClock(units.Instant) {
 // signal carries the loop's offers to other relays. One that has no camera to
 // be routed by names the plane instead.
 func (l *loop) signal(ctx context.Context, to session.Address, request session.Request, offer string) (transport.Answer, *session.Refusal) {
+	if to == relay.Sibling {
+		return l.borrow(ctx, request, offer)
+	}
 	if relay.IsNeighbour(request) && l.of > 1 {
 		request.Camera = l.name()
 	}
@@ -115,8 +117,11 @@ func (l *loop) signal(ctx context.Context, to session.Address, request session.R
 // of another plane than any here: its bond would be kept by a loop at which
 // its viewers do not stand by, and so could not be called in.
 func (s *Server) loopFor(request session.Request) *loop {
+	if request.Role == session.Watch && !s.config.clustered() {
+		return s.loops[s.sessions.audiences.next(request.Camera, len(s.loops))]
+	}
 	if !relay.IsNeighbour(request) {
-		return s.loops[placement.Loop(request.Camera, len(s.loops))]
+		return s.ownLoop(request.Camera)
 	}
 	named := request.Camera
 	if !strings.HasPrefix(named, planePrefix) {

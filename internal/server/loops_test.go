@@ -73,6 +73,32 @@ func TestSeveralLoopsAreOneRelayToClientsAndOperators(t *testing.T) {
 	}
 }
 
+func TestALoneRelaySpillsACrowdOnToItsOtherLoops(t *testing.T) {
+	const helping = 128
+	f, name := newFirm(t), oneOnEach(2)[0]
+	r := f.start(server.Config{Loops: 2, Admin: "127.0.0.1:0"})
+	camera := f.publish(r, name, footage.Pipeline())
+	f.watch(r, name, client.WatchConfig{}).awaitVideo()
+	for range helping - 1 {
+		call("POST", r.url+"/whep/"+name+"?steered=1&insist=1", f.token(watching(name)), offer("player"))
+	}
+	last := f.watch(r, name, client.WatchConfig{})
+	last.awaitVideo()
+	r.awaitMetrics(t, `sessions{state="open"} 5`) // the camera, two viewers, and both ends of a pull
+	var seen overview.Cluster
+	eventually(t, "the operator sees both viewers", func() bool { seen = f.overview(r); return len(seen.Worst) == 2 })
+	if len(seen.Cameras) != 1 || seen.Relays[0].Cameras != 1 {
+		t.Errorf("the operator sees %+v", seen.Cameras)
+	}
+
+	camera.Close()
+	r.awaitMetrics(t, "cameras 0\n")
+	f.publish(r, name, footage.Pipeline())
+	last.awaitVideo()
+	last.Close()
+	r.awaitMetrics(t, `sessions{state="open"} 2`)
+}
+
 func TestEachLoopTakesTheNextPortForUDPAndTCP(t *testing.T) {
 	f, names := newFirm(t), oneOnEach(2)
 	r := f.start(server.Config{Loops: 2, Advertise: []string{"203.0.113.7:4000"}})

@@ -64,8 +64,26 @@ func whole(loops []loopSample) relay.Snapshot {
 			peers[peer.Address] = addLoad(peers[peer.Address], peer)
 		}
 	}
-	w.Peers = slices.Collect(maps.Values(peers))
+	w.Peers, w.Sources = slices.Collect(maps.Values(peers)), unspilt(w.Sources)
 	return w
+}
+
+// unspilt makes one camera of each that is on several loops.
+func unspilt(parts []relay.CameraState) (cameras []relay.CameraState) {
+	// A camera's own loop is the one that is pulled from.
+	slices.SortFunc(parts, func(a, b relay.CameraState) int { return cmp.Or(cmp.Compare(a.Name, b.Name), b.Pulls-a.Pulls) })
+	for _, part := range parts {
+		if len(cameras) == 0 || cameras[len(cameras)-1].Name != part.Name {
+			cameras = append(cameras, part)
+			continue
+		}
+		c := &cameras[len(cameras)-1]
+		for layer, n := range part.Viewers {
+			c.Viewers[layer] += n
+		}
+		c.Pulls = max(c.Pulls-1, 0)
+	}
+	return cameras
 }
 
 // addLoad adds one more loop of a relay to those before. The first one's

@@ -20,6 +20,19 @@ const maxHandshakes = 2048
 // request's Codec and Layers from the offer before it asks Server.Admit. An
 // unusable offer is refused as Denied, with what is wrong in the Detail.
 func (e *Endpoint) Accept(ctx context.Context, request session.Request, sdp string) (id session.ID, answer string, refusal *session.Refusal) {
+	return e.accept(ctx, request, sdp, e.candidates)
+}
+
+// AcceptLocal is Accept for a caller on this machine, which may not be able to reach what is advertised.
+func (e *Endpoint) AcceptLocal(ctx context.Context, request session.Request, sdp string) (id session.ID, answer string, refusal *session.Refusal) {
+	at := e.addr
+	if at.Addr().IsUnspecified() {
+		at = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), at.Port())
+	}
+	return e.accept(ctx, request, sdp, []jsep.Candidate{{Addr: at}})
+}
+
+func (e *Endpoint) accept(ctx context.Context, request session.Request, sdp string, at []jsep.Candidate) (id session.ID, answer string, refusal *session.Refusal) {
 	offer, err := jsep.ParseOffer(sdp, request.Role)
 	if err != nil {
 		return 0, "", &session.Refusal{Reason: session.Denied, Detail: err.Error()}
@@ -28,7 +41,7 @@ func (e *Endpoint) Accept(ctx context.Context, request session.Request, sdp stri
 		request.Codec, request.Layers = offer.Codec, len(offer.Terms.Streams)
 	}
 	local := newParty()
-	local.Candidates = e.candidates
+	local.Candidates = at
 	answer = offer.Answer(local) // before the machine has the terms, which it may change
 	err = e.Do(ctx, func(now units.Instant) {
 		id, refusal = e.admit(request, offer.Agreement, local)
