@@ -40,14 +40,25 @@ lateness it was, and a deaf feed keeps under the link's rate. A NACK is also jud
 **The test for a policer ended with its bucket empty**, and the next burst of video lost a packet. A repair had always hidden that. There
 are now no bursts for 150 ms after it.
 
-**The band was too tight for a policer.** Its rate is read to about one packet in a hundred. Twelve readings of one 1,495 kbps link ran from 1,468
-to 1,502, with a mean of 1,488, and 1,485 was needed twice running. Both thresholds are now 0.15 of the band lower on such a link. And while the relay lags,
-an audit that fails by less than the band's width is put off. With 200 viewers near the edges, none was left on a forbidden layer.
+**A stall passed a policer off as a tiny queue.** The two are told apart by a second train, which a policer drops only if its bucket is
+still empty. After a stall it was not, so one viewer was given the top layer on 2.7 Mbps. A late check now gives way to another drain.
+And readings that stalls leave too short to answer by are pooled.
+
+**That viewer then flickered**, every second, and nothing stopped it. The feed restarts lower when a layer that it has only just reached breaks,
+and goes back up by itself. Breaks during a stall are held against nobody, so the selector never learned. It now gives a layer up at the second such
+relapse in 10 s, whoever is to blame. On seeds 9 to 14 of the last row `steady` then broke no more, where it had 19 times on one seed alone.
+
+While the relay lags, an audit that fails by less than the band's width is also put off.
 
 ## Wrong guesses
 
 - Our first cure for the deaf relay was only to cap its pace. That left the second after the lag, when the cap had gone and the belief had not.
 - Our second told deafness from sleep by whether the feed had sent anything meanwhile. Between two frames it had not. Only the relay knows.
+- We took the band to be too tight for a policer, whose rate is read only to a packet in a hundred, and lowered both thresholds by 0.15 of it (16198fa).
+  But the viewer who suggested it was held down by something else: a rough reading, from the next layer's trial, overruled an exact one. With that
+  mended, 1,200 viewers near the edges broke nothing with either band, so the second band went.
+- Not trying the next layer at all, once a policer is known to be too slow for it, saved padding. But that trial is also how viewers behind
+  a shared policer notice each other: over 24 seeds their `base_flows` violations went from 277 to 407.
 - Parity for what was sent just before a relay turned deaf changed nothing, and was not kept.
 
 ## What is left
@@ -55,3 +66,4 @@ an audit that fails by less than the band's width is put off. With 200 viewers n
 - With reports 300 ms late, a loss in the first tenth of a second, or a burst that parity does not cover, costs a freeze of about 650 ms.
 - A top layer that fills 84% of a link with CoDel or a shallow queue has no room to make up for a relay that sleeps 15% of the time. It freezes now and then.
 - A viewer who suspects neighbours during stalls still waits for a bid, and may be a few seconds late on its layer.
+- A policer that several viewers share is [still served badly](shared-uplinks.md), with or without lag.

@@ -1,6 +1,9 @@
 package probe
 
 import (
+	"math"
+	"time"
+
 	"github.com/steadycast/steadycast/internal/path"
 	"github.com/steadycast/steadycast/internal/units"
 )
@@ -23,6 +26,9 @@ type overflow struct {
 
 // chance is the share of losses under which they are forgotten as they come.
 const chance = 0.06
+
+// halfPacket is how far out the bytes between two drops are, as a rule.
+const halfPacket = 600
 
 // established is how many runs of losses show that the link is full.
 const established = 6
@@ -66,4 +72,17 @@ func (o *overflow) rate(loss *path.Loss) units.Bitrate {
 }
 
 // error returns the standard error of rate, as a share of it.
-func (o *overflow) error() float64 { return 600 / max(1, float64(o.passed)) }
+func (o *overflow) error() float64 { return halfPacket / max(1, float64(o.passed)) }
+
+// spills pools overflows that were each too short to answer by.
+type spills struct {
+	passed units.Bytes
+	took   time.Duration
+	count  float64
+}
+
+// add returns the rate of all so far, and its standard error as a share of it.
+func (s *spills) add(o *overflow) (units.Bitrate, float64) {
+	*s = spills{s.passed + o.passed, s.took + o.to.Sub(o.from), s.count + 1}
+	return s.passed.Over(s.took), halfPacket * math.Sqrt(s.count) / max(1, float64(s.passed))
+}

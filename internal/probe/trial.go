@@ -120,6 +120,7 @@ type Trial struct {
 	stretch     time.Duration // added to scouts, after one that was too short to tell
 	rises       float64
 	bucket      bucket
+	spills      spills
 	suspected   units.Bitrate // of a policer that is yet to be checked
 	// The holding trains so far, pooled by the inverse of their variance.
 	holds, counted int
@@ -216,6 +217,9 @@ func (t *Trial) start(now units.Instant, c Conditions, id path.TrainID) {
 	}
 	t.running = true
 	t.trains++
+	if now.Sub(t.train.Until) > g.Lag+atOnce {
+		t.suspected = 0 // a bucket has had time to fill, and would swallow the check
+	}
 	switch {
 	case t.Contested && (t.Audit || goal <= reach(shortest)):
 		length := max(time.Duration(float64(c.Budget)/t.Tolerance), shortest)

@@ -58,6 +58,9 @@ func (t *Trial) drained(r Reading) {
 	case r.Overflow >= t.Rate && t.Audit && t.Question.Policed:
 		t.policed(r.Overflow)
 	case r.Overflow != 0 && !t.callable(r, 1.5): // try again, while the bucket is empty
+		if rate, err := t.spills.add(&t.train.overflow); err < precision {
+			t.policed(rate)
+		}
 	case r.Overflow != 0 && !t.Question.Policed && (r.Queued || t.train.overflow.began.Sub(t.train.first.At) < atOnce):
 		t.suspected = r.Overflow
 	case r.Overflow >= t.Rate && t.surprising() && t.holds == 0:
@@ -83,8 +86,6 @@ func (t *Trial) checked(r Reading) {
 		t.Deep, t.verdict = false, Verdict{Capacity: r.Delivered(), Brittle: true}
 	case r.Lossy:
 		t.policed(suspected)
-	default:
-		t.suspected = suspected
 	}
 }
 

@@ -58,6 +58,7 @@ type Selector struct {
 
 	// Stepping down.
 	brake     brake
+	relapses  relapses
 	sent      media.Layer // as of the last check
 	urgent    bool
 	before    *standing // what a step down that is under way would give up

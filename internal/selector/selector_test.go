@@ -222,3 +222,15 @@ func TestAStoppedPictureDoesNotWaitOnKeyframesThatComeTooOld(t *testing.T) {
 		t.Errorf("after two, want the layer below, paced for its keyframes to be on time; got %+v", d)
 	}
 }
+
+func TestALayerThatRelapsesTwiceIsGivenUpWhoeverIsToBlame(t *testing.T) {
+	r := newRig(20_000 * kbps)
+	r.run(20 * second)
+	for n, want := range []media.Layer{top, middle} {
+		r.view.Sending = base // as when the feed restarts lower
+		if got := r.Decide(r.now, &r.view).Layer; got != want {
+			t.Fatalf("after %d relapses: chose layer %d, want %d", n+1, got, want)
+		}
+		r.run(second)
+	}
+}

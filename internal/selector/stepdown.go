@@ -31,7 +31,11 @@ type standing struct {
 func (s *Selector) checkBrake(now units.Instant, v *View) {
 	layer := s.choice(v)
 	s.followSwitch(now, v)
-	// The feed restarts lower after a layer that broke at once, which must count against it.
+	if s.relapses.again(now, v.Sending, layer) {
+		s.stepDown(now, v, Highest(&v.Ladder, layer-1))
+		return
+	}
+	// Even one relapse counts among the layer's breaks.
 	if v.Sending != media.NoLayer && v.Sending < layer && !s.brake.keepsBreaking(v, s.patience(v)) || s.reprieve(now, v) {
 		return
 	}
