@@ -56,9 +56,8 @@ type Config struct {
 	Rand     *rand.Rand
 	// Siblings is nil unless the process runs several Relays under the one Address.
 	Siblings Siblings
-	// ViewerCost is what a newcomer is expected to add to the share that Worked is given,
-	// if that is more than it takes of a loop.
-	ViewerCost float64
+	// Cores is how many it and its siblings have. With fewer than two, only its loop can run short.
+	Cores int
 }
 
 // party is the relay's side of one session.
@@ -106,7 +105,7 @@ func New(now units.Instant, c Config, shell session.Shell, bus session.Bus) *Rel
 		config: c, shell: shell, parties: map[session.ID]party{}, cameras: map[string]*camera{},
 		neighbours: map[session.Address]*neighbour{}, guarantors: map[control.Bond]*guarantor{},
 		bus: bus, beat: uplink.NewChorus(c.Address, bus), streets: map[netip.Addr]*street{}, budgets: map[string]*site.Budget{},
-		seats: seats{backing: backing{}}, strain: strain{viewerCost: max(c.ViewerCost, viewerCost)}, drain: newDrain(),
+		seats: seats{backing: backing{}}, drain: newDrain(),
 		lag: lag{due: units.Never, usualGap: longestHush / hushGaps},
 	}
 	r.listen(now)

@@ -315,7 +315,7 @@ func TestNewcomersAreTurnedAwayBeforeTheLoopIsFull(t *testing.T) {
 		b := newBench(100_000)
 		for range 30 {
 			b.run(100 * ms)
-			b.Worked(b.now, busy)
+			b.Worked(b.now, session.Work{Loop: busy})
 		}
 		b.hear(next, 0)
 		b.hear(third, 0)
@@ -351,7 +351,7 @@ func TestAViewerCountsAtItsFullCostUntilItIsSentThatMuch(t *testing.T) {
 	}{{300 * units.Kbps, false}, {viewerRate, true}} {
 		const viewers = 1000
 		b := newBench(100_000)
-		b.Worked(b.now, 0)
+		b.Worked(b.now, session.Work{})
 		for range viewers {
 			b.offer(insister)
 			b.ping(b.lastID, 1, b.now)
@@ -359,10 +359,40 @@ func TestAViewerCountsAtItsFullCostUntilItIsSentThatMuch(t *testing.T) {
 		for range 50 {
 			b.now = b.now.Add(100 * ms)
 			b.counts.Feeds.Video += viewers * tc.rate.In(100*ms)
-			b.Worked(b.now, 0.45)
+			b.Worked(b.now, session.Work{Loop: 0.45})
 		}
 		if room := b.spare(roomy); room > 0 != tc.room {
 			t.Errorf("5 s after they came, with each at %v, there is room for %d", tc.rate, room)
+		}
+	}
+}
+
+// siblings are others that hold so much.
+type siblings struct {
+	onlyChild
+	held Holding
+}
+
+func (s siblings) Held() Holding { return s.held }
+
+func TestLoopsWithTimeToSpareCanRunOutOfCoresBetweenThem(t *testing.T) {
+	for _, tc := range []struct {
+		rule   string
+		others Holding
+		room   bool
+	}{
+		{"half of the cores are in use", Holding{Cores: 3}, true},
+		{"nearly all are", Holding{Cores: 6}, false},
+		{"or will be, once the others' newcomers have climbed", Holding{Cores: 3, ToCome: 2000}, false},
+	} {
+		b := newBench(100_000)
+		b.config.Cores, b.config.Siblings = 8, siblings{held: tc.others}
+		for range 30 {
+			b.run(100 * ms)
+			b.Worked(b.now, session.Work{Loop: 0.4, Cores: 1})
+		}
+		if _, refusal := b.offer(newcomer); refusal.Reason != session.Busy != tc.room {
+			t.Errorf("%s: a newcomer is told %+v", tc.rule, refusal)
 		}
 	}
 }

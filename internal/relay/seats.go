@@ -22,12 +22,11 @@ func (b backing) add(primary session.Address, n int) {
 	}
 }
 
-func (s *seats) held() Seats {
-	held := Seats{Taken: s.taken}
+func (s *seats) kept() (most int) {
 	for _, n := range s.backing {
-		held.Kept = max(held.Kept, n)
+		most = max(most, n)
 	}
-	return held
+	return most
 }
 
 // capacity returns the seats that the relay's siblings have left it.
@@ -45,7 +44,7 @@ func (r *Relay) room() int {
 	if r.lag.behind() || r.reach.cutOff {
 		return 0
 	}
-	return min(r.unpromised()-r.seats.held().Kept, r.spare(roomy))
+	return min(r.unpromised()-r.seats.kept(), r.spare(roomy))
 }
 
 // sit gives the viewer a seat, and reports whether there was one.
@@ -60,7 +59,7 @@ func (w *watcher) sit() bool {
 	w.seated = true
 	w.r.seats.taken++
 	w.camera.seated++
-	w.r.config.Siblings.Hold(w.r.seats.held())
+	w.r.hold()
 	return true
 }
 
@@ -75,7 +74,7 @@ func (w *watcher) standBy(primary session.Address) bool {
 	s.backing.add(primary, 1)
 	w.camera.backing.add(primary, 1)
 	s.standbys++
-	w.r.config.Siblings.Hold(s.held())
+	w.r.hold()
 	return true
 }
 
@@ -95,5 +94,5 @@ func (w *watcher) release() {
 		w.camera.backing.add(w.primary, -1)
 	}
 	w.seated, w.primary = false, ""
-	w.r.config.Siblings.Hold(s.held())
+	w.r.hold()
 }

@@ -5,13 +5,13 @@ import "github.com/steadycast/steadycast/internal/session"
 // Siblings is the other Relays of a process that has several loops. Each has
 // cameras of its own, and peers on other machines only, so none ever stands by
 // or vouches for one that would die with it. All that they share is the
-// machine's Capacity, and the sites' budgets.
+// machine's Capacity and Cores, and the sites' budgets.
 type Siblings interface {
 	// Name tells this Relay from the others.
 	Name() string
-	// Hold says what this one now holds of the Capacity, and Held what the others do.
-	Hold(Seats)
-	Held() Seats
+	// Hold says what this one now holds of those, and Held what the others do.
+	Hold(Holding)
+	Held() Holding
 	// Lends reports whether a camera publishes to a sibling, if anywhere. Its viewers
 	// here are those whom that had too many of, and it is pulled from Sibling.
 	Lends(camera string) bool
@@ -20,15 +20,26 @@ type Siblings interface {
 // Sibling is dialled to reach the one that lends a camera.
 const Sibling session.Address = "sibling"
 
-// Seats is a part of a relay's capacity.
-type Seats struct {
-	Taken int
-	Kept  int // for the standbys of a neighbour that fails
+// Holding is a part of a machine.
+type Holding struct {
+	Taken  int     // seats
+	Kept   int     // for the standbys of a neighbour that fails
+	Cores  float64 // in use
+	ToCome float64 // viewers who are let in, and not yet in that
+}
+
+// Plus returns the two together.
+func (h Holding) Plus(o Holding) Holding {
+	return Holding{h.Taken + o.Taken, h.Kept + o.Kept, h.Cores + o.Cores, h.ToCome + o.ToCome}
+}
+
+func (r *Relay) hold() {
+	r.config.Siblings.Hold(Holding{r.seats.taken, r.seats.kept(), r.strain.work.Cores, r.toCome()})
 }
 
 type onlyChild struct{}
 
 func (onlyChild) Name() string      { return "" }
 func (onlyChild) Lends(string) bool { return false }
-func (onlyChild) Hold(Seats)        {}
-func (onlyChild) Held() Seats       { return Seats{} }
+func (onlyChild) Hold(Holding)      {}
+func (onlyChild) Held() Holding     { return Holding{} }

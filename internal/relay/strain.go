@@ -6,62 +6,84 @@ import (
 
 	"github.com/steadycast/steadycast/internal/feed"
 	"github.com/steadycast/steadycast/internal/probe"
+	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
-// All of these are shares of the loop's time. Once it has none left every viewer
+// A relay can run out of two things: its loop's time, and the machine's cores, which
+// its siblings and the writing of packets take too. Once either is gone every viewer
 // suffers, so probes give way first, and then newcomers.
+
+// limit is a share of each.
+type limit struct{ loop, cores float64 }
+
+// Newcomers are taken up to roomy, and those with nowhere else to go up to full.
+var roomy, full = limit{0.72, 0.8}, limit{0.85, 0.9}
+
 const (
-	// Newcomers are taken up to roomy, and those with nowhere else to go up to full.
-	roomy, full = 0.72, 0.85
-	// Past pressed, trains are sent in clumps.
+	// What a viewer of the top layer takes of an ordinary server's loop and cores, and a
+	// probe train of its loop. They only forecast: on a slower one, the measure stops the intake.
+	viewerLoop, viewerCores, trainLoop = 0.0005, 0.0014, 0.0007
+	viewerRate                         = 3700 * units.Kbps
+	busyMemory                         = 500 * time.Millisecond
+	// Past pressed of either, trains are sent in clumps.
 	pressed = 0.3
-	// What a viewer of the top layer and a probe train take on an ordinary server.
-	// They only forecast: on a slower one, the measured share stops the intake.
-	viewerCost, trainCost = 0.0005, 0.0007
-	viewerRate            = 3700 * units.Kbps
-	busyMemory            = 500 * time.Millisecond
 	// leastTrains may start in each of the shell's periods however busy the loop
 	// is, so that a link that has shrunk is still found out.
 	leastTrains = 16
 )
 
-// strain is how near the relay's loop is to having no time left. A shell that
-// has no such limit never calls Worked, and then nothing is held back.
+// strain is how near the relay is to having no time left. A shell that has no such
+// limit never calls Worked, and then nothing is held back.
 //
 // Every viewer is provided for as if on the top layer, since any link may come to
 // carry it, and a climb sends about as much.
 type strain struct {
-	viewerCost float64
-	at         units.Instant
-	sent       feed.Counts // by then
+	at   units.Instant
+	sent feed.Counts // by then
 	// These are smoothed alike. What is being sent is counted in viewers of the top layer.
-	busy, video, padding float64
-	trains               probe.Quota
+	work           session.Work
+	video, padding float64
+	trains         probe.Quota
 }
 
 // Worked implements session.Server.
-func (r *Relay) Worked(now units.Instant, share float64) {
+func (r *Relay) Worked(now units.Instant, work session.Work) {
 	s, sent := &r.strain, r.counts.Feeds
 	elapsed := now.Sub(s.at)
 	// One long pause says little about the load that follows it.
 	weight := min(elapsed.Seconds()/busyMemory.Seconds(), 0.3)
 	viewers := func(bytes units.Bytes) float64 { return float64(bytes.Over(elapsed)) / float64(viewerRate) }
-	s.busy += weight * (share - s.busy)
+	s.work.Loop += weight * (work.Loop - s.work.Loop)
+	s.work.Cores += weight * (work.Cores - s.work.Cores)
 	s.video += weight * (viewers(sent.Video-s.sent.Video) - s.video)
 	s.padding += weight * (viewers(sent.Padding-s.sent.Padding) - s.padding)
 	s.at, s.sent = now, sent
-	s.trains.Refill(max(leastTrains, int((full-share)/trainCost/2)), share > pressed)
+	r.hold()
+
+	share := work.Loop
+	if cores := r.config.Cores; cores > 1 {
+		share = max(share, (work.Cores+r.config.Siblings.Held().Cores)/float64(cores))
+	}
+	s.trains.Refill(max(leastTrains, int((full.loop-share)/trainLoop/2)), share > pressed)
 }
 
-// spare returns how many more viewers would bring the loop to that share.
-func (r *Relay) spare(share float64) int {
+// toCome returns the load that is let in and not yet measured, in viewers.
+func (r *Relay) toCome() float64 {
+	return max(0, float64(r.seats.taken)-r.strain.video) - r.strain.padding
+}
+
+// spare returns how many more viewers would bring the relay to a limit.
+func (r *Relay) spare(l limit) int {
 	s := &r.strain
 	if s.at == 0 {
 		return math.MaxInt
 	}
-	toCome := max(0, float64(r.seats.taken)-s.video) - s.padding
-	return int((share-s.busy)/s.viewerCost - toCome)
+	viewers := (l.loop - s.work.Loop) / viewerLoop
+	if others := r.config.Siblings.Held(); r.config.Cores > 1 {
+		viewers = min(viewers, (l.cores*float64(r.config.Cores)-s.work.Cores-others.Cores)/viewerCores-others.ToCome)
+	}
+	return int(viewers - r.toCome())
 }
 
 // short reports whether a viewer's offer must be refused for want of CPU.

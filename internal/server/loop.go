@@ -29,7 +29,7 @@ type loop struct {
 	relay    *relay.Relay   // to be touched only on the endpoint's loop
 	machine  session.Server // the relay, as the endpoint sees it
 
-	taken, kept atomic.Int64 // its seats, for the other loops to read
+	holding atomic.Pointer[relay.Holding] // for the other loops to read
 }
 
 // openLoops opens every loop and then runs them all, or else leaves none open.
@@ -37,6 +37,7 @@ func (s *Server) openLoops(nats bus.Config) error {
 	ids := new(atomic.Uint64)
 	for index := range s.config.Loops {
 		l := &loop{plane: plane{index, s.config.Loops}, server: s}
+		l.Hold(relay.Holding{})
 		if err := l.open(ids, nats); err != nil {
 			for _, opened := range s.loops {
 				opened.endpoint.Release()
@@ -81,7 +82,7 @@ func (l *loop) run() {
 	build := func(shell session.Shell) session.Server {
 		l.relay = relay.New(transport.Now(), relay.Config{
 			Address: s.addrs.URL, Peers: s.namedPeers, Capacity: s.config.Capacity, Sites: s.config.Sites, Policy: s.config.Lab.Policy,
-			Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Siblings: l, ViewerCost: viewerCost(l.of),
+			Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Siblings: l, Cores: transport.Cores(),
 		}, shell, l)
 		l.setWallClock(transport.Now())
 		return l.relay
@@ -90,9 +91,6 @@ func (l *loop) run() {
 		l.machine = tap(l.endpoint, build)
 	} else {
 		l.machine = build(l.endpoint)
-	}
-	if l.of > 1 {
-		l.machine = newTenant(l.machine, s.loops)
 	}
 	s.goroutines.Go(func() { s.stop(l.endpoint.Run(s.life, l.machine)) })
 }
@@ -155,20 +153,16 @@ func (l *loop) Name() string {
 }
 
 // Hold implements relay.Siblings.
-func (l *loop) Hold(seats relay.Seats) {
-	l.taken.Store(int64(seats.Taken))
-	l.kept.Store(int64(seats.Kept))
-}
+func (l *loop) Hold(h relay.Holding) { l.holding.Store(&h) }
 
 // Held implements relay.Siblings. Loops that read it at the same instant may each take the last seat.
-func (l *loop) Held() (seats relay.Seats) {
+func (l *loop) Held() (sum relay.Holding) {
 	for _, other := range l.server.loops {
 		if other != l {
-			seats.Taken += int(other.taken.Load())
-			seats.Kept += int(other.kept.Load())
+			sum = sum.Plus(*other.holding.Load())
 		}
 	}
-	return seats
+	return sum
 }
 
 // ask returns what f makes of each loop's relay, on that loop.

@@ -60,11 +60,17 @@ type Server interface {
 	// left as late as until, so its send times cannot be trusted. RTP that was
 	// StaleAfter old by then may have been dropped.
 	Delayed(from, until units.Instant)
-	// Worked says what share of the time since the last call the shell's loop was
-	// not idle. A real shell calls it about ten times a second.
-	Worked(now units.Instant, share float64)
+	// Worked says how busy the shell has been since the last call. A real shell
+	// calls it about ten times a second.
+	Worked(now units.Instant, work Work)
 	// Heard hands over a message from the Bus, valid until it returns.
 	Heard(now units.Instant, subject string, message []byte)
+}
+
+// Work is a shell's load.
+type Work struct {
+	Loop  float64 // the share of its loop's time that went on what nothing else can do
+	Cores float64 // that, and all encrypting and sending
 }
 
 // Sender sends on open sessions.

@@ -100,7 +100,7 @@ func (p *probe) Admit(units.Instant, session.ID, session.Request) *session.Refus
 func (p *probe) Moving(units.Instant, session.ID)                                  {}
 func (p *probe) Moved(_ units.Instant, _ session.ID, to netip.AddrPort)            { report(p.moved, to) }
 func (p *probe) Delayed(from, until units.Instant)                                 { report(p.delayed, until.Sub(from)) }
-func (p *probe) Worked(units.Instant, float64)                                     {}
+func (p *probe) Worked(units.Instant, session.Work)                                {}
 func (p *probe) Heard(units.Instant, string, []byte)                               {}
 
 func (p *probe) do(f func(now units.Instant)) {

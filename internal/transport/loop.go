@@ -44,7 +44,7 @@ func (e *Endpoint) Run(ctx context.Context, machine session.Machine) error {
 		if e.config.Crowded {
 			e.poller.rest(began.Add(gather))
 		}
-		if e.work.share < pressed {
+		if e.work.Loop < pressed {
 			e.outbox.spare = spareWrites
 		}
 	}
@@ -80,17 +80,18 @@ func (e *Endpoint) turn(began units.Instant) (next units.Instant, more bool) {
 
 // work is the loop's load, as last reported.
 type work struct {
-	at    units.Instant
-	busy  time.Duration // in all, by then
-	share float64       // of the period before
+	session.Work  // in the period before at
+	at            units.Instant
+	busy, writing time.Duration // in all, by then
 }
 
 // reportWork tells a server how busy the loop was in the turns before this one.
 func (e *Endpoint) reportWork(began units.Instant) {
 	if elapsed := began.Sub(e.work.at); e.server != nil && elapsed >= workPeriod {
-		busy := time.Duration(e.count.busy.Load())
-		e.work = work{began, busy, float64(busy-e.work.busy) / float64(elapsed)}
-		e.server.Worked(e.now, e.work.share)
+		busy, writing := time.Duration(e.count.busy.Load()), time.Duration(e.count.writing.Load())
+		loop, writers := float64(busy-e.work.busy)/float64(elapsed), float64(writing-e.work.writing)/float64(elapsed)
+		e.work = work{session.Work{Loop: loop, Cores: loop + writers}, began, busy, writing}
+		e.server.Worked(e.now, e.work.Work)
 	}
 }
 
