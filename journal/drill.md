@@ -152,8 +152,12 @@ a regression we ran the same plan on six VMs at once. These are all six runs:
 | `no_lockstep` | 0, 4, 1 | 0, 0 | 0 |
 | joins over 2 s | 1, 2, 1 | 1, 1 | 2 |
 
-So it was the host. But no run was clean, the eight freezes came during a drain and are not traced, and with half its CPU gone the system keeps
+So it was the host. But no run was clean, and with half its CPU gone the system keeps
 its frames whole and little else.
+
+The eight freezes came during a drain, and their record is gone. The plan kills a draining relay's standby for 3 s, and in a run whose record we have, several
+viewers froze for 0.3 s, a second after it came back. Written as a scenario, that [showed a bug](one-track-many-writers.md) with the same marks, now mended. We have not run the plan again.
+The three late frames are [most likely the harness's own](frame-age.md).
 
 ## A relay that is really short of CPU
 

@@ -24,6 +24,15 @@ that it ran; 52 of the first 60 random schedules broke some promise.
 | The next relay learned a path's losses from a freeze of its own. | The proof carries them, and the first keyframe has parity. |
 | A viewer hit during a climb began it again, and had no time left. | The proof carries the climb: 68 schedules slow to their target became 52. |
 | The next relay took one unlucky trial, or a suspected crowd, for a fact. | A viewer on the base layer asks again soon after a move, and suspicions are not carried. |
+| A draining relay sent newcomers to the camera's first choice, which had just been dead. | It sends them where the camera is going. |
+| It sent a camera to a standby that had restarted, and [held none of its frames](one-track-many-writers.md). | The standby must be pulling the camera. |
+| A viewer that had just been handed over was given a Route from an earlier cut, and fled. | A Route is withdrawn when nobody keeps it true. |
+| A report from a viewer's old address, read late, was taken for [another move](new-address.md). | That address is remembered. |
+| Parity began when reports were late, and [the viewer had kept nothing](repair-or-parity.md) to use it with. | A loss wakes its decoder. |
+| A first climb was never carried to the next relay after all: a capacity not yet measured was taken for too small. | It is carried. |
+| A layer presumed in a suspected crowd was bid for, at twice the link's rate, by a viewer now alone. | Only what was proved is carried, and it counts as proved. |
+| A viewer that had moved lost its last bid by chance, about one time in thirty, and then needed two more. | That takes two errors and not one. For all viewers it broke `crowds/small.yaml`, so it is only for those. |
+| The frame after a failover's keyframe was lost, and its repair ended a second freeze. Only a keyframe may. | The viewer asks for one, until the picture has lasted a second. Holding the first keyframe would have hidden the gap, but added 33 ms to every freeze. |
 
 Several are now in `scenarios/regressions/`.
 
@@ -80,12 +89,13 @@ We have not counted how many of the rows' cases are just these two.
 
 ## The test
 
-`lab/search` runs the first 24 seeds. It holds them to every promise but three, and those to a count. At `9a67d2f` it failed by one
+`lab/search` runs the first 24 seeds. It holds them to every promise but two, and those to a count. At `9a67d2f` it failed by one
 schedule, in which a viewer on 650 kbps lost a packet just after a drain's handover. The counts stayed and the system changed: a keyframe now
 gets parity [however little room there is](repair-or-parity.md#the-first-keyframe-at-a-new-relay).
 
-One count was raised, and should not have been: `base_flows` was set at three, and went to four in `f2b3aaa`. We have not won it back. The
-four are two lossy links frozen 1.3% of the time, a join of 2.15 s, and two changes of address 190 ms apart.
+One count was raised, and should not have been: `base_flows` was set at three, and went to four in `f2b3aaa`. It is now two, `failover` is one, and
+`right_layer` has gone from two to none. Seed 9 has two viewers who lose a packet in their first seconds, before any parity is planned. Seed 22 has two
+changes of address 190 ms apart. Seed 20 left the list by luck: nothing that we changed aimed at its three freezes of about 220 ms.
 
 ## The same rule in a browser
 

@@ -54,6 +54,13 @@ busy loops. One run each:
 and its goroutine then waited 74 to 103 ms between the two. No library can close that gap, since the application's own first
 instruction can be held up too. One that must be exact has `Frame.Captured`, to compare with the clock when it uses the frame.
 
+A second harness saw the same on a VM that had lost half its CPU: 3 frames of 933,503, up to 429 ms old. We looked for something of ours between the
+reading and the call, and the compiled code has no lock, allocation or other call there. But all three came in one stall, to three viewers, which is too much for
+chance in a few instructions. That harness's callback allocates before it reads its own clock, and an allocation can wait for the collector. That is the likely cause, and is not proved.
+
+The same reading found a hole that no run had shown. A relay answers a Ping as of its arrival, by the kernel's stamp, which is on the wall clock. Were that clock
+set forward while the Ping waited, the answer would understate the camera's clock, and the viewer keeps the lowest answer. The step is now taken out (`transport/stamps_linux.go`).
+
 **A wrong guess: that SIGSTOP would show it.** 114 stops of about 440 ms found no late frame even before the fix. A signal comes at any
 time, mostly while the viewer sleeps, but a core is taken away only from a thread that is running.
 

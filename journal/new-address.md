@@ -17,6 +17,9 @@ The round trip of the challenge is now used (`feed/moved.go`):
 With 36 viewers on 5 to 60 ms, each moving every 20 s for 100 s, seeds 1-4 had 229 freezes with a median of 375 ms. They have 57,
 of 260 ms. `regressions/new-address.yaml` keeps the case.
 
+What still comes from the old address is no second move. It used to hold the feed in the middle of that keyframe, when reports were read late or the old path was the slower
+(`regressions/new-address-read-late.yaml`).
+
 An address that never proves itself holds the feed once in 10 s, for two round trips and 100 ms.
 
 **What is left**, in the cases that we read: a second change before the first is over, and a change just after a keyframe, when

@@ -19,6 +19,10 @@ waits up to 120 ms for it, and then settles for a keyframe.
 `go test ./internal/upload -run Handover` moves a camera on 6.5 Mbps at twelve points of a frame's sending, with a backbone
 of 10 ms. Neither relay misses a frame on any layer, and no keyframe is asked for.
 
+That needs the new relay to hold the frame that the seam names. One that had been killed and restarted was still the camera's standby by name, so the camera
+was sent there 30 ms after reconnecting, and all its viewers froze for 0.3 s. A camera that others pull now leaves only when its standby has been pulling it for a second
+(`regressions/heir-restarts.yaml`: 3 of seeds 1-40 froze before, and none since).
+
 ## Publishers that cannot be asked the time
 
 A browser or OBS answers no Ping, and starts each layer's timestamps anywhere. Most do repeat a packet when asked, so the

@@ -131,7 +131,7 @@ func (f *Feed) Receive(now, arrived units.Instant, datagram []byte) {
 			}
 		case wire.KindPLI, wire.KindFIR:
 			// A keyframe that the viewer cannot have seen yet is the answer already.
-			if sent := f.stream.keyframeSent; f.ledger.Acked() >= sent || sent.Add(f.gauge.RTT*3/4+f.gauge.Queue) < now {
+			if sent := f.stream.keyframeSent; f.ledger.Acked() >= sent || sent.Add(f.gauge.RTT*3/4+f.gauge.Queue) < arrived {
 				f.giveUp(now)
 			}
 		}

@@ -9,7 +9,7 @@ import (
 	"github.com/steadycast/steadycast/internal/media"
 )
 
-// idleAfter is how many packets with no parity among them free a Decoder's memory.
+// idleAfter is how many packets with no loss or parity among them free a Decoder's memory.
 const idleAfter = 2000
 
 // equation is a coefficient for each column, and then the sum that they make.
@@ -18,8 +18,9 @@ type equation [columns + maxSymbol]byte
 
 // Decoder rebuilds one stream's lost packets. It keeps the first few, since a
 // stream that has moved from another relay starts with a keyframe and its parity.
-// After those it keeps nothing until parity comes, so it costs a viewer on a good
-// link nothing. The zero Decoder is ready to use.
+// After those it keeps nothing until a packet is lost or parity comes, so it costs
+// a viewer on a good link nothing. Parity alone would wake it too late: a sender
+// starts when repairs have already stopped. The zero Decoder is ready to use.
 type Decoder struct {
 	begun   bool
 	symbols *[columns][]byte // by sequence number; empty if missing
@@ -36,14 +37,19 @@ type Decoder struct {
 // rebuilt. Their payloads are valid until found returns.
 func (d *Decoder) Video(p Packet, found func(Packet)) {
 	if !d.begun {
-		d.wake(p.Seq)
+		d.rouse(p.Seq)
 		d.idle = idleAfter - columns
+	}
+	if ahead := int16(p.Seq - d.newest); ahead > 1 {
+		d.rouse(p.Seq)
+	} else if ahead > 0 && d.symbols == nil {
+		d.newest = p.Seq
 	}
 	if d.symbols == nil || symbolHeader+len(p.Payload) > maxSymbol {
 		return
 	}
 	if d.idle++; d.idle > idleAfter {
-		*d = Decoder{begun: true}
+		*d = Decoder{begun: true, newest: p.Seq}
 		return
 	}
 	column := p.Seq % columns
@@ -68,9 +74,7 @@ func (d *Decoder) Parity(payload []byte, found func(Packet)) {
 	if count == 0 || count > MaxWindow || row < columns {
 		return
 	}
-	if d.idle = 0; d.symbols == nil {
-		d.wake(first)
-	}
+	d.rouse(first)
 	if !d.reach(first, first+count-1) || !d.lacks(first, count) {
 		return
 	}
@@ -84,7 +88,12 @@ func (d *Decoder) Parity(payload []byte, found func(Packet)) {
 	d.solve(found)
 }
 
-func (d *Decoder) wake(seq uint16) { d.begun, d.symbols, d.newest = true, new([columns][]byte), seq }
+// rouse has packets kept for a while, from seq on if none are yet.
+func (d *Decoder) rouse(seq uint16) {
+	if d.begun, d.idle = true, 0; d.symbols == nil {
+		d.symbols, d.newest = new([columns][]byte), seq
+	}
+}
 
 // reach moves the columns on to last, and reports whether first is still among them.
 func (d *Decoder) reach(first, last uint16) bool {

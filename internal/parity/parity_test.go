@@ -101,6 +101,14 @@ func TestAStreamWithoutParityIsSoonNotKept(t *testing.T) {
 	}
 }
 
+func TestALossHasPacketsKeptForTheFirstParityToCome(t *testing.T) {
+	s := &stream{t: t}
+	s.video(0, 600, 200, 590)
+	if s.parity(560, 600); !slices.Equal(s.rebuilt, []int{590}) {
+		t.Errorf("rebuilt %v, want 590", s.rebuilt)
+	}
+}
+
 func TestOneParityInSixUndoesTwoPercentLoss(t *testing.T) {
 	s, random := &stream{t: t}, rand.New(rand.NewPCG(1, 1))
 	s.parity(0, 1)

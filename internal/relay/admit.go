@@ -140,6 +140,9 @@ func (r *Relay) placeViewer(now units.Instant, request session.Request) session.
 // door returns where the camera's next viewer should go, from its own relay.
 func (c *camera) door(now units.Instant) session.Address {
 	r := c.r
+	if r.draining() && r.open(now, c.lastHeir, true) {
+		return c.lastHeir // where the camera is about to be
+	}
 	share := max(1, r.config.Capacity/hotShare)
 	if c.seated < share && r.room() > 0 || r.cluster.Isolated(now) {
 		return r.config.Address

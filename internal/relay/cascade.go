@@ -35,7 +35,7 @@ type cascade struct {
 	sweeps       int
 	tried        session.Address // the origin when the last sweep was made
 	lastHeir     session.Address
-	heirSince    units.Instant
+	heirSince    units.Instant // when it was last new, or unready
 }
 
 // direct returns the pull that brings video from the camera's own relay, or
@@ -60,13 +60,13 @@ func (c *camera) seek(now units.Instant) {
 }
 
 func (c *camera) reviewIfUnsupplied(now units.Instant) {
-	if c.missingSince == 0 && !c.flowing(now) || c.viewerRoute.Version == 0 {
+	if c.missingSince == 0 && !c.flowing(now) || !c.viewerRoute.current() {
 		c.reviewNow(now)
 	}
 }
 
 func (c *camera) reviewCascade(now units.Instant) {
-	if heir := c.heir(now); heir != c.lastHeir {
+	if heir := c.heir(now); heir != c.lastHeir || c.unready(now, heir) {
 		c.lastHeir, c.heirSince = heir, now
 	}
 	c.reviewUpstreams(now)

@@ -3,6 +3,7 @@ package relay
 import (
 	"time"
 
+	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
@@ -59,6 +60,22 @@ func (c *camera) evicted(now units.Instant) bool {
 	}
 	began := c.r.drain.began
 	return now.Sub(began) >= lastEviction || now.Sub(max(began, c.heirSince)) >= firstEviction && !c.hasMovableViewers()
+}
+
+// unready reports whether a move to heir would break other relays' pictures. The
+// camera goes on there without a keyframe, so heir must be pulling it already.
+// A name is not enough: the relay may have restarted since.
+func (c *camera) unready(now units.Instant, heir session.Address) (watched bool) {
+	for _, d := range c.downstreams {
+		if now.Sub(d.heard) >= dryAfter {
+			continue
+		}
+		if d.need.From == heir {
+			return false
+		}
+		watched = watched || d.need.Viewers > 0
+	}
+	return watched
 }
 
 func (c *camera) hasMovableViewers() bool {

@@ -173,8 +173,9 @@ func (r *Relay) Advance(now units.Instant) units.Instant {
 }
 
 // Moving implements session.Server.
-func (r *Relay) Moving(now units.Instant, id session.ID) {
-	if w, ok := r.parties[id].(*watcher); ok && w.feed != nil {
+func (r *Relay) Moving(now units.Instant, id session.ID, to netip.AddrPort) {
+	// What comes from the address that a viewer has left was only slow to arrive.
+	if w, ok := r.parties[id].(*watcher); ok && w.feed != nil && to != w.left {
 		w.feed.Moving(now)
 		r.agenda.Set(&w.Task, now)
 	}
@@ -183,7 +184,7 @@ func (r *Relay) Moving(now units.Instant, id session.ID) {
 // Moved implements session.Server.
 func (r *Relay) Moved(now units.Instant, id session.ID, remote netip.AddrPort) {
 	if w, ok := r.parties[id].(*watcher); ok {
-		w.terms.Remote = remote
+		w.left, w.terms.Remote = w.terms.Remote, remote
 		if w.feed != nil {
 			w.feed.Moved(now)
 			w.moveIn(now)

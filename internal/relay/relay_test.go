@@ -169,6 +169,12 @@ func TestWhereAViewerIsSent(t *testing.T) {
 		{"or that relay is full", at(presence.Claim{}, 0), newcomer, 0, self},
 		{"to where a hot camera spills", at(presence.Claim{Door: next}, 100), newcomer, session.Elsewhere, next},
 		{"away from a relay that drains", func(b *bench) { b.Drain(b.now) }, newcomer, session.Elsewhere, next},
+		{"and to where its camera will go", func(b *bench) {
+			id, _ := b.offer(session.Request{Role: session.Publish, Camera: "cam", Insist: true})
+			b.Opened(b.now, id, session.Terms{})
+			b.cameras["cam"].lastHeir, b.cameras["cam"].publishedAt = third, b.now
+			b.Drain(b.now)
+		}, newcomer, session.Elsewhere, third},
 		{"away from one that is short of CPU", func(b *bench) {
 			for range 10 {
 				b.now = b.now.Add(200 * ms)

@@ -21,12 +21,14 @@ type routes struct {
 // route is a control.Route, encoded once for all who will be sent it.
 type route struct {
 	control.Route
-	datagram []byte
+	datagram []byte // empty while nobody keeps it true
 }
+
+func (rt *route) current() bool { return len(rt.datagram) > 0 }
 
 // update makes it say this, and reports whether that is news.
 func (rt *route) update(to control.Route) bool {
-	if rt.Version != 0 && slices.Equal(rt.Relays, to.Relays) &&
+	if rt.current() && slices.Equal(rt.Relays, to.Relays) &&
 		rt.Dry == to.Dry && rt.Adrift == to.Adrift && rt.Leaving == to.Leaving && rt.CutOff == to.CutOff {
 		return false
 	}
@@ -37,7 +39,7 @@ func (rt *route) update(to control.Route) bool {
 
 // offer sends the route to a client that has not said it has it.
 func (rt *route) offer(r *Relay, id session.ID, seen uint32) {
-	if seen < rt.Version {
+	if seen < rt.Version && rt.current() {
 		r.shell.Send(id, rt.datagram, nil)
 	}
 }
@@ -67,6 +69,7 @@ func (c *camera) heir(now units.Instant) session.Address {
 func (c *camera) reviewRoutes(now units.Instant) {
 	r, s := c.r, c.publisher()
 	if len(c.watchers) == 0 && s == nil {
+		c.viewerRoute.datagram = nil // or the next viewer would flee from trouble that is long over
 		return
 	}
 	origin, heir := c.origin(now), c.heir(now)

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"net/netip"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/agenda"
@@ -23,6 +24,7 @@ type watcher struct {
 	id              session.ID
 	steered         bool
 	terms           session.Terms
+	left            netip.AddrPort // its address before terms.Remote
 	openedAt, heard units.Instant
 
 	activation

@@ -35,10 +35,14 @@ func (s *Selector) Save() []byte {
 	if p := &s.prober; p.purpose == climb && !p.trial.Contested {
 		climbing = unfinished{p.layer, p.passed, kbps(p.trial.Capacity())}
 	}
+	crowded, alone := s.crowd.known && s.crowd.sure, s.alone.layer
+	if s.alone.presumed && !crowded {
+		alone = s.proved // it rests on a suspicion, and one who is alone would bid for all of it at once
+	}
 	saved, _ := binary.Append(nil, binary.BigEndian, proof{ // cannot fail: every field has a fixed size
 		CapacityKbps: kbps(s.link.capacity), Climb: climbing,
-		Proved: s.proved, Alone: s.alone.layer, Searched: s.link.searched, Failures: s.memory.failures,
-		Saturated: s.link.saturated, Policed: s.link.policed, Rough: s.link.rough, Crowded: s.crowd.known && s.crowd.sure,
+		Proved: s.proved, Alone: alone, Searched: s.link.searched, Failures: s.memory.failures,
+		Saturated: s.link.saturated, Policed: s.link.policed, Rough: s.link.rough, Crowded: crowded,
 	})
 	return saved
 }
@@ -65,7 +69,7 @@ func (s *Selector) Resume(now units.Instant, saved []byte) {
 	spread := time.Duration(s.random.Float64() * float64(auditEvery/2))
 	s.prober.audits, s.prober.climbs = schedule{now, soonest + spread}, schedule{now, soonest + spread}
 	// One that was still on its way up goes on at once.
-	s.alone = claim{layer: min(max(p.Proved, p.Alone, s.proved), media.MaxLayers-1), at: now, presumed: true}
+	s.alone = claim{layer: min(max(p.Proved, p.Alone, s.proved), media.MaxLayers-1), at: now, presumed: p.Crowded}
 	if s.proved < s.alone.layer || !p.Saturated {
 		s.memory, s.prober.climbs.gap = memory{}, spread/8
 	} else if !p.Crowded && s.proved == media.Base {
@@ -78,7 +82,7 @@ func (s *Selector) Resume(now units.Instant, saved []byte) {
 func (s *Selector) fitToCamera(v *View) {
 	s.resumed = false
 	layer, climbs := s.choice(v), &s.prober.climbs
-	if v.Ladder[layer].Rate > s.link.capacity {
+	if s.link.capacity != 0 && v.Ladder[layer].Rate > s.link.capacity { // a first climb has yet to measure any
 		s.proved = Fitting(&v.Ladder, layer, s.link.capacity)
 		s.alone.layer, s.unfinished = s.proved, unfinished{}
 	} else if next := Above(&v.Ladder, layer); next != media.NoLayer && s.link.capacity >= s.link.toClimb(v.Ladder[next]).Times(0.9) {

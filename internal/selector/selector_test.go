@@ -209,6 +209,20 @@ func TestAProofHoldsOnlyForLayersNoLargerThanItWasMadeWith(t *testing.T) {
 	}
 }
 
+func TestAFirstClimbGoesOnAtTheNextRelayFromWhereItHadGot(t *testing.T) {
+	old := newRig(5000 * kbps)
+	for old.decision.Train.Rate < 2000*kbps {
+		old.run(ms)
+	}
+	r := newRig(5000 * kbps)
+	for r.Resume(r.now, old.Save()); r.decision.Train.ID == 0; {
+		r.run(ms)
+	}
+	if rate := r.decision.Train.Rate; rate < 1000*kbps {
+		t.Errorf("the first train goes at %v, as if the link were unknown", rate)
+	}
+}
+
 func TestAStoppedPictureDoesNotWaitOnKeyframesThatComeTooOld(t *testing.T) {
 	r := newRig(6000 * kbps)
 	r.run(20 * second)

@@ -53,7 +53,7 @@ type Server interface {
 	Admit(now units.Instant, id ID, request Request) *Refusal
 	// Moving says that a session's far end has been heard from a new address,
 	// which is being challenged. It may be said often, and may come to nothing.
-	Moving(now units.Instant, id ID)
+	Moving(now units.Instant, id ID, to netip.AddrPort)
 	// Moved says that a session's far end has proved a new address.
 	Moved(now units.Instant, id ID, remote netip.AddrPort)
 	// Delayed says that what the machine sent between from and until may have

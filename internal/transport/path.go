@@ -85,7 +85,7 @@ func (e *Endpoint) follow(path *path) {
 	if news && p.caller == nil && e.now.Sub(path.checked) >= challengeInterval {
 		e.check(path)
 		if path != p.path && p.state == open {
-			e.server.Moving(e.now, p.id)
+			e.server.Moving(e.now, p.id, path.addr)
 		}
 	}
 }

@@ -66,7 +66,6 @@ func (s *socket) drain(began units.Instant) {
 	}
 	for arrived, n := units.Instant(0), readMessages; n == readMessages && arrived < began && s.fd >= 0; {
 		n, _ = s.mmsg(unix.SYS_RECVMMSG, v.messages[:])
-		// The kernel stamps by the wall clock, which may be set at any time.
 		wall := time.Now()
 		read, datagrams, bytes := InstantOf(wall), 0, 0
 		e.tick()
@@ -76,9 +75,7 @@ func (s *socket) drain(began units.Instant) {
 		for i := range n {
 			m, slot := &v.messages[i], &v.slots[i]
 			stamp, segment := s.readControl(unsafe.Slice(m.Control, m.Controllen))
-			if arrived = read; stamp != 0 {
-				arrived -= units.Instant(min(max(wall.UnixNano()-stamp, 0), int64(consentTimeout)))
-			}
+			arrived = s.stamps.arrival(stamp, wall.UnixNano(), read)
 			train := slot.data[:m.size]
 			if m.Flags&unix.MSG_TRUNC != 0 || len(train) == 0 {
 				e.count.drop(Garbage, 1)
@@ -92,6 +89,9 @@ func (s *socket) drain(began units.Instant) {
 			v.rearm(i)
 		}
 		e.count.received(datagrams, bytes)
+		if n < readMessages {
+			s.stamps.emptied(wall.UnixNano(), read)
+		}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -21,6 +22,7 @@ type socket struct {
 	vectors  *readVectors // nil to borrow them
 	sifting  bool         // so the kernel's drops are mostly the sieve's
 	overflow uint32       // the kernel's count of drops, as last seen
+	stamps   stamps
 
 	mu sync.RWMutex // keeps a worker from writing to a number that has been reused
 	fd int          // -1 once closed
@@ -33,7 +35,8 @@ func newSocket(e *Endpoint, conn *net.UDPConn, buffer int) (*socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &socket{endpoint: e}
+	s, wall := &socket{endpoint: e}, time.Now()
+	s.stamps.emptied(wall.UnixNano(), InstantOf(wall))
 	var dupErr error
 	err = raw.Control(func(fd uintptr) { s.fd, dupErr = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
 	if err = errors.Join(err, dupErr); err != nil {

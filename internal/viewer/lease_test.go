@@ -63,7 +63,7 @@ func TestWhichLayerIsProven(t *testing.T) {
 		for _, s := range tc.delivered {
 			for end := now.Add(s.lasts); now < end; now = now.Add(33 * ms) {
 				if s.layer != media.NoLayer {
-					p.delivered(now, media.Frame{Layer: s.layer, Keyframe: true})
+					p.delivered(now, media.Frame{Layer: s.layer, Keyframe: true}, false)
 				}
 			}
 		}
@@ -119,6 +119,29 @@ func TestWhichKeyframesMayEndAFreeze(t *testing.T) {
 		p := proof{proven: 1, layer: 2, last: start, interval: 40 * ms}
 		if got := p.allows(start.Add(tc.gap), media.Frame{Layer: tc.layer, Keyframe: true, Timestamp: p.stamp.Add(tc.step)}, false); got != tc.want {
 			t.Errorf("%s: allowed = %v", tc.rule, got)
+		}
+	}
+}
+
+func TestOnlyAKeyframeEndsAFreezeUntilAFailoverIsOver(t *testing.T) {
+	const interval = 40 * ms
+	for _, tc := range []struct {
+		rule        string
+		failedOver  bool
+		lasted, gap time.Duration
+		want        bool
+	}{
+		{"a repaired frame does not", true, 400 * ms, 250 * ms, true},
+		{"a shorter gap is no freeze", true, 400 * ms, 150 * ms, false},
+		{"a picture that has lasted is like any other", true, 1200 * ms, 250 * ms, false},
+		{"and so is a first picture", false, 400 * ms, 250 * ms, false},
+	} {
+		var p proof
+		for d := time.Duration(0); d <= tc.lasted; d += interval {
+			p.delivered(start.Add(d), media.Frame{Keyframe: d == 0, Timestamp: media.Timestamp(0).Add(d)}, tc.failedOver && d == 0)
+		}
+		if got := p.needsKeyframe(p.last.Add(tc.gap), media.Frame{}); got != tc.want {
+			t.Errorf("%s: needs a keyframe = %v", tc.rule, got)
 		}
 	}
 }

@@ -13,6 +13,8 @@ const (
 	// are a little stricter than the promise, which another clock judges.
 	provenAfter = 2100 * time.Millisecond
 	freeze      = 190 * time.Millisecond
+	// A failover is over once the picture has lasted for recovered.
+	recovered = 1050 * time.Millisecond
 )
 
 // proof is what the viewer carries from one relay to the next.
@@ -25,6 +27,9 @@ type proof struct {
 	last     units.Instant
 	stamp    media.Timestamp
 	interval time.Duration
+	// recovering says that the picture has not yet lasted since a failover.
+	recovering bool
+	thawed     units.Instant // when the last freeze ended
 	// foresent is when the standby was last sent the proof ahead of an activation.
 	foresent units.Instant
 }
@@ -38,11 +43,22 @@ func (p *proof) allows(now units.Instant, frame media.Frame, moved bool) bool {
 	return !frame.Keyframe || !missed || !moved && !p.frozen(now) || frame.Layer <= p.proven
 }
 
+// needsKeyframe reports whether a frame would end a freeze within a failover, which
+// only a keyframe may.
+func (p *proof) needsKeyframe(now units.Instant, frame media.Frame) bool {
+	return p.recovering && !frame.Keyframe && p.frozen(now)
+}
+
 // frozen allows for cameras whose every frame comes later than a freeze.
 func (p *proof) frozen(now units.Instant) bool { return now.Sub(p.last) > max(freeze, p.interval*5/4) }
 
-func (p *proof) delivered(now units.Instant, frame media.Frame) {
+func (p *proof) delivered(now units.Instant, frame media.Frame, failedOver bool) {
 	layer := max(frame.Layer, media.Base)
+	if p.frozen(now) {
+		p.recovering, p.thawed = p.recovering || failedOver, now
+	} else if now.Sub(p.thawed) >= recovered {
+		p.recovering = false
+	}
 	if !frame.Keyframe {
 		p.interval = frame.Timestamp.Sub(p.stamp)
 	}

@@ -187,6 +187,9 @@ func (v *Viewer) play(now units.Instant) {
 			if frame.Captured < v.hoppedAt {
 				return false // it may be older than the last frame of the camera before
 			}
+			if v.proof.needsKeyframe(now, frame) {
+				return false
+			}
 			if !v.proof.allows(now, frame, !shown) {
 				v.lines.Send(l, control.KindProof, control.Proof{Layer: v.proof.proven, Refused: true})
 				return false
@@ -194,8 +197,8 @@ func (v *Viewer) play(now units.Instant) {
 			if !v.config.Deliver(now, frame, from) {
 				return false
 			}
+			v.proof.delivered(now, frame, !shown && v.stats.Layer != media.NoLayer)
 			shown = true
-			v.proof.delivered(now, frame)
 			v.stats.Layer = frame.Layer
 			v.stats.Frames++
 			v.stats.Bytes += units.Bytes(len(frame.Data))

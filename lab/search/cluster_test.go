@@ -8,10 +8,10 @@ import (
 	"github.com/steadycast/steadycast/lab/sweep"
 )
 
-// missed is in how many of the schedules a promise is known to break. These are
-// the three about time, and journal/fault-search.md says why. Every other
+// missed is in how many of the schedules a promise is known to break. Both are
+// about time, and journal/fault-search.md says why. Every other
 // promise must hold in all: faults may never cost a right answer.
-var missed = map[check.Promise]int{check.Failover: 1, check.RightLayer: 2, check.BaseFlows: 4}
+var missed = map[check.Promise]int{check.Failover: 1, check.BaseFlows: 2}
 
 func TestThePromisesHoldUnderRandomFaults(t *testing.T) {
 	seeds := make(sweep.Seeds, 24)

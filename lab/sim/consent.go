@@ -36,7 +36,7 @@ func (e *end) hears(client netip.AddrPort, video bool) {
 		}
 	case !e.dialled && client != e.remote && now-e.checked >= challengeInterval:
 		e.check(client)
-		e.host.machine.(session.Server).Moving(e.host.now(), e.id)
+		e.host.machine.(session.Server).Moving(e.host.now(), e.id, client)
 		e.host.touch()
 	}
 }
