@@ -26,6 +26,8 @@ const (
 	viewerLoop, viewerCores, trainLoop = 0.0005, 0.0014, 0.0007
 	viewerRate                         = 3700 * units.Kbps
 	busyMemory                         = 500 * time.Millisecond
+	// Padding leaves in smaller clumps than video, and so costs more for each byte.
+	paddingCost = 2
 	// Past pressed of either, trains are sent in clumps.
 	pressed = 0.3
 	// leastTrains may start in each of the shell's periods however busy the loop
@@ -70,7 +72,7 @@ func (r *Relay) Worked(now units.Instant, work session.Work) {
 
 // toCome returns the load that is let in and not yet measured, in viewers.
 func (r *Relay) toCome() float64 {
-	return max(0, float64(r.seats.taken)-r.strain.video) - r.strain.padding
+	return max(0, float64(r.seats.taken)-r.strain.video) - paddingCost*r.strain.padding
 }
 
 // spare returns how many more viewers would bring the relay to a limit.
