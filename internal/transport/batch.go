@@ -56,9 +56,6 @@ func (b *batch) full() bool {
 	return len(b.packets) == batchPackets || b.size+maxDatagram > batchBytes
 }
 
-// nearlyFull reports whether another frame might not fit.
-func (b *batch) nearlyFull() bool { return len(b.packets) >= batchPackets*3/4 }
-
 func (b *batch) add(p *peer, head, body []byte) {
 	index, size := int32(len(b.packets)), len(head)+len(body)+p.keys.sealer.trailer(head)
 	b.packets = append(b.packets, packet{head: b.keep(head), body: b.share(body)})

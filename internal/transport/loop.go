@@ -12,9 +12,9 @@ const (
 	// gather is the least time between a crowded endpoint's turns. Being woken
 	// costs as much as forwarding several packets.
 	gather = time.Millisecond
-	// Unless pressed for that share of its time, the loop writes about half a
+	// Unless pressed for that share of its time, the loop writes about a
 	// millisecond's datagrams between rests, and leaves only the others to workers.
-	pressed, spareWrites = 0.45, 256
+	pressed, spareWrites = 0.6, 400
 	workPeriod           = 100 * time.Millisecond
 	// farewell is how long a stopping endpoint waits for its goodbyes to go out.
 	farewell = time.Second

@@ -72,7 +72,7 @@ func (o *outbox) add(now units.Instant, p *peer, head, body []byte) {
 	l := p.place.lane
 	if l == nil || !l.holds(p.place.serial) {
 		// Ending a batch early, between sessions, keeps their trains whole.
-		if b := o.current.filling; b != nil && b.nearlyFull() {
+		if b := o.current.filling; b != nil && len(b.packets) >= o.enough() {
 			o.handOver(o.current)
 		}
 		l = o.current
@@ -87,6 +87,16 @@ func (o *outbox) add(now units.Instant, p *peer, head, body []byte) {
 	if l.filling.add(p, head, body); l.filling.full() {
 		o.handOver(l)
 	}
+}
+
+// enough returns how many packets are worth writing. The loop takes a frame or two at a time,
+// which are then still in its nearest cache. A worker is woken only for nearly a whole batch.
+func (o *outbox) enough() int {
+	const few = 24
+	if o.spare >= batchPackets {
+		return few
+	}
+	return batchPackets * 3 / 4
 }
 
 func (o *outbox) overdue(now units.Instant) bool { return o.oldest != 0 && now.Sub(o.oldest) > maxHold }
