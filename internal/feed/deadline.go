@@ -39,6 +39,11 @@ func (f *Feed) oldestKeyframe(now, oldest units.Instant) units.Instant {
 	return max(oldest, min(inTime, now.Add(-s.age-2*stagger)))
 }
 
+// worthRepairing takes back the benefit of the doubt where parity needs the room.
+func (f *Feed) worthRepairing(now units.Instant, p *media.Packet) bool {
+	return !f.guard.byChance() || f.spare(p.Captured, now.Add(f.queued(now))) > -gateSlack
+}
+
 func (f *Feed) dropLate(now, oldest units.Instant) {
 	if p := f.stream.pending(); f.stream.lost() || p != nil && p.Captured < oldest {
 		f.giveUp(now)
@@ -48,7 +53,7 @@ func (f *Feed) dropLate(now, oldest units.Instant) {
 		if lost == nil {
 			return
 		}
-		if p := f.video(lost); p != nil && p.Captured >= oldest {
+		if p := f.video(lost); p != nil && p.Captured >= oldest && f.worthRepairing(now, p) {
 			return
 		}
 		if f.repairs.done(lost); !lost.lost {

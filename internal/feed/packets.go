@@ -29,7 +29,7 @@ func (f *Feed) sendVideo(now units.Instant, p *media.Packet) {
 	if p.First && p.Keyframe {
 		f.repairs.keyframe = f.repairs.log.Head()
 	}
-	f.cover.sent(f.repairs.log.Head(), f.repairs.keyframe, p, f.guard.share)
+	f.cover.sent(f.repairs.log.Head(), f.repairs.keyframe, p, f.parityEarned(now))
 	sent := sentPacket{
 		index: f.stream.next, sent: now, transportSeq: h.TransportSeq,
 		layer: f.stream.layer, frame: f.frames, age: uint16(now.Sub(p.Captured).Milliseconds()),
@@ -61,9 +61,9 @@ func (f *Feed) sendRepair(now units.Instant, n int64, lost *sentPacket, p *media
 
 	// A second loss would take a second round trip, and that is a freeze. So where
 	// the way is long, and the loss is chance and not an overflow, send two, far
-	// enough apart to miss the same burst.
+	// enough apart to miss the same burst. Parity does that better, since it mends any loss.
 	const long, apart = 40 * time.Millisecond, 15 * time.Millisecond
-	if lost.tries%2 == 1 && !lost.strayed && f.gauge.RTT+f.gauge.Queue > long && !f.gauge.Loss.Overflowing() && f.gauge.Loss.Recent() < 0.3 {
+	if lost.tries%2 == 1 && !f.guard.byChance() && !lost.strayed && f.gauge.RTT+f.gauge.Queue > long && !f.gauge.Loss.Overflowing() && f.gauge.Loss.Recent() < 0.3 {
 		f.repairs.echoes.Push(echo{n, now.Add(apart)})
 	}
 }

@@ -70,7 +70,9 @@ func (f *Feed) sendParity(now units.Instant) bool {
 		p := f.video(log.At(n))
 		h = f.header(p, uint16(n))
 		c.encoder.Add(parity.Packet{Seq: h.Seq, PayloadType: h.PayloadType, Marker: h.Marker, Timestamp: h.Timestamp, Payload: p.Payload})
-		log.At(n).covers++
+		if !f.guard.byChance() || f.spare(p.Captured, now.Add(f.queued(now))) > 0 {
+			log.At(n).covers++
+		}
 	}
 	last := h.Seq
 	h = f.asRTX(h)

@@ -29,7 +29,7 @@ type sentPacket struct {
 	frame           uint16          // counted from the feed's first
 	age             uint16          // of its frame when it was first sent, in milliseconds
 	tries           uint8
-	covers          uint8 // how many parity packets do, of those not known to be lost
+	covers          uint8 // how many parity packets do in time, of those not known to be lost
 	queued, arrived bool
 	strayed         bool // it was not lost on the link, but never got on to it
 	missed          bool // some sending of it failed, by a report

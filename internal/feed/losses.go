@@ -1,0 +1,100 @@
+package feed
+
+import (
+	"math"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/path"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	lossMemory = 30 * time.Second
+	// longestRun is the most losses in a row that parity tries to cover. More is an outage.
+	longestRun = 12
+	// forgotten is what is left of one loss when it no longer counts.
+	forgotten = 0.2
+	// A path that loses enough to matter shows it within so many packets.
+	trialPackets = 2000
+)
+
+// losses is what a path has lately lost by chance.
+type losses struct {
+	packets, lost, runs float64
+	seen                int // packets, since the feed began
+	run                 int
+	overflowed          units.Instant // when a packet was last lost behind a queue
+}
+
+func (l *losses) known() bool { return l.runs >= forgotten }
+
+// untried reports whether the path has lost nothing, but has not had long to.
+func (l *losses) untried() bool { return !l.known() && l.seen < trialPackets }
+
+func (l *losses) fade(elapsed time.Duration) {
+	kept := float64(lossMemory) / float64(lossMemory+elapsed)
+	l.packets, l.lost, l.runs = kept*l.packets, kept*l.lost, kept*l.runs
+}
+
+// estimate returns the share of packets that begin a run of losses, and a run's mean
+// length. Before the first, it guesses a radio's, less with each packet that arrives.
+func (l *losses) estimate() (runs, burst float64) {
+	const usualGap, usualBurst = 200, 2
+	if !l.known() {
+		return 1 / float64(usualGap+l.seen), usualBurst
+	}
+	return l.runs / l.packets, l.lost / l.runs
+}
+
+// count learns the path's chance losses. Those of a probe, or that a queue may have
+// caused, are left out, since parity would only add to them. A report that waited
+// to be read says nothing sure of delay, but what it says was lost was.
+func (g *guard) count(samples []path.Sample, gauge *path.Gauge, waited time.Duration) {
+	g.waits(waited)
+	overflowing, clear := gauge.Loss.Overflowing(), gauge.Empty(gauge.Received())+gauge.Margin()/2
+	for i := range samples {
+		s := &samples[i]
+		if s.Lost && gauge.Queue > gauge.Margin() {
+			g.overflowed = s.At
+		}
+		if s.Train != 0 || s.Doubtful && g.waited == 0 || overflowing {
+			continue
+		}
+		if s.Lost {
+			g.run++
+			continue
+		}
+		if s.Queue < clear && g.run <= longestRun {
+			g.seen++
+			g.packets, g.runs, g.lost = g.packets+float64(g.run+1), g.runs+float64(min(g.run, 1)), g.lost+float64(g.run)
+		}
+		g.run = 0
+	}
+}
+
+// save appends the path's losses to a proof, so that the next relay need not
+// learn them from a freeze. They are rounded, or the proof would never rest.
+func (g *guard) save(proof []byte) []byte {
+	if !g.known() {
+		return append(proof, 0, 0)
+	}
+	halvings := math.Round(math.Log2(g.packets / g.runs))
+	return append(proof, byte(max(halvings, 1)), byte(math.Round(g.lost/g.runs)))
+}
+
+// resume takes that off the end of a proof, and returns the rest. It counts for
+// a few seconds of packets.
+func (g *guard) resume(proof []byte) []byte {
+	const worth, mostRuns = 1000, 0.125
+	if len(proof) < 2 {
+		return nil
+	}
+	rest, saved := proof[:len(proof)-2], proof[len(proof)-2:]
+	if saved[0] != 0 {
+		g.packets, g.runs = worth, worth*min(math.Exp2(-float64(saved[0])), mostRuns)
+		g.lost = g.runs * float64(min(max(saved[1], 1), longestRun))
+		g.waits(media.Deadline) // until the first report, no repair is counted on
+	}
+	return rest
+}
