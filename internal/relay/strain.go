@@ -25,9 +25,9 @@ const (
 	// probe train of its loop. They only forecast: on a slower one, the measure stops the intake.
 	viewerLoop, viewerCores, trainLoop = 0.0005, 0.0014, 0.0007
 	viewerRate                         = 3700 * units.Kbps
-	busyMemory                         = 500 * time.Millisecond
+	busyMemory                         = time.Second
 	// Padding leaves in smaller clumps than video, and so costs more for each byte.
-	paddingCost = 2
+	paddingCost = 1.5
 	// Past pressed of either, trains are sent in clumps.
 	pressed = 0.3
 	// leastTrains may start in each of the shell's periods however busy the loop
