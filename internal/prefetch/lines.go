@@ -6,3 +6,6 @@ import "unsafe"
 
 //go:noescape
 func lines(start unsafe.Pointer, size uintptr)
+
+//go:noescape
+func linesToWrite(start unsafe.Pointer, size uintptr)

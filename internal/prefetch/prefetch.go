@@ -17,3 +17,9 @@ func Slice[T any](s []T) {
 		lines(unsafe.Pointer(&s[0]), uintptr(len(s))*unsafe.Sizeof(s[0]))
 	}
 }
+
+// ToWrite fetches the value that p points to and so many bytes after it, and
+// takes them from any other core that has them.
+func ToWrite[T any](p *T, after int) {
+	linesToWrite(unsafe.Pointer(p), unsafe.Sizeof(*p)+uintptr(after))
+}

@@ -21,8 +21,9 @@ type wire struct {
 	stints []stint
 	stale  staleWrites
 	bytes  Bytes
-	recent [64]sentFrame // a ring
 	newest uint8
+	stamps [64]uint32    // of the recent frames; apart from them, since each new frame looks through all
+	recent [64]sentFrame // a ring
 }
 
 // stint is a time in which one session sent without a silence.
@@ -34,7 +35,6 @@ type stint struct {
 // sentFrame is what has been spent on one frame.
 type sentFrame struct {
 	camera   *camera
-	stamp    uint32
 	shown    bool
 	captured time.Duration
 	spent    units.Bytes
@@ -69,7 +69,7 @@ func (w *wire) send(e *record.Send, c *camera) {
 		w.newest = (w.newest + 1) % uint8(len(w.recent))
 		f = &w.recent[w.newest]
 		w.retire(f)
-		*f = sentFrame{camera: c, stamp: e.Stamp, captured: c.find(e.Stamp).at}
+		w.stamps[w.newest], *f = e.Stamp, sentFrame{camera: c, captured: c.find(e.Stamp).at}
 	}
 	f.spent += e.Size
 	w.stale.sent(e.At, previous, f.captured, e.Relay, record.NoRelay)
@@ -77,8 +77,8 @@ func (w *wire) send(e *record.Send, c *camera) {
 
 func (w *wire) frame(c *camera, stamp uint32) *sentFrame {
 	for back := range uint8(len(w.recent)) {
-		if f := &w.recent[(w.newest-back)%uint8(len(w.recent))]; f.stamp == stamp && f.camera == c {
-			return f
+		if i := (w.newest - back) % uint8(len(w.recent)); w.stamps[i] == stamp && w.recent[i].camera == c {
+			return &w.recent[i]
 		}
 	}
 	return nil

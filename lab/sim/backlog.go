@@ -40,7 +40,7 @@ func (p *packet) charge() units.Bytes {
 
 func (h *host) hold(p *packet) {
 	if h.buffered+p.charge() > socketBuffer {
-		p.release()
+		h.stock().release(p)
 		return
 	}
 	h.buffered += p.charge()

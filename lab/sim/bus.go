@@ -97,7 +97,7 @@ func (c busClient) Publish(subject string, message []byte) {
 }
 
 func (b *bus) deliver(to *relay, subject string, message []byte) {
-	p := newPacket(nil, nil)
+	p := b.stock().packet(nil, nil)
 	p.size = busOverhead + units.Bytes(len(subject)+len(message))
 	p.effect = func(netip.AddrPort) {
 		if to.process != nil {

@@ -19,7 +19,7 @@ func (e *end) signal(size units.Bytes, client netip.AddrPort, effect func(client
 }
 
 func (e *end) emit(size units.Bytes, client netip.AddrPort, kernel bool, effect func(client netip.AddrPort)) {
-	p := newPacket(nil, nil)
+	p := e.host.stock().packet(nil, nil)
 	p.size, p.kernel, p.flow, p.client, p.effect = size, kernel, e.flow, client, effect
 	e.host.transmit(p, e.peer)
 }

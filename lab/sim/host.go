@@ -53,6 +53,8 @@ func (h *host) instant(at time.Duration) units.Instant { return boot.Add(h.clock
 
 func (h *host) now() units.Instant { return h.instant(h.Now()) }
 
+func (h *host) stock() *stock { return &h.sim.stocks[h.Worker()] }
+
 // touch has Advance called, after whatever else happens at this instant.
 func (h *host) touch() { h.timer.Set(h.Now()) }
 
@@ -72,9 +74,9 @@ func (h *host) advance() {
 func (h *host) arrive(p *packet) {
 	switch {
 	case h.kind != scenario.Cluster && p.client != h.address: // one that it had before
-		p.release()
+		h.stock().release(p)
 	case h.cuts != nil && h.isCut(p.from.kind, scenario.Inbound):
-		p.release()
+		h.stock().release(p)
 	case h.freezes > 0 && !p.kernel, h.lag > 0 && p.isFeedback():
 		h.hold(p)
 	default:
@@ -92,7 +94,7 @@ func (h *host) take(p *packet) {
 		h.machine.Receive(h.now(), h.instant(p.arrived), e.id, p.datagram)
 		h.touch()
 	}
-	p.release()
+	h.stock().release(p)
 }
 
 // transmit sends a packet whose size and content are set.
@@ -100,7 +102,7 @@ func (h *host) transmit(p *packet, to *host) {
 	p.from, p.to = h, to
 	switch {
 	case h.isCut(to.kind, scenario.Outbound):
-		p.release()
+		h.stock().release(p)
 	case h.kind != scenario.Cluster:
 		p.launch(h.Island, &h.up)
 	case to.kind != scenario.Cluster:
@@ -134,7 +136,7 @@ func (h *host) Send(id session.ID, head, body []byte) {
 	} else {
 		h.tap(e, head, size)
 	}
-	p := newPacket(head, body)
+	p := h.stock().packet(head, body)
 	p.end, p.size = e.far, size
 	p.flow, p.client = e.flow, e.client()
 	h.transmit(p, e.peer)

@@ -2,9 +2,9 @@ package sim
 
 import (
 	"net/netip"
-	"sync"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/prefetch"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/lab/netem"
 	"github.com/steadycast/steadycast/lab/vtime"
@@ -41,55 +41,19 @@ type packet struct {
 	kernel   bool // it has its effect even on a host whose process is frozen
 }
 
-// Packets are pooled in two sizes, so that reports do not crowd the cache. Each
-// lies right before its bytes, so that fetching one brings the other's header.
-const smallPacket, largePacket = 128, 1280
+// Soon implements vtime.Cold.
+func (p *packet) Soon() { prefetch.Of(p) }
 
-var pools = [...]sync.Pool{
-	{New: func() any {
-		both := new(struct {
-			packet
-			room [smallPacket]byte
-		})
-		both.datagram = both.room[:0]
-		return &both.packet
-	}},
-	{New: func() any {
-		both := new(struct {
-			packet
-			room [largePacket]byte
-		})
-		both.datagram = both.room[:0]
-		return &both.packet
-	}},
-}
-
-func poolFor(size int) *sync.Pool {
-	if size <= smallPacket {
-		return &pools[0]
+// Next implements vtime.Cold. Only its host reads a packet's bytes.
+func (p *packet) Next() {
+	if p.island == nil {
+		prefetch.Slice(p.datagram)
+		prefetch.Of(p.end)
 	}
-	return &pools[1]
 }
 
-// newPacket returns a packet whose datagram is head followed by body.
-func newPacket(head, body []byte) *packet {
-	p := poolFor(len(head) + len(body)).Get().(*packet)
-	p.datagram = append(append(p.datagram, head...), body...)
-	return p
-}
-
-func (p *packet) release() {
-	*p = packet{datagram: p.datagram[:0]}
-	poolFor(cap(p.datagram)).Put(p)
-}
-
-func (p *packet) clone() *packet {
-	twin := newPacket(p.datagram, nil)
-	datagram := twin.datagram
-	*twin = *p
-	twin.datagram = datagram
-	return twin
-}
+// stock returns that of the worker which runs a packet's route.
+func (p *packet) stock() *stock { return &p.from.sim.stocks[p.island.Worker()] }
 
 // launch starts a packet on a route.
 func (p *packet) launch(from *vtime.Island, r *route) {
@@ -133,11 +97,11 @@ func (p *packet) enter(at time.Duration) {
 
 func (p *packet) meet(fate netem.Fate) {
 	if fate.Verdict != netem.Delivered {
-		p.release()
+		p.stock().release(p)
 		return
 	}
 	if fate.Twice {
-		p.clone().reach(time.Duration(fate.Arrives))
+		p.stock().clone(p).reach(time.Duration(fate.Arrives))
 	}
 	p.reach(time.Duration(fate.Arrives))
 }

@@ -56,6 +56,7 @@ type sim struct {
 	scenario *scenario.Scenario
 	sink     record.Sink
 	world    *vtime.World
+	stocks   []stock // by worker
 	window   time.Duration
 
 	relays    []*relay
@@ -69,9 +70,10 @@ type sim struct {
 // Run plays a scenario and tells sink what happened. The same scenario gives
 // the same events from each source, in the same order. It fails only if ctx ends.
 func Run(ctx context.Context, s *scenario.Scenario, sink record.Sink, o Options) error {
+	workers := cmp.Or(o.Workers, workersFor(s))
 	m := &sim{
 		Options: o, scenario: s, sink: sink, window: longestNotice,
-		world:     vtime.NewWorld(relaysStart, cmp.Or(o.Workers, workersFor(s))),
+		world: vtime.NewWorld(relaysStart, workers), stocks: newStocks(workers),
 		byAddress: map[session.Address]*relay{}, cameras: map[string]int{},
 	}
 	m.populate()

@@ -13,6 +13,7 @@ const patience = 200 * time.Microsecond
 // crew runs islands side by side. Nobody waits for a worker that has not turned up.
 type crew struct {
 	job     atomic.Pointer[job]
+	first   *worker // the caller
 	helpers []helper
 }
 
@@ -35,11 +36,11 @@ type turn struct {
 }
 
 // newCrew starts all workers but the first, which is the caller.
-func newCrew(workers int) *crew {
-	c := &crew{helpers: make([]helper, workers-1)}
+func newCrew(workers []worker) *crew {
+	c := &crew{first: &workers[0], helpers: make([]helper, len(workers)-1)}
 	for i := range c.helpers {
 		c.helpers[i].bell = make(chan struct{}, 1)
-		go c.help(&c.helpers[i])
+		go c.help(&c.helpers[i], &workers[i+1])
 	}
 	return c
 }
@@ -49,13 +50,13 @@ func (c *crew) dismiss() { c.announce(new(job), len(c.helpers)) }
 // run returns when all the turns have been taken.
 func (c *crew) run(turns []turn) {
 	if len(c.helpers) == 0 || len(turns) <= 1 {
-		takeTurns(turns)
+		c.first.take(turns)
 		return
 	}
 	// Many batches for each worker even out islands of different weight.
 	j := &job{turns: turns, batch: max(1, len(turns)/len(c.helpers)/16)}
 	c.announce(j, len(turns)-1)
-	for j.work(); j.finished.Load() < int64(len(turns)); {
+	for j.work(c.first); j.finished.Load() < int64(len(turns)); {
 		runtime.Gosched()
 	}
 }
@@ -69,7 +70,7 @@ func (c *crew) announce(j *job, wanted int) {
 	}
 }
 
-func (c *crew) help(h *helper) {
+func (c *crew) help(h *helper, w *worker) {
 	var last *job
 	for {
 		for began := time.Now(); c.job.Load() == last && time.Since(began) < patience; {
@@ -81,24 +82,18 @@ func (c *crew) help(h *helper) {
 		if last = c.job.Load(); last.turns == nil {
 			return
 		}
-		last.work()
+		last.work(w)
 	}
 }
 
-func (j *job) work() {
+func (j *job) work(w *worker) {
 	for {
 		from := int(j.taken.Add(int64(j.batch))) - j.batch
 		if from >= len(j.turns) {
 			return
 		}
 		batch := j.turns[from:min(from+j.batch, len(j.turns))]
-		takeTurns(batch)
+		w.take(batch)
 		j.finished.Add(int64(len(batch)))
-	}
-}
-
-func takeTurns(turns []turn) {
-	for _, t := range turns {
-		t.island.run(t.until)
 	}
 }

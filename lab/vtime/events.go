@@ -23,6 +23,16 @@ func (h events) next() time.Duration {
 	return h[0].at
 }
 
+// warn tells the Cold events from i down that are due before until.
+func (h events) warn(i int, until time.Duration) {
+	for ; i < len(h) && h[i].at < until; i = 2*i + 2 {
+		if cold, ok := h[i].handler.(Cold); ok {
+			cold.Soon()
+		}
+		h.warn(2*i+1, until)
+	}
+}
+
 func (h *events) push(e event) {
 	*h = append(*h, e)
 	h.raise(len(*h)-1, e)

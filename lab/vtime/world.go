@@ -24,7 +24,7 @@ type World struct {
 	now     time.Duration
 	stages  [][]member
 	islands uint64
-	workers int
+	workers []worker
 	turns   []turn
 }
 
@@ -38,7 +38,11 @@ type member struct {
 // NewWorld returns a world whose time is start, and that runs on at most so
 // many goroutines.
 func NewWorld(start time.Duration, workers int) *World {
-	return &World{now: start, workers: workers}
+	w := &World{now: start, workers: make([]worker, workers)}
+	for i := range w.workers {
+		w.workers[i].number = i
+	}
+	return w
 }
 
 // Now returns the time that every island has reached.
@@ -50,7 +54,7 @@ func (w *World) Island(stage int) *Island {
 		w.stages = append(w.stages, nil)
 	}
 	w.islands++
-	i := &Island{world: w, stage: stage, place: len(w.stages[stage]), now: w.now, order: w.islands << counterBits}
+	i := &Island{world: w, worker: &w.workers[0], stage: stage, place: len(w.stages[stage]), now: w.now, order: w.islands << counterBits}
 	w.stages[stage] = append(w.stages[stage], member{island: i, reached: w.now})
 	return i
 }
@@ -66,6 +70,9 @@ func (i *Island) GivesNotice(d time.Duration) { i.world.stages[i.stage][i.place]
 // Run handles every event before until. Between two calls, the caller may use
 // any island as its own handlers do.
 func (w *World) Run(until, window time.Duration) {
+	for i := range w.workers {
+		w.workers[i].deliver() // what the caller has posted
+	}
 	crew := newCrew(w.workers)
 	defer crew.dismiss()
 	for w.now < until {
