@@ -1,7 +1,9 @@
 package vtime
 
 import (
+	"cmp"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -24,6 +26,13 @@ type helper struct {
 
 // job is some islands to run. One with none sends the helpers home.
 type job struct {
+	due pile
+	// spare is for workers who would otherwise wait for the last that is due.
+	spare pile
+}
+
+// pile is turns that workers take a batch at a time.
+type pile struct {
 	turns           []turn
 	batch           int
 	taken, finished atomic.Int64
@@ -31,8 +40,8 @@ type job struct {
 
 // turn is one island's part in a job.
 type turn struct {
-	island *Island
-	until  time.Duration
+	*member
+	until time.Duration
 }
 
 // newCrew starts all workers but the first, which is the caller.
@@ -47,18 +56,23 @@ func newCrew(workers []worker) *crew {
 
 func (c *crew) dismiss() { c.announce(new(job), len(c.helpers)) }
 
-// run returns when all the turns have been taken.
-func (c *crew) run(turns []turn) {
-	if len(c.helpers) == 0 || len(turns) <= 1 {
-		c.first.take(turns)
+// run returns when all the turns that are due have been taken, and perhaps some that are spare.
+func (c *crew) run(due, spare []turn) {
+	if len(c.helpers) == 0 || len(due) == 0 || len(due) == 1 && len(spare) == 0 {
+		c.first.take(due)
 		return
 	}
 	// Many batches for each worker even out islands of different weight.
-	j := &job{turns: turns, batch: max(1, len(turns)/len(c.helpers)/16)}
-	c.announce(j, len(turns)-1)
-	for j.work(c.first); j.finished.Load() < int64(len(turns)); {
-		runtime.Gosched()
+	const largestBatch, spareBatch = 32, 8
+	batch := min(len(due)/len(c.helpers)/16, largestBatch)
+	if batch <= 1 {
+		slices.SortFunc(due, func(a, b turn) int { return cmp.Compare(b.island.weight, a.island.weight) })
 	}
+	j := &job{due: pile{turns: due, batch: max(1, batch)}, spare: pile{turns: spare, batch: spareBatch}}
+	c.announce(j, len(due)+len(spare)/spareBatch-1)
+	j.work(c.first)
+	j.due.close()
+	j.spare.close()
 }
 
 func (c *crew) announce(j *job, wanted int) {
@@ -79,7 +93,7 @@ func (c *crew) help(h *helper, w *worker) {
 		if h.asleep.Store(true); c.job.Load() == last || !h.asleep.Swap(false) {
 			<-h.bell
 		}
-		if last = c.job.Load(); last.turns == nil {
+		if last = c.job.Load(); last.due.turns == nil {
 			return
 		}
 		last.work(w)
@@ -87,13 +101,31 @@ func (c *crew) help(h *helper, w *worker) {
 }
 
 func (j *job) work(w *worker) {
-	for {
-		from := int(j.taken.Add(int64(j.batch))) - j.batch
-		if from >= len(j.turns) {
-			return
+	for j.due.giveTo(w) {
+	}
+	for j.due.finished.Load() < int64(len(j.due.turns)) && j.spare.giveTo(w) {
+	}
+}
+
+// giveTo has a worker take the next batch, and reports whether there was one.
+func (p *pile) giveTo(w *worker) bool {
+	from := int(p.taken.Add(int64(p.batch))) - p.batch
+	if from >= len(p.turns) {
+		return false
+	}
+	batch := p.turns[from:min(from+p.batch, len(p.turns))]
+	w.take(batch)
+	p.finished.Add(int64(len(batch)))
+	return true
+}
+
+// close gives out no more turns, and waits for those that have been.
+func (p *pile) close() {
+	all := int64(len(p.turns))
+	given := min(p.taken.Swap(all), all)
+	for began := time.Now(); p.finished.Load() < given; {
+		if time.Since(began) > patience {
+			runtime.Gosched()
 		}
-		batch := j.turns[from:min(from+j.batch, len(j.turns))]
-		w.take(batch)
-		j.finished.Add(int64(len(batch)))
 	}
 }

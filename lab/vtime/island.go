@@ -33,6 +33,7 @@ type Island struct {
 	stage, place int
 	now          time.Duration
 	order        uint64 // the island's number, above a count of the events that it has made
+	weight       int    // how much it has lately posted to others, as a guess at its next turn's work
 	events       events
 	timers       timers
 

@@ -27,6 +27,7 @@ func (w *worker) take(turns []turn) {
 		}
 		t.island.worker = w
 		t.island.run(t.until)
+		t.reached, t.island.weight = t.until, t.island.weight/2+len(w.outbox)
 		w.deliver()
 	}
 }

@@ -9,9 +9,12 @@
 //
 // An island whose events give or get more notice than that sits out windows,
 // and then does several windows' work while it is in the processor's cache.
+// One that has fallen behind needs nothing from the present window to catch up, so
+// it gives work to those who would wait for the heaviest island of the stage before.
 package vtime
 
 import (
+	"iter"
 	"math"
 	"time"
 )
@@ -21,11 +24,11 @@ const Never = time.Duration(math.MaxInt64)
 
 // World is a set of islands and their common time.
 type World struct {
-	now     time.Duration
-	stages  [][]member
-	islands uint64
-	workers []worker
-	turns   []turn
+	now        time.Duration
+	stages     [][]member
+	islands    uint64
+	workers    []worker
+	due, spare []turn
 }
 
 // member is an island, and what it takes to tell if it must run without touching it.
@@ -77,18 +80,33 @@ func (w *World) Run(until, window time.Duration) {
 	defer crew.dismiss()
 	for w.now < until {
 		horizon := min(w.now+window, until)
-		for _, stage := range w.stages {
-			w.turns = w.turns[:0]
-			for i := range stage {
-				m := &stage[i]
-				mayWait := horizon < until && m.gives-window >= horizon-m.reached
-				if m.reached < horizon && !mayWait {
-					m.reached = max(horizon, w.now+min(m.gets, until-w.now))
-					w.turns = append(w.turns, turn{m.island, m.reached})
+		for stage := range w.stages {
+			w.due, w.spare = w.due[:0], w.spare[:0]
+			for m := range w.mustRun(stage, horizon, until, window) {
+				w.due = append(w.due, turn{m, max(horizon, w.now+min(m.gets, until-w.now))})
+			}
+			if stage+1 < len(w.stages) && len(w.workers) > 1 {
+				for m := range w.mustRun(stage+1, horizon, until, window) {
+					if m.reached < w.now {
+						w.spare = append(w.spare, turn{m, w.now})
+					}
 				}
 			}
-			crew.run(w.turns)
+			crew.run(w.due, w.spare)
 		}
 		w.now = horizon
+	}
+}
+
+// mustRun yields a stage's islands that cannot sit out the window that ends at horizon.
+func (w *World) mustRun(stage int, horizon, until, window time.Duration) iter.Seq[*member] {
+	return func(yield func(*member) bool) {
+		for i := range w.stages[stage] {
+			m := &w.stages[stage][i]
+			mayWait := horizon < until && m.gives-window >= horizon-m.reached
+			if m.reached < horizon && !mayWait && !yield(m) {
+				return
+			}
+		}
 	}
 }
