@@ -82,7 +82,7 @@ func (f *Feed) sendPadding(now units.Instant, size units.Bytes) {
 	if f.hasRTX() {
 		h = f.asRTX(h)
 	} else {
-		f.repairs.add(sentPacket{sent: now, layer: media.NoLayer, transportSeq: h.TransportSeq, padding: uint16(size), stamp: h.Timestamp})
+		f.repairs.add(sentPacket{sent: now, layer: media.NoLayer, transportSeq: h.TransportSeq, padding: uint16(size), index: media.Index(h.Timestamp)})
 	}
 	f.head = h.AppendPadding(f.head[:0], f.Terms.Extensions, int(size-session.Overhead))
 	f.Counts.Padding += f.emit(now, nil, path.Sent{})
@@ -97,7 +97,7 @@ func (f *Feed) repeatPadding(now units.Instant, seq uint16) {
 	}
 	p.tries++
 	h := f.header(&media.Packet{}, seq)
-	h.Timestamp, h.TransportSeq = p.stamp, p.transportSeq
+	h.Timestamp, h.TransportSeq = media.Timestamp(p.index), p.transportSeq
 	f.head = h.AppendPadding(f.head[:0], f.Terms.Extensions, int(p.padding)-int(session.Overhead))
 	f.Out.Send(f.Session, f.head, nil)
 	f.Counts.Padding += units.Bytes(p.padding)

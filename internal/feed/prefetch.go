@@ -24,11 +24,12 @@ const frameful, reportful = 13, 26
 func (f *Feed) prefetchForReport() {
 	prefetch.Of(f)
 	if s, ok := f.policy.(*selector.Selector); ok {
-		prefetch.Of(s)
+		s.Prefetch()
 	}
 	prefetch.Of(f.Camera)
-	f.ledger.Prefetch(reportful, 0)
-	f.repairs.log.Prefetch(f.repairs.log.Head()-reportful, reportful)
+	unreported := f.ledger.Unreported()
+	f.ledger.Prefetch(min(unreported, reportful), 0)
+	f.repairs.log.Prefetch(f.repairs.log.Head()-int64(unreported), min(unreported, reportful))
 }
 
 // Prefetch fetches what sending a frame will touch. A relay that calls it for

@@ -18,16 +18,15 @@ const (
 	maxKept = 4096
 )
 
-// sentPacket is where to find a packet again.
+// sentPacket is where to find a packet again. Two fit in a cache line.
 type sentPacket struct {
-	index           media.Index
-	sent            units.Instant   // most recently
-	transportSeq    uint16          // the first time
-	layer           media.Layer     // NoLayer for padding that took a sequence number
-	padding         uint16          // the size of such padding
-	stamp           media.Timestamp // and its timestamp
-	frame           uint16          // counted from the feed's first
-	age             uint16          // of its frame when it was first sent, in milliseconds
+	index           media.Index   // padding is in no track, and has its timestamp here
+	sent            units.Instant // most recently
+	transportSeq    uint16        // the first time
+	padding         uint16        // the size of padding that took a sequence number
+	frame           uint16        // counted from the feed's first
+	age             uint16        // of its frame when it was first sent, in milliseconds
+	layer           media.Layer   // NoLayer for padding
 	tries           uint8
 	covers          uint8 // how many parity packets do in time, of those not known to be lost
 	queued, arrived bool

@@ -132,6 +132,9 @@ func (l *Ledger) Prefetch(settling, adding int) {
 	l.sent.Prefetch(l.sent.Head(), adding)
 }
 
+// Unreported returns how many packets were sent after the newest that was reported.
+func (l *Ledger) Unreported() int { return int(l.sent.Head() - l.next) }
+
 // Acked returns when the newest packet known to have arrived was sent.
 func (l *Ledger) Acked() units.Instant { return l.acked }
 

@@ -11,6 +11,20 @@ import "unsafe"
 // Of fetches the value that p points to.
 func Of[T any](p *T) { lines(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
 
+// Without fetches the value that p points to, except for a large part of it that is seldom read.
+func Without[T, Part any](p *T, part *Part) {
+	before := uintptr(unsafe.Pointer(part)) - uintptr(unsafe.Pointer(p))
+	lines(unsafe.Pointer(p), before)
+	if after := unsafe.Sizeof(*p) - before - unsafe.Sizeof(*part); after > 0 {
+		lines(unsafe.Add(unsafe.Pointer(part), unsafe.Sizeof(*part)), after)
+	}
+}
+
+// Until fetches the value that p points to, as far as one of its fields.
+func Until[T, Field any](p *T, field *Field) {
+	lines(unsafe.Pointer(p), uintptr(unsafe.Pointer(field))-uintptr(unsafe.Pointer(p)))
+}
+
 // Slice fetches the elements of s.
 func Slice[T any](s []T) {
 	if len(s) > 0 {

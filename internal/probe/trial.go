@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/path"
+	"github.com/steadycast/steadycast/internal/prefetch"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
@@ -140,6 +141,9 @@ func (t *Trial) Order() Order {
 
 // Capacity returns the most that has been seen to get through so far.
 func (t *Trial) Capacity() units.Bitrate { return t.verdict.Capacity }
+
+// Prefetch fetches what is read of a trial that is over.
+func (t *Trial) Prefetch() { prefetch.Of(&t.verdict) }
 
 // Interrupt stops the train in progress, if any. The trial goes on.
 func (t *Trial) Interrupt(now units.Instant) { t.train.Stop(now) }

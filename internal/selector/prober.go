@@ -32,8 +32,7 @@ const (
 // prober holds the trial in progress, and when the next ones are due.
 type prober struct {
 	purpose purpose
-	layer   media.Layer // that the trial is about
-	trial   probe.Trial
+	layer   media.Layer   // that the trial is about
 	quiet   units.Instant // no train starts before this
 	// passed is the highest layer proved by a climb that is still going on.
 	// Taking each in turn would be a change and a keyframe for nothing.
@@ -41,6 +40,7 @@ type prober struct {
 	climbs, audits schedule
 	noRoom         bool // the last climb asked for room beside TCP, and found none
 	shallow        bool // the trial has put off looking for a policer
+	trial          probe.Trial
 }
 
 // schedule is when a question is next due, with a gap that grows.

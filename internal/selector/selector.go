@@ -14,6 +14,7 @@ import (
 	"github.com/steadycast/steadycast/internal/gcc"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/path"
+	"github.com/steadycast/steadycast/internal/prefetch"
 	"github.com/steadycast/steadycast/internal/probe"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/internal/uplink"
@@ -41,13 +42,6 @@ type Selector struct {
 	crowd  crowd
 	memory memory
 
-	// What asks it for more.
-	prober     prober
-	member     uplink.Member
-	starved    starvation
-	unfinished unfinished // at the last relay
-	ids        probe.IDs
-
 	// The layer.
 	proved  media.Layer   // the highest that the link has room for, beside others
 	alone   claim         // and the highest when probed alone
@@ -64,6 +58,13 @@ type Selector struct {
 	before    *standing // what a step down that is under way would give up
 	reprieved units.Instant
 	fellTo    units.Bitrate // what the link still served when a layer last had to go
+
+	// What asks the link for more. Each of the last three holds a train.
+	unfinished unfinished // at the last relay
+	ids        probe.IDs
+	prober     prober
+	member     uplink.Member
+	starved    starvation
 }
 
 // New returns a Selector that starts on the base layer.
@@ -71,6 +72,14 @@ func New(random *rand.Rand) Policy {
 	s := &Selector{random: random}
 	s.gcc = *gcc.New(&s.trend, 400*units.Kbps)
 	return s
+}
+
+// Prefetch fetches what a report and a decision read while no train runs.
+func (s *Selector) Prefetch() {
+	prefetch.Until(s, &s.prober.trial)
+	s.prober.trial.Prefetch()
+	s.member.Prefetch()
+	prefetch.Of(&s.starved.on)
 }
 
 // Report implements Policy.

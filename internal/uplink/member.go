@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/path"
+	"github.com/steadycast/steadycast/internal/prefetch"
 	"github.com/steadycast/steadycast/internal/probe"
 	"github.com/steadycast/steadycast/internal/units"
 )
@@ -30,6 +31,9 @@ type Member struct {
 	move   Move
 	moveAt units.Instant
 }
+
+// Prefetch fetches what Take and Advance read while no train runs.
+func (m *Member) Prefetch() { prefetch.Without(m, &m.train) }
 
 // Crowded reports whether the viewer is believed to share its link with others.
 func (m *Member) Crowded(now units.Instant) bool { return m.company.crowded(now) }
