@@ -97,14 +97,17 @@ type Feed struct {
 	// Reused from one call to the next.
 	head   []byte
 	report wire.Report
+
+	// shipped is the policy, except in the lab. It lies here to be fetched without waiting for a pointer.
+	shipped selector.Selector
 }
 
 // New returns a feed for a session that has just opened.
 func New(now units.Instant, c Config) *Feed {
-	if c.Policy == nil {
-		c.Policy = selector.New
+	f := &Feed{Config: c, gauge: path.NewGauge(), pacer: pacer{awake: 1}, stream: newStream(c.Camera), proofChecked: now}
+	if f.policy = f.shipped.Start(c.Rand); c.Policy != nil {
+		f.policy = c.Policy(c.Rand)
 	}
-	f := &Feed{Config: c, policy: c.Policy(c.Rand), gauge: path.NewGauge(), pacer: pacer{awake: 1}, stream: newStream(c.Camera), proofChecked: now}
 	f.view = selector.View{Trains: c.Trains, Gauge: &f.gauge, Beat: c.Beat, Cap: media.MaxLayers - 1}
 	f.wished = f.view.Cap
 	f.decision.Layer, f.demand.Keyframe = media.NoLayer, media.NoLayer

@@ -5,7 +5,6 @@ import (
 
 	"github.com/steadycast/steadycast/internal/path"
 	"github.com/steadycast/steadycast/internal/prefetch"
-	"github.com/steadycast/steadycast/internal/selector"
 	"github.com/steadycast/steadycast/internal/wire"
 )
 
@@ -22,11 +21,12 @@ const frameful, reportful = 13, 26
 
 // prefetchForReport fetches what taking a report is about to read.
 func (f *Feed) prefetchForReport() {
-	prefetch.Of(f)
-	if s, ok := f.policy.(*selector.Selector); ok {
-		s.Prefetch()
+	prefetch.Until(f, &f.shipped)
+	f.shipped.Prefetch()
+	prefetch.Of(&f.Camera.Clock)
+	for l := range f.Camera.Tracks {
+		f.Camera.Tracks[l].Prefetch()
 	}
-	prefetch.Of(f.Camera)
 	unreported := f.ledger.Unreported()
 	f.ledger.Prefetch(min(unreported, reportful), 0)
 	f.repairs.log.Prefetch(f.repairs.log.Head()-int64(unreported), min(unreported, reportful))
@@ -35,7 +35,7 @@ func (f *Feed) prefetchForReport() {
 // Prefetch fetches what sending a frame will touch. A relay that calls it for
 // all of a camera's feeds, before it advances any, has them wait together.
 func (f *Feed) Prefetch() {
-	prefetch.Of(f)
+	prefetch.Until(f, &f.shipped)
 	f.ledger.Prefetch(0, frameful)
 	f.repairs.log.Prefetch(f.repairs.log.Head(), frameful)
 	f.repairs.log.Prefetch(f.repairs.log.Tail(), frameful)

@@ -54,7 +54,11 @@ const (
 // An encoder's output is a series of spells, each with a rate of its own. The
 // meter averages over the present one, and remembers the busiest.
 type Meter struct {
-	heard      units.Instant
+	heard units.Instant
+	// rung is the last that was worked out, if nothing has come since. Each viewer asks at every report.
+	rung  Rung
+	known bool
+
 	stamp      Timestamp   // of the frame being counted
 	size       units.Bytes // of that frame so far
 	isKeyframe bool
@@ -86,7 +90,7 @@ type spell struct {
 
 // Declare says what rate the encoder is set to, which no measurement can tell
 // before the scene has moved.
-func (m *Meter) Declare(rate units.Bitrate) { m.declared = rate }
+func (m *Meter) Declare(rate units.Bitrate) { m.declared, m.known = rate, false }
 
 // Add counts size bytes of the frame stamped t. Frames come in order.
 func (m *Meter) Add(now units.Instant, t Timestamp, size units.Bytes, keyframe bool) {
@@ -95,11 +99,19 @@ func (m *Meter) Add(now units.Instant, t Timestamp, size units.Bytes, keyframe b
 		m.size = 0
 	}
 	m.heard, m.stamp, m.isKeyframe = now, t, keyframe
-	m.size += size
+	m.size, m.known = m.size+size, false
 }
 
 // Rung returns the measurement so far.
 func (m *Meter) Rung(now units.Instant) Rung {
+	if !m.known {
+		m.rung, m.known = m.measure(), true
+	}
+	m.rung.Live = m.heard != 0 && now.Sub(m.heard) < max(stopped, 3*m.rung.Interval)
+	return m.rung
+}
+
+func (m *Meter) measure() Rung {
 	current, rate := m.long.rate(), m.busier(m.long).rate
 	if current > rate.Times(still) && m.long.seconds >= settled.Seconds() {
 		rate = current
@@ -108,7 +120,6 @@ func (m *Meter) Rung(now units.Instant) Rung {
 		rate = max(rate, m.declared)
 	}
 	return Rung{
-		Live:     m.heard != 0 && now.Sub(m.heard) < max(stopped, 3*m.interval),
 		Rate:     rate,
 		Unused:   max(rate-current, 0),
 		Doubt:    float32(m.doubt(m.long)),

@@ -3,6 +3,7 @@ package media
 import (
 	"time"
 
+	"github.com/steadycast/steadycast/internal/prefetch"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
@@ -39,9 +40,9 @@ type Track struct {
 	slots      []Packet // a ring whose length is a power of two
 	tail, head Index
 	keyframe   Index
-	meter      Meter
 	told       Rung
 	toldAt     units.Instant
+	meter      Meter
 }
 
 // Append copies p to the end of the track.
@@ -95,6 +96,9 @@ func (t *Track) JustMissed() Index {
 	}
 	return i
 }
+
+// Prefetch fetches what its readers look at.
+func (t *Track) Prefetch() { prefetch.Until(t, &t.meter.stamp) }
 
 // Head returns the Index that the next packet will get.
 func (t *Track) Head() Index { return t.head }

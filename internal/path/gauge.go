@@ -151,6 +151,10 @@ func kept(elapsed, memory time.Duration) float64 { return float64(memory) / floa
 type fading struct{ bytes, seconds float64 }
 
 func (f *fading) add(size units.Bytes, took, memory time.Duration) {
+	if took == 0 { // as between the packets of a burst
+		f.bytes += float64(size)
+		return
+	}
 	k := kept(took, memory)
 	f.bytes, f.seconds = k*f.bytes+float64(size), k*f.seconds+took.Seconds()
 }

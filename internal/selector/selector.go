@@ -69,8 +69,12 @@ type Selector struct {
 
 // New returns a Selector that starts on the base layer.
 func New(random *rand.Rand) Policy {
-	s := &Selector{random: random}
-	s.gcc = *gcc.New(&s.trend, 400*units.Kbps)
+	return new(Selector).Start(random)
+}
+
+// Start is New for a Selector that lies within something else, and will not be moved.
+func (s *Selector) Start(random *rand.Rand) Policy {
+	s.random, s.gcc = random, *gcc.New(&s.trend, 400*units.Kbps)
 	return s
 }
 

@@ -94,7 +94,7 @@ func Run(ctx context.Context, s *scenario.Scenario, sink record.Sink, o Options)
 // Prepare readies the process's memory for so many runs of s at once. It is
 // optional, and makes them faster.
 func Prepare(s *scenario.Scenario, runs int) {
-	const perCamera, perViewer, most = 3 << 20, 512 << 10, 8 << 30
+	const perCamera, perViewer, most = 3 << 20, 512 << 10, 16 << 30
 	prefetch.HugePages(min(most, runs*(perCamera*len(s.Cameras)+perViewer*len(s.Viewers))))
 }
 
