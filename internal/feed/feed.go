@@ -10,6 +10,7 @@ import (
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/path"
 	"github.com/steadycast/steadycast/internal/probe"
+	"github.com/steadycast/steadycast/internal/ring"
 	"github.com/steadycast/steadycast/internal/selector"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
@@ -98,16 +99,16 @@ type Feed struct {
 	head   []byte
 	report wire.Report
 
-	// shipped is the policy, except in the lab. It lies here to be fetched without waiting for a pointer.
-	shipped selector.Selector
+	near near
 }
 
 // New returns a feed for a session that has just opened.
 func New(now units.Instant, c Config) *Feed {
 	f := &Feed{Config: c, gauge: path.NewGauge(), pacer: pacer{awake: 1}, stream: newStream(c.Camera), proofChecked: now}
-	if f.policy = f.shipped.Start(c.Rand); c.Policy != nil {
+	if f.policy = f.near.policy.Start(c.Rand); c.Policy != nil {
 		f.policy = c.Policy(c.Rand)
 	}
+	f.ledger, f.repairs.log = path.LedgerIn(f.near.ledger[:]), ring.In(f.near.log[:])
 	f.view = selector.View{Trains: c.Trains, Gauge: &f.gauge, Beat: c.Beat, Cap: media.MaxLayers - 1}
 	f.wished = f.view.Cap
 	f.decision.Layer, f.demand.Keyframe = media.NoLayer, media.NoLayer

@@ -5,6 +5,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/path"
 	"github.com/steadycast/steadycast/internal/prefetch"
+	"github.com/steadycast/steadycast/internal/selector"
 	"github.com/steadycast/steadycast/internal/wire"
 )
 
@@ -16,13 +17,23 @@ type scratch struct {
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
+// near is what a Feed points to, kept within it. Looking up a page takes longer
+// than fetching from it, and these can be looked up before any pointer has come.
+type near struct {
+	policy selector.Selector // unused by the lab's baselines
+	// Enough for the top layer on a short path.
+	ledger [128]path.Sent
+	log    [256]sentPacket
+}
+
 // A frame of the top layer is about so many packets, and a report tells of so many.
 const frameful, reportful = 13, 26
 
 // prefetchForReport fetches what taking a report is about to read.
 func (f *Feed) prefetchForReport() {
-	prefetch.Until(f, &f.shipped)
-	f.shipped.Prefetch()
+	prefetch.Pages(f)
+	prefetch.Until(f, &f.near)
+	f.near.policy.Prefetch()
 	prefetch.Of(&f.Camera.Clock)
 	for l := range f.Camera.Tracks {
 		f.Camera.Tracks[l].Prefetch()
@@ -35,7 +46,7 @@ func (f *Feed) prefetchForReport() {
 // Prefetch fetches what sending a frame will touch. A relay that calls it for
 // all of a camera's feeds, before it advances any, has them wait together.
 func (f *Feed) Prefetch() {
-	prefetch.Until(f, &f.shipped)
+	prefetch.Until(f, &f.near)
 	f.ledger.Prefetch(0, frameful)
 	f.repairs.log.Prefetch(f.repairs.log.Head(), frameful)
 	f.repairs.log.Prefetch(f.repairs.log.Tail(), frameful)

@@ -61,6 +61,9 @@ type Ledger struct {
 	acked    units.Instant
 }
 
+// LedgerIn returns an empty Ledger that starts out in room, as [ring.In] does.
+func LedgerIn(room []Sent) Ledger { return Ledger{sent: ring.In(room)} }
+
 // NextSeq returns the transport sequence number of the next packet.
 func (l *Ledger) NextSeq() uint16 { return uint16(l.sent.Head()) }
 

@@ -25,6 +25,15 @@ func Until[T, Field any](p *T, field *Field) {
 	lines(unsafe.Pointer(p), uintptr(unsafe.Pointer(field))-uintptr(unsafe.Pointer(p)))
 }
 
+// Pages has the processor look up each page of the value that p points to.
+func Pages[T any](p *T) {
+	const page = 4096
+	for at := uintptr(0); at < unsafe.Sizeof(*p); at += page {
+		lines(unsafe.Add(unsafe.Pointer(p), at), 1)
+	}
+	lines(unsafe.Add(unsafe.Pointer(p), unsafe.Sizeof(*p)-1), 1)
+}
+
 // Slice fetches the elements of s.
 func Slice[T any](s []T) {
 	if len(s) > 0 {

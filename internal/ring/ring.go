@@ -10,6 +10,9 @@ type Ring[T any] struct {
 	tail, head int64
 }
 
+// In returns an empty Ring that uses slots until it outgrows them. Their number must be a power of two.
+func In[T any](slots []T) Ring[T] { return Ring[T]{slots: slots} }
+
 // Len returns how many items there are.
 func (r *Ring[T]) Len() int { return int(r.head - r.tail) }
 
