@@ -7,6 +7,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/feed"
 	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/prefetch"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/internal/uplink"
@@ -112,4 +113,11 @@ func BenchmarkReports(b *testing.B) {
 		take(n % viewers)
 	}
 	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "reports/s")
+}
+
+// BenchmarkReportsOnHugePages is the same, in memory such as a relay asks for when it starts.
+// That outlasts it, so it comes last.
+func BenchmarkReportsOnHugePages(b *testing.B) {
+	prefetch.HugePages(1 << 30)
+	BenchmarkReports(b)
 }
