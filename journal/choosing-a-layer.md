@@ -62,3 +62,15 @@ So the gain was paid for in changes, of which three a minute are allowed. On EV-
 When 6 Mbps becomes 450 kbps, every byte sent before the news arrives must drain through the slow link first, and each 100 ms
 of delay in reacting costs 0.8 s. So the feed predicts the queue from the first delayed packet and the bytes still in flight,
 and holds at 120 ms. With a keyframe in flight at the fall it takes nearly all of the 2 s that are allowed.
+
+## The slowest climbs
+
+Two of `harrowgate.yaml`'s 6,000 vans took over 30 s to reach the top layer, on links of 14 Mbps. To see more like them we ran 400 viewers on
+5 to 15 Mbps, with 5 ms of jitter and 8 ms batches, and read the slowest of each seed. All had the same two pieces of bad luck.
+
+- Their first scouts met a lump of jitter before the link's noise was known, and read it as a limit of about 700 kbps. So clear a no was
+  not asked again for 8 s. One in a viewer's first 3 s is now asked again after 2 s, unless the link is as quiet as a wire.
+- A bid then failed by one standard error, as one in six must. A viewer who had just proved its link was allowed three, but only if the error
+  was over 0.015, and these were 0.012 to 0.014. The allowance now starts at 0.01.
+
+Over seeds 1 to 16 the slowest climb of a seed fell from 16-30 s to 10-16 s. `crowds/floor.yaml` and `crowds/small.yaml` got no worse on seeds 1 to 8.

@@ -14,6 +14,8 @@ const (
 	hopefulFor, hopefulEvery = 40 * time.Second, 5 * time.Second
 	// A wire has no more Noise than wired. From noisy, any one miss may be chance.
 	wired, noisy = 2500 * time.Microsecond, 7 * time.Millisecond
+	// Until noiseKnown after a join, a lump of jitter can pass for a thin link's limit.
+	noiseKnown = 3 * time.Second
 )
 
 // considerClimb begins a trial of the next layer, if one is due.
@@ -112,7 +114,7 @@ func (s *Selector) retry(now units.Instant, v *View, verdict probe.Verdict) (lea
 		return climbEvery * 3 / 4, climbEvery // a radio that has faded is best left to settle
 	case fell:
 		return soonest, hopefulEvery
-	case far && noise < noisy:
+	case far && noise < noisy && (noise < wired/2 || now.Sub(s.crowd.joined) > noiseKnown):
 		return 4 * soonest, climbEvery
 	}
 	return soonest, climbEvery

@@ -110,7 +110,7 @@ func (m *Member) outcome(now units.Instant, r probe.Reading, st *Stance) outcome
 // settle ends a bid.
 func (m *Member) settle(now units.Instant, o outcome, st *Stance, random *rand.Rand) {
 	crowded, rivalled, errors := m.Crowded(now), m.rivalled(now), 1.0
-	if proved := st.Proved && !crowded && !o.Behind; proved && o.Error > 1.5*sharp {
+	if proved := st.Proved && !crowded && !o.Behind; proved && o.Error > sharp {
 		errors = 3 // a longer train has just said yes, and this one can only blur that
 	} else if proved && st.Resumed {
 		errors = 2 // a no by chance would cost two more slots, of the ten seconds that it has
