@@ -60,6 +60,7 @@ type Publisher struct {
 	epoch     control.Epoch
 	confirmed units.Instant // the active sender's, when last read
 	heardAt   units.Instant // when that last moved
+	welcomeAt units.Instant // when the active relay was last not leaving
 	parted    session.ID    // the line left by a handover, still open for repairs
 	partedAt  units.Instant
 	failovers int

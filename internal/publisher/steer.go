@@ -17,6 +17,8 @@ const (
 	giveUp = 370 * time.Millisecond
 	// repairFor is how long the line left by a handover stays open.
 	repairFor = 400 * time.Millisecond
+	// restless is how long a handover waits for a good moment.
+	restless = 2 * time.Second
 )
 
 // steer decides whether to leave the active line and which to take next. It
@@ -41,6 +43,9 @@ func (p *Publisher) steer(now units.Instant) units.Instant {
 	}
 	silent := now.Sub(p.heardAt)
 	p.lines.Doubt = silent >= quiet && silent < doubtFor || l.Route.Leaving
+	if !l.Route.Leaving {
+		p.welcomeAt = now
+	}
 	better := p.lines.Refuge(now)
 	if better == nil && silent >= giveUp {
 		better = p.lines.Better(now)
@@ -51,7 +56,7 @@ func (p *Publisher) steer(now units.Instant) units.Instant {
 		p.lines.Drop(l)
 		p.activate(now, better)
 		p.sender(better.Session).Start(now, p.epoch)
-	} else if fresh != nil && p.parted == 0 && expects(l.Route, fresh) {
+	} else if fresh != nil && p.parted == 0 && expects(l.Route, fresh) && (sender.AtRest(now) || now.Sub(p.welcomeAt) >= restless) {
 		sender.Stop()
 		p.lines.Shun(now, l.Relay)
 		p.parted, p.partedAt = l.Session, now

@@ -108,13 +108,15 @@ func (r *Relay) judgeViewer(now units.Instant, request session.Request) *session
 // placeViewer returns the best relay for a new viewer, or "" if all are full.
 func (r *Relay) placeViewer(now units.Instant, request session.Request) session.Address {
 	name := request.Camera
-	door := r.origin(now, name)
+	c, door := r.cameras[name], r.origin(now, name)
 	location, _ := r.cluster.Locate(name)
 	switch {
 	case door == r.config.Address && r.reach.cutOff:
 		return door // no other could get the camera
+	case c != nil && c.bound(now):
+		return c.lastHeir // a pull says so before the Bus does, and without it
 	case door == r.config.Address:
-		door = r.cameras[name].door(now)
+		door = c.door(now)
 	case door != "" && request.Steered && !location.Dry && r.cluster.Remote(now, door):
 		// Had that relay died, the camera would be claimed by another. So it may
 		// be out of reach only from here. Our own viewers come back if not.
@@ -140,8 +142,8 @@ func (r *Relay) placeViewer(now units.Instant, request session.Request) session.
 // door returns where the camera's next viewer should go, from its own relay.
 func (c *camera) door(now units.Instant) session.Address {
 	r := c.r
-	if r.draining() && r.open(now, c.lastHeir, true) {
-		return c.lastHeir // where the camera is about to be
+	if c.bound(now) {
+		return c.lastHeir
 	}
 	share := max(1, r.config.Capacity/hotShare)
 	if c.seated < share && r.room() > 0 || r.cluster.Isolated(now) {
@@ -153,6 +155,12 @@ func (c *camera) door(now units.Instant) session.Address {
 		}
 	}
 	return r.config.Address
+}
+
+// bound reports whether the camera is about to move to its heir, and that has room or none can be known to.
+func (c *camera) bound(now units.Instant) bool {
+	cluster := c.r.cluster
+	return c.moving(now) && (c.r.open(now, c.lastHeir, true) || cluster.Isolated(now) && cluster.Usable(c.lastHeir))
 }
 
 // firstOpen returns first, or else the first in the camera's order, that

@@ -49,6 +49,15 @@ func (c *camera) direct(now units.Instant) (best *upstream) {
 	return best
 }
 
+// moving reports whether the camera is to leave the relay that it publishes to.
+func (c *camera) moving(now units.Instant) bool {
+	if c.local(now) {
+		return c.leaving(now)
+	}
+	direct := c.direct(now)
+	return direct != nil && direct.supply.Leaving
+}
+
 func (c *camera) needed(now units.Instant) bool {
 	return c.seated > 0 || now < c.soughtUntil || slices.ContainsFunc(c.downstreams, func(d *downstream) bool { return d.need.Viewers > 0 })
 }
@@ -81,8 +90,7 @@ func (c *camera) reviewCascade(now units.Instant) {
 }
 
 func (c *camera) reviewUpstreams(now units.Instant) {
-	local, direct := c.local(now), c.direct(now)
-	moving := local && c.leaving(now) || !local && direct != nil && direct.supply.Leaving
+	local, direct, moving := c.local(now), c.direct(now), c.moving(now)
 	if c.needed(now) && (moving || !local && direct == nil) {
 		c.unsettledAt = now
 		if !moving {

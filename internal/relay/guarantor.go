@@ -73,6 +73,9 @@ func (g *guarantor) receive(now, _ units.Instant, datagram []byte) {
 		} else if ping.Lease > 0 {
 			pong.Epoch, g.vouched = 1, max(g.vouched, now.Add(ping.Lease+drift))
 		}
+		if g.r.draining() {
+			pong.Why = control.NoLease // old pledges are honoured, but a new one might outlast the relay
+		}
 		g.r.pong(now, g.id, pong)
 	case control.KindRelease:
 		if release, ok := decode[control.Release](g.r, body); ok {

@@ -63,6 +63,14 @@ func TestABondThatIsCalledInIsNotVouchedForUntilTheLeaseIsOver(t *testing.T) {
 	}
 }
 
+func TestARelayThatDrainsHonoursOldPledgesAndWantsNoNew(t *testing.T) {
+	b := newBench(10)
+	_, vouch := b.guarantee()
+	if b.Drain(b.now); !vouch(100*ms) || b.pongs[b.lastID].Why != control.NoLease {
+		t.Errorf("it answered %+v", b.pongs[b.lastID])
+	}
+}
+
 func TestARelayPledgesOnlyAStandbyThatAnswersIt(t *testing.T) {
 	b := newBench(10)
 	id, _ := b.offer(newcomer)

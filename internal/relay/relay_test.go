@@ -195,6 +195,22 @@ func TestWhereAViewerIsSent(t *testing.T) {
 	}
 }
 
+func TestAViewerIsNotToldOfTroubleFromBeforeItCame(t *testing.T) {
+	b := newBench(10)
+	standby, _ := b.standBy(next)
+	first, _ := b.offer(insister)
+	b.ping(first, 1, b.now)
+	b.run(time.Second)
+	c := b.cameras["cam"]
+	if !c.viewerRoute.current() || !c.viewerRoute.Dry {
+		t.Fatalf("with no camera, the route is %+v", c.viewerRoute.Route)
+	}
+	b.Closed(b.now, first, session.Refusal{})
+	if b.run(2 * time.Second); b.closed[standby] || c.viewerRoute.current() {
+		t.Error("a route that nobody keeps true is still on offer")
+	}
+}
+
 func TestSeatsAreKeptForAnyOneNeighbour(t *testing.T) {
 	b := newBench(5)
 	for range 3 {

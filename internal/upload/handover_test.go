@@ -2,6 +2,7 @@ package upload_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/media"
@@ -79,6 +80,23 @@ func TestAHandoverMissesNoFrameAndNeedsNoKeyframe(t *testing.T) {
 		if r.asked > asked {
 			t.Errorf("seed %d: the handover took %d keyframes", seed, r.asked-asked)
 		}
+	}
+}
+
+func TestASenderIsAtRestOftenButNotWithinAKeyframe(t *testing.T) {
+	relay, hop := publishing(t, 1, camera(), link(6500*kbps, 25*ms))
+	relay.run(2 * second)
+	var busy, longest time.Duration
+	for range 12_000 { // so through a keyframe of each layer
+		if relay.run(ms); hop.sender.AtRest(relay.now) {
+			busy = 0
+		} else {
+			busy += ms
+			longest = max(longest, busy)
+		}
+	}
+	if longest < 50*ms || longest > second {
+		t.Errorf("the longest wait for a good moment was %v", longest)
 	}
 }
 

@@ -90,6 +90,17 @@ func (s *Sender) Continue(now units.Instant, epoch control.Epoch) {
 	}
 }
 
+// AtRest reports whether this is a good moment to Continue elsewhere. A frame that is
+// half sent would be sent again, and a backlog leaves the uplink no time for that.
+func (s *Sender) AtRest(now units.Instant) bool {
+	for i := range s.lanes {
+		if p := s.lanes[i].peek(s.oldestUseful(now)); p != nil && !p.First {
+			return false
+		}
+	}
+	return s.backlog(now) <= burst
+}
+
 // Stop makes a publisher's session a standby again. It still repairs what it sent.
 func (s *Sender) Stop() {
 	s.epoch = control.Standby
