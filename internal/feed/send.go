@@ -125,7 +125,9 @@ func (f *Feed) spareFrame(now units.Instant, p *media.Packet) {
 	}
 	rung := &f.view.Ladder[f.stream.layer]
 	late := f.spare(p.Captured, now.Add(f.queued(now)+rate.TimeFor(f.stream.restOfFrame(rung)))) < f.gauge.Margin()
-	if late || p.Keyframe && (f.pacer.train.Loose || rate.TimeFor(rung.Keyframe) > longestFrame) {
+	// Where parity stands in for repairs, a frame that waits is also one that goes unguarded.
+	exposed := f.guard.byChance() && f.stream.backlog(now) > f.guard.spare/3 && rate < f.guard.room.video+f.guard.rate
+	if late || exposed || p.Keyframe && (f.pacer.train.Loose || rate.TimeFor(rung.Keyframe) > longestFrame) {
 		f.pacer.cut()
 	}
 }
