@@ -87,6 +87,16 @@ for 950 ms at the median. A feed that has needed its credit now pledges none for
 Our other mistake was to let a viewer who hops call in the bond. A slow relay is slow to say farewell too, so each hop cost all its
 other viewers their credit (`regressions/hop-under-slow-feedback.yaml`).
 
+## A way back that has filled
+
+In `rfc8867/5.3-congested-feedback.yaml` reports wait 750 ms in a queue. Each renewal then bought a few tens of milliseconds, and the picture
+stopped for 2 s at a time though the way forward was clear. Longer leases for all would slow every failover. So the Go viewer lengthens its own
+to 1.5 s, once round trips have stayed within 250 ms of it for 250 ms. It does so under a new epoch, which needs nothing new of the relay. Our first
+version let a Ping lengthen the lease of its own epoch, which gave up a rule for no gain.
+
+Over seeds 1-20 that viewer went from 5.3% frozen and 21 breaches of `base_flows` to 2.7% and 1. The lease stays long until the viewer next moves,
+so that one failover may take 0.6 s more. The browser's player does not do this.
+
 ## A relay says when it has stopped
 
 If only the viewer's reports are cut, video flows for one lease, and the viewer would then wait another from the last packet. So a

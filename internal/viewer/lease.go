@@ -15,6 +15,9 @@ const (
 	longestLease = 1500 * time.Millisecond
 	// A pledge lasts for a round trip and betweenPongs, and so reaches the next.
 	betweenPongs = 330 * time.Millisecond
+	// A lease is lengthened when round trips have come within tight of it for tightFor.
+	// The answers of a relay that wakes from a pause are as late, but come all at once.
+	tight, tightFor = 250 * time.Millisecond, 250 * time.Millisecond
 	// margin covers the two clocks' drift, and a write that was under way.
 	margin = 10 * time.Millisecond
 )
@@ -31,8 +34,9 @@ func leaseFor(rtt time.Duration, reportsPerSecond int) time.Duration {
 // The relay counts from when it sent what the viewer acknowledged. The viewer
 // counts from when that arrived, which is later, so it needs no common clock.
 type lease struct {
-	length time.Duration
-	ends   units.Instant
+	length  time.Duration
+	ends    units.Instant
+	tightAt units.Instant // since when round trips have nearly outlasted it, or zero
 	// revived says that the newest stamp echoed may have restarted a relay
 	// that had stopped. Its word that it has stopped may then be out of date.
 	revived  bool
@@ -61,6 +65,23 @@ func (l *lease) hear(now units.Instant, pong control.Pong) {
 	if pong.Epoch == control.Farewell || pong.Why == control.NoLease && !l.revived {
 		l.released = true
 	}
+}
+
+// lengthen takes a round trip, and reports whether the lease has grown. If the way back has
+// filled with other traffic, each renewal comes too late, and only a longer lease will do.
+// The bounds move before the relay can hear of it, so they hold whether or not it does.
+func (l *lease) lengthen(now units.Instant, rtt time.Duration) bool {
+	switch {
+	case rtt < l.length-tight:
+		l.tightAt = 0
+	case l.tightAt == 0:
+		l.tightAt = now
+	case now.Sub(l.tightAt) >= tightFor && l.length < longestLease:
+		more := longestLease - l.length
+		l.length, l.ends, l.pledged = longestLease, l.ends.Add(more), l.pledged.Add(more)
+		return true
+	}
+	return false
 }
 
 // over reports whether the relay is sure to have stopped.

@@ -43,6 +43,29 @@ func TestWhenTheOldRelayIsSureToHaveStopped(t *testing.T) {
 	}
 }
 
+func TestALeaseGrowsOnlyWhenRoundTripsKeepComingCloseToIt(t *testing.T) {
+	const length, slow, quick = 900 * ms, 800 * ms, 100 * ms
+	for _, tc := range []struct {
+		rule  string
+		apart time.Duration
+		rtts  []time.Duration
+		want  time.Duration
+	}{
+		{"a way back that stays full", 150 * ms, []time.Duration{slow, slow, slow}, longestLease},
+		{"not a hiccup", 150 * ms, []time.Duration{slow, slow, quick, slow}, length},
+		{"nor a relay that wakes and answers all at once", ms, []time.Duration{slow, slow, slow, slow}, length},
+	} {
+		l := lease{length: length}
+		l.extend(start)
+		for i, rtt := range tc.rtts {
+			l.lengthen(start.Add(time.Duration(i)*tc.apart), rtt)
+		}
+		if l.length != tc.want || l.over(start.Add(tc.want)) {
+			t.Errorf("%s: the lease is %v, and ends after %v; want %v", tc.rule, l.length, l.ends.Sub(start), tc.want)
+		}
+	}
+}
+
 func TestWhichLayerIsProven(t *testing.T) {
 	type stretch struct {
 		layer media.Layer // NoLayer for a freeze

@@ -135,6 +135,10 @@ func (v *Viewer) pong(now units.Instant, l *failover.Line) {
 		return
 	}
 	v.stats.Why = l.Pong.Why
+	if asked, ok := l.Pong.Echo.Instant(now); ok && v.handover == nil && v.lease.lengthen(now, now.Sub(asked)) {
+		v.epoch++ // a lease is fixed for its epoch
+		l.Grant.Epoch, l.Grant.Lease = v.epoch, v.lease.length
+	}
 	if l.Pong.Why == control.NoLease {
 		// A relay that cannot hear the viewer, or hears it later than the
 		// standby does, is left stopped.
