@@ -1,11 +1,7 @@
 // Package agenda runs many small state machines, each at the time that it asks for.
 package agenda
 
-import (
-	"container/heap"
-
-	"github.com/steadycast/steadycast/internal/units"
-)
+import "github.com/steadycast/steadycast/internal/units"
 
 // Task is something with work to do at a time of its choosing.
 type Task struct {
@@ -38,14 +34,15 @@ func (a *Agenda) Set(t *Task, due units.Instant) {
 	switch {
 	case due == units.Never || t.ended:
 		if t.place != 0 {
-			heap.Remove(&a.queue, t.place-1)
+			a.queue.remove(t)
 		}
 	case t.place == 0:
 		t.due = due
-		heap.Push(&a.queue, t)
+		a.queue = append(a.queue, entry{})
+		a.queue.settle(len(a.queue)-1, entry{due, t})
 	case t.due != due:
-		t.due, a.queue[t.place-1].due = due, due
-		heap.Fix(&a.queue, t.place-1)
+		t.due = due
+		a.queue.settle(t.place-1, entry{due, t})
 	}
 }
 
@@ -79,24 +76,32 @@ func (a *Agenda) Next() units.Instant {
 	return a.queue[0].due
 }
 
-func (q queue) Len() int           { return len(q) }
-func (q queue) Less(i, j int) bool { return q[i].due < q[j].due }
-
-func (q queue) Swap(i, j int) {
-	q[i], q[j] = q[j], q[i]
-	q[i].place, q[j].place = i+1, j+1
+// settle moves a hole down or up to where e belongs, and puts e in it.
+func (q queue) settle(hole int, e entry) {
+	for child := 2*hole + 1; child < len(q); child = 2*hole + 1 {
+		if child+1 < len(q) && q[child+1].due < q[child].due {
+			child++
+		}
+		if q[child].due >= e.due {
+			break
+		}
+		q.put(hole, q[child])
+		hole = child
+	}
+	for parent := (hole - 1) / 2; hole > 0 && e.due < q[parent].due; parent = (hole - 1) / 2 {
+		q.put(hole, q[parent])
+		hole = parent
+	}
+	q.put(hole, e)
 }
 
-func (q *queue) Push(x any) {
-	t := x.(*Task)
-	*q = append(*q, entry{t.due, t})
-	t.place = len(*q)
-}
+func (q queue) put(i int, e entry) { q[i], e.place = e, i+1 }
 
-func (q *queue) Pop() any {
-	last := len(*q) - 1
-	t := (*q)[last].Task
-	(*q)[last], t.place = entry{}, 0
-	*q = (*q)[:last]
-	return t
+func (q *queue) remove(t *Task) {
+	hole, n := t.place-1, len(*q)-1
+	last := (*q)[n]
+	(*q)[n], t.place = entry{}, 0
+	if *q = (*q)[:n]; hole < n {
+		q.settle(hole, last)
+	}
 }

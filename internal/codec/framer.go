@@ -36,6 +36,7 @@ type Framer struct {
 	sps, pps       []byte
 	hasSPS, hasPPS bool // in this access unit
 	pieces         []Piece
+	first          [1]Piece // where they start out, since most packets make one
 }
 
 type frameState uint8
@@ -57,7 +58,9 @@ func (f *Framer) Resume(t media.Timestamp) { f.state, f.whole, f.ended = between
 // Push takes the next payload, which it may alter, and returns the pieces that
 // are now ready. They are valid until the next Push.
 func (f *Framer) Push(c media.Codec, t media.Timestamp, marker bool, payload []byte) []Piece {
-	f.pieces = f.pieces[:0]
+	if f.pieces = f.pieces[:0]; f.pieces == nil {
+		f.pieces = f.first[:0]
+	}
 	if len(payload) == 0 {
 		return nil
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/steadycast/steadycast/internal/agenda"
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/feed"
+	"github.com/steadycast/steadycast/internal/prefetch"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 )
@@ -145,6 +146,7 @@ func (w *watcher) refuse(now units.Instant) {
 }
 
 func (w *watcher) advance(now units.Instant) units.Instant {
+	prefetch.Of(w.street)
 	next := units.Never
 	if w.steered {
 		if next = w.heard.Add(abandonAfter); now >= next {
