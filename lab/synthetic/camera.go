@@ -4,6 +4,7 @@ package synthetic
 
 import (
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/media"
@@ -37,8 +38,10 @@ type Camera struct {
 	captures int64
 	next     time.Duration // true time of the next capture
 	encoding []outline     // captured, and waiting out the encoding delay
-	buffer   []byte
 }
+
+// buffers are for a frame's bytes. Cameras share them, so they stay in the cache.
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // New returns a camera that starts within one frame time of time zero.
 func New(spec *scenario.Camera) *Camera {
@@ -78,14 +81,15 @@ func (c *Camera) Advance(now time.Duration, emit func(Frame)) (next time.Duratio
 	for c.next <= now {
 		c.capture()
 	}
-	done := 0
+	done, buffer := 0, buffers.Get().(*[]byte)
+	defer buffers.Put(buffer)
 	for _, o := range c.encoding {
 		if o.at+c.spec.EncodeDelay > now {
 			break
 		}
-		c.buffer = o.appendTo(c.buffer[:0], c.spec.Seed)
+		*buffer = o.appendTo((*buffer)[:0], c.spec.Seed)
 		emit(Frame{At: o.at, Frame: media.Frame{
-			Codec: media.VP8, Layer: o.layer, Keyframe: o.keyframe, Timestamp: o.stamp, Data: c.buffer,
+			Codec: media.VP8, Layer: o.layer, Keyframe: o.keyframe, Timestamp: o.stamp, Data: *buffer,
 		}})
 		done++
 	}
