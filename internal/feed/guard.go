@@ -70,6 +70,10 @@ func (f *Feed) planParity(now units.Instant) {
 		Packets: perFrame / rung.Interval.Seconds(), Interval: rung.Interval,
 		RTT: gauge.RTT + g.waited, Spare: f.view.Room,
 	}
+	if capacity := f.capacity(); capacity > 0 {
+		// A loss shows when the next packet has crossed the link, and its repair must cross too.
+		way.RTT += capacity.TimeFor(2 * min(rung.Rate.In(rung.Interval), wire.MaxPayload))
+	}
 	if g.known() || presumed {
 		way.Runs, way.Burst = g.estimate()
 	}
