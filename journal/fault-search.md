@@ -24,14 +24,16 @@ that it ran; 52 of the first 60 random schedules broke some promise.
 | The next relay learned a path's losses from a freeze of its own. | The proof carries them, and the first keyframe has parity. |
 | A viewer hit during a climb began it again, and had no time left. | The proof carries the climb: 68 schedules slow to their target became 52. |
 | The next relay took one unlucky trial, or a suspected crowd, for a fact. | A viewer on the base layer asks again soon after a move, and suspicions are not carried. |
-| A draining relay sent newcomers to the camera's first choice, which had just been dead. | It sends them where the camera is going. |
+| A draining relay sent newcomers to the camera's first choice, which had just been dead. | It sends them where the camera is going, and so does any relay that pulls it. |
 | It sent a camera to a standby that had restarted, and [held none of its frames](one-track-many-writers.md). | The standby must be pulling the camera. |
 | A viewer that had just been handed over was given a Route from an earlier cut, and fled. | A Route is withdrawn when nobody keeps it true. |
+| A pledge rested on a standby that was about to exit. | A relay that drains honours old pledges, and asks for no new ones. |
+| On a thin link a repair was counted on, which came just too late. | The plan for parity allows for two packets' time on the link. |
 | A report from a viewer's old address, read late, was taken for [another move](new-address.md). | That address is remembered. |
 | Parity began when reports were late, and [the viewer had kept nothing](repair-or-parity.md) to use it with. | A loss wakes its decoder. |
 | A first climb was never carried to the next relay after all: a capacity not yet measured was taken for too small. | It is carried. |
 | A layer presumed in a suspected crowd was bid for, at twice the link's rate, by a viewer now alone. | Only what was proved is carried, and it counts as proved. |
-| A viewer that had moved lost its last bid by chance, about one time in thirty, and then needed two more. | That takes two errors and not one. For all viewers it broke `crowds/small.yaml`, so it is only for those. |
+| A viewer that had moved lost its last bid by chance, about one time in thirty, and then needed two more. | A no now takes two standard errors, not one. For all viewers that broke `crowds/small.yaml`, so it is only for those. |
 | The frame after a failover's keyframe was lost, and its repair ended a second freeze. Only a keyframe may. | The viewer asks for one, until the picture has lasted a second. Holding the first keyframe would have hidden the gap, but added 33 ms to every freeze. |
 
 Several are now in `scenarios/regressions/`.
@@ -54,28 +56,36 @@ The last suited only stalls about a second apart. It and the skip have since giv
 `steadycast search --cluster --seeds 1-500`, counting the schedules in which a promise broke. The generator is as hard as it was.
 The last column counts only viewers with no random loss on their link or their camera's, and no change of address.
 
-| | at first | `9a67d2f` | of them, on clean links |
-|---|--:|--:|--:|
-| `decodable`, `fresh`, `one_feed` | 0 | 0 | 0 |
-| `safe_restart` | 3 | 0 | 0 |
-| `keyframe_budget` | 49 | 19 | 4 |
-| `right_layer` | 139 | 36 | 5 |
-| `failover` | 158 | 70 | 37 |
-| `base_flows` | 205 | 77 | 12 |
-| any promise | 276 | 134 | 48 |
+| | at first | `59e7cb6` | `58a195c` | of them, on clean links |
+|---|--:|--:|--:|--:|
+| `decodable`, `fresh`, `one_feed` | 0 | 0 | 0 | 0 |
+| `safe_restart` | 3 | 0 | 0 | 0 |
+| `steady` | | 1 | 1 | 0 |
+| `keyframe_budget` | 49 | 19 | 11 | 3 |
+| `right_layer` | 139 | 34 | 26 | 6 |
+| `failover` | 158 | 72 | 60 | 31 |
+| `base_flows` | 205 | 74 | 57 | 12 |
+| any promise | 276 | 132 | 106 | 41 |
 
-At `v0.1.0` the counts are much the same: 131 in all, with `failover` 71, `base_flows` 74, `right_layer` 34, `keyframe_budget` 19 and `steady` 1.
+Other parts changed between those commits too, and builds that differ little differ by five to ten schedules.
 
 **The aim was none, and this misses it.** Nothing below is taken out of those counts. A schedule may be in several rows.
 
 | what is left | schedules | could it be avoided? |
 |---|--:|---|
-| Not on its target 10 s after a fault. | 39 | Mostly, yes. Those that we read were hit before their first climb ended. About a third spent the time on a relay that read reports late, where no trial can be timed. A trial that passed late, or failed by chance, did the rest. |
-| Frozen over 1% of the time on a lossy link, most often a long or tight one. | 37 | In part. Parity needs room, and has to learn of the loss first; a run is a minute, so one freeze can be enough. |
-| A freeze at a change of address, on a link otherwise clean. | 21 | [In part](new-address.md). The checker blames it on any fault going on, so this is 15 of the 19 under `keyframe_budget`, and most freezes "off the path". |
-| A join or hop took over 2 s. | 15 | In part. In those that we read, its relay failed during the handshake, on a long path, and a second handshake follows the first. |
-| No lasting picture in 3 s (3.1 to 4.4 s). | 4 | Probably. Each is blamed on a cut. The like cases that we read had other faults within seconds. |
-| A freeze from a fault off the path. | 4 | Yes, [at a price](lease.md): the standby fails while the relay reads reports late. |
+| A freeze at a change of address. | 36 | [In part](new-address.md). The checker blames it on any fault going on, so this is 8 of the 11 under `keyframe_budget`, and most freezes "off the path" or "during a drain". |
+| Not on its target 10 s after a fault. | 35 | Mostly, yes. Nearly all were hit before their first climb ended. Eight have a link of 600 to 700 kbps, which the next layer only just fits. Ten more had a relay reading reports late in that time, and such a relay holds no trial. A bid that failed by chance, or a second move, did most of the rest. |
+| Frozen over 1% of the time on a lossy link, most often a long or tight one. | 18 | In part. Parity needs room, and has to learn of the loss first; a run is a minute, so one freeze can be enough. |
+| A join or hop took over 2 s. | 15 | In part. In most that we read, its relay failed during the handshake or before there was a standby, and a second handshake follows the first. |
+| A freeze from a fault off the path. | 3 | Yes, [at a price](lease.md): in the two that we read, the standby fails while the relay reads reports late. |
+| No lasting picture in 3 s. | 2 | Probably. In both the viewer hopped meanwhile, and met a second fault. |
+
+Two changes would have cured some, and were not kept. The first pair of figures is of one build, with and without; the second is of builds minutes apart.
+
+| | schedules | why not |
+|---|--:|---|
+| Holding [the frame in hand](playout-delay-in-the-go-viewer.md) to 386 ms, not 365 | 117 to 111 | On a real machine a timer 10 ms late would lose that frame, and all until a keyframe. |
+| Bidding once more for the best layer after a narrow no | 117 to 105 | On `crowds/small.yaml` a form of it took `right_layer` from 1 violation to 8. Kept for those who had moved, it put no more of them on their target. |
 
 Two cases cannot be avoided by any system that keeps the other promises:
 

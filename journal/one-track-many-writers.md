@@ -23,6 +23,10 @@ That needs the new relay to hold the frame that the seam names. One that had bee
 was sent there 30 ms after reconnecting, and all its viewers froze for 0.3 s. A camera that others pull now leaves only when its standby has been pulling it for a second
 (`regressions/heir-restarts.yaml`: 3 of seeds 1-40 froze before, and none since).
 
+The moment matters too. A camera is asked to go when its last viewer has been handed over, which is at a keyframe. A frame that is half sent is sent again whole,
+and on an uplink with a tenth to spare that made the next ones late. The publisher now waits, for up to 2 s, until it is between frames with no backlog. With keyframes
+of five mean frames on 5.8 Mbps, 70 drains froze viewers 20 times before, and 3 times since. Those three came of two keyframes 350 ms apart, at a viewer's handover.
+
 ## Publishers that cannot be asked the time
 
 A browser or OBS answers no Ping, and starts each layer's timestamps anywhere. Most do repeat a packet when asked, so the

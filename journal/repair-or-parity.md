@@ -68,7 +68,7 @@ viewer's decoder kept no packets until the first parity came, to cost nothing on
 Every unit test woke the decoder first. It now keeps a stream's first 64 packets. In `sim`, 14 of 24 such handovers froze before, and none of 72 after.
 
 The same sleep froze lossy viewers when their relay began to read reports late. Parity started within 100 ms, but covered packets that the decoder had not kept.
-It now also wakes at a loss. With that and some smaller changes, 28 of [500 random schedules](fault-search.md) had a lossy viewer frozen over 1% other than at a change of address, where 36 had.
+It now also wakes at a loss. With that and two smaller changes, 28 of [500 random schedules](fault-search.md) had a lossy viewer frozen over 1% other than at a change of address, where 36 had.
 
 On a link with hardly any room, the share of parity could round to none for a whole keyframe. A keyframe now always gets one packet.
 
