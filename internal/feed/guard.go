@@ -29,8 +29,6 @@ type guard struct {
 	rate  units.Bitrate // that they take
 	spare time.Duration // by which a frame may be later than usual
 	room  room
-	// forKeyframes is the share that they alone get, where only they have no time for a repair.
-	forKeyframes float64
 
 	losses
 	waited    time.Duration // by the last report, as a request for a repair would
@@ -61,7 +59,7 @@ func (f *Feed) planParity(now units.Instant) {
 		return
 	}
 	g.fade(min(now.Sub(g.planned), planEvery))
-	g.share, g.forKeyframes, g.rate, g.planned, g.plannedAt = 0, 0, 0, now, layer
+	g.share, g.rate, g.planned, g.plannedAt = 0, 0, now, layer
 
 	rung, presumed := f.view.Ladder[layer], f.presumesLoss()
 	if !g.known() && !presumed && !gauge.Tide.Running || rung.Rate == 0 || rung.Interval == 0 || f.Terms.Formats[f.Camera.Codec].Parity == 0 || !f.hasRTX() {
@@ -88,7 +86,6 @@ func (f *Feed) planParity(now units.Instant) {
 		wanted = way.Share()
 	}
 	if g.spare = way.Spare; wanted == 0 {
-		f.guardKeyframes(now, rung, way)
 		return
 	}
 	if f.measureRoom(now, selector.Wire(rung), tcp); presumed {
@@ -98,19 +95,6 @@ func (f *Feed) planParity(now units.Instant) {
 	oneForOne := (wire.MaxPayload + header).Over(rung.Interval).Times(perFrame)
 	g.rate = min(oneForOne.Times(wanted), g.room.rate)
 	g.share, g.room.short = float64(g.rate)/float64(oneForOne), g.rate == g.room.rate && !presumed
-}
-
-// guardKeyframes plans for a path on which repairs will do for other frames. A keyframe
-// spends much of the deadline on crossing the link, and may have too little left for one.
-func (f *Feed) guardKeyframes(now units.Instant, rung media.Rung, way parity.Path) {
-	const noticed, timesLoss = 30 * time.Millisecond, 3
-	g := &f.guard
-	if !g.known() || f.gauge.Tide.Running || way.Spare-f.linkRate().TimeFor(rung.Keyframe) > way.RTT+way.Interval+noticed {
-		return
-	}
-	if f.measureRoom(now, selector.Wire(rung), false); g.room.rate > 0 {
-		g.forKeyframes = min(timesLoss*way.Runs*way.Burst, float64(g.room.rate)/float64(g.room.video))
-	}
 }
 
 // presumesLoss reports whether to guard a path that has lost nothing yet, because it is

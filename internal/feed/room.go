@@ -90,12 +90,9 @@ func (r *room) feel(gauge *path.Gauge) float64 {
 //
 // Time that a packet spends waiting is time in which no parity can save it. So parity has
 // all the room only while video is on time, and leaves ever more of it for catching up.
-func (f *Feed) parityEarned(now units.Instant, p *media.Packet) float64 {
+func (f *Feed) parityEarned(now units.Instant) float64 {
 	const leastSpare, token = 50 * time.Millisecond, 0.001 // a token share still earns a keyframe its one packet
 	g := &f.guard
-	if p.Keyframe && g.forKeyframes > 0 {
-		return g.forKeyframes
-	}
 	if !g.byChance() {
 		return g.share
 	}
