@@ -26,17 +26,18 @@ type NewPolicy func(*rand.Rand) selector.Policy
 
 // Config is what a Feed is made from.
 type Config struct {
-	Session session.ID
-	Terms   session.Terms
-	Opened  units.Instant // when the session did; its viewer may refuse what was captured before
-	Steered bool          // silent until a Ping with an epoch grants the lease
-	Out     session.Sender
-	Trains  *probe.Quota // shared by all of a relay's feeds
-	Camera  *media.Camera
-	Rand    *rand.Rand
-	Beat    *uplink.Clock // the relay's own
-	Policy  NewPolicy     // nil, except for the lab's baselines
-	Counts  *Counts       // shared by all of a relay's feeds
+	Session  session.ID
+	Terms    session.Terms
+	Opened   units.Instant // when the session did; its viewer may refuse what was captured before
+	Steered  bool          // silent until a Ping with an epoch grants the lease
+	Out      session.Sender
+	Trains   *probe.Quota // shared by all of a relay's feeds
+	Lateness Lateness     // nil if Out writes at once
+	Camera   *media.Camera
+	Rand     *rand.Rand
+	Beat     *uplink.Clock // the relay's own
+	Policy   NewPolicy     // nil, except for the lab's baselines
+	Counts   *Counts       // shared by all of a relay's feeds
 }
 
 // Counts is what feeds have sent, and what they have dropped and why.
@@ -199,6 +200,7 @@ func (f *Feed) receiveReport(now, arrived units.Instant, packet []byte) {
 			room.samples[i].Doubtful = true
 		}
 	}
+	f.discountLateness(room.samples)
 	f.gauge.Take(now, room.samples)
 	f.lookBack(now, f.repairs.reported(room.samples))
 	f.guard.count(room.samples, &f.gauge, now.Sub(arrived))

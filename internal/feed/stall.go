@@ -1,9 +1,34 @@
 package feed
 
 import (
+	"time"
+
 	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/path"
+	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 )
+
+// Lateness returns how much later than the feed decided a packet left, at the least.
+type Lateness func(id session.ID, decided units.Instant) time.Duration
+
+// discountLateness takes the relay's own share out of a probe's delays. A probe
+// fails on a rise of two milliseconds, which is too little for all else to mind.
+func (f *Feed) discountLateness(samples []path.Sample) {
+	if f.Lateness == nil {
+		return
+	}
+	var sent units.Instant
+	var late time.Duration
+	for i := range samples {
+		if s := &samples[i]; s.Train != 0 && !s.Lost {
+			if s.At != sent {
+				sent, late = s.At, f.Lateness(f.Session, s.At)
+			}
+			s.Arrived -= late
+		}
+	}
+}
 
 // Doubt says that what was sent between from and until may have left a little late.
 // That happens all the time on a busy machine, and costs a probe only a few of its samples.

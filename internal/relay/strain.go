@@ -14,7 +14,8 @@ import (
 // its siblings and the writing of packets take too. Once either is gone every viewer
 // suffers, so probes give way first, and then newcomers.
 
-// limit is a share of each.
+// limit is a share of each. A thread that waits for a core counts as using one,
+// so on a busy machine the second reads about a twentieth high.
 type limit struct{ loop, cores float64 }
 
 // Newcomers are taken up to roomy, and those with nowhere else to go up to full.

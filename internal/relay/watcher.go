@@ -75,7 +75,7 @@ func (w *watcher) start(now units.Instant) {
 	r, c := w.r, w.camera
 	w.feed = feed.New(now, feed.Config{
 		Session: w.id, Terms: w.terms, Opened: w.openedAt, Steered: w.steered, Out: r.shell, Camera: &c.video, Trains: &r.strain.trains,
-		Rand: r.config.Rand, Beat: &r.beat.Clock, Policy: r.config.Policy, Counts: &r.counts.Feeds,
+		Rand: r.config.Rand, Beat: &r.beat.Clock, Policy: r.config.Policy, Counts: &r.counts.Feeds, Lateness: r.config.Lateness,
 	})
 	if w.proof != nil {
 		w.feed.Receive(now, now, w.proof)

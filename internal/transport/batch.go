@@ -43,6 +43,8 @@ type packet struct {
 type run struct {
 	to          route
 	sealer      sealer
+	departures  *departures
+	decided     units.Instant // of the last
 	first, last int32
 	size        int // of each when sealed, but that the last may be shorter
 	count       int
@@ -56,19 +58,19 @@ func (b *batch) full() bool {
 	return len(b.packets) == batchPackets || b.size+maxDatagram > batchBytes
 }
 
-func (b *batch) add(p *peer, head, body []byte) {
+func (b *batch) add(now units.Instant, p *peer, head, body []byte) {
 	index, size := int32(len(b.packets)), len(head)+len(body)+p.keys.sealer.trailer(head)
 	b.packets = append(b.packets, packet{head: b.keep(head), body: b.share(body)})
 	b.size += size
 	if p.place.serial == b.serial {
 		if r := &b.runs[p.place.run]; r.takes(p.route, size) {
 			b.packets[r.last].next = index
-			r.last, r.count, r.ended = index, r.count+1, size < r.size
+			r.last, r.count, r.ended, r.decided = index, r.count+1, size < r.size, now
 			return
 		}
 	}
 	p.place.serial, p.place.run = b.serial, len(b.runs)
-	b.runs = append(b.runs, run{to: p.route, sealer: p.keys.sealer, first: index, last: index, size: size, count: 1})
+	b.runs = append(b.runs, run{to: p.route, sealer: p.keys.sealer, departures: p.departures, decided: now, first: index, last: index, size: size, count: 1})
 }
 
 func (r *run) takes(to route, size int) bool {
@@ -112,8 +114,9 @@ func (b *batch) write(expires units.Instant, count *counters) {
 	defer stages.Put(s)
 	for i := range b.runs {
 		prefetch.Of(b.runs[i].sealer.context)
+		prefetch.Of(b.runs[i].departures)
 	}
-	free, datagrams := s.bytes[:], s.datagrams[:0]
+	free, datagrams, unwritten := s.bytes[:], s.datagrams[:0], 0
 	for i := range b.runs {
 		r, from := &b.runs[i], len(datagrams)
 		for next, left := r.first, r.count; left > 0; next, left = b.packets[next].next, left-1 {
@@ -129,6 +132,9 @@ func (b *batch) write(expires units.Instant, count *counters) {
 			s.trains = append(s.trains, train{r.to.addr, datagrams[from:]})
 		}
 		if i+1 == len(b.runs) || b.runs[i+1].to.link != r.to.link {
+			for leaving := Now(); unwritten <= i; unwritten++ {
+				b.runs[unwritten].departures.add(b.runs[unwritten].decided, leaving)
+			}
 			r.to.link.write(s.trains, expires)
 			s.trains = s.trains[:0]
 		}

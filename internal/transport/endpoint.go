@@ -135,13 +135,17 @@ func (e *Endpoint) Close(id session.ID) {
 	}
 }
 
+// peer returns a session, which may have just closed, or nil.
+func (e *Endpoint) peer(id session.ID) *peer {
+	if e.addressee == nil || e.addressee.id != id {
+		e.addressee = e.peers[id]
+	}
+	return e.addressee
+}
+
 // Send implements session.Sender.
 func (e *Endpoint) Send(id session.ID, head, body []byte) {
-	p := e.addressee
-	if p == nil || p.id != id {
-		p = e.peers[id]
-		e.addressee = p
-	}
+	p := e.peer(id)
 	if p == nil || p.state != open {
 		return
 	}

@@ -84,7 +84,7 @@ func (o *outbox) add(now units.Instant, p *peer, head, body []byte) {
 		o.oldest = cmp.Or(o.oldest, now)
 	}
 	p.place.lane = l
-	if l.filling.add(p, head, body); l.filling.full() {
+	if l.filling.add(now, p, head, body); l.filling.full() {
 		o.handOver(l)
 	}
 }

@@ -37,6 +37,7 @@ type peer struct {
 	place        place
 	route        route // of path
 	keys         keys
+	departures   *departures
 	path         *path         // that is sent on; nil until ICE has one
 	heard        units.Instant // the last datagram that only the far end could have made
 
@@ -64,7 +65,7 @@ func newParty() jsep.Party {
 func (e *Endpoint) newID() session.ID { return session.ID(e.config.IDs.Add(1)) }
 
 func (e *Endpoint) add(id session.ID, local jsep.Party) *peer {
-	p := &peer{id: id, local: local, began: e.now}
+	p := &peer{id: id, local: local, began: e.now, departures: new(departures)}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	e.peers[id] = p
 	e.count.handshaking.Add(1)

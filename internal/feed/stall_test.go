@@ -1,0 +1,31 @@
+package feed
+
+import (
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/path"
+	"github.com/steadycast/steadycast/internal/probe"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+func TestWritesThatTrailMoreAndMoreAreNoQueueOnTheLink(t *testing.T) {
+	const length, every = 350 * time.Millisecond, 5 * time.Millisecond
+	start := units.Instant(time.Hour)
+	trailing := func(_ session.ID, decided units.Instant) time.Duration { return decided.Sub(start) / 100 }
+	slope := func(known Lateness) float64 {
+		var samples []path.Sample
+		for at := start; at < start.Add(length); at = at.Add(every) {
+			samples = append(samples, path.Sample{Sent: path.Sent{At: at, Size: 1200, Train: 1}, Arrived: at.Sub(start) + trailing(0, at)})
+		}
+		f, train := Feed{Config: Config{Lateness: known}, gauge: path.NewGauge()}, probe.NewTrain(start, 1, 2*units.Mbps, length, length)
+		f.discountLateness(samples)
+		f.gauge.Take(start.Add(length), samples)
+		train.Take(start.Add(length), samples, &f.gauge)
+		return train.Reading(&f.gauge).Slope
+	}
+	if blind, told := slope(nil), slope(trailing); blind < 0.009 || told > 0.001 {
+		t.Errorf("the slope is %.4f, and %.4f if the shell says how late it wrote", blind, told)
+	}
+}
