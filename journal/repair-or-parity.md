@@ -55,7 +55,7 @@ Each rule for its room comes from a spiral that we caused:
 | What happened | The rule |
 |---|---|
 | Parity kept a queue rising, which was taken for TCP's, which called for parity | On a long lossy path TCP keeps no queue, so the tide is forgotten |
-| On a 345 kbps link it overflowed the queue, and those losses called for more | Only losses with no queue behind them count, and 70 kbps is left for a capacity read high |
+| On a 345 kbps link it overflowed the queue, and those losses called for more | Only losses with no queue behind them count, and room of under 70 kbps is taken for a capacity read high |
 | A base layer that kept breaking was taken for a full link, or for a crowd, so it got no parity and went on breaking: one viewer was frozen 22% of the time | Chance loss measures no capacity, and a crowd stops only the parity that is meant for TCP |
 
 Over seeds 1-6 `long-lossy` went from 0.80% frozen at 758837a to 0.35% at 6b3b072, and its violations from 200 to 73.
@@ -72,9 +72,42 @@ It now also wakes at a loss. With that and two smaller changes, 28 of [500 rando
 
 On a link with hardly any room, the share of parity could round to none for a whole keyframe. A keyframe now always gets one packet.
 
+## Parity and video share the time
+
+The worst viewers were those whose link only just fits their layer. We made groups of 0.45 to 20 Mbps, 40 to 120 ms one way, with 0.4 to 2% loss, and
+at 450 kbps and 2% one was frozen 19% of the time. Parity had 95% of the capacity less 70 kbps, which there was nothing. But simply giving it the whole
+link made the whole worse, from 2.1% frozen to 2.9%. Packet logs showed why: parity kept video waiting, above all behind a slow probe, and a frame that
+has waited has no time left in which parity could save it.
+
+So (`feed/room.go`, from `79a212c`) parity may fill 97% of the link, but **what a packet earns shrinks as video falls behind**, to nothing when the
+wait has used up the spare time. With that went four smaller changes:
+
+- The capacity is averaged over several trials, each of which reads a lossy link up to a tenth out. On the top layer no climb corrects a low
+  reading, so parity feels its way beyond it while no queue stands. That took the worst 1% of top-layer viewers from 83% to between 93 and 95%.
+- A path too long for any repair gets parity from the start, for 2,000 packets and within 80% of its capacity. Its first loss used to be a freeze.
+- Beside parity, a repair is not doubled, nor sent if it would be late.
+- A probe ends when it keeps frames waiting for a third of their spare time. That gain was within the noise.
+
+| `steadycast sim`, before and at `d4e2ae1` | good picture | worst 1% | frozen | `base_flows` |
+|---|--:|--:|--:|--:|
+| `long-lossy.yaml --seeds 1-10` | 99.61%, 99.72% | 96.3%, 97.4% | 0.37%, 0.26% | 87, 75 |
+| `regressions/parity-in-little-room.yaml --seeds 1-8` | 96.98%, 99.54% | 94.7%, 99.2% | 2.99%, 0.46% | 22, 1 |
+
+These were tried, and gained nothing or did harm:
+
+| | |
+|---|---|
+| A window of 96 packets | No gain, though by arithmetic the top layer should have had one |
+| Pacing video and parity at the capacity, not above | Top-layer viewers at 2% loss went from 1.6% frozen to 8% |
+| Feeling for more room on every layer | At 450 kbps it built a queue: 5.5% frozen became 8.8% |
+| Presuming that losses come in runs | CoDel's own drops then called for more parity: `codel-far-away` broke 27 times on 16 seeds, against 6 |
+| Asking for a keyframe sooner, by counting holes that a repair could still fill | No change |
+| Starting probes above the rate of video and parity together | No change |
+| Parity for keyframes alone, where only they have no time for a repair (`17583cb`, removed in `d4e2ae1`) | 0.118% frozen against 0.123% |
+
 ## What still falls short
 
-The scenario does not hold every promise. Parity starts only after a loss has been seen outside a probe, so the first is a freeze. Bursts
-of three at 1% want 40% of parity or more, which a link that just fits its layer has no room for: `bursty` is frozen 1.3% of the time. From about
-90 ms one way, a loss in the handshake makes a join take over 2 s. Behind a policer of under 600 kbps, the picture is frozen 0.7 to 1% of the time,
-against 0.5% at 758837a; in those that we read, a probe had emptied the bucket.
+The scenario does not hold every promise. Bursts of three at 1% want 40% of parity or more, which a link that just fits its layer has no room for:
+`bursty` is frozen 0.9% of the time, and such a link about 4%. A link of 450 kbps with 2% loss is frozen 5 to 6%. Under about 410 kbps there is no room for
+parity at all, and a long path with 1% loss is frozen for a fifth of the time, or far more behind a short queue with jitter. From about 90 ms one way, a loss in
+the handshake makes a join take over 2 s. Behind a policer of under 600 kbps a probe can empty the bucket.

@@ -31,7 +31,9 @@ A constant rate has one spell, so nothing changes for it: `steady-sweep` and `ch
 
 On real processes we used footage that moves for 10 s and rests for 20, and `steadycast watch` behind `steadycast link` at 0.5, 2, 5 and 100 Mbps
 for 95 s. Of about 375 viewer-seconds, 47 had under 25 frames at first and 3 with filler. Now none had, with libvpx's rates declared or not,
-nor with libx264's undeclared. (One run each. Later runs, on a machine so busy that the encoders skipped pictures, showed those skips.)
+nor with libx264's undeclared. That was one run each, before the last two changes below; one more after them, declared, had one such second.
+Footage that starts still was run only on a machine so busy that the encoders skipped pictures, which hid the result. Its frame sizes, replayed in `sim`,
+left viewers at 100 Mbps frozen 0.05% of the time undeclared, and not at all declared.
 
 ## What went wrong on the way
 
@@ -44,6 +46,6 @@ nor with libx264's undeclared. (One run each. Later runs, on a machine so busy t
 
 ## What still falls short
 
-A camera that declares nothing and has not yet moved cannot be told from a small one. Fast links are not harmed, but narrow ones are given
+A camera that declares nothing and has not yet moved cannot be told from a small one. Fast links are hardly harmed, but narrow ones are given
 too much until the first movement. Over 12 seeds of such a camera, viewers on 0.4 to 1 Mbps were frozen 0.9% of 100 s, and those on 1.6 to 3 Mbps
 0.25%; with the measured rate it was over 2%. Its keyframes' size hints at more, but a constant-rate encoder's can be as large.
