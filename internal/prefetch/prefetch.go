@@ -8,7 +8,7 @@ package prefetch
 
 import "unsafe"
 
-// Of fetches the value that p points to.
+// Of fetches the value that p points to, if any.
 func Of[T any](p *T) { lines(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
 
 // Without fetches the value that p points to, except for a large part of it that is seldom read.

@@ -46,3 +46,13 @@ func TestARingThatIsPoppedAsFastAsItIsPushedStopsGrowing(t *testing.T) {
 		t.Errorf("%v allocations in 1000 pushes", allocations)
 	}
 }
+
+func TestARingUsesTheSlotsItIsGivenUntilItOutgrowsThem(t *testing.T) {
+	var slots [4]int
+	r := ring.In(slots[:])
+	for n := range 5 {
+		if r.Push(n); *r.Oldest() != 0 || (r.Oldest() == &slots[0]) != (n < len(slots)) {
+			t.Fatalf("with %d items the oldest is %d at %p, and the slots are at %p", n+1, *r.Oldest(), r.Oldest(), &slots)
+		}
+	}
+}

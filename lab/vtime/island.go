@@ -31,7 +31,7 @@ type Island struct {
 	world        *World
 	worker       *worker // that runs it, or last did
 	stage, place int
-	now          time.Duration
+	now, until   time.Duration
 	order        uint64 // the island's number, above a count of the events that it has made
 	weight       int    // how much it has lately posted to others, as a guess at its next turn's work
 	events       events
@@ -49,6 +49,9 @@ func (i *Island) Now() time.Duration { return i.now }
 // Worker numbers the goroutine that runs the island, from 0, for the sake of
 // memory that needs no lock. No result may depend on it.
 func (i *Island) Worker() int { return i.worker.number }
+
+// TurnEnds tells one turn from the next. No result may depend on it either.
+func (i *Island) TurnEnds() time.Duration { return i.until }
 
 // Feeds reports whether an event that i posts to another may be due at once.
 func (i *Island) Feeds(to *Island) bool { return i == to || i.stage < to.stage }
@@ -75,6 +78,7 @@ func (i *Island) prefetch() {
 }
 
 func (i *Island) run(until time.Duration) {
+	i.until = until
 	i.collect()
 	i.events.warn(0, until)
 	for {
