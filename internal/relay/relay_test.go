@@ -403,9 +403,9 @@ func TestLoopsWithTimeToSpareCanRunOutOfCoresBetweenThem(t *testing.T) {
 		others Holding
 		room   bool
 	}{
-		{"half of the cores are in use", Holding{Cores: 3}, true},
-		{"nearly all are", Holding{Cores: 6}, false},
-		{"or will be, once the others' newcomers have climbed", Holding{Cores: 3, ToCome: 2000}, false},
+		{"half of the cores are in use", Holding{Cores: 3, Expected: 3}, true},
+		{"nearly all are", Holding{Cores: 6, Expected: 6}, false},
+		{"or will be, once the others' newcomers have climbed", Holding{Cores: 3, Expected: 5.8}, false},
 	} {
 		b := newBench(100_000)
 		b.config.Cores, b.config.Siblings = 8, siblings{held: tc.others}
@@ -416,5 +416,22 @@ func TestLoopsWithTimeToSpareCanRunOutOfCoresBetweenThem(t *testing.T) {
 		if _, refusal := b.offer(newcomer); refusal.Reason != session.Busy != tc.room {
 			t.Errorf("%s: a newcomer is told %+v", tc.rule, refusal)
 		}
+	}
+}
+
+func TestAMomentOfEaseLetsNoCrowdIn(t *testing.T) {
+	b := newBench(100_000)
+	work := func(d time.Duration, share float64) {
+		for range d / (100 * ms) {
+			b.now = b.now.Add(100 * ms)
+			b.Worked(b.now, session.Work{Loop: share})
+		}
+	}
+	work(2*time.Minute, roomy.loop)
+	if work(4*time.Second, 0.55); b.spare(roomy) > 70 {
+		t.Errorf("after 4 s there is room for %d", b.spare(roomy))
+	}
+	if work(time.Minute, 0.55); b.spare(roomy) < 300 {
+		t.Errorf("after a minute there is room for only %d", b.spare(roomy))
 	}
 }

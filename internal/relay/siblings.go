@@ -22,19 +22,19 @@ const Sibling session.Address = "sibling"
 
 // Holding is a part of a machine.
 type Holding struct {
-	Taken  int     // seats
-	Kept   int     // for the standbys of a neighbour that fails
-	Cores  float64 // in use
-	ToCome float64 // viewers who are let in, and not yet in that
+	Taken    int     // seats
+	Kept     int     // for the standbys of a neighbour that fails
+	Cores    float64 // in use
+	Expected float64 // cores, once its viewers have climbed
 }
 
 // Plus returns the two together.
 func (h Holding) Plus(o Holding) Holding {
-	return Holding{h.Taken + o.Taken, h.Kept + o.Kept, h.Cores + o.Cores, h.ToCome + o.ToCome}
+	return Holding{h.Taken + o.Taken, h.Kept + o.Kept, h.Cores + o.Cores, h.Expected + o.Expected}
 }
 
 func (r *Relay) hold() {
-	r.config.Siblings.Hold(Holding{r.seats.taken, r.seats.kept(), r.strain.work.Cores, r.toCome()})
+	r.config.Siblings.Hold(Holding{r.seats.taken, r.seats.kept(), r.strain.means[0].Cores, r.expected().Cores})
 }
 
 type onlyChild struct{}

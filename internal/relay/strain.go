@@ -26,7 +26,6 @@ const (
 	// probe train of its loop. They only forecast: on a slower one, the measure stops the intake.
 	viewerLoop, viewerCores, trainLoop = 0.0005, 0.0014, 0.0007
 	viewerRate                         = 3700 * units.Kbps
-	busyMemory                         = time.Second
 	// Padding leaves in smaller clumps than video, and so costs more for each byte.
 	paddingCost = 1.5
 	// Past pressed of either, trains are sent in clumps.
@@ -42,25 +41,36 @@ const (
 // Every viewer is provided for as if on the top layer, since any link may come to
 // carry it, and a climb sends about as much.
 type strain struct {
-	at   units.Instant
-	sent feed.Counts // by then
-	// These are smoothed alike. What is being sent is counted in viewers of the top layer.
-	work           session.Work
-	video, padding float64
-	trains         probe.Quota
+	at     units.Instant
+	sent   feed.Counts // by then
+	means  [len(memories)]mean
+	trains probe.Quota
+}
+
+// The load is judged over two spans, and the worse counts. A shared machine is a
+// quarter faster for seconds at a time, and whoever is let in then would stay.
+var memories = [...]time.Duration{time.Second, 20 * time.Second}
+
+// mean is the relay's load over one of those. What is sent is counted in viewers of the top layer.
+type mean struct {
+	session.Work
+	seated, video, padding float64
 }
 
 // Worked implements session.Server.
 func (r *Relay) Worked(now units.Instant, work session.Work) {
 	s, sent := &r.strain, r.counts.Feeds
 	elapsed := now.Sub(s.at)
-	// One long pause says little about the load that follows it.
-	weight := min(elapsed.Seconds()/busyMemory.Seconds(), 0.3)
 	viewers := func(bytes units.Bytes) float64 { return float64(bytes.Over(elapsed)) / float64(viewerRate) }
-	s.work.Loop += weight * (work.Loop - s.work.Loop)
-	s.work.Cores += weight * (work.Cores - s.work.Cores)
-	s.video += weight * (viewers(sent.Video-s.sent.Video) - s.video)
-	s.padding += weight * (viewers(sent.Padding-s.sent.Padding) - s.padding)
+	for i, memory := range memories {
+		// One long pause says little about the load that follows it.
+		m, weight := &s.means[i], min(elapsed, time.Second/3).Seconds()/memory.Seconds()
+		m.Loop += weight * (work.Loop - m.Loop)
+		m.Cores += weight * (work.Cores - m.Cores)
+		m.seated += weight * (float64(r.seats.taken) - m.seated)
+		m.video += weight * (viewers(sent.Video-s.sent.Video) - m.video)
+		m.padding += weight * (viewers(sent.Padding-s.sent.Padding) - m.padding)
+	}
 	s.at, s.sent = now, sent
 	r.hold()
 
@@ -71,22 +81,28 @@ func (r *Relay) Worked(now units.Instant, work session.Work) {
 	s.trains.Refill(max(leastTrains, int((full.loop-share)/trainLoop/2)), share > pressed)
 }
 
-// toCome returns the load that is let in and not yet measured, in viewers.
-func (r *Relay) toCome() float64 {
-	return max(0, float64(r.seats.taken)-r.strain.video) - paddingCost*r.strain.padding
+// expected returns the load once all who are let in are sent the top layer.
+func (r *Relay) expected() (w session.Work) {
+	seated := float64(r.seats.taken)
+	for _, m := range r.strain.means {
+		// Only those who have left make it less than it has been.
+		more := max(seated-m.video-paddingCost*m.padding, min(seated-m.seated, 0))
+		w = session.Work{Loop: max(w.Loop, m.Loop+more*viewerLoop), Cores: max(w.Cores, m.Cores+more*viewerCores)}
+	}
+	return w
 }
 
 // spare returns how many more viewers would bring the relay to a limit.
 func (r *Relay) spare(l limit) int {
-	s := &r.strain
-	if s.at == 0 {
+	if r.strain.at == 0 {
 		return math.MaxInt
 	}
-	viewers := (l.loop - s.work.Loop) / viewerLoop
-	if others := r.config.Siblings.Held(); r.config.Cores > 1 {
-		viewers = min(viewers, (l.cores*float64(r.config.Cores)-s.work.Cores-others.Cores)/viewerCores-others.ToCome)
+	expected := r.expected()
+	viewers := (l.loop - expected.Loop) / viewerLoop
+	if cores := r.config.Cores; cores > 1 {
+		viewers = min(viewers, (l.cores*float64(cores)-expected.Cores-r.config.Siblings.Held().Expected)/viewerCores)
 	}
-	return int(viewers - r.toCome())
+	return int(viewers)
 }
 
 // short reports whether a viewer's offer must be refused for want of CPU.
