@@ -12,8 +12,8 @@ import (
 // Lateness returns how much later than the feed decided a packet left, at the least.
 type Lateness func(id session.ID, decided units.Instant) time.Duration
 
-// discountLateness takes the relay's own share out of a probe's delays. A probe
-// fails on a rise of two milliseconds, which is too little for all else to mind.
+// discountLateness takes the relay's own share out of the delays. A probe fails on a
+// rise of two milliseconds, and at six the pacer gives up its clumps, which adds to the load.
 func (f *Feed) discountLateness(samples []path.Sample) {
 	if f.Lateness == nil {
 		return
@@ -21,7 +21,7 @@ func (f *Feed) discountLateness(samples []path.Sample) {
 	var sent units.Instant
 	var late time.Duration
 	for i := range samples {
-		if s := &samples[i]; s.Train != 0 && !s.Lost {
+		if s := &samples[i]; !s.Lost {
 			if s.At != sent {
 				sent, late = s.At, f.Lateness(f.Session, s.At)
 			}
