@@ -1,7 +1,7 @@
 # What broke on a crowded relay
 
 **The problem.** A real relay offered 1,200 or 2,000 viewers of one camera left over a hundred on too low a layer. With 3,000 viewers of 500 cameras
-there were freezes of about 230 ms, mostly in seconds with a garbage collection. We had only guesses. There turned out to be five causes.
+there were freezes of about 230 ms, mostly in seconds with a garbage collection. We had only guesses. There turned out to be six causes.
 
 Unless it says otherwise, a figure is from one run of `steadycast bench` on a virtual Xeon, with the relay on 6 or 8 cores of its own. Other work shared
 the host, and the floor moved between 0.9 and 2.4 us from run to run, so only large differences count. [docs/performance.md](../docs/performance.md#more-than-a-relays-share)
@@ -44,11 +44,37 @@ Two more changes went in before that log was made, and we did not measure what e
 timers run. And a relay that is over 30% busy sends long trains in clumps up to 10 ms apart, on links that have shown that they take them.
 A queue of bids, served in order, was not built: a bid tells something only because all who share a link make it at once.
 
+## Late writes looked like a queue
+
+Offered twice what it could carry, a relay still had climbs of up to 41 s, and now the log did show failures: slopes of 0.6 to 2%, which is 2 to 7 ms over a bid. Packets were stamped when
+they were decided, and a write counted as late only after 5 ms. As the bids loaded the relay its writes trailed more and more, and some viewers even concluded that they were in a crowd.
+
+Allowing every probe 5 ms of error would have blunted it on shared links. Instead the transport remembers when each session's last 32 trains left, and the feed takes that out of their
+delays. It never takes out too much, since the least delay is remembered. In the next four such runs the slowest climb took 12 s.
+
+At first only probes were corrected. But after a hiccup the mean train fell from 9 packets to under 4 for a second, so that a relay which was late became dearer. We took that for pacers
+giving up their clumps at 6 ms of "queue". With all packets corrected, two busy loops set beside the relay for 3 s left trains at 8 or more and froze nobody; before, for 4 s and on a slower host, they had.
+
 ## Admission forgot its newcomers
 
 A newcomer was provided for at its full cost, but that faded in 20 s, so when climbs were slow the relay let in more, which made them slower. Now every viewer
 is provided for as if on the top layer, for as long as it is sent less. That is also simpler, and it is right for an office whose uplink comes back.
 Each loop used to guess the others' newcomers from its own; they now tell each other.
+
+### How full is full
+
+Six cores of the Xeon, offered 4,200 viewers of 350 cameras. Its speed changed by up to half during a run.
+
+| newcomers stop at | load judged over | let in | result |
+|---|---|---|---|
+| 72% (offered 3,200, of 270) | 0.5 s | 1,653 | held |
+| 85% | 1 s | 2,389; 2,231 | 3 freezes and slow climbs; a collapse |
+| 80% | 1 s | 2,315 | 330 were let in during a few fast seconds, and then 3,003 freezes |
+| 80% | 1 s and 20 s, whichever is worse | 2,300; 2,475 | 149 and 377 freezes |
+| the same, with all late writes corrected | | 2,548; 2,549; 2,585 | 100 freezes; held; held |
+
+On the steadier EPYC, 80% held in all 15 runs that filled a relay, 9 of them as in the last row. 72% would be safer on a bad host, and would hold eight cores to about 2,500. We chose 80%, and
+advise a `--capacity` well under it.
 
 ## One loop cannot carry 2,000
 

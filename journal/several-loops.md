@@ -4,8 +4,8 @@
 is full at about 900. In a profile at 700 viewers the loop took 0.41 of a core, writes aside: 0.15 reading and decrypting, 0.05 on cameras,
 0.07 on reports and 0.13 forwarding. At 3,000 that is 1.75 loops, where one should not pass 0.72.
 
-**The outcome.** `--loops` about doubles what eight cores carry, to 2,000. With twelve cores a relay carries 3,000, but not in every run
-without a freeze. **3,000 on eight cores is a miss, and so are a flat cost and 2,000 on one camera.**
+**The outcome.** `--loops` at first doubled what eight cores carry, to 2,000. [Mending what broke there](a-crowded-relay.md) took them to between 2,600 and 2,980,
+and to 2,000 on one camera. **3,000 on eight cores is still a miss, and so is a flat cost.**
 
 ## The options
 
@@ -21,19 +21,19 @@ Only the last was built. The others were judged from the profile.
 
 The loops of one number are a cluster of the old kind, with subjects of their own on the bus, and with every member on another machine.
 So the rules for failures stand as they are, and the simulator, which runs one plane, still speaks for them. Every session names a camera,
-so the HTTP handler picks the loop, and no packet passes between two.
+so the HTTP handler picks the loop, and no packet passes between two, unless a relay that is alone spills a camera.
 
 Three things are shared. **Seats** are counted over all loops, since an even split would refuse a failover on one while another had room.
-**A site's tally** goes to all planes, with each loop as a party of its own. And **the cores**, as below.
+**A site's tally** goes to all planes, with each loop as a party of its own. And so are **the cores**: each loop tells the others what it expects to use.
 
 The price is that all relays must agree on the number, and that each loop has its own port, announcements and sessions to neighbours.
 To notice disagreement, a relay subscribes to where one with any other number would announce itself. Announcing the number instead would have
 cost messages in every cluster that agrees.
 
-## What the bench showed
+## What the bench showed at first
 
-Every run is here, on an idle 32-core EPYC VM, with the relay pinned to the cores shown and the clients on the rest. Each was measured
-for 10 s; [docs/performance.md](../docs/performance.md#more-than-a-relays-share) has the command. Those at `4a7e8f7` and `48d4242` settled
+Every run from then is here, on an idle 32-core EPYC VM, with the relay pinned to the cores shown and the clients on the rest. Each was measured
+for 10 s. Those at `4a7e8f7` and `48d4242` settled
 for only 15 s. Only the rows that say "held" count.
 
 | commit | offered | loops | cores | ramp | let in | top layer's frames | cores used | promises |
@@ -59,15 +59,14 @@ most of the relay's stalls came in the seconds in which one did.
 **We had thought only of the steady cost, and the limit was the climb.** A viewer is sent about 1.5 MB of padding, a packet at a time, on
 its way to the top layer. Its own trains wait for a quota, but bids go on the beat, all together. With up to about 450 climbing, they got
 there in a few seconds. With 1,000, hardly any did, though cores were idle on average. We take it that their bids left late, failed together and
-were made again together.
+were made again together. That was only [part of it](a-crowded-relay.md#climbs-lost-their-turn).
 
-- `4a7e8f7` tells each loop's admission of the share of all cores in use, if that is above its own.
-- `8c9bfc3` sets 0.005 of a core aside for each newcomer, in place of 0.0013. That cured the overload, and is why a fast ramp now has a few turned away.
+- `4a7e8f7` told each loop's admission of the share of all cores in use, if that was above its own.
+- `8c9bfc3` set 0.005 of a core aside for each newcomer, in place of 0.0013. That cured the overload, and held eight cores to 2,000. Both have since been replaced.
 - `48d4242` mends something found by reading: a feed was told only of the relay's newest late write, and put the others down to its link.
   We did not measure what that alone gained.
 
 ## One camera
 
-A camera is on one loop, so this does nothing for it. Offered 2,000 (`d6802c2`), a relay let in 1,385, and `right_layer` broke 132 times. Offered
-1,200 (`8c9bfc3`), it broke 109 times. The loop was not full. Our guess is that handing one frame to everybody takes a third of the time between frames,
-in which no probe's packet can leave. Spreading that out is the next thing to try.
+A camera was on one loop, so this did nothing for it. Offered 2,000 (`d6802c2`), a relay let in 1,385, and `right_layer` broke 132 times. Offered
+1,200 (`8c9bfc3`), it broke 109 times. [Both are mended](a-crowded-relay.md#one-loop-cannot-carry-2000).
