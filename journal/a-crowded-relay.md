@@ -73,7 +73,7 @@ Six cores of the Xeon, offered 4,200 viewers of 350 cameras. Its speed changed b
 | 80% | 1 s and 20 s, whichever is worse | 2,300; 2,475 | 149 and 377 freezes |
 | the same, with all late writes corrected | | 2,548; 2,549; 2,585 | 100 freezes; held; held |
 
-On the steadier EPYC, 80% held in all 15 runs that filled a relay, 9 of them as in the last row. 72% would be safer on a bad host, and would hold eight cores to about 2,500. We chose 80%, and
+On the steadier EPYC, 80% held in all 15 runs that filled a relay, 9 of them as in the last row. 72% is safer on a bad host, but held eight cores to 2,200 (`f8e9028`, when a packet cost about a tenth more). We chose 80%, and
 advise a `--capacity` well under it.
 
 ## One loop cannot carry 2,000
