@@ -38,7 +38,7 @@ func (s *Selector) considerClimb(now units.Instant, v *View) {
 }
 
 func (s *Selector) mayTry(now units.Instant, v *View, l media.Layer) bool {
-	return l != media.NoLayer && l <= v.Cap && now >= s.memory.allows(l)
+	return l != media.NoLayer && l <= v.Cap && now >= s.memory.allows(l) && !s.tooNarrow(now, v, l)
 }
 
 // beginClimb asks whether a link that is known to carry floor has room for layer.

@@ -22,7 +22,8 @@ const activeQueue, shortQueue = 4 * time.Millisecond, 40 * time.Millisecond
 // link is what has been measured of a viewer's link.
 type link struct {
 	capacity  units.Bitrate
-	saturated bool // capacity is the limit, and not just the most that was tried
+	saturated bool          // capacity is the limit, and not just the most that was tried
+	confirmed units.Instant // when that limit was last read for a second time
 	// whole is its rate with TCP's part included, or zero if that is not known.
 	whole    units.Bitrate
 	policed  bool

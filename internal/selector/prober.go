@@ -103,7 +103,7 @@ func (s *Selector) probe(now units.Instant, v *View) {
 		} else if !s.crowd.known {
 			s.link.jitters(verdict.Scatter, v.Gauge)
 		}
-		s.sized(v, verdict)
+		s.sized(now, v, verdict)
 		ended := p.purpose
 		p.purpose = idle
 		if ended == audit {

@@ -19,6 +19,8 @@ const (
 	climbShare, stayShare = 0.5, 0.6
 	// shareLasts is how long a share that was measured is taken on trust.
 	shareLasts = time.Minute
+	// limitLasts is how long a limit that was read twice is. It spans a climb's retry.
+	limitLasts = 25 * time.Second
 	// slack is how long TCP may leave the link with room, before we ask for that instead.
 	slack = 1500 * time.Millisecond
 )
@@ -44,17 +46,29 @@ func (s *Selector) followTide(now units.Instant, g *path.Gauge) {
 
 // sized tells the tide what a trial has shown of the link's width. A climb that gets
 // little more through than the layer, however hard it presses, has met nobody else.
-func (s *Selector) sized(v *View, verdict probe.Verdict) {
+func (s *Selector) sized(now units.Instant, v *View, verdict probe.Verdict) {
 	const allBut = 1.15
 	if s.prober.purpose == audit && verdict.Answer != probe.Yes {
 		return
 	}
 	v.Gauge.Tide.Passed(verdict.Capacity)
 	// TCP can hold a train back as much, but not twice to the same rate.
-	again := math.Abs(float64(verdict.Capacity-s.link.limit())) < 0.01*float64(verdict.Capacity)
+	off := math.Abs(float64(verdict.Capacity-s.link.limit())) / float64(verdict.Capacity)
+	again := off < 0.01
+	if g := v.Gauge; verdict.Answer == probe.No && !s.tcp && off < 0.03 && g.Standing < 3*g.Noise { // no more than jitter leaves
+		s.link.confirmed = now
+	}
 	if verdict.Answer == probe.No && verdict.Capacity < Wire(v.Ladder[s.choice(v)]).Times(allBut) && (again || !v.Gauge.Tide.Turned()) {
 		v.Gauge.Tide.Filled()
 	}
+}
+
+// tooNarrow reports whether the link has just been seen to end, twice in the same
+// place, below what layer would need beside TCP. Jitter can pass for a tide, and on a
+// link that is not full a share reads far too small.
+func (s *Selector) tooNarrow(now units.Instant, v *View, layer media.Layer) bool {
+	l := &s.link
+	return s.tcp && l.saturated && now.Sub(l.confirmed) < limitLasts && Wire(v.Ladder[layer]) > l.capacity.Times(stayShare)
 }
 
 // besideTCP reports whether a trial is to ask for a share, and not for room.
