@@ -219,6 +219,9 @@ func (t *Trial) start(now units.Instant, c Conditions, id path.TrainID) {
 	reach := func(blind time.Duration) units.Bitrate {
 		return t.verdict.Capacity.Times(1 + float64(c.Budget)/float64(blind))
 	}
+	// Newcomers who share a queue would overflow it with their drains. So once a
+	// scout has seemed to rise, a drain waits for one at its own speed that does not.
+	unproved := goal > reach(g.Lag) || t.Deep && t.rises > 0
 	t.running = true
 	t.trains++
 	if now.Sub(t.train.Until) > g.Lag+atOnce {
@@ -230,7 +233,7 @@ func (t *Trial) start(now units.Instant, c Conditions, id path.TrainID) {
 		t.stage, t.train = holding, NewTrain(now, id, goal, min(length, 3*shortest), c.Budget)
 	case t.suspected != 0:
 		t.stage, t.train = checking, NewTrain(now, id, t.suspected.Times(checkSpeed), checkFor, c.Budget)
-	case goal > reach(g.Lag) && !t.verdict.Saturated && !t.scoutedGoal && (t.Deep || !t.Audit):
+	case unproved && !t.verdict.Saturated && !t.scoutedGoal && (t.Deep || !t.Audit):
 		// Long enough that using up the budget stands four errors clear of the noise.
 		ratio := 4 * float64(g.Noise) / float64(c.Budget)
 		length := min(max(time.Duration(12*ratio*ratio*float64(correlated(g.Noise))), shortest), 300*time.Millisecond)
