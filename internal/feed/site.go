@@ -21,6 +21,9 @@ func (f *Feed) Budget(budgeted bool) {
 // Claim implements site.Viewer.
 func (f *Feed) Claim() (media.Layer, site.Needs) {
 	var needs site.Needs
+	if f.lease.lapsed {
+		return f.decision.Layer, needs // it is sent nothing, and may well be counted at another relay
+	}
 	for l, rung := range f.view.Ladder[:f.wished+1] {
 		if rung.Live && rung.Rate > 0 {
 			needs[l] = selector.Needs(rung)
