@@ -210,6 +210,12 @@ the video, from one relay's machine, stopped for 190 to 270 ms at the two moment
 froze. So those were outages of the VMs' network, which no scenario told the checker of. It could not see the other two. What is ours is
 the price: some viewers then stayed a layer too low for up to 20 s.
 
+The same was run once more at `213c20d`, after [the work on lag](a-relay-that-lags.md). 1,354 failovers took 0.71 s at the median and 1.43 s at most, and the
+worst 1% had 99.09%. `base_flows` broke 8 times, and nothing else. All eight were on one client machine, which lost a seventh of its CPU time to its host
+and said that it was too busy. The four examples that it kept are freezes of 230 to 430 ms, all at 42 s, on two relays. The heartbeat had no holes this time.
+
+We also tried such holes in `sim`, from 200 ms to a second, dropping packets or holding them. No promise broke. A hold of 300 ms or more can cost a step down and back.
+
 ## The whole fleet, on 120 machines
 
 `lab/drill/fleet.yaml` at `8fd36d9`, run once: 60 relays on 6-core VMs, three NATS servers, and 60 parts on 8-core VMs. The plan was to do

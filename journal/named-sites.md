@@ -54,6 +54,12 @@ that is surely over 10 ms out is corrected, and the operator is shown by how muc
 filled 80% of its link. A median of all clocks would stand one bad clock better, but only agreement matters here, and a median
 needs every pair to talk.
 
+## Ghosts
+
+An outside check cut a relay off from hearing its viewers, and two viewers at a named site then fell below their fair share. The relay went on counting
+those who had left it, for longer than an excess is waited out. A viewer whose lease has lapsed now takes no room. On
+`regressions/site-cut-one-way.yaml --seeds 1-10`, 15 violations became none.
+
 ## Not done
 
 - Sites are read once, at the start, and nothing checks that all relays were given the same.

@@ -40,6 +40,11 @@ layer that only just fits for TCP 38% of the time. `382d724` removed it.
 belief in crowds switched off, the worst five behind shallow queues went from 94.1% to 99.8%, and those who joined during a
 download from 81.2% to 95.4%. A crowd must now show itself on the beat and not off it.
 
+**Jitter can still pass for a tide**, for a few seconds, now and then. A share then reads far too small, since the link is not full, and two viewers on
+4 Mbps were given the top layer for 10 s. So a limit that was read twice, within 3% and with no queue standing, now bars for 25 s any layer that is more than its
+share of it. On `lab/surveys/tcp.yaml --seeds 1-8` the mean good picture stayed at 98.9%, but the worst seed's worst 1% went from 77% to 71%, and
+`steady` broke 10 times, not 3. We have not found whether that is chance.
+
 ## Traffic that comes and goes
 
 An audit used to give a layer up after three failed trains, in about 4 s. But a layer between 85% and 100% of the link harms nobody

@@ -72,6 +72,18 @@ takes no leftovers. That costs over 20% in padding.
 **A fair queue hides an overload** from all but the largest flows, so viewers below the top pad in every second stay slot unasked.
 **Slots of 1.25 s** made a round of 5 s, which divides the keyframe period and is a whole number of frames. Hence 1.21 s.
 
+**Newcomers' drains.** In `crowds/thin.yaml` four newcomers each began an 8.6 Mbps test for a policer in the same moment, and a neighbour froze. Their scouts had
+risen, but within the error. We tried two cures, on that file and on a cut of it to 40 s in which all join within 3 s:
+
+| | frozen, seeds 1-24 | violations | frozen in the surge, seeds 1-80 | violations, and on how many seeds |
+|---|--:|--:|--:|--:|
+| before | 0.026% | 1 | 0.127% | 3 on 2 |
+| a drain that raised the queue at all has met the limit | 0.025% | 11 | 0.111% | 1 on 1 |
+| after any rise, a drain needs a clean scout at its own speed | 0.005% | 0 | 0.096% | 29 on 3 |
+| both | 0.005% | 0 | 0.148% | 33 on 5 |
+
+We kept the second. It freezes least, but the evidence is mixed, and it was the file's own seed failing that made us look. A surge on to a thin link can still go badly.
+
 ## Wrong guesses
 
 - That content viewers could sit the bids out. Bids then passed wrongly, and the floor went to 88% load.
