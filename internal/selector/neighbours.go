@@ -69,3 +69,11 @@ func (s *Selector) dwarfed(now units.Instant, v *View, verdict probe.Verdict) {
 		s.member.Rejoin(now)
 	}
 }
+
+// outdrawn takes a policer for the crowd's, when it gives a quarter less than it did.
+// One's own does not. What neighbours leave of theirs is never enough, unless they are asked.
+func (s *Selector) outdrawn(verdict probe.Verdict) {
+	if s.crowd.known && s.link.policed && verdict.Policed && verdict.Capacity < s.link.limit().Times(0.75) {
+		s.member.Spilt()
+	}
+}

@@ -110,6 +110,7 @@ func (s *Selector) probe(now units.Instant, v *View) {
 			s.audited(now, v, verdict)
 		} else {
 			s.elbowed(now, v, verdict)
+			s.outdrawn(verdict)
 			s.dwarfed(now, v, verdict)
 			s.climbed(now, v, verdict)
 		}

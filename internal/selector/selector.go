@@ -58,6 +58,7 @@ type Selector struct {
 	before    *standing // what a step down that is under way would give up
 	reprieved units.Instant
 	fellTo    units.Bitrate // what the link still served when a layer last had to go
+	fellAt    time.Duration // and its queue then
 
 	// What asks the link for more. Each of the last three holds a train.
 	unfinished unfinished // at the last relay

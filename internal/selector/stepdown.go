@@ -43,6 +43,9 @@ func (s *Selector) checkBrake(now units.Instant, v *View) {
 	if !hit && layer > media.Base && (s.chokes(now, v) || s.overreaches(now, v) || v.Missed >= maxMissed) {
 		rate, hit = Wire(v.Ladder[layer]), true
 	}
+	if !hit && layer > media.Base && s.undrained(now, v) {
+		rate, hit, s.reprieved = Wire(v.Ladder[layer]), true, now // that queue's draining will prove nothing
+	}
 	if !hit && s.outgrown(v) {
 		rate, hit = s.link.limit(), true
 	}
@@ -129,7 +132,7 @@ func (s *Selector) fallBack(now units.Instant, v *View, rate units.Bitrate) {
 	s.link.capacity, s.link.saturated = rate, true
 	if layer > Highest(&v.Ladder, media.Base) {
 		s.stepDown(now, v, Fitting(&v.Ladder, layer, rate.Times(gcc.Beta)))
-		s.urgent, s.crowd.carried, s.fellTo = true, min(s.crowd.carried, rate), rate
+		s.urgent, s.crowd.carried, s.fellTo, s.fellAt = true, min(s.crowd.carried, rate), rate, v.Gauge.Queue
 		return
 	}
 	s.memory.trouble = now
@@ -149,6 +152,15 @@ func (s *Selector) chokes(now units.Instant, v *View) bool {
 	g := v.Gauge
 	return now.Sub(v.Broken) < brief && v.Broken > s.crowd.began.Add(inherited) && g.Standing > g.Margin()+brief/2 && g.Queue > brief &&
 		!g.Tide.Turned() && !s.wide(v) && !s.crowd.known
+}
+
+// undrained reports whether a step down has left a queue that makes frames late, and
+// that has not begun to fall. Steady traffic in the same queue gives way to a fast
+// sender, so the link was read too high, and the new layer all but fills it.
+func (s *Selector) undrained(now units.Instant, v *View) bool {
+	g, since := v.Gauge, now.Sub(s.crowd.began)
+	return s.fellTo != 0 && since < inherited && since > g.Lag+g.Queue+reaction && g.Queue > s.fellAt+g.Noise &&
+		v.Spare < reaction && !s.tcp && !s.crowd.known
 }
 
 // wide reports whether the link was last found to carry the layer twice over.

@@ -72,6 +72,9 @@ func (m *Member) Standing() bool { return m.rival.evidence > 0 }
 // Policed reports whether the viewer is measuring a policer together with others.
 func (m *Member) Policed() bool { return m.stretched }
 
+// Spilt says that a probe of the viewer's own has met that policer.
+func (m *Member) Spilt() { m.bucket.spills++ }
+
 // JustClimbed reports whether the viewer's layer is only a round old.
 func (m *Member) JustClimbed(now units.Instant) bool { return now.Sub(m.yield.climbed) < round }
 
