@@ -74,3 +74,16 @@ Two of `harrowgate.yaml`'s 6,000 vans took over 30 s to reach the top layer, on 
   was over 0.015, and these were 0.012 to 0.014. The allowance now starts at 0.01.
 
 Over seeds 1 to 16 the slowest climb of a seed fell from 16-30 s to 10-16 s. `crowds/floor.yaml` and `crowds/small.yaml` got no worse on seeds 1 to 8.
+
+## A fall behind steady traffic
+
+In RFC 8867's case 5.1, constant traffic leaves a top-layer viewer 1.4 Mbps. Pushing hard, the viewer is still served 2.9, so it steps down to the middle
+layer. That all but fills what is left, the queue stays, and every frame is late. Over seeds 1 to 30 the picture took more than 2 s to return 19 times.
+
+| | violations | |
+|---|--:|---|
+| a queue that has not begun to fall after a step down brings another | 9 | kept |
+| and a picture that has broken ends the brake's patience | 8 | `field-vans` went from 98.83% to 98.65% on two seeds, and two other scenarios broke |
+| or a base keyframe does not wait for that queue | 9 | nothing changed |
+
+The file's own seed is among the nine. It had passed before by luck, and is now a [known miss](../scenarios/known-misses.md).

@@ -84,6 +84,10 @@ risen, but within the error. We tried two cures, on that file and on a cut of it
 
 We kept the second. It freezes least, but the evidence is mixed, and it was the file's own seed failing that made us look. A surge on to a thin link can still go badly.
 
+**A viewer left out behind a policer.** One in `crowds/small.yaml` stayed on the base layer for 158 s. It kept measuring what its neighbours left, and never bid, since
+no slot had spilt for it. A policer that gives a quarter less than last time is now taken for the crowd's, and that viewer waits 35 s. On four shared policers over
+12 seeds the worst 1% went from 36% to 68%, but more bids meant more freezes: 0.16% of the time, from 0.11%, and `steady` broke 36 times, not 14.
+
 ## Wrong guesses
 
 - That content viewers could sit the bids out. Bids then passed wrongly, and the floor went to 88% load.
