@@ -17,6 +17,7 @@ and 20 descriptors before 38,000 visits, and the same after.
 | `2467cec` | 1 h | 38,176 | the same, by 1.1 and 1.3 MiB |
 | with the race detector | 10 min | 1,902 | flat, and no race |
 | `cf81df8` | 10 min | 7,568 | flat |
+| `554c598` | 1 h | 38,235 | flat |
 
 The one leak found was the lab's own: its stand-in for TCP tried for ever to reach a client that had vanished.
 
@@ -27,5 +28,5 @@ The verdict was changed twice, each time for a fault of the measure.
   from within the collection's own report, with the same limit. Read that way by hand at the end of the second hour, the three relays held
   4.2 to 4.3 MiB. In the last run they held 4.5 to 4.8 MiB at the first rest, and 4.3 to 5.0 at the second.
 
-So we believe that nothing leaks, but **no whole hour has yet run with the verdict as it now is**. The soak's clients are not browsers;
+One whole hour has since passed with the verdict as it now is. Heap at rest rose by 0.1, 0.6 and 0.7 MiB, so a leak of some tens of bytes a visit is not ruled out. The soak's clients are not browsers;
 a test of `transport` sees that a browser's SCTP association ends with its session.
