@@ -159,6 +159,13 @@ The eight freezes came during a drain, and their record is gone. The plan kills 
 viewers froze for 0.3 s, a second after it came back. Written as a scenario, that [showed a bug](one-track-many-writers.md) with the same marks, now mended. We have not run the plan again.
 The three late frames are [most likely the harness's own](frame-age.md).
 
+Six more plans, with 52 to 160 viewers each, were run by an outside harness at `213c20d` and again at `769ff8a`. Of 4.2 million frames each time, none was late, undecodable
+or doubled, and no restart was unsafe. The first found [ghosts at a named site](named-sites.md#ghosts). These are left:
+
+- When the whole machine stalled for 50 to 150 ms, links and viewers included, some viewers froze and some were demoted, for up to 41 s. The record cannot clear the relay of that.
+- A viewer who changed address during a drain's handover froze for 0.29 s.
+- A join on a lossy path of 110 ms took 2.1 to 2.4 s.
+
 ## A relay that is really short of CPU
 
 `steady-sweep.yaml` for 100 s at 8f1b77b; from 40 s to 80 s, `taskset` pins the relay to one core with some busy loops.
