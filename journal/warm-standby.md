@@ -18,6 +18,16 @@ small stampede of [placement.md](placement.md), seeds 1 and 2:
 The medians are closer than we guessed, because the lease hides much of a handshake. The tails are not. With no standby nobody
 has kept a seat, so some find the next relay full only after a whole handshake, and the 3 s limit is nearly spent.
 
+## A promise refused where there was a seat
+
+An outside check saw one failover take 5.43 s: two relays accepted the viewer again and again, and closed each session at once. They had 9 seats free.
+The viewer's standby had been full when the fault came, so it dialled on, and told each new line, as it tells any spare, whose viewer it was. A relay takes that
+as a request to keep a seat for the day when *all* of that neighbour's viewers come, and rightly refuses when it has promised too many. But this viewer needed a seat now, not a promise.
+
+With 54 viewers on 2% loss, four relays of 20 seats and six faults, `failover` broke 23 times in 42 seeds. A client now names a partner only while that one
+serves it, and it broke 0 times. We thought of letting the relay wait a second before it closes, which would have needed no change to clients. But a viewer gives up
+its old standby as soon as a better one answers, so it would have traded a promised seat for none.
+
 ## The standby is a witness
 
 Its larger use was not in the plan. Silence cannot tell a dead relay from a gap in a cellular link, but the standby crosses the

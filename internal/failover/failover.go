@@ -136,6 +136,12 @@ func (ls *Lines) silent(now units.Instant, l *Line) bool {
 	return l.Late(now) >= allLate || l.Late(now) >= allLateIfCalm && now.Sub(ls.stumbled) > calm
 }
 
+// serving reports whether the active line's relay has taken the client on, still answers, and has the camera.
+func (ls *Lines) serving(now units.Instant) bool {
+	l := ls.Active
+	return l.Route.Version > 0 && !l.Route.Dry && !ls.silent(now, l)
+}
+
 // Activate makes a spare line the active one. Any other must have been dropped,
 // or is left for the owner to close.
 func (ls *Lines) Activate(l *Line) {

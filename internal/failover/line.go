@@ -106,7 +106,13 @@ func (ls *Lines) ping(now units.Instant, l *Line, every time.Duration, partner *
 		l.waiting = now
 	}
 	if partner != nil {
-		if standing := (control.Standing{Partner: partner.Relay, Seeking: partner.Route.Adrift}); standing != l.standing {
+		standing := control.Standing{Partner: partner.Relay, Seeking: partner.Route.Adrift}
+		if partner == ls.Active && !ls.serving(now) {
+			// To name a partner is to ask that a seat be kept for the day when all its viewers come.
+			// That may be refused where there is a seat for this one, who needs it now.
+			standing.Partner = l.standing.Partner
+		}
+		if standing != l.standing {
 			l.standing, l.untold = standing, repeats
 		}
 	}

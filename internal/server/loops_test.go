@@ -63,7 +63,10 @@ func TestSeveralLoopsAreOneRelayToClientsAndOperators(t *testing.T) {
 	if got := seen.Relays[0]; len(seen.Relays) != 1 || len(seen.Cameras) != 3 || got.Loops != 3 || got.Viewers != 3 || got.Cameras != 3 || got.Capacity != 90 {
 		t.Errorf("the operator sees %+v", seen)
 	}
-	r.awaitMetrics(t, "cameras 3\n", `sessions{state="open"} 6`, `offers_total{answer="admitted"} 6`, `loop_busy_seconds_total{loop="3"}`)
+	r.awaitMetrics(t, "cameras 3\n", `sessions{state="open"} 6`, `sessions{state="handshaking"} 0`, `loop_busy_seconds_total{loop="3"}`)
+	// There are more than six if the machine was slow, since a client then makes a second offer.
+	admitted := strings.Count(f.log.String(), `msg="session accepted"`)
+	r.awaitMetrics(t, fmt.Sprintf("offers_total{answer=\"admitted\"} %d\n", admitted))
 
 	for _, name := range names {
 		made := call("POST", r.url+"/whep/"+name, f.token(watching(name)), offer("player"))

@@ -145,6 +145,14 @@ for (const [rule, dead, heir, limit] of [
   });
 }
 
+test('a viewer that needs a seat now does not ask that one be kept for later', () => {
+  const world = new World().run(5000);
+  world.relays.a.dead = world.relays.b.dead = true;
+  const partners = world.run(3000).sent.filter(({ relay }) => relay === 'c').map(({ message }) => message.partner);
+  assert.equal(world.senders(), 'ac');
+  assert.ok(!partners.includes('a'));
+});
+
 test('the standby does not start while the old relay may still send', () => {
   const world = new World().run(5000);
   world.viewer.closed(world.now, world.state.session, {});

@@ -227,9 +227,12 @@ export class Viewer {
       this.#wish(now);
       if (this.wants.reports) active.send(Kind.STATUS);
     }
+    // To name a partner is to ask that a seat be kept for the day when all its viewers come.
+    // That may be refused where there is a seat for this one, who needs it now.
+    const serving = active?.route.version > 0 && !active.route.dry && active.late(now) < OVERDUE;
     for (const line of this.#spares) {
       if (!line.due(now, inDoubt ? PROBE_EVERY : line.late(now) > OVERDUE ? ACTIVE_EVERY : STANDBY_EVERY)) continue;
-      line.ping(now, active?.relay);
+      line.ping(now, serving ? active.relay : undefined);
       if (line === this.#handover?.line) this.#handover.repeat(this.#proof, Math.max(0, active?.pong.layer ?? 0));
     }
   }
