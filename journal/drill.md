@@ -162,7 +162,7 @@ The three late frames are [most likely the harness's own](frame-age.md).
 Six more plans, with 52 to 160 viewers each, were run by an outside harness at `213c20d`, `769ff8a` and `3f579e4`. Of 4.2 million frames each time, none was late, undecodable
 or doubled, and no restart was unsafe. The first found [ghosts at a named site](named-sites.md#ghosts). These are left:
 
-- **One failover took 5.43 s**, in the last round, with NATS down, one relay paused and another full. The other two accepted the viewer again and again, and sent it nothing. We do not know why.
+- **One failover took 5.43 s**, in the last round, with NATS down, one relay paused and another full. The other two accepted the viewer again and again, and sent it nothing. [It had asked for a promise where it needed a seat](warm-standby.md#a-promise-refused-where-there-was-a-seat), which is mended.
 - Also in the last round, a named site was over 85% for 4.9 s after two pauses that overlapped, and one viewer then sat on the base layer for 12 s. The cure for the ghosts may be
   to blame, since it frees a viewer's room before another relay has counted it.
 - When the whole machine stalled for 50 to 150 ms, links and viewers included, some viewers froze and some were demoted, for up to 41 s. The record cannot clear the relay of that.

@@ -28,6 +28,10 @@ With 54 viewers on 2% loss, four relays of 20 seats and six faults, `failover` b
 serves it, and it broke 0 times. We thought of letting the relay wait a second before it closes, which would have needed no change to clients. But a viewer gives up
 its old standby as soon as a better one answers, so it would have traded a promised seat for none.
 
+Fuller still (`regressions/last-seats.yaml`, 58 viewers for the 60 seats left) showed two more faults. The line being activated named a dead standby as its partner, and was
+refused in the same way. And each activation began the race afresh, so a viewer went between the first two relays for 6 s while the fourth stood empty. Of relays that
+have failed, the one that did so longest ago is now dialled first. Late failovers there went from 16 in 21 seeds to 2 in 150, of 3.1 and 3.5 s.
+
 ## The standby is a witness
 
 Its larger use was not in the plan. Silence cannot tell a dead relay from a gap in a cellular link, but the standby crosses the

@@ -47,6 +47,14 @@ type candidate struct {
 	shunFor   time.Duration
 }
 
+// failed returns when a relay that is still shunned last failed, or else zero.
+func (c *candidate) failed(now units.Instant) units.Instant {
+	if now >= c.shunned {
+		return 0
+	}
+	return c.shunned.Add(-c.shunFor)
+}
+
 type pending struct {
 	id session.ID
 	to *candidate
@@ -125,7 +133,7 @@ func (d *dialer) shun(now units.Instant, relay session.Address) {
 func (d *dialer) pardon() { d.order[0].shunned = 0 }
 
 // race dials the next relay if it is time, and returns when it next will be.
-// It goes round the order, with those that have failed lately at the end.
+// It goes round the order, with those that have failed lately at the end, the latest last.
 func (d *dialer) race(now units.Instant, lines func(session.Address) standing) units.Instant {
 	if d.stopped {
 		return units.Never
@@ -142,17 +150,19 @@ func (d *dialer) race(now units.Instant, lines func(session.Address) standing) u
 		return d.nextDial
 	}
 	var best *candidate
-	var bestSuspect bool
+	var bestFailed units.Instant
 	next := now.Add(slowestHedge)
 	for _, c := range d.order {
-		has := lines(c.relay)
-		suspect := has == silent || now < c.shunned
+		has, failed := lines(c.relay), c.failed(now)
+		if has == silent {
+			failed = now
+		}
 		switch {
 		case has == connected:
 		case now < c.notBefore:
 			next = min(next, c.notBefore)
-		case best == nil, c.dialled < best.dialled, c.dialled == best.dialled && bestSuspect && !suspect:
-			best, bestSuspect = c, suspect
+		case best == nil, c.dialled < best.dialled, c.dialled == best.dialled && failed < bestFailed:
+			best, bestFailed = c, failed
 		}
 	}
 	if best == nil {

@@ -136,10 +136,10 @@ func (ls *Lines) silent(now units.Instant, l *Line) bool {
 	return l.Late(now) >= allLate || l.Late(now) >= allLateIfCalm && now.Sub(ls.stumbled) > calm
 }
 
-// serving reports whether the active line's relay has taken the client on, still answers, and has the camera.
-func (ls *Lines) serving(now units.Instant) bool {
-	l := ls.Active
-	return l.Route.Version > 0 && !l.Route.Dry && !ls.silent(now, l)
+// mayNeed reports whether the client may be about to ask a line's relay for a seat. A Route shows that it has been given one.
+func (ls *Lines) mayNeed(now units.Instant, l *Line) bool {
+	active := ls.Active
+	return active.Route.Version == 0 || l != active && (active.Route.Dry || ls.silent(now, active))
 }
 
 // Activate makes a spare line the active one. Any other must have been dropped,

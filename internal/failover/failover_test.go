@@ -192,6 +192,17 @@ func TestWithBothDeadAThirdIsFound(t *testing.T) {
 	}
 }
 
+func TestOfRelaysThatHaveAllFailedTheLatestIsDialledLast(t *testing.T) {
+	w := newWorld(40 * ms)
+	for _, i := range []int{2, 3, 1, 0} {
+		w.now = w.now.Add(ms)
+		w.Shun(w.now, relays[i])
+	}
+	if got := w.run(ms).dials[0].relay; got != relays[2] {
+		t.Errorf("dialled %s first, want %s", got, relays[2])
+	}
+}
+
 func TestTheClientsOwnOutageIsNotARelaysDeath(t *testing.T) {
 	for gap := 100 * ms; gap < 8*time.Second; gap = gap * 3 / 2 {
 		w := settled(80 * ms)

@@ -107,7 +107,7 @@ func (ls *Lines) ping(now units.Instant, l *Line, every time.Duration, partner *
 	}
 	if partner != nil {
 		standing := control.Standing{Partner: partner.Relay, Seeking: partner.Route.Adrift}
-		if partner == ls.Active && !ls.serving(now) {
+		if ls.mayNeed(now, l) {
 			// To name a partner is to ask that a seat be kept for the day when all its viewers come.
 			// That may be refused where there is a seat for this one, who needs it now.
 			standing.Partner = l.standing.Partner

@@ -48,15 +48,15 @@ export class Dialer {
 
   /**
    * Dials the next relay if it is time, going round all but those `answering`.
-   * Those that are `silent`, or have failed lately, come last: they may have restarted.
+   * Those that are `silent`, or have failed lately, come last, the latest last of all: they may have restarted.
    */
   race(now, answering, silent) {
     if (now < this.#nextDial || this.refusal?.denied) return;
     const rested = (c) => now - c.dialled >= Math.min(SOONEST_AGAIN * 2 ** c.refusals, LATEST_AGAIN);
-    const suspect = (c) => now < c.shunned || silent.includes(c.relay);
+    const failed = (c) => (silent.includes(c.relay) ? now : now < c.shunned ? c.shunned - c.shunFor : -Infinity);
     const [next] = this.#order
       .filter((c) => rested(c) && !answering.includes(c.relay))
-      .sort((a, b) => a.dialled - b.dialled || suspect(a) - suspect(b));
+      .sort((a, b) => a.dialled - b.dialled || failed(a) - failed(b));
     if (!next) return;
     if (this.#pending.size === MAX_DIALS) this.#giveUp(this.#pending.keys().next().value);
     // On a slow link, more handshakes at once would only slow each other.

@@ -221,15 +221,16 @@ export class Viewer {
 
   #pingAll(now, inDoubt) {
     const active = this.#active;
+    // To name a partner is to ask that a seat be kept for the day when all its viewers come.
+    // That may be refused where there is a seat for this one, who needs it now.
+    const seated = active?.route.version > 0;
+    const serving = seated && !active.route.dry && active.late(now) < OVERDUE;
     if (active?.due(now, inDoubt ? PROBE_EVERY : ACTIVE_EVERY)) {
       if (active.pong.epoch !== active.grant.epoch) active.send(Kind.PROOF, this.#proof);
-      active.ping(now, this.#spares[0]?.relay, this.#remnant.at(now));
+      active.ping(now, seated ? this.#spares[0]?.relay : undefined, this.#remnant.at(now));
       this.#wish(now);
       if (this.wants.reports) active.send(Kind.STATUS);
     }
-    // To name a partner is to ask that a seat be kept for the day when all its viewers come.
-    // That may be refused where there is a seat for this one, who needs it now.
-    const serving = active?.route.version > 0 && !active.route.dry && active.late(now) < OVERDUE;
     for (const line of this.#spares) {
       if (!line.due(now, inDoubt ? PROBE_EVERY : line.late(now) > OVERDUE ? ACTIVE_EVERY : STANDBY_EVERY)) continue;
       line.ping(now, serving ? active.relay : undefined);
