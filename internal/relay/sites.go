@@ -68,8 +68,16 @@ func (w *watcher) testify(witness bool) {
 	w.feed.Share(w.street.shared())
 }
 
+// expect starts the budget of an address's site, so that a standby knows the
+// sums from before the failover that brings it viewers.
+func (r *Relay) expect(now units.Instant, address netip.Addr) {
+	if s := r.config.Sites.Find(address); s != nil && s.Capacity != 0 {
+		r.budget(now, s)
+	}
+}
+
 // budget returns a site's budget. A relay keeps one, and hears of it on the Bus,
-// only from its first viewer there.
+// only from its first session there.
 func (r *Relay) budget(now units.Instant, s *site.Site) *site.Budget {
 	if r.budgets[s.Name] == nil {
 		budget := site.NewBudget(now, s, r.config.Address+session.Address(r.config.Siblings.Name()), r.bus)

@@ -62,6 +62,7 @@ func newWatcher(now units.Instant, c *camera, id session.ID, request session.Req
 
 func (w *watcher) opened(now units.Instant, terms session.Terms) {
 	w.terms, w.openedAt, w.heard = terms, now, now
+	w.r.expect(now, terms.Remote.Addr())
 	if w.steered {
 		w.greetAt, w.greetings = now.Add(greetAfter), greetings
 	} else {

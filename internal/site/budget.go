@@ -20,10 +20,7 @@ const (
 	repeat, expiry = time.Second, 3 * time.Second
 	// listen is how long a new Budget hears the others before it allows anything.
 	listen = repeat + Turn
-	// patience is how long an excess must last. Viewers who fail over count twice until expiry.
-	patience = expiry + Turn
-	// blackout is how long the last sums stand while the Bus is away. After that
-	// the relay counts its own viewers alone, and leaves the rest to the beat.
+	// blackout is how long the last sums stand while the Bus is away.
 	blackout = 5 * time.Minute
 	// Leftovers are handed out up to fill of the capacity, and taken back over
 	// brim, which is still under the 85% line. Comings and goings fit between.
@@ -39,7 +36,7 @@ const Subject = "site."
 // Budget is one relay's part in sharing out a site's capacity.
 //
 // There is no leader. Every relay works out the same fair share from the same
-// tallies, and allows it at once. Only the leftovers need agreement, and for
+// tallies, and allows it unasked. Only the leftovers need agreement, and for
 // those the relays take turns by the clock.
 type Budget struct {
 	site  *Site
@@ -48,10 +45,13 @@ type Budget struct {
 	seats []*seat
 	// tallies has this relay's among the others', by address.
 	tallies []tally
-	level   units.Bitrate // the fair share
+	level   units.Bitrate // the fair share, by this turn's sums
+	past    hindsight
+	guessed bool // in the last turn
 
 	began, spoke units.Instant
-	excess, deaf time.Duration // how long each has gone on
+	told         int           // how many viewers its last tally had
+	deaf         time.Duration // how long that has gone on
 }
 
 // NewBudget starts listening for a site that has a Capacity.
@@ -87,41 +87,78 @@ func (b *Budget) Advance(now units.Instant, turn int64, deaf bool) {
 	if b.deaf += Turn; !deaf {
 		b.deaf = 0
 	}
-	informed := (!deaf || b.level == 0 || b.deaf > blackout) && now.Sub(b.began) >= listen
 	for _, s := range b.seats {
-		if s.layer, s.needs = s.Claim(); s.allowed == media.NoLayer && s.layer != media.NoLayer {
+		if s.layer, s.needs = s.Claim(); (s.allowed == media.NoLayer || b.guessed) && s.layer != media.NoLayer {
 			s.allow(now, s.layer)
 		}
 	}
 	before := b.count(now)
-	if informed {
-		b.expire()
-		b.level = sum(b.tallies).level(b.site.Capacity, b.level)
-	}
-	for _, s := range b.seats {
-		if fair := s.within(b.level); s.allowed != media.NoLayer && s.allowed < fair {
-			s.allow(now, fair)
-		}
-	}
-	if b.count(now); informed {
+	b.guessed = deaf && (b.past.settled == 0 || b.deaf > blackout)
+	switch {
+	case b.guessed:
+		b.guess(now)
+	case deaf || now.Sub(b.began) < listen:
+		b.lift(now)
+	default:
+		b.reckon(now)
+		b.lift(now)
 		b.settle(now, turn)
 	}
-	if own := b.count(now); own != before || own.Viewers > 0 && now.Sub(b.spoke) >= repeat-Turn/2 {
+	if own := b.count(now); own != before || own.Viewers != b.told || own.Viewers > 0 && now.Sub(b.spoke) >= repeat-Turn/2 {
 		message, _ := json.Marshal(own) // its types cannot fail
 		b.bus.Publish(Subject+b.site.Name, message)
-		b.spoke = now
+		b.spoke, b.told = now, own.Viewers
+	}
+}
+
+// guess is for a relay that knows nothing of the others. It shares the link among its
+// own viewers, and leaves the rest to the beat. A guess lasts one turn: in the
+// next, each viewer has the layer that it is on, as if it had just arrived.
+func (b *Budget) guess(now units.Instant) {
+	b.began, b.tallies, b.level, b.past = now, nil, 0, hindsight{}
+	even := b.count(now).level(b.site.Capacity, 0)
+	for _, s := range b.seats {
+		if s.allowed != media.NoLayer {
+			s.Allow(max(s.layer, s.within(even)))
+		}
+	}
+}
+
+// reckon works out the fair share, and withdraws what a viewer was allowed beyond
+// it and has not taken. That room is no longer counted, so it may go to another.
+func (b *Budget) reckon(now units.Instant) {
+	b.expire()
+	total := sum(b.tallies)
+	if total.Viewers == 0 {
+		return // its link may be down, and the first to come back must not get it all
+	}
+	b.level = total.level(b.site.Capacity, b.level)
+	b.past.note(total.Taken, b.level)
+	for _, s := range b.seats {
+		if kept := max(s.layer, s.within(max(b.level, b.past.settled))); s.slow(now) && s.allowed > kept {
+			s.lower(now, kept)
+		}
+	}
+}
+
+// lift allows everyone the fair share.
+func (b *Budget) lift(now units.Instant) {
+	share := min(b.level, b.past.settled)
+	for _, s := range b.seats {
+		if fair := s.within(share); s.allowed != media.NoLayer && s.allowed < fair {
+			s.allow(now, fair)
+		}
 	}
 }
 
 // settle hands out leftovers or takes them back, if it is this relay's turn.
 func (b *Budget) settle(now units.Instant, turn int64) {
+	b.count(now)
 	total := sum(b.tallies)
 	moves := max(1, total.Viewers/stagger)
-	if b.excess += Turn; total.Taken <= b.site.Capacity.Times(brim) {
-		b.excess = 0
-	}
-	switch room := b.site.Capacity.Times(fill) - total.Taken; {
-	case b.excess > patience && b.whose(turn, func(t tally) bool { return t.Over > 0 }) == b.self:
+	full := b.site.Capacity.Times(fill)
+	switch room := min(full-total.Taken, b.past.room(full)); {
+	case b.past.exceeds(b.site.Capacity.Times(brim)) && b.whose(turn, func(t tally) bool { return t.Over > 0 }) == b.self:
 		b.takeBack(now, total.Taken-b.site.Capacity, moves)
 	case room > 0 && b.whose(turn, func(t tally) bool { return t.Step != 0 && t.Step <= room }) == b.self:
 		b.handOut(now, room, moves)
@@ -154,8 +191,7 @@ func (b *Budget) takeBack(now units.Instant, excess units.Bitrate, moves int) {
 	for _, s := range slices.Backward(b.seats) {
 		if s.allowed > s.within(b.level) && excess > 0 && moves > 0 {
 			had := s.taken(now)
-			s.allow(now, s.within(s.need(s.allowed)-1))
-			s.spareAfter = now.Add(passedOver)
+			s.lower(now, s.within(s.need(s.allowed)-1))
 			excess, moves = excess-(had-s.taken(now)), moves-1
 		}
 	}
@@ -171,7 +207,7 @@ func (b *Budget) rank() {
 func (b *Budget) count(now units.Instant) tally {
 	own := tally{Relay: b.self}
 	for _, s := range b.seats {
-		if s.allowed != media.NoLayer {
+		if s.allowed != media.NoLayer && s.needs != (Needs{}) {
 			own.count(now, s, b.level)
 		}
 	}

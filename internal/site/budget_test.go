@@ -20,12 +20,20 @@ var needs = site.Needs{375 * kbps, 1475 * kbps, 4280 * kbps}
 type viewer struct {
 	relay        int
 	layer, limit media.Layer
+	allowed      media.Layer
+	lapsed       bool // it is sent nothing
 	changes      int
 }
 
-func (v *viewer) Claim() (media.Layer, site.Needs) { return v.layer, needs }
+func (v *viewer) Claim() (media.Layer, site.Needs) {
+	if v.lapsed {
+		return v.layer, site.Needs{}
+	}
+	return v.layer, needs
+}
 
 func (v *viewer) Allow(l media.Layer) {
+	v.allowed = l
 	if l = min(l, v.limit); l != v.layer {
 		v.layer, v.changes = l, v.changes+1
 	}
@@ -150,6 +158,79 @@ func TestLayersHoldWhenARelayOrTheBusIsGone(t *testing.T) {
 		if moved, _ := o.run(4 * time.Minute); moved != 0 {
 			t.Errorf("with the Bus down: %v, %d viewers moved", down, moved)
 		}
+	}
+}
+
+// granted returns what the viewers would take if all took what they are allowed.
+func (o *office) granted() (total units.Bitrate) {
+	for _, v := range o.viewers {
+		total += needs[v.allowed]
+	}
+	return total
+}
+
+func TestViewersWhoAreBetweenRelaysKeepTheirRoom(t *testing.T) {
+	for _, tc := range []struct {
+		rule   string
+		relays int // whose viewers are counted nowhere
+		away   time.Duration
+	}{
+		{"through a failover", 1, 3 * time.Second},
+		{"through one that meets a second fault", 3, 5 * time.Second},
+		{"through an outage of the site's own link", 4, time.Minute},
+	} {
+		o := newOffice(100, 225*units.Mbps)
+		o.run(time.Minute)
+		before := o.granted()
+		for _, v := range o.viewers {
+			v.lapsed = v.relay < tc.relays
+		}
+		o.run(tc.away)
+		for relay := range tc.relays {
+			for _, v := range o.viewers {
+				v.lapsed = v.lapsed && v.relay != relay
+			}
+			o.run(site.Turn / 2)
+		}
+		if o.run(time.Second); o.granted() != before {
+			t.Errorf("%s: %v is allowed, and it was %v", tc.rule, o.granted(), before)
+		}
+	}
+}
+
+func TestTheRoomOfViewersWhoHaveGoneIsGivenToOthers(t *testing.T) {
+	o := newOffice(100, 225*units.Mbps)
+	o.run(time.Minute)
+	for _, v := range o.viewers[50:] {
+		v.lapsed = true
+	}
+	o.viewers = o.viewers[:50]
+	o.run(10 * time.Second)
+	if lowest, _ := o.census(); lowest != top {
+		t.Errorf("with half of them gone, the lowest layer is still %d", lowest)
+	}
+}
+
+func TestAGuessIsWithdrawnWhenTheBusIsHeard(t *testing.T) {
+	o := newOffice(0, 30*units.Mbps)
+	o.down = true
+	o.join(14, 1) // the beat holds them there, since the link is full
+	if o.run(time.Minute); o.viewers[0].allowed != top {
+		t.Errorf("a relay that is alone allows layer %d", o.viewers[0].allowed)
+	}
+	o.down = false
+	if o.run(2 * time.Second); o.granted() > 30*units.Mbps {
+		t.Errorf("%v of 30 Mbps is still allowed", o.granted())
+	}
+}
+
+func TestLeftoversThatGoUnusedAreNotAllowedTwice(t *testing.T) {
+	o := newOffice(14, 30*units.Mbps)
+	o.run(time.Minute)
+	lucky := o.viewers[slices.IndexFunc(o.viewers, func(v *viewer) bool { return v.layer == top })]
+	lucky.layer, lucky.limit = 1, 1
+	if moved, _ := o.run(time.Minute); moved != 1 || o.granted() > 30*units.Mbps {
+		t.Errorf("%d took its place, and %v of 30 Mbps is allowed", moved, o.granted())
 	}
 }
 

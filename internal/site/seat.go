@@ -10,7 +10,8 @@ import (
 const (
 	// reserved is how long room is kept for a layer that has been allowed: a few
 	// rounds of the beat. A viewer who has not taken it by then has a slow link.
-	reserved = 20 * time.Second
+	// Hindsight keeps it for the last part of that time.
+	reserved = 20*time.Second - undercounted
 	// passedOver is how long leftovers then go to others, as they do after a viewer
 	// has had to give some back. So nobody takes turns.
 	passedOver = 5 * time.Minute
@@ -41,6 +42,12 @@ type seat struct {
 func (s *seat) allow(now units.Instant, l media.Layer) {
 	s.allowed, s.since = l, now
 	s.Allow(l)
+}
+
+// lower takes leftovers away.
+func (s *seat) lower(now units.Instant, l media.Layer) {
+	s.allow(now, l)
+	s.spareAfter = now.Add(passedOver)
 }
 
 // within returns the highest layer that needs no more than level, or the base.
