@@ -85,7 +85,9 @@ func (b *Buffer) Add(p Packet) Outcome {
 	outcome := Taken
 	at := int(wire.Unwrap(b.next, p.Seq) - b.next)
 	if !b.started || at >= maxSpan || at < -maxSpan {
-		if p.Repair {
+		// A repair from far away is only old. But one may be the first to come, if
+		// the stream began just as the receiver's address changed.
+		if b.started && p.Repair {
 			return Duplicate
 		}
 		if b.started {

@@ -53,3 +53,15 @@ func TestAfterAnOutageOnlyTheNewestHolesAreAskedFor(t *testing.T) {
 		t.Errorf("asked for %v", asked)
 	}
 }
+
+func TestARepairMayBeginAStreamButNotMoveOne(t *testing.T) {
+	var b Buffer
+	repair := Packet{Seq: 7, Entry: true, Repair: true, Arrived: start, Expires: units.Never}
+	b.Add(repair)
+	if p, _ := b.Peek(start, true); p == nil || p.Seq != 7 {
+		t.Errorf("a keyframe whose first sending was lost began with %v", p)
+	}
+	if repair.Seq += 2 * maxSpan; b.Add(repair) != Duplicate {
+		t.Error("a repair from far away was taken")
+	}
+}
