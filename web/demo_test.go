@@ -108,10 +108,13 @@ func TestAPictureDoesNotRestartOnALayerThatItHadOnlyJustReached(t *testing.T) {
 }
 
 func TestChromiumPublishesSimulcastAndIsWatched(t *testing.T) {
+	// A canvas fills too little of its rate for Chromium's estimate to grow. It would stay
+	// at whatever its first probes gave, which on a busy machine can be the base layer.
+	keepProbing := chromedp.Flag("force-fieldtrials", "WebRTC-VideoRateControl/alr_probing:true/")
 	for _, codec := range []string{"video/VP8", "video/H264"} {
 		t.Run(codec, func(t *testing.T) {
 			relay := startRelay(t)
-			open(t, relay.url+"/healthz").run(`publish('/whip/canvas', %q, %q)`, relay.token(token.Everything, time.Hour), codec)
+			open(t, relay.url+"/healthz", keepProbing).run(`publish('/whip/canvas', %q, %q)`, relay.token(token.Everything, time.Hour), codec)
 			b := open(t, relay.page("/"))
 			b.await(`liveHeight() === 720`)
 			b.press("q")
