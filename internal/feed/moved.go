@@ -57,7 +57,7 @@ func (f *Feed) abandonMissed(now, resume units.Instant) {
 	r, late := &f.repairs, false
 	for n := r.log.Tail(); n < r.log.Head(); n++ {
 		p := r.log.At(n)
-		if p.layer == media.NoLayer || p.sent <= f.ledger.Acked() || p.tries == maxTries {
+		if p.layer == media.NoLayer || !f.unheardOf(p) || p.tries == maxTries {
 			continue
 		}
 		if !late {

@@ -132,12 +132,16 @@ func (f *Feed) video(p *sentPacket) *media.Packet { return f.Camera.Tracks[p.lay
 func (f *Feed) Resend(from, until units.Instant) {
 	r := &f.repairs
 	for n := r.log.Head() - int64(r.log.Len()); n < r.log.Head(); n++ {
-		if p := r.log.At(n); p.sent > f.ledger.Acked() && from <= p.sent && p.sent <= until {
+		if p := r.log.At(n); f.unheardOf(p) && from <= p.sent && p.sent <= until {
 			p.strayed = true
 			r.enqueue(n, p)
 		}
 	}
 }
+
+// unheardOf reports whether no report has reached as far as p. A clump has one
+// send time, so the last report may have ended in the middle of it.
+func (f *Feed) unheardOf(p *sentPacket) bool { return !p.arrived && p.sent >= f.ledger.Acked() }
 
 func (r *repairs) enqueue(n int64, p *sentPacket) {
 	if !p.queued && !p.arrived && p.tries < maxTries && p.layer != media.NoLayer {

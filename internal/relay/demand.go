@@ -41,6 +41,10 @@ func (t *tally) set() (layers media.LayerSet) {
 
 // demand is what all of a camera's viewers and pulls need, merged.
 type demand struct {
+	// strayedAt is when a viewer was last heard from a new address. Like a stall,
+	// that may have cost it the newest keyframe.
+	strayedAt units.Instant
+
 	layers, waiting, urgent tally
 	playing                 tally // those who would freeze if the layer broke
 
@@ -136,7 +140,7 @@ func (c *camera) askPublisher(now units.Instant, s *source, need control.Need) u
 	for l := range media.Layer(media.MaxLayers) {
 		var how keyframe.Need
 		switch {
-		case need.Urgent.Has(l) && c.r.lag.stalledAt > c.rations[l].Newest() && s.steered: // Chromium would discard it
+		case need.Urgent.Has(l) && max(c.r.lag.stalledAt, c.strayedAt) > c.rations[l].Newest() && s.steered: // Chromium would discard it
 			how = keyframe.Again
 		case need.Urgent.Has(l):
 			how = keyframe.Urgent

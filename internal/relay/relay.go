@@ -178,6 +178,7 @@ func (r *Relay) Moving(now units.Instant, id session.ID, to netip.AddrPort) {
 	// What comes from the address that a viewer has left was only slow to arrive.
 	if w, ok := r.parties[id].(*watcher); ok && w.feed != nil && to != w.left {
 		w.feed.Moving(now)
+		w.camera.strayedAt = now
 		r.agenda.Set(&w.Task, now)
 	}
 }

@@ -1,0 +1,17 @@
+# The keyframe of a handover goes to an address that the viewer has just left. Another may not wait for its turn.
+name: new-address-lost-keyframe
+seed: 22
+duration: 60s
+relays: 3
+links:
+  up: {capacity: 10Mbps, delay: 10ms}
+  home: {capacity: 3Mbps, delay: [30ms, 45ms]}
+cameras:
+  - {name: cam, count: 2, path: [up]}
+viewers:
+  - {name: home, count: 12, path: [home], watch: {cameras: cam}, rebind_every: 15s}
+faults:
+  - {at: 15s, do: drain, relay: busiest, for: 5s}
+  - {at: 25s, do: drain, relay: busiest, for: 5s}
+  - {at: 35s, do: drain, relay: busiest, for: 5s}
+  - {at: 45s, do: drain, relay: busiest, for: 5s}
