@@ -20,6 +20,10 @@ type overload struct {
 // would give each a small chance.
 var leastChance = [...]float64{0, 0.15, 0.5, 1}
 
+// shared is the evidence that the top layer must have had too. Among hundreds on a link
+// that is just at 85%, one will have a run of narrow failures that is its own noise.
+const shared = 6
+
 // take returns the chance of yielding after a slot that was overloaded by over,
 // give or take err, for a viewer that many layers above the base. An overload of
 // hurry doubles the speed at which the chance grows, and head is a start along
@@ -44,7 +48,7 @@ func (o *overload) take(over, err float64, height int, hurry, head float64) floa
 	}
 	// The greater the overload, the less likely that the top layer alone can end it.
 	top := escalate(&o.top, over, 1+over/hurry)
-	o.topsGone = top >= 1 && height < 2 // not while it is one of them
+	o.topsGone = top >= 1 && height < 2 && o.evidence >= shared // not while it is one of them
 	return [...]float64{0, middle, top}[height]
 }
 

@@ -123,3 +123,24 @@ func TestThoseWhoBidAreWokenFirst(t *testing.T) {
 		t.Errorf("one that wants more is woken %v before one that does not", content.Sub(bidder))
 	}
 }
+
+func TestTheMiddleLayerYieldsOnlyToWhatTheTopMustHaveSeen(t *testing.T) {
+	for _, tc := range []struct {
+		rule      string
+		over, err float64
+		yields    bool
+	}{
+		{"a run of narrow failures may be one viewer's noise", 0.009, 0.006, false},
+		{"as small an overload, read sharply, is not", 0.009, 0.002, true},
+		{"nor is one that forbids the layer", 0.025, 0.010, true},
+	} {
+		var o overload
+		var chance float64
+		for range 10 {
+			chance = o.take(tc.over, tc.err, 1, 0.04, 0)
+		}
+		if chance > 0 != tc.yields {
+			t.Errorf("%s: the chance of yielding is %.2f", tc.rule, chance)
+		}
+	}
+}
