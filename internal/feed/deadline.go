@@ -62,7 +62,7 @@ func (f *Feed) dropLate(now, oldest units.Instant) {
 		lost.tries = maxTries
 		f.Counts.LateRepairs++
 		// Parity may have made up for it, which only the viewer can tell.
-		if lost.sent >= f.stream.keyframeSent && f.guard.share == 0 {
+		if lost.sent >= f.stream.keyframeSent && f.guard.share == 0 && lost.covers == 0 {
 			f.giveUp(now) // no keyframe since has made up for it
 		}
 	}

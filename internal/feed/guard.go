@@ -20,6 +20,8 @@ const (
 	// When TCP fills a queue, so many of our packets begin a run of losses, of so many.
 	crestRuns, crestBurst = 0.02, 1.2
 	crestMemory           = 2 * time.Minute
+	// belatedShare mends most runs within a few frames. More would keep the video late for longer.
+	belatedShare = 0.125
 )
 
 // guard decides how much parity to send, on a path that loses packets and is too
@@ -29,6 +31,8 @@ type guard struct {
 	rate  units.Bitrate // that they take
 	spare time.Duration // by which a frame may be later than usual
 	room  room
+	// belated is the share for a packet that leaves too late for a repair, where most do not.
+	belated float64
 
 	losses
 	waited    time.Duration // by the last report, as a request for a repair would
@@ -59,7 +63,7 @@ func (f *Feed) planParity(now units.Instant) {
 		return
 	}
 	g.fade(min(now.Sub(g.planned), planEvery))
-	g.share, g.rate, g.planned, g.plannedAt = 0, 0, now, layer
+	g.share, g.belated, g.rate, g.planned, g.plannedAt = 0, 0, 0, now, layer
 
 	rung, presumed := f.view.Ladder[layer], f.presumesLoss()
 	if !g.known() && !presumed && !gauge.Tide.Running || rung.Rate == 0 || rung.Interval == 0 || f.Terms.Formats[f.Camera.Codec].Parity == 0 || !f.hasRTX() {
@@ -85,7 +89,8 @@ func (f *Feed) planParity(now units.Instant) {
 		way, tcp = g.besideTCP(now, way, gauge), true
 		wanted = way.Share()
 	}
-	if g.spare = way.Spare; wanted == 0 {
+	usuallyRepaired := f.reliesOnRepairs()
+	if g.spare = way.Spare; wanted == 0 && !usuallyRepaired {
 		return
 	}
 	if f.measureRoom(now, selector.Wire(rung), tcp); presumed {
@@ -95,6 +100,16 @@ func (f *Feed) planParity(now units.Instant) {
 	oneForOne := (wire.MaxPayload + header).Over(rung.Interval).Times(perFrame)
 	g.rate = min(oneForOne.Times(wanted), g.room.rate)
 	g.share, g.room.short = float64(g.rate)/float64(oneForOne), g.rate == g.room.rate && !presumed
+	if usuallyRepaired {
+		g.belated = min(belatedShare, float64(g.room.rate)/float64(oneForOne))
+	}
+}
+
+// reliesOnRepairs reports whether the path loses packets by chance, and most could be sent again in time.
+// Where a queue does the dropping, for neighbours, TCP or itself, parity would add to the cause.
+func (f *Feed) reliesOnRepairs() bool {
+	d := &f.decision
+	return f.guard.known() && parity.Repairable(f.view.Room, f.gauge.RTT) && !f.gauge.Tide.Running && !d.Scarce && !d.Shared && !d.Even
 }
 
 // presumesLoss reports whether to guard a path that has lost nothing yet, because it is

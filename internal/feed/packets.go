@@ -29,7 +29,7 @@ func (f *Feed) sendVideo(now units.Instant, p *media.Packet) {
 	if p.First && p.Keyframe {
 		f.repairs.keyframe = f.repairs.log.Head()
 	}
-	f.cover.sent(f.repairs.log.Head(), f.repairs.keyframe, p, f.parityEarned(now))
+	f.cover.sent(f.repairs.log.Head(), f.repairs.keyframe, p, max(f.parityEarned(now), f.parityIfBelated(now, p)))
 	sent := sentPacket{
 		index: f.stream.next, sent: now, transportSeq: h.TransportSeq,
 		layer: f.stream.layer, frame: f.frames, age: uint16(now.Sub(p.Captured).Milliseconds()),

@@ -5,6 +5,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/parity"
 	"github.com/steadycast/steadycast/internal/path"
 	"github.com/steadycast/steadycast/internal/selector"
 	"github.com/steadycast/steadycast/internal/units"
@@ -103,6 +104,15 @@ func (f *Feed) parityEarned(now units.Instant) float64 {
 	waiting := f.stream.backlog(now) + max(0, f.queued(now)-2*f.gauge.Held())
 	room = room.Times(max(0, 1-float64(waiting)/float64(max(g.spare, leastSpare))))
 	return max(token, g.share*min(1, float64(room)/float64(g.rate)))
+}
+
+// parityIfBelated returns the parity that a packet earns by leaving too late for a repair,
+// as the end of a keyframe does, and what has waited behind one or for a stalled relay.
+func (f *Feed) parityIfBelated(now units.Instant, p *media.Packet) float64 {
+	if f.guard.belated == 0 || parity.Repairable(f.spare(p.Captured, now.Add(f.queued(now))), f.gauge.RTT) {
+		return 0
+	}
+	return f.guard.belated
 }
 
 func (f *Feed) capacity() units.Bitrate {

@@ -10,7 +10,8 @@ import (
 )
 
 // idleAfter is how many packets with no loss or parity among them free a Decoder's memory.
-const idleAfter = 2000
+// It outlasts the usual time between keyframes, which may be all that has parity.
+const idleAfter = 10000
 
 // equation is a coefficient for each column, and then the sum that they make.
 // Only the packets that are missing have coefficients.

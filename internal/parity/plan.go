@@ -27,6 +27,9 @@ type Path struct {
 	Runs, Burst float64
 }
 
+// Repairable reports whether a packet with so much time to spare could be sent again, if it were lost.
+func Repairable(spare, rtt time.Duration) bool { return spare > rtt+2*margin }
+
 // Share returns how many parity packets to send for each packet of video: the
 // fewest that keep freezes rare. Where there is time to ask twice for a lost
 // packet, that is none.
@@ -37,7 +40,7 @@ func (p Path) Share() float64 {
 	wait := min(max(p.Spare-margin, p.Interval), longestWait)
 	window := min(p.Packets*wait.Seconds(), MaxWindow)
 	allowed := tolerated * window / p.Packets / freezeCost.Seconds()
-	if p.Spare > p.RTT+2*margin+p.Interval {
+	if Repairable(p.Spare-p.Interval, p.RTT) {
 		allowed /= min(1, 2*p.Runs*p.Burst) // unless the request or the repair is lost too
 	}
 	for extra := range int(window) {

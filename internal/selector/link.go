@@ -27,9 +27,12 @@ type link struct {
 	// whole is its rate with TCP's part included, or zero if that is not known.
 	whole    units.Bitrate
 	policed  bool
-	strict   bool        // it has dropped a packet from a short queue, as CoDel does
 	brittle  bool        // its queue holds only a packet or two
 	searched media.Layer // for a policer, up to this layer's rate
+
+	// strictness is how many more of its last few losses came from a short queue, as
+	// CoDel's do, than from none, as a radio's do.
+	strictness int8
 
 	// rough says that it loses packets or jitters. That moves the thresholds, so it
 	// is never taken back.
@@ -44,8 +47,8 @@ func (l *link) take(samples []path.Sample, g *path.Gauge) {
 	if l.policed || l.brittle {
 		return
 	}
-	if !l.strict && g.Queue > activeQueue && g.Queue < shortQueue+g.Held() {
-		l.strict = slices.ContainsFunc(samples, func(s path.Sample) bool { return s.Lost && s.Train == 0 && !s.Doubtful })
+	if slices.ContainsFunc(samples, func(s path.Sample) bool { return s.Lost && s.Train == 0 && !s.Doubtful }) {
+		l.weighLoss(g)
 	}
 	if l.rough || g.Loss.Overflowing() {
 		return
@@ -67,6 +70,24 @@ func (l *link) take(samples []path.Sample, g *path.Gauge) {
 		l.packets, l.alone = 0, 0
 	}
 }
+
+// weighLoss takes a loss of video. On a wire one drop from a short queue settles it.
+// Where jitter alone holds packets as long as that queue would, one may be chance.
+func (l *link) weighLoss(g *path.Gauge) {
+	const few = 3
+	switch jittery := g.Held() > activeQueue; {
+	case jittery && g.Queue <= activeQueue+g.Held():
+		l.strictness = max(l.strictness-1, -few)
+	case g.Queue <= activeQueue || g.Queue >= shortQueue+g.Held():
+	case jittery:
+		l.strictness = min(l.strictness+1, few)
+	default:
+		l.strictness = few
+	}
+}
+
+// strict reports whether the link drops packets to keep its queue short.
+func (l *link) strict() bool { return l.strictness > 0 }
 
 // jitters takes the scatter of an even train.
 func (l *link) jitters(scatter time.Duration, g *path.Gauge) {
@@ -119,7 +140,7 @@ func (l *link) toStay(r media.Rung) units.Bitrate {
 // delicate reports whether the link would drop some of a layer that came in
 // bursts, or faster than was proved.
 func (l *link) delicate(r media.Rung) bool {
-	return l.brittle || l.strict && !l.policed && l.saturated && l.capacity < l.toClimb(r).Times(1.25)
+	return l.brittle || l.strict() && !l.policed && l.saturated && l.capacity < l.toClimb(r).Times(1.25)
 }
 
 // pace keeps the queue at the relay, where a late frame can still be dropped.

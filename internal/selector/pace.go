@@ -21,7 +21,7 @@ func (s *Selector) pace(now units.Instant, v *View, d *Decision) {
 	rung := v.Ladder[d.Layer]
 	d.Pace, d.Tight = s.link.pace(rung), s.link.saturated || s.link.brittle
 	d.Even = s.link.delicate(rung)
-	if g := v.Gauge; d.Layer == media.Base && g.Noise > noisy && g.Tide.High > deepQueue && !s.link.strict {
+	if g := v.Gauge; d.Layer == media.Base && g.Noise > noisy && g.Tide.High > deepQueue && !s.link.strict() {
 		d.Pace, d.Tight = max(d.Pace, rung.Rate.Times(2.5)), false // a radio is as often faster than we think
 	}
 	if s.tcp {
