@@ -86,4 +86,4 @@ layer. That all but fills what is left, the queue stays, and every frame is late
 | and a picture that has broken ends the brake's patience | 8 | `field-vans` went from 98.83% to 98.65% on two seeds, and two other scenarios broke |
 | or a base keyframe does not wait for that queue | 9 | nothing changed |
 
-The file's own seed is among the nine. It had passed before by luck, and is now a [known miss](../scenarios/known-misses.md).
+The cause is still there. Whether the file's own seed shows it turns on small differences of timing, and at present it does not.

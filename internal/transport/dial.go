@@ -68,7 +68,11 @@ func (e *Endpoint) call(p *peer, relay session.Address, request session.Request)
 	}
 	local, proposal := newParty(), jsep.Propose(request)
 	traced := httptrace.WithClientTrace(p.ctx, &httptrace.ClientTrace{
-		ConnectDone:      func(_, _ string, _ error) { p.caller.step() },
+		ConnectDone: func(_, _ string, err error) {
+			if err == nil { // and not a spare attempt that was given up
+				p.caller.step()
+			}
+		},
 		TLSHandshakeDone: func(tls.ConnectionState, error) { p.caller.step() },
 	})
 	answer, refusal := e.config.Signal(traced, relay, request, proposal.SDP(local))

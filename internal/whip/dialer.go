@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"strings"
@@ -36,7 +37,10 @@ func NewDialer(roundTripper http.RoundTripper, token func(session.Request) strin
 		// HTTP/2 would queue every later offer behind it.
 		var http1 http.Protocols
 		http1.SetHTTP1(true)
-		roundTripper = &http.Transport{Proxy: http.ProxyFromEnvironment, Protocols: &http1, IdleConnTimeout: 30 * time.Second}
+		roundTripper = &http.Transport{
+			Proxy: http.ProxyFromEnvironment, DialContext: Eagerly(new(net.Dialer).DialContext),
+			Protocols: &http1, IdleConnTimeout: 30 * time.Second,
+		}
 	}
 	return &Dialer{
 		http: http.Client{

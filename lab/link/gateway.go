@@ -11,6 +11,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/steadycast/steadycast/internal/whip"
 )
 
 // largestBody bounds the bodies that are read whole, to be rewritten.
@@ -84,7 +86,7 @@ func (g *Gateway) transport() *http.Transport {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.http == nil {
-		g.http = &http.Transport{DialContext: g.DialContext, IdleConnTimeout: 90 * time.Second}
+		g.http = &http.Transport{DialContext: whip.Eagerly(g.DialContext), IdleConnTimeout: 90 * time.Second}
 	}
 	return g.http
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/whip"
 )
 
 // exchange is one round trip that the dialler starts.
@@ -20,7 +21,7 @@ type exchange struct {
 type carrier uint8
 
 const (
-	syn carrier = iota // repeated ever more rarely; a frozen relay's kernel answers it
+	syn carrier = iota // repeated ever more rarely, and by spare connections; a frozen relay's kernel answers it
 	tcp
 	udp
 )
@@ -44,6 +45,7 @@ var (
 
 const (
 	httpRefusal units.Bytes = 400
+	tcpReset    units.Bytes = 40
 	closeNotify units.Bytes = 67
 )
 
@@ -74,9 +76,7 @@ func (e *end) exchange(x exchange, done func(no *session.Refusal)) {
 			from.emit(size, client, x.by == syn && from.dialled, effect)
 		}
 	}
-	patience := x.patience
-	var try func()
-	try = func() {
+	ask := func(life time.Duration) {
 		if answered {
 			return
 		}
@@ -91,7 +91,10 @@ func (e *end) exchange(x exchange, done func(no *session.Refusal)) {
 				size = min(size, httpRefusal)
 			}
 			send(far, size, client, func(netip.AddrPort) {
-				if answered || e.state != during {
+				if x.by == syn && answered {
+					e.emit(tcpReset, client, true, func(netip.AddrPort) {})
+				}
+				if answered || e.state != during || e.host.Now()-sent > life {
 					return
 				}
 				if answered = true; x.by == syn {
@@ -100,14 +103,22 @@ func (e *end) exchange(x exchange, done func(no *session.Refusal)) {
 				done(no)
 			})
 		})
-		if x.by != tcp {
+	}
+	patience := x.patience
+	var try func()
+	try = func() {
+		if ask(connectLimit); x.by != tcp && !answered {
 			e.after(patience, during, try)
 		}
 		if x.by == syn {
 			patience *= 2
 		}
 	}
-	try()
+	if try(); x.by == syn {
+		for i := range time.Duration(whip.Spares) {
+			e.after(whip.FirstSpare+i*whip.SpareEvery, during, func() { ask(whip.SpareLife) })
+		}
+	}
 }
 
 func (e *end) serveTCP(netip.AddrPort) (bool, *session.Refusal) {
