@@ -80,6 +80,9 @@ Other parts changed between those commits too, and builds that differ little dif
 | A freeze from a fault off the path. | 3 | Yes, [at a price](lease.md): in the two that we read, the standby fails while the relay reads reports late. |
 | No lasting picture in 3 s. | 2 | Probably. In both the viewer hopped meanwhile, and met a second fault. |
 
+At `4c8ce28` the same 500 have 85 with a broken promise. [Two cures for a change of address](new-address.md#during-a-drain) took that from 95. Sorted by the first that fits:
+28 miss their target after a fault, 13 have a slow join or hop, 26 freeze a viewer who changes address, 20 one on a lossy link, and 7 some other. A schedule may have several.
+
 Two changes would have cured some, and were not kept. The first pair of figures is of one build, with and without; the second is of builds minutes apart.
 
 | | schedules | why not |

@@ -14,9 +14,9 @@ capacity, `internal/site` shares the link out.
 - **An allowance is a ceiling, and no more.** The viewer still proves its room on the beat. The other way, to send what the sums
   allow, would need no padding at all. It was not built: when `office.yaml`'s link is halved the sums are wrong for 100 s, and
   something would have to do the beat's work anyway. As a ceiling, a wrong capacity needs no code.
-- **Slow links give their part back.** Room that a viewer has not taken in 20 s counts as free.
-- **A failover moves nobody.** A viewer keeps the layer that it brings, and an excess must outlast the dead relay's tally.
-- **Without NATS** allowances and the fair share stand still for five minutes. Then each relay counts only its own viewers.
+- **Slow links give their part back.** Room that a viewer has not taken in 20 s goes to others, and so it is allowed no more than the fair share.
+- **A failover moves nobody.** A viewer keeps the layer that it brings. An excess must last 3.5 s before any is taken back, and room 7.5 s before any is given.
+- **Without NATS** allowances and the fair share stand still for five minutes. Then each relay guesses from its own viewers, as does one that never heard the others.
 
 ## Beat against budget
 
@@ -60,8 +60,39 @@ An outside check cut a relay off from hearing its viewers, and two viewers at a 
 those who had left it, for longer than an excess is waited out. A viewer whose lease has lapsed now takes no room. On
 `regressions/site-cut-one-way.yaml --seeds 1-10`, 15 violations became none.
 
+## Allowed, and not counted
+
+The same check later saw a site over 85% for 4.9 s, after two pauses that overlapped. We blamed the cure for the ghosts, and were wrong: in 240 simulated runs of
+overlapping faults and outages no site went over. The record held the answer. The two viewers who climbed were on a relay that had first met the site 55 s before, while NATS was down.
+Knowing only its own two viewers, it would have allowed every arrival the top layer, and only the beat held them back. Unused allowances count as free, so nothing
+looked wrong when NATS returned. Then the pauses emptied the link for a second. That is inferred, since relays do not log allowances; but with such an outage put first,
+one simulated run in 42 went over in the same way (`regressions/site-guessed-allowance.yaml`), and none does now.
+
+There were three ways for a viewer to be allowed room that nobody counted. Each has a test in `internal/site` that failed before.
+
+| the way | now |
+|---|---|
+| A guess made without NATS outlived the outage. | A guess lasts one turn. And a relay listens from its first standby at a site, so it seldom has to guess. |
+| Leftovers that went unused were given to another, and stayed allowed. | They are withdrawn. |
+| Viewers between two relays were in no tally, and their room was given away at once: 271 Mbps of 225 in the test. | Room must outlast any failover (`site/hindsight.go`). |
+
+To count each viewer exactly once, tallies would have to name viewers, and grow with them. We did not build that: a sum that is wrong for a bounded time can be waited out.
+The wait was 6 s at first, which a test of two failovers in a row outlasted.
+
+`search --crowds --told capacity --seeds 1-66`, before and at `abe1112`:
+
+| | runs with no violation | worst 1% | changes a minute | kbps | padding |
+|---|--:|--:|--:|--:|--:|
+| before | 54 | 96.2% | 0.45 | 1,124 | 4.2% |
+| after | 56 | 96.8% | 0.39 | 1,118 | 3.8% |
+
+On `crowds/sites.yaml --seeds 1-42`, four seeds broke `right_layer` before and four do after, with 8 and 12 violations.
+
 ## Not done
 
+- Newcomers get their fair share at once, while the leftovers that must make way are taken back after 3.5 s. A site can be over 85% for a second or so between. That is what we read on those seeds.
+- A relay that serves on while it alone is cut off from NATS drops out of the others' sums. After about 10 s they give its room away, and only the beat stands against that.
+- A layer that a camera stops for long needs no room, which is given away. When it comes back the site may be over until the excess is taken back.
 - Sites are read once, at the start, and nothing checks that all relays were given the same.
 - A site inside another counts only toward the inner one's budget.
 - Nobody is told that a capacity has proved too high.

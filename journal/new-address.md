@@ -22,6 +22,25 @@ What still comes from the old address is no second move. It used to hold the fee
 
 An address that never proves itself holds the feed once in 10 s, for two round trips and 100 ms.
 
-**What is left**, in the cases that we read: a second change before the first is over, and a change just after a keyframe, when
-[the ration](../internal/keyframe/keyframe.go) allows no other for 330 ms. Sending a little to an unproved address, as QUIC does,
+## During a drain
+
+An outside check saw a viewer freeze for 0.29 s, whose address changed as it was handed over. We made that common: 12 viewers who move every 15 s, and four drains
+(`regressions/drain-new-address.yaml`). There were three causes, and none is peculiar to drains. A handover only makes a keyframe that can be lost.
+
+| runs of 100 with a freeze in a drain | 10 to 30 ms one way | 30 to 45 ms |
+|---|--:|--:|
+| before | 19 | |
+| A repair may be a session's first packet. The viewer used to drop it, and yet report that it had come. | 0 | 23 |
+| After a move, a keyframe that may have been lost is replaced in half the usual time, as after a stall. | | 11 |
+| The rest of a clump that was half acknowledged is sent again too. Its packets share one send time. | | 7 |
+
+With no drain at all, 9 runs on the longer paths have a freeze somewhere in their minute.
+
+Two more were tried, on 100 runs at 25 to 60 ms with 130 violations. Checking the address after 40 ms of silence, not 60, left 112; but any jitter would then cost a check for each frame, so
+it was not kept. Leaving 0 or 60 ms for large frames, not 30, left 142 and 136.
+
+## What is left
+
+In the cases that we read: a path of 50 ms or more, where most freezes are of 200 to 230 ms; a second change before the first is over; and a change just after two keyframes, when
+[the ration](../internal/keyframe/keyframe.go) is spent. Sending a little to an unproved address, as QUIC does,
 would not help: three times a report is not one frame.
