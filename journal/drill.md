@@ -164,7 +164,7 @@ or doubled, and no restart was unsafe. The first found [ghosts at a named site](
 
 - **One failover took 5.43 s**, in the last round, with NATS down, one relay paused and another full. The other two accepted the viewer again and again, and sent it nothing. [It had asked for a promise where it needed a seat](warm-standby.md#a-promise-refused-where-there-was-a-seat), which is mended.
 - Also in the last round, a named site was over 85% for 4.9 s after two pauses that overlapped, and one viewer then sat on the base layer for 12 s.
-  [A guess made while NATS was down had never been withdrawn](named-sites.md#allowed-and-not-counted), which is mended.
+  [A guess made while NATS was down had never been withdrawn](named-sites.md#allowed-and-not-counted), which is mended. In one more run of that plan, at `4c8ce28`, nobody at the site changed layer after the first 30 s.
 - When the whole machine stalled for 50 to 150 ms, links and viewers included, some viewers froze and some were demoted, for up to 41 s. The record cannot clear the relay of that.
 - A viewer who changed address during a drain's handover froze for 0.29 s. [That is mended](new-address.md#during-a-drain) up to 30 ms one way, and rarer beyond.
 - A join on a lossy path of 110 ms took 2.1 to 2.4 s.
