@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -74,8 +75,8 @@ type dialer struct {
 	// send the client to a better one, unless it has been turned away already:
 	// each refusal costs three round trips, and there is time for only one.
 	joining, turnedAway bool
-	raced               int // dials in this race
-	nextDial            units.Instant
+	raced               int           // dials in this race
+	began, nextDial     units.Instant // of this race
 }
 
 func newDialer(request session.Request, relays []session.Address, shell session.Shell) dialer {
@@ -168,22 +169,30 @@ func (d *dialer) race(now units.Instant, lines func(session.Address) standing) u
 	if best == nil {
 		return next
 	}
-	d.dial(now, best.relay, !d.joining || d.turnedAway || len(d.pending) > 0)
+	request := d.request
+	request.Insist = !d.joining || d.turnedAway || len(d.pending) > 0
+	d.began = cmp.Or(d.began, now)
+	request.Hurry = d.joining && now.Sub(d.began) >= hedge
+	d.dial(now, best.relay, request)
 	d.nextDial = now.Add(min(hedge+time.Duration(d.raced)*hedge/3, slowestHedge))
 	d.raced++
 	return d.nextDial
 }
 
-func (d *dialer) dial(now units.Instant, relay session.Address, insist bool) {
+func (d *dialer) dial(now units.Instant, relay session.Address, request session.Request) {
 	if len(d.pending) == maxDials {
 		d.shell.Close(d.pending[0].id)
 		d.pending = slices.Delete(d.pending, 0, 1)
 	}
 	c := d.order[d.rank(relay)]
 	c.dialled = now
-	request := d.request
-	request.Insist = insist
 	d.pending = append(d.pending, pending{d.shell.Dial(relay, request), c, now})
+}
+
+func (d *dialer) dialStandby(now units.Instant, relay session.Address) {
+	request := d.request
+	request.Insist = true
+	d.dial(now, relay, request)
 }
 
 // dialling reports whether some dial is under way, and not yet given up on.
@@ -193,7 +202,7 @@ func (d *dialer) dialling(now units.Instant) bool {
 
 // settled ends a race. Dials under way may yet serve as the standby.
 func (d *dialer) settled() {
-	d.joining, d.turnedAway, d.raced, d.nextDial = false, false, 0, 0
+	d.joining, d.turnedAway, d.raced, d.began, d.nextDial = false, false, 0, 0, 0
 	for _, c := range d.order {
 		c.dialled, c.notBefore, c.refusals = 0, 0, 0
 	}

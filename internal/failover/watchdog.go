@@ -98,7 +98,7 @@ func (ls *Lines) keepStandby(now units.Instant) units.Instant {
 	}
 	urgent := ls.Active.Route.Leaving || ls.Active.Route.Dry
 	if !ls.dialer.keepOnly(now, want) && want != "" && (now >= ls.standbyAt || urgent) {
-		ls.dialer.dial(now, want, true)
+		ls.dialer.dialStandby(now, want)
 	}
 	if ls.standbyAt > now {
 		return ls.standbyAt

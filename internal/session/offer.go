@@ -26,6 +26,9 @@ type Request struct {
 	// Insist says that the client chose this relay on purpose, as a standby or
 	// after a failure, and must not be sent to a better one.
 	Insist bool
+	// Hurry says that a join has lost time to an earlier offer.
+	// It is for the client's own shell, and is not sent.
+	Hurry bool
 	// Codec and Layers say what a publisher will send.
 	Codec  media.Codec
 	Layers int

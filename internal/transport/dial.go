@@ -96,7 +96,7 @@ func (e *Endpoint) call(p *peer, relay session.Address, request session.Request)
 	if err != nil {
 		return &session.Refusal{Reason: session.Unreachable, Detail: err.Error()}
 	}
-	if !e.inbox.put(func(units.Instant) { e.connect(p, local, agreed, conn) }) {
+	if !e.inbox.put(func(units.Instant) { e.connect(p, request, local, agreed, conn) }) {
 		conn.Close()
 	}
 	return nil
@@ -110,7 +110,7 @@ func (e *Endpoint) newConn() (net.PacketConn, error) {
 }
 
 // connect starts ICE for a session whose offer has been answered.
-func (e *Endpoint) connect(p *peer, local jsep.Party, agreed jsep.Agreement, conn net.PacketConn) {
+func (e *Endpoint) connect(p *peer, request session.Request, local jsep.Party, agreed jsep.Agreement, conn net.PacketConn) {
 	if p.state == closed {
 		conn.Close()
 		return
@@ -128,7 +128,16 @@ func (e *Endpoint) connect(p *peer, local jsep.Party, agreed jsep.Agreement, con
 			e.pathOf(p, route{socket, c.Addr})
 		}
 	}
-	e.nextCheck = 0
+	e.nextCheck = min(e.nextCheck, e.keepChecking(p, e.now))
+	if !p.Active || !request.Hurry {
+		return
+	}
+	// RFC 8445 §12.1 would have the ClientHello wait for a check's answer, but there is no round trip to spare.
+	// The relay answers before our address is proved, so a second check must pay for that: see amplification.
+	for _, path := range p.paths {
+		e.check(path)
+	}
+	e.startDTLS(p)
 }
 
 // keepChecking sends a dialled session's checks, and returns when more are due.

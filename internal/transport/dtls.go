@@ -95,10 +95,21 @@ func (e *Endpoint) startDTLS(p *peer) {
 
 func (e *Endpoint) newPipe(p *peer) *pipe {
 	return newPipe(func(data []byte) {
-		if !e.inbox.offer(func(units.Instant) { e.write(p.path, data) }) {
+		if !e.inbox.offer(func(units.Instant) { e.writeDTLS(p, data) }) {
 			e.count.drop(Overflow, 1)
 		}
 	})
+}
+
+// writeDTLS sends on the session's path, or on all that a dialler is still checking.
+func (e *Endpoint) writeDTLS(p *peer, data []byte) {
+	if p.path != nil {
+		e.write(p.path, data)
+		return
+	}
+	for _, path := range p.paths {
+		e.write(path, data)
+	}
 }
 
 // attend runs DTLS on p's pipe, off the loop. The session ends when that does, unless it has only dozed off.

@@ -116,14 +116,16 @@ func (e *Endpoint) prove(path *path) {
 	}
 }
 
-// choose gives a session its first path, and starts DTLS on it.
+// choose gives a session its first path, and starts DTLS if that has not begun.
 func (e *Endpoint) choose(path *path) {
 	p := path.peer
 	p.path, p.route = path, path.route
 	if p.Active {
 		path.credit += helloCredit
 	}
-	e.startDTLS(p)
+	if p.dtls == nil {
+		e.startDTLS(p)
+	}
 }
 
 // write sends STUN or DTLS at once, if the path has earned it.

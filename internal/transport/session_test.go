@@ -90,6 +90,31 @@ func TestAHandshakeSurvivesTheLossOfAnyOneDatagram(t *testing.T) {
 	}
 }
 
+func TestInAHurryDTLSDoesNotWaitForICE(t *testing.T) {
+	// Until the relay's first flight comes, nothing gets in, and nothing that is repeated gets out.
+	var checks, hellos int
+	var served bool
+	relay := startRelay(t)
+	config := newNAT(t, func(outward bool, data []byte) bool {
+		switch {
+		case served:
+			return true
+		case !outward:
+			served = isDTLS(data)
+			return served
+		case isSTUN(data):
+			checks++
+			return checks <= 2
+		}
+		hellos++
+		return hellos == 1
+	}).config()
+	config.Signal = relay.signal
+	viewer := start(t, config)
+	viewer.dial(session.Request{Role: session.Watch, Hurry: true})
+	pair{relay, viewer, await(t, relay.opened), await(t, viewer.opened)}.works(t, 1)
+}
+
 func TestAClientThatAnswersNoChecksStillConnects(t *testing.T) {
 	const bindingSuccess = "\x01\x01"
 	connect(t, startRelay(t), newNAT(t, func(outward bool, data []byte) bool {

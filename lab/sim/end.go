@@ -36,6 +36,7 @@ type end struct {
 	consent
 	roundTrip time.Duration    // at the dialler: as its SYN found
 	refusal   *session.Refusal // at the relay: what it said to the offer
+	checks    int              // at the relay: how many came during the handshake
 	stepped   time.Duration    // at the dialler: when the exchange under way began
 	answered  bool             // at the dialler: the relay said yes
 }

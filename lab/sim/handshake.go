@@ -23,11 +23,12 @@ type carrier uint8
 const (
 	syn carrier = iota // repeated ever more rarely, and by spare connections; a frozen relay's kernel answers it
 	tcp
-	udp
+	ice
+	dtls
 )
 
 var (
-	iceCheck = exchange{128, 92, udp, 80 * time.Millisecond, (*end).serveUDP}
+	iceCheck = exchange{128, 92, ice, 80 * time.Millisecond, (*end).serveCheck}
 
 	// Every session pays for a new HTTPS connection: one to a standby or after
 	// a failure always does.
@@ -36,8 +37,8 @@ var (
 		{1650, 3900, tcp, 0, (*end).serveTCP},   // TLS 1.3, ML-KEM, two certificates
 		{1900, 1500, tcp, 0, (*end).serveOffer}, // POST
 		iceCheck,
-		{220, 760, udp, 120 * time.Millisecond, (*end).serveUDP},      // DTLS hellos
-		{620, 110, udp, 120 * time.Millisecond, (*end).serveFinished}, // DTLS keys
+		{220, 760, dtls, 120 * time.Millisecond, (*end).serveHello},
+		{620, 110, dtls, 120 * time.Millisecond, (*end).serveFinished},
 	}
 
 	httpDelete = exchange{600, 200, tcp, 0, (*end).serveDelete}
@@ -49,6 +50,9 @@ const (
 	closeNotify units.Bytes = 67
 )
 
+// checksForHello is how many checks pay for the answer to a ClientHello, while the address is unproved.
+const checksForHello = 2
+
 // connect takes a dialled session through the exchanges that are left.
 func (e *end) connect(left []exchange) {
 	if len(left) == 0 {
@@ -56,7 +60,12 @@ func (e *end) connect(left []exchange) {
 		return
 	}
 	e.stepped = e.host.Now()
-	e.answered = e.answered || left[0].by == udp // ICE comes after the answer
+	if left[0].by == ice { // which comes after the answer
+		if e.answered = true; e.request.Hurry { // DTLS then does not wait for it
+			e.exchange(left[0], func(*session.Refusal) { e.stepped = e.host.Now() })
+			left = left[1:]
+		}
+	}
 	e.exchange(left[0], func(no *session.Refusal) {
 		if no != nil {
 			e.fail(*no)
@@ -114,9 +123,14 @@ func (e *end) exchange(x exchange, done func(no *session.Refusal)) {
 			patience *= 2
 		}
 	}
-	if try(); x.by == syn {
+	switch try(); {
+	case x.by == syn:
 		for i := range time.Duration(whip.Spares) {
 			e.after(whip.FirstSpare+i*whip.SpareEvery, during, func() { ask(whip.SpareLife) })
+		}
+	case x.by == ice && e.request.Hurry:
+		for range checksForHello - 1 {
+			ask(connectLimit)
 		}
 	}
 }
@@ -145,11 +159,20 @@ func (e *end) serveOffer(client netip.AddrPort) (bool, *session.Refusal) {
 	return true, e.refusal
 }
 
-func (e *end) serveUDP(client netip.AddrPort) (bool, *session.Refusal) {
+func (e *end) serveCheck(client netip.AddrPort) (bool, *session.Refusal) {
 	if e.state == connecting {
 		e.remote = client
+		e.checks++
 	}
 	return e.state == connecting || e.state == open, nil
+}
+
+func (e *end) serveHello(netip.AddrPort) (bool, *session.Refusal) {
+	paid := !e.request.Hurry || e.checks >= checksForHello
+	if e.checks > 0 {
+		e.checks++ // its own bytes pay for the next
+	}
+	return paid && (e.state == connecting || e.state == open), nil
 }
 
 func (e *end) serveFinished(netip.AddrPort) (bool, *session.Refusal) {
