@@ -34,6 +34,9 @@ type Request struct {
 	Layers int
 }
 
+// Joins reports whether the offer is a join's first, or one that it makes in a hurry.
+func (r Request) Joins() bool { return !r.Insist || r.Hurry }
+
 // Reason is why a session was refused or has ended.
 type Reason uint8
 

@@ -22,14 +22,21 @@ const (
 // Connect opens a connection, as [net.Dialer.DialContext] does.
 type Connect func(ctx context.Context, network, address string) (net.Conn, error)
 
-// Eagerly returns a Connect that does not wait for TCP to notice a loss. The
-// first attempt to be answered decides, whether by a connection or a refusal.
+// joining marks the context of a join's offer. Other dials get no spares: those that
+// look for a way round a silence are mostly behind a full queue, and would add to it.
+type joining struct{}
+
+// Eagerly returns a Connect that, for a join, does not wait for TCP to notice a loss.
+// The first attempt to be answered decides, whether by a connection or a refusal.
 func Eagerly(connect Connect) Connect {
 	type result struct {
 		conn net.Conn
 		err  error
 	}
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		if ctx.Value(joining{}) != true {
+			return connect(ctx, network, address)
+		}
 		ctx, decided := context.WithTimeout(ctx, patience)
 		defer decided()
 		first := make(chan result)

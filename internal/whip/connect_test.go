@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/http"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/steadycast/steadycast/internal/session"
 )
 
 // countedConn knows how many like it are open.
@@ -50,7 +53,7 @@ func TestALostSYNIsNotWaitedFor(t *testing.T) {
 				}
 				open.Add(1)
 				return countedConn{open: &open}, nil
-			})(t.Context(), "tcp", "relay")
+			})(context.WithValue(t.Context(), joining{}, true), "tcp", "relay")
 			if took := time.Since(began); !errors.Is(err, tc.want) || took != tc.took || attempts.Load() != tc.attempts {
 				t.Errorf("%s: got %v after %v and %d attempts, want %v after %v and %d", tc.rule, err, took, attempts.Load(), tc.want, tc.took, tc.attempts)
 			}
@@ -59,6 +62,24 @@ func TestALostSYNIsNotWaitedFor(t *testing.T) {
 			}
 			if time.Sleep(roundTrip); open.Load() != 0 {
 				t.Errorf("%s: %d connections that lost are still open", tc.rule, open.Load())
+			}
+		})
+	}
+}
+
+func TestOnlyAJoinSendsSpareSYNs(t *testing.T) {
+	for request, want := range map[session.Request]int32{{}: 1 + Spares, {Insist: true, Hurry: true}: 1 + Spares, {Insist: true}: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			var attempts atomic.Int32
+			unanswered := Eagerly(func(context.Context, string, string) (net.Conn, error) {
+				attempts.Add(1)
+				time.Sleep(2 * time.Second)
+				return nil, syscall.ETIMEDOUT
+			})
+			d := NewDialer(&http.Transport{DialContext: unanswered}, func(session.Request) string { return "" })
+			d.Signal(t.Context(), "http://relay", request, "offer")
+			if time.Sleep(patience); attempts.Load() != want {
+				t.Errorf("%+v: %d attempts, want %d", request, attempts.Load(), want)
 			}
 		})
 	}

@@ -124,7 +124,7 @@ func (e *end) exchange(x exchange, done func(no *session.Refusal)) {
 		}
 	}
 	switch try(); {
-	case x.by == syn:
+	case x.by == syn && e.request.Joins():
 		for i := range time.Duration(whip.Spares) {
 			e.after(whip.FirstSpare+i*whip.SpareEvery, during, func() { ask(whip.SpareLife) })
 		}
