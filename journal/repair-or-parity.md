@@ -105,6 +105,23 @@ These were tried, and gained nothing or did harm:
 | Starting probes above the rate of video and parity together | No change |
 | Parity for keyframes alone, where only they have no time for a repair (`17583cb`, removed in `d4e2ae1`) | 0.118% frozen against 0.123% |
 
+## Too late for a repair, on a path that has time for one
+
+One van of `harrowgate.yaml` froze nine times: 4.7 Mbps, 52 ms one way, a far camera, and a relay that stalled. We made 100 like it (its `lte` at 4.5 to 5.3 Mbps
+and 38 to 50 ms, cameras at 28 to 40 ms, 150 s, two of four relays stalling for 30 s) and logged why each picture was given up. Of 686, 634 came just after a keyframe or
+a stall. Parity was planned for the usual packet, which has time for a repair. The end of a keyframe, and the 250 ms of video behind one or behind a stall, have none.
+
+So a packet that leaves too late for a repair now earns an eighth of a parity packet, whatever the plan. Parity for keyframes alone, above, had missed the frames that follow.
+The logs showed a second fault: jitter made each chance loss look like CoDel's, so keyframes went at 4.2 Mbps and their backlog lasted. On such a link losses are now weighed.
+
+| seeds 1-8, 800 viewers | frozen | worst 1% | violations | repair and parity |
+|---|--:|--:|--:|--:|
+| before | 0.296% | 98.36% | 124 | 2.1% |
+| after | 0.115% | 98.97% | 16 | 3.0% |
+
+A share of a fifth was worse than a tenth (0.18% frozen against 0.14%, seeds 1-4): it keeps the video late. Behind CoDel it took 7.6% for nothing, so it is not sent there.
+A larger share for the base layer, and a share before the first loss, gained nothing that we could measure.
+
 ## What still falls short
 
 The scenario does not hold every promise. Bursts of three at 1% want 40% of parity or more, which a link that just fits its layer has no room for:

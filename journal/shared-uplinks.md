@@ -88,6 +88,12 @@ We kept the second. It freezes least, but the evidence is mixed, and it was the 
 no slot had spilt for it. A policer that gives a quarter less than last time is now taken for the crowd's, and that viewer waits 35 s. On four shared policers over
 12 seeds the worst 1% went from 36% to 68%, but more bids meant more freezes: 0.16% of the time, from 0.11%, and `steady` broke 36 times, not 14.
 
+**One viewer's noise.** In `harrowgate.yaml` one of the office's 400 went down to base for 29 s, while some 75 kept the top layer. We could not make that run
+happen again in a smaller one, so the cause is inferred. Leftovers fill the link until its stay slots read up to 0.007 over, and each viewer reads that to within 0.006.
+The middle layer yields after so many failed slots that the top must have gone, and among hundreds one has such a run by itself. So it now also needs six standard
+errors of evidence. Replaying the readings of that office alone (300 s, seeds 1-8) gave 0.16 such steps expected, all on one seed, and none with the new rule.
+Counting only the plain failures did as well there, but six viewers behind FQ-CoDel in `crowds/small.yaml` then broke `right_layer`.
+
 ## Wrong guesses
 
 - That content viewers could sit the bids out. Bids then passed wrongly, and the floor went to 88% load.

@@ -56,4 +56,4 @@ viewers. Hedging only an offer that has stopped making steps left 10. The relay'
 handshake, and was dropped. Sending it a millisecond later, and giving TCP time to resend before a hedge, left 3, and took the worst seed's first-frame p99 in `steady-sweep.yaml` from
 1.71 to 1.51 s (seeds 1-3: 1.30 to 1.35 s).
 
-**Still missed.** With 5% loss on that return link, 6 joins of 400 (seeds 1-20) took over 2 s, the worst 2.08 s.
+With 5% loss on that return link, 6 joins of 400 (seeds 1-20) still took over 2 s. Now none of 600 does (seeds 1-30). [The slowest joins](slow-joins.md) has the rest.

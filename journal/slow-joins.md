@@ -1,0 +1,37 @@
+# The slowest joins
+
+**The problem.** Two of `harrowgate.yaml`'s 6,000 vans had no picture for 2.8 and 3.2 s, where 2 s is allowed. To get a rate we had 10,000 viewers on its `lte`
+link join in 40 s, on 20 relays and 100 cameras with a base layer only, and listed every step of each late join. It is harsher than the fleet, since most cameras'
+keyframes are rationed throughout.
+
+Most had met a run of losses while almost nothing was being sent. A kernel repeats a SYN after a second, and the dialler's next offers came after 300, 400 and 500 ms,
+so a run of five packets took the whole 2 s.
+
+## What we tried
+
+| | late joins in 10,000 | of | |
+|---|--:|--:|---|
+| before | 7.5 | 80,000 | |
+| spare connections, from 150 ms and then every 50 ms | 3.7 | 90,000 | kept |
+| and a join that is 300 ms old sends its ClientHello behind its first checks | 1.6 | 180,000 | kept |
+| every dial does that, with spares every 80 ms | 1.3 | 120,000 | not kept |
+| and a stalled dial is hedged after 300 ms, not 450 | 0.7 | 100,000 | not kept |
+
+- **Spares** go to the same relay, so the viewer still lands where its camera is. One costs a SYN and a reset, and a path of under 150 ms sends none.
+  At first every dial had them. But a camera whose uplink has collapsed dials too, into a full queue, and in `hard-uplinks.yaml` its first keyframe then came
+  9 ms late. So only joins do.
+- **The early ClientHello** saves a round trip. Our first try did nothing on real sockets, though it worked in `sim`: the relay sends an unproved address three times
+  what came from it, and its flight of 773 bytes was 170 over. A second check pays for it, and `sim` now asks for that too.
+- **For every dial** it is better still, and brings RFC 8867's case 5.5 within its 2 s. But it moves every join by a round trip, and five other scenarios and a
+  schedule of faults then broke on their own seeds, long after the join and mostly on links that lose nothing. Two of them were known to break on other seeds. We had
+  no cure for them, so it waits. So does hurrying standbys and failovers, which broke two schedules.
+- **The earlier hedge** makes handshakes slow each other on a return link of 100 kbps: 5 late joins of 600, against none.
+
+On real sockets (`steadycast drill`, 200 joins at 110 ms one way with 2% loss each way, one run each) 30 were late before, and 17 after.
+
+## What is left
+
+Nearly all the late joins are at over 100 ms of round trip. In about a third the handshake lost nothing, but the first keyframe did, and on a popular camera the
+next is 625 ms away. The rest lost the end of a TLS or HTTP flight, and then more.
+
+A standby's handshake can also spoil a newcomer's probe on a thin link, which is then not repeated for 8 s. Telling that by the train's scatter mistook neighbours for it.
