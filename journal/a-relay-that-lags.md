@@ -50,6 +50,25 @@ relapse in 10 s, whoever is to blame. On seeds 9 to 14 of the last row `steady` 
 
 While the relay lags, an audit that fails by less than the band's width is also put off.
 
+## Newcomers to a relay that reads late
+
+Every lag that we had tried fell on viewers who had settled, or was over in 15 s. A random schedule showed a newcomer on a perfect link who sent not one probe while it lasted.
+A late report was taken for the sign of a stall, so its timing was thrown away and every train stopped. But lateness that lasts is only a longer way back: the packets left on time, and
+the viewer's clock says when they came. So after a second of it the reports are believed, and the round trip is taken from when they arrived.
+
+Who may then probe is a trade, since a probe that goes wrong is stopped late and repaired later. The survey's links, with 25 viewers on each, and `changing-links.yaml`; seeds 1 and 2:
+
+| under a lag of 300 ms | newcomers: good picture, worst 1% | `changing-links`, 200 s of lag: worst 1%, `base_flows` |
+|---|--:|--:|
+| reports not believed, as before | 48.8%, 34.1% | 96.3%, 6 |
+| believed, and all probe as usual | 99.7%, 98.0% | 99.1%, 23 |
+| only those probe who want a higher layer | 99.7%, 97.5% | 98.9%, 33 |
+| only those who have not yet met their link's limit | 88.3%, 44.4% | 99.8%, 7 |
+| **those, and any who want more and came at most 20 s before the lag** | 99.7%, 97.5% | 99.8%, 7 |
+
+The fourth row was our guess. It fails because a first trial may miss by chance. On seeds 3 and 4, which had no part in the choice, newcomers went from 49.4% to 99.97% under 100 ms, 48.5% to 99.6% under 300 ms
+and 47.6% to 99.4% under 600 ms. But there `changing-links` got a little worse: 99.5% to 99.3%, and `base_flows` from 10 to 20.
+
 ## Wrong guesses
 
 - Our first cure for the deaf relay was only to cap its pace. That left the second after the lag, when the cap had gone and the belief had not.

@@ -18,9 +18,6 @@ import (
 	"github.com/steadycast/steadycast/internal/wire"
 )
 
-// A report that waited this long to be read would inflate the round trip.
-const unread = 50 * time.Millisecond
-
 // NewPolicy makes the Policy for one feed.
 type NewPolicy func(*rand.Rand) selector.Policy
 
@@ -83,6 +80,7 @@ type Feed struct {
 	pacer    pacer
 	asks     asks
 	outlook  outlook
+	deafness deafness
 	ledger   path.Ledger
 	gauge    path.Gauge
 
@@ -195,13 +193,13 @@ func (f *Feed) receiveReport(now, arrived units.Instant, packet []byte) {
 		f.Counts.BadReports++
 		return
 	}
-	if now.Sub(arrived) >= unread {
+	if f.deafness.read(now, arrived) {
 		for i := range room.samples {
 			room.samples[i].Doubtful = true
 		}
 	}
 	f.discountLateness(room.samples)
-	f.gauge.Take(now, room.samples)
+	f.gauge.Take(now, arrived, room.samples)
 	f.lookBack(now, f.repairs.reported(room.samples))
 	f.guard.count(room.samples, &f.gauge, now.Sub(arrived))
 	f.pacer.reported(room.samples)
@@ -216,7 +214,7 @@ func (f *Feed) decide(now units.Instant) {
 	}
 	v := &f.view
 	v.Ladder, v.Sending = f.Camera.Ladder(now), f.stream.layer
-	v.Backlog, v.Missed = f.stream.backlog(now), f.stream.missed
+	v.Backlog, v.Missed, v.Deaf = f.stream.backlog(now), f.stream.missed, f.deafness.habitual()
 	v.Room = media.Deadline - f.stream.age - f.gauge.RTT
 	v.Spare = v.Room - v.Backlog - f.gauge.Queue
 	f.decision = f.policy.Decide(now, v)

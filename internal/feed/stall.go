@@ -38,22 +38,15 @@ func (f *Feed) Doubt(from, until units.Instant) { f.ledger.Doubt(from, until) }
 // of that span is not the link's doing, and probes can wait.
 func (f *Feed) Delayed(from, until units.Instant) {
 	f.pacer.stalled(f.delayed, from, until)
-	f.heldUp(from, until)
-}
-
-// Deaf is Delayed for a relay that went on sending, and was late only in reading.
-// The link has then had no idle time to make up.
-func (f *Feed) Deaf(from, until units.Instant) {
-	f.pacer.awake = 1
+	f.ledger.Doubt(from, until)
+	f.policy.Interrupt(until)
 	f.heldUp(from, until)
 }
 
 func (f *Feed) heldUp(from, until units.Instant) {
-	f.ledger.Doubt(from, until)
 	f.gauge.Tide.Ignore(until.Add(stallMemory))
 	if from > f.gauge.Reported && f.lastSent > from { // it goes on sending, but has stopped reading
 		f.guard.waits(media.Deadline)
 	}
-	f.policy.Interrupt(until)
 	f.delayed, f.decision.Next = until, 0
 }

@@ -21,7 +21,7 @@ func TestWritesThatTrailMoreAndMoreAreNoQueueOnTheLink(t *testing.T) {
 		}
 		f, train := Feed{Config: Config{Lateness: known}, gauge: path.NewGauge()}, probe.NewTrain(start, 1, 2*units.Mbps, length, length)
 		f.discountLateness(samples)
-		f.gauge.Take(start.Add(length), samples)
+		f.gauge.Take(start.Add(length), start.Add(length), samples)
 		train.Take(start.Add(length), samples, &f.gauge)
 		return train.Reading(&f.gauge).Slope
 	}

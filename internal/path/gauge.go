@@ -44,8 +44,8 @@ type Gauge struct {
 // NewGauge returns a Gauge that knows nothing yet.
 func NewGauge() Gauge { return Gauge{RTT: firstRTT, Lag: firstRTT * 3 / 2, Noise: firstNoise} }
 
-// Take learns from one report's samples, and fills in their Queue.
-func (g *Gauge) Take(now units.Instant, samples []Sample) {
+// Take learns from the samples of a report that is read now, and fills in their Queue.
+func (g *Gauge) Take(now, arrived units.Instant, samples []Sample) {
 	first, elapsed := g.newest.At == 0, now.Sub(g.Reported)
 	g.Reported = now
 	g.Loss.take(samples)
@@ -69,7 +69,7 @@ func (g *Gauge) Take(now units.Instant, samples []Sample) {
 		return
 	}
 	g.Queue = g.newest.Queue
-	rtt := max(0, now.Sub(g.newest.At)-g.Queue)
+	rtt := max(0, arrived.Sub(g.newest.At)-g.Queue)
 	if first {
 		g.RTT, g.Lag = rtt, max(lag, rtt+apart)
 		return

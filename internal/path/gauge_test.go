@@ -37,7 +37,7 @@ func (s stream) gauge() *path.Gauge {
 			if at > start.Add(9*time.Second) {
 				now = now.Add(s.delay)
 			}
-			if g.Take(now, samples); s.each != nil {
+			if g.Take(now, now, samples); s.each != nil {
 				s.each(&g)
 			}
 			samples = samples[:0]

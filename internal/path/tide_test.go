@@ -27,7 +27,7 @@ func tideShare(lane netem.Lane) float64 {
 			samples = append(samples, path.Sample{Sent: path.Sent{At: at, Size: size}, Lost: fate.Verdict != netem.Delivered, Arrived: fate.Arrives.Sub(start)})
 			at = at.Add(2 * ms)
 		}
-		if g.Take(at.Add(2*oneWay), samples); frame >= settled && g.Tide.Running {
+		if g.Take(at.Add(2*oneWay), at.Add(2*oneWay), samples); frame >= settled && g.Tide.Running {
 			running++
 		}
 	}

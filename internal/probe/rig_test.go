@@ -98,7 +98,7 @@ func (r *rig) step(order probe.Order) []path.Sample {
 	}
 	samples := r.flying[:known:known]
 	if r.flying = r.flying[known:]; known > 0 {
-		r.gauge.Take(r.now, samples)
+		r.gauge.Take(r.now, r.now, samples)
 	}
 	for i, s := range samples {
 		if r.queue = max(r.queue, s.Queue); !s.Lost && (i == 0 || s.Queue < r.least) {

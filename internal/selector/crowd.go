@@ -56,7 +56,7 @@ func (s *Selector) keepBeat(now units.Instant, v *View) units.Instant {
 		lasts = claimInCrowd
 	}
 	if s.alone.layer > s.proved && now.Sub(s.alone.at) > lasts && !s.member.Busy() {
-		if s.forestalled(now) {
+		if s.forestalled(now, v) {
 			s.proved, s.inUse = Highest(&v.Ladder, min(s.alone.layer, v.Cap)), now
 		}
 		s.alone.layer = s.proved
@@ -94,9 +94,10 @@ func (s *Selector) keepBeat(now units.Instant, v *View) units.Instant {
 }
 
 // forestalled reports whether it is the relay that has kept the viewer from bidding
-// for its claim. Stalls that keep time with the beat would do so for good.
-func (s *Selector) forestalled(now units.Instant) bool {
-	return s.prober.lagged(now) && s.member.LastBid() < s.alone.at && !s.alone.presumed && !s.crowd.known && !s.tcp && !s.overfull()
+// for its claim. Stalls that keep time with the beat would do so for good, and so would
+// reports that are read after the slot is over.
+func (s *Selector) forestalled(now units.Instant, v *View) bool {
+	return (s.prober.lagged(now) || v.Deaf) && s.member.LastBid() < s.alone.at && !s.alone.presumed && !s.crowd.known && !s.tcp && !s.overfull()
 }
 
 func (s *Selector) stance(now units.Instant, v *View, layer media.Layer) uplink.Stance {

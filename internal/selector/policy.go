@@ -48,6 +48,8 @@ type View struct {
 	Broken units.Instant
 	// Missed is how many keyframes in a row were too old to start a stopped picture from.
 	Missed int
+	// Deaf says that the relay has long been reading reports late.
+	Deaf bool
 }
 
 // Site is what an operator has said of the viewer's link.

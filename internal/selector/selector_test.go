@@ -112,7 +112,7 @@ func (r *rig) report() bool {
 		}
 	}
 	if known > 0 {
-		r.view.Gauge.Take(r.now, r.flying[:known])
+		r.view.Gauge.Take(r.now, r.now, r.flying[:known])
 		r.Report(r.now, r.flying[:known], r.view.Gauge)
 		r.flying = r.flying[known:]
 	}

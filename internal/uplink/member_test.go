@@ -73,7 +73,7 @@ func (o *office) run(d time.Duration) {
 func (o *office) send(v *viewer) units.Bitrate {
 	now := v.booted.Add(o.elapsed)
 	if len(v.sent) == 10 {
-		v.gauge.Take(now, v.sent)
+		v.gauge.Take(now, now, v.sent)
 		v.Take(now, v.sent, &v.gauge)
 		v.sent, v.due = v.sent[:0], 0
 	}

@@ -96,7 +96,7 @@ func (f *flight) read(now units.Instant, packet []byte, video units.Bitrate, int
 	after, _ := f.ledger.InFlight()
 	r.bytes = before - after // which takes in those of any report that was lost
 	r.resumed = f.gauge.Reported != 0 && now.Sub(f.gauge.Reported) > interval+standstill
-	f.gauge.Take(now, f.samples)
+	f.gauge.Take(now, now, f.samples)
 
 	previous, least := f.arrival, f.gauge.Queue
 	for i := range f.samples {

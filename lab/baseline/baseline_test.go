@@ -42,7 +42,7 @@ func layers(t *testing.T, name string, capacity units.Bitrate) (chosen []media.L
 		size := selector.Wire(view.Ladder[view.Sending]).In(every)
 		fate := pipe.Enter(now, netem.Packet{Size: size})
 		samples := []path.Sample{{Sent: path.Sent{At: now, Size: uint16(size)}, Lost: fate.Verdict != netem.Delivered, Arrived: fate.Arrives.Sub(start)}}
-		gauge.Take(now, samples)
+		gauge.Take(now, now, samples)
 		policy.Report(now, samples, &gauge)
 	}
 	return slices.Compact(chosen)

@@ -1,0 +1,24 @@
+package feed
+
+import (
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+func TestLateReportsAreTrustedOnlyWhenAllHaveBeenLateForASecond(t *testing.T) {
+	const every, lag = 50 * time.Millisecond, 300 * time.Millisecond
+	var d deafness
+	now := units.Instant(time.Hour)
+	for range 2 { // one report on time starts the count again
+		for since := time.Duration(0); since < 2*habitAfter; since, now = since+every, now.Add(every) {
+			if got, want := d.read(now, now.Add(-lag)), since < habitAfter; got != want {
+				t.Fatalf("after %v of late reports, doubtful is %v", since, got)
+			}
+		}
+		if d.read(now, now) {
+			t.Error("a report read on time is in doubt")
+		}
+	}
+}
