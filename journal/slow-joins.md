@@ -13,7 +13,7 @@ so a run of five packets took the whole 2 s.
 |---|--:|--:|---|
 | before | 7.5 | 80,000 | |
 | spare connections, from 150 ms and then every 50 ms | 3.7 | 90,000 | kept |
-| and a join that is 300 ms old sends its ClientHello behind its first checks | 1.6 | 180,000 | kept |
+| and a join that is 300 ms old sends its ClientHello behind its first checks | 1.9 | 140,000 | kept |
 | every dial does that, with spares every 80 ms | 1.3 | 120,000 | not kept |
 | and a stalled dial is hedged after 300 ms, not 450 | 0.7 | 100,000 | not kept |
 
@@ -26,6 +26,8 @@ so a run of five packets took the whole 2 s.
   schedule of faults then broke on their own seeds, long after the join and mostly on links that lose nothing. Two of them were known to break on other seeds. We had
   no cure for them, so it waits. So does hurrying standbys and failovers, which broke two schedules.
 - **The earlier hedge** makes handshakes slow each other on a return link of 100 kbps: 5 late joins of 600, against none.
+
+In the fleet's own first 44 s, on its own seed, no join is now late, though the slowest takes 1.999 s.
 
 On real sockets (`steadycast drill`, 200 joins at 110 ms one way with 2% loss each way, one run each) 30 were late before, and 17 after.
 
