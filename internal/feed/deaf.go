@@ -44,7 +44,7 @@ func (f *Feed) Deaf(from, until units.Instant) {
 		f.ledger.Doubt(from, until)
 	}
 	if !f.deafness.habitual() || !f.seeking() {
-		f.policy.Interrupt(until)
+		f.policy.Interrupt(from, until)
 	}
 	f.heldUp(from, until)
 }

@@ -41,7 +41,7 @@ func (f *Feed) Moved(now units.Instant) {
 	f.move = move{}
 	f.Resend(0, units.Never)
 	f.ledger.WriteOff()
-	f.policy.Interrupt(now)
+	f.policy.Interrupt(0, now)
 }
 
 // awaitMove returns until when the feed waits for a new address.

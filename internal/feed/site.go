@@ -6,8 +6,10 @@ import (
 	"github.com/steadycast/steadycast/internal/site"
 )
 
-// Share says whether others are known to share the viewer's link.
-func (f *Feed) Share(shared bool) { f.view.Site.Shared = shared }
+// Share says how many of the relay's viewers have this one's address, and whether they are known to share its link.
+func (f *Feed) Share(viewers int, shared bool) {
+	f.view.Site.Lone, f.view.Site.Shared = viewers == 1, shared
+}
 
 // Witness reports whether the feed has itself seen signs of that.
 func (f *Feed) Witness() bool { return f.decision.Witness }

@@ -32,6 +32,8 @@ type Question struct {
 	Tolerance float64
 	// Unlikely says that such a train has failed before.
 	Unlikely bool
+	// Failed says that the rate has been in use, and was given up.
+	Failed bool
 }
 
 // Answer is how a trial ended.
@@ -53,6 +55,7 @@ type Verdict struct {
 	Capacity  units.Bitrate
 	Saturated bool
 	Policed   bool // the link dropped packets without queueing them
+	Unsought bool // there may be a policer, though the question was Deep
 	Brittle   bool // it drops bursts, even of a rate that it carries
 	// Share is the mean Slope of a contested trial.
 	Share float64
@@ -93,6 +96,8 @@ const (
 	drainFor, drainKnownFor = time.Second, 2500 * time.Millisecond
 	// A drain that overflows within atOnce is checked, so much faster than what got through.
 	atOnce, checkFor, checkSpeed = 70 * time.Millisecond, 500 * time.Millisecond, 1.3
+	// After so many drains that the relay has cut short, a policer is no longer looked for.
+	maxCutDrains = 4
 	// precision is the Slope error that a holding train aims for. A link that
 	// must fail shows a slope of 2.5% or more.
 	precision = 0.008
@@ -116,6 +121,9 @@ type Trial struct {
 	running bool
 	rest    units.Instant // no train starts before this
 	trains  int
+	// cut says that the relay ended this train early, and cutDrains how many drains it has.
+	cut       bool
+	cutDrains int
 	// scoutedGoal says that a scout has gone as fast as the train that will decide.
 	scoutedGoal bool
 	stretch     time.Duration // added to scouts, after one that was too short to tell
@@ -146,7 +154,10 @@ func (t *Trial) Capacity() units.Bitrate { return t.verdict.Capacity }
 func (t *Trial) Prefetch() { prefetch.Of(&t.verdict) }
 
 // Interrupt stops the train in progress, if any. The trial goes on.
-func (t *Trial) Interrupt(now units.Instant) { t.train.Stop(now) }
+func (t *Trial) Interrupt(now units.Instant) {
+	t.cut = t.cut || t.running && now < t.train.Until
+	t.train.Stop(now)
+}
 
 // Take learns from one report.
 func (t *Trial) Take(now units.Instant, samples []path.Sample, g *path.Gauge) {
@@ -222,7 +233,7 @@ func (t *Trial) start(now units.Instant, c Conditions, id path.TrainID) {
 	// Newcomers who share a queue would overflow it with their drains. So once a
 	// scout has seemed to rise, a drain waits for one at its own speed that does not.
 	unproved := goal > reach(g.Lag) || t.Deep && t.rises > 0
-	t.running = true
+	t.running, t.cut = true, false
 	t.trains++
 	if now.Sub(t.train.Until) > g.Lag+atOnce {
 		t.suspected = 0 // a bucket has had time to fill, and would swallow the check

@@ -71,6 +71,12 @@ func (t *Trial) drained(r Reading) {
 		t.verdict = Verdict{Answer: Yes, Capacity: r.Delivered()}
 	case t.bucket.drawn > t.drainFor()*2/3:
 		t.verdict = Verdict{Answer: Yes, Capacity: t.Rate} // a faster policer would have refilled between the trains
+	case t.cut && !t.Question.Policed && !t.Failed && !t.surprising():
+		// A relay that is held up several times a second can never empty a bucket. Most
+		// links have none, and one that has will soon show it.
+		if t.cutDrains++; t.cutDrains >= maxCutDrains && r.Delivered().Times(1-2*min(r.Error, 1)) > t.Rate {
+			t.verdict = Verdict{Answer: Yes, Capacity: t.Rate, Unsought: true}
+		}
 	}
 }
 

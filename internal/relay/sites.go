@@ -36,7 +36,7 @@ func (w *watcher) moveIn(now units.Instant) {
 	}
 	w.street = r.streets[address]
 	w.street.viewers++
-	w.feed.Share(w.street.shared())
+	w.feed.Share(w.street.viewers, w.street.shared())
 	if w.feed.Budget(w.street.budgeted()); w.street.budgeted() {
 		r.budget(now, w.street.site).Join(w.feed)
 	}
@@ -65,7 +65,7 @@ func (w *watcher) testify(witness bool) {
 	if w.witness = witness; witness {
 		w.street.witnesses++
 	}
-	w.feed.Share(w.street.shared())
+	w.feed.Share(w.street.viewers, w.street.shared())
 }
 
 // expect starts the budget of an address's site, so that a standby knows the

@@ -49,7 +49,7 @@ func (s *Selector) beginClimb(v *View, layer media.Layer, floor units.Bitrate) {
 		return
 	}
 	q := link.question(max(link.toClimb(v.Ladder[layer]), s.keyframeNeeds(v, layer)), floor)
-	q.Video = Wire(v.Ladder[s.choice(v)])
+	q.Video, q.Failed = Wire(v.Ladder[s.choice(v)]), s.memory.failures[layer] > 0
 	if !link.policed && layer > link.searched {
 		// Twice the rate is too much to try on a link that lately could not carry it once.
 		// Far below that, scouts go on toward twice the rate, which is what gets them past a shaper's burst.
@@ -79,7 +79,7 @@ func (s *Selector) climbed(now units.Instant, v *View, verdict probe.Verdict) {
 	if s.crowd.known && verdict.Saturated && !verdict.Policed {
 		s.link.searched = max(s.link.searched, p.layer) // the limit is the crowd's queue
 	}
-	if verdict.Answer == probe.Yes && s.goOn(now, v) {
+	if verdict.Answer == probe.Yes && s.goOn(now, v, verdict) {
 		return
 	}
 	if verdict.Policed {
@@ -121,10 +121,10 @@ func (s *Selector) retry(now units.Instant, v *View, verdict probe.Verdict) (lea
 }
 
 // goOn takes a trial that has passed, and reports whether it has begun another.
-func (s *Selector) goOn(now units.Instant, v *View) bool {
+func (s *Selector) goOn(now units.Instant, v *View, verdict probe.Verdict) bool {
 	p, next := &s.prober, s.prober.layer
 	if !p.shallow {
-		if p.passed, next = p.layer, Above(&v.Ladder, p.layer); !p.trial.Contested {
+		if p.passed, next = p.layer, Above(&v.Ladder, p.layer); !p.trial.Contested && !verdict.Unsought {
 			s.link.searched = max(s.link.searched, p.layer)
 		}
 	}

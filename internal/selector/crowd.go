@@ -105,6 +105,7 @@ func (s *Selector) stance(now units.Instant, v *View, layer media.Layer) uplink.
 	st := uplink.Stance{
 		Wire: Wire(rung), Stay: s.link.toStay(rung), Hold: s.link.toClimb(rung),
 		Resumed:   s.crowd.resumed,
+		Lone:      v.Site.Lone,
 		Newcomer:  now.Sub(s.crowd.began) < newcomer,
 		Seasoned:  s.crowd.seasoned(now),
 		Unsettled: now.Sub(s.crowd.began) < 2*newcomer,

@@ -18,8 +18,8 @@ type Policy interface {
 	Report(now units.Instant, samples []path.Sample, g *path.Gauge)
 	// Decide is called after each report, and at the last Decision's Next.
 	Decide(now units.Instant, v *View) Decision
-	// Interrupt says that the relay was held up, which spoils a probe.
-	Interrupt(now units.Instant)
+	// Interrupt says that the relay was held up for a span, which spoils a probe.
+	Interrupt(from, until units.Instant)
 	// Save returns what was learnt of the link, and Resume takes it up on
 	// another relay.
 	Save() []byte
@@ -52,8 +52,9 @@ type View struct {
 	Deaf bool
 }
 
-// Site is what an operator has said of the viewer's link.
+// Site is what the viewer's address says of its link.
 type Site struct {
+	Lone     bool        // nobody else at this relay has that address
 	Shared   bool        // with other viewers
 	Budgeted bool        // and its capacity is known
 	Allowed  media.Layer // by that budget; NoLayer until it has said

@@ -14,7 +14,7 @@ const (
 	// rarely. The limits leave time to act on any change within 30 s.
 	soonest                = 2 * time.Second
 	auditEvery, climbEvery = 14 * time.Second, 16 * time.Second
-	// settle is how long after a hold-up at the relay no train starts.
+	// No train starts after a hold-up at the relay for as long as it lasted, up to settle.
 	settle = 100 * time.Millisecond
 	// lagMemory is how long it may still be to blame for a trial's verdict.
 	lagMemory = 5 * time.Second
@@ -73,9 +73,9 @@ func (p *prober) order() probe.Order {
 	return p.trial.Order()
 }
 
-func (p *prober) interrupt(now units.Instant) {
-	p.trial.Interrupt(now)
-	p.quiet = now.Add(settle)
+func (p *prober) interrupt(from, until units.Instant) {
+	p.trial.Interrupt(until)
+	p.quiet = max(p.quiet, until.Add(min(until.Sub(from), settle)))
 }
 
 // lagged reports whether the relay was lately held up.

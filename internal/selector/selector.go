@@ -155,9 +155,9 @@ func (s *Selector) Decide(now units.Instant, v *View) Decision {
 }
 
 // Interrupt implements Policy.
-func (s *Selector) Interrupt(now units.Instant) {
-	s.prober.interrupt(now)
-	s.member.Interrupt(now)
+func (s *Selector) Interrupt(from, until units.Instant) {
+	s.prober.interrupt(from, until)
+	s.member.Interrupt(until)
 }
 
 func (s *Selector) order() probe.Order {

@@ -84,7 +84,6 @@ func (m *Member) judge(now units.Instant, r probe.Reading, st *Stance, random *r
 	}
 	var chance float64
 	if o.bidding {
-		m.lastBid = now
 		m.settle(now, o, st, random)
 	} else {
 		chance = m.chanceToYield(now, o, st)
@@ -119,13 +118,16 @@ func (m *Member) settle(now units.Instant, o outcome, st *Stance, random *rand.R
 		m.rival.settle(now, o.Reading)
 	}
 	passed, contested := !o.failed(errors), st.Contested || rivalled
+	whole := o.Length > longLength/2 && (st.Proved || o.Error < plain) || contested && o.Error < 0.2
+	if whole || !passed || o.Lossy || !st.Lone {
+		m.lastBid = now
+	}
 	if passed && (o.Lossy || o.Full && !contested) { // a queue that is full cannot rise
 		if m.bid.rate = 0; o.Lossy && crowded && !contested {
 			m.bid.retreat(st)
 		}
 		return
 	}
-	whole := o.Length > longLength/2 && (st.Proved || o.Error < plain) || contested && o.Error < 0.2
 	wins := 1
 	if crowded && !rivalled {
 		wins = m.yield.winsNeeded(now, st)

@@ -78,7 +78,8 @@ func (m *Member) Spilt() { m.bucket.spills++ }
 // JustClimbed reports whether the viewer's layer is only a round old.
 func (m *Member) JustClimbed(now units.Instant) bool { return now.Sub(m.yield.climbed) < round }
 
-// LastBid returns when a bid of the viewer's was last judged, or zero.
+// LastBid returns when a bid of the viewer's was last judged, or zero. For one who is
+// Lone, a bid does not count if it was going well when it was cut short.
 func (m *Member) LastBid() units.Instant { return m.lastBid }
 
 // OffBeat reports whether a probe of the viewer's own may start now. Where others

@@ -33,6 +33,7 @@ type Stance struct {
 	Contested bool    // it has the link to itself, but for TCP
 	Alone     float64 // the Slope that its last probe then gave the link, or zero
 
+	Lone     bool // nobody else at this relay has its address
 	Budgeted bool // its site's capacity is known
 	Granted  bool // and has room for Best
 

@@ -40,7 +40,7 @@ func Named(name string) (feed.NewPolicy, error) {
 type baseOnly struct{}
 
 func (baseOnly) Report(units.Instant, []path.Sample, *path.Gauge) {}
-func (baseOnly) Interrupt(units.Instant)                          {}
+func (baseOnly) Interrupt(_, _ units.Instant)                     {}
 func (baseOnly) Save() []byte                                     { return nil }
 func (baseOnly) Resume(units.Instant, []byte)                     {}
 func (baseOnly) Describe(*control.Status)                         {}
