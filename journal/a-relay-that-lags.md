@@ -69,6 +69,25 @@ Who may then probe is a trade, since a probe that goes wrong is stopped late and
 The fourth row was our guess. It fails because a first trial may miss by chance. On seeds 3 and 4, which had no part in the choice, newcomers went from 49.4% to 99.97% under 100 ms, 48.5% to 99.6% under 300 ms
 and 47.6% to 99.4% under 600 ms. But there `changing-links` got a little worse: 99.5% to 99.3%, and `base_flows` from 10 to 20.
 
+## Newcomers to a relay that stalls often
+
+That made us try newcomers under every long fault. Kills, pauses, cuts and a lost coordinator cost them nothing. But with more than two stalls a second most never left the base layer:
+no train started for 100 ms after a stall, the short drains that were left never added up to a policer's bucket, and a bid that was cut short neither won nor counted as forestalled.
+
+Now the wait is no longer than the stall, four clean drains that the relay cut short count as a yes, and so does a bid that keeps being cut short, for a viewer who is alone at its address.
+175 viewers who join while the busiest of three relays stalls for 80 s; seeds 3 and 4:
+
+| stalls | good picture | worst 1% | frozen |
+|---|--:|--:|--:|
+| 50 ms in 500 | 99.6% to 99.98% | 78.9% to 98.5% | 0.000% to 0.000% |
+| 100 ms in 400 | 74.6% to 95.7% | 30.1% to 38.5% | 0.146% to 0.123% |
+| 60 ms in 300 | 70.7% to 98.4% | 32.4% to 50.5% | 0.019% to 0.061% |
+| 40 ms in 200 | 65.3% to 96.7% | 29.7% to 38.4% | 0.005% to 0.095% |
+| 25 ms in 100 | 67.3% to 76.1% | 39.1% to 29.7% | 0.004% to 0.015% |
+
+The price is that a viewer behind a policer may be given too much once, and freeze. At first it was again and again, with `steady` broken 58 times in the fourth row, because the yes was remembered as
+"no policer here". Without the rule about addresses, an office of 60 all took their layers unbidden, and was frozen 1.5% of the time. The worst 1% is still bad: the viewers that are left low are behind policers or on jittery links.
+
 ## Wrong guesses
 
 - Our first cure for the deaf relay was only to cap its pace. That left the second after the lag, when the cap had gone and the belief had not.
@@ -84,5 +103,6 @@ and 47.6% to 99.4% under 600 ms. But there `changing-links` got a little worse: 
 
 - With reports 300 ms late, a loss in the first tenth of a second, or a burst that parity does not cover, costs a freeze of about 650 ms.
 - A top layer that fills 84% of a link with CoDel or a shallow queue has no room to make up for a relay that sleeps 15% of the time. It freezes now and then.
-- A viewer who suspects neighbours during stalls still waits for a bid, and may be a few seconds late on its layer.
+- A viewer who suspects neighbours during stalls still waits for a bid. In an office that fills while its relay stalls, some wait until the stalls end.
+- Stalls of 300 ms every 2 s break the picture each time, so no new layer is ever proven, and a newcomer restarts on the base layer after each. That keeps `safe_restart`, and breaks `no_phantom` and `steady`.
 - A policer that several viewers share is [still served badly](shared-uplinks.md), with or without lag.

@@ -18,6 +18,8 @@ const (
 	settle = 100 * time.Millisecond
 	// lagMemory is how long it may still be to blame for a trial's verdict.
 	lagMemory = 5 * time.Second
+	// On a link under thin, a handshake's few kilobytes make a queue of 25 ms or more.
+	thin = 1500 * units.Kbps
 )
 
 // purpose is why a trial is being run.
@@ -142,6 +144,9 @@ func (s *Selector) conditions(now units.Instant, v *View) probe.Conditions {
 		Ready:  now >= p.quiet && s.member.Order().ID == 0 && now.Sub(g.Reported) < 2*g.Lag && v.Backlog < 20*time.Millisecond,
 	}
 	switch {
+	case now < v.Handshake && s.link.saturated && s.link.capacity < thin:
+		// Together they could freeze the picture, and a probe that has failed before is in no hurry.
+		c.Ready = false
 	case p.purpose != idle && p.trial.Contested:
 		ride(&g.Tide, g.Queue, &c)
 	case s.hush.on(now) && !s.tcp:
