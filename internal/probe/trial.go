@@ -55,7 +55,7 @@ type Verdict struct {
 	Capacity  units.Bitrate
 	Saturated bool
 	Policed   bool // the link dropped packets without queueing them
-	Unsought bool // there may be a policer, though the question was Deep
+	Unsought  bool // there may be a policer, though the question was Deep
 	Brittle   bool // it drops bursts, even of a rate that it carries
 	// Share is the mean Slope of a contested trial.
 	Share float64
