@@ -224,6 +224,9 @@ The same was run once more at `213c20d`, after [the work on lag](a-relay-that-la
 worst 1% had 99.09%. `base_flows` broke 8 times, and nothing else. All eight were on one client machine, which lost a seventh of its CPU time to its host
 and said that it was too busy. The four examples that it kept are freezes of 230 to 430 ms, all at 42 s, on two relays. The heartbeat had no holes this time.
 
+A third run, at `5cb2328`, broke no promise: 1,247 failovers took 0.64 s at the median and 1.53 s at most, and the worst 1% had 99.08%. No machine was held up and the
+heartbeat had no holes, so it shows what the system does on sound machines, and not that it has become hardier.
+
 We also tried such holes in `sim`, from 200 ms to a second, dropping packets or holding them. No promise broke. A hold of 300 ms or more can cost a step down and back.
 
 ## The whole fleet, on 120 machines

@@ -49,6 +49,21 @@ each. That is good to about 1%. One run for each half of the table, with about 1
 Shorter kernel time slices did not clearly help the delay, and pinning each loop to a core, with no workers, made it 25 ms. Half of what is left is the kernel's, and a third of the whole is loopback
 delivering to the bench's sockets. Receive offload there would hide much of that, but it would flatter the figure and gain nothing in the field, so the bench does not ask for it.
 
+## Where the rest goes
+
+A last profile (`perf record -g`, 300 viewers on a busy Xeon, `66cdb31`), to see whether another tenth was to be had:
+
+| | share |
+|---|--:|
+| loopback splitting trains, delivering them to the bench's sockets, and freeing them | 31% |
+| the rest of the kernel | 18% |
+| SRTP, of which the cipher itself is half | 18% |
+| feeds, ingest and the loop | about 31% |
+| answering ICE's consent checks | 2% |
+
+No function of ours is over 2.5%. The first row is work that a network card and the viewers' own machines would do. The floor pays for it too, but less, since it reads on the core that wrote.
+Pion's bookkeeping around the cipher might be halved by framing SRTP ourselves, and we would rather not own that code. So we stopped here.
+
 ## What did less than we hoped
 
 - **Prefetching** took the feedback benchmark from 238,000 reports a second to 395,000, and did nothing that shows at 300 viewers.

@@ -100,6 +100,7 @@ Each pair shared one core. The figures are medians over batches of 100 reports, 
 | Each step fetches for the next, before a94e162 | 4.15 µs | 4.60 µs | worse |
 | The same, after it | 3.66 µs | 3.60 µs | nothing |
 | Copy less of each sample in the gauge | 3.61 µs | 3.74 µs | nothing |
+| Four other orders of the prefetches (side by side on five cores, medians of four runs) | 2.69 µs | 2.70 to 2.78 µs | nothing |
 
 The price is 10 KiB in each feed, which one on the top layer would have grown to anyway. The benchmark's own figures are in
 [performance.md](../docs/performance.md#feedback).
