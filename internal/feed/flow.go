@@ -66,7 +66,7 @@ func (f *Feed) pace(now units.Instant, rate units.Bitrate) units.Bitrate {
 		return min(rate, max(f.capacity().Times(0.98), (f.view.Ladder[l].Rate+f.guard.rate).Times(1.1)))
 	case stalling:
 		// No faster than keeps up: a keyframe can jump a backlog here, but not on the link.
-		rate = max(rate, (f.view.Ladder[l].Rate + f.guard.rate).Times(keepUp/f.pacer.awake))
+		rate = max(rate, (f.view.Ladder[l].Rate + f.guard.rate).Times(keepUp/f.pacer.awakeAfter(now.Sub(f.delayed))))
 	}
 	return f.hurried(now, rate)
 }

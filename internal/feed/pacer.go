@@ -35,6 +35,7 @@ type pacer struct {
 	free     units.Instant // when the link will have served what was sent
 	drained  units.Instant // and when one that takes no more than its known rate will
 	awake    float64       // the share of the time that the relay ran, up to its last stall
+	slept    time.Duration // in that stall
 	clump    clump.Limit
 	lead     time.Duration // how far ahead of now the clump lets free run
 	train    probe.Order
@@ -137,6 +138,13 @@ func (p *pacer) stalled(woke, from, until units.Instant) {
 	if from > woke {
 		p.awake = max(0.5, float64(from.Sub(woke))/float64(until.Sub(woke)))
 	}
+	p.slept = until.Sub(from)
+}
+
+// awakeAfter returns the share of the time that the relay runs, once it has done so for
+// a while. If the stalls have ended, what made up for them would overflow a short queue.
+func (p *pacer) awakeAfter(ran time.Duration) float64 {
+	return max(p.awake, float64(ran)/float64(max(ran+p.slept, 1)))
 }
 
 // reported learns how large a clump the path takes.

@@ -54,11 +54,13 @@ func (b *brake) check(now units.Instant, v *View, rung media.Rung, e *gcc.Estima
 		b.short = max(0, b.short-elapsed/2)
 	}
 
-	if loss := g.Loss.Recent(); loss < heavyLoss || !g.Loss.Overflowing() {
+	switch loss, since := g.Loss.Recent(), now.Sub(b.overflowing); {
+	case loss < heavyLoss || !g.Loss.Overflowing():
 		b.overflowing = 0
-	} else if b.overflowing == 0 {
+	case b.overflowing == 0:
 		b.overflowing = now
-	} else if since := now.Sub(b.overflowing); since >= patience || since >= brief && loss > 1-2*collapse {
+	case g.LossAge() > brief: // an audit has been running since, and would have stopped at an overflow
+	case since >= patience || since >= brief && loss > 1-2*collapse:
 		return min(g.Received(), need.Times(1-loss)), true
 	}
 
