@@ -88,6 +88,15 @@ Now the wait is no longer than the stall, four clean drains that the relay cut s
 The price is that a viewer behind a policer may be given too much once, and freeze. At first it was again and again, with `steady` broken 58 times in the fourth row, because the yes was remembered as
 "no policer here". Without the rule about addresses, an office of 60 all took their layers unbidden, and was frozen 1.5% of the time. The worst 1% is still bad: the viewers that are left low are behind policers or on jittery links.
 
+## When the stalls end
+
+An outside check saw one viewer on a 30 ms queue demoted a second *after* its relay had stopped sleeping half the time. In `sim` it was one viewer in 240, and 84 in 600 once the stalls came and went three times. There were two causes.
+
+- For a second after a stall, the feed paced as if the next were coming, at over twice the layer's rate. With no stall to let the queue drain, a keyframe overflowed it. The share of time awake now takes in how long the relay has been running since.
+- The overflow brought on an audit. Loss leaves probes out, so the tally stood still at 16% while the audit lost nothing, and the brake's patience ran out on it. The brake now waits for news.
+
+The second alone took the 84 to 57, and both to none. Three other patterns of stall on the survey's links broke just as many promises as before.
+
 ## Wrong guesses
 
 - Our first cure for the deaf relay was only to cap its pace. That left the second after the lag, when the cap had gone and the belief had not.

@@ -31,6 +31,10 @@ In the fleet's own first 44 s, on its own seed, no join is now late, though the 
 
 On real sockets (`steadycast drill`, 200 joins at 110 ms one way with 2% loss each way, one run each) 30 were late before, and 17 after.
 
+**Failovers on a long path.** An outside check saw 3.09 s when relay and standby were cut together, at 110 ms one way. A dial that a failure has caused now sends its ClientHello early too, if its answer took 500 ms.
+With 100 viewers at 85 to 120 ms and 1.5% loss, two relays cut at once, and 20 seeds, `failover` broke 5 times where it had 23. The same rule for every dial also took the median join there from 1.70 to 1.48 s. But
+two scenarios and a schedule of faults then broke more on their own seeds, so joins do without.
+
 ## What is left
 
 Nearly all the late joins are at over 100 ms of round trip. In about a third the handshake lost nothing, but the first keyframe did, and on a popular camera the

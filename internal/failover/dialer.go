@@ -172,7 +172,7 @@ func (d *dialer) race(now units.Instant, lines func(session.Address) standing) u
 	request := d.request
 	request.Insist = !d.joining || d.turnedAway || len(d.pending) > 0
 	d.began = cmp.Or(d.began, now)
-	request.Hurry = d.joining && now.Sub(d.began) >= hedge
+	request.Hurry, request.Stranded = d.joining && now.Sub(d.began) >= hedge, !d.joining
 	d.dial(now, best.relay, request)
 	d.nextDial = now.Add(min(hedge+time.Duration(d.raced)*hedge/3, slowestHedge))
 	d.raced++

@@ -2,6 +2,7 @@ package session
 
 import (
 	"net/netip"
+	"time"
 
 	"github.com/steadycast/steadycast/internal/media"
 )
@@ -26,12 +27,18 @@ type Request struct {
 	// Insist says that the client chose this relay on purpose, as a standby or
 	// after a failure, and must not be sent to a better one.
 	Insist bool
-	// Hurry says that a join has lost time to an earlier offer.
-	// It is for the client's own shell, and is not sent.
-	Hurry bool
+	// Hurry says that a join has lost time to an earlier offer, and Stranded that the client's
+	// relays have failed it. They are for its own shell, and are not sent.
+	Hurry, Stranded bool
 	// Codec and Layers say what a publisher will send.
 	Codec  media.Codec
 	Layers int
+}
+
+// Hurries reports whether DTLS should not wait for ICE, when the answer has come after so long.
+// On a path that slow, a whole handshake takes a third of a failover's time.
+func (r Request) Hurries(answered time.Duration) bool {
+	return r.Hurry || r.Stranded && answered >= 500*time.Millisecond
 }
 
 // Joins reports whether the offer is a join's first, or one that it makes in a hurry.

@@ -59,9 +59,12 @@ func (e *end) connect(left []exchange) {
 		e.opened()
 		return
 	}
-	e.stepped = e.host.Now()
+	if e.stepped = e.host.Now(); len(left) == len(handshake) {
+		e.began = e.stepped
+	}
 	if left[0].by == ice { // which comes after the answer
-		if e.answered = true; e.request.Hurry { // DTLS then does not wait for it
+		e.answered, e.hurried = true, e.request.Hurries(e.host.Now()-e.began)
+		if e.hurried { // DTLS then does not wait for it
 			e.exchange(left[0], func(*session.Refusal) { e.stepped = e.host.Now() })
 			left = left[1:]
 		}
@@ -128,7 +131,7 @@ func (e *end) exchange(x exchange, done func(no *session.Refusal)) {
 		for i := range time.Duration(whip.Spares) {
 			e.after(whip.FirstSpare+i*whip.SpareEvery, during, func() { ask(whip.SpareLife) })
 		}
-	case x.by == ice && e.request.Hurry:
+	case x.by == ice && e.hurried:
 		for range checksForHello - 1 {
 			ask(connectLimit)
 		}
@@ -168,7 +171,7 @@ func (e *end) serveCheck(client netip.AddrPort) (bool, *session.Refusal) {
 }
 
 func (e *end) serveHello(netip.AddrPort) (bool, *session.Refusal) {
-	paid := !e.request.Hurry || e.checks >= checksForHello
+	paid := !e.far.hurried || e.checks >= checksForHello
 	if e.checks > 0 {
 		e.checks++ // its own bytes pay for the next
 	}

@@ -1,0 +1,14 @@
+package session
+
+import (
+	"testing"
+	"time"
+)
+
+func TestAStrandedClientHurriesOnlyOnASlowPath(t *testing.T) {
+	const quick, slow = 200 * time.Millisecond, 700 * time.Millisecond
+	stranded, standby := Request{Insist: true, Stranded: true}, Request{Insist: true}
+	if stranded.Hurries(quick) || !stranded.Hurries(slow) || standby.Hurries(slow) {
+		t.Errorf("stranded: %v when quick and %v when slow; a slow standby: %v", stranded.Hurries(quick), stranded.Hurries(slow), standby.Hurries(slow))
+	}
+}
