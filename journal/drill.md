@@ -169,6 +169,13 @@ or doubled, and no restart was unsafe. The first found [ghosts at a named site](
 - A viewer who changed address during a drain's handover froze for 0.29 s. [That is mended](new-address.md#during-a-drain) up to 30 ms one way, and rarer beyond.
 - A join on a lossy path of 110 ms took 2.1 to 2.4 s.
 
+Those plans and a seventh, on full relays and newcomers during faults, were run at `59d6408` and, after the last changes, at `8ee67e2`. Of 4.5 million frames each time, none was late, undecodable or doubled, and no restart was unsafe.
+The first of the two found [a demotion as stalls ended](a-relay-that-lags.md#when-the-stalls-end) and [a failover of 3.09 s](slow-joins.md), and neither came back. In the second, every failover that had a relay to go to was within 3 s. What it still found:
+
+- Three joins of 1,077 on lossy links took 2.01 to 2.53 s.
+- With NATS down, newcomers to a full named site waited up to 14 s for their layer (21 s in the first), and two others changed layer. We mended only the documentation, which had promised more.
+- 26 freezes, and probably two demotions, came when the whole machine stopped for up to 170 ms.
+
 ## A relay that is really short of CPU
 
 `steady-sweep.yaml` for 100 s at 8f1b77b; from 40 s to 80 s, `taskset` pins the relay to one core with some busy loops.
