@@ -360,3 +360,11 @@ func BenchmarkPacket(b *testing.B) {
 		})
 	}
 }
+
+func TestTheWayBackMayHaveItsOwnDelay(t *testing.T) {
+	link := New(Spec{Delay: 100 * ms, Asymmetry: -70 * ms}, start, 1)
+	there, back := link.Forward.Enter(start, Packet{Size: size}), link.Reverse.Enter(start, Packet{Size: size})
+	if there.Arrives != start.Add(100*ms) || back.Arrives != start.Add(30*ms) || link.Reverse.LeastDelay() != 30*ms {
+		t.Errorf("%v there and %v back, want 100ms and 30ms", there.Arrives.Sub(start), back.Arrives.Sub(start))
+	}
+}

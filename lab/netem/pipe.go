@@ -14,8 +14,8 @@ type Link struct{ Forward, Reverse *Pipe }
 // give the same fates.
 func New(spec Spec, start units.Instant, seed uint64) Link {
 	return Link{
-		Forward: newPipe(&spec, &spec.Lane, start, dice{seed, 0}),
-		Reverse: newPipe(&spec, &spec.Reverse, start, dice{seed, 1}),
+		Forward: newPipe(&spec, &spec.Lane, spec.Delay, start, dice{seed, 0}),
+		Reverse: newPipe(&spec, &spec.Reverse, spec.ReverseDelay(), start, dice{seed, 1}),
 	}
 }
 
@@ -65,8 +65,8 @@ type Pipe struct {
 	counts Counts
 }
 
-func newPipe(spec *Spec, lane *Lane, start units.Instant, d dice) *Pipe {
-	p := &Pipe{wire: newWire(spec, lane, start, d)}
+func newPipe(spec *Spec, lane *Lane, delay time.Duration, start units.Instant, d dice) *Pipe {
+	p := &Pipe{wire: newWire(spec, lane, delay, start, d)}
 	if lane.StartingCapacity() > 0 {
 		p.neck = newBottleneck(spec, lane, start, d)
 	}

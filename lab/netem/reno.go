@@ -37,7 +37,7 @@ type ack struct {
 
 func newReno(spec *Spec, loss gilbert, start, from, until units.Instant) *reno {
 	return &reno{
-		roundTrip: max(2*spec.Delay, leastRoundTrip), until: until, loss: loss, outages: newOutages(spec, start),
+		roundTrip: max(spec.RoundTrip(), leastRoundTrip), until: until, loss: loss, outages: newOutages(spec, start),
 		window: initialWindow, threshold: largestWindow, clock: from, timeout: time.Second,
 	}
 }

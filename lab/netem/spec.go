@@ -22,7 +22,15 @@ type Spec struct {
 	// Delay and Outages act in both directions.
 	Delay   time.Duration
 	Outages []Outage
+	// Asymmetry is how much longer than Delay the way back takes. It may be negative.
+	Asymmetry time.Duration `json:",omitzero"`
 }
+
+// ReverseDelay returns the propagation delay of the way back.
+func (s *Spec) ReverseDelay() time.Duration { return s.Delay + s.Asymmetry }
+
+// RoundTrip returns the propagation delay there and back.
+func (s *Spec) RoundTrip() time.Duration { return s.Delay + s.ReverseDelay() }
 
 // Lane is what a link does in one direction.
 type Lane struct {

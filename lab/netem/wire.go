@@ -23,9 +23,9 @@ type wire struct {
 	reorder, duplicate lottery
 }
 
-func newWire(spec *Spec, lane *Lane, start units.Instant, d dice) wire {
+func newWire(spec *Spec, lane *Lane, delay time.Duration, start units.Instant, d dice) wire {
 	w := wire{
-		delay:     spec.Delay,
+		delay:     delay,
 		outages:   newOutages(spec, start),
 		plain:     lane.Loss.Rate == 0 && lane.Jitter == 0 && lane.Batch == 0 && lane.Reorder == 0 && lane.Duplicate == 0,
 		loss:      newGilbert(lane.Loss, d, forLoss),

@@ -26,10 +26,12 @@ func (r *resolver) backbone(n node) netem.Spec {
 // link draws one copy of a link.
 func (r *resolver) link(n node, d dice) Link {
 	n.keys(slices.Concat([]string{"shared", "nat", "trace", "delay", "outages", "reverse"}, laneKeys)...)
-	n.get("reverse").keys(laneKeys...)
+	reverse := n.get("reverse")
+	reverse.keys(slices.Concat([]string{"delay"}, laneKeys)...)
 	n.get("nat").boolean(true)
 	link := Link{Name: n.name, Shared: n.get("shared").boolean(false), Seed: d.of(n.name).seed, Spec: specOf(n, d, 0)}
-	link.Spec.Reverse = laneOf(n.get("reverse"), d)
+	link.Spec.Reverse = laneOf(reverse, d)
+	link.Spec.Asymmetry = d.duration(reverse.get("delay"), span, link.Spec.Delay) - link.Spec.Delay
 	if trace := n.get("trace"); trace.present() {
 		trace.require(link.Spec.Capacity == 0, "a trace stands in for the capacity; give one or the other")
 		link.Trace = trace.word("")
