@@ -88,7 +88,7 @@ func (r *Result) judge(verdict *check.Result) {
 	r.Promises = verdict.Promises
 	for _, promise := range verdict.Broken() {
 		tally := r.Promises[promise.String()]
-		r.Faults = append(r.Faults, fmt.Sprintf("%v broke %d times, such as: %v", promise, tally.Violations, tally.Examples[0]))
+		r.Faults = append(r.Faults, fmt.Sprintf("%v broke %d times, such as: %v", promise, tally.Violations+tally.Stricter, tally.Examples[0]))
 	}
 }
 

@@ -35,10 +35,10 @@ type Result struct {
 	Worst      []Timeline `json:"-"`
 }
 
-// Broken returns the promises that did not hold.
+// Broken returns the promises that did not hold, under either reading.
 func (f Figures) Broken() (broken []Promise) {
 	for p := range Promises {
-		if f.Promises[p.String()].Violations > 0 {
+		if f.Promises[p.String()].Broke() {
 			broken = append(broken, p)
 		}
 	}

@@ -20,6 +20,7 @@ type Figures struct {
 	Promises         map[string]Tally `json:"promises"`
 	GoodPicture      GoodPicture      `json:"good_picture"`
 	Frozen           Share            `json:"frozen"`
+	Smoothness       Share            `json:"smoothness"`
 	ChangesPerMinute float64          `json:"changes_per_minute"`
 	MeanVideoKbps    float64          `json:"mean_video_kbps"`
 	FirstFrame       Spread           `json:"first_frame_ms"`

@@ -44,22 +44,45 @@ type Violation struct {
 	Saw    string  `json:"saw"`
 	// Link is what the viewer's link offered at the time.
 	Link string `json:"link,omitempty"`
+	// Stricter says that only the stricter reading of the promise finds it.
+	Stricter bool `json:"stricter,omitempty"`
 }
 
 func (v Violation) String() string {
-	if v.Viewer == "" {
-		return fmt.Sprintf("%.3fs: camera %s: %s", v.At, v.Camera, v.Saw)
+	saw := v.Saw
+	if v.Stricter {
+		saw += " (stricter)"
 	}
-	return fmt.Sprintf("%.3fs: %s: %s [%s; %s]", v.At, v.Viewer, v.Saw, v.Camera, v.Link)
+	if v.Viewer == "" {
+		return fmt.Sprintf("%.3fs: camera %s: %s", v.At, v.Camera, saw)
+	}
+	return fmt.Sprintf("%.3fs: %s: %s [%s; %s]", v.At, v.Viewer, saw, v.Camera, v.Link)
+}
+
+// compare orders examples: the earliest first, but the stricter reading's last.
+func (v Violation) compare(other Violation) int {
+	switch {
+	case v.Stricter == other.Stricter:
+		return cmp.Compare(v.At, other.At)
+	case v.Stricter:
+		return 1
+	}
+	return -1
 }
 
 // Tally is how one promise fared.
 type Tally struct {
 	// Checked counts the cases to which it applied. Zero means never put to the test.
-	Checked    int64       `json:"checked"`
+	Checked int64 `json:"checked"`
+	// Violations counts the breaches of the promise as it was first read, and
+	// Stricter those that only its stricter reading finds. Either breaks it.
 	Violations int64       `json:"violations"`
-	Examples   []Violation `json:"examples"` // the earliest
+	Stricter   int64       `json:"stricter"`
+	Examples   []Violation `json:"examples"` // the earliest, Violations first
 }
+
+// Broke reports whether the promise broke, under either reading.
+func (t Tally) Broke() bool { return t.Violations+t.Stricter > 0 }
 
 type tallies [Promises]Tally
 
@@ -79,9 +102,10 @@ func (t *Tally) fail(at time.Duration, format string, args ...any) {
 func (t *Tally) add(other Tally) {
 	t.Checked += other.Checked
 	t.Violations += other.Violations
+	t.Stricter += other.Stricter
 	if len(other.Examples) > 0 {
 		t.Examples = append(t.Examples, other.Examples...)
-		slices.SortStableFunc(t.Examples, func(a, b Violation) int { return cmp.Compare(a.At, b.At) })
+		slices.SortStableFunc(t.Examples, Violation.compare)
 		t.Examples = t.Examples[:min(len(t.Examples), examplesKept)]
 	}
 }

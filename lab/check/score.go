@@ -11,6 +11,7 @@ type score struct {
 	watched, counted time.Duration
 	good, frozen     time.Duration // of counted
 	tooLow, tooHigh  time.Duration // of counted, by the layer shown
+	smooth           time.Duration // counted, times its smoothness
 	longestBad       Span
 	firstFrames      []time.Duration
 	toTargets        []time.Duration
@@ -40,6 +41,8 @@ func (v *viewer) judge(faults *faults) score {
 			s.good = max(0, s.good-m.cost)
 		}
 	}
+
+	s.smooth = time.Duration(v.smoothness() * float64(s.counted))
 
 	shown := union(v.on[:]...)
 	s.tooLow = v.counted.and(shown).less(v.onLayer(func(layer int) Times { return v.belowHeld[layer] })).length()

@@ -21,15 +21,15 @@ type Sheet struct {
 	FirstFrames, ToTargets, Failovers []time.Duration
 }
 
-// Row is one viewer's time. Good and Frozen are parts of Counted.
-type Row struct{ Watched, Counted, Good, Frozen time.Duration }
+// Row is one viewer's time. Good, Frozen and Smooth are parts of Counted.
+type Row struct{ Watched, Counted, Good, Frozen, Smooth time.Duration }
 
 func sheetOf(scores []score, cameras []*camera) *Sheet {
 	sheet := new(Sheet)
 	for i, s := range scores {
 		v := s.viewer
 		sheet.Add(&Sheet{
-			Rows: []Row{{s.watched, s.counted, s.good, s.frozen}}, Tallies: v.tallies, Laggards: laggardsOf(scores[i : i+1]),
+			Rows: []Row{{s.watched, s.counted, s.good, s.frozen, s.smooth}}, Tallies: v.tallies, Laggards: laggardsOf(scores[i : i+1]),
 			Ages: v.ages, Bytes: v.wire.bytes, Payload: v.payload, Changes: len(v.changes),
 			FirstFrames: s.firstFrames, ToTargets: s.toTargets, Failovers: s.failovers,
 		})
@@ -71,6 +71,7 @@ func (s *Sheet) Figures() Figures {
 	f.GoodPicture.Share = shareOf(s.Rows, func(r Row) time.Duration { return r.Good }, false)
 	f.GoodPicture.Excluded = ratio(float64(watched-counted), float64(watched))
 	f.Frozen = shareOf(s.Rows, func(r Row) time.Duration { return r.Frozen }, true)
+	f.Smoothness = shareOf(s.Rows, func(r Row) time.Duration { return r.Smooth }, false)
 	f.ChangesPerMinute = ratio(float64(s.Changes), watched.Minutes())
 	f.MeanVideoKbps = float64(s.Payload.Over(watched)) / float64(units.Kbps)
 	f.FirstFrame, f.ToTarget, f.Failover, f.Latency = spreadOf(s.FirstFrames), spreadOf(s.ToTargets), spreadOf(s.Failovers), s.Ages.spread()

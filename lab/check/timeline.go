@@ -80,7 +80,7 @@ func worstOf(scores []score, faults *faults) (timelines []Timeline) {
 		pick := i < lowest || !groups[s.viewer.Group] && len(timelines) < most
 		groups[s.viewer.Group] = true
 		for p, t := range s.viewer.tallies {
-			if t.Violations > 0 && !shown[p] {
+			if t.Broke() && !shown[p] {
 				pick, shown[p] = true, true
 			}
 		}
@@ -101,7 +101,7 @@ func (s *score) timeline(faults *faults) Timeline {
 		Every: v.plot.every, Samples: v.plot.samples,
 	}
 	for p, tally := range v.tallies {
-		if tally.Violations > 0 {
+		if tally.Broke() {
 			t.Examples[Promise(p)] = tally.Examples
 		}
 	}

@@ -45,6 +45,7 @@ type run struct {
 	layer       int
 	source      source
 	first, last frame
+	drag        float64 // of the gaps between them, for smoothness
 }
 
 // source is one session with one relay.
@@ -123,9 +124,10 @@ func (v *viewer) deliver(e record.Delivery) {
 	}
 	from := source{e.Relay, e.Session}
 	if follows && last.watch == current && last.source == from && e.At-last.last.delivered <= freezeLimit {
+		last.drag += camera.drag(e.At - last.last.delivered)
 		last.last = f
 	} else {
-		v.runs = append(v.runs, run{current, layer, from, f, f})
+		v.runs = append(v.runs, run{watch: current, layer: layer, source: from, first: f, last: f})
 	}
 }
 

@@ -67,14 +67,14 @@ func TestTheJSONHasEveryKeyForTheRunAndForEachGroup(t *testing.T) {
 		t.Fatal(err)
 	}
 	keys := strings.Fields(`viewers good_picture.mean good_picture.worst_1pct good_picture.excluded
-		frozen.mean frozen.worst_1pct changes_per_minute mean_video_kbps failover_ms.count
+		frozen.mean frozen.worst_1pct smoothness.mean smoothness.worst_1pct changes_per_minute mean_video_kbps failover_ms.count
 		bytes.video bytes.padding bytes.repair bytes.late bytes.backbone bytes.uplink`)
 	for _, spread := range strings.Fields("first_frame_ms to_target_ms failover_ms latency_ms") {
 		keys = append(keys, spread+".p50", spread+".p99", spread+".max")
 	}
 	for _, p := range strings.Fields(`decodable fresh failover one_feed safe_restart right_layer
 		steady base_flows no_lockstep no_phantom keyframe_budget`) {
-		keys = append(keys, "promises."+p+".checked", "promises."+p+".violations", "promises."+p+".examples")
+		keys = append(keys, "promises."+p+".checked", "promises."+p+".violations", "promises."+p+".stricter", "promises."+p+".examples")
 	}
 	for _, key := range keys {
 		for _, prefix := range []string{"", "groups.served.", "groups.starved."} {
@@ -139,7 +139,8 @@ func TestPartsAddUpToAWholeRunOnlyIfAllAreThere(t *testing.T) {
 		t.Fatal(err)
 	}
 	if whole.Viewers != 4 || whole.Groups["starved"].Viewers != 2 || whole.Latency.Count != 2*alone.Latency.Count ||
-		whole.GoodPicture != alone.GoodPicture || whole.Promises["base_flows"].Violations != 2*alone.Promises["base_flows"].Violations || whole.Held() {
+		whole.GoodPicture != alone.GoodPicture || whole.Smoothness != alone.Smoothness ||
+		whole.Promises["base_flows"].Violations != 2*alone.Promises["base_flows"].Violations || whole.Held() {
 		t.Errorf("two parts of %+v add up to %+v", alone.Figures, whole.Figures)
 	}
 	for want, files := range map[string][]string{

@@ -22,11 +22,11 @@ func (r *Report) Summary(out io.Writer) {
 		t := r.Promises[p.String()]
 		fmt.Fprintf(table, "  %s\t%s\t%s checked\t%s\n", p, verdict(t), count(t.Checked), r.byGroup(p))
 	}
-	fmt.Fprint(table, "\n  group\tviewers\tgood\tworst 1%\tfrozen\tleft out\tchanges/min\tkbps\tto target p50, max\tage p99\n")
+	fmt.Fprint(table, "\n  group\tviewers\tgood\tworst 1%\tfrozen\tsmooth\tleft out\tchanges/min\tkbps\tto target p50, max\tage p99\n")
 	row := func(name string, f check.Figures) {
-		fmt.Fprintf(table, "  %s\t%d\t%s\t%s\t%s\t%s\t%.2f\t%.0f\t%s, %s\t%s\n", name, f.Viewers,
-			percent(f.GoodPicture.Mean), percent(f.GoodPicture.Worst), percent(f.Frozen.Mean), percent(f.GoodPicture.Excluded),
-			f.ChangesPerMinute, f.MeanVideoKbps, elapsed(f.ToTarget.P50), elapsed(f.ToTarget.Max), elapsed(f.Latency.P99))
+		fmt.Fprintf(table, "  %s\t%d\t%s\t%s\t%s\t%s\t%s\t%.2f\t%.0f\t%s, %s\t%s\n", name, f.Viewers,
+			percent(f.GoodPicture.Mean), percent(f.GoodPicture.Worst), percent(f.Frozen.Mean), percent(f.Smoothness.Mean),
+			percent(f.GoodPicture.Excluded), f.ChangesPerMinute, f.MeanVideoKbps, elapsed(f.ToTarget.P50), elapsed(f.ToTarget.Max), elapsed(f.Latency.P99))
 	}
 	if len(r.GroupOrder) > 1 {
 		for _, group := range r.GroupOrder {
@@ -110,8 +110,8 @@ func (r *Report) examples(p check.Promise, n int) (examples []check.Violation) {
 func (r *Report) byGroup(p check.Promise) string {
 	var parts []string
 	for _, group := range r.GroupOrder {
-		if n := r.Groups[group].Promises[p.String()].Violations; n > 0 {
-			parts = append(parts, fmt.Sprintf("%s in %s", count(n), group))
+		if t := r.Groups[group].Promises[p.String()]; t.Broke() {
+			parts = append(parts, fmt.Sprintf("%s in %s", breaches(t), group))
 		}
 	}
 	return strings.Join(parts, ", ")
@@ -123,12 +123,24 @@ func (r *Report) ofVideo(b units.Bytes) string {
 
 func verdict(t check.Tally) string {
 	switch {
-	case t.Violations > 0:
-		return "BROKE " + count(t.Violations)
+	case t.Broke():
+		return "BROKE " + breaches(t)
 	case t.Checked == 0:
 		return "untested"
 	}
 	return "held"
+}
+
+// breaches says how often a promise broke, with the stricter reading's apart.
+func breaches(t check.Tally) string {
+	var parts []string
+	if t.Violations > 0 {
+		parts = append(parts, count(t.Violations))
+	}
+	if t.Stricter > 0 {
+		parts = append(parts, count(t.Stricter)+" stricter")
+	}
+	return strings.Join(parts, " + ")
 }
 
 func together(l check.SharedLink) string {

@@ -44,7 +44,7 @@ func (f *Finding) shrink(judge Judge) error {
 			if err != nil {
 				return err
 			}
-			if tally := result.Promises[f.Promise.String()]; tally.Violations > 0 {
+			if tally := result.Promises[f.Promise.String()]; tally.Broke() {
 				f.Plan, f.Violation, shrunk = simpler, tally.Examples[0], true
 				break
 			}

@@ -139,7 +139,7 @@ func (t *total) add(f *check.Figures) {
 	t.shortfall = max(t.shortfall, 1-f.GoodPicture.Worst)
 	t.firstFrame, t.toTarget = max(t.firstFrame, f.FirstFrame.P99), max(t.toTarget, f.ToTarget.P99)
 	for p := range check.Promises {
-		t.violations[p] += f.Promises[p.String()].Violations
+		t.violations[p] += f.Promises[p.String()].Violations + f.Promises[p.String()].Stricter
 	}
 }
 
