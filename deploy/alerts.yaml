@@ -27,6 +27,18 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} hears relays with another --loops, which cannot stand in for it."}
 
+      - alert: FileBroken
+        expr: steadycast_broken_files > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} cannot use its key or certificate file. A key that was removed from it still works."}
+
+      - alert: NoKeys
+        expr: steadycast_keys == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has an empty key file, and admits nobody."}
+
       - alert: RelayShortOfCPU
         expr: rate(steadycast_loop_busy_seconds_total[2m]) > 0.7
         for: 5m

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -236,6 +237,7 @@ func TestBadSettingsSayWhatToDo(t *testing.T) {
 		"let anybody watch and publish with --open": {},
 		"give one of the two":                       {Open: true, Keys: f.keys},
 		"no such file":                              {Keys: f.keys + ".missing"},
+		"has no key":                                {Keys: os.DevNull},
 		"wants only public keys":                    {Keys: private},
 		"need a --secret":                           {Open: true, BusListen: ":0"},
 		"needs 20":                                  {Open: true, Peers: peers, Secret: "password"},

@@ -34,6 +34,9 @@ func (s *Server) openDoor() (err error) {
 	if err != nil {
 		return mistake("--keys: %w", err)
 	}
+	if len(s.door.keys.current()) == 0 {
+		return mistake("--keys: %s has no key, so nobody could be admitted; make one with: steadycast token keygen", s.config.Keys)
+	}
 	s.files = append(s.files, s.door.keys)
 	return nil
 }

@@ -54,7 +54,19 @@ func (s *Server) collect(out chan<- prometheus.Metric) {
 		})
 	}
 	m.gauge("bus_connected", "1 while NATS can be reached.", truth(connected))
+	m.files(s.files, s.door)
 	m.send(out)
+}
+
+func (m metrics) files(files []reloader, door *door) {
+	broken := 0.0
+	for _, file := range files {
+		broken += truth(file.broken())
+	}
+	m.gauge("broken_files", "Key and certificate files that cannot be read or parsed. What they last held is still in force.", broken)
+	if door.keys != nil {
+		m.gauge("keys", "Keys whose tokens the relay accepts. With none, it admits nobody.", float64(len(door.keys.current())))
+	}
 }
 
 func (m metrics) bus(bus bus.Stats) {

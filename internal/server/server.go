@@ -53,7 +53,7 @@ type Server struct {
 	door     *door
 	sessions *sessions
 	refusals *refusals
-	files    []interface{ reload(*slog.Logger) }
+	files    []reloader
 
 	life       context.Context
 	stop       context.CancelCauseFunc
@@ -148,7 +148,7 @@ func (s *Server) keepHouse() {
 		select {
 		case now := <-tick.C:
 			for _, file := range s.files {
-				file.reload(s.log)
+				file.reload(now, s.log)
 			}
 			s.expire(now)
 			s.crowd.sweep(now)

@@ -8,63 +8,112 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/token"
 )
 
-// watched is something parsed from files, which follows their changes.
-type watched[T any] struct {
-	paths []string
-	parse func(contents [][]byte) (T, error)
-	value atomic.Pointer[T]
+const (
+	// Files count once they have stayed the same for settleTime, so that one which
+	// is being written revokes nothing.
+	settleTime = 500 * time.Millisecond
+	// An empty one must stay so for longer: `command > file` empties it before the command has started.
+	emptySettleTime = 3 * time.Second
+	// complainEvery is how often files that are still broken are logged.
+	complainEvery = time.Minute
+)
 
-	seen, tried [][]byte // contents, at the last look and at the last parse
+// reloader is a watched of any type.
+type reloader interface {
+	reload(now time.Time, log *slog.Logger)
+	broken() bool
+}
+
+// watched is something parsed from files, which follows their changes. While they
+// cannot be read or parsed, it stays as it was.
+type watched[T any] struct {
+	paths  []string
+	parse  func(contents [][]byte) (T, error)
+	value  atomic.Pointer[T]
+	failed atomic.Bool
+
+	seen       reading
+	since      time.Time // when seen last changed
+	adopted    bool      // value is from seen
+	complained time.Time
+}
+
+// reading is the files' contents, or why they cannot be had.
+type reading struct {
+	contents [][]byte
+	err      error
 }
 
 func watch[T any](parse func([][]byte) (T, error), paths ...string) (*watched[T], error) {
-	w := &watched[T]{paths: paths, parse: parse}
-	var err error
-	if w.seen, err = w.read(); err != nil {
-		return nil, err
-	}
+	w := &watched[T]{paths: paths, parse: parse, seen: read(paths)}
 	return w, w.adopt()
 }
 
-func (w *watched[T]) current() T { return *w.value.Load() }
+func (w *watched[T]) current() T   { return *w.value.Load() }
+func (w *watched[T]) broken() bool { return w.failed.Load() }
 
-// reload takes up a change once two looks in a row have seen it, so that a file
-// caught half written revokes nothing. One that does not parse changes nothing.
-func (w *watched[T]) reload(log *slog.Logger) {
-	before := w.seen
-	w.seen, _ = w.read()
-	if !same(w.seen, before) || same(w.seen, w.tried) {
+// reload looks at the files, and takes up a change that has settled.
+func (w *watched[T]) reload(now time.Time, log *slog.Logger) {
+	if next := read(w.paths); !next.equal(w.seen) {
+		w.seen, w.since, w.adopted, w.complained = next, now, false, time.Time{}
+	}
+	if w.adopted || now.Sub(w.since) < w.seen.settleTime() || now.Sub(w.complained) < complainEvery {
 		return
 	}
-	if err := w.adopt(); err != nil {
+	err := w.adopt()
+	switch {
+	case err != nil:
+		w.complained = now
 		log.Error("keeping what was loaded before", "error", err)
-	} else {
+	case w.seen.empty():
+		log.Warn("reloaded, and empty", "files", w.paths)
+	default:
 		log.Info("reloaded", "files", w.paths)
 	}
-}
-
-// read returns no contents for a file that cannot be read, and the reason.
-func (w *watched[T]) read() (contents [][]byte, failure error) {
-	for _, path := range w.paths {
-		content, err := os.ReadFile(path)
-		if err != nil {
-			failure = err
-		}
-		contents = append(contents, content)
-	}
-	return contents, failure
+	w.failed.Store(err != nil)
 }
 
 func (w *watched[T]) adopt() error {
-	w.tried = w.seen
-	value, err := w.parse(w.seen)
+	if w.seen.err != nil {
+		return w.seen.err
+	}
+	value, err := w.parse(w.seen.contents)
 	if err != nil {
 		return fmt.Errorf("%s: %w", strings.Join(w.paths, ", "), err)
 	}
 	w.value.Store(&value)
+	w.adopted = true
 	return nil
 }
 
-func same(a, b [][]byte) bool { return slices.EqualFunc(a, b, bytes.Equal) }
+func read(paths []string) (r reading) {
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return reading{err: err}
+		}
+		r.contents = append(r.contents, content)
+	}
+	return r
+}
+
+func (r reading) equal(other reading) bool {
+	return slices.EqualFunc(r.contents, other.contents, bytes.Equal) // one that failed has none
+}
+
+// empty reports whether some file has nothing but blank lines and comments.
+func (r reading) empty() bool {
+	return slices.ContainsFunc(r.contents, token.Blank)
+}
+
+func (r reading) settleTime() time.Duration {
+	if r.empty() {
+		return emptySettleTime
+	}
+	return settleTime
+}

@@ -1,6 +1,7 @@
 package token
 
 import (
+	"bytes"
 	"crypto"
 	"crypto/x509"
 	"encoding/pem"
@@ -20,8 +21,8 @@ type key struct {
 	public crypto.PublicKey
 }
 
-// ParseKeys reads one or more PEM public keys: Ed25519, or for a firm's own
-// issuer also ECDSA P-256 or RSA.
+// ParseKeys reads PEM public keys: Ed25519, or for a firm's own issuer also
+// ECDSA P-256 or RSA. A Blank text gives no keys, which accept no token.
 func ParseKeys(text []byte) (Keys, error) {
 	var keys Keys
 	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
@@ -34,10 +35,39 @@ func ParseKeys(text []byte) (Keys, error) {
 		}
 		keys = append(keys, key{keyID(public), public})
 	}
-	if len(keys) == 0 {
+	// pem.Decode passes over a damaged block in silence, which would withdraw its key.
+	// Zeros are what a crash leaves of a write.
+	if boundaries(text) != 2*len(keys) || bytes.IndexByte(text, 0) >= 0 {
+		return nil, fmt.Errorf("a key is cut off or damaged, beside %d that are whole; write the file again", len(keys))
+	}
+	if len(keys) == 0 && !Blank(text) {
 		return nil, errors.New("no PEM public key; make one with: steadycast token keygen")
 	}
 	return keys, nil
+}
+
+// boundaries counts the lines that are a block's BEGIN or END, or what is left of one.
+func boundaries(text []byte) (n int) {
+	for line := range bytes.Lines(text) {
+		line = bytes.TrimSpace(line)
+		for _, boundary := range [][]byte{[]byte("-----BEGIN"), []byte("-----END")} {
+			if len(line) > 0 && (bytes.HasPrefix(line, boundary) || bytes.HasPrefix(boundary, line)) {
+				n++
+				break
+			}
+		}
+	}
+	return n
+}
+
+// Blank reports whether a text has nothing but white space, and lines that start with #.
+func Blank(text []byte) bool {
+	for line := range bytes.Lines(text) {
+		if line = bytes.TrimSpace(line); len(line) > 0 && line[0] != '#' {
+			return false
+		}
+	}
+	return true
 }
 
 // Has reports whether the key that signed a Pass is still trusted.

@@ -8,6 +8,7 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"net"
+	"strings"
 	"testing"
 	"time"
 
@@ -115,6 +116,31 @@ func TestEachEndOfTLSRefusesAStranger(t *testing.T) {
 		}
 		conn.Close()
 		listener.Close()
+	}
+}
+
+func TestAKeyFileThatIsCutOffInsideAKeyIsAnError(t *testing.T) {
+	first, second := NewSigner().PublicPEM(), NewSigner().PublicPEM()
+	for _, before := range []string{"", string(first), string(first) + "the portal's, since May\n"} {
+		for size := 1; size < len(second)-len("\n"); size++ {
+			if keys, err := ParseKeys(append([]byte(before), second[:size]...)); err == nil {
+				t.Errorf("%q after %q gave %d keys, and no error", second[:size], before, len(keys))
+			}
+		}
+	}
+}
+
+func TestOnlyABlankKeyFileMeansNoKeys(t *testing.T) {
+	key := string(NewSigner().PublicPEM())
+	const broken = -1
+	for text, want := range map[string]int{
+		"": 0, " \n\n": 0, "# " + strings.ReplaceAll(key, "\n", "\n# "): 0,
+		"a slip": broken, key + "\x00\x00": broken, key[:60] + "\n" + key: broken, key + key[30:]: broken,
+		"ours\n" + key + "\n# theirs\n" + strings.ReplaceAll(key, "\n", "\r\n"): 2,
+	} {
+		if keys, err := ParseKeys([]byte(text)); (err != nil) != (want == broken) || err == nil && len(keys) != want {
+			t.Errorf("%q gave %d keys and %v, want %d", text, len(keys), err, want)
+		}
 	}
 }
 
