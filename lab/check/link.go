@@ -130,7 +130,7 @@ func fullQueue(lane *netem.Lane, capacity units.Bitrate) time.Duration {
 	switch {
 	case lane.Queue.Kind == netem.CoDel:
 		return codelTarget
-	case lane.Queue.Kind == netem.DropTail && capacity > 0:
+	case (lane.Queue.Kind == netem.DropTail || lane.Queue.Kind == netem.Shaper) && capacity > 0:
 		return capacity.TimeFor(lane.QueueLimit())
 	}
 	return 0

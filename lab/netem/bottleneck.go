@@ -13,6 +13,7 @@ type bottleneck struct {
 	free     units.Instant // when promised is done
 	limit    work
 	polices  bool
+	shaper   *shaper
 
 	scheduler *scheduler
 	held      int            // the caller's packets in the scheduler
@@ -36,8 +37,11 @@ func newBottleneck(spec *Spec, lane *Lane, start units.Instant, d dice) *bottlen
 		polices: lane.Queue.Kind == Policer,
 		sources: newSources(spec, lane, start, d),
 	}
-	if kind := lane.Queue.Kind; kind == CoDel || kind == FQCoDel {
+	switch kind := lane.Queue.Kind; kind {
+	case CoDel, FQCoDel:
 		b.scheduler = newScheduler(lane.QueueLimit(), kind == FQCoDel, b.decide)
+	case Shaper:
+		b.shaper = &shaper{bucket: work(lane.Bucket())}
 	}
 	b.findNextCross()
 	return b
@@ -61,6 +65,9 @@ func (b *bottleneck) admit(now units.Instant, p Packet) (units.Instant, Verdict)
 			return now, s.enqueue(now, p)
 		}
 		return b.transmit(b.service.by(now), p.Size), Delivered
+	}
+	if b.shaper != nil {
+		return b.shape(now, p.Size)
 	}
 	done := b.service.by(now)
 	full := b.promised-done+work(p.Size) > b.limit

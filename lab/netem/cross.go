@@ -28,7 +28,11 @@ func newSources(spec *Spec, lane *Lane, start units.Instant, d dice) []source {
 		switch {
 		case c.Kind == TCP:
 			for range max(c.Flows, 1) {
-				sources = append(sources, newReno(spec, newGilbert(lane.Loss, d, own()), start, from, until))
+				sources = append(sources, &tcpSender{
+					control:   newCongestionControl(c.Flavour, spec.TCPRoundTrip(), from, d.stream(forControl+own())),
+					roundTrip: spec.TCPRoundTrip(), clock: from, until: until, timeout: time.Second,
+					loss: newRandomLoss(lane.Loss, start, d, own()), outages: newOutages(spec, start),
+				})
 			}
 		case c.Rate > 0 && (c.Kind == CBR || c.Burst > 0):
 			sources = append(sources, newPaced(c, d.stream(own()), from, until))

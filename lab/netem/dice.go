@@ -16,6 +16,8 @@ const (
 	forReorder
 	forDuplicate
 	forCross // and upward, one for each source
+	// forControl is added to a TCP source's purpose, for its congestion control.
+	forControl purpose = 1 << 32
 )
 
 // dice makes the random streams of one direction of one link.
@@ -57,33 +59,5 @@ func (l *lottery) wins() bool {
 		return false
 	}
 	l.misses = runLength(l.random, l.share)
-	return true
-}
-
-// gilbert loses every packet in its bad state and none in its good one.
-type gilbert struct {
-	onset    lottery // of a burst, for each packet that follows a delivered one
-	recovery float64 // the chance that a lost packet is the last of its burst
-	left     int64   // of this burst, and the delivered packet that ends it
-}
-
-func newGilbert(loss Loss, d dice, p purpose) gilbert {
-	if loss.Rate >= 1 {
-		return gilbert{left: math.MaxInt64}
-	}
-	// Independent losses already come 1/(1-rate) in a row: the least burst.
-	recovery := min(1/max(loss.Burst, 1), 1-loss.Rate)
-	return gilbert{onset: newLottery(recovery*loss.Rate/(1-loss.Rate), d, p), recovery: recovery}
-}
-
-func (g *gilbert) loses() bool {
-	if g.left > 0 {
-		g.left--
-		return g.left > 0
-	}
-	if !g.onset.wins() {
-		return false
-	}
-	g.left = 1 + runLength(g.onset.random, g.recovery)
 	return true
 }

@@ -120,7 +120,7 @@ func TestAQueueHoldsAtLeastTwoFullPackets(t *testing.T) {
 }
 
 func TestAPolicerPassesItsBucketThenItsRateAndNeverDelays(t *testing.T) {
-	got := offer(forward(Lane{Capacity: units.Mbps, Queue: Queue{Policer, 500 * ms}}, 0), 10*time.Second, 2*units.Mbps)
+	got := offer(forward(Lane{Capacity: units.Mbps, Queue: Queue{Kind: Policer, Size: 500 * ms}}, 0), 10*time.Second, 2*units.Mbps)
 	near(t, "rate on the bucket", got.mbps(0, 480*ms), 2, 0)
 	near(t, "rate after it", got.mbps(time.Second, 10*time.Second), 1, 0.002)
 	mean, _ := got.between(0, time.Hour).delayMillis()
@@ -128,7 +128,7 @@ func TestAPolicerPassesItsBucketThenItsRateAndNeverDelays(t *testing.T) {
 }
 
 func TestCoDelDropsByItsControlLaw(t *testing.T) {
-	got := offer(forward(Lane{Capacity: 10 * units.Mbps, Queue: Queue{CoDel, time.Second}}, 0), 2*time.Second, 20*units.Mbps).where(dropped)
+	got := offer(forward(Lane{Capacity: 10 * units.Mbps, Queue: Queue{Kind: CoDel, Size: time.Second}}, 0), 2*time.Second, 20*units.Mbps).where(dropped)
 	// At twice the capacity, a packet reaches the head at twice the time that it was sent.
 	want := 110.0 // 10 ms to pass the target, and one interval
 	for i, drop := range got[:8] {
@@ -158,7 +158,7 @@ func TestFairQueueingSharesMaxMinAndSparesTheModest(t *testing.T) {
 }
 
 func TestLossHasItsRateAndBurstLength(t *testing.T) {
-	for _, loss := range []Loss{{0.02, 1}, {0.01, 3}, {0.5, 2}} {
+	for _, loss := range []Loss{{Rate: 0.02, Burst: 1}, {Rate: 0.01, Burst: 3}, {Rate: 0.5, Burst: 2}} {
 		got := offer(forward(Lane{Loss: loss}, 0), 30*time.Second, 100*units.Mbps)
 		bursts := 0.0
 		for i := 1; i < len(got); i++ {
@@ -233,7 +233,7 @@ func tcpMbps(lane Lane, delay time.Duration) (rates []float64) {
 	p := forward(lane, delay)
 	p.Enter(start.Add(length), Packet{})
 	for _, s := range p.neck.sources {
-		rates = append(rates, float64((units.Bytes(s.(*reno).sent)*MTU).Over(length))/float64(units.Mbps))
+		rates = append(rates, float64((units.Bytes(s.(*tcpSender).sent)*MTU).Over(length))/float64(units.Mbps))
 	}
 	return rates
 }
@@ -299,7 +299,7 @@ func FuzzReadTrace(f *testing.F) {
 
 var noisy = Lane{
 	Capacity: 20 * units.Mbps, Cross: []Cross{{Kind: TCP}, {Kind: OnOff, Rate: units.Mbps, Burst: time.Second, Idle: time.Second}},
-	Loss: Loss{0.01, 2}, Jitter: 3 * ms, Batch: 5 * ms, Reorder: 0.01, Duplicate: 0.01,
+	Loss: Loss{Rate: 0.01, Burst: 2}, Jitter: 3 * ms, Batch: 5 * ms, Reorder: 0.01, Duplicate: 0.01,
 }
 
 func TestTheSeedAloneDecides(t *testing.T) {
@@ -313,7 +313,7 @@ func TestTheSeedAloneDecides(t *testing.T) {
 
 func TestOneEffectDoesNotMoveAnothersDraws(t *testing.T) {
 	lost := func(lane Lane) trips { return offer(forward(lane, 0), 5*time.Second, units.Mbps).where(dropped) }
-	if !reflect.DeepEqual(lost(Lane{Loss: Loss{0.1, 2}}), lost(Lane{Loss: Loss{0.1, 2}, Jitter: ms, Reorder: 0.1, Duplicate: 0.1})) {
+	if !reflect.DeepEqual(lost(Lane{Loss: Loss{Rate: 0.1, Burst: 2}}), lost(Lane{Loss: Loss{Rate: 0.1, Burst: 2}, Jitter: ms, Reorder: 0.1, Duplicate: 0.1})) {
 		t.Error("jitter, reordering and duplication changed which packets were lost")
 	}
 }
@@ -337,7 +337,7 @@ func pusher(lane Lane) func() {
 }
 
 func TestPacketsAllocateNothing(t *testing.T) {
-	for _, kind := range []Discipline{DropTail, CoDel, FQCoDel, Policer} {
+	for _, kind := range []Discipline{DropTail, CoDel, FQCoDel, Policer, Shaper} {
 		lane := noisy
 		lane.Queue.Kind = kind
 		if got := testing.AllocsPerRun(10_000, pusher(lane)); got != 0 {
@@ -350,7 +350,7 @@ func BenchmarkPacket(b *testing.B) {
 	for name, lane := range map[string]Lane{
 		"plain":    {},
 		"droptail": {Capacity: 20 * units.Mbps},
-		"wifi":     {Capacity: 20 * units.Mbps, Jitter: 3 * ms, Batch: 5 * ms, Loss: Loss{0.01, 2}},
+		"wifi":     {Capacity: 20 * units.Mbps, Jitter: 3 * ms, Batch: 5 * ms, Loss: Loss{Rate: 0.01, Burst: 2}},
 		"fq_codel": {Capacity: 9 * units.Mbps, Queue: Queue{Kind: FQCoDel}},
 	} {
 		b.Run(name, func(b *testing.B) {

@@ -128,7 +128,7 @@ func (p *Pipe) LeastDelay() time.Duration { return max(0, p.wire.delay-jitterCut
 // InOrder reports whether no packet is ever Held or overtaken. A pipe that is
 // fed by this one alone may then be entered at once, with the arrival time.
 func (p *Pipe) InOrder() bool {
-	return p.wire.reorder.share == 0 && (p.neck == nil || p.neck.scheduler == nil)
+	return p.wire.reorder.share == 0 && !p.wire.jitter.reorders && (p.neck == nil || p.neck.scheduler == nil)
 }
 
 // Plain reports whether the pipe has only delay and outages. Its packets cannot

@@ -32,6 +32,9 @@ func (s *Spec) ReverseDelay() time.Duration { return s.Delay + s.Asymmetry }
 // RoundTrip returns the propagation delay there and back.
 func (s *Spec) RoundTrip() time.Duration { return s.Delay + s.ReverseDelay() }
 
+// TCPRoundTrip returns the round trip of TCP cross traffic, with an empty queue.
+func (s *Spec) TCPRoundTrip() time.Duration { return max(s.RoundTrip(), leastRoundTrip) }
+
 // Lane is what a link does in one direction.
 type Lane struct {
 	Capacity units.Bitrate // of IP bytes; zero is unlimited
@@ -47,6 +50,8 @@ type Lane struct {
 	Batch     time.Duration // time between deliveries
 	Reorder   float64       // share of packets, 0 to 1
 	Duplicate float64       // share of packets, 0 to 1
+	// JitterReorders delays each packet on its own, so that they pass each other.
+	JitterReorders bool `json:",omitzero"`
 }
 
 // Step is a change of capacity.
@@ -67,6 +72,7 @@ const (
 	CoDel               // RFC 8289
 	FQCoDel             // RFC 8290
 	Policer             // a token bucket: it drops, and never delays
+	Shaper              // a token bucket with a queue, as Linux's tbf
 )
 
 // Queue is the buffer in front of a bottleneck.
@@ -74,6 +80,8 @@ type Queue struct {
 	Kind Discipline
 	// Size is time at the starting capacity. Zero means DefaultQueueSize.
 	Size time.Duration
+	// Burst is a Shaper's bucket, also as time at the starting capacity.
+	Burst time.Duration `json:",omitzero"`
 }
 
 // Loss is random loss, by the Gilbert-Elliott model.
@@ -81,6 +89,8 @@ type Loss struct {
 	Rate float64 // share of packets, 0 to 1
 	// Burst is the mean number lost in a row. At 1 or less, losses are independent.
 	Burst float64
+	// Lasts stands in for Burst: the mean length in time of a burst that loses everything.
+	Lasts time.Duration `json:",omitzero"`
 }
 
 // CrossKind is how cross traffic behaves.
@@ -90,7 +100,17 @@ type CrossKind uint8
 const (
 	CBR   CrossKind = iota // Rate, evenly spaced
 	OnOff                  // Rate for Burst, then nothing for Idle, both exponential
-	TCP                    // Flows greedy Reno senders
+	TCP                    // Flows greedy senders of one Flavour
+)
+
+// Flavour is a TCP sender's congestion control.
+type Flavour uint8
+
+// The flavours.
+const (
+	Reno  Flavour = iota // RFC 5681
+	CUBIC                // RFC 9438
+	BBR                  // version 1, as in Linux
 )
 
 // Cross is other people's traffic in the same queue.
@@ -99,6 +119,7 @@ type Cross struct {
 	Rate        units.Bitrate
 	Burst, Idle time.Duration
 	Flows       int
+	Flavour     Flavour       `json:",omitzero"`
 	From, Until time.Duration // a zero Until is never
 }
 
@@ -134,3 +155,6 @@ func (l *Lane) QueueLimit() units.Bytes {
 	}
 	return max(l.StartingCapacity().In(size), 2*MTU)
 }
+
+// Bucket returns how much a shaper lets through at once: at least a full packet.
+func (l *Lane) Bucket() units.Bytes { return max(l.StartingCapacity().In(l.Queue.Burst), MTU) }

@@ -15,10 +15,10 @@ type wire struct {
 	outages outages
 	plain   bool // nothing below is in use
 
-	loss               gilbert
+	loss               randomLoss
 	jitter             jitter
 	batch              time.Duration
-	nextBatch          units.Instant
+	firstBatch         units.Instant
 	latest             units.Instant // arrival so far, which later packets may not pass
 	reorder, duplicate lottery
 }
@@ -28,16 +28,16 @@ func newWire(spec *Spec, lane *Lane, delay time.Duration, start units.Instant, d
 		delay:     delay,
 		outages:   newOutages(spec, start),
 		plain:     lane.Loss.Rate == 0 && lane.Jitter == 0 && lane.Batch == 0 && lane.Reorder == 0 && lane.Duplicate == 0,
-		loss:      newGilbert(lane.Loss, d, forLoss),
+		loss:      newRandomLoss(lane.Loss, start, d, forLoss),
 		batch:     lane.Batch,
 		reorder:   newLottery(lane.Reorder, d, forReorder),
 		duplicate: newLottery(lane.Duplicate, d, forDuplicate),
 	}
 	if lane.Jitter > 0 {
-		w.jitter = jitter{sigma: lane.Jitter, random: d.stream(forJitter)}
+		w.jitter = jitter{sigma: lane.Jitter, reorders: lane.JitterReorders, random: d.stream(forJitter)}
 	}
 	if lane.Batch > 0 {
-		w.nextBatch = start + units.Instant(d.stream(forBatch).Int64N(int64(lane.Batch)))
+		w.firstBatch = start + units.Instant(d.stream(forBatch).Int64N(int64(lane.Batch)))
 	}
 	return w
 }
@@ -50,20 +50,20 @@ func (w *wire) carry(departs units.Instant) Fate {
 	if w.plain {
 		return Fate{Arrives: arrives}
 	}
-	if w.loss.loses() {
+	if w.loss.loses(departs) {
 		return Fate{Verdict: Lost}
 	}
 	if w.jitter.sigma > 0 {
 		arrives = max(departs, arrives.Add(w.jitter.at(departs)))
 	}
-	arrives = max(arrives, w.latest)
-	if w.batch > 0 {
-		if late := arrives.Sub(w.nextBatch); late > 0 {
-			w.nextBatch = w.nextBatch.Add((late + w.batch - 1) / w.batch * w.batch)
-		}
-		arrives = w.nextBatch
+	if !w.jitter.reorders {
+		arrives = max(arrives, w.latest)
 	}
-	w.latest = arrives
+	if w.batch > 0 {
+		late := max(0, arrives.Sub(w.firstBatch))
+		arrives = w.firstBatch.Add((late + w.batch - 1) / w.batch * w.batch)
+	}
+	w.latest = max(w.latest, arrives)
 	if w.reorder.wins() {
 		arrives = arrives.Add(ReorderHold)
 	}
@@ -79,16 +79,21 @@ const (
 // apart get independent draws, and close ones like draws. Were all independent,
 // keeping order would hold every packet of a fast link behind the unluckiest of
 // its neighbours: three deviations of standing delay, and hardly any jitter.
+// Jitter that reorders has no such trouble, and all its draws are independent.
 type jitter struct {
-	sigma  time.Duration
-	random *rand.Rand
-	last   units.Instant
-	value  float64 // in standard deviations
+	sigma    time.Duration
+	reorders bool
+	random   *rand.Rand
+	last     units.Instant
+	value    float64 // in standard deviations
 }
 
 func (j *jitter) at(t units.Instant) time.Duration {
 	x := float64(max(0, t-j.last)) / float64(jitterMemory*j.sigma)
 	kept := 1 / (1 + x*(1+x*(0.5+x/6))) // exp(-x), near enough
+	if j.reorders {
+		kept = 0
+	}
 	j.last, j.value = t, kept*j.value+math.Sqrt(1-kept*kept)*j.random.NormFloat64()
 	return time.Duration(max(-jitterCut, min(jitterCut, j.value)) * float64(j.sigma))
 }

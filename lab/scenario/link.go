@@ -14,7 +14,7 @@ import (
 )
 
 // laneKeys are what a link does in one direction.
-var laneKeys = []string{"capacity", "steps", "queue", "cross", "loss", "jitter", "batch", "reorder", "duplicate"}
+var laneKeys = []string{"capacity", "steps", "queue", "cross", "loss", "jitter", "jitter_reorders", "batch", "reorder", "duplicate"}
 
 func (r *resolver) backbone(n node) netem.Spec {
 	n.keys(slices.Concat(laneKeys, []string{"delay", "outages"})...)
@@ -55,28 +55,16 @@ func specOf(n node, d dice, delay time.Duration) netem.Spec {
 	return spec
 }
 
-var disciplines = map[string]netem.Discipline{
-	"droptail": netem.DropTail, "codel": netem.CoDel, "fq_codel": netem.FQCoDel, "policer": netem.Policer,
-}
-
 func laneOf(n node, d dice) netem.Lane {
-	queue, loss := n.get("queue"), n.get("loss")
-	queue.keys("kind", "size")
-	loss.keys("rate", "burst")
 	lane := netem.Lane{
-		Capacity: d.rate(n.get("capacity")),
-		Queue: netem.Queue{
-			Kind: disciplines[choice(queue.get("kind"), "droptail", "droptail", "codel", "fq_codel", "policer")],
-			// Zero asks for the smallest queue, where netem would take it for the default.
-			Size: max(d.duration(queue.get("size"), span, netem.DefaultQueueSize), 1),
-		},
-		Jitter:    d.duration(n.get("jitter"), span, 0),
-		Batch:     d.duration(n.get("batch"), span, 0),
-		Reorder:   d.draw(n.get("reorder"), share, 0),
-		Duplicate: d.draw(n.get("duplicate"), share, 0),
-	}
-	if loss.present() {
-		lane.Loss = netem.Loss{Rate: d.draw(loss.need("rate", "1%"), share, 0), Burst: d.draw(loss.get("burst"), multiplier, 1)}
+		Capacity:       d.rate(n.get("capacity")),
+		Queue:          queueOf(n.get("queue"), d),
+		Loss:           lossOf(n.get("loss"), d),
+		Jitter:         d.duration(n.get("jitter"), span, 0),
+		JitterReorders: n.get("jitter_reorders").boolean(false),
+		Batch:          d.duration(n.get("batch"), span, 0),
+		Reorder:        d.draw(n.get("reorder"), share, 0),
+		Duplicate:      d.draw(n.get("duplicate"), share, 0),
 	}
 	for _, step := range n.get("steps").items() {
 		step.keys("at", "capacity")
@@ -91,6 +79,33 @@ func laneOf(n node, d dice) netem.Lane {
 	return lane
 }
 
+var disciplines = map[string]netem.Discipline{
+	"droptail": netem.DropTail, "codel": netem.CoDel, "fq_codel": netem.FQCoDel, "policer": netem.Policer, "shaper": netem.Shaper,
+}
+
+func queueOf(n node, d dice) netem.Queue {
+	n.keys("kind", "size", "burst")
+	kind, burst := disciplines[choice(n.get("kind"), "droptail", "droptail", "codel", "fq_codel", "policer", "shaper")], n.get("burst")
+	burst.require(!burst.present() || kind == netem.Shaper, "only a shaper has a burst; write kind: shaper, or for a policer's bucket, size")
+	return netem.Queue{
+		Kind: kind,
+		// Zero asks for the smallest queue, where netem would take it for the default.
+		Size:  max(d.duration(n.get("size"), span, netem.DefaultQueueSize), 1),
+		Burst: d.duration(burst, span, 0),
+	}
+}
+
+func lossOf(n node, d dice) netem.Loss {
+	if n.keys("rate", "burst", "lasts"); !n.present() {
+		return netem.Loss{}
+	}
+	burst, lasts := n.get("burst"), n.get("lasts")
+	lasts.require(!lasts.present() || !burst.present(), "is a burst's length in time, and burst is its length in packets; give one or the other")
+	return netem.Loss{Rate: d.draw(n.need("rate", "1%"), share, 0), Burst: d.draw(burst, multiplier, 1), Lasts: d.duration(lasts, period, 0)}
+}
+
+var flavours = map[string]netem.Flavour{"reno": netem.Reno, "cubic": netem.CUBIC, "bbr": netem.BBR}
+
 func crossOf(n node, d dice) netem.Cross {
 	c := netem.Cross{From: d.duration(n.get("from"), span, 0), Until: d.duration(n.get("until"), period, 0)}
 	ranged := n.get("from").shape == list || n.get("until").shape == list // some copies may then have none
@@ -104,8 +119,9 @@ func crossOf(n node, d dice) netem.Cross {
 		c.Kind, c.Rate = netem.OnOff, d.rate(n.need("rate", "2Mbps"))
 		c.Burst, c.Idle = d.duration(n.need("burst", "2s"), period, 0), d.duration(n.need("idle", "8s"), period, 0)
 	case "tcp":
-		n.keys("kind", "from", "until", "flows")
+		n.keys("kind", "from", "until", "flows", "flavour")
 		c.Kind, c.Flows = netem.TCP, n.get("flows").integer(1, 10_000, 1)
+		c.Flavour = flavours[choice(n.get("flavour"), "reno", "reno", "cubic", "bbr")]
 	}
 	return c
 }
