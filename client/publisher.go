@@ -93,6 +93,19 @@ func (p *Publisher) Write(f Frame) error {
 	return p.do(func(now units.Instant) { p.machine.WriteFrame(now, frame) })
 }
 
+// SourceDelay is what a picture's age is made of by the time that a publisher gets it.
+type SourceDelay = media.SourceDelay
+
+// Explain tells viewers and operators why frames are as old as their Captured
+// says, or so old that none is written. It changes no frame's age. It stands for
+// three seconds, so repeat it every second.
+func (p *Publisher) Explain(delay SourceDelay) error {
+	if !delay.Plausible() {
+		return fmt.Errorf("the delay %+v has a part that is negative, or years long", delay)
+	}
+	return p.do(func(now units.Instant) { p.machine.Explain(now, p.origin.Add(time.Duration(now)), delay) })
+}
+
 // Timestamp returns the Timestamp that viewers will see on a frame captured
 // then, by which telemetry can be tied to it.
 func (p *Publisher) Timestamp(captured time.Time) uint32 {

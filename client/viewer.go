@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/token"
@@ -78,7 +79,7 @@ func (v *Viewer) Stats() ViewerStats {
 	if v.do(func(units.Instant) { s = v.machine.Stats() }) != nil {
 		return ViewerStats{Layer: int(media.NoLayer)}
 	}
-	why := s.Why.String()
+	why := control.Status{Why: s.Why, Source: s.Source}.Reason()
 	if s.Relay == "" {
 		why = cmp.Or(detail(s.Refusal), "connecting")
 	}

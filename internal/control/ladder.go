@@ -13,6 +13,9 @@ type Ladder struct {
 	Codec    media.Codec  `json:"codec"`
 	Timeline uint32       `json:"timeline"`
 	Rungs    media.Ladder `json:"rungs"`
+	// Source is left out by a publisher that knows nothing of it. While it is
+	// Late no video comes, and this is the only sign that the camera is there.
+	Source media.SourceDelay `json:"source,omitzero"`
 }
 
 // Want tells the relay that serves a Pull session which layers to send.

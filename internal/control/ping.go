@@ -81,6 +81,8 @@ const (
 	TooSlow               // the link cannot bring even the base layer in time
 	NoLease               // the relay has not heard from the viewer
 	NoCodec               // the viewer did not offer the camera's codec
+	LateSource            // the camera's pictures are too old when they reach the relay
+	TooFar                // the way to the viewer takes too long for a frame to be provably on time
 )
 
 // These are the least sizes. Words beyond them are left off while they are zero.

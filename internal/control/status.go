@@ -18,6 +18,18 @@ type Status struct {
 	QueueMs     float32       `json:"queue_ms"`
 	RTTMs       float32       `json:"rtt_ms"`
 	Loss        float32       `json:"loss"`
+	// Source comes with LateSource, if the camera has said what its delay is made of.
+	Source *media.SourceDelay `json:"source,omitempty"`
+}
+
+// Reason returns Why in plain words, with what would help if the source is to blame.
+func (s Status) Reason() string {
+	if s.Why == LateSource && s.Source != nil {
+		if cause, remedy := s.Source.Explain(); cause != "" {
+			return "the camera is late: " + cause + "; " + remedy
+		}
+	}
+	return s.Why.String()
 }
 
 // Proof is what one relay learnt of a viewer's link. The relay sends it now

@@ -176,6 +176,9 @@ func (f *Feed) Status() control.Status {
 		Layer: f.stream.layer, Why: f.why(),
 		QueueMs: float32(f.gauge.Queue) / ms, RTTMs: float32(f.gauge.RTT) / ms, Loss: float32(f.gauge.Loss.Recent()),
 	}
+	if s.Why == control.LateSource {
+		s.Source = new(f.sourceDelay())
+	}
 	f.policy.Describe(&s)
 	return s
 }
@@ -250,10 +253,15 @@ func (f *Feed) need(now units.Instant) Demand {
 	return d
 }
 
+// sourceDelay returns the camera's account of its source, as of when the viewer was last heard.
+func (f *Feed) sourceDelay() media.SourceDelay { return f.Camera.Delay(f.leaseBegins()) }
+
 func (f *Feed) why() control.Why {
 	switch {
 	case f.lease.lapsed:
 		return control.NoLease
+	case f.sourceDelay().Late():
+		return control.LateSource
 	case f.stream.layer == media.NoLayer && f.decision.Layer != media.NoLayer:
 		return control.Starting
 	}

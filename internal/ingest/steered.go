@@ -127,6 +127,7 @@ func (s *Session) adoptRungs(now units.Instant) {
 	for l, rung := range s.steered.ladder.Rungs {
 		s.camera.Tracks[l].Adopt(now, rung)
 	}
+	s.camera.AdoptDelay(now, s.steered.ladder.Source)
 }
 
 // plausible keeps figures that could upset arithmetic away from the feeds.
@@ -138,5 +139,5 @@ func plausible(ladder control.Ladder) bool {
 			return false
 		}
 	}
-	return ladder.Codec < media.Codecs
+	return ladder.Codec < media.Codecs && ladder.Source.Plausible()
 }

@@ -203,7 +203,9 @@ func (s *Session) write(now units.Instant, st *stream, piece codec.Piece) {
 	fit := st.splice.write(now, &s.camera.Tracks[st.layer], piece)
 	switch st.broken = fit == unproven; fit {
 	case next:
-		s.grown = s.grown.With(st.layer)
+		if s.grown = s.grown.With(st.layer); piece.Last {
+			s.camera.ArrivalAge = now.Sub(piece.Captured)
+		}
 	case had:
 		s.Counts.Duplicate++
 	case unproven:

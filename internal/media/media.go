@@ -69,6 +69,11 @@ type Camera struct {
 	Timeline uint32
 	Clock    Clock
 	Tracks   [MaxLayers]Track
+	// ArrivalAge is the most that the newest frame's age can have been when it had arrived whole.
+	ArrivalAge time.Duration
+
+	delay   SourceDelay
+	delayAt units.Instant
 }
 
 // Ladder returns what each layer costs, and whether it can be had.

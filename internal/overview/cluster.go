@@ -37,7 +37,16 @@ type Camera struct {
 	Ladder  media.Ladder         `json:"ladder"`
 	Viewers [media.MaxLayers]int `json:"viewers"` // on each layer
 	Copies  []session.Address    `json:"copies"`  // the relays that pull it
+	// AgeMs is how old its pictures are when they reach its relay, or when its publisher drops them as late.
+	AgeMs int64             `json:"age_ms"`
+	Delay media.SourceDelay `json:"source_delay,omitzero"`
+	// Cause and Remedy are given when the source takes much of the time that a picture has.
+	Cause  string `json:"cause,omitempty"`
+	Remedy string `json:"remedy,omitempty"`
 }
+
+// worthMending is the delay at a source from which distant viewers begin to lose layers.
+const worthMending = media.Deadline / 3
 
 // Cluster is the operator's view.
 type Cluster struct {
@@ -73,8 +82,12 @@ func (c Camera) with(on session.Address, source relay.CameraState) Camera {
 	switch {
 	case source.Upstream != "":
 		c.Copies = append(c.Copies, on)
-	case source.Ladder[media.Base].Live: // a relay where only standbys wait has neither
-		c.Relay, c.Ladder = on, source.Ladder
+	case source.Ladder[media.Base].Live || source.Delay.Late(): // a relay where only standbys wait has none of these
+		c.Relay, c.Ladder, c.Delay = on, source.Ladder, source.Delay
+		c.AgeMs = max(source.Age, source.Delay.Total()).Milliseconds()
+		if source.Delay.Total() >= worthMending {
+			c.Cause, c.Remedy = source.Delay.Explain()
+		}
 	}
 	return c
 }

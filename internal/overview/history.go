@@ -61,7 +61,7 @@ func (vs Viewers) Next(at time.Time, self session.Address, states []relay.Viewer
 		history := append(vs.bySession[s.Session].History, Sample{at.UnixMilli(), s.Status})
 		v := Viewer{
 			Relay: self, Session: s.Session, Name: name(s.Session), Camera: s.Camera, Remote: s.Remote, site: s.Site,
-			Status: s.Status, Reason: s.Why.String(), History: history[max(0, len(history)-remembered):],
+			Status: s.Status, Reason: s.Reason(), History: history[max(0, len(history)-remembered):],
 		}
 		v.summarise()
 		next.bySession[s.Session] = v

@@ -91,6 +91,12 @@ func (p *Publisher) WriteFrame(now units.Instant, frame media.Frame) {
 	p.source.Write(now, frame)
 }
 
+// Explain tells the relay what the source's delay is made of: see [upload.Source.Explain].
+// Call Advance after it.
+func (p *Publisher) Explain(now units.Instant, clock media.Timestamp, delay media.SourceDelay) {
+	p.source.Explain(now, clock, delay)
+}
+
 // Close ends all sessions, for good.
 func (p *Publisher) Close() {
 	p.closeParted()

@@ -129,7 +129,8 @@ func (c *camera) review(now units.Instant) {
 // reviewClaim keeps the cluster told whether the camera publishes here.
 func (c *camera) reviewClaim(now units.Instant) {
 	s, silent := c.publisher(), now.Sub(c.publishedAt)
-	if s == nil || c.publishedAt == 0 || silent > disclaimAfter {
+	withheld := c.video.Delay(now).Late() // its viewers must find it, to be told so
+	if s == nil || !withheld && (c.publishedAt == 0 || silent > disclaimAfter) {
 		if c.claimed {
 			c.claimed = false
 			c.r.claimed--

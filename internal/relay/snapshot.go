@@ -50,6 +50,9 @@ type CameraState struct {
 	Ladder   media.Ladder         `json:"ladder"`
 	Viewers  [media.MaxLayers]int `json:"viewers"` // on each layer
 	Pulls    int                  `json:"pulls"`   // relays that take it from this one
+	// Age is how old its pictures are when they reach this relay; zero if none does.
+	Age   time.Duration     `json:"age"`
+	Delay media.SourceDelay `json:"delay"`
 }
 
 // ViewerState is one viewer that a relay sends video to.
@@ -79,7 +82,10 @@ func (r *Relay) Snapshot(now units.Instant) Snapshot {
 		if !c.claimed && len(c.upstreams) == 0 {
 			continue
 		}
-		state := CameraState{Name: c.name, Ladder: c.video.Ladder(now), Pulls: len(c.downstreams)}
+		state := CameraState{Name: c.name, Ladder: c.video.Ladder(now), Pulls: len(c.downstreams), Delay: c.video.Delay(now)}
+		if c.flowing(now) {
+			state.Age = c.video.ArrivalAge
+		}
 		if origin := c.origin(now); origin != r.config.Address {
 			state.Upstream = origin
 		}

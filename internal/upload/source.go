@@ -54,6 +54,13 @@ func (s *Source) Write(now units.Instant, frame media.Frame) {
 	s.splitter.Split(frame, func(p media.Packet) { track.Append(now, p) })
 }
 
+// Explain says how old pictures are when they come, and why. The camera's clock
+// reads clock now, which the relay must be able to ask even if no frame is ever written.
+func (s *Source) Explain(now units.Instant, clock media.Timestamp, delay media.SourceDelay) {
+	s.camera.Clock.Learn(now, clock)
+	s.camera.AdoptDelay(now, delay)
+}
+
 // Carried returns how many layers, from Base upward, the uplink has room for.
 func (s *Source) Carried() int { return s.uplink.carried }
 

@@ -214,7 +214,8 @@ func (s *Sender) tell(now units.Instant, rungs media.Ladder) units.Instant {
 	if !s.camera.Clock.Known() {
 		return units.Never
 	}
-	changed := s.told.Epoch != s.epoch || s.told.Timeline != s.camera.Timeline
+	delay := s.camera.Delay(now)
+	changed := s.told.Epoch != s.epoch || s.told.Timeline != s.camera.Timeline || s.told.Source.Late() != delay.Late()
 	for l, rung := range rungs {
 		told := s.told.Rungs[l]
 		changed = changed || rung.Live != told.Live || told.Rate > 0 && rung.Rate > told.Rate.Times(media.Risen)
@@ -225,7 +226,7 @@ func (s *Sender) tell(now units.Instant, rungs media.Ladder) units.Instant {
 	if now >= s.tellAt {
 		s.told = control.Ladder{
 			Serial: s.told.Serial + 1, Epoch: s.epoch,
-			Codec: s.camera.Codec, Timeline: s.camera.Timeline, Rungs: rungs,
+			Codec: s.camera.Codec, Timeline: s.camera.Timeline, Rungs: rungs, Source: delay,
 		}
 		s.sendControl(control.AppendJSON(s.datagram[:0], control.KindLadder, s.told))
 		s.tellWait = min(max(2*s.tellWait, soonest), ladderEvery)

@@ -41,9 +41,10 @@ type Source struct {
 // Stats is how watching is going.
 type Stats struct {
 	Camera         string
-	Relay, Standby session.Address // empty while there is none
-	Layer          media.Layer     // of the last frame delivered
-	Why            control.Why     // as the relay last said
+	Relay, Standby session.Address    // empty while there is none
+	Layer          media.Layer        // of the last frame delivered
+	Why            control.Why        // as the relay last said
+	Source         *media.SourceDelay // what the camera's delay is made of, if the relay has blamed it
 	RTT            time.Duration
 	Frames         int64
 	Bytes          units.Bytes
@@ -70,6 +71,7 @@ type Viewer struct {
 	proof    proof
 	proofAt  units.Instant // when next to repeat an activation
 	offered  units.Instant // since when a standby has had the camera that the active relay lacks
+	statusAt units.Instant // when next it may ask about a late source
 	handover *handover
 	remnant  remnant
 }
@@ -158,11 +160,17 @@ func (v *Viewer) Receive(now, arrived units.Instant, id session.ID, datagram []b
 	switch {
 	case newPong:
 		v.pong(now, l)
+		v.askAboutSource(now, l)
 	case v.playout == nil:
 	case isRTP:
 		v.lease.extend(now)
 		if !wire.IsPadded(datagram) { // a relay goes on probing when it has no video
 			v.videoAt = now
+		}
+	case kind == control.KindStatus:
+		var status control.Status
+		if json.Unmarshal(body, &status) == nil {
+			v.stats.Source = status.Source
 		}
 	case kind == control.KindProof:
 		var proof control.Proof
@@ -172,6 +180,16 @@ func (v *Viewer) Receive(now, arrived units.Instant, id session.ID, datagram []b
 	}
 	if v.playout != nil {
 		v.playout.Receive(now, arrived, datagram)
+	}
+}
+
+// askAboutSource asks for the Status once a second while the relay blames the camera.
+func (v *Viewer) askAboutSource(now units.Instant, l *failover.Line) {
+	if l.Pong.Why != control.LateSource {
+		v.stats.Source = nil
+	} else if now >= v.statusAt {
+		v.statusAt = now.Add(time.Second)
+		v.lines.Send(l, control.KindStatus, struct{}{})
 	}
 }
 

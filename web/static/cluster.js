@@ -5,12 +5,14 @@ import { LAYER_NAMES } from './player/words.js';
 import { linkPlots } from './plots.js';
 
 const MAX_ROWS = 200;
+const DEADLINE_MS = 400;
 
 const drawPlots = linkPlots(byId('plots'), 120_000);
 let chosen; // the viewer whose plots are shown
 
 const sum = (numbers) => numbers.reduce((a, b) => a + b, 0);
 const percent = (share) => `${+(100 * share).toFixed(1)}%`;
+const formatAge = (ms) => (!ms ? '' : ms < 1000 ? `${ms} ms` : `${(ms / 1000).toFixed(1)} s`);
 const host = (address) => address.replace(/^https?:\/\//, '');
 const tinted = (className, text) => el('span', { className }, text);
 const layerName = (layer) => el('span', { style: `color: var(--layer-${layer}, var(--bad))` }, LAYER_NAMES[layer] ?? 'Stopped');
@@ -67,7 +69,16 @@ function showCluster({ relays, cameras, uplinks }) {
     Camera: (c) => c.name,
     Relay: (c) => host(c.relay) + (c.copies?.length ? ` +${c.copies.length}` : ''),
     'Layers, kbps': (c) => c.ladder.map(({ live, rate }) => (live ? Math.round(rate / 1e3) : '–')).join(' / '),
+    'Age on arrival': (c) => tinted(c.age_ms >= DEADLINE_MS ? 'bad' : c.cause ? 'fair' : '', formatAge(c.age_ms)),
     'Viewers on each': (c) => layerBar(c.viewers),
+  });
+  const delayed = (cameras ?? []).filter((c) => c.cause).toSorted((a, b) => b.age_ms - a.age_ms);
+  byId('delayed').hidden = !delayed.length;
+  table('delays', delayed, '', {
+    Camera: (c) => c.name,
+    Pictures: (c) => (c.age_ms >= DEADLINE_MS ? tinted('bad', `${formatAge(c.age_ms)} old: not shown`) : tinted('fair', `${formatAge(c.age_ms)} old`)),
+    Because: (c) => tinted('prose', c.cause),
+    'What would help': (c) => tinted('prose', c.remedy),
   });
   table('uplinks', uplinks, 'No two viewers come from one address.', {
     From: (u) => u.site ?? u.address,
@@ -92,7 +103,7 @@ function showViewers({ viewers }) {
     Camera: (v) => v.camera,
     Relay: (v) => host(v.relay),
     Layer: (v) => layerName(v.layer),
-    Why: (v) => v.reason,
+    Why: (v) => tinted('prose', v.reason),
     Stopped: (v) => tinted(v.stopped_s ? 'bad' : '', `${v.stopped_s} s`),
     Changes: (v) => v.changes,
     Capacity: (v) => formatRate(v.capacity),

@@ -22,7 +22,7 @@ export class Thrift {
 
   /** Takes the focused player's state, a few times a second, and how many others there are. */
   observe(now, { live, layer, why, refusal }, others) {
-    const stopped = !live && ![Why.NO_CAMERA, Why.NO_CODEC].includes(why) && !refusal;
+    const stopped = !live && ![Why.NO_CAMERA, Why.NO_CODEC, Why.LATE_SOURCE, Why.TOO_FAR].includes(why) && !refusal;
     this.#samples.push({ at: now, stopped });
     const seenEnough = now - this.#samples[0].at >= WINDOW;
     if (seenEnough) this.#samples.shift();

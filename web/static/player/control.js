@@ -5,6 +5,7 @@ export const Kind = { PING: 1, PONG: 2, STATUS: 3, PROOF: 4, WISH: 7, ROUTE: 8, 
 /** Why a viewer has no picture, or not the best one. */
 export const Why = {
   BEST: 0, STARTING: 1, LINK: 2, UNSTEADY: 3, SHARED: 4, CAMERA_LINK: 5, CAPPED: 6, NO_CAMERA: 7, TOO_SLOW: 8, NO_LEASE: 9, NO_CODEC: 10,
+  LATE_SOURCE: 11, TOO_FAR: 12,
 };
 
 const HEADER_SIZE = 12;

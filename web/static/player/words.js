@@ -11,6 +11,8 @@ const REDUCED = {
   [Why.SHARED]: 'Others on your network need the room',
   [Why.CAMERA_LINK]: 'The camera’s own connection has no room for more',
   [Why.CAPPED]: 'You have limited the quality',
+  [Why.LATE_SOURCE]: 'The camera’s own delay leaves no time for more',
+  [Why.TOO_FAR]: 'The relay is too far away to bring more in time',
 };
 
 const STOPPED = {
@@ -18,6 +20,9 @@ const STOPPED = {
   [Why.TOO_SLOW]: 'Your connection is too slow to bring the picture in time.',
   [Why.NO_LEASE]: 'The relay cannot hear from you.',
   [Why.NO_CODEC]: 'This browser cannot decode the camera’s video. Try another, or have the camera send VP8.',
+  [Why.LATE_SOURCE]: 'The camera’s pictures are too old before they reach the relay. Its operator can lower its bitrate or SRT latency, '
+    + 'or turn off B-frames: the operator’s page says which.',
+  [Why.TOO_FAR]: 'The relay is too far away to prove that the picture is live. Its operator can set --max-asymmetry, or run a relay nearer you.',
 };
 
 /** Why a live picture is not the camera's best, or nothing if it is. */
