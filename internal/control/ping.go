@@ -49,6 +49,8 @@ type Ping struct {
 	// send. Bond is what that relay pledged for the last Credit of it, if anything.
 	Wait time.Duration
 	Bond Bond
+	// WayBack is how much the sender's bound on the camera's clock now owes to Pongs' WayBack.
+	WayBack time.Duration
 }
 
 // Pong answers a Ping at once.
@@ -63,6 +65,10 @@ type Pong struct {
 	Why      Why
 	CutOff   bool // on a standby: the relay can reach no other
 	Bond     Bond // what the relay pledges
+	// WayBack is how long the Ping surely took to come, by the operator's word: see
+	// package wayback. It is true only for a client that stamps its Pings and its
+	// transport-wide reports from one clock.
+	WayBack time.Duration
 }
 
 // Why is the reason that a viewer has no picture, or not the best one.
