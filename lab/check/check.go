@@ -116,6 +116,14 @@ func (c *Checker) Deliver(e record.Delivery) {
 	v.deliver(e)
 }
 
+// Draw implements record.Sink.
+func (c *Checker) Draw(e record.Draw) {
+	v := c.viewers[e.Viewer]
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.draw(e, c.cameras)
+}
+
 // Status implements record.Sink.
 func (c *Checker) Status(e record.Status) {
 	v := c.viewers[e.Viewer]

@@ -72,6 +72,7 @@ type events struct {
 	sends      []record.Send
 	watches    []record.Watch
 	deliveries []record.Delivery
+	draws      []record.Draw
 }
 
 func stamp(captured time.Duration) uint32 { return uint32(captured / frameTime) }
@@ -175,6 +176,7 @@ func (sc script) judge(t *testing.T) *check.Result {
 	all = schedule(all, e.carries, func(e record.Carry) time.Duration { return e.At }, checker.Carry)
 	all = schedule(all, e.sends, func(e record.Send) time.Duration { return e.At }, checker.Send)
 	all = schedule(all, e.deliveries, func(e record.Delivery) time.Duration { return e.At }, checker.Deliver)
+	all = schedule(all, e.draws, func(e record.Draw) time.Duration { return e.At }, checker.Draw)
 	all = schedule(all, sc.faults, func(e record.Fault) time.Duration { return e.At }, checker.Fault)
 	slices.SortFunc(all, func(a, b timed) int { return cmp.Or(cmp.Compare(a.at, b.at), a.order-b.order) })
 	for _, event := range all {

@@ -105,26 +105,40 @@ func (v *viewer) deliver(e record.Delivery) {
 	}
 	v.ages.add(age)
 	v.plot.age(e.At, age)
-	v.payload += e.Size
-	v.wire.shown(camera, e.Stamp)
 
-	var last *run
-	if len(v.runs) > 0 {
-		last = &v.runs[len(v.runs)-1]
-	}
-	follows := last != nil && v.watches[last.watch].camera == camera && last.layer == layer && f.number == last.last.number+1
-	switch {
+	switch last := v.lastRun(); {
 	case last != nil && f.captured <= last.last.captured:
 		decodable.fail(e.At, "was handed a frame captured %s before the one that it had last", brief(last.last.captured-f.captured))
-	case follows || f.keyframe:
+	case v.follows(layer, f) || f.keyframe:
 	case last == nil || last.watch != current:
 		decodable.fail(e.At, "began with a delta frame")
 	default:
 		decodable.fail(e.At, "was handed delta frame %d of layer %d after frame %d of layer %d", f.number, layer, last.last.number, last.layer)
 	}
-	from := source{e.Relay, e.Session}
-	if follows && last.watch == current && last.source == from && e.At-last.last.delivered <= freezeLimit {
-		last.drag += camera.drag(e.At - last.last.delivered)
+	v.take(e.Stamp, layer, source{e.Relay, e.Session}, f)
+}
+
+func (v *viewer) lastRun() *run {
+	if len(v.runs) == 0 {
+		return nil
+	}
+	return &v.runs[len(v.runs)-1]
+}
+
+// follows reports whether a frame of the camera being watched is the next after the last one delivered.
+func (v *viewer) follows(layer int, f frame) bool {
+	last := v.lastRun()
+	return last != nil && v.watches[last.watch].camera == v.watches[len(v.watches)-1].camera && last.layer == layer && f.number == last.last.number+1
+}
+
+// take adds a frame of the camera being watched to the viewer's runs.
+func (v *viewer) take(stamp uint32, layer int, from source, f frame) {
+	current, last := len(v.watches)-1, v.lastRun()
+	camera := v.watches[current].camera
+	v.payload += f.bytes()
+	v.wire.shown(camera, stamp)
+	if v.follows(layer, f) && last.watch == current && last.source == from && f.delivered-last.last.delivered <= freezeLimit {
+		last.drag += camera.drag(f.delivered - last.last.delivered)
 		last.last = f
 	} else {
 		v.runs = append(v.runs, run{watch: current, layer: layer, source: from, first: f, last: f})

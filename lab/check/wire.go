@@ -35,6 +35,7 @@ type stint struct {
 // sentFrame is what has been spent on one frame.
 type sentFrame struct {
 	camera   *camera
+	source   source // that sent it last
 	shown    bool
 	captured time.Duration
 	spent    units.Bytes
@@ -71,7 +72,7 @@ func (w *wire) send(e *record.Send, c *camera) {
 		w.retire(f)
 		w.stamps[w.newest], *f = e.Stamp, sentFrame{camera: c, captured: c.find(e.Stamp).at}
 	}
-	f.spent += e.Size
+	f.spent, f.source = f.spent+e.Size, from
 	w.stale.sent(e.At, previous, f.captured, e.Relay, record.NoRelay)
 }
 

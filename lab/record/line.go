@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/lab/scenario"
 )
@@ -89,6 +90,9 @@ func parse(line string, s *scenario.Scenario) (event, error) {
 	case "deliver":
 		e := Delivery{at, viewer(), relay(0), uint64(f.any("session")), f.uint32("stamp"), f.size(), f.uint32("digest")}
 		tell = func(to Sink) { to.Deliver(e) }
+	case "draw":
+		e := Draw{at, viewer(), f.flag("intact"), camera(), f.index("layer", 0, media.MaxLayers), f.uint32("stamp")}
+		tell = func(to Sink) { to.Draw(e) }
 	case "status":
 		e := Status{at, viewer(), units.Bitrate(f.any("capacity")), units.Bitrate(f.any("target")),
 			time.Duration(f.any("trend")), time.Duration(f.any("threshold"))}

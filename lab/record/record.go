@@ -25,6 +25,7 @@ type Sink interface {
 	Send(Send)
 	Watch(Watch)
 	Deliver(Delivery)
+	Draw(Draw)
 	Fault(Fault)
 	Status(Status)
 }
@@ -104,6 +105,17 @@ type Delivery struct {
 	Stamp   uint32
 	Size    units.Bytes
 	Digest  uint32
+}
+
+// Draw is a new picture on the screen of a viewer who is a browser, and what its
+// pixels say. Such a viewer has no Delivery.
+type Draw struct {
+	At     time.Duration
+	Viewer int
+	Intact bool // its checksum holds; if not, the rest is zero
+	Camera int
+	Layer  int
+	Stamp  uint32
 }
 
 // Status is what a relay said of a viewer's link. It is drawn and never believed.

@@ -21,6 +21,7 @@ func (l *log) Carry(e Carry)      { *l = append(*l, e) }
 func (l *log) Send(e Send)        { *l = append(*l, e) }
 func (l *log) Watch(e Watch)      { *l = append(*l, e) }
 func (l *log) Deliver(e Delivery) { *l = append(*l, e) }
+func (l *log) Draw(e Draw)        { *l = append(*l, e) }
 func (l *log) Fault(e Fault)      { *l = append(*l, e) }
 func (l *log) Status(e Status)    { *l = append(*l, e) }
 
@@ -70,6 +71,7 @@ func TestEveryEventSurvivesTheFile(t *testing.T) {
 		s.Send(Send{3, 3, 2, math.MaxUint64, 1, Padding, 8, 1100})
 		s.Watch(Watch{4, 3, NoCamera})
 		s.Deliver(Delivery{5, 3, 2, 9, 10, 11, 12})
+		s.Draw(Draw{5, 3, true, 1, 2, math.MaxUint32})
 		s.Fault(Fault{6, 1, Isolate, true, Viewers, Inbound})
 		s.Status(Status{7, 3, 4_000_000, 3_000_000, -5, 6})
 	})

@@ -10,5 +10,6 @@ func (t tee) Carry(e Carry)      { t.a.Carry(e); t.b.Carry(e) }
 func (t tee) Send(e Send)        { t.a.Send(e); t.b.Send(e) }
 func (t tee) Watch(e Watch)      { t.a.Watch(e); t.b.Watch(e) }
 func (t tee) Deliver(e Delivery) { t.a.Deliver(e); t.b.Deliver(e) }
+func (t tee) Draw(e Draw)        { t.a.Draw(e); t.b.Draw(e) }
 func (t tee) Fault(e Fault)      { t.a.Fault(e); t.b.Fault(e) }
 func (t tee) Status(e Status)    { t.a.Status(e); t.b.Status(e) }

@@ -95,6 +95,11 @@ func (w *Writer) Deliver(e Delivery) {
 	w.line("deliver", e.At, int64(e.Viewer), int64(e.Relay), int64(e.Session), int64(e.Stamp), int64(e.Size), int64(e.Digest))
 }
 
+// Draw implements Sink.
+func (w *Writer) Draw(e Draw) {
+	w.line("draw", e.At, int64(e.Viewer), flag(e.Intact), int64(e.Camera), int64(e.Layer), int64(e.Stamp))
+}
+
 // Status implements Sink.
 func (w *Writer) Status(e Status) {
 	w.line("status", e.At, int64(e.Viewer), int64(e.Capacity), int64(e.Target), int64(e.Trend), int64(e.Threshold))

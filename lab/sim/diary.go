@@ -104,6 +104,9 @@ func (d *Diary) Carry(record.Carry) {}
 // Status implements record.Sink. Observe is told more.
 func (d *Diary) Status(record.Status) {}
 
+// Draw implements record.Sink. No simulated viewer has a screen.
+func (d *Diary) Draw(record.Draw) {}
+
 // Send implements record.Sink.
 func (d *Diary) Send(e record.Send) {
 	d.write(e.Viewer == d.viewer, e.At, func(t *tick) { t.sent[e.Kind] += e.Size })

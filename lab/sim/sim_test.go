@@ -42,6 +42,7 @@ func (w *witness) locked(f func()) { w.mu.Lock(); defer w.mu.Unlock(); f() }
 
 func (w *witness) Capture(record.Capture) {}
 func (w *witness) Watch(record.Watch)     {}
+func (w *witness) Draw(record.Draw)       {}
 func (w *witness) Status(record.Status)   {}
 func (w *witness) Fault(e record.Fault)   { w.locked(func() { w.faults = append(w.faults, e) }) }
 func (w *witness) Carry(e record.Carry)   { w.locked(func() { w.saw(e, "carry", e.Camera, e.From) }) }
