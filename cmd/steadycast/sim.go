@@ -38,6 +38,8 @@ type simCommand struct {
 	policy feed.NewPolicy
 }
 
+const noBrowsers = "NO BROWSER ran: the Go viewer stood in for each. Only a drill runs browsers."
+
 func (c *simCommand) Run(ctx context.Context) (err error) {
 	switch {
 	case c.Record && c.Out == "":
@@ -65,6 +67,9 @@ func (c *simCommand) Run(ctx context.Context) (err error) {
 	}
 	sideBySide := max(1, min(len(c.Seeds), cmp.Or(c.Workers, runtime.GOMAXPROCS(0))))
 	if sim.Prepare(s, sideBySide); c.Seeds != nil {
+		if s.Browsers() > 0 {
+			fmt.Println(noBrowsers)
+		}
 		return c.sweep(ctx, sideBySide)
 	}
 	verdict, err := c.once(ctx, s, c.Out, sim.Options{Workers: c.Workers, Progress: simProgress()})
@@ -123,6 +128,9 @@ func (c *simCommand) once(ctx context.Context, s *scenario.Scenario, out string,
 	judge, err := report.Begin(s, report.Options{Dir: out, Record: c.Record, Title: "sim, " + c.Policy})
 	if err != nil {
 		return nil, badInput(err)
+	}
+	if s.Browsers() > 0 {
+		judge.Notes = append(judge.Notes, noBrowsers)
 	}
 	sink := judge.Sink
 	if options.Policy = c.policy; diary != nil {

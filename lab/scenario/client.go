@@ -110,7 +110,8 @@ func layersOf(n node, d dice) []units.Bitrate {
 }
 
 func (r *resolver) viewers(group node) {
-	group.keys("name", "count", "path", "watch", "join", "leave", "rebind_every", "hop_every", "reports_per_second", "clock")
+	group.keys("name", "count", "path", "watch", "join", "leave", "rebind_every", "hop_every", "reports_per_second", "clock",
+		"client", "first_visit")
 	s := r.Scenario
 	favour := r.popularity(group.need("watch", "{cameras: cam}"))
 	for i := range r.members(group) {
@@ -118,6 +119,8 @@ func (r *resolver) viewers(group node) {
 		nat := r.nat(client.Path[:min(1, len(client.Path))])
 		client.Address = r.addresses.next(nat)
 		v := Viewer{Client: client, Leave: s.Duration, ReportsPerSecond: group.get("reports_per_second").integer(1, 1000, 20)}
+		v.Program, v.FirstVisit = choice(group.get("client"), Go, Go, Chromium, Firefox), group.get("first_visit").boolean(false)
+		group.get("first_visit").require(!v.FirstVisit || v.InBrowser(), "is for a browser; add client: chromium")
 		if leave := group.get("leave"); leave.present() {
 			leave.need("at", "5m")
 			v.Leave = min(v.Leave, moment(leave, d, 0))

@@ -110,11 +110,19 @@ func named(groups node) []node {
 // left keep their names, links and draws.
 func (s *Scenario) Only(groups []string) (*Scenario, error) {
 	for _, group := range groups {
-		if !slices.ContainsFunc(s.Viewers, func(v Viewer) bool { return v.Group == group }) {
+		if !slices.ContainsFunc(s.Viewers, func(v Viewer) bool { return matches(group, v.Group) }) {
 			return nil, fmt.Errorf("%s has no viewer group %q", s.Name, group)
 		}
 	}
 	only := *s
-	only.Viewers = slices.DeleteFunc(slices.Clone(s.Viewers), func(v Viewer) bool { return !slices.Contains(groups, v.Group) })
+	only.Viewers = slices.DeleteFunc(slices.Clone(s.Viewers), func(v Viewer) bool {
+		return !slices.ContainsFunc(groups, func(pattern string) bool { return matches(pattern, v.Group) })
+	})
 	return &only, nil
+}
+
+// matches reports whether a group has a name, or one that fits a pattern such as far-*.
+func matches(pattern, group string) bool {
+	fits, _ := filepath.Match(pattern, group) // a malformed pattern fits nothing
+	return fits || pattern == group
 }

@@ -111,6 +111,32 @@ type Viewer struct {
 	Leave            time.Duration `json:"leave"`
 	Rebinds          []Rebind      `json:"rebinds,omitempty"`
 	ReportsPerSecond int           `json:"reports_per_second"`
+	Program          Program       `json:"client,omitempty"`
+	// FirstVisit is a browser that has nothing of the page in its cache.
+	FirstVisit bool `json:"first_visit,omitempty"`
+}
+
+// Program is what a viewer watches with.
+type Program string
+
+// The programs. Only a drill can run a browser.
+const (
+	Go       Program = "go"
+	Chromium Program = "chromium"
+	Firefox  Program = "firefox"
+)
+
+// InBrowser reports whether the viewer watches the shipped page in a browser.
+func (v *Viewer) InBrowser() bool { return v.Program == Chromium || v.Program == Firefox }
+
+// Browsers returns how many of the viewers are browsers.
+func (s *Scenario) Browsers() (count int) {
+	for i := range s.Viewers {
+		if s.Viewers[i].InBrowser() {
+			count++
+		}
+	}
+	return count
 }
 
 // Watch is a viewer's request for a camera.
