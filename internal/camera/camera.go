@@ -40,6 +40,9 @@ type Config struct {
 	Source Source
 	Codec  client.Codec
 	Log    *slog.Logger
+	// Options, if set, replaces our settings of the encoder with ffmpeg's options
+	// for a layer of that rate. The lab records other people's settings with it.
+	Options func(units.Bitrate) string
 }
 
 // Camera is a source and its encoders.
@@ -118,7 +121,7 @@ func (c *Camera) encode(ctx context.Context, source *decoder, clock *captureCloc
 	var encoders [media.MaxLayers]encoder
 	for layer := range encoders {
 		encoders[layer] = encoder{
-			codec: c.Codec, layer: layer, width: source.width, height: source.height, rate: rate,
+			codec: c.Codec, options: c.Options, layer: layer, width: source.width, height: source.height, rate: rate,
 			in: make(chan picture, 1), keyframeWanted: &c.keyframeWanted[layer],
 			out: func(f client.Frame) {
 				c.count(func(s *Stats) { s.Frames, s.Delay = s.Frames+1, max(s.Delay, time.Since(f.Captured)) })

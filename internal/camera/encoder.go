@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/units"
 )
 
 const (
@@ -32,6 +33,7 @@ const (
 // encoder makes one layer from pictures of one size and rate.
 type encoder struct {
 	codec         client.Codec
+	options       func(units.Bitrate) string // nil for our own
 	layer         int
 	width, height int // of the pictures
 	rate          float64
@@ -58,12 +60,16 @@ func (e *encoder) args() []string {
 	for width*height > 2*ladder[e.layer].pixels {
 		width, height = width/2, height/2
 	}
+	options := codecs[e.codec].options(bitrate, e.rate)
+	if e.options != nil {
+		options = e.options(bitrate)
+	}
 	return strings.Fields(fmt.Sprintf(`
 		-probesize 32 -analyzeduration 0 -f ivf -i pipe:0 -fps_mode passthrough -enc_time_base 1:%[1]d
 		-filter_threads 1 -vf scale=%[2]d:%[3]d:flags=area -c:v %[4]s -b:v %[5]d -maxrate %[5]d
 		-g %[6]d -force_key_frames expr:mod(round(t*%[1]d),2) %[7]s -flush_packets 1 pipe:1`,
 		ticksPerSecond, width, height, codecs[e.codec].library, bitrate,
-		int(e.rate*keyframeEvery.Seconds()), codecs[e.codec].options(bitrate, e.rate)))
+		int(e.rate*keyframeEvery.Seconds()), options))
 }
 
 // run runs one ffmpeg until it fails. The encoders are set to give one frame
