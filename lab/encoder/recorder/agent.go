@@ -1,0 +1,33 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/camera"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// throughAgent runs ffmpeg as steadycast camera does, with other options unless they are nil.
+func throughAgent(codec client.Codec, options func(units.Bitrate) string) publisher {
+	return func(ctx context.Context, video string, t *take) error {
+		agent, err := camera.New(camera.Config{Source: camera.Source{Name: video}, Codec: codec, Options: options, Log: slog.Default()})
+		if err != nil {
+			return err
+		}
+		if codec == client.H264 {
+			t.fourCC = "H264"
+		}
+		go func() {
+			for ; ctx.Err() == nil; time.Sleep(poll) {
+				t.ask(agent.RequestKeyframe)
+			}
+		}()
+		agent.Run(ctx, func(f client.Frame) {
+			t.add(f.Layer, frame{f.Captured.Sub(t.start), time.Now(), f.Keyframe, f.Data})
+		})
+		return nil
+	}
+}
