@@ -60,7 +60,7 @@ func (r *resolver) nat(nearest []int) string {
 }
 
 func (r *resolver) cameras(group node) {
-	group.keys("name", "count", "path", "layers", "fps", "frame_spread", "keyframe_ratio", "keyframe_every",
+	group.keys("name", "count", "path", "layers", "fps", "encoder", "scene", "frame_spread", "keyframe_ratio", "keyframe_every",
 		"keyframes_on_request", "encode_delay", "still", "declares_layers", "clock")
 	s := r.Scenario
 	count := r.members(group)
@@ -68,7 +68,7 @@ func (r *resolver) cameras(group node) {
 	for i := range count {
 		client, d := r.client(group, "camera", i)
 		client.Address = r.addresses.next(r.nat(client.Path[max(0, len(client.Path)-1):]))
-		s.Cameras = append(s.Cameras, Camera{
+		camera := Camera{
 			Client:             client,
 			Layers:             layersOf(group.get("layers"), d),
 			FPS:                d.draw(group.get("fps"), frameRate, 30),
@@ -77,22 +77,12 @@ func (r *resolver) cameras(group node) {
 			KeyframeEvery:      d.duration(group.get("keyframe_every"), period, 10*time.Second),
 			KeyframesOnRequest: group.get("keyframes_on_request").boolean(true),
 			EncodeDelay:        d.duration(group.get("encode_delay"), span, 0),
-			Still:              stillOf(group.get("still"), d),
+			Still:              stillOf(group, d, s.Duration),
 			DeclaresLayers:     group.get("declares_layers").boolean(false),
-		})
+		}
+		camera.useEncoder(group, s.Duration)
+		s.Cameras = append(s.Cameras, camera)
 	}
-}
-
-func stillOf(n node, d dice) (spells []Still) {
-	for _, item := range n.items() {
-		item.keys("at", "for", "share")
-		spells = append(spells, Still{
-			At:    d.duration(item.need("at", "10s"), span, 0),
-			For:   d.duration(item.need("for", "20s"), period, 0),
-			Share: d.draw(item.get("share"), share, 0.1),
-		})
-	}
-	return spells
 }
 
 func layersOf(n node, d dice) []units.Bitrate {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/lab/encoder"
 	"github.com/steadycast/steadycast/lab/netem"
 )
 
@@ -61,9 +62,11 @@ type Camera struct {
 	Client
 	Layers []units.Bitrate `json:"layers"` // payload rates, lowest first
 	FPS    float64         `json:"fps"`
+	// Encoder is the real one whose recording is replayed. It is empty for the ideal one.
+	Encoder encoder.Name `json:"encoder,omitempty"`
 	// FrameSpread is the standard deviation of a frame's size, as a share of the mean.
 	FrameSpread float64 `json:"frame_spread"`
-	// KeyframeRatio is a keyframe's size in mean frames.
+	// KeyframeRatio is a keyframe's size in mean frames: with a real encoder, the base layer's median.
 	KeyframeRatio      float64       `json:"keyframe_ratio"`
 	KeyframeEvery      time.Duration `json:"keyframe_every"`
 	KeyframesOnRequest bool          `json:"keyframes_on_request"`
@@ -73,7 +76,7 @@ type Camera struct {
 }
 
 // Still is a spell in which nothing moves, so that frames between keyframes
-// take only Share of their usual size.
+// take only Share of their usual size, or what a real encoder makes of them.
 type Still struct {
 	At    time.Duration `json:"at"`
 	For   time.Duration `json:"for"`

@@ -66,11 +66,11 @@ const (
 	streamLayer
 )
 
-// RequestKeyframe makes the next frame captured on a layer a keyframe, if the
-// camera heeds requests.
+// RequestKeyframe asks for a keyframe on a layer. If the camera heeds requests,
+// the ideal encoder makes one of the next frame captured.
 func (c *Camera) RequestKeyframe(l media.Layer) {
 	if c.spec.KeyframesOnRequest && l >= 0 && int(l) < len(c.layers) {
-		c.layers[l].untilKeyframe = 0
+		c.layers[l].request()
 	}
 }
 
@@ -103,8 +103,9 @@ func (c *Camera) Advance(now time.Duration, emit func(Frame)) (next time.Duratio
 func (c *Camera) capture() {
 	stamp := c.origin.Add(c.elapsed())
 	for l := range c.layers {
-		size, keyframe := c.layers[l].next(c.spec.Motion(c.next))
-		c.encoding = append(c.encoding, outline{c.next, stamp, media.Layer(l), keyframe, size})
+		if size, keyframe := c.layers[l].next(c.spec.Motion(c.next)); size > 0 {
+			c.encoding = append(c.encoding, outline{c.next, stamp, media.Layer(l), keyframe, size})
+		}
 	}
 	c.captures++
 	c.next = c.spec.Clock.When(c.phase + c.elapsed())
