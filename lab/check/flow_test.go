@@ -17,6 +17,7 @@ func TestWhatIsAFreeze(t *testing.T) {
 	// With its headers this frame needs 210 ms at 6 Mbps and 12.6 ms on the
 	// uplink. With a frame time and the slack, the limit is 282.6 ms.
 	large := func(e *events) { resize(e, 40*s, top, 150_000) }
+	const shaped = "capacity: 6Mbps, queue: {kind: shaper, burst: 40ms}"
 	// A mean frame needs 25.97 ms, so beside a stall of 150 ms it is 235.97 ms.
 	stall := func(relay int) []record.Fault { return fault(record.Stall, relay, 40*s, 150*ms) }
 	holdRules(t, []rule{
@@ -24,6 +25,8 @@ func TestWhatIsAFreeze(t *testing.T) {
 		{"201 ms is one", script{delays: gap(201 * ms)}, "base_flows"},
 		{"a frame that no sender could hurry", script{delays: gap(282 * ms), damage: large}, ""},
 		{"but only by 20 ms", script{delays: gap(283 * ms), damage: large}, "base_flows"},
+		{"a shaper's bucket takes its 40 ms off", script{link: shaped, delays: gap(242 * ms), damage: large}, ""},
+		{"all of them", script{link: shaped, delays: gap(243 * ms), damage: large}, "base_flows"},
 		{"and not on a forbidden layer", script{link: "capacity: 4Mbps", delays: gap(201 * ms), damage: large}, "right_layer base_flows"},
 		{"a stall lengthens the limit", script{delays: gap(235 * ms), faults: stall(0)}, ""},
 		{"by no more than itself", script{delays: gap(236 * ms), faults: stall(0)}, "base_flows"},
@@ -74,6 +77,9 @@ func TestWhatIsFeasible(t *testing.T) {
 	// base keyframe needs 8.4 ms at 6 Mbps, and 0.5 ms on the uplink.
 	nothing := func(link string) script { return script{link: link, duration: 20 * s, layers: plan{0: none}} }
 	const download = "capacity: 12Mbps, cross: [{kind: tcp, flows: 1}], queue: {kind: droptail, size: "
+	beside := func(flavour, queue, delay string) string {
+		return "capacity: 12Mbps, cross: [{kind: tcp, flavour: " + flavour + "}], queue: {kind: " + queue + ", size: 1s}, delay: " + delay
+	}
 	holdRules(t, []rule{
 		{"5% over base's W", nothing("capacity: 341.25kbps"), "base_flows"},
 		{"less", nothing("capacity: 341kbps"), ""},
@@ -81,6 +87,12 @@ func TestWhatIsFeasible(t *testing.T) {
 		{"one that cannot", nothing("capacity: 6Mbps, delay: 392ms"), ""},
 		{"behind a download's queue", nothing(download + "391ms}"), "base_flows"},
 		{"behind a longer one", nothing(download + "392ms}"), ""},
+		{"the way back carries no video", nothing("capacity: 6Mbps, delay: 391ms, reverse: {delay: 900ms}"), "base_flows"},
+		{"and is no short cut for it", nothing("capacity: 6Mbps, delay: 392ms, reverse: {delay: 1ms}"), ""},
+		{"a keyframe within a shaper's bucket needs no time", nothing("capacity: 6Mbps, delay: 399ms, queue: {kind: shaper, burst: 10ms}"), "base_flows"},
+		{"CUBIC fills a shaper's queue", nothing(beside("cubic", "shaper", "0ms")), ""},
+		{"BBR queues a round trip and eight packets", nothing(beside("bbr", "droptail", "127ms")), "base_flows"},
+		{"which may be too long", nothing(beside("bbr", "droptail", "128ms")), ""},
 	})
 }
 

@@ -15,6 +15,8 @@ const (
 	traceOutage = 200 * time.Millisecond
 	// codelTarget is the standing queue that CoDel allows (RFC 8289 §4.3).
 	codelTarget = 5 * time.Millisecond
+	// bbrAllowance is what Linux adds to the window of each BBR flow.
+	bbrAllowance = 8 * netem.MTU
 )
 
 // link is one of the scenario's links, as it is over time.
@@ -60,7 +62,7 @@ func newLink(of *scenario.Link, end time.Duration) *link {
 		moments = append(moments, t)
 	}
 	for piece := range cut(Span{0, end}, moments) {
-		state := stateOf(&of.Spec.Lane, piece.From)
+		state := stateOf(&of.Spec, piece.From)
 		l.states.set(piece.From, state)
 		l.queue = l.queue || of.Shared && state.rate < Unlimited
 	}
@@ -72,13 +74,15 @@ func newLink(of *scenario.Link, end time.Duration) *link {
 	return l
 }
 
-func stateOf(lane *netem.Lane, t time.Duration) linkState {
+func stateOf(spec *netem.Spec, t time.Duration) linkState {
+	lane := &spec.Lane
 	capacity, trace := capacityOf(lane, t)
 	s := linkState{rate: capacity, least: capacity, most: capacity, trace: trace}
 	if capacity == Unlimited {
 		return s
 	}
 	var burst time.Duration
+	lossBased := false
 	for _, c := range lane.Cross {
 		if t < c.From || c.Until != 0 && t >= c.Until {
 			continue
@@ -93,13 +97,19 @@ func stateOf(lane *netem.Lane, t time.Duration) linkState {
 			burst = max(burst, c.Burst)
 		case netem.TCP:
 			s.flows += c.Flows
+			lossBased = lossBased || c.Flavour != netem.BBR
 		}
 	}
 	s.greedy = s.flows > 0 && lane.Queue.Kind != netem.FQCoDel
-	if full := fullQueue(lane, capacity); s.greedy {
+	if full := fullQueue(lane, capacity); s.greedy && lossBased {
 		s.queueing = full
-	} else if s.least < 0 && capacity > 0 {
-		s.queueing = min(full, capacity.TimeFor((-s.least).In(burst))) // what a mean burst piles up
+	} else if capacity > 0 {
+		piled := max(0, max(0, -s.least).In(burst)-lane.Bucket()) // by a mean burst
+		if s.greedy {
+			// BBR keeps two round trips' worth in flight, and so one in the queue.
+			piled += capacity.In(spec.TCPRoundTrip()) + units.Bytes(s.flows)*bbrAllowance
+		}
+		s.queueing = min(full, capacity.TimeFor(piled))
 	}
 	s.rate, s.least, s.most = max(s.rate, 0), max(s.least, 0), max(s.most, 0)
 	return s
@@ -145,6 +155,15 @@ func traceGaps(lane *netem.Lane, end time.Duration) (gaps Times) {
 		from = to
 	}
 	return gaps
+}
+
+// bucket returns how much of a frame a shaper lets through at once. With others
+// in its queue, a sender cannot count on any tokens.
+func (l *link) bucket(s linkState) units.Bytes {
+	if l.queue || s.cross {
+		return 0
+	}
+	return l.Spec.Bucket()
 }
 
 // alone returns what the link gives a flow that shares it only with cross traffic.

@@ -23,6 +23,8 @@ type pathState struct {
 	private     units.Bitrate // C, were the shared queues not there
 	least, most units.Bitrate // C with all on/off traffic on, and off
 	burst       units.Bitrate // how fast one frame can cross, with the neighbours quiet
+	bucket      units.Bytes   // how much of it that slowest link lets through at once
+	peak        units.Bitrate // how fast it can cross the other links
 	delay       time.Duration // propagation and others' queueing
 	down        bool
 	noisy       bool // a layer is required only at 80%
@@ -43,12 +45,15 @@ func (p path) private(t time.Duration) units.Bitrate {
 }
 
 func (p path) at(t time.Duration) pathState {
-	s := pathState{capacity: Unlimited, private: p.private(t), least: Unlimited, most: Unlimited, burst: Unlimited}
+	s := pathState{capacity: Unlimited, private: p.private(t), least: Unlimited, most: Unlimited, burst: Unlimited, peak: Unlimited}
 	survive, jitter := 1.0, 0.0
 	for _, l := range p {
 		state := l.states.At(t)
 		rate := state.alone()
-		s.burst = min(s.burst, rate)
+		s.peak = min(s.peak, max(s.burst, rate))
+		if rate < s.burst {
+			s.burst, s.bucket = rate, l.bucket(state)
+		}
 		if l.queue {
 			rate = min(state.rate, l.shares.At(t).rate)
 		}
@@ -99,5 +104,6 @@ func (s pathState) crossing(frame units.Bytes) time.Duration {
 	if s.burst == 0 {
 		return time.Hour
 	}
-	return s.burst.TimeFor(frame * 105 / 100) // the same headers as in W
+	onWire := frame * 105 / 100 // the same headers as in W
+	return max(s.burst.TimeFor(onWire-s.bucket), s.peak.TimeFor(onWire))
 }

@@ -156,5 +156,11 @@ func (l *Lane) QueueLimit() units.Bytes {
 	return max(l.StartingCapacity().In(size), 2*MTU)
 }
 
-// Bucket returns how much a shaper lets through at once: at least a full packet.
-func (l *Lane) Bucket() units.Bytes { return max(l.StartingCapacity().In(l.Queue.Burst), MTU) }
+// Bucket returns how much a shaper lets through at once, which is at least a full
+// packet. For any other queue it is zero.
+func (l *Lane) Bucket() units.Bytes {
+	if l.Queue.Kind != Shaper {
+		return 0
+	}
+	return max(l.StartingCapacity().In(l.Queue.Burst), MTU)
+}

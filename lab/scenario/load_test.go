@@ -161,6 +161,8 @@ func TestMistakesNameTheFileLineAndKey(t *testing.T) {
 		good + "links: {a: {loss: {rate: 101%}}}":            `links.a.loss.rate: "101%" is out of range`,
 		good + "links: {a: {queue: {kind: red}}}":            `links.a.queue.kind: "red" is not one of`,
 		good + "links: {a: {cross: [{kind: tcp, rate: 1}]}}": "links.a.cross[0].rate: unknown key",
+		good + "links: {a: {queue: {burst: 9ms}}}":           "links.a.queue.burst: only a shaper has a burst",
+		good + "links: {a: {jitter_reorders: 9ms}}":          `links.a.jitter_reorders: "9ms" is not one of`,
 		good + "links: {a: {trace: gone.down}}":              "links.a.trace: there is no gone.down",
 		good + "viewers: [{name: v, watch: {cameras: x}}]":   `viewers[0].watch.cameras: there is no camera group "x"; the groups are cam`,
 		good + "faults: [{at: 1s, do: kill, relay: 1}]":      `faults[0].relay: "1" is no relay`,
@@ -173,6 +175,36 @@ func TestMistakesNameTheFileLineAndKey(t *testing.T) {
 		if _, err := Parse("test.yaml", []byte(text), Options{}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %s", text, err, want)
 		}
+	}
+}
+
+func TestKeysForRealNetworks(t *testing.T) {
+	const ms = time.Millisecond
+	link, err := ParseLink("hotel", []byte(`{capacity: 5Mbps, delay: 100ms, reverse: {delay: [50ms, 50ms]},
+  queue: {kind: shaper, size: 200ms, burst: [40ms, 40ms]}, jitter: 10ms, jitter_reorders: true,
+  loss: {rate: 2%, lasts: [30ms, 30ms]}, cross: [{kind: tcp, flavour: cubic}, {kind: tcp, flavour: bbr}]}`), 1)
+	want := netem.Lane{
+		Capacity: 5 * units.Mbps, Queue: netem.Queue{Kind: netem.Shaper, Size: 200 * ms, Burst: 40 * ms},
+		Jitter: 10 * ms, JitterReorders: true, Loss: netem.Loss{Rate: 0.02, Burst: 1, Lasts: 30 * ms},
+		Cross: []netem.Cross{{Kind: netem.TCP, Flows: 1, Flavour: netem.CUBIC}, {Kind: netem.TCP, Flows: 1, Flavour: netem.BBR}},
+	}
+	if err != nil || !reflect.DeepEqual(link.Spec.Lane, want) || link.Spec.ReverseDelay() != 50*ms {
+		t.Errorf("got %+v, %v", link.Spec, err)
+	}
+	for text, want := range map[string]string{
+		"loss: {rate: 1%, burst: 2, lasts: 9ms}": "loss.lasts: is a burst's length in time",
+		"cross: [{kind: tcp, flavour: vegas}]":   `cross[0].flavour: "vegas" is not one of "reno" "cubic" "bbr"`,
+	} {
+		if _, err := ParseLink("hotel", []byte(text), 1); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: got %v, want %s", text, err, want)
+		}
+	}
+}
+
+func TestTheWayBackTakesTheSameDrawOfDelayUnlessItHasItsOwn(t *testing.T) {
+	link, err := ParseLink("far", []byte("{delay: [10ms, 90ms], reverse: {capacity: 1Mbps}}"), 1)
+	if err != nil || link.Spec.ReverseDelay() != link.Spec.Delay {
+		t.Errorf("got %+v, %v", link.Spec, err)
 	}
 }
 
