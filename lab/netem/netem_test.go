@@ -83,6 +83,16 @@ func (all trips) inOrder() bool {
 	return slices.IsSortedFunc(all, func(a, b trip) int { return int(a.arrived - b.arrived) })
 }
 
+// bursts counts the runs of dropped packets.
+func (all trips) bursts() (count float64) {
+	for i := 1; i < len(all); i++ {
+		if dropped(all[i]) && !dropped(all[i-1]) {
+			count++
+		}
+	}
+	return count
+}
+
 func dropped(t trip) bool { return t.Verdict != Delivered }
 
 func near(t *testing.T, what string, got, want, within float64) {
@@ -127,6 +137,20 @@ func TestAPolicerPassesItsBucketThenItsRateAndNeverDelays(t *testing.T) {
 	near(t, "delay", mean, 0, 0)
 }
 
+func TestAShaperPassesItsBucketAtOnceAndQueuesTheRest(t *testing.T) {
+	lane := Lane{Capacity: units.Mbps, Queue: Queue{Kind: Shaper, Size: 100 * ms, Burst: 40 * ms}, Steps: []Step{{time.Second, 2 * units.Mbps}}}
+	p := forward(lane, 0)
+	for _, burst := range []struct{ at, spacing time.Duration }{{0, 10 * ms}, {2 * time.Second, 5 * ms}} {
+		for i := range time.Duration(14) { // four in the bucket, and ten in the queue
+			fate := p.Enter(start.Add(burst.at), Packet{Size: size})
+			near(t, "wait", (fate.Arrives.Sub(start) - burst.at).Seconds(), (max(0, i-3) * burst.spacing).Seconds(), 1e-6)
+		}
+		if got := p.Enter(start.Add(burst.at), Packet{Size: size}).Verdict; got != Overflowed {
+			t.Errorf("one more was %v", got)
+		}
+	}
+}
+
 func TestCoDelDropsByItsControlLaw(t *testing.T) {
 	got := offer(forward(Lane{Capacity: 10 * units.Mbps, Queue: Queue{Kind: CoDel, Size: time.Second}}, 0), 2*time.Second, 20*units.Mbps).where(dropped)
 	// At twice the capacity, a packet reaches the head at twice the time that it was sent.
@@ -160,16 +184,52 @@ func TestFairQueueingSharesMaxMinAndSparesTheModest(t *testing.T) {
 func TestLossHasItsRateAndBurstLength(t *testing.T) {
 	for _, loss := range []Loss{{Rate: 0.02, Burst: 1}, {Rate: 0.01, Burst: 3}, {Rate: 0.5, Burst: 2}} {
 		got := offer(forward(Lane{Loss: loss}, 0), 30*time.Second, 100*units.Mbps)
-		bursts := 0.0
-		for i := 1; i < len(got); i++ {
-			if dropped(got[i]) && !dropped(got[i-1]) {
-				bursts++
-			}
-		}
 		near(t, "loss", got.share(dropped), loss.Rate, loss.Rate/10)
-		near(t, "burst", float64(len(got.where(dropped)))/bursts, loss.Burst, loss.Burst/12)
+		near(t, "burst", float64(len(got.where(dropped)))/got.bursts(), loss.Burst, loss.Burst/12)
 	}
 	near(t, "total loss", offer(forward(Lane{Loss: Loss{Rate: 1}}, 0), time.Second, units.Mbps).share(dropped), 1, 0)
+}
+
+func TestBurstsInTimeLastAsLongAtAnyRate(t *testing.T) {
+	for _, rate := range []units.Bitrate{5 * units.Mbps, 20 * units.Mbps} {
+		got := offer(forward(Lane{Loss: Loss{Rate: 0.1, Lasts: 30 * ms}}, 0), 200*time.Second, rate)
+		lost := float64(len(got.where(dropped)))
+		near(t, "loss", lost/float64(len(got)), 0.1, 0.015)
+		near(t, "milliseconds a burst", lost/got.bursts()*float64(rate.TimeFor(size))/float64(ms), 30, 4)
+	}
+}
+
+func TestABurstInTimeHitsEveryUserOfTheLink(t *testing.T) {
+	loss, d := Loss{Rate: 0.3, Lasts: 30 * ms}, dice{1, 0}
+	video, download := newRandomLoss(loss, start, d, forLoss), newRandomLoss(loss, start, d, forCross)
+	for at := start; at < start.Add(time.Second); at = at.Add(ms) {
+		if video.loses(at) != download.loses(at) {
+			t.Fatalf("at %v only one of them lost a packet", at.Sub(start))
+		}
+	}
+}
+
+func TestJitterThatReordersDelaysEachPacketOnItsOwn(t *testing.T) {
+	p := forward(Lane{Jitter: 5 * ms, JitterReorders: true}, 50*ms)
+	got := offer(p, 2*time.Second, 200*units.Mbps)
+	mean, deviation := got.delayMillis()
+	near(t, "mean", mean, 50, 0.1)
+	near(t, "deviation", deviation, 5, 0.1)
+	passed := 0.0
+	for i := 1; i < len(got); i++ {
+		if got[i].arrived < got[i-1].arrived {
+			passed++
+		}
+	}
+	near(t, "share that pass the one before", passed/float64(len(got)), 0.5, 0.01)
+	if p.InOrder() {
+		t.Error("the pipe says that it keeps order")
+	}
+	batched := offer(forward(Lane{Jitter: 5 * ms, JitterReorders: true, Batch: 8 * ms}, 50*ms), time.Second, 10*units.Mbps)
+	near(t, "share between batches", batched.share(func(t trip) bool { return (t.arrived-batched[0].arrived)%(8*ms) != 0 }), 0, 0)
+	if batched.inOrder() {
+		t.Error("batches put the packets back in order")
+	}
 }
 
 func TestJitterKeepsOrderAndItsSizeAtAnyRate(t *testing.T) {
@@ -232,8 +292,8 @@ func tcpMbps(lane Lane, delay time.Duration) (rates []float64) {
 	const length = 300 * time.Second
 	p := forward(lane, delay)
 	p.Enter(start.Add(length), Packet{})
-	for _, s := range p.neck.sources {
-		rates = append(rates, float64((units.Bytes(s.(*tcpSender).sent)*MTU).Over(length))/float64(units.Mbps))
+	for _, flow := range p.TCPTallies() {
+		rates = append(rates, float64((units.Bytes(flow.Sent)*MTU).Over(length))/float64(units.Mbps))
 	}
 	return rates
 }
@@ -242,6 +302,23 @@ func TestTCPFlowsFillALinkAndShareIt(t *testing.T) {
 	rates := tcpMbps(Lane{Capacity: 10 * units.Mbps, Queue: Queue{Size: 100 * ms}, Cross: []Cross{{Kind: TCP, Flows: 2}}}, 20*ms)
 	near(t, "both", rates[0]+rates[1], 10, 0.1)
 	near(t, "one", rates[0], 5, 1)
+}
+
+func TestEveryFlavourFillsEveryQueueAgainAfterAnOutage(t *testing.T) {
+	for _, flavour := range []Flavour{Reno, CUBIC, BBR} {
+		for _, kind := range []Discipline{DropTail, CoDel, FQCoDel, Shaper} {
+			lane := Lane{Capacity: 5 * units.Mbps, Queue: Queue{Kind: kind}, Cross: []Cross{{Kind: TCP, Flows: 2, Flavour: flavour}}}
+			p := New(Spec{Lane: lane, Delay: 15 * ms, Outages: []Outage{{10 * time.Second, 5 * time.Second}}}, start, 1).Forward
+			delivered := func(by time.Duration) units.Bytes {
+				p.Enter(start.Add(by), Packet{})
+				return units.Bytes(p.TCPTallies()[0].Delivered+p.TCPTallies()[1].Delivered) * MTU
+			}
+			before := delivered(25 * time.Second)
+			if got := (delivered(55*time.Second) - before).Over(30 * time.Second); got < lane.Capacity.Times(0.9) {
+				t.Errorf("flavour %d, discipline %d: %v", flavour, kind, got)
+			}
+		}
+	}
 }
 
 func TestTCPUnderRandomLossFollowsMathis(t *testing.T) {
@@ -298,7 +375,7 @@ func FuzzReadTrace(f *testing.F) {
 }
 
 var noisy = Lane{
-	Capacity: 20 * units.Mbps, Cross: []Cross{{Kind: TCP}, {Kind: OnOff, Rate: units.Mbps, Burst: time.Second, Idle: time.Second}},
+	Capacity: 20 * units.Mbps, Cross: []Cross{{Kind: TCP}, {Kind: TCP, Flavour: CUBIC}, {Kind: TCP, Flavour: BBR}, {Kind: OnOff, Rate: units.Mbps, Burst: time.Second, Idle: time.Second}},
 	Loss: Loss{Rate: 0.01, Burst: 2}, Jitter: 3 * ms, Batch: 5 * ms, Reorder: 0.01, Duplicate: 0.01,
 }
 

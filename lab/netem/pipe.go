@@ -121,6 +121,22 @@ func (p *Pipe) finish(departs units.Instant, verdict Verdict) Fate {
 // Counts returns the verdicts so far. A Held packet counts again when it leaves.
 func (p *Pipe) Counts() Counts { return p.counts }
 
+// Tally is how many packets one flow has sent, and how many of them got through.
+type Tally struct{ Sent, Delivered uint64 }
+
+// TCPTallies returns one for each flow of TCP cross traffic, up to the last Enter.
+func (p *Pipe) TCPTallies() (all []Tally) {
+	if p.neck == nil {
+		return nil
+	}
+	for _, source := range p.neck.sources {
+		if s, ok := source.(*tcpSender); ok {
+			all = append(all, Tally{s.sent, s.flight.latest.count + uint64(s.acks.size)})
+		}
+	}
+	return all
+}
+
 // LeastDelay returns a time that no packet beats, from the call of Enter or
 // Leave that tells its fate to its arrival: a parallel simulator's lookahead.
 func (p *Pipe) LeastDelay() time.Duration { return max(0, p.wire.delay-jitterCut*p.wire.jitter.sigma) }
