@@ -14,6 +14,12 @@ import (
 //go:embed page.html
 var page string
 
+//go:embed page.css
+var style string
+
+// Style returns the style sheet of the lab's pages.
+func Style() template.CSS { return template.CSS(style) }
+
 var meanings = [check.Promises]string{
 	check.Decodable:      "Every frame is exact, in order, and can be decoded.",
 	check.Fresh:          "No frame is delivered, or sent, more than 400 ms after its capture.",
@@ -44,7 +50,7 @@ func (r *Report) writePage(w io.Writer) error {
 	t, err := template.New("page").Funcs(template.FuncMap{
 		"percent": percent, "elapsed": elapsed, "count": count, "size": size, "plural": plural, "together": together,
 		"headline": r.headline, "scale": r.size, "ofVideo": r.ofVideo, "promises": r.promiseRows, "faults": r.faultRows,
-		"drawTimeline": r.drawTimeline, "drawShared": r.drawShared,
+		"style": Style, "drawTimeline": r.drawTimeline, "drawShared": r.drawShared,
 	}).Parse(page)
 	if err != nil {
 		return err
