@@ -25,6 +25,7 @@ type commands struct {
 
 	Sim        simCommand        `cmd:"" group:"The lab:" help:"Run a scenario in virtual time, and check every promise."`
 	Drill      drillCommand      `cmd:"" group:"The lab:" help:"Run a scenario on real processes and sockets, and judge it."`
+	Survey     surveyCommand     `cmd:"" group:"The lab:" help:"Measure a design on many made-up scenarios, or compare two on the same ones."`
 	Search     searchCommand     `cmd:"" group:"The lab:" help:"Make up scenarios, and cut those that break a promise down to their cause."`
 	Compare    compareCommand    `cmd:"" group:"The lab:" help:"Make a table of many runs, by scenario and policy."`
 	Check      checkCommand      `cmd:"" group:"The lab:" help:"Judge the saved record of a run by every promise."`

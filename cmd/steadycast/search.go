@@ -24,11 +24,19 @@ type searchCommand struct {
 	Encoders bool        `help:"Instead, try one camera of an odd kind, and plain links."`
 	Crowds   bool        `help:"Instead, survey crowds of 2 to 1,000 behind one link, and sum up by kind."`
 	Told     search.Told `enum:"nothing,addresses,capacity" default:"nothing" help:"What the relays are told of each crowd, as a named site: nothing, addresses or capacity."`
-	Survey   bool        `help:"Boil nothing down: list who lost picture, and sum up. --out then gets every scenario."`
+	Kind     string      `placeholder:"links/far" help:"Instead, try the cases of one of the survey's kinds."`
+	Survey   bool        `help:"Boil nothing down, but sum up as the survey command does."`
 	Workers  int         `placeholder:"N" help:"The most cores to use."`
 }
 
 func (c *searchCommand) Run(ctx context.Context) error {
+	kind, err := c.kind()
+	if err != nil {
+		return badInput(err)
+	}
+	if c.Survey || c.Crowds {
+		return (&surveyCommand{Seeds: c.Seeds, Out: c.Out, Workers: c.Workers}).run(ctx, []search.Kind{kind})
+	}
 	if c.Out != "" {
 		if err := os.MkdirAll(c.Out, 0o777); err != nil {
 			return badInput(err)
@@ -42,14 +50,8 @@ func (c *searchCommand) Run(ctx context.Context) error {
 		return sweep.Judge(ctx, s, nil)
 	}
 	workers := cmp.Or(max(c.Workers, 0), runtime.GOMAXPROCS(0))
-	if c.Crowds {
-		return c.surveyByKind(workers, judge)
-	}
-	if c.Survey {
-		return c.survey(workers, judge)
-	}
 	held, err := sweep.Each(c.Seeds, workers, func(seed uint64) (bool, error) {
-		findings, err := search.Try(c.plan(seed), judge)
+		findings, err := search.Try(kind.Plan(seed), judge)
 		for _, f := range findings {
 			err = cmp.Or(err, c.keep(seed, f))
 		}
@@ -65,46 +67,25 @@ func (c *searchCommand) Run(ctx context.Context) error {
 	return nil
 }
 
-func (c *searchCommand) plan(seed uint64) search.Plan {
-	return search.Generate(seed, search.Scope{Shared: c.Shared, Faults: c.Faults, Cluster: c.Cluster, Uplinks: c.Uplinks, Encoders: c.Encoders, Crowds: c.Crowds, Told: c.Told})
-}
-
-func (c *searchCommand) survey(workers int, judge search.Judge) error {
-	outcomes, err := sweep.Each(c.Seeds, workers, func(seed uint64) ([]search.Outcome, error) {
-		plan := c.plan(seed)
-		result, err := judge(plan)
-		if err != nil {
-			return nil, err
-		}
-		return search.Outcomes(plan, result), c.write(fmt.Sprintf("%d.yaml", seed), plan.String())
-	})
-	if err == nil {
-		search.PrintSurvey(os.Stdout, slices.Concat(outcomes...))
+func (c *searchCommand) kind() (search.Kind, error) {
+	if c.Kind == "" {
+		scope := search.Scope{Shared: c.Shared, Faults: c.Faults, Cluster: c.Cluster, Uplinks: c.Uplinks, Encoders: c.Encoders, Crowds: c.Crowds, Told: c.Told}
+		return scope.Kind(), nil
 	}
-	return err
-}
-
-// surveyByKind is for crowds, whose failures belong to a whole run and not to one group.
-func (c *searchCommand) surveyByKind(workers int, judge search.Judge) error {
-	runs, err := sweep.Each(c.Seeds, workers, func(seed uint64) (sweep.Labelled, error) {
-		plan := c.plan(seed)
-		result, err := judge(plan)
-		return sweep.Labelled{Result: result, Labels: plan.Labels}, cmp.Or(err, c.write(fmt.Sprintf("%d.yaml", seed), plan.String()))
-	})
-	if err == nil {
-		sweep.Survey(os.Stdout, runs)
+	kinds, err := search.Kinds(c.Kind)
+	if err != nil {
+		return search.Kind{}, err
 	}
-	return err
+	if len(kinds) > 1 {
+		return search.Kind{}, fmt.Errorf("%s is a whole population; name one kind, such as %s", c.Kind, kinds[0].Name)
+	}
+	return kinds[0], nil
 }
 
 func (c *searchCommand) keep(seed uint64, f search.Finding) error {
 	name := fmt.Sprintf("%v-%d.yaml", f.Promise, seed)
 	text := fmt.Sprintf("# Broke %v at %v\n%v", f.Promise, f.Violation, f.Plan)
 	fmt.Printf("%s\n%s\n", name, text)
-	return c.write(name, text)
-}
-
-func (c *searchCommand) write(name, text string) error {
 	if c.Out == "" {
 		return nil
 	}

@@ -114,7 +114,6 @@ func (c *crowd) drawCameras() {
 		traits = append(traits, layersTrait(layers), "fps: "+c.oneOf("15", "25", "30", "60"), fmt.Sprintf("keyframe_ratio: %.1f", c.between(3, 6)))
 		c.Labels = append(c.Labels, "cameras: other layers")
 	}
-	wire := func(payload float64) float64 { return 1.05*payload + 10 }
 	c.least, c.most = 1.07*wire(layers[0]), 1.5*wire(layers[len(layers)-1])
 	c.cameras = []group{{
 		name:   "cam",

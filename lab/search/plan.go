@@ -1,5 +1,5 @@
-// Package search looks for scenarios that break a promise. It makes them up
-// from a seed, and cuts each failure down to what it takes to repeat it.
+// Package search makes scenarios up from a seed, freely or by named kind, and
+// cuts one that breaks a promise down to what it takes to repeat that.
 package search
 
 import (

@@ -46,17 +46,23 @@ func (s *Seeds) UnmarshalText(text []byte) error {
 
 // Judge runs a scenario on one core, and returns the checker's verdict.
 func Judge(ctx context.Context, s *scenario.Scenario, policy feed.NewPolicy) (*check.Result, error) {
+	return JudgeWith(ctx, s, sim.Options{Policy: policy})
+}
+
+// JudgeWith is Judge with any of the simulator's options.
+func JudgeWith(ctx context.Context, s *scenario.Scenario, o sim.Options) (*check.Result, error) {
 	checker := check.New(s)
-	if err := sim.Run(ctx, s, checker, sim.Options{Policy: policy, Workers: 1}); err != nil {
+	o.Workers = 1
+	if err := sim.Run(ctx, s, checker, o); err != nil {
 		return nil, err
 	}
 	return checker.Finish(), nil
 }
 
-// Each calls do for each seed, so many at once, and returns the results in
-// the order of the seeds. After an error it starts no more.
-func Each[T any](seeds Seeds, workers int, do func(seed uint64) (T, error)) ([]T, error) {
-	results := make([]T, len(seeds))
+// Each calls do for each job, such as a seed, so many at once, and returns the results
+// in the order of the jobs. After an error it starts no more.
+func Each[Job, T any](jobs []Job, workers int, do func(Job) (T, error)) ([]T, error) {
+	results := make([]T, len(jobs))
 	var (
 		running sync.WaitGroup
 		mu      sync.Mutex
@@ -69,13 +75,13 @@ func Each[T any](seeds Seeds, workers int, do func(seed uint64) (T, error)) ([]T
 		if next++; failure == nil {
 			failure = err
 		}
-		return next - 1, next <= len(seeds) && failure == nil
+		return next - 1, next <= len(jobs) && failure == nil
 	}
 	for range workers {
 		running.Go(func() {
 			var err error
 			for i, ok := take(nil); ok; i, ok = take(err) {
-				results[i], err = do(seeds[i])
+				results[i], err = do(jobs[i])
 			}
 		})
 	}
