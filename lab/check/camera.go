@@ -36,6 +36,7 @@ type camera struct {
 
 	wireMu sync.Mutex
 	hops   []hop
+	losses map[int]Times // as a viewer's, by the Drop's To
 	stale  staleWrites
 	bytes  Bytes
 }
@@ -62,7 +63,7 @@ type hop struct {
 
 func newCamera(of *scenario.Camera, p path) *camera {
 	frames := int(memory/of.FrameTime()) + 1
-	return &camera{Camera: of, ladder: of.Layers, path: p, captures: make([]capture, frames)}
+	return &camera{Camera: of, ladder: of.Layers, path: p, captures: make([]capture, frames), losses: map[int]Times{}}
 }
 
 func (c *camera) capture(e record.Capture) {

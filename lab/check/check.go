@@ -7,7 +7,8 @@
 // and each viewer's history is boiled down to a few runs (viewer.go, wire.go,
 // camera.go). At the end, the scenario is turned into sets of times: feasible,
 // steady, below target, forbidden (link.go, share.go, path.go, terms.go). Each
-// promise is then a comparison of those sets with what the viewer saw.
+// promise is then a comparison of those sets with what the viewer saw, which is
+// made twice: as the promises were first read, and more strictly (reading.go).
 package check
 
 import (
@@ -15,6 +16,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/steadycast/steadycast/lab/netem"
 	"github.com/steadycast/steadycast/lab/record"
 	"github.com/steadycast/steadycast/lab/scenario"
 )
@@ -75,9 +77,13 @@ func New(s *scenario.Scenario) *Checker {
 	for i := range s.Cameras {
 		c.cameras = append(c.cameras, newCamera(&s.Cameras[i], pathOf(&s.Cameras[i].Client)))
 	}
+	backbone := &s.Backbone
+	if s.Relays == 1 {
+		backbone = &netem.Spec{}
+	}
 	for i := range s.Viewers {
 		v := &s.Viewers[i]
-		c.viewers = append(c.viewers, &viewer{Viewer: v, path: pathOf(&v.Client), plot: newPlot(s.Duration, len(s.Viewers))})
+		c.viewers = append(c.viewers, &viewer{Viewer: v, path: pathOf(&v.Client), backbone: backbone, plot: newPlot(s.Duration, len(s.Viewers))})
 	}
 	return c
 }
@@ -141,36 +147,24 @@ func (c *Checker) Fault(e record.Fault) {
 
 // Finish gives the verdict. Call it once, after the last event.
 func (c *Checker) Finish() *Result {
-	end, faults := c.scenario.Duration, pairFaults(c.faults)
+	faults := pairFaults(c.faults)
 	c.workOutTerms()
-
-	// What a shared queue forbids depends on everyone's layers, and whether a
-	// long gap is a freeze depends on what is forbidden. So look twice.
-	inParallel(len(c.viewers), func(i int) { c.viewers[i].workOutPicture(faults) })
-	inParallel(len(c.queues), func(i int) { c.queues[i].weigh(end) })
-	scores := make([]score, len(c.viewers))
-	inParallel(len(c.viewers), func(i int) {
-		v := c.viewers[i]
-		v.addCrowding()
-		v.picture = picture{}
-		v.workOutPicture(faults)
-		scores[i] = v.judge(faults)
-	})
+	c.judge(original, faults)
+	scores, shared := c.judge(stricter, faults)
 
 	r := &Result{
-		Scenario: c.scenario.Name, Seed: c.scenario.Seed, Seconds: end.Seconds(),
-		Relays: c.scenario.Relays, Cameras: len(c.cameras), SharedLinks: []SharedLink{}, Faults: faults.all,
-	}
-	for _, q := range c.queues {
-		if len(q.viewers) > 0 {
-			r.SharedLinks = append(r.SharedLinks, q.judge(end))
-		}
+		Scenario: c.scenario.Name, Seed: c.scenario.Seed, Seconds: c.scenario.Duration.Seconds(),
+		Relays: c.scenario.Relays, Cameras: len(c.cameras), SharedLinks: shared, Faults: faults.all,
 	}
 	for _, v := range c.viewers {
+		v.wire.stale.judge(&v.found, &v.tallies[Fresh], faults)
+		v.tallies.enter(&v.found)
 		v.sign()
 	}
 	for _, cam := range c.cameras {
-		cam.stale.judge(&cam.tallies[Fresh], faults)
+		var found findings
+		cam.stale.judge(&found, &cam.tallies[Fresh], faults)
+		cam.tallies.enter(&found)
 		for _, t := range cam.tallies {
 			for i := range t.Examples {
 				t.Examples[i].Camera = cam.Name
@@ -180,6 +174,27 @@ func (c *Checker) Finish() *Result {
 	r.Figures, r.Worst = sheetOf(scores, c.cameras).Figures(), worstOf(scores, faults)
 	r.GroupOrder, r.Groups = byGroup(scores)
 	return r
+}
+
+// judge holds the promises that span time, under one reading.
+func (c *Checker) judge(r reading, faults *faults) ([]score, []SharedLink) {
+	// What a shared queue forbids depends on everyone's layers, and whether a
+	// long gap is a freeze depends on what is forbidden. So look twice.
+	end := c.scenario.Duration
+	inParallel(len(c.viewers), func(i int) { c.viewers[i].workOutPicture(r, c.viewers[i].oversized, faults) })
+	inParallel(len(c.queues), func(i int) { c.queues[i].weigh(end) })
+	scores, shared := make([]score, len(c.viewers)), []SharedLink{}
+	inParallel(len(c.viewers), func(i int) {
+		v := c.viewers[i]
+		v.workOutPicture(r, v.withCrowding(), faults)
+		scores[i] = v.judge(faults)
+	})
+	for _, q := range c.queues {
+		if len(q.viewers) > 0 {
+			shared = append(shared, q.judge(end))
+		}
+	}
+	return scores, shared
 }
 
 // workOutTerms turns the scenario into what is asked for each viewer.
@@ -198,9 +213,8 @@ func (c *Checker) workOutTerms() {
 		}
 	}
 	divide(c.queues, end)
-	lossyBackbone := c.scenario.Relays > 1 && c.scenario.Backbone.Loss.Rate > 0
 	inParallel(len(c.cameras), func(i int) { c.cameras[i].workOutTerms(end) })
-	inParallel(len(c.viewers), func(i int) { c.viewers[i].workOutTerms(lossyBackbone) })
+	inParallel(len(c.viewers), func(i int) { c.viewers[i].workOutTerms() })
 }
 
 // byGroup sums up each group of viewers, with the cameras that it watched.

@@ -137,7 +137,7 @@ func (v *viewer) late(fo *failover, until time.Duration) bool {
 
 // judgeFailovers holds failover's time limits, and returns how long each took.
 func (v *viewer) judgeFailovers() (took []time.Duration) {
-	tally := &v.tallies[Failover]
+	tally := v.cases(Failover)
 	for i := range v.failovers {
 		fo := &v.failovers[i]
 		fault, last := fo.clock(), fo.last()
@@ -148,16 +148,15 @@ func (v *viewer) judgeFailovers() (took []time.Duration) {
 		if len(v.feasible.within(fault.From, last.To)) == 0 {
 			continue
 		}
-		tally.Checked++
+		tally.checked++
 		due := fault.From + grace + last.watch.camera.keyframeWait()
 		interrupted := due > last.watch.To || !v.feasible.covers(fault.From, due) ||
 			i+1 < len(v.failovers) && v.failovers[i+1].faults[0] != fo.faults[0] && v.failovers[i+1].faults[0].From < due
-		// A target that moves meanwhile is owed only as far as it has held.
 		onTarget := v.onLayer(func(layer int) Times {
-			if v.belowTarget[layer].covers(fault.From, due) {
-				return Times{{fault.From, due + 1}}
+			if v.reading == original && !v.belowTarget[layer].covers(fault.From, due) {
+				return v.belowHeld[layer] // a target that moved was owed only as far as it had held
 			}
-			return v.belowHeld[layer]
+			return v.belowTarget[layer]
 		})
 		switch {
 		case late && last.after == nil:
@@ -177,7 +176,7 @@ func (v *viewer) judgeFailovers() (took []time.Duration) {
 // judgeRestarts holds safe_restart. It applies to every picture that a fault
 // had stopped, and to every change of relay but a drain's seamless one.
 func (v *viewer) judgeRestarts(faults *faults) {
-	judged := map[*run]bool{}
+	v.safeLayers = map[*run]int{}
 	for _, fo := range v.failovers {
 		for i, fz := range fo.freezes {
 			if fz.before == nil || fz.after == nil || fz.resumes() || i > 0 && fz.before.source == fz.after.source {
@@ -187,13 +186,12 @@ func (v *viewer) judgeRestarts(faults *faults) {
 			if r := v.runAt(fo.faults[0].From); r != nil {
 				atFault = r
 			}
-			judged[fz.after] = true
 			v.judgeRestart(fz.after, atFault.layer)
 		}
 	}
 	for before, after := range v.moves {
 		gap := Span{before.last.delivered, after.first.delivered}
-		if judged[after] || faults.draining(before.source.relay, gap.From) && gap.Length() <= freezeLimit {
+		if _, judged := v.safeLayers[after]; judged || faults.draining(before.source.relay, gap.From) && gap.Length() <= freezeLimit {
 			continue
 		}
 		v.judgeRestart(after, before.layer)
@@ -207,14 +205,15 @@ func (f *freeze) resumes() bool {
 }
 
 func (v *viewer) judgeRestart(first *run, atFault int) {
-	tally, at := &v.tallies[SafeRestart], first.first.delivered
-	tally.Checked++
+	tally, at := v.cases(SafeRestart), first.first.delivered
+	tally.checked++
 	lasted := base
 	for span, layer := range v.layers.Spans(at) {
 		if layer >= base && span.Length() >= proven {
 			lasted = layer
 		}
 	}
+	v.safeLayers[first] = min(lasted, atFault)
 	switch {
 	case first.layer > lasted:
 		tally.fail(at, "restarted on layer %d, though layer %d was the last to run for 2 s", first.layer, lasted)

@@ -92,11 +92,11 @@ func TestFaultsThatFreezeNobody(t *testing.T) {
 	drained := func(link string, d time.Duration) script {
 		return script{link: link, delays: gap(d), faults: fault(record.Drain, 0, 39*s, 5*s), relays: plan{40 * s: 1}}
 	}
-	const lossy = "capacity: 6Mbps, loss: {rate: 1%}"
 	holdRules(t, []rule{
 		{"a drain without a freeze", drained("", 200*ms), ""},
 		{"a drain with one", drained("", 201*ms), "failover base_flows"},
-		{"on a lossy link too", drained(lossy, 201*ms), "failover"},
+		{"on a lossy link too", drained(lossy, 201*ms), "failover +base_flows"},
+		{"and though a packet was lost", drained(lossy, 201*ms).with(func(sc *script) { sc.drops = []record.Drop{lost(40 * s)} }), "failover"},
 		{"control_down without", frozen(200*ms, fault(record.ControlDown, record.NoRelay, 35*s, 10*s)), ""},
 		{"control_down with", frozen(201*ms, fault(record.ControlDown, record.NoRelay, 35*s, 10*s)), "failover base_flows"},
 		{"a freeze that began before it", frozen(300*ms, fault(record.ControlDown, record.NoRelay, 40*s+250*ms, 10*s)), "base_flows"},

@@ -64,11 +64,11 @@ func pairFaults(events []record.Fault) *faults {
 	return &fs
 }
 
-// woke returns when a relay last woke from a pause or a stall, as of t.
-func (fs *faults) woke(relay int, t time.Duration) time.Duration {
+// woke returns when a relay last woke from one of some kinds of fault, as of t.
+func (fs *faults) woke(relay int, t time.Duration, from ...record.Action) time.Duration {
 	woke := -forever
 	for _, f := range fs.all {
-		if f.Relay == relay && (f.Do == record.Pause || f.Do == record.Stall) && f.To <= t {
+		if f.Relay == relay && f.To <= t && slices.Contains(from, f.Do) {
 			woke = max(woke, f.To)
 		}
 	}

@@ -13,7 +13,8 @@ import (
 )
 
 // stream feeds a checker from several threads, a second at a time, as a
-// parallel simulator does. Everyone gets the base layer, in packets of a frame.
+// parallel simulator does. Everyone gets the base layer, in packets of a frame,
+// and every path loses one a second, which is about the most to remember.
 func stream(resolved *scenario.Scenario, threads, packets int) *check.Checker {
 	const fps = 30
 	checker := check.New(resolved)
@@ -37,6 +38,7 @@ func stream(resolved *scenario.Scenario, threads, packets int) *check.Checker {
 			for n, at := range frames {
 				checker.Capture(record.Capture{At: at, Camera: camera, Stamp: n, Keyframe: n%fps == 0, Size: 1250, Digest: n})
 			}
+			checker.Drop(record.Drop{At: time.Duration(second) * s, Viewer: record.NoViewer, Camera: camera, To: record.NoRelay, Random: true})
 		})
 		each(len(resolved.Viewers), func(viewer int) {
 			join := resolved.Viewers[viewer].Watches[0]
@@ -46,6 +48,9 @@ func stream(resolved *scenario.Scenario, threads, packets int) *check.Checker {
 				for n, at := range frames {
 					for range packets {
 						checker.Send(record.Send{At: at + 10*ms, Viewer: viewer, Camera: join.Camera, Stamp: n, Size: 100})
+					}
+					if n%fps == 0 {
+						checker.Drop(record.Drop{At: at, Viewer: viewer, Camera: record.NoCamera, Random: true})
 					}
 					checker.Deliver(record.Delivery{At: at + 20*ms, Viewer: viewer, Stamp: n, Size: 1250, Digest: n})
 				}

@@ -23,20 +23,32 @@ func (v *viewer) unexcused() Times {
 	return v.counted.less(waits, v.blamed)
 }
 
-// calm returns the time that is steady and lossless, in which nothing may freeze.
-func (v *viewer) calm() Times { return v.unexcused().and(v.steady).less(v.impaired) }
+// calm returns the time that is steady and undisturbed, in which nothing may freeze.
+func (v *viewer) calm() Times {
+	judged := v.unexcused()
+	if v.reading == stricter {
+		// A hop's 2 s are for the first frame, and end when that comes.
+		var early Times
+		for _, fz := range v.freezes {
+			w := fz.watch
+			early.addIf(fz.before == nil, Span{fz.To, min(w.To, w.From+pictureLimit+w.camera.keyframeWait())})
+		}
+		judged = union(judged, early.and(v.feasible).less(v.blamed))
+	}
+	return judged.and(v.steady).less(v.disturbed())
+}
 
 // judgeFlow holds base_flows.
 func (v *viewer) judgeFlow() {
-	tally, calm := &v.tallies[BaseFlows], v.calm()
-	tally.Checked += int64(len(calm) + len(v.falls))
+	tally, calm := v.cases(BaseFlows), v.calm()
+	tally.checked += int64(len(calm) + len(v.falls))
 	for _, w := range v.watches {
-		tally.Checked += int64(len(v.feasible.within(w.From, w.To)))
+		tally.checked += int64(len(v.feasible.within(w.From, w.To)))
 	}
 	for i := range v.freezes {
 		fz := &v.freezes[i]
 		if !v.judgeWait(fz) && len(fz.overdue(calm)) > 0 {
-			tally.fail(calm.within(fz.From, fz.To)[0].From, "froze for %s (limit %s) on a steady, lossless link, %s", brief(fz.Length()), brief(fz.limit), fz.between())
+			tally.fail(calm.within(fz.From, fz.To)[0].From, "froze for %s (limit %s) on a steady link that lost nothing, %s", brief(fz.Length()), brief(fz.limit), fz.between())
 		}
 	}
 
@@ -44,7 +56,7 @@ func (v *viewer) judgeFlow() {
 	if len(impaired) == 0 {
 		return
 	}
-	tally.Checked++
+	tally.checked++
 	if frozen := v.frozen().and(impaired); 100*frozen.length() > impaired.length() {
 		worst := frozen.longest()
 		tally.fail(worst.From, "was frozen for %s of %s under loss or cross traffic (%s), in %d freezes, of which this was the longest: %s",
@@ -68,7 +80,7 @@ func (v *viewer) judgeWait(fz *freeze) (broke bool) {
 			from, since = fall, "a fall in capacity"
 		}
 		if s.To-from > limit {
-			v.tallies[BaseFlows].fail(from, "had no picture %s after %s, %s", brief(s.To-from), since, fz.between())
+			v.cases(BaseFlows).fail(from, "had no picture %s after %s, %s", brief(s.To-from), since, fz.between())
 			broke = true
 		}
 	}

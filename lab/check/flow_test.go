@@ -107,7 +107,7 @@ func TestFrozenShareUnderLoss(t *testing.T) {
 		{"the same under cross traffic", frozen("cross: [{kind: cbr, rate: 1Mbps}]", s+frameTime), "base_flows"},
 		{"loss on the uplink is loss too", frozen("delay: 0ms", s).with(func(sc *script) {
 			sc.uplink, sc.layers = "loss: {rate: 1%}", plan{50 * s: none, 50*s + 400*ms: top}
-		}), ""},
+		}), "+base_flows"},
 		{"above 2% loss it is only reported", frozen("loss: {rate: 3%}", 2*s), ""},
 		{"though the 2 s limit holds", frozen("loss: {rate: 3%}", 2*s+frameTime), "base_flows"},
 	})

@@ -18,8 +18,8 @@ func (v *viewer) judgeLayer() {
 	if len(judged) == 0 {
 		return
 	}
-	tally := &v.tallies[RightLayer]
-	tally.Checked++
+	tally := v.cases(RightLayer)
+	tally.checked++
 	wrong := judged.less(v.onLayer(func(layer int) Times { return union(v.belowTarget[layer], v.forbidden[layer]) }))
 	if 100*wrong.length() <= judged.length() {
 		return
@@ -60,8 +60,8 @@ func (v *viewer) judgeChanges() {
 	if len(v.steady) == 0 {
 		return
 	}
-	tally, changes := &v.tallies[Steady], v.steadyChanges()
-	tally.Checked++
+	tally, changes := v.cases(Steady), v.steadyChanges()
+	tally.checked++
 	for i := maxChanges; i < len(changes); i++ {
 		first, c := changes[i-maxChanges], changes[i]
 		if apart := v.steady.within(first.at, c.at).length(); apart < changeWindow {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/steadycast/steadycast/lab/record"
 )
 
 // wakingWrite is how soon after a pause a relay's one unchecked write must leave.
@@ -12,14 +14,14 @@ const wakingWrite = 10 * time.Millisecond
 // judgeDeliveredFeed holds that no frame comes from a relay that was left.
 // Going back to one is a failover of its own: on a new session.
 func (v *viewer) judgeDeliveredFeed() {
-	tally := &v.tallies[OneFeed]
+	tally := v.cases(OneFeed)
 	left := map[source]bool{}
 	for i := 1; i < len(v.runs); i++ {
 		before, after := &v.runs[i-1], &v.runs[i]
 		if before.source.relay == after.source.relay {
 			continue
 		}
-		tally.Checked++
+		tally.checked++
 		if left[after.source] {
 			tally.fail(after.first.delivered, "was handed a frame from relay %d after one from its successor, relay %d",
 				after.source.relay, before.source.relay)
@@ -31,7 +33,7 @@ func (v *viewer) judgeDeliveredFeed() {
 
 // judgeSentFeed holds that on the wire each relay stops before the next starts.
 func (v *viewer) judgeSentFeed(faults *faults) {
-	tally, stints := &v.tallies[OneFeed], v.wire.stints
+	tally, stints := v.cases(OneFeed), v.wire.stints
 	seen := map[source]bool{}
 	var current stint
 	for i, s := range stints {
@@ -40,13 +42,13 @@ func (v *viewer) judgeSentFeed(faults *faults) {
 		case s.relay == current.relay:
 			s.last = max(s.last, current.last)
 		case !seen[s.source]:
-			tally.Checked++
+			tally.checked++
 			if current.last > s.first {
 				tally.fail(s.first, "was sent to by relay %d until %s after relay %d had begun", current.relay, brief(current.last-s.first), s.relay)
 			}
 		default:
-			tally.Checked++
-			if s.last-s.first > oneWrite || s.first-faults.woke(s.relay, s.first) > wakingWrite {
+			tally.checked++
+			if s.last-s.first > oneWrite || s.first-faults.woke(s.relay, s.first, record.Pause, record.Stall) > wakingWrite {
 				tally.fail(s.first, "was sent to by relay %d for %s, after relay %d had taken over", s.relay, brief(s.last-s.first), current.relay)
 			}
 			continue

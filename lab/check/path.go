@@ -30,6 +30,7 @@ type pathState struct {
 	noisy       bool // a layer is required only at 80%
 	impaired    bool // loss or cross traffic: some freezing is allowed
 	harsh       bool // a trace or heavy loss: freezing is only reported
+	contested   bool // cross traffic or a trace: a freeze needs no lost packet
 	greedy      bool
 }
 
@@ -65,6 +66,7 @@ func (p path) at(t time.Duration) pathState {
 		s.noisy = s.noisy || l.Spec.Batch > 0
 		s.impaired = s.impaired || state.cross || l.Spec.Loss.Rate > 0
 		s.harsh = s.harsh || state.trace
+		s.contested = s.contested || state.cross || state.trace
 		s.greedy = s.greedy || state.greedy
 		survive *= 1 - l.Spec.Loss.Rate
 		jitter = math.Hypot(jitter, float64(l.Spec.Jitter))

@@ -10,6 +10,9 @@ const gapSlack = 20 * time.Millisecond
 
 // picture is what a viewer saw, worked out from its runs.
 type picture struct {
+	reading   reading
+	forbidden [maxLayers]Times // by layer: oversized, or above the fair share of a crowded queue
+
 	on      [maxLayers]Times // not frozen, and on that layer
 	layers  Steps[int]       // the same by time, with NoPicture between
 	freezes []freeze
@@ -19,6 +22,8 @@ type picture struct {
 	failovers []failover
 	regaining Times // the grace after each failover
 	blamed    Times // frozen by a relay fault, and so for failover alone to judge
+
+	safeLayers map[*run]int // for each restart, the highest that safe_restart allows
 }
 
 // freeze is a time without a picture: a gap between frames that was too long,
@@ -51,7 +56,8 @@ func (v *viewer) runAt(t time.Duration) *run {
 }
 
 // workOutPicture divides every watch into time on a layer and time frozen.
-func (v *viewer) workOutPicture(faults *faults) {
+func (v *viewer) workOutPicture(r reading, forbidden [maxLayers]Times, faults *faults) {
+	v.picture = picture{reading: r, forbidden: forbidden}
 	v.layers.set(0, Absent)
 	next := 0
 	for i := range v.watches {
@@ -115,10 +121,14 @@ func (v *viewer) gapLimit(gap *freeze, faults *faults) time.Duration {
 		return freezeLimit
 	}
 	camera := gap.watch.camera
+	// The gap reaches the viewer later than it left the relay.
+	left := gap.before.last.captured
+	if v.reading == stricter {
+		left = max(left, gap.From-v.path.at(gap.From).delay-v.backbone.Delay)
+	}
 	var stalled Times
 	for _, f := range faults.stalls {
-		// The gap reaches the viewer later than it left the relay.
-		from, to := max(f.From, gap.before.last.captured), min(f.To, gap.To)
+		from, to := max(f.From, left), min(f.To, gap.To)
 		stalled.addIf(from < to && v.crosses(f.Relay, max(from, gap.From)), Span{from, to})
 	}
 	least := camera.FrameTime() + stalled.length()

@@ -22,7 +22,6 @@ type score struct {
 func (v *viewer) judge(faults *faults) score {
 	v.findFailovers(faults)
 	s := score{viewer: v, watched: v.watching.length(), counted: v.counted.length(), failovers: v.judgeFailovers()}
-	v.wire.stale.judge(&v.tallies[Fresh], faults)
 	v.judgeDeliveredFeed()
 	v.judgeSentFeed(faults)
 	v.judgeRestarts(faults)

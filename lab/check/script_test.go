@@ -34,6 +34,7 @@ type script struct {
 	link     string        // the viewers' link, as in a scenario
 	trace    *netem.Trace  // in place of its capacity
 	uplink   string
+	backbone string
 	camera   string // more keys for the camera
 	viewers  int    // default 1
 	scenario string // the whole of it, in place of the above
@@ -45,6 +46,7 @@ type script struct {
 	hops    plan                            // which camera is watched
 	delays  map[time.Duration]time.Duration // added to one frame's delivery; later ones queue behind it
 	faults  []record.Fault
+	drops   []record.Drop
 	damage  func(*events)
 }
 
@@ -97,6 +99,7 @@ func (sc script) resolve(t *testing.T) *scenario.Scenario {
 name: test
 duration: %gs
 relays: 4
+backbone: {%s}
 links:
   down: {%s}
   up: {%s}
@@ -104,7 +107,7 @@ cameras:
   - {name: cam, count: 2, path: [up], fps: 25, %s}
 viewers:
   - {name: v, count: %d, path: [down], watch: {cameras: cam}, join: {at: 0s, over: 0s}}
-`, cmp.Or(sc.duration, 60*s).Seconds(), cmp.Or(sc.link, "capacity: 6Mbps"), cmp.Or(sc.uplink, "capacity: 100Mbps"),
+`, cmp.Or(sc.duration, 60*s).Seconds(), sc.backbone, cmp.Or(sc.link, "capacity: 6Mbps"), cmp.Or(sc.uplink, "capacity: 100Mbps"),
 		cmp.Or(sc.camera, "keyframe_every: 10s"), max(1, sc.viewers))
 	resolved, err := scenario.Parse("test.yaml", []byte(cmp.Or(sc.scenario, text)), scenario.Options{})
 	if err != nil {
@@ -177,6 +180,7 @@ func (sc script) judge(t *testing.T) *check.Result {
 	all = schedule(all, e.sends, func(e record.Send) time.Duration { return e.At }, checker.Send)
 	all = schedule(all, e.deliveries, func(e record.Delivery) time.Duration { return e.At }, checker.Deliver)
 	all = schedule(all, e.draws, func(e record.Draw) time.Duration { return e.At }, checker.Draw)
+	all = schedule(all, sc.drops, func(e record.Drop) time.Duration { return e.At }, checker.Drop)
 	all = schedule(all, sc.faults, func(e record.Fault) time.Duration { return e.At }, checker.Fault)
 	slices.SortFunc(all, func(a, b timed) int { return cmp.Or(cmp.Compare(a.at, b.at), a.order-b.order) })
 	for _, event := range all {
@@ -199,6 +203,7 @@ func schedule[E any](all []timed, events []E, at func(E) time.Duration, tell fun
 }
 
 // rule is a script, and the keys of exactly the promises that it breaks.
+// A key with a plus is for what only the stricter reading finds.
 type rule struct {
 	rule   string
 	script script
@@ -214,7 +219,14 @@ func holdRules(t *testing.T, rules []rule) {
 			var broken []string
 			var seen []check.Violation
 			for _, p := range result.Broken() {
-				broken, seen = append(broken, p.String()), append(seen, result.Promises[p.String()].Examples[0])
+				tally := result.Promises[p.String()]
+				if tally.Violations > 0 {
+					broken = append(broken, p.String())
+				}
+				if tally.Stricter > 0 {
+					broken = append(broken, "+"+p.String())
+				}
+				seen = append(seen, tally.Examples[0])
 			}
 			if got := strings.Join(broken, " "); got != r.breaks {
 				t.Errorf("broke %q, want %q; saw %v", got, r.breaks, seen)

@@ -42,19 +42,38 @@ func (l *link) weigh(end time.Duration) {
 	var heads []Step[int]
 	var rates []Step[units.Bitrate]
 	for _, v := range l.viewers {
+		holding := v.holding()
 		for _, w := range v.watches {
 			heads = append(heads, Step[int]{w.From, 1}, Step[int]{w.To, -1})
 			for layer, rate := range w.camera.ladder {
-				for _, s := range v.on[layer].within(w.From, w.To) {
+				for _, s := range holding[layer].within(w.From, w.To) {
 					rates = append(rates, Step[units.Bitrate]{s.From, rate}, Step[units.Bitrate]{s.To, -rate})
 				}
 			}
 		}
 	}
-	l.watchers, l.payload = total(heads), total(rates)
+	l.watchers, l.payload, l.crowded = total(heads), total(rates), nil
 	for piece := range l.pieces(Span{0, end}) {
 		l.crowded.addIf(overfills(l.payload.At(piece.From), l.room(piece.From)), piece)
 	}
+}
+
+// holding returns the time in which the viewer weighs on a shared queue with
+// each layer. A freeze must not lift the load that may have caused it, so a frozen
+// viewer holds the layer that it was last shown.
+func (v *viewer) holding() (holding [maxLayers]Times) {
+	if v.reading == original {
+		return v.on
+	}
+	for _, fz := range v.freezes {
+		if last := v.runAt(fz.From); last != nil {
+			holding[last.layer].add(fz.From, fz.To)
+		}
+	}
+	for layer, on := range v.on {
+		holding[layer] = union(holding[layer], on)
+	}
+	return holding
 }
 
 func (l *link) pieces(whole Span) func(func(Span) bool) {
@@ -67,13 +86,16 @@ func (l *link) room(t time.Duration) units.Bitrate {
 	return state.rate.Times(float64(watchers) / float64(watchers+state.flows))
 }
 
-// addCrowding forbids the layers above the fair-share one while a shared queue is crowded.
-func (v *viewer) addCrowding() {
+// withCrowding returns when each layer is forbidden: if it is oversized, or above
+// the fair-share one while a shared queue is crowded.
+func (v *viewer) withCrowding() [maxLayers]Times {
+	forbidden := v.oversized
 	for _, l := range v.path {
-		for layer := range v.forbidden {
-			v.forbidden[layer] = union(v.forbidden[layer], l.crowded.and(v.aboveFair[layer]))
+		for layer := range forbidden {
+			forbidden[layer] = union(forbidden[layer], l.crowded.and(v.aboveFair[layer]))
 		}
 	}
+	return forbidden
 }
 
 // judge holds no_lockstep, and sums the link up.
@@ -90,7 +112,7 @@ func (l *link) judge(end time.Duration) SharedLink {
 			}
 		}
 		if len(v.steady) > 0 {
-			v.tallies[NoLockstep].Checked++
+			v.cases(NoLockstep).checked++
 			steady, counts = append(steady, v.steady), append(counts, len(own))
 		}
 		summary.Layers = append(summary.Layers, v.layers)
@@ -129,7 +151,7 @@ func (l *link) judgeLockstep(changes []Step[*viewer]) (most int) {
 		most = max(most, n)
 		if n > 2 && 10*n > watchers && c.At-reported >= time.Second {
 			reported = c.At
-			c.Value.tallies[NoLockstep].fail(c.At, "made it %d of the %d viewers behind %s to change layer within a second", n, watchers, l.Name)
+			c.Value.cases(NoLockstep).fail(c.At, "made it %d of the %d viewers behind %s to change layer within a second", n, watchers, l.Name)
 		}
 	}
 	return most

@@ -18,13 +18,14 @@ const (
 // terms is what the scenario asks of the system for one viewer. Nothing that
 // the system did has a part in it.
 type terms struct {
-	watching Times
-	feasible Times
-	steady   Times
-	counted  Times // feasible, less the moments after an upset
-	impaired Times // loss or cross traffic on either path
-	harsh    Times // a trace or heavy loss on either path
-	falls    []time.Duration
+	watching  Times
+	feasible  Times
+	steady    Times
+	counted   Times // feasible, less the moments after an upset
+	impaired  Times // loss or cross traffic on either path
+	harsh     Times // a trace or heavy loss on either path
+	contested Times // cross traffic or a trace on either path
+	falls     []time.Duration
 
 	capacity Steps[units.Bitrate]
 	target   Steps[int]
@@ -32,7 +33,7 @@ type terms struct {
 	belowTarget [maxLayers]Times
 	belowHeld   [maxLayers]Times // below the target that held throughout the last 30 s
 	aboveFair   [maxLayers]Times // above the highest required layer
-	forbidden   [maxLayers]Times // by the viewer's own links, until crowding is added
+	oversized   [maxLayers]Times // forbidden by the viewer's own links
 }
 
 // upsets collects the changes of one path, a viewer's or a camera's.
@@ -87,7 +88,7 @@ func (c *camera) workOutTerms(end time.Duration) {
 	}
 }
 
-func (v *viewer) workOutTerms(lossyBackbone bool) {
+func (v *viewer) workOutTerms() {
 	if len(v.watches) == 0 {
 		return
 	}
@@ -114,13 +115,14 @@ func (v *viewer) workOutTerms(lossyBackbone bool) {
 			v.capacity.set(piece.From, now.capacity)
 			v.target.set(piece.From, target)
 			v.feasible.addIf(w.camera.feasible(up, now), piece)
-			v.impaired.addIf(now.impaired || up.impaired || lossyBackbone, piece)
+			v.impaired.addIf(now.impaired || up.impaired || v.backbone.Loss.Rate > 0, piece)
 			v.harsh.addIf(now.harsh || up.harsh, piece)
+			v.contested.addIf(now.contested || up.contested, piece)
 			for layer := range ld {
 				belowRequired[layer].addIf(layer < required, piece)
 				v.belowTarget[layer].addIf(layer < target, piece)
 				v.aboveFair[layer].addIf(layer > required, piece)
-				v.forbidden[layer].addIf(layer > ld.allowed(now.private), piece)
+				v.oversized[layer].addIf(layer > ld.allowed(now.private), piece)
 			}
 		}
 		v.watching.add(w.From, w.To)

@@ -33,6 +33,12 @@ func (ts *Times) add(from, to time.Duration) {
 	}
 }
 
+// insert adds a span that may start anywhere. It is cheap near the end.
+func (ts *Times) insert(s Span) {
+	i := ts.search(s.From - 1)
+	*ts = append((*ts)[:i], union((*ts)[i:], Times{s})...)
+}
+
 // addIf adds s if holds is true.
 func (ts *Times) addIf(holds bool, s Span) {
 	if holds {

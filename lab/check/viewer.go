@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/lab/netem"
 	"github.com/steadycast/steadycast/lab/record"
 	"github.com/steadycast/steadycast/lab/scenario"
 )
@@ -17,11 +18,13 @@ const freezeLimit = 200 * time.Millisecond
 // span time are judged from those at the end.
 type viewer struct {
 	*scenario.Viewer
-	path path
+	path     path
+	backbone *netem.Spec
 
 	mu      sync.Mutex
 	watches []watch
 	runs    []run
+	losses  Times // when a lost packet would excuse a freeze that began
 	wire    wire
 	ages    histogram
 	payload units.Bytes
@@ -30,6 +33,7 @@ type viewer struct {
 
 	terms
 	picture
+	found findings
 }
 
 // watch is the time for which a viewer asked for one camera.

@@ -136,21 +136,24 @@ func (s *staleWrites) sent(at, previous, captured time.Duration, relay, to int) 
 	s.writes = append(s.writes, staleWrite{at, previous, at - captured, relay, to})
 }
 
-// judge holds the wire's half of fresh.
-func (s *staleWrites) judge(fresh *Tally, faults *faults) {
+// judge holds the wire's half of fresh, under each reading.
+func (s *staleWrites) judge(found *findings, tally *Tally, faults *faults) {
 	// The promise sets no time on this write. This is enough for a process to
 	// be scheduled, and too little for it to have begun on new work.
 	const waking = 100 * time.Millisecond
-	fresh.Checked += s.packets
-	fresh.Violations += s.further
-	for _, w := range s.writes {
-		woke := faults.woke(w.relay, w.at)
-		switch {
-		case w.previous < woke && w.at-woke <= waking:
-		case w.age > memory:
-			fresh.fail(w.at, "relay %d sent a frame that was not captured lately", w.relay)
-		default:
-			fresh.fail(w.at, "relay %d sent a frame that was already %s old", w.relay, brief(w.age))
+	tally.Checked += s.packets
+	tally.Violations += s.further
+	for r, excusing := range [readings][]record.Action{original: {record.Pause, record.Stall}, stricter: {record.Pause}} {
+		fresh := &found[r][Fresh]
+		for _, w := range s.writes {
+			woke := faults.woke(w.relay, w.at, excusing...)
+			switch {
+			case w.previous < woke && w.at-woke <= waking:
+			case w.age > memory:
+				fresh.fail(w.at, "relay %d sent a frame that was not captured lately", w.relay)
+			default:
+				fresh.fail(w.at, "relay %d sent a frame that was already %s old", w.relay, brief(w.age))
+			}
 		}
 	}
 }

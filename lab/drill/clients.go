@@ -13,6 +13,7 @@ import (
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/lab/link"
+	"github.com/steadycast/steadycast/lab/netem"
 	"github.com/steadycast/steadycast/lab/record"
 	"github.com/steadycast/steadycast/lab/scenario"
 	"github.com/steadycast/steadycast/lab/synthetic"
@@ -36,12 +37,17 @@ func (d *drill) castClients() {
 }
 
 // gateway returns a client's way to the relays.
-func (d *drill) gateway(c *scenario.Client, side scenario.Peers) *link.Gateway {
+func (d *drill) gateway(c *scenario.Client, side scenario.Peers, index int) *link.Gateway {
 	var links []*link.Link
 	for _, i := range c.Path {
 		links = append(links, d.links[i])
 	}
 	g := &link.Gateway{Path: d.network.NewPath(links...), Publishes: side == scenario.Cameras}
+	whose := record.Drop{Viewer: index, Camera: record.NoCamera, To: record.NoRelay}
+	if g.Publishes {
+		whose.Viewer, whose.Camera = record.NoViewer, index
+	}
+	g.Dropped = func(at units.Instant, why netem.Verdict, _ *http.Request) { d.recordDrop(whose, at, why) }
 	if len(d.Relays) == 0 {
 		g.Resolve = d.resolve
 		g.Cut = func(host string, heading link.Heading) bool { return d.relayAt(host).loses(side, heading == link.Up) }
@@ -86,7 +92,7 @@ func (c *camera) run(ctx context.Context) {
 	if !c.until(ctx, 0) {
 		return
 	}
-	g := c.gateway(&c.spec.Client, scenario.Cameras)
+	g := c.gateway(&c.spec.Client, scenario.Cameras, c.index)
 	g.Watch = func(request *http.Request, answer string) link.Tap {
 		to := c.relayAt(request.URL.Host).index
 		return c.tap(link.Up, answer, func(p packet) {
@@ -153,7 +159,7 @@ func (v *viewer) run(ctx context.Context) {
 	if len(watches) == 0 || !v.until(ctx, watches[0].At) {
 		return
 	}
-	g := v.gateway(&v.spec.Client, scenario.Viewers)
+	g := v.gateway(&v.spec.Client, scenario.Viewers, v.index)
 	g.Bound = func(address netip.AddrPort) { v.public.Store(address, v) }
 	g.Watch = v.tapSession()
 	v.ask(watches[0].Camera)

@@ -9,9 +9,11 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/token"
+	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/internal/whip"
 	"github.com/steadycast/steadycast/lab/link"
 	"github.com/steadycast/steadycast/lab/netem"
+	"github.com/steadycast/steadycast/lab/record"
 	"github.com/steadycast/steadycast/lab/scenario"
 )
 
@@ -152,6 +154,11 @@ func (n *node) gatewayTo(peer *node) *link.Gateway {
 		Watch: func(request *http.Request, answer string) link.Tap {
 			camera := n.cameraAsked(request)
 			return n.tap(link.Down, answer, func(p packet) { n.sink.Carry(p.carry(camera, peer.index, n.index)) })
+		},
+		Dropped: func(at units.Instant, why netem.Verdict, offer *http.Request) {
+			if offer != nil {
+				n.recordDrop(record.Drop{Viewer: record.NoViewer, Camera: n.cameraAsked(offer), To: n.index}, at, why)
+			}
 		},
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/lab/link"
+	"github.com/steadycast/steadycast/lab/netem"
 	"github.com/steadycast/steadycast/lab/record"
 	"github.com/steadycast/steadycast/lab/scenario"
 )
@@ -40,6 +41,16 @@ func (d *drill) tap(video link.Heading, answer string, see func(packet)) link.Ta
 		if p.at = latest; ok && d.running(p.at) {
 			see(p)
 		}
+	}
+}
+
+// recordDrop completes a Drop that says only whose packet it was.
+func (d *drill) recordDrop(drop record.Drop, at units.Instant, why netem.Verdict) {
+	if !d.playing.Load() {
+		return
+	}
+	if drop.At, drop.Random = d.timeOf(at), why == netem.Lost; d.running(drop.At) {
+		d.sink.Drop(drop)
 	}
 }
 

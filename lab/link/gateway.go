@@ -12,7 +12,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/internal/whip"
+	"github.com/steadycast/steadycast/lab/netem"
 )
 
 // largestBody bounds the bodies that are read whole, to be rewritten.
@@ -34,6 +36,10 @@ type Gateway struct {
 	// Watch, if set, is shown each request that is answered with SDP, and may
 	// return a Tap for that session.
 	Watch func(request *http.Request, answer string) Tap
+	// Dropped, if set, is told of each packet that a link drops in the video's
+	// direction, with the offer that made its session. TCP's packets have none.
+	// It must not block.
+	Dropped func(at units.Instant, why netem.Verdict, offer *http.Request)
 	// Resolve, if set, turns a server's host and port into the TCP address to
 	// connect to. With the empty string, the connection is refused.
 	Resolve func(server string) string
@@ -76,6 +82,19 @@ func (g *Gateway) source(server netip.Addr) netip.Addr {
 		return g.public
 	}
 	return netip.Addr{}
+}
+
+// ways returns the directions to and from the server, for a client that sends
+// video or one that gets it.
+func (g *Gateway) ways(publishes bool, offer *http.Request) (up, down *way) {
+	forward := g.Path.forward
+	if g.Dropped != nil {
+		forward.dropped = func(at units.Instant, why netem.Verdict) { g.Dropped(at, why, offer) }
+	}
+	if publishes {
+		return &forward, &g.Path.reverse
+	}
+	return &g.Path.reverse, &forward
 }
 
 func (g *Gateway) cuts(server string, heading Heading) bool {
@@ -139,7 +158,7 @@ func (g *Gateway) divert(request *http.Request, answer string) (string, error) {
 		return "", err
 	}
 	t := &tunnel{gateway: g, host: hostPort(request.URL), server: server, inner: inner, mappings: map[netip.AddrPort]*mapping{}}
-	t.up, t.down = g.Path.ways(receivesOnly(answer))
+	t.up, t.down = g.ways(receivesOnly(answer), request)
 	if g.Watch != nil {
 		t.tap = g.Watch(request, answer)
 	}

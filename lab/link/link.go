@@ -56,7 +56,7 @@ func (l *lane) enter(at units.Instant, p *packet) {
 	l.serial++
 	fate := l.pipe.Enter(at, netem.Packet{Size: p.size, Flow: p.flow, Tag: l.serial})
 	if fate.Verdict != netem.Held {
-		p.meet(fate)
+		p.meet(at, fate)
 		return
 	}
 	if l.held == nil {
@@ -83,7 +83,7 @@ func (l *lane) happen(at units.Instant) {
 
 func (l *lane) release(now units.Instant) {
 	for tag, fate, ok := l.pipe.Leave(now); ok; tag, fate, ok = l.pipe.Leave(now) {
-		l.held[tag].meet(fate)
+		l.held[tag].meet(now, fate)
 		delete(l.held, tag)
 	}
 }
@@ -115,6 +115,7 @@ type way struct {
 	network *Network
 	loop    *loop
 	lanes   []*lane
+	dropped func(units.Instant, netem.Verdict) // if anyone asked
 }
 
 // NewPath chains links, in the order that video crosses them.
@@ -127,15 +128,6 @@ func (n *Network) NewPath(links ...*Link) *Path {
 	}
 	slices.Reverse(p.reverse.lanes)
 	return p
-}
-
-// ways returns the directions to and from the server, for a client that sends
-// video or one that gets it.
-func (p *Path) ways(publishes bool) (up, down *way) {
-	if publishes {
-		return &p.forward, &p.reverse
-	}
-	return &p.reverse, &p.forward
 }
 
 // packet is a datagram or a TCP segment on its way.
@@ -169,8 +161,11 @@ func (p *packet) happen(at units.Instant) {
 	packets.Put(p)
 }
 
-func (p *packet) meet(fate netem.Fate) {
+func (p *packet) meet(at units.Instant, fate netem.Fate) {
 	if fate.Verdict != netem.Delivered {
+		if p.way.dropped != nil {
+			p.way.dropped(at, fate.Verdict)
+		}
 		packets.Put(p)
 		return
 	}

@@ -51,7 +51,7 @@ func (g *Gateway) DialContext(ctx context.Context, network, address string) (net
 
 func (g *Gateway) connect(ctx context.Context, network, address string) (*stream, net.Conn, error) {
 	s := &stream{gateway: g, host: address, flow: g.Path.network.flows.Add(1)}
-	s.ways[Up], s.ways[Down] = g.Path.ways(g.Publishes)
+	s.ways[Up], s.ways[Down] = g.ways(g.Publishes, nil)
 	began := time.Now()
 	if !s.cross(ctx, Up, 0, firstTimeout) || !s.cross(ctx, Down, 0, firstTimeout) {
 		return nil, nil, &net.OpError{Op: "dial", Net: network, Err: context.DeadlineExceeded}

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -84,6 +85,12 @@ func parse(line string, s *scenario.Scenario) (event, error) {
 	case "send":
 		e := Send{at, viewer(), relay(0), uint64(f.any("session")), camera(), f.kind(), f.uint32("stamp"), f.size()}
 		tell = func(to Sink) { to.Send(e) }
+	case "drop":
+		e := Drop{at, f.index("viewer", NoViewer, len(s.Viewers)), f.index("camera", NoCamera, len(s.Cameras)), relay(NoRelay), f.flag("random")}
+		if (e.Viewer == NoViewer) == (e.Camera == NoCamera) && f.err == nil {
+			f.err = errors.New("it must name a viewer or a camera, and have -1 for the other")
+		}
+		tell = func(to Sink) { to.Drop(e) }
 	case "watch":
 		e := Watch{at, viewer(), f.index("camera", NoCamera, len(s.Cameras))}
 		tell = func(to Sink) { to.Watch(e) }

@@ -17,12 +17,13 @@ import (
 // events of different viewers or cameras do not wait for one another.
 //
 // Callers keep three rules. The events of one source (a camera, a viewer, one
-// session of a relay) come in time order. A Capture comes before any event
+// session of a relay) come in time order, Drops aside. A Capture comes before any event
 // about its frame. And no source runs more than Skew ahead of another.
 type Sink interface {
 	Capture(Capture)
 	Carry(Carry)
 	Send(Send)
+	Drop(Drop)
 	Watch(Watch)
 	Deliver(Delivery)
 	Draw(Draw)
@@ -36,6 +37,7 @@ const Skew = 2 * time.Second
 // Stand-ins for a number.
 const (
 	NoCamera = -1 // Watch.Camera of a viewer who leaves
+	NoViewer = -1 // Drop.Viewer of a camera's packet
 	NoRelay  = -1 // Carry.From of a camera's own packet; Fault.Relay of ControlDown
 )
 
@@ -86,6 +88,16 @@ type Send struct {
 	Kind    Kind
 	Stamp   uint32      // its RTP timestamp
 	Size    units.Bytes // with all headers, IP's included
+}
+
+// Drop is one packet of any kind that a link dropped in the video's direction:
+// on a viewer's path, on a camera's, or on the backbone. A cut drops none.
+type Drop struct {
+	At     time.Duration // when it came to that link, or left a CoDel queue there
+	Viewer int           // whom it was for; or else NoViewer, and
+	Camera int           // whose it was, which is NoCamera with a viewer
+	To     int           // the relay that it was for, on the backbone; elsewhere NoRelay
+	Random bool          // by the link's random loss, and not by its queue, policer or outage
 }
 
 // Watch is a viewer's request for a camera: a join, a hop, or with NoCamera a leave.

@@ -19,6 +19,7 @@ type log []any
 func (l *log) Capture(e Capture)  { *l = append(*l, e) }
 func (l *log) Carry(e Carry)      { *l = append(*l, e) }
 func (l *log) Send(e Send)        { *l = append(*l, e) }
+func (l *log) Drop(e Drop)        { *l = append(*l, e) }
 func (l *log) Watch(e Watch)      { *l = append(*l, e) }
 func (l *log) Deliver(e Delivery) { *l = append(*l, e) }
 func (l *log) Draw(e Draw)        { *l = append(*l, e) }
@@ -69,6 +70,7 @@ func TestEveryEventSurvivesTheFile(t *testing.T) {
 		s.Capture(Capture{1, 1, 2, math.MaxUint32, true, 5000, Digest([]byte("frame"))})
 		s.Carry(Carry{2, 1, NoRelay, 2, Repair, 7, 1200})
 		s.Send(Send{3, 3, 2, math.MaxUint64, 1, Padding, 8, 1100})
+		s.Drop(Drop{4, NoViewer, 1, 2, true})
 		s.Watch(Watch{4, 3, NoCamera})
 		s.Deliver(Delivery{5, 3, 2, 9, 10, 11, 12})
 		s.Draw(Draw{5, 3, true, 1, 2, math.MaxUint32})
@@ -115,6 +117,7 @@ func TestABadRecordSaysWhereAndWhat(t *testing.T) {
 		start + "watch 0 0 0 0\nend\n":              `bad:3: watch: "0" is left over`,
 		start + "capture 0 0 3 0 0 1 1\nend\n":      `bad:3: capture: layer is "3"`,
 		start + "fault 0 0 0 crash all both\nend\n": `bad:3: fault: action is "crash"`,
+		start + "drop 0 -1 -1 -1 1\nend\n":          `bad:3: drop: it must name a viewer or a camera`,
 		start + "glance 0\nend\n":                   `bad:3: "glance" is no kind of event`,
 	} {
 		path := filepath.Join(t.TempDir(), "bad")

@@ -8,6 +8,7 @@ type tee struct{ a, b Sink }
 func (t tee) Capture(e Capture)  { t.a.Capture(e); t.b.Capture(e) }
 func (t tee) Carry(e Carry)      { t.a.Carry(e); t.b.Carry(e) }
 func (t tee) Send(e Send)        { t.a.Send(e); t.b.Send(e) }
+func (t tee) Drop(e Drop)        { t.a.Drop(e); t.b.Drop(e) }
 func (t tee) Watch(e Watch)      { t.a.Watch(e); t.b.Watch(e) }
 func (t tee) Deliver(e Delivery) { t.a.Deliver(e); t.b.Deliver(e) }
 func (t tee) Draw(e Draw)        { t.a.Draw(e); t.b.Draw(e) }

@@ -18,7 +18,7 @@ import (
 
 // The lines that open and close a record.
 const (
-	magic   = "steadycast-record 1"
+	magic   = "steadycast-record 2"
 	trailer = "end"
 )
 
@@ -85,6 +85,11 @@ func (w *Writer) Carry(e Carry) {
 // Send implements Sink.
 func (w *Writer) Send(e Send) {
 	w.line("send", e.At, int64(e.Viewer), int64(e.Relay), int64(e.Session), int64(e.Camera), int64(e.Kind), int64(e.Stamp), int64(e.Size))
+}
+
+// Drop implements Sink.
+func (w *Writer) Drop(e Drop) {
+	w.line("drop", e.At, int64(e.Viewer), int64(e.Camera), int64(e.To), flag(e.Random))
 }
 
 // Watch implements Sink.

@@ -31,10 +31,11 @@ type Diary struct {
 
 // tick is what happened in one observeEvery.
 type tick struct {
-	sent    [record.Padding + 1]units.Bytes
-	frames  int
-	oldest  time.Duration
-	opinion string // of a relay, at its end
+	sent          [record.Padding + 1]units.Bytes
+	frames        int
+	lost, dropped int // packets of its own or its cameras': at random, and otherwise
+	oldest        time.Duration
+	opinion       string // of a relay, at its end
 }
 
 type note struct {
@@ -89,7 +90,7 @@ func (d *Diary) write(wanted bool, at time.Duration, f func(*tick)) {
 	if wanted {
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		f(&d.ticks[(at+observeEvery-1)/observeEvery])
+		f(&d.ticks[min(int((at+observeEvery-1)/observeEvery), len(d.ticks)-1)])
 	}
 }
 
@@ -110,6 +111,17 @@ func (d *Diary) Draw(record.Draw) {}
 // Send implements record.Sink.
 func (d *Diary) Send(e record.Send) {
 	d.write(e.Viewer == d.viewer, e.At, func(t *tick) { t.sent[e.Kind] += e.Size })
+}
+
+// Drop implements record.Sink.
+func (d *Diary) Drop(e record.Drop) {
+	d.write(e.Viewer == d.viewer || d.cameras[e.Camera], e.At, func(t *tick) {
+		if e.Random {
+			t.lost++
+		} else {
+			t.dropped++
+		}
+	})
 }
 
 // Watch implements record.Sink.
@@ -156,14 +168,15 @@ func (d *Diary) Observe(at time.Duration, viewer, relay int, s relays.ViewerStat
 }
 
 // Print writes the diary in order of time. Lines with a star are events; the
-// others sum up the quarter second before.
+// others sum up the quarter second before: video, repair and padding sent, and
+// packets lost at random and to queues or outages.
 func (d *Diary) Print(w io.Writer) {
 	lines := slices.Clone(d.notes)
 	for i, t := range d.ticks {
 		if t != (tick{}) {
 			kbps := func(kind record.Kind) units.Bitrate { return t.sent[kind].Over(observeEvery) / units.Kbps }
-			lines = append(lines, note{time.Duration(i) * observeEvery, fmt.Sprintf("sent %4d+%dr+%dp kbps, got %d frames, oldest %3dms%s",
-				kbps(record.Video), kbps(record.Repair), kbps(record.Padding), t.frames, t.oldest.Milliseconds(), t.opinion)})
+			lines = append(lines, note{time.Duration(i) * observeEvery, fmt.Sprintf("sent %4d+%dr+%dp kbps, lost %d+%dq, got %d frames, oldest %3dms%s",
+				kbps(record.Video), kbps(record.Repair), kbps(record.Padding), t.lost, t.dropped, t.frames, t.oldest.Milliseconds(), t.opinion)})
 		}
 	}
 	slices.SortFunc(lines, func(a, b note) int { return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.text, b.text)) })

@@ -7,6 +7,8 @@ import (
 	"github.com/steadycast/steadycast/internal/prefetch"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/lab/netem"
+	"github.com/steadycast/steadycast/lab/record"
+	"github.com/steadycast/steadycast/lab/scenario"
 	"github.com/steadycast/steadycast/lab/vtime"
 )
 
@@ -91,12 +93,13 @@ func (p *packet) enter(at time.Duration) {
 	if fate.Verdict == netem.Held {
 		pipe.hold(p)
 	} else {
-		p.meet(fate)
+		p.meet(at, fate)
 	}
 }
 
-func (p *packet) meet(fate netem.Fate) {
+func (p *packet) meet(at time.Duration, fate netem.Fate) {
 	if fate.Verdict != netem.Delivered {
+		p.recordDrop(at, fate.Verdict)
 		p.stock().release(p)
 		return
 	}
@@ -104,6 +107,22 @@ func (p *packet) meet(fate netem.Fate) {
 		p.stock().clone(p).reach(time.Duration(fate.Arrives))
 	}
 	p.reach(time.Duration(fate.Arrives))
+}
+
+// recordDrop tells the record of a packet that was going the video's way.
+func (p *packet) recordDrop(at time.Duration, why netem.Verdict) {
+	drop := record.Drop{At: at, Viewer: record.NoViewer, Camera: record.NoCamera, To: record.NoRelay, Random: why == netem.Lost}
+	switch {
+	case p.to.kind == scenario.Viewers:
+		drop.Viewer = p.to.index
+	case p.from.kind == scenario.Cameras:
+		drop.Camera = p.from.index
+	case p.to.kind == scenario.Cluster && p.end != nil && p.end.dialled: // that relay pulls a camera
+		drop.Camera, drop.To = p.end.camera, p.to.index
+	default:
+		return
+	}
+	p.from.sim.sink.Drop(drop)
 }
 
 // reach has the packet come to its next pipe, or to its host, at a time.
@@ -153,7 +172,7 @@ func (p *pipe) leave() {
 		}
 		leaving := p.held[tag]
 		delete(p.held, tag)
-		leaving.meet(fate)
+		leaving.meet(p.island.Now(), fate)
 	}
 	p.timer.Set(time.Duration(p.model.Due()))
 }

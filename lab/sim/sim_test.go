@@ -29,6 +29,7 @@ type witness struct {
 	mu         sync.Mutex
 	digests    map[string]uint32
 	sends      []record.Send
+	drops      []record.Drop
 	deliveries []record.Delivery
 	faults     []record.Fault
 }
@@ -44,6 +45,7 @@ func (w *witness) Capture(record.Capture) {}
 func (w *witness) Watch(record.Watch)     {}
 func (w *witness) Draw(record.Draw)       {}
 func (w *witness) Status(record.Status)   {}
+func (w *witness) Drop(e record.Drop)     { w.locked(func() { w.drops = append(w.drops, e) }) }
 func (w *witness) Fault(e record.Fault)   { w.locked(func() { w.faults = append(w.faults, e) }) }
 func (w *witness) Carry(e record.Carry)   { w.locked(func() { w.saw(e, "carry", e.Camera, e.From) }) }
 
@@ -159,6 +161,46 @@ func TestOnlyASystemThatDoesItsJobPasses(t *testing.T) {
 		if result.Held() != (tc.breaks == nil) || slices.ContainsFunc(tc.breaks, func(p check.Promise) bool { return !slices.Contains(broken, p) }) {
 			t.Errorf("%s broke %v, want %v", tc.system, broken, tc.breaks)
 		}
+	}
+}
+
+func TestDropsAreRecordedWithTheirOwnerAndCause(t *testing.T) {
+	t.Parallel()
+	w, _ := run(t, `
+duration: 10s
+relays: 3
+backbone: {loss: {rate: 5%}}
+links:
+  lossy: {loss: {rate: 5%}}
+  backward: {reverse: {loss: {rate: 5%}}}
+  dark: {outages: [{at: 5s, for: 1s}]}
+cameras: [{name: clean, path: [backward], layers: [300kbps]}, {name: lossy, path: [lossy], layers: [300kbps]}]
+viewers:
+  - {name: lossy, path: [lossy], watch: {cameras: clean}, join: {at: 1s, over: 0s}}
+  - {name: dark, path: [dark], watch: {cameras: clean}, join: {at: 1s, over: 0s}}
+  - {name: clean, count: 4, path: [backward], watch: {cameras: clean}, join: {at: 1s, over: 0s}}
+faults: [{at: 3s, do: isolate, relay: busiest, from: viewers}]
+`, sim.Options{})
+	got := map[record.Drop]bool{}
+	for _, d := range w.drops {
+		d.At, d.To = 0, min(d.To, 0) // whichever relay pulled
+		got[d] = true
+	}
+	if want := map[record.Drop]bool{
+		{Viewer: 0, Camera: record.NoCamera, To: record.NoRelay, Random: true}: true,
+		{Viewer: 1, Camera: record.NoCamera, To: record.NoRelay}:               true,
+		{Viewer: record.NoViewer, Camera: 1, To: record.NoRelay, Random: true}: true,
+		{Viewer: record.NoViewer, Camera: 0, Random: true}:                     true,
+	}; !maps.Equal(got, want) {
+		t.Errorf("recorded %+v, want %+v", got, want)
+	}
+}
+
+func TestAnEncodersDelayIsPartOfAFramesAge(t *testing.T) {
+	t.Parallel()
+	_, result := run(t, strings.NewReplacer("45s", "5s", "1.2Mbps]", "1.2Mbps], encode_delay: 150ms").Replace(calm), sim.Options{})
+	if age := result.Latency; age.P50 < 150+10+40 {
+		t.Errorf("ages are %+v, less than the encoder and the links take", age)
 	}
 }
 
