@@ -178,3 +178,24 @@ func FuzzCandidates(f *testing.F) {
 		}
 	})
 }
+
+func TestDropsAreToldWithTheirSessionsOffer(t *testing.T) {
+	l, told := NewLink(netem.Spec{}, time.Now(), 1), make(chan netem.Verdict, 1)
+	g := newGateway(t, l)
+	g.Dropped = func(_ units.Instant, why netem.Verdict, offer *http.Request) {
+		if offer != nil {
+			told <- why
+		}
+	}
+	c := newCall(t, g, "sendonly")
+	l.Reshape(netem.Spec{Lane: netem.Lane{Loss: netem.Loss{Rate: 1}}})
+	c.down("in vain")
+	select {
+	case why := <-told:
+		if why != netem.Lost {
+			t.Errorf("the packet was %v, want lost", why)
+		}
+	case <-time.After(patience):
+		t.Error("nobody was told")
+	}
+}

@@ -13,6 +13,9 @@ import (
 // promise must hold in all: faults may never cost a right answer.
 var missed = map[check.Promise]int{check.Failover: 1, check.BaseFlows: 2}
 
+// missedStricter is in how many the stricter reading finds more. It may only shrink.
+var missedStricter = map[check.Promise]int{}
+
 func TestThePromisesHoldUnderRandomFaults(t *testing.T) {
 	seeds := make(sweep.Seeds, 24)
 	if testing.Short() {
@@ -32,14 +35,21 @@ func TestThePromisesHoldUnderRandomFaults(t *testing.T) {
 		t.Fatal(err)
 	}
 	for promise := range check.Promises {
-		broken := map[uint64]check.Violation{}
+		broken, stricter := map[uint64]check.Violation{}, map[uint64]check.Violation{}
 		for i, result := range results {
-			if tally := result.Promises[promise.String()]; tally.Violations > 0 {
+			tally := result.Promises[promise.String()]
+			if tally.Violations > 0 {
 				broken[seeds[i]] = tally.Examples[0]
+			}
+			if tally.Stricter > 0 {
+				stricter[seeds[i]] = tally.Examples[len(tally.Examples)-1]
 			}
 		}
 		if len(broken) > missed[promise] {
 			t.Errorf("%v broke in %d schedules, where %d are known; by seed of steadycast search --cluster: %v", promise, len(broken), missed[promise], broken)
+		}
+		if len(stricter) > missedStricter[promise] {
+			t.Errorf("read more strictly, %v broke in %d schedules, where %d are known: %v", promise, len(stricter), missedStricter[promise], stricter)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/steadycast/steadycast/lab/report"
@@ -61,29 +62,37 @@ func mustHold(t *testing.T, name string, misses map[miss]int64) {
 		t.Fatal(err)
 	}
 	for promise, tally := range verdict.Promises {
-		switch most, known := misses[miss{name, promise}]; {
-		case tally.Violations > most:
-			t.Errorf("%v broke %d times, where %d are known; first at %v", promise, tally.Violations, most, tally.Examples[0])
-		case known && tally.Violations == 0:
-			t.Errorf("%v holds now: take its row out of known-misses.md", promise)
+		for stricter, times := range map[bool]int64{false: tally.Violations, true: tally.Stricter} {
+			m := miss{name, promise, stricter}
+			switch most, known := misses[m]; {
+			case times > most:
+				t.Errorf("%+v: it broke %d times, where %d are known; such as %v", m, times, most, tally.Examples)
+			case known && times == 0:
+				t.Errorf("%+v: it holds now, so take its row out of known-misses.md", m)
+			}
 		}
 	}
 }
 
-type miss struct{ scenario, promise string }
+type miss struct {
+	scenario, promise string
+	stricter          bool
+}
 
-// knownMisses reads the table of promises that are known to break, and how often.
+// knownMisses reads the two tables of promises that are known to break, and how often.
 func knownMisses(t *testing.T) map[miss]int64 {
 	text, err := os.ReadFile(filepath.Join(root, "known-misses.md"))
 	if err != nil {
 		t.Fatal(err)
 	}
 	misses := map[miss]int64{}
-	for _, row := range regexp.MustCompile("(?m)^\\| `(.+?)` \\| `(\\w+)` \\| (\\d+) \\| .+ \\|$").FindAllStringSubmatch(string(text), -1) {
-		if row[2] == "decodable" || row[2] == "fresh" || row[2] == "one_feed" {
-			t.Fatalf("%s: %s is a wrong picture, which is never a miss to live with", row[1], row[2])
+	for i, table := range strings.SplitN(string(text), "\n## Under the stricter reading\n", 2) {
+		for _, row := range regexp.MustCompile("(?m)^\\| `(.+?)` \\| `(\\w+)` \\| (\\d+) \\| .+ \\|$").FindAllStringSubmatch(table, -1) {
+			if row[2] == "decodable" || row[2] == "fresh" || row[2] == "one_feed" {
+				t.Fatalf("%s: %s is a wrong picture, which is never a miss to live with", row[1], row[2])
+			}
+			misses[miss{row[1], row[2], i > 0}], _ = strconv.ParseInt(row[3], 10, 64)
 		}
-		misses[miss{row[1], row[2]}], _ = strconv.ParseInt(row[3], 10, 64)
 	}
 	return misses
 }
