@@ -47,7 +47,7 @@ func TestABrowserIsJudgedByItsScreen(t *testing.T) {
 	holdRules(t, []rule{
 		{"every frame drawn", inBrowser(script{}, nil), ""},
 		{"a frame drawn at 400 ms", late(400 * ms), ""},
-		{"a frame drawn at 401 ms", late(401 * ms), "fresh"},
+		{"a frame drawn at 401 ms", late(401 * ms), "+fresh"},
 		{"a damaged picture", inBrowser(script{}, func(e *events) { e.draw(40 * s).Intact = false }), "decodable"},
 		{"another camera's picture", inBrowser(script{}, func(e *events) { e.draw(40 * s).Camera = 1 }), "decodable"},
 		{"a picture that nobody captured", inBrowser(script{}, func(e *events) { e.draw(40 * s).Stamp = 1 << 20 }), "decodable"},

@@ -36,7 +36,7 @@ func (ts *tallies) enter(found *findings) {
 		t, first, second := &ts[p], found[original][p].failed, found[stricter][p].failed
 		t.Checked += found[stricter][p].checked
 		t.Violations += int64(len(first))
-		t.Examples = append(t.Examples, first[:min(len(first), examplesPerClient-len(t.Examples))]...)
+		t.Examples = append(t.Examples, first[:min(len(first), examplesPerClient)]...)
 
 		surplus := max(0, len(second)-len(first))
 		t.Stricter += int64(surplus)

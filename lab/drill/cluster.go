@@ -156,8 +156,12 @@ func (n *node) gatewayTo(peer *node) *link.Gateway {
 			return n.tap(link.Down, answer, func(p packet) { n.sink.Carry(p.carry(camera, peer.index, n.index)) })
 		},
 		Dropped: func(at units.Instant, why netem.Verdict, offer *http.Request) {
-			if offer != nil {
-				n.recordDrop(record.Drop{Viewer: record.NoViewer, Camera: n.cameraAsked(offer), To: n.index}, at, why)
+			if offer == nil {
+				return
+			}
+			// A session that only watches over a neighbour asks for no camera.
+			if camera := n.cameraAsked(offer); camera != record.NoCamera {
+				n.recordDrop(record.Drop{Viewer: record.NoViewer, Camera: camera, To: n.index}, at, why)
 			}
 		},
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/prefetch"
+	relays "github.com/steadycast/steadycast/internal/relay"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/lab/netem"
 	"github.com/steadycast/steadycast/lab/record"
@@ -117,7 +118,7 @@ func (p *packet) recordDrop(at time.Duration, why netem.Verdict) {
 		drop.Viewer = p.to.index
 	case p.from.kind == scenario.Cameras:
 		drop.Camera = p.from.index
-	case p.to.kind == scenario.Cluster && p.end != nil && p.end.dialled: // that relay pulls a camera
+	case p.to.kind == scenario.Cluster && p.end != nil && p.end.dialled && !relays.IsNeighbour(p.end.request): // it pulls a camera
 		drop.Camera, drop.To = p.end.camera, p.to.index
 	default:
 		return
