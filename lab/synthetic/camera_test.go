@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/lab/encoder"
 	"github.com/steadycast/steadycast/lab/record"
 	"github.com/steadycast/steadycast/lab/scenario"
 )
@@ -115,5 +116,81 @@ func TestFramesFollowTheCamerasClockAndWaitForTheEncoder(t *testing.T) {
 	}
 	if len(digests) != frames {
 		t.Errorf("%d frames have only %d digests", frames, len(digests))
+	}
+}
+
+func using(name encoder.Name) *scenario.Camera {
+	spec := usual()
+	spec.Encoder = name
+	return spec
+}
+
+func TestARecordingIsScaledToTheLayersAndTheFrameRate(t *testing.T) {
+	const length = 5 * time.Minute
+	for _, name := range encoder.Names {
+		for fps, period := range map[float64]time.Duration{30: time.Second, 15: 10 * time.Second, 60: 2 * time.Second} {
+			spec := using(name)
+			spec.Layers, spec.FPS, spec.KeyframeEvery = []units.Bitrate{150 * units.Kbps, 2500 * units.Kbps}, fps, period
+			for l, frames := range film(spec, length) {
+				var total units.Bytes
+				for _, f := range frames {
+					total += f.Size
+				}
+				if got := total.Over(length); math.Abs(float64(got)/float64(spec.Layers[l])-1) > 0.05 {
+					t.Errorf("%s at %v fps, with a keyframe every %v: the rate is %v, want %v", name, fps, period, got, spec.Layers[l])
+				}
+			}
+		}
+	}
+}
+
+func TestAReplayFollowsFromTheSeedAndItsOwnLayersRequests(t *testing.T) {
+	spec := using("libvpx")
+	calm, asked := film(spec, time.Minute), film(spec, time.Minute, 12*time.Second)
+	if slices.Equal(calm[0], asked[0]) || !slices.Equal(calm[1], asked[1]) {
+		t.Error("a request should change its own layer, and no other")
+	}
+	spec.Seed++
+	if slices.EqualFunc(calm[0], film(spec, time.Minute)[0], func(a, b record.Capture) bool { return a.Size == b.Size }) {
+		t.Error("another seed gave the same sizes")
+	}
+}
+
+func TestChromiumIgnoresARequestWithin300msOfTheLastThatItHeeded(t *testing.T) {
+	const ms = time.Millisecond
+	for name, want := range map[encoder.Name]int{"chromium": 2, "x264": 3} {
+		spec := using(name)
+		spec.KeyframeEvery = time.Hour
+		if got := keyframes(film(spec, 3*time.Second, 2000*ms, 2200*ms, 2400*ms)[0])[1:]; len(got) != want {
+			t.Errorf("%s answered three requests, 200 ms apart, with %d keyframes, want %d", name, len(got), want)
+		}
+	}
+}
+
+func TestARealEncoderSometimesAnswersAFrameLate(t *testing.T) {
+	spec := using("libvpx")
+	spec.Layers = []units.Bitrate{3500 * units.Kbps}
+	var requests []time.Duration
+	for s := range 30 {
+		requests = append(requests, time.Duration(s+1)*time.Second)
+	}
+	late := func(f record.Capture) bool { return f.At%time.Second > spec.FrameTime() }
+	if got := keyframes(film(spec, 31*time.Second, requests...)[0])[1:]; !slices.ContainsFunc(got, late) || len(got) != len(requests) {
+		t.Errorf("the keyframes were %v", got)
+	}
+}
+
+func TestChromiumAtRestFollowsAKeyframeWithLargerFramesAndThenSkips(t *testing.T) {
+	spec := using("chromium")
+	spec.Still = []scenario.Still{{For: time.Hour}}
+	frames, bursts, longestGap := film(spec, 5*time.Minute)[0], 0, time.Duration(0)
+	for i, f := range frames[:len(frames)-10] {
+		if f.Keyframe && slices.ContainsFunc(frames[i:i+10], func(next record.Capture) bool { return next.Size > 2*f.Size }) {
+			bursts++
+		}
+		longestGap = max(longestGap, frames[i+1].At-f.At)
+	}
+	if keys := len(keyframes(frames)); 2*bursts < keys || longestGap < 200*time.Millisecond {
+		t.Errorf("%d of %d keyframes were soon followed by a frame of twice the size, and the longest gap was %v", bursts, keys, longestGap)
 	}
 }
