@@ -66,8 +66,8 @@ type entry struct {
 }
 
 // state is what can be seen of a rate control's state: the logarithms of its
-// frames since a keyframe and since the scene changed, and its recent rate.
-type state [3]float64
+// frames since a keyframe and since the scene changed, its recent rate and its backlog.
+type state [4]float64
 
 func (s state) distance(to state) (sum float64) {
 	for i := range s {
@@ -85,6 +85,7 @@ type history struct {
 	sinceKeyframe, sinceChange int
 	nominal                    float64 // bytes a frame
 	recent                     float64 // the rate over about a second, as a share of the nominal
+	backlog                    float64 // the frames' worth that would wait at a link of the nominal rate
 }
 
 func (m *Model) settled(still bool) history {
@@ -96,13 +97,13 @@ func (h *history) kind(still, keyframe bool) kind {
 }
 
 func (h *history) state(still bool) state {
-	// A rate that is a quarter higher counts as much as a time that is e times as long.
-	const rateWeight = 4
+	// A quarter more rate, or four frames more backlog, count as much as a time that is e times as long.
+	const rateWeight, backlogWeight = 4, 0.25
 	sinceChange := h.sinceChange
 	if still != h.still {
 		sinceChange = 0
 	}
-	return state{math.Log1p(float64(h.sinceKeyframe)), math.Log1p(float64(sinceChange)), rateWeight * h.recent}
+	return state{math.Log1p(float64(h.sinceKeyframe)), math.Log1p(float64(sinceChange)), rateWeight * h.recent, backlogWeight * h.backlog}
 }
 
 func (h *history) add(f Frame) {
@@ -115,4 +116,5 @@ func (h *history) add(f Frame) {
 	h.begun, h.still = true, f.Still
 	h.sinceKeyframe, h.sinceChange = min(h.sinceKeyframe+1, memory), min(h.sinceChange+1, memory)
 	h.recent += (float64(f.Size)/h.nominal - h.recent) / FPS
+	h.backlog = max(h.backlog+float64(f.Size)/h.nominal-1, 0)
 }

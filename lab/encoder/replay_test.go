@@ -23,7 +23,7 @@ type figures struct {
 	correlation float64 // of such a frame with the one before
 	keyframe    float64 // the median
 	following   float64 // the four frames after a keyframe, together
-	burst       float64 // the 99th percentile of any 400 ms
+	burst       float64 // the most in any 400 ms
 	skipped     float64 // a percentage
 }
 
@@ -60,7 +60,7 @@ func measure(t Track, still bool) figures {
 	return figures{
 		rate: mean(all), spread: math.Sqrt(covariance(others, others)) / mean(others),
 		correlation: covariance(these, previous) / math.Sqrt(covariance(these, these)*covariance(previous, previous)),
-		keyframe:    quantile(keyframes, 0.5), following: mean(following), burst: quantile(bursts, 0.99),
+		keyframe:    quantile(keyframes, 0.5), following: mean(following), burst: slices.Max(bursts),
 		skipped: 100 * float64(len(skipped)) / float64(len(all)),
 	}
 }
@@ -132,6 +132,32 @@ func (f figures) resemble(want figures) bool {
 	return within(0.03, f.rate, want.rate) && within(0.2, f.spread, want.spread) && math.Abs(f.correlation-want.correlation) <= 0.15 &&
 		within(0.2, f.keyframe, want.keyframe) && within(0.25, f.following, want.following) && within(0.2, f.burst, want.burst) &&
 		math.Abs(f.skipped-want.skipped) <= 1
+}
+
+// A replay that keeps jumping to large keyframes, and never to the frames that
+// pay for them, would run ahead of its rate as no rate control allows.
+func TestAReplayKeepsToItsEncodersBufferHoweverOftenItMakesKeyframes(t *testing.T) {
+	for name, layers := range models() {
+		for layer, m := range layers {
+			recorded, past := 0.0, m.settled(false)
+			for _, f := range m.track.Frames {
+				past.add(f)
+				recorded = max(recorded, past.backlog)
+			}
+			for _, still := range []bool{false, true} {
+				for _, period := range []int{FPS / 2, FPS, 2 * FPS, 10 * FPS} {
+					replay, most := m.Replay(rand.New(rand.NewPCG(5, 5))), 0.0
+					for i := range 300 * FPS {
+						replay.Next(still, i%period == 0)
+						most = max(most, replay.past.backlog)
+					}
+					if most > 1.5*recorded {
+						t.Errorf("%s, layer %d, still %v, a keyframe in %d: %.0f frames ahead, and the recording at most %.0f", name, layer, still, period, most, recorded)
+					}
+				}
+			}
+		}
+	}
 }
 
 func TestEveryRecordingHasEveryKindOfFrame(t *testing.T) {
