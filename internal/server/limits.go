@@ -1,6 +1,7 @@
 package server
 
 import (
+	"crypto/tls"
 	"maps"
 	"net"
 	"net/http"
@@ -9,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/steadycast/steadycast/internal/connlimit"
 )
 
 const (
@@ -29,7 +32,7 @@ const (
 // crowd keeps any one network from taking all the connections, or the CPU that video needs.
 type crowd struct {
 	mu       sync.Mutex
-	total    int
+	open     *connlimit.Table[net.Conn]
 	networks map[netip.Prefix]*network
 }
 
@@ -39,12 +42,19 @@ type network struct {
 	budget             *rate.Limiter
 }
 
-func newCrowd() *crowd { return &crowd{networks: map[netip.Prefix]*network{}} }
+func newCrowd() *crowd {
+	return &crowd{open: connlimit.New[net.Conn](connectionLimit), networks: map[netip.Prefix]*network{}}
+}
+
+// addressOf returns the IP address in a connection's or a request's RemoteAddr.
+func addressOf(remote string) netip.Addr {
+	address, _ := netip.ParseAddrPort(remote)
+	return address.Addr().Unmap()
+}
 
 func (c *crowd) network(remote string) *network {
-	address, _ := netip.ParseAddrPort(remote)
-	ip := address.Addr().Unmap()
-	prefix, _ := ip.Prefix(min(ip.BitLen(), 64))
+	ip := addressOf(remote)
+	prefix := connlimit.Client(ip)
 	if c.networks[prefix] == nil {
 		c.networks[prefix] = &network{limit: addressLimit, budget: rate.NewLimiter(requestRate, requestBurst)}
 		// A proxy on this machine speaks for everybody, and must do its own limiting.
@@ -55,21 +65,29 @@ func (c *crowd) network(remote string) *network {
 	return c.networks[prefix]
 }
 
-// track is an http.Server's ConnState. It closes connections that are over a limit.
+// track is an http.Server's ConnState. It closes a connection that is over its network's
+// limits. When the relay has too many, it closes one of whoever has most.
 func (c *crowd) track(conn net.Conn, state http.ConnState) {
 	if state != http.StateNew && state != http.StateClosed {
 		return
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	from := c.network(conn.RemoteAddr().String())
+	remote := conn.RemoteAddr().String()
+	from := c.network(remote)
 	if state == http.StateClosed {
-		c.total, from.connections = c.total-1, from.connections-1
+		from.connections--
+		c.open.Remove(conn)
 		return
 	}
-	c.total, from.connections = c.total+1, from.connections+1
-	if c.total > connectionLimit || from.connections > from.limit || !from.budget.AllowN(time.Now(), connectionCost) {
+	from.connections++
+	if from.connections > from.limit || !from.budget.AllowN(time.Now(), connectionCost) {
 		conn.Close()
+	} else if evicted, full := c.open.Add(conn, addressOf(remote)); full {
+		if secure, ok := evicted.(*tls.Conn); ok {
+			evicted = secure.NetConn() // TLS would wait to say goodbye
+		}
+		evicted.Close()
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -22,18 +23,23 @@ func TestOneSiteCannotTakeEveryConnection(t *testing.T) { synctest.Test(t, takeE
 
 func takeEveryConnection(t *testing.T) {
 	c := newCrowd()
+	var open []*caller
 	// admitted opens n connections as an http.Server would, and counts those that stay.
 	admitted := func(from string, n int) (stayed int) {
+		var mine []*caller
 		for range n {
 			time.Sleep(time.Second) // in virtual time, and slowly enough to meet no other limit
 			conn := &caller{from: from}
-			if c.track(conn, http.StateNew); conn.closed {
-				c.track(conn, http.StateClosed)
-			} else {
-				stayed++
-			}
+			c.track(conn, http.StateNew)
+			mine = append(mine, conn)
 		}
-		return stayed
+		open = slices.DeleteFunc(append(open, mine...), func(conn *caller) bool {
+			if conn.closed {
+				c.track(conn, http.StateClosed)
+			}
+			return conn.closed
+		})
+		return len(slices.DeleteFunc(mine, func(conn *caller) bool { return conn.closed }))
 	}
 	for _, tc := range []struct {
 		rule, from  string
@@ -44,12 +50,13 @@ func takeEveryConnection(t *testing.T) {
 		{"an IPv6 network has one", "2001:db8::1", connectionLimit, addressLimit},
 		{"for all its addresses", "2001:db8::2", 1, 0},
 		{"a local proxy may have all the rest", "::1", connectionLimit, connectionLimit - 2*addressLimit - 1},
+		{"and when none is free, an office is given room", "198.51.100.1", 800, 800},
 	} {
 		if got := admitted(tc.from, tc.opens); got != tc.want {
 			t.Errorf("%s: %d stayed open, want %d", tc.rule, got, tc.want)
 		}
 	}
-	c.track(&caller{from: "203.0.113.7"}, http.StateClosed)
+	c.track(open[0], http.StateClosed)
 	if admitted("203.0.113.7", 2) != 1 {
 		t.Error("a connection that closed did not make room for one")
 	}
