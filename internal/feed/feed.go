@@ -30,6 +30,7 @@ type Config struct {
 	Out      session.Sender
 	Trains   *probe.Quota // shared by all of a relay's feeds
 	Lateness Lateness     // nil if Out writes at once
+	TCP      TCP          // nil if Out has only datagrams
 	Camera   *media.Camera
 	Rand     *rand.Rand
 	Beat     *uplink.Clock // the relay's own

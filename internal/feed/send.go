@@ -16,6 +16,7 @@ const (
 
 // send sends all that is due, repairs first, and returns when more will be.
 func (f *Feed) send(now units.Instant) units.Instant {
+	f.tellExpiry()
 	for {
 		oldest, echo := f.oldestOnTime(now), f.repairs.releaseEchoes(now)
 		f.dropLate(now, oldest)

@@ -57,6 +57,7 @@ type Config struct {
 	// Siblings is nil unless the process runs several Relays under the one Address.
 	Siblings Siblings
 	Lateness feed.Lateness // nil for a shell that writes at once
+	TCP      feed.TCP      // nil for a shell that has only datagrams
 	// Cores is how many it and its siblings have. With fewer than two, only its loop can run short.
 	Cores int
 }

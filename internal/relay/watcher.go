@@ -76,7 +76,7 @@ func (w *watcher) start(now units.Instant) {
 	r, c := w.r, w.camera
 	w.feed = feed.New(now, feed.Config{
 		Session: w.id, Terms: w.terms, Opened: w.openedAt, Steered: w.steered, Out: r.shell, Camera: &c.video, Trains: &r.strain.trains,
-		Rand: r.config.Rand, Beat: &r.beat.Clock, Policy: r.config.Policy, Counts: &r.counts.Feeds, Lateness: r.config.Lateness,
+		Rand: r.config.Rand, Beat: &r.beat.Clock, Policy: r.config.Policy, Counts: &r.counts.Feeds, Lateness: r.config.Lateness, TCP: r.config.TCP,
 	})
 	if w.proof != nil {
 		w.feed.Receive(now, now, w.proof)
@@ -106,10 +106,12 @@ func (w *watcher) retire(now units.Instant) {
 }
 
 func (w *watcher) receive(now, arrived units.Instant, datagram []byte) {
-	w.heard, w.greetings = now, 0
+	kind, body, ok := control.Parse(datagram)
+	if ok || !w.terms.Labelled { // a browser goes on reporting for a page that has stopped
+		w.heard, w.greetings = now, 0
+	}
 	w.r.lag.heardViewer(now)
 	w.tellLag()
-	kind, body, ok := control.Parse(datagram)
 	switch {
 	case ok && w.steered && kind == control.KindPing:
 		w.ping(now, arrived, body)

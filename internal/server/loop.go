@@ -82,7 +82,7 @@ func (l *loop) run() {
 	build := func(shell session.Shell) session.Server {
 		l.relay = relay.New(transport.Now(), relay.Config{
 			Address: s.addrs.URL, Peers: s.namedPeers, Capacity: s.config.Capacity, Sites: s.config.Sites, Policy: s.config.Lab.Policy,
-			Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Siblings: l, Cores: transport.Cores(), Lateness: l.endpoint.Lateness,
+			Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Siblings: l, Cores: transport.Cores(), Lateness: l.endpoint.Lateness, TCP: l.endpoint,
 		}, shell, l)
 		l.setWallClock(transport.Now())
 		return l.relay

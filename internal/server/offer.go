@@ -46,6 +46,7 @@ func (s *Server) offer(role session.Role) handler {
 			s.sessions.release(holder)
 			return turnAway(w, r, want, *refusal)
 		}
+		carrier.endpoint.Expect(addressOf(r.RemoteAddr))
 		accepted := resource{id: id, carrier: carrier, request: want, pass: pass, holder: holder, began: time.Now()}
 		w.Header().Set("Location", s.sessionURL(query, s.sessions.add(accepted)))
 		w.Header().Set("Content-Type", whip.SDP)

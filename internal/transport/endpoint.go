@@ -39,6 +39,7 @@ type Endpoint struct {
 	candidates []jsep.Candidate
 	port       link         // nil unless listening
 	tcp        net.Listener // nil unless listening with Config.TCP
+	strangers  *strangers
 	poller     *poller
 	inbox      inbox
 	outbox     outbox
@@ -81,7 +82,7 @@ func Listen(config Config) (*Endpoint, error) {
 		config: config, poller: poller, stopped: make(chan struct{}), now: Now(),
 		peers: map[session.ID]*peer{}, dialled: map[session.ID]*peer{}, ufrags: map[string]*peer{},
 		routes: map[route]*path{}, checks: map[transactionID]*path{},
-		plain: make([]byte, maxDatagram),
+		plain: make([]byte, maxDatagram), strangers: newStrangers(),
 	}
 	e.inbox.wake = poller.wake
 	if config.Listen != "" {

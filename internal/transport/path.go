@@ -55,6 +55,9 @@ func (e *Endpoint) pathOf(p *peer, r route) *path {
 		p.paths[oldest].hangUp()
 		p.paths = slices.Delete(p.paths, oldest, oldest+1)
 	}
+	if connection, ok := r.link.(*tcpLink); ok {
+		e.claim(connection)
+	}
 	made := &path{route: r, peer: p}
 	p.paths = append(p.paths, made)
 	if e.routes[r] == nil { // taking it from another session needs a proof
@@ -109,6 +112,7 @@ func (e *Endpoint) prove(path *path) {
 		}
 	case p.path != path && p.caller == nil:
 		p.path, p.route = path, path.route
+		p.applyLease()
 		if p.state == open {
 			e.count.moves.Add(1)
 			e.server.Moved(e.now, p.id, path.addr)

@@ -36,6 +36,7 @@ type Stats struct {
 	BytesIn, BytesOut     units.Bytes // of UDP payload
 	Dropped               [Drops]uint64
 	FailedHandshakes      uint64
+	ExpiredConnections    uint64        // TCP connections that were reset, since a lease ended with video unacknowledged
 	Moves                 uint64        // sessions that proved a new address
 	Stalls                uint64        // times that Server.Delayed was called
 	Busy                  time.Duration // that the loop spent on what nothing else can do
@@ -46,7 +47,7 @@ type Stats struct {
 type counters struct {
 	open, handshaking, bytesIn, bytesOut, busy, writing atomic.Int64
 
-	packetsIn, packetsOut, failedHandshakes, moves, stalls atomic.Uint64
+	packetsIn, packetsOut, failedHandshakes, expiredConnections, moves, stalls atomic.Uint64
 
 	dropped [Drops]atomic.Uint64
 }
@@ -71,7 +72,8 @@ func (e *Endpoint) Stats() Stats {
 		PacketsIn: c.packetsIn.Load(), PacketsOut: c.packetsOut.Load(),
 		BytesIn: units.Bytes(c.bytesIn.Load()), BytesOut: units.Bytes(c.bytesOut.Load()),
 		FailedHandshakes: c.failedHandshakes.Load(), Moves: c.moves.Load(), Stalls: c.stalls.Load(),
-		Busy: time.Duration(c.busy.Load()), Writing: time.Duration(c.writing.Load()),
+		ExpiredConnections: c.expiredConnections.Load(),
+		Busy:               time.Duration(c.busy.Load()), Writing: time.Duration(c.writing.Load()),
 	}
 	for why := range s.Dropped {
 		s.Dropped[why] = c.dropped[why].Load()

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"bufio"
-	"context"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -21,11 +20,11 @@ const (
 	// TCP delivers everything however late, so what is late must be kept from
 	// it: the kernel holds little that it has not sent, and the rest waits here,
 	// where it can be dropped. To the feed that is a link with a short queue.
-	maxUnsent    = 8 << 10
-	maxTCPQueue  = 256 // datagrams: a keyframe of the top layer
-	maxTCPWait   = 100 * time.Millisecond
-	maxStrangers = 512 // connections that no session has claimed
-	claimWithin  = 3 * time.Second
+	maxUnsent   = 8 << 10
+	maxTCPQueue = 256 // datagrams: a keyframe of the top layer
+	maxTCPWait  = 100 * time.Millisecond
+
+	framing = 2 // bytes, for a datagram's length
 )
 
 // tcpLink is a link on one ICE-TCP connection (RFC 6544), on which each datagram
@@ -36,6 +35,9 @@ type tcpLink struct {
 	queue chan framed
 	done  chan struct{}
 	once  sync.Once
+
+	claimed atomic.Bool // by a session
+	expiry  expiry
 }
 
 type framed struct {
@@ -45,12 +47,17 @@ type framed struct {
 
 func newTCPLink(conn net.Conn, count *counters) *tcpLink {
 	l := &tcpLink{conn: conn, count: count, queue: make(chan framed, maxTCPQueue), done: make(chan struct{})}
+	l.expiry.conn, l.expiry.expire = conn, func() {
+		count.expiredConnections.Add(1)
+		l.reset()
+	}
 	go l.writeAll()
 	return l
 }
 
+func (l *tcpLink) remote() netip.AddrPort { return addrPort(l.conn.RemoteAddr()) }
+
 func (e *Endpoint) acceptTCP() {
-	var strangers atomic.Int32
 	for {
 		conn, err := e.tcp.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -59,35 +66,8 @@ func (e *Endpoint) acceptTCP() {
 			time.Sleep(50 * time.Millisecond) // out of descriptors, most likely
 			continue
 		}
-		if strangers.Load() >= maxStrangers {
-			conn.Close()
-			e.count.drop(Overflow, 1)
-			continue
-		}
-		strangers.Add(1)
-		r := e.serveTCP(conn)
-		go func() {
-			defer strangers.Add(-1)
-			e.awaitClaim(r)
-		}()
+		e.receiveStranger(newTCPLink(conn, &e.count))
 	}
-}
-
-// awaitClaim closes a connection on which no session's check comes soon.
-func (e *Endpoint) awaitClaim(r route) {
-	l := r.link.(*tcpLink)
-	for waited := time.Duration(0); waited < claimWithin; waited += claimWithin / 10 {
-		select {
-		case <-l.done:
-			return
-		case <-time.After(claimWithin / 10):
-		}
-		var claimed bool
-		if e.Do(context.Background(), func(units.Instant) { claimed = e.routes[r] != nil }) == nil && claimed {
-			return
-		}
-	}
-	l.close()
 }
 
 // dialTCP gives a dialled session a path over TCP. It runs off the loop.
@@ -96,7 +76,7 @@ func (e *Endpoint) dialTCP(p *peer, to netip.AddrPort) {
 	if err != nil {
 		return // UDP may yet answer
 	}
-	r := e.serveTCP(conn)
+	r := e.serveTCP(newTCPLink(conn, &e.count))
 	queued := e.inbox.put(func(units.Instant) {
 		if p.state == connecting && p.path == nil {
 			e.check(e.pathOf(p, r))
@@ -109,13 +89,15 @@ func (e *Endpoint) dialTCP(p *peer, to netip.AddrPort) {
 	}
 }
 
-func (e *Endpoint) serveTCP(conn net.Conn) route {
-	limitUnsent(conn)
-	l := newTCPLink(conn, &e.count)
-	r := route{l, addrPort(conn.RemoteAddr())}
+func (e *Endpoint) serveTCP(l *tcpLink) route {
+	limitUnsent(l.conn)
+	r := route{l, l.remote()}
 	go func() {
-		e.readTCP(conn, r)
+		e.readTCP(l, r)
 		l.close()
+		if e.strangers.remove(l); !l.claimed.Load() {
+			return
+		}
 		e.inbox.put(func(units.Instant) {
 			// A browser opens a new connection for a broken one; a Go client dials anew.
 			if path := e.routes[r]; path != nil && path.peer.path == path && path.peer.caller != nil {
@@ -126,10 +108,10 @@ func (e *Endpoint) serveTCP(conn net.Conn) route {
 	return r
 }
 
-func (e *Endpoint) readTCP(conn net.Conn, from route) {
-	reader, data := bufio.NewReader(conn), make([]byte, maxDatagram)
-	for {
-		if _, err := io.ReadFull(reader, data[:2]); err != nil {
+func (e *Endpoint) readTCP(l *tcpLink, from route) {
+	reader, data := bufio.NewReader(l.conn), make([]byte, maxDatagram)
+	for read := 0; read < maxStrangerDatagrams || l.claimed.Load(); read++ {
+		if _, err := io.ReadFull(reader, data[:framing]); err != nil {
 			return
 		}
 		size := int(binary.BigEndian.Uint16(data))
@@ -162,7 +144,7 @@ func (l *tcpLink) write(trains []train, expires units.Instant) {
 }
 
 func (l *tcpLink) writeAll() {
-	defer l.conn.Close()
+	defer l.expiry.close()
 	for {
 		var f framed
 		select {
@@ -174,10 +156,11 @@ func (l *tcpLink) writeAll() {
 				return
 			}
 		}
-		if Now() > f.expires {
+		if Now() > f.expires || !l.expiry.admit(f.data) {
 			l.count.drop(Stale, 1)
 		} else if _, err := l.conn.Write(f.data); err == nil {
-			l.count.sent(1, len(f.data)-2)
+			l.expiry.wrote(f.data)
+			l.count.sent(1, len(f.data)-framing)
 		} else {
 			return
 		}
@@ -189,4 +172,11 @@ func (l *tcpLink) close() {
 		close(l.done)
 		_ = l.conn.SetWriteDeadline(time.Now().Add(maxTCPWait)) // fails only if it is closed already
 	})
+}
+
+// reset ends the connection at once, and takes back what the kernel has yet to deliver.
+func (l *tcpLink) reset() {
+	setLinger(l.conn, discard)
+	l.conn.Close()
+	l.close()
 }

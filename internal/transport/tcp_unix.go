@@ -4,6 +4,7 @@ package transport
 
 import (
 	"net"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -11,9 +12,16 @@ import (
 // limitUnsent bounds what the kernel holds back, but not what it has in flight,
 // so the connection stays as fast as its path.
 func limitUnsent(conn net.Conn) {
-	if raw, err := conn.(*net.TCPConn).SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) {
-			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsent) // the viewer's gate is the backstop
-		})
+	withSocket(conn, func(fd int) {
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsent) // the viewer's gate is the backstop
+	})
+}
+
+// withSocket calls f, unless conn is closed.
+func withSocket(conn net.Conn, f func(fd int)) {
+	if socket, ok := conn.(syscall.Conn); ok {
+		if raw, err := socket.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { f(int(fd)) })
+		}
 	}
 }

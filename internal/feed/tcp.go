@@ -1,0 +1,30 @@
+package feed
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// TCP is a shell that may carry a session over TCP, where the kernel goes on
+// sending what it was given however long ago.
+type TCP interface {
+	// OverTCP reports whether a session is carried so just now.
+	OverTCP(id session.ID) bool
+	// Expire says when a session's lease ends unless it is renewed, and how long it
+	// is. None of its RTP may leave after that, even if the session must break.
+	Expire(id session.ID, at units.Instant, lease time.Duration)
+}
+
+// overTCP is a reason to pledge nothing. A pledge is to stop within a quarter of a
+// second, which on TCP would break the connection at every retransmission timeout.
+func (f *Feed) overTCP() bool { return f.TCP != nil && f.TCP.OverTCP(f.Session) }
+
+// tellExpiry passes each renewal of the lease on to the shell.
+func (f *Feed) tellExpiry() {
+	if ends := f.leaseEnds(); f.TCP != nil && f.Steered && ends != f.lease.told {
+		f.lease.told = ends
+		f.TCP.Expire(f.Session, ends, f.lease.length)
+	}
+}

@@ -1,0 +1,23 @@
+package transport
+
+import (
+	"net"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// unacknowledged returns how many written bytes the kernel still holds, sent or not.
+func unacknowledged(conn net.Conn) (bytes int64) {
+	withSocket(conn, func(fd int) {
+		n, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_NWRITE)
+		bytes = int64(n)
+	})
+	return bytes
+}
+
+// limitRetransmission has the kernel drop a connection on which it has retransmitted
+// for a second. That outlasts a lease, but is the least that macOS can be told.
+func limitRetransmission(conn net.Conn, _ time.Duration) {
+	withSocket(conn, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RXT_CONNDROPTIME, 1) })
+}

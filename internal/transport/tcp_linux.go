@@ -1,0 +1,33 @@
+package transport
+
+import (
+	"net"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// unacknowledged returns how many written bytes the kernel still holds, sent or not.
+func unacknowledged(conn net.Conn) (bytes int64) {
+	withSocket(conn, func(fd int) {
+		n, _ := unix.IoctlGetInt(fd, unix.SIOCOUTQ) // fails only for a listener
+		bytes = int64(n)
+	})
+	return bytes
+}
+
+// limitRetransmission has the kernel drop the connection when the far end has
+// acknowledged nothing for about a lease.
+//
+// TCP_USER_TIMEOUT counts from the first retransmission timeout. By then the lease
+// has lost a round trip to the last acknowledgement, two to a tail loss probe, and
+// that timeout. It is at least one more, which lets the retransmission be
+// answered, and is too short for another.
+func limitRetransmission(conn net.Conn, lease time.Duration) {
+	withSocket(conn, func(fd int) {
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			rtt, rto := time.Duration(info.Rtt)*time.Microsecond, time.Duration(info.Rto)*time.Microsecond
+			_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(max(lease-3*rtt-rto, rto).Milliseconds()))
+		}
+	})
+}
