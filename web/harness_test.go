@@ -23,7 +23,14 @@ import (
 // binaries holds steadycast and witness, built as a user would build them.
 var binaries string
 
+// builtIn is the environment variable that gives binaries to a test that is run again in a namespace.
+const builtIn = "STEADYCAST_TEST_BINARIES"
+
 func TestMain(m *testing.M) {
+	if binaries = os.Getenv(builtIn); binaries != "" {
+		m.Run()
+		return
+	}
 	var err error
 	if binaries, err = os.MkdirTemp("", "steadycast"); err != nil {
 		log.Fatal(err)

@@ -8,6 +8,7 @@ import { LAYER_NAMES, headline, whyReduced, whyStopped } from './player/words.js
 
 const TOP = LAYER_NAMES.length - 1;
 const FIGURES_EVERY = 500; // slow enough to read
+const LIFECYCLE = [[window, 'pagehide'], [window, 'pageshow'], [document, 'freeze'], [document, 'resume']];
 
 const style = new CSSStyleSheet();
 style.replaceSync(STYLE);
@@ -20,6 +21,7 @@ export class SteadycastPlayer extends HTMLElement {
   #watch;
   #live = false;
   #figuresAt = 0;
+  #suspended = false;
 
   constructor() {
     super();
@@ -86,12 +88,23 @@ export class SteadycastPlayer extends HTMLElement {
   }
 
   connectedCallback() {
+    for (const [target, type] of LIFECYCLE) target.addEventListener(type, this.#followPage);
     if (!this.#watch) this.#restart();
   }
 
   disconnectedCallback() {
+    for (const [target, type] of LIFECYCLE) target.removeEventListener(type, this.#followPage);
+    this.#suspended = false;
     this.#restart();
   }
+
+  // A page's connections stay open while it is frozen or in the back/forward cache, and its
+  // video does not play again afterwards. So the player leaves with the page, and starts afresh.
+  #followPage = ({ type, persisted }) => {
+    if (type === 'pageshow' && !persisted) return;
+    this.#suspended = type === 'pagehide' || type === 'freeze';
+    this.#restart();
+  };
 
   attributeChangedCallback(name, before, after) {
     if (before === after) return;
@@ -109,7 +122,7 @@ export class SteadycastPlayer extends HTMLElement {
       this.#write({ headline: 'Paused', cause: this.getAttribute('paused') });
     } else if (!globalThis.RTCRtpScriptTransform) {
       this.#write({ headline: 'This browser is too old', cause: 'It cannot hold back late frames. Use a current Chrome, Edge or Firefox.' });
-    } else if (this.isConnected && this.camera) {
+    } else if (this.isConnected && this.camera && !this.#suspended) {
       this.#start();
     }
   }
