@@ -39,6 +39,7 @@ func TestLossExcusesOnlyTheFreezeThatItCouldHaveCaused(t *testing.T) {
 		{"200 ms into it", frozen(lost(40*s + 200*ms)), ""},
 		{"201 ms into it", frozen(lost(40*s + 201*ms)), "+base_flows"},
 		{"one among many is remembered", frozen(everySecond...), ""},
+		{"and one that the next run of frames overlaps", frozen(lost(40*s), lost(45*s)), ""},
 		{"a queue that the system overfilled is no excuse", frozen(overflow), "+base_flows"},
 		{"nor is a neighbour's loss", frozen(neighbours).with(func(sc *script) { sc.viewers = 2 }), "+base_flows"},
 		{"its camera's loss is", frozen(cameraLost(40*s, 0, record.NoRelay)).with(uplink), ""},
@@ -91,6 +92,13 @@ func TestNoPhantomHasNoGrace(t *testing.T) {
 	}
 	const eased = 40*s + 200*ms
 	hop := script{link: "capacity: 4.2Mbps", hops: plan{40 * s: 1}, layers: plan{40 * s: mid}, faults: lag}
+	toThinner := hop.with(func(sc *script) {
+		sc.scenario = `
+duration: 60s
+links: {down: {capacity: 6Mbps}, thin: {capacity: 2Mbps}}
+cameras: [{name: a, fps: 25}, {name: b, path: [thin], fps: 25}]
+viewers: [{name: v, path: [down], watch: {cameras: a}, join: {at: 0s, over: 0s}}]`
+	})
 	holdRules(t, []rule{
 		{"a demotion soon after a failover", failedOver(plan{44 * s: mid}), "+no_phantom"},
 		{"the step down that safe_restart asks for", failedOver(plan{0: mid, 39 * s: top, restart: mid}), ""},
@@ -100,6 +108,7 @@ func TestNoPhantomHasNoGrace(t *testing.T) {
 		{"for one below the target", crowded(plan{eased: low, eased + 200*ms: mid}, plan{0: top}), "+no_phantom"},
 		{"leaving one that is forbidden no more", crowded(plan{eased: mid}, plan{42 * s: mid}), "+no_phantom"},
 		{"a demotion at a hop", hop, "+no_phantom"},
+		{"to a camera that cannot send the layer", toThinner, ""},
 	})
 }
 
