@@ -33,7 +33,7 @@ Loss on the way back excuses nothing, as before. On the backbone only the hops t
 
 That is each of the 900 viewers for each of four faults, where it was only the 675 failovers. The excuse is still wide: a camera sends some 550 packets a second
 on three layers, so a freeze at a random moment would be excused 31% of the time on a clean home link, and 43% in a van. Counting only the layer being watched
-would narrow it, but an onlooker cannot tell a repair's layer without the keys, and the words say any packet.
+would narrow it. We did not: the words say any packet, and one lost on another layer may be the keyframe that the viewer is moving to.
 
 A viewer forgets each loss that its picture ran through, so it keeps only those near a freeze. A camera keeps at most one span for each 600 ms.
 `BenchmarkFleet`, now with a loss every second on all 21,000 paths, has 317 MB of heap, where it had 242 MB with none.
