@@ -16,13 +16,14 @@ import (
 )
 
 type drillCommand struct {
-	File   string   `arg:"" help:"The scenario."`
-	Seed   *uint64  `placeholder:"N" help:"In place of the file's."`
-	Out    string   `placeholder:"DIR" help:"Where to write report.html, report.json and the relays' logs."`
-	Record bool     `help:"Also keep the record there."`
-	Traces string   `placeholder:"DIR" help:"Where the scenario's traces are."`
-	Only   []string `placeholder:"GROUP" help:"Leave out the viewers of all other groups."`
-	Policy string   `enum:"steadycast,plain-gcc,base-only" default:"steadycast" help:"What chooses layers: steadycast, or the baseline plain-gcc or base-only."`
+	File    string           `arg:"" help:"The scenario."`
+	Seed    *uint64          `placeholder:"N" help:"In place of the file's."`
+	Out     string           `placeholder:"DIR" help:"Where to write report.html, report.json and the relays' logs."`
+	Record  bool             `help:"Also keep the record there."`
+	Traces  string           `placeholder:"DIR" help:"Where the scenario's traces are."`
+	Only    []string         `placeholder:"GROUP" help:"Leave out the viewers of all other groups."`
+	Browser scenario.Program `enum:",chromium,firefox" default:"" help:"Use this for every viewer that is a browser: chromium or firefox."`
+	Policy  string           `enum:"steadycast,plain-gcc,base-only" default:"steadycast" help:"What chooses layers: steadycast, or the baseline plain-gcc or base-only."`
 
 	Relays []string   `group:"Relays that are already up" placeholder:"URL" help:"Use these, and start none. Faults are then yours to inflict."`
 	Token  string     `group:"Relays that are already up" env:"STEADYCAST_TOKEN" help:"One that may watch and publish every camera."`
@@ -43,6 +44,11 @@ func (c *drillCommand) Run(ctx context.Context) error {
 	}
 	if err != nil {
 		return badInput(err)
+	}
+	for i, v := range s.Viewers {
+		if v.InBrowser() && c.Browser != "" {
+			s.Viewers[i].Program = c.Browser
+		}
 	}
 	self, err := os.Executable()
 	if err != nil {

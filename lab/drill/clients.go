@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"github.com/steadycast/steadycast/lab/record"
 	"github.com/steadycast/steadycast/lab/scenario"
 	"github.com/steadycast/steadycast/lab/synthetic"
+	"github.com/steadycast/steadycast/lab/testcard"
 )
 
 // castClients makes this part's cameras and viewers.
@@ -122,10 +124,16 @@ func (c *camera) run(ctx context.Context) {
 	defer publisher.Close()
 
 	encoder := synthetic.New(c.spec)
+	var cards [media.MaxLayers]testcard.Encoder
+	decoded := c.decoded()
 	publish := func(f synthetic.Frame) {
 		captured := c.start.Add(f.At)
+		stamp := publisher.Timestamp(captured)
+		if decoded {
+			f.Data = cards[f.Layer].Encode(testcard.Label{Camera: c.index, Layer: int(f.Layer), Stamp: stamp}, f.Keyframe, len(f.Data))
+		}
 		capture := f.Capture(c.index)
-		capture.Stamp = publisher.Timestamp(captured)
+		capture.Stamp = stamp
 		c.sink.Capture(capture)
 		if err := publisher.Write(client.Frame{Layer: int(f.Layer), Keyframe: f.Keyframe, Captured: captured, Data: f.Data}); err != nil {
 			c.fail(fmt.Errorf("camera %s: %w", c.spec.Name, err))
@@ -143,6 +151,13 @@ func (c *camera) run(ctx context.Context) {
 	<-ctx.Done()
 }
 
+// decoded reports whether a browser will watch the camera, whose frames must then hold a picture.
+func (c *camera) decoded() bool {
+	return slices.ContainsFunc(c.inspectors, func(i *inspector) bool {
+		return slices.ContainsFunc(i.spec.Watches, func(w scenario.Watch) bool { return w.Camera == c.index })
+	})
+}
+
 // viewer is a real viewer that follows its script.
 type viewer struct {
 	*drill
@@ -150,8 +165,28 @@ type viewer struct {
 	spec  *scenario.Viewer
 	seen  sighting
 
+	inspector *inspector   // nil for the Go viewer
+	sender    atomic.Int64 // the relay that last sent it video
+
 	mu       sync.Mutex // keeps its events in order
 	watching bool
+}
+
+// player is the Go viewer, or a page in a browser.
+type player interface {
+	Hop(camera string) error
+	Err() error
+	Close()
+}
+
+func (v *viewer) join(ctx context.Context, g *link.Gateway, camera string) (player, error) {
+	if v.inspector != nil {
+		return v.inspector.join(ctx, g, camera)
+	}
+	return client.Watch(client.WatchConfig{
+		Relays: v.urls(), Camera: camera, Token: v.Token,
+		ReportsPerSecond: v.spec.ReportsPerSecond, OnFrame: v.deliver, Network: clientNetwork(g, v.spec.Clock),
+	})
 }
 
 func (v *viewer) run(ctx context.Context) {
@@ -163,10 +198,7 @@ func (v *viewer) run(ctx context.Context) {
 	g.Bound = func(address netip.AddrPort) { v.public.Store(address, v) }
 	g.Watch = v.tapSession()
 	v.ask(watches[0].Camera)
-	player, err := client.Watch(client.WatchConfig{
-		Relays: v.urls(), Camera: v.scenario.Cameras[watches[0].Camera].Name, Token: v.Token,
-		ReportsPerSecond: v.spec.ReportsPerSecond, OnFrame: v.deliver, Network: clientNetwork(g, v.spec.Clock),
-	})
+	player, err := v.join(ctx, g, v.scenario.Cameras[watches[0].Camera].Name)
 	if err != nil {
 		v.fail(fmt.Errorf("viewer %s: %w", v.spec.Name, err))
 		return
@@ -197,6 +229,9 @@ func (v *viewer) tapSession() func(*http.Request, string) link.Tap {
 	return func(request *http.Request, answer string) link.Tap {
 		relay, session, camera := v.relayAt(request.URL.Host).index, sessions.Add(1), v.cameraAsked(request)
 		return v.tap(link.Down, answer, func(p packet) {
+			if p.kind == record.Video {
+				v.sender.Store(int64(relay))
+			}
 			v.sink.Send(record.Send{
 				At: p.at, Viewer: v.index, Relay: relay, Session: session, Camera: camera, Kind: p.kind, Stamp: p.stamp, Size: p.size,
 			})

@@ -21,20 +21,14 @@ const (
 	anyLoopbackPort = "127.0.0.1:0"
 	// startPatience is how long relays get to become ready, on however slow a machine.
 	startPatience = time.Minute
-	// leadIn leaves time to make the links and clients before time zero.
-	leadIn = 200 * time.Millisecond
 )
 
-// startRelays returns once every relay is ready, with the start of the run set.
+// startRelays returns once every relay is ready.
 func (d *drill) startRelays(ctx context.Context) error {
 	if len(d.Relays) > 0 {
 		for i, text := range d.Relays {
 			address, _ := whip.ParseAddress(text) // checked already
 			d.addRelay(i, string(address))
-		}
-		d.start = time.Now().Add(leadIn)
-		if !d.Start.IsZero() {
-			d.start = d.start.Add(d.Start.Sub(d.start)) // the same time, on the monotonic clock
 		}
 		return nil
 	}
@@ -65,7 +59,6 @@ func (d *drill) startRelays(ctx context.Context) error {
 			return context.Cause(ctx)
 		}
 	}
-	d.start = time.Now().Add(leadIn)
 	return nil
 }
 
@@ -122,7 +115,7 @@ func (n *node) connect() error {
 	for _, peer := range n.relays {
 		n.peers = append(n.peers, n.gatewayTo(peer))
 	}
-	n.network.ServeProxy(proxy, backbone{n})
+	n.network.ServeProxy(proxy, backbone{n}, nil)
 	door, err := net.Listen("tcp", anyLoopbackPort)
 	if err != nil {
 		return err

@@ -1,5 +1,6 @@
 // Package drill runs a scenario for real. Each relay is a process of its own,
-// and cameras and viewers are the Go clients, on WebRTC over real sockets.
+// and cameras and viewers are the Go clients or real browsers, on WebRTC over real
+// sockets.
 //
 // Every packet of a relay's, to a client, a peer or NATS, passes through this
 // process: that is where links are emulated, cuts are made and the wire is
@@ -38,6 +39,8 @@ type Options struct {
 	// Part is this machine's share of the clients. Start is when all parts begin.
 	Part  Part
 	Start time.Time
+
+	page string // for tests: HTML that browsers get in place of the shipped page
 }
 
 // drill is one run.
@@ -47,17 +50,18 @@ type drill struct {
 	sink     record.Sink
 	fail     context.CancelCauseFunc
 
-	start     time.Time
-	playing   atomic.Bool // start is set; relays talk to each other before that
-	network   *link.Network
-	links     []*link.Link
-	backbones []*link.Link // perfect until time zero
-	relays    []*node
-	named     map[string]*node
-	nats      *nats
-	cameras   []*camera // nil where another part runs it
-	viewers   []*viewer // likewise
-	public    sync.Map  // *viewer by the netip.AddrPort at which a relay sees it
+	start      time.Time
+	playing    atomic.Bool // start is set; relays talk to each other before that
+	network    *link.Network
+	links      []*link.Link
+	backbones  []*link.Link // perfect until time zero
+	relays     []*node
+	named      map[string]*node
+	nats       *nats
+	cameras    []*camera    // nil where another part runs it
+	viewers    []*viewer    // likewise
+	inspectors []*inspector // the viewers that are browsers
+	public     sync.Map     // *viewer by the netip.AddrPort at which a relay sees it
 
 	faulting sync.Mutex // keeps the record of faults in order
 }
@@ -83,9 +87,23 @@ func Run(ctx context.Context, s *scenario.Scenario, sink record.Sink, o Options)
 	if err := d.startRelays(ctx); err != nil {
 		return Timing{}, err
 	}
-	d.playing.Store(true)
+	d.castClients()
+	defer d.closeBrowsers()
+	if err := d.launchBrowsers(ctx); err != nil {
+		return Timing{}, err
+	}
+	d.setStart()
 	d.play(ctx)
-	return Timing{network.Timing()}, context.Cause(ctx)
+	return d.timing(), context.Cause(ctx)
+}
+
+func (d *drill) setStart() {
+	const leadIn = 200 * time.Millisecond // to make the links before time zero
+	d.start = time.Now().Add(leadIn)
+	if !d.Start.IsZero() {
+		d.start = d.start.Add(d.Start.Sub(d.start)) // the same time, on the monotonic clock
+	}
+	d.playing.Store(true)
 }
 
 // play runs the clients and the faults, from time zero to the end.
@@ -94,7 +112,6 @@ func (d *drill) play(ctx context.Context) {
 	for _, l := range s.Links {
 		d.links = append(d.links, link.NewLink(l.Spec, d.start, l.Seed))
 	}
-	d.castClients()
 	ctx, end := context.WithDeadline(ctx, d.start.Add(s.Duration))
 	defer end()
 	var actors sync.WaitGroup

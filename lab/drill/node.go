@@ -146,6 +146,14 @@ func (n *node) loses(side scenario.Peers, inbound bool) bool {
 	return false
 }
 
+// serves reports whether the relay is up, awake and open to viewers.
+func (n *node) serves() bool {
+	p := n.process.Load()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.freezes == 0 && !p.doomed.Load() && p.addresses().HTTP != "" && !n.loses(scenario.Viewers, true) && !n.loses(scenario.Viewers, false)
+}
+
 // Signals and orders can fail only when the process has exited, which follow reports.
 
 func (p *process) order(o any) {

@@ -25,6 +25,9 @@ func (p *Part) UnmarshalText(text []byte) error {
 
 // Check returns an error if the scenario cannot be run with these options.
 func (o *Options) Check(s *scenario.Scenario) error {
+	if err := o.checkBrowsers(s); err != nil {
+		return err
+	}
 	if len(o.Relays) == 0 {
 		if o.Part.Count > 1 || !o.Start.IsZero() {
 			return errors.New("--part and --start are for relays that are already up; name them with --relays")

@@ -1,7 +1,6 @@
 package link
 
 import (
-	"context"
 	"fmt"
 	"net"
 	"net/http"
@@ -9,7 +8,6 @@ import (
 	"net/url"
 	"strings"
 	"sync"
-	"time"
 )
 
 // mostDoors bounds the servers that redirects can add to a Front.
@@ -67,7 +65,7 @@ func (f *Front) open(server, port string) (string, error) {
 		door = "http://" + listener.Addr().String()
 		f.doors[origin.String()] = door
 		f.gateway.Path.network.serve(listener, &httputil.ReverseProxy{
-			Transport: f.gateway,
+			Transport: f.gateway, ErrorHandler: badGateway,
 			Rewrite: func(r *httputil.ProxyRequest) {
 				r.SetURL(origin)
 				r.Out.Header.Del("Accept-Encoding") // so that bodies can be read
@@ -99,20 +97,4 @@ func (f *Front) leadBack(response *http.Response) error {
 	f.mu.Unlock()
 	setBody(response, strings.NewReplacer(swaps...).Replace(body))
 	return err
-}
-
-// ServeProxy runs an HTTP proxy into gateways, for a client that must go on
-// calling servers by their own names. It closes with the network.
-func (n *Network) ServeProxy(listener net.Listener, gateways http.RoundTripper) {
-	n.serve(listener, &httputil.ReverseProxy{Rewrite: func(*httputil.ProxyRequest) {}, Transport: gateways})
-}
-
-func (n *Network) serve(listener net.Listener, proxy *httputil.ReverseProxy) {
-	proxy.ErrorHandler = func(w http.ResponseWriter, r *http.Request, err error) {
-		w.Header().Set("Access-Control-Allow-Origin", "*")
-		http.Error(w, fmt.Sprintf("behind the emulated link: %v", err), http.StatusBadGateway)
-	}
-	server := &http.Server{Handler: proxy, ReadHeaderTimeout: time.Minute}
-	context.AfterFunc(n.ctx, func() { server.Close() })
-	go server.Serve(listener)
 }

@@ -45,6 +45,8 @@ type Gateway struct {
 	Resolve func(server string) string
 	// Bound, if set, is told each address at which a server will see the client.
 	Bound func(netip.AddrPort)
+	// Loopback keeps sessions to loopback addresses, which Firefox must have been told to use.
+	Loopback bool
 
 	mu      sync.Mutex
 	public  netip.Addr
@@ -153,7 +155,7 @@ func (g *Gateway) divert(request *http.Request, answer string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	inner, err := listen(innerAddress(request, server.Addr()))
+	inner, err := listen(g.innerAddress(request, server.Addr()))
 	if err != nil {
 		return "", err
 	}
@@ -180,11 +182,11 @@ func (g *Gateway) divert(request *http.Request, answer string) (string, error) {
 // innerAddress picks where a tunnel listens: where the client reached us, if it
 // came from afar, or else at the server's own address, if that is this machine's.
 // Firefox will not send to loopback, so it is given some other.
-func innerAddress(request *http.Request, server netip.Addr) netip.Addr {
+func (g *Gateway) innerAddress(request *http.Request, server netip.Addr) netip.Addr {
 	if door, ok := request.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr); ok && !door.IP.IsLoopback() {
 		return door.AddrPort().Addr().Unmap()
 	}
-	if strings.Contains(request.UserAgent(), "Firefox/") {
+	if !g.Loopback && strings.Contains(request.UserAgent(), "Firefox/") {
 		addresses, _ := net.InterfaceAddrs() // without any, loopback is all there is to try
 		for _, address := range addresses {
 			if own, err := netip.ParsePrefix(address.String()); err == nil && own.Addr().Is4() && own.Addr().IsGlobalUnicast() {

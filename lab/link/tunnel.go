@@ -66,6 +66,9 @@ func (t *tunnel) run() {
 			renewed = at
 			_ = t.inner.SetReadDeadline(time.Now().Add(tunnelIdle))
 		}
+		if t.gateway.Loopback && !from.Addr().IsLoopback() {
+			return
+		}
 		if m := t.mappingOf(from); m != nil {
 			t.show(at, Up, datagram)
 			t.up.send(at, m.flow, udpHeaders+units.Bytes(len(datagram)), datagram, m.toServer)

@@ -108,7 +108,7 @@ func (r *resolver) viewers(group node) {
 		client, d := r.client(group, "viewer", i)
 		nat := r.nat(client.Path[:min(1, len(client.Path))])
 		client.Address = r.addresses.next(nat)
-		v := Viewer{Client: client, Leave: s.Duration, ReportsPerSecond: group.get("reports_per_second").integer(1, 1000, 20)}
+		v := Viewer{Client: client, Leave: s.Duration, ReportsPerSecond: group.get("reports_per_second").integer(1, 1000, UsualReportsPerSecond)}
 		v.Program, v.FirstVisit = choice(group.get("client"), Go, Go, Chromium, Firefox), group.get("first_visit").boolean(false)
 		group.get("first_visit").require(!v.FirstVisit || v.InBrowser(), "is for a browser; add client: chromium")
 		if leave := group.get("leave"); leave.present() {

@@ -119,6 +119,9 @@ type Viewer struct {
 	FirstVisit bool `json:"first_visit,omitempty"`
 }
 
+// UsualReportsPerSecond is how often a viewer reports, unless its scenario says otherwise.
+const UsualReportsPerSecond = 20
+
 // Program is what a viewer watches with.
 type Program string
 

@@ -32,7 +32,7 @@ const (
 	leastContrast = 60
 )
 
-// Read reports false if the picture has no card.
+// Read reports false if the picture has no card, or only the top of one.
 func (r *Reader) Read(p Picture) (Reading, bool) {
 	if reading, ok := r.place.read(p); ok && reading.Intact {
 		return reading, true
@@ -107,7 +107,7 @@ func (at place) levels(p Picture) (black, white int, ok bool) {
 
 func (at place) read(p Picture) (r Reading, ok bool) {
 	black, white, ok := at.levels(p)
-	if !ok {
+	if _, height := p.Size(); !ok || at.middle+float64(codeRows[len(codeRows)-1]-timingRow)*at.pitch >= float64(height) {
 		return r, false
 	}
 	crisp, tolerance := true, (white-black)/4

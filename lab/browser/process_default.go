@@ -1,0 +1,7 @@
+//go:build !linux
+
+package browser
+
+import "syscall"
+
+func dieWithParent(*syscall.SysProcAttr) {}
