@@ -21,7 +21,7 @@ type drillCommand struct {
 	Out     string           `placeholder:"DIR" help:"Where to write report.html, report.json and the relays' logs."`
 	Record  bool             `help:"Also keep the record there."`
 	Traces  string           `placeholder:"DIR" help:"Where the scenario's traces are."`
-	Only    []string         `placeholder:"GROUP" help:"Leave out the viewers of all other groups."`
+	Only    []string         `placeholder:"GROUP" help:"Leave out the viewers of all other groups. A name may be a pattern, such as far-*."`
 	Browser scenario.Program `enum:",chromium,firefox" default:"" help:"Use this for every viewer that is a browser: chromium or firefox."`
 	Policy  string           `enum:"steadycast,plain-gcc,base-only" default:"steadycast" help:"What chooses layers: steadycast, or the baseline plain-gcc or base-only."`
 
@@ -38,10 +38,7 @@ func (c *drillCommand) Run(ctx context.Context) error {
 	case c.Policy != "steadycast" && c.Relays != nil:
 		return badInput(errors.New("--policy needs relays that the drill starts; leave out one of --policy and --relays"))
 	}
-	s, err := scenario.Load(c.File, scenario.Options{Seed: c.Seed, Traces: c.Traces})
-	if err == nil && c.Only != nil {
-		s, err = s.Only(c.Only)
-	}
+	s, err := scenario.Load(c.File, scenario.Options{Seed: c.Seed, Traces: c.Traces, Only: c.Only})
 	if err != nil {
 		return badInput(err)
 	}

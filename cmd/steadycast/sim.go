@@ -30,7 +30,7 @@ type simCommand struct {
 	Record  bool        `help:"Also write the record there, for steadycast check."`
 	Policy  string      `enum:"steadycast,plain-gcc,base-only" default:"steadycast" help:"What chooses layers: steadycast, or the baseline plain-gcc or base-only."`
 	Traces  string      `placeholder:"DIR" help:"Where the scenario's traces are, if not where it says."`
-	Only    []string    `placeholder:"GROUP" help:"Leave out the viewers of all other groups."`
+	Only    []string    `placeholder:"GROUP" help:"Leave out the viewers of all other groups. A name may be a pattern, such as far-*."`
 	Viewer  string      `placeholder:"NAME" xor:"viewer" help:"Print what happens to one viewer, such as office-7, four times a second."`
 	Workers int         `placeholder:"N" help:"The most cores to use. The result is the same with any number."`
 	Profile string      `placeholder:"FILE" help:"Write a CPU profile, for go tool pprof."`
@@ -107,10 +107,7 @@ func (c *simCommand) sweep(ctx context.Context, sideBySide int) error {
 }
 
 func (c *simCommand) load(seed *uint64) (*scenario.Scenario, error) {
-	s, err := scenario.Load(c.File, scenario.Options{Seed: seed, Traces: c.Traces})
-	if err == nil && c.Only != nil {
-		s, err = s.Only(c.Only)
-	}
+	s, err := scenario.Load(c.File, scenario.Options{Seed: seed, Traces: c.Traces, Only: c.Only})
 	if err != nil {
 		return nil, badInput(err)
 	}

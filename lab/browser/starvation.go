@@ -13,22 +13,22 @@ import (
 const waitWindow = 200 * time.Millisecond
 
 // Starvation returns, when ctx ends, the most that any thread of the browser or
-// its screen waited for a core within 200 ms. That is by the kernel's account,
+// its screen waited for a core in each 200 ms. That is by the kernel's account,
 // so a page that keeps its own threads busy is not excused by it.
-func (w *Window) Starvation(ctx context.Context) (worst time.Duration) {
+func (w *Window) Starvation(ctx context.Context) (windows []time.Duration) {
 	for before := w.waits(); ; {
 		select {
 		case <-ctx.Done():
-			return worst
+			return windows
 		case <-time.After(waitWindow):
 		}
-		after := w.waits()
+		after, worst := w.waits(), time.Duration(0)
 		for thread, waited := range after {
 			if earlier, known := before[thread]; known {
 				worst = max(worst, waited-earlier)
 			}
 		}
-		before = after
+		before, windows = after, append(windows, worst)
 	}
 }
 

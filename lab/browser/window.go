@@ -101,8 +101,10 @@ func (w *Window) launch(ctx context.Context, b brand, o Options) error {
 	if w.remote, err = dial(ctx, address+b.path); err != nil {
 		return err
 	}
-	w.tab, err = b.attach(ctx, w.remote)
-	return err
+	if w.tab, err = b.attach(ctx, w.remote); err != nil {
+		return err
+	}
+	return w.Load(ctx, Blank)
 }
 
 var listening = regexp.MustCompile(`listening on (ws://\S+)\n`)
@@ -138,15 +140,14 @@ func (w *Window) Load(ctx context.Context, url string) error {
 		return err
 	}
 	loaded := w.tab.evaluate(fmt.Sprintf("location.href.startsWith(%q) && document.readyState === 'complete'", url))
-	for ; ; time.Sleep(50 * time.Millisecond) {
+	for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
 		var got struct{ Result struct{ Value any } }
 		// A script fails if the page changes under it, which is what we are waiting for.
-		if err := w.remote.call(ctx, loaded, &got); got.Result.Value == true {
+		if w.remote.call(ctx, loaded, &got) == nil && got.Result.Value == true {
 			return nil
-		} else if ctx.Err() != nil {
-			return fmt.Errorf("loading %s: %w", url, cmp.Or(err, ctx.Err()))
 		}
 	}
+	return fmt.Errorf("loading %s: %w", url, context.Cause(ctx))
 }
 
 // Exited is closed if the browser stops.

@@ -128,7 +128,7 @@ func (i *inspector) join(ctx context.Context, g *link.Gateway, camera string) (p
 	i.proxy.gateway.Store(g)
 	ctx, i.lookAway = context.WithCancel(ctx)
 	i.watchers.Go(func() { i.strain.blind = i.Film(ctx, i.draw) })
-	i.watchers.Go(func() { i.strain.starved = i.Starvation(ctx) })
+	i.watchers.Go(func() { i.strain.note(i.Starvation(ctx)) })
 	return i, i.Go(i.address(camera))
 }
 

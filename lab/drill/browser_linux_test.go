@@ -52,6 +52,11 @@ func watch(t *testing.T, s *scenario.Scenario, page string) (*onlooker, *check.R
 	return seen, checker.Finish(), timing
 }
 
+// stalled reports whether the machine ever held anything up for half a freeze.
+func stalled(t Timing) bool {
+	return max(t.packets.Within(1), t.browsers.worstWait, t.browsers.blind) > worstLateness
+}
+
 func TestABrowserJoinsHopsAndOutlivesACutBehindItsLink(t *testing.T) {
 	t.Parallel()
 	s, err := scenario.Load("testdata/browser.yaml", scenario.Options{})
@@ -87,7 +92,7 @@ func TestABrowserJoinsHopsAndOutlivesACutBehindItsLink(t *testing.T) {
 	}
 	// A busy machine may keep the old camera on the screen, or the new frame off it.
 	promises := []check.Promise{check.OneFeed, check.SafeRestart}
-	if timing.Trusted() {
+	if !stalled(timing) {
 		promises = append(promises, check.Decodable, check.Fresh, check.Failover)
 	}
 	for _, p := range promises {
@@ -108,7 +113,7 @@ func TestAFrozenACorruptAndALatePictureAreCaughtHoweverTheyAreDrawn(t *testing.T
 			t.Parallel()
 			s := parse(t, `
 cameras: [{name: cam, layers: [300kbps], keyframe_every: 1s}]
-viewers: [{name: v, client: `+tc.browser+`, watch: {cameras: cam}, join: {at: 0s, over: 0s}}]`)
+viewers: [{name: v, client: `+tc.browser+`, first_visit: true, watch: {cameras: cam}, join: {at: 0s, over: 0s}}]`)
 			s.Duration, s.Viewers[0].Leave = 12*time.Second, 12*time.Second
 			seen, result, timing := watch(t, s, strings.Replace(string(page), "ELEMENT", tc.element, 1))
 			if len(seen.draws) == 0 {
@@ -122,7 +127,7 @@ viewers: [{name: v, client: `+tc.browser+`, watch: {cameras: cam}, join: {at: 0s
 				}
 				// Nothing else may pass for the fault, unless the machine did that itself.
 				planted := seen.draws[0].At.Seconds() + float64(frame)/30
-				if saw := tally.Examples[0]; timing.Trusted() && (saw.At < planted-0.7 || saw.At > planted+0.7) {
+				if saw := tally.Examples[0]; !stalled(timing) && (saw.At < planted-0.7 || saw.At > planted+0.7) {
 					t.Errorf("%v was broken at %.1fs, and the checker saw %v", promise, planted, saw)
 				}
 			}

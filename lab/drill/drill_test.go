@@ -231,3 +231,24 @@ func TestABusyMachineIsCalledOut(t *testing.T) {
 		}
 	}
 }
+
+func TestAStarvedBrowserIsCalledOut(t *testing.T) {
+	const ms = time.Millisecond
+	for _, tc := range []struct {
+		rule        string
+		wait, blind time.Duration
+		windows     int // of 1,000
+		want        bool
+	}{
+		{"a rare wait is fine", 100 * ms, 100 * ms, 9, true},
+		{"frequent ones cost frames", 34 * ms, 0, 10, false},
+		{"one long wait is half a freeze", 101 * ms, 0, 1, false},
+		{"and so is a long look away", 0, 101 * ms, 0, false},
+	} {
+		timing := Timing{browsers: &strain{blind: tc.blind}}
+		timing.browsers.note(append(slices.Repeat([]time.Duration{tc.wait}, tc.windows), make([]time.Duration, 1000-tc.windows)...))
+		if timing.Trusted() != tc.want {
+			t.Errorf("%s: %v", tc.rule, timing)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package drill
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/steadycast/steadycast/lab/link"
@@ -18,8 +19,12 @@ const (
 )
 
 // A browser that is kept from a core draws late, and one that we are kept from
-// looking at seems to. Either is an error in a frame's age, so it gets less room.
-const worstStrain = 50 * time.Millisecond
+// looking at seems to. Neither may come to half a freeze either, and a browser
+// must nearly always wait less than a frame's time.
+const (
+	usualWindows = 0.99
+	usualWait    = 33 * time.Millisecond
+)
 
 // Timing is how well the machine kept up with a run.
 type Timing struct {
@@ -29,23 +34,32 @@ type Timing struct {
 
 // strain is what a busy machine did to a browser.
 type strain struct {
-	starved time.Duration // the longest that one of its threads waited for a core
-	blind   time.Duration // the longest between two looks at its screen
+	usualWait, worstWait time.Duration // of a thread for a core, in 200 ms
+	blind                time.Duration // the longest between two looks at its screen
+}
+
+func (s *strain) note(waits []time.Duration) {
+	if slices.Sort(waits); len(waits) > 0 {
+		s.usualWait, s.worstWait = waits[int(usualWindows*float64(len(waits)))], waits[len(waits)-1]
+	}
+}
+
+func (s *strain) bearable() bool {
+	return s == nil || s.usualWait <= usualWait && max(s.worstWait, s.blind) <= worstLateness
 }
 
 func (d *drill) timing() Timing {
 	t := Timing{packets: d.network.Timing()}
 	for _, i := range d.inspectors {
-		worst := cmp.Or(t.browsers, &i.strain)
-		t.browsers = &strain{max(worst.starved, i.strain.starved), max(worst.blind, i.strain.blind)}
+		a, b := cmp.Or(t.browsers, &i.strain), i.strain
+		t.browsers = &strain{max(a.usualWait, b.usualWait), max(a.worstWait, b.worstWait), max(a.blind, b.blind)}
 	}
 	return t
 }
 
 // Trusted reports whether the run's timings count.
 func (t Timing) Trusted() bool {
-	return t.packets.Within(usualShare) <= usualLateness && t.packets.Within(1) <= worstLateness &&
-		(t.browsers == nil || max(t.browsers.starved, t.browsers.blind) <= worstStrain)
+	return t.packets.Within(usualShare) <= usualLateness && t.packets.Within(1) <= worstLateness && t.browsers.bearable()
 }
 
 func (t Timing) String() string {
@@ -55,8 +69,8 @@ func (t Timing) String() string {
 	}
 	figures := fmt.Sprintf("%g%% of packets left the links within %v of their time, and %s", 100*usualShare, t.packets.Within(usualShare), worst)
 	if b := t.browsers; b != nil {
-		figures += fmt.Sprintf("; a browser waited up to %v for a core, and its screen went unwatched for up to %v",
-			b.starved.Round(time.Millisecond), b.blind.Round(time.Millisecond))
+		figures += fmt.Sprintf("; in 200 ms a browser waited for a core for at most %dms, and %g%% of the time for %dms; no screen went unwatched for over %dms",
+			b.worstWait.Milliseconds(), 100*usualWindows, b.usualWait.Milliseconds(), b.blind.Milliseconds())
 	}
 	if t.Trusted() {
 		return "The machine kept up: " + figures + "."

@@ -139,7 +139,14 @@ func (r *resolver) trace(n node) *netem.Trace {
 	}
 	trace, err := netem.LoadTrace(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		n.fail("there is no %s; put the trace there, or name its directory with --traces (docs/scenarios.md says where to get traces)", path)
+		complain := func() {
+			n.fail("there is no %s; put the trace there, or name its directory with --traces (docs/scenarios.md says where to get traces)", path)
+		}
+		if r.Only != nil {
+			r.lacking[n.text] = complain // it may be nobody's who is kept
+			return nil
+		}
+		complain()
 	}
 	n.require(err == nil, "%v", err)
 	r.traces[n.text] = trace

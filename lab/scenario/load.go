@@ -19,6 +19,9 @@ type Options struct {
 	// Traces, if set, is the directory that holds every trace, whatever
 	// directory the file names.
 	Traces string
+	// Only, if set, names the groups of viewers to keep, or gives patterns such
+	// as far-*. They keep their names, links and draws, and need only their own traces.
+	Only []string
 }
 
 // Load reads and resolves a scenario file. A mistake in it is an [*Error].
@@ -36,9 +39,14 @@ func Parse(file string, text []byte, o Options) (*Scenario, error) {
 	root := parse(file, text)
 	r := resolver{
 		Options: o, Scenario: new(Scenario),
-		shared: map[string]int{}, traces: map[string]*netem.Trace{}, groups: map[string]cameraGroup{},
+		shared: map[string]int{}, traces: map[string]*netem.Trace{}, groups: map[string]cameraGroup{}, lacking: map[string]func(){},
 	}
 	r.resolve(root)
+	if o.Only != nil && root.doc.mistake == nil {
+		if err := r.keepOnly(); err != nil {
+			return nil, err
+		}
+	}
 	if root.doc.mistake != nil {
 		return nil, root.doc.mistake
 	}
@@ -53,6 +61,7 @@ type resolver struct {
 	links     node
 	shared    map[string]int // the one copy of each shared link in use
 	traces    map[string]*netem.Trace
+	lacking   map[string]func() // by a trace that is not there, how to complain of it
 	groups    map[string]cameraGroup
 	addresses addresses
 	moves     int // hops and rebinds so far
@@ -106,19 +115,29 @@ func named(groups node) []node {
 	return groups.items()
 }
 
-// Only returns the scenario without the viewers of other groups. Those who are
-// left keep their names, links and draws.
-func (s *Scenario) Only(groups []string) (*Scenario, error) {
-	for _, group := range groups {
-		if !slices.ContainsFunc(s.Viewers, func(v Viewer) bool { return matches(group, v.Group) }) {
-			return nil, fmt.Errorf("%s has no viewer group %q", s.Name, group)
+// keepOnly leaves out the viewers of other groups.
+func (r *resolver) keepOnly() error {
+	s := r.Scenario
+	for _, pattern := range r.Only {
+		if !slices.ContainsFunc(s.Viewers, func(v Viewer) bool { return matches(pattern, v.Group) }) {
+			return fmt.Errorf("%s has no viewer group %q", s.Name, pattern)
 		}
 	}
-	only := *s
-	only.Viewers = slices.DeleteFunc(slices.Clone(s.Viewers), func(v Viewer) bool {
-		return !slices.ContainsFunc(groups, func(pattern string) bool { return matches(pattern, v.Group) })
+	s.Viewers = slices.DeleteFunc(s.Viewers, func(v Viewer) bool {
+		return !slices.ContainsFunc(r.Only, func(pattern string) bool { return matches(pattern, v.Group) })
 	})
-	return &only, nil
+	for i, link := range s.Links {
+		complain := r.lacking[link.Trace]
+		if complain == nil {
+			continue
+		}
+		if slices.ContainsFunc(s.Viewers, func(v Viewer) bool { return slices.Contains(v.Path, i) }) ||
+			slices.ContainsFunc(s.Cameras, func(c Camera) bool { return slices.Contains(c.Path, i) }) {
+			complain()
+		}
+		s.Links[i].Trace = ""
+	}
+	return nil
 }
 
 // matches reports whether a group has a name, or one that fits a pattern such as far-*.

@@ -270,3 +270,22 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlySomeGroupsNeedOnlyTheirOwnTraces(t *testing.T) {
+	const text = `
+duration: 1m
+links: {van: {trace: nowhere.down}}
+cameras: [{name: cam}]
+viewers:
+  - {name: desk-go, watch: {cameras: cam}}
+  - {name: desk-browser, client: firefox, watch: {cameras: cam}}
+  - {name: van, path: [van], watch: {cameras: cam}}`
+	if s, err := Parse("test.yaml", []byte(text), Options{Only: []string{"desk-*"}}); err != nil || len(s.Viewers) != 2 || s.Browsers() != 1 {
+		t.Errorf("got %+v, %v; want both desks, and one a browser", s, err)
+	}
+	for want, only := range map[string][]string{"there is no nowhere.down": {"van"}, `no viewer group "bus*"`: {"van", "bus*"}} {
+		if _, err := Parse("test.yaml", []byte(text), Options{Only: only}); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}

@@ -22,6 +22,9 @@ var elsewhere = map[string]string{
 	"field-vans.yaml": "its traces are not in the repository",
 }
 
+// inPart lists the groups to run of a scenario whose others need a trace.
+var inPart = map[string][]string{"field.yaml": {"clean-*", "loss-*", "bursts-*", "jitter-*", "cubic-*"}}
+
 func TestThePromisesHoldInTheScenarios(t *testing.T) {
 	if testing.Short() {
 		t.Skip("whole scenarios take minutes")
@@ -45,7 +48,7 @@ func TestThePromisesHoldInTheScenarios(t *testing.T) {
 }
 
 func mustHold(t *testing.T, name string, misses map[miss]int64) {
-	s, err := scenario.Load(filepath.Join(root, name), scenario.Options{})
+	s, err := scenario.Load(filepath.Join(root, name), scenario.Options{Only: inPart[name]})
 	if err != nil {
 		t.Fatal(err)
 	}

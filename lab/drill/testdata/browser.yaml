@@ -9,6 +9,6 @@ cameras:
   - {name: cam, count: 2, layers: [300kbps]}
 viewers:
   - {name: go, count: 1, path: [line], watch: {cameras: cam}, join: {at: 0s, over: 0s}}
-  - {name: browser, count: 1, client: chromium, path: [line], watch: {cameras: cam}, join: {at: 0s, over: 0s}, leave: {at: 17s, over: 0s}}
+  - {name: browser, count: 1, client: chromium, path: [line], watch: {cameras: cam}, join: {at: 1s, over: 0s}, leave: {at: 17s, over: 0s}}
 faults:
   - {at: 11s, do: isolate, relay: busiest, from: viewers}
