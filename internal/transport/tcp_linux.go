@@ -20,14 +20,14 @@ func unacknowledged(conn net.Conn) (bytes int64) {
 // acknowledged nothing for about a lease.
 //
 // TCP_USER_TIMEOUT counts from the first retransmission timeout. By then the lease
-// has lost a round trip to the last acknowledgement, two to a tail loss probe, and
-// that timeout. It is at least one more, which lets the retransmission be
-// answered, and is too short for another.
+// may have lost a round trip to the last acknowledgement, an RTO to the tail loss
+// probe, and another to that timeout. It is at least one RTO, which lets the
+// retransmission be answered, and is too short for a second.
 func limitRetransmission(conn net.Conn, lease time.Duration) {
 	withSocket(conn, func(fd int) {
 		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 			rtt, rto := time.Duration(info.Rtt)*time.Microsecond, time.Duration(info.Rto)*time.Microsecond
-			_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(max(lease-3*rtt-rto, rto).Milliseconds()))
+			_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(max(lease-rtt-2*rto, rto).Milliseconds()))
 		}
 	})
 }
