@@ -17,6 +17,7 @@ type seam struct {
 	keyframe media.Timestamp
 	// stopping and stopped are for the feed that ends.
 	stopping, stopped bool
+	flushed           bool // it has stopped, and its last packet has left
 	// awaited is for the feed that begins: zero, or when to stop waiting.
 	awaited units.Instant
 }
@@ -28,7 +29,7 @@ func (f *Feed) StopBeforeKeyframe(stop bool) { f.seam.stopping = stop }
 // StoppedBefore returns the keyframe before which the feed has stopped for
 // good, if it has.
 func (f *Feed) StoppedBefore() (media.Layer, media.Timestamp, bool) {
-	return f.seam.layer, f.seam.keyframe, f.seam.stopped
+	return f.seam.layer, f.seam.keyframe, f.seam.flushed
 }
 
 // StartAt makes a new feed start with the keyframe before which another stopped.
@@ -44,6 +45,9 @@ func (f *Feed) atSeam(now units.Instant) (units.Instant, bool) {
 		s.layer, s.keyframe, s.stopped = f.stream.layer, p.Timestamp, true
 	}
 	if s.stopped {
+		if s.flushed = s.flushed || !f.unsent(); !s.flushed {
+			return now.Add(unsentRetry), true
+		}
 		return units.Never, true
 	}
 	if s.awaited == 0 {

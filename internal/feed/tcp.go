@@ -7,11 +7,16 @@ import (
 	"github.com/steadycast/steadycast/internal/units"
 )
 
+// unsentRetry is how often a feed that has stopped looks whether its last packets have left.
+const unsentRetry = 2 * time.Millisecond
+
 // TCP is a shell that may carry a session over TCP, where the kernel goes on
 // sending what it was given however long ago.
 type TCP interface {
 	// OverTCP reports whether a session is carried so just now.
 	OverTCP(id session.ID) bool
+	// Unsent reports whether some of what a session was sent has yet to leave for the first time.
+	Unsent(id session.ID) bool
 	// Expire says when a session's lease ends unless it is renewed, and how long it
 	// is. None of its RTP may leave after that, even if the session must break.
 	Expire(id session.ID, at units.Instant, lease time.Duration)
@@ -20,6 +25,8 @@ type TCP interface {
 // overTCP is a reason to pledge nothing. A pledge is to stop within a quarter of a
 // second, which on TCP would break the connection at every retransmission timeout.
 func (f *Feed) overTCP() bool { return f.TCP != nil && f.TCP.OverTCP(f.Session) }
+
+func (f *Feed) unsent() bool { return f.TCP != nil && f.TCP.Unsent(f.Session) }
 
 // tellExpiry passes each renewal of the lease on to the shell.
 func (f *Feed) tellExpiry() {

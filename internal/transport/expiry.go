@@ -24,6 +24,16 @@ const retimeEvery = 200 * time.Millisecond
 // OverTCP implements feed.TCP.
 func (e *Endpoint) OverTCP(id session.ID) bool { return e.tcpLinkOf(id) != nil }
 
+// Unsent implements feed.TCP.
+func (e *Endpoint) Unsent(id session.ID) bool {
+	l := e.tcpLinkOf(id)
+	if l == nil {
+		return false
+	}
+	e.outbox.settle()
+	return l.waiting.Load() > 0 || unsent(l.conn) > 0
+}
+
 // Expire implements feed.TCP.
 func (e *Endpoint) Expire(id session.ID, at units.Instant, lease time.Duration) {
 	if p := e.peer(id); p != nil {

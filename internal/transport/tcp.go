@@ -36,7 +36,8 @@ type tcpLink struct {
 	done  chan struct{}
 	once  sync.Once
 
-	claimed atomic.Bool // by a session
+	waiting atomic.Int32 // datagrams in the queue, or being written
+	claimed atomic.Bool  // by a session
 	expiry  expiry
 }
 
@@ -134,9 +135,11 @@ func (l *tcpLink) write(trains []train, expires units.Instant) {
 				l.count.drop(Stale, 1)
 				continue
 			}
+			l.waiting.Add(1)
 			select {
 			case l.queue <- framed{slices.Concat([]byte{byte(len(data) >> 8), byte(len(data))}, data), now.Add(maxTCPWait)}:
 			default:
+				l.waiting.Add(-1)
 				l.count.drop(Overflow, 1)
 			}
 		}
@@ -164,6 +167,7 @@ func (l *tcpLink) writeAll() {
 		} else {
 			return
 		}
+		l.waiting.Add(-1)
 	}
 }
 

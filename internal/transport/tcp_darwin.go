@@ -16,6 +16,9 @@ func unacknowledged(conn net.Conn) (bytes int64) {
 	return bytes
 }
 
+// unsent would return how many of those it has yet to send once, but macOS does not say.
+func unsent(net.Conn) int64 { return 0 }
+
 // limitRetransmission has the kernel drop a connection on which it has retransmitted
 // for a second. That outlasts a lease, but is the least that macOS can be told.
 func limitRetransmission(conn net.Conn, _ time.Duration) {

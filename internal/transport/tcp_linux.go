@@ -8,9 +8,14 @@ import (
 )
 
 // unacknowledged returns how many written bytes the kernel still holds, sent or not.
-func unacknowledged(conn net.Conn) (bytes int64) {
+func unacknowledged(conn net.Conn) int64 { return queued(conn, unix.SIOCOUTQ) }
+
+// unsent returns how many of those it has yet to send once.
+func unsent(conn net.Conn) int64 { return queued(conn, unix.SIOCOUTQNSD) }
+
+func queued(conn net.Conn, request uint) (bytes int64) {
 	withSocket(conn, func(fd int) {
-		n, _ := unix.IoctlGetInt(fd, unix.SIOCOUTQ) // fails only for a listener
+		n, _ := unix.IoctlGetInt(fd, request) // fails only for a listener
 		bytes = int64(n)
 	})
 	return bytes

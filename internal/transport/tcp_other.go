@@ -14,4 +14,6 @@ func limitUnsent(conn net.Conn) { _ = conn.(*net.TCPConn).SetWriteBuffer(8 * max
 // unacknowledged cannot ask the kernel here, so it answers the most that it could hold.
 func unacknowledged(net.Conn) int64 { return 8 * maxUnsent }
 
+func unsent(net.Conn) int64 { return 0 }
+
 func limitRetransmission(net.Conn, time.Duration) {}

@@ -76,3 +76,36 @@ func TestTCPConnectionsThatClaimNoSessionAreClosed(t *testing.T) {
 	}
 	s.works(t, 1)
 }
+
+func TestTheEndOfALeaseBreaksOnlyAConnectionThatStillHoldsVideo(t *testing.T) {
+	for _, read := range []bool{true, false} {
+		listener := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+		defer listener.Close()
+		far := testkit.Must(net.Dial("tcp", listener.Addr().String()))
+		defer far.Close()
+		var count counters
+		l := newTCPLink(testkit.Must(listener.Accept()), &count)
+		defer l.reset()
+		send := func(datagram []byte) { l.write([]train{{datagrams: [][]byte{datagram}}}, units.Never) }
+		l.expiry.set(Now().Add(time.Hour), time.Hour)
+		eventually(t, "the far end's window is full", func() bool {
+			for range 100 {
+				send(video(1, 1200))
+			}
+			return unacknowledged(l.conn) > 100<<10 // more than is ever in flight on loopback
+		})
+		if read {
+			go io.Copy(io.Discard, far)
+			eventually(t, "all has arrived", func() bool { return l.waiting.Load() == 0 && unacknowledged(l.conn) == 0 })
+		}
+
+		l.expiry.set(Now(), time.Hour)
+		l.expiry.enforce()
+		if broken := count.expiredConnections.Load() > 0; broken == read {
+			t.Errorf("all was delivered = %v, and the connection was reset = %v", read, broken)
+		}
+		if frame := append([]byte{0, 100}, video(2, 100)...); l.expiry.admit(frame) {
+			t.Error("video may be written after its lease")
+		}
+	}
+}
