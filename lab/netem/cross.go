@@ -31,7 +31,8 @@ func newSources(spec *Spec, lane *Lane, start units.Instant, d dice) []source {
 				sources = append(sources, &tcpSender{
 					control:   newCongestionControl(c.Flavour, spec.TCPRoundTrip(), from, d.stream(forControl+own())),
 					roundTrip: spec.TCPRoundTrip(), clock: from, until: until, timeout: time.Second,
-					loss: newRandomLoss(lane.Loss, start, d, own()), outages: newOutages(spec, start),
+					receiver: tcpReceiver{delays: c.Flavour != Reno, prompt: 16},
+					loss:     newRandomLoss(lane.Loss, start, d, own()), outages: newOutages(spec, start),
 				})
 			}
 		case c.Rate > 0 && (c.Kind == CBR || c.Burst > 0):

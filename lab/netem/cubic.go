@@ -125,7 +125,7 @@ type hystart struct {
 func (h *hystart) full(a ackSample, window float64, leastRTT time.Duration) bool {
 	const (
 		leastWindow, leastSamples = 16, 8
-		trainSpacing              = time.Millisecond // Linux's 2 ms, which is for an acknowledgement of two packets
+		trainSpacing              = 2 * time.Millisecond
 	)
 	if a.newRound {
 		*h = hystart{roundBegan: a.now, trainEnds: a.now, roundRTT: a.rtt}

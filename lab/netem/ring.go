@@ -19,6 +19,8 @@ func (r *ring[T]) push(item T) {
 
 func (r *ring[T]) peek() *T { return &r.items[r.first] }
 
+func (r *ring[T]) last() *T { return &r.items[(r.first+r.size-1)&(len(r.items)-1)] }
+
 func (r *ring[T]) pop() T {
 	item := r.items[r.first]
 	r.first = (r.first + 1) & (len(r.items) - 1)

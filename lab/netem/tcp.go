@@ -9,8 +9,9 @@ import (
 
 const (
 	leastRoundTrip = 20 * time.Millisecond
-	initialWindow  = 10      // packets; RFC 6928
-	largestWindow  = 1 << 14 // packets; a receiver's limit
+	initialWindow  = 10                    // packets; RFC 6928
+	largestWindow  = 1 << 14               // packets; a receiver's limit
+	ackDelay       = 40 * time.Millisecond // Linux's
 	leastTimeout   = 200 * time.Millisecond
 	longestTimeout = time.Minute
 )
@@ -65,6 +66,7 @@ type tcpSender struct {
 	sent, settled uint64 // packets; the difference is in flight
 	recovered     uint64 // losses before this packet have had their congestion event
 	flight        flight
+	receiver      tcpReceiver
 	acks          ring[ack]
 	clock         units.Instant // of the last event
 	paced         units.Instant // the earliest time for the next packet
@@ -143,8 +145,30 @@ func (s *tcpSender) giveUp() {
 
 func (s *tcpSender) departed(at units.Instant, seq uint64) {
 	if !s.outages.cover(at) && !s.loss.loses(at) {
-		s.acks.push(ack{at.Add(s.roundTrip), seq})
+		s.receiver.receive(&s.acks, ack{at.Add(s.roundTrip), seq}, s.sent-s.settled)
 	}
+}
+
+// tcpReceiver decides when acknowledgements are sent.
+type tcpReceiver struct {
+	delays   bool   // it acknowledges every second packet (RFC 5681 §4.2)
+	holding  bool   // the last acknowledgement waits for a second packet
+	expected uint64 // the next packet in order
+	prompt   uint64 // none before this one waits: a hole is open
+}
+
+// receive queues a, whose time is the soonest that it could reach the sender.
+func (r *tcpReceiver) receive(acks *ring[ack], a ack, window uint64) {
+	if a.seq != r.expected {
+		r.prompt = a.seq + window // the retransmission is a window behind
+	}
+	r.expected = a.seq + 1
+	if r.holding && acks.size > 0 && acks.last().at > a.at {
+		acks.last().at, r.holding = a.at, false
+	} else if r.holding = r.delays && a.seq >= r.prompt; r.holding {
+		a.at = a.at.Add(ackDelay)
+	}
+	acks.push(a)
 }
 
 // flight is the packets in flight. It samples the round trip and the delivery
