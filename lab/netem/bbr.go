@@ -38,27 +38,43 @@ type bbr struct {
 	random *rand.Rand
 	mode   bbrMode
 
-	window     float64
+	cwnd       float64
 	saved      float64 // the window to return to after recovery or probeRTT
 	rate       float64 // of pacing, in packets a second
+	batched    float64 // packets since the last pause
 	recovering bool
 	conserving bool // one packet out for each one in, for recovery's first round
 
-	phase       int // in bbrCycle
-	phaseBegan  units.Instant
-	probeEnds   units.Instant // of probeRTT; Never until the flight has drained
-	probedRound bool
+	phase      int // in bbrCycle
+	phaseBegan units.Instant
+	probeEnds  units.Instant // of probeRTT; Never until the flight has drained
 }
 
 func newBBR(handshake time.Duration, now units.Instant, random *rand.Rand) *bbr {
 	return &bbr{
 		path: bbrPath{rtt: handshake, rttAt: now}, random: random,
-		window: initialWindow, rate: bbrStartupGain * initialWindow / handshake.Seconds(),
+		cwnd: initialWindow, rate: bbrStartupGain * initialWindow / handshake.Seconds(),
 	}
 }
 
-func (b *bbr) limits() (float64, time.Duration) {
-	return b.window, time.Duration(float64(time.Second) / b.rate)
+func (b *bbr) window() float64 { return b.cwnd }
+
+func (b *bbr) pace() time.Duration {
+	if b.batched++; b.batched < b.batch() {
+		return 0
+	}
+	pause := b.batched / b.rate
+	b.batched = 0
+	return time.Duration(pause * float64(time.Second))
+}
+
+// batch returns how many packets Linux sends at a time: a millisecond's worth, up
+// to 64 kB, and at least two unless the rate is under 1.2 Mbps.
+func (b *bbr) batch() float64 {
+	if b.rate < 100 {
+		return 1
+	}
+	return max(2, min(math.Floor(b.rate/1024), 44))
 }
 
 func (b *bbr) acked(a ackSample) {
@@ -68,7 +84,7 @@ func (b *bbr) acked(a ackSample) {
 	if rate := pacingGain * b.path.bandwidth() * bbrPacingMargin; b.path.filled || rate > b.rate {
 		b.rate = rate
 	}
-	b.setWindow(a, b.budget(windowGain)+b.path.aggregation())
+	b.setWindow(a, b.budget(windowGain, b.path.aggregation()))
 }
 
 func (b *bbr) gains() (pacing, window float64) {
@@ -83,16 +99,11 @@ func (b *bbr) gains() (pacing, window float64) {
 	return 1, 1
 }
 
-// budget returns a multiple of the bandwidth-delay product, with what Linux adds
-// for the batches in which hosts send and acknowledge. On a slow link that is
-// most of the queue.
-func (b *bbr) budget(gain float64) float64 {
-	const slow = 100 // packets a second: 1.2 Mbps
-	batch := 1.0
-	if b.rate >= slow {
-		batch = max(2, min(math.Floor(b.rate/1024), 44)) // a millisecond's worth, up to 64 kB
-	}
-	packets := 2 * math.Ceil((math.Ceil(gain*b.path.product())+3*batch)/2)
+// budget returns a multiple of the bandwidth-delay product and some extra packets,
+// with what Linux adds for the batches in which hosts send and acknowledge. On a
+// slow link that is most of the queue.
+func (b *bbr) budget(gain, extra float64) float64 {
+	packets := 2 * math.Ceil((math.Ceil(gain*b.path.product())+extra+3*b.batch())/2)
 	if b.mode == probeBW && b.phase == 0 {
 		packets += 2
 	}
@@ -103,7 +114,7 @@ func (b *bbr) changeMode(a ackSample, rttExpired bool) {
 	switch {
 	case b.mode == startup && b.path.filled:
 		b.mode = drain
-	case b.mode == drain && a.inFlight <= b.budget(1):
+	case b.mode == drain && a.inFlight <= b.budget(1, 0):
 		b.beginCycle(a.now)
 	case b.mode == probeBW && b.phaseIsOver(a):
 		b.phase, b.phaseBegan = (b.phase+1)%len(bbrCycle), a.now
@@ -127,9 +138,9 @@ func (b *bbr) phaseIsOver(a ackSample) bool {
 	elapsed, inFlight := a.now.Sub(b.phaseBegan) > b.path.rtt, a.inFlight+a.lost+1
 	switch gain := bbrCycle[b.phase]; {
 	case gain > 1:
-		return elapsed && (a.lost > 0 || inFlight >= b.budget(gain))
+		return elapsed && (a.lost > 0 || inFlight >= b.budget(gain, 0))
 	case gain < 1:
-		return elapsed || inFlight <= b.budget(1)
+		return elapsed || inFlight <= b.budget(1, 0)
 	}
 	return elapsed
 }
@@ -139,14 +150,13 @@ func (b *bbr) phaseIsOver(a ackSample) bool {
 func (b *bbr) probeRTT(a ackSample) {
 	if b.probeEnds == units.Never {
 		if a.inFlight <= bbrLeastWindow {
-			b.probeEnds, b.probedRound = a.now.Add(bbrProbeRTTTime), false
+			b.probeEnds = a.now.Add(bbrProbeRTTTime)
 		}
 		return
 	}
-	sentAt := a.now.Add(-a.rtt)
-	b.probedRound = sentAt >= b.probeEnds.Add(-bbrProbeRTTTime)
-	if b.probedRound && a.now > b.probeEnds {
-		b.path.rttAt, b.window, b.mode = a.now, max(b.window, b.saved), startup
+	drained, sent := b.probeEnds.Add(-bbrProbeRTTTime), a.now.Add(-a.rtt)
+	if sent >= drained && a.now > b.probeEnds {
+		b.path.rttAt, b.cwnd, b.mode = a.now, max(b.cwnd, b.saved), startup
 		if b.path.filled {
 			b.beginCycle(a.now)
 		}
@@ -155,9 +165,9 @@ func (b *bbr) probeRTT(a ackSample) {
 
 func (b *bbr) saveWindow() {
 	if b.recovering || b.mode == probeRTT {
-		b.saved = max(b.saved, b.window)
+		b.saved = max(b.saved, b.cwnd)
 	} else {
-		b.saved = b.window
+		b.saved = b.cwnd
 	}
 }
 
@@ -165,27 +175,27 @@ func (b *bbr) setWindow(a ackSample, target float64) {
 	switch {
 	case a.recovery != notRecovering && !b.recovering:
 		b.saveWindow()
-		b.recovering, b.conserving, b.window = true, true, 0
+		b.recovering, b.conserving, b.cwnd = true, true, 0
 	case a.recovery == notRecovering && b.recovering:
-		b.recovering, b.conserving, b.window = false, false, max(b.window, b.saved)
+		b.recovering, b.conserving, b.cwnd = false, false, max(b.cwnd, b.saved)
 	case a.recovery == recoveryBegins:
 		b.conserving = false
 	}
-	b.window = max(b.window-a.lost, 1)
+	b.cwnd = max(b.cwnd-a.lost, 1)
 	switch {
 	case b.conserving:
-		b.window = max(b.window, a.inFlight+1)
+		b.cwnd = max(b.cwnd, a.inFlight+1)
 	case b.path.filled:
-		b.window = max(min(b.window+1, target), bbrLeastWindow)
-	case b.window < target:
-		b.window = max(b.window+1, bbrLeastWindow)
+		b.cwnd = max(min(b.cwnd+1, target), bbrLeastWindow)
+	case b.cwnd < target:
+		b.cwnd = max(b.cwnd+1, bbrLeastWindow)
 	}
-	if b.window = min(b.window, largestWindow); b.mode == probeRTT {
-		b.window = min(b.window, bbrLeastWindow)
+	if b.cwnd = min(b.cwnd, largestWindow); b.mode == probeRTT {
+		b.cwnd = min(b.cwnd, bbrLeastWindow)
 	}
 }
 
 func (b *bbr) timedOut() {
 	b.saveWindow()
-	b.window, b.recovering, b.conserving = 1, true, false
+	b.cwnd, b.recovering, b.conserving = 1, true, false
 }

@@ -1,6 +1,7 @@
 package netem
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -55,7 +56,7 @@ func (p *bbrPath) measureAggregation(a ackSample) {
 	if a.newRound && p.round%rounds == 0 {
 		*most = 0
 	}
-	expected := p.bandwidth() * a.now.Sub(p.burstBegan).Seconds()
+	expected := math.Floor(p.bandwidth() * a.now.Sub(p.burstBegan).Seconds())
 	if p.burst <= expected {
 		p.burstBegan, p.burst, expected = a.now, 0, 0
 	}
@@ -69,5 +70,5 @@ func (p *bbrPath) aggregation() float64 {
 	if !p.filled {
 		return 0
 	}
-	return min(slices.Max(p.excess[:]), p.bandwidth()/10)
+	return min(slices.Max(p.excess[:]), math.Floor(p.bandwidth()/10))
 }

@@ -28,12 +28,8 @@ func newSources(spec *Spec, lane *Lane, start units.Instant, d dice) []source {
 		switch {
 		case c.Kind == TCP:
 			for range max(c.Flows, 1) {
-				sources = append(sources, &tcpSender{
-					control:   newCongestionControl(c.Flavour, spec.TCPRoundTrip(), from, d.stream(forControl+own())),
-					roundTrip: spec.TCPRoundTrip(), clock: from, until: until, timeout: time.Second,
-					receiver: tcpReceiver{delays: c.Flavour != Reno, prompt: 16},
-					loss:     newRandomLoss(lane.Loss, start, d, own()), outages: newOutages(spec, start),
-				})
+				loss, random := newRandomLoss(lane.Loss, start, d, own()), d.stream(forTCP+own())
+				sources = append(sources, newTCPSender(c.Flavour, spec, loss, random, start, from, until))
 			}
 		case c.Rate > 0 && (c.Kind == CBR || c.Burst > 0):
 			sources = append(sources, newPaced(c, d.stream(own()), from, until))

@@ -17,10 +17,10 @@ const (
 // the window climbs quickly to where the loss was, lingers, and then climbs ever
 // faster. So it keeps a queue fuller than Reno does.
 type cubic struct {
-	window, threshold float64
-	leastRTT          time.Duration
-	hystart           hystart
-	reduction         prr
+	cwnd, threshold float64
+	leastRTT        time.Duration
+	hystart         hystart
+	reduction       prr
 
 	lastMax    float64       // W_max; zero before the first loss
 	climbing   bool          // the rest is set
@@ -30,66 +30,68 @@ type cubic struct {
 }
 
 func newCubic() *cubic {
-	return &cubic{window: initialWindow, threshold: largestWindow, leastRTT: math.MaxInt64}
+	return &cubic{cwnd: initialWindow, threshold: largestWindow, leastRTT: math.MaxInt64}
 }
 
-func (c *cubic) limits() (float64, time.Duration) {
+func (c *cubic) window() float64 {
 	if c.reduction.active {
-		return c.reduction.window, 0
+		return c.reduction.window
 	}
-	return c.window, 0
+	return c.cwnd
 }
+
+func (c *cubic) pace() time.Duration { return 0 }
 
 func (c *cubic) acked(a ackSample) {
 	c.leastRTT = min(c.leastRTT, a.rtt)
 	switch {
 	case a.recovery == recoveryBegins:
-		c.reduction = prr{active: true, from: math.Floor(c.window)}
+		c.reduction = prr{active: true, from: math.Floor(c.cwnd)}
 		c.backOff()
 		fallthrough
 	case a.recovery == recovering:
 		c.reduction.acked(a, c.threshold)
 	case c.reduction.active:
 		c.reduction.active = false
-	case c.window < c.threshold:
-		if c.window++; c.hystart.full(a, c.window, c.leastRTT) {
-			c.threshold = c.window
+	case c.cwnd < c.threshold:
+		if c.cwnd++; c.hystart.full(a, c.cwnd, c.leastRTT) {
+			c.threshold = c.cwnd
 		}
 	default:
-		c.window = min(c.window+c.growth(a.now), largestWindow)
+		c.cwnd = min(c.cwnd+c.growth(a.now), largestWindow)
 	}
 }
 
 func (c *cubic) backOff() {
-	window := math.Floor(c.window)
+	window := math.Floor(c.cwnd)
 	if window < c.lastMax { // fast convergence: leave room for whoever has come
 		c.lastMax = math.Floor(window * (1 + cubicBeta) / 2)
 	} else {
 		c.lastMax = window
 	}
 	c.threshold = max(math.Floor(window*cubicBeta), 2)
-	c.window, c.climbing = c.threshold, false
+	c.cwnd, c.climbing = c.threshold, false
 }
 
 // growth returns what one acknowledgement adds to the window.
 func (c *cubic) growth(now units.Instant) float64 {
 	if !c.climbing {
-		c.climbing, c.plateau, c.renoWindow = true, max(c.lastMax, c.window), c.window
-		k := math.Cbrt((c.plateau - c.window) / cubicC)
+		c.climbing, c.plateau, c.renoWindow = true, max(c.lastMax, c.cwnd), c.cwnd
+		k := math.Cbrt((c.plateau - c.cwnd) / cubicC)
 		c.plateauAt = now.Add(time.Duration(k * float64(time.Second)))
 	}
 	t := now.Add(c.leastRTT).Sub(c.plateauAt).Seconds()
-	c.renoWindow += cubicAlpha / c.window
+	c.renoWindow += cubicAlpha / c.cwnd
 	target := max(c.plateau+cubicC*t*t*t, c.renoWindow)
 	if c.lastMax == 0 { // with no idea yet of the capacity, at least 5% a round trip
-		target = max(target, 1.05*c.window)
+		target = max(target, 1.05*c.cwnd)
 	}
-	return max(0, min(target/c.window-1, 0.5))
+	return max(0, min(target/c.cwnd-1, 0.5))
 }
 
 func (c *cubic) timedOut() {
 	c.backOff()
-	*c = cubic{window: 1, threshold: c.threshold, leastRTT: math.MaxInt64}
+	*c = cubic{cwnd: 1, threshold: c.threshold, leastRTT: math.MaxInt64}
 }
 
 // prr is Proportional Rate Reduction (RFC 6937). It spreads a cut in the window

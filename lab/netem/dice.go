@@ -16,8 +16,8 @@ const (
 	forReorder
 	forDuplicate
 	forCross // and upward, one for each source
-	// forControl is added to a TCP source's purpose, for its congestion control.
-	forControl purpose = 1 << 32
+	// forTCP is added to a TCP source's purpose, for all its draws but loss.
+	forTCP purpose = 1 << 32
 )
 
 // dice makes the random streams of one direction of one link.

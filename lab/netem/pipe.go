@@ -131,7 +131,7 @@ func (p *Pipe) TCPTallies() (all []Tally) {
 	}
 	for _, source := range p.neck.sources {
 		if s, ok := source.(*tcpSender); ok {
-			all = append(all, Tally{s.sent, s.flight.latest.count + uint64(s.acks.size)})
+			all = append(all, Tally{s.sent, s.flight.latest.count + uint64(s.receiver.acks.size)})
 		}
 	}
 	return all

@@ -3,23 +3,24 @@ package netem
 import "time"
 
 // reno is RFC 5681: one more packet each round trip, and half as many after a loss.
-type reno struct{ window, threshold float64 }
+type reno struct{ cwnd, threshold float64 }
 
-func newReno() *reno { return &reno{window: initialWindow, threshold: largestWindow} }
+func newReno() *reno { return &reno{cwnd: initialWindow, threshold: largestWindow} }
 
-func (r *reno) limits() (float64, time.Duration) { return r.window, 0 }
+func (r *reno) window() float64     { return r.cwnd }
+func (r *reno) pace() time.Duration { return 0 }
 
 func (r *reno) acked(a ackSample) {
 	switch {
 	case a.recovery == recoveryBegins:
-		r.threshold = max(r.window/2, 2)
-		r.window = r.threshold
+		r.threshold = max(r.cwnd/2, 2)
+		r.cwnd = r.threshold
 	case a.recovery == recovering:
-	case r.window < r.threshold:
-		r.window++
+	case r.cwnd < r.threshold:
+		r.cwnd++
 	default:
-		r.window = min(r.window+1/r.window, largestWindow)
+		r.cwnd = min(r.cwnd+1/r.cwnd, largestWindow)
 	}
 }
 
-func (r *reno) timedOut() { r.window, r.threshold = 1, max(r.window/2, 2) }
+func (r *reno) timedOut() { r.cwnd, r.threshold = 1, max(r.cwnd/2, 2) }

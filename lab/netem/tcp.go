@@ -9,29 +9,20 @@ import (
 
 const (
 	leastRoundTrip = 20 * time.Millisecond
-	initialWindow  = 10                    // packets; RFC 6928
-	largestWindow  = 1 << 14               // packets; a receiver's limit
-	ackDelay       = 40 * time.Millisecond // Linux's
+	initialWindow  = 10      // packets; RFC 6928
+	largestWindow  = 1 << 14 // packets; a receiver's limit
 	leastTimeout   = 200 * time.Millisecond
 	longestTimeout = time.Minute
 )
 
 // congestionControl is what differs between the flavours of TCP. It counts in packets.
 type congestionControl interface {
-	// limits returns how many packets may be in flight, and the least time between two.
-	limits() (window float64, spacing time.Duration)
+	// window returns how many may be in flight.
+	window() float64
+	// pace is called for each one sent, and returns how long the next must wait.
+	pace() time.Duration
 	acked(ackSample)
 	timedOut()
-}
-
-func newCongestionControl(f Flavour, roundTrip time.Duration, now units.Instant, random *rand.Rand) congestionControl {
-	switch f {
-	case CUBIC:
-		return newCubic()
-	case BBR:
-		return newBBR(roundTrip, now, random)
-	}
-	return newReno()
 }
 
 // ackSample is what a sender learns from one acknowledgement.
@@ -67,21 +58,31 @@ type tcpSender struct {
 	recovered     uint64 // losses before this packet have had their congestion event
 	flight        flight
 	receiver      tcpReceiver
-	acks          ring[ack]
 	clock         units.Instant // of the last event
 	paced         units.Instant // the earliest time for the next packet
 	timeout       time.Duration
 }
 
-type ack struct {
-	at  units.Instant
-	seq uint64
+func newTCPSender(f Flavour, spec *Spec, loss randomLoss, random *rand.Rand, start, from, until units.Instant) *tcpSender {
+	s := &tcpSender{
+		roundTrip: spec.TCPRoundTrip(), until: until, loss: loss, outages: newOutages(spec, start),
+		clock: from, timeout: time.Second,
+	}
+	switch f {
+	case Reno: // the textbook's, where the others are Linux's
+		s.control = newReno()
+	case CUBIC:
+		s.control, s.receiver = newCubic(), newLinuxReceiver(random)
+	case BBR:
+		s.control, s.receiver = newBBR(s.roundTrip, from, random), newLinuxReceiver(random)
+	}
+	return s
 }
 
 // maySend returns when congestion control lets the next packet go: Never, if
 // that takes an acknowledgement.
 func (s *tcpSender) maySend() units.Instant {
-	if window, _ := s.control.limits(); float64(s.sent-s.settled)+1 > window {
+	if float64(s.sent-s.settled)+1 > s.control.window() {
 		return units.Never
 	}
 	return max(s.clock, s.paced)
@@ -90,8 +91,8 @@ func (s *tcpSender) maySend() units.Instant {
 func (s *tcpSender) next() units.Instant {
 	at := s.maySend()
 	switch {
-	case s.acks.size > 0:
-		at = min(at, s.acks.peek().at)
+	case s.receiver.acks.size > 0:
+		at = min(at, s.receiver.acks.peek().at)
 	case at == units.Never:
 		at = s.clock.Add(s.timeout)
 	}
@@ -105,16 +106,15 @@ func (s *tcpSender) emit(now units.Instant) (uint64, bool) {
 	s.clock = now
 	switch {
 	case s.maySend() == now:
-	case s.acks.size > 0:
-		s.acknowledge(s.acks.pop().seq)
+	case s.receiver.acks.size > 0:
+		s.acknowledge(s.receiver.acks.pop().seq)
 	default:
 		s.giveUp()
 	}
 	if s.maySend() > now {
 		return 0, false
 	}
-	_, spacing := s.control.limits()
-	s.paced = now.Add(spacing)
+	s.paced = now.Add(s.control.pace())
 	s.flight.send(now)
 	s.sent++
 	return s.sent - 1, true
@@ -145,77 +145,6 @@ func (s *tcpSender) giveUp() {
 
 func (s *tcpSender) departed(at units.Instant, seq uint64) {
 	if !s.outages.cover(at) && !s.loss.loses(at) {
-		s.receiver.receive(&s.acks, ack{at.Add(s.roundTrip), seq}, s.sent-s.settled)
+		s.receiver.receive(ack{at.Add(s.roundTrip), seq}, s.sent-s.settled)
 	}
-}
-
-// tcpReceiver decides when acknowledgements are sent.
-type tcpReceiver struct {
-	delays   bool   // it acknowledges every second packet (RFC 5681 §4.2)
-	holding  bool   // the last acknowledgement waits for a second packet
-	expected uint64 // the next packet in order
-	prompt   uint64 // none before this one waits: a hole is open
-}
-
-// receive queues a, whose time is the soonest that it could reach the sender.
-func (r *tcpReceiver) receive(acks *ring[ack], a ack, window uint64) {
-	if a.seq != r.expected {
-		r.prompt = a.seq + window // the retransmission is a window behind
-	}
-	r.expected = a.seq + 1
-	if r.holding && acks.size > 0 && acks.last().at > a.at {
-		acks.last().at, r.holding = a.at, false
-	} else if r.holding = r.delays && a.seq >= r.prompt; r.holding {
-		a.at = a.at.Add(ackDelay)
-	}
-	acks.push(a)
-}
-
-// flight is the packets in flight. It samples the round trip and the delivery
-// rate, as in draft-cheng-iccrg-delivery-rate-estimation.
-type flight struct {
-	packets    ring[sentPacket]
-	latest     delivery
-	roundBegan uint64 // packets delivered by then
-}
-
-// delivery is how many packets have been acknowledged, and the times of the last.
-type delivery struct {
-	count           uint64
-	sentAt, ackedAt units.Instant
-}
-
-type sentPacket struct {
-	at     units.Instant
-	before delivery
-}
-
-func (f *flight) send(now units.Instant) {
-	if f.packets.size == 0 {
-		f.latest.sentAt, f.latest.ackedAt = now, now
-	}
-	f.packets.push(sentPacket{now, f.latest})
-}
-
-func (f *flight) lose(oldest int) {
-	for range oldest {
-		f.packets.pop()
-	}
-}
-
-// acknowledge settles the oldest packets as lost, and the next as delivered.
-func (f *flight) acknowledge(now units.Instant, lost int) ackSample {
-	f.lose(lost)
-	p := f.packets.pop()
-	f.latest = delivery{f.latest.count + 1, p.at, now}
-	// Acknowledgements may bunch up, but packets cannot arrive faster than they were sent.
-	interval := max(p.at.Sub(p.before.sentAt), now.Sub(p.before.ackedAt))
-	sample := ackSample{
-		now: now, rtt: now.Sub(p.at), rate: float64(f.latest.count-p.before.count) / interval.Seconds(),
-		lost: float64(lost), inFlight: float64(f.packets.size), newRound: p.before.count >= f.roundBegan,
-	}
-	if sample.newRound {
-		f.roundBegan = f.latest.count
-	}
-	return sample
 }

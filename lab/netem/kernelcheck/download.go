@@ -45,6 +45,9 @@ func downloads() (all []download) {
 			{Link: "capacity: 10Mbps, delay: 25ms, queue: {size: 100ms}, loss: {rate: 2%, lasts: 30ms}", Flows: 1, Video: 1270 * units.Kbps},
 			{Link: "capacity: 5Mbps, delay: 30ms, queue: {kind: shaper, size: 200ms, burst: 40ms}", Flows: 1, Video: 1270 * units.Kbps},
 			{Link: "capacity: 5Mbps, delay: 20ms, queue: {kind: policer, size: 200ms}", Flows: 1, Video: 1270 * units.Kbps},
+			{Link: "capacity: 3Mbps, delay: 40ms, queue: {kind: policer, size: 1s}", Flows: 2, Video: 325 * units.Kbps},
+			{Link: "capacity: 20Mbps, delay: 15ms, queue: {size: 200ms}, jitter: 3ms, batch: 8ms", Flows: 1, Video: 1270 * units.Kbps},
+			{Link: "capacity: 8Mbps, delay: 20ms, queue: {size: 100ms}, steps: [{at: 80s, capacity: 2Mbps}, {at: 140s, capacity: 8Mbps}], outages: [{at: 50s, for: 2s}]", Flows: 1, Video: 325 * units.Kbps},
 		} {
 			d.Flavour = flavour
 			all = append(all, d)
