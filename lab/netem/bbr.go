@@ -78,6 +78,9 @@ func (b *bbr) batch() float64 {
 }
 
 func (b *bbr) acked(a ackSample) {
+	if b.path.policer.learn(a) && b.mode == probeBW {
+		b.beginCycle(a.now)
+	}
 	rttExpired := b.path.learn(a)
 	b.changeMode(a, rttExpired)
 	pacingGain, windowGain := b.gains()
@@ -94,6 +97,9 @@ func (b *bbr) gains() (pacing, window float64) {
 	case drain:
 		return 1 / bbrStartupGain, bbrStartupGain
 	case probeBW:
+		if b.path.policer.detected {
+			return 1, bbrWindowGain
+		}
 		return bbrCycle[b.phase], bbrWindowGain
 	}
 	return 1, 1

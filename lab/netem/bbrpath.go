@@ -15,6 +15,8 @@ type bbrPath struct {
 	rtt   time.Duration
 	rttAt units.Instant
 
+	policer bbrPolicer
+
 	filled     bool // three rounds in a row have not raised the rate by a quarter
 	fullRate   float64
 	flatRounds int
@@ -45,7 +47,12 @@ func (p *bbrPath) learn(a ackSample) (rttExpired bool) {
 	return rttExpired
 }
 
-func (p *bbrPath) bandwidth() float64 { return slices.Max(p.rates[:]) }
+func (p *bbrPath) bandwidth() float64 {
+	if p.policer.detected {
+		return p.policer.rate
+	}
+	return slices.Max(p.rates[:])
+}
 
 // product returns the bandwidth-delay product.
 func (p *bbrPath) product() float64 { return p.bandwidth() * p.rtt.Seconds() }

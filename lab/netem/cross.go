@@ -28,8 +28,7 @@ func newSources(spec *Spec, lane *Lane, start units.Instant, d dice) []source {
 		switch {
 		case c.Kind == TCP:
 			for range max(c.Flows, 1) {
-				loss, random := newRandomLoss(lane.Loss, start, d, own()), d.stream(forTCP+own())
-				sources = append(sources, newTCPSender(c.Flavour, spec, loss, random, start, from, until))
+				sources = append(sources, newTCPSender(c.Flavour, spec, lane, start, from, until, d, own()))
 			}
 		case c.Rate > 0 && (c.Kind == CBR || c.Burst > 0):
 			sources = append(sources, newPaced(c, d.stream(own()), from, until))

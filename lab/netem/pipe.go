@@ -66,7 +66,7 @@ type Pipe struct {
 }
 
 func newPipe(spec *Spec, lane *Lane, delay time.Duration, start units.Instant, d dice) *Pipe {
-	p := &Pipe{wire: newWire(spec, lane, delay, start, d)}
+	p := &Pipe{wire: newWire(spec, lane, delay, start, d, forLoss)}
 	if lane.StartingCapacity() > 0 {
 		p.neck = newBottleneck(spec, lane, start, d)
 	}

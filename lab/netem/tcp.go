@@ -1,7 +1,6 @@
 package netem
 
 import (
-	"math/rand/v2"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/units"
@@ -51,8 +50,7 @@ type tcpSender struct {
 	control   congestionControl
 	roundTrip time.Duration // with an empty queue
 	until     units.Instant
-	loss      randomLoss
-	outages   outages
+	wire      wire // from the bottleneck to the receiver
 
 	sent, settled uint64 // packets; the difference is in flight
 	recovered     uint64 // losses before this packet have had their congestion event
@@ -63,19 +61,19 @@ type tcpSender struct {
 	timeout       time.Duration
 }
 
-func newTCPSender(f Flavour, spec *Spec, loss randomLoss, random *rand.Rand, start, from, until units.Instant) *tcpSender {
-	s := &tcpSender{
-		roundTrip: spec.TCPRoundTrip(), until: until, loss: loss, outages: newOutages(spec, start),
-		clock: from, timeout: time.Second,
-	}
+func newTCPSender(f Flavour, spec *Spec, lane *Lane, start, from, until units.Instant, d dice, own purpose) *tcpSender {
+	roundTrip, random := spec.TCPRoundTrip(), d.stream(forTCP+own)
+	s := &tcpSender{roundTrip: roundTrip, until: until, clock: from, timeout: time.Second}
+	meets := Lane{Loss: lane.Loss, Jitter: lane.Jitter, Batch: lane.Batch}
 	switch f {
 	case Reno: // the textbook's, where the others are Linux's
-		s.control = newReno()
+		s.control, meets = newReno(), Lane{Loss: lane.Loss}
 	case CUBIC:
 		s.control, s.receiver = newCubic(), newLinuxReceiver(random)
 	case BBR:
-		s.control, s.receiver = newBBR(s.roundTrip, from, random), newLinuxReceiver(random)
+		s.control, s.receiver = newBBR(roundTrip, from, random), newLinuxReceiver(random)
 	}
+	s.wire = newWire(spec, &meets, roundTrip/2, start, d, own)
 	return s
 }
 
@@ -144,7 +142,7 @@ func (s *tcpSender) giveUp() {
 }
 
 func (s *tcpSender) departed(at units.Instant, seq uint64) {
-	if !s.outages.cover(at) && !s.loss.loses(at) {
-		s.receiver.receive(ack{at.Add(s.roundTrip), seq}, s.sent-s.settled)
+	if fate := s.wire.carry(at); fate.Verdict == Delivered {
+		s.receiver.receive(ack{fate.Arrives.Add(s.roundTrip - s.wire.delay), seq}, s.sent-s.settled)
 	}
 }

@@ -23,12 +23,12 @@ type wire struct {
 	reorder, duplicate lottery
 }
 
-func newWire(spec *Spec, lane *Lane, delay time.Duration, start units.Instant, d dice) wire {
+func newWire(spec *Spec, lane *Lane, delay time.Duration, start units.Instant, d dice, lossOf purpose) wire {
 	w := wire{
 		delay:     delay,
 		outages:   newOutages(spec, start),
 		plain:     lane.Loss.Rate == 0 && lane.Jitter == 0 && lane.Batch == 0 && lane.Reorder == 0 && lane.Duplicate == 0,
-		loss:      newRandomLoss(lane.Loss, start, d, forLoss),
+		loss:      newRandomLoss(lane.Loss, start, d, lossOf),
 		batch:     lane.Batch,
 		reorder:   newLottery(lane.Reorder, d, forReorder),
 		duplicate: newLottery(lane.Duplicate, d, forDuplicate),

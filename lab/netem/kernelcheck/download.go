@@ -25,6 +25,7 @@ type download struct {
 	Video   units.Bitrate
 	Flavour string
 	Kernel  figures
+	Late    float64 // percent of the kernel's packets that the host delivered over 2 ms late
 }
 
 func downloads() (all []download) {
@@ -48,6 +49,9 @@ func downloads() (all []download) {
 			{Link: "capacity: 3Mbps, delay: 40ms, queue: {kind: policer, size: 1s}", Flows: 2, Video: 325 * units.Kbps},
 			{Link: "capacity: 20Mbps, delay: 15ms, queue: {size: 200ms}, jitter: 3ms, batch: 8ms", Flows: 1, Video: 1270 * units.Kbps},
 			{Link: "capacity: 8Mbps, delay: 20ms, queue: {size: 100ms}, steps: [{at: 80s, capacity: 2Mbps}, {at: 140s, capacity: 8Mbps}], outages: [{at: 50s, for: 2s}]", Flows: 1, Video: 325 * units.Kbps},
+			{Link: "capacity: 2500kbps, delay: 75ms, queue: {size: 500ms}", Flows: 2, Video: 1270 * units.Kbps},
+			{Link: "capacity: 25Mbps, delay: 50ms, queue: {kind: shaper, size: 50ms, burst: 10ms}", Flows: 3, Video: 3685 * units.Kbps},
+			{Link: "capacity: 15Mbps, delay: 45ms, reverse: {delay: 10ms}, queue: {size: 150ms}, loss: {rate: 0.1%}", Flows: 2, Video: 325 * units.Kbps},
 		} {
 			d.Flavour = flavour
 			all = append(all, d)
@@ -69,7 +73,7 @@ type figures struct {
 	Loss      float64    // percent of their packets
 	VideoLoss float64    // percent
 	Queue     [3]float64 // milliseconds: the 5th, 50th and 95th percentiles
-	Period    float64    // seconds from one fall of the queue to the next
+	Period    float64    // seconds from one fall of the queue to the next; the whole run, if it never falls
 }
 
 // bench is a bottleneck, the video that crosses it, and a gauge on its queue. The
@@ -194,7 +198,9 @@ func (d download) model() (figures, error) {
 func printDownloads(runs []download) error {
 	fmt.Println("\n| kernel / model | link | flows | video | Mbps | fairness | loss, % | video's loss, % | queue p5, ms | p50 | p95 | period, s |")
 	fmt.Println("|---|---|---|---|---|---|---|---|---|---|---|---|")
+	late := 0.0
 	for _, d := range runs {
+		late = max(late, d.Late)
 		m, err := d.model()
 		if err != nil {
 			return err
@@ -204,5 +210,6 @@ func printDownloads(runs []download) error {
 			d.Flavour, d.Link, d.Flows, d.Video, k.Mbps, m.Mbps, k.Fairness, m.Fairness, k.Loss, m.Loss, k.VideoLoss, m.VideoLoss,
 			k.Queue[0], m.Queue[0], k.Queue[1], m.Queue[1], k.Queue[2], m.Queue[2], k.Period, m.Period)
 	}
+	fmt.Printf("\nAt worst, the host was over 2 ms late with %.1f%% of a link's packets. That lengthens BBR's queue.\n", late)
 	return nil
 }

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log"
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -27,23 +27,23 @@ func measureDownloads() ([]download, error) {
 	errs := make([]error, len(all))
 	var running sync.WaitGroup
 	for i := range all {
-		running.Go(func() { all[i].Kernel, errs[i] = all[i].kernel(i) })
+		running.Go(func() { errs[i] = all[i].measure(i) })
 	}
 	running.Wait()
 	return all, errors.Join(errs...)
 }
 
-// kernel runs the download with the kernel's senders, on the subnet with this number.
-func (d download) kernel(subnet int) (figures, error) {
+// measure runs the download with the kernel's senders, on the subnet with this number.
+func (d *download) measure(subnet int) error {
 	spec, err := d.spec()
 	if err != nil {
-		return figures{}, err
+		return err
 	}
 	spec.Cross = nil
 	near, far := fmt.Sprintf("10.213.%d.1", subnet), fmt.Sprintf("10.213.%d.2", subnet)
 	tun, err := openTUN(fmt.Sprint("mirror", subnet), near, far)
 	if err != nil {
-		return figures{}, err
+		return err
 	}
 	defer tun.Close()
 	m := mirror{tun: tun, start: time.Now(), bench: newBench(spec, d.Video, 1), back: spec.ReverseDelay(), flows: make([]netem.Tally, d.Flows)}
@@ -54,7 +54,8 @@ func (d download) kernel(subnet int) (figures, error) {
 	}
 	errs[d.Flows] = m.run()
 	running.Wait()
-	return m.bench.figures(m.flows), errors.Join(errs...)
+	d.Kernel, d.Late = m.bench.figures(m.flows), round(100*float64(m.late.Load())/float64(m.all.Load()))
+	return errors.Join(errs...)
 }
 
 // flood sends all that it can to a port at far, which the mirror leads back to near.
@@ -99,6 +100,8 @@ type mirror struct {
 	bench *bench
 	back  time.Duration
 	flows []netem.Tally
+
+	all, late atomic.Int64 // packets given back
 }
 
 type delayed struct {
@@ -140,16 +143,12 @@ func (m *mirror) run() error {
 }
 
 func (m *mirror) deliver(line <-chan delayed) {
-	var all, late int
 	for d := range line {
 		sleepUntil(m.start.Add(d.due))
-		if all++; time.Since(m.start)-d.due > 2*time.Millisecond {
-			late++
+		if m.all.Add(1); time.Since(m.start)-d.due > 2*time.Millisecond {
+			m.late.Add(1)
 		}
 		_, _ = m.tun.Write(d.packet) // it fails once the run is over
-	}
-	if late > all/100 {
-		log.Printf("%s: the host is busy: %d packets of %d were over 2 ms late", m.tun.Name(), late, all)
 	}
 }
 
