@@ -45,6 +45,8 @@ type bbr struct {
 	recovering bool
 	conserving bool // one packet out for each one in, for recovery's first round
 
+	recoveryBegan, lastLoss units.Instant
+
 	phase      int // in bbrCycle
 	phaseBegan units.Instant
 	probeEnds  units.Instant // of probeRTT; Never until the flight has drained
@@ -160,8 +162,7 @@ func (b *bbr) probeRTT(a ackSample) {
 		}
 		return
 	}
-	drained, sent := b.probeEnds.Add(-bbrProbeRTTTime), a.now.Add(-a.rtt)
-	if sent >= drained && a.now > b.probeEnds {
+	if drained := b.probeEnds.Add(-bbrProbeRTTTime); a.sentAt() >= drained && a.now > b.probeEnds {
 		b.path.rttAt, b.cwnd, b.mode = a.now, max(b.cwnd, b.saved), startup
 		if b.path.filled {
 			b.beginCycle(a.now)
@@ -177,16 +178,26 @@ func (b *bbr) saveWindow() {
 	}
 }
 
-func (b *bbr) setWindow(a ackSample, target float64) {
+// followRecovery conserves packets for the first round trip after a loss. Recovery
+// goes on, with the window growing, until a round trip passes with no loss: under
+// heavy loss, some repair is always lost too.
+func (b *bbr) followRecovery(a ackSample) {
 	switch {
-	case a.recovery != notRecovering && !b.recovering:
+	case !b.recovering && a.lost > 0:
 		b.saveWindow()
-		b.recovering, b.conserving, b.cwnd = true, true, 0
-	case a.recovery == notRecovering && b.recovering:
+		b.recovering, b.conserving, b.cwnd, b.recoveryBegan = true, true, 0, a.now
+	case b.recovering && a.sentAt() > b.lastLoss:
 		b.recovering, b.conserving, b.cwnd = false, false, max(b.cwnd, b.saved)
-	case a.recovery == recoveryBegins:
+	case a.sentAt() > b.recoveryBegan:
 		b.conserving = false
 	}
+	if a.lost > 0 {
+		b.lastLoss = a.now
+	}
+}
+
+func (b *bbr) setWindow(a ackSample, target float64) {
+	b.followRecovery(a)
 	b.cwnd = max(b.cwnd-a.lost, 1)
 	switch {
 	case b.conserving:

@@ -35,6 +35,8 @@ type ackSample struct {
 	recovery recoveryState
 }
 
+func (a ackSample) sentAt() units.Instant { return a.now.Add(-a.rtt) }
+
 // recoveryState makes one congestion event of all the losses in a window (RFC 6675).
 type recoveryState uint8
 
