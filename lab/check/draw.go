@@ -82,10 +82,11 @@ func (c *camera) decodedFor(stamp uint32, layer int, had uint32) (needed []captu
 	return needed
 }
 
-// sender returns the session that last sent part of a frame, which a screen cannot tell.
+// sender returns the session that last sent part of a frame, which a screen
+// cannot tell. If its packets were sealed, it is the session that last sent any.
 func (w *wire) sender(c *camera, stamp uint32) source {
 	if f := w.frame(c, stamp); f != nil {
 		return f.source
 	}
-	return w.recent[w.newest].source
+	return w.latest
 }

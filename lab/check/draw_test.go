@@ -84,3 +84,22 @@ func TestTheWireSaysWhichRelayAPictureCameFrom(t *testing.T) {
 		t.Errorf("one_feed was checked %d times, want once on the wire and once on the screen", got)
 	}
 }
+
+func TestSealedPacketsStillShowWhoFeedsABrowser(t *testing.T) {
+	sealed := func(oldRelayUntil time.Duration) script {
+		killed := script{relays: plan{41 * s: 1}, layers: plan{40 * s: none, 41 * s: top}, faults: fault(record.Isolate, 0, 40*s, 10*s)}
+		killed.faults[0].From, killed.faults[1].From = record.All, record.All
+		return inBrowser(killed, func(e *events) {
+			for at := 40 * s; at <= oldRelayUntil; at += frameTime {
+				e.send(at, 0, record.Sealed, 0)
+			}
+			for i := range e.sends {
+				e.sends[i].Kind, e.sends[i].Stamp = record.Sealed, 0
+			}
+		})
+	}
+	holdRules(t, []rule{
+		{"the old relay stops in time", sealed(41 * s), ""},
+		{"it goes on", sealed(41*s + 2*frameTime), "one_feed"},
+	})
+}

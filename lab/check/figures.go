@@ -62,6 +62,8 @@ type Bytes struct {
 	Video   units.Bytes `json:"video"`
 	Padding units.Bytes `json:"padding"`
 	Repair  units.Bytes `json:"repair"`
+	// Sealed is any of those three, in a carrier that hides which.
+	Sealed units.Bytes `json:"sealed,omitempty"`
 	// Late is the part of Video and Repair spent on frames that were never delivered.
 	Late units.Bytes `json:"late"`
 	// Backbone and Uplink are by camera: for a group, those that it watched.
@@ -73,6 +75,7 @@ func (b *Bytes) add(other Bytes) {
 	b.Video += other.Video
 	b.Padding += other.Padding
 	b.Repair += other.Repair
+	b.Sealed += other.Sealed
 	b.Late += other.Late
 	b.Backbone += other.Backbone
 	b.Uplink += other.Uplink

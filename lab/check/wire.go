@@ -19,6 +19,7 @@ const (
 // wire is what relays sent to one viewer.
 type wire struct {
 	stints []stint
+	latest source // of the last packet
 	stale  staleWrites
 	bytes  Bytes
 	newest uint8
@@ -56,7 +57,11 @@ func (w *wire) send(e *record.Send, c *camera) {
 	} else {
 		w.stints[i].last = e.At
 	}
+	w.latest = from
 	switch e.Kind {
+	case record.Sealed:
+		w.bytes.Sealed += e.Size
+		return
 	case record.Padding:
 		w.bytes.Padding += e.Size
 		return

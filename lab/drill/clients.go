@@ -165,8 +165,10 @@ type viewer struct {
 	spec  *scenario.Viewer
 	seen  sighting
 
-	inspector *inspector   // nil for the Go viewer
-	sender    atomic.Int64 // the relay that last sent it video
+	inspector *inspector    // nil for the Go viewer
+	sender    atomic.Int64  // the relay that last sent to it
+	asked     atomic.Int64  // the camera that it last asked for
+	sessions  atomic.Uint64 // so far
 
 	mu       sync.Mutex // keeps its events in order
 	watching bool
@@ -196,7 +198,7 @@ func (v *viewer) run(ctx context.Context) {
 	}
 	g := v.gateway(&v.spec.Client, scenario.Viewers, v.index)
 	g.Bound = func(address netip.AddrPort) { v.public.Store(address, v) }
-	g.Watch = v.tapSession()
+	g.Watch, g.WatchUpgrade = v.tapSession, v.tapWebSocket
 	v.ask(watches[0].Camera)
 	player, err := v.join(ctx, g, v.scenario.Cameras[watches[0].Camera].Name)
 	if err != nil {
@@ -224,25 +226,34 @@ func (v *viewer) run(ctx context.Context) {
 	}
 }
 
-func (v *viewer) tapSession() func(*http.Request, string) link.Tap {
-	var sessions atomic.Uint64
-	return func(request *http.Request, answer string) link.Tap {
-		relay, session, camera := v.relayAt(request.URL.Host).index, sessions.Add(1), v.cameraAsked(request)
-		return v.tap(link.Down, answer, func(p packet) {
-			if p.kind == record.Video {
-				v.sender.Store(int64(relay))
-			}
-			v.sink.Send(record.Send{
-				At: p.at, Viewer: v.index, Relay: relay, Session: session, Camera: camera, Kind: p.kind, Stamp: p.stamp, Size: p.size,
-			})
-		})
+// tapSession is a Gateway's Watch.
+func (v *viewer) tapSession(request *http.Request, answer string) link.Tap {
+	relay, session, camera := v.relayAt(request.URL.Host).index, v.sessions.Add(1), v.cameraAsked(request)
+	plain := v.tap(link.Down, answer, func(p packet) {
+		v.sent(record.Send{At: p.at, Relay: relay, Session: session, Camera: camera, Kind: p.kind, Stamp: p.stamp, Size: p.size})
+	})
+	isSealed, sealed := sealedDatagrams(answer), v.tapSealed(relay, session, camera)
+	return func(at units.Instant, heading link.Heading, datagram []byte) {
+		if v.inspector != nil && isSealed(datagram) {
+			sealed(at, heading, datagram)
+		} else {
+			plain(at, heading, datagram)
+		}
 	}
+}
+
+func (v *viewer) sent(e record.Send) {
+	e.Viewer = v.index
+	v.sender.Store(int64(e.Relay))
+	v.sink.Send(e)
 }
 
 func (v *viewer) ask(camera int) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.watching = camera != record.NoCamera
+	if v.watching = camera != record.NoCamera; v.watching {
+		v.asked.Store(int64(camera))
+	}
 	if at := v.now(); v.running(at) {
 		v.sink.Watch(record.Watch{At: at, Viewer: v.index, Camera: camera})
 	}

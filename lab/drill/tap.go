@@ -56,15 +56,22 @@ func (d *drill) recordDrop(drop record.Drop, at units.Instant, why netem.Verdict
 
 // repairTypes returns which payload types an answer gives to RTX or parity.
 func repairTypes(answer string) *[128]bool {
-	var repairs [128]bool
+	return payloadTypes(answer, func(encoding string) bool {
+		return strings.HasPrefix(encoding, "rtx/") || strings.Contains(encoding, "PARITY")
+	})
+}
+
+// payloadTypes returns which of an answer's have an encoding that passes a test.
+func payloadTypes(answer string, test func(encoding string) bool) *[128]bool {
+	var passed [128]bool
 	for line := range strings.Lines(answer) {
 		var payloadType uint8
 		var encoding string
 		if _, err := fmt.Sscanf(line, "a=rtpmap:%d %s", &payloadType, &encoding); err == nil && payloadType < 128 {
-			repairs[payloadType] = strings.HasPrefix(encoding, "rtx/") || strings.Contains(encoding, "PARITY")
+			passed[payloadType] = test(encoding)
 		}
 	}
-	return &repairs
+	return &passed
 }
 
 // classify reports false for STUN and DTLS (RFC 7983), and RTCP (RFC 5761 §4).

@@ -40,6 +40,9 @@ type Gateway struct {
 	// direction, with the offer that made its session. TCP's packets have none.
 	// It must not block.
 	Dropped func(at units.Instant, why netem.Verdict, offer *http.Request)
+	// WatchUpgrade, if set, is told of each connection that a server turns into a
+	// WebSocket, and may return a Tap for what the server writes to it from then on.
+	WatchUpgrade func(server string) Tap
 	// Resolve, if set, turns a server's host and port into the TCP address to
 	// connect to. With the empty string, the connection is refused.
 	Resolve func(server string) string

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"bytes"
 	"context"
 	"net"
 	"net/netip"
@@ -84,11 +85,17 @@ func (s *stream) pump(ctx context.Context, heading Heading, from, to net.Conn) {
 	chunks := make(chan []byte, 16)
 	go func() {
 		defer close(chunks)
+		var tap Tap
 		for {
 			chunk := make([]byte, 2*segmentSize)
 			n, err := from.Read(chunk)
 			if err != nil {
 				return
+			}
+			if watch := s.gateway.WatchUpgrade; tap != nil {
+				tap(transport.Now(), heading, chunk[:n])
+			} else if watch != nil && heading == Down && bytes.HasPrefix(chunk, []byte("HTTP/1.1 101 ")) {
+				tap = watch(s.host)
 			}
 			select {
 			case chunks <- chunk[:n]:

@@ -65,6 +65,7 @@ const (
 	Video   Kind = iota // part of a frame, sent for the first time
 	Repair              // a retransmission
 	Padding             // a probe, with no frame in it
+	Sealed              // any of those, inside a carrier that hides which, and of what frame
 )
 
 // Carry is one RTP packet on its way to a relay, from a camera or from another

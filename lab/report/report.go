@@ -65,6 +65,9 @@ func Begin(s *scenario.Scenario, o Options) (*Judge, error) {
 // Finish gives the verdict and writes the files. Call it once, after the last event.
 func (j *Judge) Finish() (*Report, error) {
 	r := &Report{Title: j.options.Title, Notes: j.Notes, Result: j.checker.Finish(), dir: j.options.Dir}
+	if r.Bytes.Sealed > 0 {
+		r.Notes = append(r.Notes, "Some video came SEALED in its carrier: its age on the wire was not checked, and its padding and repair are not counted.")
+	}
 	var err error
 	if j.writer != nil {
 		err = j.writer.Close()

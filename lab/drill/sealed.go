@@ -1,0 +1,40 @@
+package drill
+
+import (
+	"strings"
+
+	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/lab/link"
+	"github.com/steadycast/steadycast/lab/record"
+)
+
+// A page may have its video carried inside something else: an audio stream, a
+// data channel or a WebSocket. An onlooker then sees no headers, and can tell
+// video from control messages only by size. Those are up to 300 bytes or so, and
+// a base-layer frame of 1,250 is sent in two halves.
+const leastSealed = 512
+
+// sealedDatagrams returns a test for the datagrams of a session that are in
+// its data channel or its audio, and so are not what their headers say.
+func sealedDatagrams(answer string) func(datagram []byte) bool {
+	audio := payloadTypes(answer, func(encoding string) bool { return !strings.Contains(encoding, "/90000") })
+	return func(datagram []byte) bool {
+		const applicationData = 23 // RFC 6347 §4.1
+		_, rtp := classify(datagram, audio)
+		return rtp && audio[datagram[1]&0x7f] || len(datagram) > 0 && datagram[0] == applicationData
+	}
+}
+
+// tapSealed returns a Tap that records as video whatever is large enough to be.
+func (v *viewer) tapSealed(relay int, session uint64, camera int) link.Tap {
+	return func(at units.Instant, heading link.Heading, data []byte) {
+		if heading == link.Down && len(data) >= leastSealed && v.running(v.timeOf(at)) {
+			v.sent(record.Send{At: v.timeOf(at), Relay: relay, Session: session, Camera: camera, Kind: record.Sealed, Size: units.Bytes(len(data))})
+		}
+	}
+}
+
+// tapWebSocket is a Gateway's WatchUpgrade.
+func (v *viewer) tapWebSocket(server string) link.Tap {
+	return v.tapSealed(v.relayAt(server).index, v.sessions.Add(1), int(v.asked.Load()))
+}
