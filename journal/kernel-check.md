@@ -62,7 +62,7 @@ Three builds side by side, four runs of 135 s each, on a busy machine. An oversh
 | scouts stop early only if the link was within half of the rate | 1 | 0 | `steady-sweep` and `changing-links` hold |
 
 An earlier batch with the longer scouts, run beside our own sweeps, froze in three runs of eight. Neither change removes the overshoot
-altogether, and the emulator still lacks such a shaper.
+altogether, and the emulator then lacked such a shaper. [It has one now](links-beside-the-kernel.md).
 
 We took the second change (c9e2a8b).
 

@@ -41,6 +41,8 @@ unbuilt: it would keep the spacing within a train exact, and flatter any estimat
 
 - Loss comes after the queue, so a lost packet has used its capacity, as on a radio link.
 - `burst: 1` means independent losses. Read to the letter, it would forbid two in a row.
+- `lasts` makes the same two states last in time, whatever is sent. Its bursts hit a link's video and its downloads together.
+- A shaper's `burst` is bytes at the starting capacity, like `size`, and stays so when the capacity steps.
 - An outage loses what enters in it, and what leaves the queue in it. What is already on the wire arrives.
 - Jitter is centred on `delay`, and cut where the sum would go below zero.
 

@@ -10,7 +10,7 @@ import (
 func TestTheShaperDropsAndDelaysEachPacketAsTBFDid(t *testing.T) {
 	runs, err := load[shaping]("testdata/tbf.jsonl")
 	if err != nil || len(runs) != len(shapings()) {
-		t.Fatalf("%d runs, %v; run scripts/kernel-check", len(runs), err)
+		t.Fatalf("%d runs, %v; run scripts/netem-check", len(runs), err)
 	}
 	for _, s := range runs {
 		// The kernel's timer is a tenth of a millisecond late, and now and then much more.
@@ -23,7 +23,7 @@ func TestTheShaperDropsAndDelaysEachPacketAsTBFDid(t *testing.T) {
 func TestEachFlavourLoadsALinkAsTheKernelsDid(t *testing.T) {
 	runs, err := load[download]("testdata/tcp.jsonl")
 	if err != nil || len(runs) != len(downloads()) {
-		t.Fatalf("%d runs, %v; run scripts/kernel-check", len(runs), err)
+		t.Fatalf("%d runs, %v; run scripts/netem-check", len(runs), err)
 	}
 	for _, d := range runs {
 		t.Run(fmt.Sprintf("%d of %s beside %v on %s", d.Flows, d.Flavour, d.Video, d.Link), func(t *testing.T) {

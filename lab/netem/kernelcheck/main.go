@@ -1,6 +1,6 @@
 // Kernelcheck sets the link model beside the real thing: its shaper beside Linux's
 // tbf, and its Reno, CUBIC and BBR beside Linux's. It needs a network namespace of
-// its own, which scripts/kernel-check makes.
+// its own, which scripts/netem-check makes.
 //
 // What the kernel did is kept in testdata, where the tests hold the model to it.
 package main

@@ -15,7 +15,7 @@ const udpHeaders = 20 + 8
 
 func measureShapers() ([]shaping, error) {
 	if interfaces, err := net.Interfaces(); err != nil || len(interfaces) == 0 || interfaces[0].Flags&net.FlagUp != 0 {
-		return nil, errors.Join(err, errors.New("this is not a new network namespace; run scripts/kernel-check"))
+		return nil, errors.Join(err, errors.New("this is not a new network namespace; run scripts/netem-check"))
 	}
 	if err := run("ip link set lo up"); err != nil {
 		return nil, err
