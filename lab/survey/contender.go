@@ -26,14 +26,28 @@ type Contender struct {
 }
 
 // Local runs cases in this process.
-func Local(name string, o sim.Options) Contender { return local(name, o, 0) }
+func Local(name string, o sim.Options) Contender { return local(name, o, func(*scenario.Scenario) {}) }
 
 // Chance is the same design as Local in the same cases, but with other luck:
-// other frame sizes, losses and phases, and other draws from any range. What
-// differs between the two is what a change that does nothing would show.
-func Chance(name string, o sim.Options) Contender { return local(name, o, 1<<32) }
+// the links and cameras are the same, and their losses, jitter and frames are
+// not. What differs between the two is what a change of no merit would show.
+func Chance(name string, o sim.Options) Contender { return local(name, o, changeLuck) }
 
-func local(name string, o sim.Options, otherLuck uint64) Contender {
+func changeLuck(s *scenario.Scenario) {
+	const other = 0x9e3779b97f4a7c15
+	s.Seed ^= other
+	for i := range s.Links {
+		s.Links[i].Seed ^= other
+	}
+	for i := range s.Cameras {
+		s.Cameras[i].Seed ^= other
+	}
+	for i := range s.Viewers {
+		s.Viewers[i].Seed ^= other
+	}
+}
+
+func local(name string, o sim.Options, alter func(*scenario.Scenario)) Contender {
 	return Contender{name, func(ctx context.Context, c *Case) (_ Outcome, err error) {
 		// A rare crash is a finding, and must not cost the other thousand runs.
 		defer func() {
@@ -41,10 +55,11 @@ func local(name string, o sim.Options, otherLuck uint64) Contender {
 				err = fmt.Errorf("panic: %v", crash)
 			}
 		}()
-		s, err := scenario.Parse(c.Name(), []byte(c.Scenario()), scenario.Options{Seed: new(c.luck + otherLuck)})
+		s, err := scenario.Parse(c.Name(), []byte(c.Scenario()), scenario.Options{})
 		if err != nil {
 			return Outcome{}, err
 		}
+		alter(s)
 		result, err := sweep.JudgeWith(ctx, s, o)
 		if err != nil {
 			return Outcome{}, err

@@ -26,8 +26,7 @@ type Case struct {
 	Outcomes []Outcome `json:"outcomes"`
 
 	plan search.Plan
-	luck uint64 // the scenario's own seed
-	work int    // in client-seconds, which is about what a run costs
+	work int // in client-seconds, which is about what a run costs
 }
 
 // Cases makes up a case of each kind for each seed.
@@ -42,7 +41,7 @@ func Cases(kinds []search.Kind, seeds sweep.Seeds) ([]*Case, error) {
 			}
 			cases = append(cases, &Case{
 				Kind: kind.Name, Seed: seed, Labels: plan.Labels, Digest: fmt.Sprintf("%.8x", sha256.Sum256([]byte(plan.String()))),
-				plan: plan, luck: s.Seed, work: (len(s.Cameras) + len(s.Viewers)) * int(s.Duration.Seconds()),
+				plan: plan, work: (len(s.Cameras) + len(s.Viewers)) * int(s.Duration.Seconds()),
 			})
 		}
 	}
