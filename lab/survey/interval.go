@@ -3,13 +3,10 @@ package survey
 import (
 	"math"
 	"math/rand/v2"
-	"slices"
 )
 
 const (
 	resamples = 2000
-	// tail is what a 95% interval leaves on each side.
-	tail = 0.025
 	// fewestCases is the least from which resampling can say anything.
 	fewestCases = 10
 )
@@ -37,21 +34,26 @@ func resample(n int) [][]int {
 	return draws
 }
 
-// intervalOf is the percentile bootstrap of a paired difference: both sides
-// are worked out from the same draw, so how hard its cases are cancels out.
-func intervalOf(ours, theirs statistic, draws [][]int) *Interval {
-	var differences []float64
-	var sum, squares float64
+// intervalAround is Student's interval, with a standard error from the bootstrap.
+// Both sides are worked out from the same draw, so how hard its cases are cancels
+// out. The bootstrap's own percentiles cry wolf too often when a few cases make
+// the whole difference, as they mostly do: see journal/survey.md.
+func intervalAround(difference float64, ours, theirs statistic, draws [][]int) *Interval {
+	var count, sum, squares float64
 	for _, times := range draws {
-		if d := ours(times) - theirs(times); !math.IsNaN(d) {
-			differences, sum, squares = append(differences, d), sum+d, squares+d*d
+		if d := ours(times) - theirs(times) - difference; !math.IsNaN(d) {
+			count, sum, squares = count+1, sum+d, squares+d*d
 		}
 	}
-	n := float64(len(differences))
-	if n == 0 {
+	if count == 0 {
 		return nil
 	}
-	slices.Sort(differences)
-	cut := int(tail * n)
-	return &Interval{differences[cut], differences[len(differences)-1-cut], math.Sqrt(max(0, squares/n-sum*sum/n/n))}
+	freedom := float64(len(draws[0]) - 1)
+	variance := max(0, squares-sum*sum/count) / count * (freedom + 1) / freedom
+	margin := student(freedom) * math.Sqrt(variance)
+	return &Interval{difference - margin, difference + margin, math.Sqrt(variance)}
 }
+
+// student is the 97.5th percentile of Student's t, by Fisher's expansion
+// (Abramowitz and Stegun, 26.7.5). From ten cases on it is right to 0.2%.
+func student(freedom float64) float64 { return 1.96 + 2.372/freedom + 2.823/(freedom*freedom) }

@@ -95,7 +95,8 @@ func (m measure) figure(sides [][]Outcome, draws [][]int) (f Figure) {
 	if len(sides) < 2 {
 		return f
 	}
-	f.Difference, f.Interval = f.Values[0]-f.Values[1], intervalOf(statistics[0], statistics[1], draws)
+	f.Difference = f.Values[0] - f.Values[1]
+	f.Interval = intervalAround(f.Difference, statistics[0], statistics[1], draws)
 	if i := f.Interval; i != nil && i.Low*i.High > 0 {
 		f.Verdict = "worse"
 		if i.Low*m.better > 0 {

@@ -26,11 +26,12 @@ type Case struct {
 	Outcomes []Outcome `json:"outcomes"`
 
 	plan search.Plan
-	work int // in client-seconds, which is about what a run costs
+	work int // in viewer-seconds, which is about what a run costs
 }
 
 // Cases makes up a case of each kind for each seed.
 func Cases(kinds []search.Kind, seeds sweep.Seeds) ([]*Case, error) {
+	const perCamera = 4 // it sends all its layers, where most viewers get a low one
 	var cases []*Case
 	for _, kind := range kinds {
 		for _, seed := range slices.Compact(slices.Sorted(slices.Values(seeds))) {
@@ -41,7 +42,7 @@ func Cases(kinds []search.Kind, seeds sweep.Seeds) ([]*Case, error) {
 			}
 			cases = append(cases, &Case{
 				Kind: kind.Name, Seed: seed, Labels: plan.Labels, Digest: fmt.Sprintf("%.8x", sha256.Sum256([]byte(plan.String()))),
-				plan: plan, work: (len(s.Cameras) + len(s.Viewers)) * int(s.Duration.Seconds()),
+				plan: plan, work: (perCamera*len(s.Cameras) + len(s.Viewers)) * int(s.Duration.Seconds()),
 			})
 		}
 	}

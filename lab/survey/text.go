@@ -13,7 +13,7 @@ import (
 const (
 	missing = "-"
 	legend  = `"broken" is the share of cases in which a promise broke, "+stricter" the same by the stricter reading too, and "groups" the share of viewer groups.`
-	caution = "Differences of shares are in points. Brackets hold a 95% interval, so by chance alone about one in twenty leaves out zero."
+	caution = "Differences of shares are in points. ± gives a 95% interval, so chance alone marks about one in twenty better or worse."
 )
 
 // Print writes the survey for a terminal, with the totals last.
@@ -115,7 +115,7 @@ func (r Row) cell(m measure) cell {
 		c.Other, c.Difference = m.format(f.Values[1]), m.formatChange(f.Difference)
 	}
 	if f.Interval != nil {
-		c.Interval = fmt.Sprintf("[%s, %s]", m.formatChange(f.Interval.Low), m.formatChange(f.Interval.High))
+		c.Interval = "±" + m.formatChange(f.Interval.High - f.Difference)[1:]
 	}
 	return c
 }
