@@ -47,6 +47,7 @@ type Bar struct {
 // Show tells the bar where the survey is, so long after it began.
 func (b *Bar) Show(p Progress, elapsed time.Duration) {
 	const width, wipe = 30, "\r\x1b[K"
+	const telling = 0.1 // until then most of the work done is in runs that have not finished
 	every := 30 * time.Second
 	if b.Terminal {
 		every = 100 * time.Millisecond
@@ -59,8 +60,10 @@ func (b *Bar) Show(p Progress, elapsed time.Duration) {
 		return
 	}
 	b.drawn = elapsed
-	left := time.Duration(float64(elapsed) * (1 - p.Share) / p.Share).Round(time.Second)
-	line := fmt.Sprintf("%2d%%, %d of %d runs; about %v to go", int(100*p.Share), p.Done, p.Runs, left)
+	line := fmt.Sprintf("%2d%%, %d of %d runs", int(100*p.Share), p.Done, p.Runs)
+	if p.Share >= telling {
+		line += fmt.Sprintf("; about %v to go", time.Duration(float64(elapsed)*(1-p.Share)/p.Share).Round(time.Second))
+	}
 	if full := int(width * p.Share); b.Terminal {
 		fmt.Fprint(b.Out, wipe, strings.Repeat("█", full), strings.Repeat("░", width-full), " ", line)
 	} else {
