@@ -77,4 +77,4 @@ same flaw showed two holes, both in `one_feed`, and neither seen in a run:
   worker still held. Both now wait for the workers.
 
 With three relays held to one core beside three busy loops, through 15 cuts and drains, `fresh` held for 4 million packets and frames,
-and `one_feed` in 2,200 cases, before these changes and after. Over ICE-TCP a relay can promise neither: the kernel sends when it can.
+and `one_feed` in 2,200 cases, before these changes and after. Over ICE-TCP a relay could promise neither: the kernel sends when it can. [One feed has since been mended](one-feed-over-tcp.md).

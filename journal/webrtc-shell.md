@@ -61,4 +61,4 @@ forged in a session's own name, and with a thousand sessions it takes about a te
 ## TCP
 
 TCP delivers everything, however late. The kernel may hold only 8 KiB that it has not sent, and the rest waits in a queue of ours for
-100 ms at most. To the feed that is a link with a short queue, so it needs no case for TCP.
+100 ms at most. To the feed that is a link with a short queue, so it needs no case for TCP, but for [its lease](one-feed-over-tcp.md).

@@ -89,7 +89,7 @@ func TestAPageThatHasStoppedIsNotFedAndOneThatComesBackIs(t *testing.T) {
 	}{
 		{"frozen", "", false, freeze},
 		{"frozen unawares", noGoodbye, false, freeze},
-		// Chromium caches no page with an open connection, unless it has closed another.
+		// Chromium caches no page with an open connection, until the player has changed relay.
 		{"left after an upgrade", "", true, leave},
 		{"left unawares after an upgrade", noGoodbye, true, leave},
 	} {
