@@ -25,7 +25,7 @@ Video on the wire after the page had stopped, in Chromium on loopback, where the
 | frozen | all 3 s | 0 | 0.5 to 0.7 s |
 | left after an upgrade | all 3 s | 0 | 0.5 to 0.7 s |
 
-On `pageshow` or `resume` the player starts afresh. A hidden tab keeps its lease, since a worker keeps its time.
+On two starved cores one run took 0.9 s. On `pageshow` or `resume` the player starts afresh. A hidden tab keeps its lease, since a worker keeps its time.
 
 **What it costs.** Pings come from the page's main thread, every 250 ms. A page that blocks that thread for over about 520 ms plus the round trip can now
 lose its picture until a keyframe. We feared the same of lost Pings, but the player repeats a late one every 60 ms. Freezes in 35 s, by Chromium's own
