@@ -21,13 +21,14 @@ type cameraCommand struct {
 	Listen      bool          `help:"Wait for the camera to push to SOURCE, as drones do."`
 	Codec       string        `default:"vp8" enum:"vp8,h264" help:"vp8, which every browser plays, or h264."`
 	SourceDelay time.Duration `placeholder:"TIME" help:"How old pictures are when they reach this machine. It counts toward the 400 ms."`
+	SourceClock bool          `help:"The RTSP source's clock is synchronised with this machine's: date its pictures by it."`
 }
 
 func (c *cameraCommand) Run(ctx context.Context) error {
 	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
 	codec := map[string]client.Codec{"h264": client.H264, "vp8": client.VP8}[c.Codec]
 	source, err := camera.New(camera.Config{
-		Source: camera.Source{Name: c.Source, Listen: c.Listen, Delay: c.SourceDelay}, Codec: codec, Log: log,
+		Source: camera.Source{Name: c.Source, Listen: c.Listen, Delay: c.SourceDelay, Synchronised: c.SourceClock}, Codec: codec, Log: log,
 	})
 	if err != nil {
 		return badInput(err)
@@ -44,6 +45,7 @@ func (c *cameraCommand) Run(ctx context.Context) error {
 		return badInput(err)
 	}
 	defer publisher.Close()
+	source.Explain = func(delay client.SourceDelay) { publisher.Explain(delay) } // it fails only once Done
 
 	ctx, stop := context.WithCancel(ctx)
 	var encoding sync.WaitGroup

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/camera/age"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/units"
 )
@@ -40,6 +41,9 @@ type Config struct {
 	Source Source
 	Codec  client.Codec
 	Log    *slog.Logger
+	// Explain, if set, is told what the source's delay is made of: every second
+	// while pictures come, and at once when they become too old to send.
+	Explain func(media.SourceDelay)
 	// Options, if set, replaces our settings of the encoder with ffmpeg's options
 	// for a layer of that rate. The lab records other people's settings with it.
 	Options func(units.Bitrate) string
@@ -49,6 +53,7 @@ type Config struct {
 type Camera struct {
 	Config
 	keyframeWanted [media.MaxLayers]atomic.Bool
+	patience       time.Duration // with a late source
 
 	mu    sync.Mutex
 	stats Stats
@@ -57,7 +62,7 @@ type Camera struct {
 // Stats is how encoding has gone since it was last asked.
 type Stats struct {
 	Frames  int           // on all layers
-	Skipped int           // because they came too late, or an encoder was behind
+	Skipped int           // because they came too late or could not be dated, or an encoder was behind
 	Delay   time.Duration // the longest, from capture until encoded
 }
 
@@ -69,7 +74,10 @@ func New(c Config) (*Camera, error) {
 	if _, err := c.Source.input(); err != nil {
 		return nil, err
 	}
-	return &Camera{Config: c}, nil
+	if c.Source.pushed() {
+		return &Camera{Config: c, patience: pushedPatience}, nil
+	}
+	return &Camera{Config: c, patience: pulledPatience}, nil
 }
 
 // RequestKeyframe makes a layer's next frame a keyframe. It never waits.
@@ -93,26 +101,26 @@ func (c *Camera) Run(ctx context.Context, write func(client.Frame)) {
 	if c.Source.Listen {
 		c.Log.Info("waiting for the camera to push", "to", c.Source)
 	}
-	var clock captureClock
+	dates := &dater{Config: c.Config, meter: age.Meter{Synchronised: c.Source.Synchronised}, recovery: age.Recovery{Patience: c.patience}}
 	keepRunning(ctx, c.Log.With("source", c.Source), func() error {
 		decoder, err := c.Source.open(ctx)
 		if err != nil {
 			return err
 		}
-		return decoder.close(c.encode(ctx, decoder, &clock, write))
+		return decoder.close(c.encode(ctx, decoder, dates, write))
 	})
 }
 
 // encode feeds one connection to the source into encoders made for it.
-func (c *Camera) encode(ctx context.Context, source *decoder, clock *captureClock, write func(client.Frame)) error {
-	rate, err := source.settle(clock)
+func (c *Camera) encode(ctx context.Context, source *decoder, dates *dater, write func(client.Frame)) error {
+	first, rate, err := source.settle()
 	if err != nil {
 		return err
 	}
-	age := c.Source.age(time.Duration(float64(time.Second) / rate))
+	dates.connect(source, time.Duration(float64(time.Second)/rate), first)
 	keepEvery := int(math.Ceil(rate / maxRate))
 	rate /= float64(keepEvery)
-	c.Log.Info("the source is live", "size", fmt.Sprintf("%dx%d", source.width, source.height), "fps", math.Round(rate), "age", age.Round(time.Millisecond))
+	c.Log.Info("the source is connected", "size", fmt.Sprintf("%dx%d", source.width, source.height), "fps", math.Round(rate))
 
 	ctx, stop := context.WithCancel(ctx)
 	var running sync.WaitGroup
@@ -133,16 +141,19 @@ func (c *Camera) encode(ctx context.Context, source *decoder, clock *captureCloc
 		})
 	}
 	for n := 0; ; n++ {
-		p, err := source.next(clock)
+		p, err := source.next()
 		if err != nil {
+			return err
+		}
+		dated := dates.date(&p)
+		if err := dates.review(p.arrived); err != nil {
 			return err
 		}
 		if n%keepEvery != 0 {
 			continue
 		}
-		p.captured = p.captured.Add(-age)
 		for layer := range encoders {
-			if time.Since(p.captured) > media.Deadline || !encoders[layer].offer(p) {
+			if !dated || time.Since(p.captured) > media.Deadline || !encoders[layer].offer(p) {
 				c.count(func(s *Stats) { s.Skipped++ })
 			}
 		}
@@ -166,11 +177,14 @@ func keepRunning(ctx context.Context, log *slog.Logger, run func() error) {
 		case <-ctx.Done():
 			return
 		}
-		if time.Since(said) >= remindEvery {
+		if time.Since(said) >= remindEvery && !errors.Is(err, errLate) { // that was said as it happened
 			said = time.Now()
 			log.Warn("starting again until it works", "after", err)
 		}
 	}
 }
 
-var errSilent = errors.New("it gave no picture for too long")
+var (
+	errSilent = errors.New("it gave no picture for too long")
+	errLate   = errors.New("it stayed late")
+)

@@ -18,6 +18,8 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/camera/age"
+	"github.com/steadycast/steadycast/internal/camera/tap"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/recording"
 	"github.com/steadycast/steadycast/internal/server"
@@ -92,7 +94,7 @@ func keyframes(frames []encoded) int {
 	return len(slices.DeleteFunc(slices.Clone(frames), func(f encoded) bool { return !f.Keyframe }))
 }
 
-// decode returns each frame as two grey pixels, and fails on any complaint.
+// decode returns each frame as one grey pixel for each band, and fails on any complaint.
 func decode(t *testing.T, frames []encoded) []byte {
 	var file, complaints bytes.Buffer
 	writer := recording.NewWriter(&file)
@@ -101,11 +103,11 @@ func decode(t *testing.T, frames []encoded) []byte {
 	}
 	writer.Flush()
 	decoder := exec.Command("ffmpeg", strings.Fields(
-		"-loglevel error -i - -fps_mode passthrough -enc_time_base 1:1000 -vf scale=2:1:flags=area,format=yuv444p,extractplanes=y -f rawvideo -")...)
+		"-loglevel error -i - -fps_mode passthrough -enc_time_base 1:1000 -vf scale=4:1:flags=area,format=yuv444p,extractplanes=y -f rawvideo -")...)
 	decoder.Stdin, decoder.Stderr = &file, &complaints
 	pixels, _ := decoder.Output()
-	if complaints.Len() > 0 || len(pixels) != 2*len(frames) {
-		t.Fatalf("%d of %d frames decoded: %s", len(pixels)/2, len(frames), &complaints)
+	if complaints.Len() > 0 || len(pixels) != bands*len(frames) {
+		t.Fatalf("%d of %d frames decoded: %s", len(pixels)/bands, len(frames), &complaints)
 	}
 	return pixels
 }
@@ -149,10 +151,11 @@ func TestALoopedFileStaysLive(t *testing.T) {
 	const pictures = 60
 	d := testkit.Must(Source{Name: film(t, "size=320x180:rate=10:duration=2")}.open(t.Context()))
 	defer d.close(nil)
-	var clock captureClock
+	var meter age.Meter
 	late := 0
 	for range pictures {
-		if time.Since(testkit.Must(d.next(&clock)).captured) > media.Deadline {
+		p := testkit.Must(d.next())
+		if captured, ok := meter.Date(p.arrived, p.stamp, media.SourceDelay{}); !ok || time.Since(captured) > media.Deadline {
 			late++
 		}
 	}
@@ -197,42 +200,6 @@ func TestItOutlivesItsChildren(t *testing.T) {
 	}
 }
 
-// drone films a counter, as two shades of grey, and streams it with ffmpeg.
-type drone struct {
-	mu     sync.Mutex
-	filmed [shades * shades]time.Time
-}
-
-const shades, darkest, shadeStep = 16, 20, 14
-
-func (d *drone) fly(ctx context.Context, output string) {
-	const width, height = 640, 360
-	for n := 0; ctx.Err() == nil; { // it may have to try again until somebody listens
-		ffmpeg := exec.CommandContext(ctx, "ffmpeg", strings.Fields(fmt.Sprintf(`-probesize 32 -f rawvideo -s %dx%d -r 30 -i -
-			-c:v libx264 -preset ultrafast -tune zerolatency -g 30 -flush_packets 1 -muxdelay 0 %s`, width, height, output))...)
-		lens := testkit.Must(ffmpeg.StdinPipe())
-		for tick, err := time.Tick(time.Second/30), ffmpeg.Start(); err == nil; n = (n + 1) % len(d.filmed) {
-			half := func(shade int) []byte { return bytes.Repeat([]byte{byte(darkest + shade*shadeStep)}, width/2) }
-			picture := append(bytes.Repeat(append(half(n/shades), half(n%shades)...), height), bytes.Repeat([]byte{128}, width*height/2)...)
-			<-tick
-			d.mu.Lock()
-			d.filmed[n] = time.Now()
-			d.mu.Unlock()
-			_, err = lens.Write(picture)
-		}
-		ffmpeg.Wait()
-	}
-}
-
-// truth returns when each of the pictures of the last few seconds was filmed.
-func (d *drone) truth() func(pixels []byte) time.Time {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	filmed := d.filmed
-	shade := func(grey byte) int { return (int(grey) - darkest + shadeStep/2) / shadeStep }
-	return func(pixels []byte) time.Time { return filmed[shade(pixels[0])*shades+shade(pixels[1])] }
-}
-
 func TestCallersThatSayNothingDoNotKeepTheDroneOut(t *testing.T) {
 	for _, tc := range []struct{ name, scheme, push, words string }{
 		{"RTMP", "rtmp", "-f flv", ""},
@@ -256,10 +223,10 @@ func TestCallersThatSayNothingDoNotKeepTheDroneOut(t *testing.T) {
 				return err == nil
 			}
 			testkit.Poll{Every: 10 * time.Millisecond, Patience: patience}.Until(t, "it listens", func() bool { return call(tc.words) })
-			for range 2 * maxSilent {
+			for range 2 * tap.MaxSilent {
 				call("")
 			}
-			background(t, func(ctx context.Context) { new(drone).fly(ctx, tc.push+" "+url) })
+			background(t, func(ctx context.Context) { newDrone().fly(ctx, tc.push+" "+url) })
 			r.await(10)
 		})
 	}
@@ -280,7 +247,7 @@ func TestRealSourcesReachChromium(t *testing.T) {
 			free := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
 			free.Close()
 			if !tc.listen {
-				serveRTSP(t, free.Addr().String())
+				serveRTSP(t, free.Addr().String(), &ipCamera{})
 			}
 			relay := testkit.Must(server.Start(server.Config{Open: true, UDP: ":0"})) // Chromium wants more than loopback
 			t.Cleanup(relay.Close)
@@ -291,15 +258,15 @@ func TestRealSourcesReachChromium(t *testing.T) {
 			}))
 			t.Cleanup(publisher.Close)
 			r.start(func(f client.Frame) { publisher.Write(f) })
-			var d drone
+			d := newDrone()
 			background(t, func(ctx context.Context) { d.fly(ctx, fmt.Sprintf(tc.push, free.Addr())) })
 
 			last := len(r.await(90)[media.MaxLayers-1])
-			frames, filmed := r.got()[media.MaxLayers-1], d.truth()
+			frames := r.got()[media.MaxLayers-1]
 			pixels := decode(t, frames)
 			var actual, claimed []time.Duration
 			for i := max(0, last-90); i < len(frames); i++ {
-				actual = append(actual, frames[i].at.Sub(filmed(pixels[2*i:])))
+				actual = append(actual, frames[i].at.Sub(d.filmed(pixels[bands*i:])))
 				claimed = append(claimed, frames[i].at.Sub(frames[i].Captured))
 			}
 			slices.Sort(actual)

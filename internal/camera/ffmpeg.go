@@ -44,6 +44,18 @@ func newChild(ctx context.Context, patience time.Duration, args ...string) *chil
 	return c
 }
 
+// holdWatchdog stops the watchdog until from is closed, and then allows patience.
+func (c *child) holdWatchdog(from <-chan struct{}, patience time.Duration) {
+	c.watchdog.Stop()
+	go func() {
+		select {
+		case <-from:
+			c.watchdog.Reset(patience)
+		case <-c.life.Done():
+		}
+	}()
+}
+
 // close ends the child, and returns the best account of why its pipe gave err.
 func (c *child) close(err error) error {
 	c.watchdog.Stop()
@@ -52,6 +64,8 @@ func (c *child) close(err error) error {
 	switch words := c.lastWords.String(); {
 	case context.Cause(c.life) == errSilent:
 		return errSilent
+	case errors.Is(err, errLate):
+		return err
 	case words != "":
 		return errors.New("ffmpeg: " + words)
 	case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):

@@ -5,26 +5,7 @@ import (
 	"bytes"
 	"strings"
 	"testing"
-	"time"
 )
-
-func TestPicturesAreDatedByTheQuickest(t *testing.T) {
-	type arrival struct{ at, stamp, want int } // in milliseconds
-	for rule, arrivals := range map[string][]arrival{
-		"jitter is smoothed away":                 {{0, 0, 0}, {55, 40, 40}, {81, 80, 80}},
-		"a rush after a stall is old":             {{0, 0, 0}, {2000, 40, 40}, {2001, 80, 80}},
-		"a quicker picture corrects the standard": {{100, 0, 100}, {150, 80, 150}, {230, 120, 190}},
-		"time never runs backward":                {{0, 500, 0}, {40, 0, 1}, {80, 40, 2}},
-		"a lasting delay is at last forgiven":     {{0, 0, 0}, {11_000, 10_000, 10_000}, {22_000, 21_000, 22_000}},
-	} {
-		var clock captureClock
-		for _, a := range arrivals {
-			if got := clock.captured(time.UnixMilli(int64(a.at)), time.Duration(a.stamp)*time.Millisecond).UnixMilli(); got != int64(a.want) {
-				t.Errorf("%s: %+v was dated %d", rule, a, got)
-			}
-		}
-	}
-}
 
 func TestPasswordsAndStreamKeysStayOutOfLogs(t *testing.T) {
 	var words tail
@@ -37,7 +18,12 @@ func TestPasswordsAndStreamKeysStayOutOfLogs(t *testing.T) {
 }
 
 func TestWhatIsMissingIsNamed(t *testing.T) {
-	for want, source := range map[string]Source{"a source is a file": {Name: "nothing.mp4"}, "--listen takes": {Name: "test", Listen: true}} {
+	for want, source := range map[string]Source{
+		"a source is a file":   {Name: "nothing.mp4"},
+		"--listen takes":       {Name: "test", Listen: true},
+		"--source-clock takes": {Name: "rtmp://dock/live", Synchronised: true},
+		"rendezvous":           {Name: "srt://dock:9000?mode=rendezvous"},
+	} {
 		if _, err := New(Config{Source: source}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v", source.Name, err)
 		}

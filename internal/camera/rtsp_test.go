@@ -3,12 +3,17 @@ package camera
 import (
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/bluenviron/gortsplib/v5"
 	"github.com/bluenviron/gortsplib/v5/pkg/base"
 	"github.com/bluenviron/gortsplib/v5/pkg/description"
 	"github.com/bluenviron/gortsplib/v5/pkg/format"
+	"github.com/bluenviron/gortsplib/v5/pkg/ntp"
+	"github.com/pion/rtcp"
 	"github.com/pion/rtp"
+
+	"github.com/steadycast/steadycast/internal/media"
 )
 
 // ipCamera is an RTSP server that plays what is pushed to it, which ffmpeg
@@ -16,10 +21,13 @@ import (
 type ipCamera struct {
 	server gortsplib.Server
 	stream atomic.Pointer[gortsplib.ServerStream]
+	plays  atomic.Int32
+	// Its sender reports say that each picture is so old as it leaves: by the
+	// clock of its timestamps, or by its wall clock.
+	rtpLag, wallLag time.Duration
 }
 
-func serveRTSP(t *testing.T, address string) {
-	c := &ipCamera{}
+func serveRTSP(t *testing.T, address string, c *ipCamera) {
 	c.server = gortsplib.Server{Handler: c, RTSPAddress: address}
 	if err := c.server.Start(); err != nil {
 		t.Fatal(err)
@@ -37,7 +45,14 @@ func (c *ipCamera) OnAnnounce(ctx *gortsplib.ServerHandlerOnAnnounceCtx) (*base.
 
 func (c *ipCamera) OnRecord(ctx *gortsplib.ServerHandlerOnRecordCtx) (*base.Response, error) {
 	stream := c.stream.Load()
-	ctx.Session.OnPacketRTPAny(func(m *description.Media, _ format.Format, p *rtp.Packet) { stream.WritePacketRTP(m, p) })
+	ctx.Session.OnPacketRTPAny(func(m *description.Media, _ format.Format, p *rtp.Packet) {
+		wall := time.Now().Add(-c.wallLag)
+		if stream.WritePacketRTPWithNTP(m, p, wall); p.Marker && c.rtpLag+c.wallLag != 0 {
+			stream.WritePacketRTCP(m, &rtcp.SenderReport{
+				SSRC: p.SSRC, NTPTime: ntp.Encode(wall), RTPTime: uint32(media.Timestamp(p.Timestamp).Add(c.rtpLag)),
+			})
+		}
+	})
 	return ok(), nil
 }
 
@@ -56,5 +71,6 @@ func (c *ipCamera) OnSetup(ctx *gortsplib.ServerHandlerOnSetupCtx) (*base.Respon
 }
 
 func (c *ipCamera) OnPlay(*gortsplib.ServerHandlerOnPlayCtx) (*base.Response, error) {
+	c.plays.Add(1)
 	return ok(), nil
 }

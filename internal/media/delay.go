@@ -55,6 +55,9 @@ func (d SourceDelay) Total() time.Duration {
 // Late reports whether pictures are past the deadline before they set out.
 func (d SourceDelay) Late() bool { return d.Total() >= Deadline }
 
+// WorthMending reports whether the source takes so much of the time that distant viewers will feel it.
+func (d SourceDelay) WorthMending() bool { return d.Total() >= Deadline/3 }
+
 // Explain names the largest part, and what would shorten it. Both are empty if there is no delay.
 func (d SourceDelay) Explain() (cause, remedy string) {
 	parts := d.parts()

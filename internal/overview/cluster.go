@@ -45,9 +45,6 @@ type Camera struct {
 	Remedy string `json:"remedy,omitempty"`
 }
 
-// worthMending is the delay at a source from which distant viewers begin to lose layers.
-const worthMending = media.Deadline / 3
-
 // Cluster is the operator's view.
 type Cluster struct {
 	Relays  []Relay  `json:"relays"`  // by address
@@ -85,7 +82,7 @@ func (c Camera) with(on session.Address, source relay.CameraState) Camera {
 	case source.Ladder[media.Base].Live || source.Delay.Late(): // a relay where only standbys wait has none of these
 		c.Relay, c.Ladder, c.Delay = on, source.Ladder, source.Delay
 		c.AgeMs = max(source.Age, source.Delay.Total()).Milliseconds()
-		if source.Delay.Total() >= worthMending {
+		if source.Delay.WorthMending() {
 			c.Cause, c.Remedy = source.Delay.Explain()
 		}
 	}

@@ -1,19 +1,14 @@
-package camera
+package tap
 
 import (
-	"cmp"
 	"context"
 	"io"
 	"net"
 	"net/url"
-	"time"
 )
 
-// usualPorts has the schemes in which a camera pushes over TCP.
-var usualPorts = map[string]string{"rtmp": "1935", "rtsp": "554"}
-
-// maxSilent bounds the connections that have yet to speak. The oldest makes way.
-const maxSilent = 64
+// MaxSilent bounds the connections that have yet to speak. The oldest makes way.
+const MaxSilent = 64
 
 // caller is a connection that has spoken. ffmpeg takes only one caller, and may
 // wait for ever on a silent one, so it is started only when there is one of these.
@@ -27,7 +22,7 @@ type caller struct {
 
 // awaitCaller listens at u until somebody speaks, and hangs up on everyone else.
 func awaitCaller(ctx context.Context, u url.URL) (*caller, error) {
-	listener, err := net.Listen("tcp", net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), usualPorts[u.Scheme])))
+	listener, err := net.Listen("tcp", address(u))
 	if err != nil {
 		return nil, err
 	}
@@ -54,8 +49,8 @@ func awaitCaller(ctx context.Context, u url.URL) (*caller, error) {
 
 // accept hears out each connection, until the listener is closed.
 func accept(waiting context.Context, listener net.Listener, spoke chan<- *caller) error {
-	var hangUps [maxSilent]context.CancelFunc
-	for n := 0; ; n = (n + 1) % maxSilent {
+	var hangUps [MaxSilent]context.CancelFunc
+	for n := 0; ; n = (n + 1) % MaxSilent {
 		conn, err := listener.Accept()
 		if err != nil {
 			return err
@@ -83,23 +78,12 @@ func hearOut(patience context.Context, conn net.Conn, spoke chan<- *caller) {
 	conn.Close()
 }
 
-// putThrough joins the caller to ffmpeg, for as long as both last.
-func (c *caller) putThrough(life context.Context) {
-	defer c.Close()
-	defer context.AfterFunc(life, func() { c.Close() })()
-	var dialer net.Dialer
-	ffmpeg, err := dialer.DialContext(life, "tcp", c.inner.Host)
-	for ; err != nil; ffmpeg, err = dialer.DialContext(life, "tcp", c.inner.Host) {
-		select {
-		case <-time.After(10 * time.Millisecond): // it is still starting
-		case <-life.Done():
-			return
-		}
+// Read gives back first what was read to find that the caller had spoken.
+func (c *caller) Read(b []byte) (int, error) {
+	if len(c.said) == 0 {
+		return c.Conn.Read(b)
 	}
-	go func() {
-		defer ffmpeg.Close()
-		ffmpeg.Write(c.said)
-		io.Copy(ffmpeg, c.Conn)
-	}()
-	io.Copy(c.Conn, ffmpeg)
+	n := copy(b, c.said)
+	c.said = c.said[n:]
+	return n, nil
 }

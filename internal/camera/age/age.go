@@ -1,0 +1,85 @@
+// Package age works out when a source's pictures were taken, and what their
+// delay is made of. It does no I/O. journal/source-age.md has its assumptions,
+// and what each would cost if it were false.
+package age
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/media"
+)
+
+const (
+	// Reports are heeded only early in a connection. Later the timestamps show any
+	// backlog, and the reports would add nothing but their own clock's drift and steps.
+	heedReportsFor = 30 * time.Second
+	// Some cameras put a number in their reports that has nothing to do with their
+	// pictures' timestamps. No encoder takes this long.
+	absurd = 10 * time.Second
+)
+
+// Meter dates the pictures of one source, across its connections.
+type Meter struct {
+	// Synchronised says that the source's wall clock agrees with ours. No picture
+	// is then dated before a report has come, and no report is absurd.
+	Synchronised bool
+
+	clock     clock
+	delay     media.SourceDelay // of the last picture
+	connected time.Time         // when this connection's first picture came
+	reported  bool              // on this connection
+	taken     time.Time         // the last picture, before what was reported
+	newest    time.Time         // the last date given
+}
+
+// Reconnect says that the next picture comes over a new connection.
+func (m *Meter) Reconnect() {
+	m.clock.reconnect()
+	m.connected, m.reported = time.Time{}, false
+}
+
+// Date returns when a picture was taken, given its timestamp and the parts of
+// its delay that timestamps do not show. It returns false if that cannot be told,
+// or is no later than the last date: the picture must then be dropped.
+func (m *Meter) Date(arrived time.Time, stamp time.Duration, known media.SourceDelay) (taken time.Time, ok bool) {
+	if m.connected.IsZero() {
+		m.connected = arrived
+	}
+	// The last connection's report stands until this one has had time to bring its own.
+	if m.reported || arrived.Sub(m.connected) < heedReportsFor {
+		known.Reported = m.delay.Reported
+	}
+	known.Backlog = m.clock.observe(arrived.Add(-known.Latency), stamp) // another connection may agree on another latency
+	m.delay, taken = known, arrived.Add(-known.Total())
+	m.taken = taken.Add(known.Reported)
+	if !m.Sure() || !taken.After(m.newest) {
+		return time.Time{}, false
+	}
+	m.newest = taken
+	return taken, true
+}
+
+// Sure reports whether pictures can be dated. Until then, Delay is only the least that it can be.
+func (m *Meter) Sure() bool { return m.Steady() && (m.reported || !m.Synchronised) }
+
+// Steady reports whether the source runs in real time.
+func (m *Meter) Steady() bool { return m.clock.pace.steady }
+
+// Report takes the source's own word for when the last picture was taken, which
+// is of use once it is Steady. It can make pictures older, and never younger.
+func (m *Meter) Report(taken time.Time) {
+	beyond := max(0, m.taken.Sub(taken))
+	if m.reported && m.clock.arrived.Sub(m.connected) > heedReportsFor || beyond > absurd && !m.Synchronised {
+		return
+	}
+	if !m.reported || beyond > m.delay.Reported {
+		m.delay.Reported, m.reported = beyond, true
+	}
+}
+
+// Delay returns what the age of recent pictures is made of.
+func (m *Meter) Delay() media.SourceDelay {
+	delay := m.delay
+	delay.Backlog = m.clock.standing()
+	return delay
+}

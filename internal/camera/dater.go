@@ -1,0 +1,129 @@
+package camera
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/camera/age"
+	"github.com/steadycast/steadycast/internal/camera/tap"
+	"github.com/steadycast/steadycast/internal/media"
+)
+
+const (
+	// How long a late source has to catch up. One that pushes has longer, since
+	// only it can connect again, and some never do.
+	pulledPatience, pushedPatience = 5 * time.Second, 30 * time.Second
+	explainEvery                   = time.Second
+	// undatedFor is how long pictures may go undated before the log says why.
+	undatedFor = 12 * time.Second
+)
+
+// verdict is what the log last said of the source.
+type verdict uint8
+
+const (
+	unsaid verdict = iota
+	live
+	late
+	undated
+)
+
+// dater puts together what a connection, its decoder and the operator know of
+// the pictures' age, and tells the log and the relay what comes of it.
+type dater struct {
+	Config
+	meter    age.Meter
+	recovery age.Recovery
+
+	source   *decoder
+	interval time.Duration
+	report   tap.Report // the last that was heeded
+
+	said        verdict
+	sureAt      time.Time
+	explainedAt time.Time
+}
+
+// connect starts on a new connection, whose first pictures have been read.
+func (d *dater) connect(source *decoder, interval time.Duration, first []picture) {
+	d.source, d.interval, d.report = source, interval, tap.Report{}
+	d.said, d.sureAt = unsaid, first[0].arrived
+	d.meter.Reconnect()
+	d.recovery.Reconnect()
+	for i := range first {
+		d.date(&first[i])
+	}
+}
+
+// date fills in when a picture was captured, or returns false if it must be dropped.
+func (d *dater) date(p *picture) (ok bool) {
+	heard := d.source.tap.Heard()
+	p.captured, ok = d.meter.Date(p.arrived, p.stamp+time.Duration(heard.Origin)*time.Second/ticksPerSecond, media.SourceDelay{
+		RoundTrip: heard.RoundTrip, Latency: heard.Latency, Reordering: time.Duration(d.source.reordering.Load()) * d.interval,
+		Declared: d.Source.Delay, Decoding: d.Source.decoding(d.interval),
+	})
+	if ok = ok && !heard.Pending; heard.Report != d.report && d.meter.Steady() {
+		before := d.meter.Delay().Reported
+		d.heed(heard.Report, heard.Origin.Add(p.stamp))
+		return ok && d.meter.Delay().Reported <= before
+	}
+	return ok
+}
+
+// heed dates a picture by a sender report. The report says what the pictures'
+// clock read when it left, which was before it arrived, whatever any wall clock says.
+func (d *dater) heed(r tap.Report, picture media.Timestamp) {
+	left := r.Arrived
+	if slow := r.Arrived.Sub(r.Wall); d.Source.Synchronised {
+		left = left.Add(-max(0, slow))
+	} else if slow > media.Deadline && slow < time.Minute && d.report == (tap.Report{}) {
+		d.Log.Warn("the source's clock is slow, or its pictures are older than they seem; if its clock is right, give --source-clock", "by", slow.Round(time.Millisecond))
+	}
+	d.report = r
+	d.meter.Report(left.Add(picture.Sub(r.RTP)))
+}
+
+// review says what has changed, and returns errLate if the connection is to be given up.
+func (d *dater) review(now time.Time) error {
+	delay, verdict := d.meter.Delay(), d.said
+	if d.meter.Sure() {
+		d.sureAt = now
+	}
+	switch {
+	case delay.Late():
+		verdict = late
+	case d.meter.Sure():
+		verdict = live
+	case now.Sub(d.sureAt) > undatedFor:
+		verdict = undated
+	}
+	if d.Explain != nil && (delay.Late() || d.meter.Sure()) && (verdict != d.said || now.Sub(d.explainedAt) >= explainEvery) {
+		d.explainedAt = now
+		d.Explain(delay)
+	}
+	if verdict != d.said {
+		d.said = verdict
+		d.say(delay)
+	}
+	if d.recovery.HangUp(now, delay) {
+		d.Log.Warn("hanging up on the source, to connect afresh without its backlog", "age", delay.Total().Round(time.Millisecond))
+		return errLate
+	}
+	return nil
+}
+
+func (d *dater) say(delay media.SourceDelay) {
+	total := delay.Total().Round(time.Millisecond)
+	cause, remedy := delay.Explain()
+	switch {
+	case d.said == late:
+		d.Log.Warn("the source is late, so its pictures are not sent", "age", total, "because", cause, "try", remedy)
+	case d.said == live && delay.WorthMending():
+		d.Log.Warn("the source is live, but leaves little time for distant viewers", "age", total, "because", cause, "try", remedy)
+	case d.said == live:
+		d.Log.Info("the source is live", "age", total)
+	case d.meter.Steady():
+		d.Log.Warn("the source has not told the time, so its pictures are not sent", "try", "send RTSP over TCP, or leave out --source-clock")
+	default:
+		d.Log.Warn("the source is not running in real time, so its pictures are not sent", "try", "send in real time, as with ffmpeg's -re")
+	}
+}

@@ -1,0 +1,100 @@
+package tap
+
+import (
+	"bufio"
+	"bytes"
+	"io"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/bluenviron/gortsplib/v5/pkg/base"
+	"github.com/bluenviron/gortsplib/v5/pkg/conn"
+	"github.com/bluenviron/gortsplib/v5/pkg/ntp"
+	"github.com/pion/rtcp"
+	"github.com/pion/rtp"
+
+	"github.com/steadycast/steadycast/internal/media"
+)
+
+// rtsp overhears one RTSP connection, and the RTP inside it.
+//
+// ffmpeg counts timestamps from an origin that it does not tell, and moves them
+// by what the source's headers and reports say. It is shown neither, so its
+// origin is the first packet's timestamp, and the source's own can be had back.
+type rtsp struct {
+	*Tap
+	asked   atomic.Pointer[time.Time] // when ffmpeg spoke, until the source does
+	video   int                       // its interleaved channel; a pull asks for nothing else
+	started bool
+}
+
+// passOut copies what ffmpeg says.
+func (r *rtsp) passOut(source io.Writer, ffmpeg io.Reader) {
+	for buffer := make([]byte, 4096); ; {
+		n, err := ffmpeg.Read(buffer)
+		if err != nil {
+			return
+		}
+		if buffer[0] != base.InterleavedFrameMagicByte {
+			r.asked.CompareAndSwap(nil, new(time.Now()))
+		}
+		if _, err := source.Write(buffer[:n]); err != nil {
+			return
+		}
+	}
+}
+
+// passIn copies what the source says.
+func (r *rtsp) passIn(ffmpeg io.Writer, source io.Reader) {
+	c := conn.NewConn(bufio.NewReader(source), ffmpeg)
+	buffer := make([]byte, 4+1<<16)
+	for message, err := c.Read(); err == nil; message, err = c.Read() {
+		switch m := message.(type) {
+		case *base.Request:
+			if r.answered(); m.Method == base.Announce {
+				r.video = videoChannel(m.Body)
+			}
+			err = c.WriteRequest(m)
+		case *base.Response:
+			r.answered()
+			delete(m.Header, "RTP-Info")
+			delete(m.Header, "Range")
+			err = c.WriteResponse(m)
+		case *base.InterleavedFrame:
+			if r.overhear(time.Now(), m); m.Channel%2 == 0 {
+				err = c.WriteInterleavedFrame(m, buffer)
+			}
+		}
+		if err != nil {
+			return
+		}
+	}
+}
+
+// answered times a turn. Whoever called, the two ends speak by turns until video starts.
+func (r *rtsp) answered() {
+	if asked := r.asked.Swap(nil); asked != nil && !r.started {
+		r.noteRoundTrip(time.Since(*asked))
+	}
+}
+
+func (r *rtsp) overhear(now time.Time, frame *base.InterleavedFrame) {
+	var header rtp.Header
+	var report rtcp.SenderReport
+	switch {
+	case frame.Channel == r.video && !r.started:
+		if _, err := header.Unmarshal(frame.Payload); err == nil {
+			r.started = true
+			r.note(func(h *Heard) { h.Origin = media.Timestamp(header.Timestamp) })
+		}
+	case frame.Channel == r.video+1 && report.Unmarshal(frame.Payload) == nil: // it comes first in a compound packet
+		r.note(func(h *Heard) { h.Report = Report{now, media.Timestamp(report.RTPTime), ntp.Decode(report.NTPTime)} })
+	}
+}
+
+// videoChannel returns the channel that ffmpeg gives the first video of a description: two for each section.
+func videoChannel(sdp []byte) int {
+	sections := bytes.Split(sdp, []byte("\nm="))[1:]
+	return 2 * max(0, slices.IndexFunc(sections, func(s []byte) bool { return bytes.HasPrefix(s, []byte("video")) }))
+}

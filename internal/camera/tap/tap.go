@@ -1,0 +1,96 @@
+// Package tap stands between a source and the ffmpeg that reads it, and overhears
+// what ffmpeg keeps to itself: the connection's round trip, SRT's agreed latency,
+// and RTSP's timestamps and sender reports. ffmpeg still speaks the protocols,
+// since it is what copes with odd cameras.
+package tap
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"net/url"
+	"sync"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/media"
+)
+
+// Heard is what a connection has revealed so far.
+type Heard struct {
+	// Pending says that the round trip is yet to be timed, though pictures may be coming.
+	Pending bool
+	// RoundTrip bounds the time that the quickest picture took to get here.
+	RoundTrip time.Duration
+	// Latency is what SRT holds back.
+	Latency time.Duration
+	// Origin is the RTP timestamp from which ffmpeg counts.
+	Origin media.Timestamp
+	// Report is the newest sender report for the video, if there has been one.
+	Report Report
+}
+
+// Report is an RTCP sender report (RFC 3550 §6.4.1): what the source's two clocks read when it was sent.
+type Report struct {
+	Arrived time.Time
+	RTP     media.Timestamp
+	Wall    time.Time
+}
+
+// Tap is one connection to a source.
+type Tap struct {
+	// Inner is the URL to give ffmpeg in place of the source's.
+	Inner url.URL
+	// Called is closed once there is a source at the other end.
+	Called chan struct{}
+
+	carry func(context.Context)
+	mu    sync.Mutex
+	heard Heard
+}
+
+// usualPorts has the schemes that can be tapped. SRT has no usual port.
+var usualPorts = map[string]string{"rtmp": "1935", "rtsp": "554", "srt": ""}
+
+// Knows reports whether a URL's scheme can be tapped.
+func Knows(scheme string) bool {
+	_, ok := usualPorts[scheme]
+	return ok
+}
+
+func address(u url.URL) string {
+	return net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), usualPorts[u.Scheme]))
+}
+
+// Open calls the source at u, or listens there. Over TCP it returns once there
+// is a connection. The caller must go on to Carry.
+func Open(ctx context.Context, u url.URL, listen bool) (*Tap, error) {
+	t := &Tap{Inner: u, Called: make(chan struct{})}
+	switch {
+	case u.Scheme == "srt":
+		return t, t.openSRT(listen)
+	case listen:
+		return t, t.answer(ctx)
+	default:
+		return t, t.call(ctx)
+	}
+}
+
+// Carry passes bytes both ways until life ends, and closes the connection.
+func (t *Tap) Carry(life context.Context) { t.carry(life) }
+
+// Heard returns what is known by now.
+func (t *Tap) Heard() (h Heard) {
+	t.note(func(now *Heard) { h = *now })
+	return h
+}
+
+func (t *Tap) note(f func(*Heard)) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	f(&t.heard)
+}
+
+// noteRoundTrip keeps the least of its samples.
+func (t *Tap) noteRoundTrip(sample time.Duration) {
+	t.note(func(h *Heard) { h.RoundTrip, h.Pending = min(cmp.Or(h.RoundTrip, sample), sample), false })
+}

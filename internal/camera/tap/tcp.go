@@ -1,0 +1,109 @@
+package tap
+
+import (
+	"context"
+	"io"
+	"net"
+	"time"
+)
+
+const dialPatience = 10 * time.Second
+
+// answer waits for a source to push, and will put it through to ffmpeg's own listener.
+func (t *Tap) answer(ctx context.Context) error {
+	source, err := awaitCaller(ctx, t.Inner)
+	if err != nil {
+		return err
+	}
+	close(t.Called)
+	t.Inner = source.inner
+	t.carry = func(life context.Context) {
+		defer source.Close()
+		var dialer net.Dialer
+		for life.Err() == nil {
+			if ffmpeg, err := dialer.DialContext(life, "tcp", t.Inner.Host); err == nil {
+				t.join(life, source, ffmpeg, true)
+				return
+			}
+			time.Sleep(10 * time.Millisecond) // it is still starting
+		}
+	}
+	return nil
+}
+
+// call connects to a source, and will put ffmpeg through to it.
+func (t *Tap) call(ctx context.Context) error {
+	dialer, outer := net.Dialer{Timeout: dialPatience}, address(t.Inner)
+	source, err := dialer.DialContext(ctx, "tcp", outer)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		source.Close()
+		return err
+	}
+	close(t.Called)
+	t.Inner.Host = listener.Addr().String()
+	t.carry = func(life context.Context) {
+		defer listener.Close()
+		defer context.AfterFunc(life, func() { listener.Close() })()
+		for {
+			ffmpeg, err := listener.Accept()
+			if err != nil {
+				if source != nil {
+					source.Close()
+				}
+				return
+			}
+			if source == nil { // ffmpeg calls again when RTMP wants a password
+				if source, err = dialer.DialContext(life, "tcp", outer); err != nil {
+					ffmpeg.Close()
+					return
+				}
+			}
+			t.join(life, source, ffmpeg, false)
+			source = nil
+		}
+	}
+	return nil
+}
+
+// join passes bytes between the two until either ends, and closes both.
+func (t *Tap) join(life context.Context, source, ffmpeg net.Conn, pushed bool) {
+	life, hangUp := context.WithCancel(life)
+	defer hangUp()
+	context.AfterFunc(life, func() { source.Close(); ffmpeg.Close() })
+	if t.Inner.Scheme == "rtsp" {
+		r := &rtsp{Tap: t}
+		go func() { defer hangUp(); r.passOut(source, ffmpeg) }()
+		r.passIn(ffmpeg, source)
+	} else if t.shakeHands(source, ffmpeg, pushed) == nil {
+		go func() { defer hangUp(); io.Copy(source, ffmpeg) }()
+		io.Copy(ffmpeg, source)
+	}
+}
+
+// shakeHands passes on the start of RTMP's handshake (§5.2 of its specification), and
+// times the one exchange that cannot overlap another. The kernel's own figure
+// for the round trip would end at the nearest proxy.
+func (t *Tap) shakeHands(source, ffmpeg io.ReadWriter, pushed bool) error {
+	const version, block = 1, 1536
+	ours := make([]byte, version+block) // C0 and C1, which S0 answers
+	if pushed {
+		if _, err := io.CopyN(ffmpeg, source, version+block); err != nil {
+			return err
+		}
+		ours = make([]byte, version+2*block) // S0, S1 and S2, which C2 answers
+	}
+	if _, err := io.ReadFull(ffmpeg, ours); err != nil {
+		return err
+	}
+	asked := time.Now()
+	if _, err := source.Write(ours); err != nil {
+		return err
+	}
+	_, err := io.CopyN(ffmpeg, source, 1)
+	t.noteRoundTrip(time.Since(asked))
+	return err
+}
