@@ -84,7 +84,7 @@ func (e *encoder) run(ctx context.Context) error {
 	captures := make(chan time.Time, inFlight)
 	var feeding sync.WaitGroup
 	defer feeding.Wait()
-	feeding.Go(func() { e.feed(ffmpeg.life, stdin, captures) })
+	feeding.Go(func() { e.feed(ffmpeg, stdin, captures) })
 
 	for frames := bufio.NewReader(stdout); ; {
 		frame, err := codecs[e.codec].read(frames)
@@ -103,22 +103,20 @@ func (e *encoder) run(ctx context.Context) error {
 }
 
 // feed writes pictures as IVF, until the encoder has gone.
-func (e *encoder) feed(life context.Context, ffmpeg io.Writer, captures chan<- time.Time) {
+func (e *encoder) feed(ffmpeg *child, stdin io.Writer, captures chan<- time.Time) {
 	le := binary.LittleEndian
 	header := []byte("DKIF\x00\x00\x20\x00I420")
 	header = le.AppendUint16(le.AppendUint16(header, uint16(e.width)), uint16(e.height))
 	header = le.AppendUint64(le.AppendUint32(le.AppendUint32(header, ticksPerSecond), 1), 0)
 	step := 2 * uint64(math.Round(ticksPerSecond/e.rate/2))
 	for stamp := uint64(0); ; stamp += step {
-		var p picture
-		select {
-		case p = <-e.in:
-		case <-life.Done():
+		p, ok := e.await(ffmpeg, captures)
+		if !ok {
 			return
 		}
 		select {
 		case captures <- p.captured:
-		case <-life.Done():
+		case <-ffmpeg.life.Done():
 			return
 		}
 		marked := stamp
@@ -126,8 +124,25 @@ func (e *encoder) feed(life context.Context, ffmpeg io.Writer, captures chan<- t
 			marked++
 		}
 		// A write fails only if ffmpeg has ended, which run is about to find.
-		ffmpeg.Write(le.AppendUint64(le.AppendUint32(header, uint32(len(p.pixels))), marked))
-		ffmpeg.Write(p.pixels)
+		stdin.Write(le.AppendUint64(le.AppendUint32(header, uint32(len(p.pixels))), marked))
+		stdin.Write(p.pixels)
 		header = header[:0]
+	}
+}
+
+// await returns the next picture, or false if the encoder has gone. One that owes
+// no frame is not hanging, however long a late source keeps it waiting.
+func (e *encoder) await(ffmpeg *child, owed chan<- time.Time) (picture, bool) {
+	for {
+		select {
+		case p := <-e.in:
+			return p, true
+		case <-time.After(encoderPatience / 5):
+			if len(owed) == 0 {
+				ffmpeg.watchdog.Reset(encoderPatience)
+			}
+		case <-ffmpeg.life.Done():
+			return picture{}, false
+		}
 	}
 }

@@ -131,6 +131,7 @@ func TestPicturesAreDatedTrulyForHours(t *testing.T) {
 		{"or jump far ahead", source{skew: curves{step(minute, hour)}}, 2 * minute, start},
 		{"or a little", source{skew: curves{step(minute, 500*ms)}}, 2 * minute, start},
 		{"or start again after a pause", source{wrap: minute, silent: during(minute, 62*second, 1)}, 110 * second, 2 * start},
+		{"which holds up the last pictures before it", source{wrap: minute, silent: during(minute, 62*second, 1), delay: curves{during(minute-2*frame, minute, 2*second)}}, 110 * second, 2 * start},
 		{"a wrap does not clear a backlog", source{wrap: 10 * second, delay: curves{step(55*second, 500*ms), jitter(20 * ms)}}, 5 * hour, start},
 		{"nor does a jump ahead", source{skew: curves{step(2*minute, hour)}, delay: curves{step(minute, 500*ms)}}, hour, start},
 		{"a source that throws its backlog away is live", source{delay: curves{during(minute, 70*second, 5*second)}, silent: during(70*second, 75*second, 1)}, 2 * minute, start},

@@ -82,15 +82,15 @@ func (c *clock) carriesOn(arrived time.Time, stamp time.Duration) bool {
 // makes pictures any younger, so the backlog stays as it was.
 func (c *clock) join(arrived time.Time, stamp time.Duration) {
 	const skipped = 4 // steps: more is a jump, or a pause
-	step, gap := stamp-c.stamp, arrived.Sub(c.arrived)
+	step := stamp - c.stamp
 	switch ahead := c.least() - c.offset(arrived, stamp); {
 	case step < 0, ahead > leap && step > leap:
-		if gap < c.step+noise { // no picture is missing, and arrivals would only add their jitter
-			gap = c.step
-		}
-		c.shift += gap - step
-		if gap > skipped*c.step+rush { // the source paused, or else this is the head of a backlog
-			c.pace = pace{}
+		c.shift += c.step - step
+		// Any wait is taken for a pause at the source. It may have been a stall, which the pace will show.
+		if wait := c.offset(arrived, stamp) - c.pace.lately(); wait > noise {
+			if c.shift += wait; wait > rush {
+				c.pace = pace{}
+			}
 		}
 	case ahead > 0 && step > skipped*c.step && c.pace.steady: // all at once, so it is no rush
 		c.shift -= ahead
