@@ -45,6 +45,8 @@ adds those. We did not try to switch the parsers off: they are what copes with o
 arrival would be simpler, and would pass off as live whatever a stalled TCP connection then delivers in a rush. The
 price is half a second at each start, in which pictures are thrown away while the source's clock and frame rate are learnt.
 
+These figures held for sources on loopback, at their defaults. [The age of a source](source-age.md) has what they missed.
+
 **What failed.** Reading that second pipe's header first: ffmpeg flushes it only with the first line, which it cannot write
 until the first picture has been read.
 

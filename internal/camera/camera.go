@@ -145,7 +145,7 @@ func (c *Camera) encode(ctx context.Context, source *decoder, dates *dater, writ
 		if err != nil {
 			return err
 		}
-		dated := dates.date(&p)
+		live := dates.date(&p) && !dates.meter.Delay().Late()
 		if err := dates.review(p.arrived); err != nil {
 			return err
 		}
@@ -153,7 +153,7 @@ func (c *Camera) encode(ctx context.Context, source *decoder, dates *dater, writ
 			continue
 		}
 		for layer := range encoders {
-			if !dated || time.Since(p.captured) > media.Deadline || !encoders[layer].offer(p) {
+			if !live || time.Since(p.captured) > media.Deadline || !encoders[layer].offer(p) {
 				c.count(func(s *Stats) { s.Skipped++ })
 			}
 		}

@@ -49,6 +49,10 @@ func (d *dater) connect(source *decoder, interval time.Duration, first []picture
 	d.said, d.sureAt = unsaid, first[0].arrived
 	d.meter.Reconnect()
 	d.recovery.Reconnect()
+	if hidden := time.Duration(source.lookahead.Load()) * interval; hidden > d.Source.Delay {
+		d.Log.Warn("unless the source is a recording, its x264 holds pictures back, which is not counted in their age",
+			"by", hidden.Round(time.Millisecond), "try", "-tune zerolatency at the source, or else --source-delay")
+	}
 	for i := range first {
 		d.date(&first[i])
 	}

@@ -33,6 +33,7 @@ type decoder struct {
 	pipes         []*os.File
 	width, height int
 	reordering    atomic.Int32 // in frames
+	lookahead     atomic.Int32 // in frames, if the encoder has said
 }
 
 const (
@@ -51,15 +52,17 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*child), op
 	}
 	args := slices.Concat(options, input, []string{"-vf", s.filters() + printStamps},
 		strings.Fields("-map 0:v:0 -f yuv4mpegpipe -fps_mode passthrough -enc_time_base 1:1000 -flush_packets 1 pipe:1"))
-	if s.remote() { // a line for each packet, with both its timestamps
-		args = append(args, strings.Fields("-map 0:v:0 -c:v copy -f framecrc -flush_packets 1 pipe:4")...)
+	if s.remote() { // a line for each packet, with both its timestamps; and the first packet itself
+		args = append(args, strings.Fields(`-map 0:v:0 -c:v copy -f framecrc -flush_packets 1 pipe:4
+			-map 0:v:0 -c:v copy -frames:v 1 -f data -flush_packets 1 pipe:5`)...)
 	}
 	d := &decoder{child: newChild(ctx, connectPatience, args...), tap: t}
 	prepare(d.child)
 	pictures, picturesErr := d.StdoutPipe()
 	stamps, stampsErr := d.extraPipe()
 	packets, packetsErr := d.extraPipe()
-	if err = errors.Join(picturesErr, stampsErr, packetsErr); err == nil {
+	first, firstErr := d.extraPipe()
+	if err = errors.Join(picturesErr, stampsErr, packetsErr, firstErr); err == nil {
 		err = d.Start()
 	}
 	for _, theirs := range d.ExtraFiles {
@@ -69,6 +72,7 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*child), op
 		return nil, d.close(err)
 	}
 	go d.watchPackets(packets)
+	go d.watchFirstPacket(first)
 	d.pictures, d.stamps = bufio.NewReader(pictures), bufio.NewReader(stamps)
 	if _, err := fmt.Fscanf(d.pictures, "YUV4MPEG2 W%d H%d", &d.width, &d.height); err != nil {
 		return nil, d.close(err)
@@ -106,6 +110,13 @@ func (d *decoder) watchPackets(packets io.Reader) {
 			fmt.Sscanf(lines.Text(), "#tb 0: %d/%d", &seconds, &ticks) // or another line of the header
 		}
 	}
+}
+
+func (d *decoder) watchFirstPacket(packet io.Reader) {
+	start := make([]byte, 4096) // an encoder's settings come before the picture
+	n, _ := packet.Read(start)
+	d.lookahead.Store(int32(x264Holds(start[:n])))
+	io.Copy(io.Discard, packet)
 }
 
 // settle reads the source's first pictures, which come in a rush and are old.

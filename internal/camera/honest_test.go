@@ -89,7 +89,7 @@ func (i *inspection) awaitBlame(remedy string) {
 		defer answer.Body.Close()
 		var cluster overview.Cluster
 		json.NewDecoder(answer.Body).Decode(&cluster)
-		return slices.ContainsFunc(cluster.Cameras, func(c overview.Camera) bool { return c.AgeMs >= 400 && strings.Contains(c.Remedy, remedy) })
+		return slices.ContainsFunc(cluster.Cameras, func(c overview.Camera) bool { return c.Late && strings.Contains(c.Remedy, remedy) })
 	})
 }
 
@@ -135,7 +135,7 @@ func TestAViewerIsToldThePicturesTrueAge(t *testing.T) {
 		{name: "RTMP pushed from afar", source: Source{Name: "rtmp://NEAR/live/drone", Listen: true}, output: rtmp, link: 100 * ms},
 		{name: "RTMP pulled from afar", source: Source{Name: "rtmp://FAR/live/drone"}, output: "-listen 1 -f flv rtmp://NEAR/live/drone", link: 100 * ms},
 		{name: "RTSP pushed from afar", source: Source{Name: "rtsp://NEAR/main", Listen: true}, output: rtsp, link: 100 * ms},
-		{name: "RTSP with B-frames", source: Source{Name: "rtsp://FAR/main"}, output: bFrames + rtsp, camera: &ipCamera{}},
+		{name: "RTSP with B-frames and a password", source: Source{Name: "rtsp://admin:secret@FAR/main"}, output: bFrames + rtsp, camera: &ipCamera{password: "secret"}},
 		{name: "RTSP whose reports own up to a delay", source: Source{Name: "rtsp://FAR/main"}, output: rtsp, radio: 150 * ms, camera: &ipCamera{rtpLag: 150 * ms}},
 		{name: "RTSP whose wall clock is believed", source: Source{Name: "rtsp://FAR/main", Synchronised: true}, output: rtsp, radio: 150 * ms, camera: &ipCamera{wallLag: 150 * ms}},
 		{name: "RTSP whose clocks are nonsense", source: Source{Name: "rtsp://FAR/main"}, output: rtsp, camera: &ipCamera{rtpLag: time.Hour, wallLag: 3 * time.Second}},

@@ -45,3 +45,15 @@ func FuzzContainers(f *testing.F) {
 		}
 	})
 }
+
+func TestX264sSettingsShowWhatItHoldsBack(t *testing.T) {
+	for settings, want := range map[string]int{
+		"x264 - core 164 options: threads=4 lookahead_threads=1 sliced_threads=0 bframes=3 rc_lookahead=40 rc=crf": 40,
+		"x264 - core 164 options: threads=5 lookahead_threads=5 sliced_threads=1 bframes=0 rc=crf":                 0,
+		"another encoder: threads=4": 0,
+	} {
+		if got := x264Holds([]byte(settings)); got != want {
+			t.Errorf("%s: got %d frames", settings, got)
+		}
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"github.com/bluenviron/gortsplib/v5/pkg/base"
 	"github.com/bluenviron/gortsplib/v5/pkg/description"
 	"github.com/bluenviron/gortsplib/v5/pkg/format"
+	"github.com/bluenviron/gortsplib/v5/pkg/liberrors"
 	"github.com/bluenviron/gortsplib/v5/pkg/ntp"
 	"github.com/pion/rtcp"
 	"github.com/pion/rtp"
@@ -19,9 +20,10 @@ import (
 // ipCamera is an RTSP server that plays what is pushed to it, which ffmpeg
 // cannot be by itself.
 type ipCamera struct {
-	server gortsplib.Server
-	stream atomic.Pointer[gortsplib.ServerStream]
-	plays  atomic.Int32
+	server   gortsplib.Server
+	stream   atomic.Pointer[gortsplib.ServerStream]
+	password string
+	plays    atomic.Int32
 	// Its sender reports say that each picture is so old as it leaves: by the
 	// clock of its timestamps, or by its wall clock.
 	rtpLag, wallLag time.Duration
@@ -56,7 +58,10 @@ func (c *ipCamera) OnRecord(ctx *gortsplib.ServerHandlerOnRecordCtx) (*base.Resp
 	return ok(), nil
 }
 
-func (c *ipCamera) OnDescribe(*gortsplib.ServerHandlerOnDescribeCtx) (*base.Response, *gortsplib.ServerStream, error) {
+func (c *ipCamera) OnDescribe(ctx *gortsplib.ServerHandlerOnDescribeCtx) (*base.Response, *gortsplib.ServerStream, error) {
+	if c.password != "" && !ctx.Conn.VerifyCredentials(ctx.Request, "admin", c.password) {
+		return &base.Response{StatusCode: base.StatusUnauthorized}, nil, liberrors.ErrServerAuth{}
+	}
 	if stream := c.stream.Load(); stream != nil {
 		return ok(), stream, nil
 	}

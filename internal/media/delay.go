@@ -27,6 +27,9 @@ type SourceDelay struct {
 	Declared time.Duration `json:"declared,omitempty"`
 	// Decoding is finding the end of a frame, and decoding it.
 	Decoding time.Duration `json:"decoding,omitempty"`
+
+	// Stale is set by the sender: the last frame was too old to cross its uplink by the time it was encoded.
+	Stale bool `json:"stale,omitempty"`
 }
 
 // delayPart is one part of a SourceDelay, in words.
@@ -40,7 +43,7 @@ func (d SourceDelay) parts() [7]delayPart {
 		{d.Backlog, "the source has fallen %v behind", "lower the source's bitrate, mend its link, or restart it"},
 		{d.RoundTrip, "the source's link has a round trip of %v", "run steadycast camera nearer the source"},
 		{d.Latency, "SRT holds pictures back for %v", "lower SRT's latency at both ends, as in ?latency=40000"},
-		{d.Reordering, "the source's B-frames cost %v", "turn off B-frames in the source's encoder, as with -bf 0 or the baseline profile"},
+		{d.Reordering, "the source's B-frames cost %v", "turn off B-frames in the source's encoder, as with -tune zerolatency -bf 0"},
 		{d.Reported, "by its own clock the source sends pictures %v late", "put the source in its low-latency mode, and with --source-clock check that its clock is right"},
 		{d.Declared, "--source-delay says that pictures come %v old", "shorten the way from the lens, then lower --source-delay"},
 		{d.Decoding, "receiving and decoding a picture takes %v", "raise the source's frame rate, or send RTMP"},
@@ -52,8 +55,11 @@ func (d SourceDelay) Total() time.Duration {
 	return d.Backlog + d.RoundTrip + d.Latency + d.Reordering + d.Reported + d.Declared + d.Decoding
 }
 
-// Late reports whether pictures are past the deadline before they set out.
-func (d SourceDelay) Late() bool { return d.Total() >= Deadline }
+// onward is the least that encoding, a relay and a viewer need between them.
+const onward = 50 * time.Millisecond
+
+// Late reports whether pictures have no chance of being on time when they set out.
+func (d SourceDelay) Late() bool { return d.Stale || d.Total() >= Deadline-onward }
 
 // WorthMending reports whether the source takes so much of the time that distant viewers will feel it.
 func (d SourceDelay) WorthMending() bool { return d.Total() >= Deadline/3 }

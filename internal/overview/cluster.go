@@ -39,6 +39,7 @@ type Camera struct {
 	Copies  []session.Address    `json:"copies"`  // the relays that pull it
 	// AgeMs is how old its pictures are when they reach its relay, or when its publisher drops them as late.
 	AgeMs int64             `json:"age_ms"`
+	Late  bool              `json:"late"` // too old to be sent
 	Delay media.SourceDelay `json:"source_delay,omitzero"`
 	// Cause and Remedy are given when the source takes much of the time that a picture has.
 	Cause  string `json:"cause,omitempty"`
@@ -81,7 +82,7 @@ func (c Camera) with(on session.Address, source relay.CameraState) Camera {
 		c.Copies = append(c.Copies, on)
 	case source.Ladder[media.Base].Live || source.Delay.Late(): // a relay where only standbys wait has none of these
 		c.Relay, c.Ladder, c.Delay = on, source.Ladder, source.Delay
-		c.AgeMs = max(source.Age, source.Delay.Total()).Milliseconds()
+		c.AgeMs, c.Late = max(source.Age, source.Delay.Total()).Milliseconds(), source.Delay.Late()
 		if source.Delay.WorthMending() {
 			c.Cause, c.Remedy = source.Delay.Explain()
 		}

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/overview"
@@ -160,5 +161,38 @@ func TestTheDashboardAndAlertsUseOnlyMetricsThatExist(t *testing.T) {
 				t.Errorf("%s uses %s", file, name)
 			}
 		}
+	}
+}
+
+func TestALateSourceIsBlamedByName(t *testing.T) {
+	for rule, tc := range map[string]struct{ latency, encoded time.Duration }{
+		"when it sends no video at all":             {latency: 500 * time.Millisecond},
+		"when encoding takes what time it had left": {latency: 300 * time.Millisecond, encoded: 390 * time.Millisecond},
+	} {
+		t.Run(rule, func(t *testing.T) {
+			f := newFirm(t)
+			relays, clip := f.cluster(), footage.Pipeline()
+			publisher := testkit.Must(client.Publish(client.PublishConfig{
+				Relays: []string{relays[0].url}, Camera: "drone", Token: f.token(token.Grant{Publish: []string{"drone"}}), Codec: clip.Codec, Layers: 1,
+			}))
+			t.Cleanup(publisher.Close)
+			camera := clip.Camera(0)
+			repeat(t, footage.FrameInterval, func(now time.Time) {
+				publisher.Explain(client.SourceDelay{Latency: tc.latency})
+				if frame := camera.Next()[0]; tc.encoded > 0 {
+					publisher.Write(client.Frame{Keyframe: frame.Keyframe, Captured: now.Add(-tc.encoded), Data: frame.Data})
+				}
+			})
+			f.awaitListed(relays[0], "drone")
+			home, other := around(relays, publisher.Stats().Relay)
+			v := f.watch(other, "drone", client.WatchConfig{})
+			blamed := func() bool {
+				cameras := f.overview(other).Cameras
+				return strings.Contains(v.Stats().Why, "lower SRT's latency") && len(cameras) == 1 && cameras[0].Late && cameras[0].Remedy != ""
+			}
+			eventually(t, "the viewer and the operator are told", blamed)
+			home.Close()
+			eventually(t, "and by the next relay", func() bool { return v.Stats().Relay != home.url && blamed() })
+		})
 	}
 }

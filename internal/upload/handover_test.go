@@ -140,3 +140,17 @@ func TestSequenceNumbersWrap(t *testing.T) {
 		t.Errorf("after %d packets: %+v", hop.counts.Packets, got)
 	}
 }
+
+func TestASourcesDelayCrossesACascadeAndLapses(t *testing.T) {
+	origin, _ := publishing(t, 1, camera(), link(6500*kbps, 25*ms))
+	r, edge := origin.rig, origin.newRelay()
+	r.pull(backbone, origin, edge, all)
+	want := media.SourceDelay{Latency: 120 * ms, Reordering: 66 * ms}
+	r.source.Explain(r.now, origin.Camera.Clock.Latest(r.now), want)
+	if r.run(2500 * ms); edge.Camera.Delay(r.now) != want {
+		t.Errorf("the second relay has %+v", edge.Camera.Delay(r.now))
+	}
+	if r.run(3 * second); edge.Camera.Delay(r.now) != (media.SourceDelay{}) {
+		t.Errorf("unless it is repeated it must lapse, but the second relay has %+v", edge.Camera.Delay(r.now))
+	}
+}

@@ -215,6 +215,9 @@ func (s *Sender) tell(now units.Instant, rungs media.Ladder) units.Instant {
 		return units.Never
 	}
 	delay := s.camera.Delay(now)
+	if s.source != nil && delay.WorthMending() { // the relay cannot judge frames that it never gets
+		delay.Stale = now.Add(-s.source.encoding[media.Base]) < s.oldestUseful(now)
+	}
 	changed := s.told.Epoch != s.epoch || s.told.Timeline != s.camera.Timeline || s.told.Source.Late() != delay.Late()
 	for l, rung := range rungs {
 		told := s.told.Rungs[l]

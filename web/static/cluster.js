@@ -5,7 +5,6 @@ import { LAYER_NAMES } from './player/words.js';
 import { linkPlots } from './plots.js';
 
 const MAX_ROWS = 200;
-const DEADLINE_MS = 400;
 
 const drawPlots = linkPlots(byId('plots'), 120_000);
 let chosen; // the viewer whose plots are shown
@@ -69,14 +68,14 @@ function showCluster({ relays, cameras, uplinks }) {
     Camera: (c) => c.name,
     Relay: (c) => host(c.relay) + (c.copies?.length ? ` +${c.copies.length}` : ''),
     'Layers, kbps': (c) => c.ladder.map(({ live, rate }) => (live ? Math.round(rate / 1e3) : '–')).join(' / '),
-    'Age on arrival': (c) => tinted(c.age_ms >= DEADLINE_MS ? 'bad' : c.cause ? 'fair' : '', formatAge(c.age_ms)),
+    'Age on arrival': (c) => tinted(c.late ? 'bad' : c.cause ? 'fair' : '', formatAge(c.age_ms)),
     'Viewers on each': (c) => layerBar(c.viewers),
   });
   const delayed = (cameras ?? []).filter((c) => c.cause).toSorted((a, b) => b.age_ms - a.age_ms);
   byId('delayed').hidden = !delayed.length;
   table('delays', delayed, '', {
     Camera: (c) => c.name,
-    Pictures: (c) => (c.age_ms >= DEADLINE_MS ? tinted('bad', `${formatAge(c.age_ms)} old: not shown`) : tinted('fair', `${formatAge(c.age_ms)} old`)),
+    Pictures: (c) => (c.late ? tinted('bad', `${formatAge(c.age_ms)} old: not shown`) : tinted('fair', `${formatAge(c.age_ms)} old`)),
     Because: (c) => tinted('prose', c.cause),
     'What would help': (c) => tinted('prose', c.remedy),
   });

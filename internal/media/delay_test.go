@@ -1,0 +1,33 @@
+package media
+
+import (
+	"math"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestTheLargestPartOfASourcesDelayIsBlamed(t *testing.T) {
+	const little, much = 10 * time.Millisecond, time.Second
+	for remedy, delay := range map[string]SourceDelay{
+		"bitrate":        {Backlog: much, Latency: little},
+		"nearer":         {RoundTrip: much, Latency: little},
+		"?latency=":      {Latency: much, Backlog: little},
+		"B-frames":       {Reordering: much, Latency: little},
+		"--source-clock": {Reported: much, Latency: little},
+		"--source-delay": {Declared: much, Latency: little},
+		"frame rate":     {Decoding: much, Latency: little},
+	} {
+		if cause, got := delay.Explain(); !strings.Contains(got, remedy) || !strings.Contains(cause, "1s") || delay.Total() != much+little {
+			t.Errorf("%+v adds up to %v: %s; %s", delay, delay.Total(), cause, got)
+		}
+	}
+}
+
+func TestADelayThatCouldOverflowIsImplausible(t *testing.T) {
+	for _, delay := range []SourceDelay{{Backlog: -1}, {Declared: math.MaxInt64}} {
+		if delay.Plausible() {
+			t.Errorf("%+v passed", delay)
+		}
+	}
+}
