@@ -74,5 +74,5 @@ x264 writes its lookahead and threads into the stream, and they matter: on four 
 ## What failed
 
 - **Joining restarted timestamps at the last picture's delay.** ffmpeg's MPEG-TS parser holds two pictures until more come, so each pause of the source became 110 ms of backlog, and the third made it late. They are now joined at the least recent delay.
-- **Calling a source late at 400 ms.** From about 330 the uplink drops every frame, and viewers read "starting" for ever. It is now late from 350, or as soon as the sender drops its frames for their age.
+- **Calling a source late at 400 ms.** The sender drops every frame from about 320 ms, and viewers read "starting" for ever. It is now late from 350, or as soon as the sender drops its frames for their age.
 - **Timestamps from a muxer.** It holds them still when they go back. A filter prints them now.
