@@ -32,6 +32,7 @@ func newDrone() *drone { return &drone{tookOff: time.Now()} }
 // cannot send in time it queues, for as long as the connection lasts.
 func (d *drone) fly(ctx context.Context, output string) {
 	const width, height = 640, 360
+	picture := bytes.Repeat([]byte{128}, width*height*3/2)
 	for ctx.Err() == nil {
 		ffmpeg := exec.CommandContext(ctx, "ffmpeg", strings.Fields(fmt.Sprintf(`-probesize 32 -f rawvideo -s %dx%d -r 30 -i -
 			-c:v libx264 -preset ultrafast -tune zerolatency -g 30 -flush_packets 1 -muxdelay 0 %s`, width, height, output))...)
@@ -41,7 +42,9 @@ func (d *drone) fly(ctx context.Context, output string) {
 			for digits := n; len(row) < width; digits /= shades {
 				row = append(row, bytes.Repeat([]byte{byte(darkest + digits%shades*shadeStep)}, width/bands)...)
 			}
-			picture := append(bytes.Repeat(row, height), bytes.Repeat([]byte{128}, width*height/2)...)
+			for y := range height {
+				copy(picture[y*width:], row)
+			}
 			time.Sleep(time.Until(d.tookOff.Add(time.Duration(n)*frameTime + d.radio)))
 			_, err = lens.Write(picture)
 		}
