@@ -1,5 +1,5 @@
 # make test is all that CI runs. Each of its parts can be run alone.
-.PHONY: release test test-rest tools lint test-units test-player test-sim test-real-time
+.PHONY: release test test-rest tools lint test-units test-player test-sim test-real-time test-survey survey-limits
 
 # These packages run on the real clock, so they run one at a time, and not
 # beside anything that would starve them.
@@ -16,6 +16,7 @@ LANES := $(shell [ "$$(nproc 2>/dev/null || sysctl -n hw.ncpu)" -ge 16 ] && echo
 test:
 	@$(MAKE) -j1 tools lint
 	@$(MAKE) -j$(LANES) --keep-going test-rest test-sim
+	@$(MAKE) test-survey
 
 test-rest:
 	@MAKEFLAGS= $(MAKE) --keep-going test-units test-player test-real-time
@@ -41,6 +42,15 @@ test-sim:
 
 test-real-time:
 	go test -race -count 1 -p 1 -timeout 20m $(REAL_TIME)
+
+# The gate of many seeds takes every core, so it runs by itself. After a gain,
+# make survey-limits tightens it.
+GATE := nice go run ./cmd/steadycast survey --seeds 1-10 --limits scenarios/survey.limits
+test-survey:
+	$(GATE)
+
+survey-limits:
+	$(GATE) --tighten
 
 # Static binaries in dist/, each packed with the licence and deploy/.
 PLATFORMS := linux-amd64 linux-arm64 darwin-amd64 darwin-arm64

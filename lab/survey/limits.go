@@ -39,7 +39,7 @@ func ReadLimits(file string) (Limits, error) {
 	return limits, nil
 }
 
-// Check returns an error for each limit that the survey passes, or has no figure for.
+// Check returns an error for each limit that the survey exceeds, or has no figure for.
 func (l Limits) Check(s *Survey) error {
 	var errs []error
 	checked := 0
