@@ -28,18 +28,18 @@ type connection struct {
 }
 
 // open opens the socket. start must follow.
-func open(relays []string, camera, bearer string, network Network) (*connection, error) {
+func open(relays []string, camera, bearer string, network Network, carrier Carrier) (*connection, error) {
 	if len(relays) == 0 {
 		return nil, errors.New("no relay to connect to; give the URL of one")
 	}
 	addresses, err := whip.ParseAddresses(relays)
-	if err := cmp.Or(err, token.CheckCamera(camera)); err != nil {
+	if err := cmp.Or(err, token.CheckCamera(camera), carrier.check()); err != nil {
 		return nil, err
 	}
 	c := &connection{relays: addresses, clock: network.skew(), done: make(chan struct{})}
 	c.token.Store(&bearer)
 	c.dialer = whip.NewDialer(network.HTTP, func(session.Request) string { return *c.token.Load() })
-	if c.endpoint, err = transport.Listen(transport.Config{Signal: c.dialer.Signal}); err != nil {
+	if c.endpoint, err = transport.Listen(carrier.ways(c.dialer)); err != nil {
 		return nil, err
 	}
 	c.life, c.stop = context.WithCancelCause(context.Background())

@@ -50,7 +50,7 @@ func Publish(c PublishConfig) (*Publisher, error) {
 	if err != nil {
 		return nil, err
 	}
-	conn, err := open(c.Relays, c.Camera, c.Token, c.Network)
+	conn, err := open(c.Relays, c.Camera, c.Token, c.Network, UDP)
 	if err != nil {
 		return nil, err
 	}

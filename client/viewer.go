@@ -27,6 +27,7 @@ type WatchConfig struct {
 	OnFrame func(Frame)
 	// ReportsPerSecond is how often the relay is told what has arrived. Zero means 20.
 	ReportsPerSecond int
+	Carrier          Carrier
 	Network          Network
 }
 
@@ -41,7 +42,7 @@ func Watch(c WatchConfig) (*Viewer, error) {
 	if c.OnFrame == nil {
 		return nil, errors.New("WatchConfig.OnFrame is nil, so the video would go nowhere")
 	}
-	conn, err := open(c.Relays, c.Camera, c.Token, c.Network)
+	conn, err := open(c.Relays, c.Camera, c.Token, c.Network, c.Carrier)
 	if err != nil {
 		return nil, err
 	}

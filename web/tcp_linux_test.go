@@ -44,6 +44,7 @@ func (w *wire) watchOverTCP() (relay int) {
 	var frames atomic.Int64
 	v, err := client.Watch(client.WatchConfig{
 		Relays: w.urls(), Camera: "mast", OnFrame: func(client.Frame) { frames.Add(1) }, Network: client.Network{HTTP: onlyTCP{}},
+		Carrier: client.UDP, // or it would take a WebSocket before ICE-TCP
 	})
 	must(w.t, err)
 	w.t.Cleanup(v.Close)

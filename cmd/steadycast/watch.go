@@ -21,6 +21,8 @@ type watchCommand struct {
 
 	Save string        `placeholder:"FILE.mkv" help:"Save the video. With -, it goes to standard output, as for: | ffplay -"`
 	For  time.Duration `placeholder:"TIME" help:"Stop after this long, and fail if no picture came."`
+
+	Carrier string `enum:"auto,udp,websocket" default:"auto" help:"How the video comes: udp (WebRTC), websocket (on the relay's HTTP port, and through HTTPS_PROXY), or auto, which is UDP where that gets through."`
 }
 
 func (c *watchCommand) Run(ctx context.Context) error {
@@ -81,7 +83,7 @@ func (c *watchCommand) watch(ctx context.Context, figures *os.File, keep func(cl
 	}
 	var second tally
 	viewer, err := client.Watch(client.WatchConfig{
-		Relays: c.Access.Relay, Camera: c.Camera, Token: token,
+		Relays: c.Access.Relay, Camera: c.Camera, Token: token, Carrier: client.Carrier(c.Carrier),
 		OnFrame: func(f client.Frame) { second.add(f); keep(f) },
 	})
 	if err != nil {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/token"
 	"github.com/steadycast/steadycast/internal/transport"
+	"github.com/steadycast/steadycast/internal/whip"
 )
 
 // door decides who may do what.
@@ -46,7 +48,7 @@ func bearer(r *http.Request) string {
 	if scheme, text, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") && text != "" {
 		return strings.TrimSpace(text)
 	}
-	return r.URL.Query().Get("token")
+	return cmp.Or(whip.WebSocketToken(r), r.URL.Query().Get("token"))
 }
 
 // check returns what a client's token allows.

@@ -13,6 +13,7 @@ import (
 	"github.com/klauspost/compress/gzhttp"
 
 	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/transport"
 	"github.com/steadycast/steadycast/internal/whip"
 	"github.com/steadycast/steadycast/web"
 )
@@ -26,6 +27,7 @@ func (s *Server) routes() http.Handler {
 		handle("GET "+whip.Prefix(role)+"{camera}", describe)
 	}
 	handle("POST /rtc/v1/whip/{$}", s.offer(session.Publish)) // with ?stream=CAMERA: some DJI docks take no other path
+	handle("GET "+whip.WebSocketPrefix+"{camera}", s.upgrade)
 	handle("GET /session/{key}", describe)
 	handle("PATCH /session/{key}", s.patch)
 	handle("DELETE /session/{key}", s.hangUp)
@@ -54,6 +56,7 @@ func (s *Server) listen(flag, address string) (net.Listener, error) {
 }
 
 func (s *Server) servePublic(listener net.Listener) error {
+	listener = transport.Counted(listener)
 	if s.config.TLSCert != "" {
 		certificate, err := watch(func(files [][]byte) (*tls.Certificate, error) {
 			pair, err := tls.X509KeyPair(files[0], files[1])
@@ -68,7 +71,7 @@ func (s *Server) servePublic(listener net.Listener) error {
 		})
 	}
 	s.serve(listener, &http.Server{
-		Handler: s.crowd.pace(s.routes()), ConnState: s.crowd.track, MaxHeaderBytes: headerLimit,
+		Handler: s.crowd.pace(s.routes()), ConnState: s.crowd.track, ConnContext: withConn, MaxHeaderBytes: headerLimit,
 		ReadTimeout: requestLimit, WriteTimeout: 3 * requestLimit, IdleTimeout: time.Minute,
 	})
 	return nil

@@ -66,16 +66,17 @@ func (c *crowd) network(remote string) *network {
 }
 
 // track is an http.Server's ConnState. It closes a connection that is over its network's
-// limits. When the relay has too many, it closes one of whoever has most.
+// limits. When the relay has too many, it closes one of whoever has most. A WebSocket
+// leaves the count: it is either closed at once or is a session, which nobody may evict.
 func (c *crowd) track(conn net.Conn, state http.ConnState) {
-	if state != http.StateNew && state != http.StateClosed {
+	if state == http.StateActive || state == http.StateIdle {
 		return
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	remote := conn.RemoteAddr().String()
 	from := c.network(remote)
-	if state == http.StateClosed {
+	if state != http.StateNew {
 		from.connections--
 		c.open.Remove(conn)
 		return

@@ -13,6 +13,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/token"
+	"github.com/steadycast/steadycast/internal/transport"
 	"github.com/steadycast/steadycast/internal/whip"
 )
 
@@ -22,40 +23,60 @@ func (s *Server) offer(role session.Role) handler {
 		query := r.URL.Query()
 		want := whip.Request(role, cmp.Or(r.PathValue("camera"), query.Get("stream")), query)
 		want.Insist = want.Insist || !want.Steered && wouldDropToken(r)
-		if err := token.CheckCamera(want.Camera); err != nil {
-			return refuse(http.StatusBadRequest, "%v", err)
-		}
-		pass, no := s.door.admit(r, want)
+		accepted, no := s.entitle(r, want)
 		if no != nil {
 			return no
-		}
-		carrier := s.loopFor(want)
-		if carrier == nil {
-			return refuse(http.StatusConflict, "this relay has --loops %d and the one that asks has not; give all relays the same", len(s.loops))
 		}
 		offer, no := readOffer(w, r)
 		if no != nil {
 			return no
 		}
-		holder := holderOf(r, pass)
-		if !s.sessions.reserve(holder, pass.Sessions) {
-			return refuse(http.StatusTooManyRequests, "this token already has its %d sessions on this relay; close some, or ask for a token with more", pass.Sessions)
+		var answer string
+		key, no := s.enrol(w, r, &accepted, func(e *transport.Endpoint) (id session.ID, refusal *session.Refusal) {
+			id, answer, refusal = e.Accept(r.Context(), want, offer)
+			return id, refusal
+		})
+		if no != nil {
+			return no
 		}
-		id, answer, refusal := carrier.endpoint.Accept(r.Context(), want, offer)
-		if refusal != nil {
-			s.sessions.release(holder)
-			return turnAway(w, r, want, *refusal)
-		}
-		carrier.endpoint.Expect(addressOf(r.RemoteAddr))
-		accepted := resource{id: id, carrier: carrier, request: want, pass: pass, holder: holder, began: time.Now()}
-		w.Header().Set("Location", s.sessionURL(query, s.sessions.add(accepted)))
+		accepted.carrier.endpoint.Expect(addressOf(r.RemoteAddr))
+		w.Header().Set("Location", s.sessionURL(query, key))
 		w.Header().Set("Content-Type", whip.SDP)
 		w.Header().Set("Content-Length", strconv.Itoa(len(answer))) // not every camera reads chunks
 		w.WriteHeader(http.StatusCreated)
 		io.WriteString(w, answer)
-		s.log.Info("session accepted", accepted.attrs("from", r.RemoteAddr)...)
 		return nil
 	}
+}
+
+// entitle returns the session that a request's token allows, which has no ID yet.
+func (s *Server) entitle(r *http.Request, want session.Request) (resource, *problem) {
+	if err := token.CheckCamera(want.Camera); err != nil {
+		return resource{}, refuse(http.StatusBadRequest, "%v", err)
+	}
+	pass, no := s.door.admit(r, want)
+	if no != nil {
+		return resource{}, no
+	}
+	carrier := s.loopFor(want)
+	if carrier == nil {
+		return resource{}, refuse(http.StatusConflict, "this relay has --loops %d and the one that asks has not; give all relays the same", len(s.loops))
+	}
+	return resource{carrier: carrier, request: want, pass: pass, holder: holderOf(r, pass), began: time.Now()}, nil
+}
+
+// enrol has a session's loop admit it, within its token's count, and returns its key.
+func (s *Server) enrol(w http.ResponseWriter, r *http.Request, entitled *resource, admit func(*transport.Endpoint) (session.ID, *session.Refusal)) (string, *problem) {
+	if !s.sessions.reserve(entitled.holder, entitled.pass.Sessions) {
+		return "", refuse(http.StatusTooManyRequests, "this token already has its %d sessions on this relay; close some, or ask for a token with more", entitled.pass.Sessions)
+	}
+	var refusal *session.Refusal
+	if entitled.id, refusal = admit(entitled.carrier.endpoint); refusal != nil {
+		s.sessions.release(entitled.holder)
+		return "", turnAway(w, r, entitled.request, *refusal)
+	}
+	s.log.Info("session accepted", entitled.attrs("from", r.RemoteAddr)...)
+	return s.sessions.add(*entitled), nil
 }
 
 // wouldDropToken reports whether a redirect would cost a request its token: a

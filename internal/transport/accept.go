@@ -43,16 +43,17 @@ func (e *Endpoint) accept(ctx context.Context, request session.Request, sdp stri
 	local := newParty()
 	local.Candidates = at
 	answer = offer.Answer(local) // before the machine has the terms, which it may change
-	err = e.Do(ctx, func(now units.Instant) {
-		id, refusal = e.admit(request, offer.Agreement, local)
-	})
-	if err != nil {
-		refusal = &session.Refusal{Reason: session.Busy, Detail: "the relay is stopping, or too far behind to answer"}
-	}
-	if refusal != nil {
+	if id, refusal = e.admitOnLoop(ctx, request, offer.Agreement, local); refusal != nil {
 		return 0, "", refusal
 	}
 	return id, answer, nil
+}
+
+func (e *Endpoint) admitOnLoop(ctx context.Context, request session.Request, agreed jsep.Agreement, local jsep.Party) (id session.ID, refusal *session.Refusal) {
+	if e.Do(ctx, func(units.Instant) { id, refusal = e.admit(request, agreed, local) }) != nil {
+		refusal = &session.Refusal{Reason: session.Busy, Detail: "the relay is stopping, or too far behind to answer"}
+	}
+	return id, refusal
 }
 
 func (e *Endpoint) admit(request session.Request, agreed jsep.Agreement, local jsep.Party) (session.ID, *session.Refusal) {

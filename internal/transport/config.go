@@ -33,6 +33,8 @@ type Config struct {
 
 	// Signal carries the offers of Dial.
 	Signal Signal
+	// Upgrade, if set, gives Dial a way where UDP is blocked. Without Signal, it is the only way.
+	Upgrade Upgrade
 
 	// socket stands in for the UDP socket of each dialled session, in tests.
 	socket func() (net.PacketConn, error)

@@ -29,28 +29,60 @@ const (
 // caller is what only the dialling end of a session has: it is ICE's
 // controlling agent.
 type caller struct {
-	socket   link // its own, since two sessions to one relay must differ in address
-	answered units.Instant
-	checked  units.Instant
-	video    units.Instant // when some last came
-	triedTCP bool
-	stepped  atomic.Int64 // the Instant of signalling's last step, which is taken off the loop
+	relay    session.Address
+	request  session.Request
+	offer    context.Context // ends with the WebRTC session, which a WebSocket may replace
+	withdraw context.CancelFunc
+
+	socket                   link // its own, since two sessions to one relay must differ in address
+	answered                 units.Instant
+	checked                  units.Instant
+	video                    units.Instant // when some last came
+	triedTCP, triedWebSocket bool
+	stepped                  atomic.Int64 // the Instant of signalling's last step, which is taken off the loop
 }
 
 // Dial implements session.Shell.
 func (e *Endpoint) Dial(relay session.Address, request session.Request) session.ID {
 	p := e.add(e.newID(), jsep.Party{})
-	p.caller = &caller{}
-	p.caller.step()
+	c := &caller{relay: relay, request: request}
+	c.offer, c.withdraw = context.WithCancel(p.ctx)
+	c.step()
+	p.caller = c
+	c.triedWebSocket = e.config.Upgrade != nil && (e.config.Signal == nil || e.fallback.skipsUDP(e.now, request))
+	skipsUDP := c.triedWebSocket
 	e.background.Go(func() {
-		if refusal := e.call(p, relay, request); refusal != nil {
+		if refusal := e.reach(p, skipsUDP); refusal != nil {
 			e.inbox.put(func(units.Instant) { e.end(p, *refusal) })
 		}
 	})
 	return p.id
 }
 
+// reach runs off the loop. If a WebSocket gets nowhere, the network may have changed, so UDP is tried after all.
+func (e *Endpoint) reach(p *peer, skipsUDP bool) *session.Refusal {
+	if skipsUDP {
+		refusal := e.dialWebSocket(p, p.caller.request)
+		if refusal == nil || refusal.Reason != session.Unreachable || e.config.Signal == nil {
+			return refusal
+		}
+	}
+	return e.call(p, p.caller.relay, p.caller.request)
+}
+
 func (c *caller) step() { c.stepped.Store(int64(Now())) }
+
+// traced returns a context in which a request's progress counts as the caller's.
+func (c *caller) traced(ctx context.Context) context.Context {
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		ConnectDone: func(_, _ string, err error) {
+			if err == nil { // and not a spare attempt that was given up
+				c.step()
+			}
+		},
+		TLSHandshakeDone: func(tls.ConnectionState, error) { c.step() },
+	})
+}
 
 // Stalled implements session.Shell.
 func (e *Endpoint) Stalled(id session.ID) time.Duration {
@@ -67,21 +99,13 @@ func (e *Endpoint) call(p *peer, relay session.Address, request session.Request)
 		return &session.Refusal{Reason: session.Denied, Detail: "this endpoint cannot dial"}
 	}
 	local, proposal := newParty(), jsep.Propose(request)
-	traced := httptrace.WithClientTrace(p.ctx, &httptrace.ClientTrace{
-		ConnectDone: func(_, _ string, err error) {
-			if err == nil { // and not a spare attempt that was given up
-				p.caller.step()
-			}
-		},
-		TLSHandshakeDone: func(tls.ConnectionState, error) { p.caller.step() },
-	})
-	answer, refusal := e.config.Signal(traced, relay, request, proposal.SDP(local))
+	answer, refusal := e.config.Signal(p.caller.traced(p.ctx), relay, request, proposal.SDP(local))
 	if refusal != nil {
 		return refusal
 	}
 	if answer.Hangup != nil {
 		e.background.Add(1)
-		context.AfterFunc(p.ctx, func() {
+		context.AfterFunc(p.caller.offer, func() {
 			defer e.background.Done()
 			ctx, cancel := context.WithTimeout(context.Background(), farewell)
 			defer cancel()

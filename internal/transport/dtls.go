@@ -103,6 +103,9 @@ func (e *Endpoint) newPipe(p *peer) *pipe {
 
 // writeDTLS sends on the session's path, or on all that a dialler is still checking.
 func (e *Endpoint) writeDTLS(p *peer, data []byte) {
+	if p.dtls == nil {
+		return // a WebSocket has overtaken the handshake
+	}
 	if p.path != nil {
 		e.write(p.path, data)
 		return

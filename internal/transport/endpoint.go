@@ -64,6 +64,7 @@ type Endpoint struct {
 	nextCheck, nextSweep units.Instant
 	work                 work
 	flood                flood
+	fallback             fallback
 	searches             allowance
 	message, reply       stun.Message // scratch
 	plain                []byte       // scratch

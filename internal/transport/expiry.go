@@ -3,6 +3,7 @@ package transport
 import (
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/session"
@@ -58,15 +59,16 @@ func (e *Endpoint) tcpLinkOf(id session.ID) (l *tcpLink) {
 
 // expiry keeps the video on one connection from outliving its lease.
 type expiry struct {
-	conn   net.Conn
-	expire func() // ends the connection
+	conn    net.Conn
+	written *atomic.Int64 // bytes that the kernel has taken
+	expire  func()        // ends the connection
 
-	mu      sync.Mutex
-	at      units.Instant
-	timer   *time.Timer // nil while there has been no lease
-	retimed units.Instant
-	// In bytes since the connection began: what the kernel has taken, and where the newest video ends.
-	written, videoEnd int64
+	mu       sync.Mutex
+	at       units.Instant
+	timer    *time.Timer // nil while there has been no lease
+	retimed  units.Instant
+	writing  bool  // video, just now
+	videoEnd int64 // what written was after the newest
 }
 
 // set moves the time after which no video may leave.
@@ -96,27 +98,26 @@ func (x *expiry) enforce() {
 
 // holdsVideo reports whether the kernel may yet send some. During a write it errs toward yes.
 func (x *expiry) holdsVideo() bool {
-	return x.timer != nil && x.written-unacknowledged(x.conn) < x.videoEnd
+	return x.timer != nil && (x.writing || x.written.Load()-unacknowledged(x.conn) < x.videoEnd)
 }
 
-// admit reports whether a framed datagram may be written. If so, wrote must follow.
-func (x *expiry) admit(frame []byte) bool {
-	if datagram := frame[framing:]; datagram[0]>>6 != 2 || isRTCP(datagram) {
+// admit reports whether a datagram may be written. If so, wrote follows, unless the write fails.
+func (x *expiry) admit(datagram []byte) bool {
+	if !isRTPOrRTCP(datagram) || isRTCP(datagram) {
 		return true
 	}
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	if x.timer != nil && Now() >= x.at {
-		return false
-	}
-	x.videoEnd = x.written + int64(len(frame))
-	return true
+	x.writing = x.timer == nil || Now() < x.at
+	return x.writing
 }
 
-func (x *expiry) wrote(frame []byte) {
+func (x *expiry) wrote() {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	x.written += int64(len(frame))
+	if x.writing {
+		x.writing, x.videoEnd = false, x.written.Load()
+	}
 }
 
 // close closes the connection. A goodbye that is behind video has until the lease's end to get through.

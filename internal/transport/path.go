@@ -106,6 +106,9 @@ func (e *Endpoint) prove(path *path) {
 	e.routes[path.route] = path
 	switch {
 	case p.path == nil:
+		if p.caller != nil && path.link == p.caller.socket {
+			e.fallback = fallback{udpWorked: true}
+		}
 		e.choose(path)
 		if len(p.paths) > 1 {
 			e.check(path) // now to nominate it

@@ -119,9 +119,7 @@ func (e *Endpoint) remove(p *peer) {
 	delete(e.peers, p.id)
 	delete(e.dialled, p.id)
 	delete(e.ufrags, p.local.Ufrag)
-	for _, path := range p.paths {
-		e.forget(path)
-	}
+	e.forgetPaths(p)
 	p.cancel() // DTLS says goodbye, and releases the session after that
 	p.rouseDTLS()
 	if p.dtls == nil {
@@ -132,10 +130,17 @@ func (e *Endpoint) remove(p *peer) {
 	}
 }
 
+func (e *Endpoint) forgetPaths(p *peer) {
+	for _, path := range p.paths {
+		e.forget(path)
+	}
+}
+
 // release closes the sockets that only p used.
 func (e *Endpoint) release(p *peer) {
 	if p.caller != nil && p.caller.socket != nil {
 		p.caller.socket.close()
+		p.caller.socket = nil
 	}
 	for _, path := range p.paths {
 		path.hangUp()
@@ -147,7 +152,7 @@ func (e *Endpoint) tend(now units.Instant) {
 	if now >= e.nextCheck {
 		e.nextCheck = units.Never
 		for _, p := range e.dialled {
-			e.nextCheck = min(e.nextCheck, e.keepChecking(p, now))
+			e.nextCheck = min(e.nextCheck, e.keepChecking(p, now), e.raceWebSocket(p, now))
 		}
 	}
 	if now < e.nextSweep {

@@ -19,7 +19,9 @@ func (e *Endpoint) receive(from route, data []byte, arrived units.Instant) {
 	switch {
 	case len(data) < minDatagram || len(data) > maxDatagram:
 		e.count.drop(Garbage, 1)
-	case data[0] >= 128 && data[0] < 192:
+	case from.isWebSocket():
+		e.receiveInClear(from, data, arrived)
+	case isRTPOrRTCP(data):
 		e.receiveSRTP(from, data, arrived)
 	case data[0] < 4:
 		e.receiveSTUN(from, data)
@@ -29,6 +31,8 @@ func (e *Endpoint) receive(from route, data []byte, arrived units.Instant) {
 		e.count.drop(Garbage, 1)
 	}
 }
+
+func isRTPOrRTCP(datagram []byte) bool { return datagram[0]>>6 == 2 }
 
 func (e *Endpoint) receiveSRTP(from route, data []byte, arrived units.Instant) {
 	path := e.routes[from]

@@ -61,7 +61,7 @@ func newKeys(profile srtp.ProtectionProfile, k srtp.SessionKeys) (keys, error) {
 // isRTCP tells RTCP from RTP (RFC 5761 §4).
 func isRTCP(datagram []byte) bool { return datagram[1] >= 192 && datagram[1] < 224 }
 
-// sealer encrypts what a session sends.
+// sealer encrypts what a session sends. The zero sealer is a WebSocket's, and leaves that to TLS.
 type sealer struct {
 	context *srtp.Context
 	tag     int // bytes
@@ -75,7 +75,7 @@ type headers struct {
 
 // trailer returns how many bytes sealing will add to a datagram.
 func (s *sealer) trailer(datagram []byte) int {
-	if isRTCP(datagram) {
+	if isRTCP(datagram) && s.context != nil {
 		return s.tag + rtcpIndexSize
 	}
 	return s.tag
@@ -83,6 +83,9 @@ func (s *sealer) trailer(datagram []byte) int {
 
 // seal encrypts a datagram where it lies, if it has the capacity for its trailer.
 func (s *sealer) seal(plain []byte, scratch *headers) ([]byte, error) {
+	if s.context == nil {
+		return plain, nil
+	}
 	if isRTCP(plain) {
 		return s.context.EncryptRTCP(plain, plain, &scratch.rtcp)
 	}

@@ -2,9 +2,7 @@ package transport
 
 import (
 	"bufio"
-	"encoding/binary"
 	"errors"
-	"io"
 	"net"
 	"net/netip"
 	"slices"
@@ -23,32 +21,36 @@ const (
 	maxUnsent   = 8 << 10
 	maxTCPQueue = 256 // datagrams: a keyframe of the top layer
 	maxTCPWait  = 100 * time.Millisecond
-
-	framing = 2 // bytes, for a datagram's length
 )
 
-// tcpLink is a link on one ICE-TCP connection (RFC 6544), on which each datagram
-// follows its length (RFC 4571).
+// tcpLink is a link on one TCP connection: ICE-TCP (RFC 6544), or a WebSocket.
 type tcpLink struct {
-	conn  net.Conn
-	count *counters
-	queue chan framed
-	done  chan struct{}
-	once  sync.Once
+	conn   net.Conn // the kernel's
+	framer framer
+	count  *counters
+	queue  chan waiting
+	done   chan struct{}
+	once   sync.Once
 
 	waiting atomic.Int32 // datagrams in the queue, or being written
 	claimed atomic.Bool  // by a session
 	expiry  expiry
 }
 
-type framed struct {
+type waiting struct {
 	data    []byte
 	expires units.Instant
 }
 
+// newTCPLink returns a link for ICE-TCP.
 func newTCPLink(conn net.Conn, count *counters) *tcpLink {
-	l := &tcpLink{conn: conn, count: count, queue: make(chan framed, maxTCPQueue), done: make(chan struct{})}
-	l.expiry.conn, l.expiry.expire = conn, func() {
+	counted := &countedConn{Conn: conn}
+	return newFramedLink(counted, &lengthPrefix{in: bufio.NewReader(conn), out: counted}, count)
+}
+
+func newFramedLink(conn *countedConn, f framer, count *counters) *tcpLink {
+	l := &tcpLink{conn: conn.Conn, framer: f, count: count, queue: make(chan waiting, maxTCPQueue), done: make(chan struct{})}
+	l.expiry.conn, l.expiry.written, l.expiry.expire = l.conn, &conn.written, func() {
 		count.expiredConnections.Add(1)
 		l.reset()
 	}
@@ -100,8 +102,8 @@ func (e *Endpoint) serveTCP(l *tcpLink) route {
 			return
 		}
 		e.inbox.put(func(units.Instant) {
-			// A browser opens a new connection for a broken one; a Go client dials anew.
-			if path := e.routes[r]; path != nil && path.peer.path == path && path.peer.caller != nil {
+			// A browser's ICE opens a new connection for a broken one; all others dial anew.
+			if path := e.routes[r]; path != nil && path.peer.path == path && (path.peer.caller != nil || r.isWebSocket()) {
 				e.end(path.peer, session.Refusal{Reason: session.Ended, Detail: "the TCP connection broke"})
 			}
 		})
@@ -110,20 +112,16 @@ func (e *Endpoint) serveTCP(l *tcpLink) route {
 }
 
 func (e *Endpoint) readTCP(l *tcpLink, from route) {
-	reader, data := bufio.NewReader(l.conn), make([]byte, maxDatagram)
+	buffer := make([]byte, maxDatagram+1)
 	for read := 0; read < maxStrangerDatagrams || l.claimed.Load(); read++ {
-		if _, err := io.ReadFull(reader, data[:framing]); err != nil {
-			return
-		}
-		size := int(binary.BigEndian.Uint16(data))
-		if size > len(data) {
+		data, err := l.framer.read(buffer)
+		if errors.Is(err, errGarbage) {
 			e.count.drop(Garbage, 1)
+		}
+		if err != nil {
 			return
 		}
-		if _, err := io.ReadFull(reader, data[:size]); err != nil {
-			return
-		}
-		e.arrive(from, data[:size])
+		e.arrive(from, data)
 	}
 }
 
@@ -137,7 +135,7 @@ func (l *tcpLink) write(trains []train, expires units.Instant) {
 			}
 			l.waiting.Add(1)
 			select {
-			case l.queue <- framed{slices.Concat([]byte{byte(len(data) >> 8), byte(len(data))}, data), now.Add(maxTCPWait)}:
+			case l.queue <- waiting{slices.Clone(data), now.Add(maxTCPWait)}:
 			default:
 				l.waiting.Add(-1)
 				l.count.drop(Overflow, 1)
@@ -147,9 +145,10 @@ func (l *tcpLink) write(trains []train, expires units.Instant) {
 }
 
 func (l *tcpLink) writeAll() {
+	defer l.framer.close()
 	defer l.expiry.close()
 	for {
-		var f framed
+		var f waiting
 		select {
 		case f = <-l.queue:
 		case <-l.done:
@@ -161,9 +160,9 @@ func (l *tcpLink) writeAll() {
 		}
 		if Now() > f.expires || !l.expiry.admit(f.data) {
 			l.count.drop(Stale, 1)
-		} else if _, err := l.conn.Write(f.data); err == nil {
-			l.expiry.wrote(f.data)
-			l.count.sent(1, len(f.data)-framing)
+		} else if l.framer.write(f.data) == nil {
+			l.expiry.wrote()
+			l.count.sent(1, len(f.data))
 		} else {
 			return
 		}

@@ -104,7 +104,7 @@ func TestTheEndOfALeaseBreaksOnlyAConnectionThatStillHoldsVideo(t *testing.T) {
 		if broken := count.expiredConnections.Load() > 0; broken == read {
 			t.Errorf("all was delivered = %v, and the connection was reset = %v", read, broken)
 		}
-		if frame := append([]byte{0, 100}, video(2, 100)...); l.expiry.admit(frame) {
+		if l.expiry.admit(video(2, 100)) {
 			t.Error("video may be written after its lease")
 		}
 	}

@@ -62,21 +62,32 @@ func (d *Dialer) Signal(ctx context.Context, relay session.Address, request sess
 	if response.StatusCode != http.StatusCreated {
 		return transport.Answer{}, refusal(response, body)
 	}
-	// The token follows this URL, so it is taken only as a path on the same relay.
-	location, err := url.Parse(response.Header.Get("Location"))
-	if err != nil || location.Path == "" {
+	resource, forget := d.remember(response.Request.URL, response.Header.Get("Location"), request)
+	if resource == "" {
 		return transport.Answer{SDP: string(body)}, nil
 	}
-	resource := response.Request.URL.ResolveReference(&url.URL{Path: location.Path}).String()
-	d.mu.Lock()
-	d.sessions[resource] = request
-	d.mu.Unlock()
 	return transport.Answer{SDP: string(body), Hangup: func(ctx context.Context) {
-		d.mu.Lock()
-		delete(d.sessions, resource)
-		d.mu.Unlock()
+		forget()
 		d.do(ctx, http.MethodDelete, resource, d.token(request), "", MaxSDP) // unheard, the relay times the session out
 	}}, nil
+}
+
+// remember lists a session for Renew, and returns its URL, if it has one. The
+// token follows that URL, so it is taken only as a path on the relay that was asked.
+func (d *Dialer) remember(asked *url.URL, location string, request session.Request) (resource string, forget func()) {
+	given, err := url.Parse(location)
+	if err != nil || given.Path == "" {
+		return "", func() {}
+	}
+	resource = asked.ResolveReference(&url.URL{Path: given.Path}).String()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.sessions[resource] = request
+	return resource, func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		delete(d.sessions, resource)
+	}
 }
 
 // Renew shows the current token to every open session, which then lasts as long
@@ -158,6 +169,10 @@ func refusal(response *http.Response, body []byte) *session.Refusal {
 		// It was a proxy that spoke, and another relay may do better.
 		return &session.Refusal{Reason: session.Unreachable, Detail: response.Request.URL.Host + " answered " + response.Status + ", as no relay would"}
 	}
-	better, _ := ParseAddress(string(problem.Relay))
-	return &session.Refusal{Reason: reason(response.StatusCode), Relay: better, Detail: problem.Error}
+	return problem.refusal(response.StatusCode)
+}
+
+func (p Problem) refusal(status int) *session.Refusal {
+	better, _ := ParseAddress(string(p.Relay))
+	return &session.Refusal{Reason: reason(status), Relay: better, Detail: p.Error}
 }

@@ -1,0 +1,94 @@
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/coder/websocket"
+
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/transport"
+	"github.com/steadycast/steadycast/internal/whip"
+)
+
+type connKey struct{}
+
+// withConn is an http.Server's ConnContext. The transport needs a WebSocket's own connection.
+func withConn(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, connKey{}, conn)
+}
+
+// upgrade serves a viewer whose session is to be on a WebSocket.
+func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) *problem {
+	if !strings.EqualFold(r.Header.Get("Upgrade"), "websocket") {
+		return refuse(http.StatusUpgradeRequired, "this path is for WebSockets; a proxy in front of the relay must pass on the Upgrade header")
+	}
+	// The session is judged first, while the connection still counts against its address.
+	accepted, key, no := s.admitToWebSocket(w, r)
+	greeting := whip.Greeting{Status: http.StatusCreated, Session: "/session/" + key}
+	if no != nil {
+		s.refusals.note(r, no)
+		greeting = whip.Greeting{Status: no.status, Problem: &no.Problem}
+	}
+	switch socket, err := greet(w, r, greeting); {
+	case err == nil && no == nil:
+		accepted.carrier.endpoint.Carry(accepted.id, socket)
+	case err == nil:
+		socket.Close()
+	case no == nil:
+		s.end(accepted, session.Refusal{Reason: session.Unreachable, Detail: err.Error()})
+	}
+	return nil
+}
+
+func (s *Server) admitToWebSocket(w http.ResponseWriter, r *http.Request) (accepted resource, key string, no *problem) {
+	query := r.URL.Query()
+	want := whip.Request(session.Watch, r.PathValue("camera"), query)
+	want.Steered = true
+	terms, no := termsFor(query.Get("codecs"))
+	if no == nil {
+		accepted, no = s.entitle(r, want)
+	}
+	if no == nil {
+		key, no = s.enrol(w, r, &accepted, func(e *transport.Endpoint) (session.ID, *session.Refusal) {
+			return e.Admit(r.Context(), want, terms)
+		})
+	}
+	return accepted, key, no
+}
+
+// termsFor returns the terms for a viewer that can decode the listed codecs, or all if it lists none.
+func termsFor(codecs string) (session.Terms, *problem) {
+	terms, listed := session.WebSocketTerms(), strings.Split(strings.ToUpper(codecs), ",")
+	for codec := range media.Codec(media.Codecs) {
+		if codecs != "" && !slices.Contains(listed, codec.String()) {
+			terms.Formats[codec] = session.Format{}
+		}
+	}
+	if terms.Formats == [media.Codecs]session.Format{} {
+		return terms, refuse(http.StatusBadRequest, "codecs lists neither vp8 nor h264; the player needs a decoder for one of them")
+	}
+	return terms, nil
+}
+
+// greet upgrades the connection, and sends its first message. If it fails, it has answered or closed.
+func greet(w http.ResponseWriter, r *http.Request, greeting whip.Greeting) (transport.WebSocket, error) {
+	// Any origin may call, as on the rest of the API.
+	messages, err := websocket.Accept(w, r, &websocket.AcceptOptions{Subprotocols: []string{whip.Subprotocol}, InsecureSkipVerify: true})
+	if err != nil {
+		return transport.WebSocket{}, err
+	}
+	socket := transport.WebSocket{Messages: messages, Conn: r.Context().Value(connKey{}).(net.Conn)}
+	text, _ := json.Marshal(greeting) // it is only strings and a number
+	ctx, cancel := context.WithTimeout(context.Background(), requestLimit)
+	defer cancel()
+	if err = messages.Write(ctx, websocket.MessageText, text); err != nil {
+		socket.Close()
+	}
+	return socket, err
+}

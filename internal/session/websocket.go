@@ -1,0 +1,14 @@
+package session
+
+import "github.com/steadycast/steadycast/internal/media"
+
+// WebSocketTerms returns the terms of every session that a WebSocket carries.
+// They are fixed, so that opening one takes no offer and no answer. There is no
+// parity, since TCP loses nothing. The repair stream carries padding.
+func WebSocketTerms() Terms {
+	return Terms{
+		Formats:    [media.Codecs]Format{media.VP8: {Media: 96, RTX: 97}, media.H264: {Media: 102, RTX: 103}},
+		Streams:    []Stream{{SSRC: 1 << 30, RTX: 1<<30 + 1}},
+		Extensions: Extensions{TransportSeq: 3},
+	}
+}

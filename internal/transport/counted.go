@@ -1,0 +1,55 @@
+package transport
+
+import (
+	"net"
+	"sync/atomic"
+)
+
+// countedConn counts the bytes that the kernel has taken. Beneath TLS and a
+// WebSocket, nothing else knows where in the stream a datagram ends.
+type countedConn struct {
+	net.Conn
+	written atomic.Int64
+}
+
+func (c *countedConn) Write(b []byte) (int, error) {
+	n, err := c.Conn.Write(b)
+	c.written.Add(int64(n))
+	return n, err
+}
+
+// CloseWrite lets an HTTP server end a connection without losing its last response.
+func (c *countedConn) CloseWrite() error {
+	if tcp, ok := c.Conn.(*net.TCPConn); ok {
+		return tcp.CloseWrite()
+	}
+	return nil
+}
+
+// Counted wraps a listener whose connections may become a [WebSocket] that
+// carries video under a lease. It goes beneath TLS.
+func Counted(l net.Listener) net.Listener { return countedListener{l} }
+
+type countedListener struct{ net.Listener }
+
+func (l countedListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &countedConn{Conn: conn}, nil
+}
+
+// beneathTLS returns the connection that the kernel knows, with its count if it has one.
+func beneathTLS(conn net.Conn) *countedConn {
+	for {
+		switch c := conn.(type) {
+		case *countedConn:
+			return c
+		case interface{ NetConn() net.Conn }: // twice, through a proxy that has TLS of its own
+			conn = c.NetConn()
+		default:
+			return &countedConn{Conn: conn}
+		}
+	}
+}

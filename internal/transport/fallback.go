@@ -1,0 +1,89 @@
+package transport
+
+import (
+	"context"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// checksFirst is how long UDP has to itself, beyond a round trip: three checks.
+	checksFirst = 5 * checkInterval / 2
+	// retryUDP is how long a client that found UDP blocked takes that as known.
+	retryUDP = time.Minute
+)
+
+// Upgrade asks a relay for a session on a WebSocket. It is called off the loop,
+// and must return when ctx ends.
+type Upgrade func(ctx context.Context, relay session.Address, request session.Request) (WebSocket, *session.Refusal)
+
+// fallback is what a client has learnt of its network. It races its carriers as
+// Happy Eyeballs (RFC 8305) races addresses: UDP has a head start, and the
+// outcome is remembered, so that a failover does not wait to learn it again.
+type fallback struct {
+	udpWorked bool          // at the last try
+	blocked   units.Instant // when a WebSocket last won; zero if UDP has since
+}
+
+// skipsUDP reports whether to dial a WebSocket first. Only a standby has the time to look for UDP again.
+func (f *fallback) skipsUDP(now units.Instant, request session.Request) bool {
+	standby := !request.Joins() && !request.Stranded
+	return f.blocked != 0 && (!standby || now.Sub(f.blocked) < retryUDP)
+}
+
+// headStart returns how long after an answer to wait for UDP. Signalling takes
+// at least a round trip, and mostly two or three. Where UDP has worked, a
+// silence is more likely to be an outage, which a WebSocket would share.
+func (f *fallback) headStart(signalling time.Duration) time.Duration {
+	if f.udpWorked {
+		return udpHeadStart / 2
+	}
+	return min(checksFirst+signalling/2, udpHeadStart/2)
+}
+
+// dialWebSocket runs off the loop. The WebSocket is taken unless UDP has answered first.
+func (e *Endpoint) dialWebSocket(p *peer, request session.Request) *session.Refusal {
+	socket, refusal := e.config.Upgrade(p.caller.traced(p.ctx), p.caller.relay, request)
+	if refusal != nil {
+		return refusal
+	}
+	if socket.Hangup != nil {
+		context.AfterFunc(p.ctx, socket.Hangup)
+	}
+	queued := e.inbox.put(func(now units.Instant) {
+		if p.path != nil {
+			socket.Close()
+			return
+		}
+		if p.caller.socket != nil {
+			e.fallback = fallback{blocked: now}
+		}
+		p.caller.withdraw()
+		p.Terms = session.WebSocketTerms()
+		e.openOn(p, socket)
+	})
+	if !queued {
+		socket.Close()
+	}
+	return nil
+}
+
+// raceWebSocket dials one beside a session's ICE checks, once they have had
+// their head start. It returns when to call it again.
+func (e *Endpoint) raceWebSocket(p *peer, now units.Instant) units.Instant {
+	c := p.caller
+	if c.triedWebSocket || p.path != nil || e.config.Upgrade == nil {
+		return units.Never
+	}
+	if due := c.answered.Add(e.fallback.headStart(c.answered.Sub(p.began))); now < due {
+		return due
+	}
+	c.triedWebSocket = true
+	request := c.request
+	request.Insist = true // this relay has said yes once
+	// If it is refused, ICE goes on, and may yet find a way over TCP.
+	e.background.Go(func() { e.dialWebSocket(p, request) })
+	return units.Never
+}

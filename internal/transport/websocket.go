@@ -1,0 +1,85 @@
+package transport
+
+import (
+	"context"
+	"net"
+
+	"github.com/coder/websocket"
+
+	"github.com/steadycast/steadycast/internal/jsep"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// WebSocket carries a viewer's session where UDP cannot go. Its messages are
+// plain RTP and RTCP: the connection is the path, and TLS is the encryption, so
+// the session has no ICE, DTLS or SRTP.
+type WebSocket struct {
+	Messages *websocket.Conn
+	Conn     net.Conn // that it is on; a relay's must come from [Counted]
+	// Hangup, if set, is called once when a dialled session is over.
+	Hangup func()
+}
+
+// Close ends the connection, without waiting for the far end.
+func (w WebSocket) Close() {
+	beneathTLS(w.Conn).Close()
+	w.Messages.CloseNow()
+}
+
+// Admit judges a request for a session on a WebSocket, whose token was good.
+// Unless it is refused, Carry or End must follow.
+func (e *Endpoint) Admit(ctx context.Context, request session.Request, terms session.Terms) (session.ID, *session.Refusal) {
+	return e.admitOnLoop(ctx, request, jsep.Agreement{Terms: terms}, newParty())
+}
+
+// Carry opens an admitted session on a WebSocket, which the endpoint now owns.
+func (e *Endpoint) Carry(id session.ID, socket WebSocket) {
+	if !e.inbox.put(func(units.Instant) { e.openOn(e.peers[id], socket) }) {
+		socket.Close()
+	}
+}
+
+// openOn makes a WebSocket a session's one path. It ends with the session, and the session with it.
+func (e *Endpoint) openOn(p *peer, socket WebSocket) {
+	if p == nil || p.state != connecting {
+		socket.Close()
+		return
+	}
+	e.forgetPaths(p)
+	e.release(p)
+	if p.dtls != nil { // a dial in a hurry has begun it
+		p.dtls.Close()
+		p.dtls = nil
+	}
+	delete(e.dialled, p.id)
+	delete(e.ufrags, p.local.Ufrag)
+
+	l := newFramedLink(beneathTLS(socket.Conn), messages{socket.Messages}, &e.count)
+	p.paths = nil
+	p.path = e.pathOf(p, route{l, l.remote()})
+	p.route = p.path.route
+	e.open(p, keys{})
+	e.serveTCP(l)
+}
+
+// receiveInClear takes a datagram from a WebSocket.
+func (e *Endpoint) receiveInClear(from route, data []byte, arrived units.Instant) {
+	switch path := e.routes[from]; {
+	case path == nil: // its session has just ended
+		e.count.drop(Stranger, 1)
+	case !isRTPOrRTCP(data):
+		e.count.drop(Garbage, 1)
+	default:
+		e.deliver(path, data, arrived)
+	}
+}
+
+// isWebSocket reports whether a route is one.
+func (r route) isWebSocket() bool {
+	l, ok := r.link.(*tcpLink)
+	if ok {
+		_, ok = l.framer.(messages)
+	}
+	return ok
+}
