@@ -17,7 +17,10 @@ type Reading struct {
 }
 
 // Reader reads cards. It remembers where the last one was, since looking there is quick.
-type Reader struct{ place place }
+type Reader struct {
+	place place
+	edges []int // kept for its memory
+}
 
 // place is where a card's timing row is, in pixels.
 type place struct {
@@ -33,42 +36,52 @@ const (
 )
 
 // Read reports false if the picture has no card, or only the top of one.
-func (r *Reader) Read(p Picture) (Reading, bool) {
+func (r *Reader) Read(p Picture) (reading Reading, found bool) {
 	if reading, ok := r.place.read(p); ok && reading.Intact {
 		return reading, true
 	}
 	// Cells that make no sense may be those of a card that has moved a little.
-	width, height := p.Size()
-	for y := 0; y < height; y += leastPitch / 2 {
-		if left, pitch, ok := findTiming(p, y, width); ok {
-			r.place = place{left, 0, pitch}
-			r.place.centre(p, y)
-			return r.place.read(p)
+	_, height := p.Size()
+	for y := 0; y < height && !found; y += leastPitch / 2 {
+		r.edges = appendEdges(r.edges[:0], p, y)
+		// What lies beside a card may look like more of it, so each rising edge is tried as its first.
+		for i := 0; i+timingEdges <= len(r.edges) && !reading.Intact; i += 2 {
+			if at, ok := fit(r.edges[i : i+timingEdges]); ok {
+				at.centre(p, y)
+				if there, ok := at.read(p); ok {
+					r.place, reading, found = at, there, true
+				}
+			}
 		}
 	}
-	return Reading{}, false
+	return reading, found
 }
 
-// findTiming looks along one line for the evenly spaced edges between a timing row's cells.
-func findTiming(p Picture, y, width int) (left, pitch float64, ok bool) {
+// timingEdges is how many edges lie between the cells of the timing row.
+const timingEdges = columns - 1
+
+// appendEdges appends where one line turns light and dark, in turn.
+func appendEdges(edges []int, p Picture, y int) []int {
 	const threshold = leastContrast * 3 / 4
-	var first, last, edges int
-	light := false
+	width, _ := p.Size()
 	for x := range width {
-		if p.Grey(x, y) > threshold == light {
-			continue
-		}
-		light = !light
-		if gap := float64(x - last); edges > 0 && gap >= leastPitch-1 && (edges == 1 || math.Abs(gap-pitch) <= 2+pitch/4) {
-			edges, pitch = edges+1, float64(x-first)/float64(edges)
-		} else if edges = 0; light { // the first edge is from black to white
-			first, edges = x, 1
-		}
-		if last = x; edges == columns-1 {
-			return float64(first) - pitch, pitch, true
+		if light := len(edges)%2 == 1; p.Grey(x, y) > threshold != light {
+			edges = append(edges, x)
 		}
 	}
-	return 0, 0, false
+	return edges
+}
+
+// fit returns the timing row that has these edges, if they are evenly spaced.
+func fit(edges []int) (at place, ok bool) {
+	at.pitch = float64(edges[timingEdges-1]-edges[0]) / (timingEdges - 1)
+	at.left = float64(edges[0]) - at.pitch
+	for i, x := range edges {
+		if math.Abs(float64(x-edges[0])-float64(i)*at.pitch) > at.pitch/4 {
+			return at, false
+		}
+	}
+	return at, at.pitch > leastPitch-1
 }
 
 // centre finds the middle of the timing row that the line y crosses.

@@ -70,7 +70,10 @@ func TestEveryFrameHasItsSizeAndShowsItsLabel(t *testing.T) {
 				t.Errorf("frame %d of layer %d has %d bytes, want %d", n, layer, len(f), sizeOf(layer, n, period))
 			}
 		}
-		for _, filter := range []string{"scale=587:330", "scale=200:112", "scale=480:270,lut=c0=val*0.3"} {
+		for _, filter := range []string{
+			"scale=587:330", "scale=200:112", "scale=480:270,lut=c0=val*0.3",
+			"scale=400:224,pad=440:260:20:0:white", // a margin that looks like one more cell
+		} {
 			readings := film(t, frames, filter)
 			if len(readings) != count {
 				t.Fatalf("layer %d: %d frames were decoded, want %d", layer, len(readings), count)
