@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/steadycast/steadycast/lab/baseline"
@@ -73,7 +75,7 @@ func (c *drillCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	judge.Notes = append(judge.Notes, timing.String())
+	judge.Notes = append(append(judge.Notes, browserNotes(s)...), timing.String())
 	verdict, err := judge.Finish()
 	if err != nil {
 		return err
@@ -87,6 +89,22 @@ func (c *drillCommand) Run(ctx context.Context) error {
 		fmt.Printf("That is this part alone. Give %s and those of all %d parts to: steadycast check\n", file, c.Part.Count)
 	}
 	return verdict.Err()
+}
+
+// browserNotes says whose figures are a browser's.
+func browserNotes(s *scenario.Scenario) (notes []string) {
+	for _, program := range []scenario.Program{scenario.Chromium, scenario.Firefox} {
+		var groups []string
+		for _, v := range s.Viewers {
+			if v.Program == program {
+				groups = append(groups, v.Group)
+			}
+		}
+		if groups != nil {
+			notes = append(notes, fmt.Sprintf("Judged by the screen of %s: %s.", program, strings.Join(slices.Compact(groups), ", ")))
+		}
+	}
+	return notes
 }
 
 // recordPart runs a part that cannot be judged without the rest.

@@ -1,4 +1,6 @@
-// Package browser drives a page in headless Chromium, for tests and measurements.
+// Package browser runs real browsers, for tests and measurements. A [Page] is
+// one in headless Chromium, to be asked what it holds. A [Window] is Chromium or
+// Firefox on a screen of its own, to be watched from outside.
 package browser
 
 import (

@@ -27,7 +27,7 @@ func (v *viewer) draw(e record.Draw, cameras []*camera) {
 		decodable.fail(e.At, "drew a damaged picture")
 		return
 	case cameras[e.Camera] == camera:
-	case last != nil && last.watch < current && v.watches[last.watch].camera == cameras[e.Camera] && e.At-v.watches[current].From <= clearing:
+	case e.At-v.watches[current].From <= clearing && v.watches[max(0, current-1)].camera == cameras[e.Camera] && (last == nil || last.watch < current):
 		return
 	default:
 		decodable.fail(e.At, "drew a picture of %s, having asked for %s", cameras[e.Camera].Name, camera.Name)

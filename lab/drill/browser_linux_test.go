@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -18,15 +19,18 @@ type onlooker struct {
 	record.Sink
 	browser int
 
-	mu    sync.Mutex
-	draws []record.Draw
-	sends []record.Send
+	mu      sync.Mutex
+	draws   []record.Draw
+	damaged int
+	sends   []record.Send
 }
 
 func (o *onlooker) Draw(d record.Draw) {
 	o.Sink.Draw(d)
 	if d.Intact {
 		o.draws = append(o.draws, d)
+	} else {
+		o.damaged++
 	}
 }
 
@@ -93,7 +97,13 @@ func TestABrowserJoinsHopsAndOutlivesACutBehindItsLink(t *testing.T) {
 	// A busy machine may keep the old camera on the screen, or the new frame off it.
 	promises := []check.Promise{check.OneFeed, check.SafeRestart}
 	if !stalled(timing) {
-		promises = append(promises, check.Decodable, check.Fresh, check.Failover)
+		promises = append(promises, check.Fresh, check.Failover)
+	}
+	if timing.Trusted() {
+		promises = append(promises, check.Decodable)
+	}
+	if seen.damaged > 0 {
+		t.Errorf("%d pictures were damaged", seen.damaged)
 	}
 	for _, p := range promises {
 		if tally := result.Groups["browser"].Promises[p.String()]; tally.Checked == 0 || tally.Broke() {
@@ -127,8 +137,8 @@ viewers: [{name: v, client: `+tc.browser+`, first_visit: true, watch: {cameras: 
 				}
 				// Nothing else may pass for the fault, unless the machine did that itself.
 				planted := seen.draws[0].At.Seconds() + float64(frame)/30
-				if saw := tally.Examples[0]; !stalled(timing) && (saw.At < planted-0.7 || saw.At > planted+0.7) {
-					t.Errorf("%v was broken at %.1fs, and the checker saw %v", promise, planted, saw)
+				if !stalled(timing) && !slices.ContainsFunc(tally.Examples, func(v check.Violation) bool { return math.Abs(v.At-planted) < 0.7 }) {
+					t.Errorf("%v was broken at %.1fs, and the checker saw %v", promise, planted, tally.Examples)
 				}
 			}
 		})

@@ -1,0 +1,154 @@
+package drill
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+
+	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/lab/link"
+	"github.com/steadycast/steadycast/lab/record"
+	"github.com/steadycast/steadycast/lab/scenario"
+)
+
+// viewer is a real viewer that follows its script.
+type viewer struct {
+	*drill
+	index int
+	spec  *scenario.Viewer
+	seen  sighting
+
+	inspector *inspector    // nil for the Go viewer
+	sender    atomic.Int64  // the relay that last sent to it
+	asked     atomic.Int64  // the camera that it last asked for
+	sessions  atomic.Uint64 // so far
+
+	mu       sync.Mutex // keeps its events in order
+	watching bool
+}
+
+// player is the Go viewer, or a page in a browser.
+type player interface {
+	Hop(camera string) error
+	Err() error
+	Close()
+}
+
+func (v *viewer) join(ctx context.Context, g *link.Gateway, camera string) (player, error) {
+	if v.inspector != nil {
+		return v.inspector.join(ctx, g, camera)
+	}
+	return client.Watch(client.WatchConfig{
+		Relays: v.urls(), Camera: camera, Token: v.Token,
+		ReportsPerSecond: v.spec.ReportsPerSecond, OnFrame: v.deliver, Network: clientNetwork(g, v.spec.Clock),
+	})
+}
+
+func (v *viewer) run(ctx context.Context) {
+	watches := v.spec.Watches
+	if len(watches) == 0 || !v.until(ctx, watches[0].At) {
+		return
+	}
+	g := v.gateway(&v.spec.Client, scenario.Viewers, v.index)
+	g.Bound = func(address netip.AddrPort) { v.public.Store(address, v) }
+	g.Watch, g.WatchUpgrade = v.tapSession, v.tapWebSocket
+	v.ask(watches[0].Camera)
+	player, err := v.join(ctx, g, v.scenario.Cameras[watches[0].Camera].Name)
+	if err != nil {
+		v.fail(fmt.Errorf("viewer %s: %w", v.spec.Name, err))
+		return
+	}
+	defer player.Close()
+
+	go func() {
+		for _, rebind := range v.spec.Rebinds {
+			if v.until(ctx, rebind.At) {
+				g.Rebind(onLoopback(rebind.Address.Addr()))
+			}
+		}
+	}()
+	for _, hop := range watches[1:] {
+		if v.until(ctx, hop.At) && player.Hop(v.scenario.Cameras[hop.Camera].Name) == nil {
+			v.ask(hop.Camera)
+		}
+	}
+	v.until(ctx, v.spec.Leave)
+	v.ask(record.NoCamera)
+	if err := player.Err(); err != nil {
+		v.fail(fmt.Errorf("viewer %s: %w", v.spec.Name, err))
+	}
+}
+
+// tapSession is a Gateway's Watch.
+func (v *viewer) tapSession(request *http.Request, answer string) link.Tap {
+	relay, session, camera := v.relayAt(request.URL.Host).index, v.sessions.Add(1), v.cameraAsked(request)
+	plain := v.tap(link.Down, answer, func(p packet) {
+		v.sent(record.Send{At: p.at, Relay: relay, Session: session, Camera: camera, Kind: p.kind, Stamp: p.stamp, Size: p.size})
+	})
+	isSealed, sealed := sealedDatagrams(answer), v.tapSealed(relay, session, camera)
+	return func(at units.Instant, heading link.Heading, datagram []byte) {
+		if v.inspector != nil && isSealed(datagram) {
+			sealed(at, heading, datagram)
+		} else {
+			plain(at, heading, datagram)
+		}
+	}
+}
+
+func (v *viewer) sent(e record.Send) {
+	e.Viewer = v.index
+	v.sender.Store(int64(e.Relay))
+	v.sink.Send(e)
+}
+
+func (v *viewer) ask(camera int) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.watching = camera != record.NoCamera; v.watching {
+		v.asked.Store(int64(camera))
+	}
+	if at := v.now(); v.running(at) {
+		v.sink.Watch(record.Watch{At: at, Viewer: v.index, Camera: camera})
+	}
+}
+
+func (v *viewer) deliver(f client.Frame) {
+	at := v.now() // before the lock, which would add the drill's own waits to the frame's age
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if !v.watching || !v.running(at) {
+		return
+	}
+	relay := v.relayAt(f.Relay).index
+	v.seen.note(relay, at)
+	v.sink.Deliver(record.Delivery{
+		At: at, Viewer: v.index, Relay: relay, Session: f.Session,
+		Stamp: f.Timestamp, Size: units.Bytes(len(f.Data)), Digest: record.Digest(f.Data),
+	})
+}
+
+// audiences returns how many viewers each relay is giving a picture.
+func (d *drill) audiences() []int {
+	counts, now := make([]int, len(d.relays)), d.now()
+	for _, v := range d.viewers {
+		if v == nil {
+			continue
+		}
+		if relay, ok := v.seen.recent(now); ok {
+			counts[relay]++
+		}
+	}
+	return counts
+}
+
+func (v *viewer) status(s record.Status) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if s.At, s.Viewer = v.now(), v.index; v.running(s.At) {
+		v.sink.Status(s)
+	}
+}
