@@ -25,7 +25,7 @@ type drillCommand struct {
 	Traces  string           `placeholder:"DIR" help:"Where the scenario's traces are."`
 	Only    []string         `placeholder:"GROUP" help:"Leave out the viewers of all other groups. A name may be a pattern, such as far-*."`
 	Browser scenario.Program `enum:",chromium,firefox" default:"" help:"Use this for every viewer that is a browser: chromium or firefox."`
-	Policy  string           `enum:"steadycast,plain-gcc,base-only" default:"steadycast" help:"What chooses layers: steadycast, or the baseline plain-gcc or base-only."`
+	Policy  string           `enum:"steadycast,bounds,belief,plain-gcc,base-only" default:"steadycast" help:"What chooses layers: steadycast, or the baseline plain-gcc or base-only."`
 
 	Relays []string   `group:"Relays that are already up" placeholder:"URL" help:"Use these, and start none. Faults are then yours to inflict."`
 	Token  string     `group:"Relays that are already up" env:"STEADYCAST_TOKEN" help:"One that may watch and publish every camera."`

@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/bwe"
+	"github.com/steadycast/steadycast/internal/bwe/capacity"
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/feed"
 	"github.com/steadycast/steadycast/internal/media"
@@ -28,12 +30,14 @@ func Named(name string) (feed.NewPolicy, error) {
 	switch name {
 	case "", "steadycast":
 		return nil, nil
+	case "bounds":
+		return func(r *rand.Rand) selector.Policy { return bwe.NewPolicy(r, new(capacity.Bounds)) }, nil
 	case "base-only":
 		return func(*rand.Rand) selector.Policy { return baseOnly{} }, nil
 	case "plain-gcc":
 		return func(*rand.Rand) selector.Policy { return newPlainGCC() }, nil
 	}
-	return nil, fmt.Errorf("no policy is named %q; choose steadycast, plain-gcc or base-only", name)
+	return nil, fmt.Errorf("no policy is named %q; choose steadycast, bounds, plain-gcc or base-only", name)
 }
 
 // baseOnly sends the base layer whatever happens. No policy can freeze much less.

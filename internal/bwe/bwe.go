@@ -1,0 +1,93 @@
+// Package bwe decides how fast to send to one peer, and which layer that is.
+//
+//	samples → trend → threshold → overuse → rate controller → target rate → selector → layer
+//	   └────→ capacity estimate ──────────────────┘    ↑
+//	                └→ prober          a group's share ─┘
+//
+// Estimator is all of that up to the target rate, for a viewer's link or a camera's.
+// Policy adds the selector, for one viewer's feed.
+package bwe
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/bwe/capacity"
+	"github.com/steadycast/steadycast/internal/bwe/probe"
+	"github.com/steadycast/steadycast/internal/bwe/selector"
+	"github.com/steadycast/steadycast/internal/gcc"
+	"github.com/steadycast/steadycast/internal/path"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// Estimator turns one peer's reports into a target rate, and says what padding
+// would improve it. Make one with NewEstimator.
+type Estimator struct {
+	detector gcc.Detector
+	rate     rateController
+	capacity capacity.Estimator
+	estimate capacity.Estimate // as of the last Target
+	prober   probe.Prober
+}
+
+// NewEstimator returns an Estimator that knows nothing of its link yet.
+func NewEstimator(c capacity.Estimator) Estimator {
+	return Estimator{detector: gcc.NewDetector(), capacity: c}
+}
+
+// Report takes the samples of one report, which the gauge has already taken.
+func (e *Estimator) Report(now units.Instant, samples []path.Sample, g *path.Gauge) {
+	e.capacity.Observe(now, samples, g)
+	e.prober.Observe(samples)
+	video := false
+	for i := range samples {
+		if s := &samples[i]; !s.Doubtful && s.Train == 0 { // a probe overuses on purpose
+			if video = true; !s.Lost {
+				e.detector.Arrived(s.At, s.Arrived)
+			}
+		}
+	}
+	if !video {
+		return
+	}
+	if e.rate.report(e.detector.Usage(), g); e.rate.congested {
+		e.capacity.Congested(now, e.rate.served, g)
+	}
+}
+
+// Target returns the payload rate that may be sent. After congestion that is at
+// most needs, the target at which the sender would go on as it is.
+func (e *Estimator) Target(now units.Instant, needs units.Bitrate) units.Bitrate {
+	e.estimate = e.capacity.Estimate(now)
+	return e.rate.target(&e.estimate, needs)
+}
+
+// Capacity returns the estimate behind the last Target.
+func (e *Estimator) Capacity() capacity.Estimate { return e.estimate }
+
+// Congested reports whether GCC is holding the target down.
+func (e *Estimator) Congested() bool { return e.rate.congested }
+
+// Searching reports whether the prober is in the middle of a question.
+func (e *Estimator) Searching() bool { return e.prober.Searching() }
+
+// Probe returns the cluster to send, if one of bands is in doubt; the first has precedence.
+// The video is sending on the wire, and its frames have so much time to spare.
+func (e *Estimator) Probe(now units.Instant, g *path.Gauge, sending units.Bitrate, spare time.Duration, bands ...selector.Band) probe.Cluster {
+	q := probe.Question{Sending: sending, Spare: spare}
+	for _, b := range bands {
+		edge := capacity.Edge{From: b.From.Times(1 / selector.Share), To: b.To.Times(1 / selector.Share)}
+		if e.estimate.Straddles(edge) && !e.rate.congested {
+			q.Edge = edge
+			break
+		}
+	}
+	return e.prober.Advance(now, q, &e.estimate, g)
+}
+
+// Pad starts a cluster that a group has planned. It is evidence like any other.
+func (e *Estimator) Pad(now units.Instant, rate units.Bitrate, length time.Duration) probe.Cluster {
+	return e.prober.Pad(now, rate, length)
+}
+
+// Interrupt ends a cluster that the sender's own delay has spoilt.
+func (e *Estimator) Interrupt(now units.Instant) { e.prober.Stop(now) }

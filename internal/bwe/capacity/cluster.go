@@ -1,0 +1,132 @@
+package capacity
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/path"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// A bound lies so many standard errors from what was measured, and a link
+	// counts as having slowed a cluster by so many.
+	confidence, significance = 2, 3
+	// leastQueue is a delay that packets' own sizes do not explain.
+	leastQueue = 2 * time.Millisecond
+	// A link that goes on dropping one packet in overflowEvery is overflowing.
+	overflowEvery = 7
+)
+
+// cluster is what became of one probe cluster: video and padding sent at one rate.
+type cluster struct {
+	id          path.TrainID
+	first, last units.Instant // when its packets were sent
+	bytes       units.Bytes   // after the first
+	dropped     units.Bytes
+	ahead       time.Duration // the queue that it began behind
+	delay       line          // queueing delay on send time
+	busy        busy
+}
+
+// busy is the end of a cluster, for as long as the bottleneck has been holding its
+// packets or dropping them. Only then do they arrive at the link's own rate: a
+// token bucket lets the start of a cluster through as fast as it comes.
+type busy struct {
+	began     units.Instant
+	before    units.Bytes   // of the cluster, that passed until then
+	from, to  time.Duration // arrivals
+	queue     time.Duration // of the last of them
+	delivered units.Bytes
+	lost      units.Bytes
+	service   line // arrival time on megabits delivered
+	// debt is how many more packets must arrive before the losses are forgotten.
+	debt          int
+	runs, packets float64
+	inRun         bool
+}
+
+func (c *cluster) add(s *path.Sample, g *path.Gauge) {
+	if c.first == 0 {
+		if !s.Lost && !s.Doubtful {
+			c.first, c.last, c.ahead = s.At, s.At, s.Queue
+			c.delay.add(0, s.Queue.Seconds())
+		}
+		return
+	}
+	if s.At < c.last {
+		return // reported again, having been overtaken
+	}
+	size := units.Bytes(s.Size)
+	c.last, c.bytes = s.At, c.bytes+size
+	b := &c.busy
+	switch {
+	case s.Doubtful: // it counts toward the rate, but its delay may be the relay's own
+		b.delivered += size
+		return
+	case s.Lost:
+		c.dropped += size
+	default:
+		c.ahead = min(c.ahead, s.Queue)
+		c.delay.add(s.At.Sub(c.first).Seconds(), s.Queue.Seconds())
+		if b.debt == 0 && s.Queue < c.ahead+leastQueue+2*g.Noise {
+			*b = busy{}
+			return
+		}
+	}
+	if b.began == 0 {
+		*b = busy{began: s.At, before: c.bytes - c.dropped}
+	}
+	b.add(s)
+}
+
+func (b *busy) add(s *path.Sample) {
+	if b.packets++; s.Lost {
+		if !b.inRun {
+			b.runs++
+		}
+		b.lost, b.debt, b.inRun = b.lost+units.Bytes(s.Size), min(b.debt+overflowEvery, 3*overflowEvery), true
+		return
+	}
+	if b.service.n == 0 {
+		b.from, b.delivered, b.lost = s.Arrived, 0, 0
+	} else {
+		b.delivered += units.Bytes(s.Size)
+	}
+	b.to, b.queue, b.debt, b.inRun = s.Arrived, s.Queue, max(b.debt-1, 0), false
+	b.service.add(float64(b.delivered)*8/1e6, (s.Arrived - b.from).Seconds())
+}
+
+func (c *cluster) length() time.Duration { return c.last.Sub(c.first) }
+
+func (c *cluster) rate() units.Bitrate { return c.bytes.Over(c.length()) }
+
+// overflowing reports whether the link is dropping more of the cluster than chance would.
+func (c *cluster) overflowing(g *path.Gauge) bool {
+	b := &c.busy
+	return b.debt > 0 && g.Loss.Unusual(b.runs, b.packets)
+}
+
+// served returns the rate at which the busy end of the cluster arrived, and its
+// standard error as a share of that.
+func (c *cluster) served(g *path.Gauge) (rate units.Bitrate, stderr float64) {
+	b := &c.busy
+	perMegabit, stderr := b.service.fit(b.to-b.from, jitter(g))
+	if perMegabit <= 0 {
+		return 0, stderr
+	}
+	rate = units.Mbps.Times(1 / perMegabit)
+	if !c.overflowing(g) { // what a radio loses has had its turn on the link
+		rate = rate.Times(1 + float64(b.lost)/float64(b.delivered))
+	}
+	return rate, stderr / perMegabit
+}
+
+// bucket returns how much passed ahead of the link's rate, before it became busy.
+func (c *cluster) bucket(served units.Bitrate, g *path.Gauge) units.Bytes {
+	const packet = 1500
+	return max(0, c.busy.before-served.In(c.busy.began.Sub(c.first)+leastQueue+4*g.Noise)-packet)
+}
+
+// jitter returns the least noise to assume in a cluster. The gauge's includes what
+// video's uneven packets add.
+func jitter(g *path.Gauge) time.Duration { return g.Noise * 7 / 10 }

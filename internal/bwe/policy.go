@@ -1,0 +1,152 @@
+package bwe
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/bwe/capacity"
+	"github.com/steadycast/steadycast/internal/bwe/probe"
+	"github.com/steadycast/steadycast/internal/bwe/selector"
+	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/media"
+	old "github.com/steadycast/steadycast/internal/selector"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// tick is the longest between decisions when no reports come.
+const tick = 100 * time.Millisecond
+
+// Share is a member's part of a bottleneck that it has in common with others.
+// The zero Share is that of a viewer who is alone.
+type Share struct {
+	// Rate caps the target rate. Zero is no cap.
+	Rate units.Bitrate
+	// The member pads to PadTo, on the wire, from PadFrom until PadUntil.
+	PadTo             units.Bitrate
+	PadFrom, PadUntil units.Instant
+}
+
+// Policy chooses one viewer's layers.
+type Policy struct {
+	Estimator
+	// Share is set by the viewer's group, if it has one.
+	Share Share
+
+	random   *rand.Rand
+	selector selector.Selector
+	needs    selector.Needs
+	target   units.Bitrate
+}
+
+// NewPolicy returns a Policy that starts on the base layer.
+func NewPolicy(random *rand.Rand, c capacity.Estimator) *Policy {
+	return &Policy{Estimator: NewEstimator(c), random: random}
+}
+
+// Decide is called after each report, and at the last Decision's Next.
+func (p *Policy) Decide(now units.Instant, v *old.View) old.Decision {
+	for l := range p.needs {
+		p.needs[l] = selector.NeedOf(&v.Ladder[l], 0, v.Room)
+	}
+	layer := p.needs.Highest(min(p.selector.Layer(), v.Cap))
+	if layer == media.NoLayer {
+		return old.Decision{Layer: media.NoLayer, Why: control.NoCamera, Next: now.Add(tick)}
+	}
+	d := old.Decision{Layer: layer, Why: control.Starting, Next: now.Add(tick)}
+	if v.Gauge.Reported != 0 && p.needs[layer].Wire > 0 {
+		p.choose(now, v, &d)
+	}
+	p.pace(v, &d)
+	return d
+}
+
+func (p *Policy) choose(now units.Instant, v *old.View, d *old.Decision) {
+	stay := p.needs[d.Layer].Stay.To
+	if p.rate.settled == 0 {
+		p.rate.settled = p.needs[d.Layer].Climb.To // the first layer is sent on trust
+	}
+	if p.target = p.Target(now, stay.Times(1.1)); p.Share.Rate != 0 {
+		p.target = min(p.target, p.Share.Rate)
+	}
+	in := selector.Input{
+		Target: p.target, Needs: &p.needs, Cap: v.Cap, Sending: v.Sending, Spare: v.Spare + v.Backlog, Broken: v.Broken,
+		Rising: p.Searching(),
+	}
+	d.Layer = p.selector.Select(now, &in, p.random)
+	d.Urgent = v.Sending > d.Layer && p.Congested()
+	d.Scarce = p.Congested() && v.Gauge.Loss.Overflowing()
+	d.Train = p.probe(now, v, &in)
+	d.Why = p.why(now, v, &in)
+}
+
+// probe asks about the edges that could change the layer: its own, and those above.
+func (p *Policy) probe(now units.Instant, v *old.View, in *selector.Input) probe.Cluster {
+	layer := p.selector.Layer()
+	need := &p.needs[layer]
+	if s := &p.Share; s.PadTo != 0 && now >= s.PadFrom && now < s.PadUntil && p.prober.Until() < s.PadFrom {
+		return p.Pad(now, s.PadTo, s.PadUntil.Sub(now))
+	}
+	if p.selector.Starved() {
+		least := need.Wire.Times(selector.Share * selector.Share)
+		return p.Probe(now, v.Gauge, need.Wire/2, v.Room, selector.Band{From: least})
+	}
+	var bands [media.MaxLayers]selector.Band
+	if layer > p.needs.Highest(media.Base) && !p.estimate.Elastic {
+		bands[0] = need.Stay
+	}
+	for l := p.selector.Next(now, in); l != media.NoLayer; l = p.selector.Above(now, in, l) {
+		if p.Share.Rate == 0 || p.Share.Rate >= p.needs[l].Climb.From {
+			bands[l] = p.needs[l].Climb
+		}
+	}
+	return p.Probe(now, v.Gauge, need.Wire, v.Spare, bands[:]...)
+}
+
+// pace keeps the queue at the relay, where a late frame can still be dropped.
+// It errs on the fast side, since a capacity read low must not starve a layer.
+func (p *Policy) pace(v *old.View, d *old.Decision) {
+	const longKeyframe = 150 * time.Millisecond
+	e, rung := &p.estimate, v.Ladder[max(d.Layer, p.selector.Layer())]
+	wire := selector.Wire(rung)
+	switch d.Tight = e.Limited; {
+	case e.Elastic:
+		d.Pace, d.Tight, d.Shared = wire.Times(1.5), true, true // a queue that is nearly full drops bursts
+	case e.Policed:
+		d.Pace = max(e.Likely.Times(0.97), wire.Times(1.05)) // the bucket may be empty
+	default:
+		d.Pace = max(e.Likely.Times(1.05), wire.Times(1.2))
+	}
+	d.Pace = max(d.Pace, rung.Keyframe.Over(max(v.Room*3/4, longKeyframe)))
+}
+
+func (p *Policy) why(now units.Instant, v *old.View, in *selector.Input) control.Why {
+	layer := p.selector.Layer()
+	switch next := p.needs.Above(layer); {
+	case p.selector.Starved():
+		return control.TooSlow
+	case next == media.NoLayer && layer+1 < media.MaxLayers && v.Ladder[layer+1].Rate > 0:
+		return control.CameraLink
+	case next == media.NoLayer:
+		return control.Best
+	case next > v.Cap && v.Site.Budgeted && v.Cap == v.Site.Allowed, p.Share.Rate != 0 && p.Share.Rate < p.needs[next].Climb.From:
+		return control.Shared
+	case next > v.Cap:
+		return control.Capped
+	case p.selector.Next(now, in) == media.NoLayer && p.selector.Failures()[next] > 1:
+		return control.Unsteady
+	case !p.estimate.Limited:
+		return control.Starting
+	}
+	return control.Link
+}
+
+// Interrupt says that the relay was held up for a span, which spoils a probe.
+func (p *Policy) Interrupt(_, until units.Instant) { p.Estimator.Interrupt(until) }
+
+// Describe fills in the estimator's part of a Status.
+func (p *Policy) Describe(status *control.Status) {
+	const ms = float32(time.Millisecond)
+	trend, threshold := p.detector.Trend()
+	status.Capacity, status.Target = p.estimate.Likely, p.target
+	status.TrendMs, status.ThresholdMs = float32(trend)/ms, float32(threshold)/ms
+}

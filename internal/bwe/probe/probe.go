@@ -1,0 +1,164 @@
+// Package probe asks a link, with padding, on which side of an edge it is.
+//
+// Padding can be withdrawn at any moment and costs no keyframe, so nobody has to
+// find out by climbing. The prober only sends: what its clusters show is read by
+// the capacity estimate, like any other packets.
+package probe
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/bwe/capacity"
+	"github.com/steadycast/steadycast/internal/path"
+	old "github.com/steadycast/steadycast/internal/probe"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// Cluster tells the pacer to send at one rate for a while, filling the gaps in the
+// video with padding. The zero Cluster is none.
+type Cluster = old.Order
+
+const (
+	// harmless is the most queue that a cluster may add. With a keyframe behind it
+	// on a link that only just fits, the gap in the picture is still no freeze.
+	harmless = 40 * time.Millisecond
+	// growth is the most by which one cluster's excess over the video may exceed the last one's.
+	growth = 4
+	// steepest is the fastest cluster, in edges. It empties a bucket in the bucket's own time.
+	steepest = 2
+	// A cluster that is to settle a question lasts so many times the link's noise, within these.
+	perNoise, shortest, longest = 150, 200 * time.Millisecond, 1200 * time.Millisecond
+	// A search that settles nothing is followed by a rest, which doubles between these.
+	firstRest, longestRest = 250 * time.Millisecond, 8 * time.Second
+	// unheard is how long after its end a cluster waits to be reported.
+	unheard = time.Second
+)
+
+// Question is what the prober is to find out.
+type Question struct {
+	Edge    capacity.Edge // zero if nothing is in doubt
+	Sending units.Bitrate // the video, on the wire
+	Spare   time.Duration // how much later its frames could be
+}
+
+// Prober sends clusters, each larger than the last, until its question is settled.
+// The zero Prober is ready to use.
+type Prober struct {
+	cluster Cluster
+	asked   capacity.Edge
+	id      path.TrainID
+	began   units.Instant
+	final   bool // the cluster is long enough to settle the question
+
+	// What has been reported of it.
+	heard       units.Instant // when the newest of its packets was sent
+	ahead, peak time.Duration // queueing delays
+	done        bool
+
+	excess units.Bytes // beyond the video, that the next may send
+	rest   time.Duration
+	next   units.Instant
+}
+
+// Observe takes the samples of one report.
+func (p *Prober) Observe(samples []path.Sample) {
+	if p.cluster.ID == 0 {
+		return
+	}
+	for i := range samples {
+		switch s := &samples[i]; {
+		case s.Train != p.cluster.ID:
+			p.done = p.done || s.At > p.cluster.Until || p.heard != 0 && s.At > p.heard
+		case !s.Lost && !s.Doubtful:
+			if p.heard == 0 {
+				p.ahead = s.Queue
+			}
+			p.heard, p.ahead, p.peak = s.At, min(p.ahead, s.Queue), max(p.peak, s.Queue)
+			p.done = p.done || s.At.Add(p.cluster.Rate.TimeFor(p.cluster.Packet)) >= p.cluster.Until
+		}
+	}
+}
+
+// Searching reports whether a cluster is on its way, or another is about to follow it.
+func (p *Prober) Searching() bool { return p.cluster.ID != 0 || p.excess != 0 }
+
+// Advance returns the cluster to send now, if any.
+func (p *Prober) Advance(now units.Instant, q Question, e *capacity.Estimate, g *path.Gauge) Cluster {
+	if p.cluster.ID != 0 {
+		if q.Edge == (capacity.Edge{}) || !e.Straddles(p.asked) || p.peak-p.ahead > harmless+4*g.Noise {
+			p.Stop(now)
+		}
+		if !p.done && now.Sub(p.cluster.Until) < unheard {
+			return p.cluster
+		}
+		p.conclude(now, q, e, g)
+	}
+	if q.Edge == (capacity.Edge{}) {
+		p.excess = 0
+	} else if now >= p.next && g.Queue < g.Usual()+g.Margin() {
+		p.begin(now, q, e, g)
+	}
+	return p.cluster
+}
+
+// Stop ends the sending of a cluster. What was sent still counts.
+func (p *Prober) Stop(now units.Instant) { p.cluster.Until = min(p.cluster.Until, now) }
+
+// Until returns when the cluster under way ends, or zero if there is none.
+func (p *Prober) Until() units.Instant { return p.cluster.Until }
+
+// Pad sends a cluster that somebody else has planned, in place of any of its own.
+func (p *Prober) Pad(now units.Instant, rate units.Bitrate, length time.Duration) Cluster {
+	// Each packet waits for its own time, so few large ones would measure nothing.
+	const leastPackets, longestWait = 8, 7 * time.Millisecond
+	size := min(max(rate.In(min(length/leastPackets, longestWait)), 150), 1200)
+	p.id = p.id%255 + 1
+	p.cluster = Cluster{ID: p.id, Rate: rate, Until: now.Add(length), Packet: size}
+	p.began, p.heard, p.ahead, p.peak, p.done = now, 0, 0, 0, false
+	return p.cluster
+}
+
+// begin plans a cluster that a link at the edge could only just take: the edge's
+// rate, and on top of that whatever a bucket or the noise would hide.
+func (p *Prober) begin(now units.Instant, q Question, e *capacity.Estimate, g *path.Gauge) {
+	edge := q.Edge.From
+	hidden := edge.TimeFor(e.Hidden(edge))
+	length := max(min(max(perNoise*g.Noise, shortest), longest), hidden/(steepest-1))
+	rate := edge.Times(1.02 + float64(hidden+3*g.Noise)/float64(length))
+	if e.Policed || e.Elastic {
+		rate = edge.Times(steepest)
+	}
+	if e.Policed {
+		length += 2 * shortest
+	}
+
+	// The video gets through, so the link is at least that fast.
+	budget := min(harmless, q.Spare/2)
+	p.excess = max(p.excess, max(q.Sending, e.Low).In(budget))
+	bearable := max(rate-q.Sending, 1).TimeFor(p.excess)
+	if p.final = bearable >= length || e.Policed; !p.final {
+		length = bearable
+	}
+	p.asked = q.Edge
+	p.Pad(now, rate, length)
+	if e.Policed || edge > e.Searched && length > harmless {
+		p.cluster.Guard = max(q.Sending.Times(1.1), e.Low)
+	}
+}
+
+// conclude sizes the next cluster by the queue that this one built.
+func (p *Prober) conclude(now units.Instant, q Question, e *capacity.Estimate, g *path.Gauge) {
+	sent := max(p.cluster.Rate-q.Sending, 0).In(max(p.heard.Sub(p.began), 0))
+	rise := max(p.peak-p.ahead-2*g.Noise, harmless/growth)
+	p.cluster, p.excess = Cluster{}, sent*units.Bytes(harmless)/units.Bytes(rise)
+	switch {
+	case !e.Straddles(p.asked):
+		p.rest = 0
+	case p.final || rise >= harmless || p.heard == 0:
+		p.rest = min(max(2*p.rest, firstRest), longestRest)
+		p.next = now.Add(p.rest)
+		if p.rest > firstRest {
+			p.excess = 0
+		}
+	}
+}

@@ -1,0 +1,50 @@
+package bwe
+
+import (
+	"encoding/binary"
+
+	"github.com/steadycast/steadycast/internal/bwe/capacity"
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// proof is what a viewer carries from one relay to the next. It is not signed: a
+// viewer who forges it gets a layer that its link cannot carry, until GCC takes it away.
+type proof struct {
+	Target, Likely, Searched kbps
+	BucketKB                 uint16
+	Limited, Policed         bool
+	Layer                    media.Layer
+	Failures                 [media.MaxLayers]uint8
+}
+
+type kbps uint16
+
+func inKbps(rate units.Bitrate) kbps { return kbps(min(rate/units.Kbps, 1<<16-1)) }
+
+func (k kbps) rate() units.Bitrate { return units.Bitrate(k) * units.Kbps }
+
+// Save returns what has been learnt of the link.
+func (p *Policy) Save() []byte {
+	e := &p.estimate
+	saved, _ := binary.Append(nil, binary.BigEndian, proof{ // cannot fail: every field has a fixed size
+		Target: inKbps(p.rate.settled), Likely: inKbps(e.Likely), Searched: inKbps(e.Searched), BucketKB: uint16(min(e.Bucket/1000, 1<<16-1)),
+		Limited: e.Limited, Policed: e.Policed, Layer: p.selector.Layer(), Failures: p.selector.Failures(),
+	})
+	return saved
+}
+
+// Resume takes up what another relay saved.
+func (p *Policy) Resume(now units.Instant, saved []byte) {
+	var was proof
+	if _, err := binary.Decode(saved, binary.BigEndian, &was); err != nil {
+		return
+	}
+	p.rate.settled = was.Target.rate()
+	p.estimate = capacity.Estimate{
+		Low: was.Target.rate().Times(1 / 0.85), High: capacity.Unbounded, Likely: was.Likely.rate(), Limited: was.Limited,
+		Bucket: units.Bytes(was.BucketKB) * 1000, Searched: was.Searched.rate(), Policed: was.Policed,
+	}
+	p.capacity.Resume(now, p.estimate)
+	p.selector.Resume(now, min(max(was.Layer, media.Base), media.MaxLayers-1), was.Failures)
+}

@@ -1,0 +1,48 @@
+package bwe
+
+import (
+	"github.com/steadycast/steadycast/internal/bwe/capacity"
+	"github.com/steadycast/steadycast/internal/gcc"
+	"github.com/steadycast/steadycast/internal/path"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// heavyLoss is where the draft's loss controller starts to cut (§6).
+const heavyLoss = 0.10
+
+// rateController turns GCC's signal into a target rate (draft-ietf-rmcat-gcc-02 §5.5, §6).
+//
+// It decreases as the draft does, and holds until the queue has gone. It does not
+// creep upward, since there is no layer 8% higher to send: it rises at once to
+// what the capacity estimate vouches for.
+type rateController struct {
+	settled   units.Bitrate // the target while the link is not congested
+	served    units.Bitrate // by the link, while it is
+	congested bool
+}
+
+// report takes the detector's signal after a report.
+func (c *rateController) report(usage gcc.Usage, g *path.Gauge) {
+	overflowing := g.Loss.Recent() > heavyLoss && g.Loss.Overflowing()
+	switch busy := g.Busy.Rate(); {
+	case overflowing:
+		c.congested, c.served = true, g.Received()
+		if busy != 0 {
+			c.served = min(c.served, busy)
+		}
+	case busy != 0 && (c.congested || usage == gcc.Overuse):
+		c.congested, c.served = true, busy
+	case g.Queue < g.Usual()+g.Margin():
+		c.congested = false
+	}
+}
+
+// target returns the rate for a flow that needs so much to go on as it is.
+func (c *rateController) target(e *capacity.Estimate, needs units.Bitrate) units.Bitrate {
+	if c.congested {
+		c.settled = min(c.settled, needs)
+		return c.served.Times(gcc.Beta)
+	}
+	c.settled = min(max(c.settled, e.Low.Times(gcc.Beta)), e.High.Times(gcc.Beta))
+	return c.settled
+}

@@ -1,0 +1,125 @@
+// Package selector maps a target rate on to a layer.
+//
+// It sees that rate, the ladder, the time that a frame has, and its own memory of
+// failures. It knows nothing of queues, probes or other traffic.
+package selector
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// A layer is left at once when the link has fallen so far behind it. A download's
+	// slow start takes the link for less, and then gives way.
+	mostArrears = media.Deadline
+	// A layer that gets through, but is over the target, is left after so long. It
+	// does no harm meanwhile, and most other traffic is over by then.
+	tolerated = 8 * time.Second
+	// The base layer is given up only for so much: a radio is often that slow for a moment.
+	starveAfter = 3 * time.Second
+	// A layer whose picture breaks mostBreaks times more than once in breakEvery does not work.
+	mostBreaks, breakEvery = 2.7, 3 * time.Second
+	// reaction is the time from choosing a lower layer to sending its keyframe.
+	reaction = 100 * time.Millisecond
+)
+
+// Input is what a layer is chosen by.
+type Input struct {
+	Target  units.Bitrate // for the payload
+	Needs   *Needs
+	Cap     media.Layer // the highest that is wanted
+	Sending media.Layer // NoLayer while waiting for a keyframe
+	// Spare is how much later frames could be and still be shown, and Broken when one last was not.
+	Spare  time.Duration
+	Broken units.Instant
+	// Rising says that the target is about to rise further, so a climb should wait.
+	Rising bool
+}
+
+// Selector chooses a layer. The zero Selector starts on the base layer.
+type Selector struct {
+	layer   media.Layer
+	starved bool
+	memory  memory
+
+	decided   units.Instant
+	arrears   time.Duration // the queue that the layer has built, by the target's account
+	overSince units.Instant // it has been over the target
+	broken    units.Instant
+	breaks    float64
+}
+
+// Select returns the layer to send, or NoLayer if the link cannot carry any.
+func (s *Selector) Select(now units.Instant, in *Input, random *rand.Rand) media.Layer {
+	elapsed := min(now.Sub(s.decided), reaction)
+	s.decided = now
+	s.layer = in.Needs.Highest(min(s.layer, in.Cap))
+	need := &in.Needs[s.layer]
+
+	if s.starved {
+		if s.starved = in.Target < need.Wire.Times(Share*Share); s.starved {
+			return media.NoLayer
+		}
+		s.move(now, s.layer)
+	}
+	behind := float64(need.Wire.Times(Share))/float64(max(in.Target, 1)) - 1
+	s.arrears = max(0, s.arrears+time.Duration(max(behind, -1)*float64(elapsed)))
+	if in.Target >= need.Stay.To {
+		s.overSince, s.arrears = now, 0
+	}
+	if since := in.Broken.Sub(s.broken); since > 3*reaction { // closer together, two are one
+		s.breaks, s.broken = max(0, s.breaks-float64(since)/float64(breakEvery))+1, in.Broken
+	}
+
+	lowest := s.layer == in.Needs.Highest(media.Base)
+	switch {
+	case lowest && s.arrears > starveAfter/2 && now.Sub(s.overSince) > starveAfter:
+		s.starved = true
+	case lowest && s.arrears > mostArrears:
+		s.memory.troubled(now)
+	case !lowest && (s.arrears > mostArrears || s.arrears > reaction/4 && in.Spare < reaction ||
+		now.Sub(s.overSince) > tolerated || s.breaks >= mostBreaks):
+		s.move(now, in.Needs.Within(s.layer-1, in.Target))
+		s.memory.fail(now, s.layer+1, random)
+	case !in.Rising:
+		for l := s.Next(now, in); l != media.NoLayer && in.Target >= in.Needs[l].Climb.From; l = s.Next(now, in) {
+			s.move(now, l)
+		}
+	}
+	s.memory.hold(now, s.layer)
+	return s.layer
+}
+
+// Layer returns the last choice, or the one that would be sent if the link carried any.
+func (s *Selector) Layer() media.Layer { return s.layer }
+
+// Starved reports whether the link cannot carry even the lowest layer.
+func (s *Selector) Starved() bool { return s.starved }
+
+// Next returns the layer above the present one if that may be tried now, or NoLayer.
+func (s *Selector) Next(now units.Instant, in *Input) media.Layer { return s.Above(now, in, s.layer) }
+
+// Above is Next from any layer.
+func (s *Selector) Above(now units.Instant, in *Input, l media.Layer) media.Layer {
+	if l = in.Needs.Above(l); l == media.NoLayer || l > in.Cap || now < s.memory.allows(l) {
+		return media.NoLayer
+	}
+	return l
+}
+
+// Failures returns how often each layer has lately failed.
+func (s *Selector) Failures() [media.MaxLayers]uint8 { return s.memory.failures }
+
+// Resume starts from where another relay's selector was.
+func (s *Selector) Resume(now units.Instant, l media.Layer, failures [media.MaxLayers]uint8) {
+	s.memory = recall(now, failures)
+	s.move(now, l)
+}
+
+func (s *Selector) move(now units.Instant, l media.Layer) {
+	s.layer, s.arrears, s.overSince, s.breaks = l, 0, now, 0
+}
