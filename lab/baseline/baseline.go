@@ -6,6 +6,7 @@ package baseline
 import (
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/bwe"
@@ -38,6 +39,16 @@ func Named(name string) (feed.NewPolicy, error) {
 		return func(*rand.Rand) selector.Policy { return newPlainGCC() }, nil
 	}
 	return nil, fmt.Errorf("no policy is named %q; choose steadycast, bounds, plain-gcc or base-only", name)
+}
+
+// UnderTest returns the policy that STEADYCAST_POLICY names, so that the pinned
+// scenarios can be run on another than the one that ships.
+func UnderTest() feed.NewPolicy {
+	policy, err := Named(os.Getenv("STEADYCAST_POLICY"))
+	if err != nil {
+		panic(err)
+	}
+	return policy
 }
 
 // baseOnly sends the base layer whatever happens. No policy can freeze much less.

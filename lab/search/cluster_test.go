@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"testing"
 
+	"github.com/steadycast/steadycast/lab/baseline"
 	"github.com/steadycast/steadycast/lab/check"
 	"github.com/steadycast/steadycast/lab/sweep"
 )
@@ -30,7 +31,7 @@ func TestThePromisesHoldUnderRandomFaults(t *testing.T) {
 		if err != nil {
 			return nil, err
 		}
-		return sweep.Judge(t.Context(), s, nil)
+		return sweep.Judge(t.Context(), s, baseline.UnderTest())
 	})
 	if err != nil {
 		t.Fatal(err)
