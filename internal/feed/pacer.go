@@ -32,20 +32,21 @@ const (
 // train each packet waits for its own time instead. Its arrival is then a
 // straight line in its send time whatever the sizes, on a full link or an idle one.
 type pacer struct {
-	free     units.Instant // when the link will have served what was sent
-	drained  units.Instant // and when one that takes no more than its known rate will
-	awake    float64       // the share of the time that the relay ran, up to its last stall
-	slept    time.Duration // in that stall
-	clump    clump.Limit
-	lead     time.Duration // how far ahead of now the clump lets free run
-	train    probe.Order
-	slot     units.Instant // the end of the train's last packet's time
-	lastSent units.Instant
-	even     bool          // the link drops bursts, so each packet waits its turn
-	refilled units.Instant // and so it does until then
-	loose    bool          // the train is being sent in clumps
-	coarse   bool          // it is long, and the relay is pressed
-	ended    path.TrainID  // was cut short by the feed
+	free      units.Instant // when the link will have served what was sent
+	drained   units.Instant // and when one that takes no more than its known rate will
+	awake     float64       // the share of the time that the relay ran, up to its last stall
+	slept     time.Duration // in that stall
+	clump     clump.Limit
+	lead      time.Duration // how far ahead of now the clump lets free run
+	train     probe.Order
+	slot      units.Instant // the end of the train's last packet's time
+	trainSent units.Bytes
+	lastSent  units.Instant
+	even      bool          // the link drops bursts, so each packet waits its turn
+	refilled  units.Instant // and so it does until then
+	loose     bool          // the train is being sent in clumps
+	coarse    bool          // it is long, and the relay is pressed
+	ended     path.TrainID  // was cut short by the feed
 }
 
 // follow takes up the order in force, and reports whether a train is running.
@@ -55,11 +56,14 @@ func (p *pacer) follow(now units.Instant, order probe.Order, pressed bool) bool 
 		return false
 	}
 	if order.ID != p.train.ID {
-		p.slot, p.ended = max(now, p.free), 0
+		p.slot, p.ended, p.trainSent = max(now, p.free), 0, 0
 		p.loose = order.Loose && p.clump.Bytes() >= looseClump
 		p.coarse = pressed && !p.even && order.Until.Sub(now) >= longTrain
 	}
-	p.train = order
+	if p.train = order; order.Size != 0 && p.trainSent >= order.Size {
+		p.cut()
+		return false
+	}
 	return true
 }
 
@@ -111,7 +115,7 @@ func (p *pacer) grain() time.Duration {
 
 // sent records a packet, which outside a train is paced at rate.
 func (p *pacer) sent(now units.Instant, size units.Bytes, rate units.Bitrate) {
-	p.lastSent = now
+	p.lastSent, p.trainSent = now, p.trainSent+size
 	if p.train.ID != 0 && p.loose {
 		p.slot = p.slot.Add(p.train.Rate.TimeFor(size))
 	}

@@ -19,6 +19,9 @@ type Order struct {
 	ID    path.TrainID
 	Rate  units.Bitrate
 	Until units.Instant
+	// Size, if set, ends it once so much has been sent. A short one may have to wait
+	// for the packet before it, so a time alone would not say how much that is.
+	Size units.Bytes
 	// Guard, if set, asks for a silence before each video packet as long as the
 	// packet would take at this rate. A policer of at least that rate then has
 	// the tokens for it, and drops only padding.

@@ -30,6 +30,8 @@ const (
 	perNoise, shortest, longest = 150, 200 * time.Millisecond, 1200 * time.Millisecond
 	// A search that settles nothing is followed by a rest, which doubles between these.
 	firstRest, longestRest = 250 * time.Millisecond, 8 * time.Second
+	// pacerWait is how long a cluster may have to wait for the packet before it.
+	pacerWait = 40 * time.Millisecond
 	// unheard is how long after its end a cluster waits to be reported.
 	unheard = time.Second
 )
@@ -47,12 +49,12 @@ type Prober struct {
 	cluster Cluster
 	asked   capacity.Edge
 	id      path.TrainID
-	began   units.Instant
 	final   bool // the cluster is long enough to settle the question
 
 	// What has been reported of it.
 	heard       units.Instant // when the newest of its packets was sent
 	ahead, peak time.Duration // queueing delays
+	sent        units.Bytes
 	done        bool
 
 	excess units.Bytes // beyond the video, that the next may send
@@ -69,12 +71,12 @@ func (p *Prober) Observe(samples []path.Sample) {
 		switch s := &samples[i]; {
 		case s.Train != p.cluster.ID:
 			p.done = p.done || s.At > p.cluster.Until || p.heard != 0 && s.At > p.heard
-		case !s.Lost && !s.Doubtful:
-			if p.heard == 0 {
-				p.ahead = s.Queue
+		case s.At >= p.heard:
+			p.heard, p.sent = s.At, p.sent+units.Bytes(s.Size)
+			p.done = p.done || p.sent >= p.cluster.Size
+			if !s.Lost && !s.Doubtful {
+				p.ahead, p.peak = min(p.ahead, s.Queue), max(p.peak, s.Queue)
 			}
-			p.heard, p.ahead, p.peak = s.At, min(p.ahead, s.Queue), max(p.peak, s.Queue)
-			p.done = p.done || s.At.Add(p.cluster.Rate.TimeFor(p.cluster.Packet)) >= p.cluster.Until
 		}
 	}
 }
@@ -113,8 +115,8 @@ func (p *Prober) Pad(now units.Instant, rate units.Bitrate, length time.Duration
 	const leastPackets, longestWait = 8, 7 * time.Millisecond
 	size := min(max(rate.In(min(length/leastPackets, longestWait)), 150), 1200)
 	p.id = p.id%255 + 1
-	p.cluster = Cluster{ID: p.id, Rate: rate, Until: now.Add(length), Packet: size}
-	p.began, p.heard, p.ahead, p.peak, p.done = now, 0, 0, 0, false
+	p.cluster = Cluster{ID: p.id, Rate: rate, Until: now.Add(length), Size: rate.In(length), Packet: size}
+	p.heard, p.sent, p.ahead, p.peak, p.done = 0, 0, time.Hour, 0, false
 	return p.cluster
 }
 
@@ -141,6 +143,7 @@ func (p *Prober) begin(now units.Instant, q Question, e *capacity.Estimate, g *p
 	}
 	p.asked = q.Edge
 	p.Pad(now, rate, length)
+	p.cluster.Until = p.cluster.Until.Add(pacerWait)
 	if e.Policed || edge > e.Searched && length > harmless {
 		p.cluster.Guard = max(q.Sending.Times(1.1), e.Low)
 	}
@@ -148,7 +151,7 @@ func (p *Prober) begin(now units.Instant, q Question, e *capacity.Estimate, g *p
 
 // conclude sizes the next cluster by the queue that this one built.
 func (p *Prober) conclude(now units.Instant, q Question, e *capacity.Estimate, g *path.Gauge) {
-	sent := max(p.cluster.Rate-q.Sending, 0).In(max(p.heard.Sub(p.began), 0))
+	sent := max(p.cluster.Rate-q.Sending, 0).In(p.cluster.Rate.TimeFor(p.sent))
 	rise := max(p.peak-p.ahead-2*g.Noise, harmless/growth)
 	p.cluster, p.excess = Cluster{}, sent*units.Bytes(harmless)/units.Bytes(rise)
 	switch {
