@@ -70,7 +70,7 @@ func (e *Estimator) Congested() bool { return e.rate.congested }
 // Searching reports whether the prober is in the middle of a question.
 func (e *Estimator) Searching() bool { return e.prober.Searching() }
 
-// Probe returns the cluster to send, if one of bands is in doubt; the first has precedence.
+// Probe returns the cluster to send, if one of bands is in doubt; the last has precedence.
 // The video is sending on the wire, and its frames have so much time to spare.
 func (e *Estimator) Probe(now units.Instant, g *path.Gauge, sending units.Bitrate, spare time.Duration, bands ...selector.Band) probe.Cluster {
 	q := probe.Question{Sending: sending, Spare: spare}
@@ -78,7 +78,6 @@ func (e *Estimator) Probe(now units.Instant, g *path.Gauge, sending units.Bitrat
 		edge := capacity.Edge{From: b.From.Times(1 / selector.Share), To: b.To.Times(1 / selector.Share)}
 		if e.estimate.Straddles(edge) && !e.rate.congested {
 			q.Edge = edge
-			break
 		}
 	}
 	return e.prober.Advance(now, q, &e.estimate, g)

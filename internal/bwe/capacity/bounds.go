@@ -30,6 +30,8 @@ type Bounds struct {
 	lowAt, highAt units.Instant
 	limitSince    units.Instant
 	cluster       cluster
+	delivered     units.Bytes // ever
+	rested        mark        // the newest cluster that found any bucket full
 }
 
 // Observe implements Estimator.
@@ -40,16 +42,20 @@ func (b *Bounds) Observe(now units.Instant, samples []path.Sample, g *path.Gauge
 	news := false
 	for i := range samples {
 		s := &samples[i]
-		if s.Train == 0 {
+		here := mark{s.At, b.delivered}
+		if !s.Lost {
+			b.delivered += units.Bytes(s.Size)
+		}
+		if s.Train == 0 || s.At < b.cluster.last {
 			continue
 		}
 		if s.Train != b.cluster.id {
-			if s.At < b.cluster.last {
-				continue
+			if s.At.Sub(b.cluster.last) > deepestBucket {
+				b.rested = here
 			}
-			b.cluster = cluster{id: s.Train}
+			b.cluster = cluster{id: s.Train, start: here}
 		}
-		b.cluster.add(s, g)
+		b.cluster.add(s, here, g)
 		news = true
 	}
 	if news {
@@ -73,8 +79,9 @@ func (b *Bounds) weigh(now units.Instant, g *path.Gauge) {
 	switch overflowing := c.overflowing(g); {
 	case served != 0 && spread < 1.0/(2*significance) && served.Times(1+significance*spread) < sent:
 		b.limit(now, served, spread)
-		e.Bucket, e.Searched = c.bucket(served, g), Unbounded
+		b.measureBucket(served, g)
 		if e.Policed = overflowing && c.busy.queue < c.ahead+g.Margin(); e.Policed {
+			e.Searched = served
 			b.prove(now, served.Times(1-confidence*spread))
 			return
 		}
@@ -82,10 +89,8 @@ func (b *Bounds) weigh(now units.Instant, g *path.Gauge) {
 		return
 	case slope > significance*stderr:
 		b.limit(now, sent.Times(1/(1+slope)), stderr/(1+slope))
-	default:
-		if sent = sent.Times(1 / (1 + max(0, slope+confidence*stderr))); sent > e.Likely {
-			e.Likely, e.Limited = sent, e.Limited && sent < e.Likely.Times(1.05)
-		}
+	case !e.Limited:
+		e.Likely = max(e.Likely, sent.Times(1/(1+max(0, slope+confidence*stderr))))
 	}
 
 	// What the link took, less what its bucket and its queue may have held.
@@ -93,6 +98,17 @@ func (b *Bounds) weigh(now units.Instant, g *path.Gauge) {
 	over := time.Duration(float64(c.length()) * (1 + max(0, crossTraffic*max(0, slope)+confidence*stderr)))
 	e.Searched = max(e.Searched, took.Over(over+deepestBucket))
 	b.prove(now, min((took-e.Bucket).Over(over), e.Searched))
+}
+
+// measureBucket finds how much passed ahead of the link's rate before it became busy.
+// A bucket may not have been full, so the most that was ever seen counts.
+func (b *Bounds) measureBucket(served units.Bitrate, g *path.Gauge) {
+	const packet = 1500
+	c, e := &b.cluster, &b.known
+	if ahead := max(c.aheadOf(served, c.start), c.aheadOf(served, b.rested)); ahead > 2*packet+served.In(g.Margin()) {
+		e.Bucket = max(e.Bucket, ahead)
+	}
+	e.Searched = Unbounded
 }
 
 // weighShare takes a cluster that was added to a full link. All of the addition
@@ -112,6 +128,9 @@ func (b *Bounds) prove(now units.Instant, rate units.Bitrate) {
 	}
 	if rate > e.High {
 		b.highAt = 0
+	}
+	if rate > e.Likely {
+		e.Likely, e.Limited = rate, e.Limited && rate < e.Likely.Times(1.05)
 	}
 }
 
@@ -136,7 +155,7 @@ func (b *Bounds) Congested(now units.Instant, served units.Bitrate, g *path.Gaug
 // Estimate implements Estimator.
 func (b *Bounds) Estimate(now units.Instant) Estimate {
 	e := b.known
-	if now.Sub(b.lowAt) > lowLasts {
+	if now.Sub(b.lowAt) > lowLasts && (!e.Policed || now.Sub(b.lowAt) > highLastsMost) {
 		e.Low = 0
 	}
 	if b.highAt == 0 || now.Sub(b.highAt) > min(max(b.highAt.Sub(b.limitSince), highLastsLeast), highLastsMost) {

@@ -20,6 +20,7 @@ const (
 // cluster is what became of one probe cluster: video and padding sent at one rate.
 type cluster struct {
 	id          path.TrainID
+	start       mark
 	first, last units.Instant // when its packets were sent
 	bytes       units.Bytes   // after the first
 	dropped     units.Bytes
@@ -28,12 +29,17 @@ type cluster struct {
 	busy        busy
 }
 
+// mark is a place in the flow: when a packet was sent, and all that was delivered before it.
+type mark struct {
+	at        units.Instant
+	delivered units.Bytes
+}
+
 // busy is the end of a cluster, for as long as the bottleneck has been holding its
 // packets or dropping them. Only then do they arrive at the link's own rate: a
 // token bucket lets the start of a cluster through as fast as it comes.
 type busy struct {
-	began     units.Instant
-	before    units.Bytes   // of the cluster, that passed until then
+	began     mark
 	from, to  time.Duration // arrivals
 	queue     time.Duration // of the last of them
 	delivered units.Bytes
@@ -45,7 +51,7 @@ type busy struct {
 	inRun         bool
 }
 
-func (c *cluster) add(s *path.Sample, g *path.Gauge) {
+func (c *cluster) add(s *path.Sample, here mark, g *path.Gauge) {
 	if c.first == 0 {
 		if !s.Lost && !s.Doubtful {
 			c.first, c.last, c.ahead = s.At, s.At, s.Queue
@@ -73,8 +79,8 @@ func (c *cluster) add(s *path.Sample, g *path.Gauge) {
 			return
 		}
 	}
-	if b.began == 0 {
-		*b = busy{began: s.At, before: c.bytes - c.dropped}
+	if b.began.at == 0 {
+		*b = busy{began: here}
 	}
 	b.add(s)
 }
@@ -121,10 +127,9 @@ func (c *cluster) served(g *path.Gauge) (rate units.Bitrate, stderr float64) {
 	return rate, stderr / perMegabit
 }
 
-// bucket returns how much passed ahead of the link's rate, before it became busy.
-func (c *cluster) bucket(served units.Bitrate, g *path.Gauge) units.Bytes {
-	const packet = 1500
-	return max(0, c.busy.before-served.In(c.busy.began.Sub(c.first)+leastQueue+4*g.Noise)-packet)
+// aheadOf returns how much more than rate had passed since from, when the cluster made the link busy.
+func (c *cluster) aheadOf(rate units.Bitrate, from mark) units.Bytes {
+	return c.busy.began.delivered - from.delivered - rate.In(c.busy.began.at.Sub(from.at))
 }
 
 // jitter returns the least noise to assume in a cluster. The gauge's includes what

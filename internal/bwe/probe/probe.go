@@ -27,7 +27,7 @@ const (
 	// steepest is the fastest cluster, in edges. It empties a bucket in the bucket's own time.
 	steepest = 2
 	// A cluster that is to settle a question lasts so many times the link's noise, within these.
-	perNoise, shortest, longest = 150, 200 * time.Millisecond, 1200 * time.Millisecond
+	perNoise, perBucket, shortest, longest = 150, 8, 200 * time.Millisecond, 1200 * time.Millisecond
 	// A search that settles nothing is followed by a rest, which doubles between these.
 	firstRest, longestRest = 250 * time.Millisecond, 8 * time.Second
 	// pacerWait is how long a cluster may have to wait for the packet before it.
@@ -125,13 +125,14 @@ func (p *Prober) Pad(now units.Instant, rate units.Bitrate, length time.Duration
 func (p *Prober) begin(now units.Instant, q Question, e *capacity.Estimate, g *path.Gauge) {
 	edge := q.Edge.From
 	hidden := edge.TimeFor(e.Hidden(edge))
-	length := max(min(max(perNoise*g.Noise, shortest), longest), hidden/(steepest-1))
-	rate := edge.Times(1.02 + float64(hidden+3*g.Noise)/float64(length))
+	length := max(min(max(perNoise*g.Noise, perBucket*edge.TimeFor(e.Bucket), shortest), longest), hidden/(steepest-1))
+	rate := edge.Times(1.03 + float64(hidden+3*g.Noise)/float64(length))
 	if e.Policed || e.Elastic {
 		rate = edge.Times(steepest)
 	}
 	if e.Policed {
-		length += 2 * shortest
+		rate = min(rate, e.Likely.Times(steepest))
+		length = max(rate-e.Likely, rate/4).TimeFor(max(e.Bucket, e.Likely.In(3*shortest))) + 3*shortest
 	}
 
 	// The video gets through, so the link is at least that fast.
@@ -144,8 +145,8 @@ func (p *Prober) begin(now units.Instant, q Question, e *capacity.Estimate, g *p
 	p.asked = q.Edge
 	p.Pad(now, rate, length)
 	p.cluster.Until = p.cluster.Until.Add(pacerWait)
-	if e.Policed || edge > e.Searched && length > harmless {
-		p.cluster.Guard = max(q.Sending.Times(1.1), e.Low)
+	if e.Policed {
+		p.cluster.Guard = max(q.Sending, e.Likely.Times(0.85))
 	}
 }
 
@@ -158,9 +159,8 @@ func (p *Prober) conclude(now units.Instant, q Question, e *capacity.Estimate, g
 	case !e.Straddles(p.asked):
 		p.rest = 0
 	case p.final || rise >= harmless || p.heard == 0:
-		p.rest = min(max(2*p.rest, firstRest), longestRest)
-		p.next = now.Add(p.rest)
-		if p.rest > firstRest {
+		p.next, p.rest = now.Add(p.rest), min(max(2*p.rest, firstRest), longestRest)
+		if p.rest > 2*firstRest {
 			p.excess = 0
 		}
 	}
