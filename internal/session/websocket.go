@@ -1,6 +1,12 @@
 package session
 
-import "github.com/steadycast/steadycast/internal/media"
+import (
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// MaxUnsent is how much a TCP connection may hold that it has yet to send. A shell drops what would go beyond.
+const MaxUnsent units.Bytes = 64 << 10
 
 // WebSocketTerms returns the terms of every session that a WebSocket carries.
 // They are fixed, so that opening one takes no offer and no answer. There is no

@@ -22,6 +22,14 @@ import (
 // retimeEvery is how often the kernel's timeout is fitted to the path anew.
 const retimeEvery = 200 * time.Millisecond
 
+// UserTimeout returns the TCP_USER_TIMEOUT that ends a connection with its lease.
+//
+// It counts from the first retransmission timeout. By then the lease may have lost
+// a round trip to the last acknowledgement, an RTO to the tail loss probe, and
+// another to that timeout. It is at least one RTO, which lets the retransmission
+// be answered, and is too short for a second.
+func UserTimeout(lease, rtt, rto time.Duration) time.Duration { return max(lease-rtt-2*rto, rto) }
+
 // OverTCP implements feed.TCP.
 func (e *Endpoint) OverTCP(id session.ID) bool { return e.tcpLinkOf(id) != nil }
 

@@ -23,16 +23,11 @@ func queued(conn net.Conn, request uint) (bytes int64) {
 
 // limitRetransmission has the kernel drop the connection when the far end has
 // acknowledged nothing for about a lease.
-//
-// TCP_USER_TIMEOUT counts from the first retransmission timeout. By then the lease
-// may have lost a round trip to the last acknowledgement, an RTO to the tail loss
-// probe, and another to that timeout. It is at least one RTO, which lets the
-// retransmission be answered, and is too short for a second.
 func limitRetransmission(conn net.Conn, lease time.Duration) {
 	withSocket(conn, func(fd int) {
 		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 			rtt, rto := time.Duration(info.Rtt)*time.Microsecond, time.Duration(info.Rto)*time.Microsecond
-			_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(max(lease-rtt-2*rto, rto).Milliseconds()))
+			_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(UserTimeout(lease, rtt, rto).Milliseconds()))
 		}
 	})
 }

@@ -26,6 +26,7 @@ type pathState struct {
 	bucket      units.Bytes   // how much of it that slowest link lets through at once
 	peak        units.Bitrate // how fast it can cross the other links
 	delay       time.Duration // propagation and others' queueing
+	loss        float64       // the share of packets lost at random
 	down        bool
 	noisy       bool // a layer is required only at 80%
 	impaired    bool // loss or cross traffic: some freezing is allowed
@@ -72,12 +73,37 @@ func (p path) at(t time.Duration) pathState {
 		jitter = math.Hypot(jitter, float64(l.Spec.Jitter))
 	}
 	const rounding = 1e-9
-	s.harsh = s.harsh || 1-survive > mildLoss+rounding
+	s.loss = 1 - survive
+	s.harsh = s.harsh || s.loss > mildLoss+rounding
 	s.noisy = s.noisy || s.impaired || time.Duration(jitter) > calmJitter
 	if s.down {
 		s.capacity = 0
 	}
 	return s
+}
+
+// pathAt returns what a viewer's path offers it. Over TCP that is at most what a Reno connection carries.
+func (v *viewer) pathAt(t time.Duration) pathState {
+	s := v.path.at(t)
+	if !v.OverTCP() || s.loss == 0 {
+		return s
+	}
+	roundTrip := s.delay // others' queueing included
+	for _, l := range v.path {
+		roundTrip += l.Spec.ReverseDelay()
+	}
+	limit := reno(s.loss, roundTrip)
+	s.capacity, s.least, s.most = min(s.capacity, limit), min(s.least, limit), min(s.most, limit)
+	return s
+}
+
+// reno returns the mean rate of a Reno connection, by the equation of RFC 5348 §3.1
+// with Linux's retransmission timeout.
+func reno(loss float64, roundTrip time.Duration) units.Bitrate {
+	const segment, leastTimeout = 1448 * 8, 0.2 // bits, and seconds
+	r := roundTrip.Seconds()
+	perSegment := r*math.Sqrt(2*loss/3) + (r+leastTimeout)*3*math.Sqrt(3*loss/8)*loss*(1+32*loss*loss)
+	return units.Bitrate(min(segment/perSegment, float64(Unlimited)))
 }
 
 // moments returns the times at which the path may change.

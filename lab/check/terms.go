@@ -97,11 +97,11 @@ func (v *viewer) workOutTerms() {
 	var fromCameras upsets
 	var belowRequired, carried [maxLayers]Times
 	var starts []time.Duration
-	before, moments := v.path.at(join), v.path.moments()
+	before, moments := v.pathAt(join), v.path.moments()
 	for _, w := range v.watches {
 		ld, uplink := w.camera.ladder, &w.camera.uplink
 		for piece := range cut(w.Span, append(uplink.states.moments(), moments...)) {
-			now, up := v.path.at(piece.From), uplink.states.At(piece.From)
+			now, up := v.pathAt(piece.From), uplink.states.At(piece.From)
 			required := ld.required(now.capacity, now.noisy)
 			moved := required != ld.required(before.capacity, before.noisy) ||
 				ld.allowed(now.private) != ld.allowed(before.private) || ld.flows(now.capacity) != ld.flows(before.capacity)

@@ -101,7 +101,7 @@ func layersOf(n node, d dice) []units.Bitrate {
 
 func (r *resolver) viewers(group node) {
 	group.keys("name", "count", "path", "watch", "join", "leave", "rebind_every", "hop_every", "reports_per_second", "clock",
-		"client", "first_visit")
+		"client", "first_visit", "carrier")
 	s := r.Scenario
 	favour := r.popularity(group.need("watch", "{cameras: cam}"))
 	for i := range r.members(group) {
@@ -111,6 +111,9 @@ func (r *resolver) viewers(group node) {
 		v := Viewer{Client: client, Leave: s.Duration, ReportsPerSecond: group.get("reports_per_second").integer(1, 1000, UsualReportsPerSecond)}
 		v.Program, v.FirstVisit = choice(group.get("client"), Go, Go, Chromium, Firefox), group.get("first_visit").boolean(false)
 		group.get("first_visit").require(!v.FirstVisit || v.InBrowser(), "is for a browser; add client: chromium")
+		if choice(group.get("carrier"), UDP, UDP, WebSocket) == WebSocket {
+			v.Carrier = WebSocket
+		}
 		if leave := group.get("leave"); leave.present() {
 			leave.need("at", "5m")
 			v.Leave = min(v.Leave, moment(leave, d, 0))

@@ -116,7 +116,8 @@ type Viewer struct {
 	ReportsPerSecond int           `json:"reports_per_second"`
 	Program          Program       `json:"client,omitempty"`
 	// FirstVisit is a browser that has nothing of the page in its cache.
-	FirstVisit bool `json:"first_visit,omitempty"`
+	FirstVisit bool    `json:"first_visit,omitempty"`
+	Carrier    Carrier `json:"carrier,omitempty"` // empty for UDP
 }
 
 // UsualReportsPerSecond is how often a viewer reports, unless its scenario says otherwise.
@@ -131,6 +132,19 @@ const (
 	Chromium Program = "chromium"
 	Firefox  Program = "firefox"
 )
+
+// Carrier is how a viewer's datagrams travel.
+type Carrier string
+
+// The carriers. A Go viewer is told its own. A browser must find out: for
+// WebSocket, its network lets through only TCP to the page's port.
+const (
+	UDP       Carrier = "udp"
+	WebSocket Carrier = "websocket"
+)
+
+// OverTCP reports whether all of the viewer's datagrams go through one TCP connection.
+func (v *Viewer) OverTCP() bool { return v.Carrier == WebSocket }
 
 // InBrowser reports whether the viewer watches the shipped page in a browser.
 func (v *Viewer) InBrowser() bool { return v.Program == Chromium || v.Program == Firefox }

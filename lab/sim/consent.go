@@ -30,6 +30,7 @@ type consent struct {
 func (e *end) hears(client netip.AddrPort, video bool) {
 	now := e.host.Now()
 	switch e.heard = now; {
+	case e.socket != nil: // it has no ICE
 	case e.dialled && video:
 		if e.video = now; e.booked > now+videoGap {
 			e.book()
@@ -44,7 +45,7 @@ func (e *end) hears(client netip.AddrPort, video bool) {
 // nextCheck returns when a dialler asks whether the relay is still there.
 func (e *end) nextCheck() time.Duration {
 	switch {
-	case !e.dialled:
+	case !e.dialled || e.socket != nil:
 		return vtime.Never
 	case e.checked <= e.video:
 		return min(e.video+videoGap, e.checked+consentInterval)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/lab/scenario"
 )
 
 // connectLimit runs from the offer to the end of DTLS.
@@ -33,6 +34,8 @@ type end struct {
 	camera  int // its number in the scenario
 	request session.Request
 
+	onWebSocket bool
+	socket      *socket // nil until it is connected
 	consent
 	roundTrip time.Duration    // at the dialler: as its SYN found
 	refusal   *session.Refusal // at the relay: what it said to the offer
@@ -51,7 +54,11 @@ func (h *host) Dial(address session.Address, request session.Request) session.ID
 	near.flow = uint32(h.index)<<16 ^ uint32(len(h.kind))<<12 ^ uint32(near.id)
 	near.far = &end{host: r.host, peer: h, far: near, flow: near.flow, camera: near.camera, request: request}
 	near.await()
-	near.connect(handshake)
+	if near.onWebSocket = h.kind == scenario.Viewers && h.sim.scenario.Viewers[h.index].OverTCP(); near.onWebSocket {
+		near.connect(upgrade)
+	} else {
+		near.connect(handshake)
+	}
 	return near.id
 }
 
@@ -90,6 +97,9 @@ func (e *end) forget() { e.state, e.host.ends[e.id] = closed, nil }
 func (e *end) fail(why session.Refusal) {
 	if e.state == connecting || e.state == open {
 		e.forget()
+		if e.socket != nil {
+			e.socket.reset()
+		}
 		e.host.machine.Closed(e.host.now(), e.id, why)
 		e.host.touch()
 	}
@@ -122,6 +132,9 @@ func (e *end) opened() {
 	e.book()
 	e.host.machine.Opened(e.host.now(), e.id, e.terms())
 	e.host.touch()
+	if e.socket != nil {
+		e.socket.read() // what overtook the greeting
+	}
 }
 
 var vp8 = session.Format{Media: 96, RTX: 97, Parity: 98}
@@ -132,7 +145,7 @@ func (e *end) terms() session.Terms {
 	if e.dialled {
 		t.Remote = e.peer.address
 	}
-	if t.Formats[media.VP8] = vp8; e.request.Role == session.Pull {
+	if t.Formats[media.VP8] = vp8; e.request.Role == session.Pull || e.socket != nil {
 		t.Formats[media.VP8].Parity = 0
 	}
 	streams := map[session.Role]int{session.Watch: 1, session.Publish: e.request.Layers, session.Pull: media.MaxLayers}

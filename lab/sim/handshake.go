@@ -22,7 +22,7 @@ type carrier uint8
 
 const (
 	syn carrier = iota // repeated ever more rarely, and by spare connections; a frozen relay's kernel answers it
-	tcp
+	overTCP
 	ice
 	dtls
 )
@@ -34,14 +34,14 @@ var (
 	// a failure always does.
 	handshake = []exchange{
 		{60, 60, syn, time.Second, (*end).serveTCP},
-		{1650, 3900, tcp, 0, (*end).serveTCP},   // TLS 1.3, ML-KEM, two certificates
-		{1900, 1500, tcp, 0, (*end).serveOffer}, // POST
+		{1650, 3900, overTCP, 0, (*end).serveTCP},   // TLS 1.3, ML-KEM, two certificates
+		{1900, 1500, overTCP, 0, (*end).serveOffer}, // POST
 		iceCheck,
 		{220, 760, dtls, 120 * time.Millisecond, (*end).serveHello},
 		{620, 110, dtls, 120 * time.Millisecond, (*end).serveFinished},
 	}
 
-	httpDelete = exchange{600, 200, tcp, 0, (*end).serveDelete}
+	httpDelete = exchange{600, 200, overTCP, 0, (*end).serveDelete}
 )
 
 const (
@@ -59,8 +59,10 @@ func (e *end) connect(left []exchange) {
 		e.opened()
 		return
 	}
-	if e.stepped = e.host.Now(); len(left) == len(handshake) {
+	if e.stepped = e.host.Now(); left[0].by == syn {
 		e.began = e.stepped
+	} else if e.onWebSocket && e.socket == nil {
+		e.plug()
 	}
 	if left[0].by == ice { // which comes after the answer
 		e.answered, e.hurried = true, e.request.Hurries(e.host.Now()-e.began)
@@ -82,7 +84,7 @@ func (e *end) connect(left []exchange) {
 func (e *end) exchange(x exchange, done func(no *session.Refusal)) {
 	far, during, roundTrip, answered := e.far, e.state, e.roundTrip, false
 	send := func(from *end, size units.Bytes, client netip.AddrPort, effect func(netip.AddrPort)) {
-		if x.by == tcp {
+		if x.by == overTCP {
 			from.write(size, client, roundTrip, effect)
 		} else {
 			from.emit(size, client, x.by == syn && from.dialled, effect)
@@ -119,7 +121,7 @@ func (e *end) exchange(x exchange, done func(no *session.Refusal)) {
 	patience := x.patience
 	var try func()
 	try = func() {
-		if ask(connectLimit); x.by != tcp && !answered {
+		if ask(connectLimit); x.by != overTCP && !answered {
 			e.after(patience, during, try)
 		}
 		if x.by == syn {
@@ -195,7 +197,9 @@ func (e *end) serveDelete(netip.AddrPort) (bool, *session.Refusal) {
 func (e *end) hangUp() {
 	was := e.state
 	e.forget()
-	if was == open {
+	if e.socket != nil {
+		e.socket.close()
+	} else if was == open {
 		e.signal(closeNotify, e.client(), func(netip.AddrPort) { e.far.fail(session.Refusal{Reason: session.Ended}) })
 	}
 	if e.answered {

@@ -11,6 +11,7 @@ import (
 	"github.com/steadycast/steadycast/internal/wire"
 	"github.com/steadycast/steadycast/lab/record"
 	"github.com/steadycast/steadycast/lab/scenario"
+	"github.com/steadycast/steadycast/lab/tcp"
 	"github.com/steadycast/steadycast/lab/vtime"
 )
 
@@ -33,7 +34,8 @@ type host struct {
 
 	machine session.Machine // nil while no process runs
 	timer   *vtime.Timer
-	ends    []*end // by ID; nil once closed
+	ends    []*end    // by ID; nil once closed
+	sockets []*socket // a relay's
 
 	viewer  *viewer.Viewer // the machine, if it is one
 	fetched time.Duration  // the turn in which that was last sent for
@@ -144,6 +146,12 @@ func (h *host) Send(id session.ID, head, body []byte) {
 	if e == nil || e.state != open {
 		return
 	}
+	if e.socket != nil {
+		if video := !wire.IsRTCP(head); e.socket.write(head, body, video) && video {
+			h.tap(e, head, units.Bytes(len(head)+len(body))+messageOverhead+tcp.Headers)
+		}
+		return
+	}
 	size := units.Bytes(len(head)+len(body)) + session.Overhead
 	if wire.IsRTCP(head) {
 		size += srtcpIndex
@@ -168,10 +176,7 @@ func (h *host) tap(e *end, header []byte, size units.Bytes) {
 	switch to := e.peer; {
 	case h.Now() < 0:
 	case to.kind == scenario.Viewers:
-		h.sim.sink.Send(record.Send{
-			At: h.Now(), Viewer: to.index, Relay: h.index, Session: uint64(e.far.id), Camera: e.camera,
-			Kind: kind, Stamp: stamp, Size: size,
-		})
+		e.record(record.Send{At: h.Now(), Kind: kind, Stamp: stamp, Size: size})
 	default:
 		from := h.index
 		if h.kind == scenario.Cameras {
@@ -179,4 +184,10 @@ func (h *host) tap(e *end, header []byte, size units.Bytes) {
 		}
 		h.sim.sink.Carry(record.Carry{At: h.Now(), Camera: e.camera, From: from, To: to.index, Kind: kind, Stamp: stamp, Size: size})
 	}
+}
+
+// record completes a Send from a relay's end to its viewer.
+func (e *end) record(sent record.Send) {
+	sent.Viewer, sent.Relay, sent.Session, sent.Camera = e.peer.index, e.host.index, uint64(e.far.id), e.camera
+	e.host.sim.sink.Send(sent)
 }

@@ -45,20 +45,23 @@ func (r *relay) start() {
 	r.starts++
 	r.process = relays.New(r.now(), relays.Config{
 		Address: m.addresses[r.index], Peers: m.addresses, Capacity: m.scenario.RelayCapacity, Policy: m.Policy,
-		Sites: m.scenario.SiteList(netip.Addr.Unmap),
-		Rand:  rand.New(rand.NewPCG(m.scenario.Seed, r.starts<<32|uint64(r.index))),
+		TCP: r.host, Sites: m.scenario.SiteList(netip.Addr.Unmap),
+		Rand: rand.New(rand.NewPCG(m.scenario.Seed, r.starts<<32|uint64(r.index))),
 	}, r.host, busClient{m.bus, r})
 	r.machine = r.process
 	r.setWallClock()
 	r.touch()
 }
 
-// kill ends the process, and tells nobody.
+// kill ends the process, and tells nobody. Its kernel resets its WebSockets.
 func (r *relay) kill() {
 	for _, e := range r.ends {
 		if e != nil {
 			e.forget()
 		}
+	}
+	for _, s := range r.sockets {
+		s.reset()
 	}
 	r.process, r.machine, r.draining = nil, nil, false
 	unread := r.overdue

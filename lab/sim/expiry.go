@@ -1,0 +1,55 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/transport"
+	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/lab/vtime"
+)
+
+// expiry keeps a socket's video from outliving its lease, as package transport does.
+type expiry struct {
+	leaseEnds time.Duration
+	enforcer  *vtime.Timer // nil while there has been no lease
+}
+
+func (h *host) socketOf(id session.ID) *socket {
+	if e := h.ends[id]; e != nil {
+		return e.socket
+	}
+	return nil
+}
+
+// OverTCP implements feed.TCP.
+func (h *host) OverTCP(id session.ID) bool { return h.socketOf(id) != nil }
+
+// Unsent implements feed.TCP.
+func (h *host) Unsent(id session.ID) bool {
+	s := h.socketOf(id)
+	return s != nil && s.Unsent() > 0
+}
+
+// Expire implements feed.TCP.
+func (h *host) Expire(id session.ID, at units.Instant, lease time.Duration) {
+	s := h.socketOf(id)
+	if s == nil || lease == 0 {
+		return
+	}
+	if s.enforcer == nil {
+		s.enforcer = h.Timer(func() { h.whenAwake(s.enforce) })
+	}
+	s.leaseEnds = h.clock.When(max(at, 0).Sub(boot))
+	s.enforcer.Set(max(s.leaseEnds, h.Now()))
+	rtt, timeout := s.RoundTrip()
+	s.UserTimeout = transport.UserTimeout(lease, rtt, timeout)
+}
+
+func (s *socket) lapsed() bool { return s.enforcer != nil && s.end.host.Now() >= s.leaseEnds }
+
+func (s *socket) enforce() {
+	if s.lapsed() && s.HoldsMarked() {
+		s.reset()
+	}
+}
