@@ -27,6 +27,8 @@ type drillCommand struct {
 	Browser scenario.Program `enum:",chromium,firefox" default:"" help:"Use this for every viewer that is a browser: chromium or firefox."`
 	Policy  string           `enum:"steadycast,bounds,belief,plain-gcc,base-only" default:"steadycast" help:"What chooses layers: steadycast, or the baseline plain-gcc or base-only."`
 
+	KernelTCP bool `name:"kernel-tcp" hidden:"" help:"For scripts/kernel-drill."`
+
 	Relays []string   `group:"Relays that are already up" placeholder:"URL" help:"Use these, and start none. Faults are then yours to inflict."`
 	Token  string     `group:"Relays that are already up" env:"STEADYCAST_TOKEN" help:"One that may watch and publish every camera."`
 	Part   drill.Part `group:"Relays that are already up" placeholder:"I/N" help:"Run this machine's share of the clients, and write its verdict or its record for steadycast check."`
@@ -54,7 +56,7 @@ func (c *drillCommand) Run(ctx context.Context) error {
 		return err
 	}
 	options := drill.Options{
-		Command: []string{self, "drill-relay", c.Policy}, Logs: c.Out, Progress: os.Stderr,
+		Command: []string{self, "drill-relay", c.Policy}, Logs: c.Out, Progress: os.Stderr, KernelTCP: c.KernelTCP,
 		Relays: c.Relays, Token: c.Token, Part: c.Part, Start: c.Start,
 	}
 	if err := options.Check(s); err != nil {

@@ -62,6 +62,9 @@ func (w *wire) send(e *record.Send, c *camera) {
 	case record.Sealed:
 		w.bytes.Sealed += e.Size
 		return
+	case record.Resent:
+		w.bytes.Repair += e.Size
+		return
 	case record.Padding:
 		w.bytes.Padding += e.Size
 		return

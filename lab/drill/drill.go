@@ -31,6 +31,10 @@ type Options struct {
 	// Progress, if set, gets a line for each fault, and one now and then.
 	Progress io.Writer
 
+	// KernelTCP takes the connections of viewers on a WebSocket across their links on
+	// the kernel's TCP, and not the model's. It needs a network namespace of its own.
+	KernelTCP bool
+
 	// Relays, if set, are the URLs of relays that are already up, and Token is
 	// what clients show them. The drill then starts none and harms none: it
 	// records the scenario's faults on the word of whoever inflicts them.
@@ -53,6 +57,7 @@ type drill struct {
 	start      time.Time
 	playing    atomic.Bool // start is set; relays talk to each other before that
 	network    *link.Network
+	mirror     *link.Mirror // nil without KernelTCP
 	links      []*link.Link
 	backbones  []*link.Link // perfect until time zero
 	relays     []*node
@@ -82,6 +87,11 @@ func Run(ctx context.Context, s *scenario.Scenario, sink record.Sink, o Options)
 	d := &drill{Options: o, scenario: s, sink: sink, fail: fail, network: network, named: map[string]*node{}}
 	if d.Progress == nil {
 		d.Progress = io.Discard
+	}
+	if o.KernelTCP {
+		if d.mirror, err = network.NewMirror(); err != nil {
+			return Timing{}, fmt.Errorf("%w; run this with scripts/kernel-drill", err)
+		}
 	}
 	defer d.stopRelays()
 	if err := d.startRelays(ctx); err != nil {

@@ -1,8 +1,10 @@
 package drill
 
 import (
+	"path"
 	"strings"
 
+	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/lab/link"
 	"github.com/steadycast/steadycast/lab/record"
@@ -34,7 +36,24 @@ func (v *viewer) tapSealed(relay int, session uint64, camera int) link.Tap {
 	}
 }
 
-// tapWebSocket is a Gateway's WatchUpgrade.
-func (v *viewer) tapWebSocket(server string) link.Tap {
-	return v.tapSealed(v.relayAt(server).index, v.sessions.Add(1), int(v.asked.Load()))
+// tapWebSocket is a Gateway's WatchUpgrade. A drill's relays have no TLS, so
+// each datagram can be read as the relay writes it.
+func (v *viewer) tapWebSocket(server, target string) link.Tap {
+	name, _, _ := strings.Cut(path.Base(target), "?")
+	relay, id, camera := v.relayAt(server).index, v.sessions.Add(1), v.cameraNamed(name)
+	var repairs [128]bool
+	for _, format := range session.WebSocketTerms().Formats {
+		repairs[format.RTX] = true
+	}
+	sealed := v.tapSealed(relay, id, camera)
+	return func(at units.Instant, heading link.Heading, message []byte) {
+		switch p, isRTP := classify(message, &repairs); {
+		case message == nil && v.running(v.timeOf(at)):
+			v.sink.Send(record.Send{At: v.timeOf(at), Viewer: v.index, Relay: relay, Session: id, Camera: camera, Kind: record.Resent})
+		case isRTP && v.running(v.timeOf(at)):
+			v.sent(record.Send{At: v.timeOf(at), Relay: relay, Session: id, Camera: camera, Kind: p.kind, Stamp: p.stamp, Size: p.size})
+		case len(message) > 0 && message[0]>>6 != 2: // nor is it RTCP
+			sealed(at, heading, message)
+		}
+	}
 }

@@ -90,7 +90,8 @@ func classify(datagram []byte, repairs *[128]bool) (packet, bool) {
 }
 
 // cameraAsked returns the number of the camera that an offer is for.
-func (d *drill) cameraAsked(offer *http.Request) int {
-	name := path.Base(offer.URL.Path)
+func (d *drill) cameraAsked(offer *http.Request) int { return d.cameraNamed(path.Base(offer.URL.Path)) }
+
+func (d *drill) cameraNamed(name string) int {
 	return slices.IndexFunc(d.scenario.Cameras, func(c scenario.Camera) bool { return c.Name == name })
 }

@@ -42,8 +42,12 @@ func (v *viewer) join(ctx context.Context, g *link.Gateway, camera string) (play
 	if v.inspector != nil {
 		return v.inspector.join(ctx, g, camera)
 	}
+	carrier := client.UDP
+	if v.spec.OverTCP() {
+		carrier = client.WebSocket
+	}
 	return client.Watch(client.WatchConfig{
-		Relays: v.urls(), Camera: camera, Token: v.Token,
+		Relays: v.urls(), Camera: camera, Token: v.Token, Carrier: carrier,
 		ReportsPerSecond: v.spec.ReportsPerSecond, OnFrame: v.deliver, Network: clientNetwork(g, v.spec.Clock),
 	})
 }
@@ -56,6 +60,9 @@ func (v *viewer) run(ctx context.Context) {
 	g := v.gateway(&v.spec.Client, scenario.Viewers, v.index)
 	g.Bound = func(address netip.AddrPort) { v.public.Store(address, v) }
 	g.Watch, g.WatchUpgrade = v.tapSession, v.tapWebSocket
+	if v.spec.OverTCP() {
+		g.BlocksUDP, g.Mirror = true, v.mirror
+	}
 	v.ask(watches[0].Camera)
 	player, err := v.join(ctx, g, v.scenario.Cameras[watches[0].Camera].Name)
 	if err != nil {

@@ -41,8 +41,13 @@ type Gateway struct {
 	// It must not block.
 	Dropped func(at units.Instant, why netem.Verdict, offer *http.Request)
 	// WatchUpgrade, if set, is told of each connection that a server turns into a
-	// WebSocket, and may return a Tap for what the server writes to it from then on.
-	WatchUpgrade func(server string) Tap
+	// WebSocket, and may return a Tap for the binary messages that the server writes to it.
+	WatchUpgrade func(server, target string) Tap
+	// Mirror, if set, takes its connections across on the kernel's TCP. A WebSocket's Tap then
+	// sees each message as it leaves the server's kernel, and nil for each retransmission.
+	Mirror *Mirror
+	// BlocksUDP makes it a hotel's network, from which only a server's HTTP port can be reached.
+	BlocksUDP bool
 	// Resolve, if set, turns a server's host and port into the TCP address to
 	// connect to. With the empty string, the connection is refused.
 	Resolve func(server string) string
@@ -55,6 +60,8 @@ type Gateway struct {
 	public  netip.Addr
 	http    *http.Transport
 	tunnels map[*tunnel]bool
+
+	webSockets sync.Map // its keys are the streams that carry one
 }
 
 // Rebind moves the client's sessions to new ports, as a NAT or a handover does.
@@ -72,6 +79,9 @@ func (g *Gateway) Rebind(public netip.Addr) {
 	g.mu.Unlock()
 	for _, t := range tunnels {
 		t.rebind()
+	}
+	for s := range g.webSockets.Range {
+		s.(*stream).rebind()
 	}
 	g.CloseIdleConnections()
 }

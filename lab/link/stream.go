@@ -1,196 +1,200 @@
 package link
 
 import (
-	"bytes"
 	"context"
+	"errors"
+	"io"
 	"net"
-	"net/netip"
-	"sync"
-	"syscall"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/transport"
 	"github.com/steadycast/steadycast/internal/units"
-	"github.com/steadycast/steadycast/lab/netem"
+	"github.com/steadycast/steadycast/lab/tcp"
 )
 
 const (
-	tcpHeaders  units.Bytes = 20 + 32
-	segmentSize             = netem.MTU - tcpHeaders
-	flightSize              = 10 * segmentSize // the initial window of RFC 6928
-
-	firstTimeout   = time.Second // RFC 6298, before any round trip is known
-	leastTimeout   = 200 * time.Millisecond
-	longestTimeout = 4 * time.Second
-	// giveUp breaks a connection that gets nothing through. It is longer than a
-	// relay waits, so that it is never what tells the relay of a client's going.
-	giveUp = 65 * time.Second
+	// readAhead is how much is read that cannot yet be sent. It is more than a
+	// relay writes into a stall, so that each write is seen when it is made.
+	readAhead = 1 << 20
+	// maxEvents is a full window of segments each way. One more is a lost packet.
+	maxEvents = 4096
+	// maxUnread is how many runs of bytes wait for a socket that takes none. Beyond that, segments are lost.
+	maxUnread = 1024
 )
 
-// stream makes a TCP connection pay its way across a path. The bytes travel on
-// the machine's own TCP, but only once stand-ins of their size have crossed the
-// links, been lost, and been sent again. There is one flight under way in each
-// direction, which suits signalling and pages, not bulk.
+// stream carries a TCP connection across a path, as a proxy at each end of it
+// would: the machine's own TCP ends at once, and package tcp's model does the
+// crossing. So the server's kernel sees neither the link nor its stalls.
 type stream struct {
 	gateway   *Gateway
 	host      string
 	flow      uint32
 	ways      [2]*way // by Heading
 	roundTrip time.Duration
+
+	events chan func() // run on join's goroutine, which owns the sides
+	sides  [2]side     // by the heading in which each sends
 }
 
-// DialContext connects to a TCP address across the gateway's path.
-func (g *Gateway) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
-	s, server, err := g.connect(ctx, network, address)
-	if err != nil {
-		return nil, err
-	}
-	client, near := net.Pipe()
-	go s.join(near, server)
-	return client, nil
+// side is one of a stream's sockets, and the model's end that stands for it.
+type side struct {
+	tcp.End
+	conn   net.Conn
+	room   chan struct{} // lets it be read again
+	unread chan []byte   // closed once the far side's last byte is in it
+	// A close takes a place in the stream, as a FIN does. length is zero until then.
+	written, length, received int
+	wantsRoom, done           bool
 }
 
-func (g *Gateway) connect(ctx context.Context, network, address string) (*stream, net.Conn, error) {
-	s := &stream{gateway: g, host: address, flow: g.Path.network.flows.Add(1)}
-	s.ways[Up], s.ways[Down] = g.ways(g.Publishes, nil)
-	began := time.Now()
-	if !s.cross(ctx, Up, 0, firstTimeout) || !s.cross(ctx, Down, 0, firstTimeout) {
-		return nil, nil, &net.OpError{Op: "dial", Net: network, Err: context.DeadlineExceeded}
-	}
-	s.roundTrip = min(time.Since(began), firstTimeout)
-	if g.Resolve != nil {
-		if address = g.Resolve(address); address == "" {
-			return nil, nil, &net.OpError{Op: "dial", Net: network, Err: syscall.ECONNREFUSED}
-		}
-	}
-	var dialer net.Dialer
-	if server, err := netip.ParseAddrPort(address); err == nil {
-		dialer.LocalAddr = &net.TCPAddr{IP: g.source(server.Addr()).AsSlice()}
-	}
-	server, err := dialer.DialContext(ctx, network, address)
-	return s, server, err
-}
+func modelTime() time.Duration { return time.Duration(transport.Now()) }
 
-// join carries both directions until either end closes.
+// join carries both directions until both ends know that the connection is over.
 func (s *stream) join(client, server net.Conn) {
 	ctx, hangUp := context.WithCancel(s.gateway.Path.network.ctx)
-	context.AfterFunc(ctx, func() { client.Close(); server.Close() })
-	go func() { s.pump(ctx, Up, client, server); hangUp() }()
-	s.pump(ctx, Down, server, client)
-	hangUp()
-}
-
-func (s *stream) pump(ctx context.Context, heading Heading, from, to net.Conn) {
-	// Reading runs ahead, so that writes made together travel together.
-	chunks := make(chan []byte, 16)
-	go func() {
-		defer close(chunks)
-		var tap Tap
-		for {
-			chunk := make([]byte, 2*segmentSize)
-			n, err := from.Read(chunk)
-			if err != nil {
-				return
-			}
-			if watch := s.gateway.WatchUpgrade; tap != nil {
-				tap(transport.Now(), heading, chunk[:n])
-			} else if watch != nil && heading == Down && bytes.HasPrefix(chunk, []byte("HTTP/1.1 101 ")) {
-				tap = watch(s.host)
-			}
-			select {
-			case chunks <- chunk[:n]:
-			case <-ctx.Done():
-				return
-			}
-		}
-	}()
-	timeout := s.roundTrip + leastTimeout
-	for flight := range chunks {
-		for len(chunks) > 0 && units.Bytes(len(flight)) < flightSize {
-			flight = append(flight, <-chunks...)
-		}
-		if !s.cross(ctx, heading, units.Bytes(len(flight)), timeout) {
+	defer hangUp()
+	s.events = make(chan func(), maxEvents)
+	spy := &upgradeSpy{stream: s, client: server.LocalAddr().(*net.TCPAddr).AddrPort()}
+	for heading, conn := range [2]net.Conn{Up: client, Down: server} {
+		d := &s.sides[heading]
+		d.Sender, d.conn, d.room, d.unread = tcp.NewSender(modelTime(), s.roundTrip), conn, make(chan struct{}, 1), make(chan []byte, maxUnread)
+		d.UserTimeout = giveUp
+		go s.read(ctx, Heading(heading), spy)
+		go d.write(s.gateway.Path.network.ctx)
+		defer d.finish()
+	}
+	defer spy.forget()
+	for timer := time.NewTimer(0); !s.sides[Up].done || !s.sides[Down].done; {
+		select {
+		case event := <-s.events:
+			event()
+		case <-timer.C:
+		case <-ctx.Done():
 			return
 		}
-		if _, err := to.Write(flight); err != nil {
+		timer.Reset(min(s.flush(Up), s.flush(Down)) - modelTime())
+	}
+}
+
+func (s *stream) read(ctx context.Context, heading Heading, spy *upgradeSpy) {
+	d := &s.sides[heading]
+	for buffer := make([]byte, 32<<10); ; {
+		n, err := d.conn.Read(buffer)
+		spy.see(transport.Now(), heading, buffer[:n])
+		select {
+		case s.events <- func() { s.take(heading, buffer[:n], err) }:
+		case <-ctx.Done():
+		}
+		select {
+		case <-d.room:
+		case <-ctx.Done():
 			return
 		}
-		s.send(Up+Down-heading, 0, func() {}) // the acknowledgement's share of the way back
-	}
-	s.cross(ctx, heading, 0, timeout) // a close, too, is heard only if it gets through
-}
-
-// cross returns once every segment of size bytes has arrived, or false if ctx ends
-// or it gives up first.
-func (s *stream) cross(ctx context.Context, heading Heading, size units.Bytes, timeout time.Duration) bool {
-	ctx, cancel := context.WithTimeout(ctx, giveUp)
-	defer cancel()
-	var mu sync.Mutex
-	missing := map[units.Bytes]bool{0: true} // by offset
-	for offset := segmentSize; offset < size; offset += segmentSize {
-		missing[offset] = true
-	}
-	count, arrivals := len(missing), make(chan struct{}, len(missing))
-	for {
-		for offset := units.Bytes(0); offset == 0 || offset < size; offset += segmentSize {
-			mu.Lock()
-			wanted := missing[offset]
-			mu.Unlock()
-			if wanted {
-				s.send(heading, min(segmentSize, size-offset), func() {
-					mu.Lock()
-					defer mu.Unlock()
-					if missing[offset] {
-						missing[offset] = false
-						arrivals <- struct{}{}
-					}
-				})
-			}
-		}
-		for waiting := true; waiting; {
-			select {
-			case <-arrivals:
-				if count--; count == 0 {
-					return true
-				}
-			case <-time.After(timeout):
-				waiting, timeout = false, min(2*timeout, longestTimeout)
-			case <-ctx.Done():
-				return false
-			}
-		}
 	}
 }
 
-// send sends one segment. Cuts act at the server's end of the path.
-func (s *stream) send(heading Heading, payload units.Bytes, arrive func()) {
-	if heading == Down && s.gateway.cuts(s.host, Down) {
+// take takes what a read of a side's socket returned.
+func (s *stream) take(heading Heading, data []byte, err error) {
+	d := &s.sides[heading]
+	d.Write(data, false)
+	d.written += len(data)
+	switch {
+	case err == nil:
+		d.wantsRoom = true
+	case errors.Is(err, io.EOF):
+		d.Write([]byte{0}, false)
+		d.length = d.written + 1
+	default:
+		s.reset(heading)
+	}
+}
+
+// write passes on what has crossed, and then closes the socket.
+func (d *side) write(ctx context.Context) {
+	defer d.conn.Close()
+	defer context.AfterFunc(ctx, func() { d.conn.Close() })()
+	for data := range d.unread {
+		_, _ = d.conn.Write(data) // its reader finds out too
+	}
+}
+
+func (d *side) finish() {
+	if !d.done {
+		d.done = true
+		close(d.unread)
+	}
+}
+
+// flush sends what a side has due, and returns when it will have more.
+func (s *stream) flush(heading Heading) time.Duration {
+	d, back := &s.sides[heading], Up+Down-heading
+	if d.done {
+		return tcp.Never
+	}
+	next := d.Flush(modelTime(), func(segment tcp.Segment) {
+		s.send(heading, segment.Size(), func() { s.receive(back, segment) })
+	}, func(a tcp.Ack) {
+		s.send(heading, a.Size(), func() { s.sides[back].Acknowledge(modelTime(), a) })
+	})
+	if d.wantsRoom && d.Unsent() < readAhead {
+		d.wantsRoom = false
+		d.room <- struct{}{}
+	}
+	if d.Broken() {
+		s.sides[Up].finish()
+		s.sides[Down].finish()
+	}
+	return next
+}
+
+// receive takes a segment at the side that sends in heading.
+func (s *stream) receive(heading Heading, segment tcp.Segment) {
+	d, far := &s.sides[heading], &s.sides[Up+Down-heading]
+	if d.done {
+		s.reset(heading)
 		return
 	}
-	s.ways[heading].send(transport.Now(), s.flow, tcpHeaders+payload, nil, func([]byte) {
-		if heading == Down || !s.gateway.cuts(s.host, Up) {
-			arrive()
+	if len(d.unread) == cap(d.unread) {
+		return
+	}
+	data := d.Receiver.Receive(modelTime(), segment, nil)
+	d.received += len(data)
+	closed := len(data) > 0 && d.received == far.length
+	if closed {
+		data = data[:len(data)-1]
+	}
+	if len(data) > 0 {
+		d.unread <- data
+	}
+	if closed {
+		s.reset(heading)
+	}
+}
+
+// reset ends a side, with whatever it has yet to get across. The other hears of it if one packet gets through.
+func (s *stream) reset(heading Heading) {
+	s.sides[heading].finish()
+	s.send(heading, tcp.Headers, s.sides[Up+Down-heading].finish)
+}
+
+// send has join's goroutine call arrive, if a packet crosses.
+func (s *stream) send(heading Heading, size units.Bytes, arrive func()) {
+	s.cross(heading, size, func() {
+		select {
+		case s.events <- arrive:
+		default:
 		}
 	})
 }
 
-// Forward carries each connection that listener accepts to a TCP address across
-// the gateway's path. It returns when the network closes, and closes listener.
-func (g *Gateway) Forward(listener net.Listener, address string) {
-	ctx := g.Path.network.ctx
-	context.AfterFunc(ctx, func() { listener.Close() })
-	for {
-		client, err := listener.Accept()
-		if err != nil {
-			return
-		}
-		go func() {
-			s, server, err := g.connect(ctx, "tcp", address)
-			if err != nil {
-				client.Close()
-				return
-			}
-			s.join(client, server)
-		}()
+// cross sends one packet. Cuts act at the server's end of the path.
+func (s *stream) cross(heading Heading, size units.Bytes, arrive func()) {
+	if heading == Down && s.gateway.cuts(s.host, Down) {
+		return
 	}
+	s.ways[heading].send(transport.Now(), s.flow, size, nil, func([]byte) {
+		if heading == Down || !s.gateway.cuts(s.host, Up) {
+			arrive()
+		}
+	})
 }

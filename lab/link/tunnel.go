@@ -66,7 +66,7 @@ func (t *tunnel) run() {
 			renewed = at
 			_ = t.inner.SetReadDeadline(time.Now().Add(tunnelIdle))
 		}
-		if t.gateway.Loopback && !from.Addr().IsLoopback() {
+		if t.gateway.BlocksUDP || t.gateway.Loopback && !from.Addr().IsLoopback() {
 			return
 		}
 		if m := t.mappingOf(from); m != nil {

@@ -66,6 +66,7 @@ const (
 	Repair              // a retransmission
 	Padding             // a probe, with no frame in it
 	Sealed              // any of those, inside a carrier that hides which, and of what frame
+	Resent              // TCP sending again, or only now, some of those that were recorded when written
 )
 
 // Carry is one RTP packet on its way to a relay, from a camera or from another

@@ -80,7 +80,7 @@ func (s *socket) flush() {
 
 // tap records video that leaves later than it was written, so that one_feed is judged by the wire.
 func (s *socket) tap(segment tcp.Segment) {
-	e, sent := s.end, record.Send{At: segment.Sent, Kind: record.Sealed}
+	e, sent := s.end, record.Send{At: segment.Sent, Kind: record.Resent}
 	if segment.Again {
 		sent.Size = segment.Size() // the first sending was counted at its write
 	}
