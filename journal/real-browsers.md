@@ -54,9 +54,9 @@ The card is easier to decode than a real scene, since nothing moves. That flatte
 
 ## What a promise means for pixels
 
-On a clean link today's player had 13% of its frames decoded and never shown, in Chromium. Counting those as missed would cap good-picture time at 87%, and calling them gaps would break `decodable` 500 times a run.
+In one run on a clean link, Chromium decoded and never showed 13% of the player's frames. (It painted only 30 times a second; we did not find out why. Two more runs lost next to none.) Counting those as missed would cap good-picture time at 87%, and calling them gaps would break `decodable` 500 times a run.
 The promises say that a frame is delivered when it reaches the decoder, and the row of 20 proves that it did. So the checker takes the frames that an intact picture needed as delivered with it, and all else stays as it was.
-Smoothness still sees them: 79%, against the Go viewer's 95%. [The promises](../docs/promises.md#in-a-browser) have the rules, and every excuse.
+Smoothness still sees them: 79% in that run, against the Go viewer's 95%. [The promises](../docs/promises.md#in-a-browser) have the rules, and every excuse.
 
 A page with planted faults is in the tests, as a `<video>` and as an `OffscreenCanvas`: a freeze, 20 wrong bytes, and frames held for 450 ms.
 
@@ -71,11 +71,18 @@ Our first limit was 50 ms of that in any 200. It refused most of our trial runs 
 
 - **Firefox would not send to loopback**, though its preference for that was on. A page with no leave to use a camera gets only the default route. We first blamed the proxy, and built a way around it for nothing.
 - **The reader took a white margin for the card's first cell**, when it happened to be a cell wide, and saw no intact picture. It now tries every alignment.
+- **One picture in 143,000 was called damaged**, for 2 ms, on a link where the page dims and brightens several times a second. A half-painted picture was believed if it read the same as *any* earlier one, and a half-dimmed card
+  can read the same twice. It must now be the look just before. The record has no pixels, so that this was the cause is an inference.
 - A page that would not finish loading looked like a race at the browser's start, and got a retry. It was an empty `<video autoplay>`, which holds back the load event.
 
 ## What it found
 
-[The results](../docs/results.md#in-a-real-browser) agree with the outside measurements, link for link. Two things were new:
+[The results](../docs/results.md#in-a-real-browser) are close to the outside measurements: in Chromium 11 to 12% frozen at a round trip of 250 ms (theirs 7.5%), 6 to 13% with 1% loss (15%), 15 to 16% in bursts (14%),
+and no picture at 400 ms. Our jitter is harsher than theirs (10 to 14% against 5.6%), and our checker leaves a trace's outages out (1 to 2% against 7.9%). Three things were new:
 
+- **Firefox draws late frames under jitter**: 104 in one run. The player's gate stands before the decoder, and leaves too little for what follows.
 - **The page takes 5 s to its first picture at a round trip of 250 ms**, on a second visit too. Its twenty modules come with no leave to cache them, and import each other in turn.
 - **A hop starts again from the base layer**, in both browsers, where the Go viewer keeps what it has proven. With a hop every 20 s that breaks `steady`.
+
+In `sim`, the file's count of `base_flows` went from 37 to 51 to 63 as the model of CUBIC was refined, with no change to the system and none of the violations on that link. The groups share a relay, so one link's packets
+change the others' luck. Its rows among the known misses are of the last of those; to compare designs, use the survey.
