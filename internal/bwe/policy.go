@@ -61,11 +61,10 @@ func (p *Policy) Decide(now units.Instant, v *old.View) old.Decision {
 }
 
 func (p *Policy) choose(now units.Instant, v *old.View, d *old.Decision) {
-	stay := p.needs[d.Layer].Stay.To
-	if p.rate.settled == 0 {
-		p.rate.settled = p.needs[d.Layer].Climb.To // the first layer is sent on trust
+	if p.selector.Starved() {
+		p.rate.ceiling = 0 // any doubt goes to the picture
 	}
-	if p.target = p.Target(now, stay.Times(1.1)); p.Share.Rate != 0 {
+	if p.target = p.Target(now, p.needs[d.Layer].Stay.To); p.Share.Rate != 0 {
 		p.target = min(p.target, p.Share.Rate)
 	}
 	in := selector.Input{
@@ -87,11 +86,10 @@ func (p *Policy) probe(now units.Instant, v *old.View, in *selector.Input) probe
 		return p.Pad(now, s.PadTo, s.PadUntil.Sub(now))
 	}
 	if p.selector.Starved() {
-		least := need.Wire.Times(selector.Share * selector.Share)
-		return p.Probe(now, v.Gauge, need.Wire/2, v.Room, selector.Band{From: least})
+		return p.prober.Sip(now, need.Wire.Times(1.1))
 	}
 	var bands [media.MaxLayers]selector.Band
-	if layer > p.needs.Highest(media.Base) && !p.estimate.Elastic {
+	if layer > p.needs.Highest(media.Base) {
 		bands[0] = need.Stay
 	}
 	for l := p.selector.Next(now, in); l != media.NoLayer; l = p.selector.Above(now, in, l) {
@@ -108,13 +106,13 @@ func (p *Policy) pace(v *old.View, d *old.Decision) {
 	const longKeyframe = 150 * time.Millisecond
 	e, rung := &p.estimate, v.Ladder[max(d.Layer, p.selector.Layer())]
 	wire := selector.Wire(rung)
-	switch d.Tight = e.Limited; {
+	switch d.Tight, d.Even = e.Limited, e.Shallow; {
 	case e.Elastic:
 		d.Pace, d.Tight, d.Shared = wire.Times(1.5), true, true // a queue that is nearly full drops bursts
 	case e.Policed:
 		d.Pace = max(e.Likely.Times(0.97), wire.Times(1.05)) // the bucket may be empty
 	default:
-		d.Pace = max(e.Likely.Times(1.05), wire.Times(1.2))
+		d.Pace = max(e.Likely, wire.Times(1.2))
 	}
 	d.Pace = max(d.Pace, rung.Keyframe.Over(max(v.Room*3/4, longKeyframe)))
 }
@@ -141,7 +139,7 @@ func (p *Policy) why(now units.Instant, v *old.View, in *selector.Input) control
 }
 
 // Interrupt says that the relay was held up for a span, which spoils a probe.
-func (p *Policy) Interrupt(_, until units.Instant) { p.Estimator.Interrupt(until) }
+func (p *Policy) Interrupt(_, _ units.Instant) {}
 
 // Describe fills in the estimator's part of a Status.
 func (p *Policy) Describe(status *control.Status) {

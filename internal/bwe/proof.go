@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/steadycast/steadycast/internal/bwe/capacity"
+	"github.com/steadycast/steadycast/internal/bwe/selector"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/units"
 )
@@ -11,11 +12,11 @@ import (
 // proof is what a viewer carries from one relay to the next. It is not signed: a
 // viewer who forges it gets a layer that its link cannot carry, until GCC takes it away.
 type proof struct {
-	Target, Likely, Searched kbps
-	BucketKB                 uint16
-	Limited, Policed         bool
-	Layer                    media.Layer
-	Failures                 [media.MaxLayers]uint8
+	Low, Likely, Searched kbps
+	BucketKB              uint16
+	Limited, Policed      bool
+	Layer                 media.Layer
+	Failures              [media.MaxLayers]uint8
 }
 
 type kbps uint16
@@ -28,7 +29,7 @@ func (k kbps) rate() units.Bitrate { return units.Bitrate(k) * units.Kbps }
 func (p *Policy) Save() []byte {
 	e := &p.estimate
 	saved, _ := binary.Append(nil, binary.BigEndian, proof{ // cannot fail: every field has a fixed size
-		Target: inKbps(p.rate.settled), Likely: inKbps(e.Likely), Searched: inKbps(e.Searched), BucketKB: uint16(min(e.Bucket/1000, 1<<16-1)),
+		Low: inKbps(max(e.Low, p.needs[p.selector.Layer()].Stay.To.Times(1/selector.Share))), Likely: inKbps(e.Likely), Searched: inKbps(e.Searched), BucketKB: uint16(min(e.Bucket/1000, 1<<16-1)),
 		Limited: e.Limited, Policed: e.Policed, Layer: p.selector.Layer(), Failures: p.selector.Failures(),
 	})
 	return saved
@@ -40,9 +41,8 @@ func (p *Policy) Resume(now units.Instant, saved []byte) {
 	if _, err := binary.Decode(saved, binary.BigEndian, &was); err != nil {
 		return
 	}
-	p.rate.settled = was.Target.rate()
 	p.estimate = capacity.Estimate{
-		Low: was.Target.rate().Times(1 / 0.85), High: capacity.Unbounded, Likely: was.Likely.rate(), Limited: was.Limited,
+		Low: was.Low.rate(), High: capacity.Unbounded, Likely: was.Likely.rate(), Limited: was.Limited,
 		Bucket: units.Bytes(was.BucketKB) * 1000, Searched: was.Searched.rate(), Policed: was.Policed,
 	}
 	p.capacity.Resume(now, p.estimate)

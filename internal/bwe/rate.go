@@ -16,17 +16,17 @@ const heavyLoss = 0.10
 // creep upward, since there is no layer 8% higher to send: it rises at once to
 // what the capacity estimate vouches for.
 type rateController struct {
-	settled   units.Bitrate // the target while the link is not congested
+	ceiling   units.Bitrate // the least that the link has been found to end at, since it last carried more
 	served    units.Bitrate // by the link, while it is
 	congested bool
 }
 
 // report takes the detector's signal after a report.
-func (c *rateController) report(usage gcc.Usage, g *path.Gauge) {
+func (c *rateController) report(usage gcc.Usage, sending units.Bitrate, g *path.Gauge) {
 	overflowing := g.Loss.Recent() > heavyLoss && g.Loss.Overflowing()
 	switch busy := g.Busy.Rate(); {
 	case overflowing:
-		c.congested, c.served = true, g.Received()
+		c.congested, c.served = true, min(g.Received(), sending.Times(1-g.Loss.Recent()))
 		if busy != 0 {
 			c.served = min(c.served, busy)
 		}
@@ -40,9 +40,10 @@ func (c *rateController) report(usage gcc.Usage, g *path.Gauge) {
 // target returns the rate for a flow that needs so much to go on as it is.
 func (c *rateController) target(e *capacity.Estimate, needs units.Bitrate) units.Bitrate {
 	if c.congested {
-		c.settled = min(c.settled, needs)
 		return c.served.Times(gcc.Beta)
 	}
-	c.settled = min(max(c.settled, e.Low.Times(gcc.Beta)), e.High.Times(gcc.Beta))
-	return c.settled
+	if c.ceiling == 0 || e.High < c.ceiling || e.Low.Times(1.02) > c.ceiling {
+		c.ceiling = e.High
+	}
+	return min(max(needs, e.Low.Times(gcc.Beta)), c.ceiling.Times(gcc.Beta))
 }

@@ -14,11 +14,15 @@ const (
 	// An upper bound lasts for as long as the limit has stood where it is, within these.
 	// What has just taken the link is as likely to go as to stay.
 	highLastsLeast, highLastsMost = 1500 * time.Millisecond, 14 * time.Second
+	// congestedError is how far the rate that video is served at may be from the link's.
+	congestedError = 0.1
 	// moved is the factor between two limits that are not the same one.
 	moved = 1.25
 	// crossTraffic is how many times the flow's capacity the whole link may be. A queue
 	// that is shared with others grows that much more slowly for the same excess.
 	crossTraffic = 3
+	// unnoticed is the slope below which that is ignored, or no noisy link could be proved.
+	unnoticed = 0.05
 	// elasticShare is how much of a link may be counted on beside TCP. 85% of it is about half.
 	elasticShare = 0.58
 )
@@ -26,19 +30,22 @@ const (
 // Bounds is an Estimator that keeps the newest proof that the link carries a rate,
 // and the newest that it does not. The zero Bounds knows nothing.
 type Bounds struct {
-	known         Estimate
-	lowAt, highAt units.Instant
-	limitSince    units.Instant
-	cluster       cluster
-	delivered     units.Bytes // ever
-	rested        mark        // the newest cluster that found any bucket full
+	known                 Estimate
+	lowAt, highAt         units.Instant
+	limitSince            units.Instant
+	cluster               cluster
+	whole                 whole
+	lastLimit             units.Bitrate
+	lowBefore, widestSent units.Bitrate
+	widestAt              units.Instant
+	others                others
+	video                 units.Bitrate // that was being sent when the cluster began
+	delivered             units.Bytes   // ever
+	rested                mark          // the newest cluster that found any bucket full
 }
 
 // Observe implements Estimator.
 func (b *Bounds) Observe(now units.Instant, samples []path.Sample, g *path.Gauge) {
-	if elastic := g.Tide.Running; elastic != b.known.Elastic {
-		b.known.Elastic, b.highAt = elastic, 0
-	}
 	news := false
 	for i := range samples {
 		s := &samples[i]
@@ -46,17 +53,22 @@ func (b *Bounds) Observe(now units.Instant, samples []path.Sample, g *path.Gauge
 		if !s.Lost {
 			b.delivered += units.Bytes(s.Size)
 		}
-		if s.Train == 0 || s.At < b.cluster.last {
+		if b.others.add(s, g); s.Train == 0 || s.At < b.cluster.last {
 			continue
 		}
 		if s.Train != b.cluster.id {
 			if s.At.Sub(b.cluster.last) > deepestBucket {
 				b.rested = here
 			}
-			b.cluster = cluster{id: s.Train, start: here}
+			b.lowBefore = b.Estimate(now).Low
+			b.whole.next(s.At.Sub(b.cluster.last))
+			b.cluster, b.video = cluster{id: s.Train, start: here}, g.Tide.Usual()
 		}
 		b.cluster.add(s, here, g)
 		news = true
+	}
+	if b.others.elastic != b.known.Elastic {
+		b.known.Elastic, b.highAt, b.lowAt = b.others.elastic, 0, 0
 	}
 	if news {
 		b.weigh(now, g)
@@ -71,33 +83,70 @@ func (b *Bounds) weigh(now units.Instant, g *path.Gauge) {
 	if math.IsInf(stderr, 1) {
 		return
 	}
-	if e.Elastic {
-		b.weighShare(now, sent-g.Tide.Usual(), slope, stderr)
-		return
-	}
 	served, spread := c.served(g)
-	switch overflowing := c.overflowing(g); {
+	slowed, overflowing := slope > significance*stderr, c.overflowing(g)
+	through := sent.Times(1 / (1 + max(slope, 0)))
+	if e.Elastic {
+		// All that a cluster adds to a full link is queued or dropped, so that is its share of the whole.
+		overload := (1+slope)*float64(c.bytes)/float64(max(c.bytes-c.dropped, 1)) - 1
+		if overload > significance*stderr {
+			b.others.widest = sent.Times(1 / (1 + overload))
+			whole, stderr := b.whole.with(max(sent-b.video, sent/2), overload, stderr)
+			b.limit(now, whole.Times(elasticShare), stderr)
+			e.Low, b.lowAt = whole.Times(elasticShare*(1-stderr)), now
+			return
+		}
+	}
+	switch {
 	case served != 0 && spread < 1.0/(2*significance) && served.Times(1+significance*spread) < sent:
-		b.limit(now, served, spread)
+		b.slowedTo(now, served, spread)
 		b.measureBucket(served, g)
-		if e.Policed = overflowing && c.busy.queue < c.ahead+g.Margin(); e.Policed {
-			e.Searched = served
+		unqueued := overflowing && c.busy.queue < c.ahead+g.Margin()
+		if e.Policed, e.Shallow = unqueued && e.Bucket > 0, unqueued && e.Bucket == 0; unqueued {
 			b.prove(now, served.Times(1-confidence*spread))
+		}
+		if e.Policed {
+			e.Searched = served
 			return
 		}
 	case overflowing:
 		return
-	case slope > significance*stderr:
-		b.limit(now, sent.Times(1/(1+slope)), stderr/(1+slope))
+	case slowed || e.Limited && slope > stderr && agree(through, e.Likely, stderr/(1+slope)) && sent > e.Likely.Times(2):
+		b.slowedTo(now, through, stderr/(1+slope))
 	case !e.Limited:
 		e.Likely = max(e.Likely, sent.Times(1/(1+max(0, slope+confidence*stderr))))
+		b.others.widest = max(b.others.widest, e.Likely)
 	}
 
 	// What the link took, less what its bucket and its queue may have held.
 	took := c.bytes - max(0, c.dropped-units.Bytes(3*g.Loss.Usual()*float64(c.bytes)))
-	over := time.Duration(float64(c.length()) * (1 + max(0, crossTraffic*max(0, slope)+confidence*stderr)))
+	growth := max(0, slope+confidence*stderr)
+	growth += (crossTraffic - 1) * max(0, slope-confidence*stderr, growth-unnoticed)
+	over := time.Duration(float64(c.length()) * (1 + growth))
 	e.Searched = max(e.Searched, took.Over(over+deepestBucket))
+	e.Low = b.lowBefore // a cluster has one reading, its latest
 	b.prove(now, min((took-e.Bucket).Over(over), e.Searched))
+}
+
+// slowedTo takes the rate at which the link served the newest cluster.
+//
+// That is the capacity on a link that carries nothing else. In a queue shared with
+// others a faster cluster is served faster, and what it lost of its rate was lost
+// by the whole link's traffic alike.
+func (b *Bounds) slowedTo(now units.Instant, served units.Bitrate, stderr float64) {
+	sent := b.cluster.rate()
+	if least := served.Times(1 - confidence*stderr); now.Sub(b.widestAt) > highLastsMost || least > b.others.widest || served < b.others.widest.Times(0.95) && sent > b.widestSent.Times(0.8) {
+		b.others.widest, b.widestAt, b.widestSent = least, now, sent
+	} else if wider := float64(b.others.widest) / float64(served); wider > 1 && sent < served.Times(moved) {
+		served, stderr = sent-(sent-served).Times(wider), stderr*wider
+	}
+	b.limit(now, served, stderr)
+}
+
+// agree reports whether two rates may be the same, given the standard error of one.
+func agree(a, b units.Bitrate, stderr float64) bool {
+	by := moved + confidence*stderr
+	return a < b.Times(by) && b < a.Times(by)
 }
 
 // measureBucket finds how much passed ahead of the link's rate before it became busy.
@@ -105,19 +154,10 @@ func (b *Bounds) weigh(now units.Instant, g *path.Gauge) {
 func (b *Bounds) measureBucket(served units.Bitrate, g *path.Gauge) {
 	const packet = 1500
 	c, e := &b.cluster, &b.known
-	if ahead := max(c.aheadOf(served, c.start), c.aheadOf(served, b.rested)); ahead > 2*packet+served.In(g.Margin()) {
+	if ahead := max(c.aheadOf(served, c.start), c.aheadOf(served, b.rested)); ahead > 2*packet+served.In(g.Margin()+2*g.Noise) {
 		e.Bucket = max(e.Bucket, ahead)
 	}
 	e.Searched = Unbounded
-}
-
-// weighShare takes a cluster that was added to a full link. All of the addition
-// goes into the queue, so the slope is its share of the whole.
-func (b *Bounds) weighShare(now units.Instant, added units.Bitrate, slope, stderr float64) {
-	if slope > significance*stderr && added > 0 {
-		b.limit(now, added.Times(elasticShare/slope), stderr/slope)
-		b.prove(now, added.Times(elasticShare/(slope+stderr)))
-	}
 }
 
 // prove takes a rate that the link has just carried.
@@ -137,25 +177,31 @@ func (b *Bounds) prove(now units.Instant, rate units.Bitrate) {
 // limit takes a rate at which the link has just been found to end, and its standard error.
 func (b *Bounds) limit(now units.Instant, rate units.Bitrate, stderr float64) {
 	e := &b.known
-	if !e.Limited || rate > e.Likely.Times(moved) || e.Likely > rate.Times(moved) {
+	same := agree(rate, b.lastLimit, stderr)
+	if !same {
 		b.limitSince = now
 	}
-	e.High, e.Likely, e.Limited, b.highAt = rate.Times(1+confidence*stderr), rate, true, now
+	e.High, b.highAt, b.lastLimit = rate.Times(1+confidence*stderr), now, rate
+	if precise := stderr < congestedError; precise || !same || !e.Limited {
+		e.Likely, e.Limited = rate, precise
+	}
 	if e.Low > e.High {
-		e.Low = 0
+		e.Low, b.lowBefore = 0, 0
 	}
 }
 
 // Congested implements Estimator.
 func (b *Bounds) Congested(now units.Instant, served units.Bitrate, g *path.Gauge) {
-	e := &b.known
-	e.Low, e.Likely, e.Limited, b.limitSince = 0, served, true, now
+	if !b.known.Elastic {
+		b.known.Low, b.lowBefore, b.widestAt = 0, 0, 0
+		b.limit(now, served, congestedError)
+	}
 }
 
 // Estimate implements Estimator.
 func (b *Bounds) Estimate(now units.Instant) Estimate {
 	e := b.known
-	if now.Sub(b.lowAt) > lowLasts && (!e.Policed || now.Sub(b.lowAt) > highLastsMost) {
+	if now.Sub(b.lowAt) > lowLasts && (!e.Policed && !e.Elastic || now.Sub(b.lowAt) > highLastsMost) {
 		e.Low = 0
 	}
 	if b.highAt == 0 || now.Sub(b.highAt) > min(max(b.highAt.Sub(b.limitSince), highLastsLeast), highLastsMost) {
@@ -166,5 +212,5 @@ func (b *Bounds) Estimate(now units.Instant) Estimate {
 
 // Resume implements Estimator.
 func (b *Bounds) Resume(now units.Instant, e Estimate) {
-	b.known, b.lowAt, b.highAt, b.limitSince = e, now, now, now
+	b.known, b.lowAt, b.highAt, b.limitSince, b.others.widest = e, now, now, now, e.Likely
 }

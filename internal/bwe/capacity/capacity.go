@@ -48,6 +48,8 @@ type Estimate struct {
 	Searched units.Bitrate
 	// Policed says that the link drops what is over its limit, with no queue first.
 	Policed bool
+	// Shallow says that its queue holds only a packet or two, so it drops any burst.
+	Shallow bool
 	// Elastic says that traffic which gives way, such as TCP, keeps the link full.
 	Elastic bool
 }

@@ -116,7 +116,7 @@ func (c *cluster) overflowing(g *path.Gauge) bool {
 // standard error as a share of that.
 func (c *cluster) served(g *path.Gauge) (rate units.Bitrate, stderr float64) {
 	b := &c.busy
-	perMegabit, stderr := b.service.fit(b.to-b.from, jitter(g))
+	perMegabit, stderr := b.service.fit(b.to-b.from, g.Noise)
 	if perMegabit <= 0 {
 		return 0, stderr
 	}

@@ -6,6 +6,7 @@
 package probe
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/bwe/capacity"
@@ -52,14 +53,15 @@ type Prober struct {
 	final   bool // the cluster is long enough to settle the question
 
 	// What has been reported of it.
-	heard       units.Instant // when the newest of its packets was sent
-	ahead, peak time.Duration // queueing delays
-	sent        units.Bytes
-	done        bool
+	first, heard units.Instant // when its packets were sent
+	usual, queue time.Duration // queueing delays: the link's own, and the newest
+	sent, lost   units.Bytes
+	done         bool
 
-	excess units.Bytes // beyond the video, that the next may send
-	rest   time.Duration
-	next   units.Instant
+	excess    units.Bytes // beyond the video, that the next may send
+	shortfall float64     // by which the sender last failed to reach a cluster's rate
+	rest      time.Duration
+	next      units.Instant
 }
 
 // Observe takes the samples of one report.
@@ -72,10 +74,13 @@ func (p *Prober) Observe(samples []path.Sample) {
 		case s.Train != p.cluster.ID:
 			p.done = p.done || s.At > p.cluster.Until || p.heard != 0 && s.At > p.heard
 		case s.At >= p.heard:
+			p.first = cmp.Or(p.first, s.At)
 			p.heard, p.sent = s.At, p.sent+units.Bytes(s.Size)
 			p.done = p.done || p.sent >= p.cluster.Size
-			if !s.Lost && !s.Doubtful {
-				p.ahead, p.peak = min(p.ahead, s.Queue), max(p.peak, s.Queue)
+			if s.Lost {
+				p.lost += units.Bytes(s.Size)
+			} else if !s.Doubtful {
+				p.queue = s.Queue
 			}
 		}
 	}
@@ -87,7 +92,7 @@ func (p *Prober) Searching() bool { return p.cluster.ID != 0 || p.excess != 0 }
 // Advance returns the cluster to send now, if any.
 func (p *Prober) Advance(now units.Instant, q Question, e *capacity.Estimate, g *path.Gauge) Cluster {
 	if p.cluster.ID != 0 {
-		if q.Edge == (capacity.Edge{}) || !e.Straddles(p.asked) || p.peak-p.ahead > harmless+4*g.Noise {
+		if q.Edge == (capacity.Edge{}) || !e.Straddles(p.asked) || p.queue-p.usual > harmless+4*g.Noise || p.overflowed(e) {
 			p.Stop(now)
 		}
 		if !p.done && now.Sub(p.cluster.Until) < unheard {
@@ -97,7 +102,7 @@ func (p *Prober) Advance(now units.Instant, q Question, e *capacity.Estimate, g 
 	}
 	if q.Edge == (capacity.Edge{}) {
 		p.excess = 0
-	} else if now >= p.next && g.Queue < g.Usual()+g.Margin() {
+	} else if now >= p.next && g.Queue < g.Usual()+g.Margin()/2 && q.Spare > harmless {
 		p.begin(now, q, e, g)
 	}
 	return p.cluster
@@ -105,6 +110,14 @@ func (p *Prober) Advance(now units.Instant, q Question, e *capacity.Estimate, g 
 
 // Stop ends the sending of a cluster. What was sent still counts.
 func (p *Prober) Stop(now units.Instant) { p.cluster.Until = min(p.cluster.Until, now) }
+
+// Sip pads at rate for half of the time, on a link that is being sent nothing else.
+func (p *Prober) Sip(now units.Instant, rate units.Bitrate) Cluster {
+	if now.Sub(p.cluster.Until) >= shortest {
+		p.Pad(now, rate, shortest)
+	}
+	return p.cluster
+}
 
 // Until returns when the cluster under way ends, or zero if there is none.
 func (p *Prober) Until() units.Instant { return p.cluster.Until }
@@ -116,7 +129,7 @@ func (p *Prober) Pad(now units.Instant, rate units.Bitrate, length time.Duration
 	size := min(max(rate.In(min(length/leastPackets, longestWait)), 150), 1200)
 	p.id = p.id%255 + 1
 	p.cluster = Cluster{ID: p.id, Rate: rate, Until: now.Add(length), Size: rate.In(length), Packet: size}
-	p.heard, p.sent, p.ahead, p.peak, p.done = 0, 0, time.Hour, 0, false
+	p.first, p.heard, p.sent, p.lost, p.queue, p.done = 0, 0, 0, 0, 0, false
 	return p.cluster
 }
 
@@ -127,6 +140,8 @@ func (p *Prober) begin(now units.Instant, q Question, e *capacity.Estimate, g *p
 	hidden := edge.TimeFor(e.Hidden(edge))
 	length := max(min(max(perNoise*g.Noise, perBucket*edge.TimeFor(e.Bucket), shortest), longest), hidden/(steepest-1))
 	rate := edge.Times(1.03 + float64(hidden+3*g.Noise)/float64(length))
+	rate = max(rate, min(e.Likely.Times(0.95), edge.Times(1.15))) // where there was room to spare, that shows sooner
+	rate = rate.Times(1 + p.shortfall)
 	if e.Policed || e.Elastic {
 		rate = edge.Times(steepest)
 	}
@@ -142,7 +157,10 @@ func (p *Prober) begin(now units.Instant, q Question, e *capacity.Estimate, g *p
 	if p.final = bearable >= length || e.Policed; !p.final {
 		length = bearable
 	}
-	p.asked = q.Edge
+	p.asked, p.usual = q.Edge, min(g.Usual(), 3*g.Noise)
+	if e.Elastic {
+		p.usual = g.Queue
+	}
 	p.Pad(now, rate, length)
 	p.cluster.Until = p.cluster.Until.Add(pacerWait)
 	if e.Policed {
@@ -150,10 +168,24 @@ func (p *Prober) begin(now units.Instant, q Question, e *capacity.Estimate, g *p
 	}
 }
 
+// overflowed reports whether a queue has dropped much of the cluster, and so of the video in it.
+func (p *Prober) overflowed(e *capacity.Estimate) bool {
+	return !e.Policed && p.queue > p.usual+harmless/growth && p.lost > p.sent/8+2*p.cluster.Packet || e.Elastic && p.lost > 0
+}
+
 // conclude sizes the next cluster by the queue that this one built.
 func (p *Prober) conclude(now units.Instant, q Question, e *capacity.Estimate, g *path.Gauge) {
 	sent := max(p.cluster.Rate-q.Sending, 0).In(p.cluster.Rate.TimeFor(p.sent))
-	rise := max(p.peak-p.ahead-2*g.Noise, harmless/growth)
+	if took := p.heard.Sub(p.first); took >= shortest/2 {
+		p.shortfall = min(max(0, float64(p.cluster.Rate)/float64(p.sent.Over(took))-1), 0.5)
+	}
+	rise := max(p.queue-p.usual-2*g.Noise, harmless/growth)
+	if e.Limited && p.cluster.Rate > e.Likely {
+		rise = max(p.queue-p.usual, harmless/2) // most likely it still ends there, and noise has hidden that
+	}
+	if p.overflowed(e) {
+		rise = 2 * harmless
+	}
 	p.cluster, p.excess = Cluster{}, sent*units.Bytes(harmless)/units.Bytes(rise)
 	switch {
 	case !e.Straddles(p.asked):

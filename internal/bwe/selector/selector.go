@@ -18,9 +18,9 @@ const (
 	mostArrears = media.Deadline
 	// A layer that gets through, but is over the target, is left after so long. It
 	// does no harm meanwhile, and most other traffic is over by then.
-	tolerated = 8 * time.Second
+	tolerated = 12 * time.Second
 	// The base layer is given up only for so much: a radio is often that slow for a moment.
-	starveAfter = 3 * time.Second
+	starving, starveAfter = 0.25, 3 * time.Second
 	// A layer whose picture breaks mostBreaks times more than once in breakEvery does not work.
 	mostBreaks, breakEvery = 2.7, 3 * time.Second
 	// reaction is the time from choosing a lower layer to sending its keyframe.
@@ -42,13 +42,16 @@ type Input struct {
 
 // Selector chooses a layer. The zero Selector starts on the base layer.
 type Selector struct {
-	layer   media.Layer
-	starved bool
-	memory  memory
+	layer     media.Layer
+	starved   bool
+	memory    memory
+	before    memory // the last step down
+	reprieved units.Instant
 
 	decided   units.Instant
 	arrears   time.Duration // the queue that the layer has built, by the target's account
 	overSince units.Instant // it has been over the target
+	fed       units.Instant // when it was last not far over
 	broken    units.Instant
 	breaks    float64
 }
@@ -56,6 +59,9 @@ type Selector struct {
 // Select returns the layer to send, or NoLayer if the link cannot carry any.
 func (s *Selector) Select(now units.Instant, in *Input, random *rand.Rand) media.Layer {
 	elapsed := min(now.Sub(s.decided), reaction)
+	if s.decided == 0 {
+		s.move(now, s.layer)
+	}
 	s.decided = now
 	s.layer = in.Needs.Highest(min(s.layer, in.Cap))
 	need := &in.Needs[s.layer]
@@ -75,16 +81,26 @@ func (s *Selector) Select(now units.Instant, in *Input, random *rand.Rand) media
 		s.breaks, s.broken = max(0, s.breaks-float64(since)/float64(breakEvery))+1, in.Broken
 	}
 
+	if behind < starving {
+		s.fed = now
+	}
+
 	lowest := s.layer == in.Needs.Highest(media.Base)
 	switch {
-	case lowest && s.arrears > starveAfter/2 && now.Sub(s.overSince) > starveAfter:
+	case lowest && now.Sub(s.fed) > starveAfter && now.Sub(in.Broken) < starveAfter/3:
 		s.starved = true
+		return media.NoLayer
 	case lowest && s.arrears > mostArrears:
 		s.memory.troubled(now)
 	case !lowest && (s.arrears > mostArrears || s.arrears > reaction/4 && in.Spare < reaction ||
 		now.Sub(s.overSince) > tolerated || s.breaks >= mostBreaks):
+		s.before = s.memory
 		s.move(now, in.Needs.Within(s.layer-1, in.Target))
 		s.memory.fail(now, s.layer+1, random)
+	case in.Sending > s.layer && in.Sending <= in.Cap && in.Target >= in.Needs[in.Sending].Wire && now.Sub(s.reprieved) > breakEvery:
+		// The link has come back before the lower layer's keyframe did.
+		s.memory, s.reprieved = s.before, now
+		s.move(now, in.Sending)
 	case !in.Rising:
 		for l := s.Next(now, in); l != media.NoLayer && in.Target >= in.Needs[l].Climb.From; l = s.Next(now, in) {
 			s.move(now, l)
@@ -121,5 +137,5 @@ func (s *Selector) Resume(now units.Instant, l media.Layer, failures [media.MaxL
 }
 
 func (s *Selector) move(now units.Instant, l media.Layer) {
-	s.layer, s.arrears, s.overSince, s.breaks = l, 0, now, 0
+	s.layer, s.arrears, s.overSince, s.fed, s.breaks = l, 0, now, now, 0
 }

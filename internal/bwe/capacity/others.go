@@ -1,0 +1,82 @@
+package capacity
+
+import (
+	"math"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/path"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// A step holds the first packet of a few frames, which has waited behind none of ours.
+	step = 100 * time.Millisecond
+	// The queue's habit is judged over occupancyMemory. It is others' above the
+	// first of these shares of the time, and until it is under the second.
+	occupancyMemory          = 4 * time.Second
+	elasticFrom, elasticUpTo = 0.45, 0.15
+	// leastStanding is the queue that CoDel allows, which TCP then keeps.
+	leastStanding = 4 * time.Millisecond
+)
+
+// others notices traffic that keeps a link full, and gives way.
+//
+// Traffic at a rate of its own either leaves the queue empty or overflows it. Only
+// traffic that looks for the limit, as TCP does, keeps a queue standing that our own
+// packets do not explain, while those still get through.
+type others struct {
+	elastic   bool
+	occupancy float64 // the share of recent steps in which such a queue stood
+
+	widest units.Bitrate // the link is at least this fast
+	own    time.Duration // the queue that our packets alone would make at that rate
+	sent   units.Instant
+
+	began units.Instant // the step
+	least time.Duration // of others' queue in it
+}
+
+func (o *others) add(s *path.Sample, g *path.Gauge) {
+	if s.Lost || s.At < o.sent || o.widest == 0 {
+		return
+	}
+	o.own = min(max(o.own-s.At.Sub(o.sent), 0)+o.widest.TimeFor(units.Bytes(s.Size)), s.Queue)
+	o.sent = s.At
+	if s.Doubtful {
+		return
+	}
+	o.least = min(o.least, s.Queue-o.own)
+	if s.At.Sub(o.began) < step {
+		return
+	}
+	stood := 0.0
+	if o.least > leastStanding+4*g.Noise && g.Loss.Recent() < 0.2 {
+		stood = 1
+	}
+	o.occupancy += (stood - o.occupancy) * float64(step) / float64(occupancyMemory)
+	o.elastic = o.occupancy > elasticFrom || o.elastic && o.occupancy > elasticUpTo
+	o.began, o.least = s.At, time.Hour
+}
+
+// whole is the rate of a link that others keep full, as a mean over clusters.
+// Any one may have met TCP as it backed off.
+type whole struct{ before, newest weighted }
+
+// weighted is a sum of overloads for each megabit a second that was added, and of their weights.
+type weighted struct{ sum, weight float64 }
+
+// next begins another cluster, so long after the last.
+func (w *whole) next(after time.Duration) {
+	const memory = 30 * time.Second
+	kept := float64(memory) / float64(memory+after)
+	*w = whole{before: weighted{kept * (w.before.sum + w.newest.sum), kept * (w.before.weight + w.newest.weight)}}
+}
+
+// with takes the newest cluster's reading, and returns the rate and its relative standard error.
+func (w *whole) with(added units.Bitrate, overload, stderr float64) (units.Bitrate, float64) {
+	const sawtooth = 0.2 // the error that TCP's own changes of rate make
+	weight := 1 / (sawtooth*sawtooth + stderr*stderr/(overload*overload))
+	w.newest = weighted{weight * overload * float64(units.Mbps) / float64(added), weight}
+	weight += w.before.weight
+	return units.Mbps.Times(weight / (w.before.sum + w.newest.sum)), 1 / math.Sqrt(weight)
+}
