@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/klauspost/reedsolomon"
-
 	"github.com/steadycast/steadycast/internal/media"
 )
 
@@ -141,7 +139,7 @@ func (d *Decoder) solve(found func(Packet)) {
 		pivot := rest[i]
 		rest[0], rest[i] = pivot, rest[0]
 		if pivot[column] != 1 {
-			field.GalMulSlice(reedsolomon.Inv(pivot[column]), pivot[:], pivot[:])
+			field.GalMulSlice(inverse(pivot[column]), pivot[:], pivot[:])
 		}
 		for _, e := range d.equations {
 			if e != pivot && e[column] != 0 {

@@ -9,8 +9,6 @@ package parity
 import (
 	"encoding/binary"
 
-	"github.com/klauspost/reedsolomon"
-
 	"github.com/steadycast/steadycast/internal/media"
 )
 
@@ -38,11 +36,9 @@ type Packet struct {
 	Payload     []byte
 }
 
-var field reedsolomon.LowLevel
-
 // weight is a packet's coefficient in a row: an entry of a Cauchy matrix, all of
 // whose square parts can be inverted. Rows start at columns, so it is never 1/0.
-func weight(row byte, seq uint16) byte { return reedsolomon.Inv(row ^ byte(seq%columns)) }
+func weight(row byte, seq uint16) byte { return inverse(row ^ byte(seq%columns)) }
 
 // addTo adds p's symbol, times factor, to sum.
 func (p *Packet) addTo(sum []byte, factor byte) {
