@@ -9,7 +9,6 @@ package control
 
 import (
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 )
 
@@ -50,12 +49,8 @@ func Parse(datagram []byte) (kind Kind, body []byte, ok bool) {
 	return Kind(datagram[0] & 0x1f), datagram[headerSize:], true
 }
 
-// AppendJSON appends a message of a JSON kind to b.
-func AppendJSON(b []byte, kind Kind, message any) []byte {
-	body, err := json.Marshal(message)
-	if err != nil {
-		panic("control: " + err.Error()) // only a bug in a message's type can cause this
-	}
+// appendPadded appends a message whose body is JSON, to which spaces make no difference.
+func appendPadded(b []byte, kind Kind, body []byte) []byte {
 	for len(body)%4 != 0 {
 		body = append(body, ' ')
 	}

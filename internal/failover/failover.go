@@ -8,7 +8,6 @@ package failover
 
 import (
 	"cmp"
-	"encoding/json"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -223,8 +222,8 @@ func (ls *Lines) Receive(now units.Instant, l *Line, kind control.Kind, body []b
 		}
 		return err == nil && l.heard(now, pong)
 	case control.KindRoute:
-		var route control.Route
-		if json.Unmarshal(body, &route) != nil || route.Version < l.Route.Version {
+		route, err := control.ParseRoute(body)
+		if err != nil || route.Version < l.Route.Version {
 			return false
 		}
 		if route.CutOff && !l.Route.CutOff {

@@ -141,7 +141,7 @@ func (ls *Lines) warnOfDial(l *Line) {
 }
 
 // Send sends a control message of a JSON kind.
-func (ls *Lines) Send(l *Line, kind control.Kind, message any) {
-	ls.buffer = control.AppendJSON(ls.buffer[:0], kind, message)
+func (ls *Lines) Send(l *Line, kind control.Kind, message control.Message) {
+	ls.buffer = control.Append(ls.buffer[:0], kind, message)
 	ls.shell.Send(l.Session, ls.buffer, nil)
 }

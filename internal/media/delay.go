@@ -2,8 +2,8 @@ package media
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/units"
@@ -35,7 +35,7 @@ type SourceDelay struct {
 // delayPart is one part of a SourceDelay, in words.
 type delayPart struct {
 	length        time.Duration
-	cause, remedy string // the cause has a verb for the length
+	cause, remedy string // the length goes where the cause has %v
 }
 
 func (d SourceDelay) parts() [7]delayPart {
@@ -71,7 +71,7 @@ func (d SourceDelay) Explain() (cause, remedy string) {
 	if largest.length == 0 {
 		return "", ""
 	}
-	return fmt.Sprintf(largest.cause, largest.length.Round(time.Millisecond)), largest.remedy
+	return strings.Replace(largest.cause, "%v", largest.length.Round(time.Millisecond).String(), 1), largest.remedy
 }
 
 // Plausible reports whether d is safe to add up. It may have come from anybody.

@@ -3,8 +3,8 @@
 package units
 
 import (
-	"fmt"
 	"math"
+	"strconv"
 	"time"
 )
 
@@ -57,12 +57,12 @@ func (r Bitrate) TimeFor(b Bytes) time.Duration {
 }
 
 func (r Bitrate) String() string {
+	unit, name := Kbps, "kbps"
 	switch {
 	case r >= Gbps:
-		return fmt.Sprintf("%.4gGbps", float64(r)/float64(Gbps))
+		unit, name = Gbps, "Gbps"
 	case r >= Mbps:
-		return fmt.Sprintf("%.4gMbps", float64(r)/float64(Mbps))
-	default:
-		return fmt.Sprintf("%.4gkbps", float64(r)/float64(Kbps))
+		unit, name = Mbps, "Mbps"
 	}
+	return strconv.FormatFloat(float64(r)/float64(unit), 'g', 4, 64) + name
 }

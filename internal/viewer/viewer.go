@@ -3,7 +3,6 @@
 package viewer
 
 import (
-	"encoding/json"
 	"math/rand/v2"
 	"time"
 
@@ -168,13 +167,11 @@ func (v *Viewer) Receive(now, arrived units.Instant, id session.ID, datagram []b
 			v.videoAt = now
 		}
 	case kind == control.KindStatus:
-		var status control.Status
-		if json.Unmarshal(body, &status) == nil {
-			v.stats.Source = status.Source
+		if source, err := control.ParseSource(body); err == nil {
+			v.stats.Source = source
 		}
 	case kind == control.KindProof:
-		var proof control.Proof
-		if json.Unmarshal(body, &proof) == nil {
+		if proof, err := control.ParseProof(body); err == nil {
 			v.proof.link = proof.Link
 		}
 	}
@@ -189,7 +186,7 @@ func (v *Viewer) askAboutSource(now units.Instant, l *failover.Line) {
 		v.stats.Source = nil
 	} else if now >= v.statusAt {
 		v.statusAt = now.Add(time.Second)
-		v.lines.Send(l, control.KindStatus, struct{}{})
+		v.lines.Send(l, control.KindStatus, control.Query{})
 	}
 }
 
