@@ -9,6 +9,7 @@ import (
 	"github.com/steadycast/steadycast/internal/bwe/selector"
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/path"
 	old "github.com/steadycast/steadycast/internal/selector"
 	"github.com/steadycast/steadycast/internal/units"
 )
@@ -45,8 +46,9 @@ func NewPolicy(random *rand.Rand, c capacity.Estimator) *Policy {
 
 // Decide is called after each report, and at the last Decision's Next.
 func (p *Policy) Decide(now units.Instant, v *old.View) old.Decision {
+	overhead := roughness(v.Gauge)
 	for l := range p.needs {
-		p.needs[l] = selector.NeedOf(&v.Ladder[l], 0, v.Room)
+		p.needs[l] = selector.NeedOf(&v.Ladder[l], overhead, v.Room)
 	}
 	layer := p.needs.Highest(min(p.selector.Layer(), v.Cap))
 	if layer == media.NoLayer {
@@ -61,10 +63,10 @@ func (p *Policy) Decide(now units.Instant, v *old.View) old.Decision {
 }
 
 func (p *Policy) choose(now units.Instant, v *old.View, d *old.Decision) {
-	if p.selector.Starved() {
-		p.rate.ceiling = 0 // any doubt goes to the picture
+	if p.target = p.Target(now, p.needs[d.Layer].Stay.To); p.selector.Starved() {
+		p.target = p.prober.Delivered().Times(selector.Share)
 	}
-	if p.target = p.Target(now, p.needs[d.Layer].Stay.To); p.Share.Rate != 0 {
+	if p.Share.Rate != 0 {
 		p.target = min(p.target, p.Share.Rate)
 	}
 	in := selector.Input{
@@ -76,6 +78,16 @@ func (p *Policy) choose(now units.Instant, v *old.View, d *old.Decision) {
 	d.Scarce = p.Congested() && v.Gauge.Loss.Overflowing()
 	d.Train = p.probe(now, v, &in)
 	d.Why = p.why(now, v, &in)
+}
+
+// roughness returns how much room to leave beside a layer, for repairs and for catching up.
+// On a link that loses packets, batches them or jitters, it need only be sent within 80%.
+func roughness(g *path.Gauge) float64 {
+	const most, lossy, batched, jittery = 0.045, 0.002, 2 * time.Millisecond, 6 * time.Millisecond
+	if g.Loss.Seen() > lossy || g.Held()-g.Noise > batched {
+		return most
+	}
+	return most * min(max(float64(g.Noise-jittery)/float64(jittery/3), 0), 1)
 }
 
 // probe asks about the edges that could change the layer: its own, and those above.
@@ -111,8 +123,10 @@ func (p *Policy) pace(v *old.View, d *old.Decision) {
 		d.Pace, d.Tight, d.Shared = wire.Times(1.5), true, true // a queue that is nearly full drops bursts
 	case e.Policed:
 		d.Pace = max(e.Likely.Times(0.97), wire.Times(1.05)) // the bucket may be empty
+	case e.Limited:
+		d.Pace = max(e.Likely, wire.Times(1.1))
 	default:
-		d.Pace = max(e.Likely, wire.Times(1.2))
+		d.Pace = max(e.Likely, wire.Times(1.25))
 	}
 	d.Pace = max(d.Pace, rung.Keyframe.Over(max(v.Room*3/4, longKeyframe)))
 }

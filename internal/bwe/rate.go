@@ -24,7 +24,11 @@ type rateController struct {
 // report takes the detector's signal after a report.
 func (c *rateController) report(usage gcc.Usage, sending units.Bitrate, g *path.Gauge) {
 	overflowing := g.Loss.Recent() > heavyLoss && g.Loss.Overflowing()
-	switch busy := g.Busy.Rate(); {
+	busy := g.Busy.Rate()
+	if busy != 0 {
+		busy = busy.Times(1 + 3*float64(g.Noise)/float64(g.Busy.For)) // the doubt goes to the link
+	}
+	switch {
 	case overflowing:
 		c.congested, c.served = true, min(g.Received(), sending.Times(1-g.Loss.Recent()))
 		if busy != 0 {
@@ -45,5 +49,6 @@ func (c *rateController) target(e *capacity.Estimate, needs units.Bitrate) units
 	if c.ceiling == 0 || e.High < c.ceiling || e.Low.Times(1.02) > c.ceiling {
 		c.ceiling = e.High
 	}
-	return min(max(needs, e.Low.Times(gcc.Beta)), c.ceiling.Times(gcc.Beta))
+	// What is being sent gets through, whatever else is believed.
+	return min(max(needs, e.Low.Times(gcc.Beta)), max(c.ceiling.Times(gcc.Beta), needs.Times(0.9)))
 }

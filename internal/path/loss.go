@@ -36,6 +36,9 @@ func (l *Loss) Recent() float64 { return l.recent.lost / max(l.recent.packets, 1
 // is wrong. It starts at 1%, so that a new link gets the benefit of the doubt.
 func (l *Loss) Usual() float64 { return (l.usual.runs + 1) / (l.usual.packets + 100) }
 
+// Seen is Usual without that benefit, and leaves out the first run, which may be anything.
+func (l *Loss) Seen() float64 { return max(l.usual.runs-1, 0) / (l.usual.packets + 100) }
+
 // Unusual reports whether so many runs among so many packets are beyond chance.
 func (l *Loss) Unusual(runs, packets float64) bool {
 	expected := min(l.Usual(), worstChance) * packets

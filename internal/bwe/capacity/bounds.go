@@ -10,7 +10,7 @@ import (
 
 const (
 	// A link can fall below a layer's edge with no packet delayed, so a lower bound lasts only so long.
-	lowLasts = 9 * time.Second
+	lowLasts = 12 * time.Second
 	// An upper bound lasts for as long as the limit has stood where it is, within these.
 	// What has just taken the link is as likely to go as to stay.
 	highLastsLeast, highLastsMost = 1500 * time.Millisecond, 14 * time.Second
@@ -23,6 +23,8 @@ const (
 	crossTraffic = 3
 	// unnoticed is the slope below which that is ignored, or no noisy link could be proved.
 	unnoticed = 0.05
+	// deepestShaper is the most that a bucket with a queue lets through. More is a radio's own unevenness.
+	deepestShaper = 120 * time.Millisecond
 	// elasticShare is how much of a link may be counted on beside TCP. 85% of it is about half.
 	elasticShare = 0.58
 )
@@ -30,18 +32,19 @@ const (
 // Bounds is an Estimator that keeps the newest proof that the link carries a rate,
 // and the newest that it does not. The zero Bounds knows nothing.
 type Bounds struct {
-	known                 Estimate
-	lowAt, highAt         units.Instant
-	limitSince            units.Instant
-	cluster               cluster
-	whole                 whole
-	lastLimit             units.Bitrate
-	lowBefore, widestSent units.Bitrate
-	widestAt              units.Instant
-	others                others
-	video                 units.Bitrate // that was being sent when the cluster began
-	delivered             units.Bytes   // ever
-	rested                mark          // the newest cluster that found any bucket full
+	known                          Estimate
+	lowAt, highAt                  units.Instant
+	limitSince                     units.Instant
+	cluster                        cluster
+	usual                          usual
+	whole                          whole
+	proved, limitBefore, lastLimit units.Bitrate
+	lowBefore, widestSent          units.Bitrate
+	widestAt                       units.Instant
+	others                         others
+	video                          units.Bitrate // that was being sent when the cluster began
+	delivered                      units.Bytes   // ever
+	rested                         mark          // the newest cluster that found any bucket full
 }
 
 // Observe implements Estimator.
@@ -53,6 +56,7 @@ func (b *Bounds) Observe(now units.Instant, samples []path.Sample, g *path.Gauge
 		if !s.Lost {
 			b.delivered += units.Bytes(s.Size)
 		}
+		b.usual.add(s)
 		if b.others.add(s, g); s.Train == 0 || s.At < b.cluster.last {
 			continue
 		}
@@ -60,9 +64,11 @@ func (b *Bounds) Observe(now units.Instant, samples []path.Sample, g *path.Gauge
 			if s.At.Sub(b.cluster.last) > deepestBucket {
 				b.rested = here
 			}
-			b.lowBefore = b.Estimate(now).Low
+			if b.lowBefore, b.limitBefore = b.Estimate(now).Low, 0; b.known.Limited {
+				b.limitBefore = b.known.Likely
+			}
 			b.whole.next(s.At.Sub(b.cluster.last))
-			b.cluster, b.video = cluster{id: s.Train, start: here}, g.Tide.Usual()
+			b.cluster, b.video = cluster{id: s.Train, start: here}, b.usual.rate()
 		}
 		b.cluster.add(s, here, g)
 		news = true
@@ -72,6 +78,8 @@ func (b *Bounds) Observe(now units.Instant, samples []path.Sample, g *path.Gauge
 	}
 	if news {
 		b.weigh(now, g)
+	} else if g.Queue < g.Empty(Unbounded)+g.Noise && b.known.Bucket == 0 && b.known.Searched > b.usual.rate() {
+		b.prove(now, b.usual.rate().Times(1-unnoticed))
 	}
 }
 
@@ -80,7 +88,7 @@ func (b *Bounds) weigh(now units.Instant, g *path.Gauge) {
 	c, e := &b.cluster, &b.known
 	sent := c.rate()
 	slope, stderr := c.delay.fit(c.length(), jitter(g))
-	if math.IsInf(stderr, 1) {
+	if math.IsInf(stderr, 1) && !c.overflowing(g) {
 		return
 	}
 	served, spread := c.served(g)
@@ -113,6 +121,9 @@ func (b *Bounds) weigh(now units.Instant, g *path.Gauge) {
 		return
 	case slowed || e.Limited && slope > stderr && agree(through, e.Likely, stderr/(1+slope)) && sent > e.Likely.Times(2):
 		b.slowedTo(now, through, stderr/(1+slope))
+		if !e.Policed {
+			e.Searched = Unbounded
+		}
 	case !e.Limited:
 		e.Likely = max(e.Likely, sent.Times(1/(1+max(0, slope+confidence*stderr))))
 		b.others.widest = max(b.others.widest, e.Likely)
@@ -125,7 +136,11 @@ func (b *Bounds) weigh(now units.Instant, g *path.Gauge) {
 	over := time.Duration(float64(c.length()) * (1 + growth))
 	e.Searched = max(e.Searched, took.Over(over+deepestBucket))
 	e.Low = b.lowBefore // a cluster has one reading, its latest
-	b.prove(now, min((took-e.Bucket).Over(over), e.Searched))
+	low := min((took - e.Bucket).Over(over), e.Searched)
+	if low > b.limitBefore && low < b.limitBefore.Times(1+unnoticed) {
+		low = (low + b.limitBefore) / 2 // a link that is asked again and again says yes once by chance
+	}
+	b.prove(now, low)
 }
 
 // slowedTo takes the rate at which the link served the newest cluster.
@@ -154,9 +169,17 @@ func agree(a, b units.Bitrate, stderr float64) bool {
 func (b *Bounds) measureBucket(served units.Bitrate, g *path.Gauge) {
 	const packet = 1500
 	c, e := &b.cluster, &b.known
-	if ahead := max(c.aheadOf(served, c.start), c.aheadOf(served, b.rested)); ahead > 2*packet+served.In(g.Margin()+2*g.Noise) {
-		e.Bucket = max(e.Bucket, ahead)
+	ahead := max(c.aheadOf(served, c.start), c.aheadOf(served, b.rested))
+	if ahead < 2*packet+served.In(g.Margin()+2*g.Noise) {
+		ahead = 0
 	}
+	if !c.overflowing(g) {
+		ahead = min(ahead, served.In(deepestShaper))
+	}
+	if ahead < e.Bucket/4 && !e.Policed {
+		e.Bucket = 0
+	}
+	e.Bucket = max(e.Bucket, ahead)
 	e.Searched = Unbounded
 }
 
@@ -164,7 +187,7 @@ func (b *Bounds) measureBucket(served units.Bitrate, g *path.Gauge) {
 func (b *Bounds) prove(now units.Instant, rate units.Bitrate) {
 	e := &b.known
 	if rate > b.Estimate(now).Low {
-		e.Low, b.lowAt = rate, now
+		e.Low, b.lowAt, b.proved = rate, now, max(b.proved, rate)
 	}
 	if rate > e.High {
 		b.highAt = 0
@@ -178,8 +201,8 @@ func (b *Bounds) prove(now units.Instant, rate units.Bitrate) {
 func (b *Bounds) limit(now units.Instant, rate units.Bitrate, stderr float64) {
 	e := &b.known
 	same := agree(rate, b.lastLimit, stderr)
-	if !same {
-		b.limitSince = now
+	if rate < b.proved || b.limitSince == 0 {
+		b.limitSince, b.proved = now, 0
 	}
 	e.High, b.highAt, b.lastLimit = rate.Times(1+confidence*stderr), now, rate
 	if precise := stderr < congestedError; precise || !same || !e.Limited {

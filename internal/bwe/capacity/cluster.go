@@ -109,7 +109,7 @@ func (c *cluster) rate() units.Bitrate { return c.bytes.Over(c.length()) }
 // overflowing reports whether the link is dropping more of the cluster than chance would.
 func (c *cluster) overflowing(g *path.Gauge) bool {
 	b := &c.busy
-	return b.debt > 0 && g.Loss.Unusual(b.runs, b.packets)
+	return b.debt > 0 && (g.Loss.Unusual(b.runs, b.packets) || b.runs >= 3 && b.lost > 4*b.delivered)
 }
 
 // served returns the rate at which the busy end of the cluster arrived, and its
@@ -117,7 +117,9 @@ func (c *cluster) overflowing(g *path.Gauge) bool {
 func (c *cluster) served(g *path.Gauge) (rate units.Bitrate, stderr float64) {
 	b := &c.busy
 	perMegabit, stderr := b.service.fit(b.to-b.from, g.Noise)
-	if perMegabit <= 0 {
+	if perMegabit <= 0 && c.overflowing(g) { // too few got through for a line
+		return max(b.delivered, 1200).Over(c.last.Sub(b.began.at)), 0.15
+	} else if perMegabit <= 0 {
 		return 0, stderr
 	}
 	rate = units.Mbps.Times(1 / perMegabit)

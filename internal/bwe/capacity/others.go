@@ -80,3 +80,22 @@ func (w *whole) with(added units.Bitrate, overload, stderr float64) (units.Bitra
 	weight += w.before.weight
 	return units.Mbps.Times(weight / (w.before.sum + w.newest.sum)), 1 / math.Sqrt(weight)
 }
+
+// usual is the rate at which packets other than probes have got through, over the last seconds.
+type usual struct {
+	bytes float64
+	sent  units.Instant
+}
+
+const usualMemory = 2 * time.Second
+
+func (u *usual) add(s *path.Sample) {
+	if s.At > u.sent {
+		u.bytes, u.sent = u.bytes*max(0, 1-float64(s.At-u.sent)/float64(usualMemory)), s.At
+	}
+	if !s.Lost && s.Train == 0 {
+		u.bytes += float64(s.Size)
+	}
+}
+
+func (u *usual) rate() units.Bitrate { return units.Bytes(u.bytes).Over(usualMemory) }

@@ -53,10 +53,11 @@ type Prober struct {
 	final   bool // the cluster is long enough to settle the question
 
 	// What has been reported of it.
-	first, heard units.Instant // when its packets were sent
-	usual, queue time.Duration // queueing delays: the link's own, and the newest
-	sent, lost   units.Bytes
-	done         bool
+	first, heard        units.Instant // when its packets were sent
+	usual, queue        time.Duration // queueing delays: the link's own, and the newest
+	from, arrived       time.Duration
+	sent, lost, through units.Bytes
+	done                bool
 
 	excess    units.Bytes // beyond the video, that the next may send
 	shortfall float64     // by which the sender last failed to reach a cluster's rate
@@ -80,7 +81,10 @@ func (p *Prober) Observe(samples []path.Sample) {
 			if s.Lost {
 				p.lost += units.Bytes(s.Size)
 			} else if !s.Doubtful {
-				p.queue = s.Queue
+				if p.queue, p.arrived = s.Queue, s.Arrived; p.through == 0 {
+					p.from = s.Arrived
+				}
+				p.through += units.Bytes(s.Size)
 			}
 		}
 	}
@@ -113,10 +117,18 @@ func (p *Prober) Stop(now units.Instant) { p.cluster.Until = min(p.cluster.Until
 
 // Sip pads at rate for half of the time, on a link that is being sent nothing else.
 func (p *Prober) Sip(now units.Instant, rate units.Bitrate) Cluster {
-	if now.Sub(p.cluster.Until) >= shortest {
-		p.Pad(now, rate, shortest)
+	if since := now.Sub(p.cluster.Until); since >= shortest && p.done || since >= unheard {
+		p.Pad(now, rate, shortest*3/4)
 	}
 	return p.cluster
+}
+
+// Delivered returns the rate at which the newest cluster arrived, or zero until it all has.
+func (p *Prober) Delivered() units.Bitrate {
+	if !p.done || p.sent < p.cluster.Size/2 {
+		return 0
+	}
+	return (p.through - p.cluster.Packet).Over(p.arrived - p.from)
 }
 
 // Until returns when the cluster under way ends, or zero if there is none.
@@ -129,7 +141,7 @@ func (p *Prober) Pad(now units.Instant, rate units.Bitrate, length time.Duration
 	size := min(max(rate.In(min(length/leastPackets, longestWait)), 150), 1200)
 	p.id = p.id%255 + 1
 	p.cluster = Cluster{ID: p.id, Rate: rate, Until: now.Add(length), Size: rate.In(length), Packet: size}
-	p.first, p.heard, p.sent, p.lost, p.queue, p.done = 0, 0, 0, 0, 0, false
+	p.first, p.heard, p.sent, p.lost, p.through, p.queue, p.done = 0, 0, 0, 0, 0, 0, false
 	return p.cluster
 }
 
@@ -140,7 +152,7 @@ func (p *Prober) begin(now units.Instant, q Question, e *capacity.Estimate, g *p
 	hidden := edge.TimeFor(e.Hidden(edge))
 	length := max(min(max(perNoise*g.Noise, perBucket*edge.TimeFor(e.Bucket), shortest), longest), hidden/(steepest-1))
 	rate := edge.Times(1.03 + float64(hidden+3*g.Noise)/float64(length))
-	rate = max(rate, min(e.Likely.Times(0.95), edge.Times(1.15))) // where there was room to spare, that shows sooner
+	rate = max(rate, min(e.Likely.Times(0.95), edge.Times(1.3))) // where there was room to spare, that shows sooner
 	rate = rate.Times(1 + p.shortfall)
 	if e.Policed || e.Elastic {
 		rate = edge.Times(steepest)
@@ -170,7 +182,7 @@ func (p *Prober) begin(now units.Instant, q Question, e *capacity.Estimate, g *p
 
 // overflowed reports whether a queue has dropped much of the cluster, and so of the video in it.
 func (p *Prober) overflowed(e *capacity.Estimate) bool {
-	return !e.Policed && p.queue > p.usual+harmless/growth && p.lost > p.sent/8+2*p.cluster.Packet || e.Elastic && p.lost > 0
+	return !e.Policed && p.queue > p.usual+harmless/growth && p.lost > p.sent/8+2*p.cluster.Packet || e.Elastic && p.lost > 0 || !e.Policed && p.lost > p.sent*3/4+4*p.cluster.Packet
 }
 
 // conclude sizes the next cluster by the queue that this one built.

@@ -41,8 +41,9 @@ func NeedOf(r *media.Rung, overhead float64, room time.Duration) Need {
 	const leastRoom = 50 * time.Millisecond
 	wire := Wire(*r)
 	scale := max(1+overhead, Share*float64(r.Keyframe.Over(max(room, leastRoom)))/float64(r.Rate))
+	ease := 1 - overhead/2 // a rough link is measured less well, so its hysteresis is wider
 	at := func(up float64) units.Bitrate { return (r.Rate + (wire - r.Rate).Times(up)).Times(scale) }
-	return Need{Live: r.Live, Wire: wire, Stay: Band{at(stayFrom), at(stayTo)}, Climb: Band{at(climbFrom), at(climbTo)}}
+	return Need{Live: r.Live, Wire: wire, Stay: Band{at(stayFrom).Times(ease), at(stayTo).Times(ease)}, Climb: Band{at(climbFrom), at(climbTo)}}
 }
 
 // Highest returns the highest live layer up to limit, or else the lowest live one, or NoLayer.

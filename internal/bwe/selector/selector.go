@@ -18,7 +18,7 @@ const (
 	mostArrears = media.Deadline
 	// A layer that gets through, but is over the target, is left after so long. It
 	// does no harm meanwhile, and most other traffic is over by then.
-	tolerated = 12 * time.Second
+	tolerated = 13 * time.Second
 	// The base layer is given up only for so much: a radio is often that slow for a moment.
 	starving, starveAfter = 0.25, 3 * time.Second
 	// A layer whose picture breaks mostBreaks times more than once in breakEvery does not work.
