@@ -1,7 +1,6 @@
 package session
 
 import (
-	"net/netip"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/media"
@@ -66,7 +65,7 @@ type Refusal struct {
 
 // Terms is what the offer and its answer agreed.
 type Terms struct {
-	Remote netip.AddrPort
+	Remote AddrPort
 	// Formats has an entry for each codec that both ends accept. A viewer's
 	// session agrees on all it can, since a standby may not know the camera's.
 	Formats [media.Codecs]Format

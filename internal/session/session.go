@@ -10,7 +10,6 @@
 package session
 
 import (
-	"net/netip"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/units"
@@ -53,9 +52,9 @@ type Server interface {
 	Admit(now units.Instant, id ID, request Request) *Refusal
 	// Moving says that a session's far end has been heard from a new address,
 	// which is being challenged. It may be said often, and may come to nothing.
-	Moving(now units.Instant, id ID, to netip.AddrPort)
+	Moving(now units.Instant, id ID, to AddrPort)
 	// Moved says that a session's far end has proved a new address.
-	Moved(now units.Instant, id ID, remote netip.AddrPort)
+	Moved(now units.Instant, id ID, remote AddrPort)
 	// Delayed says that what the machine sent between from and until may have
 	// left as late as until, so its send times cannot be trusted. RTP that was
 	// StaleAfter old by then may have been dropped.
