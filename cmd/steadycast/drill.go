@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/send/wayback"
 	"github.com/steadycast/steadycast/lab/baseline"
 	"github.com/steadycast/steadycast/lab/drill"
 	"github.com/steadycast/steadycast/lab/record"
@@ -27,7 +28,8 @@ type drillCommand struct {
 	Browser scenario.Program `enum:",chromium,firefox" default:"" help:"Use this for every viewer that is a browser: chromium or firefox."`
 	Policy  string           `enum:"steadycast,bounds,belief,plain-gcc,base-only" default:"steadycast" help:"What chooses layers: steadycast, or the baseline plain-gcc or base-only."`
 
-	KernelTCP bool `name:"kernel-tcp" hidden:"" help:"For scripts/kernel-drill."`
+	MaxAsymmetry wayback.Asymmetry `placeholder:"N" help:"Give the relays this --max-asymmetry."`
+	KernelTCP    bool              `name:"kernel-tcp" hidden:"" help:"For scripts/kernel-drill."`
 
 	Relays []string   `group:"Relays that are already up" placeholder:"URL" help:"Use these, and start none. Faults are then yours to inflict."`
 	Token  string     `group:"Relays that are already up" env:"STEADYCAST_TOKEN" help:"One that may watch and publish every camera."`
@@ -41,6 +43,8 @@ func (c *drillCommand) Run(ctx context.Context) error {
 		return badInput(errors.New("a record needs --out DIR to be written to"))
 	case c.Policy != "steadycast" && c.Relays != nil:
 		return badInput(errors.New("--policy needs relays that the drill starts; leave out one of --policy and --relays"))
+	case c.MaxAsymmetry != 0 && c.Relays != nil:
+		return badInput(errors.New("--max-asymmetry needs relays that the drill starts; give it to those of --relays yourself"))
 	}
 	s, err := scenario.Load(c.File, scenario.Options{Seed: c.Seed, Traces: c.Traces, Only: c.Only})
 	if err != nil {
@@ -56,7 +60,7 @@ func (c *drillCommand) Run(ctx context.Context) error {
 		return err
 	}
 	options := drill.Options{
-		Command: []string{self, "drill-relay", c.Policy}, Logs: c.Out, Progress: os.Stderr, KernelTCP: c.KernelTCP,
+		Command: []string{self, "drill-relay", c.Policy}, Logs: c.Out, Progress: os.Stderr, KernelTCP: c.KernelTCP, Asymmetry: c.MaxAsymmetry,
 		Relays: c.Relays, Token: c.Token, Part: c.Part, Start: c.Start,
 	}
 	if err := options.Check(s); err != nil {

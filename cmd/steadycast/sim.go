@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/feed"
+	"github.com/steadycast/steadycast/internal/send/wayback"
 	"github.com/steadycast/steadycast/lab/baseline"
 	"github.com/steadycast/steadycast/lab/check"
 	"github.com/steadycast/steadycast/lab/record"
@@ -34,6 +35,8 @@ type simCommand struct {
 	Viewer  string      `placeholder:"NAME" xor:"viewer" help:"Print what happens to one viewer, such as office-7, four times a second."`
 	Workers int         `placeholder:"N" help:"The most cores to use. The result is the same with any number."`
 	Profile string      `placeholder:"FILE" help:"Write a CPU profile, for go tool pprof."`
+
+	MaxAsymmetry wayback.Asymmetry `placeholder:"N" help:"Give the relays this --max-asymmetry."`
 
 	policy feed.NewPolicy
 }
@@ -130,6 +133,7 @@ func (c *simCommand) once(ctx context.Context, s *scenario.Scenario, out string,
 		judge.Notes = append(judge.Notes, noBrowsers)
 	}
 	sink := judge.Sink
+	options.Asymmetry = c.MaxAsymmetry
 	if options.Policy = c.policy; diary != nil {
 		sink, options.Observe = record.Tee(sink, diary), diary.Observe
 	}

@@ -98,11 +98,9 @@ const pingSize, pongSize = 16, 20
 func (p Ping) Append(b []byte) []byte {
 	words := []uint32{
 		uint32(p.Sent), uint32(p.Epoch), uint32(p.Echo), uint32(p.Lease.Milliseconds()),
-		uint32(p.Pledge.Milliseconds()), uint32(p.Wait.Milliseconds()), uint32(p.Bond),
+		uint32(p.Pledge.Milliseconds()), uint32(p.Wait.Milliseconds()), uint32(p.Bond), uint32(p.WayBack.Milliseconds()),
 	}
-	for len(words) > pingSize/4 && words[len(words)-1] == 0 {
-		words = words[:len(words)-1]
-	}
+	words = trimZeros(words, pingSize/4)
 	return appendWords(appendHeader(b, KindPing, 4*len(words)), words...)
 }
 
@@ -114,21 +112,16 @@ func ParsePing(body []byte) (Ping, error) {
 	return Ping{
 		Sent: Stamp(word(body, 0)), Epoch: Epoch(word(body, 1)), Echo: Stamp(word(body, 2)),
 		Lease: millis(word(body, 3)), Pledge: millis(word(body, 4)), Wait: millis(word(body, 5)), Bond: Bond(word(body, 6)),
+		WayBack: millis(word(body, 7)),
 	}, nil
 }
 
 // Append appends the message to b.
 func (p Pong) Append(b []byte) []byte {
-	size := pongSize
-	if p.Bond != 0 {
-		size += 4
-	}
-	b = appendWords(appendHeader(b, KindPong, size),
+	optional := trimZeros([]uint32{uint32(p.Bond), uint32(p.WayBack.Milliseconds())}, 0)
+	b = appendWords(appendHeader(b, KindPong, pongSize+4*len(optional)),
 		uint32(p.Sent), uint32(p.Epoch), uint32(p.Echo), uint32(p.Clock))
-	if b = append(b, flag(p.HasClock), byte(p.Layer), byte(p.Why), flag(p.CutOff)); p.Bond != 0 {
-		b = appendWords(b, uint32(p.Bond))
-	}
-	return b
+	return appendWords(append(b, flag(p.HasClock), byte(p.Layer), byte(p.Why), flag(p.CutOff)), optional...)
 }
 
 // ParsePong reads the body of a KindPong message.
@@ -140,6 +133,7 @@ func ParsePong(body []byte) (Pong, error) {
 		Sent: Stamp(word(body, 0)), Epoch: Epoch(word(body, 1)), Echo: Stamp(word(body, 2)),
 		Clock: media.Timestamp(word(body, 3)), HasClock: body[16] != 0,
 		Layer: media.Layer(body[17]), Why: Why(body[18]), CutOff: body[19] != 0, Bond: Bond(word(body, 5)),
+		WayBack: millis(word(body, 6)),
 	}, nil
 }
 
@@ -151,6 +145,14 @@ func flag(set bool) byte {
 }
 
 func millis(n uint32) time.Duration { return time.Duration(n) * time.Millisecond }
+
+// trimZeros leaves off the zeros at the end of words, down to least.
+func trimZeros(words []uint32, least int) []uint32 {
+	for len(words) > least && words[len(words)-1] == 0 {
+		words = words[:len(words)-1]
+	}
+	return words
+}
 
 func appendWords(b []byte, words ...uint32) []byte {
 	for _, w := range words {

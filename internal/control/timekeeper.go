@@ -11,12 +11,18 @@ import (
 // it. Real cameras stamp their frames no more evenly than this.
 const wobble = 30 * time.Millisecond
 
+// rounding is what stamps of whole milliseconds can add to a credit.
+const rounding = 2 * time.Millisecond
+
 // Timekeeper follows a camera's clock through Pongs, and starts afresh when
 // the camera does. The zero Timekeeper is ready to use.
 type Timekeeper struct {
 	media.Clock
 	// RTT is the smoothed time from Ping to Pong, or zero before the first.
 	RTT time.Duration
+	// uncredited is the bound that assumes nothing of the way back. It is kept
+	// only from the first Pong that credits some, since until then Clock is that.
+	uncredited media.Clock
 }
 
 // Hear learns from a Pong, and returns when its Ping was sent. It returns
@@ -30,10 +36,30 @@ func (k *Timekeeper) Hear(arrived units.Instant, pong Pong) (asked units.Instant
 	} else {
 		k.RTT += (sample - k.RTT) / 4
 	}
-	if pong.HasClock {
-		k.Learn(asked, pong.Clock)
+	if !pong.HasClock {
+		return asked, true
 	}
+	if pong.WayBack > 0 && !k.uncredited.Known() {
+		k.uncredited = k.Clock
+		k.uncredited.Learn(asked, pong.Clock)
+	} else if k.uncredited.Known() {
+		k.uncredited.Learn(asked, pong.Clock)
+	}
+	// No credit is for over half of a round trip. One that is has lost its grounds.
+	most := arrived.Sub(asked) / 2
+	if k.WayBack(arrived) > most+rounding {
+		k.Clock = k.uncredited
+	}
+	k.Learn(asked.Add(min(pong.WayBack, most)), pong.Clock)
 	return asked, true
+}
+
+// WayBack returns how much younger frames seem for the credit that Pongs have given.
+func (k *Timekeeper) WayBack(now units.Instant) time.Duration {
+	if !k.uncredited.Known() {
+		return 0
+	}
+	return max(0, k.uncredited.Latest(now).Sub(k.Latest(now)))
 }
 
 // Date returns the earliest that a frame stamped t can have been captured, or
@@ -43,7 +69,7 @@ func (k *Timekeeper) Hear(arrived units.Instant, pong Pong) (asked units.Instant
 func (k *Timekeeper) Date(now units.Instant, t media.Timestamp) (units.Instant, bool) {
 	captured := k.Captured(now, t)
 	if captured.Sub(now) > wobble {
-		k.Clock = media.Clock{}
+		k.Clock, k.uncredited = media.Clock{}, media.Clock{}
 	}
 	return min(captured, now), k.Known()
 }

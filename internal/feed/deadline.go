@@ -13,11 +13,10 @@ const (
 )
 
 // oldestOnTime returns the capture time before which nothing is worth sending.
-// The viewer counts a whole round trip toward a frame's age (see media.Clock).
-// Ours is measured long, and the viewer has the last word, so the doubt goes to
-// the frame.
+// Our round trip is measured long, and the viewer has the last word, so the doubt
+// goes to the frame.
 func (f *Feed) oldestOnTime(now units.Instant) units.Instant {
-	transit := f.gauge.RTT*3/4 + f.queued(now)
+	transit := f.transit()*3/4 + f.queued(now)
 	if now.Sub(f.gauge.Reported) > overdue {
 		transit = 0
 	}

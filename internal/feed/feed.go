@@ -12,6 +12,7 @@ import (
 	"github.com/steadycast/steadycast/internal/probe"
 	"github.com/steadycast/steadycast/internal/ring"
 	"github.com/steadycast/steadycast/internal/selector"
+	"github.com/steadycast/steadycast/internal/send/wayback"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/internal/uplink"
@@ -36,6 +37,8 @@ type Config struct {
 	Beat     *uplink.Clock // the relay's own
 	Policy   NewPolicy     // nil, except for the lab's baselines
 	Counts   *Counts       // shared by all of a relay's feeds
+
+	Asymmetry wayback.Asymmetry
 }
 
 // Counts is what feeds have sent, and what they have dropped and why.
@@ -84,6 +87,8 @@ type Feed struct {
 	deafness deafness
 	ledger   path.Ledger
 	gauge    path.Gauge
+	wayBack  *wayback.Bound // nil unless the operator has stated an Asymmetry
+	credited time.Duration  // what the viewer says that it holds of that
 
 	switched bool // and the new layer's first frame is not all sent
 	rtxSeq   uint16
@@ -110,7 +115,9 @@ func New(now units.Instant, c Config) *Feed {
 	}
 	f.ledger, f.repairs.log = path.LedgerIn(f.near.ledger[:]), ring.In(f.near.log[:])
 	f.view = selector.View{Trains: c.Trains, Gauge: &f.gauge, Beat: c.Beat, Cap: media.MaxLayers - 1}
-	f.wished = f.view.Cap
+	if f.wished = f.view.Cap; c.Steered && c.Asymmetry != 0 {
+		f.wayBack = wayback.New(c.Asymmetry)
+	}
 	f.decision.Layer, f.demand.Keyframe = media.NoLayer, media.NoLayer
 	return f
 }
@@ -202,7 +209,9 @@ func (f *Feed) receiveReport(now, arrived units.Instant, packet []byte) {
 			room.samples[i].Doubtful = true
 		}
 	}
-	f.discountLateness(room.samples)
+	if f.discountLateness(room.samples); f.wayBack != nil {
+		f.wayBack.Report(now, room.samples, &f.gauge)
+	}
 	f.gauge.Take(now, arrived, room.samples)
 	f.lookBack(now, f.repairs.reported(room.samples))
 	f.guard.count(room.samples, &f.gauge, now.Sub(arrived))
@@ -219,7 +228,8 @@ func (f *Feed) decide(now units.Instant) {
 	v := &f.view
 	v.Ladder, v.Sending = f.Camera.Ladder(now), f.stream.layer
 	v.Backlog, v.Missed, v.Deaf = f.stream.backlog(now), f.stream.missed, f.deafness.habitual()
-	v.Room = media.Deadline - f.stream.age - f.gauge.RTT
+	v.Room = media.Deadline - f.stream.age - f.transit()
+	v.Measuring = f.wayBack != nil && f.wayBack.Testing()
 	v.Spare = v.Room - v.Backlog - f.gauge.Queue
 	f.decision = f.policy.Decide(now, v)
 	f.pacer.even = f.decision.Even

@@ -62,7 +62,7 @@ func (f *Feed) abandonMissed(now, resume units.Instant) {
 		}
 		if !late {
 			first := f.Camera.Tracks[p.layer].At(p.index)
-			if first != nil && resume.Add(f.gauge.RTT+f.crossing(p.layer, first.Keyframe)).Sub(first.Captured) < media.Deadline-sizeRoom {
+			if first != nil && resume.Add(f.transit()+f.crossing(p.layer, first.Keyframe)).Sub(first.Captured) < media.Deadline-sizeRoom {
 				return
 			}
 		}

@@ -46,9 +46,9 @@ func (o *outlook) sent(p *media.Packet) {
 }
 
 // spare returns how much later a frame could leave the bottleneck, and still be
-// shown. The viewer counts a whole round trip toward its age: see media.Clock.
+// shown.
 func (f *Feed) spare(captured, leaves units.Instant) time.Duration {
-	return media.Deadline - gateSlack - f.gauge.RTT - leaves.Sub(captured)
+	return media.Deadline - gateSlack - f.transit() - leaves.Sub(captured)
 }
 
 // lookAhead does what can be done for a stream that has fallen behind.

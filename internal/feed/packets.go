@@ -103,21 +103,27 @@ func (f *Feed) repeatPadding(now units.Instant, seq uint16) {
 	f.Counts.Padding += units.Bytes(p.padding)
 }
 
-// emit sends f.head and body as one packet, and returns its size.
-func (f *Feed) emit(now units.Instant, body []byte, sent path.Sent) units.Bytes {
+// write sends f.head and body as one packet, and returns its size.
+func (f *Feed) write(now units.Instant, body []byte, sent path.Sent) units.Bytes {
 	f.Out.Send(f.Session, f.head, body)
 	size := session.Overhead + units.Bytes(len(f.head)+len(body))
-	sent.At, sent.Size, sent.Train = now, uint16(size), f.pacer.train.ID
-	if f.Terms.Extensions.TransportSeq != 0 {
+	if sent.At, sent.Size = now, uint16(size); f.Terms.Extensions.TransportSeq != 0 {
 		f.ledger.Add(sent)
 	}
+	f.lastSent = now
+	f.Counts.Packets++
+	return size
+}
+
+// emit writes a packet that the pacer has let go.
+func (f *Feed) emit(now units.Instant, body []byte, sent path.Sent) units.Bytes {
+	sent.Train = f.pacer.train.ID
+	size := f.write(now, body, sent)
 	rate := f.linkRate()
 	f.pacer.sent(now, size, f.pace(now, rate))
 	if f.decision.Tight {
 		f.pacer.drained = min(max(f.pacer.drained, now).Add(f.served(rate).TimeFor(size)), now.Add(maxGrowth))
 	}
-	f.lastSent = now
-	f.Counts.Packets++
 	return size
 }
 

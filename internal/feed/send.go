@@ -46,7 +46,7 @@ func (f *Feed) send(now units.Instant) units.Instant {
 			due = min(due, f.knock(now))
 		}
 		if due > now {
-			return min(due, echo)
+			return min(due, echo, f.testWayBack(now))
 		}
 	}
 }

@@ -93,6 +93,9 @@ func (g *Gate) admits(now units.Instant, t media.Timestamp) (captured units.Inst
 	return captured, ok && Fresh(now, captured) && !g.goesBack(now, t)
 }
 
+// WayBack returns how much of the way to the relay is no longer counted toward a frame's age.
+func (g *Gate) WayBack(now units.Instant) time.Duration { return g.time.WayBack(now) }
+
 // Fresh reports whether a frame may still be shown at now.
 func Fresh(now, captured units.Instant) bool { return now.Sub(captured) <= media.Deadline-slack }
 

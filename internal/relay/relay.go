@@ -33,6 +33,7 @@ import (
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/feed"
 	"github.com/steadycast/steadycast/internal/presence"
+	"github.com/steadycast/steadycast/internal/send/wayback"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/site"
 	"github.com/steadycast/steadycast/internal/units"
@@ -58,6 +59,8 @@ type Config struct {
 	Siblings Siblings
 	Lateness feed.Lateness // nil for a shell that writes at once
 	TCP      feed.TCP      // nil for a shell that has only datagrams
+	// Asymmetry is what the operator has stated of the paths to viewers, if anything.
+	Asymmetry wayback.Asymmetry
 	// Cores is how many it and its siblings have. With fewer than two, only its loop can run short.
 	Cores int
 }

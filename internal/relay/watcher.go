@@ -77,6 +77,7 @@ func (w *watcher) start(now units.Instant) {
 	w.feed = feed.New(now, feed.Config{
 		Session: w.id, Terms: w.terms, Opened: w.openedAt, Steered: w.steered, Out: r.shell, Camera: &c.video, Trains: &r.strain.trains,
 		Rand: r.config.Rand, Beat: &r.beat.Clock, Policy: r.config.Policy, Counts: &r.counts.Feeds, Lateness: r.config.Lateness, TCP: r.config.TCP,
+		Asymmetry: r.config.Asymmetry,
 	})
 	if w.proof != nil {
 		w.feed.Receive(now, now, w.proof)

@@ -50,6 +50,8 @@ type View struct {
 	Missed int
 	// Deaf says that the relay has long been reading reports late.
 	Deaf bool
+	// Measuring says that the feed has padding of its own on the link, which a probe would spoil.
+	Measuring bool
 	// Handshake is until when one of the viewer's, with another relay, may be on the link.
 	Handshake units.Instant
 }

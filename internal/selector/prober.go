@@ -144,6 +144,8 @@ func (s *Selector) conditions(now units.Instant, v *View) probe.Conditions {
 		Ready:  now >= p.quiet && s.member.Order().ID == 0 && now.Sub(g.Reported) < 2*g.Lag && v.Backlog < 20*time.Millisecond,
 	}
 	switch {
+	case v.Measuring:
+		c.Ready = false
 	case now < v.Handshake && s.link.saturated && s.link.capacity < thin:
 		// Together they could freeze the picture, and a probe that has failed before is in no hurry.
 		c.Ready = false

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/feed"
+	"github.com/steadycast/steadycast/internal/send/wayback"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/site"
 	"github.com/steadycast/steadycast/internal/token"
@@ -44,7 +45,8 @@ type Config struct {
 	NATS         []string     `group:"Cluster" env:"NATS" name:"nats" placeholder:"URL" help:"Use these NATS servers, and embed none."`
 	NATSCreds    string       `group:"Cluster" env:"NATS_CREDS" name:"nats-creds" placeholder:"FILE" help:"The .creds file for them."`
 
-	Sites []site.Site `group:"Viewers" env:"SITES" placeholder:"'NAME RANGE... [CAPACITY]'" help:"Viewers who share an uplink, such as 'office 203.0.113.0/24 900Mbps'. Give every relay the same."`
+	Sites        []site.Site       `group:"Viewers" env:"SITES" placeholder:"'NAME RANGE... [CAPACITY]'" help:"Viewers who share an uplink, such as 'office 203.0.113.0/24 900Mbps'. Give every relay the same."`
+	MaxAsymmetry wayback.Asymmetry `group:"Viewers" env:"MAX_ASYMMETRY" placeholder:"N" help:"Your word that no path takes over N times as long toward a viewer as back, such as 2. Far viewers then get a picture; if it is false, a late one can pass for live."`
 
 	Log *slog.Logger `kong:"-"` // nil discards
 	Lab Lab          `kong:"-"`
@@ -102,6 +104,9 @@ func (c Config) validate() error {
 	}
 	if err := site.List(c.Sites).Check(); err != nil {
 		return mistake("--sites: %w", err)
+	}
+	if err := c.MaxAsymmetry.Validate(); err != nil {
+		return mistake("%w", err)
 	}
 	if c.Secret != "" {
 		if err := c.Secret.Validate(); err != nil {

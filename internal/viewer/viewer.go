@@ -197,6 +197,9 @@ func (v *Viewer) Advance(now units.Instant) units.Instant {
 		next = v.playout.Advance(now)
 	}
 	next = min(next, v.gate.Advance(now), v.steer(now))
+	if l := v.lines.Active; l != nil {
+		l.Grant.WayBack = v.gate.WayBack(now) // a new relay must know how much time its frames have
+	}
 	return min(next, v.lines.Advance(now))
 }
 

@@ -41,7 +41,7 @@ func (d *drill) startRelays(ctx context.Context) error {
 	}
 	secret := token.NewSecret()
 	for i, n := range d.relays {
-		n.settings = settings{URL: n.url, Peers: d.urls(), Secret: secret, Capacity: d.scenario.RelayCapacity}
+		n.settings = settings{URL: n.url, Peers: d.urls(), Secret: secret, Capacity: d.scenario.RelayCapacity, Asymmetry: d.Asymmetry}
 		n.settings.Sites, n.settings.ClockError = d.scenario.SiteList(onLoopback), d.scenario.RelayClock(i)
 		if err := n.connect(); err != nil {
 			return err

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/send/wayback"
 	"github.com/steadycast/steadycast/internal/transport"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/lab/link"
@@ -30,6 +31,8 @@ type Options struct {
 	Logs string
 	// Progress, if set, gets a line for each fault, and one now and then.
 	Progress io.Writer
+	// Asymmetry is the --max-asymmetry of the relays that the drill starts.
+	Asymmetry wayback.Asymmetry
 
 	// KernelTCP takes the connections of viewers on a WebSocket across their links on
 	// the kernel's TCP, and not the model's. It needs a network namespace of its own.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/feed"
 	"github.com/steadycast/steadycast/internal/relay"
+	"github.com/steadycast/steadycast/internal/send/wayback"
 	"github.com/steadycast/steadycast/internal/server"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/site"
@@ -32,6 +33,7 @@ type settings struct {
 	Capacity   int
 	Sites      site.List
 	ClockError time.Duration
+	Asymmetry  wayback.Asymmetry
 }
 
 type order struct {
@@ -58,7 +60,7 @@ func ServeRelay(ctx context.Context, policy feed.NewPolicy, input io.Reader, out
 	probe := new(probe)
 	config := server.Config{
 		URL: s.URL, UDP: s.UDP, Peers: s.Peers, NATS: []string{s.NATS}, Secret: s.Secret, Capacity: s.Capacity, Open: true,
-		Sites: s.Sites, Log: slog.New(slog.NewTextHandler(os.Stderr, nil)),
+		Sites: s.Sites, MaxAsymmetry: s.Asymmetry, Log: slog.New(slog.NewTextHandler(os.Stderr, nil)),
 	}
 	config.Lab.HTTP = &http.Transport{Proxy: http.ProxyURL(&url.URL{Scheme: "http", Host: s.Proxy})}
 	config.Lab.Tap = func(shell session.Shell, build func(session.Shell) session.Server) session.Server {

@@ -45,7 +45,7 @@ func (r *relay) start() {
 	r.starts++
 	r.process = relays.New(r.now(), relays.Config{
 		Address: m.addresses[r.index], Peers: m.addresses, Capacity: m.scenario.RelayCapacity, Policy: m.Policy,
-		TCP: r.host, Sites: m.scenario.SiteList(netip.Addr.Unmap),
+		TCP: r.host, Sites: m.scenario.SiteList(netip.Addr.Unmap), Asymmetry: m.Asymmetry,
 		Rand: rand.New(rand.NewPCG(m.scenario.Seed, r.starts<<32|uint64(r.index))),
 	}, r.host, busClient{m.bus, r})
 	r.machine = r.process

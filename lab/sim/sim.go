@@ -16,6 +16,7 @@ import (
 	"github.com/steadycast/steadycast/internal/feed"
 	"github.com/steadycast/steadycast/internal/prefetch"
 	relays "github.com/steadycast/steadycast/internal/relay"
+	"github.com/steadycast/steadycast/internal/send/wayback"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/lab/record"
 	"github.com/steadycast/steadycast/lab/scenario"
@@ -25,6 +26,8 @@ import (
 // Options is how to run a scenario.
 type Options struct {
 	Policy feed.NewPolicy // nil, except for a baseline
+	// Asymmetry is the relays' --max-asymmetry.
+	Asymmetry wayback.Asymmetry
 	// Workers is the most cores to use. It changes nothing but the speed. Zero
 	// picks a number that suits the scenario's size.
 	Workers int

@@ -1,0 +1,49 @@
+package feed
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/path"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// With ampleRoom to cross the link, a frame has time for its keyframe and a repair, and needs no credit.
+	ampleRoom = 250 * time.Millisecond
+	// leastCredit is the least that is worth a test.
+	leastCredit = 10 * time.Millisecond
+)
+
+// transit returns what the viewer adds to a frame's age for its own path, with
+// empty queues: the whole round trip (see media.Clock), less the credit that it holds.
+func (f *Feed) transit() time.Duration { return f.gauge.RTT - min(f.credited, f.gauge.RTT/2) }
+
+// creditWayBack returns how long a Ping surely took to come, and notes what the viewer has been credited so far.
+func (f *Feed) creditWayBack(arrived units.Instant, ping control.Ping) time.Duration {
+	if f.credited = ping.WayBack; f.wayBack == nil {
+		return 0
+	}
+	return f.wayBack.Credit(arrived, ping.Sent)
+}
+
+// testWayBack sends the padding that earns a credit, where frames are short of
+// time. It returns when to call it again.
+func (f *Feed) testWayBack(now units.Instant) units.Instant {
+	if f.wayBack == nil || !f.hasRTX() {
+		return units.Never
+	}
+	needed := f.view.Room < ampleRoom && f.Asymmetry.Back(f.gauge.RTT)-f.credited >= leastCredit
+	if needed && f.decision.Train.ID == 0 && f.decision.Why != control.NoCamera {
+		f.wayBack.Test(now, &f.gauge)
+	}
+	count, size, next := f.wayBack.Padding(now)
+	for range count {
+		h := f.asRTX(f.header(&media.Packet{Timestamp: f.stream.last}, 0))
+		f.head = h.AppendPadding(f.head[:0], f.Terms.Extensions, int(size-session.Overhead))
+		f.Counts.Padding += f.write(now, nil, path.Sent{}) // unpaced: a burst is the point
+	}
+	return next
+}

@@ -1,0 +1,153 @@
+// Package wayback finds how long a Ping surely took on its way to the sender of
+// video, so that the receiver need not count that time toward a frame's age.
+//
+// One-way delay cannot be measured between two clocks that disagree, so this rests
+// on the operator's word: an Asymmetry. That speaks of a path with empty queues. A
+// queue that has stood since before the session looks just like distance, and to
+// credit it would show late frames as live. So nothing is credited until bursts of
+// padding have shown that the path's queue drains. journal/asymmetry.md has the trials.
+package wayback
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/path"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// Asymmetry is the operator's statement that, with queues at their least, no path takes
+// over so many times as long in the video's direction as back. Zero assumes nothing.
+type Asymmetry float64
+
+// Validate returns an error for a statement that cannot be meant.
+func (a Asymmetry) Validate() error {
+	if a == 0 || a >= 1 && a <= 100 {
+		return nil
+	}
+	return fmt.Errorf("--max-asymmetry is %v; give from 1 to 100, such as 2 if no path takes over twice as long toward the viewer as back, or leave it out to assume nothing", float64(a))
+}
+
+// Back returns the least that the way back takes, of a round trip with empty queues.
+func (a Asymmetry) Back(roundTrip time.Duration) time.Duration {
+	if a == 0 {
+		return 0
+	}
+	return time.Duration(float64(roundTrip) / float64(1+a))
+}
+
+const (
+	// reportWrap is the period of the receiver's clock in transport-wide reports.
+	reportWrap = 1 << 30 * time.Millisecond
+	// creep lets the least delay rise by one part in so many of the time that passes,
+	// to follow the two clocks' drift.
+	creep = 1500
+	// rounding covers the resolution of stamps, and a marker's own time on a thin link.
+	rounding = 3 * time.Millisecond
+	// A proof lapses when the path has not been seen as it was for proofLasts.
+	proofLasts = 10 * time.Second
+)
+
+// Bound is a lower bound on one session's way back. Make one with New.
+//
+// Its delays are differences between the two ends' clocks, and so each is out by the
+// clocks' offset. In the sum of one there and one back, the offset cancels.
+type Bound struct {
+	asymmetry Asymmetry
+	test      drainTest
+
+	there    time.Duration // the least delay toward the receiver, since the test or proof began
+	thereAt  units.Instant // when the newest packet that it has seen was sent
+	back     time.Duration // the newest Ping's delay
+	pinged   bool
+	noise    time.Duration
+	proved   time.Duration // the round trip with empty queues, or zero
+	seenAt   units.Instant // when a packet last met an empty queue
+	pingedAt units.Instant // and when a Ping did
+}
+
+// New returns a Bound that credits nothing yet.
+func New(a Asymmetry) *Bound { return &Bound{asymmetry: a} }
+
+// Proved reports whether Pings are being credited.
+func (b *Bound) Proved() bool { return b.proved != 0 }
+
+// Credit returns how long a Ping surely took to arrive, or zero.
+func (b *Bound) Credit(arrived units.Instant, sent control.Stamp) time.Duration {
+	b.back, b.pinged = time.Duration(arrived)-time.Duration(sent)*time.Millisecond, true
+	if !b.Proved() {
+		return 0
+	}
+	// A round trip that has shortened may have done so on the way back alone. If by
+	// much, this is another route, and its queue has not been tested.
+	shortened := b.proved - b.roundTrip()
+	if shortened.Abs() < b.tolerance() {
+		b.pingedAt = arrived
+	}
+	if shortened > b.tolerance() || arrived.Sub(min(b.seenAt, b.pingedAt)) > proofLasts {
+		b.proved, b.test = 0, drainTest{}
+		return 0
+	}
+	return max(0, b.asymmetry.Back(b.proved-rounding)-max(0, shortened))
+}
+
+// Report takes the samples of a report that is read now. It marks as Doubtful those
+// whose delay was a burst's doing, since they say nothing of the link's own state.
+func (b *Bound) Report(now units.Instant, samples []path.Sample, g *path.Gauge) {
+	b.noise = g.Noise
+	for i := range samples {
+		s := &samples[i]
+		if !s.Lost && !s.Doubtful {
+			b.arrived(now, s)
+		}
+		if b.test.take(s) {
+			s.Doubtful = true
+		}
+	}
+	if b.test.judge(now, g) {
+		b.there = b.test.floor
+		// The reports' own round trip is never too short, whatever clock the Pings are on.
+		b.proved, b.seenAt, b.pingedAt = max(min(b.roundTrip(), g.RTT), rounding), now, now
+	}
+}
+
+func (b *Bound) arrived(now units.Instant, s *path.Sample) {
+	if b.thereAt == 0 {
+		b.there = delay(s)
+	} else {
+		b.there = min(delay(s), b.there+max(0, s.At.Sub(b.thereAt))/creep)
+	}
+	if b.thereAt = max(b.thereAt, s.At); delay(s)-b.there < b.tolerance() {
+		b.seenAt = now
+	}
+}
+
+// Test begins a test of the path's queue, unless there is a proof, a test is under
+// way, or one has lately failed. A receiver whose Pings and reports are on
+// different clocks can be given no credit, and is spared the padding.
+func (b *Bound) Test(now units.Instant, g *path.Gauge) {
+	const reportWait = 100 * time.Millisecond // the gauge's round trip may include one
+	if !b.Proved() && b.pinged && b.thereAt != 0 && (b.roundTrip()-g.RTT).Abs() < reportWait+g.RTT {
+		b.test.begin(now)
+	}
+}
+
+// Testing reports whether a test is under way. Other probes should wait for it.
+func (b *Bound) Testing() bool { return b.test.running() }
+
+// Padding returns how many packets of padding to send now, back to back, and their
+// size. The caller must send them, and call again at next.
+func (b *Bound) Padding(now units.Instant) (count int, size units.Bytes, next units.Instant) {
+	return b.test.padding(now)
+}
+
+// roundTrip returns the newest Ping's way back, plus the way there with empty queues.
+func (b *Bound) roundTrip() time.Duration {
+	return ((b.there+b.back)%reportWrap + reportWrap) % reportWrap
+}
+
+// tolerance is how far jitter may move a least delay.
+func (b *Bound) tolerance() time.Duration { return 10*time.Millisecond + 4*b.noise }
+
+func delay(s *path.Sample) time.Duration { return s.Arrived - time.Duration(s.At) }
