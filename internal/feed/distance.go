@@ -6,6 +6,7 @@ import (
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/path"
+	"github.com/steadycast/steadycast/internal/selector"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 )
@@ -22,11 +23,12 @@ const (
 func (f *Feed) transit() time.Duration { return f.gauge.RTT - min(f.credited, f.gauge.RTT/2) }
 
 // creditWayBack returns how long a Ping surely took to come, and notes what the viewer has been credited so far.
-func (f *Feed) creditWayBack(arrived units.Instant, ping control.Ping) time.Duration {
-	if f.credited = ping.WayBack; f.wayBack == nil {
-		return 0
+func (f *Feed) creditWayBack(arrived units.Instant, ping control.Ping) (credit time.Duration) {
+	if f.wayBack != nil {
+		credit = f.wayBack.Credit(arrived, ping.Sent)
 	}
-	return f.wayBack.Credit(arrived, ping.Sent)
+	f.credited = max(ping.WayBack, credit) // it may hold some from another relay
+	return credit
 }
 
 // testWayBack sends the padding that earns a credit, where frames are short of
@@ -35,9 +37,8 @@ func (f *Feed) testWayBack(now units.Instant) units.Instant {
 	if f.wayBack == nil || !f.hasRTX() {
 		return units.Never
 	}
-	needed := f.view.Room < ampleRoom && f.Asymmetry.Back(f.gauge.RTT)-f.credited >= leastCredit
-	if needed && f.decision.Train.ID == 0 && f.decision.Why != control.NoCamera {
-		f.wayBack.Test(now, &f.gauge)
+	if f.needsWayBack() && f.decision.Train.ID == 0 {
+		f.wayBack.Test(now, &f.gauge, f.sending())
 	}
 	count, size, next := f.wayBack.Padding(now)
 	for range count {
@@ -46,4 +47,18 @@ func (f *Feed) testWayBack(now units.Instant) units.Instant {
 		f.Counts.Padding += f.write(now, nil, path.Sent{}) // unpaced: a burst is the point
 	}
 	return next
+}
+
+// needsWayBack reports whether a credit would be of use, and the picture, if there is one, can bear the test.
+func (f *Feed) needsWayBack() bool {
+	bearable := f.stream.layer <= media.Base || f.view.KeyframeRoom[f.stream.layer] > f.wayBack.Queue()+f.linkRate().TimeFor(f.view.Ladder[f.stream.layer].Keyframe)
+	return bearable && f.decision.Why != control.NoCamera && f.view.Room < ampleRoom && f.Asymmetry.Back(f.gauge.RTT)-f.credited >= leastCredit
+}
+
+// sending returns the rate of the video and its parity.
+func (f *Feed) sending() units.Bitrate {
+	if f.decision.Layer == media.NoLayer {
+		return 0
+	}
+	return selector.Wire(f.view.Ladder[f.decision.Layer]) + f.guard.rate
 }

@@ -84,6 +84,7 @@ type Feed struct {
 	pacer    pacer
 	asks     asks
 	outlook  outlook
+	shortage shortage
 	deafness deafness
 	ledger   path.Ledger
 	gauge    path.Gauge
@@ -231,7 +232,9 @@ func (f *Feed) decide(now units.Instant) {
 	v.Room = media.Deadline - f.stream.age - f.transit()
 	v.Measuring = f.wayBack != nil && f.wayBack.Testing()
 	v.Spare = v.Room - v.Backlog - f.gauge.Queue
+	f.budgetTime(now)
 	f.decision = f.policy.Decide(now, v)
+	f.checkTime(now)
 	f.pacer.even = f.decision.Even
 	f.planParity(now)
 	if f.Steered {

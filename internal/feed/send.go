@@ -42,7 +42,7 @@ func (f *Feed) send(now units.Instant) units.Instant {
 		if !held {
 			due = f.sendOne(now)
 		}
-		if due > now && f.stream.broken() && f.decision.Why != control.NoCamera && !held && f.pacer.train.ID == 0 {
+		if due > now && (f.stream.broken() || f.shortage.on) && f.decision.Why != control.NoCamera && !held && f.pacer.train.ID == 0 {
 			due = min(due, f.knock(now))
 		}
 		if due > now {

@@ -28,9 +28,10 @@ type stream struct {
 	age time.Duration
 
 	wanted   media.Layer
-	scanned  media.Index // on the wanted layer's track
-	keyframe media.Index // the newest found there
-	missed   int         // how many in a row were too old to start a stopped picture from
+	scanned  media.Index   // on the wanted layer's track
+	keyframe media.Index   // the newest found there
+	missed   int           // how many in a row were too old to start a stopped picture from
+	missedAt units.Instant // when the last of those was captured
 }
 
 func newStream(camera *media.Camera) stream {
@@ -159,7 +160,7 @@ func (s *stream) trySwitch(oldest units.Instant, urgent bool) bool {
 	k := track.At(s.keyframe)
 	if k == nil || k.Captured < oldest || s.begun && k.Timestamp.Sub(s.last) <= 0 {
 		if k != nil && k.Captured < oldest && s.layer == media.NoLayer {
-			s.missed++
+			s.missed, s.missedAt = s.missed+1, k.Captured
 		}
 		s.keyframe = noKeyframe
 		return false

@@ -43,6 +43,7 @@ type Track struct {
 	told       Rung
 	toldAt     units.Instant
 	meter      Meter
+	arrivals   arrivals
 }
 
 // Append copies p to the end of the track.
@@ -57,6 +58,7 @@ func (t *Track) Append(now units.Instant, p Packet) {
 	if p.First && p.Keyframe {
 		t.keyframe = t.head
 	}
+	t.arrivals.add(now, &p)
 	slot := t.slot(t.head)
 	t.head++
 	t.meter.Add(now, p.Timestamp, units.Bytes(len(p.Payload)), p.Keyframe)

@@ -38,7 +38,7 @@ func (s *Selector) considerClimb(now units.Instant, v *View) {
 }
 
 func (s *Selector) mayTry(now units.Instant, v *View, l media.Layer) bool {
-	return l != media.NoLayer && l <= v.Cap && now >= s.memory.allows(l) && !s.tooNarrow(now, v, l)
+	return l != media.NoLayer && l <= v.Cap && v.KeyframeRoom[l] > 0 && now >= s.memory.allows(l) && !s.tooNarrow(now, v, l)
 }
 
 // beginClimb asks whether a link that is known to carry floor has room for layer.
@@ -61,14 +61,12 @@ func (s *Selector) beginClimb(v *View, layer media.Layer, floor units.Bitrate) {
 
 // keyframeNeeds returns the capacity at which a layer's keyframes are on time.
 // With few frames a second, or on a long path, that is more than its rate needs.
-// The sum is rough, so a layer that has not yet failed gets the benefit of the doubt.
 func (s *Selector) keyframeNeeds(v *View, l media.Layer) units.Bitrate {
-	const leastRoom = 50 * time.Millisecond
-	room := v.Room
+	room := v.KeyframeRoom[l]
 	if s.memory.failures[l] > 0 {
 		room -= room / 6
 	}
-	return v.Ladder[l].Keyframe.Over(max(room, leastRoom))
+	return v.Ladder[l].Keyframe.Over(max(room, time.Millisecond)).Times(1.05)
 }
 
 // climbed takes a climb's verdict. It goes on to the next layer while it can,

@@ -41,6 +41,8 @@ type View struct {
 	Spare time.Duration
 	// Room is how long a frame may take to cross the link when no queue is ahead of it.
 	Room time.Duration
+	// KeyframeRoom is how long each layer's keyframes may take, and yet surely be on time.
+	KeyframeRoom [media.MaxLayers]time.Duration
 	// Backlog is how much longer than usual it has waited at the relay.
 	Backlog time.Duration
 	// Broken is when a frame was last given up, for a reason other than the

@@ -6,21 +6,23 @@ import (
 
 	"github.com/steadycast/steadycast/internal/path"
 	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/wire"
 )
 
 const (
-	// Markers are small packets at an even pace, which sample the queue: 130 kbps in all.
-	markerSize, markerEvery = units.Bytes(80), 5 * time.Millisecond
+	// Markers are small packets at an even pace, which sample the queue: under 100 kbps in all.
+	markerSize, markerEvery = units.Bytes(68), 6 * time.Millisecond
 	// The queue's level is read over a window of markers, before a burst and after it.
 	window = 100 * time.Millisecond
-	// A burst is counted in full packets. The first takes 64 ms at 450 kbps, and the
-	// largest makes a queue of 10 ms at 200 Mbps. Each is at most growth times the last.
-	burstPacket              = units.Bytes(1200)
-	firstBurst, largestBurst = 3, 200
-	growth                   = 8
+	// The first burst takes 64 ms at 300 kbps, and the largest makes a queue of 10 ms
+	// at 200 Mbps. Each is at most growth times the last, in at least leastPackets.
+	firstBurst, largestBurst = units.Bytes(2400), units.Bytes(240_000)
+	growth, leastPackets     = 10, 6
 	// leastOverflow is what must get through before a burst overflows, if it raises
 	// no queue. A policer's bucket takes that much, and a queue that is full does not.
-	leastOverflow = 20
+	leastOverflow = units.Bytes(24_000)
+	// With more than busiest of the link taken by our own video, a burst drains too slowly to tell.
+	busiest = 0.6
 	// passes is how many bursts in a row must drain. Others' traffic can ebb by chance once.
 	passes = 2
 	// A test that fails is repeated after firstRetry, and then half as often each time.
@@ -36,16 +38,18 @@ const (
 // have given way a round trip later; or the queue was at its limit, and the burst is
 // lost. Bursts grow until they raise a queue that stands out from the jitter.
 type drainTest struct {
-	packets  int // in this round's burst; zero between tests
-	passed   int
-	floor    time.Duration // the least delay of the rounds that passed
-	level    time.Duration // and the usual one, before the last
-	retryAt  units.Instant
-	retry    time.Duration
+	size    units.Bytes   // of this round's burst; zero between tests
+	noise   time.Duration // the link's, which the bursts must not add to
+	load    units.Bitrate // what we send beside them
+	passed  int
+	level   time.Duration // the delay before the last burst that drained
+	retryAt units.Instant
+	retry   time.Duration
+
 	markAt   units.Instant
+	markers  []marker      // at most giveUp's worth
 	burstAt  units.Instant // when the burst is due, and then when it left
 	sent     bool
-	markers  []marker // at most giveUp's worth
 	burst    burst
 	reported units.Instant // when the newest packet that was reported left
 }
@@ -62,23 +66,28 @@ type burst struct {
 	spoilt        bool          // the sender was held up
 }
 
-func (t *drainTest) running() bool { return t.packets != 0 }
+// visible returns the least queue that stands out from a link's noise.
+func visible(noise time.Duration) time.Duration { return 8*time.Millisecond + 4*noise }
 
-func (t *drainTest) begin(now units.Instant) {
+func (t *drainTest) running() bool { return t.size != 0 }
+
+func (t *drainTest) packets() int { return max(leastPackets, int(t.size/wire.MaxPayload)) }
+
+func (t *drainTest) begin(now units.Instant, noise time.Duration, video units.Bitrate) {
 	if !t.running() && now >= t.retryAt {
-		t.passed, t.markers = 0, nil
+		t.passed, t.noise, t.load = 0, noise, video+markerSize.Over(markerEvery)
 		t.round(now.Add(window), firstBurst)
 	}
 }
 
-func (t *drainTest) round(at units.Instant, packets int) {
-	t.packets, t.burstAt, t.sent, t.burst = packets, at, false, burst{}
+func (t *drainTest) round(at units.Instant, size units.Bytes) {
+	t.size, t.burstAt, t.sent, t.burst = size, at, false, burst{}
 	t.markers = slices.DeleteFunc(t.markers, func(m marker) bool { return m.sent < at.Add(-window) })
 }
 
 func (t *drainTest) fail(now units.Instant) {
 	t.retry = min(max(2*t.retry, firstRetry), lastRetry)
-	t.packets, t.markers, t.retryAt = 0, nil, now.Add(t.retry)
+	t.size, t.markers, t.retryAt = 0, nil, now.Add(t.retry)
 }
 
 func (t *drainTest) padding(now units.Instant) (count int, size units.Bytes, next units.Instant) {
@@ -90,7 +99,7 @@ func (t *drainTest) padding(now units.Instant) (count int, size units.Bytes, nex
 		return 0, 0, units.Never
 	case !t.sent && now >= t.burstAt:
 		t.sent, t.burstAt, t.markAt = true, now, now.Add(markerEvery)
-		return t.packets, burstPacket, t.markAt
+		return t.packets(), t.size / units.Bytes(t.packets()), t.markAt
 	case now >= t.markAt:
 		t.markAt = now.Add(markerEvery)
 		return 1, markerSize, t.markAt
@@ -122,56 +131,49 @@ func (t *drainTest) take(s *path.Sample) bool {
 	return t.sent && s.At >= t.burstAt && s.At.Sub(t.burstAt) <= 2*(b.most-b.least)+markerEvery
 }
 
-// judge ends a round once enough of it has been reported, and reports whether the test has passed.
-func (t *drainTest) judge(now units.Instant, g *path.Gauge) bool {
+// judge ends a round once enough of it has been reported, and reports whether the test
+// has passed. A delay over highest is known to hold a queue.
+func (t *drainTest) judge(now units.Instant, g *path.Gauge, highest time.Duration) (passed bool) {
 	if !t.running() || !t.sent || t.reported <= t.burstAt {
 		return false
 	}
-	before, ok := t.levelBetween(-window, 0)
-	if !ok || t.burst.arrived == 0 || t.burst.spoilt {
+	b := &t.burst
+	before, heard := t.levelBetween(-window, 0)
+	if !heard || before > highest || b.arrived < 2 || b.spoilt {
 		t.fail(now)
 		return false
 	}
-	b := &t.burst
-	rise, visible := min(b.most-before, b.most-b.least+(b.most-b.least)/time.Duration(b.arrived)), 8*time.Millisecond+4*g.Noise
-	overflowed := b.lost > 2+t.packets/8
-	switch {
-	case rise >= visible, t.passed > 0 && !overflowed:
-	case overflowed && b.arrived < leastOverflow:
+	t.noise = min(t.noise, g.Noise)
+	through := t.size * units.Bytes(b.arrived) / units.Bytes(t.packets())
+	rise := (b.most - b.least) * time.Duration(b.arrived) / time.Duration(b.arrived-1)
+	ours := float64(t.load.In(rise)) / float64(through)
+	switch overflowed := b.lost > 2+t.packets()/8; {
+	case ours > busiest && rise >= visible(t.noise), overflowed && rise < visible(t.noise) && through < leastOverflow:
 		t.fail(now)
 		return false
-	case !overflowed && t.packets < largestBurst:
-		aim := float64(t.packets) * float64(visible*4/3) / float64(max(rise, 1))
-		t.round(now, int(min(aim+1, float64(growth*t.packets), largestBurst)))
+	case rise < visible(t.noise) && !overflowed && t.size < largestBurst && t.passed == 0:
+		more := min(growth, 1.3*float64(visible(t.noise))/float64(max(rise, 1)))
+		t.round(now, min(units.Bytes(more*float64(t.size)), largestBurst))
 		return false
 	}
 
-	// Others' TCP gives way to the burst after a round trip of its own, which is no shorter than its queue.
-	soon := min(max(g.RTT/2, 2*rise), 2*rise+window)
+	// The queue must be gone soon after our own video allows, and so before others' TCP has given way.
+	drains := time.Duration(float64(rise) / (1 - min(ours, busiest)))
+	soon := drains + min(max(g.RTT/2-drains, 6*markerEvery), window)
 	if t.reported.Sub(t.burstAt) < soon+window {
 		return false
 	}
-	early, heard := t.levelBetween(max(rise, soon/2), soon+markerEvery)
-	late, heardLate := t.levelBetween(soon, soon+window)
-	doubt := time.Millisecond + g.Noise*2/3
-	drained := heard && early-before <= max(rise/3, doubt)
-	steady := heardLate && (late-before).Abs() <= max(rise/4, doubt) && (t.passed == 0 || (before-t.level).Abs() <= max(rise/4, doubt))
-	if !drained || !steady {
+	doubt := max(rise/3, time.Millisecond+t.noise*2/3)
+	asBefore := func(level time.Duration, heard bool) bool { return heard && (level-before).Abs() <= doubt }
+	if !asBefore(t.levelBetween(drains, soon)) || !asBefore(t.levelBetween(soon, soon+window)) || t.passed > 0 && !asBefore(t.level, true) {
 		t.fail(now)
 		return false
 	}
-
-	if t.passed == 0 {
-		t.floor = before
-	}
-	for _, m := range t.markers {
-		t.floor = min(t.floor, m.delay)
-	}
 	if t.passed, t.level = t.passed+1, before; t.passed < passes {
-		t.round(now, t.packets)
+		t.round(now, t.size)
 		return false
 	}
-	t.packets, t.markers, t.retry = 0, nil, 0
+	t.size, t.markers, t.retry = 0, nil, 0
 	return true
 }
 

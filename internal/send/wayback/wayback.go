@@ -57,7 +57,7 @@ type Bound struct {
 	asymmetry Asymmetry
 	test      drainTest
 
-	there    time.Duration // the least delay toward the receiver, since the test or proof began
+	there    time.Duration // the least delay toward the receiver
 	thereAt  units.Instant // when the newest packet that it has seen was sent
 	back     time.Duration // the newest Ping's delay
 	pinged   bool
@@ -70,13 +70,13 @@ type Bound struct {
 // New returns a Bound that credits nothing yet.
 func New(a Asymmetry) *Bound { return &Bound{asymmetry: a} }
 
-// Proved reports whether Pings are being credited.
-func (b *Bound) Proved() bool { return b.proved != 0 }
+// Hopeful reports whether a credit may be about to come: tests have not kept failing.
+func (b *Bound) Hopeful() bool { return b.test.retry <= firstRetry }
 
 // Credit returns how long a Ping surely took to arrive, or zero.
 func (b *Bound) Credit(arrived units.Instant, sent control.Stamp) time.Duration {
 	b.back, b.pinged = time.Duration(arrived)-time.Duration(sent)*time.Millisecond, true
-	if !b.Proved() {
+	if b.proved == 0 {
 		return 0
 	}
 	// A round trip that has shortened may have done so on the way back alone. If by
@@ -105,8 +105,7 @@ func (b *Bound) Report(now units.Instant, samples []path.Sample, g *path.Gauge) 
 			s.Doubtful = true
 		}
 	}
-	if b.test.judge(now, g) {
-		b.there = b.test.floor
+	if b.test.judge(now, g, b.there+b.tolerance()) {
 		// The reports' own round trip is never too short, whatever clock the Pings are on.
 		b.proved, b.seenAt, b.pingedAt = max(min(b.roundTrip(), g.RTT), rounding), now, now
 	}
@@ -124,14 +123,17 @@ func (b *Bound) arrived(now units.Instant, s *path.Sample) {
 }
 
 // Test begins a test of the path's queue, unless there is a proof, a test is under
-// way, or one has lately failed. A receiver whose Pings and reports are on
-// different clocks can be given no credit, and is spared the padding.
-func (b *Bound) Test(now units.Instant, g *path.Gauge) {
+// way, or one has lately failed. The link is carrying video at that rate. A receiver whose
+// Pings and reports are on different clocks can be given no credit, and is spared the padding.
+func (b *Bound) Test(now units.Instant, g *path.Gauge, video units.Bitrate) {
 	const reportWait = 100 * time.Millisecond // the gauge's round trip may include one
-	if !b.Proved() && b.pinged && b.thereAt != 0 && (b.roundTrip()-g.RTT).Abs() < reportWait+g.RTT {
-		b.test.begin(now)
+	if b.proved == 0 && b.pinged && b.thereAt != 0 && (b.roundTrip()-g.RTT).Abs() < reportWait+g.RTT {
+		b.test.begin(now, b.noise, video)
 	}
 }
+
+// Queue returns how much queue a test would add to the link, for a moment.
+func (b *Bound) Queue() time.Duration { return visible(b.noise) * 3 / 2 }
 
 // Testing reports whether a test is under way. Other probes should wait for it.
 func (b *Bound) Testing() bool { return b.test.running() }

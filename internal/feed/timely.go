@@ -1,0 +1,94 @@
+package feed
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/selector"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// With less than thinSlack left over, jitter alone makes some of the base layer's frames late.
+	thinSlack = 25 * time.Millisecond
+	// Such a picture is given up at its thinBreaks'th break, each within breakMemory of the last.
+	thinBreaks, breakMemory = 3, 10 * time.Second
+	// It is tried again once its slack has grown by more than the measurements wobble.
+	wobble = 10 * time.Millisecond
+)
+
+// shortage stops the video of a viewer whose frames cannot be on time even with empty
+// queues, because of the source's delay and the distance. To send on would flash a
+// picture now and then, and each try would cost the camera a keyframe.
+//
+// It takes both the sum and a broken picture to stop the video, since the sum is rough.
+// The sum alone starts it again, so nothing is tried that is bound to fail.
+type shortage struct {
+	on       bool
+	needs    time.Duration // the slack at which it ends
+	breaks   int
+	brokenAt units.Instant
+}
+
+// update takes the base layer's slack, and when a frame was last too late to send or show.
+func (s *shortage) update(slack time.Duration, brokenAt units.Instant) {
+	switch {
+	case slack >= thinSlack || s.on && slack >= s.needs:
+		*s = shortage{brokenAt: brokenAt}
+	case s.on || brokenAt == s.brokenAt:
+	default:
+		if brokenAt.Sub(s.brokenAt) > breakMemory {
+			s.breaks = 0
+		}
+		s.breaks, s.brokenAt = s.breaks+1, brokenAt
+		s.on, s.needs = slack < 0 || s.breaks >= thinBreaks, max(slack, 0)+wobble
+	}
+}
+
+// budgetTime tells the policy how long each layer's keyframes may take to cross the link.
+func (f *Feed) budgetTime(now units.Instant) {
+	// A late keyframe is a freeze, so jitter is allowed for in full.
+	left := media.Deadline - gateSlack - f.transit() - f.gauge.Margin()
+	for l := range f.view.KeyframeRoom {
+		arrival := f.Camera.Tracks[l].Arrival(now)
+		if f.view.KeyframeRoom[l] = left - arrival.First; arrival.Whole > left {
+			f.view.KeyframeRoom[l] = 0 // the camera's own link takes too long over it
+		}
+	}
+}
+
+// checkTime amends the policy's decision where it is time, and not the link's rate, that is short.
+// A viewer that is not steered has no deadline of its own, and could not be told.
+func (f *Feed) checkTime(now units.Instant) {
+	d, ladder := &f.decision, &f.view.Ladder
+	lowest := selector.Highest(ladder, media.Base)
+	if !f.Steered || lowest == media.NoLayer {
+		return
+	}
+	arrival := f.Camera.Tracks[lowest].Arrival(now)
+	f.shortage.update(media.Deadline-gateSlack-f.transit()-arrival.Whole, max(f.view.Broken, f.stream.missedAt))
+	switch next := selector.Above(ladder, d.Layer); {
+	case f.shortage.on:
+		*d = selector.Decision{Layer: media.NoLayer, Why: f.blame(arrival.Whole), Next: d.Next}
+	case d.Why != control.Link && d.Why != control.Starting || d.Layer == media.NoLayer || next == media.NoLayer:
+	case f.view.KeyframeRoom[next] <= 0, d.Why == control.Link && f.capacity() >= selector.Needs(ladder[next]):
+		d.Why = f.blame(f.Camera.Tracks[next].Arrival(now).Whole)
+	}
+}
+
+// blame names what takes most of the time of frames that reach the relay at that age.
+// It points to --max-asymmetry only where that could help.
+func (f *Feed) blame(age time.Duration) control.Why {
+	switch {
+	case age > f.transit():
+		return control.LateSource
+	case f.wayBack == nil && age+f.gauge.RTT/2 < media.Deadline:
+		return control.TooFar
+	case f.wayBack != nil && f.credited == 0 && f.wayBack.Hopeful():
+		return control.Starting
+	case f.shortage.on:
+		return control.TooSlow
+	}
+	return control.Link
+}
