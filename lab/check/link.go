@@ -40,6 +40,7 @@ type linkState struct {
 	rate        units.Bitrate // capacity less constant and mean on/off traffic
 	least, most units.Bitrate // the same with all on/off traffic on, and off
 	flows       int           // of greedy TCP
+	delay       time.Duration // of propagation
 	queueing    time.Duration // that other traffic causes
 	cross       bool
 	trace       bool
@@ -51,6 +52,9 @@ func newLink(of *scenario.Link, end time.Duration) *link {
 	var moments []time.Duration
 	for _, step := range of.Spec.Steps {
 		moments = append(moments, step.At)
+	}
+	for _, r := range of.Spec.Routes {
+		moments = append(moments, r.At)
 	}
 	for _, c := range of.Spec.Cross {
 		moments = append(moments, c.From, c.Until)
@@ -77,7 +81,7 @@ func newLink(of *scenario.Link, end time.Duration) *link {
 func stateOf(spec *netem.Spec, t time.Duration) linkState {
 	lane := &spec.Lane
 	capacity, trace := capacityOf(lane, t)
-	s := linkState{rate: capacity, least: capacity, most: capacity, trace: trace}
+	s := linkState{rate: capacity, least: capacity, most: capacity, trace: trace, delay: spec.DelayAt(t)}
 	if capacity == Unlimited {
 		return s
 	}

@@ -62,7 +62,7 @@ func (p path) at(t time.Duration) pathState {
 		s.capacity = min(s.capacity, rate)
 		part := float64(rate) / float64(max(state.rate, 1))
 		s.least, s.most = min(s.least, state.least.Times(part)), min(s.most, state.most.Times(part))
-		s.delay += l.Spec.Delay + state.queueing
+		s.delay += state.delay + state.queueing
 		s.down = s.down || l.down.has(t)
 		s.noisy = s.noisy || l.Spec.Batch > 0
 		s.impaired = s.impaired || state.cross || l.Spec.Loss.Rate > 0

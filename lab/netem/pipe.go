@@ -13,10 +13,15 @@ type Link struct{ Forward, Reverse *Pipe }
 // New returns a link whose run begins at start. The same spec, seed and packets
 // give the same fates.
 func New(spec Spec, start units.Instant, seed uint64) Link {
-	return Link{
+	l := Link{
 		Forward: newPipe(&spec, &spec.Lane, spec.Delay, start, dice{seed, 0}),
 		Reverse: newPipe(&spec, &spec.Reverse, spec.ReverseDelay(), start, dice{seed, 1}),
 	}
+	for _, r := range spec.Routes {
+		l.Forward.wire.reroute(start.Add(r.At), r.Delay)
+		l.Reverse.wire.reroute(start.Add(r.At), r.ReverseDelay)
+	}
+	return l
 }
 
 // Packet is what a Pipe needs to know of a datagram.
@@ -139,7 +144,13 @@ func (p *Pipe) TCPTallies() (all []Tally) {
 
 // LeastDelay returns a time that no packet beats, from the call of Enter or
 // Leave that tells its fate to its arrival: a parallel simulator's lookahead.
-func (p *Pipe) LeastDelay() time.Duration { return max(0, p.wire.delay-jitterCut*p.wire.jitter.sigma) }
+func (p *Pipe) LeastDelay() time.Duration {
+	least := p.wire.delay
+	for _, r := range p.wire.routes {
+		least = min(least, r.delay)
+	}
+	return max(0, least-jitterCut*p.wire.jitter.sigma)
+}
 
 // InOrder reports whether no packet is ever Held or overtaken. A pipe that is
 // fed by this one alone may then be entered at once, with the arrival time.

@@ -24,6 +24,22 @@ type Spec struct {
 	Outages []Outage
 	// Asymmetry is how much longer than Delay the way back takes. It may be negative.
 	Asymmetry time.Duration `json:",omitzero"`
+	// Routes replace both delays, from their times on. They are in order.
+	Routes []Route `json:",omitzero"`
+}
+
+// Route is a change of a link's propagation delays. Packets keep their order across it.
+type Route struct{ At, Delay, ReverseDelay time.Duration }
+
+// DelayAt returns the propagation delay in the video's direction, t into the run.
+func (s *Spec) DelayAt(t time.Duration) time.Duration {
+	delay := s.Delay
+	for _, r := range s.Routes {
+		if r.At <= t {
+			delay = r.Delay
+		}
+	}
+	return delay
 }
 
 // ReverseDelay returns the propagation delay of the way back.

@@ -15,6 +15,7 @@ type wire struct {
 	outages outages
 	plain   bool // nothing below is in use
 
+	routes             []route // yet to come
 	loss               randomLoss
 	jitter             jitter
 	batch              time.Duration
@@ -42,7 +43,20 @@ func newWire(spec *Spec, lane *Lane, delay time.Duration, start units.Instant, d
 	return w
 }
 
+type route struct {
+	from  units.Instant
+	delay time.Duration
+}
+
+// reroute has the delay change at a time no earlier than the last change.
+func (w *wire) reroute(from units.Instant, delay time.Duration) {
+	w.routes, w.plain = append(w.routes, route{from, delay}), false
+}
+
 func (w *wire) carry(departs units.Instant) Fate {
+	for len(w.routes) > 0 && w.routes[0].from <= departs {
+		w.delay, w.routes = w.routes[0].delay, w.routes[1:]
+	}
 	if w.outages.cover(departs) {
 		return Fate{Verdict: Down}
 	}

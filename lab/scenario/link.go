@@ -25,13 +25,14 @@ func (r *resolver) backbone(n node) netem.Spec {
 
 // link draws one copy of a link.
 func (r *resolver) link(n node, d dice) Link {
-	n.keys(slices.Concat([]string{"shared", "nat", "trace", "delay", "outages", "reverse"}, laneKeys)...)
+	n.keys(slices.Concat([]string{"shared", "nat", "trace", "delay", "outages", "routes", "reverse"}, laneKeys)...)
 	reverse := n.get("reverse")
 	reverse.keys(slices.Concat([]string{"delay"}, laneKeys)...)
 	n.get("nat").boolean(true)
 	link := Link{Name: n.name, Shared: n.get("shared").boolean(false), Seed: d.of(n.name).seed, Spec: specOf(n, d, 0)}
 	link.Spec.Reverse = laneOf(reverse, d)
 	link.Spec.Asymmetry = d.duration(reverse.get("delay"), span, link.Spec.Delay) - link.Spec.Delay
+	link.Spec.Routes = routesOf(n.get("routes"), d)
 	if trace := n.get("trace"); trace.present() {
 		trace.require(link.Spec.Capacity == 0, "a trace stands in for the capacity; give one or the other")
 		link.Trace = trace.word("")
@@ -77,6 +78,17 @@ func laneOf(n node, d dice) netem.Lane {
 		lane.Cross = append(lane.Cross, crossOf(cross, d))
 	}
 	return lane
+}
+
+func routesOf(n node, d dice) (routes []netem.Route) {
+	for _, route := range n.items() {
+		route.keys("at", "delay", "reverse_delay")
+		r := netem.Route{At: d.duration(route.need("at", "60s"), span, 0), Delay: d.duration(route.need("delay", "80ms"), span, 0)}
+		r.ReverseDelay = d.duration(route.get("reverse_delay"), span, r.Delay)
+		routes = append(routes, r)
+	}
+	slices.SortStableFunc(routes, func(a, b netem.Route) int { return cmp.Compare(a.At, b.At) })
+	return routes
 }
 
 var disciplines = map[string]netem.Discipline{
