@@ -40,13 +40,11 @@ func (f *Feed) testWayBack(now units.Instant) units.Instant {
 	if f.needsWayBack() && f.decision.Train.ID == 0 {
 		f.wayBack.Test(now, &f.gauge, f.sending())
 	}
-	count, size, next := f.wayBack.Padding(now)
-	for range count {
+	return f.wayBack.Send(now, func(size units.Bytes) {
 		h := f.asRTX(f.header(&media.Packet{Timestamp: f.stream.last}, 0))
 		f.head = h.AppendPadding(f.head[:0], f.Terms.Extensions, int(size-session.Overhead))
-		f.Counts.Padding += f.write(now, nil, path.Sent{}) // unpaced: a burst is the point
-	}
-	return next
+		f.Counts.Padding += f.write(now, nil, path.Sent{})
+	})
 }
 
 // needsWayBack reports whether a credit would be of use, and the picture, if there is one, can bear the test.

@@ -4,8 +4,8 @@
 // One-way delay cannot be measured between two clocks that disagree, so this rests
 // on the operator's word: an Asymmetry. That speaks of a path with empty queues. A
 // queue that has stood since before the session looks just like distance, and to
-// credit it would show late frames as live. So nothing is credited until bursts of
-// padding have shown that the path's queue drains. journal/asymmetry.md has the trials.
+// credit it would show late frames as live. So nothing is credited until
+// padding has shown that the path has room to spare. journal/asymmetry.md has the trials.
 package wayback
 
 import (
@@ -55,7 +55,7 @@ const (
 // clocks' offset. In the sum of one there and one back, the offset cancels.
 type Bound struct {
 	asymmetry Asymmetry
-	test      drainTest
+	test      queueTest
 
 	there    time.Duration // the least delay toward the receiver
 	thereAt  units.Instant // when the newest packet that it has seen was sent
@@ -71,7 +71,7 @@ type Bound struct {
 func New(a Asymmetry) *Bound { return &Bound{asymmetry: a} }
 
 // Hopeful reports whether a credit may be about to come: tests have not kept failing.
-func (b *Bound) Hopeful() bool { return b.test.retry <= firstRetry }
+func (b *Bound) Hopeful() bool { return b.test.retry <= 4*firstRetry }
 
 // Credit returns how long a Ping surely took to arrive, or zero.
 func (b *Bound) Credit(arrived units.Instant, sent control.Stamp) time.Duration {
@@ -86,7 +86,7 @@ func (b *Bound) Credit(arrived units.Instant, sent control.Stamp) time.Duration 
 		b.pingedAt = arrived
 	}
 	if shortened > b.tolerance() || arrived.Sub(min(b.seenAt, b.pingedAt)) > proofLasts {
-		b.proved, b.test = 0, drainTest{}
+		b.proved, b.test = 0, queueTest{}
 		return 0
 	}
 	return max(0, b.asymmetry.Back(b.proved-rounding)-max(0, shortened))
@@ -136,12 +136,12 @@ func (b *Bound) Test(now units.Instant, g *path.Gauge, video units.Bitrate) {
 func (b *Bound) Queue() time.Duration { return visible(b.noise) * 3 / 2 }
 
 // Testing reports whether a test is under way. Other probes should wait for it.
-func (b *Bound) Testing() bool { return b.test.running() }
+func (b *Bound) Testing() bool { return b.test.running }
 
-// Padding returns how many packets of padding to send now, back to back, and their
-// size. The caller must send them, and call again at next.
-func (b *Bound) Padding(now units.Instant) (count int, size units.Bytes, next units.Instant) {
-	return b.test.padding(now)
+// Send calls pad for each packet of padding that is due, with its size in IP bytes. They
+// must leave at once, unpaced. It returns when to call it again.
+func (b *Bound) Send(now units.Instant, pad func(units.Bytes)) units.Instant {
+	return b.test.send(now, pad)
 }
 
 // roundTrip returns the newest Ping's way back, plus the way there with empty queues.
