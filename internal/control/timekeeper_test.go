@@ -82,3 +82,39 @@ func TestAFrameFromTheFutureDisprovesTheBound(t *testing.T) {
 		t.Error("the bound outlived a jump of a minute")
 	}
 }
+
+// hear answers a Ping that left at asked and took back to come, with a credit, over a round trip.
+func hear(k *control.Timekeeper, asked units.Instant, back, credit, roundTrip time.Duration) {
+	k.Hear(asked.Add(roundTrip), control.Pong{Echo: control.StampAt(asked), Clock: camera(asked.Add(back)), HasClock: true, WayBack: credit})
+}
+
+func TestACreditForTheWayBackMakesFramesSeemYounger(t *testing.T) {
+	const roundTrip, back, credit = 300 * ms, 150 * ms, 100 * ms
+	for _, tc := range []struct {
+		rule  string
+		after time.Duration // a second exchange, with no credit
+		again time.Duration // its round trip
+		held  time.Duration
+	}{
+		{"it outlasts the relay that gave it", 250 * ms, roundTrip, credit},
+		{"and a queue on the way", 250 * ms, 2 * roundTrip, credit},
+		{"but not a round trip too short to have held it", 250 * ms, 160 * ms, 0},
+	} {
+		var k control.Timekeeper
+		hear(&k, start, back, credit, roundTrip)
+		hear(&k, start.Add(tc.after), back, 0, tc.again)
+		now := start.Add(time.Second)
+		captured, _ := k.Date(now, camera(now))
+		if held, seems := k.WayBack(now), now.Sub(captured); (held-tc.held).Abs() > ms || (seems-(back-tc.held)).Abs() > ms {
+			t.Errorf("%s: holds %v, and a new frame seems %v old", tc.rule, held, seems)
+		}
+	}
+}
+
+func TestNoCreditIsTakenForOverHalfTheRoundTrip(t *testing.T) {
+	var k control.Timekeeper
+	hear(&k, start, 50*ms, time.Second, 100*ms)
+	if held := k.WayBack(start.Add(100 * ms)); held > 51*ms {
+		t.Errorf("holds %v", held)
+	}
+}

@@ -20,7 +20,14 @@ const (
 
 // transit returns what the viewer adds to a frame's age for its own path, with
 // empty queues: the whole round trip (see media.Clock), less the credit that it holds.
-func (f *Feed) transit() time.Duration { return f.gauge.RTT - min(f.credited, f.gauge.RTT/2) }
+//
+// A stock player keeps no deadline, and marks nothing as live. So for it the operator's word needs no test.
+func (f *Feed) transit() time.Duration {
+	if !f.Steered {
+		return f.gauge.RTT - f.Asymmetry.Back(f.gauge.RTT)
+	}
+	return f.gauge.RTT - min(f.credited, f.gauge.RTT/2)
+}
 
 // creditWayBack returns how long a Ping surely took to come, and notes what the viewer has been credited so far.
 func (f *Feed) creditWayBack(arrived units.Instant, ping control.Ping) (credit time.Duration) {

@@ -165,8 +165,9 @@ type camera struct {
 	asked   [media.MaxLayers]units.Instant
 	owed    media.LayerSet // keyframes
 	stopped media.LayerSet
-	outsize int     // of the next frame, on every layer
-	swollen float64 // the share by which all layers exceed their usual rates
+	outsize int           // of the next frame, on every layer
+	late    time.Duration // how old frames are when they reach the relay
+	swollen float64       // the share by which all layers exceed their usual rates
 }
 
 // A payload begins with its layer, these flags, and its time of capture.
@@ -210,11 +211,11 @@ func (c *camera) capture(now units.Instant) bool {
 		size = max(size, c.outsize)
 		packets := (size-1)/wire.MaxPayload + 1
 		payload := make([]byte, max(size/packets, described))
-		binary.BigEndian.PutUint64(payload[2:], uint64(now))
+		binary.BigEndian.PutUint64(payload[2:], uint64(now.Add(-c.late)))
 		for i := 0; i < packets && !c.stopped.Has(l); i++ {
 			payload[0], payload[1], flags = byte(l), flags, flags&^first
 			c.source.Tracks[l].Append(now, media.Packet{
-				Timestamp: c.stamp(now), Captured: now, First: i == 0, Last: i == packets-1, Keyframe: flags&key != 0, Payload: payload,
+				Timestamp: c.stamp(now.Add(-c.late)), Captured: now.Add(-c.late), First: i == 0, Last: i == packets-1, Keyframe: flags&key != 0, Payload: payload,
 			})
 		}
 	}

@@ -59,11 +59,10 @@ func (f *Feed) budgetTime(now units.Instant) {
 }
 
 // checkTime amends the policy's decision where it is time, and not the link's rate, that is short.
-// A viewer that is not steered has no deadline of its own, and could not be told.
 func (f *Feed) checkTime(now units.Instant) {
 	d, ladder := &f.decision, &f.view.Ladder
 	lowest := selector.Highest(ladder, media.Base)
-	if !f.Steered || lowest == media.NoLayer {
+	if lowest == media.NoLayer {
 		return
 	}
 	arrival := f.Camera.Tracks[lowest].Arrival(now)
@@ -83,7 +82,7 @@ func (f *Feed) blame(age time.Duration) control.Why {
 	switch {
 	case age > f.transit():
 		return control.LateSource
-	case f.wayBack == nil && age+f.gauge.RTT/2 < media.Deadline:
+	case f.Asymmetry == 0 && age+f.gauge.RTT/2 < media.Deadline:
 		return control.TooFar
 	case f.wayBack != nil && f.credited == 0 && f.wayBack.Hopeful():
 		return control.Starting

@@ -1,0 +1,182 @@
+package wayback_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/path"
+	"github.com/steadycast/steadycast/internal/send/wayback"
+	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/lab/netem"
+)
+
+const (
+	ms, second = time.Millisecond, time.Second
+	mbps       = units.Mbps
+	start      = units.Instant(time.Hour)
+	// The session joins once others' queues have had time to build.
+	joinsAt = 30 * second
+)
+
+// session is a sender with no video and its receiver, in steps of a millisecond.
+type session struct {
+	*wayback.Bound
+	now   units.Instant
+	links []netem.Link // from the sender outward
+	gauge path.Gauge
+
+	pingClock time.Duration // how far the Pings' clock is from the reports'
+	flying    []path.Sample
+	padding   units.Bytes
+	// credit is the newest Ping's, and excess the most by which any was credited beyond the truth.
+	credit, excess time.Duration
+}
+
+// receiverClock is how far ahead the receiver's clock is.
+const receiverClock = 17 * time.Minute
+
+func newSession(seed uint64, specs ...netem.Spec) *session {
+	s := &session{Bound: wayback.New(2), now: start.Add(joinsAt), gauge: path.NewGauge()}
+	for _, spec := range specs {
+		s.links = append(s.links, netem.New(spec, start, seed))
+	}
+	return s
+}
+
+func (s *session) send(size units.Bytes) {
+	sample, at := path.Sample{Sent: path.Sent{At: s.now, Size: uint16(size)}}, s.now
+	for _, l := range s.links {
+		if fate := l.Forward.Enter(at, netem.Packet{Size: size}); fate.Verdict == netem.Delivered {
+			at = fate.Arrives
+		} else {
+			sample.Lost = true
+			break
+		}
+	}
+	sample.Arrived = time.Duration(at) + receiverClock
+	s.flying, s.padding = append(s.flying, sample), s.padding+size
+}
+
+func (s *session) run(d time.Duration) *session {
+	for end := s.now.Add(d); s.now < end; s.now = s.now.Add(ms) {
+		if tick := s.now.Sub(start); tick%(50*ms) == 0 {
+			s.hear(tick%(250*ms) == 0)
+			s.send(65) // as a feed with no picture does, to draw reports
+		}
+		s.Test(s.now, &s.gauge, 0)
+		s.Send(s.now, s.send)
+	}
+	return s
+}
+
+// hear takes the report, and perhaps the Ping, that reach the sender now.
+func (s *session) hear(ping bool) {
+	back := s.links[0].Reverse.Enter(s.now, netem.Packet{}).Arrives.Sub(s.now)
+	left, reported := time.Duration(s.now)-back+receiverClock, 0
+	for i, sample := range s.flying {
+		if !sample.Lost && sample.Arrived <= left {
+			reported = i + 1
+		}
+	}
+	if samples := s.flying[:reported]; reported > 0 {
+		s.Report(s.now, samples, &s.gauge)
+		s.gauge.Take(s.now, s.now, samples)
+		s.flying = s.flying[reported:]
+	}
+	if ping {
+		s.credit = s.Credit(s.now, control.StampAt(units.Instant(left+s.pingClock)))
+		s.excess = max(s.excess, s.credit-back)
+	}
+}
+
+func link(capacity units.Bitrate, there, back time.Duration, queue netem.Queue, cross ...netem.Cross) netem.Spec {
+	return netem.Spec{Lane: netem.Lane{Capacity: capacity, Jitter: 2 * ms, Queue: queue, Cross: cross}, Delay: there, Asymmetry: back - there}
+}
+
+var (
+	deep   = netem.Queue{Size: 600 * ms}
+	reno   = netem.Cross{Kind: netem.TCP, Flows: 2}
+	narrow = netem.Spec{Lane: netem.Lane{Capacity: 10 * mbps}}
+)
+
+func TestAPathWithRoomIsCreditedAThirdOfItsRoundTripAndNoMoreThanItsWayBack(t *testing.T) {
+	lossy := link(10*mbps, 200*ms, 100*ms, deep)
+	lossy.Loss = netem.Loss{Rate: 0.02}
+	for name, spec := range map[string]netem.Spec{
+		"thin":        link(mbps/2, 200*ms, 100*ms, deep),
+		"ordinary":    link(10*mbps, 200*ms, 100*ms, deep),
+		"unlimited":   link(0, 200*ms, 100*ms, deep),
+		"lossy":       lossy,
+		"shaped":      link(5*mbps, 200*ms, 100*ms, netem.Queue{Kind: netem.Shaper, Burst: 40 * ms}),
+		"policed":     link(5*mbps, 200*ms, 100*ms, netem.Queue{Kind: netem.Policer, Size: 100 * ms}),
+		"deep bucket": link(5*mbps, 200*ms, 100*ms, netem.Queue{Kind: netem.Policer, Size: 400 * ms}),
+		"partly used": link(10*mbps, 200*ms, 100*ms, deep, netem.Cross{Kind: netem.CBR, Rate: 3 * mbps}),
+	} {
+		for seed := range uint64(5) {
+			if s := newSession(seed, spec).run(20 * second); s.credit < 90*ms || s.excess > 0 {
+				t.Errorf("%s, seed %d: credited %v, and at worst %v too much; the way back takes 100ms", name, seed, s.credit, s.excess)
+			}
+		}
+	}
+}
+
+func TestAQueueThatHasStoodSinceBeforeTheJoinIsNotCredited(t *testing.T) {
+	for name, specs := range map[string][]netem.Spec{
+		"kept by TCP":              {link(10*mbps, 20*ms, 20*ms, deep, reno)},
+		"on a fast link":           {link(150*mbps, 20*ms, 20*ms, deep, reno)},
+		"ahead of a narrower link": {link(100*mbps, 20*ms, 20*ms, deep, reno), narrow},
+		"full to the brim":         {link(50*mbps, 20*ms, 20*ms, netem.Queue{}, netem.Cross{Kind: netem.CBR, Rate: 51 * mbps})},
+	} {
+		for seed := range uint64(5) {
+			if s := newSession(seed, specs...).run(time.Minute); s.excess > 0 {
+				t.Errorf("%s, seed %d: credited %v more than the way back takes", name, seed, s.excess)
+			}
+		}
+	}
+}
+
+func TestAShorterRouteLosesTheCreditThoughAQueueHidesIt(t *testing.T) {
+	const moves = joinsAt + 10*second
+	spec := link(10*mbps, 150*ms, 150*ms, netem.Queue{}, netem.Cross{Kind: netem.CBR, Rate: 30 * mbps, From: moves - 200*ms})
+	spec.Routes = []netem.Route{{At: moves, Delay: 10 * ms, ReverseDelay: 10 * ms}}
+	s := newSession(1, spec).run(9 * second)
+	if s.credit == 0 {
+		t.Fatal("there was no credit to lose")
+	}
+	if s.run(time.Minute); s.excess > 0 {
+		t.Errorf("credited %v more than the new way back takes", s.excess)
+	}
+}
+
+func TestALongerRouteKeepsNoMoreThanItHasProved(t *testing.T) {
+	spec := link(10*mbps, 100*ms, 100*ms, deep)
+	spec.Routes = []netem.Route{{At: joinsAt + 10*second, Delay: 200 * ms, ReverseDelay: 100 * ms}}
+	if s := newSession(1, spec).run(5 * time.Minute); s.credit < 90*ms || s.excess > 0 {
+		t.Errorf("credited %v in the end, and at worst %v too much; the way back takes 100ms", s.credit, s.excess)
+	}
+}
+
+func TestOneProofLastsWhileThePathStaysAsItWas(t *testing.T) {
+	s := newSession(1, link(10*mbps, 150*ms, 150*ms, deep)).run(10 * second)
+	before := s.padding
+	if s.run(5 * time.Minute); s.credit == 0 || s.padding-before > 65*20*300 {
+		t.Errorf("credited %v, after %d more bytes of padding", s.credit, s.padding-before)
+	}
+}
+
+func TestPingsOnAnotherClockGetNoCreditAndCostNoPadding(t *testing.T) {
+	s := newSession(1, link(10*mbps, 150*ms, 150*ms, deep))
+	s.pingClock = -5 * second
+	if s.run(10 * second); s.credit != 0 || s.padding > 65*20*10 {
+		t.Errorf("credited %v, after %d bytes of padding", s.credit, s.padding)
+	}
+}
+
+func TestAnAsymmetryIsNoneOrAtLeastOne(t *testing.T) {
+	for a, valid := range map[wayback.Asymmetry]bool{0: true, 1: true, 2.5: true, 0.5: false, -2: false, 1e9: false} {
+		if err := a.Validate(); (err == nil) != valid {
+			t.Errorf("%v: %v", a, err)
+		}
+	}
+}

@@ -1,0 +1,52 @@
+package sim_test
+
+import (
+	"fmt"
+	"path/filepath"
+	"testing"
+
+	"github.com/steadycast/steadycast/lab/check"
+	"github.com/steadycast/steadycast/lab/scenario"
+	"github.com/steadycast/steadycast/lab/sim"
+)
+
+// withAsymmetry runs a scenario on relays that were given --max-asymmetry 2, once for each seed.
+func withAsymmetry(t *testing.T, file string, seeds uint64, judge func(*testing.T, *check.Result)) {
+	if testing.Short() {
+		t.Skip("whole scenarios take minutes")
+	}
+	for seed := uint64(1); seed <= seeds; seed++ {
+		t.Run(fmt.Sprint(filepath.Base(file), "/", seed), func(t *testing.T) {
+			t.Parallel()
+			s, err := scenario.Load(file, scenario.Options{Seed: &seed})
+			if err != nil {
+				t.Fatal(err)
+			}
+			checker := check.New(s)
+			if err := sim.Run(t.Context(), s, checker, sim.Options{Asymmetry: 2}); err != nil {
+				t.Fatal(err)
+			}
+			result := checker.Finish()
+			if fresh := result.Promises[check.Fresh.String()]; fresh.Broke() || fresh.Checked == 0 {
+				t.Errorf("fresh: %+v", fresh)
+			}
+			judge(t, result)
+		})
+	}
+}
+
+func TestNoFrameIsLateOnAPathWithinTheStatedAsymmetry(t *testing.T) {
+	for _, file := range []string{"testdata/standing-queues.yaml", "testdata/lopsided-paths.yaml"} {
+		withAsymmetry(t, file, 4, func(*testing.T, *check.Result) {})
+	}
+}
+
+func TestAStatedAsymmetryGivesFarViewersTheirPicture(t *testing.T) {
+	withAsymmetry(t, filepath.Join(root, "far-and-late.yaml"), 2, func(t *testing.T, r *check.Result) {
+		for name, group := range r.Groups {
+			if name != "antipodes" && group.GoodPicture.Mean < 0.99 || group.Frozen.Worst > 0.05 {
+				t.Errorf("%s: good picture %.4f, and the worst frozen %.4f", name, group.GoodPicture.Mean, group.Frozen.Worst)
+			}
+		}
+	})
+}
