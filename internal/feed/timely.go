@@ -67,13 +67,24 @@ func (f *Feed) checkTime(now units.Instant) {
 	}
 	arrival := f.Camera.Tracks[lowest].Arrival(now)
 	f.shortage.update(media.Deadline-gateSlack-f.transit()-arrival.Whole, max(f.view.Broken, f.stream.missedAt))
-	switch next := selector.Above(ladder, d.Layer); {
-	case f.shortage.on:
+	if f.shortage.on {
 		*d = selector.Decision{Layer: media.NoLayer, Why: f.blame(arrival.Whole), Next: d.Next}
-	case d.Why != control.Link && d.Why != control.Starting || d.Layer == media.NoLayer || next == media.NoLayer:
-	case f.view.KeyframeRoom[next] <= 0, d.Why == control.Link && f.capacity() >= selector.Needs(ladder[next]):
+	} else if next := selector.Above(ladder, d.Layer); d.Layer != media.NoLayer && next != media.NoLayer && f.lacksOnlyTime(next) {
 		d.Why = f.blame(f.Camera.Tracks[next].Arrival(now).Whole)
 	}
+}
+
+// lacksOnlyTime reports whether a layer is withheld for its keyframes' sake, where the link may have room for its rate.
+func (f *Feed) lacksOnlyTime(l media.Layer) bool {
+	rung, room := f.view.Ladder[l], f.view.KeyframeRoom[l]
+	switch f.decision.Why {
+	case control.Starting:
+		return room <= 0
+	case control.Link:
+		capacity := f.capacity()
+		return capacity >= selector.Needs(rung) && capacity.TimeFor(onWire(rung.Keyframe)) > room
+	}
+	return false
 }
 
 // blame names what takes most of the time of frames that reach the relay at that age.

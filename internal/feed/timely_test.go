@@ -45,7 +45,7 @@ func TestAViewerWhoCannotBeServedInTimeIsToldWhyOnceAndCostsNoKeyframes(t *testi
 		{"the source, where it takes the larger part", 300 * ms, 70 * ms, nil, control.LateSource},
 		{"even if its frames are too old to send at all", 380 * ms, 20 * ms, nil, control.LateSource},
 		{"the link, where no setting would help", 50 * ms, 400 * ms, nil, control.TooSlow},
-		{"or the setting is not enough", 100 * ms, 260 * ms, []option{asymmetry2}, control.TooSlow},
+		{"or the setting is not enough", 100 * ms, 300 * ms, []option{asymmetry2}, control.TooSlow},
 	} {
 		r := distant(t, 8000*kbps, tc.late, tc.oneWay, tc.options...)
 		r.run(5 * second)
