@@ -87,8 +87,8 @@ func (f *Feed) sendOne(now units.Instant) units.Instant {
 		}
 		if p := f.stream.pending(); p != nil {
 			if due = f.stream.heldUntil(p); due <= now {
-				f.spareFrame(now, p)
-				if due = f.pacer.due(now, header+units.Bytes(len(p.Payload)), true); due <= now {
+				hurry := f.spareFrame(now, p)
+				if due = f.pacer.due(now, header+units.Bytes(len(p.Payload)), true); due <= now || hurry {
 					f.sendVideo(now, p)
 					return now
 				}
@@ -116,19 +116,26 @@ func (f *Feed) troubled(now units.Instant) bool {
 
 // spareFrame ends a train that would make a frame late, that would hold a
 // keyframe back for too long, or that matters too little to hold one back at all.
-func (f *Feed) spareFrame(now units.Instant, p *media.Packet) {
+//
+// Where frames always come with little time to spare, each would end the train, and no
+// probe would ever finish. It reports whether the frame should go ahead of its turn instead.
+func (f *Feed) spareFrame(now units.Instant, p *media.Packet) (hurry bool) {
 	rate := f.pacer.train.Rate
 	if f.pacer.train.Guard != 0 {
 		rate = f.pacer.train.Guard
 	}
 	if rate == 0 {
-		return
+		return false
 	}
 	rung := &f.view.Ladder[f.stream.layer]
 	late := f.spare(p.Captured, now.Add(f.queued(now)+rate.TimeFor(f.stream.restOfFrame(rung)))) < f.gauge.Margin()
+	if late && !p.Keyframe && f.view.Room < ampleRoom/2 && f.spare(p.Captured, now.Add(f.queued(now))) > f.gauge.Margin() {
+		return true
+	}
 	// Where parity stands in for repairs, a frame that waits is also one that goes unguarded.
 	exposed := f.guard.byChance() && f.stream.backlog(now) > f.guard.spare/3 && rate < f.guard.room.video+f.guard.rate
 	if late || exposed || p.Keyframe && (f.pacer.train.Loose || rate.TimeFor(rung.Keyframe) > longestFrame) {
 		f.pacer.cut()
 	}
+	return false
 }
