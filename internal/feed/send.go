@@ -129,7 +129,9 @@ func (f *Feed) spareFrame(now units.Instant, p *media.Packet) (hurry bool) {
 	}
 	rung := &f.view.Ladder[f.stream.layer]
 	late := f.spare(p.Captured, now.Add(f.queued(now)+rate.TimeFor(f.stream.restOfFrame(rung)))) < f.gauge.Margin()
-	if late && !p.Keyframe && f.view.Room < ampleRoom/2 && f.spare(p.Captured, now.Add(f.queued(now))) > f.gauge.Margin() {
+	// Not where the link is known to be tight: the train's queue is then real, and yet to be reported.
+	habitual := f.view.Room < ampleRoom/2 && !f.decision.Tight
+	if late && habitual && !p.Keyframe && f.spare(p.Captured, now.Add(f.queued(now))) > f.gauge.Margin() {
 		return true
 	}
 	// Where parity stands in for repairs, a frame that waits is also one that goes unguarded.

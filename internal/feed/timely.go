@@ -48,12 +48,15 @@ func (s *shortage) update(slack time.Duration, brokenAt units.Instant) {
 
 // budgetTime tells the policy how long each layer's keyframes may take to cross the link.
 func (f *Feed) budgetTime(now units.Instant) {
-	// A late keyframe is a freeze, so jitter is allowed for in full.
-	left := media.Deadline - gateSlack - f.transit() - f.gauge.Margin()
+	if l := f.stream.layer; l != media.NoLayer {
+		f.view.KeyframeDue = f.Camera.Tracks[l].NextKeyframe()
+	}
 	for l := range f.view.KeyframeRoom {
+		// A late keyframe is a freeze, so both links' jitter is allowed for. The round trip is its least, three deviations under its mean.
 		arrival := f.Camera.Tracks[l].Arrival(now)
-		if f.view.KeyframeRoom[l] = left - arrival.First; arrival.Whole > left {
-			f.view.KeyframeRoom[l] = 0 // the camera's own link takes too long over it
+		left := media.Deadline - gateSlack - f.transit() - 3*f.gauge.Noise - arrival.Jitter
+		if f.view.KeyframeRoom[l] = left - arrival.First; arrival.Whole > left || left-arrival.First < thinSlack {
+			f.view.KeyframeRoom[l] = 0 // the camera's own link takes too long over it, or even a probe's queue would
 		}
 	}
 }

@@ -7,33 +7,46 @@ import (
 )
 
 // Arrival is how much of the deadline a layer's keyframes have used when they reach a relay.
-// Both ages leave out passing trouble, and are zero until the layer has been seen.
+// The figures leave out passing trouble, and are zero until the layer has been seen.
 type Arrival struct {
 	First time.Duration // the age at which a frame's first packet comes
 	Whole time.Duration // and a keyframe's last
+	// Jitter is how much later than that one frame in five comes.
+	Jitter time.Duration
 }
 
 const (
 	// Frames come often, so their age can be that of the last second or two. Keyframes
 	// may come only when asked for, and an old reading must not keep a layer unused for good.
 	frameMemory, keyframeMemory = time.Second, 15 * time.Second
+	jitterStep                  = 100 * time.Microsecond
 )
 
 // arrivals measures a Track's Arrival.
 type arrivals struct {
 	first      units.Least
 	firstAt    units.Instant
+	jitter     time.Duration
 	spread     units.Least // from the usual first packet to a keyframe's last
 	keyframeAt units.Instant
+	period     time.Duration // the longest wait for a keyframe so far; requests only shorten it
 }
 
 func (a *arrivals) add(now units.Instant, p *Packet) {
 	if p.First {
 		a.first.Add(now, now.Sub(p.Captured), frameMemory)
-		a.firstAt = now
+		// Fixed steps, four up for one down, settle on the quantile whatever the outliers.
+		if a.firstAt = now; now.Sub(p.Captured)-a.first.Value() > a.jitter {
+			a.jitter += 4 * jitterStep
+		} else {
+			a.jitter = max(0, a.jitter-jitterStep)
+		}
 	}
 	if p.Last && p.Keyframe {
 		a.spread.Add(now, now.Sub(p.Captured)-a.first.Value(), keyframeMemory)
+		if a.keyframeAt != 0 {
+			a.period = max(a.period, now.Sub(a.keyframeAt))
+		}
 		a.keyframeAt = now
 	}
 }
@@ -42,10 +55,13 @@ func (a *arrivals) add(now units.Instant, p *Packet) {
 func (t *Track) Arrival(now units.Instant) (usual Arrival) {
 	a := &t.arrivals
 	if now.Sub(a.firstAt) < keyframeMemory {
-		usual = Arrival{First: a.first.Value(), Whole: a.first.Value()}
+		usual = Arrival{First: a.first.Value(), Whole: a.first.Value(), Jitter: a.jitter}
 	}
 	if now.Sub(a.keyframeAt) < 2*keyframeMemory {
 		usual.Whole += a.spread.Value()
 	}
 	return usual
 }
+
+// NextKeyframe returns when one will come unasked, if the encoder keeps a period.
+func (t *Track) NextKeyframe() units.Instant { return t.arrivals.keyframeAt.Add(t.arrivals.period) }

@@ -43,6 +43,8 @@ type View struct {
 	Room time.Duration
 	// KeyframeRoom is how long each layer's keyframes may take, and yet surely be on time.
 	KeyframeRoom [media.MaxLayers]time.Duration
+	// KeyframeDue is when the layer being sent will next have one, if it has kept a period so far.
+	KeyframeDue units.Instant
 	// Backlog is how much longer than usual it has waited at the relay.
 	Backlog time.Duration
 	// Broken is when a frame was last given up, for a reason other than the

@@ -18,6 +18,8 @@ const (
 	settle = 100 * time.Millisecond
 	// lagMemory is how long it may still be to blame for a trial's verdict.
 	lagMemory = 5 * time.Second
+	// longestTrain is how long one may last, with the queue that it leaves.
+	longestTrain = time.Second
 	// On a link under thin, a handshake's few kilobytes make a queue of 25 ms or more.
 	thin = 1500 * units.Kbps
 )
@@ -146,6 +148,8 @@ func (s *Selector) conditions(now units.Instant, v *View) probe.Conditions {
 	switch {
 	case v.Measuring:
 		c.Ready = false
+	case s.link.saturated && slack < c.Budget && !s.tcp && v.KeyframeDue > now && v.KeyframeDue.Sub(now) < g.Lag+longestTrain:
+		c.Ready = false // its queue would make that keyframe late
 	case now < v.Handshake && s.link.saturated && s.link.capacity < thin:
 		// Together they could freeze the picture, and a probe that has failed before is in no hurry.
 		c.Ready = false
