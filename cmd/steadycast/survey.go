@@ -14,6 +14,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/send/wayback"
 	"github.com/steadycast/steadycast/lab/baseline"
 	"github.com/steadycast/steadycast/lab/search"
 	"github.com/steadycast/steadycast/lab/sim"
@@ -32,6 +33,8 @@ type surveyCommand struct {
 	Print   bool        `help:"Run nothing, but print the cases, as scenarios for sim."`
 	Limits  string      `placeholder:"FILE" help:"Fail if a population's figure is past its limit in this file."`
 	Tighten bool        `xor:"against" help:"Also move those limits as near to the figures as chance allows, or make the file. None is loosened."`
+
+	MaxAsymmetry wayback.Asymmetry `placeholder:"N" help:"Give the relays of both sides this --max-asymmetry."`
 }
 
 func (c *surveyCommand) Run(ctx context.Context) error {
@@ -104,7 +107,7 @@ func (c *surveyCommand) contenders() ([]survey.Contender, error) {
 	if err != nil {
 		return nil, err
 	}
-	options := sim.Options{Policy: policy}
+	options := sim.Options{Policy: policy, Asymmetry: c.MaxAsymmetry}
 	ours := survey.Local(cmp.Or(c.Policy, "steadycast"), options)
 	var theirs survey.Contender
 	switch {
@@ -116,7 +119,11 @@ func (c *surveyCommand) contenders() ([]survey.Contender, error) {
 		theirs, err = survey.Saved(c.Against)
 	case strings.ContainsRune(c.Against, filepath.Separator):
 		_, err = exec.LookPath(c.Against)
-		theirs = survey.Build(c.Against)
+		var flags []string
+		if c.MaxAsymmetry != 0 {
+			flags = []string{"--max-asymmetry", fmt.Sprint(c.MaxAsymmetry)}
+		}
+		theirs = survey.Build(c.Against, flags...)
 	default:
 		if options.Policy, err = baseline.Named(c.Against); err != nil {
 			err = fmt.Errorf("--against: %w; or give chance, a survey.json, or a path such as ./%s", err, c.Against)
