@@ -50,7 +50,7 @@ func (f *Feed) sendRepair(now units.Instant, n int64, lost *sentPacket, p *media
 	h.Label = f.label(lost)
 	if !f.hasRTX() {
 		// The very same packet: other bytes under the same SRTP index would reuse a nonce.
-		h.TransportSeq = lost.transportSeq
+		h.TransportSeq, f.ledger.Repeats = lost.transportSeq, true
 		f.head = h.Append(f.head[:0], f.Terms.Extensions)
 		f.Out.Send(f.Session, f.head, p.Payload)
 		f.Counts.Repair += header + units.Bytes(len(p.Payload))
@@ -96,6 +96,7 @@ func (f *Feed) repeatPadding(now units.Instant, seq uint16) {
 		return
 	}
 	p.tries++
+	f.ledger.Repeats = true
 	h := f.header(&media.Packet{}, seq)
 	h.Timestamp, h.TransportSeq = media.Timestamp(p.index), p.transportSeq
 	f.head = h.AppendPadding(f.head[:0], f.Terms.Extensions, int(p.padding)-int(session.Overhead))

@@ -34,6 +34,7 @@ type fate uint8
 const (
 	unreported fate = iota
 	lost
+	writtenOff
 	received
 )
 
@@ -55,10 +56,15 @@ const (
 // Ledger holds packets from their sending until they are reported.
 // The zero Ledger is ready to use.
 type Ledger struct {
+	// Repeats says that a repair goes under the number of the packet that it repeats.
+	// One that turns up late then says nothing of reordering, as in Karn's algorithm.
+	Repeats bool
+
 	sent     ring.Ring[Sent] // numbered by transport sequence number
 	next     int64           // the first after the newest reported
 	inFlight units.Bytes     // of that one and all after it
 	acked    units.Instant
+	order    overtaking
 }
 
 // LedgerIn returns an empty Ledger that starts out in room, as [ring.In] does.
@@ -84,24 +90,33 @@ func (l *Ledger) Settle(samples []Sample, report *wire.Report) ([]Sample, bool) 
 	if first < 0 || first+int64(len(report.Arrivals)) > l.sent.Head() {
 		return samples, false
 	}
+	before := l.acked
 	for i, arrival := range report.Arrivals {
-		s := l.sent.At(first + int64(i))
-		switch {
-		case s == nil || s.fate == received:
-		case arrival.Received:
-			// One that others overtook was delayed, but not by a queue.
-			if s.fate == lost {
-				s.Doubtful = true
-			}
-			// Filled in where it lies: copying what was just written stalls the processor.
-			samples = append(samples, Sample{})
-			sample := &samples[len(samples)-1]
-			sample.Sent, sample.Arrived = *s, arrival.At
-			s.fate, l.acked = received, max(l.acked, s.At)
-		case s.fate == unreported:
-			s.fate = lost
-			samples = append(samples, Sample{Sent: *s, Lost: true})
+		n := first + int64(i)
+		s := l.sent.At(n)
+		if s == nil || s.fate == received || s.fate != unreported && !arrival.Received {
+			continue
 		}
+		// Filled in where it lies: copying what was just written stalls the processor.
+		samples = append(samples, Sample{})
+		sample := &samples[len(samples)-1]
+		sample.Sent, sample.Lost = *s, !arrival.Received
+		if s.fate == lost && !l.Repeats {
+			l.order.learn(before.Sub(s.At), before)
+		}
+		// One that was given up for lost is out of order, and was delayed by no queue.
+		toldLost := s.fate != unreported && !l.order.awaits(n)
+		if s.fate = lost; arrival.Received {
+			sample.Arrived, sample.Doubtful = arrival.At, s.Doubtful || toldLost
+			s.fate, l.acked = received, max(l.acked, s.At)
+		}
+		if l.order.holding() && !toldLost {
+			l.order.hold(n, *sample)
+			samples = samples[:len(samples)-1]
+		}
+	}
+	if l.order.holding() {
+		samples = l.order.release(samples, l.acked)
 	}
 	l.passTo(first + int64(len(report.Arrivals)))
 	for l.sent.Tail() < l.next && l.acked.Sub(l.sent.Oldest().At) > reconsider {
@@ -123,7 +138,7 @@ func (l *Ledger) Doubt(from, until units.Instant) {
 // has left. It fills no queue, and its loss says nothing of the link.
 func (l *Ledger) WriteOff() {
 	for i := l.next; i < l.sent.Head(); i++ {
-		l.sent.At(i).fate = lost
+		l.sent.At(i).fate = writtenOff
 	}
 	l.passTo(l.sent.Head())
 }
@@ -134,6 +149,9 @@ func (l *Ledger) Prefetch(settling, adding int) {
 	l.sent.Prefetch(l.next, settling)
 	l.sent.Prefetch(l.sent.Head(), adding)
 }
+
+// Reordering returns by how much later a packet may be sent than another, and yet arrive first.
+func (l *Ledger) Reordering() time.Duration { return l.order.window }
 
 // Unreported returns how many packets were sent after the newest that was reported.
 func (l *Ledger) Unreported() int { return int(l.sent.Head() - l.next) }

@@ -59,7 +59,8 @@ const (
 
 type slot struct {
 	packet *Packet // nil for a hole
-	asked  units.Instant
+	// A hole was noticed when a later packet came, and last asked for at asked.
+	noticed, asked units.Instant
 }
 
 // Buffer is one stream's packets, from the next one due to the highest seen.
@@ -75,6 +76,7 @@ type Buffer struct {
 	gap      bool // something was given up before the packet at the front
 	moved    units.Instant
 	tail     tail
+	window   window
 
 	// Lost counts the packets given up.
 	Lost int64
@@ -100,7 +102,7 @@ func (b *Buffer) Add(p Packet) Outcome {
 	case at >= held:
 		b.holes += at - held
 		for range at - held + 1 {
-			b.slots = append(b.slots, slot{})
+			b.slots = append(b.slots, slot{noticed: p.Arrived})
 		}
 		b.tail.note(p)
 	case at < 0 || b.held()[at].packet != nil:
@@ -109,6 +111,9 @@ func (b *Buffer) Add(p Packet) Outcome {
 		b.holes--
 		if b.held()[at].asked != 0 {
 			outcome = Repaired
+		}
+		if !p.Repair {
+			b.window.filled(&b.held()[at], p.Arrived)
 		}
 	}
 

@@ -14,6 +14,8 @@ const (
 	// Silence in mid-frame is as likely a stall as a loss, and repairs make a
 	// stall worse. So few packets are asked for, few times.
 	tailPackets, tailTries = 3, 2
+	// widestWindow bounds what the wait for an overtaken packet takes from the time for its repair.
+	widestWindow = 60 * time.Millisecond
 )
 
 // Timing says how eagerly to ask for repairs.
@@ -46,12 +48,35 @@ func (t *tail) due(timing Timing) units.Instant {
 	return t.since.Add(max(timing.Tail, timing.Retry))
 }
 
+// window is how long a hole is left to fill by itself, on a path that reorders. As in
+// RACK (RFC 8985 §3.3.2) it is zero until one has, and it closes again by 1 ms a second.
+type window struct {
+	width time.Duration
+	at    units.Instant
+	retry time.Duration
+}
+
+// filled takes a hole whose packet came after all. Where there is no repair stream, one
+// that comes a round trip after it was asked for is a repair, and was not overtaken.
+func (w *window) filled(hole *slot, arrived units.Instant) {
+	if hole.asked == 0 || arrived.Sub(hole.asked) < w.retry/3 {
+		w.width, w.at = min(max(w.widthAt(arrived), arrived.Sub(hole.noticed)*5/4), widestWindow), arrived
+	}
+}
+
+func (w *window) widthAt(t units.Instant) time.Duration {
+	return max(0, w.width-max(0, t.Sub(w.at))/1000)
+}
+
+// closes returns when a hole may first be asked for.
+func (w *window) closes(hole *slot) units.Instant { return hole.noticed.Add(w.widthAt(hole.noticed)) }
+
 // NACKDue returns when AppendNACK will next have something to ask, or Never.
 func (b *Buffer) NACKDue(timing Timing) units.Instant {
 	due := b.tail.due(timing)
 	for _, s := range b.wanted() {
 		if s.packet == nil {
-			due = min(due, s.asked.Add(timing.Retry))
+			due = min(due, max(s.asked.Add(timing.Retry), b.window.closes(&s)))
 		}
 	}
 	return due
@@ -62,11 +87,12 @@ func (b *Buffer) AppendNACK(datagram []byte, now units.Instant, ssrc uint32, tim
 	if now < b.NACKDue(timing) {
 		return datagram
 	}
+	b.window.retry = timing.Retry
 	var room [maxAsked + tailPackets]uint16
 	seqs, wanted, end := room[:0], b.wanted(), b.next+int64(len(b.held()))
 	for i := range wanted {
 		// Those that are nearly due ride along, which keeps NACKs few.
-		if s := &wanted[i]; s.packet == nil && now.Sub(s.asked) >= timing.Retry*3/4 {
+		if s := &wanted[i]; s.packet == nil && now.Sub(s.asked) >= timing.Retry*3/4 && now >= b.window.closes(s) {
 			s.asked = now
 			seqs = append(seqs, uint16(end-int64(len(wanted)-i)))
 		}
