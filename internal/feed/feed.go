@@ -93,7 +93,6 @@ type Feed struct {
 
 	switched bool // and the new layer's first frame is not all sent
 	rtxSeq   uint16
-	frames   uint16 // that have been begun
 	lastSent units.Instant
 	delayed  units.Instant // when the relay was last held up
 

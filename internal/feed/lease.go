@@ -27,19 +27,18 @@ type lease struct {
 	epoch    control.Epoch
 	length   time.Duration
 	echoed   units.Instant
-	pinged   units.Instant // when a Ping of this epoch last arrived
 	told     units.Instant // the end that the shell knows of
 	lapsed   bool
 	lapsedAt units.Instant
 	noticed  int
 }
 
-func (l *lease) ping(now, arrived units.Instant, p control.Ping) {
+func (l *lease) ping(now units.Instant, p control.Ping) {
 	if p.Epoch > l.epoch {
 		l.epoch, l.length = p.Epoch, min(p.Lease, maxLease)
 	}
 	if echoed, ok := p.Echo.Instant(now); ok && p.Epoch == l.epoch {
-		l.echoed, l.pinged = max(l.echoed, echoed), max(l.pinged, arrived)
+		l.echoed = max(l.echoed, echoed)
 	}
 }
 
@@ -51,22 +50,13 @@ func (f *Feed) leaseEnds() units.Instant {
 	return f.leaseBegins().Add(f.lease.length - session.StaleAfter)
 }
 
-// lapsesAt is leaseEnds, or sooner for a page that has stopped pinging. Its browser
-// acknowledges packets by itself, and goes on when the page is frozen or has been left.
-func (f *Feed) lapsesAt() units.Instant {
-	if !f.Terms.Labelled {
-		return f.leaseEnds()
-	}
-	return min(f.leaseEnds(), f.lease.pinged.Add(f.lease.length-session.StaleAfter))
-}
-
 // leased reports whether the feed may send now.
 func (f *Feed) leased(now units.Instant) bool {
 	switch l := &f.lease; {
 	case !f.Steered:
 	case l.lapsed:
-		l.lapsed = l.echoed <= l.lapsedAt || now >= f.lapsesAt()
-	case now >= f.lapsesAt():
+		l.lapsed = l.echoed <= l.lapsedAt || now >= f.leaseEnds()
+	case now >= f.leaseEnds():
 		f.Surrender(now)
 	}
 	return !f.lease.lapsed
@@ -84,7 +74,7 @@ func (f *Feed) watchLease(now units.Instant) units.Instant {
 	case !f.Steered:
 		return units.Never
 	case f.leased(now):
-		return f.lapsesAt()
+		return f.leaseEnds()
 	}
 	for l.noticed < notices {
 		if due := l.lapsedAt.Add(time.Duration(l.noticed) * noticeEvery); due > now {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/control"
-	"github.com/steadycast/steadycast/internal/feed"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/units"
 )
@@ -69,26 +68,6 @@ func TestAViewerWhoFallsSilentKnowsWhenTheFeedStops(t *testing.T) {
 			t.Errorf("%s: sent for %v more, and its last word was %+v", tc.rule, r.lastVideo.Sub(silent), last)
 		}
 	}
-}
-
-func TestAPageIsFedOnlyWhileItPings(t *testing.T) {
-	r := newRig(t, link(8000*kbps), steered, func(c *feed.Config) { c.Terms.Labelled = true })
-	keepPinging := func() (last units.Instant) {
-		for range 8 {
-			last = r.now
-			r.ping(2, r.now, lease)
-			r.run(250 * ms)
-		}
-		if r.now.Sub(r.lastVideo) > 100*ms {
-			t.Fatalf("a page that pings was last fed %v ago", r.now.Sub(r.lastVideo))
-		}
-		return last
-	}
-	stopped := keepPinging()
-	if r.run(5 * second); r.lastVideo.Sub(stopped) > lease {
-		t.Errorf("its browser's reports kept it fed for %v", r.lastVideo.Sub(stopped))
-	}
-	keepPinging()
 }
 
 func TestWhatWaitedThroughAPauseRenewsNothing(t *testing.T) {

@@ -23,19 +23,15 @@ func (f *Feed) sendVideo(now units.Instant, p *media.Packet) {
 	}
 	f.outlook.sent(p)
 	h := f.header(p, f.repairs.nextSeq())
-	if p.First {
-		f.frames++
-	}
 	if p.First && p.Keyframe {
 		f.repairs.keyframe = f.repairs.log.Head()
 	}
 	f.cover.sent(f.repairs.log.Head(), f.repairs.keyframe, p, max(f.parityEarned(now), f.parityIfBelated(now, p)))
 	sent := sentPacket{
 		index: f.stream.next, sent: now, transportSeq: h.TransportSeq,
-		layer: f.stream.layer, frame: f.frames, age: uint16(now.Sub(p.Captured).Milliseconds()),
+		layer: f.stream.layer, age: uint16(now.Sub(p.Captured).Milliseconds()),
 	}
 	f.repairs.add(sent)
-	h.Label = f.label(&sent)
 	f.head = h.Append(f.head[:0], f.Terms.Extensions)
 	f.Counts.Video += f.emit(now, p.Payload, path.Sent{Seq: h.Seq, Video: true})
 	f.restart.sent(now, f.ledger.Acked(), f.stream.layer, f.view.Ladder[f.stream.layer].Interval)
@@ -47,7 +43,6 @@ func (f *Feed) sendRepair(now units.Instant, n int64, lost *sentPacket, p *media
 	lost.sent, lost.lost = now, false
 	lost.tries++
 	h := f.header(p, uint16(n))
-	h.Label = f.label(lost)
 	if !f.hasRTX() {
 		// The very same packet: other bytes under the same SRTP index would reuse a nonce.
 		h.TransportSeq, f.ledger.Repeats = lost.transportSeq, true
@@ -133,13 +128,6 @@ func (f *Feed) header(p *media.Packet, seq uint16) wire.Header {
 		PayloadType: f.Terms.Formats[f.Camera.Codec].Media, SSRC: f.Terms.Streams[0].SSRC, Seq: seq,
 		Timestamp: p.Timestamp + f.timeline.offset, Marker: p.Last, TransportSeq: f.ledger.NextSeq(),
 	}
-}
-
-func (f *Feed) label(p *sentPacket) wire.Label {
-	if !f.Terms.Labelled {
-		return 0
-	}
-	return wire.LabelOf(p.layer, p.frame)
 }
 
 func (f *Feed) hasRTX() bool {

@@ -24,7 +24,6 @@ type sentPacket struct {
 	sent            units.Instant // most recently
 	transportSeq    uint16        // the first time
 	padding         uint16        // the size of padding that took a sequence number
-	frame           uint16        // counted from the feed's first
 	age             uint16        // of its frame when it was first sent, in milliseconds
 	layer           media.Layer   // NoLayer for padding
 	tries           uint8

@@ -53,6 +53,7 @@ type Agreement struct {
 	Remote      Party
 	Active      bool // this end sends DTLS's ClientHello
 	DataChannel bool
+	Tunnel      Tunnel
 	Terms       session.Terms // all but Remote, which ICE finds
 }
 

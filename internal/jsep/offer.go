@@ -18,7 +18,8 @@ type Offer struct {
 
 	role     session.Role
 	sections []section
-	video    int // the section that is taken up
+	video    int // the section that is taken up, or -1 for a tunnel
+	audio    int // the section that carries a tunnel, or -1
 	formats  []format
 }
 
@@ -29,9 +30,10 @@ func ParseOffer(text string, role session.Role) (*Offer, error) {
 	if err != nil {
 		return nil, err
 	}
-	o := &Offer{role: role, sections: sections}
+	o := &Offer{role: role, sections: sections, audio: -1}
 	o.video = slices.IndexFunc(sections, func(s section) bool { return s.Media == "video" && !s.rejected() })
-	if o.video < 0 {
+	tunnel := slices.IndexFunc(sections, func(s section) bool { return s.has(tunnelAttribute) })
+	if o.video < 0 && tunnel < 0 {
 		return nil, errors.New("the offer has no video section; add a video transceiver before making it")
 	}
 	var setup string
@@ -42,6 +44,12 @@ func ParseOffer(text string, role session.Role) (*Offer, error) {
 	// only as the DTLS client, and it saves half a round trip.
 	o.Active = setup == "passive"
 	o.DataChannel = slices.ContainsFunc(sections, section.isDataChannel)
+	if o.video < 0 {
+		if err := o.agreeToTunnel(sections[tunnel].first(tunnelAttribute)); err != nil {
+			return nil, err
+		}
+		return o, nil
+	}
 
 	video := sections[o.video]
 	if len(sections) > 1 && !o.bundled(video) {
@@ -138,6 +146,9 @@ func (o *Offer) Answer(local Party) string {
 	if o.Active {
 		setup = "active"
 	}
+	if o.Tunnel.Agreed { // where UDP is blocked, a page has the WebSocket
+		local.Candidates = slices.DeleteFunc(slices.Clone(local.Candidates), func(c Candidate) bool { return c.TCP })
+	}
 	var w writer
 	w.begin(mids)
 	w.line("a=ice-lite")
@@ -153,7 +164,7 @@ func (o *Offer) Answer(local Party) string {
 			o.answerVideo(&w)
 		case s.Media == "audio":
 			w.section(s.Media, protocol, s.Formats[0], mid, local, setup)
-			o.answerAudio(&w, s)
+			o.answerAudio(&w, s, i == o.audio)
 		default:
 			w.section(s.Media, protocol, "webrtc-datachannel", mid, local, setup)
 			w.line("a=sctp-port:5000")
@@ -187,10 +198,14 @@ func (o *Offer) answerVideo(w *writer) {
 
 // answerAudio agrees on no header extension, so that a publisher's audio takes
 // none of the transport-wide sequence numbers and its absence is not seen as loss.
-func (o *Offer) answerAudio(w *writer, s section) {
-	if d := s.direction(); o.role == session.Publish && (d == "sendonly" || d == "sendrecv") {
+func (o *Offer) answerAudio(w *writer, s section, tunnel bool) {
+	switch d := s.direction(); {
+	case tunnel:
+		w.line("a=sendonly")
+		w.line("a=ssrc:%d cname:steadycast", TunnelSSRC)
+	case o.role == session.Publish && (d == "sendonly" || d == "sendrecv"):
 		w.line("a=recvonly")
-	} else {
+	default:
 		w.line("a=inactive")
 	}
 	w.line("a=rtcp-mux")

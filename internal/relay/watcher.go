@@ -108,9 +108,7 @@ func (w *watcher) retire(now units.Instant) {
 
 func (w *watcher) receive(now, arrived units.Instant, datagram []byte) {
 	kind, body, ok := control.Parse(datagram)
-	if ok || !w.terms.Labelled { // a browser goes on reporting for a page that has stopped
-		w.heard, w.greetings = now, 0
-	}
+	w.heard, w.greetings = now, 0
 	w.r.lag.heardViewer(now)
 	w.tellLag()
 	switch {

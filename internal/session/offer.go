@@ -56,6 +56,23 @@ const (
 	Denied                    // other 4xx: a bad token or offer; retrying cannot help
 )
 
+// ReasonOf returns the reason behind an HTTP status, whether a relay's or a proxy's.
+// It spells them as numbers, since net/http is too large for the page's module.
+func ReasonOf(status int) Reason {
+	switch status {
+	case 307, 421:
+		return Elsewhere
+	case 404:
+		return NoCamera
+	case 429, 503:
+		return Busy
+	case 400, 401, 403, 413, 415:
+		return Denied
+	default:
+		return Unreachable
+	}
+}
+
 // Refusal says why there is no session, and what to do about it.
 type Refusal struct {
 	Reason Reason
@@ -73,9 +90,6 @@ type Terms struct {
 	// layer otherwise. Steered publishers and relays list them from Base upward.
 	Streams    []Stream
 	Extensions Extensions
-	// Labelled says that the viewer is our player in a browser, which sees frames
-	// and not packets. Its video must say what it is: see wire.Label.
-	Labelled bool
 }
 
 // Format is one codec's payload types. Zero means not agreed. Parity (see

@@ -37,6 +37,9 @@ func (e *Endpoint) accept(ctx context.Context, request session.Request, sdp stri
 	if err != nil {
 		return 0, "", &session.Refusal{Reason: session.Denied, Detail: err.Error()}
 	}
+	if offer.Tunnel.Agreed && !request.Steered {
+		return 0, "", &session.Refusal{Reason: session.Denied, Detail: "a tunnel is for a viewer that steers; add steered=1 to the address"}
+	}
 	if request.Role == session.Publish {
 		request.Codec, request.Layers = offer.Codec, len(offer.Terms.Streams)
 	}
@@ -69,7 +72,6 @@ func (e *Endpoint) admit(request session.Request, agreed jsep.Agreement, local j
 	}
 	p := e.add(id, local)
 	p.Agreement, p.wantsChannel = agreed, agreed.DataChannel && request.Steered
-	p.Terms.Labelled = p.wantsChannel
 	e.ufrags[local.Ufrag] = p
 	return id, nil
 }

@@ -19,14 +19,21 @@ const (
 	// maxRTO, in milliseconds, keeps SCTP from backing off for seconds after a
 	// loss: a viewer's lease lives on these messages.
 	maxRTO = 400
+	// tunnelWindow is a second of the top layer. The feed has a congestion controller
+	// of its own, so SCTP's window never falls below this, and what would not fit is
+	// dropped: nothing waits here, to leave when it is late or its lease is over.
+	tunnelWindow = 512 << 10
+	// tunnelMTU lets a video packet cross in one piece.
+	tunnelMTU = 1340
 )
 
-// runChannel carries control messages for a browser, which cannot send RTCP of
-// its own making. Both ends know the channel beforehand: stream 0, unordered
-// and never retransmitted. It runs off the loop until the connection ends.
+// runChannel carries the RTCP of a page, which cannot send any by SRTP, and what
+// goes to it unless audio does that. Both ends know the channel beforehand: stream 0,
+// unordered and never retransmitted. It runs off the loop until the connection ends.
 func (e *Endpoint) runChannel(p *peer, conn records) {
 	association, err := sctp.ClientContext(p.ctx,
 		sctp.WithNetConn(conn), sctp.WithLoggerFactory(silent), sctp.WithRTOMax(maxRTO),
+		sctp.WithMinCwnd(2*tunnelWindow), sctp.WithMTU(tunnelMTU),
 		sctp.WithMaxReceiveBufferSize(16*jsep.MaxMessage), sctp.WithMaxMessageSize(jsep.MaxMessage))
 	if err != nil {
 		return
@@ -53,7 +60,7 @@ func (e *Endpoint) runChannel(p *peer, conn records) {
 }
 
 func (e *Endpoint) receiveOnChannel(p *peer, message []byte) {
-	if _, _, ok := control.Parse(message); !ok {
+	if _, _, ok := control.Parse(message); !ok && !(p.Tunnel.Agreed && len(message) >= minDatagram && isRTCP(message)) {
 		e.count.drop(Garbage, 1)
 		return
 	}
@@ -69,20 +76,19 @@ func (e *Endpoint) receiveOnChannel(p *peer, message []byte) {
 	}
 }
 
-// sendOnChannel takes a datagram if it is a control message.
-func (e *Endpoint) sendOnChannel(p *peer, message []byte) (taken bool) {
-	if _, _, ok := control.Parse(message); !ok {
-		return false
+func (e *Endpoint) sendOnChannel(p *peer, message []byte) {
+	limit := uint64(maxBuffered)
+	if p.Tunnel.Agreed {
+		limit = tunnelWindow
 	}
 	switch {
 	case p.channel == nil:
 		e.count.drop(Early, 1)
-	case p.channel.BufferedAmount() > maxBuffered:
+	case p.channel.BufferedAmount() > limit:
 		e.count.drop(Overflow, 1)
 	default:
 		if _, err := p.channel.WriteSCTP(message, sctp.PayloadTypeWebRTCBinary); err != nil {
 			e.count.drop(Unsendable, 1)
 		}
 	}
-	return true
 }

@@ -67,7 +67,7 @@ type Endpoint struct {
 	fallback             fallback
 	searches             allowance
 	message, reply       stun.Message // scratch
-	plain                []byte       // scratch
+	plain, wrapped       []byte       // scratch
 }
 
 var _ session.Shell = (*Endpoint)(nil)
@@ -151,16 +151,20 @@ func (e *Endpoint) Send(id session.ID, head, body []byte) {
 	if p == nil || p.state != open {
 		return
 	}
-	if len(head) < minDatagram {
+	if len(head) < minDatagram || isRTCP(head) && len(body) > 0 {
 		head, body = slices.Concat(head, body), nil // the head must say what kind it is
 	}
-	if kind, _, ok := control.Parse(head); ok && kind == control.KindRelease {
+	kind, _, isControl := control.Parse(head)
+	if isControl && kind == control.KindRelease {
 		e.outbox.settle()
 	}
 	switch {
-	case len(head) < minDatagram || len(head)+len(body) > maxDatagram-maxTrailer:
+	case len(head) < minDatagram || len(head)+len(body) > maxDatagram-maxTrailer-tunnelHeader:
 		e.count.drop(Unsendable, 1)
-	case p.wantsChannel && isRTCP(head) && e.sendOnChannel(p, slices.Concat(head, body)):
+	case p.Tunnel.Agreed:
+		e.sendToPage(p, head, body)
+	case p.wantsChannel && isControl:
+		e.sendOnChannel(p, slices.Concat(head, body))
 	default:
 		e.outbox.add(e.now, p, head, body)
 	}

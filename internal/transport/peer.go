@@ -34,6 +34,7 @@ type peer struct {
 	id           session.ID
 	state        state
 	wantsChannel bool // fixed before DTLS starts
+	audio        audioTunnel
 	place        place
 	route        route // of path
 	keys         keys

@@ -65,6 +65,9 @@ func (e *Endpoint) deliver(path *path, plain []byte, arrived units.Instant) {
 		path.credit += amplification * (len(plain) + int(session.Overhead))
 		e.follow(path)
 	}
+	if p.Tunnel.Agreed {
+		return // the browser's own reports, which go on when its page has stopped
+	}
 	if !isRTCP(plain) {
 		if !isVideo(&p.Terms, plain) {
 			return

@@ -65,20 +65,3 @@ func Status(reason session.Reason, steered bool) int {
 		return http.StatusServiceUnavailable
 	}
 }
-
-// reason is the inverse of Status, and also reads what a proxy may answer.
-func reason(status int) session.Reason {
-	switch status {
-	case http.StatusMisdirectedRequest, http.StatusTemporaryRedirect:
-		return session.Elsewhere
-	case http.StatusNotFound:
-		return session.NoCamera
-	case http.StatusServiceUnavailable, http.StatusTooManyRequests:
-		return session.Busy
-	case http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden,
-		http.StatusRequestEntityTooLarge, http.StatusUnsupportedMediaType:
-		return session.Denied
-	default:
-		return session.Unreachable
-	}
-}

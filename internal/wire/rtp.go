@@ -43,16 +43,7 @@ type Header struct {
 	SSRC        uint32
 	// TransportSeq counts all of a session's packets, for transport-wide feedback.
 	TransportSeq uint16
-	// Label is written, unless it is zero, and never read.
-	Label Label
 }
-
-// Label tells a page a frame's layer, and its place among the session's frames. It
-// travels as a contributing source, the one free field that every browser shows.
-type Label uint32
-
-// LabelOf returns the label of a session's nth frame.
-func LabelOf(layer media.Layer, n uint16) Label { return 1<<24 | Label(layer)<<16 | Label(n) }
 
 // Append appends the header to b, with TransportSeq if ext has an ID for it.
 func (h Header) Append(b []byte, ext session.Extensions) []byte {
@@ -87,10 +78,6 @@ func (h Header) append(b []byte, seqID uint8, atLeast int) []byte {
 	}
 	b = append(b, version2, second, byte(h.Seq>>8), byte(h.Seq))
 	b = be.AppendUint32(be.AppendUint32(b, uint32(h.Timestamp)), h.SSRC)
-	if h.Label != 0 {
-		b[start]++ // the count of contributing sources
-		b = be.AppendUint32(b, uint32(h.Label))
-	}
 	if seqID == 0 && atLeast <= fixedHeader {
 		return b
 	}

@@ -129,16 +129,3 @@ func FuzzParsers(f *testing.F) {
 		}
 	})
 }
-
-func TestALabelIsAContributingSourceThatHidesNothingElse(t *testing.T) {
-	ext := session.Extensions{TransportSeq: 3}
-	datagram := append(Header{TransportSeq: 7, Label: LabelOf(2, 0x1234)}.Append(nil, ext), "video"...)
-	var theirs rtp.Packet
-	if err := theirs.Unmarshal(datagram); err != nil || !slices.Equal(theirs.CSRC, []uint32{0x01021234}) {
-		t.Errorf("Pion reads the sources %x, and says %v", theirs.CSRC, err)
-	}
-	var ours Packet
-	if err := ours.Parse(datagram, ext); err != nil || ours.TransportSeq != 7 || string(ours.Payload) != "video" {
-		t.Errorf("parsed %+v, and %v", ours, err)
-	}
-}

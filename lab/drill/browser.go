@@ -89,6 +89,7 @@ func (i *inspector) launch(ctx context.Context) error {
 	if err := i.Load(ctx, i.relays[0].url); err != nil {
 		return err
 	}
+	time.Sleep(2 * time.Second) // a page counts as loaded before its worker has fetched anything
 	return i.Load(ctx, browser.Blank)
 }
 

@@ -17,13 +17,14 @@ import (
 const leastSealed = 512
 
 // sealedDatagrams returns a test for the datagrams of a session that are in
-// its data channel or its audio, and so are not what their headers say.
+// its data channel or its audio, and so are not what their headers say. Audio
+// that is marked holds video, and has that frame's timestamp.
 func sealedDatagrams(answer string) func(datagram []byte) bool {
 	audio := payloadTypes(answer, func(encoding string) bool { return !strings.Contains(encoding, "/90000") })
 	return func(datagram []byte) bool {
-		const applicationData = 23 // RFC 6347 §4.1
+		const applicationData, marker = 23, 0x80 // RFC 6347 §4.1, RFC 3550 §5.1
 		_, rtp := classify(datagram, audio)
-		return rtp && audio[datagram[1]&0x7f] || len(datagram) > 0 && datagram[0] == applicationData
+		return rtp && datagram[1]&marker == 0 && audio[datagram[1]] || len(datagram) > 0 && datagram[0] == applicationData
 	}
 }
 

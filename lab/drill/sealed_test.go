@@ -45,6 +45,7 @@ func TestVideoIsSeenInsideAudioOrADataChannel(t *testing.T) {
 	}{
 		{"plain video", 0x80, 96, 100, []record.Kind{record.Video}},
 		{"video in audio", 0x80, 111, 600, []record.Kind{record.Sealed}},
+		{"video in audio that is marked as such", 0x80, 0x80 | 111, 100, []record.Kind{record.Video}},
 		{"a control message in audio", 0x80, 111, 300, nil},
 		{"video in a data channel", 23, 0xfe, 600, []record.Kind{record.Sealed}},
 		{"a control message in a data channel", 23, 0xfe, 300, nil},

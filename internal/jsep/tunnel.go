@@ -1,0 +1,48 @@
+package jsep
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/session"
+)
+
+// tunnelAttribute asks for a Tunnel, and names the codecs that the page can decode.
+const tunnelAttribute = "x-steadycast-tunnel"
+
+// TunnelSSRC is the source of the audio that a Tunnel pretends to be.
+const TunnelSSRC = 1 << 29
+
+// Tunnel is how a session's datagrams reach a viewer that runs in a page. A browser
+// gives a page no video packets, so they travel inside something that it does hand
+// over. Whatever the page sends comes up its data channel.
+type Tunnel struct {
+	Agreed bool
+	// Audio is the payload type of the audio packets that each hold one
+	// datagram. If it is zero they go down the data channel.
+	Audio uint8
+}
+
+// agreeToTunnel takes an offer that has a data channel, perhaps audio, and no video.
+func (o *Offer) agreeToTunnel(codecs string) error {
+	if o.role != session.Watch || !slices.ContainsFunc(o.sections, func(s section) bool { return s.isDataChannel() && o.bundled(s) }) {
+		return errors.New("a=" + tunnelAttribute + " is for a viewer whose offer has a bundled data channel")
+	}
+	o.Tunnel.Agreed, o.Terms = true, session.TunnelTerms()
+	for i, s := range o.sections {
+		if s.Media == "audio" && o.takes(i) && o.Tunnel.Audio == 0 {
+			o.Tunnel.Audio, o.audio = payloadType(s.Formats[0]), i
+		}
+	}
+	for codec := range media.Codec(media.Codecs) {
+		if !slices.Contains(strings.Fields(strings.ToUpper(codecs)), codec.String()) {
+			o.Terms.Formats[codec] = session.Format{}
+		}
+	}
+	if o.Terms.Formats == [media.Codecs]session.Format{} {
+		return errors.New("a=" + tunnelAttribute + " names neither VP8 nor H264; the player needs a decoder for one of them")
+	}
+	return nil
+}

@@ -1,0 +1,44 @@
+package transport
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/steadycast/steadycast/internal/jsep"
+)
+
+// tunnelHeader is what an audioTunnel adds to a datagram.
+const tunnelHeader = 12
+
+// audioTunnel puts each of a session's datagrams, whole, into a packet of an audio
+// stream. A browser hands such packets to its page one by one, as they arrive,
+// and neither reorders them nor asks for them again.
+type audioTunnel struct {
+	seq       uint16
+	timestamp uint32
+}
+
+// wrap appends to b the head of the packet that carries a datagram. The body is
+// left alone, so it is still shared with the camera's other viewers.
+//
+// A packet that holds video is marked, and has its frame's timestamp. No viewer reads
+// either, but a capture of the wire then shows as much as it does of plain SRTP.
+func (t *audioTunnel) wrap(b []byte, payloadType uint8, head []byte) []byte {
+	const version2, marker, padded = 0x80, 0x80, 0x20
+	if t.seq++; !isRTCP(head) && head[0]&padded == 0 {
+		t.timestamp, payloadType = binary.BigEndian.Uint32(head[4:]), payloadType|marker
+	}
+	b = binary.BigEndian.AppendUint16(append(b, version2, payloadType), t.seq)
+	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, t.timestamp), jsep.TunnelSSRC)
+	return append(b, head...)
+}
+
+// sendToPage sends a datagram through a session's tunnel.
+func (e *Endpoint) sendToPage(p *peer, head, body []byte) {
+	if p.Tunnel.Audio == 0 {
+		e.sendOnChannel(p, slices.Concat(head, body))
+		return
+	}
+	e.wrapped = p.audio.wrap(e.wrapped[:0], p.Tunnel.Audio, head)
+	e.outbox.add(e.now, p, e.wrapped, body)
+}
