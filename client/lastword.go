@@ -18,7 +18,7 @@ type lastWord struct {
 	now   func() units.Instant
 	both  func() (now units.Instant, wall int64)
 	show  func(Frame)
-	sleep sleep
+	sleep playout.Sleep
 }
 
 // bothClocks reads the monotonic clock, and the wall clock in Unix nanoseconds.
@@ -35,36 +35,11 @@ func (w *lastWord) deliver(_ units.Instant, f media.Frame, from viewer.Source) b
 		Camera: from.Camera, Relay: string(from.Relay), Session: uint64(from.Session),
 	}
 	now, wall := w.both()
-	captured = captured.Add(-w.sleep.since(captured, now, wall))
+	captured = captured.Add(-w.sleep.Since(captured, now, wall))
 	// A stall after this reading is the application's own, so nothing else belongs there.
 	if !playout.Fresh(w.now(), captured) {
 		return false
 	}
 	w.show(frame)
 	return true
-}
-
-// sleep finds the time for which the computer was suspended. The monotonic clock
-// leaves that out, so frames that waited through it would pass for new. The wall
-// clock does not, and if it was merely set forward the cost is one keyframe.
-type sleep struct {
-	lead    int64 // of the wall clock over the monotonic, at the last reading
-	lasted  time.Duration
-	noticed units.Instant
-}
-
-// shortestSleep is more than NTP slews a clock by between two frames.
-const shortestSleep = 10 * time.Millisecond
-
-// since takes a reading of both clocks, and returns how long the computer may
-// have slept since t.
-func (s *sleep) since(t, now units.Instant, wall int64) time.Duration {
-	lead := wall - int64(now)
-	if gained := time.Duration(lead - s.lead); s.lead != 0 && gained > shortestSleep {
-		s.lasted, s.noticed = gained, now
-	}
-	if s.lead = lead; t >= s.noticed {
-		return 0
-	}
-	return s.lasted
 }

@@ -64,6 +64,9 @@ func (l *Line) Late(now units.Instant) time.Duration {
 	return now.Sub(l.waiting) - l.RTT()
 }
 
+// Answering reports whether no Ping is overdue.
+func (l *Line) Answering(now units.Instant) bool { return l.Late(now) <= overdue }
+
 // Fresh reports whether the relay has just spoken, so that its stamp is worth echoing.
 func (l *Line) Fresh(now units.Instant) bool {
 	return l.PongAt != 0 && now.Sub(l.PongAt) < freshFor

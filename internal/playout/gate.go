@@ -31,6 +31,11 @@ const (
 //
 // The zero Gate is ready to use.
 type Gate struct {
+	// Lead is how long a frame may take from here to the screen, if it has yet to be
+	// decoded and drawn. The one in hand is let go that much younger. That time varies
+	// by up to half, and the gaps on the screen with it, so they are kept shorter too.
+	Lead time.Duration
+
 	time control.Timekeeper
 
 	last     media.Timestamp // of the newest frame taken
@@ -55,7 +60,7 @@ func (g *Gate) Advance(now units.Instant) units.Instant {
 	if g.inHand.deliver == nil {
 		return units.Never
 	}
-	if due := min(g.shownAt.Add(max(longestGap, g.interval+stretch)), g.inHand.Captured.Add(oldestHeld)); now < due {
+	if due := min(g.shownAt.Add(max(longestGap-g.Lead/2, g.interval+stretch)), g.inHand.Captured.Add(oldestHeld-g.Lead)); now < due {
 		return due
 	}
 	g.show(now)

@@ -23,6 +23,8 @@ type Config struct {
 	Relays []session.Address
 	// ReportsPerSecond is the rate of transport-wide feedback. Zero means 20.
 	ReportsPerSecond int
+	// Lead is how long a frame may take from Deliver to the screen: see [playout.Gate].
+	Lead time.Duration
 	// Deliver is given each frame that is whole, fresh and decodable. The
 	// frame's Data is valid until it returns. It must not call the Viewer.
 	// It returns false if the frame has grown late since now: see [playout.Config].
@@ -40,14 +42,17 @@ type Source struct {
 // Stats is how watching is going.
 type Stats struct {
 	Camera         string
-	Relay, Standby session.Address    // empty while there is none
-	Layer          media.Layer        // of the last frame delivered
-	Why            control.Why        // as the relay last said
-	Source         *media.SourceDelay // what the camera's delay is made of, if the relay has blamed it
-	RTT            time.Duration
-	Frames         int64
-	Bytes          units.Bytes
-	Failovers      int
+	Relay, Standby session.Address // empty while there is none
+	Session        session.ID      // the active one
+	// Answering and StandbyAnswering say that those relays' answers are not overdue.
+	Answering, StandbyAnswering bool
+	Layer                       media.Layer        // of the last frame delivered
+	Why                         control.Why        // as the relay last said
+	Source                      *media.SourceDelay // what the camera's delay is made of, if the relay has blamed it
+	RTT                         time.Duration
+	Frames                      int64
+	Bytes                       units.Bytes
+	Failovers                   int
 	// Refusal is why the last offer failed, until one succeeds. After
 	// session.Denied the viewer has given up.
 	Refusal *session.Refusal
@@ -71,6 +76,8 @@ type Viewer struct {
 	proofAt  units.Instant // when next to repeat an activation
 	offered  units.Instant // since when a standby has had the camera that the active relay lacks
 	statusAt units.Instant // when next it may ask about a late source
+	wish     wish
+	now      units.Instant // of the last Advance
 	handover *handover
 	remnant  remnant
 }
@@ -80,7 +87,7 @@ func New(c Config, shell session.Shell) *Viewer {
 	request := session.Request{Role: session.Watch, Camera: c.Camera, Steered: true}
 	return &Viewer{
 		config: c, shell: shell, lines: failover.New(request, c.Relays, shell, c.Rand),
-		stats: Stats{Camera: c.Camera, Layer: media.NoLayer, Why: control.Starting}, gate: new(playout.Gate),
+		stats: Stats{Camera: c.Camera, Layer: media.NoLayer, Why: control.Starting}, gate: &playout.Gate{Lead: c.Lead},
 	}
 }
 
@@ -90,7 +97,7 @@ func (v *Viewer) Hop(now units.Instant, camera string) {
 	v.sayFarewell()
 	v.lines.Retarget(camera)
 	v.hoppedAt = v.proof.last
-	v.gate = new(playout.Gate)
+	v.gate = &playout.Gate{Lead: v.config.Lead}
 	v.stats.Camera, v.stats.Layer, v.stats.Why = camera, media.NoLayer, control.Starting
 }
 
@@ -105,10 +112,10 @@ func (v *Viewer) Stats() Stats {
 	stats := v.stats
 	stats.Refusal = v.lines.Refusal()
 	if l := v.lines.Active; l != nil {
-		stats.Relay, stats.RTT = l.Relay, l.RTT()
+		stats.Relay, stats.Session, stats.RTT, stats.Answering = l.Relay, l.Session, l.RTT(), l.Answering(v.now)
 	}
 	if l := v.lines.Standby(); l != nil {
-		stats.Standby = l.Relay
+		stats.Standby, stats.StandbyAnswering = l.Relay, l.Answering(v.now)
 	}
 	return stats
 }
@@ -192,11 +199,12 @@ func (v *Viewer) askAboutSource(now units.Instant, l *failover.Line) {
 
 // Advance implements session.Machine.
 func (v *Viewer) Advance(now units.Instant) units.Instant {
+	v.now = now
 	next := units.Never
 	if v.playout != nil {
 		next = v.playout.Advance(now)
 	}
-	next = min(next, v.gate.Advance(now), v.steer(now))
+	next = min(next, v.gate.Advance(now), v.steer(now), v.repeatWish(now))
 	if l := v.lines.Active; l != nil {
 		l.Grant.WayBack = v.gate.WayBack(now) // a new relay must know how much time its frames have
 	}

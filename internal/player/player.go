@@ -1,0 +1,129 @@
+// Package player is all that the browser's player decides. It adds to the viewer
+// what only a page needs: a way to carry datagrams into it, the last word at the
+// screen, and what to tell the inspector. It does no I/O.
+//
+// web/module compiles it to WebAssembly, and docs/player.md describes the shell around it.
+package player
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/viewer"
+	"github.com/steadycast/steadycast/internal/wire"
+)
+
+// How often the page is told how things are, and the relay is asked for its view of the link.
+const tellEvery, reportEvery = 100 * time.Millisecond, 250 * time.Millisecond
+
+// Browser is what a Player may ask of its page. No call may call the Player back.
+type Browser interface {
+	session.Sender
+	// Dial starts a connection. The Player is then told of each Step, or that it has Ended.
+	Dial(carrier Carrier, relay session.Address, request session.Request) session.ID
+	Close(connection session.ID)
+	// Decode takes a frame, whose Data is valid until it returns, and asks Draw before
+	// showing it. It returns false if the decoder needs a keyframe first.
+	Decode(frame media.Frame) bool
+	// Tell says how things are, ten times a second.
+	Tell(State)
+	// Report hands over a control.Status, as JSON that is valid until it returns.
+	Report(status []byte)
+}
+
+// Config is what a Player is made from.
+type Config struct {
+	Camera string
+	Relays []session.Address
+	// Network is shared by the players of a page.
+	Network *Network
+	Rand    *rand.Rand
+}
+
+// Player shows one camera. Call Advance at the start, when it asks, and after any other call but Draw.
+type Player struct {
+	browser  Browser
+	viewer   *viewer.Viewer
+	carriers carriers
+	screen   screen
+	caption  caption
+
+	videoAt          units.Instant // when the last packet of video came
+	tellAt, reportAt units.Instant
+}
+
+// New returns a player that connects at its first Advance.
+func New(c Config, browser Browser) *Player {
+	p := &Player{browser: browser, reportAt: units.Never}
+	p.viewer = viewer.New(viewer.Config{Camera: c.Camera, Relays: c.Relays, Rand: c.Rand, Lead: toDecode, Deliver: p.deliver}, &p.carriers)
+	p.carriers = carriers{browser: browser, machine: p.viewer, network: c.Network}
+	return p
+}
+
+// Prefer sets the highest layer wanted, and whether the Browser gets Reports.
+func (p *Player) Prefer(highest media.Layer, reports bool) {
+	p.viewer.Limit(highest)
+	if p.reportAt = units.Never; reports {
+		p.reportAt = 0
+	}
+}
+
+// Close ends all connections, for good.
+func (p *Player) Close() { p.viewer.Close() }
+
+// Stepped says how far a connection has got.
+func (p *Player) Stepped(now units.Instant, connection session.ID, step Step) {
+	p.carriers.stepped(now, connection, step)
+}
+
+// Ended says that a connection has ended, was refused, or could not be made.
+func (p *Player) Ended(now units.Instant, connection session.ID, why session.Refusal) {
+	p.carriers.ended(now, connection, why)
+}
+
+// Receive takes a datagram, which is valid until it returns.
+func (p *Player) Receive(now, arrived units.Instant, connection session.ID, datagram []byte) {
+	if kind, body, ok := control.Parse(datagram); ok && kind == control.KindStatus && p.reportAt != units.Never {
+		p.browser.Report(body)
+	} else if isVideo(datagram) {
+		p.videoAt = now
+	}
+	p.carriers.receive(now, arrived, connection, datagram)
+}
+
+func isVideo(datagram []byte) bool { return !wire.IsRTCP(datagram) && !wire.IsPadded(datagram) }
+
+// Advance does what is due, and returns when to call it again.
+func (p *Player) Advance(now units.Instant) units.Instant {
+	p.carriers.advance(now)
+	next := p.viewer.Advance(now)
+	if now >= p.reportAt {
+		p.reportAt = now.Add(reportEvery)
+		p.viewer.AskForStatus()
+	}
+	if now >= p.tellAt {
+		p.tellAt = now.Add(tellEvery)
+		p.browser.Tell(p.state(now))
+	}
+	return min(next, p.carriers.due(), p.reportAt, p.tellAt)
+}
+
+func (p *Player) deliver(now units.Instant, frame media.Frame, _ viewer.Source) bool {
+	if !p.browser.Decode(frame) {
+		p.screen.undecodedAt = now
+		return false
+	}
+	p.screen.expect(frame)
+	return true
+}
+
+// Draw is asked about each decoded frame, at the last moment before it is drawn. The
+// wall clock is in Unix nanoseconds. It returns whether the frame may be drawn, and if
+// so until when the picture is live, should no other follow.
+func (p *Player) Draw(now units.Instant, wall int64, captured, delivered units.Instant) (liveUntil units.Instant, ok bool) {
+	return p.screen.draw(now, wall, captured, delivered)
+}
