@@ -1,11 +1,7 @@
 package web_test
 
 import (
-	"bytes"
 	"fmt"
-	"os"
-	"path/filepath"
-	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -23,16 +19,14 @@ type record struct {
 }
 
 func TestTheDecodedPictureFollowsTheLinkDownAndUp(t *testing.T) {
-	log, err := os.Create(filepath.Join(t.TempDir(), "chromium.log"))
-	must(t, err)
-	defer log.Close()
-	b := open(t, startDemo(t).url,
-		chromedp.CombinedOutput(log), chromedp.Flag("enable-logging", "stderr"), chromedp.Flag("vmodule", "*/webrtc/*=1"))
+	b := open(t, startDemo(t).url)
 	drag := func(mbps float64) {
 		b.run(`capacity.value = Math.log10(%g * 1e6); capacity.dispatchEvent(new Event('input'))`, mbps)
 		b.await(fmt.Sprintf(`rate.value === '%g Mbps'`, mbps))
 	}
 	b.await(`rate.value`)
+	b.await(`liveHeight()`)
+	b.run(`watchDecoder()`)
 	drag(5)
 	b.await(`liveHeight() === 720`)
 	b.run(`startRecord()`)
@@ -46,15 +40,8 @@ func TestTheDecodedPictureFollowsTheLinkDownAndUp(t *testing.T) {
 	if want := []int{720, 180, 720}; !slices.Equal(heights, want) {
 		t.Errorf("the middle layer aside, the picture's heights were %v, want %v", heights, want)
 	}
-	// A page is not told of decode errors, but Chromium's log is.
-	b.Close()
-	text, err := os.ReadFile(log.Name())
-	must(t, err)
-	if !bytes.Contains(text, []byte("generic_decoder.cc")) {
-		t.Error("Chromium's log has nothing from its decoder, so it proves nothing")
-	}
-	if failure := regexp.MustCompile(`(?i).*failed to decode.*`).Find(text); failure != nil {
-		t.Errorf("Chromium logged %s", failure)
+	if decoded := eval[struct{ Frames, Errors int }](b, `inWorker(() => decoded)`); decoded.Frames < 60 || decoded.Errors > 0 {
+		t.Errorf("the decoder's count is %+v, want many frames and no error", decoded)
 	}
 }
 
@@ -97,12 +84,12 @@ func TestAPictureDoesNotRestartOnALayerThatItHadOnlyJustReached(t *testing.T) {
 	b.run(`player.setAttribute('max-layer', 0)`)
 	b.await(`liveHeight() === 180`)
 	before := eval[string](b, `player.state.relay`)
-	b.run(`overclaim(); player.setAttribute('max-layer', 2)`)
+	b.run(`overclaim().then(() => player.setAttribute('max-layer', 2))`)
 	b.await(`liveHeight() === 720 && (document.querySelector('.serving [data-key^=Kill]').click(), startRecord(), true)`)
 	b.await(fmt.Sprintf(`player.state.relay !== %q && record.marks && liveHeight() === 720`, before))
 
 	heights := eval[record](b, `record`).Heights
-	if refusals := eval[int](b, `refusals`); refusals == 0 || !slices.Contains(heights, 180) {
+	if refusals := eval[int](b, `inWorker(() => refusals)`); refusals == 0 || !slices.Contains(heights, 180) {
 		t.Errorf("the player refused %d keyframes, and showed heights %v; want the top layer refused, and the base before it", refusals, heights)
 	}
 }
@@ -121,7 +108,7 @@ func TestChromiumPublishesSimulcastAndIsWatched(t *testing.T) {
 			b.await(`liveHeight() === 360`)
 			b.press("q")
 			b.await(`liveHeight() === 180`)
-			if got := eval[string](b, `Promise.all([players()[0].getStats(), inbound()]).then(([all, { codecId }]) => all.get(codecId).mimeType)`); got != codec {
+			if got := eval[string](b, "`video/${players()[0].state.codec}`"); got != codec {
 				t.Errorf("decoded %s, want %s", got, codec)
 			}
 		})

@@ -2,6 +2,7 @@ package web_test
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
 	"fmt"
 	"log"
@@ -15,6 +16,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/cdproto/cdp"
+	cdpage "github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
 
 	"github.com/steadycast/steadycast/lab/browser"
@@ -99,7 +102,12 @@ type tab struct {
 }
 
 func open(t *testing.T, url string, options ...chromedp.ExecAllocatorOption) tab {
-	page, err := browser.Open(t.Context(), url, options...)
+	return openAfter(t, "", url, options...)
+}
+
+// openAfter runs test/probe.js and a script ahead of each page's own.
+func openAfter(t *testing.T, script, url string, options ...chromedp.ExecAllocatorOption) tab {
+	page, err := browser.Open(t.Context(), browser.Blank, options...)
 	must(t, err)
 	t.Cleanup(func() {
 		page.Close()
@@ -107,11 +115,20 @@ func open(t *testing.T, url string, options ...chromedp.ExecAllocatorOption) tab
 			t.Errorf("the page threw %s", exception)
 		}
 	})
-	script, err := os.ReadFile("test/probe.js")
+	probe, err := os.ReadFile("test/probe.js")
 	must(t, err)
 	b := tab{t, page}
-	b.run("%s", script)
+	call(b, cdpage.AddScriptToEvaluateOnNewDocument, cdpage.AddScriptToEvaluateOnNewDocumentParams{Source: string(probe) + script})
+	must(t, b.Do(chromedp.Navigate(url)))
 	return b
+}
+
+// call gives the browser a DevTools command.
+func call[P, R any](b tab, command cdp.Command[P, R], params P) {
+	must(b.t, b.Do(chromedp.Func(func(ctx context.Context, session *chromedp.Target) error {
+		_, err := cdp.Call(ctx, session, command, params)
+		return err
+	})))
 }
 
 func eval[T any](b tab, expression string) T {

@@ -10,9 +10,9 @@ import (
 
 // testimony is part of what lab/browser/witness prints.
 type testimony struct {
-	Layers, Protocol string
-	Shown            int
-	ShownLate        int `json:"shown_late"`
+	Layers, Carrier string
+	Shown           int
+	ShownLate       int `json:"shown_late"`
 }
 
 // behindKernel has a browser watch for a while from a network namespace of its own.
@@ -32,14 +32,14 @@ func behindKernel(t *testing.T, args ...string) testimony {
 
 func TestWithUDPBlockedVideoFlowsOverTCPAndIsNeverLate(t *testing.T) {
 	seen := behindKernel(t, "2mbit", "no-udp", "-for=20s", "chromium")
-	if seen.Protocol != "tcp" || !strings.Contains(seen.Layers, "360p") || seen.Shown < 100 || seen.ShownLate > 0 {
+	if seen.Carrier != "websocket" || !strings.Contains(seen.Layers, "360p") || seen.Shown < 100 || seen.ShownLate > 0 {
 		t.Errorf("want the middle layer, over TCP, with no frame late")
 	}
 }
 
 func TestFirefoxClimbsToTheLayerThatFits(t *testing.T) {
 	seen := behindKernel(t, "2mbit", "-for=20s", "firefox")
-	if !strings.Contains(seen.Layers, "360p") || strings.Contains(seen.Layers, "720p") || seen.Shown < 100 || seen.ShownLate > 0 {
-		t.Errorf("want the middle layer, with no frame late")
+	if seen.Carrier != "audio" || !strings.Contains(seen.Layers, "360p") || strings.Contains(seen.Layers, "720p") || seen.Shown < 100 || seen.ShownLate > 0 {
+		t.Errorf("want the middle layer, inside audio, with no frame late")
 	}
 }

@@ -1,15 +1,12 @@
 package web_test
 
 import (
-	"context"
 	"fmt"
-	"os"
 	"slices"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/chromedp/cdproto/cdp"
 	"github.com/chromedp/cdproto/page"
 	"github.com/chromedp/cdproto/target"
 	"github.com/chromedp/chromedp"
@@ -23,11 +20,7 @@ const longestLease = 1500 * time.Millisecond
 // browse opens the inspector's page, runs a script ahead of the player's, and waits
 // for a picture and a standby. It returns which relay feeds the page.
 func (w *wire) browse(script string, options ...chromedp.ExecAllocatorOption) (b tab, relay int) {
-	b = open(w.t, w.urls()[0]+"/healthz", options...)
-	probe, err := os.ReadFile("test/probe.js")
-	must(w.t, err)
-	call(b, page.AddScriptToEvaluateOnNewDocument, page.AddScriptToEvaluateOnNewDocumentParams{Source: string(probe) + script})
-	must(w.t, b.Do(chromedp.Navigate(w.urls()[0]+"/#camera=mast&max-layer=0")))
+	b = openAfter(w.t, script, w.urls()[0]+"/#camera=mast&max-layer=0", options...)
 	b.await(`liveHeight() && players()[0].state.standby`)
 	return b, slices.Index(w.urls(), eval[string](b, `players()[0].state.relay`))
 }
@@ -40,23 +33,15 @@ func (w *wire) fedFor() time.Duration {
 	return max(video[len(video)-1].at.Sub(since), 0).Round(time.Millisecond)
 }
 
-// call gives the browser a DevTools command.
-func call[P, R any](b tab, command cdp.Command[P, R], params P) {
-	must(b.t, b.Do(chromedp.Func(func(ctx context.Context, session *chromedp.Target) error {
-		_, err := cdp.Call(ctx, session, command, params)
-		return err
-	})))
-}
-
 func (b tab) setLifecycle(state page.SetWebLifecycleStateState) {
 	call(b, page.SetWebLifecycleState, page.SetWebLifecycleStateParams{State: state})
 }
 
-// awaitDecoding waits for new frames, which a hidden page decodes but does not show.
+// awaitDecoding waits for new frames, which a hidden page draws too.
 func (b tab) awaitDecoding() {
 	b.t.Helper()
-	b.run(`globalThis.counts = new Set()`)
-	b.await(`Promise.resolve(players()[0].getStats() && inbound()).then((stats) => counts.add(stats?.framesDecoded).size > 20)`)
+	b.run(`startRecord()`)
+	b.await(`record.frames > 20`)
 }
 
 // noGoodbye keeps from the player every word that its page is about to stop.
@@ -121,12 +106,8 @@ func TestAHiddenPageKeepsItsLease(t *testing.T) {
 		call(b, target.CreateTarget, target.CreateTargetParams{URL: "about:blank"})
 		b.await(`document.hidden`)
 		b.run(`globalThis.lapsed = false; globalThis.session = players()[0].state.session`)
-		b.run(`import('/static/player/control.js').then(({ Why }) => {
-			const { send } = RTCDataChannel.prototype;
-			RTCDataChannel.prototype.send = function (message) {
-				lapsed ||= players()[0].state.why === Why.NO_LEASE;
-				send.call(this, message);
-			};
+		b.run(`import('/static/player/words.js').then(({ Why }) => {
+			for (const type of ['frame', 'stopped']) players()[0].addEventListener(type, ({ target }) => (lapsed ||= target.state.why === Why.NO_LEASE));
 		})`)
 		b.await(`new Promise((resolve) => setTimeout((set) => resolve(performance.now() - set > 900), 10, performance.now()))`) // its timers are slowed
 		if fed := w.fedFor(); fed < longestLease || eval[bool](b, `lapsed || players()[0].state.session !== session`) {

@@ -19,9 +19,10 @@ import (
 
 // relay is a running `steadycast relay`, and the signer of its tokens.
 type relay struct {
-	t      *testing.T
-	url    string
-	signer *token.Signer
+	t       *testing.T
+	url     string
+	signer  *token.Signer
+	process *os.Process
 }
 
 func startRelay(t *testing.T) relay {
@@ -49,7 +50,7 @@ func startRelayWith(t *testing.T, signer *token.Signer, flags ...string) (r rela
 	t.Cleanup(func() { _ = process.Wait() }) // it is killed when the test's context ends
 	var announced struct{ URL, Bus string }
 	must(t, json.NewDecoder(out).Decode(&announced))
-	return relay{t, announced.URL, signer}, announced.Bus
+	return relay{t, announced.URL, signer, process.Process}, announced.Bus
 }
 
 func (r relay) token(grant token.Grant, life time.Duration) string {
@@ -169,11 +170,13 @@ func TestAPlayerOutlivesItsTokenOnlyIfGivenANewOne(t *testing.T) {
 
 func TestAPageCanRedialAllNight(t *testing.T) {
 	b := open(t, startRelay(t).url+"/healthz")
-	b.run(`import('/static/player/session.js').then(async ({ Session }) => {
+	b.run(`import('/static/player/peer.js').then(async ({ Peer }) => {
 		for (let dials = 0; dials < 700; dials++) {
-			let session;
-			await new Promise((onEnd) => (session = new Session({ url: '/whep/mast', onEnd })));
-			session.close();
+			const peer = new Peer();
+			peer.connection.addTransceiver('audio', { direction: 'recvonly' });
+			peer.connection.createDataChannel('control');
+			await new Promise((onEnd) => peer.offer({ url: '/whep/mast', onEnd }));
+			peer.close();
 		}
 	})`)
 }

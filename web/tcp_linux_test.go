@@ -32,13 +32,6 @@ func (onlyTCP) RoundTrip(request *http.Request) (*http.Response, error) {
 	return response, err
 }
 
-const onlyTCPScript = `{
-	const { setRemoteDescription } = RTCPeerConnection.prototype;
-	RTCPeerConnection.prototype.setRemoteDescription = function ({ type, sdp }) {
-		return setRemoteDescription.call(this, { type, sdp: sdp.replace(/^a=candidate:.* udp .*\r\n/gim, '') });
-	};
-}`
-
 // watchOverTCP starts a Go viewer, and waits for its picture and its standby. It returns which relay feeds it.
 func (w *wire) watchOverTCP() (relay int) {
 	var frames atomic.Int64
@@ -56,7 +49,7 @@ func TestOverTCPNothingLeavesTheOldRelayOnceTheNewHasBegun(t *testing.T) {
 	viewers := map[string]func(*wire) int{
 		"go": (*wire).watchOverTCP,
 		"chromium": func(w *wire) int {
-			_, relay := w.browse(onlyTCPScript)
+			_, relay := w.browse(noUDP)
 			return relay
 		},
 	}

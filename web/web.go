@@ -2,16 +2,39 @@
 // inspector's page at /, the operator's at /cluster, and the player that a
 // firm's own portal can import from /static/player.js.
 //
-// The files are plain ES modules, served as they are written.
+// The scripts are plain ES modules, served as they are written. What the player
+// decides is Go, in a WebAssembly module that is built ahead and committed.
 package web
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"embed"
+	"fmt"
+	"io/fs"
 	"net/http"
+	"strings"
+	"sync"
+	"time"
 )
+
+//go:generate go run ./module/build static/player/viewer.wasm.br
 
 //go:embed static
 var files embed.FS
+
+// version names the files' contents. The pages fetch them from under /static/VERSION/,
+// where they never change, so a later visit asks for nothing but the page itself.
+var version = sync.OnceValue(func() string {
+	hash := sha256.New()
+	_ = fs.WalkDir(files, ".", func(name string, _ fs.DirEntry, _ error) error {
+		text, _ := files.ReadFile(name) // a directory has none
+		fmt.Fprintln(hash, name, len(text))
+		hash.Write(text)
+		return nil
+	})
+	return fmt.Sprintf("v-%.6x", hash.Sum(nil))
+})
 
 // Handler serves the pages and their files. None holds a secret: the pages
 // take a token from their address and show only what the API gives them for it.
@@ -19,17 +42,41 @@ func Handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /{$}", page("static/index.html"))
 	mux.Handle("GET /cluster", page("static/cluster.html"))
-	mux.Handle("GET /static/", http.FileServerFS(files))
+	mux.HandleFunc("GET /static/{file...}", serveFile)
+	mux.HandleFunc("GET /static/player.js", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Location", version()+"/player.js") // relative, for a relay under a proxy's path
+		w.WriteHeader(http.StatusTemporaryRedirect)
+	})
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*") // modules are fetched with CORS
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Referrer-Policy", "no-referrer") // an address may hold a token
+		w.Header().Set("Cache-Control", "no-cache")
 		mux.ServeHTTP(w, r)
 	})
 }
 
 func page(name string) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		http.ServeFileFS(w, r, files, name)
+		text, _ := files.ReadFile(name) // it is embedded
+		text = bytes.ReplaceAll(text, []byte(`"static/`), []byte(`"static/`+version()+"/"))
+		http.ServeContent(w, r, name, time.Time{}, bytes.NewReader(text))
 	})
+}
+
+// serveFile answers for any version, since in a rolling upgrade a load balancer may
+// bring a request to another relay than served its page. But only its own may be kept.
+func serveFile(w http.ResponseWriter, r *http.Request) {
+	name := r.PathValue("file")
+	if asked, rest, ok := strings.Cut(name, "/"); ok && strings.HasPrefix(asked, "v-") {
+		if name = rest; asked == version() {
+			w.Header().Set("Cache-Control", "public, max-age=31536000, immutable")
+		}
+	}
+	w.Header().Set("ETag", `W/"`+version()+`"`)
+	if name = "static/" + name; name == modulePath {
+		serveModule(w, r)
+	} else {
+		http.ServeFileFS(w, r, files, name)
+	}
 }

@@ -35,7 +35,7 @@ type wire struct {
 	sent []packet
 }
 
-// packet is one with a payload, from a relay's media port to a client.
+// packet is one with a payload, from a relay to a client.
 type packet struct {
 	at     time.Time
 	relay  int
@@ -96,17 +96,23 @@ func (w *wire) urls() (urls []string) {
 	return urls
 }
 
-func (w *wire) mediaPort(relay int) uint16 {
-	return netip.MustParseAddrPort(w.relays[relay].UDP).Port()
+// ports returns a relay's port for WebRTC, and its port for HTTP and WebSockets.
+func (w *wire) ports(relay int) []uint16 {
+	return []uint16{netip.MustParseAddrPort(w.relays[relay].UDP).Port(), netip.MustParseAddrPort(w.relays[relay].HTTP).Port()}
 }
 
 func (w *wire) signal(relay int, signal syscall.Signal) { must(w.t, w.relays[relay].Signal(signal)) }
 
-// cutTCP loses all TCP to and from some relays' media ports, until heal is called.
-func (w *wire) cutTCP(relays ...int) (heal func()) {
+// cutTCP loses all TCP to and from a relay's media port, and on the WebSockets that it has sent
+// video on, until heal is called. The rest of its HTTP is left, since other relays pull by it.
+func (w *wire) cutTCP(relay int) (heal func()) {
 	rules := "add table inet cut; add chain inet cut in { type filter hook input priority 0; }"
-	for _, relay := range relays {
-		rules += fmt.Sprintf("; add rule inet cut in tcp sport %[1]d drop; add rule inet cut in tcp dport %[1]d drop", w.mediaPort(relay))
+	ports := map[uint16]bool{w.ports(relay)[0]: true}
+	for _, p := range w.packets(func(p packet) bool { return p.relay == relay && p.tcp && p.video }) {
+		ports[p.client] = true
+	}
+	for port := range ports {
+		rules += fmt.Sprintf("; add rule inet cut in tcp sport %[1]d drop; add rule inet cut in tcp dport %[1]d drop", port)
 	}
 	w.do("nft", rules)
 	return func() { w.do("nft", "delete table inet cut") }
@@ -120,7 +126,7 @@ func (w *wire) capture() *os.File {
 	// Loopback shows each packet leaving, and again arriving, both ahead of nftables' input hook.
 	must(w.t, unix.SetsockoptInt(fd, unix.SOL_PACKET, unix.PACKET_IGNORE_OUTGOING, 1))
 	must(w.t, unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, 8<<20))
-	file, ports := os.NewFile(uintptr(fd), "capture"), []uint16{w.mediaPort(0), w.mediaPort(1)}
+	file, ports := os.NewFile(uintptr(fd), "capture"), slices.Concat(w.ports(0), w.ports(1))
 	go func() {
 		for ip := make([]byte, 128); ; {
 			n, err := file.Read(ip)
@@ -143,13 +149,17 @@ func parse(ip []byte, ports []uint16) (p packet, ok bool) {
 		return p, false
 	}
 	segment, header := ip[ipHeader:], udpHeader
-	p = packet{at: time.Now(), relay: slices.Index(ports, binary.BigEndian.Uint16(segment)), tcp: ip[9] == unix.IPPROTO_TCP}
-	p.client = binary.BigEndian.Uint16(segment[2:])
+	port := slices.Index(ports, binary.BigEndian.Uint16(segment))
+	p = packet{at: time.Now(), relay: port / 2, client: binary.BigEndian.Uint16(segment[2:]), tcp: ip[9] == unix.IPPROTO_TCP}
 	if p.tcp {
 		header = 4*int(segment[12]>>4) + framing
 	}
-	if p.relay < 0 || len(segment) < header+2 {
+	if port < 0 || len(segment) < header+2 {
 		return p, false
+	}
+	const longMessage = 126 // of a WebSocket, whose length then takes two more bytes (RFC 6455 §5.2)
+	if port%2 == 1 && segment[header-1] == longMessage && len(segment) >= header+4 {
+		header += 2
 	}
 	rtcp := segment[header+1] >= 192 && segment[header+1] < 224 // RFC 5761 §4
 	p.video = segment[header]>>6 == 2 && !rtcp

@@ -47,7 +47,7 @@ func (d *demo) handler() http.Handler {
 		r.URL.Path = "/"
 		pages.ServeHTTP(w, r)
 	})
-	mux.HandleFunc("GET /static/player/aliases.js", d.serveAliases)
+	mux.HandleFunc("GET /static/{version}/player/aliases.js", d.serveAliases)
 	mux.HandleFunc("GET /api/", d.askRelay)
 
 	mux.Handle("GET /page/", http.FileServerFS(page))

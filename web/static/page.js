@@ -72,7 +72,7 @@ export async function poll(interval, refresh) {
       notice.textContent = error.status === 401 && !token ? SIGN_IN : error.message.replace(/^./, (first) => first.toUpperCase());
       if (error.status === 401 || error.status === 403) return notice.append(tokenForm());
     }
-    await new Promise((resolve) => setTimeout(resolve, interval));
+    await new Promise((resolve) => setTimeout(resolve, notice.hidden ? interval : Math.min(interval, 1000)));
   }
 }
 

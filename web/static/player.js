@@ -2,23 +2,27 @@
 // docs/player.md describes it for those who embed it.
 
 import { MARKUP, STYLE } from './player/look.js';
-import { Picture } from './player/picture.js';
-import { Watch } from './player/watch.js';
-import { LAYER_NAMES, headline, whyReduced, whyStopped } from './player/words.js';
+import { PlainWatch } from './player/plain.js';
+import { still } from './player/still.js';
+import { Watch, loading } from './player/watch.js';
+import { LAYER_NAMES } from './player/words.js';
 
 const TOP = LAYER_NAMES.length - 1;
 const FIGURES_EVERY = 500; // slow enough to read
 const LIFECYCLE = [[window, 'pagehide'], [window, 'pageshow'], [document, 'freeze'], [document, 'resume']];
 
+const BADGES = { live: 'LIVE', unchecked: 'AGE UNKNOWN', stale: 'NOT LIVE' };
+const MOST_LEARNT = 8;
+
 const style = new CSSStyleSheet();
 style.replaceSync(STYLE);
 
 export class SteadycastPlayer extends HTMLElement {
-  static observedAttributes = ['camera', 'token', 'paused'];
+  static observedAttributes = ['camera', 'token', 'paused', 'max-layer', 'thumbnail', 'reports'];
 
   #parts = {};
-  #picture;
   #watch;
+  #learnt = []; // relays that have served it, newest first: those that it was given may be gone
   #live = false;
   #figuresAt = 0;
   #suspended = false;
@@ -29,11 +33,10 @@ export class SteadycastPlayer extends HTMLElement {
     root.adoptedStyleSheets = [style];
     root.innerHTML = MARKUP;
     for (const part of root.querySelectorAll('[id]')) this.#parts[part.id] = part;
-    const { video, last, quality, still, full } = this.#parts;
-    this.#picture = new Picture(video, last, (now, timestamp) => this.#watch?.age(now, timestamp));
+    const { picture, quality, save, full } = this.#parts;
     quality.onclick = () => this.press('q');
-    still.onclick = () => this.press('s');
-    full.onclick = video.ondblclick = () => this.press('f');
+    save.onclick = () => this.press('s');
+    full.onclick = picture.ondblclick = () => this.press('f');
     full.hidden = !document.fullscreenEnabled;
     this.addEventListener('keydown', (event) => {
       if (!event.ctrlKey && !event.metaKey && this.press(event.key)) event.preventDefault();
@@ -44,7 +47,7 @@ export class SteadycastPlayer extends HTMLElement {
   set camera(name) { this.setAttribute('camera', name); }
 
   /** The relays' addresses, with spaces between. The default is the one that served this module. */
-  get relays() { return this.getAttribute('relays') ?? new URL('..', import.meta.url).href; }
+  get relays() { return this.getAttribute('relays') ?? import.meta.url.replace(/\/static\/.*/, ''); }
   set relays(addresses) { this.setAttribute('relays', addresses); }
 
   get token() { return this.getAttribute('token') ?? ''; }
@@ -56,18 +59,17 @@ export class SteadycastPlayer extends HTMLElement {
 
   /** How watching is going. */
   get state() {
-    const now = performance.now();
-    return { ...this.#watch?.state(now), ...this.#picture.state(now) };
+    return this.#watch?.state ?? { live: false, shown: false };
   }
 
-  /** The browser's own statistics for the session in use. */
+  /** The browser's own statistics for the WebRTC connection in use, if there is one. */
   getStats() {
     return this.#watch?.getStats();
   }
 
   /** The frame on the screen as a PNG File, marked with its camera and capture time. */
-  still() {
-    return this.#picture.still(this.camera);
+  async still() {
+    return still(this.camera, await this.#watch.snapshot());
   }
 
   /** Does what a key does, and reports whether it does anything. */
@@ -89,17 +91,21 @@ export class SteadycastPlayer extends HTMLElement {
 
   connectedCallback() {
     for (const [target, type] of LIFECYCLE) target.addEventListener(type, this.#followPage);
+    loading.addEventListener('change', this.#followLoading);
     if (!this.#watch) this.#restart();
   }
 
   disconnectedCallback() {
     for (const [target, type] of LIFECYCLE) target.removeEventListener(type, this.#followPage);
+    loading.removeEventListener('change', this.#followLoading);
     this.#suspended = false;
     this.#restart();
   }
 
+  #followLoading = () => this.#watch || this.#restart();
+
   // A page's connections stay open while it is frozen or in the back/forward cache, and its
-  // video does not play again afterwards. So the player leaves with the page, and starts afresh.
+  // seats are kept for a while. So the player leaves with the page, and starts afresh.
   #followPage = ({ type, persisted }) => {
     if (type === 'pageshow' && !persisted) return;
     this.#suspended = type === 'pagehide' || type === 'freeze';
@@ -109,53 +115,71 @@ export class SteadycastPlayer extends HTMLElement {
   attributeChangedCallback(name, before, after) {
     if (before === after) return;
     if (name === 'token' && this.#watch && !this.state.denied) this.#watch.renew(after);
-    else this.#restart();
+    else if (['camera', 'token', 'paused'].includes(name)) this.#restart();
+    else this.#prefer();
   }
 
   #restart() {
     this.#watch?.close();
     this.#watch = undefined;
-    this.#picture.clear();
-    this.#parts.frame.className = '';
+    this.#live = false;
+    const { frame, picture, progress } = this.#parts;
+    picture.replaceChildren();
+    frame.className = '';
+    progress.hidden = true;
     this.#write({ badge: '', name: this.camera, figures: '', reduced: '', headline: '', cause: '' });
+    this.#prefer();
     if (this.hasAttribute('paused')) {
       this.#write({ headline: 'Paused', cause: this.getAttribute('paused') });
-    } else if (!globalThis.RTCRtpScriptTransform) {
-      this.#write({ headline: 'This browser is too old', cause: 'It cannot hold back late frames. Use a current Chrome, Edge or Firefox.' });
+    } else if (!loading.ready && !loading.cannot) {
+      this.#write({ headline: 'Loading the player', cause: 'Only a first visit has to wait for it.' });
+      Object.assign(progress, { hidden: false, value: loading.progress });
+    } else if (loading.cannot && !globalThis.RTCPeerConnection) {
+      this.#write({ headline: 'No picture', cause: `This browser has no WebRTC. ${loading.cannot} for the full player.` });
     } else if (this.isConnected && this.camera && !this.#suspended) {
       this.#start();
     }
   }
 
   #start() {
-    this.#watch = new Watch({
+    const given = this.relays.split(/\s+/).filter(Boolean).map((address) => address.replace(/\/$/, ''));
+    this.#watch = new (loading.cannot ? PlainWatch : Watch)({
       camera: this.camera,
-      relays: this.relays.split(/\s+/).filter(Boolean).map((address) => address.replace(/\/$/, '')),
+      relays: [...new Set([...given, ...this.#learnt])],
       token: this.token,
-      onTrack: (track) => this.#picture.play(track),
-      onTick: (now) => this.#refresh(now),
+      remedy: loading.cannot,
+      onChange: () => this.#refresh(),
+      onFrame: () => {
+        this.#refresh();
+        this.dispatchEvent(new Event('frame'));
+      },
     });
+    this.#parts.picture.append(this.#watch.element);
+    this.#prefer();
+    this.#refresh();
   }
 
-  #refresh(now) {
-    this.#watch.prefer({ maxLayer: this.hasAttribute('thumbnail') ? 0 : this.maxLayer, reports: this.hasAttribute('reports') });
-    const state = this.state;
-    const { live, shown, layer, height, age } = state;
+  #prefer() {
+    this.#watch?.prefer({ maxLayer: this.hasAttribute('thumbnail') ? 0 : this.maxLayer, reports: this.hasAttribute('reports') });
+    this.#write({ quality: this.maxLayer === TOP ? 'Auto' : `Up to ${LAYER_NAMES[this.maxLayer]}` });
+    this.#parts.quality.hidden = Boolean(loading.cannot);
+  }
+
+  #refresh() {
+    const now = performance.now();
+    const { live, unchecked, shown, layer, height, age, relay, standby, headline, cause = '', reduced = '' } = this.state;
+    const look = live ? 'live' : unchecked ? 'unchecked' : shown ? 'stale' : '';
+    const moving = live || unchecked;
     const changed = live !== this.#live;
     this.#live = live;
-    this.#parts.frame.className = live ? 'live' : shown ? 'stale' : '';
-    this.#parts.still.disabled = !shown;
-    this.#write({
-      badge: live ? 'LIVE' : shown ? 'NOT LIVE' : '',
-      headline: headline(state),
-      cause: live ? '' : whyStopped(state),
-      reduced: live ? whyReduced(state) : '',
-      quality: this.maxLayer === TOP ? 'Auto' : `Up to ${LAYER_NAMES[this.maxLayer]}`,
-    });
+    this.#learnt = [...new Set([relay, standby, ...this.#learnt].filter(Boolean))].slice(0, MOST_LEARNT);
+    if (this.#parts.frame.className !== look) this.#parts.frame.className = look;
+    this.#parts.save.disabled = !shown;
+    this.#write({ badge: BADGES[look] ?? '', headline, cause: moving ? '' : cause, reduced: moving ? reduced : '' });
     if (changed || now - this.#figuresAt >= FIGURES_EVERY) {
       this.#figuresAt = now;
       const liveFigures = () => [LAYER_NAMES[layer], `${height}p`, `${Math.round(age)} ms old`].filter(Boolean).join(' · ');
-      this.#write({ figures: live ? liveFigures() : Number.isFinite(age) ? `${(age / 1000).toFixed(1)} s old` : '' });
+      this.#write({ figures: live ? liveFigures() : shown && Number.isFinite(age) ? `${(age / 1000).toFixed(1)} s old` : '' });
     }
     if (changed) this.dispatchEvent(new Event(live ? 'live' : 'stopped'));
   }

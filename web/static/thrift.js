@@ -1,4 +1,4 @@
-import { Why } from './player/control.js';
+import { Why } from './player/words.js';
 
 // The focused picture is struggling if it was stopped for half of this long. One failover is shorter.
 const WINDOW = 5000;

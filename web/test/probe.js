@@ -3,8 +3,23 @@
 globalThis.players = () => [...document.querySelectorAll('steadycast-player')];
 globalThis.part = (id, player = players()[0]) => player.shadowRoot.getElementById(id);
 
-/** The height of a player's decoded picture, while it is marked as live. */
-globalThis.liveHeight = (player = players()[0]) => player && part('badge', player).textContent === 'LIVE' && part('video', player).videoHeight;
+/** The height of a player's picture, while it is marked as live. */
+globalThis.liveHeight = (player = players()[0]) => player && part('badge', player).textContent === 'LIVE' && part('picture', player).firstChild.height;
+
+// The player's worker is given a listener that runs what inWorker sends it.
+{
+  const probe = new BroadcastChannel('probe');
+  const listener = `{ const probe = new BroadcastChannel('probe'); probe.onmessage = async ({ data }) => probe.postMessage(await (0, eval)(data)); }`;
+  globalThis.Worker = class extends Worker {
+    constructor(url, options) {
+      super(URL.createObjectURL(new Blob([`import ${JSON.stringify(url)}; ${listener}`], { type: 'text/javascript' })), options);
+    }
+  };
+  globalThis.inWorker = (action) => new Promise((resolve) => {
+    probe.onmessage = ({ data }) => resolve(data);
+    probe.postMessage(`(${action})()`);
+  });
+}
 
 globalThis.until = async (condition, patience) => {
   for (const end = performance.now() + patience; performance.now() < end;) {
@@ -14,19 +29,15 @@ globalThis.until = async (condition, patience) => {
   return false;
 };
 
-globalThis.inbound = async () => [...(await players()[0].getStats()).values()].find(({ type }) => type === 'inbound-rtp');
-
 /** Starts a record of the frames that the first player shows, and of when it says that it has stopped. */
 globalThis.startRecord = () => {
   const record = { heights: [], frames: 0, longestGap: 0, slowestMark: 0, marks: 0 };
-  const video = part('video');
   let last = performance.now();
-  video.requestVideoFrameCallback(function note(now, { height }) {
+  players()[0].addEventListener('frame', ({ target: { state: { height } } }) => {
     if (height !== record.heights.at(-1)) record.heights.push(height);
     record.frames++;
-    record.longestGap = Math.max(record.longestGap, now - last);
-    last = now;
-    video.requestVideoFrameCallback(note);
+    record.longestGap = Math.max(record.longestGap, performance.now() - last);
+    last = performance.now();
   });
   players()[0].addEventListener('stopped', () => {
     record.marks += part('badge').textContent === 'NOT LIVE';
@@ -74,14 +85,29 @@ globalThis.publish = async (url, token, mimeType) => {
 };
 
 /** Has the player tell its next relay that the top layer is proven, whatever is true, and counts the keyframes that it refuses. */
-globalThis.overclaim = () => {
-  const PROOF = 4;
+globalThis.overclaim = () => inWorker(() => {
+  const [APP, PROOF] = [204, 4];
   const { send } = RTCDataChannel.prototype;
   globalThis.refusals = 0;
   RTCDataChannel.prototype.send = function (datagram) {
-    const body = (datagram[0] & 0x1f) === PROOF ? new TextDecoder().decode(datagram.subarray(12)) : '';
+    const body = datagram[1] === APP && (datagram[0] & 0x1f) === PROOF ? new TextDecoder().decode(datagram.subarray(12)) : '';
     if (body.includes('refused')) globalThis.refusals++;
     else if (body) datagram.set(new TextEncoder().encode(body.replace(/"layer":\d/, '"layer":2')), 12);
     send.call(this, datagram);
   };
-};
+});
+
+/** Counts the decoder's errors, and has any decoder that there is replaced by one that is watched. */
+globalThis.watchDecoder = () => inWorker(() => {
+  globalThis.decoded = { frames: 0, errors: 0 };
+  const { decode } = VideoDecoder.prototype;
+  globalThis.VideoDecoder = class extends VideoDecoder {
+    watched = true;
+    constructor({ output, error }) {
+      super({ output: (image) => (decoded.frames++, setTimeout(output, globalThis.decodeTime, image)), error: (e) => (decoded.errors++, error(e)) });
+    }
+  };
+  Object.getPrototypeOf(VideoDecoder.prototype).decode = function (chunk) {
+    return this.watched ? decode.call(this, chunk) : this.close();
+  };
+});

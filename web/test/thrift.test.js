@@ -1,7 +1,7 @@
 import assert from 'node:assert/strict';
 import test from 'node:test';
 
-import { Why } from '../static/player/control.js';
+import { Why } from '../static/player/words.js';
 import { Thrift } from '../static/thrift.js';
 
 const STOPPED = { live: false, why: Why.TOO_SLOW };

@@ -21,6 +21,7 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"time"
@@ -105,7 +106,7 @@ func run(ctx context.Context) error {
 		"relay": {address},
 		"for":   {fmt.Sprint(duration.Milliseconds())}, "settle": {fmt.Sprint(settle.Milliseconds())},
 	}
-	closeBrowser, err := open(flag.Arg(0), fmt.Sprintf("http://%s/witness.html?%s", listener.Addr(), query.Encode()))
+	closeBrowser, err := open(flag.Arg(0), listener.Addr().String(), fmt.Sprintf("http://%s/witness.html?%s", listener.Addr(), query.Encode()))
 	if err != nil {
 		return err
 	}
@@ -121,8 +122,9 @@ func run(ctx context.Context) error {
 	}
 }
 
-// open starts a headless browser on a page, with a profile of its own.
-func open(browser, url string) (closeBrowser func(), err error) {
+// open starts a headless browser on a page, with a profile of its own. It takes
+// the page's server as secure, which WebCodecs needs.
+func open(browser, server, url string) (closeBrowser func(), err error) {
 	profile, err := os.MkdirTemp("", "witness")
 	if err != nil {
 		return nil, err
@@ -133,12 +135,16 @@ func open(browser, url string) (closeBrowser func(), err error) {
 		names = []string{"chromium", "chromium-browser", "google-chrome"}
 		args = strings.Fields("--headless --remote-debugging-port=0 --disable-gpu --disable-quic --no-first-run" +
 			" --disable-background-networking --disable-component-update --disable-sync --allow-loopback-in-peer-connection")
-		args = append(args, "--user-data-dir="+profile)
+		args = append(args, "--user-data-dir="+profile, "--unsafely-treat-insecure-origin-as-secure=http://"+server)
 		if os.Geteuid() == 0 {
 			args = append(args, "--no-sandbox") // it has none for root
 		}
 	case "firefox":
 		names, args = []string{"firefox-esr", "firefox"}, []string{"--headless", "--profile", profile}
+		preference := fmt.Appendf(nil, `user_pref("dom.securecontext.allowlist", %q);`, *host)
+		if err := os.WriteFile(filepath.Join(profile, "user.js"), preference, 0o600); err != nil {
+			return nil, err
+		}
 	default:
 		return nil, fmt.Errorf("the browser is %q; name chromium or firefox", browser)
 	}

@@ -4,16 +4,15 @@ const icon = (path) => `<svg viewBox="0 0 24 24" aria-hidden="true"><path d="${p
 
 export const MARKUP = `
 <div id="frame">
-  <canvas id="last"></canvas>
-  <video id="video" autoplay muted playsinline disablepictureinpicture></video>
-  <div id="stopped" role="status"><b id="headline"></b><span id="cause"></span></div>
+  <div id="picture"></div>
+  <div id="stopped" role="status"><b id="headline"></b><span id="cause"></span><progress id="progress" hidden></progress></div>
   <div id="top">
     <span id="badge"></span><span id="name"></span><span id="figures"></span>
   </div>
   <div id="bottom">
     <span id="reduced" role="status"></span>
     <button id="quality" title="Limit the quality, on a metered connection (Q)"></button>
-    <button id="still" title="Save a still (S)" aria-label="Save a still">${icon('M3 8h4l2-3h6l2 3h4v11H3zM12 16.5a3.5 3.5 0 1 0 0-7 3.5 3.5 0 0 0 0 7')}</button>
+    <button id="save" title="Save a still (S)" aria-label="Save a still">${icon('M3 8h4l2-3h6l2 3h4v11H3zM12 16.5a3.5 3.5 0 1 0 0-7 3.5 3.5 0 0 0 0 7')}</button>
     <button id="full" title="Full screen (F)" aria-label="Full screen">${icon('M4 9V4h5M15 4h5v5M20 15v5h-5M9 20H4v-5')}</button>
   </div>
 </div>`;
@@ -21,14 +20,15 @@ export const MARKUP = `
 export const STYLE = `
 :host { display: block; position: relative; aspect-ratio: 16 / 9; overflow: hidden; border-radius: 10px; background: #000; }
 #frame { position: absolute; inset: 0; container-type: inline-size; color: #fff; font: 13px/1.3 system-ui, sans-serif; font-variant-numeric: tabular-nums; }
-#video, #last, #stopped { position: absolute; inset: 0; width: 100%; height: 100%; box-sizing: border-box; object-fit: contain; }
+#picture, #picture > *, #stopped { position: absolute; inset: 0; width: 100%; height: 100%; box-sizing: border-box; object-fit: contain; }
 
 /* No transition: an old frame must never look live. */
-#frame:not(.live) :is(#video, #last) { filter: grayscale(1) brightness(.45); }
+#frame:not(.live, .unchecked) #picture { filter: grayscale(1) brightness(.45); }
 #stopped { display: grid; place-content: center; gap: 4px; padding: 0 8%; text-align: center; }
 #stopped b { font-size: clamp(13px, 2.6cqw, 24px); }
 #cause { color: #d5dbe3; font-size: clamp(11px, 1.7cqw, 15px); }
-.live #stopped { visibility: hidden; }
+#progress { justify-self: center; width: min(240px, 60cqw); margin-top: 6px; accent-color: #4cc2ff; }
+:is(.live, .unchecked) #stopped { visibility: hidden; }
 .stale #stopped { border: 3px solid #ff6b6b; border-radius: 10px; }
 
 #top, #bottom { position: absolute; inset-inline: 0; display: flex; align-items: center; gap: 6px; padding: clamp(6px, 1.2cqw, 12px); }
@@ -38,6 +38,7 @@ export const STYLE = `
 #frame span:empty { display: none; }
 #badge { font-size: 11px; font-weight: 700; letter-spacing: .06em; line-height: 17px; }
 .live #badge { background: #3fcf8e; color: #06210f; }
+.unchecked #badge { background: #ffd58a; color: #2b1d00; }
 .stale #badge { background: #ff6b6b; color: #2b0505; }
 #name { overflow: hidden; font-weight: 600; text-overflow: ellipsis; }
 #figures { margin-left: auto; }

@@ -1,125 +1,151 @@
+// The page's side of the full player. All that is in a hurry happens in the worker, so a
+// busy page or a hidden tab holds nothing up. Only a page can make a WebRTC connection.
+
 import aliases from './aliases.js';
-import { Session } from './session.js';
-import { Viewer } from './viewer.js';
-
-// One worker serves the page. It is made at once, while the relay that served
-// this module is alive, and through a blob, since a worker's own script cannot
-// come from another origin.
-const loader = new Blob([`import ${JSON.stringify(new URL('gate-worker.js', import.meta.url))};`], { type: 'text/javascript' });
-const worker = new Worker(URL.createObjectURL(loader), { type: 'module' });
-
-// The worker and the page count from different moments.
-const shared = (time) => performance.timeOrigin + time;
-const now = () => shared(performance.now());
+import { Peer } from './peer.js';
 
 const toAlias = new Map(aliases);
 const toOwn = new Map(aliases.map(([own, alias]) => [alias, own]));
 
-function renamed(message, names) {
-  const rename = (address) => names.get(address) ?? address;
-  return { ...message, relays: message.relays?.map(rename), partner: rename(message.partner), to: rename(message.to) };
-}
+// The worker and the page count from different moments.
+const local = (time) => time - performance.timeOrigin;
 
+const watches = new Map();
 let lastId = 0;
 
-/** Drives a Viewer with real sessions, and real time. */
+/** How the worker's start is going: `{progress}` from 0 to 1, `{ready}`, or why it `cannot` run. It fires 'change'. */
+export const loading = Object.assign(new EventTarget(), { progress: 0, cannot: whatIsMissing() });
+
+function whatIsMissing() {
+  if (!isSecureContext) return 'Open this page over HTTPS';
+  if (!globalThis.VideoDecoder || !globalThis.OffscreenCanvas || !globalThis.WebAssembly) return 'Use a current Chrome, Edge or Safari, or Firefox on a computer,';
+  return undefined;
+}
+
+// One worker serves the page. It is made at once, while the relay that served this module is
+// alive, and through a blob, since a worker's own script cannot come from another origin.
+function startWorker() {
+  const note = (news) => Object.assign(loading, news).dispatchEvent(new Event('change'));
+  const loader = new Blob([`import ${JSON.stringify(new URL('worker.js', import.meta.url))};`], { type: 'text/javascript' });
+  return Object.assign(new Worker(URL.createObjectURL(loader), { type: 'module' }), {
+    onmessage: ({ data: { id, type, ...message } }) => (id ? watches.get(id)?.[type](message) : note(message)),
+    onerror: () => loading.ready || note({ cannot: 'Reload, or let this page run a worker and WebAssembly,' }),
+  });
+}
+
+const worker = loading.cannot ? undefined : startWorker();
+
+/** One camera, watched by the module in the worker. The worker calls the methods that take a message. */
 export class Watch {
+  element = document.createElement('canvas');
   #id = ++lastId;
   #options;
-  #viewer;
-  #sessions = new Map();
-  #playing;
+  #peers = new Map();
+  #told = {};
+  #frame = {};
+  #report = {};
+  #liveUntil = 0;
+  #stopping;
+  #snapshots = [];
 
-  /** `options` has camera, relays and token, and the callbacks onTrack and onTick. */
+  /** `options` has camera, relays and token, and the callbacks onChange and onFrame. */
   constructor(options) {
-    this.#options = options;
-    this.#viewer = new Viewer(options.relays, {
-      dial: (relay, insist) => this.#dial(relay, insist),
-      send: (id, message) => this.#sessions.get(id)?.send(renamed(message, toOwn)),
-      close: (id) => this.#close(id),
-      admit: (id, { at, reading }) => worker.postMessage({ watch: this.#id, id, clock: { at, reading } }),
-    }, Math.random);
-    worker.addEventListener('message', this);
-    this.#advance();
+    const { camera, relays, token } = this.#options = options;
+    const canvas = this.element.transferControlToOffscreen();
+    watches.set(this.#id, this);
+    this.#post('start', { camera, token, canvas, relays: relays.map((relay) => toOwn.get(relay) ?? relay), aliases: toAlias }, [canvas]);
   }
 
-  /** Takes a tick from the worker, or its verdict on a frame. */
-  handleEvent({ data: { id, ...verdict } }) {
-    if (id === undefined) {
-      this.#advance();
-      this.#options.onTick(performance.now());
-    } else if (this.#sessions.has(id)) {
-      this.#viewer.frame(now(), id, verdict);
-      this.#follow();
-    }
-  }
-
-  state(time) {
-    return this.#viewer.state(shared(time));
-  }
-
-  /** The most that a frame's age can be at a time of the page's. */
-  age(time, timestamp) {
-    return this.#viewer.clock.age(shared(time), timestamp);
+  get state() {
+    const now = performance.now();
+    const { at, captured, ...frame } = this.#frame;
+    const live = now <= this.#liveUntil;
+    return {
+      headline: 'Connecting',
+      ...this.#told,
+      ...frame,
+      live,
+      shown: this.#liveUntil > 0,
+      age: (live ? at : now) - captured,
+      report: now - this.#report.at < 500 ? this.#report : undefined,
+    };
   }
 
   prefer(wants) {
-    this.#viewer.wants = wants;
+    this.#post('prefer', wants);
   }
 
   renew(token) {
     this.#options.token = token;
-    for (const session of this.#sessions.values()) session.renew(token);
+    this.#post('renew', { token });
+    for (const peer of this.#peers.values()) peer.renew(token);
   }
 
   getStats() {
-    return this.#sessions.get(this.#playing)?.getStats();
+    return this.#peers.get(this.#told.session)?.connection.getStats();
+  }
+
+  /** A promise of the frame on the screen: `{image, captured}`. */
+  snapshot() {
+    this.#post('snapshot');
+    return new Promise((resolve) => this.#snapshots.push(resolve));
   }
 
   close() {
-    worker.removeEventListener('message', this);
-    for (const id of this.#sessions.keys()) this.#close(id);
-    worker.postMessage({ watch: this.#id });
+    watches.delete(this.#id);
+    clearTimeout(this.#stopping);
+    for (const peer of this.#peers.values()) peer.close();
+    this.#post('stop');
   }
 
-  #advance() {
-    this.#viewer.advance(now());
-    this.#follow();
+  tell({ relay, standby, ...told }) {
+    this.#told = { ...told, relay: toAlias.get(relay) ?? relay, standby: toAlias.get(standby) ?? standby };
+    this.#options.onChange();
   }
 
-  #follow() {
-    this.#play(this.#viewer.state(now()).session);
+  report({ status }) {
+    this.#report = { ...status, at: performance.now() };
   }
 
-  #play(id) {
-    if (id === this.#playing) return;
-    this.#playing = id;
-    this.#options.onTrack(this.#sessions.get(id)?.track);
+  // The page ends a live picture by its own clock, so one whose worker hangs is not left looking live.
+  drawn({ at, captured, liveUntil, ...frame }) {
+    this.#frame = { ...frame, at: local(at), captured: local(captured) };
+    if (liveUntil) {
+      this.#liveUntil = local(liveUntil);
+      clearTimeout(this.#stopping);
+      this.#stopping = setTimeout(this.#options.onChange, this.#liveUntil - performance.now() + 2);
+    }
+    this.#options.onFrame();
   }
 
-  #dial(relay, insist) {
-    const id = ++lastId;
-    this.#sessions.set(id, new Session({
-      url: `${relay}/whep/${encodeURIComponent(this.#options.camera)}?steered=1${insist ? '&insist=1' : ''}`,
-      token: this.#options.token,
-      transform: new RTCRtpScriptTransform(worker, { watch: this.#id, id }),
-      onOpen: () => {
-        this.#viewer.opened(id);
-        this.#advance();
-      },
-      onMessage: (message) => this.#viewer.receive(now(), id, renamed(message, toAlias)),
-      onEnd: (refusal) => {
-        this.#close(id);
-        this.#viewer.closed(now(), id, refusal);
-      },
-    }));
-    return id;
+  snapped({ image, captured }) {
+    this.#snapshots.shift()({ image, captured: new Date(Date.now() - (performance.now() - local(captured))) });
   }
 
-  #close(id) {
-    if (id === this.#playing) this.#play(undefined); // first, or the picture would turn black
-    worker.postMessage({ id });
-    this.#sessions.get(id)?.close();
-    this.#sessions.delete(id);
+  dial({ connection, carrier, url, codecs }) {
+    const onEnd = (refusal) => this.#post('ended', { connection, ...refusal });
+    try {
+      const peer = new Peer();
+      this.#peers.set(connection, peer);
+      // The transform and the transfer must both be made in this task. Later, Chromium would silently bypass the one, and refuse the other.
+      if (carrier === 'audio') {
+        peer.connection.addTransceiver('audio', { direction: 'recvonly' }).receiver.transform = new RTCRtpScriptTransform(worker, { id: this.#id, connection });
+      }
+      const channel = peer.connection.createDataChannel('control', { negotiated: true, id: 0, ordered: false, maxRetransmits: 0 });
+      this.#post('adopt', { connection, channel }, [channel]);
+      const onStep = (step) => this.#post('stepped', { connection, step });
+      peer.offer({ url, token: this.#options.token, lines: `a=x-steadycast-tunnel:${codecs.join(' ')}\r\n`, onStep, onEnd });
+    } catch {
+      onEnd({}); // this browser lacks what the carrier needs
+    }
+  }
+
+  hangUp({ connection }) {
+    this.#peers.get(connection)?.close();
+    this.#peers.delete(connection);
+  }
+
+  #post(type, message, transfer) {
+    worker.postMessage({ ...message, id: this.#id, type }, transfer);
   }
 }

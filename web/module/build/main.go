@@ -1,0 +1,94 @@
+// Command build compiles the page's module, and writes it with Brotli to the file named.
+// That file is committed, so that "go install" needs no step before it.
+package main
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"log"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+
+	"github.com/andybalholm/brotli"
+)
+
+const module = "github.com/steadycast/steadycast/web/module"
+
+func main() {
+	log.SetFlags(0)
+	if len(os.Args) != 2 {
+		log.Fatal("name the file to write, or run: go generate ./web")
+	}
+	wasm, err := build()
+	if err == nil {
+		err = os.WriteFile(os.Args[1], compress(wasm), 0o644)
+	}
+	if err != nil {
+		log.Fatal(err)
+	}
+}
+
+// build returns the module. One release of Go makes the same bytes of the same sources on any machine.
+func build() ([]byte, error) {
+	dir, err := os.MkdirTemp("", "module")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(dir)
+	file := filepath.Join(dir, "viewer.wasm")
+	if _, err := goTool("build", "-buildmode=c-shared", "-trimpath", "-buildvcs=false", "-ldflags=-s -w -buildid=", "-o", file, module); err != nil {
+		return nil, err
+	}
+	wasm, err := os.ReadFile(file)
+	if err != nil {
+		return nil, err
+	}
+	digest, err := sources()
+	return appendSection(appendSection(wasm, "go", runtime.Version()), "sources", digest), err
+}
+
+// sources returns a digest of all that goes into the module, but for Go itself.
+func sources() (string, error) {
+	const files = `{{if not .Standard}}{{range .GoFiles}}{{$.Dir}}/{{.}}{{"\n"}}{{end}}{{end}}`
+	list, err := goTool("list", "-deps", "-f", files, module)
+	if err != nil {
+		return "", err
+	}
+	hash := sha256.New()
+	for name := range strings.Lines(list) {
+		text, err := os.ReadFile(strings.TrimSpace(name))
+		if err != nil {
+			return "", err
+		}
+		hash.Write(text)
+	}
+	return fmt.Sprintf("%x", hash.Sum(nil)), nil
+}
+
+// appendSection appends a custom section, which browsers skip. Name and text must come to under 127 bytes.
+func appendSection(wasm []byte, name, text string) []byte {
+	return append(append(wasm, 0, byte(1+len(name)+len(text)), byte(len(name))), name+text...)
+}
+
+func goTool(args ...string) (string, error) {
+	var problems bytes.Buffer
+	command := exec.Command("go", args...)
+	command.Env, command.Stderr = append(os.Environ(), "GOOS=wasip1", "GOARCH=wasm", "GOFLAGS=", "GOWASM=", "GOEXPERIMENT="), &problems
+	out, err := command.Output()
+	if err != nil {
+		return "", fmt.Errorf("go %s: %w\n%s", args[0], err, &problems)
+	}
+	return string(out), nil
+}
+
+func compress(wasm []byte) []byte {
+	var b bytes.Buffer
+	w := brotli.NewWriterOptions(&b, brotli.WriterOptions{Quality: brotli.BestCompression, LGWin: 22})
+	w.Write(wasm) // a Buffer takes all
+	w.Close()
+	return b.Bytes()
+}

@@ -1,0 +1,92 @@
+//go:build wasm
+
+package main
+
+import (
+	"math/rand/v2"
+	"strings"
+	"time"
+	"unsafe"
+
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/player"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+var (
+	players = map[uint32]*player.Player{}
+	network player.Network
+	// inbox holds a call's datagram, or its lines of text.
+	inbox [16 << 10]byte
+)
+
+// origin keeps the page's first moments clear of the zero Instant, which means never.
+const origin = units.Instant(time.Hour)
+
+func instant(ms float64) units.Instant { return origin + units.Instant(ms*1e6) }
+
+func milliseconds(t units.Instant) float64 { return float64(t-origin) / 1e6 }
+
+func lines(size uint32) []string { return strings.Split(string(inbox[:size]), "\n") }
+
+//go:wasmexport inbox
+func inboxAddress() unsafe.Pointer { return unsafe.Pointer(&inbox) }
+
+// start reads a camera, and then relays.
+//
+//go:wasmexport start
+func start(id, size uint32) {
+	text := lines(size)
+	c := player.Config{Camera: text[0], Network: &network, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
+	for _, relay := range text[1:] {
+		c.Relays = append(c.Relays, session.Address(relay))
+	}
+	players[id] = player.New(c, browser(id))
+}
+
+//go:wasmexport stop
+func stop(id uint32) {
+	players[id].Close()
+	delete(players, id)
+}
+
+//go:wasmexport prefer
+func prefer(id, highest uint32, reports bool) { players[id].Prefer(media.Layer(highest), reports) }
+
+//go:wasmexport stepped
+func stepped(id uint32, now float64, connection, step uint32) {
+	players[id].Stepped(instant(now), session.ID(connection), player.Step(step))
+}
+
+// ended takes a refusal's HTTP status, or else zero, and reads a better relay and an error.
+//
+//go:wasmexport ended
+func ended(id uint32, now float64, connection, status, size uint32) {
+	why := session.Refusal{Reason: session.Ended}
+	if text := lines(size); status != 0 {
+		why = session.Refusal{Reason: session.ReasonOf(int(status)), Relay: session.Address(text[0]), Detail: text[len(text)-1]}
+	}
+	players[id].Ended(instant(now), session.ID(connection), why)
+}
+
+//go:wasmexport receive
+func receive(id uint32, now, arrived float64, connection, size uint32) {
+	players[id].Receive(instant(now), instant(arrived), session.ID(connection), inbox[:size])
+}
+
+//go:wasmexport advance
+func advance(id uint32, now float64) (next float64) {
+	return milliseconds(players[id].Advance(instant(now)))
+}
+
+// draw returns until when the picture is live, 0 if the frame may be drawn but is not yet to be called live, or -1 if it may not.
+//
+//go:wasmexport draw
+func draw(id uint32, now, wall, captured, delivered float64) float64 {
+	liveUntil, ok := players[id].Draw(instant(now), int64(wall)*1e6, instant(captured), instant(delivered))
+	if !ok {
+		return -1
+	}
+	return max(milliseconds(liveUntil), 0)
+}

@@ -1,0 +1,62 @@
+//go:build wasm
+
+package main
+
+import (
+	"unsafe"
+
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/player"
+	"github.com/steadycast/steadycast/internal/session"
+)
+
+// browser is one player's part of the worker, and a player.Browser.
+type browser uint32
+
+//go:wasmimport browser dial
+func dial(id uint32, carrier, relay string, insist bool) (connection uint32)
+
+func (b browser) Dial(carrier player.Carrier, relay session.Address, request session.Request) session.ID {
+	return session.ID(dial(uint32(b), carrier.String(), string(relay), request.Insist))
+}
+
+//go:wasmimport browser send
+func send(id, connection uint32, datagram string)
+
+var outbox []byte
+
+func (b browser) Send(connection session.ID, head, body []byte) {
+	outbox = append(append(outbox[:0], head...), body...)
+	send(uint32(b), uint32(connection), lend(outbox))
+}
+
+//go:wasmimport browser close
+func hangUp(id, connection uint32)
+
+func (b browser) Close(connection session.ID) { hangUp(uint32(b), uint32(connection)) }
+
+//go:wasmimport browser decode
+func decode(id uint32, data, codec string, keyframe bool, layer int32, captured float64) bool
+
+func (b browser) Decode(f media.Frame) bool {
+	return decode(uint32(b), lend(f.Data), f.Codec.String(), f.Keyframe, int32(f.Layer), milliseconds(f.Captured))
+}
+
+//go:wasmimport browser tell
+func tell(id, connection, why, failovers uint32, denied bool, lines string)
+
+func (b browser) Tell(s player.State) {
+	outbox = outbox[:0]
+	for _, line := range [...]string{string(s.Relay), string(s.Standby), s.Refusal, s.Headline, s.Cause, s.Reduced} {
+		outbox = append(append(outbox, line...), '\n')
+	}
+	tell(uint32(b), uint32(s.Connection), uint32(s.Why), uint32(s.Failovers), s.Denied, lend(outbox))
+}
+
+//go:wasmimport browser report
+func report(id uint32, status string)
+
+func (b browser) Report(status []byte) { report(uint32(b), lend(status)) }
+
+// lend passes bytes for the length of a call. A string crosses as an address and a size, and a slice cannot.
+func lend(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }

@@ -1,0 +1,83 @@
+// Loads the Go viewer, and gives it the little of an operating system that it needs.
+// web/module is the other half.
+
+const RETRY_AFTER = 1000;
+
+/** Returns the module's bytes, however many tries that takes, and calls onProgress with the share that has come. */
+async function download(onProgress) {
+  for (;;) {
+    try {
+      const response = await fetch(new URL('viewer.wasm', import.meta.url));
+      if (response.status < 500) return await read(response, onProgress);
+    } catch {
+      onProgress(0);
+    }
+    await new Promise((resolve) => setTimeout(resolve, RETRY_AFTER));
+  }
+}
+
+async function read(response, onProgress) {
+  const total = +(response.headers.get('Decoded-Length') ?? response.headers.get('Content-Length')) || Infinity;
+  const reader = response.body.getReader();
+  const chunks = [];
+  for (let size = 0, next; !(next = await reader.read()).done;) {
+    chunks.push(next.value);
+    onProgress(Math.min(1, (size += next.value.length) / total));
+  }
+  return new Blob(chunks).arrayBuffer();
+}
+
+/** The running module. `go` has its exports. */
+export class Module {
+  go;
+  #inbox;
+
+  /** `browser` has the functions that it imports. */
+  async load(browser, onProgress) {
+    const { instance } = await WebAssembly.instantiate(await download(onProgress), { browser, wasi_snapshot_preview1: this.#system() });
+    this.go = instance.exports;
+    this.go._initialize();
+    this.#inbox = this.go.inbox();
+  }
+
+  /** A view of its memory, which is valid until the next call into it. */
+  bytes(address, size) {
+    return new Uint8Array(this.go.memory.buffer, address, size);
+  }
+
+  text(address, size) {
+    return new TextDecoder().decode(this.bytes(address, size));
+  }
+
+  /** Puts a datagram where the next call will read it, and returns its size. What cannot be one becomes empty. */
+  put(datagram) {
+    const LARGEST = 2048;
+    if (datagram.byteLength > LARGEST) return 0;
+    this.bytes(this.#inbox, LARGEST).set(new Uint8Array(datagram));
+    return datagram.byteLength;
+  }
+
+  /** Does the same for lines of text. */
+  putLines(lines) {
+    const INBOX = 16 << 10;
+    return new TextEncoder().encodeInto(lines.join('\n'), this.bytes(this.#inbox, INBOX)).written;
+  }
+
+  // Go's runtime wants a clock, random bytes, and somewhere to write a panic. It has no files, arguments or environment.
+  #system() {
+    const [OK, BAD_FILE] = [0, 8];
+    const view = () => new DataView(this.go.memory.buffer);
+    const calls = {
+      clock_time_get: (clock, precision, result) => view().setBigUint64(result, BigInt(Math.round(1e6 * (performance.now() + 1))), true),
+      random_get: (address, size) => void crypto.getRandomValues(this.bytes(address, size)),
+      fd_write: (file, vectors, count, result) => {
+        const size = view().getUint32(vectors + 4, true);
+        console.error(this.text(view().getUint32(vectors, true), size));
+        view().setUint32(result, size, true);
+      },
+      fd_prestat_get: () => BAD_FILE,
+      fd_fdstat_get: () => BAD_FILE,
+    };
+    return new Proxy(calls, { get: (_, name) => (...args) => calls[name]?.(...args) ?? OK });
+  }
+}

@@ -1,0 +1,103 @@
+import { Peer } from './peer.js';
+
+// A longer gap between frames is a stop. There is no telling how slow the source is.
+const LONGEST_GAP = 1000;
+// A connection that brings no frame for this long is given up for the next relay, and twice as long if it is new.
+const PATIENCE = 3000;
+const AFTER_REFUSAL = 1000;
+const DENIALS = [400, 401, 403, 413, 415];
+
+/**
+ * One camera by plain WHEP, for a browser that cannot run the module. The relay still sends
+ * no frame that is late, but nothing here can tell how long the way took, so it is never live.
+ * It has the members of a Watch.
+ */
+export class PlainWatch {
+  element = Object.assign(document.createElement('video'), { autoplay: true, muted: true, playsInline: true, disablePictureInPicture: true });
+  #options;
+  #peer;
+  #relay;
+  #dials = 0;
+  #refusal = {};
+  #frames = 0;
+  #frameAt = -Infinity;
+  #giveUpAt;
+  #timer = setInterval(() => this.#look(), 200);
+
+  /** `options` is as for a Watch, with the `remedy` that would give the full player. */
+  constructor(options) {
+    this.#options = options;
+    this.#dial();
+  }
+
+  get state() {
+    const unchecked = performance.now() - this.#frameAt <= LONGEST_GAP;
+    const shown = this.#frameAt > 0;
+    const { error, status } = this.#refusal;
+    const refusal = error && `${error[0].toUpperCase()}${error.slice(1)}.`;
+    return {
+      live: false,
+      unchecked,
+      shown,
+      height: this.element.videoHeight,
+      carrier: 'whep',
+      relay: this.#relay,
+      refusal,
+      denied: DENIALS.includes(status),
+      headline: shown ? 'Picture stopped' : refusal ? 'No picture' : 'Connecting',
+      cause: refusal ?? (shown ? 'No video is arriving. Reconnecting.' : 'Reaching a relay.'),
+      reduced: `This picture may be late. ${this.#options.remedy} for the full player.`,
+    };
+  }
+
+  prefer() {} // plain WHEP has no way to ask for a layer
+
+  renew(token) {
+    this.#options.token = token;
+    this.#peer?.renew(token);
+  }
+
+  getStats() {
+    return this.#peer?.connection.getStats();
+  }
+
+  async snapshot() {
+    return { image: await createImageBitmap(this.element) };
+  }
+
+  close() {
+    clearInterval(this.#timer);
+    this.#peer?.close();
+  }
+
+  #dial() {
+    const { relays, camera, token } = this.#options;
+    this.#peer?.close();
+    this.#relay = relays[this.#dials++ % relays.length];
+    this.#frames = 0;
+    this.#giveUpAt = performance.now() + 2 * PATIENCE;
+    const peer = this.#peer = new Peer();
+    const { track } = peer.connection.addTransceiver('video', { direction: 'recvonly' }).receiver;
+    track.onunmute = () => { this.element.srcObject = new MediaStream([track]); }; // till then the last frame stays
+    peer.offer({
+      url: `${this.#relay}/whep/${encodeURIComponent(camera)}`,
+      token,
+      onEnd: (refusal) => {
+        this.#refusal = refusal;
+        this.#giveUpAt = this.state.denied ? Infinity : performance.now() + AFTER_REFUSAL;
+      },
+    });
+  }
+
+  // It counts frames decoded, since a hidden tab shows none.
+  async #look() {
+    const peer = this.#peer;
+    const stats = await peer.connection.getStats().catch(() => new Map());
+    if (peer !== this.#peer || peer.connection.signalingState === 'closed') return;
+    const now = performance.now();
+    const frames = [...stats.values()].find(({ type }) => type === 'inbound-rtp')?.framesDecoded;
+    if (frames > this.#frames) [this.#frames, this.#frameAt, this.#giveUpAt, this.#refusal] = [frames, now, now + PATIENCE, {}];
+    else if (now >= this.#giveUpAt) this.#dial();
+    this.#options.onChange();
+  }
+}

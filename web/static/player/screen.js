@@ -1,0 +1,73 @@
+// H.264 names a profile, but browsers go by the stream's own, and take it as Annex B.
+const CODECS = { VP8: 'vp8', H264: 'avc1.42e01f' };
+
+// A decoder that holds more than the deadline's worth of frames will bring none of them in time.
+const MOST_WAITING = 16;
+
+/** Returns the names of the codecs that this browser can decode. */
+export async function decodable() {
+  const supported = await Promise.all(Object.values(CODECS).map((codec) => VideoDecoder.isConfigSupported({ codec }).catch(() => ({}))));
+  return Object.keys(CODECS).filter((_, i) => supported[i].supported);
+}
+
+/** A decoder, and the canvas that it draws on. */
+export class Screen {
+  /** The frame that is on it. */
+  shown;
+  #pen;
+  #onDecoded;
+  #decoder;
+  #codec;
+  #waiting = new Map(); // what is known of each frame in the decoder, by its number
+  #count = 0;
+
+  /** onDecoded is given what is known of a frame, and a function that draws it. */
+  constructor(canvas, onDecoded) {
+    this.#pen = canvas.getContext('2d', { alpha: false });
+    this.#onDecoded = onDecoded;
+  }
+
+  /** Takes a frame `{codec, keyframe, …}` and its bytes. It returns false if a keyframe must come first. */
+  decode(frame, data) {
+    if (this.#decoder?.state !== 'configured' || frame.codec !== this.#codec || this.#waiting.size >= MOST_WAITING) {
+      this.close();
+      if (!frame.keyframe) return false;
+      this.#codec = frame.codec;
+      this.#decoder = new VideoDecoder({ output: (image) => this.#output(image), error: (error) => console.warn(`Failed to decode: ${error}`) });
+      this.#decoder.configure({ codec: CODECS[frame.codec], optimizeForLatency: true });
+    }
+    const timestamp = ++this.#count;
+    this.#waiting.set(timestamp, frame);
+    try {
+      this.#decoder.decode(new EncodedVideoChunk({ type: frame.keyframe ? 'key' : 'delta', timestamp, data }));
+    } catch (error) { // an exception must not unwind through the module, which called
+      console.warn(`Failed to decode: ${error}`);
+      this.close();
+    }
+    return Boolean(this.#decoder);
+  }
+
+  #output(image) {
+    const frame = this.#waiting.get(image.timestamp);
+    for (const number of this.#waiting.keys()) if (number <= image.timestamp) this.#waiting.delete(number); // some frames give no picture
+    const { displayWidth: width, displayHeight: height } = image;
+    const draw = () => {
+      const { canvas } = this.#pen;
+      if (canvas.width !== width || canvas.height !== height) Object.assign(canvas, { width, height });
+      this.#pen.drawImage(image, 0, 0);
+      this.shown = { ...frame, height };
+    };
+    if (frame) this.#onDecoded(frame, draw);
+    image.close();
+  }
+
+  snapshot() {
+    return createImageBitmap(this.#pen.canvas);
+  }
+
+  close() {
+    if (this.#decoder?.state === 'configured') this.#decoder.close();
+    this.#decoder = undefined;
+    this.#waiting.clear();
+  }
+}

@@ -1,0 +1,192 @@
+// The shell around the Go viewer: it brings it datagrams and the time, and does as it
+// says. It decides nothing. A hidden tab's timers are slowed, but a worker's are not.
+
+import { tell } from './http.js';
+import { Module } from './module.js';
+import { Screen, decodable } from './screen.js';
+
+const STEPS = { offered: 1, answered: 2, connected: 3, ready: 4 }; // player.Step
+
+// A report that waited in a buffer would only mislead.
+const MOST_BUFFERED = 2000;
+
+const module = new Module();
+const players = new Map();
+let codecs;
+let lastConnection = 0;
+
+const now = () => performance.now();
+const shared = (time) => performance.timeOrigin + time; // as the page can read it
+
+/** One player of the module's, with its connections and its screen. The page calls the methods that take a message. */
+class Player {
+  #id;
+  #settings;
+  #screen;
+  #connections = new Map(); // {carrier, pipe, session}, where the pipe is a data channel or a WebSocket
+  #timer;
+  #due = Infinity;
+
+  constructor(id, { canvas, ...settings }) {
+    this.#id = id;
+    this.#settings = settings;
+    this.#screen = new Screen(canvas, (frame, draw) => this.#draw(frame, draw));
+    module.go.start(id, module.putLines([settings.camera, ...settings.relays]));
+  }
+
+  prefer({ maxLayer, reports }) {
+    module.go.prefer(this.#id, maxLayer, reports);
+  }
+
+  renew({ token }) {
+    this.#settings.token = token;
+    for (const { session } of this.#connections.values()) tell(session, 'PATCH', token);
+  }
+
+  async snapshot() {
+    const captured = shared(this.#screen.shown?.captured);
+    const image = await this.#screen.snapshot();
+    this.#post('snapped', { image, captured }, [image]);
+  }
+
+  stop() {
+    module.go.stop(this.#id);
+    players.delete(this.#id);
+    clearTimeout(this.#timer);
+    this.#screen.close();
+  }
+
+  adopt({ connection, channel }) {
+    channel.onopen = () => this.stepped({ connection, step: 'ready' });
+    this.#listen(connection, channel);
+  }
+
+  stepped({ connection, step }) {
+    if (!this.#connections.has(connection)) return;
+    module.go.stepped(this.#id, now(), connection, STEPS[step]);
+    this.advance();
+  }
+
+  ended({ connection, status = 0, relay = '', error = '' }) {
+    if (!this.#connections.has(connection)) return;
+    const own = [...this.#settings.aliases].find(([, alias]) => alias === relay)?.[0] ?? relay;
+    module.go.ended(this.#id, now(), connection, status, module.putLines([own, error]));
+    this.advance();
+  }
+
+  /** Takes a datagram, and when the browser's network thread had it, if that is known. */
+  receive(connection, datagram, arrived) {
+    if (!this.#connections.has(connection)) return;
+    const time = now();
+    module.go.receive(this.#id, time, time - arrived < 60_000 ? Math.min(arrived, time) : time, connection, module.put(datagram));
+    this.advance();
+  }
+
+  advance() {
+    const next = module.go.advance(this.#id, now());
+    if (next >= this.#due) return;
+    clearTimeout(this.#timer);
+    this.#due = next;
+    this.#timer = setTimeout(() => {
+      this.#due = Infinity;
+      this.advance();
+    }, Math.ceil(next - now()));
+  }
+
+  /** What the module may ask for. Strings and bytes come as an address and a size. */
+  browser = {
+    dial: (carrierAt, carrierSize, relayAt, relaySize, insist) => {
+      const [connection, carrier, own] = [++lastConnection, module.text(carrierAt, carrierSize), module.text(relayAt, relaySize)];
+      const [relay, camera] = [this.#settings.aliases.get(own) ?? own, encodeURIComponent(this.#settings.camera)];
+      const query = insist ? '&insist=1' : '';
+      this.#connections.set(connection, { carrier });
+      if (carrier === 'websocket') queueMicrotask(() => this.#openSocket(connection, `${relay}/watch/${camera}?codecs=${codecs.join().toLowerCase()}${query}`));
+      else this.#post('dial', { connection, carrier, codecs, url: `${relay}/whep/${camera}?steered=1${query}` });
+      return connection;
+    },
+    send: (connection, at, size) => {
+      const pipe = this.#connections.get(connection)?.pipe;
+      try {
+        if (pipe.bufferedAmount < MOST_BUFFERED) pipe.send(module.bytes(at, size).slice());
+      } catch { /* It has just closed, and will say so. */ }
+    },
+    close: (connection) => {
+      const { carrier, pipe } = this.#connections.get(connection);
+      this.#connections.delete(connection);
+      if (carrier === 'websocket') pipe?.close();
+      else this.#post('hangUp', { connection });
+    },
+    decode: (at, size, codecAt, codecSize, keyframe, layer, captured) => (
+      this.#screen.decode({ codec: module.text(codecAt, codecSize), keyframe, layer, captured, delivered: now() }, module.bytes(at, size))),
+    tell: (session, why, failovers, denied, at, size) => {
+      const [relay, standby, refusal, headline, cause, reduced] = module.text(at, size).split('\n');
+      const { carrier } = this.#connections.get(session) ?? {};
+      this.#post('tell', { session, carrier, relay, standby, why, failovers, refusal, denied: Boolean(denied), headline, cause, reduced });
+    },
+    report: (at, size) => {
+      const text = module.text(at, size);
+      queueMicrotask(() => this.#post('report', { status: JSON.parse(text) }));
+    },
+  };
+
+  #openSocket(connection, url) {
+    this.stepped({ connection, step: 'offered' });
+    try {
+      const { token } = this.#settings;
+      const socket = new WebSocket(url.replace(/^http/, 'ws'), ['steadycast.1', ...token ? [`bearer.${token}`] : []]);
+      this.#listen(connection, socket, (answer) => {
+        if (answer.status !== 201) return this.ended({ connection, ...answer });
+        this.#connections.get(connection).session = new URL(answer.session, url);
+        return this.stepped({ connection, step: 'ready' });
+      });
+    } catch {
+      this.ended({ connection }); // the page's policy forbids it
+    }
+  }
+
+  #listen(connection, pipe, onText) {
+    if (!this.#connections.has(connection)) return pipe.close();
+    this.#connections.get(connection).pipe = pipe;
+    return Object.assign(pipe, {
+      binaryType: 'arraybuffer',
+      onmessage: ({ data }) => (typeof data === 'string' ? onText?.(JSON.parse(data)) : this.receive(connection, data)),
+      onclose: () => this.ended({ connection }),
+    });
+  }
+
+  #draw({ captured, delivered }, draw) {
+    const at = now();
+    const liveUntil = module.go.draw(this.#id, at, Date.now(), captured, delivered);
+    if (liveUntil < 0) return;
+    draw();
+    const { codec, layer, height } = this.#screen.shown;
+    this.#post('drawn', { codec, layer, height, at: shared(at), captured: shared(captured), liveUntil: liveUntil && shared(liveUntil) });
+  }
+
+  #post(type, message, transfer) {
+    postMessage({ ...message, id: this.#id, type }, transfer);
+  }
+}
+
+self.onmessage = ({ data: { id, type, ...message } }) => {
+  if (type === 'start') players.set(id, new Player(id, message));
+  else players.get(id)?.[type](message);
+  players.get(id)?.advance();
+};
+
+// Each packet of the false audio is one datagram. None is passed on to be played.
+self.onrtctransform = async ({ transformer: { options: { id, connection }, readable } }) => {
+  const reader = readable.getReader();
+  for (let packet; (packet = (await reader.read().catch(() => ({}))).value);) {
+    players.get(id)?.receive(connection, packet.data, packet.getMetadata().receiveTime);
+  }
+};
+
+async function load() {
+  const imports = new Proxy({}, { get: (_, name) => (id, ...args) => players.get(id).browser[name](...args) });
+  [codecs] = await Promise.all([decodable(), module.load(imports, (progress) => postMessage({ progress }))]);
+  if (!codecs.length) throw new Error('WebCodecs has neither VP8 nor H.264');
+  postMessage({ ready: true });
+}
+
+load().catch(reportError);
