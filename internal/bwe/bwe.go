@@ -27,13 +27,28 @@ type Estimator struct {
 	rate     rateController
 	capacity capacity.Estimator
 	estimate capacity.Estimate // as of the last Target
-	prober   probe.Prober
+	prober   prober
 	sending  units.Bitrate // as of the last Probe
 }
 
 // NewEstimator returns an Estimator that knows nothing of its link yet.
 func NewEstimator(c capacity.Estimator) Estimator {
-	return Estimator{detector: gcc.NewDetector(), capacity: c}
+	if f, ok := c.(probe.Forecast); ok {
+		return Estimator{detector: gcc.NewDetector(), capacity: c, prober: &probe.Planner{Forecast: f}}
+	}
+	return Estimator{detector: gcc.NewDetector(), capacity: c, prober: new(probe.Prober)}
+}
+
+// prober is either form's way of asking.
+type prober interface {
+	Observe(samples []path.Sample)
+	Advance(now units.Instant, q probe.Question, e *capacity.Estimate, g *path.Gauge) probe.Cluster
+	Pad(now units.Instant, rate units.Bitrate, length time.Duration) probe.Cluster
+	Sip(now units.Instant, rate units.Bitrate) probe.Cluster
+	Delivered() units.Bitrate
+	Stop(now units.Instant)
+	Until() units.Instant
+	Searching() bool
 }
 
 // Report takes the samples of one report, which the gauge has already taken.
@@ -81,6 +96,9 @@ func (e *Estimator) Probe(now units.Instant, g *path.Gauge, sending units.Bitrat
 		edge := capacity.Edge{From: b.From.Times(1 / selector.Share), To: b.To.Times(1 / selector.Share)}
 		if e.estimate.Straddles(edge) && !e.rate.congested {
 			q.Edge = edge
+			if q.Nearest.From == 0 {
+				q.Nearest = edge
+			}
 		}
 	}
 	return e.prober.Advance(now, q, &e.estimate, g)

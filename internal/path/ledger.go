@@ -44,6 +44,8 @@ type Sample struct {
 	Lost    bool
 	Arrived time.Duration // on the viewer's clock
 	Queue   time.Duration // delay beyond the least seen; the Gauge fills it in
+	// Skipped is what was sent just before it and never reported, because a report was lost.
+	Skipped units.Bytes
 }
 
 const (
@@ -90,7 +92,9 @@ func (l *Ledger) Settle(samples []Sample, report *wire.Report) ([]Sample, bool) 
 	if first < 0 || first+int64(len(report.Arrivals)) > l.sent.Head() {
 		return samples, false
 	}
-	before := l.acked
+	before, skipped := l.acked, l.inFlight
+	l.passTo(first)
+	skipped -= l.inFlight
 	for i, arrival := range report.Arrivals {
 		n := first + int64(i)
 		s := l.sent.At(n)
@@ -100,7 +104,7 @@ func (l *Ledger) Settle(samples []Sample, report *wire.Report) ([]Sample, bool) 
 		// Filled in where it lies: copying what was just written stalls the processor.
 		samples = append(samples, Sample{})
 		sample := &samples[len(samples)-1]
-		sample.Sent, sample.Lost = *s, !arrival.Received
+		sample.Sent, sample.Lost, sample.Skipped, skipped = *s, !arrival.Received, skipped, 0
 		if s.fate == lost && !l.Repeats {
 			l.order.learn(before.Sub(s.At), before)
 		}

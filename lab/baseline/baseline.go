@@ -11,6 +11,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/bwe"
 	"github.com/steadycast/steadycast/internal/bwe/capacity"
+	"github.com/steadycast/steadycast/internal/bwe/capacity/belief"
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/feed"
 	"github.com/steadycast/steadycast/internal/media"
@@ -33,12 +34,14 @@ func Named(name string) (feed.NewPolicy, error) {
 		return nil, nil
 	case "bounds":
 		return func(r *rand.Rand) selector.Policy { return bwe.NewPolicy(r, new(capacity.Bounds)) }, nil
+	case "belief":
+		return func(r *rand.Rand) selector.Policy { return bwe.NewPolicy(r, new(belief.Belief)) }, nil
 	case "base-only":
 		return func(*rand.Rand) selector.Policy { return baseOnly{} }, nil
 	case "plain-gcc":
 		return func(*rand.Rand) selector.Policy { return newPlainGCC() }, nil
 	}
-	return nil, fmt.Errorf("no policy is named %q; choose steadycast, bounds, plain-gcc or base-only", name)
+	return nil, fmt.Errorf("no policy is named %q; choose steadycast, bounds, belief, plain-gcc or base-only", name)
 }
 
 // UnderTest returns the policy that STEADYCAST_POLICY names, so that the pinned

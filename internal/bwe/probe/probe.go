@@ -40,6 +40,7 @@ const (
 // Question is what the prober is to find out.
 type Question struct {
 	Edge    capacity.Edge // zero if nothing is in doubt
+	Nearest capacity.Edge // the lowest in doubt, where Edge is the highest
 	Sending units.Bitrate // the video, on the wire
 	Spare   time.Duration // how much later its frames could be
 }

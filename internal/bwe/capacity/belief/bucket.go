@@ -1,0 +1,68 @@
+package belief
+
+// The mean depths of buckets, in seconds at their rate. The priors are exponential, so a
+// bucket that has lasted is as likely to last again. Carriers' policers hold 100 to 500 ms
+// (Flach et al., SIGCOMM 2016), and a shaper's burst is mostly far less.
+const shaperDepth, policerDepth = 0.08, 0.35
+
+// hides returns how likely a bucket of that mean depth is to have hidden the queue as well.
+func (h *hypothesis) hides(mean float64) float64 {
+	x := max(h.queue, 0) / (h.gain * mean)
+	return 1 / (1 + x*(1+x/2)) // exp(-x), near enough
+}
+
+// deepen makes the bucket just deep enough for that.
+func (h *hypothesis) deepen() { h.depth, h.queue = h.depth+max(h.queue, 0), min(h.queue, 0) }
+
+// judgeBucket takes a group's delay. A bucket adds none while it has tokens, and a policer never does.
+func (h *hypothesis) judgeBucket(k kind, o *observation) {
+	drawn := h.queue + h.depth
+	switch was := h.queue; {
+	case k == policed:
+	case h.emptied == 1 && (h.queue > 0 || o.queued):
+		if h.correct(o.seen-h.queue, o.variance); was < 0 {
+			h.depth = max(0, h.depth+was-min(h.queue, 0))
+		}
+		return
+	case o.queued && h.queue > -o.seen/2 && drawn > o.seen/2: // the first queue shows the depth
+		h.weight *= min(o.seen/shaperDepth, 1)
+		h.likelihood = student(square(max(o.seen-drawn, 0))/o.variance) * density(0, o.variance+o.seen*o.seen/4)
+		h.emptied, h.depth, h.queue, h.qq, h.qp, h.qg = 1, max(drawn-o.seen, 0), o.seen, o.variance, 0, 0
+		return
+	default:
+		h.weight *= h.hides(shaperDepth)
+		h.deepen()
+	}
+	// The link that the baseline measures is no slower than the bucket behind it.
+	if h.likelihood = o.idle; o.seen-max(o.over, 0) > drawn {
+		h.likelihood *= student(square(o.seen-max(o.over, 0)-drawn) / o.variance)
+	}
+}
+
+// police returns the likelihood that a group was lossy or not, over that on a link which loses only by chance.
+func (h *hypothesis) police(lossy bool, chance float64) float64 {
+	if h.emptied == 0 && h.queue <= 0 {
+		return 1
+	}
+	variance := square(packetBits*h.perBit) / 2
+	holds, empty := h.hides(policerDepth), student(square(h.queue)/(h.qq+variance))
+	// If the depth is known, an empty bucket drops, and one that is overdrawn cannot be.
+	known, unknown := 1-empty/3, holds
+	switch {
+	case lossy && h.queue > 0:
+		known, unknown = empty/chance, holds+(1-holds)/chance
+	case lossy:
+		known = 1 + empty*(1-chance)/chance
+	case h.queue > 0:
+		known = empty * 2 / 3
+	}
+	likelihood := h.emptied*known + (1-h.emptied)*unknown
+	if h.emptied > 0.5 && (h.queue > 0 || lossy && empty > chance/4) {
+		h.correct(-h.queue, variance)
+	} else if lossy && h.queue > 0 {
+		h.qq, h.qp = 0, 0
+	}
+	h.emptied = (h.emptied*known + (1-h.emptied)*(unknown-holds)) / likelihood
+	h.deepen()
+	return likelihood
+}

@@ -1,0 +1,83 @@
+package belief
+
+import (
+	"math"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/bwe/capacity"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// The quantiles that an Estimate gives. A climb that fails costs more than a question too many.
+	low, likely, high = 0.02, 0.4, 0.96
+	// unpoliced is the probability of a policer under which a probe takes no care for one.
+	unpoliced = 0.005
+	// shallowest is the bucket, in packets, under which even one frame must be spaced out.
+	shallowest = 4
+)
+
+// moments sum up the hypotheses in one cell, with capacities as multiples of its lower edge.
+type moments struct{ weight, sum, squares float64 }
+
+type distribution [cells]moments
+
+// quantile returns the rate that the capacity is under with probability p. Within a cell,
+// capacities are taken to be spread evenly about their mean.
+func (d *distribution) quantile(p float64) units.Bitrate {
+	cell := 0
+	for ; cell < cells-1 && d[cell].weight <= p; cell++ {
+		p -= d[cell].weight
+	}
+	m := &d[cell]
+	mean := m.sum / m.weight
+	halfWidth := math.Sqrt(3 * max(m.squares/m.weight-mean*mean, 0))
+	return units.Bitrate(max(mean+halfWidth*(2*p/m.weight-1), 1) / edges[cell])
+}
+
+func (g *grid) estimate() capacity.Estimate {
+	var d distribution
+	var of [kinds]float64
+	var shallow float64
+	for k := range kinds {
+		for cell, h := range g.each(k) {
+			m, x := &d[cell], edges[cell]/h.perBit
+			m.weight, m.sum, m.squares = m.weight+h.weight, m.sum+h.weight*x, m.squares+h.weight*x*x*(1+h.pp)
+			if of[k] += h.weight; k == policed && h.depth < shallowest*packetBits*h.perBit {
+				shallow += h.weight * h.emptied
+			}
+		}
+	}
+	e := capacity.Estimate{
+		Low: d.quantile(low), Likely: d.quantile(likely), High: d.quantile(high),
+		Policed: of[policed] > 0.5, Elastic: of[elastic] > 0.5, Shallow: shallow > 0.5,
+	}
+	e.Limited = d.quantile(2*likely) < e.Likely.Times(step*step)
+	if of[policed] < unpoliced {
+		e.Searched = capacity.Unbounded
+	}
+	return e
+}
+
+// Bears implements probe.Forecast. A policer bears any cluster, since it drops only the padding.
+func (b *Belief) Bears(rate units.Bitrate, queue time.Duration, risk float64) time.Duration {
+	const shortest, perOctave = 0.002, 4
+	var harmed [10 * perOctave]float64 // the weight of links that bear it for so long
+	for k := range kinds {
+		for _, h := range b.grid.each(k) {
+			excess, room := float64(rate)*h.perBit-1, seconds(queue)-h.queue
+			if k == elastic {
+				excess, room = (float64(rate)-b.sending)*h.perBit, seconds(queue)
+			}
+			if k != policed && excess > 0 {
+				lasts := max(room/(h.gain*excess), shortest)
+				harmed[min(int(perOctave*math.Log2(lasts/shortest)), len(harmed)-1)] += h.weight
+			}
+		}
+	}
+	i := 0
+	for ; i < len(harmed)-1 && harmed[i] <= risk; i++ {
+		risk -= harmed[i]
+	}
+	return time.Duration(shortest * math.Exp2((float64(i)+0.5)/perOctave) * float64(time.Second))
+}

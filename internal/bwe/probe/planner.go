@@ -1,0 +1,90 @@
+package probe
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/bwe/capacity"
+	"github.com/steadycast/steadycast/internal/path"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// Forecast is a capacity estimate that can tell what a cluster would do.
+type Forecast interface {
+	// Bears returns how long the link can be sent to at rate before so much has queued, at that risk of being wrong.
+	Bears(rate units.Bitrate, queue time.Duration, risk float64) time.Duration
+}
+
+const (
+	// risk is the accepted chance that a cluster queues more than mostQueue, which a frame has to spare on most paths.
+	risk, mostQueue = 0.03, 80 * time.Millisecond
+	// steep is the fastest cluster, in edges. A slower one spends more padding to empty the same bucket.
+	steep = 1.7
+	// Padding is paid for from savings, in seconds at the edge's rate, to which each second adds
+	// allowance. Once they are spent, no question is asked until there is enough for an answer.
+	savings, allowance, enough = 3.0, 0.04, 0.7
+)
+
+// Planner sends the longest cluster that the worst likely link can bear, and
+// lengthens it for as long as the reports allow.
+type Planner struct {
+	Prober   // for sending and following clusters, though not for choosing them
+	Forecast Forecast
+
+	own    path.TrainID // the last cluster that it chose itself
+	began  units.Instant
+	spent  float64 // of the savings
+	paid   units.Instant
+	asking bool
+}
+
+// Searching reports whether a cluster is on its way, or another is about to follow it.
+func (p *Planner) Searching() bool { return p.asking }
+
+// Advance returns the cluster to send now, if any.
+func (p *Planner) Advance(now units.Instant, q Question, e *capacity.Estimate, g *path.Gauge) Cluster {
+	p.spent, p.paid = max(0, p.spent-allowance*now.Sub(p.paid).Seconds()), now
+	if e.Likely < q.Edge.From {
+		q.Edge = q.Nearest
+	}
+	edge := q.Edge.From
+	if c := &p.cluster; c.ID != 0 {
+		switch {
+		case c.ID != p.own:
+		case edge == 0 || edge > c.Rate:
+			p.Stop(now)
+		case p.heard != 0 && now < c.Until:
+			p.lengthen(p.heard.Sub(p.began)+p.bearable(c.Rate, q, g), 0)
+		}
+		if !p.done && now.Sub(c.Until) < unheard {
+			return *c
+		}
+		p.spent += 0.02 + float64(c.Rate-q.Sending)/float64(max(edge, c.Rate/2))*c.Rate.TimeFor(p.sent).Seconds()
+		*c = Cluster{}
+	}
+	if p.asking = edge != 0 && (p.spent < savings-enough || p.asking && p.spent < savings); !p.asking || g.Queue > g.Usual()+g.Margin() && !e.Elastic {
+		return Cluster{}
+	}
+	// Just over a limit that has been seen, a cluster lasts long enough to measure it finely.
+	rate := edge.Times(steep)
+	if !e.Policed && !e.Elastic {
+		gentle := e.Likely.Times(1.05 + float64(mostQueue)/float64(max(perNoise*g.Noise, shortest)))
+		rate = min(rate, max(gentle, q.Edge.To.Times(1.1)))
+	}
+	rate = max(rate, q.Sending.Times(1.1))
+	p.own, p.began = p.Pad(now, rate, time.Second).ID, now
+	p.lengthen(max(p.bearable(rate, q, g), rate.TimeFor(2400)), pacerWait)
+	if edge > e.Searched {
+		p.cluster.Guard = max(q.Sending.Times(1.1), min(e.Low, edge))
+	}
+	return p.cluster
+}
+
+func (p *Planner) lengthen(to, wait time.Duration) {
+	to = min(to, 2*time.Second)
+	p.cluster.Size, p.cluster.Until = max(p.cluster.Rate.In(to), 1), p.began.Add(to+wait)
+}
+
+func (p *Planner) bearable(rate units.Bitrate, q Question, g *path.Gauge) time.Duration {
+	most := min(mostQueue, q.Spare/2)
+	return min(p.Forecast.Bears(rate, most, risk), p.Forecast.Bears(rate, min(most, 20*time.Millisecond+8*g.Noise), 0.5))
+}
