@@ -9,7 +9,6 @@
 package bwe
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/bwe/capacity"
@@ -28,7 +27,6 @@ type Estimator struct {
 	capacity capacity.Estimator
 	estimate capacity.Estimate // as of the last Target
 	prober   prober
-	sending  units.Bitrate // as of the last Probe
 }
 
 // NewEstimator returns an Estimator that knows nothing of its link yet.
@@ -66,7 +64,7 @@ func (e *Estimator) Report(now units.Instant, samples []path.Sample, g *path.Gau
 	if !video {
 		return
 	}
-	if e.rate.report(e.detector.Usage(), cmp.Or(e.sending, capacity.Unbounded), g); e.rate.congested {
+	if e.rate.report(e.detector.Usage(), g); e.rate.congested {
 		e.capacity.Congested(now, e.rate.served, g)
 	}
 }
@@ -90,7 +88,6 @@ func (e *Estimator) Searching() bool { return e.prober.Searching() }
 // Probe returns the cluster to send, if one of bands is in doubt; the last has precedence.
 // The video is sending on the wire, and its frames have so much time to spare.
 func (e *Estimator) Probe(now units.Instant, g *path.Gauge, sending units.Bitrate, spare time.Duration, bands ...selector.Band) probe.Cluster {
-	e.sending = sending
 	q := probe.Question{Sending: sending, Spare: spare}
 	for _, b := range bands {
 		edge := capacity.Edge{From: b.From.Times(1 / selector.Share), To: b.To.Times(1 / selector.Share)}

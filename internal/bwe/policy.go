@@ -48,7 +48,7 @@ func NewPolicy(random *rand.Rand, c capacity.Estimator) *Policy {
 func (p *Policy) Decide(now units.Instant, v *old.View) old.Decision {
 	overhead := roughness(v.Gauge)
 	for l := range p.needs {
-		p.needs[l] = selector.NeedOf(&v.Ladder[l], overhead, v.Room)
+		p.needs[l] = selector.NeedOf(&v.Ladder[l], overhead, v.KeyframeRoom[l])
 	}
 	layer := p.needs.Highest(min(p.selector.Layer(), v.Cap))
 	if layer == media.NoLayer {
@@ -70,7 +70,7 @@ func (p *Policy) choose(now units.Instant, v *old.View, d *old.Decision) {
 		p.target = min(p.target, p.Share.Rate)
 	}
 	in := selector.Input{
-		Target: p.target, Needs: &p.needs, Cap: v.Cap, Sending: v.Sending, Spare: v.Spare + v.Backlog, Broken: v.Broken,
+		Target: p.target, Needs: &p.needs, Cap: v.Cap, Spare: v.Spare + v.Backlog, Broken: v.Broken,
 		Rising: p.Searching(),
 	}
 	d.Layer = p.selector.Select(now, &in, p.random)
@@ -84,7 +84,7 @@ func (p *Policy) choose(now units.Instant, v *old.View, d *old.Decision) {
 // On a link that loses packets, batches them or jitters, it need only be sent within 80%.
 func roughness(g *path.Gauge) float64 {
 	const most, lossy, batched, jittery = 0.045, 0.002, 2 * time.Millisecond, 6 * time.Millisecond
-	if g.Loss.Seen() > lossy || g.Held()-g.Noise > batched {
+	if g.Loss.Seen() > lossy || g.Held()-g.Noise > batched+3*g.Noise/2 {
 		return most
 	}
 	return most * min(max(float64(g.Noise-jittery)/float64(jittery/3), 0), 1)
@@ -109,13 +109,17 @@ func (p *Policy) probe(now units.Instant, v *old.View, in *selector.Input) probe
 			bands[l] = p.needs[l].Climb
 		}
 	}
-	return p.Probe(now, v.Gauge, need.Wire, v.Spare, bands[:]...)
+	spare := v.Spare
+	if due := v.KeyframeDue.Sub(now); v.Measuring || p.estimate.Limited && due > 0 && due < v.Gauge.Lag+time.Second {
+		spare = 0 // a probe's queue would spoil the measurement, or make that keyframe late
+	}
+	return p.Probe(now, v.Gauge, need.Wire, spare, bands[:]...)
 }
 
 // pace keeps the queue at the relay, where a late frame can still be dropped.
 // It errs on the fast side, since a capacity read low must not starve a layer.
 func (p *Policy) pace(v *old.View, d *old.Decision) {
-	const longKeyframe = 150 * time.Millisecond
+	const longKeyframe, wandering = 150 * time.Millisecond, 13 * time.Millisecond
 	e, rung := &p.estimate, v.Ladder[max(d.Layer, p.selector.Layer())]
 	wire := selector.Wire(rung)
 	switch d.Tight, d.Even = e.Limited, e.Shallow; {
@@ -127,6 +131,9 @@ func (p *Policy) pace(v *old.View, d *old.Decision) {
 		d.Pace = max(e.Likely, wire.Times(1.1))
 	default:
 		d.Pace = max(e.Likely, wire.Times(1.25))
+	}
+	if v.Gauge.Noise > wandering && !e.Policed && d.Layer <= media.Base {
+		d.Pace, d.Tight = max(d.Pace, 2*wire), false // a radio is as often faster than it was measured
 	}
 	d.Pace = max(d.Pace, rung.Keyframe.Over(max(v.Room*3/4, longKeyframe)))
 }

@@ -1,6 +1,8 @@
 package bwe
 
 import (
+	"cmp"
+
 	"github.com/steadycast/steadycast/internal/bwe/capacity"
 	"github.com/steadycast/steadycast/internal/gcc"
 	"github.com/steadycast/steadycast/internal/path"
@@ -16,24 +18,27 @@ const heavyLoss = 0.10
 // creep upward, since there is no layer 8% higher to send: it rises at once to
 // what the capacity estimate vouches for.
 type rateController struct {
-	ceiling   units.Bitrate // the least that the link has been found to end at, since it last carried more
-	served    units.Bitrate // by the link, while it is
+	// ceiling is the least that the link has been found to end at, since it last carried more.
+	ceiling units.Bitrate
+
 	congested bool
+	served    units.Bitrate // by the link, while it is
+	loss      float64       // the share of packets that overflow it
+	needed    units.Bitrate // by the flow that ran into it
 }
 
 // report takes the detector's signal after a report.
-func (c *rateController) report(usage gcc.Usage, sending units.Bitrate, g *path.Gauge) {
-	overflowing := g.Loss.Recent() > heavyLoss && g.Loss.Overflowing()
+func (c *rateController) report(usage gcc.Usage, g *path.Gauge) {
 	busy := g.Busy.Rate()
-	if busy != 0 {
-		busy = busy.Times(1 + 3*float64(g.Noise)/float64(g.Busy.For)) // the doubt goes to the link
+	if doubt := 3 * float64(g.Noise) / float64(g.Busy.For); doubt < 0.5 {
+		busy = busy.Times(1 + doubt)
+	} else {
+		busy = 0
 	}
+	c.loss = 0
 	switch {
-	case overflowing:
-		c.congested, c.served = true, min(g.Received(), sending.Times(1-g.Loss.Recent()))
-		if busy != 0 {
-			c.served = min(c.served, busy)
-		}
+	case g.Loss.Recent() > heavyLoss && g.Loss.Overflowing():
+		c.congested, c.served, c.loss = true, min(g.Received(), cmp.Or(busy, capacity.Unbounded)), g.Loss.Recent()
 	case busy != 0 && (c.congested || usage == gcc.Overuse):
 		c.congested, c.served = true, busy
 	case g.Queue < g.Usual()+g.Margin():
@@ -43,12 +48,15 @@ func (c *rateController) report(usage gcc.Usage, sending units.Bitrate, g *path.
 
 // target returns the rate for a flow that needs so much to go on as it is.
 func (c *rateController) target(e *capacity.Estimate, needs units.Bitrate) units.Bitrate {
-	if c.congested {
-		return c.served.Times(gcc.Beta)
-	}
 	if c.ceiling == 0 || e.High < c.ceiling || e.Low.Times(1.02) > c.ceiling {
 		c.ceiling = e.High
 	}
-	// What is being sent gets through, whatever else is believed.
-	return min(max(needs, e.Low.Times(gcc.Beta)), max(c.ceiling.Times(gcc.Beta), needs.Times(0.9)))
+	// Until GCC says otherwise, what is being sent gets through, whatever else is believed.
+	target := min(max(needs, e.Low.Times(gcc.Beta)), max(c.ceiling.Times(gcc.Beta), needs.Times(0.9)))
+	if !c.congested {
+		c.needed = needs
+		return target
+	}
+	// With repairs, more than the video's rate can arrive and still leave holes in it.
+	return min(target, needs, c.served.Times(gcc.Beta), max(needs, c.needed).Times(1-c.loss))
 }

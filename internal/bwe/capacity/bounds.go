@@ -25,6 +25,8 @@ const (
 	unnoticed = 0.05
 	// deepestShaper is the most that a bucket with a queue lets through. More is a radio's own unevenness.
 	deepestShaper = 120 * time.Millisecond
+	// shortestProof keeps a burst that a small bucket has let through from passing for a rate.
+	shortestProof = 120 * time.Millisecond
 	// elasticShare is how much of a link may be counted on beside TCP. 85% of it is about half.
 	elasticShare = 0.58
 )
@@ -32,19 +34,21 @@ const (
 // Bounds is an Estimator that keeps the newest proof that the link carries a rate,
 // and the newest that it does not. The zero Bounds knows nothing.
 type Bounds struct {
-	known                          Estimate
-	lowAt, highAt                  units.Instant
-	limitSince                     units.Instant
-	cluster                        cluster
-	usual                          usual
-	whole                          whole
-	proved, limitBefore, lastLimit units.Bitrate
-	lowBefore, widestSent          units.Bitrate
-	widestAt                       units.Instant
-	others                         others
-	video                          units.Bitrate // that was being sent when the cluster began
-	delivered                      units.Bytes   // ever
-	rested                         mark          // the newest cluster that found any bucket full
+	known         Estimate
+	lowAt, highAt units.Instant
+	limitSince    units.Instant
+	cluster       cluster
+	usual         usual
+	whole         whole
+	before        Estimate // the newest cluster
+	variance      float64  // of Likely, relative
+	proved        units.Bitrate
+	widestSent    units.Bitrate
+	widestAt      units.Instant
+	others        others
+	video         units.Bitrate // that was being sent when the cluster began
+	delivered     units.Bytes   // ever
+	rested        mark          // the newest cluster that found any bucket full
 }
 
 // Observe implements Estimator.
@@ -53,7 +57,7 @@ func (b *Bounds) Observe(now units.Instant, samples []path.Sample, g *path.Gauge
 	for i := range samples {
 		s := &samples[i]
 		here := mark{s.At, b.delivered}
-		if !s.Lost {
+		if b.delivered += s.Skipped; !s.Lost {
 			b.delivered += units.Bytes(s.Size)
 		}
 		b.usual.add(s)
@@ -64,9 +68,7 @@ func (b *Bounds) Observe(now units.Instant, samples []path.Sample, g *path.Gauge
 			if s.At.Sub(b.cluster.last) > deepestBucket {
 				b.rested = here
 			}
-			if b.lowBefore, b.limitBefore = b.Estimate(now).Low, 0; b.known.Limited {
-				b.limitBefore = b.known.Likely
-			}
+			b.before = b.Estimate(now)
 			b.whole.next(s.At.Sub(b.cluster.last))
 			b.cluster, b.video = cluster{id: s.Train, start: here}, b.usual.rate()
 		}
@@ -110,7 +112,8 @@ func (b *Bounds) weigh(now units.Instant, g *path.Gauge) {
 		b.slowedTo(now, served, spread)
 		b.measureBucket(served, g)
 		unqueued := overflowing && c.busy.queue < c.ahead+g.Margin()
-		if e.Policed, e.Shallow = unqueued && e.Bucket > 0, unqueued && e.Bucket == 0; unqueued {
+		if e.Policed, e.Shallow = unqueued && e.Bucket > 0, unqueued && e.Bucket == 0; unqueued && spread < unnoticed/3 {
+			e.Low = b.before.Low
 			b.prove(now, served.Times(1-confidence*spread))
 		}
 		if e.Policed {
@@ -133,12 +136,12 @@ func (b *Bounds) weigh(now units.Instant, g *path.Gauge) {
 	took := c.bytes - max(0, c.dropped-units.Bytes(3*g.Loss.Usual()*float64(c.bytes)))
 	growth := max(0, slope+confidence*stderr)
 	growth += (crossTraffic - 1) * max(0, slope-confidence*stderr, growth-unnoticed)
-	over := time.Duration(float64(c.length()) * (1 + growth))
+	over := max(time.Duration(float64(c.length())*(1+growth)), shortestProof)
 	e.Searched = max(e.Searched, took.Over(over+deepestBucket))
-	e.Low = b.lowBefore // a cluster has one reading, its latest
+	e.Low = b.before.Low // a cluster has one reading, its latest
 	low := min((took - e.Bucket).Over(over), e.Searched)
-	if low > b.limitBefore && low < b.limitBefore.Times(1+unnoticed) {
-		low = (low + b.limitBefore) / 2 // a link that is asked again and again says yes once by chance
+	if limit := b.before.Likely; b.before.Limited && low > limit && low < limit.Times(1+unnoticed) {
+		low = (low + limit) / 2 // a link that is asked again and again says yes once by chance
 	}
 	b.prove(now, low)
 }
@@ -170,16 +173,16 @@ func (b *Bounds) measureBucket(served units.Bitrate, g *path.Gauge) {
 	const packet = 1500
 	c, e := &b.cluster, &b.known
 	ahead := max(c.aheadOf(served, c.start), c.aheadOf(served, b.rested))
-	if ahead < 2*packet+served.In(g.Margin()+2*g.Noise) {
-		ahead = 0
-	}
+	ahead -= packet + served.In(leastQueue+3*g.Noise) // that much is in a plain queue before it shows
 	if !c.overflowing(g) {
 		ahead = min(ahead, served.In(deepestShaper))
 	}
-	if ahead < e.Bucket/4 && !e.Policed {
-		e.Bucket = 0
+	if ahead < e.Bucket/4 && !e.Policed && b.video < served/2 {
+		e.Bucket = 0 // with so little video it would have been full
 	}
-	e.Bucket = max(e.Bucket, ahead)
+	if ahead > packet {
+		e.Bucket = max(e.Bucket, ahead+packet)
+	}
 	e.Searched = Unbounded
 }
 
@@ -200,24 +203,43 @@ func (b *Bounds) prove(now units.Instant, rate units.Bitrate) {
 // limit takes a rate at which the link has just been found to end, and its standard error.
 func (b *Bounds) limit(now units.Instant, rate units.Bitrate, stderr float64) {
 	e := &b.known
-	same := agree(rate, b.lastLimit, stderr)
-	if rate < b.proved || b.limitSince == 0 {
+	variance := stderr * stderr
+	if before := b.before; before.Limited && agree(rate, before.Likely, stderr) && stderr > unnoticed {
+		weight := b.variance / (b.variance + variance) // of the newer: a rough reading adds little to a good one
+		e.Likely = before.Likely + (rate - before.Likely).Times(weight)
+		b.variance = min(b.variance*1.05, variance)
+	} else {
+		e.Likely, b.variance = rate, variance
+	}
+	e.Limited = true
+	b.bound(now, rate.Times(1+confidence*stderr))
+}
+
+// bound takes a rate that the link has just been found not to carry.
+func (b *Bounds) bound(now units.Instant, rate units.Bitrate) {
+	e := &b.known
+	if rate.Times(1+unnoticed) < b.proved || b.limitSince == 0 {
 		b.limitSince, b.proved = now, 0
 	}
-	e.High, b.highAt, b.lastLimit = rate.Times(1+confidence*stderr), now, rate
-	if precise := stderr < congestedError; precise || !same || !e.Limited {
-		e.Likely, e.Limited = rate, precise
-	}
-	if e.Low > e.High {
-		e.Low, b.lowBefore = 0, 0
+	if e.High, b.highAt = rate, now; e.Low > e.High {
+		e.Low, b.before.Low = 0, 0
 	}
 }
 
 // Congested implements Estimator.
 func (b *Bounds) Congested(now units.Instant, served units.Bitrate, g *path.Gauge) {
-	if !b.known.Elastic {
-		b.known.Low, b.lowBefore, b.widestAt = 0, 0, 0
-		b.limit(now, served, congestedError)
+	e := &b.known
+	if b.usual = (usual{}); e.Elastic { // beside TCP that is the usual thing, and shows no limit
+		e.Low = min(e.Low, served.Times(moved))
+		return
+	}
+	e.Low, b.before.Low, b.widestAt = 0, 0, 0
+	if !e.Limited || !agree(served, e.Likely, congestedError) {
+		e.Likely, e.Limited = served, false
+	}
+	b.bound(now, served.Times(1+confidence*congestedError))
+	if !e.Policed && !e.Shallow && g.Loss.Overflowing() && g.Queue+g.Standing < g.Margin() {
+		e.Shallow, e.Searched = true, 0 // or a policer has come into sight, which a search will tell
 	}
 }
 
@@ -236,4 +258,5 @@ func (b *Bounds) Estimate(now units.Instant) Estimate {
 // Resume implements Estimator.
 func (b *Bounds) Resume(now units.Instant, e Estimate) {
 	b.known, b.lowAt, b.highAt, b.limitSince, b.others.widest = e, now, now, now, e.Likely
+	b.variance = unnoticed * unnoticed
 }

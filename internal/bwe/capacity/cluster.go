@@ -46,9 +46,9 @@ type busy struct {
 	lost      units.Bytes
 	service   line // arrival time on megabits delivered
 	// debt is how many more packets must arrive before the losses are forgotten.
-	debt          int
-	runs, packets float64
-	inRun         bool
+	debt              int
+	runs, packets     float64
+	inRun, overflowed bool
 }
 
 func (c *cluster) add(s *path.Sample, here mark, g *path.Gauge) {
@@ -63,8 +63,8 @@ func (c *cluster) add(s *path.Sample, here mark, g *path.Gauge) {
 		return // reported again, having been overtaken
 	}
 	size := units.Bytes(s.Size)
-	c.last, c.bytes = s.At, c.bytes+size
 	b := &c.busy
+	c.last, c.bytes, b.delivered = s.At, c.bytes+size+s.Skipped, b.delivered+s.Skipped
 	switch {
 	case s.Doubtful: // it counts toward the rate, but its delay may be the relay's own
 		b.delivered += size
@@ -82,7 +82,10 @@ func (c *cluster) add(s *path.Sample, here mark, g *path.Gauge) {
 	if b.began.at == 0 {
 		*b = busy{began: here}
 	}
-	b.add(s)
+	if b.add(s); !b.overflowed && c.overflowing(g) {
+		// A loss by chance may have come first, so the link's rate is taken from here on.
+		b.overflowed, b.service = true, line{}
+	}
 }
 
 func (b *busy) add(s *path.Sample) {
@@ -109,7 +112,7 @@ func (c *cluster) rate() units.Bitrate { return c.bytes.Over(c.length()) }
 // overflowing reports whether the link is dropping more of the cluster than chance would.
 func (c *cluster) overflowing(g *path.Gauge) bool {
 	b := &c.busy
-	return b.debt > 0 && (g.Loss.Unusual(b.runs, b.packets) || b.runs >= 3 && b.lost > 4*b.delivered)
+	return b.debt > 0 && (b.overflowed || g.Loss.Unusual(b.runs, b.packets) || b.runs >= 3 && b.lost > 4*b.delivered)
 }
 
 // served returns the rate at which the busy end of the cluster arrived, and its

@@ -32,8 +32,8 @@ type others struct {
 	own    time.Duration // the queue that our packets alone would make at that rate
 	sent   units.Instant
 
-	began units.Instant // the step
-	least time.Duration // of others' queue in it
+	began          units.Instant // the step
+	queue, packets time.Duration // others' queue, summed over its packets
 }
 
 func (o *others) add(s *path.Sample, g *path.Gauge) {
@@ -45,17 +45,17 @@ func (o *others) add(s *path.Sample, g *path.Gauge) {
 	if s.Doubtful {
 		return
 	}
-	o.least = min(o.least, s.Queue-o.own)
+	o.queue, o.packets = o.queue+s.Queue-o.own, o.packets+1
 	if s.At.Sub(o.began) < step {
 		return
 	}
 	stood := 0.0
-	if o.least > leastStanding+4*g.Noise && g.Loss.Recent() < 0.2 {
+	if o.queue/o.packets > leastStanding+4*g.Noise && g.Loss.Recent() < 0.2 {
 		stood = 1
 	}
 	o.occupancy += (stood - o.occupancy) * float64(step) / float64(occupancyMemory)
 	o.elastic = o.occupancy > elasticFrom || o.elastic && o.occupancy > elasticUpTo
-	o.began, o.least = s.At, time.Hour
+	o.began, o.queue, o.packets = s.At, 0, 0
 }
 
 // whole is the rate of a link that others keep full, as a mean over clusters.

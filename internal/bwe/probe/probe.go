@@ -76,6 +76,9 @@ func (p *Prober) Observe(samples []path.Sample) {
 		case s.Train != p.cluster.ID:
 			p.done = p.done || s.At > p.cluster.Until || p.heard != 0 && s.At > p.heard
 		case s.At >= p.heard:
+			if p.first != 0 {
+				p.sent += s.Skipped
+			}
 			p.first = cmp.Or(p.first, s.At)
 			p.heard, p.sent = s.At, p.sent+units.Bytes(s.Size)
 			p.done = p.done || p.sent >= p.cluster.Size
@@ -107,7 +110,7 @@ func (p *Prober) Advance(now units.Instant, q Question, e *capacity.Estimate, g 
 	}
 	if q.Edge == (capacity.Edge{}) {
 		p.excess = 0
-	} else if now >= p.next && g.Queue < g.Usual()+g.Margin()/2 && q.Spare > harmless {
+	} else if now >= p.next && g.Queue < g.Usual()+g.Margin()/2 && q.Spare > harmless/growth {
 		p.begin(now, q, e, g)
 	}
 	return p.cluster
@@ -151,15 +154,15 @@ func (p *Prober) Pad(now units.Instant, rate units.Bitrate, length time.Duration
 func (p *Prober) begin(now units.Instant, q Question, e *capacity.Estimate, g *path.Gauge) {
 	edge := q.Edge.From
 	hidden := edge.TimeFor(e.Hidden(edge))
-	length := max(min(max(perNoise*g.Noise, perBucket*edge.TimeFor(e.Bucket), shortest), longest), hidden/(steepest-1))
-	rate := edge.Times(1.03 + float64(hidden+3*g.Noise)/float64(length))
+	length := max(min(max(perNoise*g.Noise, perBucket*edge.TimeFor(e.Bucket), shortest)+p.rest, longest), hidden/(steepest-1))
+	rate := edge.Times(1.015 + float64(hidden+3*g.Noise)/float64(length))
 	rate = max(rate, min(e.Likely.Times(0.95), edge.Times(1.3))) // where there was room to spare, that shows sooner
 	rate = rate.Times(1 + p.shortfall)
 	if e.Policed || e.Elastic {
 		rate = edge.Times(steepest)
 	}
 	if e.Policed {
-		rate = min(rate, e.Likely.Times(steepest))
+		rate = min(rate, e.Likely+max(e.Likely, e.Bucket.Over(3*shortest)))
 		length = max(rate-e.Likely, rate/4).TimeFor(max(e.Bucket, e.Likely.In(3*shortest))) + 3*shortest
 	}
 

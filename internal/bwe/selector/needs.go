@@ -23,7 +23,7 @@ type Band struct{ From, To units.Bitrate }
 type Need struct {
 	Live        bool
 	Wire        units.Bitrate // its rate with headers; zero until it is measured
-	Stay, Climb Band
+	Stay, Climb Band          // Climb is zero if its keyframes cannot be on time at any rate
 }
 
 // Needs has a Need for each layer.
@@ -38,12 +38,17 @@ func NeedOf(r *media.Rung, overhead float64, room time.Duration) Need {
 	if r.Rate == 0 {
 		return Need{Live: r.Live}
 	}
-	const leastRoom = 50 * time.Millisecond
 	wire := Wire(*r)
-	scale := max(1+overhead, Share*float64(r.Keyframe.Over(max(room, leastRoom)))/float64(r.Rate))
-	ease := 1 - overhead/2 // a rough link is measured less well, so its hysteresis is wider
-	at := func(up float64) units.Bitrate { return (r.Rate + (wire - r.Rate).Times(up)).Times(scale) }
-	return Need{Live: r.Live, Wire: wire, Stay: Band{at(stayFrom).Times(ease), at(stayTo).Times(ease)}, Climb: Band{at(climbFrom), at(climbTo)}}
+	at := func(up, overhead float64) units.Bitrate {
+		return (r.Rate + (wire - r.Rate).Times(up)).Times(1 + overhead)
+	}
+	// A rough link is measured less well, so its hysteresis is wider.
+	n := Need{Live: r.Live, Wire: wire, Stay: Band{at(stayFrom, overhead/2), at(stayTo, overhead/2)}}
+	if room > 0 {
+		inTime := r.Keyframe.Over(room).Times(1.05 * Share)
+		n.Climb = Band{max(at(climbFrom, overhead), inTime), max(at(climbTo, overhead), inTime.Times(1.05))}
+	}
+	return n
 }
 
 // Highest returns the highest live layer up to limit, or else the lowest live one, or NoLayer.

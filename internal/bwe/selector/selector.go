@@ -29,10 +29,9 @@ const (
 
 // Input is what a layer is chosen by.
 type Input struct {
-	Target  units.Bitrate // for the payload
-	Needs   *Needs
-	Cap     media.Layer // the highest that is wanted
-	Sending media.Layer // NoLayer while waiting for a keyframe
+	Target units.Bitrate // for the payload
+	Needs  *Needs
+	Cap    media.Layer // the highest that is wanted
 	// Spare is how much later frames could be and still be shown, and Broken when one last was not.
 	Spare  time.Duration
 	Broken units.Instant
@@ -42,11 +41,9 @@ type Input struct {
 
 // Selector chooses a layer. The zero Selector starts on the base layer.
 type Selector struct {
-	layer     media.Layer
-	starved   bool
-	memory    memory
-	before    memory // the last step down
-	reprieved units.Instant
+	layer   media.Layer
+	starved bool
+	memory  memory
 
 	decided   units.Instant
 	arrears   time.Duration // the queue that the layer has built, by the target's account
@@ -77,12 +74,16 @@ func (s *Selector) Select(now units.Instant, in *Input, random *rand.Rand) media
 	if in.Target >= need.Stay.To {
 		s.overSince, s.arrears = now, 0
 	}
-	if since := in.Broken.Sub(s.broken); since > 3*reaction { // closer together, two are one
+	since := in.Broken.Sub(s.broken)
+	broke := since > 3*reaction // closer together, two are one
+	if broke {
 		s.breaks, s.broken = max(0, s.breaks-float64(since)/float64(breakEvery))+1, in.Broken
 	}
 
 	if behind < starving {
 		s.fed = now
+	} else {
+		s.memory.troubled(now)
 	}
 
 	lowest := s.layer == in.Needs.Highest(media.Base)
@@ -90,17 +91,12 @@ func (s *Selector) Select(now units.Instant, in *Input, random *rand.Rand) media
 	case lowest && now.Sub(s.fed) > starveAfter && now.Sub(in.Broken) < starveAfter/3:
 		s.starved = true
 		return media.NoLayer
-	case lowest && s.arrears > mostArrears:
-		s.memory.troubled(now)
+	case lowest && s.arrears > reaction && broke:
+		s.memory.fail(now, s.layer+1, random)
 	case !lowest && (s.arrears > mostArrears || s.arrears > reaction/4 && in.Spare < reaction ||
 		now.Sub(s.overSince) > tolerated || s.breaks >= mostBreaks):
-		s.before = s.memory
 		s.move(now, in.Needs.Within(s.layer-1, in.Target))
 		s.memory.fail(now, s.layer+1, random)
-	case in.Sending > s.layer && in.Sending <= in.Cap && in.Target >= in.Needs[in.Sending].Wire && now.Sub(s.reprieved) > breakEvery:
-		// The link has come back before the lower layer's keyframe did.
-		s.memory, s.reprieved = s.before, now
-		s.move(now, in.Sending)
 	case !in.Rising:
 		for l := s.Next(now, in); l != media.NoLayer && in.Target >= in.Needs[l].Climb.From; l = s.Next(now, in) {
 			s.move(now, l)
@@ -121,7 +117,7 @@ func (s *Selector) Next(now units.Instant, in *Input) media.Layer { return s.Abo
 
 // Above is Next from any layer.
 func (s *Selector) Above(now units.Instant, in *Input, l media.Layer) media.Layer {
-	if l = in.Needs.Above(l); l == media.NoLayer || l > in.Cap || now < s.memory.allows(l) {
+	if l = in.Needs.Above(l); l == media.NoLayer || l > in.Cap || in.Needs[l].Climb.From == 0 || now < s.memory.allows(l) {
 		return media.NoLayer
 	}
 	return l
