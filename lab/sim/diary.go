@@ -110,6 +110,9 @@ func (d *Diary) Draw(record.Draw) {}
 
 // Send implements record.Sink.
 func (d *Diary) Send(e record.Send) {
+	if e.Kind == record.Resent {
+		e.Kind = record.Repair
+	}
 	d.write(e.Viewer == d.viewer, e.At, func(t *tick) { t.sent[e.Kind] += e.Size })
 }
 
