@@ -137,7 +137,9 @@ func (f *Feed) Receive(now, arrived units.Instant, datagram []byte) {
 			f.receiveReport(now, arrived, packet)
 		case wire.KindNACK:
 			for seq := range wire.NACKed(packet) {
-				f.repairs.nacked(arrived.Add(-f.ledger.Reordering()), seq, f.gauge.RTT, f.gauge.Queue)
+				if !f.overTCP() { // which is mending it already; what was never written, the reports show
+					f.repairs.nacked(arrived.Add(-f.ledger.Reordering()), seq, f.gauge.RTT, f.gauge.Queue)
+				}
 				f.repeatPadding(now, seq)
 			}
 		case wire.KindPLI, wire.KindFIR:

@@ -17,6 +17,7 @@ const (
 // send sends all that is due, repairs first, and returns when more will be.
 func (f *Feed) send(now units.Instant) units.Instant {
 	f.tellExpiry()
+	windowOpens := f.windowOpens(now)
 	for {
 		oldest, echo := f.oldestOnTime(now), f.repairs.releaseEchoes(now)
 		f.dropLate(now, oldest)
@@ -33,6 +34,10 @@ func (f *Feed) send(now units.Instant) units.Instant {
 		if until := f.blockedUntil(now); until > now {
 			f.pacer.cut()
 			return min(until, f.knock(now))
+		}
+		if windowOpens > now {
+			f.pacer.cut()
+			return windowOpens
 		}
 		if f.stream.switching() && f.stream.trySwitch(f.oldestKeyframe(now, oldest), f.decision.Urgent) && f.Steered {
 			f.announce(now)

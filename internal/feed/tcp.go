@@ -7,8 +7,14 @@ import (
 	"github.com/steadycast/steadycast/internal/units"
 )
 
-// unsentRetry is how often a feed that has stopped looks whether its last packets have left.
-const unsentRetry = 2 * time.Millisecond
+const (
+	// unsentRetry is how often a feed that waits for the kernel looks again.
+	unsentRetry = 2 * time.Millisecond
+	// maxBacklog is how much a feed lets wait for TCP's congestion window. That much shows
+	// in the reports as a queue, as on any full link, and keeps the window in use, so
+	// that it grows. The rest waits in the feed, where late frames are dropped.
+	maxBacklog = 50 * time.Millisecond
+)
 
 // TCP is a shell that may carry a session over TCP, where the kernel goes on
 // sending what it was given however long ago.
@@ -17,6 +23,8 @@ type TCP interface {
 	OverTCP(id session.ID) bool
 	// Unsent reports whether some of what a session was sent has yet to leave for the first time.
 	Unsent(id session.ID) bool
+	// Backlog returns how long a packet that was sent now would wait for the congestion window.
+	Backlog(id session.ID) time.Duration
 	// Expire says when a session's lease ends unless it is renewed, and how long it
 	// is. None of its RTP may leave after that, even if the session must break.
 	Expire(id session.ID, at units.Instant, lease time.Duration)
@@ -27,6 +35,18 @@ type TCP interface {
 func (f *Feed) overTCP() bool { return f.TCP != nil && f.TCP.OverTCP(f.Session) }
 
 func (f *Feed) unsent() bool { return f.TCP != nil && f.TCP.Unsent(f.Session) }
+
+// windowOpens returns when TCP will take more, if it will not now. Reports would tell of a
+// shrunken window a round trip later, and by then the queue would outlast the deadline.
+func (f *Feed) windowOpens(now units.Instant) units.Instant {
+	if f.TCP == nil {
+		return now
+	}
+	if excess := f.TCP.Backlog(f.Session) - maxBacklog; excess > 0 {
+		return now.Add(max(excess/2, unsentRetry))
+	}
+	return now
+}
 
 // tellExpiry passes each renewal of the lease on to the shell.
 func (f *Feed) tellExpiry() {

@@ -8,16 +8,19 @@ import (
 	"github.com/steadycast/steadycast/internal/feed"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/wire"
 )
 
 // stream is a shell whose session runs over TCP.
 type stream struct {
 	expires units.Instant
 	unsent  bool
+	backlog time.Duration
 }
 
 func (*stream) OverTCP(session.ID) bool                                  { return true }
 func (s *stream) Unsent(session.ID) bool                                 { return s.unsent }
+func (s *stream) Backlog(session.ID) time.Duration                       { return s.backlog }
 func (s *stream) Expire(_ session.ID, at units.Instant, _ time.Duration) { s.expires = at }
 
 func TestOverTCPAFeedPledgesNothingAndTellsTheShellWhenItsLeaseEnds(t *testing.T) {
@@ -40,6 +43,34 @@ func TestOverTCPAFeedIsHandedOverOnlyOnceItsLastPacketHasLeft(t *testing.T) {
 		r.run(second)
 		if _, _, stopped := r.StoppedBefore(); stopped == shell.unsent {
 			t.Errorf("with unsent = %v, it says stopped = %v", shell.unsent, stopped)
+		}
+	}
+}
+
+func TestOverTCPNothingIsWrittenBehindABacklogAndWhatGrowsLateIsDropped(t *testing.T) {
+	var shell stream
+	r := newRig(t, link(8000*kbps), func(c *feed.Config) { c.TCP = &shell })
+	for _, tc := range []struct {
+		backlog     time.Duration
+		sends, late bool
+	}{{40 * ms, true, false}, {80 * ms, false, true}, {0, true, true}} {
+		before := r.sent
+		shell.backlog = tc.backlog
+		r.run(second) // which fails if a late frame is sent
+		if sends, late := r.sent-before > 5000, r.Counts.LateFrames > 0; sends != tc.sends || late != tc.late {
+			t.Errorf("behind %v: sends = %v, and has dropped frames = %v", tc.backlog, sends, late)
+		}
+	}
+}
+
+func TestOverTCPAViewersGuessAtALossIsNotRepaired(t *testing.T) {
+	for _, shell := range []feed.TCP{nil, new(stream)} {
+		r := newRig(t, link(8000*kbps), withoutTransportCC, func(c *feed.Config) { c.TCP = shell })
+		r.run(300 * ms)
+		r.tell(wire.AppendNACK(nil, videoSSRC, []uint16{0, 1, 2}))
+		r.run(10 * ms)
+		if repaired := r.Counts.Repair > 0; repaired != (shell == nil) {
+			t.Errorf("over TCP = %v, repaired = %v", shell != nil, repaired)
 		}
 	}
 }

@@ -132,16 +132,20 @@ func TestAnOperatorSeesARelayThatIsDown(t *testing.T) {
 	}
 }
 
-func TestHTTPS(t *testing.T) {
-	f := newFirm(t)
+// startWithTLS starts a relay, and returns a transport that trusts it.
+func (f *firm) startWithTLS() (relay, *http.Transport) {
 	donor := httptest.NewTLSServer(nil) // of a certificate for 127.0.0.1, and a client that trusts it
 	defer donor.Close()
 	pair, cert, key := donor.TLS.Certificates[0], f.keys+".crt", f.keys+".key"
 	f.write(cert, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: pair.Certificate[0]}))
 	f.write(key, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: testkit.Must(x509.MarshalPKCS8PrivateKey(pair.PrivateKey))}))
-	r := f.start(server.Config{TLSCert: cert, TLSKey: key})
+	return f.start(server.Config{TLSCert: cert, TLSKey: key}), donor.Client().Transport.(*http.Transport)
+}
 
-	trusting := f.watch(r, "drone", client.WatchConfig{Network: client.Network{HTTP: donor.Client().Transport}})
+func TestHTTPS(t *testing.T) {
+	f := newFirm(t)
+	r, transport := f.startWithTLS()
+	trusting := f.watch(r, "drone", client.WatchConfig{Network: client.Network{HTTP: transport}})
 	eventually(t, "a session", func() bool { return strings.HasPrefix(trusting.Stats().Relay, "https://") })
 	wary := f.watch(r, "drone", client.WatchConfig{})
 	eventually(t, "a complaint", func() bool { return strings.Contains(wary.Stats().Why, "certificate") })

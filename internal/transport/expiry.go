@@ -43,6 +43,14 @@ func (e *Endpoint) Unsent(id session.ID) bool {
 	return l.waiting.Load() > 0 || unsent(l.conn) > 0
 }
 
+// Backlog implements feed.TCP.
+func (e *Endpoint) Backlog(id session.ID) time.Duration {
+	if l := e.tcpLinkOf(id); l != nil {
+		return backlog(l.conn)
+	}
+	return 0
+}
+
 // Expire implements feed.TCP.
 func (e *Endpoint) Expire(id session.ID, at units.Instant, lease time.Duration) {
 	if p := e.peer(id); p != nil {

@@ -15,10 +15,9 @@ import (
 )
 
 const (
-	// TCP delivers everything however late, so what is late must be kept from
-	// it: the kernel holds little that it has not sent, and the rest waits here,
-	// where it can be dropped. To the feed that is a link with a short queue.
-	maxUnsent   = 8 << 10
+	// TCP delivers everything however late, so what is late must be kept from it. A feed
+	// sees to that, by Backlog. These bounds are for a far end that has stopped reading:
+	// the kernel takes session.MaxUnsent, and the rest waits here, where it is soon dropped.
 	maxTCPQueue = 256 // datagrams: a keyframe of the top layer
 	maxTCPWait  = 100 * time.Millisecond
 )
@@ -94,6 +93,7 @@ func (e *Endpoint) dialTCP(p *peer, to netip.AddrPort) {
 
 func (e *Endpoint) serveTCP(l *tcpLink) route {
 	limitUnsent(l.conn)
+	useReno(l.conn)
 	r := route{l, l.remote()}
 	go func() {
 		e.readTCP(l, r)
@@ -126,16 +126,12 @@ func (e *Endpoint) readTCP(l *tcpLink, from route) {
 }
 
 func (l *tcpLink) write(trains []train, expires units.Instant) {
-	now := Now()
+	expires = min(expires, Now().Add(maxTCPWait))
 	for _, t := range trains {
 		for _, data := range t.datagrams {
-			if now > expires {
-				l.count.drop(Stale, 1)
-				continue
-			}
 			l.waiting.Add(1)
 			select {
-			case l.queue <- waiting{slices.Clone(data), now.Add(maxTCPWait)}:
+			case l.queue <- waiting{slices.Clone(data), expires}:
 			default:
 				l.waiting.Add(-1)
 				l.count.drop(Overflow, 1)

@@ -24,3 +24,9 @@ func unsent(net.Conn) int64 { return 0 }
 func limitRetransmission(conn net.Conn, _ time.Duration) {
 	withSocket(conn, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RXT_CONNDROPTIME, 1) })
 }
+
+// backlog is not known either, so a feed goes by its reports alone, as it does behind a proxy.
+func backlog(net.Conn) time.Duration { return 0 }
+
+// useReno does nothing: macOS has no congestion control that paces.
+func useReno(net.Conn) {}

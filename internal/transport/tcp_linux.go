@@ -13,6 +13,29 @@ func unacknowledged(conn net.Conn) int64 { return queued(conn, unix.SIOCOUTQ) }
 // unsent returns how many of those it has yet to send once.
 func unsent(conn net.Conn) int64 { return queued(conn, unix.SIOCOUTQNSD) }
 
+// backlog returns how long those will take to leave, at a congestion window each round trip.
+func backlog(conn net.Conn) (wait time.Duration) {
+	withSocket(conn, func(fd int) {
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			window := max(int64(info.Snd_cwnd)*int64(info.Snd_mss), 1)
+			wait = time.Duration(int64(info.Rtt)*int64(info.Notsent_bytes)/window) * time.Microsecond
+		}
+	})
+	return wait
+}
+
+// useReno sets a connection's congestion control, whatever the host's default.
+//
+// A feed is paced, and has congestion control of its own, so the kernel's should do
+// no more than give way to loss. BBR also paces at the rate that it last saw, which holds
+// back keyframes and probes, and every ten seconds sends next to nothing for 200 ms.
+// Reno is in every kernel, and any process may choose it.
+func useReno(conn net.Conn) {
+	withSocket(conn, func(fd int) {
+		_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+	})
+}
+
 func queued(conn net.Conn, request uint) (bytes int64) {
 	withSocket(conn, func(fd int) {
 		n, _ := unix.IoctlGetInt(fd, request) // fails only for a listener

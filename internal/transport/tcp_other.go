@@ -5,15 +5,24 @@ package transport
 import (
 	"net"
 	"time"
+
+	"github.com/steadycast/steadycast/internal/session"
 )
 
-// limitUnsent can only bound the whole of the kernel's buffer here, so it must
-// leave room for what is in flight.
-func limitUnsent(conn net.Conn) { _ = conn.(*net.TCPConn).SetWriteBuffer(8 * maxUnsent) }
+// limitUnsent can only bound the whole of the kernel's buffer here, with what is in flight.
+func limitUnsent(conn net.Conn) {
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		_ = tcp.SetWriteBuffer(int(session.MaxUnsent))
+	}
+}
 
 // unacknowledged cannot ask the kernel here, so it answers the most that it could hold.
-func unacknowledged(net.Conn) int64 { return 8 * maxUnsent }
+func unacknowledged(net.Conn) int64 { return int64(session.MaxUnsent) }
 
 func unsent(net.Conn) int64 { return 0 }
 
 func limitRetransmission(net.Conn, time.Duration) {}
+
+func backlog(net.Conn) time.Duration { return 0 }
+
+func useReno(net.Conn) {}

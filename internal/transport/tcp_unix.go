@@ -7,13 +7,15 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/steadycast/steadycast/internal/session"
 )
 
 // limitUnsent bounds what the kernel holds back, but not what it has in flight,
 // so the connection stays as fast as its path.
 func limitUnsent(conn net.Conn) {
 	withSocket(conn, func(fd int) {
-		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsent) // the viewer's gate is the backstop
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, int(session.MaxUnsent)) // the viewer's gate is the backstop
 	})
 }
 

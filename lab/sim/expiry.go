@@ -31,6 +31,14 @@ func (h *host) Unsent(id session.ID) bool {
 	return s != nil && s.Unsent() > 0
 }
 
+// Backlog implements feed.TCP.
+func (h *host) Backlog(id session.ID) time.Duration {
+	if s := h.socketOf(id); s != nil {
+		return s.Backlog()
+	}
+	return 0
+}
+
 // Expire implements feed.TCP.
 func (h *host) Expire(id session.ID, at units.Instant, lease time.Duration) {
 	s := h.socketOf(id)

@@ -56,8 +56,10 @@ func (s *Sender) Write(data []byte, mark bool) {
 // Unsent returns how many bytes have yet to leave for the first time.
 func (s *Sender) Unsent() int { return s.unsent }
 
-// Idle reports whether all that was written has been acknowledged.
-func (s *Sender) Idle() bool { return len(s.queue) == 0 }
+// Backlog returns how long they will take to, at a window each round trip.
+func (s *Sender) Backlog() time.Duration {
+	return s.rtt * time.Duration(s.unsent) / time.Duration(s.window.size*MSS)
+}
 
 // HoldsMarked reports whether something that was written with a mark is unacknowledged.
 func (s *Sender) HoldsMarked() bool {
