@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/units"
 )
 
 // Role is what a session is for.
@@ -90,6 +91,9 @@ type Terms struct {
 	// layer otherwise. Steered publishers and relays list them from Base upward.
 	Streams    []Stream
 	Extensions Extensions
+	// Framing is what each packet costs on the wire beyond Overhead. Left uncounted,
+	// it would make every link seem a few per cent narrower than it is.
+	Framing units.Bytes
 }
 
 // Format is one codec's payload types. Zero means not agreed. Parity (see

@@ -148,6 +148,9 @@ func (e *end) terms() session.Terms {
 	if t.Formats[media.VP8] = vp8; e.request.Role == session.Pull || e.socket != nil {
 		t.Formats[media.VP8].Parity = 0
 	}
+	if e.socket != nil {
+		t.Framing = session.WebSocketTerms().Framing
+	}
 	streams := map[session.Role]int{session.Watch: 1, session.Publish: e.request.Layers, session.Pull: media.MaxLayers}
 	for i := range uint32(streams[e.request.Role]) {
 		ssrc := e.flow<<4 + 2*i + 1
