@@ -22,6 +22,8 @@ type TCP interface {
 	// OverTCP reports whether a session is carried so just now.
 	OverTCP(id session.ID) bool
 	// Unsent reports whether some of what a session was sent has yet to leave for the first time.
+	// On a connection that has lost packets, so does what may have to leave again. To wait
+	// for that on all would add a round trip to each handover, and make a freeze of it.
 	Unsent(id session.ID) bool
 	// Backlog returns how long a packet that was sent now would wait for the congestion window.
 	Backlog(id session.ID) time.Duration

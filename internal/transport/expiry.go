@@ -40,7 +40,12 @@ func (e *Endpoint) Unsent(id session.ID) bool {
 		return false
 	}
 	e.outbox.settle()
-	return l.waiting.Load() > 0 || unsent(l.conn) > 0
+	if l.waiting.Load() > 0 || unsent(l.conn) > 0 {
+		return true
+	}
+	l.expiry.mu.Lock()
+	defer l.expiry.mu.Unlock()
+	return hasRetransmitted(l.conn) && l.expiry.holdsVideo()
 }
 
 // Backlog implements feed.TCP.

@@ -30,3 +30,5 @@ func backlog(net.Conn) time.Duration { return 0 }
 
 // useReno does nothing: macOS has no congestion control that paces.
 func useReno(net.Conn) {}
+
+func hasRetransmitted(net.Conn) bool { return false }

@@ -14,14 +14,22 @@ func unacknowledged(conn net.Conn) int64 { return queued(conn, unix.SIOCOUTQ) }
 func unsent(conn net.Conn) int64 { return queued(conn, unix.SIOCOUTQNSD) }
 
 // backlog returns how long those will take to leave, at a congestion window each round trip.
-func backlog(conn net.Conn) (wait time.Duration) {
+func backlog(conn net.Conn) time.Duration {
+	info := infoOf(conn)
+	window := max(int64(info.Snd_cwnd)*int64(info.Snd_mss), 1)
+	return time.Duration(int64(info.Rtt)*int64(info.Notsent_bytes)/window) * time.Microsecond
+}
+
+func hasRetransmitted(conn net.Conn) bool { return infoOf(conn).Total_retrans > 0 }
+
+// infoOf returns zeros for a connection that is closed.
+func infoOf(conn net.Conn) (info unix.TCPInfo) {
 	withSocket(conn, func(fd int) {
-		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			window := max(int64(info.Snd_cwnd)*int64(info.Snd_mss), 1)
-			wait = time.Duration(int64(info.Rtt)*int64(info.Notsent_bytes)/window) * time.Microsecond
+		if read, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			info = *read
 		}
 	})
-	return wait
+	return info
 }
 
 // useReno sets a connection's congestion control, whatever the host's default.
@@ -47,10 +55,9 @@ func queued(conn net.Conn, request uint) (bytes int64) {
 // limitRetransmission has the kernel drop the connection when the far end has
 // acknowledged nothing for about a lease.
 func limitRetransmission(conn net.Conn, lease time.Duration) {
+	info := infoOf(conn)
+	timeout := UserTimeout(lease, time.Duration(info.Rtt)*time.Microsecond, time.Duration(info.Rto)*time.Microsecond)
 	withSocket(conn, func(fd int) {
-		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			rtt, rto := time.Duration(info.Rtt)*time.Microsecond, time.Duration(info.Rto)*time.Microsecond
-			_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(UserTimeout(lease, rtt, rto).Milliseconds()))
-		}
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 	})
 }

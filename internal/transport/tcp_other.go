@@ -26,3 +26,5 @@ func limitRetransmission(net.Conn, time.Duration) {}
 func backlog(net.Conn) time.Duration { return 0 }
 
 func useReno(net.Conn) {}
+
+func hasRetransmitted(net.Conn) bool { return false }

@@ -28,7 +28,7 @@ func (h *host) OverTCP(id session.ID) bool { return h.socketOf(id) != nil }
 // Unsent implements feed.TCP.
 func (h *host) Unsent(id session.ID) bool {
 	s := h.socketOf(id)
-	return s != nil && s.Unsent() > 0
+	return s != nil && (s.Unsent() > 0 || s.lossy && s.HoldsMarked())
 }
 
 // Backlog implements feed.TCP.
