@@ -45,7 +45,7 @@ type packet struct {
 }
 
 // onWire runs the test again in a network namespace of its own, and there calls test.
-func onWire(t *testing.T, test func(*wire)) {
+func onWire(t *testing.T, test func(*wire), relayFlags ...string) {
 	if os.Getenv(builtIn) == "" {
 		runInNamespace(t)
 		return
@@ -54,7 +54,7 @@ func onWire(t *testing.T, test func(*wire)) {
 	w.do("ip", "link", "set", "lo", "up", "mtu", "1500")
 	var err error
 	w.relays, err = cluster.Start(t.Context(), cluster.Options{
-		Command: []string{filepath.Join(binaries, "steadycast")}, Relays: 2, Flags: []string{"--open", "--log-level=error"}, Log: os.Stderr,
+		Command: []string{filepath.Join(binaries, "steadycast")}, Relays: 2, Flags: append(relayFlags, "--open", "--log-level=error"), Log: os.Stderr,
 	})
 	must(t, err)
 	defer w.relays.Stop()
