@@ -39,7 +39,7 @@ func (d *deafness) habitual() bool { return d.last.Sub(d.first) >= habitAfter }
 // Deaf is Delayed for a relay that went on sending, and was late only in reading.
 // The link has then had no idle time to make up.
 func (f *Feed) Deaf(from, until units.Instant) {
-	f.pacer.awake = 1
+	f.duty.awake = 1
 	if !f.deafness.habitual() {
 		f.ledger.Doubt(from, until)
 	}

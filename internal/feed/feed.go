@@ -12,6 +12,7 @@ import (
 	"github.com/steadycast/steadycast/internal/probe"
 	"github.com/steadycast/steadycast/internal/ring"
 	"github.com/steadycast/steadycast/internal/selector"
+	"github.com/steadycast/steadycast/internal/send"
 	"github.com/steadycast/steadycast/internal/send/wayback"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
@@ -81,7 +82,8 @@ type Feed struct {
 	repairs  repairs
 	guard    guard
 	cover    cover
-	pacer    pacer
+	pacer    send.Pacer
+	duty     duty
 	asks     asks
 	outlook  outlook
 	shortage shortage
@@ -94,6 +96,7 @@ type Feed struct {
 	switched bool // and the new layer's first frame is not all sent
 	rtxSeq   uint16
 	lastSent units.Instant
+	drained  units.Instant // when a link that takes no more than its known rate will have served it
 	delayed  units.Instant // when the relay was last held up
 
 	proof        string
@@ -109,7 +112,7 @@ type Feed struct {
 
 // New returns a feed for a session that has just opened.
 func New(now units.Instant, c Config) *Feed {
-	f := &Feed{Config: c, gauge: path.NewGauge(), pacer: pacer{awake: 1}, stream: newStream(c.Camera), proofChecked: now}
+	f := &Feed{Config: c, gauge: path.NewGauge(), duty: duty{awake: 1}, stream: newStream(c.Camera), proofChecked: now}
 	if f.policy = f.near.policy.Start(c.Rand); c.Policy != nil {
 		f.policy = c.Policy(c.Rand)
 	}
@@ -217,7 +220,7 @@ func (f *Feed) receiveReport(now, arrived units.Instant, packet []byte) {
 	f.gauge.Take(now, arrived, room.samples)
 	f.lookBack(now, f.repairs.reported(room.samples))
 	f.guard.count(room.samples, &f.gauge, now.Sub(arrived))
-	f.pacer.reported(room.samples)
+	f.pacer.Reported(room.samples)
 	f.policy.Report(now, room.samples, &f.gauge)
 	f.decision.Next = now
 }
@@ -236,7 +239,7 @@ func (f *Feed) decide(now units.Instant) {
 	f.budgetTime(now)
 	f.decision = f.policy.Decide(now, v)
 	f.checkTime(now)
-	f.pacer.even = f.decision.Even
+	f.pacer.Even = f.decision.Even
 	f.planParity(now)
 	if f.Steered {
 		f.sendProof(now)

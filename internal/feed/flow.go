@@ -59,14 +59,14 @@ func (f *Feed) pace(now units.Instant, rate units.Bitrate) units.Bitrate {
 	switch l := f.stream.layer; {
 	case !stalling && f.overdrawn(now, rate):
 		return f.view.Ladder[l].Rate.Times(0.7)
-	case l == media.NoLayer || f.pacer.train.ID != 0: // a train would take our queue for the link's limit
+	case l == media.NoLayer || f.pacer.Train().ID != 0: // a train would take our queue for the link's limit
 		return rate
-	case stalling && f.guard.waited > 0 && f.linkIsLimit() && f.pacer.awake == 1:
+	case stalling && f.guard.waited > 0 && f.linkIsLimit() && f.duty.awake == 1:
 		// With reports unread, what overflowed the link could not be repaired in time.
 		return min(rate, max(f.capacity().Times(0.98), (f.view.Ladder[l].Rate+f.guard.rate).Times(1.1)))
 	case stalling:
 		// No faster than keeps up: a keyframe can jump a backlog here, but not on the link.
-		rate = max(rate, (f.view.Ladder[l].Rate + f.guard.rate).Times(keepUp/f.pacer.awakeAfter(now.Sub(f.delayed))))
+		rate = max(rate, (f.view.Ladder[l].Rate + f.guard.rate).Times(keepUp/f.duty.after(now.Sub(f.delayed))))
 	}
 	return f.hurried(now, rate)
 }

@@ -31,7 +31,7 @@ func (f *Feed) Moving(now units.Instant) {
 		return
 	}
 	f.move.heldUntil = now.Add(2*f.gauge.RTT + proofTime)
-	f.pacer.cut()
+	f.pacer.Cut()
 }
 
 // Moved says that the viewer's new address is proved. What is unacknowledged

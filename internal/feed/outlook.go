@@ -59,7 +59,7 @@ func (f *Feed) lookAhead(now units.Instant) {
 	}
 	rung, rate := &f.view.Ladder[s.layer], f.served(f.linkRate())
 	p, keyframeTakes := s.pending(), rate.TimeFor(onWire(rung.Keyframe))
-	linkFree := max(now.Add(f.queued(now)), f.pacer.drained)
+	linkFree := max(now.Add(f.queued(now)), f.drained)
 	whole := linkFree.Add(rate.TimeFor(onWire(s.restOfFrame(rung))))
 	spare := f.spare(p.Captured, whole)
 

@@ -113,12 +113,12 @@ func (f *Feed) write(now units.Instant, body []byte, sent path.Sent) units.Bytes
 
 // emit writes a packet that the pacer has let go.
 func (f *Feed) emit(now units.Instant, body []byte, sent path.Sent) units.Bytes {
-	sent.Train = f.pacer.train.ID
+	sent.Train = f.pacer.Train().ID
 	size := f.write(now, body, sent)
 	rate := f.linkRate()
-	f.pacer.sent(now, size, f.pace(now, rate))
+	f.pacer.Sent(now, size, f.pace(now, rate))
 	if f.decision.Tight {
-		f.pacer.drained = min(max(f.pacer.drained, now).Add(f.served(rate).TimeFor(size)), now.Add(maxGrowth))
+		f.drained = min(max(f.drained, now).Add(f.served(rate).TimeFor(size)), now.Add(maxGrowth))
 	}
 	return size
 }

@@ -98,7 +98,7 @@ func (f *Feed) parityEarned(now units.Instant) float64 {
 		return g.share
 	}
 	room := g.room.rate
-	if train := &f.pacer.train; train.ID != 0 && !f.pacer.loose {
+	if train := f.pacer.Train(); train.ID != 0 && !f.pacer.Loose() {
 		room = min(room, train.Rate-g.room.video)
 	}
 	waiting := f.stream.backlog(now) + max(0, f.queued(now)-2*f.gauge.Held())

@@ -25,18 +25,18 @@ func (f *Feed) send(now units.Instant) units.Instant {
 			return units.Never // only the viewer can renew it
 		}
 		if f.unvouched(now) {
-			f.pacer.cut()
+			f.pacer.Cut()
 			return now.Add(creditRetry)
 		}
 		if until := f.awaitMove(now); until > now {
 			return until
 		}
 		if until := f.blockedUntil(now); until > now {
-			f.pacer.cut()
+			f.pacer.Cut()
 			return min(until, f.knock(now))
 		}
 		if windowOpens > now {
-			f.pacer.cut()
+			f.pacer.Cut()
 			return windowOpens
 		}
 		if f.stream.switching() && f.stream.trySwitch(f.oldestKeyframe(now, oldest), f.decision.Urgent) && f.Steered {
@@ -47,7 +47,7 @@ func (f *Feed) send(now units.Instant) units.Instant {
 		if !held {
 			due = f.sendOne(now)
 		}
-		if due > now && (f.stream.broken() || f.shortage.on) && f.decision.Why != control.NoCamera && !held && f.pacer.train.ID == 0 {
+		if due > now && (f.stream.broken() || f.shortage.on) && f.decision.Why != control.NoCamera && !held && f.pacer.Train().ID == 0 {
 			due = min(due, f.knock(now))
 		}
 		if due > now {
@@ -68,23 +68,23 @@ func (f *Feed) knock(now units.Instant) units.Instant {
 // sendOne sends the packet whose turn it is and returns now, or returns when
 // there may be one.
 func (f *Feed) sendOne(now units.Instant) units.Instant {
-	inTrain := f.pacer.follow(now, f.decision.Train, f.Trains.Pressed())
+	inTrain := f.pacer.Follow(now, f.decision.Train, f.Trains.Pressed())
 	if inTrain && f.troubled(now) {
-		f.pacer.cut()
+		f.pacer.Cut()
 		inTrain = false
 	}
 	due := units.Never
-	if !f.pacer.owesPadding(now) || !f.canPad() {
+	if !f.pacer.OwesPadding(now) || !f.canPad() {
 		if n, lost := f.repairs.pending(); lost != nil {
 			p := f.video(lost)
-			if due = f.pacer.due(now, header+units.Bytes(len(p.Payload)), true); due <= now {
+			if due = f.pacer.Due(now, header+units.Bytes(len(p.Payload)), true); due <= now {
 				f.sendRepair(now, n, lost, p)
 				return now
 			}
 			return due
 		}
 		if f.owesParity(now) {
-			if due = f.pacer.due(now, header+wire.MaxPayload, true); due <= now {
+			if due = f.pacer.Due(now, header+wire.MaxPayload, true); due <= now {
 				f.sendParity(now)
 				return now
 			}
@@ -93,7 +93,7 @@ func (f *Feed) sendOne(now units.Instant) units.Instant {
 		if p := f.stream.pending(); p != nil {
 			if due = f.stream.heldUntil(p); due <= now {
 				hurry := f.spareFrame(now, p)
-				if due = f.pacer.due(now, header+units.Bytes(len(p.Payload)), true); due <= now || hurry {
+				if due = f.pacer.Due(now, header+units.Bytes(len(p.Payload)), true); due <= now || hurry {
 					f.sendVideo(now, p)
 					return now
 				}
@@ -104,12 +104,12 @@ func (f *Feed) sendOne(now units.Instant) units.Instant {
 	if !inTrain || !f.canPad() {
 		return due
 	}
-	if padding := f.pacer.due(now, f.pacer.train.Packet, false); padding > now {
+	if padding := f.pacer.Due(now, f.pacer.Train().Packet, false); padding > now {
 		return min(due, padding)
 	}
 	// Where parity is wanted at all, it makes better padding than zeros do.
 	if f.guard.share == 0 || !f.sendParity(now) {
-		f.sendPadding(now, f.pacer.train.Packet)
+		f.sendPadding(now, f.pacer.Train().Packet)
 	}
 	return now
 }
@@ -125,9 +125,9 @@ func (f *Feed) troubled(now units.Instant) bool {
 // Where frames always come with little time to spare, each would end the train, and no
 // probe would ever finish. It reports whether the frame should go ahead of its turn instead.
 func (f *Feed) spareFrame(now units.Instant, p *media.Packet) (hurry bool) {
-	rate := f.pacer.train.Rate
-	if f.pacer.train.Guard != 0 {
-		rate = f.pacer.train.Guard
+	rate := f.pacer.Train().Rate
+	if f.pacer.Train().Guard != 0 {
+		rate = f.pacer.Train().Guard
 	}
 	if rate == 0 {
 		return false
@@ -141,8 +141,8 @@ func (f *Feed) spareFrame(now units.Instant, p *media.Packet) (hurry bool) {
 	}
 	// Where parity stands in for repairs, a frame that waits is also one that goes unguarded.
 	exposed := f.guard.byChance() && f.stream.backlog(now) > f.guard.spare/3 && rate < f.guard.room.video+f.guard.rate
-	if late || exposed || p.Keyframe && (f.pacer.train.Loose || rate.TimeFor(rung.Keyframe) > longestFrame) {
-		f.pacer.cut()
+	if late || exposed || p.Keyframe && (f.pacer.Train().Loose || rate.TimeFor(rung.Keyframe) > longestFrame) {
+		f.pacer.Cut()
 	}
 	return false
 }

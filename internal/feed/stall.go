@@ -37,7 +37,7 @@ func (f *Feed) Doubt(from, until units.Instant) { f.ledger.Doubt(from, until) }
 // Delayed says that the relay was held up between from and until: the timing
 // of that span is not the link's doing, and probes can wait.
 func (f *Feed) Delayed(from, until units.Instant) {
-	f.pacer.stalled(f.delayed, from, until)
+	f.duty.stalled(f.delayed, from, until)
 	f.ledger.Doubt(from, until)
 	f.policy.Interrupt(from, until)
 	f.heldUp(from, until)
@@ -55,4 +55,25 @@ func (f *Feed) heldUp(from, until units.Instant) {
 // large flights cross its link within five round trips.
 func (f *Feed) MakeWay(now units.Instant) {
 	f.view.Handshake = now.Add(min(5*f.gauge.RTT+50*time.Millisecond, time.Second))
+}
+
+// duty is how much of the time a relay that keeps stalling runs. It must send that
+// much faster while it does, so that the link has work for the rest.
+type duty struct {
+	awake float64       // the share of the time that it ran, up to its last stall
+	slept time.Duration // in that stall
+}
+
+// stalled notes that the relay, having woken at woke, was held up again between from and until.
+func (d *duty) stalled(woke, from, until units.Instant) {
+	if from > woke {
+		d.awake = max(0.5, float64(from.Sub(woke))/float64(until.Sub(woke)))
+	}
+	d.slept = until.Sub(from)
+}
+
+// after returns the share of the time that the relay runs, once it has done so for
+// a while. If the stalls have ended, what made up for them would overflow a short queue.
+func (d *duty) after(ran time.Duration) float64 {
+	return max(d.awake, float64(ran)/float64(max(ran+d.slept, 1)))
 }

@@ -1,4 +1,5 @@
-package feed
+// Package send paces packets toward one peer, for a viewer's feed and a camera's uplink alike.
+package send
 
 import (
 	"time"
@@ -26,31 +27,32 @@ const (
 	longTrain, coarsest = 150 * time.Millisecond, 10 * time.Millisecond
 )
 
-// pacer decides when the next packet may leave.
+// Pacer decides when the next packet may leave.
 //
 // Ordinarily that is when the one before has had its time on the link. In a
 // train each packet waits for its own time instead. Its arrival is then a
 // straight line in its send time whatever the sizes, on a full link or an idle one.
-type pacer struct {
+//
+// The zero Pacer is ready to use.
+type Pacer struct {
+	// Even says that the link drops bursts, so each packet waits its turn.
+	Even bool
+
 	free      units.Instant // when the link will have served what was sent
-	drained   units.Instant // and when one that takes no more than its known rate will
-	awake     float64       // the share of the time that the relay ran, up to its last stall
-	slept     time.Duration // in that stall
 	clump     clump.Limit
 	lead      time.Duration // how far ahead of now the clump lets free run
 	train     probe.Order
 	slot      units.Instant // the end of the train's last packet's time
 	trainSent units.Bytes
 	lastSent  units.Instant
-	even      bool          // the link drops bursts, so each packet waits its turn
-	refilled  units.Instant // and so it does until then
+	refilled  units.Instant // the pace is even until then
 	loose     bool          // the train is being sent in clumps
 	coarse    bool          // it is long, and the relay is pressed
-	ended     path.TrainID  // was cut short by the feed
+	ended     path.TrainID  // was cut short by the sender
 }
 
-// follow takes up the order in force, and reports whether a train is running.
-func (p *pacer) follow(now units.Instant, order probe.Order, pressed bool) bool {
+// Follow takes up the order in force, and reports whether a train is running.
+func (p *Pacer) Follow(now units.Instant, order probe.Order, pressed bool) bool {
 	if order.ID == 0 || order.ID == p.ended || now >= order.Until {
 		p.leave()
 		return false
@@ -58,17 +60,23 @@ func (p *pacer) follow(now units.Instant, order probe.Order, pressed bool) bool 
 	if order.ID != p.train.ID {
 		p.slot, p.ended, p.trainSent = max(now, p.free), 0, 0
 		p.loose = order.Loose && p.clump.Bytes() >= looseClump
-		p.coarse = pressed && !p.even && order.Until.Sub(now) >= longTrain
+		p.coarse = pressed && !p.Even && order.Until.Sub(now) >= longTrain
 	}
 	if p.train = order; order.Size != 0 && p.trainSent >= order.Size {
-		p.cut()
+		p.Cut()
 		return false
 	}
 	return true
 }
 
-// cut ends the train.
-func (p *pacer) cut() {
+// Train returns the order being followed, which is zero outside a train.
+func (p *Pacer) Train() *probe.Order { return &p.train }
+
+// Loose reports whether the train's padding goes in clumps, and leaves the video its own pace.
+func (p *Pacer) Loose() bool { return p.loose }
+
+// Cut ends the train.
+func (p *Pacer) Cut() {
 	if p.train.ID != 0 {
 		p.ended = p.train.ID
 		p.leave()
@@ -77,17 +85,17 @@ func (p *pacer) cut() {
 
 // leave goes back to the ordinary pace. A guarded train may have left a policer's
 // bucket empty, so there are no bursts until it has had time to fill.
-func (p *pacer) leave() {
+func (p *Pacer) leave() {
 	if p.train.Guard != 0 {
 		p.free, p.refilled = p.lastSent.Add(burst), p.lastSent.Add(refill)
 	}
 	p.train = probe.Order{}
 }
 
-// due returns when a packet of that size may leave.
-func (p *pacer) due(now units.Instant, size units.Bytes, video bool) units.Instant {
+// Due returns when a packet of that size may leave.
+func (p *Pacer) Due(now units.Instant, size units.Bytes, video bool) units.Instant {
 	if p.train.ID == 0 || p.loose && video {
-		if p.free.Sub(now) < max(burst, p.lead) && !p.even && now >= p.refilled {
+		if p.free.Sub(now) < max(burst, p.lead) && !p.Even && now >= p.refilled {
 			return now
 		}
 		return p.free
@@ -106,22 +114,22 @@ func (p *pacer) due(now units.Instant, size units.Bytes, video bool) units.Insta
 }
 
 // grain returns how long a train's packets may wait for others to go with.
-func (p *pacer) grain() time.Duration {
+func (p *Pacer) grain() time.Duration {
 	if !p.coarse {
 		return 0
 	}
 	return min(p.train.Rate.TimeFor(p.clump.Bytes()), coarsest)
 }
 
-// sent records a packet, which outside a train is paced at rate.
-func (p *pacer) sent(now units.Instant, size units.Bytes, rate units.Bitrate) {
+// Sent records a packet, which outside a train is paced at rate.
+func (p *Pacer) Sent(now units.Instant, size units.Bytes, rate units.Bitrate) {
 	p.lastSent, p.trainSent = now, p.trainSent+size
 	if p.train.ID != 0 && p.loose {
 		p.slot = p.slot.Add(p.train.Rate.TimeFor(size))
 	}
 	if p.train.ID == 0 || p.loose {
 		from := now
-		if p.even {
+		if p.Even {
 			from = now.Add(-lateTimer) // or each late wake would come off the rate
 		}
 		p.free = max(p.free, from).Add(rate.TimeFor(size))
@@ -135,24 +143,8 @@ func (p *pacer) sent(now units.Instant, size units.Bytes, rate units.Bitrate) {
 	p.slot, p.free = max(p.slot.Add(p.train.Rate.TimeFor(size)), now.Add(-owed)), now
 }
 
-// stalled notes that the relay, having woken at woke, was held up again between
-// from and until. One that runs only part of the time must send that much faster
-// while it does, so that the link has work for the rest.
-func (p *pacer) stalled(woke, from, until units.Instant) {
-	if from > woke {
-		p.awake = max(0.5, float64(from.Sub(woke))/float64(until.Sub(woke)))
-	}
-	p.slept = until.Sub(from)
-}
-
-// awakeAfter returns the share of the time that the relay runs, once it has done so for
-// a while. If the stalls have ended, what made up for them would overflow a short queue.
-func (p *pacer) awakeAfter(ran time.Duration) float64 {
-	return max(p.awake, float64(ran)/float64(max(ran+p.slept, 1)))
-}
-
-// reported learns how large a clump the path takes.
-func (p *pacer) reported(samples []path.Sample) {
+// Reported learns how large a clump the path takes.
+func (p *Pacer) Reported(samples []path.Sample) {
 	for i := range samples {
 		switch s := &samples[i]; {
 		case s.Doubtful:
@@ -164,8 +156,8 @@ func (p *pacer) reported(samples []path.Sample) {
 	}
 }
 
-// owesPadding reports whether a guarded train has fallen a packet behind its
+// OwesPadding reports whether a guarded train has fallen a packet behind its
 // rate, which it makes up before the next silence.
-func (p *pacer) owesPadding(now units.Instant) bool {
+func (p *Pacer) OwesPadding(now units.Instant) bool {
 	return p.train.Guard != 0 && p.lastSent == now && p.slot.Add(p.train.Rate.TimeFor(p.train.Packet)) <= now
 }

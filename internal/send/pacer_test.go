@@ -1,4 +1,4 @@
-package feed
+package send
 
 import (
 	"testing"
@@ -11,12 +11,12 @@ import (
 func TestAnEvenPaceKeepsItsRateThoughEveryWakeIsLate(t *testing.T) {
 	const rate, size, late = 4200 * units.Kbps, 1250, time.Millisecond
 	start := units.Instant(time.Hour)
-	p, now, sent := pacer{even: true}, start, units.Bytes(0)
+	p, now, sent := Pacer{Even: true}, start, units.Bytes(0)
 	for ; now < start.Add(time.Second); sent += size {
-		if due := p.due(now, size, true); due > now {
+		if due := p.Due(now, size, true); due > now {
 			now = due.Add(late)
 		}
-		p.sent(now, size, rate)
+		p.Sent(now, size, rate)
 	}
 	if got := sent.Over(now.Sub(start)); got < rate.Times(0.99) || got > rate.Times(1.01) {
 		t.Errorf("sent at %v, want %v", got, rate)
@@ -38,14 +38,14 @@ func TestAPressedRelaySendsALongTrainInClumpsThatTheLinkHasTaken(t *testing.T) {
 		{"nor for a scout, which is too short", true, 20_000, 40 * ms, 40},
 	} {
 		start := units.Instant(time.Hour)
-		p, order := pacer{lastSent: start}, probe.Order{ID: 1, Rate: rate, Until: start.Add(tc.length + 1), Packet: size}
+		p, order := Pacer{lastSent: start}, probe.Order{ID: 1, Rate: rate, Until: start.Add(tc.length + 1), Packet: size}
 		if tc.harmless > 0 {
 			p.clump.Arrived(start, tc.harmless, 0)
 		}
 		wakes, packets := -1, 0
-		for now := start; p.follow(now, order, tc.pressed); now = p.due(now, size, false) {
-			for wakes++; p.due(now, size, false) <= now; packets++ {
-				p.sent(now, size, rate)
+		for now := start; p.Follow(now, order, tc.pressed); now = p.Due(now, size, false) {
+			for wakes++; p.Due(now, size, false) <= now; packets++ {
+				p.Sent(now, size, rate)
 			}
 		}
 		if wakes != tc.wakes || packets != int(tc.length/ms) {
