@@ -69,7 +69,27 @@ a=fmtp:106 profile-level-id=640028;packetization-mode=1
 a=ssrc:8 cname:x
 `
 	encoder = head + "a=group:BUNDLE 0 1\n" + credentials + "a=setup:passive\n" + opus + h264
+
+	// Our page asks for no video, and for its datagrams inside the audio.
+	page = head + "a=group:BUNDLE 0 1\n" + credentials + opus +
+		"m=application 9 UDP/DTLS/SCTP webrtc-datachannel\na=mid:1\na=x-steadycast-tunnel:VP8\n"
 )
+
+func TestAPageGetsATunnelForTheCodecsThatItNames(t *testing.T) {
+	for text, audio := range map[string]uint8{page: 111, strings.Replace(page, opus, "", 1): 0} {
+		offer, err := ParseOffer(text, session.Watch)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if f := offer.Terms.Formats; offer.Tunnel != (Tunnel{true, audio}) || f[media.VP8].Parity == 0 || f[media.H264].Media != 0 {
+			t.Errorf("agreed on %+v, and %+v", offer.Tunnel, f)
+		}
+		answer := offer.Answer(Party{Fingerprint: offer.Remote.Fingerprint, Candidates: []Candidate{{TCP: true}}})
+		if strings.Contains(answer, "a=sendonly") != (audio != 0) || strings.Contains(answer, "a=candidate") {
+			t.Errorf("want audio sent only if it is offered, and no ICE-TCP, in:\n%s", answer)
+		}
+	}
+}
 
 func TestOffersAreAnsweredInKind(t *testing.T) {
 	for _, tc := range []struct {
@@ -151,6 +171,9 @@ func TestABadOfferIsToldWhatIsWrong(t *testing.T) {
 		{strings.Replace(browserPublisher, "extmap:10", "extmap:20", 1), session.Publish, "by RID"},
 		{browserPublisher, session.Watch, "use the WHIP address"},
 		{browserViewer, session.Publish, "use the WHEP address"},
+		{page, session.Publish, "is for a viewer"},
+		{strings.Replace(page, "BUNDLE 0 1", "BUNDLE 0", 1), session.Watch, "bundled data channel"},
+		{strings.Replace(page, "tunnel:VP8", "tunnel:AV1", 1), session.Watch, "names neither"},
 	} {
 		if _, err := ParseOffer(tc.offer, tc.role); err == nil || !strings.Contains(err.Error(), tc.want) {
 			t.Errorf("got %v, want an error with %q", err, tc.want)

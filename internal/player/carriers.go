@@ -15,6 +15,8 @@ const (
 	patience = 10 * time.Second
 	// A carrier that brings control messages, and for this long none of the video that they speak of, is given up.
 	unfedFor = 3 * time.Second
+	// A relay greets every 100 ms, and an activation may echo a Pong that is up to 160 ms old.
+	greetingLasts = 120 * time.Millisecond
 )
 
 // carriers is the viewer's session.Shell. It makes each session out of the first
@@ -141,7 +143,7 @@ func (cs *carriers) openIfWorking(c *call, a *attempt) {
 	cs.network.works = a.carrier
 	cs.machine.Opened(cs.now, c.id, a.carrier.terms())
 	// An answer to a greeting that has just come saves the join a round trip.
-	if a.early != nil && cs.now.Sub(a.earlyAt) < session.StaleAfter {
+	if a.early != nil && cs.now.Sub(a.earlyAt) < greetingLasts {
 		cs.machine.Receive(cs.now, a.earlyAt, c.id, a.early)
 	}
 }

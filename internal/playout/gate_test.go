@@ -86,3 +86,17 @@ func TestASlowCamerasFramesComeToBeHeldAndShownEvenly(t *testing.T) {
 		}
 	}
 }
+
+func TestAFrameThatHasYetToBeDecodedIsLetGoSooner(t *testing.T) {
+	heldUntil := func(lead time.Duration) time.Duration {
+		r := watching(0)
+		r.Gate.Lead = lead
+		r.wait(250 * ms)
+		r.play(0, 1)
+		r.wait(time.Second)
+		return r.shownAt[1]
+	}
+	if sooner := heldUntil(0) - heldUntil(30*ms); sooner != 30*ms {
+		t.Errorf("it was let go %v sooner", sooner)
+	}
+}

@@ -44,7 +44,7 @@ type Stats struct {
 	Camera         string
 	Relay, Standby session.Address // empty while there is none
 	Session        session.ID      // the active one
-	// Answering and StandbyAnswering say that those relays' answers are not overdue.
+	// Answering says that the relay's answer is not overdue, and StandbyAnswering that the standby's has just come.
 	Answering, StandbyAnswering bool
 	Layer                       media.Layer        // of the last frame delivered
 	Why                         control.Why        // as the relay last said
@@ -115,7 +115,7 @@ func (v *Viewer) Stats() Stats {
 		stats.Relay, stats.Session, stats.RTT, stats.Answering = l.Relay, l.Session, l.RTT(), l.Answering(v.now)
 	}
 	if l := v.lines.Standby(); l != nil {
-		stats.Standby, stats.StandbyAnswering = l.Relay, l.Answering(v.now)
+		stats.Standby, stats.StandbyAnswering = l.Relay, l.Fresh(v.now)
 	}
 	return stats
 }

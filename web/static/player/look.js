@@ -24,6 +24,7 @@ export const STYLE = `
 
 /* No transition: an old frame must never look live. */
 #frame:not(.live, .unchecked) #picture { filter: grayscale(1) brightness(.45); }
+#frame[class=""] #picture { opacity: 0; }
 #stopped { display: grid; place-content: center; gap: 4px; padding: 0 8%; text-align: center; }
 #stopped b { font-size: clamp(13px, 2.6cqw, 24px); }
 #cause { color: #d5dbe3; font-size: clamp(11px, 1.7cqw, 15px); }
