@@ -49,6 +49,7 @@ func (e *Endpoint) receiveDTLS(from route, data []byte) {
 	path := e.routes[from]
 	if path == nil {
 		e.count.drop(Stranger, 1)
+		e.seekStray(from, data)
 		return
 	}
 	p := path.peer
@@ -62,6 +63,9 @@ func (e *Endpoint) receiveDTLS(from route, data []byte) {
 			e.count.drop(Forged, 1)
 			return
 		}
+	}
+	if n, ok := recordNumber(data); ok && path == p.path {
+		p.lastRecord = n
 	}
 	p.rouseDTLS()
 	if !p.dtls.feed(data) {

@@ -49,14 +49,15 @@ type peer struct {
 	local jsep.Party
 	ctx   context.Context // ends with the session
 
-	cancel  context.CancelFunc
-	began   units.Instant
-	paths   []*path
-	dtls    *pipe        // nil until there is a path
-	rouse   func()       // nil unless DTLS has dozed off
-	channel *sctp.Stream // nil until SCTP is up
-	early   []datagram   // SRTP that overtook the end of the handshake
-	caller  *caller      // nil for an accepted session
+	cancel     context.CancelFunc
+	began      units.Instant
+	paths      []*path
+	dtls       *pipe        // nil until there is a path
+	rouse      func()       // nil unless DTLS has dozed off
+	channel    *sctp.Stream // nil until SCTP is up
+	lastRecord uint64       // the number of the last DTLS record on its path
+	early      []datagram   // SRTP that overtook the end of the handshake
+	caller     *caller      // nil for an accepted session
 }
 
 // newParty draws the credentials for one end of a session.
