@@ -60,7 +60,11 @@ func (g *Gate) Advance(now units.Instant) units.Instant {
 	if g.inHand.deliver == nil {
 		return units.Never
 	}
-	if due := min(g.shownAt.Add(max(longestGap-g.Lead/2, g.interval+stretch)), g.inHand.Captured.Add(oldestHeld-g.Lead)); now < due {
+	oldest := oldestHeld - g.Lead
+	if g.interval > longestGap {
+		oldest -= 2 * g.Lead // a slow camera's every frame comes to be held that long, and one that is lost is a freeze
+	}
+	if due := min(g.shownAt.Add(max(longestGap-g.Lead/2, g.interval+stretch)), g.inHand.Captured.Add(oldest)); now < due {
 		return due
 	}
 	g.show(now)
