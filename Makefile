@@ -55,6 +55,7 @@ survey-limits:
 # Static binaries in dist/, each packed with the licence and deploy/.
 PLATFORMS := linux-amd64 linux-arm64 darwin-amd64 darwin-arm64
 release:
+	go test ./web/module/build
 	rm -rf dist && mkdir dist
 	for platform in $(PLATFORMS); do \
 		CGO_ENABLED=0 GOOS=$${platform%-*} GOARCH=$${platform#*-} go build -trimpath -ldflags=-s -o dist/steadycast ./cmd/steadycast && \

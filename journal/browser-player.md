@@ -1,5 +1,7 @@
 # The browser player
 
+*This was the JavaScript player, which [the Go viewer has replaced](one-viewer.md).*
+
 **Problem.** A page must keep the same promises as the Go viewer, with less to hold on to. It sees no packets,
 cannot stop the browser from acknowledging them, and its timers are slowed when its tab is hidden.
 

@@ -1,5 +1,7 @@
 # How much playout delay the browser player spends
 
+*This was the JavaScript player, which [the Go viewer has replaced](one-viewer.md).*
+
 **Problem.** A frame that has passed the gate waits in the browser's jitter buffer. Waiting smooths the
 picture and spends the 400 ms. There are two handles on it: the page's `jitterBufferTarget`, a least delay,
 and the playout-delay header extension, with which the relay can set a most.

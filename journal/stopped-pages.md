@@ -1,5 +1,7 @@
 # A page that has stopped
 
+*This was the JavaScript player. The page now [makes its own reports](one-viewer.md), which stop when it does, so the rule about Pings is gone.*
+
 **The problem.** After a rolling upgrade, an inspector who left our page was fed for up to 49 s more, beside whatever they watched next.
 
 **The cause** has two halves. Chromium 156 refuses the back/forward cache to our page while it watches (`notRestoredReasons` says `rtc` and

@@ -64,7 +64,7 @@ globalThis.watch = (url, token) => {
 };
 
 /** Publishes a busy canvas in three layers over WHIP, as any web page could. */
-globalThis.publish = async (url, token, mimeType) => {
+globalThis.publish = async (url, token, mimeType, framesPerSecond = 30) => {
   const canvas = Object.assign(document.createElement('canvas'), { width: 1280, height: 720 });
   const pen = canvas.getContext('2d');
   setInterval(() => {
@@ -72,7 +72,7 @@ globalThis.publish = async (url, token, mimeType) => {
       pen.fillStyle = `hsl(${360 * Math.random()} 40% 50%)`;
       pen.fillRect(1280 * Math.random(), 720 * Math.random(), 40, 40);
     }
-  }, 1000 / 30);
+  }, 1000 / framesPerSecond);
   const connection = new RTCPeerConnection();
   const transceiver = connection.addTransceiver(canvas.captureStream().getVideoTracks()[0], {
     direction: 'sendonly',
