@@ -7,6 +7,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
 )
 
 // tunnelAttribute asks for a Tunnel, and names the codecs that the page can decode.
@@ -25,6 +26,15 @@ type Tunnel struct {
 	Audio uint8
 }
 
+// framing returns what the tunnel adds to a packet, beyond what SRTP would have.
+func (t Tunnel) framing() units.Bytes {
+	const rtpHeader, dtlsHeader, sctpHeaders = 12, 13 + 8, 12 + 16 // DTLS's tag takes the place of SRTP's
+	if t.Audio != 0 {
+		return rtpHeader
+	}
+	return dtlsHeader + sctpHeaders
+}
+
 // agreeToTunnel takes an offer that has a data channel, perhaps audio, and no video.
 func (o *Offer) agreeToTunnel(codecs string) error {
 	if o.role != session.Watch || !slices.ContainsFunc(o.sections, func(s section) bool { return s.isDataChannel() && o.bundled(s) }) {
@@ -36,6 +46,7 @@ func (o *Offer) agreeToTunnel(codecs string) error {
 			o.Tunnel.Audio, o.audio = payloadType(s.Formats[0]), i
 		}
 	}
+	o.Terms.Framing = o.Tunnel.framing()
 	for codec := range media.Codec(media.Codecs) {
 		if !slices.Contains(strings.Fields(strings.ToUpper(codecs)), codec.String()) {
 			o.Terms.Formats[codec] = session.Format{}
