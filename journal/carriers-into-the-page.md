@@ -1,0 +1,1 @@
+# Carriers into the page
