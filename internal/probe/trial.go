@@ -233,6 +233,12 @@ func (t *Trial) start(now units.Instant, c Conditions, id path.TrainID) {
 	// Newcomers who share a queue would overflow it with their drains. So once a
 	// scout has seemed to rise, a drain waits for one at its own speed that does not.
 	unproved := goal > reach(g.Lag) || t.Deep && t.rises > 0
+	// One noisy scout can make a link seem to have grown. If it has not, a long train on a long
+	// path overshoots its old limit by far before any report can stop it, so a second must agree.
+	// A policer has no queue to overshoot into.
+	if t.surprising() && !t.Audit && !t.Question.Policed && t.Limit.TimeFor((goal-t.Limit).In(g.Lag)) > 3*c.Budget {
+		unproved = true
+	}
 	t.running, t.cut = true, false
 	t.trains++
 	if now.Sub(t.train.Until) > g.Lag+atOnce {
