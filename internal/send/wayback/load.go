@@ -26,6 +26,11 @@ func hold(at units.Instant, rate units.Bitrate, length time.Duration) load {
 	return load{clump: max(rate.In(markerEvery), 2*markerSize), from: at, until: at.Add(length)}
 }
 
+// again returns the same load, for a later time.
+func (l *load) again(at units.Instant) load {
+	return load{clump: l.clump, from: at, until: at.Add(l.until.Sub(l.from))}
+}
+
 func (l *load) isBurst() bool { return l.from == l.until }
 
 // packets returns how a clump is cut up. A burst must be enough packets to time.

@@ -1,14 +1,22 @@
 package wayback
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/units"
 )
 
-// Markers are small packets at an even pace, under 100 kbps in all, which sample the queue.
+// Markers are small packets, under 100 kbps in all, which sample the queue.
 const markerSize, markerEvery = units.Bytes(68), 6 * time.Millisecond
+
+// markerGap returns the wait after the nth marker: markerEvery on average, but never in step
+// with a link that delivers in batches, which would round every delay alike.
+func markerGap(n int) time.Duration {
+	_, part := math.Modf(float64(n) * math.Phi)
+	return time.Duration((0.5 + part) * float64(markerEvery))
+}
 
 // markers are those of one test that have arrived. A test's time limit bounds them.
 type markers []marker

@@ -26,6 +26,8 @@ const (
 	holdShare, fastestHold, holdLoss = 0.5, 12 * units.Mbps, 0.04
 	// A test that fails is repeated after firstRetry, and then half as often each time.
 	firstRetry, lastRetry = 500 * time.Millisecond, 32 * time.Second
+	// mostDoubts bounds how long a link that was full must prove that it no longer is.
+	mostDoubts = 3
 	// patience ends a test whose reports do not come.
 	patience = 2 * time.Second
 )
@@ -40,18 +42,24 @@ const (
 // A burst shows only the narrowest link, and a faster one may be full. So next comes a hold: a
 // rate that the narrowest link has room for, kept up for a round trip. It must raise no queue.
 type queueTest struct {
-	running bool
-	noise   time.Duration // the link's, which the bursts must not add to
-	beside  units.Bitrate // the video and the markers
-	load    load
-	markers markers
-	markAt  units.Instant
-	calm    units.Instant // since when the last burst has been gone
+	running   bool
+	noise     time.Duration // the link's, which the bursts must not add to
+	beside    units.Bitrate // the video and the markers
+	load      load
+	markers   markers
+	marked    int
+	markAt    units.Instant
+	calm      units.Instant // since when the last burst has been gone
+	queueless bool          // no burst raised a queue
+	holds     int
 
 	reported units.Instant // when the newest packet that was reported left
 	retryAt  units.Instant
 	retry    time.Duration
 	fastest  units.Bitrate // that a hold may be, once one has overflowed
+	// doubts is how many more holds must pass, for those that raised a queue. A test that
+	// is repeated often enough would otherwise pass by chance.
+	doubts int
 }
 
 // outcome is how a step of the test stands.
@@ -75,7 +83,7 @@ func (t *queueTest) begin(now units.Instant, noise time.Duration, video units.Bi
 
 func (t *queueTest) end(now units.Instant, how outcome) {
 	retry := min(max(2*t.retry, firstRetry), lastRetry)
-	if *t = (queueTest{fastest: t.fastest}); how == failed {
+	if *t = (queueTest{fastest: t.fastest, doubts: t.doubts}); how == failed {
 		t.retry, t.retryAt = retry, now.Add(retry)
 	}
 }
@@ -95,7 +103,7 @@ func (t *queueTest) send(now units.Instant, pad func(units.Bytes)) units.Instant
 				pad(size)
 			}
 		}
-		t.markAt = now.Add(markerEvery)
+		t.marked, t.markAt = t.marked+1, now.Add(markerGap(t.marked))
 	}
 	return t.markAt
 }
@@ -127,7 +135,7 @@ func (t *queueTest) judge(now units.Instant, g *path.Gauge, highest time.Duratio
 	if t.load.isBurst() {
 		how = t.judgeBurst(now, g.RTT, highest)
 	} else {
-		how = t.judgeHold()
+		how = t.judgeHold(now)
 	}
 	if how != pending {
 		t.end(now, how)
@@ -171,22 +179,35 @@ func (t *queueTest) judgeBurst(now units.Instant, rtt, highest time.Duration) ou
 	if !t.markers.within(doubt, before, gone, soon) || !t.markers.within(doubt, before, soon, soon.Add(window)) {
 		return failed
 	}
+	t.queueless = !seen
 	t.calm, *b = soon, hold(now, room, holdFor)
 	return pending
 }
 
-func (t *queueTest) judgeHold() outcome {
+func (t *queueTest) judgeHold(now units.Instant) outcome {
 	h := &t.load
-	if h.lostOver(holdLoss) {
-		// A policer with a deep bucket passes any burst, and shows its rate only now.
-		t.fastest = h.through().Over(h.until.Sub(h.from)).Times(holdShare)
+	before, heard := t.markers.level(t.calm, h.from)
+	during, heardDuring := t.markers.level(h.from.Add(h.until.Sub(h.from)/2), h.until)
+	switch rise := during - before; {
+	case !heard || !heardDuring || rise.Abs() > t.leastDoubt():
+		t.doubts = min(t.doubts+1, mostDoubts)
+		return failed
+	case h.lostOver(holdLoss):
+		if t.queueless { // a policer with a deep bucket passes any burst, and shows its rate only now
+			t.fastest = h.through().Over(h.until.Sub(h.from)).Times(holdShare)
+		}
+		return failed
+	case rise > t.leastDoubt()/2: // too close to call
+	case t.doubts > 0:
+		t.doubts--
+	default:
+		return passed
+	}
+	if t.holds++; t.holds > 2*mostDoubts {
 		return failed
 	}
-	before, ok := t.markers.level(t.calm, h.from)
-	if !ok || !t.markers.within(t.leastDoubt(), before, h.from.Add(h.until.Sub(h.from)/2), h.until) {
-		return failed
-	}
-	return passed
+	t.calm, t.markers, t.load = now, nil, h.again(now.Add(2*window))
+	return pending
 }
 
 // leastDoubt is how far two levels can differ by jitter alone.
