@@ -19,6 +19,9 @@ import (
 	"github.com/steadycast/steadycast/internal/units"
 )
 
+// aftermath is how long a link that was congested is left to settle.
+const aftermath = 700 * time.Millisecond
+
 // Estimator turns one peer's reports into a target rate, and says what padding
 // would improve it. Make one with NewEstimator.
 type Estimator struct {
@@ -27,6 +30,7 @@ type Estimator struct {
 	capacity capacity.Estimator
 	estimate capacity.Estimate // as of the last Target
 	prober   prober
+	calm     units.Instant // when it may ask again, after congestion
 }
 
 // NewEstimator returns an Estimator that knows nothing of its link yet.
@@ -66,6 +70,7 @@ func (e *Estimator) Report(now units.Instant, samples []path.Sample, g *path.Gau
 	}
 	if e.rate.report(e.detector.Usage(), g); e.rate.congested {
 		e.capacity.Congested(now, e.rate.served, g)
+		e.calm = now.Add(aftermath)
 	}
 }
 
@@ -91,7 +96,7 @@ func (e *Estimator) Probe(now units.Instant, g *path.Gauge, sending units.Bitrat
 	q := probe.Question{Sending: sending, Spare: spare}
 	for _, b := range bands {
 		edge := capacity.Edge{From: b.From.Times(1 / selector.Share), To: b.To.Times(1 / selector.Share)}
-		if e.estimate.Straddles(edge) && !e.rate.congested {
+		if e.estimate.Straddles(edge) && now >= e.calm {
 			q.Edge = edge
 			if q.Nearest.From == 0 {
 				q.Nearest = edge

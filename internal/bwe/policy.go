@@ -46,9 +46,9 @@ func NewPolicy(random *rand.Rand, c capacity.Estimator) *Policy {
 
 // Decide is called after each report, and at the last Decision's Next.
 func (p *Policy) Decide(now units.Instant, v *old.View) old.Decision {
-	overhead := roughness(v.Gauge)
+	overhead, standing := roughness(v.Gauge), max(0, v.Gauge.Standing-v.Gauge.Margin())
 	for l := range p.needs {
-		p.needs[l] = selector.NeedOf(&v.Ladder[l], overhead, v.KeyframeRoom[l])
+		p.needs[l] = selector.NeedOf(&v.Ladder[l], overhead, v.KeyframeRoom[l]-standing)
 	}
 	layer := p.needs.Highest(min(p.selector.Layer(), v.Cap))
 	if layer == media.NoLayer {
@@ -110,10 +110,17 @@ func (p *Policy) probe(now units.Instant, v *old.View, in *selector.Input) probe
 		}
 	}
 	spare := v.Spare
-	if due := v.KeyframeDue.Sub(now); v.Measuring || p.estimate.Limited && due > 0 && due < v.Gauge.Lag+time.Second {
+	if due := v.KeyframeDue.Sub(now); v.Measuring || p.tight(v, layer) && due > 0 && due < v.Gauge.Lag+time.Second {
 		spare = 0 // a probe's queue would spoil the measurement, or make that keyframe late
 	}
 	return p.Probe(now, v.Gauge, need.Wire, spare, bands[:]...)
+}
+
+// tight reports whether a layer's keyframe has no time to wait behind a probe.
+func (p *Policy) tight(v *old.View, l media.Layer) bool {
+	const probed, frozen = 60 * time.Millisecond, 160 * time.Millisecond
+	e := &p.estimate
+	return e.Limited && e.Likely > 0 && e.Likely.TimeFor(v.Ladder[l].Keyframe)+probed > min(v.KeyframeRoom[l], frozen)
 }
 
 // pace keeps the queue at the relay, where a late frame can still be dropped.

@@ -124,7 +124,7 @@ func (b *Bounds) weigh(now units.Instant, g *path.Gauge) {
 		return
 	case slowed || e.Limited && slope > stderr && agree(through, e.Likely, stderr/(1+slope)) && sent > e.Likely.Times(2):
 		b.slowedTo(now, through, stderr/(1+slope))
-		if !e.Policed {
+		if slowed && !e.Policed && b.before.Limited && agree(through, b.before.Likely, 0) { // once may be a lump of jitter
 			e.Searched = Unbounded
 		}
 	case !e.Limited:
@@ -177,8 +177,8 @@ func (b *Bounds) measureBucket(served units.Bitrate, g *path.Gauge) {
 	if !c.overflowing(g) {
 		ahead = min(ahead, served.In(deepestShaper))
 	}
-	if ahead < e.Bucket/4 && !e.Policed && b.video < served/2 {
-		e.Bucket = 0 // with so little video it would have been full
+	if ahead < b.before.Bucket/4 && !e.Policed && b.video < served/2 {
+		e.Bucket = b.before.Bucket * 3 / 4 // with so little video it should have been full
 	}
 	if ahead > packet {
 		e.Bucket = max(e.Bucket, ahead+packet)
@@ -218,7 +218,7 @@ func (b *Bounds) limit(now units.Instant, rate units.Bitrate, stderr float64) {
 // bound takes a rate that the link has just been found not to carry.
 func (b *Bounds) bound(now units.Instant, rate units.Bitrate) {
 	e := &b.known
-	if rate.Times(1+unnoticed) < b.proved || b.limitSince == 0 {
+	if rate < b.proved && (!e.Policed || rate.Times(1+2*unnoticed) < b.proved) || b.limitSince == 0 {
 		b.limitSince, b.proved = now, 0
 	}
 	if e.High, b.highAt = rate, now; e.Low > e.High {
@@ -235,9 +235,9 @@ func (b *Bounds) Congested(now units.Instant, served units.Bitrate, g *path.Gaug
 	}
 	e.Low, b.before.Low, b.widestAt = 0, 0, 0
 	if !e.Limited || !agree(served, e.Likely, congestedError) {
-		e.Likely, e.Limited = served, false
+		e.Likely, e.Limited = served, g.Loss.Overflowing() || g.Busy.For > 2*shortestProof
+		b.variance = congestedError * congestedError
 	}
-	b.bound(now, served.Times(1+confidence*congestedError))
 	if !e.Policed && !e.Shallow && g.Loss.Overflowing() && g.Queue+g.Standing < g.Margin() {
 		e.Shallow, e.Searched = true, 0 // or a policer has come into sight, which a search will tell
 	}

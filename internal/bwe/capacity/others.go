@@ -50,7 +50,7 @@ func (o *others) add(s *path.Sample, g *path.Gauge) {
 		return
 	}
 	stood := 0.0
-	if o.queue/o.packets > leastStanding+4*g.Noise && g.Loss.Recent() < 0.2 {
+	if o.queue/o.packets > leastStanding+4*g.Noise && g.Loss.Recent() < 0.1 {
 		stood = 1
 	}
 	o.occupancy += (stood - o.occupancy) * float64(step) / float64(occupancyMemory)

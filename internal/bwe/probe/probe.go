@@ -60,8 +60,10 @@ type Prober struct {
 	sent, lost, through units.Bytes
 	done                bool
 
-	excess    units.Bytes // beyond the video, that the next may send
-	shortfall float64     // by which the sender last failed to reach a cluster's rate
+	excess    units.Bytes   // beyond the video, that the next may send
+	shortfall float64       // by which the sender last failed to reach a cluster's rate
+	bearable  time.Duration // the queue that it may build
+	budget    budget
 	rest      time.Duration
 	next      units.Instant
 }
@@ -108,9 +110,9 @@ func (p *Prober) Advance(now units.Instant, q Question, e *capacity.Estimate, g 
 		}
 		p.conclude(now, q, e, g)
 	}
-	if q.Edge == (capacity.Edge{}) {
+	if affordable := p.budget.allows(now, q.Sending); q.Edge == (capacity.Edge{}) {
 		p.excess = 0
-	} else if now >= p.next && g.Queue < g.Usual()+g.Margin()/2 && q.Spare > harmless/growth {
+	} else if (affordable || p.excess != 0) && now >= p.next && g.Queue < g.Usual()+g.Margin()/2 && q.Spare > harmless/growth {
 		p.begin(now, q, e, g)
 	}
 	return p.cluster
@@ -167,9 +169,9 @@ func (p *Prober) begin(now units.Instant, q Question, e *capacity.Estimate, g *p
 	}
 
 	// The video gets through, so the link is at least that fast.
-	budget := min(harmless, q.Spare/2)
-	p.excess = max(p.excess, max(q.Sending, e.Low).In(budget))
-	bearable := max(rate-q.Sending, 1).TimeFor(p.excess)
+	p.bearable = min(harmless, q.Spare/2)
+	p.excess = max(p.excess, max(q.Sending, e.Low).In(p.bearable))
+	bearable := max(rate-max(q.Sending, e.Low), 1).TimeFor(p.excess)
 	if p.final = bearable >= length || e.Policed; !p.final {
 		length = bearable
 	}
@@ -191,7 +193,9 @@ func (p *Prober) overflowed(e *capacity.Estimate) bool {
 
 // conclude sizes the next cluster by the queue that this one built.
 func (p *Prober) conclude(now units.Instant, q Question, e *capacity.Estimate, g *path.Gauge) {
-	sent := max(p.cluster.Rate-q.Sending, 0).In(p.cluster.Rate.TimeFor(p.sent))
+	lasted := p.cluster.Rate.TimeFor(p.sent)
+	p.budget.spend(now, max(p.cluster.Rate-q.Sending, 0).In(lasted))
+	sent := max(p.cluster.Rate-max(q.Sending, e.Low), 0).In(lasted)
 	if took := p.heard.Sub(p.first); took >= shortest/2 {
 		p.shortfall = min(max(0, float64(p.cluster.Rate)/float64(p.sent.Over(took))-1), 0.5)
 	}
@@ -199,10 +203,13 @@ func (p *Prober) conclude(now units.Instant, q Question, e *capacity.Estimate, g
 	if e.Limited && p.cluster.Rate > e.Likely {
 		rise = max(p.queue-p.usual, harmless/2) // most likely it still ends there, and noise has hidden that
 	}
+	if p.through == 0 {
+		rise = harmless // nothing was timed
+	}
 	if p.overflowed(e) {
 		rise = 2 * harmless
 	}
-	p.cluster, p.excess = Cluster{}, sent*units.Bytes(harmless)/units.Bytes(rise)
+	p.cluster, p.excess = Cluster{}, max(sent*units.Bytes(p.bearable)/units.Bytes(rise), 1)
 	switch {
 	case !e.Straddles(p.asked):
 		p.rest = 0

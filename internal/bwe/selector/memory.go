@@ -10,7 +10,7 @@ import (
 
 const (
 	// firstWait follows a layer's first failure, and grows with each further one.
-	firstWait = 1500 * time.Millisecond
+	firstWait = 3000 * time.Millisecond
 	// longestWait leaves time, after a real recovery, to be on target in 30 s.
 	longestWait = 17 * time.Second
 	// forgiveAfter is how long a layer must hold to have been worth taking. What

@@ -82,7 +82,8 @@ func (s *Selector) Select(now units.Instant, in *Input, random *rand.Rand) media
 
 	if behind < starving {
 		s.fed = now
-	} else {
+	}
+	if behind > 0.02 {
 		s.memory.troubled(now)
 	}
 
