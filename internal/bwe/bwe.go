@@ -94,12 +94,15 @@ func (e *Estimator) Searching() bool { return e.prober.Searching() }
 // The video is sending on the wire, and its frames have so much time to spare.
 func (e *Estimator) Probe(now units.Instant, g *path.Gauge, sending units.Bitrate, spare time.Duration, bands ...selector.Band) probe.Cluster {
 	q := probe.Question{Sending: sending, Spare: spare}
-	for _, b := range bands {
+	for i, b := range bands {
 		edge := capacity.Edge{From: b.From.Times(1 / selector.Share), To: b.To.Times(1 / selector.Share)}
 		if e.estimate.Straddles(edge) && now >= e.calm {
 			q.Edge = edge
 			if q.Nearest.From == 0 {
 				q.Nearest = edge
+			}
+			if q.Pressing = i == 0 && e.rate.ceiling < edge.To; q.Pressing {
+				break
 			}
 		}
 	}

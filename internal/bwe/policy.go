@@ -134,6 +134,8 @@ func (p *Policy) pace(v *old.View, d *old.Decision) {
 		d.Pace, d.Tight, d.Shared = wire.Times(1.5), true, true // a queue that is nearly full drops bursts
 	case e.Policed:
 		d.Pace = max(e.Likely.Times(0.97), wire.Times(1.05)) // the bucket may be empty
+	case e.Limited && e.Likely < wire.Times(1.4) && v.Gauge.Loss.Seen() > 0.005:
+		d.Pace, d.Even = wire.Times(1.1), true // CoDel drops from the least queue that a keyframe makes
 	case e.Limited:
 		d.Pace = max(e.Likely, wire.Times(1.1))
 	default:

@@ -48,9 +48,7 @@ func (c *rateController) report(usage gcc.Usage, g *path.Gauge) {
 
 // target returns the rate for a flow that needs so much to go on as it is.
 func (c *rateController) target(e *capacity.Estimate, needs units.Bitrate) units.Bitrate {
-	if c.ceiling == 0 || e.High < c.ceiling || e.Low.Times(1.02) > c.ceiling {
-		c.ceiling = e.High
-	}
+	c.ceiling = max(min(cmp.Or(c.ceiling, e.High), e.High), e.Low.Times(1.02))
 	// Until GCC says otherwise, what is being sent gets through, whatever else is believed.
 	target := min(max(needs, e.Low.Times(gcc.Beta)), max(c.ceiling.Times(gcc.Beta), needs.Times(0.9)))
 	if !c.congested {

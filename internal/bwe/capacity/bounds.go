@@ -25,6 +25,8 @@ const (
 	unnoticed = 0.05
 	// deepestShaper is the most that a bucket with a queue lets through. More is a radio's own unevenness.
 	deepestShaper = 120 * time.Millisecond
+	// shallowestPolicer tells its bucket from a queue of a packet or two.
+	shallowestPolicer = 25 * time.Millisecond
 	// shortestProof keeps a burst that a small bucket has let through from passing for a rate.
 	shortestProof = 120 * time.Millisecond
 	// elasticShare is how much of a link may be counted on beside TCP. 85% of it is about half.
@@ -102,7 +104,7 @@ func (b *Bounds) weigh(now units.Instant, g *path.Gauge) {
 		if overload > significance*stderr {
 			b.others.widest = sent.Times(1 / (1 + overload))
 			whole, stderr := b.whole.with(max(sent-b.video, sent/2), overload, stderr)
-			b.limit(now, whole.Times(elasticShare), stderr)
+			b.limit(now, whole.Times(elasticShare), stderr/4) // a wide range of shares will do, and each cluster may cost a packet
 			e.Low, b.lowAt = whole.Times(elasticShare*(1-stderr)), now
 			return
 		}
@@ -110,9 +112,10 @@ func (b *Bounds) weigh(now units.Instant, g *path.Gauge) {
 	switch {
 	case served != 0 && spread < 1.0/(2*significance) && served.Times(1+significance*spread) < sent:
 		b.slowedTo(now, served, spread)
-		b.measureBucket(served, g)
-		unqueued := overflowing && c.busy.queue < c.ahead+g.Margin()
-		if e.Policed, e.Shallow = unqueued && e.Bucket > 0, unqueued && e.Bucket == 0; unqueued && spread < unnoticed/3 {
+		unqueued := overflowing && c.busy.queue < c.ahead+3*leastQueue+2*g.Noise
+		b.measureBucket(served, spread, unqueued, g)
+		e.Policed = unqueued && e.Bucket > served.In(shallowestPolicer)
+		if e.Shallow = unqueued && !e.Policed; unqueued && spread < unnoticed/3 {
 			e.Low = b.before.Low
 			b.prove(now, served.Times(1-confidence*spread))
 		}
@@ -169,19 +172,20 @@ func agree(a, b units.Bitrate, stderr float64) bool {
 
 // measureBucket finds how much passed ahead of the link's rate before it became busy.
 // A bucket may not have been full, so the most that was ever seen counts.
-func (b *Bounds) measureBucket(served units.Bitrate, g *path.Gauge) {
+func (b *Bounds) measureBucket(served units.Bitrate, stderr float64, drops bool, g *path.Gauge) {
 	const packet = 1500
 	c, e := &b.cluster, &b.known
-	ahead := max(c.aheadOf(served, c.start), c.aheadOf(served, b.rested))
+	most := served.Times(1 + stderr)
+	ahead := max(c.aheadOf(most, c.start), c.aheadOf(most, b.rested))
 	ahead -= packet + served.In(leastQueue+3*g.Noise) // that much is in a plain queue before it shows
-	if !c.overflowing(g) {
-		ahead = min(ahead, served.In(deepestShaper))
-	}
-	if ahead < b.before.Bucket/4 && !e.Policed && b.video < served/2 {
-		e.Bucket = b.before.Bucket * 3 / 4 // with so little video it should have been full
+	if e.Bucket = b.before.Bucket; ahead < e.Bucket/2 && b.video < served/2 && c.start == b.rested {
+		e.Bucket = e.Bucket * 3 / 4 // with so little video it should have been full
 	}
 	if ahead > packet {
 		e.Bucket = max(e.Bucket, ahead+packet)
+	}
+	if !drops {
+		e.Bucket = min(e.Bucket, served.In(deepestShaper))
 	}
 	e.Searched = Unbounded
 }
@@ -209,7 +213,7 @@ func (b *Bounds) limit(now units.Instant, rate units.Bitrate, stderr float64) {
 		e.Likely = before.Likely + (rate - before.Likely).Times(weight)
 		b.variance = min(b.variance*1.05, variance)
 	} else {
-		e.Likely, b.variance = rate, variance
+		e.Likely, b.variance = rate.Times(1-min(stderr, 0.2)/2), variance
 	}
 	e.Limited = true
 	b.bound(now, rate.Times(1+confidence*stderr))

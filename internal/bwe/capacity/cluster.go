@@ -39,12 +39,12 @@ type mark struct {
 // packets or dropping them. Only then do they arrive at the link's own rate: a
 // token bucket lets the start of a cluster through as fast as it comes.
 type busy struct {
-	began     mark
-	from, to  time.Duration // arrivals
-	queue     time.Duration // of the last of them
-	delivered units.Bytes
-	lost      units.Bytes
-	service   line // arrival time on megabits delivered
+	began         mark
+	from, to      time.Duration // arrivals
+	queue         time.Duration // of the last of them
+	delivered     units.Bytes
+	through, lost units.Bytes
+	service       line // arrival time on megabits delivered
 	// debt is how many more packets must arrive before the losses are forgotten.
 	debt              int
 	runs, packets     float64
@@ -97,10 +97,11 @@ func (b *busy) add(s *path.Sample) {
 		return
 	}
 	if b.service.n == 0 {
-		b.from, b.delivered, b.lost = s.Arrived, 0, 0
+		b.from, b.delivered = s.Arrived, 0
 	} else {
 		b.delivered += units.Bytes(s.Size)
 	}
+	b.through += units.Bytes(s.Size)
 	b.to, b.queue, b.debt, b.inRun = s.Arrived, s.Queue, max(b.debt-1, 0), false
 	b.service.add(float64(b.delivered)*8/1e6, (s.Arrived - b.from).Seconds())
 }
@@ -112,7 +113,7 @@ func (c *cluster) rate() units.Bitrate { return c.bytes.Over(c.length()) }
 // overflowing reports whether the link is dropping more of the cluster than chance would.
 func (c *cluster) overflowing(g *path.Gauge) bool {
 	b := &c.busy
-	return b.debt > 0 && (b.overflowed || g.Loss.Unusual(b.runs, b.packets) || b.runs >= 3 && b.lost > 4*b.delivered)
+	return b.debt > 0 && (b.overflowed || g.Loss.Unusual(b.runs, b.packets) || b.runs >= 3 && b.lost > 4*b.through)
 }
 
 // served returns the rate at which the busy end of the cluster arrived, and its
@@ -120,14 +121,14 @@ func (c *cluster) overflowing(g *path.Gauge) bool {
 func (c *cluster) served(g *path.Gauge) (rate units.Bitrate, stderr float64) {
 	b := &c.busy
 	perMegabit, stderr := b.service.fit(b.to-b.from, g.Noise)
-	if perMegabit <= 0 && c.overflowing(g) { // too few got through for a line
-		return max(b.delivered, 1200).Over(c.last.Sub(b.began.at)), 0.15
+	if span := c.last.Sub(b.began.at); perMegabit <= 0 && b.lost > 4*b.through && span > 30*time.Millisecond && c.overflowing(g) {
+		return (b.through + 1200).Over(span), 0.15 // too few got through for a line
 	} else if perMegabit <= 0 {
 		return 0, stderr
 	}
 	rate = units.Mbps.Times(1 / perMegabit)
 	if !c.overflowing(g) { // what a radio loses has had its turn on the link
-		rate = rate.Times(1 + float64(b.lost)/float64(b.delivered))
+		rate = rate.Times(1 + min(float64(b.lost)/float64(b.through), 0.04))
 	}
 	return rate, stderr / perMegabit
 }

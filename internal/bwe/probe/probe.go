@@ -39,10 +39,11 @@ const (
 
 // Question is what the prober is to find out.
 type Question struct {
-	Edge    capacity.Edge // zero if nothing is in doubt
-	Nearest capacity.Edge // the lowest in doubt, where Edge is the highest
-	Sending units.Bitrate // the video, on the wire
-	Spare   time.Duration // how much later its frames could be
+	Edge     capacity.Edge // zero if nothing is in doubt
+	Nearest  capacity.Edge // the lowest in doubt, where Edge is the highest
+	Pressing bool          // the layer will be lost unless the link is asked
+	Sending  units.Bitrate // the video, on the wire
+	Spare    time.Duration // how much later its frames could be
 }
 
 // Prober sends clusters, each larger than the last, until its question is settled.
@@ -112,7 +113,7 @@ func (p *Prober) Advance(now units.Instant, q Question, e *capacity.Estimate, g 
 	}
 	if affordable := p.budget.allows(now, q.Sending); q.Edge == (capacity.Edge{}) {
 		p.excess = 0
-	} else if (affordable || p.excess != 0) && now >= p.next && g.Queue < g.Usual()+g.Margin()/2 && q.Spare > harmless/growth {
+	} else if (affordable || q.Pressing || p.excess != 0) && now >= p.next && g.Queue < g.Usual()+g.Margin()/2 && q.Spare > harmless/growth {
 		p.begin(now, q, e, g)
 	}
 	return p.cluster
@@ -200,8 +201,11 @@ func (p *Prober) conclude(now units.Instant, q Question, e *capacity.Estimate, g
 		p.shortfall = min(max(0, float64(p.cluster.Rate)/float64(p.sent.Over(took))-1), 0.5)
 	}
 	rise := max(p.queue-p.usual-2*g.Noise, harmless/growth)
-	if e.Limited && p.cluster.Rate > e.Likely {
+	if e.Limited && p.asked.From > e.Likely {
 		rise = max(p.queue-p.usual, harmless/2) // most likely it still ends there, and noise has hidden that
+	}
+	if rise > harmless/2 {
+		p.shortfall = 0
 	}
 	if p.through == 0 {
 		rise = harmless // nothing was timed

@@ -39,6 +39,12 @@ type Input struct {
 	Rising bool
 }
 
+// affords reports whether there is the rate to climb to a layer, and the time for the keyframe that it starts with.
+func (in *Input) affords(l media.Layer) bool {
+	n := &in.Needs[l]
+	return in.Target >= n.Climb.From && in.Target.Times(1/Share).In(in.Spare) >= n.Keyframe
+}
+
 // Selector chooses a layer. The zero Selector starts on the base layer.
 type Selector struct {
 	layer   media.Layer
@@ -70,10 +76,10 @@ func (s *Selector) Select(now units.Instant, in *Input, random *rand.Rand) media
 		s.move(now, s.layer)
 	}
 	behind := float64(need.Wire.Times(Share))/float64(max(in.Target, 1)) - 1
-	s.arrears = max(0, s.arrears+time.Duration(max(behind, -1)*float64(elapsed)))
 	if in.Target >= need.Stay.To {
-		s.overSince, s.arrears = now, 0
+		s.overSince, behind = now, -0.5
 	}
+	s.arrears = max(0, s.arrears+time.Duration(behind*float64(elapsed)))
 	since := in.Broken.Sub(s.broken)
 	broke := since > 3*reaction // closer together, two are one
 	if broke {
@@ -94,12 +100,12 @@ func (s *Selector) Select(now units.Instant, in *Input, random *rand.Rand) media
 		return media.NoLayer
 	case lowest && s.arrears > reaction && broke:
 		s.memory.fail(now, s.layer+1, random)
-	case !lowest && (s.arrears > mostArrears || s.arrears > reaction/4 && in.Spare < reaction ||
+	case !lowest && (s.arrears > mostArrears || s.arrears > reaction/4 && in.Spare < reaction || s.arrears > mostArrears/2 && broke ||
 		now.Sub(s.overSince) > tolerated || s.breaks >= mostBreaks):
 		s.move(now, in.Needs.Within(s.layer-1, in.Target))
 		s.memory.fail(now, s.layer+1, random)
 	case !in.Rising:
-		for l := s.Next(now, in); l != media.NoLayer && in.Target >= in.Needs[l].Climb.From; l = s.Next(now, in) {
+		for l := s.Next(now, in); l != media.NoLayer && in.affords(l); l = s.Next(now, in) {
 			s.move(now, l)
 		}
 	}
