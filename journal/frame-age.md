@@ -29,7 +29,7 @@ viewer 30 ms, the deadline is in effect 350 ms. That is rarely felt, but it is b
   [sees that coming](late-frames.md), and has another made.
 
 Assuming that the way back takes at least a quarter of the round trip would cure most of that. We did not: it is false behind
-any standing queue, and a wrong "live" is worse than a short freeze.
+any standing queue, and a wrong "live" is worse than a short freeze. An operator may now [state such a bound](asymmetry.md), and the queue is then tested for.
 
 ## The last word
 

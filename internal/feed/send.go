@@ -134,8 +134,8 @@ func (f *Feed) spareFrame(now units.Instant, p *media.Packet) (hurry bool) {
 	}
 	rung := &f.view.Ladder[f.stream.layer]
 	late := f.spare(p.Captured, now.Add(f.queued(now)+rate.TimeFor(f.stream.restOfFrame(rung)))) < f.gauge.Margin()
-	// Not where the link is known to be tight: the train's queue is then real, and yet to be reported.
-	habitual := f.view.Room < ampleRoom/2 && !f.decision.Tight
+	// On a shared link neighbours' trains run at the same time, and their queue is yet to be reported.
+	habitual := f.view.Room < ampleRoom/2 && !f.decision.Shared
 	if late && habitual && !p.Keyframe && f.spare(p.Captured, now.Add(f.queued(now))) > f.gauge.Margin() {
 		return true
 	}

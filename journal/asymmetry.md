@@ -1,0 +1,83 @@
+# Far viewers: crediting the way back
+
+**The problem.** A frame's age is [an upper bound](frame-age.md) that counts a Ping's whole way back, since one-way delay cannot be measured.
+At a round trip of 400 ms that is 200 ms too much. Such a viewer had no picture, though frames arrived about 260 ms old, and asked the camera for
+a keyframe every second. At 250 to 300 ms it had a picture, but no time for the top layer's keyframes.
+
+All figures are the Go viewer's, with the ideal encoder, in `sim`, unless they say otherwise.
+
+## What is assumed, and what it costs if it is false
+
+By default, nothing. `--max-asymmetry N` is the operator's word that, with empty queues, no path takes over N times as long toward the
+viewer as back. The way back is then at least 1/(1+N) of the least round trip, and that much is credited.
+
+| If this is false | a frame shown as live can be late by | for example |
+|---|---|---|
+| The path is within N | the credit, less the true way back | N = 2 on a satellite downlink with a land line back, 280 + 20 ms: 80 ms |
+| The least round trip holds no queue | the same | 300 ms of bufferbloat on a path of 20 + 20 ms: 93 ms |
+| The route is the one that was tested | the same | 150 + 150 ms becomes 10 + 10 with a queue that hides it: 90 ms |
+
+The error is never more than 1/(1+N) of the round trip. The first row is the operator's to answer for. The other two are ours.
+
+Only the viewer's own hop is credited. The camera's hop and a cascade's still count in full, so a camera that is far from its relay gains nothing yet.
+
+## Showing that no queue stands
+
+Two scenarios attack this, in `lab/sim/testdata`. Their cameras are 1 ms from the relay and start out 10 to 260 ms late, so any wrong credit makes
+some frame late. `standing-queues` has 60 viewers who join behind queues that Reno, CUBIC, BBR or a flood have kept up for 25 s. `lopsided-paths` has paths at exactly
+the stated limit, routes that change, a cascade, and five faults. Late frames on seeds 101 to 120, with `--max-asymmetry 2`:
+
+| | `standing-queues` | `lopsided-paths` |
+|---|--:|--:|
+| A third of the least round trip, at once | 216,590 | 10,202 |
+| After a burst has been seen to drain (`33bc1e1` is its first form) | 38,958 | 789 |
+| And a rate has been held for a round trip with no rise (`3eddf0d`) | 772 | 0 |
+| The same, but blind to a round trip that shortens | 772 | 26,289 |
+| **And a hold that overflows or is close proves nothing** (seeds 301 to 600; 101 to 160) | **0** | **0** |
+
+- **A burst** is the plainest evidence. A link with room works it off at once. On a full one the delay stays up until TCP has given way, a round trip later, or the burst
+  is lost. Bursts grow until they raise 8 ms plus four deviations of jitter, so the test is the same at 500 kbps and at 50 Mbps.
+- **It sees only the narrowest link.** Behind Wi-Fi, a burst drained from the Wi-Fi and left 2 ms in the full 100 Mbps link ahead of it. A held rate adds
+  a round trip's worth of bytes without any queue of its own, and shows a link up to about thirty times as fast as the narrowest.
+- **A test that is repeated passes in the end.** After the hold was added, 15 of 12,000 viewers still earned a false proof. In 14 the hold had overflowed the full queue, and been
+  halved for the next try, which was meant for policers. Now only a link that never queued gets a slower hold, each hold that raised a queue must be outweighed by
+  one more that does not, and a close call is run again. Of the next 18,000 viewers one earned a proof, and was shown no late frame.
+- **Markers 6 ms apart kept step with batches 6 ms apart**, which rounded a rise of 5 ms to exactly 0. Their gaps now vary.
+- **A proof is about one route.** Each Ping's way back is compared with the proof's. What it has shortened by comes off the credit at once, and by more than the jitter, the proof is void.
+
+**What is left.** A queue on a link so fast that nothing we send moves it, over 200 Mbps or thirty times the viewer's own, and that never moves by itself,
+cannot be told from distance by any sender. `docs/deployment.md` counts it as part of the path. Some honest paths never pass: a policer with a bucket under 20 kB, a link half
+taken by constant traffic, and some with 10 ms of jitter. They fare as without the setting.
+
+We weighed taking the evidence from the layer's own probes, which costs no padding. They stop at the rate that a layer needs, so they say nothing of a 100 Mbps queue, and a viewer
+with no picture runs none. The test costs 0.1 to 0.7 MB once, only where frames have under 250 ms to cross the link, and about five round trips.
+
+## Whose credit it is
+
+The relay has both directions' times, so it runs the test and names a credit in each Pong. The viewer keeps the result as a bound on the camera's clock, which is a
+fact about two clocks and so stays true on any relay. It tells each relay how much it holds. In a drill at 380 ms of round trip, four viewers were back 1.8 s after their relay was killed, before any new test.
+
+## When there is no time
+
+- **A layer needs time for its keyframes.** The relay measures how old each layer's frames and keyframes are on arrival. A layer is tried only if its keyframe can cross the link in what is left, after both links' jitter.
+  An allowance of 8 ms and four deviations of the viewer's link alone kept more viewers of `long-lossy` low (99.41% good, against 99.68% before and 99.55% now); two deviations doubled `ocean`'s freezes.
+- **If not even the base layer has time, the video stops**, after one break, or three where the sum leaves under 25 ms. The viewer is told which takes more, the source or the distance. It starts again by the sum alone, so nothing flashes.
+- **A wrong guess: that the credit was all that far viewers lacked.** With it `antipodes` was 55% good. A probe paces video at its own low rate, which made each frame late, which ended the probe. A frame that is
+  short of time now goes ahead of its turn: 98%. Not on a shared link, where that broke `rfc8867/5.5` more often (48 freezes in 20 seeds, against 35).
+- Two pinned scenarios then broke by luck, and each showed an old fault. A probe's queue could meet a periodic keyframe that had no slack (`ten-frames-a-second`, 40 seeds: frozen 0.087%, now 0.012%). And one noisy scout could lead to a long train 40% over a known limit.
+
+## `far-and-late.yaml`, seeds 1 to 10
+
+Good picture, and in brackets the share frozen. No frame was late in any run.
+
+| | `89b2a63` | without the setting | `--max-asymmetry 2` | its worst seed |
+|---|--:|--:|--:|--:|
+| `continent` | 99.28% (0.00) | 100% (0.00) | 100% (0.00) | 100% |
+| `continent-lossy` | 99.80% (0.18) | 99.82% (0.16) | 99.89% (0.09) | 99.86% |
+| `ocean` | 51.8% (1.35) | 70.4% (0.56) | 99.86% (0.05) | 99.39% |
+| `antipodes` | 0% (100) | 0% (100) | 97.96% (2.04) | 97.51% |
+| `late-camera` | 98.5% (0.07) | 97.5% (0.00) | 99.93% (0.00) | 99.32% |
+| `late-camera-thin` | 95.5% (0.16) | 94.9% (0.13) | 99.97% (0.03) | 99.86% |
+
+Without the setting, late cameras' viewers score a point less than before: a few are now held on a lower layer whose picture does not freeze. Where a keyframe is on time only to within a few
+milliseconds, as for much of `ocean`, it is still sometimes late. What `antipodes` loses is its join, of 5 to 7 s and once 15: handshakes, and then the test.
