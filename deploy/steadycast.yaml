@@ -61,6 +61,9 @@ loops: 1
 # when told. Give all relays the same list.
 #sites: [office 203.0.113.0/24 900Mbps, depot 198.51.100.7 198.51.100.9]
 
+# Your word that no path takes over so many times as long toward a viewer as back. Far viewers need it: see docs/deployment.md.
+#max-asymmetry: 2
+
 ### Output
 
 log-level: info # or debug, warn, error

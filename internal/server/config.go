@@ -106,7 +106,7 @@ func (c Config) validate() error {
 		return mistake("--sites: %w", err)
 	}
 	if err := c.MaxAsymmetry.Validate(); err != nil {
-		return mistake("%w", err)
+		return mistake("--max-asymmetry: %w", err)
 	}
 	if c.Secret != "" {
 		if err := c.Secret.Validate(); err != nil {

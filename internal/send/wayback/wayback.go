@@ -26,7 +26,7 @@ func (a Asymmetry) Validate() error {
 	if a == 0 || a >= 1 && a <= 100 {
 		return nil
 	}
-	return fmt.Errorf("--max-asymmetry is %v; give from 1 to 100, such as 2 if no path takes over twice as long toward the viewer as back, or leave it out to assume nothing", float64(a))
+	return fmt.Errorf("%v is out of range; give from 1 to 100, such as 2 if no path takes over twice as long toward the viewer as back, or leave it out to assume nothing", float64(a))
 }
 
 // Back returns the least that the way back takes, of a round trip with empty queues.
