@@ -12,7 +12,7 @@ listen: ":8080"
 # name: it must lead to this relay alone, not to a load balancer.
 #url: https://relay-1.example.com
 
-# For video, over UDP, and over TCP for viewers whose network blocks UDP.
+# For video, over UDP, and over TCP for stock WebRTC clients whose network blocks UDP.
 udp: ":8189"
 # Where clients reach that port, if not at this machine's own addresses: behind a
 # NAT, in a container, on most clouds. Best first, each with a port if that differs.

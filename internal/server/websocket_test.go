@@ -1,9 +1,11 @@
 package server_test
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/coder/websocket"
 
@@ -97,4 +99,17 @@ func TestVideoOnAWebSocketDecodes(t *testing.T) {
 	}
 	v.awaitSameSession()
 	decodes(t, v.got())
+}
+
+func TestAViewerThatFloodsItsWebSocketOnlyHoldsUpItself(t *testing.T) {
+	f := newFirm(t)
+	socket, _ := f.openAsAPage(f.lone().url+"/watch/drone", f.token(watching("drone")))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	const buffers = 16 << 20 // more than the two kernels hold between them
+	for sent, report := 0, append([]byte{0x80, 201}, make([]byte, 2000)...); socket.Write(ctx, websocket.MessageBinary, report) == nil; sent += len(report) {
+		if sent > buffers {
+			t.Fatal("the relay read a flood as fast as it came")
+		}
+	}
 }

@@ -5,11 +5,16 @@ import (
 	"net"
 
 	"github.com/coder/websocket"
+	"golang.org/x/time/rate"
 
 	"github.com/steadycast/steadycast/internal/jsep"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 )
+
+// A relay reads this many of a viewer's messages a second, which is far more than one sends.
+// The rest wait in its own connection, and cannot crowd others' out of the loop's inbox.
+const feedbackRate, feedbackBurst = 1200, 256
 
 // WebSocket carries a viewer's session where UDP cannot go. Its messages are
 // plain RTP and RTCP: the connection is the path, and TLS is the encryption, so
@@ -55,7 +60,11 @@ func (e *Endpoint) openOn(p *peer, socket WebSocket) {
 	delete(e.dialled, p.id)
 	delete(e.ufrags, p.local.Ufrag)
 
-	l := newFramedLink(beneathTLS(socket.Conn), messages{socket.Messages}, &e.count)
+	pace := rate.NewLimiter(rate.Inf, 0)
+	if p.caller == nil {
+		pace = rate.NewLimiter(feedbackRate, feedbackBurst)
+	}
+	l := newFramedLink(beneathTLS(socket.Conn), messages{socket.Messages, pace}, &e.count)
 	p.paths = nil
 	p.path = e.pathOf(p, route{l, l.remote()})
 	p.route = p.path.route
