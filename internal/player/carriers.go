@@ -180,17 +180,18 @@ func (a *attempt) watchForVideo(now units.Instant, datagram []byte) {
 	}
 }
 
-func (cs *carriers) ended(now units.Instant, connection session.ID, why session.Refusal) {
+// ended takes a connection's end. unknown says that the relay may not know its carrier.
+func (cs *carriers) ended(now units.Instant, connection session.ID, why session.Refusal, unknown bool) {
 	cs.now = now
 	c, a := cs.find(connection)
 	if a == nil {
 		return
 	}
-	// What fails between the offer and the answer is the relay. At any other step it is the carrier.
 	if cs.hangUp(c, func(other *attempt) bool { return other == a }); len(c.attempts) > 0 {
 		return
 	}
-	if !c.open && a.step != Offered {
+	// What fails between the offer and the answer is the relay. At any other step it is the carrier.
+	if !c.open && (a.step != Offered || unknown) {
 		for next := a.carrier + 1; next <= WebSocket; next++ {
 			if !c.tried[next] {
 				cs.try(c, next)

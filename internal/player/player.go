@@ -23,7 +23,7 @@ const tellEvery, reportEvery = 100 * time.Millisecond, 250 * time.Millisecond
 // Browser is what a Player may ask of its page. No call may call the Player back.
 type Browser interface {
 	session.Sender
-	// Dial starts a connection. The Player is then told of each Step, or that it has Ended.
+	// Dial starts a connection. The Player is then told of each Step, or that it has Ended or been Refused.
 	Dial(carrier Carrier, relay session.Address, request session.Request) session.ID
 	Close(connection session.ID)
 	// Decode takes a frame, whose Data is valid until it returns, and asks Draw before
@@ -80,9 +80,15 @@ func (p *Player) Stepped(now units.Instant, connection session.ID, step Step) {
 	p.carriers.stepped(now, connection, step)
 }
 
-// Ended says that a connection has ended, was refused, or could not be made.
-func (p *Player) Ended(now units.Instant, connection session.ID, why session.Refusal) {
-	p.carriers.ended(now, connection, why)
+// Ended says that a connection has ended, or could not be made.
+func (p *Player) Ended(now units.Instant, connection session.ID) {
+	p.carriers.ended(now, connection, session.Refusal{Reason: session.Ended}, false)
+}
+
+// Refused says that a relay has answered with an HTTP status, an error, and perhaps a better relay.
+func (p *Player) Refused(now units.Instant, connection session.ID, status int, detail string, better session.Address) {
+	const badRequest = 400 // as a relay of another version says of a carrier that it does not know
+	p.carriers.ended(now, connection, session.Refusal{Reason: session.ReasonOf(status), Relay: better, Detail: detail}, status == badRequest)
 }
 
 // Receive takes a datagram, which is valid until it returns.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/media"
-	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
@@ -52,15 +51,25 @@ func TestAPageRemembersForAWhileWhichCarrierWorks(t *testing.T) {
 
 func TestARelaysRefusalIsNotHeldAgainstTheCarrier(t *testing.T) {
 	r := newRig(nil)
-	r.refusal = &session.Refusal{Reason: session.Busy, Detail: "this relay is full"}
+	r.status, r.detail = 503, "this relay is full"
 	if r.run(3 * time.Second); slices.Max(r.dials) != Audio || r.told.Cause != "This relay is full." || r.told.Denied {
 		t.Errorf("it dialled by %v, and told %+v", r.dials, r.told)
 	}
-	r.refusal = &session.Refusal{Reason: session.Denied, Detail: "the token has expired"}
+	r.status, r.detail = 401, "the token has expired"
 	r.run(time.Second)
 	dials := len(r.dials)
 	if r.run(5 * time.Second); len(r.dials) > dials || r.told.Cause != "The token has expired." || !r.told.Denied {
 		t.Errorf("it dialled %d times more, and told %+v", len(r.dials)-dials, r.told)
+	}
+}
+
+func TestARelayThatKnowsNoCarrierDoesNotEndTheWatching(t *testing.T) {
+	r := newRig(map[Carrier]fault{WebSocket: {missing: true}})
+	r.status, r.detail = 400, "the offer has no video section"
+	r.run(time.Second)
+	r.status = 0 // it has been upgraded
+	if r.run(2 * time.Second); r.carrier() == "none" {
+		t.Errorf("it told %+v", r.told)
 	}
 }
 
@@ -117,7 +126,7 @@ func TestALimitOnTheLayerIsToldAgainAndOnlyIfThereIsOne(t *testing.T) {
 		t.Errorf("it wished %q", r.wishes)
 	}
 	r.run(10 * time.Second)
-	r.Ended(r.now, r.told.Connection, session.Refusal{})
+	r.Ended(r.now, r.told.Connection)
 	r.wishes = nil
 	if r.run(time.Second); len(r.wishes) < 3 {
 		t.Errorf("of its next session it wished %q", r.wishes)

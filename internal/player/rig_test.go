@@ -33,8 +33,9 @@ type rig struct {
 	now     units.Instant
 	network Network
 	faults  map[Carrier]fault
-	refusal *session.Refusal // the relay's answer to every offer
-	pong    control.Pong     // what it says
+	status  int // the relay's answer to every offer, if it is a refusal
+	detail  string
+	pong    control.Pong // what it says
 	source  *media.SourceDelay
 	silent  bool
 
@@ -95,12 +96,12 @@ func (r *rig) Dial(carrier Carrier, _ session.Address, _ session.Request) sessio
 		}
 	}
 	if f.missing {
-		r.after(ms, func() { r.Ended(r.now, id, session.Refusal{}) })
+		r.after(ms, func() { r.Ended(r.now, id) })
 		return id
 	}
 	switch step(ms, Offered); {
-	case r.refusal != nil:
-		r.after(roundTrip, func() { r.Ended(r.now, id, *r.refusal) })
+	case r.status != 0:
+		r.after(roundTrip, func() { r.Refused(r.now, id, r.status, r.detail, "") })
 	case carrier == WebSocket:
 		step(2*roundTrip, Ready)
 	default:

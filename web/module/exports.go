@@ -63,11 +63,11 @@ func stepped(id uint32, now float64, connection, step uint32) {
 //
 //go:wasmexport ended
 func ended(id uint32, now float64, connection, status, size uint32) {
-	why := session.Refusal{Reason: session.Ended}
 	if text := lines(size); status != 0 {
-		why = session.Refusal{Reason: session.ReasonOf(int(status)), Relay: session.Address(text[0]), Detail: text[len(text)-1]}
+		players[id].Refused(instant(now), session.ID(connection), int(status), text[len(text)-1], session.Address(text[0]))
+	} else {
+		players[id].Ended(instant(now), session.ID(connection))
 	}
-	players[id].Ended(instant(now), session.ID(connection), why)
 }
 
 //go:wasmexport receive

@@ -102,7 +102,7 @@ export class SteadycastPlayer extends HTMLElement {
     this.#restart();
   }
 
-  #followLoading = () => this.#watch || this.#restart();
+  #followLoading = () => this.#restart();
 
   // A page's connections stay open while it is frozen or in the back/forward cache, and its
   // seats are kept for a while. So the player leaves with the page, and starts afresh.

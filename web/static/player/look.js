@@ -51,4 +51,5 @@ button:focus-visible { outline: 2px solid #4cc2ff; }
 svg { display: block; width: 18px; fill: none; stroke: currentColor; stroke-width: 1.8; stroke-linejoin: round; stroke-linecap: round; }
 :host([thumbnail]) :is(#bottom, #figures) { display: none; }
 @container (max-width: 480px) { #top, #bottom { font-size: 11px; } #badge { font-size: 9px; line-height: 14px; } }
+@container (max-width: 240px) { #cause { display: none; } }
 @media (pointer: coarse) { #bottom button { height: 40px; min-width: 40px; } }`;

@@ -32,9 +32,9 @@ export class Module {
   go;
   #inbox;
 
-  /** `browser` has the functions that it imports. */
-  async load(browser, onProgress) {
-    const { instance } = await WebAssembly.instantiate(await download(onProgress), { browser, wasi_snapshot_preview1: this.#system() });
+  /** `browser` has the functions that it imports. onExit is called if it panics. */
+  async load(browser, onProgress, onExit) {
+    const { instance } = await WebAssembly.instantiate(await download(onProgress), { browser, wasi_snapshot_preview1: this.#system(onExit) });
     this.go = instance.exports;
     this.go._initialize();
     this.#inbox = this.go.inbox();
@@ -64,7 +64,7 @@ export class Module {
   }
 
   // Go's runtime wants a clock, random bytes, and somewhere to write a panic. It has no files, arguments or environment.
-  #system() {
+  #system(onExit) {
     const [OK, BAD_FILE] = [0, 8];
     const view = () => new DataView(this.go.memory.buffer);
     const calls = {
@@ -75,6 +75,7 @@ export class Module {
         console.error(this.text(view().getUint32(vectors, true), size));
         view().setUint32(result, size, true);
       },
+      proc_exit: onExit,
       fd_prestat_get: () => BAD_FILE,
       fd_fdstat_get: () => BAD_FILE,
     };

@@ -184,7 +184,11 @@ self.onrtctransform = async ({ transformer: { options: { id, connection }, reada
 
 async function load() {
   const imports = new Proxy({}, { get: (_, name) => (id, ...args) => players.get(id).browser[name](...args) });
-  [codecs] = await Promise.all([decodable(), module.load(imports, (progress) => postMessage({ progress }))]);
+  const onExit = () => {
+    postMessage({ cannot: 'Reload this page' });
+    self.close();
+  };
+  [codecs] = await Promise.all([decodable(), module.load(imports, (progress) => postMessage({ progress }), onExit)]);
   if (!codecs.length) throw new Error('WebCodecs has neither VP8 nor H.264');
   postMessage({ ready: true });
 }
