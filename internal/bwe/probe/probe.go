@@ -159,7 +159,7 @@ func (p *Prober) begin(now units.Instant, q Question, e *capacity.Estimate, g *p
 	hidden := edge.TimeFor(e.Hidden(edge))
 	length := max(min(max(perNoise*g.Noise, perBucket*edge.TimeFor(e.Bucket), shortest)+p.rest, longest), hidden/(steepest-1))
 	rate := edge.Times(1.015 + float64(hidden+3*g.Noise)/float64(length))
-	rate = max(rate, min(e.Likely.Times(0.95), edge.Times(1.3))) // where there was room to spare, that shows sooner
+	rate = max(rate, min(e.Likely.Times(0.95), edge.Times(1+min(30*g.Noise.Seconds(), 0.3)))) // where there was room to spare, that shows sooner
 	rate = rate.Times(1 + p.shortfall)
 	if e.Policed || e.Elastic {
 		rate = edge.Times(steepest)
