@@ -17,6 +17,7 @@ type benchCommand struct {
 	Cameras int           `placeholder:"N" help:"How many publish (default: one for six viewers)."`
 	Zipf    float64       `placeholder:"S" help:"Spread viewers over cameras by Zipf's law, such as 1.1, and not evenly."`
 	Rush    int           `placeholder:"N" help:"This many more viewers arrive within one second, at full load."`
+	Native  bool          `help:"Viewers connect as the Go client does, and not as the page. Builds that are older than the page's tunnel need it."`
 	Ramp    time.Duration `placeholder:"TIME" help:"How long viewers take to join (default: a second for each 100)."`
 	Settle  time.Duration `default:"30s" help:"From then until the measurement. Links count as steady after 30s."`
 	Measure time.Duration `default:"20s" help:"How long to measure."`
@@ -41,7 +42,7 @@ func (c *benchCommand) Run(ctx context.Context) error {
 		return err
 	}
 	options := bench.Options{
-		Viewers: c.Viewers, Cameras: cmp.Or(c.Cameras, (c.Viewers+5)/6), Zipf: c.Zipf, Rush: c.Rush,
+		Viewers: c.Viewers, Cameras: cmp.Or(c.Cameras, (c.Viewers+5)/6), Zipf: c.Zipf, Rush: c.Rush, Native: c.Native,
 		Ramp: cmp.Or(c.Ramp, time.Duration(c.Viewers)*time.Second/100), Settle: c.Settle, Measure: c.Measure,
 		Command: []string{cmp.Or(c.Binary, self)}, Relays: c.Relays, Cores: c.Cores, Capacity: c.Capacity,
 		Loops:   cmp.Or(c.Loops, min((c.Viewers-1)/max(c.Relays, 1)/500+1, 16)),

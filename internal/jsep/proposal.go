@@ -13,6 +13,7 @@ import (
 type Proposal struct {
 	formats []format
 	sending []session.Stream // nil unless publishing
+	tunnel  bool
 }
 
 // Propose returns the offer that a request calls for.
@@ -35,6 +36,9 @@ func Propose(request session.Request) Proposal {
 // SDP returns the offer's text. It needs no candidates: the far end learns the
 // address from the first check.
 func (p Proposal) SDP(local Party) string {
+	if p.tunnel {
+		return tunnelOffer(local)
+	}
 	var w writer
 	w.begin([]string{"0"})
 	w.section("video", "UDP/TLS/RTP/SAVPF", payloadTypes(p.formats), "0", local, "actpass")
@@ -54,8 +58,12 @@ func (p Proposal) ParseAnswer(text string) (a Agreement, err error) {
 	if err != nil {
 		return a, err
 	}
-	if len(sections) == 0 || sections[0].Media != "video" || sections[0].rejected() {
-		return a, errors.New("the answer rejects the video section")
+	kind := "video"
+	if p.tunnel {
+		kind = "audio"
+	}
+	if len(sections) == 0 || sections[0].Media != kind || sections[0].rejected() {
+		return a, fmt.Errorf("the answer rejects the %s section", kind)
 	}
 	var setup string
 	if a.Remote, setup, err = party(sections); err != nil {
@@ -65,6 +73,10 @@ func (p Proposal) ParseAnswer(text string) (a Agreement, err error) {
 		return a, errors.New("the answer has no candidate with an IP address; the server must list its own without trickle ICE")
 	}
 	a.Active = setup == "passive"
+	if p.tunnel {
+		a.DataChannel, a.Tunnel, a.Terms = true, Tunnel{Agreed: true, Audio: opus}, session.TunnelTerms()
+		return a, nil
+	}
 
 	video := sections[0]
 	formats := slices.DeleteFunc(best(video.formats()), func(f format) bool {

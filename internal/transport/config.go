@@ -35,6 +35,9 @@ type Config struct {
 	Signal Signal
 	// Upgrade, if set, gives Dial a way where UDP is blocked. Without Signal, it is the only way.
 	Upgrade Upgrade
+	// AsPage has viewers dial as the page does, for a tunnel: video comes inside
+	// audio, and reports go up a data channel. It is for measuring what pages cost a relay.
+	AsPage bool
 
 	// socket stands in for the UDP socket of each dialled session, in tests.
 	socket func() (net.PacketConn, error)

@@ -99,6 +99,9 @@ func (e *Endpoint) call(p *peer, relay session.Address, request session.Request)
 		return &session.Refusal{Reason: session.Denied, Detail: "this endpoint cannot dial"}
 	}
 	local, proposal := newParty(), jsep.Propose(request)
+	if e.config.AsPage && request.Role == session.Watch {
+		proposal = jsep.ProposeTunnel()
+	}
 	answer, refusal := e.config.Signal(p.caller.traced(p.ctx), relay, request, proposal.SDP(local))
 	if refusal != nil {
 		return refusal
@@ -144,7 +147,7 @@ func (e *Endpoint) connect(p *peer, request session.Request, local jsep.Party, a
 		e.end(p, session.Refusal{Reason: session.Unreachable, Detail: "cannot use the socket: " + err.Error()})
 		return
 	}
-	p.local, p.Agreement = local, agreed
+	p.local, p.Agreement, p.wantsChannel = local, agreed, agreed.DataChannel
 	p.caller.socket, p.caller.answered = socket, e.now
 	e.ufrags[local.Ufrag], e.dialled[p.id] = p, p
 	for _, c := range agreed.Remote.Candidates {

@@ -162,7 +162,7 @@ func (e *Endpoint) Send(id session.ID, head, body []byte) {
 	case len(head) < minDatagram || len(head)+len(body) > maxDatagram-maxTrailer-tunnelHeader:
 		e.count.drop(Unsendable, 1)
 	case p.Tunnel.Agreed:
-		e.sendToPage(p, head, body)
+		e.sendInTunnel(p, head, body)
 	case p.wantsChannel && isControl:
 		e.sendOnChannel(p, slices.Concat(head, body))
 	default:

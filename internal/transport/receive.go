@@ -66,7 +66,10 @@ func (e *Endpoint) deliver(path *path, plain []byte, arrived units.Instant) {
 		e.follow(path)
 	}
 	if p.Tunnel.Agreed {
-		return // the browser's own reports, which go on when its page has stopped
+		if p.caller == nil || len(plain) < tunnelHeader+minDatagram {
+			return // the browser's own reports, which go on when its page has stopped
+		}
+		plain = plain[tunnelHeader:]
 	}
 	if !isRTCP(plain) {
 		if !isVideo(&p.Terms, plain) {

@@ -33,9 +33,9 @@ func (t *audioTunnel) wrap(b []byte, payloadType uint8, head []byte) []byte {
 	return append(b, head...)
 }
 
-// sendToPage sends a datagram through a session's tunnel.
-func (e *Endpoint) sendToPage(p *peer, head, body []byte) {
-	if p.Tunnel.Audio == 0 {
+// sendInTunnel sends a datagram through a session's tunnel.
+func (e *Endpoint) sendInTunnel(p *peer, head, body []byte) {
+	if p.Tunnel.Audio == 0 || p.caller != nil {
 		e.sendOnChannel(p, slices.Concat(head, body))
 		return
 	}

@@ -31,6 +31,9 @@ type Options struct {
 	// Rush is how many more viewers arrive within one second, halfway through
 	// the settling. They are measured with the rest.
 	Rush int
+	// Native has viewers connect as the Go client does, with plain RTP and RTCP. Otherwise
+	// they connect as the page does, which costs a relay a data channel each.
+	Native bool
 	// Ramp is how long the viewers take to join, Settle how long they then have
 	// to reach the top layer, and Measure how long they are measured.
 	Ramp, Settle, Measure time.Duration
@@ -210,7 +213,7 @@ func (b *bench) cast() []*crowd {
 }
 
 func (b *bench) play(ctx context.Context, c *crowd) {
-	endpoint, err := transport.Listen(transport.Config{Signal: b.signal, Crowded: true})
+	endpoint, err := transport.Listen(transport.Config{Signal: b.signal, Crowded: true, AsPage: !b.Native && b.Foreign == nil})
 	if err == nil {
 		c.shell = endpoint
 		err = endpoint.Run(ctx, c)
