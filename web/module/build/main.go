@@ -40,10 +40,14 @@ func build() ([]byte, error) {
 	}
 	defer os.RemoveAll(dir)
 	file := filepath.Join(dir, "viewer.wasm")
-	if _, err := goTool("build", "-buildmode=c-shared", "-trimpath", "-buildvcs=false", "-ldflags=-s -w -buildid=", "-o", file, module); err != nil {
+	// Without inlining the runtime is 38 kB smaller, and a viewer that is playing hardly calls it.
+	if _, err := goTool("build", "-buildmode=c-shared", "-gcflags=runtime=-l", "-trimpath", "-buildvcs=false", "-ldflags=-s -w -buildid=", "-o", file, module); err != nil {
 		return nil, err
 	}
 	wasm, err := os.ReadFile(file)
+	if err == nil {
+		wasm, err = joinSegments(wasm)
+	}
 	if err != nil {
 		return nil, err
 	}

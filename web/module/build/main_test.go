@@ -5,6 +5,8 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/andybalholm/brotli"
@@ -21,5 +23,28 @@ func TestTheCommittedModuleIsThatOfTheseSources(t *testing.T) {
 	// Another release of Go makes other bytes of the same sources.
 	if bytes.Contains(committed, appendSection(nil, "go", runtime.Version())) && !bytes.Equal(committed, testkit.Must(build())) {
 		t.Fatal("these sources do not build to the committed module; run: go generate ./web")
+	}
+}
+
+// A first visit at 1 Mbps waits a second for each 120 kB. One import of fmt adds 100.
+func TestTheModuleStaysSmall(t *testing.T) {
+	const limit = 540_000
+	if size := len(testkit.Must(os.ReadFile("../../static/player/viewer.wasm.br"))); size > limit {
+		t.Errorf("the module is %d bytes, over %d; journal/module-size.md has what takes room", size, limit)
+	}
+	imported := strings.Fields(testkit.Must(goTool("list", "-deps", module)))
+	for _, heavy := range []string{"fmt", "os", "encoding/json", "net/netip"} {
+		if slices.Contains(imported, heavy) {
+			t.Errorf("the module imports %s; ask which package does with: GOOS=wasip1 GOARCH=wasm go list -deps -f '{{.ImportPath}}: {{.Imports}}' ./web/module", heavy)
+		}
+	}
+}
+
+func TestJoinedSegmentsFillMemoryAlike(t *testing.T) {
+	const before, after = "\x00asm\x01\x00\x00\x00" + "\x05\x01\x00", "\x00\x02\x01x"
+	apart := before + "\x0b\x0e\x02" + "\x00\x41\x01\x0b\x02ab" + "\x00\x41\x05\x0b\x01c" + after
+	want := before + "\x0b\x0c\x01" + "\x00\x41\x00\x0b\x06\x00ab\x00\x00c" + after
+	if got := string(testkit.Must(joinSegments([]byte(apart)))); got != want {
+		t.Errorf("got %q, want %q", got, want)
 	}
 }
