@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/steadycast/steadycast/internal/datachannel"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/session"
 )
@@ -168,14 +169,11 @@ func (o *Offer) Answer(local Party) string {
 		default:
 			w.section(s.Media, protocol, "webrtc-datachannel", mid, local, setup)
 			w.line("a=sctp-port:5000")
-			w.line("a=max-message-size:%d", MaxMessage)
+			w.line("a=max-message-size:%d", datachannel.MaxMessage)
 		}
 	}
 	return w.String()
 }
-
-// MaxMessage is the largest message that an answer lets a data channel carry.
-const MaxMessage = 4096
 
 func (o *Offer) answerVideo(w *writer) {
 	if o.role != session.Publish {

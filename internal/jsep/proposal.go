@@ -74,7 +74,7 @@ func (p Proposal) ParseAnswer(text string) (a Agreement, err error) {
 	}
 	a.Active = setup == "passive"
 	if p.tunnel {
-		a.DataChannel, a.Tunnel, a.Terms = true, Tunnel{Agreed: true, Audio: opus}, session.TunnelTerms()
+		a.DataChannel, a.Tunnel, a.Terms = true, Tunnel{Agreed: true, Audio: tunnelAudio}, session.TunnelTerms()
 		return a, nil
 	}
 

@@ -59,8 +59,8 @@ func (o *Offer) agreeToTunnel(codecs string) error {
 	return nil
 }
 
-// opus is the payload type that our own offer of a Tunnel gives its audio, as browsers do.
-const opus = 111
+// tunnelAudio is the payload type that our own offer of a Tunnel gives its audio, as browsers do.
+const tunnelAudio = 111
 
 // ProposeTunnel returns the offer that the page makes, for a Go client that poses as one.
 func ProposeTunnel() Proposal { return Proposal{tunnel: true} }
@@ -68,10 +68,10 @@ func ProposeTunnel() Proposal { return Proposal{tunnel: true} }
 func tunnelOffer(local Party) string {
 	var w writer
 	w.begin([]string{"0", "1"})
-	w.section("audio", "UDP/TLS/RTP/SAVPF", strconv.Itoa(opus), "0", local, "actpass")
+	w.section("audio", "UDP/TLS/RTP/SAVPF", strconv.Itoa(tunnelAudio), "0", local, "actpass")
 	w.line("a=recvonly")
 	w.line("a=rtcp-mux")
-	w.line("a=rtpmap:%d opus/48000/2", opus)
+	w.line("a=rtpmap:%d opus/48000/2", tunnelAudio)
 	w.section("application", "UDP/DTLS/SCTP", "webrtc-datachannel", "1", local, "actpass")
 	w.line("a=sctp-port:5000")
 	w.line("a=%s:%v %v", tunnelAttribute, media.VP8, media.H264)

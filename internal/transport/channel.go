@@ -2,93 +2,138 @@ package transport
 
 import (
 	"errors"
-	"io"
-	"slices"
+	"math/rand/v2"
 
-	"github.com/pion/sctp"
+	"github.com/pion/dtls/v3/pkg/protocol"
+	"github.com/pion/dtls/v3/pkg/protocol/alert"
 
 	"github.com/steadycast/steadycast/internal/control"
-	"github.com/steadycast/steadycast/internal/jsep"
+	"github.com/steadycast/steadycast/internal/datachannel"
+	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
-const (
-	// maxBuffered is a few seconds of control messages. Each is soon replaced by
-	// a newer one, so there is no use in queueing more.
-	maxBuffered = 8 << 10
-	// maxRTO, in milliseconds, keeps SCTP from backing off for seconds after a
-	// loss: a viewer's lease lives on these messages.
-	maxRTO = 400
-	// tunnelWindow is a second of the top layer. The feed has a congestion controller
-	// of its own, so SCTP's window never falls below this, and what would not fit is
-	// dropped: nothing waits here, to leave when it is late or its lease is over.
-	tunnelWindow = 512 << 10
-	// tunnelMTU lets a video packet cross in one piece.
-	tunnelMTU = 1340
-)
+// channel is a session's data channel. It carries the RTCP of a page, which cannot send
+// any by SRTP, and what goes to the page unless audio does that. It belongs to the loop.
+type channel struct {
+	*datachannel.Channel
+	endpoint *Endpoint
+	peer     *peer
+	records  *recordLayer
+	arrived  units.Instant // of the record being read
+	due      units.Instant // zero unless it is among the endpoint's waiting
+}
 
-// runChannel carries the RTCP of a page, which cannot send any by SRTP, and what
-// goes to it unless audio does that. Both ends know the channel beforehand: stream 0,
-// unordered and never retransmitted. It runs off the loop until the connection ends.
-func (e *Endpoint) runChannel(p *peer, conn records) {
-	association, err := sctp.ClientContext(p.ctx,
-		sctp.WithNetConn(conn), sctp.WithLoggerFactory(silent), sctp.WithRTOMax(maxRTO),
-		sctp.WithMinCwnd(2*tunnelWindow), sctp.WithMTU(tunnelMTU),
-		sctp.WithMaxReceiveBufferSize(16*jsep.MaxMessage), sctp.WithMaxMessageSize(jsep.MaxMessage))
-	if err != nil {
-		return
-	}
-	defer association.Close()
-	stream, err := association.OpenStream(0, sctp.PayloadTypeWebRTCBinary)
-	if err != nil {
-		return
-	}
-	stream.SetReliabilityParams(true, sctp.ReliabilityTypeRexmit, 0)
-	e.inbox.put(func(units.Instant) { p.channel = stream })
+func (e *Endpoint) openChannel(p *peer, records *recordLayer) {
+	c := &channel{endpoint: e, peer: p, records: records}
+	p.channel, c.Channel = c, datachannel.Open(c, rand.Uint32()|1)
+	e.await(c)
+}
 
-	buffer := make([]byte, jsep.MaxMessage)
-	for {
-		n, err := stream.Read(buffer)
-		if errors.Is(err, io.ErrShortBuffer) {
-			e.count.drop(Garbage, 1)
-		}
-		if err != nil {
-			return
-		}
-		e.receiveOnChannel(p, slices.Clone(buffer[:n]))
+// await has a channel advanced, if it needs that. All wait equally long, so the queue stays in order.
+func (e *Endpoint) await(c *channel) {
+	if c.due == 0 && c.Waiting() {
+		c.due = e.now.Add(datachannel.Tick)
+		e.waiting = append(e.waiting, c)
 	}
 }
 
-func (e *Endpoint) receiveOnChannel(p *peer, message []byte) {
+// advanceChannels advances those that are due, and returns when the next is.
+func (e *Endpoint) advanceChannels(now units.Instant) units.Instant {
+	for len(e.waiting) > 0 {
+		c := e.waiting[0]
+		if c.due > now {
+			return c.due
+		}
+		e.waiting[0], e.waiting, c.due = nil, e.waiting[1:], 0
+		if c.peer.state == open {
+			c.Advance()
+			e.await(c)
+		}
+	}
+	return units.Never
+}
+
+// isForChannel tells data and alerts from the records of a handshake.
+func isForChannel(record []byte) bool {
+	kind := protocol.ContentType(record[0])
+	return kind == protocol.ContentTypeApplicationData || kind == protocol.ContentTypeAlert
+}
+
+// receiveRecords takes a datagram for a session that has a channel, and returns the records that are Pion's.
+func (e *Endpoint) receiveRecords(p *peer, datagram []byte, arrived units.Instant) (others []byte) {
+	for len(datagram) > 0 && p.state == open {
+		var record []byte
+		if record, datagram = cutRecord(datagram); isForChannel(record) {
+			e.receiveRecord(p.channel, record, arrived)
+		} else {
+			others = append(others, record...)
+		}
+	}
+	return others
+}
+
+func (e *Endpoint) receiveRecord(c *channel, record []byte, arrived units.Instant) {
+	text, ok := c.records.open(e.plain, record)
+	if !ok {
+		e.count.drop(Forged, 1)
+		return
+	}
+	p := c.peer
+	if p.dtls != nil { // the far end has finished its handshake, so Pion has nothing to repeat
+		p.dtls.Close()
+		p.dtls = nil
+	}
+	var err error
+	if protocol.ContentType(record[0]) == protocol.ContentTypeApplicationData {
+		c.arrived = arrived
+		err = c.Receive(text)
+		e.await(c)
+	} else if isLastAlert(text) {
+		err = datachannel.ErrClosed
+	}
+	if errors.Is(err, datachannel.ErrClosed) {
+		e.end(p, session.Refusal{Reason: session.Ended, Detail: "closed by the far end"})
+	} else if err != nil {
+		e.count.drop(Garbage, 1)
+	}
+}
+
+func isLastAlert(text []byte) bool {
+	var a alert.Alert
+	return a.Unmarshal(text) == nil && (a.Level == alert.Fatal || a.Description == alert.CloseNotify)
+}
+
+// Deliver implements datachannel.Ends.
+func (c *channel) Deliver(message []byte) {
+	e, p := c.endpoint, c.peer
 	if _, _, ok := control.Parse(message); !ok && !(p.Tunnel.Agreed && len(message) >= minDatagram && isRTCP(message)) {
 		e.count.drop(Garbage, 1)
-		return
-	}
-	arrived := Now()
-	queued := e.inbox.offer(func(now units.Instant) {
-		if p.state == open {
-			p.heard = now
-			e.machine.Receive(now, arrived, p.id, message)
-		}
-	})
-	if !queued {
-		e.count.drop(Overflow, 1)
+	} else if p.state == open {
+		p.heard = e.now
+		e.machine.Receive(e.now, c.arrived, p.id, message)
 	}
 }
 
-func (e *Endpoint) sendOnChannel(p *peer, message []byte) {
-	limit := uint64(maxBuffered)
-	if p.Tunnel.Agreed {
-		limit = tunnelWindow
+// Write implements datachannel.Ends.
+func (c *channel) Write(packet []byte) {
+	if c.peer.state == open { // the machine may have closed it over the message that this acknowledges
+		c.write(protocol.ContentTypeApplicationData, packet)
 	}
-	switch {
-	case p.channel == nil:
+}
+
+func (c *channel) sayGoodbye() {
+	c.write(protocol.ContentTypeAlert, []byte{byte(alert.Warning), byte(alert.CloseNotify)})
+}
+
+func (c *channel) write(kind protocol.ContentType, text []byte) {
+	e := c.endpoint
+	e.sealed = c.records.seal(e.sealed, kind, text)
+	e.write(c.peer.path, e.sealed)
+}
+
+func (e *Endpoint) sendOnChannel(p *peer, head, body []byte) {
+	if !p.channel.Send(head, body) {
 		e.count.drop(Early, 1)
-	case p.channel.BufferedAmount() > limit:
-		e.count.drop(Overflow, 1)
-	default:
-		if _, err := p.channel.WriteSCTP(message, sctp.PayloadTypeWebRTCBinary); err != nil {
-			e.count.drop(Unsendable, 1)
-		}
 	}
 }

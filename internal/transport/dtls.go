@@ -45,7 +45,7 @@ var identity = sync.OnceValue(func() certificate {
 // silent keeps Pion from logging what any stranger can cause.
 var silent = &logging.DefaultLoggerFactory{Writer: io.Discard, DefaultLogLevel: logging.LogLevelDisabled}
 
-func (e *Endpoint) receiveDTLS(from route, data []byte) {
+func (e *Endpoint) receiveDTLS(from route, data []byte, arrived units.Instant) {
 	path := e.routes[from]
 	if path == nil {
 		e.count.drop(Stranger, 1)
@@ -58,6 +58,15 @@ func (e *Endpoint) receiveDTLS(from route, data []byte) {
 	}
 	path.credit += amplification * len(data)
 	e.follow(path)
+	switch {
+	case p.channel != nil:
+		if data = e.receiveRecords(p, data, arrived); len(data) == 0 || p.dtls == nil {
+			return
+		}
+	case p.wantsChannel && protocol.ContentType(data[0]) == protocol.ContentTypeApplicationData:
+		e.keepEarly(p, from, data, arrived)
+		return
+	}
 	if p.state == open {
 		if data = encryptedRecords(data); len(data) == 0 {
 			e.count.drop(Forged, 1)
@@ -138,18 +147,14 @@ func (e *Endpoint) attend(p *peer, run func(*pipe) session.Refusal) {
 	})
 }
 
-// converse is DTLS after its handshake.
+// converse is DTLS after its handshake. It repeats its last flight if asked, and hears or says goodbye.
 func (e *Endpoint) converse(p *peer, pipe *pipe, conn *dtls.Conn) session.Refusal {
 	stop := context.AfterFunc(p.ctx, func() { conn.Close() })
-	if p.wantsChannel {
-		e.runChannel(p, records{conn})
-	} else {
-		records{conn}.discard()
-		stop()
-		conn.Close()
-		state, _ := conn.ConnectionState() // there is one, after a handshake
-		pipe.state <- &state               // in case it is only dozing
-	}
+	readToEnd(conn)
+	stop()
+	conn.Close()
+	state, _ := conn.ConnectionState() // there is one, after a handshake
+	pipe.state <- &state               // in case it is only dozing
 	return session.Refusal{Reason: session.Ended, Detail: "closed by the far end"}
 }
 
@@ -168,6 +173,9 @@ func handshake(p *peer, pipe *pipe) (conn *dtls.Conn, k keys, err error) {
 		dtls.WithDisableRetransmitBackoff(true),
 		dtls.WithLoggerFactory(silent),
 	}
+	if p.wantsChannel {
+		options = append(options, dtls.WithCipherSuites(recordSuites...))
+	}
 	var asClient []dtls.ClientOption
 	// A cookie would cost a round trip to do what a path's proof does.
 	asServer := []dtls.ServerOption{dtls.WithClientAuth(dtls.RequireAnyClientCert), dtls.WithInsecureSkipVerifyHello(true)}
@@ -185,29 +193,21 @@ func handshake(p *peer, pipe *pipe) (conn *dtls.Conn, k keys, err error) {
 	if err = conn.HandshakeContext(p.ctx); err == nil {
 		k, err = deriveKeys(conn, p.Active)
 	}
+	if err == nil && p.wantsChannel {
+		k.records, err = newRecordLayer(conn, p.Active)
+	}
 	if err != nil {
 		conn.Close()
 	}
 	return conn, k, err
 }
 
-// records reads a DTLS connection past the errors that one bad record causes.
-type records struct{ *dtls.Conn }
-
-func (r records) Read(b []byte) (int, error) {
+// readToEnd reads until either end closes the connection, past the errors that one bad record causes.
+func readToEnd(conn *dtls.Conn) {
 	for {
-		n, err := r.Conn.Read(b)
+		_, err := conn.Read(nil)
 		var timeout net.Error
-		if err == nil || errors.Is(err, io.EOF) || errors.Is(err, dtls.ErrConnClosed) || errors.As(err, &timeout) && timeout.Timeout() {
-			return n, err
-		}
-	}
-}
-
-// discard reads until either end closes the connection.
-func (r records) discard() {
-	for {
-		if _, err := r.Read(nil); err != nil {
+		if errors.Is(err, io.EOF) || errors.Is(err, dtls.ErrConnClosed) || errors.As(err, &timeout) && timeout.Timeout() {
 			return
 		}
 	}

@@ -3,8 +3,8 @@
 //
 // One goroutine, the loop, owns the machine and every session. Each turn it
 // reads what has arrived, advances the machine, and writes what the machine
-// sent, in as few system calls as it can. Whatever may block or is slow (DTLS,
-// SCTP, signalling, TCP) runs on other goroutines and reaches the loop through
+// sent, in as few system calls as it can. Whatever may block or is slow (DTLS's
+// handshake, signalling, TCP) runs on other goroutines and reaches the loop through
 // its inbox.
 package transport
 
@@ -59,15 +59,17 @@ type Endpoint struct {
 	routes  map[route]*path
 	checks  map[transactionID]*path // unanswered
 
+	waiting []*channel // to be advanced, soonest first
+
 	addressee *peer // of the last Send, and most likely of the next
 
-	nextCheck, nextSweep units.Instant
-	work                 work
-	flood                flood
-	fallback             fallback
-	searches             allowance
-	message, reply       stun.Message // scratch
-	plain, wrapped       []byte       // scratch
+	nextCheck, nextSweep   units.Instant
+	work                   work
+	flood                  flood
+	fallback               fallback
+	searches               allowance
+	message, reply         stun.Message // scratch
+	plain, wrapped, sealed []byte       // scratch
 }
 
 var _ session.Shell = (*Endpoint)(nil)
@@ -164,7 +166,7 @@ func (e *Endpoint) Send(id session.ID, head, body []byte) {
 	case p.Tunnel.Agreed:
 		e.sendInTunnel(p, head, body)
 	case p.wantsChannel && isControl:
-		e.sendOnChannel(p, slices.Concat(head, body))
+		e.sendOnChannel(p, head, body)
 	default:
 		e.outbox.add(e.now, p, head, body)
 	}

@@ -40,7 +40,11 @@ func TestABrowserThatVanishesLeavesNoGoroutine(t *testing.T) {
 			if opens {
 				await(t, relay.received)
 			}
-			eventually(t, "the relay starts SCTP", func() bool { return running(".runChannel") })
+			relay.do(func(units.Instant) {
+				if relay.peers[id].channel == nil {
+					t.Error("the relay has not started SCTP")
+				}
+			})
 
 			gone.Store(true)
 			relay.send(id, control.Pong{Echo: 1}.Append(nil))

@@ -72,10 +72,11 @@ func (e *Endpoint) turn(began units.Instant) (next units.Instant, more bool) {
 	e.reportWork(began)
 	next = e.machine.Advance(e.tick())
 	e.outbox.flush()
+	nextChannel := e.advanceChannels(began)
 	e.count.busy.Add(int64(Now().Sub(began) - e.outbox.helped))
 	e.count.writing.Add(int64(e.outbox.helped))
 	e.outbox.helped = 0
-	return min(next, e.nextCheck, e.nextSweep), next <= e.now
+	return min(next, nextChannel, e.nextCheck, e.nextSweep), next <= e.now
 }
 
 // work is the loop's load, as last reported.

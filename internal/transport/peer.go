@@ -5,8 +5,6 @@ import (
 	"crypto/rand"
 	"time"
 
-	"github.com/pion/sctp"
-
 	"github.com/steadycast/steadycast/internal/jsep"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
@@ -52,12 +50,12 @@ type peer struct {
 	cancel     context.CancelFunc
 	began      units.Instant
 	paths      []*path
-	dtls       *pipe        // nil until there is a path
-	rouse      func()       // nil unless DTLS has dozed off
-	channel    *sctp.Stream // nil until SCTP is up
-	lastRecord uint64       // the number of the last DTLS record on its path
-	early      []datagram   // SRTP that overtook the end of the handshake
-	caller     *caller      // nil for an accepted session
+	dtls       *pipe      // nil until there is a path, and once a channel has taken over
+	rouse      func()     // nil unless DTLS has dozed off
+	channel    *channel   // nil until it is open, and unless it wantsChannel
+	lastRecord uint64     // the number of the last DTLS record on its path
+	early      []datagram // that overtook the end of the handshake
+	caller     *caller    // nil for an accepted session
 }
 
 // newParty draws the credentials for one end of a session.
@@ -87,6 +85,9 @@ func (e *Endpoint) open(p *peer, k keys) {
 	p.path.proved = true
 	e.count.handshaking.Add(-1)
 	e.count.open.Add(1)
+	if p.wantsChannel {
+		e.openChannel(p, k.records)
+	}
 	terms := p.Terms
 	terms.Remote = p.path.addr
 	e.machine.Opened(e.now, p.id, terms)
@@ -116,6 +117,9 @@ func (e *Endpoint) remove(p *peer) {
 		e.count.open.Add(-1)
 	} else {
 		e.count.handshaking.Add(-1)
+	}
+	if p.channel != nil {
+		p.channel.sayGoodbye()
 	}
 	p.state = closed
 	delete(e.peers, p.id)

@@ -26,7 +26,7 @@ func (e *Endpoint) receive(from route, data []byte, arrived units.Instant) {
 	case data[0] < 4:
 		e.receiveSTUN(from, data)
 	case data[0] >= 20 && data[0] < 64:
-		e.receiveDTLS(from, data)
+		e.receiveDTLS(from, data, arrived)
 	default:
 		e.count.drop(Garbage, 1)
 	}
@@ -42,11 +42,7 @@ func (e *Endpoint) receiveSRTP(from route, data []byte, arrived units.Instant) {
 	}
 	p := path.peer
 	if p.state == connecting {
-		if len(p.early) == maxEarly {
-			e.count.drop(Early, 1)
-			return
-		}
-		p.early = append(p.early, datagram{from, slices.Clone(data), arrived})
+		e.keepEarly(p, from, data, arrived)
 		return
 	}
 	plain, ok := p.keys.opener.open(e.plain, data, e.now)
@@ -55,6 +51,15 @@ func (e *Endpoint) receiveSRTP(from route, data []byte, arrived units.Instant) {
 		return
 	}
 	e.deliver(path, plain, arrived)
+}
+
+// keepEarly keeps a datagram that has overtaken the end of the handshake.
+func (e *Endpoint) keepEarly(p *peer, from route, data []byte, arrived units.Instant) {
+	if len(p.early) == maxEarly {
+		e.count.drop(Early, 1)
+		return
+	}
+	p.early = append(p.early, datagram{from, slices.Clone(data), arrived})
 }
 
 // deliver hands the machine a datagram that was found authentic.

@@ -29,8 +29,9 @@ const (
 // keys is a session's SRTP. The halves share nothing, so that the loop can open
 // while a worker seals.
 type keys struct {
-	sealer sealer
-	opener opener
+	sealer  sealer
+	opener  opener
+	records *recordLayer // nil unless the session has a channel
 }
 
 // deriveKeys makes a session's keys from its finished handshake (RFC 5764 §4.2).
@@ -54,7 +55,7 @@ func newKeys(profile srtp.ProtectionProfile, k srtp.SessionKeys) (keys, error) {
 	// A profile has one kind of tag or the other. Only HMAC's follows the index.
 	aeadTag, aeadErr := profile.AEADAuthTagLen()
 	hmacTag, hmacErr := profile.AuthTagRTPLen()
-	return keys{sealer{context: out, tag: aeadTag + hmacTag}, opener{context: in, afterIndex: hmacTag}},
+	return keys{sealer: sealer{context: out, tag: aeadTag + hmacTag}, opener: opener{context: in, afterIndex: hmacTag}},
 		errors.Join(outErr, inErr, aeadErr, hmacErr)
 }
 

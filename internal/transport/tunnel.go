@@ -2,7 +2,6 @@ package transport
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/steadycast/steadycast/internal/jsep"
 )
@@ -36,7 +35,7 @@ func (t *audioTunnel) wrap(b []byte, payloadType uint8, head []byte) []byte {
 // sendInTunnel sends a datagram through a session's tunnel.
 func (e *Endpoint) sendInTunnel(p *peer, head, body []byte) {
 	if p.Tunnel.Audio == 0 || p.caller != nil {
-		e.sendOnChannel(p, slices.Concat(head, body))
+		e.sendOnChannel(p, head, body)
 		return
 	}
 	e.wrapped = p.audio.wrap(e.wrapped[:0], p.Tunnel.Audio, head)
