@@ -9,6 +9,8 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"github.com/andybalholm/brotli"
+
 	"github.com/steadycast/steadycast/lab/link"
 )
 
@@ -34,7 +36,23 @@ func (p *proxy) RoundTrip(request *http.Request) (*http.Response, error) {
 	case p.page != "" && request.URL.Path == "/":
 		return &http.Response{StatusCode: http.StatusOK, Header: http.Header{"Content-Type": {"text/html"}}, Body: io.NopCloser(strings.NewReader(p.page))}, nil
 	}
-	return p.gateway.Load().RoundTrip(request)
+	return asOverHTTPS(p.gateway.Load(), request)
+}
+
+// asOverHTTPS has an answer cross the link in Brotli. Over a real relay's HTTPS a
+// browser takes that, but Chromium does not over the plain HTTP that stands in for it here.
+func asOverHTTPS(link http.RoundTripper, request *http.Request) (*http.Response, error) {
+	request.Header.Set("Accept-Encoding", "gzip, br")
+	response, err := link.RoundTrip(request)
+	if err == nil && response.Header.Get("Content-Encoding") == "br" {
+		response.Header.Del("Content-Encoding")
+		response.Header.Del("Content-Length")
+		response.ContentLength, response.Body = -1, struct {
+			io.Reader
+			io.Closer
+		}{brotli.NewReader(response.Body), response.Body}
+	}
+	return response, err
 }
 
 func (p *proxy) dial(ctx context.Context, network, address string) (net.Conn, error) {
