@@ -16,9 +16,9 @@ faults:
   - {at: 47s, do: kill, relay: "camera:mast-0", count: 2, for: 6s}
   - {at: 64s, do: kill, relay: "camera:mast-0", count: 2, for: 6s}
   - {at: 81s, do: pause, relay: "camera:mast-0", count: 2, for: 6s}
-  - {at: 98s, do: kill, relay: "camera:mast-0", for: 6s}
-  - {at: 98600ms, do: kill, relay: "camera:mast-0", for: 6s}
-  - {at: 115s, do: kill, relay: "camera:mast-0", for: 6s}
-  - {at: 116s, do: kill, relay: "camera:mast-0", for: 6s}
-  - {at: 132s, do: pause, relay: "camera:mast-0", for: 6s}
-  - {at: 133500ms, do: kill, relay: "camera:mast-0", for: 6s}
+  - {at: 98s, do: kill, relay: busiest, for: 6s}
+  - {at: 98600ms, do: kill, relay: busiest, for: 6s}
+  - {at: 115s, do: kill, relay: busiest, for: 6s}
+  - {at: 116s, do: kill, relay: busiest, for: 6s}
+  - {at: 132s, do: pause, relay: busiest, for: 6s}
+  - {at: 133500ms, do: kill, relay: busiest, for: 6s}
