@@ -19,12 +19,16 @@ const modulePath = "static/player/viewer.wasm"
 var encodings = sync.OnceValue(func() map[string][]byte {
 	packed, _ := files.ReadFile(modulePath + ".br") // it is embedded, and a test reads it
 	plain, _ := io.ReadAll(brotli.NewReader(bytes.NewReader(packed)))
+	return map[string][]byte{"br": packed, "gzip": zip(plain), "": plain}
+})
+
+func zip(plain []byte) []byte {
 	var zipped bytes.Buffer
 	w := gzip.NewWriter(&zipped)
-	w.Write(plain)
+	w.Write(plain) // a Buffer takes all
 	w.Close()
-	return map[string][]byte{"br": packed, "gzip": zipped.Bytes(), "": plain}
-})
+	return zipped.Bytes()
+}
 
 // downloadLimit lets the module cross the thinnest link that could carry video, which the server's usual limit would not.
 const downloadLimit = 2 * time.Minute
@@ -38,7 +42,6 @@ func serveModule(w http.ResponseWriter, r *http.Request) {
 			header.Set("Content-Encoding", name)
 		}
 	}
-	header.Set("Vary", "Accept-Encoding")
 	header.Set("Content-Type", "application/wasm")
 	// A page sees the bytes after they are decoded, and needs their number to show progress.
 	header.Set("Decoded-Length", strconv.Itoa(len(encodings()[""])))

@@ -36,6 +36,18 @@ var version = sync.OnceValue(func() string {
 	return fmt.Sprintf("v-%.6x", hash.Sum(nil))
 })
 
+// zippedText has the scripts and styles by name. Plain, they would add a third of a second to a first visit at 1 Mbps.
+var zippedText = sync.OnceValue(func() map[string][]byte {
+	zipped := map[string][]byte{}
+	_ = fs.WalkDir(files, ".", func(name string, _ fs.DirEntry, _ error) error {
+		if text, _ := files.ReadFile(name); strings.HasSuffix(name, ".js") || strings.HasSuffix(name, ".css") {
+			zipped[name] = zip(text)
+		}
+		return nil
+	})
+	return zipped
+})
+
 // Handler serves the pages and their files. None holds a secret: the pages
 // take a token from their address and show only what the API gives them for it.
 func Handler() http.Handler {
@@ -74,9 +86,15 @@ func serveFile(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	w.Header().Set("ETag", `W/"`+version()+`"`)
-	if name = "static/" + name; name == modulePath {
+	w.Header().Set("Vary", "Accept-Encoding")
+	name = "static/" + name
+	switch zipped := zippedText()[name]; {
+	case name == modulePath:
 		serveModule(w, r)
-	} else {
+	case zipped != nil && strings.Contains(r.Header.Get("Accept-Encoding"), "gzip"):
+		w.Header().Set("Content-Encoding", "gzip")
+		http.ServeContent(w, r, name, time.Time{}, bytes.NewReader(zipped))
+	default:
 		http.ServeFileFS(w, r, files, name)
 	}
 }
