@@ -64,28 +64,47 @@ func isForChannel(record []byte) bool {
 func (e *Endpoint) receiveRecords(p *peer, datagram []byte, arrived units.Instant) (others []byte) {
 	for len(datagram) > 0 && p.state == open {
 		var record []byte
-		if record, datagram = cutRecord(datagram); isForChannel(record) {
-			e.receiveRecord(p.channel, record, arrived)
-		} else {
+		if record, datagram = cutRecord(datagram); !isForChannel(record) {
 			others = append(others, record...)
+		} else if text, ok := p.channel.records.open(e.plain, record); ok {
+			e.readRecord(p.channel, protocol.ContentType(record[0]), text, arrived)
+		} else {
+			e.count.drop(Forged, 1)
 		}
 	}
 	return others
 }
 
-func (e *Endpoint) receiveRecord(c *channel, record []byte, arrived units.Instant) {
-	text, ok := c.records.open(e.plain, record)
-	if !ok {
-		e.count.drop(Forged, 1)
-		return
+// receiveStrayRecord looks for the session that DTLS from an unknown address belongs to, as
+// receiveFromStranger does for SRTP. A page whose NAT has rebound sends nothing else for seconds.
+func (e *Endpoint) receiveStrayRecord(from route, datagram []byte, arrived units.Instant) {
+	if record, _ := cutRecord(datagram); isForChannel(record) && from.link == e.port && e.searches.allows(e.now) {
+		defer e.searches.spend(e.now)
+		for _, p := range e.peers {
+			if p.channel == nil || p.caller != nil {
+				continue
+			}
+			if text, ok := p.channel.records.open(e.plain, record); ok {
+				path := e.pathOf(p, from)
+				path.credit += amplification * len(datagram)
+				e.follow(path)
+				e.readRecord(p.channel, protocol.ContentType(record[0]), text, arrived)
+				return
+			}
+		}
 	}
+	e.count.drop(Stranger, 1)
+}
+
+// readRecord takes the text of a record that was found authentic.
+func (e *Endpoint) readRecord(c *channel, kind protocol.ContentType, text []byte, arrived units.Instant) {
 	p := c.peer
 	if p.dtls != nil { // the far end has finished its handshake, so Pion has nothing to repeat
 		p.dtls.Close()
 		p.dtls = nil
 	}
 	var err error
-	if protocol.ContentType(record[0]) == protocol.ContentTypeApplicationData {
+	if kind == protocol.ContentTypeApplicationData {
 		c.arrived = arrived
 		err = c.Receive(text)
 		e.await(c)

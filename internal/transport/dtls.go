@@ -48,8 +48,7 @@ var silent = &logging.DefaultLoggerFactory{Writer: io.Discard, DefaultLogLevel: 
 func (e *Endpoint) receiveDTLS(from route, data []byte, arrived units.Instant) {
 	path := e.routes[from]
 	if path == nil {
-		e.count.drop(Stranger, 1)
-		e.seekStray(from, data)
+		e.receiveStrayRecord(from, data, arrived)
 		return
 	}
 	p := path.peer
@@ -72,9 +71,6 @@ func (e *Endpoint) receiveDTLS(from route, data []byte, arrived units.Instant) {
 			e.count.drop(Forged, 1)
 			return
 		}
-	}
-	if n, ok := recordNumber(data); ok && path == p.path {
-		p.lastRecord = n
 	}
 	p.rouseDTLS()
 	if !p.dtls.feed(data) {

@@ -47,15 +47,14 @@ type peer struct {
 	local jsep.Party
 	ctx   context.Context // ends with the session
 
-	cancel     context.CancelFunc
-	began      units.Instant
-	paths      []*path
-	dtls       *pipe      // nil until there is a path, and once a channel has taken over
-	rouse      func()     // nil unless DTLS has dozed off
-	channel    *channel   // nil until it is open, and unless it wantsChannel
-	lastRecord uint64     // the number of the last DTLS record on its path
-	early      []datagram // that overtook the end of the handshake
-	caller     *caller    // nil for an accepted session
+	cancel  context.CancelFunc
+	began   units.Instant
+	paths   []*path
+	dtls    *pipe      // nil until there is a path, and once a channel has taken over
+	rouse   func()     // nil unless DTLS has dozed off
+	channel *channel   // nil until it is open, and unless it wantsChannel
+	early   []datagram // that overtook the end of the handshake
+	caller  *caller    // nil for an accepted session
 }
 
 // newParty draws the credentials for one end of a session.
