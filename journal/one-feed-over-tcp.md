@@ -69,7 +69,7 @@ connection in six runs of 50 s at 40 and 100 ms. At 200 ms and 2% it broke one o
 
 - A relay that is **cut off and paused** cannot prevent the first retransmission, of one segment. It is late if two retransmission timeouts outlast the lease: at round trips
   of about 400 ms, or less with much jitter. If the cut heals just then and the viewer has not closed its end, the rest follows.
-- In a **handover**, a segment that was lost is retransmitted after the new relay has begun, until the viewer closes the old session. None of 18 drains showed it, six of them at 2% loss.
+- In a **handover**, a segment that was lost is retransmitted after the new relay has begun, until the viewer closes the old session. None of 18 drains showed it, six of them at 2% loss. The simulator since has, and it is [mostly mended](websocket.md#a-handover).
 - A session that **moves from UDP to TCP** keeps the pledge that it has given, for under a second.
 - A **proxy** that ends TCP acknowledges for the viewer, and holds what it holds.
 - **macOS** has the timer and the linger. Its timeout, `TCP_RXT_CONNDROPTIME`, is in whole seconds, so a relay that is cut off and paused retransmits for a second or two.

@@ -86,11 +86,15 @@ Those four froze for about 250 ms, since a standby's connection starts a 58 kB k
 `lab/tcp` has Linux's Reno with SACK, RACK, tail loss probes, proportional rate reduction and a window that shrinks when unused. The first table has it beside the kernel: they agree on the clean links, and on how much is frozen where loss makes that unavoidable.
 At 1% and 40 ms the model is the kinder: the kernel's viewers lost their layer more often. It has no receive window, no pacing and no acknowledgements that ride on data.
 
+On the kernel, `only-tcp-faults.yaml` held `one_feed` in 208 cases, by every segment that left. A viewer 100 ms away froze for 302 ms at the drain, one frame left at 402 ms old,
+and the lossy viewers' good picture was 43%, where `sim` gives 70%.
+
 ## What remains
 
 - **Loss costs TCP what no sender can mend.** From about 130 ms of round trip one lost packet is a freeze, and so is a burst of losses on any link. Those break `base_flows` with the base layer alone.
 - **A short probe measures the window, not the link.** After a loss the window grows by one segment a round trip, and only while it is full. At 0.5% and 30 ms Reno would carry the top layer,
-  but viewers have it for about 70% of the time. A probe that lasts for tens of round trips would find it.
+  but viewers keep missing it. A probe that lasts for tens of round trips would find it.
+- **A drain** can freeze a viewer on the top layer from about 100 ms of round trip, while the standby's window opens.
 - A connection whose **first loss** falls in the last round trip before a handover still sends one segment late.
 - What was written in time can **leave late** in a retransmission timeout, and what is sent again nearly always does. The viewer shows neither.
 - **Behind a proxy** the relay sees no backlog, cannot choose the congestion control, and cannot take back what the proxy holds. The last column of the first table is that case.
