@@ -80,4 +80,6 @@ Good picture, and in brackets the share frozen. No frame was late in any run.
 | `late-camera-thin` | 95.5% (0.16) | 94.9% (0.13) | 99.97% (0.03) | 99.86% |
 
 Without the setting, late cameras' viewers score a point less than before: a few are now held on a lower layer whose picture does not freeze. Where a keyframe is on time only to within a few
-milliseconds, as for much of `ocean`, it is still sometimes late. What `antipodes` loses is its join, of 5 to 7 s and once 15: handshakes, and then the test.
+milliseconds, as for much of `ocean`, it is still sometimes late. The worst case found is a clean 10 Mbps link at 280 ms with no setting, in its first 40 s: the viewer now reaches
+the middle layer and is frozen 8% of the time, where it used to stay on the base layer (1.3% in one run). The freezes come while it is probed for a top layer that it has no time for. Neither giving a train only half
+of a frame's time, nor asking 10 ms more of a keyframe, cured them, and each left another viewer stuck low. What `antipodes` loses is its join, of 5 to 7 s and once 15: handshakes, and then the test.
