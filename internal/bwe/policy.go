@@ -71,7 +71,7 @@ func (p *Policy) choose(now units.Instant, v *old.View, d *old.Decision) {
 	}
 	in := selector.Input{
 		Target: p.target, Needs: &p.needs, Cap: v.Cap, Spare: v.Spare + v.Backlog, Broken: v.Broken,
-		Rising: p.Searching(),
+		Missed: v.Missed, Rising: p.Searching(),
 	}
 	d.Layer = p.selector.Select(now, &in, p.random)
 	d.Urgent = v.Sending > d.Layer && p.Congested()

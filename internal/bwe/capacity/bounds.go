@@ -95,6 +95,7 @@ func (b *Bounds) weigh(now units.Instant, g *path.Gauge) {
 	if math.IsInf(stderr, 1) && !c.overflowing(g) {
 		return
 	}
+	e.Low, e.Searched = b.before.Low, b.before.Searched // a cluster has one reading, its latest
 	served, spread := c.served(g)
 	slowed, overflowing := slope > significance*stderr, c.overflowing(g)
 	through := sent.Times(1 / (1 + max(slope, 0)))
@@ -112,15 +113,15 @@ func (b *Bounds) weigh(now units.Instant, g *path.Gauge) {
 	switch {
 	case served != 0 && spread < 1.0/(2*significance) && served.Times(1+significance*spread) < sent:
 		b.slowedTo(now, served, spread)
-		unqueued := overflowing && c.busy.queue < c.ahead+3*leastQueue+2*g.Noise
-		b.measureBucket(served, spread, unqueued, g)
-		e.Policed = unqueued && e.Bucket > served.In(shallowestPolicer)
-		if e.Shallow = unqueued && !e.Policed; unqueued && spread < unnoticed/3 {
-			e.Low = b.before.Low
-			b.prove(now, served.Times(1-confidence*spread))
+		queue := c.busy.queue/time.Duration(max(c.busy.arrived, 1)) - c.ahead
+		drops := overflowing && queue < 3*leastQueue+4*g.Noise || b.before.Policed && queue < g.Margin()+2*g.Noise
+		b.measureBucket(served, spread, drops, g)
+		e.Policed = drops && e.Bucket > served.In(shallowestPolicer)
+		if e.Shallow = drops && !e.Policed; drops {
+			b.prove(now, served.Times(1-significance*spread))
 		}
 		if e.Policed {
-			e.Searched = served
+			e.Bucket = max(e.Bucket, served.In(deepestBucket)) // it may not have been full, and outlasts a change of rate
 			return
 		}
 	case overflowing:
@@ -136,12 +137,14 @@ func (b *Bounds) weigh(now units.Instant, g *path.Gauge) {
 	}
 
 	// What the link took, less what its bucket and its queue may have held.
-	took := c.bytes - max(0, c.dropped-units.Bytes(3*g.Loss.Usual()*float64(c.bytes)))
+	took := c.bytes - c.dropped
+	if c.delay.y/c.delay.n < (leastStanding + 5*g.Noise).Seconds() { // with no queue to drop them, packets were lost by chance
+		took += min(c.dropped, units.Bytes(min(3*g.Loss.Usual(), 0.06)*float64(c.bytes)))
+	}
 	growth := max(0, slope+confidence*stderr)
 	growth += (crossTraffic - 1) * max(0, slope-confidence*stderr, growth-unnoticed)
 	over := max(time.Duration(float64(c.length())*(1+growth)), shortestProof)
 	e.Searched = max(e.Searched, took.Over(over+deepestBucket))
-	e.Low = b.before.Low // a cluster has one reading, its latest
 	low := min((took - e.Bucket).Over(over), e.Searched)
 	if limit := b.before.Likely; b.before.Limited && low > limit && low < limit.Times(1+unnoticed) {
 		low = (low + limit) / 2 // a link that is asked again and again says yes once by chance
@@ -178,7 +181,7 @@ func (b *Bounds) measureBucket(served units.Bitrate, stderr float64, drops bool,
 	most := served.Times(1 + stderr)
 	ahead := max(c.aheadOf(most, c.start), c.aheadOf(most, b.rested))
 	ahead -= packet + served.In(leastQueue+3*g.Noise) // that much is in a plain queue before it shows
-	if e.Bucket = b.before.Bucket; ahead < e.Bucket/2 && b.video < served/2 && c.start == b.rested {
+	if e.Bucket = b.before.Bucket; ahead < e.Bucket/2 && !drops && b.video < served/2 && c.start == b.rested {
 		e.Bucket = e.Bucket * 3 / 4 // with so little video it should have been full
 	}
 	if ahead > packet {
@@ -243,7 +246,7 @@ func (b *Bounds) Congested(now units.Instant, served units.Bitrate, g *path.Gaug
 		b.variance = congestedError * congestedError
 	}
 	if !e.Policed && !e.Shallow && g.Loss.Overflowing() && g.Queue+g.Standing < g.Margin() {
-		e.Shallow, e.Searched = true, 0 // or a policer has come into sight, which a search will tell
+		e.Shallow, e.Searched, b.before.Searched = true, 0, 0 // or a policer has come into sight, which a search will tell
 	}
 }
 

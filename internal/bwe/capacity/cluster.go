@@ -41,12 +41,12 @@ type mark struct {
 type busy struct {
 	began         mark
 	from, to      time.Duration // arrivals
-	queue         time.Duration // of the last of them
+	queue         time.Duration // summed over them
 	delivered     units.Bytes
 	through, lost units.Bytes
 	service       line // arrival time on megabits delivered
 	// debt is how many more packets must arrive before the losses are forgotten.
-	debt              int
+	debt, arrived     int
 	runs, packets     float64
 	inRun, overflowed bool
 }
@@ -101,8 +101,8 @@ func (b *busy) add(s *path.Sample) {
 	} else {
 		b.delivered += units.Bytes(s.Size)
 	}
-	b.through += units.Bytes(s.Size)
-	b.to, b.queue, b.debt, b.inRun = s.Arrived, s.Queue, max(b.debt-1, 0), false
+	b.through, b.arrived = b.through+units.Bytes(s.Size), b.arrived+1
+	b.to, b.queue, b.debt, b.inRun = s.Arrived, b.queue+s.Queue, max(b.debt-1, 0), false
 	b.service.add(float64(b.delivered)*8/1e6, (s.Arrived - b.from).Seconds())
 }
 

@@ -65,8 +65,12 @@ type Prober struct {
 	shortfall float64       // by which the sender last failed to reach a cluster's rate
 	bearable  time.Duration // the queue that it may build
 	budget    budget
-	rest      time.Duration
-	next      units.Instant
+	// An edge that the link has missed by far, again and again, is left alone for longer.
+	far      units.Bitrate
+	farUntil units.Instant
+	farRest  time.Duration
+	rest     time.Duration
+	next     units.Instant
 }
 
 // Observe takes the samples of one report.
@@ -110,6 +114,11 @@ func (p *Prober) Advance(now units.Instant, q Question, e *capacity.Estimate, g 
 			return p.cluster
 		}
 		p.conclude(now, q, e, g)
+	}
+	if p.far != 0 && q.Edge.From > p.far && now < p.farUntil {
+		if q.Edge = q.Nearest; q.Edge.From > p.far {
+			q.Edge = capacity.Edge{}
+		}
 	}
 	if affordable := p.budget.allows(now, q.Sending); q.Edge == (capacity.Edge{}) {
 		p.excess = 0
@@ -201,7 +210,7 @@ func (p *Prober) conclude(now units.Instant, q Question, e *capacity.Estimate, g
 		p.shortfall = min(max(0, float64(p.cluster.Rate)/float64(p.sent.Over(took))-1), 0.5)
 	}
 	rise := max(p.queue-p.usual-2*g.Noise, harmless/growth)
-	if e.Limited && p.asked.From > e.Likely {
+	if e.Limited && p.asked.From > 2*e.Likely {
 		rise = max(p.queue-p.usual, harmless/2) // most likely it still ends there, and noise has hidden that
 	}
 	if rise > harmless/2 {
@@ -217,6 +226,12 @@ func (p *Prober) conclude(now units.Instant, q Question, e *capacity.Estimate, g
 	switch {
 	case !e.Straddles(p.asked):
 		p.rest = 0
+		if e.High < p.asked.From/2 && q.Edge == (capacity.Edge{}) {
+			p.farRest = min(max(4*p.farRest, 4*firstRest), 2*longestRest)
+			p.far, p.farUntil = 2*e.High, now.Add(p.farRest)
+		} else if e.Low > p.far/2 {
+			p.far, p.farRest = 0, 0
+		}
 	case p.final || rise >= harmless || p.heard == 0:
 		p.next, p.rest = now.Add(p.rest), min(max(2*p.rest, firstRest), longestRest)
 		if p.rest > 2*firstRest {

@@ -23,6 +23,7 @@ const (
 	starving, starveAfter = 0.25, 3 * time.Second
 	// A layer whose picture breaks mostBreaks times more than once in breakEvery does not work.
 	mostBreaks, breakEvery = 2.7, 3 * time.Second
+	mostMissed             = 2
 	// reaction is the time from choosing a lower layer to sending its keyframe.
 	reaction = 100 * time.Millisecond
 )
@@ -35,14 +36,10 @@ type Input struct {
 	// Spare is how much later frames could be and still be shown, and Broken when one last was not.
 	Spare  time.Duration
 	Broken units.Instant
+	// Missed is how many of the layer's keyframes in a row were too old to restart the picture from.
+	Missed int
 	// Rising says that the target is about to rise further, so a climb should wait.
 	Rising bool
-}
-
-// affords reports whether there is the rate to climb to a layer, and the time for the keyframe that it starts with.
-func (in *Input) affords(l media.Layer) bool {
-	n := &in.Needs[l]
-	return in.Target >= n.Climb.From && in.Target.Times(1/Share).In(in.Spare) >= n.Keyframe
 }
 
 // Selector chooses a layer. The zero Selector starts on the base layer.
@@ -101,11 +98,12 @@ func (s *Selector) Select(now units.Instant, in *Input, random *rand.Rand) media
 	case lowest && s.arrears > reaction && broke:
 		s.memory.fail(now, s.layer+1, random)
 	case !lowest && (s.arrears > mostArrears || s.arrears > reaction/4 && in.Spare < reaction || s.arrears > mostArrears/2 && broke ||
-		now.Sub(s.overSince) > tolerated || s.breaks >= mostBreaks):
+		now.Sub(s.overSince) > tolerated || s.breaks >= mostBreaks || in.Missed >= mostMissed):
 		s.move(now, in.Needs.Within(s.layer-1, in.Target))
 		s.memory.fail(now, s.layer+1, random)
+		s.breaks = 1 // if the queue that is left goes on breaking the picture, the step was too small
 	case !in.Rising:
-		for l := s.Next(now, in); l != media.NoLayer && in.affords(l); l = s.Next(now, in) {
+		for l := s.Next(now, in); l != media.NoLayer && in.Target >= in.Needs[l].Climb.From; l = s.Next(now, in) {
 			s.move(now, l)
 		}
 	}

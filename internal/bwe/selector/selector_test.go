@@ -29,7 +29,6 @@ func TestTheRulesOfTheSelector(t *testing.T) {
 	for rule, steps := range map[string][]step{
 		"a climb skips layers":                    {{target: 4000 * kbps, lasts: 50 * ms, want: top}},
 		"but waits while the target is rising":    {{target: 1500 * kbps, lasts: second, rising: true, want: base}},
-		"and for time to send its keyframe":       {{target: 4000 * kbps, lasts: second, spare: 60 * ms, want: middle}},
 		"inside the band a layer is not taken":    {{target: 3580 * kbps, lasts: time.Minute, want: middle}},
 		"nor left":                                {onTop, {target: 3580 * kbps, lasts: time.Minute, want: top}},
 		"just over the target is borne, not long": {onTop, {target: 3400 * kbps, lasts: 10 * second, want: top}, {target: 3400 * kbps, lasts: 4 * second, want: middle}},
