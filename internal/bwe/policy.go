@@ -101,7 +101,7 @@ func (p *Policy) probe(now units.Instant, v *old.View, in *selector.Input) probe
 		return p.prober.Sip(now, need.Wire.Times(1.1))
 	}
 	var bands [media.MaxLayers]selector.Band
-	if layer > p.needs.Highest(media.Base) {
+	if layer > p.needs.Highest(media.Base) && !p.estimate.Elastic { // a download leaves no room to look for
 		bands[0] = need.Stay
 	}
 	for l := p.selector.Next(now, in); l != media.NoLayer; l = p.selector.Above(now, in, l) {
@@ -132,6 +132,8 @@ func (p *Policy) pace(v *old.View, d *old.Decision) {
 	switch d.Tight, d.Even = e.Limited, e.Shallow; {
 	case e.Elastic:
 		d.Pace, d.Tight, d.Shared = wire.Times(1.5), true, true // a queue that is nearly full drops bursts
+	case e.Shallow:
+		d.Pace, d.Tight = wire.Times(1.15), true
 	case e.Policed:
 		d.Pace = max(e.Likely.Times(0.97), wire.Times(1.05)) // the bucket may be empty
 	case e.Limited && e.Likely < wire.Times(1.4) && v.Gauge.Loss.Seen() > 0.005:

@@ -10,13 +10,15 @@ import (
 
 // Forecast is a capacity estimate that can tell what a cluster would do.
 type Forecast interface {
+	// Median returns the rate that the capacity is as likely to be over as under.
+	Median() units.Bitrate
 	// Bears returns how long the link can be sent to at rate before so much has queued, at that risk of being wrong.
 	Bears(rate units.Bitrate, queue time.Duration, risk float64) time.Duration
 }
 
 const (
-	// risk is the accepted chance that a cluster queues more than mostQueue, which a frame has to spare on most paths.
-	risk, mostQueue = 0.03, 80 * time.Millisecond
+	// A cluster should queue no more than usualQueue, and has that risk of queueing over mostQueue.
+	usualQueue, risk, mostQueue = 80 * time.Millisecond, 0.02, 160 * time.Millisecond
 	// steep is the fastest cluster, in edges. A slower one spends more padding to empty the same bucket.
 	steep = 1.7
 	// Padding is paid for from savings, in seconds at the edge's rate, to which each second adds
@@ -43,10 +45,7 @@ func (p *Planner) Searching() bool { return p.asking }
 // Advance returns the cluster to send now, if any.
 func (p *Planner) Advance(now units.Instant, q Question, e *capacity.Estimate, g *path.Gauge) Cluster {
 	p.spent, p.paid = max(0, p.spent-allowance*now.Sub(p.paid).Seconds()), now
-	if e.Likely < q.Edge.From {
-		q.Edge = q.Nearest
-	}
-	edge := q.Edge.From
+	edge := q.Nearest.From
 	if c := &p.cluster; c.ID != 0 {
 		switch {
 		case c.ID != p.own:
@@ -64,15 +63,23 @@ func (p *Planner) Advance(now units.Instant, q Question, e *capacity.Estimate, g
 	if p.asking = edge != 0 && (p.spent < savings-enough || p.asking && p.spent < savings); !p.asking || g.Queue > g.Usual()+g.Margin() && !e.Elastic {
 		return Cluster{}
 	}
+	median := p.Forecast.Median()
+	if median < q.Edge.From {
+		q.Edge = q.Nearest
+	}
 	// Just over a limit that has been seen, a cluster lasts long enough to measure it finely.
+	edge = q.Edge.From
 	rate := edge.Times(steep)
 	if !e.Policed && !e.Elastic {
-		gentle := e.Likely.Times(1.05 + float64(mostQueue)/float64(max(perNoise*g.Noise, shortest)))
-		rate = min(rate, max(gentle, q.Edge.To.Times(1.1)))
+		rate = min(rate, max(min(e.High, median.Times(1.2)).Times(1.02), q.Edge.To.Times(1.1)))
 	}
 	rate = max(rate, q.Sending.Times(1.1))
+	length := p.bearable(rate, q, g)
+	if length == 0 || q.Spare < usualQueue/2 {
+		return Cluster{}
+	}
 	p.own, p.began = p.Pad(now, rate, time.Second).ID, now
-	p.lengthen(max(p.bearable(rate, q, g), rate.TimeFor(2400)), pacerWait)
+	p.lengthen(max(length, rate.TimeFor(2400)), pacerWait)
 	if edge > e.Searched {
 		p.cluster.Guard = max(q.Sending.Times(1.1), min(e.Low, edge))
 	}
@@ -80,11 +87,11 @@ func (p *Planner) Advance(now units.Instant, q Question, e *capacity.Estimate, g
 }
 
 func (p *Planner) lengthen(to, wait time.Duration) {
-	to = min(to, 2*time.Second)
+	to = min(to, 3*time.Second)
 	p.cluster.Size, p.cluster.Until = max(p.cluster.Rate.In(to), 1), p.began.Add(to+wait)
 }
 
 func (p *Planner) bearable(rate units.Bitrate, q Question, g *path.Gauge) time.Duration {
-	most := min(mostQueue, q.Spare/2)
-	return min(p.Forecast.Bears(rate, most, risk), p.Forecast.Bears(rate, min(most, 20*time.Millisecond+8*g.Noise), 0.5))
+	usual := min(20*time.Millisecond+8*g.Noise, usualQueue, q.Spare/2)
+	return min(p.Forecast.Bears(rate, usual, 0.5), p.Forecast.Bears(rate, min(mostQueue, q.Spare*2/3), risk))
 }

@@ -34,9 +34,16 @@ type observation struct {
 	seen     float64 // the delay, less what jitter adds
 	over     float64 // the delay, less the baseline
 	queued   bool    // over is beyond noise
+	slow     bool    // the baseline shows a link that bursts queue on
 	noise    float64
 	variance float64 // of its error
 	idle     float64 // its likelihood with no queue
+}
+
+// doubt makes the error's variance so many times greater.
+func (o *observation) doubt(times float64) {
+	o.variance *= times
+	o.idle = density(o.over, o.variance)
 }
 
 // floor returns the mean delay that is left to jitter, on a link of that speed.
@@ -56,7 +63,7 @@ func (l *baseline) take(g *group) observation {
 	// Jitter holds its value for about twice its own size, so close groups say less than distant ones.
 	o := observation{seen: g.delay - l.floor(l.perBit), over: delay - l.perBit*bits, noise: l.noise}
 	o.variance = square(l.noise) * max(1, 4*l.noise/max(g.elapsed, 0.02)) * (1 + 8/l.frames)
-	o.idle = density(o.over, o.variance)
+	o.idle, o.slow = density(o.over, o.variance), l.perBit*l.product*l.fitted > 16*square(l.noise)
 	reach := 3*l.noise + 0.002 + 0.1/l.frames
 	switch o.queued = g.timed && o.over > reach; {
 	case o.queued:
@@ -71,11 +78,11 @@ func (l *baseline) take(g *group) observation {
 	return o
 }
 
-// hear learns the noise from how far off the likeliest prediction was. The gauge's
+// hear learns the noise from how far off the better of the line and the leader was. The gauge's
 // own measure bounds it: a rate that wanders is no noise, and a batch that frames beat against is.
 func (l *baseline) hear(off float64, gauge *path.Gauge) {
 	const perDeviation = 1.25 // the mean size of a normal value is 0.8
-	l.scatter += (min(math.Abs(off)*perDeviation, 3*l.noise+0.01/l.frames) - l.scatter) / min(l.frames+2, memory)
+	l.scatter += (min(off*perDeviation, 3*l.noise+0.01/l.frames) - l.scatter) / min(l.frames+2, memory)
 	batches := seconds(gauge.Held()-gauge.Noise) * 2 / 7
 	l.noise = max(min(l.scatter, 1.5*seconds(gauge.Noise)+0.1/l.frames), batches, resolution)
 }

@@ -6,6 +6,8 @@
 package belief
 
 import (
+	"math"
+
 	"github.com/steadycast/steadycast/internal/bwe/capacity"
 	"github.com/steadycast/steadycast/internal/path"
 	"github.com/steadycast/steadycast/internal/units"
@@ -20,6 +22,12 @@ const (
 	// deadZone is a ratio of likelihoods that counts for nothing. No model of noise is exact, and
 	// without it the hypothesis that happens to fit the noise best would in time win outright.
 	deadZone = 1.5
+	// mostGain is the most that one delay can multiply a weight by, so that a hiccup wipes out nothing that was learnt.
+	mostGain = 20
+	// givesWay is how many round trips TCP takes to make room: more than one, since it has only part of the link.
+	givesWay = 5
+	// peakFades is how fast the highest delay is forgotten, in a second.
+	peakFades = 0.03
 	// likelyAfterQueue is the chance of loss behind a queue, whose length may be any.
 	likelyAfterQueue = 0.5
 )
@@ -32,6 +40,8 @@ type Belief struct {
 	alert    int     // frames to go
 	sending  float64 // bits a second, of late
 	delay    float64 // of the last group
+	peak     float64 // the highest of late
+	deepest  float64 // the bits that a policer's bucket has held
 	// leader is a copy of the likeliest hypothesis.
 	leader     hypothesis
 	leaderKind kind
@@ -55,12 +65,18 @@ func (b *Belief) look(g *group, gauge *path.Gauge) {
 		b.grid.begin(&b.estimate, &b.baseline)
 		b.leader, b.sending, b.alert = hypothesis{perBit: fastest, gain: 1}, g.bits/frameSpan.Seconds(), 3*alertFrames
 	}
+	rtt := givesWay * (seconds(gauge.RTT) + b.delay + 0.01)
+	rise := (g.bits - b.sending*g.elapsed) / (rtt + g.elapsed)
+	g.surplus = rise * rtt
 	o := b.baseline.take(g)
 	surprised := g.runs > 0 && g.chance < 0.1
 	if g.timed {
-		off := b.leader.foresee(b.leaderKind, g, &o, b.sending)
+		off := b.leader.foresee(b.leaderKind, g, &o)
 		surprised = surprised || off*off > surprising*square(b.baseline.noise)
-		b.baseline.hear(off, gauge)
+		b.baseline.hear(min(2*math.Abs(off), math.Abs(o.over)), gauge)
+	}
+	if surprised && b.alert == 0 { // of many frames, noise alone will have one stand out
+		o.doubt(surprising / 2)
 	}
 	if surprised || g.probes {
 		b.alert = max(b.alert, alertFrames)
@@ -71,8 +87,13 @@ func (b *Belief) look(g *group, gauge *path.Gauge) {
 	b.grid.age(g.elapsed, surprised, b.delay, &b.baseline)
 	b.weigh(g, &o)
 	b.alert, b.delay, b.baseline.shifted = max(b.alert-1, 0), g.delay, 0
-	b.sending += (g.bits - b.sending*g.elapsed) / (1 + g.elapsed)
+	b.peak = max(g.delay, b.peak*(1-peakFades*g.elapsed))
+	b.sending += rise
+	shallow := b.estimate.Shallow // once packets are spaced out, nothing shows it any more
 	b.estimate = b.grid.estimate()
+	if b.estimate.Bucket = units.Bytes(b.deepest / 8); shallow && b.deepest < 2*shallowest*packetBits {
+		b.estimate.Shallow, b.estimate.Searched = true, capacity.Unbounded
+	}
 	b.grouper.restart()
 }
 
@@ -89,9 +110,9 @@ func (b *Belief) weigh(g *group, o *observation) {
 	for k := range kinds {
 		for cell, h := range b.grid.each(k) {
 			h.floor += g.shift
-			h.serve(k, g, b.sending)
+			h.serve(k, g)
 			if k == policed {
-				h.weight *= h.police(g.runs > 0, chance)
+				h.weight *= h.police(g.runs > 0, chance, b.deepest)
 			}
 			if h.likelihood = 1; g.timed {
 				h.judge(k, g, o)
@@ -105,13 +126,15 @@ func (b *Belief) weigh(g *group, o *observation) {
 	for k := range kinds {
 		for _, h := range b.grid.each(k) {
 			ratio := h.likelihood * perMean
-			h.weight *= min(max(1, ratio*(1/deadZone)), ratio*deadZone)
+			h.weight *= min(max(1, ratio*(1/deadZone)), ratio*deadZone, mostGain)
 			if total += h.weight; h.weight > leader.weight {
 				leader, b.leaderKind = h, k
 			}
 		}
 	}
-	b.leader = *leader
+	if b.leader = *leader; b.leaderKind == policed && leader.emptied > 0.99 && leader.weight > total/2 {
+		b.deepest = max(b.deepest, leader.depth/leader.perBit)
+	}
 	b.grid.normalize(total)
 }
 
@@ -127,4 +150,6 @@ func (b *Belief) Estimate(units.Instant) capacity.Estimate {
 }
 
 // Resume implements capacity.Estimator.
-func (b *Belief) Resume(_ units.Instant, e capacity.Estimate) { *b = Belief{estimate: e} }
+func (b *Belief) Resume(_ units.Instant, e capacity.Estimate) {
+	*b = Belief{estimate: e, deepest: 8 * float64(e.Bucket)}
+}

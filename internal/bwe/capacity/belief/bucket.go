@@ -5,6 +5,9 @@ package belief
 // (Flach et al., SIGCOMM 2016), and a shaper's burst is mostly far less.
 const shaperDepth, policerDepth = 0.08, 0.35
 
+// twoLimits is how much rarer a bucket is on a link that is not much faster than it.
+const twoLimits = 0.1
+
 // hides returns how likely a bucket of that mean depth is to have hidden the queue as well.
 func (h *hypothesis) hides(mean float64) float64 {
 	x := max(h.queue, 0) / (h.gain * mean)
@@ -16,6 +19,9 @@ func (h *hypothesis) deepen() { h.depth, h.queue = h.depth+max(h.queue, 0), min(
 
 // judgeBucket takes a group's delay. A bucket adds none while it has tokens, and a policer never does.
 func (h *hypothesis) judgeBucket(k kind, o *observation) {
+	if o.slow && !h.second && h.emptied == 0 {
+		h.weight, h.second = h.weight*twoLimits, true
+	}
 	drawn := h.queue + h.depth
 	switch was := h.queue; {
 	case k == policed:
@@ -39,25 +45,37 @@ func (h *hypothesis) judgeBucket(k kind, o *observation) {
 	}
 }
 
-// police returns the likelihood that a group was lossy or not, over that on a link which loses only by chance.
-func (h *hypothesis) police(lossy bool, chance float64) float64 {
-	if h.emptied == 0 && h.queue <= 0 {
+// police returns the likelihood that a group was lossy or not, over that on a link which loses only
+// by chance. deepest is the largest bucket that the link has had, in bits: a new rate may keep it.
+func (h *hypothesis) police(lossy bool, chance, deepest float64) float64 {
+	const drops = 0.6 // the chance that an empty bucket does, in one group
+	packet := packetBits * h.perBit
+	if h.emptied == 0 && h.queue <= 0 || h.depth+h.queue < 1.5*packet { // any bucket holds a packet
+		h.deepen()
 		return 1
 	}
-	variance := square(packetBits*h.perBit) / 2
-	holds, empty := h.hides(policerDepth), student(square(h.queue)/(h.qq+variance))
-	// If the depth is known, an empty bucket drops, and one that is overdrawn cannot be.
-	known, unknown := 1-empty/3, holds
+	variance := square(packet) / 2
+	holds, empty := h.hides(max(policerDepth, deepest*h.perBit)), drops*student(square(h.queue)/(h.qq+variance))
+	deeper := h.hides(h.depth/5 + packet + max(deepest*h.perBit-h.depth, 0))
+	// It is measured while it keeps dropping. Once it has filled, its depth is in some doubt again.
+	dropping := h.qq < 9*variance
+	if !dropping && h.queue <= 0 {
+		empty /= 10 // of the many groups in which it may run out, this is only one
+	}
+	known, unknown := 1-empty, holds
 	switch {
 	case lossy && h.queue > 0:
 		known, unknown = empty/chance, holds+(1-holds)/chance
 	case lossy:
 		known = 1 + empty*(1-chance)/chance
+	case h.queue > 0 && dropping:
+		known = (1 - drops) * max(empty/drops, deeper)
 	case h.queue > 0:
-		known = empty * 2 / 3
+		known = deeper
 	}
+	measured := h.emptied > 0.5 && (lossy && empty > chance || h.queue > 0 && dropping)
 	likelihood := h.emptied*known + (1-h.emptied)*unknown
-	if h.emptied > 0.5 && (h.queue > 0 || lossy && empty > chance/4) {
+	if measured {
 		h.correct(-h.queue, variance)
 	} else if lossy && h.queue > 0 {
 		h.qq, h.qp = 0, 0

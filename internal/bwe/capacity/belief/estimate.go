@@ -10,7 +10,8 @@ import (
 
 const (
 	// The quantiles that an Estimate gives. A climb that fails costs more than a question too many.
-	low, likely, high = 0.02, 0.4, 0.96
+	low, likely, high        = 0.02, 0.4, 0.96
+	lowBesideTCP, lowOnRadio = 0.1, 0.0
 	// unpoliced is the probability of a policer under which a probe takes no care for one.
 	unpoliced = 0.005
 	// shallowest is the bucket, in packets, under which even one frame must be spaced out.
@@ -35,10 +36,8 @@ func (d *distribution) quantile(p float64) units.Bitrate {
 	return units.Bitrate(max(mean+halfWidth*(2*p/m.weight-1), 1) / edges[cell])
 }
 
-func (g *grid) estimate() capacity.Estimate {
-	var d distribution
-	var of [kinds]float64
-	var shallow float64
+// distribution returns that of the capacity, the probability of each kind, and that of a bucket too shallow for a frame.
+func (g *grid) distribution() (d distribution, of [kinds]float64, shallow float64) {
 	for k := range kinds {
 		for cell, h := range g.each(k) {
 			m, x := &d[cell], edges[cell]/h.perBit
@@ -48,29 +47,52 @@ func (g *grid) estimate() capacity.Estimate {
 			}
 		}
 	}
+	return d, of, shallow
+}
+
+func (g *grid) estimate() capacity.Estimate {
+	d, of, shallow := g.distribution()
 	e := capacity.Estimate{
-		Low: d.quantile(low), Likely: d.quantile(likely), High: d.quantile(high),
-		Policed: of[policed] > 0.5, Elastic: of[elastic] > 0.5, Shallow: shallow > 0.5,
+		Low: d.quantile(low + lowBesideTCP*of[elastic] + lowOnRadio*of[radio]), Likely: d.quantile(likely), High: d.quantile(high),
+		Policed: of[policed] > 0.5, Elastic: of[elastic] > 0.5, Shallow: shallow > 0.9,
 	}
-	e.Limited = d.quantile(2*likely) < e.Likely.Times(step*step)
+	if e.Limited = d.quantile(2*likely) < e.Likely.Times(step*step); !e.Limited {
+		e.Likely = max(e.Low, d.quantile(likely/4))
+	}
 	if of[policed] < unpoliced {
 		e.Searched = capacity.Unbounded
 	}
 	return e
 }
 
+// Median implements probe.Forecast.
+func (b *Belief) Median() units.Bitrate {
+	if b.baseline.frames == 0 {
+		return 0
+	}
+	d, _, _ := b.grid.distribution()
+	return d.quantile(0.5)
+}
+
 // Bears implements probe.Forecast. A policer bears any cluster, since it drops only the padding.
 func (b *Belief) Bears(rate units.Bitrate, queue time.Duration, risk float64) time.Duration {
-	const shortest, perOctave = 0.002, 4
-	var harmed [10 * perOctave]float64 // the weight of links that bear it for so long
+	const shortest, perOctave = 0.001, 4
+	if b.baseline.frames == 0 {
+		return 0
+	}
+	var harmed [12 * perOctave]float64 // the weight of links that bear it for so long
 	for k := range kinds {
 		for _, h := range b.grid.each(k) {
 			excess, room := float64(rate)*h.perBit-1, seconds(queue)-h.queue
 			if k == elastic {
-				excess, room = (float64(rate)-b.sending)*h.perBit, seconds(queue)
+				// TCP fills the queue until it drops, and it would drop video too.
+				excess, room = (float64(rate)-b.sending)*h.perBit, min(seconds(queue), 0.8*b.peak-h.queue)
 			}
 			if k != policed && excess > 0 {
 				lasts := max(room/(h.gain*excess), shortest)
+				if k == elastic {
+					lasts = min(lasts, 0.15) // it gives way, and shows no more
+				}
 				harmed[min(int(perOctave*math.Log2(lasts/shortest)), len(harmed)-1)] += h.weight
 			}
 		}
@@ -78,6 +100,9 @@ func (b *Belief) Bears(rate units.Bitrate, queue time.Duration, risk float64) ti
 	i := 0
 	for ; i < len(harmed)-1 && harmed[i] <= risk; i++ {
 		risk -= harmed[i]
+	}
+	if i == 0 {
+		return 0
 	}
 	return time.Duration(shortest * math.Exp2((float64(i)+0.5)/perOctave) * float64(time.Second))
 }

@@ -13,7 +13,7 @@ const (
 	cells, lowest, step = 40, 150e3, 1.13
 	cellVariance        = (step - 1) * (step - 1) / 9
 	// elasticCells is how many cells lower a link's capacity is beside a download: elasticShare.
-	elasticCells = 4
+	elasticCells = 5
 	// negligible is the weight under which a hypothesis is dropped, until the link may have changed to it.
 	negligible = 1e-8
 	// How often in a second a link jumps to any other, and only changes its kind.
@@ -21,7 +21,7 @@ const (
 	// wander is the variance that the logarithm of a radio's rate gains in a second.
 	wander = 0.3 * 0.3
 	// distrust is the weight left to links that another relay had ruled out.
-	distrust = 0.002
+	distrust = 0.005
 )
 
 var prior = [kinds]float64{plain: 0.35, shared: 0.1, shaped: 0.15, policed: 0.15, radio: 0.15, elastic: 0.1}
@@ -64,7 +64,7 @@ func (g *grid) begin(was *capacity.Estimate, l *baseline) {
 			case was.Policed && k != policed, k == radio, k == elastic:
 				h.weight *= distrust
 			case was.Limited && edges[cell] > likely && likely >= edges[cell+1]:
-				h.perBit, h.pp = likely, cellVariance/9
+				h.weight, h.perBit, h.pp = h.weight*cells, likely, cellVariance/9
 			case was.Limited || edges[cell]*float64(was.Low) > 1:
 				h.weight *= distrust
 			}
@@ -80,14 +80,16 @@ func (g *grid) age(elapsed float64, surprised bool, delay float64, l *baseline) 
 		return
 	}
 	var link [cells + elasticCells]float64 // the weight of each rate of the link itself
+	var of [kinds]float64
 	for k := range kinds {
 		for cell, h := range g.each(k) {
 			link[linkCell(k, cell)] += h.weight
+			of[k] += h.weight
 		}
 	}
 	for k := range kinds {
 		for cell := range cells {
-			g.raise(k, cell, g.unchanged*prior[k]*(jumps/cells+turns*link[linkCell(k, cell)]), delay, l)
+			g.raise(k, cell, g.unchanged*((prior[k]+of[k])*(jumps/2/cells)+prior[k]*turns*link[linkCell(k, cell)]), delay, l)
 		}
 	}
 	g.unchanged = 0

@@ -21,6 +21,7 @@ const (
 type group struct {
 	elapsed float64 // from the last packet of the group before to its own
 	bits    float64 // that crossed the bottleneck
+	surplus float64 // of those, that add to the queue of a TCP which takes a round trip to give way
 	unsure  float64 // the variance of bits: a lost packet may or may not have crossed
 	delay   float64 // of the last packet, above the least ever seen
 	shift   float64 // by which that least has fallen

@@ -15,10 +15,12 @@ const (
 
 const (
 	// elasticShare is how much of a link video may take from a download: a little over half.
-	elasticShare = 0.6
+	elasticShare = 0.54
 	// radioWobble is the variance of a radio's time for a second's work, and
 	// elasticWobble what TCP adds to that of its queue in a second. Both are in seconds squared.
 	radioWobble, elasticWobble = 0.0075, 0.0003
+	// TCP's queue rises by elasticRise in a second, and falls by a good part at elasticFalls of the groups.
+	elasticRise, elasticFalls = 0.02, 0.1
 	// drift is the relative variance that a rate gains in a second, so that no measure of it is final.
 	drift = 0.005 * 0.005
 	// framing is the share by which a link's own headers may lengthen a packet's time.
@@ -49,16 +51,17 @@ type hypothesis struct {
 	floor   float64 // the mean delay with no queue, above the least ever seen
 	judged  float64 // how many delays that is learnt from
 	depth   float64 // of a bucket: the most that has been drawn from it
+	second  bool    // the bucket is a second limit, behind a link that is slow itself
 	emptied float64 // the probability that this was all that it holds
 }
 
-// serve passes a group through the link, by Lindley's recursion. sending is our recent rate.
-func (h *hypothesis) serve(k kind, g *group, sending float64) {
+// serve passes a group through the link, by Lindley's recursion.
+func (h *hypothesis) serve(k kind, g *group) {
 	takes, idle := g.bits*h.perBit, g.elapsed
 	h.pp += drift * idle
 	if k == elastic { // TCP takes up whatever we leave, so only a change in our rate moves the queue
-		takes, idle = takes-idle*sending*h.perBit, 0
-		h.qq += elasticWobble * g.elapsed
+		takes, idle = g.surplus*h.perBit, 0
+		h.queue, h.qq = h.queue+elasticRise*g.elapsed, h.qq+elasticWobble*g.elapsed+square(2*elasticRise*g.elapsed)
 	} else if burst, span := g.burst(h.perBit); h.queue+h.gain*(takes-idle) < h.gain*(burst-span)-h.depth {
 		// The queue has emptied and the bucket filled, to a depth that is known to within a fifth.
 		h.queue, h.qq, h.qp, h.qg = -h.depth, square(h.depth/5), 0, 0
@@ -74,8 +77,8 @@ func (h *hypothesis) serve(k kind, g *group, sending float64) {
 }
 
 // foresee returns how far a group's delay is from the prediction, and learns nothing.
-func (h hypothesis) foresee(k kind, g *group, o *observation, sending float64) float64 {
-	switch h.serve(k, g, sending); {
+func (h hypothesis) foresee(k kind, g *group, o *observation) float64 {
+	switch h.serve(k, g); {
 	case k != shaped && k != policed:
 		return g.delay - g.shift - h.floor - h.queue
 	case k == shaped && h.emptied == 1 && h.queue > 0:
@@ -95,6 +98,15 @@ func (h *hypothesis) judge(k kind, g *group, o *observation) {
 		h.weight /= 1 + elasticFades*g.elapsed
 	} else if k == radio {
 		h.weight /= 1 + radioFades*g.elapsed
+	}
+	if k == elastic && g.runs > 0 {
+		h.qp = 0 // a queue that is full rises no further, whatever the link's rate
+	}
+	if off := seen - h.queue; k == elastic && off < 0 {
+		if fell := elasticFalls * density(off, o.variance+square(h.queue/3)); fell > density(off, o.variance+h.qq) {
+			h.likelihood, h.queue, h.qq, h.qp = fell, max(seen, 0), o.variance, 0
+			return
+		}
 	}
 	h.judged = min(h.judged+1, memory)
 	h.floor += h.correct(seen-h.queue, o.variance) / (h.judged + 4)
