@@ -22,6 +22,9 @@ const (
 	maxDials = 5
 	// afterRefusal is how soon a relay that said no is asked again, at first.
 	afterRefusal = 150 * time.Millisecond
+	// A join that one relay has refused more often than this may have long to wait, and
+	// goes on at the pace of one offer at a time, however many relays there are.
+	hopefulRefusals = 4
 	// standbyTimeout is how long the dial for a standby may take.
 	standbyTimeout = 3 * time.Second
 	// A relay is shunned for twice as long each time.
@@ -282,6 +285,9 @@ func (d *dialer) refused(now units.Instant, id session.ID, why session.Refusal) 
 	c.notBefore = now.Add(min(afterRefusal<<min(c.refusals, 8), slowestHedge))
 	c.refusals++
 	d.nextDial, d.turnedAway = 0, d.turnedAway || why.Reason != session.Unreachable
+	if d.joining && why.Reason != session.Unreachable && c.refusals > hopefulRefusals {
+		d.nextDial = now.Add(slowestHedge)
+	}
 	switch {
 	case why.Reason == session.Elsewhere && why.Relay != "":
 		if i := d.rank(why.Relay); i < len(d.order) && d.order[i].refusals > 0 {

@@ -199,7 +199,8 @@ func (cs *carriers) ended(now units.Instant, connection session.ID, why session.
 			}
 		}
 	}
-	if !c.open && why.Reason == session.Ended {
+	// A browser does not say whether it was the relay that ended a WebRTC connection.
+	if why.Reason == session.Ended && (!c.open || a.carrier != WebSocket) {
 		why.Reason = session.Unreachable
 	}
 	cs.end(c, why)

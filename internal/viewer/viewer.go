@@ -137,6 +137,10 @@ func (v *Viewer) Opened(now units.Instant, id session.ID, terms session.Terms) {
 // Closed implements session.Machine.
 func (v *Viewer) Closed(now units.Instant, id session.ID, why session.Refusal) {
 	if l := v.lines.Active; l != nil && l.Session == id {
+		if why.Reason != session.Ended { // it broke at this end, and the relay may not know
+			v.lease.pledged = 0
+			v.remnant.add(now, v.lease)
+		}
 		v.leave()
 	}
 	if v.handover != nil && v.handover.heir.Session == id {
