@@ -119,7 +119,7 @@ func New(now units.Instant, c Config) *Feed {
 	f.ledger, f.repairs.log = path.LedgerIn(f.near.ledger[:]), ring.In(f.near.log[:])
 	f.view = selector.View{Trains: c.Trains, Gauge: &f.gauge, Beat: c.Beat, Cap: media.MaxLayers - 1}
 	if f.wished = f.view.Cap; c.Steered && c.Asymmetry != 0 {
-		f.wayBack = wayback.New(c.Asymmetry)
+		f.wayBack = wayback.New(c.Asymmetry, c.Terms.Framing)
 	}
 	f.decision.Layer, f.demand.Keyframe = media.NoLayer, media.NoLayer
 	return f

@@ -55,6 +55,7 @@ const (
 // clocks' offset. In the sum of one there and one back, the offset cancels.
 type Bound struct {
 	asymmetry Asymmetry
+	framing   units.Bytes
 	test      queueTest
 
 	there    time.Duration // the least delay toward the receiver
@@ -67,8 +68,8 @@ type Bound struct {
 	pingedAt units.Instant // and when a Ping did
 }
 
-// New returns a Bound that credits nothing yet.
-func New(a Asymmetry) *Bound { return &Bound{asymmetry: a} }
+// New returns a Bound that credits nothing yet. The session's carrier adds framing to each packet.
+func New(a Asymmetry, framing units.Bytes) *Bound { return &Bound{asymmetry: a, framing: framing} }
 
 // Hopeful reports whether a credit may be about to come: tests have not kept failing.
 func (b *Bound) Hopeful() bool { return b.test.retry <= 4*firstRetry }
@@ -101,7 +102,8 @@ func (b *Bound) Report(now units.Instant, samples []path.Sample, g *path.Gauge) 
 		if !s.Lost && !s.Doubtful {
 			b.arrived(now, s)
 		}
-		if b.test.take(s) {
+		asPadded := *s // the test knows its own packets by their sizes
+		if asPadded.Size -= uint16(b.framing); b.test.take(&asPadded) {
 			s.Doubtful = true
 		}
 	}

@@ -26,6 +26,7 @@ type session struct {
 	links []netem.Link // from the sender outward
 	gauge path.Gauge
 
+	framing   units.Bytes
 	pingClock time.Duration // how far the Pings' clock is from the reports'
 	flying    []path.Sample
 	padding   units.Bytes
@@ -37,7 +38,7 @@ type session struct {
 const receiverClock = 17 * time.Minute
 
 func newSession(seed uint64, specs ...netem.Spec) *session {
-	s := &session{Bound: wayback.New(2), now: start.Add(joinsAt), gauge: path.NewGauge()}
+	s := &session{Bound: wayback.New(2, 0), now: start.Add(joinsAt), gauge: path.NewGauge()}
 	for _, spec := range specs {
 		s.links = append(s.links, netem.New(spec, start, seed))
 	}
@@ -45,6 +46,7 @@ func newSession(seed uint64, specs ...netem.Spec) *session {
 }
 
 func (s *session) send(size units.Bytes) {
+	size += s.framing
 	sample, at := path.Sample{Sent: path.Sent{At: s.now, Size: uint16(size)}}, s.now
 	for _, l := range s.links {
 		if fate := l.Forward.Enter(at, netem.Packet{Size: size}); fate.Verdict == netem.Delivered {
@@ -178,5 +180,13 @@ func TestAnAsymmetryIsNoneOrAtLeastOne(t *testing.T) {
 		if err := a.Validate(); (err == nil) != valid {
 			t.Errorf("%v: %v", a, err)
 		}
+	}
+}
+
+func TestACarriersFramingDoesNotCostTheCredit(t *testing.T) {
+	s := newSession(1, link(10*mbps, 200*ms, 100*ms, deep))
+	s.Bound, s.framing = wayback.New(2, 12), 12
+	if s.run(5*second).credit == 0 {
+		t.Error("nothing was credited")
 	}
 }
