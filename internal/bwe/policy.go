@@ -139,7 +139,7 @@ func (p *Policy) pace(v *old.View, d *old.Decision) {
 	case e.Limited && e.Likely < wire.Times(1.4) && v.Gauge.Loss.Seen() > 0.005:
 		d.Pace, d.Even = wire.Times(1.1), true // CoDel drops from the least queue that a keyframe makes
 	case e.Limited:
-		d.Pace = max(e.Likely, wire.Times(1.1))
+		d.Pace = max(e.Likely.Times(1.05), wire.Times(1.1))
 	default:
 		d.Pace = max(e.Likely, wire.Times(1.25))
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/internal/uplink"
 	"github.com/steadycast/steadycast/internal/wire"
+	"github.com/steadycast/steadycast/lab/baseline"
 )
 
 // fleet is every viewer of the target fleet on one core, each watching 3.5 Mbps
@@ -41,7 +42,7 @@ func newFleet(viewers int) *fleet {
 	counts, beat := new(feed.Counts), new(uplink.Clock)
 	for i := range viewers {
 		f.feeds = append(f.feeds, feed.New(f.now, feed.Config{
-			Session: session.ID(i + 1), Terms: fleetTerms, Out: f, Camera: &f.cameras[i/6], Rand: f.random, Beat: beat, Counts: counts,
+			Session: session.ID(i + 1), Terms: fleetTerms, Out: f, Camera: &f.cameras[i/6], Rand: f.random, Beat: beat, Counts: counts, Policy: baseline.UnderTest(),
 		}))
 	}
 	return f
