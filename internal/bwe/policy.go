@@ -10,6 +10,7 @@ import (
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/path"
+	"github.com/steadycast/steadycast/internal/prefetch"
 	old "github.com/steadycast/steadycast/internal/selector"
 	"github.com/steadycast/steadycast/internal/units"
 )
@@ -29,6 +30,7 @@ type Share struct {
 
 // Policy chooses one viewer's layers.
 type Policy struct {
+	whole *bounded // that it lies in, if any
 	Estimator
 	// Share is set by the viewer's group, if it has one.
 	Share Share
@@ -42,6 +44,30 @@ type Policy struct {
 // NewPolicy returns a Policy that starts on the base layer.
 func NewPolicy(random *rand.Rand, c capacity.Estimator) *Policy {
 	return &Policy{Estimator: NewEstimator(c), random: random}
+}
+
+// bounded is a Policy with the parts that it points to, so that they are fetched with it.
+type bounded struct {
+	Policy
+	bounds capacity.Bounds
+	prober probe.Prober
+}
+
+// NewBounded is NewPolicy with a pair of bounds for its estimate.
+func NewBounded(random *rand.Rand) *Policy {
+	b := new(bounded)
+	b.Policy = *NewPolicy(random, &b.bounds)
+	b.Policy.prober, b.whole = &b.prober, b
+	return &b.Policy
+}
+
+// Prefetch fetches what a report and a decision read.
+func (p *Policy) Prefetch() {
+	prefetch.Of(p)
+	if b := p.whole; b != nil {
+		prefetch.Of(&b.bounds)
+		prefetch.Of(&b.prober)
+	}
 }
 
 // Decide is called after each report, and at the last Decision's Next.

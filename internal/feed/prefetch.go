@@ -33,7 +33,9 @@ const frameful, reportful = 13, 26
 func (f *Feed) prefetchForReport() {
 	prefetch.Pages(f)
 	prefetch.Until(f, &f.near)
-	f.near.policy.Prefetch()
+	if p, ok := f.policy.(interface{ Prefetch() }); ok {
+		p.Prefetch()
+	}
 	prefetch.Of(&f.Camera.Clock)
 	for l := range f.Camera.Tracks {
 		f.Camera.Tracks[l].Prefetch()

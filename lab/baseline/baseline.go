@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/bwe"
-	"github.com/steadycast/steadycast/internal/bwe/capacity"
 	"github.com/steadycast/steadycast/internal/bwe/capacity/belief"
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/feed"
@@ -33,7 +32,7 @@ func Named(name string) (feed.NewPolicy, error) {
 	case "", "steadycast":
 		return nil, nil
 	case "bounds":
-		return func(r *rand.Rand) selector.Policy { return bwe.NewPolicy(r, new(capacity.Bounds)) }, nil
+		return func(r *rand.Rand) selector.Policy { return bwe.NewBounded(r) }, nil
 	case "belief":
 		return func(r *rand.Rand) selector.Policy { return bwe.NewPolicy(r, new(belief.Belief)) }, nil
 	case "base-only":

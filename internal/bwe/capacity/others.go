@@ -28,19 +28,19 @@ type others struct {
 	elastic   bool
 	occupancy float64 // the share of recent steps in which such a queue stood
 
-	widest units.Bitrate // the link is at least this fast
-	own    time.Duration // the queue that our packets alone would make at that rate
-	sent   units.Instant
+	own  time.Duration // the queue that our packets alone would make
+	sent units.Instant
 
 	began          units.Instant // the step
 	queue, packets time.Duration // others' queue, summed over its packets
 }
 
-func (o *others) add(s *path.Sample, g *path.Gauge) {
-	if s.Lost || s.At < o.sent || o.widest == 0 {
+// add takes a packet, on a link that is at least as fast as widest.
+func (o *others) add(s *path.Sample, widest units.Bitrate, g *path.Gauge) {
+	if s.Lost || s.At < o.sent || widest == 0 {
 		return
 	}
-	o.own = min(max(o.own-s.At.Sub(o.sent), 0)+o.widest.TimeFor(units.Bytes(s.Size)), s.Queue)
+	o.own = min(max(o.own-s.At.Sub(o.sent), 0)+widest.TimeFor(units.Bytes(s.Size)), s.Queue)
 	o.sent = s.At
 	if s.Doubtful {
 		return
@@ -80,22 +80,3 @@ func (w *whole) with(added units.Bitrate, overload, stderr float64) (units.Bitra
 	weight += w.before.weight
 	return units.Mbps.Times(weight / (w.before.sum + w.newest.sum)), 1 / math.Sqrt(weight)
 }
-
-// usual is the rate at which packets other than probes have got through, over the last seconds.
-type usual struct {
-	bytes float64
-	sent  units.Instant
-}
-
-const usualMemory = 2 * time.Second
-
-func (u *usual) add(s *path.Sample) {
-	if s.At > u.sent {
-		u.bytes, u.sent = u.bytes*max(0, 1-float64(s.At-u.sent)/float64(usualMemory)), s.At
-	}
-	if !s.Lost && s.Train == 0 {
-		u.bytes += float64(s.Size)
-	}
-}
-
-func (u *usual) rate() units.Bitrate { return units.Bytes(u.bytes).Over(usualMemory) }

@@ -6,7 +6,6 @@
 package probe
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/bwe/capacity"
@@ -23,18 +22,18 @@ const (
 	// harmless is the most queue that a cluster may add. With a keyframe behind it
 	// on a link that only just fits, the gap in the picture is still no freeze.
 	harmless = 40 * time.Millisecond
-	// growth is the most by which one cluster's excess over the video may exceed the last one's.
+	// growth is the most by which one cluster's excess may exceed the last one's.
 	growth = 4
 	// steepest is the fastest cluster, in edges. It empties a bucket in the bucket's own time.
 	steepest = 2
-	// A cluster that is to settle a question lasts so many times the link's noise, within these.
-	perNoise, perBucket, shortest, longest = 150, 8, 200 * time.Millisecond, 1200 * time.Millisecond
-	// A search that settles nothing is followed by a rest, which doubles between these.
-	firstRest, longestRest = 250 * time.Millisecond, 8 * time.Second
+	// A cluster that is to settle a question lasts so many times the link's noise,
+	// and its bucket, within shortest and longest.
+	perNoise, perBucket = 150, 8
+	shortest, longest   = 200 * time.Millisecond, 1200 * time.Millisecond
+	// policedFor is how long a policer's rate takes to measure, once its bucket is empty.
+	policedFor = 600 * time.Millisecond
 	// pacerWait is how long a cluster may have to wait for the packet before it.
 	pacerWait = 40 * time.Millisecond
-	// unheard is how long after its end a cluster waits to be reported.
-	unheard = time.Second
 )
 
 // Question is what the prober is to find out.
@@ -46,59 +45,24 @@ type Question struct {
 	Spare    time.Duration // how much later its frames could be
 }
 
-// Prober sends clusters, each larger than the last, until its question is settled.
-// The zero Prober is ready to use.
+// Prober searches with clusters, each larger than the last, until its question is settled.
+//
+// The first is so small that it would do no harm on a link that only just carries what
+// is known to get through. Each of the rest is sized by the queue that the one before
+// made, as in TCP's slow start. The zero Prober is ready to use.
 type Prober struct {
-	cluster Cluster
-	asked   capacity.Edge
-	id      path.TrainID
-	final   bool // the cluster is long enough to settle the question
+	flight
+	schedule schedule
 
-	// What has been reported of it.
-	first, heard        units.Instant // when its packets were sent
-	usual, queue        time.Duration // queueing delays: the link's own, and the newest
-	from, arrived       time.Duration
-	sent, lost, through units.Bytes
-	done                bool
+	asked    capacity.Edge
+	final    bool          // the cluster is long enough to settle the question
+	usual    time.Duration // the queueing delay without it
+	bearable time.Duration // and the most that it may add
 
-	excess    units.Bytes   // beyond the video, that the next may send
-	shortfall float64       // by which the sender last failed to reach a cluster's rate
-	bearable  time.Duration // the queue that it may build
-	budget    budget
-	// An edge that the link has missed by far, again and again, is left alone for longer.
-	far      units.Bitrate
-	farUntil units.Instant
-	farRest  time.Duration
-	rest     time.Duration
-	next     units.Instant
-}
-
-// Observe takes the samples of one report.
-func (p *Prober) Observe(samples []path.Sample) {
-	if p.cluster.ID == 0 {
-		return
-	}
-	for i := range samples {
-		switch s := &samples[i]; {
-		case s.Train != p.cluster.ID:
-			p.done = p.done || s.At > p.cluster.Until || p.heard != 0 && s.At > p.heard
-		case s.At >= p.heard:
-			if p.first != 0 {
-				p.sent += s.Skipped
-			}
-			p.first = cmp.Or(p.first, s.At)
-			p.heard, p.sent = s.At, p.sent+units.Bytes(s.Size)
-			p.done = p.done || p.sent >= p.cluster.Size
-			if s.Lost {
-				p.lost += units.Bytes(s.Size)
-			} else if !s.Doubtful {
-				if p.queue, p.arrived = s.Queue, s.Arrived; p.through == 0 {
-					p.from = s.Arrived
-				}
-				p.through += units.Bytes(s.Size)
-			}
-		}
-	}
+	// excess is how much the next may send beyond what is known to get through; zero between searches.
+	excess units.Bytes
+	// shortfall is the share by which a sender that is often held up misses a cluster's rate.
+	shortfall float64
 }
 
 // Searching reports whether a cluster is on its way, or another is about to follow it.
@@ -107,7 +71,7 @@ func (p *Prober) Searching() bool { return p.cluster.ID != 0 || p.excess != 0 }
 // Advance returns the cluster to send now, if any.
 func (p *Prober) Advance(now units.Instant, q Question, e *capacity.Estimate, g *path.Gauge) Cluster {
 	if p.cluster.ID != 0 {
-		if q.Edge == (capacity.Edge{}) || !e.Straddles(p.asked) || p.queue-p.usual > harmless+4*g.Noise || p.overflowed(e) {
+		if q.Edge.From == 0 || !e.Straddles(p.asked) || p.queue-p.usual > harmless+4*g.Noise || p.overflowed(e) {
 			p.Stop(now)
 		}
 		if !p.done && now.Sub(p.cluster.Until) < unheard {
@@ -115,127 +79,102 @@ func (p *Prober) Advance(now units.Instant, q Question, e *capacity.Estimate, g 
 		}
 		p.conclude(now, q, e, g)
 	}
-	if p.far != 0 && q.Edge.From > p.far && now < p.farUntil {
-		if q.Edge = q.Nearest; q.Edge.From > p.far {
-			q.Edge = capacity.Edge{}
-		}
-	}
-	if affordable := p.budget.allows(now, q.Sending); q.Edge == (capacity.Edge{}) {
+	q.Edge = p.schedule.worthAsking(now, q)
+	affordable := p.schedule.affords(now, q.Sending) || q.Pressing || p.excess != 0
+	if q.Edge.From == 0 {
 		p.excess = 0
-	} else if (affordable || q.Pressing || p.excess != 0) && now >= p.next && g.Queue < g.Usual()+g.Margin()/2 && q.Spare > harmless/growth {
+	} else if affordable && now >= p.schedule.next && g.Queue < g.Usual()+g.Margin()/2 && q.Spare > harmless/growth {
 		p.begin(now, q, e, g)
 	}
 	return p.cluster
 }
 
-// Stop ends the sending of a cluster. What was sent still counts.
-func (p *Prober) Stop(now units.Instant) { p.cluster.Until = min(p.cluster.Until, now) }
-
-// Sip pads at rate for half of the time, on a link that is being sent nothing else.
-func (p *Prober) Sip(now units.Instant, rate units.Bitrate) Cluster {
-	if since := now.Sub(p.cluster.Until); since >= shortest && p.done || since >= unheard {
-		p.Pad(now, rate, shortest*3/4)
-	}
-	return p.cluster
-}
-
-// Delivered returns the rate at which the newest cluster arrived, or zero until it all has.
-func (p *Prober) Delivered() units.Bitrate {
-	if !p.done || p.sent < p.cluster.Size/2 {
-		return 0
-	}
-	return (p.through - p.cluster.Packet).Over(p.arrived - p.from)
-}
-
-// Until returns when the cluster under way ends, or zero if there is none.
-func (p *Prober) Until() units.Instant { return p.cluster.Until }
-
-// Pad sends a cluster that somebody else has planned, in place of any of its own.
-func (p *Prober) Pad(now units.Instant, rate units.Bitrate, length time.Duration) Cluster {
-	// Each packet waits for its own time, so few large ones would measure nothing.
-	const leastPackets, longestWait = 8, 7 * time.Millisecond
-	size := min(max(rate.In(min(length/leastPackets, longestWait)), 150), 1200)
-	p.id = p.id%255 + 1
-	p.cluster = Cluster{ID: p.id, Rate: rate, Until: now.Add(length), Size: rate.In(length), Packet: size}
-	p.first, p.heard, p.sent, p.lost, p.through, p.queue, p.done = 0, 0, 0, 0, 0, 0, false
-	return p.cluster
-}
-
-// begin plans a cluster that a link at the edge could only just take: the edge's
-// rate, and on top of that whatever a bucket or the noise would hide.
+// begin sends as much of the cluster that would settle the question as is safe.
 func (p *Prober) begin(now units.Instant, q Question, e *capacity.Estimate, g *path.Gauge) {
-	edge := q.Edge.From
-	hidden := edge.TimeFor(e.Hidden(edge))
-	length := max(min(max(perNoise*g.Noise, perBucket*edge.TimeFor(e.Bucket), shortest)+p.rest, longest), hidden/(steepest-1))
-	rate := edge.Times(1.015 + float64(hidden+3*g.Noise)/float64(length))
-	rate = max(rate, min(e.Likely.Times(0.95), edge.Times(1+min(30*g.Noise.Seconds(), 0.3)))) // where there was room to spare, that shows sooner
-	rate = rate.Times(1 + p.shortfall)
-	if e.Policed || e.Elastic {
-		rate = edge.Times(steepest)
-	}
-	if e.Policed {
-		rate = min(rate, e.Likely+max(e.Likely, e.Bucket.Over(3*shortest)))
-		length = max(rate-e.Likely, rate/4).TimeFor(max(e.Bucket, e.Likely.In(3*shortest))) + 3*shortest
-	}
-
-	// The video gets through, so the link is at least that fast.
-	p.bearable = min(harmless, q.Spare/2)
-	p.excess = max(p.excess, max(q.Sending, e.Low).In(p.bearable))
-	bearable := max(rate-max(q.Sending, e.Low), 1).TimeFor(p.excess)
-	if p.final = bearable >= length || e.Policed; !p.final {
-		length = bearable
-	}
-	p.asked, p.usual = q.Edge, min(g.Usual(), 3*g.Noise)
+	rate, length := p.settling(q.Edge.From, e, g)
+	carried := max(q.Sending, e.Low)
+	p.asked, p.bearable, p.usual = q.Edge, min(harmless, q.Spare/2), min(g.Usual(), 3*g.Noise)
 	if e.Elastic {
 		p.usual = g.Queue
 	}
+	p.excess = max(p.excess, carried.In(p.bearable))
+	safe := max(rate-carried, 1).TimeFor(p.excess)
+	if p.final = safe >= length || e.Policed; !p.final {
+		length = safe
+	}
 	p.Pad(now, rate, length)
 	p.cluster.Until = p.cluster.Until.Add(pacerWait)
-	if e.Policed {
+	if e.Policed { // it has no queue to fill, and with a guard it drops only padding
 		p.cluster.Guard = max(q.Sending, e.Likely.Times(0.85))
 	}
 }
 
-// overflowed reports whether a queue has dropped much of the cluster, and so of the video in it.
+// settling returns a cluster that a link at the edge could only just take: the edge's
+// rate, and on top of that whatever a bucket or the noise would hide.
+func (p *Prober) settling(edge units.Bitrate, e *capacity.Estimate, g *path.Gauge) (units.Bitrate, time.Duration) {
+	if e.Policed {
+		rate := min(edge.Times(steepest), e.Likely+max(e.Likely, e.Bucket.Over(policedFor)))
+		return rate, max(rate-e.Likely, rate/4).TimeFor(max(e.Bucket, e.Likely.In(policedFor))) + policedFor
+	}
+	hidden := edge.TimeFor(e.Hidden(edge))
+	length := max(perNoise*g.Noise, perBucket*edge.TimeFor(e.Bucket), shortest) + p.schedule.rest
+	length = max(min(length, longest), hidden/(steepest-1))
+	if e.Elastic { // only a steep one stands out from TCP's own slope
+		return edge.Times(steepest), length
+	}
+	rate := edge.Times(1.015 + float64(hidden+3*g.Noise)/float64(length))
+	// Under noise, room to spare shows sooner in a faster cluster.
+	rate = max(rate, min(e.Likely.Times(0.95), edge.Times(1+min(30*g.Noise.Seconds(), 0.3))))
+	return rate.Times(1 + p.shortfall), length
+}
+
+// overflowed reports whether the link has dropped much of the cluster, and so of the video in it.
 func (p *Prober) overflowed(e *capacity.Estimate) bool {
-	return !e.Policed && p.queue > p.usual+harmless/growth && p.lost > p.sent/8+2*p.cluster.Packet || e.Elastic && p.lost > 0 || !e.Policed && p.lost > p.sent*3/4+4*p.cluster.Packet
+	switch {
+	case e.Elastic:
+		return p.lost > 0
+	case e.Policed:
+		return false
+	case p.queue > p.usual+harmless/growth:
+		return p.lost > p.sent/8+2*p.cluster.Packet
+	}
+	return p.lost > p.sent*3/4+4*p.cluster.Packet // with no queue, fewer may be a radio's fade
 }
 
 // conclude sizes the next cluster by the queue that this one built.
 func (p *Prober) conclude(now units.Instant, q Question, e *capacity.Estimate, g *path.Gauge) {
-	lasted := p.cluster.Rate.TimeFor(p.sent)
-	p.budget.spend(now, max(p.cluster.Rate-q.Sending, 0).In(lasted))
-	sent := max(p.cluster.Rate-max(q.Sending, e.Low), 0).In(lasted)
-	if took := p.heard.Sub(p.first); took >= shortest/2 {
+	beyond := func(rate units.Bitrate) units.Bytes {
+		return max(p.cluster.Rate-rate, 0).In(p.cluster.Rate.TimeFor(p.sent))
+	}
+	p.schedule.spend(now, beyond(q.Sending))
+	rise := p.rise(e, g)
+	if took := p.heard.Sub(p.first); rise > harmless/2 {
+		p.shortfall = 0
+	} else if took >= shortest/2 {
 		p.shortfall = min(max(0, float64(p.cluster.Rate)/float64(p.sent.Over(took))-1), 0.5)
 	}
-	rise := max(p.queue-p.usual-2*g.Noise, harmless/growth)
-	if e.Limited && p.asked.From > 2*e.Likely {
-		rise = max(p.queue-p.usual, harmless/2) // most likely it still ends there, and noise has hidden that
-	}
-	if rise > harmless/2 {
-		p.shortfall = 0
-	}
-	if p.through == 0 {
-		rise = harmless // nothing was timed
-	}
-	if p.overflowed(e) {
-		rise = 2 * harmless
-	}
-	p.cluster, p.excess = Cluster{}, max(sent*units.Bytes(p.bearable)/units.Bytes(rise), 1)
+	p.excess = max(beyond(max(q.Sending, e.Low))*units.Bytes(p.bearable)/units.Bytes(rise), 1)
+	p.cluster = Cluster{}
+
 	switch {
 	case !e.Straddles(p.asked):
-		p.rest = 0
-		if e.High < p.asked.From/2 && q.Edge == (capacity.Edge{}) {
-			p.farRest = min(max(4*p.farRest, 4*firstRest), 2*longestRest)
-			p.far, p.farUntil = 2*e.High, now.Add(p.farRest)
-		} else if e.Low > p.far/2 {
-			p.far, p.farRest = 0, 0
-		}
-	case p.final || rise >= harmless || p.heard == 0:
-		p.next, p.rest = now.Add(p.rest), min(max(2*p.rest, firstRest), longestRest)
-		if p.rest > 2*firstRest {
+		p.schedule.settled(now, e, e.High < p.asked.From/2 && q.Edge.From == 0)
+	case p.final || rise >= harmless:
+		if p.schedule.unsettled(now) {
 			p.excess = 0
 		}
 	}
+}
+
+// rise returns how much queue the cluster is taken to have added.
+func (p *Prober) rise(e *capacity.Estimate, g *path.Gauge) time.Duration {
+	switch {
+	case p.overflowed(e):
+		return 2 * harmless
+	case p.through == 0: // none of it was timed
+		return harmless
+	case e.Limited && p.asked.From > 2*e.Likely: // most likely the link still ends there, and noise has hidden that
+		return max(p.queue-p.usual, harmless/2)
+	}
+	return max(p.queue-p.usual-2*g.Noise, harmless/growth)
 }

@@ -1,0 +1,154 @@
+package capacity
+
+import (
+	"math"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/path"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// What a probe cluster proves. In a first-in, first-out queue of rate W, of which others
+// leave A, a cluster at rate r gains delay with slope (r - A) / W, and arrives at
+// r / (1 + slope). That is at least A, so it is an upper bound; and with no slope, r is a
+// lower one. A token bucket hides the slope until it is empty.
+
+const (
+	// crossTraffic is how many times A the whole link is allowed to be, in a lower bound.
+	crossTraffic = 3
+	// shortestProof keeps a burst that a small bucket has let through from passing for a rate.
+	shortestProof = 120 * time.Millisecond
+	// mostByChance is the most of a cluster that counts as lost at random.
+	mostByChance = 0.06
+	// deepestShaper is the most that a bucket with a queue lets through. More is a radio's own unevenness.
+	deepestShaper = 120 * time.Millisecond
+	// shallowestPolicer tells its bucket from a queue of a packet or two.
+	shallowestPolicer = 25 * time.Millisecond
+	// elasticShare is how much of a link may be counted on beside TCP. 85% of it is about half.
+	elasticShare = 0.58
+)
+
+// weigh moves the bounds by what has been reported of the newest cluster.
+func (b *Bounds) weigh(now units.Instant, g *path.Gauge) {
+	c, e := &b.cluster, &b.known
+	slope, stderr := c.delay.fit(c.length(), jitter(g))
+	if math.IsInf(stderr, 1) && !c.overflowing(g) {
+		return
+	}
+	// A cluster has one reading, its latest. The best of them all would be too good.
+	e.Low, e.Searched = b.before.Low, b.before.Searched
+	if e.Elastic && b.weighShare(now, slope, stderr) {
+		return
+	}
+	sent := c.rate()
+	through, slowed := sent.Times(1/(1+max(slope, 0))), slope > significance*stderr
+	// Where the link is known to end far below the cluster's rate, less shows that it still does.
+	still := e.Limited && slope > stderr && sent > 2*e.Likely && agree(through, e.Likely, stderr/(1+slope))
+	switch served, spread := c.served(g); {
+	case served != 0 && spread < 1.0/(2*significance) && served.Times(1+significance*spread) < sent:
+		if b.weighBusyEnd(now, served, spread, g); e.Policed {
+			return
+		}
+	case c.overflowing(g):
+		return
+	case slowed || still:
+		b.slowedTo(now, through, stderr/(1+slope))
+		if slowed && !e.Policed && b.before.Limited && agree(through, b.before.Likely, 0) {
+			e.Searched = Unbounded // the limit is a queue's, though once might have been a lump of jitter
+		}
+	case !e.Limited:
+		e.Likely = max(e.Likely, sent.Times(1/(1+max(0, slope+confidence*stderr))))
+		b.widest.rate = max(b.widest.rate, e.Likely)
+	}
+	b.weighPassage(now, slope, stderr, g)
+}
+
+// weighPassage finds a lower bound: what the link took, less what its bucket and its queue may have held.
+func (b *Bounds) weighPassage(now units.Instant, slope, stderr float64, g *path.Gauge) {
+	c, e := &b.cluster, &b.known
+	took := c.bytes - c.dropped
+	if c.delay.y/c.delay.n < (leastStanding + 5*g.Noise).Seconds() { // with no queue to drop them, packets were lost by chance
+		took += min(c.dropped, units.Bytes(min(3*g.Loss.Usual(), mostByChance)*float64(c.bytes)))
+	}
+	// A slight slope that may be noise is taken at face value, or no noisy link could be proved.
+	growth := max(0, slope+confidence*stderr)
+	growth += (crossTraffic - 1) * max(0, slope-confidence*stderr, growth-slight)
+	over := max(time.Duration(float64(c.length())*(1+growth)), shortestProof)
+	e.Searched = max(e.Searched, took.Over(over+deepestBucket))
+	low := min((took - e.Bucket).Over(over), e.Searched)
+	if limit := b.before.Likely; b.before.Limited && low > limit && low < limit.Times(1+slight) {
+		low = (low + limit) / 2 // a link that is asked again and again says yes once by chance
+	}
+	b.prove(now, low)
+}
+
+// weighBusyEnd takes the rate at which the link served a cluster that it could not keep up with,
+// and learns what kind of limit that is.
+func (b *Bounds) weighBusyEnd(now units.Instant, served units.Bitrate, stderr float64, g *path.Gauge) {
+	c, e := &b.cluster, &b.known
+	b.slowedTo(now, served, stderr)
+	queue := c.busy.queue/time.Duration(max(c.busy.arrived, 1)) - c.ahead
+	drops := c.overflowing(g) && queue < 3*leastQueue+4*g.Noise || b.before.Policed && queue < g.Margin()+2*g.Noise
+	e.Bucket, e.Searched = b.bucket(served, stderr, drops, g), Unbounded
+	e.Policed = drops && e.Bucket > served.In(shallowestPolicer)
+	if e.Shallow = drops && !e.Policed; drops {
+		b.prove(now, served.Times(1-significance*stderr))
+	}
+	if e.Policed {
+		e.Bucket = max(e.Bucket, served.In(deepestBucket)) // it may not have been full, and it outlasts a change of rate
+	}
+}
+
+// bucket returns how much the link lets through ahead of its rate. It may not have
+// been full this time, so what was seen before is given up slowly.
+func (b *Bounds) bucket(served units.Bitrate, stderr float64, drops bool, g *path.Gauge) units.Bytes {
+	const packet = 1500
+	c, bucket, most := &b.cluster, b.before.Bucket, served.Times(1+stderr)
+	ahead := max(c.aheadOf(most, c.start), c.aheadOf(most, b.rested))
+	ahead -= packet + served.In(leastQueue+3*g.Noise) // that much is in a plain queue before it shows
+	if wasFull := b.video < served/2 && c.start == b.rested; wasFull && !drops && ahead < bucket/2 {
+		bucket = bucket * 3 / 4
+	}
+	if ahead > packet {
+		bucket = max(bucket, ahead+packet)
+	}
+	if !drops {
+		return min(bucket, served.In(deepestShaper))
+	}
+	return bucket
+}
+
+// widest is the fastest that the link has lately served a cluster. W is no less.
+type widest struct {
+	rate, sent units.Bitrate
+	at         units.Instant
+}
+
+// slowedTo takes the rate at which the link served the newest cluster, as an upper bound.
+// If a faster one has been served faster there is other traffic, and A is r - slope × W.
+func (b *Bounds) slowedTo(now units.Instant, served units.Bitrate, stderr float64) {
+	sent, w, least := b.cluster.rate(), &b.widest, served.Times(1-confidence*stderr)
+	narrowed := served < w.rate.Times(1-slight) && sent > w.sent.Times(1/moved)
+	if least > w.rate || narrowed || now.Sub(w.at) > highLastsMost {
+		*w = widest{least, sent, now}
+	} else if wider := float64(w.rate) / float64(served); wider > 1 && sent < served.Times(moved) {
+		served, stderr = sent-(sent-served).Times(wider), stderr*wider
+	}
+	b.limit(now, served, stderr)
+}
+
+// weighShare takes a cluster on a link that others keep full, and reports whether it was.
+// All that the cluster adds is then queued or dropped, which gives its share of W.
+func (b *Bounds) weighShare(now units.Instant, slope, stderr float64) bool {
+	c := &b.cluster
+	overload := (1+slope)*float64(c.bytes)/float64(max(c.bytes-c.dropped, 1)) - 1
+	if overload <= significance*stderr {
+		return false
+	}
+	sent := c.rate()
+	b.widest.rate = sent.Times(1 / (1 + overload))
+	whole, stderr := b.whole.with(max(sent-b.video, sent/2), overload, stderr)
+	b.limit(now, whole.Times(elasticShare), stderr/4) // a wide range of shares will do, and each cluster may cost a packet
+	b.known.Low, b.lowAt = whole.Times(elasticShare*(1-stderr)), now
+	return true
+}
