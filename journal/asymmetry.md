@@ -46,7 +46,8 @@ the stated limit, routes that change, a cascade, and five faults. Late frames on
 - **A proof is about one route.** Each Ping's way back is compared with the proof's. What it has shortened by comes off the credit at once, and by more than the jitter, the proof is void.
 
 **What is left.** A queue on a link so fast that nothing we send moves it, over 200 Mbps or thirty times the viewer's own, and that never moves by itself,
-cannot be told from distance by any sender. `docs/deployment.md` counts it as part of the path. Some honest paths never pass: a policer with a bucket under 20 kB, a link half
+cannot be told from distance by any sender. An outside check built one: 420 ms held level by constant traffic on 400 Mbps, ahead of links of 1 to 5 Mbps. With the setting, 975 frames
+were delivered 480 to 505 ms old; with TCP on 100 to 300 Mbps, none were. `docs/deployment.md` counts such a queue as part of the path. Some honest paths never pass: a policer with a bucket under 20 kB, a link half
 taken by constant traffic, and some with 10 ms of jitter. They fare as without the setting.
 
 We weighed taking the evidence from the layer's own probes, which costs no padding. They stop at the rate that a layer needs, so they say nothing of a 100 Mbps queue, and a viewer
