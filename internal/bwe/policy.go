@@ -1,6 +1,7 @@
 package bwe
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -35,10 +36,11 @@ type Policy struct {
 	// Share is set by the viewer's group, if it has one.
 	Share Share
 
-	random   *rand.Rand
-	selector selector.Selector
-	needs    selector.Needs
-	target   units.Bitrate
+	random         *rand.Rand
+	selector       selector.Selector
+	began, stalled units.Instant
+	needs          selector.Needs
+	target         units.Bitrate
 }
 
 // NewPolicy returns a Policy that starts on the base layer.
@@ -139,6 +141,11 @@ func (p *Policy) probe(now units.Instant, v *old.View, in *selector.Input) probe
 	if due := v.KeyframeDue.Sub(now); v.Measuring || p.tight(v, layer) && due > 0 && due < v.Gauge.Lag+time.Second {
 		spare = 0 // a probe's queue would spoil the measurement, or make that keyframe late
 	}
+	// A starved relay has frames to catch up on. It probes only for a viewer who has yet to find its layer.
+	const stallMemory, foundAfter = 1500 * time.Millisecond, 20 * time.Second
+	if p.began = cmp.Or(p.began, now); now.Sub(p.stalled) < stallMemory && now.Sub(p.began) > foundAfter && p.estimate.Limited && p.estimate.Likely < 2*need.Wire {
+		spare = 0
+	}
 	return p.Probe(now, v.Gauge, need.Wire, spare, bands[:]...)
 }
 
@@ -196,8 +203,8 @@ func (p *Policy) why(now units.Instant, v *old.View, in *selector.Input) control
 	return control.Link
 }
 
-// Interrupt says that the relay was held up for a span, which spoils a probe.
-func (p *Policy) Interrupt(_, _ units.Instant) {}
+// Interrupt says that the relay was held up for a span.
+func (p *Policy) Interrupt(_, until units.Instant) { p.stalled = until }
 
 // Describe fills in the estimator's part of a Status.
 func (p *Policy) Describe(status *control.Status) {

@@ -130,6 +130,9 @@ func (b *Bounds) Congested(_ units.Instant, served units.Bitrate, g *path.Gauge)
 		return
 	}
 	e.Low, b.before.Low, b.widest.at = 0, 0, 0
+	if g.Queue > g.Usual()+2*g.Margin() {
+		b.others.overloaded()
+	}
 	if !e.Limited || !agree(served, e.Likely, congestedError) {
 		e.Likely, e.Limited = served, g.Loss.Overflowing() || g.Busy.For > congestedFor
 		b.variance = congestedError * congestedError

@@ -133,6 +133,19 @@ func (c *cluster) served(g *path.Gauge) (rate units.Bitrate, stderr float64) {
 	return rate, stderr / perMegabit
 }
 
+// heldBack reports whether the busy end was served more slowly than it was sent, beyond doubt.
+// It was picked for its delay, so a lump of jitter or a run of large packets can look like one.
+func (c *cluster) heldBack(served units.Bitrate, stderr float64, g *path.Gauge) bool {
+	if served == 0 || stderr >= 1.0/(2*significance) || served.Times(1+significance*stderr) >= c.rate() {
+		return false
+	}
+	rise := (c.busy.to - c.busy.from).Seconds() * (1 - float64(served)/float64(c.rate()))
+	return c.overflowing(g) || rise > (c.unevenness()+6*g.Noise).Seconds()
+}
+
+// unevenness returns the most by which packets' sizes alone make their delays differ, on a link that carries the cluster.
+func (c *cluster) unevenness() time.Duration { return max(c.rate(), 1).TimeFor(800) }
+
 // aheadOf returns how much more than rate had passed since from, when the cluster made the link busy.
 func (c *cluster) aheadOf(rate units.Bitrate, from mark) units.Bytes {
 	return c.busy.began.delivered - from.delivered - rate.In(c.busy.began.at.Sub(from.at))

@@ -27,13 +27,20 @@ const (
 type others struct {
 	elastic   bool
 	occupancy float64 // the share of recent steps in which such a queue stood
+	// An overload leaves a queue too, which steady traffic lets drain only slowly. But that one never rises.
+	rose   bool
+	trough time.Duration
 
 	own  time.Duration // the queue that our packets alone would make
 	sent units.Instant
 
 	began          units.Instant // the step
+	probed         bool
 	queue, packets time.Duration // others' queue, summed over its packets
 }
+
+// overloaded says that the queue has risen because our own video is too much.
+func (o *others) overloaded() { o.rose, o.probed = false, true }
 
 // add takes a packet, on a link that is at least as fast as widest.
 func (o *others) add(s *path.Sample, widest units.Bitrate, g *path.Gauge) {
@@ -41,7 +48,7 @@ func (o *others) add(s *path.Sample, widest units.Bitrate, g *path.Gauge) {
 		return
 	}
 	o.own = min(max(o.own-s.At.Sub(o.sent), 0)+widest.TimeFor(units.Bytes(s.Size)), s.Queue)
-	o.sent = s.At
+	o.sent, o.probed = s.At, o.probed || s.Train != 0
 	if s.Doubtful {
 		return
 	}
@@ -49,13 +56,17 @@ func (o *others) add(s *path.Sample, widest units.Bitrate, g *path.Gauge) {
 	if s.At.Sub(o.began) < step {
 		return
 	}
-	stood := 0.0
-	if o.queue/o.packets > leastStanding+4*g.Noise && g.Loss.Recent() < 0.1 {
+	queue, blur, stood := o.queue/o.packets, leastStanding+4*g.Noise, 0.0
+	if o.trough = min(o.trough, queue); o.probed {
+		o.trough = queue
+	}
+	o.rose = o.rose || queue > o.trough+blur
+	if queue > blur && g.Loss.Recent() < 0.1 {
 		stood = 1
 	}
 	o.occupancy += (stood - o.occupancy) * float64(step) / float64(occupancyMemory)
-	o.elastic = o.occupancy > elasticFrom || o.elastic && o.occupancy > elasticUpTo
-	o.began, o.queue, o.packets = s.At, 0, 0
+	o.elastic = o.occupancy > elasticFrom && o.rose || o.elastic && o.occupancy > elasticUpTo
+	o.began, o.queue, o.packets, o.probed = s.At, 0, 0, s.Train != 0
 }
 
 // whole is the rate of a link that others keep full, as a mean over clusters.

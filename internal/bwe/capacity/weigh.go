@@ -41,11 +41,11 @@ func (b *Bounds) weigh(now units.Instant, g *path.Gauge) {
 		return
 	}
 	sent := c.rate()
-	through, slowed := sent.Times(1/(1+max(slope, 0))), slope > significance*stderr
+	through, slowed := sent.Times(1/(1+max(slope, 0))), slope > significance*stderr && slope*c.length().Seconds() > c.unevenness().Seconds()
 	// Where the link is known to end far below the cluster's rate, less shows that it still does.
 	still := e.Limited && slope > stderr && sent > 2*e.Likely && agree(through, e.Likely, stderr/(1+slope))
 	switch served, spread := c.served(g); {
-	case served != 0 && spread < 1.0/(2*significance) && served.Times(1+significance*spread) < sent:
+	case c.heldBack(served, spread, g):
 		if b.weighBusyEnd(now, served, spread, g); e.Policed {
 			return
 		}

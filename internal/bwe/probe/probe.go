@@ -79,7 +79,9 @@ func (p *Prober) Advance(now units.Instant, q Question, e *capacity.Estimate, g 
 		}
 		p.conclude(now, q, e, g)
 	}
-	q.Edge = p.schedule.worthAsking(now, q)
+	if !e.Elastic {
+		q.Edge = p.schedule.worthAsking(now, q)
+	}
 	affordable := p.schedule.affords(now, q.Sending) || q.Pressing || p.excess != 0
 	if q.Edge.From == 0 {
 		p.excess = 0
@@ -158,7 +160,7 @@ func (p *Prober) conclude(now units.Instant, q Question, e *capacity.Estimate, g
 
 	switch {
 	case !e.Straddles(p.asked):
-		p.schedule.settled(now, e, e.High < p.asked.From/2 && q.Edge.From == 0)
+		p.schedule.settled(now, e, e.High < p.asked.From*2/5 && q.Edge.From == 0 && !e.Elastic)
 	case p.final || rise >= harmless:
 		if p.schedule.unsettled(now) {
 			p.excess = 0
