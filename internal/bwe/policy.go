@@ -76,7 +76,11 @@ func (p *Policy) Prefetch() {
 func (p *Policy) Decide(now units.Instant, v *old.View) old.Decision {
 	overhead, standing := roughness(v.Gauge), max(0, v.Gauge.Standing-v.Gauge.Margin())
 	for l := range p.needs {
-		p.needs[l] = selector.NeedOf(&v.Ladder[l], overhead, v.KeyframeRoom[l]-standing)
+		room := v.KeyframeRoom[l] - standing
+		if e := &p.estimate; e.Limited && e.Likely.In(room) > v.Ladder[l].Keyframe*21/20 {
+			room = media.Deadline * 10 // a keyframe is a burst, so the rate that bursts are served at is proof enough
+		}
+		p.needs[l] = selector.NeedOf(&v.Ladder[l], overhead, room)
 	}
 	layer := p.needs.Highest(min(p.selector.Layer(), v.Cap))
 	if layer == media.NoLayer {
@@ -103,7 +107,8 @@ func (p *Policy) choose(now units.Instant, v *old.View, d *old.Decision) {
 	}
 	d.Layer = p.selector.Select(now, &in, p.random)
 	d.Urgent = v.Sending > d.Layer && p.Congested()
-	d.Scarce = p.Congested() && v.Gauge.Loss.Overflowing()
+	const congestionMemory = 10 * time.Second
+	d.Scarce = now.Sub(p.calm) < congestionMemory && p.estimate.Limited && p.estimate.Likely < p.needs[p.selector.Layer()].Wire.Times(1.3)
 	d.Train = p.probe(now, v, &in)
 	d.Why = p.why(now, v, &in)
 }

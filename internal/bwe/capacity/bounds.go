@@ -103,7 +103,7 @@ func (b *Bounds) limit(now units.Instant, rate units.Bitrate, stderr float64) {
 		e.Likely = was + (rate - was).Times(b.variance/(b.variance+variance)) // a rough reading adds little to a good one
 		b.variance = min(b.variance*(1+slight), variance)
 	} else {
-		e.Likely, b.variance = rate.Times(1-min(stderr, 0.2)/2), variance
+		e.Likely, b.variance = rate.Times(1-min(1.5*stderr, 0.15)), variance
 	}
 	e.High, e.Limited, b.highAt = rate.Times(1+confidence*stderr), true, now
 	if e.Low > e.High {
@@ -136,6 +136,8 @@ func (b *Bounds) Congested(_ units.Instant, served units.Bitrate, g *path.Gauge)
 	if !e.Limited || !agree(served, e.Likely, congestedError) {
 		e.Likely, e.Limited = served, g.Loss.Overflowing() || g.Busy.For > congestedFor
 		b.variance = congestedError * congestedError
+	} else if g.Busy.For > congestedFor && b.variance > slight*slight/4 {
+		e.Likely = min(e.Likely, served)
 	}
 	if !e.Policed && !e.Shallow && g.Loss.Overflowing() && g.Queue+g.Standing < g.Margin() {
 		e.Shallow, e.Searched, b.before.Searched = true, 0, 0 // or a policer has come into sight, which a search will tell
