@@ -148,7 +148,7 @@ func (p *Policy) probe(now units.Instant, v *old.View, in *selector.Input) probe
 	}
 	// A starved relay has frames to catch up on. It probes only for a viewer who has yet to find its layer.
 	const stallMemory, foundAfter = 1500 * time.Millisecond, 20 * time.Second
-	if p.began = cmp.Or(p.began, now); now.Sub(p.stalled) < stallMemory && now.Sub(p.began) > foundAfter && p.estimate.Limited && p.estimate.Likely < 2*need.Wire {
+	if p.began = cmp.Or(p.began, now); now.Sub(p.stalled) < stallMemory && now.Sub(p.began) > foundAfter && p.estimate.Limited && p.estimate.Likely < 2*need.Wire && p.target >= need.Stay.To {
 		spare = 0
 	}
 	return p.Probe(now, v.Gauge, need.Wire, spare, bands[:]...)
@@ -184,7 +184,12 @@ func (p *Policy) pace(v *old.View, d *old.Decision) {
 	if v.Gauge.Noise > wandering && !e.Policed && d.Layer <= media.Base {
 		d.Pace, d.Tight = max(d.Pace, 2*wire), false // a radio is as often faster than it was measured
 	}
-	d.Pace = max(d.Pace, rung.Keyframe.Over(max(v.Room*3/4, longKeyframe)))
+	// A capacity that was read low must not make keyframes late.
+	room := max(v.Room*3/4, longKeyframe)
+	if sure := v.KeyframeRoom[p.selector.Layer()]; sure > 0 && !e.Policed {
+		room = min(room, max(sure, longKeyframe/2))
+	}
+	d.Pace = max(d.Pace, rung.Keyframe.Over(room))
 }
 
 func (p *Policy) why(now units.Instant, v *old.View, in *selector.Input) control.Why {

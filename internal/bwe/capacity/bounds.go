@@ -139,6 +139,7 @@ func (b *Bounds) Congested(_ units.Instant, served units.Bitrate, g *path.Gauge)
 	} else if g.Busy.For > congestedFor && b.variance > slight*slight/4 {
 		e.Likely = min(e.Likely, served)
 	}
+	b.before.Likely, b.before.Limited = e.Likely, e.Limited
 	if !e.Policed && !e.Shallow && g.Loss.Overflowing() && g.Queue+g.Standing < g.Margin() {
 		e.Shallow, e.Searched, b.before.Searched = true, 0, 0 // or a policer has come into sight, which a search will tell
 	}

@@ -36,7 +36,7 @@ func (b *Bounds) weigh(now units.Instant, g *path.Gauge) {
 		return
 	}
 	// A cluster has one reading, its latest. The best of them all would be too good.
-	e.Low, e.Searched = b.before.Low, b.before.Searched
+	e.Low, e.Searched, e.Likely, e.Limited = b.before.Low, b.before.Searched, b.before.Likely, b.before.Limited
 	if e.Elastic && b.weighShare(now, slope, stderr) {
 		return
 	}
@@ -52,7 +52,9 @@ func (b *Bounds) weigh(now units.Instant, g *path.Gauge) {
 	case c.overflowing(g):
 		return
 	case slowed || still:
-		b.slowedTo(now, through, stderr/(1+slope))
+		if b.slowedTo(now, through, stderr/(1+slope)); slope < slight && b.before.Likely > through.Times(moved) {
+			e.Likely, e.Limited = b.before.Likely, b.before.Limited // enough to doubt the layer, but not to slow its keyframes
+		}
 		if slowed && !e.Policed && b.before.Limited && agree(through, b.before.Likely, 0) {
 			e.Searched = Unbounded // the limit is a queue's, though once might have been a lump of jitter
 		}
