@@ -23,7 +23,7 @@ const (
 	steep = 1.7
 	// Padding is paid for from savings, in seconds at the edge's rate, to which each second adds
 	// allowance. Once they are spent, no question is asked until there is enough for an answer.
-	savings, allowance, enough = 3.0, 0.04, 0.7
+	savings, allowance, enough = 3.0, 0.035, 0.6
 )
 
 // Planner sends the longest cluster that the worst likely link can bear, and
@@ -32,15 +32,17 @@ type Planner struct {
 	Prober   // for sending and following clusters, though not for choosing them
 	Forecast Forecast
 
-	own    path.TrainID // the last cluster that it chose itself
-	began  units.Instant
-	spent  float64 // of the savings
-	paid   units.Instant
-	asking bool
+	own          path.TrainID // the last cluster that it chose itself
+	began, ended units.Instant
+	spent        float64 // of the savings
+	paid         units.Instant
+	asking       bool
 }
 
 // Searching reports whether a cluster is on its way, or another is about to follow it.
-func (p *Planner) Searching() bool { return p.asking }
+func (p *Planner) Searching() bool {
+	return p.cluster.ID != 0 || p.asking && p.paid.Sub(p.ended) < time.Second/2
+}
 
 // Advance returns the cluster to send now, if any.
 func (p *Planner) Advance(now units.Instant, q Question, e *capacity.Estimate, g *path.Gauge) Cluster {
@@ -58,9 +60,10 @@ func (p *Planner) Advance(now units.Instant, q Question, e *capacity.Estimate, g
 			return *c
 		}
 		p.spent += 0.02 + float64(c.Rate-q.Sending)/float64(max(edge, c.Rate/2))*c.Rate.TimeFor(p.sent).Seconds()
-		*c = Cluster{}
+		*c, p.ended = Cluster{}, now
 	}
-	if p.asking = edge != 0 && (p.spent < savings-enough || p.asking && p.spent < savings); !p.asking || g.Queue > g.Usual()+g.Margin() && !e.Elastic {
+	p.asking = edge != 0 && (p.spent < savings-enough || p.asking && p.spent < savings || q.Pressing && p.spent < savings+enough)
+	if !p.asking || g.Queue > g.Usual()+g.Margin() && !e.Elastic {
 		return Cluster{}
 	}
 	median := p.Forecast.Median()

@@ -31,13 +31,14 @@ type baseline struct {
 
 // observation is a group's delay, set against the baseline.
 type observation struct {
-	seen     float64 // the delay, less what jitter adds
-	over     float64 // the delay, less the baseline
-	queued   bool    // over is beyond noise
-	slow     bool    // the baseline shows a link that bursts queue on
-	noise    float64
-	variance float64 // of its error
-	idle     float64 // its likelihood with no queue
+	seen       float64 // the delay, less what jitter adds
+	over       float64 // the delay, less the baseline
+	serialized float64 // the part of seen that the baseline accounts for
+	queued     bool    // over is beyond noise
+	slow       bool    // the baseline shows a link that bursts queue on
+	noise      float64
+	variance   float64 // of its error
+	idle       float64 // its likelihood with no queue
 }
 
 // doubt makes the error's variance so many times greater.
@@ -63,7 +64,9 @@ func (l *baseline) take(g *group) observation {
 	// Jitter holds its value for about twice its own size, so close groups say less than distant ones.
 	o := observation{seen: g.delay - l.floor(l.perBit), over: delay - l.perBit*bits, noise: l.noise}
 	o.variance = square(l.noise) * max(1, 4*l.noise/max(g.elapsed, 0.02)) * (1 + 8/l.frames)
-	o.idle, o.slow = density(o.over, o.variance), l.perBit*l.product*l.fitted > 16*square(l.noise)
+	unsure := square(l.noise*bits) / (l.fitted*l.variance + alike*alike) // of the line, so far from what it was fitted to
+	o.idle, o.slow = density(o.over, o.variance+min(unsure, square(l.perBit*bits))), l.perBit*l.product*l.fitted > 16*square(l.noise)
+	o.serialized = o.seen - max(o.over, 0)
 	reach := 3*l.noise + 0.002 + 0.1/l.frames
 	switch o.queued = g.timed && o.over > reach; {
 	case o.queued:

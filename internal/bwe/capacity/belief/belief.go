@@ -16,16 +16,16 @@ import (
 const (
 	// While the likeliest hypothesis foresees every delay, the others are weighed only once in
 	// calmSpan seconds. After a surprise or a probe they are weighed at each of alertFrames.
-	calmSpan, alertFrames = 0.5, 8
+	calmSpan, alertFrames = 1, 5
 	// surprising is a delay so many variances from its prediction.
-	surprising = 2.7 * 2.7
+	surprising = 3.2 * 3.2
 	// deadZone is a ratio of likelihoods that counts for nothing. No model of noise is exact, and
 	// without it the hypothesis that happens to fit the noise best would in time win outright.
 	deadZone = 1.5
 	// mostGain is the most that one delay can multiply a weight by, so that a hiccup wipes out nothing that was learnt.
 	mostGain = 20
-	// givesWay is how many round trips TCP takes to make room: more than one, since it has only part of the link.
-	givesWay = 5
+	// givesWay is how many round trips TCP takes to make room. It is fitted to Reno and CUBIC in the lab.
+	givesWay = 6
 	// peakFades is how fast the highest delay is forgotten, in a second.
 	peakFades = 0.03
 	// likelyAfterQueue is the chance of loss behind a queue, whose length may be any.
@@ -43,9 +43,8 @@ type Belief struct {
 	peak     float64 // the highest of late
 	deepest  float64 // the bits that a policer's bucket has held
 	// leader is a copy of the likeliest hypothesis.
-	leader     hypothesis
-	leaderKind kind
-	grid       grid
+	leader hypothesis
+	grid   grid
 }
 
 // Observe implements capacity.Estimator.
@@ -63,15 +62,15 @@ func (b *Belief) Observe(_ units.Instant, samples []path.Sample, gauge *path.Gau
 func (b *Belief) look(g *group, gauge *path.Gauge) {
 	if b.baseline.frames == 0 {
 		b.grid.begin(&b.estimate, &b.baseline)
-		b.leader, b.sending, b.alert = hypothesis{perBit: fastest, gain: 1}, g.bits/frameSpan.Seconds(), 3*alertFrames
+		b.leader, b.sending, b.alert = hypothesis{perBit: fastest, gain: 1}, g.bits/frameSpan.Seconds(), 5*alertFrames
 	}
 	rtt := givesWay * (seconds(gauge.RTT) + b.delay + 0.01)
 	rise := (g.bits - b.sending*g.elapsed) / (rtt + g.elapsed)
-	g.surplus = rise * rtt
+	g.sending, g.surplus = b.sending, rise*rtt
 	o := b.baseline.take(g)
-	surprised := g.runs > 0 && g.chance < 0.1
+	surprised := g.runs > 1 || g.runs > 0 && b.estimate.Policed // one loss may be chance
 	if g.timed {
-		off := b.leader.foresee(b.leaderKind, g, &o)
+		off := b.leader.foresee(g, &o)
 		surprised = surprised || off*off > surprising*square(b.baseline.noise)
 		b.baseline.hear(min(2*math.Abs(off), math.Abs(o.over)), gauge)
 	}
@@ -81,24 +80,22 @@ func (b *Belief) look(g *group, gauge *path.Gauge) {
 	if surprised || g.probes {
 		b.alert = max(b.alert, alertFrames)
 	}
-	if b.alert == 0 && g.runs == 0 && g.elapsed < calmSpan {
+	if b.alert == 0 && g.elapsed < calmSpan {
 		return
 	}
-	b.grid.age(g.elapsed, surprised, b.delay, &b.baseline)
-	b.weigh(g, &o)
-	b.alert, b.delay, b.baseline.shifted = max(b.alert-1, 0), g.delay, 0
-	b.peak = max(g.delay, b.peak*(1-peakFades*g.elapsed))
-	b.sending += rise
-	shallow := b.estimate.Shallow // once packets are spaced out, nothing shows it any more
-	b.estimate = b.grid.estimate()
-	if b.estimate.Bucket = units.Bytes(b.deepest / 8); shallow && b.deepest < 2*shallowest*packetBits {
-		b.estimate.Shallow, b.estimate.Searched = true, capacity.Unbounded
+	b.grid.age(g.elapsed, surprised, g.bits/g.elapsed, b.delay, &b.baseline)
+	if !b.weigh(g, &o) {
+		*b = Belief{} // the reports are nonsense
+		return
 	}
+	b.alert, b.delay, b.baseline.shifted = max(b.alert-1, 0), g.delay, 0
+	b.sending, b.peak = b.sending+rise, max(g.delay, b.peak*(1-peakFades*g.elapsed))
+	b.conclude()
 	b.grouper.restart()
 }
 
-// weigh is Bayes' rule.
-func (b *Belief) weigh(g *group, o *observation) {
+// weigh is Bayes' rule. It reports whether any hypothesis is left.
+func (b *Belief) weigh(g *group, o *observation) bool {
 	chance := 1.0
 	for range min(max(g.runs, 1), 3) {
 		chance *= g.chance
@@ -110,12 +107,12 @@ func (b *Belief) weigh(g *group, o *observation) {
 	for k := range kinds {
 		for cell, h := range b.grid.each(k) {
 			h.floor += g.shift
-			h.serve(k, g)
+			h.serve(g)
 			if k == policed {
 				h.weight *= h.police(g.runs > 0, chance, b.deepest)
 			}
 			if h.likelihood = 1; g.timed {
-				h.judge(k, g, o)
+				h.judge(g, o)
 			}
 			h.confine(cell, b.baseline.noise)
 			total, mean = total+h.weight, mean+h.weight*h.likelihood
@@ -126,16 +123,17 @@ func (b *Belief) weigh(g *group, o *observation) {
 	for k := range kinds {
 		for _, h := range b.grid.each(k) {
 			ratio := h.likelihood * perMean
-			h.weight *= min(max(1, ratio*(1/deadZone)), ratio*deadZone, mostGain)
+			h.weight *= within(atLeast(ratio*(1/deadZone), within(ratio*deadZone, 0, 1)), 0, mostGain)
 			if total += h.weight; h.weight > leader.weight {
-				leader, b.leaderKind = h, k
+				leader = h
 			}
 		}
 	}
-	if b.leader = *leader; b.leaderKind == policed && leader.emptied > 0.99 && leader.weight > total/2 {
+	if b.leader = *leader; g.runs > 1 && b.estimate.Policed && leader.kind == policed && leader.emptied > 0.9 {
 		b.deepest = max(b.deepest, leader.depth/leader.perBit)
 	}
 	b.grid.normalize(total)
+	return total > 0 && total < math.MaxFloat64
 }
 
 // Congested implements capacity.Estimator. The packets have said as much already.

@@ -10,21 +10,28 @@ const twoLimits = 0.1
 
 // hides returns how likely a bucket of that mean depth is to have hidden the queue as well.
 func (h *hypothesis) hides(mean float64) float64 {
-	x := max(h.queue, 0) / (h.gain * mean)
+	if h.queue <= 0 {
+		return 1
+	}
+	x := h.queue / (h.gain * mean)
 	return 1 / (1 + x*(1+x/2)) // exp(-x), near enough
 }
 
 // deepen makes the bucket just deep enough for that.
-func (h *hypothesis) deepen() { h.depth, h.queue = h.depth+max(h.queue, 0), min(h.queue, 0) }
+func (h *hypothesis) deepen() {
+	if h.queue > 0 {
+		h.depth, h.queue = h.depth+h.queue, 0
+	}
+}
 
 // judgeBucket takes a group's delay. A bucket adds none while it has tokens, and a policer never does.
-func (h *hypothesis) judgeBucket(k kind, o *observation) {
+func (h *hypothesis) judgeBucket(o *observation) {
 	if o.slow && !h.second && h.emptied == 0 {
 		h.weight, h.second = h.weight*twoLimits, true
 	}
 	drawn := h.queue + h.depth
 	switch was := h.queue; {
-	case k == policed:
+	case h.kind == policed:
 	case h.emptied == 1 && (h.queue > 0 || o.queued):
 		if h.correct(o.seen-h.queue, o.variance); was < 0 {
 			h.depth = max(0, h.depth+was-min(h.queue, 0))
@@ -40,8 +47,8 @@ func (h *hypothesis) judgeBucket(k kind, o *observation) {
 		h.deepen()
 	}
 	// The link that the baseline measures is no slower than the bucket behind it.
-	if h.likelihood = o.idle; o.seen-max(o.over, 0) > drawn {
-		h.likelihood *= student(square(o.seen-max(o.over, 0)-drawn) / o.variance)
+	if h.likelihood = o.idle; o.serialized > drawn {
+		h.likelihood *= student(square(o.serialized-drawn) / o.variance)
 	}
 }
 

@@ -10,8 +10,14 @@ import (
 
 const (
 	// The quantiles that an Estimate gives. A climb that fails costs more than a question too many.
-	low, likely, high        = 0.02, 0.4, 0.96
-	lowBesideTCP, lowOnRadio = 0.1, 0.0
+	low, likely, high = 0.02, 0.4, 0.96
+	// Video alone never shows that it takes too much of a policer, so that mistake would last, and
+	// counts for more. Beside TCP no layer is too much if it gets through, so Low is less cautious.
+	policerWeight, lowBesideTCP = 50, 0.03
+	// A radio's bounds are drawn in: no padding would make them sure, or keep them so.
+	onRadio = 0.27
+	// furthest is how many times our rate can be vouched for beside TCP, whose own packets hide the effect of small frames.
+	furthest = 6
 	// unpoliced is the probability of a policer under which a probe takes no care for one.
 	unpoliced = 0.005
 	// shallowest is the bucket, in packets, under which even one frame must be spaced out.
@@ -36,33 +42,50 @@ func (d *distribution) quantile(p float64) units.Bitrate {
 	return units.Bitrate(max(mean+halfWidth*(2*p/m.weight-1), 1) / edges[cell])
 }
 
-// distribution returns that of the capacity, the probability of each kind, and that of a bucket too shallow for a frame.
-func (g *grid) distribution() (d distribution, of [kinds]float64, shallow float64) {
+// summary is the belief, summed up.
+type summary struct {
+	distribution
+	of [kinds]float64 // the probability of each kind
+	// The probabilities of a policer whose bucket has never been emptied, and of one too shallow for a frame.
+	hidden, shallow float64
+}
+
+func (g *grid) summarize(s *summary) {
 	for k := range kinds {
 		for cell, h := range g.each(k) {
-			m, x := &d[cell], edges[cell]/h.perBit
+			m, x := &s.distribution[cell], edges[cell]/h.perBit
 			m.weight, m.sum, m.squares = m.weight+h.weight, m.sum+h.weight*x, m.squares+h.weight*x*x*(1+h.pp)
-			if of[k] += h.weight; k == policed && h.depth < shallowest*packetBits*h.perBit {
-				shallow += h.weight * h.emptied
+			if s.of[k] += h.weight; k != policed {
+				continue
+			}
+			if s.hidden += h.weight * (1 - h.emptied); h.depth < shallowest*packetBits*h.perBit {
+				s.shallow += h.weight * h.emptied
 			}
 		}
 	}
-	return d, of, shallow
 }
 
-func (g *grid) estimate() capacity.Estimate {
-	d, of, shallow := g.distribution()
+// conclude works out the Estimate.
+func (b *Belief) conclude() {
+	var s summary
+	b.grid.summarize(&s)
+	risk := max(low/(1+policerWeight*s.hidden), low/10) + lowBesideTCP*s.of[elastic] + onRadio*s.of[radio]
 	e := capacity.Estimate{
-		Low: d.quantile(low + lowBesideTCP*of[elastic] + lowOnRadio*of[radio]), Likely: d.quantile(likely), High: d.quantile(high),
-		Policed: of[policed] > 0.5, Elastic: of[elastic] > 0.5, Shallow: shallow > 0.9,
+		Low: s.quantile(risk), Likely: s.quantile(likely), High: s.quantile(high - onRadio*s.of[radio]),
+		Policed: s.of[policed] > 0.5, Elastic: s.of[elastic] > 0.5, Bucket: units.Bytes(b.deepest / 8),
+		// Once packets are spaced out, nothing shows it any more.
+		Shallow: s.shallow > 0.9 || b.estimate.Shallow && b.deepest < 2*shallowest*packetBits,
 	}
-	if e.Limited = d.quantile(2*likely) < e.Likely.Times(step*step); !e.Limited {
-		e.Likely = max(e.Low, d.quantile(likely/4))
+	if e.Limited = s.quantile(2*likely) < e.Likely.Times(step*step); !e.Limited {
+		e.Likely = max(e.Low, s.quantile(likely/4))
 	}
-	if of[policed] < unpoliced {
+	if e.Elastic {
+		e.Low = min(e.Low, units.Bitrate(furthest*b.sending))
+	}
+	if s.of[policed] < unpoliced || e.Shallow {
 		e.Searched = capacity.Unbounded
 	}
-	return e
+	b.estimate = e
 }
 
 // Median implements probe.Forecast.
@@ -70,7 +93,8 @@ func (b *Belief) Median() units.Bitrate {
 	if b.baseline.frames == 0 {
 		return 0
 	}
-	d, _, _ := b.grid.distribution()
+	var d summary
+	b.grid.summarize(&d)
 	return d.quantile(0.5)
 }
 

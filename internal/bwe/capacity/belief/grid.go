@@ -15,7 +15,7 @@ const (
 	// elasticCells is how many cells lower a link's capacity is beside a download: elasticShare.
 	elasticCells = 5
 	// negligible is the weight under which a hypothesis is dropped, until the link may have changed to it.
-	negligible = 1e-8
+	negligible = 1e-7
 	// How often in a second a link jumps to any other, and only changes its kind.
 	jumps, turns = 0.01, 0.01
 	// wander is the variance that the logarithm of a radio's rate gains in a second.
@@ -74,7 +74,7 @@ func (g *grid) begin(was *capacity.Estimate, l *baseline) {
 
 // age lets the link change in so many seconds. Hypotheses that it may have changed to are
 // raised seldom, unless there has been a surprise, since each costs work until it is refuted.
-func (g *grid) age(elapsed float64, surprised bool, delay float64, l *baseline) {
+func (g *grid) age(elapsed float64, surprised bool, carried, delay float64, l *baseline) {
 	g.wander(elapsed, delay, l)
 	if g.unchanged += elapsed; g.unchanged < 2*calmSpan && (!surprised || g.unchanged < 0.1) {
 		return
@@ -88,7 +88,7 @@ func (g *grid) age(elapsed float64, surprised bool, delay float64, l *baseline) 
 		}
 	}
 	for k := range kinds {
-		for cell := range cells {
+		for cell := cells - 1; cell >= 0 && (surprised || edges[cell+1]*carried < 1); cell-- { // a slower link would have surprised
 			g.raise(k, cell, g.unchanged*((prior[k]+of[k])*(jumps/2/cells)+prior[k]*turns*link[linkCell(k, cell)]), delay, l)
 		}
 	}
@@ -104,6 +104,9 @@ func linkCell(k kind, cell int) int {
 
 // wander lets a radio's rate diffuse into the neighbouring cells.
 func (g *grid) wander(elapsed, delay float64, l *baseline) {
+	if g.live[radio] == 0 {
+		return
+	}
 	var leaving [1 + cells + 1]float64
 	share := min(elapsed*wander/(2*square(step-1)), 0.3)
 	for cell, h := range g.each(radio) {
@@ -122,17 +125,17 @@ func (g *grid) wander(elapsed, delay float64, l *baseline) {
 func (g *grid) raise(k kind, cell int, weight, delay float64, l *baseline) *hypothesis {
 	h := &g.all[k][cell]
 	if weight > h.weight {
-		*h = hypothesis{weight: h.weight, perBit: edges[cell] * (2 / (1 + step)), gain: 1, qq: square(l.noise), pp: cellVariance}
+		*h = hypothesis{kind: k, weight: h.weight, perBit: edges[cell] * (2 / (1 + step)), gain: 1, qq: square(l.noise), pp: cellVariance}
 		switch k {
 		case shared:
 			h.gain, h.gg = 0.5, square(0.3)
 		case shaped:
 			h.gain, h.gg = 0.9, square(0.2)
 		case elastic:
-			h.gain = elasticShare
+			h.gain, h.gg = elasticShare, elasticTurn
 		}
 		h.floor = l.floor(h.gain*h.perBit) - l.shifted
-		if h.confine(cell, l.noise); k != policed && k != shaped {
+		if h.confine(cell, l.noise); !h.hasBucket() {
 			h.queue = max(delay-h.floor, 0)
 		}
 	}

@@ -21,6 +21,7 @@ const (
 type group struct {
 	elapsed float64 // from the last packet of the group before to its own
 	bits    float64 // that crossed the bottleneck
+	sending float64 // our rate of late, in bits a second
 	surplus float64 // of those, that add to the queue of a TCP which takes a round trip to give way
 	unsure  float64 // the variance of bits: a lost packet may or may not have crossed
 	delay   float64 // of the last packet, above the least ever seen
@@ -80,7 +81,7 @@ type grouper struct {
 // that arrived, so losses go with the delay that follows them.
 func (r *grouper) endsFrame(s *path.Sample) bool {
 	span := frameSpan
-	if r.open.runs > 0 {
+	if r.lost > 1.5/lossMemory {
 		span /= 3 // a bucket is empty when it drops, and may not be for long
 	}
 	if s.At.Sub(r.frame) < span || s.At == r.last || r.inRun {
@@ -108,7 +109,7 @@ func (r *grouper) add(s *path.Sample, usualLoss float64) {
 		g.bits, g.unsure = g.bits+skipped*(1-r.lost), g.unsure+skipped*skipped/10
 	}
 	if s.At > r.last || r.packets == 0 {
-		g.elapsed += seconds(min(s.At.Sub(r.last), time.Second))
+		g.elapsed += seconds(min(s.At.Sub(r.last), time.Second) + 1)
 		g.addStart(point{g.elapsed, g.bits})
 	}
 	if s.Lost && !s.Doubtful && !r.inRun {
