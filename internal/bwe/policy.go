@@ -108,7 +108,9 @@ func (p *Policy) choose(now units.Instant, v *old.View, d *old.Decision) {
 	d.Layer = p.selector.Select(now, &in, p.random)
 	d.Urgent = v.Sending > d.Layer && p.Congested()
 	const congestionMemory = 10 * time.Second
-	d.Scarce = now.Sub(p.calm) < congestionMemory && p.estimate.Limited && p.estimate.Likely < p.needs[p.selector.Layer()].Wire.Times(1.3)
+	if e := &p.estimate; d.Layer == media.Base && now.Sub(p.calm) < congestionMemory { // there is no lower layer to make room for parity
+		d.Scarce = e.Limited && !e.Elastic && e.Likely < p.needs[d.Layer].Wire.Times(1.3)
+	}
 	d.Train = p.probe(now, v, &in)
 	d.Why = p.why(now, v, &in)
 }
@@ -174,12 +176,15 @@ func (p *Policy) pace(v *old.View, d *old.Decision) {
 		d.Pace, d.Tight = wire.Times(1.15), true
 	case e.Policed:
 		d.Pace = max(e.Likely.Times(0.97), wire.Times(1.05)) // the bucket may be empty
-	case e.Limited && e.Likely < wire.Times(1.4) && v.Gauge.Loss.Seen() > 0.005:
-		d.Pace, d.Even = wire.Times(1.1), true // CoDel drops from the least queue that a keyframe makes
+	case e.Limited && e.Likely < wire.Times(1.4):
+		// A keyframe then lasts long enough for CoDel to drop from the least queue that it makes.
+		if d.Pace = max(e.Likely, wire.Times(1.1)); v.Gauge.Loss.Seen() > 0.005 {
+			d.Pace, d.Even = wire.Times(1.1), true
+		}
 	case e.Limited:
-		d.Pace = max(e.Likely.Times(1.05), wire.Times(1.1))
+		d.Pace = e.Likely.Times(1.05)
 	default:
-		d.Pace = max(e.Likely, wire.Times(1.25))
+		d.Pace = max(e.Likely, wire.Times(1.5))
 	}
 	if v.Gauge.Noise > wandering && !e.Policed && d.Layer <= media.Base {
 		d.Pace, d.Tight = max(d.Pace, 2*wire), false // a radio is as often faster than it was measured

@@ -15,6 +15,8 @@ const (
 	// first of these shares of the time, and until it is under the second.
 	occupancyMemory          = 4 * time.Second
 	elasticFrom, elasticUpTo = 0.45, 0.15
+	// ownNoise is as much noise as TCP makes itself. More is jitter, whose mean lies well above its least.
+	ownNoise = 6 * time.Millisecond
 	// leastStanding is the queue that CoDel allows, which TCP then keeps.
 	leastStanding = 4 * time.Millisecond
 )
@@ -56,7 +58,7 @@ func (o *others) add(s *path.Sample, widest units.Bitrate, g *path.Gauge) {
 	if s.At.Sub(o.began) < step {
 		return
 	}
-	queue, blur, stood := o.queue/o.packets, leastStanding+4*g.Noise, 0.0
+	queue, blur, stood := o.queue/o.packets, leastStanding+4*g.Noise+3*max(0, g.Noise-ownNoise), 0.0
 	if o.trough = min(o.trough, queue); o.probed {
 		o.trough = queue
 	}

@@ -30,6 +30,8 @@ const (
 	// and its bucket, within shortest and longest.
 	perNoise, perBucket = 150, 8
 	shortest, longest   = 200 * time.Millisecond, 1200 * time.Millisecond
+	// The search for a bucket is dear, so it goes so far past an edge that may yet move.
+	searchMargin = 1.08
 	// policedFor is how long a policer's rate takes to measure, once its bucket is empty.
 	policedFor = 600 * time.Millisecond
 	// pacerWait is how long a cluster may have to wait for the packet before it.
@@ -71,7 +73,9 @@ func (p *Prober) Searching() bool { return p.cluster.ID != 0 || p.excess != 0 }
 // Advance returns the cluster to send now, if any.
 func (p *Prober) Advance(now units.Instant, q Question, e *capacity.Estimate, g *path.Gauge) Cluster {
 	if p.cluster.ID != 0 {
-		if q.Edge.From == 0 || !e.Straddles(p.asked) || p.queue-p.usual > harmless+4*g.Noise || p.overflowed(e) {
+		answered := q.Edge.From == 0 || !e.Straddles(p.asked)
+		searching := e.Low >= p.asked.From && e.Searched < p.asked.From.Times(searchMargin)
+		if answered && !searching || p.queue-p.usual > harmless+4*g.Noise || p.overflowed(e) {
 			p.Stop(now)
 		}
 		if !p.done && now.Sub(p.cluster.Until) < unheard {
@@ -107,7 +111,7 @@ func (p *Prober) begin(now units.Instant, q Question, e *capacity.Estimate, g *p
 	p.Pad(now, rate, length)
 	p.cluster.Until = p.cluster.Until.Add(pacerWait)
 	if e.Policed { // it has no queue to fill, and with a guard it drops only padding
-		p.cluster.Guard = max(q.Sending, e.Likely.Times(0.85))
+		p.cluster.Guard = max(q.Sending.Times(1.1), e.Likely.Times(0.85))
 	}
 }
 
@@ -117,6 +121,9 @@ func (p *Prober) settling(edge units.Bitrate, e *capacity.Estimate, g *path.Gaug
 	if e.Policed {
 		rate := min(edge.Times(steepest), e.Likely+max(e.Likely, e.Bucket.Over(policedFor)))
 		return rate, max(rate-e.Likely, rate/4).TimeFor(max(e.Bucket, e.Likely.In(policedFor))) + policedFor
+	}
+	if edge > e.Searched {
+		edge = edge.Times(searchMargin)
 	}
 	hidden := edge.TimeFor(e.Hidden(edge))
 	length := max(perNoise*g.Noise, perBucket*edge.TimeFor(e.Bucket), shortest) + p.schedule.rest

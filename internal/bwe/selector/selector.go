@@ -24,8 +24,6 @@ const (
 	// A layer whose picture breaks mostBreaks times more than once in breakEvery does not work.
 	mostBreaks, breakEvery = 2.7, 3 * time.Second
 	mostMissed             = 2
-	// draining is how much of the target a step down aims for. The rest empties the queue.
-	draining = 0.92
 	// reaction is the time from choosing a lower layer to sending its keyframe.
 	reaction = 100 * time.Millisecond
 )
@@ -101,11 +99,9 @@ func (s *Selector) Select(now units.Instant, in *Input, random *rand.Rand) media
 		s.memory.fail(now, s.layer+1, random)
 	case !lowest && (s.arrears > mostArrears || s.arrears > reaction/4 && in.Spare < reaction || s.arrears > mostArrears/2 && broke ||
 		now.Sub(s.overSince) > tolerated || s.breaks >= mostBreaks || in.Missed >= mostMissed):
-		s.move(now, in.Needs.Within(s.layer-1, in.Target.Times(draining)))
+		s.move(now, in.Needs.Within(s.layer-1, in.Target))
 		s.memory.fail(now, s.layer+1, random)
-		// If the queue that is left breaks the new layer too, the step was too small.
-		s.breaks, s.broken = mostBreaks-0.4, now.Add(3*reaction)
-	case !in.Rising:
+	case !in.Rising && in.Target > need.Stay.To: // a target that only follows a swollen layer proves nothing
 		for l := s.Next(now, in); l != media.NoLayer && in.Target >= in.Needs[l].Climb.From; l = s.Next(now, in) {
 			s.move(now, l)
 		}
