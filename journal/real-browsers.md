@@ -28,8 +28,17 @@ In the busy runs its main thread was blocked for 250 ms of each second. One run 
 In Firefox the script would have charged a freeze every second that nobody saw. In Chromium the freeze was real: the worker's own draws came in bursts, which we had not expected, and did not trace.
 The last column is a price that the player pays, rightly: **one that checks a frame's age at `drawImage` needs about 40 ms in hand.**
 
-A look at the screen reads 100 pixels, so we take one every 2 ms or so, where a browser paints every 17. It can catch one picture half painted over another, which fails the checksum. So a damaged picture
-is believed only if it is still there once the X server has answered a greeting, and so has finished. A rule of "damaged for 12 ms" would be simpler, but rests on the server never waiting for a core.
+A look at the screen reads 100 pixels, so we take one every 2 ms or so, where a browser paints every 17. It can catch one picture half painted over another, which fails the checksum. On a busy host that is one look in ten seconds or so.
+
+| a picture that fails its checksum is damaged | |
+|---|---|
+| if it lasts for 12 ms | It rests on the server never waiting for a core. Not tried |
+| if it is still there once the X server has answered a greeting, and so has finished | Our first rule. It passed over damage that was seen once, and still called 5 pictures damaged in 22 minutes, each for 3 to 5 ms between two frames in a row |
+| **unless its cells are those of a tear** | Chosen. One that outlasts the greeting must be exactly the top of the next intact picture on the bottom of the last, and gone in 100 ms. One that does not must have either half |
+
+**A wrong guess: that Chromium paints a frame in several requests.** `strace` shows one `ShmPutImage` for each, and none of 109 torn looks outlasted a greeting. But a greeting that fails was taken as answered.
+With that forced, the first rule called 3 pictures damaged in two minutes, for 5 ms each as before, and the new one, beside it, none. Why it would have failed is an inference: the socket's file is shared with servers
+in other network namespaces, so we now use the abstract one. What is left: a damaged frame that keeps the old label, and is seen only once, cannot be told from a tear.
 
 ## What video to send
 
@@ -58,7 +67,7 @@ In one run on a clean link, Chromium decoded and never showed 13% of the player'
 The promises say that a frame is delivered when it reaches the decoder, and the row of 20 proves that it did. So the checker takes the frames that an intact picture needed as delivered with it, and all else stays as it was.
 Smoothness still sees them: 79% in that run, against the Go viewer's 95%. [The promises](../docs/promises.md#in-a-browser) have the rules, and every excuse.
 
-A page with planted faults is in the tests, as a `<video>` and as an `OffscreenCanvas`: a freeze, 20 wrong bytes, and frames held for 450 ms.
+A page with planted faults is in the tests, as a `<video>` and as an `OffscreenCanvas`: a freeze, 20 wrong bytes, the same in the last frame before a keyframe, and frames held for 450 ms.
 
 ## When the host was too busy
 

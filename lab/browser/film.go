@@ -7,56 +7,82 @@ import (
 	"github.com/steadycast/steadycast/lab/testcard"
 )
 
-// A browser paints at most 60 times a second, so this sees every picture, and
-// dates it at most this much too late. A screen with no card costs more to
-// search, and is looked at less often.
 const (
+	// A browser paints at most 60 times a second, so this sees every picture, and
+	// dates it at most this much too late. A screen with no card costs more to
+	// search, and is looked at less often.
 	lookEvery   = 2 * time.Millisecond
 	searchEvery = 4 * time.Millisecond
+	// longestTear is how long a picture may stay half painted before that counts as damage.
+	longestTear = 100 * time.Millisecond
 )
 
-// Film tells see of each new test card on the screen, until ctx ends. It
-// returns the longest that it went without looking.
+// Film tells see of each new test card on the screen, until ctx ends. A damaged one is told
+// when the next is seen, which shows that it was not torn. Film returns the longest that it
+// went without looking.
 func (w *Window) Film(ctx context.Context, see func(time.Time, testcard.Reading)) (blind time.Duration) {
 	var reader testcard.Reader
-	var seen looks
+	seen := looks{tell: see}
 	for looked := time.Now(); ctx.Err() == nil; {
 		reading, found := reader.Read(w.screen)
 		now := time.Now()
 		blind, looked = max(blind, now.Sub(looked)), now
-		switch news, doubt := seen.take(reading, found); {
-		case news:
-			see(now, reading)
+		switch doubt := seen.take(now, reading); {
 		case doubt:
 			w.screen.settle()
-		case !found:
-			time.Sleep(searchEvery - lookEvery)
+		case found:
+			time.Sleep(lookEvery)
+		default:
+			time.Sleep(searchEvery)
 		}
-		time.Sleep(lookEvery)
 	}
+	seen.take(time.Now(), noCard)
 	return blind
 }
+
+// noCard is the reading of a screen that has none.
+var noCard testcard.Reading
 
 // looks tells a new picture from one that was seen before, and a damaged one
 // from one that was caught half painted over another.
 type looks struct {
-	told     *testcard.Reading // the last news
-	previous *testcard.Reading // nil if the last look found no card
+	tell func(time.Time, testcard.Reading)
+	told testcard.Reading
+
+	before, last testcard.Reading // the last two that differed
+	since        time.Time        // when last was first seen
+	stayed       bool             // it was seen again
 }
 
-// take doubts damage that the look before did not show too.
-func (l *looks) take(r testcard.Reading, found bool) (news, doubt bool) {
-	again := l.previous != nil && *l.previous == r
-	if l.previous = &r; !found {
-		l.previous = nil
-		return false, false
+// take reports whether a look shows new damage. If so, let the screen settle before the next.
+func (l *looks) take(now time.Time, r testcard.Reading) (doubt bool) {
+	if r == l.last {
+		if l.stayed = true; damaged(r) && now.Sub(l.since) > longestTear {
+			l.report(now, r)
+		}
+		return false
 	}
-	switch {
-	case l.told != nil && *l.told == r:
-		return false, false
-	case !r.Intact && !again:
-		return false, true
+	if damaged(l.last) && !l.torn(r) {
+		l.report(now, l.last)
 	}
-	l.told = &r
-	return true, false
+	if r.Intact {
+		l.report(now, r)
+	}
+	l.before, l.last, l.since, l.stayed = l.last, r, now, false
+	return damaged(r)
 }
+
+// torn reports whether the last picture was only half painted. One that stayed
+// on a settled screen must be explained cell for cell.
+func (l *looks) torn(after testcard.Reading) bool {
+	return l.last.TornBetween(l.before, after) || !l.stayed && l.last.MayBeTorn(l.before, after)
+}
+
+func (l *looks) report(now time.Time, r testcard.Reading) {
+	if l.told == noCard || !r.SameCells(l.told) {
+		l.told = r
+		l.tell(now, r)
+	}
+}
+
+func damaged(r testcard.Reading) bool { return r != noCard && !r.Intact }

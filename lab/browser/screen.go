@@ -93,7 +93,8 @@ func (s *screen) Grey(x, y int) uint8 { return s.pixels[4*(y*screenWidth+x)+1] }
 // settle returns once the server has finished what it was painting. It does
 // one thing at a time, so its answer to a greeting is proof enough.
 func (s *screen) settle() {
-	conn, err := net.Dial("unix", fmt.Sprintf("/tmp/.X11-unix/X%d", s.display))
+	// The abstract socket is surely its own. The file of that name is taken by a server in another network namespace.
+	conn, err := net.Dial("unix", fmt.Sprintf("@/tmp/.X11-unix/X%d", s.display))
 	if err != nil {
 		return
 	}

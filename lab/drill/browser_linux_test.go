@@ -21,7 +21,7 @@ type onlooker struct {
 
 	mu      sync.Mutex
 	draws   []record.Draw
-	damaged int
+	damaged []int // for each damaged picture, how many intact ones came before it
 	sends   []record.Send
 }
 
@@ -30,7 +30,7 @@ func (o *onlooker) Draw(d record.Draw) {
 	if d.Intact {
 		o.draws = append(o.draws, d)
 	} else {
-		o.damaged++
+		o.damaged = append(o.damaged, len(o.draws))
 	}
 }
 
@@ -102,8 +102,8 @@ func TestABrowserJoinsHopsAndOutlivesACutBehindItsLink(t *testing.T) {
 	if timing.Trusted() {
 		promises = append(promises, check.Decodable)
 	}
-	if seen.damaged > 0 {
-		t.Errorf("%d pictures were damaged", seen.damaged)
+	if len(seen.damaged) > 0 {
+		t.Errorf("%d pictures were damaged", len(seen.damaged))
 	}
 	for _, p := range promises {
 		if tally := result.Groups["browser"].Promises[p.String()]; tally.Checked == 0 || tally.Broke() {
@@ -129,6 +129,14 @@ viewers: [{name: v, client: `+tc.browser+`, first_visit: true, watch: {cameras: 
 			if len(seen.draws) == 0 {
 				t.Fatal("nothing was drawn")
 			}
+			const frameTicks = 90_000 / 30
+			alone := func(next int) bool {
+				return 0 < next && next < len(seen.draws) && seen.draws[next].Stamp-seen.draws[next-1].Stamp == 2*frameTicks
+			}
+			if !stalled(timing) && !slices.ContainsFunc(seen.damaged, alone) {
+				t.Error("no damage was seen that lasted a single frame")
+			}
+			t.Logf("single frames of damage: %d", len(slices.DeleteFunc(seen.damaged, func(next int) bool { return !alone(next) })))
 			for promise, frame := range map[check.Promise]int{check.BaseFlows: 30, check.Decodable: 140, check.Fresh: 200} {
 				tally := result.Promises[promise.String()]
 				if !tally.Broke() {

@@ -71,3 +71,12 @@ func (c code) open() (l Label, intact bool) {
 	l = Label{Camera: int(label >> (layerBits + stampBits)), Layer: int(label>>stampBits) % (1 << layerBits), Stamp: uint32(label)}
 	return l, c == seal(c[0], label)
 }
+
+// Ideal returns the brightness of each cell of a stream's nth frame, with no codec in between and no snow.
+func Ideal(l Label, n int) func(column, row int) uint8 {
+	rows := map[int]uint32{timingRow: timing}
+	for i, word := range newCode(l, n) {
+		rows[codeRows[i]] = word
+	}
+	return func(column, row int) uint8 { return uint8(rows[row]>>uint(column)&1) * 255 }
+}

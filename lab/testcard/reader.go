@@ -9,11 +9,19 @@ type Picture interface {
 	Grey(x, y int) uint8
 }
 
-// Reading is what a card says. Two are equal if the same cells were seen.
+// Reading is what a card says. Two are equal if the same cells were seen in the same setting.
 type Reading struct {
-	Label       // means nothing unless Intact
-	Intact bool // every cell is black or white, and the checksum holds
-	code   code
+	Label        // means nothing unless Intact
+	Intact  bool // it is crisp, and the checksum holds
+	crisp   bool // every cell is black or white
+	code    code
+	setting setting
+}
+
+// setting is where a card is and how bright, by its timing row.
+type setting struct {
+	place
+	black, white int
 }
 
 // Reader reads cards. It remembers where the last one was, since looking there is quick.
@@ -123,17 +131,18 @@ func (at place) read(p Picture) (r Reading, ok bool) {
 	if _, height := p.Size(); !ok || at.middle+float64(codeRows[len(codeRows)-1]-timingRow)*at.pitch >= float64(height) {
 		return r, false
 	}
-	crisp, tolerance := true, (white-black)/4
+	r.crisp, r.setting = true, setting{at, black, white}
+	tolerance := (white - black) / 4
 	for i, row := range codeRows {
 		for column := range columns {
 			if grey := at.cell(p, column, row); grey >= white-tolerance {
 				r.code[i] |= 1 << column
 			} else if grey > black+tolerance {
-				crisp = false
+				r.crisp = false
 			}
 		}
 	}
 	r.Label, r.Intact = r.code.open()
-	r.Intact = r.Intact && crisp
+	r.Intact = r.Intact && r.crisp
 	return r, true
 }
