@@ -148,7 +148,8 @@ func TestTCPPaysItsRoundTripsAndSurvivesLoss(t *testing.T) {
 	began := time.Now()
 	got := testkit.Must(readBody(testkit.Must((&http.Client{Transport: newGateway(t, l)}).Get(server.URL)).Body))
 	forward, _ := l.Counts()
-	const least = (2*40 + 120) * time.Millisecond // two round trips, and the page at 2 Mbps
+	// Without loss it takes two round trips, and the page at 2 Mbps. To mend a loss takes one more.
+	const least = (2*40 + 120 + 40) * time.Millisecond
 	if took := time.Since(began); got != string(page) || forward[netem.Lost] == 0 || took < least {
 		t.Errorf("got %d of %d bytes in %v, with %d segments lost", len(got), len(page), took, forward[netem.Lost])
 	}
