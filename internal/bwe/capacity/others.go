@@ -14,7 +14,7 @@ const (
 	// The queue's habit is judged over occupancyMemory. It is others' above the
 	// first of these shares of the time, and until it is under the second.
 	occupancyMemory          = 4 * time.Second
-	elasticFrom, elasticUpTo = 0.45, 0.15
+	elasticFrom, elasticUpTo = 0.2, 0.08
 	// ownNoise is as much noise as TCP makes itself. More is jitter, whose mean lies well above its least.
 	ownNoise = 6 * time.Millisecond
 	// leastStanding is the queue that CoDel allows, which TCP then keeps.
@@ -58,7 +58,7 @@ func (o *others) add(s *path.Sample, widest units.Bitrate, g *path.Gauge) {
 	if s.At.Sub(o.began) < step {
 		return
 	}
-	queue, blur, stood := o.queue/o.packets, leastStanding+4*g.Noise+3*max(0, g.Noise-ownNoise), 0.0
+	queue, blur, stood := o.queue/o.packets, max(leastStanding, 4*g.Noise)+4*max(0, g.Noise-ownNoise), 0.0
 	if o.trough = min(o.trough, queue); o.probed {
 		o.trough = queue
 	}
@@ -68,6 +68,9 @@ func (o *others) add(s *path.Sample, widest units.Bitrate, g *path.Gauge) {
 	}
 	o.occupancy += (stood - o.occupancy) * float64(step) / float64(occupancyMemory)
 	o.elastic = o.occupancy > elasticFrom && o.rose || o.elastic && o.occupancy > elasticUpTo
+	// Under CoDel the queue is too short for that, but it spends its time rising. So does
+	// that of video which all but fills the link.
+	o.elastic = o.elastic || g.Tide.Turned() && widest > g.Tide.Usual().Times(1.6)
 	o.began, o.queue, o.packets, o.probed = s.At, 0, 0, s.Train != 0
 }
 
