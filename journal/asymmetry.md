@@ -43,6 +43,7 @@ the stated limit, routes that change, a cascade, and five faults. Late frames on
   halved for the next try, which was meant for policers. Now only a link that never queued gets a slower hold, each hold that raised a queue must be outweighed by
   one more that does not, and a close call is run again. Of the next 18,000 viewers one earned a proof, and was shown no late frame.
 - **Markers 6 ms apart kept step with batches 6 ms apart**, which rounded a rise of 5 ms to exactly 0. Their gaps now vary.
+- **Over TCP the test lies.** TCP's window spreads a burst out and mends its losses, so a full link passed for a narrow one with room: an outside check got 1,084 late frames that way. Nothing is credited over TCP.
 - **A proof is about one route.** Each Ping's way back is compared with the proof's. What it has shortened by comes off the credit at once, and by more than the jitter, the proof is void.
 
 **What is left.** A queue on a link so fast that nothing we send moves it, over 200 Mbps or thirty times the viewer's own, and that never moves by itself,

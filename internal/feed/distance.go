@@ -29,9 +29,13 @@ func (f *Feed) transit() time.Duration {
 	return f.gauge.RTT - min(f.credited, f.gauge.RTT/2)
 }
 
+// mayCredit reports whether the path's queue can be tested. TCP's window would hold
+// a burst back and mend its losses, so that a full link could pass for a narrow one with room.
+func (f *Feed) mayCredit() bool { return f.wayBack != nil && f.hasRTX() && !f.overTCP() }
+
 // creditWayBack returns how long a Ping surely took to come, and notes what the viewer has been credited so far.
 func (f *Feed) creditWayBack(arrived units.Instant, ping control.Ping) (credit time.Duration) {
-	if f.wayBack != nil {
+	if f.mayCredit() {
 		credit = f.wayBack.Credit(arrived, ping.Sent)
 	}
 	f.credited = max(ping.WayBack, credit) // it may hold some from another relay
@@ -41,7 +45,7 @@ func (f *Feed) creditWayBack(arrived units.Instant, ping control.Ping) (credit t
 // testWayBack sends the padding that earns a credit, where frames are short of
 // time. It returns when to call it again.
 func (f *Feed) testWayBack(now units.Instant) units.Instant {
-	if f.wayBack == nil || !f.hasRTX() {
+	if !f.mayCredit() {
 		return units.Never
 	}
 	if f.needsWayBack() && f.decision.Train.ID == 0 {

@@ -234,7 +234,7 @@ func (f *Feed) decide(now units.Instant) {
 	v.Ladder, v.Sending = f.Camera.Ladder(now), f.stream.layer
 	v.Backlog, v.Missed, v.Deaf = f.stream.backlog(now), f.stream.missed, f.deafness.habitual()
 	v.Room = media.Deadline - f.stream.age - f.transit()
-	v.Measuring = f.wayBack != nil && f.wayBack.Testing()
+	v.Measuring = f.mayCredit() && f.wayBack.Testing()
 	v.Spare = v.Room - v.Backlog - f.gauge.Queue
 	f.budgetTime(now)
 	f.decision = f.policy.Decide(now, v)
