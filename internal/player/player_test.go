@@ -152,14 +152,23 @@ func TestAPictureIsLiveUntilItsNextFrameIsOverdue(t *testing.T) {
 		interval, age, live time.Duration
 	}{
 		{"a young picture has stopped when it has not moved for 250 ms", 30 * ms, 50 * ms, 250 * ms},
-		{"an older one, when its successor would be late", 30 * ms, 330 * ms, 100 * ms},
-		{"a slow source is live between its frames", 330 * ms, 330 * ms, 400 * ms},
-		{"and for half an interval more at most", 330 * ms, 20 * ms, 495 * ms},
+		{"an older one, in time for that to be seen before it is late", 30 * ms, 250 * ms, 120 * ms},
+		{"one from far away is live between its frames", 30 * ms, 350 * ms, 45 * ms},
+		{"and so is a slow source, for half an interval more at most", 330 * ms, 270 * ms, 495 * ms},
 	} {
 		s, now := screen{}, units.Instant(time.Hour)
 		if stops := s.show(&now, 20, tc.interval, tc.age); stops > 0 || s.liveUntil.Sub(now) != tc.live {
 			t.Errorf("%s: it stopped %d times, and is live for %v more", tc.rule, stops, s.liveUntil.Sub(now))
 		}
+	}
+}
+
+func TestAFrameThatIsShownToFillAGapIsNotLivePastItsDeadline(t *testing.T) {
+	s, now := screen{}, units.Instant(time.Hour)
+	s.show(&now, 20, 30*ms, 200*ms)
+	now = now.Add(135 * ms)
+	if s.show(&now, 1, 30*ms, 335*ms); s.liveUntil.Sub(now) > media.Deadline-toShow-335*ms {
+		t.Errorf("a frame 335 ms old is live for %v more", s.liveUntil.Sub(now))
 	}
 }
 

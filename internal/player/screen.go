@@ -34,6 +34,7 @@ type screen struct {
 	liveUntil   units.Instant // zero if the picture has never been live
 	runningFrom units.Instant // since when frames have been drawn without a stop
 	runsUntil   units.Instant
+	drawnAt     units.Instant
 	// marginal says that the relay expects few frames to be on time.
 	marginal bool
 	// When the decoder last refused a frame, or made one late.
@@ -62,8 +63,13 @@ func (s *screen) draw(now units.Instant, wall int64, captured, delivered units.I
 	if now > s.runsUntil {
 		s.runningFrom = now
 	}
-	// A picture is live until the next is overdue: until that should have come, or would itself be late.
-	s.runsUntil = min(now.Add(max(longestGap, s.interval*3/2)), captured.Add(media.Deadline+s.interval))
+	// A picture must be seen to have stopped before it is late. But a slow or a far camera's frames
+	// grow that old before their successors are due, so while those keep time, each is live until then.
+	lasts := captured.Add(media.Deadline - toShow)
+	if now.Sub(s.drawnAt) <= 2*s.interval {
+		lasts = max(lasts, now.Add(s.interval*3/2))
+	}
+	s.drawnAt, s.runsUntil = now, min(lasts, now.Add(max(longestGap, s.interval*3/2)))
 	// The first frame does not say when the next is due. And where only scraps of video get
 	// through, calling each live would make the page flash.
 	const scrap = time.Second
