@@ -5,6 +5,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/viewer"
 )
 
 // Carrier is a way of getting datagrams into a page. journal/carriers-into-the-page.md compares them.
@@ -41,11 +42,14 @@ const (
 // retryAfter is how long a carrier that has failed is passed over.
 const retryAfter = time.Minute
 
-// Network is what a page has learnt of the carriers that work from where it is.
+// Network is what a page has learnt of the way to the relays, which outlasts each player.
 // The zero Network is ready to use.
 type Network struct {
 	works    Carrier
 	failedAt units.Instant // when a better one last did not
+	// left is the viewer that was closed last, which knows what the link carries.
+	left   *viewer.Viewer
+	leftAt units.Instant
 }
 
 // first returns the carrier that a dial begins with. Networks change, so the best is

@@ -158,3 +158,16 @@ func TestTheLayerThatWasProvedIsCarriedToTheNextRelay(t *testing.T) {
 	i := slices.IndexFunc(before, func(m message) bool { return m.kind == control.KindProof })
 	want(t, "a proof of layer 1 comes before the activation", i >= 0 && bytes.Contains(before[i].body, []byte(`"layer":1`)), true)
 }
+
+func TestAChangeOfCameraKeepsTheLayerThatWasProved(t *testing.T) {
+	for pause, kept := range map[time.Duration]bool{0: true, 5 * second: false} {
+		w := watching()
+		w.Close()
+		w.sent, w.now = nil, w.now.Add(pause)
+		w.start()
+		told := slices.ContainsFunc(w.run(second).sent, func(m message) bool {
+			return m.kind == control.KindProof && bytes.Contains(m.body, []byte(`"layer":2`))
+		})
+		want(t, "it is claimed after a pause of "+pause.String(), told, kept)
+	}
+}

@@ -20,6 +20,9 @@ import (
 // How often the page is told how things are, and the relay is asked for its view of the link.
 const tellEvery, reportEvery = 100 * time.Millisecond, 250 * time.Millisecond
 
+// A player that starts within hopWithin of another's end is the same inspector changing camera.
+const hopWithin = 500 * time.Millisecond
+
 // Browser is what a Player may ask of its page. No call may call the Player back.
 type Browser interface {
 	session.Sender
@@ -57,10 +60,14 @@ type Player struct {
 }
 
 // New returns a player that connects at its first Advance.
-func New(c Config, browser Browser) *Player {
+func New(now units.Instant, c Config, browser Browser) *Player {
 	p := &Player{browser: browser, reportAt: units.Never}
 	p.viewer = viewer.New(viewer.Config{Camera: c.Camera, Relays: c.Relays, Rand: c.Rand, Lead: toDecode, Deliver: p.deliver}, &p.carriers)
 	p.carriers = carriers{browser: browser, machine: p.viewer, network: c.Network}
+	if n := c.Network; n.left != nil && now.Sub(n.leftAt) < hopWithin {
+		p.viewer.Succeed(n.left)
+	}
+	c.Network.left = nil
 	return p
 }
 
@@ -73,7 +80,10 @@ func (p *Player) Prefer(highest media.Layer, reports bool) {
 }
 
 // Close ends all connections, for good.
-func (p *Player) Close() { p.viewer.Close() }
+func (p *Player) Close() {
+	p.viewer.Close()
+	p.carriers.network.left, p.carriers.network.leftAt = p.viewer, p.carriers.now
+}
 
 // Stepped says how far a connection has got.
 func (p *Player) Stepped(now units.Instant, connection session.ID, step Step) {

@@ -62,7 +62,7 @@ func (r *rig) restart() {
 	if r.Player != nil {
 		r.Player.Close()
 	}
-	r.Player = New(Config{Camera: "mast", Relays: []session.Address{"relay"}, Network: &r.network, Rand: rand.New(rand.NewPCG(1, 1))}, r)
+	r.Player = New(r.now, Config{Camera: "mast", Relays: []session.Address{"relay"}, Network: &r.network, Rand: rand.New(rand.NewPCG(1, 1))}, r)
 }
 
 func (r *rig) run(d time.Duration) {

@@ -25,6 +25,7 @@ const (
 // world is a Player and three relays, a, b and c, that keep the protocol, in virtual time.
 type world struct {
 	*player.Player
+	config   player.Config
 	now      units.Instant
 	a, b, c  *relay
 	linkDown bool
@@ -78,9 +79,12 @@ func newWorld(told int) *world {
 	for !slices.IsSorted(placement.Order(camera, slices.Clone(relays))) {
 		camera += "'" // until it is one that belongs on a, and then b
 	}
-	w.Player = player.New(player.Config{Camera: camera, Relays: relays[3-told:], Network: new(player.Network), Rand: rand.New(rand.NewPCG(1, 1))}, (*browser)(w))
+	w.config = player.Config{Camera: camera, Relays: relays[3-told:], Network: new(player.Network), Rand: rand.New(rand.NewPCG(1, 1))}
+	w.start()
 	return w
 }
+
+func (w *world) start() { w.Player = player.New(w.now, w.config, (*browser)(w)) }
 
 func (w *world) relays() []*relay { return []*relay{w.a, w.b, w.c} }
 

@@ -101,6 +101,10 @@ func (v *Viewer) Hop(now units.Instant, camera string) {
 	v.stats.Camera, v.stats.Layer, v.stats.Why = camera, media.NoLayer, control.Starting
 }
 
+// Succeed makes a new viewer go on from one that has just been closed, as if that
+// had hopped: it need not find out again what their link carries.
+func (v *Viewer) Succeed(old *Viewer) { v.proof, v.hoppedAt = old.proof, old.proof.last }
+
 // Close ends all sessions, for good.
 func (v *Viewer) Close() {
 	v.playout, v.handover, v.gate = nil, nil, new(playout.Gate)

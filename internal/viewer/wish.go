@@ -24,6 +24,7 @@ type wish struct {
 func (v *Viewer) Limit(highest media.Layer) {
 	if w := &v.wish; w.made && w.Cap != highest || !w.made && highest < media.MaxLayers-1 {
 		*w = wish{Wish: control.Wish{Cap: highest}, made: true, every: repeatEvery}
+		v.proof.proven = min(v.proof.proven, highest) // a relay starts before it hears the wish
 	}
 }
 

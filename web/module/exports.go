@@ -36,13 +36,13 @@ func inboxAddress() unsafe.Pointer { return unsafe.Pointer(&inbox) }
 // start reads a camera, and then relays.
 //
 //go:wasmexport start
-func start(id, size uint32) {
+func start(id uint32, now float64, size uint32) {
 	text := lines(size)
 	c := player.Config{Camera: text[0], Network: &network, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
 	for _, relay := range text[1:] {
 		c.Relays = append(c.Relays, session.Address(relay))
 	}
-	players[id] = player.New(c, browser(id))
+	players[id] = player.New(instant(now), c, browser(id))
 }
 
 //go:wasmexport stop

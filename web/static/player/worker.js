@@ -31,7 +31,7 @@ class Player {
     this.#id = id;
     this.#settings = settings;
     this.#screen = new Screen(canvas, (frame, draw) => this.#draw(frame, draw));
-    module.go.start(id, module.putLines([settings.camera, ...settings.relays]));
+    module.go.start(id, now(), module.putLines([settings.camera, ...settings.relays]));
   }
 
   prefer({ maxLayer, reports }) {
