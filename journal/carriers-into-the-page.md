@@ -44,4 +44,4 @@ between relays. A session that is on a WebSocket stays there until it next chang
 ## A new address
 
 A Go viewer's next report shows the relay its new address. A page's reports are DTLS, which the relay dropped from a stranger, so each rebinding of a NAT cost a failover: with one every 8 s, Chromium was frozen for 5.6% of a minute
-and the Go viewers not at all. Challenging the sessions whose record numbers a stranger's would follow made that 0%. It was only a guess, and gave way in `04580cd` to opening the record with each session's keys.
+and the Go viewers not at all. Challenging the sessions whose record numbers a stranger's would follow (`c42c42c`) made that 0%. It was only a guess, and gave way in `04580cd` to opening the record with each session's keys.
