@@ -40,7 +40,7 @@ The relay does not know of the margin. Where frames arrive between 366 and 396 m
 
 The twin called a picture stopped after 250 ms, or at 400 ms of age, so a camera of 3 frames a second flashed between its frames. Our first rule was "until the next frame would be late too".
 That left the badge green on a stopped picture up to 447 ms old, as read from the screen. Now a picture is marked 30 ms before it is late, to allow for the paint. Only while frames keep time is each live until the next is
-half an interval overdue, which matters to a slow camera and to a far one. The page ends that time by its own timer, so a worker that hangs leaves no picture looking live.
+half an interval overdue, which matters to a slow camera and to a far one. The page ends that time by its own timer, so a worker that hangs leaves no picture looking live. A page that has itself been busy first reads what has queued, or it would flash after each long task.
 
 The first frame cannot say when the second is due, so it is not shown alone. At first it was, grey and under "Connecting", and the drill read that as a damaged picture.
 

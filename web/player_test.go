@@ -91,6 +91,20 @@ func TestAPictureWhoseWorkerHangsIsMarked(t *testing.T) {
 	b.await(`liveHeight()`)
 }
 
+func TestABusyPageIsNotMarkedAsStopped(t *testing.T) {
+	r := startRelay(t)
+	r.publish("mast")
+	b := open(t, r.page("/")+"&max-layer=0")
+	b.await(`liveHeight()`)
+	b.run(`globalThis.oldest = 0; players()[0].addEventListener('frame', ({ detail }) => { oldest = Math.max(oldest, detail.age); })`)
+	b.run(`startRecord(); for (const end = Date.now() + 1000; Date.now() < end;);`)
+	b.await(`record.frames > 45`)
+	// A busy machine may really stop the picture, and its frames then grow old.
+	if marks, oldest := eval[int](b, `record.marks`), eval[float64](b, `oldest`); marks > 0 && oldest < 150 {
+		t.Errorf("it was marked as not live %d times, though no frame was over %.0f ms old", marks, oldest)
+	}
+}
+
 func TestAPageOutlivesTheRelayThatServedItAndCanStillChangeCamera(t *testing.T) {
 	first, second := startPair(t)
 	for _, name := range []string{"a", "b"} {

@@ -149,10 +149,7 @@ export class SteadycastPlayer extends HTMLElement {
       token: this.token,
       remedy: loading.cannot,
       onChange: () => this.#refresh(),
-      onFrame: () => {
-        this.#refresh();
-        this.dispatchEvent(new Event('frame'));
-      },
+      onFrame: (detail) => this.dispatchEvent(new CustomEvent('frame', { detail })),
     });
     this.#parts.picture.append(this.#watch.element);
     this.#prefer();

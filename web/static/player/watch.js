@@ -10,6 +10,9 @@ const toOwn = new Map(aliases.map(([own, alias]) => [alias, own]));
 // The worker and the page count from different moments.
 const local = (time) => time - performance.timeOrigin;
 
+// What reaches the page this late has waited for a busy main thread, and newer word may be behind it.
+const BEHIND = 50;
+
 const watches = new Map();
 let lastId = 0;
 
@@ -98,9 +101,9 @@ export class Watch {
     this.#post('stop');
   }
 
-  tell({ relay, standby, ...told }) {
+  tell({ at, relay, standby, ...told }) {
     this.#told = { ...told, relay: toAlias.get(relay) ?? relay, standby: toAlias.get(standby) ?? standby };
-    this.#options.onChange();
+    this.#changed(local(at));
   }
 
   report({ status }) {
@@ -112,10 +115,22 @@ export class Watch {
     this.#frame = { ...frame, at: local(at), captured: local(captured) };
     if (liveUntil) {
       this.#liveUntil = local(liveUntil);
-      clearTimeout(this.#stopping);
-      this.#stopping = setTimeout(this.#options.onChange, this.#liveUntil - performance.now() + 2);
+      this.#lookAgainAt(this.#liveUntil + 2);
     }
-    this.#options.onFrame();
+    this.#changed(local(at));
+    this.#options.onFrame({ age: at - captured });
+  }
+
+  // The worker goes on drawing while the page is busy, so old word must not mark the picture as stopped.
+  #changed(at) {
+    const now = performance.now();
+    if (now - at < BEHIND || now <= this.#liveUntil) this.#options.onChange();
+    else this.#lookAgainAt(now + BEHIND / 2, this.#options.onChange);
+  }
+
+  #lookAgainAt(time, look = () => this.#changed(time)) {
+    clearTimeout(this.#stopping);
+    this.#stopping = setTimeout(look, time - performance.now());
   }
 
   snapped({ image, captured }) {

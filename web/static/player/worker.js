@@ -121,7 +121,7 @@ class Player {
     tell: (session, why, failovers, denied, at, size) => {
       const [relay, standby, refusal, headline, cause, reduced] = module.text(at, size).split('\n');
       const { carrier } = this.#connections.get(session) ?? {};
-      this.#post('tell', { session, carrier, relay, standby, why, failovers, refusal, denied: Boolean(denied), headline, cause, reduced });
+      this.#post('tell', { at: shared(now()), session, carrier, relay, standby, why, failovers, refusal, denied: Boolean(denied), headline, cause, reduced });
     },
     report: (at, size) => {
       const text = module.text(at, size);
