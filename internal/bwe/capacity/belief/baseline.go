@@ -65,7 +65,7 @@ func (l *baseline) take(g *group) observation {
 	o := observation{seen: g.delay - l.floor(l.perBit), over: delay - l.perBit*bits, noise: l.noise}
 	o.variance = square(l.noise) * max(1, 4*l.noise/max(g.elapsed, 0.02)) * (1 + 8/l.frames)
 	unsure := square(l.noise*bits) / (l.fitted*l.variance + alike*alike) // of the line, so far from what it was fitted to
-	o.idle, o.slow = density(o.over, o.variance+min(unsure, square(l.perBit*bits))), l.perBit*l.product*l.fitted > 16*square(l.noise)
+	o.idle, o.slow = density(o.over, o.variance+min(unsure, square(l.perBit*bits))), l.perBit*l.product*l.fitted > 25*o.variance
 	o.serialized = o.seen - max(o.over, 0)
 	reach := 3*l.noise + 0.002 + 0.1/l.frames
 	switch o.queued = g.timed && o.over > reach; {

@@ -62,6 +62,39 @@ func TestItFindsWhichSideOfAnEdgeALinkIsOn(t *testing.T) {
 	}
 }
 
+func TestALinkThatShowsItsOwnRateIsNotSearchedLongForABucket(t *testing.T) {
+	each(t, netem.Lane{Capacity: 6 * units.Mbps}, base, func(r *rig) bool {
+		return r.proves(capacity.Edge{From: 4230 * kbps, To: 4310 * kbps}, 2*second) && r.padding < 400_000
+	})
+}
+
+func TestAPolicerThatFallsKeepsItsBucket(t *testing.T) {
+	lane := netem.Lane{Capacity: 4 * units.Mbps, Queue: netem.Queue{Kind: netem.Policer, Size: 500 * ms}}
+	lane.Steps = []netem.Step{{At: 10 * second, Capacity: 1350 * kbps}}
+	each(t, lane, top, func(r *rig) bool {
+		r.proves(capacity.Edge{From: 5 * units.Mbps, To: 5100 * kbps}, 10*second)
+		r.edge = capacity.Edge{}
+		r.run(2 * second)
+		r.video = base
+		return !r.proves(middleEdge, time.Minute)
+	})
+}
+
+func TestALinkIsSoonProvedAgainAfterAHiccup(t *testing.T) {
+	each(t, netem.Lane{Capacity: 2 * units.Mbps}, middle, func(r *rig) bool {
+		r.run(5 * second)
+		r.spoil = func(samples []path.Sample) []path.Sample {
+			for i := range samples {
+				samples[i].Arrived += 80 * ms
+			}
+			r.spoil = nil
+			return samples
+		}
+		r.run(second / 2)
+		return r.proves(middleEdge, 5*second) // well before the selector would leave the layer
+	})
+}
+
 func TestAProbeHardlyQueuesOnAThinLink(t *testing.T) {
 	each(t, netem.Lane{Capacity: 370 * kbps, Jitter: 3 * ms}, base, func(r *rig) bool {
 		r.edge = middleEdge
@@ -79,8 +112,12 @@ func TestVideoAloneShowsAFallThatQueuesNothing(t *testing.T) {
 
 func TestNoiseAloneProvesNothing(t *testing.T) {
 	each(t, netem.Lane{Capacity: 50 * units.Mbps, Jitter: 15 * ms, Batch: 10 * ms}, middle, func(r *rig) bool {
-		e := r.run(time.Minute)
-		return e.Low < 2*middle && e.High > top && !e.Elastic
+		for range 300 {
+			if e := r.run(second); e.Low > 2*middle || e.High < top {
+				return false
+			}
+		}
+		return true
 	})
 }
 
@@ -138,10 +175,9 @@ func TestWhatIsNotTheLinksDoingIsNoEvidence(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			each(t, netem.Lane{Capacity: 1350 * kbps}, middle, func(r *rig) bool {
+			each(t, links["shaper"](1620*kbps), base, func(r *rig) bool {
 				r.spoil = spoil(r)
-				e := r.run(20 * second)
-				return e.Likely > 1300*kbps && e.Likely < 1400*kbps
+				return r.proves(middleEdge, 25*second)
 			})
 		})
 	}
