@@ -82,12 +82,14 @@ func (h *hypothesis) police(lossy bool, chance, deepest float64) float64 {
 	}
 	measured := h.emptied > 0.5 && (lossy && empty > chance || h.queue > 0 && dropping)
 	likelihood := h.emptied*known + (1-h.emptied)*unknown
+	h.emptied = (h.emptied*known + (1-h.emptied)*(unknown-holds)) / likelihood
 	if measured {
 		h.correct(-h.queue, variance)
-	} else if lossy && h.queue > 0 {
+		return likelihood
+	}
+	if lossy && h.queue > 0 {
 		h.qq, h.qp = 0, 0
 	}
-	h.emptied = (h.emptied*known + (1-h.emptied)*(unknown-holds)) / likelihood
 	h.deepen()
 	return likelihood
 }

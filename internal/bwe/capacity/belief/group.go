@@ -120,6 +120,7 @@ func (r *grouper) add(s *path.Sample, usualLoss float64) {
 		// A radio loses a packet after it has used the link, and a full queue before.
 		r.lost += 1.0 / lossMemory
 		crossed := min(1, min(usualLoss, worstChance)/(r.lost-0.5/lossMemory))
+		crossed *= square(1 - r.lost) // a long overflow inflates the usual loss
 		g.bits, g.unsure = g.bits+crossed*bits, g.unsure+crossed*bits*bits/2
 		return
 	}

@@ -104,7 +104,7 @@ func (h hypothesis) foresee(g *group, o *observation) float64 {
 func (h *hypothesis) judge(g *group, o *observation) {
 	seen := g.delay - h.floor
 	off := seen - h.queue
-	if excess := g.sending*h.perBit - 1; h.kind != elastic && o.queued && !g.probes && h.gain < 0.5 && excess > -0.03 && excess < 0.25 {
+	if excess := g.sending*h.perBit - 1; h.kind != elastic && h.queue > 3*o.noise && !g.probes && h.gain < 0.8 && excess > -0.05 && excess < 0.25 {
 		h.weight /= 1 + coincidence*g.elapsed
 	}
 	switch h.kind {
