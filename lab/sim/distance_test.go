@@ -37,7 +37,7 @@ func withAsymmetry(t *testing.T, file string, seeds uint64, judge func(*testing.
 
 func TestNoFrameIsLateOnAPathWithinTheStatedAsymmetry(t *testing.T) {
 	for _, file := range []string{"testdata/standing-queues.yaml", "testdata/lopsided-paths.yaml"} {
-		withAsymmetry(t, file, 4, func(*testing.T, *check.Result) {})
+		withAsymmetry(t, file, 12, func(*testing.T, *check.Result) {})
 	}
 }
 
