@@ -26,5 +26,3 @@ viewers:
   - {name: flooded, count: 6, path: [flooded], watch: {cameras: cam}, join: {at: 25s, over: 15s}}
   - {name: shaped, count: 6, path: [shaped], watch: {cameras: cam}, join: {at: 25s, over: 15s}}
   - {name: behind-wifi, count: 6, path: [fast, wifi], watch: {cameras: cam}, join: {at: 25s, over: 15s}}
-  - {name: cubic-by-tcp, count: 10, carrier: websocket, path: [cubic], watch: {cameras: cam}, join: {at: 25s, over: 15s}}
-  - {name: flooded-by-tcp, count: 6, carrier: websocket, path: [flooded], watch: {cameras: cam}, join: {at: 25s, over: 15s}}
