@@ -103,9 +103,14 @@ func (b *Bus) options(c Config) []nats.Option {
 }
 
 // Subscribe implements session.Bus.
-func (b *Bus) Subscribe(subject string) {
+func (b *Bus) Subscribe(subject string) { b.change(subject, true) }
+
+// Unsubscribe implements session.Bus.
+func (b *Bus) Unsubscribe(subject string) { b.change(subject, false) }
+
+func (b *Bus) change(subject string, wanted bool) {
 	b.mu.Lock()
-	b.changes[subject] = true
+	b.changes[subject] = wanted
 	b.mu.Unlock()
 	select {
 	case b.changed <- struct{}{}:
@@ -165,8 +170,12 @@ func (b *Bus) resubscribe(subscriptions map[string]*nats.Subscription) {
 	changes := maps.Clone(b.changes)
 	clear(b.changes)
 	b.mu.Unlock()
-	for subject := range changes {
-		if subscriptions[subject] == nil {
+	for subject, wanted := range changes {
+		switch s := subscriptions[subject]; {
+		case s != nil && !wanted:
+			_ = s.Unsubscribe() // fails only if the connection is closed
+			delete(subscriptions, subject)
+		case s == nil && wanted:
 			// The client subscribes again by itself after a reconnection.
 			if s, err := b.conn.ChanSubscribe(prefix+subject, b.in); err == nil {
 				subscriptions[subject] = s

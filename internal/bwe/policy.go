@@ -8,6 +8,7 @@ import (
 	"github.com/steadycast/steadycast/internal/bwe/capacity"
 	"github.com/steadycast/steadycast/internal/bwe/probe"
 	"github.com/steadycast/steadycast/internal/bwe/selector"
+	"github.com/steadycast/steadycast/internal/bwe/share"
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/path"
@@ -19,22 +20,12 @@ import (
 // tick is the longest between decisions when no reports come.
 const tick = 100 * time.Millisecond
 
-// Share is a member's part of a bottleneck that it has in common with others.
-// The zero Share is that of a viewer who is alone.
-type Share struct {
-	// Rate caps the target rate. Zero is no cap.
-	Rate units.Bitrate
-	// The member pads to PadTo, on the wire, from PadFrom until PadUntil.
-	PadTo             units.Bitrate
-	PadFrom, PadUntil units.Instant
-}
-
 // Policy chooses one viewer's layers.
 type Policy struct {
 	whole *bounded // that it lies in, if any
 	Estimator
-	// Share is set by the viewer's group, if it has one.
-	Share Share
+	member share.Member
+	share  share.Share // as of the last decision
 
 	random         *rand.Rand
 	selector       selector.Selector
@@ -98,13 +89,12 @@ func (p *Policy) choose(now units.Instant, v *old.View, d *old.Decision) {
 	if p.target = p.Target(now, p.needs[d.Layer].Stay.To); p.selector.Starved() {
 		p.target = p.prober.Delivered().Times(selector.Share)
 	}
-	if p.Share.Rate != 0 {
-		p.target = min(p.target, p.Share.Rate)
-	}
 	in := selector.Input{
 		Target: p.target, Needs: &p.needs, Cap: v.Cap, Spare: v.Spare + v.Backlog, Broken: v.Broken,
 		Missed: v.Missed, Rising: p.Searching(),
 	}
+	p.takeShare(now, v, &in)
+	d.Next = min(d.Next, p.share.Next)
 	d.Layer = p.selector.Select(now, &in, p.random)
 	d.Urgent = v.Sending > d.Layer && p.Congested()
 	const congestionMemory = 10 * time.Second
@@ -129,20 +119,18 @@ func roughness(g *path.Gauge) float64 {
 func (p *Policy) probe(now units.Instant, v *old.View, in *selector.Input) probe.Cluster {
 	layer := p.selector.Layer()
 	need := &p.needs[layer]
-	if s := &p.Share; s.PadTo != 0 && now >= s.PadFrom && now < s.PadUntil && p.prober.Until() < s.PadFrom {
-		return p.Pad(now, s.PadTo, s.PadUntil.Sub(now))
-	}
 	if p.selector.Starved() {
 		return p.prober.Sip(now, need.Wire.Times(1.1))
 	}
 	var bands [media.MaxLayers]selector.Band
-	if layer > p.needs.Highest(media.Base) && !p.estimate.Elastic { // a download leaves no room to look for
+	if p.share.Listening || p.share.Crowded {
+		return cmp.Or(p.Probe(now, v.Gauge, need.Wire, v.Spare), p.share.Pad)
+	}
+	if layer > p.needs.Highest(media.Base) && !p.share.Vouched && !p.estimate.Elastic { // a download leaves no room to look for
 		bands[0] = need.Stay
 	}
 	for l := p.selector.Next(now, in); l != media.NoLayer; l = p.selector.Above(now, in, l) {
-		if p.Share.Rate == 0 || p.Share.Rate >= p.needs[l].Climb.From {
-			bands[l] = p.needs[l].Climb
-		}
+		bands[l] = p.needs[l].Climb
 	}
 	spare := v.Spare
 	if due := v.KeyframeDue.Sub(now); v.Measuring || p.tight(v, layer) && due > 0 && due < v.Gauge.Lag+time.Second {
@@ -206,7 +194,7 @@ func (p *Policy) why(now units.Instant, v *old.View, in *selector.Input) control
 		return control.CameraLink
 	case next == media.NoLayer:
 		return control.Best
-	case next > v.Cap && v.Site.Budgeted && v.Cap == v.Site.Allowed, p.Share.Rate != 0 && p.Share.Rate < p.needs[next].Climb.From:
+	case next > v.Cap && v.Site.Budgeted && v.Cap == v.Site.Allowed, p.share.Crowded && next > p.share.Layer && next <= v.Cap:
 		return control.Shared
 	case next > v.Cap:
 		return control.Capped

@@ -5,6 +5,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/bwe/capacity"
 	"github.com/steadycast/steadycast/internal/bwe/selector"
+	"github.com/steadycast/steadycast/internal/bwe/share"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/units"
 )
@@ -17,6 +18,7 @@ type proof struct {
 	Limited, Policed      bool
 	Layer                 media.Layer
 	Failures              [media.MaxLayers]uint8
+	Share                 share.Proof
 }
 
 type kbps uint16
@@ -31,6 +33,7 @@ func (p *Policy) Save() []byte {
 	saved, _ := binary.Append(nil, binary.BigEndian, proof{ // cannot fail: every field has a fixed size
 		Low: inKbps(max(e.Low, p.needs[p.selector.Layer()].Stay.To.Times(1/selector.Share))), Likely: inKbps(e.Likely), Searched: inKbps(e.Searched), BucketKB: uint16(min(e.Bucket/1000, 1<<16-1)),
 		Limited: e.Limited, Policed: e.Policed, Layer: p.selector.Layer(), Failures: p.selector.Failures(),
+		Share: p.member.Save(),
 	})
 	return saved
 }
@@ -46,5 +49,6 @@ func (p *Policy) Resume(now units.Instant, saved []byte) {
 		Bucket: units.Bytes(was.BucketKB) * 1000, Searched: was.Searched.rate(), Policed: was.Policed,
 	}
 	p.capacity.Resume(now, p.estimate)
+	p.member.Resume(now, was.Share)
 	p.selector.Resume(now, min(max(was.Layer, media.Base), media.MaxLayers-1), was.Failures)
 }

@@ -1,10 +1,19 @@
 package feed
 
 import (
+	"github.com/steadycast/steadycast/internal/bwe/share"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/selector"
 	"github.com/steadycast/steadycast/internal/site"
 )
+
+// Member returns the viewer's part in sharing a bottleneck, or nil if its policy has none.
+func (f *Feed) Member() *share.Member {
+	if p, ok := f.policy.(interface{ Member() *share.Member }); ok {
+		return p.Member()
+	}
+	return nil
+}
 
 // Share says how many of the relay's viewers have this one's address, and whether they are known to share its link.
 func (f *Feed) Share(viewers int, shared bool) {

@@ -44,6 +44,7 @@ func (w *world) join(name session.Address, seeds ...session.Address) *member {
 }
 
 func (m *member) Subscribe(subject string) { m.subjects = append(m.subjects, subject) }
+func (m *member) Unsubscribe(string)       {}
 
 func (m *member) Publish(subject string, message []byte) {
 	for _, other := range m.world.members {

@@ -30,6 +30,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/agenda"
+	"github.com/steadycast/steadycast/internal/bwe/share"
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/feed"
 	"github.com/steadycast/steadycast/internal/presence"
@@ -85,19 +86,21 @@ type Relay struct {
 	neighbours map[session.Address]*neighbour
 	guarantors map[control.Bond]*guarantor
 
-	claimed int // cameras that publish here
-	feeds   int // that are sending video
-	agenda  agenda.Agenda
-	reach   reach
-	strain  strain
-	seats   seats
-	lag     lag
-	beat    *uplink.Chorus
-	streets map[netip.Addr]*street
-	budgets map[string]*site.Budget // by site
-	drain   drain
-	counts  Counts
-	buffer  []byte
+	claimed     int // cameras that publish here
+	feeds       int // that are sending video
+	agenda      agenda.Agenda
+	reach       reach
+	strain      strain
+	seats       seats
+	lag         lag
+	beat        *uplink.Chorus
+	streets     map[netip.Addr]*street
+	budgets     map[string]*site.Budget // by site
+	groups      map[string]*share.Group
+	correlating bool // it has a task for that
+	drain       drain
+	counts      Counts
+	buffer      []byte
 }
 
 // New returns a relay that has just started, and knows nothing.
@@ -110,7 +113,7 @@ func New(now units.Instant, c Config, shell session.Shell, bus session.Bus) *Rel
 		config: c, shell: shell, parties: map[session.ID]party{}, cameras: map[string]*camera{},
 		neighbours: map[session.Address]*neighbour{}, guarantors: map[control.Bond]*guarantor{},
 		bus: bus, beat: uplink.NewChorus(c.Address, bus), streets: map[netip.Addr]*street{}, budgets: map[string]*site.Budget{},
-		seats: seats{backing: backing{}}, drain: newDrain(),
+		groups: map[string]*share.Group{}, seats: seats{backing: backing{}}, drain: newDrain(),
 		lag: lag{due: units.Never, usualGap: longestHush / hushGaps},
 	}
 	r.listen(now)
@@ -207,6 +210,8 @@ func (r *Relay) Heard(now units.Instant, subject string, message []byte) {
 		err = r.cluster.Heard(now, message)
 	case strings.HasPrefix(subject, uplink.Subject):
 		err = r.beat.Heard(now, message)
+	case strings.HasPrefix(subject, share.Subject):
+		err = r.heardOfGroup(subject, message)
 	default:
 		err = r.heardOfSite(subject, message)
 	}

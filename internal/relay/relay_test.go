@@ -68,6 +68,7 @@ func newBench(capacity int) *bench {
 }
 
 func (b *bench) Subscribe(string)                 {}
+func (b *bench) Unsubscribe(string)               {}
 func (b *bench) Publish(string, []byte)           {}
 func (b *bench) Stalled(session.ID) time.Duration { return 0 }
 func (b *bench) Close(id session.ID)              { b.closed[id] = true }

@@ -26,6 +26,10 @@ func (s *street) budgeted() bool { return s.site != nil && s.site.Capacity != 0 
 
 // moveIn puts a viewer who has a feed with the others of its address.
 func (w *watcher) moveIn(now units.Instant) {
+	if m := w.feed.Member(); m != nil {
+		w.joinGroup(now, m)
+		return
+	}
 	r, address := w.r, w.terms.Remote.Addr()
 	if w.street != nil && w.street.address == address {
 		return
@@ -59,6 +63,9 @@ func (w *watcher) moveOut() {
 
 // testify tells the street whether this viewer has seen a crowd, and the viewer what the street has.
 func (w *watcher) testify(witness bool) {
+	if w.street == nil {
+		return
+	}
 	if w.witness {
 		w.street.witnesses--
 	}

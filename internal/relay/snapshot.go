@@ -105,7 +105,7 @@ func (r *Relay) Viewers() []ViewerState {
 	for _, c := range r.cameras {
 		for _, w := range c.watchers {
 			if w.seated {
-				viewers = append(viewers, ViewerState{w.id, c.name, w.terms.Remote, w.street.site, w.feed.Status()})
+				viewers = append(viewers, ViewerState{w.id, c.name, w.terms.Remote, r.config.Sites.Find(w.terms.Remote.Addr()), w.feed.Status()})
 			}
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/agenda"
+	"github.com/steadycast/steadycast/internal/bwe/share"
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/feed"
 	"github.com/steadycast/steadycast/internal/prefetch"
@@ -37,6 +38,7 @@ type watcher struct {
 	feed      *feed.Feed
 	index     int // in camera.watchers
 	demand    feed.Demand
+	group     *share.Group
 	street    *street
 	witness   bool
 	lagSeen   uint64
@@ -100,6 +102,7 @@ func (w *watcher) retire(now units.Instant) {
 		}
 		w.r.feeds--
 		w.moveOut()
+		w.leaveGroup()
 	}
 	w.feed, w.retired = nil, true
 	w.setDemand(now, noDemand)

@@ -135,6 +135,9 @@ func (s *Server) loopFor(request session.Request) *loop {
 // Subscribe implements session.Bus.
 func (l *loop) Subscribe(subject string) { l.bus.Subscribe(l.scoped(subject)) }
 
+// Unsubscribe implements session.Bus.
+func (l *loop) Unsubscribe(subject string) { l.bus.Unsubscribe(l.scoped(subject)) }
+
 // Publish implements session.Bus.
 func (l *loop) Publish(subject string, message []byte) { l.bus.Publish(l.scoped(subject), message) }
 

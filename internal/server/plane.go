@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/bwe/share"
 	"github.com/steadycast/steadycast/internal/presence"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/site"
@@ -31,7 +32,7 @@ func (p plane) name() string {
 // scoped keeps a subject of the Bus within the plane. A site's is for all to
 // hear, since its viewers share an uplink whatever they watch.
 func (p plane) scoped(subject string) string {
-	if p.of == 1 || strings.HasPrefix(subject, site.Subject) {
+	if p.of == 1 || strings.HasPrefix(subject, site.Subject) || strings.HasPrefix(subject, share.Subject) {
 		return subject
 	}
 	return p.name() + "." + subject

@@ -98,5 +98,6 @@ type Shell interface {
 // hears their own.
 type Bus interface {
 	Subscribe(subject string)
+	Unsubscribe(subject string)
 	Publish(subject string, message []byte)
 }

@@ -50,6 +50,7 @@ type office struct {
 }
 
 func (o *office) Subscribe(string)                 {}
+func (o *office) Unsubscribe(string)               {}
 func (o *office) Publish(_ string, message []byte) { o.waiting = append(o.waiting, message) }
 
 func newOffice(viewers int, capacity units.Bitrate) *office {

@@ -12,6 +12,7 @@ import (
 type wire struct{ message []byte }
 
 func (w *wire) Subscribe(string)                 {}
+func (w *wire) Unsubscribe(string)               {}
 func (w *wire) Publish(_ string, message []byte) { w.message = message }
 
 func TestARelayFollowsTheLeadsClockOnlyWhenItsOwnIsSurelyOut(t *testing.T) {

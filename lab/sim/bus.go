@@ -69,6 +69,9 @@ func (c busClient) Subscribe(subject string) {
 	})
 }
 
+// Unsubscribe implements session.Bus.
+func (c busClient) Unsubscribe(subject string) { c.tell(func() { c.leave(subject) }) }
+
 func (c busClient) disconnect() {
 	c.tell(func() {
 		for subject := range c.bus.subscribers {

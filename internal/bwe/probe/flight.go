@@ -37,7 +37,7 @@ func (f *flight) Pad(now units.Instant, rate units.Bitrate, length time.Duration
 	// Each packet waits for its own time, so a few large ones would measure nothing.
 	const leastPackets, longestWait = 8, 7 * time.Millisecond
 	size := min(max(rate.In(min(length/leastPackets, longestWait)), 150), 1200)
-	f.id = f.id%255 + 1
+	f.id = f.id%LastID + 1
 	f.cluster, f.reported = Cluster{ID: f.id, Rate: rate, Until: now.Add(length), Size: rate.In(length), Packet: size}, reported{}
 	return f.cluster
 }

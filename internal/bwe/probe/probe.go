@@ -18,6 +18,9 @@ import (
 // video with padding. The zero Cluster is none.
 type Cluster = old.Order
 
+// LastID is the highest number that a prober gives a cluster. The rest are a crowd's.
+const LastID = 127
+
 const (
 	// harmless is the most queue that a cluster may add. With a keyframe behind it
 	// on a link that only just fits, the gap in the picture is still no freeze.

@@ -1,0 +1,33 @@
+package bwe
+
+import (
+	"github.com/steadycast/steadycast/internal/bwe/selector"
+	"github.com/steadycast/steadycast/internal/bwe/share"
+	"github.com/steadycast/steadycast/internal/path"
+	old "github.com/steadycast/steadycast/internal/selector"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// Member returns the viewer's part in a crowd, for its group to deal with.
+func (p *Policy) Member() *share.Member { return &p.member }
+
+// Report takes the samples of one report, which the gauge has already taken.
+func (p *Policy) Report(now units.Instant, samples []path.Sample, g *path.Gauge) {
+	p.member.Observe(samples, g)
+	p.Estimator.Report(now, samples, g)
+}
+
+// takeShare holds a viewer in a crowd to its share, which the crowd has proved for it.
+func (p *Policy) takeShare(now units.Instant, v *old.View, in *selector.Input) {
+	p.share = p.member.Advance(now, &share.Input{
+		Needs: &p.needs, Layer: p.needs.Highest(p.selector.Layer()), Cap: v.Cap, Own: p.estimate.Likely, Probing: p.prober.Until() > now,
+		Gauge: v.Gauge, Clock: v.Beat,
+	}, p.random)
+	if !p.share.Crowded {
+		return
+	}
+	if in.Cap = min(in.Cap, p.share.Layer); !p.Congested() {
+		in.Target = max(in.Target, p.needs[p.needs.Highest(p.share.Layer)].Climb.To)
+	}
+	p.target = in.Target
+}

@@ -1,0 +1,93 @@
+package share
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/path"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// A history is the mean queueing delay in each of so many bins.
+	bin, bins = 150 * time.Millisecond, 32
+	// It tells something if it has moved by leastMove between so many of them.
+	leastMove, leastMoves = 0.008, 8 // seconds
+	// Two are of one queue if their difference has under this share of their variance.
+	mostUnexplained = 0.06
+	// Each is compared with so many others at most.
+	mostCompared = 24
+	// reported is how long a bin's packets may take to be heard of.
+	reported = 450 * time.Millisecond
+)
+
+// history is a viewer's queueing delay over the last few seconds, on the relay's clock.
+type history struct {
+	sums   [bins]float32
+	counts [bins]uint16
+	newest int64
+}
+
+func (h *history) add(s *path.Sample) {
+	at := int64(s.At) / int64(bin)
+	if s.Lost || s.Doubtful || at <= h.newest-bins {
+		return
+	}
+	for h.newest = max(h.newest, at-bins); h.newest < at; {
+		h.newest++
+		h.sums[h.newest%bins], h.counts[h.newest%bins] = 0, 0
+	}
+	h.sums[at%bins] += float32(s.Queue.Seconds())
+	h.counts[at%bins]++
+}
+
+// series is the part of a history that all viewers have had time to report. A bin without packets is negative.
+type series [bins - reported/bin - 1]float32
+
+// at returns the series as of now, and whether it has moved enough to tell one queue from another.
+func (h *history) at(now units.Instant) (s series, lively bool) {
+	last, moves := int64(now.Add(-reported))/int64(bin), 0
+	for i := range s {
+		s[i] = -1
+		if n := last - int64(i); n > max(h.newest-bins, 0) && n <= h.newest && h.counts[n%bins] > 0 {
+			s[i] = h.sums[n%bins] / float32(h.counts[n%bins])
+		}
+		if i > 0 && min(s[i], s[i-1]) >= 0 && max(s[i]-s[i-1], s[i-1]-s[i]) > leastMove {
+			moves++
+		}
+	}
+	return s, moves >= leastMoves
+}
+
+// matches reports whether two series move together, and by as much.
+func (s *series) matches(t *series) bool {
+	var n, x, xx, d, dd float32
+	for i := range s {
+		if min(s[i], t[i]) >= 0 {
+			mean, difference := (s[i]+t[i])/2, s[i]-t[i]
+			n, x, xx, d, dd = n+1, x+mean, xx+mean*mean, d+difference, dd+difference*difference
+		}
+	}
+	return 2*int(n) > len(s) && dd-d*d/n < mostUnexplained*(xx-x*x/n)
+}
+
+// Correlate finds, among one relay's members, those whose delays move together (RFC 8382).
+//
+// Viewers with no address in common each take the link for their own, and may then keep it
+// so full that no ramp can be read. But the more they disturb it, the plainer it is that it is one queue.
+func Correlate(now units.Instant, members []*Member) {
+	var lively []*Member
+	var histories []series
+	for _, m := range members {
+		if s, ok := m.history.at(now); ok && !m.seat.shared {
+			lively, histories = append(lively, m), append(histories, s)
+		}
+	}
+	for i, m := range lively {
+		for j := i + 1; j < min(len(lively), i+mostCompared); j++ {
+			if histories[i].matches(&histories[j]) {
+				m.company.presume()
+				lively[j].company.presume()
+			}
+		}
+	}
+}

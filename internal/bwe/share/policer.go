@@ -1,0 +1,45 @@
+package share
+
+import "math"
+
+// policer is what ramps have shown of a link that drops what is over its rate. The zero policer is none.
+//
+// Its bucket lets a ramp run far past that rate, and by the same factor every time.
+// When the drops begin is plain to see. The factor shows only in the few packets that follow,
+// so it is averaged over ramps, and over the members of a group.
+type policer struct {
+	passed   float64 // the mean of the readings'
+	readings float64
+	signs    int // less the readings that found a queue
+}
+
+const (
+	// passedError is the standard error of one reading, of about 25 packets, as a share of it.
+	passedError = 0.3
+	// mostReadings keeps the mean moving, should the bucket change.
+	mostReadings, mostSigns = 200, 3
+)
+
+// take adds the mean of so many readings of a full link, if they were of drops.
+func (p *policer) take(passed float64, readings int, dropped bool) {
+	if !dropped {
+		if p.signs--; p.signs <= 0 {
+			*p = policer{}
+		}
+		return
+	}
+	n := float64(readings)
+	p.signs, p.readings = min(p.signs+1, mostSigns), min(p.readings+n, max(mostReadings, n))
+	p.passed += (min(passed, 1) - p.passed) * n / p.readings
+}
+
+func (p *policer) found() bool { return p.signs > 0 }
+
+// bounds returns the least and the most of a ramp's level that the link is likely to carry for good.
+func (p *policer) bounds() (least, most float64) {
+	if !p.found() {
+		return 1, 1
+	}
+	doubt := passedError / math.Sqrt(p.readings)
+	return p.passed * (1 - doubt/2), p.passed * (1 + doubt)
+}

@@ -1,0 +1,230 @@
+package share
+
+import (
+	"math"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/path"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// Delays are averaged over a step, and so many steps are kept.
+	step, steps = 20 * time.Millisecond, 40
+	// filled is the rise in delay at which a viewer stops padding, and telling the least that
+	// counts when a ramp has ended by itself. To each are added so many deviations of the link's noise.
+	filled, telling, deviations = 20 * time.Millisecond, 5 * time.Millisecond, 4
+	// followed is for how much longer its packets still tell of the ramp: no
+	// neighbour can have heard of the rise, and stopped, any sooner.
+	followed = 40 * time.Millisecond
+	// A link that has dropped one packet in overflowEvery, leastDrops times, is overflowing.
+	overflowEvery, leastDrops = 8, 3
+	// So is one that has dropped a third of them, and more than a radio would in one burst.
+	longestBurst = 10
+	// Its drops are counted for so long, and nobody stops padding until a little after that.
+	counted = 100 * time.Millisecond
+)
+
+// Reading is what one ramp showed one viewer. The zero Reading showed nothing.
+type Reading struct {
+	// Level is the rate at which the link was Full, or else one at which it was not yet.
+	Level units.Bitrate
+	Full  bool
+	// Standing says that it had a queue before the ramp began, and so no level can be told.
+	Standing bool
+	// Passed is the share of that rate which got through, if the link then dropped the rest.
+	// A policer does, but only once its bucket is empty, which is well past its own rate.
+	Passed float64
+}
+
+// point is the mean delay of the packets of one step, in seconds from the ramp's beginning.
+type point struct{ at, delay float64 }
+
+// trace follows a viewer's delay through one ramp, and finds where it began to grow.
+type trace struct {
+	ramp    ramp
+	elastic bool         // TCP keeps the link full
+	points  [steps]point // a ring
+	n       int
+	sum     point // of the step in hand
+	count   float64
+	opened  units.Instant
+	// shed is the queue that the link would have, had it kept what it dropped.
+	shed time.Duration
+
+	debt          int     // how many more packets must arrive before the drops are forgotten
+	drops, amidst float64 // runs of them, since a radio loses several packets at a time; and all packets
+	lost          float64
+	inRun         bool
+	dropping      units.Instant // since when
+	passed        units.Bytes   // since then
+
+	last  units.Instant // when the newest packet was sent
+	risen units.Instant // and the first that showed the link full
+}
+
+// add takes a packet that was sent with the ramp, or with video that is faster.
+func (t *trace) add(s *path.Sample, video units.Bitrate, g *path.Gauge) {
+	if s.At < t.last {
+		return
+	}
+	if t.last = s.At; s.At.Sub(t.opened) >= step {
+		t.close(g)
+		t.opened = s.At
+	}
+	switch {
+	case s.Doubtful:
+	case s.Lost:
+		t.drop(s, max(video, t.ramp.rate(s.At)), g)
+	default:
+		if t.debt = max(t.debt-1, 0); t.debt == 0 && t.risen == 0 {
+			t.drops, t.lost, t.amidst = 0, 0, 0
+		}
+		t.passed, t.inRun = t.passed+units.Bytes(s.Size), false
+		t.sum.at += s.At.Sub(t.ramp.began).Seconds()
+		t.sum.delay += (s.Queue + t.shed).Seconds()
+		t.count, t.amidst = t.count+1, t.amidst+1
+	}
+}
+
+func (t *trace) drop(s *path.Sample, rate units.Bitrate, g *path.Gauge) {
+	if t.drops == 0 {
+		t.dropping, t.passed = s.At, 0
+	}
+	if !t.inRun {
+		t.drops++
+	}
+	t.lost++
+	t.debt, t.amidst, t.inRun = min(t.debt+overflowEvery, 3*overflowEvery), t.amidst+1, true
+	if t.queued(g) {
+		t.shed += min(rate.TimeFor(units.Bytes(s.Size)), step/2)
+	}
+	if t.risen == 0 && t.overflowing(g) {
+		t.risen = max(s.At, t.dropping.Add(counted-followed))
+	}
+}
+
+func (t *trace) overflowing(g *path.Gauge) bool {
+	return t.drops >= leastDrops && g.Loss.Unusual(t.drops, t.amidst) || t.lost >= longestBurst && 3*t.lost > t.amidst
+}
+
+// queued reports whether the newest step met a queue that CoDel would act on.
+func (t *trace) queued(g *path.Gauge) bool {
+	return t.n > 0 && t.back(0).delay > t.floor()+(5*time.Millisecond+2*g.Noise).Seconds()
+}
+
+func (t *trace) close(g *path.Gauge) {
+	if t.count == 0 {
+		return
+	}
+	t.points[t.n%steps] = point{t.sum.at / t.count, t.sum.delay / t.count}
+	t.n, t.sum, t.count = t.n+1, point{}, 0
+	floor := t.floor()
+	if t.elastic { // TCP's queue rises by itself, until it gives way
+		floor = max(floor, (g.Tide.High + filled).Seconds())
+	} else if t.n > 5 && t.risen == 0 && t.standing(g) {
+		t.risen = t.last
+	}
+	if rise := (filled + deviations*g.Noise).Seconds(); t.risen == 0 && t.n > 2 && t.back(0).delay > t.back(1).delay &&
+		t.back(0).delay > floor+rise && t.back(1).delay > floor+rise/2 {
+		t.risen = t.last
+	}
+}
+
+// back returns the point so many before the newest.
+func (t *trace) back(i int) point { return t.points[(t.n-1-i)%steps] }
+
+func (t *trace) floor() float64 {
+	least := math.Inf(1)
+	for _, p := range t.points[:min(t.n, steps)] {
+		least = min(least, p.delay)
+	}
+	return least
+}
+
+// standing reports whether the queue has never been near empty. One that is full is flat too.
+func (t *trace) standing(g *path.Gauge) bool {
+	return t.floor() > (2*filled + deviations*g.Noise).Seconds()
+}
+
+// complete reports whether a rise has been followed for as long as it means anything.
+func (t *trace) complete() bool { return t.risen != 0 && t.last.Sub(t.risen) >= followed }
+
+// read returns what the trace shows.
+func (t *trace) read(g *path.Gauge) Reading {
+	if t.n < 3 {
+		return Reading{}
+	}
+	if t.elastic {
+		if t.risen != 0 || t.lost > 1 {
+			return Reading{}
+		}
+		return Reading{Level: t.ramp.rate(t.last.Add(-builds(filled)))}
+	}
+	if t.risen != 0 && t.overflowing(g) && !t.queued(g) && !t.standing(g) {
+		onset := t.ramp.rate(t.dropping)
+		return Reading{Level: onset, Full: true, Passed: float64(t.passed.Over(t.last.Sub(t.dropping))) / float64(onset)}
+	}
+	if t.standing(g) {
+		return Reading{Standing: true}
+	}
+	calm, floor := 0, t.floor()+(2*time.Millisecond+2*g.Noise).Seconds()
+	for t.back(calm).delay > floor {
+		calm++
+	}
+	rate := func(at float64) units.Bitrate {
+		return t.ramp.rate(t.ramp.began.Add(time.Duration(at * float64(time.Second))))
+	}
+	if rise := t.back(0).delay - t.floor(); calm >= 2 && rise > (telling+deviations*g.Noise).Seconds() {
+		if onset, scatter := t.fit(min(calm+12, t.n, steps), g.Noise); scatter < (time.Millisecond+g.Noise).Seconds()+rise/10 {
+			return Reading{Level: rate(onset), Full: true}
+		}
+	}
+	return Reading{Level: rate(t.back(calm).at - builds(time.Millisecond+2*g.Noise).Seconds())}
+}
+
+// fit returns when the link became full, by least squares on the newest n points,
+// and how far they lie from the curve.
+//
+// A plain queue grows by the ramp's backlog. Other traffic in the queue dilutes that,
+// and a shaper's bucket hides the start of it. Each explanation costs a parameter,
+// which must earn its keep (Akaike), since it makes the onset far less certain.
+func (t *trace) fit(n int, noise time.Duration) (onset, scatter float64) {
+	const resolution, earliest = 0.008, 0.9 // seconds
+	best, end := math.Inf(1), t.back(0).at
+	penalty := 6 * math.Pow((noise+time.Millisecond).Seconds(), 2)
+	for at := end - earliest; at < end; at += resolution {
+		for _, c := range t.curves(n, at) {
+			if cost := c.squares + c.parameters*penalty; cost < best {
+				best, onset, scatter = cost, at, math.Sqrt(c.squares/float64(n))
+			}
+		}
+	}
+	return onset, scatter
+}
+
+type curve struct{ squares, parameters float64 }
+
+// curves returns how well each explanation fits, if the link became full at onset.
+func (t *trace) curves(n int, onset float64) [3]curve {
+	const mostDiluted = 0.1
+	var x, y, xx, xy, yy float64
+	for i := range n {
+		p := t.back(i)
+		b := backlog(p.at - onset)
+		x, y, xx, xy, yy = x+b, y+p.delay, xx+b*b, xy+b*p.delay, yy+p.delay*p.delay
+	}
+	k := float64(n)
+	xx, xy, yy = xx-x*x/k, xy-x*y/k, yy-y*y/k
+	scaled := func(by float64) float64 { return max(0, yy-2*by*xy+by*by*xx) }
+
+	rise := (t.back(0).delay + t.back(1).delay) / 2
+	bucket := max(0, (backlog(t.back(0).at-onset)+backlog(t.back(1).at-onset))/2-(rise-t.back(n-1).delay))
+	var r, rr float64
+	for i := range n {
+		p := t.back(i)
+		d := p.delay - max(0, backlog(p.at-onset)-bucket)
+		r, rr = r+d, rr+d*d
+	}
+	return [...]curve{{scaled(1), 0}, {scaled(min(max(xy/max(xx, 1e-12), mostDiluted), 1)), 1}, {max(0, rr-r*r/k), 1}}
+}

@@ -1,0 +1,82 @@
+package share
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/bwe/probe"
+	"github.com/steadycast/steadycast/internal/path"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// lead is for how long delays are watched before a ramp can have changed them.
+	lead = 300 * time.Millisecond
+	// unheard is how long after its end a ramp waits to be reported.
+	unheard = 600 * time.Millisecond
+	// firstID is the least of the numbers that mark a ramp's packets. The prober's are below it.
+	firstID = probe.LastID + 1
+)
+
+// sweep is one viewer's part in one ramp. It watches from one time, pads from a
+// second, and stops at a third unless the link is full before then.
+type sweep struct {
+	trace
+	from, pads, until units.Instant
+	video             units.Bitrate // on the wire
+	id                path.TrainID
+	padded            bool // with that id, as reported
+	open              bool // it has yet to be read
+	reading           Reading
+}
+
+// begin starts a sweep that watches r from one rate, pads from another, and ends
+// when it would have built so much queue on a link that ends at a third.
+func (s *sweep) begin(r ramp, video, from, pads, until units.Bitrate, queue time.Duration) {
+	*s = sweep{trace: trace{ramp: r}, from: r.reaches(from).Add(-lead), pads: r.reaches(pads), until: r.reaches(until).Add(builds(queue)), video: video, id: s.id, open: true}
+	s.renumber()
+}
+
+func (s *sweep) renumber() { s.id, s.padded = max(s.id+1, firstID), false }
+
+// observe takes the fate of one packet.
+func (s *sweep) observe(p *path.Sample, g *path.Gauge) {
+	switch {
+	case !s.open || p.At < s.from:
+		return
+	case p.At > s.until:
+		s.conclude(g)
+		return
+	case s.padded && p.Train == 0:
+		s.renumber() // the feed has ended the padding for a frame's sake
+	}
+	s.padded = s.padded || p.Train == s.id
+	if s.add(p, s.video, g); !s.complete() {
+		return
+	}
+	if s.conclude(g); p.At < s.pads && !s.reading.Full && !s.reading.Standing {
+		s.trace, s.open = trace{ramp: s.ramp, elastic: s.elastic}, true // a keyframe, or other traffic
+	}
+}
+
+func (s *sweep) conclude(g *path.Gauge) { s.reading, s.open = s.read(g), false }
+
+// pad returns what to send now, and when to ask again.
+func (s *sweep) pad(now units.Instant, random *rand.Rand) (probe.Cluster, units.Instant) {
+	switch {
+	case now < s.pads:
+		return probe.Cluster{}, s.pads
+	case now >= s.until || s.risen != 0 && (s.drops < leastDrops || now > s.dropping.Add(counted+followed)):
+		return probe.Cluster{}, units.Never
+	}
+	// Each packet waits for its own time, so few large ones would measure nothing. Their size varies,
+	// or flows at the same rate would keep in step, and a policer would drop the same ones every time.
+	rate := s.ramp.rate(now.Add(step / 2))
+	size := min(max(rate.In(step/3), 200), 1200)
+	return probe.Cluster{ID: s.id, Rate: rate, Until: s.until, Packet: size - units.Bytes(random.IntN(int(size/4)))}, now.Add(step)
+}
+
+// passive reports whether the link was full before the viewer had added anything to it.
+func (s *sweep) passive() bool {
+	return s.risen != 0 && s.reading.Full && s.ramp.reaches(s.reading.Level).Add(lead) < s.pads
+}

@@ -1,0 +1,5 @@
+package share
+
+import "os"
+
+var tcp = os.Getenv("NOTCP") == ""
