@@ -17,6 +17,8 @@ const (
 	shallow, deep = 12 * time.Millisecond, 550 * time.Millisecond
 	// A policer whose rate is known has its bucket emptied again only by one ramp in so many.
 	redrain = 16
+	// TCP that did not give way is asked again by one ramp in so many.
+	retry = 6
 	// agreement is the factor within which the members of one queue read a ramp.
 	agreement = 1.05
 	// A witness pads to so much of the ramp. Behind a fair queue it then meets no delay when the others do.
@@ -70,6 +72,7 @@ type Member struct {
 	policer policer
 	history history
 	filled  bool // some ramp has found the link full
+	refused bool // TCP did not give way to the last ramp
 	crowded bool
 	company company
 	vouched units.Instant // until when
@@ -191,7 +194,7 @@ func (m *Member) plan(now units.Instant, r ramp, g *path.Gauge) {
 	base, video := m.needs.Highest(media.Base), m.needs[m.layer].Wire
 	from, pads, until := m.needs[base].Wire, video, m.edge(m.cap)
 	m.doing = part{number: r.number, video: video, weight: 1}
-	elastic := tcp && m.company.known() && g.Tide.Turned() && g.Standing > filled
+	elastic := m.company.known() && g.Tide.Turned() && g.Standing > filled
 	queue := shallow + deviations*g.Noise
 	switch s := &m.seat; {
 	case now > r.reaches(from), !m.company.known() && !legible(g),
@@ -200,7 +203,7 @@ func (m *Member) plan(now units.Instant, r ramp, g *path.Gauge) {
 	case elastic:
 		// TCP's queue hides the level. But if it gives way to the next layer, that fits.
 		next := m.needs.Above(m.fair)
-		if next == media.NoLayer || next > m.cap || r.number%2 != 0 {
+		if next == media.NoLayer || next > m.cap || r.number%2 != 0 || m.refused && r.number%retry != 0 {
 			return
 		}
 		until = m.edge(next)
@@ -270,7 +273,7 @@ func (m *Member) weigh(now units.Instant, in *Input, random *rand.Rand) {
 	} else if !r.Full {
 		m.company.carried(now, r.Level)
 	}
-	m.last, m.last.Reading = m.doing, r
+	m.last, m.last.Reading, m.refused = m.doing, r, s.elastic && r.Level == 0
 	if m.doing.weight < 1 {
 		return
 	}

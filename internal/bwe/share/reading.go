@@ -99,7 +99,9 @@ func (t *trace) drop(s *path.Sample, rate units.Bitrate, g *path.Gauge) {
 	if t.queued(g) {
 		t.shed += min(rate.TimeFor(units.Bytes(s.Size)), step/2)
 	}
-	if t.risen == 0 && t.overflowing(g) {
+	if t.elastic && t.risen == 0 && t.lost > 2 {
+		t.risen = s.At
+	} else if t.risen == 0 && t.overflowing(g) {
 		t.risen = max(s.At, t.dropping.Add(counted-followed))
 	}
 }
@@ -156,7 +158,7 @@ func (t *trace) read(g *path.Gauge) Reading {
 		return Reading{}
 	}
 	if t.elastic {
-		if t.risen != 0 || t.lost > 1 {
+		if t.risen != 0 {
 			return Reading{}
 		}
 		return Reading{Level: t.ramp.rate(t.last.Add(-builds(filled)))}

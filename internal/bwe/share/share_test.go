@@ -1,0 +1,195 @@
+package share
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/path"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const mbps = units.Mbps
+
+func TestARampReadsTheFairShare(t *testing.T) {
+	for name, l := range map[string]*link{
+		"of a plain queue":              {rate: 10 * mbps},
+		"beside constant traffic":       {rate: 20 * mbps, cross: 10 * mbps},
+		"behind a shaper's deep bucket": {rate: 10 * mbps, bucket: 150 * time.Millisecond},
+	} {
+		w := newWorld().address(0)
+		viewers := w.join(10, l)
+		w.run(3*Period + time.Second)
+		for _, v := range viewers {
+			if got := float64(v.level.rate) / float64(mbps); math.Abs(got-1) > 0.04 {
+				t.Errorf("%s: read %v of 1Mbps", name, v.level.rate)
+			}
+		}
+	}
+}
+
+func TestAQueueThatWasThereBeforeTheRampIsNoRoom(t *testing.T) {
+	w := newWorld().address(0)
+	viewers := w.join(10, &link{rate: 3250 * units.Kbps, backlog: 200 * time.Millisecond}) // exactly full
+	if w.run(4 * Period); layers(viewers)[media.Base] != 10 || !viewers[0].last.Standing {
+		t.Errorf("layers %v, after a reading of %+v", layers(viewers), viewers[0].last.Reading)
+	}
+}
+
+func TestOneOddReadingIsNoChangeButTwoAlikeAre(t *testing.T) {
+	var l level
+	for i, step := range []struct{ read, want units.Bitrate }{
+		{2000, 2000}, {2000, 2000}, {2000, 2000}, {900, 2000}, {2000, 2000}, {900, 2000}, {500, 2000}, {500, 500},
+	} {
+		if l.take(Reading{Level: step.read, Full: true}); l.rate != step.want {
+			t.Fatalf("after reading %d the level is %d, want %d", i, l.rate, step.want)
+		}
+	}
+}
+
+func TestAGroupHandsOut85PercentAFewAtATimeAndThenHolds(t *testing.T) {
+	w, office := newWorld().address(0), &link{rate: 90 * mbps}
+	viewers := w.join(40, office)
+	w.run(15 * time.Second)
+	if got := layers(viewers); got[middle] != 40 {
+		t.Fatalf("the fair layer is the middle one, but they are on %v", got)
+	}
+	began := w.now
+	w.run(75 * time.Second)
+	if fill := w.fill(office); fill < 0.74 || fill > 0.85 || layers(viewers)[media.Base] != 0 {
+		t.Errorf("layers %v fill %.2f", layers(viewers), fill)
+	}
+	for i, at := 2, w.changes(began); i < len(at); i++ {
+		if at[i].Sub(at[i-2]) < time.Second {
+			t.Fatalf("three changed layer within %v", at[i].Sub(at[i-2]))
+		}
+	}
+	settled := w.now
+	if w.run(100 * time.Second); len(w.changes(settled)) != 0 {
+		t.Errorf("%d changes on a steady link", len(w.changes(settled)))
+	}
+}
+
+func TestNewcomersGetTheirShareOutOfTheLeftovers(t *testing.T) {
+	for _, away := range []bool{false, true} {
+		w, office := newWorld().address(0), &link{rate: 45 * mbps}
+		viewers := w.join(20, office)
+		w.run(90 * time.Second)
+		held, since := layers(viewers), w.now
+		w.away = away
+		if w.run(time.Minute); held[top] == 0 || len(w.changes(since)) != 0 {
+			t.Errorf("bus away %t: layers %v did not hold, but became %v", away, held, layers(viewers))
+		}
+		viewers = append(viewers, w.join(4, office)...)
+		if w.run(30 * time.Second); layers(viewers)[media.Base] != 0 || w.fill(office) > 0.85 {
+			t.Errorf("bus away %t: layers %v fill %.2f", away, layers(viewers), w.fill(office))
+		}
+	}
+}
+
+func TestAQuietFallIsAnsweredWithOrWithoutAGroup(t *testing.T) {
+	for name, w := range map[string]*world{"one address": newWorld().address(0), "an address each": newWorld()} {
+		l := &link{rate: 110 * mbps}
+		viewers := w.join(20, l)
+		if w.run(40 * time.Second); layers(viewers)[top] != 20 {
+			t.Errorf("%s: there is room for all on top, but they are on %v", name, layers(viewers))
+		}
+		l.rate = 78 * mbps // nothing queues
+		if w.run(30 * time.Second); w.fill(l) > 0.85 || layers(viewers)[media.Base] != 0 {
+			t.Errorf("%s: layers %v fill %.2f", name, layers(viewers), w.fill(l))
+		}
+	}
+}
+
+func TestACarriersNATIsNotACrowd(t *testing.T) {
+	w := newWorld().address(0)
+	for _, rate := range []units.Bitrate{700, 1100, 1900, 2500, 3300} {
+		w.join(1, &link{rate: rate * units.Kbps})
+	}
+	w.run(time.Minute)
+	for _, v := range w.viewers {
+		if v.share.Crowded || v.now != v.within(v.link.rate) {
+			t.Errorf("on its own %v, a viewer has %+v", v.link.rate, v.share)
+		}
+	}
+}
+
+func TestOneLiarMovesNoNeighbour(t *testing.T) {
+	w := newWorld().address(0)
+	viewers := w.join(6, &link{rate: 14 * mbps})
+	w.run(90 * time.Second)
+	liar := viewers[0]
+	for _, v := range viewers {
+		if v.now == middle {
+			liar = v
+		}
+	}
+	before := map[*viewer]media.Layer{}
+	for _, v := range viewers {
+		before[v] = v.now
+	}
+	liar.lies = true
+	for range 60 {
+		w.run(time.Second)
+		for _, v := range viewers {
+			if v != liar && v.now < before[v] {
+				t.Fatalf("a neighbour went down to layer %d", v.now)
+			}
+		}
+	}
+}
+
+func TestAPolicersBucketIsNotTakenForItsRate(t *testing.T) {
+	w := newWorld().address(0)
+	viewers := w.join(20, &link{rate: 50 * mbps, bucket: 300 * time.Millisecond, polices: true})
+	if w.run(30 * time.Second); layers(viewers)[middle] != 20 {
+		t.Errorf("2.5Mbps each is the middle layer, but they are on %v", layers(viewers))
+	}
+}
+
+func TestAToldCapacityIsOnlyACeiling(t *testing.T) {
+	for _, tc := range []struct{ told, real units.Bitrate }{{20 * mbps, 100 * mbps}, {100 * mbps, 20 * mbps}} {
+		w, l := newWorld().address(tc.told), &link{rate: tc.real}
+		viewers := w.join(10, l)
+		w.run(90 * time.Second)
+		if l.rate = 20 * mbps; w.fill(l) > 0.85 || w.fill(l) < 0.7 || layers(viewers)[media.Base] != 0 {
+			t.Errorf("told %v of %v: layers %v", tc.told, tc.real, layers(viewers))
+		}
+	}
+}
+
+func TestAViewerAloneAtItsAddressCostsTheBusNextToNothing(t *testing.T) {
+	w := newWorld().address(0)
+	w.groups = w.groups[:1]
+	w.join(1, &link{rate: 8 * mbps})
+	if w.run(time.Minute); w.messages > 5 {
+		t.Errorf("%d messages in a minute", w.messages)
+	}
+}
+
+func TestATallyMustAddUp(t *testing.T) {
+	g := newWorld().address(0).groups[0]
+	for _, message := range []string{`{`, `{}`, `{"relay":"relay-0"}`, `{"relay":"x","members":-1}`, `{"relay":"x","sent":9000000000000000000}`, `{"relay":"x","passed":1}`} {
+		if g.Heard([]byte(message)) == nil {
+			t.Errorf("%s was taken", message)
+		}
+	}
+}
+
+func TestDelaysThatMoveTogetherAreOneQueue(t *testing.T) {
+	sawtooth := func(period, offset time.Duration) *Member {
+		m := new(Member)
+		for at := time.Minute; at < time.Minute+6*time.Second; at += 30 * time.Millisecond {
+			m.history.add(&path.Sample{Sent: path.Sent{At: units.Instant(at)}, Queue: offset + at%period/8})
+		}
+		return m
+	}
+	one, neighbour, stranger := sawtooth(time.Second, 0), sawtooth(time.Second, 20*time.Millisecond), sawtooth(1100*time.Millisecond, 0)
+	calm, calmToo := sawtooth(8, 0), sawtooth(8, 0)
+	Correlate(units.Instant(time.Minute+6*time.Second), []*Member{one, stranger, calm, neighbour, calmToo})
+	if !one.company.known() || !neighbour.company.known() || stranger.company.known() || calm.company.known() {
+		t.Errorf("signs of company: one %d, its neighbour %d, a stranger %d, on a calm link %d",
+			one.company.signs, neighbour.company.signs, stranger.company.signs, calm.company.signs)
+	}
+}

@@ -1,5 +1,0 @@
-package share
-
-import "os"
-
-var tcp = os.Getenv("NOTCP") == ""
