@@ -45,7 +45,7 @@ func (c *company) suspected() bool { return c.known() || c.tries > 0 }
 
 func (c *company) add(signs int8) { c.signs = min(max(c.signs+signs, 0), certain) }
 
-func (c *company) presume() { c.signs = max(c.signs, presumed) }
+func (c *company) presume(signs int8) { c.signs = max(c.signs, signs) }
 
 // carried takes what the link has carried off the beat.
 func (c *company) carried(now units.Instant, rate units.Bitrate) {

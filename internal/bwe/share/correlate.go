@@ -85,8 +85,8 @@ func Correlate(now units.Instant, members []*Member) {
 	for i, m := range lively {
 		for j := i + 1; j < min(len(lively), i+mostCompared); j++ {
 			if histories[i].matches(&histories[j]) {
-				m.company.presume()
-				lively[j].company.presume()
+				m.company.presume(presumed)
+				lively[j].company.presume(presumed)
 			}
 		}
 	}

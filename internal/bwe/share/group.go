@@ -37,11 +37,12 @@ type Group struct {
 	told    units.Bitrate // the capacity, by an operator's word; or zero
 	named   bool
 
-	members []*Member
-	tallies tallies
-	played  int64 // the newest turn
-	spoke   int64
-	met     bool // there have been two members
+	members   []*Member
+	tallies   tallies
+	played    int64 // the newest turn
+	deafUntil int64
+	spoke     int64
+	met       bool // there have been two members
 
 	pooled   units.Bitrate // the level in the ramp that is being added up
 	capacity level         // or with a policer, the rate at which its bucket ran out
@@ -66,7 +67,7 @@ func (g *Group) Join(now units.Instant, m *Member) {
 		g.publish()
 	}
 	if g.introduce(); g.met {
-		m.company.presume()
+		m.company.presume(presumed)
 	}
 }
 
@@ -110,7 +111,7 @@ func (g *Group) introduce() {
 	if !g.met && (g.named || g.tallies.sum(0).Members > 1) {
 		g.met = true
 		for _, m := range g.members {
-			m.company.presume()
+			m.company.presume(presumed)
 		}
 	}
 }
@@ -127,9 +128,12 @@ func (g *Group) Advance(now units.Instant, clock Clock, deaf bool) units.Instant
 		g.spoke = number
 		return next
 	}
-	if !deaf {
+	if deaf {
+		g.deafUntil = number + expiry + 2 // and then until the tallies of relays that are gone have expired
+	} else {
 		g.expire()
 	}
+	deaf = number < g.deafUntil
 	if len(g.tallies) > 1 || len(g.members) > 1 || g.told != 0 {
 		g.pool(now, number/turns-1, number%turns, deaf)
 		g.allocate(now, deaf)
@@ -169,7 +173,8 @@ func (g *Group) pool(now units.Instant, ramp, step int64, deaf bool) {
 		}
 	case 2:
 		total := g.tallies.sum(ramp)
-		if deaf || own.Ramp != ramp || 4*total.Read < 3*total.Members {
+		whole := !deaf && 4*total.Read >= 3*total.Members
+		if own.Ramp != ramp || !whole && !deaf {
 			return
 		}
 		one := total.Agreed > 1 && 2*total.Agreed > total.Read // bottleneck
@@ -183,10 +188,16 @@ func (g *Group) pool(now units.Instant, ramp, step int64, deaf bool) {
 					}
 				}
 				m.seat.agree(now, one && agreed || g.pooled == 0 && !m.seat.part.Full && (m.seat.headroom != 0 || m.fair == m.needs.Highest(m.cap)))
-				if m.seat.shared {
-					m.company.presume()
+				if one && agreed {
+					m.seat.proofs++
+				}
+				if m.seat.shared || one && m.seat.bound() {
+					m.company.presume(presumed)
 				}
 			}
+		}
+		if !whole {
+			return
 		}
 		if one {
 			g.policer.take(total.Passed/float64(max(total.Policed, 1)), total.Policed, 2*total.Policed > total.Agreed)

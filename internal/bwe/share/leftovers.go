@@ -57,7 +57,7 @@ func (g *Group) allocate(now units.Instant, deaf bool) {
 	for _, m := range g.members {
 		s := &m.seat
 		s.doubt, s.holders, s.policed = total.Doubt, total.Holders > 0, g.policer.found()
-		if s.headroom, s.least, s.most = 0, 0, 0; told || g.capacity.full && (s.shared || s.policed || m.last == part{}) {
+		if s.headroom, s.least, s.most = 0, 0, 0; told || g.capacity.full && (s.bound() || s.policed || m.last == part{}) {
 			s.headroom, s.least, s.most = headroom, g.fair, total.fairShare(ceiling)
 		}
 		if s.most != 0 && (deaf || !told && g.capacity.n < 2) {

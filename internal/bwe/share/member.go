@@ -17,8 +17,6 @@ const (
 	shallow, deep = 12 * time.Millisecond, 550 * time.Millisecond
 	// A policer whose rate is known has its bucket emptied again only by one ramp in so many.
 	redrain = 16
-	// TCP that did not give way is asked again by one ramp in so many.
-	retry = 6
 	// agreement is the factor within which the members of one queue read a ramp.
 	agreement = 1.05
 	// A witness pads to so much of the ramp. Behind a fair queue it then meets no delay when the others do.
@@ -72,7 +70,6 @@ type Member struct {
 	policer policer
 	history history
 	filled  bool // some ramp has found the link full
-	refused bool // TCP did not give way to the last ramp
 	crowded bool
 	company company
 	vouched units.Instant // until when
@@ -194,19 +191,11 @@ func (m *Member) plan(now units.Instant, r ramp, g *path.Gauge) {
 	base, video := m.needs.Highest(media.Base), m.needs[m.layer].Wire
 	from, pads, until := m.needs[base].Wire, video, m.edge(m.cap)
 	m.doing = part{number: r.number, video: video, weight: 1}
-	elastic := m.company.known() && g.Tide.Turned() && g.Standing > filled
 	queue := shallow + deviations*g.Noise
 	switch s := &m.seat; {
 	case now > r.reaches(from), !m.company.known() && !legible(g),
 		(r.number%2 != 0 || r.number%4 != 0 && m.policer.found() && !s.shared) && !m.inDoubt():
 		return
-	case elastic:
-		// TCP's queue hides the level. But if it gives way to the next layer, that fits.
-		next := m.needs.Above(m.fair)
-		if next == media.NoLayer || next > m.cap || r.number%2 != 0 || m.refused && r.number%retry != 0 {
-			return
-		}
-		until = m.edge(next)
 	case m.company.suspected():
 		// One who has leftovers pads in proportion to them. The ramp then passes the fair
 		// layer's edge exactly if all the layers together are within 85%.
@@ -229,7 +218,6 @@ func (m *Member) plan(now units.Instant, r ramp, g *path.Gauge) {
 	}
 	w := m.doing.weight
 	m.sweep.begin(r.times(w), video, from.Times(w), max(pads, from.Times(w)), until.Times(w), queue)
-	m.sweep.elastic = elastic
 	m.pending, m.solo = true, false
 }
 
@@ -253,7 +241,7 @@ func (m *Member) weigh(now units.Instant, in *Input, random *rand.Rand) {
 		return
 	}
 	if r.Passed == 0 && r.Level.Times(selector.Share) >= m.needs[m.layer].Stay.From {
-		m.vouched = now.Add(3 * Period)
+		m.vouched = now.Add(2*Period + wake)
 	} else if r.Full {
 		m.vouched = 0
 	}
@@ -263,7 +251,7 @@ func (m *Member) weigh(now units.Instant, in *Input, random *rand.Rand) {
 		return
 	}
 	repeated := r.Full && m.last.Full && near(r.Level, m.last.Level)
-	if !m.seat.shared && !(m.company.known() && (r.Standing || s.elastic || m.beat.number%2 != 0)) {
+	if !m.seat.shared && !(m.company.known() && (r.Standing || m.beat.number%2 != 0)) {
 		m.company.askedTogether(now, repeated)
 	}
 	if s.passive() {
@@ -273,7 +261,7 @@ func (m *Member) weigh(now units.Instant, in *Input, random *rand.Rand) {
 	} else if !r.Full {
 		m.company.carried(now, r.Level)
 	}
-	m.last, m.last.Reading, m.refused = m.doing, r, s.elastic && r.Level == 0
+	m.last, m.last.Reading = m.doing, r
 	if m.doing.weight < 1 {
 		return
 	}
@@ -288,6 +276,9 @@ func (m *Member) weigh(now units.Instant, in *Input, random *rand.Rand) {
 		m.short++
 	} else {
 		m.short = 0
+	}
+	if repeated && m.short > 1 && m.fair > media.Base {
+		m.company.presume(known) // alone or not, it has too much
 	}
 	if m.level.take(r); m.company.known() {
 		m.choose(now, in.Gauge, random)
@@ -315,12 +306,15 @@ func (m *Member) choose(now units.Instant, g *path.Gauge, random *rand.Rand) {
 	least, most := m.policer.bounds()
 	low, high := m.level.rate.Times(least), m.level.rate.Times(most)
 	// One reading will do for a first climb. Later it may be of a ramp that others had left.
-	rises := m.last.Level != 0 && (m.level.n > 1 && m.level.odd == 0 || !m.filled && !m.sweep.elastic)
+	rises := m.last.Level != 0 && (m.level.n > 1 && m.level.odd == 0 || !m.filled)
 	switch s := &m.seat; {
-	case s.most == 0 || m.sweep.elastic:
+	case s.most == 0:
 	case s.policed:
 		low, rises = s.least, true
 	default:
+		if s.holders { // they depress the reading, and will make way
+			low = low.Times(alike)
+		}
 		low, rises = min(low, s.least.Times(agreement)), m.last.Level != 0
 	}
 	overfull := m.last.Standing && !g.Tide.Running

@@ -42,13 +42,12 @@ type point struct{ at, delay float64 }
 
 // trace follows a viewer's delay through one ramp, and finds where it began to grow.
 type trace struct {
-	ramp    ramp
-	elastic bool         // TCP keeps the link full
-	points  [steps]point // a ring
-	n       int
-	sum     point // of the step in hand
-	count   float64
-	opened  units.Instant
+	ramp   ramp
+	points [steps]point // a ring
+	n      int
+	sum    point // of the step in hand
+	count  float64
+	opened units.Instant
 	// shed is the queue that the link would have, had it kept what it dropped.
 	shed time.Duration
 
@@ -99,9 +98,7 @@ func (t *trace) drop(s *path.Sample, rate units.Bitrate, g *path.Gauge) {
 	if t.queued(g) {
 		t.shed += min(rate.TimeFor(units.Bytes(s.Size)), step/2)
 	}
-	if t.elastic && t.risen == 0 && t.lost > 2 {
-		t.risen = s.At
-	} else if t.risen == 0 && t.overflowing(g) {
+	if t.risen == 0 && t.overflowing(g) {
 		t.risen = max(s.At, t.dropping.Add(counted-followed))
 	}
 }
@@ -122,9 +119,7 @@ func (t *trace) close(g *path.Gauge) {
 	t.points[t.n%steps] = point{t.sum.at / t.count, t.sum.delay / t.count}
 	t.n, t.sum, t.count = t.n+1, point{}, 0
 	floor := t.floor()
-	if t.elastic { // TCP's queue rises by itself, until it gives way
-		floor = max(floor, (g.Tide.High + filled).Seconds())
-	} else if t.n > 5 && t.risen == 0 && t.standing(g) {
+	if t.n > 5 && t.risen == 0 && t.standing(g) {
 		t.risen = t.last
 	}
 	if rise := (filled + deviations*g.Noise).Seconds(); t.risen == 0 && t.n > 2 && t.back(0).delay > t.back(1).delay &&
@@ -156,12 +151,6 @@ func (t *trace) complete() bool { return t.risen != 0 && t.last.Sub(t.risen) >= 
 func (t *trace) read(g *path.Gauge) Reading {
 	if t.n < 3 {
 		return Reading{}
-	}
-	if t.elastic {
-		if t.risen != 0 {
-			return Reading{}
-		}
-		return Reading{Level: t.ramp.rate(t.last.Add(-builds(filled)))}
 	}
 	if t.risen != 0 && t.overflowing(g) && !t.queued(g) && !t.standing(g) {
 		onset := t.ramp.rate(t.dropping)

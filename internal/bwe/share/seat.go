@@ -31,6 +31,7 @@ type seat struct {
 	counted units.Instant
 	part    part // in the ramp that the group is adding up
 
+	proofs  int // ramps in which it found the link full where most did
 	strikes int // ramps in a row in which it did not read as most did
 
 	// extra is a layer above the fair one, out of what the fair shares leave over. It is taken
@@ -61,6 +62,10 @@ func (s *seat) agree(now units.Instant, agreed bool) {
 		s.yield(now)
 	}
 }
+
+// bound reports whether it has been behind the bottleneck beyond doubt. Its path
+// cannot change while its address does not, whatever it reports from then on.
+func (s *seat) bound() bool { return s.shared || s.proofs >= settledAfter }
 
 // yield gives up any extra layer at a time.
 func (s *seat) yield(at units.Instant) { s.yieldAt = min(s.yieldAt, at) }

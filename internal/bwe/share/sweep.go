@@ -55,18 +55,22 @@ func (s *sweep) observe(p *path.Sample, g *path.Gauge) {
 		return
 	}
 	if s.conclude(g); p.At < s.pads && !s.reading.Full && !s.reading.Standing {
-		s.trace, s.open = trace{ramp: s.ramp, elastic: s.elastic}, true // a keyframe, or other traffic
+		s.trace, s.open = trace{ramp: s.ramp}, true // a keyframe, or other traffic
 	}
 }
 
-func (s *sweep) conclude(g *path.Gauge) { s.reading, s.open = s.read(g), false }
+func (s *sweep) conclude(g *path.Gauge) {
+	if s.reading, s.open = s.read(g), false; !s.reading.Full && s.last < s.pads {
+		s.reading.Level = min(s.reading.Level, s.video) // it has only watched
+	}
+}
 
 // pad returns what to send now, and when to ask again.
 func (s *sweep) pad(now units.Instant, random *rand.Rand) (probe.Cluster, units.Instant) {
 	switch {
 	case now < s.pads:
 		return probe.Cluster{}, s.pads
-	case now >= s.until || s.risen != 0 && (s.drops < leastDrops || s.elastic || now > s.dropping.Add(counted+followed)):
+	case now >= s.until || s.risen != 0 && (s.drops < leastDrops || now > s.dropping.Add(counted+followed)):
 		return probe.Cluster{}, units.Never
 	}
 	// Each packet waits for its own time, so few large ones would measure nothing. Their size varies,
