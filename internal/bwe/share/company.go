@@ -90,5 +90,5 @@ func (c *company) acquit(now units.Instant) {
 
 // worthAsking reports whether to ask alone before the next ramp. Not all may, or they would not be alone.
 func (c *company) worthAsking(random *rand.Rand) bool {
-	return c.signs < certain || random.IntN(recheck) == 0
+	return c.known() && (c.signs < certain || random.IntN(recheck) == 0)
 }

@@ -29,7 +29,7 @@ const (
 // Group is one relay's part in pooling and sharing out a bottleneck.
 //
 // There is no leader: every relay works out the same sums from the same tallies. And
-// nothing but leftovers depends on them, so without the Bus everybody keeps a fair share.
+// each member can do without them, so with the Bus away everybody still has a fair share.
 type Group struct {
 	subject string
 	self    session.Address
@@ -142,86 +142,6 @@ func (g *Group) Advance(now units.Instant, clock Clock, deaf bool) units.Instant
 	}
 	g.publish()
 	return next
-}
-
-// pool takes the next step in adding up a ramp that is over. The link's capacity is
-// all that was being sent through it when it became full.
-func (g *Group) pool(now units.Instant, ramp, step int64, deaf bool) {
-	own := g.tallies.of(g.self)
-	switch step {
-	case 0:
-		var levels []units.Bitrate
-		own.Ramp, own.Read, own.Agreed, own.Sent, own.Policed, own.Passed = ramp, 0, 0, 0, 0, 0
-		for _, m := range g.members {
-			if m.seat.part = m.last; m.last.number == ramp {
-				if own.Read++; m.last.Full {
-					levels = append(levels, m.last.Level)
-				}
-			}
-		}
-		own.Full, own.Level = len(levels), median(levels)
-	case 1:
-		g.pooled = g.tallies.level(ramp)
-		for _, m := range g.members {
-			agreed, sent := m.account(ramp, g.pooled)
-			if own.Sent += sent; agreed {
-				own.Agreed++
-				if passed := m.seat.part.Passed; passed != 0 {
-					own.Policed, own.Passed = own.Policed+1, own.Passed+min(passed, 2)
-				}
-			}
-		}
-	case 2:
-		total := g.tallies.sum(ramp)
-		whole := !deaf && 4*total.Read >= 3*total.Members
-		if own.Ramp != ramp || !whole && !deaf {
-			return
-		}
-		one := total.Agreed > 1 && 2*total.Agreed > total.Read // bottleneck
-		for _, m := range g.members {
-			if m.seat.part.number == ramp {
-				agreed, _ := m.account(ramp, g.pooled)
-				if p := &m.seat.part; p.weight < 1 && one {
-					own.Queue = fairQueue
-					if p.Full && p.Level < g.pooled.Times(alike) {
-						own.Queue = oneQueue
-					}
-				}
-				m.seat.agree(now, one && agreed || g.pooled == 0 && !m.seat.part.Full && (m.seat.headroom != 0 || m.fair == m.needs.Highest(m.cap)))
-				if one && agreed {
-					m.seat.proofs++
-				}
-				if m.seat.shared || one && m.seat.bound() {
-					m.company.presume(presumed)
-				}
-			}
-		}
-		if !whole {
-			return
-		}
-		if one {
-			g.policer.take(total.Passed/float64(max(total.Policed, 1)), total.Policed, 2*total.Policed > total.Agreed)
-		}
-		if one || g.pooled == 0 && !g.policer.found() {
-			g.capacity.take(Reading{Level: total.Sent, Full: one})
-		}
-	}
-}
-
-// account returns whether a member found the link full where most did, and what it was being sent then.
-func (m *Member) account(ramp int64, level units.Bitrate) (agreed bool, sent units.Bitrate) {
-	switch p := &m.seat.part; {
-	case p.number != ramp:
-		return false, 0
-	case level == 0:
-		return false, max(p.video, p.Level.Times(p.weight))
-	case p.Full && p.Level.Times(alike) <= level && p.video < level: // it had stopped, for a limit of its own
-		return false, p.video
-	case p.video > level.Times(p.weight*alike): // it had not begun to pad, and so can only say roughly
-		return p.Full && p.Level < p.video, p.video
-	default:
-		return p.Full && near(p.Level, level), max(p.video, level.Times(p.weight))
-	}
 }
 
 func (g *Group) publish() {

@@ -16,7 +16,8 @@ const (
 	moveOneIn = 25
 	// A member may go uncounted for so many turns: a failover, and another if it meets a second fault.
 	undercounted = 7
-	unlimited    = 1000 * units.Gbps
+	// unlimited is more than any link has.
+	unlimited = 1000 * units.Gbps
 	// So many ramps measure a policer.
 	enoughDrains = 4
 )
@@ -37,13 +38,13 @@ func (h *hindsight) room(limit units.Bitrate) units.Bitrate {
 	return limit - slices.Max(h.taken[:])
 }
 
-// allocate works out the fair share, and on this relay's turn hands out what that leaves, or takes it back.
+// allocate works out the fair share, and tells the members.
 func (g *Group) allocate(now units.Instant, deaf bool) {
 	g.count(now)
 	total := g.tallies.sum(0)
-	// The capacity is between least and most. Its own readings outvote an operator's word only if they are lower.
+	// Readings outvote an operator's word only if they are lower.
 	least, most := g.policer.bounds()
-	capacity, ceiling, proven := g.capacity.rate.Times(least), g.capacity.rate.Times(most), g.capacity.least()
+	capacity, ceiling := g.capacity.rate.Times(least), g.capacity.rate.Times(most)
 	told := g.told != 0 && (!g.capacity.full || g.told < ceiling)
 	if told {
 		capacity, ceiling = g.told, g.told
@@ -66,27 +67,30 @@ func (g *Group) allocate(now units.Instant, deaf bool) {
 	}
 	if deaf {
 		g.past = hindsight{}
-		return
+	} else if g.past.note(total.Taken); g.capacity.n > 0 {
+		g.settle(now, &total, capacity, told)
+		g.count(now)
 	}
-	g.past.note(total.Taken)
-	moves, room := max(1, total.Members/moveOneIn), g.past.room(min(capacity, proven).Times(fill))
-	switch {
-	case g.capacity.n == 0:
+}
+
+// settle hands out what the fair shares leave, or takes it back, if it is this relay's turn.
+func (g *Group) settle(now units.Instant, total *tally, capacity units.Bitrate, told bool) {
+	moves, room := max(1, total.Members/moveOneIn), g.past.room(min(capacity, g.capacity.least()).Times(fill))
+	wants := func(t tally) bool { return t.Step != 0 && t.Step <= room }
+	switch next := g.played/turns + 1; {
 	case total.Taken > capacity.Times(brim):
 		if g.tallies.whose(g.played, func(t tally) bool { return t.Holders > 0 }) == g.self {
 			g.takeBack(now, total.Taken-capacity.Times(fill), moves)
 		}
-	case !told && (!g.capacity.sure() || g.policer.found()), total.Queue == fairQueue: // too uncertain to hand out to the last
-	case total.Queue == unknownQueue && !told:
-		if next := g.played/turns + 1; g.played%turns == turns-1 && next%2 == 0 && g.tallies.whose(next/2, func(t tally) bool { return t.Step != 0 && t.Step <= room }) == g.self {
-			g.members[int(next/2)%len(g.members)].seat.witness = next
+	case total.Queue == fairQueue:
+	case !told && (!g.capacity.sure() || g.policer.found()): // too uncertain to hand out to the last
+	case !told && total.Queue == unknownQueue:
+		if g.played%turns == turns-1 && next%2 == 0 && g.tallies.whose(next/2, wants) == g.self {
+			g.members[next/2%int64(len(g.members))].seat.witness = next
 		}
-	default:
-		if g.tallies.whose(g.played, func(t tally) bool { return t.Step != 0 && t.Step <= room }) == g.self {
-			g.handOut(now, room, moves)
-		}
+	case g.tallies.whose(g.played, wants) == g.self:
+		g.handOut(now, room, moves)
 	}
-	g.count(now)
 }
 
 // count brings this relay's own tally up to date.

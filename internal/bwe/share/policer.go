@@ -1,6 +1,49 @@
 package share
 
-import "math"
+import (
+	"math"
+
+	"github.com/steadycast/steadycast/internal/path"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// A link that has dropped one packet in overflowEvery, in leastRuns runs, is overflowing.
+	overflowEvery, leastRuns = 8, 3
+	// So is one that has dropped a third of them, and more than a radio would in one burst.
+	longestBurst = 10
+)
+
+// drops is a stretch of a ramp in which packets have been lost close together.
+type drops struct {
+	since                 units.Instant
+	passed                units.Bytes
+	packets, losses, runs float64
+	inRun                 bool
+	debt                  int // how many more packets must arrive before it is forgotten
+}
+
+func (d *drops) lost(s *path.Sample) {
+	if d.runs == 0 {
+		*d = drops{since: s.At}
+	}
+	if !d.inRun {
+		d.runs++
+	}
+	d.packets, d.losses, d.inRun, d.debt = d.packets+1, d.losses+1, true, min(d.debt+overflowEvery, 3*overflowEvery)
+}
+
+// arrived takes a packet that got through. Once the ramp is being stopped, nothing is forgotten.
+func (d *drops) arrived(s *path.Sample, stopping bool) {
+	d.packets, d.passed, d.inRun, d.debt = d.packets+1, d.passed+units.Bytes(s.Size), false, d.debt-1
+	if d.debt <= 0 && !stopping {
+		*d = drops{}
+	}
+}
+
+func (d *drops) overflowing(g *path.Gauge) bool {
+	return d.runs >= leastRuns && g.Loss.Unusual(d.runs, d.packets) || d.losses >= longestBurst && 3*d.losses > d.packets
+}
 
 // policer is what ramps have shown of a link that drops what is over its rate. The zero policer is none.
 //

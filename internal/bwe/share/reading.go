@@ -17,11 +17,7 @@ const (
 	// followed is for how much longer its packets still tell of the ramp: no
 	// neighbour can have heard of the rise, and stopped, any sooner.
 	followed = 40 * time.Millisecond
-	// A link that has dropped one packet in overflowEvery, leastDrops times, is overflowing.
-	overflowEvery, leastDrops = 8, 3
-	// So is one that has dropped a third of them, and more than a radio would in one burst.
-	longestBurst = 10
-	// Its drops are counted for so long, and nobody stops padding until a little after that.
+	// The drops of a link that overflows are counted for so long, and nobody stops padding until a little after that.
 	counted = 100 * time.Millisecond
 )
 
@@ -51,12 +47,7 @@ type trace struct {
 	// shed is the queue that the link would have, had it kept what it dropped.
 	shed time.Duration
 
-	debt          int     // how many more packets must arrive before the drops are forgotten
-	drops, amidst float64 // runs of them, since a radio loses several packets at a time; and all packets
-	lost          float64
-	inRun         bool
-	dropping      units.Instant // since when
-	passed        units.Bytes   // since then
+	drops drops
 
 	last  units.Instant // when the newest packet was sent
 	risen units.Instant // and the first that showed the link full
@@ -76,35 +67,21 @@ func (t *trace) add(s *path.Sample, video units.Bitrate, g *path.Gauge) {
 	case s.Lost:
 		t.drop(s, max(video, t.ramp.rate(s.At)), g)
 	default:
-		if t.debt = max(t.debt-1, 0); t.debt == 0 && t.risen == 0 {
-			t.drops, t.lost, t.amidst = 0, 0, 0
-		}
-		t.passed, t.inRun = t.passed+units.Bytes(s.Size), false
+		t.drops.arrived(s, t.risen != 0)
 		t.sum.at += s.At.Sub(t.ramp.began).Seconds()
 		t.sum.delay += (s.Queue + t.shed).Seconds()
-		t.count, t.amidst = t.count+1, t.amidst+1
+		t.count++
 	}
 }
 
 func (t *trace) drop(s *path.Sample, rate units.Bitrate, g *path.Gauge) {
-	if t.drops == 0 {
-		t.dropping, t.passed = s.At, 0
-	}
-	if !t.inRun {
-		t.drops++
-	}
-	t.lost++
-	t.debt, t.amidst, t.inRun = min(t.debt+overflowEvery, 3*overflowEvery), t.amidst+1, true
+	t.drops.lost(s)
 	if t.queued(g) {
 		t.shed += min(rate.TimeFor(units.Bytes(s.Size)), step/2)
 	}
-	if t.risen == 0 && t.overflowing(g) {
-		t.risen = max(s.At, t.dropping.Add(counted-followed))
+	if t.risen == 0 && t.drops.overflowing(g) {
+		t.risen = max(s.At, t.drops.since.Add(counted-followed))
 	}
-}
-
-func (t *trace) overflowing(g *path.Gauge) bool {
-	return t.drops >= leastDrops && g.Loss.Unusual(t.drops, t.amidst) || t.lost >= longestBurst && 3*t.lost > t.amidst
 }
 
 // queued reports whether the newest step met a queue that CoDel would act on.
@@ -152,9 +129,9 @@ func (t *trace) read(g *path.Gauge) Reading {
 	if t.n < 3 {
 		return Reading{}
 	}
-	if t.risen != 0 && t.overflowing(g) && !t.queued(g) && !t.standing(g) {
-		onset := t.ramp.rate(t.dropping)
-		return Reading{Level: onset, Full: true, Passed: float64(t.passed.Over(t.last.Sub(t.dropping))) / float64(onset)}
+	if t.risen != 0 && t.drops.overflowing(g) && !t.queued(g) && !t.standing(g) {
+		onset := t.ramp.rate(t.drops.since)
+		return Reading{Level: onset, Full: true, Passed: float64(t.drops.passed.Over(t.last.Sub(t.drops.since))) / float64(onset)}
 	}
 	if t.standing(g) {
 		return Reading{Standing: true}
@@ -172,50 +149,4 @@ func (t *trace) read(g *path.Gauge) Reading {
 		}
 	}
 	return Reading{Level: rate(t.back(calm).at - builds(time.Millisecond+2*g.Noise).Seconds())}
-}
-
-// fit returns when the link became full, by least squares on the newest n points,
-// and how far they lie from the curve.
-//
-// A plain queue grows by the ramp's backlog. Other traffic in the queue dilutes that,
-// and a shaper's bucket hides the start of it. Each explanation costs a parameter,
-// which must earn its keep (Akaike), since it makes the onset far less certain.
-func (t *trace) fit(n int, noise time.Duration) (onset, scatter float64) {
-	const resolution, earliest = 0.008, 0.9 // seconds
-	best, end := math.Inf(1), t.back(0).at
-	penalty := 6 * math.Pow((noise+time.Millisecond).Seconds(), 2)
-	for at := end - earliest; at < end; at += resolution {
-		for _, c := range t.curves(n, at) {
-			if cost := c.squares + c.parameters*penalty; cost < best {
-				best, onset, scatter = cost, at, math.Sqrt(c.squares/float64(n))
-			}
-		}
-	}
-	return onset, scatter
-}
-
-type curve struct{ squares, parameters float64 }
-
-// curves returns how well each explanation fits, if the link became full at onset.
-func (t *trace) curves(n int, onset float64) [3]curve {
-	const mostDiluted = 0.1
-	var x, y, xx, xy, yy float64
-	for i := range n {
-		p := t.back(i)
-		b := backlog(p.at - onset)
-		x, y, xx, xy, yy = x+b, y+p.delay, xx+b*b, xy+b*p.delay, yy+p.delay*p.delay
-	}
-	k := float64(n)
-	xx, xy, yy = xx-x*x/k, xy-x*y/k, yy-y*y/k
-	scaled := func(by float64) float64 { return max(0, yy-2*by*xy+by*by*xx) }
-
-	rise := (t.back(0).delay + t.back(1).delay) / 2
-	bucket := max(0, (backlog(t.back(0).at-onset)+backlog(t.back(1).at-onset))/2-(rise-t.back(n-1).delay))
-	var r, rr float64
-	for i := range n {
-		p := t.back(i)
-		d := p.delay - max(0, backlog(p.at-onset)-bucket)
-		r, rr = r+d, rr+d*d
-	}
-	return [...]curve{{scaled(1), 0}, {scaled(min(max(xy/max(xx, 1e-12), mostDiluted), 1)), 1}, {max(0, rr-r*r/k), 1}}
 }

@@ -47,9 +47,6 @@ func (s *seat) grant(now units.Instant, l media.Layer) {
 
 // agree takes whether the member read a ramp as most of the group did.
 func (s *seat) agree(now units.Instant, agreed bool) {
-	if s.part.weight < 1 {
-		return
-	}
 	if s.strikes++; agreed {
 		s.shared, s.strikes = true, 0
 	} else if s.strikes > 1 {

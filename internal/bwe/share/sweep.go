@@ -70,7 +70,7 @@ func (s *sweep) pad(now units.Instant, random *rand.Rand) (probe.Cluster, units.
 	switch {
 	case now < s.pads:
 		return probe.Cluster{}, s.pads
-	case now >= s.until || s.risen != 0 && (s.drops < leastDrops || now > s.dropping.Add(counted+followed)):
+	case now >= s.until || s.risen != 0 && (s.drops.runs < leastRuns || now > s.drops.since.Add(counted+followed)):
 		return probe.Cluster{}, units.Never
 	}
 	// Each packet waits for its own time, so few large ones would measure nothing. Their size varies,

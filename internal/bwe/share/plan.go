@@ -1,0 +1,101 @@
+package share
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/path"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// A ramp goes so far past an edge that a link which ends there would show this queue, or
+	// at least empty the deepest bucket (Flach et al., SIGCOMM 2016).
+	shallow, deep = 12 * time.Millisecond, 550 * time.Millisecond
+	// A policer whose rate is known has its bucket emptied again only by one ramp in so many.
+	redrain = 16
+	// A witness pads to so much of the ramp. Behind a fair queue it then meets no delay when the others do.
+	lighter = 0.75
+	// noisiest is a busy Wi-Fi network's jitter, with some to spare. A mobile one has more.
+	noisiest = 6 * time.Millisecond
+)
+
+// plan decides what part to take in a ramp that has just begun.
+func (m *Member) plan(now units.Instant, r ramp, g *path.Gauge) {
+	if r.number == m.beat.number && m.beat != (ramp{}) {
+		return
+	}
+	m.beat = r
+	base, video := m.needs.Highest(media.Base), m.needs[m.layer].Wire
+	from, pads, until, queue := m.needs[base].Wire, video, m.edge(m.cap), shallow+deviations*g.Noise
+	if now > r.reaches(from) || !m.takesPart(g) {
+		return
+	}
+	m.doing = part{number: r.number, video: video, weight: 1}
+
+	// A viewer who suspects no neighbours checks only the layer that it has, and on the lowest it only
+	// watches. That is enough to fill a link that is too full, and so to show them to it, and it to them.
+	switch s := &m.seat; {
+	case !m.company.suspected() && m.layer == base:
+		pads = 2 * until
+	case !m.company.suspected():
+		until = m.edge(m.layer)
+	case s.headroom != 0 && (!s.policed || r.number%redrain != 0):
+		until = min(until, m.fairEdge().Times(max(s.headroom, 1)))
+	case s.policed || m.policer.found() || m.level.full || m.fair < m.needs.Highest(m.cap):
+		queue = deep
+	}
+
+	// One who has leftovers pads in proportion to them. The ramp then passes the fair
+	// layer's edge exactly if all the layers together are within 85%.
+	switch s := &m.seat; {
+	case s.extra > m.fair:
+		m.doing.extra, m.doing.weight = s.extra, max(1, float64(m.edge(s.extra))/float64(m.fairEdge()))
+	case s.witness == r.number:
+		m.doing.weight = lighter
+	}
+	w := m.doing.weight
+	m.sweep.begin(r.times(w), video, from.Times(w), max(pads, from.Times(w)), until.Times(w), queue)
+	m.pending, m.solo = true, false
+}
+
+// takesPart reports whether the member has a use for the newest ramp. Everybody takes
+// part in every second one, and those whose share is in doubt in the rest.
+func (m *Member) takesPart(g *path.Gauge) bool {
+	switch n := m.beat.number; {
+	case !m.company.known() && (g.Noise >= noisiest || g.Tide.Running):
+		return false // it could not tell a crowd from its link's own ways
+	case m.seat.shared:
+		return n%2 == 0 || m.seat.doubt
+	case m.company.suspected() && m.unsure():
+		return true
+	case m.policer.found(): // each ramp costs video packets
+		return n%4 == 0
+	default:
+		return n%2 == 0
+	}
+}
+
+func (m *Member) unsure() bool { return !m.company.known() || !m.level.sure() || m.short > 0 }
+
+// fairEdge returns the edge of the fair layer, or of the one that the group's sums are about to make it.
+func (m *Member) fairEdge() units.Bitrate { return m.edge(max(m.fair, m.within(m.seat.least))) }
+
+// askAlone repeats the ramp's last stretch by itself, at some time before the next.
+func (m *Member) askAlone(now units.Instant, g *path.Gauge, random *rand.Rand) {
+	const from, quiet = 0.9, Period * 3 / 4
+	level, video := m.last.Level, m.sweep.video
+	start := level.Times(from)
+	if m.policer.found() {
+		start = level.Times(min(m.policer.passed, 1) * from)
+	}
+	at := m.beat.began.Add(quiet + time.Duration(random.Int64N(int64(Period-quiet))))
+	if at.Sub(now) < wake/2+lead {
+		return
+	}
+	r := m.beat
+	r.began = r.began.Add(at.Sub(r.reaches(start)))
+	m.sweep.begin(r, video, start, max(start, video), level, 3*shallow+deviations*g.Noise)
+	m.pending, m.solo = true, true
+}

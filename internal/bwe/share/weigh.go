@@ -1,0 +1,146 @@
+package share
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/bwe/selector"
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/path"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// agreement is the factor within which the members of one queue read a ramp.
+	agreement = 1.05
+	// stagger spreads the changes of layer that one ramp brings about.
+	stagger = time.Second
+)
+
+// weigh acts on the sweep's reading.
+func (m *Member) weigh(now units.Instant, in *Input, random *rand.Rand) {
+	r := m.sweep.reading
+	if m.solo {
+		if m.company.askedAlone(now, r, m.last.Level); m.company.known() && !m.crowded {
+			m.choose(now, in.Gauge, random)
+		}
+		return
+	}
+	if r.Passed == 0 && r.Level.Times(selector.Share) >= m.needs[m.layer].Stay.From {
+		m.vouched = now.Add(2*Period + wake)
+	} else if r.Full {
+		m.vouched = 0
+	}
+
+	sent, partial := r.Level, m.beat.number%2 != 0 && !m.seat.shared
+	if r.Level = sent.Times(1 / m.doing.weight); partial && m.last.Full && r.Level > max(m.last.Level, m.level.rate).Times(alike) {
+		return // only some were in doubt, and they had the link to themselves
+	}
+	repeated := r.Full && m.last.Full && near(r.Level, m.last.Level)
+	m.last, m.last.Reading, m.last.fitted = m.doing, r, sent >= m.edge(m.doing.extra)
+	switch {
+	case m.doing.weight < 1: // a witness reads for the group alone
+		return
+	case m.last.extra != media.Base && !m.last.fitted:
+		m.crampedBy(1-float64(sent)/float64(m.edge(m.last.extra)), now, random)
+		return
+	case r.Full:
+		m.policer.take(r.Passed, 1, r.Passed != 0)
+	}
+	if _, most := m.policer.bounds(); r.Standing || r.Full && !m.fits(r.Level.Times(most)) {
+		m.short++
+	} else {
+		m.short = 0
+	}
+	m.level.take(r)
+
+	if !m.seat.bound() {
+		m.lookForCompany(now, repeated, partial)
+	}
+	if m.company.known() {
+		m.choose(now, in.Gauge, random)
+	}
+	if repeated && !m.seat.bound() && m.doing.weight == 1 && m.company.worthAsking(random) {
+		m.askAlone(now, in.Gauge, random)
+	}
+}
+
+// lookForCompany takes the last reading as a sign for or against there being neighbours.
+func (m *Member) lookForCompany(now units.Instant, repeated, partial bool) {
+	c, r, video := &m.company, &m.last.Reading, m.sweep.video
+	if !c.known() || !r.Standing && !partial {
+		c.askedTogether(now, repeated)
+	}
+	switch {
+	case m.sweep.passive():
+		c.filled(now, video.Times(wide))
+	case !r.Full:
+		c.carried(now, r.Level)
+	case r.Level > video:
+		c.filled(now, r.Level.Times(apart))
+	}
+	if repeated && (c.suspected() || m.short > 1 && m.fair > media.Base) {
+		c.presume(known) // until it has asked alone
+	}
+}
+
+// crampedBy takes a reading that falls short of the member's extra layer by some share. After two
+// in a row it yields by chance, since with the Bus away nobody can say how many must.
+func (m *Member) crampedBy(shortfall float64, now units.Instant, random *rand.Rand) {
+	const leastChance, perShortfall = 0.3, 4
+	if !m.last.Full && !m.last.Standing {
+		return
+	}
+	if m.short++; m.short > 1 && random.Float64() < leastChance+perShortfall*shortfall {
+		m.seat.yield(now.Add(time.Duration(random.Int64N(int64(Period)))))
+		m.short = 0
+	}
+}
+
+// choose moves the fair layer to where the level has it.
+func (m *Member) choose(now units.Instant, g *path.Gauge, random *rand.Rand) {
+	least, most := m.policer.bounds()
+	low, high := m.level.rate.Times(least), m.level.rate.Times(most)
+	// One reading will do for a first climb. Later it may be of a ramp that others had left.
+	rises := m.last.Level != 0 && (m.level.n > 1 && m.level.odd == 0 || !m.filled)
+	switch s := &m.seat; {
+	case s.most == 0:
+	case s.policed:
+		low, rises = s.least, true
+	default:
+		if s.holders { // they depress the reading, and will make way
+			low = low.Times(alike)
+		}
+		low, rises = min(low, s.least.Times(agreement)), m.last.Level != 0
+	}
+	overfull := m.last.Standing && !g.Tide.Running
+	// Those on higher layers depress the reading, so they are given time to go first.
+	patience := 2
+	if m.needs.Above(m.fair) != media.NoLayer {
+		patience++
+	}
+	if m.seat.holders {
+		patience += 2
+	}
+	switch {
+	case m.short >= patience && m.fair > media.Base && (overfull || !m.fits(high)):
+		m.move(now, m.needs.Highest(m.fair-1), random)
+	case rises && m.within(low) > m.fair:
+		m.move(now, m.within(low), random)
+	}
+	m.filled = m.filled || m.last.Full
+}
+
+// fits reports whether the fair layer may stay with a share of the link.
+func (m *Member) fits(share units.Bitrate) bool {
+	return share.Times(selector.Share) >= m.needs[m.fair].Stay.From
+}
+
+// move changes the fair layer at some time soon.
+func (m *Member) move(now units.Instant, l media.Layer, random *rand.Rand) {
+	if l < m.fair {
+		m.short = min(m.short, 1)
+		m.level.unsettle() // it was measured with more on the link
+	}
+	m.next, m.moveAt = l, now.Add(time.Duration(random.Int64N(int64(stagger))))
+}
