@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/bwe/share"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/lab/netem"
@@ -109,10 +110,22 @@ func TestLostReportsAreNoLostPackets(t *testing.T) {
 	}
 }
 
+type noBus struct{}
+
+func (noBus) Subscribe(string)       {}
+func (noBus) Unsubscribe(string)     {}
+func (noBus) Publish(string, []byte) {}
+
 func TestAShareCapsTheTarget(t *testing.T) {
 	r := newRig(fifo(20_000*kbps), 1)
-	r.Share.Rate = 1500 * kbps
-	if got := r.run(10 * second); got != middle {
+	site := share.NewGroup("depot", true, 2000*kbps, "relay", noBus{})
+	site.Join(r.now, r.Member())
+	got := base
+	for range 60 {
+		site.Advance(r.now, r.view.Beat, false)
+		got = r.run(second / 2)
+	}
+	if got != middle {
 		t.Errorf("layer %d, want the middle one", got)
 	}
 }

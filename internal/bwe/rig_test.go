@@ -11,6 +11,7 @@ import (
 	"github.com/steadycast/steadycast/internal/path"
 	old "github.com/steadycast/steadycast/internal/selector"
 	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/uplink"
 	"github.com/steadycast/steadycast/internal/wire"
 	"github.com/steadycast/steadycast/lab/netem"
 )
@@ -52,7 +53,7 @@ func newRig(lane netem.Lane, seed uint64) *rig {
 		Policy: bwe.NewPolicy(rand.New(rand.NewPCG(seed, 1)), new(capacity.Bounds)), now: start, gauge: path.NewGauge(),
 		pipe: netem.New(netem.Spec{Lane: lane, Delay: oneWay}, start, seed).Forward,
 	}
-	r.view = old.View{Gauge: &r.gauge, Cap: top, Room: 300 * ms}
+	r.view = old.View{Gauge: &r.gauge, Beat: new(uplink.Clock), Cap: top, Room: 300 * ms}
 	for l, rate := range []units.Bitrate{300 * kbps, 1200 * kbps, 3500 * kbps} {
 		r.view.Ladder[l] = media.Rung{Live: true, Rate: rate, Keyframe: rate.In(4 * second / 30), Interval: second / 30}
 		r.view.KeyframeRoom[l] = r.view.Room
@@ -88,7 +89,7 @@ func (r *rig) send() {
 		if c.ID != r.cluster {
 			r.cluster, r.clustered = c.ID, 0
 		}
-		if r.packetAt >= c.Until || r.clustered >= c.Size {
+		if r.packetAt >= c.Until || c.Size != 0 && r.clustered >= c.Size {
 			c.ID, c.Rate, c.Packet = 0, video, min(video.In(15*ms), 1200)
 		}
 		if c.Rate == 0 {

@@ -70,7 +70,7 @@ func (r *Relay) correlate(now units.Instant) units.Instant {
 	if r.correlating = len(r.groups) > 0; !r.correlating {
 		return units.Never
 	}
-	return now.Add(time.Second)
+	return now.Add(time.Second / 2)
 }
 
 func (r *Relay) heardOfGroup(subject string, message []byte) error {

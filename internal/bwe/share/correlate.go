@@ -3,6 +3,7 @@ package share
 import (
 	"time"
 
+	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/path"
 	"github.com/steadycast/steadycast/internal/units"
 )
@@ -85,9 +86,18 @@ func Correlate(now units.Instant, members []*Member) {
 	for i, m := range lively {
 		for j := i + 1; j < min(len(lively), i+mostCompared); j++ {
 			if histories[i].matches(&histories[j]) {
-				m.company.presume(presumed)
-				lively[j].company.presume(presumed)
+				m.meet(now, histories[i][0])
+				lively[j].meet(now, histories[j][0])
 			}
 		}
 	}
+}
+
+// meet takes the news that there are neighbours, in a queue of so many seconds. A layer that
+// was taken in ignorance of them, and has helped to build that, is given up until a ramp allows it.
+func (m *Member) meet(now units.Instant, queue float32) {
+	if !m.company.known() && float64(queue) > (2*filled).Seconds() {
+		m.next, m.moveAt, m.level, m.filled = m.needs.Highest(media.Base), now, level{}, false
+	}
+	m.company.presume(presumed)
 }

@@ -45,6 +45,9 @@ func (g *Group) allocate(now units.Instant, deaf bool) {
 	// Readings outvote an operator's word only if they are lower.
 	least, most := g.policer.bounds()
 	capacity, ceiling := g.capacity.rate.Times(least), g.capacity.rate.Times(most)
+	if g.capacity.n < 2 {
+		ceiling = ceiling.Times(alike * alike)
+	}
 	told := g.told != 0 && (!g.capacity.full || g.told < ceiling)
 	if told {
 		capacity, ceiling = g.told, g.told
@@ -61,8 +64,8 @@ func (g *Group) allocate(now units.Instant, deaf bool) {
 		if s.headroom, s.least, s.most = 0, 0, 0; told || g.capacity.full && (s.bound() || s.policed || m.last == part{}) {
 			s.headroom, s.least, s.most = headroom, g.fair, total.fairShare(ceiling)
 		}
-		if s.most != 0 && (deaf || !told && g.capacity.n < 2) {
-			s.most = unlimited // the sums are stale, or only one ramp's
+		if s.most != 0 && deaf {
+			s.most = unlimited // the sums are stale
 		}
 	}
 	if deaf {

@@ -21,8 +21,10 @@ type Input struct {
 	// Own is the most that the link has carried when the viewer asked alone, and Probing says that it is asking now.
 	Own     units.Bitrate
 	Probing bool
-	Gauge   *path.Gauge
-	Clock   Clock
+	// Spare is how much later its frames could be.
+	Spare time.Duration
+	Gauge *path.Gauge
+	Clock Clock
 }
 
 // Share is what a Member makes of that.
@@ -48,6 +50,7 @@ type Member struct {
 	crowded    bool
 
 	beat        ramp // the newest that has been planned for
+	ramps       int  // that have begun since it joined
 	sweep       sweep
 	pending     bool // the sweep has yet to be weighed
 	solo        bool // it is off the beat
@@ -115,7 +118,7 @@ func (m *Member) Advance(now units.Instant, in *Input, random *rand.Rand) Share 
 		m.weigh(now, in, random)
 	}
 	if !s.open && (m.beat == ramp{} || now.Sub(m.beat.began) >= Period) {
-		m.plan(now, rampAt(now, in.Clock), in.Gauge)
+		m.plan(now, rampAt(now, in.Clock), in)
 	}
 
 	share := Share{Crowded: m.company.known(), Layer: m.seat.allowed(now, m.fair), Vouched: now < m.vouched, Next: units.Never}

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/bwe/selector"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/path"
 	"github.com/steadycast/steadycast/internal/units"
@@ -22,25 +23,30 @@ const (
 )
 
 // plan decides what part to take in a ramp that has just begun.
-func (m *Member) plan(now units.Instant, r ramp, g *path.Gauge) {
+func (m *Member) plan(now units.Instant, r ramp, in *Input) {
 	if r.number == m.beat.number && m.beat != (ramp{}) {
 		return
 	}
 	m.beat = r
 	base, video := m.needs.Highest(media.Base), m.needs[m.layer].Wire
-	from, pads, until, queue := m.needs[base].Wire, video, m.edge(m.cap), shallow+deviations*g.Noise
-	if now > r.reaches(from) || !m.takesPart(g) {
+	from, pads, until, queue := m.needs[base].Wire, video, m.edge(m.cap), shallow+deviations*in.Gauge.Noise
+	// A newcomer who is left on the lowest layer may have neighbours who are content. Its ramps show it to them.
+	if m.ramps++; m.ramps > 1 && m.ramps < 4 && r.number%2 == 0 && m.layer == base && m.within(in.Own) == base {
+		m.company.filled(now, video.Times(wide))
+	}
+	if now > r.reaches(from) || !m.takesPart(in) {
 		return
 	}
 	m.doing = part{number: r.number, video: video, weight: 1}
 
 	// A viewer who suspects no neighbours checks only the layer that it has, and on the lowest it only
-	// watches. That is enough to fill a link that is too full, and so to show them to it, and it to them.
+	// watches. That is enough to fill a link that is over 85%.
 	switch s := &m.seat; {
 	case !m.company.suspected() && m.layer == base:
 		pads = 2 * until
 	case !m.company.suspected():
-		until = m.edge(m.layer)
+		until = m.needs[m.layer].Stay.From.Times(1 / selector.Share)
+		pads, queue = max(video, until.Times(1/agreement)), queue-shallow+telling+time.Millisecond
 	case s.headroom != 0 && (!s.policed || r.number%redrain != 0):
 		until = min(until, m.fairEdge().Times(max(s.headroom, 1)))
 	case s.policed || m.policer.found() || m.level.full || m.fair < m.needs.Highest(m.cap):
@@ -62,13 +68,15 @@ func (m *Member) plan(now units.Instant, r ramp, g *path.Gauge) {
 
 // takesPart reports whether the member has a use for the newest ramp. Everybody takes
 // part in every second one, and those whose share is in doubt in the rest.
-func (m *Member) takesPart(g *path.Gauge) bool {
-	switch n := m.beat.number; {
+func (m *Member) takesPart(in *Input) bool {
+	switch n, g := m.beat.number, in.Gauge; {
+	case !m.company.known() && in.Spare < wakeDepth:
+		return false // it cannot afford to look for a crowd
 	case !m.company.known() && (g.Noise >= noisiest || g.Tide.Running):
-		return false // it could not tell a crowd from its link's own ways
+		return false // it could not tell one from its link's own ways
 	case m.seat.shared:
 		return n%2 == 0 || m.seat.doubt
-	case m.company.suspected() && m.unsure():
+	case m.company.suspected() && m.unsure(), m.short > 0 && m.fair > media.Base:
 		return true
 	case m.policer.found(): // each ramp costs video packets
 		return n%4 == 0

@@ -49,7 +49,7 @@ func (l *link) serve() {
 	l.offered = 0
 }
 
-// viewer has its share in a crowd. Otherwise it has whatever would fit its link if it were alone.
+// viewer has its share in a crowd. Otherwise it climbs as far as the others leave room for.
 type viewer struct {
 	Member
 	link    *link
@@ -169,10 +169,16 @@ func (w *world) decide(v *viewer) {
 	v.gauge.Reported = w.now
 	v.Observe(v.sent[:heard], &v.gauge)
 	v.sent = slices.Delete(v.sent, 0, heard)
-	v.share = v.Advance(w.now, &Input{Needs: &ladder, Layer: v.now, Cap: top, Own: v.link.rate, Gauge: &v.gauge, Clock: w}, w.random)
+	own := v.link.rate
+	for _, other := range w.viewers {
+		if other != v && other.link == v.link {
+			own -= ladder[other.now].Wire
+		}
+	}
+	v.share = v.Advance(w.now, &Input{Needs: &ladder, Layer: v.now, Cap: top, Own: own, Spare: media.Deadline, Gauge: &v.gauge, Clock: w}, w.random)
 	layer := v.share.Layer
 	if !v.share.Crowded {
-		layer = v.within(v.link.rate)
+		layer = max(v.now, v.within(own))
 		if w.now.Sub(v.joined) < time.Second { // its own probes take so long
 			layer = v.now
 		}

@@ -193,3 +193,13 @@ func TestDelaysThatMoveTogetherAreOneQueue(t *testing.T) {
 			one.company.signs, neighbour.company.signs, stranger.company.signs, calm.company.signs)
 	}
 }
+
+func TestANewcomerWithNoAddressInCommonIsMadeRoomFor(t *testing.T) {
+	w, l := newWorld(), &link{rate: 4700 * units.Kbps}
+	viewers := w.join(1, l)
+	w.run(40 * time.Second)
+	viewers = append(viewers, w.join(1, l)...)
+	if w.run(30 * time.Second); layers(viewers)[middle] != 2 {
+		t.Errorf("2.35Mbps each is the middle layer, but they are on %v", layers(viewers))
+	}
+}

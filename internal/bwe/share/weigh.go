@@ -72,6 +72,11 @@ func (m *Member) lookForCompany(now units.Instant, repeated, partial bool) {
 		c.askedTogether(now, repeated)
 	}
 	switch {
+	case r.Passed != 0: // one viewer's drops are too few to overrule its own probes
+		if !c.known() {
+			c.acquit(now)
+		}
+		return
 	case m.sweep.passive():
 		c.filled(now, video.Times(wide))
 	case !r.Full:
