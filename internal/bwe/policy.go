@@ -126,7 +126,8 @@ func (p *Policy) probe(now units.Instant, v *old.View, in *selector.Input) probe
 	if p.share.Listening || p.share.Crowded {
 		return cmp.Or(p.Probe(now, v.Gauge, need.Wire, v.Spare), p.share.Pad)
 	}
-	if layer > p.needs.Highest(media.Base) && !p.share.Vouched && !p.estimate.Elastic { // a download leaves no room to look for
+	// A download leaves no room to look for, but a layer that all but fills the link can pass for one.
+	if e := &p.estimate; layer > p.needs.Highest(media.Base) && !p.share.Vouched && (!e.Elastic || e.High == capacity.Unbounded) {
 		bands[0] = need.Stay
 	}
 	for l := p.selector.Next(now, in); l != media.NoLayer; l = p.selector.Above(now, in, l) {

@@ -158,3 +158,38 @@ func FuzzResume(f *testing.F) {
 		}
 	})
 }
+
+func TestALayerThatSwellsIsNoReasonToClimb(t *testing.T) {
+	r := newRig(fifo(3000*kbps), 1)
+	r.run(10 * second)
+	r.view.Ladder[middle].Rate = 5000 * kbps // as a browser's does for a moment, after a keyframe of a still scene
+	if got := r.run(50 * ms); got != middle {
+		t.Errorf("layer %d, want the middle one", got)
+	}
+}
+
+func TestJitterPassesForNeitherALimitNorADownload(t *testing.T) {
+	for seed := range uint64(10) {
+		lane := fifo(15_000 * kbps)
+		lane.Jitter = time.Duration(3+seed) * ms
+		r := newRig(lane, seed)
+		if got, e := r.run(time.Minute), r.Capacity(); got != top || e.Elastic || e.Likely < 4000*kbps {
+			t.Errorf("jitter of %v: layer %d with %+v", lane.Jitter, got, e)
+		}
+	}
+}
+
+func TestALinkThatCannotCarryTheBaseLayerIsSentNothingUntilItCan(t *testing.T) {
+	r := newRig(fifo(2000*kbps, netem.Step{At: 10 * second, Capacity: 150 * kbps}, netem.Step{At: 30 * second, Capacity: 380 * kbps}), 1)
+	r.run(10 * second)
+	for range 20 {
+		r.view.Broken = r.now
+		r.run(second / 2)
+	}
+	if got := r.run(10 * second); got != media.NoLayer {
+		t.Errorf("layer %d on 150 kbps", got)
+	}
+	if got := r.run(1500 * ms); got != base {
+		t.Errorf("layer %d, 1.5 s after the link came back", got)
+	}
+}

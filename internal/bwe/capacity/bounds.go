@@ -27,6 +27,7 @@ type Bounds struct {
 	known         Estimate
 	lowAt, highAt units.Instant // highAt is zero once High has been disproved
 	limitSince    units.Instant // when the link last fell
+	most          units.Bitrate // that was ever proved
 	proved        units.Bitrate // the most since then
 	variance      float64       // of Likely, as a share of it
 
@@ -86,7 +87,7 @@ func (b *Bounds) begin(now units.Instant, id path.TrainID, here mark) {
 func (b *Bounds) prove(now units.Instant, rate units.Bitrate) {
 	e := &b.known
 	if rate > e.Low || b.lowLapsed(now) && rate > 0 {
-		e.Low, b.lowAt, b.proved = rate, now, max(b.proved, rate)
+		e.Low, b.lowAt, b.proved, b.most = rate, now, max(b.proved, rate), max(b.most, rate)
 	}
 	if rate > e.High {
 		b.highAt = 0

@@ -26,6 +26,7 @@ type cluster struct {
 	dropped     units.Bytes
 	ahead       time.Duration // the queue that it began behind
 	delay       line          // queueing delay on send time
+	paused      bool          // the sender was held up, and so sent faster than the mean while it ran
 	busy        busy
 }
 
@@ -64,6 +65,7 @@ func (c *cluster) add(s *path.Sample, here mark, g *path.Gauge) {
 	}
 	size := units.Bytes(s.Size)
 	b := &c.busy
+	c.paused = c.paused || s.Doubtful
 	c.last, c.bytes, b.delivered = s.At, c.bytes+size+s.Skipped, b.delivered+s.Skipped
 	switch {
 	case s.Doubtful: // it counts toward the rate, but its delay may be the relay's own

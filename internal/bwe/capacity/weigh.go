@@ -51,7 +51,7 @@ func (b *Bounds) weigh(now units.Instant, g *path.Gauge) {
 		}
 	case c.overflowing(g):
 		return
-	case slowed || still:
+	case (slowed || still) && !c.paused:
 		if b.slowedTo(now, through, stderr/(1+slope)); slope < slight && b.before.Likely > through.Times(moved) {
 			e.Likely, e.Limited = b.before.Likely, b.before.Limited // enough to doubt the layer, but not to slow its keyframes
 		}
@@ -97,7 +97,7 @@ func (b *Bounds) weighBusyEnd(now units.Instant, served units.Bitrate, stderr fl
 		b.prove(now, served.Times(1-significance*stderr))
 	}
 	if e.Policed {
-		e.Bucket = max(e.Bucket, served.In(deepestBucket)) // it may not have been full, and it outlasts a change of rate
+		e.Bucket = max(e.Bucket, max(served, b.most).In(deepestBucket)) // it may not have been full, and it outlasts a change of rate
 	}
 }
 
