@@ -1,5 +1,6 @@
 # A camera that sends SRT at its default latency, watched over a thin link by a real browser and four Go viewers.
-# A drill's cameras are synthetic, so encode_delay stands in for the source, SRT's 120 ms and the agent (journal/source-age.md).
+# A drill's cameras are synthetic, so encode_delay stands in for the source, SRT's 120 ms and the agent. With the real
+# agent on a busy host, pictures reached the relay 210 to 244 ms old: 215 is usual, and this is about the worst.
 name: field-srt
 seed: 1
 duration: 150s
