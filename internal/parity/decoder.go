@@ -70,7 +70,7 @@ func (d *Decoder) Parity(payload []byte, found func(Packet)) {
 		return
 	}
 	first, count, row := binary.BigEndian.Uint16(payload), uint16(payload[2]), payload[3]
-	if count == 0 || count > MaxWindow || row < columns {
+	if count == 0 || count > MaxWindow || row < period {
 		return
 	}
 	d.rouse(first)

@@ -13,10 +13,13 @@ import (
 )
 
 const (
-	// MaxWindow is the most packets that one parity packet covers.
-	MaxWindow = 48
+	// MaxWindow is the most packets that one parity packet covers. It is all that could
+	// still be on time at 3.5 Mbps and a round trip of 150 ms.
+	MaxWindow = 96
 	// columns leaves a decoder room for reordering, beyond the window.
-	columns = 64
+	columns = 128
+	// Weights repeat after period packets. It is part of the format, and older than the window.
+	period = 64
 
 	// A parity payload is the first sequence number, the count and the row, and
 	// then the sum of the symbols. A symbol is a packet's length, marker and
@@ -37,8 +40,8 @@ type Packet struct {
 }
 
 // weight is a packet's coefficient in a row: an entry of a Cauchy matrix, all of
-// whose square parts can be inverted. Rows start at columns, so it is never 1/0.
-func weight(row byte, seq uint16) byte { return inverse(row ^ byte(seq%columns)) }
+// whose square parts can be inverted. Rows start at period, so it is never 1/0.
+func weight(row byte, seq uint16) byte { return inverse(row ^ byte(seq%period)) }
 
 // addTo adds p's symbol, times factor, to sum.
 func (p *Packet) addTo(sum []byte, factor byte) {
@@ -64,7 +67,7 @@ type Encoder struct {
 
 // Begin starts a payload, whose window starts at first.
 func (e *Encoder) Begin(first uint16) {
-	e.row = max(e.row+1, columns)
+	e.row = max(e.row+1, period)
 	e.payload = append(e.payload[:0], byte(first>>8), byte(first), 0, e.row)
 }
 

@@ -73,7 +73,12 @@ func TestWhatIsRebuilt(t *testing.T) {
 			s.video(40, 80, 71)
 			s.parity(40, 80)
 		}, []int{71}},
-		{"nothing from parity that comes too late", func(s *stream) { s.video(1, 100, 7); s.parity(1, 40) }, nil},
+		{"nothing from parity that comes too late", func(s *stream) { s.video(1, columns+36, 7); s.parity(1, 40) }, nil},
+		{"two losses a period apart, from windows that differ", func(s *stream) {
+			s.video(1, 90, 7, 7+period)
+			s.parity(1, 90)
+			s.parity(10, 90)
+		}, []int{7, 7 + period}},
 	} {
 		s := &stream{t: t}
 		s.parity(0, 1) // wakes the decoder

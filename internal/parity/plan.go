@@ -14,6 +14,8 @@ const (
 	longestWait = 150 * time.Millisecond
 	// margin is what it takes to notice a loss and to send the rest of its frame.
 	margin = 30 * time.Millisecond
+	// belated is the share of losses that are noticed too late for the only repair that there is time for.
+	belated = 0.1
 )
 
 // Path is what decides how much parity a stream needs.
@@ -41,7 +43,7 @@ func (p Path) Share() float64 {
 	window := min(p.Packets*wait.Seconds(), MaxWindow)
 	allowed := tolerated * window / p.Packets / freezeCost.Seconds()
 	if Repairable(p.Spare-p.Interval, p.RTT) {
-		allowed /= min(1, 2*p.Runs*p.Burst) // unless the request or the repair is lost too
+		allowed /= min(1, 2*p.Runs*p.Burst+belated) // unless the request or the repair is lost too
 	}
 	for extra := range int(window) {
 		if p.exceeds(window+float64(extra), extra) <= allowed {
