@@ -88,6 +88,7 @@ type Feed struct {
 	outlook  outlook
 	shortage shortage
 	deafness deafness
+	silence  silence
 	ledger   path.Ledger
 	gauge    path.Gauge
 	wayBack  *wayback.Bound // nil unless the operator has stated an Asymmetry
@@ -217,6 +218,7 @@ func (f *Feed) receiveReport(now, arrived units.Instant, packet []byte) {
 	if f.discountLateness(room.samples); f.wayBack != nil {
 		f.wayBack.Report(now, room.samples, &f.gauge)
 	}
+	f.silence.reported(now, now.Sub(f.gauge.Reported), room.samples)
 	f.gauge.Take(now, arrived, room.samples)
 	f.lookBack(now, f.repairs.reported(room.samples))
 	f.guard.count(room.samples, &f.gauge, now.Sub(arrived))

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/path"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
@@ -44,6 +45,55 @@ func TestOnlyChanceLossesEarnThatParity(t *testing.T) {
 		f.guard.runs, f.gauge.RTT, f.view.Room = 3, 110*ms, 220*ms
 		if tc.change(&f); f.reliesOnRepairs() != tc.want {
 			t.Errorf("%s: reliesOnRepairs = %v", tc.rule, !tc.want)
+		}
+	}
+}
+
+func TestWhichLossesAreChance(t *testing.T) {
+	const ms = time.Millisecond
+	for _, tc := range []struct {
+		rule          string
+		before, after time.Duration // the queues that the packets on either side met
+		lost          int
+		want          bool
+	}{
+		{"one on a calm link", 10 * ms, 10 * ms, 1, true},
+		{"a fade that takes two frames", 10 * ms, 10 * ms, 26, true},
+		{"not an outage", 10 * ms, 10 * ms, 100, false},
+		{"nor CoDel's drop, though the next packet finds the queue gone", 55 * ms, 10 * ms, 1, false},
+	} {
+		var g guard
+		gauge, samples := path.NewGauge(), make([]path.Sample, tc.lost+2)
+		for i := range samples {
+			samples[i].Lost = i > 0 && i <= tc.lost
+		}
+		for i := range time.Duration(2) { // 320 kbps
+			at := units.Instant(time.Hour).Add(i * 25 * ms)
+			gauge.Take(at, at, []path.Sample{{Sent: path.Sent{At: at, Size: 1000}, Arrived: i * 25 * ms}})
+		}
+		samples[0].Queue, samples[tc.lost+1].Queue = tc.before, tc.after
+		if g.count(samples, &gauge, 0); g.known() != tc.want {
+			t.Errorf("%s: taken for chance = %v", tc.rule, !tc.want)
+		}
+	}
+}
+
+func TestLostReportsTeachPatience(t *testing.T) {
+	const now, ms = units.Instant(time.Hour), time.Millisecond
+	for _, tc := range []struct {
+		rule             string
+		skipped          units.Bytes
+		gap, later, want time.Duration
+	}{
+		{"a report that is only late does not", 0, 200 * ms, 0, overdue},
+		{"one that follows a lost one does", 5000, 200 * ms, 0, overdue + 200*ms},
+		{"but not for ever", 5000, 200 * ms, time.Minute, overdue},
+		{"nor after an outage", 5000, time.Second, 0, overdue},
+	} {
+		var s silence
+		s.reported(now, tc.gap, []path.Sample{{Skipped: tc.skipped}})
+		if got := s.patience(now.Add(tc.later)); got != tc.want {
+			t.Errorf("%s: reports may be missing for %v, want %v", tc.rule, got, tc.want)
 		}
 	}
 }

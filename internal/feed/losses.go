@@ -12,11 +12,14 @@ import (
 const (
 	lossMemory = 30 * time.Second
 	// longestRun is the most losses in a row that parity tries to cover. More is an outage.
-	longestRun = 12
+	// A radio's fade lasts a time, and 50 ms of a keyframe is this many.
+	longestRun = 40
 	// forgotten is what is left of one loss when it no longer counts.
 	forgotten = 0.2
 	// A path that loses enough to matter shows it within so many packets.
 	trialPackets = 2000
+	// A packet that waited calmWithin longer than most was in a queue, as CoDel's drops are.
+	calmWithin = 25 * time.Millisecond
 )
 
 // losses is what a path has lately lost by chance.
@@ -24,7 +27,30 @@ type losses struct {
 	packets, lost, runs float64
 	seen                int // packets, since the feed began
 	run                 int
+	calm                calm
 	overflowed          units.Instant // when a packet was last lost behind a queue
+}
+
+// calm tells whether packets met a queue, by how long the one before them waited.
+//
+// The gauge's margin will not do alone. On a thin link a queue's own movement passes for
+// noise, so the margin grows with the queue. And the packet after a drop has gained its place.
+type calm struct {
+	usual time.Duration // the lower quartile of delays
+	queue time.Duration // of the last packet that arrived
+	at    units.Instant // when that was sent
+}
+
+// before takes a packet that arrived, and reports whether the link was calm before it.
+func (c *calm) before(s *path.Sample) bool {
+	// Steps of three down for one up settle on the quartile, and a queue raises it by only 1 ms a second.
+	step := min(max(s.At.Sub(c.at), 0), 100*time.Millisecond) / 1000
+	if s.Queue < c.usual {
+		step *= -3
+	}
+	was := c.queue < c.usual+calmWithin
+	*c = calm{c.usual + step, s.Queue, s.At}
+	return was
 }
 
 func (l *losses) known() bool { return l.runs >= forgotten }
@@ -65,7 +91,7 @@ func (g *guard) count(samples []path.Sample, gauge *path.Gauge, waited time.Dura
 			g.run++
 			continue
 		}
-		if s.Queue < clear && g.run <= longestRun {
+		if g.calm.before(s) && s.Queue < clear && g.run <= longestRun {
 			g.seen++
 			g.packets, g.runs, g.lost = g.packets+float64(g.run+1), g.runs+float64(min(g.run, 1)), g.lost+float64(g.run)
 		}

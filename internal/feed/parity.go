@@ -21,7 +21,7 @@ func (c *cover) sent(n, keyframe int64, p *media.Packet, share float64) {
 	if p.First && p.Keyframe {
 		c.owed, c.paidTo = 0, n
 	}
-	c.owed = min(c.owed+share, max(share*parity.MaxWindow, min(c.owed, 1)))
+	c.owed = min(c.owed+share, max(share*parity.Window, min(c.owed, 1)))
 	// Where there is room for little, a keyframe still gets one. It is the slowest
 	// frame to cross the link, so it has the least time left for a repair.
 	if p.Last && p.Keyframe && share > 0 && c.paidTo <= keyframe {
@@ -34,7 +34,7 @@ func (c *cover) sent(n, keyframe int64, p *media.Packet, share float64) {
 // that the video can do without.
 func (f *Feed) owesParity(now units.Instant) bool {
 	c, s := &f.cover, &f.stream
-	if c.owed < 1 || s.midFrame && f.repairs.log.Head()-c.paidTo < parity.MaxWindow*3/4 {
+	if c.owed < 1 || s.midFrame && f.repairs.log.Head()-c.paidTo < parity.Window*3/4 {
 		return false
 	}
 	p := s.pending()

@@ -20,6 +20,8 @@ const (
 	limitMemory  = 10 * time.Second
 	// readings is how many plans a capacity is averaged over, which spans several trials.
 	readings = 100
+	// mostChance is the most loss that is put down to chance while a queue stands.
+	mostChance = 0.1
 )
 
 // room is what the link has left for parity.
@@ -53,7 +55,8 @@ func (f *Feed) measureRoom(now units.Instant, video units.Bitrate, besideTCP boo
 		}
 	}
 	if served := gauge.Busy.Rate(); served != 0 && gauge.Busy.For >= planEvery {
-		r.limit, r.limited = served, now
+		// What chance lost had its turn on the link too.
+		r.limit, r.limited = served.Times(1/(1-min(gauge.Loss.Recent(), mostChance))), now
 	} else if gauge.Loss.Overflowing() && gauge.Loss.Recent() > 0.1 || gauge.Standing > gauge.Empty(video)+gauge.Margin() {
 		r.limit, r.limited = gauge.Received(), now
 	}

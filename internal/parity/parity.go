@@ -16,6 +16,9 @@ const (
 	// MaxWindow is the most packets that one parity packet covers. It is all that could
 	// still be on time at 3.5 Mbps and a round trip of 150 ms.
 	MaxWindow = 96
+	// Window is how many a sender counts on. Losses bunch more than its model of them says,
+	// and what a wider window mends is a reserve against that.
+	Window = 48
 	// columns leaves a decoder room for reordering, beyond the window.
 	columns = 128
 	// Weights repeat after period packets. It is part of the format, and older than the window.

@@ -40,7 +40,7 @@ func (p Path) Share() float64 {
 		return 0
 	}
 	wait := min(max(p.Spare-margin, p.Interval), longestWait)
-	window := min(p.Packets*wait.Seconds(), MaxWindow)
+	window := min(p.Packets*wait.Seconds(), Window)
 	allowed := tolerated * window / p.Packets / freezeCost.Seconds()
 	if Repairable(p.Spare-p.Interval, p.RTT) {
 		allowed /= min(1, 2*p.Runs*p.Burst+belated) // unless the request or the repair is lost too
@@ -57,7 +57,7 @@ func (p Path) Share() float64 {
 // when runs come at random and their lengths are geometric.
 func (p Path) exceeds(packets float64, limit int) float64 {
 	// Panjer's recursion gives the chance of each total from those below it.
-	var chance [MaxWindow]float64
+	var chance [Window]float64
 	runs, goesOn := p.Runs*packets, 1-1/max(p.Burst, 1)
 	chance[0] = math.Exp(-runs)
 	rest := 1 - chance[0]

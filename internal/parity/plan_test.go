@@ -18,7 +18,7 @@ func TestHowMuchParityAPathNeeds(t *testing.T) {
 		{"none without loss", path(380, 200*ms, 0, 0), 0, 0},
 		{"none where there is time to ask twice", path(380, 80*ms, 0.02, 1), 0, 0},
 		{"a little where there is time to ask once", path(380, 120*ms, 0.02, 1), 0.05, 0.11},
-		{"more where there is not", path(380, 200*ms, 0.02, 1), 0.11, 0.17},
+		{"more where there is not", path(380, 200*ms, 0.02, 1), 0.12, 0.17},
 		{"less for slight loss", path(380, 200*ms, 0.002, 1), 0.03, 0.07},
 		{"much more for the same loss in bursts", path(380, 200*ms, 0.005, 4), 0.4, 0.7},
 		{"a larger share of a thin stream", path(50, 200*ms, 0.02, 1), 0.3, 0.5},
