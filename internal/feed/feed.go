@@ -267,7 +267,7 @@ func (f *Feed) need(now units.Instant) Demand {
 	// A keyframe that could not be sent in time would cost the camera for nothing.
 	doubted := f.outlook.inDoubt(now) && s.layer != media.NoLayer && !s.switching()
 	waiting := (s.needsKeyframe() || doubted) && (f.leased(now) || now.Sub(f.gauge.Reported) < overdue) && f.blockedUntil(now) <= now.Add(f.stream.age)
-	if f.asks.allow(now, waiting) {
+	if f.asks.allow(now, s.wanted, waiting) {
 		d.Keyframe, d.Urgent = s.wanted, s.layer == media.NoLayer || f.decision.Urgent || doubted
 	}
 	return d
