@@ -7,7 +7,13 @@ import (
 	"github.com/steadycast/steadycast/internal/units"
 )
 
-const askEvery, askBurst = time.Second, 3
+const (
+	askEvery, askBurst = time.Second, 3
+	// A viewer who has asked chronicBurst times more than once in chronicEvery has a link that no keyframe mends.
+	chronicEvery, chronicBurst = 5 * time.Second, 5
+	// largeKeyframe is in mean frames. Our agent's are 3 to 4, and stock x264's 6 to 11.
+	largeKeyframe = 5
+)
 
 // asks rations one viewer's requests for keyframes. Everyone on a layer pays
 // for each in picture quality, so one bad link must not ask without end.
@@ -17,6 +23,7 @@ const askEvery, askBurst = time.Second, 3
 type asks struct {
 	paidUntil [media.MaxLayers]units.Instant
 	asking    media.LayerSet
+	habit     units.Instant // when all of its requests will be forgotten
 }
 
 // allow reports whether a viewer may ask for the layer, if it is waiting for a keyframe there.
@@ -27,6 +34,14 @@ func (a *asks) allow(now units.Instant, l media.Layer, waiting bool) bool {
 	}
 	if paid := &a.paidUntil[l]; !a.asking.Has(l) && paid.Sub(now) < askBurst*askEvery {
 		a.asking, *paid = media.LayerSet(0).With(l), max(*paid, now).Add(askEvery)
+		a.habit = min(max(a.habit, now).Add(chronicEvery), now.Add(2*chronicBurst*chronicEvery))
 	}
 	return a.asking.Has(l)
+}
+
+// chronic reports whether the viewer's requests for a layer have lost the right to be urgent.
+// Large keyframes close together freeze others, whose links only just fit the layer. Small
+// ones do not, and the base layer is the last resort of a viewer who has no picture.
+func (a *asks) chronic(now units.Instant, l media.Layer, rung *media.Rung) bool {
+	return a.habit.Sub(now) > chronicBurst*chronicEvery && l > media.Base && rung.Keyframe > largeKeyframe*rung.Rate.In(rung.Interval)
 }

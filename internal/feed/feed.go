@@ -269,6 +269,10 @@ func (f *Feed) need(now units.Instant) Demand {
 	waiting := (s.needsKeyframe() || doubted) && (f.leased(now) || now.Sub(f.gauge.Reported) < overdue) && f.blockedUntil(now) <= now.Add(f.stream.age)
 	if f.asks.allow(now, s.wanted, waiting) {
 		d.Keyframe, d.Urgent = s.wanted, s.layer == media.NoLayer || f.decision.Urgent || doubted
+		if now.Sub(f.delayed) < stallMemory {
+			f.asks.habit = 0 // the relay is to blame
+		}
+		d.Urgent = d.Urgent && !f.asks.chronic(now, s.wanted, &f.view.Ladder[s.wanted])
 	}
 	return d
 }
