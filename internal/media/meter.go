@@ -69,6 +69,7 @@ type Meter struct {
 
 	long, short meanRate // of the present spell
 	surge       surge
+	overshoot   overshoot
 	busiest     spell
 	declared    units.Bitrate
 }
@@ -137,23 +138,28 @@ func (m *Meter) endFrame(lasted time.Duration) {
 	}
 	// A long wait for the next frame is frames lost on the way here, unless it
 	// keeps happening: then the interval grows to meet it.
-	lost := lasted > m.interval*5/2
+	lost := lasted > m.interval*5/2 && m.overshoot.owed == 0 // or the encoder skips, to pay for that
 	m.interval += (min(lasted, 3*m.interval) - m.interval) / 8
 	if lost {
 		return
 	}
 	if m.isKeyframe {
 		m.keyframe, m.before = m.size, m.keyframe
+		m.overshoot.frames, m.surge = sharpenFrames, surge{frames: surgeFrames - sharpenRun - 1}
 	} else {
 		m.weigh(lasted)
 	}
-	m.long.add(m.size, lasted, longMemory)
-	m.short.add(m.size, lasted, shortMemory)
+	size := m.size
+	if !m.isKeyframe {
+		size = m.overshoot.spread(size, m.long.rate().In(lasted), m.keyframe)
+	}
+	m.long.add(size, lasted, longMemory)
+	m.short.add(size, lasted, shortMemory)
 
 	switch long, short := float64(m.long.rate()), float64(m.short.rate()); {
 	case m.surge.frames == surgeFrames:
 		m.beginSpell(meanRate{surgeFrames * float64(m.surge.smallest), surgeFrames * m.interval.Seconds()})
-		m.surge = surge{}
+		m.surge, m.overshoot = surge{}, overshoot{}
 	case math.Abs(short-long) > changed*m.doubt(m.short)*long,
 		short < still*long: // such frames can be too uneven to pass that test
 		m.beginSpell(meanRate{m.short.bytes / 2, m.short.seconds / 2})

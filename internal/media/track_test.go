@@ -116,6 +116,11 @@ func TestALayersRateIsMeasured(t *testing.T) {
 			e.film(interval, units.Mbps, 7)
 			e.film(3*interval, units.Mbps, 0.7)
 		}, units.Mbps, 0.015},
+		{"nor does one that sharpens a keyframe, and then skips", func(e *encoder) {
+			e.film(4*interval, units.Mbps, 9)
+			e.frames += 20
+			e.run(2*interval, units.Mbps)
+		}, units.Mbps, 0.015},
 		{"a declared rate counts, though it was never reached", func(e *encoder) { e.Declare(3 * units.Mbps) }, 3 * units.Mbps, 0},
 		{"and one that is exceeded does not", func(e *encoder) { e.Declare(units.Mbps / 2) }, units.Mbps, 0.015},
 		{"frames lost on the way do not lower it", func(e *encoder) {
