@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/steadycast/steadycast/internal/bwe"
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/failover"
 	"github.com/steadycast/steadycast/internal/keyframe"
@@ -28,6 +29,8 @@ type Config struct {
 	// Requests are already merged and rationed. It must not call the Publisher.
 	RequestKeyframe func(layer media.Layer)
 	Rand            *rand.Rand
+	// Estimator, if set, makes the one that governs the uplink, in place of upload's own.
+	Estimator func() bwe.Estimator
 }
 
 // Stats is how publishing is going.
@@ -72,6 +75,9 @@ func New(c Config, shell session.Shell) *Publisher {
 	p := &Publisher{
 		config: c, shell: shell, lines: failover.New(request, c.Relays, shell, c.Rand),
 		source: upload.NewSource(c.Codec, c.Rand),
+	}
+	if c.Estimator != nil {
+		p.source.Estimate(c.Estimator(), c.Rand)
 	}
 	for l, rate := range c.Rates {
 		p.source.Declare(media.Layer(l), rate)

@@ -68,13 +68,13 @@ type reading struct {
 	resumed bool // it ends a silence of the reports
 }
 
-func (f *flight) add(now units.Instant, size units.Bytes, c cargo) {
+func (f *flight) add(now units.Instant, size units.Bytes, c cargo, train path.TrainID) {
 	if f.cargo == nil {
 		f.cargo = make([]cargo, logged)
 	}
 	seq := f.ledger.NextSeq()
 	f.cargo[seq%logged] = c
-	f.ledger.Add(path.Sent{At: now, Size: uint16(size), Seq: seq})
+	f.ledger.Add(path.Sent{At: now, Size: uint16(size), Seq: seq, Video: c.lane != nil, Train: train})
 }
 
 // restart disregards what is in flight.

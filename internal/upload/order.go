@@ -28,25 +28,25 @@ const (
 // then the oldest packet, with a head start for the lower layers.
 func (s *Sender) choose(now units.Instant, ladder *media.Ladder) (chosen *lane) {
 	const repair, urgent, never = -2 * time.Hour, -time.Hour, time.Hour // places in the order
-	rival, most := &s.source.uplink.rival, s.flight.bottleneck.ceiling()
-	wait := s.flight.wait(now, rival.greedy()) - 3*s.flight.gauge.Noise
+	link := s.source.governor.conditions(now, &s.flight, 0)
+	wait := s.flight.wait(now, link.elastic) - 3*s.flight.gauge.Noise
 	first := never
-	s.pacer.held = 0
+	s.held = 0
 	for i := range s.lanes {
 		l, allowance, place := &s.lanes[i], higherAllowance, never
-		if rival.mayYield(most) || l.layer == media.Base && rival.stays(now) {
+		if link.mayYield || l.layer == media.Base && link.standing {
 			allowance = s.spare()
 		} else if l.layer == media.Base && !l.adrift && s.source.Carried() > 1 {
 			allowance = baseAllowance
 		}
 		switch p := l.peek(s.oldestUseful(now)); {
 		case wait > allowance:
-			s.pacer.held = s.pacer.held.With(l.layer)
+			s.held = s.held.With(l.layer)
 		case len(l.repairs) > 0 || l.parity.due:
 			place = repair
 		case p != nil:
 			place = p.Captured.Sub(now) + time.Duration(i)*headStart
-			if left, near := l.freezesIn(now, ladder[i].Interval, min(s.pacer.rate, most)); near {
+			if left, near := l.freezesIn(now, ladder[i].Interval, min(s.rate, link.ceiling)); near {
 				place = urgent + left
 			}
 		}
@@ -69,11 +69,11 @@ func (l *lane) freezesIn(now units.Instant, interval time.Duration, rate units.B
 func (s *Sender) skipToKeyframe(l *lane, rung media.Rung) {
 	at := s.source.keyframes[l.layer]
 	next, keyframe := l.track.At(l.next), l.track.At(at)
-	if at <= l.next || next == nil || keyframe == nil || s.pacer.rate == 0 {
+	if at <= l.next || next == nil || keyframe == nil || s.rate == 0 {
 		return
 	}
 	behind := keyframe.Captured.Sub(next.Captured)
-	if behind > 2*rung.Interval && behind+s.flight.queue+s.pacer.rate.TimeFor(rung.Keyframe) > s.spare()-viewersPart/2 {
+	if behind > 2*rung.Interval && behind+s.flight.queue+s.rate.TimeFor(rung.Keyframe) > s.spare()-viewersPart/2 {
 		l.next, l.seam = at, false
 	}
 }

@@ -38,17 +38,14 @@ type pacer struct {
 	budget  units.Bytes // negative is a debt
 	filler  units.Bytes // what a probe still wants sent
 	capture media.Timestamp
-	held    media.LayerSet
 
 	sentAt, paired units.Instant // the last packet, and the last two together
-	// exposed says that the loss of the last packet would go unnoticed for long.
-	exposed bool
 }
 
 // pace returns how fast packets may leave, and in what bursts, for video of that
 // rate and perhaps a probe.
-func (s *Sender) pace(now units.Instant, video, probing units.Bitrate) (units.Bitrate, time.Duration) {
-	u, f := &s.source.uplink, &s.flight
+func (s *Sender) pace(now units.Instant, u *uplink, video, probing units.Bitrate) (units.Bitrate, time.Duration) {
+	f := &s.flight
 	if probing != 0 && u.probe.policed {
 		return paceFactor * probing, leastBurst // the bucket then fills between frames, for the video
 	}

@@ -77,7 +77,8 @@ func (s *Sender) send(now units.Instant, head, body []byte, c cargo) units.Bytes
 	s.Out.Send(s.Session, head, body)
 	size := units.Bytes(len(head)+len(body)) + session.Overhead
 	if s.source != nil {
-		s.flight.add(now, size, c)
+		s.sentAt = now
+		s.flight.add(now, size, c, s.paced.Train().ID)
 	}
 	return size
 }

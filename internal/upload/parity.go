@@ -16,18 +16,20 @@ const (
 	longestGap, viewersPart = 190 * time.Millisecond, 120 * time.Millisecond
 	// fill is the share of the uplink that video and its insurance may take.
 	fill = 0.9
+	// tailDropBurst is the mean run of a paced flow's losses in a queue that TCP overflows.
+	tailDropBurst = 1.3
 )
 
 // room returns what the uplink has left for insurance against loss: parity, and
 // repairs that may prove needless.
 func (s *Sender) room(now units.Instant, video units.Bitrate) units.Bitrate {
-	u, g := &s.source.uplink, &s.flight.gauge
-	if g.Standing > g.Empty(max(video, units.Kbps))+g.Margin() && !u.rival.greedy() {
+	link, g := s.source.governor.conditions(now, &s.flight, video), &s.flight.gauge
+	if g.Standing > g.Empty(max(video, units.Kbps))+g.Margin() && !link.elastic {
 		return 0 // whatever got through that queue was taken from a neighbour
 	}
-	most := min(s.flight.bottleneck.rate(), u.limit.over(now, video), video*2)
+	most := min(link.capacity, video*2)
 	room := max(0, most.Times(fill)-video.Times(1+s.flight.losses.share()))
-	if u.limit.policed {
+	if link.policed {
 		return room / 2 // keyframes live on what the bucket has saved
 	}
 	return room
@@ -42,6 +44,9 @@ func (s *Sender) planParity(now units.Instant, ladder *media.Ladder, video units
 	s.planned = now
 	f := &s.flight
 	way := parity.Path{RTT: f.gauge.RTT + f.gauge.Standing, Runs: f.losses.runs(), Burst: f.losses.burst()}
+	if runs := s.source.governor.conditions(now, f, video).crowdedOut; runs > way.Runs {
+		way.Runs, way.Burst = runs, tailDropBurst // a repair would wait in that queue too
+	}
 	var cost units.Bitrate
 	for i := range s.lanes {
 		l, rung := &s.lanes[i], ladder[i]
@@ -72,7 +77,7 @@ func (g *guard) sent(p *media.Packet) {
 	if p.First && p.Keyframe {
 		g.covers = 0
 	}
-	g.covers, g.owed = min(g.covers+1, parity.MaxWindow), min(g.owed+g.share, 1+g.share*parity.MaxWindow)
+	g.covers, g.owed = min(g.covers+1, parity.Window), min(g.owed+g.share, 1+g.share*parity.Window)
 }
 
 // ended notes a frame's last packet. behind says that more frames are waiting:

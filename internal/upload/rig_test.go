@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"math/rand/v2"
 	"slices"
+	"os"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/internal/upload"
+	"github.com/steadycast/steadycast/lab/baseline"
 	"github.com/steadycast/steadycast/lab/netem"
 	"github.com/steadycast/steadycast/lab/scenario"
 	"github.com/steadycast/steadycast/lab/synthetic"
@@ -96,6 +98,9 @@ func (r *rig) restartEncoder(spec scenario.Camera) {
 	spec.Seed = r.random.Uint64()
 	r.spec = spec
 	r.encoder, r.source = synthetic.New(&spec), upload.NewSource(media.VP8, r.random)
+	if estimator := baseline.Uplink(os.Getenv("STEADYCAST_POLICY")); estimator != nil {
+		r.source.Estimate(estimator(), r.random)
+	}
 	r.encoder.Advance(r.elapsed(), func(synthetic.Frame) {})
 	if r.made == nil {
 		r.made = map[frameID]madeFrame{}

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/bwe"
 	"github.com/steadycast/steadycast/internal/codec"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/session"
@@ -16,7 +17,7 @@ import (
 type Source struct {
 	camera   media.Camera
 	splitter codec.Splitter
-	uplink   uplink
+	governor governor
 
 	newest media.Timestamp
 	// encoding is how old each layer's last frame was when it was written.
@@ -29,10 +30,13 @@ type Source struct {
 // NewSource returns the Source for one run of an encoder.
 func NewSource(codec media.Codec, random *rand.Rand) *Source {
 	return &Source{
-		camera: media.Camera{Codec: codec, Timeline: random.Uint32() | 1},
-		uplink: uplink{carried: media.MaxLayers, random: random},
+		camera:   media.Camera{Codec: codec, Timeline: random.Uint32() | 1},
+		governor: &uplink{carried: media.MaxLayers, random: random},
 	}
 }
+
+// Estimate has e govern the uplink, as it would a viewer's link. Call it before anything is sent.
+func (s *Source) Estimate(e bwe.Estimator, random *rand.Rand) { s.governor = newEstimated(e, random) }
 
 // Declare says what rate a layer's encoder is set to.
 func (s *Source) Declare(l media.Layer, rate units.Bitrate) { s.camera.Tracks[l].Declare(rate) }
@@ -62,7 +66,10 @@ func (s *Source) Explain(now units.Instant, clock media.Timestamp, delay media.S
 }
 
 // Carried returns how many layers, from Base upward, the uplink has room for.
-func (s *Source) Carried() int { return s.uplink.carried }
+func (s *Source) Carried() int {
+	carried, _ := s.governor.layers(units.Never)
+	return carried
+}
 
 // needs is what the lowest so many layers take on the wire, from none to all.
 type needs [media.MaxLayers + 1]need

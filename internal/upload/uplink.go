@@ -30,7 +30,7 @@ const (
 	fairShare = 0.53
 )
 
-// uplink decides how many layers a publisher sends. It outlives sessions.
+// uplink is the governor that ships, with estimators and a prober of its own.
 type uplink struct {
 	carried int
 	parting int // how many were carried before, and are sent until partsAt
@@ -49,21 +49,19 @@ type uplink struct {
 	shared     bool          // others had a part in the last shed
 }
 
-// load is what the camera asks of the uplink.
-type load struct {
-	needs   needs
-	backlog time.Duration // how long packets are waiting to be sent
-	broke   bool          // a frame has gone stale while it waited
-	// spare is how long a new packet could wait, here or on the way, and still be of use.
-	spare time.Duration
+func (u *uplink) layers(now units.Instant) (carried, sending int) {
+	if now < u.partsAt {
+		return u.carried, u.parting
+	}
+	return u.carried, u.carried
 }
 
-// sending returns how many layers are being sent.
-func (u *uplink) sending(now units.Instant) int {
-	if now < u.partsAt {
-		return u.parting
+func (u *uplink) conditions(now units.Instant, f *flight, video units.Bitrate) conditions {
+	ceiling := f.bottleneck.ceiling()
+	return conditions{
+		ceiling: ceiling, capacity: min(f.bottleneck.rate(), u.limit.over(now, video)), policed: u.limit.policed,
+		elastic: u.rival.greedy(), mayYield: u.rival.mayYield(ceiling), standing: u.rival.stays(now),
 	}
-	return u.carried
 }
 
 // observe takes a report's reading. It reports whether a layer was shed or a probe

@@ -10,6 +10,7 @@ import (
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/parity"
 	"github.com/steadycast/steadycast/internal/path"
+	"github.com/steadycast/steadycast/internal/send"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/internal/wire"
@@ -37,8 +38,13 @@ type Sender struct {
 	source  *Source
 	flight  flight
 	pacer   pacer
+	paced   send.Pacer // in its place, on an estimated uplink
 	encoder parity.Encoder
-	planned units.Instant // when parity last was
+	planned units.Instant  // when parity last was
+	rate    units.Bitrate  // the pace
+	held    media.LayerSet // by the queue ahead
+	sentAt  units.Instant
+	exposed bool // the loss of the last packet would go unnoticed for long
 
 	told     control.Ladder
 	tellAt   units.Instant
@@ -75,7 +81,7 @@ func newSender(c Config, camera *media.Camera) *Sender {
 func (s *Sender) Start(now units.Instant, epoch control.Epoch) {
 	s.epoch = epoch
 	s.flight.restart(now)
-	s.source.uplink.interrupt(now)
+	s.source.governor.interrupt(now)
 }
 
 // Continue is Start for a handover. It goes on from where the source's last
@@ -160,7 +166,7 @@ func (s *Sender) Layers() (layers media.LayerSet) {
 func (s *Sender) Keyframes() (layers media.LayerSet) {
 	for i := range s.lanes {
 		// A keyframe made for a layer that cannot be sent would only go stale.
-		if l := &s.lanes[i]; l.on && (l.adrift || l.asked) && !s.pacer.held.Has(l.layer) {
+		if l := &s.lanes[i]; l.on && (l.adrift || l.asked) && !s.held.Has(l.layer) {
 			layers = layers.With(l.layer)
 		}
 	}

@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/bwe"
+	"github.com/steadycast/steadycast/internal/bwe/capacity"
 	"github.com/steadycast/steadycast/internal/bwe/capacity/belief"
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/feed"
@@ -28,6 +30,10 @@ const (
 
 // Named returns the policy of that name. Steadycast's own is nil.
 func Named(name string) (feed.NewPolicy, error) {
+	name, uplink, both := strings.Cut(name, "+")
+	if both && uplinks[uplink] == nil {
+		return nil, fmt.Errorf("no estimator for uplinks is named %q; choose bounds or belief", uplink)
+	}
 	switch name {
 	case "", "steadycast":
 		return nil, nil
@@ -41,6 +47,18 @@ func Named(name string) (feed.NewPolicy, error) {
 		return func(*rand.Rand) selector.Policy { return newPlainGCC() }, nil
 	}
 	return nil, fmt.Errorf("no policy is named %q; choose steadycast, bounds, belief, plain-gcc or base-only", name)
+}
+
+var uplinks = map[string]func() bwe.Estimator{
+	"bounds": func() bwe.Estimator { return bwe.NewEstimator(new(capacity.Bounds)) },
+	"belief": func() bwe.Estimator { return bwe.NewEstimator(new(belief.Belief)) },
+}
+
+// Uplink returns what a policy's name gives to cameras' uplinks: the estimator after
+// a plus, as in steadycast+belief. With none it is nil, and they keep their own.
+func Uplink(name string) func() bwe.Estimator {
+	_, uplink, _ := strings.Cut(name, "+")
+	return uplinks[uplink]
 }
 
 // UnderTest returns the policy that STEADYCAST_POLICY names, so that the pinned

@@ -58,7 +58,7 @@ func mustHold(t *testing.T, name string, misses map[miss]int64) {
 		t.Fatal(err)
 	}
 	sim.Prepare(s, 1)
-	if err := sim.Run(t.Context(), s, judge, sim.Options{Policy: baseline.UnderTest()}); err != nil {
+	if err := sim.Run(t.Context(), s, judge, sim.Options{Policy: baseline.UnderTest(), Uplink: baseline.Uplink(os.Getenv("STEADYCAST_POLICY"))}); err != nil {
 		t.Fatal(err)
 	}
 	verdict, err := judge.Finish()
