@@ -37,7 +37,7 @@ func (c *rateController) report(usage gcc.Usage, g *path.Gauge) {
 	}
 	c.loss = 0
 	switch {
-	case g.Loss.Recent() > heavyLoss && g.Loss.Overflowing():
+	case g.Loss.Recent() > heavyLoss && g.Loss.Overflowing(), g.Loss.Choked():
 		c.congested, c.served, c.loss = true, min(g.Received(), cmp.Or(busy, capacity.Unbounded)), g.Loss.Recent()
 	case busy != 0 && (c.congested || usage == gcc.Overuse):
 		c.congested, c.served = true, busy

@@ -48,6 +48,10 @@ func (l *Loss) Unusual(runs, packets float64) bool {
 // Overflowing reports whether recent losses are beyond chance.
 func (l *Loss) Overflowing() bool { return l.Unusual(l.recent.runs, l.recent.packets) }
 
+// Choked reports whether the link has lately dropped most packets, time and again. Its runs
+// are then too long to be many, yet an outage would be only one.
+func (l *Loss) Choked() bool { return l.Recent() > 0.5 && l.recent.runs >= 3 }
+
 // Forget drops the recent losses, and those of packets sent before now: they
 // say nothing of the lower layer that has just been chosen.
 func (l *Loss) Forget(now units.Instant) { l.recent, l.since = tally{}, now }
