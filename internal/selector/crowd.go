@@ -159,10 +159,10 @@ func (s *Selector) onlyBids(v *View) bool {
 
 // spare overrules the brake for most of a crowd whose link is a little short.
 // All of them see the same queue, and it takes only a few to empty it.
-// One whose picture has broken meanwhile, or who was spared just now, is not.
+// One whose picture has broken meanwhile, or is about to, or who was spared just now, is not.
 func (s *Selector) spare(now units.Instant, v *View, served float64) bool {
 	if now.Sub(s.crowd.spared) < lasting {
-		return now < s.crowd.spared && v.Broken < s.crowd.spared.Add(-lasting)
+		return now < s.crowd.spared && v.Broken < s.crowd.spared.Add(-lasting) && v.Spare > reaction/2
 	}
 	// A step down sheds about two thirds of a viewer's load; aim for the 85% line.
 	chance := 1.5 * (1 - share*served)
