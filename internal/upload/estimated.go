@@ -24,6 +24,8 @@ type estimated struct {
 	random   *rand.Rand
 	cluster  prober.Cluster
 	broken   units.Instant
+	calm     units.Instant // when a report last showed neither queue nor loss
+	video    units.Bitrate // that is carried
 
 	parting int // how many layers were carried before, and are sent until partsAt
 	partsAt units.Instant
@@ -48,13 +50,22 @@ func (g *estimated) observe(now units.Instant, r reading, f *flight, l load) (ch
 	if l.needs[before].mean == 0 {
 		return false
 	}
-	if l.broke && !r.resumed {
+	if g.video = l.needs[before].mean; r.queue == 0 && r.runs == 0 {
+		g.calm = now
+	}
+	// A sender that holds frames back hides a shortfall from the estimator. To viewers they are as good as broken.
+	link := g.conditions(now, f, g.video)
+	late := r.queue+l.backlog > harmfulDelay+l.needs[before].keyframeWait() && !link.mayYield
+	if (l.broke || late) && !r.resumed {
 		g.broken = now
 	}
 	rungs, spare := rungsOf(&l), l.spare-f.gauge.Queue-l.backlog
 	in := selector.Input{
 		Target: g.Target(now, rungs[before-1].Stay.To), Needs: &rungs, Cap: media.MaxLayers - 1,
 		Spare: spare - viewersPart/2, Broken: g.broken, Rising: g.Searching(),
+	}
+	if g.Congested() && link.mayYield && !link.elastic {
+		in.Target = rungs[before-1].Stay.To // a shed costs every viewer, and TCP's slow start is soon over
 	}
 	g.selector.Select(now, &in, g.random) // the base is sent even if it is starved: there is nobody to make room for
 	carried, _ := g.layers(now)
@@ -91,17 +102,16 @@ func rungsOf(l *load) (rungs selector.Needs) {
 	return rungs
 }
 
-func (g *estimated) conditions(_ units.Instant, f *flight, _ units.Bitrate) conditions {
+func (g *estimated) conditions(now units.Instant, f *flight, _ units.Bitrate) conditions {
 	e := g.Capacity()
-	c := conditions{ceiling: unbounded, capacity: min(e.High, unbounded), policed: e.Policed}
+	c := conditions{ceiling: f.bottleneck.ceiling(), capacity: min(e.High, unbounded), policed: e.Policed}
 	if e.Limited {
 		c.capacity = e.Likely
 	}
 	if e.Elastic {
-		c.elastic, c.mayYield, c.standing, c.crowdedOut = true, true, true, f.gauge.Loss.Seen()
-	} else if e.Limited && !e.Policed {
-		c.ceiling = e.Likely
+		c.elastic, c.standing, c.crowdedOut = true, true, f.gauge.Loss.Seen()
 	}
+	c.mayYield = e.Elastic || f.bottleneck.rate() > g.video.Times(roomy) && now.Sub(g.calm) < slowStart
 	return c
 }
 
@@ -110,7 +120,7 @@ func (g *estimated) interrupt(now units.Instant) { g.Interrupt(now) }
 // pace returns how fast packets may leave. A queue is better kept here than in the
 // modem, since the base layer and repairs can pass it. But the pace stays above the
 // video's rate, so that a link too narrow for that shows.
-func (g *estimated) pace(video units.Bitrate, backlog time.Duration) units.Bitrate {
+func (g *estimated) pace(video, ceiling units.Bitrate, backlog time.Duration) units.Bitrate {
 	late := float64(backlog) / float64(hurryAfter)
 	pace := max(paceFactor*video, leastPace).Times(1 + late)
 	switch e := g.Capacity(); {
@@ -121,5 +131,5 @@ func (g *estimated) pace(video units.Bitrate, backlog time.Duration) units.Bitra
 	default:
 		pace = min(pace, e.High)
 	}
-	return max(pace, video.Times(overVideo), 100*units.Kbps)
+	return max(min(pace, ceiling), video.Times(overVideo), 100*units.Kbps)
 }

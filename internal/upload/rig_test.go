@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
-	"slices"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
