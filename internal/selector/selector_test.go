@@ -73,9 +73,10 @@ func newRig(capacity units.Bitrate, steps ...netem.Step) *rig {
 
 func rigOn(lane netem.Lane) *rig {
 	gauge := path.NewGauge()
+	room := media.Deadline - 2*oneWay
 	return &rig{
 		Policy: selector.New(rand.New(rand.NewPCG(1, 1))), now: start, next: start,
-		view: selector.View{Ladder: ladder(300, 1200, 3500), Gauge: &gauge, Beat: new(uplink.Clock), Cap: top, Room: media.Deadline - 2*oneWay},
+		view: selector.View{Ladder: ladder(300, 1200, 3500), Gauge: &gauge, Beat: new(uplink.Clock), Cap: top, Room: room, KeyframeRoom: [...]time.Duration{room, room, room}},
 		pipe: netem.New(netem.Spec{Lane: lane, Delay: oneWay}, start, 1).Forward,
 	}
 }
