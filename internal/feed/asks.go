@@ -18,25 +18,28 @@ const (
 // asks rations one viewer's requests for keyframes. Everyone on a layer pays
 // for each in picture quality, so one bad link must not ask without end.
 //
-// Each layer has its own ration. A link that is falling spends the upper layer's on
-// frames that come late, and the step down that ends that must not have to wait.
+// One is kept in reserve for a step down. A link that is falling spends the rest on
+// frames that come late, and the lower layer that ends that must not have to wait.
 type asks struct {
-	paidUntil [media.MaxLayers]units.Instant
-	asking    media.LayerSet
+	paidUntil units.Instant
+	asking    bool
+	layer     media.Layer   // of the last request
 	habit     units.Instant // when all of its requests will be forgotten
 }
 
 // allow reports whether a viewer may ask for the layer, if it is waiting for a keyframe there.
 func (a *asks) allow(now units.Instant, l media.Layer, waiting bool) bool {
-	if !waiting || l == media.NoLayer {
-		a.asking = 0
-		return false
+	burst := askBurst * askEvery
+	if l < a.layer {
+		burst += askEvery
 	}
-	if paid := &a.paidUntil[l]; !a.asking.Has(l) && paid.Sub(now) < askBurst*askEvery {
-		a.asking, *paid = media.LayerSet(0).With(l), max(*paid, now).Add(askEvery)
+	if !waiting || l == media.NoLayer {
+		a.asking = false
+	} else if !a.asking && a.paidUntil.Sub(now) < burst {
+		a.asking, a.layer, a.paidUntil = true, l, max(a.paidUntil, now).Add(askEvery)
 		a.habit = min(max(a.habit, now).Add(chronicEvery), now.Add(2*chronicBurst*chronicEvery))
 	}
-	return a.asking.Has(l)
+	return a.asking
 }
 
 // chronic reports whether the viewer's requests for a layer have lost the right to be urgent.
