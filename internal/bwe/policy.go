@@ -91,7 +91,7 @@ func (p *Policy) choose(now units.Instant, v *old.View, d *old.Decision) {
 	}
 	in := selector.Input{
 		Target: p.target, Needs: &p.needs, Cap: v.Cap, Spare: v.Spare + v.Backlog, Broken: v.Broken,
-		Missed: v.Missed, Rising: p.Searching(),
+		Sending: v.Sending, Missed: v.Missed, Rising: p.Searching(),
 	}
 	p.takeShare(now, v, &in)
 	d.Next = min(d.Next, p.share.Next)

@@ -30,9 +30,10 @@ const (
 
 // Input is what a layer is chosen by.
 type Input struct {
-	Target units.Bitrate // for the payload
-	Needs  *Needs
-	Cap    media.Layer // the highest that is wanted
+	Target  units.Bitrate // for the payload
+	Needs   *Needs
+	Cap     media.Layer // the highest that is wanted
+	Sending media.Layer // NoLayer while waiting for a keyframe
 	// Spare is how much later frames could be and still be shown, and Broken when one last was not.
 	Spare  time.Duration
 	Broken units.Instant
@@ -52,6 +53,7 @@ type Selector struct {
 	arrears   time.Duration // the queue that the layer has built, by the target's account
 	overSince units.Instant // it has been over the target
 	fed       units.Instant // when it was last not far over
+	reached   bool          // the feed was last sending the layer
 	broken    units.Instant
 	breaks    float64
 }
@@ -77,12 +79,7 @@ func (s *Selector) Select(now units.Instant, in *Input, random *rand.Rand) media
 		s.overSince, behind = now, -0.5
 	}
 	s.arrears = max(0, s.arrears+time.Duration(behind*float64(elapsed)))
-	since := in.Broken.Sub(s.broken)
-	broke := since > 3*reaction // closer together, two are one
-	if broke {
-		s.breaks, s.broken = max(0, s.breaks-float64(since)/float64(breakEvery))+1, in.Broken
-	}
-
+	broke := s.countBreaks(now, in)
 	if behind < starving {
 		s.fed = now
 	}
@@ -108,6 +105,27 @@ func (s *Selector) Select(now units.Instant, in *Input, random *rand.Rand) media
 	}
 	s.memory.hold(now, s.layer)
 	return s.layer
+}
+
+// countBreaks reports whether the picture has just broken. A break after which the feed had to
+// start again on a lower layer counts twice: the layer has not once worked for long.
+func (s *Selector) countBreaks(now units.Instant, in *Input) bool {
+	at, count := in.Broken, 1.0
+	if in.Sending != media.NoLayer {
+		if s.reached && in.Sending < s.layer {
+			at, count = now, 2
+		}
+		s.reached = in.Sending == s.layer
+	}
+	since := at.Sub(s.broken)
+	if since <= 3*reaction && count == 1 { // so close together, two are one
+		return false
+	}
+	if since <= 3*reaction {
+		count--
+	}
+	s.breaks, s.broken = max(0, s.breaks-float64(since)/float64(breakEvery))+count, at
+	return true
 }
 
 // Layer returns the last choice, or the one that would be sent if the link carried any.
@@ -137,5 +155,5 @@ func (s *Selector) Resume(now units.Instant, l media.Layer, failures [media.MaxL
 }
 
 func (s *Selector) move(now units.Instant, l media.Layer) {
-	s.layer, s.arrears, s.overSince, s.fed, s.breaks = l, 0, now, now, 0
+	s.layer, s.arrears, s.overSince, s.fed, s.breaks, s.reached = l, 0, now, now, 0, false
 }

@@ -20,6 +20,7 @@ type step struct {
 	spare       time.Duration // 300 ms if zero
 	breaksEvery time.Duration
 	rising      bool
+	restarted   bool // the feed is on the base layer, whatever is chosen
 }
 
 func TestTheRulesOfTheSelector(t *testing.T) {
@@ -37,6 +38,7 @@ func TestTheRulesOfTheSelector(t *testing.T) {
 		"or have been":                            {onTop, {target: 2000 * kbps, lasts: 500 * ms, breaksEvery: 500 * ms, want: middle}},
 		"a collapse skips layers, at once":        {onTop, {target: 400 * kbps, lasts: 100 * ms, want: base}},
 		"a layer that keeps breaking is left":     {onTop, {target: 4000 * kbps, lasts: 2100 * ms, breaksEvery: 500 * ms, want: middle}},
+		"or that the feed keeps falling from":     {onTop, {target: 4000 * kbps, lasts: second, restarted: true, want: top}, onTop, {target: 4000 * kbps, lasts: 50 * ms, restarted: true, want: middle}},
 		"a failed layer waits":                    {onTop, fall, plenty(second, middle), plenty(3*second, top)},
 		"longer the second time":                  {onTop, fall, plenty(4*second, top), fall, plenty(8*second, middle), plenty(5*second, top)},
 		"unless it had held for long":             {onTop, fall, plenty(40*second, top), fall, plenty(4*second, top)},
@@ -63,6 +65,9 @@ func TestTheRulesOfTheSelector(t *testing.T) {
 			for passed := 50 * ms; passed <= step.lasts; passed += 50 * ms {
 				if now = now.Add(50 * ms); step.breaksEvery != 0 && passed%step.breaksEvery == 0 {
 					in.Broken = now
+				}
+				if in.Sending = s.Layer(); step.restarted {
+					in.Sending = base
 				}
 				got = s.Select(now, &in, random)
 			}
