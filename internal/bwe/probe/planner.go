@@ -51,7 +51,7 @@ func (p *Planner) Advance(now units.Instant, q Question, e *capacity.Estimate, g
 	if c := &p.cluster; c.ID != 0 {
 		switch {
 		case c.ID != p.own:
-		case edge == 0 || edge > c.Rate:
+		case edge == 0 || e.Low.Times(1.05) > c.Rate:
 			p.Stop(now)
 		case p.heard != 0 && now < c.Until:
 			p.lengthen(p.heard.Sub(p.began)+p.bearable(c.Rate, q, g), 0)
@@ -78,6 +78,12 @@ func (p *Planner) Advance(now units.Instant, q Question, e *capacity.Estimate, g
 	}
 	rate = max(rate, q.Sending.Times(1.1))
 	length := p.bearable(rate, q, g)
+	// Only a long cluster empties a bucket. If this one must end before its first report, a slower one may not.
+	for slower := rate.Times(0.8); length < g.Lag && edge > e.Searched && slower > max(e.Low, q.Sending).Times(1.5); slower = slower.Times(0.8) {
+		if longer := p.bearable(slower, q, g); longer > 2*g.Lag {
+			rate, length = slower, longer
+		}
+	}
 	if length == 0 || q.Spare < usualQueue/2 {
 		return Cluster{}
 	}

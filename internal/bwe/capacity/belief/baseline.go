@@ -41,12 +41,6 @@ type observation struct {
 	idle       float64 // its likelihood with no queue
 }
 
-// doubt makes the error's variance so many times greater.
-func (o *observation) doubt(times float64) {
-	o.variance *= times
-	o.idle = density(o.over, o.variance)
-}
-
 // floor returns the mean delay that is left to jitter, on a link of that speed.
 func (l *baseline) floor(perBit float64) float64 { return l.delay - perBit*l.bits }
 

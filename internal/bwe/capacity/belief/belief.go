@@ -22,8 +22,6 @@ const (
 	// deadZone is a ratio of likelihoods that counts for nothing. No model of noise is exact, and
 	// without it the hypothesis that happens to fit the noise best would in time win outright.
 	deadZone = 1.5
-	// mostGain is the most that one delay can multiply a weight by, so that a hiccup wipes out nothing that was learnt.
-	mostGain = 20
 	// givesWay is how many round trips TCP takes to make room. It is fitted to Reno and CUBIC in the lab.
 	givesWay = 6
 	// peakFades is how fast the highest delay is forgotten, in a second.
@@ -74,9 +72,6 @@ func (b *Belief) look(g *group, gauge *path.Gauge) {
 		surprised = surprised || off*off > surprising*square(b.baseline.noise)
 		b.baseline.hear(min(2*math.Abs(off), math.Abs(o.over)), gauge)
 	}
-	if surprised && b.alert == 0 { // of many frames, noise alone will have one stand out
-		o.doubt(surprising / 2)
-	}
 	if surprised || g.probes {
 		b.alert = max(b.alert, alertFrames)
 	}
@@ -123,7 +118,7 @@ func (b *Belief) weigh(g *group, o *observation) bool {
 	for k := range kinds {
 		for _, h := range b.grid.each(k) {
 			ratio := h.likelihood * perMean
-			h.weight *= within(atLeast(ratio*(1/deadZone), within(ratio*deadZone, 0, 1)), 0, mostGain)
+			h.weight *= within(1, ratio*(1/deadZone), ratio*deadZone)
 			if total += h.weight; h.weight > leader.weight {
 				leader = h
 			}
