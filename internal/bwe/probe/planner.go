@@ -62,7 +62,16 @@ func (p *Planner) Advance(now units.Instant, q Question, e *capacity.Estimate, g
 		p.spent += 0.02 + float64(c.Rate-q.Sending)/float64(max(edge, c.Rate/2))*c.Rate.TimeFor(p.sent).Seconds()
 		*c, p.ended = Cluster{}, now
 	}
-	p.asking = edge != 0 && (p.spent < savings-enough || p.asking && p.spent < savings || q.Pressing && p.spent < savings+enough)
+	limit := savings
+	switch {
+	case q.Pressing:
+		limit += enough
+	case e.Elastic:
+		limit /= 2 // the rest is for when the download ends
+	case !p.asking:
+		limit -= enough
+	}
+	p.asking = edge != 0 && p.spent < limit
 	if !p.asking || g.Queue > g.Usual()+g.Margin() && !e.Elastic {
 		return Cluster{}
 	}
@@ -78,10 +87,12 @@ func (p *Planner) Advance(now units.Instant, q Question, e *capacity.Estimate, g
 	}
 	rate = max(rate, q.Sending.Times(1.1))
 	length := p.bearable(rate, q, g)
-	// Only a long cluster empties a bucket. If this one must end before its first report, a slower one may not.
-	for slower := rate.Times(0.8); length < g.Lag && edge > e.Searched && slower > max(e.Low, q.Sending).Times(1.5); slower = slower.Times(0.8) {
-		if longer := p.bearable(slower, q, g); longer > 2*g.Lag {
-			rate, length = slower, longer
+	// Only a long cluster empties a bucket. Where short ones have settled nothing, a slower one may be borne for longer.
+	if p.spent > enough && edge > e.Searched {
+		for slower := rate.Times(0.8); length < g.Lag && slower > max(e.Low, q.Sending).Times(1.5); slower = slower.Times(0.8) {
+			if longer := p.bearable(slower, q, g); longer > 2*g.Lag {
+				rate, length = slower, longer
+			}
 		}
 	}
 	if length == 0 || q.Spare < usualQueue/2 {
