@@ -18,12 +18,12 @@ type Forecast interface {
 
 const (
 	// A cluster should queue no more than usualQueue, and has that risk of queueing over mostQueue.
-	usualQueue, risk, mostQueue = 80 * time.Millisecond, 0.02, 160 * time.Millisecond
+	usualQueue, risk, mostQueue = 80 * time.Millisecond, 0.06, 160 * time.Millisecond
 	// steep is the fastest cluster, in edges. A slower one spends more padding to empty the same bucket.
-	steep = 1.7
+	steep = 2.1
 	// Padding is paid for from savings, in seconds at the edge's rate, to which each second adds
 	// allowance. Once they are spent, no question is asked until there is enough for an answer.
-	savings, allowance, enough = 3.0, 0.035, 0.6
+	savings, allowance, enough = 4.5, 0.03, 0.6
 )
 
 // Planner sends the longest cluster that the worst likely link can bear, and
@@ -51,7 +51,7 @@ func (p *Planner) Advance(now units.Instant, q Question, e *capacity.Estimate, g
 	if c := &p.cluster; c.ID != 0 {
 		switch {
 		case c.ID != p.own:
-		case edge == 0 || e.Low.Times(1.05) > c.Rate:
+		case edge == 0 || edge > c.Rate:
 			p.Stop(now)
 		case p.heard != 0 && now < c.Until:
 			p.lengthen(p.heard.Sub(p.began)+p.bearable(c.Rate, q, g), 0)
@@ -59,7 +59,10 @@ func (p *Planner) Advance(now units.Instant, q Question, e *capacity.Estimate, g
 		if !p.done && now.Sub(c.Until) < unheard {
 			return *c
 		}
-		p.spent += 0.02 + float64(c.Rate-q.Sending)/float64(max(edge, c.Rate/2))*c.Rate.TimeFor(p.sent).Seconds()
+		cost := 0.02 + float64(c.Rate-q.Sending)/float64(max(edge, c.Rate/2))*c.Rate.TimeFor(p.sent).Seconds()
+		if p.spent += cost; e.Wandering {
+			p.spent += 2 * cost // the answer is worth less
+		}
 		*c, p.ended = Cluster{}, now
 	}
 	limit := savings
@@ -83,18 +86,10 @@ func (p *Planner) Advance(now units.Instant, q Question, e *capacity.Estimate, g
 	edge = q.Edge.From
 	rate := edge.Times(steep)
 	if !e.Policed && !e.Elastic {
-		rate = min(rate, max(min(e.High, median.Times(1.2)).Times(1.02), q.Edge.To.Times(1.1)))
+		rate = min(rate, max(min(e.High, median).Times(1.02), q.Edge.To.Times(1.1)))
 	}
 	rate = max(rate, q.Sending.Times(1.1))
 	length := p.bearable(rate, q, g)
-	// Only a long cluster empties a bucket. Where short ones have settled nothing, a slower one may be borne for longer.
-	if p.spent > enough && edge > e.Searched {
-		for slower := rate.Times(0.8); length < g.Lag && slower > max(e.Low, q.Sending).Times(1.5); slower = slower.Times(0.8) {
-			if longer := p.bearable(slower, q, g); longer > 2*g.Lag {
-				rate, length = slower, longer
-			}
-		}
-	}
 	if length == 0 || q.Spare < usualQueue/2 {
 		return Cluster{}
 	}

@@ -80,11 +80,13 @@ func (g *grid) age(elapsed float64, surprised bool, carried, delay float64, l *b
 		return
 	}
 	var link [cells + elasticCells]float64 // the weight of each rate of the link itself
-	var of [kinds]float64
+	var of [kinds]float64                  // a kind that has shown itself is likely to stay
 	for k := range kinds {
 		for cell, h := range g.each(k) {
 			link[linkCell(k, cell)] += h.weight
-			of[k] += h.weight
+			if !h.hasBucket() || h.emptied > 0.5 {
+				of[k] += h.weight
+			}
 		}
 	}
 	for k := range kinds {
