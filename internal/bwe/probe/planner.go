@@ -18,7 +18,7 @@ type Forecast interface {
 
 const (
 	// A cluster should queue no more than usualQueue, and has that risk of queueing over mostQueue.
-	usualQueue, risk, mostQueue = 80 * time.Millisecond, 0.06, 160 * time.Millisecond
+	usualQueue, risk, mostQueue = 80 * time.Millisecond, 0.02, 160 * time.Millisecond
 	// steep is the fastest cluster, in edges. A slower one spends more padding to empty the same bucket.
 	steep = 2.1
 	// Padding is paid for from savings, in seconds at the edge's rate, to which each second adds
@@ -108,5 +108,7 @@ func (p *Planner) lengthen(to, wait time.Duration) {
 
 func (p *Planner) bearable(rate units.Bitrate, q Question, g *path.Gauge) time.Duration {
 	usual := min(20*time.Millisecond+8*g.Noise, usualQueue, q.Spare/2)
+	// Every cluster that has settled nothing is a reason to dare more, up to three times the risk.
+	risk := risk * (1 + 2*min(p.spent, 1))
 	return min(p.Forecast.Bears(rate, usual, 0.5), p.Forecast.Bears(rate, min(mostQueue, q.Spare*2/3), risk))
 }

@@ -62,8 +62,8 @@ func (l *baseline) take(g *group) observation {
 	o.idle, o.slow = density(o.over, o.variance+min(unsure, square(l.perBit*bits))), l.perBit*l.product*l.fitted > 25*o.variance
 	o.serialized = o.seen - max(o.over, 0)
 	reach := 3*l.noise + 0.002 + 0.1/l.frames
-	switch o.queued = g.timed && o.over > reach; {
-	case o.queued:
+	switch o.queued = g.timed && o.over > min(reach, 3*math.Sqrt(o.variance)+resolution); {
+	case g.timed && o.over > reach:
 		l.delay += reach / (8 * memory) // the route may have grown longer
 	case g.timed:
 		l.fitted = min(l.fitted+1, memory)

@@ -64,7 +64,7 @@ func TestItFindsWhichSideOfAnEdgeALinkIsOn(t *testing.T) {
 
 func TestALinkThatShowsItsOwnRateIsNotSearchedLongForABucket(t *testing.T) {
 	each(t, netem.Lane{Capacity: 6 * units.Mbps}, base, func(r *rig) bool {
-		return r.proves(capacity.Edge{From: 4230 * kbps, To: 4310 * kbps}, 2*second) && r.padding < 400_000
+		return r.proves(capacity.Edge{From: 4230 * kbps, To: 4310 * kbps}, 2*second) && r.padding < 500_000
 	})
 }
 

@@ -85,6 +85,7 @@ func (h *hypothesis) police(lossy bool, chance, deepest float64) float64 {
 	h.emptied = (h.emptied*known + (1-h.emptied)*(unknown-holds)) / likelihood
 	if measured {
 		h.correct(-h.queue, variance)
+		h.depth = max(h.depth, 0.8*deepest*h.perBit) // it may have been low when the hypothesis was raised
 		return likelihood
 	}
 	if lossy && h.queue > 0 {
