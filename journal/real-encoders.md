@@ -98,3 +98,20 @@ So they count, and a still Chromium camera cannot score 100%.
 
 **Not modelled.** Layers jump independently, so only changes of scene strike all at once. Encoding takes `encode_delay`, whatever the frame. Chromium does not lower its rates on a thin uplink, or
 send H.264. At another frame rate the same sizes, in mean frames, come at that rate. No hardware encoder was recorded.
+
+## Chromium's overshoot is no new rate
+
+We had put Chromium's steps down at rest to an overloaded link. The link was fine: the *meter* was wrong. Three outsize frames in a row meant a new rate, so for a moment
+a layer of 1.2 Mbps was said to need 6. Its viewers stepped down, which asked for a base keyframe, after which Chromium skipped frames there.
+
+| `survey cameras/chromium-still`, seeds 1-40 | broken | good picture | worst 1% |
+|---|--:|--:|--:|
+| before | 12 | 97.95% | 91.6% |
+| such frames count as usual ones toward the last 2 s, but in full toward the mean | 21 | 69.0% | 10.2% |
+| they do not count at all | 7 | 94.9% | 27.1% |
+| **they count as they are paid back** (`media/overshoot.go`) | 7 | 98.45% | 96.5% |
+
+The first try left the mean too high, probably because the skips that pay for them were taken for frames lost on the way. The second left it too low, and viewers took a forbidden layer. Every byte must count once.
+On seeds 101-160, 13 cases broke before and 8 after, the worst 1% went from 84.7% to 97.1%, and layer changes from 0.65 a minute to 0.34. What is left is mostly freezes of 210 to 240 ms on the base layer, around a keyframe.
+
+**Stock x264 at rest is not mended** (`cameras/changing-scene`: 15 of 60, before and after). A keyframe of 11 frames takes 290 ms on a link that just fits its layer. Either it is late, or the layer is withheld.

@@ -128,3 +128,38 @@ The scenario does not hold every promise. Bursts of three at 1% want 40% of pari
 `bursty` is frozen 0.9% of the time, and such a link about 4%. A link of 450 kbps with 2% loss is frozen 5 to 6%. Under about 410 kbps there is no room for
 parity at all, and a long path with 1% loss is frozen for a fifth of the time, or far more behind a short queue with jitter. From about 90 ms one way, a loss in
 the handshake makes a join take over 2 s. Behind a policer of under 600 kbps a probe can empty the bucket.
+
+## Bursts at 200 ms, fades, and CoDel on a thin link
+
+On `field.yaml`'s 5 Mbps with 2% loss in threes and a round trip of 200 ms, the top layer was frozen 1.3% of the time. The plan wanted 44% of parity and had room for 30%, or often 23%:
+a queue's rate was read without the packets that had crossed it and then been lost. And a window of 48 packets is 3.6 frames, where a frame has 5 to spare.
+
+Two other kinds of link misled the count of chance losses. A fade of 27 ms takes over 12 packets of the top layer, which counted as an outage, so it got no parity at all.
+On 350 to 400 kbps, CoDel's drops counted as chance, since the queue's own movement passes for noise and so widens the margin. The parity that followed kept the queue up: one viewer was frozen a third of the time.
+A loss now counts only if the packet *before* it waited within 25 ms of the lower quartile.
+
+Share of the time frozen, for Go viewers in `sim`. Each row adds to the one above:
+
+| | that link, seeds 1-16 | `links/thin`, 1-40 | `links/far-lossy`, 1-40 | `long-lossy.yaml`, 1-4 |
+|---|--:|--:|--:|--:|
+| before | 1.32% | 0.77% | 0.31% | 0.27% |
+| lost packets count toward the link's rate, and CoDel's drops are not chance | 1.02% | 0.38% | 0.30% | 0.26% |
+| a window of 96 | 0.68% | 0.33% | 0.28% | 0.28% |
+| runs of up to 40, and a tenth of losses taken to be noticed too late for their one repair | 0.61% | 0.33% | 0.22% | 0.26% |
+
+So the window of 96, which gained nothing above, does gain here. The weights still repeat after 64 packets, so the format is the same: an older decoder ignores the wider windows, and rebuilds nothing wrong.
+*Planning* for the wider window sent less parity, and broke two pinned scenarios beside TCP. The plan still counts on 48, and that is what ships. On seeds that we had not worked on:
+
+| | before | after |
+|---|--:|--:|
+| that link, seeds 101-116 | 1.40% | 0.82% |
+| 1% loss at 150 ms | 0.002% | 0.002% |
+| `links/thin`, 101-130 | 0.19% | 0.10% |
+| `links/far-lossy`, 101-130 | 0.34% | 0.27% |
+| `long-lossy.yaml`, 101-108 | 0.23% | 0.24% |
+
+The number of cases that break a promise hardly moved (12 to 11, and 5 to 7, of 30): one freeze breaks a lossless link, and slow joins break far ones. Single viewers of the first row are still over 1%.
+A report sent with each NACK gained nothing (1.04% against 1.02%), nor did letting parity keep all its room for the first quarter of a frame's spare time (0.64% against 0.61%).
+
+**Lost reports.** A viewer who reports ten times a second, on a way back that loses 5%, froze on an empty link: after 280 ms of silence the feed took the link for stalled, and held its video.
+Where a report has lately been lost, it now waits longer by the gap that that one left (`feed/silence.go`).
