@@ -50,8 +50,6 @@ type Estimate struct {
 	Policed bool
 	// Shallow says that its queue holds only a packet or two, so it drops any burst.
 	Shallow bool
-	// Wandering says that the rate keeps changing, as a radio's does, so no measure of it lasts.
-	Wandering bool
 	// Elastic says that traffic which gives way, such as TCP, keeps the link full.
 	Elastic bool
 }

@@ -59,10 +59,7 @@ func (p *Planner) Advance(now units.Instant, q Question, e *capacity.Estimate, g
 		if !p.done && now.Sub(c.Until) < unheard {
 			return *c
 		}
-		cost := 0.02 + float64(c.Rate-q.Sending)/float64(max(edge, c.Rate/2))*c.Rate.TimeFor(p.sent).Seconds()
-		if p.spent += cost; e.Wandering {
-			p.spent += 2 * cost // the answer is worth less
-		}
+		p.spent += 0.02 + float64(c.Rate-q.Sending)/float64(max(edge, c.Rate/2))*c.Rate.TimeFor(p.sent).Seconds()
 		*c, p.ended = Cluster{}, now
 	}
 	limit := savings

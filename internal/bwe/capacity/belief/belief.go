@@ -36,8 +36,6 @@ type Belief struct {
 	grouper  grouper
 	baseline baseline
 	alert    int     // frames to go
-	shaken   int     // and until the weights have settled, after a queue that was not foreseen
-	wandered float64 // the recent probability of a radio
 	sending  float64 // bits a second, of late
 	delay    float64 // of the last group
 	peak     float64 // the highest of late
@@ -87,10 +85,7 @@ func (b *Belief) look(g *group, gauge *path.Gauge) {
 	}
 	b.alert, b.delay, b.baseline.shifted = max(b.alert-1, 0), g.delay, 0
 	b.sending, b.peak = b.sending+rise, max(g.delay, b.peak*(1-peakFades*g.elapsed))
-	if b.shaken = max(b.shaken-1, 0); surprised && o.queued {
-		b.shaken = alertFrames
-	}
-	b.conclude(g.elapsed)
+	b.conclude()
 	b.grouper.restart()
 }
 

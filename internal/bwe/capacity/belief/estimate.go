@@ -16,8 +16,6 @@ const (
 	policerWeight, lowBesideTCP = 50, 0.03
 	// A radio's bounds are drawn in: no padding would make them sure, or keep them so.
 	onRadio = 0.27
-	// wanderMemory is for how many seconds a radio is taken for one, between its fades.
-	wanderMemory = 20
 	// furthest is how many times our rate can be vouched for beside TCP, whose own packets hide the effect of small frames.
 	furthest = 6
 	// unpoliced is the probability of a policer under which a probe takes no care for one.
@@ -68,23 +66,18 @@ func (g *grid) summarize(s *summary) {
 }
 
 // conclude works out the Estimate.
-func (b *Belief) conclude(elapsed float64) {
+func (b *Belief) conclude() {
 	var s summary
 	b.grid.summarize(&s)
-	b.wandered += (s.of[radio] - b.wandered) * elapsed / (wanderMemory + elapsed)
 	risk := max(low/(1+policerWeight*s.hidden), low/4) + lowBesideTCP*s.of[elastic] + onRadio*s.of[radio]
 	e := capacity.Estimate{
 		Low: s.quantile(risk), Likely: s.quantile(likely), High: s.quantile(high - onRadio*s.of[radio]),
 		Policed: s.of[policed] > 0.5, Elastic: s.of[elastic] > 0.5, Bucket: units.Bytes(b.deepest / 8),
-		Wandering: b.wandered > 0.1,
 		// Once packets are spaced out, nothing shows it any more.
 		Shallow: s.shallow > 0.9 || b.estimate.Shallow && b.deepest < 2*shallowest*packetBits,
 	}
 	if e.Limited = s.quantile(2*likely) < e.Likely.Times(step*step); !e.Limited {
 		e.Likely = max(e.Low, s.quantile(likely/4))
-	}
-	if b.shaken > 0 {
-		e.Low = min(e.Low, b.estimate.Low)
 	}
 	if e.Elastic {
 		e.Low = min(e.Low, units.Bitrate(furthest*b.sending))
