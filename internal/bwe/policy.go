@@ -159,6 +159,8 @@ func (p *Policy) pace(v *old.View, d *old.Decision) {
 	e, rung := &p.estimate, v.Ladder[max(d.Layer, p.selector.Layer())]
 	wire := selector.Wire(rung)
 	switch d.Tight, d.Even = e.Limited, e.Shallow; {
+	case p.share.Rate != 0 && p.share.Rate < wire.Times(1.5):
+		d.Pace, d.Tight, d.Shared = wire.Times(1.5), true, true // the neighbours on the same camera have their keyframes at the same time
 	case e.Elastic:
 		d.Pace, d.Tight, d.Shared = wire.Times(1.5), true, true // a queue that is nearly full drops bursts
 	case e.Shallow:

@@ -78,8 +78,10 @@ func (c *company) askedTogether(now units.Instant, repeated bool) {
 func (c *company) askedAlone(now units.Instant, r Reading, level units.Bitrate) {
 	if r.Level > level.Times(apart) {
 		c.add(3)
-	} else if c.add(-2); !c.known() && r.Full {
-		c.acquit(now)
+	} else if r.Full && near(r.Level, level) { // anything lower was somebody else's doing
+		if c.add(-3); !c.known() {
+			c.acquit(now)
+		}
 	}
 }
 

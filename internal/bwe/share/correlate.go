@@ -15,6 +15,8 @@ const (
 	leastMove, leastMoves = 0.008, 8 // seconds
 	// Two are of one queue if their difference has under this share of their variance.
 	mostUnexplained = 0.06
+	// And if its deviation is no more than sampling explains.
+	mostApart = 0.008 // seconds
 	// Each is compared with so many others at most.
 	mostCompared = 24
 	// reported is how long a bin's packets may take to be heard of.
@@ -68,7 +70,7 @@ func (s *series) matches(t *series) bool {
 			n, x, xx, d, dd = n+1, x+mean, xx+mean*mean, d+difference, dd+difference*difference
 		}
 	}
-	return 2*int(n) > len(s) && dd-d*d/n < mostUnexplained*(xx-x*x/n)
+	return 2*int(n) > len(s) && dd-d*d/n < min(mostUnexplained*(xx-x*x/n), n*mostApart*mostApart)
 }
 
 // Correlate finds, among one relay's members, those whose delays move together (RFC 8382).
@@ -85,9 +87,10 @@ func Correlate(now units.Instant, members []*Member) {
 	}
 	for i, m := range lively {
 		for j := i + 1; j < min(len(lively), i+mostCompared); j++ {
-			if histories[i].matches(&histories[j]) {
+			// Two who are sent the very same frames would raise the same queue on like links of their own.
+			if n := lively[j]; m.needs[m.layer].Wire != n.needs[n.layer].Wire && histories[i].matches(&histories[j]) {
 				m.meet(now, histories[i][0])
-				lively[j].meet(now, histories[j][0])
+				n.meet(now, histories[j][0])
 			}
 		}
 	}

@@ -33,6 +33,8 @@ type Share struct {
 	// have Layer, which needs no probe of its own, and nothing higher.
 	Crowded bool
 	Layer   media.Layer
+	// Rate is its share then, if the link has been found to end.
+	Rate units.Bitrate
 	// Vouched says that the layer has lately fitted while everybody padded.
 	Vouched bool
 	// Listening says that the viewer must send no probe of its own, and Pad what it sends instead.
@@ -122,6 +124,9 @@ func (m *Member) Advance(now units.Instant, in *Input, random *rand.Rand) Share 
 	}
 
 	share := Share{Crowded: m.company.known(), Layer: m.seat.allowed(now, m.fair), Vouched: now < m.vouched, Next: units.Never}
+	if least, _ := m.policer.bounds(); share.Crowded && m.filled {
+		share.Rate = max(m.level.rate.Times(least), m.needs[m.layer].Wire)
+	}
 	if s.open {
 		share.Listening = m.company.suspected() && now >= s.from || now >= s.pads.Add(-lead)
 		share.Pad, share.Next = s.pad(now, random)

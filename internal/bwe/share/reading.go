@@ -26,7 +26,7 @@ type Reading struct {
 	// Level is the rate at which the link was Full, or else one at which it was not yet.
 	Level units.Bitrate
 	Full  bool
-	// Standing says that it had a queue before the ramp began, and so no level can be told.
+	// Standing says that it had a queue, or was dropping packets, before the ramp began, and so no level can be told.
 	Standing bool
 	// Passed is the share of that rate which got through, if the link then dropped the rest.
 	// A policer does, but only once its bucket is empty, which is well past its own rate.
@@ -34,7 +34,10 @@ type Reading struct {
 }
 
 // point is the mean delay of the packets of one step, in seconds from the ramp's beginning.
-type point struct{ at, delay float64 }
+type point struct {
+	at, delay float64
+	sent      units.Bytes // in the ramp so far
+}
 
 // trace follows a viewer's delay through one ramp, and finds where it began to grow.
 type trace struct {
@@ -62,6 +65,7 @@ func (t *trace) add(s *path.Sample, video units.Bitrate, g *path.Gauge) {
 		t.close(g)
 		t.opened = s.At
 	}
+	t.sum.sent += units.Bytes(s.Size)
 	switch {
 	case s.Doubtful:
 	case s.Lost:
@@ -93,8 +97,8 @@ func (t *trace) close(g *path.Gauge) {
 	if t.count == 0 {
 		return
 	}
-	t.points[t.n%steps] = point{t.sum.at / t.count, t.sum.delay / t.count}
-	t.n, t.sum, t.count = t.n+1, point{}, 0
+	t.points[t.n%steps] = point{t.sum.at / t.count, t.sum.delay / t.count, t.sum.sent}
+	t.n, t.sum, t.count = t.n+1, point{sent: t.sum.sent}, 0
 	floor := t.floor()
 	if t.n > 5 && t.risen == 0 && t.standing(g) {
 		t.risen = t.last
@@ -119,6 +123,13 @@ func (t *trace) floor() float64 {
 // standing reports whether the queue has never been near empty. One that is full is flat too.
 func (t *trace) standing(g *path.Gauge) bool {
 	return t.floor() > (2*filled + deviations*g.Noise).Seconds()
+}
+
+// burst reports whether the viewer's own video has just been well above its rate, as a keyframe is.
+func (t *trace) burst(video units.Bitrate) bool {
+	const looked, well = 12, 1.12
+	from, to := t.back(min(looked, t.n-1)), t.back(0)
+	return to.sent-from.sent > video.In(time.Duration(well*(to.at-from.at)*float64(time.Second)))
 }
 
 // complete reports whether a rise has been followed for as long as it means anything.

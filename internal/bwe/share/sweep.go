@@ -54,14 +54,17 @@ func (s *sweep) observe(p *path.Sample, g *path.Gauge) {
 	if s.add(p, s.video, g); !s.complete() {
 		return
 	}
-	if s.conclude(g); p.At < s.pads && !s.reading.Full && !s.reading.Standing {
+	if s.conclude(g); p.At < s.pads && !s.reading.Standing && (!s.reading.Full || s.burst(s.video)) {
 		s.trace, s.open = trace{ramp: s.ramp}, true // a keyframe, or other traffic
 	}
 }
 
 func (s *sweep) conclude(g *path.Gauge) {
-	if s.reading, s.open = s.read(g), false; !s.reading.Full && s.last < s.pads {
+	switch s.reading, s.open = s.read(g), false; {
+	case !s.reading.Full && s.last < s.pads:
 		s.reading.Level = min(s.reading.Level, s.video) // it has only watched
+	case s.reading.Passed != 0 && s.drops.since < s.pads:
+		s.reading = Reading{Standing: true} // the video alone is too much
 	}
 }
 

@@ -34,9 +34,10 @@ func (m *Member) weigh(now units.Instant, in *Input, random *rand.Rand) {
 
 	sent, partial := r.Level, m.beat.number%2 != 0 && !m.seat.shared
 	if r.Level = sent.Times(1 / m.doing.weight); partial && m.last.Full && r.Level > max(m.last.Level, m.level.rate).Times(alike) {
-		return // only some were in doubt, and they had the link to themselves
+		m.level.odd = r.Level // perhaps only some were in doubt, and had the link to themselves
+		return
 	}
-	repeated := r.Full && m.last.Full && near(r.Level, m.last.Level)
+	repeated := r.Full && m.last.Full && (near(r.Level, m.last.Level) || near(r.Level, m.level.odd))
 	m.last, m.last.Reading, m.last.fitted = m.doing, r, sent >= m.edge(m.doing.extra)
 	switch {
 	case m.doing.weight < 1: // a witness reads for the group alone
