@@ -62,6 +62,7 @@ type Member struct {
 	level   level
 	policer policer
 	history history
+	pulses  pulses
 	company company
 	filled  bool          // some ramp has found the link full
 	vouched units.Instant // until when the layer is known to fit
@@ -96,6 +97,7 @@ func (m *Member) Observe(samples []path.Sample, g *path.Gauge) {
 		s := &samples[i]
 		m.sweep.observe(s, g)
 		m.history.add(s)
+		m.pulses.observe(s, g)
 		if s.Train >= firstID || s.At > filled && s.At.Sub(filled) < wake && s.Queue < wakeDepth && !s.Lost {
 			s.Train, s.Doubtful = 0, true
 		}
@@ -112,7 +114,7 @@ func (m *Member) Advance(now units.Instant, in *Input, random *rand.Rand) Share 
 	if s.open && now.Sub(s.until) > unheard {
 		s.conclude(in.Gauge)
 	}
-	if most := m.seat.most; most != 0 && m.next == m.fair && m.fair > m.within(most) && !m.fits(most) {
+	if most := m.seat.most; most != 0 && !m.pulses.known(now) && m.next == m.fair && m.fair > m.within(most) && !m.fits(most) {
 		m.move(now, m.within(most), random) // the group's sums need no patience
 	}
 	if m.pending && !s.open {
@@ -131,6 +133,10 @@ func (m *Member) Advance(now units.Instant, in *Input, random *rand.Rand) Share 
 		share.Listening = m.company.suspected() && now >= s.from || now >= s.pads.Add(-lead)
 		share.Pad, share.Next = s.pad(now, random)
 	}
+	if share.Crowded && share.Pad.ID == 0 && (in.Gauge.Standing > filled || in.Gauge.Tide.Running || m.pulses.known(now)) {
+		pad, next := m.pulses.pad(now, m.beat, m.needs[m.layer].Wire)
+		share.Pad, share.Next = pad, min(share.Next, next)
+	}
 	return share
 }
 
@@ -139,6 +145,9 @@ func (m *Member) follow(now units.Instant, in *Input) {
 	switch {
 	case in.Layer < min(m.layer, m.seat.allowed(now, m.fair), in.Cap) && in.Needs[m.layer].Live: // GCC has taken a layer away
 		m.seat.yield(now)
+		if now.Sub(m.pulses.climbed) < pulsesLast {
+			m.pulses.barredUntil = now.Add(barred)
+		}
 		if in.Layer < m.fair {
 			m.fair, m.next, m.level = in.Layer, in.Layer, level{}
 		}

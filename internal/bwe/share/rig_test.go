@@ -31,6 +31,8 @@ type link struct {
 	rate, cross units.Bitrate
 	bucket      time.Duration
 	polices     bool
+	download    bool // cross is whatever keeps a queue, and follows the video 100 ms late
+	past        []units.Bitrate
 
 	backlog time.Duration // below zero, tokens
 	offered units.Bitrate
@@ -38,6 +40,10 @@ type link struct {
 }
 
 func (l *link) serve() {
+	if l.past = append(l.past, l.offered); l.download && len(l.past) > 20 {
+		wanted := 50*time.Millisecond + time.Duration(len(l.past)%1000)*tick/150
+		l.cross = max(l.rate-l.past[len(l.past)-20]+l.rate.Times((wanted-l.backlog).Seconds()*3), 0)
+	}
 	l.backlog = max(l.backlog+l.rate.TimeFor((l.offered+l.cross).In(tick))-tick, -l.bucket)
 	limit := 300 * time.Millisecond
 	if l.polices {
@@ -166,7 +172,7 @@ func (w *world) send(v *viewer) {
 
 func (w *world) decide(v *viewer) {
 	heard := max(len(v.sent)-int(reportLag/tick), 0)
-	v.gauge.Reported = w.now
+	v.gauge.Reported, v.gauge.Tide.Running = w.now, v.link.download
 	v.Observe(v.sent[:heard], &v.gauge)
 	v.sent = slices.Delete(v.sent, 0, heard)
 	own := v.link.rate

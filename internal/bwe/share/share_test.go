@@ -204,3 +204,13 @@ func TestANewcomerWithNoAddressInCommonIsMadeRoomFor(t *testing.T) {
 		t.Errorf("2.35Mbps each is the middle layer, but they are on %v", layers(viewers))
 	}
 }
+
+func TestPulsesFindTheShareOfALinkThatTCPKeepsFull(t *testing.T) {
+	for each, want := range map[units.Bitrate]media.Layer{1100 * units.Kbps: media.Base, 2500 * units.Kbps: middle} {
+		w := newWorld().address(0)
+		viewers := w.join(20, &link{rate: 20 * each, download: true})
+		if w.run(40 * time.Second); layers(viewers)[want] != 20 {
+			t.Errorf("%v each is layer %d, but they are on %v", each, want, layers(viewers))
+		}
+	}
+}

@@ -37,7 +37,7 @@ func (s *sweep) begin(r ramp, video, from, pads, until units.Bitrate, queue time
 	s.renumber()
 }
 
-func (s *sweep) renumber() { s.id, s.padded = max(s.id+1, firstID), false }
+func (s *sweep) renumber() { s.id, s.padded = firstID+(s.id+1)%(pulseID-firstID), false }
 
 // observe takes the fate of one packet.
 func (s *sweep) observe(p *path.Sample, g *path.Gauge) {

@@ -69,7 +69,7 @@ func (m *Member) weigh(now units.Instant, in *Input, random *rand.Rand) {
 // lookForCompany takes the last reading as a sign for or against there being neighbours.
 func (m *Member) lookForCompany(now units.Instant, repeated, partial bool) {
 	c, r, video := &m.company, &m.last.Reading, m.sweep.video
-	if !c.known() || !r.Standing && !partial {
+	if !c.known() || !r.Standing && !partial && !m.pulses.known(now) {
 		c.askedTogether(now, repeated)
 	}
 	switch {
@@ -105,6 +105,16 @@ func (m *Member) crampedBy(shortfall float64, now units.Instant, random *rand.Ra
 
 // choose moves the fair layer to where the level has it.
 func (m *Member) choose(now units.Instant, g *path.Gauge, random *rand.Rand) {
+	if m.pulses.known(now) {
+		const rough = 1.4
+		if l := m.within(m.pulses.share); l > m.fair && now >= m.pulses.barredUntil {
+			m.pulses.climbed = now
+			m.move(now, m.needs.Above(m.fair), random)
+		} else if l < m.fair && !m.fits(m.pulses.share.Times(rough)) {
+			m.move(now, l, random)
+		}
+		return
+	}
 	least, most := m.policer.bounds()
 	low, high := m.level.rate.Times(least), m.level.rate.Times(most)
 	// One reading will do for a first climb. Later it may be of a ramp that others had left.
