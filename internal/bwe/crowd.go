@@ -26,7 +26,7 @@ func (p *Policy) takeShare(now units.Instant, v *old.View, in *selector.Input) {
 	if !p.share.Crowded {
 		return
 	}
-	if in.Cap = min(in.Cap, p.share.Layer); !p.Congested() {
+	if in.Cap = min(in.Cap, p.share.Layer); !p.Congested() && !p.share.Doubted {
 		in.Target = max(in.Target, p.needs[p.needs.Highest(p.share.Layer)].Climb.To)
 	}
 	p.target = in.Target

@@ -123,7 +123,7 @@ func (p *Policy) probe(now units.Instant, v *old.View, in *selector.Input) probe
 		return p.prober.Sip(now, need.Wire.Times(1.1))
 	}
 	var bands [media.MaxLayers]selector.Band
-	if p.share.Listening || p.share.Crowded {
+	if p.share.Listening || p.share.Crowded && !p.share.Doubted {
 		return cmp.Or(p.Probe(now, v.Gauge, need.Wire, v.Spare), p.share.Pad)
 	}
 	// A download leaves no room to look for, but a layer that all but fills the link can pass for one.
@@ -142,7 +142,7 @@ func (p *Policy) probe(now units.Instant, v *old.View, in *selector.Input) probe
 	if p.began = cmp.Or(p.began, now); now.Sub(p.stalled) < stallMemory && now.Sub(p.began) > foundAfter && p.estimate.Limited && p.estimate.Likely < 2*need.Wire && p.target >= need.Stay.To {
 		spare = 0
 	}
-	return p.Probe(now, v.Gauge, need.Wire, spare, bands[:]...)
+	return cmp.Or(p.Probe(now, v.Gauge, need.Wire, spare, bands[:]...), p.share.Pad)
 }
 
 // tight reports whether a layer's keyframe has no time to wait behind a probe.

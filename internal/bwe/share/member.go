@@ -35,6 +35,9 @@ type Share struct {
 	Layer   media.Layer
 	// Rate is its share then, if the link has been found to end.
 	Rate units.Bitrate
+	// Doubted says that ramps have found the layer too high, and that may be the viewer's own link.
+	// Its own probes and estimate then have their say too.
+	Doubted bool
 	// Vouched says that the layer has lately fitted while everybody padded.
 	Vouched bool
 	// Listening says that the viewer must send no probe of its own, and Pad what it sends instead.
@@ -129,8 +132,9 @@ func (m *Member) Advance(now units.Instant, in *Input, random *rand.Rand) Share 
 	if least, _ := m.policer.bounds(); share.Crowded && m.filled {
 		share.Rate = max(m.level.rate.Times(least), m.needs[m.layer].Wire)
 	}
+	share.Doubted = m.short > 0 && m.fair > media.Base && m.company.signs < presumed-1
 	if s.open {
-		share.Listening = m.company.suspected() && now >= s.from || now >= s.pads.Add(-lead)
+		share.Listening = m.company.suspected() && !share.Doubted && now >= s.from || now >= s.pads.Add(-lead)
 		share.Pad, share.Next = s.pad(now, random)
 	}
 	if share.Crowded && share.Pad.ID == 0 && (in.Gauge.Standing > filled || in.Gauge.Tide.Running || m.pulses.known(now)) {

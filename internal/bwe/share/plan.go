@@ -46,7 +46,7 @@ func (m *Member) plan(now units.Instant, r ramp, in *Input) {
 		pads = 2 * until
 	case !m.company.suspected():
 		until = m.needs[m.layer].Stay.From.Times(1 / selector.Share)
-		pads, queue = max(video, until.Times(1/agreement)), queue-shallow+telling+time.Millisecond
+		pads, queue = max(video, until.Times(1/apart)), queue-shallow+telling+time.Millisecond
 	case s.headroom != 0 && (!s.policed || r.number%redrain != 0):
 		until = min(until, m.fairEdge().Times(max(s.headroom, 1)))
 	case s.policed || m.policer.found() || m.level.full || m.fair < m.needs.Highest(m.cap):

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// agreement is the factor within which the members of one queue read a ramp.
-	agreement = 1.05
+	// leeway is how far a member's reading may overrule the group's sums. It is within the layers' hysteresis.
+	leeway = 1.015
 	// stagger spreads the changes of layer that one ramp brings about.
 	stagger = time.Second
 )
@@ -122,12 +122,12 @@ func (m *Member) choose(now units.Instant, g *path.Gauge, random *rand.Rand) {
 	switch s := &m.seat; {
 	case s.most == 0:
 	case s.policed:
-		low, rises = s.least, true
+		low, high, rises = s.least, s.most, true
 	default:
 		if s.holders { // they depress the reading, and will make way
 			low = low.Times(alike)
 		}
-		low, rises = min(low, s.least.Times(agreement)), m.last.Level != 0
+		low, rises = min(low, s.least.Times(leeway)), m.last.Level != 0
 	}
 	overfull := m.last.Standing && !g.Tide.Running
 	// Those on higher layers depress the reading, so they are given time to go first.
