@@ -43,6 +43,9 @@ type company struct {
 func (c *company) known() bool     { return c.signs >= known }
 func (c *company) suspected() bool { return c.known() || c.tries > 0 }
 
+// likely reports whether it rests on more than a reading that came twice.
+func (c *company) likely() bool { return c.signs > known }
+
 func (c *company) add(signs int8) { c.signs = min(max(c.signs+signs, 0), certain) }
 
 func (c *company) presume(signs int8) { c.signs = max(c.signs, signs) }

@@ -132,12 +132,12 @@ func (m *Member) Advance(now units.Instant, in *Input, random *rand.Rand) Share 
 	if least, _ := m.policer.bounds(); share.Crowded && m.filled {
 		share.Rate = max(m.level.rate.Times(least), m.needs[m.layer].Wire)
 	}
-	share.Doubted = m.short > 0 && m.fair > media.Base && m.company.signs < presumed-1
+	share.Doubted = m.short > 0 && m.fair > media.Base && !m.company.likely()
 	if s.open {
 		share.Listening = m.company.suspected() && !share.Doubted && now >= s.from || now >= s.pads.Add(-lead)
 		share.Pad, share.Next = s.pad(now, random)
 	}
-	if share.Crowded && share.Pad.ID == 0 && (in.Gauge.Standing > filled || in.Gauge.Tide.Running || m.pulses.known(now)) {
+	if m.company.likely() && share.Pad.ID == 0 && (in.Gauge.Standing > filled || in.Gauge.Tide.Running || m.pulses.known(now)) {
 		pad, next := m.pulses.pad(now, m.beat, m.needs[m.layer].Wire)
 		share.Pad, share.Next = pad, min(share.Next, next)
 	}

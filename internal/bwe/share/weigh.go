@@ -107,7 +107,7 @@ func (m *Member) crampedBy(shortfall float64, now units.Instant, random *rand.Ra
 func (m *Member) choose(now units.Instant, g *path.Gauge, random *rand.Rand) {
 	if m.pulses.known(now) {
 		const rough = 1.4
-		if l := m.within(m.pulses.share); l > m.fair && now >= m.pulses.barredUntil {
+		if l := m.within(m.pulses.share); l > m.fair && now >= m.pulses.barredUntil && (g.Tide.Running || m.last.Standing) {
 			m.pulses.climbed = now
 			m.move(now, m.needs.Above(m.fair), random)
 		} else if l < m.fair && !m.fits(m.pulses.share.Times(rough)) {
