@@ -30,6 +30,7 @@ const (
 	KindNeed
 	KindSupply
 	KindRelease
+	KindFiller // says nothing, and takes a TCP segment to do so
 )
 
 const (

@@ -44,6 +44,10 @@ type Proof struct {
 	// Refused, to a relay that is already sending, says that the picture froze and
 	// the viewer will not have it back on a layer above Layer.
 	Refused bool `json:"refused,omitempty"`
+	// On a WebSocket the viewer adds how many packets of video it has been getting a
+	// second, and this session's round trip, so that the relay can open TCP's window.
+	PacketRate int `json:"packet_rate,omitempty"`
+	RTTMs      int `json:"rtt_ms,omitempty"`
 }
 
 // Wish is what a viewer asks of its feed. It repeats it now and then, and to

@@ -180,6 +180,9 @@ func (f *Feed) Advance(now units.Instant) units.Instant {
 // Demand returns what the feed needs, as of the last Advance.
 func (f *Feed) Demand() Demand { return f.demand }
 
+// Begun reports whether it has sent any video.
+func (f *Feed) Begun() bool { return f.restart.last != 0 }
+
 // Epoch returns the viewer's epoch in force, which is Standby until activation.
 func (f *Feed) Epoch() control.Epoch { return f.lease.epoch }
 

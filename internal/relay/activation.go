@@ -22,7 +22,7 @@ const stalePing = time.Second
 type activation struct {
 	greetAt   units.Instant
 	greetings int // still to send
-	// kept is a Ping that came before startAt, when the viewer's last relay has stopped.
+	// kept is a Ping that came before startAt, when the viewer's last relay has stopped and TCP's window is open.
 	kept    control.Ping
 	startAt units.Instant
 }
@@ -68,7 +68,7 @@ func (w *watcher) ping(now, arrived units.Instant, body []byte) {
 // The time is used to fetch the camera.
 func (w *watcher) mustWait(now units.Instant, ping control.Ping) bool {
 	if w.startAt == 0 {
-		w.startAt = w.r.callIn(now, ping.Bond, ping.Wait)
+		w.startAt = max(w.r.callIn(now, ping.Bond, ping.Wait), w.warmup.opens)
 		w.camera.seek(now)
 	}
 	w.kept, w.kept.Sent = ping, 0 // by then it will have been answered

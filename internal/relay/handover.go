@@ -74,7 +74,7 @@ func (w *watcher) prepare(now units.Instant) {
 		w.setDemand(now, feed.Demand{Layers: upTo, Keyframe: h.Layer})
 		c.reviewIfUnsupplied(now)
 		echoed, _ := h.Echo.Instant(now)
-		if c.flowing(now) && c.live(now) && h.renewing && now.Sub(echoed)+renewal < h.lease() {
+		if c.flowing(now) && c.live(now) && h.renewing && now.Sub(echoed)+renewal < h.lease() && now >= w.warmup.opens {
 			w.r.send(w.id, control.KindHandover, h.Handover)
 		}
 	}

@@ -46,6 +46,9 @@ type bench struct {
 	mute          map[session.Address]bool
 	neighboursSay control.Why
 	replies       []func()
+
+	webSocket bool // carries the next session
+	fillers   int
 }
 
 func startBench(capacity int) *bench {
@@ -85,6 +88,8 @@ func (b *bench) Dial(relay session.Address, request session.Request) session.ID 
 
 func (b *bench) Send(id session.ID, head, _ []byte) {
 	switch kind, body, _ := control.Parse(head); {
+	case kind == control.KindFiller:
+		b.fillers++
 	case kind == control.KindPong:
 		b.pongs[id], _ = control.ParsePong(body)
 	case kind == control.KindPing && b.neighbourAt[id] != "" && !b.mute[b.neighbourAt[id]]:
@@ -119,7 +124,7 @@ func (b *bench) offer(request session.Request) (session.ID, session.Refusal) {
 	if refusal := b.Admit(b.now, id, request); refusal != nil {
 		return 0, *refusal
 	}
-	terms := session.Terms{Streams: []session.Stream{{SSRC: 1, RTX: 2}}, Extensions: session.Extensions{TransportSeq: 1}}
+	terms := session.Terms{Streams: []session.Stream{{SSRC: 1, RTX: 2}}, Extensions: session.Extensions{TransportSeq: 1}, WebSocket: b.webSocket}
 	terms.Formats[media.VP8] = session.Format{Media: 96, RTX: 97}
 	b.Opened(b.now, id, terms)
 	return id, session.Refusal{}

@@ -30,6 +30,7 @@ type watcher struct {
 	openedAt, heard units.Instant
 
 	activation
+	warmup warmup
 
 	seated  bool
 	primary session.Address // the relay that it stands by for
@@ -125,6 +126,9 @@ func (w *watcher) receive(now, arrived units.Instant, datagram []byte) {
 		w.feed.Receive(now, arrived, datagram)
 	case ok && kind == control.KindProof:
 		w.proof = append(w.proof[:0], datagram...)
+		if proof, err := control.ParseProof(body); err == nil && w.terms.WebSocket {
+			w.warmup.expect(now, proof)
+		}
 	}
 	w.r.agenda.Run(now, &w.Task)
 }
@@ -179,7 +183,7 @@ func (w *watcher) advance(now units.Instant) units.Instant {
 	if w.handover != nil {
 		next = min(next, w.advanceHandover(now))
 	}
-	return next
+	return min(next, w.warm(now))
 }
 
 func (w *watcher) tellLag() {

@@ -94,6 +94,8 @@ type Terms struct {
 	// Framing is what each packet costs on the wire beyond Overhead. Left uncounted,
 	// it would make every link seem a few per cent narrower than it is.
 	Framing units.Bytes
+	// WebSocket says that one carries the session.
+	WebSocket bool
 }
 
 // Format is one codec's payload types. Zero means not agreed. Parity (see

@@ -8,6 +8,6 @@ import "github.com/steadycast/steadycast/internal/media"
 func TunnelTerms() Terms {
 	terms := WebSocketTerms()
 	terms.Formats[media.VP8].Parity, terms.Formats[media.H264].Parity = 98, 104
-	terms.Framing = 0 // it depends on the tunnel
+	terms.WebSocket, terms.Framing = false, 0 // the framing depends on the tunnel
 	return terms
 }

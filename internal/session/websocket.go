@@ -20,5 +20,6 @@ func WebSocketTerms() Terms {
 		Streams:    []Stream{{SSRC: 1 << 30, RTX: 1<<30 + 1}},
 		Extensions: Extensions{TransportSeq: 3},
 		Framing:    webSocketOverhead - Overhead,
+		WebSocket:  true,
 	}
 }

@@ -36,7 +36,7 @@ func (v *Viewer) handOver(now units.Instant) units.Instant {
 		h.sendAt = now.Add(repeatEvery)
 		h.Echo, h.Layer = h.heir.Pong.Sent, max(v.stats.Layer, media.Base)
 		h.lease.echo(now, h.heir.Pong)
-		v.lines.Send(h.heir, control.KindProof, v.proof.message())
+		v.sendProof(h.heir)
 		v.lines.Send(h.heir, control.KindHandover, h.Handover)
 		if h.ready && h.heir.Fresh(now) {
 			v.lines.Send(l, control.KindHandover, h.Handover)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/failover"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/units"
 )
@@ -32,6 +33,24 @@ type proof struct {
 	thawed     units.Instant // when the last freeze ended
 	// foresent is when the standby was last sent the proof ahead of an activation.
 	foresent units.Instant
+	packets  packetRate
+}
+
+// packetRate is how many packets of video came in a second, while they came.
+type packetRate struct {
+	began   units.Instant
+	counted int
+	last    int // in the last second that video ran through
+}
+
+func (r *packetRate) count(now units.Instant) {
+	if since := now.Sub(r.began); since >= time.Second {
+		if since < time.Second+freeze {
+			r.last = r.counted
+		}
+		r.began, r.counted = now, 0
+	}
+	r.counted++
 }
 
 // allows reports whether a frame may be shown. A picture that has frozen, or moved
@@ -72,3 +91,12 @@ func (p *proof) delivered(now units.Instant, frame media.Frame, failedOver bool)
 }
 
 func (p *proof) message() control.Proof { return control.Proof{Layer: p.proven, Link: p.link} }
+
+// sendProof tells a relay that may have to take over what it must know.
+func (v *Viewer) sendProof(l *failover.Line) {
+	m := v.proof.message()
+	if l.Terms.WebSocket {
+		m.PacketRate, m.RTTMs = v.proof.packets.last, int(l.RTT()/time.Millisecond)
+	}
+	v.lines.Send(l, control.KindProof, m)
+}

@@ -65,7 +65,7 @@ func (v *Viewer) steer(now units.Instant) units.Instant {
 func (v *Viewer) sendProofAhead(now units.Instant) {
 	if standby := v.lines.Standby(); standby != nil && v.proof.foresent < v.videoAt && now.Sub(v.videoAt) >= 2*quiet {
 		v.proof.foresent = now
-		v.lines.Send(standby, control.KindProof, v.proof.message())
+		v.sendProof(standby)
 	}
 }
 
@@ -117,8 +117,8 @@ func (v *Viewer) repeatActivation(now units.Instant) units.Instant {
 		v.proofAt = now.Add(repeatEvery)
 		if v.proof.link != nil || v.proof.proven > 0 {
 			// Twice: if only the Ping arrived, the viewer would start from the base layer.
-			v.lines.Send(l, control.KindProof, v.proof.message())
-			v.lines.Send(l, control.KindProof, v.proof.message())
+			v.sendProof(l)
+			v.sendProof(l)
 		}
 		l.PingNow()
 	}

@@ -180,6 +180,7 @@ func (v *Viewer) Receive(now, arrived units.Instant, id session.ID, datagram []b
 		v.lease.extend(now)
 		if !wire.IsPadded(datagram) { // a relay goes on probing when it has no video
 			v.videoAt = now
+			v.proof.packets.count(now)
 		}
 	case kind == control.KindStatus:
 		if source, err := control.ParseSource(body); err == nil {

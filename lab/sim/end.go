@@ -149,7 +149,7 @@ func (e *end) terms() session.Terms {
 		t.Formats[media.VP8].Parity = 0
 	}
 	if e.socket != nil {
-		t.Framing = session.WebSocketTerms().Framing
+		t.WebSocket, t.Framing = true, session.WebSocketTerms().Framing
 	}
 	streams := map[session.Role]int{session.Watch: 1, session.Publish: e.request.Layers, session.Pull: media.MaxLayers}
 	for i := range uint32(streams[e.request.Role]) {
