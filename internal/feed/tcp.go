@@ -14,6 +14,8 @@ const (
 	// in the reports as a queue, as on any full link, and keeps the window in use, so
 	// that it grows. The rest waits in the feed, where late frames are dropped.
 	maxBacklog = 50 * time.Millisecond
+	// With more than probeBacklog waiting, a probe is measuring the window. Less is any burst's.
+	probeBacklog = 20 * time.Millisecond
 )
 
 // TCP is a shell that may carry a session over TCP, where the kernel goes on
@@ -48,6 +50,15 @@ func (f *Feed) windowOpens(now units.Instant) units.Instant {
 		return now.Add(max(excess/2, unsentRetry))
 	}
 	return now
+}
+
+// excuseProbe keeps a probe that waits for TCP's window from being held against the link.
+// After a loss the window fits only what is being sent, and grows while it is full. So the
+// probe is interrupted, as by a stall of the relay's own, and the next finds more room.
+func (f *Feed) excuseProbe(now units.Instant) {
+	if f.TCP != nil && f.TCP.Backlog(f.Session) > probeBacklog {
+		f.policy.Interrupt(now, now)
+	}
 }
 
 // tellExpiry passes each renewal of the lease on to the shell.

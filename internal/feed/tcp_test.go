@@ -1,11 +1,14 @@
 package feed_test
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/feed"
+	"github.com/steadycast/steadycast/internal/probe"
+	"github.com/steadycast/steadycast/internal/selector"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/internal/wire"
@@ -71,6 +74,31 @@ func TestOverTCPAViewersGuessAtALossIsNotRepaired(t *testing.T) {
 		r.run(10 * ms)
 		if repaired := r.Counts.Repair > 0; repaired != (shell == nil) {
 			t.Errorf("over TCP = %v, repaired = %v", shell != nil, repaired)
+		}
+	}
+}
+
+// probing is a policy that never stops probing, and notes whether it was interrupted.
+type probing struct {
+	obedient
+	interrupted bool
+}
+
+func (p *probing) Interrupt(_, _ units.Instant) { p.interrupted = true }
+
+func (p *probing) Decide(now units.Instant, _ *selector.View) selector.Decision {
+	train := probe.Order{ID: 1, Rate: 2000 * kbps, Packet: 1000, Until: now.Add(second)}
+	return selector.Decision{Layer: middle, Pace: 2000 * kbps, Train: train, Next: now.Add(10 * ms)}
+}
+
+func TestOverTCPAProbeThatWaitsForTheWindowIsInterrupted(t *testing.T) {
+	for backlog, want := range map[time.Duration]bool{10 * ms: false, 40 * ms: true} {
+		var policy probing
+		r := newRig(t, link(8000*kbps), func(c *feed.Config) {
+			c.TCP, c.Policy = &stream{backlog: backlog}, func(*rand.Rand) selector.Policy { return &policy }
+		})
+		if r.run(second); policy.interrupted != want {
+			t.Errorf("behind %v: interrupted = %v", backlog, policy.interrupted)
 		}
 	}
 }
