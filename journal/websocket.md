@@ -79,7 +79,7 @@ The old relay told the new one to start once its last packet had left. If that p
 | acknowledged | 0 | 63 |
 | **acknowledged, if the connection has ever lost a packet** | 0 | 4 |
 
-Those four froze for about 250 ms, since a standby's connection starts a 58 kB keyframe with a window of ten segments.
+Those four froze for about 250 ms, since a standby's connection starts a 58 kB keyframe with a window of ten segments. That window is now [opened beforehand](tcp-window.md).
 
 ## The model beside the kernel
 
@@ -93,8 +93,7 @@ and the lossy viewers' good picture was 43%, where `sim` gives 70%.
 
 - **Loss costs TCP what no sender can mend.** From about 130 ms of round trip one lost packet is a freeze, and so is a burst of losses on any link. Those break `base_flows` with the base layer alone.
 - **A short probe measures the window, not the link.** After a loss the window grows by one segment a round trip, and only while it is full. At 0.5% and 30 ms Reno would carry the top layer,
-  but viewers keep missing it. A probe that lasts for tens of round trips would find it.
-- **A drain** can freeze a viewer on the top layer from about 100 ms of round trip, while the standby's window opens.
+  but viewers keep missing it. That is since [partly mended](tcp-window.md#a-probes-window).
 - A connection whose **first loss** falls in the last round trip before a handover still sends one segment late.
 - What was written in time can **leave late** in a retransmission timeout, and what is sent again nearly always does. The viewer shows neither.
 - **Behind a proxy** the relay sees no backlog, cannot choose the congestion control, and cannot take back what the proxy holds. The last column of the first table is that case.
