@@ -210,7 +210,10 @@ func (p *Policy) why(now units.Instant, v *old.View, in *selector.Input) control
 }
 
 // Interrupt says that the relay was held up for a span.
-func (p *Policy) Interrupt(_, until units.Instant) { p.stalled = until }
+func (p *Policy) Interrupt(from, until units.Instant) {
+	p.stalled = until
+	p.member.Stalled(from, until)
+}
 
 // Describe fills in the estimator's part of a Status.
 func (p *Policy) Describe(status *control.Status) {

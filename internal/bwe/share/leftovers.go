@@ -60,6 +60,7 @@ func (g *Group) allocate(now units.Instant, deaf bool) {
 	}
 	for _, m := range g.members {
 		s := &m.seat
+		s.lagging = total.Lagging && !deaf
 		s.doubt, s.holders, s.policed = total.Doubt, total.Holders > 0, g.policer.found()
 		if s.headroom, s.least, s.most = 0, 0, 0; told || g.capacity.full && (s.bound() || s.policed || m.last == part{}) {
 			s.headroom, s.least, s.most = headroom, g.fair, total.fairShare(ceiling)
@@ -85,7 +86,7 @@ func (g *Group) settle(now units.Instant, total *tally, capacity units.Bitrate, 
 		if g.tallies.whose(g.played, func(t tally) bool { return t.Holders > 0 }) == g.self {
 			g.takeBack(now, total.Taken-capacity.Times(fill), moves)
 		}
-	case total.Queue == fairQueue:
+	case total.Queue == fairQueue, total.Lagging:
 	case !told && (!g.capacity.sure() || g.policer.found()): // too uncertain to hand out to the last
 	case !told && total.Queue == unknownQueue:
 		if g.played%turns == turns-1 && next%2 == 0 && g.tallies.whose(next/2, wants) == g.self {
@@ -100,6 +101,7 @@ func (g *Group) settle(now units.Instant, total *tally, capacity units.Bitrate, 
 func (g *Group) count(now units.Instant) {
 	t := g.tallies.of(g.self)
 	t.Members, t.Doubt, t.Taken, t.Hungry, t.Content, t.Holders, t.Step = 0, false, 0, 0, 0, 0, 0
+	t.Lagging = slices.ContainsFunc(g.members, func(m *Member) bool { return m.lag.holds(now) })
 	for _, m := range g.members {
 		if now < m.seat.counted || now.Sub(m.heard) > absent || m.needs[m.layer].Wire == 0 {
 			continue

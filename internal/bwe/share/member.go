@@ -75,6 +75,7 @@ type Member struct {
 	next   media.Layer // what it becomes at moveAt
 	moveAt units.Instant
 	seat   seat
+	lag    lag
 }
 
 // part is what a member did in a ramp, and what it read.
@@ -113,6 +114,9 @@ func (m *Member) Advance(now units.Instant, in *Input, random *rand.Rand) Share 
 	s := &m.sweep
 	if s.open && in.Probing && now >= s.from && (now >= s.pads || !m.company.suspected()) {
 		s.open, m.pending = false, false // its own probe has spoilt the reading
+	}
+	if m.sitsOut(now) {
+		s.open, m.pending = false, false
 	}
 	if s.open && now.Sub(s.until) > unheard {
 		s.conclude(in.Gauge)

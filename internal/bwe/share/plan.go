@@ -34,7 +34,7 @@ func (m *Member) plan(now units.Instant, r ramp, in *Input) {
 	if m.ramps++; m.ramps > 1 && m.ramps < 4 && r.number%2 == 0 && m.layer == base && m.within(in.Own) == base {
 		m.company.filled(now, video.Times(wide))
 	}
-	if now > r.reaches(from) || !m.takesPart(in) {
+	if now > r.reaches(from) || m.sitsOut(now) || !m.takesPart(in) {
 		return
 	}
 	m.doing = part{number: r.number, video: video, weight: 1}

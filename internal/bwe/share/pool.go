@@ -38,6 +38,7 @@ func (g *Group) measure(own *tally, ramp int64) {
 	for _, m := range g.members {
 		p := &m.seat.part
 		if p.number != ramp {
+			own.Sent += m.needs[m.layer].Wire
 			continue
 		}
 		agreed, sent := p.account(g.pooled)

@@ -214,3 +214,22 @@ func TestPulsesFindTheShareOfALinkThatTCPKeepsFull(t *testing.T) {
 		}
 	}
 }
+
+func TestWhileOneRelayStallsNoSettledMemberReadsARamp(t *testing.T) {
+	w := newWorld().address(0)
+	viewers := w.join(9, &link{rate: 20 * mbps})
+	w.run(time.Minute)
+	var before int64
+	for i := range 30 {
+		viewers[0].Stalled(w.now.Add(-150*time.Millisecond), w.now)
+		if w.run(time.Second); i == 5 {
+			before = viewers[1].last.number
+		}
+	}
+	if viewers[1].last.number != before {
+		t.Error("a member on another relay read one")
+	}
+	if w.run(3 * Period); viewers[1].last.number == before {
+		t.Error("it reads none afterwards either")
+	}
+}

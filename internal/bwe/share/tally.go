@@ -14,6 +14,7 @@ type tally struct {
 	Relay   session.Address `json:"relay"`
 	Members int             `json:"members"`
 	Doubt   bool            `json:"doubt,omitempty"` // one of them needs every ramp
+	Lagging bool            `json:"lagging,omitempty"`
 
 	// Of one ramp: how many took part, how many found the link full, and the median of where.
 	Ramp  int64         `json:"ramp,omitempty"`
@@ -74,7 +75,7 @@ func (ts tallies) sum(ramp int64) (s tally) {
 	for _, t := range ts {
 		s.Members, s.Doubt, s.Taken = s.Members+t.Members, s.Doubt || t.Doubt, s.Taken+t.Taken
 		s.Hungry, s.Content, s.Holders = s.Hungry+t.Hungry, s.Content+t.Content, s.Holders+t.Holders
-		s.Queue = max(s.Queue, t.Queue)
+		s.Queue, s.Lagging = max(s.Queue, t.Queue), s.Lagging || t.Lagging
 		if t.Ramp == ramp {
 			s.Policed, s.Passed = s.Policed+t.Policed, s.Passed+t.Passed
 			s.Read, s.Full, s.Agreed, s.Sent = s.Read+t.Read, s.Full+t.Full, s.Agreed+t.Agreed, s.Sent+t.Sent

@@ -1,0 +1,40 @@
+package share
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// A relay that is held up for leastStall leaves a gap in a ramp and then a burst, and misleads every member's reading.
+	leastStall = 40 * time.Millisecond
+	// Members whose share is settled sit out the ramps meanwhile, but not for ever.
+	longestLag = time.Minute
+)
+
+// lag is a stretch of time in which a relay has stalled at least once in each Period.
+type lag struct{ since, last units.Instant }
+
+func (l *lag) note(now units.Instant) {
+	if now.Sub(l.last) > Period {
+		l.since = now
+	}
+	l.last = now
+}
+
+func (l *lag) holds(now units.Instant) bool {
+	return l.last != 0 && now.Sub(l.last) < Period/2 && now.Sub(l.since) < longestLag
+}
+
+// Stalled says that the member's relay was held up for a span.
+func (m *Member) Stalled(from, until units.Instant) {
+	if until.Sub(from) >= leastStall {
+		m.lag.note(until)
+	}
+}
+
+// sitsOut reports whether ramps could now only unsettle the member.
+func (m *Member) sitsOut(now units.Instant) bool {
+	return (m.lag.holds(now) || m.seat.lagging) && m.seat.shared && m.seat.proofs >= settledAfter && m.level.n > 0
+}
