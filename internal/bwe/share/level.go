@@ -31,7 +31,7 @@ func (l *level) take(r Reading) {
 		return // nothing new
 	}
 	switch {
-	case near(r.Level, was):
+	case near(r.Level, was) && (l.full || !r.Full): // rates that were only passed must not outvote a limit
 	case l.n >= settledAfter && !near(l.odd, r.Level) && (l.odd <= was || r.Level < was):
 		l.odd = r.Level
 		return

@@ -233,3 +233,14 @@ func TestWhileOneRelayStallsNoSettledMemberReadsARamp(t *testing.T) {
 		t.Error("it reads none afterwards either")
 	}
 }
+
+func TestALimitJustUnderWhatUsedToPassIsBelievedTheSecondTime(t *testing.T) {
+	var l level
+	for range remembered {
+		l.take(Reading{Level: 4300})
+	}
+	l.take(Reading{Level: 3950, Full: true})
+	if l.take(Reading{Level: 3950, Full: true}); l.rate != 3950 {
+		t.Errorf("the level is %d", l.rate)
+	}
+}
