@@ -1,12 +1,14 @@
 package feed
 
 import (
+	"math"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/selector"
 	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/wire"
 )
 
 const (
@@ -51,14 +53,26 @@ func (f *Feed) budgetTime(now units.Instant) {
 	if l := f.stream.layer; l != media.NoLayer {
 		f.view.KeyframeDue = f.Camera.Tracks[l].NextKeyframe()
 	}
+	// A late keyframe is a freeze, so both links' jitter is allowed for. The round trip is its least, three deviations under its mean.
+	usable := media.Deadline - gateSlack - f.transit() - 3*f.jitter()
 	for l := range f.view.KeyframeRoom {
-		// A late keyframe is a freeze, so both links' jitter is allowed for. The round trip is its least, three deviations under its mean.
 		arrival := f.Camera.Tracks[l].Arrival(now)
-		left := media.Deadline - gateSlack - f.transit() - 3*f.gauge.Noise - arrival.Jitter
+		left := usable - arrival.Jitter
 		if f.view.KeyframeRoom[l] = left - arrival.First; arrival.Whole > left || left-arrival.First < thinSlack {
 			f.view.KeyframeRoom[l] = 0 // the camera's own link takes too long over it, or even a probe's queue would
 		}
 	}
+}
+
+// jitter returns the link's own share of the gauge's noise. On a thin link the rest is our
+// packets waiting for each other, which the time that a keyframe takes already counts.
+func (f *Feed) jitter() time.Duration {
+	noise := f.gauge.Noise
+	if f.view.Room >= ampleRoom || !f.decision.Tight || f.decision.Pace == 0 {
+		return noise
+	}
+	own := f.decision.Pace.TimeFor(wire.MaxPayload / 2)
+	return time.Duration(math.Sqrt(max(0, float64(noise*noise-own*own))))
 }
 
 // checkTime amends the policy's decision where it is time, and not the link's rate, that is short.

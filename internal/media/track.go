@@ -42,8 +42,8 @@ type Track struct {
 	keyframe   Index
 	told       Rung
 	toldAt     units.Instant
-	meter      Meter
 	arrivals   arrivals
+	meter      Meter
 }
 
 // Append copies p to the end of the track.

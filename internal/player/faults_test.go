@@ -136,6 +136,12 @@ func TestARelayThatHasLostTheCameraIsLeftForOneThatHasItAndOnlyThen(t *testing.T
 	want(t, "senders, once the standby can find it on c", w.run(3*second).senders(), "ab")
 
 	w = watching()
+	w.a.adrift, w.b.adrift, w.c.adrift, w.noCascade = true, true, true, true
+	want(t, "relay", w.run(5*second).state.Relay, "a")
+	w.c.adrift = false
+	want(t, "senders, where no other relay can reach c", w.run(3*second).senders(), "ac")
+
+	w = watching()
 	w.a.adrift, w.b.dead = true, true
 	want(t, "senders, with no standby to look for it", w.run(3*second).senders(), "ac")
 }

@@ -31,11 +31,12 @@ type world struct {
 	linkDown bool
 	layer    media.Layer // that they send
 
-	state  player.State
-	lines  []*line // by connection, less one
-	events []event
-	sent   []message
-	frames []frame // as the relays sent them
+	state     player.State
+	lines     []*line // by connection, less one
+	events    []event
+	sent      []message
+	frames    []frame // as the relays sent them
+	noCascade bool    // a relay cannot pull the camera from another
 }
 
 type relay struct {
@@ -121,7 +122,7 @@ func (w *world) reply(l *line, datagram []byte) {
 func (w *world) clock() media.Timestamp { return media.Timestamp(0).Add(time.Duration(w.now)) }
 
 func (w *world) feed(l *line) {
-	if l.seeking && !w.c.adrift {
+	if l.seeking && !w.c.adrift && !w.noCascade {
 		l.adrift = false // it has found the camera there, and pulls it
 	}
 	if time.Duration(w.now)%frameTime != 0 || w.now < l.from || w.now >= l.until || l.released || l.dead || l.adrift {

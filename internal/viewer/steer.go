@@ -159,12 +159,12 @@ func (v *Viewer) escapeDryRelay(now units.Instant, silent time.Duration) {
 		return
 	}
 	offer := v.lines.Spare(func(l *failover.Line) bool { return hasCamera(l) && l.Late(now) < unanswered })
-	v.lines.Scout = route.Adrift && silent >= scoutAfter && silent < scoutAfter+doubtFor && offer == nil
+	v.lines.Scout = route.Adrift && offer == nil && scouting(silent)
 	switch {
 	case !route.Dry || silent < quiet || offer == nil:
 		v.offered = 0
 	case v.offered == 0:
-		v.offered = now
+		v.offered, v.lines.Doubt = now, true // or the line would be closed as a second standby
 	case !offer.Fresh(now):
 	case offer.Pong.CutOff && now.Sub(v.offered) < scoutAfter: // the camera is about to leave it
 	case silent >= scoutAfter,
@@ -172,6 +172,12 @@ func (v *Viewer) escapeDryRelay(now units.Instant, silent time.Duration) {
 		now.Sub(v.offered) >= offeredFor && (silent >= dryFor || v.stats.Layer == media.NoLayer):
 		v.leaveFor(now, offer)
 	}
+}
+
+// scouting reports whether other relays are dialled, so long into a silence: all the time at first, and then
+// a third of it. The camera may yet turn up, but if it has gone, its viewers must not keep up a stream of offers.
+func scouting(silent time.Duration) bool {
+	return silent >= scoutAfter && (silent < scoutAfter+doubtFor || silent%doubtFor < scoutAfter)
 }
 
 // leaveFor says farewell. A handover to that very line is completed by it.
