@@ -204,3 +204,19 @@ func TestTheDeadlineIsCheckedAgainAtTheDraw(t *testing.T) {
 		}
 	}
 }
+
+func TestAPictureThatKeepsStoppingDoesNotFlash(t *testing.T) {
+	s, now, flashes := screen{}, units.Instant(time.Hour), 0
+	for range 20 {
+		if s.show(&now, 5, 30*ms, 335*ms); s.liveUntil > now {
+			flashes++
+		}
+		now = now.Add(60 * ms)
+	}
+	if flashes > 2 {
+		t.Errorf("it came back to live %d times", flashes)
+	}
+	if s.show(&now, 40, 30*ms, 335*ms); s.liveUntil < now {
+		t.Error("a picture that has lasted is not live")
+	}
+}

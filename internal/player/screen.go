@@ -19,6 +19,8 @@ const (
 	longestGap = 250 * time.Millisecond
 	// A source slower than this is not video, and is marked as stopped between its frames.
 	slowestInterval = time.Second
+	// Video that stops again within scrap has not really come back.
+	scrap = time.Second
 )
 
 // screen has the last word on what is drawn, and says for how long it is live. The gate
@@ -33,6 +35,7 @@ type screen struct {
 
 	liveUntil   units.Instant // zero if the picture has never been live
 	runningFrom units.Instant // since when frames have been drawn without a stop
+	stops       int           // in a row, each within a scrap of the last
 	runsUntil   units.Instant
 	drawnAt     units.Instant
 	// marginal says that the relay expects few frames to be on time.
@@ -61,7 +64,10 @@ func (s *screen) draw(now units.Instant, wall int64, captured, delivered units.I
 		return 0, false
 	}
 	if now > s.runsUntil {
-		s.runningFrom = now
+		if now.Sub(s.runningFrom) >= scrap {
+			s.stops = 0
+		}
+		s.stops, s.runningFrom = s.stops+1, now
 	}
 	// A picture must be seen to have stopped before it is late. But a slow or a far camera's frames
 	// grow that old before their successors are due, so while those keep time, each is live until then.
@@ -72,8 +78,8 @@ func (s *screen) draw(now units.Instant, wall int64, captured, delivered units.I
 	s.drawnAt, s.runsUntil = now, min(lasts, now.Add(max(longestGap, s.interval*3/2)))
 	// The first frame does not say when the next is due. And where only scraps of video get
 	// through, calling each live would make the page flash.
-	const scrap = time.Second
-	if s.interval == 0 || s.marginal && now > s.liveUntil && now.Sub(s.runningFrom) < scrap {
+	scrappy := s.marginal || s.stops > 2
+	if s.interval == 0 || scrappy && now > s.liveUntil && now.Sub(s.runningFrom) < scrap {
 		return 0, true
 	}
 	s.liveUntil = s.runsUntil
