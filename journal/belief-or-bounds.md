@@ -104,3 +104,16 @@ Each was switched off in turn, on seeds 1-20 of the survey and 1-4 of the scenar
 
 The second was meant to keep one hiccup from wiping out what had been learnt, and did not: after 80 ms of delay in one report the link must still be proved again. The third answered a
 real bias, since of thirty frames a second noise alone makes one stand out, but a higher threshold for surprise had already cured it.
+
+## Where the belief stands
+
+At `c9dae4b`, with `steadycast sim FILE --policy belief --seeds`, from 101:
+
+| | Belief | The aim |
+|---|---|---|
+| `steady-sweep`, 8 seeds together: target layer at p99; padding | 3.8 s; 0.6% | 4 s; 1% |
+| `field-vans`, 8 seeds: rate; padding; frozen; changes a minute | 1,132 kbps; **7.6%**; 0.84%; 2.8 | 1,000; 6%; 0.85%; 3 |
+| `far-and-late` with `--max-asymmetry 2`, 3 seeds: worst 1% | **97.4%** | 99% |
+
+The bounds gave 1,163 kbps, 9.1%, 0.76% and 3.15 on four of those seeds of `field-vans`. At `9cbb044`, before viewers padded to look for neighbours and before clusters grew steeper, the belief padded 5.9% there.
+Seven of the files under `scenarios/regressions` and `scenarios/rfc8867` break a promise more often than is allowed, so it is not fit to be the default.
