@@ -58,15 +58,17 @@ func (r *Relay) group(now units.Instant, address netip.Addr) *share.Group {
 
 // correlate looks for viewers who share a queue, whatever their addresses.
 func (r *Relay) correlate(now units.Instant) units.Instant {
-	var members []*share.Member
+	var byCamera [][]*share.Member
 	for _, c := range r.camerasByName() {
+		var members []*share.Member
 		for _, w := range c.watchers {
 			if w.group != nil {
 				members = append(members, w.feed.Member())
 			}
 		}
+		byCamera = append(byCamera, members)
 	}
-	share.Correlate(now, members)
+	share.Correlate(now, byCamera)
 	if r.correlating = len(r.groups) > 0; !r.correlating {
 		return units.Never
 	}

@@ -35,6 +35,7 @@ type company struct {
 
 	// own is the most that the link has carried off the beat, in this stretch of time and the last.
 	own       [2]units.Bitrate
+	widest    units.Bitrate // ever
 	ownFrom   units.Instant
 	rest      time.Duration
 	restUntil units.Instant
@@ -55,7 +56,7 @@ func (c *company) carried(now units.Instant, rate units.Bitrate) {
 	if now.Sub(c.ownFrom) > ownLasts {
 		c.own, c.ownFrom = [2]units.Bitrate{0, c.own[0]}, now
 	}
-	c.own[0] = max(c.own[0], rate)
+	c.own[0], c.widest = max(c.own[0], rate), max(c.widest, rate)
 }
 
 // filled takes the news that the link was full at a rate, which is suspicious if it has carried more.
@@ -85,6 +86,8 @@ func (c *company) askedAlone(now units.Instant, r Reading, level units.Bitrate) 
 		if c.add(-3); !c.known() {
 			c.acquit(now)
 		}
+	} else if r.Standing { // a link that is too full to ask is no place for ramps
+		c.add(-1)
 	}
 }
 

@@ -77,20 +77,26 @@ func (s *series) matches(t *series) bool {
 //
 // Viewers with no address in common each take the link for their own, and may then keep it
 // so full that no ramp can be read. But the more they disturb it, the plainer it is that it is one queue.
-func Correlate(now units.Instant, members []*Member) {
-	var lively []*Member
-	var histories []series
-	for _, m := range members {
-		if s, ok := m.history.at(now); ok && !m.seat.shared {
-			lively, histories = append(lively, m), append(histories, s)
+func Correlate(now units.Instant, byCamera [][]*Member) {
+	type candidate struct {
+		*Member
+		camera int
+		series series
+	}
+	var lively []candidate
+	for camera, members := range byCamera {
+		for _, m := range members {
+			if s, ok := m.history.at(now); ok && !m.seat.shared && (m.company.known() || !m.narrow()) {
+				lively = append(lively, candidate{m, camera, s})
+			}
 		}
 	}
-	for i, m := range lively {
+	for i := range lively {
 		for j := i + 1; j < min(len(lively), i+mostCompared); j++ {
 			// Two who are sent the very same frames would raise the same queue on like links of their own.
-			if n := lively[j]; m.needs[m.layer].Wire != n.needs[n.layer].Wire && histories[i].matches(&histories[j]) {
-				m.meet(now, histories[i][0])
-				n.meet(now, histories[j][0])
+			if m, n := &lively[i], &lively[j]; (m.camera != n.camera || m.layer != n.layer) && m.series.matches(&n.series) {
+				m.meet(now, m.series[0])
+				n.meet(now, n.series[0])
 			}
 		}
 	}

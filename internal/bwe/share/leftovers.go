@@ -60,7 +60,7 @@ func (g *Group) allocate(now units.Instant, deaf bool) {
 	}
 	for _, m := range g.members {
 		s := &m.seat
-		s.lagging = total.Lagging && !deaf
+		s.edge, s.lagging = total.Edge, total.Lagging && !deaf
 		s.doubt, s.holders, s.policed = total.Doubt, total.Holders > 0, g.policer.found()
 		if s.headroom, s.least, s.most = 0, 0, 0; told || g.capacity.full && (s.bound() || s.policed || m.last == part{}) {
 			s.headroom, s.least, s.most = headroom, g.fair, total.fairShare(ceiling)
@@ -100,7 +100,7 @@ func (g *Group) settle(now units.Instant, total *tally, capacity units.Bitrate, 
 // count brings this relay's own tally up to date.
 func (g *Group) count(now units.Instant) {
 	t := g.tallies.of(g.self)
-	t.Members, t.Doubt, t.Taken, t.Hungry, t.Content, t.Holders, t.Step = 0, false, 0, 0, 0, 0, 0
+	t.Members, t.Doubt, t.Taken, t.Hungry, t.Content, t.Holders, t.Step, t.Edge = 0, false, 0, 0, 0, 0, 0, 0
 	t.Lagging = slices.ContainsFunc(g.members, func(m *Member) bool { return m.lag.holds(now) })
 	for _, m := range g.members {
 		if now < m.seat.counted || now.Sub(m.heard) > absent || m.needs[m.layer].Wire == 0 {
@@ -112,6 +112,9 @@ func (g *Group) count(now units.Instant) {
 			demand = min(demand, m.level.rate)
 		} else {
 			l = max(l, m.within(g.fair))
+		}
+		if m.seat.shared {
+			t.Edge = max(t.Edge, m.edge(l))
 		}
 		if m.seat.holds() {
 			l = max(l, m.seat.extra)

@@ -173,6 +173,11 @@ func (m *Member) follow(now units.Instant, in *Input) {
 	m.needs, m.layer, m.cap, m.heard = *in.Needs, in.Layer, in.Cap, in.Gauge.Reported
 }
 
+// narrow reports whether the link has never carried much more than the lowest layer. Its own keyframes then raise queues enough.
+func (m *Member) narrow() bool {
+	return m.company.widest < m.needs[m.needs.Highest(media.Base)].Wire.Times(wide)
+}
+
 // edge returns the capacity that the highest layer up to l needs.
 func (m *Member) edge(l media.Layer) units.Bitrate {
 	return m.needs[m.needs.Highest(l)].Climb.From.Times(1 / selector.Share)

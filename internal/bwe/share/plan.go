@@ -57,7 +57,7 @@ func (m *Member) plan(now units.Instant, r ramp, in *Input) {
 	// layer's edge exactly if all the layers together are within 85%.
 	switch s := &m.seat; {
 	case s.extra > m.fair:
-		m.doing.extra, m.doing.weight = s.extra, max(1, float64(m.edge(s.extra))/float64(m.fairEdge()))
+		m.doing.extra, m.doing.weight = s.extra, max(1, float64(m.edge(s.extra))/float64(max(m.fairEdge(), s.edge)))
 	case s.witness == r.number:
 		m.doing.weight = lighter
 	}

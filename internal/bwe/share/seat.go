@@ -23,7 +23,8 @@ type seat struct {
 	shared, doubt, holders bool
 	// The fair share by the group's sums is between least and most, which are zero if it has none.
 	least, most units.Bitrate
-	lagging     bool // one of the group's relays is
+	lagging     bool          // one of the group's relays is
+	edge        units.Bitrate // the most that a neighbour's fair layer needs
 	policed     bool
 	witness     int64 // the ramp in which it is to find out whether the queue is a fair one
 	// headroom is the factor by which all layers' needs could grow within that capacity, or zero.

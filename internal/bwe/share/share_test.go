@@ -180,15 +180,17 @@ func TestATallyMustAddUp(t *testing.T) {
 func TestDelaysThatMoveTogetherAreOneQueue(t *testing.T) {
 	sawtooth := func(period, offset time.Duration) *Member {
 		m := new(Member)
-		m.needs[0].Wire = units.Bitrate(period + offset) // each has a camera of its own
+		m.company.widest, m.needs[0].Live = 1000*units.Gbps, true
+		m.needs[0].Wire = mbps
 		for at := time.Minute; at < time.Minute+6*time.Second; at += 30 * time.Millisecond {
 			m.history.add(&path.Sample{Sent: path.Sent{At: units.Instant(at)}, Queue: offset + at%period/8})
 		}
 		return m
 	}
 	one, neighbour, stranger := sawtooth(time.Second, 0), sawtooth(time.Second, 20*time.Millisecond), sawtooth(1100*time.Millisecond, 0)
+	twin := sawtooth(1100*time.Millisecond, 0) // on the stranger's camera, and a link like its own
 	calm, calmToo := sawtooth(8, 0), sawtooth(8, 0)
-	Correlate(units.Instant(time.Minute+6*time.Second), []*Member{one, stranger, calm, neighbour, calmToo})
+	Correlate(units.Instant(time.Minute+6*time.Second), [][]*Member{{one}, {stranger, twin}, {calm}, {neighbour}, {calmToo}})
 	if !one.company.known() || !neighbour.company.known() || stranger.company.known() || calm.company.known() {
 		t.Errorf("signs of company: one %d, its neighbour %d, a stranger %d, on a calm link %d",
 			one.company.signs, neighbour.company.signs, stranger.company.signs, calm.company.signs)

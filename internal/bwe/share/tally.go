@@ -32,6 +32,8 @@ type tally struct {
 	Taken   units.Bitrate `json:"taken,omitempty"`
 	Hungry  int           `json:"hungry,omitempty"`
 	Content units.Bitrate `json:"content,omitempty"`
+	// Edge is the most that any of their fair layers needs.
+	Edge units.Bitrate `json:"edge,omitempty"`
 	// Holders is how many have leftovers, and Step the least that would lift another by a layer.
 	Holders int           `json:"holders,omitempty"`
 	Step    units.Bitrate `json:"step,omitempty"`
@@ -53,7 +55,7 @@ const (
 // plausible keeps a peer's mistake from overflowing the sums.
 func (t *tally) plausible() bool {
 	const mostMembers, mostRate = 1 << 20, 100_000 * units.Gbps
-	counts, rates := []int{t.Members, t.Read, t.Full, t.Policed, t.Agreed, t.Hungry, t.Holders}, []units.Bitrate{t.Level, t.Sent, t.Taken, t.Content, t.Step}
+	counts, rates := []int{t.Members, t.Read, t.Full, t.Policed, t.Agreed, t.Hungry, t.Holders}, []units.Bitrate{t.Level, t.Sent, t.Taken, t.Content, t.Step, t.Edge}
 	return t.Relay != "" && t.Passed >= 0 && t.Passed <= 2*float64(t.Policed) &&
 		slices.Min(counts) >= 0 && slices.Max(counts) <= mostMembers && slices.Min(rates) >= 0 && slices.Max(rates) <= mostRate
 }
@@ -75,7 +77,7 @@ func (ts tallies) sum(ramp int64) (s tally) {
 	for _, t := range ts {
 		s.Members, s.Doubt, s.Taken = s.Members+t.Members, s.Doubt || t.Doubt, s.Taken+t.Taken
 		s.Hungry, s.Content, s.Holders = s.Hungry+t.Hungry, s.Content+t.Content, s.Holders+t.Holders
-		s.Queue, s.Lagging = max(s.Queue, t.Queue), s.Lagging || t.Lagging
+		s.Edge, s.Queue, s.Lagging = max(s.Edge, t.Edge), max(s.Queue, t.Queue), s.Lagging || t.Lagging
 		if t.Ramp == ramp {
 			s.Policed, s.Passed = s.Policed+t.Policed, s.Passed+t.Passed
 			s.Read, s.Full, s.Agreed, s.Sent = s.Read+t.Read, s.Full+t.Full, s.Agreed+t.Agreed, s.Sent+t.Sent

@@ -55,7 +55,7 @@ func (m *Member) weigh(now units.Instant, in *Input, random *rand.Rand) {
 	}
 	m.level.take(r)
 
-	if !m.seat.bound() {
+	if !m.seat.bound() && (m.company.known() || !m.narrow()) {
 		m.lookForCompany(now, repeated, partial)
 	}
 	if m.company.known() {
@@ -85,7 +85,7 @@ func (m *Member) lookForCompany(now units.Instant, repeated, partial bool) {
 	case r.Level > video:
 		c.filled(now, r.Level.Times(apart))
 	}
-	if repeated && (c.suspected() || m.short > 1 && m.fair > media.Base) {
+	if repeated && (c.suspected() && (r.Level > video.Times(alike) || m.fair > media.Base) || m.short > 1 && m.fair > media.Base) {
 		c.presume(known) // until it has asked alone
 	}
 }
