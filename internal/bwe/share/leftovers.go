@@ -12,8 +12,8 @@ const (
 	// Leftovers are handed out up to fill of the capacity, and taken back over brim,
 	// which is still under the 85% line. Errors, comings and goings fit between.
 	fill, brim = 0.97, 1.01
-	// In one turn at most one member in so many is moved.
-	moveOneIn = 25
+	// In one turn at most one member in so many is moved. Relays whose sums differ may each take the turn for theirs.
+	moveOneIn = 50
 	// A member may go uncounted for so many turns: a failover, and another if it meets a second fault.
 	undercounted = 7
 	// unlimited is more than any link has.
@@ -53,6 +53,11 @@ func (g *Group) allocate(now units.Instant, deaf bool) {
 		capacity, ceiling = g.told, g.told
 	}
 	g.fair = total.fairShare(capacity)
+	// One ramp's word that the link has grown is enough to let the members see for themselves in the next.
+	hoped := g.fair
+	if !told && !g.policer.found() && g.capacity.odd > capacity {
+		hoped, ceiling = total.fairShare(g.capacity.odd), g.capacity.odd
+	}
 	// A ramp that went far past a capacity that is known would find nothing new, and might empty a policer's bucket.
 	headroom := 0.0
 	if told || g.policer.found() && g.capacity.n >= enoughDrains {
@@ -63,7 +68,7 @@ func (g *Group) allocate(now units.Instant, deaf bool) {
 		s.edge, s.lagging = total.Edge, total.Lagging && !deaf
 		s.doubt, s.holders, s.policed = total.Doubt, total.Holders > 0, g.policer.found()
 		if s.headroom, s.least, s.most = 0, 0, 0; told || g.capacity.full && (s.bound() || s.policed || m.last == part{}) {
-			s.headroom, s.least, s.most = headroom, g.fair, total.fairShare(ceiling)
+			s.headroom, s.least, s.most = headroom, hoped, total.fairShare(ceiling)
 		}
 		if s.most != 0 && deaf {
 			s.most = unlimited // the sums are stale
