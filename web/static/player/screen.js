@@ -18,6 +18,7 @@ export class Screen {
   #onDecoded;
   #decoder;
   #codec;
+  #layer;
   #waiting = new Map(); // what is known of each frame in the decoder, by its number
   #count = 0;
 
@@ -34,6 +35,10 @@ export class Screen {
       if (!frame.keyframe) return false;
       this.#codec = frame.codec;
       this.#decoder = new VideoDecoder({ output: (image) => this.#output(image), error: (error) => console.warn(`Failed to decode: ${error}`) });
+    }
+    // WebKit scales every frame to the size of the first, until it is configured anew.
+    if (this.#decoder.state === 'unconfigured' || frame.keyframe && frame.layer !== this.#layer) {
+      this.#layer = frame.layer;
       this.#decoder.configure({ codec: CODECS[frame.codec], optimizeForLatency: true });
     }
     const timestamp = ++this.#count;
