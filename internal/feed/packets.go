@@ -119,7 +119,9 @@ func (f *Feed) emit(now units.Instant, body []byte, sent path.Sent) units.Bytes 
 	size := f.write(now, body, sent)
 	rate := f.linkRate()
 	f.pacer.Sent(now, size, f.pace(now, rate))
-	if f.decision.Tight {
+	// A guarded train follows scouts that met no queue at its rate. Charged at the old
+	// limit, it would seem to make frames late, and no link that had grown could show it.
+	if f.decision.Tight && f.pacer.Train().Guard == 0 {
 		f.drained = min(max(f.drained, now).Add(f.served(rate).TimeFor(size)), now.Add(maxGrowth))
 	}
 	return size

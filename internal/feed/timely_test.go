@@ -9,6 +9,7 @@ import (
 	"github.com/steadycast/steadycast/internal/feed"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/lab/netem"
 )
 
 func asymmetry2(c *feed.Config) { c.Asymmetry = 2 }
@@ -85,6 +86,18 @@ func TestAStockPlayerIsServedOnTheOperatorsWord(t *testing.T) {
 	r := distant(t, 8000*kbps, 50*ms, 200*ms, asymmetry2)
 	r.run(30 * second)
 	if got := r.watch(10 * second); got.frozen > 0 {
+		t.Errorf("saw %+v", got)
+	}
+}
+
+func TestALateCamerasViewerClimbsWhenTheLinkGrows(t *testing.T) {
+	spec := link(550*kbps, netem.Step{At: 30 * second, Capacity: 8000 * kbps})
+	spec.Delay = 35 * ms
+	r := newRig(t, spec)
+	r.late = 215 * ms
+	r.restart(r.now, 0)
+	r.run(time.Minute)
+	if got := r.watch(10 * second); !got.steadyOn(top) {
 		t.Errorf("saw %+v", got)
 	}
 }
