@@ -233,12 +233,6 @@ func (t *Trial) start(now units.Instant, c Conditions, id path.TrainID) {
 	// Newcomers who share a queue would overflow it with their drains. So once a
 	// scout has seemed to rise, a drain waits for one at its own speed that does not.
 	unproved := goal > reach(g.Lag) || t.Deep && t.rises > 0
-	// One noisy scout can make a link seem to have grown. If it has not, a long train on a long
-	// path overshoots its old limit by far before any report can stop it, so a second must agree.
-	// A policer has no queue to overshoot into.
-	if t.surprising() && !t.Audit && !t.Question.Policed && t.Limit.TimeFor((goal-t.Limit).In(g.Lag)) > 3*c.Budget {
-		unproved = true
-	}
 	t.running, t.cut = true, false
 	t.trains++
 	if now.Sub(t.train.Until) > g.Lag+atOnce {
@@ -261,6 +255,13 @@ func (t *Trial) start(now units.Instant, c Conditions, id path.TrainID) {
 		t.train.Guard = t.Floor
 	default:
 		length := min(max(LengthFor(precision, g.Noise), 250*time.Millisecond), time.Second)
+		if t.surprising() && t.holds == 0 && !t.Audit && !t.Question.Policed {
+			// Noisy scouts can make a link seem to have grown. If it has not, on a long path the
+			// train overshoots the old limit by far before any report can stop it.
+			if bearable := (goal - t.Limit).TimeFor(t.Limit.In(c.Budget)); 2*bearable < g.Lag {
+				length = max(bearable, shortest)
+			}
+		}
 		// A link with room to spare shows no slope, just as one that barely fits.
 		// Going a little faster, and allowing as much, sets the two apart.
 		t.Tolerance = min(g.Noise.Seconds()/0.2, 2.5*precision)
