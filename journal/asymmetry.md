@@ -66,8 +66,9 @@ fact about two clocks and so stays true on any relay. It tells each relay how mu
 - **If not even the base layer has time, the video stops**, after one break, or three where the sum leaves under 25 ms. The viewer is told which takes more, the source or the distance. It starts again by the sum alone, so nothing flashes.
 - **A wrong guess: that the credit was all that far viewers lacked.** With it `antipodes` was 55% good. A probe paces video at its own low rate, which made each frame late, which ended the probe. A frame that is
   short of time now goes ahead of its turn: 98%. Not on a shared link, where that broke `rfc8867/5.5` more often (48 freezes in 20 seeds, against 35).
-- Two pinned scenarios then broke by luck, and each showed an old fault. A probe's queue could meet a periodic keyframe that had no slack (`ten-frames-a-second`, 40 seeds: frozen 0.087%, now 0.012%). And noisy scouts could lead to a long train 40% over a known limit. Asking a second
-  scout to agree only made that rarer; the first such train is now as short as the old limit can bear.
+- Two pinned scenarios then broke by luck, and each showed an old fault. A probe's queue could meet a periodic keyframe that had no slack (`ten-frames-a-second`, 40 seeds: frozen 0.087%, now 0.012%). And noisy scouts could lead to a long train 40% over a known limit. A second scout must now agree,
+  and on a long path the first such train is as short as the old limit can bear. Each rule alone let one of two pinned seeds break, `long-lossy`'s or `crowds/small`'s. Over 40 other seeds of `long-lossy`
+  we could not tell them apart, so that both are kept says little.
 - **A viewer short of time could never climb on a link that had grown**, or had once been read too low: the probe was charged at the old limit, seemed to make frames late, and was cut. Over 24 seeds that we had not worked on,
   mending that took the worst 1% of `far-and-late` from 63.7% to 84.2%.
 

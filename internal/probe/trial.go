@@ -101,6 +101,8 @@ const (
 	// precision is the Slope error that a holding train aims for. A link that
 	// must fail shows a slope of 2.5% or more.
 	precision = 0.008
+	// Beyond longLag, what a train adds before its first report comes can take all of a frame's spare time.
+	longLag = 200 * time.Millisecond
 	// flat is the Slope that clock drift and rounding can give an idle link.
 	flat = 0.002
 	// leastScout is enough bytes to hold several packets beside a full one of video.
@@ -233,6 +235,12 @@ func (t *Trial) start(now units.Instant, c Conditions, id path.TrainID) {
 	// Newcomers who share a queue would overflow it with their drains. So once a
 	// scout has seemed to rise, a drain waits for one at its own speed that does not.
 	unproved := goal > reach(g.Lag) || t.Deep && t.rises > 0
+	// One noisy scout can make a link seem to have grown. If it has not, a long train would
+	// overshoot its old limit by far before any report could stop it, so a second must agree.
+	// A policer has no queue to overshoot into.
+	if t.surprising() && !t.Audit && !t.Question.Policed && t.Limit.TimeFor((goal-t.Limit).In(g.Lag)) > 3*c.Budget {
+		unproved = true
+	}
 	t.running, t.cut = true, false
 	t.trains++
 	if now.Sub(t.train.Until) > g.Lag+atOnce {
@@ -255,10 +263,9 @@ func (t *Trial) start(now units.Instant, c Conditions, id path.TrainID) {
 		t.train.Guard = t.Floor
 	default:
 		length := min(max(LengthFor(precision, g.Noise), 250*time.Millisecond), time.Second)
-		if t.surprising() && t.holds == 0 && !t.Audit && !t.Question.Policed {
-			// Noisy scouts can make a link seem to have grown. If it has not, on a long path the
-			// train overshoots the old limit by far before any report can stop it.
-			if bearable := (goal - t.Limit).TimeFor(t.Limit.In(c.Budget)); 2*bearable < g.Lag {
+		if t.surprising() && t.holds == 0 && !t.Audit && !t.Question.Policed && g.Lag > longLag {
+			// Even two scouts can be wrong, so the first train is no longer than the old limit can bear.
+			if bearable := (goal - t.Limit).TimeFor(t.Limit.In(c.Budget)); bearable < g.Lag {
 				length = max(bearable, shortest)
 			}
 		}
