@@ -31,7 +31,18 @@ Breaches in 8 seeds of a kill, a pause, a cut and two drains, with 20 viewers on
 | it waits until the window holds two round trips of video | 0 | 2.88 s |
 | **one round trip** | 0 | 2.14 s |
 
-On 32 other seeds breaches went from 795 to 2. The old relay still stops before the new one starts, since a filler is no video, and `one_feed` held in every run.
+On 32 other seeds breaches went from 795 to 2, and 4 with the change to probes below. The old relay still stops before the new one starts, since a filler is no video, and `one_feed` held in every run.
+
+In real time, `regressions/cold-tcp-standby.yaml`, one run each:
+
+| | breaches | good picture: far, wide |
+|---|--:|--:|
+| `drill`, before | 22 | 59.9%, 75.7% |
+| `drill`, now | 3 | 95.7%, 93.9% |
+| Linux's own TCP (`scripts/kernel-drill`), now | 1 | 96.6%, 97.1% |
+
+On the kernel, a cut relay's last frame left at 410 ms old, and was not shown. In `drill` one viewer was 2 s late to its layer, and two froze, for 0.3 and 1 s, a second after a cut had healed. One did so before, too.
+We think that this is the stale video which `drill`'s proxy still holds, and did not trace it.
 
 ## A probe's window
 
@@ -51,10 +62,11 @@ The lossy viewers of `only-tcp-faults.yaml`:
 
 The gain is narrow in that constant, which was found on this one link. We think that below it every probe is interrupted, and above it a probe has already failed. Over links of 1 to 8 Mbps
 (8 seeds, 6 viewers each) it is near a draw. At 0.5% loss good picture rose from 92.3% to 94.6%, but the frozen share from 0.71% to 0.93%. At 1 to 2% it fell from 96.5% to 94.9%.
+Through five faults on 3 Mbps at 0.5% (32 seeds) it fell from 92.4% to 89.6%, with both changes.
 Clean links did not change, but for one freeze behind a shallow queue.
 
 ## What remains
 
 - `only-tcp-faults.yaml` holds on its own seed, but other seeds average two breaches, all on its lossy link. Reno's window there carries little more than the top layer, and two losses close together cost it.
 - Only a WebSocket is warmed, not ICE-TCP, and only the default policy was measured.
-- We know that a real kernel's window opens on fillers from how it is written, and from our model of it. It has not been measured.
+- No browser was measured.
