@@ -91,12 +91,14 @@ Seeds of 1 to 20 on which a scenario broke a promise. A blank was not run.
 | `crowds/others-traffic` | 3 | 5, its own seed among them | `9d1f550` |
 | `crowds/quiet-fall` | 3 | 6 | `9d1f550` |
 | `crowds/floor`, `thin`, `sites` | | 0 | `9d1f550` |
-| `crowds/floor-faults`, `regressions/site-cut-one-way` | | 0 | `c9dae4b` |
+| `crowds/floor-faults` | | 5, all `base_flows`; none at `c9dae4b`. The cause is not known | `9d1f550` |
+| `regressions/site-cut-one-way`; `stampede`, seeds 1 to 8 | | 0 | `c9dae4b` |
 | `regressions/site-guessed-allowance` | | 4 | `c9dae4b` |
 | `office`, seeds 1 to 8 | | 6, all `no_lockstep` | `c9dae4b` |
 | `misleading-addresses`, seeds 1 to 8 | | 5, its own seed among them | `c9dae4b` |
 
 The office's moves that we looked at came 33 and 47 s after its link had doubled. `9d1f550` is meant to mend that, and took `crowds/floor` from 4 seeds to none.
+The one seed of `office` that was run again, 3, then held: worst 1% 100.00%, 72.6% of the link filled, padding 5.8%.
 
 **So the ramp does not yet replace the beat.** It is far better behind shapers and policers, and for small crowds with an address. It is worse where there is none.
 
