@@ -117,3 +117,8 @@ At `c9dae4b`, with `steadycast sim FILE --policy belief --seeds`, from 101:
 
 The bounds gave 1,163 kbps, 9.1%, 0.76% and 3.15 on four of those seeds of `field-vans`. At `9cbb044`, before viewers padded to look for neighbours and before clusters grew steeper, the belief padded 5.9% there.
 Seven of the files under `scenarios/regressions` and `scenarios/rfc8867` break a promise more often than is allowed, so it is not fit to be the default.
+
+## The choice
+
+We kept the bounds: no difference in broken cases or in good picture was significant, and they are shorter, quicker, and take 0.6 kB a viewer against 31. The belief pads a little less.
+`6e54a0a` is the last commit that has it, and where the commands above run.

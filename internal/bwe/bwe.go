@@ -29,28 +29,13 @@ type Estimator struct {
 	rate     rateController
 	capacity capacity.Estimator
 	estimate capacity.Estimate // as of the last Target
-	prober   prober
+	prober   *probe.Prober
 	calm     units.Instant // when it may ask again, after congestion
 }
 
 // NewEstimator returns an Estimator that knows nothing of its link yet.
 func NewEstimator(c capacity.Estimator) Estimator {
-	if f, ok := c.(probe.Forecast); ok {
-		return Estimator{detector: gcc.NewDetector(), capacity: c, prober: &probe.Planner{Forecast: f}}
-	}
 	return Estimator{detector: gcc.NewDetector(), capacity: c, prober: new(probe.Prober)}
-}
-
-// prober is either form's way of asking.
-type prober interface {
-	Observe(samples []path.Sample)
-	Advance(now units.Instant, q probe.Question, e *capacity.Estimate, g *path.Gauge) probe.Cluster
-	Pad(now units.Instant, rate units.Bitrate, length time.Duration) probe.Cluster
-	Sip(now units.Instant, rate units.Bitrate) probe.Cluster
-	Delivered() units.Bitrate
-	Stop(now units.Instant)
-	Until() units.Instant
-	Searching() bool
 }
 
 // Report takes the samples of one report, which the gauge has already taken.

@@ -8,7 +8,7 @@ import (
 	"github.com/steadycast/steadycast/lab/netem"
 )
 
-// STEADYCAST_POLICY=+belief runs all of this package's tests on that estimator.
+// STEADYCAST_POLICY=+bounds runs all of this package's tests on that estimator.
 func TestAnEstimatedUplinkCarriesWhatFits(t *testing.T) {
 	for _, tc := range []struct {
 		rule     string
@@ -26,7 +26,7 @@ func TestAnEstimatedUplinkCarriesWhatFits(t *testing.T) {
 			uplink := link(tc.from, 20*ms, netem.Step{At: 10 * second, Capacity: tc.to})
 			uplink.Queue = tc.queue
 			relay, _ := publishing(t, 1, camera(), uplink)
-			relay.source.Estimate(baseline.Uplink("+belief")(), relay.random)
+			relay.source.Estimate(baseline.Uplink("+bounds")(), relay.random)
 			relay.run(40 * second)
 			if got := relay.watch(10 * second)[tc.carries-1]; relay.source.Carried() != tc.carries || got.frozen > 0 {
 				t.Errorf("carried %v, the highest frozen for %v; want %d", relay.carried, got.frozen, tc.carries)

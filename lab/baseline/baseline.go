@@ -12,7 +12,6 @@ import (
 
 	"github.com/steadycast/steadycast/internal/bwe"
 	"github.com/steadycast/steadycast/internal/bwe/capacity"
-	"github.com/steadycast/steadycast/internal/bwe/capacity/belief"
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/feed"
 	"github.com/steadycast/steadycast/internal/media"
@@ -32,30 +31,27 @@ const (
 func Named(name string) (feed.NewPolicy, error) {
 	name, uplink, both := strings.Cut(name, "+")
 	if both && uplinks[uplink] == nil {
-		return nil, fmt.Errorf("no estimator for uplinks is named %q; choose bounds or belief", uplink)
+		return nil, fmt.Errorf("no estimator for uplinks is named %q; there is only bounds", uplink)
 	}
 	switch name {
 	case "", "steadycast":
 		return nil, nil
 	case "bounds":
 		return func(r *rand.Rand) selector.Policy { return bwe.NewBounded(r) }, nil
-	case "belief":
-		return func(r *rand.Rand) selector.Policy { return bwe.NewPolicy(r, new(belief.Belief)) }, nil
 	case "base-only":
 		return func(*rand.Rand) selector.Policy { return baseOnly{} }, nil
 	case "plain-gcc":
 		return func(*rand.Rand) selector.Policy { return newPlainGCC() }, nil
 	}
-	return nil, fmt.Errorf("no policy is named %q; choose steadycast, bounds, belief, plain-gcc or base-only", name)
+	return nil, fmt.Errorf("no policy is named %q; choose steadycast, bounds, plain-gcc or base-only", name)
 }
 
 var uplinks = map[string]func() bwe.Estimator{
 	"bounds": func() bwe.Estimator { return bwe.NewEstimator(new(capacity.Bounds)) },
-	"belief": func() bwe.Estimator { return bwe.NewEstimator(new(belief.Belief)) },
 }
 
 // Uplink returns what a policy's name gives to cameras' uplinks: the estimator after
-// a plus, as in steadycast+belief. With none it is nil, and they keep their own.
+// a plus, as in steadycast+bounds. With none it is nil, and they keep their own.
 func Uplink(name string) func() bwe.Estimator {
 	_, uplink, _ := strings.Cut(name, "+")
 	return uplinks[uplink]
