@@ -135,3 +135,8 @@ func appendForwardTSN(b []byte, tsn uint32) []byte {
 	var value [4]byte
 	return appendChunk(b, chunkForwardTSN, appendWords(value[:0], tsn))
 }
+
+// drawsAnswer reports whether the chunk is answered at once, with a packet of its own.
+func (ch chunk) drawsAnswer() bool {
+	return ch.kind == chunkInit || ch.kind == chunkInitAck || ch.kind == chunkCookieEcho || ch.kind == chunkHeartbeat
+}

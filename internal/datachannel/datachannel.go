@@ -20,6 +20,8 @@ const (
 
 	// greetings bounds those repeats. After them, the far end's own timers go on.
 	greetings = 50
+	// mostChunks bounds the work that one packet can cause. A browser bundles more only from the backlog of an outage.
+	mostChunks = 16
 	// ackAt is how many bytes are acknowledged without waiting: under half of the far end's least window.
 	ackAt = 512
 	// One message in forwardEvery tells the far end to wait no longer for those that are forwardBehind it.
@@ -29,6 +31,7 @@ const (
 // The errors of Receive.
 var (
 	ErrMalformed = errors.New("datachannel: malformed packet")
+	ErrCrowded   = errors.New("datachannel: too many chunks in a packet, so the last were dropped")
 	ErrClosed    = errors.New("datachannel: closed by the far end")
 )
 
@@ -101,11 +104,21 @@ func (c *Channel) Receive(packet []byte) error {
 	if len(packet) < commonHeader {
 		return ErrMalformed
 	}
-	for rest := packet[commonHeader:]; len(rest) > 0; {
+	answered := false
+	for n, rest := 0, packet[commonHeader:]; len(rest) > 0; n++ {
+		if n == mostChunks {
+			return ErrCrowded
+		}
 		var ch chunk
 		var ok bool
 		if ch, rest, ok = cutChunk(rest); !ok {
 			return ErrMalformed
+		}
+		if ch.drawsAnswer() {
+			if answered { // each costs a datagram, and no honest packet holds two
+				return ErrMalformed
+			}
+			answered = true
 		}
 		switch ch.kind {
 		case chunkAbort, chunkShutdown, chunkReconfig:

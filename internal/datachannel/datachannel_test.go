@@ -171,3 +171,18 @@ func FuzzReceive(f *testing.F) {
 		}
 	})
 }
+
+func TestOnePacketCannotCauseAFloodOfWork(t *testing.T) {
+	for name, one := range map[string][]byte{
+		"heartbeats":    appendChunk(nil, chunkHeartbeat, nil),
+		"cookie echoes": appendChunk(nil, chunkCookieEcho, party{tag: 1}.append(nil)),
+		"messages":      data(1, flagFirst|flagLast, "ping")[commonHeader:],
+	} {
+		_, b := opened()
+		b.take()
+		err := b.Receive(append(appendCommonHeader(nil, 2), slices.Repeat(one, 60)...))
+		if err == nil || len(b.written) > 1 || len(b.delivered) > mostChunks {
+			t.Errorf("%s: %d packets written and %d messages delivered, with error %v", name, len(b.written), len(b.delivered), err)
+		}
+	}
+}
