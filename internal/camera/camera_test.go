@@ -285,9 +285,10 @@ func TestRealSourcesReachChromium(t *testing.T) {
 const playsScript = `(async () => {
 	await import('/static/player.js');
 	document.body.innerHTML = '<steadycast-player camera="drone"></steadycast-player>';
+	let frames = 0;
+	document.body.firstChild.addEventListener('frame', () => frames++);
 	for (const limit = Date.now() + %d; Date.now() < limit; await new Promise((r) => setTimeout(r, 100))) {
-		const video = document.body.firstChild.shadowRoot.querySelector('video');
-		if (video.getVideoPlaybackQuality().totalVideoFrames >= 30) return true;
+		if (frames >= 30) return true;
 	}
 	return false;
 })()`

@@ -196,4 +196,5 @@ export class SteadycastPlayer extends HTMLElement {
   }
 }
 
-customElements.define('steadycast-player', SteadycastPlayer);
+// A page may import this twice, by its plain address and by that of a version.
+if (!customElements.get('steadycast-player')) customElements.define('steadycast-player', SteadycastPlayer);
