@@ -23,7 +23,7 @@ Only the viewer's own hop is credited. The camera's hop and a cascade's still co
 
 ## Showing that no queue stands
 
-Two scenarios attack this, in `lab/sim/testdata`. Their cameras are 1 ms from the relay and start out 10 to 260 ms late, so any wrong credit makes
+Two scenarios attack this, in `lab/sim/testdata`, and a third does over TCP. Their cameras are 1 ms from the relay and start out 10 to 260 ms late, so any wrong credit makes
 some frame late. `standing-queues` has 60 viewers who join behind queues that Reno, CUBIC, BBR or a flood have kept up for 25 s. `lopsided-paths` has paths at exactly
 the stated limit, routes that change, a cascade, and five faults. Late frames on seeds 101 to 120, with `--max-asymmetry 2`:
 
@@ -74,18 +74,18 @@ fact about two clocks and so stays true on any relay. It tells each relay how mu
 
 ## `far-and-late.yaml`, seeds 1 to 10
 
-Good picture, and in brackets the share frozen. No frame was late in any run.
+Good picture, and in brackets the share frozen. No frame was late in any run. The last three columns are of `31f730c`, at which the three attacks also showed no late frame on seeds 1001 to 1100.
 
 | | `89b2a63` | without the setting | `--max-asymmetry 2` | its worst seed |
 |---|--:|--:|--:|--:|
-| `continent` | 99.28% (0.00) | 100% (0.00) | 100% (0.00) | 100% |
-| `continent-lossy` | 99.80% (0.18) | 99.82% (0.16) | 99.89% (0.09) | 99.86% |
-| `ocean` | 51.8% (1.35) | 70.4% (0.56) | 99.86% (0.05) | 99.39% |
+| `continent` | 99.28% (0.00) | 100% (0.00) | 100% (0.00) | 99.98% |
+| `continent-lossy` | 99.80% (0.18) | 99.82% (0.16) | 99.92% (0.07) | 99.87% |
+| `ocean` | 51.8% (1.35) | 71.1% (0.40) | 99.92% (0.05) | 99.65% |
 | `antipodes` | 0% (100) | 0% (100) | 97.96% (2.04) | 97.51% |
-| `late-camera` | 98.5% (0.07) | 97.5% (0.00) | 99.93% (0.00) | 99.32% |
-| `late-camera-thin` | 95.5% (0.16) | 94.9% (0.13) | 99.97% (0.03) | 99.86% |
+| `late-camera` | 98.5% (0.07) | 97.9% (0.00) | 100% (0.00) | 99.99% |
+| `late-camera-thin` | 95.5% (0.16) | 94.6% (0.11) | 99.98% (0.02) | 99.93% |
 
-Without the setting, late cameras' viewers score a point less than before: a few are now held on a lower layer whose picture does not freeze. Where a keyframe is on time only to within a few
+Without the setting, late cameras' viewers score up to a point less than before: a few are now held on a lower layer whose picture does not freeze. Where a keyframe is on time only to within a few
 milliseconds, as for much of `ocean`, it is still sometimes late. The worst case found is a clean 10 Mbps link at 280 ms with no setting, in its first 40 s: the viewer now reaches
 the middle layer and is frozen 8% of the time, where it used to stay on the base layer (1.3% in one run). The freezes come while it is probed for a top layer that it has no time for. Neither giving a train only half
 of a frame's time, nor asking 10 ms more of a keyframe, cured them, and each left another viewer stuck low. What `antipodes` loses is its join, of 5 to 7 s and once 15: handshakes, and then the test.
