@@ -165,6 +165,30 @@ func TestTheLayerThatWasProvedIsCarriedToTheNextRelay(t *testing.T) {
 	want(t, "a proof of layer 1 comes before the activation", i >= 0 && bytes.Contains(before[i].body, []byte(`"layer":1`)), true)
 }
 
+func TestALayerThatWasNotProvedIsRefusedAfterABreakAndTheRelayIsTold(t *testing.T) {
+	for _, tc := range []struct {
+		name    string
+		fault   func(*world)
+		refused bool
+	}{
+		{"a failover", func(w *world) { w.a.dead = true }, true},
+		{"a handover that skips a frame", func(w *world) { w.a.leaving, w.b.skips = true, true }, true},
+		{"a handover that skips none", func(w *world) { w.a.leaving = true }, false},
+	} {
+		w := newWorld(3).run(5 * second)
+		w.layer = 2 // and these relays never step down
+		tc.fault(w.run(500 * ms))
+		before := w.run(2 * second).decoded
+		want(t, tc.name+": senders", w.senders(), "ab")
+		want(t, tc.name+": nothing more is decoded", w.run(second).decoded == before, tc.refused)
+		told := slices.ContainsFunc(w.sent, func(m message) bool {
+			proof, err := control.ParseProof(m.body)
+			return m.to == w.b && m.kind == control.KindProof && err == nil && proof.Refused
+		})
+		want(t, tc.name+": the relay is told", told, tc.refused)
+	}
+}
+
 func TestAChangeOfCameraKeepsTheLayerThatWasProved(t *testing.T) {
 	for pause, kept := range map[time.Duration]bool{0: true, 5 * second: false} {
 		w := watching()

@@ -36,13 +36,15 @@ type world struct {
 	events    []event
 	sent      []message
 	frames    []frame // as the relays sent them
-	noCascade bool    // a relay cannot pull the camera from another
+	decoded   int
+	noCascade bool // a relay cannot pull the camera from another
 }
 
 type relay struct {
 	name                          session.Address
 	dead, leaving, adrift, cutOff bool
-	refusal                       int // an HTTP status
+	skips                         bool // its next frame
+	refusal                       int  // an HTTP status
 	better                        session.Address
 }
 
@@ -126,6 +128,10 @@ func (w *world) feed(l *line) {
 		l.adrift = false // it has found the camera there, and pulls it
 	}
 	if time.Duration(w.now)%frameTime != 0 || w.now < l.from || w.now >= l.until || l.released || l.dead || l.adrift {
+		return
+	}
+	if l.skips {
+		l.skips = false
 		return
 	}
 	w.frames, l.seq = append(w.frames, frame{w.now, l.relay}), l.seq+1
@@ -227,6 +233,6 @@ func (b *browser) Send(id session.ID, head, _ []byte) {
 }
 
 func (b *browser) Close(id session.ID)     { b.lines[id-1].closed = true }
-func (b *browser) Decode(media.Frame) bool { return true }
+func (b *browser) Decode(media.Frame) bool { b.decoded++; return true }
 func (b *browser) Tell(s player.State)     { b.state = s }
 func (b *browser) Report([]byte)           {}
