@@ -5,7 +5,7 @@ times apart, and the lowest makes only two packets a frame. Several of the draft
 
 ## Departures
 
-| § | The draft | `internal/gcc` | Why |
+| § | The draft | `internal/bwe/gcc` | Why |
 |---|---|---|---|
 | 4 | Paces at the target | The feed paces at the measured capacity | A layer's rate is fixed. Pacing slower would only spend the deadline |
 | 5.1 | Takes every packet | The selector withholds probes, and what left while the relay was held up | A probe overuses on purpose, and a stall is not the link's doing |
@@ -52,7 +52,7 @@ scenarios whose groups were cut to 21 to 27 viewers in all:
 | `changing-links` | 99.98% | 99.98% | 0.45 | 0.45 | 0 | 0 |
 
 **The trendline stays, narrowly.** In the selector an alarm only brings an audit forward, or seconds a brake that has seen the queue
-for itself. So a false one costs some padding, and a late one costs picture. Kalman was last in `internal/gcc` at 37b7bed, and
+for itself. So a false one costs some padding, and a late one costs picture. Kalman was last in `internal/bwe/gcc` at 37b7bed, and
 d4e7adb moved it to `lab/baseline`. There it is the better of the two, since `plain-gcc` believes every alarm: 82.5% good picture
 against 68.5% with the trendline.
 

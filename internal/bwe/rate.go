@@ -4,8 +4,8 @@ import (
 	"cmp"
 
 	"github.com/steadycast/steadycast/internal/bwe/capacity"
-	"github.com/steadycast/steadycast/internal/gcc"
-	"github.com/steadycast/steadycast/internal/path"
+	"github.com/steadycast/steadycast/internal/bwe/gcc"
+	"github.com/steadycast/steadycast/internal/bwe/path"
 	"github.com/steadycast/steadycast/internal/units"
 )
 

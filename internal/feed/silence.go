@@ -3,7 +3,7 @@ package feed
 import (
 	"time"
 
-	"github.com/steadycast/steadycast/internal/path"
+	"github.com/steadycast/steadycast/internal/bwe/path"
 	"github.com/steadycast/steadycast/internal/units"
 )
 

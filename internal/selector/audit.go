@@ -3,7 +3,7 @@ package selector
 import (
 	"time"
 
-	"github.com/steadycast/steadycast/internal/gcc"
+	"github.com/steadycast/steadycast/internal/bwe/gcc"
 	"github.com/steadycast/steadycast/internal/probe"
 	"github.com/steadycast/steadycast/internal/units"
 )

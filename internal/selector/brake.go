@@ -3,7 +3,7 @@ package selector
 import (
 	"time"
 
-	"github.com/steadycast/steadycast/internal/gcc"
+	"github.com/steadycast/steadycast/internal/bwe/gcc"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/units"
 )

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/path"
+	"github.com/steadycast/steadycast/internal/bwe/path"
 )
 
 func TestARadiosLossesAreNotTakenForCoDels(t *testing.T) {

@@ -4,9 +4,9 @@ import (
 	"math"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/gcc"
+	"github.com/steadycast/steadycast/internal/bwe/gcc"
+	"github.com/steadycast/steadycast/internal/bwe/path"
 	"github.com/steadycast/steadycast/internal/media"
-	"github.com/steadycast/steadycast/internal/path"
 	"github.com/steadycast/steadycast/internal/units"
 )
 

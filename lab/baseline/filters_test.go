@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/gcc"
+	"github.com/steadycast/steadycast/internal/bwe/gcc"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/internal/wire"
 	"github.com/steadycast/steadycast/lab/baseline"

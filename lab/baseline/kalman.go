@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/gcc"
+	"github.com/steadycast/steadycast/internal/bwe/gcc"
 )
 
 // Kalman is the filter of draft-ietf-rmcat-gcc-02 §5.3, in milliseconds as

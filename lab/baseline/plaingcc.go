@@ -3,10 +3,10 @@ package baseline
 import (
 	"time"
 
+	"github.com/steadycast/steadycast/internal/bwe/gcc"
+	"github.com/steadycast/steadycast/internal/bwe/path"
 	"github.com/steadycast/steadycast/internal/control"
-	"github.com/steadycast/steadycast/internal/gcc"
 	"github.com/steadycast/steadycast/internal/media"
-	"github.com/steadycast/steadycast/internal/path"
 	"github.com/steadycast/steadycast/internal/selector"
 	"github.com/steadycast/steadycast/internal/units"
 )

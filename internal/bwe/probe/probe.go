@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/bwe/capacity"
-	"github.com/steadycast/steadycast/internal/path"
+	"github.com/steadycast/steadycast/internal/bwe/path"
 	old "github.com/steadycast/steadycast/internal/probe"
 	"github.com/steadycast/steadycast/internal/units"
 )
