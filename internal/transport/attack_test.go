@@ -43,7 +43,47 @@ func TestAReboundViewerWithNothingToReportSpeaksUp(t *testing.T) {
 	if want, got := n.rebind(), await(t, s.relay.moved); got != want {
 		t.Errorf("moved to %v, want %v", got, want)
 	}
+	if len(s.relay.moving) == 0 {
+		t.Error("its feed was not held for the move")
+	}
 	s.works(t, 2)
+}
+
+// Moving stops a feed until the new address answers, so it takes a datagram that only the far end could have just made.
+func TestReplaysAndJunkDoNotHoldAFeed(t *testing.T) {
+	junk := []byte{23, 0xfe, 0xfd, 0, 1, 0, 0, 0, 0, 0, 99, 0, 2, 7, 7}
+	for client, connect := range map[string]func(Config) pair{
+		"Go":   func(config Config) pair { return connect(t, startRelay(t), config) },
+		"page": func(config Config) pair { return connectAsPage(t, config) },
+	} {
+		var recorded [][]byte
+		n := newNAT(t, func(outward bool, data []byte) bool {
+			if outward {
+				recorded = append(recorded, slices.Clone(data))
+			}
+			return true
+		})
+		s := connect(n.config())
+		s.works(t, 1)
+		n.mu.Lock()
+		replays := recorded
+		n.mu.Unlock()
+		s.works(t, 2) // so the relay has had them all
+
+		for _, data := range replays {
+			attacker := route{s.relay.port, addrPort(loopback(t).LocalAddr())}
+			s.relay.do(func(now units.Instant) {
+				s.relay.receive(attacker, data, now)
+				s.relay.now = now.Add(challengeInterval)
+				s.relay.receive(attacker, junk, now)
+				s.relay.tick()
+			})
+		}
+		if held := len(s.relay.moving) + len(s.relay.moved); held > 0 {
+			t.Errorf("a %s session was taken to be moving %d times", client, held)
+		}
+		s.works(t, 3)
+	}
 }
 
 // listen collects what comes to conn, until a marker that it sends itself.

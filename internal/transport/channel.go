@@ -61,13 +61,14 @@ func isForChannel(record []byte) bool {
 }
 
 // receiveRecords takes a datagram for a session that has a channel, and returns the records that are Pion's.
-func (e *Endpoint) receiveRecords(p *peer, datagram []byte, arrived units.Instant) (others []byte) {
+func (e *Endpoint) receiveRecords(path *path, datagram []byte, arrived units.Instant) (others []byte) {
+	p := path.peer
 	for len(datagram) > 0 && p.state == open {
 		var record []byte
 		if record, datagram = cutRecord(datagram); !isForChannel(record) {
 			others = append(others, record...)
 		} else if text, ok := p.channel.records.open(e.plain, record); ok {
-			e.readRecord(p.channel, protocol.ContentType(record[0]), text, arrived)
+			e.readRecord(path, protocol.ContentType(record[0]), text, arrived)
 		} else {
 			e.count.drop(Forged, 1)
 		}
@@ -87,8 +88,7 @@ func (e *Endpoint) receiveStrayRecord(from route, datagram []byte, arrived units
 			if text, ok := p.channel.records.open(e.plain, record); ok {
 				path := e.pathOf(p, from)
 				path.credit += amplification * len(datagram)
-				e.follow(path)
-				e.readRecord(p.channel, protocol.ContentType(record[0]), text, arrived)
+				e.readRecord(path, protocol.ContentType(record[0]), text, arrived)
 				return
 			}
 		}
@@ -97,8 +97,9 @@ func (e *Endpoint) receiveStrayRecord(from route, datagram []byte, arrived units
 }
 
 // readRecord takes the text of a record that was found authentic.
-func (e *Endpoint) readRecord(c *channel, kind protocol.ContentType, text []byte, arrived units.Instant) {
-	p := c.peer
+func (e *Endpoint) readRecord(path *path, kind protocol.ContentType, text []byte, arrived units.Instant) {
+	p, c := path.peer, path.peer.channel
+	e.follow(path)
 	if p.dtls != nil { // the far end has finished its handshake, so Pion has nothing to repeat
 		p.dtls.Close()
 		p.dtls = nil

@@ -56,10 +56,12 @@ func (e *Endpoint) receiveDTLS(from route, data []byte, arrived units.Instant) {
 		e.choose(path) // the far end had our check, and its answer was lost or overtaken
 	}
 	path.credit += amplification * len(data)
-	e.follow(path)
+	if p.state == connecting {
+		e.challenge(path)
+	}
 	switch {
 	case p.channel != nil:
-		if data = e.receiveRecords(p, data, arrived); len(data) == 0 || p.dtls == nil {
+		if data = e.receiveRecords(path, data, arrived); len(data) == 0 || p.dtls == nil {
 			return
 		}
 	case p.wantsChannel && protocol.ContentType(data[0]) == protocol.ContentTypeApplicationData:

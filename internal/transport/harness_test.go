@@ -26,6 +26,7 @@ type probe struct {
 	opened   chan opening
 	closed   chan session.Refusal
 	received chan arrival
+	moving   chan netip.AddrPort
 	moved    chan netip.AddrPort
 	delayed  chan time.Duration
 }
@@ -49,7 +50,8 @@ func start(t testing.TB, config Config) *probe {
 	}
 	p := &probe{
 		Endpoint: e, t: t, opened: make(chan opening, 64), closed: make(chan session.Refusal, 64),
-		received: make(chan arrival, 4096), moved: make(chan netip.AddrPort, 64), delayed: make(chan time.Duration, 64),
+		received: make(chan arrival, 4096), delayed: make(chan time.Duration, 64),
+		moving: make(chan netip.AddrPort, 64), moved: make(chan netip.AddrPort, 64),
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error)
@@ -97,7 +99,7 @@ func (p *probe) Receive(now, arrived units.Instant, id session.ID, data []byte) 
 }
 func (p *probe) Advance(units.Instant) units.Instant                               { return units.Never }
 func (p *probe) Admit(units.Instant, session.ID, session.Request) *session.Refusal { return nil }
-func (p *probe) Moving(units.Instant, session.ID, netip.AddrPort)                  {}
+func (p *probe) Moving(_ units.Instant, _ session.ID, to netip.AddrPort)           { report(p.moving, to) }
 func (p *probe) Moved(_ units.Instant, _ session.ID, to netip.AddrPort)            { report(p.moved, to) }
 func (p *probe) Delayed(from, until units.Instant)                                 { report(p.delayed, until.Sub(from)) }
 func (p *probe) Worked(units.Instant, session.Work)                                {}

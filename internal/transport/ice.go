@@ -14,6 +14,10 @@ type transactionID = [stun.TransactionIDSize]byte
 // to any copy counts.
 const checkLifetime = 5 * time.Second
 
+// attrSerial numbers our dialler's checks, since STUN has nothing by which to know a replay.
+// Its type is one that other agents ignore (RFC 8489 §14).
+const attrSerial stun.AttrType = 0xC5C0
+
 // receiveSTUN handles ICE's checks and their answers (RFC 8445 §7).
 func (e *Endpoint) receiveSTUN(from route, data []byte) {
 	m := &e.message
@@ -50,9 +54,21 @@ func (e *Endpoint) answerCheck(from route, m *stun.Message) bool {
 	if path == p.path {
 		p.heard = e.now
 	}
-	if path == p.path || nominated {
+	if fresh := p.takeSerial(m); fresh && nominated {
 		e.follow(path)
+	} else if path == p.path || nominated {
+		e.challenge(path)
 	}
+	return true
+}
+
+// takeSerial reports whether a signed check is known to be no replay.
+func (p *peer) takeSerial(m *stun.Message) bool {
+	value, _ := m.Get(attrSerial)
+	if p.caller != nil || len(value) != 4 || binary.BigEndian.Uint32(value) <= p.serial {
+		return false
+	}
+	p.serial = binary.BigEndian.Uint32(value)
 	return true
 }
 
@@ -93,7 +109,9 @@ func (e *Endpoint) check(path *path) {
 		stun.RawAttribute{Type: stun.AttrPriority, Value: binary.BigEndian.AppendUint32(nil, peerReflexive)},
 	}
 	if p.caller != nil && (path == p.path || len(p.paths) == 1) {
-		parts = append(parts, stun.RawAttribute{Type: stun.AttrUseCandidate})
+		p.serial++
+		parts = append(parts, stun.RawAttribute{Type: stun.AttrUseCandidate},
+			stun.RawAttribute{Type: attrSerial, Value: binary.BigEndian.AppendUint32(nil, p.serial)})
 	}
 	e.writeSTUN(path, append(parts, stun.NewShortTermIntegrity(p.Remote.Password), stun.Fingerprint)...)
 }

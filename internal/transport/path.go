@@ -80,16 +80,20 @@ func (path *path) hangUp() {
 	}
 }
 
-// follow notes that an accepted session's far end is using path, and asks for
-// proof if that is news.
+// follow notes that an accepted session's far end is using path. If that is news, the machine
+// holds its video until the path is proved. So the datagram must be both authentic and no replay.
 func (e *Endpoint) follow(path *path) {
+	e.challenge(path)
+	if p := path.peer; path != p.path && p.caller == nil && p.state == open {
+		e.server.Moving(e.now, p.id, path.addr)
+	}
+}
+
+// challenge asks for proof that an accepted session's far end is on path, unless that is known.
+func (e *Endpoint) challenge(path *path) {
 	p := path.peer
-	news := path != p.path || !path.proved
-	if news && p.caller == nil && e.now.Sub(path.checked) >= challengeInterval {
+	if (path != p.path || !path.proved) && p.caller == nil && e.now.Sub(path.checked) >= challengeInterval {
 		e.check(path)
-		if path != p.path && p.state == open {
-			e.server.Moving(e.now, p.id, path.addr)
-		}
 	}
 }
 

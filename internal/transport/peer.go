@@ -50,6 +50,7 @@ type peer struct {
 	cancel  context.CancelFunc
 	began   units.Instant
 	paths   []*path
+	serial  uint32     // of the dialler's newest check
 	dtls    *pipe      // nil until there is a path, and once a channel has taken over
 	rouse   func()     // nil unless DTLS has dozed off
 	channel *channel   // nil until it is open, and unless it wantsChannel
