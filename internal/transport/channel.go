@@ -6,6 +6,7 @@ import (
 
 	"github.com/pion/dtls/v3/pkg/protocol"
 	"github.com/pion/dtls/v3/pkg/protocol/alert"
+	"github.com/pion/dtls/v3/pkg/protocol/recordlayer"
 
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/datachannel"
@@ -54,18 +55,18 @@ func (e *Endpoint) advanceChannels(now units.Instant) units.Instant {
 	return units.Never
 }
 
-// isForChannel tells data and alerts from the records of a handshake.
-func isForChannel(record []byte) bool {
-	kind := protocol.ContentType(record[0])
-	return kind == protocol.ContentTypeApplicationData || kind == protocol.ContentTypeAlert
-}
-
 // receiveRecords takes a datagram for a session that has a channel, and returns the records that are Pion's.
 func (e *Endpoint) receiveRecords(path *path, datagram []byte, arrived units.Instant) (others []byte) {
 	p := path.peer
-	for len(datagram) > 0 && p.state == open {
-		var record []byte
-		if record, datagram = cutRecord(datagram); !isForChannel(record) {
+	records, err := recordlayer.UnpackDatagram(datagram)
+	if err != nil {
+		e.count.drop(Garbage, 1)
+	}
+	for _, record := range records {
+		if p.state != open {
+			break
+		}
+		if !isForChannel(record) {
 			others = append(others, record...)
 		} else if text, ok := p.channel.records.open(e.plain, record); ok {
 			e.readRecord(path, protocol.ContentType(record[0]), text, arrived)
@@ -79,8 +80,9 @@ func (e *Endpoint) receiveRecords(path *path, datagram []byte, arrived units.Ins
 // receiveStrayRecord looks for the session that DTLS from an unknown address belongs to, as
 // receiveFromStranger does for SRTP. A page whose NAT has rebound sends nothing else for seconds.
 func (e *Endpoint) receiveStrayRecord(from route, datagram []byte, arrived units.Instant) {
-	if record, _ := cutRecord(datagram); isForChannel(record) && from.link == e.port && e.searches.allows(e.now) {
+	if records, _ := recordlayer.UnpackDatagram(datagram); len(records) > 0 && isForChannel(records[0]) && from.link == e.port && e.searches.allows(e.now) {
 		defer e.searches.spend(e.now)
+		record := records[0]
 		for _, p := range e.peers {
 			if p.channel == nil || p.caller != nil {
 				continue
@@ -138,18 +140,20 @@ func (c *channel) Deliver(message []byte) {
 // Write implements datachannel.Ends.
 func (c *channel) Write(packet []byte) {
 	if c.peer.state == open { // the machine may have closed it over the message that this acknowledges
-		c.write(protocol.ContentTypeApplicationData, packet)
+		c.write(&protocol.ApplicationData{Data: packet})
 	}
 }
 
 func (c *channel) sayGoodbye() {
-	c.write(protocol.ContentTypeAlert, []byte{byte(alert.Warning), byte(alert.CloseNotify)})
+	c.write(&alert.Alert{Level: alert.Warning, Description: alert.CloseNotify})
 }
 
-func (c *channel) write(kind protocol.ContentType, text []byte) {
-	e := c.endpoint
-	e.sealed = c.records.seal(e.sealed, kind, text)
-	e.write(c.peer.path, e.sealed)
+func (c *channel) write(content protocol.Content) {
+	if record, err := c.records.seal(content); err == nil {
+		c.endpoint.write(c.peer.path, record)
+	} else {
+		c.endpoint.count.drop(Unsendable, 1)
+	}
 }
 
 func (e *Endpoint) sendOnChannel(p *peer, head, body []byte) {

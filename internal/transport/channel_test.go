@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/pion/dtls/v3/pkg/protocol/recordlayer"
+
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 )
@@ -46,7 +48,7 @@ func TestAPagesRecordsCannotBeForgedOrReplayed(t *testing.T) {
 	s := connectAsPage(t, socket.config())
 	replayed := *last.Load()
 	forged := slices.Clone(replayed)
-	forged[recordHeader-3] += 100 // a sequence number that is yet to come
+	forged[recordlayer.FixedHeaderSize-3] += 100 // a sequence number that is yet to come
 	for _, record := range [][]byte{replayed, forged} {
 		socket.current().WriteTo(record, net.UDPAddrFromAddrPort(s.relay.Addr()))
 	}

@@ -63,13 +63,13 @@ type Endpoint struct {
 
 	addressee *peer // of the last Send, and most likely of the next
 
-	nextCheck, nextSweep   units.Instant
-	work                   work
-	flood                  flood
-	fallback               fallback
-	searches               allowance
-	message, reply         stun.Message // scratch
-	plain, wrapped, sealed []byte       // scratch
+	nextCheck, nextSweep units.Instant
+	work                 work
+	flood                flood
+	fallback             fallback
+	searches             allowance
+	message, reply       stun.Message // scratch
+	plain, wrapped       []byte       // scratch
 }
 
 var _ session.Shell = (*Endpoint)(nil)

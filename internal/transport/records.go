@@ -2,46 +2,37 @@ package transport
 
 import (
 	"bytes"
-	"crypto/aes"
-	"crypto/cipher"
 	"crypto/sha256"
-	"encoding/binary"
 	"encoding/gob"
 	"errors"
 
 	"github.com/pion/dtls/v3"
+	"github.com/pion/dtls/v3/pkg/crypto/ciphersuite"
 	"github.com/pion/dtls/v3/pkg/crypto/prf"
 	"github.com/pion/dtls/v3/pkg/protocol"
+	"github.com/pion/dtls/v3/pkg/protocol/recordlayer"
 	"github.com/pion/transport/v5/replaydetector"
 )
 
 // recordSuites are those that a recordLayer can carry on. RFC 8827 §6.5 has every browser offer the first.
 var recordSuites = []dtls.CipherSuiteID{dtls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256, dtls.TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256}
 
-// A record is a type, a version, an epoch and sequence number, and a length (RFC 6347 §4.1).
-// With GCM there follow the second part of the nonce, the text, and a tag (RFC 5288 §3).
 const (
-	recordHeader        = 13
-	saltSize, nonceSize = 4, 12
-	textOffset          = recordHeader + nonceSize - saltSize
-	recordTag           = 16
-	firstEpoch          = 1 << 48
-	// firstRecord is far beyond any number that Pion, which may yet repeat its last flight, can reach. So no nonce is used twice.
-	firstRecord = firstEpoch | 1<<32
+	keySize, saltSize = 16, 4 // of those suites (RFC 5288 §3)
+	// keyedEpoch is the one that the handshake ends in. WebRTC never renegotiates.
+	keyedEpoch = 1
+	// firstRecord is far beyond any number that Pion's connection, which may yet repeat
+	// its last flight, can reach. So no nonce is used twice.
+	firstRecord = 1 << 32
 )
 
-// recordLayer encrypts and decrypts a DTLS connection's records once its handshake is over.
-// Pion does that on goroutines, and waking them for each of a page's reports cost half as much as all its video.
+// recordLayer carries a DTLS connection on once its handshake is over. It is Pion's cipher
+// and replay window without Pion's goroutines: waking those for each of a page's reports
+// cost half as much as all its video.
 type recordLayer struct {
-	out, in recordKey
-	next    uint64 // epoch and sequence number
+	cipher  *ciphersuite.GCM
 	replays replaydetector.ReplayDetector
-	extra   [recordHeader]byte // scratch
-}
-
-type recordKey struct {
-	cipher.AEAD
-	nonce [nonceSize]byte // begins with the salt
+	next    uint64 // sequence number
 }
 
 // newRecordLayer derives the keys that conn has (RFC 5246 §6.3). Pion gives out their sources only as a gob.
@@ -62,66 +53,53 @@ func newRecordLayer(conn *dtls.Conn, client bool) (*recordLayer, error) {
 	if !client {
 		clientRandom, serverRandom = serverRandom, clientRandom
 	}
-	k, err := prf.GenerateEncryptionKeys(secrets.MasterSecret, clientRandom[:], serverRandom[:], 0, aes.BlockSize, saltSize, sha256.New)
+	k, err := prf.GenerateEncryptionKeys(secrets.MasterSecret, clientRandom[:], serverRandom[:], 0, keySize, saltSize, sha256.New)
 	if err != nil {
 		return nil, err
 	}
-	r := &recordLayer{next: firstRecord, replays: replaydetector.New(replayWindow, firstEpoch-1)}
-	err = errors.Join(r.out.set(k.ClientWriteKey, k.ClientWriteIV), r.in.set(k.ServerWriteKey, k.ServerWriteIV))
-	if !client {
-		r.out, r.in = r.in, r.out
+	r := &recordLayer{next: firstRecord, replays: replaydetector.New(replayWindow, recordlayer.MaxSequenceNumber)}
+	if client {
+		r.cipher, err = ciphersuite.NewGCM(k.ClientWriteKey, k.ClientWriteIV, k.ServerWriteKey, k.ServerWriteIV)
+	} else {
+		r.cipher, err = ciphersuite.NewGCM(k.ServerWriteKey, k.ServerWriteIV, k.ClientWriteKey, k.ClientWriteIV)
 	}
 	return r, err
 }
 
-func (k *recordKey) set(key, salt []byte) error {
-	copy(k.nonce[:], salt)
-	block, err := aes.NewCipher(key)
-	if err == nil {
-		k.AEAD, err = cipher.NewGCM(block)
+// seal returns the next record.
+func (r *recordLayer) seal(content protocol.Content) ([]byte, error) {
+	record := recordlayer.RecordLayer{
+		Header:  recordlayer.Header{Version: protocol.Version1_2, Epoch: keyedEpoch, SequenceNumber: r.next},
+		Content: content,
 	}
-	return err
-}
-
-// seal writes a record over b.
-func (r *recordLayer) seal(b []byte, kind protocol.ContentType, text []byte) []byte {
-	b = append(b[:0], byte(kind), protocol.Version1_2.Major, protocol.Version1_2.Minor)
-	b = binary.BigEndian.AppendUint64(b, r.next)
-	b = binary.BigEndian.AppendUint16(b, uint16(textOffset-recordHeader+len(text)+recordTag))
-	b = binary.BigEndian.AppendUint64(b, r.next)
 	r.next++
-	copy(r.out.nonce[saltSize:], b[recordHeader:])
-	return r.out.Seal(b, r.out.nonce[:], text, r.additionalData(b, len(text)))
+	plain, err := record.Marshal()
+	if err != nil {
+		return nil, err
+	}
+	return r.cipher.Encrypt(&record, plain)
 }
 
-// open decrypts a record over b, unless it is forged or a replay.
-func (r *recordLayer) open(b, record []byte) (text []byte, ok bool) {
-	if len(record) < textOffset+recordTag {
+// open decrypts data or an alert in buffer, unless it is forged or a replay. The record is left as it is.
+func (r *recordLayer) open(buffer, record []byte) (text []byte, ok bool) {
+	var header recordlayer.Header
+	if !isForChannel(record) || header.Unmarshal(record) != nil || header.Epoch != keyedEpoch {
 		return nil, false
 	}
-	accept, fresh := r.replays.Check(binary.BigEndian.Uint64(record[3:]) - firstEpoch)
+	accept, fresh := r.replays.Check(header.SequenceNumber)
 	if !fresh {
 		return nil, false
 	}
-	copy(r.in.nonce[saltSize:], record[recordHeader:])
-	text, err := r.in.Open(b[:0], r.in.nonce[:], record[textOffset:], r.additionalData(record, len(record)-textOffset-recordTag))
+	plain, err := r.cipher.Decrypt(header, append(buffer[:0], record...))
 	if err != nil {
 		return nil, false
 	}
 	accept()
-	return text, true
+	return plain[header.Size():], true
 }
 
-// additionalData returns a record's number, type and version, and its text's length (RFC 5246 §6.2.3.3).
-func (r *recordLayer) additionalData(record []byte, size int) []byte {
-	return binary.BigEndian.AppendUint16(append(append(r.extra[:0], record[3:11]...), record[:3]...), uint16(size))
-}
-
-// cutRecord takes a datagram's first record, or all that is left of it.
-func cutRecord(datagram []byte) (record, rest []byte) {
-	size := len(datagram)
-	if size >= recordHeader {
-		size = min(size, recordHeader+int(binary.BigEndian.Uint16(datagram[recordHeader-2:])))
-	}
-	return datagram[:size], datagram[size:]
+// isForChannel tells data and alerts from the records of a handshake, some of which Pion's cipher lets through unchecked.
+func isForChannel(record []byte) bool {
+	kind := protocol.ContentType(record[0])
+	return kind == protocol.ContentTypeApplicationData || kind == protocol.ContentTypeAlert
 }
