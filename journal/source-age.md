@@ -47,6 +47,25 @@ No. Over a link that has grown 500 ms longer, hanging up and starting afresh giv
 
 Hanging up is not free either: a plain ffmpeg that pushes never calls back. So one that pushes gets 30 s, one that is catching up gets longer, and one that its settings make late is left alone.
 
+## What shows that a source keeps pace?
+
+At first: the quickest pictures of two half seconds in a row were within 15 ms. Then a test on a busy host showed a picture 1.24 s old as 0.32 s.
+We recorded the timing of 139 connections with too few cores (eleven drones and agents on 4 to 12), and 14 had been taken for live with a backlog of 45 ms to 1.75 s.
+A decoder that is short of CPU runs now faster than real time and now slower, so its offsets are a random walk, and two windows' least often meet, above all at the edge between them.
+
+What a live source has, and a walk has not, is a floor that it keeps touching and never passes. So touches are counted until they make a second of video.
+
+| a touch is | most touches by chance, of the 30 needed, in those 139 | a live source with 30 ms of jitter takes |
+|---|--:|--:|
+| within 30 ms of the floor | 39 | 1 s |
+| within 15 ms | 16 | 2 s, by arithmetic |
+| **within 30 ms, but 15 once a picture has strayed** | 24, in 347 | 1 s |
+
+With it none of 208 further connections was fooled, nor any of 500 walks in virtual time, against 260. It is still a matter of odds, and a noisy source is dark for longer at first.
+
+One of those runs had no picture for a minute. Its handshake had been held up by 70 ms, which made it 329 ms old for as long as the connection lasted: too old for the sender
+once it was encoded, and not old enough for the agent to hang up. The agent now goes by the age after encoding, as the sender does.
+
 ## Overhearing, not speaking
 
 ffmpeg tells nobody the round trip, SRT's latency or RTSP's reports. Go libraries could speak all three protocols, and we read them, but built nothing on them. gosrt never corrects

@@ -127,12 +127,17 @@ func (c *Camera) encode(ctx context.Context, source *decoder, dates *dater, writ
 	defer running.Wait()
 	defer stop()
 	var encoders [media.MaxLayers]encoder
+	var baseAge atomic.Int64 // of the last frame, as it left its encoder
 	for layer := range encoders {
 		encoders[layer] = encoder{
 			codec: c.Codec, options: c.Options, layer: layer, width: source.width, height: source.height, rate: rate,
 			in: make(chan picture, 1), keyframeWanted: &c.keyframeWanted[layer],
 			out: func(f client.Frame) {
-				c.count(func(s *Stats) { s.Frames, s.Delay = s.Frames+1, max(s.Delay, time.Since(f.Captured)) })
+				age := time.Since(f.Captured)
+				if media.Layer(layer) == media.Base {
+					baseAge.Store(int64(age))
+				}
+				c.count(func(s *Stats) { s.Frames, s.Delay = s.Frames+1, max(s.Delay, age) })
 				write(f)
 			},
 		}
@@ -146,7 +151,7 @@ func (c *Camera) encode(ctx context.Context, source *decoder, dates *dater, writ
 			return err
 		}
 		live := dates.date(&p) && !dates.meter.Delay().Late()
-		if err := dates.review(p.arrived); err != nil {
+		if err := dates.review(p.arrived, time.Duration(baseAge.Load())); err != nil {
 			return err
 		}
 		if n%keepEvery != 0 {

@@ -86,8 +86,9 @@ func (d *dater) heed(r tap.Report, picture media.Timestamp) {
 	d.meter.Report(left.Add(picture.Sub(r.RTP)))
 }
 
-// review says what has changed, and returns errLate if the connection is to be given up.
-func (d *dater) review(now time.Time) error {
+// review says what has changed, and returns errLate if the connection is to be
+// given up. The last picture was so old when it had been encoded.
+func (d *dater) review(now time.Time, encoded time.Duration) error {
 	delay, verdict := d.meter.Delay(), d.said
 	if d.meter.Sure() {
 		d.sureAt = now
@@ -108,7 +109,7 @@ func (d *dater) review(now time.Time) error {
 		d.said = verdict
 		d.say(delay)
 	}
-	if d.recovery.HangUp(now, delay) {
+	if d.recovery.HangUp(now, delay, encoded) {
 		d.Log.Warn("hanging up on the source, to connect afresh without its backlog", "age", delay.Total().Round(time.Millisecond))
 		return errLate
 	}

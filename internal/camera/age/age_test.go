@@ -167,6 +167,26 @@ func TestAGentleRushIsSoonFoundOut(t *testing.T) {
 	}
 }
 
+// A host that is short of CPU decodes in fits, now faster than real time and now slower.
+func TestABacklogThatWandersIsNotTakenForLive(t *testing.T) {
+	const connections = 500
+	fooled := 0
+	for seed := range uint64(connections) {
+		var m Meter
+		random, arrived := rand.New(rand.NewPCG(seed, 5)), 2*second
+		for at := time.Duration(0); at < 5*second && arrived-at > media.Deadline; at += frame {
+			if _, ok := m.Date(epoch.Add(arrived), at, media.SourceDelay{}); ok {
+				fooled++
+				break
+			}
+			arrived += time.Duration(random.ExpFloat64() * 0.9 * float64(frame))
+		}
+	}
+	if fooled > 0 {
+		t.Errorf("in %d of %d connections a backlog was shown", fooled, connections)
+	}
+}
+
 func TestReportsOnlyMakePicturesOlder(t *testing.T) {
 	const never = -1
 	for _, tc := range []struct {

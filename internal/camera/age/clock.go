@@ -60,7 +60,7 @@ func (c *clock) observe(arrived time.Time, stamp time.Duration) time.Duration {
 		c.spanBegan, c.floor, c.floorBefore = arrived, offset, c.floor
 	}
 	c.floor = min(c.floor, offset)
-	c.pace.observe(arrived, offset, c.least())
+	c.pace.observe(arrived, offset, c.step, c.least())
 	return offset - c.least()
 }
 

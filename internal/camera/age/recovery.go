@@ -27,8 +27,10 @@ type Recovery struct {
 // Reconnect gives a new connection its full time.
 func (r *Recovery) Reconnect() { r.since = time.Time{} }
 
-// HangUp takes the delay as it is now, and reports whether to start again.
-func (r *Recovery) HangUp(now time.Time, delay media.SourceDelay) bool {
+// HangUp takes the delay as it is now, and how old the last picture was once
+// encoded, which is what the sender goes by. It reports whether to start again.
+func (r *Recovery) HangUp(now time.Time, delay media.SourceDelay, encoded time.Duration) bool {
+	delay.Decoding += max(0, encoded-delay.Total()) // no new connection shortens that either
 	settings := media.SourceDelay{Latency: delay.Latency, Reordering: delay.Reordering, Declared: delay.Declared, Decoding: delay.Decoding}
 	curable := delay.Late() && !settings.Late()
 	if curable != r.late || r.since.IsZero() {

@@ -27,12 +27,31 @@ func TestALateSourceIsHungUpOnOnlyIfThatMayHelp(t *testing.T) {
 		r := Recovery{Patience: 5 * second}
 		var got []int
 		for at := time.Duration(0); at < 3*minute; at += second {
-			if r.HangUp(epoch.Add(at), media.SourceDelay{Latency: tc.latency, Backlog: tc.backlog(at)}) {
+			if r.HangUp(epoch.Add(at), media.SourceDelay{Latency: tc.latency, Backlog: tc.backlog(at)}, 0) {
 				got = append(got, int(at/second))
 			}
 		}
 		if !slices.Equal(got, tc.want) {
 			t.Errorf("%s: hung up at %v, want %v", tc.rule, got, tc.want)
+		}
+	}
+}
+
+func TestASourceThatEncodingMakesLateIsHungUpOnIfItsConnectionIsToBlame(t *testing.T) {
+	for _, tc := range []struct {
+		rule    string
+		delay   media.SourceDelay
+		encoded time.Duration
+		want    bool
+	}{
+		{"a handshake that was held up counts for as long as the connection lasts", media.SourceDelay{RoundTrip: 230 * ms, Decoding: 100 * ms}, 360 * ms, true},
+		{"with a quick encoder that is still in time", media.SourceDelay{RoundTrip: 230 * ms, Decoding: 100 * ms}, 340 * ms, false},
+		{"a slow encoder is no fault of the source's", media.SourceDelay{RoundTrip: 20 * ms, Decoding: 100 * ms}, 500 * ms, false},
+	} {
+		r := Recovery{Patience: 5 * second}
+		r.HangUp(epoch, tc.delay, tc.encoded)
+		if got := r.HangUp(epoch.Add(5*second), tc.delay, tc.encoded); got != tc.want {
+			t.Errorf("%s: hung up is %v", tc.rule, got)
 		}
 	}
 }
