@@ -20,13 +20,14 @@ func (p *Policy) Report(now units.Instant, samples []path.Sample, g *path.Gauge)
 // takeShare holds a viewer in a crowd to its share, which the crowd has proved for it.
 func (p *Policy) takeShare(now units.Instant, v *old.View, in *selector.Input) {
 	p.share = p.member.Advance(now, &share.Input{
-		Needs: &p.needs, Layer: p.needs.Highest(p.selector.Layer()), Cap: v.Cap, Own: p.estimate.Likely, Probing: p.prober.Until() > now,
+		Needs: &p.needs, Layer: p.needs.Highest(p.selector.Layer()), Cap: v.Cap,
+		Own: p.estimate.Likely, Limited: p.estimate.Limited, Target: in.Target, Probing: p.prober.Until() > now, Congested: p.Congested(),
 		Spare: v.Room, Gauge: v.Gauge, Clock: v.Beat,
 	}, p.random)
-	if !p.share.Crowded {
+	if !p.share.Held {
 		return
 	}
-	if in.Cap = min(in.Cap, p.share.Layer); !p.Congested() && !p.share.Doubted {
+	if in.Cap = min(in.Cap, p.share.Layer); p.share.Crowded && !p.Congested() {
 		in.Target = max(in.Target, p.needs[p.needs.Highest(p.share.Layer)].Climb.To)
 	}
 	p.target = in.Target

@@ -123,7 +123,7 @@ func (p *Policy) probe(now units.Instant, v *old.View, in *selector.Input) probe
 		return p.prober.Sip(now, need.Wire.Times(1.1))
 	}
 	var bands [media.MaxLayers]selector.Band
-	if p.share.Listening || p.share.Crowded && !p.share.Doubted {
+	if p.share.Listening || p.share.Crowded {
 		return cmp.Or(p.Probe(now, v.Gauge, need.Wire, v.Spare), p.share.Pad)
 	}
 	// A download leaves no room to look for, but a layer that all but fills the link can pass for one.

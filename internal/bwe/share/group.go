@@ -67,7 +67,7 @@ func (g *Group) Join(now units.Instant, m *Member) {
 		g.publish()
 	}
 	if g.introduce(); g.met {
-		m.company.presume(presumed)
+		m.company.introduce()
 	}
 }
 
@@ -111,7 +111,7 @@ func (g *Group) introduce() {
 	if !g.met && (g.named || g.tallies.sum(0).Members > 1) {
 		g.met = true
 		for _, m := range g.members {
-			m.company.presume(presumed)
+			m.company.introduce()
 		}
 	}
 }

@@ -31,6 +31,7 @@ func (l *lag) holds(now units.Instant) bool {
 func (m *Member) Stalled(from, until units.Instant) {
 	if until.Sub(from) >= leastStall {
 		m.lag.note(until)
+		m.history = history{} // the backlog delays all of the relay's viewers alike
 	}
 }
 

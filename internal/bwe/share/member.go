@@ -18,9 +18,11 @@ const wake, wakeDepth = time.Second, 150 * time.Millisecond
 type Input struct {
 	Needs      *selector.Needs
 	Layer, Cap media.Layer
-	// Own is the most that the link has carried when the viewer asked alone, and Probing says that it is asking now.
-	Own     units.Bitrate
-	Probing bool
+	// Its own estimator has found that the link carries Own, and if Limited no more. It allows Target.
+	Own, Target units.Bitrate
+	Limited     bool
+	// Probing says that it is asking now, and Congested that GCC is holding it down.
+	Probing, Congested bool
 	// Spare is how much later its frames could be.
 	Spare time.Duration
 	Gauge *path.Gauge
@@ -29,15 +31,12 @@ type Input struct {
 
 // Share is what a Member makes of that.
 type Share struct {
-	// Crowded says that others are behind the same bottleneck. The viewer is then to
-	// have Layer, which needs no probe of its own, and nothing higher.
-	Crowded bool
-	Layer   media.Layer
+	// Held says that others may be behind the same bottleneck, so the viewer is to take nothing above Layer.
+	// Crowded says that they are. It is then to have Layer, which needs no probe of its own.
+	Held, Crowded bool
+	Layer         media.Layer
 	// Rate is its share then, if the link has been found to end.
 	Rate units.Bitrate
-	// Doubted says that ramps have found the layer too high, and that may be the viewer's own link.
-	// Its own probes and estimate then have their say too.
-	Doubted bool
 	// Vouched says that the layer has lately fitted while everybody padded.
 	Vouched bool
 	// Listening says that the viewer must send no probe of its own, and Pad what it sends instead.
@@ -57,8 +56,9 @@ type Member struct {
 	beat        ramp // the newest that has been planned for
 	ramps       int  // that have begun since it joined
 	sweep       sweep
-	pending     bool // the sweep has yet to be weighed
-	solo        bool // it is off the beat
+	pending     bool          // the sweep has yet to be weighed
+	solo        bool          // it is off the beat
+	asked       units.Bitrate // the level on the beat, that it is to be compared with
 	doing, last part
 
 	// What ramps and delays have shown.
@@ -67,6 +67,7 @@ type Member struct {
 	history history
 	pulses  pulses
 	company company
+	habit   habit
 	filled  bool          // some ramp has found the link full
 	vouched units.Instant // until when the layer is known to fit
 
@@ -101,6 +102,7 @@ func (m *Member) Observe(samples []path.Sample, g *path.Gauge) {
 		s := &samples[i]
 		m.sweep.observe(s, g)
 		m.history.add(s)
+		m.habit.observe(s)
 		m.pulses.observe(s, g)
 		if s.Train >= firstID || s.At > filled && s.At.Sub(filled) < wake && s.Queue < wakeDepth && !s.Lost {
 			s.Train, s.Doubtful = 0, true
@@ -132,13 +134,12 @@ func (m *Member) Advance(now units.Instant, in *Input, random *rand.Rand) Share 
 		m.plan(now, rampAt(now, in.Clock), in)
 	}
 
-	share := Share{Crowded: m.company.known(), Layer: m.seat.allowed(now, m.fair), Vouched: now < m.vouched, Next: units.Never}
+	share := Share{Crowded: m.company.known(), Held: m.company.suspected(), Layer: m.seat.allowed(now, m.fair), Vouched: now < m.vouched, Next: units.Never}
 	if least, _ := m.policer.bounds(); share.Crowded && m.filled {
 		share.Rate = max(m.level.rate.Times(least), m.needs[m.layer].Wire)
 	}
-	share.Doubted = m.short > 0 && m.fair > media.Base && !m.company.likely()
 	if s.open {
-		share.Listening = m.company.suspected() && !share.Doubted && now >= s.from || now >= s.pads.Add(-lead)
+		share.Listening = m.company.suspected() && now >= s.from || now >= s.pads.Add(-lead)
 		share.Pad, share.Next = s.pad(now, random)
 	}
 	if m.company.likely() && share.Pad.ID == 0 && (in.Gauge.Standing > filled || in.Gauge.Tide.Running || m.pulses.known(now)) {
@@ -159,7 +160,7 @@ func (m *Member) follow(now units.Instant, in *Input) {
 		if in.Layer < m.fair {
 			m.fair, m.next, m.level = in.Layer, in.Layer, level{}
 		}
-	case !m.company.known():
+	case !m.company.suspected():
 		m.fair, m.next = in.Layer, in.Layer
 	case now >= m.moveAt:
 		m.fair = m.next
@@ -169,13 +170,8 @@ func (m *Member) follow(now units.Instant, in *Input) {
 	}
 	m.crowded = m.company.known()
 	m.seat.advance(now, m.fair)
-	m.company.carried(now, in.Own)
 	m.needs, m.layer, m.cap, m.heard = *in.Needs, in.Layer, in.Cap, in.Gauge.Reported
-}
-
-// narrow reports whether the link has never carried much more than the lowest layer. Its own keyframes then raise queues enough.
-func (m *Member) narrow() bool {
-	return m.company.widest < m.needs[m.needs.Highest(media.Base)].Wire.Times(wide)
+	m.watch(now, in)
 }
 
 // edge returns the capacity that the highest layer up to l needs.

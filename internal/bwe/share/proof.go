@@ -17,7 +17,7 @@ func (m *Member) Save() Proof { return Proof{m.company.signs, m.fair, m.seat.all
 // Resume takes up what another relay saved.
 func (m *Member) Resume(now units.Instant, p Proof) {
 	layer := func(l media.Layer) media.Layer { return min(max(l, media.Base), media.MaxLayers-1) }
-	m.company.signs = max(m.company.signs, min(p.Company, certain))
+	m.company.resume(p.Company)
 	m.fair, m.next = layer(p.Fair), layer(p.Fair)
 	m.seat.grant(now.Add(-trial), layer(p.Extra))
 	m.seat.confirmed = true

@@ -181,13 +181,16 @@ func (w *world) decide(v *viewer) {
 			own -= ladder[other.now].Wire
 		}
 	}
-	v.share = v.Advance(w.now, &Input{Needs: &ladder, Layer: v.now, Cap: top, Own: own, Spare: media.Deadline, Gauge: &v.gauge, Clock: w}, w.random)
+	v.share = v.Advance(w.now, &Input{Needs: &ladder, Layer: v.now, Cap: top, Own: own, Limited: true, Target: own.Times(selector.Share), Spare: media.Deadline, Gauge: &v.gauge, Clock: w}, w.random)
 	layer := v.share.Layer
 	if !v.share.Crowded {
 		layer = max(v.now, v.within(own))
 		if w.now.Sub(v.joined) < time.Second { // its own probes take so long
 			layer = v.now
 		}
+	}
+	if v.share.Held {
+		layer = min(layer, v.share.Layer)
 	}
 	if layer != v.now {
 		v.now, v.changes = layer, append(v.changes, w.now)

@@ -180,7 +180,7 @@ func TestATallyMustAddUp(t *testing.T) {
 func TestDelaysThatMoveTogetherAreOneQueue(t *testing.T) {
 	sawtooth := func(period, offset time.Duration) *Member {
 		m := new(Member)
-		m.company.widest, m.needs[0].Live = 1000*units.Gbps, true
+		m.habit.widest, m.needs[0].Live = 1000*units.Gbps, true
 		m.needs[0].Wire = mbps
 		for at := time.Minute; at < time.Minute+6*time.Second; at += 30 * time.Millisecond {
 			m.history.add(&path.Sample{Sent: path.Sent{At: units.Instant(at)}, Queue: offset + at%period/8})

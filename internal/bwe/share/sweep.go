@@ -82,8 +82,3 @@ func (s *sweep) pad(now units.Instant, random *rand.Rand) (probe.Cluster, units.
 	size := min(max(rate.In(step/3), 200), 1200)
 	return probe.Cluster{ID: s.id, Rate: rate, Until: s.until, Packet: size - units.Bytes(random.IntN(int(size/4)))}, now.Add(step)
 }
-
-// passive reports whether the link was full before the viewer had added anything to it.
-func (s *sweep) passive() bool {
-	return s.risen != 0 && s.reading.Full && s.ramp.reaches(s.reading.Level).Add(lead) < s.pads
-}

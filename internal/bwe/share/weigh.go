@@ -21,11 +21,12 @@ const (
 func (m *Member) weigh(now units.Instant, in *Input, random *rand.Rand) {
 	r := m.sweep.reading
 	if m.solo {
-		if m.company.askedAlone(now, r, m.last.Level); m.company.known() && !m.crowded {
+		if m.askedAlone(now); m.company.known() && !m.crowded {
 			m.choose(now, in.Gauge, random)
 		}
 		return
 	}
+	defer m.lookForCompany(now, in.Gauge, random)
 	if r.Passed == 0 && r.Level.Times(selector.Share) >= m.needs[m.layer].Stay.From {
 		m.vouched = now.Add(2*Period + wake)
 	} else if r.Full {
@@ -37,7 +38,6 @@ func (m *Member) weigh(now units.Instant, in *Input, random *rand.Rand) {
 		m.level.odd = r.Level // perhaps only some were in doubt, and had the link to themselves
 		return
 	}
-	repeated := r.Full && m.last.Full && (near(r.Level, m.last.Level) || near(r.Level, m.level.odd))
 	m.last, m.last.Reading, m.last.fitted = m.doing, r, sent >= m.edge(m.doing.extra)
 	switch {
 	case m.doing.weight < 1: // a witness reads for the group alone
@@ -55,38 +55,8 @@ func (m *Member) weigh(now units.Instant, in *Input, random *rand.Rand) {
 	}
 	m.level.take(r)
 
-	if !m.seat.bound() && (m.company.known() || !m.narrow()) {
-		m.lookForCompany(now, repeated, partial)
-	}
 	if m.company.known() {
 		m.choose(now, in.Gauge, random)
-	}
-	if repeated && !m.seat.bound() && m.doing.weight == 1 && m.company.worthAsking(random) {
-		m.askAlone(now, in.Gauge, random)
-	}
-}
-
-// lookForCompany takes the last reading as a sign for or against there being neighbours.
-func (m *Member) lookForCompany(now units.Instant, repeated, partial bool) {
-	c, r, video := &m.company, &m.last.Reading, m.sweep.video
-	if !c.known() || !r.Standing && !partial && !m.pulses.known(now) {
-		c.askedTogether(now, repeated)
-	}
-	switch {
-	case r.Passed != 0: // one viewer's drops are too few to overrule its own probes
-		if !c.known() {
-			c.acquit(now)
-		}
-		return
-	case m.sweep.passive():
-		c.filled(now, video.Times(wide))
-	case !r.Full:
-		c.carried(now, r.Level)
-	case r.Level > video:
-		c.filled(now, r.Level.Times(apart))
-	}
-	if repeated && (c.suspected() && (r.Level > video.Times(alike) || m.fair > media.Base) || m.short > 1 && m.fair > media.Base) {
-		c.presume(known) // until it has asked alone
 	}
 }
 

@@ -1,0 +1,61 @@
+package share
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/bwe/path"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// What a link has done is held against it for between one and two stretches.
+	stretch = 15 * time.Second
+	// A delay that rises by standstill between two packets, beyond twice the time between them,
+	// is no queue's doing. No generated crowd shows that, and the recorded cellular links do every few seconds.
+	standstill = 30 * time.Millisecond
+	// Each standstill excuses a link's ways for so long, and all together for no longer than the second.
+	excuse, longestExcuse = 20 * time.Second, 2 * time.Minute
+)
+
+// habit is what a viewer's link has lately done off the beat. A private link that is steady
+// keeps to that, and one with other viewers on it does not. Nor does a radio, but that also stands still.
+type habit struct {
+	// The most that it has carried and the least that it has ended at, in this stretch and the last.
+	carried, ended [2]units.Bitrate
+	widest         units.Bitrate // that it has ever carried
+	from           units.Instant
+
+	sent    units.Instant // the newest packet
+	queue   time.Duration // and what that met
+	excused units.Instant
+}
+
+func (h *habit) observe(s *path.Sample) {
+	if s.Lost || s.Doubtful || s.At < h.sent {
+		return
+	}
+	if h.sent != 0 && s.Queue-h.queue > standstill+2*s.At.Sub(h.sent) {
+		h.excused = min(max(h.excused, s.At).Add(excuse), s.At.Add(longestExcuse))
+	}
+	h.sent, h.queue = s.At, s.Queue
+}
+
+// take takes a rate that the link has carried, and whether it ended there.
+func (h *habit) take(now units.Instant, rate units.Bitrate, ended bool) {
+	if now.Sub(h.from) > stretch {
+		h.carried, h.ended, h.from = [2]units.Bitrate{0, h.carried[0]}, [2]units.Bitrate{0, h.ended[0]}, now
+	}
+	if h.carried[0], h.widest = max(h.carried[0], rate), max(h.widest, rate); ended {
+		h.ended[0] = min(cmp.Or(h.ended[0], rate), rate)
+	}
+}
+
+func (h *habit) carriedOver(rate units.Bitrate) bool { return max(h.carried[0], h.carried[1]) > rate }
+
+func (h *habit) endedUnder(rate units.Bitrate) bool {
+	return min(cmp.Or(h.ended[0], rate), cmp.Or(h.ended[1], rate)) < rate
+}
+
+// radio reports whether the link varies of itself, so that its ways say nothing of neighbours.
+func (h *habit) radio(now units.Instant) bool { return now < h.excused }

@@ -1,0 +1,137 @@
+package share
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/bwe/path"
+	"github.com/steadycast/steadycast/internal/bwe/selector"
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// apart is the factor between two rates that is not put down to error.
+	apart = 1.07
+	// A link that has carried wide times the video has no reason of its own to delay it.
+	wide = 1.5
+	// A member that is certain asks alone after one ramp in so many.
+	recheck = 12
+	// noisiest is a busy Wi-Fi network's jitter, with some to spare. No ramp can be read through more.
+	noisiest = 6 * time.Millisecond
+	// A viewer is a newcomer until so many ramps have begun.
+	newcomer = 3
+)
+
+// watch looks for what a private link does not do: congestion well under what it
+// has carried, or room for a layer well over where it has ended.
+func (m *Member) watch(now units.Instant, in *Input) {
+	m.habit.take(now, in.Own, in.Limited && m.ramps >= 2)
+	congested := in.Congested && m.habit.carriedOver(m.needs[m.layer].Wire.Times(wide))
+	wish := m.within(in.Target.Times(1 / selector.Share))
+	if congested || wish > m.layer && m.habit.endedUnder(m.edge(wish).Times(1/alike)) {
+		m.suspect(now, in.Gauge)
+	}
+}
+
+func (m *Member) suspect(now units.Instant, g *path.Gauge) {
+	if !m.habit.radio(now) && g.Noise < noisiest*4/3 {
+		m.company.suspect(now)
+	}
+}
+
+// scout plans the part in a ramp of a viewer who knows of no company. A suspect takes all of it.
+// Anybody else only checks the layer that it has, as it would have had to at some other time.
+// When all do that at once, they fill a link that is over 85%.
+func (m *Member) scout(now units.Instant, r ramp, in *Input) {
+	base, video, g := m.needs.Highest(media.Base), m.needs[m.layer].Wire, in.Gauge
+	// A newcomer who is left on the lowest layer may have neighbours who are content. Its ramps show it to them.
+	if m.ramps > 1 && m.ramps <= newcomer && r.number%2 == 0 && m.layer == base && m.within(in.Own) == base && !m.narrow() {
+		m.suspect(now, g)
+	}
+	m.company.ramped(now)
+	from, pads, until, queue := m.needs[base].Wire, video, m.edge(m.cap), shallow+deviations*g.Noise
+	switch {
+	case now > r.reaches(from), in.Spare < wakeDepth, g.Noise >= noisiest, g.Tide.Running, m.habit.radio(now):
+		return // it cannot afford to look for a crowd, or could not tell one from its link's own ways
+	case m.company.suspected():
+		if m.layer < m.needs.Highest(m.cap) {
+			queue = deep
+		}
+	case r.number%2 != 0:
+		return
+	case m.layer == base:
+		pads = 2 * until
+	default:
+		until = m.needs[m.layer].Stay.From.Times(1 / selector.Share)
+		pads, queue = max(video, until.Times(1/apart)), queue-shallow+telling+time.Millisecond
+	}
+	m.doing = part{number: r.number, video: video, weight: 1}
+	m.sweep.begin(r, video, from, pads, until, queue)
+	m.pending, m.solo = true, false
+}
+
+// lookForCompany takes a reading on the beat as a sign for or against there being neighbours.
+func (m *Member) lookForCompany(now units.Instant, g *path.Gauge, random *rand.Rand) {
+	c, r, video, everybody := &m.company, m.sweep.reading, m.sweep.video, m.beat.number%2 == 0
+	if m.seat.bound() || m.doing.weight != 1 {
+		return
+	}
+	odd := r.Full && !m.narrow() && (r.Level < video || m.habit.carriedOver(r.Level.Times(apart)))
+	if !c.suspected() {
+		if odd {
+			m.suspect(now, g)
+		}
+		return
+	}
+	if odd && !c.known() {
+		c.tries = tries
+	}
+	if !c.known() && r.Passed == 0 && everybody {
+		m.fair = max(m.fair, m.within(r.Level))
+		m.next = m.fair
+	}
+	switch {
+	case c.signs == certain && random.IntN(recheck) != 0: // not all may ask, or they would not be alone
+	case r.Full:
+		m.askAlone(now, g, random)
+	case everybody && r.Level >= m.edge(m.cap): // with room for all, company is of no consequence
+		c.refute(now, 1)
+	}
+}
+
+// askAlone repeats the ramp's last stretch by itself, at some time before the next.
+func (m *Member) askAlone(now units.Instant, g *path.Gauge, random *rand.Rand) {
+	const from, quiet = 0.9, Period * 3 / 4
+	level, video := max(m.sweep.reading.Level, m.sweep.video), m.sweep.video
+	start := level.Times(from)
+	if m.policer.found() {
+		start = level.Times(min(m.policer.passed, 1) * from)
+	}
+	at := m.beat.began.Add(quiet + time.Duration(random.Int64N(int64(Period-quiet))))
+	if at.Sub(now) < wake/2+lead {
+		return
+	}
+	r := m.beat
+	r.began = r.began.Add(at.Sub(r.reaches(start)))
+	m.sweep.begin(r, video, start, max(start, video), level, 3*shallow+deviations*g.Noise)
+	m.pending, m.solo, m.asked = true, true, level
+}
+
+// askedAlone takes the reading off the beat.
+func (m *Member) askedAlone(now units.Instant) {
+	switch c, r := &m.company, m.sweep.reading; {
+	case r.Level > m.asked.Times(apart):
+		c.confirm()
+	case m.beat.number%2 != 0: // the neighbours may have sat that ramp out
+	case r.Full && near(r.Level, m.asked):
+		c.refute(now, refuted)
+	case c.known() && (r.Standing || r.Full): // a link that others fill off the beat is no place for ramps
+		c.refute(now, 1)
+	}
+}
+
+// narrow reports whether the link has never carried much more than the lowest layer. Its own keyframes then raise queues enough.
+func (m *Member) narrow() bool {
+	return m.habit.widest < m.needs[m.needs.Highest(media.Base)].Wire.Times(wide)
+}
