@@ -105,6 +105,26 @@ func TestABusyPageIsNotMarkedAsStopped(t *testing.T) {
 	}
 }
 
+func TestThePictureMovesWhileThePageIsBusy(t *testing.T) {
+	r := startRelay(t)
+	r.publish("mast")
+	b := open(t, r.page("/")+"&max-layer=0")
+	b.await(`liveHeight()`)
+	b.run(`watchDecoder()`)
+	// A worker that waits for its page gets no further than one frame, however often it is tried.
+	b.await(`framesWhileBusy(500).then((frames) => frames > 5)`)
+}
+
+func TestFramesConvertedByHandLookAsTheBrowserWouldDrawThem(t *testing.T) {
+	b := open(t, startRelay(t).url+"/healthz")
+	for _, space := range []string{`matrix: 'smpte170m', fullRange: false`, `matrix: 'smpte170m', fullRange: true`, `matrix: 'bt709', fullRange: false`} {
+		// The browser's arithmetic is coarser.
+		if worst := eval[int](b, `worstConversion({ primaries: 'bt709', transfer: 'iec61966-2-1', `+space+` })`); worst > 8 {
+			t.Errorf("with %s, a colour is off by %d of 255", space, worst)
+		}
+	}
+}
+
 func TestAPageOutlivesTheRelayThatServedItAndCanStillChangeCamera(t *testing.T) {
 	first, second := startPair(t)
 	for _, name := range []string{"a", "b"} {

@@ -104,10 +104,36 @@ globalThis.watchDecoder = () => inWorker(() => {
   globalThis.VideoDecoder = class extends VideoDecoder {
     watched = true;
     constructor({ output, error }) {
-      super({ output: (image) => (decoded.frames++, setTimeout(output, globalThis.decodeTime, image)), error: (e) => (decoded.errors++, error(e)) });
+      super({ output: (image) => (decoded.frames++, decoded.times?.push(Date.now()), setTimeout(output, globalThis.decodeTime, image)), error: (e) => (decoded.errors++, error(e)) });
     }
   };
   Object.getPrototypeOf(VideoDecoder.prototype).decode = function (chunk) {
     return this.watched ? decode.call(this, chunk) : this.close();
   };
 });
+
+/** Keeps the main thread busy for a time, and counts the frames that the worker gets from a watched decoder meanwhile. */
+globalThis.framesWhileBusy = async (time) => {
+  await inWorker(() => { decoded.times = []; });
+  const end = Date.now() + time;
+  while (Date.now() < end);
+  return (await inWorker(() => decoded.times)).filter((at) => end - time < at && at < end).length;
+};
+
+/** Draws frames of plain colours by the player's converter and by the browser, and returns the greatest difference. */
+globalThis.worstConversion = async (colorSpace) => {
+  const { converter } = await import('/static/player/painter.js');
+  const pen = new OffscreenCanvas(6, 4).getContext('2d');
+  const pixels = () => pen.getImageData(0, 0, 6, 4).data;
+  let worst = 0;
+  for (const [u, v] of [[128, 128], [90, 200], [180, 70], [80, 80], [170, 190]]) {
+    const planes = new Uint8Array(36).map((_, i) => (i < 24 ? 16 + 9 * i : i < 30 ? u : v));
+    const image = new VideoFrame(planes, { format: 'I420', codedWidth: 6, codedHeight: 4, timestamp: 0, colorSpace });
+    (await converter(pen)(image))();
+    const ours = pixels();
+    pen.drawImage(image, 0, 0);
+    worst = Math.max(worst, ...[...pixels()].map((value, i) => Math.abs(value - ours[i])));
+    image.close();
+  }
+  return worst;
+};

@@ -1,3 +1,5 @@
+import { painterFor } from './painter.js';
+
 // H.264 names a profile, but browsers go by the stream's own, and take it as Annex B.
 const CODECS = { VP8: 'vp8', H264: 'avc1.42e01f' };
 
@@ -15,6 +17,8 @@ export class Screen {
   /** The frame that is on it. */
   shown;
   #pen;
+  #prepare;
+  #turn = Promise.resolve(); // frames are prepared and drawn one at a time
   #onDecoded;
   #decoder;
   #codec;
@@ -25,6 +29,7 @@ export class Screen {
   /** onDecoded is given what is known of a frame, and a function that draws it. */
   constructor(canvas, onDecoded) {
     this.#pen = canvas.getContext('2d', { alpha: false });
+    this.#prepare = painterFor(this.#pen);
     this.#onDecoded = onDecoded;
   }
 
@@ -53,17 +58,21 @@ export class Screen {
   }
 
   #output(image) {
-    const frame = this.#waiting.get(image.timestamp);
+    this.#turn = this.#turn.then(() => this.#offer(image)).catch((error) => console.warn(`Failed to draw: ${error}`)).finally(() => image.close());
+  }
+
+  async #offer(image) {
+    const paint = await this.#prepare(image);
+    const frame = this.#waiting.get(image.timestamp); // none if the decoder has been closed since
     for (const number of this.#waiting.keys()) if (number <= image.timestamp) this.#waiting.delete(number); // some frames give no picture
-    const { displayWidth: width, displayHeight: height } = image;
-    const draw = () => {
+    if (!frame) return;
+    this.#onDecoded(frame, () => {
       const { canvas } = this.#pen;
+      const { displayWidth: width, displayHeight: height } = image;
       if (canvas.width !== width || canvas.height !== height) Object.assign(canvas, { width, height });
-      this.#pen.drawImage(image, 0, 0);
+      paint();
       this.shown = { ...frame, height };
-    };
-    if (frame) this.#onDecoded(frame, draw);
-    image.close();
+    });
   }
 
   snapshot() {
