@@ -27,11 +27,12 @@ type Policy struct {
 	member share.Member
 	share  share.Share // as of the last decision
 
-	random         *rand.Rand
-	selector       selector.Selector
-	began, stalled units.Instant
-	needs          selector.Needs
-	target         units.Bitrate
+	random   *rand.Rand
+	selector selector.Selector
+	began    units.Instant
+	lag      lag
+	needs    selector.Needs
+	target   units.Bitrate
 }
 
 // NewPolicy returns a Policy that starts on the base layer.
@@ -101,7 +102,9 @@ func (p *Policy) choose(now units.Instant, v *old.View, d *old.Decision) {
 	if e := &p.estimate; d.Layer == media.Base && now.Sub(p.calm) < congestionMemory { // there is no lower layer to make room for parity
 		d.Scarce = e.Limited && !e.Elastic && e.Likely < p.needs[d.Layer].Wire.Times(1.3)
 	}
-	d.Train = p.probe(now, v, &in)
+	if now >= p.lag.deafUntil {
+		d.Train = p.probe(now, v, &in)
+	}
 	d.Why = p.why(now, v, &in)
 }
 
@@ -137,10 +140,15 @@ func (p *Policy) probe(now units.Instant, v *old.View, in *selector.Input) probe
 	if due := v.KeyframeDue.Sub(now); v.Measuring || p.tight(v, layer) && due > 0 && due < v.Gauge.Lag+time.Second {
 		spare = 0 // a probe's queue would spoil the measurement, or make that keyframe late
 	}
-	// A starved relay has frames to catch up on. It probes only for a viewer who has yet to find its layer.
-	const stallMemory, foundAfter = 1500 * time.Millisecond, 20 * time.Second
-	if p.began = cmp.Or(p.began, now); now.Sub(p.stalled) < stallMemory && now.Sub(p.began) > foundAfter && p.estimate.Limited && p.estimate.Likely < 2*need.Wire && p.target >= need.Stay.To {
-		spare = 0
+	const foundAfter = 20 * time.Second
+	if p.began = cmp.Or(p.began, now); p.lag.holds(now) {
+		e := &p.estimate
+		if !e.Limited || e.Likely.Times(selector.Share) >= need.Stay.To {
+			bands[0] = selector.Band{}
+		}
+		if now.Sub(p.began) > foundAfter && e.Limited && e.Likely < 2*need.Wire {
+			clear(bands[1:])
+		}
 	}
 	return cmp.Or(p.Probe(now, v.Gauge, need.Wire, spare, bands[:]...), p.share.Pad)
 }
@@ -207,12 +215,6 @@ func (p *Policy) why(now units.Instant, v *old.View, in *selector.Input) control
 		return control.Starting
 	}
 	return control.Link
-}
-
-// Interrupt says that the relay was held up for a span.
-func (p *Policy) Interrupt(from, until units.Instant) {
-	p.stalled = until
-	p.member.Stalled(from, until)
 }
 
 // Describe fills in the estimator's part of a Status.

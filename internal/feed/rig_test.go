@@ -70,6 +70,7 @@ func fixed(layer *media.Layer) option {
 type obedient struct{ layer *media.Layer }
 
 func (obedient) Report(units.Instant, []path.Sample, *path.Gauge) {}
+func (obedient) Stalled(_, _ units.Instant)                       {}
 func (obedient) Interrupt(_, _ units.Instant)                     {}
 func (obedient) Save() []byte                                     { return nil }
 func (obedient) Resume(units.Instant, []byte)                     {}

@@ -39,7 +39,7 @@ func (f *Feed) Doubt(from, until units.Instant) { f.ledger.Doubt(from, until) }
 func (f *Feed) Delayed(from, until units.Instant) {
 	f.duty.stalled(f.delayed, from, until)
 	f.ledger.Doubt(from, until)
-	f.policy.Interrupt(from, until)
+	f.policy.Stalled(from, until)
 	f.heldUp(from, until)
 }
 

@@ -42,6 +42,7 @@ type watcher struct {
 	group     *share.Group
 	street    *street
 	witness   bool
+	stallSeen units.Instant
 	lagSeen   uint64
 	writeSeen uint64
 	routeSeen uint32
@@ -192,7 +193,8 @@ func (w *watcher) tellLag() {
 		switch {
 		case !l.held:
 			w.feed.Doubt(l.from, l.until)
-		case l.stalledAt > l.from:
+		case l.stalledAt > max(l.from, w.stallSeen): // reports that are read late can prolong the span of a stall that is over
+			w.stallSeen = l.stalledAt
 			w.feed.Delayed(l.from, l.until)
 		default:
 			w.feed.Deaf(l.from, l.until)

@@ -18,7 +18,10 @@ type Policy interface {
 	Report(now units.Instant, samples []path.Sample, g *path.Gauge)
 	// Decide is called after each report, and at the last Decision's Next.
 	Decide(now units.Instant, v *View) Decision
-	// Interrupt says that the relay was held up for a span, which spoils a probe.
+	// Stalled says that the relay did not run for a span.
+	Stalled(from, until units.Instant)
+	// Interrupt says that what was sent in a span cannot be timed, which spoils a probe: its
+	// reports are unread, it went to an address that the viewer has left, or TCP holds it.
 	Interrupt(from, until units.Instant)
 	// Save returns what was learnt of the link, and Resume takes it up on
 	// another relay.

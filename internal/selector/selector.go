@@ -154,6 +154,9 @@ func (s *Selector) Decide(now units.Instant, v *View) Decision {
 	return d
 }
 
+// Stalled implements Policy.
+func (s *Selector) Stalled(from, until units.Instant) { s.Interrupt(from, until) }
+
 // Interrupt implements Policy.
 func (s *Selector) Interrupt(from, until units.Instant) {
 	s.prober.interrupt(from, until)

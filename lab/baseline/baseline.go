@@ -71,6 +71,7 @@ func UnderTest() feed.NewPolicy {
 type baseOnly struct{}
 
 func (baseOnly) Report(units.Instant, []path.Sample, *path.Gauge) {}
+func (baseOnly) Stalled(_, _ units.Instant)                       {}
 func (baseOnly) Interrupt(_, _ units.Instant)                     {}
 func (baseOnly) Save() []byte                                     { return nil }
 func (baseOnly) Resume(units.Instant, []byte)                     {}

@@ -58,6 +58,9 @@ func (b *Bounds) Observe(now units.Instant, samples []path.Sample, g *path.Gauge
 		if s.Train != 0 && s.At >= b.cluster.last {
 			if s.Train != b.cluster.id {
 				b.begin(now, s.Train, here)
+			} else if b.cluster.pausedBefore(s) {
+				b.weigh(now, g)
+				b.before = b.Estimate(now) // what its first part showed stands
 			}
 			b.cluster.add(s, here, g)
 			probed = true

@@ -13,6 +13,8 @@ const (
 	confidence, significance = 2, 3
 	// leastQueue is a delay that packets' own sizes do not explain.
 	leastQueue = 2 * time.Millisecond
+	// leastPause is more than a late timer leaves between two packets.
+	leastPause = 15 * time.Millisecond
 	// A link that goes on dropping one packet in overflowEvery is overflowing.
 	overflowEvery = 7
 )
@@ -65,7 +67,9 @@ func (c *cluster) add(s *path.Sample, here mark, g *path.Gauge) {
 	}
 	size := units.Bytes(s.Size)
 	b := &c.busy
-	c.paused = c.paused || s.Doubtful
+	if c.paused = c.paused || s.Doubtful || c.pausedBefore(s); c.pausedBefore(s) && b.debt == 0 {
+		*b = busy{} // the link may have stood idle, which says nothing of its rate
+	}
 	c.last, c.bytes, b.delivered = s.At, c.bytes+size+s.Skipped, b.delivered+s.Skipped
 	switch {
 	case s.Doubtful: // it counts toward the rate, but its delay may be the relay's own
@@ -88,6 +92,11 @@ func (c *cluster) add(s *path.Sample, here mark, g *path.Gauge) {
 		// A loss by chance may have come first, so the link's rate is taken from here on.
 		b.overflowed, b.service = true, line{}
 	}
+}
+
+// pausedBefore reports whether the sender was held up between the cluster's last packet and s.
+func (c *cluster) pausedBefore(s *path.Sample) bool {
+	return c.bytes > 0 && s.At.Sub(c.last) > leastPause+c.rate().TimeFor(2*(units.Bytes(s.Size)+s.Skipped))
 }
 
 func (b *busy) add(s *path.Sample) {

@@ -51,7 +51,7 @@ func (o *others) add(s *path.Sample, widest units.Bitrate, g *path.Gauge) {
 	}
 	o.own = min(max(o.own-s.At.Sub(o.sent), 0)+widest.TimeFor(units.Bytes(s.Size)), s.Queue)
 	o.sent, o.probed = s.At, o.probed || s.Train != 0
-	if s.Doubtful {
+	if s.Doubtful || g.Tide.Ignores(s.At) {
 		return
 	}
 	o.queue, o.packets = o.queue+s.Queue-o.own, o.packets+1

@@ -58,7 +58,7 @@ func (b *Bounds) weigh(now units.Instant, g *path.Gauge) {
 		if slowed && !e.Policed && b.before.Limited && agree(through, b.before.Likely, 0) {
 			e.Searched = Unbounded // the limit is a queue's, though once might have been a lump of jitter
 		}
-	case !e.Limited:
+	case !e.Limited && !c.paused:
 		e.Likely = max(e.Likely, sent.Times(1/(1+max(0, slope+confidence*stderr))))
 		b.widest.rate = max(b.widest.rate, e.Likely)
 	}

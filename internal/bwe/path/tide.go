@@ -95,6 +95,9 @@ func (t *Tide) Forget() {
 // that queue rises slowly too.
 func (t *Tide) Ignore(until units.Instant) { t.deaf = until }
 
+// Ignores reports whether Ignore covers a packet sent at that time.
+func (t *Tide) Ignores(sent units.Instant) bool { return sent < t.deaf }
+
 // Discount says that neighbours may raise the queue in just TCP's way, from one time
 // until another. A rise that goes on afterwards still counts.
 func (t *Tide) Discount(from, until units.Instant) { t.discounted = [2]units.Instant{from, until} }

@@ -1,0 +1,53 @@
+package bwe
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// A relay that was held up within lagMemory is expected to be again.
+	lagMemory = 1500 * time.Millisecond
+	// longestLag bounds how long questions about a link are put off for that.
+	longestLag = time.Minute
+	// A report that is still unread shows itself within unreadFor.
+	unreadFor = 100 * time.Millisecond
+)
+
+// lag is the relay's own lateness, as it bears on one viewer.
+//
+// It leaves frames no time to wait behind a probe, and it stops a probe late. So a relay
+// that lags asks only what a viewer cannot do without: the way up, for one that has yet to
+// find its layer, and whether a layer fits, if there is reason to think that it does not.
+type lag struct {
+	since, last units.Instant // of a stretch in which it was held up again and again
+	deafUntil   units.Instant
+}
+
+func (l *lag) note(now units.Instant) {
+	if now.Sub(l.last) > 2*lagMemory {
+		l.since = now
+	}
+	l.last = now
+}
+
+func (l *lag) holds(now units.Instant) bool {
+	return l.last != 0 && now.Sub(l.last) < lagMemory && now.Sub(l.since) < longestLag
+}
+
+// Stalled says that the relay did not run for a span. A cluster goes on afterwards, since a
+// relay that stalls often could otherwise never send enough to empty a policer's bucket.
+func (p *Policy) Stalled(from, until units.Instant) {
+	p.lag.note(until)
+	p.member.Stalled(from, until)
+}
+
+// Interrupt says that what was sent in a span cannot be timed. Padding stops,
+// since nothing would tell of the harm that it did.
+func (p *Policy) Interrupt(from, until units.Instant) {
+	if p.Estimator.Interrupt(until); from < until {
+		p.Stalled(from, until)
+		p.lag.deafUntil = until.Add(unreadFor)
+	}
+}
