@@ -1,8 +1,11 @@
 package bwe
 
 import (
+	"cmp"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/bwe/selector"
+	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
@@ -11,15 +14,17 @@ const (
 	lagMemory = 1500 * time.Millisecond
 	// longestLag bounds how long questions about a link are put off for that.
 	longestLag = time.Minute
+	// A newcomer has found its link's limit within foundAfter.
+	foundAfter = 20 * time.Second
 	// A report that is still unread shows itself within unreadFor.
 	unreadFor = 100 * time.Millisecond
 )
 
 // lag is the relay's own lateness, as it bears on one viewer.
 //
-// It leaves frames no time to wait behind a probe, and it stops a probe late. So a relay
-// that lags asks only what a viewer cannot do without: the way up, for one that has yet to
-// find its layer, and whether a layer fits, if there is reason to think that it does not.
+// It leaves frames no time to wait behind a probe, and the bursts by which it catches up
+// blur what a probe reads. So while a relay lags only congestion takes a layer away, and
+// it probes only for a viewer who may be owed a higher one.
 type lag struct {
 	since, last units.Instant // of a stretch in which it was held up again and again
 	deafUntil   units.Instant
@@ -34,6 +39,19 @@ func (l *lag) note(now units.Instant) {
 
 func (l *lag) holds(now units.Instant) bool {
 	return l.last != 0 && now.Sub(l.last) < lagMemory && now.Sub(l.since) < longestLag
+}
+
+// putOff clears the bands that can wait until the relay has stopped lagging. The first is the layer's own.
+func (p *Policy) putOff(now units.Instant, bands *[media.MaxLayers]selector.Band) {
+	if p.began = cmp.Or(p.began, now); !p.lag.holds(now) {
+		return
+	}
+	found := p.estimate.Limited && now.Sub(p.began) > foundAfter
+	for l, b := range bands {
+		if l == 0 || found && p.estimate.Likely.Times(selector.Share) < b.To {
+			bands[l] = selector.Band{}
+		}
+	}
 }
 
 // Stalled says that the relay did not run for a span. A cluster goes on afterwards, since a

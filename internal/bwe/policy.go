@@ -29,6 +29,7 @@ type Policy struct {
 
 	random   *rand.Rand
 	selector selector.Selector
+	overhead float64 // that each layer is taken to need beside it
 	began    units.Instant
 	lag      lag
 	needs    selector.Needs
@@ -66,7 +67,10 @@ func (p *Policy) Prefetch() {
 
 // Decide is called after each report, and at the last Decision's Next.
 func (p *Policy) Decide(now units.Instant, v *old.View) old.Decision {
-	overhead, standing := roughness(v.Gauge), max(0, v.Gauge.Standing-v.Gauge.Margin())
+	if !p.lag.holds(now) { // catching up makes any link look rough
+		p.overhead = roughness(v.Gauge)
+	}
+	overhead, standing := p.overhead, max(0, v.Gauge.Standing-v.Gauge.Margin())
 	for l := range p.needs {
 		room := v.KeyframeRoom[l] - standing
 		if e := &p.estimate; e.Limited && e.Likely.In(room) > v.Ladder[l].Keyframe*21/20 {
@@ -82,13 +86,16 @@ func (p *Policy) Decide(now units.Instant, v *old.View) old.Decision {
 	if v.Gauge.Reported != 0 && p.needs[layer].Wire > 0 {
 		p.choose(now, v, &d)
 	}
-	p.pace(v, &d)
+	p.pace(now, v, &d)
 	return d
 }
 
 func (p *Policy) choose(now units.Instant, v *old.View, d *old.Decision) {
 	if p.target = p.Target(now, p.needs[d.Layer].Stay.To); p.selector.Starved() {
 		p.target = p.prober.Delivered().Times(selector.Share)
+	}
+	if p.lag.holds(now) && !p.Congested() && !p.selector.Starved() {
+		p.target = max(p.target, p.needs[d.Layer].Stay.To)
 	}
 	in := selector.Input{
 		Target: p.target, Needs: &p.needs, Cap: v.Cap, Spare: v.Spare + v.Backlog, Broken: v.Broken,
@@ -140,16 +147,7 @@ func (p *Policy) probe(now units.Instant, v *old.View, in *selector.Input) probe
 	if due := v.KeyframeDue.Sub(now); v.Measuring || p.tight(v, layer) && due > 0 && due < v.Gauge.Lag+time.Second {
 		spare = 0 // a probe's queue would spoil the measurement, or make that keyframe late
 	}
-	const foundAfter = 20 * time.Second
-	if p.began = cmp.Or(p.began, now); p.lag.holds(now) {
-		e := &p.estimate
-		if !e.Limited || e.Likely.Times(selector.Share) >= need.Stay.To {
-			bands[0] = selector.Band{}
-		}
-		if now.Sub(p.began) > foundAfter && e.Limited && e.Likely < 2*need.Wire {
-			clear(bands[1:])
-		}
-	}
+	p.putOff(now, &bands)
 	return cmp.Or(p.Probe(now, v.Gauge, need.Wire, spare, bands[:]...), p.share.Pad)
 }
 
@@ -162,7 +160,7 @@ func (p *Policy) tight(v *old.View, l media.Layer) bool {
 
 // pace keeps the queue at the relay, where a late frame can still be dropped.
 // It errs on the fast side, since a capacity read low must not starve a layer.
-func (p *Policy) pace(v *old.View, d *old.Decision) {
+func (p *Policy) pace(now units.Instant, v *old.View, d *old.Decision) {
 	const longKeyframe, wandering = 150 * time.Millisecond, 13 * time.Millisecond
 	e, rung := &p.estimate, v.Ladder[max(d.Layer, p.selector.Layer())]
 	wire := selector.Wire(rung)
@@ -175,7 +173,7 @@ func (p *Policy) pace(v *old.View, d *old.Decision) {
 		d.Pace, d.Tight = wire.Times(1.15), true
 	case e.Policed:
 		d.Pace = max(e.Likely.Times(0.97), wire.Times(1.05)) // the bucket may be empty
-	case e.Limited && e.Likely < wire.Times(1.4):
+	case e.Limited && e.Likely < wire.Times(1.4) && !(p.lag.holds(now) && v.Gauge.Loss.Seen() < 0.005):
 		// A keyframe then lasts long enough for CoDel to drop from the least queue that it makes.
 		if d.Pace = max(e.Likely, wire.Times(1.1)); v.Gauge.Loss.Seen() > 0.005 {
 			d.Pace, d.Even = wire.Times(1.1), true

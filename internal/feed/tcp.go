@@ -57,6 +57,7 @@ func (f *Feed) windowOpens(now units.Instant) units.Instant {
 // probe is interrupted, as by a stall of the relay's own, and the next finds more room.
 func (f *Feed) excuseProbe(now units.Instant) {
 	if f.TCP != nil && f.TCP.Backlog(f.Session) > probeBacklog {
+		f.gauge.Withheld = now
 		f.policy.Interrupt(now, now)
 	}
 }

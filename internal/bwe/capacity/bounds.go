@@ -137,7 +137,7 @@ func (b *Bounds) Congested(_ units.Instant, served units.Bitrate, g *path.Gauge)
 	if g.Queue > g.Usual()+2*g.Margin() {
 		b.others.overloaded()
 	}
-	if !e.Limited || !agree(served, e.Likely, congestedError) {
+	if !e.Limited || served < e.Likely && !agree(served, e.Likely, congestedError) {
 		e.Likely, e.Limited = served, g.Loss.Overflowing() || g.Busy.For > congestedFor
 		b.variance = congestedError * congestedError
 	} else if g.Busy.For > congestedFor && b.variance > slight*slight/4 {

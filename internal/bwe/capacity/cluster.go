@@ -29,6 +29,7 @@ type cluster struct {
 	ahead       time.Duration // the queue that it began behind
 	delay       line          // queueing delay on send time
 	paused      bool          // the sender was held up, and so sent faster than the mean while it ran
+	withheld    bool          // by TCP, whose window it has then measured, and made larger
 	busy        busy
 }
 
@@ -55,7 +56,7 @@ type busy struct {
 }
 
 func (c *cluster) add(s *path.Sample, here mark, g *path.Gauge) {
-	if c.first == 0 {
+	if c.first == 0 || c.bytes == 0 && s.At.Sub(c.last) > leastPause+20*time.Millisecond {
 		if !s.Lost && !s.Doubtful {
 			c.first, c.last, c.ahead = s.At, s.At, s.Queue
 			c.delay.add(0, s.Queue.Seconds())

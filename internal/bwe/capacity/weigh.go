@@ -40,6 +40,7 @@ func (b *Bounds) weigh(now units.Instant, g *path.Gauge) {
 	if e.Elastic && b.weighShare(now, slope, stderr) {
 		return
 	}
+	c.withheld = c.withheld || g.Withheld >= c.first
 	sent := c.rate()
 	through, slowed := sent.Times(1/(1+max(slope, 0))), slope > significance*stderr && slope*c.length().Seconds() > c.unevenness().Seconds()
 	// Where the link is known to end far below the cluster's rate, less shows that it still does.
@@ -129,6 +130,9 @@ type widest struct {
 // slowedTo takes the rate at which the link served the newest cluster, as an upper bound.
 // If a faster one has been served faster there is other traffic, and A is r - slope × W.
 func (b *Bounds) slowedTo(now units.Instant, served units.Bitrate, stderr float64) {
+	if b.cluster.withheld {
+		return
+	}
 	sent, w, least := b.cluster.rate(), &b.widest, served.Times(1-confidence*stderr)
 	narrowed := served < w.rate.Times(1-slight) && sent > w.sent.Times(1/moved)
 	if least > w.rate || narrowed || now.Sub(w.at) > highLastsMost {

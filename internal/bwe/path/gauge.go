@@ -31,7 +31,9 @@ type Gauge struct {
 	Loss            Loss
 	Busy            Busy
 	Tide            Tide
-	Reported        units.Instant // when the newest report came; zero before the first
+	// Withheld is when a probe last had to wait at the sender, for the congestion window of TCP.
+	Withheld units.Instant
+	Reported units.Instant // when the newest report came; zero before the first
 
 	least    time.Duration // one-way delay with empty queues, plus the clocks' offset
 	newest   Sample
