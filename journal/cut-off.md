@@ -23,7 +23,7 @@ frame, the camera makes keyframes as it moves, and the gap is mostly short enoug
 In `relay-faults.yaml`, seeds 1-8, that fault had frozen 798 viewers for 953 ms at the median. It now freezes 161, for 301 ms.
 
 - A relay with a single peer never says it, since it cannot tell which of the two is cut off. Stranded viewers then come to the camera.
-- One whose peers have all died says it too. That is harmless, because its clients find nowhere better.
+- One whose peers have all died says it too. Its clients find nowhere better, until [one comes back](#a-peer-that-comes-back).
 - **The cost** falls on a camera that ignores requests for keyframes. Its viewers wait for the next one, where some need not have moved.
 
 ## Chosen: but a camera that nobody else wants stays
@@ -39,6 +39,15 @@ Cameras that had stayed through a cut of 8 s left just as it ended, in three rea
 second. `sim` never showed it. In the logs, one session came back half a second before the others and before the bus. Our reading is that the
 relay took the cut for over, heard nothing more for 180 ms, and began a new one, this time with the bus "already down": the one case in which every
 camera must leave. A test of that sequence failed. Now a relapse within 2 s is the same cut (`4919599`), and six drills since have not shown it.
+
+## A peer that comes back
+
+In one drill of six of `field-two-relays-lost.yaml`, every viewer froze for 340 ms when a paused relay woke. We guessed at stale video from the old relay. The record showed
+that the camera had moved: its relay, with one peer paused and the other dead, had taken itself for cut off. The one that woke answered the camera's dial before the news of
+its return had gone round, and passed for a refuge. A line that had been late was already distrusted for 350 ms, but this line was new. Now so is a new line to a relay that had failed.
+
+In `sim` it takes the coordinator to be down as well, and showed on one seed of 40, which is `regressions/peers-come-back.yaml`. It shows on none now. To distrust every new line
+would have been simpler, but would delay each camera that must dial its way out of a real cut.
 
 ## A camera follows its viewers
 

@@ -49,6 +49,7 @@ type candidate struct {
 	refusals  int
 	shunned   units.Instant // until
 	shunFor   time.Duration
+	missing   bool // it has failed since a session to it last opened
 }
 
 // failed returns when a relay that is still shunned last failed, or else zero.
@@ -130,7 +131,7 @@ func (d *dialer) shun(now units.Instant, relay session.Address) {
 		c.shunFor = 0
 	}
 	c.shunFor = min(max(2*c.shunFor, leastShun), mostShun)
-	c.shunned = now.Add(c.shunFor)
+	c.shunned, c.missing = now.Add(c.shunFor), true
 }
 
 // pardon stops shunning the first relay of the order.
@@ -268,13 +269,15 @@ func (d *dialer) take(id session.ID) *candidate {
 	return c
 }
 
-func (d *dialer) opened(id session.ID) (session.Address, bool) {
+// opened returns the relay of a session that has opened, if it was dialled, and whether that relay had been missing.
+func (d *dialer) opened(id session.ID) (relay session.Address, returned bool) {
 	c := d.take(id)
 	if c == nil {
 		return "", false
 	}
 	d.refusal = nil
-	return c.relay, true
+	returned, c.missing = c.missing, false
+	return c.relay, returned
 }
 
 func (d *dialer) refused(now units.Instant, id session.ID, why session.Refusal) {

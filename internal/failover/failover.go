@@ -121,13 +121,15 @@ func (ls *Lines) Better(now units.Instant) *Line {
 }
 
 // Refuge returns a spare line to a relay that is in touch with the cluster, if
-// the active one is not. One that has just woken from a pause will not do: its
-// silence may be why the other thinks so.
+// the active one is not. One that has just woken or restarted will not do, on an
+// old line or a new one: its silence may be why the other thinks so.
 func (ls *Lines) Refuge(now units.Instant) *Line {
 	if now.Sub(ls.stumbled) < allLate {
 		return nil
 	}
-	return ls.Spare(func(l *Line) bool { return ls.Active.Route.CutOff && l.Fresh(now) && !l.Pong.CutOff })
+	return ls.Spare(func(l *Line) bool {
+		return ls.Active.Route.CutOff && l.Fresh(now) && !l.Pong.CutOff && now.Sub(l.returned) >= allLate
+	})
 }
 
 // silent reports whether a line is so late that it may be dead.
@@ -184,11 +186,14 @@ func (ls *Lines) Line(id session.ID) *Line {
 
 // Opened takes a session that has opened, as a spare line.
 func (ls *Lines) Opened(now units.Instant, id session.ID, terms session.Terms) *Line {
-	relay, ok := ls.dialer.opened(id)
-	if !ok {
+	relay, returned := ls.dialer.opened(id)
+	if relay == "" {
 		return nil
 	}
 	l := &Line{Session: id, Relay: relay, Terms: terms}
+	if returned {
+		l.returned = now
+	}
 	if active := ls.Active; active != nil && ls.silent(now, active) {
 		// The last three round trips of its handshake count as Pings answered.
 		l.runStart, l.answered = now.Add(-3*active.RTT()), now.Add(-active.RTT())

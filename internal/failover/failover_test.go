@@ -256,3 +256,26 @@ func TestARelayThatIsCutOffIsLeftOnlyForOneThatIsNot(t *testing.T) {
 		t.Errorf("the refuge is %+v, want %s", l, relays[2])
 	}
 }
+
+// A relay whose peers are all down takes itself for cut off. The first of them to come back ends that.
+func TestARelayThatHasJustComeBackIsNotYetARefuge(t *testing.T) {
+	w := settled(50 * ms)
+	for _, relay := range relays[1:] {
+		w.dead[relay] = true
+	}
+	w.tell(w.Active.Session, control.AppendJSON(nil, control.KindRoute, control.Route{Version: 1, CutOff: true}))
+	w.run(10 * time.Second)
+	w.dead[relays[1]] = false
+	for end := w.now.Add(time.Minute); w.Spare(func(l *Line) bool { return l.Fresh(w.now) }) == nil; w.run(ms) {
+		if w.now > end {
+			t.Fatal("it was not dialled again")
+		}
+	}
+	if w.Refuge(w.now) != nil {
+		t.Error("it is a refuge at its first answer")
+	}
+	w.Doubt = true
+	if w.run(allLate).Refuge(w.now) == nil {
+		t.Error("it is no refuge, though the active relay has had time to hear from it")
+	}
+}

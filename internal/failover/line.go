@@ -44,6 +44,7 @@ type Line struct {
 	// runStart have been answered without a long gap.
 	answered, runStart units.Instant
 	waiting            units.Instant // when the first Ping after answered was sent, or zero
+	returned           units.Instant // when it opened, if its relay had failed before that
 	standing           control.Standing
 	untold             int // how many more times to send Standing
 }
