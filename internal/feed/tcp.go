@@ -31,7 +31,8 @@ type TCP interface {
 	Backlog(id session.ID) time.Duration
 	// Expire says when a session's lease ends unless it is renewed, and how long it
 	// is. None of its RTP may leave after that, even if the session must break.
-	Expire(id session.ID, at units.Instant, lease time.Duration)
+	// The round trip is the viewer's, which a connection that ends at a proxy does not know.
+	Expire(id session.ID, at units.Instant, lease, roundTrip time.Duration)
 }
 
 // overTCP is a reason to pledge nothing. A pledge is to stop within a quarter of a
@@ -66,6 +67,6 @@ func (f *Feed) excuseProbe(now units.Instant) {
 func (f *Feed) tellExpiry() {
 	if ends := f.leaseEnds(); f.TCP != nil && f.Steered && ends != f.lease.told {
 		f.lease.told = ends
-		f.TCP.Expire(f.Session, ends, f.lease.length)
+		f.TCP.Expire(f.Session, ends, f.lease.length, f.gauge.RTT)
 	}
 }

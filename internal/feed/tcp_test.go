@@ -24,7 +24,7 @@ type stream struct {
 func (*stream) OverTCP(session.ID) bool                                  { return true }
 func (s *stream) Unsent(session.ID) bool                                 { return s.unsent }
 func (s *stream) Backlog(session.ID) time.Duration                       { return s.backlog }
-func (s *stream) Expire(_ session.ID, at units.Instant, _ time.Duration) { s.expires = at }
+func (s *stream) Expire(_ session.ID, at units.Instant, _, _ time.Duration) { s.expires = at }
 
 func TestOverTCPAFeedPledgesNothingAndTellsTheShellWhenItsLeaseEnds(t *testing.T) {
 	var shell stream

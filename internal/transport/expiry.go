@@ -18,9 +18,27 @@ import (
 //   - by us, if the lease ends while some of that video is unacknowledged;
 //   - by the kernel, if we are killed: closing it discards what it holds;
 //   - by the kernel, if we are paused: it has a timeout that the lease sets.
+//
+// A proxy acknowledges what it has yet to deliver, and after a cut would pour that into
+// the viewer's link, ahead of the new relay's video. So behind one, a connection is
+// ended if its lease lapses on video and is not soon renewed.
 
 // retimeEvery is how often the kernel's timeout is fitted to the path anew.
 const retimeEvery = 200 * time.Millisecond
+
+const (
+	// A viewer is behind a proxy if its round trip is over twice the connection's, and this much more.
+	proxyDistance = 10 * time.Millisecond
+	// renewalTime, with two round trips, is how long a viewer that is still there takes to renew a lapsed lease.
+	renewalTime = 200 * time.Millisecond
+)
+
+// grant is a lease, as told to Expire.
+type grant struct {
+	ends      units.Instant
+	length    time.Duration // zero if there is none
+	roundTrip time.Duration // the viewer's
+}
 
 // UserTimeout returns the TCP_USER_TIMEOUT that ends a connection with its lease.
 //
@@ -57,17 +75,17 @@ func (e *Endpoint) Backlog(id session.ID) time.Duration {
 }
 
 // Expire implements feed.TCP.
-func (e *Endpoint) Expire(id session.ID, at units.Instant, lease time.Duration) {
+func (e *Endpoint) Expire(id session.ID, at units.Instant, lease, roundTrip time.Duration) {
 	if p := e.peer(id); p != nil {
-		p.leaseEnds, p.lease = at, lease
+		p.lease = grant{at, lease, roundTrip}
 		p.applyLease()
 	}
 }
 
 // applyLease gives the session's lease, if it has one, to its connection, if it has one.
 func (p *peer) applyLease() {
-	if l, ok := p.route.link.(*tcpLink); ok && p.lease != 0 {
-		l.expiry.set(p.leaseEnds, p.lease)
+	if l, ok := p.route.link.(*tcpLink); ok && p.lease.length != 0 {
+		l.expiry.set(p.lease)
 	}
 }
 
@@ -85,35 +103,46 @@ type expiry struct {
 	expire  func()        // ends the connection
 
 	mu       sync.Mutex
-	at       units.Instant
+	lease    grant
 	timer    *time.Timer // nil while there has been no lease
 	retimed  units.Instant
-	writing  bool  // video, just now
-	videoEnd int64 // what written was after the newest
+	proxied  bool
+	renewBy  units.Instant // zero unless the lease has lapsed behind a proxy
+	writing  bool          // video, just now
+	videoEnd int64         // what written was after the newest
+	videoAt  units.Instant // and when that was
 }
 
 // set moves the time after which no video may leave.
-func (x *expiry) set(at units.Instant, lease time.Duration) {
+func (x *expiry) set(lease grant) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	now := Now()
-	if x.at = at; x.timer == nil {
+	if x.lease, x.renewBy = lease, 0; x.timer == nil {
 		setLinger(x.conn, discard)
-		x.timer = time.AfterFunc(at.Sub(now), x.enforce)
+		x.timer = time.AfterFunc(lease.ends.Sub(now), x.enforce)
 	} else {
-		x.timer.Reset(at.Sub(now))
+		x.timer.Reset(lease.ends.Sub(now))
 	}
 	if now.Sub(x.retimed) >= retimeEvery {
 		x.retimed = now
-		limitRetransmission(x.conn, lease)
+		limitRetransmission(x.conn, lease.length)
+		near, known := leastRoundTrip(x.conn)
+		x.proxied = known && lease.roundTrip > 2*near+proxyDistance
 	}
 }
 
 func (x *expiry) enforce() {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	if Now() >= x.at && x.holdsVideo() {
+	switch now := Now(); {
+	case now < x.lease.ends:
+	case x.holdsVideo(), x.renewBy != 0 && now >= x.renewBy:
 		x.expire()
+	case x.proxied && x.renewBy == 0 && x.videoAt > x.lease.ends.Add(-x.lease.length):
+		// The wait runs from now, since it may be we who have been paused.
+		x.renewBy = now.Add(2*x.lease.roundTrip + renewalTime)
+		x.timer.Reset(x.renewBy.Sub(now))
 	}
 }
 
@@ -129,7 +158,7 @@ func (x *expiry) admit(datagram []byte) bool {
 	}
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	x.writing = x.timer == nil || Now() < x.at
+	x.writing = x.timer == nil || Now() < x.lease.ends
 	return x.writing
 }
 
@@ -137,7 +166,7 @@ func (x *expiry) wrote() {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	if x.writing {
-		x.writing, x.videoEnd = false, x.written.Load()
+		x.writing, x.videoEnd, x.videoAt = false, x.written.Load(), Now()
 	}
 }
 
@@ -156,7 +185,7 @@ func (x *expiry) closeUnlessHolding() time.Duration {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	if x.holdsVideo() {
-		return x.at.Sub(Now())
+		return x.lease.ends.Sub(Now())
 	}
 	setLinger(x.conn, deliver)
 	x.conn.Close()

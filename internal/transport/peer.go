@@ -39,8 +39,7 @@ type peer struct {
 	departures   *departures
 	path         *path         // that is sent on; nil until ICE has one
 	heard        units.Instant // the last datagram that only the far end could have made
-	leaseEnds    units.Instant // as told to Expire
-	lease        time.Duration // zero if there is none
+	lease        grant
 
 	// These are fixed before DTLS starts, and its goroutine may read them.
 	jsep.Agreement

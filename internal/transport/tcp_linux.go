@@ -20,6 +20,11 @@ func backlog(conn net.Conn) time.Duration {
 	return time.Duration(int64(info.Rtt)*int64(info.Notsent_bytes)/window) * time.Microsecond
 }
 
+// leastRoundTrip returns the connection's, to wherever TCP ends.
+func leastRoundTrip(conn net.Conn) (least time.Duration, known bool) {
+	return time.Duration(infoOf(conn).Min_rtt) * time.Microsecond, true
+}
+
 func hasRetransmitted(conn net.Conn) bool { return infoOf(conn).Total_retrans > 0 }
 
 // infoOf returns zeros for a connection that is closed.

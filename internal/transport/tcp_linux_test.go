@@ -3,6 +3,7 @@ package transport
 import (
 	"net"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -35,4 +36,47 @@ func TestAConnectionUsesRenoAndTellsOfItsBacklog(t *testing.T) {
 		}
 		return backlog(l.conn) > 0 && e.count.dropped[Overflow].Load() > 0
 	})
+}
+
+// The far socket stands for a proxy: it acknowledges everything at once, though the viewer is far away.
+func TestBehindAProxyALapsedLeaseThatIsNotRenewedBreaksTheConnection(t *testing.T) {
+	for _, tc := range []struct {
+		rule                  string
+		roundTrip             time.Duration
+		video, renewed, reset bool
+	}{
+		{"the proxy may hold video", time.Hour, true, false, true},
+		{"a viewer that is still there keeps its connection", time.Hour, true, true, false},
+		{"so does one that was sent no video", time.Hour, false, false, false},
+		{"with no proxy, what was acknowledged has arrived", 0, true, false, false},
+	} {
+		listener := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+		defer listener.Close()
+		far := testkit.Must(net.Dial("tcp", listener.Addr().String()))
+		defer far.Close()
+		var count counters
+		l := newTCPLink(testkit.Must(listener.Accept()), &count)
+		defer l.reset()
+		lease := func(left time.Duration) { l.expiry.set(grant{Now().Add(left), time.Hour, tc.roundTrip}) }
+
+		lease(time.Hour)
+		l.expiry.timer.Stop()
+		l.expiry.timer = time.AfterFunc(time.Hour, func() {}) // the test says when time is up
+		for tc.video && count.packetsOut.Load() == 0 {
+			l.write([]train{{datagrams: [][]byte{video(1, 1200)}}}, units.Never)
+			eventually(t, "it is acknowledged", func() bool { return l.waiting.Load() == 0 && unacknowledged(l.conn) == 0 })
+		}
+		lease(0)
+		if l.expiry.enforce(); count.expiredConnections.Load() > 0 {
+			t.Errorf("%s: no renewal was waited for", tc.rule)
+		}
+		if tc.renewed {
+			lease(time.Hour)
+		}
+		l.expiry.renewBy = min(l.expiry.renewBy, Now())
+		l.expiry.enforce()
+		if reset := count.expiredConnections.Load() > 0; reset != tc.reset {
+			t.Errorf("%s: reset = %v", tc.rule, reset)
+		}
+	}
 }

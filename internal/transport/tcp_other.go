@@ -28,3 +28,5 @@ func backlog(net.Conn) time.Duration { return 0 }
 func useReno(net.Conn) {}
 
 func hasRetransmitted(net.Conn) bool { return false }
+
+func leastRoundTrip(net.Conn) (least time.Duration, known bool) { return 0, false }

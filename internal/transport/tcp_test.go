@@ -87,7 +87,7 @@ func TestTheEndOfALeaseBreaksOnlyAConnectionThatStillHoldsVideo(t *testing.T) {
 		l := newTCPLink(testkit.Must(listener.Accept()), &count)
 		defer l.reset()
 		send := func(datagram []byte) { l.write([]train{{datagrams: [][]byte{datagram}}}, units.Never) }
-		l.expiry.set(Now().Add(time.Hour), time.Hour)
+		l.expiry.set(grant{ends: Now().Add(time.Hour), length: time.Hour})
 		eventually(t, "the far end's window is full", func() bool {
 			for range 100 {
 				send(video(1, 1200))
@@ -99,7 +99,7 @@ func TestTheEndOfALeaseBreaksOnlyAConnectionThatStillHoldsVideo(t *testing.T) {
 			eventually(t, "all has arrived", func() bool { return l.waiting.Load() == 0 && unacknowledged(l.conn) == 0 })
 		}
 
-		l.expiry.set(Now(), time.Hour)
+		l.expiry.set(grant{ends: Now(), length: time.Hour})
 		l.expiry.enforce()
 		if broken := count.expiredConnections.Load() > 0; broken == read {
 			t.Errorf("all was delivered = %v, and the connection was reset = %v", read, broken)

@@ -40,7 +40,7 @@ func (h *host) Backlog(id session.ID) time.Duration {
 }
 
 // Expire implements feed.TCP.
-func (h *host) Expire(id session.ID, at units.Instant, lease time.Duration) {
+func (h *host) Expire(id session.ID, at units.Instant, lease, _ time.Duration) {
 	s := h.socketOf(id)
 	if s == nil || lease == 0 {
 		return
