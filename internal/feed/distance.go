@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"math"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/bwe/path"
@@ -16,6 +17,8 @@ const (
 	ampleRoom = 250 * time.Millisecond
 	// leastCredit is the least that is worth a test.
 	leastCredit = 10 * time.Millisecond
+	// A connection ends at a proxy if the viewer's round trip is longer than its own by over proxyGap.
+	proxyGap = 20 * time.Millisecond
 )
 
 // transit returns what the viewer adds to a frame's age for its own path, with
@@ -29,14 +32,38 @@ func (f *Feed) transit() time.Duration {
 	return f.gauge.RTT - min(f.credited, f.gauge.RTT/2)
 }
 
-// mayCredit reports whether the path's queue can be tested. TCP's window would hold
-// a burst back and mend its losses, so that a full link could pass for a narrow one with room.
-func (f *Feed) mayCredit() bool { return f.wayBack != nil && f.hasRTX() && !f.overTCP() }
+// mayCredit reports whether the path's queue can be tested. Behind a proxy it cannot: the
+// proxy's window would spread a burst out, so that a full link could pass for a narrow one with room.
+func (f *Feed) mayCredit() bool { return f.wayBack != nil && f.hasRTX() && !f.proxied() }
+
+func (f *Feed) proxied() bool { return f.overTCP() && f.gauge.RTT > f.connection.RoundTrip+proxyGap }
+
+// watchConnection keeps our own TCP from doing the same. A test counts only while each of its packets
+// leaves at once and only once, as a datagram would.
+func (f *Feed) watchConnection(now units.Instant) {
+	if f.wayBack != nil && f.wayBack.Testing() && f.overTCP() {
+		f.readConnection(now)
+	}
+}
+
+func (f *Feed) readConnection(now units.Instant) {
+	before := f.connection
+	if f.connection = f.TCP.Connection(f.Session); f.connection.Resent != before.Resent {
+		f.wayBack.Lost(now)
+	} else if f.connection.Waiting {
+		f.wayBack.Held(now)
+	}
+}
 
 // creditWayBack returns how long a Ping surely took to come, and notes what the viewer has been credited so far.
-func (f *Feed) creditWayBack(arrived units.Instant, ping control.Ping) (credit time.Duration) {
+func (f *Feed) creditWayBack(now, arrived units.Instant, ping control.Ping) (credit time.Duration) {
+	most := time.Duration(math.MaxInt64)
+	if f.wayBack != nil && f.overTCP() {
+		f.readConnection(now)
+		most = f.Asymmetry.Back(f.connection.RoundTrip) // what lies beyond a near proxy is untested
+	}
 	if f.mayCredit() {
-		credit = f.wayBack.Credit(arrived, ping.Sent)
+		credit = min(f.wayBack.Credit(arrived, ping.Sent), most)
 	}
 	f.credited = max(ping.WayBack, credit) // it may hold some from another relay
 	return credit
@@ -51,11 +78,15 @@ func (f *Feed) testWayBack(now units.Instant) units.Instant {
 	if f.needsWayBack() && f.decision.Train.ID == 0 {
 		f.wayBack.Test(now, &f.gauge, f.sending())
 	}
-	return f.wayBack.Send(now, func(size units.Bytes) {
+	next := f.wayBack.Send(now, func(size units.Bytes) {
 		h := f.asRTX(f.header(&media.Packet{Timestamp: f.stream.last}, 0))
 		f.head = h.AppendPadding(f.head[:0], f.Terms.Extensions, int(size-session.Overhead))
 		f.Counts.Padding += f.write(now, nil, path.Sent{})
 	})
+	if next != units.Never && f.overTCP() {
+		return min(next, now.Add(unsentRetry)) // for watchConnection
+	}
+	return next
 }
 
 // needsWayBack reports whether a credit would be of use, and the picture, if there is one, can bear the test.

@@ -72,27 +72,28 @@ type Feed struct {
 	demand   Demand
 	wished   media.Layer // the highest that the viewer wants
 
-	lease    lease
-	pledge   pledge
-	seam     seam
-	move     move
-	restart  restart
-	timeline timeline
-	stream   stream
-	repairs  repairs
-	guard    guard
-	cover    cover
-	pacer    send.Pacer
-	duty     duty
-	asks     asks
-	outlook  outlook
-	shortage shortage
-	deafness deafness
-	silence  silence
-	ledger   path.Ledger
-	gauge    path.Gauge
-	wayBack  *wayback.Bound // nil unless the operator has stated an Asymmetry
-	credited time.Duration  // what the viewer says that it holds of that
+	lease      lease
+	pledge     pledge
+	seam       seam
+	move       move
+	restart    restart
+	timeline   timeline
+	stream     stream
+	repairs    repairs
+	guard      guard
+	cover      cover
+	pacer      send.Pacer
+	duty       duty
+	asks       asks
+	outlook    outlook
+	shortage   shortage
+	deafness   deafness
+	silence    silence
+	ledger     path.Ledger
+	gauge      path.Gauge
+	wayBack    *wayback.Bound     // nil unless the operator has stated an Asymmetry
+	credited   time.Duration      // what the viewer says that it holds of that
+	connection session.Connection // as last read for it, over TCP
 
 	switched bool // and the new layer's first frame is not all sent
 	rtxSeq   uint16
@@ -160,6 +161,7 @@ func (f *Feed) Advance(now units.Instant) units.Instant {
 	if f.Steered && f.lease.epoch == control.Standby {
 		return units.Never
 	}
+	f.watchConnection(now)
 	if f.timeline.follow(now, f.Camera) {
 		f.stream = newStream(f.Camera)
 	}
@@ -219,6 +221,7 @@ func (f *Feed) receiveReport(now, arrived units.Instant, packet []byte) {
 		}
 	}
 	if f.discountLateness(room.samples); f.wayBack != nil {
+		f.watchConnection(now)
 		f.wayBack.Report(now, room.samples, &f.gauge)
 	}
 	f.silence.reported(now, now.Sub(f.gauge.Reported), room.samples)

@@ -29,6 +29,8 @@ type TCP interface {
 	Unsent(id session.ID) bool
 	// Backlog returns how long a packet that was sent now would wait for the congestion window.
 	Backlog(id session.ID) time.Duration
+	// Connection describes a session's connection just now.
+	Connection(id session.ID) session.Connection
 	// Expire says when a session's lease ends unless it is renewed, and how long it
 	// is. None of its RTP may leave after that, even if the session must break.
 	// The round trip is the viewer's, which a connection that ends at a proxy does not know.

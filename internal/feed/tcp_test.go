@@ -16,15 +16,49 @@ import (
 
 // stream is a shell whose session runs over TCP.
 type stream struct {
-	expires units.Instant
-	unsent  bool
-	backlog time.Duration
+	expires    units.Instant
+	unsent     bool
+	backlog    time.Duration
+	connection session.Connection
+	losing     bool
 }
 
-func (*stream) OverTCP(session.ID) bool                                  { return true }
-func (s *stream) Unsent(session.ID) bool                                 { return s.unsent }
-func (s *stream) Backlog(session.ID) time.Duration                       { return s.backlog }
+func (*stream) OverTCP(session.ID) bool                                     { return true }
+func (s *stream) Unsent(session.ID) bool                                    { return s.unsent }
+func (s *stream) Backlog(session.ID) time.Duration                          { return s.backlog }
 func (s *stream) Expire(_ session.ID, at units.Instant, _, _ time.Duration) { s.expires = at }
+
+func (s *stream) Connection(session.ID) session.Connection {
+	if s.losing {
+		s.connection.Resent++
+	}
+	return s.connection
+}
+
+func TestOverTCPTheWayBackIsCreditedOnlyIfPacketsWentAsDatagramsWould(t *testing.T) {
+	const oneWay = 150 * ms
+	direct := session.Connection{RoundTrip: 2 * oneWay}
+	for _, tc := range []struct {
+		rule     string
+		shell    stream
+		credited bool
+	}{
+		{"each left at once", stream{connection: direct}, true},
+		{"some waited for the window", stream{connection: session.Connection{RoundTrip: 2 * oneWay, Waiting: true}}, false},
+		{"some were sent again", stream{connection: direct, losing: true}, false},
+		{"the connection ends at a proxy", stream{connection: session.Connection{RoundTrip: oneWay}}, false},
+		{"the system does not say", stream{}, false},
+	} {
+		r := distant(t, 8000*kbps, 0, oneWay, steered, asymmetry2, func(c *feed.Config) { c.TCP = &tc.shell })
+		for range 80 {
+			r.tell(control.Ping{Sent: control.StampAt(r.now), Epoch: 2, Echo: control.StampAt(r.now), Lease: lease}.Append(nil))
+			r.run(250 * ms)
+		}
+		if credit := r.pongs[len(r.pongs)-1].WayBack; credit > 0 != tc.credited {
+			t.Errorf("%s: credited %v", tc.rule, credit)
+		}
+	}
+}
 
 func TestOverTCPAFeedPledgesNothingAndTellsTheShellWhenItsLeaseEnds(t *testing.T) {
 	var shell stream

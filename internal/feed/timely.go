@@ -110,7 +110,7 @@ func (f *Feed) blame(age time.Duration) control.Why {
 	switch {
 	case age > f.transit():
 		return control.LateSource
-	case (f.Asymmetry == 0 || f.overTCP()) && age+f.gauge.RTT/2 < media.Deadline:
+	case (f.Asymmetry == 0 || f.proxied()) && age+f.gauge.RTT/2 < media.Deadline:
 		return control.TooFar
 	case f.mayCredit() && f.credited == 0 && f.wayBack.Hopeful():
 		return control.Starting

@@ -1,6 +1,8 @@
 package session
 
 import (
+	"time"
+
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/units"
 )
@@ -22,4 +24,14 @@ func WebSocketTerms() Terms {
 		Framing:    webSocketOverhead - Overhead,
 		WebSocket:  true,
 	}
+}
+
+// Connection is what a shell knows of the TCP connection that carries a session.
+type Connection struct {
+	// RoundTrip is the least to wherever TCP ends, which may be a proxy. It is zero if unknown.
+	RoundTrip time.Duration
+	// Waiting says that something written has been kept from leaving at once.
+	Waiting bool
+	// Resent counts the segments that have been sent again.
+	Resent int
 }

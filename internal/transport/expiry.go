@@ -63,7 +63,7 @@ func (e *Endpoint) Unsent(id session.ID) bool {
 	}
 	l.expiry.mu.Lock()
 	defer l.expiry.mu.Unlock()
-	return hasRetransmitted(l.conn) && l.expiry.holdsVideo()
+	return describe(l.conn).Resent > 0 && l.expiry.holdsVideo()
 }
 
 // Backlog implements feed.TCP.
@@ -72,6 +72,15 @@ func (e *Endpoint) Backlog(id session.ID) time.Duration {
 		return backlog(l.conn)
 	}
 	return 0
+}
+
+// Connection implements feed.TCP.
+func (e *Endpoint) Connection(id session.ID) (c session.Connection) {
+	if l := e.tcpLinkOf(id); l != nil {
+		c = describe(l.conn)
+		c.Waiting = l.dawdled.Swap(false) || c.Waiting
+	}
+	return c
 }
 
 // Expire implements feed.TCP.
@@ -127,8 +136,8 @@ func (x *expiry) set(lease grant) {
 	if now.Sub(x.retimed) >= retimeEvery {
 		x.retimed = now
 		limitRetransmission(x.conn, lease.length)
-		near, known := leastRoundTrip(x.conn)
-		x.proxied = known && lease.roundTrip > 2*near+proxyDistance
+		near := describe(x.conn).RoundTrip
+		x.proxied = near > 0 && lease.roundTrip > 2*near+proxyDistance
 	}
 }
 

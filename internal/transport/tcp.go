@@ -20,6 +20,8 @@ const (
 	// the kernel takes session.MaxUnsent, and the rest waits here, where it is soon dropped.
 	maxTCPQueue = 256 // datagrams: a keyframe of the top layer
 	maxTCPWait  = 100 * time.Millisecond
+	// A datagram that takes over promptly to reach the kernel has been kept waiting.
+	promptly = 3 * time.Millisecond
 )
 
 // tcpLink is a link on one TCP connection: ICE-TCP (RFC 6544), or a WebSocket.
@@ -33,12 +35,13 @@ type tcpLink struct {
 
 	waiting atomic.Int32 // datagrams in the queue, or being written
 	claimed atomic.Bool  // by a session
+	dawdled atomic.Bool  // over some datagram, since this was last read
 	expiry  expiry
 }
 
 type waiting struct {
-	data    []byte
-	expires units.Instant
+	data            []byte
+	queued, expires units.Instant
 }
 
 // newTCPLink returns a link for ICE-TCP.
@@ -126,12 +129,13 @@ func (e *Endpoint) readTCP(l *tcpLink, from route) {
 }
 
 func (l *tcpLink) write(trains []train, expires units.Instant) {
-	expires = min(expires, Now().Add(maxTCPWait))
+	now := Now()
+	expires = min(expires, now.Add(maxTCPWait))
 	for _, t := range trains {
 		for _, data := range t.datagrams {
 			l.waiting.Add(1)
 			select {
-			case l.queue <- waiting{slices.Clone(data), expires}:
+			case l.queue <- waiting{slices.Clone(data), now, expires}:
 			default:
 				l.waiting.Add(-1)
 				l.count.drop(Overflow, 1)
@@ -161,6 +165,9 @@ func (l *tcpLink) writeAll() {
 			l.count.sent(1, len(f.data))
 		} else {
 			return
+		}
+		if Now().Sub(f.queued) > promptly {
+			l.dawdled.Store(true)
 		}
 		l.waiting.Add(-1)
 	}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/steadycast/steadycast/internal/session"
 )
 
 // unacknowledged returns how many written bytes the kernel still holds, sent or not.
@@ -31,6 +33,4 @@ func backlog(net.Conn) time.Duration { return 0 }
 // useReno does nothing: macOS has no congestion control that paces.
 func useReno(net.Conn) {}
 
-func hasRetransmitted(net.Conn) bool { return false }
-
-func leastRoundTrip(net.Conn) (least time.Duration, known bool) { return 0, false }
+func describe(net.Conn) session.Connection { return session.Connection{} }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/steadycast/steadycast/internal/session"
 )
 
 // unacknowledged returns how many written bytes the kernel still holds, sent or not.
@@ -20,12 +22,10 @@ func backlog(conn net.Conn) time.Duration {
 	return time.Duration(int64(info.Rtt)*int64(info.Notsent_bytes)/window) * time.Microsecond
 }
 
-// leastRoundTrip returns the connection's, to wherever TCP ends.
-func leastRoundTrip(conn net.Conn) (least time.Duration, known bool) {
-	return time.Duration(infoOf(conn).Min_rtt) * time.Microsecond, true
+func describe(conn net.Conn) session.Connection {
+	info := infoOf(conn)
+	return session.Connection{RoundTrip: time.Duration(info.Min_rtt) * time.Microsecond, Waiting: info.Notsent_bytes > 0, Resent: int(info.Total_retrans)}
 }
-
-func hasRetransmitted(conn net.Conn) bool { return infoOf(conn).Total_retrans > 0 }
 
 // infoOf returns zeros for a connection that is closed.
 func infoOf(conn net.Conn) (info unix.TCPInfo) {

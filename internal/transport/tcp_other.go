@@ -27,6 +27,4 @@ func backlog(net.Conn) time.Duration { return 0 }
 
 func useReno(net.Conn) {}
 
-func hasRetransmitted(net.Conn) bool { return false }
-
-func leastRoundTrip(net.Conn) (least time.Duration, known bool) { return 0, false }
+func describe(net.Conn) session.Connection { return session.Connection{} }

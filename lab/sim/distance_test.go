@@ -50,3 +50,13 @@ func TestAStatedAsymmetryGivesFarViewersTheirPicture(t *testing.T) {
 		}
 	})
 }
+
+func TestAStatedAsymmetryGivesFarViewersTheirPictureOverTCPToo(t *testing.T) {
+	withAsymmetry(t, "testdata/far-by-tcp.yaml", 2, func(t *testing.T, r *check.Result) {
+		for name, group := range r.Groups {
+			if group.Frozen.Worst > 0.15 { // the farthest take some 5 s to join, and without a credit never do
+				t.Errorf("%s: the worst is frozen %.4f", name, group.Frozen.Worst)
+			}
+		}
+	})
+}

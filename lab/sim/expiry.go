@@ -28,7 +28,7 @@ func (h *host) OverTCP(id session.ID) bool { return h.socketOf(id) != nil }
 // Unsent implements feed.TCP.
 func (h *host) Unsent(id session.ID) bool {
 	s := h.socketOf(id)
-	return s != nil && (s.Unsent() > 0 || s.lossy && s.HoldsMarked())
+	return s != nil && (s.Unsent() > 0 || s.resent > 0 && s.HoldsMarked())
 }
 
 // Backlog implements feed.TCP.
@@ -37,6 +37,14 @@ func (h *host) Backlog(id session.ID) time.Duration {
 		return s.Backlog()
 	}
 	return 0
+}
+
+// Connection implements feed.TCP.
+func (h *host) Connection(id session.ID) session.Connection {
+	if s := h.socketOf(id); s != nil {
+		return session.Connection{RoundTrip: s.LeastRoundTrip(), Waiting: s.Unsent() > 0, Resent: s.resent}
+	}
+	return session.Connection{}
 }
 
 // Expire implements feed.TCP.

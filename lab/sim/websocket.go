@@ -28,7 +28,7 @@ type socket struct {
 	timer   *vtime.Timer
 	unread  []byte
 	dead    bool          // it was reset
-	lossy   bool          // it has sent a segment again
+	resent  int           // segments
 	written time.Duration // when it was last written to
 	expiry
 }
@@ -69,7 +69,9 @@ func (s *socket) flush() {
 		return
 	}
 	next := s.Flush(s.end.host.Now(), func(segment tcp.Segment) {
-		s.lossy = s.lossy || segment.Again
+		if segment.Again {
+			s.resent++
+		}
 		s.tap(segment)
 		s.emit(segment.Size(), func(far *socket) { far.receive(segment) })
 	}, func(a tcp.Ack) {

@@ -74,6 +74,9 @@ func (s *Sender) RoundTrip() (rtt, timeout time.Duration) {
 	return s.rtt, s.rtt + max(4*s.variation, leastTimeout)
 }
 
+// LeastRoundTrip returns the least that has been measured.
+func (s *Sender) LeastRoundTrip() time.Duration { return s.leastRTT }
+
 func (s *Sender) inFlight() (segments int) {
 	for _, q := range s.queue[:s.sent] {
 		if !q.arrived && !q.lost {

@@ -30,6 +30,8 @@ const (
 	mostDoubts = 3
 	// patience ends a test whose reports do not come.
 	patience = 2 * time.Second
+	// restartFor is how long a test may keep starting again: ten long round trips, for TCP's window to open.
+	restartFor = 4 * time.Second
 )
 
 // queueTest finds out whether a queue stands on the path, by adding to it.
@@ -43,6 +45,7 @@ const (
 // rate that the narrowest link has room for, kept up for a round trip. It must raise no queue.
 type queueTest struct {
 	running   bool
+	began     units.Instant
 	noise     time.Duration // the link's, which the bursts must not add to
 	beside    units.Bitrate // the video and the markers
 	load      load
@@ -77,7 +80,17 @@ func visible(noise time.Duration) time.Duration { return 8*time.Millisecond + 4*
 func (t *queueTest) begin(now units.Instant, noise time.Duration, video units.Bitrate) {
 	if !t.running && now >= t.retryAt {
 		t.running, t.noise, t.beside = true, noise, video+markerSize.Over(markerEvery)
-		t.load = burst(now.Add(window), firstBurst)
+		t.began, t.load = now, burst(now.Add(window), firstBurst)
+	}
+}
+
+func (t *queueTest) restart(now units.Instant) {
+	switch {
+	case !t.running:
+	case now.Sub(t.began) > restartFor:
+		t.end(now, failed)
+	default:
+		t.markers, t.load = nil, burst(now.Add(window), firstBurst)
 	}
 }
 

@@ -134,6 +134,17 @@ func (b *Bound) Test(now units.Instant, g *path.Gauge, video units.Bitrate) {
 	}
 }
 
+// Held says that the sender's TCP has kept a packet waiting, which a test would take for the link's doing.
+// One that is under way starts again. By then its own packets will have opened the window further.
+func (b *Bound) Held(now units.Instant) { b.test.restart(now) }
+
+// Lost says that TCP has mended a loss, which no report will show. A test that is under way has failed.
+func (b *Bound) Lost(now units.Instant) {
+	if b.test.running {
+		b.test.end(now, failed)
+	}
+}
+
 // Queue returns how much queue a test would add to the link, for a moment.
 func (b *Bound) Queue() time.Duration { return visible(b.noise) * 3 / 2 }
 

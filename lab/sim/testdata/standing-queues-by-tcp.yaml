@@ -1,4 +1,4 @@
-# As standing-queues.yaml, for viewers who come by TCP. Its window hides a queue from any test.
+# As standing-queues.yaml, for viewers who come by TCP. Its window would hide a queue from a test that did not watch it.
 name: standing-queues-by-tcp
 seed: 1
 duration: 70s
