@@ -43,7 +43,7 @@ the stated limit, routes that change, a cascade, and five faults. Late frames on
   halved for the next try, which was meant for policers. Now only a link that never queued gets a slower hold, each hold that raised a queue must be outweighed by
   one more that does not, and a close call is run again. Of the next 18,000 viewers one earned a proof, and was shown no late frame.
 - **Markers 6 ms apart kept step with batches 6 ms apart**, which rounded a rise of 5 ms to exactly 0. Their gaps now vary.
-- **Over TCP the test lies.** TCP's window spreads a burst out and mends its losses, so a full link passed for a narrow one with room: an outside check got 1,084 late frames that way. Nothing is credited over TCP.
+- **Over TCP the test lies.** TCP's window spreads a burst out and mends its losses, so a full link passed for a narrow one with room: an outside check got 1,084 late frames that way. It is [now watched for that](#over-tcp).
 - **A proof is about one route.** Each Ping's way back is compared with the proof's. What it has shortened by comes off the credit at once, and by more than the jitter, the proof is void.
 
 **What is left.** A queue on a link so fast that nothing we send moves it, over 200 Mbps or thirty times the viewer's own, and that never moves by itself,
@@ -53,6 +53,29 @@ taken by constant traffic, and some with 10 ms of jitter. They fare as without t
 
 We weighed taking the evidence from the layer's own probes, which costs no padding. They stop at the rate that a layer needs, so they say nothing of a 100 Mbps queue, and a viewer
 with no picture runs none. The test costs 0.1 to 0.7 MB once, only where frames have under 250 ms to cross the link, and about five round trips.
+
+## Over TCP
+
+At first nothing was credited there, so a WebSocket at a round trip of 300 ms stayed a layer low, and at 400 ms had no picture. The kernel's least round trip is no way out, since it holds a standing queue as ours does.
+But the kernel can say whether TCP has had any part in what the test saw. While a test runs the feed asks every 2 ms:
+
+- **Has anything waited** in the socket, or over 3 ms in our own queue? The test starts again, for up to 4 s. Its markers have been opening the window meanwhile, which Linux counts in segments.
+- **Was anything sent again?** The test has failed.
+- **Does the connection end short of the viewer**, by over 20 ms of round trip? Then a proxy has a window that we cannot see, and there is no test. Nor is more ever credited than the connection's own round trip earns.
+
+With `--max-asymmetry 2`. The attacks are `standing-queues-by-tcp.yaml`, and `standing-queues.yaml` with every viewer on a WebSocket. Good picture is of four viewers on clean 5 Mbps links for 120 s, seeds 1 to 4.
+
+| | late frames in the attacks | good at 250 ms | at 300 ms | at 400 ms (frozen) |
+|---|--:|--:|--:|--:|
+| no credit | not run | 66.9% | 23.8% | 0% (100) |
+| the test, unwatched | 92,392 on seeds 101 to 140 | 99.98% | 99.2% | 21.8% (2.3) |
+| **watched** | 0 on seeds 101 to 200 | 99.87% | 99.6% | 21.3% (2.9) |
+| the same on Linux's own TCP, one run | 0 shown; the oldest was 384 ms | 99.93% | 100% | 20.0% (4.1) |
+
+`lopsided-paths` by WebSocket had no late frame either, on seeds 101 to 130. In the run on the kernel, five frames left the relay 400 to 430 ms old and were not shown; so did five without the credit.
+
+At 400 ms the picture comes after 5 s and then holds, but mostly on the base layer: probes meet the window, and are short of time. A link that loses packets seldom passes a test. `drill` is a proxy, so only `scripts/kernel-drill` shows any of this.
+We have not tried a browser, nor a host that paces with `fq`. We expect that to keep packets waiting, and so to earn no credit.
 
 ## Whose credit it is
 

@@ -65,13 +65,29 @@ comes back on its standby or a new session. At 100 ms, three runs before and two
 So 0.1 to 0.7 s more in the mean, and less than we feared, since TCP's own backing off was already most of the wait. Random loss of 1% and 2% broke no
 connection in six runs of 50 s at 40 and 100 ms. At 200 ms and 2% it broke one or two a run, where the picture was frozen for 42% of the time before, and 37% and 50% now.
 
+## Behind a proxy
+
+In a drill, five WebSocket viewers froze for 384 to 764 ms, 1 to 3 s after a one-way cut had healed, and `sim` could not be made to show it. The record had their new relay sending steadily throughout.
+A drill's relay talks to the drill, as to a proxy. That had acknowledged the three quarters of a second of video which the old relay wrote into the cut, so at the lease's end there seemed nothing to take back.
+When the cut healed, it all crossed the viewer's link at once. A relay behind a proxy that ends TLS is in just that place.
+
+| | |
+|---|---|
+| Stop writing when reports are overdue | One lost report holds up those behind it for a round trip, so a limit that is short enough to help would freeze lossy viewers. Not tried |
+| The viewer resets its end | A page cannot. Not tried |
+| Reset at every lapse | A page that has stopped, or a relay that was paused, would lose a connection that holds nothing. Not tried |
+| **Reset if the lease lapses behind a proxy, and is not renewed in two round trips and 200 ms** | Chosen |
+
+A proxy shows as a connection whose own round trip is under half the viewer's. `lab/drill/testdata/healed-behind-a-proxy.yaml` had 3 and 9 freezes before, on seeds 101 and 102, and none on those and 103 since.
+It helps only where the proxy passes the reset on, as the drill's does; we have tried no other. And behind one, a page that stops for over a second must now go to its standby.
+
 ## What remains
 
 - A relay that is **cut off and paused** cannot prevent the first retransmission, of one segment. It is late if two retransmission timeouts outlast the lease: at round trips
   of about 400 ms, or less with much jitter. If the cut heals just then and the viewer has not closed its end, the rest follows.
 - In a **handover**, a segment that was lost is retransmitted after the new relay has begun, until the viewer closes the old session. None of 18 drains showed it, six of them at 2% loss. The simulator since has, and it is [mostly mended](websocket.md#a-handover).
 - A session that **moves from UDP to TCP** keeps the pledge that it has given, for under a second.
-- A **proxy** that ends TCP acknowledges for the viewer, and holds what it holds.
+- A **proxy** that ends TCP acknowledges for the viewer, and holds what it holds, [unless it passes a reset on](#behind-a-proxy).
 - **macOS** has the timer and the linger. Its timeout, `TCP_RXT_CONNDROPTIME`, is in whole seconds, so a relay that is cut off and paused retransmits for a second or two.
   Nor does it say what is unsent, so a handover waits only for our own queue. That code compiles, and has not been run.
 

@@ -42,7 +42,7 @@ In real time, `regressions/cold-tcp-standby.yaml`, one run each:
 | Linux's own TCP (`scripts/kernel-drill`), now | 1 | 96.6%, 97.1% |
 
 On the kernel, a cut relay's last frame left at 410 ms old, and was not shown. In `drill` one viewer was 2 s late to its layer, and two froze, for 0.3 and 1 s, a second after a cut had healed. One did so before, too.
-We think that this is the stale video which `drill`'s proxy still holds, and did not trace it.
+That was the stale video which `drill`'s proxy still held, and is [since mended](one-feed-over-tcp.md#behind-a-proxy).
 
 ## A probe's window
 
