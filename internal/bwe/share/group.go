@@ -21,8 +21,10 @@ const (
 	expiry = 2
 	// A viewer who is alone at its address says so once in so many turns, in case a message was lost.
 	loneEvery = 16
-	// absent is the silence after which a member takes no room: it may well be at another relay.
-	absent    = 1500 * time.Millisecond
+	// Each step in adding up a ramp needs what the other relays made of the last, and waits so long for that.
+	hop = 150 * time.Millisecond
+	// skew is more than relays' clocks differ by.
+	skew      = 50 * time.Millisecond
 	maxRelays = 4096
 )
 
@@ -39,16 +41,24 @@ type Group struct {
 
 	members   []*Member
 	tallies   tallies
+	total     tally // their sum
 	played    int64 // the newest turn
+	steps     int   // taken in this turn, in adding up a ramp
 	deafUntil int64
 	spoke     int64
 	met       bool // there have been two members
 
-	pooled   units.Bitrate // the level in the ramp that is being added up
-	capacity level         // or with a policer, the rate at which its bucket ran out
-	policer  policer
-	fair     units.Bitrate
-	past     hindsight
+	// While the relay is deaf to the Bus the group is partial: it knows only of some who are behind the
+	// bottleneck. Its capacity is then the ramp's own level, and the unit stays as it was.
+	deaf, partial bool
+	owes          bool
+	whole         float64
+	unit          units.Bitrate // the edge of a layer that pads at the ramp's own rate, or zero if all do
+	bounded       bool          // the ramp in hand ends soon after the capacity
+
+	link  bottleneck
+	share span
+	heads [2 * turns]int // of the last few turns
 }
 
 // NewGroup starts listening for the other members of an address's group, or of a
@@ -62,7 +72,7 @@ func NewGroup(name string, named bool, told units.Bitrate, self session.Address,
 // Join adds a member.
 func (g *Group) Join(now units.Instant, m *Member) {
 	g.members = append(g.members, m)
-	m.heard = now
+	m.heard, m.seat.group = now, g
 	if g.tallies.of(g.self).Members++; len(g.members) == 1 {
 		g.publish()
 	}
@@ -74,7 +84,7 @@ func (g *Group) Join(now units.Instant, m *Member) {
 // Leave removes a member.
 func (g *Group) Leave(m *Member) {
 	g.members = slices.DeleteFunc(g.members, func(n *Member) bool { return n == m })
-	m.seat = seat{}
+	m.seat = seat{counted: m.seat.counted}
 }
 
 // Close stops listening, if the group has no members here, and reports whether it has.
@@ -99,16 +109,17 @@ func (g *Group) Heard(message []byte) error {
 		return errors.New("share: a tally must add up, and come from another relay")
 	}
 	before := len(g.tallies)
-	if *g.tallies.of(t.Relay) = t; len(g.tallies) > before && t.Ramp == 0 {
+	if *g.tallies.of(t.Relay) = t; len(g.tallies) > before && t.Ramp.Number == 0 {
 		g.publish() // before the newcomer's own probes have found the link idle
 	}
+	g.total = g.tallies.sum()
 	g.introduce()
 	return nil
 }
 
 // introduce has the first members take each other for neighbours, until they know better.
 func (g *Group) introduce() {
-	if !g.met && (g.named || g.tallies.sum(0).Members > 1) {
+	if !g.met && (g.named || g.tallies.sum().Members > 1) {
 		g.met = true
 		for _, m := range g.members {
 			m.company.introduce()
@@ -116,43 +127,69 @@ func (g *Group) introduce() {
 	}
 }
 
-// Advance plays a turn if one is due, and returns when the next is. While the relay is
-// deaf to the Bus, the other relays' tallies stand still, and so do the leftovers.
+// Advance does what is due, and returns when more will be.
 func (g *Group) Advance(now units.Instant, clock Clock, deaf bool) units.Instant {
 	number, next := clock.Count(now, turn)
-	if number == g.played {
-		return next
+	if g.played == 0 {
+		g.played, g.spoke = number, number
 	}
-	first := g.played == 0
-	if g.played = number; first {
-		g.spoke = number
-		return next
+	several := len(g.tallies) > 1 || len(g.members) > 1 || g.told != 0 || g.deaf && g.met
+	if number != g.played {
+		g.played, g.steps = number, 0
+		if g.listen(deaf); several {
+			g.allot(now, number%turns == 0)
+		} else {
+			g.met, g.link, g.share, g.total = g.named, bottleneck{}, span{}, tally{}
+		}
+		g.owes = several || number-g.spoke >= loneEvery
 	}
-	if deaf {
-		g.deafUntil = number + expiry + 2 // and then until the tallies of relays that are gone have expired
-	} else {
-		g.expire()
+	// All relays act on the same tallies only if none hears of this turn before it has played it.
+	if at := next.Add(skew - turn); g.owes && now < at {
+		return at
+	} else if g.owes {
+		g.owes = false
+		g.publish()
 	}
-	deaf = number < g.deafUntil
-	if len(g.tallies) > 1 || len(g.members) > 1 || g.told != 0 {
-		g.pool(now, number/turns-1, number%turns, deaf)
-		g.allocate(now, deaf)
-	} else if g.met = g.named; number-g.spoke < loneEvery {
-		return next
+	for ; several && number%turns == turns-1 && g.steps < 2; g.steps++ {
+		if at := next.Add(-time.Duration(2-g.steps) * hop); now < at {
+			return at
+		}
+		if g.steps == 0 {
+			g.collect(now, number/turns)
+		} else {
+			g.conclude(now, number/turns)
+			g.divide(now)
+		}
+		g.publish()
 	}
-	g.publish()
 	return next
+}
+
+// listen forgets the relays that have fallen silent, and all of them while the Bus is.
+func (g *Group) listen(deaf bool) {
+	if deaf {
+		g.deafUntil = g.played + expiry
+	}
+	if deaf = g.played < g.deafUntil; deaf && !g.deaf {
+		g.whole = float64(slices.Max(g.heads[:]))
+		if g.link.Capacity.N == 0 && !g.obeysTold() || len(g.tallies) == 1 && g.link.Ramps == 0 {
+			g.whole = 1
+		}
+	} else if !deaf && g.deaf && g.whole <= 1 {
+		g.link = bottleneck{}
+	}
+	g.deaf, g.partial = deaf, deaf
+	for i := range g.tallies {
+		g.tallies[i].age++
+	}
+	g.tallies = slices.DeleteFunc(g.tallies, func(t tally) bool { return t.Relay != g.self && (t.age > expiry || deaf) })
+	// All go by the one that has seen most, so a relay that came late or missed a message falls in with the rest.
+	g.tallies.of(g.self).Link = g.link
+	g.link = slices.MaxFunc(g.tallies, func(t, u tally) int { return t.Link.Ramps - u.Link.Ramps }).Link
 }
 
 func (g *Group) publish() {
 	message, _ := json.Marshal(g.tallies.of(g.self)) // its types cannot fail
 	g.bus.Publish(g.subject, message)
 	g.spoke = g.played
-}
-
-func (g *Group) expire() {
-	for i := range g.tallies {
-		g.tallies[i].age++
-	}
-	g.tallies = slices.DeleteFunc(g.tallies, func(t tally) bool { return t.age > expiry && t.Relay != g.self })
 }

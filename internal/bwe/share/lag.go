@@ -37,5 +37,5 @@ func (m *Member) Stalled(from, until units.Instant) {
 
 // sitsOut reports whether ramps could now only unsettle the member.
 func (m *Member) sitsOut(now units.Instant) bool {
-	return (m.lag.holds(now) || m.seat.lagging) && m.seat.shared && m.seat.proofs >= settledAfter && m.level.n > 0
+	return (m.lag.holds(now) || m.seat.shared && m.seat.group.total.Lagging) && m.seat.shared && m.seat.proofs >= settledAfter && m.level.N > 0
 }

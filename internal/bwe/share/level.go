@@ -10,7 +10,7 @@ const (
 	// alike is the factor within which two readings are of the same fair share.
 	alike = 1.12
 	// A level rests on up to remembered readings, and is settled once it has three.
-	remembered, settledAfter = 7, 3
+	remembered, settledAfter = 5, 3
 )
 
 // level is a fair share, as successive readings have it. The zero level is unknown.
@@ -18,42 +18,41 @@ const (
 // One odd reading of a settled level is put down to a keyframe or a passing
 // burst. Two in a row that are alike are a change.
 type level struct {
-	readings [remembered]units.Bitrate
-	n        int
-	rate     units.Bitrate // their median
-	odd      units.Bitrate // the last reading, if it was not believed
-	full     bool          // the link was, at the newest reading that was believed
+	Readings [remembered]units.Bitrate `json:"readings"`
+	N        int                       `json:"n"`
+	Rate     units.Bitrate             `json:"rate"`              // their median
+	Odd      units.Bitrate             `json:"odd,omitempty"`     // the last reading, if it was not believed
+	Strayed  bool                      `json:"strayed,omitempty"` // the newest was further from the median than is usual
+	Full     bool                      `json:"full,omitempty"`    // the link was, at the newest reading that was believed
 }
 
-func (l *level) take(r Reading) {
-	was := l.rate
-	if r.Level == 0 || !r.Full && r.Level.Times(alike) <= was || !r.Full && l.full && r.Level <= was {
+func (l *level) take(r Reading, wary bool) {
+	was := l.Rate
+	if r.Level == 0 || !r.Full && r.Level.Times(alike) <= was || !r.Full && l.Full && r.Level <= was {
 		return // nothing new
 	}
 	switch {
-	case near(r.Level, was) && (l.full || !r.Full): // rates that were only passed must not outvote a limit
-	case l.n >= settledAfter && !near(l.odd, r.Level) && (l.odd <= was || r.Level < was):
-		l.odd = r.Level
+	case near(r.Level, was) && (l.Full || !r.Full): // rates that were only passed must not outvote a limit
+	case (l.N >= settledAfter || wary && l.N > 0 && r.Level < was) && !near(l.Odd, r.Level) && (l.Odd <= was || r.Level < was):
+		l.Odd = r.Level
 		return
-	case near(l.odd, r.Level):
-		l.readings[0], l.n = l.odd, 1
+	case near(l.Odd, r.Level):
+		l.Readings[0], l.N = l.Odd, 1
 	default:
-		l.n = 0
+		l.N = 0
 	}
-	l.readings[l.n%remembered] = r.Level
-	l.n, l.odd, l.full = l.n+1, 0, r.Full
-	readings := l.readings
-	l.rate = median(readings[:min(l.n, remembered)])
+	l.Readings[l.N%remembered] = r.Level
+	l.N, l.Odd, l.Full = l.N+1, 0, r.Full
+	readings := l.Readings
+	l.Rate = median(readings[:min(l.N, remembered)])
+	l.Strayed = r.Full && (r.Level > l.Rate.Times(1.03) || r.Level < l.Rate.Times(0.97))
 }
 
 // unsettle keeps the level, but has the next reading believed.
-func (l *level) unsettle() { l.readings[0], l.n = l.rate, min(l.n, 1) }
+func (l *level) unsettle() { l.Readings[0], l.N = l.Rate, min(l.N, 1) }
 
 // sure reports whether the level is settled, and the last reading bore it out.
-func (l *level) sure() bool { return l.n >= settledAfter && l.odd == 0 }
-
-// least returns the lowest of the readings.
-func (l *level) least() units.Bitrate { return slices.Min(l.readings[:min(max(l.n, 1), remembered)]) }
+func (l *level) sure() bool { return l.N >= settledAfter && l.Odd == 0 && !l.Strayed }
 
 func near(a, b units.Bitrate) bool { return a < b.Times(alike) && b < a.Times(alike) }
 

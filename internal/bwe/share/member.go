@@ -52,6 +52,8 @@ type Member struct {
 	layer, cap media.Layer
 	heard      units.Instant
 	crowded    bool
+	spare      time.Duration
+	besideTCP  bool
 
 	beat        ramp // the newest that has been planned for
 	ramps       int  // that have begun since it joined
@@ -83,10 +85,11 @@ type Member struct {
 type part struct {
 	number int64
 	video  units.Bitrate
-	// It padded to weight times the ramp, for the sake of an extra layer that fitted or not.
+	// It padded to weight times the ramp, for the sake of a layer, when its group had so many heads.
 	weight float64
-	extra  media.Layer
-	fitted bool
+	layer  media.Layer
+	heads  int
+	held   bool // it went no further than that layer's edge
 	Reading
 }
 
@@ -94,8 +97,8 @@ type part struct {
 // padding may have delayed, since they say nothing of the viewer's own link.
 func (m *Member) Observe(samples []path.Sample, g *path.Gauge) {
 	var filled units.Instant
-	if m.company.known() && m.level.full {
-		filled = m.beat.reaches(m.level.rate)
+	if m.company.known() && m.level.Full {
+		filled = m.beat.reaches(m.level.Rate)
 		g.Tide.Discount(filled.Add(-lead), filled.Add(wake))
 	}
 	for i := range samples {
@@ -123,20 +126,23 @@ func (m *Member) Advance(now units.Instant, in *Input, random *rand.Rand) Share 
 	if s.open && now.Sub(s.until) > unheard {
 		s.conclude(in.Gauge)
 	}
-	if most := m.seat.most; most != 0 && !m.pulses.known(now) && m.next == m.fair && m.fair > m.within(most) && !m.fits(most) {
-		m.move(now, m.within(most), random) // the group's sums need no patience
+	if m.seat.jitter == 0 {
+		m.seat.jitter = time.Duration(random.Int64N(int64(stagger)))
 	}
 	if m.pending && !s.open {
 		m.pending = false
 		m.weigh(now, in, random)
 	}
-	if !s.open && (m.beat == ramp{} || now.Sub(m.beat.began) >= Period) {
+	if !s.open && (m.beat == ramp{} || now.Sub(m.beat.began) >= Period+briefing) {
 		m.plan(now, rampAt(now, in.Clock), in)
 	}
 
-	share := Share{Crowded: m.company.known(), Held: m.company.suspected(), Layer: m.seat.allowed(now, m.fair), Vouched: now < m.vouched, Next: units.Never}
-	if least, _ := m.policer.bounds(); share.Crowded && m.filled {
-		share.Rate = max(m.level.rate.Times(least), m.needs[m.layer].Wire)
+	share := Share{Crowded: m.company.known(), Held: m.company.suspected(), Layer: m.fair, Vouched: now < m.vouched, Next: units.Never}
+	if share.Crowded && m.filled {
+		share.Rate = max(m.policer.bounds(m.level.Rate).least, m.needs[m.layer].Wire)
+	}
+	if m.governed() && m.seat.group.link.Capacity.Full && m.seat.group.share.least != 0 {
+		share.Rate = max(m.seat.group.share.least, m.needs[m.layer].Wire)
 	}
 	if s.open {
 		share.Listening = m.company.suspected() && now >= s.from || now >= s.pads.Add(-lead)
@@ -152,14 +158,12 @@ func (m *Member) Advance(now units.Instant, in *Input, random *rand.Rand) Share 
 // follow keeps up with the feed.
 func (m *Member) follow(now units.Instant, in *Input) {
 	switch {
-	case in.Layer < min(m.layer, m.seat.allowed(now, m.fair), in.Cap) && in.Needs[m.layer].Live: // GCC has taken a layer away
-		m.seat.yield(now)
+	case in.Layer < min(m.layer, m.fair, in.Cap) && in.Needs[m.layer].Live: // GCC has taken a layer away
+		m.seat.lose(now)
 		if now.Sub(m.pulses.climbed) < pulsesLast {
 			m.pulses.barredUntil = now.Add(barred)
 		}
-		if in.Layer < m.fair {
-			m.fair, m.next, m.level = in.Layer, in.Layer, level{}
-		}
+		m.fair, m.next, m.level, m.last.number = in.Layer, in.Layer, level{}, 0
 	case !m.company.suspected():
 		m.fair, m.next = in.Layer, in.Layer
 	case now >= m.moveAt:
@@ -168,9 +172,9 @@ func (m *Member) follow(now units.Instant, in *Input) {
 	if m.company.known() && (!m.crowded || in.Layer < m.layer) {
 		in.Gauge.Tide.Forget() // a crowd that takes too much raises the queue just as TCP does
 	}
-	m.crowded = m.company.known()
-	m.seat.advance(now, m.fair)
+	m.crowded, m.besideTCP = m.company.known(), m.pulses.known(now)
 	m.needs, m.layer, m.cap, m.heard = *in.Needs, in.Layer, in.Cap, in.Gauge.Reported
+	m.spare = in.Spare
 	m.watch(now, in)
 }
 

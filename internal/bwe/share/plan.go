@@ -12,7 +12,10 @@ const (
 	// at least empty the deepest bucket (Flach et al., SIGCOMM 2016).
 	shallow, deep = 12 * time.Millisecond, 550 * time.Millisecond
 	// A policer whose rate is known has its bucket emptied again only by one ramp in so many.
-	redrain = 16
+	recheckPolicer = 4
+	graze          = 1500 * time.Microsecond
+	// A group has decided on its part in a ramp so long after the Period began, and all its relays have heard.
+	briefing = 150 * time.Millisecond
 	// A witness pads to so much of the ramp. Behind a fair queue it then meets no delay when the others do.
 	lighter = 0.75
 )
@@ -34,23 +37,25 @@ func (m *Member) plan(now units.Instant, r ramp, in *Input) {
 	}
 	m.doing = part{number: r.number, video: video, weight: 1}
 
-	switch s := &m.seat; {
-	case s.headroom != 0 && (!s.policed || r.number%redrain != 0):
-		until = min(until, m.fairEdge().Times(max(s.headroom, 1)))
-	case s.policed || m.policer.found() || m.level.full || m.fair < m.needs.Highest(m.cap):
+	if m.policer.found() || m.level.Full || m.fair < m.needs.Highest(m.cap) {
 		queue = deep
 	}
-
-	// One who has leftovers pads in proportion to them. The ramp then passes the fair
-	// layer's edge exactly if all the layers together are within 85%.
-	switch s := &m.seat; {
-	case s.extra > m.fair:
-		m.doing.extra, m.doing.weight = s.extra, max(1, float64(m.edge(s.extra))/float64(max(m.fairEdge(), s.edge)))
-	case s.witness == r.number:
-		m.doing.weight = lighter
+	if g := m.seat.group; g != nil && m.pooled() {
+		m.doing.layer, m.doing.heads = max(m.layer, m.planned(g.share.least)), g.total.Census.Heads
+		if m.doing.weight = g.weigh(m.edge(m.doing.layer)); g.witness(now, r.number) == m {
+			m.doing.weight = lighter
+		}
+		m.doing.held = m.doing.weight < 1 && g.holdsLight()
+		until, queue = g.reach(r.number, until, in.Gauge.Noise)
 	}
 	w := m.doing.weight
-	m.sweep.begin(r.times(w), video, from.Times(w), max(pads, from.Times(w)), until.Times(w), queue)
+	if m.governed() {
+		from = video
+	}
+	m.sweep.begin(r.times(w), video, max(from, min(video, from.Times(w))), pads, until.Times(w), queue)
+	if m.doing.held {
+		m.sweep.ceiling = m.edge(m.doing.layer)
+	}
 	m.pending, m.solo = true, false
 }
 
@@ -58,8 +63,8 @@ func (m *Member) plan(now units.Instant, r ramp, in *Input) {
 // part in every second one, and those whose share is in doubt in the rest.
 func (m *Member) takesPart() bool {
 	switch n := m.beat.number; {
-	case m.seat.shared:
-		return n%2 == 0 || m.seat.doubt
+	case m.governed():
+		return n%2 == 0 || m.seat.group.total.Doubt && !m.seat.group.partial
 	case m.unsure(), m.short > 0 && m.fair > media.Base:
 		return true
 	case m.policer.found(): // each ramp costs video packets
@@ -71,5 +76,61 @@ func (m *Member) takesPart() bool {
 
 func (m *Member) unsure() bool { return !m.company.known() || !m.level.sure() || m.short > 0 }
 
-// fairEdge returns the edge of the fair layer, or of the one that the group's sums are about to make it.
-func (m *Member) fairEdge() units.Bitrate { return m.edge(max(m.fair, m.within(m.seat.least))) }
+// weigh returns how much faster than the ramp a member pads, for a layer with that edge.
+//
+// Members pad in proportion to their layers, so the ramp passes every edge at once, and
+// before the link is full exactly if all are within 85%. The weights' mean is one, so
+// the link is still full at the fair share, for the group and for any stranger behind it.
+func (g *Group) weigh(edge units.Bitrate) float64 {
+	if c := &g.total.Census; !g.deaf || g.unit == 0 {
+		if g.unit = 0; c.leftovers().Steps > 0 {
+			g.unit = c.Taken / units.Bitrate(c.Heads)
+		}
+	}
+	if g.unit == 0 || edge == 0 {
+		return 1
+	}
+	return float64(edge) / float64(g.unit)
+}
+
+// witness returns the member who is to find out whether the queue is a fair one, if that is not known and none has leftovers.
+func (g *Group) witness(now units.Instant, number int64) *Member {
+	if g.link.Common != 0 || g.unit != 0 || g.total.Census.Heads < 2 || g.tallies.before(g.self).sum().Census.Heads > 0 {
+		return nil
+	}
+	return g.members[number%int64(len(g.members))]
+}
+
+// weight returns the sum of the members' weights.
+func (g *Group) weight() float64 {
+	if g.unit == 0 {
+		return float64(g.total.Census.Heads)
+	}
+	return float64(g.total.Census.Taken) / float64(g.unit)
+}
+
+// reach returns where a ramp ends that would otherwise go on until it had built a queue at some rate.
+func (g *Group) reach(number int64, until units.Bitrate, noise time.Duration) (units.Bitrate, time.Duration) {
+	link, each := &g.link, 1/g.shares()
+	known := min(until, link.Capacity.Rate.Times(each))
+	g.bounded = true
+	switch spare := media.Deadline - g.total.Census.Late; {
+	case g.obeysTold() && !g.holdsLight():
+		return min(until, g.told.Times(each)), min(shallow+deviations*noise, spare/4)
+	case link.Policed && g.sure() && link.Missed == 0 && number%recheckPolicer != 0:
+		return known, shallow
+	case link.Policed && g.sure() && link.Missed == 0:
+		return link.Onset.Times(each), graze
+	case spare < wakeDepth && link.Capacity.Full:
+		return known, max(spare/4, shallow) * time.Duration(1+link.Missed/2)
+	}
+	if g.bounded = false; link.Quorate && !link.Capacity.Full && g.share.least >= until {
+		return until, shallow + deviations*noise
+	}
+	return until, deep
+}
+
+// holdsLight reports whether the light members stop at their edges. Behind a fair queue they would squeeze the heavy ones.
+func (g *Group) holdsLight() bool {
+	return g.unit != 0 && g.link.Common <= 0 && g.link.Missed == 0 && !g.link.Policed
+}

@@ -35,7 +35,9 @@ func (d *drops) lost(s *path.Sample) {
 
 // arrived takes a packet that got through. Once the ramp is being stopped, nothing is forgotten.
 func (d *drops) arrived(s *path.Sample, stopping bool) {
-	d.packets, d.passed, d.inRun, d.debt = d.packets+1, d.passed+units.Bytes(s.Size), false, d.debt-1
+	if d.packets, d.inRun, d.debt = d.packets+1, false, d.debt-1; s.At.Sub(d.since) < counted {
+		d.passed += units.Bytes(s.Size)
+	}
 	if d.debt <= 0 && !stopping {
 		*d = drops{}
 	}
@@ -45,44 +47,42 @@ func (d *drops) overflowing(g *path.Gauge) bool {
 	return d.runs >= leastRuns && g.Loss.Unusual(d.runs, d.packets) || d.losses >= longestBurst && 3*d.losses > d.packets
 }
 
-// policer is what ramps have shown of a link that drops what is over its rate. The zero policer is none.
+// policer is what ramps have shown one viewer of a link that drops what is over its rate. The zero policer is none.
 //
-// Its bucket lets a ramp run far past that rate, and by the same factor every time.
-// When the drops begin is plain to see. The factor shows only in the few packets that follow,
-// so it is averaged over ramps, and over the members of a group.
+// Its bucket lets a ramp run far past that rate, which shows only in the few packets
+// that follow. A group adds those up at once. A viewer by itself must average over ramps.
 type policer struct {
-	passed   float64 // the mean of the readings'
+	rate     units.Bitrate // the mean of what got through
 	readings float64
 	signs    int // less the readings that found a queue
 }
 
 const (
-	// passedError is the standard error of one reading, of about 25 packets, as a share of it.
+	// passedError is the standard error of one reading in a crowd, of about 25 packets, as a share of it.
 	passedError = 0.3
-	// mostReadings keeps the mean moving, should the bucket change.
-	mostReadings, mostSigns = 200, 3
+	// mostReadings keeps the mean moving, should the rate change.
+	mostReadings, mostSigns = 12, 3
 )
 
-// take adds the mean of so many readings of a full link, if they were of drops.
-func (p *policer) take(passed float64, readings int, dropped bool) {
-	if !dropped {
+// take adds a reading of a full link.
+func (p *policer) take(r Reading) {
+	if r.Passed == 0 {
 		if p.signs--; p.signs <= 0 {
 			*p = policer{}
 		}
 		return
 	}
-	n := float64(readings)
-	p.signs, p.readings = min(p.signs+1, mostSigns), min(p.readings+n, max(mostReadings, n))
-	p.passed += (min(passed, 1) - p.passed) * n / p.readings
+	p.signs, p.readings = min(p.signs+1, mostSigns), min(p.readings+1, mostReadings)
+	p.rate += (r.Level.Times(min(r.Passed, 1)) - p.rate).Times(1 / p.readings)
 }
 
 func (p *policer) found() bool { return p.signs > 0 }
 
-// bounds returns the least and the most of a ramp's level that the link is likely to carry for good.
-func (p *policer) bounds() (least, most float64) {
+// bounds returns what a link is likely to carry for good, if ramps find it full at a level.
+func (p *policer) bounds(level units.Bitrate) span {
 	if !p.found() {
-		return 1, 1
+		return span{level, level}
 	}
 	doubt := passedError / math.Sqrt(p.readings)
-	return p.passed * (1 - doubt/2), p.passed * (1 + doubt)
+	return span{p.rate.Times(1 - doubt/2), p.rate.Times(1 + doubt)}
 }

@@ -1,102 +1,232 @@
 package share
 
-import "github.com/steadycast/steadycast/internal/units"
+import (
+	"cmp"
+	"slices"
 
-// pool takes the next step in adding up a ramp that is over. Each step needs what the
-// other relays made of the last, so they are a turn apart.
-func (g *Group) pool(now units.Instant, ramp, step int64, deaf bool) {
-	switch own := g.tallies.of(g.self); {
-	case step == 0:
-		g.collect(own, ramp)
-	case own.Ramp != ramp:
-	case step == 1:
-		g.measure(own, ramp)
-	case step == 2:
-		g.conclude(now, own, ramp, deaf)
-	}
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// returns are what one relay's members made of one ramp.
+type returns struct {
+	Number int64 `json:"number"`
+	// Light members padded slower than the ramp, and Heavy ones did not.
+	Light poll `json:"light,omitzero"`
+	Heavy poll `json:"heavy,omitzero"`
+	// At any moment the members were sent Weight times the ramp, and Idle to those who took no part.
+	Held    float64       `json:"held,omitempty"`
+	Dropped float64       `json:"dropped,omitempty"`
+	Weight  float64       `json:"weight"`
+	Idle    units.Bitrate `json:"idle,omitempty"`
+	// Policed is the weight of those who found the link dropping packets, and Passed what got through to them.
+	Policed float64       `json:"policed,omitempty"`
+	Passed  units.Bitrate `json:"passed,omitempty"`
 }
 
-// collect takes the median of this relay's readings.
-func (g *Group) collect(own *tally, ramp int64) {
-	var levels []units.Bitrate
-	own.Ramp, own.Read, own.Agreed, own.Sent, own.Policed, own.Passed = ramp, 0, 0, 0, 0, 0
+// poll is how many read a ramp, how many of them found the link full, the median level
+// of the majority, and how many agreed with that. No minority can move it far, whatever it reports.
+type poll struct {
+	Read   int           `json:"read"`
+	Full   int           `json:"full"`
+	Level  units.Bitrate `json:"level"`
+	Agreed int           `json:"agreed"`
+}
+
+func (p *poll) full() bool    { return 2*p.Full > p.Read }
+func (p *poll) carried() bool { return 2*p.Agreed > p.Read }
+
+// pollOf polls one reading.
+func pollOf(r Reading) poll {
+	p := poll{Read: 1, Level: r.Level}
+	if r.Full {
+		p.Full = 1
+	}
+	if r.Level != 0 {
+		p.Agreed = 1
+	}
+	return p
+}
+
+// merge makes one poll of several.
+func merge(polls []poll) (all poll) {
+	for _, p := range polls {
+		all.Read, all.Full = all.Read+p.Read, all.Full+p.Full
+	}
+	majority := slices.DeleteFunc(slices.Clone(polls), func(p poll) bool { return p.full() != all.full() })
+	slices.SortFunc(majority, func(p, q poll) int { return cmp.Compare(p.Level, q.Level) })
+	votes := 0
+	for _, p := range majority {
+		votes += p.Agreed
+	}
+	for below, i := 0, 0; 2*below <= votes && i < len(majority); i++ {
+		below, all.Level = below+majority[i].Agreed, majority[i].Level
+	}
+	for _, p := range polls {
+		if p.Level < all.Level.Times(apart) && all.Level < p.Level.Times(apart) || !all.full() && !p.full() {
+			all.Agreed += p.Agreed
+		}
+	}
+	return all
+}
+
+// bottleneck is what a group knows of its link.
+type bottleneck struct {
+	Ramps int `json:"ramps"` // that it rests on
+	// Capacity is what was being sent when it was full, or what got through if it is Policed.
+	Capacity level         `json:"capacity"`
+	Policed  bool          `json:"policed,omitempty"`
+	Onset    units.Bitrate `json:"onset,omitempty"`
+	// Newest is the capacity by the last ramp alone.
+	Newest units.Bitrate `json:"newest"`
+	// Quorate says that most of the members have read a ramp alike, and not only the first few to come.
+	Quorate bool `json:"quorate,omitempty"`
+	// Common is the evidence that all wait in one queue: the ramps that showed it, less those that showed a fair one.
+	Common int `json:"common,omitempty"`
+	// Missed is how many ramps in a row have been ended before they found it full.
+	Missed int `json:"missed,omitempty"`
+}
+
+// collect polls this relay's members on a ramp that is over.
+func (g *Group) collect(now units.Instant, number int64) {
+	r := returns{Number: number}
+	var light, heavy []poll
+	var parts []*Member
 	for _, m := range g.members {
-		if m.seat.part = m.last; m.last.number != ramp {
+		switch p := &m.last; {
+		case !m.read(number):
+			if m.pooled() && m.present(now) && m.ramps > 1 {
+				r.Idle += m.needs[m.layer].Wire
+			}
 			continue
+		case p.weight < 1:
+			light = append(light, pollOf(p.Reading))
+		default:
+			heavy = append(heavy, pollOf(p.Reading))
 		}
-		if own.Read++; m.last.Full {
-			levels = append(levels, m.last.Level)
+		parts = append(parts, m)
+	}
+	r.Light, r.Heavy = merge(light), merge(heavy)
+	found, _ := r.verdict(g.link.Common > 0)
+	for _, m := range parts {
+		if p := &m.last; m.pooled() && !p.stoppedBefore(found.Level) || near(p.Level, found.Level) {
+			if p.held {
+				r.Held += p.weight
+			}
+			if p.Dropped {
+				r.Dropped += p.weight
+			}
+			if r.Weight += p.weight; p.Passed != 0 {
+				r.Policed, r.Passed = r.Policed+p.weight, r.Passed+p.Level.Times(p.weight*min(p.Passed, 1))
+			}
 		}
 	}
-	own.Full, own.Level = len(levels), median(levels)
+	g.tallies.of(g.self).Ramp = r
 }
 
-// measure adds up what this relay was sending at the moment when most found the link full.
-// The sum of that over all relays is the capacity, and it rests on nobody's report.
-func (g *Group) measure(own *tally, ramp int64) {
-	g.pooled = g.tallies.level(ramp)
-	for _, m := range g.members {
-		p := &m.seat.part
-		if p.number != ramp {
-			own.Sent += m.needs[m.layer].Wire
-			continue
-		}
-		agreed, sent := p.account(g.pooled)
-		if own.Sent += sent; agreed {
-			own.Agreed++
-		}
-		if agreed && p.Passed != 0 {
-			own.Policed, own.Passed = own.Policed+1, own.Passed+min(p.Passed, 2)
+// read reports whether the member has a reading of a ramp for its group.
+func (m *Member) read(number int64) bool {
+	return m.last.number == number && m.company.known() && !m.besideTCP
+}
+
+// stoppedBefore reports whether the member met a limit of its own, well under a level.
+func (p *part) stoppedBefore(level units.Bitrate) bool {
+	return p.Full && p.Level.Times(alike) < level
+}
+
+// pooled returns all relays' returns on a ramp.
+func (ts tallies) pooled(number int64) returns {
+	r := returns{Number: number}
+	var light, heavy []poll
+	for i := range ts {
+		if t := &ts[i].Ramp; t.Number == number {
+			light, heavy = append(light, t.Light), append(heavy, t.Heavy)
+			r.Held, r.Dropped = r.Held+t.Held, r.Dropped+t.Dropped
+			r.Weight, r.Idle, r.Policed, r.Passed = r.Weight+t.Weight, r.Idle+t.Idle, r.Policed+t.Policed, r.Passed+t.Passed
 		}
 	}
+	r.Light, r.Heavy = merge(light), merge(heavy)
+	return r
 }
 
-// conclude decides whether the group has one bottleneck, who is behind it, and what it carries.
-func (g *Group) conclude(now units.Instant, own *tally, ramp int64, deaf bool) {
-	total := g.tallies.sum(ramp)
-	if !deaf && 4*total.Read < 3*total.Members {
+// verdict returns the poll that counts, and whether the light members were spared what the heavy
+// ones met. A fair queue delays only the largest flows, so only they can tell when it is full.
+func (r *returns) verdict(common bool) (found poll, spared bool) {
+	l, h := &r.Light, &r.Heavy
+	spared = l.carried() && h.full() && h.carried() && (!l.full() || l.Level > h.Level.Times(apart))
+	if spared && !common {
+		return *h, true
+	}
+	return merge([]poll{*l, *h}), spared
+}
+
+// conclude decides from a ramp whether the group has one bottleneck, who is behind it, and what it carries.
+func (g *Group) conclude(now units.Instant, number int64) {
+	r, link := g.tallies.pooled(number), &g.link
+	read := r.Light.Read + r.Heavy.Read
+	if read == 0 || 2*read < g.total.Census.Heads && link.Capacity.N > 0 || g.partial && number%2 != 0 {
 		return
 	}
-	one := total.Agreed > 1 && 2*total.Agreed > total.Read
+	found, spared := r.verdict(link.Common > 0)
+	policed := 2*r.Policed > r.Weight // a light member has too few packets to tell just when the drops began
+	if policed {
+		found, spared = r.Heavy, false
+	}
+	one := found.carried() && (read > 1 || g.partial || g.told != 0)
+	grazed := g.bounded && link.Policed && number%recheckPolicer == 0 && !g.obeysTold()
+	if grazed && 2*r.Dropped > r.Weight && (!policed || found.Level.Times(apart*g.shares()) > link.Onset) {
+		return // its bucket ran out when it always does
+	}
+	telling := found.full() || !g.bounded
 	for _, m := range g.members {
-		s := &m.seat
-		agreed, _ := s.part.account(g.pooled)
-		switch {
-		case s.part.number != ramp:
-			continue
-		case s.part.weight >= 1:
-			content := g.pooled == 0 && !s.part.Full && (s.headroom != 0 || m.fair == m.needs.Highest(m.cap))
-			s.agree(now, one && agreed || content)
-		case one && s.part.Full && s.part.Level < g.pooled.Times(alike):
-			own.Queue = oneQueue
-		case one:
-			own.Queue = fairQueue
-		}
-		if one && agreed {
-			s.proofs++
-		}
-		if s.shared || one && s.bound() {
-			m.company.presume(presumed)
+		if p := &m.last; m.read(number) && p.Level != 0 {
+			over := found.full() && !policed && !m.seat.proven() && p.Level > found.Level.Times(alike) && (p.weight >= 1 || link.Common > 0 && !spared)
+			m.agree(one && !p.stoppedBefore(found.Level) && !over, found.full(), telling)
 		}
 	}
-	if one && !deaf {
-		g.policer.take(total.Passed/float64(max(total.Policed, 1)), total.Policed, 2*total.Policed > total.Agreed)
+	if link.Ramps++; !one {
+		if link.Capacity.N < settledAfter && found.Level != 0 { // some were alike by chance
+			*link = bottleneck{Ramps: link.Ramps}
+		}
+		return
 	}
-	if !deaf && (one || g.pooled == 0 && !g.policer.found()) {
-		g.capacity.take(Reading{Level: total.Sent, Full: one})
+	if spared {
+		link.Common = max(link.Common-1, -1)
+	} else if r.Light.full() && r.Heavy.full() && near(r.Light.Level, r.Heavy.Level) {
+		link.Common = min(max(link.Common, 0)+1, 2)
 	}
-}
 
-// account returns whether a member found the link full at the level where most did, and what it was being sent then.
-func (p *part) account(level units.Bitrate) (agreed bool, sent units.Bitrate) {
-	switch {
-	case level == 0:
-		return false, max(p.video, p.Level.Times(p.weight))
-	case p.Full && p.Level.Times(alike) <= level && p.video < level: // it had stopped, for a limit of its own
-		return false, p.video
-	case p.video > level.Times(p.weight*alike): // it had not begun to pad, and so can only say roughly
-		return p.Full && p.Level < p.video, p.video
-	default:
-		return p.Full && near(p.Level, level), max(p.video, level.Times(p.weight))
+	sent := found.Level
+	if r.Held > 0 && sent > g.unit && g.unit != 0 {
+		sent -= (sent - g.unit).Times(r.Held / r.Weight)
+	}
+	if found.full() {
+		if link.Policed = policed; policed {
+			link.Onset, sent = sent.Times(g.shares()), r.Passed.Times(1/r.Policed)
+		}
+	}
+	if g.partial {
+		sent = sent.Times(g.shares())
+	} else {
+		sent = sent.Times(r.Weight) + r.Idle
+	}
+	if found.Read == 1 && read > 1 && g.unit != 0 && !g.partial { // on one member's word nobody else is lowered
+		sent = max(sent, g.total.Census.Taken-g.total.Census.leftovers().Rate)
+	}
+	if was := &link.Capacity; !g.partial && link.Quorate && 100*read < 85*slices.Max(g.heads[:]) && sent < was.Rate {
+		return // a relay that has just gone may have been sending too
+	}
+	if !telling {
+		if link.Newest = unlimited; !g.obeysTold() && (grazed || !link.Policed) {
+			link.Missed++
+		}
+		return
+	}
+	wary := link.Quorate || g.obeysTold() || g.partial
+	if c := &link.Capacity; g.obeysTold() && c.N == 0 {
+		c.take(Reading{Level: g.told}, false)
+	}
+	link.Newest, link.Missed, link.Quorate = sent, 0, link.Quorate || 4*read >= 3*g.total.Census.Heads
+	if link.Capacity.take(Reading{Level: sent, Full: found.full()}, wary); !found.full() && r.Held > 0 && !g.obeysTold() {
+		link.Missed = 1
 	}
 }

@@ -30,7 +30,8 @@ type Reading struct {
 	Standing bool
 	// Passed is the share of that rate which got through, if the link then dropped the rest.
 	// A policer does, but only once its bucket is empty, which is well past its own rate.
-	Passed float64
+	Passed  float64
+	Dropped bool
 }
 
 // point is the mean delay of the packets of one step, in seconds from the ramp's beginning.
@@ -142,7 +143,7 @@ func (t *trace) read(g *path.Gauge) Reading {
 	}
 	if t.risen != 0 && t.drops.overflowing(g) && !t.queued(g) && !t.standing(g) {
 		onset := t.ramp.rate(t.drops.since)
-		return Reading{Level: onset, Full: true, Passed: float64(t.drops.passed.Over(t.last.Sub(t.drops.since))) / float64(onset)}
+		return Reading{Level: onset, Full: true, Passed: float64(t.drops.passed.Over(min(t.last.Sub(t.drops.since), counted))+1) / float64(onset)}
 	}
 	if t.standing(g) {
 		return Reading{Standing: true}

@@ -106,7 +106,7 @@ func (m *Member) askAlone(now units.Instant, g *path.Gauge, random *rand.Rand) {
 	level, video := max(m.sweep.reading.Level, m.sweep.video), m.sweep.video
 	start := level.Times(from)
 	if m.policer.found() {
-		start = level.Times(min(m.policer.passed, 1) * from)
+		start = min(level, m.policer.rate).Times(from)
 	}
 	at := m.beat.began.Add(quiet + time.Duration(random.Int64N(int64(Period-quiet))))
 	if at.Sub(now) < wake/2+lead {

@@ -8,84 +8,100 @@ import (
 )
 
 const (
-	// trial is the time from handing out a layer to taking it: enough for a whole ramp, and for
-	// adding that up. It is the same for all, which keeps the spacing that the group gave them.
-	trial = 3 * Period
 	// passedOver is how long leftovers go to others, after a viewer has failed its trial
 	// or had to give some back. So nobody takes turns.
-	passedOver = 5 * time.Minute
+	passedOver = time.Minute
+	// A member is out of the pool once it has not read so many ramps in a row as most did.
+	strikes = 2
+	// A newcomer has so many ramps in which to find its layer, at whatever moment.
+	settlingRamps = 5
+	// absent is the silence after which a member takes no room: it may well be at another relay.
+	absent = 1500 * time.Millisecond
 )
 
-// seat is what a Group has said to one of its members.
+// seat is a member's place in its Group.
 type seat struct {
-	// shared says that the member is behind the group's bottleneck, doubt that somebody
-	// there needs every ramp, and holders that some have leftovers.
-	shared, doubt, holders bool
-	// The fair share by the group's sums is between least and most, which are zero if it has none.
-	least, most units.Bitrate
-	lagging     bool          // one of the group's relays is
-	edge        units.Bitrate // the most that a neighbour's fair layer needs
-	policed     bool
-	witness     int64 // the ramp in which it is to find out whether the queue is a fair one
-	// headroom is the factor by which all layers' needs could grow within that capacity, or zero.
-	headroom float64
+	group  *Group
+	jitter time.Duration // its moment within a second in which all change layer
 	// counted is when the relay that the member came from will have stopped counting it.
 	counted units.Instant
-	part    part // in the ramp that the group is adding up
 
-	proofs  int // ramps in which it found the link full where most did
-	strikes int // ramps in a row in which it did not read as most did
+	strikes int  // ramps in a row that it did not read as most did
+	proofs  int  // ramps in which it found the link full where most did
+	shared  bool // the last that counted was one of those
+	fresh   bool // it read the last as most did, and has not lost a layer since
+	waits   bool // it has lost a layer, and needs a ramp to have it back
 
-	// extra is a layer above the fair one, out of what the fair shares leave over. It is taken
-	// only if a ramp has confirmed it: the viewer's own link may not carry it, nor a fair queue.
-	extra                      media.Layer
-	confirmed                  bool
-	since, yieldAt, spareAfter units.Instant
-}
-
-func (s *seat) grant(now units.Instant, l media.Layer) {
-	s.extra, s.since, s.confirmed, s.yieldAt = l, now, false, units.Never
-}
-
-// agree takes whether the member read a ramp as most of the group did.
-func (s *seat) agree(now units.Instant, agreed bool) {
-	if s.strikes++; agreed {
-		s.shared, s.strikes = true, 0
-	} else if s.strikes > 1 {
-		s.shared = false
-	}
-	if s.part.extra != s.extra || s.confirmed {
-		return
-	}
-	if s.confirmed = agreed && s.part.fitted; !s.confirmed {
-		s.yield(now)
-	}
+	// trial is a layer above the fair share that the next ramp is to find room for, or Base.
+	trial            media.Layer
+	since, restUntil units.Instant // it last got leftovers, and may next
 }
 
 // bound reports whether it has been behind the bottleneck beyond doubt. Its path
 // cannot change while its address does not, whatever it reports from then on.
-func (s *seat) bound() bool { return s.shared || s.proofs >= settledAfter }
+func (s *seat) bound() bool { return s.shared || s.proven() }
 
-// yield gives up any extra layer at a time.
-func (s *seat) yield(at units.Instant) { s.yieldAt = min(s.yieldAt, at) }
+func (s *seat) proven() bool { return s.proofs >= settledAfter }
 
-// holds reports whether it has an extra layer, and is to keep it.
-func (s *seat) holds() bool { return s.extra != media.Base && s.yieldAt == units.Never }
-
-// allowed returns the highest layer that may be sent now.
-func (s *seat) allowed(now units.Instant, fair media.Layer) media.Layer {
-	if !s.confirmed || now.Sub(s.since) < trial {
-		return fair
-	}
-	return max(fair, s.extra)
+// lose says that GCC has taken a layer away.
+func (s *seat) lose(now units.Instant) {
+	s.fresh, s.waits, s.trial, s.restUntil = false, true, media.Base, max(s.restUntil, now.Add(Period))
 }
 
-func (s *seat) advance(now units.Instant, fair media.Layer) {
-	switch {
-	case s.extra == media.Base:
-	case s.extra <= fair:
-		s.extra = media.Base
-	case now >= s.yieldAt, !s.confirmed && now.Sub(s.since) >= trial:
-		s.extra, s.spareAfter = media.Base, now.Add(passedOver)
+// agree takes whether the member read a ramp as most of its group did, whether they found the link full, and
+// whether the ramp went far enough to tell.
+func (m *Member) agree(agreed, full, telling bool) {
+	s := &m.seat
+	switch s.fresh, s.waits = agreed, false; {
+	case !agreed:
+		if s.strikes++; s.strikes >= strikes {
+			s.shared, s.trial = false, media.Base
+		}
+	case telling || s.proven():
+		s.strikes, s.shared = 0, true
+		if m.company.presume(presumed); full {
+			s.proofs++
+		}
 	}
+}
+
+// pooled reports whether the member is taken to be behind its group's bottleneck, and ramps can measure that.
+func (m *Member) pooled() bool { return m.company.known() && m.seat.strikes < strikes && !m.besideTCP }
+
+// governed reports whether its group chooses its layer.
+func (m *Member) governed() bool {
+	g := m.seat.group
+	return g != nil && m.pooled() && (g.share.least != 0 || m.seat.bound())
+}
+
+func (m *Member) present(now units.Instant) bool {
+	return now >= m.seat.counted && now.Sub(m.heard) <= absent && m.needs[m.layer].Wire != 0 && m.needs[m.layer].Live
+}
+
+func (m *Member) settling() bool { return m.ramps <= settlingRamps && m.seat.counted == 0 }
+
+// planned returns the layer that room is kept for, given the fair share.
+func (m *Member) planned(share units.Bitrate) media.Layer {
+	return min(max(m.next, m.seat.trial, m.within(share)), m.cap)
+}
+
+// tries returns the step that the member has been promised out of the leftovers, and has yet to take.
+func (m *Member) tries(share units.Bitrate) (claim, bool) {
+	l, has := m.planned(share), max(m.fair, m.within(share))
+	return claim{1, m.edge(l) - m.edge(has)}, l > has
+}
+
+// holds returns the step by which its layer is over the fair share.
+func (m *Member) holds(share units.Bitrate) (claim, bool) {
+	below := m.needs.Highest(max(m.next-1, media.Base))
+	return claim{1, m.edge(m.next) - m.edge(below)}, below < m.next && m.next <= m.cap && !m.fitsIn(m.next, share)
+}
+
+// wants returns the step to its next layer, if leftovers may go to that now.
+func (m *Member) wants(now units.Instant, share units.Bitrate) (claim, bool) {
+	l := m.needs.Above(m.next)
+	if l == media.NoLayer || l > m.cap || m.planned(share) != m.next || !m.seat.fresh || now < m.seat.restUntil || m.needs[l].Climb.From == 0 {
+		return claim{}, false
+	}
+	return claim{1, m.edge(l) - m.edge(m.next)}, true
 }

@@ -24,20 +24,21 @@ type sweep struct {
 	trace
 	from, pads, until units.Instant
 	video             units.Bitrate // on the wire
+	ceiling           units.Bitrate // it pads no faster
 	id                path.TrainID
-	padded            bool // with that id, as reported
-	open              bool // it has yet to be read
+	numbered          units.Instant // padding has had that id since
+	open              bool          // it has yet to be read
 	reading           Reading
 }
 
 // begin starts a sweep that watches r from one rate, pads from another, and ends
 // when it would have built so much queue on a link that ends at a third.
 func (s *sweep) begin(r ramp, video, from, pads, until units.Bitrate, queue time.Duration) {
-	*s = sweep{trace: trace{ramp: r}, from: r.reaches(from).Add(-lead), pads: r.reaches(pads), until: r.reaches(until).Add(builds(queue)), video: video, id: s.id, open: true}
-	s.renumber()
+	*s = sweep{trace: trace{ramp: r}, ceiling: unlimited, from: r.reaches(from).Add(-lead), pads: r.reaches(pads), until: r.reaches(until).Add(builds(queue)), video: video, id: s.id, open: true}
+	s.renumber(s.pads)
 }
 
-func (s *sweep) renumber() { s.id, s.padded = firstID+(s.id+1)%(pulseID-firstID), false }
+func (s *sweep) renumber(at units.Instant) { s.id, s.numbered = firstID+(s.id+1)%(pulseID-firstID), at }
 
 // observe takes the fate of one packet.
 func (s *sweep) observe(p *path.Sample, g *path.Gauge) {
@@ -47,10 +48,9 @@ func (s *sweep) observe(p *path.Sample, g *path.Gauge) {
 	case p.At > s.until:
 		s.conclude(g)
 		return
-	case s.padded && p.Train == 0:
-		s.renumber() // the feed has ended the padding for a frame's sake
+	case p.Train == 0 && p.At > s.numbered:
+		s.renumber(g.Reported) // the feed has ended the padding for a frame's sake
 	}
-	s.padded = s.padded || p.Train == s.id
 	if s.add(p, s.video, g); !s.complete() {
 		return
 	}
@@ -60,7 +60,8 @@ func (s *sweep) observe(p *path.Sample, g *path.Gauge) {
 }
 
 func (s *sweep) conclude(g *path.Gauge) {
-	switch s.reading, s.open = s.read(g), false; {
+	s.reading, s.open = s.read(g), false
+	switch s.reading.Dropped = s.drops.runs > 0; {
 	case !s.reading.Full && s.last < s.pads:
 		s.reading.Level = min(s.reading.Level, s.video) // it has only watched
 	case s.reading.Passed != 0 && s.drops.since < s.pads:
@@ -78,7 +79,7 @@ func (s *sweep) pad(now units.Instant, random *rand.Rand) (probe.Cluster, units.
 	}
 	// Each packet waits for its own time, so few large ones would measure nothing. Their size varies,
 	// or flows at the same rate would keep in step, and a policer would drop the same ones every time.
-	rate := s.ramp.rate(now.Add(step / 2))
+	rate := min(s.ramp.rate(now.Add(step/2)), s.ceiling)
 	size := min(max(rate.In(step/3), 200), 1200)
 	return probe.Cluster{ID: s.id, Rate: rate, Until: s.until, Packet: size - units.Bytes(random.IntN(int(size/4)))}, now.Add(step)
 }

@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// leeway is how far a member's reading may overrule the group's sums. It is within the layers' hysteresis.
-	leeway = 1.015
 	// stagger spreads the changes of layer that one ramp brings about.
 	stagger = time.Second
 )
@@ -33,43 +31,27 @@ func (m *Member) weigh(now units.Instant, in *Input, random *rand.Rand) {
 		m.vouched = 0
 	}
 
-	sent, partial := r.Level, m.beat.number%2 != 0 && !m.seat.shared
-	if r.Level = sent.Times(1 / m.doing.weight); partial && m.last.Full && r.Level > max(m.last.Level, m.level.rate).Times(alike) {
-		m.level.odd = r.Level // perhaps only some were in doubt, and had the link to themselves
+	if m.governed() && r.Full && r.Level.Times(apart) < m.sweep.video {
+		r = Reading{} // a keyframe, or an overload that is GCC's to answer
+	}
+	partial := m.beat.number%2 != 0 && !m.governed()
+	if r.Level = r.Level.Times(1 / m.doing.weight); partial && m.last.Full && r.Level > max(m.last.Level, m.level.Rate).Times(alike) {
+		m.level.Odd = r.Level // perhaps only some were in doubt, and had the link to themselves
 		return
 	}
-	m.last, m.last.Reading, m.last.fitted = m.doing, r, sent >= m.edge(m.doing.extra)
-	switch {
-	case m.doing.weight < 1: // a witness reads for the group alone
-		return
-	case m.last.extra != media.Base && !m.last.fitted:
-		m.crampedBy(1-float64(sent)/float64(m.edge(m.last.extra)), now, random)
-		return
-	case r.Full:
-		m.policer.take(r.Passed, 1, r.Passed != 0)
+	m.last, m.last.Reading, m.seat.fresh = m.doing, r, m.seat.fresh && !r.Standing
+	if r.Full {
+		m.policer.take(r)
 	}
-	if _, most := m.policer.bounds(); r.Standing || r.Full && !m.fits(r.Level.Times(most)) {
+	if r.Standing || r.Full && !m.fits(m.policer.bounds(r.Level).most.Times(m.doing.weight)) {
 		m.short++
 	} else {
 		m.short = 0
 	}
-	m.level.take(r)
+	m.level.take(r, false)
 
 	if m.company.known() {
 		m.choose(now, in.Gauge, random)
-	}
-}
-
-// crampedBy takes a reading that falls short of the member's extra layer by some share. After two
-// in a row it yields by chance, since with the Bus away nobody can say how many must.
-func (m *Member) crampedBy(shortfall float64, now units.Instant, random *rand.Rand) {
-	const leastChance, perShortfall = 0.3, 4
-	if !m.last.Full && !m.last.Standing {
-		return
-	}
-	if m.short++; m.short > 1 && random.Float64() < leastChance+perShortfall*shortfall {
-		m.seat.yield(now.Add(time.Duration(random.Int64N(int64(Period)))))
-		m.short = 0
 	}
 }
 
@@ -85,28 +67,22 @@ func (m *Member) choose(now units.Instant, g *path.Gauge, random *rand.Rand) {
 		}
 		return
 	}
-	least, most := m.policer.bounds()
-	low, high := m.level.rate.Times(least), m.level.rate.Times(most)
+	own := m.policer.bounds(m.level.Rate)
+	low, high := own.least, own.most
 	// One reading will do for a first climb. Later it may be of a ramp that others had left.
-	rises := m.last.Level != 0 && (m.level.n > 1 && m.level.odd == 0 || !m.filled)
-	switch s := &m.seat; {
-	case s.most == 0:
-	case s.policed:
-		low, high, rises = s.least, s.most, true
-	default:
-		if s.holders { // they depress the reading, and will make way
-			low = low.Times(alike)
-		}
-		low, rises = min(low, s.least.Times(leeway)), m.last.Level != 0
+	rises := m.last.Level != 0 && (m.level.N > 1 && m.level.Odd == 0 || !m.filled)
+	if g := m.seat.group; m.governed() {
+		high, rises = unlimited, false
+	} else if g != nil && m.seat.bound() && g.share.least != 0 {
+		low = min(low, g.share.least)
+	} else if g != nil && m.last.heads < g.total.Census.Heads { // more have come since
+		low = low.Times(float64(max(m.last.heads, 1)) / float64(g.total.Census.Heads))
 	}
 	overfull := m.last.Standing && !g.Tide.Running
 	// Those on higher layers depress the reading, so they are given time to go first.
 	patience := 2
 	if m.needs.Above(m.fair) != media.NoLayer {
 		patience++
-	}
-	if m.seat.holders {
-		patience += 2
 	}
 	switch {
 	case m.short >= patience && m.fair > media.Base && (overfull || !m.fits(high)):
@@ -118,8 +94,10 @@ func (m *Member) choose(now units.Instant, g *path.Gauge, random *rand.Rand) {
 }
 
 // fits reports whether the fair layer may stay with a share of the link.
-func (m *Member) fits(share units.Bitrate) bool {
-	return share.Times(selector.Share) >= m.needs[m.fair].Stay.From
+func (m *Member) fits(share units.Bitrate) bool { return m.fitsIn(m.fair, share) }
+
+func (m *Member) fitsIn(l media.Layer, share units.Bitrate) bool {
+	return share.Times(selector.Share) >= m.needs[l].Stay.From
 }
 
 // move changes the fair layer at some time soon.
