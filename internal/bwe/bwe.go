@@ -27,6 +27,7 @@ const aftermath = 700 * time.Millisecond
 type Estimator struct {
 	detector gcc.Detector
 	rate     rateController
+	dip      dip
 	capacity capacity.Estimator
 	estimate capacity.Estimate // as of the last Target
 	prober   *probe.Prober
@@ -50,7 +51,7 @@ func (e *Estimator) Report(now units.Instant, samples []path.Sample, g *path.Gau
 			}
 		}
 	}
-	if !video {
+	if dipping := e.dip.explains(now, g); !video || dipping && !e.rate.congested {
 		return
 	}
 	if e.rate.report(e.detector.Usage(), g); e.rate.congested {

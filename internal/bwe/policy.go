@@ -173,7 +173,10 @@ func (p *Policy) pace(now units.Instant, v *old.View, d *old.Decision) {
 		d.Pace, d.Tight = wire.Times(1.15), true
 	case e.Policed:
 		d.Pace = max(e.Likely.Times(0.97), wire.Times(1.05)) // the bucket may be empty
-	case e.Limited && e.Likely < wire.Times(1.4) && !(p.lag.holds(now) && v.Gauge.Loss.Seen() < 0.005):
+	case p.lag.holds(now) && e.Likely > wire && v.Gauge.Loss.Seen() < 0.005:
+		// A backlog that is cleared too fast only moves on to the link, unseen, where no keyframe can jump it.
+		d.Pace, d.Tight = e.Likely.Times(1.05), true
+	case e.Limited && e.Likely < wire.Times(1.4):
 		// A keyframe then lasts long enough for CoDel to drop from the least queue that it makes.
 		if d.Pace = max(e.Likely, wire.Times(1.1)); v.Gauge.Loss.Seen() > 0.005 {
 			d.Pace, d.Even = wire.Times(1.1), true

@@ -55,12 +55,14 @@ func (f *Feed) windowOpens(now units.Instant) units.Instant {
 	return now
 }
 
-// excuseProbe keeps a probe that waits for TCP's window from being held against the link.
-// After a loss the window fits only what is being sent, and grows while it is full. So the
-// probe is interrupted, as by a stall of the relay's own, and the next finds more room.
-func (f *Feed) excuseProbe(now units.Instant) {
-	if f.TCP != nil && f.TCP.Backlog(f.Session) > probeBacklog {
-		f.gauge.Withheld = now
+// excuseWindow keeps a packet's wait for TCP's window from being held against the link.
+// After a loss the window fits only what is being sent, and grows while it is full. So a
+// probe is interrupted, and the next finds more room.
+func (f *Feed) excuseWindow(now units.Instant, probing bool) {
+	if f.TCP == nil || f.TCP.Backlog(f.Session) <= probeBacklog {
+		return
+	}
+	if f.gauge.Withheld = now; probing {
 		f.policy.Interrupt(now, now)
 	}
 }

@@ -137,6 +137,9 @@ func (b *Bounds) Congested(_ units.Instant, served units.Bitrate, g *path.Gauge)
 	if g.Queue > g.Usual()+2*g.Margin() {
 		b.others.overloaded()
 	}
+	if busy := g.Busy.Rate(); busy != 0 {
+		served = min(served, busy) // without the benefit of the doubt that a layer gets
+	}
 	if !e.Limited || served < e.Likely && !agree(served, e.Likely, congestedError) {
 		e.Likely, e.Limited = served, g.Loss.Overflowing() || g.Busy.For > congestedFor
 		b.variance = congestedError * congestedError

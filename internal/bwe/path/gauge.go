@@ -31,7 +31,7 @@ type Gauge struct {
 	Loss            Loss
 	Busy            Busy
 	Tide            Tide
-	// Withheld is when a probe last had to wait at the sender, for the congestion window of TCP.
+	// Withheld is when a packet last had to wait at the sender, for the congestion window of TCP.
 	Withheld units.Instant
 	Reported units.Instant // when the newest report came; zero before the first
 

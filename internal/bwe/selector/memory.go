@@ -2,6 +2,7 @@ package selector
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/media"
@@ -33,12 +34,14 @@ type memory struct {
 	spread   float64       // keeps viewers who failed together from retrying together
 }
 
-// recall returns a memory of failures on another relay.
+// recall returns a memory of failures on another relay. That relay may have been their cause,
+// and a viewer is owed its layer within 10 s of a move, so no more than firstWait is left to wait.
 func recall(now units.Instant, failures [media.MaxLayers]uint8) memory {
-	m := memory{trouble: now}
+	var m memory
 	for l := range failures {
 		m.failures[l], m.below[l] = min(failures[l], maxFailures), now
 	}
+	m.trouble = now.Add(firstWait - wait(slices.Max(m.failures[:])))
 	return m
 }
 
@@ -75,6 +78,10 @@ func (m *memory) allows(l media.Layer) units.Instant {
 	if m.failures[l] == 0 {
 		return 0
 	}
-	wait := min(firstWait<<(2*(m.failures[l]-1)), longestWait)
-	return m.trouble.Add(time.Duration(float64(wait) * (1 - m.spread)))
+	return m.trouble.Add(time.Duration(float64(wait(m.failures[l])) * (1 - m.spread)))
+}
+
+// wait returns the stretch of quiet that follows so many failures.
+func wait(failures uint8) time.Duration {
+	return min(firstWait<<(2*(max(failures, 1)-1)), longestWait)
 }

@@ -3,6 +3,7 @@ package share
 import (
 	"time"
 
+	"github.com/steadycast/steadycast/internal/bwe/path"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
@@ -38,4 +39,10 @@ func (m *Member) Stalled(from, until units.Instant) {
 // sitsOut reports whether ramps could now only unsettle the member.
 func (m *Member) sitsOut(now units.Instant) bool {
 	return (m.lag.holds(now) || m.seat.shared && m.seat.group.total.Lagging) && m.seat.shared && m.seat.proofs >= settledAfter && m.level.N > 0
+}
+
+// misled reports whether queues of the sender's own making could pass for neighbours: the bursts of
+// a relay that lags, or the wait for TCP's window. A newcomer must look for company all the same.
+func (m *Member) misled(now units.Instant, g *path.Gauge) bool {
+	return m.lag.holds(now) && m.ramps > newcomer || g.Withheld != 0
 }

@@ -35,7 +35,7 @@ func (m *Member) watch(now units.Instant, in *Input) {
 }
 
 func (m *Member) suspect(now units.Instant, g *path.Gauge) {
-	if !m.habit.radio(now) && g.Noise < noisiest*4/3 {
+	if !m.habit.radio(now) && !m.misled(now, g) && g.Noise < noisiest*4/3 {
 		m.company.suspect(now)
 	}
 }
@@ -52,7 +52,7 @@ func (m *Member) scout(now units.Instant, r ramp, in *Input) {
 	m.company.ramped(now)
 	from, pads, until, queue := m.needs[base].Wire, video, m.edge(m.cap), shallow+deviations*g.Noise
 	switch {
-	case now > r.reaches(from), in.Spare < wakeDepth, g.Noise >= noisiest, g.Tide.Running, m.habit.radio(now):
+	case now > r.reaches(from), in.Spare < wakeDepth, g.Noise >= noisiest, g.Tide.Running, m.habit.radio(now), m.misled(now, g) && !m.company.suspected():
 		return // it cannot afford to look for a crowd, or could not tell one from its link's own ways
 	case m.company.suspected():
 		if m.layer < m.needs.Highest(m.cap) {
