@@ -22,22 +22,23 @@ import (
 // aftermath is how long a link that was congested is left to settle.
 const aftermath = 700 * time.Millisecond
 
+// recheck is how often a limit that is about to cost a layer is measured again. Others' traffic comes and goes.
+const recheck = 1500 * time.Millisecond
+
 // Estimator turns one peer's reports into a target rate, and says what padding
 // would improve it. Make one with NewEstimator.
 type Estimator struct {
 	detector gcc.Detector
 	rate     rateController
 	dip      dip
-	capacity capacity.Estimator
+	capacity capacity.Bounds
 	estimate capacity.Estimate // as of the last Target
-	prober   *probe.Prober
+	prober   probe.Prober
 	calm     units.Instant // when it may ask again, after congestion
 }
 
 // NewEstimator returns an Estimator that knows nothing of its link yet.
-func NewEstimator(c capacity.Estimator) Estimator {
-	return Estimator{detector: gcc.NewDetector(), capacity: c, prober: new(probe.Prober)}
-}
+func NewEstimator() Estimator { return Estimator{detector: gcc.NewDetector()} }
 
 // Report takes the samples of one report, which the gauge has already taken.
 func (e *Estimator) Report(now units.Instant, samples []path.Sample, g *path.Gauge) {
@@ -80,6 +81,9 @@ func (e *Estimator) Searching() bool { return e.prober.Searching() }
 // The video is sending on the wire, and its frames have so much time to spare.
 func (e *Estimator) Probe(now units.Instant, g *path.Gauge, sending units.Bitrate, spare time.Duration, bands ...selector.Band) probe.Cluster {
 	q := probe.Question{Sending: sending, Spare: spare}
+	if own := bands; len(own) > 0 && e.estimate.High < own[0].To.Times(1/selector.Share) && now.Sub(e.estimate.HighAt) > recheck {
+		e.estimate.High = capacity.Unbounded
+	}
 	for i, b := range bands {
 		edge := capacity.Edge{From: b.From.Times(1 / selector.Share), To: b.To.Times(1 / selector.Share)}
 		if e.estimate.Straddles(edge) && now >= e.calm {

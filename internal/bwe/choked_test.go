@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/bwe"
-	"github.com/steadycast/steadycast/internal/bwe/capacity"
 	"github.com/steadycast/steadycast/internal/bwe/path"
 	"github.com/steadycast/steadycast/internal/units"
 )
@@ -19,7 +18,7 @@ func TestDroppingNearlyEverythingIsCongestionButOneOutageIsNot(t *testing.T) {
 		{"one packet in twenty gets through", func(n int) bool { return n%20 == 19 }, true},
 		{"none does for 400 ms", func(n int) bool { return n < 799 || n == 999 }, false},
 	} {
-		e, g := bwe.NewEstimator(new(capacity.Bounds)), path.NewGauge()
+		e, g := bwe.NewEstimator(), path.NewGauge()
 		var report []path.Sample
 		for n := range 1000 {
 			since := time.Duration(n) * 2 * time.Millisecond

@@ -22,7 +22,6 @@ const tick = 100 * time.Millisecond
 
 // Policy chooses one viewer's layers.
 type Policy struct {
-	whole *bounded // that it lies in, if any
 	Estimator
 	member share.Member
 	share  share.Share // as of the last decision
@@ -33,37 +32,15 @@ type Policy struct {
 	began    units.Instant
 	lag      lag
 	needs    selector.Needs
+	rates    [media.MaxLayers]units.Bitrate
 	target   units.Bitrate
 }
 
 // NewPolicy returns a Policy that starts on the base layer.
-func NewPolicy(random *rand.Rand, c capacity.Estimator) *Policy {
-	return &Policy{Estimator: NewEstimator(c), random: random}
-}
-
-// bounded is a Policy with the parts that it points to, so that they are fetched with it.
-type bounded struct {
-	Policy
-	bounds capacity.Bounds
-	prober probe.Prober
-}
-
-// NewBounded is NewPolicy with a pair of bounds for its estimate.
-func NewBounded(random *rand.Rand) *Policy {
-	b := new(bounded)
-	b.Policy = *NewPolicy(random, &b.bounds)
-	b.Policy.prober, b.whole = &b.prober, b
-	return &b.Policy
-}
+func NewPolicy(random *rand.Rand) *Policy { return &Policy{Estimator: NewEstimator(), random: random} }
 
 // Prefetch fetches what a report and a decision read.
-func (p *Policy) Prefetch() {
-	prefetch.Of(p)
-	if b := p.whole; b != nil {
-		prefetch.Of(&b.bounds)
-		prefetch.Of(&b.prober)
-	}
-}
+func (p *Policy) Prefetch() { prefetch.Of(p) }
 
 // Decide is called after each report, and at the last Decision's Next.
 func (p *Policy) Decide(now units.Instant, v *old.View) old.Decision {
@@ -76,7 +53,11 @@ func (p *Policy) Decide(now units.Instant, v *old.View) old.Decision {
 		if e := &p.estimate; e.Limited && e.Likely.In(room) > v.Ladder[l].Keyframe*21/20 {
 			room = media.Deadline * 10 // a keyframe is a burst, so the rate that bursts are served at is proof enough
 		}
-		p.needs[l] = selector.NeedOf(&v.Ladder[l], overhead, room)
+		rung := v.Ladder[l]
+		if rung.Unused > 0 { // a still scene shows nothing new of the rate that it will move at
+			rung.Rate = max(rung.Rate, p.rates[l])
+		}
+		p.rates[l], p.needs[l] = rung.Rate, selector.NeedOf(&rung, overhead, room)
 	}
 	layer := p.needs.Highest(min(p.selector.Layer(), v.Cap))
 	if layer == media.NoLayer {
@@ -101,9 +82,16 @@ func (p *Policy) choose(now units.Instant, v *old.View, d *old.Decision) {
 		Target: p.target, Needs: &p.needs, Cap: v.Cap, Spare: v.Spare + v.Backlog, Broken: v.Broken,
 		Sending: v.Sending, Missed: v.Missed, Rising: p.Searching(),
 	}
+	if p.Congested() && p.rate.loss > 0 && v.Gauge.Queue < v.Gauge.Margin() {
+		in.Spare = 0 // a link with no queue cannot hold what it is short of
+	}
 	p.takeShare(now, v, &in)
 	d.Next = min(d.Next, p.share.Next)
+	was := p.selector.Layer()
 	d.Layer = p.selector.Select(now, &in, p.random)
+	if p.selector.Layer() < was && p.Congested() && !p.estimate.Elastic {
+		v.Gauge.Tide.Forget() // an overload raises the queue just as TCP does
+	}
 	d.Urgent = v.Sending > d.Layer && p.Congested()
 	const congestionMemory = 10 * time.Second
 	if e := &p.estimate; d.Layer == media.Base && now.Sub(p.calm) < congestionMemory { // there is no lower layer to make room for parity
@@ -164,14 +152,14 @@ func (p *Policy) pace(now units.Instant, v *old.View, d *old.Decision) {
 	const longKeyframe, wandering = 150 * time.Millisecond, 13 * time.Millisecond
 	e, rung := &p.estimate, v.Ladder[max(d.Layer, p.selector.Layer())]
 	wire := selector.Wire(rung)
-	switch d.Tight, d.Even = e.Limited, e.Shallow; {
+	switch d.Tight, d.Even = e.Limited, e.Limiter == capacity.Shallow; {
 	case p.share.Rate != 0 && p.share.Rate < wire.Times(1.5):
 		d.Pace, d.Tight, d.Shared = wire.Times(1.5), true, true // the neighbours on the same camera have their keyframes at the same time
 	case e.Elastic:
 		d.Pace, d.Tight, d.Shared = wire.Times(1.5), true, true // a queue that is nearly full drops bursts
-	case e.Shallow:
+	case e.Limiter == capacity.Shallow:
 		d.Pace, d.Tight = wire.Times(1.15), true
-	case e.Policed:
+	case e.Limiter == capacity.Policer:
 		d.Pace = max(e.Likely.Times(0.97), wire.Times(1.05)) // the bucket may be empty
 	case p.lag.holds(now) && e.Likely > wire && v.Gauge.Loss.Seen() < 0.005:
 		// A backlog that is cleared too fast only moves on to the link, unseen, where no keyframe can jump it.
@@ -186,12 +174,12 @@ func (p *Policy) pace(now units.Instant, v *old.View, d *old.Decision) {
 	default:
 		d.Pace = max(e.Likely, wire.Times(1.5))
 	}
-	if v.Gauge.Noise > wandering && !e.Policed && d.Layer <= media.Base {
+	if v.Gauge.Noise > wandering && e.Limiter != capacity.Policer && d.Layer <= media.Base {
 		d.Pace, d.Tight = max(d.Pace, 2*wire), false // a radio is as often faster than it was measured
 	}
 	// A capacity that was read low must not make keyframes late.
 	room := max(v.Room*3/4, longKeyframe)
-	if sure := v.KeyframeRoom[p.selector.Layer()]; sure > 0 && !e.Policed {
+	if sure := v.KeyframeRoom[p.selector.Layer()]; sure > 0 && e.Limiter != capacity.Policer {
 		room = min(room, max(sure, longKeyframe/2))
 	}
 	d.Pace = max(d.Pace, rung.Keyframe.Over(room))

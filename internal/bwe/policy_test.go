@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/bwe/capacity"
 	"github.com/steadycast/steadycast/internal/bwe/share"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/units"
@@ -142,7 +143,7 @@ func TestAnotherRelayStartsWhereThisOneWas(t *testing.T) {
 	first, next := newRig(kinds["policer"](2000*kbps), 1), newRig(kinds["policer"](2000*kbps), 2)
 	first.run(20 * second)
 	next.Resume(start, first.Save())
-	if got := next.run(50 * ms); got != middle || !next.Capacity().Policed {
+	if got := next.run(50 * ms); got != middle || next.Capacity().Limiter != capacity.Policer {
 		t.Errorf("layer %d with %+v, want the middle one and a policer", got, next.Capacity())
 	}
 }

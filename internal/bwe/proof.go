@@ -15,7 +15,8 @@ import (
 type proof struct {
 	Low, Likely, Searched kbps
 	BucketKB              uint16
-	Limited, Policed      bool
+	Limited               bool
+	Limiter               capacity.Limiter
 	Layer                 media.Layer
 	Failures              [media.MaxLayers]uint8
 	Share                 share.Proof
@@ -32,7 +33,7 @@ func (p *Policy) Save() []byte {
 	e := &p.estimate
 	saved, _ := binary.Append(nil, binary.BigEndian, proof{ // cannot fail: every field has a fixed size
 		Low: inKbps(max(e.Low, p.needs[p.selector.Layer()].Stay.To.Times(1/selector.Share))), Likely: inKbps(e.Likely), Searched: inKbps(e.Searched), BucketKB: uint16(min(e.Bucket/1000, 1<<16-1)),
-		Limited: e.Limited, Policed: e.Policed, Layer: p.selector.Layer(), Failures: p.selector.Failures(),
+		Limited: e.Limited, Limiter: e.Limiter, Layer: p.selector.Layer(), Failures: p.selector.Failures(),
 		Share: p.member.Save(),
 	})
 	return saved
@@ -46,7 +47,7 @@ func (p *Policy) Resume(now units.Instant, saved []byte) {
 	}
 	p.estimate = capacity.Estimate{
 		Low: was.Low.rate(), High: capacity.Unbounded, Likely: was.Likely.rate(), Limited: was.Limited,
-		Bucket: units.Bytes(was.BucketKB) * 1000, Searched: was.Searched.rate(), Policed: was.Policed,
+		Bucket: units.Bytes(was.BucketKB) * 1000, Searched: was.Searched.rate(), Limiter: was.Limiter,
 	}
 	p.capacity.Resume(now, p.estimate)
 	p.member.Resume(now, was.Share)

@@ -55,7 +55,7 @@ func (c *rateController) target(e *capacity.Estimate, needs units.Bitrate) units
 		c.needed = needs
 		return target
 	}
-	if e.Policed { // its rate shows in the first losses, long before the mean of what arrives has fallen to it
+	if e.Limiter == capacity.Policer { // its rate shows in the first losses, long before the mean of what arrives has fallen to it
 		target = min(target, e.High.Times(gcc.Beta))
 	}
 	// With repairs, more than the video's rate can arrive and still leave holes in it.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/bwe"
-	"github.com/steadycast/steadycast/internal/bwe/capacity"
 	"github.com/steadycast/steadycast/internal/bwe/path"
 	"github.com/steadycast/steadycast/internal/bwe/selector"
 	"github.com/steadycast/steadycast/internal/media"
@@ -50,7 +49,7 @@ type rig struct {
 
 func newRig(lane netem.Lane, seed uint64) *rig {
 	r := &rig{
-		Policy: bwe.NewPolicy(rand.New(rand.NewPCG(seed, 1)), new(capacity.Bounds)), now: start, gauge: path.NewGauge(),
+		Policy: bwe.NewPolicy(rand.New(rand.NewPCG(seed, 1))), now: start, gauge: path.NewGauge(),
 		pipe: netem.New(netem.Spec{Lane: lane, Delay: oneWay}, start, seed).Forward,
 	}
 	r.view = old.View{Gauge: &r.gauge, Beat: new(uplink.Clock), Cap: top, Room: 300 * ms}

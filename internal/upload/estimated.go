@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/bwe"
+	"github.com/steadycast/steadycast/internal/bwe/capacity"
 	prober "github.com/steadycast/steadycast/internal/bwe/probe"
 	"github.com/steadycast/steadycast/internal/bwe/selector"
 	"github.com/steadycast/steadycast/internal/media"
@@ -104,7 +105,7 @@ func rungsOf(l *load) (rungs selector.Needs) {
 
 func (g *estimated) conditions(now units.Instant, f *flight, _ units.Bitrate) conditions {
 	e := g.Capacity()
-	c := conditions{ceiling: f.bottleneck.ceiling(), capacity: min(e.High, unbounded), policed: e.Policed}
+	c := conditions{ceiling: f.bottleneck.ceiling(), capacity: min(e.High, unbounded), policed: e.Limiter == capacity.Policer}
 	if e.Limited {
 		c.capacity = e.Likely
 	}

@@ -3,6 +3,7 @@ package upload
 import (
 	"time"
 
+	"github.com/steadycast/steadycast/internal/bwe/capacity"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
@@ -15,7 +16,7 @@ const probeBacklog = 40 * time.Millisecond
 // sendPaced sends what is due on an estimated uplink, and returns when more will be.
 func (s *Sender) sendPaced(now units.Instant, g *estimated, ladder *media.Ladder, video units.Bitrate) units.Instant {
 	p := &s.paced
-	s.rate, p.Even = g.pace(video.Times(1+s.flight.losses.share()), s.flight.bottleneck.ceiling(), s.backlog(now)), g.Capacity().Shallow
+	s.rate, p.Even = g.pace(video.Times(1+s.flight.losses.share()), s.flight.bottleneck.ceiling(), s.backlog(now)), g.Capacity().Limiter == capacity.Shallow
 	for {
 		l, probing := s.choose(now, ladder), p.Follow(now, g.cluster, false)
 		if probing && (s.held != 0 || s.backlog(now) > probeBacklog) {

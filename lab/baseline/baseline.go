@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/bwe"
-	"github.com/steadycast/steadycast/internal/bwe/capacity"
 	"github.com/steadycast/steadycast/internal/bwe/path"
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/feed"
@@ -37,7 +36,7 @@ func Named(name string) (feed.NewPolicy, error) {
 	case "", "steadycast":
 		return nil, nil
 	case "bounds":
-		return func(r *rand.Rand) selector.Policy { return bwe.NewBounded(r) }, nil
+		return func(r *rand.Rand) selector.Policy { return bwe.NewPolicy(r) }, nil
 	case "base-only":
 		return func(*rand.Rand) selector.Policy { return baseOnly{} }, nil
 	case "plain-gcc":
@@ -47,7 +46,7 @@ func Named(name string) (feed.NewPolicy, error) {
 }
 
 var uplinks = map[string]func() bwe.Estimator{
-	"bounds": func() bwe.Estimator { return bwe.NewEstimator(new(capacity.Bounds)) },
+	"bounds": bwe.NewEstimator,
 }
 
 // Uplink returns what a policy's name gives to cameras' uplinks: the estimator after

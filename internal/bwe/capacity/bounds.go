@@ -21,19 +21,19 @@ const (
 	congestedError, congestedFor = 0.1, 240 * time.Millisecond
 )
 
-// Bounds is an Estimator that keeps the newest proof that the link carries a rate,
-// and the newest that it does not. The zero Bounds knows nothing.
+// Bounds keeps the newest proof that the link carries a rate, and the newest that it
+// does not. The zero Bounds knows nothing.
 type Bounds struct {
-	known         Estimate
-	lowAt, highAt units.Instant // highAt is zero once High has been disproved
-	limitSince    units.Instant // when the link last fell
-	most          units.Bitrate // that was ever proved
-	proved        units.Bitrate // the most since then
-	variance      float64       // of Likely, as a share of it
+	known      Estimate // its HighAt is zero once High has been disproved
+	lowAt      units.Instant
+	limitSince units.Instant // when the link last fell
+	proved     units.Bitrate // the most since then
+	most       units.Bitrate // and ever
+	variance   float64       // of Likely, as a share of it
 
 	delivered units.Bytes // ever
 	usual     usual
-	others    others
+	elastic   elastic
 
 	// The newest cluster, and how things stood when it began.
 	cluster cluster
@@ -41,12 +41,14 @@ type Bounds struct {
 	video   units.Bitrate
 	rested  mark // the start of the newest that found any bucket full
 	widest  widest
-	whole   whole
+	slopes  pool          // of the clusters in a row that had
+	pooled  units.Bitrate // this rate
+	shares  pool          // of the overload that a megabit a second adds to a link that others keep full
 }
 
-// Observe implements Estimator.
+// Observe takes the samples of one report, which the gauge has already taken.
 func (b *Bounds) Observe(now units.Instant, samples []path.Sample, g *path.Gauge) {
-	probed := false
+	probed, video := false, b.usual.rate()
 	for i := range samples {
 		s := &samples[i]
 		here := mark{s.At, b.delivered}
@@ -54,10 +56,10 @@ func (b *Bounds) Observe(now units.Instant, samples []path.Sample, g *path.Gauge
 			b.delivered += units.Bytes(s.Size)
 		}
 		b.usual.add(s)
-		b.others.add(s, b.widest.rate, g)
+		b.elastic.add(s, video, b.widest.rate, g)
 		if s.Train != 0 && s.At >= b.cluster.last {
 			if s.Train != b.cluster.id {
-				b.begin(now, s.Train, here)
+				b.begin(now, s.Train, here, g)
 			} else if b.cluster.pausedBefore(s) {
 				b.weigh(now, g)
 				b.before = b.Estimate(now) // what its first part showed stands
@@ -67,33 +69,39 @@ func (b *Bounds) Observe(now units.Instant, samples []path.Sample, g *path.Gauge
 		}
 	}
 	e := &b.known
-	if b.others.elastic != e.Elastic { // the bounds were of something else
-		e.Elastic, b.highAt, b.lowAt = b.others.elastic, 0, 0
+	if b.elastic.found != e.Elastic { // the bounds were of something else
+		e.Elastic, e.HighAt, b.lowAt = b.elastic.found, 0, 0
 	}
-	if video := b.usual.rate(); probed {
+	if probed {
 		b.weigh(now, g)
 	} else if g.Queue < g.Empty(Unbounded)+g.Noise && e.Bucket == 0 && e.Searched > video {
 		b.prove(now, video.Times(1-slight))
 	}
 }
 
-func (b *Bounds) begin(now units.Instant, id path.TrainID, here mark) {
-	pause := here.at.Sub(b.cluster.last)
-	if pause > deepestBucket {
+func (b *Bounds) begin(now units.Instant, id path.TrainID, here mark, g *path.Gauge) {
+	const sharesMemory = 30 * time.Second
+	pause, kept := here.at.Sub(b.cluster.last), 1.0
+	if pause > deepestPolicer {
 		b.rested = here
 	}
-	b.whole.next(pause)
-	b.cluster, b.before, b.video = cluster{id: id, start: here}, b.Estimate(now), b.usual.rate()
+	if pause > time.Second {
+		kept = 0 // it is another search, of what may be another link
+	}
+	b.slopes.next(kept)
+	b.shares.next(float64(sharesMemory) / float64(sharesMemory+pause))
+	b.pooled, b.before, b.video = b.cluster.rate(), b.Estimate(now), b.usual.rate()
+	b.cluster = cluster{id: id, start: here, noise: g.Noise}
 }
 
 // prove takes a rate that the link has just carried.
 func (b *Bounds) prove(now units.Instant, rate units.Bitrate) {
 	e := &b.known
-	if rate > e.Low || b.lowLapsed(now) && rate > 0 {
+	if rate > e.Low || now.Sub(b.lowAt) > lowLasts && rate > 0 {
 		e.Low, b.lowAt, b.proved, b.most = rate, now, max(b.proved, rate), max(b.most, rate)
 	}
 	if rate > e.High {
-		b.highAt = 0
+		e.HighAt = 0
 	}
 	if rate > e.Likely {
 		e.Likely, e.Limited = rate, e.Limited && rate < e.Likely.Times(1+slight)
@@ -109,12 +117,12 @@ func (b *Bounds) limit(now units.Instant, rate units.Bitrate, stderr float64) {
 	} else {
 		e.Likely, b.variance = rate.Times(1-min(1.5*stderr, 0.15)), variance
 	}
-	e.High, e.Limited, b.highAt = rate.Times(1+confidence*stderr), true, now
+	e.High, e.Limited, e.HighAt = rate.Times(1+confidence*stderr), true, now
 	if e.Low > e.High {
 		e.Low, b.before.Low = 0, 0
 	}
 	// A policer's readings scatter more than their errors say.
-	if fell := e.High < b.proved && (!e.Policed || e.High.Times(1+2*slight) < b.proved); fell || b.limitSince == 0 {
+	if fell := e.High < b.proved && (e.Limiter != Policer || e.High.Times(1+2*slight) < b.proved); fell || b.limitSince == 0 {
 		b.limitSince, b.proved = now, 0
 	}
 }
@@ -125,7 +133,7 @@ func agree(a, b units.Bitrate, stderr float64) bool {
 	return a < b.Times(by) && b < a.Times(by)
 }
 
-// Congested implements Estimator. What was proved no longer holds. But the rate that video
+// Congested says that GCC has found the link overused, while it served that rate. What was proved no longer holds. But the rate that video
 // is served at is too rough for an upper bound, and beside TCP congestion is the usual thing.
 func (b *Bounds) Congested(_ units.Instant, served units.Bitrate, g *path.Gauge) {
 	e := &b.known
@@ -135,7 +143,7 @@ func (b *Bounds) Congested(_ units.Instant, served units.Bitrate, g *path.Gauge)
 	}
 	e.Low, b.before.Low, b.widest.at = 0, 0, 0
 	if g.Queue > g.Usual()+2*g.Margin() {
-		b.others.overloaded()
+		b.elastic.overloaded()
 	}
 	if busy := g.Busy.Rate(); busy != 0 {
 		served = min(served, busy) // without the benefit of the doubt that a layer gets
@@ -146,34 +154,28 @@ func (b *Bounds) Congested(_ units.Instant, served units.Bitrate, g *path.Gauge)
 	} else if g.Busy.For > congestedFor && b.variance > slight*slight/4 {
 		e.Likely = min(e.Likely, served)
 	}
-	b.before.Likely, b.before.Limited = e.Likely, e.Limited
-	if !e.Policed && !e.Shallow && g.Loss.Overflowing() && g.Queue+g.Standing < g.Margin() {
-		e.Shallow, e.Searched, b.before.Searched = true, 0, 0 // or a policer has come into sight, which a search will tell
+	b.before.Likely, b.before.Limited, b.slopes = e.Likely, e.Limited, pool{}
+	if e.Limiter <= Queue && g.Loss.Overflowing() && g.Queue+g.Standing < g.Margin() {
+		e.Limiter, e.Searched, b.before.Searched = Shallow, 0, 0 // or a policer has come into sight, which a search will tell
 	}
 }
 
-// Estimate implements Estimator.
+// Estimate returns the bounds. They lapse as their evidence ages, which is what makes the prober ask again.
 func (b *Bounds) Estimate(now units.Instant) Estimate {
 	e := b.known
-	if b.lowLapsed(now) {
+	if now.Sub(b.lowAt) > lowLasts {
 		e.Low = 0
 	}
-	if b.highAt == 0 || now.Sub(b.highAt) > min(max(b.highAt.Sub(b.limitSince), highLastsLeast), highLastsMost) {
+	if e.HighAt == 0 || now.Sub(e.HighAt) > min(max(e.HighAt.Sub(b.limitSince), highLastsLeast), highLastsMost) {
 		e.High = Unbounded
 	}
 	return e
 }
 
-func (b *Bounds) lowLapsed(now units.Instant) bool {
-	if b.known.Policed || b.known.Elastic { // one cluster renews both bounds
-		return now.Sub(b.lowAt) > highLastsMost
-	}
-	return now.Sub(b.lowAt) > lowLasts
-}
-
-// Resume implements Estimator.
+// Resume starts from what another relay had learnt.
 func (b *Bounds) Resume(now units.Instant, e Estimate) {
-	*b = Bounds{known: e, lowAt: now, highAt: now, limitSince: now, variance: slight * slight, widest: widest{rate: e.Likely}}
+	e.HighAt = now
+	*b = Bounds{known: e, lowAt: now, limitSince: now, variance: slight * slight, widest: widest{rate: e.Likely}}
 }
 
 // usual is the rate at which packets other than probes have got through, over the last seconds.

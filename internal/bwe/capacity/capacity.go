@@ -9,47 +9,42 @@ import (
 	"math"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/bwe/path"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
 // Unbounded is the High of a link whose limit is not known.
 const Unbounded = units.Bitrate(math.MaxInt64 / 4)
 
-// deepestBucket is the most that a policer is expected to let through at once, as
-// time at its rate. Carriers set 100 to 500 ms (Flach et al., SIGCOMM 2016).
-const deepestBucket = 600 * time.Millisecond
+// The most that a token bucket is expected to let through at once, as time at its rate. Carriers
+// give a policer 100 to 500 ms (Flach et al., SIGCOMM 2016). A shaper has a queue, and needs less.
+const deepestPolicer, deepestShaper = 600 * time.Millisecond, 120 * time.Millisecond
 
-// Estimator turns the fates of packets into an Estimate.
-type Estimator interface {
-	// Observe takes the samples of one report, which the gauge has already taken.
-	Observe(now units.Instant, samples []path.Sample, g *path.Gauge)
-	// Congested says that GCC has found the link overused, while it served that rate.
-	Congested(now units.Instant, served units.Bitrate, g *path.Gauge)
-	// Estimate is called for every decision, and must be cheap. Its bounds widen
-	// as their evidence ages, which is what makes the prober ask again.
-	Estimate(now units.Instant) Estimate
-	// Resume starts from what another relay had learnt.
-	Resume(now units.Instant, e Estimate)
-}
+// Limiter is what a link does with traffic that is over its limit.
+type Limiter uint8
+
+// The limiters.
+const (
+	Unknown Limiter = iota
+	Queue           // holds it, perhaps behind a shaper's bucket
+	Policer         // drops it, once a bucket is empty
+	Shallow         // drops any burst: its queue holds a packet or two
+)
 
 // Estimate is what a flow may count on, in IP bytes: the link's rate less the
 // traffic that will not give way, or a fair part of it beside traffic that will.
 type Estimate struct {
-	// The capacity is very likely between Low and High.
+	// The capacity is very likely between Low and High, which was last confirmed at HighAt.
 	Low, High units.Bitrate
+	HighAt    units.Instant
 	// Likely is the rate to pace at. It is the link's limit if Limited, and
 	// otherwise only the most that has been seen to pass. Zero is unknown.
 	Likely  units.Bitrate
 	Limited bool
-	// Bucket is how much a shaper or a policer has been seen to let through
-	// ahead of its rate. None hides a lower limit, up to the rate Searched.
+	Limiter Limiter
+	// Bucket is how much the link has been seen to let through ahead of its rate.
+	// No larger one hides a lower limit, up to the rate Searched.
 	Bucket   units.Bytes
 	Searched units.Bitrate
-	// Policed says that the link drops what is over its limit, with no queue first.
-	Policed bool
-	// Shallow says that its queue holds only a packet or two, so it drops any burst.
-	Shallow bool
 	// Elastic says that traffic which gives way, such as TCP, keeps the link full.
 	Elastic bool
 }
@@ -59,7 +54,14 @@ func (e *Estimate) Hidden(rate units.Bitrate) units.Bytes {
 	if rate <= e.Searched {
 		return e.Bucket
 	}
-	return max(e.Bucket, rate.In(deepestBucket))
+	return max(e.Bucket, rate.In(e.deepest()))
+}
+
+func (e *Estimate) deepest() time.Duration {
+	if e.Limiter == Queue {
+		return deepestShaper
+	}
+	return deepestPolicer
 }
 
 // Edge is a capacity that decides something. Any answer will do for a link

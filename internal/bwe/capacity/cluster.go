@@ -26,6 +26,7 @@ type cluster struct {
 	first, last units.Instant // when its packets were sent
 	bytes       units.Bytes   // after the first
 	dropped     units.Bytes
+	noise       time.Duration // the link's when it began: its own queue, draining, would pass for more
 	ahead       time.Duration // the queue that it began behind
 	delay       line          // queueing delay on send time
 	paused      bool          // the sender was held up, and so sent faster than the mean while it ran
@@ -81,7 +82,7 @@ func (c *cluster) add(s *path.Sample, here mark, g *path.Gauge) {
 	default:
 		c.ahead = min(c.ahead, s.Queue)
 		c.delay.add(s.At.Sub(c.first).Seconds(), s.Queue.Seconds())
-		if b.debt == 0 && s.Queue < c.ahead+leastQueue+2*g.Noise {
+		if b.debt == 0 && s.Queue < c.ahead+leastQueue+2*c.noise {
 			*b = busy{}
 			return
 		}
@@ -132,7 +133,7 @@ func (c *cluster) overflowing(g *path.Gauge) bool {
 // standard error as a share of that.
 func (c *cluster) served(g *path.Gauge) (rate units.Bitrate, stderr float64) {
 	b := &c.busy
-	perMegabit, stderr := b.service.fit(b.to-b.from, g.Noise)
+	perMegabit, stderr := b.service.fit(b.to-b.from, c.noise)
 	if span := c.last.Sub(b.began.at); perMegabit <= 0 && b.lost > 4*b.through && span > 30*time.Millisecond && c.overflowing(g) {
 		return (b.through + 1200).Over(span), 0.15 // too few got through for a line
 	} else if perMegabit <= 0 {
@@ -152,7 +153,7 @@ func (c *cluster) heldBack(served units.Bitrate, stderr float64, g *path.Gauge) 
 		return false
 	}
 	rise := (c.busy.to - c.busy.from).Seconds() * (1 - float64(served)/float64(c.rate()))
-	return c.overflowing(g) || rise > (c.unevenness()+6*g.Noise).Seconds()
+	return c.overflowing(g) || rise > (c.unevenness()+6*c.noise).Seconds()
 }
 
 // unevenness returns the most by which packets' sizes alone make their delays differ, on a link that carries the cluster.
@@ -163,6 +164,6 @@ func (c *cluster) aheadOf(rate units.Bitrate, from mark) units.Bytes {
 	return c.busy.began.delivered - from.delivered - rate.In(c.busy.began.at.Sub(from.at))
 }
 
-// jitter returns the least noise to assume in a cluster. The gauge's includes what
-// video's uneven packets add.
-func jitter(g *path.Gauge) time.Duration { return g.Noise * 7 / 10 }
+// slope returns the delay that the cluster gained in a unit of time, and its standard error.
+// The gauge's noise includes what video's uneven packets add, and a cluster has little of that.
+func (c *cluster) slope() (slope, stderr float64) { return c.delay.fit(c.length(), c.noise*7/10) }

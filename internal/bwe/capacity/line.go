@@ -33,3 +33,27 @@ func (l *line) fit(span, noise time.Duration) (slope, stderr float64) {
 	independent := min(l.n, max(3, span.Seconds()/max(correlation*scatter, leastCorrelation.Seconds())))
 	return slope, scatter / math.Sqrt(independent*xx/l.n)
 }
+
+// pool is a mean of one reading from each of several clusters, weighted by their precision.
+// The newest cluster's reading is revised at every report.
+type pool struct {
+	before, newest weighted
+	apart          bool // the newest is of something else than those before it
+}
+
+type weighted struct{ sum, weight float64 }
+
+// next begins another cluster, and keeps so much of the weight of those before it.
+func (p *pool) next(kept float64) {
+	if p.apart {
+		p.before = weighted{}
+	}
+	*p = pool{before: weighted{kept * (p.before.sum + p.newest.sum), kept * (p.before.weight + p.newest.weight)}}
+}
+
+// with takes the newest cluster's reading, and returns the mean and its standard error.
+func (p *pool) with(reading, weight float64) (mean, stderr float64) {
+	p.newest = weighted{weight * reading, weight}
+	weight += p.before.weight
+	return (p.before.sum + p.newest.sum) / weight, 1 / math.Sqrt(weight)
+}

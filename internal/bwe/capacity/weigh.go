@@ -20,8 +20,6 @@ const (
 	shortestProof = 120 * time.Millisecond
 	// mostByChance is the most of a cluster that counts as lost at random.
 	mostByChance = 0.06
-	// deepestShaper is the most that a bucket with a queue lets through. More is a radio's own unevenness.
-	deepestShaper = 120 * time.Millisecond
 	// shallowestPolicer tells its bucket from a queue of a packet or two.
 	shallowestPolicer = 25 * time.Millisecond
 	// elasticShare is how much of a link may be counted on beside TCP. 85% of it is about half.
@@ -31,7 +29,7 @@ const (
 // weigh moves the bounds by what has been reported of the newest cluster.
 func (b *Bounds) weigh(now units.Instant, g *path.Gauge) {
 	c, e := &b.cluster, &b.known
-	slope, stderr := c.delay.fit(c.length(), jitter(g))
+	slope, stderr := c.slope()
 	if math.IsInf(stderr, 1) && !c.overflowing(g) {
 		return
 	}
@@ -41,48 +39,62 @@ func (b *Bounds) weigh(now units.Instant, g *path.Gauge) {
 		return
 	}
 	c.withheld = c.withheld || g.Withheld >= c.first
+	slope, stderr = b.pool(slope, stderr)
 	sent := c.rate()
-	through, slowed := sent.Times(1/(1+max(slope, 0))), slope > significance*stderr && slope*c.length().Seconds() > c.unevenness().Seconds()
-	// Where the link is known to end far below the cluster's rate, less shows that it still does.
-	still := e.Limited && slope > stderr && sent > 2*e.Likely && agree(through, e.Likely, stderr/(1+slope))
 	switch served, spread := c.served(g); {
 	case c.heldBack(served, spread, g):
-		if b.weighBusyEnd(now, served, spread, g); e.Policed {
+		if b.weighBusyEnd(now, served, spread, g); e.Limiter == Policer {
 			return
 		}
 	case c.overflowing(g):
 		return
-	case (slowed || still) && !c.paused:
+	case slope > significance*stderr && slope*c.length().Seconds() > c.unevenness().Seconds() && !c.paused:
+		through := sent.Times(1 / (1 + slope))
 		if b.slowedTo(now, through, stderr/(1+slope)); slope < slight && b.before.Likely > through.Times(moved) {
 			e.Likely, e.Limited = b.before.Likely, b.before.Limited // enough to doubt the layer, but not to slow its keyframes
 		}
-		if slowed && !e.Policed && b.before.Limited && agree(through, b.before.Likely, 0) {
-			e.Searched = Unbounded // the limit is a queue's, though once might have been a lump of jitter
+		if e.Limiter != Policer && b.before.Limited { // once might have been a lump of jitter
+			e.Limiter, e.Searched = Queue, max(e.Searched, through)
 		}
 	case !e.Limited && !c.paused:
-		e.Likely = max(e.Likely, sent.Times(1/(1+max(0, slope+confidence*stderr))))
+		e.Likely = max(e.Likely, (c.bytes - e.Bucket).Over(c.length()).Times(1/(1+max(0, slope+confidence*stderr))))
 		b.widest.rate = max(b.widest.rate, e.Likely)
 	}
 	b.weighPassage(now, slope, stderr, g)
+}
+
+// pool adds to a cluster's slope those of the clusters just before it, if they had the same rate
+// and agree with it. Under heavy jitter, none that is short enough to be harmless says much alone.
+func (b *Bounds) pool(slope, stderr float64) (float64, float64) {
+	if math.IsInf(stderr, 1) {
+		return slope, stderr
+	}
+	mean, spread := b.slopes.with(slope, 1/(stderr*stderr))
+	faster := float64(b.cluster.rate())/float64(b.pooled) - 1
+	if b.slopes.apart = math.Abs(faster) > 2*slight || math.Abs(mean-slope) > significance*stderr; b.slopes.apart {
+		return slope, stderr
+	}
+	return mean, spread
 }
 
 // weighPassage finds a lower bound: what the link took, less what its bucket and its queue may have held.
 func (b *Bounds) weighPassage(now units.Instant, slope, stderr float64, g *path.Gauge) {
 	c, e := &b.cluster, &b.known
 	took := c.bytes - c.dropped
-	if c.delay.y/c.delay.n < (leastStanding + 5*g.Noise).Seconds() { // with no queue to drop them, packets were lost by chance
+	if c.delay.y/c.delay.n < (leastStanding + 5*c.noise).Seconds() { // with no queue to drop them, packets were lost by chance
 		took += min(c.dropped, units.Bytes(min(3*g.Loss.Usual(), mostByChance)*float64(c.bytes)))
 	}
-	// A slight slope that may be noise is taken at face value, or no noisy link could be proved.
-	growth := max(0, slope+confidence*stderr)
+	// No link speeds packets up, so a slope under zero is noise, and counts for nothing.
+	// A slight one that may be noise is taken at face value, or no noisy link could be proved.
+	growth := max(0, slope) + confidence*stderr
 	growth += (crossTraffic - 1) * max(0, slope-confidence*stderr, growth-slight)
 	over := max(time.Duration(float64(c.length())*(1+growth)), shortestProof)
-	e.Searched = max(e.Searched, took.Over(over+deepestBucket))
-	low := min((took - e.Bucket).Over(over), e.Searched)
-	if limit := b.before.Likely; b.before.Limited && low > limit && low < limit.Times(1+slight) {
-		low = (low + limit) / 2 // a link that is asked again and again says yes once by chance
+	searched := took.Over(over + e.deepest())
+	if e.Limiter == Shallow { // it may be a policer that has fallen, and kept its bucket
+		searched = min(searched, (took - b.most.In(deepestPolicer)).Over(over))
 	}
-	b.prove(now, low)
+	e.Searched = max(e.Searched, searched)
+	b.prove(now, min((took-e.Bucket).Over(over), e.Searched))
 }
 
 // weighBusyEnd takes the rate at which the link served a cluster that it could not keep up with,
@@ -91,32 +103,32 @@ func (b *Bounds) weighBusyEnd(now units.Instant, served units.Bitrate, stderr fl
 	c, e := &b.cluster, &b.known
 	b.slowedTo(now, served, stderr)
 	queue := c.busy.queue/time.Duration(max(c.busy.arrived, 1)) - c.ahead
-	drops := c.overflowing(g) && queue < 3*leastQueue+4*g.Noise || b.before.Policed && queue < g.Margin()+2*g.Noise
-	e.Bucket, e.Searched = b.bucket(served, stderr, drops, g), Unbounded
-	e.Policed = drops && e.Bucket > served.In(shallowestPolicer)
-	if e.Shallow = drops && !e.Policed; drops {
-		b.prove(now, served.Times(1-significance*stderr))
+	drops := c.overflowing(g) && queue < 3*leastQueue+4*c.noise || b.before.Limiter == Policer && queue < g.Margin()+2*c.noise
+	switch e.Bucket, e.Searched = b.bucket(served, stderr), served; {
+	case !drops:
+		e.Limiter, e.Bucket = Queue, min(e.Bucket, served.In(deepestShaper)) // more is a radio's own unevenness
+		return
+	case e.Bucket > served.In(shallowestPolicer):
+		// Its bucket may not have been full, and outlasts a change of rate.
+		e.Limiter, e.Bucket = Policer, max(e.Bucket, max(served, b.most).In(deepestPolicer))
+	default:
+		e.Limiter = Shallow
 	}
-	if e.Policed {
-		e.Bucket = max(e.Bucket, max(served, b.most).In(deepestBucket)) // it may not have been full, and it outlasts a change of rate
-	}
+	b.prove(now, served.Times(1-significance*stderr))
 }
 
 // bucket returns how much the link lets through ahead of its rate. It may not have
 // been full this time, so what was seen before is given up slowly.
-func (b *Bounds) bucket(served units.Bitrate, stderr float64, drops bool, g *path.Gauge) units.Bytes {
+func (b *Bounds) bucket(served units.Bitrate, stderr float64) units.Bytes {
 	const packet = 1500
 	c, bucket, most := &b.cluster, b.before.Bucket, served.Times(1+stderr)
 	ahead := max(c.aheadOf(most, c.start), c.aheadOf(most, b.rested))
-	ahead -= packet + served.In(leastQueue+3*g.Noise) // that much is in a plain queue before it shows
-	if wasFull := b.video < served/2 && c.start == b.rested; wasFull && !drops && ahead < bucket/2 {
+	ahead -= packet + served.In(leastQueue+3*c.noise) // that much is in a plain queue before it shows
+	if wasFull := b.video < served/2 && c.start == b.rested; wasFull && b.before.Limiter == Queue && ahead < bucket/2 {
 		bucket = bucket * 3 / 4
 	}
 	if ahead > packet {
 		bucket = max(bucket, ahead+packet)
-	}
-	if !drops {
-		return min(bucket, served.In(deepestShaper))
 	}
 	return bucket
 }
@@ -153,7 +165,11 @@ func (b *Bounds) weighShare(now units.Instant, slope, stderr float64) bool {
 	}
 	sent := c.rate()
 	b.widest.rate = sent.Times(1 / (1 + overload))
-	whole, stderr := b.whole.with(max(sent-b.video, sent/2), overload, stderr)
+	// Any one cluster may have met TCP as it backed off.
+	const sawtooth = 0.2 // the error that TCP's own changes of rate make
+	added, off := max(sent-b.video, sent/2), stderr/overload
+	perMegabit, stderr := b.shares.with(overload*float64(units.Mbps)/float64(added), 1/(sawtooth*sawtooth+off*off))
+	whole := units.Mbps.Times(1 / perMegabit)
 	b.limit(now, whole.Times(elasticShare), stderr/4) // a wide range of shares will do, and each cluster may cost a packet
 	b.known.Low, b.lowAt = whole.Times(elasticShare*(1-stderr)), now
 	return true

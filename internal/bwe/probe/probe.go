@@ -66,6 +66,8 @@ type Prober struct {
 
 	// excess is how much the next may send beyond what is known to get through; zero between searches.
 	excess units.Bytes
+	// served is the least rate at which the link has taken its clusters, any bucket aside.
+	served units.Bitrate
 	// shortfall is the share by which a sender that is often held up misses a cluster's rate.
 	shortfall float64
 }
@@ -106,14 +108,20 @@ func (p *Prober) begin(now units.Instant, q Question, e *capacity.Estimate, g *p
 	if e.Elastic {
 		p.usual = g.Queue
 	}
+	if p.excess == 0 {
+		p.served = 0
+	}
 	p.excess = max(p.excess, carried.In(p.bearable))
 	safe := max(rate-carried, 1).TimeFor(p.excess)
-	if p.final = safe >= length || e.Policed; !p.final {
+	// A slow cluster may have got many bytes through by being slow. That is no leave for a fast one.
+	served := max(carried, p.served, e.Likely.Times(0.95))
+	safe = min(safe, max(rate-served, 1).TimeFor(served.In(p.bearable)+e.Bucket))
+	if p.final = safe >= length || e.Limiter == capacity.Policer; !p.final {
 		length = safe
 	}
 	p.Pad(now, rate, length)
 	p.cluster.Until = p.cluster.Until.Add(pacerWait)
-	if e.Policed { // it has no queue to fill, and with a guard it drops only padding
+	if e.Limiter == capacity.Policer { // it has no queue to fill, and with a guard it drops only padding
 		p.cluster.Guard = max(q.Sending.Times(1.1), e.Likely.Times(0.85))
 	}
 }
@@ -121,7 +129,7 @@ func (p *Prober) begin(now units.Instant, q Question, e *capacity.Estimate, g *p
 // settling returns a cluster that a link at the edge could only just take: the edge's
 // rate, and on top of that whatever a bucket or the noise would hide.
 func (p *Prober) settling(edge units.Bitrate, e *capacity.Estimate, g *path.Gauge) (units.Bitrate, time.Duration) {
-	if e.Policed {
+	if e.Limiter == capacity.Policer {
 		rate := min(edge.Times(steepest), e.Likely+max(e.Likely, e.Bucket.Over(policedFor)))
 		return rate, max(rate-e.Likely, rate/4).TimeFor(max(e.Bucket, e.Likely.In(policedFor))) + policedFor
 	}
@@ -145,7 +153,7 @@ func (p *Prober) overflowed(e *capacity.Estimate) bool {
 	switch {
 	case e.Elastic:
 		return p.lost > 0
-	case e.Policed:
+	case e.Limiter == capacity.Policer:
 		return false
 	case p.queue > p.usual+harmless/growth:
 		return p.lost > p.sent/8+2*p.cluster.Packet
@@ -165,6 +173,7 @@ func (p *Prober) conclude(now units.Instant, q Question, e *capacity.Estimate, g
 	} else if took >= shortest/2 {
 		p.shortfall = min(max(0, float64(p.cluster.Rate)/float64(p.sent.Over(took))-1), 0.5)
 	}
+	p.served = (p.sent - e.Bucket).Over(p.cluster.Rate.TimeFor(p.sent) + max(rise, p.queue-p.usual-g.Noise, min(harmless/2, g.Noise*3/2)))
 	p.excess = max(beyond(max(q.Sending, e.Low))*units.Bytes(p.bearable)/units.Bytes(rise), 1)
 	p.cluster = Cluster{}
 

@@ -18,7 +18,7 @@ const (
 	mostArrears = media.Deadline
 	// A layer that gets through, but is over the target, is left after so long. It
 	// does no harm meanwhile, and most other traffic is over by then.
-	tolerated = 13 * time.Second
+	tolerated = 15 * time.Second
 	// The base layer is given up only for so much: a radio is often that slow for a moment.
 	starving, starveAfter = 0.25, 3 * time.Second
 	// A layer whose picture breaks mostBreaks times more than once in breakEvery does not work.
@@ -26,6 +26,8 @@ const (
 	mostMissed             = 2
 	// reaction is the time from choosing a lower layer to sending its keyframe.
 	reaction = 100 * time.Millisecond
+	// leastSpare is that, and the time by which news of a growing queue is old.
+	leastSpare = 180 * time.Millisecond
 )
 
 // Input is what a layer is chosen by.
@@ -94,8 +96,7 @@ func (s *Selector) Select(now units.Instant, in *Input, random *rand.Rand) media
 		return media.NoLayer
 	case lowest && s.arrears > reaction && broke:
 		s.memory.fail(now, s.layer+1, random)
-	case !lowest && (s.arrears > mostArrears || s.arrears > reaction/4 && in.Spare < reaction || s.arrears > mostArrears/2 && broke ||
-		now.Sub(s.overSince) > tolerated || s.breaks >= mostBreaks || in.Missed >= mostMissed):
+	case !lowest && s.fails(now, in):
 		s.move(now, in.Needs.Within(s.layer-1, in.Target))
 		s.memory.fail(now, s.layer+1, random)
 	case !in.Rising && in.Target > need.Stay.To: // a target that only follows a swollen layer proves nothing
@@ -105,6 +106,15 @@ func (s *Selector) Select(now units.Instant, in *Input, random *rand.Rand) media
 	}
 	s.memory.hold(now, s.layer)
 	return s.layer
+}
+
+// fails reports whether the layer is to be left.
+func (s *Selector) fails(now units.Instant, in *Input) bool {
+	over := in.Target < in.Needs[s.layer].Stay.To
+	stopped := in.Sending == media.NoLayer && in.Broken != 0 && now.Sub(in.Broken) < time.Second
+	return s.arrears > mostArrears || s.arrears > reaction/4 && in.Spare < leastSpare ||
+		over && stopped || // it needs a keyframe anyway, so patience would save nothing
+		now.Sub(s.overSince) > tolerated || s.breaks >= mostBreaks || in.Missed >= mostMissed
 }
 
 // countBreaks reports whether the picture has just broken. A break after which the feed had to

@@ -32,10 +32,10 @@ func TestTheRulesOfTheSelector(t *testing.T) {
 		"but waits while the target is rising":    {{target: 1500 * kbps, lasts: second, rising: true, want: base}},
 		"inside the band a layer is not taken":    {{target: 3580 * kbps, lasts: time.Minute, want: middle}},
 		"nor left":                                {onTop, {target: 3580 * kbps, lasts: time.Minute, want: top}},
-		"just over the target is borne, not long": {onTop, {target: 3400 * kbps, lasts: 10 * second, want: top}, {target: 3400 * kbps, lasts: 4 * second, want: middle}},
+		"just over the target is borne, not long": {onTop, {target: 3400 * kbps, lasts: 12 * second, want: top}, {target: 3400 * kbps, lasts: 4 * second, want: middle}},
 		"a download's start is waited out":        {onTop, {target: 2000 * kbps, lasts: 500 * ms, want: top}},
-		"unless frames are about to be late":      {onTop, {target: 2000 * kbps, lasts: 100 * ms, spare: 50 * ms, want: middle}},
-		"or have been":                            {onTop, {target: 2000 * kbps, lasts: 500 * ms, breaksEvery: 500 * ms, want: middle}},
+		"unless frames are about to be late":      {onTop, {target: 2000 * kbps, lasts: 100 * ms, spare: 150 * ms, want: middle}},
+		"or have been":                            {onTop, {target: 3400 * kbps, lasts: 50 * ms, breaksEvery: 50 * ms, want: middle}},
 		"a collapse skips layers, at once":        {onTop, {target: 400 * kbps, lasts: 100 * ms, want: base}},
 		"a layer that keeps breaking is left":     {onTop, {target: 4000 * kbps, lasts: 2100 * ms, breaksEvery: 500 * ms, want: middle}},
 		"or that the feed keeps falling from":     {onTop, {target: 4000 * kbps, lasts: second, restarted: true, want: top}, onTop, {target: 4000 * kbps, lasts: 50 * ms, restarted: true, want: middle}},
@@ -68,6 +68,8 @@ func TestTheRulesOfTheSelector(t *testing.T) {
 				}
 				if in.Sending = s.Layer(); step.restarted {
 					in.Sending = base
+				} else if in.Broken == now {
+					in.Sending = media.NoLayer
 				}
 				got = s.Select(now, &in, random)
 			}
