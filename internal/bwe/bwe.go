@@ -52,6 +52,9 @@ func (e *Estimator) Report(now units.Instant, samples []path.Sample, g *path.Gau
 			}
 		}
 	}
+	if g.Loss.Recent() > heavyLoss { // a queue that is full has no slope, so any cluster would seem to pass
+		e.calm = now.Add(aftermath)
+	}
 	if dipping := e.dip.explains(now, g); !video || dipping && !e.rate.congested {
 		return
 	}

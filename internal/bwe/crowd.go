@@ -21,7 +21,7 @@ func (p *Policy) Report(now units.Instant, samples []path.Sample, g *path.Gauge)
 func (p *Policy) takeShare(now units.Instant, v *old.View, in *selector.Input) {
 	p.share = p.member.Advance(now, &share.Input{
 		Needs: &p.needs, Layer: p.needs.Highest(p.selector.Layer()), Cap: v.Cap,
-		Own: p.estimate.Likely, Limited: p.estimate.Limited, Target: in.Target, Probing: p.prober.Until() > now, Congested: p.Congested(),
+		Own: p.estimate.Likely, Limited: p.estimate.Limited, Elastic: p.estimate.Elastic, Target: in.Target, Probing: p.prober.Until() > now, Congested: p.Congested(),
 		Spare: v.Room, Gauge: v.Gauge, Clock: v.Beat,
 	}, p.random)
 	if !p.share.Held {

@@ -125,7 +125,7 @@ func (p *Policy) probe(now units.Instant, v *old.View, in *selector.Input) probe
 		return cmp.Or(p.Probe(now, v.Gauge, need.Wire, v.Spare), p.share.Pad)
 	}
 	// A download leaves no room to look for, but a layer that all but fills the link can pass for one.
-	if e := &p.estimate; layer > p.needs.Highest(media.Base) && !p.share.Vouched && (!e.Elastic || e.High == capacity.Unbounded) {
+	if e := &p.estimate; layer > p.needs.Highest(media.Base) && !(p.share.Vouched && p.target >= need.Stay.To) && (!e.Elastic || e.High == capacity.Unbounded) {
 		bands[0] = need.Stay
 	}
 	for l := p.selector.Next(now, in); l != media.NoLayer; l = p.selector.Above(now, in, l) {

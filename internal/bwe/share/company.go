@@ -7,10 +7,11 @@ import (
 )
 
 const (
-	// Company is known from so many signs, and no more are counted than make it certain.
-	known, certain = 1, 6
+	// Company is known from so many signs, which takes two confirmations: other traffic may end just
+	// in time for one. No more are counted than make it certain.
+	known, certain = 4, 9
 	// presumed is what a common address or a common delay counts for: two chances to prove itself.
-	presumed = 4
+	presumed = 7
 	// Asking alone counts for more one way than the other. A neighbour who has left the
 	// crowd does harm to all, and a stranger who has stayed in it only pads for nothing.
 	confirmed, refuted = 3, 2
@@ -38,6 +39,8 @@ type company struct {
 	// resumed says that the viewer has come from another relay. It may still be counted
 	// there, and so seem to have a neighbour at its address.
 	resumed bool
+	// ignorant says that its layer was chosen while it took the link for its own.
+	ignorant bool
 }
 
 func (c *company) known() bool     { return c.signs >= known }
@@ -74,7 +77,11 @@ func (c *company) ramped(now units.Instant) {
 	c.tries = max(c.tries-1, 0)
 }
 
-func (c *company) confirm() { c.presume(min(c.signs+confirmed, certain)) }
+func (c *company) confirm() {
+	if c.signs = min(c.signs+confirmed, certain); c.known() {
+		c.tries = 0
+	}
+}
 
 func (c *company) refute(now units.Instant, signs int8) {
 	if c.signs = max(c.signs-signs, 0); !c.known() {
@@ -84,5 +91,5 @@ func (c *company) refute(now units.Instant, signs int8) {
 
 func (c *company) acquit(now units.Instant) {
 	c.rest = min(max(restGrowth*c.rest, firstRest), longestRest)
-	c.tries, c.restUntil = 0, now.Add(c.rest)
+	c.signs, c.tries, c.restUntil = 0, 0, now.Add(c.rest)
 }

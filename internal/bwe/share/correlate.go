@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/bwe/path"
-	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
@@ -28,6 +27,8 @@ type history struct {
 	sums   [bins]float32
 	counts [bins]uint16
 	newest int64
+	// matched is when it was like another's, for the first time in a while.
+	matched units.Instant
 }
 
 func (h *history) add(s *path.Sample) {
@@ -95,18 +96,21 @@ func Correlate(now units.Instant, byCamera [][]*Member) {
 		for j := i + 1; j < min(len(lively), i+mostCompared); j++ {
 			// Two who are sent the very same frames would raise the same queue on like links of their own.
 			if m, n := &lively[i], &lively[j]; (m.camera != n.camera || m.layer != n.layer) && m.series.matches(&n.series) {
-				m.meet(now, m.series[0])
-				n.meet(now, n.series[0])
+				m.meet(now)
+				n.meet(now)
 			}
 		}
 	}
 }
 
-// meet takes the news that there are neighbours, in a queue of so many seconds. A layer that
-// was taken in ignorance of them, and has helped to build that, is given up until a ramp allows it.
-func (m *Member) meet(now units.Instant, queue float32) {
-	if !m.company.known() && float64(queue) > (2*filled).Seconds() {
-		m.next, m.moveAt, m.level, m.filled = m.needs.Highest(media.Base), now, level{}, false
+// meet takes the news that another viewer's delay has moved as this one's has. Two like links do that
+// when the same befalls both, so one who has long been alone waits for it to happen again.
+func (m *Member) meet(now units.Instant) {
+	const window = bins * bin
+	switch h := &m.history; {
+	case m.new(), m.company.known(), now.Sub(h.matched) > window && now.Sub(h.matched) < 3*window:
+		m.company.presume(presumed)
+	case now.Sub(h.matched) > window:
+		h.matched = now
 	}
-	m.company.presume(presumed)
 }

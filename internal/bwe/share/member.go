@@ -19,8 +19,8 @@ type Input struct {
 	Needs      *selector.Needs
 	Layer, Cap media.Layer
 	// Its own estimator has found that the link carries Own, and if Limited no more. It allows Target.
-	Own, Target units.Bitrate
-	Limited     bool
+	Own, Target      units.Bitrate
+	Limited, Elastic bool
 	// Probing says that it is asking now, and Congested that GCC is holding it down.
 	Probing, Congested bool
 	// Spare is how much later its frames could be.

@@ -18,24 +18,43 @@ const (
 	// A member that is certain asks alone after one ramp in so many.
 	recheck = 12
 	// noisiest is a busy Wi-Fi network's jitter, with some to spare. No ramp can be read through more.
-	noisiest = 6 * time.Millisecond
-	// A viewer is a newcomer until so many ramps have begun.
-	newcomer = 3
+	// A crowd's own disorder adds some, which passes once its members hold.
+	noisiest, disorderly = 6 * time.Millisecond, 8 * time.Millisecond
+	// A viewer is a newcomer until so many ramps have begun. It then still has three in which to find its layer within 30 s.
+	newcomer = 4
+	// overloaded is more loss than a link that can carry video has by chance.
+	overloaded = 0.05
 )
 
 // watch looks for what a private link does not do: congestion well under what it
 // has carried, or room for a layer well over where it has ended.
 func (m *Member) watch(now units.Instant, in *Input) {
-	m.habit.take(now, in.Own, in.Limited && m.ramps >= 2)
+	c, g := &m.company, in.Gauge
+	m.habit.take(now, in.Own, in.Limited && m.ramps > 1)
 	congested := in.Congested && m.habit.carriedOver(m.needs[m.layer].Wire.Times(wide))
 	wish := m.within(in.Target.Times(1 / selector.Share))
 	if congested || wish > m.layer && m.habit.endedUnder(m.edge(wish).Times(1/alike)) {
-		m.suspect(now, in.Gauge)
+		m.suspect(now, g)
+	}
+	switch base := m.needs.Highest(media.Base); {
+	case !m.new():
+		if in.Elastic || g.Tide.Running { // a download explains it all. But so does a crowd that is arriving
+			c.tries = 0
+		}
+	case !c.suspected():
+		c.ignorant = m.layer > base
+	case c.ignorant && (c.known() || in.Congested && g.Loss.Recent() > overloaded):
+		// While many hold a layer that each has proved alone, every ramp reads low. So they start again.
+		m.fair, m.next, m.level, m.filled, c.ignorant = base, base, level{}, false, false
 	}
 }
 
+// new reports whether the viewer has only just come. It then gives company the
+// benefit of the doubt: it has no past to go by, and little to lose.
+func (m *Member) new() bool { return m.ramps <= newcomer && !m.company.resumed }
+
 func (m *Member) suspect(now units.Instant, g *path.Gauge) {
-	if !m.habit.radio(now) && !m.misled(now, g) && g.Noise < noisiest*4/3 {
+	if !m.habit.radio(now) && !m.misled(now, g) && g.Noise < disorderly {
 		m.company.suspect(now)
 	}
 }
@@ -46,22 +65,22 @@ func (m *Member) suspect(now units.Instant, g *path.Gauge) {
 func (m *Member) scout(now units.Instant, r ramp, in *Input) {
 	base, video, g := m.needs.Highest(media.Base), m.needs[m.layer].Wire, in.Gauge
 	// A newcomer who is left on the lowest layer may have neighbours who are content. Its ramps show it to them.
-	if m.ramps > 1 && m.ramps <= newcomer && r.number%2 == 0 && m.layer == base && m.within(in.Own) == base && !m.narrow() {
+	if m.new() && m.ramps > 1 && m.ramps < newcomer && r.number%2 == 0 && m.layer == base && m.within(in.Own) == base && !m.narrow() {
 		m.suspect(now, g)
 	}
 	m.company.ramped(now)
 	from, pads, until, queue := m.needs[base].Wire, video, m.edge(m.cap), shallow+deviations*g.Noise
 	switch {
-	case now > r.reaches(from), in.Spare < wakeDepth, g.Noise >= noisiest, g.Tide.Running, m.habit.radio(now), m.misled(now, g) && !m.company.suspected():
+	case now > r.reaches(from), in.Spare < wakeDepth, g.Noise >= noisiest, m.habit.radio(now):
 		return // it cannot afford to look for a crowd, or could not tell one from its link's own ways
 	case m.company.suspected():
 		if m.layer < m.needs.Highest(m.cap) {
 			queue = deep
 		}
-	case r.number%2 != 0:
+	case g.Tide.Running, m.misled(now, g):
 		return
-	case m.layer == base:
-		pads = 2 * until
+	case m.layer == base || r.number%2 != 0:
+		pads = 2 * until // it only watches
 	default:
 		until = m.needs[m.layer].Stay.From.Times(1 / selector.Share)
 		pads, queue = max(video, until.Times(1/apart)), queue-shallow+telling+time.Millisecond
@@ -78,10 +97,19 @@ func (m *Member) lookForCompany(now units.Instant, g *path.Gauge, random *rand.R
 		return
 	}
 	odd := r.Full && !m.narrow() && (r.Level < video || m.habit.carriedOver(r.Level.Times(apart)))
-	if !c.suspected() {
-		if odd {
-			m.suspect(now, g)
+	padded := c.suspected()
+	if odd {
+		m.suspect(now, g)
+	}
+	// The link was full on the beat, at less than the video that gets through at other times. There is no need to ask.
+	if odd && r.Level.Times(alike) < video && c.tries > 0 {
+		if m.new() || near(r.Level, m.asked) {
+			c.presume(known + 1)
 		}
+		m.asked = r.Level
+		return
+	}
+	if !padded {
 		return
 	}
 	if odd && !c.known() {
