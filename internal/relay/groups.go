@@ -16,7 +16,7 @@ var subjectSafe = strings.NewReplacer(".", "-", ":", "-")
 
 // joinGroup puts a viewer with the others of its named site, or else of its address.
 func (w *watcher) joinGroup(now units.Instant, m *share.Member) {
-	if g := w.r.group(now, w.terms.Remote.Addr()); g != w.group {
+	if g := w.r.group(now, w.terms.Remote.Addr(), m.Stray()); g != w.group {
 		w.leaveGroup()
 		w.group = g
 		g.Join(now, m)
@@ -32,15 +32,23 @@ func (w *watcher) leaveGroup() {
 
 // group returns the group of an address. A relay keeps one, and hears of it on the
 // Bus, only while it has viewers there.
-func (r *Relay) group(now units.Instant, address netip.Addr) *share.Group {
+func (r *Relay) group(now units.Instant, address netip.Addr, stray string) *share.Group {
 	name, told, site := "at."+subjectSafe.Replace(address.Unmap().WithZone("").String()), units.Bitrate(0), r.config.Sites.Find(address)
 	if site != nil {
 		name, told = "site."+site.Name, site.Capacity
 	}
+	if stray != "" {
+		name = stray
+	}
 	if g := r.groups[name]; g != nil {
 		return g
 	}
-	g := share.NewGroup(name, site != nil, told, r.config.Address+session.Address(r.config.Siblings.Name()), r.bus)
+	var g *share.Group
+	if self := r.config.Address + session.Address(r.config.Siblings.Name()); stray != "" {
+		g = share.NewStrays(name, self, r.bus)
+	} else {
+		g = share.NewGroup(name, site != nil, told, self, r.bus)
+	}
 	r.groups[name] = g
 	if !r.correlating {
 		r.correlating = true
@@ -63,7 +71,11 @@ func (r *Relay) correlate(now units.Instant) units.Instant {
 		var members []*share.Member
 		for _, w := range c.watchers {
 			if w.group != nil {
-				members = append(members, w.feed.Member())
+				m := w.feed.Member()
+				if members = append(members, m); m.Stray() != w.stray {
+					w.stray = m.Stray()
+					w.joinGroup(now, m)
+				}
 			}
 		}
 		byCamera = append(byCamera, members)

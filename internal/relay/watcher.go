@@ -40,6 +40,7 @@ type watcher struct {
 	index     int // in camera.watchers
 	demand    feed.Demand
 	group     *share.Group
+	stray     string
 	street    *street
 	witness   bool
 	stallSeen units.Instant

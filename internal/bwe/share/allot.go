@@ -26,7 +26,7 @@ func (g *Group) count(now units.Instant) {
 	t := g.tallies.of(g.self)
 	c := census{}
 	t.Members, t.Lagging = 0, slices.ContainsFunc(g.members, func(m *Member) bool { return m.lag.holds(now) })
-	t.Doubt = g.link.Capacity.N > 0 && !g.sure() && !g.obeysTold() || g.link.Missed > 0
+	t.Doubt = g.link.Capacity.N > 0 && !g.sure() && !g.obeysTold() || g.link.Missed > 0 || g.link.Unread
 	for _, m := range g.members {
 		if !m.present(now) {
 			continue
@@ -34,7 +34,7 @@ func (g *Group) count(now units.Instant) {
 		if t.Members++; !m.pooled() {
 			continue
 		}
-		t.Doubt = t.Doubt || !m.seat.fresh && m.seat.strikes == 0 && m.last.Level == 0 && !m.last.Standing || m.seat.trial != media.Base || m.seat.waits
+		t.Doubt = t.Doubt || m.last == part{} || m.seat.trial != media.Base || m.seat.waits
 		c.Heads, c.Sending, c.Taken = c.Heads+1, c.Sending+m.edge(m.layer), c.Taken+m.edge(m.planned(g.share.least))
 		c.Late = max(c.Late, media.Deadline-m.spare)
 		if m.next > max(m.fair, m.within(g.share.least)) {
@@ -148,12 +148,14 @@ func (g *Group) allot(now units.Instant, afterRamp bool) {
 	case crowded:
 		g.takeBack(now, c.Taken-room.most.Times((fill+brim)/2), &earlier, c.Sending > room.most.Times(flood))
 	case afterRamp && c.Trials.Steps > c.Rising:
-		g.confirm(now, earlier.Trials.Steps)
-	case afterRamp && c.Trials.Steps == 0 && (g.link.Quorate || g.obeysTold()) && g.link.Capacity.Odd == 0 && !g.deaf && !g.total.Lagging:
+		if g.judged == g.played/turns-1 {
+			g.confirm(now, earlier.Trials.Steps)
+		}
+	case afterRamp && c.Trials.Steps == 0 && (g.link.Quorate || g.obeysTold()) && g.link.Capacity.Odd == 0 && !g.deaf && !g.total.Lagging && (!g.strays || 10*g.heads[(g.played+turns)%int64(len(g.heads))] >= 9*c.Heads):
 		g.handOut(now, room.least.Times(fill)-c.Taken, &earlier)
 	}
 	for _, m := range g.pool(now) {
-		if l := m.within(rises); m.seat.fresh && l > m.next && !crowded && (c.Falling == 0 || g.partial) {
+		if l := m.within(rises); m.seat.fresh && l > m.next && !crowded && (c.Falling == 0 || g.deaf) {
 			m.next, m.moveAt = l, now.Add(m.seat.jitter)
 		}
 	}
@@ -188,7 +190,7 @@ func (g *Group) takeBack(now units.Instant, excess units.Bitrate, earlier *censu
 				if left, at = left-step.Rate, at+1; urgent {
 					m.moveAt = now.Add(m.seat.jitter)
 				}
-				if g.partial {
+				if g.deaf {
 					g.link.Capacity.unsettle()
 				}
 			}

@@ -38,6 +38,7 @@ type Group struct {
 	bus     session.Bus
 	told    units.Bitrate // the capacity, by an operator's word; or zero
 	named   bool
+	strays  bool
 
 	members   []*Member
 	tallies   tallies
@@ -45,12 +46,14 @@ type Group struct {
 	played    int64 // the newest turn
 	steps     int   // taken in this turn, in adding up a ramp
 	deafUntil int64
+	judged    int64 // the newest ramp that was
 	spoke     int64
 	met       bool // there have been two members
 
 	// While the relay is deaf to the Bus the group is partial: it knows only of some who are behind the
 	// bottleneck. Its capacity is then the ramp's own level, and the unit stays as it was.
 	deaf, partial bool
+	held          bool
 	owes          bool
 	whole         float64
 	unit          units.Bitrate // the edge of a layer that pads at the ramp's own rate, or zero if all do
@@ -119,7 +122,7 @@ func (g *Group) Heard(message []byte) error {
 
 // introduce has the first members take each other for neighbours, until they know better.
 func (g *Group) introduce() {
-	if !g.met && (g.named || g.tallies.sum().Members > 1) {
+	if !g.met && !g.strays && (g.named || g.tallies.sum().Members > 1) {
 		g.met = true
 		for _, m := range g.members {
 			m.company.introduce()
@@ -133,7 +136,7 @@ func (g *Group) Advance(now units.Instant, clock Clock, deaf bool) units.Instant
 	if g.played == 0 {
 		g.played, g.spoke = number, number
 	}
-	several := len(g.tallies) > 1 || len(g.members) > 1 || g.told != 0 || g.deaf && g.met
+	several := len(g.tallies) > 1 || len(g.members) > 1 || g.told != 0 || g.deaf && (g.met || g.strays)
 	if number != g.played {
 		g.played, g.steps = number, 0
 		if g.listen(deaf); several {
@@ -170,7 +173,8 @@ func (g *Group) listen(deaf bool) {
 	if deaf {
 		g.deafUntil = g.played + expiry
 	}
-	if deaf = g.played < g.deafUntil; deaf && !g.deaf {
+	if deaf = g.played < g.deafUntil; g.strays {
+	} else if deaf && !g.deaf {
 		g.whole = float64(slices.Max(g.heads[:]))
 		if g.link.Capacity.N == 0 && !g.obeysTold() || len(g.tallies) == 1 && g.link.Ramps == 0 {
 			g.whole = 1
@@ -178,7 +182,7 @@ func (g *Group) listen(deaf bool) {
 	} else if !deaf && g.deaf && g.whole <= 1 {
 		g.link = bottleneck{}
 	}
-	g.deaf, g.partial = deaf, deaf
+	g.deaf, g.partial = deaf, deaf || g.strays
 	for i := range g.tallies {
 		g.tallies[i].age++
 	}

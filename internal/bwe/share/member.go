@@ -172,8 +172,13 @@ func (m *Member) follow(now units.Instant, in *Input) {
 	if m.company.known() && (!m.crowded || in.Layer < m.layer) {
 		in.Gauge.Tide.Forget() // a crowd that takes too much raises the queue just as TCP does
 	}
-	m.crowded, m.besideTCP = m.company.known(), m.pulses.known(now)
+	m.crowded = m.company.known()
+	repeatable := m.level.sure() && m.last.Full && near(m.last.Level, m.level.Rate) && m.last.Level > m.last.video
+	m.besideTCP = m.pulses.known(now) && (m.besideTCP || in.Gauge.Tide.Running || m.last.Standing) && !repeatable
 	m.needs, m.layer, m.cap, m.heard = *in.Needs, in.Layer, in.Cap, in.Gauge.Reported
+	if g := m.seat.group; m.governed() && m.seat.fresh && g.link.Capacity.sure() {
+		m.pulses.ceiling = g.share.least
+	}
 	m.spare = in.Spare
 	m.watch(now, in)
 }

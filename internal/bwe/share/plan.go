@@ -64,7 +64,7 @@ func (m *Member) plan(now units.Instant, r ramp, in *Input) {
 func (m *Member) takesPart() bool {
 	switch n := m.beat.number; {
 	case m.governed():
-		return n%2 == 0 || m.seat.group.total.Doubt && !m.seat.group.partial
+		return n%2 == 0 || m.seat.group.total.Doubt && !m.seat.group.deaf
 	case m.unsure(), m.short > 0 && m.fair > media.Base:
 		return true
 	case m.policer.found(): // each ramp costs video packets
@@ -103,7 +103,7 @@ func (g *Group) witness(now units.Instant, number int64) *Member {
 
 // weight returns the sum of the members' weights.
 func (g *Group) weight() float64 {
-	if g.unit == 0 {
+	if g.unit == 0 || !g.deaf {
 		return float64(g.total.Census.Heads)
 	}
 	return float64(g.total.Census.Taken) / float64(g.unit)
@@ -113,7 +113,7 @@ func (g *Group) weight() float64 {
 func (g *Group) reach(number int64, until units.Bitrate, noise time.Duration) (units.Bitrate, time.Duration) {
 	link, each := &g.link, 1/g.shares()
 	known := min(until, link.Capacity.Rate.Times(each))
-	g.bounded = true
+	g.bounded, g.held = true, g.holdsLight()
 	switch spare := media.Deadline - g.total.Census.Late; {
 	case g.obeysTold() && !g.holdsLight():
 		return min(until, g.told.Times(each)), min(shallow+deviations*noise, spare/4)
@@ -132,5 +132,5 @@ func (g *Group) reach(number int64, until units.Bitrate, noise time.Duration) (u
 
 // holdsLight reports whether the light members stop at their edges. Behind a fair queue they would squeeze the heavy ones.
 func (g *Group) holdsLight() bool {
-	return g.unit != 0 && g.link.Common <= 0 && g.link.Missed == 0 && !g.link.Policed
+	return g.unit != 0 && g.link.Common <= 0 && !g.link.Policed
 }

@@ -78,6 +78,8 @@ type bottleneck struct {
 	Onset    units.Bitrate `json:"onset,omitempty"`
 	// Newest is the capacity by the last ramp alone.
 	Newest units.Bitrate `json:"newest"`
+	// Unread says that most did not read the last ramp alike.
+	Unread bool `json:"unread,omitempty"`
 	// Quorate says that most of the members have read a ramp alike, and not only the first few to come.
 	Quorate bool `json:"quorate,omitempty"`
 	// Common is the evidence that all wait in one queue: the ramps that showed it, less those that showed a fair one.
@@ -106,7 +108,7 @@ func (g *Group) collect(now units.Instant, number int64) {
 		parts = append(parts, m)
 	}
 	r.Light, r.Heavy = merge(light), merge(heavy)
-	found, _ := r.verdict(g.link.Common > 0)
+	found, _ := r.verdict(g.link.Common > 0, g.held)
 	for _, m := range parts {
 		if p := &m.last; m.pooled() && !p.stoppedBefore(found.Level) || near(p.Level, found.Level) {
 			if p.held {
@@ -115,7 +117,7 @@ func (g *Group) collect(now units.Instant, number int64) {
 			if p.Dropped {
 				r.Dropped += p.weight
 			}
-			if r.Weight += p.weight; p.Passed != 0 {
+			if r.Weight += p.weight; p.Passed != 0 && p.Level < found.Level.Times(alike*alike) {
 				r.Policed, r.Passed = r.Policed+p.weight, r.Passed+p.Level.Times(p.weight*min(p.Passed, 1))
 			}
 		}
@@ -150,28 +152,40 @@ func (ts tallies) pooled(number int64) returns {
 
 // verdict returns the poll that counts, and whether the light members were spared what the heavy
 // ones met. A fair queue delays only the largest flows, so only they can tell when it is full.
-func (r *returns) verdict(common bool) (found poll, spared bool) {
+func (r *returns) verdict(common, held bool) (found poll, spared bool) {
 	l, h := &r.Light, &r.Heavy
 	spared = l.carried() && h.full() && h.carried() && (!l.full() || l.Level > h.Level.Times(apart))
-	if spared && !common {
-		return *h, true
+	if spared && !common || held && !l.full() {
+		return *h, spared
 	}
 	return merge([]poll{*l, *h}), spared
+}
+
+// equivalent returns the level at which a ramp would have sent as much, had nobody been held.
+func (g *Group) equivalent(r *returns, level units.Bitrate) units.Bitrate {
+	if r.Held == 0 || g.unit == 0 || level < g.unit {
+		return level
+	}
+	return level - (level - g.unit).Times(r.Held/r.Weight)
 }
 
 // conclude decides from a ramp whether the group has one bottleneck, who is behind it, and what it carries.
 func (g *Group) conclude(now units.Instant, number int64) {
 	r, link := g.tallies.pooled(number), &g.link
 	read := r.Light.Read + r.Heavy.Read
-	if read == 0 || 2*read < g.total.Census.Heads && link.Capacity.N > 0 || g.partial && number%2 != 0 {
+	if read == 0 || 2*read < g.total.Census.Heads && link.Capacity.N > 0 || g.deaf && number%2 != 0 {
 		return
 	}
-	found, spared := r.verdict(link.Common > 0)
+	found, spared := r.verdict(link.Common > 0, r.Held > 0)
 	policed := 2*r.Policed > r.Weight // a light member has too few packets to tell just when the drops began
 	if policed {
 		found, spared = r.Heavy, false
 	}
-	one := found.carried() && (read > 1 || g.partial || g.told != 0)
+	one := found.carried() && (read > 1 || g.deaf || g.told != 0) && (!g.strays || g.deaf || read >= leastStrays)
+	if g.strays && number%2 != 0 && (!found.full() || g.equivalent(&r, found.Level) > max(link.Capacity.Rate, link.Onset).Times(apart)) {
+		return // other neighbours may have sat it out
+	}
+	g.judged = number
 	grazed := g.bounded && link.Policed && number%recheckPolicer == 0 && !g.obeysTold()
 	if grazed && 2*r.Dropped > r.Weight && (!policed || found.Level.Times(apart*g.shares()) > link.Onset) {
 		return // its bucket ran out when it always does
@@ -183,7 +197,7 @@ func (g *Group) conclude(now units.Instant, number int64) {
 			m.agree(one && !p.stoppedBefore(found.Level) && !over, found.full(), telling)
 		}
 	}
-	if link.Ramps++; !one {
+	if link.Ramps, link.Unread = link.Ramps+1, !one; !one {
 		if link.Capacity.N < settledAfter && found.Level != 0 { // some were alike by chance
 			*link = bottleneck{Ramps: link.Ramps}
 		}
@@ -195,10 +209,7 @@ func (g *Group) conclude(now units.Instant, number int64) {
 		link.Common = min(max(link.Common, 0)+1, 2)
 	}
 
-	sent := found.Level
-	if r.Held > 0 && sent > g.unit && g.unit != 0 {
-		sent -= (sent - g.unit).Times(r.Held / r.Weight)
-	}
+	sent := g.equivalent(&r, found.Level)
 	if found.full() {
 		if link.Policed = policed; policed {
 			link.Onset, sent = sent.Times(g.shares()), r.Passed.Times(1/r.Policed)
@@ -225,8 +236,11 @@ func (g *Group) conclude(now units.Instant, number int64) {
 	if c := &link.Capacity; g.obeysTold() && c.N == 0 {
 		c.take(Reading{Level: g.told}, false)
 	}
-	link.Newest, link.Missed, link.Quorate = sent, 0, link.Quorate || 4*read >= 3*g.total.Census.Heads
-	if link.Capacity.take(Reading{Level: sent, Full: found.full()}, wary); !found.full() && r.Held > 0 && !g.obeysTold() {
-		link.Missed = 1
+	if !link.Quorate && 4*read >= 3*g.total.Census.Heads {
+		if link.Quorate = true; !wary {
+			link.Capacity = level{} // the first few to come read it roughly
+		}
 	}
+	link.Newest, link.Missed = sent, 0
+	link.Capacity.take(Reading{Level: sent, Full: found.full()}, wary)
 }

@@ -42,6 +42,8 @@ type pulses struct {
 	n      int
 	newest units.Instant
 	share  units.Bitrate
+	// ceiling is the fair share as ramps had it before the download began, or zero.
+	ceiling units.Bitrate
 	// climbed is when a layer was last taken by it, and barredUntil when another may be.
 	climbed, barredUntil units.Instant
 }

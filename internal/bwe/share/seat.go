@@ -43,6 +43,8 @@ func (s *seat) bound() bool { return s.shared || s.proven() }
 
 func (s *seat) proven() bool { return s.proofs >= settledAfter }
 
+func (s *seat) out() bool { return s.strikes > strikes || s.strikes == strikes && !s.proven() }
+
 // lose says that GCC has taken a layer away.
 func (s *seat) lose(now units.Instant) {
 	s.fresh, s.waits, s.trial, s.restUntil = false, true, media.Base, max(s.restUntil, now.Add(Period))
@@ -54,7 +56,7 @@ func (m *Member) agree(agreed, full, telling bool) {
 	s := &m.seat
 	switch s.fresh, s.waits = agreed, false; {
 	case !agreed:
-		if s.strikes++; s.strikes >= strikes {
+		if s.strikes++; s.out() {
 			s.shared, s.trial = false, media.Base
 		}
 	case telling || s.proven():
@@ -66,7 +68,7 @@ func (m *Member) agree(agreed, full, telling bool) {
 }
 
 // pooled reports whether the member is taken to be behind its group's bottleneck, and ramps can measure that.
-func (m *Member) pooled() bool { return m.company.known() && m.seat.strikes < strikes && !m.besideTCP }
+func (m *Member) pooled() bool { return m.company.known() && !m.seat.out() && !m.besideTCP }
 
 // governed reports whether its group chooses its layer.
 func (m *Member) governed() bool {

@@ -1,6 +1,7 @@
 package share
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -57,12 +58,13 @@ func (m *Member) weigh(now units.Instant, in *Input, random *rand.Rand) {
 
 // choose moves the fair layer to where the level has it.
 func (m *Member) choose(now units.Instant, g *path.Gauge, random *rand.Rand) {
-	if m.pulses.known(now) {
+	if m.besideTCP {
 		const rough = 1.4
-		if l := m.within(m.pulses.share); l > m.fair && now >= m.pulses.barredUntil && (g.Tide.Running || m.last.Standing) {
+		share := min(m.pulses.share, cmp.Or(m.pulses.ceiling, unlimited))
+		if l := m.within(share); l > m.fair && now >= m.pulses.barredUntil && (g.Tide.Running || m.last.Standing) {
 			m.pulses.climbed = now
 			m.move(now, m.needs.Above(m.fair), random)
-		} else if l < m.fair && !m.fits(m.pulses.share.Times(rough)) {
+		} else if l < m.fair && !m.fits(share.Times(rough)) {
 			m.move(now, l, random)
 		}
 		return
