@@ -63,7 +63,7 @@ What a live source has, and a walk has not, is a floor that it keeps touching an
 
 With it none of 208 further connections was fooled, nor any of 500 walks in virtual time, against 260. It is still a matter of odds, and a noisy source is dark for longer at first.
 
-One of those runs had no picture for a minute. Its handshake had been held up by 70 ms, which made it 329 ms old for as long as the connection lasted: too old for the sender
+One of those runs had no picture for a minute. Its handshake had been held up by 70 ms, which made it 329 ms old for as long as the connection lasted: too old to be shown
 once it was encoded, and not old enough for the agent to hang up. The agent now goes by the age after encoding, as the sender does.
 
 ## Overhearing, not speaking
