@@ -109,3 +109,9 @@ func (e *Estimator) Pad(now units.Instant, rate units.Bitrate, length time.Durat
 
 // Interrupt ends a cluster that the sender's own delay has spoilt.
 func (e *Estimator) Interrupt(now units.Instant) { e.prober.Stop(now) }
+
+// Forget drops both bounds, when the caller knows that the link has changed. The prober then asks again at once.
+func (e *Estimator) Forget() {
+	e.capacity.Forget()
+	e.prober.Hurry()
+}

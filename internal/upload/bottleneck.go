@@ -52,13 +52,6 @@ func (b *bottleneck) rate() units.Bitrate { return b.over(b.seconds) }
 // ceiling returns the most that the rate can be, for all that jitter and batching hide.
 func (b *bottleneck) ceiling() units.Bitrate { return b.over(b.seconds - 2*math.Sqrt(b.scatter)) }
 
-// barely reports whether the link is surely about as fast as need, and no faster.
-// It will then do harm sooner or later. Batching can make trains seem slow, but
-// not so exactly that.
-func (b *bottleneck) barely(need units.Bitrate) bool {
-	return b.ceiling() < need.Times(1.03) && b.rate() > need.Times(0.95)
-}
-
 func (b *bottleneck) over(seconds float64) units.Bitrate {
 	if seconds <= 0 {
 		return unbounded

@@ -48,11 +48,6 @@ func (l *limit) met(now units.Instant, delivered units.Bitrate, span time.Durati
 	l.rate, l.at = l.rate+(rate-l.rate).Times(float64(span)/float64(l.weight)), now
 }
 
-// agrees reports whether the uplink was seen to be full at about that rate.
-func (l *limit) agrees(rate units.Bitrate) bool {
-	return l.rate > rate.Times(0.85) && l.rate < rate.Times(1.15)
-}
-
 // lift forgets a limit that a probe has gone past.
 func (l *limit) lift() { *l = limit{policed: l.policed} }
 

@@ -28,13 +28,13 @@ const (
 // then the oldest packet, with a head start for the lower layers.
 func (s *Sender) choose(now units.Instant, ladder *media.Ladder) (chosen *lane) {
 	const repair, urgent, never = -2 * time.Hour, -time.Hour, time.Hour // places in the order
-	link := s.source.governor.conditions(now, &s.flight, 0)
-	wait := s.flight.wait(now, link.elastic) - 3*s.flight.gauge.Noise
+	g, ceiling := &s.source.governor, s.flight.bottleneck.ceiling()
+	wait := s.flight.wait(now, g.besideTCP()) - 3*s.flight.gauge.Noise
 	first := never
 	s.held = 0
 	for i := range s.lanes {
 		l, allowance, place := &s.lanes[i], higherAllowance, never
-		if link.mayYield || l.layer == media.Base && link.standing {
+		if g.besideTCP() || g.rival.mayYield(ceiling) || l.layer == media.Base && g.rival.stays(now) {
 			allowance = s.spare()
 		} else if l.layer == media.Base && !l.adrift && s.source.Carried() > 1 {
 			allowance = baseAllowance
@@ -46,7 +46,7 @@ func (s *Sender) choose(now units.Instant, ladder *media.Ladder) (chosen *lane) 
 			place = repair
 		case p != nil:
 			place = p.Captured.Sub(now) + time.Duration(i)*headStart
-			if left, near := l.freezesIn(now, ladder[i].Interval, min(s.rate, link.ceiling)); near {
+			if left, near := l.freezesIn(now, ladder[i].Interval, min(s.rate, ceiling)); near {
 				place = urgent + left
 			}
 		}

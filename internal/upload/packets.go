@@ -77,8 +77,11 @@ func (s *Sender) send(now units.Instant, head, body []byte, c cargo) units.Bytes
 	s.Out.Send(s.Session, head, body)
 	size := units.Bytes(len(head)+len(body)) + session.Overhead
 	if s.source != nil {
+		if s.sentAt == now {
+			s.paired = now
+		}
 		s.sentAt = now
-		s.flight.add(now, size, c, s.paced.Train().ID)
+		s.flight.add(now, size, c, s.pacer.Train().ID)
 	}
 	return size
 }

@@ -23,13 +23,16 @@ const (
 // room returns what the uplink has left for insurance against loss: parity, and
 // repairs that may prove needless.
 func (s *Sender) room(now units.Instant, video units.Bitrate) units.Bitrate {
-	link, g := s.source.governor.conditions(now, &s.flight, video), &s.flight.gauge
-	if g.Standing > g.Empty(max(video, units.Kbps))+g.Margin() && !link.elastic {
+	link, g := &s.source.governor, &s.flight.gauge
+	if g.Standing > g.Empty(max(video, units.Kbps))+g.Margin() && !link.besideTCP() {
 		return 0 // whatever got through that queue was taken from a neighbour
 	}
-	most := min(link.capacity, video*2)
+	most := min(s.flight.bottleneck.rate(), link.limit.over(now, video), video*2)
+	if link.besideTCP() {
+		most = min(s.flight.bottleneck.rate().Times(0.6), video*2)
+	}
 	room := max(0, most.Times(fill)-video.Times(1+s.flight.losses.share()))
-	if link.policed {
+	if link.limit.policed {
 		return room / 2 // keyframes live on what the bucket has saved
 	}
 	return room
@@ -44,7 +47,7 @@ func (s *Sender) planParity(now units.Instant, ladder *media.Ladder, video units
 	s.planned = now
 	f := &s.flight
 	way := parity.Path{RTT: f.gauge.RTT + f.gauge.Standing, Runs: f.losses.runs(), Burst: f.losses.burst()}
-	if runs := s.source.governor.conditions(now, f, video).crowdedOut; runs > way.Runs {
+	if runs := f.gauge.Loss.Seen(); s.source.governor.besideTCP() && runs > way.Runs {
 		way.Runs, way.Burst = runs, tailDropBurst // a repair would wait in that queue too
 	}
 	var cost units.Bitrate

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"testing"
 	"time"
@@ -16,7 +15,6 @@ import (
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/internal/upload"
-	"github.com/steadycast/steadycast/lab/baseline"
 	"github.com/steadycast/steadycast/lab/netem"
 	"github.com/steadycast/steadycast/lab/scenario"
 	"github.com/steadycast/steadycast/lab/synthetic"
@@ -98,9 +96,6 @@ func (r *rig) restartEncoder(spec scenario.Camera) {
 	spec.Seed = r.random.Uint64()
 	r.spec = spec
 	r.encoder, r.source = synthetic.New(&spec), upload.NewSource(media.VP8, r.random)
-	if estimator := baseline.Uplink(os.Getenv("STEADYCAST_POLICY")); estimator != nil {
-		r.source.Estimate(estimator(), r.random)
-	}
 	r.encoder.Advance(r.elapsed(), func(synthetic.Frame) {})
 	if r.made == nil {
 		r.made = map[frameID]madeFrame{}

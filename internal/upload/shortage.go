@@ -37,14 +37,14 @@ type shortage struct {
 }
 
 // observe takes a reading, and reports whether a layer must go and what the uplink carries.
-func (s *shortage) observe(r reading, f *flight, l load, u *uplink) (capacity units.Bitrate, short bool) {
-	need, delay := l.needs[u.carried], r.queue+l.backlog
-	patient, overflowing := u.rival.mayYield(f.bottleneck.ceiling()), f.losses.overflowing
-	late := delay > l.spare || delay > harmfulDelay+need.keyframeWait() && !u.rival.greedy()
+func (s *shortage) observe(r reading, f *flight, l load, g *governor) (capacity units.Bitrate, short bool) {
+	need, delay := l.needs[g.carried()], r.queue+l.backlog
+	patient, overflowing := g.besideTCP() || g.rival.mayYield(f.bottleneck.ceiling()), f.losses.overflowing
+	late := delay > l.spare || delay > harmfulDelay+need.keyframeWait() && !g.besideTCP()
 	switch {
 	case l.broke && !patient && !r.resumed:
 		s.strain += breakStrain
-	case overflowing && !u.probe.running(), f.bottleneck.barely(need.least), late && (!patient || delay > l.spare):
+	case overflowing && g.cluster.ID == 0 && (!g.besideTCP() || f.gauge.Loss.Recent() > 0.25), late && (!patient || delay > l.spare):
 		s.strain += r.span
 	case late:
 		s.strain += time.Duration(patientStrain * float64(r.span))
@@ -62,11 +62,11 @@ func (s *shortage) observe(r reading, f *flight, l load, u *uplink) (capacity un
 	}
 	least, harmful := leastFull, harmfulDelay
 	switch {
-	case u.rival.greedy():
+	case g.besideTCP():
 		return s.spell.rate(), short
 	case patient:
 		least, harmful = slowStart, l.spare*3/4
-	case u.rival.present:
+	case g.rival.present:
 		// If the delay is draining, neighbours have shed, and we deliver little only since we wait.
 		harmful = max(harmful, s.began*4/5)
 	}

@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/bwe"
 	"github.com/steadycast/steadycast/internal/codec"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/session"
@@ -31,12 +30,9 @@ type Source struct {
 func NewSource(codec media.Codec, random *rand.Rand) *Source {
 	return &Source{
 		camera:   media.Camera{Codec: codec, Timeline: random.Uint32() | 1},
-		governor: &uplink{carried: media.MaxLayers, random: random},
+		governor: newGovernor(random),
 	}
 }
-
-// Estimate has e govern the uplink, as it would a viewer's link. Call it before anything is sent.
-func (s *Source) Estimate(e bwe.Estimator, random *rand.Rand) { s.governor = newEstimated(e, random) }
 
 // Declare says what rate a layer's encoder is set to.
 func (s *Source) Declare(l media.Layer, rate units.Bitrate) { s.camera.Tracks[l].Declare(rate) }
@@ -66,10 +62,7 @@ func (s *Source) Explain(now units.Instant, clock media.Timestamp, delay media.S
 }
 
 // Carried returns how many layers, from Base upward, the uplink has room for.
-func (s *Source) Carried() int {
-	carried, _ := s.governor.layers(units.Never)
-	return carried
-}
+func (s *Source) Carried() int { return s.governor.carried() }
 
 // needs is what the lowest so many layers take on the wire, from none to all.
 type needs [media.MaxLayers + 1]need
@@ -78,14 +71,7 @@ type need struct {
 	mean units.Bitrate // while the scene moves
 	// least is what they surely take at present.
 	least    units.Bitrate
-	idle     bool        // the highest layer leaves most of its rate unused
 	keyframe units.Bytes // of the highest layer
-}
-
-// keyframeTakes returns how long a keyframe is on a link that is fast enough for n.
-// The layers below pass it now and then, to keep from freezing.
-func (n need) keyframeTakes(link units.Bitrate, below need) time.Duration {
-	return (link - below.mean/2).TimeFor(n.keyframe)
 }
 
 // keyframeWait returns by how much a keyframe's wait, on an uplink that is just
@@ -102,7 +88,7 @@ func needsOf(ladder media.Ladder) (n needs) {
 		n[l+1] = n[l]
 		if rung.Live {
 			n[l+1].mean += onWire(rung.Rate, rung.Interval)
-			n[l+1].keyframe, n[l+1].idle = rung.Keyframe, rung.Unused > rung.Rate/2
+			n[l+1].keyframe = rung.Keyframe
 			n[l+1].least += onWire(rung.Current(), rung.Interval).Times(max(0, 1-1.5*float64(rung.Doubt)))
 		}
 	}

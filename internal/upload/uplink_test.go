@@ -43,6 +43,7 @@ func TestSteadyUplinks(t *testing.T) {
 		{"only just enough for two", 1680 * kbps, nil, nil, 2},
 		{"short of two", 1400 * kbps, nil, nil, 1},
 		{"only just enough for one", 400 * kbps, nil, nil, 1},
+		{"a short queue that drops nearly all of three", 450 * kbps, func(u *uplink) { u.Queue.Size = 140 * ms }, nil, 1},
 		{"jitter is not congestion", 6500 * kbps, jitter, nil, 3},
 		{"jitter does not hide congestion", 3000 * kbps, jitter, nil, 2},
 		{"random loss is not congestion", 6500 * kbps, lossy, nil, 3},

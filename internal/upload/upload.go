@@ -37,14 +37,14 @@ type Sender struct {
 	// A publisher has these. Between relays there is no bottleneck to respect.
 	source  *Source
 	flight  flight
-	pacer   pacer
-	paced   send.Pacer // in its place, on an estimated uplink
+	pacer   send.Pacer
 	encoder parity.Encoder
 	planned units.Instant  // when parity last was
 	rate    units.Bitrate  // the pace
 	held    media.LayerSet // by the queue ahead
 	sentAt  units.Instant
-	exposed bool // the loss of the last packet would go unnoticed for long
+	paired  units.Instant // when two packets last left together
+	exposed bool          // the loss of the last packet would go unnoticed for long
 
 	told     control.Ladder
 	tellAt   units.Instant
@@ -104,7 +104,7 @@ func (s *Sender) AtRest(now units.Instant) bool {
 			return false
 		}
 	}
-	return s.backlog(now) <= burst
+	return s.backlog(now) <= moment
 }
 
 // Stop makes a publisher's session a standby again. It still repairs what it sent.

@@ -160,6 +160,14 @@ func (b *Bounds) Congested(_ units.Instant, served units.Bitrate, g *path.Gauge)
 	}
 }
 
+// Forget drops both bounds, of a link that has since changed. A bucket that was found outlasts that.
+func (b *Bounds) Forget() {
+	b.known.Low, b.before.Low, b.known.HighAt, b.limitSince = 0, 0, 0, 0
+	if b.known.Bucket == 0 {
+		b.known.Searched, b.before.Searched = 0, 0
+	}
+}
+
 // Estimate returns the bounds. They lapse as their evidence ages, which is what makes the prober ask again.
 func (b *Bounds) Estimate(now units.Instant) Estimate {
 	e := b.known

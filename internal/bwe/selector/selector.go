@@ -97,8 +97,7 @@ func (s *Selector) Select(now units.Instant, in *Input, random *rand.Rand) media
 	case lowest && s.arrears > reaction && broke:
 		s.memory.fail(now, s.layer+1, random)
 	case !lowest && s.fails(now, in):
-		s.move(now, in.Needs.Within(s.layer-1, in.Target))
-		s.memory.fail(now, s.layer+1, random)
+		s.Shed(now, in, random)
 	case !in.Rising && in.Target > need.Stay.To: // a target that only follows a swollen layer proves nothing
 		for l := s.Next(now, in); l != media.NoLayer && in.Target >= in.Needs[l].Climb.From; l = s.Next(now, in) {
 			s.move(now, l)
@@ -115,6 +114,12 @@ func (s *Selector) fails(now units.Instant, in *Input) bool {
 	return s.arrears > mostArrears || s.arrears > reaction/4 && in.Spare < leastSpare ||
 		over && stopped || // it needs a keyframe anyway, so patience would save nothing
 		now.Sub(s.overSince) > tolerated || s.breaks >= mostBreaks || in.Missed >= mostMissed
+}
+
+// Shed gives up the layer, for the highest below it that is within the target.
+func (s *Selector) Shed(now units.Instant, in *Input, random *rand.Rand) {
+	s.move(now, in.Needs.Within(s.layer-1, in.Target))
+	s.memory.fail(now, s.layer+1, random)
 }
 
 // countBreaks reports whether the picture has just broken. A break after which the feed had to
@@ -154,6 +159,9 @@ func (s *Selector) Above(now units.Instant, in *Input, l media.Layer) media.Laye
 	}
 	return l
 }
+
+// Troubled starts the wait for every failed layer afresh.
+func (s *Selector) Troubled(now units.Instant) { s.memory.troubled(now) }
 
 // Failures returns how often each layer has lately failed.
 func (s *Selector) Failures() [media.MaxLayers]uint8 { return s.memory.failures }

@@ -1,4 +1,4 @@
-package upload
+package former
 
 import (
 	"math/rand/v2"
