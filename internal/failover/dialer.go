@@ -114,6 +114,15 @@ func (d *dialer) prefer(relays []session.Address) {
 	d.order = d.order[:min(len(d.order), d.limit)]
 }
 
+// learn puts relays that are new at the end of the order.
+func (d *dialer) learn(relays []session.Address) {
+	for _, relay := range relays {
+		if d.rank(relay) == len(d.order) && len(d.order) < d.limit {
+			d.order = append(d.order, &candidate{relay: relay})
+		}
+	}
+}
+
 func (d *dialer) rank(relay session.Address) int {
 	if i := slices.IndexFunc(d.order, func(c *candidate) bool { return c.relay == relay }); i >= 0 {
 		return i

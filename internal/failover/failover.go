@@ -63,6 +63,9 @@ func New(request session.Request, relays []session.Address, shell session.Shell,
 	return &Lines{shell: shell, random: random, dialer: newDialer(request, relays, shell)}
 }
 
+// Learn adds relays to those that may be dialled.
+func (ls *Lines) Learn(relays []session.Address) { ls.dialer.learn(relays) }
+
 // Retarget starts again for another camera. The active line stays until the
 // owner drops it.
 func (ls *Lines) Retarget(camera string) {

@@ -79,6 +79,9 @@ func (p *Player) Prefer(highest media.Layer, reports bool) {
 	}
 }
 
+// Learn adds relays to those that it may dial.
+func (p *Player) Learn(relays []session.Address) { p.viewer.Learn(relays) }
+
 // Close ends all connections, for good.
 func (p *Player) Close() {
 	p.viewer.Close()
@@ -133,13 +136,15 @@ func (p *Player) deliver(now units.Instant, frame media.Frame, _ viewer.Source) 
 		p.screen.undecodedAt = now
 		return false
 	}
-	p.screen.expect(frame)
+	p.screen.cadence.note(frame)
 	return true
 }
 
-// Draw is asked about each decoded frame, at the last moment before it is drawn. The
-// wall clock is in Unix nanoseconds. It returns whether the frame may be drawn, and if
-// so until when the picture is live, should no other follow.
-func (p *Player) Draw(now units.Instant, wall int64, captured, delivered units.Instant) (liveUntil units.Instant, ok bool) {
+// Draw is asked about each decoded frame, at the last moment before it is drawn, and
+// reports whether it may be. The wall clock is in Unix nanoseconds.
+func (p *Player) Draw(now units.Instant, wall int64, captured, delivered units.Instant) bool {
 	return p.screen.draw(now, wall, captured, delivered)
 }
+
+// Picture returns what the last frame drawn counts as.
+func (p *Player) Picture() Picture { return Picture{p.screen.motion.until, p.screen.badge.until} }

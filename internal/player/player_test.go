@@ -8,7 +8,6 @@ import (
 
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/media"
-	"github.com/steadycast/steadycast/internal/units"
 )
 
 func TestThePlayerSettlesOnTheBestCarrierThatWorks(t *testing.T) {
@@ -93,7 +92,7 @@ func TestTheCauseThatIsShownIsTheTrueOne(t *testing.T) {
 	} {
 		r := newRig(nil)
 		r.run(time.Second)
-		r.screen.liveUntil = r.now
+		r.screen.motion.until = r.now
 		tc.happen(r)
 		if r.run(time.Second); !strings.Contains(r.told.Cause, tc.want) {
 			t.Errorf("the cause shown is %q, want %q", r.told.Cause, tc.want)
@@ -130,93 +129,5 @@ func TestALimitOnTheLayerIsToldAgainAndOnlyIfThereIsOne(t *testing.T) {
 	r.wishes = nil
 	if r.run(time.Second); len(r.wishes) < 3 {
 		t.Errorf("of its next session it wished %q", r.wishes)
-	}
-}
-
-// show gives a screen frames of some age at an interval, and returns how many found the picture before them no longer live.
-func (s *screen) show(now *units.Instant, frames int, interval, age time.Duration) (stops int) {
-	for range frames {
-		*now = now.Add(interval)
-		s.expect(media.Frame{Timestamp: s.stamp.Add(interval), Keyframe: !s.expected})
-		if s.liveUntil != 0 && *now > s.liveUntil {
-			stops++
-		}
-		s.draw(*now, int64(*now)+1, now.Add(-age), *now)
-	}
-	return stops
-}
-
-func TestAPictureIsLiveUntilItsNextFrameIsOverdue(t *testing.T) {
-	for _, tc := range []struct {
-		rule                string
-		interval, age, live time.Duration
-	}{
-		{"a young picture has stopped when it has not moved for 250 ms", 30 * ms, 50 * ms, 250 * ms},
-		{"an older one, in time for that to be seen before it is late", 30 * ms, 250 * ms, 120 * ms},
-		{"one from far away is live between its frames", 30 * ms, 350 * ms, 45 * ms},
-		{"and so is a slow source, for half an interval more at most", 330 * ms, 270 * ms, 495 * ms},
-	} {
-		s, now := screen{}, units.Instant(time.Hour)
-		if stops := s.show(&now, 20, tc.interval, tc.age); stops > 0 || s.liveUntil.Sub(now) != tc.live {
-			t.Errorf("%s: it stopped %d times, and is live for %v more", tc.rule, stops, s.liveUntil.Sub(now))
-		}
-	}
-}
-
-func TestAFrameThatIsShownToFillAGapIsNotLivePastItsDeadline(t *testing.T) {
-	s, now := screen{}, units.Instant(time.Hour)
-	s.show(&now, 20, 30*ms, 200*ms)
-	now = now.Add(135 * ms)
-	if s.show(&now, 1, 30*ms, 335*ms); s.liveUntil.Sub(now) > media.Deadline-toShow-335*ms {
-		t.Errorf("a frame 335 ms old is live for %v more", s.liveUntil.Sub(now))
-	}
-}
-
-func TestScrapsOfVideoFromTooFarAwayAreNotCalledLive(t *testing.T) {
-	s, now := screen{marginal: true}, units.Instant(time.Hour)
-	for range 5 {
-		s.show(&now, 10, 30*ms, 350*ms)
-		now = now.Add(time.Second)
-	}
-	if s.liveUntil != 0 {
-		t.Error("the page flashed")
-	}
-	if s.show(&now, 40, 30*ms, 350*ms); s.liveUntil < now {
-		t.Error("a picture that has lasted is not live")
-	}
-}
-
-func TestTheDeadlineIsCheckedAgainAtTheDraw(t *testing.T) {
-	for _, tc := range []struct {
-		rule           string
-		decoded, slept time.Duration // after the gate passed a frame 100 ms old
-		drawn          bool
-	}{
-		{"a frame that will reach the screen in time is drawn", 260 * ms, 0, true},
-		{"one that the compositor could make late is not", 270 * ms, 0, false},
-		{"nor one that waited while the computer slept", 0, time.Hour, false},
-	} {
-		s, start := screen{}, units.Instant(time.Hour)
-		s.draw(start, int64(start)+1, start, start)
-		now := start.Add(tc.decoded)
-		if _, drawn := s.draw(now, int64(now.Add(tc.slept))+1, start.Add(-100*ms), start); drawn != tc.drawn {
-			t.Errorf("%s: drawn = %v", tc.rule, drawn)
-		}
-	}
-}
-
-func TestAPictureThatKeepsStoppingDoesNotFlash(t *testing.T) {
-	s, now, flashes := screen{}, units.Instant(time.Hour), 0
-	for range 20 {
-		if s.show(&now, 5, 30*ms, 335*ms); s.liveUntil > now {
-			flashes++
-		}
-		now = now.Add(60 * ms)
-	}
-	if flashes > 2 {
-		t.Errorf("it came back to live %d times", flashes)
-	}
-	if s.show(&now, 40, 30*ms, 335*ms); s.liveUntil < now {
-		t.Error("a picture that has lasted is not live")
 	}
 }

@@ -20,7 +20,7 @@ type State struct {
 	// Refusal is why no relay will have the player. After Denied it has given up.
 	Refusal string
 	Denied  bool
-	// Headline and Cause stand in place of a picture that is not live. Reduced says why one that is live is not the best.
+	// Headline and Cause stand in place of a picture that does not move. Reduced says why one that moves is not the best, or not live.
 	Headline, Cause, Reduced string
 }
 
@@ -63,11 +63,14 @@ func (p *Player) state(now units.Instant) State {
 	if no := stats.Refusal; no != nil && stats.Relay == "" {
 		s.Refusal, s.Denied = cmp.Or(sentence(no.Detail), "No relay can be reached. Still trying."), no.Reason == session.Denied
 	}
-	known := p.caption.hold(now, cmp.Or(s.Refusal, p.knownCause(now, stats)), now < p.screen.liveUntil)
+	if now > p.screen.badge.until && p.screen.cadence.known() {
+		s.Reduced = "The picture takes so long to come that at times it may be over 400 ms old"
+	}
+	known := p.caption.hold(now, cmp.Or(s.Refusal, p.knownCause(now, stats)), now < p.screen.motion.until)
 	s.Cause = cmp.Or(known, p.symptom(now, stats))
-	p.screen.marginal = known != "" && (stats.Why == control.TooFar || stats.Why == control.LateSource || stats.Why == control.TooSlow)
+	p.screen.motion.marginal = known != "" && (stats.Why == control.TooFar || stats.Why == control.LateSource || stats.Why == control.TooSlow)
 	switch {
-	case p.screen.liveUntil != 0:
+	case p.screen.motion.until != 0:
 		s.Headline = "Picture stopped"
 	case known != "":
 		s.Headline = "No picture"
@@ -94,12 +97,12 @@ func (p *Player) knownCause(now units.Instant, stats viewer.Stats) string {
 
 // symptom says what can be seen, and blames nobody that it cannot be sure of.
 func (p *Player) symptom(now units.Instant, stats viewer.Stats) string {
-	switch wasLive := p.screen.liveUntil != 0; {
-	case stats.Answering && wasLive && now.Sub(p.videoAt) < longestGap:
+	switch hasMoved := p.screen.motion.until != 0; {
+	case stats.Answering && hasMoved && now.Sub(p.videoAt) < longestGap:
 		return "Frames are arriving late or incomplete."
 	case stats.Answering:
 		return "Waiting for a fresh frame."
-	case !wasLive:
+	case !hasMoved:
 		return "Reaching a relay."
 	case stats.StandbyAnswering:
 		return "The relay has stopped answering. Moving to another."
@@ -115,9 +118,9 @@ type caption struct {
 	at    units.Instant
 }
 
-func (c *caption) hold(now units.Instant, cause string, live bool) string {
+func (c *caption) hold(now units.Instant, cause string, moving bool) string {
 	const holdFor = 2 * time.Second
-	if cause != "" || live || now.Sub(c.at) >= holdFor {
+	if cause != "" || moving || now.Sub(c.at) >= holdFor {
 		c.cause, c.at = cause, now
 	}
 	return c.cause

@@ -105,6 +105,9 @@ func (v *Viewer) Hop(now units.Instant, camera string) {
 // had hopped: it need not find out again what their link carries.
 func (v *Viewer) Succeed(old *Viewer) { v.proof, v.hoppedAt = old.proof, old.proof.last }
 
+// Learn adds relays to those of its Config.
+func (v *Viewer) Learn(relays []session.Address) { v.lines.Learn(relays) }
+
 // Close ends all sessions, for good.
 func (v *Viewer) Close() {
 	v.playout, v.handover, v.gate = nil, nil, new(playout.Gate)
@@ -202,7 +205,7 @@ func (v *Viewer) askAboutSource(now units.Instant, l *failover.Line) {
 		v.stats.Source = nil
 	} else if now >= v.statusAt {
 		v.statusAt = now.Add(time.Second)
-		v.lines.Send(l, control.KindStatus, control.Query{})
+		v.AskForStatus()
 	}
 }
 

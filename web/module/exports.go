@@ -38,11 +38,20 @@ func inboxAddress() unsafe.Pointer { return unsafe.Pointer(&inbox) }
 //go:wasmexport start
 func start(id uint32, now float64, size uint32) {
 	text := lines(size)
-	c := player.Config{Camera: text[0], Network: &network, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
-	for _, relay := range text[1:] {
-		c.Relays = append(c.Relays, session.Address(relay))
-	}
+	c := player.Config{Camera: text[0], Relays: addresses(text[1:]), Network: &network, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
 	players[id] = player.New(instant(now), c, browser(id))
+}
+
+// learn reads relays.
+//
+//go:wasmexport learn
+func learn(id, size uint32) { players[id].Learn(addresses(lines(size))) }
+
+func addresses(text []string) (relays []session.Address) {
+	for _, relay := range text {
+		relays = append(relays, session.Address(relay))
+	}
+	return relays
 }
 
 //go:wasmexport stop
@@ -80,13 +89,15 @@ func advance(id uint32, now float64) (next float64) {
 	return milliseconds(players[id].Advance(instant(now)))
 }
 
-// draw returns until when the picture is live, 0 if the frame may be drawn but is not yet to be called live, or -1 if it may not.
-//
 //go:wasmexport draw
-func draw(id uint32, now, wall, captured, delivered float64) float64 {
-	liveUntil, ok := players[id].Draw(instant(now), int64(wall)*1e6, instant(captured), instant(delivered))
-	if !ok {
-		return -1
-	}
-	return max(milliseconds(liveUntil), 0)
+func draw(id uint32, now, wall, captured, delivered float64) bool {
+	return players[id].Draw(instant(now), int64(wall)*1e6, instant(captured), instant(delivered))
 }
+
+// movingUntil and liveUntil are negative for a picture that never was.
+//
+//go:wasmexport movingUntil
+func movingUntil(id uint32) float64 { return milliseconds(players[id].Picture().MovingUntil) }
+
+//go:wasmexport liveUntil
+func liveUntil(id uint32) float64 { return milliseconds(players[id].Picture().LiveUntil) }

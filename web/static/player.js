@@ -11,19 +11,19 @@ const TOP = LAYER_NAMES.length - 1;
 const FIGURES_EVERY = 500; // slow enough to read
 const LIFECYCLE = [[window, 'pagehide'], [window, 'pageshow'], [document, 'freeze'], [document, 'resume']];
 
-const BADGES = { live: 'LIVE', unchecked: 'AGE UNKNOWN', stale: 'NOT LIVE' };
+const BADGES = { live: 'LIVE', near: 'NEAR LIVE', unchecked: 'AGE UNKNOWN', stale: 'NOT LIVE' };
 const MOST_LEARNT = 8;
 
 const style = new CSSStyleSheet();
 style.replaceSync(STYLE);
 
 export class SteadycastPlayer extends HTMLElement {
-  static observedAttributes = ['camera', 'token', 'paused', 'max-layer', 'thumbnail', 'reports'];
+  static observedAttributes = ['camera', 'token', 'relays', 'paused', 'max-layer', 'thumbnail', 'reports'];
 
   #parts = {};
   #watch;
   #learnt = []; // relays that have served it, newest first: those that it was given may be gone
-  #live = false;
+  #look = '';
   #figuresAt = 0;
   #suspended = false;
 
@@ -59,7 +59,7 @@ export class SteadycastPlayer extends HTMLElement {
 
   /** How watching is going. */
   get state() {
-    return this.#watch?.state ?? { live: false, shown: false };
+    return this.#watch?.state ?? { live: false, moving: false, shown: false };
   }
 
   /** The browser's own statistics for the WebRTC connection in use, if there is one. */
@@ -115,6 +115,7 @@ export class SteadycastPlayer extends HTMLElement {
   attributeChangedCallback(name, before, after) {
     if (before === after) return;
     if (name === 'token' && this.#watch && !this.state.denied) this.#watch.renew(after);
+    else if (name === 'relays') this.#watch?.learn(this.#given());
     else if (['camera', 'token', 'paused'].includes(name)) this.#restart();
     else this.#prefer();
   }
@@ -122,7 +123,7 @@ export class SteadycastPlayer extends HTMLElement {
   #restart() {
     this.#watch?.close();
     this.#watch = undefined;
-    this.#live = false;
+    this.#look = '';
     const { frame, picture, progress } = this.#parts;
     picture.replaceChildren();
     frame.className = '';
@@ -141,11 +142,14 @@ export class SteadycastPlayer extends HTMLElement {
     }
   }
 
+  #given() {
+    return this.relays.split(/\s+/).filter(Boolean).map((address) => address.replace(/\/$/, ''));
+  }
+
   #start() {
-    const given = this.relays.split(/\s+/).filter(Boolean).map((address) => address.replace(/\/$/, ''));
     this.#watch = new (loading.cannot ? PlainWatch : Watch)({
       camera: this.camera,
-      relays: [...new Set([...given, ...this.#learnt])],
+      relays: [...new Set([...this.#given(), ...this.#learnt])],
       token: this.token,
       remedy: loading.cannot,
       onChange: () => this.#refresh(),
@@ -164,21 +168,21 @@ export class SteadycastPlayer extends HTMLElement {
 
   #refresh() {
     const now = performance.now();
-    const { live, unchecked, shown, layer, height, age, relay, standby, headline, cause = '', reduced = '' } = this.state;
-    const look = live ? 'live' : unchecked ? 'unchecked' : shown ? 'stale' : '';
-    const moving = live || unchecked;
-    const changed = live !== this.#live;
-    this.#live = live;
+    const { live, moving, unchecked, shown, layer, height, age, relay, standby, headline, cause = '', reduced = '' } = this.state;
+    const look = live ? 'live' : moving ? (unchecked ? 'unchecked' : 'near') : shown ? 'stale' : '';
+    const before = this.#look;
+    const changed = look !== before;
+    this.#look = look;
     this.#learnt = [...new Set([relay, standby, ...this.#learnt].filter(Boolean))].slice(0, MOST_LEARNT);
-    if (this.#parts.frame.className !== look) this.#parts.frame.className = look;
+    if (changed) this.#parts.frame.className = look;
     this.#parts.save.disabled = !shown;
     this.#write({ badge: BADGES[look] ?? '', headline, cause: moving ? '' : cause, reduced: moving ? reduced : '' });
     if (changed || now - this.#figuresAt >= FIGURES_EVERY) {
       this.#figuresAt = now;
-      const liveFigures = () => [LAYER_NAMES[layer], `${height}p`, `${Math.round(age)} ms old`].filter(Boolean).join(' · ');
-      this.#write({ figures: live ? liveFigures() : shown && Number.isFinite(age) ? `${(age / 1000).toFixed(1)} s old` : '' });
+      const figures = () => [LAYER_NAMES[layer], `${height}p`, `${Math.round(age)} ms old`].filter(Boolean).join(' · ');
+      this.#write({ figures: !shown || unchecked ? '' : moving ? figures() : `${(age / 1000).toFixed(1)} s old` });
     }
-    if (changed) this.dispatchEvent(new Event(live ? 'live' : 'stopped'));
+    if (changed && (live || before === 'live' || before === 'near')) this.dispatchEvent(new Event(live ? 'live' : 'stopped'));
   }
 
   // Text that has not changed is left alone, or a screen reader would repeat it.

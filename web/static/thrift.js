@@ -21,15 +21,15 @@ export class Thrift {
   #wait = LEAST_WAIT;
 
   /** Takes the focused player's state, a few times a second, and how many others there are. */
-  observe(now, { live, layer, why, refusal }, others) {
-    const stopped = !live && ![Why.NO_CAMERA, Why.NO_CODEC, Why.LATE_SOURCE, Why.TOO_FAR].includes(why) && !refusal;
+  observe(now, { moving, layer, why, refusal }, others) {
+    const stopped = !moving && ![Why.NO_CAMERA, Why.NO_CODEC, Why.LATE_SOURCE, Why.TOO_FAR].includes(why) && !refusal;
     this.#samples.push({ at: now, stopped });
     const seenEnough = now - this.#samples[0].at >= WINDOW;
     if (seenEnough) this.#samples.shift();
 
     // A step up is the relay's proof of room for several base layers. Where
     // there is no step up to take, trying is the only way to know.
-    const roomy = live && (layer > 0 || [Why.BEST, Why.CAPPED, Why.CAMERA_LINK].includes(why));
+    const roomy = moving && (layer > 0 || [Why.BEST, Why.CAPPED, Why.CAMERA_LINK].includes(why));
     this.#roomySince = roomy ? (this.#roomySince ?? now) : undefined;
 
     const playing = Math.min(this.allowed, others);

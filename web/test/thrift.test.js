@@ -4,10 +4,10 @@ import test from 'node:test';
 import { Why } from '../static/player/words.js';
 import { Thrift } from '../static/thrift.js';
 
-const STOPPED = { live: false, why: Why.TOO_SLOW };
-const NO_CAMERA = { live: false, why: Why.NO_CAMERA };
-const ON_BASE = { live: true, layer: 0, why: Why.LINK };
-const ROOMY = { live: true, layer: 1, why: Why.LINK };
+const STOPPED = { moving: false, why: Why.TOO_SLOW };
+const NO_CAMERA = { moving: false, why: Why.NO_CAMERA };
+const ON_BASE = { moving: true, layer: 0, why: Why.LINK };
+const ROOMY = { moving: true, layer: 1, why: Why.LINK };
 
 // Each step is the focused picture's state, and for how many seconds. There are four others.
 for (const [rule, steps, want] of [

@@ -56,8 +56,8 @@ function relayCard({ url, door, condition }, index, cameras) {
 
 function showPlots() {
   const now = performance.now();
-  const { live, layer, report } = player.state;
-  samples = [...samples.filter(({ at }) => now - at <= SPAN), { ...report, at: now, link: network.capacity, layer: live ? layer : -1 }];
+  const { moving, layer, report } = player.state;
+  samples = [...samples.filter(({ at }) => now - at <= SPAN), { ...report, at: now, link: network.capacity, layer: moving ? layer : -1 }];
   drawPlots(samples, now);
 }
 

@@ -23,13 +23,13 @@ export const STYLE = `
 #picture, #picture > *, #stopped { position: absolute; inset: 0; width: 100%; height: 100%; box-sizing: border-box; object-fit: contain; }
 
 /* No transition: an old frame must never look live. */
-#frame:not(.live, .unchecked) #picture { filter: grayscale(1) brightness(.45); }
+#frame:not(.live, .near, .unchecked) #picture { filter: grayscale(1) brightness(.45); }
 #frame[class=""] #picture { opacity: 0; }
 #stopped { display: grid; place-content: center; gap: 4px; padding: 0 8%; text-align: center; }
 #stopped b { font-size: clamp(13px, 2.6cqw, 24px); }
 #cause { color: #d5dbe3; font-size: clamp(11px, 1.7cqw, 15px); }
 #progress { justify-self: center; width: min(240px, 60cqw); margin-top: 6px; accent-color: #4cc2ff; }
-:is(.live, .unchecked) #stopped { visibility: hidden; }
+:is(.live, .near, .unchecked) #stopped { visibility: hidden; }
 .stale #stopped { border: 3px solid #ff6b6b; border-radius: 10px; }
 
 #top, #bottom { position: absolute; inset-inline: 0; display: flex; align-items: center; gap: 6px; padding: clamp(6px, 1.2cqw, 12px); }
@@ -39,7 +39,9 @@ export const STYLE = `
 #frame span:empty { display: none; }
 #badge { font-size: 11px; font-weight: 700; letter-spacing: .06em; line-height: 17px; }
 .live #badge { background: #3fcf8e; color: #06210f; }
-.unchecked #badge { background: #ffd58a; color: #2b1d00; }
+:is(.near, .unchecked) #badge { background: #ffd58a; color: #2b1d00; }
+.near #badge { animation: wait .15s; } /* a picture passes through this state as it starts */
+@keyframes wait { from, to { visibility: hidden; } }
 .stale #badge { background: #ff6b6b; color: #2b0505; }
 #name { overflow: hidden; font-weight: 600; text-overflow: ellipsis; }
 #figures { margin-left: auto; }

@@ -31,13 +31,14 @@ export class PlainWatch {
   }
 
   get state() {
-    const unchecked = performance.now() - this.#frameAt <= LONGEST_GAP;
+    const moving = performance.now() - this.#frameAt <= LONGEST_GAP;
     const shown = this.#frameAt > 0;
     const { error, status } = this.#refusal;
     const refusal = error && `${error[0].toUpperCase()}${error.slice(1)}.`;
     return {
       live: false,
-      unchecked,
+      moving,
+      unchecked: true,
       shown,
       height: this.element.videoHeight,
       carrier: 'whep',
@@ -51,6 +52,10 @@ export class PlainWatch {
   }
 
   prefer() {} // plain WHEP has no way to ask for a layer
+
+  learn(relays) {
+    this.#options.relays = [...new Set([...this.#options.relays, ...relays])];
+  }
 
   renew(token) {
     this.#options.token = token;

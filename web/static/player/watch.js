@@ -6,6 +6,7 @@ import { Peer } from './peer.js';
 
 const toAlias = new Map(aliases);
 const toOwn = new Map(aliases.map(([own, alias]) => [alias, own]));
+const ownName = (relay) => toOwn.get(relay) ?? relay;
 
 // The worker and the page count from different moments.
 const local = (time) => time - performance.timeOrigin;
@@ -47,8 +48,9 @@ export class Watch {
   #told = {};
   #frame = {};
   #report = {};
+  #movingUntil = 0;
   #liveUntil = 0;
-  #stopping;
+  #timer;
   #snapshots = [];
 
   /** `options` has camera, relays and token, and the callbacks onChange and onFrame. */
@@ -56,26 +58,31 @@ export class Watch {
     const { camera, relays, token } = this.#options = options;
     const canvas = this.element.transferControlToOffscreen();
     watches.set(this.#id, this);
-    this.#post('start', { camera, token, canvas, relays: relays.map((relay) => toOwn.get(relay) ?? relay), aliases: toAlias }, [canvas]);
+    this.#post('start', { camera, token, canvas, relays: relays.map(ownName), aliases: toAlias }, [canvas]);
   }
 
   get state() {
     const now = performance.now();
     const { at, captured, ...frame } = this.#frame;
-    const live = now <= this.#liveUntil;
+    const moving = now <= this.#movingUntil;
     return {
       headline: 'Connecting',
       ...this.#told,
       ...frame,
-      live,
-      shown: this.#liveUntil > 0,
-      age: (live ? at : now) - captured,
+      moving,
+      live: now <= this.#liveUntil,
+      shown: this.#movingUntil > 0,
+      age: (moving ? at : now) - captured,
       report: now - this.#report.at < 500 ? this.#report : undefined,
     };
   }
 
   prefer(wants) {
     this.#post('prefer', wants);
+  }
+
+  learn(relays) {
+    if (relays.length) this.#post('learn', { relays: relays.map(ownName) });
   }
 
   renew(token) {
@@ -96,7 +103,7 @@ export class Watch {
 
   close() {
     watches.delete(this.#id);
-    clearTimeout(this.#stopping);
+    clearTimeout(this.#timer);
     for (const peer of this.#peers.values()) peer.close();
     this.#post('stop');
   }
@@ -110,13 +117,9 @@ export class Watch {
     this.#report = { ...status, at: performance.now() };
   }
 
-  // The page ends a live picture by its own clock, so one whose worker hangs is not left looking live.
-  drawn({ at, captured, liveUntil, ...frame }) {
+  drawn({ at, captured, movingUntil, liveUntil, ...frame }) {
     this.#frame = { ...frame, at: local(at), captured: local(captured) };
-    if (liveUntil) {
-      this.#liveUntil = local(liveUntil);
-      this.#lookAgainAt(this.#liveUntil + 2);
-    }
+    [this.#movingUntil, this.#liveUntil] = [local(movingUntil), local(liveUntil)];
     this.#changed(local(at));
     this.#options.onFrame({ age: at - captured });
   }
@@ -124,13 +127,21 @@ export class Watch {
   // The worker goes on drawing while the page is busy, so old word must not mark the picture as stopped.
   #changed(at) {
     const now = performance.now();
-    if (now - at < BEHIND || now <= this.#liveUntil) this.#options.onChange();
-    else this.#lookAgainAt(now + BEHIND / 2, this.#options.onChange);
+    if (now - at < BEHIND || now <= this.#liveUntil) this.#show();
+    else this.#at(now + BEHIND / 2, () => this.#show());
   }
 
-  #lookAgainAt(time, look = () => this.#changed(time)) {
-    clearTimeout(this.#stopping);
-    this.#stopping = setTimeout(look, time - performance.now());
+  // The page ends a live picture by its own clock, so one whose worker hangs is not left looking live.
+  #show() {
+    const now = performance.now();
+    const ends = [this.#liveUntil, this.#movingUntil].find((time) => now <= time);
+    if (ends) this.#at(ends + 2, () => this.#changed(ends));
+    this.#options.onChange();
+  }
+
+  #at(time, action) {
+    clearTimeout(this.#timer);
+    this.#timer = setTimeout(action, time - performance.now());
   }
 
   snapped({ image, captured }) {

@@ -38,6 +38,10 @@ class Player {
     module.go.prefer(this.#id, maxLayer, reports);
   }
 
+  learn({ relays }) {
+    module.go.learn(this.#id, module.putLines(relays));
+  }
+
   renew({ token }) {
     this.#settings.token = token;
     for (const { session } of this.#connections.values()) tell(session, 'PATCH', token);
@@ -156,11 +160,11 @@ class Player {
 
   #draw({ captured, delivered }, draw) {
     const at = now();
-    const liveUntil = module.go.draw(this.#id, at, Date.now(), captured, delivered);
-    if (liveUntil < 0) return;
+    if (!module.go.draw(this.#id, at, Date.now(), captured, delivered)) return;
     draw();
     const { codec, layer, height } = this.#screen.shown;
-    this.#post('drawn', { codec, layer, height, at: shared(at), captured: shared(captured), liveUntil: liveUntil && shared(liveUntil) });
+    const [movingUntil, liveUntil] = [module.go.movingUntil(this.#id), module.go.liveUntil(this.#id)].map(shared);
+    this.#post('drawn', { codec, layer, height, at: shared(at), captured: shared(captured), movingUntil, liveUntil });
   }
 
   #post(type, message, transfer) {
