@@ -49,7 +49,7 @@ type Channel struct {
 	local, remote party
 	open          bool
 
-	greeting []byte // the step of the handshake that is being repeated
+	greeting [][]byte // the step of the handshake that is being repeated
 	repeats  int
 
 	unacknowledged int    // bytes
@@ -66,7 +66,7 @@ type party struct {
 // Open begins the handshake, as the far end will too. The tag should be random, and must not be zero.
 func Open(ends Ends, tag uint32) *Channel {
 	c := &Channel{ends: ends, local: party{tag: tag}}
-	c.greet(appendInit(c.begin(0), chunkInit, c.local, nil))
+	c.greet(appendInit(appendCommonHeader(nil, 0), chunkInit, c.local, nil))
 	return c
 }
 
@@ -92,7 +92,9 @@ func (c *Channel) Advance() {
 		c.acknowledge()
 	}
 	if c.greeting != nil {
-		c.ends.Write(c.greeting)
+		for _, packet := range c.greeting {
+			c.ends.Write(packet)
+		}
 		if c.repeats++; c.repeats == greetings {
 			c.greeting = nil
 		}

@@ -65,17 +65,31 @@ func (e *end) acknowledged() (tsns []uint32) {
 	return tsns
 }
 
-func TestItOpensInThreeCrossings(t *testing.T) {
+func TestItOpensInOneCrossing(t *testing.T) {
 	a, b := begin()
-	for range 3 {
-		if a.Send([]byte("early"), nil) {
-			t.Fatal("it sent before it was open")
-		}
-		cross(a, b, never)
+	if a.Send([]byte("early"), nil) {
+		t.Fatal("it sent before it was open")
 	}
+	cross(a, b, never)
 	a.Send([]byte("hel"), []byte("lo"))
 	if cross(a, b, never); !slices.Equal(b.delivered, []string{"hello"}) {
 		t.Errorf("delivered %q", b.delivered)
+	}
+}
+
+func TestAnInitIsAnsweredWithAllThatAStockEndWaitsFor(t *testing.T) {
+	a, b := begin()
+	a.take()
+	a.Receive(b.written[0])
+	for range 2 { // and again, should that be lost
+		var kinds []byte
+		for _, packet := range a.take() {
+			kinds = append(kinds, packet[commonHeader])
+		}
+		if want := []byte{chunkInitAck, chunkCookieAck}; !slices.Equal(kinds, want) {
+			t.Errorf("it wrote chunks of types %v, want %v", kinds, want)
+		}
+		a.Advance()
 	}
 }
 

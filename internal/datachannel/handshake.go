@@ -1,30 +1,35 @@
 package datachannel
 
-import (
-	"encoding/binary"
-	"slices"
-)
+import "encoding/binary"
 
-// shakeHands takes a step of the handshake. Both ends begin one, which saves a round trip,
-// and whichever finishes first opens the channel (RFC 9260 §5.2.1).
+// shakeHands takes a step of the handshake. Both ends begin one, and whichever finishes first opens the channel
+// (RFC 9260 §5.2.1). Its cookie is a guard against forged addresses, which DTLS has ruled out. So an INIT is all
+// that this end needs, and it acknowledges the cookie before that is echoed, which saves the far end a round trip.
 func (c *Channel) shakeHands(ch chunk) {
 	switch ch.kind {
 	case chunkInit:
-		if !c.open {
-			// The far end may answer our INIT with another tag than is in its own, so the cookie says which this was.
-			them := parseInit(ch.value)
-			c.write(appendInit(c.begin(them.tag), chunkInitAck, c.local, them.append(nil)))
+		if c.open {
+			return
 		}
+		// The far end may have answered our INIT with another tag than is in its own, so the cookie says which this was.
+		them := parseInit(ch.value)
+		answer := appendInit(appendCommonHeader(nil, them.tag), chunkInitAck, c.local, them.append(nil))
+		if c.remote.tag != 0 && c.remote.tag != them.tag {
+			c.ends.Write(seal(answer))
+			return
+		}
+		c.remote, c.open = them, true
+		c.greet(answer, c.step(chunkCookieAck, nil))
 	case chunkInitAck:
 		if cookie, ok := stateCookie(ch.value); ok && !c.open && c.remote.tag == 0 {
 			c.remote = parseInit(ch.value)
-			c.greet(appendChunk(c.begin(c.remote.tag), chunkCookieEcho, cookie))
+			c.greet(c.step(chunkCookieEcho, cookie))
 		}
 	case chunkCookieEcho:
 		if !c.open {
 			c.remote, c.open = parseParty(ch.value), true
 		}
-		c.greet(appendChunk(c.begin(c.remote.tag), chunkCookieAck, nil))
+		c.greet(c.step(chunkCookieAck, nil))
 	case chunkCookieAck:
 		if c.remote.tag != 0 {
 			c.open, c.greeting = true, nil
@@ -32,10 +37,16 @@ func (c *Channel) shakeHands(ch chunk) {
 	}
 }
 
-// greet sends a step, and has it repeated. The far end's timer for that starts at a second.
-func (c *Channel) greet(packet []byte) {
-	c.write(packet)
-	c.greeting, c.repeats = slices.Clone(packet), 0
+func (c *Channel) step(kind byte, value []byte) []byte {
+	return appendChunk(appendCommonHeader(nil, c.remote.tag), kind, value)
+}
+
+// greet sends a step's packets, and has them repeated. The far end's timer for that starts at a second.
+func (c *Channel) greet(packets ...[]byte) {
+	c.greeting, c.repeats = packets, 0
+	for _, packet := range packets {
+		c.ends.Write(seal(packet))
+	}
 }
 
 // cookieSize is that of a party, which is all that our cookie holds.

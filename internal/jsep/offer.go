@@ -41,9 +41,9 @@ func ParseOffer(text string, role session.Role) (*Offer, error) {
 	if o.Remote, setup, err = party(sections); err != nil {
 		return nil, err
 	}
-	// Passive is better where there is a choice: Chromium settles on AES-GCM
-	// only as the DTLS client, and it saves half a round trip.
-	o.Active = setup == "passive"
+	// Passive is better where there is a choice: Chromium prefers AES-GCM only as the DTLS client, and it saves
+	// half a round trip. But a page can do nothing until its channel is open, and begins on that sooner as the server.
+	o.Active = setup == "passive" || o.video < 0 && setup == "actpass"
 	o.DataChannel = slices.ContainsFunc(sections, section.isDataChannel)
 	if o.video < 0 {
 		if err := o.agreeToTunnel(sections[tunnel].first(tunnelAttribute)); err != nil {

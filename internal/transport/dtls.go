@@ -157,6 +157,10 @@ func (e *Endpoint) converse(p *peer, pipe *pipe, conn *dtls.Conn) session.Refusa
 }
 
 func handshake(p *peer, pipe *pipe) (conn *dtls.Conn, k keys, err error) {
+	profiles := []dtls.SRTPProtectionProfile{dtls.SRTP_AEAD_AES_128_GCM, dtls.SRTP_AEAD_AES_256_GCM}
+	if !p.Tunnel.Agreed { // Chromium, as the server, would choose this, which costs far more
+		profiles = append(profiles, dtls.SRTP_AES128_CM_HMAC_SHA1_80)
+	}
 	options := []dtls.Option{
 		dtls.WithCertificates(identity().Certificate),
 		dtls.WithInsecureSkipVerify(true), // no authority signs these; the fingerprint is checked instead
@@ -166,7 +170,7 @@ func handshake(p *peer, pipe *pipe) (conn *dtls.Conn, k keys, err error) {
 			}
 			return nil
 		}),
-		dtls.WithSRTPProtectionProfiles(dtls.SRTP_AEAD_AES_128_GCM, dtls.SRTP_AEAD_AES_256_GCM, dtls.SRTP_AES128_CM_HMAC_SHA1_80),
+		dtls.WithSRTPProtectionProfiles(profiles...),
 		dtls.WithFlightInterval(flightInterval),
 		dtls.WithDisableRetransmitBackoff(true),
 		dtls.WithLoggerFactory(silent),
