@@ -1,10 +1,11 @@
 // The inspector's page: a list of cameras, and a wall of their pictures.
 
 import './player.js';
-import { api, byId, el, learnRelays, poll, refill, settings, token } from './page.js';
+import { api, byId, el, homeRelays, learnRelays, poll, refill, settings, token } from './page.js';
 import { Thrift } from './thrift.js';
 
 const MAX_LISTED = 100; // the list shares the link with the video
+const HEAD_START = 250; // for a camera that the link names, ahead of the list
 
 let cameras = []; // [{name, relays}]
 let focused = settings.get('camera');
@@ -56,9 +57,10 @@ function renderWall() {
     players.delete(name);
   }
   for (const { name, relays } of cameras) {
-    if (players.has(name) || (name !== focused && !kept.has(name))) continue;
-    const player = el('steadycast-player', { camera: name, relays: relays.join(' '), token, onclick: () => focus(name) });
-    players.set(name, byId('wall').appendChild(player));
+    if (name !== focused && !kept.has(name)) continue;
+    if (!players.has(name)) players.set(name, el('steadycast-player', { camera: name, token, onclick: () => focus(name) }));
+    const player = Object.assign(players.get(name), { relays: relays.join(' ') });
+    if (!player.isConnected) byId('wall').append(player);
   }
   let others = 0;
   for (const [name, player] of players) {
@@ -101,6 +103,14 @@ addEventListener('keydown', (event) => {
   if (action) action();
   else players.get(focused)?.press(event.key);
 });
+
+// The list would say which relay has the camera, but so will this relay if it has not. The offer
+// goes first, since it would otherwise find the page's one connection busy, and have to make another.
+if (focused) {
+  cameras = [{ name: focused, relays: homeRelays }];
+  render();
+  await new Promise((resolve) => setTimeout(resolve, HEAD_START));
+}
 
 poll(5000, async () => {
   await fetchCameras();

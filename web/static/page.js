@@ -1,5 +1,7 @@
 // What the pages share: making elements, and asking the relays.
 
+import aliases from './player/aliases.js';
+
 /** Makes an element. A property with a dash in its name is an attribute. */
 export function el(tag, properties = {}, ...children) {
   const element = document.createElement(tag);
@@ -37,6 +39,9 @@ addEventListener('hashchange', () => location.reload());
 
 /** The relays to ask, starting with the one that served the page. Any can answer for all. */
 const relays = [new URL('.', location).href.replace(/\/$/, '')];
+
+/** The relays that are known before any has been asked. A proxy that renames them is not one itself. */
+export const homeRelays = aliases.length ? aliases.map(([, alias]) => alias) : [...relays];
 
 export function learnRelays(addresses) {
   relays.push(...new Set(addresses.filter((address) => !relays.includes(address))));
