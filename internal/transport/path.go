@@ -42,6 +42,7 @@ type path struct {
 	check   transactionID
 	checked units.Instant // when it was last sent
 	drawn   units.Instant // when it was first sent; zero once answered
+	broke   units.Instant // when its TCP connection did, if it has
 }
 
 // pathOf returns p's path on r, which it makes if there is none.

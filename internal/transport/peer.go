@@ -15,7 +15,9 @@ const (
 	handshakeTimeout = 10 * time.Second
 	// consentTimeout is how long a far end may be silent (RFC 7675 §5.1).
 	consentTimeout = 30 * time.Second
-	sweepInterval  = time.Second
+	// reconnectTimeout is how long ICE has to replace a TCP connection. A far end that closes one may lose its goodbye with it.
+	reconnectTimeout = 10 * time.Second
+	sweepInterval    = time.Second
 )
 
 type state uint8
@@ -170,6 +172,8 @@ func (e *Endpoint) tend(now units.Instant) {
 			e.end(p, session.Refusal{Reason: session.Unreachable, Detail: p.stuckAt()})
 		case p.state == open && now.Sub(p.heard) > consentTimeout:
 			e.end(p, session.Refusal{Reason: session.Ended, Detail: "nothing was heard for " + consentTimeout.String()})
+		case p.state == open && p.path.broke != 0 && now.Sub(max(p.path.broke, p.heard)) > reconnectTimeout:
+			e.end(p, session.Refusal{Reason: session.Ended, Detail: "the TCP connection broke, and no other was made"})
 		case e.config.Crowded && p.mayDoze():
 			e.doze(p)
 		}

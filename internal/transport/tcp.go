@@ -105,8 +105,12 @@ func (e *Endpoint) serveTCP(l *tcpLink) route {
 			return
 		}
 		e.inbox.put(func(units.Instant) {
+			path := e.routes[r]
+			if path == nil {
+				return
+			}
 			// A browser's ICE opens a new connection for a broken one; all others dial anew.
-			if path := e.routes[r]; path != nil && path.peer.path == path && (path.peer.caller != nil || r.isWebSocket()) {
+			if path.broke = e.now; path.peer.path == path && (path.peer.caller != nil || r.isWebSocket()) {
 				e.end(path.peer, session.Refusal{Reason: session.Ended, Detail: "the TCP connection broke"})
 			}
 		})

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -20,6 +21,23 @@ func TestWithUDPBlockedASessionRunsOverTCP(t *testing.T) {
 	s.works(t, 1)
 	s.viewer.stop()
 	await(t, relay.closed)
+}
+
+func TestASessionWhoseConnectionBreaksWithoutAGoodbyeEndsBeforeItsConsent(t *testing.T) {
+	t.Parallel()
+	relay := start(t, Config{Listen: "127.0.0.1:0", TCP: true})
+	s := connect(t, relay, newNAT(t, func(bool, []byte) bool { return false }).config())
+	s.viewer.do(func(units.Instant) { s.viewer.tcpLinkOf(s.atViewer.id).reset() })
+	eventually(t, "the session ends", func() bool {
+		relay.do(func(now units.Instant) {
+			relay.nextSweep = 0
+			relay.tend(now.Add(reconnectTimeout + time.Second))
+		})
+		return len(relay.closed) > 0
+	})
+	if why := await(t, relay.closed); !strings.Contains(why.Detail, "connection broke") {
+		t.Errorf("the relay was told %+v", why)
+	}
 }
 
 func TestWhatTCPCannotTakeInTimeIsDropped(t *testing.T) {
