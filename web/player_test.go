@@ -125,6 +125,13 @@ func TestFramesConvertedByHandLookAsTheBrowserWouldDrawThem(t *testing.T) {
 	}
 }
 
+func TestACameraThatTheLinkNamesDoesNotWaitForTheList(t *testing.T) {
+	r := startRelay(t)
+	r.publish("mast")
+	const noList = `{ const { fetch: real } = globalThis; globalThis.fetch = (url, how) => (String(url).includes('/api/') ? new Promise(() => {}) : real(url, how)); }`
+	openAfter(t, noList, r.page("/")+"&camera=mast").await(`liveHeight()`)
+}
+
 func TestAPageOutlivesTheRelayThatServedItAndCanStillChangeCamera(t *testing.T) {
 	first, second := startPair(t)
 	for _, name := range []string{"a", "b"} {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/session"
 )
 
 const second = time.Second
@@ -43,6 +44,13 @@ func TestAPageJoinsItsFirstRelayAndKeepsOneStandbyOnTheNext(t *testing.T) {
 	want(t, "senders", w.senders(), "a")
 	want(t, "standby", w.state.Standby, "b")
 	want(t, "the standby, if told of c alone", newWorld(1).run(3*second).state.Standby, "a")
+}
+
+func TestAPageWhoseOnlyRelayIsDeadJoinsOneThatItLearnsOf(t *testing.T) {
+	w := newWorld(1)
+	w.c.dead = true
+	w.run(second).Learn([]session.Address{"a", "b", "c"})
+	want(t, "senders", w.run(2*second).senders(), "a")
 }
 
 func TestAPageGoesWhereItIsSentAndInsistsThere(t *testing.T) {
