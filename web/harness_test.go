@@ -26,7 +26,7 @@ import (
 // binaries holds steadycast and witness, built as a user would build them.
 var binaries string
 
-// builtIn is the environment variable that gives binaries to a test that is run again in a namespace.
+// builtIn is the environment variable that gives a test binaries that are built already.
 const builtIn = "STEADYCAST_TEST_BINARIES"
 
 func TestMain(m *testing.M) {

@@ -39,7 +39,7 @@ func certificateFlags(t *testing.T) []string {
 func TestThePagePlaysAndFailsOverThroughAProxyWithTLS(t *testing.T) {
 	t.Parallel()
 	var flags []string
-	if os.Getenv(builtIn) != "" { // in the namespace, where the process is this test's alone
+	if inOwnNamespace() { // where the process is this test's alone
 		flags = certificateFlags(t)
 	}
 	onWire(t, func(w *wire) {

@@ -46,7 +46,7 @@ type packet struct {
 
 // onWire runs the test again in a network namespace of its own, and there calls test.
 func onWire(t *testing.T, test func(*wire), relayFlags ...string) {
-	if os.Getenv(builtIn) == "" {
+	if !inOwnNamespace() {
 		runInNamespace(t)
 		return
 	}
@@ -65,6 +65,11 @@ func onWire(t *testing.T, test func(*wire), relayFlags ...string) {
 	test(w)
 }
 
+// inNamespace is the environment variable by which a test knows that it may change the network.
+const inNamespace = "STEADYCAST_TEST_IN_NAMESPACE"
+
+func inOwnNamespace() bool { return os.Getenv(inNamespace) != "" }
+
 func runInNamespace(t *testing.T) {
 	unshare := []string{"--user", "--map-root-user", "--net"}
 	if out, err := exec.Command("unshare", append(unshare, "true")...).CombinedOutput(); err != nil {
@@ -72,7 +77,7 @@ func runInNamespace(t *testing.T) {
 	}
 	only := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
 	inner := exec.CommandContext(t.Context(), "unshare", append(unshare, os.Args[0], "-test.v", "-test.run", only)...)
-	inner.Env = append(os.Environ(), builtIn+"="+binaries, "PATH="+os.Getenv("PATH")+":/usr/sbin")
+	inner.Env = append(os.Environ(), builtIn+"="+binaries, inNamespace+"=1", "PATH="+os.Getenv("PATH")+":/usr/sbin")
 	out, err := inner.CombinedOutput()
 	for line := range strings.Lines(string(out)) {
 		if err != nil || strings.Contains(line, "_test.go") {
