@@ -29,24 +29,28 @@ So it is not enough to leave a function uncalled. The linker keeps whatever a pa
 | no `net/netip` | 598 |
 | the runtime compiled without inlining | 570 |
 | one data segment in place of 51,000 | 523 |
+| the player has grown | 528 |
+| no files or lines for the standard library's code | 492 |
 
 - **JSON.** A viewer writes five small messages and reads three. Binary ones would have been the least code, but the bytes on the wire had to stay. We recall no library that both reads and writes without
   `fmt` or `encoding/json`, and measured none. So `tinyjson` takes fields that are listed by hand, and tests hold it to `encoding/json` byte for byte. Every Go viewer uses it, not only the browser's: else the page would run code that the lab does not.
 - **Parity** needs only multiplication in GF(256). Without assembly the library builds a table of 32 MB for that. A browser gets one of 64 kB, and a test compares every product.
 - **Inlining.** We expected it to make no difference after compression. Without it the module is larger as it runs and smaller as it is sent.
 - **The segments** were the surprise, found by compressing each section alone. The data came to 253 kB, and the same bytes laid flat to 199. Go's linker skips each run of zeros by starting a new segment, and their offsets do not compress.
+- **The lines.** Only a panic's report reads them. It still names every function, and gives our own files and lines. We had first put this aside, supposing that the names had to go too. The table's form has not changed since Go 1.20, and a test reads the result with `debug/gosym`.
+  Trying a panic showed that a library traps and never exits, so the page had been left with a dead module. It now falls back to plain WHEP.
 
 Reports of `sim` on `relay-faults`, `long-lossy` and `every-fault` were the same to the byte before and after the first step. The others change nothing outside a browser.
 
 ## What we left
 
-**It is 5% over the aim.** These would close the gap, and each costs more than the tenths of a second that it saves:
+Each of these costs more than the tenth of a second that it saves:
 
 | | saves, kB | |
 |---|--:|---|
 | no inlining in our own packages either | 9 | every packet pays for the calls |
 | `GOEXPERIMENT=nogreenteagc` | 8 | a switch that is meant to be temporary |
-| blanking the names of functions and the tables of lines; not built | at most 53 | a panic in the field could not be read, and it depends on the runtime's private layout |
+| no bounds checks in the runtime | 5 | a fault there would go unnoticed |
 
 ## The rest of a first visit
 

@@ -39,8 +39,14 @@ The relay does not know of the margin. Where frames arrive between 366 and 396 m
 ## What is live
 
 The twin called a picture stopped after 250 ms, or at 400 ms of age, so a camera of 3 frames a second flashed between its frames. Our first rule was "until the next frame would be late too".
-That left the badge green on a stopped picture up to 447 ms old, as read from the screen. Now a picture is marked 30 ms before it is late, to allow for the paint. Only while frames keep time is each live until the next is
-half an interval overdue, which matters to a slow camera and to a far one. The page ends that time by its own timer, so a worker that hangs leaves no picture looking live. A page that has itself been busy first reads what has queued, or it would flash after each long task.
+That left the badge green on a stopped picture up to 447 ms old, as read from the screen. The second marked a picture 30 ms before it was late, but left each frame live until the next was half an interval overdue.
+It failed far viewers both ways. At a round trip of 300 ms every keyframe's hitch greyed the picture, so the badge came on 28 times for seven real stops; and at 330 ms one way it stayed green on a picture 416 ms old.
+
+One flag was answering two questions, so there are now two. A picture *moves* until it has stood for 250 ms, or is both late and 200 ms behind its usual age. It is *live* only while it is provably under 400 ms old, less 40 for the timer and the paint.
+One that moves and is not live says NEAR LIVE, in colour. After such a lapse the badge stays off for 2 s, doubling to 32, so a viewer who lapses at each keyframe sees a steady amber and not a flashing green. Only a camera of under ten frames a second is
+still allowed its own interval, since no link could keep it within the deadline.
+
+The page ends both times by its own timer, so a worker that hangs leaves no picture looking live. A page that has itself been busy first reads what has queued, or it would flash after each long task.
 
 The first frame cannot say when the second is due, so it is not shown alone. At first it was, grey and under "Connecting", and the drill read that as a damaged picture.
 
@@ -59,8 +65,26 @@ A change of camera also began again from the base layer, since each camera has a
 A page of `89b2a63` was handed over to a relay of this version without a stop. The other way failed: an old relay answers a tunnel's offer with 400, and the new page gave up for good.
 A 400 is now held against the carrier, so the page goes on to a relay that knows it.
 
+## The join
+
+A page's join took about ten round trips, where the Go viewer's takes six. Each row adds to the one above. They are Chromium's first picture at a round trip of 300 ms, one drill each.
+
+| | s |
+|---|--:|
+| at first | 3.2 |
+| the camera that the link names is dialled before the list has come, and the channel opens sooner | 2.35 |
+| `stale-while-revalidate` on the page; not kept | 2.35 |
+| **the page is kept for a day** | 2.06 |
+| the Go viewer | 1.87 |
+
+- **The channel.** A page can send nothing until SCTP is up, and begins on that when its DTLS is done. The DTLS server is done first, so the relay now takes the client's part with pages. Chromium as the server would choose AES-CM, so it is offered only GCM.
+  The relay also acknowledges SCTP's cookie before that is echoed, since DTLS has already proved the address. The channel then opens as the relay's greeting arrives, and costs no round trip of its own.
+- **The page.** Firefox honours `stale-while-revalidate` for a navigation (2.10 s), and Chromium does not. A service worker would serve any later visit, but it is more code and can strand a browser on an old version for good; we did not build one.
+  A plain `max-age` helps only a visit within a day of the last fetch, which is what a drill's browser makes. Any other pays one round trip more.
+- What remains is 130 ms to start the scripts, the worker and the module, and the decoder and the paint.
+
 ## What is left
 
-- A join takes about ten round trips, of which the page and the list of cameras are three and SCTP one: 2.5 s at 250 ms, where the Go viewer takes 1.6. That breaks the 2 s promise from about 200 ms.
+- A join breaks the 2 s promise from a round trip of about 290 ms, and the Go viewer's from about 320.
 - Plain WHEP has no standby and no limit on quality, and is never live.
 - Safari, phones and hardware decoders are untried. A decoder that is too slow is named as the cause, but the quality is not lowered for it.

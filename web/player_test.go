@@ -91,6 +91,16 @@ func TestAPictureWhoseWorkerHangsIsMarked(t *testing.T) {
 	b.await(`liveHeight()`)
 }
 
+func TestAfterAPanicInTheModuleThereIsPlainWHEP(t *testing.T) {
+	r := startRelay(t)
+	r.publish("mast")
+	b := open(t, r.page("/")+"&max-layer=0")
+	b.await(`liveHeight()`)
+	b.run(`inWorker(() => { self.onerror = () => true; TextEncoder.prototype.encodeInto = () => ({ written: 1e6 }); })`)
+	b.run(`players()[0].relays += ' '`) // which the module is told, as text that overruns its memory
+	b.await(`part('badge').textContent === 'AGE UNKNOWN' && part('reduced').textContent.includes('Reload')`)
+}
+
 func TestABusyPageIsNotMarkedAsStopped(t *testing.T) {
 	r := startRelay(t)
 	r.publish("mast")
@@ -172,7 +182,7 @@ func TestOnlyThePageItselfIsFetchedAgain(t *testing.T) {
 	header, page := get("/", "")
 	files := "/" + regexp.MustCompile(`static/v-\w+/`).FindString(page)
 	if embedded, _ := get("/static/player.js", ""); kept(header) || kept(embedded) || "/static/"+embedded.Get("Location") != files+"player.js" {
-		t.Errorf("the page has %v and the embedded player %v; want both asked for afresh, and leading to %s", header, embedded, files)
+		t.Errorf("the page has %v and the embedded player %v; want neither kept for good, and leading to %s", header, embedded, files)
 	}
 	for encodings, want := range map[string]string{"gzip, deflate, br": "br", "gzip, deflate": "gzip", "": ""} {
 		if header, body := get(files+"player/viewer.wasm", encodings); !kept(header) || header.Get("Content-Encoding") != want || want == "" && !strings.HasPrefix(body, "\x00asm") {
@@ -181,5 +191,15 @@ func TestOnlyThePageItselfIsFetchedAgain(t *testing.T) {
 	}
 	if header, body := get("/static/v-0/player/worker.js", ""); kept(header) || !strings.Contains(body, "import") {
 		t.Errorf("another version's file comes with %v; want this version's, and not to be kept", header)
+	}
+}
+
+func TestThePageIsKeptForADayUnlessItIsFromThisMachine(t *testing.T) {
+	for host, want := range map[string]string{"relay.example": "private, max-age=86400", "localhost:8080": "no-cache", "[::1]:8080": "no-cache"} {
+		response := httptest.NewRecorder()
+		web.Handler().ServeHTTP(response, httptest.NewRequest("GET", "http://"+host+"/", nil))
+		if got := response.Header().Get("Cache-Control"); got != want {
+			t.Errorf("from %s it comes with %q, want %q", host, got, want)
+		}
 	}
 }

@@ -12,7 +12,9 @@ import (
 	"embed"
 	"fmt"
 	"io/fs"
+	"net"
 	"net/http"
+	"net/url"
 	"strings"
 	"sync"
 	"time"
@@ -24,7 +26,7 @@ import (
 var files embed.FS
 
 // version names the files' contents. The pages fetch them from under /static/VERSION/,
-// where they never change, so a later visit asks for nothing but the page itself.
+// where they never change, so a later visit asks for the page itself at most.
 var version = sync.OnceValue(func() string {
 	hash := sha256.New()
 	_ = fs.WalkDir(files, ".", func(name string, _ fs.DirEntry, _ error) error {
@@ -52,7 +54,7 @@ var zippedText = sync.OnceValue(func() map[string][]byte {
 // take a token from their address and show only what the API gives them for it.
 func Handler() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("GET /{$}", page("static/index.html"))
+	mux.Handle("GET /{$}", keptForADay(page("static/index.html")))
 	mux.Handle("GET /cluster", page("static/cluster.html"))
 	mux.HandleFunc("GET /static/{file...}", serveFile)
 	mux.HandleFunc("GET /static/player.js", func(w http.ResponseWriter, _ *http.Request) {
@@ -73,6 +75,18 @@ func page(name string) http.Handler {
 		text, _ := files.ReadFile(name) // it is embedded
 		text = bytes.ReplaceAll(text, []byte(`"static/`), []byte(`"static/`+version()+"/"))
 		http.ServeContent(w, r, name, time.Time{}, bytes.NewReader(text))
+	})
+}
+
+// keptForADay saves a join the round trip that asks for the page. After an upgrade a browser may then
+// run the last version's player until it reloads, as it would have if the page had been left open.
+func keptForADay(page http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// A port of one's own machine is no distance away, and may serve another program in a minute.
+		if host := (&url.URL{Host: r.Host}).Hostname(); host != "localhost" && !net.ParseIP(host).IsLoopback() {
+			w.Header().Set("Cache-Control", "private, max-age=86400")
+		}
+		page.ServeHTTP(w, r)
 	})
 }
 

@@ -3,6 +3,7 @@ package web_test
 import (
 	"encoding/binary"
 	"fmt"
+	"net"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -50,9 +51,13 @@ func onWire(t *testing.T, test func(*wire), relayFlags ...string) {
 		runInNamespace(t)
 		return
 	}
+	interfaces, err := net.Interfaces()
+	must(t, err)
+	if slices.ContainsFunc(interfaces, func(i net.Interface) bool { return i.Flags&net.FlagUp != 0 }) {
+		t.Fatalf("this network is in use, so it is not the test's own to change; unset %s", inNamespace)
+	}
 	w := &wire{t: t}
 	w.do("ip", "link", "set", "lo", "up", "mtu", "1500")
-	var err error
 	w.relays, err = cluster.Start(t.Context(), cluster.Options{
 		Command: []string{filepath.Join(binaries, "steadycast")}, Relays: 2, Flags: append(relayFlags, "--open", "--log-level=error"), Log: os.Stderr,
 	})

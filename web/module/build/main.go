@@ -46,7 +46,7 @@ func build() ([]byte, error) {
 	}
 	wasm, err := os.ReadFile(file)
 	if err == nil {
-		wasm, err = joinSegments(wasm)
+		wasm, err = joinSegments(wasm, dropLines)
 	}
 	if err != nil {
 		return nil, err

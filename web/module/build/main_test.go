@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"debug/gosym"
 	"io"
 	"os"
 	"runtime"
@@ -28,7 +29,7 @@ func TestTheCommittedModuleIsThatOfTheseSources(t *testing.T) {
 
 // A first visit at 1 Mbps waits a second for each 120 kB. One import of fmt adds 100.
 func TestTheModuleStaysSmall(t *testing.T) {
-	const limit = 540_000
+	const limit = 510_000
 	if size := len(testkit.Must(os.ReadFile("../../static/player/viewer.wasm.br"))); size > limit {
 		t.Errorf("the module is %d bytes, over %d; journal/module-size.md has what takes room", size, limit)
 	}
@@ -40,11 +41,24 @@ func TestTheModuleStaysSmall(t *testing.T) {
 	}
 }
 
+func TestAPanicStillNamesEveryFunctionAndOurOwnLines(t *testing.T) {
+	wasm := testkit.Must(build())
+	symbols := testkit.Must(gosym.NewTable(nil, gosym.NewLineTable(wasm[bytes.Index(wasm, []byte(tableMagic)):], 0)))
+	for function, want := range map[string]string{"main.start": "exports.go", "github.com/steadycast/steadycast/internal/player.New": "player.go"} {
+		if file, line, _ := symbols.PCToLine(symbols.LookupFunc(function).Entry); !strings.HasSuffix(file, want) || line <= 0 {
+			t.Errorf("%s is said to be at %s:%d", function, file, line)
+		}
+	}
+	if symbols.LookupFunc("runtime.gopanic") == nil {
+		t.Error("the runtime's functions have lost their names")
+	}
+}
+
 func TestJoinedSegmentsFillMemoryAlike(t *testing.T) {
 	const before, after = "\x00asm\x01\x00\x00\x00" + "\x05\x01\x00", "\x00\x02\x01x"
 	apart := before + "\x0b\x0e\x02" + "\x00\x41\x01\x0b\x02ab" + "\x00\x41\x05\x0b\x01c" + after
 	want := before + "\x0b\x0c\x01" + "\x00\x41\x00\x0b\x06\x00ab\x00\x00c" + after
-	if got := string(testkit.Must(joinSegments([]byte(apart)))); got != want {
+	if got := string(testkit.Must(joinSegments([]byte(apart), func([]byte) error { return nil }))); got != want {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }

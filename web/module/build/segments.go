@@ -16,13 +16,17 @@ const (
 // joinSegments rewrites a module's data as one segment, which fills memory with the same bytes.
 // Go's linker leaves out every run of zeros, and so writes some 50,000 segments. That suits
 // a disk, but the zeros compress to almost nothing and the segments' offsets to a tenth of the module.
-func joinSegments(wasm []byte) ([]byte, error) {
+// It lets edit change those bytes first.
+func joinSegments(wasm []byte, edit func(memory []byte) error) ([]byte, error) {
 	joined := append([]byte(nil), wasm[:preamble]...)
 	for rest := wasm[preamble:]; len(rest) > 0; {
 		id := rest[0]
 		var section []byte
 		if section, rest = cutVector(rest[1:]); id == dataSection {
 			memory, err := load(section)
+			if err == nil {
+				err = edit(memory)
+			}
 			if err != nil {
 				return nil, err
 			}

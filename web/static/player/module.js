@@ -32,7 +32,7 @@ export class Module {
   go;
   #inbox;
 
-  /** `browser` has the functions that it imports. onExit is called if it panics. */
+  /** `browser` has the functions that it imports. onExit is called, several times, if it panics. */
   async load(browser, onProgress, onExit) {
     const { instance } = await WebAssembly.instantiate(await download(onProgress), { browser, wasi_snapshot_preview1: this.#system(onExit) });
     this.go = instance.exports;
@@ -74,8 +74,8 @@ export class Module {
         const size = view().getUint32(vectors + 4, true);
         console.error(this.text(view().getUint32(vectors, true), size));
         view().setUint32(result, size, true);
+        onExit(); // it writes only as it dies, and a library then traps and does not exit
       },
-      proc_exit: onExit,
       fd_prestat_get: () => BAD_FILE,
       fd_fdstat_get: () => BAD_FILE,
     };

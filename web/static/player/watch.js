@@ -29,7 +29,7 @@ function whatIsMissing() {
 // One worker serves the page. It is made at once, while the relay that served this module is
 // alive, and through a blob, since a worker's own script cannot come from another origin.
 function startWorker() {
-  const note = (news) => Object.assign(loading, news).dispatchEvent(new Event('change'));
+  const note = (news) => loading.cannot || Object.assign(loading, news).dispatchEvent(new Event('change'));
   const loader = new Blob([`import ${JSON.stringify(new URL('worker.js', import.meta.url))};`], { type: 'text/javascript' });
   return Object.assign(new Worker(URL.createObjectURL(loader), { type: 'module' }), {
     onmessage: ({ data: { id, type, ...message } }) => (id ? watches.get(id)?.[type](message) : note(message)),

@@ -1,0 +1,66 @@
+package main
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"strings"
+)
+
+// The parts of Go's table of functions that dropLines needs. It has had this form since Go 1.20, and debug/gosym reads it too.
+const (
+	tableMagic = "\xf1\xff\xff\xff\x00\x00\x01\x08"
+	// Where the table's header has the number of functions, and the offsets of its parts.
+	countAt, namesAt, valuesAt, functionsAt = 8, 32, 56, 64
+	// Where a function's record has its name, three of its tables of values, and the number and list of the others.
+	nameAt, stackAt, fileAt, lineAt, moreCountAt, firstLineAt, moreAt = 4, 16, 20, 24, 28, 36, 44
+)
+
+// dropLines blanks the file and line of every instruction in the standard library, in the module's memory. Only
+// a panic's report reads them. It still names every function, and gives files and lines for ours.
+func dropLines(memory []byte) error {
+	start := bytes.Index(memory, []byte(tableMagic))
+	if start < 0 {
+		return errors.New("this release of Go has a table of functions that dropLines must be taught")
+	}
+	table := memory[start:]
+	word := binary.LittleEndian.Uint32
+	part := func(at int) []byte { return table[word(table[at:]):] }
+	functions := part(functionsAt)
+	values := table[word(table[valuesAt:]):word(table[functionsAt:])]
+
+	kept := make([]byte, len(values)) // functions share tables that are alike, so none can be blanked where it lies
+	for i := range word(table[countAt:]) {
+		function := functions[word(functions[8*i+4:]):]
+		if name, _, _ := bytes.Cut(part(namesAt)[word(function[nameAt:]):], []byte{0}); !isOurs(string(name)) {
+			for _, at := range []int{fileAt, lineAt, firstLineAt} {
+				clear(function[at : at+4])
+			}
+		}
+		tables := []int{stackAt, fileAt, lineAt}
+		for more := range int(word(function[moreCountAt:])) {
+			tables = append(tables, moreAt+4*more)
+		}
+		for _, at := range tables {
+			if offset := word(function[at:]); offset != 0 {
+				copy(kept[offset:], firstTable(values[offset:]))
+			}
+		}
+	}
+	copy(values, kept)
+	return nil
+}
+
+func isOurs(function string) bool {
+	return strings.HasPrefix(function, "main.") || strings.Contains(function, "steadycast/")
+}
+
+// firstTable returns the table with which b begins: pairs of a change of value and a distance, up to a change of zero.
+func firstTable(b []byte) []byte {
+	rest := b
+	for first := true; first || rest[0] != 0; first = false {
+		_, rest = cutNumber(rest)
+		_, rest = cutNumber(rest)
+	}
+	return b[:len(b)-len(rest)+1]
+}
