@@ -15,8 +15,8 @@ const (
 	// under the 85% line. Errors, comings and goings fit between. Over flood there is no time to take turns.
 	fill, brim, flood = 0.98, 1.01, 1.1
 	// A tenth of the members, or two, may change layer in a second. They are given
-	// so long for it, since each waits for a keyframe.
-	movesTake = 1700 * time.Millisecond
+	// so long for it, since each waits up to another second for a keyframe.
+	movesTake = 2 * time.Second
 	// unlimited is more than any link has.
 	unlimited = 1000 * units.Gbps
 )
@@ -93,7 +93,8 @@ func (g *Group) shares() float64 {
 	if g.partial {
 		return max(g.whole, 1)
 	}
-	return float64(max(g.total.Census.Heads, 1))
+	// Tallies name nobody, so a viewer between two relays is in neither's. Its share is not given away at once.
+	return float64(max(g.total.Census.Heads, slices.Max(g.heads[:]), 1))
 }
 
 // divide works out the fair share, and returns the capacity that this is a share of.
@@ -128,16 +129,11 @@ func (g *Group) pool(now units.Instant) iter.Seq2[int, *Member] {
 // relays in order of address, and makes those that fall to it.
 func (g *Group) allot(now units.Instant, afterRamp bool) {
 	room, c := g.divide(now), &g.total.Census
-	if c.Heads == 0 {
+	if c.Heads == 0 && !g.strays {
 		g.link = bottleneck{Ramps: g.link.Ramps, Common: g.link.Common}
 	}
 	if !g.deaf {
 		g.heads[g.played%int64(len(g.heads))] = c.Heads
-	}
-	// Tallies name nobody, so a viewer between two relays is in neither's. Its share is not given away at once.
-	rises := g.share.least.Times(float64(c.Heads) / float64(max(slices.Max(g.heads[:]), 1)))
-	if g.partial {
-		rises = g.share.least
 	}
 	earlier := g.tallies.before(g.self).sum().Census
 	if room.least == 0 {
@@ -152,10 +148,10 @@ func (g *Group) allot(now units.Instant, afterRamp bool) {
 			g.confirm(now, earlier.Trials.Steps)
 		}
 	case afterRamp && c.Trials.Steps == 0 && (g.link.Quorate || g.obeysTold()) && g.link.Capacity.Odd == 0 && !g.deaf && !g.total.Lagging && (!g.strays || 10*g.heads[(g.played+turns)%int64(len(g.heads))] >= 9*c.Heads):
-		g.handOut(now, room.least.Times(fill)-c.Taken, &earlier)
+		g.handOut(now, g.share.least.Times(fill*g.weight())-c.Taken, &earlier)
 	}
 	for _, m := range g.pool(now) {
-		if l := m.within(rises); m.seat.fresh && l > m.next && !crowded && (c.Falling == 0 || g.deaf) {
+		if l := m.within(g.share.least); m.seat.fresh && l > m.next && !crowded && (c.Falling == 0 || g.deaf) {
 			m.next, m.moveAt = l, now.Add(m.seat.jitter)
 		}
 	}

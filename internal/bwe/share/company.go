@@ -34,6 +34,9 @@ type company struct {
 	signs int8 // for it, less those against
 	tries int8 // ramps that a suspicion has left, counting the one under way
 
+	// odd says that the last ramp found the link full where a private one would not have been.
+	odd bool
+
 	rest      time.Duration
 	restUntil units.Instant
 	// resumed says that the viewer has come from another relay. It may still be counted

@@ -144,7 +144,7 @@ func (g *Group) Advance(now units.Instant, clock Clock, deaf bool) units.Instant
 		} else {
 			g.met, g.link, g.share, g.total = g.named, bottleneck{}, span{}, tally{}
 		}
-		g.owes = several || number-g.spoke >= loneEvery
+		g.owes = several && (!g.strays || g.total.Census.Heads > 0) || number-g.spoke >= loneEvery
 	}
 	// All relays act on the same tallies only if none hears of this turn before it has played it.
 	if at := next.Add(skew - turn); g.owes && now < at {

@@ -21,6 +21,8 @@ type returns struct {
 	// Policed is the weight of those who found the link dropping packets, and Passed what got through to them.
 	Policed float64       `json:"policed,omitempty"`
 	Passed  units.Bitrate `json:"passed,omitempty"`
+	// Signs is the evidence of company that they have between them.
+	Signs int `json:"signs,omitempty"`
 }
 
 // poll is how many read a ramp, how many of them found the link full, the median level
@@ -111,6 +113,7 @@ func (g *Group) collect(now units.Instant, number int64) {
 	found, _ := r.verdict(g.link.Common > 0, g.held)
 	for _, m := range parts {
 		if p := &m.last; m.pooled() && !p.stoppedBefore(found.Level) || near(p.Level, found.Level) {
+			r.Signs += int(m.company.signs)
 			if p.held {
 				r.Held += p.weight
 			}
@@ -127,7 +130,7 @@ func (g *Group) collect(now units.Instant, number int64) {
 
 // read reports whether the member has a reading of a ramp for its group.
 func (m *Member) read(number int64) bool {
-	return m.last.number == number && m.company.known() && !m.besideTCP
+	return m.last.number == number && (m.company.known() || m.seat.group.strays) && !m.besideTCP
 }
 
 // stoppedBefore reports whether the member met a limit of its own, well under a level.
@@ -142,7 +145,7 @@ func (ts tallies) pooled(number int64) returns {
 	for i := range ts {
 		if t := &ts[i].Ramp; t.Number == number {
 			light, heavy = append(light, t.Light), append(heavy, t.Heavy)
-			r.Held, r.Dropped = r.Held+t.Held, r.Dropped+t.Dropped
+			r.Held, r.Dropped, r.Signs = r.Held+t.Held, r.Dropped+t.Dropped, r.Signs+t.Signs
 			r.Weight, r.Idle, r.Policed, r.Passed = r.Weight+t.Weight, r.Idle+t.Idle, r.Policed+t.Policed, r.Passed+t.Passed
 		}
 	}
@@ -177,6 +180,9 @@ func (g *Group) conclude(now units.Instant, number int64) {
 		return
 	}
 	found, spared := r.verdict(link.Common > 0, r.Held > 0)
+	if g.strays {
+		g.admit(number, &found, r.Signs)
+	}
 	policed := 2*r.Policed > r.Weight // a light member has too few packets to tell just when the drops began
 	if policed {
 		found, spared = r.Heavy, false
@@ -192,7 +198,7 @@ func (g *Group) conclude(now units.Instant, number int64) {
 	}
 	telling := found.full() || !g.bounded
 	for _, m := range g.members {
-		if p := &m.last; m.read(number) && p.Level != 0 {
+		if p := &m.last; m.read(number) && p.Level != 0 && m.company.known() {
 			over := found.full() && !policed && !m.seat.proven() && p.Level > found.Level.Times(alike) && (p.weight >= 1 || link.Common > 0 && !spared)
 			m.agree(one && !p.stoppedBefore(found.Level) && !over, found.full(), telling)
 		}

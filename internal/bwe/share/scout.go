@@ -38,7 +38,7 @@ func (m *Member) watch(now units.Instant, in *Input) {
 	}
 	switch base := m.needs.Highest(media.Base); {
 	case !m.new():
-		if in.Elastic || g.Tide.Running { // a download explains it all. But so does a crowd that is arriving
+		if (in.Elastic || g.Tide.Running) && m.seat.alike < leastStrays { // a download explains it all. But so does a crowd that is arriving
 			c.tries = 0
 		}
 	case !c.suspected():
@@ -77,7 +77,7 @@ func (m *Member) scout(now units.Instant, r ramp, in *Input) {
 		if m.layer < m.needs.Highest(m.cap) {
 			queue = deep
 		}
-	case g.Tide.Running, m.misled(now, g):
+	case m.misled(now, g):
 		return
 	case m.layer == base || r.number%2 != 0:
 		pads = 2 * until // it only watches
@@ -96,9 +96,9 @@ func (m *Member) lookForCompany(now units.Instant, g *path.Gauge, random *rand.R
 	if m.seat.bound() || m.doing.weight != 1 {
 		return
 	}
-	odd := r.Full && !m.narrow() && (r.Level < video || m.habit.carriedOver(r.Level.Times(apart)))
+	odd := r.Full && !m.narrow() && (r.Level < video || m.habit.carriedOver(r.Level.Times(apart)) || m.layer > media.Base && !m.fitsIn(m.layer, r.Level))
 	padded := c.suspected()
-	if odd {
+	if c.odd = odd; odd {
 		m.suspect(now, g)
 	}
 	// The link was full on the beat, at less than the video that gets through at other times. There is no need to ask.
@@ -110,6 +110,9 @@ func (m *Member) lookForCompany(now units.Instant, g *path.Gauge, random *rand.R
 		return
 	}
 	if !padded {
+		if odd && r.Level > video && random.IntN(askers) == 0 { // it has yet to hear how many others would
+			m.askAlone(now, g, random)
+		}
 		return
 	}
 	if odd && !c.known() {
@@ -121,6 +124,7 @@ func (m *Member) lookForCompany(now units.Instant, g *path.Gauge, random *rand.R
 	}
 	switch {
 	case c.signs == certain && random.IntN(recheck) != 0: // not all may ask, or they would not be alone
+	case m.seat.alike > askers && random.IntN(m.seat.alike) >= askers:
 	case r.Full:
 		m.askAlone(now, g, random)
 	case everybody && r.Level >= m.edge(m.cap): // with room for all, company is of no consequence

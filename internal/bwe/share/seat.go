@@ -26,6 +26,7 @@ type seat struct {
 	// counted is when the relay that the member came from will have stopped counting it.
 	counted units.Instant
 
+	alike   int  // how many strays read the last ramp as it did
 	strikes int  // ramps in a row that it did not read as most did
 	proofs  int  // ramps in which it found the link full where most did
 	shared  bool // the last that counted was one of those

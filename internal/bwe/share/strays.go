@@ -17,6 +17,9 @@ import (
 // leastStrays is how many must read a ramp alike for that not to be chance.
 const leastStrays = 3
 
+// askers is how many of them ask alone after one ramp. More would get in each other's way, and overload the link.
+const askers = 4
+
 // NewStrays starts listening for the other strays of a name that Stray has returned.
 func NewStrays(name string, self session.Address, bus session.Bus) *Group {
 	g := NewGroup(name, false, 0, self, bus)
@@ -27,7 +30,15 @@ func NewStrays(name string, self session.Address, bus session.Bus) *Group {
 // Stray returns the name of the strays that the member belongs with, or "" if it belongs with those of its address.
 func (m *Member) Stray() string {
 	g, level := m.seat.group, m.policer.bounds(m.level.Rate).least
-	if g == nil || !m.company.known() || !g.strays && (g.met || !m.level.Full || !m.company.likely()) {
+	switch c := &m.company; {
+	case g == nil, g.met, !c.odd && !c.suspected():
+		return ""
+	case c.known() && m.level.Full:
+	case c.odd:
+		level = m.last.Level
+	case g.strays:
+		level = 0
+	default:
 		return ""
 	}
 	if g.strays && m.governed() {
@@ -37,6 +48,25 @@ func (m *Member) Stray() string {
 		return g.subject[len(Subject):]
 	}
 	return octave(level)
+}
+
+// admit lets in the suspects who have read a ramp as most did. Like links
+// of their own would read alike too, so between them they need as many signs of company as one viewer would.
+func (g *Group) admit(number int64, found *poll, signs int) {
+	for _, m := range g.members {
+		if p := &m.last; m.read(number) {
+			if m.seat.alike = 0; p.Full && found.full() && found.carried() && p.Level < found.Level.Times(apart) && found.Level < p.Level.Times(apart) {
+				m.seat.alike = found.Agreed
+			}
+			switch {
+			case m.seat.alike < leastStrays, m.seat.bound():
+			case signs >= known:
+				m.agree(true, false, true)
+			case !m.company.known():
+				m.company.tries = tries
+			}
+		}
+	}
 }
 
 func octave(rate units.Bitrate) string {
