@@ -36,6 +36,8 @@ func (g *Group) count(now units.Instant) {
 		}
 		t.Doubt = t.Doubt || m.last == part{} || m.seat.trial != media.Base || m.seat.waits
 		c.Heads, c.Sending, c.Taken = c.Heads+1, c.Sending+m.edge(m.layer), c.Taken+m.edge(m.planned(g.share.least))
+		l := m.padsFor(g.share.least)
+		c.Padding[l].add(claim{1, m.edge(l)})
 		c.Late = max(c.Late, media.Deadline-m.spare)
 		if m.next > max(m.fair, m.within(g.share.least)) {
 			c.Rising++

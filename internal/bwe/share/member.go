@@ -97,9 +97,12 @@ type part struct {
 // padding may have delayed, since they say nothing of the viewer's own link.
 func (m *Member) Observe(samples []path.Sample, g *path.Gauge) {
 	var filled units.Instant
-	if m.company.known() && m.level.Full {
+	if m.company.known() && m.level.Full && len(samples) > 0 {
 		filled = m.beat.reaches(m.level.Rate)
 		g.Tide.Discount(filled.Add(-lead), filled.Add(wake))
+		if at := samples[len(samples)-1].At; m.doing.number == m.beat.number && at > filled && at.Sub(filled) < wake {
+			g.Loss.Forget(filled.Add(wake)) // a shallow buffer overflows before the padding can be stopped
+		}
 	}
 	for i := range samples {
 		s := &samples[i]

@@ -41,7 +41,7 @@ func (m *Member) plan(now units.Instant, r ramp, in *Input) {
 		queue = deep
 	}
 	if g := m.seat.group; g != nil && m.pooled() {
-		m.doing.layer, m.doing.heads = max(m.layer, m.planned(g.share.least)), g.total.Census.Heads
+		m.doing.layer, m.doing.heads = m.padsFor(g.share.least), g.total.Census.Heads
 		if m.doing.weight = g.weigh(m.edge(m.doing.layer)); g.witness(now, r.number) == m {
 			m.doing.weight = lighter
 		}
@@ -83,8 +83,14 @@ func (m *Member) unsure() bool { return !m.company.known() || !m.level.sure() ||
 // the link is still full at the fair share, for the group and for any stranger behind it.
 func (g *Group) weigh(edge units.Bitrate) float64 {
 	if c := &g.total.Census; !g.deaf || g.unit == 0 {
-		if g.unit = 0; c.leftovers().Steps > 0 {
-			g.unit = c.Taken / units.Bitrate(c.Heads)
+		var all claim
+		mixed := c.leftovers().Steps > 0
+		for _, p := range c.Padding {
+			all.add(p)
+			mixed = mixed || p.Steps > 0 && p.Steps < c.Heads
+		}
+		if g.unit = 0; mixed && all.Steps > 0 {
+			g.unit = all.Rate / units.Bitrate(all.Steps)
 		}
 	}
 	if g.unit == 0 || edge == 0 {

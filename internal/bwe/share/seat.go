@@ -88,6 +88,14 @@ func (m *Member) planned(share units.Bitrate) media.Layer {
 	return min(max(m.next, m.seat.trial, m.within(share)), m.cap)
 }
 
+// padsFor returns the layer that a ramp is to find room for. If GCC has just taken one away, the fair share may be out of date.
+func (m *Member) padsFor(share units.Bitrate) media.Layer {
+	if m.seat.waits {
+		return m.layer
+	}
+	return max(m.layer, m.planned(share))
+}
+
 // tries returns the step that the member has been promised out of the leftovers, and has yet to take.
 func (m *Member) tries(share units.Bitrate) (claim, bool) {
 	l, has := m.planned(share), max(m.fair, m.within(share))

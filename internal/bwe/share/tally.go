@@ -41,6 +41,8 @@ type census struct {
 	Trials  claim                  `json:"trials,omitzero"`
 	Surplus [media.MaxLayers]claim `json:"surplus,omitzero"`
 	Wants   [media.MaxLayers]claim `json:"wants,omitzero"`
+	// Padding is the layers that they pad for in the next ramp.
+	Padding [media.MaxLayers]claim `json:"padding,omitzero"`
 }
 
 // claim is so many steps from one layer to the next.
@@ -69,7 +71,7 @@ func (t *tally) plausible() bool {
 	for _, p := range []poll{r.Light, r.Heavy} {
 		counts, rates = append(counts, p.Read, p.Full, p.Agreed), append(rates, p.Level)
 	}
-	for _, s := range slices.Concat(c.Surplus[:], c.Wants[:], []claim{c.Trials}) {
+	for _, s := range slices.Concat(c.Surplus[:], c.Wants[:], c.Padding[:], []claim{c.Trials}) {
 		counts, rates = append(counts, s.Steps), append(rates, s.Rate)
 	}
 	return t.Relay != "" && slices.Min(counts) >= 0 && slices.Max(counts) <= mostMembers && slices.Min(rates) >= 0 && slices.Max(rates) <= mostRate
@@ -104,6 +106,7 @@ func (ts tallies) sum() (s tally) {
 		for l := range c.Wants {
 			c.Surplus[l].add(d.Surplus[l])
 			c.Wants[l].add(d.Wants[l])
+			c.Padding[l].add(d.Padding[l])
 		}
 	}
 	return s
