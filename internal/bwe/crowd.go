@@ -27,7 +27,7 @@ func (p *Policy) takeShare(now units.Instant, v *old.View, in *selector.Input) {
 	if !p.share.Held {
 		return
 	}
-	if in.Cap = min(in.Cap, p.share.Layer); p.share.Crowded && !p.Congested() {
+	if in.Cap = min(in.Cap, p.share.Layer); p.share.Crowded && (!p.Congested() || p.share.Excused) {
 		in.Target = max(in.Target, p.needs[p.needs.Highest(p.share.Layer)].Climb.To)
 	}
 	p.target = in.Target

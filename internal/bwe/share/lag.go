@@ -41,6 +41,15 @@ func (m *Member) sitsOut(now units.Instant) bool {
 	return (m.lag.holds(now) || m.seat.shared && m.seat.group.total.Lagging) && m.seat.shared && m.seat.proofs >= settledAfter && m.level.N > 0
 }
 
+// excuses reports whether congestion may still be a relay's backlog. All its viewers
+// catch up at once, which fills their link for a moment.
+func (m *Member) excuses(now units.Instant, congested bool) bool {
+	if !congested {
+		m.calm = now
+	}
+	return m.governed() && (m.lag.holds(now) || m.seat.group.total.Lagging) && now.Sub(m.calm) < wake
+}
+
 // misled reports whether queues of the sender's own making could pass for neighbours: the bursts of
 // a relay that lags, or the wait for TCP's window. A newcomer must look for company all the same.
 func (m *Member) misled(now units.Instant, g *path.Gauge) bool {

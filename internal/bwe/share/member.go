@@ -35,6 +35,8 @@ type Share struct {
 	// Crowded says that they are. It is then to have Layer, which needs no probe of its own.
 	Held, Crowded bool
 	Layer         media.Layer
+	// Excused says that congestion is put down to a relay's catching up, for now.
+	Excused bool
 	// Rate is its share then, if the link has been found to end.
 	Rate units.Bitrate
 	// Vouched says that the layer has lately fitted while everybody padded.
@@ -79,6 +81,7 @@ type Member struct {
 	moveAt units.Instant
 	seat   seat
 	lag    lag
+	calm   units.Instant // when GCC last had no complaint
 }
 
 // part is what a member did in a ramp, and what it read.
@@ -141,6 +144,7 @@ func (m *Member) Advance(now units.Instant, in *Input, random *rand.Rand) Share 
 	}
 
 	share := Share{Crowded: m.company.known(), Held: m.company.suspected(), Layer: m.fair, Vouched: now < m.vouched, Next: units.Never}
+	share.Excused = m.excuses(now, in.Congested)
 	if share.Crowded && m.filled {
 		share.Rate = max(m.policer.bounds(m.level.Rate).least, m.needs[m.layer].Wire)
 	}

@@ -11,6 +11,8 @@ const (
 	// A ramp goes so far past an edge that a link which ends there would show this queue, or
 	// at least empty the deepest bucket (Flach et al., SIGCOMM 2016).
 	shallow, deep = 12 * time.Millisecond, 550 * time.Millisecond
+	// Once the capacity is known a ramp ends by itself, with a gentle queue. Waiting to hear of that would double it.
+	gentle = 30 * time.Millisecond
 	// A policer whose rate is known has its bucket emptied again only by one ramp in so many.
 	recheckPolicer = 4
 	graze          = 1500 * time.Microsecond
@@ -87,7 +89,7 @@ func (g *Group) weigh(edge units.Bitrate) float64 {
 		mixed := c.leftovers().Steps > 0
 		for _, p := range c.Padding {
 			all.add(p)
-			mixed = mixed || p.Steps > 0 && p.Steps < c.Heads
+			mixed = mixed || g.link.Quorate && p.Steps > 0 && p.Steps < c.Heads
 		}
 		if g.unit = 0; mixed && all.Steps > 0 {
 			g.unit = all.Rate / units.Bitrate(all.Steps)
@@ -129,6 +131,8 @@ func (g *Group) reach(number int64, until units.Bitrate, noise time.Duration) (u
 		return link.Onset.Times(each), graze
 	case spare < wakeDepth && link.Capacity.Full:
 		return known, max(spare/4, shallow) * time.Duration(1+link.Missed/2)
+	case link.Capacity.Full && g.sure() && link.Missed == 0 && gentle<<link.Hidden < deep:
+		return link.Capacity.Rate.Times(each), gentle << link.Hidden
 	}
 	if g.bounded = false; link.Quorate && !link.Capacity.Full && g.share.least >= until {
 		return until, shallow + deviations*noise

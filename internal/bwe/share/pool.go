@@ -88,6 +88,8 @@ type bottleneck struct {
 	Common int `json:"common,omitempty"`
 	// Missed is how many ramps in a row have been ended before they found it full.
 	Missed int `json:"missed,omitempty"`
+	// Hidden is how often that has been for nothing, as behind a shaper's bucket. Each time doubles their queue.
+	Hidden uint8 `json:"hidden,omitempty"`
 }
 
 // collect polls this relay's members on a ramp that is over.
@@ -246,6 +248,11 @@ func (g *Group) conclude(now units.Instant, number int64) {
 		if link.Quorate = true; !wary {
 			link.Capacity = level{} // the first few to come read it roughly
 		}
+	}
+	if !near(sent, link.Capacity.Rate) {
+		link.Hidden = 0
+	} else if link.Missed > 0 {
+		link.Hidden = min(link.Hidden+1, 5)
 	}
 	link.Newest, link.Missed = sent, 0
 	link.Capacity.take(Reading{Level: sent, Full: found.full()}, wary)
