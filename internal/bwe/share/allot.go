@@ -53,7 +53,9 @@ func (g *Group) count(now units.Instant) {
 			c.Wants[m.needs.Above(m.next)].add(step)
 		}
 	}
-	t.Census, t.Link = c, g.link
+	if t.Census, t.Link = c, g.link; g.deaf { // its capacity may be of a part of the group, which would mislead the rest
+		t.Link = bottleneck{}
+	}
 	g.total = g.tallies.sum()
 }
 
