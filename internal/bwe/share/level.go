@@ -33,7 +33,7 @@ func (l *level) take(r Reading, wary bool) {
 	}
 	switch {
 	case near(r.Level, was) && (l.Full || !r.Full): // rates that were only passed must not outvote a limit
-	case (l.N >= settledAfter || wary && l.N > 0 && r.Level < was) && !near(l.Odd, r.Level) && (l.Odd <= was || r.Level < was):
+	case (l.N >= settledAfter || wary && l.N > 0 && (l.Full || r.Level < was)) && !near(l.Odd, r.Level) && (l.Odd <= was || r.Level < was):
 		l.Odd = r.Level
 		return
 	case near(l.Odd, r.Level):

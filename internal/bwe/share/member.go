@@ -140,7 +140,7 @@ func (m *Member) Advance(now units.Instant, in *Input, random *rand.Rand) Share 
 		m.weigh(now, in, random)
 	}
 	if !s.open && (m.beat == ramp{} || now.Sub(m.beat.began) >= Period+briefing) {
-		m.plan(now, rampAt(now, in.Clock), in)
+		m.plan(now, rampAt(now, in.Clock), in, random)
 	}
 
 	share := Share{Crowded: m.company.known(), Held: m.company.suspected(), Layer: m.fair, Vouched: now < m.vouched, Next: units.Never}

@@ -1,6 +1,7 @@
 package share
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/media"
@@ -23,13 +24,13 @@ const (
 )
 
 // plan decides what part to take in a ramp that has just begun.
-func (m *Member) plan(now units.Instant, r ramp, in *Input) {
+func (m *Member) plan(now units.Instant, r ramp, in *Input, random *rand.Rand) {
 	if r.number == m.beat.number && m.beat != (ramp{}) {
 		return
 	}
 	m.beat = r
 	if m.ramps++; !m.company.known() {
-		m.scout(now, r, in)
+		m.scout(now, r, in, random)
 		return
 	}
 	video := m.needs[m.layer].Wire

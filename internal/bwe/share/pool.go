@@ -125,6 +125,8 @@ func (g *Group) collect(now units.Instant, number int64) {
 			if r.Weight += p.weight; p.Passed != 0 && p.Level < found.Level.Times(alike*alike) {
 				r.Policed, r.Passed = r.Policed+p.weight, r.Passed+p.Level.Times(p.weight*min(p.Passed, 1))
 			}
+		} else if m.pooled() {
+			r.Idle += p.video
 		}
 	}
 	g.tallies.of(g.self).Ramp = r
@@ -189,7 +191,7 @@ func (g *Group) conclude(now units.Instant, number int64) {
 	if policed {
 		found, spared = r.Heavy, false
 	}
-	one := found.carried() && (read > 1 || g.deaf || g.told != 0) && (!g.strays || g.deaf || read >= leastStrays)
+	one := found.carried() && (read > 1 || g.deaf || g.told != 0) && (!g.strays || g.deaf || found.Agreed >= leastStrays)
 	if g.strays && number%2 != 0 && (!found.full() || g.equivalent(&r, found.Level) > max(link.Capacity.Rate, link.Onset).Times(apart)) {
 		return // other neighbours may have sat it out
 	}
@@ -206,8 +208,10 @@ func (g *Group) conclude(now units.Instant, number int64) {
 		}
 	}
 	if link.Ramps, link.Unread = link.Ramps+1, !one; !one {
-		if link.Capacity.N < settledAfter && found.Level != 0 { // some were alike by chance
-			*link = bottleneck{Ramps: link.Ramps}
+		if c := &link.Capacity; c.N < settledAfter && found.Level != 0 { // some may have been alike by chance
+			if c.N--; c.N <= 0 {
+				*link = bottleneck{Ramps: link.Ramps}
+			}
 		}
 		return
 	}

@@ -62,7 +62,7 @@ func (m *Member) suspect(now units.Instant, g *path.Gauge) {
 // scout plans the part in a ramp of a viewer who knows of no company. A suspect takes all of it.
 // Anybody else only checks the layer that it has, as it would have had to at some other time.
 // When all do that at once, they fill a link that is over 85%.
-func (m *Member) scout(now units.Instant, r ramp, in *Input) {
+func (m *Member) scout(now units.Instant, r ramp, in *Input, random *rand.Rand) {
 	base, video, g := m.needs.Highest(media.Base), m.needs[m.layer].Wire, in.Gauge
 	// A newcomer who is left on the lowest layer may have neighbours who are content. Its ramps show it to them.
 	if m.new() && m.ramps > 1 && m.ramps < newcomer && r.number%2 == 0 && m.layer == base && m.within(in.Own) == base && !m.narrow() {
@@ -73,11 +73,16 @@ func (m *Member) scout(now units.Instant, r ramp, in *Input) {
 	switch {
 	case now > r.reaches(from), in.Spare < wakeDepth, g.Noise >= noisiest, m.habit.radio(now):
 		return // it cannot afford to look for a crowd, or could not tell one from its link's own ways
+	case m.seat.alike >= leastStrays && r.number%2 != 0: // a full link takes seconds to drain a ramp's queue
+		if random.IntN(m.seat.alike) < askers {
+			m.askAlone(now, now.Add(wake+time.Duration(random.Int64N(int64(Period-2*wake)))), g)
+		}
+		return
 	case m.company.suspected():
 		if m.layer < m.needs.Highest(m.cap) {
 			queue = deep
 		}
-	case m.misled(now, g):
+	case m.misled(now, g), g.Tide.Running && (r.number%2 != 0 || g.Standing > filled):
 		return
 	case m.layer == base || r.number%2 != 0:
 		pads = 2 * until // it only watches
@@ -96,9 +101,9 @@ func (m *Member) lookForCompany(now units.Instant, g *path.Gauge, random *rand.R
 	if m.seat.bound() || m.doing.weight != 1 {
 		return
 	}
-	odd := r.Full && !m.narrow() && (r.Level < video || m.habit.carriedOver(r.Level.Times(apart)) || m.layer > media.Base && !m.fitsIn(m.layer, r.Level))
+	odd := r.Full && !m.narrow() && (r.Level < video || m.habit.carriedOver(r.Level.Times(apart)))
 	padded := c.suspected()
-	if c.odd = odd; odd {
+	if c.odd = odd || r.Full && m.layer > media.Base && !m.fitsIn(m.layer, r.Level); odd {
 		m.suspect(now, g)
 	}
 	// The link was full on the beat, at less than the video that gets through at other times. There is no need to ask.
@@ -110,9 +115,6 @@ func (m *Member) lookForCompany(now units.Instant, g *path.Gauge, random *rand.R
 		return
 	}
 	if !padded {
-		if odd && r.Level > video && random.IntN(askers) == 0 { // it has yet to hear how many others would
-			m.askAlone(now, g, random)
-		}
 		return
 	}
 	if odd && !c.known() {
@@ -124,23 +126,23 @@ func (m *Member) lookForCompany(now units.Instant, g *path.Gauge, random *rand.R
 	}
 	switch {
 	case c.signs == certain && random.IntN(recheck) != 0: // not all may ask, or they would not be alone
-	case m.seat.alike > askers && random.IntN(m.seat.alike) >= askers:
+	case m.seat.alike >= leastStrays: // they take turns, in place of the next ramp
 	case r.Full:
-		m.askAlone(now, g, random)
+		const quiet = Period * 3 / 4
+		m.askAlone(now, m.beat.began.Add(quiet+time.Duration(random.Int64N(int64(Period-quiet)))), g)
 	case everybody && r.Level >= m.edge(m.cap): // with room for all, company is of no consequence
 		c.refute(now, 1)
 	}
 }
 
 // askAlone repeats the ramp's last stretch by itself, at some time before the next.
-func (m *Member) askAlone(now units.Instant, g *path.Gauge, random *rand.Rand) {
-	const from, quiet = 0.9, Period * 3 / 4
+func (m *Member) askAlone(now, at units.Instant, g *path.Gauge) {
+	const from = 0.9
 	level, video := max(m.sweep.reading.Level, m.sweep.video), m.sweep.video
 	start := level.Times(from)
 	if m.policer.found() {
 		start = min(level, m.policer.rate).Times(from)
 	}
-	at := m.beat.began.Add(quiet + time.Duration(random.Int64N(int64(Period-quiet))))
 	if at.Sub(now) < wake/2+lead {
 		return
 	}
@@ -155,7 +157,7 @@ func (m *Member) askedAlone(now units.Instant) {
 	switch c, r := &m.company, m.sweep.reading; {
 	case r.Level > m.asked.Times(apart):
 		c.confirm()
-	case m.beat.number%2 != 0: // the neighbours may have sat that ramp out
+	case m.last.number%2 != 0: // the neighbours may have sat that ramp out
 	case r.Full && near(r.Level, m.asked):
 		c.refute(now, refuted)
 	case c.known() && (r.Standing || r.Full): // a link that others fill off the beat is no place for ramps

@@ -104,9 +104,13 @@ func (m *Member) fitsIn(l media.Layer, share units.Bitrate) bool {
 
 // move changes the fair layer at some time soon.
 func (m *Member) move(now units.Instant, l media.Layer, random *rand.Rand) {
+	within := stagger
 	if l < m.fair {
+		if !m.last.Standing { // the layer still gets through
+			within = Period * 3 / 4
+		}
 		m.short = min(m.short, 1)
 		m.level.unsettle() // it was measured with more on the link
 	}
-	m.next, m.moveAt = l, now.Add(time.Duration(random.Int64N(int64(stagger))))
+	m.next, m.moveAt = l, now.Add(time.Duration(random.Int64N(int64(within))))
 }
