@@ -56,6 +56,8 @@ func (l *level) sure() bool { return l.N >= settledAfter && l.Odd == 0 && !l.Str
 
 func near(a, b units.Bitrate) bool { return a < b.Times(alike) && b < a.Times(alike) }
 
+func same(a, b units.Bitrate) bool { return a < b.Times(apart) && b < a.Times(apart) }
+
 // median sorts rates, and returns the middle of them.
 func median(rates []units.Bitrate) units.Bitrate {
 	if len(rates) == 0 {

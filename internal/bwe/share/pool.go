@@ -64,7 +64,7 @@ func merge(polls []poll) (all poll) {
 		below, all.Level = below+majority[i].Agreed, majority[i].Level
 	}
 	for _, p := range polls {
-		if p.Level < all.Level.Times(apart) && all.Level < p.Level.Times(apart) || !all.full() && !p.full() {
+		if same(p.Level, all.Level) || !all.full() && !p.full() {
 			all.Agreed += p.Agreed
 		}
 	}
@@ -115,7 +115,9 @@ func (g *Group) collect(now units.Instant, number int64) {
 	found, _ := r.verdict(g.link.Common > 0, g.held)
 	for _, m := range parts {
 		if p := &m.last; m.pooled() && !p.stoppedBefore(found.Level) || near(p.Level, found.Level) {
-			r.Signs += int(m.company.signs)
+			if m.seat.bound() || same(m.asked, found.Level) { // a sign that rests on a lower reading is no sign
+				r.Signs += int(min(m.company.signs, confirmed))
+			}
 			if p.held {
 				r.Held += p.weight
 			}

@@ -55,7 +55,7 @@ func (m *Member) Stray() string {
 func (g *Group) admit(number int64, found *poll, signs int) {
 	for _, m := range g.members {
 		if p := &m.last; m.read(number) {
-			if m.seat.alike = 0; p.Full && found.full() && found.carried() && p.Level < found.Level.Times(apart) && found.Level < p.Level.Times(apart) {
+			if m.seat.alike = 0; p.Full && found.full() && found.carried() && same(p.Level, found.Level) {
 				m.seat.alike = found.Agreed
 			}
 			switch {
