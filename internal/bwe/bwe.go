@@ -25,6 +25,10 @@ const aftermath = 700 * time.Millisecond
 // recheck is how often a limit that is about to cost a layer is measured again. Others' traffic comes and goes.
 const recheck = 1500 * time.Millisecond
 
+// withinReach is how far past a known limit an edge may lie, and be asked about before a nearer one.
+// A cluster that is far too fast ends in a burst that a full queue drops, and is served at others' expense.
+const withinReach = 1.5
+
 // Estimator turns one peer's reports into a target rate, and says what padding
 // would improve it. Make one with NewEstimator.
 type Estimator struct {
@@ -68,7 +72,7 @@ func (e *Estimator) Report(now units.Instant, samples []path.Sample, g *path.Gau
 // most needs, the target at which the sender would go on as it is.
 func (e *Estimator) Target(now units.Instant, needs units.Bitrate) units.Bitrate {
 	e.estimate = e.capacity.Estimate(now)
-	return e.rate.target(&e.estimate, needs)
+	return e.rate.target(now, &e.estimate, needs)
 }
 
 // Capacity returns the estimate behind the last Target.
@@ -90,6 +94,9 @@ func (e *Estimator) Probe(now units.Instant, g *path.Gauge, sending units.Bitrat
 	for i, b := range bands {
 		edge := capacity.Edge{From: b.From.Times(1 / selector.Share), To: b.To.Times(1 / selector.Share)}
 		if e.estimate.Straddles(edge) && now >= e.calm {
+			if q.Edge.From != 0 && e.estimate.Limited && e.estimate.Likely.Times(withinReach) < edge.From {
+				break
+			}
 			q.Edge = edge
 			if q.Nearest.From == 0 {
 				q.Nearest = edge

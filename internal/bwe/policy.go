@@ -89,7 +89,7 @@ func (p *Policy) choose(now units.Instant, v *old.View, d *old.Decision) {
 	d.Next = min(d.Next, p.share.Next)
 	was := p.selector.Layer()
 	d.Layer = p.selector.Select(now, &in, p.random)
-	if p.selector.Layer() < was && p.Congested() && !p.estimate.Elastic {
+	if p.selector.Layer() < was && !p.estimate.Elastic {
 		v.Gauge.Tide.Forget() // an overload raises the queue just as TCP does
 	}
 	d.Urgent = v.Sending > d.Layer && p.Congested()

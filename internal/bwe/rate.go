@@ -2,6 +2,7 @@ package bwe
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/steadycast/steadycast/internal/bwe/capacity"
 	"github.com/steadycast/steadycast/internal/bwe/gcc"
@@ -9,8 +10,20 @@ import (
 	"github.com/steadycast/steadycast/internal/units"
 )
 
-// heavyLoss is where the draft's loss controller starts to cut (§6).
-const heavyLoss = 0.10
+const (
+	// heavyLoss is where the draft's loss controller starts to cut (§6).
+	heavyLoss = 0.10
+	// Beside TCP a flow gives way only once the link serves it so many times more slowly than it
+	// needs, or drops more than elasticLoss of it. Each of TCP's own cycles does nearly as much.
+	squeezed, elasticLoss = 1.3, 0.15
+	// These shares of what a flow needs say that it is over its target, by little and by a
+	// hair. Neither makes the selector reckon with a queue.
+	gettingThrough, justUnder = 0.9, 0.99
+	// nearEnough spans the band in which a link may be taken for either side of an edge.
+	nearEnough = 1.02
+	// unprovedFor is how long a search takes to prove a rate again, once its proof has lapsed.
+	unprovedFor = 2 * time.Second
+)
 
 // rateController turns GCC's signal into a target rate (draft-ietf-rmcat-gcc-02 §5.5, §6).
 //
@@ -19,7 +32,8 @@ const heavyLoss = 0.10
 // what the capacity estimate vouches for.
 type rateController struct {
 	// ceiling is the least that the link has been found to end at, since it last carried more.
-	ceiling units.Bitrate
+	ceiling  units.Bitrate
+	provedAt units.Instant // when the link was last known to carry what the flow needs
 
 	congested bool
 	served    units.Bitrate // by the link, while it is
@@ -47,17 +61,42 @@ func (c *rateController) report(usage gcc.Usage, g *path.Gauge) {
 }
 
 // target returns the rate for a flow that needs so much to go on as it is.
-func (c *rateController) target(e *capacity.Estimate, needs units.Bitrate) units.Bitrate {
-	c.ceiling = max(min(cmp.Or(c.ceiling, e.High), e.High), e.Low.Times(1.02))
+func (c *rateController) target(now units.Instant, e *capacity.Estimate, needs units.Bitrate) units.Bitrate {
+	c.setCeiling(now, e, needs)
 	// Until GCC says otherwise, what is being sent gets through, whatever else is believed.
-	target := min(max(needs, e.Low.Times(gcc.Beta)), max(c.ceiling.Times(gcc.Beta), needs.Times(0.9)))
+	target := min(max(needs, e.Low.Times(gcc.Beta)), max(c.ceiling.Times(gcc.Beta), needs.Times(gettingThrough)))
 	if !c.congested {
 		c.needed = needs
 		return target
 	}
-	if e.Limiter == capacity.Policer { // its rate shows in the first losses, long before the mean of what arrives has fallen to it
-		target = min(target, e.High.Times(gcc.Beta))
+	return min(target, c.decrease(e, needs))
+}
+
+// setCeiling lowers the ceiling to an upper bound, and raises it to a lower one.
+func (c *rateController) setCeiling(now units.Instant, e *capacity.Estimate, needs units.Bitrate) {
+	proved, high := e.Low.Times(nearEnough), e.High
+	if c.provedAt == 0 || proved.Times(gcc.Beta) >= needs {
+		c.provedAt = now
 	}
-	// With repairs, more than the video's rate can arrive and still leave holes in it.
-	return min(target, needs, c.served.Times(gcc.Beta), max(needs, c.needed).Times(1-c.loss))
+	// A link that is too full to be probed gives no bounds at all, so the best guess must decide.
+	if e.Limited && !e.Elastic && now.Sub(c.provedAt) > unprovedFor {
+		high = min(high, e.Likely.Times(nearEnough))
+	}
+	c.ceiling = max(min(cmp.Or(c.ceiling, high), high), proved)
+}
+
+// decrease returns the most that may be sent into a congested link.
+func (c *rateController) decrease(e *capacity.Estimate, needs units.Bitrate) units.Bitrate {
+	offered := max(needs, c.needed)
+	if e.Elastic {
+		// TCP raises the queue and overflows it whatever we send, and would take up what we left.
+		return min(needs, c.served.Times(squeezed), offered.Times(1-max(0, c.loss-elasticLoss)))
+	}
+	// Others may be paying for what we are served, so it is too much until the queue has gone.
+	// And with repairs, more than the video's rate can arrive and still leave holes in it.
+	most := min(needs.Times(justUnder), c.served.Times(gcc.Beta), offered.Times(1-c.loss))
+	if e.Limiter == capacity.Policer { // its rate shows in the first losses, long before the mean of what arrives has fallen to it
+		most = min(most, e.High.Times(gcc.Beta))
+	}
+	return most
 }

@@ -24,15 +24,47 @@ func TestWhatTheTargetFollows(t *testing.T) {
 		{"until the link has carried more", rateController{}, []bounds{{0, 1400 * k}, {1420 * k, none}}, needs},
 		{"only GCC can say that the flow does not get through", rateController{}, []bounds{{0, 300 * k}}, 1098 * k},
 		{"it then falls to 85% of what is served", rateController{congested: true, served: 600 * k}, []bounds{{4000 * k, none}}, 510 * k},
-		{"a queue that drains fast raises nothing", rateController{congested: true, served: 9000 * k}, []bounds{{4000 * k, none}}, needs},
+		{"while a queue stands the flow is over its target, however fast that drains", rateController{congested: true, served: 9000 * k}, []bounds{{4000 * k, none}}, needs.Times(justUnder)},
 		{"nor do repairs hide losses", rateController{congested: true, served: 2000 * k, loss: 0.5}, []bounds{{0, none}}, needs / 2},
 	} {
 		var got units.Bitrate
 		for _, b := range tc.then {
-			got = tc.state.target(&capacity.Estimate{Low: b.low, High: b.high}, needs)
+			got = tc.state.target(1, &capacity.Estimate{Low: b.low, High: b.high}, needs)
 		}
 		if got != tc.want {
 			t.Errorf("%s: target %v, want %v", tc.rule, got, tc.want)
+		}
+	}
+}
+
+func TestTheBestGuessDecidesOnceNothingHasBeenProvedForAWhile(t *testing.T) {
+	const needs = 1220 * units.Kbps
+	full := capacity.Estimate{High: capacity.Unbounded, Likely: 1300 * units.Kbps, Limited: true}
+	var c rateController
+	now := units.Instant(1)
+	if got := c.target(now, &full, needs); got != needs {
+		t.Errorf("at first the target is %v, want %v", got, needs)
+	}
+	if got := c.target(now.Add(2*unprovedFor), &full, needs); got >= needs {
+		t.Errorf("later the target is %v, want it under %v", got, needs)
+	}
+}
+
+func TestBesideTCPOnlyASqueezeLowersTheTarget(t *testing.T) {
+	const needs = 1220 * units.Kbps
+	download := capacity.Estimate{High: capacity.Unbounded, Elastic: true}
+	for _, tc := range []struct {
+		rule  string
+		state rateController
+		lower bool
+	}{
+		{"a rising queue is TCP's own", rateController{congested: true, served: 1100 * units.Kbps}, false},
+		{"and so is an overflow", rateController{congested: true, served: 1100 * units.Kbps, loss: 0.12}, false},
+		{"but not half the rate", rateController{congested: true, served: 600 * units.Kbps}, true},
+		{"or a third of the packets", rateController{congested: true, served: 1100 * units.Kbps, loss: 0.33}, true},
+	} {
+		if got := tc.state.target(1, &download, needs); (got < needs) != tc.lower {
+			t.Errorf("%s: target %v for a flow that needs %v", tc.rule, got, needs)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package capacity
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/bwe/path"
@@ -19,6 +20,8 @@ const (
 	// The rate that congested video is served at is the link's to within congestedError,
 	// and is taken for its limit once it has been for congestedFor.
 	congestedError, congestedFor = 0.1, 240 * time.Millisecond
+	// While TCP raises the queue, video is served up to so many times more slowly than its share.
+	elasticSqueeze = 1.7
 )
 
 // Bounds keeps the newest proof that the link carries a rate, and the newest that it
@@ -31,7 +34,8 @@ type Bounds struct {
 	most       units.Bitrate // and ever
 	variance   float64       // of Likely, as a share of it
 
-	delivered units.Bytes // ever
+	delivered units.Bytes   // ever
+	congested units.Instant // when the link last was
 	usual     usual
 	elastic   elastic
 
@@ -74,7 +78,7 @@ func (b *Bounds) Observe(now units.Instant, samples []path.Sample, g *path.Gauge
 	}
 	if probed {
 		b.weigh(now, g)
-	} else if g.Queue < g.Empty(Unbounded)+g.Noise && e.Bucket == 0 && e.Searched > video {
+	} else if g.Queue < g.Empty(Unbounded)+g.Noise && e.Bucket == 0 && e.Searched > video && now.Sub(b.congested) > usualMemory {
 		b.prove(now, video.Times(1-slight))
 	}
 }
@@ -117,7 +121,7 @@ func (b *Bounds) limit(now units.Instant, rate units.Bitrate, stderr float64) {
 	} else {
 		e.Likely, b.variance = rate.Times(1-min(1.5*stderr, 0.15)), variance
 	}
-	e.High, e.Limited, e.HighAt = rate.Times(1+confidence*stderr), true, now
+	e.High, e.Limited, e.HighAt = rate.Times(1/(1-min(confidence*stderr, 0.5))), true, now // the error is in the time that a bit takes
 	if e.Low > e.High {
 		e.Low, b.before.Low = 0, 0
 	}
@@ -135,15 +139,16 @@ func agree(a, b units.Bitrate, stderr float64) bool {
 
 // Congested says that GCC has found the link overused, while it served that rate. What was proved no longer holds. But the rate that video
 // is served at is too rough for an upper bound, and beside TCP congestion is the usual thing.
-func (b *Bounds) Congested(_ units.Instant, served units.Bitrate, g *path.Gauge) {
+func (b *Bounds) Congested(now units.Instant, served units.Bitrate, g *path.Gauge) {
 	e := &b.known
-	if b.usual = (usual{}); e.Elastic {
-		e.Low = min(e.Low, served.Times(moved))
+	if b.congested = now; e.Elastic {
+		e.Low = min(e.Low, served.Times(elasticSqueeze))
 		return
 	}
 	e.Low, b.before.Low, b.widest.at = 0, 0, 0
 	if g.Queue > g.Usual()+2*g.Margin() {
 		b.elastic.overloaded()
+		b.usual = usual{} // the video is about to change
 	}
 	if busy := g.Busy.Rate(); busy != 0 {
 		served = min(served, busy) // without the benefit of the doubt that a layer gets
@@ -186,21 +191,25 @@ func (b *Bounds) Resume(now units.Instant, e Estimate) {
 	*b = Bounds{known: e, lowAt: now, limitSince: now, variance: slight * slight, widest: widest{rate: e.Likely}}
 }
 
-// usual is the rate at which packets other than probes have got through, over the last seconds.
+// usual is the rate at which video has got through over the last seconds. It leaves out
+// the time that probes took, and that in which packets could not be timed.
 type usual struct {
-	bytes float64
-	sent  units.Instant
+	bytes, seconds float64
+	sent           units.Instant
 }
 
 const usualMemory = 2 * time.Second
 
 func (u *usual) add(s *path.Sample) {
-	if s.At > u.sent {
-		u.bytes, u.sent = u.bytes*max(0, 1-float64(s.At-u.sent)/float64(usualMemory)), s.At
+	gap := min(max(s.At.Sub(cmp.Or(u.sent, s.At)), 0), usualMemory).Seconds()
+	if u.sent = max(u.sent, s.At); s.Train != 0 || s.Doubtful {
+		return
 	}
-	if !s.Lost && s.Train == 0 {
+	kept := 1 - gap/usualMemory.Seconds()
+	if u.bytes, u.seconds = kept*u.bytes, kept*u.seconds+gap; !s.Lost {
 		u.bytes += float64(s.Size)
 	}
 }
 
-func (u *usual) rate() units.Bitrate { return units.Bytes(u.bytes).Over(usualMemory) }
+// rate is too low for its first second, so that no burst passes for one.
+func (u *usual) rate() units.Bitrate { return units.Bitrate(8 * u.bytes / max(u.seconds, 1)) }

@@ -20,6 +20,12 @@ const (
 	leastStanding = 4 * time.Millisecond
 	// A step that carries so many times the usual rate holds a keyframe or a probe.
 	burst = 1.5
+	// What a burst adds to the queue has shown within settling.
+	settling = 2 * step
+	// Video on a link that is not so many times as fast makes a queue stand and rise by itself.
+	roomy = 1.6
+	// Traffic that gives way does so long before this share of packets is lost.
+	mostElasticLoss = 0.1
 )
 
 // elastic notices traffic that keeps a link full, and gives way.
@@ -30,57 +36,67 @@ const (
 type elastic struct {
 	found     bool
 	occupancy float64 // the share of recent steps in which such a queue stood
-	// Our own bursts leave a queue too, which steady traffic lets drain only slowly. But that one never rises.
-	rose   bool
-	trough time.Duration
 
-	own  time.Duration // the queue that our packets alone would make
-	sent units.Instant
+	// The queue as of the last step, in two parts. What our bursts add is ours until
+	// it has drained, which behind steady traffic may take seconds.
+	ours, others time.Duration
+	disturbed    units.Instant // when we last sent a burst
 
-	began          units.Instant // the step
+	// The step under way.
+	began, sent    units.Instant
 	bytes          units.Bytes
-	disturbed      bool
-	queue, packets time.Duration // others' queue, summed over its packets
+	frame          time.Duration // the queue that one frame's packets make for each other
+	queue, packets time.Duration // the rest of the queue, summed over its packets
 }
 
 // overloaded says that the queue has risen because our own video is too much.
-func (o *elastic) overloaded() {
-	o.rose, o.disturbed, o.occupancy = false, true, 0
-}
+func (o *elastic) overloaded() { o.disturbed, o.others, o.occupancy = o.sent, 0, 0 }
 
 // add takes a packet of a flow that usually has that rate, on a link that is at least as fast as widest.
 func (o *elastic) add(s *path.Sample, usual, widest units.Bitrate, g *path.Gauge) {
 	if s.Lost || s.At < o.sent || widest == 0 {
 		return
 	}
-	o.own = min(max(o.own-s.At.Sub(o.sent), 0)+widest.TimeFor(units.Bytes(s.Size)), s.Queue)
-	o.sent, o.bytes, o.disturbed = s.At, o.bytes+units.Bytes(s.Size), o.disturbed || s.Train != 0
-	if s.Doubtful || g.Tide.Ignores(s.At) {
+	o.frame = min(max(o.frame-s.At.Sub(o.sent), 0)+widest.TimeFor(units.Bytes(s.Size)), s.Queue)
+	o.sent, o.bytes = s.At, o.bytes+units.Bytes(s.Size)
+	untimed := s.Doubtful || g.Tide.Ignores(s.At)
+	if untimed || s.Train != 0 {
+		o.disturbed = s.At
+	}
+	if untimed {
 		return
 	}
-	o.queue, o.packets = o.queue+s.Queue-o.own, o.packets+1
+	o.queue, o.packets = o.queue+s.Queue-o.frame, o.packets+1
 	if s.At.Sub(o.began) < step {
 		return
 	}
-	queue, blur := o.queue/o.packets, max(leastStanding, 4*g.Noise)+4*max(0, g.Noise-ownNoise)
-	large := o.bytes > usual.Times(burst).In(s.At.Sub(o.began))
-	if o.disturbed || large {
-		o.trough = queue
-	} else {
-		o.trough = min(o.trough, queue)
-		o.weigh(queue > blur && g.Loss.Recent() < 0.1, queue > o.trough+blur)
+	if o.bytes > usual.Times(burst).In(s.At.Sub(o.began)) {
+		o.disturbed = s.At
 	}
-	// Under CoDel the queue is too short for that, but it spends its time rising. So does
-	// that of video which all but fills the link, and now and then heavy jitter.
-	tide := g.Tide.Turned() && widest > usual.Times(1.6) && g.Noise < 3*ownNoise/2
-	o.found = tide || o.occupancy > elasticFrom && o.rose || o.found && o.occupancy > elasticUpTo
-	o.began, o.bytes, o.queue, o.packets, o.disturbed = s.At, 0, 0, 0, s.Train != 0 || large
+	o.weigh(o.queue/o.packets, g)
+	o.began, o.bytes, o.queue, o.packets = s.At, 0, 0, 0
+
+	// Under CoDel the queue is too short to stand, but it spends its time rising. So does heavy jitter, now and then.
+	rising := g.Tide.Turned() && g.Noise < 3*ownNoise/2
+	if rising || o.occupancy > elasticFrom {
+		o.found = o.found || widest > usual.Times(roomy)
+	} else if o.occupancy < elasticUpTo {
+		o.found = false
+	}
 }
 
-func (o *elastic) weigh(stood, rose bool) {
+// weigh takes a step's queue.
+func (o *elastic) weigh(queue time.Duration, g *path.Gauge) {
 	const weight = float64(step) / float64(occupancyMemory)
-	if o.occupancy *= 1 - weight; stood {
+	if o.sent.Sub(o.disturbed) < settling {
+		o.others = min(o.others, queue)
+		o.ours = queue - o.others
+		return
+	}
+	o.ours = min(o.ours, queue)
+	o.others = queue - o.ours
+	blur := max(leastStanding, 4*g.Noise) + 4*max(0, g.Noise-ownNoise)
+	if o.occupancy *= 1 - weight; o.others > blur && g.Loss.Recent() < mostElasticLoss {
 		o.occupancy += weight
 	}
-	o.rose = rose || o.rose && o.occupancy > weight/2
 }

@@ -23,7 +23,8 @@ const (
 	// shallowestPolicer tells its bucket from a queue of a packet or two.
 	shallowestPolicer = 25 * time.Millisecond
 	// elasticShare is how much of a link may be counted on beside TCP. 85% of it is about half.
-	elasticShare = 0.58
+	// No less than leastElasticShare will do: 85% of that is the 80% of a half that a layer is owed.
+	elasticShare, leastElasticShare = 0.58, 0.47
 )
 
 // weigh moves the bounds by what has been reported of the newest cluster.
@@ -170,7 +171,10 @@ func (b *Bounds) weighShare(now units.Instant, slope, stderr float64) bool {
 	added, off := max(sent-b.video, sent/2), stderr/overload
 	perMegabit, stderr := b.shares.with(overload*float64(units.Mbps)/float64(added), 1/(sawtooth*sawtooth+off*off))
 	whole := units.Mbps.Times(1 / perMegabit)
-	b.limit(now, whole.Times(elasticShare), stderr/4) // a wide range of shares will do, and each cluster may cost a packet
-	b.known.Low, b.lowAt = whole.Times(elasticShare*(1-stderr)), now
+	b.limit(now, whole.Times(elasticShare), stderr/4)
+	// A wide range of shares will do, and each cluster may cost a packet. So the bounds are drawn close.
+	e := &b.known
+	e.Low, b.lowAt = whole.Times(elasticShare*(1-stderr)), now
+	e.High = max(e.Low, whole.Times(leastElasticShare*(1+confidence*stderr)))
 	return true
 }
