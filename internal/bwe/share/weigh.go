@@ -72,7 +72,8 @@ func (m *Member) choose(now units.Instant, g *path.Gauge, random *rand.Rand) {
 	own := m.policer.bounds(m.level.Rate)
 	low, high := own.least, own.most
 	// One reading will do for a first climb. Later it may be of a ramp that others had left.
-	rises := m.last.Level != 0 && (m.level.N > 1 && m.level.Odd == 0 || !m.filled)
+	// And behind a fair queue, a member who pads slower than the rest has the link to itself once they have stopped.
+	rises := m.last.Level != 0 && m.last.weight >= 1 && (m.level.N > 1 && m.level.Odd == 0 || !m.filled)
 	if g := m.seat.group; m.governed() {
 		high, rises = unlimited, false
 	} else if g != nil && m.seat.bound() && g.share.least != 0 {
