@@ -55,7 +55,7 @@ type Player struct {
 	screen   screen
 	caption  caption
 
-	videoAt          units.Instant // when the last packet of video came
+	heardAt, videoAt units.Instant // when the last datagram came, and the last of video
 	tellAt, reportAt units.Instant
 }
 
@@ -106,6 +106,7 @@ func (p *Player) Refused(now units.Instant, connection session.ID, status int, d
 
 // Receive takes a datagram, which is valid until it returns.
 func (p *Player) Receive(now, arrived units.Instant, connection session.ID, datagram []byte) {
+	p.heardAt = now
 	if kind, body, ok := control.Parse(datagram); ok && kind == control.KindStatus && p.reportAt != units.Never {
 		p.browser.Report(body)
 	} else if isVideo(datagram) {

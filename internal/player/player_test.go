@@ -100,6 +100,17 @@ func TestTheCauseThatIsShownIsTheTrueOne(t *testing.T) {
 	}
 }
 
+func TestAnOutageIsToldFromAPictureThatHasOnlyStopped(t *testing.T) {
+	r := newRig(nil)
+	if r.run(3 * time.Second); r.told.Silent {
+		t.Error("a relay that answers is called silent")
+	}
+	r.silent = true
+	if r.run(2 * time.Second); !r.told.Silent {
+		t.Error("nothing has come for 2 s, and the page is not told")
+	}
+}
+
 func TestAKnownCauseDoesNotFlicker(t *testing.T) {
 	r := newRig(nil)
 	r.pong = control.Pong{Why: control.TooFar, Layer: media.NoLayer}

@@ -17,6 +17,8 @@ type State struct {
 	Relay, Standby session.Address
 	Why            control.Why
 	Failovers      int
+	// Silent says that nothing at all has come for a second, which is an outage and not a crowded link.
+	Silent bool
 	// Refusal is why no relay will have the player. After Denied it has given up.
 	Refusal string
 	Denied  bool
@@ -57,6 +59,7 @@ func wordsFor(words []string, why control.Why) string {
 func (p *Player) state(now units.Instant) State {
 	stats := p.viewer.Stats()
 	s := State{Relay: stats.Relay, Standby: stats.Standby, Why: stats.Why, Failovers: stats.Failovers, Reduced: wordsFor(reduced[:], stats.Why)}
+	s.Silent = now.Sub(p.heardAt) >= time.Second
 	if c := p.carriers.call(stats.Session); c != nil {
 		s.Connection = c.attempts[0].id
 	}

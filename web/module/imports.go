@@ -43,14 +43,14 @@ func (b browser) Decode(f media.Frame) bool {
 }
 
 //go:wasmimport browser tell
-func tell(id, connection, why, failovers uint32, denied bool, lines string)
+func tell(id, connection, why, failovers uint32, silent, denied bool, lines string)
 
 func (b browser) Tell(s player.State) {
 	outbox = outbox[:0]
 	for _, line := range [...]string{string(s.Relay), string(s.Standby), s.Refusal, s.Headline, s.Cause, s.Reduced} {
 		outbox = append(append(outbox, line...), '\n')
 	}
-	tell(uint32(b), uint32(s.Connection), uint32(s.Why), uint32(s.Failovers), s.Denied, lend(outbox))
+	tell(uint32(b), uint32(s.Connection), uint32(s.Why), uint32(s.Failovers), s.Silent, s.Denied, lend(outbox))
 }
 
 //go:wasmimport browser report

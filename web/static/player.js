@@ -59,7 +59,7 @@ export class SteadycastPlayer extends HTMLElement {
 
   /** How watching is going. */
   get state() {
-    return this.#watch?.state ?? { live: false, moving: false, shown: false };
+    return this.#watch?.state ?? { live: false, moving: false, shown: false, silent: true };
   }
 
   /** The browser's own statistics for the WebRTC connection in use, if there is one. */
@@ -124,10 +124,10 @@ export class SteadycastPlayer extends HTMLElement {
     this.#watch?.close();
     this.#watch = undefined;
     this.#look = '';
-    const { frame, picture, progress } = this.#parts;
+    const { frame, picture, progress, save } = this.#parts;
     picture.replaceChildren();
     frame.className = '';
-    progress.hidden = true;
+    progress.hidden = save.disabled = true;
     this.#write({ badge: '', name: this.camera, figures: '', reduced: '', headline: '', cause: '' });
     this.#prefer();
     if (this.hasAttribute('paused')) {

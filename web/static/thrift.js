@@ -21,8 +21,9 @@ export class Thrift {
   #wait = LEAST_WAIT;
 
   /** Takes the focused player's state, a few times a second, and how many others there are. */
-  observe(now, { moving, layer, why, refusal }, others) {
-    const stopped = !moving && ![Why.NO_CAMERA, Why.NO_CODEC, Why.LATE_SOURCE, Why.TOO_FAR].includes(why) && !refusal;
+  observe(now, { moving, layer, why, refusal, silent }, others) {
+    const roomWouldNotHelp = silent || refusal || [Why.NO_CAMERA, Why.NO_CODEC, Why.LATE_SOURCE, Why.TOO_FAR].includes(why);
+    const stopped = !moving && !roomWouldNotHelp;
     this.#samples.push({ at: now, stopped });
     const seenEnough = now - this.#samples[0].at >= WINDOW;
     if (seenEnough) this.#samples.shift();

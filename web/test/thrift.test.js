@@ -13,6 +13,7 @@ const ROOMY = { moving: true, layer: 1, why: Why.LINK };
 for (const [rule, steps, want] of [
   ['a failover pauses nothing', [[ROOMY, 10], [STOPPED, 2], [ROOMY, 1]], 4],
   ['a camera that is away pauses nothing', [[NO_CAMERA, 60]], 4],
+  ['nor does an outage', [[ROOMY, 10], [STOPPED, 1], [{ ...STOPPED, silent: true }, 60]], 4],
   ['half are paused when the focused picture struggles', [[ROOMY, 10], [STOPPED, 3]], 2],
   ['and in the end all', [[STOPPED, 16]], 0],
   ['they stay paused while there is only just room', [[STOPPED, 16], [ON_BASE, 300]], 0],

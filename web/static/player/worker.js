@@ -122,10 +122,10 @@ class Player {
     },
     decode: (at, size, codecAt, codecSize, keyframe, layer, captured) => (
       this.#screen.decode({ codec: module.text(codecAt, codecSize), keyframe, layer, captured, delivered: now() }, module.bytes(at, size))),
-    tell: (session, why, failovers, denied, at, size) => {
+    tell: (session, why, failovers, silent, denied, at, size) => {
       const [relay, standby, refusal, headline, cause, reduced] = module.text(at, size).split('\n');
       const { carrier } = this.#connections.get(session) ?? {};
-      this.#post('tell', { at: shared(now()), session, carrier, relay, standby, why, failovers, refusal, denied: Boolean(denied), headline, cause, reduced });
+      this.#post('tell', { at: shared(now()), session, carrier, relay, standby, why, failovers, silent: Boolean(silent), refusal, denied: Boolean(denied), headline, cause, reduced });
     },
     report: (at, size) => {
       const text = module.text(at, size);
