@@ -49,6 +49,7 @@ type Group struct {
 	judged    int64 // the newest ramp that was
 	spoke     int64
 	met       bool // there have been two members
+	alone     bool // there is one now, so nothing is shared out
 
 	// While the relay is deaf to the Bus the group is partial: it knows only of some who are behind the
 	// bottleneck. Its capacity is then the ramp's own level, and the unit stays as it was.
@@ -137,7 +138,7 @@ func (g *Group) Advance(now units.Instant, clock Clock, deaf bool) units.Instant
 		g.played, g.spoke = number, number
 	}
 	several := len(g.tallies) > 1 || len(g.members) > 1 || g.told != 0 || g.deaf && (g.met || g.strays)
-	if number != g.played {
+	if g.alone = !several; number != g.played {
 		g.played, g.steps = number, 0
 		if g.listen(deaf); several {
 			g.allot(now, number%turns == 0)

@@ -74,7 +74,7 @@ func (m *Member) pooled() bool { return m.company.known() && !m.seat.out() && !m
 // governed reports whether its group chooses its layer.
 func (m *Member) governed() bool {
 	g := m.seat.group
-	return g != nil && m.pooled() && (g.share.least != 0 && !g.strays || m.seat.bound())
+	return g != nil && !g.alone && m.pooled() && (g.share.least != 0 && !g.strays || m.seat.bound())
 }
 
 func (m *Member) present(now units.Instant) bool {

@@ -2,6 +2,7 @@ package share
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -99,6 +100,26 @@ func TestAQuietFallIsAnsweredWithOrWithoutAGroup(t *testing.T) {
 		if w.run(30 * time.Second); w.fill(l) > 0.85 || layers(viewers)[media.Base] != 0 {
 			t.Errorf("%s: layers %v fill %.2f", name, layers(viewers), w.fill(l))
 		}
+	}
+}
+
+func TestTheLastOfACrowdTakesTheRoomThatTheOthersHaveLeft(t *testing.T) {
+	w := newWorld().address(0)
+	viewers := w.join(4, &link{rate: 7 * mbps})
+	w.run(6 * Period)
+	if last := viewers[0]; last.now != middle || !last.governed() {
+		t.Fatalf("in the crowd it is on layer %d", last.now)
+	}
+	for _, v := range viewers[1:] {
+		g := v.seat.group
+		g.Leave(&v.Member)
+		if len(g.members) == 0 {
+			w.groups = slices.DeleteFunc(w.groups, func(other *Group) bool { return other == g })
+		}
+	}
+	w.viewers = viewers[:1]
+	if w.run(6 * Period); viewers[0].now != top {
+		t.Errorf("alone, it is on layer %d", viewers[0].now)
 	}
 }
 
