@@ -69,6 +69,7 @@ export class Watch {
       headline: 'Connecting',
       ...this.#told,
       ...frame,
+      ...moving && { headline: '', cause: '' }, // the worker has them ready for a stop
       moving,
       live: now <= this.#liveUntil,
       shown: this.#movingUntil > 0,
