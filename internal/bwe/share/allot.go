@@ -26,7 +26,7 @@ func (g *Group) count(now units.Instant) {
 	t := g.tallies.of(g.self)
 	c := census{}
 	t.Members, t.Lagging = 0, slices.ContainsFunc(g.members, func(m *Member) bool { return m.lag.holds(now) })
-	t.Doubt = g.link.Capacity.N > 0 && !g.sure() && !g.obeysTold() || g.link.Missed > 0 || g.link.Unread
+	t.Doubt = g.link.Capacity.met() && !g.sure() && !g.obeysTold() || g.link.Missed > 0 || g.link.Unread
 	for _, m := range g.members {
 		if !m.present(now) {
 			continue

@@ -51,6 +51,10 @@ func (l *level) take(r Reading, wary bool) {
 // unsettle keeps the level, but has the next reading believed.
 func (l *level) unsettle() { l.Readings[0], l.N = l.Rate, min(l.N, 1) }
 
+// met reports whether a reading has found a limit, believed or not. On a link with room for
+// all there is none to settle: its ramps stop short of the level, and so add nothing to it.
+func (l *level) met() bool { return l.Full || l.Odd != 0 }
+
 // sure reports whether the level is settled, and the last reading bore it out.
 func (l *level) sure() bool { return l.N >= settledAfter && l.Odd == 0 && !l.Strayed }
 

@@ -268,3 +268,14 @@ func TestALimitJustUnderWhatUsedToPassIsBelievedTheSecondTime(t *testing.T) {
 		t.Errorf("the level is %d", l.Rate)
 	}
 }
+
+func TestAGroupWithRoomForAllTakesOnlyEverySecondRamp(t *testing.T) {
+	w := newWorld().address(0)
+	viewers := w.join(12, &link{rate: 1000 * mbps})
+	w.run(10 * Period)
+	for range 4 {
+		if w.run(Period); viewers[0].last.number%2 != 0 || layers(viewers)[top] != len(viewers) {
+			t.Fatalf("it took part in ramp %d, on layers %v", viewers[0].last.number, layers(viewers))
+		}
+	}
+}
