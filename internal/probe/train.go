@@ -29,6 +29,9 @@ type Order struct {
 	// Loose says that only the mean rate matters. On a fast link the padding may
 	// then go in clumps with the frames, which costs a relay next to nothing.
 	Loose bool
+	// Coarse says that its delays are read as means over tens of milliseconds.
+	// On a fast link its packets may then leave a few at a time.
+	Coarse bool
 	// Packet is the size of the padding packets.
 	Packet units.Bytes
 }

@@ -47,7 +47,7 @@ type Pacer struct {
 	lastSent  units.Instant
 	refilled  units.Instant // the pace is even until then
 	loose     bool          // the train is being sent in clumps
-	coarse    bool          // it is long, and the relay is pressed
+	coarse    bool          // its packets leave a few at a time
 	ended     path.TrainID  // was cut short by the sender
 }
 
@@ -59,8 +59,9 @@ func (p *Pacer) Follow(now units.Instant, order probe.Order, pressed bool) bool 
 	}
 	if order.ID != p.train.ID {
 		p.slot, p.ended, p.trainSent = max(now, p.free), 0, 0
-		p.loose = order.Loose && p.clump.Bytes() >= looseClump
-		p.coarse = pressed && !p.Even && order.Until.Sub(now) >= longTrain
+		fast := p.clump.Bytes() >= looseClump
+		p.loose = order.Loose && fast
+		p.coarse = !p.Even && (order.Coarse && fast || pressed && order.Until.Sub(now) >= longTrain)
 	}
 	if p.train = order; order.Size != 0 && p.trainSent >= order.Size {
 		p.Cut()

@@ -23,22 +23,25 @@ func TestAnEvenPaceKeepsItsRateThoughEveryWakeIsLate(t *testing.T) {
 	}
 }
 
-func TestAPressedRelaySendsALongTrainInClumpsThatTheLinkHasTaken(t *testing.T) {
+func TestATrainLeavesInClumpsOnlyIfItCanAndTheLinkHasTakenThem(t *testing.T) {
 	const rate, size, ms = 9600 * units.Kbps, 1200, time.Millisecond // a packet each millisecond
 	for _, tc := range []struct {
 		rule     string
 		pressed  bool
+		coarse   bool
 		harmless units.Bytes
 		length   time.Duration
 		wakes    int
 	}{
-		{"a relay with time to spare sends packets singly", false, 20_000, 400 * ms, 400},
-		{"a pressed one is woken a tenth as often", true, 20_000, 400 * ms, 40},
-		{"but not on a link that has taken no clump", true, 0, 400 * ms, 400},
-		{"nor for a scout, which is too short", true, 20_000, 40 * ms, 40},
+		{"a relay with time to spare sends packets singly", false, false, 20_000, 400 * ms, 400},
+		{"a pressed one is woken a tenth as often", true, false, 20_000, 400 * ms, 40},
+		{"but not on a link that has taken no clump", true, false, 0, 400 * ms, 400},
+		{"nor for a scout, which is too short", true, false, 20_000, 40 * ms, 40},
+		{"a coarse train needs no pressure", false, true, 20_000, 400 * ms, 40},
+		{"but it needs a fast link", false, true, 6000, 400 * ms, 400},
 	} {
 		start := units.Instant(time.Hour)
-		p, order := Pacer{lastSent: start}, probe.Order{ID: 1, Rate: rate, Until: start.Add(tc.length + 1), Packet: size}
+		p, order := Pacer{lastSent: start}, probe.Order{ID: 1, Rate: rate, Until: start.Add(tc.length + 1), Packet: size, Coarse: tc.coarse}
 		if tc.harmless > 0 {
 			p.clump.Arrived(start, tc.harmless, 0)
 		}

@@ -81,5 +81,5 @@ func (s *sweep) pad(now units.Instant, random *rand.Rand) (probe.Cluster, units.
 	// or flows at the same rate would keep in step, and a policer would drop the same ones every time.
 	rate := min(s.ramp.rate(now.Add(step/2)), s.ceiling)
 	size := min(max(rate.In(step/3), 200), 1200)
-	return probe.Cluster{ID: s.id, Rate: rate, Until: s.until, Packet: size - units.Bytes(random.IntN(int(size/4)))}, now.Add(step)
+	return probe.Cluster{ID: s.id, Rate: rate, Until: s.until, Coarse: true, Packet: size - units.Bytes(random.IntN(int(size/4)))}, now.Add(step)
 }
