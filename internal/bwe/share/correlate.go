@@ -24,7 +24,7 @@ const (
 
 // history is a viewer's queueing delay over the last few seconds, on the relay's clock.
 type history struct {
-	sums   [bins]float32
+	sums   [bins]float32 // nanoseconds
 	counts [bins]uint16
 	newest int64
 	// matched is when it was like another's, for the first time in a while.
@@ -36,12 +36,13 @@ func (h *history) add(s *path.Sample) {
 	if s.Lost || s.Doubtful || at <= h.newest-bins {
 		return
 	}
-	for h.newest = max(h.newest, at-bins); h.newest < at; {
-		h.newest++
+	for h.newest < at {
+		h.newest = max(h.newest, at-bins) + 1
 		h.sums[h.newest%bins], h.counts[h.newest%bins] = 0, 0
 	}
-	h.sums[at%bins] += float32(s.Queue.Seconds())
-	h.counts[at%bins]++
+	i := uint64(at) % bins
+	h.sums[i] += float32(s.Queue)
+	h.counts[i]++
 }
 
 // series is the part of a history that all viewers have had time to report. A bin without packets is negative.
@@ -53,7 +54,7 @@ func (h *history) at(now units.Instant) (s series, lively bool) {
 	for i := range s {
 		s[i] = -1
 		if n := last - int64(i); n > max(h.newest-bins, 0) && n <= h.newest && h.counts[n%bins] > 0 {
-			s[i] = h.sums[n%bins] / float32(h.counts[n%bins])
+			s[i] = h.sums[n%bins] / float32(h.counts[n%bins]) / float32(time.Second)
 		}
 		if i > 0 && min(s[i], s[i-1]) >= 0 && max(s[i]-s[i-1], s[i-1]-s[i]) > leastMove {
 			moves++

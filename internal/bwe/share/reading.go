@@ -43,7 +43,7 @@ type point struct {
 // trace follows a viewer's delay through one ramp, and finds where it began to grow.
 type trace struct {
 	ramp   ramp
-	points [steps]point // a ring
+	points []point // a ring of up to so many steps, kept apart since most reports never touch it
 	n      int
 	sum    point // of the step in hand
 	count  float64
@@ -56,6 +56,9 @@ type trace struct {
 	last  units.Instant // when the newest packet was sent
 	risen units.Instant // and the first that showed the link full
 }
+
+// anew returns an empty trace of a ramp, in this one's memory.
+func (t *trace) anew(r ramp) trace { return trace{ramp: r, points: t.points[:0]} }
 
 // add takes a packet that was sent with the ramp, or with video that is faster.
 func (t *trace) add(s *path.Sample, video units.Bitrate, g *path.Gauge) {
@@ -98,6 +101,9 @@ func (t *trace) close(g *path.Gauge) {
 	if t.count == 0 {
 		return
 	}
+	if len(t.points) < steps {
+		t.points = append(t.points, point{})
+	}
 	t.points[t.n%steps] = point{t.sum.at / t.count, t.sum.delay / t.count, t.sum.sent}
 	t.n, t.sum, t.count = t.n+1, point{sent: t.sum.sent}, 0
 	floor := t.floor()
@@ -115,7 +121,7 @@ func (t *trace) back(i int) point { return t.points[(t.n-1-i)%steps] }
 
 func (t *trace) floor() float64 {
 	least := math.Inf(1)
-	for _, p := range t.points[:min(t.n, steps)] {
+	for _, p := range t.points {
 		least = min(least, p.delay)
 	}
 	return least

@@ -34,7 +34,7 @@ type sweep struct {
 // begin starts a sweep that watches r from one rate, pads from another, and ends
 // when it would have built so much queue on a link that ends at a third.
 func (s *sweep) begin(r ramp, video, from, pads, until units.Bitrate, queue time.Duration) {
-	*s = sweep{trace: trace{ramp: r}, ceiling: unlimited, from: r.reaches(from).Add(-lead), pads: r.reaches(pads), until: r.reaches(until).Add(builds(queue)), video: video, id: s.id, open: true}
+	*s = sweep{trace: s.anew(r), ceiling: unlimited, from: r.reaches(from).Add(-lead), pads: r.reaches(pads), until: r.reaches(until).Add(builds(queue)), video: video, id: s.id, open: true}
 	s.renumber(s.pads)
 }
 
@@ -55,7 +55,7 @@ func (s *sweep) observe(p *path.Sample, g *path.Gauge) {
 		return
 	}
 	if s.conclude(g); p.At < s.pads && !s.reading.Standing && (!s.reading.Full || s.burst(s.video)) {
-		s.trace, s.open = trace{ramp: s.ramp}, true // a keyframe, or other traffic
+		s.trace, s.open = s.anew(s.ramp), true // a keyframe, or other traffic
 	}
 }
 
