@@ -117,8 +117,5 @@ func (e *Estimator) Pad(now units.Instant, rate units.Bitrate, length time.Durat
 // Interrupt ends a cluster that the sender's own delay has spoilt.
 func (e *Estimator) Interrupt(now units.Instant) { e.prober.Stop(now) }
 
-// Forget drops both bounds, when the caller knows that the link has changed. The prober then asks again at once.
-func (e *Estimator) Forget() {
-	e.capacity.Forget()
-	e.prober.Hurry()
-}
+// Bottleneck takes the whole link's rate, from a sender that has measured it without a probe.
+func (e *Estimator) Bottleneck(rate units.Bitrate) { e.capacity.Bottleneck(rate) }

@@ -13,6 +13,9 @@ import (
 // Where trains are few, the time between them counts for one part in aging.
 const trainMemory, aging = 120 * time.Millisecond, 10
 
+// tick is the error that the reports' resolution of 250 µs leaves in a train's length, at the least.
+const tick = 125 * time.Microsecond
+
 // unbounded stands for a rate of which nothing is known.
 const unbounded = 10 * units.Gbps
 
@@ -41,7 +44,7 @@ func (b *bottleneck) add(s *path.Sample) {
 		weight := kept(max(took, b.first.At.Sub(b.at)/aging), trainMemory)
 		b.bytes, b.seconds, b.at = weight*b.bytes+float64(b.behind), weight*b.seconds+took.Seconds(), b.first.At
 		off := took.Seconds() - float64(b.behind)*b.seconds/b.bytes
-		b.scatter = weight*weight*b.scatter + off*off
+		b.scatter = weight*weight*b.scatter + off*off + tick.Seconds()*tick.Seconds()
 	}
 	b.first, b.last, b.behind = *s, *s, 0
 }
@@ -51,6 +54,9 @@ func (b *bottleneck) rate() units.Bitrate { return b.over(b.seconds) }
 
 // ceiling returns the most that the rate can be, for all that jitter and batching hide.
 func (b *bottleneck) ceiling() units.Bitrate { return b.over(b.seconds - 2*math.Sqrt(b.scatter)) }
+
+// floor returns the least.
+func (b *bottleneck) floor() units.Bitrate { return b.over(b.seconds + 2*math.Sqrt(b.scatter)) }
 
 func (b *bottleneck) over(seconds float64) units.Bitrate {
 	if seconds <= 0 {

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/bwe/path"
-	"github.com/steadycast/steadycast/internal/clump"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/internal/wire"
 )
@@ -28,7 +27,6 @@ type flight struct {
 	gauge      path.Gauge
 	losses     losses
 	bottleneck bottleneck
-	clump      clump.Limit
 
 	cargo   []cargo       // by transport sequence number, which the ledger keeps as Seq
 	since   units.Instant // what left before this was sent under another load
@@ -129,10 +127,8 @@ func (f *flight) take(s *path.Sample, r *reading) {
 	}
 	if s.Lost {
 		r.bytes -= units.Bytes(s.Size)
-		f.clump.Lost(s.At)
 	} else {
 		f.arrival = max(f.arrival, s.Arrived)
-		f.clump.Arrived(s.At, units.Bytes(s.Size), s.Queue)
 	}
 }
 

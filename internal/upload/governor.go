@@ -12,16 +12,13 @@ import (
 )
 
 const (
-	// An uplink must carry all the layers that fit in 95% of it, and may carry what fits at all.
-	// A layer comes back between these multiples of the layers' wire rate.
-	climbFrom, climbTo = 1.015, 1.05
+	// A link that falls short delivers less video than it could, since a part of it goes on repairs.
+	shedMargin = 1.1
 	// A layer that is shed before it has done harm goes on for this long, so that its
 	// viewers can move down without a freeze.
 	notice = time.Second
-	// A bottleneck that has grown by this factor is no longer the one that was probed.
-	widened = 1.25
-	// Beside TCP, the layers may take this share of the link.
-	fairShare = 0.53
+	// An overflow that ends within this long of a probe was the probe's.
+	probeWake = time.Second
 )
 
 // governor decides how many layers an uplink carries. It outlives sessions.
@@ -35,10 +32,12 @@ type governor struct {
 	selector  selector.Selector
 	random    *rand.Rand
 	cluster   probe.Cluster
-	probedAt  units.Bitrate // the bottleneck's rate during the last search
+	probed    units.Instant // when a cluster was last under way
+	// probeOverflow says that any overflow is the work of a probe, and no sign of a shortage.
+	probeOverflow bool
 
-	limit    limit
-	rival    rival
+	others   crossTraffic
+	policer  policer
 	shortage shortage
 
 	parting int // how many layers were carried before, and are sent until partsAt
@@ -71,44 +70,79 @@ func (g *governor) sending(now units.Instant) int {
 	return g.carried()
 }
 
+// besideTCP reports whether the queue is kept full by traffic that gives way. A steady stream
+// that leaves a little too little looks the same, so a deep queue must have been seen to fall.
+func (g *governor) besideTCP() bool {
+	c := &g.others
+	return c.queued && g.estimator.Capacity().Elastic && (c.gaveWay || c.queue < harmfulDelay)
+}
+
 // observe takes a report's reading. It reports whether the load has changed, so
 // that what is in flight says nothing of it from now on.
 func (g *governor) observe(now units.Instant, r reading, f *flight, l load) (changed bool) {
+	g.estimator.Bottleneck(f.bottleneck.rate())
 	g.estimator.Report(now, f.samples, &f.gauge)
 	if r.resumed {
 		g.shortage.resume()
 	}
 	before := g.carried()
-	if r.span == 0 || l.needs[before].mean == 0 {
+	video := l.needs[before].mean
+	if r.span == 0 || video == 0 {
 		g.shortage.interrupt()
 		return false
 	}
-	g.rival.observe(now, r, f, l.needs[before].mean)
-	g.limit.observe(now, r, f, l.backlog)
+	g.measure(now, r, f, &l)
 
 	rungs := rungsOf(&l)
-	stay := rungs[before-1].Stay.To
-	in := selector.Input{
-		Target: max(stay, g.estimator.Target(now, stay)), Needs: &rungs, Cap: media.MaxLayers - 1,
-		Spare: l.spare, Rising: g.estimator.Searching(),
-	}
-	if g.besideTCP() {
-		in.Target, in.Rising = max(stay, f.bottleneck.rate().Times(fairShare*selector.Share)), false
-	}
-	if delivered, short := g.shortage.observe(r, f, l, g); short && l.needs[before].mean > l.needs[1].mean {
-		in.Target = delivered.Times(1.1 * selector.Share)
+	in := selector.Input{Needs: &rungs, Cap: media.MaxLayers - 1, Spare: l.spare}
+	in.Target, in.Rising = g.target(now, f, rungs[before-1].Stay.To)
+	delivered, short := g.shortage.observe(r, l, l.needs[before], g.symptoms(now, f, l.needs[before]))
+	if short && video > l.needs[1].mean { // the base is sent come what may: there is nobody to make room for
+		in.Target = delivered.Times(shedMargin * selector.Share)
 		g.shed(now, &in, f, r.queue+l.backlog < harmfulDelay && !f.losses.overflowing)
 	} else if g.selector.Select(now, &in, g.random); g.carried() > before {
-		g.shortage = shortage{}
-		g.limit.lift()
+		g.shortage, g.policer = shortage{}, policer{}
 	}
 	if changed = g.carried() != before; changed {
-		// Only where TCP would have to give a layer back is it worth the risk of a wrong guess.
-		wanted := l.needs[min(g.carried()+1, media.MaxLayers)].mean
-		g.rival.relieved(now, f.bottleneck.rate().Times(fairShare) > wanted)
+		g.others.loadChanged(now)
 	}
 	g.probe(now, &in, f, &l)
 	return changed
+}
+
+// measure learns who else fills the link, and how it limits us.
+func (g *governor) measure(now units.Instant, r reading, f *flight, l *load) {
+	if g.cluster.ID != 0 {
+		g.probed, g.probeOverflow = now, true
+	} else if !f.losses.overflowing || now.Sub(g.probed) >= probeWake {
+		g.probeOverflow = false
+	}
+	g.others.observe(now, r.queue, f.gauge.RTT, f.bottleneck.rate(), l.needs[g.carried()].mean)
+	if rate, ok := f.losses.limit(); ok && r.queue == 0 && f.bottleneck.rate() > 2*rate {
+		g.policer = policer{rate: rate, at: now, probed: g.probeOverflow}
+	}
+	if l.backlog > harmfulDelay && r.runs == 0 {
+		g.policer.doubt(r.span)
+	}
+}
+
+// symptoms returns what a shortage is judged by, on an uplink whose layers have that need.
+func (g *governor) symptoms(now units.Instant, f *flight, n need) symptoms {
+	s := symptoms{overflowing: f.losses.overflowing && !g.probeOverflow, loss: f.gauge.Loss.Recent()}
+	switch {
+	case g.besideTCP():
+		s.queue = ofTCP
+	case g.others.mayBeTCP(f.bottleneck.ceiling()):
+		s.queue = maybeOfTCP
+	case g.others.queued:
+		s.queue = ofOthers
+	}
+	most := f.bottleneck.ceiling()
+	if !g.policer.probed { // a probe reads a policer too low for this
+		most = min(most, g.policer.limit(now, n.least))
+	}
+	s.marginal = marginal(n.least, min(most, f.bottleneck.rate()), most)
+	return s
 }
 
 // shed gives up the layers that are over the target, with notice if they have done no harm yet.
@@ -118,59 +152,11 @@ func (g *governor) shed(now units.Instant, in *selector.Input, f *flight, harmle
 	}
 	g.selector.Shed(now, in, g.random)
 	g.shortage.forgive()
-	g.estimator.Forget()
 	f.gauge.Loss.Forget(now)
-	f.gauge.Tide.Forget()
 }
-
-// probe asks about the layers above, as far as the bottleneck could carry them.
-func (g *governor) probe(now units.Instant, in *selector.Input, f *flight, l *load) {
-	whole := min(f.bottleneck.rate(), roomyFor(l.needs[media.MaxLayers].mean))
-	if g.estimator.Searching() {
-		g.probedAt = whole
-	} else if whole > g.probedAt.Times(widened) && g.probedAt != 0 {
-		g.probedAt = 0
-		g.estimator.Forget()
-	}
-	if next := in.Needs.Above(g.selector.Layer()); next != media.NoLayer && f.bottleneck.ceiling() < in.Needs[next].Wire.Times(0.7) && g.selector.Failures()[next] > 1 {
-		g.selector.Troubled(now) // with the layer shed, only the bottleneck shows a relapse
-	}
-	var bands [media.MaxLayers]selector.Band
-	for next := g.selector.Next(now, in); next != media.NoLayer; next = g.selector.Above(now, in, next) {
-		if f.bottleneck.ceiling() < in.Needs[next].Wire.Times(0.9) || g.besideTCP() {
-			break
-		}
-		bands[next] = in.Needs[next].Climb
-	}
-	spare := l.spare - f.gauge.Queue - l.backlog - viewersPart
-	g.cluster = g.estimator.Probe(now, &f.gauge, l.needs[g.carried()].mean, spare, bands[:]...)
-}
-
-func roomyFor(video units.Bitrate) units.Bitrate { return video.Times(roomy) }
 
 // interrupt forgets what was being measured.
 func (g *governor) interrupt(now units.Instant) {
 	g.estimator.Interrupt(now)
 	g.shortage.interrupt()
-}
-
-// rungsOf returns what the selector is to know of each number of layers. Its rates are
-// shares of the capacity, as the target is.
-func rungsOf(l *load) (rungs selector.Needs) {
-	for i := range rungs {
-		need, below := l.needs[i+1], l.needs[i]
-		// A keyframe must cross in time, though the layers below pass it now and then.
-		rate := max(need.mean, need.keyframe.Over(l.spare)+below.mean/2).Times(selector.Share)
-		rungs[i] = selector.Need{
-			Live: need.mean > below.mean, Wire: need.mean,
-			Stay:  selector.Band{To: need.least.Times(selector.Share)},
-			Climb: selector.Band{From: rate.Times(climbFrom), To: rate.Times(climbTo)},
-		}
-	}
-	return rungs
-}
-
-// besideTCP reports whether the queue is kept full by traffic that gives way.
-func (g *governor) besideTCP() bool {
-	return g.rival.greedy() || g.rival.present && g.estimator.Capacity().Elastic
 }

@@ -22,6 +22,8 @@ const (
 	// A run longer than this is an outage.
 	longestRun   = 16
 	chanceMemory = 30 * time.Second
+	// leastMeasure is how long a link must be full to show its rate, jitter aside.
+	leastMeasure = 30 * time.Millisecond
 )
 
 // losses tells an uplink that overflows from one that loses packets by chance,
@@ -86,13 +88,13 @@ func (l *losses) settle(now units.Instant, chance float64) {
 // forget drops what is known of an overflow, whose cause is gone.
 func (l *losses) forget() { *l = losses{usual: l.usual, at: l.at} }
 
-// limit returns the rate at which the link is overflowing, and for how long it
-// has been; or zeros.
-func (l *losses) limit() (units.Bitrate, time.Duration) {
-	if !l.overflowing {
-		return 0, 0
+// limit returns the link's rate, if it has been overflowing for long enough to show that.
+func (l *losses) limit() (rate units.Bitrate, ok bool) {
+	span := l.to.Sub(l.from)
+	if !l.overflowing || span < leastMeasure {
+		return 0, false
 	}
-	return l.passed.Over(l.to.Sub(l.from)), l.to.Sub(l.from)
+	return l.passed.Over(span).Times(1 / (1 - l.share())), true // what chance lost had its turn on the link too
 }
 
 // share returns the share of packets that chance loses.

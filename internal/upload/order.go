@@ -34,7 +34,7 @@ func (s *Sender) choose(now units.Instant, ladder *media.Ladder) (chosen *lane) 
 	s.held = 0
 	for i := range s.lanes {
 		l, allowance, place := &s.lanes[i], higherAllowance, never
-		if g.besideTCP() || g.rival.mayYield(ceiling) || l.layer == media.Base && g.rival.stays(now) {
+		if g.besideTCP() || g.others.mayBeTCP(ceiling) || l.layer == media.Base && g.others.stands(now) {
 			allowance = s.spare()
 		} else if l.layer == media.Base && !l.adrift && s.source.Carried() > 1 {
 			allowance = baseAllowance

@@ -21,8 +21,8 @@ const (
 	// But a queue is better kept here, where the base and repairs can pass it. So
 	// the pace keeps to the link's, and drains any queue of our own in about drainIn.
 	// It stays above the video's rate, so that a link too narrow for that shows.
-	drainIn   = 300 * time.Millisecond
-	overVideo = 1.03
+	drainIn, mostDrain     = 300 * time.Millisecond, 0.2
+	overVideo, slowestPace = 1.03, 100 * units.Kbps
 
 	// probeBacklog is how long a probe cluster may keep a frame waiting. Every viewer waits with it.
 	probeBacklog = 40 * time.Millisecond
@@ -32,32 +32,62 @@ const (
 	// which shows a loss at their end without waiting for the next.
 	sparse, moment = 45 * time.Millisecond, 4 * time.Millisecond
 	// Packets that have long left singly get a companion, to measure the bottleneck by.
-	pairEvery, pairSize = time.Second, 150
+	// It is a moment's worth of video: less would vanish in the reports' resolution.
+	pairEvery, leastPair = time.Second, 150
 )
 
 // pace returns how fast packets may leave, for video of that rate.
 func (s *Sender) pace(now units.Instant, video units.Bitrate) units.Bitrate {
 	g, f, late := &s.source.governor, &s.flight, float64(s.backlog(now))/float64(hurryAfter)
-	pace := max(paceFactor*video, leastPace).Times(1 + late)
-	if g.limit.drops {
-		pace = min(pace, g.limit.over(now, video))
-	}
+	pace := min(max(paceFactor*video, leastPace).Times(1+late), s.limit(now, video))
 	if g.besideTCP() { // TCP leaves us what we take, so a backlog is ours to clear
 		pace = video.Times(gentle * (1 + late/2))
 	}
-	if pace = min(pace, f.bottleneck.ceiling()); !g.rival.present {
-		pace = pace.Times(1 - min(0.2, float64(f.queue)/float64(drainIn)))
+	if pace = min(pace, f.bottleneck.ceiling()); !g.others.queued {
+		pace = pace.Times(1 - min(mostDrain, float64(f.queue)/float64(drainIn)))
 	}
-	return max(pace, video.Times(overVideo+f.losses.share()), 100*units.Kbps)
+	return max(pace, video.Times(overVideo+f.losses.share()), slowestPace)
+}
+
+// limit returns the rate at which the uplink is full, or unbounded. Unlike the bottleneck's,
+// it takes in a token bucket and others' traffic, and it follows a fall at once.
+func (s *Sender) limit(now units.Instant, video units.Bitrate) units.Bitrate {
+	g, f := &s.source.governor, &s.flight
+	if rate := g.policer.limit(now, video); rate != unbounded || g.others.mayBeTCP(f.bottleneck.ceiling()) {
+		return rate // what TCP's slow start leaves us is no limit
+	}
+	if rate, ok := f.losses.limit(); ok {
+		return rate
+	}
+	if busy := &f.gauge.Busy; busy.For >= leastMeasure+8*f.gauge.Noise {
+		return busy.Rate()
+	}
+	return unbounded
+}
+
+// dropsBursts reports whether the uplink has no room for a few packets at once.
+func (s *Sender) dropsBursts(now units.Instant, video units.Bitrate) bool {
+	g := &s.source.governor
+	full := g.besideTCP() || s.flight.losses.overflowing
+	return full || g.policer.limit(now, video) != unbounded || g.estimator.Capacity().Limiter == capacity.Shallow
+}
+
+// probeHurts reports whether the cluster under way is keeping video waiting for too long.
+func (s *Sender) probeHurts(now units.Instant) bool {
+	bearable := probeBacklog
+	if s.pacer.Train().Guard != 0 { // behind a policer it holds video back on purpose
+		bearable = harmfulDelay
+	}
+	return s.held != 0 || s.backlog(now) > bearable
 }
 
 // sendPaced sends what is due, and returns when more will be.
 func (s *Sender) sendPaced(now units.Instant, ladder *media.Ladder, video units.Bitrate) units.Instant {
 	p, g := &s.pacer, &s.source.governor
-	s.rate, p.Even = s.pace(now, video), g.limit.policed && !g.besideTCP() || g.estimator.Capacity().Limiter == capacity.Shallow
+	s.rate, p.Even = s.pace(now, video), s.dropsBursts(now, video)
 	for {
 		l, probing := s.choose(now, ladder), p.Follow(now, g.cluster, false)
-		if probing && (s.held != 0 || s.backlog(now) > probeBacklog && (g.cluster.Guard == 0 || s.backlog(now) > harmfulDelay)) {
+		if probing && s.probeHurts(now) {
 			p.Cut()
 			probing = false
 		}
@@ -68,7 +98,8 @@ func (s *Sender) sendPaced(now units.Instant, ladder *media.Ladder, video units.
 			}
 			p.Sent(now, s.sendNext(now, l), s.rate)
 			if !probing && now.Sub(s.paired) >= pairEvery {
-				p.Sent(now, s.sendPadding(now, pairSize), s.rate)
+				size := min(max(video.In(moment), leastPair), wire.MaxPayload)
+				p.Sent(now, s.sendPadding(now, int(size)), s.rate)
 			}
 			s.exposed = ladder[media.Base].Interval > sparse
 		case probing:

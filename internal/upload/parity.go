@@ -16,6 +16,8 @@ const (
 	longestGap, viewersPart = 190 * time.Millisecond, 120 * time.Millisecond
 	// fill is the share of the uplink that video and its insurance may take.
 	fill = 0.9
+	// Beside TCP, insuredShare of the link counts as ours. The estimate is on the low side by about caution.
+	insuredShare, caution = 0.6, 1.1
 	// tailDropBurst is the mean run of a paced flow's losses in a queue that TCP overflows.
 	tailDropBurst = 1.3
 )
@@ -23,19 +25,25 @@ const (
 // room returns what the uplink has left for insurance against loss: parity, and
 // repairs that may prove needless.
 func (s *Sender) room(now units.Instant, video units.Bitrate) units.Bitrate {
-	link, g := &s.source.governor, &s.flight.gauge
-	if g.Standing > g.Empty(max(video, units.Kbps))+g.Margin() && !link.besideTCP() {
+	g, f := &s.source.governor, &s.flight
+	standing := f.gauge.Standing > f.gauge.Empty(max(video, units.Kbps))+f.gauge.Margin()
+	if standing && !g.besideTCP() || g.others.queued && g.shortage.strain > 0 {
 		return 0 // whatever got through that queue was taken from a neighbour
 	}
-	most := min(s.flight.bottleneck.rate(), link.limit.over(now, video), video*2)
-	if link.besideTCP() {
-		most = min(s.flight.bottleneck.rate().Times(0.6), video*2)
+	left := func(link units.Bitrate) units.Bitrate {
+		return max(0, min(link, 2*video).Times(fill)-video.Times(1+f.losses.share()))
 	}
-	room := max(0, most.Times(fill)-video.Times(1+s.flight.losses.share()))
-	if link.limit.policed {
-		return room / 2 // keyframes live on what the bucket has saved
+	link := f.bottleneck.rate()
+	if g.besideTCP() {
+		return left(link.Times(insuredShare))
 	}
-	return room
+	if e := g.estimator.Capacity(); e.Limited {
+		link = min(link, e.Likely.Times(caution))
+	}
+	if policer := g.policer.limit(now, video); policer != unbounded {
+		return left(min(link, policer)) / 2 // keyframes live on what the bucket has saved
+	}
+	return left(link)
 }
 
 // planParity decides how much parity follows each layer's frames: none, unless

@@ -23,7 +23,34 @@ const (
 	patientStrain, breakStrain = 0.6, 700 * time.Millisecond
 	// After a shed or a silence, an uplink that is only just enough needs this long to catch up.
 	catchUp = 3 * time.Second
+
+	// Beside BBR a shallow queue overflows all the time. Repairs make good up to this share of packets.
+	repairable = 0.25
 )
+
+// owner is whose traffic the uplink's queue is made of.
+type owner uint8
+
+const (
+	ours owner = iota
+	ofOthers
+	maybeOfTCP
+	ofTCP
+)
+
+// symptoms is what is known of the link, beside a reading.
+type symptoms struct {
+	queue       owner
+	overflowing bool
+	loss        float64 // the recent share of packets
+	marginal    bool
+}
+
+// marginal reports whether a link of that rate, and surely no more than most, is about as fast as need.
+// It will then do harm sooner or later. Batching can make a link seem slow, but not so exactly that.
+func marginal(need, rate, most units.Bitrate) bool {
+	return most < need.Times(climbFrom) && rate > need.Times(0.95)
+}
 
 // shortage notices that the uplink is too little for its layers. A queue alone
 // proves nothing: a keyframe builds one on any uplink that is only just enough.
@@ -37,40 +64,44 @@ type shortage struct {
 }
 
 // observe takes a reading, and reports whether a layer must go and what the uplink carries.
-func (s *shortage) observe(r reading, f *flight, l load, g *governor) (capacity units.Bitrate, short bool) {
-	need, delay := l.needs[g.carried()], r.queue+l.backlog
-	patient, overflowing := g.besideTCP() || g.rival.mayYield(f.bottleneck.ceiling()), f.losses.overflowing
-	late := delay > l.spare || delay > harmfulDelay+need.keyframeWait() && !g.besideTCP()
-	switch {
-	case l.broke && !patient && !r.resumed:
-		s.strain += breakStrain
-	case overflowing && g.cluster.ID == 0 && (!g.besideTCP() || f.gauge.Loss.Recent() > 0.25), late && (!patient || delay > l.spare):
-		s.strain += r.span
-	case late:
-		s.strain += time.Duration(patientStrain * float64(r.span))
-	default:
-		s.strain -= min(max(s.strain, -r.span), r.span/relief) // toward zero
-	}
-	s.strain = min(s.strain, mostStrain)
+func (s *shortage) observe(r reading, l load, n need, link symptoms) (capacity units.Bitrate, short bool) {
+	s.strain = min(s.strain+s.harm(r, l, n, link), mostStrain)
 	short = s.strain == mostStrain
 
-	if !s.fallsBehind(r, r.queue > 0 || overflowing, need.least) {
+	delay := r.queue + l.backlog
+	if !s.fallsBehind(r, r.queue > 0 || link.overflowing, n.least) {
 		if s.spell.span == 0 {
 			s.began = delay
 		}
-		return need.least, short
+		return n.least, short
 	}
-	least, harmful := leastFull, harmfulDelay
+	switch link.queue {
+	case ours:
+		short = short || delay > harmfulDelay || link.overflowing
+	case ofOthers: // if the delay is draining, they have shed, and we deliver little only since we wait
+		short = short || delay > max(harmfulDelay, s.began*4/5) || link.overflowing
+	case maybeOfTCP:
+		short = short || s.spell.span >= slowStart && delay > l.spare*3/4
+	}
+	return s.spell.rate(), short
+}
+
+// harm returns what a reading adds to the strain.
+func (s *shortage) harm(r reading, l load, n need, link symptoms) time.Duration {
+	delay, patient := r.queue+l.backlog, link.queue >= maybeOfTCP
+	late, lossy := delay > harmfulDelay+n.keyframeWait(), link.overflowing
+	if link.queue == ofTCP {
+		late, lossy = false, lossy && link.loss > repairable
+	}
 	switch {
-	case g.besideTCP():
-		return s.spell.rate(), short
-	case patient:
-		least, harmful = slowStart, l.spare*3/4
-	case g.rival.present:
-		// If the delay is draining, neighbours have shed, and we deliver little only since we wait.
-		harmful = max(harmful, s.began*4/5)
+	case l.broke && !patient && !r.resumed:
+		return breakStrain
+	case link.marginal, lossy, delay > l.spare, late && !patient:
+		return r.span
+	case late:
+		return time.Duration(patientStrain * float64(r.span))
 	}
-	return s.spell.rate(), short || s.spell.span >= least && (delay > harmful || overflowing)
+	return -min(max(s.strain, -r.span), r.span/relief) // toward zero
 }
 
 // fallsBehind reports whether a full uplink has long delivered less than need.

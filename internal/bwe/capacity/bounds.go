@@ -165,13 +165,8 @@ func (b *Bounds) Congested(now units.Instant, served units.Bitrate, g *path.Gaug
 	}
 }
 
-// Forget drops both bounds, of a link that has since changed. A bucket that was found outlasts that.
-func (b *Bounds) Forget() {
-	b.known.Low, b.before.Low, b.known.HighAt, b.limitSince = 0, 0, 0, 0
-	if b.known.Bucket == 0 {
-		b.known.Searched, b.before.Searched = 0, 0
-	}
-}
+// Bottleneck takes the whole link's rate, which tells others' queue from our own.
+func (b *Bounds) Bottleneck(rate units.Bitrate) { b.widest.rate = rate }
 
 // Estimate returns the bounds. They lapse as their evidence ages, which is what makes the prober ask again.
 func (b *Bounds) Estimate(now units.Instant) Estimate {

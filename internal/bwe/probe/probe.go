@@ -75,11 +75,6 @@ type Prober struct {
 // Searching reports whether a cluster is on its way, or another is about to follow it.
 func (p *Prober) Searching() bool { return p.cluster.ID != 0 || p.excess != 0 }
 
-// Hurry ends the rests that earlier answers called for.
-func (p *Prober) Hurry() {
-	p.schedule.next, p.schedule.rest, p.schedule.far, p.schedule.farRest = 0, 0, 0, 0
-}
-
 // Advance returns the cluster to send now, if any.
 func (p *Prober) Advance(now units.Instant, q Question, e *capacity.Estimate, g *path.Gauge) Cluster {
 	if p.cluster.ID != 0 {
