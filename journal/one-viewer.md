@@ -48,7 +48,9 @@ still allowed its own interval, since no link could keep it within the deadline.
 
 The page ends both times by its own timer, so a worker that hangs leaves no picture looking live. A page that has itself been busy first reads what has queued, or it would flash after each long task.
 
-The first frame cannot say when the second is due, so it is not shown alone. At first it was, grey and under "Connecting", and the drill read that as a damaged picture.
+The first frame cannot say when the second is due, so it is not live. In 17 joins of 28 Firefox painted it in a canvas's default shape, which the drill read as damage; with a canvas that starts at 16:9, in none of 12.
+
+The old badge had also hidden something from a test. On two busy cores Chromium's own simulcast is 300 to 360 ms old, which is now NEAR LIVE. The test of its codecs and layers asks for a moving picture, as in effect it always had.
 
 ## What porting the twin's tests found
 

@@ -103,11 +103,11 @@ func TestChromiumPublishesSimulcastAndIsWatched(t *testing.T) {
 			relay := startRelay(t)
 			open(t, relay.url+"/healthz", keepProbing).run(`publish('/whip/canvas', %q, %q)`, relay.token(token.Everything, time.Hour), codec)
 			b := open(t, relay.page("/"))
-			b.await(`liveHeight() === 720`)
+			b.await(`movingHeight() === 720`)
 			b.press("q")
-			b.await(`liveHeight() === 360`)
+			b.await(`movingHeight() === 360`)
 			b.press("q")
-			b.await(`liveHeight() === 180`)
+			b.await(`movingHeight() === 180`)
 			if got := eval[string](b, "`video/${players()[0].state.codec}`"); got != codec {
 				t.Errorf("decoded %s, want %s", got, codec)
 			}

@@ -6,6 +6,9 @@ globalThis.part = (id, player = players()[0]) => player.shadowRoot.getElementByI
 /** The height of a player's picture, while it is marked as live. */
 globalThis.liveHeight = (player = players()[0]) => player && part('badge', player).textContent === 'LIVE' && part('picture', player).firstChild.height;
 
+/** The same while it moves, for a test in which a busy machine may make it too old to be proved live. */
+globalThis.movingHeight = (player = players()[0]) => player && ['LIVE', 'NEAR LIVE'].includes(part('badge', player).textContent) && part('picture', player).firstChild.height;
+
 // The player's worker is given a listener that runs what inWorker sends it.
 {
   const probe = new BroadcastChannel('probe');

@@ -41,7 +41,8 @@ const worker = loading.cannot ? undefined : startWorker();
 
 /** One camera, watched by the module in the worker. The worker calls the methods that take a message. */
 export class Watch {
-  element = document.createElement('canvas');
+  // Firefox may paint the first frame before it knows the canvas's new size, and a canvas is born 2:1.
+  element = Object.assign(document.createElement('canvas'), { width: 320, height: 180 });
   #id = ++lastId;
   #options;
   #peers = new Map();
