@@ -249,7 +249,7 @@ func (f *Feed) decide(now units.Instant) {
 	f.checkTime(now)
 	f.pacer.Even = f.decision.Even
 	f.planParity(now)
-	if f.Steered && !f.lease.lapsed { // silence says nothing of the link, and nobody may be there to keep it
+	if f.Steered && (!f.lease.lapsed || f.Member() == nil) { // silence says nothing of the link, though it changes what package bwe would save
 		f.sendProof(now)
 	}
 }
