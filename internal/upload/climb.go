@@ -68,13 +68,18 @@ func (g *governor) reach(now units.Instant, f *flight) units.Bitrate {
 	if g.probed == 0 {
 		g.probed = now
 	}
-	rate, e := f.bottleneck.rate(), g.estimator.Capacity()
-	confirmed := e.Limited && e.Likely > rate.Times(1-agreement) && e.Likely < rate.Times(1+agreement)
+	rate := f.bottleneck.rate()
 	switch {
 	case g.besideTCP(): // padding would only overflow a queue that is full anyway
 		return 0
-	case g.estimator.Searching(), now.Sub(g.probed) > ruledOutFor && !confirmed:
+	case g.estimator.Searching(), now.Sub(g.probed) > ruledOutFor && !g.confirms(rate):
 		return unbounded
 	}
 	return min(f.bottleneck.ceiling(), 2*rate) // under heavy jitter there is no ceiling
+}
+
+// confirms reports whether the estimator, too, has seen the link serve about that rate.
+func (g *governor) confirms(bottleneck units.Bitrate) bool {
+	likely := g.estimator.Capacity().Likely
+	return likely > bottleneck.Times(1-agreement) && likely < bottleneck.Times(1+agreement)
 }

@@ -142,6 +142,8 @@ func (g *governor) symptoms(now units.Instant, f *flight, n need) symptoms {
 		most = min(most, g.policer.limit(now, n.least))
 	}
 	s.marginal = marginal(n.least, min(most, f.bottleneck.rate()), most)
+	// Layers that fit only while nothing moves are better shed now than when there is something to see.
+	s.marginal = s.marginal || n.idle && f.bottleneck.ceiling() < n.mean && g.confirms(f.bottleneck.rate())
 	return s
 }
 

@@ -71,6 +71,7 @@ type need struct {
 	mean units.Bitrate // while the scene moves
 	// least is what they surely take at present.
 	least    units.Bitrate
+	idle     bool        // the highest layer leaves most of its rate unused
 	keyframe units.Bytes // of the highest layer
 }
 
@@ -88,7 +89,7 @@ func needsOf(ladder media.Ladder) (n needs) {
 		n[l+1] = n[l]
 		if rung.Live {
 			n[l+1].mean += onWire(rung.Rate, rung.Interval)
-			n[l+1].keyframe = rung.Keyframe
+			n[l+1].keyframe, n[l+1].idle = rung.Keyframe, rung.Unused > rung.Rate/2
 			n[l+1].least += onWire(rung.Current(), rung.Interval).Times(max(0, 1-1.5*float64(rung.Doubt)))
 		}
 	}
