@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/bwe/selector"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/units"
 )
@@ -38,7 +39,7 @@ func (g *Group) count(now units.Instant) {
 		c.Heads, c.Sending, c.Taken = c.Heads+1, c.Sending+m.edge(m.layer), c.Taken+m.edge(m.planned(g.share.least))
 		l := m.padsFor(g.share.least)
 		c.Padding[l].add(claim{1, m.edge(l)})
-		c.Late = max(c.Late, media.Deadline-m.spare)
+		c.Late, c.Highest = max(c.Late, media.Deadline-m.spare), max(c.Highest, m.needs[m.needs.Highest(m.cap)].Wire.Times(1/selector.Share))
 		if m.next > max(m.fair, m.within(g.share.least)) {
 			c.Rising++
 		} else if m.next < m.fair {
@@ -151,7 +152,7 @@ func (g *Group) allot(now units.Instant, afterRamp bool) {
 		if g.judged == g.played/turns-1 {
 			g.confirm(now, earlier.Trials.Steps)
 		}
-	case afterRamp && c.Trials.Steps == 0 && (g.link.Quorate || g.obeysTold()) && g.link.Capacity.Odd == 0 && !g.deaf && !g.total.Lagging && (!g.strays || 10*g.heads[(g.played+turns)%int64(len(g.heads))] >= 9*c.Heads):
+	case afterRamp && c.Trials.Steps == 0 && g.link.Capacity.Odd == 0 && !g.deaf && !g.total.Lagging && (!g.strays || 10*g.heads[(g.played+turns)%int64(len(g.heads))] >= 9*c.Heads):
 		g.handOut(now, g.share.least.Times(fill*g.weight())-c.Taken, &earlier)
 	}
 	for _, m := range g.pool(now) {

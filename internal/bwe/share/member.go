@@ -1,6 +1,7 @@
 package share
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -192,13 +193,14 @@ func (m *Member) follow(now units.Instant, in *Input) {
 
 // edge returns the capacity that the highest layer up to l needs.
 func (m *Member) edge(l media.Layer) units.Bitrate {
-	return m.needs[m.needs.Highest(l)].Climb.From.Times(1 / selector.Share)
+	need := &m.needs[m.needs.Highest(l)]
+	return cmp.Or(need.Climb.From, need.Wire).Times(1 / selector.Share)
 }
 
 // within returns the highest layer that may be taken with a share of the link.
 func (m *Member) within(share units.Bitrate) media.Layer {
 	l := m.needs.Highest(media.Base)
-	for up := m.needs.Above(l); up != media.NoLayer && up <= m.cap && m.edge(up) <= share; up = m.needs.Above(up) {
+	for up := m.needs.Above(l); up != media.NoLayer && up <= m.cap && m.needs[up].Climb.From != 0 && m.edge(up) <= share; up = m.needs.Above(up) {
 		l = up
 	}
 	return l

@@ -35,7 +35,7 @@ func (m *Member) plan(now units.Instant, r ramp, in *Input, random *rand.Rand) {
 	}
 	video := m.needs[m.layer].Wire
 	from, pads, until, queue := m.needs[m.needs.Highest(media.Base)].Wire, video, m.edge(m.cap), shallow+deviations*in.Gauge.Noise
-	if now > r.reaches(from) || m.sitsOut(now) || !m.takesPart() {
+	if now > r.reaches(from) || m.sitsOut(now) || !m.hasChoice() || !m.takesPart() {
 		return
 	}
 	m.doing = part{number: r.number, video: video, weight: 1}
@@ -49,7 +49,7 @@ func (m *Member) plan(now units.Instant, r ramp, in *Input, random *rand.Rand) {
 			m.doing.weight = lighter
 		}
 		m.doing.held = m.doing.weight < 1 && g.holdsLight()
-		until, queue = g.reach(r.number, until, in.Gauge.Noise)
+		until, queue = g.reach(r.number, max(until, g.total.Census.Highest), in.Gauge.Noise)
 	}
 	w := m.doing.weight
 	if m.governed() {

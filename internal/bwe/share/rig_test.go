@@ -61,6 +61,7 @@ type viewer struct {
 	link    *link
 	joined  units.Instant
 	lies    bool // it reports a queue that grows with every ramp's start
+	wants   media.Layer
 	gauge   path.Gauge
 	share   Share
 	now     media.Layer
@@ -124,7 +125,7 @@ func (w *world) join(count int, l *link) (joined []*viewer) {
 		w.links = append(w.links, l)
 	}
 	for range count {
-		v := &viewer{link: l, joined: w.now, gauge: path.Gauge{Noise: time.Millisecond}}
+		v := &viewer{link: l, joined: w.now, wants: top, gauge: path.Gauge{Noise: time.Millisecond}}
 		if len(w.groups) > 0 {
 			w.groups[len(w.viewers)%len(w.groups)].Join(w.now, &v.Member)
 		}
@@ -181,7 +182,7 @@ func (w *world) decide(v *viewer) {
 			own -= ladder[other.now].Wire
 		}
 	}
-	v.share = v.Advance(w.now, &Input{Needs: &ladder, Layer: v.now, Cap: top, Own: own, Limited: true, Target: own.Times(selector.Share), Spare: media.Deadline, Gauge: &v.gauge, Clock: w}, w.random)
+	v.share = v.Advance(w.now, &Input{Needs: &ladder, Layer: v.now, Cap: v.wants, Own: own, Limited: true, Target: own.Times(selector.Share), Spare: media.Deadline, Gauge: &v.gauge, Clock: w}, w.random)
 	layer := v.share.Layer
 	if !v.share.Crowded {
 		layer = max(v.now, v.within(own))

@@ -69,7 +69,12 @@ func (m *Member) agree(agreed, full, telling bool) {
 }
 
 // pooled reports whether the member is taken to be behind its group's bottleneck, and ramps can measure that.
-func (m *Member) pooled() bool { return m.company.known() && !m.seat.out() && !m.besideTCP }
+func (m *Member) pooled() bool {
+	return m.company.known() && !m.seat.out() && !m.besideTCP && m.hasChoice()
+}
+
+// hasChoice reports whether it wants more than the lowest layer. A thumbnail does not, and is like other constant traffic.
+func (m *Member) hasChoice() bool { return m.needs.Highest(m.cap) > m.needs.Highest(media.Base) }
 
 // governed reports whether its group chooses its layer.
 func (m *Member) governed() bool {

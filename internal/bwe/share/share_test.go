@@ -123,6 +123,21 @@ func TestTheLastOfACrowdTakesTheRoomThatTheOthersHaveLeft(t *testing.T) {
 	}
 }
 
+func TestThumbnailsDoNotHoldDownTheViewerWhoWantsMore(t *testing.T) {
+	for _, small := range []media.Layer{media.Base, middle} {
+		w := newWorld().address(0)
+		viewers := w.join(6, &link{rate: 1000 * mbps})
+		for _, v := range viewers {
+			v.wants = small
+		}
+		w.run(40 * time.Second)
+		viewers[0].wants = top
+		if w.run(2 * Period); viewers[0].now != top {
+			t.Errorf("beside five who want layer %d, it is on layer %d", small, viewers[0].now)
+		}
+	}
+}
+
 func TestACarriersNATIsNotACrowd(t *testing.T) {
 	w := newWorld().address(0)
 	for _, rate := range []units.Bitrate{700, 1100, 1900, 2500, 3300} {

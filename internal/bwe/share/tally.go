@@ -31,6 +31,8 @@ type census struct {
 	Heads int `json:"heads"`
 	// Late is the most of the deadline that any one's frames take, with no queue.
 	Late time.Duration `json:"late"`
+	// Highest is the edge of the highest layer that any wants. All pad that far, or a ramp would show no room for it.
+	Highest units.Bitrate `json:"highest"`
 	// Sending is for the layers of the moment, and Taken for those that they are about to have.
 	Sending units.Bitrate `json:"sending"`
 	Taken   units.Bitrate `json:"taken"`
@@ -67,7 +69,7 @@ func (t *tally) plausible() bool {
 	const mostMembers, mostRate = 1 << 20, 100_000 * units.Gbps
 	c, r, l := &t.Census, &t.Ramp, &t.Link
 	counts := []int{t.Members, c.Heads, c.Rising, c.Falling, int(r.Weight), int(r.Policed), l.Missed, l.Capacity.N}
-	rates := append([]units.Bitrate{c.Sending, c.Taken, r.Idle, r.Passed, l.Newest, l.Capacity.Rate, l.Capacity.Odd}, l.Capacity.Readings[:]...)
+	rates := append([]units.Bitrate{c.Highest, c.Sending, c.Taken, r.Idle, r.Passed, l.Newest, l.Capacity.Rate, l.Capacity.Odd}, l.Capacity.Readings[:]...)
 	for _, p := range []poll{r.Light, r.Heavy} {
 		counts, rates = append(counts, p.Read, p.Full, p.Agreed), append(rates, p.Level)
 	}
@@ -101,7 +103,7 @@ func (ts tallies) sum() (s tally) {
 		s.Members, s.Doubt, s.Lagging = s.Members+t.Members, s.Doubt || t.Doubt, s.Lagging || t.Lagging
 		c.Heads, c.Sending, c.Taken = c.Heads+d.Heads, c.Sending+d.Sending, c.Taken+d.Taken
 		c.Rising, c.Falling = c.Rising+d.Rising, c.Falling+d.Falling
-		c.Late = max(c.Late, d.Late)
+		c.Late, c.Highest = max(c.Late, d.Late), max(c.Highest, d.Highest)
 		c.Trials.add(d.Trials)
 		for l := range c.Wants {
 			c.Surplus[l].add(d.Surplus[l])
