@@ -15,6 +15,9 @@ import (
 // A ramp's own queue is no deeper than wakeDepth, and gone within wake of the link filling.
 const wake, wakeDepth = time.Second, 150 * time.Millisecond
 
+// A keyframe may be sent at so many times the fair share.
+const borrowed = 1.5
+
 // Input is how a viewer's feed stands.
 type Input struct {
 	Needs      *selector.Needs
@@ -194,7 +197,11 @@ func (m *Member) follow(now units.Instant, in *Input) {
 // edge returns the capacity that the highest layer up to l needs.
 func (m *Member) edge(l media.Layer) units.Bitrate {
 	need := &m.needs[m.needs.Highest(l)]
-	return cmp.Or(need.Climb.From, need.Wire).Times(1 / selector.Share)
+	rate := cmp.Or(need.Climb.From, need.Wire)
+	if m.seat.shared && rate > need.Wire { // a far viewer's keyframes must go faster, but they can borrow what the neighbours leave idle
+		rate = max(need.Wire, rate.Times(1/borrowed))
+	}
+	return rate.Times(1 / selector.Share)
 }
 
 // within returns the highest layer that may be taken with a share of the link.
