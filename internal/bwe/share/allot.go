@@ -14,7 +14,7 @@ import (
 const (
 	// Leftovers are handed out up to fill of the capacity, and taken back over brim, which is still
 	// under the 85% line. Errors, comings and goings fit between. Over flood there is no time to take turns.
-	fill, brim, flood = 0.98, 1.01, 1.1
+	fill, brim, flood = 0.99, 1.02, 1.1
 	// A tenth of the members, or two, may change layer in a second. They are given
 	// so long for it, since each waits up to another second for a keyframe.
 	movesTake = 2 * time.Second
@@ -27,7 +27,7 @@ func (g *Group) count(now units.Instant) {
 	t := g.tallies.of(g.self)
 	c := census{}
 	t.Members, t.Lagging = 0, slices.ContainsFunc(g.members, func(m *Member) bool { return m.lag.holds(now) })
-	t.Doubt = g.link.Capacity.met() && !g.sure() && !g.obeysTold() || g.link.Missed > 0 || g.link.Unread
+	t.Doubt = g.link.Capacity.met() && !g.link.Capacity.sure() && !g.obeysTold() || g.link.Missed > 0 || g.link.Unread
 	for _, m := range g.members {
 		if !m.present(now) {
 			continue
@@ -62,12 +62,6 @@ func (g *Group) count(now units.Instant) {
 
 // span is a rate that is known to lie between two.
 type span struct{ least, most units.Bitrate }
-
-// sure reports whether more ramps would say nothing new.
-func (g *Group) sure() bool {
-	c := &g.link.Capacity
-	return c.sure() || g.link.Policed && c.N >= settledAfter && c.Odd == 0
-}
 
 // obeysTold reports whether an operator's word is the capacity. Readings outvote it only if they are lower.
 func (g *Group) obeysTold() bool {
@@ -147,12 +141,15 @@ func (g *Group) allot(now units.Instant, afterRamp bool) {
 	crowded := c.Taken > room.most.Times(brim) && c.leftovers().Steps > 0
 	switch {
 	case crowded:
-		g.takeBack(now, c.Taken-room.most.Times((fill+brim)/2), &earlier, c.Sending > room.most.Times(flood))
+		// Other relays' sums are a turn old, and too high if they were made with fewer to share.
+		if urgent := c.Sending > room.most.Times(flood); urgent || !g.grewIn(1) {
+			g.takeBack(now, c.Taken-room.most.Times((fill+brim)/2), &earlier, urgent)
+		}
 	case afterRamp && c.Trials.Steps > c.Rising:
 		if g.judged == g.played/turns-1 {
 			g.confirm(now, earlier.Trials.Steps)
 		}
-	case afterRamp && c.Trials.Steps == 0 && g.link.Capacity.Odd == 0 && !g.deaf && !g.total.Lagging && (!g.strays || 10*g.heads[(g.played+turns)%int64(len(g.heads))] >= 9*c.Heads):
+	case afterRamp && c.Trials.Steps == 0 && g.link.Capacity.Odd == 0 && !g.deaf && !g.total.Lagging && !(g.strays && g.grewIn(turns)):
 		g.handOut(now, g.share.least.Times(fill*g.weight())-c.Taken, &earlier)
 	}
 	for _, m := range g.pool(now) {
@@ -161,6 +158,11 @@ func (g *Group) allot(now units.Instant, afterRamp bool) {
 		}
 	}
 	g.count(now)
+}
+
+// grewIn reports whether over a tenth of the members have come in the last so many turns.
+func (g *Group) grewIn(turns int64) bool {
+	return 10*g.heads[(g.played-turns)%int64(len(g.heads))] < 9*g.total.Census.Heads
 }
 
 // moment returns when the member with a place in a list of changes is to make its own.

@@ -154,13 +154,16 @@ func (g *Group) Advance(now units.Instant, clock Clock, deaf bool) units.Instant
 		g.owes = false
 		g.publish()
 	}
-	for ; several && number%turns == turns-1 && g.steps < 2; g.steps++ {
-		if at := next.Add(-time.Duration(2-g.steps) * hop); now < at {
+	for ; several && number%turns == turns-1 && g.steps < 3; g.steps++ {
+		if at := next.Add(-time.Duration(3-g.steps) * hop); now < at {
 			return at
 		}
-		if g.steps == 0 {
-			g.collect(now, number/turns)
-		} else {
+		switch g.steps {
+		case 0:
+			g.collect(number / turns)
+		case 1:
+			g.account(now, number/turns)
+		default:
 			g.conclude(now, number/turns)
 			g.divide(now)
 		}

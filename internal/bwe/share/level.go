@@ -20,10 +20,9 @@ const (
 type level struct {
 	Readings [remembered]units.Bitrate `json:"readings"`
 	N        int                       `json:"n"`
-	Rate     units.Bitrate             `json:"rate"`              // their median
-	Odd      units.Bitrate             `json:"odd,omitempty"`     // the last reading, if it was not believed
-	Strayed  bool                      `json:"strayed,omitempty"` // the newest was further from the median than is usual
-	Full     bool                      `json:"full,omitempty"`    // the link was, at the newest reading that was believed
+	Rate     units.Bitrate             `json:"rate"`           // their median
+	Odd      units.Bitrate             `json:"odd,omitempty"`  // the last reading, if it was not believed
+	Full     bool                      `json:"full,omitempty"` // the link was, at the newest reading that was believed
 }
 
 func (l *level) take(r Reading, wary bool) {
@@ -45,7 +44,6 @@ func (l *level) take(r Reading, wary bool) {
 	l.N, l.Odd, l.Full = l.N+1, 0, r.Full
 	readings := l.Readings
 	l.Rate = median(readings[:min(l.N, remembered)])
-	l.Strayed = r.Full && (r.Level > l.Rate.Times(1.03) || r.Level < l.Rate.Times(0.97))
 }
 
 // unsettle keeps the level, but has the next reading believed.
@@ -56,7 +54,7 @@ func (l *level) unsettle() { l.Readings[0], l.N = l.Rate, min(l.N, 1) }
 func (l *level) met() bool { return l.Full || l.Odd != 0 }
 
 // sure reports whether the level is settled, and the last reading bore it out.
-func (l *level) sure() bool { return l.N >= settledAfter && l.Odd == 0 && !l.Strayed }
+func (l *level) sure() bool { return l.N >= settledAfter && l.Odd == 0 }
 
 func near(a, b units.Bitrate) bool { return a < b.Times(alike) && b < a.Times(alike) }
 

@@ -19,8 +19,6 @@ const (
 	graze          = 1500 * time.Microsecond
 	// A group has decided on its part in a ramp so long after the Period began, and all its relays have heard.
 	briefing = 150 * time.Millisecond
-	// A witness pads to so much of the ramp. Behind a fair queue it then meets no delay when the others do.
-	lighter = 0.75
 )
 
 // plan decides what part to take in a ramp that has just begun.
@@ -45,9 +43,7 @@ func (m *Member) plan(now units.Instant, r ramp, in *Input, random *rand.Rand) {
 	}
 	if g := m.seat.group; g != nil && m.pooled() {
 		m.doing.layer, m.doing.heads = m.padsFor(g.share.least), g.total.Census.Heads
-		if m.doing.weight = g.weigh(m.edge(m.doing.layer)); g.witness(now, r.number) == m {
-			m.doing.weight = lighter
-		}
+		m.doing.weight = g.weigh(m.edge(m.doing.layer))
 		m.doing.held = m.doing.weight < 1 && g.holdsLight()
 		until, queue = g.reach(r.number, max(until, g.total.Census.Highest), in.Gauge.Noise)
 	}
@@ -102,14 +98,6 @@ func (g *Group) weigh(edge units.Bitrate) float64 {
 	return float64(edge) / float64(g.unit)
 }
 
-// witness returns the member who is to find out whether the queue is a fair one, if that is not known and none has leftovers.
-func (g *Group) witness(now units.Instant, number int64) *Member {
-	if g.link.Common != 0 || g.unit != 0 || g.total.Census.Heads < 2 || g.tallies.before(g.self).sum().Census.Heads > 0 {
-		return nil
-	}
-	return g.members[number%int64(len(g.members))]
-}
-
 // weight returns the sum of the members' weights.
 func (g *Group) weight() float64 {
 	if g.unit == 0 || !g.deaf {
@@ -126,13 +114,13 @@ func (g *Group) reach(number int64, until units.Bitrate, noise time.Duration) (u
 	switch spare := media.Deadline - g.total.Census.Late; {
 	case g.obeysTold() && !g.holdsLight():
 		return min(until, g.told.Times(each)), min(shallow+deviations*noise, spare/4)
-	case link.Policed && g.sure() && link.Missed == 0 && number%recheckPolicer != 0:
+	case link.Policed && link.Capacity.sure() && link.Missed == 0 && number%recheckPolicer != 0:
 		return known, shallow
-	case link.Policed && g.sure() && link.Missed == 0:
+	case link.Policed && link.Capacity.sure() && link.Missed == 0:
 		return link.Onset.Times(each), graze
 	case spare < wakeDepth && link.Capacity.Full:
 		return known, max(spare/4, shallow) * time.Duration(1+link.Missed/2)
-	case link.Capacity.Full && g.sure() && link.Missed == 0 && gentle<<link.Hidden < deep:
+	case link.Capacity.Full && link.Capacity.sure() && link.Missed == 0 && gentle<<link.Hidden < deep:
 		return link.Capacity.Rate.Times(each), gentle << link.Hidden
 	}
 	if g.bounded = false; link.Quorate && !link.Capacity.Full && g.share.least >= until {

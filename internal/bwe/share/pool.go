@@ -34,7 +34,7 @@ type poll struct {
 	Agreed int           `json:"agreed"`
 }
 
-func (p *poll) full() bool    { return 2*p.Full > p.Read }
+func (p *poll) full() bool    { return p.Full > 0 && 2*p.Full >= p.Read }
 func (p *poll) carried() bool { return 2*p.Agreed > p.Read }
 
 // pollOf polls one reading.
@@ -93,28 +93,25 @@ type bottleneck struct {
 }
 
 // collect polls this relay's members on a ramp that is over.
-func (g *Group) collect(now units.Instant, number int64) {
-	r := returns{Number: number}
+func (g *Group) collect(number int64) {
 	var light, heavy []poll
-	var parts []*Member
 	for _, m := range g.members {
-		switch p := &m.last; {
-		case !m.read(number):
-			if m.pooled() && m.present(now) && m.ramps > 1 {
-				r.Idle += m.needs[m.layer].Wire
-			}
-			continue
-		case p.weight < 1:
+		if p := &m.last; m.read(number) && p.weight < 1 {
 			light = append(light, pollOf(p.Reading))
-		default:
+		} else if m.read(number) {
 			heavy = append(heavy, pollOf(p.Reading))
 		}
-		parts = append(parts, m)
 	}
-	r.Light, r.Heavy = merge(light), merge(heavy)
-	found, _ := r.verdict(g.link.Common > 0, g.held)
-	for _, m := range parts {
-		if p := &m.last; m.pooled() && !p.stoppedBefore(found.Level) || near(p.Level, found.Level) {
+	g.tallies.of(g.self).Ramp = returns{Number: number, Light: merge(light), Heavy: merge(heavy)}
+}
+
+// account adds up what this relay was sending at the level that all relays' polls have found.
+func (g *Group) account(now units.Instant, number int64) {
+	all, r := g.tallies.pooled(number), &g.tallies.of(g.self).Ramp
+	found, _ := all.verdict(g.link.Common > 0, g.held)
+	for _, m := range g.members {
+		switch p := &m.last; {
+		case m.read(number) && (m.pooled() && !p.stoppedBefore(found.Level) || near(p.Level, found.Level)):
 			if m.seat.bound() || same(m.asked, found.Level) { // a sign that rests on a lower reading is no sign
 				r.Signs += int(min(m.company.signs, confirmed))
 			}
@@ -127,11 +124,10 @@ func (g *Group) collect(now units.Instant, number int64) {
 			if r.Weight += p.weight; p.Passed != 0 && p.Level < found.Level.Times(alike*alike) {
 				r.Policed, r.Passed = r.Policed+p.weight, r.Passed+p.Level.Times(p.weight*min(p.Passed, 1))
 			}
-		} else if m.pooled() {
-			r.Idle += p.video
+		case m.pooled() && m.present(now) && m.ramps > 1:
+			r.Idle += m.needs[m.layer].Wire
 		}
 	}
-	g.tallies.of(g.self).Ramp = r
 }
 
 // read reports whether the member has a reading of a ramp for its group.
@@ -206,7 +202,8 @@ func (g *Group) conclude(now units.Instant, number int64) {
 	for _, m := range g.members {
 		if p := &m.last; m.read(number) && p.Level != 0 && m.company.known() {
 			over := found.full() && !policed && !m.seat.proven() && p.Level > found.Level.Times(alike) && (p.weight >= 1 || link.Common > 0 && !spared)
-			m.agree(one && !p.stoppedBefore(found.Level) && !over, found.full(), telling)
+			asBefore := m.seat.proven() && p.Full && near(p.Level, g.share.least) // so one liar cannot break up a small group
+			m.agree(one && !p.stoppedBefore(found.Level) && !over || !one && asBefore, found.full(), telling)
 		}
 	}
 	if link.Ramps, link.Unread = link.Ramps+1, !one; !one {
@@ -250,11 +247,7 @@ func (g *Group) conclude(now units.Instant, number int64) {
 	if c := &link.Capacity; g.obeysTold() && c.N == 0 {
 		c.take(Reading{Level: g.told}, false)
 	}
-	if !link.Quorate && 4*read >= 3*g.total.Census.Heads {
-		if link.Quorate = true; !wary {
-			link.Capacity = level{} // the first few to come read it roughly
-		}
-	}
+	link.Quorate = link.Quorate || 4*read >= 3*g.total.Census.Heads
 	if !near(sent, link.Capacity.Rate) {
 		link.Hidden = 0
 	} else if link.Missed > 0 {

@@ -60,12 +60,14 @@ type viewer struct {
 	Member
 	link    *link
 	joined  units.Instant
-	lies    bool // it reports a queue that grows with every ramp's start
+	lie     func(*path.Sample, ramp) // changes what it reports
+	choked  bool                     // GCC says that its link is congested
 	wants   media.Layer
 	gauge   path.Gauge
 	share   Share
 	now     media.Layer
 	changes []units.Instant
+	fell    bool // it has gone down a layer
 	sent    []path.Sample
 }
 
@@ -164,9 +166,8 @@ func (w *world) send(v *viewer) {
 		rate, s.Train = max(rate, pad.Rate), pad.ID
 	}
 	s.Size, s.Queue = uint16(rate.In(tick)), max(v.link.backlog, 0)+time.Duration(w.random.Int64N(int64(2*time.Millisecond)))
-	if v.lies {
-		r := rampAt(w.now, w)
-		s.Queue = time.Duration(backlog(w.now.Sub(r.reaches(400*units.Kbps)).Seconds()) * float64(time.Second))
+	if v.lie != nil {
+		v.lie(&s, rampAt(w.now, w))
 	}
 	v.link.offered, v.sent = v.link.offered+rate, append(v.sent, s)
 }
@@ -182,7 +183,7 @@ func (w *world) decide(v *viewer) {
 			own -= ladder[other.now].Wire
 		}
 	}
-	v.share = v.Advance(w.now, &Input{Needs: &ladder, Layer: v.now, Cap: v.wants, Own: own, Limited: true, Target: own.Times(selector.Share), Spare: media.Deadline, Gauge: &v.gauge, Clock: w}, w.random)
+	v.share = v.Advance(w.now, &Input{Needs: &ladder, Layer: v.now, Cap: v.wants, Own: own, Limited: true, Congested: v.choked, Target: own.Times(selector.Share), Spare: media.Deadline, Gauge: &v.gauge, Clock: w}, w.random)
 	layer := v.share.Layer
 	if !v.share.Crowded {
 		layer = max(v.now, v.within(own))
@@ -194,6 +195,7 @@ func (w *world) decide(v *viewer) {
 		layer = min(layer, v.share.Layer)
 	}
 	if layer != v.now {
+		v.fell = v.fell || layer < v.now
 		v.now, v.changes = layer, append(v.changes, w.now)
 	}
 }

@@ -151,31 +151,6 @@ func TestACarriersNATIsNotACrowd(t *testing.T) {
 	}
 }
 
-func TestOneLiarMovesNoNeighbour(t *testing.T) {
-	w := newWorld().address(0)
-	viewers := w.join(6, &link{rate: 14 * mbps})
-	w.run(90 * time.Second)
-	liar := viewers[0]
-	for _, v := range viewers {
-		if v.now == middle {
-			liar = v
-		}
-	}
-	before := map[*viewer]media.Layer{}
-	for _, v := range viewers {
-		before[v] = v.now
-	}
-	liar.lies = true
-	for range 60 {
-		w.run(time.Second)
-		for _, v := range viewers {
-			if v != liar && v.now < before[v] {
-				t.Fatalf("a neighbour went down to layer %d", v.now)
-			}
-		}
-	}
-}
-
 func TestAPolicersBucketIsNotTakenForItsRate(t *testing.T) {
 	w := newWorld().address(0)
 	l := &link{rate: 50 * mbps, bucket: 300 * time.Millisecond, polices: true}

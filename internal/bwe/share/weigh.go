@@ -32,9 +32,6 @@ func (m *Member) weigh(now units.Instant, in *Input, random *rand.Rand) {
 		m.vouched = 0
 	}
 
-	if m.governed() && r.Full && r.Level.Times(apart) < m.sweep.video {
-		r = Reading{} // a keyframe, or an overload that is GCC's to answer
-	}
 	partial := m.beat.number%2 != 0 && !m.governed()
 	if r.Level = r.Level.Times(1 / m.doing.weight); partial && m.last.Full && r.Level > max(m.last.Level, m.level.Rate).Times(alike) {
 		m.level.Odd = r.Level // perhaps only some were in doubt, and had the link to themselves
