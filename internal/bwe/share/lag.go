@@ -43,8 +43,8 @@ func (m *Member) sitsOut(now units.Instant) bool {
 
 // excuses reports whether congestion may still be a relay's backlog. All its viewers
 // catch up at once, which fills their link for a moment.
-func (m *Member) excuses(now units.Instant, congested bool) bool {
-	if !congested {
+func (m *Member) excuses(now units.Instant, in *Input) bool {
+	if !in.Congested || in.Gauge.Busy.Rate() >= m.needs[m.layer].Wire { // a link that serves the layer's rate has not fallen
 		m.calm = now
 	}
 	return m.governed() && (m.lag.holds(now) || m.seat.group.total.Lagging) && now.Sub(m.calm) < wake

@@ -107,8 +107,13 @@ func (m *Member) Observe(samples []path.Sample, g *path.Gauge) {
 	if m.company.known() && m.level.Full && len(samples) > 0 {
 		filled = m.beat.reaches(m.level.Rate)
 		g.Tide.Discount(filled.Add(-lead), filled.Add(wake))
-		if at := samples[len(samples)-1].At; m.doing.number == m.beat.number && at > filled && at.Sub(filled) < wake {
-			g.Loss.Forget(filled.Add(wake)) // a shallow buffer overflows before the padding can be stopped
+		// A shallow buffer overflows before the padding can be stopped, and a policer's bucket is slow to fill again.
+		calm := filled.Add(wake)
+		if m.policer.found() {
+			calm = calm.Add(wake)
+		}
+		if at := samples[len(samples)-1].At; m.doing.number == m.beat.number && at > filled && at < calm {
+			g.Loss.Forget(calm)
 		}
 	}
 	for i := range samples {
@@ -148,7 +153,7 @@ func (m *Member) Advance(now units.Instant, in *Input, random *rand.Rand) Share 
 	}
 
 	share := Share{Crowded: m.company.known(), Held: m.company.suspected(), Layer: m.fair, Vouched: now < m.vouched, Next: units.Never}
-	share.Excused = m.excuses(now, in.Congested)
+	share.Excused = m.excuses(now, in)
 	if share.Crowded && m.filled {
 		share.Rate = max(m.policer.bounds(m.level.Rate).least, m.needs[m.layer].Wire)
 	}

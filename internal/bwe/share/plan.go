@@ -86,7 +86,7 @@ func (g *Group) weigh(edge units.Bitrate) float64 {
 		mixed := c.leftovers().Steps > 0
 		for _, p := range c.Padding {
 			all.add(p)
-			mixed = mixed || g.link.Quorate && p.Steps > 0 && p.Steps < c.Heads
+			mixed = mixed || (g.link.Quorate || !g.strays && g.total.Members < 8) && p.Steps > 0 && p.Steps < c.Heads
 		}
 		if g.unit = 0; mixed && all.Steps > 0 {
 			g.unit = all.Rate / units.Bitrate(all.Steps)

@@ -160,7 +160,7 @@ func (ts tallies) pooled(number int64) returns {
 func (r *returns) verdict(common, held bool) (found poll, spared bool) {
 	l, h := &r.Light, &r.Heavy
 	spared = l.carried() && h.full() && h.carried() && (!l.full() || l.Level > h.Level.Times(apart))
-	if spared && !common || held && !l.full() {
+	if spared && !common || held && !l.full() && h.Read > 0 {
 		return *h, spared
 	}
 	return merge([]poll{*l, *h}), spared
