@@ -14,7 +14,7 @@ import (
 func (t *trace) fit(n int, noise time.Duration) (onset, scatter float64) {
 	const resolution, earliest = 0.008, 0.9 // seconds
 	best, end := math.Inf(1), t.back(0).at
-	penalty := 6 * math.Pow((noise+time.Millisecond).Seconds(), 2)
+	penalty := 2 * math.Pow((noise+time.Millisecond).Seconds(), 2)
 	for at := end - earliest; at < end; at += resolution {
 		for _, c := range t.curves(n, at) {
 			if cost := c.squares + c.parameters*penalty; cost < best {

@@ -13,7 +13,7 @@ const (
 	// at least empty the deepest bucket (Flach et al., SIGCOMM 2016).
 	shallow, deep = 12 * time.Millisecond, 550 * time.Millisecond
 	// Once the capacity is known a ramp ends by itself, with a gentle queue. Waiting to hear of that would double it.
-	gentle = 30 * time.Millisecond
+	gentle = 40 * time.Millisecond
 	// A policer whose rate is known has its bucket emptied again only by one ramp in so many.
 	recheckPolicer = 4
 	graze          = 1500 * time.Microsecond
