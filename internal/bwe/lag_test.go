@@ -1,0 +1,95 @@
+package bwe_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/lab/netem"
+)
+
+// starve is run for a relay that sleeps for the last 50 ms of every 300.
+func (r *rig) starve(d time.Duration) (layer media.Layer) {
+	for range d / (300 * ms) {
+		layer = r.run(250 * ms)
+		from := r.now
+		r.now = from.Add(50 * ms)
+		r.Stalled(from, r.now)
+	}
+	return layer
+}
+
+func TestANewcomerFindsItsLayerThoughStallsBreakEveryCluster(t *testing.T) {
+	for capacity, want := range map[units.Bitrate]media.Layer{1700 * kbps: middle, 4700 * kbps: top, 9500 * kbps: top, 30_000 * kbps: top} {
+		r := newRig(fifo(capacity), 1)
+		if got, e := r.starve(20*second), r.Capacity(); got != want || e.Limited && e.Likely < capacity.Times(0.85) {
+			t.Errorf("%v: layer %d with %+v, want %d", capacity, got, e, want)
+		}
+	}
+}
+
+func TestWhileTheRelayLagsOnlyCongestionTakesALayer(t *testing.T) {
+	for _, tc := range []struct {
+		rule          string
+		to            units.Bitrate
+		during, after media.Layer
+	}{
+		{"a layer that still gets through waits for the lag to end", 3900 * kbps, top, middle},
+		{"one that does not goes at once", 2000 * kbps, middle, middle},
+	} {
+		r := newRig(fifo(6000*kbps, netem.Step{At: 25 * second, Capacity: tc.to}), 1)
+		r.run(25 * second)
+		if during, after := r.starve(40*second), r.run(28*second); during != tc.during || after != tc.after {
+			t.Errorf("%s: layer %d, and then %d", tc.rule, during, after)
+		}
+	}
+}
+
+func TestARelayThatLagsDoesNotProbeALinkThatItKnows(t *testing.T) {
+	r := newRig(fifo(2000*kbps), 1)
+	r.run(30 * second)
+	r.starve(3 * second)
+	before := r.padding
+	if r.starve(40 * second); r.padding != before {
+		t.Errorf("%d bytes of padding", r.padding-before)
+	}
+}
+
+func TestNothingIsPaddedWhileReportsGoUnread(t *testing.T) {
+	r := newRig(fifo(2000*kbps), 1)
+	for range 200 {
+		r.Interrupt(start, r.now.Add(ms))
+		r.run(50 * ms)
+	}
+	if r.padding != 0 {
+		t.Errorf("%d bytes of padding", r.padding)
+	}
+}
+
+func TestTheWindowOfTCPIsGivenTimeToGrowBack(t *testing.T) {
+	for _, tc := range []struct {
+		rule      string
+		withheld  bool
+		to        units.Bitrate
+		congested bool
+	}{
+		{"a short wait for the window is no congestion", true, 3000 * kbps, false},
+		{"the same queue on the link is", false, 3000 * kbps, true},
+		{"and so is a deep one, whatever the window does", true, 1000 * kbps, true},
+	} {
+		r := newRig(fifo(6000*kbps, netem.Step{At: 10 * second, Capacity: tc.to}, netem.Step{At: 10*second + 500*ms, Capacity: 6000 * kbps}), 1)
+		r.run(10 * second)
+		congested := false
+		for range 16 {
+			if tc.withheld {
+				r.gauge.Withheld = r.now
+			}
+			r.run(50 * ms)
+			congested = congested || r.Congested()
+		}
+		if congested != tc.congested {
+			t.Errorf("%s: congested = %v", tc.rule, congested)
+		}
+	}
+}
