@@ -1,6 +1,7 @@
 package bwe
 
 import (
+	"github.com/steadycast/steadycast/internal/bwe/capacity"
 	"github.com/steadycast/steadycast/internal/bwe/path"
 	"github.com/steadycast/steadycast/internal/bwe/selector"
 	"github.com/steadycast/steadycast/internal/bwe/share"
@@ -22,6 +23,7 @@ func (p *Policy) takeShare(now units.Instant, v *old.View, in *selector.Input) {
 	p.share = p.member.Advance(now, &share.Input{
 		Needs: &p.needs, Layer: p.needs.Highest(p.selector.Layer()), Cap: v.Cap,
 		Own: p.estimate.Likely, Limited: p.estimate.Limited, Elastic: p.estimate.Elastic, Target: in.Target, Probing: p.prober.Until() > now, Congested: p.Congested(),
+		Policed: p.estimate.Limiter == capacity.Policer, Deaf: now < p.lag.deafUntil || v.Deaf && !p.share.Crowded,
 		Spare: v.Room, Gauge: v.Gauge, Clock: v.Beat,
 	}, p.random)
 	if !p.share.Held {

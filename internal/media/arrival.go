@@ -33,6 +33,9 @@ type arrivals struct {
 }
 
 func (a *arrivals) add(now units.Instant, p *Packet) {
+	if p.Captured < a.firstAt && now.Sub(a.firstAt) > frameMemory {
+		return // it has waited out a silence somewhere, and may be the only reading for a long while
+	}
 	if p.First {
 		a.first.Add(now, now.Sub(p.Captured), frameMemory)
 		// Fixed steps, four up for one down, settle on the quantile whatever the outliers.

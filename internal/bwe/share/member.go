@@ -27,6 +27,10 @@ type Input struct {
 	Limited, Elastic bool
 	// Probing says that it is asking now, and Congested that GCC is holding it down.
 	Probing, Congested bool
+	// Policed says that the link's own limit drops packets, and builds no queue.
+	Policed bool
+	// Deaf says that reports are read too late for a ramp to be stopped in time.
+	Deaf bool
 	// Spare is how much later its frames could be.
 	Spare time.Duration
 	Gauge *path.Gauge
@@ -135,7 +139,7 @@ func (m *Member) Advance(now units.Instant, in *Input, random *rand.Rand) Share 
 	if s.open && in.Probing && now >= s.from && (now >= s.pads || !m.company.suspected()) {
 		s.open, m.pending = false, false // its own probe has spoilt the reading
 	}
-	if m.sitsOut(now) {
+	if m.sitsOut(now) || in.Deaf && now >= s.pads {
 		s.open, m.pending = false, false
 	}
 	if s.open && now.Sub(s.until) > unheard {
@@ -162,6 +166,9 @@ func (m *Member) Advance(now units.Instant, in *Input, random *rand.Rand) Share 
 	}
 	if s.open {
 		share.Listening = m.company.suspected() && now >= s.from || now >= s.pads.Add(-lead)
+		if m.overshoots(now, in) {
+			s.until = min(s.until, now)
+		}
 		share.Pad, share.Next = s.pad(now, random)
 	}
 	if m.company.likely() && share.Pad.ID == 0 && (in.Gauge.Standing > filled || in.Gauge.Tide.Running || m.pulses.known(now)) {

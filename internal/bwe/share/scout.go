@@ -165,6 +165,17 @@ func (m *Member) askedAlone(now units.Instant) {
 	}
 }
 
+// overshoots reports whether a ramp has gone well past the limit that the viewer found by
+// itself, and the picture could not bear the queue that would build until a report stopped it.
+func (m *Member) overshoots(now units.Instant, in *Input) bool {
+	const well = 1.35 // by then a ramp has built 50 ms of queue
+	if m.company.known() || !in.Limited || in.Policed {
+		return false
+	}
+	unnoticed := builds(filled+deviations*in.Gauge.Noise) + in.Gauge.Lag
+	return unnoticed > builds(in.Spare/3) && m.sweep.ramp.rate(now) > m.habit.widest.Times(well)
+}
+
 // narrow reports whether the link has never carried much more than the lowest layer. Its own keyframes then raise queues enough.
 func (m *Member) narrow() bool {
 	return m.habit.widest < m.needs[m.needs.Highest(media.Base)].Wire.Times(wide)
