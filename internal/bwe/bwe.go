@@ -34,7 +34,7 @@ const withinReach = 1.5
 type Estimator struct {
 	detector gcc.Detector
 	rate     rateController
-	dip      dip
+	window   window
 	capacity capacity.Bounds
 	estimate capacity.Estimate // as of the last Target
 	prober   probe.Prober
@@ -59,10 +59,17 @@ func (e *Estimator) Report(now units.Instant, samples []path.Sample, g *path.Gau
 	if g.Loss.Recent() > heavyLoss { // a queue that is full has no slope, so any cluster would seem to pass
 		e.calm = now.Add(aftermath)
 	}
-	if dipping := e.dip.explains(now, g); !video || dipping && !e.rate.congested {
+	switch {
+	case !video:
 		return
+	case e.window.limits(now, g):
+		e.rate.congested, e.rate.served, e.rate.loss = true, g.Received(), 0
+	case dips(now, g) && !e.rate.congested:
+		return
+	default:
+		e.rate.report(e.detector.Usage(), g)
 	}
-	if e.rate.report(e.detector.Usage(), g); e.rate.congested {
+	if e.rate.congested {
 		e.capacity.Congested(now, e.rate.served, g)
 		e.calm = now.Add(aftermath)
 	}

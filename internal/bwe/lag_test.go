@@ -67,6 +67,23 @@ func TestNothingIsPaddedWhileReportsGoUnread(t *testing.T) {
 	}
 }
 
+func TestAWindowThatIsAlwaysTooSmallIsCongestion(t *testing.T) {
+	for waitsIn10, want := range map[int]bool{7: false, 10: true} {
+		r, congested := newRig(fifo(6000*kbps), 1), false
+		r.run(10 * second)
+		for n := range 200 {
+			if n%10 < waitsIn10 {
+				r.gauge.Withheld = r.now.Add(ms)
+			}
+			r.run(50 * ms)
+			congested = congested || r.Congested()
+		}
+		if congested != want {
+			t.Errorf("with a wait in %d reports of 10, congested = %v", waitsIn10, congested)
+		}
+	}
+}
+
 func TestTheWindowOfTCPIsGivenTimeToGrowBack(t *testing.T) {
 	for _, tc := range []struct {
 		rule      string

@@ -7,26 +7,42 @@ import (
 	"github.com/steadycast/steadycast/internal/units"
 )
 
+// Over TCP each chance loss halves the congestion window, and the wait for it looks just like
+// a link that has slowed. But TCP is already sending less, so no harm comes of waiting to see
+// whether the window grows back. GCC is not listened to meanwhile, and the window is judged by
+// how much of the time it is too small. None of this asks which congestion control moves it.
+
 const (
-	// Reno's window regains what a few losses have taken within longestDip, on the paths that it can carry video over.
-	longestDip = time.Second
-	// deepestDip is the delay that a feed lets wait for the window, and that of a segment sent twice. More is a queue on the link.
-	deepestDip = 150 * time.Millisecond
-	// A window is short for as long as packets wait for it at least every dipGap.
+	// A dip lasts for as long as packets wait for the window at least every dipGap.
 	dipGap = 150 * time.Millisecond
+	// deepestDip is the delay that a feed lets wait for the window, and that of a segment sent twice or thrice. More is a queue on the link.
+	deepestDip = 250 * time.Millisecond
+	// A window that carries a layer in the mean is too small for it about half the time.
+	// One that is for more than mostShort of the last shortMemory is not going to grow back.
+	mostShort, shortMemory = 0.88, 2 * time.Second
 )
 
-// dip is a stretch of time in which TCP's congestion window has been too small for the video.
-//
-// Each chance loss halves it, and the wait looks just like a link that has slowed. But TCP
-// is already sending less, so no harm comes of waiting to see whether the window grows back.
-type dip struct{ since units.Instant }
+// dips reports whether a dip of the window may be all that is wrong.
+func dips(now units.Instant, g *path.Gauge) bool {
+	return g.Withheld != 0 && now.Sub(g.Withheld) <= dipGap+g.RTT && g.Queue < deepestDip
+}
 
-// explains reports whether a dip may be all that is wrong.
-func (d *dip) explains(now units.Instant, g *path.Gauge) bool {
-	if g.Withheld == 0 || now.Sub(g.Withheld) > dipGap+g.RTT {
-		d.since = now
+// window follows how often TCP's congestion window is too small for the video.
+type window struct {
+	short    float64 // the share of recent time
+	reported units.Instant
+}
+
+// limits takes a report, and returns whether the window has become the limit. GCC would
+// not find that out, since the feed keeps the wait for it from growing.
+func (w *window) limits(now units.Instant, g *path.Gauge) bool {
+	if g.Withheld == 0 {
 		return false
 	}
-	return now.Sub(d.since) < longestDip && g.Queue < deepestDip
+	elapsed, waited := min(now.Sub(w.reported), 2*dipGap), g.Withheld > w.reported
+	weight := float64(elapsed) / float64(elapsed+shortMemory)
+	if w.short, w.reported = w.short*(1-weight), now; waited {
+		w.short += weight
+	}
+	return waited && w.short > mostShort
 }

@@ -107,6 +107,9 @@ func (f *Feed) sendOne(now units.Instant) units.Instant {
 	if padding := f.pacer.Due(now, f.pacer.Train().Packet, false); padding > now {
 		return min(due, padding)
 	}
+	if f.windowIsFull() {
+		return min(due, now.Add(unsentRetry))
+	}
 	// Where parity is wanted at all, it makes better padding than zeros do.
 	if f.guard.share == 0 || !f.sendParity(now) {
 		f.sendPadding(now, f.pacer.Train().Packet)

@@ -16,6 +16,8 @@ const (
 	maxBacklog = 50 * time.Millisecond
 	// With more than probeBacklog waiting, a probe is measuring the window. Less is any burst's.
 	probeBacklog = 20 * time.Millisecond
+	// paddingBacklog outlasts unsentRetry, so padding that waits for the window keeps it full.
+	paddingBacklog = 3 * time.Millisecond
 )
 
 // TCP is a shell that may carry a session over TCP, where the kernel goes on
@@ -55,10 +57,21 @@ func (f *Feed) windowOpens(now units.Instant) units.Instant {
 	return now
 }
 
+// windowIsFull reports whether a probe's padding must wait for TCP.
+func (f *Feed) windowIsFull() bool {
+	return f.TCP != nil && f.pacer.Train().Clocked && f.TCP.Backlog(f.Session) > paddingBacklog
+}
+
 // excuseWindow keeps a packet's wait for TCP's window from being held against the link.
 // After a loss the window fits only what is being sent, and grows while it is full. So a
-// probe is interrupted, and the next finds more room.
+// probe that is not clocked by it is interrupted, and the next finds more room.
 func (f *Feed) excuseWindow(now units.Instant, probing bool) {
+	if f.TCP != nil && f.pacer.Train().Clocked {
+		if f.TCP.Backlog(f.Session) > 0 {
+			f.gauge.Withheld = now
+		}
+		return
+	}
 	if f.TCP == nil || f.TCP.Backlog(f.Session) <= probeBacklog {
 		return
 	}

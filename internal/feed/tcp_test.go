@@ -115,13 +115,13 @@ func TestOverTCPAViewersGuessAtALossIsNotRepaired(t *testing.T) {
 // probing is a policy that never stops probing, and notes whether it was interrupted.
 type probing struct {
 	obedient
-	interrupted bool
+	clocked, interrupted bool
 }
 
 func (p *probing) Interrupt(_, _ units.Instant) { p.interrupted = true }
 
 func (p *probing) Decide(now units.Instant, _ *selector.View) selector.Decision {
-	train := probe.Order{ID: 1, Rate: 2000 * kbps, Packet: 1000, Until: now.Add(second)}
+	train := probe.Order{ID: 1, Rate: 2000 * kbps, Packet: 1000, Until: now.Add(second), Clocked: p.clocked}
 	return selector.Decision{Layer: middle, Pace: 2000 * kbps, Train: train, Next: now.Add(10 * ms)}
 }
 
@@ -133,6 +133,18 @@ func TestOverTCPAProbeThatWaitsForTheWindowIsInterrupted(t *testing.T) {
 		})
 		if r.run(second); policy.interrupted != want {
 			t.Errorf("behind %v: interrupted = %v", backlog, policy.interrupted)
+		}
+	}
+}
+
+func TestOverTCPAClockedProbePadsOnlyWhileTheWindowHasRoom(t *testing.T) {
+	for backlog, want := range map[time.Duration]bool{ms: true, 10 * ms: false, 40 * ms: false} {
+		policy := probing{clocked: true}
+		r := newRig(t, link(8000*kbps), func(c *feed.Config) {
+			c.TCP, c.Policy = &stream{backlog: backlog}, func(*rand.Rand) selector.Policy { return &policy }
+		})
+		if r.run(second); r.Counts.Padding > 10_000 != want || r.Counts.Video < 100_000 || policy.interrupted {
+			t.Errorf("behind %v: %+v, and interrupted = %v", backlog, r.Counts, policy.interrupted)
 		}
 	}
 }

@@ -32,6 +32,9 @@ type Order struct {
 	// Coarse says that its delays are read as means over tens of milliseconds.
 	// On a fast link its packets may then leave a few at a time.
 	Coarse bool
+	// Clocked says that over TCP the padding waits for room in the congestion window. Video then never
+	// waits behind it, and the window, being full, grows.
+	Clocked bool
 	// Packet is the size of the padding packets.
 	Packet units.Bytes
 }

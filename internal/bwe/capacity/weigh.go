@@ -18,6 +18,9 @@ const (
 	crossTraffic = 3
 	// shortestProof keeps a burst that a small bucket has let through from passing for a rate.
 	shortestProof = 120 * time.Millisecond
+	// Sawtooth is about one rise and fall of TCP's window, on a lossy path that can carry video.
+	// A rate that it allows for less says little, and one that it allows for so long is within sawtoothError of its mean.
+	Sawtooth, sawtoothError = 600 * time.Millisecond, 0.1
 	// mostByChance is the most of a cluster that counts as lost at random.
 	mostByChance = 0.06
 	// shallowestPolicer tells its bucket from a queue of a packet or two.
@@ -91,6 +94,11 @@ func (b *Bounds) weighPassage(now units.Instant, slope, stderr float64, g *path.
 	growth += (crossTraffic - 1) * max(0, slope-confidence*stderr, growth-slight)
 	over := max(time.Duration(float64(c.length())*(1+growth)), shortestProof)
 	searched := took.Over(over + e.deepest())
+	if c.withheld { // TCP's window is the limit, and lets no search get past a bucket
+		if over, searched = max(over, Sawtooth), Unbounded; c.length() >= Sawtooth {
+			b.limit(now, took.Over(c.length()), sawtoothError)
+		}
+	}
 	if e.Limiter == Shallow { // it may be a policer that has fallen, and kept its bucket
 		searched = min(searched, (took - b.most.In(deepestPolicer)).Over(over))
 	}

@@ -18,6 +18,7 @@ const (
 	maxUsual       = 200 * time.Millisecond
 	standingMemory = 1500 * time.Millisecond
 	receivedMemory = 400 * time.Millisecond
+	windowMemory   = 3 * time.Second
 )
 
 // Gauge is what the reports so far say of the path. Make one with NewGauge.
@@ -84,6 +85,9 @@ func (g *Gauge) Take(now, arrived units.Instant, samples []Sample) {
 	}
 	g.received.add(bytes, max(0, g.newest.Arrived-before.Arrived), receivedMemory)
 }
+
+// Windowed reports whether TCP's congestion window has lately held packets back.
+func (g *Gauge) Windowed() bool { return g.Withheld != 0 && g.Reported.Sub(g.Withheld) < windowMemory }
 
 // Received returns the rate at which packets have lately been arriving.
 func (g *Gauge) Received() units.Bitrate { return g.received.rate() }

@@ -38,7 +38,7 @@ func (f *flight) Pad(now units.Instant, rate units.Bitrate, length time.Duration
 	const leastPackets, longestWait = 8, 7 * time.Millisecond
 	size := min(max(rate.In(min(length/leastPackets, longestWait)), 150), 1200)
 	f.id = f.id%LastID + 1
-	f.cluster, f.reported = Cluster{ID: f.id, Rate: rate, Until: now.Add(length), Size: rate.In(length), Packet: size}, reported{}
+	f.cluster, f.reported = Cluster{ID: f.id, Rate: rate, Until: now.Add(length), Size: rate.In(length), Packet: size, Clocked: true}, reported{}
 	return f.cluster
 }
 

@@ -37,6 +37,9 @@ const (
 	searchMargin = 1.08
 	// policedFor is how long a policer's rate takes to measure, once its bucket is empty.
 	policedFor = 600 * time.Millisecond
+	// A search whose clusters have stopped growing would go on for ever, and hold up the climb
+	// that it has already earned. One that grows has reached any edge within longestSearch.
+	longestSearch = 4 * time.Second
 	// pacerWait is how long a cluster may have to wait for the packet before it.
 	pacerWait = 40 * time.Millisecond
 )
@@ -66,6 +69,7 @@ type Prober struct {
 
 	// excess is how much the next may send beyond what is known to get through; zero between searches.
 	excess units.Bytes
+	began  units.Instant // the search
 	// served is the least rate at which the link has taken its clusters, any bucket aside.
 	served units.Bitrate
 	// shortfall is the share by which a sender that is often held up misses a cluster's rate.
@@ -109,7 +113,7 @@ func (p *Prober) begin(now units.Instant, q Question, e *capacity.Estimate, g *p
 		p.usual = g.Queue
 	}
 	if p.excess == 0 {
-		p.served = 0
+		p.served, p.began = 0, now
 	}
 	p.excess = max(p.excess, carried.In(p.bearable))
 	safe := max(rate-carried, 1).TimeFor(p.excess)
@@ -132,6 +136,9 @@ func (p *Prober) settling(edge units.Bitrate, e *capacity.Estimate, g *path.Gaug
 	if e.Limiter == capacity.Policer {
 		rate := min(edge.Times(steepest), e.Likely+max(e.Likely, e.Bucket.Over(policedFor)))
 		return rate, max(rate-e.Likely, rate/4).TimeFor(max(e.Bucket, e.Likely.In(policedFor))) + policedFor
+	}
+	if g.Windowed() { // what it misses while TCP's window is small it must make up while that is large
+		return edge.Times(1.2), capacity.Sawtooth * 5 / 4
 	}
 	if edge > e.Searched {
 		edge = edge.Times(searchMargin)
@@ -180,7 +187,7 @@ func (p *Prober) conclude(now units.Instant, q Question, e *capacity.Estimate, g
 	switch {
 	case !e.Straddles(p.asked):
 		p.schedule.settled(now, e, e.High < p.asked.From*2/5 && q.Edge.From == 0 && !e.Elastic)
-	case p.final || rise >= harmless:
+	case p.final || rise >= harmless || now.Sub(p.began) > longestSearch:
 		if p.schedule.unsettled(now) {
 			p.excess = 0
 		}
