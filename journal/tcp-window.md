@@ -70,3 +70,42 @@ Clean links did not change, but for one freeze behind a shallow queue.
 - `only-tcp-faults.yaml` holds on its own seed, but other seeds average two breaches, all on its lossy link. Reno's window there carries little more than the top layer, and two losses close together cost it.
 - Only a WebSocket is warmed, not ICE-TCP, and only the default policy was measured.
 - No browser was measured.
+
+## Under the new policy
+
+`internal/bwe` began with the same interruption at 20 ms, and did no better. Its prober also wants to send twice an edge for 600 ms, to empty a policer's bucket, and Reno's window
+never allows that. So a viewer on the lossy link of `only-tcp-faults.yaml` stayed a layer too low for tens of seconds, and was demoted by any dip that lasted a second.
+
+There are now three rules. None of them asks which congestion control the host uses, only whether packets wait for its window.
+
+- **A probe is clocked by the window.** Its padding is written only while nothing waits, so video is not delayed and the window, being full, grows. It is not interrupted.
+- **What the window allows for 600 ms is the connection's rate**, to within a tenth, and no bucket is searched for. That is about one rise and fall of the window.
+- **A dip is no congestion, but a window that is nearly always too small is.** GCC cannot see the second, because the feed keeps the wait from growing.
+
+We used two scenarios. One is the three lossy viewers of `only-tcp-faults.yaml` by themselves, on seeds 1-48. The other is a mix of 14 viewers through one kill, on seeds 1-16: clean, with a 30 ms queue,
+with 0.1, 0.5 and 1.5% loss, behind a policer, and on links that fall.
+
+| | lossy: runs that broke a promise | good picture | mix: good picture | frozen | behind a policer: good picture |
+|---|--:|--:|--:|--:|--:|
+| a probe is interrupted, and a dip may last 1 s | 42 | 88.3% | 94.7% | 0.61% | 80.9% |
+| clocked probes, a proof of 600 ms, and dips of 3 s | 25 | 95.0% | 94.9% | 0.88% | 71.0% |
+| and a probe that the window held back sets an upper bound | 27 | 94.9% | 95.4% | 0.90% | 71.4% |
+| **and a dip is judged by how often the window is short** (every second seed) | 15 of 24 | 95.1% | 96.4% | 0.87% | 89.7% |
+
+The mix is frozen more than it was, since more of it is on the higher layer that the promise asks for.
+
+**What did not help.** A proof of 200 ms let a lucky window through, and the mix broke `steady` 48 times, against 6 with 600 ms. A proof of 2.4 s after a layer had failed changed nothing. Nor did leaving
+the packets behind a retransmission out of the noise, or not checking the layer's own edge. To start each probe at its full length froze the far viewers of `regressions/cold-tcp-standby.yaml` on 7 seeds of 8.
+
+**The freezes that are left.** Held on the top layer with no probes at all, the lossy viewers are frozen 0.5% of the time, and `right_layer` allows them 1% of as little as 46 s. So the scenario still
+breaks on about half of all seeds. In each freeze that we read, four or five segments were lost within half a second, and the window fell to a third of what the layer needs. We tried these, on 64 to 128 viewers each:
+
+| | frozen |
+|---|--:|
+| as it is | 0.49% |
+| pacing at twice or six times the layer's rate, to keep the window larger | 0.51%, 0.55% |
+| letting 20 or 100 ms wait in the kernel, and not 50 | 0.65%, 0.76% |
+| asking for a keyframe once the feed is 120, 80 or 50 ms behind | 0.57%, 0.81%, 0.96% |
+
+We had expected the last to be the cure. But the top layer's keyframe takes over 200 ms through such a window, and so is a freeze itself, where the backlog would often have cleared.
+The simulator has only Reno, so none of this was measured with CUBIC or BBR.
