@@ -153,6 +153,8 @@ func (c *cluster) heldBack(served units.Bitrate, stderr float64, g *path.Gauge) 
 		return false
 	}
 	rise := (c.busy.to - c.busy.from).Seconds() * (1 - float64(served)/float64(c.rate()))
+	// A run of losses, or a frame that went ahead of its turn, also slows the arrivals, but delays nothing.
+	rise = min(rise, (c.busy.to - c.busy.from - c.last.Sub(c.busy.began.at)).Seconds())
 	return c.overflowing(g) || rise > (c.unevenness()+6*c.noise).Seconds()
 }
 
