@@ -21,10 +21,10 @@ func (p *Policy) Report(now units.Instant, samples []path.Sample, g *path.Gauge)
 // takeShare holds a viewer in a crowd to its share, which the crowd has proved for it.
 func (p *Policy) takeShare(now units.Instant, v *old.View, in *selector.Input) {
 	p.share = p.member.Advance(now, &share.Input{
-		Needs: &p.needs, Layer: p.needs.Highest(p.selector.Layer()), Cap: v.Cap,
+		Needs: &p.needs, Layer: p.needs.Highest(p.selector.Layer()), Cap: in.Cap,
 		Own: p.estimate.Likely, Limited: p.estimate.Limited, Elastic: p.estimate.Elastic, Target: in.Target, Probing: p.prober.Until() > now, Congested: p.Congested(),
 		Policed: p.estimate.Limiter == capacity.Policer, Deaf: now < p.lag.deafUntil || v.Deaf && !p.share.Crowded,
-		Spare: v.Room, Gauge: v.Gauge, Clock: v.Beat,
+		Spare: v.Room - v.Reserved, Gauge: v.Gauge, Clock: v.Beat,
 	}, p.random)
 	if !p.share.Held {
 		return

@@ -20,6 +20,10 @@ import (
 // tick is the longest between decisions when no reports come.
 const tick = 100 * time.Millisecond
 
+// besideParity is the room left beside a layer that depends on parity: all that can be, since a
+// lossy link must be given a layer that fits within 80% of it.
+const besideParity = selector.Share/0.8 - 1
+
 // Policy chooses one viewer's layers.
 type Policy struct {
 	Estimator
@@ -47,10 +51,13 @@ func (p *Policy) Decide(now units.Instant, v *old.View) old.Decision {
 	if !p.lag.holds(now) { // catching up makes any link look rough
 		p.overhead = roughness(v.Gauge)
 	}
+	if v.Reserved != 0 {
+		p.overhead = besideParity
+	}
 	overhead, standing := p.overhead, max(0, v.Gauge.Standing-v.Gauge.Margin())
 	for l := range p.needs {
 		room := v.KeyframeRoom[l] - standing
-		if e := &p.estimate; e.Limited && e.Likely.In(room) > v.Ladder[l].Keyframe*21/20 {
+		if p.burstRate().In(room) > v.Ladder[l].Keyframe*21/20 {
 			room = media.Deadline * 10 // a keyframe is a burst, so the rate that bursts are served at is proof enough
 		}
 		rung := v.Ladder[l]
@@ -78,12 +85,19 @@ func (p *Policy) choose(now units.Instant, v *old.View, d *old.Decision) {
 	if p.lag.holds(now) && !p.Congested() && !p.selector.Starved() {
 		p.target = max(p.target, p.needs[d.Layer].Stay.To)
 	}
+	// Parity fills the link on purpose, and gives way by itself. The layer is to blame only if it alone is too much.
+	if needs := p.needs[d.Layer].Stay.To; v.Reserved != 0 && p.Congested() && p.rate.loss == 0 && p.rate.served.Times(selector.Share) >= needs {
+		p.target = max(p.target, min(needs, p.rate.ceiling.Times(selector.Share)))
+	}
 	in := selector.Input{
 		Target: p.target, Needs: &p.needs, Cap: v.Cap, Spare: v.Spare + v.Backlog, Broken: v.Broken,
 		Sending: v.Sending, Missed: v.Missed, Rising: p.Searching(),
 	}
 	if p.Congested() && p.rate.loss > 0 && v.Gauge.Queue < v.Gauge.Margin() {
 		in.Spare = 0 // a link with no queue cannot hold what it is short of
+	}
+	if v.Late != 0 {
+		in.Cap = min(in.Cap, v.Late-1)
 	}
 	p.takeShare(now, v, &in)
 	d.Next = min(d.Next, p.share.Next)
@@ -100,7 +114,18 @@ func (p *Policy) choose(now units.Instant, v *old.View, d *old.Decision) {
 	if now >= p.lag.deafUntil {
 		d.Train = p.probe(now, v, &in)
 	}
+	if d.Train.ID > probe.LastID && (!p.share.Crowded || v.Reserved != 0) { // a ramp is planned for a crowd, and not by what this link has borne
+		d.Bearable = max(v.Room-v.Reserved, time.Millisecond) / 2
+	}
 	d.Why = p.why(now, v, &in)
+}
+
+// burstRate returns the rate at which the link serves a keyframe, or zero if that is not known.
+func (p *Policy) burstRate() units.Bitrate {
+	if e := &p.estimate; e.Limited {
+		return max(e.Likely, p.share.Whole/2)
+	}
+	return p.share.Whole / 2 // the neighbours go on sending
 }
 
 // roughness returns how much room to leave beside a layer, for repairs and for catching up.
@@ -180,7 +205,7 @@ func (p *Policy) pace(now units.Instant, v *old.View, d *old.Decision) {
 	// A capacity that was read low must not make keyframes late.
 	room := max(v.Room*3/4, longKeyframe)
 	if sure := v.KeyframeRoom[p.selector.Layer()]; sure > 0 && e.Limiter != capacity.Policer {
-		room = min(room, max(sure, longKeyframe/2))
+		room = min(room, sure)
 	}
 	d.Pace = max(d.Pace, rung.Keyframe.Over(room))
 }

@@ -34,6 +34,8 @@ type rig struct {
 	view     old.View
 	decision old.Decision
 
+	parity units.Bitrate // beside the video
+
 	packetAt  units.Instant
 	cluster   path.TrainID
 	clustered units.Bytes
@@ -80,7 +82,7 @@ func (r *rig) send() {
 	r.packetAt, r.now = max(r.packetAt, r.now), r.now.Add(ms)
 	var video units.Bitrate
 	if l := r.decision.Layer; l != media.NoLayer {
-		video = selector.Wire(r.view.Ladder[l])
+		video = selector.Wire(r.view.Ladder[l]) + r.parity
 	}
 	r.video += video.In(ms)
 	for r.packetAt < r.now {

@@ -87,8 +87,10 @@ type Feed struct {
 	asks       asks
 	outlook    outlook
 	shortage   shortage
+	lateLayer  lateLayer
 	deafness   deafness
 	silence    silence
+	bottleneck bottleneck
 	ledger     path.Ledger
 	gauge      path.Gauge
 	wayBack    *wayback.Bound     // nil unless the operator has stated an Asymmetry
@@ -242,6 +244,7 @@ func (f *Feed) decide(now units.Instant) {
 	v.Ladder, v.Sending = f.Camera.Ladder(now), f.stream.layer
 	v.Backlog, v.Missed, v.Deaf = f.stream.backlog(now), f.stream.missed, f.deafness.habitual()
 	v.Room = media.Deadline - f.stream.age - f.transit()
+	v.Reserved = f.guard.reserves(v.Room)
 	v.Measuring = f.mayCredit() && f.wayBack.Testing()
 	v.Spare = v.Room - v.Backlog - f.gauge.Queue
 	f.budgetTime(now)
@@ -249,6 +252,7 @@ func (f *Feed) decide(now units.Instant) {
 	f.checkTime(now)
 	f.pacer.Even = f.decision.Even
 	f.planParity(now)
+	f.modelBottleneck()
 	if f.Steered && (!f.lease.lapsed || f.Member() == nil) { // silence says nothing of the link, though it changes what package bwe would save
 		f.sendProof(now)
 	}
@@ -259,6 +263,7 @@ func (f *Feed) giveUp(now units.Instant) {
 	if f.stream.layer == media.NoLayer {
 		return
 	}
+	f.noteLate(now)
 	f.stream.stop()
 	f.decision.Next, f.restart.since = now, 0
 	f.Counts.LateFrames++

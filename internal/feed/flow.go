@@ -5,6 +5,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/wire"
 )
 
 const (
@@ -19,6 +20,8 @@ const (
 	stallMemory = time.Second
 	// keepUp is a layer's rate with its headers, and enough over to clear a backlog.
 	keepUp = 1.15
+	// slowed is the share of a layer's rate that is sent while the link may have collapsed.
+	slowed = 0.7
 	// mostHurry is how many times the pace a frame may go at, to be on time.
 	mostHurry = 4
 	// leastPace serves a layer whose rate is not yet known.
@@ -58,7 +61,7 @@ func (f *Feed) pace(now units.Instant, rate units.Bitrate) units.Bitrate {
 	stalling := now.Sub(f.delayed) < stallMemory
 	switch l := f.stream.layer; {
 	case !stalling && f.overdrawn(now, rate):
-		return f.view.Ladder[l].Rate.Times(0.7)
+		return f.view.Ladder[l].Rate.Times(slowed)
 	case l == media.NoLayer || f.pacer.Train().ID != 0: // a train would take our queue for the link's limit
 		return rate
 	case stalling && f.guard.waited > 0 && f.linkIsLimit() && f.duty.awake == 1:
@@ -81,7 +84,8 @@ func (f *Feed) hurried(now units.Instant, rate units.Bitrate) units.Bitrate {
 	}
 	left := f.spare(p.Captured, now.Add(f.gauge.Queue)) - 2*f.gauge.Margin()
 	needed := onWire(f.stream.restOfFrame(&f.view.Ladder[f.stream.layer])).Over(max(left, time.Millisecond))
-	if f.linkIsLimit() { // which may have been read low
+	// A limit may have been read low. But what a keyframe may have to pass had better wait here.
+	if passable := !p.Keyframe || f.outlook.inDoubt(now); f.linkIsLimit() && (passable || f.decision.Even) {
 		return min(max(rate, needed), rate.Times(1.2))
 	}
 	return min(max(rate, needed), mostHurry*rate)
@@ -134,12 +138,17 @@ func (f *Feed) overdrawn(now units.Instant, rate units.Bitrate) bool {
 	sending := rung.Rate + f.guard.rate
 	usual := sending.In(g.Lag + g.Usual() + g.Margin())
 	if s.keyframeSent > f.ledger.Acked() {
-		usual = max(usual, rung.Keyframe)
+		usual += rung.Keyframe
 	}
 	usual = max(usual, s.sizeOfFrame(rung))
 	if inFlight, _ := f.ledger.InFlight(); rung.Rate == 0 || inFlight <= usual+sending.In(rung.Interval) {
 		return false
 	}
-	p := s.pending()
-	return p == nil || f.spare(p.Captured, now.Add(g.Usual()+rate.TimeFor(rung.Keyframe))) > 2*g.Margin()
+	captured := now.Add(-s.age)
+	if p := s.pending(); p != nil {
+		captured = p.Captured
+	}
+	// A clump leaves at once and is waited for afterwards, so the wait is for all of it.
+	resumes := max(now, f.pacer.Free()).Add(rung.Rate.Times(slowed).TimeFor(wire.MaxPayload))
+	return f.spare(captured, resumes.Add(g.Usual()+rate.TimeFor(onWire(rung.Keyframe)))) > 2*g.Margin()
 }

@@ -27,10 +27,11 @@ const (
 // guard decides how much parity to send, on a path that loses packets and is too
 // long, or too deeply queued, for a repair to be counted on.
 type guard struct {
-	share float64       // of parity packets to video packets; zero on most paths
-	rate  units.Bitrate // that they take
-	spare time.Duration // by which a frame may be later than usual
-	room  room
+	share  float64       // of parity packets to video packets; zero on most paths
+	wanted float64       // if there were room
+	rate   units.Bitrate // that they take
+	spare  time.Duration // by which a frame may be later than usual
+	room   room
 	// belated is the share for a packet that leaves too late for a repair, where most do not.
 	belated float64
 
@@ -43,6 +44,14 @@ type guard struct {
 // byChance reports whether parity is being sent for chance losses, and not for TCP's.
 // The queue is then our own, and so can be reckoned with.
 func (g *guard) byChance() bool { return g.share > 0 && !g.room.besideTCP }
+
+// reserves returns how much of a frame's spare time is for the parity that follows it, and so not for a probe's queue.
+func (g *guard) reserves(room time.Duration) time.Duration {
+	if g.byChance() && g.known() {
+		return room / 2
+	}
+	return 0
+}
 
 // waits notes how long reports wait to be read. The plan cannot wait for its turn.
 func (g *guard) waits(d time.Duration) {
@@ -63,7 +72,7 @@ func (f *Feed) planParity(now units.Instant) {
 		return
 	}
 	g.fade(min(now.Sub(g.planned), planEvery))
-	g.share, g.belated, g.rate, g.planned, g.plannedAt = 0, 0, 0, now, layer
+	g.share, g.wanted, g.belated, g.rate, g.planned, g.plannedAt = 0, 0, 0, 0, now, layer
 
 	rung, presumed := f.view.Ladder[layer], f.presumesLoss()
 	if !g.known() && !presumed && !gauge.Tide.Running || rung.Rate == 0 || rung.Interval == 0 || f.Terms.Formats[f.Camera.Codec].Parity == 0 || !f.hasRTX() {
@@ -95,11 +104,15 @@ func (f *Feed) planParity(now units.Instant) {
 	}
 	if f.measureRoom(now, selector.Wire(rung), tcp); presumed {
 		g.room.rate = min(g.room.rate, max(0, f.capacity().Times(presumedFill)-g.room.video))
+		g.room.link = min(g.room.link, max(f.capacity()-misread, g.room.video))
 	}
 	// A parity packet is as large as the largest that it covers.
 	oneForOne := (wire.MaxPayload + header).Over(rung.Interval).Times(perFrame)
 	g.rate = min(oneForOne.Times(wanted), g.room.rate)
 	g.share, g.room.short = float64(g.rate)/float64(oneForOne), g.rate == g.room.rate && !presumed
+	if g.byChance() {
+		g.wanted = wanted
+	}
 	if usuallyRepaired {
 		g.belated = min(belatedShare, float64(g.room.rate)/float64(oneForOne))
 	}

@@ -55,8 +55,8 @@ func (c *calm) before(s *path.Sample) bool {
 
 func (l *losses) known() bool { return l.runs >= forgotten }
 
-// untried reports whether the path has lost nothing, but has not had long to.
-func (l *losses) untried() bool { return !l.known() && l.seen < trialPackets }
+// untried reports whether the path has lost nothing, by chance or to a queue, but has not had long to.
+func (l *losses) untried() bool { return !l.known() && l.overflowed == 0 && l.seen < trialPackets }
 
 func (l *losses) fade(elapsed time.Duration) {
 	kept := float64(lossMemory) / float64(lossMemory+elapsed)

@@ -26,7 +26,7 @@ func (f *Feed) sendVideo(now units.Instant, p *media.Packet) {
 	if p.First && p.Keyframe {
 		f.repairs.keyframe = f.repairs.log.Head()
 	}
-	f.cover.sent(f.repairs.log.Head(), f.repairs.keyframe, p, max(f.parityEarned(now), f.parityIfBelated(now, p)))
+	f.cover.sent(f.repairs.log.Head(), f.repairs.keyframe, p, max(f.parityEarned(now), f.parityIfBelated(now, p)), f.guard.wanted)
 	sent := sentPacket{
 		index: f.stream.next, sent: now, transportSeq: h.TransportSeq,
 		layer: f.stream.layer, age: uint16(now.Sub(p.Captured).Milliseconds()),
@@ -106,6 +106,7 @@ func (f *Feed) write(now units.Instant, body []byte, sent path.Sent) units.Bytes
 	if sent.At, sent.Size = now, uint16(size); f.Terms.Extensions.TransportSeq != 0 {
 		f.ledger.Add(sent)
 	}
+	f.bottleneck.sent(now, size)
 	f.lastSent = now
 	f.Counts.Packets++
 	return size

@@ -12,16 +12,18 @@ import (
 type cover struct {
 	encoder parity.Encoder
 	owed    float64 // in packets
+	wanted  float64 // in all, if the link has the time
 	paidTo  int64   // the sequence number at which none was last owed
 }
 
 // sent notes the video packet numbered n, when the last keyframe began at keyframe.
 // One wipes out what was owed, since it mends the picture sooner than parity for the frames before it could.
-func (c *cover) sent(n, keyframe int64, p *media.Packet, share float64) {
+func (c *cover) sent(n, keyframe int64, p *media.Packet, share, wanted float64) {
 	if p.First && p.Keyframe {
 		c.owed, c.paidTo = 0, n
 	}
 	c.owed = min(c.owed+share, max(share*parity.Window, min(c.owed, 1)))
+	c.wanted = min(c.wanted+wanted, max(wanted*parity.Window, min(c.wanted, 1)))
 	// Where there is room for little, a keyframe still gets one. It is the slowest
 	// frame to cross the link, so it has the least time left for a repair.
 	if p.Last && p.Keyframe && share > 0 && c.paidTo <= keyframe {
@@ -34,7 +36,7 @@ func (c *cover) sent(n, keyframe int64, p *media.Packet, share float64) {
 // that the video can do without.
 func (f *Feed) owesParity(now units.Instant) bool {
 	c, s := &f.cover, &f.stream
-	if c.owed < 1 || s.midFrame && f.repairs.log.Head()-c.paidTo < parity.Window*3/4 {
+	if c.owed < 1 || s.midFrame && f.repairs.log.Head()-c.paidTo < parity.MaxWindow*3/4 {
 		return false
 	}
 	p := s.pending()
@@ -49,11 +51,21 @@ func (f *Feed) owesParity(now units.Instant) bool {
 	return f.spare(p.Captured, now.Add(f.queued(now)+f.linkRate().TimeFor(rest))) > f.gauge.Margin()
 }
 
+// hasIdleTimeForParity reports whether more is wanted, and the link would otherwise stand idle until the next frame.
+func (f *Feed) hasIdleTimeForParity(now units.Instant) bool {
+	s, b := &f.stream, &f.bottleneck
+	if f.cover.wanted < 1 || b.rate == 0 || s.layer == media.NoLayer || s.midFrame || s.pending() != nil {
+		return false
+	}
+	nextFrame := s.captured.Add(s.age + f.view.Ladder[s.layer].Interval)
+	return max(b.free, now).Add(b.rate.TimeFor(wire.MaxPayload/2)) < nextFrame
+}
+
 // sendParity covers the packets since the last keyframe that could still be on
 // time, and reports whether there were any.
 func (f *Feed) sendParity(now units.Instant) bool {
 	c, log := &f.cover, &f.repairs.log
-	if c.owed = max(c.owed-1, 0); c.owed < 1 {
+	if c.owed, c.wanted = max(c.owed-1, 0), max(c.wanted-1, 0); c.owed < 1 {
 		c.paidTo = log.Head()
 	}
 	first, oldest := log.Head(), f.oldestOnTime(now)

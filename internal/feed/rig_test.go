@@ -31,6 +31,7 @@ const (
 	middle, top = media.Layer(1), media.Layer(2)
 
 	videoSSRC, repairSSRC = 1, 2
+	parityType            = 98 // which the viewer ignores
 )
 
 var rates = [media.MaxLayers]units.Bitrate{300 * kbps, 1200 * kbps, 3500 * kbps}
@@ -235,10 +236,11 @@ type viewer struct {
 	begun    frame
 	frames   []frame
 
-	mute  bool                  // it sends nothing of its own accord
-	forge func([]byte) [][]byte // if set, replaces each report
-	pongs []control.Pong
-	proof control.Proof
+	mute    bool                  // it sends nothing of its own accord
+	content bool                  // it asks for nothing, as if parity had mended every loss
+	forge   func([]byte) [][]byte // if set, replaces each report
+	pongs   []control.Pong
+	proof   control.Proof
 }
 
 type frame struct {
@@ -264,7 +266,7 @@ func (r *rig) receive(datagram []byte) {
 	if p.HasTransportSeq {
 		r.arrivals.Record(p.TransportSeq, r.now)
 	}
-	if p.SSRC == repairSSRC && !p.Unrepair() {
+	if p.PayloadType == parityType || p.SSRC == repairSSRC && !p.Unrepair() {
 		return
 	}
 	if n := wire.Unwrap(r.end, p.Seq); n >= r.seq {
@@ -299,6 +301,9 @@ func (r *rig) respond() {
 		for _, report := range reports {
 			r.back.send(r.now, report)
 		}
+	}
+	if r.content {
+		return
 	}
 	var holes []uint16
 	for n := r.seq; n < r.end; n++ {

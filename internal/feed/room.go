@@ -7,8 +7,8 @@ import (
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/parity"
-	"github.com/steadycast/steadycast/internal/selector"
 	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/wire"
 )
 
 const (
@@ -18,94 +18,99 @@ const (
 	misread      = 70 * units.Kbps
 	mostUnproved = 600 * units.Kbps
 	limitMemory  = 10 * time.Second
-	// readings is how many plans a capacity is averaged over, which spans several trials.
-	readings = 100
+	// The link's rate is felt for within these shares of the policy's capacity.
+	leastFelt, mostFelt = 0.97, 1.15
+	// Parity takes firm of its room even from video that is waiting, and the rest when the link is idle.
+	// Video that has no time left takes back yielded of that. Too much leaves the frames after a keyframe bare,
+	// and too little keeps them late for longer.
+	firm, yielded = 0.8, 0.7
 	// mostChance is the most loss that is put down to chance while a queue stands.
 	mostChance = 0.1
 )
 
 // room is what the link has left for parity.
 type room struct {
-	rate      units.Bitrate
-	video     units.Bitrate // that it is left beside
+	link      units.Bitrate // that it is taken to carry
+	rate      units.Bitrate // what that leaves
+	video     units.Bitrate // beside this
 	besideTCP bool
 	short     bool // of what parity wants
 
-	capacity units.Bitrate // the mean of recent measures
-	stretch  float64       // the share by which the link has been seen to carry more
-	limit    units.Bitrate // that a queue last showed
-	limited  units.Instant
+	limited    units.Instant // when the link was last known to end near that rate
+	passed     units.Bitrate // what got through when it last overflowed
+	overflowed units.Instant
 }
 
-// measureRoom works out how much parity the link will take beside the video. Probes stop
-// once they have proved a layer, so where none has met a limit, it is the queue that shows one.
+// measureRoom works out how much parity the link will take beside the video.
 func (f *Feed) measureRoom(now units.Instant, video units.Bitrate, besideTCP bool) {
-	r, gauge, capacity := &f.guard.room, &f.gauge, f.capacity()
+	r := &f.guard.room
 	if r.video, r.besideTCP = video, besideTCP; besideTCP {
 		// Its queue shows nothing. An eighth fits wherever a layer above the base is allowed.
-		if r.rate = max(0, min(capacity.Times(parityFillBesideTCP)-video-misread, video/2)); f.stream.layer > media.Base {
+		if r.rate = max(0, min(f.capacity().Times(parityFillBesideTCP)-video-misread, video/2)); f.stream.layer > media.Base {
 			r.rate = max(r.rate, video/8)
 		}
 		return
 	}
-	limit := max(video+max(video/2, mostUnproved), capacity)
-	if capacity > 0 && f.decision.Tight {
-		if limit = r.average(capacity); f.stream.layer > media.Base && selector.Above(&f.view.Ladder, f.stream.layer) == media.NoLayer {
-			limit = limit.Times(1 + r.feel(gauge))
-		}
-	}
-	if served := gauge.Busy.Rate(); served != 0 && gauge.Busy.For >= planEvery {
-		// What chance lost had its turn on the link too.
-		r.limit, r.limited = served.Times(1/(1-min(gauge.Loss.Recent(), mostChance))), now
-	} else if gauge.Loss.Overflowing() && gauge.Loss.Recent() > 0.1 || gauge.Standing > gauge.Empty(video)+gauge.Margin() {
-		r.limit, r.limited = gauge.Received(), now
-	}
-	if now.Sub(r.limited) < limitMemory {
-		limit = min(limit, r.limit)
-	}
-	if r.rate = limit.Times(parityFill) - video; r.rate < misread {
+	r.measureLink(now, f.capacity(), f.decision.Tight, &f.gauge)
+	if r.rate = r.link.Times(parityFill) - video; r.rate < misread {
 		r.rate = 0 // it may be no room at all
 	}
 }
 
-// average steadies the capacity. On a lossy link each trial reads it up to a tenth out,
-// and that is half the room. A larger change is the link's own.
-func (r *room) average(capacity units.Bitrate) units.Bitrate {
-	if capacity > r.capacity.Times(1.25) || r.capacity > capacity.Times(1.25) {
-		r.capacity, r.stretch = capacity, 0
+// measureLink takes the policy's capacity, which is the link's limit if tight. Probes
+// stop once they have proved a layer, so where none has met a limit, it is the queue that shows one.
+func (r *room) measureLink(now units.Instant, capacity units.Bitrate, tight bool, g *path.Gauge) {
+	known := now.Sub(r.limited) < limitMemory
+	switch served := g.Busy.Rate(); {
+	case served != 0 && g.Busy.For >= planEvery:
+		r.link, r.limited = served.Times(1/(1-min(g.Loss.Recent(), mostChance))), now // what chance lost had its turn on the link too
+	case !known && tight && capacity > 0:
+		r.link, r.limited = capacity, now
+	case !known && g.Standing > g.Empty(r.video)+g.Margin():
+		r.link, r.limited = g.Received(), now
+	case !known:
+		r.link = max(r.video+max(r.video/2, mostUnproved), capacity)
+	default:
+		r.feel(g, capacity)
+		if tight && capacity > 0 {
+			r.link, r.limited = min(max(r.link, capacity.Times(leastFelt)), capacity.Times(mostFelt)), now
+		}
 	}
-	r.capacity += (capacity - r.capacity) / readings
-	return r.capacity
+	if g.Loss.Overflowing() && g.Loss.Recent() > mostChance {
+		r.passed, r.overflowed = g.Received(), now
+	}
+	if now.Sub(r.overflowed) < limitMemory {
+		r.link = min(r.link, r.passed)
+	}
 }
 
-// feel returns how far to go beyond the capacity, on the top layer. No climb measures
-// the link again there, so a low reading would stand for good. While parity is short and
-// raises no queue it takes a little more, and it gives that back faster when one stands.
-func (r *room) feel(gauge *path.Gauge) float64 {
-	const step, most = 0.004, 0.3
-	calm := 0.7 * float64(gauge.Empty(r.video))
-	if headroom := max(1-float64(gauge.Standing)/calm, -3); headroom < 0 || r.short {
-		r.stretch = min(max(r.stretch+step*headroom, 0), most)
+// feel moves toward the link's true rate. On a lossy link a probe reads that up to a tenth out,
+// which is half the room. While parity is short and raises no queue it takes a little more,
+// and it gives that back faster when one stands.
+func (r *room) feel(g *path.Gauge, capacity units.Bitrate) {
+	const step, jitter = 0.004, 10 * time.Millisecond
+	calm := jitter + r.link.TimeFor(wire.MaxPayload/2)
+	if headroom := max(1-float64(g.Standing)/float64(calm), -3); headroom < 0 || r.short || r.link < capacity {
+		r.link = r.link.Times(1 + step*headroom)
 	}
-	return r.stretch
 }
 
 // parityEarned returns the parity that a packet of video earns, if it is sent now.
 //
-// Time that a packet spends waiting is time in which no parity can save it. So parity has
-// all the room only while video is on time, and leaves ever more of it for catching up.
+// Time that a packet spends waiting is time in which no parity can save it. So the
+// later the video is, the more of the room is left for catching up.
 func (f *Feed) parityEarned(now units.Instant) float64 {
 	const leastSpare, token = 50 * time.Millisecond, 0.001 // a token share still earns a keyframe its one packet
 	g := &f.guard
 	if !g.byChance() {
 		return g.share
 	}
-	room := g.room.rate
+	room := g.room.rate.Times(firm)
 	if train := f.pacer.Train(); train.ID != 0 && !f.pacer.Loose() {
 		room = min(room, train.Rate-g.room.video)
 	}
-	waiting := f.stream.backlog(now) + max(0, f.queued(now)-2*f.gauge.Held())
-	room = room.Times(max(0, 1-float64(waiting)/float64(max(g.spare, leastSpare))))
+	waiting := f.stream.backlog(now) + f.bottleneck.wait(now)
+	room = room.Times(max(0, 1-yielded*float64(waiting)/float64(max(g.spare, leastSpare))))
 	return max(token, g.share*min(1, float64(room)/float64(g.rate)))
 }
 

@@ -69,7 +69,7 @@ func (f *Feed) knock(now units.Instant) units.Instant {
 // there may be one.
 func (f *Feed) sendOne(now units.Instant) units.Instant {
 	inTrain := f.pacer.Follow(now, f.decision.Train, f.Trains.Pressed())
-	if inTrain && f.troubled(now) {
+	if inTrain && (f.troubled(now) || f.overfilled(now)) {
 		f.pacer.Cut()
 		inTrain = false
 	}
@@ -101,6 +101,12 @@ func (f *Feed) sendOne(now units.Instant) units.Instant {
 			}
 		}
 	}
+	if !inTrain && f.hasIdleTimeForParity(now) {
+		if due = f.pacer.Due(now, header+wire.MaxPayload, true); due <= now {
+			f.sendParity(now)
+			return now
+		}
+	}
 	if !inTrain || !f.canPad() {
 		return due
 	}
@@ -122,6 +128,12 @@ func (f *Feed) troubled(now units.Instant) bool {
 	return f.stream.broken() && f.stream.switching() || f.outlook.inDoubt(now)
 }
 
+// overfilled reports whether a train has built all the queue that the picture can bear.
+// The reports would say so only a round trip later.
+func (f *Feed) overfilled(now units.Instant) bool {
+	return f.decision.Bearable != 0 && f.decision.Tight && f.bottleneck.wait(now) > f.decision.Bearable
+}
+
 // spareFrame ends a train that would make a frame late, that would hold a
 // keyframe back for too long, or that matters too little to hold one back at all.
 //
@@ -136,7 +148,8 @@ func (f *Feed) spareFrame(now units.Instant, p *media.Packet) (hurry bool) {
 		return false
 	}
 	rung := &f.view.Ladder[f.stream.layer]
-	late := f.spare(p.Captured, now.Add(f.queued(now)+rate.TimeFor(f.stream.restOfFrame(rung)))) < f.gauge.Margin()
+	turn := max(now, f.pacer.Due(now, 0, true)) // after what has gone ahead of its own
+	late := f.spare(p.Captured, turn.Add(f.queued(now)+rate.TimeFor(f.stream.restOfFrame(rung)))) < f.gauge.Margin()
 	// On a shared link neighbours' trains run at the same time, and their queue is yet to be reported.
 	habitual := f.view.Room < ampleRoom/2 && !f.decision.Shared
 	if late && habitual && !p.Keyframe && f.spare(p.Captured, now.Add(f.queued(now))) > f.gauge.Margin() {

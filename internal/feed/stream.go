@@ -21,6 +21,7 @@ type stream struct {
 	next   media.Index
 	// last is the newest frame begun, if any has been.
 	last            media.Timestamp
+	captured        units.Instant // and when it was
 	begun, midFrame bool
 	ofFrame         units.Bytes // how much of it has been read
 	keyframeSent    units.Instant
@@ -196,7 +197,7 @@ func (s *stream) advance(now units.Instant, p *media.Packet) {
 		} else if !s.switching() {
 			s.age += (age - s.age) / 32
 		}
-		s.last, s.begun, s.ofFrame = p.Timestamp, true, 0
+		s.last, s.captured, s.begun, s.ofFrame = p.Timestamp, p.Captured, true, 0
 	}
 	s.ofFrame += units.Bytes(len(p.Payload))
 	if p.Keyframe {

@@ -55,13 +55,19 @@ func (f *Feed) budgetTime(now units.Instant) {
 	}
 	// A late keyframe is a freeze, so both links' jitter is allowed for. The round trip is its least, three deviations under its mean.
 	usable := media.Deadline - gateSlack - f.transit() - 3*f.jitter()
+	var slack [media.MaxLayers]time.Duration
 	for l := range f.view.KeyframeRoom {
 		arrival := f.Camera.Tracks[l].Arrival(now)
 		left := usable - arrival.Jitter
 		if f.view.KeyframeRoom[l] = left - arrival.First; arrival.Whole > left || left-arrival.First < thinSlack {
 			f.view.KeyframeRoom[l] = 0 // the camera's own link takes too long over it, or even a probe's queue would
 		}
+		slack[l] = left - arrival.Whole
+		if f.decision.Tight && f.decision.Pace > 0 {
+			slack[l] = min(slack[l], left-arrival.First-f.served(f.decision.Pace).TimeFor(onWire(f.view.Ladder[l].Keyframe)))
+		}
 	}
+	f.view.Late = f.lateLayer.update(now, &slack)
 }
 
 // jitter returns the link's own share of the gauge's noise. On a thin link the rest is our
@@ -96,10 +102,10 @@ func (f *Feed) lacksOnlyTime(l media.Layer) bool {
 	rung, room := f.view.Ladder[l], f.view.KeyframeRoom[l]
 	switch f.decision.Why {
 	case control.Starting:
-		return room <= 0
+		return room <= 0 || l == f.view.Late
 	case control.Link:
 		capacity := f.capacity()
-		return capacity >= selector.Needs(rung) && capacity.TimeFor(onWire(rung.Keyframe)) > room
+		return capacity >= selector.Needs(rung) && (capacity.TimeFor(onWire(rung.Keyframe)) > room || l == f.view.Late)
 	}
 	return false
 }

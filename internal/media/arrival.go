@@ -46,7 +46,8 @@ func (a *arrivals) add(now units.Instant, p *Packet) {
 		}
 	}
 	if p.Last && p.Keyframe {
-		a.spread.Add(now, now.Sub(p.Captured)-a.first.Value(), keyframeMemory)
+		// A session's first keyframe comes before the camera's clock is known, and all of it then seems new.
+		a.spread.Add(now, max(now.Sub(p.Captured)-a.first.Value(), now.Sub(a.firstAt)), keyframeMemory)
 		if a.keyframeAt != 0 {
 			a.period = max(a.period, now.Sub(a.keyframeAt))
 		}

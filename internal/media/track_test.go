@@ -164,3 +164,14 @@ func TestARungFromNearerTheCameraStandsOnlyWhileItIsRepeated(t *testing.T) {
 		t.Errorf("after 1 s: %+v; after 10 s: %+v", soon, later)
 	}
 }
+
+func TestAKeyframeThatCameBeforeTheClockWasKnownStillShowsHowLongItTook(t *testing.T) {
+	var track media.Track
+	for _, after := range []time.Duration{0, 50 * ms} {
+		now := start.Add(after)
+		track.Append(now, media.Packet{Captured: now, First: after == 0, Last: after != 0, Keyframe: true, Payload: make([]byte, 1000)})
+	}
+	if got := track.Arrival(start.Add(time.Second)); got.Whole-got.First != 50*ms {
+		t.Errorf("got %+v, want it whole 50ms after its first packet", got)
+	}
+}

@@ -44,8 +44,12 @@ type View struct {
 	Spare time.Duration
 	// Room is how long a frame may take to cross the link when no queue is ahead of it.
 	Room time.Duration
+	// Reserved is how much of that is for the parity that follows a frame.
+	Reserved time.Duration
 	// KeyframeRoom is how long each layer's keyframes may take, and yet surely be on time.
 	KeyframeRoom [media.MaxLayers]time.Duration
+	// Late is a layer above the base whose keyframes have proved to be late, or zero.
+	Late media.Layer
 	// KeyframeDue is when the layer being sent will next have one, if it has kept a period so far.
 	KeyframeDue units.Instant
 	// Backlog is how much longer than usual it has waited at the relay.
@@ -87,7 +91,9 @@ type Decision struct {
 	// Even says that the link drops bursts of any size.
 	Even  bool
 	Train probe.Order
-	Why   control.Why
+	// Bearable, if set, ends the train once it would have built so much queue on a link that is Tight.
+	Bearable time.Duration
+	Why      control.Why
 	// Scarce says that the link's losses are of our own making, so parity would only add to them.
 	Scarce bool
 	// Witness says that the viewer has itself seen signs of others on its link.

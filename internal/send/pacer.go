@@ -76,6 +76,9 @@ func (p *Pacer) Train() *probe.Order { return &p.train }
 // Loose reports whether the train's padding goes in clumps, and leaves the video its own pace.
 func (p *Pacer) Loose() bool { return p.loose }
 
+// Free returns when the link will have served what was sent, at the pace.
+func (p *Pacer) Free() units.Instant { return p.free }
+
 // Cut ends the train.
 func (p *Pacer) Cut() {
 	if p.train.ID != 0 {

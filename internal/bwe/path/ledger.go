@@ -7,6 +7,7 @@
 package path
 
 import (
+	"iter"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/ring"
@@ -83,6 +84,14 @@ func (l *Ledger) Add(s Sent) {
 	}
 	l.sent.Push(s)
 	l.inFlight += units.Bytes(s.Size)
+}
+
+// Pending yields the packets after the newest that was reported, in order.
+func (l *Ledger) Pending() iter.Seq[*Sent] {
+	return func(yield func(*Sent) bool) {
+		for n := l.next; n < l.sent.Head() && yield(l.sent.At(n)); n++ {
+		}
+	}
 }
 
 // Settle appends to samples what is news in a report. It returns false for a

@@ -47,6 +47,8 @@ type Share struct {
 	Excused bool
 	// Rate is its share then, if the link has been found to end.
 	Rate units.Bitrate
+	// Whole is the rate of the whole link, if its group has measured that. A burst is served at it.
+	Whole units.Bitrate
 	// Vouched says that the layer has lately fitted while everybody padded.
 	Vouched bool
 	// Listening says that the viewer must send no probe of its own, and Pad what it sends instead.
@@ -162,7 +164,7 @@ func (m *Member) Advance(now units.Instant, in *Input, random *rand.Rand) Share 
 		share.Rate = max(m.policer.bounds(m.level.Rate).least, m.needs[m.layer].Wire)
 	}
 	if m.governed() && m.seat.group.link.Capacity.Full && m.seat.group.share.least != 0 {
-		share.Rate = max(m.seat.group.share.least, m.needs[m.layer].Wire)
+		share.Rate, share.Whole = max(m.seat.group.share.least, m.needs[m.layer].Wire), m.seat.group.link.Capacity.Rate
 	}
 	if s.open {
 		share.Listening = m.company.suspected() && now >= s.from || now >= s.pads.Add(-lead)

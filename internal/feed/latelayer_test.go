@@ -1,0 +1,53 @@
+package feed
+
+import (
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+func TestWhenALayerWithLateKeyframesIsWithheld(t *testing.T) {
+	const start, ms, top = units.Instant(time.Hour), time.Millisecond, media.Layer(2)
+	for _, tc := range []struct {
+		rule         string
+		layer        media.Layer
+		every, after time.Duration // its keyframes are sent, and a frame is late after each
+		slack        time.Duration
+		want         media.Layer
+	}{
+		{"most of its keyframes are late", top, 5 * time.Second, 300 * ms, 0, top},
+		{"not if few are", top, 30 * time.Second, 300 * ms, 0, 0},
+		{"nor if they have time, so that the cause is another", top, 5 * time.Second, 300 * ms, 40 * ms, 0},
+		{"nor for other frames", top, 5 * time.Second, time.Second, 0, 0},
+		{"and never the base layer", media.Base, 5 * time.Second, 300 * ms, 0, 0},
+	} {
+		var l lateLayer
+		var got media.Layer
+		for i := range time.Duration(8) {
+			sent := start.Add(i * tc.every)
+			for range 3 { // the reports and the viewer all tell of it
+				l.late(sent.Add(tc.after), tc.layer, sent)
+			}
+			got = l.update(sent.Add(tc.after), &[media.MaxLayers]time.Duration{tc.slack, tc.slack, tc.slack})
+		}
+		if got != tc.want {
+			t.Errorf("%s: layer %d is withheld, want %d", tc.rule, got, tc.want)
+		}
+	}
+}
+
+func TestAWithheldLayerComesBackWithMoreTimeOrAfterLong(t *testing.T) {
+	const now, ms, top = units.Instant(time.Hour), time.Millisecond, media.Layer(2)
+	for _, tc := range []struct {
+		later, slack time.Duration
+		want         media.Layer
+	}{{time.Minute, 8 * ms, top}, {time.Minute, 15 * ms, 0}, {lateFor, 3 * ms, 0}} {
+		l := lateLayer{layer: top, forgiven: now.Add(mostLate * lateEvery)}
+		l.update(now, &[media.MaxLayers]time.Duration{top: 3 * ms})
+		if got := l.update(now.Add(tc.later), &[media.MaxLayers]time.Duration{top: tc.slack}); got != tc.want {
+			t.Errorf("after %v, with a slack of %v for 3ms: layer %d is withheld, want %d", tc.later, tc.slack, got, tc.want)
+		}
+	}
+}
