@@ -85,7 +85,7 @@ func (f *Feed) hurried(now units.Instant, rate units.Bitrate) units.Bitrate {
 	left := f.spare(p.Captured, now.Add(f.gauge.Queue)) - 2*f.gauge.Margin()
 	needed := onWire(f.stream.restOfFrame(&f.view.Ladder[f.stream.layer])).Over(max(left, time.Millisecond))
 	// A limit may have been read low. But what a keyframe may have to pass had better wait here.
-	if passable := !p.Keyframe || f.outlook.inDoubt(now); f.linkIsLimit() && (passable || f.decision.Even) {
+	if passable := !p.Keyframe || f.outlook.inDoubt(now); f.linkIsLimit() && (passable || f.decision.Even || f.former()) {
 		return min(max(rate, needed), rate.Times(1.2))
 	}
 	return min(max(rate, needed), mostHurry*rate)
@@ -137,12 +137,17 @@ func (f *Feed) overdrawn(now units.Instant, rate units.Bitrate) bool {
 	}
 	sending := rung.Rate + f.guard.rate
 	usual := sending.In(g.Lag + g.Usual() + g.Margin())
-	if s.keyframeSent > f.ledger.Acked() {
+	if s.keyframeSent > f.ledger.Acked() && f.former() {
+		usual = max(usual, rung.Keyframe)
+	} else if s.keyframeSent > f.ledger.Acked() {
 		usual += rung.Keyframe
 	}
 	usual = max(usual, s.sizeOfFrame(rung))
 	if inFlight, _ := f.ledger.InFlight(); rung.Rate == 0 || inFlight <= usual+sending.In(rung.Interval) {
 		return false
+	}
+	if p := s.pending(); f.former() {
+		return p == nil || f.spare(p.Captured, now.Add(g.Usual()+rate.TimeFor(rung.Keyframe))) > 2*g.Margin()
 	}
 	captured := now.Add(-s.age)
 	if p := s.pending(); p != nil {
