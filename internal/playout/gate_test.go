@@ -45,6 +45,20 @@ func TestAnOldFrameIsNotHeldPastTheDeadline(t *testing.T) {
 	}
 }
 
+func TestAFrameIsHeldLongerWhenNothingDependsOnIt(t *testing.T) {
+	shownAt := func(keyframes ...int) time.Duration {
+		r := watching(keyframes...)
+		r.wait(250 * ms)
+		r.play(0, 1)
+		r.send(false, 6) // the start of the next frame
+		r.wait(time.Second)
+		return r.shownAt[1]
+	}
+	if longer := shownAt(0, 2) - shownAt(0); longer != oldestBeforeKeyframe-oldestHeld {
+		t.Errorf("before a keyframe it was held %v longer", longer)
+	}
+}
+
 func TestAFrameThatGoesStaleWhileHeldIsNotShown(t *testing.T) {
 	r := watching(0, 30)
 	r.play(0, 10)
