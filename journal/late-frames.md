@@ -80,3 +80,30 @@ What is left:
 - When 3.7 Mbps falls to about 450 kbps, what was sent before the news came must drain. From about 60 ms one way that often takes over 2 s, and
   it can from 35.
 - In §5.3 reports wait 750 ms, which is longer than the lease.
+
+## Far viewers, whose frames have 50 ms
+
+Under the policy of `internal/bwe`, `far-and-late.yaml` broke `base_flows` 42 times a seed, where twelve are for viewers who can have no picture. We logged the packets before each freeze, and found five causes.
+
+| What happened | Now |
+|---|---|
+| The feed slows to 70% when more is unreported than a healthy link leaves. It took the *larger* of a keyframe and a round trip's video for that, where a long path holds both. It then waited out a whole clump at the slow pace, on an empty link | It adds the two, and counts the wait |
+| In a probe, a frame's first packets went ahead of their turns, and its last waited 28 ms for their time as well as its own | A frame is judged by when its turn will come |
+| The estimator read that uneven cluster as a limit: 1.3 Mbps on a link of 16. Keyframes were then paced to it | A cluster was held back only if its packets gained delay. A keyframe that would be late goes faster than the limit |
+| A session's first keyframe comes before the camera's clock is known, and seemed to have taken no time. For 30 s viewers climbed to a layer that must fail | It is timed from its first packet as well |
+| The sum is good to a few milliseconds and is asked twenty times a second, so a layer that just misses is taken in the end. It then froze at most keyframes, for good | `feed/latelayer.go` withholds it after four such freezes, until it has 10 ms more |
+
+| `far-and-late.yaml`, mean of seeds 1-8 | `base_flows` | `right_layer` |
+|---|--:|--:|
+| the first policy | 30.5 | 17.8 |
+| the new one, before | 42.1 | 24.9 |
+| after, with [quicker joins](slow-joins.md) and a new estimator on cameras' uplinks | 17.6 | 18.5 |
+
+The last rule is a trade. On the groups `ocean` and `late-*`, seeds 1-6, a first form of it took `base_flows` from 10.5 to 3.3 and the time frozen from 0.18% to 0.04%, but good picture from 88.0% to 86.5%: a lower layer counts
+as bad all the time, and a freeze only while it lasts. So it now waits for four late keyframes beyond one in 15 s, which is about 3% frozen. A wider margin for every climb would have put more viewers low, and we did not build it.
+
+**A stall that catches a keyframe** is late whatever the relay does, on the longest links of `stalled-keyframe.yaml`. The gap until the next keyframe was 8 to 17 ms over the limit. The frame in hand was let go at 365 ms, to be safe from a late timer,
+but once a keyframe has begun to arrive nothing depends on that frame. It is then held to 390 ms. Pacing a stalling relay's frames as if the next stall had begun gained nothing (2 seeds of 24 broke, with and without).
+
+**A keyframe in a crowd** is served at the whole link's rate, and not at the viewer's share. In RFC 8867's case 5.5 the farthest viewer joined a known crowd, never probed alone, and stayed on the base layer on 4 seeds of 16.
+Half of the link that its group has measured now counts for its keyframes, and none of the 16 broke.

@@ -163,3 +163,44 @@ A report sent with each NACK gained nothing (1.04% against 1.02%), nor did letti
 
 **Lost reports.** A viewer who reports ten times a second, on a way back that loses 5%, froze on an empty link: after 280 ms of silence the feed took the link for stalled, and held its video.
 Where a report has lately been lost, it now waits longer by the gap that that one left (`feed/silence.go`).
+
+## Parity by a model of the link's queue
+
+**The problem.** Under the policy of `internal/bwe`, the link above (5 Mbps, 2% loss in threes, a round trip of 200 ms) was frozen 1.0% of the time, and `parity-in-little-room.yaml` froze with no packet lost.
+We logged every packet around each freeze. Parity was earned in proportion to the video, so a run of large frames earned more of it just when the link had less room. Reports told of the queue 250 ms later,
+by when it was 50 to 140 ms long, and that is time in which no parity can save a frame. At other times the link stood idle while parity was short.
+
+**What was built.** `feed/bottleneck.go` takes the queue that the newest report shows, and plays everything sent since through a queue at the link's rate. An error in that rate then costs only that share of a round trip.
+
+- Parity takes 80% of its room whatever the video does, less as the video falls behind. The rest of what the plan wants is sent when the model says that the link would be idle until the next frame.
+- The rate is felt for on every layer, between 97% and 115% of the policy's capacity. That built a queue at 450 kbps when we first tried it, without the model.
+- A keyframe is sent whole before its parity, since the window is 96 packets.
+- A viewer who depends on parity sits out the ramps that look for a crowd, and a ramp that it does take ends at a quarter of a frame's time.
+- A layer that depends on parity is taken only near the rate at which it is required. In the band where either layer will do, the lower one has room for parity.
+- Overuse takes no layer while the link serves enough for the layer alone.
+
+Each row adds to the one above. These are Go viewers in `sim`, on seeds that we worked on. "Long" is the groups `farther`, `slight` and `bursty` of `long-lossy.yaml`.
+
+| Share of the time frozen | that link, seeds 1-12 or more | `parity-in-little-room`, 1-16 | long, 1-8 or 1-16 |
+|---|--:|--:|--:|
+| before | 1.03% | 0.64% | 0.41% |
+| no ramps | 0.85% | | |
+| the model, and parity in idle time | 0.75% | 0.59% | 0.32% |
+| presumed parity too, and 90% firm | 0.46% | 0.39% | 0.28% |
+| feeling on every layer | 0.46% | 0.22% | 0.23% |
+| the lower layer where either will do | | | 0.19% |
+| a rate that outlasts the policy's doubts | 0.47% | 0.22% | 0.17% |
+
+With the true capacity given to it, and without the model, the first link was still frozen 0.69%, so a better estimate alone would not have done. With the model and the true capacity, a firm share of 50% gave 0.72%, 70% gave 0.56% and 90% gave 0.40%.
+On the long paths 75% and 90% were alike in time frozen, and 75% never froze a viewer who had lost nothing. We took 80%.
+
+**What we got wrong.**
+
+- We ended every probe at the queue that the model foresaw. A link once read at 3.4 Mbps, which had 18, could then never show that it had more. Only ramps are ended now, since the prober sizes its own clusters.
+- We took twice the link's jitter off the reported queue. On a thin link our own packets pass for jitter, and the model saw no queue where 60 ms stood.
+- When the policy doubted its limit for a moment, parity leapt to half the video's rate again. The felt rate now outlasts that by 10 s.
+- A full link looks like a download, and like overuse. Each took the top layer from one viewer in six until it was told apart.
+- Parity for a loss that may never come kept a thin CoDel link dropping. The first drop by a queue now ends it.
+
+**What is left.** A link that just fits its layer has room for about four parity packets within a frame's time, and three runs in ten are longer. Such a viewer is frozen 1 to 6% of the time, and `long-lossy.yaml` draws one or two on most seeds.
+A freeze cannot be much under 250 ms at that distance: a round trip for the news, and the keyframe's own time, less what the frame in hand hides.
