@@ -15,6 +15,8 @@ const (
 	// Leftovers are handed out up to fill of the capacity, and taken back over brim, which is still
 	// under the 85% line. Errors, comings and goings fit between. Over flood there is no time to take turns.
 	fill, brim, flood = 0.99, 1.02, 1.1
+	// A policer is measured less well, and its bucket must fill again after each ramp.
+	policedFill = 0.95
 	// A tenth of the members, or two, may change layer in a second. They are given
 	// so long for it, since each waits up to another second for a keyframe.
 	movesTake = 2 * time.Second
@@ -78,7 +80,7 @@ func (g *Group) room() span {
 		s = span{g.told, g.told}
 	case !c.Full:
 		s.most = unlimited
-	case c.N < 2:
+	case c.N < 2 && !g.link.Quorate:
 		s.most = s.most.Times(apart)
 	}
 	if g.link.Newest.Times(apart) < s.least {
@@ -142,7 +144,7 @@ func (g *Group) allot(now units.Instant, afterRamp bool) {
 	switch {
 	case crowded:
 		// Other relays' sums are a turn old, and too high if they were made with fewer to share.
-		if urgent := c.Sending > room.most.Times(flood); urgent || !g.grewIn(1) {
+		if urgent := c.Sending > room.most.Times(flood); urgent || g.partial || !g.grewIn(1) {
 			g.takeBack(now, c.Taken-room.most.Times((fill+brim)/2), &earlier, urgent)
 		}
 	case afterRamp && c.Trials.Steps > c.Rising:
@@ -150,7 +152,11 @@ func (g *Group) allot(now units.Instant, afterRamp bool) {
 			g.confirm(now, earlier.Trials.Steps)
 		}
 	case afterRamp && c.Trials.Steps == 0 && g.link.Capacity.Odd == 0 && !g.deaf && !g.total.Lagging && !(g.strays && g.grewIn(turns)):
-		g.handOut(now, g.share.least.Times(fill*g.weight())-c.Taken, &earlier)
+		most := fill
+		if g.link.Policed && !g.obeysTold() {
+			most = policedFill
+		}
+		g.handOut(now, g.share.least.Times(most*g.weight())-c.Taken, &earlier)
 	}
 	for _, m := range g.pool(now) {
 		if l := m.within(g.share.least); m.seat.fresh && l > m.next && !crowded && (c.Falling == 0 || g.deaf) {
