@@ -112,7 +112,7 @@ func (g *Group) account(now units.Instant, number int64) {
 	for _, m := range g.members {
 		switch p := &m.last; {
 		case m.read(number) && (m.pooled() && !p.stoppedBefore(found.Level) || near(p.Level, found.Level)):
-			if m.seat.bound() || same(m.asked, found.Level) { // a sign that rests on a lower reading is no sign
+			if m.company.likely() || same(m.asked, found.Level) { // a sign that rests on a lower reading is no sign
 				r.Signs += int(min(m.company.signs, confirmed))
 			}
 			if p.held {

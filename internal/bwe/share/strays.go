@@ -18,7 +18,7 @@ import (
 const leastStrays = 3
 
 // askers is how many of them ask alone after one ramp. More would get in each other's way, and overload the link.
-const askers = 4
+const askers = 6
 
 // NewStrays starts listening for the other strays of a name that Stray has returned.
 func NewStrays(name string, self session.Address, bus session.Bus) *Group {
