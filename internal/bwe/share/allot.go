@@ -28,11 +28,14 @@ const (
 func (g *Group) count(now units.Instant) {
 	t := g.tallies.of(g.self)
 	c := census{}
-	t.Members, t.Lagging = 0, slices.ContainsFunc(g.members, func(m *Member) bool { return m.lag.holds(now) })
+	t.Members, t.Alone, t.Lagging = 0, 0, slices.ContainsFunc(g.members, func(m *Member) bool { return m.lag.holds(now) })
 	t.Doubt = g.link.Capacity.met() && !g.link.Capacity.sure() && !g.obeysTold() || g.link.Missed > 0 || g.link.Unread
 	for _, m := range g.members {
 		if !m.present(now) {
 			continue
+		}
+		if !m.company.known() {
+			t.Alone++
 		}
 		if t.Members++; !m.pooled() {
 			continue

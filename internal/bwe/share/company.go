@@ -36,6 +36,8 @@ type company struct {
 
 	// odd says that the last ramp found the link full where a private one would not have been.
 	odd bool
+	// gained is what the link has just carried off the beat, if that was more. The next ramp has yet to bear it out.
+	gained units.Bitrate
 
 	rest      time.Duration
 	restUntil units.Instant
@@ -53,6 +55,13 @@ func (c *company) suspected() bool { return c.known() || c.tries > 0 }
 func (c *company) likely() bool { return c.signs > known }
 
 func (c *company) presume(signs int8) { c.signs, c.tries = max(c.signs, signs), 0 }
+
+// doubt lowers what an address counts for, unless a ramp off the beat has borne it out.
+func (c *company) doubt(signs int8) {
+	if c.signs <= presumed {
+		c.signs = min(c.signs, signs)
+	}
+}
 
 // introduce takes the news that another viewer has the same address.
 func (c *company) introduce() {

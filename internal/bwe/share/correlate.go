@@ -1,6 +1,7 @@
 package share
 
 import (
+	"slices"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/bwe/path"
@@ -85,6 +86,7 @@ func Correlate(now units.Instant, byCamera [][]*Member) {
 		camera int
 		series series
 	}
+	matchOnsets(slices.Concat(byCamera...))
 	var lively []candidate
 	for camera, members := range byCamera {
 		for _, m := range members {
@@ -100,6 +102,25 @@ func Correlate(now units.Instant, byCamera [][]*Member) {
 				m.meet(now)
 				n.meet(now)
 			}
+		}
+	}
+}
+
+// matchOnsets finds the viewers whose link a ramp has filled, for no reason of their own, at the
+// very moment when it filled a known crowd's. One other viewer may do that by chance, but hardly two.
+func matchOnsets(members []*Member) {
+	for _, m := range members {
+		if !m.company.odd || m.company.known() || m.onset == 0 {
+			continue
+		}
+		matches := 0
+		for _, n := range members {
+			if n.company.likely() && (n.seat.shared || !n.seat.addressed()) && n.onset.Sub(m.onset).Abs() < step {
+				matches++
+			}
+		}
+		if matches > 1 {
+			m.company.presume(presumed)
 		}
 	}
 }

@@ -40,16 +40,17 @@ type Group struct {
 	named   bool
 	strays  bool
 
-	members   []*Member
-	tallies   tallies
-	total     tally // their sum
-	played    int64 // the newest turn
-	steps     int   // taken in this turn, in adding up a ramp
-	deafUntil int64
-	judged    int64 // the newest ramp that was
-	spoke     int64
-	met       bool // there have been two members
-	alone     bool // there is one now, so nothing is shared out
+	members     []*Member
+	tallies     tallies
+	total       tally // their sum
+	played      int64 // the newest turn
+	steps       int   // taken in this turn, in adding up a ramp
+	deafUntil   int64
+	judged      int64 // the newest ramp that was
+	spoke       int64
+	accompanied int64 // the newest turn in which it had more than one member
+	met         bool  // there have been two members
+	alone       bool  // there is one now, so nothing is shared out
 
 	// While the relay is deaf to the Bus the group is partial: it knows only of some who are behind the
 	// bottleneck. Its capacity is then the ramp's own level, and the unit stays as it was.
@@ -80,7 +81,7 @@ func (g *Group) Join(now units.Instant, m *Member) {
 	if g.tallies.of(g.self).Members++; len(g.members) == 1 {
 		g.publish()
 	}
-	if g.introduce(); g.met {
+	if g.introduce(); g.met && !g.carrier() {
 		m.company.introduce()
 	}
 }
@@ -121,16 +122,6 @@ func (g *Group) Heard(message []byte) error {
 	return nil
 }
 
-// introduce has the first members take each other for neighbours, until they know better.
-func (g *Group) introduce() {
-	if !g.met && !g.strays && (g.named || g.tallies.sum().Members > 1) {
-		g.met = true
-		for _, m := range g.members {
-			m.company.introduce()
-		}
-	}
-}
-
 // Advance does what is due, and returns when more will be.
 func (g *Group) Advance(now units.Instant, clock Clock, deaf bool) units.Instant {
 	number, next := clock.Count(now, turn)
@@ -142,8 +133,11 @@ func (g *Group) Advance(now units.Instant, clock Clock, deaf bool) units.Instant
 		g.played, g.steps = number, 0
 		if g.listen(deaf); several {
 			g.allot(now, number%turns == 0)
+			g.introduce()
+			g.withdraw(g.total.Members)
 		} else {
-			g.met, g.link, g.share, g.total = g.named, bottleneck{}, span{}, tally{}
+			g.withdraw(len(g.members))
+			g.link, g.share, g.total = bottleneck{}, span{}, tally{}
 		}
 		g.owes = several && (!g.strays || g.total.Census.Heads > 0) || number-g.spoke >= loneEvery
 	}

@@ -53,6 +53,9 @@ func (l *level) unsettle() { l.Readings[0], l.N = l.Rate, min(l.N, 1) }
 // all there is none to settle: its ramps stop short of the level, and so add nothing to it.
 func (l *level) met() bool { return l.Full || l.Odd != 0 }
 
+// repeated reports whether the link has been full at this level more than once, the last time included.
+func (l *level) repeated() bool { return l.Full && l.N > 1 && l.Odd == 0 }
+
 // sure reports whether the level is settled, and the last reading bore it out.
 func (l *level) sure() bool { return l.N >= settledAfter && l.Odd == 0 }
 

@@ -82,6 +82,8 @@ type Member struct {
 	pulses  pulses
 	company company
 	habit   habit
+	onset   units.Instant // when the last ramp on the beat filled the link, or zero
+	settled bool          // its level, or its group's, has been sure
 	filled  bool          // some ramp has found the link full
 	vouched units.Instant // until when the layer is known to fit
 

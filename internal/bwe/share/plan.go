@@ -43,7 +43,9 @@ func (m *Member) plan(now units.Instant, r ramp, in *Input, random *rand.Rand) {
 	}
 	if g := m.seat.group; g != nil && m.pooled() {
 		m.doing.layer, m.doing.heads = m.padsFor(g.share.least), g.total.Census.Heads
-		m.doing.weight = g.weigh(m.edge(m.doing.layer))
+		if weight := g.weigh(m.edge(m.doing.layer)); m.seat.bound() || !g.unproven() {
+			m.doing.weight = weight
+		}
 		m.doing.held = m.doing.weight < 1 && g.holdsLight()
 		until, queue = g.reach(r.number, max(until, g.total.Census.Highest), in.Gauge.Noise)
 	}
@@ -86,7 +88,7 @@ func (g *Group) weigh(edge units.Bitrate) float64 {
 		mixed := c.leftovers().Steps > 0
 		for _, p := range c.Padding {
 			all.add(p)
-			mixed = mixed || (g.link.Quorate || !g.strays && g.total.Members < 8) && p.Steps > 0 && p.Steps < c.Heads
+			mixed = mixed || (g.link.Quorate || !g.strays && g.total.Members < populous) && p.Steps > 0 && p.Steps < c.Heads
 		}
 		if g.unit = 0; mixed && all.Steps > 0 {
 			g.unit = all.Rate / units.Bitrate(all.Steps)

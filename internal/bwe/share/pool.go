@@ -189,7 +189,7 @@ func (g *Group) conclude(now units.Instant, number int64) {
 	if policed {
 		found, spared = r.Heavy, false
 	}
-	one := found.carried() && (read > 1 || g.deaf || g.told != 0) && (!g.strays || g.deaf || found.Agreed >= leastStrays)
+	one := found.carried() && !g.carrier() && (read > 1 || g.deaf || g.told != 0) && (!g.strays || g.deaf || found.Agreed >= leastStrays)
 	if g.strays && number%2 != 0 && (!found.full() || g.equivalent(&r, found.Level) > max(link.Capacity.Rate, link.Onset).Times(apart)) {
 		return // other neighbours may have sat it out
 	}

@@ -22,6 +22,8 @@ const (
 	noisiest, disorderly = 6 * time.Millisecond, 8 * time.Millisecond
 	// A viewer is a newcomer until so many ramps have begun. It then still has three in which to find its layer within 30 s.
 	newcomer = 4
+	// A crowd that it has joined shows within a minute, or so many ramps. Room that appears later is the link's own.
+	young = 12
 	// overloaded is more loss than a link that can carry video has by chance.
 	overloaded = 0.05
 )
@@ -33,7 +35,8 @@ func (m *Member) watch(now units.Instant, in *Input) {
 	m.habit.take(now, in.Own, in.Limited && m.ramps > 1)
 	congested := in.Congested && m.habit.carriedOver(m.needs[m.layer].Wire.Times(wide))
 	wish := m.within(in.Target.Times(1 / selector.Share))
-	if congested || wish > m.layer && m.habit.endedUnder(m.edge(wish).Times(1/alike)) {
+	roomy := m.ramps < young && wish > m.layer && m.habit.endedUnder(m.edge(wish).Times(1/alike))
+	if congested || roomy {
 		m.suspect(now, g)
 	}
 	switch base := m.needs.Highest(media.Base); {
@@ -65,7 +68,8 @@ func (m *Member) suspect(now units.Instant, g *path.Gauge) {
 func (m *Member) scout(now units.Instant, r ramp, in *Input, random *rand.Rand) {
 	base, video, g := m.needs.Highest(media.Base), m.needs[m.layer].Wire, in.Gauge
 	// A newcomer who is left on the lowest layer may have neighbours who are content. Its ramps show it to them.
-	if m.new() && m.ramps > 1 && m.ramps < newcomer && r.number%2 == 0 && m.layer == base && m.within(in.Own) == base && !m.narrow() {
+	stuck := m.layer == base && in.Limited && m.within(in.Own) == base && !m.narrow()
+	if stuck && m.new() && m.ramps > 1 && m.ramps < newcomer && r.number%2 == 0 {
 		m.suspect(now, g)
 	}
 	m.company.ramped(now)
@@ -101,6 +105,11 @@ func (m *Member) lookForCompany(now units.Instant, g *path.Gauge, random *rand.R
 	if m.seat.bound() || m.doing.weight != 1 {
 		return
 	}
+	// A crowd fills the link again where it did. A link that has grown is not full there, and a download fills it anywhere, with losses.
+	if r.Full && r.Level.Times(apart) < c.gained && (!r.Dropped || near(r.Level, m.asked)) {
+		c.confirm()
+	}
+	c.gained = 0
 	odd := r.Full && !m.narrow() && (r.Level < video || m.habit.carriedOver(r.Level.Times(apart)))
 	padded := c.suspected()
 	if c.odd = odd || r.Full && m.layer > media.Base && !m.fitsIn(m.layer, r.Level); odd {
@@ -108,10 +117,10 @@ func (m *Member) lookForCompany(now units.Instant, g *path.Gauge, random *rand.R
 	}
 	// The link was full on the beat, at less than the video that gets through at other times. There is no need to ask.
 	if odd && r.Level.Times(alike) < video && c.tries > 0 {
-		if m.new() || near(r.Level, m.asked) {
+		// A download drops packets too, and fills the link before any ramp has passed the lowest layer.
+		if m.level.repeated() && !r.Dropped && r.Level > m.needs[m.needs.Highest(media.Base)].Wire {
 			c.presume(known + 1)
 		}
-		m.asked = r.Level
 		return
 	}
 	if !padded {
@@ -125,13 +134,17 @@ func (m *Member) lookForCompany(now units.Instant, g *path.Gauge, random *rand.R
 		m.next = m.fair
 	}
 	switch {
+	case r.Standing && c.known() && !m.new() && !m.seat.addressed(): // a download, most likely
+		c.refute(now, 1)
 	case c.signs == certain && random.IntN(recheck) != 0: // not all may ask, or they would not be alone
 	case m.seat.alike >= leastStrays: // they take turns, in place of the next ramp
-	case r.Full:
-		const quiet = Period * 3 / 4
-		m.askAlone(now, m.beat.began.Add(quiet+time.Duration(random.Int64N(int64(Period-quiet)))), g)
 	case everybody && r.Level >= m.edge(m.cap): // with room for all, company is of no consequence
 		c.refute(now, 1)
+	case r.Full && m.last.number == m.beat.number: // the reading was believed
+		const quiet = Period * 3 / 4
+		if first, last := max(m.beat.began.Add(quiet), now.Add(wake/2+lead)), m.beat.began.Add(Period+lead); first < last {
+			m.askAlone(now, first.Add(time.Duration(random.Int64N(int64(last.Sub(first))))), g)
+		}
 	}
 }
 
@@ -155,8 +168,12 @@ func (m *Member) askAlone(now, at units.Instant, g *path.Gauge) {
 // askedAlone takes the reading off the beat.
 func (m *Member) askedAlone(now units.Instant) {
 	switch c, r := &m.company, m.sweep.reading; {
-	case r.Level > m.asked.Times(apart):
-		c.confirm()
+	case r.Level > m.asked.Times(apart) && (!r.Full || r.Level > m.asked.Times(alike)):
+		if m.seat.addressed() {
+			c.confirm()
+		} else {
+			c.gained = r.Level
+		}
 	case m.last.number%2 != 0: // the neighbours may have sat that ramp out
 	case r.Full && near(r.Level, m.asked):
 		c.refute(now, refuted)

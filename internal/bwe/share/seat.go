@@ -57,6 +57,9 @@ func (m *Member) agree(agreed, full, telling bool) {
 	s := &m.seat
 	switch s.fresh, s.waits = agreed, false; {
 	case !agreed:
+		if s.group.populous() && !s.bound() {
+			m.company.doubt(known + 1)
+		}
 		if s.strikes++; s.out() {
 			s.shared, s.trial = false, media.Base
 		}
@@ -70,7 +73,7 @@ func (m *Member) agree(agreed, full, telling bool) {
 
 // pooled reports whether the member is taken to be behind its group's bottleneck, and ramps can measure that.
 func (m *Member) pooled() bool {
-	return m.company.known() && !m.seat.out() && !m.besideTCP && m.hasChoice()
+	return m.company.known() && !m.seat.out() && !m.besideTCP && m.hasChoice() && !m.arriving()
 }
 
 // hasChoice reports whether it wants more than the lowest layer. A thumbnail does not, and is like other constant traffic.
@@ -79,7 +82,7 @@ func (m *Member) hasChoice() bool { return m.needs.Highest(m.cap) > m.needs.High
 // governed reports whether its group chooses its layer.
 func (m *Member) governed() bool {
 	g := m.seat.group
-	return g != nil && !g.alone && m.pooled() && (g.share.least != 0 && !g.strays || m.seat.bound())
+	return g != nil && !g.alone && m.pooled() && (g.share.least != 0 && !g.strays && !g.unproven() || m.seat.bound())
 }
 
 func (m *Member) present(now units.Instant) bool {

@@ -44,10 +44,20 @@ func (m *Member) Stray() string {
 	if g.strays && m.governed() {
 		level = g.share.most
 	}
-	if g.strays && (level == 0 || level >= unlimited/2 || g.subject == Subject+octave(level.Times(alike)) || g.subject == Subject+octave(level.Times(1/alike))) {
-		return g.subject[len(Subject):]
+	if !g.strays || level != 0 && m.arriving() {
+		return octave(level)
+	}
+	// A share at the edge of two octaves must not move its group to and fro.
+	if name := g.subject[len(Subject):]; level == 0 || level >= unlimited/2 || name == octave(level.Times(alike)) || name == octave(level.Times(1/alike)) {
+		return name
 	}
 	return octave(level)
+}
+
+// arriving reports whether the member is among strays whose share has yet to settle. Those who took a
+// layer alone are then still being found, and the crowd is spread over several groups. So it goes by its own readings.
+func (m *Member) arriving() bool {
+	return m.seat.group != nil && m.seat.group.strays && !m.settled && !m.company.resumed
 }
 
 // admit lets in the suspects who have read a ramp as most did. Like links

@@ -15,6 +15,7 @@ import (
 type tally struct {
 	Relay   session.Address `json:"relay"`
 	Members int             `json:"members"`
+	Alone   int             `json:"alone,omitempty"` // members whose links have proved to be their own
 	Doubt   bool            `json:"doubt,omitempty"` // it needs every ramp
 	Lagging bool            `json:"lagging,omitempty"`
 
@@ -68,7 +69,7 @@ func (c *census) leftovers() claim {
 func (t *tally) plausible() bool {
 	const mostMembers, mostRate = 1 << 20, 100_000 * units.Gbps
 	c, r, l := &t.Census, &t.Ramp, &t.Link
-	counts := []int{t.Members, c.Heads, c.Rising, c.Falling, int(r.Weight), int(r.Policed), l.Missed, l.Capacity.N}
+	counts := []int{t.Members, t.Alone, c.Heads, c.Rising, c.Falling, int(r.Weight), int(r.Policed), l.Missed, l.Capacity.N}
 	rates := append([]units.Bitrate{c.Highest, c.Sending, c.Taken, r.Idle, r.Passed, l.Newest, l.Capacity.Rate, l.Capacity.Odd}, l.Capacity.Readings[:]...)
 	for _, p := range []poll{r.Light, r.Heavy} {
 		counts, rates = append(counts, p.Read, p.Full, p.Agreed), append(rates, p.Level)
@@ -100,7 +101,7 @@ func (ts tallies) before(relay session.Address) tallies {
 func (ts tallies) sum() (s tally) {
 	for i := range ts {
 		t, c, d := &ts[i], &s.Census, &ts[i].Census
-		s.Members, s.Doubt, s.Lagging = s.Members+t.Members, s.Doubt || t.Doubt, s.Lagging || t.Lagging
+		s.Members, s.Alone, s.Doubt, s.Lagging = s.Members+t.Members, s.Alone+t.Alone, s.Doubt || t.Doubt, s.Lagging || t.Lagging
 		c.Heads, c.Sending, c.Taken = c.Heads+d.Heads, c.Sending+d.Sending, c.Taken+d.Taken
 		c.Rising, c.Falling = c.Rising+d.Rising, c.Falling+d.Falling
 		c.Late, c.Highest = max(c.Late, d.Late), max(c.Highest, d.Highest)

@@ -26,6 +26,9 @@ func (m *Member) weigh(now units.Instant, in *Input, random *rand.Rand) {
 		return
 	}
 	defer m.lookForCompany(now, in.Gauge, random)
+	if m.onset = 0; r.Full {
+		m.onset = m.sweep.ramp.reaches(r.Level)
+	}
 	if r.Passed == 0 && r.Level.Times(selector.Share) >= m.needs[m.layer].Stay.From {
 		m.vouched = now.Add(2*Period + wake)
 	} else if r.Full {
@@ -47,6 +50,7 @@ func (m *Member) weigh(now units.Instant, in *Input, random *rand.Rand) {
 		m.short = 0
 	}
 	m.level.take(r, false)
+	m.settled = m.settled || m.level.sure() || m.seat.fresh && m.seat.group.link.Capacity.sure()
 
 	if m.company.known() {
 		m.choose(now, in.Gauge, random)
@@ -67,15 +71,15 @@ func (m *Member) choose(now units.Instant, g *path.Gauge, random *rand.Rand) {
 		return
 	}
 	own := m.policer.bounds(m.level.Rate)
-	low, high := own.least, own.most
+	low, high := min(own.least, m.last.Level), own.most
 	// One reading will do for a first climb. Later it may be of a ramp that others had left.
 	// And behind a fair queue, a member who pads slower than the rest has the link to itself once they have stopped.
 	rises := m.last.Level != 0 && m.last.weight >= 1 && (m.level.N > 1 && m.level.Odd == 0 || !m.filled)
 	if g := m.seat.group; m.governed() {
 		high, rises = unlimited, false
-	} else if g != nil && m.seat.bound() && g.share.least != 0 {
+	} else if g != nil && !m.arriving() && m.seat.bound() && g.share.least != 0 {
 		low = min(low, g.share.least)
-	} else if g != nil && m.last.heads < g.total.Census.Heads { // more have come since
+	} else if g != nil && m.pooled() && m.last.heads < g.total.Census.Heads { // more have come since
 		low = low.Times(float64(max(m.last.heads, 1)) / float64(g.total.Census.Heads))
 	}
 	overfull := m.last.Standing && !g.Tide.Running
