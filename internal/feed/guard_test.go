@@ -97,3 +97,23 @@ func TestLostReportsTeachPatience(t *testing.T) {
 		}
 	}
 }
+
+func TestALimitOnParityLastsUntilTheLinkHasCarriedMore(t *testing.T) {
+	const now, video, limit = units.Instant(time.Hour), 3 * units.Mbps, 3500 * units.Kbps
+	for _, tc := range []struct {
+		rule     string
+		later    time.Duration
+		capacity units.Bitrate
+		lasts    bool
+	}{
+		{"the policy only doubts it", time.Second, limit, true},
+		{"but not for long", limitMemory, limit, false},
+		{"a probe has disproved it", time.Second, 4 * units.Mbps, false},
+	} {
+		r, gauge := room{video: video}, path.NewGauge()
+		r.measureLink(now, limit, true, &gauge)
+		if r.measureLink(now.Add(tc.later), tc.capacity, false, &gauge); (r.link == limit) != tc.lasts {
+			t.Errorf("%s: the link is taken to carry %v", tc.rule, r.link)
+		}
+	}
+}

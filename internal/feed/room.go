@@ -65,6 +65,9 @@ func (f *Feed) measureRoom(now units.Instant, video units.Bitrate, besideTCP boo
 // measureLink takes the policy's capacity, which is the link's limit if tight. Probes
 // stop once they have proved a layer, so where none has met a limit, it is the queue that shows one.
 func (r *room) measureLink(now units.Instant, capacity units.Bitrate, tight bool, g *path.Gauge) {
+	if !tight && capacity.Times(leastFelt) > r.link {
+		r.limited = 0 // the link has since carried more
+	}
 	known := now.Sub(r.limited) < limitMemory
 	switch served := g.Busy.Rate(); {
 	case served != 0 && g.Busy.For >= planEvery:
