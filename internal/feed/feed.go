@@ -150,6 +150,7 @@ func (f *Feed) Receive(now, arrived units.Instant, datagram []byte) {
 				f.repeatPadding(now, seq)
 			}
 		case wire.KindPLI, wire.KindFIR:
+			f.noteLate(now)
 			// A keyframe that the viewer cannot have seen yet is the answer already.
 			if sent := f.stream.keyframeSent; f.ledger.Acked() >= sent || sent.Add(f.gauge.RTT*3/4+f.gauge.Queue) < arrived {
 				f.giveUp(now)

@@ -52,7 +52,8 @@ func (l *lateLayer) update(now units.Instant, slacks *[media.MaxLayers]time.Dura
 	return 0
 }
 
-// noteLate blames the layer for a late frame, unless the relay itself was held up.
+// noteLate blames the layer for a picture that has stopped, unless the relay itself was held up.
+// A doubt is not enough: the viewer may have had a millisecond more than the relay reckons.
 func (f *Feed) noteLate(now units.Instant) {
 	if now.Sub(f.delayed) > stallMemory {
 		f.lateLayer.late(now, f.stream.layer, f.stream.keyframeSent)

@@ -98,7 +98,6 @@ func (f *Feed) lookBack(now units.Instant, told news) {
 	case spare < -f.gauge.Margin():
 		f.giveUp(now)
 	default:
-		f.noteLate(now)
 		f.outlook.doubt(told.captured, now.Add(verdict))
 	}
 }
