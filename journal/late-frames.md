@@ -89,7 +89,7 @@ Under the policy of `internal/bwe`, `far-and-late.yaml` broke `base_flows` 42 ti
 |---|---|
 | The feed slows to 70% when more is unreported than a healthy link leaves. It took the *larger* of a keyframe and a round trip's video for that, where a long path holds both. It then waited out a whole clump at the slow pace, on an empty link | It adds the two, and counts the wait |
 | In a probe, a frame's first packets went ahead of their turns, and its last waited 28 ms for their time as well as its own | A frame is judged by when its turn will come |
-| The estimator read that uneven cluster as a limit: 1.3 Mbps on a link of 16. Keyframes were then paced to it | A cluster was held back only if its packets gained delay. A keyframe that would be late goes faster than the limit |
+| The estimator read that uneven cluster as a limit: 1.3 Mbps on a link of 16. Keyframes were then paced to it | A cluster was held back only if its packets gained delay. |
 | A session's first keyframe comes before the camera's clock is known, and seemed to have taken no time. For 30 s viewers climbed to a layer that must fail | It is timed from its first packet as well |
 | The sum is good to a few milliseconds and is asked twenty times a second, so a layer that just misses is taken in the end. It then froze at most keyframes, for good | `feed/latelayer.go` withholds it after four such freezes, until it has 10 ms more |
 
@@ -101,6 +101,9 @@ Under the policy of `internal/bwe`, `far-and-late.yaml` broke `base_flows` 42 ti
 
 The last rule is a trade. On the groups `ocean` and `late-*`, seeds 1-6, a first form of it took `base_flows` from 10.5 to 3.3 and the time frozen from 0.18% to 0.04%, but good picture from 88.0% to 86.5%: a lower layer counts
 as bad all the time, and a freeze only while it lasts. So it now waits for four late keyframes beyond one in 15 s, which is about 3% frozen. A wider margin for every climb would have put more viewers low, and we did not build it.
+
+At first it also counted keyframes that the relay only doubted, and took the top layer from viewers who had never frozen. Only the viewer's complaint counts now.
+We also let a keyframe that would be late go four times as fast as the link's limit. Once the estimator was mended that gained nothing (0.08% frozen against 0.09%), and behind CoDel on `links/thin` it did harm (0.53% against 0.35%), so it went.
 
 **A stall that catches a keyframe** is late whatever the relay does, on the longest links of `stalled-keyframe.yaml`. The gap until the next keyframe was 8 to 17 ms over the limit. The frame in hand was let go at 365 ms, to be safe from a late timer,
 but once a keyframe has begun to arrive nothing depends on that frame. It is then held to 390 ms. Pacing a stalling relay's frames as if the next stall had begun gained nothing (2 seeds of 24 broke, with and without).

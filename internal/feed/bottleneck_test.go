@@ -85,16 +85,6 @@ func TestNoFrameWaitsForReportsThatAreNotLate(t *testing.T) {
 	}
 }
 
-func TestAKeyframeIsNotMadeLateByALimitThatWasReadLow(t *testing.T) {
-	const delay = 150 * ms
-	r := distant(t, 10*units.Mbps, 40*ms, delay, script(middle, 1500*kbps).option)
-	r.run(5 * second)
-	r.outsize, r.owed = 20_000, r.owed.With(middle)
-	if age := r.oldestIn(second); age+delay > media.Deadline {
-		t.Errorf("a frame seemed %v old", age+delay)
-	}
-}
-
 func TestAFrameThatIsShortOfTimeDoesNotWaitForItsTurnInATrain(t *testing.T) {
 	const delay, late = 145 * ms, 74 * ms
 	s := script(middle, 15*units.Mbps)
