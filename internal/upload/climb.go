@@ -38,13 +38,11 @@ func rungsOf(l *load) (rungs selector.Needs) {
 }
 
 // target returns the rate that the selector may climb to, and whether it is about to rise.
-// It is no less than stay, at which the layers go on as they are.
-func (g *governor) target(now units.Instant, f *flight, stay units.Bitrate) (rate units.Bitrate, rising bool) {
-	rate, rising = g.estimator.Target(now, stay), g.estimator.Searching()
+func (g *governor) target(now units.Instant, f *flight, estimated units.Bitrate) (rate units.Bitrate, rising bool) {
 	if g.besideTCP() && g.others.stands(now) {
-		rate, rising = f.bottleneck.floor().Times(fairShare*selector.Share), false
+		return f.bottleneck.floor().Times(fairShare * selector.Share), false
 	}
-	return max(rate, stay), rising
+	return estimated, g.estimator.Searching()
 }
 
 // probe asks about the layers above, as far as the bottleneck could carry them. An uplink
@@ -80,6 +78,5 @@ func (g *governor) reach(now units.Instant, f *flight) units.Bitrate {
 
 // confirms reports whether the estimator, too, has seen the link serve about that rate.
 func (g *governor) confirms(bottleneck units.Bitrate) bool {
-	likely := g.estimator.Capacity().Likely
-	return likely > bottleneck.Times(1-agreement) && likely < bottleneck.Times(1+agreement)
+	return max(g.estimate.Likely-bottleneck, bottleneck-g.estimate.Likely) < bottleneck.Times(agreement)
 }

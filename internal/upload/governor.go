@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/bwe"
+	"github.com/steadycast/steadycast/internal/bwe/capacity"
 	"github.com/steadycast/steadycast/internal/bwe/probe"
 	"github.com/steadycast/steadycast/internal/bwe/selector"
 	"github.com/steadycast/steadycast/internal/media"
@@ -29,6 +30,7 @@ const (
 // it carries, since none is forbidden while it gets through.
 type governor struct {
 	estimator bwe.Estimator
+	estimate  capacity.Estimate // its latest
 	selector  selector.Selector
 	random    *rand.Rand
 	cluster   probe.Cluster
@@ -74,7 +76,7 @@ func (g *governor) sending(now units.Instant) int {
 // that leaves a little too little looks the same, so a deep queue must have been seen to fall.
 func (g *governor) besideTCP() bool {
 	c := &g.others
-	return c.queued && g.estimator.Capacity().Elastic && (c.gaveWay || c.queue < harmfulDelay)
+	return c.queued && g.estimate.Elastic && (c.gaveWay || c.queue < harmfulDelay)
 }
 
 // observe takes a report's reading. It reports whether the load has changed, so
@@ -94,8 +96,11 @@ func (g *governor) observe(now units.Instant, r reading, f *flight, l load) (cha
 	g.measure(now, r, f, &l)
 
 	rungs := rungsOf(&l)
-	in := selector.Input{Needs: &rungs, Cap: media.MaxLayers - 1, Spare: l.spare}
-	in.Target, in.Rising = g.target(now, f, rungs[before-1].Stay.To)
+	stay := rungs[before-1].Stay.To // the selector is never given less, so it only climbs
+	estimated := g.estimator.Target(now, stay)
+	g.estimate = g.estimator.Capacity()
+	target, rising := g.target(now, f, estimated)
+	in := selector.Input{Target: max(target, stay), Rising: rising, Needs: &rungs, Cap: media.MaxLayers - 1, Spare: l.spare}
 	delivered, short := g.shortage.observe(r, l, l.needs[before], g.symptoms(now, f, l.needs[before]))
 	if short && video > l.needs[1].mean { // the base is sent come what may: there is nobody to make room for
 		in.Target = delivered.Times(shedMargin * selector.Share)

@@ -69,7 +69,7 @@ func (s *Sender) limit(now units.Instant, video units.Bitrate) units.Bitrate {
 func (s *Sender) dropsBursts(now units.Instant, video units.Bitrate) bool {
 	g := &s.source.governor
 	full := g.besideTCP() || s.flight.losses.overflowing
-	return full || g.policer.limit(now, video) != unbounded || g.estimator.Capacity().Limiter == capacity.Shallow
+	return full || g.policer.limit(now, video) != unbounded || g.estimate.Limiter == capacity.Shallow
 }
 
 // probeHurts reports whether the cluster under way is keeping video waiting for too long.

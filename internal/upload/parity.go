@@ -37,8 +37,8 @@ func (s *Sender) room(now units.Instant, video units.Bitrate) units.Bitrate {
 	if g.besideTCP() {
 		return left(link.Times(insuredShare))
 	}
-	if e := g.estimator.Capacity(); e.Limited {
-		link = min(link, e.Likely.Times(caution))
+	if g.estimate.Limited {
+		link = min(link, g.estimate.Likely.Times(caution))
 	}
 	if policer := g.policer.limit(now, video); policer != unbounded {
 		return left(min(link, policer)) / 2 // keyframes live on what the bucket has saved

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/lab/netem"
 	"github.com/steadycast/steadycast/lab/scenario"
@@ -225,5 +226,68 @@ func TestAnUploadBesideTheCameraCostsNoLayerThatFitsItsShare(t *testing.T) {
 				t.Errorf("%v: carried %v, the top frozen for %v", capacity, relay.carried, got[top].frozen)
 			}
 		}
+	}
+}
+
+func TestBesideAnUploadALayerComesBackByItsShare(t *testing.T) {
+	t.Parallel()
+	uplink := link(2200*kbps, 20*ms, netem.Step{At: 3 * second, Capacity: 13000 * kbps})
+	uplink.Queue.Size, uplink.Cross = 100*ms, []netem.Cross{{Kind: netem.TCP, Flows: 1}}
+	relay, _ := publishing(t, 1, camera(), uplink)
+	if relay.run(30 * second); len(relay.carried) < 3 || relay.source.Carried() != 3 {
+		t.Errorf("carried %v, want a shed and then all three", relay.carried)
+	}
+}
+
+// A link just at the layers' rate delivers their mean, and freezes them sooner or later.
+func TestAMarginalLayerIsShedBeforeItFreezes(t *testing.T) {
+	for name, uplink := range map[string]netem.Spec{
+		"queue":   link(5300*kbps, 20*ms),
+		"policer": {Lane: netem.Lane{Capacity: 5300 * kbps, Queue: netem.Queue{Kind: netem.Policer, Size: 150 * ms}}, Delay: 20 * ms},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			relay, _ := publishing(t, 1, camera(), uplink)
+			if relay.run(30 * second); len(relay.carried) != 2 || relay.source.Carried() != 2 {
+				t.Errorf("carried %v, want two for good", relay.carried)
+			}
+		})
+	}
+}
+
+func TestALayerThatFitsOnlyWhileNothingMovesIsShedMeanwhile(t *testing.T) {
+	t.Parallel()
+	spec := camera()
+	spec.Still = []scenario.Still{{For: 30 * second, Share: 0.1}}
+	relay, _ := publishing(t, 1, spec, link(2500*kbps, 15*ms))
+	for l, rate := range spec.Layers {
+		relay.source.Declare(media.Layer(l), rate)
+	}
+	if relay.run(29 * second); relay.source.Carried() != 2 {
+		t.Errorf("carried %v just before the scene moves, want two", relay.carried)
+	}
+}
+
+func TestAThinUplinkIsNotFilledWithInsurance(t *testing.T) {
+	t.Parallel()
+	uplink := link(383*kbps, 15*ms)
+	uplink.Batch, uplink.Loss.Rate = 10*ms, 0.012 // batches make it seem faster than it is
+	relay, _ := publishing(t, 1, camera(), uplink)
+	relay.run(10 * second)
+	if got := relay.watch(100 * second)[media.Base]; got.frozen > second {
+		t.Errorf("the base layer was frozen for %v", got.frozen)
+	}
+}
+
+func TestAnUploadIsRecognisedWithoutAProbe(t *testing.T) {
+	t.Parallel()
+	uplink := link(20000*kbps, 20*ms)
+	uplink.Queue.Size, uplink.Cross = 100*ms, []netem.Cross{{Kind: netem.TCP, Flows: 1, From: 2 * second}}
+	relay, _ := publishing(t, 1, camera(), uplink)
+	for !relay.source.BesideTCP() && relay.elapsed() < 10*second {
+		relay.run(100 * ms)
+	}
+	if t.Log(relay.elapsed()); !relay.source.BesideTCP() || len(relay.carried) > 1 {
+		t.Errorf("8 s after it began, it is not; carried %v", relay.carried)
 	}
 }
