@@ -154,6 +154,9 @@ func (f *flight) wait(now units.Instant, besideTCP bool) (wait time.Duration) {
 	case inFlight >= wire.MaxPayload:
 		wait = f.gauge.Ahead(now, inFlight)
 		if served := f.recent.rate(); f.queue > 0 && served > 0 {
+			if f.gauge.Busy.Rate() == 0 {
+				wait = 0 // it is only the last report's queue, which has been draining since
+			}
 			wait = max(wait, served.TimeFor(inFlight)-f.gauge.Lag) // the gauge takes neighbours' turns for hiccups
 		}
 	}

@@ -248,3 +248,14 @@ func TestOnePacketPairSaysLittle(t *testing.T) {
 		t.Errorf("%v, between %v and %v", b.rate(), b.floor(), b.ceiling())
 	}
 }
+
+func TestTheForecastGoesByWhatIsInFlightAndNotByAQueueThatHasDrained(t *testing.T) {
+	f := flight{queue: 150 * ms, recent: delivery{62_500, time.Second}} // 500 kbps
+	f.gauge.Queue, f.gauge.Lag = 150*ms, 60*ms
+	for range 5 {
+		f.add(start, 1250, cargo{}, 0)
+	}
+	if got := f.wait(start, false); got != 40*ms {
+		t.Errorf("a wait of %v behind 100 ms of packets, of which 60 ms are only unreported", got)
+	}
+}
