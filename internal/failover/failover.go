@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/control"
-	"github.com/steadycast/steadycast/internal/prefetch"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 )
@@ -80,17 +79,6 @@ func (ls *Lines) Close() {
 	ls.dialer.stop()
 	if ls.Active != nil {
 		ls.Drop(ls.Active)
-	}
-}
-
-// Prefetch fetches what Advance reads in calm times.
-func (ls *Lines) Prefetch() {
-	prefetch.Of(ls.Active)
-	for _, l := range ls.spares {
-		prefetch.Of(l)
-	}
-	for _, c := range ls.dialer.order[:min(len(ls.dialer.order), 2)] {
-		prefetch.Of(c)
 	}
 }
 

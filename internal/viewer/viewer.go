@@ -10,7 +10,6 @@ import (
 	"github.com/steadycast/steadycast/internal/failover"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/playout"
-	"github.com/steadycast/steadycast/internal/prefetch"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/internal/wire"
@@ -125,15 +124,6 @@ func (v *Viewer) Stats() Stats {
 		stats.Standby, stats.StandbyAnswering = l.Relay, l.Fresh(v.now)
 	}
 	return stats
-}
-
-// Prefetch fetches what a packet will touch. It pays in a process that runs thousands of viewers.
-func (v *Viewer) Prefetch() {
-	prefetch.Of(v)
-	prefetch.Of(v.lines)
-	prefetch.Of(v.gate)
-	prefetch.Of(v.playout)
-	v.lines.Prefetch()
 }
 
 // Opened implements session.Machine.

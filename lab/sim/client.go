@@ -54,7 +54,6 @@ func startViewer(h *host, spec *scenario.Viewer) {
 			return true
 		},
 	}, h)
-	h.viewer = machine
 	at := func(when time.Duration, f func()) { h.Post(h.Island, when, vtime.Func(f)) }
 	for i, watch := range spec.Watches {
 		at(watch.At, func() {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
-	"github.com/steadycast/steadycast/internal/viewer"
 	"github.com/steadycast/steadycast/internal/wire"
 	"github.com/steadycast/steadycast/lab/record"
 	"github.com/steadycast/steadycast/lab/scenario"
@@ -37,9 +36,6 @@ type host struct {
 	ends    []*end    // by ID; nil once closed
 	sockets []*socket // a relay's
 
-	viewer  *viewer.Viewer // the machine, if it is one
-	fetched time.Duration  // the turn in which that was last sent for
-
 	up, down route             // a client's way to any relay, and back
 	backbone []route           // a relay's way to each other one
 	cuts     []*scenario.Fault // the isolations in force
@@ -64,19 +60,10 @@ func (h *host) stock() *stock { return &h.sim.stocks[h.Worker()] }
 // touch has Advance called, after whatever else happens at this instant.
 func (h *host) touch() { h.timer.Set(h.Now()) }
 
-// fetch brings a viewer into the cache, once in a turn.
-func (h *host) fetch() {
-	if h.viewer != nil && h.fetched != h.TurnEnds() {
-		h.fetched = h.TurnEnds()
-		h.viewer.Prefetch()
-	}
-}
-
 func (h *host) advance() {
 	if h.machine == nil || h.freezes > 0 {
 		return
 	}
-	h.fetch()
 	next := h.machine.Advance(h.now())
 	if next == units.Never {
 		h.timer.Set(vtime.Never)
@@ -105,7 +92,6 @@ func (h *host) take(p *packet) {
 	case p.effect != nil:
 		p.effect(p.client)
 	case e.state == open:
-		h.fetch()
 		e.hears(p.client, !wire.IsRTCP(p.datagram))
 		h.machine.Receive(h.now(), h.instant(p.arrived), e.id, p.datagram)
 		h.touch()

@@ -50,9 +50,6 @@ func (i *Island) Now() time.Duration { return i.now }
 // memory that needs no lock. No result may depend on it.
 func (i *Island) Worker() int { return i.worker.number }
 
-// TurnEnds tells one turn from the next. No result may depend on it either.
-func (i *Island) TurnEnds() time.Duration { return i.until }
-
 // Feeds reports whether an event that i posts to another may be due at once.
 func (i *Island) Feeds(to *Island) bool { return i == to || i.stage < to.stage }
 
