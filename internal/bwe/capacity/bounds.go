@@ -196,12 +196,15 @@ type usual struct {
 const usualMemory = 2 * time.Second
 
 func (u *usual) add(s *path.Sample) {
-	gap := min(max(s.At.Sub(cmp.Or(u.sent, s.At)), 0), usualMemory).Seconds()
+	gap := min(max(s.At.Sub(cmp.Or(u.sent, s.At)), 0), usualMemory)
 	if u.sent = max(u.sent, s.At); s.Train != 0 || s.Doubtful {
 		return
 	}
-	kept := 1 - gap/usualMemory.Seconds()
-	if u.bytes, u.seconds = kept*u.bytes, kept*u.seconds+gap; !s.Lost {
+	if gap > 0 { // most packets leave with the one before
+		kept := 1 - gap.Seconds()/usualMemory.Seconds()
+		u.bytes, u.seconds = kept*u.bytes, kept*u.seconds+gap.Seconds()
+	}
+	if !s.Lost {
 		u.bytes += float64(s.Size)
 	}
 }
