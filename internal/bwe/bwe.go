@@ -60,7 +60,7 @@ func (e *Estimator) Report(now units.Instant, samples []path.Sample, g *path.Gau
 		e.calm = now.Add(aftermath)
 	}
 	switch {
-	case !video:
+	case !video && !e.rate.swamped(g):
 		return
 	case e.window.limits(now, g):
 		e.rate.congested, e.rate.served, e.rate.loss = true, g.Received(), 0

@@ -1,7 +1,6 @@
 package bwe
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/bwe/selector"
@@ -43,7 +42,7 @@ func (l *lag) holds(now units.Instant) bool {
 
 // putOff clears the bands that can wait until the relay has stopped lagging. The first is the layer's own.
 func (p *Policy) putOff(now units.Instant, bands *[media.MaxLayers]selector.Band) {
-	if p.began = cmp.Or(p.began, now); !p.lag.holds(now) {
+	if !p.lag.holds(now) {
 		return
 	}
 	found := p.estimate.Limited && now.Sub(p.began) > foundAfter

@@ -21,6 +21,8 @@ const (
 	gettingThrough, justUnder = 0.9, 0.99
 	// nearEnough spans the band in which a link may be taken for either side of an edge.
 	nearEnough = 1.02
+	// deepestProbe is more queue than any probe makes, or a crowd's.
+	deepestProbe = 250 * time.Millisecond
 	// unprovedFor is how long a search takes to prove a rate again, once its proof has lapsed.
 	unprovedFor = 2 * time.Second
 )
@@ -53,11 +55,17 @@ func (c *rateController) report(usage gcc.Usage, g *path.Gauge) {
 	switch {
 	case g.Loss.Recent() > heavyLoss && g.Loss.Overflowing(), g.Loss.Choked():
 		c.congested, c.served, c.loss = true, min(g.Received(), cmp.Or(busy, capacity.Unbounded)), g.Loss.Recent()
-	case busy != 0 && (c.congested || usage == gcc.Overuse):
+	case busy != 0 && (c.congested || usage == gcc.Overuse || c.swamped(g)):
 		c.congested, c.served = true, busy
 	case g.Queue < g.Usual()+g.Margin():
 		c.congested = false
 	}
+}
+
+// swamped reports whether the link holds a queue that no probe explains, and serves it more slowly than
+// the flow needs. The trend misses one that grew while only probes were reported.
+func (c *rateController) swamped(g *path.Gauge) bool {
+	return g.Queue > g.Usual()+deepestProbe && g.Busy.Rate() != 0 && g.Busy.Rate() < c.needed
 }
 
 // target returns the rate for a flow that needs so much to go on as it is.
@@ -70,6 +78,18 @@ func (c *rateController) target(now units.Instant, e *capacity.Estimate, needs u
 		return target
 	}
 	return min(target, c.decrease(e, needs))
+}
+
+// dropping reports whether the link is congested, and shows that by its losses.
+func (c *rateController) dropping() bool { return c.congested && c.loss > 0 }
+
+// withoutParity returns the target for a flow whose parity has made the queue, if the link serves
+// the video alone with room to spare. Otherwise it returns zero.
+func (c *rateController) withoutParity(needs units.Bitrate) units.Bitrate {
+	if !c.congested || c.dropping() || c.served.Times(gcc.Beta) < needs {
+		return 0
+	}
+	return min(needs, c.ceiling.Times(gcc.Beta))
 }
 
 // setCeiling lowers the ceiling to an upper bound, and raises it to a lower one.

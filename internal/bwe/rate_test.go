@@ -2,8 +2,11 @@ package bwe
 
 import (
 	"testing"
+	"time"
 
 	"github.com/steadycast/steadycast/internal/bwe/capacity"
+	"github.com/steadycast/steadycast/internal/bwe/gcc"
+	"github.com/steadycast/steadycast/internal/bwe/path"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
@@ -65,6 +68,21 @@ func TestBesideTCPOnlyASqueezeLowersTheTarget(t *testing.T) {
 	} {
 		if got := tc.state.target(1, &download, needs); (got < needs) != tc.lower {
 			t.Errorf("%s: target %v for a flow that needs %v", tc.rule, got, needs)
+		}
+	}
+}
+
+func TestADeepQueueThatIsServedSlowlyIsCongestionWithNoTrend(t *testing.T) {
+	for served, want := range map[units.Bitrate]bool{450 * units.Kbps: true, 9000 * units.Kbps: false} {
+		g, c := path.NewGauge(), rateController{needed: 3500 * units.Kbps}
+		samples := []path.Sample{{Sent: path.Sent{At: 1, Size: 1200, Train: 1}}}
+		for i := range 20 {
+			arrived := 400*time.Millisecond + served.TimeFor(units.Bytes(1200*i))
+			samples = append(samples, path.Sample{Sent: path.Sent{At: units.Instant(2 + i), Size: 1200, Train: 1}, Arrived: arrived})
+		}
+		g.Take(units.Instant(time.Second), units.Instant(time.Second), samples)
+		if c.report(gcc.Normal, &g); c.congested != want {
+			t.Errorf("served at %v: congested = %v", served, c.congested)
 		}
 	}
 }

@@ -26,6 +26,9 @@ type Order struct {
 	// packet would take at this rate. A policer of at least that rate then has
 	// the tokens for it, and drops only padding.
 	Guard units.Bitrate
+	// Drain, if set, is the link's rate. What follows the train waits until the
+	// queue that it made has gone, or that would stand for as long as the link is full.
+	Drain units.Bitrate
 	// Loose says that only the mean rate matters. On a fast link the padding may
 	// then go in clumps with the frames, which costs a relay next to nothing.
 	Loose bool

@@ -19,6 +19,8 @@ const (
 	refill = 150 * time.Millisecond
 	// catchUp is how far a train that a late timer has set back makes it up.
 	catchUp = 4 * time.Millisecond
+	// longestDrain is more queue than a train may make. A link that seems to hold more has grown.
+	longestDrain = 60 * time.Millisecond
 	// A link that takes looseClump at one go is fast enough for a loose train,
 	// whose padding waits up to looseWait for a frame to go with.
 	looseClump, looseWait = units.Bytes(12_000), 45 * time.Millisecond
@@ -144,7 +146,12 @@ func (p *Pacer) Sent(now units.Instant, size units.Bytes, rate units.Bitrate) {
 	if p.train.Guard != 0 {
 		owed += p.train.Guard.TimeFor(1500)
 	}
-	p.slot, p.free = max(p.slot.Add(p.train.Rate.TimeFor(size)), now.Add(-owed)), now
+	p.slot = max(p.slot.Add(p.train.Rate.TimeFor(size)), now.Add(-owed))
+	if p.train.Drain == 0 {
+		p.free = now
+	} else {
+		p.free = min(max(p.free, now).Add(p.train.Drain.TimeFor(size)), now.Add(longestDrain))
+	}
 }
 
 // Reported learns how large a clump the path takes.

@@ -56,3 +56,18 @@ func TestATrainLeavesInClumpsOnlyIfItCanAndTheLinkHasTakenThem(t *testing.T) {
 		}
 	}
 }
+
+func TestVideoWaitsUntilATrainsQueueHasGone(t *testing.T) {
+	const link, size, ms = 480 * units.Kbps, 600, time.Millisecond // a packet takes 10 ms
+	for packets, want := range map[int]time.Duration{4: 40 * ms, 40: longestDrain} {
+		var p Pacer
+		now := units.Instant(time.Hour)
+		p.Follow(now, probe.Order{ID: 1, Rate: 100 * link, Until: now.Add(time.Second), Drain: link}, false)
+		for range packets {
+			p.Sent(now, size, link)
+		}
+		if p.Cut(); p.Due(now, size, true) != now.Add(want) {
+			t.Errorf("after %d packets video waits %v, want %v", packets, p.Due(now, size, true).Sub(now), want)
+		}
+	}
+}

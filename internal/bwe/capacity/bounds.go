@@ -165,6 +165,12 @@ func (b *Bounds) Congested(now units.Instant, served units.Bitrate, g *path.Gaug
 	}
 }
 
+// Overloaded says that the video has been too much for the link, which raises the queue just as TCP does.
+func (b *Bounds) Overloaded(g *path.Gauge) {
+	g.Tide.Forget()
+	b.elastic.overloaded()
+}
+
 // Bottleneck takes the whole link's rate, which tells others' queue from our own.
 func (b *Bounds) Bottleneck(rate units.Bitrate) { b.widest.rate = rate }
 

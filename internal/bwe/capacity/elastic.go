@@ -76,8 +76,9 @@ func (o *elastic) add(s *path.Sample, usual, widest units.Bitrate, g *path.Gauge
 	o.weigh(o.queue/o.packets, g)
 	o.began, o.bytes, o.queue, o.packets = s.At, 0, 0, 0
 
-	// Under CoDel the queue is too short to stand, but it spends its time rising. So does heavy jitter, now and then.
-	rising := g.Tide.Turned() && g.Noise < 3*ownNoise/2
+	// Under CoDel the queue is too short to stand, but it spends its time rising. So does jitter's
+	// now and then, so on a noisy link some queue must have stood as well.
+	rising := g.Tide.Turned() && (g.Noise < ownNoise/2 || g.Noise < 3*ownNoise/2 && o.occupancy > elasticUpTo)
 	if rising || o.occupancy > elasticFrom {
 		o.found = o.found || widest > usual.Times(roomy)
 	} else if o.occupancy < elasticUpTo {

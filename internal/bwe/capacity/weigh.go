@@ -119,11 +119,20 @@ func (b *Bounds) weighBusyEnd(now units.Instant, served units.Bitrate, stderr fl
 		return
 	case e.Bucket > served.In(shallowestPolicer):
 		// Its bucket may not have been full, and outlasts a change of rate.
-		e.Limiter, e.Bucket = Policer, max(e.Bucket, max(served, b.most).In(deepestPolicer))
+		e.Limiter, e.Bucket = Policer, max(e.Bucket, b.fastest(served).In(deepestPolicer))
 	default:
 		e.Limiter = Shallow
 	}
 	b.prove(now, served.Times(1-significance*stderr))
+}
+
+// fastest returns the most that a policer which now serves that rate may once have been set to. If it
+// has fallen, the most that was proved says little: probes stop at the top layer's edge.
+func (b *Bounds) fastest(served units.Bitrate) units.Bitrate {
+	if b.most > served.Times(moved) {
+		return 2 * b.most
+	}
+	return max(served, b.most)
 }
 
 // bucket returns how much the link lets through ahead of its rate. It may not have

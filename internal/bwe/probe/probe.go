@@ -40,6 +40,8 @@ const (
 	// A search whose clusters have stopped growing would go on for ever, and hold up the climb
 	// that it has already earned. One that grows has reached any edge within longestSearch.
 	longestSearch = 4 * time.Second
+	// A cluster that takes so many report lags to make its queue is stopped before it has added a third more.
+	steerable = 3
 	// pacerWait is how long a cluster may have to wait for the packet before it.
 	pacerWait = 40 * time.Millisecond
 )
@@ -120,13 +122,16 @@ func (p *Prober) begin(now units.Instant, q Question, e *capacity.Estimate, g *p
 	// A slow cluster may have got many bytes through by being slow. That is no leave for a fast one.
 	served := max(carried, p.served, e.Likely.Times(0.95))
 	safe = min(safe, max(rate-served, 1).TimeFor(served.In(p.bearable)+e.Bucket))
-	if p.final = safe >= length || e.Limiter == capacity.Policer; !p.final {
+	// One that is long enough to be stopped by its own reports need not be cut short beforehand.
+	if p.final = safe >= min(length, steerable*g.Lag) || e.Limiter == capacity.Policer; !p.final {
 		length = safe
 	}
 	p.Pad(now, rate, length)
 	p.cluster.Until = p.cluster.Until.Add(pacerWait)
 	if e.Limiter == capacity.Policer { // it has no queue to fill, and with a guard it drops only padding
 		p.cluster.Guard = max(q.Sending.Times(1.1), e.Likely.Times(0.85))
+	} else if e.Limited && !e.Elastic {
+		p.cluster.Drain = e.Likely
 	}
 }
 

@@ -22,6 +22,7 @@ type Band struct{ From, To units.Bitrate }
 // Need is what one layer asks of the target rate.
 type Need struct {
 	Live        bool
+	Keyframe    units.Bytes
 	Wire        units.Bitrate // its rate with headers; zero until it is measured
 	Stay, Climb Band          // Climb is zero if its keyframes cannot be on time at any rate
 }
@@ -43,7 +44,7 @@ func NeedOf(r *media.Rung, overhead float64, room time.Duration) Need {
 		return (r.Rate + (wire - r.Rate).Times(up)).Times(1 + overhead)
 	}
 	// A rough link is measured less well, so its hysteresis is wider.
-	n := Need{Live: r.Live, Wire: wire, Stay: Band{at(stayFrom, overhead/2), at(stayTo, overhead/2)}}
+	n := Need{Live: r.Live, Wire: wire, Keyframe: r.Keyframe, Stay: Band{at(stayFrom, overhead/2), at(stayTo, overhead/2)}}
 	if room > 0 {
 		inTime := r.Keyframe.Over(room).Times(1.05 * Share)
 		n.Climb = Band{max(at(climbFrom, overhead), inTime), max(at(climbTo, overhead), inTime.Times(1.05))}

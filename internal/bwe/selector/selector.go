@@ -15,10 +15,15 @@ import (
 const (
 	// A layer is left at once when the link has fallen so far behind it. A download's
 	// slow start takes the link for less, and then gives way.
-	mostArrears = media.Deadline
+	// Where frames have no time to wait, leastArrears will do: less is a misreading.
+	mostArrears, leastArrears = media.Deadline, 25 * time.Millisecond
 	// A layer that gets through, but is over the target, is left after so long. It
 	// does no harm meanwhile, and most other traffic is over by then.
 	tolerated = 15 * time.Second
+	// A radio is often slow for as long as fade, and is then as fast as before.
+	fade = 700 * time.Millisecond
+	// stillGrowing is the queue that a layer adds between the last report of it and its end.
+	stillGrowing = 30 * time.Millisecond
 	// The base layer is given up only for so much: a radio is often that slow for a moment.
 	starving, starveAfter = 0.25, 3 * time.Second
 	// A layer whose picture breaks mostBreaks times more than once in breakEvery does not work.
@@ -39,6 +44,8 @@ type Input struct {
 	// Spare is how much later frames could be and still be shown, and Broken when one last was not.
 	Spare  time.Duration
 	Broken units.Instant
+	// Unbuffered says that the link drops what it is short of, and does not hold it.
+	Unbuffered bool
 	// Missed is how many of the layer's keyframes in a row were too old to restart the picture from.
 	Missed int
 	// Rising says that the target is about to rise further, so a climb should wait.
@@ -97,7 +104,9 @@ func (s *Selector) Select(now units.Instant, in *Input, random *rand.Rand) media
 	case lowest && s.arrears > reaction && broke:
 		s.memory.fail(now, s.layer+1, random)
 	case !lowest && s.fails(now, in):
-		s.Shed(now, in, random)
+		if s.Shed(now, in, random); s.layer > in.Needs.Highest(media.Base) && s.startsLate(in) {
+			s.Shed(now, in, random)
+		}
 	case !in.Rising && in.Target > need.Stay.To: // a target that only follows a swollen layer proves nothing
 		for l := s.Next(now, in); l != media.NoLayer && in.Target >= in.Needs[l].Climb.From; l = s.Next(now, in) {
 			s.move(now, l)
@@ -109,16 +118,26 @@ func (s *Selector) Select(now units.Instant, in *Input, random *rand.Rand) media
 
 // fails reports whether the layer is to be left.
 func (s *Selector) fails(now units.Instant, in *Input) bool {
-	over := in.Target < in.Needs[s.layer].Stay.To
-	stopped := in.Sending == media.NoLayer && in.Broken != 0 && now.Sub(in.Broken) < time.Second
-	return s.arrears > mostArrears || s.arrears > reaction/4 && in.Spare < leastSpare ||
-		over && stopped || // it needs a keyframe anyway, so patience would save nothing
-		now.Sub(s.overSince) > tolerated || s.breaks >= mostBreaks || in.Missed >= mostMissed
+	arrears, patience := mostArrears, tolerated
+	if in.Spare < leastSpare || in.Unbuffered {
+		arrears = leastArrears
+	}
+	if in.Sending == media.NoLayer && in.Broken != 0 && now.Sub(in.Broken) < time.Second {
+		patience = fade // it needs a keyframe anyway, so more would save nothing
+	}
+	return s.arrears > arrears || now.Sub(s.overSince) > patience || s.breaks >= mostBreaks || in.Missed >= mostMissed
+}
+
+// startsLate reports whether the layer's keyframe would be late, behind the queue that the one above it has left.
+func (s *Selector) startsLate(in *Input) bool {
+	return in.Target.Times(1/Share).TimeFor(in.Needs[s.layer].Keyframe)+stillGrowing > in.Spare
 }
 
 // Shed gives up the layer, for the highest below it that is within the target.
 func (s *Selector) Shed(now units.Instant, in *Input, random *rand.Rand) {
+	overSince := s.overSince // it is the same trouble, if the next is over the target too
 	s.move(now, in.Needs.Within(s.layer-1, in.Target))
+	s.overSince = overSince
 	s.memory.fail(now, s.layer+1, random)
 }
 

@@ -1,0 +1,64 @@
+package bwe
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/bwe/capacity"
+	"github.com/steadycast/steadycast/internal/bwe/probe"
+	"github.com/steadycast/steadycast/internal/bwe/selector"
+	"github.com/steadycast/steadycast/internal/media"
+	old "github.com/steadycast/steadycast/internal/selector"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// probe returns the padding to send, and the queue at which the feed is to end it, if it must see to that.
+func (p *Policy) probe(now units.Instant, v *old.View, in *selector.Input) (cluster probe.Cluster, bearable time.Duration) {
+	const sipped = 1.1 // a link that is sent no video is tried at a little more than that would take
+	wire := p.needs[p.selector.Layer()].Wire
+	switch {
+	case now < p.lag.deafUntil:
+		return probe.Cluster{}, 0
+	case p.selector.Starved():
+		return p.prober.Sip(now, wire.Times(sipped)), 0
+	case p.share.Listening || p.share.Crowded: // the group asks the questions
+		cluster = p.Probe(now, v.Gauge, wire, v.Spare)
+	default:
+		bands := p.bands(now, in)
+		cluster = p.Probe(now, v.Gauge, wire, p.spareForProbes(now, v), bands[:]...)
+	}
+	if cluster = cmp.Or(cluster, p.share.Pad); cluster.ID > probe.LastID && (!p.share.Crowded || v.Reserved != 0) {
+		bearable = max(v.Room-v.Reserved, time.Millisecond) / 2 // a ramp is planned for a crowd, and not by what this link has borne
+	}
+	return cluster, bearable
+}
+
+// bands returns the edges that could change the layer: its own first, and then those above.
+func (p *Policy) bands(now units.Instant, in *selector.Input) (bands [media.MaxLayers]selector.Band) {
+	layer, e := p.selector.Layer(), &p.estimate
+	stay := p.needs[layer].Stay
+	vouched := p.share.Vouched && p.target >= stay.To
+	// A download leaves no room to look for, but a layer that all but fills the link can pass for one.
+	shared := e.Elastic && e.High != capacity.Unbounded
+	if layer > p.needs.Highest(media.Base) && !vouched && !shared {
+		bands[0] = stay
+	}
+	for l := p.selector.Next(now, in); l != media.NoLayer; l = p.selector.Above(now, in, l) {
+		bands[l] = p.needs[l].Climb
+	}
+	p.putOff(now, &bands)
+	return bands
+}
+
+// spareForProbes returns how much later a probe's queue may make the frames.
+func (p *Policy) spareForProbes(now units.Instant, v *old.View) time.Duration {
+	// A probe leaves up to queued, which may stand for lingers. A keyframe that takes over frozen is a freeze.
+	const queued, lingers, frozen = 60 * time.Millisecond, time.Second, 160 * time.Millisecond
+	e, layer, due := &p.estimate, p.selector.Layer(), v.KeyframeDue.Sub(now)
+	soon := due > 0 && due < v.Gauge.Lag+lingers
+	tight := e.Limited && e.Likely > 0 && e.Likely.TimeFor(v.Ladder[layer].Keyframe)+queued > min(v.KeyframeRoom[layer], frozen)
+	if v.Measuring || soon && tight {
+		return 0 // it would spoil the feed's own measurement, or make that keyframe late
+	}
+	return v.Spare
+}

@@ -1,0 +1,60 @@
+package bwe
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/bwe/path"
+	"github.com/steadycast/steadycast/internal/bwe/selector"
+	"github.com/steadycast/steadycast/internal/media"
+	old "github.com/steadycast/steadycast/internal/selector"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// A link that loses packets, batches them or jitters need only be sent a layer that fits within 80%
+// of it. The rest is for repairs and for catching up. Parity takes all of that, and otherwise
+// some is left as a margin for error.
+const besideParity, besideRepairs = selector.Share/0.8 - 1, 0.045
+
+// ladder is what each of the camera's layers needs of this viewer's link.
+type ladder struct {
+	needs    selector.Needs
+	rates    [media.MaxLayers]units.Bitrate
+	overhead float64 // the room to leave beside each, as a share of it
+}
+
+func (p *Policy) measureLadder(now units.Instant, v *old.View) {
+	switch {
+	case v.Reserved != 0:
+		p.overhead = besideParity
+	case !p.lag.holds(now): // catching up makes any link look rough
+		p.overhead = besideRepairs * roughness(v.Gauge)
+	}
+	standing := max(0, v.Gauge.Standing-v.Gauge.Margin())
+	for l, rung := range v.Ladder {
+		if rung.Unused > 0 { // a still scene shows nothing new of the rate that it will move at
+			rung.Rate = max(rung.Rate, p.rates[l])
+		}
+		room := v.KeyframeRoom[l] - standing
+		if p.burstRate().In(room) > rung.Keyframe*21/20 {
+			room = media.Deadline * 10 // a keyframe is a burst, so the rate that bursts are served at is proof enough
+		}
+		p.rates[l], p.needs[l] = rung.Rate, selector.NeedOf(&rung, p.overhead, room)
+	}
+}
+
+// roughness returns 0 for a smooth link, and 1 for one that loses packets, batches them or jitters.
+func roughness(g *path.Gauge) float64 {
+	const lossy, batched, jittery = 0.002, 2 * time.Millisecond, 6 * time.Millisecond
+	if g.Loss.Seen() > lossy || g.Held()-g.Noise > batched+3*g.Noise/2 {
+		return 1
+	}
+	return min(max(float64(g.Noise-jittery)/float64(jittery/3), 0), 1)
+}
+
+// burstRate returns the rate at which the link serves a keyframe, or zero if that is not known.
+func (p *Policy) burstRate() units.Bitrate {
+	if e := &p.estimate; e.Limited {
+		return max(e.Likely, p.share.Whole/2)
+	}
+	return p.share.Whole / 2 // the neighbours go on sending
+}

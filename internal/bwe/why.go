@@ -1,0 +1,41 @@
+package bwe
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/bwe/selector"
+	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/media"
+	old "github.com/steadycast/steadycast/internal/selector"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// why returns the reason that the viewer is given for not having a higher layer.
+func (p *Policy) why(now units.Instant, v *old.View, in *selector.Input) control.Why {
+	layer := p.selector.Layer()
+	switch next := p.needs.Above(layer); {
+	case p.selector.Starved():
+		return control.TooSlow
+	case next == media.NoLayer && layer+1 < media.MaxLayers && v.Ladder[layer+1].Rate > 0:
+		return control.CameraLink
+	case next == media.NoLayer:
+		return control.Best
+	case next > v.Cap && v.Site.Budgeted && v.Cap == v.Site.Allowed, p.share.Crowded && next > p.share.Layer && next <= v.Cap:
+		return control.Shared
+	case next > v.Cap:
+		return control.Capped
+	case p.selector.Next(now, in) == media.NoLayer && p.selector.Failures()[next] > 1:
+		return control.Unsteady
+	case !p.estimate.Limited:
+		return control.Starting
+	}
+	return control.Link
+}
+
+// Describe fills in the estimator's part of a Status.
+func (p *Policy) Describe(status *control.Status) {
+	const ms = float32(time.Millisecond)
+	trend, threshold := p.detector.Trend()
+	status.Capacity, status.Target = p.estimate.Likely, p.target
+	status.TrendMs, status.ThresholdMs = float32(trend)/ms, float32(threshold)/ms
+}
