@@ -33,7 +33,8 @@ On real sockets (`steadycast drill`, 200 joins at 110 ms one way with 2% loss ea
 
 **Failovers on a long path.** An outside check saw 3.09 s when relay and standby were cut together, at 110 ms one way. A dial that a failure has caused now sends its ClientHello early too, if its answer took 500 ms.
 With 100 viewers at 85 to 120 ms and 1.5% loss, two relays cut at once, and 20 seeds, `failover` broke 5 times where it had 23. The same rule for every dial also took the median join there from 1.70 to 1.48 s. But
-two scenarios and a schedule of faults then broke more on their own seeds, so joins do without.
+two scenarios and a schedule of faults then broke more on their own seeds, so joins did without until the policy was replaced, which redrew every seed's luck in any case.
+They now follow the same rule. Late joins in `far-and-late.yaml`'s `ocean` fell from 5.1 a seed to 0.6, at a round trip of 300 ms in `field.yaml` from five of five to 0.7, and RFC 8867's case 5.5 holds.
 
 ## What is left
 

@@ -26,7 +26,7 @@ type drillCommand struct {
 	Traces  string           `placeholder:"DIR" help:"Where the scenario's traces are."`
 	Only    []string         `placeholder:"GROUP" help:"Leave out the viewers of all other groups. A name may be a pattern, such as far-*."`
 	Browser scenario.Program `enum:",chromium,firefox" default:"" help:"Use this for every viewer that is a browser: chromium or firefox."`
-	Policy  string           `enum:"steadycast,bounds,plain-gcc,base-only" default:"steadycast" help:"What chooses layers: steadycast; bounds, which is to replace it; or the baseline plain-gcc or base-only."`
+	Policy  string           `enum:"steadycast,plain-gcc,base-only" default:"steadycast" help:"What chooses layers: steadycast, or the baseline plain-gcc or base-only."`
 
 	MaxAsymmetry wayback.Asymmetry `placeholder:"N" help:"Give the relays this --max-asymmetry."`
 	KernelTCP    bool              `name:"kernel-tcp" hidden:"" help:"For scripts/kernel-drill."`

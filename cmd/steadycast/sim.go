@@ -29,7 +29,7 @@ type simCommand struct {
 	Seeds   sweep.Seeds `placeholder:"1-20" xor:"seed,viewer" help:"Run once for each seed, side by side, and print a table."`
 	Out     string      `placeholder:"DIR" help:"Where to write report.html and report.json; with --seeds, in DIR/seed-N."`
 	Record  bool        `help:"Also write the record there, for steadycast check."`
-	Policy  string      `default:"steadycast" help:"What chooses layers: steadycast; bounds, which is to replace it; or the baseline plain-gcc or base-only. Add +bounds to put cameras' uplinks on that estimator."`
+	Policy  string      `default:"steadycast" help:"What chooses layers: steadycast, or the baseline plain-gcc or base-only."`
 	Traces  string      `placeholder:"DIR" help:"Where the scenario's traces are, if not where it says."`
 	Only    []string    `placeholder:"GROUP" help:"Leave out the viewers of all other groups. A name may be a pattern, such as far-*."`
 	Viewer  string      `placeholder:"NAME" xor:"viewer" help:"Print what happens to one viewer, such as office-7, four times a second."`
@@ -134,7 +134,7 @@ func (c *simCommand) once(ctx context.Context, s *scenario.Scenario, out string,
 	}
 	sink := judge.Sink
 	options.Asymmetry = c.MaxAsymmetry
-	if options.Policy, options.Uplink = c.policy, baseline.Uplink(c.Policy); diary != nil {
+	if options.Policy = c.policy; diary != nil {
 		sink, options.Observe = record.Tee(sink, diary), diary.Observe
 	}
 	if err := sim.Run(ctx, s, sink, options); err != nil {

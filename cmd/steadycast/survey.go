@@ -107,7 +107,7 @@ func (c *surveyCommand) contenders() ([]survey.Contender, error) {
 	if err != nil {
 		return nil, err
 	}
-	options := sim.Options{Policy: policy, Uplink: baseline.Uplink(c.Policy), Asymmetry: c.MaxAsymmetry}
+	options := sim.Options{Policy: policy, Asymmetry: c.MaxAsymmetry}
 	ours := survey.Local(cmp.Or(c.Policy, "steadycast"), options)
 	var theirs survey.Contender
 	switch {
@@ -128,7 +128,6 @@ func (c *surveyCommand) contenders() ([]survey.Contender, error) {
 		if options.Policy, err = baseline.Named(c.Against); err != nil {
 			err = fmt.Errorf("--against: %w; or give chance, a survey.json, or a path such as ./%s", err, c.Against)
 		}
-		options.Uplink = baseline.Uplink(c.Against)
 		theirs = survey.Local(c.Against, options)
 	}
 	return []survey.Contender{ours, theirs}, err

@@ -8,12 +8,11 @@ import (
 	"github.com/steadycast/steadycast/internal/bwe/probe"
 	"github.com/steadycast/steadycast/internal/bwe/selector"
 	"github.com/steadycast/steadycast/internal/media"
-	old "github.com/steadycast/steadycast/internal/selector"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
 // probe returns the padding to send, and the queue at which the feed is to end it, if it must see to that.
-func (p *Policy) probe(now units.Instant, v *old.View, in *selector.Input) (cluster probe.Cluster, bearable time.Duration) {
+func (p *Policy) probe(now units.Instant, v *View, in *selector.Input) (cluster probe.Cluster, bearable time.Duration) {
 	const sipped = 1.1 // a link that is sent no video is tried at a little more than that would take
 	wire := p.needs[p.selector.Layer()].Wire
 	switch {
@@ -51,13 +50,13 @@ func (p *Policy) bands(now units.Instant, in *selector.Input) (bands [media.MaxL
 }
 
 // spareForProbes returns how much later a probe's queue may make the frames.
-func (p *Policy) spareForProbes(now units.Instant, v *old.View) time.Duration {
+func (p *Policy) spareForProbes(now units.Instant, v *View) time.Duration {
 	// A probe leaves up to queued, which may stand for lingers. A keyframe that takes over frozen is a freeze.
 	const queued, lingers, frozen = 60 * time.Millisecond, time.Second, 160 * time.Millisecond
 	e, layer, due := &p.estimate, p.selector.Layer(), v.KeyframeDue.Sub(now)
 	soon := due > 0 && due < v.Gauge.Lag+lingers
 	tight := e.Limited && e.Likely > 0 && e.Likely.TimeFor(v.Ladder[layer].Keyframe)+queued > min(v.KeyframeRoom[layer], frozen)
-	if v.Measuring || soon && tight {
+	if v.Hold || soon && tight {
 		return 0 // it would spoil the feed's own measurement, or make that keyframe late
 	}
 	return v.Spare

@@ -5,7 +5,6 @@ import (
 	"github.com/steadycast/steadycast/internal/bwe/path"
 	"github.com/steadycast/steadycast/internal/bwe/selector"
 	"github.com/steadycast/steadycast/internal/bwe/share"
-	old "github.com/steadycast/steadycast/internal/selector"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
@@ -19,7 +18,7 @@ func (p *Policy) Report(now units.Instant, samples []path.Sample, g *path.Gauge)
 }
 
 // takeShare holds a viewer in a crowd to its share, which the crowd has proved for it.
-func (p *Policy) takeShare(now units.Instant, v *old.View, in *selector.Input) {
+func (p *Policy) takeShare(now units.Instant, v *View, in *selector.Input) {
 	p.share = p.member.Advance(now, &share.Input{
 		Needs: &p.needs, Layer: p.needs.Highest(p.selector.Layer()), Cap: in.Cap,
 		Own: p.estimate.Likely, Limited: p.estimate.Limited, Elastic: p.estimate.Elastic, Target: in.Target, Probing: p.prober.Until() > now, Congested: p.Congested(),

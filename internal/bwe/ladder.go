@@ -6,7 +6,6 @@ import (
 	"github.com/steadycast/steadycast/internal/bwe/path"
 	"github.com/steadycast/steadycast/internal/bwe/selector"
 	"github.com/steadycast/steadycast/internal/media"
-	old "github.com/steadycast/steadycast/internal/selector"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
@@ -22,7 +21,7 @@ type ladder struct {
 	overhead float64 // the room to leave beside each, as a share of it
 }
 
-func (p *Policy) measureLadder(now units.Instant, v *old.View) {
+func (p *Policy) measureLadder(now units.Instant, v *View) {
 	switch {
 	case v.Reserved != 0:
 		p.overhead = besideParity

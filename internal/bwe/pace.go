@@ -6,7 +6,6 @@ import (
 	"github.com/steadycast/steadycast/internal/bwe/capacity"
 	"github.com/steadycast/steadycast/internal/bwe/selector"
 	"github.com/steadycast/steadycast/internal/media"
-	old "github.com/steadycast/steadycast/internal/selector"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
@@ -51,7 +50,7 @@ const (
 	longKeyframe = 150 * time.Millisecond
 )
 
-func (p *Policy) pace(now units.Instant, v *old.View, d *old.Decision) {
+func (p *Policy) pace(now units.Instant, v *View, d *Decision) {
 	e, rung := &p.estimate, v.Ladder[max(d.Layer, p.selector.Layer())]
 	wire, policer := selector.Wire(rung), e.Limiter == capacity.Policer
 	k := p.pacing(now, wire, v.Gauge.Loss.Seen())

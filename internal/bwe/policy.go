@@ -10,7 +10,6 @@ import (
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/prefetch"
-	old "github.com/steadycast/steadycast/internal/selector"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
@@ -40,9 +39,9 @@ func (p *Policy) Prefetch() { prefetch.Of(p) }
 
 // Decide is called after each report, and at the last Decision's Next. It goes down the pipeline:
 // what each layer needs, the target rate, the layer, and then the padding and the pace for that.
-func (p *Policy) Decide(now units.Instant, v *old.View) old.Decision {
+func (p *Policy) Decide(now units.Instant, v *View) Decision {
 	p.measureLadder(now, v)
-	d := old.Decision{Layer: p.needs.Highest(min(p.selector.Layer(), v.Cap)), Why: control.Starting, Next: now.Add(tick)}
+	d := Decision{Layer: p.needs.Highest(min(p.selector.Layer(), v.Cap)), Why: control.Starting, Next: now.Add(tick)}
 	if d.Layer == media.NoLayer {
 		d.Why = control.NoCamera
 		return d
@@ -62,7 +61,7 @@ func (p *Policy) Decide(now units.Instant, v *old.View) old.Decision {
 
 // ownTarget returns the target rate that the viewer's own link allows, for a layer that needs so much.
 // It is the estimator's, except where that would blame the layer for the relay's own doing.
-func (p *Policy) ownTarget(now units.Instant, v *old.View, needs units.Bitrate) units.Bitrate {
+func (p *Policy) ownTarget(now units.Instant, v *View, needs units.Bitrate) units.Bitrate {
 	target := p.Target(now, needs)
 	switch {
 	case p.selector.Starved(): // no video is measuring the link
@@ -76,7 +75,7 @@ func (p *Policy) ownTarget(now units.Instant, v *old.View, needs units.Bitrate) 
 	return target
 }
 
-func (p *Policy) input(v *old.View) selector.Input {
+func (p *Policy) input(v *View) selector.Input {
 	in := selector.Input{
 		Target: p.target, Needs: &p.needs, Cap: v.Cap, Sending: v.Sending,
 		Spare: v.Spare + v.Backlog, Broken: v.Broken, Missed: v.Missed,
@@ -88,7 +87,7 @@ func (p *Policy) input(v *old.View) selector.Input {
 	return in
 }
 
-func (p *Policy) choose(now units.Instant, v *old.View, in *selector.Input) media.Layer {
+func (p *Policy) choose(now units.Instant, v *View, in *selector.Input) media.Layer {
 	was := p.selector.Layer()
 	layer := p.selector.Select(now, in, p.random)
 	if p.selector.Layer() < was && !p.estimate.Elastic {

@@ -5,12 +5,11 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/bwe"
+	"github.com/steadycast/steadycast/internal/bwe/beat"
 	"github.com/steadycast/steadycast/internal/bwe/path"
 	"github.com/steadycast/steadycast/internal/bwe/selector"
 	"github.com/steadycast/steadycast/internal/media"
-	old "github.com/steadycast/steadycast/internal/selector"
 	"github.com/steadycast/steadycast/internal/units"
-	"github.com/steadycast/steadycast/internal/uplink"
 	"github.com/steadycast/steadycast/internal/wire"
 	"github.com/steadycast/steadycast/lab/netem"
 )
@@ -31,8 +30,8 @@ type rig struct {
 	now      units.Instant
 	pipe     *netem.Pipe
 	gauge    path.Gauge
-	view     old.View
-	decision old.Decision
+	view     bwe.View
+	decision bwe.Decision
 
 	parity units.Bitrate // beside the video
 
@@ -54,7 +53,7 @@ func newRig(lane netem.Lane, seed uint64) *rig {
 		Policy: bwe.NewPolicy(rand.New(rand.NewPCG(seed, 1))), now: start, gauge: path.NewGauge(),
 		pipe: netem.New(netem.Spec{Lane: lane, Delay: oneWay}, start, seed).Forward,
 	}
-	r.view = old.View{Gauge: &r.gauge, Beat: new(uplink.Clock), Cap: top, Room: 300 * ms}
+	r.view = bwe.View{Gauge: &r.gauge, Beat: new(beat.Clock), Cap: top, Room: 300 * ms}
 	for l, rate := range []units.Bitrate{300 * kbps, 1200 * kbps, 3500 * kbps} {
 		r.view.Ladder[l] = media.Rung{Live: true, Rate: rate, Keyframe: rate.In(4 * second / 30), Interval: second / 30}
 		r.view.KeyframeRoom[l] = r.view.Room

@@ -6,12 +6,11 @@ import (
 	"github.com/steadycast/steadycast/internal/bwe/selector"
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/media"
-	old "github.com/steadycast/steadycast/internal/selector"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
 // why returns the reason that the viewer is given for not having a higher layer.
-func (p *Policy) why(now units.Instant, v *old.View, in *selector.Input) control.Why {
+func (p *Policy) why(now units.Instant, v *View, in *selector.Input) control.Why {
 	layer := p.selector.Layer()
 	switch next := p.needs.Above(layer); {
 	case p.selector.Starved():
@@ -20,7 +19,7 @@ func (p *Policy) why(now units.Instant, v *old.View, in *selector.Input) control
 		return control.CameraLink
 	case next == media.NoLayer:
 		return control.Best
-	case next > v.Cap && v.Site.Budgeted && v.Cap == v.Site.Allowed, p.share.Crowded && next > p.share.Layer && next <= v.Cap:
+	case p.share.Crowded && next > p.share.Layer && next <= v.Cap:
 		return control.Shared
 	case next > v.Cap:
 		return control.Capped

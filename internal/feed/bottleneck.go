@@ -29,8 +29,6 @@ func (b *bottleneck) wait(now units.Instant) time.Duration { return max(0, b.fre
 func (f *Feed) modelBottleneck() {
 	b, g := &f.bottleneck, &f.gauge
 	switch *b = (bottleneck{}); {
-	case f.former():
-		return
 	case f.guard.byChance():
 		b.rate = f.guard.room.link
 	case f.decision.Bearable != 0 && f.linkIsLimit():

@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/bwe"
+	"github.com/steadycast/steadycast/internal/bwe/probe"
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/feed"
 	"github.com/steadycast/steadycast/internal/media"
-	"github.com/steadycast/steadycast/internal/probe"
-	"github.com/steadycast/steadycast/internal/selector"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/lab/netem"
 )
@@ -17,19 +17,19 @@ import (
 // scripted is a policy that decides what the test says, on a link that it takes to end at capacity.
 type scripted struct {
 	obedient
-	decision selector.Decision
+	decision bwe.Decision
 	capacity units.Bitrate
 }
 
 func script(layer media.Layer, capacity units.Bitrate) *scripted {
-	return &scripted{decision: selector.Decision{Layer: layer, Pace: capacity.Times(1.05), Tight: true}, capacity: capacity}
+	return &scripted{decision: bwe.Decision{Layer: layer, Pace: capacity.Times(1.05), Tight: true}, capacity: capacity}
 }
 
-func (s *scripted) option(c *feed.Config) { c.Policy = func(*rand.Rand) selector.Policy { return s } }
+func (s *scripted) option(c *feed.Config) { c.Policy = func(*rand.Rand) feed.Policy { return s } }
 
 func (s *scripted) Describe(status *control.Status) { status.Capacity = s.capacity }
 
-func (s *scripted) Decide(now units.Instant, _ *selector.View) selector.Decision {
+func (s *scripted) Decide(now units.Instant, _ *bwe.View) bwe.Decision {
 	s.decision.Next = now.Add(10 * ms)
 	return s.decision
 }
@@ -66,7 +66,7 @@ func TestATrainEndsAtTheQueueThatIsBearable(t *testing.T) {
 	s := script(media.Base, capacity)
 	r := distant(t, capacity, 0, delay, s.option)
 	r.run(5 * second)
-	s.decision.Train, s.decision.Bearable = probe.Order{ID: 1, Rate: 2 * capacity, Until: r.now.Add(second), Packet: 600}, bearable
+	s.decision.Train, s.decision.Bearable = probe.Cluster{ID: 1, Rate: 2 * capacity, Until: r.now.Add(second), Packet: 600}, bearable
 	if age := r.oldestIn(2 * second); age > delay+bearable+40*ms {
 		t.Errorf("a frame was %v old", age)
 	}
@@ -90,7 +90,7 @@ func TestAFrameThatIsShortOfTimeDoesNotWaitForItsTurnInATrain(t *testing.T) {
 	s := script(middle, 15*units.Mbps)
 	r := distant(t, s.capacity, late, delay, s.option)
 	r.run(5 * second)
-	s.decision.Train = probe.Order{ID: 1, Rate: 1400 * kbps, Until: r.now.Add(second), Packet: 1200}
+	s.decision.Train = probe.Cluster{ID: 1, Rate: 1400 * kbps, Until: r.now.Add(second), Packet: 1200}
 	if age := r.oldestIn(2 * second); age+delay > media.Deadline-25*ms {
 		t.Errorf("a frame seemed %v old", age+delay)
 	}

@@ -31,8 +31,7 @@ func (f *Feed) receiveControl(now, arrived units.Instant, kind control.Kind, bod
 	case control.KindWish:
 		var wish control.Wish
 		if json.Unmarshal(body, &wish) == nil {
-			f.wished, f.decision.Next = min(max(wish.Cap, media.Base), media.MaxLayers-1), now
-			f.limit()
+			f.view.Cap, f.decision.Next = min(max(wish.Cap, media.Base), media.MaxLayers-1), now
 		}
 	}
 }

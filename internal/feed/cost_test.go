@@ -5,14 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/bwe/beat"
 	"github.com/steadycast/steadycast/internal/feed"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/prefetch"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
-	"github.com/steadycast/steadycast/internal/uplink"
 	"github.com/steadycast/steadycast/internal/wire"
-	"github.com/steadycast/steadycast/lab/baseline"
 )
 
 // fleet is every viewer of the target fleet on one core, each watching 3.5 Mbps
@@ -39,10 +38,10 @@ func newFleet(viewers int) *fleet {
 		cameras: make([]media.Camera, viewers/6), far: make([]wire.Recorder, viewers), reports: make([][]byte, viewers),
 	}
 	f.order = f.random.Perm(viewers)
-	counts, beat := new(feed.Counts), new(uplink.Clock)
+	counts, beat := new(feed.Counts), new(beat.Clock)
 	for i := range viewers {
 		f.feeds = append(f.feeds, feed.New(f.now, feed.Config{
-			Session: session.ID(i + 1), Terms: fleetTerms, Out: f, Camera: &f.cameras[i/6], Rand: f.random, Beat: beat, Counts: counts, Policy: baseline.UnderTest(),
+			Session: session.ID(i + 1), Terms: fleetTerms, Out: f, Camera: &f.cameras[i/6], Rand: f.random, Beat: beat, Counts: counts,
 		}))
 	}
 	return f

@@ -6,22 +6,19 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/bwe"
+	"github.com/steadycast/steadycast/internal/bwe/beat"
 	"github.com/steadycast/steadycast/internal/bwe/path"
+	"github.com/steadycast/steadycast/internal/bwe/probe"
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/media"
-	"github.com/steadycast/steadycast/internal/probe"
 	"github.com/steadycast/steadycast/internal/ring"
-	"github.com/steadycast/steadycast/internal/selector"
 	"github.com/steadycast/steadycast/internal/send"
 	"github.com/steadycast/steadycast/internal/send/wayback"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
-	"github.com/steadycast/steadycast/internal/uplink"
 	"github.com/steadycast/steadycast/internal/wire"
 )
-
-// NewPolicy makes the Policy for one feed.
-type NewPolicy func(*rand.Rand) selector.Policy
 
 // Config is what a Feed is made from.
 type Config struct {
@@ -35,9 +32,9 @@ type Config struct {
 	TCP      TCP          // nil if Out has only datagrams
 	Camera   *media.Camera
 	Rand     *rand.Rand
-	Beat     *uplink.Clock // the relay's own
-	Policy   NewPolicy     // nil, except for the lab's baselines
-	Counts   *Counts       // shared by all of a relay's feeds
+	Beat     *beat.Clock // the relay's own
+	Policy   NewPolicy   // nil, except for the lab's baselines
+	Counts   *Counts     // shared by all of a relay's feeds
 
 	Asymmetry wayback.Asymmetry
 }
@@ -66,11 +63,10 @@ type Demand struct {
 // Feed is one viewer's stream.
 type Feed struct {
 	Config
-	policy   selector.Policy
-	decision selector.Decision
-	view     selector.View
+	policy   Policy
+	decision bwe.Decision
+	view     bwe.View
 	demand   Demand
-	wished   media.Layer // the highest that the viewer wants
 
 	lease      lease
 	pledge     pledge
@@ -117,12 +113,14 @@ type Feed struct {
 // New returns a feed for a session that has just opened.
 func New(now units.Instant, c Config) *Feed {
 	f := &Feed{Config: c, gauge: path.NewGauge(), duty: duty{awake: 1}, stream: newStream(c.Camera), proofChecked: now}
-	if f.policy = f.near.policy.Start(c.Rand); c.Policy != nil {
+	if c.Policy == nil {
+		f.policy = bwe.NewPolicy(c.Rand)
+	} else {
 		f.policy = c.Policy(c.Rand)
 	}
 	f.ledger, f.repairs.log = path.LedgerIn(f.near.ledger[:]), ring.In(f.near.log[:])
-	f.view = selector.View{Trains: c.Trains, Gauge: &f.gauge, Beat: c.Beat, Cap: media.MaxLayers - 1}
-	if f.wished = f.view.Cap; c.Steered && c.Asymmetry != 0 {
+	f.view = bwe.View{Gauge: &f.gauge, Beat: c.Beat, Cap: media.MaxLayers - 1}
+	if c.Steered && c.Asymmetry != 0 {
 		f.wayBack = wayback.New(c.Asymmetry, c.Terms.Framing)
 	}
 	f.decision.Layer, f.demand.Keyframe = media.NoLayer, media.NoLayer
@@ -238,7 +236,7 @@ func (f *Feed) receiveReport(now, arrived units.Instant, packet []byte) {
 
 func (f *Feed) decide(now units.Instant) {
 	if f.Terms.Formats[f.Camera.Codec].Media == 0 { // the session may be older than the camera, so its offer was not refused
-		f.decision = selector.Decision{Layer: media.NoLayer, Why: control.NoCodec, Next: now.Add(time.Second)}
+		f.decision = bwe.Decision{Layer: media.NoLayer, Why: control.NoCodec, Next: now.Add(time.Second)}
 		return
 	}
 	v := &f.view
@@ -246,15 +244,18 @@ func (f *Feed) decide(now units.Instant) {
 	v.Backlog, v.Missed, v.Deaf = f.stream.backlog(now), f.stream.missed, f.deafness.habitual()
 	v.Room = media.Deadline - f.stream.age - f.transit()
 	v.Reserved = f.guard.reserves(v.Room)
-	v.Measuring = f.mayCredit() && f.wayBack.Testing()
+	v.Hold = f.mayCredit() && f.wayBack.Testing() || f.Trains.Spent()
 	v.Spare = v.Room - v.Backlog - f.gauge.Queue
 	f.budgetTime(now)
-	f.decision = f.policy.Decide(now, v)
+	last := f.decision.Train.ID
+	if f.decision = f.policy.Decide(now, v); f.decision.Train.ID != 0 && f.decision.Train.ID != last {
+		f.Trains.Take()
+	}
 	f.checkTime(now)
 	f.pacer.Even = f.decision.Even
 	f.planParity(now)
 	f.modelBottleneck()
-	if f.Steered && (!f.lease.lapsed || f.Member() == nil) { // silence says nothing of the link, though it changes what package bwe would save
+	if f.Steered && !f.lease.lapsed { // silence says nothing of the link, and nobody may be there to keep it
 		f.sendProof(now)
 	}
 }

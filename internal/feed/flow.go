@@ -136,17 +136,12 @@ func (f *Feed) overdrawn(now units.Instant, rate units.Bitrate) bool {
 	}
 	sending := rung.Rate + f.guard.rate
 	usual := sending.In(g.Lag + g.Usual() + g.Margin())
-	if s.keyframeSent > f.ledger.Acked() && f.former() {
-		usual = max(usual, rung.Keyframe)
-	} else if s.keyframeSent > f.ledger.Acked() {
+	if s.keyframeSent > f.ledger.Acked() {
 		usual += rung.Keyframe
 	}
 	usual = max(usual, s.sizeOfFrame(rung))
 	if inFlight, _ := f.ledger.InFlight(); rung.Rate == 0 || inFlight <= usual+sending.In(rung.Interval) {
 		return false
-	}
-	if p := s.pending(); f.former() {
-		return p == nil || f.spare(p.Captured, now.Add(g.Usual()+rate.TimeFor(rung.Keyframe))) > 2*g.Margin()
 	}
 	captured := now.Add(-s.age)
 	if p := s.pending(); p != nil {

@@ -4,9 +4,9 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/bwe/path"
+	"github.com/steadycast/steadycast/internal/bwe/selector"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/parity"
-	"github.com/steadycast/steadycast/internal/selector"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/internal/wire"
 )
@@ -129,7 +129,7 @@ func (f *Feed) reliesOnRepairs() bool {
 // too long for a repair and the first loss would be a freeze.
 func (f *Feed) presumesLoss() bool {
 	g, d := &f.guard, &f.decision
-	return (g.untried() || f.former() && !g.known() && g.seen < trialPackets) && f.view.Room < f.gauge.RTT*5/4 && g.waited == 0 && !f.gauge.Tide.Running && !d.Scarce && !d.Shared && f.capacity() > 0
+	return g.untried() && f.view.Room < f.gauge.RTT*5/4 && g.waited == 0 && !f.gauge.Tide.Running && !d.Scarce && !d.Shared && f.capacity() > 0
 }
 
 // besideTCP adds to a path the queue that a repair would meet, and the losses

@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/bwe"
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/feed"
 	"github.com/steadycast/steadycast/internal/media"
-	"github.com/steadycast/steadycast/internal/selector"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/lab/netem"
 )
@@ -21,15 +21,15 @@ type paced struct {
 	tight bool
 }
 
-func (p paced) Decide(now units.Instant, _ *selector.View) selector.Decision {
-	return selector.Decision{Layer: middle, Pace: p.pace, Tight: p.tight, Next: now.Add(10 * ms)}
+func (p paced) Decide(now units.Instant, _ *bwe.View) bwe.Decision {
+	return bwe.Decision{Layer: middle, Pace: p.pace, Tight: p.tight, Next: now.Add(10 * ms)}
 }
 
 // farAway returns a rig whose viewer has been watching the middle layer for a
 // while. It never complains of a late frame, so any request is the feed's own.
 func farAway(t *testing.T, spec netem.Spec, oneWay time.Duration, p paced) *rig {
 	spec.Delay = oneWay
-	r := newRig(t, spec, func(c *feed.Config) { c.Policy = func(*rand.Rand) selector.Policy { return p } })
+	r := newRig(t, spec, func(c *feed.Config) { c.Policy = func(*rand.Rand) feed.Policy { return p } })
 	r.run(3 * second)
 	r.keyframes = 0
 	return r

@@ -36,11 +36,7 @@ func (c *cover) sent(n, keyframe int64, p *media.Packet, share, wanted float64) 
 // that the video can do without.
 func (f *Feed) owesParity(now units.Instant) bool {
 	c, s := &f.cover, &f.stream
-	window := int64(parity.MaxWindow)
-	if f.former() {
-		window = parity.Window
-	}
-	if c.owed < 1 || s.midFrame && f.repairs.log.Head()-c.paidTo < window*3/4 {
+	if c.owed < 1 || s.midFrame && f.repairs.log.Head()-c.paidTo < parity.MaxWindow*3/4 {
 		return false
 	}
 	p := s.pending()

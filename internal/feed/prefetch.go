@@ -5,7 +5,6 @@ import (
 
 	"github.com/steadycast/steadycast/internal/bwe/path"
 	"github.com/steadycast/steadycast/internal/prefetch"
-	"github.com/steadycast/steadycast/internal/selector"
 	"github.com/steadycast/steadycast/internal/wire"
 )
 
@@ -20,7 +19,6 @@ var scratches = sync.Pool{New: func() any { return new(scratch) }}
 // near is what a Feed points to, kept within it. Looking up a page takes longer
 // than fetching from it, and these can be looked up before any pointer has come.
 type near struct {
-	policy selector.Selector // unused by the lab's baselines
 	// Enough for the top layer on a short path.
 	ledger [128]path.Sent
 	log    [256]sentPacket

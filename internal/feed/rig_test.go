@@ -9,14 +9,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/bwe"
+	"github.com/steadycast/steadycast/internal/bwe/beat"
 	"github.com/steadycast/steadycast/internal/bwe/path"
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/feed"
 	"github.com/steadycast/steadycast/internal/media"
-	"github.com/steadycast/steadycast/internal/selector"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
-	"github.com/steadycast/steadycast/internal/uplink"
 	"github.com/steadycast/steadycast/internal/wire"
 	"github.com/steadycast/steadycast/lab/netem"
 )
@@ -65,7 +65,7 @@ func withoutTransportCC(c *feed.Config) { c.Terms.Extensions.TransportSeq = 0 }
 
 // fixed leaves the choice of layer to the test.
 func fixed(layer *media.Layer) option {
-	return func(c *feed.Config) { c.Policy = func(*rand.Rand) selector.Policy { return obedient{layer} } }
+	return func(c *feed.Config) { c.Policy = func(*rand.Rand) feed.Policy { return obedient{layer} } }
 }
 
 type obedient struct{ layer *media.Layer }
@@ -76,8 +76,8 @@ func (obedient) Interrupt(_, _ units.Instant)                     {}
 func (obedient) Save() []byte                                     { return nil }
 func (obedient) Resume(units.Instant, []byte)                     {}
 func (obedient) Describe(*control.Status)                         {}
-func (o obedient) Decide(now units.Instant, _ *selector.View) selector.Decision {
-	return selector.Decision{Layer: *o.layer, Pace: 10 * units.Mbps, Next: now.Add(10 * ms)}
+func (o obedient) Decide(now units.Instant, _ *bwe.View) bwe.Decision {
+	return bwe.Decision{Layer: *o.layer, Pace: 10 * units.Mbps, Next: now.Add(10 * ms)}
 }
 
 func newRig(t testing.TB, spec netem.Spec, options ...option) *rig {
@@ -86,7 +86,7 @@ func newRig(t testing.TB, spec netem.Spec, options ...option) *rig {
 	r.held, r.wants, r.numbered = map[int64]wire.Packet{}, map[int64]units.Instant{}, map[string][]byte{}
 	r.restart(start, math.MaxUint32-400_000) // timestamps wrap in the first seconds of every test
 	c := feed.Config{
-		Session: 1, Out: r, Camera: &r.source, Rand: rand.New(rand.NewPCG(1, 1)), Beat: new(uplink.Clock), Counts: new(feed.Counts),
+		Session: 1, Out: r, Camera: &r.source, Rand: rand.New(rand.NewPCG(1, 1)), Beat: new(beat.Clock), Counts: new(feed.Counts),
 		Terms: session.Terms{
 			Formats: [media.Codecs]session.Format{{Media: 96, RTX: 97}}, Streams: []session.Stream{{SSRC: videoSSRC, RTX: repairSSRC}},
 			Extensions: session.Extensions{TransportSeq: 3},

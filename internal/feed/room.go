@@ -36,7 +36,6 @@ type room struct {
 	besideTCP bool
 	short     bool // of what parity wants
 
-	former     formerRoom
 	limited    units.Instant // when the link was last known to end near that rate
 	passed     units.Bitrate // what got through when it last overflowed
 	overflowed units.Instant
@@ -50,10 +49,6 @@ func (f *Feed) measureRoom(now units.Instant, video units.Bitrate, besideTCP boo
 		if r.rate = max(0, min(f.capacity().Times(parityFillBesideTCP)-video-misread, video/2)); f.stream.layer > media.Base {
 			r.rate = max(r.rate, video/8)
 		}
-		return
-	}
-	if f.former() {
-		f.measureFormerRoom(now, video)
 		return
 	}
 	r.measureLink(now, f.capacity(), f.decision.Tight, &f.gauge)
@@ -119,9 +114,6 @@ func (f *Feed) parityEarned(now units.Instant) float64 {
 	}
 	waiting := f.stream.backlog(now) + f.bottleneck.wait(now)
 	room = room.Times(max(0, 1-yielded*float64(waiting)/float64(max(g.spare, leastSpare))))
-	if f.former() {
-		room = f.formerRoomFor(now, leastSpare)
-	}
 	return max(token, g.share*min(1, float64(room)/float64(g.rate)))
 }
 

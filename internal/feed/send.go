@@ -149,9 +149,6 @@ func (f *Feed) spareFrame(now units.Instant, p *media.Packet) (hurry bool) {
 	}
 	rung := &f.view.Ladder[f.stream.layer]
 	turn := max(now, f.pacer.Due(now, 0, true)) // after what has gone ahead of its own
-	if f.former() {
-		turn = now
-	}
 	late := f.spare(p.Captured, turn.Add(f.queued(now)+rate.TimeFor(f.stream.restOfFrame(rung)))) < f.gauge.Margin()
 	// On a shared link neighbours' trains run at the same time, and their queue is yet to be reported.
 	habitual := f.view.Room < ampleRoom/2 && !f.decision.Shared

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/bwe/path"
-	"github.com/steadycast/steadycast/internal/probe"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 )
@@ -19,11 +18,11 @@ func TestWritesThatTrailMoreAndMoreAreNoQueueOnTheLink(t *testing.T) {
 		for at := start; at < start.Add(length); at = at.Add(every) {
 			samples = append(samples, path.Sample{Sent: path.Sent{At: at, Size: 1200, Train: 1}, Arrived: at.Sub(start) + trailing(0, at)})
 		}
-		f, train := Feed{Config: Config{Lateness: known}, gauge: path.NewGauge()}, probe.NewTrain(start, 1, 2*units.Mbps, length, length)
+		f := Feed{Config: Config{Lateness: known}, gauge: path.NewGauge()}
 		f.discountLateness(samples)
 		f.gauge.Take(start.Add(length), start.Add(length), samples)
-		train.Take(start.Add(length), samples, &f.gauge)
-		return train.Reading(&f.gauge).Slope
+		first, last := &samples[0], &samples[len(samples)-1]
+		return float64(last.Queue-first.Queue) / float64(last.At.Sub(first.At))
 	}
 	if blind, told := slope(nil), slope(trailing); blind < 0.009 || told > 0.001 {
 		t.Errorf("the slope is %.4f, and %.4f if the shell says how late it wrote", blind, told)

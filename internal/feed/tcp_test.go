@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/bwe"
+	"github.com/steadycast/steadycast/internal/bwe/probe"
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/feed"
-	"github.com/steadycast/steadycast/internal/probe"
-	"github.com/steadycast/steadycast/internal/selector"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/internal/wire"
@@ -120,16 +120,16 @@ type probing struct {
 
 func (p *probing) Interrupt(_, _ units.Instant) { p.interrupted = true }
 
-func (p *probing) Decide(now units.Instant, _ *selector.View) selector.Decision {
-	train := probe.Order{ID: 1, Rate: 2000 * kbps, Packet: 1000, Until: now.Add(second), Clocked: p.clocked}
-	return selector.Decision{Layer: middle, Pace: 2000 * kbps, Train: train, Next: now.Add(10 * ms)}
+func (p *probing) Decide(now units.Instant, _ *bwe.View) bwe.Decision {
+	train := probe.Cluster{ID: 1, Rate: 2000 * kbps, Packet: 1000, Until: now.Add(second), Clocked: p.clocked}
+	return bwe.Decision{Layer: middle, Pace: 2000 * kbps, Train: train, Next: now.Add(10 * ms)}
 }
 
 func TestOverTCPAProbeThatWaitsForTheWindowIsInterrupted(t *testing.T) {
 	for backlog, want := range map[time.Duration]bool{10 * ms: false, 40 * ms: true} {
 		var policy probing
 		r := newRig(t, link(8000*kbps), func(c *feed.Config) {
-			c.TCP, c.Policy = &stream{backlog: backlog}, func(*rand.Rand) selector.Policy { return &policy }
+			c.TCP, c.Policy = &stream{backlog: backlog}, func(*rand.Rand) feed.Policy { return &policy }
 		})
 		if r.run(second); policy.interrupted != want {
 			t.Errorf("behind %v: interrupted = %v", backlog, policy.interrupted)
@@ -141,7 +141,7 @@ func TestOverTCPAClockedProbePadsOnlyWhileTheWindowHasRoom(t *testing.T) {
 	for backlog, want := range map[time.Duration]bool{ms: true, 10 * ms: false, 40 * ms: false} {
 		policy := probing{clocked: true}
 		r := newRig(t, link(8000*kbps), func(c *feed.Config) {
-			c.TCP, c.Policy = &stream{backlog: backlog}, func(*rand.Rand) selector.Policy { return &policy }
+			c.TCP, c.Policy = &stream{backlog: backlog}, func(*rand.Rand) feed.Policy { return &policy }
 		})
 		if r.run(second); r.Counts.Padding > 10_000 != want || r.Counts.Video < 100_000 || policy.interrupted {
 			t.Errorf("behind %v: %+v, and interrupted = %v", backlog, r.Counts, policy.interrupted)

@@ -4,9 +4,10 @@ import (
 	"math"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/bwe"
+	"github.com/steadycast/steadycast/internal/bwe/selector"
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/media"
-	"github.com/steadycast/steadycast/internal/selector"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/internal/wire"
 )
@@ -84,15 +85,15 @@ func (f *Feed) jitter() time.Duration {
 // checkTime amends the policy's decision where it is time, and not the link's rate, that is short.
 func (f *Feed) checkTime(now units.Instant) {
 	d, ladder := &f.decision, &f.view.Ladder
-	lowest := selector.Highest(ladder, media.Base)
+	lowest := ladder.Highest(media.Base)
 	if lowest == media.NoLayer {
 		return
 	}
 	arrival := f.Camera.Tracks[lowest].Arrival(now)
 	f.shortage.update(media.Deadline-gateSlack-f.transit()-arrival.Whole, max(f.view.Broken, f.stream.missedAt))
 	if f.shortage.on {
-		*d = selector.Decision{Layer: media.NoLayer, Why: f.blame(arrival.Whole), Next: d.Next}
-	} else if next := selector.Above(ladder, d.Layer); d.Layer != media.NoLayer && next != media.NoLayer && f.lacksOnlyTime(next) {
+		*d = bwe.Decision{Layer: media.NoLayer, Why: f.blame(arrival.Whole), Next: d.Next}
+	} else if next := ladder.Above(d.Layer); d.Layer != media.NoLayer && next != media.NoLayer && f.lacksOnlyTime(next) {
 		d.Why = f.blame(f.Camera.Tracks[next].Arrival(now).Whole)
 	}
 }
@@ -105,7 +106,7 @@ func (f *Feed) lacksOnlyTime(l media.Layer) bool {
 		return room <= 0 || l == f.view.Late
 	case control.Link:
 		capacity := f.capacity()
-		return capacity >= selector.Needs(rung) && (capacity.TimeFor(onWire(rung.Keyframe)) > room || l == f.view.Late)
+		return capacity.Times(selector.Share) >= selector.Wire(rung) && (capacity.TimeFor(onWire(rung.Keyframe)) > room || l == f.view.Late)
 	}
 	return false
 }

@@ -30,6 +30,27 @@ const Risen = 1.25
 // Ladder is a camera's rungs, from the base layer upward.
 type Ladder [MaxLayers]Rung
 
+// Highest returns the highest live layer up to limit, or else the lowest live one, or NoLayer.
+func (ladder *Ladder) Highest(limit Layer) Layer {
+	best := NoLayer
+	for l := Base; l < MaxLayers; l++ {
+		if ladder[l].Live && (l <= limit || best == NoLayer) {
+			best = l
+		}
+	}
+	return best
+}
+
+// Above returns the next live layer above l whose rate is known, or NoLayer.
+func (ladder *Ladder) Above(l Layer) Layer {
+	for l++; l < MaxLayers; l++ {
+		if ladder[l].Live && ladder[l].Rate > 0 {
+			return l
+		}
+	}
+	return NoLayer
+}
+
 const (
 	// stopped is the least silence after which a layer counts as ended.
 	stopped = 500 * time.Millisecond

@@ -28,8 +28,6 @@ type Config struct {
 	// Requests are already merged and rationed. It must not call the Publisher.
 	RequestKeyframe func(layer media.Layer)
 	Rand            *rand.Rand
-	// Estimated has the viewers' estimator govern the uplink.
-	Estimated bool
 }
 
 // Stats is how publishing is going.
@@ -46,8 +44,8 @@ type Publisher struct {
 	config  Config
 	shell   session.Shell
 	lines   *failover.Lines
-	source  source
-	senders []*sender // one for each line
+	source  *upload.Source
+	senders []*upload.Sender // one for each line
 	// rations repeat the relay's, which knows nothing of the keyframes that the
 	// relay before it asked for.
 	rations [media.MaxLayers]keyframe.Ration
@@ -73,7 +71,7 @@ func New(c Config, shell session.Shell) *Publisher {
 	request := session.Request{Role: session.Publish, Camera: c.Camera, Steered: true, Codec: c.Codec, Layers: c.Layers}
 	p := &Publisher{
 		config: c, shell: shell, lines: failover.New(request, c.Relays, shell, c.Rand),
-		source: newSource(c),
+		source: upload.NewSource(c.Codec, c.Rand),
 	}
 	for l, rate := range c.Rates {
 		p.source.Declare(media.Layer(l), rate)
@@ -120,7 +118,7 @@ func (p *Publisher) Stats() Stats {
 // Opened implements session.Machine.
 func (p *Publisher) Opened(now units.Instant, id session.ID, terms session.Terms) {
 	if p.lines.Opened(now, id, terms) != nil {
-		p.senders = append(p.senders, publish(upload.Config{Session: id, Terms: terms, Out: p.shell}, p.source))
+		p.senders = append(p.senders, upload.Publish(upload.Config{Session: id, Terms: terms, Out: p.shell}, p.source))
 	}
 }
 
@@ -151,7 +149,7 @@ func (p *Publisher) Receive(now, _ units.Instant, id session.ID, datagram []byte
 func (p *Publisher) Advance(now units.Instant) units.Instant {
 	next := p.steer(now)
 	next = min(next, p.lines.Advance(now))
-	p.senders = slices.DeleteFunc(p.senders, func(s *sender) bool {
+	p.senders = slices.DeleteFunc(p.senders, func(s *upload.Sender) bool {
 		return s.Session != p.parted && p.lines.Line(s.Session) == nil
 	})
 	for _, sender := range p.senders {
@@ -160,8 +158,8 @@ func (p *Publisher) Advance(now units.Instant) units.Instant {
 	return min(next, p.askEncoder(now))
 }
 
-func (p *Publisher) sender(id session.ID) *sender {
-	if i := slices.IndexFunc(p.senders, func(s *sender) bool { return s.Session == id }); i >= 0 {
+func (p *Publisher) sender(id session.ID) *upload.Sender {
+	if i := slices.IndexFunc(p.senders, func(s *upload.Sender) bool { return s.Session == id }); i >= 0 {
 		return p.senders[i]
 	}
 	return nil

@@ -15,7 +15,11 @@ import (
 var subjectSafe = strings.NewReplacer(".", "-", ":", "-")
 
 // joinGroup puts a viewer with the others of its named site, or else of its address.
-func (w *watcher) joinGroup(now units.Instant, m *share.Member) {
+func (w *watcher) joinGroup(now units.Instant) {
+	m := w.feed.Member()
+	if m == nil {
+		return
+	}
 	if g := w.r.group(now, w.terms.Remote.Addr(), m.Stray()); g != w.group {
 		w.leaveGroup()
 		w.group = g
@@ -74,7 +78,7 @@ func (r *Relay) correlate(now units.Instant) units.Instant {
 				m := w.feed.Member()
 				if members = append(members, m); m.Stray() != w.stray {
 					w.stray = m.Stray()
-					w.joinGroup(now, m)
+					w.joinGroup(now)
 				}
 			}
 		}

@@ -23,6 +23,7 @@ package relay
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -30,6 +31,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/agenda"
+	"github.com/steadycast/steadycast/internal/bwe/beat"
 	"github.com/steadycast/steadycast/internal/bwe/share"
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/feed"
@@ -38,7 +40,6 @@ import (
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/site"
 	"github.com/steadycast/steadycast/internal/units"
-	"github.com/steadycast/steadycast/internal/uplink"
 )
 
 // DefaultCapacity is the most viewers that a relay carries unless told otherwise.
@@ -93,9 +94,7 @@ type Relay struct {
 	strain      strain
 	seats       seats
 	lag         lag
-	beat        *uplink.Chorus
-	streets     map[netip.Addr]*street
-	budgets     map[string]*site.Budget // by site
+	beat        *beat.Chorus
 	groups      map[string]*share.Group
 	correlating bool // it has a task for that
 	drain       drain
@@ -112,7 +111,7 @@ func New(now units.Instant, c Config, shell session.Shell, bus session.Bus) *Rel
 	r := &Relay{
 		config: c, shell: shell, parties: map[session.ID]party{}, cameras: map[string]*camera{},
 		neighbours: map[session.Address]*neighbour{}, guarantors: map[control.Bond]*guarantor{},
-		bus: bus, beat: uplink.NewChorus(c.Address, bus), streets: map[netip.Addr]*street{}, budgets: map[string]*site.Budget{},
+		bus: bus, beat: beat.NewChorus(c.Address, bus),
 		groups: map[string]*share.Group{}, seats: seats{backing: backing{}}, drain: newDrain(),
 		lag: lag{due: units.Never, usualGap: longestHush / hushGaps},
 	}
@@ -196,7 +195,7 @@ func (r *Relay) Moved(now units.Instant, id session.ID, remote netip.AddrPort) {
 		w.left, w.terms.Remote = w.terms.Remote, remote
 		if w.feed != nil {
 			w.feed.Moved(now)
-			w.moveIn(now)
+			w.joinGroup(now)
 			r.agenda.Run(now, &w.Task)
 		}
 	}
@@ -208,12 +207,12 @@ func (r *Relay) Heard(now units.Instant, subject string, message []byte) {
 	switch {
 	case strings.HasPrefix(subject, presence.Subject):
 		err = r.cluster.Heard(now, message)
-	case strings.HasPrefix(subject, uplink.Subject):
+	case strings.HasPrefix(subject, beat.Subject):
 		err = r.beat.Heard(now, message)
 	case strings.HasPrefix(subject, share.Subject):
 		err = r.heardOfGroup(subject, message)
 	default:
-		err = r.heardOfSite(subject, message)
+		err = errors.New("relay: no such subject was asked for")
 	}
 	if err != nil {
 		r.counts.BadMessages++

@@ -4,8 +4,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/bwe/probe"
 	"github.com/steadycast/steadycast/internal/feed"
-	"github.com/steadycast/steadycast/internal/probe"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 )

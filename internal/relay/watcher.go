@@ -8,7 +8,6 @@ import (
 	"github.com/steadycast/steadycast/internal/bwe/share"
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/feed"
-	"github.com/steadycast/steadycast/internal/prefetch"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 )
@@ -41,8 +40,6 @@ type watcher struct {
 	demand    feed.Demand
 	group     *share.Group
 	stray     string
-	street    *street
-	witness   bool
 	stallSeen units.Instant
 	lagSeen   uint64
 	writeSeen uint64
@@ -67,7 +64,6 @@ func newWatcher(now units.Instant, c *camera, id session.ID, request session.Req
 
 func (w *watcher) opened(now units.Instant, terms session.Terms) {
 	w.terms, w.openedAt, w.heard = terms, now, now
-	w.r.expect(now, terms.Remote.Addr())
 	if w.steered {
 		w.greetAt, w.greetings = now.Add(greetAfter), greetings
 	} else {
@@ -90,7 +86,7 @@ func (w *watcher) start(now units.Instant) {
 	w.index, w.lagSeen, w.writeSeen, w.proof = len(c.watchers), r.lag.serial, r.lag.written, nil
 	c.watchers = append(c.watchers, w)
 	r.feeds++
-	w.moveIn(now)
+	w.joinGroup(now)
 	c.reviewIfUnsupplied(now)
 }
 
@@ -104,7 +100,6 @@ func (w *watcher) retire(now units.Instant) {
 			c.round.begin(0, len(c.watchers)) // the last may have moved to a place that has been passed
 		}
 		w.r.feeds--
-		w.moveOut()
 		w.leaveGroup()
 	}
 	w.feed, w.retired = nil, true
@@ -160,7 +155,6 @@ func (w *watcher) refuse(now units.Instant) {
 }
 
 func (w *watcher) advance(now units.Instant) units.Instant {
-	prefetch.Of(w.street)
 	next := units.Never
 	if w.steered {
 		if next = w.heard.Add(abandonAfter); now >= next {
@@ -180,7 +174,6 @@ func (w *watcher) advance(now units.Instant) units.Instant {
 		w.tellLag()
 		next = min(next, w.feed.Advance(now))
 		w.setDemand(now, w.feed.Demand())
-		w.testify(w.feed.Witness())
 	}
 	if w.handover != nil {
 		next = min(next, w.advanceHandover(now))

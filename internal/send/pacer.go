@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/bwe/path"
+	"github.com/steadycast/steadycast/internal/bwe/probe"
 	"github.com/steadycast/steadycast/internal/clump"
-	"github.com/steadycast/steadycast/internal/probe"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
@@ -43,7 +43,7 @@ type Pacer struct {
 	free      units.Instant // when the link will have served what was sent
 	clump     clump.Limit
 	lead      time.Duration // how far ahead of now the clump lets free run
-	train     probe.Order
+	train     probe.Cluster
 	slot      units.Instant // the end of the train's last packet's time
 	trainSent units.Bytes
 	lastSent  units.Instant
@@ -54,7 +54,7 @@ type Pacer struct {
 }
 
 // Follow takes up the order in force, and reports whether a train is running.
-func (p *Pacer) Follow(now units.Instant, order probe.Order, pressed bool) bool {
+func (p *Pacer) Follow(now units.Instant, order probe.Cluster, pressed bool) bool {
 	if order.ID == 0 || order.ID == p.ended || now >= order.Until {
 		p.leave()
 		return false
@@ -73,7 +73,7 @@ func (p *Pacer) Follow(now units.Instant, order probe.Order, pressed bool) bool 
 }
 
 // Train returns the order being followed, which is zero outside a train.
-func (p *Pacer) Train() *probe.Order { return &p.train }
+func (p *Pacer) Train() *probe.Cluster { return &p.train }
 
 // Loose reports whether the train's padding goes in clumps, and leaves the video its own pace.
 func (p *Pacer) Loose() bool { return p.loose }
@@ -95,7 +95,7 @@ func (p *Pacer) leave() {
 	if p.train.Guard != 0 {
 		p.free, p.refilled = p.lastSent.Add(burst), p.lastSent.Add(refill)
 	}
-	p.train = probe.Order{}
+	p.train = probe.Cluster{}
 }
 
 // Due returns when a packet of that size may leave.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/probe"
+	"github.com/steadycast/steadycast/internal/bwe/probe"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
@@ -41,7 +41,7 @@ func TestATrainLeavesInClumpsOnlyIfItCanAndTheLinkHasTakenThem(t *testing.T) {
 		{"but it needs a fast link", false, true, 6000, 400 * ms, 400},
 	} {
 		start := units.Instant(time.Hour)
-		p, order := Pacer{lastSent: start}, probe.Order{ID: 1, Rate: rate, Until: start.Add(tc.length + 1), Packet: size, Coarse: tc.coarse}
+		p, order := Pacer{lastSent: start}, probe.Cluster{ID: 1, Rate: rate, Until: start.Add(tc.length + 1), Packet: size, Coarse: tc.coarse}
 		if tc.harmless > 0 {
 			p.clump.Arrived(start, tc.harmless, 0)
 		}
@@ -62,7 +62,7 @@ func TestVideoWaitsUntilATrainsQueueHasGone(t *testing.T) {
 	for packets, want := range map[int]time.Duration{4: 40 * ms, 40: longestDrain} {
 		var p Pacer
 		now := units.Instant(time.Hour)
-		p.Follow(now, probe.Order{ID: 1, Rate: 100 * link, Until: now.Add(time.Second), Drain: link}, false)
+		p.Follow(now, probe.Cluster{ID: 1, Rate: 100 * link, Until: now.Add(time.Second), Drain: link}, false)
 		for range packets {
 			p.Sent(now, size, link)
 		}

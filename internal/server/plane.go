@@ -12,7 +12,6 @@ import (
 	"github.com/steadycast/steadycast/internal/bwe/share"
 	"github.com/steadycast/steadycast/internal/presence"
 	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/site"
 )
 
 // plane is the loops of one number on all of a cluster's relays. They carry the
@@ -29,10 +28,10 @@ func (p plane) name() string {
 	return fmt.Sprintf("%s%d-of-%d", planePrefix, p.index+1, p.of)
 }
 
-// scoped keeps a subject of the Bus within the plane. A site's is for all to
+// scoped keeps a subject of the Bus within the plane. A group's is for all to
 // hear, since its viewers share an uplink whatever they watch.
 func (p plane) scoped(subject string) string {
-	if p.of == 1 || strings.HasPrefix(subject, site.Subject) || strings.HasPrefix(subject, share.Subject) {
+	if p.of == 1 || strings.HasPrefix(subject, share.Subject) {
 		return subject
 	}
 	return p.name() + "." + subject

@@ -36,9 +36,9 @@ type Request struct {
 }
 
 // Hurries reports whether DTLS should not wait for ICE, when the answer has come after so long.
-// On a path that slow, a whole handshake takes a third of a failover's time.
+// On a path that slow, a whole handshake takes half of a join's time, or a third of a failover's.
 func (r Request) Hurries(answered time.Duration) bool {
-	return r.Hurry || r.Stranded && answered >= 500*time.Millisecond
+	return r.Hurry || (r.Joins() || r.Stranded) && answered >= 500*time.Millisecond
 }
 
 // Joins reports whether the offer is a join's first, or one that it makes in a hurry.

@@ -1,10 +1,5 @@
-// Package site shares out an uplink that an operator has named.
-//
-// Package uplink finds out by trial who shares a link and how much it carries.
-// Where somebody knows both, sums do better: the relays tell each other what the
-// site's viewers take, and each allows its own no more than their part of 85%.
-// An allowance is only ever a ceiling. A viewer must still prove its room on the
-// beat, so a capacity that is wrong, or a bus that is away, breaks no picture.
+// Package site reads what an operator says of an uplink: which addresses are behind it,
+// and perhaps its capacity. Package bwe/share does the sharing out.
 package site
 
 import (

@@ -6,9 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/bwe"
 	"github.com/steadycast/steadycast/internal/bwe/path"
+	"github.com/steadycast/steadycast/internal/bwe/selector"
 	"github.com/steadycast/steadycast/internal/media"
-	"github.com/steadycast/steadycast/internal/selector"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/lab/baseline"
 	"github.com/steadycast/steadycast/lab/netem"
@@ -30,7 +31,7 @@ func layers(t *testing.T, name string, capacity units.Bitrate) (chosen []media.L
 		t.Fatal(err)
 	}
 	policy, gauge := newPolicy(nil), path.NewGauge()
-	view := selector.View{Gauge: &gauge}
+	view := bwe.View{Gauge: &gauge}
 	for l, rate := range []units.Bitrate{300, 1200, 3500} {
 		view.Ladder[l] = media.Rung{Live: true, Rate: rate * units.Kbps}
 	}

@@ -3,11 +3,12 @@ package baseline
 import (
 	"time"
 
+	"github.com/steadycast/steadycast/internal/bwe"
 	"github.com/steadycast/steadycast/internal/bwe/gcc"
 	"github.com/steadycast/steadycast/internal/bwe/path"
+	"github.com/steadycast/steadycast/internal/bwe/selector"
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/media"
-	"github.com/steadycast/steadycast/internal/selector"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
@@ -41,8 +42,8 @@ func (p *plainGCC) Report(now units.Instant, samples []path.Sample, g *path.Gaug
 	p.estimator.Update(now, g.Received(), g.RTT)
 }
 
-func (p *plainGCC) Decide(now units.Instant, v *selector.View) selector.Decision {
-	target, next := p.estimator.Target(), selector.Above(&v.Ladder, p.layer)
+func (p *plainGCC) Decide(now units.Instant, v *bwe.View) bwe.Decision {
+	target, next := p.estimator.Target(), v.Ladder.Above(p.layer)
 	p.climbing = p.climbing && v.Sending < p.layer
 	switch {
 	case p.under == 0:
@@ -54,7 +55,7 @@ func (p *plainGCC) Decide(now units.Instant, v *selector.View) selector.Decision
 	case target < v.Ladder[p.layer].Rate.Times(gcc.Beta):
 		p.under = now
 		if now.Sub(p.over) >= downAfter {
-			p.layer, p.over = selector.Fitting(&v.Ladder, p.layer, target), now
+			p.layer, p.over = fitting(&v.Ladder, p.layer, target), now
 		}
 	case now.Sub(p.under) >= upAfter && next != media.NoLayer:
 		p.layer, p.under, p.over, p.climbing = next, now, now, true
@@ -65,4 +66,18 @@ func (p *plainGCC) Decide(now units.Instant, v *selector.View) selector.Decision
 	return send(now, v, p.layer)
 }
 
-func (p *plainGCC) Describe(status *control.Status) { selector.DescribeGCC(status, p.estimator) }
+// fitting returns the highest layer under l whose wire rate is within rate, or Base.
+func fitting(ladder *media.Ladder, l media.Layer, rate units.Bitrate) media.Layer {
+	for l--; l > media.Base; l-- {
+		if ladder[l].Live && selector.Wire(ladder[l]) <= rate {
+			return l
+		}
+	}
+	return media.Base
+}
+
+func (p *plainGCC) Describe(status *control.Status) {
+	const ms = float32(time.Millisecond)
+	trend, threshold := p.estimator.Trend()
+	status.Target, status.TrendMs, status.ThresholdMs = p.estimator.Target(), float32(trend)/ms, float32(threshold)/ms
+}

@@ -4,7 +4,6 @@ import (
 	"runtime"
 	"testing"
 
-	"github.com/steadycast/steadycast/lab/baseline"
 	"github.com/steadycast/steadycast/lab/check"
 	"github.com/steadycast/steadycast/lab/sweep"
 )
@@ -31,7 +30,7 @@ func TestThePromisesHoldUnderRandomFaults(t *testing.T) {
 		if err != nil {
 			return nil, err
 		}
-		return sweep.Judge(t.Context(), s, baseline.UnderTest())
+		return sweep.Judge(t.Context(), s, nil)
 	})
 	if err != nil {
 		t.Fatal(err)

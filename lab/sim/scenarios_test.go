@@ -9,7 +9,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/steadycast/steadycast/lab/baseline"
 	"github.com/steadycast/steadycast/lab/report"
 	"github.com/steadycast/steadycast/lab/scenario"
 	"github.com/steadycast/steadycast/lab/sim"
@@ -58,7 +57,7 @@ func mustHold(t *testing.T, name string, misses map[miss]int64) {
 		t.Fatal(err)
 	}
 	sim.Prepare(s, 1)
-	if err := sim.Run(t.Context(), s, judge, sim.Options{Policy: baseline.UnderTest(), Uplink: baseline.Uplink(os.Getenv("STEADYCAST_POLICY"))}); err != nil {
+	if err := sim.Run(t.Context(), s, judge, sim.Options{}); err != nil {
 		t.Fatal(err)
 	}
 	verdict, err := judge.Finish()

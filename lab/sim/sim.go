@@ -13,7 +13,6 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/bwe"
 	"github.com/steadycast/steadycast/internal/feed"
 	"github.com/steadycast/steadycast/internal/prefetch"
 	relays "github.com/steadycast/steadycast/internal/relay"
@@ -27,8 +26,6 @@ import (
 // Options is how to run a scenario.
 type Options struct {
 	Policy feed.NewPolicy // nil, except for a baseline
-	// Uplink makes the estimator for each camera's uplink. Nil is the publisher's own.
-	Uplink func() bwe.Estimator
 	// Asymmetry is the relays' --max-asymmetry.
 	Asymmetry wayback.Asymmetry
 	// Workers is the most cores to use. It changes nothing but the speed. Zero

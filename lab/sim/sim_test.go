@@ -14,8 +14,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/bwe"
+	"github.com/steadycast/steadycast/internal/feed"
 	"github.com/steadycast/steadycast/internal/media"
-	"github.com/steadycast/steadycast/internal/selector"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/lab/baseline"
 	"github.com/steadycast/steadycast/lab/check"
@@ -133,12 +134,12 @@ viewers: [{name: home, path: [home], watch: {cameras: cam}, join: {at: 1s, over:
 `
 
 // mute is a policy that never sends anything.
-type mute struct{ selector.Policy }
+type mute struct{ feed.Policy }
 
-func newMute(random *rand.Rand) selector.Policy { return mute{selector.New(random)} }
+func newMute(random *rand.Rand) feed.Policy { return mute{bwe.NewPolicy(random)} }
 
-func (mute) Decide(now units.Instant, _ *selector.View) selector.Decision {
-	return selector.Decision{Layer: media.NoLayer, Next: now.Add(time.Second)}
+func (mute) Decide(now units.Instant, _ *bwe.View) bwe.Decision {
+	return bwe.Decision{Layer: media.NoLayer, Next: now.Add(time.Second)}
 }
 
 func TestOnlyASystemThatDoesItsJobPasses(t *testing.T) {

@@ -10,13 +10,8 @@ import (
 
 	"github.com/steadycast/steadycast/internal/bwe/capacity"
 	"github.com/steadycast/steadycast/internal/bwe/path"
-	old "github.com/steadycast/steadycast/internal/probe"
 	"github.com/steadycast/steadycast/internal/units"
 )
-
-// Cluster tells the pacer to send at one rate for a while, filling the gaps in the
-// video with padding. The zero Cluster is none.
-type Cluster = old.Order
 
 // LastID is the highest number that a prober gives a cluster. The rest are a crowd's.
 const LastID = 127

@@ -1,4 +1,4 @@
-package uplink
+package beat
 
 import (
 	"encoding/json"
@@ -77,7 +77,7 @@ func (c *Chorus) Heard(now units.Instant, message []byte) error {
 	case err != nil:
 		return err
 	case m.From == "":
-		return errors.New("uplink: a call must say which relay it is from")
+		return errors.New("beat: a call must say which relay it is from")
 	case m.Wall == 0:
 		c.publish(m.From, call{From: c.self, Asked: m.Asked, Wall: int64(now - c.wall.origin)})
 	case m.Asked == c.asked:

@@ -1,12 +1,14 @@
-package uplink_test
+package beat_test
 
 import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/bwe/beat"
 	"github.com/steadycast/steadycast/internal/units"
-	"github.com/steadycast/steadycast/internal/uplink"
 )
+
+const ms = time.Millisecond
 
 // wire is a Bus that holds one message.
 type wire struct{ message []byte }
@@ -27,7 +29,7 @@ func TestARelayFollowsTheLeadsClockOnlyWhenItsOwnIsSurelyOut(t *testing.T) {
 		{"and one that is behind, by whatever", -time.Hour, 20 * ms, 20 * ms, -time.Hour},
 	} {
 		bus, wall, now := new(wire), time.Unix(1.8e9, 0), units.Instant(time.Minute)
-		lead, other := uplink.NewChorus("lead", bus), uplink.NewChorus("other", bus)
+		lead, other := beat.NewChorus("lead", bus), beat.NewChorus("other", bus)
 		lead.Set(now, wall)
 		other.Set(now, wall.Add(tc.ahead))
 		other.Ask(now, "lead")

@@ -1,0 +1,26 @@
+// Package beat gives all relays one clock.
+//
+// Each of 400 viewers behind an office uplink, probing alone, finds a fast and idle
+// link. So they probe together, at times that every relay works out from this clock.
+package beat
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// Clock places the wall clock on one relay's monotonic clock. Relays that serve the
+// same viewers must agree within about 20 ms, which a Chorus sees to.
+type Clock struct{ origin units.Instant }
+
+// Set says that the wall clock reads wall at now.
+func (c *Clock) Set(now units.Instant, wall time.Time) {
+	c.origin = now - units.Instant(wall.UnixNano())
+}
+
+// Count returns how many periods have passed since the wall clock's zero, and when the next begins.
+func (c *Clock) Count(now units.Instant, period time.Duration) (int64, units.Instant) {
+	n := now.Sub(c.origin) / period
+	return int64(n), c.origin.Add((n + 1) * period)
+}
