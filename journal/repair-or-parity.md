@@ -202,5 +202,8 @@ On the long paths 75% and 90% were alike in time frozen, and 75% never froze a v
 - A full link looks like a download, and like overuse. Each took the top layer from one viewer in six until it was told apart.
 - Parity for a loss that may never come kept a thin CoDel link dropping. The first drop by a queue now ends it.
 
+We also tried that parity while a relay is slow to read reports. Of 200 cases of `search/cluster` and `faults/starved-relay` it mended three, and `join-under-slow-feedback.yaml` went from 0.085% frozen to 0.002%.
+But viewers behind a policer were then left a layer low on 3 of 40 seeds, against 1, so it is not sent.
+
 **What is left.** A link that just fits its layer has room for about four parity packets within a frame's time, and three runs in ten are longer. Such a viewer is frozen 1 to 6% of the time, and `long-lossy.yaml` draws one or two on most seeds.
 A freeze cannot be much under 250 ms at that distance: a round trip for the news, and the keyframe's own time, less what the frame in hand hides.
