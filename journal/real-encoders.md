@@ -115,3 +115,12 @@ The first try left the mean too high, probably because the skips that pay for th
 On seeds 101-160, 13 cases broke before and 8 after, the worst 1% went from 84.7% to 97.1%, and layer changes from 0.65 a minute to 0.34. What is left is mostly freezes of 210 to 240 ms on the base layer, around a keyframe.
 
 **Stock x264 at rest is not mended** (`cameras/changing-scene`: 15 of 60, before and after). A keyframe of 11 frames takes 290 ms on a link that just fits its layer. Either it is late, or the layer is withheld.
+
+## Under the policy of `internal/bwe`
+
+On seeds 1-40 of `survey`, 4 cases of `cameras/changing-scene` break a promise, and 4 of `cameras/chromium-still`. Those that we read were on links within 3% of the rate at which the layer is required.
+
+- **x264 at rest** makes a keyframe of 160 kB or more now and then, which takes 290 ms or more at 4.4 Mbps. No sender can have it on time. The viewer is frozen about 2% of the time. We keep the layer, since the next one down would count as bad all of the time.
+- **Chromium's** large frames after a keyframe leave a gap of 210 to 215 ms.
+
+Such a frame also raises a queue, and overuse used to take the layer at the first freeze. Now that the selector bears a short fade, `cameras/changing-scene` is 99.5% good, where it was 97.5%.
