@@ -13,6 +13,8 @@ const (
 	bin, bins = 150 * time.Millisecond, 32
 	// It tells something if it has moved by leastMove between so many of them.
 	leastMove, leastMoves = 0.008, 8 // seconds
+	// A crowd that has just arrived fills its buffer at once, and a full buffer is flat. So for a new suspect fewer will do.
+	firstMoves = 3
 	// Two are of one queue if their difference has under this share of their variance.
 	mostUnexplained = 0.06
 	// And if its deviation is no more than sampling explains.
@@ -50,7 +52,7 @@ func (h *history) add(s *path.Sample) {
 type series [bins - reported/bin - 1]float32
 
 // at returns the series as of now, and whether it has moved enough to tell one queue from another.
-func (h *history) at(now units.Instant) (s series, lively bool) {
+func (h *history) at(now units.Instant, needed int) (s series, lively bool) {
 	last, moves := int64(now.Add(-reported))/int64(bin), 0
 	for i := range s {
 		s[i] = -1
@@ -61,7 +63,7 @@ func (h *history) at(now units.Instant) (s series, lively bool) {
 			moves++
 		}
 	}
-	return s, moves >= leastMoves
+	return s, moves >= needed
 }
 
 // matches reports whether two series move together, and by as much.
@@ -90,7 +92,11 @@ func Correlate(now units.Instant, byCamera [][]*Member) {
 	var lively []candidate
 	for camera, members := range byCamera {
 		for _, m := range members {
-			if s, ok := m.history.at(now); ok && !m.seat.shared && (m.company.known() || !m.narrow()) {
+			needed := leastMoves
+			if m.new() && m.company.suspected() {
+				needed = firstMoves
+			}
+			if s, ok := m.history.at(now, needed); ok && !m.seat.shared && (m.company.known() || !m.narrow()) {
 				lively = append(lively, candidate{m, camera, s})
 			}
 		}
@@ -110,7 +116,7 @@ func Correlate(now units.Instant, byCamera [][]*Member) {
 // very moment when it filled a known crowd's. One other viewer may do that by chance, but hardly two.
 func matchOnsets(members []*Member) {
 	for _, m := range members {
-		if !m.company.odd || m.company.known() || m.onset == 0 {
+		if !m.company.odd || m.company.known() || m.onset == 0 || m.ramps >= young {
 			continue
 		}
 		matches := 0

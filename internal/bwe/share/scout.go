@@ -169,7 +169,7 @@ func (m *Member) askAlone(now, at units.Instant, g *path.Gauge) {
 func (m *Member) askedAlone(now units.Instant) {
 	switch c, r := &m.company, m.sweep.reading; {
 	case r.Level > m.asked.Times(apart) && (!r.Full || r.Level > m.asked.Times(alike)):
-		if m.seat.addressed() {
+		if m.seat.addressed() && !m.seat.group.populous() {
 			c.confirm()
 		} else {
 			c.gained = r.Level
