@@ -104,8 +104,8 @@ func TestOnlyALinkThatContradictsItselfIsSuspect(t *testing.T) {
 			l.Observe([]path.Sample{{Sent: path.Sent{At: l.now}}, {Sent: path.Sent{At: l.now.Add(tick)}, Queue: 80 * time.Millisecond}}, l.in.Gauge)
 		}, congested}, false},
 		{"room for a layer well over where it has just ended", []func(*lone){
-			func(l *lone) { l.in.Own, l.in.Limited = 2*mbps, true },
-			func(l *lone) { l.in.Own, l.in.Target = 5*mbps, 4*mbps },
+			func(l *lone) { l.in.Own, l.in.Most, l.in.Limited = 2*mbps, 2*mbps, true },
+			func(l *lone) { l.in.Own, l.in.Most, l.in.Target = 5*mbps, 5*mbps, 4*mbps },
 		}, true},
 	} {
 		l := newLone()

@@ -116,7 +116,7 @@ func Correlate(now units.Instant, byCamera [][]*Member) {
 // very moment when it filled a known crowd's. One other viewer may do that by chance, but hardly two.
 func matchOnsets(members []*Member) {
 	for _, m := range members {
-		if !m.company.odd || m.company.known() || m.onset == 0 || m.ramps >= young {
+		if !m.company.odd || m.company.known() || m.onset == 0 || !m.young() {
 			continue
 		}
 		matches := 0

@@ -41,13 +41,13 @@ func (h *habit) observe(s *path.Sample) {
 	h.sent, h.queue = s.At, s.Queue
 }
 
-// take takes a rate that the link has carried, and whether it ended there.
-func (h *habit) take(now units.Instant, rate units.Bitrate, ended bool) {
+// take takes a rate that the link has carried, and if it has ended, the most that it can have ended at.
+func (h *habit) take(now units.Instant, rate, most units.Bitrate, ended bool) {
 	if now.Sub(h.from) > stretch {
 		h.carried, h.ended, h.from = [2]units.Bitrate{0, h.carried[0]}, [2]units.Bitrate{0, h.ended[0]}, now
 	}
 	if h.carried[0], h.widest = max(h.carried[0], rate), max(h.widest, rate); ended {
-		h.ended[0] = min(cmp.Or(h.ended[0], rate), rate)
+		h.ended[0] = min(cmp.Or(h.ended[0], most), most)
 	}
 }
 

@@ -53,5 +53,5 @@ func (m *Member) excuses(now units.Instant, in *Input) bool {
 // misled reports whether queues of the sender's own making could pass for neighbours: the bursts of
 // a relay that lags, or the wait for TCP's window. A newcomer must look for company all the same.
 func (m *Member) misled(now units.Instant, g *path.Gauge) bool {
-	return m.lag.holds(now) && m.ramps >= newcomer || g.Withheld != 0
+	return m.lag.holds(now) && (m.ramps >= newcomer || m.company.resumed) || g.Withheld != 0
 }

@@ -22,9 +22,9 @@ const borrowed = 1.5
 type Input struct {
 	Needs      *selector.Needs
 	Layer, Cap media.Layer
-	// Its own estimator has found that the link carries Own, and if Limited no more. It allows Target.
-	Own, Target      units.Bitrate
-	Limited, Elastic bool
+	// Its own estimator has found that the link carries Own, and if Limited no more than Most. It allows Target.
+	Own, Most, Target units.Bitrate
+	Limited, Elastic  bool
 	// Probing says that it is asking now, and Congested that GCC is holding it down.
 	Probing, Congested bool
 	// Policed says that the link's own limit drops packets, and builds no queue.

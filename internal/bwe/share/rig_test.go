@@ -183,7 +183,7 @@ func (w *world) decide(v *viewer) {
 			own -= ladder[other.now].Wire
 		}
 	}
-	v.share = v.Advance(w.now, &Input{Needs: &ladder, Layer: v.now, Cap: v.wants, Own: own, Limited: true, Congested: v.choked, Target: own.Times(selector.Share), Spare: media.Deadline, Gauge: &v.gauge, Clock: w}, w.random)
+	v.share = v.Advance(w.now, &Input{Needs: &ladder, Layer: v.now, Cap: v.wants, Own: own, Most: own, Limited: true, Congested: v.choked, Target: own.Times(selector.Share), Spare: media.Deadline, Gauge: &v.gauge, Clock: w}, w.random)
 	layer := v.share.Layer
 	if !v.share.Crowded {
 		layer = max(v.now, v.within(own))

@@ -32,10 +32,10 @@ const (
 // has carried, or room for a layer well over where it has ended.
 func (m *Member) watch(now units.Instant, in *Input) {
 	c, g := &m.company, in.Gauge
-	m.habit.take(now, in.Own, in.Limited && m.ramps > 1)
+	m.habit.take(now, in.Own, in.Most, in.Limited && !in.Probing && m.ramps > 1)
 	congested := in.Congested && m.habit.carriedOver(m.needs[m.layer].Wire.Times(wide))
 	wish := m.within(in.Target.Times(1 / selector.Share))
-	roomy := m.ramps < young && wish > m.layer && m.habit.endedUnder(m.edge(wish).Times(1/alike))
+	roomy := m.young() && wish > m.layer && m.habit.endedUnder(m.edge(wish).Times(1/alike))
 	if congested || roomy {
 		m.suspect(now, g)
 	}
@@ -55,6 +55,8 @@ func (m *Member) watch(now units.Instant, in *Input) {
 // new reports whether the viewer has only just come. It then gives company the
 // benefit of the doubt: it has no past to go by, and little to lose.
 func (m *Member) new() bool { return m.ramps <= newcomer && !m.company.resumed }
+
+func (m *Member) young() bool { return m.ramps < young && !m.company.resumed }
 
 func (m *Member) suspect(now units.Instant, g *path.Gauge) {
 	if !m.habit.radio(now) && !m.misled(now, g) && g.Noise < disorderly {
