@@ -107,6 +107,15 @@ func TestOnlyALinkThatContradictsItselfIsSuspect(t *testing.T) {
 			func(l *lone) { l.in.Own, l.in.Most, l.in.Limited = 2*mbps, 2*mbps, true },
 			func(l *lone) { l.in.Own, l.in.Most, l.in.Target = 5*mbps, 5*mbps, 4*mbps },
 		}, true},
+		{"but after a minute that is a link which has grown", []func(*lone){
+			func(l *lone) { l.ramps, l.in.Own, l.in.Most, l.in.Limited = young, 2*mbps, 2*mbps, true },
+			func(l *lone) { l.in.Own, l.in.Most, l.in.Target = 5*mbps, 5*mbps, 4*mbps },
+		}, false},
+		{"a relay's backlog is none, also just after a failover", []func(*lone){func(l *lone) {
+			l.ramps = 0
+			l.Resume(l.now, Proof{Layer: middle})
+			l.Stalled(l.now.Add(-time.Second), l.now)
+		}, congested}, false},
 	} {
 		l := newLone()
 		l.ramps = newcomer + 1
@@ -144,6 +153,7 @@ func TestALinkThatFillsJustWhenACrowdsDoesIsTheCrowds(t *testing.T) {
 		{"40 ms later is another link", 2, 2100, false},
 	} {
 		l := newLone()
+		l.ramps = newcomer + 1
 		l.onBeat(full(tc.level))
 		members := []*Member{&l.Member}
 		for range tc.crowd {
@@ -154,6 +164,22 @@ func TestALinkThatFillsJustWhenACrowdsDoesIsTheCrowds(t *testing.T) {
 		}
 		if Correlate(l.now, [][]*Member{members}); l.company.known() != tc.want {
 			t.Errorf("%s: it has %d signs", tc.rule, l.company.signs)
+		}
+	}
+}
+
+func TestOneRiseInCommonIsEnoughOnlyForNewSuspects(t *testing.T) {
+	for ramps, want := range map[int]bool{1: true, newcomer + 1: false} {
+		pair := []*lone{newLone(), newLone()}
+		for _, l := range pair {
+			l.ramps = ramps
+			l.company.suspect(l.now)
+			for ago := 5 * time.Second; ago > 0; ago -= 30 * time.Millisecond { // the buffer fills in 600 ms, and stays full
+				l.history.add(&path.Sample{Sent: path.Sent{At: l.now.Add(-ago)}, Queue: min(max(2*time.Second-ago, 0)/4, 150*time.Millisecond)})
+			}
+		}
+		if Correlate(pair[0].now, [][]*Member{{&pair[0].Member}, {&pair[1].Member}}); pair[0].company.known() != want {
+			t.Errorf("after %d ramps it has %d signs", ramps, pair[0].company.signs)
 		}
 	}
 }

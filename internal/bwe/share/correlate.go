@@ -115,18 +115,19 @@ func Correlate(now units.Instant, byCamera [][]*Member) {
 // matchOnsets finds the viewers whose link a ramp has filled, for no reason of their own, at the
 // very moment when it filled a known crowd's. One other viewer may do that by chance, but hardly two.
 func matchOnsets(members []*Member) {
+	var onsets []units.Instant
 	for _, m := range members {
-		if !m.company.odd || m.company.known() || m.onset == 0 || !m.young() {
-			continue
+		if m.company.likely() && (m.seat.shared || !m.seat.addressed()) {
+			onsets = append(onsets, m.onset)
 		}
-		matches := 0
-		for _, n := range members {
-			if n.company.likely() && (n.seat.shared || !n.seat.addressed()) && n.onset.Sub(m.onset).Abs() < step {
-				matches++
+	}
+	slices.Sort(onsets)
+	for _, m := range members {
+		if m.company.odd && !m.company.known() && m.young() && m.onset != 0 {
+			first, _ := slices.BinarySearch(onsets, m.onset.Add(1-step))
+			if first+1 < len(onsets) && onsets[first+1].Sub(m.onset) < step {
+				m.company.presume(presumed)
 			}
-		}
-		if matches > 1 {
-			m.company.presume(presumed)
 		}
 	}
 }

@@ -17,9 +17,6 @@ import (
 // leastStrays is how many must read a ramp alike for that not to be chance.
 const leastStrays = 3
 
-// askers is how many of them ask alone after one ramp. More would get in each other's way, and overload the link.
-const askers = 6
-
 // NewStrays starts listening for the other strays of a name that Stray has returned.
 func NewStrays(name string, self session.Address, bus session.Bus) *Group {
 	g := NewGroup(name, false, 0, self, bus)

@@ -1,0 +1,84 @@
+package share
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/bwe/path"
+	"github.com/steadycast/steadycast/internal/bwe/selector"
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// A private link keeps to what it has lately done. These are the ways in which a shared one contradicts
+// itself. Each is only a suspicion: it has the viewer take part in some ramps, and climb no further than they allow.
+
+const (
+	// A link that has carried wide times the video has no reason of its own to delay it.
+	wide = 1.5
+	// A viewer is a newcomer until so many ramps have begun. It then still has three in which to find its layer within 30 s.
+	newcomer = 4
+	// A crowd that it has joined shows within a minute, or so many ramps. Room that appears later is the link's own.
+	young = 12
+	// overloaded is more loss than a link that can carry video has by chance.
+	overloaded = 0.05
+	// disorderly is more jitter than busy Wi-Fi has, even with a crowd's own disorder on top.
+	disorderly = 8 * time.Millisecond
+)
+
+// new reports whether the viewer has only just come. It then gives company the
+// benefit of the doubt: it has no past to go by, and little to lose.
+func (m *Member) new() bool { return m.ramps <= newcomer && !m.company.resumed }
+
+func (m *Member) young() bool { return m.ramps < young && !m.company.resumed }
+
+// narrow reports whether the link has never carried much more than the lowest layer. Its own keyframes then raise queues enough.
+func (m *Member) narrow() bool {
+	return m.habit.widest < m.needs[m.needs.Highest(media.Base)].Wire.Times(wide)
+}
+
+func (m *Member) suspect(now units.Instant, g *path.Gauge) {
+	if !m.habit.radio(now) && !m.misled(now, g) && g.Noise < disorderly {
+		m.company.suspect(now)
+	}
+}
+
+// watch looks for congestion well under what the link has carried, or room for a layer well over where it has ended.
+func (m *Member) watch(now units.Instant, in *Input) {
+	c, g := &m.company, in.Gauge
+	m.habit.take(now, in.Own, in.Most, in.Limited && !in.Probing && m.ramps > 1)
+	congested := in.Congested && m.habit.carriedOver(m.needs[m.layer].Wire.Times(wide))
+	wish := m.within(in.Target.Times(1 / selector.Share))
+	roomy := m.young() && wish > m.layer && m.habit.endedUnder(m.edge(wish).Times(1/alike))
+	if congested || roomy {
+		m.suspect(now, g)
+	}
+	if m.new() { // a crowd that is arriving looks just like a download
+		m.startAgain(in)
+	} else if (in.Elastic || g.Tide.Running) && m.seat.alike < leastStrays {
+		c.tries = 0 // a download explains it all
+	}
+}
+
+// startAgain sends a newcomer who has met a crowd back to the lowest layer. While many hold
+// a layer that each has proved alone, every ramp reads low, or cannot be read at all.
+func (m *Member) startAgain(in *Input) {
+	switch c, base := &m.company, m.needs.Highest(media.Base); {
+	case !c.suspected():
+		c.ignorant = m.layer > base
+	case c.ignorant && (c.known() || in.Congested && in.Gauge.Loss.Recent() > overloaded):
+		m.fair, m.next, m.level, m.filled, c.ignorant = base, base, level{}, false, false
+	}
+}
+
+// shutOut reports whether a newcomer's own probes have left it on the lowest layer. Its
+// neighbours may be content with all the rest, and only its ramps can show it to them.
+func (m *Member) shutOut(in *Input) bool {
+	base := m.needs.Highest(media.Base)
+	settledLow := m.layer == base && in.Limited && m.within(in.Own) == base
+	return settledLow && !m.narrow() && m.new() && m.ramps > 1 && m.ramps < newcomer
+}
+
+// contradicts reports whether a ramp on the beat has found the link full under what it carries at other times.
+func (m *Member) contradicts(r Reading) bool {
+	return r.Full && !m.narrow() && (r.Level < m.sweep.video || m.habit.carriedOver(r.Level.Times(apart)))
+}
