@@ -29,8 +29,8 @@ func (b *bottleneck) wait(now units.Instant) time.Duration { return max(0, b.fre
 func (f *Feed) modelBottleneck() {
 	b, g := &f.bottleneck, &f.gauge
 	switch *b = (bottleneck{}); {
-	case f.guard.byChance():
-		b.rate = f.guard.room.link
+	case f.protection.byChance():
+		b.rate = f.protection.room.link
 	case f.decision.Bearable != 0 && f.linkIsLimit():
 		b.rate = f.capacity()
 	default:

@@ -70,7 +70,7 @@ func (f *Feed) sendProof(now units.Instant) {
 		return
 	}
 	f.proofChecked = now
-	saved := f.guard.save(f.policy.Save())
+	saved := f.protection.save(f.policy.Save())
 	if string(saved) != f.proof {
 		f.proof, f.proofRepeats = string(saved), 0
 	}

@@ -40,7 +40,7 @@ func (f *Feed) oldestKeyframe(now, oldest units.Instant) units.Instant {
 
 // worthRepairing takes back the benefit of the doubt where parity needs the room.
 func (f *Feed) worthRepairing(now units.Instant, p *media.Packet) bool {
-	return !f.guard.byChance() || f.spare(p.Captured, now.Add(f.queued(now))) > -gateSlack
+	return !f.protection.byChance() || f.spare(p.Captured, now.Add(f.queued(now))) > -gateSlack
 }
 
 func (f *Feed) dropLate(now, oldest units.Instant) {
@@ -61,7 +61,7 @@ func (f *Feed) dropLate(now, oldest units.Instant) {
 		lost.tries = maxTries
 		f.Counts.LateRepairs++
 		// Parity may have made up for it, which only the viewer can tell.
-		if lost.sent >= f.stream.keyframeSent && f.guard.share == 0 && lost.covers == 0 {
+		if lost.sent >= f.stream.keyframeSent && f.protection.share == 0 && lost.covers == 0 {
 			f.giveUp(now) // no keyframe since has made up for it
 		}
 	}

@@ -100,5 +100,5 @@ func (f *Feed) sending() units.Bitrate {
 	if f.decision.Layer == media.NoLayer {
 		return 0
 	}
-	return selector.Wire(f.view.Ladder[f.decision.Layer]) + f.guard.rate
+	return selector.Wire(f.view.Ladder[f.decision.Layer]) + f.protection.rate
 }

@@ -76,7 +76,7 @@ type Feed struct {
 	timeline   timeline
 	stream     stream
 	repairs    repairs
-	guard      guard
+	protection protection
 	cover      cover
 	pacer      send.Pacer
 	duty       duty
@@ -228,7 +228,7 @@ func (f *Feed) receiveReport(now, arrived units.Instant, packet []byte) {
 	f.silence.reported(now, now.Sub(f.gauge.Reported), room.samples)
 	f.gauge.Take(now, arrived, room.samples)
 	f.lookBack(now, f.repairs.reported(room.samples))
-	f.guard.count(room.samples, &f.gauge, now.Sub(arrived))
+	f.protection.count(room.samples, &f.gauge, now.Sub(arrived))
 	f.pacer.Reported(room.samples)
 	f.policy.Report(now, room.samples, &f.gauge)
 	f.decision.Next = now
@@ -243,7 +243,7 @@ func (f *Feed) decide(now units.Instant) {
 	v.Ladder, v.Sending = f.Camera.Ladder(now), f.stream.layer
 	v.Backlog, v.Missed, v.Deaf = f.stream.backlog(now), f.stream.missed, f.deafness.habitual()
 	v.Room = media.Deadline - f.stream.age - f.transit()
-	v.Reserved = f.guard.reserves(v.Room)
+	v.Reserved = f.protection.reserves(v.Room)
 	v.Hold = f.mayCredit() && f.wayBack.Testing() || f.Trains.Spent()
 	v.Spare = v.Room - v.Backlog - f.gauge.Queue
 	f.budgetTime(now)

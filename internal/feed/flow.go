@@ -64,12 +64,12 @@ func (f *Feed) pace(now units.Instant, rate units.Bitrate) units.Bitrate {
 		return f.view.Ladder[l].Rate.Times(slowed)
 	case l == media.NoLayer || f.pacer.Train().ID != 0: // a train would take our queue for the link's limit
 		return rate
-	case stalling && f.guard.waited > 0 && f.linkIsLimit() && f.duty.awake == 1:
+	case stalling && f.protection.waited > 0 && f.linkIsLimit() && f.duty.awake == 1:
 		// With reports unread, what overflowed the link could not be repaired in time.
-		return min(rate, max(f.capacity().Times(0.98), (f.view.Ladder[l].Rate+f.guard.rate).Times(1.1)))
+		return min(rate, max(f.capacity().Times(0.98), (f.view.Ladder[l].Rate+f.protection.rate).Times(1.1)))
 	case stalling:
 		// No faster than keeps up: a keyframe can jump a backlog here, but not on the link.
-		rate = max(rate, (f.view.Ladder[l].Rate + f.guard.rate).Times(keepUp/f.duty.after(now.Sub(f.delayed))))
+		rate = max(rate, (f.view.Ladder[l].Rate + f.protection.rate).Times(keepUp/f.duty.after(now.Sub(f.delayed))))
 	}
 	return f.hurried(now, rate)
 }
@@ -107,9 +107,9 @@ func (f *Feed) linkRate() units.Bitrate {
 	rate := f.decision.Pace
 	if l := f.stream.layer; l != media.NoLayer {
 		rung := &f.view.Ladder[l]
-		rate = max(rate, (rung.Rate + f.guard.rate).Times(1.2)) // a higher layer, until the switch
+		rate = max(rate, (rung.Rate + f.protection.rate).Times(1.2)) // a higher layer, until the switch
 		if !f.linkIsLimit() {
-			rate = max(rate, f.decision.Pace+f.guard.rate.Times(1.5))
+			rate = max(rate, f.decision.Pace+f.protection.rate.Times(1.5))
 		}
 		if !f.decision.Tight {
 			rate = max(rate, max(rung.Keyframe, f.stream.sizeOfFrame(rung)).Over(longestFrame*5/6))
@@ -134,7 +134,7 @@ func (f *Feed) overdrawn(now units.Instant, rate units.Bitrate) bool {
 	if s.outsize(rung) { // the scene has begun to move, and the rung does not know yet
 		return false
 	}
-	sending := rung.Rate + f.guard.rate
+	sending := rung.Rate + f.protection.rate
 	usual := sending.In(g.Lag + g.Usual() + g.Margin())
 	if s.keyframeSent > f.ledger.Acked() {
 		usual += rung.Keyframe

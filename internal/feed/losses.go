@@ -76,7 +76,7 @@ func (l *losses) estimate() (runs, burst float64) {
 // count learns the path's chance losses. Those of a probe, or that a queue may have
 // caused, are left out, since parity would only add to them. A report that waited
 // to be read says nothing sure of delay, but what it says was lost was.
-func (g *guard) count(samples []path.Sample, gauge *path.Gauge, waited time.Duration) {
+func (g *protection) count(samples []path.Sample, gauge *path.Gauge, waited time.Duration) {
 	g.waits(waited)
 	overflowing, clear := gauge.Loss.Overflowing(), gauge.Empty(gauge.Received())+gauge.Margin()/2
 	for i := range samples {
@@ -101,7 +101,7 @@ func (g *guard) count(samples []path.Sample, gauge *path.Gauge, waited time.Dura
 
 // save appends the path's losses to a proof, so that the next relay need not
 // learn them from a freeze. They are rounded, or the proof would never rest.
-func (g *guard) save(proof []byte) []byte {
+func (g *protection) save(proof []byte) []byte {
 	if !g.known() {
 		return append(proof, 0, 0)
 	}
@@ -111,7 +111,7 @@ func (g *guard) save(proof []byte) []byte {
 
 // resume takes that off the end of a proof, and returns the rest. It counts for
 // a few seconds of packets.
-func (g *guard) resume(proof []byte) []byte {
+func (g *protection) resume(proof []byte) []byte {
 	const worth, mostRuns = 1000, 0.125
 	if len(proof) < 2 {
 		return nil

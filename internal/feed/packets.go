@@ -26,7 +26,7 @@ func (f *Feed) sendVideo(now units.Instant, p *media.Packet) {
 	if p.First && p.Keyframe {
 		f.repairs.keyframe = f.repairs.log.Head()
 	}
-	f.cover.sent(f.repairs.log.Head(), f.repairs.keyframe, p, max(f.parityEarned(now), f.parityIfBelated(now, p)), f.guard.wanted)
+	f.cover.sent(f.repairs.log.Head(), f.repairs.keyframe, p, max(f.parityEarned(now), f.parityIfBelated(now, p)), f.protection.wanted)
 	sent := sentPacket{
 		index: f.stream.next, sent: now, transportSeq: h.TransportSeq,
 		layer: f.stream.layer, age: uint16(now.Sub(p.Captured).Milliseconds()),
@@ -58,7 +58,7 @@ func (f *Feed) sendRepair(now units.Instant, n int64, lost *sentPacket, p *media
 	// the way is long, and the loss is chance and not an overflow, send two, far
 	// enough apart to miss the same burst. Parity does that better, since it mends any loss.
 	const long, apart = 40 * time.Millisecond, 15 * time.Millisecond
-	if lost.tries%2 == 1 && !f.guard.byChance() && !lost.strayed && f.gauge.RTT+f.gauge.Queue > long && !f.gauge.Loss.Overflowing() && f.gauge.Loss.Recent() < 0.3 {
+	if lost.tries%2 == 1 && !f.protection.byChance() && !lost.strayed && f.gauge.RTT+f.gauge.Queue > long && !f.gauge.Loss.Overflowing() && f.gauge.Loss.Recent() < 0.3 {
 		f.repairs.echoes.Push(echo{n, now.Add(apart)})
 	}
 }

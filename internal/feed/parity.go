@@ -43,11 +43,11 @@ func (f *Feed) owesParity(now units.Instant) bool {
 	switch {
 	case p == nil:
 		return !s.midFrame
-	case p.First && (p.Keyframe || s.backlog(now) > f.guard.spare/2), s.keyframeAhead() != nil:
+	case p.First && (p.Keyframe || s.backlog(now) > f.protection.spare/2), s.keyframeAhead() != nil:
 		return false
 	}
 	rest := onWire(s.restOfFrame(&f.view.Ladder[s.layer]))
-	rest += units.Bytes(float64(rest)*f.guard.share + c.owed*wire.MaxPayload)
+	rest += units.Bytes(float64(rest)*f.protection.share + c.owed*wire.MaxPayload)
 	return f.spare(p.Captured, now.Add(f.queued(now)+f.linkRate().TimeFor(rest))) > f.gauge.Margin()
 }
 
@@ -82,7 +82,7 @@ func (f *Feed) sendParity(now units.Instant) bool {
 		p := f.video(log.At(n))
 		h = f.header(p, uint16(n))
 		c.encoder.Add(parity.Packet{Seq: h.Seq, PayloadType: h.PayloadType, Marker: h.Marker, Timestamp: h.Timestamp, Payload: p.Payload})
-		if !f.guard.byChance() || f.spare(p.Captured, now.Add(f.queued(now))) > 0 {
+		if !f.protection.byChance() || f.spare(p.Captured, now.Add(f.queued(now))) > 0 {
 			log.At(n).covers++
 		}
 	}

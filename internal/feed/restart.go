@@ -47,7 +47,7 @@ func (r *restart) sent(now, acked units.Instant, layer media.Layer, interval tim
 func (f *Feed) takeProof(now units.Instant, proof control.Proof) {
 	switch layer := min(max(proof.Layer, media.Base), media.MaxLayers-1); {
 	case f.lastSent == 0:
-		f.policy.Resume(now, f.guard.resume(proof.Link))
+		f.policy.Resume(now, f.protection.resume(proof.Link))
 		f.restart.proven = layer
 	case proof.Refused && max(f.stream.layer, f.stream.wanted) > layer:
 		f.stream.stop()

@@ -14,10 +14,14 @@ import (
 const (
 	// The share of the link that video and parity may take.
 	parityFill, parityFillBesideTCP = 0.97, 0.95
-	// misread is how far out a thin link's capacity may be: its trains hold few packets.
-	misread      = 70 * units.Kbps
+	// Parity for a loss that may never come takes only room that is plainly free.
+	presumedFill = 0.8
+	// misread is how far out a thin link's capacity may be: its probe clusters hold few packets.
+	misread = 70 * units.Kbps
+	// A link with no known limit is taken to have room for half the video again, or for mostUnproved.
 	mostUnproved = 600 * units.Kbps
-	limitMemory  = 10 * time.Second
+	// limitMemory is how long a limit is kept to after the last sign of it.
+	limitMemory = 10 * time.Second
 	// The link's rate is felt for within these shares of the policy's capacity.
 	leastFelt, mostFelt = 0.97, 1.15
 	// Parity takes firm of its room even from video that is waiting, and the rest when the link is idle.
@@ -43,7 +47,7 @@ type room struct {
 
 // measureRoom works out how much parity the link will take beside the video.
 func (f *Feed) measureRoom(now units.Instant, video units.Bitrate, besideTCP bool) {
-	r := &f.guard.room
+	r := &f.protection.room
 	if r.video, r.besideTCP = video, besideTCP; besideTCP {
 		// Its queue shows nothing. An eighth fits wherever a layer above the base is allowed.
 		if r.rate = max(0, min(f.capacity().Times(parityFillBesideTCP)-video-misread, video/2)); f.stream.layer > media.Base {
@@ -55,6 +59,12 @@ func (f *Feed) measureRoom(now units.Instant, video units.Bitrate, besideTCP boo
 	if r.rate = r.link.Times(parityFill) - video; r.rate < misread {
 		r.rate = 0 // it may be no room at all
 	}
+}
+
+// keepClearOf leaves only the room that is plainly free, on a link of that capacity.
+func (r *room) keepClearOf(capacity units.Bitrate) {
+	r.rate = min(r.rate, max(0, capacity.Times(presumedFill)-r.video))
+	r.link = min(r.link, max(capacity-misread, r.video))
 }
 
 // measureLink takes the policy's capacity, which is the link's limit if tight. Probes
@@ -104,7 +114,7 @@ func (r *room) feel(g *path.Gauge, capacity units.Bitrate) {
 // later the video is, the more of the room is left for catching up.
 func (f *Feed) parityEarned(now units.Instant) float64 {
 	const leastSpare, token = 50 * time.Millisecond, 0.001 // a token share still earns a keyframe its one packet
-	g := &f.guard
+	g := &f.protection
 	if !g.byChance() {
 		return g.share
 	}
@@ -120,10 +130,10 @@ func (f *Feed) parityEarned(now units.Instant) float64 {
 // parityIfBelated returns the parity that a packet earns by leaving too late for a repair,
 // as the end of a keyframe does, and what has waited behind one or for a stalled relay.
 func (f *Feed) parityIfBelated(now units.Instant, p *media.Packet) float64 {
-	if f.guard.belated == 0 || parity.Repairable(f.spare(p.Captured, now.Add(f.queued(now))), f.gauge.RTT) {
+	if f.protection.belated == 0 || parity.Repairable(f.spare(p.Captured, now.Add(f.queued(now))), f.gauge.RTT) {
 		return 0
 	}
-	return f.guard.belated
+	return f.protection.belated
 }
 
 func (f *Feed) capacity() units.Bitrate {

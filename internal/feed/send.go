@@ -117,7 +117,7 @@ func (f *Feed) sendOne(now units.Instant) units.Instant {
 		return min(due, now.Add(unsentRetry))
 	}
 	// Where parity is wanted at all, it makes better padding than zeros do.
-	if f.guard.share == 0 || !f.sendParity(now) {
+	if f.protection.share == 0 || !f.sendParity(now) {
 		f.sendPadding(now, f.pacer.Train().Packet)
 	}
 	return now
@@ -156,7 +156,7 @@ func (f *Feed) spareFrame(now units.Instant, p *media.Packet) (hurry bool) {
 		return true
 	}
 	// Where parity stands in for repairs, a frame that waits is also one that goes unguarded.
-	exposed := f.guard.byChance() && f.stream.backlog(now) > f.guard.spare/3 && rate < f.guard.room.video+f.guard.rate
+	exposed := f.protection.byChance() && f.stream.backlog(now) > f.protection.spare/3 && rate < f.protection.room.video+f.protection.rate
 	if late || exposed || p.Keyframe && (f.pacer.Train().Loose || rate.TimeFor(rung.Keyframe) > longestFrame) {
 		f.pacer.Cut()
 	}

@@ -46,7 +46,7 @@ func (f *Feed) Delayed(from, until units.Instant) {
 func (f *Feed) heldUp(from, until units.Instant) {
 	f.gauge.Tide.Ignore(until.Add(stallMemory))
 	if from > f.gauge.Reported && f.lastSent > from { // it goes on sending, but has stopped reading
-		f.guard.waits(media.Deadline)
+		f.protection.waits(media.Deadline)
 	}
 	f.delayed, f.decision.Next = until, 0
 }

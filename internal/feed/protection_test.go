@@ -10,7 +10,7 @@ import (
 )
 
 func TestAProofCarriesThePathsLossesRoughly(t *testing.T) {
-	old, next := guard{losses: losses{packets: 5000, runs: 50, lost: 100}}, guard{}
+	old, next := protection{losses: losses{packets: 5000, runs: 50, lost: 100}}, protection{}
 	rest := next.resume(old.save([]byte("link")))
 	if runs, burst := next.runs/next.packets, next.lost/next.runs; string(rest) != "link" || runs < 0.007 || runs > 0.014 || burst != 2 {
 		t.Errorf("1%% in twos came back as %.2f%% in runs of %.1f, after %q", 100*runs, burst, rest)
@@ -19,7 +19,7 @@ func TestAProofCarriesThePathsLossesRoughly(t *testing.T) {
 
 func TestAPacketThatLeavesTooLateForARepairEarnsParity(t *testing.T) {
 	const now, ms = units.Instant(time.Hour), time.Millisecond
-	f := Feed{guard: guard{belated: belatedShare}}
+	f := Feed{protection: protection{belated: belatedShare}}
 	f.gauge.RTT = 110 * ms
 	for age, want := range map[time.Duration]float64{90 * ms: 0, 190 * ms: belatedShare} {
 		if got := f.parityIfBelated(now, &media.Packet{Captured: now.Add(-age)}); got != want {
@@ -36,13 +36,13 @@ func TestOnlyChanceLossesEarnThatParity(t *testing.T) {
 		want   bool
 	}{
 		{"a lossy path with time for a repair", func(*Feed) {}, true},
-		{"one that has lost nothing", func(f *Feed) { f.guard.runs = 0 }, false},
+		{"one that has lost nothing", func(f *Feed) { f.protection.runs = 0 }, false},
 		{"one too long for any has a plan of its own", func(f *Feed) { f.gauge.RTT = 200 * ms }, false},
 		{"CoDel would only drop more", func(f *Feed) { f.decision.Even = true }, false},
 		{"and so would a crowd's queue", func(f *Feed) { f.decision.Shared = true }, false},
 	} {
 		var f Feed
-		f.guard.runs, f.gauge.RTT, f.view.Room = 3, 110*ms, 220*ms
+		f.protection.runs, f.gauge.RTT, f.view.Room = 3, 110*ms, 220*ms
 		if tc.change(&f); f.reliesOnRepairs() != tc.want {
 			t.Errorf("%s: reliesOnRepairs = %v", tc.rule, !tc.want)
 		}
@@ -62,7 +62,7 @@ func TestWhichLossesAreChance(t *testing.T) {
 		{"not an outage", 10 * ms, 10 * ms, 100, false},
 		{"nor CoDel's drop, though the next packet finds the queue gone", 55 * ms, 10 * ms, 1, false},
 	} {
-		var g guard
+		var g protection
 		gauge, samples := path.NewGauge(), make([]path.Sample, tc.lost+2)
 		for i := range samples {
 			samples[i].Lost = i > 0 && i <= tc.lost
@@ -115,5 +115,15 @@ func TestALimitOnParityLastsUntilTheLinkHasCarriedMore(t *testing.T) {
 		if r.measureLink(now.Add(tc.later), tc.capacity, false, &gauge); (r.link == limit) != tc.lasts {
 			t.Errorf("%s: the link is taken to carry %v", tc.rule, r.link)
 		}
+	}
+}
+
+func TestAPathThatAQueueHasDroppedFromIsNoLongerUntried(t *testing.T) {
+	var g protection
+	gauge := path.NewGauge()
+	gauge.Queue = 2 * gauge.Margin()
+	before := g.untried()
+	if g.count([]path.Sample{{Sent: path.Sent{At: 1}, Lost: true}}, &gauge, 0); !before || g.untried() {
+		t.Errorf("untried was %v, and is %v", before, g.untried())
 	}
 }

@@ -15,8 +15,6 @@ const (
 	planEvery = 250 * time.Millisecond
 	// On a path too long for a repair, TCP keeps no queue once so many of its packets begin a run of losses.
 	stuntsTCP = 0.001
-	// Parity for a loss that may never come takes only room that is plainly free.
-	presumedFill = 0.8
 	// When TCP fills a queue, so many of our packets begin a run of losses, of so many.
 	crestRuns, crestBurst = 0.02, 1.2
 	crestMemory           = 2 * time.Minute
@@ -24,9 +22,9 @@ const (
 	belatedShare = 0.125
 )
 
-// guard decides how much parity to send, on a path that loses packets and is too
+// protection decides how much parity (forward error correction) to send, on a path that loses packets and is too
 // long, or too deeply queued, for a repair to be counted on.
-type guard struct {
+type protection struct {
 	share  float64       // of parity packets to video packets; zero on most paths
 	wanted float64       // if there were room
 	rate   units.Bitrate // that they take
@@ -43,10 +41,10 @@ type guard struct {
 
 // byChance reports whether parity is being sent for chance losses, and not for TCP's.
 // The queue is then our own, and so can be reckoned with.
-func (g *guard) byChance() bool { return g.share > 0 && !g.room.besideTCP }
+func (g *protection) byChance() bool { return g.share > 0 && !g.room.besideTCP }
 
 // reserves returns how much of a frame's spare time is for the parity that follows it, and so not for a probe's queue.
-func (g *guard) reserves(room time.Duration) time.Duration {
+func (g *protection) reserves(room time.Duration) time.Duration {
 	if g.byChance() && g.known() {
 		return room / 2
 	}
@@ -54,7 +52,7 @@ func (g *guard) reserves(room time.Duration) time.Duration {
 }
 
 // waits notes how long reports wait to be read. The plan cannot wait for its turn.
-func (g *guard) waits(d time.Duration) {
+func (g *protection) waits(d time.Duration) {
 	if d < unread {
 		d = 0
 	} else if g.waited == 0 {
@@ -63,8 +61,9 @@ func (g *guard) waits(d time.Duration) {
 	g.waited = d
 }
 
+// planParity works out, a few times a second, how much parity the path calls for and how much of that fits.
 func (f *Feed) planParity(now units.Instant) {
-	g, gauge, layer := &f.guard, &f.gauge, f.stream.layer
+	g, layer := &f.protection, f.stream.layer
 	if !f.stream.begun {
 		layer = f.decision.Layer // the first keyframe is the worst to lose
 	}
@@ -74,43 +73,61 @@ func (f *Feed) planParity(now units.Instant) {
 	g.fade(min(now.Sub(g.planned), planEvery))
 	g.share, g.wanted, g.belated, g.rate, g.planned, g.plannedAt = 0, 0, 0, 0, now, layer
 
-	rung, presumed := f.view.Ladder[layer], f.presumesLoss()
-	if !g.known() && !presumed && !gauge.Tide.Running || rung.Rate == 0 || rung.Interval == 0 || f.Terms.Formats[f.Camera.Codec].Parity == 0 || !f.hasRTX() {
+	rung, presumed := &f.view.Ladder[layer], f.presumesLoss()
+	if loses := g.known() || presumed || f.gauge.Tide.Running; !loses || !f.canProtect(rung) {
 		return
 	}
-	perFrame := max(float64(rung.Rate.In(rung.Interval))/wire.MaxPayload+0.5, 1)
-	way := parity.Path{
-		Packets: perFrame / rung.Interval.Seconds(), Interval: rung.Interval,
-		RTT: gauge.RTT + g.waited, Spare: f.view.Room,
-	}
-	if capacity := f.capacity(); capacity > 0 {
-		// A loss shows when the next packet has crossed the link, and its repair must cross too.
-		way.RTT += capacity.TimeFor(2 * min(rung.Rate.In(rung.Interval), wire.MaxPayload))
-	}
+	way := f.pathOf(rung)
 	if g.known() || presumed {
 		way.Runs, way.Burst = g.estimate()
 	}
 	wanted, tcp := way.Share(), false
 	switch {
 	case wanted > 0 && g.runs > max(1, stuntsTCP*g.packets) && g.waited == 0:
-		gauge.Tide.Forget() // it would be the parity's own
-	case gauge.Tide.Running && !f.decision.Scarce:
-		way, tcp = g.besideTCP(now, way, gauge), true
+		f.gauge.Tide.Forget() // it would be the parity's own
+	case f.gauge.Tide.Running && !f.decision.Scarce:
+		way, tcp = g.besideTCP(now, way, &f.gauge), true
 		wanted = way.Share()
 	}
 	usuallyRepaired := f.reliesOnRepairs()
 	if g.spare = way.Spare; wanted == 0 && !usuallyRepaired {
 		return
 	}
-	if f.measureRoom(now, selector.Wire(rung), tcp); presumed {
-		g.room.rate = min(g.room.rate, max(0, f.capacity().Times(presumedFill)-g.room.video))
-		g.room.link = min(g.room.link, max(f.capacity()-misread, g.room.video))
+	if f.measureRoom(now, selector.Wire(*rung), tcp); presumed {
+		g.room.keepClearOf(f.capacity())
 	}
+	g.fit(rung, wanted, usuallyRepaired)
+	g.room.short = g.rate == g.room.rate && !presumed
+}
+
+// canProtect reports whether the viewer takes parity, and the layer has been measured.
+func (f *Feed) canProtect(rung *media.Rung) bool {
+	return f.Terms.Formats[f.Camera.Codec].Parity != 0 && f.hasRTX() && rung.Rate != 0 && rung.Interval != 0
+}
+
+// pathOf describes the path that a layer takes, but for its losses.
+func (f *Feed) pathOf(rung *media.Rung) parity.Path {
+	way := parity.Path{
+		Packets: packetsPerFrame(rung) / rung.Interval.Seconds(), Interval: rung.Interval,
+		RTT: f.gauge.RTT + f.protection.waited, Spare: f.view.Room,
+	}
+	if capacity := f.capacity(); capacity > 0 {
+		// A loss shows when the next packet has crossed the link, and its repair must cross too.
+		way.RTT += capacity.TimeFor(2 * min(rung.Rate.In(rung.Interval), wire.MaxPayload))
+	}
+	return way
+}
+
+func packetsPerFrame(rung *media.Rung) float64 {
+	return max(float64(rung.Rate.In(rung.Interval))/wire.MaxPayload+0.5, 1)
+}
+
+// fit takes as much of the share that is wanted as there is room for.
+func (g *protection) fit(rung *media.Rung, wanted float64, usuallyRepaired bool) {
 	// A parity packet is as large as the largest that it covers.
-	oneForOne := (wire.MaxPayload + header).Over(rung.Interval).Times(perFrame)
+	oneForOne := (wire.MaxPayload + header).Over(rung.Interval).Times(packetsPerFrame(rung))
 	g.rate = min(oneForOne.Times(wanted), g.room.rate)
-	g.share, g.room.short = float64(g.rate)/float64(oneForOne), g.rate == g.room.rate && !presumed
-	if g.byChance() {
+	if g.share = float64(g.rate) / float64(oneForOne); g.byChance() {
 		g.wanted = wanted
 	}
 	if usuallyRepaired {
@@ -118,24 +135,28 @@ func (f *Feed) planParity(now units.Instant) {
 	}
 }
 
-// reliesOnRepairs reports whether the path loses packets by chance, and most could be sent again in time.
-// Where a queue does the dropping, for neighbours, TCP or itself, parity would add to the cause.
-func (f *Feed) reliesOnRepairs() bool {
-	d := &f.decision
-	return f.guard.known() && parity.Repairable(f.view.Room, f.gauge.RTT) && !f.gauge.Tide.Running && !d.Scarce && !d.Shared && !d.Even
+// queueDrops reports whether the link's queue is dropping for TCP, for neighbours or for a
+// layer that is too much. Parity would then add to the cause.
+func (f *Feed) queueDrops() bool {
+	return f.gauge.Tide.Running || f.decision.Scarce || f.decision.Shared
 }
 
-// presumesLoss reports whether to guard a path that has lost nothing yet, because it is
+// reliesOnRepairs reports whether the path loses packets by chance, and most could be sent again in time.
+func (f *Feed) reliesOnRepairs() bool {
+	return f.protection.known() && parity.Repairable(f.view.Room, f.gauge.RTT) && !f.queueDrops() && !f.decision.Even
+}
+
+// presumesLoss reports whether to protect a path that has lost nothing yet, because it is
 // too long for a repair and the first loss would be a freeze.
 func (f *Feed) presumesLoss() bool {
-	g, d := &f.guard, &f.decision
-	return g.untried() && f.view.Room < f.gauge.RTT*5/4 && g.waited == 0 && !f.gauge.Tide.Running && !d.Scarce && !d.Shared && f.capacity() > 0
+	tooLong := f.view.Room < f.gauge.RTT*5/4 && f.protection.waited == 0
+	return tooLong && f.protection.untried() && !f.queueDrops() && f.capacity() > 0
 }
 
 // besideTCP adds to a path the queue that a repair would meet, and the losses
 // that come when that queue is back where it last turned. Until some have, the
 // tide may be our own, and parity would only raise it.
-func (g *guard) besideTCP(now units.Instant, way parity.Path, gauge *path.Gauge) parity.Path {
+func (g *protection) besideTCP(now units.Instant, way parity.Path, gauge *path.Gauge) parity.Path {
 	way.RTT, way.Spare = way.RTT+gauge.Queue, way.Spare-gauge.Queue
 	if crest := gauge.Tide.High; now.Sub(g.overflowed) < crestMemory && gauge.Queue+max(gauge.Margin(), crest/8) > crest {
 		way.Runs, way.Burst = max(way.Runs, crestRuns), max(way.Burst, crestBurst)
