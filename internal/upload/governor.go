@@ -124,7 +124,7 @@ func (g *governor) measure(now units.Instant, r reading, f *flight, l *load) {
 	}
 	g.others.observe(now, r.queue, f.gauge.RTT, f.bottleneck.rate(), l.needs[g.carried()].mean)
 	if rate, ok := f.losses.limit(); ok && r.queue == 0 && f.bottleneck.rate() > 2*rate {
-		g.policer = policer{rate: rate, at: now, probed: g.probeOverflow}
+		g.policer.met(now, rate, g.probeOverflow)
 	}
 	if l.backlog > harmfulDelay && r.runs == 0 {
 		g.policer.doubt(r.span)
@@ -143,7 +143,7 @@ func (g *governor) symptoms(now units.Instant, f *flight, n need) symptoms {
 		s.queue = ofOthers
 	}
 	most := f.bottleneck.ceiling()
-	if !g.policer.probed { // a probe reads a policer too low for this
+	if g.policer.sure {
 		most = min(most, g.policer.limit(now, n.least))
 	}
 	s.marginal = marginal(n.least, min(most, f.bottleneck.rate()), most)

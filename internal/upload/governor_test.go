@@ -168,6 +168,10 @@ func TestAnOverflowWithNoQueueIsAPolicerAndAProbesIsNoShortage(t *testing.T) {
 		if s.flight.losses = overflowingAt(video); probing {
 			g.cluster.ID = 1
 		}
+		g.measure(start.Add(-time.Second), reading{}, &s.flight, &load{})
+		if g.symptoms(start, &s.flight, need{mean: video, least: video}).marginal {
+			t.Error("one overflow, which may be chance, makes the link marginal")
+		}
 		g.measure(start, reading{}, &s.flight, &load{})
 		got := g.symptoms(start, &s.flight, need{mean: video, least: video})
 		if g.policer.rate != video || got.overflowing == probing || got.marginal == probing {

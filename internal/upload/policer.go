@@ -12,15 +12,26 @@ const (
 	policerCreep, doubtedCreep = 0.01, 0.3
 	// One that is well short of the video's rate, and leads to no shed, was only a dip.
 	dipBelow, dipFor = 0.9, time.Second
+	// Two overflows further apart than this do not bear each other out.
+	policerMemory = 30 * time.Second
 )
 
 // policer is the rate at which the uplink last dropped video with no queue to warn of it.
 // The estimator measures a policer only with probes, which a camera sends only while it lacks
 // a layer. And on a thin link a whole bucket is a few packets, too few for a probe.
 type policer struct {
-	rate   units.Bitrate // zero if there is none
-	at     units.Instant
-	probed bool // it was a probe that overflowed
+	rate units.Bitrate // zero if there is none
+	at   units.Instant
+	// sure says that video has met it twice. One overflow may be a few losses that chance put
+	// close together, which read as a policer just at the video's rate. And a probe reads one too low.
+	sure bool
+}
+
+// met takes the rate of an overflow that is going on.
+func (p *policer) met(now units.Instant, rate units.Bitrate, byProbe bool) {
+	since := now.Sub(p.at)
+	again := p.rate != 0 && since < policerMemory && (p.sure || since > overflowGap)
+	*p = policer{rate: rate, at: now, sure: again && !byProbe}
 }
 
 // doubt takes a span of time in which video waited for the pace, and none was dropped.
