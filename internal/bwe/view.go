@@ -41,8 +41,6 @@ type View struct {
 	Deaf bool
 	// Hold says that no probe should start: it would spoil padding of the feed's own, or the relay has no CPU for it.
 	Hold bool
-	// Handshake is until when one of the viewer's, with another relay, may be on the link.
-	Handshake units.Instant
 }
 
 // Decision is what the feed is to do.

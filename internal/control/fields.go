@@ -27,7 +27,6 @@ func (s Standing) appendJSON(b []byte) []byte {
 		tinyjson.Int("route", &s.Route).OmitEmpty(),
 		tinyjson.String("partner", &s.Partner).OmitEmpty(),
 		tinyjson.Bool("seeking", &s.Seeking).OmitEmpty(),
-		tinyjson.Bool("dialling", &s.Dialling).OmitEmpty(),
 	})
 }
 

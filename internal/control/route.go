@@ -31,8 +31,6 @@ type Standing struct {
 	// Seeking says that the Partner is adrift, and asks a standby's relay to look
 	// for the camera, so that its Pongs can say whether it would do better.
 	Seeking bool `json:"seeking,omitempty"`
-	// Dialling says that the handshake for a standby is about to cross the link, which a probe would take for its limit.
-	Dialling bool `json:"dialling,omitempty"`
 }
 
 // Handover moves a viewer from a relay that is leaving to its standby, between

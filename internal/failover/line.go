@@ -137,13 +137,6 @@ func (ls *Lines) sendStanding(l *Line) {
 	ls.Send(l, control.KindStanding, standing)
 }
 
-// warnOfDial tells a relay that has found the link short of room that a handshake will cross it.
-func (ls *Lines) warnOfDial(l *Line) {
-	if l.Pong.Why == control.Link {
-		ls.Send(l, control.KindStanding, control.Standing{Route: l.Route.Version, Partner: l.standing.Partner, Dialling: true})
-	}
-}
-
 // Send sends a control message of a JSON kind.
 func (ls *Lines) Send(l *Line, kind control.Kind, message control.Message) {
 	ls.buffer = control.Append(ls.buffer[:0], kind, message)

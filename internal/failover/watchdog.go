@@ -99,7 +99,6 @@ func (ls *Lines) keepStandby(now units.Instant) units.Instant {
 	urgent := ls.Active.Route.Leaving || ls.Active.Route.Dry
 	if !ls.dialer.keepOnly(now, want) && want != "" && (now >= ls.standbyAt || urgent) {
 		ls.dialer.dialStandby(now, want)
-		ls.warnOfDial(ls.Active)
 	}
 	if ls.standbyAt > now {
 		return ls.standbyAt

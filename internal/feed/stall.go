@@ -51,12 +51,6 @@ func (f *Feed) heldUp(from, until units.Instant) {
 	f.delayed, f.decision.Next = until, 0
 }
 
-// MakeWay says that the viewer has begun to dial a standby. The handshake's
-// large flights cross its link within five round trips.
-func (f *Feed) MakeWay(now units.Instant) {
-	f.view.Handshake = now.Add(min(5*f.gauge.RTT+50*time.Millisecond, time.Second))
-}
-
 // duty is how much of the time a relay that keeps stalling runs. It must send that
 // much faster while it does, so that the link has work for the rest.
 type duty struct {

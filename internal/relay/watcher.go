@@ -139,9 +139,6 @@ func (w *watcher) standing(now units.Instant, body []byte) {
 	if standing.Seeking {
 		w.camera.seek(now)
 	}
-	if standing.Dialling && w.feed != nil {
-		w.feed.MakeWay(now)
-	}
 	isStandby := w.feed == nil && !w.retired && w.handover == nil && w.startAt == 0
 	if isStandby && standing.Partner != "" && standing.Partner != w.primary && !w.standBy(standing.Partner) {
 		w.refuse(now)
