@@ -45,7 +45,9 @@ func (p *Policy) bands(now units.Instant, in *selector.Input) (bands [media.MaxL
 	for l := p.selector.Next(now, in); l != media.NoLayer; l = p.selector.Above(now, in, l) {
 		bands[l] = p.needs[l].Climb
 	}
-	p.putOff(now, &bands)
+	if p.lag.holds(now) {
+		bands[0] = selector.Band{} // no answer could take the layer away
+	}
 	return bands
 }
 

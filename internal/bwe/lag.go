@@ -3,8 +3,6 @@ package bwe
 import (
 	"time"
 
-	"github.com/steadycast/steadycast/internal/bwe/selector"
-	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
@@ -13,8 +11,6 @@ const (
 	lagMemory = 1500 * time.Millisecond
 	// longestLag bounds how long questions about a link are put off for that.
 	longestLag = time.Minute
-	// A newcomer has found its link's limit within foundAfter.
-	foundAfter = 20 * time.Second
 	// A report that is still unread shows itself within unreadFor.
 	unreadFor = 100 * time.Millisecond
 )
@@ -23,7 +19,7 @@ const (
 //
 // It leaves frames no time to wait behind a probe, and the bursts by which it catches up
 // blur what a probe reads. So while a relay lags only congestion takes a layer away, and
-// it probes only for a viewer who may be owed a higher one.
+// the layer's own edge is not probed.
 type lag struct {
 	since, last units.Instant // of a stretch in which it was held up again and again
 	deafUntil   units.Instant
@@ -38,19 +34,6 @@ func (l *lag) note(now units.Instant) {
 
 func (l *lag) holds(now units.Instant) bool {
 	return l.last != 0 && now.Sub(l.last) < lagMemory && now.Sub(l.since) < longestLag
-}
-
-// putOff clears the bands that can wait until the relay has stopped lagging. The first is the layer's own.
-func (p *Policy) putOff(now units.Instant, bands *[media.MaxLayers]selector.Band) {
-	if !p.lag.holds(now) {
-		return
-	}
-	found := p.estimate.Limited && now.Sub(p.began) > foundAfter
-	for l, b := range bands {
-		if l == 0 || found && p.estimate.Likely.Times(selector.Share) < b.To {
-			bands[l] = selector.Band{}
-		}
-	}
 }
 
 // Stalled says that the relay did not run for a span. A cluster goes on afterwards, since a

@@ -46,8 +46,8 @@ func TestWhileTheRelayLagsOnlyCongestionTakesALayer(t *testing.T) {
 	}
 }
 
-func TestARelayThatLagsDoesNotProbeALinkThatItKnows(t *testing.T) {
-	r := newRig(fifo(2000*kbps), 1)
+func TestARelayThatLagsDoesNotCheckTheLayerThatItSends(t *testing.T) {
+	r := newRig(fifo(6000*kbps), 1)
 	r.run(30 * second)
 	r.starve(3 * second)
 	before := r.padding

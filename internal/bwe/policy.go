@@ -1,7 +1,6 @@
 package bwe
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -23,7 +22,6 @@ type Policy struct {
 	selector selector.Selector
 	lag      lag
 	random   *rand.Rand
-	began    units.Instant // the first report
 
 	// As of the last decision.
 	ladder
@@ -47,7 +45,7 @@ func (p *Policy) Decide(now units.Instant, v *View) Decision {
 		return d
 	}
 	if need := &p.needs[d.Layer]; v.Gauge.Reported != 0 && need.Wire > 0 {
-		p.began, p.target = cmp.Or(p.began, now), p.ownTarget(now, v, need.Stay.To)
+		p.target = p.ownTarget(now, v, need.Stay.To)
 		in := p.input(v)
 		p.takeShare(now, v, &in)
 		d.Layer = p.choose(now, v, &in)

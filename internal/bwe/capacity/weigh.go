@@ -39,6 +39,9 @@ func (b *Bounds) weigh(now units.Instant, g *path.Gauge) {
 	}
 	// A cluster has one reading, its latest. The best of them all would be too good.
 	e.Low, e.Searched, e.Likely, e.Limited = b.before.Low, b.before.Searched, b.before.Likely, b.before.Limited
+	if e.Limiter == Queue { // which the search for a policer relies on
+		e.Limiter = b.before.Limiter
+	}
 	if e.Elastic && b.weighShare(now, slope, stderr) {
 		return
 	}
