@@ -115,3 +115,22 @@ The second alone took the 84 to 57, and both to none. Three other patterns of st
 - A viewer who suspects neighbours during stalls still waits for a bid. In an office that fills while its relay stalls, some wait until the stalls end.
 - Stalls of 300 ms every 2 s break the picture each time, so no new layer is ever proven, and a newcomer restarts on the base layer after each. That keeps `safe_restart`, and breaks `no_phantom` and `steady`.
 - A policer that several viewers share is [still served badly](shared-uplinks.md), with or without lag.
+
+## Under the new policy
+
+`internal/bwe/lag.go` keeps four rules of all the above, each in force for 1.5 s after a stall. We switched each off in turn, on 30 cases of the survey's `faults/starved-relay` and on seeds 1-8 of the
+regressions with stalls or late reports. The figures are for `stalls-of-every-kind.yaml`, where nothing else is said.
+
+| without the rule that | worst 1% | `no_phantom` | |
+|---|--:|--:|---|
+| (all four) | 98.71% | 0 | |
+| only congestion takes a layer away | 96.38% | 6 | and 2 in the survey |
+| the room left beside a layer is not measured anew | 98.12% | 1 | |
+| a backlog is paced at the link's rate | 98.60% | 0 | `slow-feedback-and-loss.yaml` is frozen 0.046% of the time, not 0.013% |
+| the layer's own edge is not probed | 98.70% | 0 | padding is 2.4% of the video in `join-during-frequent-stalls.yaml`, not 2.0%, on a relay that is short of time |
+
+A fifth rule put off the search for a higher layer too, once a link's limit was known. It changed nothing but a tenth of a percent of padding, and went.
+
+**A ramp is steered by reports.** It doubles every 550 ms until one says that the link is full. A relay that had stopped reading for a moment held its padding back, and then took the ramp up where it
+had got to by the clock: 2.8 Mbps into a link of 450 kbps. That froze a viewer in 16 of 500 random schedules. The ramp now ends for good at the first late report. A lone viewer whose picture has
+little time to spare also ends it soon after the limit that it found by itself, which cured most of another 12. We first applied that to every lone viewer, and a newcomer could then no longer make room for itself beside a neighbour.
