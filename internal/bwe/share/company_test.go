@@ -168,18 +168,22 @@ func TestALinkThatFillsJustWhenACrowdsDoesIsTheCrowds(t *testing.T) {
 	}
 }
 
-func TestOneRiseInCommonIsEnoughOnlyForNewSuspects(t *testing.T) {
-	for ramps, want := range map[int]bool{1: true, newcomer + 1: false} {
+func TestOneRiseInCommonIsEnoughOnlyForNewSuspectsWhoHaveFoundRoom(t *testing.T) {
+	for _, tc := range []struct {
+		ramps  int
+		widest units.Bitrate
+		want   bool
+	}{{1, 5 * mbps, true}, {newcomer + 1, 5 * mbps, false}, {1, mbps, false}} {
 		pair := []*lone{newLone(), newLone()}
 		for _, l := range pair {
-			l.ramps = ramps
+			l.ramps, l.habit.widest = tc.ramps, tc.widest
 			l.company.suspect(l.now)
 			for ago := 5 * time.Second; ago > 0; ago -= 30 * time.Millisecond { // the buffer fills in 600 ms, and stays full
 				l.history.add(&path.Sample{Sent: path.Sent{At: l.now.Add(-ago)}, Queue: min(max(2*time.Second-ago, 0)/4, 150*time.Millisecond)})
 			}
 		}
-		if Correlate(pair[0].now, [][]*Member{{&pair[0].Member}, {&pair[1].Member}}); pair[0].company.known() != want {
-			t.Errorf("after %d ramps it has %d signs", ramps, pair[0].company.signs)
+		if Correlate(pair[0].now, [][]*Member{{&pair[0].Member}, {&pair[1].Member}}); pair[0].company.known() != tc.want {
+			t.Errorf("%+v: it has %d signs", tc, pair[0].company.signs)
 		}
 	}
 }

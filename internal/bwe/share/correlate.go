@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/bwe/path"
+	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
@@ -13,7 +14,8 @@ const (
 	bin, bins = 150 * time.Millisecond, 32
 	// It tells something if it has moved by leastMove between so many of them.
 	leastMove, leastMoves = 0.008, 8 // seconds
-	// A crowd that has just arrived fills its buffer at once, and a full buffer is flat. So for a new suspect fewer will do.
+	// A crowd that has just arrived fills its buffer at once, and a full buffer is flat. So fewer will do for a new suspect
+	// who has found room to climb. One who has not is suspect for that, and its own ramps make such a rise on any like link.
 	firstMoves = 3
 	// Two are of one queue if their difference has under this share of their variance.
 	mostUnexplained = 0.06
@@ -93,7 +95,7 @@ func Correlate(now units.Instant, byCamera [][]*Member) {
 	for camera, members := range byCamera {
 		for _, m := range members {
 			needed := leastMoves
-			if m.new() && m.company.suspected() {
+			if m.new() && m.company.suspected() && m.within(m.habit.widest) > m.needs.Highest(media.Base) {
 				needed = firstMoves
 			}
 			if s, ok := m.history.at(now, needed); ok && !m.seat.shared && (m.company.known() || !m.narrow()) {
