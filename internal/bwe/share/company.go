@@ -39,6 +39,10 @@ type company struct {
 	// gained is what the link has just carried off the beat, if that was more. The next ramp has yet to bear it out.
 	gained units.Bitrate
 
+	// limit is where the link has been full both on the beat and off it, for as long as ramps bear that out.
+	// No likeness to other viewers counts meanwhile: their links are just like its own.
+	limit units.Bitrate
+
 	rest      time.Duration
 	restUntil units.Instant
 	// resumed says that the viewer has come from another relay. It may still be counted
@@ -54,7 +58,11 @@ func (c *company) suspected() bool { return c.known() || c.tries > 0 }
 // likely reports whether it rests on more than the last of its signs.
 func (c *company) likely() bool { return c.signs > known }
 
-func (c *company) presume(signs int8) { c.signs, c.tries = max(c.signs, signs), 0 }
+func (c *company) presume(signs int8) {
+	if c.limit == 0 {
+		c.signs, c.tries = max(c.signs, signs), 0
+	}
+}
 
 // doubt lowers what an address counts for, unless a ramp off the beat has borne it out.
 func (c *company) doubt(signs int8) {
@@ -66,6 +74,7 @@ func (c *company) doubt(signs int8) {
 // introduce takes the news that another viewer has the same address.
 func (c *company) introduce() {
 	if !c.resumed {
+		c.limit = 0
 		c.presume(presumed)
 	}
 }

@@ -90,6 +90,21 @@ func TestCompanyIsForgottenWhenRampsDoNotBearItOut(t *testing.T) {
 	}
 }
 
+func TestALinkThatEndsAloneTooIsNoCrowdsWhileItEndsThere(t *testing.T) {
+	l := newLone()
+	l.company.presume(presumed)
+	l.onBeat(full(2000))
+	l.offBeat(full(2000))
+	l.onBeat(full(2000))
+	if l.company.presume(presumed); l.company.known() {
+		t.Error("its likeness to others still counts")
+	}
+	l.onBeat(full(1500))
+	if l.company.presume(presumed); !l.company.known() {
+		t.Error("nothing counts, though the link has changed")
+	}
+}
+
 func TestOnlyALinkThatContradictsItselfIsSuspect(t *testing.T) {
 	congested := func(l *lone) { l.in.Congested = true }
 	for _, tc := range []struct {

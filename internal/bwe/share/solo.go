@@ -62,6 +62,9 @@ func (m *Member) askedAlone(now units.Instant) {
 	case r.Level > more:
 		c.gained = r.Level
 	case m.last.number%2 != 0: // the neighbours may have sat that ramp out
+	case r.Full && same(r.Level, m.last.Level) && !m.seat.addressed():
+		c.acquit(now)
+		c.limit, m.seat.shared, m.seat.proofs = r.Level, false, 0
 	case r.Full && near(r.Level, m.asked):
 		c.refute(now, refuted)
 	case c.known() && (r.Standing || r.Full): // a link that others fill off the beat is no place for ramps
@@ -75,5 +78,7 @@ func (m *Member) bearOut(r Reading) {
 	if c := &m.company; r.Full && r.Level.Times(apart) < c.gained && (!r.Dropped || near(r.Level, m.asked)) {
 		c.confirm()
 	}
-	m.company.gained = 0
+	if m.company.gained = 0; r.Standing || r.Full && !near(r.Level, m.company.limit) {
+		m.company.limit = 0
+	}
 }

@@ -66,7 +66,7 @@ func (g *Group) admit(number int64, found *poll, signs int) {
 				m.seat.alike = found.Agreed
 			}
 			switch {
-			case m.seat.alike < leastStrays, m.seat.bound():
+			case m.seat.alike < leastStrays, m.seat.bound(), m.company.limit != 0:
 			case signs >= known:
 				m.agree(true, false, true)
 			case !m.company.known():
