@@ -15,6 +15,9 @@ import (
 // tick is the longest between decisions when no reports come.
 const tick = 100 * time.Millisecond
 
+// A queue that leaves frames littleTime in the mean makes some of any layer's late.
+const littleTime = 130 * time.Millisecond
+
 // Policy chooses one viewer's layers.
 type Policy struct {
 	Estimator
@@ -79,6 +82,8 @@ func (p *Policy) input(v *View) selector.Input {
 		Spare: v.Spare + v.Backlog, Broken: v.Broken, Missed: v.Missed,
 		Unbuffered: p.rate.dropping() && v.Gauge.Queue < v.Gauge.Margin(), Rising: p.Searching(),
 	}
+	// TCP would take up whatever a lower layer left, so that would be as late.
+	in.Blameless = p.estimate.Elastic && v.Room-v.Gauge.Standing < littleTime
 	if v.Late != 0 {
 		in.Cap = min(in.Cap, v.Late-1)
 	}

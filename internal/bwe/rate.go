@@ -41,6 +41,7 @@ type rateController struct {
 	served    units.Bitrate // by the link, while it is
 	loss      float64       // the share of packets that overflow it
 	needed    units.Bitrate // by the flow that ran into it
+	usual     units.Bitrate // what that has got through over the last seconds
 }
 
 // report takes the detector's signal after a report.
@@ -51,7 +52,7 @@ func (c *rateController) report(usage gcc.Usage, g *path.Gauge) {
 	} else {
 		busy = 0
 	}
-	c.loss = 0
+	c.loss, c.usual = 0, g.Tide.Usual()
 	switch {
 	case g.Loss.Recent() > heavyLoss && g.Loss.Overflowing(), g.Loss.Choked():
 		c.congested, c.served, c.loss = true, min(g.Received(), cmp.Or(busy, capacity.Unbounded)), g.Loss.Recent()
@@ -110,7 +111,11 @@ func (c *rateController) decrease(e *capacity.Estimate, needs units.Bitrate) uni
 	offered := max(needs, c.needed)
 	if e.Elastic {
 		// TCP raises the queue and overflows it whatever we send, and would take up what we left.
-		return min(needs, c.served.Times(squeezed), offered.Times(1-max(0, c.loss-elasticLoss)))
+		most := min(needs, offered.Times(1-max(0, c.loss-elasticLoss)))
+		if c.served.Times(squeezed) < c.usual { // just after a climb, no more can have been served than was sent before it
+			most = min(most, c.served.Times(squeezed))
+		}
+		return most
 	}
 	// Others may be paying for what we are served, so it is too much until the queue has gone.
 	// And with repairs, more than the video's rate can arrive and still leave holes in it.

@@ -61,9 +61,10 @@ func TestBesideTCPOnlyASqueezeLowersTheTarget(t *testing.T) {
 		state rateController
 		lower bool
 	}{
-		{"a rising queue is TCP's own", rateController{congested: true, served: 1100 * units.Kbps}, false},
+		{"a rising queue is TCP's own", rateController{congested: true, served: 1100 * units.Kbps, usual: needs}, false},
 		{"and so is an overflow", rateController{congested: true, served: 1100 * units.Kbps, loss: 0.12}, false},
-		{"but not half the rate", rateController{congested: true, served: 600 * units.Kbps}, true},
+		{"but not half the rate", rateController{congested: true, served: 600 * units.Kbps, usual: needs}, true},
+		{"unless no more has yet been sent", rateController{congested: true, served: 600 * units.Kbps, usual: 400 * units.Kbps}, false},
 		{"or a third of the packets", rateController{congested: true, served: 1100 * units.Kbps, loss: 0.33}, true},
 	} {
 		if got := tc.state.target(1, &download, needs); (got < needs) != tc.lower {

@@ -46,6 +46,8 @@ type Input struct {
 	Broken units.Instant
 	// Unbuffered says that the link drops what it is short of, and does not hold it.
 	Unbuffered bool
+	// Blameless says that the picture would break on any layer.
+	Blameless bool
 	// Missed is how many of the layer's keyframes in a row were too old to restart the picture from.
 	Missed int
 	// Rising says that the target is about to rise further, so a climb should wait.
@@ -150,6 +152,10 @@ func (s *Selector) countBreaks(now units.Instant, in *Input) bool {
 			at, count = now, 2
 		}
 		s.reached = in.Sending == s.layer
+	}
+	if in.Blameless {
+		s.broken = max(s.broken, at)
+		return false
 	}
 	since := at.Sub(s.broken)
 	if since <= 3*reaction && count == 1 { // so close together, two are one

@@ -20,6 +20,7 @@ type step struct {
 	spare       time.Duration // 300 ms if zero
 	breaksEvery time.Duration
 	rising      bool
+	blameless   bool
 	unbuffered  bool
 	restarted   bool // the feed is on the base layer, whatever is chosen
 }
@@ -29,23 +30,24 @@ func TestTheRulesOfTheSelector(t *testing.T) {
 	onTop, fall := step{target: 4000 * kbps, lasts: second, want: top}, step{target: 1500 * kbps, lasts: 400 * ms, want: middle}
 	plenty := func(d time.Duration, want media.Layer) step { return step{target: 4000 * kbps, lasts: d, want: want} }
 	for rule, steps := range map[string][]step{
-		"a climb skips layers":                      {{target: 4000 * kbps, lasts: 50 * ms, want: top}},
-		"but waits while the target is rising":      {{target: 1500 * kbps, lasts: second, rising: true, want: base}},
-		"inside the band a layer is not taken":      {{target: 3580 * kbps, lasts: time.Minute, want: middle}},
-		"nor left":                                  {onTop, {target: 3580 * kbps, lasts: time.Minute, want: top}},
-		"just over the target is borne, not long":   {onTop, {target: 3400 * kbps, lasts: 12 * second, want: top}, {target: 3400 * kbps, lasts: 4 * second, want: middle}},
-		"a download's start is waited out":          {onTop, {target: 2000 * kbps, lasts: 500 * ms, want: top}},
-		"unless frames are about to be late":        {onTop, {target: 2000 * kbps, lasts: 100 * ms, spare: 150 * ms, want: middle}},
-		"or have been":                              {onTop, {target: 3400 * kbps, lasts: second, want: top}, {target: 3400 * kbps, lasts: 50 * ms, breaksEvery: 50 * ms, want: middle}},
-		"though not for a moment's fade":            {onTop, {target: 3400 * kbps, lasts: 300 * ms, breaksEvery: 300 * ms, want: top}},
-		"a link with no queue is not waited for":    {onTop, {target: 2000 * kbps, lasts: 100 * ms, unbuffered: true, want: middle}},
-		"a layer whose keyframe is late is skipped": {onTop, {target: 2000 * kbps, lasts: 100 * ms, spare: 60 * ms, want: base}},
-		"a collapse skips layers, at once":          {onTop, {target: 400 * kbps, lasts: 100 * ms, want: base}},
-		"a layer that keeps breaking is left":       {onTop, {target: 4000 * kbps, lasts: 2100 * ms, breaksEvery: 500 * ms, want: middle}},
-		"or that the feed keeps falling from":       {onTop, {target: 4000 * kbps, lasts: second, restarted: true, want: top}, onTop, {target: 4000 * kbps, lasts: 50 * ms, restarted: true, want: middle}},
-		"a failed layer waits":                      {onTop, fall, plenty(second, middle), plenty(3*second, top)},
-		"longer the second time":                    {onTop, fall, plenty(4*second, top), fall, plenty(8*second, middle), plenty(5*second, top)},
-		"unless it had held for long":               {onTop, fall, plenty(40*second, top), fall, plenty(4*second, top)},
+		"a climb skips layers":                       {{target: 4000 * kbps, lasts: 50 * ms, want: top}},
+		"but waits while the target is rising":       {{target: 1500 * kbps, lasts: second, rising: true, want: base}},
+		"inside the band a layer is not taken":       {{target: 3580 * kbps, lasts: time.Minute, want: middle}},
+		"nor left":                                   {onTop, {target: 3580 * kbps, lasts: time.Minute, want: top}},
+		"just over the target is borne, not long":    {onTop, {target: 3400 * kbps, lasts: 12 * second, want: top}, {target: 3400 * kbps, lasts: 4 * second, want: middle}},
+		"a download's start is waited out":           {onTop, {target: 2000 * kbps, lasts: 500 * ms, want: top}},
+		"unless frames are about to be late":         {onTop, {target: 2000 * kbps, lasts: 100 * ms, spare: 150 * ms, want: middle}},
+		"or have been":                               {onTop, {target: 3400 * kbps, lasts: second, want: top}, {target: 3400 * kbps, lasts: 50 * ms, breaksEvery: 50 * ms, want: middle}},
+		"though not for a moment's fade":             {onTop, {target: 3400 * kbps, lasts: 300 * ms, breaksEvery: 300 * ms, want: top}},
+		"a link with no queue is not waited for":     {onTop, {target: 2000 * kbps, lasts: 100 * ms, unbuffered: true, want: middle}},
+		"a layer whose keyframe is late is skipped":  {onTop, {target: 2000 * kbps, lasts: 100 * ms, spare: 60 * ms, want: base}},
+		"a collapse skips layers, at once":           {onTop, {target: 400 * kbps, lasts: 100 * ms, want: base}},
+		"a layer that keeps breaking is left":        {onTop, {target: 4000 * kbps, lasts: 2100 * ms, breaksEvery: 500 * ms, want: middle}},
+		"unless any layer would":                     {onTop, {target: 4000 * kbps, lasts: 2100 * ms, breaksEvery: 500 * ms, blameless: true, want: top}},
+		"so is one that the feed keeps falling from": {onTop, {target: 4000 * kbps, lasts: second, restarted: true, want: top}, onTop, {target: 4000 * kbps, lasts: 50 * ms, restarted: true, want: middle}},
+		"a failed layer waits":                       {onTop, fall, plenty(second, middle), plenty(3*second, top)},
+		"longer the second time":                     {onTop, fall, plenty(4*second, top), fall, plenty(8*second, middle), plenty(5*second, top)},
+		"unless it had held for long":                {onTop, fall, plenty(40*second, top), fall, plenty(4*second, top)},
 		"trouble starts the wait afresh": {
 			onTop, fall, plenty(2*second, middle), {target: 1000 * kbps, lasts: 100 * ms, want: middle}, plenty(2*second, middle),
 		},
@@ -65,7 +67,7 @@ func TestTheRulesOfTheSelector(t *testing.T) {
 			if in.Target, in.Spare, in.Rising = step.target, step.spare, step.rising; in.Spare == 0 {
 				in.Spare = 300 * ms
 			}
-			in.Unbuffered = step.unbuffered
+			in.Unbuffered, in.Blameless = step.unbuffered, step.blameless
 			var got media.Layer
 			for passed := 50 * ms; passed <= step.lasts; passed += 50 * ms {
 				if now = now.Add(50 * ms); step.breaksEvery != 0 && passed%step.breaksEvery == 0 {
