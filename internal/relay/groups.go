@@ -20,7 +20,7 @@ func (w *watcher) joinGroup(now units.Instant) {
 	if m == nil {
 		return
 	}
-	if g := w.r.group(now, w.terms.Remote.Addr(), m.Stray()); g != w.group {
+	if g := w.r.group(now, w.terms.Remote.Addr(), m.RateGroup()); g != w.group {
 		w.leaveGroup()
 		w.group = g
 		g.Join(now, m)
@@ -36,22 +36,22 @@ func (w *watcher) leaveGroup() {
 
 // group returns the group of an address. A relay keeps one, and hears of it on the
 // Bus, only while it has viewers there.
-func (r *Relay) group(now units.Instant, address netip.Addr, stray string) *share.Group {
-	name, told, site := "at."+subjectSafe.Replace(address.Unmap().WithZone("").String()), units.Bitrate(0), r.config.Sites.Find(address)
+func (r *Relay) group(now units.Instant, address netip.Addr, byRate string) *share.Group {
+	name, capacity, site := "at."+subjectSafe.Replace(address.Unmap().WithZone("").String()), units.Bitrate(0), r.config.Sites.Find(address)
 	if site != nil {
-		name, told = "site."+site.Name, site.Capacity
+		name, capacity = "site."+site.Name, site.Capacity
 	}
-	if stray != "" {
-		name = stray
+	if byRate != "" {
+		name = byRate
 	}
 	if g := r.groups[name]; g != nil {
 		return g
 	}
 	var g *share.Group
-	if self := r.config.Address + session.Address(r.config.Siblings.Name()); stray != "" {
-		g = share.NewStrays(name, self, r.bus)
+	if self := r.config.Address + session.Address(r.config.Siblings.Name()); byRate != "" {
+		g = share.NewRateGroup(name, self, r.bus)
 	} else {
-		g = share.NewGroup(name, site != nil, told, self, r.bus)
+		g = share.NewGroup(name, site != nil, capacity, self, r.bus)
 	}
 	r.groups[name] = g
 	if !r.correlating {
@@ -76,8 +76,8 @@ func (r *Relay) correlate(now units.Instant) units.Instant {
 		for _, w := range c.watchers {
 			if w.group != nil {
 				m := w.feed.Member()
-				if members = append(members, m); m.Stray() != w.stray {
-					w.stray = m.Stray()
+				if members = append(members, m); m.RateGroup() != w.byRate {
+					w.byRate = m.RateGroup()
 					w.joinGroup(now)
 				}
 			}

@@ -39,7 +39,7 @@ type watcher struct {
 	index     int // in camera.watchers
 	demand    feed.Demand
 	group     *share.Group
-	stray     string
+	byRate    string // the name of its group, if that is not its address's
 	stallSeen units.Instant
 	lagSeen   uint64
 	writeSeen uint64

@@ -8,10 +8,10 @@ const populous = 8
 
 // introduce has the first members take each other for neighbours, until they know better.
 func (g *Group) introduce() {
-	if !g.met && !g.strays && (g.named || g.tallies.sum().Members > 1) {
-		g.met = true
+	if !g.introduced && !g.byRate && (g.named || g.tallies.sum().Members > 1) {
+		g.introduced = true
 		for _, m := range g.members {
-			m.company.introduce()
+			m.sharing.introduce()
 		}
 	}
 }
@@ -19,21 +19,21 @@ func (g *Group) introduce() {
 // withdraw takes the introduction back from a member who is left alone before a ramp has borne
 // it out. The other may have been the same viewer, on a relay that it had just left.
 func (g *Group) withdraw(members int) {
-	if !g.met || g.named || g.deaf || members != 1 {
-		g.accompanied = g.played
+	if !g.introduced || g.named || g.isolated || members != 1 {
+		g.accompanied = g.round
 	}
-	if g.played-g.accompanied < turns { // a newcomer is not counted until it has a picture
+	if g.round-g.accompanied < rounds { // a newcomer is not counted until it has a picture
 		return
 	}
-	g.met = false
+	g.introduced = false
 	for _, m := range g.members {
-		if !m.seat.bound() && !m.company.resumed {
-			m.company.doubt(0)
+		if !m.established() && !m.sharing.resumed {
+			m.sharing.doubt(0)
 		}
 	}
 }
 
-func (g *Group) populous() bool { return !g.named && !g.strays && g.total.Members >= populous }
+func (g *Group) populous() bool { return !g.named && !g.byRate && g.total.Members >= populous }
 
 // unproven reports whether the address may yet be a carrier's, since most of its viewers have not
 // read a ramp alike. The first few may do so by chance. Until then each goes by its own readings.
@@ -44,4 +44,4 @@ func (g *Group) unproven() bool { return g.populous() && !g.link.Quorate }
 func (g *Group) carrier() bool { return g.populous() && 2*g.total.Alone > g.total.Members }
 
 // addressed reports whether other viewers have the member's address.
-func (s *seat) addressed() bool { return s.group != nil && s.group.met }
+func (s *membership) addressed() bool { return s.group != nil && s.group.introduced }

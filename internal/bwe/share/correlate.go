@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/bwe/path"
+	"github.com/steadycast/steadycast/internal/bwe/ramp"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/units"
 )
@@ -27,8 +28,8 @@ const (
 	reported = 450 * time.Millisecond
 )
 
-// history is a viewer's queueing delay over the last few seconds, on the relay's clock.
-type history struct {
+// delayHistory is a viewer's queueing delay over the last few seconds, on the relay's clock.
+type delayHistory struct {
 	sums   [bins]float32 // nanoseconds
 	counts [bins]uint16
 	newest int64
@@ -36,7 +37,7 @@ type history struct {
 	matched units.Instant
 }
 
-func (h *history) add(s *path.Sample) {
+func (h *delayHistory) add(s *path.Sample) {
 	at := int64(s.At) / int64(bin)
 	if s.Lost || s.Doubtful || at <= h.newest-bins {
 		return
@@ -54,7 +55,7 @@ func (h *history) add(s *path.Sample) {
 type series [bins - reported/bin - 1]float32
 
 // at returns the series as of now, and whether it has moved enough to tell one queue from another.
-func (h *history) at(now units.Instant, needed int) (s series, lively bool) {
+func (h *delayHistory) at(now units.Instant, needed int) (s series, lively bool) {
 	last, moves := int64(now.Add(-reported))/int64(bin), 0
 	for i := range s {
 		s[i] = -1
@@ -95,10 +96,10 @@ func Correlate(now units.Instant, byCamera [][]*Member) {
 	for camera, members := range byCamera {
 		for _, m := range members {
 			needed := leastMoves
-			if m.new() && m.company.suspected() && m.within(m.habit.widest) > m.needs.Highest(media.Base) {
+			if m.new() && m.sharing.suspected() && m.within(m.past.widest) > m.needs.Highest(media.Base) {
 				needed = firstMoves
 			}
-			if s, ok := m.history.at(now, needed); ok && !m.seat.shared && (m.company.known() || !m.narrow()) {
+			if s, ok := m.delays.at(now, needed); ok && !m.verified && (m.sharing.known() || !m.narrow()) {
 				lively = append(lively, candidate{m, camera, s})
 			}
 		}
@@ -119,16 +120,16 @@ func Correlate(now units.Instant, byCamera [][]*Member) {
 func matchOnsets(members []*Member) {
 	var onsets []units.Instant
 	for _, m := range members {
-		if m.company.likely() && (m.seat.shared || !m.seat.addressed()) {
+		if m.sharing.likely() && (m.verified || !m.addressed()) {
 			onsets = append(onsets, m.onset)
 		}
 	}
 	slices.Sort(onsets)
 	for _, m := range members {
-		if m.company.odd && !m.company.known() && m.young() && m.onset != 0 {
-			first, _ := slices.BinarySearch(onsets, m.onset.Add(1-step))
-			if first+1 < len(onsets) && onsets[first+1].Sub(m.onset) < step {
-				m.company.presume(presumed)
+		if m.sharing.anomalous && !m.sharing.known() && m.young() && m.onset != 0 {
+			first, _ := slices.BinarySearch(onsets, m.onset.Add(1-ramp.Step))
+			if first+1 < len(onsets) && onsets[first+1].Sub(m.onset) < ramp.Step {
+				m.sharing.presume(presumed)
 			}
 		}
 	}
@@ -138,9 +139,9 @@ func matchOnsets(members []*Member) {
 // when the same befalls both, so one who has long been alone waits for it to happen again.
 func (m *Member) meet(now units.Instant) {
 	const window = bins * bin
-	switch h := &m.history; {
-	case m.new(), m.company.known(), now.Sub(h.matched) > window && now.Sub(h.matched) < 3*window:
-		m.company.presume(presumed)
+	switch h := &m.delays; {
+	case m.new(), m.sharing.known(), now.Sub(h.matched) > window && now.Sub(h.matched) < 3*window:
+		m.sharing.presume(presumed)
 	case now.Sub(h.matched) > window:
 		h.matched = now
 	}

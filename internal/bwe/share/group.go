@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/bwe/ramp"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 )
@@ -14,15 +15,15 @@ import (
 const Subject = "group."
 
 const (
-	// A group is advanced turns times in each Period: time enough for one relay's news to reach the next.
-	turns = 4
-	turn  = Period / turns
-	// A relay's tally is left out of the sums after expiry turns.
+	// There are so many rounds in each ramp's Period: time enough for one relay's news to reach the next.
+	rounds = 4
+	round  = ramp.Period / rounds
+	// A relay's tally is left out of the sums after expiry rounds.
 	expiry = 2
-	// A viewer who is alone at its address says so once in so many turns, in case a message was lost.
+	// A viewer who is alone at its address says so once in so many rounds, in case a message was lost.
 	loneEvery = 16
-	// Each step in adding up a ramp needs what the other relays made of the last, and waits so long for that.
-	hop = 150 * time.Millisecond
+	// Adding up a ramp takes so many steps. Each needs what the other relays made of the last, and waits a hop for that.
+	steps, hop = 3, 150 * time.Millisecond
 	// skew is more than relays' clocks differ by.
 	skew      = 50 * time.Millisecond
 	maxRelays = 4096
@@ -33,43 +34,46 @@ const (
 // There is no leader: every relay works out the same sums from the same tallies. And
 // each member can do without them, so with the Bus away everybody still has a fair share.
 type Group struct {
-	subject string
-	self    session.Address
-	bus     session.Bus
-	told    units.Bitrate // the capacity, by an operator's word; or zero
-	named   bool
-	strays  bool
+	subject    string
+	self       session.Address
+	bus        session.Bus
+	named      bool          // it is a site, by an operator's word
+	configured units.Bitrate // the capacity by the same, or zero
+	byRate     bool          // its members have no address in common
 
 	members     []*Member
+	introduced  bool  // there have been two
+	alone       bool  // there is one now, so nothing is shared out
+	accompanied int64 // the newest round in which there were more
+
 	tallies     tallies
 	total       tally // their sum
-	played      int64 // the newest turn
-	steps       int   // taken in this turn, in adding up a ramp
-	deafUntil   int64
-	judged      int64 // the newest ramp that was
-	spoke       int64
-	accompanied int64 // the newest turn in which it had more than one member
-	met         bool  // there have been two members
-	alone       bool  // there is one now, so nothing is shared out
+	round       int64 // the newest
+	published   int64 // the newest in which it sent its tally
+	mustPublish bool
+	step        int             // the next, in adding up a ramp
+	sizes       [2 * rounds]int // of the last few rounds
 
-	// While the relay is deaf to the Bus the group is partial: it knows only of some who are behind the
-	// bottleneck. Its capacity is then the ramp's own level, and the unit stays as it was.
-	deaf, partial bool
-	held          bool
-	owes          bool
-	whole         float64
-	unit          units.Bitrate // the edge of a layer that pads at the ramp's own rate, or zero if all do
-	bounded       bool          // the ramp in hand ends soon after the capacity
+	// A partial group knows only of some who are behind the bottleneck, as when its relay is isolated from
+	// the Bus. It measures the fair share and not the capacity, and goes on with the size that it last had.
+	isolated, partial bool
+	isolatedUntil     int64
+	lastSize          float64
 
-	link  bottleneck
-	share span
-	heads [2 * turns]int // of the last few turns
+	// Of the ramp under way.
+	meanEdge units.Bitrate // the edge of a layer that pads at the ramp's own rate, or zero if all do
+	bounded  bool          // it is cut short soon after the capacity
+	capped   bool          // light members stop at their edges
+
+	judged int64 // the newest ramp that has been
+	link   bottleneck
+	share  ramp.Span
 }
 
 // NewGroup starts listening for the other members of an address's group, or of a
-// named site's. A site's capacity may be told, and is otherwise zero.
-func NewGroup(name string, named bool, told units.Bitrate, self session.Address, bus session.Bus) *Group {
-	g := &Group{subject: Subject + name, named: named, told: told, self: self, bus: bus}
+// named site's. A site's capacity may be configured, and is otherwise zero.
+func NewGroup(name string, named bool, capacity units.Bitrate, self session.Address, bus session.Bus) *Group {
+	g := &Group{subject: Subject + name, named: named, configured: capacity, self: self, bus: bus}
 	bus.Subscribe(g.subject)
 	return g
 }
@@ -77,19 +81,19 @@ func NewGroup(name string, named bool, told units.Bitrate, self session.Address,
 // Join adds a member.
 func (g *Group) Join(now units.Instant, m *Member) {
 	g.members = append(g.members, m)
-	m.heard, m.seat.group = now, g
+	m.heard, m.group = now, g
 	if g.tallies.of(g.self).Members++; len(g.members) == 1 {
 		g.publish()
 	}
-	if g.introduce(); g.met && !g.carrier() {
-		m.company.introduce()
+	if g.introduce(); g.introduced && !g.carrier() {
+		m.sharing.introduce()
 	}
 }
 
 // Leave removes a member.
 func (g *Group) Leave(m *Member) {
 	g.members = slices.DeleteFunc(g.members, func(n *Member) bool { return n == m })
-	m.seat = seat{counted: m.seat.counted}
+	m.membership = membership{countedFrom: m.countedFrom}
 }
 
 // Close stops listening, if the group has no members here, and reports whether it has.
@@ -122,43 +126,34 @@ func (g *Group) Heard(message []byte) error {
 	return nil
 }
 
-// Advance does what is due, and returns when more will be.
-func (g *Group) Advance(now units.Instant, clock Clock, deaf bool) units.Instant {
-	number, next := clock.Count(now, turn)
-	if g.played == 0 {
-		g.played, g.spoke = number, number
+// Advance does what is due, and returns when more will be. It is told whether the relay is isolated from the Bus.
+func (g *Group) Advance(now units.Instant, clock ramp.Clock, isolated bool) units.Instant {
+	number, next := clock.Count(now, round)
+	if g.round == 0 {
+		g.round, g.published = number, number
 	}
-	several := len(g.tallies) > 1 || len(g.members) > 1 || g.told != 0 || g.deaf && (g.met || g.strays)
-	if g.alone = !several; number != g.played {
-		g.played, g.steps = number, 0
-		if g.listen(deaf); several {
-			g.allot(now, number%turns == 0)
-			g.introduce()
-			g.withdraw(g.total.Members)
-		} else {
-			g.withdraw(len(g.members))
-			g.link, g.share, g.total = bottleneck{}, span{}, tally{}
-		}
-		g.owes = several && (!g.strays || g.total.Census.Heads > 0) || number-g.spoke >= loneEvery
+	mayHaveOthers := g.configured != 0 || g.isolated && (g.introduced || g.byRate)
+	if g.alone = len(g.tallies) <= 1 && len(g.members) <= 1 && !mayHaveOthers; number != g.round {
+		g.beginRound(now, number, isolated)
 	}
-	// All relays act on the same tallies only if none hears of this turn before it has played it.
-	if at := next.Add(skew - turn); g.owes && now < at {
+	// All relays act on the same tallies only if none hears of this round before it has begun it.
+	if at := next.Add(skew - round); g.mustPublish && now < at {
 		return at
-	} else if g.owes {
-		g.owes = false
+	} else if g.mustPublish {
+		g.mustPublish = false
 		g.publish()
 	}
-	for ; several && number%turns == turns-1 && g.steps < 3; g.steps++ {
-		if at := next.Add(-time.Duration(3-g.steps) * hop); now < at {
+	for ; !g.alone && number%rounds == rounds-1 && g.step < steps; g.step++ {
+		if at := next.Add(-time.Duration(steps-g.step) * hop); now < at {
 			return at
 		}
-		switch g.steps {
+		switch g.step {
 		case 0:
-			g.collect(number / turns)
+			g.collect(number / rounds)
 		case 1:
-			g.account(now, number/turns)
+			g.account(now, number/rounds)
 		default:
-			g.conclude(now, number/turns)
+			g.conclude(number / rounds)
 			g.divide(now)
 		}
 		g.publish()
@@ -166,26 +161,46 @@ func (g *Group) Advance(now units.Instant, clock Clock, deaf bool) units.Instant
 	return next
 }
 
-// listen forgets the relays that have fallen silent, and all of them while the Bus is.
-func (g *Group) listen(deaf bool) {
-	if deaf {
-		g.deafUntil = g.played + expiry
+func (g *Group) beginRound(now units.Instant, number int64, isolated bool) {
+	g.round, g.step = number, 0
+	g.isolate(isolated)
+	if g.expire(); g.alone {
+		g.withdraw(len(g.members))
+		g.link, g.share, g.total = bottleneck{}, ramp.Span{}, tally{}
+	} else {
+		g.allot(now, number%rounds == 0)
+		g.introduce()
+		g.withdraw(g.total.Members)
 	}
-	if deaf = g.played < g.deafUntil; g.strays {
-	} else if deaf && !g.deaf {
-		g.whole = float64(slices.Max(g.heads[:]))
-		if g.link.Capacity.N == 0 && !g.obeysTold() || len(g.tallies) == 1 && g.link.Ramps == 0 {
-			g.whole = 1
+	idle := g.alone || g.byRate && g.total.Demand.Size == 0
+	g.mustPublish = !idle || number-g.published >= loneEvery
+}
+
+// isolate notes whether the Bus is away. It counts as away until the other relays have had time to be heard again.
+func (g *Group) isolate(isolated bool) {
+	if isolated {
+		g.isolatedUntil = g.round + expiry
+	}
+	switch isolated = g.round < g.isolatedUntil; {
+	case g.byRate: // it is always partial
+	case isolated && !g.isolated:
+		g.lastSize = float64(slices.Max(g.sizes[:]))
+		if g.link.Capacity.N == 0 && !g.obeysOperator() || len(g.tallies) == 1 && g.link.Ramps == 0 {
+			g.lastSize = 1 // it never knew the whole, so its capacity is that of one share
 		}
-	} else if !deaf && g.deaf && g.whole <= 1 {
+	case !isolated && g.isolated && g.lastSize <= 1:
 		g.link = bottleneck{}
 	}
-	g.deaf, g.partial = deaf, deaf || g.strays
+	g.isolated, g.partial = isolated, isolated || g.byRate
+}
+
+// expire forgets the relays that have fallen silent. Of the rest, all go by the one that has
+// seen most ramps, so a relay that came late or missed a message falls in with the others.
+func (g *Group) expire() {
 	for i := range g.tallies {
 		g.tallies[i].age++
 	}
-	g.tallies = slices.DeleteFunc(g.tallies, func(t tally) bool { return t.Relay != g.self && (t.age > expiry || deaf) })
-	// All go by the one that has seen most, so a relay that came late or missed a message falls in with the rest.
+	g.tallies = slices.DeleteFunc(g.tallies, func(t tally) bool { return t.Relay != g.self && (t.age > expiry || g.isolated) })
 	g.tallies.of(g.self).Link = g.link
 	g.link = slices.MaxFunc(g.tallies, func(t, u tally) int { return t.Link.Ramps - u.Link.Ramps }).Link
 }
@@ -193,5 +208,5 @@ func (g *Group) listen(deaf bool) {
 func (g *Group) publish() {
 	message, _ := json.Marshal(g.tallies.of(g.self)) // its types cannot fail
 	g.bus.Publish(g.subject, message)
-	g.spoke = g.played
+	g.published = g.round
 }

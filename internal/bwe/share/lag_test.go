@@ -5,16 +5,17 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/bwe/path"
+	"github.com/steadycast/steadycast/internal/bwe/ramp"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
 // fastestUnheard returns how fast a suspect on a link of 500 kbps pads, in a ramp of which no report comes.
 func fastestUnheard(amend func(in *Input, padded units.Bitrate)) (fastest units.Bitrate) {
-	w, m := newWorld(), &Member{company: company{tries: 2 * tries}}
-	_, w.now = w.Count(w.now, Period)
+	w, m := newWorld(), &Member{sharing: evidence{rampsLeft: 2 * suspicionRamps}}
+	_, w.now = w.Count(w.now, ramp.Period)
 	deaf := false
-	for range Period / tick {
+	for range ramp.Period / tick {
 		in := Input{Needs: &ladder, Cap: top, Own: 500 * units.Kbps, Limited: true, Spare: media.Deadline / 2, Gauge: &path.Gauge{Noise: time.Millisecond, Lag: 170 * time.Millisecond}, Clock: w}
 		amend(&in, fastest)
 		in.Deaf, deaf = in.Deaf && !deaf, deaf || in.Deaf // for one decision only

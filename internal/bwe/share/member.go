@@ -7,16 +7,18 @@ import (
 
 	"github.com/steadycast/steadycast/internal/bwe/path"
 	"github.com/steadycast/steadycast/internal/bwe/probe"
+	"github.com/steadycast/steadycast/internal/bwe/ramp"
 	"github.com/steadycast/steadycast/internal/bwe/selector"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
-// A ramp's own queue is no deeper than wakeDepth, and gone within wake of the link filling.
-const wake, wakeDepth = time.Second, 150 * time.Millisecond
-
-// A keyframe may be sent at so many times the fair share.
-const borrowed = 1.5
+const (
+	// A ramp's own queue is no deeper than rampQueue, and gone within drainTime of the link filling.
+	drainTime, rampQueue = time.Second, 150 * time.Millisecond
+	// A keyframe may be sent at so many times the fair share.
+	borrowed = 1.5
+)
 
 // Input is how a viewer's feed stands.
 type Input struct {
@@ -25,7 +27,7 @@ type Input struct {
 	// Its own estimator has found that the link carries Own, and if Limited no more than Most. It allows Target.
 	Own, Most, Target units.Bitrate
 	Limited, Elastic  bool
-	// Probing says that it is asking now, and Congested that GCC is holding it down.
+	// Probing says that its own prober is sending, and Congested that GCC is holding it down.
 	Probing, Congested bool
 	// Policed says that the link's own limit drops packets, and builds no queue.
 	Policed bool
@@ -34,7 +36,7 @@ type Input struct {
 	// Spare is how much later its frames could be.
 	Spare time.Duration
 	Gauge *path.Gauge
-	Clock Clock
+	Clock ramp.Clock
 }
 
 // Share is what a Member makes of that.
@@ -43,12 +45,12 @@ type Share struct {
 	// Crowded says that they are. It is then to have Layer, which needs no probe of its own.
 	Held, Crowded bool
 	Layer         media.Layer
-	// Excused says that congestion is put down to a relay's catching up, for now.
-	Excused bool
 	// Rate is its share then, if the link has been found to end.
 	Rate units.Bitrate
 	// Whole is the rate of the whole link, if its group has measured that. A burst is served at it.
 	Whole units.Bitrate
+	// Excused says that congestion is put down to a relay's catching up, for now.
+	Excused bool
 	// Vouched says that the layer has lately fitted while everybody padded.
 	Vouched bool
 	// Listening says that the viewer must send no probe of its own, and Pad what it sends instead.
@@ -63,120 +65,97 @@ type Member struct {
 	needs      selector.Needs
 	layer, cap media.Layer
 	heard      units.Instant
-	crowded    bool
 	spare      time.Duration
-	besideTCP  bool
+	crowded    bool
+	lag        lag
 
-	beat        ramp // the newest that has been planned for
-	ramps       int  // that have begun since it joined
-	sweep       sweep
-	pending     bool          // the sweep has yet to be weighed
-	solo        bool          // it is off the beat
-	asked       units.Bitrate // the level on the beat, that it is to be compared with
-	doing, last part
+	ramp       ramp.Ramp // the newest that has been planned for
+	ramps      int       // that have begun since it joined
+	sweep      ramp.Sweep
+	pending    bool // the sweep's reading has yet to be taken
+	part, last part // in the ramp under way, and in the last that it read
 
-	// What ramps and delays have shown.
-	level   level
-	policer policer
-	history history
-	pulses  pulses
-	company company
-	habit   habit
-	onset   units.Instant // when the last ramp on the beat filled the link, or zero
-	settled bool          // its level, or its group's, has been sure
-	filled  bool          // some ramp has found the link full
-	vouched units.Instant // until when the layer is known to fit
+	// What its own readings have shown.
+	level    ramp.Level
+	policer  ramp.Policer
+	download download
+	filled   bool          // some ramp has found the link full
+	vouched  units.Instant // until when the layer is known to fit
 
-	fair   media.Layer
-	short  int         // readings in a row by which that was too high
-	next   media.Layer // what it becomes at moveAt
-	moveAt units.Instant
-	seat   seat
-	lag    lag
-	calm   units.Instant // when GCC last had no complaint
-}
+	// The layer that it is to have.
+	fair    media.Layer
+	tooHigh int         // readings in a row by which that was
+	next    media.Layer // what it becomes at moveAt
+	moveAt  units.Instant
+	membership
 
-// part is what a member did in a ramp, and what it read.
-type part struct {
-	number int64
-	video  units.Bitrate
-	// It padded to weight times the ramp, for the sake of a layer, when its group had so many heads.
-	weight float64
-	layer  media.Layer
-	heads  int
-	held   bool // it went no further than that layer's edge
-	Reading
+	// Whether it has neighbours.
+	sharing   evidence
+	past      linkHistory
+	delays    delayHistory
+	onset     units.Instant // when the last common ramp filled the link, or zero
+	repeating bool          // the sweep is one that it runs alone
+	compared  units.Bitrate // the common ramp's level, which that is to be compared with
+	settled   bool          // its level, or its group's, has been sure
 }
 
 // Observe takes the samples of one report. It marks as Doubtful those that the neighbours'
 // padding may have delayed, since they say nothing of the viewer's own link.
 func (m *Member) Observe(samples []path.Sample, g *path.Gauge) {
 	var filled units.Instant
-	if m.company.known() && m.level.Full && len(samples) > 0 {
-		filled = m.beat.reaches(m.level.Rate)
-		g.Tide.Discount(filled.Add(-lead), filled.Add(wake))
-		// A shallow buffer overflows before the padding can be stopped, and a policer's bucket is slow to fill again.
-		calm := filled.Add(wake)
-		if m.policer.found() {
-			calm = calm.Add(wake)
-		}
-		if at := samples[len(samples)-1].At; m.doing.number == m.beat.number && at > filled && at < calm {
-			g.Loss.Forget(calm)
-		}
+	if m.sharing.known() && m.level.Full && len(samples) > 0 {
+		filled = m.ramp.Reaches(m.level.Rate)
+		g.Tide.Discount(filled.Add(-ramp.Lead), filled.Add(drainTime))
+		m.forgiveLosses(samples[len(samples)-1].At, filled, &g.Loss)
 	}
 	for i := range samples {
 		s := &samples[i]
-		m.sweep.observe(s, g)
-		m.history.add(s)
-		m.habit.observe(s)
-		m.pulses.observe(s, g)
-		if s.Train >= firstID || s.At > filled && s.At.Sub(filled) < wake && s.Queue < wakeDepth && !s.Lost {
+		m.sweep.Observe(s, g)
+		m.delays.add(s)
+		m.past.observe(s)
+		m.download.pulses.Observe(s, g)
+		if s.Train >= ramp.FirstID || s.At > filled && s.At.Sub(filled) < drainTime && s.Queue < rampQueue && !s.Lost {
 			s.Train, s.Doubtful = 0, true
 		}
+	}
+}
+
+// forgiveLosses keeps what a ramp has lost from counting against the layer. A shallow buffer
+// overflows before the padding can be stopped, and a policer's bucket is slow to fill again.
+func (m *Member) forgiveLosses(sent, filled units.Instant, loss *path.Loss) {
+	until := filled.Add(drainTime)
+	if m.policer.Found() {
+		until = until.Add(drainTime)
+	}
+	if m.part.number == m.ramp.Number && sent > filled && sent < until {
+		loss.Forget(until)
 	}
 }
 
 // Advance is called for each of the viewer's decisions.
 func (m *Member) Advance(now units.Instant, in *Input, random *rand.Rand) Share {
 	m.follow(now, in)
-	s := &m.sweep
-	if s.open && in.Probing && now >= s.from && (now >= s.pads || !m.company.suspected()) {
-		s.open, m.pending = false, false // its own probe has spoilt the reading
-	}
-	if m.sitsOut(now) || in.Deaf && now >= s.pads {
-		s.open, m.pending = false, false
-	}
-	if s.open && now.Sub(s.until) > unheard {
-		s.conclude(in.Gauge)
-	}
-	if m.seat.jitter == 0 {
-		m.seat.jitter = time.Duration(random.Int64N(int64(stagger)))
-	}
-	if m.pending && !s.open {
-		m.pending = false
-		m.weigh(now, in, random)
-	}
-	if !s.open && (m.beat == ramp{} || now.Sub(m.beat.began) >= Period+briefing) {
-		m.plan(now, rampAt(now, in.Clock), in, random)
-	}
+	m.runRamps(now, in, random)
 
-	share := Share{Crowded: m.company.known(), Held: m.company.suspected(), Layer: m.fair, Vouched: now < m.vouched, Next: units.Never}
-	share.Excused = m.excuses(now, in)
-	if share.Crowded && m.filled {
-		share.Rate = max(m.policer.bounds(m.level.Rate).least, m.needs[m.layer].Wire)
+	share := Share{
+		Crowded: m.sharing.known(), Held: m.sharing.suspected(), Layer: m.fair,
+		Excused: m.excuses(now, in), Vouched: now < m.vouched, Next: units.Never,
 	}
-	if m.governed() && m.seat.group.link.Capacity.Full && m.seat.group.share.least != 0 {
-		share.Rate, share.Whole = max(m.seat.group.share.least, m.needs[m.layer].Wire), m.seat.group.link.Capacity.Rate
+	video := m.needs[m.layer].Wire
+	if g := m.group; m.allotted() && g.link.Capacity.Full && g.share.Least != 0 {
+		share.Rate, share.Whole = max(g.share.Least, video), g.link.Capacity.Rate
+	} else if share.Crowded && m.filled {
+		share.Rate = max(m.policer.Bounds(m.level.Rate).Least, video)
 	}
-	if s.open {
-		share.Listening = m.company.suspected() && now >= s.from || now >= s.pads.Add(-lead)
+	if s := &m.sweep; s.Open {
+		share.Listening = share.Held && now >= s.From || now >= s.PadFrom.Add(-ramp.Lead)
 		if m.overshoots(now, in) {
-			s.until = min(s.until, now)
+			s.Until = min(s.Until, now)
 		}
-		share.Pad, share.Next = s.pad(now, random)
+		share.Pad, share.Next = s.Pad(now, random)
 	}
-	if m.company.likely() && share.Pad.ID == 0 && (in.Gauge.Standing > filled || in.Gauge.Tide.Running || m.pulses.known(now)) {
-		pad, next := m.pulses.pad(now, m.beat, m.needs[m.layer].Wire)
+	if m.sharing.likely() && share.Pad.ID == 0 && m.download.worthPulsing(now, in.Gauge) {
+		pad, next := m.download.pulses.Pad(now, m.ramp, video)
 		share.Pad, share.Next = pad, min(share.Next, next)
 	}
 	return share
@@ -186,35 +165,50 @@ func (m *Member) Advance(now units.Instant, in *Input, random *rand.Rand) Share 
 func (m *Member) follow(now units.Instant, in *Input) {
 	switch {
 	case in.Layer < min(m.layer, m.fair, in.Cap) && in.Needs[m.layer].Live: // GCC has taken a layer away
-		m.seat.lose(now)
-		if now.Sub(m.pulses.climbed) < pulsesLast {
-			m.pulses.barredUntil = now.Add(barred)
-		}
-		m.fair, m.next, m.level, m.last.number = in.Layer, in.Layer, level{}, 0
-	case !m.company.suspected():
+		m.demote(now)
+		m.download.demote(now)
+		m.fair, m.next, m.level, m.last.number = in.Layer, in.Layer, ramp.Level{}, 0
+	case !m.sharing.suspected():
 		m.fair, m.next = in.Layer, in.Layer
 	case now >= m.moveAt:
 		m.fair = m.next
 	}
-	if m.company.known() && (!m.crowded || in.Layer < m.layer) {
+	if m.sharing.known() && (!m.crowded || in.Layer < m.layer) {
 		in.Gauge.Tide.Forget() // a crowd that takes too much raises the queue just as TCP does
 	}
-	m.crowded = m.company.known()
-	repeatable := m.level.sure() && m.last.Full && near(m.last.Level, m.level.Rate) && m.last.Level > m.last.video
-	m.besideTCP = m.pulses.known(now) && (m.besideTCP || in.Gauge.Tide.Running || m.last.Standing) && !repeatable
-	m.needs, m.layer, m.cap, m.heard = *in.Needs, in.Layer, in.Cap, in.Gauge.Reported
-	if g := m.seat.group; m.governed() && m.seat.fresh && g.link.Capacity.sure() {
-		m.pulses.ceiling = g.share.least
-	}
-	m.spare = in.Spare
+	m.crowded = m.sharing.known()
+	m.needs, m.layer, m.cap, m.heard, m.spare = *in.Needs, in.Layer, in.Cap, in.Gauge.Reported, in.Spare
+	m.noticeDownload(now, in.Gauge)
 	m.watch(now, in)
+}
+
+// runRamps ends the sweep that is under way, takes its reading, and plans the next.
+func (m *Member) runRamps(now units.Instant, in *Input, random *rand.Rand) {
+	s := &m.sweep
+	spoilt := s.Open && in.Probing && now >= s.From && (now >= s.PadFrom || !m.sharing.suspected()) // by its own probe
+	if spoilt || m.sitsOut(now) || in.Deaf && now >= s.PadFrom {
+		s.Open, m.pending = false, false
+	}
+	if s.Open && now.Sub(s.Until) > ramp.ReportTimeout {
+		s.Conclude(in.Gauge)
+	}
+	if m.jitter == 0 {
+		m.jitter = time.Duration(random.Int64N(int64(stagger)))
+	}
+	if m.pending && !s.Open {
+		m.pending = false
+		m.takeReading(now, in, random)
+	}
+	if !s.Open && (m.ramp == ramp.Ramp{} || now.Sub(m.ramp.Began) >= ramp.Period+planDelay) {
+		m.plan(now, ramp.At(now, in.Clock), in, random)
+	}
 }
 
 // edge returns the capacity that the highest layer up to l needs.
 func (m *Member) edge(l media.Layer) units.Bitrate {
 	need := &m.needs[m.needs.Highest(l)]
 	rate := cmp.Or(need.Climb.From, need.Wire)
-	if m.seat.shared && rate > need.Wire { // a far viewer's keyframes must go faster, but they can borrow what the neighbours leave idle
+	if m.verified && rate > need.Wire { // a far viewer's keyframes must go faster, but they can borrow what the neighbours leave idle
 		rate = max(need.Wire, rate.Times(1/borrowed))
 	}
 	return rate.Times(1 / selector.Share)
@@ -223,8 +217,34 @@ func (m *Member) edge(l media.Layer) units.Bitrate {
 // within returns the highest layer that may be taken with a share of the link.
 func (m *Member) within(share units.Bitrate) media.Layer {
 	l := m.needs.Highest(media.Base)
-	for up := m.needs.Above(l); up != media.NoLayer && up <= m.cap && m.needs[up].Climb.From != 0 && m.edge(up) <= share; up = m.needs.Above(up) {
+	for up := m.needs.Above(l); m.mayTake(up) && m.edge(up) <= share; up = m.needs.Above(up) {
 		l = up
 	}
 	return l
+}
+
+// mayTake reports whether a layer is wanted, and its keyframes could be on time.
+func (m *Member) mayTake(l media.Layer) bool {
+	return l != media.NoLayer && l <= m.cap && m.needs[l].Climb.From != 0
+}
+
+// fitsIn reports whether a layer may stay with a share of the link. That takes a little less than its edge.
+func (m *Member) fitsIn(l media.Layer, share units.Bitrate) bool {
+	return share.Times(selector.Share) >= m.needs[l].Stay.From
+}
+
+// Proof is what a member carries from one relay to the next, so that a failover moves nobody.
+type Proof struct {
+	Sharing int8
+	Layer   media.Layer
+}
+
+// Save returns the member's Proof.
+func (m *Member) Save() Proof { return Proof{m.sharing.score, m.fair} }
+
+// Resume takes up what another relay saved.
+func (m *Member) Resume(now units.Instant, p Proof) {
+	m.sharing.resume(p.Sharing)
+	m.fair = min(max(p.Layer, media.Base), media.MaxLayers-1)
+	m.next, m.countedFrom = m.fair, now.Add((expiry+1)*round)
 }

@@ -4,134 +4,158 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/bwe/ramp"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
+// A ramp goes so far past a rate that a link which ends there would show one of these queues.
 const (
-	// A ramp goes so far past an edge that a link which ends there would show this queue, or
-	// at least empty the deepest bucket (Flach et al., SIGCOMM 2016).
-	shallow, deep = 12 * time.Millisecond, 550 * time.Millisecond
-	// Once the capacity is known a ramp ends by itself, with a gentle queue. Waiting to hear of that would double it.
+	// shallow only checks that there is room.
+	shallow = 12 * time.Millisecond
+	// gentle can be read, if the capacity is where it was. Waiting to hear of the queue would double it.
 	gentle = 40 * time.Millisecond
-	// A policer whose rate is known has its bucket emptied again only by one ramp in so many.
-	recheckPolicer = 4
-	graze          = 1500 * time.Microsecond
-	// A group has decided on its part in a ramp so long after the Period began, and all its relays have heard.
-	briefing = 150 * time.Millisecond
+	// deep empties the deepest token bucket (Flach et al., SIGCOMM 2016). On any other link a report stops it first.
+	deep = 550 * time.Millisecond
+	// graze goes just past where a policer began to drop.
+	graze = 1500 * time.Microsecond
 )
 
-// plan decides what part to take in a ramp that has just begun.
-func (m *Member) plan(now units.Instant, r ramp, in *Input, random *rand.Rand) {
-	if r.number == m.beat.number && m.beat != (ramp{}) {
-		return
-	}
-	m.beat = r
-	if m.ramps++; !m.company.known() {
-		m.scout(now, r, in, random)
-		return
-	}
-	video := m.needs[m.layer].Wire
-	from, pads, until, queue := m.needs[m.needs.Highest(media.Base)].Wire, video, m.edge(m.cap), shallow+deviations*in.Gauge.Noise
-	if now > r.reaches(from) || m.sitsOut(now) || !m.hasChoice() || !m.takesPart() {
-		return
-	}
-	m.doing = part{number: r.number, video: video, weight: 1}
+const (
+	// A policer whose rate is known has its bucket emptied again only by one ramp in so many.
+	recheckPolicer = 4
+	// A group has decided on its part in a ramp so long after the Period began, and all its relays have heard.
+	planDelay = 150 * time.Millisecond
+)
 
-	if m.policer.found() || m.level.Full || m.fair < m.needs.Highest(m.cap) {
+// part is what a member did in a ramp, and what it read.
+type part struct {
+	number int64
+	video  units.Bitrate
+	// It padded to weight times the ramp, for the sake of a layer, when its group had that size.
+	weight float64
+	layer  media.Layer
+	size   int
+	capped bool // it went no further than that layer's edge
+	ramp.Reading
+}
+
+// plan decides what part to take in a ramp that has just begun.
+func (m *Member) plan(now units.Instant, r ramp.Ramp, in *Input, random *rand.Rand) {
+	if r.Number == m.ramp.Number && m.ramp != (ramp.Ramp{}) {
+		return
+	}
+	m.ramp = r
+	if m.ramps++; !m.sharing.known() {
+		m.planAsSingle(now, r, in, random)
+		return
+	}
+	video, from := m.needs[m.layer].Wire, m.needs[m.needs.Highest(media.Base)].Wire
+	if now > r.Reaches(from) || m.sitsOut(now) || !m.hasChoice() || !m.takesPart() {
+		return
+	}
+	p := part{number: r.Number, video: video, weight: 1}
+	until, queue := m.edge(m.cap), shallow+ramp.Deviations*in.Gauge.Noise
+	if g := m.group; g != nil && m.pooled() {
+		p.layer, p.size = m.padsFor(g.share.Least), g.total.Demand.Size
+		if weight := g.weightOf(m.edge(p.layer)); m.established() || !g.unproven() {
+			p.weight = weight
+		}
+		p.capped = p.weight < 1 && g.capsLight()
+		until, queue = g.reach(r.Number, max(until, g.total.Demand.Highest), in.Gauge.Noise)
+	} else if m.policer.Found() || m.level.Full || m.fair < m.needs.Highest(m.cap) {
 		queue = deep
 	}
-	if g := m.seat.group; g != nil && m.pooled() {
-		m.doing.layer, m.doing.heads = m.padsFor(g.share.least), g.total.Census.Heads
-		if weight := g.weigh(m.edge(m.doing.layer)); m.seat.bound() || !g.unproven() {
-			m.doing.weight = weight
-		}
-		m.doing.held = m.doing.weight < 1 && g.holdsLight()
-		until, queue = g.reach(r.number, max(until, g.total.Census.Highest), in.Gauge.Noise)
-	}
-	w := m.doing.weight
-	if m.governed() {
+	if m.allotted() {
 		from = video
 	}
-	m.sweep.begin(r.times(w), video, max(from, min(video, from.Times(w))), pads, until.Times(w), queue)
-	if m.doing.held {
-		m.sweep.ceiling = m.edge(m.doing.layer)
+	m.sweep.Begin(r.Times(p.weight), video, max(from, min(video, from.Times(p.weight))), video, until.Times(p.weight), queue)
+	if p.capped {
+		m.sweep.Ceiling = m.edge(p.layer)
 	}
-	m.pending, m.solo = true, false
+	m.part, m.pending, m.repeating = p, true, false
 }
 
-// takesPart reports whether the member has a use for the newest ramp. Everybody takes
-// part in every second one, and those whose share is in doubt in the rest.
+// everybodys reports whether all viewers take part in a ramp. In the others, only those whose share is in doubt do.
+func everybodys(number int64) bool { return number%2 == 0 }
+
+// takesPart reports whether the member has a use for the newest ramp.
 func (m *Member) takesPart() bool {
-	switch n := m.beat.number; {
-	case m.governed():
-		return n%2 == 0 || m.seat.group.total.Doubt && !m.seat.group.deaf
-	case m.unsure(), m.short > 0 && m.fair > media.Base:
+	switch n := m.ramp.Number; {
+	case m.allotted():
+		return everybodys(n) || m.group.total.Doubt && !m.group.isolated
+	case !m.level.Sure(), m.tooHigh > 0:
 		return true
-	case m.policer.found(): // each ramp costs video packets
-		return n%4 == 0
+	case m.policer.Found(): // each ramp costs video packets
+		return n%recheckPolicer == 0
 	default:
-		return n%2 == 0
+		return everybodys(n)
 	}
 }
 
-func (m *Member) unsure() bool { return !m.company.known() || !m.level.sure() || m.short > 0 }
-
-// weigh returns how much faster than the ramp a member pads, for a layer with that edge.
+// weightOf returns how much faster than the ramp a member pads, for a layer with that edge.
 //
 // Members pad in proportion to their layers, so the ramp passes every edge at once, and
 // before the link is full exactly if all are within 85%. The weights' mean is one, so
 // the link is still full at the fair share, for the group and for any stranger behind it.
-func (g *Group) weigh(edge units.Bitrate) float64 {
-	if c := &g.total.Census; !g.deaf || g.unit == 0 {
-		var all claim
-		mixed := c.leftovers().Steps > 0
-		for _, p := range c.Padding {
-			all.add(p)
-			mixed = mixed || (g.link.Quorate || !g.strays && g.total.Members < populous) && p.Steps > 0 && p.Steps < c.Heads
-		}
-		if g.unit = 0; mixed && all.Steps > 0 {
-			g.unit = all.Rate / units.Bitrate(all.Steps)
-		}
+func (g *Group) weightOf(edge units.Bitrate) float64 {
+	if !g.isolated || g.meanEdge == 0 {
+		g.meanEdge = g.unevenMean()
 	}
-	if g.unit == 0 || edge == 0 {
+	if g.meanEdge == 0 || edge == 0 {
 		return 1
 	}
-	return float64(edge) / float64(g.unit)
+	return float64(edge) / float64(g.meanEdge)
 }
 
-// weight returns the sum of the members' weights.
-func (g *Group) weight() float64 {
-	if g.unit == 0 || !g.deaf {
-		return float64(g.total.Census.Heads)
+// unevenMean returns the mean edge of the layers that the members pad for, or zero if all are to pad alike.
+// A carrier's customers must, or links in proportion to their layers would pass for one.
+func (g *Group) unevenMean() units.Bitrate {
+	d, all := &g.total.Demand, upgrades{}
+	uneven, trusted := d.leftovers().Steps > 0, g.link.Quorate || !g.byRate && g.total.Members < populous
+	for _, layer := range d.Padding {
+		all.add(layer)
+		uneven = uneven || trusted && layer.Steps > 0 && layer.Steps < d.Size
 	}
-	return float64(g.total.Census.Taken) / float64(g.unit)
+	if !uneven || all.Steps == 0 {
+		return 0
+	}
+	return all.Rate / units.Bitrate(all.Steps)
 }
 
-// reach returns where a ramp ends that would otherwise go on until it had built a queue at some rate.
-func (g *Group) reach(number int64, until units.Bitrate, noise time.Duration) (units.Bitrate, time.Duration) {
+// totalWeight returns the sum of the weights of the members that this relay knows of.
+func (g *Group) totalWeight() float64 {
+	if g.meanEdge == 0 || !g.isolated {
+		return float64(g.total.Demand.Size)
+	}
+	return float64(g.total.Demand.Reserved) / float64(g.meanEdge)
+}
+
+// capsLight reports whether the light members stop at their edges. Behind a fair queue they would squeeze the heavy ones.
+func (g *Group) capsLight() bool {
+	return g.meanEdge != 0 && g.link.FIFO <= 0 && !g.link.Policed
+}
+
+// reach returns the rate that the group's ramp is to go past, and by how much queue. Nobody wants more than wanted.
+func (g *Group) reach(number int64, wanted units.Bitrate, noise time.Duration) (units.Bitrate, time.Duration) {
 	link, each := &g.link, 1/g.shares()
-	known := min(until, link.Capacity.Rate.Times(each))
-	g.bounded, g.held = true, g.holdsLight()
-	switch spare := media.Deadline - g.total.Census.Late; {
-	case g.obeysTold() && !g.holdsLight():
-		return min(until, g.told.Times(each)), min(shallow+deviations*noise, spare/4)
-	case link.Policed && link.Capacity.sure() && link.Missed == 0 && number%recheckPolicer != 0:
-		return known, shallow
-	case link.Policed && link.Capacity.sure() && link.Missed == 0:
+	known, check := link.Capacity.Rate.Times(each), shallow+ramp.Deviations*noise
+	sure, spare := link.Capacity.Sure() && link.Missed == 0, media.Deadline-g.total.Demand.Late
+	g.bounded, g.capped = true, g.capsLight()
+	switch {
+	case g.obeysOperator() && !g.capped:
+		return min(wanted, g.configured.Times(each)), min(check, spare/4)
+	case sure && link.Policed && number%recheckPolicer != 0:
+		return min(wanted, known), shallow
+	case sure && link.Policed:
 		return link.Onset.Times(each), graze
-	case spare < wakeDepth && link.Capacity.Full:
-		return known, max(spare/4, shallow) * time.Duration(1+link.Missed/2)
-	case link.Capacity.Full && link.Capacity.sure() && link.Missed == 0 && gentle<<link.Hidden < deep:
-		return link.Capacity.Rate.Times(each), gentle << link.Hidden
+	case link.Capacity.Full && spare < rampQueue: // a far member's frames cannot wait behind more
+		return min(wanted, known), max(spare/4, shallow) * time.Duration(1+link.Missed/2)
+	case link.Capacity.Full && sure && gentle<<link.Deepened < deep:
+		return known, gentle << link.Deepened
 	}
-	if g.bounded = false; link.Quorate && !link.Capacity.Full && g.share.least >= until {
-		return until, shallow + deviations*noise
+	if g.bounded = false; link.Quorate && !link.Capacity.Full && g.share.Least >= wanted {
+		return wanted, check
 	}
-	return until, deep
-}
-
-// holdsLight reports whether the light members stop at their edges. Behind a fair queue they would squeeze the heavy ones.
-func (g *Group) holdsLight() bool {
-	return g.unit != 0 && g.link.Common <= 0 && !g.link.Policed
+	return wanted, deep
 }

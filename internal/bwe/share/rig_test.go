@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/bwe/path"
+	"github.com/steadycast/steadycast/internal/bwe/ramp"
 	"github.com/steadycast/steadycast/internal/bwe/selector"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/session"
@@ -60,8 +61,8 @@ type viewer struct {
 	Member
 	link    *link
 	joined  units.Instant
-	lie     func(*path.Sample, ramp) // changes what it reports
-	choked  bool                     // GCC says that its link is congested
+	lie     func(*path.Sample, ramp.Ramp) // changes what it reports
+	choked  bool                          // GCC says that its link is congested
 	wants   media.Layer
 	gauge   path.Gauge
 	share   Share
@@ -78,13 +79,14 @@ type world struct {
 	links    []*link
 	viewers  []*viewer
 	groups   []*Group
-	away     bool // the Bus is
+	away     bool          // the Bus is
+	lag      time.Duration // of reports
 	mail     []func()
 	messages int
 }
 
 func newWorld() *world {
-	return &world{now: units.Instant(time.Hour), random: rand.New(rand.NewPCG(1, 2))}
+	return &world{lag: reportLag, now: units.Instant(time.Hour), random: rand.New(rand.NewPCG(1, 2))}
 }
 
 func (w *world) Count(now units.Instant, period time.Duration) (int64, units.Instant) {
@@ -167,13 +169,13 @@ func (w *world) send(v *viewer) {
 	}
 	s.Size, s.Queue = uint16(rate.In(tick)), max(v.link.backlog, 0)+time.Duration(w.random.Int64N(int64(2*time.Millisecond)))
 	if v.lie != nil {
-		v.lie(&s, rampAt(w.now, w))
+		v.lie(&s, ramp.At(w.now, w))
 	}
 	v.link.offered, v.sent = v.link.offered+rate, append(v.sent, s)
 }
 
 func (w *world) decide(v *viewer) {
-	heard := max(len(v.sent)-int(reportLag/tick), 0)
+	heard := max(len(v.sent)-int(w.lag/tick), 0)
 	v.gauge.Reported, v.gauge.Tide.Running = w.now, v.link.download
 	v.Observe(v.sent[:heard], &v.gauge)
 	v.sent = slices.Delete(v.sent, 0, heard)

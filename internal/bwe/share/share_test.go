@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/bwe/path"
+	"github.com/steadycast/steadycast/internal/bwe/ramp"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/units"
 )
@@ -21,7 +22,7 @@ func TestARampReadsTheFairShare(t *testing.T) {
 	} {
 		w := newWorld().address(0)
 		viewers := w.join(10, l)
-		w.run(3*Period + time.Second)
+		w.run(3*ramp.Period + time.Second)
 		for _, v := range viewers {
 			if got := float64(v.level.Rate) / float64(mbps); math.Abs(got-1) > 0.04 {
 				t.Errorf("%s: read %v of 1Mbps", name, v.level.Rate)
@@ -33,19 +34,8 @@ func TestARampReadsTheFairShare(t *testing.T) {
 func TestAQueueThatWasThereBeforeTheRampIsNoRoom(t *testing.T) {
 	w := newWorld().address(0)
 	viewers := w.join(10, &link{rate: 3250 * units.Kbps, backlog: 200 * time.Millisecond}) // exactly full
-	if w.run(4 * Period); layers(viewers)[media.Base] != 10 || !viewers[0].last.Standing {
+	if w.run(4 * ramp.Period); layers(viewers)[media.Base] != 10 || !viewers[0].last.Standing {
 		t.Errorf("layers %v, after a reading of %+v", layers(viewers), viewers[0].last.Reading)
-	}
-}
-
-func TestOneOddReadingIsNoChangeButTwoAlikeAre(t *testing.T) {
-	var l level
-	for i, step := range []struct{ read, want units.Bitrate }{
-		{2000, 2000}, {2000, 2000}, {2000, 2000}, {900, 2000}, {2000, 2000}, {900, 2000}, {500, 2000}, {500, 500},
-	} {
-		if l.take(Reading{Level: step.read, Full: true}, false); l.Rate != step.want {
-			t.Fatalf("after reading %d the level is %d, want %d", i, l.Rate, step.want)
-		}
 	}
 }
 
@@ -106,19 +96,19 @@ func TestAQuietFallIsAnsweredWithOrWithoutAGroup(t *testing.T) {
 func TestTheLastOfACrowdTakesTheRoomThatTheOthersHaveLeft(t *testing.T) {
 	w := newWorld().address(0)
 	viewers := w.join(4, &link{rate: 7 * mbps})
-	w.run(6 * Period)
-	if last := viewers[0]; last.now != middle || !last.governed() {
+	w.run(6 * ramp.Period)
+	if last := viewers[0]; last.now != middle || !last.allotted() {
 		t.Fatalf("in the crowd it is on layer %d", last.now)
 	}
 	for _, v := range viewers[1:] {
-		g := v.seat.group
+		g := v.group
 		g.Leave(&v.Member)
 		if len(g.members) == 0 {
 			w.groups = slices.DeleteFunc(w.groups, func(other *Group) bool { return other == g })
 		}
 	}
 	w.viewers = viewers[:1]
-	if w.run(6 * Period); viewers[0].now != top {
+	if w.run(6 * ramp.Period); viewers[0].now != top {
 		t.Errorf("alone, it is on layer %d", viewers[0].now)
 	}
 }
@@ -132,7 +122,7 @@ func TestThumbnailsDoNotHoldDownTheViewerWhoWantsMore(t *testing.T) {
 		}
 		w.run(40 * time.Second)
 		viewers[0].wants = top
-		if w.run(2 * Period); viewers[0].now != top {
+		if w.run(2 * ramp.Period); viewers[0].now != top {
 			t.Errorf("beside five who want layer %d, it is on layer %d", small, viewers[0].now)
 		}
 	}
@@ -182,7 +172,7 @@ func TestAViewerAloneAtItsAddressCostsTheBusNextToNothing(t *testing.T) {
 
 func TestATallyMustAddUp(t *testing.T) {
 	g := newWorld().address(0).groups[0]
-	for _, message := range []string{`{`, `{}`, `{"relay":"relay-0"}`, `{"relay":"x","members":-1}`, `{"relay":"x","census":{"taken":9000000000000000000}}`, `{"relay":"x","link":{"capacity":{"n":-1}}}`} {
+	for _, message := range []string{`{`, `{}`, `{"relay":"relay-0"}`, `{"relay":"x","members":-1}`, `{"relay":"x","demand":{"reserved":9000000000000000000}}`, `{"relay":"x","link":{"capacity":{"n":-1}}}`} {
 		if g.Heard([]byte(message)) == nil {
 			t.Errorf("%s was taken", message)
 		}
@@ -192,10 +182,10 @@ func TestATallyMustAddUp(t *testing.T) {
 func TestDelaysThatMoveTogetherAreOneQueue(t *testing.T) {
 	sawtooth := func(period, offset time.Duration) *Member {
 		m := new(Member)
-		m.habit.widest, m.needs[0].Live = 1000*units.Gbps, true
+		m.past.widest, m.needs[0].Live = 1000*units.Gbps, true
 		m.needs[0].Wire = mbps
 		for at := time.Minute; at < time.Minute+6*time.Second; at += 30 * time.Millisecond {
-			m.history.add(&path.Sample{Sent: path.Sent{At: units.Instant(at)}, Queue: offset + at%period/8})
+			m.delays.add(&path.Sample{Sent: path.Sent{At: units.Instant(at)}, Queue: offset + at%period/8})
 		}
 		return m
 	}
@@ -203,9 +193,9 @@ func TestDelaysThatMoveTogetherAreOneQueue(t *testing.T) {
 	twin := sawtooth(1100*time.Millisecond, 0) // on the stranger's camera, and a link like its own
 	calm, calmToo := sawtooth(8, 0), sawtooth(8, 0)
 	Correlate(units.Instant(time.Minute+6*time.Second), [][]*Member{{one}, {stranger, twin}, {calm}, {neighbour}, {calmToo}})
-	if !one.company.known() || !neighbour.company.known() || stranger.company.known() || calm.company.known() {
-		t.Errorf("signs of company: one %d, its neighbour %d, a stranger %d, on a calm link %d",
-			one.company.signs, neighbour.company.signs, stranger.company.signs, calm.company.signs)
+	if !one.sharing.known() || !neighbour.sharing.known() || stranger.sharing.known() || calm.sharing.known() {
+		t.Errorf("scores: one %d, its neighbour %d, a stranger %d, on a calm link %d",
+			one.sharing.score, neighbour.sharing.score, stranger.sharing.score, calm.sharing.score)
 	}
 }
 
@@ -243,28 +233,17 @@ func TestWhileOneRelayStallsNoSettledMemberReadsARamp(t *testing.T) {
 	if viewers[1].last.number != before {
 		t.Error("a member on another relay read one")
 	}
-	if w.run(3 * Period); viewers[1].last.number == before {
+	if w.run(3 * ramp.Period); viewers[1].last.number == before {
 		t.Error("it reads none afterwards either")
-	}
-}
-
-func TestALimitJustUnderWhatUsedToPassIsBelievedTheSecondTime(t *testing.T) {
-	var l level
-	for range remembered {
-		l.take(Reading{Level: 4300}, false)
-	}
-	l.take(Reading{Level: 3950, Full: true}, false)
-	if l.take(Reading{Level: 3950, Full: true}, false); l.Rate != 3950 {
-		t.Errorf("the level is %d", l.Rate)
 	}
 }
 
 func TestAGroupWithRoomForAllTakesOnlyEverySecondRamp(t *testing.T) {
 	w := newWorld().address(0)
 	viewers := w.join(12, &link{rate: 1000 * mbps})
-	w.run(10 * Period)
+	w.run(10 * ramp.Period)
 	for range 4 {
-		if w.run(Period); viewers[0].last.number%2 != 0 || layers(viewers)[top] != len(viewers) {
+		if w.run(ramp.Period); viewers[0].last.number%2 != 0 || layers(viewers)[top] != len(viewers) {
 			t.Fatalf("it took part in ramp %d, on layers %v", viewers[0].last.number, layers(viewers))
 		}
 	}

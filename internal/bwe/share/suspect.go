@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/bwe/path"
+	"github.com/steadycast/steadycast/internal/bwe/ramp"
 	"github.com/steadycast/steadycast/internal/bwe/selector"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/units"
@@ -25,48 +26,48 @@ const (
 	disorderly = 8 * time.Millisecond
 )
 
-// new reports whether the viewer has only just come. It then gives company the
+// new reports whether the viewer has only just come. It then gives neighbours the
 // benefit of the doubt: it has no past to go by, and little to lose.
-func (m *Member) new() bool { return m.ramps <= newcomer && !m.company.resumed }
+func (m *Member) new() bool { return m.ramps <= newcomer && !m.sharing.resumed }
 
-func (m *Member) young() bool { return m.ramps < young && !m.company.resumed }
+func (m *Member) young() bool { return m.ramps < young && !m.sharing.resumed }
 
 // narrow reports whether the link has never carried much more than the lowest layer. Its own keyframes then raise queues enough.
 func (m *Member) narrow() bool {
-	return m.habit.widest < m.needs[m.needs.Highest(media.Base)].Wire.Times(wide)
+	return m.past.widest < m.needs[m.needs.Highest(media.Base)].Wire.Times(wide)
 }
 
 func (m *Member) suspect(now units.Instant, g *path.Gauge) {
-	if !m.habit.radio(now) && !m.misled(now, g) && g.Noise < disorderly {
-		m.company.suspect(now)
+	if !m.past.radio(now) && !m.misled(now, g) && g.Noise < disorderly {
+		m.sharing.suspect(now)
 	}
 }
 
 // watch looks for congestion well under what the link has carried, or room for a layer well over where it has ended.
 func (m *Member) watch(now units.Instant, in *Input) {
-	c, g := &m.company, in.Gauge
-	m.habit.take(now, in.Own, in.Most, in.Limited && !in.Probing && m.ramps > 1)
-	congested := in.Congested && m.habit.carriedOver(m.needs[m.layer].Wire.Times(wide))
+	c, g := &m.sharing, in.Gauge
+	m.past.take(now, in.Own, in.Most, in.Limited && !in.Probing && m.ramps > 1)
+	congested := in.Congested && m.past.carriedOver(m.needs[m.layer].Wire.Times(wide))
 	wish := m.within(in.Target.Times(1 / selector.Share))
-	roomy := m.young() && wish > m.layer && m.habit.endedUnder(m.edge(wish).Times(1/alike))
+	roomy := m.young() && wish > m.layer && m.past.endedUnder(m.edge(wish).Times(1/ramp.WideMargin))
 	if congested || roomy {
 		m.suspect(now, g)
 	}
 	if m.new() { // a crowd that is arriving looks just like a download
 		m.startAgain(in)
-	} else if (in.Elastic || g.Tide.Running) && m.seat.alike < leastStrays {
-		c.tries = 0 // a download explains it all
+	} else if (in.Elastic || g.Tide.Running) && m.peers < leastPeers {
+		c.rampsLeft = 0 // a download explains it all
 	}
 }
 
 // startAgain sends a newcomer who has met a crowd back to the lowest layer. While many hold
 // a layer that each has proved alone, every ramp reads low, or cannot be read at all.
 func (m *Member) startAgain(in *Input) {
-	switch c, base := &m.company, m.needs.Highest(media.Base); {
+	switch c, base := &m.sharing, m.needs.Highest(media.Base); {
 	case !c.suspected():
-		c.ignorant = m.layer > base
-	case c.ignorant && (c.known() || in.Congested && in.Gauge.Loss.Recent() > overloaded):
-		m.fair, m.next, m.level, m.filled, c.ignorant = base, base, level{}, false, false
+		c.choseAlone = m.layer > base
+	case c.choseAlone && (c.known() || in.Congested && in.Gauge.Loss.Recent() > overloaded):
+		m.fair, m.next, m.level, m.filled, c.choseAlone = base, base, ramp.Level{}, false, false
 	}
 }
 
@@ -78,7 +79,7 @@ func (m *Member) shutOut(in *Input) bool {
 	return settledLow && !m.narrow() && m.new() && m.ramps > 1 && m.ramps < newcomer
 }
 
-// contradicts reports whether a ramp on the beat has found the link full under what it carries at other times.
-func (m *Member) contradicts(r Reading) bool {
-	return r.Full && !m.narrow() && (r.Level < m.sweep.video || m.habit.carriedOver(r.Level.Times(apart)))
+// contradicts reports whether a common ramp has found the link full under what it carries at other times.
+func (m *Member) contradicts(r ramp.Reading) bool {
+	return r.Full && !m.narrow() && (r.Level < m.sweep.Video || m.past.carriedOver(r.Level.Times(ramp.Margin)))
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/bwe/ramp"
+	"github.com/steadycast/steadycast/internal/bwe/selector"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
@@ -19,45 +21,45 @@ type tally struct {
 	Doubt   bool            `json:"doubt,omitempty"` // it needs every ramp
 	Lagging bool            `json:"lagging,omitempty"`
 
-	Census census     `json:"census,omitzero"`
-	Ramp   returns    `json:"ramp,omitzero"`
+	Demand demand     `json:"demand,omitzero"`
+	Ramp   outcome    `json:"ramp,omitzero"`
 	Link   bottleneck `json:"link,omitzero"` // for a relay that comes later
 
-	age int // in turns
+	age int // in rounds
 }
 
-// census is what the members who are behind the bottleneck have, and could do with.
+// demand is what the members who are behind the bottleneck have, and could do with.
 // Its rates are the capacity that layers need, so they add up to the link at 85%.
-type census struct {
-	Heads int `json:"heads"`
+type demand struct {
+	Size int `json:"size"`
 	// Late is the most of the deadline that any one's frames take, with no queue.
 	Late time.Duration `json:"late"`
 	// Highest is the edge of the highest layer that any wants. All pad that far, or a ramp would show no room for it.
 	Highest units.Bitrate `json:"highest"`
-	// Sending is for the layers of the moment, and Taken for those that they are about to have.
-	Sending units.Bitrate `json:"sending"`
-	Taken   units.Bitrate `json:"taken"`
+	// Sending is for the layers of the moment, and Reserved for those that they are about to have.
+	Sending  units.Bitrate `json:"sending"`
+	Reserved units.Bitrate `json:"reserved"`
 	// Rising and Falling are how many await their moment to change layer.
 	Rising  int `json:"rising,omitempty"`
 	Falling int `json:"falling,omitempty"`
 	// Trials have yet to be taken, Surplus is held above the fair share, and Wants could be added. The last two are by layer.
-	Trials  claim                  `json:"trials,omitzero"`
-	Surplus [media.MaxLayers]claim `json:"surplus,omitzero"`
-	Wants   [media.MaxLayers]claim `json:"wants,omitzero"`
+	Trials  upgrades                  `json:"trials,omitzero"`
+	Surplus [media.MaxLayers]upgrades `json:"surplus,omitzero"`
+	Wants   [media.MaxLayers]upgrades `json:"wants,omitzero"`
 	// Padding is the layers that they pad for in the next ramp.
-	Padding [media.MaxLayers]claim `json:"padding,omitzero"`
+	Padding [media.MaxLayers]upgrades `json:"padding,omitzero"`
 }
 
-// claim is so many steps from one layer to the next.
-type claim struct {
+// upgrades is so many steps from one layer to the next.
+type upgrades struct {
 	Steps int           `json:"n"`
 	Rate  units.Bitrate `json:"rate"`
 }
 
-func (c *claim) add(d claim) { c.Steps, c.Rate = c.Steps+d.Steps, c.Rate+d.Rate }
+func (c *upgrades) add(d upgrades) { c.Steps, c.Rate = c.Steps+d.Steps, c.Rate+d.Rate }
 
 // leftovers returns what is held above the fair share, or is on trial.
-func (c *census) leftovers() claim {
+func (c *demand) leftovers() upgrades {
 	all := c.Trials
 	for _, s := range c.Surplus {
 		all.add(s)
@@ -68,16 +70,61 @@ func (c *census) leftovers() claim {
 // plausible keeps a peer's mistake from overflowing the sums.
 func (t *tally) plausible() bool {
 	const mostMembers, mostRate = 1 << 20, 100_000 * units.Gbps
-	c, r, l := &t.Census, &t.Ramp, &t.Link
-	counts := []int{t.Members, t.Alone, c.Heads, c.Rising, c.Falling, int(r.Weight), int(r.Policed), l.Missed, l.Capacity.N}
-	rates := append([]units.Bitrate{c.Highest, c.Sending, c.Taken, r.Idle, r.Passed, l.Newest, l.Capacity.Rate, l.Capacity.Odd}, l.Capacity.Readings[:]...)
+	c, r, l := &t.Demand, &t.Ramp, &t.Link
+	counts := []int{t.Members, t.Alone, c.Size, c.Rising, c.Falling, int(r.Weight), int(r.Policed), l.Missed, l.Capacity.N}
+	rates := append([]units.Bitrate{c.Highest, c.Sending, c.Reserved, r.Idle, r.Passed, l.Newest, l.Capacity.Rate, l.Capacity.Outlier}, l.Capacity.Readings[:]...)
 	for _, p := range []poll{r.Light, r.Heavy} {
 		counts, rates = append(counts, p.Read, p.Full, p.Agreed), append(rates, p.Level)
 	}
-	for _, s := range slices.Concat(c.Surplus[:], c.Wants[:], c.Padding[:], []claim{c.Trials}) {
+	for _, s := range slices.Concat(c.Surplus[:], c.Wants[:], c.Padding[:], []upgrades{c.Trials}) {
 		counts, rates = append(counts, s.Steps), append(rates, s.Rate)
 	}
 	return t.Relay != "" && slices.Min(counts) >= 0 && slices.Max(counts) <= mostMembers && slices.Min(rates) >= 0 && slices.Max(rates) <= mostRate
+}
+
+// count brings this relay's tally up to date, and the sum of all.
+func (g *Group) count(now units.Instant) {
+	t, capacity := g.tallies.of(g.self), &g.link.Capacity
+	*t = tally{Relay: t.Relay, Ramp: t.Ramp, age: t.age}
+	if !g.isolated { // its capacity may then be of a part of the group, which would mislead the rest
+		t.Link = g.link
+	}
+	t.Doubt = capacity.Limited() && !capacity.Sure() && !g.obeysOperator() || g.link.Missed > 0 || g.link.Split
+	for _, m := range g.members {
+		if t.Lagging = t.Lagging || m.lag.holds(now); !m.present(now) {
+			continue
+		}
+		if t.Members++; !m.sharing.known() {
+			t.Alone++
+		}
+		if m.pooled() {
+			t.Doubt = t.Doubt || m.last == part{} || m.trial != media.Base || m.demoted
+			t.Demand.count(now, m, g.share)
+		}
+	}
+	g.total = g.tallies.sum()
+}
+
+// count adds one member, given the fair share.
+func (d *demand) count(now units.Instant, m *Member, share ramp.Span) {
+	d.Size, d.Sending, d.Reserved = d.Size+1, d.Sending+m.edge(m.layer), d.Reserved+m.edge(m.planned(share.Least))
+	d.Late = max(d.Late, media.Deadline-m.spare)
+	d.Highest = max(d.Highest, m.needs[m.needs.Highest(m.cap)].Wire.Times(1/selector.Share))
+	padsFor := m.padsFor(share.Least)
+	d.Padding[padsFor].add(upgrades{1, m.edge(padsFor)})
+	if m.next > max(m.fair, m.within(share.Least)) {
+		d.Rising++
+	} else if m.next < m.fair {
+		d.Falling++
+	}
+	if step, ok := m.trying(share.Least); ok {
+		d.Trials.add(step)
+	} else if step, ok := m.surplus(share.Most); ok {
+		d.Surplus[m.next].add(step)
+	}
+	if step, ok := m.wants(now, share.Least); ok {
+		d.Wants[m.needs.Above(m.next)].add(step)
+	}
 }
 
 // tallies has one for each relay, in order of address.
@@ -97,12 +144,12 @@ func (ts tallies) before(relay session.Address) tallies {
 	return ts[:slices.IndexFunc(ts, func(t tally) bool { return t.Relay == relay })]
 }
 
-// sum adds up all but the ramps' returns.
+// sum adds up all but the ramps' outcomes.
 func (ts tallies) sum() (s tally) {
 	for i := range ts {
-		t, c, d := &ts[i], &s.Census, &ts[i].Census
+		t, c, d := &ts[i], &s.Demand, &ts[i].Demand
 		s.Members, s.Alone, s.Doubt, s.Lagging = s.Members+t.Members, s.Alone+t.Alone, s.Doubt || t.Doubt, s.Lagging || t.Lagging
-		c.Heads, c.Sending, c.Taken = c.Heads+d.Heads, c.Sending+d.Sending, c.Taken+d.Taken
+		c.Size, c.Sending, c.Reserved = c.Size+d.Size, c.Sending+d.Sending, c.Reserved+d.Reserved
 		c.Rising, c.Falling = c.Rising+d.Rising, c.Falling+d.Falling
 		c.Late, c.Highest = max(c.Late, d.Late), max(c.Highest, d.Highest)
 		c.Trials.add(d.Trials)

@@ -5,21 +5,22 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/bwe/path"
+	"github.com/steadycast/steadycast/internal/bwe/ramp"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
-var lies = map[string]func(*path.Sample, ramp){
-	"that the link is full at once": func(s *path.Sample, r ramp) {
-		s.Queue = time.Duration(backlog(s.At.Sub(r.reaches(400*units.Kbps)).Seconds()) * float64(time.Second))
+var lies = map[string]func(*path.Sample, ramp.Ramp){
+	"that the link is full at once": func(s *path.Sample, r ramp.Ramp) {
+		s.Queue = time.Duration(ramp.Backlog(s.At.Sub(r.Reaches(400*units.Kbps)).Seconds()) * float64(time.Second))
 	},
-	"that it is full a little early": func(s *path.Sample, r ramp) {
-		s.Queue = time.Duration(backlog(s.At.Sub(r.reaches(1400*units.Kbps)).Seconds()) * float64(time.Second))
+	"that it is full a little early": func(s *path.Sample, r ramp.Ramp) {
+		s.Queue = time.Duration(ramp.Backlog(s.At.Sub(r.Reaches(1400*units.Kbps)).Seconds()) * float64(time.Second))
 	},
-	"that it is never full": func(s *path.Sample, _ ramp) { s.Queue, s.Lost = 0, false },
-	"that a queue stands":   func(s *path.Sample, _ ramp) { s.Queue = 200 * time.Millisecond },
-	"that a policer drops half": func(s *path.Sample, r ramp) {
-		s.Lost = s.At > r.reaches(1400*units.Kbps) && int64(s.At)/int64(tick)%2 == 0
+	"that it is never full": func(s *path.Sample, _ ramp.Ramp) { s.Queue, s.Lost = 0, false },
+	"that a queue stands":   func(s *path.Sample, _ ramp.Ramp) { s.Queue = 200 * time.Millisecond },
+	"that a policer drops half": func(s *path.Sample, r ramp.Ramp) {
+		s.Lost = s.At > r.Reaches(1400*units.Kbps) && int64(s.At)/int64(tick)%2 == 0
 	},
 }
 

@@ -1,4 +1,4 @@
-package share
+package ramp
 
 import (
 	"math"
@@ -10,10 +10,10 @@ import (
 
 const (
 	// Delays are averaged over a step, and so many steps are kept.
-	step, steps = 20 * time.Millisecond, 40
+	Step, steps = 20 * time.Millisecond, 40
 	// filled is the rise in delay at which a viewer stops padding, and telling the least that
 	// counts when a ramp has ended by itself. To each are added so many deviations of the link's noise.
-	filled, telling, deviations = 20 * time.Millisecond, 5 * time.Millisecond, 4
+	FullQueue, LeastQueue, Deviations = 20 * time.Millisecond, 5 * time.Millisecond, 4
 	// followed is for how much longer its packets still tell of the ramp: no
 	// neighbour can have heard of the rise, and stopped, any sooner.
 	followed = 40 * time.Millisecond
@@ -42,7 +42,7 @@ type point struct {
 
 // trace follows a viewer's delay through one ramp, and finds where it began to grow.
 type trace struct {
-	ramp   ramp
+	Ramp   Ramp
 	points []point // a ring of up to so many steps, kept apart since most reports never touch it
 	n      int
 	sum    point // of the step in hand
@@ -58,14 +58,14 @@ type trace struct {
 }
 
 // anew returns an empty trace of a ramp, in this one's memory.
-func (t *trace) anew(r ramp) trace { return trace{ramp: r, points: t.points[:0]} }
+func (t *trace) anew(r Ramp) trace { return trace{Ramp: r, points: t.points[:0]} }
 
 // add takes a packet that was sent with the ramp, or with video that is faster.
 func (t *trace) add(s *path.Sample, video units.Bitrate, g *path.Gauge) {
 	if s.At < t.last {
 		return
 	}
-	if t.last = s.At; s.At.Sub(t.opened) >= step {
+	if t.last = s.At; s.At.Sub(t.opened) >= Step {
 		t.close(g)
 		t.opened = s.At
 	}
@@ -73,10 +73,10 @@ func (t *trace) add(s *path.Sample, video units.Bitrate, g *path.Gauge) {
 	switch {
 	case s.Doubtful:
 	case s.Lost:
-		t.drop(s, max(video, t.ramp.rate(s.At)), g)
+		t.drop(s, max(video, t.Ramp.Rate(s.At)), g)
 	default:
 		t.drops.arrived(s, t.risen != 0)
-		t.sum.at += s.At.Sub(t.ramp.began).Seconds()
+		t.sum.at += s.At.Sub(t.Ramp.Began).Seconds()
 		t.sum.delay += (s.Queue + t.shed).Seconds()
 		t.count++
 	}
@@ -85,7 +85,7 @@ func (t *trace) add(s *path.Sample, video units.Bitrate, g *path.Gauge) {
 func (t *trace) drop(s *path.Sample, rate units.Bitrate, g *path.Gauge) {
 	t.drops.lost(s)
 	if t.queued(g) {
-		t.shed += min(rate.TimeFor(units.Bytes(s.Size)), step/2)
+		t.shed += min(rate.TimeFor(units.Bytes(s.Size)), Step/2)
 	}
 	if t.risen == 0 && t.drops.overflowing(g) {
 		t.risen = max(s.At, t.drops.since.Add(counted-followed))
@@ -110,7 +110,7 @@ func (t *trace) close(g *path.Gauge) {
 	if t.n > 5 && t.risen == 0 && t.standing(g) {
 		t.risen = t.last
 	}
-	if rise := (filled + deviations*g.Noise).Seconds(); t.risen == 0 && t.n > 2 && t.back(0).delay > t.back(1).delay &&
+	if rise := (FullQueue + Deviations*g.Noise).Seconds(); t.risen == 0 && t.n > 2 && t.back(0).delay > t.back(1).delay &&
 		t.back(0).delay > floor+rise && t.back(1).delay > floor+rise/2 {
 		t.risen = t.last
 	}
@@ -129,7 +129,7 @@ func (t *trace) floor() float64 {
 
 // standing reports whether the queue has never been near empty. One that is full is flat too.
 func (t *trace) standing(g *path.Gauge) bool {
-	return t.floor() > (2*filled + deviations*g.Noise).Seconds()
+	return t.floor() > (2*FullQueue + Deviations*g.Noise).Seconds()
 }
 
 // burst reports whether the viewer's own video has just been well above its rate, as a keyframe is.
@@ -148,7 +148,7 @@ func (t *trace) read(g *path.Gauge) Reading {
 		return Reading{}
 	}
 	if t.risen != 0 && t.drops.overflowing(g) && !t.queued(g) && !t.standing(g) {
-		onset := t.ramp.rate(t.drops.since)
+		onset := t.Ramp.Rate(t.drops.since)
 		return Reading{Level: onset, Full: true, Passed: float64(t.drops.passed.Over(min(t.last.Sub(t.drops.since), counted))+1) / float64(onset)}
 	}
 	if t.standing(g) {
@@ -159,12 +159,12 @@ func (t *trace) read(g *path.Gauge) Reading {
 		calm++
 	}
 	rate := func(at float64) units.Bitrate {
-		return t.ramp.rate(t.ramp.began.Add(time.Duration(at * float64(time.Second))))
+		return t.Ramp.Rate(t.Ramp.Began.Add(time.Duration(at * float64(time.Second))))
 	}
-	if rise := t.back(0).delay - t.floor(); calm >= 2 && rise > (telling+deviations*g.Noise).Seconds() {
+	if rise := t.back(0).delay - t.floor(); calm >= 2 && rise > (LeastQueue+Deviations*g.Noise).Seconds() {
 		if onset, scatter := t.fit(min(calm+12, t.n, steps), g.Noise); scatter < (time.Millisecond+g.Noise).Seconds()+rise/10 {
 			return Reading{Level: rate(onset), Full: true}
 		}
 	}
-	return Reading{Level: rate(t.back(calm).at - builds(time.Millisecond+2*g.Noise).Seconds())}
+	return Reading{Level: rate(t.back(calm).at - Builds(time.Millisecond+2*g.Noise).Seconds())}
 }

@@ -1,4 +1,4 @@
-package share
+package ramp
 
 import (
 	"math"
@@ -33,7 +33,7 @@ func (t *trace) curves(n int, onset float64) [3]curve {
 	var x, y, xx, xy, yy float64
 	for i := range n {
 		p := t.back(i)
-		b := backlog(p.at - onset)
+		b := Backlog(p.at - onset)
 		x, y, xx, xy, yy = x+b, y+p.delay, xx+b*b, xy+b*p.delay, yy+p.delay*p.delay
 	}
 	k := float64(n)
@@ -41,11 +41,11 @@ func (t *trace) curves(n int, onset float64) [3]curve {
 	scaled := func(by float64) float64 { return max(0, yy-2*by*xy+by*by*xx) }
 
 	rise := (t.back(0).delay + t.back(1).delay) / 2
-	bucket := max(0, (backlog(t.back(0).at-onset)+backlog(t.back(1).at-onset))/2-(rise-t.back(n-1).delay))
+	bucket := max(0, (Backlog(t.back(0).at-onset)+Backlog(t.back(1).at-onset))/2-(rise-t.back(n-1).delay))
 	var r, rr float64
 	for i := range n {
 		p := t.back(i)
-		d := p.delay - max(0, backlog(p.at-onset)-bucket)
+		d := p.delay - max(0, Backlog(p.at-onset)-bucket)
 		r, rr = r+d, rr+d*d
 	}
 	return [...]curve{{scaled(1), 0}, {scaled(min(max(xy/max(xx, 1e-12), mostDiluted), 1)), 1}, {max(0, rr-r*r/k), 1}}

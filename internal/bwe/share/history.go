@@ -18,9 +18,9 @@ const (
 	excuse, longestExcuse = 20 * time.Second, 2 * time.Minute
 )
 
-// habit is what a viewer's link has lately done off the beat. A private link that is steady
+// linkHistory is what a viewer's link has lately done between ramps. A private link that is steady
 // keeps to that, and one with other viewers on it does not. Nor does a radio, but that also stands still.
-type habit struct {
+type linkHistory struct {
 	// The most that it has carried and the least that it has ended at, in this stretch and the last.
 	carried, ended [2]units.Bitrate
 	widest         units.Bitrate // that it has ever carried
@@ -31,7 +31,7 @@ type habit struct {
 	excused units.Instant
 }
 
-func (h *habit) observe(s *path.Sample) {
+func (h *linkHistory) observe(s *path.Sample) {
 	if s.Lost || s.Doubtful || s.At < h.sent {
 		return
 	}
@@ -42,7 +42,7 @@ func (h *habit) observe(s *path.Sample) {
 }
 
 // take takes a rate that the link has carried, and if it has ended, the most that it can have ended at.
-func (h *habit) take(now units.Instant, rate, most units.Bitrate, ended bool) {
+func (h *linkHistory) take(now units.Instant, rate, most units.Bitrate, ended bool) {
 	if now.Sub(h.from) > stretch {
 		h.carried, h.ended, h.from = [2]units.Bitrate{0, h.carried[0]}, [2]units.Bitrate{0, h.ended[0]}, now
 	}
@@ -51,11 +51,13 @@ func (h *habit) take(now units.Instant, rate, most units.Bitrate, ended bool) {
 	}
 }
 
-func (h *habit) carriedOver(rate units.Bitrate) bool { return max(h.carried[0], h.carried[1]) > rate }
+func (h *linkHistory) carriedOver(rate units.Bitrate) bool {
+	return max(h.carried[0], h.carried[1]) > rate
+}
 
-func (h *habit) endedUnder(rate units.Bitrate) bool {
+func (h *linkHistory) endedUnder(rate units.Bitrate) bool {
 	return min(cmp.Or(h.ended[0], rate), cmp.Or(h.ended[1], rate)) < rate
 }
 
 // radio reports whether the link varies of itself, so that its ways say nothing of neighbours.
-func (h *habit) radio(now units.Instant) bool { return now < h.excused }
+func (h *linkHistory) radio(now units.Instant) bool { return now < h.excused }

@@ -1,4 +1,4 @@
-package share
+package ramp
 
 import (
 	"slices"
@@ -17,20 +17,18 @@ const (
 	firstPulse, pulseEvery = Period * 3 / 4, 300 * time.Millisecond
 	pulseID                = 255
 	// A share rests on the last pulsesKept, if there are leastPulses and the newest is within pulsesLast.
-	pulsesKept, leastPulses, pulsesLast = 12, 6, 2 * Period
+	pulsesKept, leastPulses, PulsesLast = 12, 6, 2 * Period
 	// leastRoom is what the buffer must have left, to show a share that is too small for a top layer.
 	leastRoom = 12 * time.Millisecond
-	// A layer that pulses allowed and GCC took away is not tried again for so long.
-	barred = 8 * Period
 	// besideTCP is how much of the link is shared out. The rest is the downloads'.
 	besideTCP = 0.85
 )
 
-// pulses measures a link that TCP keeps full, where a ramp meets a queue from its start.
+// Pulses measures a link that TCP keeps full, where a ramp meets a queue from its start.
 //
 // Whatever is added to a full link goes into its queue. So if all add the same few bytes
 // at the same moment, the delay steps up by the time that those take at the fair share.
-type pulses struct {
+type Pulses struct {
 	at            units.Instant // the one in hand, or zero
 	before, after mean
 	spoilt        bool
@@ -41,20 +39,16 @@ type pulses struct {
 	rises  [pulsesKept]time.Duration
 	n      int
 	newest units.Instant
-	share  units.Bitrate
-	// ceiling is the fair share as ramps had it before the download began, or zero.
-	ceiling units.Bitrate
-	// climbed is when a layer was last taken by it, and barredUntil when another may be.
-	climbed, barredUntil units.Instant
+	Share  units.Bitrate
 }
 
 type mean struct{ sum, n time.Duration }
 
 func (m *mean) add(d time.Duration) { m.sum, m.n = m.sum+d, m.n+1 }
 
-// observe takes the fate of one packet.
-func (p *pulses) observe(s *path.Sample, g *path.Gauge) {
-	if s.Queue >= p.peak || s.At.Sub(p.peakAt) > pulsesLast {
+// Observe takes the fate of one packet.
+func (p *Pulses) Observe(s *path.Sample, g *path.Gauge) {
+	if s.Queue >= p.peak || s.At.Sub(p.peakAt) > PulsesLast {
 		p.peak, p.peakAt = s.Queue, s.At
 	}
 	switch since := s.At.Sub(p.at); {
@@ -72,32 +66,32 @@ func (p *pulses) observe(s *path.Sample, g *path.Gauge) {
 
 // conclude keeps the rise, if the link was full and its buffer was not. A download that backs
 // off just then makes it too small, so the share goes by the larger rises.
-func (p *pulses) conclude(g *path.Gauge) {
+func (p *Pulses) conclude(g *path.Gauge) {
 	before, after := p.before.sum/max(p.before.n, 1), p.after.sum/max(p.after.n, 1)
-	if !p.spoilt && p.after.n > 0 && before > telling+2*g.Noise && before+leastRoom+2*g.Noise < p.peak {
+	if !p.spoilt && p.after.n > 0 && before > LeastQueue+2*g.Noise && before+leastRoom+2*g.Noise < p.peak {
 		p.rises[p.n%pulsesKept] = after - before
 		p.n, p.newest = p.n+1, p.at
 		rises := p.rises
 		kept := rises[:min(p.n, pulsesKept)]
 		slices.Sort(kept)
-		p.share = pulseSize.Over(max(kept[len(kept)*2/3], time.Millisecond)).Times(besideTCP)
+		p.Share = pulseSize.Over(max(kept[len(kept)*2/3], time.Millisecond)).Times(besideTCP)
 	}
 	p.at = 0
 }
 
-// known reports whether share is.
-func (p *pulses) known(now units.Instant) bool {
-	if now.Sub(p.newest) > pulsesLast {
+// Known reports whether share is.
+func (p *Pulses) Known(now units.Instant) bool {
+	if now.Sub(p.newest) > PulsesLast {
 		p.n = 0
 	}
 	return p.n >= leastPulses
 }
 
-// pad returns what to send now beside the video, in the Period of a ramp, and when to ask again.
-func (p *pulses) pad(now units.Instant, r ramp, video units.Bitrate) (probe.Cluster, units.Instant) {
-	first := r.began.Add(firstPulse)
+// Pad returns what to send now beside the video, in the Period of a ramp, and when to ask again.
+func (p *Pulses) Pad(now units.Instant, r Ramp, video units.Bitrate) (probe.Cluster, units.Instant) {
+	first := r.Began.Add(firstPulse)
 	at := first.Add(max(now.Sub(first)-2*pulseLength+pulseEvery, 0) / pulseEvery * pulseEvery)
-	if at.Sub(r.began) >= Period {
+	if at.Sub(r.Began) >= Period {
 		return probe.Cluster{}, units.Never
 	}
 	if watch := at.Add(-pulseLength); now < watch {

@@ -1,4 +1,4 @@
-package share
+package ramp
 
 import (
 	"math"
@@ -47,12 +47,12 @@ func (d *drops) overflowing(g *path.Gauge) bool {
 	return d.runs >= leastRuns && g.Loss.Unusual(d.runs, d.packets) || d.losses >= longestBurst && 3*d.losses > d.packets
 }
 
-// policer is what ramps have shown one viewer of a link that drops what is over its rate. The zero policer is none.
+// Policer is what ramps have shown one viewer of a link that drops what is over its rate. The zero policer is none.
 //
 // Its bucket lets a ramp run far past that rate, which shows only in the few packets
 // that follow. A group adds those up at once. A viewer by itself must average over ramps.
-type policer struct {
-	rate     units.Bitrate // the mean of what got through
+type Policer struct {
+	Rate     units.Bitrate // the mean of what got through
 	readings float64
 	signs    int // less the readings that found a queue
 }
@@ -64,25 +64,32 @@ const (
 	mostReadings, mostSigns = 12, 3
 )
 
-// take adds a reading of a full link.
-func (p *policer) take(r Reading) {
+// Take adds a reading of a full link.
+func (p *Policer) Take(r Reading) {
 	if r.Passed == 0 {
 		if p.signs--; p.signs <= 0 {
-			*p = policer{}
+			*p = Policer{}
 		}
 		return
 	}
 	p.signs, p.readings = min(p.signs+1, mostSigns), min(p.readings+1, mostReadings)
-	p.rate += (r.Level.Times(min(r.Passed, 1)) - p.rate).Times(1 / p.readings)
+	p.Rate += (r.Level.Times(min(r.Passed, 1)) - p.Rate).Times(1 / p.readings)
 }
 
-func (p *policer) found() bool { return p.signs > 0 }
+// Found reports whether there is one.
+func (p *Policer) Found() bool { return p.signs > 0 }
 
-// bounds returns what a link is likely to carry for good, if ramps find it full at a level.
-func (p *policer) bounds(level units.Bitrate) span {
-	if !p.found() {
-		return span{level, level}
+// Bounds returns what a link is likely to carry for good, if ramps find it full at a level.
+func (p *Policer) Bounds(level units.Bitrate) Span {
+	if !p.Found() {
+		return Span{level, level}
 	}
 	doubt := passedError / math.Sqrt(p.readings)
-	return span{p.rate.Times(1 - doubt/2), p.rate.Times(1 + doubt)}
+	return Span{p.Rate.Times(1 - doubt/2), p.Rate.Times(1 + doubt)}
 }
+
+// Span is a rate that is known to lie between two.
+type Span struct{ Least, Most units.Bitrate }
+
+// Times scales both.
+func (s Span) Times(factor float64) Span { return Span{s.Least.Times(factor), s.Most.Times(factor)} }

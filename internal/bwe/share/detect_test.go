@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/bwe/path"
+	"github.com/steadycast/steadycast/internal/bwe/ramp"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/units"
 )
@@ -20,87 +21,88 @@ type lone struct {
 func newLone() *lone {
 	l := &lone{world: newWorld()}
 	l.in = Input{Needs: &ladder, Layer: middle, Cap: top, Own: 5 * mbps, Spare: media.Deadline, Gauge: &path.Gauge{Noise: time.Millisecond}, Clock: l.world}
-	l.ramps, l.beat.number = 4*newcomer, -2
+	l.ramps, l.ramp.Number = 4*newcomer, -2
 	l.follow(l.now, &l.in)
 	return l
 }
 
-// onBeat has it read the next ramp that everybody takes part in.
-func (l *lone) onBeat(r Reading) {
-	l.now = l.now.Add(Period)
-	l.beat = ramp{l.beat.number + 2, l.now.Add(-Period / 2)}
-	l.doing, l.solo = part{number: l.beat.number, video: ladder[middle].Wire, weight: 1}, false
-	l.sweep = sweep{trace: trace{ramp: l.beat}, video: ladder[middle].Wire, reading: r}
-	l.weigh(l.now, &l.in, l.random)
+// together has it read the next ramp that everybody takes part in.
+func (l *lone) together(r ramp.Reading) {
+	l.now = l.now.Add(ramp.Period)
+	l.ramp = ramp.Ramp{Number: l.ramp.Number + 2, Began: l.now.Add(-ramp.Period / 2)}
+	l.part, l.repeating = part{number: l.ramp.Number, video: ladder[middle].Wire, weight: 1}, false
+	l.sweep = ramp.Sweep{Video: ladder[middle].Wire, Reading: r}
+	l.sweep.Ramp = l.ramp
+	l.takeReading(l.now, &l.in, l.random)
 }
 
-// offBeat answers, if it has asked.
-func (l *lone) offBeat(r Reading) {
-	if l.solo {
-		l.sweep.reading = r
-		l.weigh(l.now, &l.in, l.random)
+// byItself answers, if it repeats the ramp.
+func (l *lone) byItself(r ramp.Reading) {
+	if l.repeating {
+		l.sweep.Reading = r
+		l.takeReading(l.now, &l.in, l.random)
 	}
 }
 
-func full(kbps units.Bitrate) Reading   { return Reading{Level: kbps * units.Kbps, Full: true} }
-func passed(kbps units.Bitrate) Reading { return Reading{Level: kbps * units.Kbps} }
+func full(kbps units.Bitrate) ramp.Reading   { return ramp.Reading{Level: kbps * units.Kbps, Full: true} }
+func passed(kbps units.Bitrate) ramp.Reading { return ramp.Reading{Level: kbps * units.Kbps} }
 
-func TestCompanyIsALinkThatCarriesMoreOffTheBeat(t *testing.T) {
-	dropping := Reading{Level: 800 * units.Kbps, Full: true, Dropped: true}
+func TestASharedLinkCarriesMoreInARampRepeatedAlone(t *testing.T) {
+	dropping := ramp.Reading{Level: 800 * units.Kbps, Full: true, Dropped: true}
 	for _, tc := range []struct {
 		rule  string
-		ramps [][2]Reading // on the beat, and off it
+		ramps [][2]ramp.Reading // in the common ramp, and off it
 		want  bool
 	}{
-		{"twice more alone is company", [][2]Reading{{full(2000)}, {full(2000), passed(2500)}, {full(2000), passed(2500)}, {full(2000)}}, true},
-		{"once may be other traffic that ended", [][2]Reading{{full(2000)}, {full(2000), passed(2500)}, {full(2000), full(2000)}, {full(2000)}}, false},
-		{"a limit that is read a little late is no more", [][2]Reading{{full(2000)}, {full(2000), full(2200)}, {full(2000), full(2200)}, {full(2000)}}, false},
-		{"nor is a link that goes on growing", [][2]Reading{{full(1500)}, {full(1500), passed(2000)}, {full(2000), passed(2600)}, {full(2600)}}, false},
-		{"twice full under its own video needs no asking", [][2]Reading{{full(800)}, {full(800)}}, true},
-		{"unless the two differ", [][2]Reading{{full(800)}, {full(500)}}, false},
-		{"or the link was dropping packets", [][2]Reading{{dropping}, {dropping}}, false},
-		{"or no ramp had passed the lowest layer yet", [][2]Reading{{full(250)}, {full(250)}}, false},
+		{"twice more alone is company", [][2]ramp.Reading{{full(2000)}, {full(2000), passed(2500)}, {full(2000), passed(2500)}, {full(2000)}}, true},
+		{"once may be other traffic that ended", [][2]ramp.Reading{{full(2000)}, {full(2000), passed(2500)}, {full(2000), full(2000)}, {full(2000)}}, false},
+		{"a limit that is read a little late is no more", [][2]ramp.Reading{{full(2000)}, {full(2000), full(2200)}, {full(2000), full(2200)}, {full(2000)}}, false},
+		{"nor is a link that goes on growing", [][2]ramp.Reading{{full(1500)}, {full(1500), passed(2000)}, {full(2000), passed(2600)}, {full(2600)}}, false},
+		{"twice full under its own video needs no asking", [][2]ramp.Reading{{full(800)}, {full(800)}}, true},
+		{"unless the two differ", [][2]ramp.Reading{{full(800)}, {full(500)}}, false},
+		{"or the link was dropping packets", [][2]ramp.Reading{{dropping}, {dropping}}, false},
+		{"or no ramp had passed the lowest layer yet", [][2]ramp.Reading{{full(250)}, {full(250)}}, false},
 	} {
 		l := newLone()
 		for _, r := range tc.ramps {
-			l.onBeat(r[0])
-			l.offBeat(r[1])
+			l.together(r[0])
+			l.byItself(r[1])
 		}
-		if l.company.known() != tc.want {
-			t.Errorf("%s: it has %d signs", tc.rule, l.company.signs)
+		if l.sharing.known() != tc.want {
+			t.Errorf("%s: its score is %d", tc.rule, l.sharing.score)
 		}
 	}
 }
 
-func TestCompanyIsForgottenWhenRampsDoNotBearItOut(t *testing.T) {
-	for rule, r := range map[string][2]Reading{
-		"the link ends there off the beat too": {full(2000), full(2000)},
+func TestSharingIsForgottenWhenRampsDoNotBearItOut(t *testing.T) {
+	for rule, r := range map[string][2]ramp.Reading{
+		"the link ends there alone too":        {full(2000), full(2000)},
 		"it has room for all on the top layer": {full(8000), passed(10_000)},
 		"a download keeps it full":             {{Standing: true}},
 	} {
 		l := newLone()
-		l.company.presume(presumed)
+		l.sharing.presume(presumed)
 		for range 4 {
-			l.onBeat(r[0])
-			l.offBeat(r[1])
+			l.together(r[0])
+			l.byItself(r[1])
 		}
-		if l.company.known() {
-			t.Errorf("%s: it still has %d signs", rule, l.company.signs)
+		if l.sharing.known() {
+			t.Errorf("%s: it still has a score of %d", rule, l.sharing.score)
 		}
 	}
 }
 
 func TestALinkThatEndsAloneTooIsNoCrowdsWhileItEndsThere(t *testing.T) {
 	l := newLone()
-	l.company.presume(presumed)
-	l.onBeat(full(2000))
-	l.offBeat(full(2000))
-	l.onBeat(full(2000))
-	if l.company.presume(presumed); l.company.known() {
+	l.sharing.presume(presumed)
+	l.together(full(2000))
+	l.byItself(full(2000))
+	l.together(full(2000))
+	if l.sharing.presume(presumed); l.sharing.known() {
 		t.Error("its likeness to others still counts")
 	}
-	l.onBeat(full(1500))
-	if l.company.presume(presumed); !l.company.known() {
+	l.together(full(1500))
+	if l.sharing.presume(presumed); !l.sharing.known() {
 		t.Error("nothing counts, though the link has changed")
 	}
 }
@@ -138,18 +140,18 @@ func TestOnlyALinkThatContradictsItselfIsSuspect(t *testing.T) {
 			befall(l)
 			l.follow(l.now, &l.in)
 		}
-		if l.company.suspected() != tc.want {
+		if l.sharing.suspected() != tc.want {
 			t.Errorf("%s: suspected is %t", tc.rule, !tc.want)
 		}
 	}
 }
 
-func TestANewcomerWhoFindsCompanyGivesUpWhatItTookAlone(t *testing.T) {
+func TestANewcomerWhoFindsNeighboursGivesUpWhatItTookAlone(t *testing.T) {
 	for ramps, want := range map[int]media.Layer{1: media.Base, 4 * newcomer: middle} {
 		l := newLone()
 		l.ramps = ramps
 		l.follow(l.now, &l.in)
-		l.company.presume(presumed)
+		l.sharing.presume(presumed)
 		if l.follow(l.now, &l.in); l.fair != want {
 			t.Errorf("after %d ramps it is held to layer %d", ramps, l.fair)
 		}
@@ -169,16 +171,16 @@ func TestALinkThatFillsJustWhenACrowdsDoesIsTheCrowds(t *testing.T) {
 	} {
 		l := newLone()
 		l.ramps = newcomer + 1
-		l.onBeat(full(tc.level))
+		l.together(full(tc.level))
 		members := []*Member{&l.Member}
 		for range tc.crowd {
 			n := newLone()
-			n.company.presume(presumed)
-			n.onBeat(full(2000))
+			n.sharing.presume(presumed)
+			n.together(full(2000))
 			members = append(members, &n.Member)
 		}
-		if Correlate(l.now, [][]*Member{members}); l.company.known() != tc.want {
-			t.Errorf("%s: it has %d signs", tc.rule, l.company.signs)
+		if Correlate(l.now, [][]*Member{members}); l.sharing.known() != tc.want {
+			t.Errorf("%s: its score is %d", tc.rule, l.sharing.score)
 		}
 	}
 }
@@ -191,26 +193,26 @@ func TestOneRiseInCommonIsEnoughOnlyForNewSuspectsWhoHaveFoundRoom(t *testing.T)
 	}{{1, 5 * mbps, true}, {newcomer + 1, 5 * mbps, false}, {1, mbps, false}} {
 		pair := []*lone{newLone(), newLone()}
 		for _, l := range pair {
-			l.ramps, l.habit.widest = tc.ramps, tc.widest
-			l.company.suspect(l.now)
+			l.ramps, l.past.widest = tc.ramps, tc.widest
+			l.sharing.suspect(l.now)
 			for ago := 5 * time.Second; ago > 0; ago -= 30 * time.Millisecond { // the buffer fills in 600 ms, and stays full
-				l.history.add(&path.Sample{Sent: path.Sent{At: l.now.Add(-ago)}, Queue: min(max(2*time.Second-ago, 0)/4, 150*time.Millisecond)})
+				l.delays.add(&path.Sample{Sent: path.Sent{At: l.now.Add(-ago)}, Queue: min(max(2*time.Second-ago, 0)/4, 150*time.Millisecond)})
 			}
 		}
-		if Correlate(pair[0].now, [][]*Member{{&pair[0].Member}, {&pair[1].Member}}); pair[0].company.known() != tc.want {
-			t.Errorf("%+v: it has %d signs", tc, pair[0].company.signs)
+		if Correlate(pair[0].now, [][]*Member{{&pair[0].Member}, {&pair[1].Member}}); pair[0].sharing.known() != tc.want {
+			t.Errorf("%+v: its score is %d", tc, pair[0].sharing.score)
 		}
 	}
 }
 
-func TestStraysAreGovernedOnlyOnceTheirShareHasSettled(t *testing.T) {
+func TestARateGroupAllotsLayersOnlyOnceItsShareHasSettled(t *testing.T) {
 	l := newLone()
-	g := NewStrays(octave(2*mbps), "relay", port{world: l.world})
+	g := NewRateGroup(octave(2*mbps), "relay", port{world: l.world})
 	g.Join(l.now, &l.Member)
-	for i := range settledAfter {
-		l.agree(true, true, true)
-		if l.onBeat(full(2000)); l.governed() != (i == settledAfter-1) {
-			t.Errorf("after %d readings governed is %t", i+1, l.governed())
+	for i := range ramp.SettledAfter {
+		l.agree(true, true)
+		if l.together(full(2000)); l.allotted() != (i == ramp.SettledAfter-1) {
+			t.Errorf("after %d readings governed is %t", i+1, l.allotted())
 		}
 	}
 }
@@ -226,16 +228,16 @@ func carrier(customers int) *world {
 
 func TestACarriersCustomersSoonHaveTheLayersOfTheirOwnLinks(t *testing.T) {
 	w := carrier(20)
-	w.run(3 * Period)
+	w.run(3 * ramp.Period)
 	for _, v := range w.viewers {
 		if v.now != v.within(v.link.rate) {
 			t.Errorf("on its own %v, a viewer is on layer %d", v.link.rate, v.now)
 		}
 	}
-	w.run(3 * Period)
+	w.run(3 * ramp.Period)
 	for _, v := range w.viewers {
 		if v.share.Crowded {
-			t.Errorf("on its own %v, a viewer still has %d signs of company", v.link.rate, v.company.signs)
+			t.Errorf("on its own %v, a viewer still has a score of %d of company", v.link.rate, v.sharing.score)
 		}
 	}
 }
@@ -243,8 +245,8 @@ func TestACarriersCustomersSoonHaveTheLayersOfTheirOwnLinks(t *testing.T) {
 func TestACarriersAddressSaysNothingOfANewcomer(t *testing.T) {
 	w := carrier(20)
 	w.run(time.Minute)
-	if v := w.join(1, &link{rate: 2 * mbps})[0]; v.company.suspected() {
-		t.Errorf("it has %d signs of company", v.company.signs)
+	if v := w.join(1, &link{rate: 2 * mbps})[0]; v.sharing.suspected() {
+		t.Errorf("its score is %d of company", v.sharing.score)
 	}
 }
 
@@ -255,7 +257,7 @@ func TestAViewerIsNotItsOwnNeighbourForLong(t *testing.T) {
 		t.Fatal("two at one address are not taken for neighbours")
 	}
 	w.viewers = slices.Delete(w.viewers, 0, 1)
-	if w.run(2 * Period); w.viewers[0].share.Crowded {
-		t.Errorf("it still has %d signs of company", w.viewers[0].company.signs)
+	if w.run(2 * ramp.Period); w.viewers[0].share.Crowded {
+		t.Errorf("it still has a score of %d of company", w.viewers[0].sharing.score)
 	}
 }

@@ -1,0 +1,82 @@
+package share
+
+import (
+	"math"
+	"strconv"
+
+	"github.com/steadycast/steadycast/internal/bwe/ramp"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// A rate group is of viewers who seem to have neighbours, but share an address with none of them.
+// All that they have in common is the fair share that they read, so that names their group.
+//
+// It need not be all who are behind the bottleneck, since each group pads as if its members had
+// the fair share. And if it has two crowds in it, its first ramp with leftovers tells them apart.
+
+// leastPeers is how many must read a ramp alike for that not to be chance.
+const leastPeers = 3
+
+// NewRateGroup starts listening for the other members of a group whose name RateGroup has returned.
+func NewRateGroup(name string, self session.Address, bus session.Bus) *Group {
+	g := NewGroup(name, false, 0, self, bus)
+	g.byRate, g.partial = true, true
+	return g
+}
+
+// RateGroup returns the name of the rate group that the member belongs in, or "" if it belongs with those of its address.
+func (m *Member) RateGroup() string {
+	g, level := m.group, m.policer.Bounds(m.level.Rate).Least
+	switch c := &m.sharing; {
+	case g == nil, g.introduced, !c.anomalous && !c.suspected():
+		return ""
+	case c.known() && m.level.Full:
+	case c.anomalous:
+		level = m.last.Level
+	case g.byRate:
+		level = 0
+	default:
+		return ""
+	}
+	if g.byRate && m.allotted() {
+		level = g.share.Most
+	}
+	if !g.byRate || level != 0 && m.arriving() {
+		return octave(level)
+	}
+	// A share at the edge of two octaves must not move its group to and fro.
+	if name := g.subject[len(Subject):]; level == 0 || level >= ramp.Unlimited/2 || name == octave(level.Times(ramp.WideMargin)) || name == octave(level.Times(1/ramp.WideMargin)) {
+		return name
+	}
+	return octave(level)
+}
+
+// arriving reports whether the member is in a rate group, and its share has yet to settle. Those who took a
+// layer alone are then still being found, and the crowd is spread over several groups. So it goes by its own readings.
+func (m *Member) arriving() bool {
+	return m.group != nil && m.group.byRate && !m.settled && !m.sharing.resumed
+}
+
+// admit lets in the suspects who have read a ramp as most did. Like links
+// of their own would read alike too, so between them they need as much evidence as one viewer would.
+func (g *Group) admit(number int64, found *poll, evidence int) {
+	for _, m := range g.members {
+		if p := &m.last; m.read(number) {
+			if m.peers = 0; p.Full && found.full() && found.carried() && ramp.Same(p.Level, found.Level) {
+				m.peers = found.Agreed
+			}
+			switch {
+			case m.peers < leastPeers, m.established(), m.sharing.limit != 0:
+			case evidence >= known:
+				m.agree(false, true)
+			case !m.sharing.known():
+				m.sharing.rampsLeft = suspicionRamps
+			}
+		}
+	}
+}
+
+func octave(rate units.Bitrate) string {
+	return "share." + strconv.Itoa(int(math.Log2(float64(max(rate, ramp.Lowest))/float64(ramp.Lowest))))
+}

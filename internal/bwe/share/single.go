@@ -1,0 +1,107 @@
+package share
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/bwe/path"
+	"github.com/steadycast/steadycast/internal/bwe/ramp"
+	"github.com/steadycast/steadycast/internal/bwe/selector"
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// noisiest is a busy Wi-Fi network's jitter, with some to spare. No ramp can be read through more.
+	noisiest = 6 * time.Millisecond
+)
+
+// planAsSingle plans the part in a ramp of a viewer who knows of no neighbours. A suspect takes all of it.
+// Anybody else only checks the layer that it has, as it would have had to at some other time.
+// When all do that at once, they fill a link that is over 85%.
+func (m *Member) planAsSingle(now units.Instant, r ramp.Ramp, in *Input, random *rand.Rand) {
+	base, video, g, everybody := m.needs.Highest(media.Base), m.needs[m.layer].Wire, in.Gauge, everybodys(r.Number)
+	if everybody && m.shutOut(in) {
+		m.suspect(now, g)
+	}
+	m.sharing.ramped(now)
+	from, pads, until, queue := m.needs[base].Wire, video, m.edge(m.cap), shallow+ramp.Deviations*g.Noise
+	switch {
+	case now > r.Reaches(from), in.Spare < rampQueue, g.Noise >= noisiest, m.past.radio(now):
+		return // it cannot afford to look for a crowd, or could not tell one from its link's own ways
+	case m.peers >= leastPeers && !everybody:
+		m.repeatInPlaceOfRamp(now, g, random)
+		return
+	case m.sharing.suspected():
+		if m.layer < m.needs.Highest(m.cap) {
+			queue = deep
+		}
+	case m.misled(now, g), g.Tide.Running && (!everybody || g.Standing > ramp.FullQueue):
+		return
+	case m.layer == base || !everybody:
+		pads = 2 * until // it only watches
+	default:
+		until = m.needs[m.layer].Stay.From.Times(1 / selector.Share)
+		pads, queue = max(video, until.Times(1/ramp.Margin)), queue-shallow+ramp.LeastQueue+time.Millisecond
+	}
+	m.part = part{number: r.Number, video: video, weight: 1}
+	m.sweep.Begin(r, video, from, pads, until, queue)
+	m.pending, m.repeating = true, false
+}
+
+// overshoots reports whether a ramp has gone well past the limit that the viewer found by
+// itself, and the picture could not bear the queue that would build until a report stopped it.
+func (m *Member) overshoots(now units.Instant, in *Input) bool {
+	const well = 1.35 // by then a ramp has built 50 ms of queue
+	if m.sharing.known() || !in.Limited || in.Policed {
+		return false
+	}
+	unnoticed := ramp.Builds(ramp.FullQueue+ramp.Deviations*in.Gauge.Noise) + in.Gauge.Lag
+	return unnoticed > ramp.Builds(in.Spare/3) && m.sweep.Ramp.Rate(now) > m.past.widest.Times(well)
+}
+
+// weighEvidence takes the reading of a common ramp as evidence for or against there being neighbours.
+func (m *Member) weighEvidence(now units.Instant, g *path.Gauge, random *rand.Rand) {
+	if m.established() || m.part.weight != 1 {
+		return
+	}
+	c, r := &m.sharing, m.sweep.Reading
+	m.bearOut(r)
+	padded, contradicts := c.suspected(), m.contradicts(r)
+	c.anomalous = contradicts || r.Full && m.layer > media.Base && !m.fitsIn(m.layer, r.Level)
+	if contradicts {
+		m.suspect(now, g)
+	}
+	switch underVideo := contradicts && r.Level.Times(ramp.WideMargin) < m.sweep.Video; {
+	case underVideo && c.rampsLeft > 0:
+		// The video gets through at other times, so there is no need to repeat the ramp. But a download
+		// also does that: with losses, or before any ramp has passed the lowest layer.
+		if m.level.Repeated() && !r.Dropped && r.Level > m.needs[m.needs.Highest(media.Base)].Wire {
+			c.presume(known + 1)
+		}
+	case padded:
+		if contradicts && !c.known() {
+			c.rampsLeft = suspicionRamps
+		}
+		m.test(now, g, random)
+	}
+}
+
+// test acts on a ramp that the viewer has padded all through.
+func (m *Member) test(now units.Instant, g *path.Gauge, random *rand.Rand) {
+	c, r, everybody := &m.sharing, m.sweep.Reading, everybodys(m.ramp.Number)
+	if !c.known() && r.Passed == 0 && everybody { // a suspect may have what would be its share
+		m.fair = max(m.fair, m.within(r.Level))
+		m.next = m.fair
+	}
+	switch {
+	case r.Standing && c.known() && !m.new() && !m.addressed(): // a download, most likely
+		c.refute(now, 1)
+	case c.score == certain && random.IntN(recheck) != 0:
+	case m.peers >= leastPeers: // they repeat it in place of the next
+	case everybody && r.Level >= m.edge(m.cap): // with room for all, neighbours are of no consequence
+		c.refute(now, 1)
+	case r.Full && m.last.number == m.ramp.Number: // the reading was believed
+		m.repeatAfterRamp(now, g, random)
+	}
+}
