@@ -11,16 +11,17 @@ tree up to `328c5dd`. It passed nearly all of the seventy cases written for it. 
 (`steadycast search --survey --uplinks`), and one in nine had a good picture under 75% of the time. Each special case had been
 right for its own test, and none of them knew the one thing that mattered: at what rate this link is full, and who fills it.
 
-The present design measures that, with one small estimator for each question, on the same `path.Gauge` that serves viewers.
+The second design measured that, with one small estimator for each question. Three of them have since given way to
+[the viewers' estimator, prober and pacer](one-estimator-for-uplinks.md). This page keeps the reasons for what stayed, and its figures are the second design's.
 
-| Question | Answered by | From |
+| Question | Answered now by | From |
 |---|---|---|
 | How fast is the link itself? | `bottleneck` | The spread of packets that left together |
 | Is this loss an overflow, or chance? | `losses` | Page's test on *runs* of losses. A fade is one run; a full queue makes many |
-| At what rate is it full, policer and others included? | `limit` | What got through between two drops, or while there was a queue |
-| Whose is the queue? | `rival` | Others', if the link is much faster than the video. TCP's, if it falls by itself after a loss |
+| At what rate is it full, policer and others included? | `bwe.Estimator`, `policer` | What got through between two drops, or while there was a queue |
+| Whose is the queue? | `crossTraffic`, `bwe.Estimator` | Others', if the link is much faster than the video. TCP's, if the estimator finds it elastic |
 | Must a layer go? | `shortage` | Too little delivered by a full link, or harm that goes on |
-| May it come back? | `probe` | Padding, raised smoothly and held |
+| May it come back? | `bwe/probe`, `bwe/selector` | Clusters of padding, and a memory of failures |
 
 On uplinks that we had not looked at (`steadycast search --survey --uplinks --seeds 5001-6000`, 946 viewers):
 
@@ -64,7 +65,7 @@ on the same link: one at 5.39 Mbps shed the top layer six times in 150 s. No pro
 **Beside TCP**, yielding only gives our share away. But a standing queue may as well be other cameras', where shedding is the cure.
 Two guesses were wrong. Taking any queue on a wide link for TCP's left a camera on a shared link frozen 16% of the time. Taking
 any queue that fell for TCP's mistook neighbours who had just shed, and all of them took their layers back at once. What is left
-is patience for 1.3 s, when a queue comes out of a calm, and then belief only in a fall that follows a loss.
+is patience for 1.3 s, when a queue comes out of a calm, while the estimator makes up its mind.
 
 ## Pacing
 
@@ -90,20 +91,13 @@ that called for it.
 
 ## Restoring
 
-Padding comes due with each frame, as the missing layer would. Behind a policer it leaves in a rush, so that the bucket fills again
-for the video and it is padding that is lost. Elsewhere it goes evenly, since CoDel drops bursts whatever their mean.
-
 Waiting longer after each relapse was a wrong guess: with the layer shed, the next relapse goes unseen. An uplink that falls every
-15 s made 12 changes in 150 s. A probe that *holds* for longer meets the relapse itself, in padding. But a radio hiccups every few
-seconds, and no long hold ever passed: on the T-Mobile LTE trace the picture was good 90% of the time. On a wide link a probe now
-pauses for an abrupt rise and goes on, which made that 98%.
+15 s made 12 changes in 150 s. The second design held its probes for longer, to meet the relapse in padding. Now the packet pairs see it, and start the selector's wait afresh.
 
 ## What still falls short
 
-- `go test ./internal/upload -seeds 20` fails 9 runs of about 1,420, where it failed 31. Eight are at ten frames a second, six of them
-  with loss: a top keyframe takes 290 ms of the link, and is late if a middle one comes just before it.
-- `scenarios/hard-uplinks.yaml` breaks a promise 3 times on seeds 1 to 8, where it did 10 times: a collapse by 0.09 s, TCP by 0.1% of the time,
-  and a CoDel link just at the top layer's rate still takes that layer back too often.
+[The counts](one-estimator-for-uplinks.md#what-still-falls-short) are on the other page. These are the causes that no design has removed.
+
 - **TCP in a deep queue.** At its crest 300 ms of queue and [the clock's margin](frame-age.md) leave a keyframe no time, whatever the
   camera does. If it sheds at TCP's start, it may take a whole sawtooth to learn that it need not have.
 - **On/off traffic that overloads the uplink.** The promises go by the mean, but the camera takes each burst for a relapse and stays low.

@@ -184,7 +184,10 @@ func TestAShedThatIsNotUrgentGivesNotice(t *testing.T) {
 	for harmless, want := range map[bool]int{true: 3, false: 2} {
 		s, g := onLink(video)
 		rungs := selector.Needs{{Live: true}, {Live: true}, {Live: true}}
-		g.shed(start, &selector.Input{Needs: &rungs}, &s.flight, harmless)
+		s.flight.gauge.Take(start, start, []path.Sample{{Sent: path.Sent{At: start}, Lost: true}})
+		if g.shed(start, &selector.Input{Needs: &rungs}, &s.flight, harmless); s.flight.gauge.Loss.Recent() != 0 {
+			t.Error("the losses of the layer that has gone are held against the rest")
+		}
 		if g.sending(start) != want || g.sending(start.Add(notice)) != 2 {
 			t.Errorf("harmless %v: %d layers are sent at first, and %d later", harmless, g.sending(start), g.sending(start.Add(notice)))
 		}
