@@ -3,6 +3,7 @@ package bwe
 import (
 	"time"
 
+	"github.com/steadycast/steadycast/internal/bwe/capacity"
 	"github.com/steadycast/steadycast/internal/bwe/path"
 	"github.com/steadycast/steadycast/internal/bwe/selector"
 	"github.com/steadycast/steadycast/internal/media"
@@ -23,6 +24,8 @@ type ladder struct {
 
 func (p *Policy) measureLadder(now units.Instant, v *View) {
 	switch {
+	case p.estimate.Limiter == capacity.Policer: // its losses are our own probes', and it must be given all of its 85%
+		p.overhead = 0
 	case v.Reserved != 0:
 		p.overhead = besideParity
 	case !p.lag.holds(now): // catching up makes any link look rough

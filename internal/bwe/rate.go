@@ -16,6 +16,8 @@ const (
 	// Beside TCP a flow gives way only once the link serves it so many times more slowly than it
 	// needs, or drops more than elasticLoss of it. Each of TCP's own cycles does nearly as much.
 	squeezed, elasticLoss = 1.3, 0.15
+	// A share beside TCP is read roughly, and TCP gives way. So a flow may keep this much more than it could take.
+	elasticSlack = 1.3
 	// These shares of what a flow needs say that it is over its target, by little and by a
 	// hair. Neither makes the selector reckon with a queue.
 	gettingThrough, justUnder = 0.9, 0.99
@@ -99,8 +101,11 @@ func (c *rateController) setCeiling(now units.Instant, e *capacity.Estimate, nee
 	if c.provedAt == 0 || proved.Times(gcc.Beta) >= needs {
 		c.provedAt = now
 	}
-	// A link that is too full to be probed gives no bounds at all, so the best guess must decide.
-	if e.Limited && !e.Elastic && now.Sub(c.provedAt) > unprovedFor {
+	switch {
+	case e.Elastic:
+		high = min(high.Times(elasticSlack), capacity.Unbounded)
+	case e.Limited && now.Sub(c.provedAt) > unprovedFor:
+		// A link that is too full to be probed gives no bounds at all, so the best guess must decide.
 		high = min(high, e.Likely.Times(nearEnough))
 	}
 	c.ceiling = max(min(cmp.Or(c.ceiling, high), high), proved)

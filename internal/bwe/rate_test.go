@@ -87,3 +87,13 @@ func TestADeepQueueThatIsServedSlowlyIsCongestionWithNoTrend(t *testing.T) {
 		}
 	}
 }
+
+func TestBesideTCPAFlowMayKeepMoreThanItCouldTake(t *testing.T) {
+	const needs = 1220 * units.Kbps
+	for elastic, keeps := range map[bool]bool{true: true, false: false} {
+		var c rateController
+		if got := c.target(1, &capacity.Estimate{High: 1300 * units.Kbps, Elastic: elastic}, needs); (got >= needs) != keeps {
+			t.Errorf("elastic %v: target %v for a flow that needs %v", elastic, got, needs)
+		}
+	}
+}

@@ -55,8 +55,9 @@ func (b *Bounds) Observe(now units.Instant, samples []path.Sample, g *path.Gauge
 	probed, video := false, b.usual.rate()
 	for i := range samples {
 		s := &samples[i]
+		b.delivered += s.Skipped // what a lost report covered was sent before this
 		here := mark{s.At, b.delivered}
-		if b.delivered += s.Skipped; !s.Lost {
+		if !s.Lost {
 			b.delivered += units.Bytes(s.Size)
 		}
 		b.usual.add(s)

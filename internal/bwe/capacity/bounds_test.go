@@ -60,3 +60,16 @@ func TestWhichQueueIsTakenForTCP(t *testing.T) {
 		}
 	}
 }
+
+func TestALostReportIsNoTokenBucket(t *testing.T) {
+	const link = 4 * units.Mbps
+	f, b, g := flow{now: units.Instant(time.Hour)}, Bounds{}, path.Gauge{Noise: ms / 2}
+	skipped := units.Bytes(30_000)
+	f.send(2*link, 40*ms, path.Sample{Sent: path.Sent{Train: 1}}, func(d time.Duration) time.Duration { return d }, func(s *path.Sample) {
+		s.Skipped, skipped = skipped, 0
+		b.Observe(f.now, []path.Sample{*s}, &g)
+	})
+	if e := b.Estimate(f.now); e.Limiter != Queue || e.Bucket != 0 {
+		t.Errorf("%+v, want a queue with no bucket", e)
+	}
+}

@@ -25,9 +25,9 @@ const (
 	mostByChance = 0.06
 	// shallowestPolicer tells its bucket from a queue of a packet or two.
 	shallowestPolicer = 25 * time.Millisecond
-	// elasticShare is how much of a link may be counted on beside TCP. 85% of it is about half.
-	// No less than leastElasticShare will do: 85% of that is the 80% of a half that a layer is owed.
-	elasticShare, leastElasticShare = 0.58, 0.47
+	// Beside TCP, video and its parity may count on elasticShare of a link, and a layer is taken only within
+	// safeElasticShare. No less than leastElasticShare will do: 85% of that is the 80% of a half that a layer is owed.
+	elasticShare, safeElasticShare, leastElasticShare = 0.58, 0.535, 0.47
 )
 
 // weigh moves the bounds by what has been reported of the newest cluster.
@@ -194,7 +194,7 @@ func (b *Bounds) weighShare(now units.Instant, slope, stderr float64) bool {
 	b.limit(now, whole.Times(elasticShare), stderr/4)
 	// A wide range of shares will do, and each cluster may cost a packet. So the bounds are drawn close.
 	e := &b.known
-	e.Low, b.lowAt = whole.Times(elasticShare*(1-stderr)), now
+	e.Low, b.lowAt = whole.Times(safeElasticShare*(1-stderr)), now
 	e.High = max(e.Low, whole.Times(leastElasticShare*(1+confidence*stderr)))
 	return true
 }

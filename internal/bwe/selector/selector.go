@@ -61,6 +61,7 @@ type Selector struct {
 	memory  memory
 
 	decided   units.Instant
+	taken     units.Instant // the layer
 	arrears   time.Duration // the queue that the layer has built, by the target's account
 	overSince units.Instant // it has been over the target
 	fed       units.Instant // when it was last not far over
@@ -124,7 +125,7 @@ func (s *Selector) fails(now units.Instant, in *Input) bool {
 	if in.Spare < leastSpare || in.Unbuffered {
 		arrears = leastArrears
 	}
-	if in.Sending == media.NoLayer && in.Broken != 0 && now.Sub(in.Broken) < time.Second {
+	if in.Sending == media.NoLayer && in.Broken > s.taken && now.Sub(in.Broken) < time.Second {
 		patience = fade // it needs a keyframe anyway, so more would save nothing
 	}
 	return s.arrears > arrears || now.Sub(s.overSince) > patience || s.breaks >= mostBreaks || in.Missed >= mostMissed
@@ -198,5 +199,6 @@ func (s *Selector) Resume(now units.Instant, l media.Layer, failures [media.MaxL
 }
 
 func (s *Selector) move(now units.Instant, l media.Layer) {
+	s.taken = now
 	s.layer, s.arrears, s.overSince, s.fed, s.breaks, s.reached = l, 0, now, now, 0, false
 }

@@ -86,3 +86,22 @@ func TestTheRulesOfTheSelector(t *testing.T) {
 		}
 	}
 }
+
+func TestOneBreakTakesOnlyOneLayer(t *testing.T) {
+	var needs selector.Needs
+	for l, rate := range []units.Bitrate{300 * kbps, 1200 * kbps, 3500 * kbps} {
+		needs[l] = selector.NeedOf(&media.Rung{Live: true, Rate: rate}, 0, 300*ms)
+	}
+	var s selector.Selector
+	now, random := units.Instant(time.Hour), rand.New(rand.NewPCG(1, 1))
+	s.Resume(now, 2, [media.MaxLayers]uint8{})
+	in := selector.Input{Needs: &needs, Cap: 2, Sending: 2, Spare: 300 * ms, Target: 3400 * kbps}
+	s.Select(now, &in, random)
+	now = now.Add(second)
+	in.Sending, in.Broken = media.NoLayer, now
+	s.Select(now, &in, random)
+	in.Target = 1210 * kbps // just under what the next needs, while the queue drains
+	if got := s.Select(now.Add(50*ms), &in, random); got != 1 {
+		t.Errorf("layer %d, want the middle one", got)
+	}
+}
