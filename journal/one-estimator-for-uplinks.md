@@ -69,7 +69,8 @@ Cases of 100 that break a promise, and good picture:
 | `search/uplinks` | 14, 96.77% | 14, 95.93% |
 | `hard-uplinks.yaml`: seeds of 48 that break | 6 | 1 |
 
-`cellular-uplink` is worse since the pacer began to wait, after each cluster, for its queue to drain at the last known limit. On a link that has since grown, that backs the video up, which ends the search.
+`cellular-uplink` was worse there because the pacer had begun to wait, after each cluster, for its queue to drain at the last known limit. On a link that has since grown, that backs the video up, which ends the search.
+An uplink no longer waits so: of 200 cases 2 break where 7 did, and the picture is good 99.99% of the time.
 
 One awful viewer leaves the others of a tight uplink alone: in `cameras/awful-viewer` their picture was good 100% of the time, on 60 seeds with the ideal encoder and on 30 each with x264's and our agent's frames.
 Their own links are wide there. [Neighbours on tight links](one-viewers-keyframes.md) are another matter.

@@ -59,6 +59,8 @@ func (g *governor) probe(now units.Instant, in *selector.Input, f *flight, l *lo
 	}
 	spare := l.spare - f.gauge.Queue - l.backlog - viewersPart
 	g.cluster = g.estimator.Probe(now, &f.gauge, l.needs[g.carried()].mean, spare, bands[:]...)
+	// The sender has a forecast of its own. Waiting by a limit that has since gone would back the video up, and so end each search.
+	g.cluster.Drain = 0
 }
 
 // reach returns the highest rate that is worth a probe.

@@ -291,3 +291,15 @@ func TestAnUploadIsRecognisedWithoutAProbe(t *testing.T) {
 		t.Errorf("8 s after it began, it is not; carried %v", relay.carried)
 	}
 }
+
+func TestARadioThatHasGrownFarPastItsOldLimitGetsItsLayersBack(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		uplink := link(496*kbps, 10*ms, netem.Step{At: 22 * second, Capacity: 8300 * kbps})
+		uplink.Jitter, uplink.Batch, uplink.Loss.Rate = 3*ms, 8*ms, 0.0025
+		relay, _ := publishing(t, seed, camera(), uplink)
+		if relay.run(50 * second); relay.source.Carried() != 3 {
+			t.Errorf("seed %d: carried %v", seed, relay.carried)
+		}
+	}
+}
