@@ -27,3 +27,12 @@ func TestALimitJustUnderWhatUsedToPassIsBelievedTheSecondTime(t *testing.T) {
 		t.Errorf("the level is %d", l.Rate)
 	}
 }
+
+func TestAWaryLevelDoesNotRiseOnOneReading(t *testing.T) {
+	var l Level
+	for i, step := range []struct{ read, want units.Bitrate }{{2000, 2000}, {3000, 2000}, {4000, 4000}} {
+		if l.Take(Reading{Level: step.read, Full: true}, true); l.Rate != step.want {
+			t.Fatalf("after reading %d the level is %d, want %d", i, l.Rate, step.want)
+		}
+	}
+}

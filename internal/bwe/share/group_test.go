@@ -156,3 +156,19 @@ func TestAFarMembersKeyframesDoNotCountAgainstItsShare(t *testing.T) {
 		t.Errorf("in a crowd it takes layers %d and %d", m.within(1850*units.Kbps), m.within(100*mbps))
 	}
 }
+
+func TestCongestionIsExcusedForAsLongAsTheLinkServesTheLayersRate(t *testing.T) {
+	for served, excused := range map[units.Bitrate]bool{2 * mbps: true, mbps: false} {
+		w, _, viewers := settledOffice()
+		v, g := on(middle, viewers)[0], path.NewGauge()
+		burst := make([]path.Sample, 30)
+		for i := range burst {
+			burst[i] = path.Sample{Sent: path.Sent{At: w.now, Size: 1200}, Arrived: served.TimeFor(units.Bytes(1200 * i))}
+		}
+		g.Take(w.now, w.now, burst)
+		later := w.now.Add(2 * drainTime)
+		if v.Stalled(later.Add(-150*time.Millisecond), later); v.excuses(later, &Input{Congested: true, Gauge: &g}) != excused {
+			t.Errorf("served at %v, excused is %t", g.Busy.Rate(), !excused)
+		}
+	}
+}

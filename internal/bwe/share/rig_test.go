@@ -63,7 +63,7 @@ type viewer struct {
 	joined  units.Instant
 	lie     func(*path.Sample, ramp.Ramp) // changes what it reports
 	choked  bool                          // GCC says that its link is congested
-	wants   media.Layer
+	highest media.Layer                   // that it wants
 	gauge   path.Gauge
 	share   Share
 	now     media.Layer
@@ -129,7 +129,7 @@ func (w *world) join(count int, l *link) (joined []*viewer) {
 		w.links = append(w.links, l)
 	}
 	for range count {
-		v := &viewer{link: l, joined: w.now, wants: top, gauge: path.Gauge{Noise: time.Millisecond}}
+		v := &viewer{link: l, joined: w.now, highest: top, gauge: path.Gauge{Noise: time.Millisecond}}
 		if len(w.groups) > 0 {
 			w.groups[len(w.viewers)%len(w.groups)].Join(w.now, &v.Member)
 		}
@@ -185,7 +185,7 @@ func (w *world) decide(v *viewer) {
 			own -= ladder[other.now].Wire
 		}
 	}
-	v.share = v.Advance(w.now, &Input{Needs: &ladder, Layer: v.now, Cap: v.wants, Own: own, Most: own, Limited: true, Congested: v.choked, Target: own.Times(selector.Share), Spare: media.Deadline, Gauge: &v.gauge, Clock: w}, w.random)
+	v.share = v.Advance(w.now, &Input{Needs: &ladder, Layer: v.now, Cap: v.highest, Own: own, Most: own, Limited: true, Congested: v.choked, Target: own.Times(selector.Share), Spare: media.Deadline, Gauge: &v.gauge, Clock: w}, w.random)
 	layer := v.share.Layer
 	if !v.share.Crowded {
 		layer = max(v.now, v.within(own))

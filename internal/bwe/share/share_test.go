@@ -118,10 +118,10 @@ func TestThumbnailsDoNotHoldDownTheViewerWhoWantsMore(t *testing.T) {
 		w := newWorld().address(0)
 		viewers := w.join(6, &link{rate: 1000 * mbps})
 		for _, v := range viewers {
-			v.wants = small
+			v.highest = small
 		}
 		w.run(40 * time.Second)
-		viewers[0].wants = top
+		viewers[0].highest = top
 		if w.run(2 * ramp.Period); viewers[0].now != top {
 			t.Errorf("beside five who want layer %d, it is on layer %d", small, viewers[0].now)
 		}
