@@ -44,10 +44,11 @@ func (p *Policy) measureLadder(now units.Instant, v *View) {
 	}
 }
 
-// roughness returns 0 for a smooth link, and 1 for one that loses packets, batches them or jitters.
+// roughness returns 0 for a smooth link, and 1 for one that loses packets or jitters.
+// Batches count only by their noise: the packets that a little jitter holds up arrive together too.
 func roughness(g *path.Gauge) float64 {
-	const lossy, batched, jittery = 0.002, 2 * time.Millisecond, 6 * time.Millisecond
-	if g.Loss.Seen() > lossy || g.Held()-g.Noise > batched+3*g.Noise/2 {
+	const lossy, jittery = 0.002, 6 * time.Millisecond
+	if g.Loss.Seen() > lossy {
 		return 1
 	}
 	return min(max(float64(g.Noise-jittery)/float64(jittery/3), 0), 1)
