@@ -16,8 +16,8 @@ const (
 	// most oldestHeld after its capture. Both leave room for a timer that is late.
 	longestGap = 180 * time.Millisecond
 	oldestHeld = media.Deadline - 35*time.Millisecond
-	// Once a keyframe has begun to arrive nothing depends on that frame, so less room will do.
-	oldestBeforeKeyframe = media.Deadline - 10*time.Millisecond
+	// Less room will do before a keyframe, which does not depend on that frame, or a loss that may never be mended.
+	oldestAtBreak = media.Deadline - 10*time.Millisecond
 	// A camera too slow for that has each gap stretched a little, until its frames have a delay to spend.
 	stretch = 10 * time.Millisecond
 )
@@ -45,7 +45,7 @@ type Gate struct {
 	interval time.Duration // between frames
 	inHand   waiting       // its deliver is nil if there is none
 	shownAt  units.Instant
-	keyframe bool   // one has begun to arrive since
+	atBreak  bool   // the next frame is a keyframe, or has lost a packet
 	adrift   bool   // a frame went stale while it waited
 	spare    []byte // a shown frame's memory, for the next
 	aside    []byte // another's, while a keyframe has its place
@@ -64,8 +64,8 @@ func (g *Gate) Advance(now units.Instant) units.Instant {
 		return units.Never
 	}
 	oldest := oldestHeld - g.Lead
-	if g.keyframe {
-		oldest = max(oldest, oldestBeforeKeyframe-2*g.Lead)
+	if g.atBreak {
+		oldest = max(oldest, oldestAtBreak-2*g.Lead)
 	}
 	if g.interval > longestGap {
 		oldest -= 2 * g.Lead // a slow camera's every frame comes to be held that long, and one that is lost is a freeze
@@ -97,7 +97,7 @@ var keyframeRoom = sync.Pool{New: func() any { return new([]byte) }}
 
 // forKeyframe takes a frame's memory, and lends more in its place.
 func (g *Gate) forKeyframe(frame []byte) []byte {
-	g.aside, g.keyframe = frame[:0], true
+	g.aside, g.atBreak = frame[:0], true
 	return *keyframeRoom.Get().(*[]byte)
 }
 
@@ -130,7 +130,7 @@ func (g *Gate) take(now units.Instant, w waiting) (spare []byte, ok bool) {
 	if !w.Keyframe { // so the very next frame
 		g.interval = w.Timestamp.Sub(g.last)
 	}
-	g.last, g.lastAt, g.inHand, g.keyframe = w.Timestamp, now, w, false
+	g.last, g.lastAt, g.inHand, g.atBreak = w.Timestamp, now, w, false
 	g.Advance(now)
 	spare, g.spare = g.spare, nil
 	return spare, !g.adrift || g.inHand.Keyframe

@@ -45,17 +45,19 @@ func TestAnOldFrameIsNotHeldPastTheDeadline(t *testing.T) {
 	}
 }
 
-func TestAFrameIsHeldLongerWhenNothingDependsOnIt(t *testing.T) {
-	shownAt := func(keyframes ...int) time.Duration {
+func TestAFrameIsHeldLongerBeforeAKeyframeOrALoss(t *testing.T) {
+	const start, middle = 6, 7 // of the next frame
+	shownAt := func(next int, keyframes ...int) time.Duration {
 		r := watching(keyframes...)
 		r.wait(250 * ms)
 		r.play(0, 1)
-		r.send(false, 6) // the start of the next frame
+		r.send(false, next)
 		r.wait(time.Second)
 		return r.shownAt[1]
 	}
-	if longer := shownAt(0, 2) - shownAt(0); longer != oldestBeforeKeyframe-oldestHeld {
-		t.Errorf("before a keyframe it was held %v longer", longer)
+	usual, want := shownAt(start, 0), oldestAtBreak-oldestHeld
+	if keyframe, loss := shownAt(start, 0, 2)-usual, shownAt(middle, 0)-usual; keyframe != want || loss != want {
+		t.Errorf("it was held %v longer before a keyframe, and %v before a loss", keyframe, loss)
 	}
 }
 

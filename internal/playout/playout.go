@@ -83,6 +83,9 @@ func (s *Session) Receive(now, arrived units.Instant, datagram []byte) {
 // Advance sends what is due, and returns when to call it again.
 func (s *Session) Advance(now units.Instant) units.Instant {
 	s.drain(now)
+	if s.following && s.buffer.HasHoles() {
+		s.Gate.atBreak = true
+	}
 	next := s.sendFeedback(now)
 	if s.Gate.time.Known() {
 		next = min(next, s.buffer.GivesUp(!s.following))

@@ -150,6 +150,9 @@ func (b *Buffer) Pop(now units.Instant) {
 	b.tail.since = max(b.tail.since, now)
 }
 
+// HasHoles reports whether a packet is missing before one that is held.
+func (b *Buffer) HasHoles() bool { return b.holes > 0 }
+
 // HasEntry reports whether a keyframe has begun to arrive.
 func (b *Buffer) HasEntry() bool {
 	return slices.ContainsFunc(b.held(), func(s slot) bool { return s.packet != nil && s.packet.Entry })
