@@ -205,5 +205,17 @@ On the long paths 75% and 90% were alike in time frozen, and 75% never froze a v
 We also tried that parity while a relay is slow to read reports. Of 200 cases of `search/cluster` and `faults/starved-relay` it mended three, and `join-under-slow-feedback.yaml` went from 0.085% frozen to 0.002%.
 But viewers behind a policer were then left a layer low on 3 of 40 seeds, against 1, so it is not sent.
 
+**Shorter freezes.** On half of the losses that parity could not mend, the relay asked for a keyframe only when the viewer complained, 150 ms after the report that had told it enough. It took a hole that a repair could
+still fill for no hole, though until that repair comes the parity before it mends nothing. It now follows the decoder. And the frame in hand is held to 390 ms, and not 365, while the next has a hole.
+
+| Share of the time frozen | that link, seeds 1-20 | long, seeds 1-24 |
+|---|--:|--:|
+| before | 0.47% | 0.214% |
+| following the decoder | 0.44% | 0.202% |
+| a report with each NACK (not kept) | 0.42% | 0.199% |
+| and the longer hold | 0.40% | 0.187% |
+| those, with parity put off until its oldest frame's deadline, to cover more frames (not kept) | 0.50%, on seeds 1-48 | 0.204% |
+| those, with a shorter standing queue (not kept) | 0.43%, on seeds 1-48 | 0.195% |
+
 **What is left.** A link that just fits its layer has room for about four parity packets within a frame's time, and three runs in ten are longer. Such a viewer is frozen 1 to 6% of the time, and `long-lossy.yaml` draws one or two on most seeds.
 A freeze cannot be much under 250 ms at that distance: a round trip for the news, and the keyframe's own time, less what the frame in hand hides.

@@ -48,7 +48,7 @@ func (f *Feed) dropLate(now, oldest units.Instant) {
 		f.giveUp(now)
 	}
 	for {
-		_, lost := f.repairs.pending()
+		n, lost := f.repairs.pending()
 		if lost == nil {
 			return
 		}
@@ -61,7 +61,7 @@ func (f *Feed) dropLate(now, oldest units.Instant) {
 		lost.tries = maxTries
 		f.Counts.LateRepairs++
 		// Parity may have made up for it, which only the viewer can tell.
-		if lost.sent >= f.stream.keyframeSent && f.protection.share == 0 && lost.covers == 0 {
+		if lost.sent >= f.stream.keyframeSent && f.protection.share == 0 && n >= f.cover.covered {
 			f.giveUp(now) // no keyframe since has made up for it
 		}
 	}

@@ -102,25 +102,31 @@ func (f *Feed) lookBack(now units.Instant, told news) {
 	}
 }
 
-// countHoles doubts a frame that has lost a packet with no time for a repair, if
-// there are more such from there on than there is parity to cover it.
+// countHoles does as the viewer's decoder will, and doubts a frame that it will not have in time.
+//
+// Parity mends nothing until there is as much of it as there are holes. So a later hole
+// holds up an earlier frame too, unless its repair comes by that frame's deadline.
 func (f *Feed) countHoles(now units.Instant) {
 	log, holes := &f.repairs.log, 0
-	for n := log.Head() - 1; n >= max(log.Tail(), f.repairs.keyframe); n-- {
+	var oldest units.Instant // the capture of the first hole's frame
+	inTime := func(sent units.Instant) bool { return f.spare(oldest, sent.Add(f.queued(now))) >= 0 }
+	for n := max(log.Tail(), f.repairs.keyframe); n < log.Head(); n++ {
 		p := log.At(n)
-		if !p.missed || p.arrived || f.video(p) == nil {
+		if holes == 0 && (!p.missed || p.arrived) || f.video(p) == nil {
 			continue
 		}
-		captured, repaired := f.video(p).Captured, p.sent
-		if p.lost {
-			repaired = now
+		if captured := f.video(p).Captured; holes == 0 {
+			oldest = captured
+		} else if !inTime(captured.Add(time.Duration(p.age) * time.Millisecond)) {
+			break // and so is the parity after it
 		}
-		if f.spare(captured, repaired.Add(f.queued(now))) >= 0 {
-			continue
+		if p.missed && !inTime(p.repaired(now)) {
+			holes++
 		}
-		if holes++; holes > int(p.covers) {
-			f.outlook.doubt(captured, now.Add(verdict))
-		}
+		holes = max(0, holes-int(p.parity))
+	}
+	if holes > 0 {
+		f.outlook.doubt(oldest, now.Add(verdict))
 	}
 }
 

@@ -13,6 +13,7 @@ type cover struct {
 	encoder parity.Encoder
 	owed    float64 // in packets
 	wanted  float64 // in all, if the link has the time
+	covered int64   // the sequence number at which some was last sent
 	paidTo  int64   // the sequence number at which none was last owed
 }
 
@@ -82,10 +83,9 @@ func (f *Feed) sendParity(now units.Instant) bool {
 		p := f.video(log.At(n))
 		h = f.header(p, uint16(n))
 		c.encoder.Add(parity.Packet{Seq: h.Seq, PayloadType: h.PayloadType, Marker: h.Marker, Timestamp: h.Timestamp, Payload: p.Payload})
-		if !f.protection.byChance() || f.spare(p.Captured, now.Add(f.queued(now))) > 0 {
-			log.At(n).covers++
-		}
 	}
+	log.At(log.Head()-1).parity++
+	c.covered = log.Head()
 	last := h.Seq
 	h = f.asRTX(h)
 	h.PayloadType, h.Marker = f.Terms.Formats[f.Camera.Codec].Parity, false

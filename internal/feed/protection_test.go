@@ -127,3 +127,34 @@ func TestAPathThatAQueueHasDroppedFromIsNoLongerUntried(t *testing.T) {
 		t.Errorf("untried was %v, and is %v", before, g.untried())
 	}
 }
+
+func TestWhichHolesParityMendsInTime(t *testing.T) {
+	const start, interval = units.Instant(time.Hour), 30 * time.Millisecond
+	// Each letter is a frame of one packet, which is lost if it is an x. A p is parity.
+	// By now a repair is too late for the first frame, and in time for the rest.
+	for sent, doubted := range map[string]bool{
+		"xvp": false, "xvv": true, "vxv": false, "xxvpp": false,
+		"xxvp":      true, // the second hole's repair is too late for the first
+		"xpxv":      false,
+		"xvvvvvvvp": true, // the parity itself is too late
+	} {
+		f, frames := Feed{}, 0
+		f.Camera, f.gauge.RTT = new(media.Camera), 200*time.Millisecond
+		log := &f.repairs.log
+		for _, c := range sent {
+			if c == 'p' {
+				log.At(log.Head()-1).parity++
+				continue
+			}
+			at := start.Add(time.Duration(frames) * interval)
+			track := &f.Camera.Tracks[media.Base]
+			f.repairs.add(sentPacket{index: track.Head(), sent: at, missed: c == 'x', lost: c == 'x'})
+			track.Append(at, media.Packet{Captured: at, First: true, Last: true, Payload: []byte{0}})
+			frames++
+		}
+		now := start.Add(215 * time.Millisecond)
+		if f.countHoles(now); f.outlook.inDoubt(now) != doubted {
+			t.Errorf("%s: doubted = %v", sent, !doubted)
+		}
+	}
+}

@@ -5,7 +5,6 @@ import (
 
 	"github.com/steadycast/steadycast/internal/bwe/path"
 	"github.com/steadycast/steadycast/internal/media"
-	"github.com/steadycast/steadycast/internal/parity"
 	"github.com/steadycast/steadycast/internal/ring"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/internal/wire"
@@ -27,11 +26,19 @@ type sentPacket struct {
 	age             uint16        // of its frame when it was first sent, in milliseconds
 	layer           media.Layer   // NoLayer for padding
 	tries           uint8
-	covers          uint8 // how many parity packets do in time, of those not known to be lost
+	parity          uint8 // how many parity packets came next, of those not known to be lost
 	queued, arrived bool
 	strayed         bool // it was not lost on the link, but never got on to it
 	missed          bool // some sending of it failed, by a report
 	lost            bool // its latest sending failed, by a report: a NACK may be a guess
+}
+
+// repaired returns when a packet that went missing was last sent, or now if it has yet to be sent again.
+func (p *sentPacket) repaired(now units.Instant) units.Instant {
+	if p.lost && !p.arrived {
+		return now
+	}
+	return p.sent
 }
 
 // repairs remembers the packets that could still be on time, and which of them
@@ -101,7 +108,7 @@ func (r *repairs) reported(samples []path.Sample) (told news) {
 		case p == nil:
 		case !s.Video:
 			if s.Lost && s.Seq != 0 { // parity, and not padding
-				r.uncover(n)
+				p.parity = max(p.parity, 1) - 1
 			}
 		case !s.Lost:
 			p.arrived = true
@@ -114,13 +121,6 @@ func (r *repairs) reported(samples []path.Sample) (told news) {
 		}
 	}
 	return told
-}
-
-// uncover takes back a parity packet whose window ended at last.
-func (r *repairs) uncover(last int64) {
-	for n := max(r.log.Tail(), last-parity.MaxWindow+1); n <= last; n++ {
-		r.log.At(n).covers = max(r.log.At(n).covers, 1) - 1
-	}
 }
 
 // video returns the packet that was sent, unless its track has let go of it.
