@@ -112,3 +112,11 @@ Without the setting, late cameras' viewers score up to a point less than before:
 milliseconds, as for much of `ocean`, it is still sometimes late. The worst case found is a clean 10 Mbps link at 280 ms with no setting, in its first 40 s: the viewer now reaches
 the middle layer and is frozen 8% of the time, where it used to stay on the base layer (1.3% in one run). The freezes come while it is probed for a top layer that it has no time for. Neither giving a train only half
 of a frame's time, nor asking 10 ms more of a keyframe, cured them, and each left another viewer stuck low. What `antipodes` loses is its join, of 5 to 7 s and once 15: handshakes, and then the test.
+
+## Under the policy of `internal/bwe`
+
+With `--max-asymmetry 2`, seeds 1 to 8 of `far-and-late.yaml` have a worst 1% of 98.0%, where we wanted 99%. Every group but `antipodes` is at least 99.9% good. What `antipodes` loses is still its join, which now takes 5 to 6 s.
+To reach 99% it would have to take 4 s. At a round trip of 390 ms the handshakes take 2.1 s, the first report 0.4, each of two or three bursts 0.4, the last one's draining 0.2, the hold and its report 0.8, and the credit and a keyframe about 0.5.
+With no wait for the first report and a single burst, that is still 4 s. Only a weaker test would do better, and we did not weaken it.
+
+That same wait is why the picture at 400 ms was called jerky. Smoothness counts each gap by its square, so one of 3 s outweighs 150 s of even frames: `field.yaml`'s viewers there score 33%, and are not frozen once they have a picture.

@@ -216,6 +216,9 @@ still fill for no hole, though until that repair comes the parity before it mend
 | and the longer hold | 0.40% | 0.187% |
 | those, with parity put off until its oldest frame's deadline, to cover more frames (not kept) | 0.50%, on seeds 1-48 | 0.204% |
 | those, with a shorter standing queue (not kept) | 0.43%, on seeds 1-48 | 0.195% |
+| **what was kept** | 0.40%, on seeds 1-40 | 0.193% |
+
+We suspected probes of the rest. With none at all after the first 20 s, the group `bursty` was frozen 0.36% against 0.39%, and that link 0.44% against 0.40%, so they are not the cause.
 
 **What is left.** A link that just fits its layer has room for about four parity packets within a frame's time, and three runs in ten are longer. Such a viewer is frozen 1 to 6% of the time, and `long-lossy.yaml` draws one or two on most seeds.
 A freeze cannot be much under 250 ms at that distance: a round trip for the news, and the keyframe's own time, less what the frame in hand hides.
