@@ -104,3 +104,66 @@ cost until it has reached it.
 
 The third row was a wrong guess: that a newcomer reaches its full cost in about 4 s. On a busy relay it takes longer, so the forecast faded
 before the cost came. A viewer now counts until the relay is really sending that much more, [however long that takes](a-crowded-relay.md#admission-forgot-its-newcomers).
+
+## A loss that was the host's
+
+Three turns each had given `89b2a63` 556 viewers a core and `dbd8cb5` 483, under the same load, and we set out to find the 13%. Their profiles, taken side by side, differed by 2%.
+So the builds were then run at the same moment, on four cores each of an idle EPYC machine, six times, with the cores rotated:
+
+| viewers for each core | | | | | | | mean |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `89b2a63`, Go clients | 468 | 540 | 575 | 486 | 512 | 530 | 519 |
+| `dbd8cb5`, Go clients | 468 | 539 | 579 | 499 | 505 | 513 | 517 |
+| `050ffbd`, Go clients | 469 | 542 | 569 | 493 | 525 | 508 | 518 |
+| `050ffbd`, pages | 440 | 494 | 532 | 471 | 483 | 470 | 482 |
+
+Nothing had been lost. The host moves by a fifth from one minute to the next, which three turns cannot average out, while builds that run together agree to about 2%.
+The same mistake had hidden what [a page](what-a-page-costs.md) costs, which is 7%.
+
+## The new layer policy
+
+Side by side on a Xeon, `internal/bwe` first cost 5 to 7% more than the policy before it. Only a third of that was deciding. We counted the packets and the trains that they left in:
+
+- **A ramp's packets left singly.** The bench's viewers share an address, so they pad together. One packet in sixteen was in a ramp, and each of those took a train of its own:
+  33,000 in each period, beside about 42,000 trains for all other video. A ramp is read as means over 20 ms, so on a link that has taken 12 kB at once its packets now leave up to 10 ms apart, in 9,000 trains.
+- **A group with room for all ramped twice as often as it should**, for ever. Its first ramp went far, and later ones stopped short of that and were no news, so its capacity never had the three readings that settle it.
+  Only a group that has met a limit is now in doubt of it. Any office on an ample link had been paying for this in padding.
+
+Together they changed the verdict of none of 1,164 cases of the survey (`crowds` on seeds 1 to 64, `links` and `faults` on 1 to 12). [The performance page](../docs/performance.md#the-layer-policy) has what is left.
+
+| also tried | gain | |
+|---|---|---|
+| A ramp's padding goes with the frames, as the first policy's checks did | none that showed | In so short a train hardly any padding was sent, so the layer was not checked at all |
+| Round the layer's rate in the proof, which then rests, and is not sent every second | about 0.7%, by the profile | It claims up to 3% more than was proved. Of 896 cases of `faults` it broke 25 and mended 20. That may well be chance, but the picture comes first |
+
+### One report
+
+`BenchmarkReports`, with the builds sharing a core so that they meet the same host. A report took about 3.45 us, against 2.95 with the first policy. A quarter of that is the wait for some 130 cache lines, at 8 ns each,
+a sixth is the decision, and the rest is a dozen passes over the samples, of which none is over 6%.
+
+| | time | |
+|---|--:|---|
+| A ramp's trace kept apart from the member: 15 lines fewer | -3.8% | kept |
+| No conversion to seconds for each packet's place in the history; no fading within a clump | -1.2%; -0.6% | kept |
+| The policy within the feed | -1.7% | kept, since `bwe` then needs no prefetching of its own |
+| Each rung written in place | -1.0% | not worth a second way to read one |
+| Prefetch in doses, between the passes | -3.6% | it would spread prefetching through the deciding code |
+| Prefetch into the second cache | nothing | |
+| Decide at every second report, while all is calm | about -9%, by halving the next row | Not built. It would save a relay 0.7%, and a scene that starts to move would be seen 50 ms later |
+| Decide only on the timer | -18% | **No gain at all**: the decisions only moved to where the benchmark does not time them |
+
+All of them together would not reach 360,000 a second on the EPYC machine.
+
+## What prefetching is worth
+
+A scratch build turned each use off by turns, every 33 ms for 75 s, on a Xeon. The figures are the rise in the relay's CPU, and are good to about a point.
+
+| without it | 300 viewers | 700 | 700 of one camera | |
+|---|--:|--:|--:|---|
+| for a report | 1.0% | 3.2% | 2.4% | kept: `BenchmarkReports` also falls from 272,000 a second to 209,000 |
+| for a frame's viewers | 2.4% | 3.2% | 2.6% | kept |
+| in the transport | 0.6% | 1.0% | 0.7% | kept, since it is in no deciding code; the first to go |
+| all three | 3.8% | 5.2% | 4.6% | |
+
+On the EPYC machine, two builds side by side at 300 viewers differed by only 1%, give or take 2. We had meant to remove it all if it was worth under 3%, and it is worth a little more once a loop is busy.
+The viewer and its failover prefetched too, for the simulator's sake. That saved 1.4% of a run with 1,800 viewers, and is gone.

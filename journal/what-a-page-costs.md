@@ -14,6 +14,9 @@ Each is one run of `steadycast bench --settle 12s --measure 6s` on a busy host. 
 **Why.** The loop's own share of the profile hardly moved, so wrapping video in audio costs little. The rest was a report's way from the loop through three goroutines and back, each woken for some 60 bytes, and an acknowledgement's way out through two more.
 And DTLS could no longer doze, which is most of the memory.
 
+What is left is 7% of the viewers on a core, in [runs side by side](forwarding-cost.md#a-loss-that-was-the-hosts). By the profile, 4 points are the acknowledgements, each a datagram of its own, and most of the rest is opening records.
+One in 200 ms might save 2, but comes nearer to a browser's retransmission timeout on a long path. We have not tried it.
+
 ## Options
 
 | | |
