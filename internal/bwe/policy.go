@@ -8,7 +8,6 @@ import (
 	"github.com/steadycast/steadycast/internal/bwe/share"
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/media"
-	"github.com/steadycast/steadycast/internal/prefetch"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
@@ -34,9 +33,6 @@ type Policy struct {
 
 // NewPolicy returns a Policy that starts on the base layer.
 func NewPolicy(random *rand.Rand) *Policy { return &Policy{Estimator: NewEstimator(), random: random} }
-
-// Prefetch fetches what a report and a decision read.
-func (p *Policy) Prefetch() { prefetch.Of(p) }
 
 // Decide is called after each report, and at the last Decision's Next. It goes down the pipeline:
 // what each layer needs, the target rate, the layer, and then the padding and the pace for that.

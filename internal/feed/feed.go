@@ -114,7 +114,8 @@ type Feed struct {
 func New(now units.Instant, c Config) *Feed {
 	f := &Feed{Config: c, gauge: path.NewGauge(), duty: duty{awake: 1}, stream: newStream(c.Camera), proofChecked: now}
 	if c.Policy == nil {
-		f.policy = bwe.NewPolicy(c.Rand)
+		f.near.policy = *bwe.NewPolicy(c.Rand)
+		f.policy = &f.near.policy
 	} else {
 		f.policy = c.Policy(c.Rand)
 	}

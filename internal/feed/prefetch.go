@@ -3,6 +3,7 @@ package feed
 import (
 	"sync"
 
+	"github.com/steadycast/steadycast/internal/bwe"
 	"github.com/steadycast/steadycast/internal/bwe/path"
 	"github.com/steadycast/steadycast/internal/prefetch"
 	"github.com/steadycast/steadycast/internal/wire"
@@ -19,6 +20,7 @@ var scratches = sync.Pool{New: func() any { return new(scratch) }}
 // near is what a Feed points to, kept within it. Looking up a page takes longer
 // than fetching from it, and these can be looked up before any pointer has come.
 type near struct {
+	policy bwe.Policy // unused by the lab's baselines
 	// Enough for the top layer on a short path.
 	ledger [128]path.Sent
 	log    [256]sentPacket
@@ -30,10 +32,7 @@ const frameful, reportful = 13, 26
 // prefetchForReport fetches what taking a report is about to read.
 func (f *Feed) prefetchForReport() {
 	prefetch.Pages(f)
-	prefetch.Until(f, &f.near)
-	if p, ok := f.policy.(interface{ Prefetch() }); ok {
-		p.Prefetch()
-	}
+	prefetch.Until(f, &f.near.ledger)
 	prefetch.Of(&f.Camera.Clock)
 	for l := range f.Camera.Tracks {
 		f.Camera.Tracks[l].Prefetch()

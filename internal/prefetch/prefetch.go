@@ -11,15 +11,6 @@ import "unsafe"
 // Of fetches the value that p points to, if any.
 func Of[T any](p *T) { lines(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
 
-// Without fetches the value that p points to, except for a large part of it that is seldom read.
-func Without[T, Part any](p *T, part *Part) {
-	before := uintptr(unsafe.Pointer(part)) - uintptr(unsafe.Pointer(p))
-	lines(unsafe.Pointer(p), before)
-	if after := unsafe.Sizeof(*p) - before - unsafe.Sizeof(*part); after > 0 {
-		lines(unsafe.Add(unsafe.Pointer(part), unsafe.Sizeof(*part)), after)
-	}
-}
-
 // Until fetches the value that p points to, as far as one of its fields.
 func Until[T, Field any](p *T, field *Field) {
 	lines(unsafe.Pointer(p), uintptr(unsafe.Pointer(field))-uintptr(unsafe.Pointer(p)))
