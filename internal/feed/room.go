@@ -119,7 +119,7 @@ func (f *Feed) parityEarned(now units.Instant) float64 {
 		return g.share
 	}
 	room := g.room.rate.Times(firm)
-	if train := f.pacer.Train(); train.ID != 0 && !f.pacer.Loose() {
+	if train := f.pacer.Train(); train.ID != 0 {
 		room = min(room, train.Rate-g.room.video)
 	}
 	waiting := f.stream.backlog(now) + f.bottleneck.wait(now)

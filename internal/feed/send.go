@@ -134,8 +134,7 @@ func (f *Feed) overfilled(now units.Instant) bool {
 	return f.decision.Bearable != 0 && f.decision.Tight && f.bottleneck.wait(now) > f.decision.Bearable
 }
 
-// spareFrame ends a train that would make a frame late, that would hold a
-// keyframe back for too long, or that matters too little to hold one back at all.
+// spareFrame ends a train that would make a frame late, or hold a keyframe back for too long.
 //
 // Where frames always come with little time to spare, each would end the train, and no
 // probe would ever finish. It reports whether the frame should go ahead of its turn instead.
@@ -157,7 +156,7 @@ func (f *Feed) spareFrame(now units.Instant, p *media.Packet) (hurry bool) {
 	}
 	// Where parity stands in for repairs, a frame that waits is also one that goes unguarded.
 	exposed := f.protection.byChance() && f.stream.backlog(now) > f.protection.spare/3 && rate < f.protection.room.video+f.protection.rate
-	if late || exposed || p.Keyframe && (f.pacer.Train().Loose || rate.TimeFor(rung.Keyframe) > longestFrame) {
+	if late || exposed || p.Keyframe && rate.TimeFor(rung.Keyframe) > longestFrame {
 		f.pacer.Cut()
 	}
 	return false

@@ -21,9 +21,8 @@ const (
 	catchUp = 4 * time.Millisecond
 	// longestDrain is more queue than a train may make. A link that seems to hold more has grown.
 	longestDrain = 60 * time.Millisecond
-	// A link that takes looseClump at one go is fast enough for a loose train,
-	// whose padding waits up to looseWait for a frame to go with.
-	looseClump, looseWait = units.Bytes(12_000), 45 * time.Millisecond
+	// A link that takes fastClump at one go is so fast that a coarse train's clumps hardly queue on it.
+	fastClump units.Bytes = 12_000
 	// A pressed relay sends a train of longTrain or more in clumps, up to coarsest apart.
 	// That many are enough to show a slope.
 	longTrain, coarsest = 150 * time.Millisecond, 10 * time.Millisecond
@@ -48,7 +47,6 @@ type Pacer struct {
 	trainSent units.Bytes
 	lastSent  units.Instant
 	refilled  units.Instant // the pace is even until then
-	loose     bool          // the train is being sent in clumps
 	coarse    bool          // its packets leave a few at a time
 	ended     path.TrainID  // was cut short by the sender
 }
@@ -61,8 +59,7 @@ func (p *Pacer) Follow(now units.Instant, order probe.Cluster, pressed bool) boo
 	}
 	if order.ID != p.train.ID {
 		p.slot, p.ended, p.trainSent = max(now, p.free), 0, 0
-		fast := p.clump.Bytes() >= looseClump
-		p.loose = order.Loose && fast
+		fast := p.clump.Bytes() >= fastClump
 		p.coarse = !p.Even && (order.Coarse && fast || pressed && order.Until.Sub(now) >= longTrain)
 	}
 	if p.train = order; order.Size != 0 && p.trainSent >= order.Size {
@@ -74,9 +71,6 @@ func (p *Pacer) Follow(now units.Instant, order probe.Cluster, pressed bool) boo
 
 // Train returns the order being followed, which is zero outside a train.
 func (p *Pacer) Train() *probe.Cluster { return &p.train }
-
-// Loose reports whether the train's padding goes in clumps, and leaves the video its own pace.
-func (p *Pacer) Loose() bool { return p.loose }
 
 // Free returns when the link will have served what was sent, at the pace.
 func (p *Pacer) Free() units.Instant { return p.free }
@@ -100,7 +94,7 @@ func (p *Pacer) leave() {
 
 // Due returns when a packet of that size may leave.
 func (p *Pacer) Due(now units.Instant, size units.Bytes, video bool) units.Instant {
-	if p.train.ID == 0 || p.loose && video {
+	if p.train.ID == 0 {
 		if p.free.Sub(now) < max(burst, p.lead) && !p.Even && now >= p.refilled {
 			return now
 		}
@@ -110,10 +104,7 @@ func (p *Pacer) Due(now units.Instant, size units.Bytes, video bool) units.Insta
 		return p.lastSent.Add(p.train.Guard.TimeFor(size))
 	}
 	due := p.slot.Add(p.train.Rate.TimeFor(size))
-	switch {
-	case p.loose && (due > now || p.lastSent != now):
-		return max(due, p.lastSent.Add(looseWait))
-	case due > now:
+	if due > now {
 		return max(due, p.lastSent.Add(p.grain()))
 	}
 	return due
@@ -130,10 +121,7 @@ func (p *Pacer) grain() time.Duration {
 // Sent records a packet, which outside a train is paced at rate.
 func (p *Pacer) Sent(now units.Instant, size units.Bytes, rate units.Bitrate) {
 	p.lastSent, p.trainSent = now, p.trainSent+size
-	if p.train.ID != 0 && p.loose {
-		p.slot = p.slot.Add(p.train.Rate.TimeFor(size))
-	}
-	if p.train.ID == 0 || p.loose {
+	if p.train.ID == 0 {
 		from := now
 		if p.Even {
 			from = now.Add(-lateTimer) // or each late wake would come off the rate

@@ -21,9 +21,6 @@ type Cluster struct {
 	// Drain, if set, is the link's rate. What follows the cluster waits until the
 	// queue that it made has gone, or that would stand for as long as the link is full.
 	Drain units.Bitrate
-	// Loose says that only the mean rate matters. On a fast link the padding may
-	// then go in clumps with the frames, which costs a relay next to nothing.
-	Loose bool
 	// Coarse says that its delays are read as means over tens of milliseconds.
 	// On a fast link its packets may then leave a few at a time.
 	Coarse bool
