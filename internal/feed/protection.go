@@ -149,7 +149,7 @@ func (f *Feed) reliesOnRepairs() bool {
 // presumesLoss reports whether to protect a path that has lost nothing yet, because it is
 // too long for a repair and the first loss would be a freeze.
 func (f *Feed) presumesLoss() bool {
-	tooLong := f.view.Room < f.gauge.RTT*5/4 && f.protection.waited == 0
+	tooLong := f.view.Room < (f.gauge.RTT+f.protection.waited)*5/4 // a request that waits to be read makes it longer
 	return tooLong && f.protection.untried() && !f.queueDrops() && f.capacity() > 0
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/bwe/path"
+	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/units"
 )
@@ -45,6 +46,21 @@ func TestOnlyChanceLossesEarnThatParity(t *testing.T) {
 		f.protection.runs, f.gauge.RTT, f.view.Room = 3, 110*ms, 220*ms
 		if tc.change(&f); f.reliesOnRepairs() != tc.want {
 			t.Errorf("%s: reliesOnRepairs = %v", tc.rule, !tc.want)
+		}
+	}
+}
+
+// measured is a policy that knows its link's capacity.
+type measured struct{ Policy }
+
+func (measured) Describe(s *control.Status) { s.Capacity = units.Mbps }
+
+func TestAShortPathIsProtectedWhileItsReportsAreReadTooLateForARepair(t *testing.T) {
+	const ms = time.Millisecond
+	for waited, want := range map[time.Duration]bool{0: false, 60 * ms: false, 250 * ms: true} {
+		f := Feed{policy: measured{}, protection: protection{waited: waited}}
+		if f.gauge.RTT, f.view.Room = 50*ms, 280*ms; f.presumesLoss() != want {
+			t.Errorf("with reports read %v late, presumesLoss = %v", waited, !want)
 		}
 	}
 }

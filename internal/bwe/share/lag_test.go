@@ -41,3 +41,12 @@ func TestARampEndsWithoutWaitingForReports(t *testing.T) {
 		}
 	}
 }
+
+func TestAViewerWhoCannotAffordARampIsNoSuspect(t *testing.T) {
+	for spare, want := range map[time.Duration]bool{rampQueue: true, rampQueue / 2: false} {
+		m := Member{spare: spare}
+		if m.suspect(units.Instant(time.Hour), &path.Gauge{}); m.sharing.suspected() != want {
+			t.Errorf("with %v to spare, suspected = %v", spare, !want)
+		}
+	}
+}

@@ -38,7 +38,8 @@ func (m *Member) narrow() bool {
 }
 
 func (m *Member) suspect(now units.Instant, g *path.Gauge) {
-	if !m.past.radio(now) && !m.misled(now, g) && g.Noise < disorderly {
+	affordable := m.spare >= rampQueue // or it would be held to its layer by a suspicion that it can never test
+	if affordable && !m.past.radio(now) && !m.misled(now, g) && g.Noise < disorderly {
 		m.sharing.suspect(now)
 	}
 }
