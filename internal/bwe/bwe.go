@@ -91,29 +91,40 @@ func (e *Estimator) Congested() bool { return e.rate.congested }
 // Searching reports whether the prober is in the middle of a question.
 func (e *Estimator) Searching() bool { return e.prober.Searching() }
 
-// Probe returns the cluster to send, if one of bands is in doubt; the last has precedence.
+// Probe returns the cluster to send, if one of bands is in doubt. The first is that of the layer being sent.
 // The video is sending on the wire, and its frames have so much time to spare.
 func (e *Estimator) Probe(now units.Instant, g *path.Gauge, sending units.Bitrate, spare time.Duration, bands ...selector.Band) probe.Cluster {
-	q := probe.Question{Sending: sending, Spare: spare}
-	if own := bands; len(own) > 0 && e.estimate.High < own[0].To.Times(1/selector.Share) && now.Sub(e.estimate.HighAt) > recheck {
+	if len(bands) > 0 && e.estimate.High < edgeOf(bands[0]).To && now.Sub(e.estimate.HighAt) > recheck {
 		e.estimate.High = capacity.Unbounded
 	}
-	for i, b := range bands {
-		edge := capacity.Edge{From: b.From.Times(1 / selector.Share), To: b.To.Times(1 / selector.Share)}
-		if e.estimate.Straddles(edge) && now >= e.calm {
-			if q.Edge.From != 0 && e.estimate.Limited && e.estimate.Likely.Times(withinReach) < edge.From {
-				break
-			}
-			q.Edge = edge
-			if q.Nearest.From == 0 {
-				q.Nearest = edge
-			}
-			if q.Pressing = i == 0 && e.rate.ceiling < edge.To; q.Pressing {
-				break
-			}
-		}
+	q := probe.Question{Sending: sending, Spare: spare}
+	if now >= e.calm {
+		e.question(&q, bands)
 	}
 	return e.prober.Advance(now, q, &e.estimate, g)
+}
+
+// question picks the edge to ask about: the layer's own if that is about to be lost, and otherwise the highest within reach.
+func (e *Estimator) question(q *probe.Question, bands []selector.Band) {
+	for i, b := range bands {
+		edge := edgeOf(b)
+		if !e.estimate.Straddles(edge) {
+			continue
+		}
+		if q.Edge.From == 0 {
+			q.Nearest = edge
+		} else if e.estimate.Limited && e.estimate.Likely.Times(withinReach) < edge.From {
+			return
+		}
+		if q.Edge, q.Pressing = edge, i == 0 && e.rate.ceiling < edge.To; q.Pressing {
+			return
+		}
+	}
+}
+
+// edgeOf returns the capacities at which the target is in that band.
+func edgeOf(b selector.Band) capacity.Edge {
+	return capacity.Edge{From: b.From.Times(1 / selector.Share), To: b.To.Times(1 / selector.Share)}
 }
 
 // Pad starts a cluster that a group has planned. It is evidence like any other.

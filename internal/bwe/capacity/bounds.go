@@ -1,7 +1,6 @@
 package capacity
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/bwe/path"
@@ -17,11 +16,9 @@ const (
 	// slight is a difference in rate that is within the 85% rule's band, and moved
 	// the factor between two limits that are not the same one.
 	slight, moved = 0.05, 1.25
-	// The rate that congested video is served at is the link's to within congestedError,
-	// and is taken for its limit once it has been for congestedFor.
-	congestedError, congestedFor = 0.1, 240 * time.Millisecond
-	// While TCP raises the queue, video is served up to so many times more slowly than its share.
-	elasticSqueeze = 1.7
+	// A pace that is too fast costs more than one that is too slow, so the likely rate
+	// lies so many standard errors under a reading, up to a share of it.
+	caution, mostCaution = 1.5, 0.15
 )
 
 // Bounds keeps the newest proof that the link carries a rate, and the newest that it
@@ -79,11 +76,20 @@ func (b *Bounds) Observe(now units.Instant, samples []path.Sample, g *path.Gauge
 	}
 	if probed {
 		b.weigh(now, g)
-	} else if g.Queue < g.Empty(Unbounded)+g.Noise && e.Bucket == 0 && e.Searched > video && now.Sub(b.congested) > usualMemory {
+	} else {
+		b.weighVideo(now, video, g)
+	}
+}
+
+// weighVideo takes the video's own rate as a lower bound, if it has met no queue and no bucket can have hidden one.
+func (b *Bounds) weighVideo(now units.Instant, video units.Bitrate, g *path.Gauge) {
+	calm := g.Queue < g.Empty(Unbounded)+g.Noise && now.Sub(b.congested) > usualMemory
+	if calm && b.known.Bucket == 0 && b.known.Searched > video {
 		b.prove(now, video.Times(1-slight))
 	}
 }
 
+// begin takes the first packet of a cluster.
 func (b *Bounds) begin(now units.Instant, id path.TrainID, here mark, g *path.Gauge) {
 	const sharesMemory = 30 * time.Second
 	pause, kept := here.at.Sub(b.cluster.last), 1.0
@@ -120,14 +126,18 @@ func (b *Bounds) limit(now units.Instant, rate units.Bitrate, stderr float64) {
 		e.Likely = was + (rate - was).Times(b.variance/(b.variance+variance)) // a rough reading adds little to a good one
 		b.variance = min(b.variance*(1+slight), variance)
 	} else {
-		e.Likely, b.variance = rate.Times(1-min(1.5*stderr, 0.15)), variance
+		e.Likely, b.variance = rate.Times(1-min(caution*stderr, mostCaution)), variance
 	}
-	e.High, e.Limited, e.HighAt = rate.Times(1/(1-min(confidence*stderr, 0.5))), true, now // the error is in the time that a bit takes
+	// What is measured is the time that a bit takes, so the rate may be further above than below.
+	e.High, e.Limited, e.HighAt = rate.Times(1/(1-min(confidence*stderr, 0.5))), true, now
 	if e.Low > e.High {
 		e.Low, b.before.Low = 0, 0
 	}
-	// A policer's readings scatter more than their errors say.
-	if fell := e.High < b.proved && (e.Limiter != Policer || e.High.Times(1+2*slight) < b.proved); fell || b.limitSince == 0 {
+	most := e.High
+	if e.Limiter == Policer { // its readings scatter more than their errors say
+		most = most.Times(1 + 2*slight)
+	}
+	if fell := most < b.proved; fell || b.limitSince == 0 {
 		b.limitSince, b.proved = now, 0
 	}
 }
@@ -136,40 +146,6 @@ func (b *Bounds) limit(now units.Instant, rate units.Bitrate, stderr float64) {
 func agree(a, b units.Bitrate, stderr float64) bool {
 	by := moved + confidence*stderr
 	return a < b.Times(by) && b < a.Times(by)
-}
-
-// Congested says that GCC has found the link overused, while it served that rate. What was proved no longer holds. But the rate that video
-// is served at is too rough for an upper bound, and beside TCP congestion is the usual thing.
-func (b *Bounds) Congested(now units.Instant, served units.Bitrate, g *path.Gauge) {
-	e := &b.known
-	if b.congested = now; e.Elastic {
-		e.Low = min(e.Low, served.Times(elasticSqueeze))
-		return
-	}
-	e.Low, b.before.Low, b.widest.at = 0, 0, 0
-	if g.Queue > g.Usual()+2*g.Margin() {
-		b.elastic.overloaded()
-		b.usual = usual{} // the video is about to change
-	}
-	if busy := g.Busy.Rate(); busy != 0 {
-		served = min(served, busy) // without the benefit of the doubt that a layer gets
-	}
-	if !e.Limited || served < e.Likely && !agree(served, e.Likely, congestedError) {
-		e.Likely, e.Limited = served, g.Loss.Overflowing() || g.Busy.For > congestedFor
-		b.variance = congestedError * congestedError
-	} else if g.Busy.For > congestedFor && b.variance > slight*slight/4 {
-		e.Likely = min(e.Likely, served)
-	}
-	b.before.Likely, b.before.Limited, b.slopes = e.Likely, e.Limited, pool{}
-	if e.Limiter <= Queue && g.Loss.Overflowing() && g.Queue+g.Standing < g.Margin() {
-		e.Limiter, e.Searched, b.before.Searched = Shallow, 0, 0 // or a policer has come into sight, which a search will tell
-	}
-}
-
-// Overloaded says that the video has been too much for the link, which raises the queue just as TCP does.
-func (b *Bounds) Overloaded(g *path.Gauge) {
-	g.Tide.Forget()
-	b.elastic.overloaded()
 }
 
 // Bottleneck takes the whole link's rate, which tells others' queue from our own.
@@ -192,29 +168,3 @@ func (b *Bounds) Resume(now units.Instant, e Estimate) {
 	e.HighAt = now
 	*b = Bounds{known: e, lowAt: now, limitSince: now, variance: slight * slight, widest: widest{rate: e.Likely}}
 }
-
-// usual is the rate at which video has got through over the last seconds. It leaves out
-// the time that probes took, and that in which packets could not be timed.
-type usual struct {
-	bytes, seconds float64
-	sent           units.Instant
-}
-
-const usualMemory = 2 * time.Second
-
-func (u *usual) add(s *path.Sample) {
-	gap := min(max(s.At.Sub(cmp.Or(u.sent, s.At)), 0), usualMemory)
-	if u.sent = max(u.sent, s.At); s.Train != 0 || s.Doubtful {
-		return
-	}
-	if gap > 0 { // most packets leave with the one before
-		kept := 1 - gap.Seconds()/usualMemory.Seconds()
-		u.bytes, u.seconds = kept*u.bytes, kept*u.seconds+gap.Seconds()
-	}
-	if !s.Lost {
-		u.bytes += float64(s.Size)
-	}
-}
-
-// rate is too low for its first second, so that no burst passes for one.
-func (u *usual) rate() units.Bitrate { return units.Bitrate(8 * u.bytes / max(u.seconds, 1)) }

@@ -23,11 +23,6 @@ const (
 	Sawtooth, sawtoothError = 600 * time.Millisecond, 0.1
 	// mostByChance is the most of a cluster that counts as lost at random.
 	mostByChance = 0.06
-	// shallowestPolicer tells its bucket from a queue of a packet or two.
-	shallowestPolicer = 25 * time.Millisecond
-	// Beside TCP, video and its parity may count on elasticShare of a link, and a layer is taken only within
-	// safeElasticShare. No less than leastElasticShare will do: 85% of that is the 80% of a half that a layer is owed.
-	elasticShare, safeElasticShare, leastElasticShare = 0.58, 0.535, 0.47
 )
 
 // weigh moves the bounds by what has been reported of the newest cluster.
@@ -37,17 +32,11 @@ func (b *Bounds) weigh(now units.Instant, g *path.Gauge) {
 	if math.IsInf(stderr, 1) && !c.overflowing(g) {
 		return
 	}
-	// A cluster has one reading, its latest. The best of them all would be too good.
-	e.Low, e.Searched, e.Likely, e.Limited = b.before.Low, b.before.Searched, b.before.Likely, b.before.Limited
-	if e.Limiter == Queue { // which the search for a policer relies on
-		e.Limiter = b.before.Limiter
-	}
-	if e.Elastic && b.weighShare(now, slope, stderr) {
+	if b.retract(); e.Elastic && b.weighShare(now, slope, stderr) {
 		return
 	}
 	c.withheld = c.withheld || g.Withheld >= c.first
 	slope, stderr = b.pool(slope, stderr)
-	sent := c.rate()
 	switch served, spread := c.served(g); {
 	case c.heldBack(served, spread, g):
 		if b.weighBusyEnd(now, served, spread, g); e.Limiter == Policer {
@@ -55,19 +44,35 @@ func (b *Bounds) weigh(now units.Instant, g *path.Gauge) {
 		}
 	case c.overflowing(g):
 		return
-	case slope > significance*stderr && slope*c.length().Seconds() > c.unevenness().Seconds() && !c.paused:
-		through := sent.Times(1 / (1 + slope))
-		if b.slowedTo(now, through, stderr/(1+slope)); slope < slight && b.before.Likely > through.Times(moved) {
-			e.Likely, e.Limited = b.before.Likely, b.before.Limited // enough to doubt the layer, but not to slow its keyframes
-		}
-		if e.Limiter != Policer && b.before.Limited { // once might have been a lump of jitter
-			e.Limiter, e.Searched = Queue, max(e.Searched, through)
-		}
-	case !e.Limited && !c.paused:
+	case c.paused: // its mean rate is not the one that made its slope
+	case slope > significance*stderr && slope*c.length().Seconds() > c.unevenness().Seconds():
+		b.weighSlope(now, slope, stderr)
+	case !e.Limited:
 		e.Likely = max(e.Likely, (c.bytes - e.Bucket).Over(c.length()).Times(1/(1+max(0, slope+confidence*stderr))))
 		b.widest.rate = max(b.widest.rate, e.Likely)
 	}
 	b.weighPassage(now, slope, stderr, g)
+}
+
+// retract takes back what earlier reports of the cluster seemed to show. It has one
+// reading, its latest: the best of them all would be too good.
+func (b *Bounds) retract() {
+	e := &b.known
+	e.Low, e.Searched, e.Likely, e.Limited = b.before.Low, b.before.Searched, b.before.Likely, b.before.Limited
+	if e.Limiter == Queue { // a queue that is not there would cut short the search for a policer
+		e.Limiter = b.before.Limiter
+	}
+}
+
+// weighSlope takes a cluster that gained delay beyond doubt, though too little for its busy end to be timed.
+func (b *Bounds) weighSlope(now units.Instant, slope, stderr float64) {
+	e, through := &b.known, b.cluster.rate().Times(1/(1+slope))
+	if b.slowedTo(now, through, stderr/(1+slope)); slope < slight && b.before.Likely > through.Times(moved) {
+		e.Likely, e.Limited = b.before.Likely, b.before.Limited // enough to doubt the layer, but not to slow its keyframes
+	}
+	if e.Limiter != Policer && b.before.Limited { // once might have been a lump of jitter
+		e.Limiter, e.Searched = Queue, max(e.Searched, through)
+	}
 }
 
 // pool adds to a cluster's slope those of the clusters just before it, if they had the same rate
@@ -109,51 +114,6 @@ func (b *Bounds) weighPassage(now units.Instant, slope, stderr float64, g *path.
 	b.prove(now, min((took-e.Bucket).Over(over), e.Searched))
 }
 
-// weighBusyEnd takes the rate at which the link served a cluster that it could not keep up with,
-// and learns what kind of limit that is.
-func (b *Bounds) weighBusyEnd(now units.Instant, served units.Bitrate, stderr float64, g *path.Gauge) {
-	c, e := &b.cluster, &b.known
-	b.slowedTo(now, served, stderr)
-	queue := c.busy.queue/time.Duration(max(c.busy.arrived, 1)) - c.ahead
-	drops := c.overflowing(g) && queue < 3*leastQueue+4*c.noise || b.before.Limiter == Policer && queue < g.Margin()+2*c.noise
-	switch e.Bucket, e.Searched = b.bucket(served, stderr), served; {
-	case !drops:
-		e.Limiter, e.Bucket = Queue, min(e.Bucket, served.In(deepestShaper)) // more is a radio's own unevenness
-		return
-	case e.Bucket > served.In(shallowestPolicer):
-		// Its bucket may not have been full, and outlasts a change of rate.
-		e.Limiter, e.Bucket = Policer, max(e.Bucket, b.fastest(served).In(deepestPolicer))
-	default:
-		e.Limiter = Shallow
-	}
-	b.prove(now, served.Times(1-significance*stderr))
-}
-
-// fastest returns the most that a policer which now serves that rate may once have been set to. If it
-// has fallen, the most that was proved says little: probes stop at the top layer's edge.
-func (b *Bounds) fastest(served units.Bitrate) units.Bitrate {
-	if b.most > served.Times(moved) {
-		return 2 * b.most
-	}
-	return max(served, b.most)
-}
-
-// bucket returns how much the link lets through ahead of its rate. It may not have
-// been full this time, so what was seen before is given up slowly.
-func (b *Bounds) bucket(served units.Bitrate, stderr float64) units.Bytes {
-	const packet = 1500
-	c, bucket, most := &b.cluster, b.before.Bucket, served.Times(1+stderr)
-	ahead := max(c.aheadOf(most, c.start), c.aheadOf(most, b.rested))
-	ahead -= packet + served.In(leastQueue+3*c.noise) // that much is in a plain queue before it shows
-	if wasFull := b.video < served/2 && c.start == b.rested; wasFull && b.before.Limiter == Queue && ahead < bucket/2 {
-		bucket = bucket * 3 / 4
-	}
-	if ahead > packet {
-		bucket = max(bucket, ahead+packet)
-	}
-	return bucket
-}
-
 // widest is the fastest that the link has lately served a cluster. W is no less.
 type widest struct {
 	rate, sent units.Bitrate
@@ -174,27 +134,4 @@ func (b *Bounds) slowedTo(now units.Instant, served units.Bitrate, stderr float6
 		served, stderr = sent-(sent-served).Times(wider), stderr*wider
 	}
 	b.limit(now, served, stderr)
-}
-
-// weighShare takes a cluster on a link that others keep full, and reports whether it was.
-// All that the cluster adds is then queued or dropped, which gives its share of W.
-func (b *Bounds) weighShare(now units.Instant, slope, stderr float64) bool {
-	c := &b.cluster
-	overload := (1+slope)*float64(c.bytes)/float64(max(c.bytes-c.dropped, 1)) - 1
-	if overload <= significance*stderr {
-		return false
-	}
-	sent := c.rate()
-	b.widest.rate = sent.Times(1 / (1 + overload))
-	// Any one cluster may have met TCP as it backed off.
-	const sawtooth = 0.2 // the error that TCP's own changes of rate make
-	added, off := max(sent-b.video, sent/2), stderr/overload
-	perMegabit, stderr := b.shares.with(overload*float64(units.Mbps)/float64(added), 1/(sawtooth*sawtooth+off*off))
-	whole := units.Mbps.Times(1 / perMegabit)
-	b.limit(now, whole.Times(elasticShare), stderr/4)
-	// A wide range of shares will do, and each cluster may cost a packet. So the bounds are drawn close.
-	e := &b.known
-	e.Low, b.lowAt = whole.Times(safeElasticShare*(1-stderr)), now
-	e.High = max(e.Low, whole.Times(leastElasticShare*(1+confidence*stderr)))
-	return true
 }

@@ -22,21 +22,13 @@ const (
 	harmless = 40 * time.Millisecond
 	// growth is the most by which one cluster's excess may exceed the last one's.
 	growth = 4
-	// steepest is the fastest cluster, in edges. It empties a bucket in the bucket's own time.
-	steepest = 2
-	// A cluster that is to settle a question lasts so many times the link's noise,
-	// and its bucket, within shortest and longest.
-	perNoise, perBucket = 150, 8
-	shortest, longest   = 200 * time.Millisecond, 1200 * time.Millisecond
-	// The search for a bucket is dear, so it goes so far past an edge that may yet move.
-	searchMargin = 1.08
-	// policedFor is how long a policer's rate takes to measure, once its bucket is empty.
-	policedFor = 600 * time.Millisecond
 	// A search whose clusters have stopped growing would go on for ever, and hold up the climb
 	// that it has already earned. One that grows has reached any edge within longestSearch.
 	longestSearch = 4 * time.Second
 	// A cluster that takes so many report lags to make its queue is stopped before it has added a third more.
 	steerable = 3
+	// A guard lets video by a little faster than it comes, or somewhat under the policer's rate if that is more.
+	guardOverVideo, guardUnderLimit = 1.1, 0.85
 	// pacerWait is how long a cluster may have to wait for the packet before it.
 	pacerWait = 40 * time.Millisecond
 )
@@ -79,9 +71,7 @@ func (p *Prober) Searching() bool { return p.cluster.ID != 0 || p.excess != 0 }
 // Advance returns the cluster to send now, if any.
 func (p *Prober) Advance(now units.Instant, q Question, e *capacity.Estimate, g *path.Gauge) Cluster {
 	if p.cluster.ID != 0 {
-		answered := q.Edge.From == 0 || !e.Straddles(p.asked)
-		searching := e.Low >= p.asked.From && e.Searched < p.asked.From.Times(searchMargin)
-		if answered && !searching || p.queue-p.usual > harmless+4*g.Noise || p.overflowed(e) {
+		if harmful := p.queue-p.usual > harmless+4*g.Noise || p.overflowed(e); harmful || p.answered(q, e) {
 			p.Stop(now)
 		}
 		if !p.done && now.Sub(p.cluster.Until) < unheard {
@@ -95,10 +85,18 @@ func (p *Prober) Advance(now units.Instant, q Question, e *capacity.Estimate, g 
 	affordable := p.schedule.affords(now, q.Sending) || q.Pressing || p.excess != 0
 	if q.Edge.From == 0 {
 		p.excess = 0
-	} else if affordable && now >= p.schedule.next && g.Queue < g.Usual()+g.Margin()/2 && q.Spare > harmless/growth {
+	} else if room := g.Queue < g.Usual()+g.Margin()/2 && q.Spare > harmless/growth; room && affordable && now >= p.schedule.next {
 		p.begin(now, q, e, g)
 	}
 	return p.cluster
+}
+
+// answered reports whether the cluster under way has nothing more to show.
+func (p *Prober) answered(q Question, e *capacity.Estimate) bool {
+	if e.Low >= p.asked.From && e.Searched < p.asked.From.Times(searchMargin) {
+		return false // the search for a bucket is nearly done, and would be dear to begin again
+	}
+	return q.Edge.From == 0 || !e.Straddles(p.asked)
 }
 
 // begin sends as much of the cluster that would settle the question as is safe.
@@ -115,7 +113,7 @@ func (p *Prober) begin(now units.Instant, q Question, e *capacity.Estimate, g *p
 	p.excess = max(p.excess, carried.In(p.bearable))
 	safe := max(rate-carried, 1).TimeFor(p.excess)
 	// A slow cluster may have got many bytes through by being slow. That is no leave for a fast one.
-	served := max(carried, p.served, e.Likely.Times(0.95))
+	served := max(carried, p.served, e.Likely.Times(surely))
 	safe = min(safe, max(rate-served, 1).TimeFor(served.In(p.bearable)+e.Bucket))
 	// One that is long enough to be stopped by its own reports need not be cut short beforehand.
 	if p.final = safe >= min(length, steerable*g.Lag) || e.Limiter == capacity.Policer; !p.final {
@@ -124,35 +122,10 @@ func (p *Prober) begin(now units.Instant, q Question, e *capacity.Estimate, g *p
 	p.Pad(now, rate, length)
 	p.cluster.Until = p.cluster.Until.Add(pacerWait)
 	if e.Limiter == capacity.Policer { // it has no queue to fill, and with a guard it drops only padding
-		p.cluster.Guard = max(q.Sending.Times(1.1), e.Likely.Times(0.85))
+		p.cluster.Guard = max(q.Sending.Times(guardOverVideo), e.Likely.Times(guardUnderLimit))
 	} else if e.Limited && !e.Elastic {
 		p.cluster.Drain = e.Likely
 	}
-}
-
-// settling returns a cluster that a link at the edge could only just take: the edge's
-// rate, and on top of that whatever a bucket or the noise would hide.
-func (p *Prober) settling(edge units.Bitrate, e *capacity.Estimate, g *path.Gauge) (units.Bitrate, time.Duration) {
-	if e.Limiter == capacity.Policer {
-		rate := min(edge.Times(steepest), e.Likely+max(e.Likely, e.Bucket.Over(policedFor)))
-		return rate, max(rate-e.Likely, rate/4).TimeFor(max(e.Bucket, e.Likely.In(policedFor))) + policedFor
-	}
-	if g.Windowed() { // what it misses while TCP's window is small it must make up while that is large
-		return edge.Times(1.2), capacity.Sawtooth * 5 / 4
-	}
-	if edge > e.Searched {
-		edge = edge.Times(searchMargin)
-	}
-	hidden := edge.TimeFor(e.Hidden(edge))
-	length := max(perNoise*g.Noise, perBucket*edge.TimeFor(e.Bucket), shortest) + p.schedule.rest
-	length = max(min(length, longest), hidden/(steepest-1))
-	if e.Elastic { // only a steep one stands out from TCP's own slope
-		return edge.Times(steepest), length
-	}
-	rate := edge.Times(1.015 + float64(hidden+3*g.Noise)/float64(length))
-	// Under noise, room to spare shows sooner in a faster cluster.
-	rate = max(rate, min(e.Likely.Times(0.95), edge.Times(1+min(30*g.Noise.Seconds(), 0.3))))
-	return rate.Times(1 + p.shortfall), length
 }
 
 // overflowed reports whether the link has dropped much of the cluster, and so of the video in it.
@@ -186,7 +159,8 @@ func (p *Prober) conclude(now units.Instant, q Question, e *capacity.Estimate, g
 
 	switch {
 	case !e.Straddles(p.asked):
-		p.schedule.settled(now, e, e.High < p.asked.From*2/5 && q.Edge.From == 0 && !e.Elastic)
+		byFar := e.High < p.asked.From*2/5 && q.Edge.From == 0 // and no nearer edge is left to ask about
+		p.schedule.settled(now, e, byFar && !e.Elastic)
 	case p.final || rise >= harmless || now.Sub(p.began) > longestSearch:
 		if p.schedule.unsettled(now) {
 			p.excess = 0

@@ -86,18 +86,8 @@ func (s *Selector) Select(now units.Instant, in *Input, random *rand.Rand) media
 		}
 		s.move(now, s.layer)
 	}
-	behind := float64(need.Wire.Times(Share))/float64(max(in.Target, 1)) - 1
-	if in.Target >= need.Stay.To {
-		s.overSince, behind = now, -0.5
-	}
-	s.arrears = max(0, s.arrears+time.Duration(behind*float64(elapsed)))
+	s.account(now, elapsed, in)
 	broke := s.countBreaks(now, in)
-	if behind < starving {
-		s.fed = now
-	}
-	if behind > 0.02 {
-		s.memory.troubled(now)
-	}
 
 	lowest := s.layer == in.Needs.Highest(media.Base)
 	switch {
@@ -117,6 +107,24 @@ func (s *Selector) Select(now units.Instant, in *Input, random *rand.Rand) media
 	}
 	s.memory.hold(now, s.layer)
 	return s.layer
+}
+
+// account keeps track of how far the layer is over the target, and for how long it has been.
+func (s *Selector) account(now units.Instant, elapsed time.Duration, in *Input) {
+	// A link that is within the target works off arrears in twice their time. One that is further behind than misread is in trouble.
+	const catchingUp, misread = -0.5, 0.02
+	need := &in.Needs[s.layer]
+	behind := float64(need.Wire.Times(Share))/float64(max(in.Target, 1)) - 1
+	if in.Target >= need.Stay.To {
+		s.overSince, behind = now, catchingUp
+	}
+	s.arrears = max(0, s.arrears+time.Duration(behind*float64(elapsed)))
+	if behind < starving {
+		s.fed = now
+	}
+	if behind > misread {
+		s.memory.troubled(now)
+	}
 }
 
 // fails reports whether the layer is to be left.

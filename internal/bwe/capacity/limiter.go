@@ -1,0 +1,64 @@
+package capacity
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/bwe/path"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// shallowestPolicer tells its bucket from a queue of a packet or two.
+const shallowestPolicer = 25 * time.Millisecond
+
+// weighBusyEnd takes the rate at which the link served a cluster that it could not keep up with,
+// and learns what kind of limit that is.
+func (b *Bounds) weighBusyEnd(now units.Instant, served units.Bitrate, stderr float64, g *path.Gauge) {
+	e := &b.known
+	b.slowedTo(now, served, stderr)
+	switch e.Bucket, e.Searched = b.bucket(served, stderr), served; {
+	case !b.drops(g):
+		e.Limiter, e.Bucket = Queue, min(e.Bucket, served.In(deepestShaper)) // more is a radio's own unevenness
+		return
+	case e.Bucket > served.In(shallowestPolicer):
+		// Its bucket may not have been full, and outlasts a change of rate.
+		e.Limiter, e.Bucket = Policer, max(e.Bucket, b.fastest(served).In(deepestPolicer))
+	default:
+		e.Limiter = Shallow
+	}
+	b.prove(now, served.Times(1-significance*stderr))
+}
+
+// drops reports whether the link held the cluster back with no queue to speak of. It takes less to go on believing that.
+func (b *Bounds) drops(g *path.Gauge) bool {
+	c := &b.cluster
+	queue := c.busy.queue/time.Duration(max(c.busy.arrived, 1)) - c.ahead
+	if b.before.Limiter == Policer && queue < g.Margin()+2*c.noise {
+		return true
+	}
+	return c.overflowing(g) && queue < 3*leastQueue+4*c.noise
+}
+
+// fastest returns the most that a policer which now serves that rate may once have been set to. If it
+// has fallen, the most that was proved says little: probes stop at the top layer's edge.
+func (b *Bounds) fastest(served units.Bitrate) units.Bitrate {
+	if b.most > served.Times(moved) {
+		return 2 * b.most
+	}
+	return max(served, b.most)
+}
+
+// bucket returns how much the link lets through ahead of its rate. It may not have
+// been full this time, so what was seen before is given up slowly.
+func (b *Bounds) bucket(served units.Bitrate, stderr float64) units.Bytes {
+	const packet = 1500
+	c, bucket, most := &b.cluster, b.before.Bucket, served.Times(1+stderr)
+	ahead := max(c.aheadOf(most, c.start), c.aheadOf(most, b.rested))
+	ahead -= packet + served.In(leastQueue+3*c.noise) // that much is in a plain queue before it shows
+	if wasFull := b.video < served/2 && c.start == b.rested; wasFull && b.before.Limiter == Queue && ahead < bucket/2 {
+		bucket = bucket * 3 / 4
+	}
+	if ahead > packet {
+		bucket = max(bucket, ahead+packet)
+	}
+	return bucket
+}
