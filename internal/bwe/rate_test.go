@@ -97,3 +97,11 @@ func TestBesideTCPAFlowMayKeepMoreThanItCouldTake(t *testing.T) {
 		}
 	}
 }
+
+func TestAPolicersRateCountsBeforeTheMeanHasFallenToIt(t *testing.T) {
+	c := rateController{congested: true, served: 3 * units.Mbps}
+	e := capacity.Estimate{High: units.Mbps, Limiter: capacity.Policer}
+	if got := c.target(1, &e, 3500*units.Kbps); got != 850*units.Kbps {
+		t.Errorf("target %v, want 85%% of the policer's rate", got)
+	}
+}

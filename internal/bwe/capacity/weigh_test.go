@@ -8,32 +8,98 @@ import (
 	"github.com/steadycast/steadycast/internal/units"
 )
 
-// probed sends one more stretch of a cluster, and reports it.
-func (f *flow) probed(b *Bounds, g *path.Gauge, rate units.Bitrate, length time.Duration, queue func(time.Duration) time.Duration) Estimate {
-	var samples []path.Sample
-	f.send(rate, length, path.Sample{Sent: path.Sent{Train: 1}}, queue, func(s *path.Sample) { samples = append(samples, *s) })
-	b.Observe(f.now, samples, g)
-	return b.Estimate(f.now)
+// link shows Bounds made-up packets, one to a report.
+type link struct {
+	Bounds
+	flow
+	gauge path.Gauge
+	id    path.TrainID
 }
 
-func TestAQueueThatTheRestOfAClusterBeliesDoesNotShortenTheSearchForAPolicer(t *testing.T) {
-	f, b, g := flow{now: units.Instant(time.Hour)}, Bounds{}, path.Gauge{Noise: ms}
-	if e := f.probed(&b, &g, 8*units.Mbps, 40*ms, func(d time.Duration) time.Duration { return d / 2 }); e.Limiter != Queue {
-		t.Fatalf("a rise was not taken for a queue: %+v", e)
-	}
-	if e := f.probed(&b, &g, 8*units.Mbps, 200*ms, noQueue); e.Limiter != Unknown || e.Low > 3*units.Mbps {
-		t.Errorf("%+v", e)
+func newLink(noise time.Duration) *link {
+	return &link{flow: flow{now: units.Instant(time.Hour)}, gauge: path.Gauge{Noise: noise}}
+}
+
+func (l *link) take(s *path.Sample) { l.Observe(l.now, []path.Sample{*s}, &l.gauge) }
+
+// probe sends a cluster, which gains delay with that slope once a bucket has let it by for so long.
+func (l *link) probe(rate units.Bitrate, length time.Duration, slope float64, bucket time.Duration) Estimate {
+	l.id++
+	queue := func(d time.Duration) time.Duration { return time.Duration(slope * float64(max(0, d-bucket))) }
+	l.send(rate, length, path.Sample{Sent: path.Sent{Train: l.id}}, queue, l.take)
+	return l.Estimate(l.now)
+}
+
+func (l *link) rest(d time.Duration) { l.now = l.now.Add(d) }
+
+func near(got, want units.Bitrate) bool { return got > want.Times(0.93) && got < want.Times(1.07) }
+
+func TestVideoThatMeetsNoQueueDisprovesALimit(t *testing.T) {
+	l := newLink(ms)
+	l.Resume(l.now, Estimate{High: 200 * units.Kbps, Searched: Unbounded})
+	l.send(units.Mbps, 1400*ms, path.Sample{}, noQueue, l.take)
+	if e := l.Estimate(l.now); e.High != Unbounded || !near(e.Low, 950*units.Kbps) {
+		t.Errorf("%+v, want 95%% of the video's rate proved", e)
 	}
 }
 
-func TestWhatTheWindowOfTCPAllowsForASawtoothIsTheRate(t *testing.T) {
-	const rate = 4 * units.Mbps
-	f, b := flow{now: units.Instant(time.Hour)}, Bounds{}
-	g := path.Gauge{Noise: ms, Withheld: f.now.Add(ms)}
-	if e := f.probed(&b, &g, rate, Sawtooth/2, noQueue); e.Low > rate.Times(0.55) || e.High != Unbounded {
-		t.Errorf("after half of one: %+v", e)
+func TestClustersInARowProveMoreThanOne(t *testing.T) {
+	l := newLink(12 * ms)
+	one := l.probe(2*units.Mbps, 300*ms, 0, 0)
+	l.rest(100 * ms)
+	if two := l.probe(2*units.Mbps, 300*ms, 0, 0); two.Low <= one.Low.Times(1.01) {
+		t.Errorf("one proves %v, and two %v", one.Low, two.Low)
 	}
-	if e := f.probed(&b, &g, rate, Sawtooth*6/10, noQueue); e.Low < rate.Times(0.95) || e.High > rate.Times(1.25) {
-		t.Errorf("after a whole one: %+v", e)
+}
+
+func TestASlowClusterIsReadByWhatAFastOneShowedOfTheWholeLink(t *testing.T) {
+	// Of 8 Mbps, others leave 2.
+	l := newLink(ms / 2)
+	l.probe(16*units.Mbps, 30*ms, 14.0/8, 0)
+	l.rest(2 * time.Second)
+	if e := l.probe(3*units.Mbps, 300*ms, 1.0/8, 0); e.High > 2400*units.Kbps || e.High < 2*units.Mbps {
+		t.Errorf("the upper bound is %v, though the cluster alone would say 2.7 Mbps", e.High)
+	}
+}
+
+func TestARoughReadingAddsLittleToAGoodOne(t *testing.T) {
+	var b Bounds
+	b.limit(1, 2*units.Mbps, 0.01)
+	b.before = b.known
+	if b.limit(2, 1700*units.Kbps, 0.12); !near(b.known.Likely, 2*units.Mbps) {
+		t.Errorf("the likely rate is %v, want about 2 Mbps", b.known.Likely)
+	}
+}
+
+func TestABucketIsCountedAcrossTheClustersThatEmptyIt(t *testing.T) {
+	// A shaper of 4 Mbps lets 40 kB through ahead of its rate. The first cluster takes half of them.
+	l := newLink(ms / 2)
+	l.probe(8*units.Mbps, 40*ms, 0, 0)
+	if e := l.probe(8*units.Mbps, 80*ms, 1, 40*ms); e.Bucket < 32_000 || e.Bucket > 48_000 {
+		t.Errorf("a bucket of %d bytes, want about 40,000", e.Bucket)
+	}
+}
+
+func TestABucketThatIsNotSeenAgainIsGivenUpSlowly(t *testing.T) {
+	l := newLink(ms / 2)
+	was := l.probe(8*units.Mbps, 120*ms, 1, 80*ms).Bucket
+	l.rest(2 * time.Second)
+	if got := l.probe(8*units.Mbps, 40*ms, 1, 0).Bucket; got >= was || got < was/2 {
+		t.Errorf("the bucket went from %d bytes to %d", was, got)
+	}
+}
+
+func TestUnderCoDelTCPIsKnownByAQueueThatKeepsRising(t *testing.T) {
+	for noise, want := range map[time.Duration]bool{ms: true, 5 * ms: false} {
+		f, o, g := flow{now: units.Instant(time.Hour)}, elastic{}, path.NewGauge()
+		teeth := func(d time.Duration) time.Duration { return min(d%time.Second/50, (time.Second-d%time.Second)/3) }
+		f.send(units.Mbps, 8*time.Second, path.Sample{}, teeth, func(s *path.Sample) {
+			g.Take(f.now, f.now, []path.Sample{*s})
+		})
+		// No queue stands now, and under jitter the rises alone may have been chance.
+		g.Noise = noise
+		if f.send(units.Mbps, 2*step, path.Sample{}, noQueue, func(s *path.Sample) { o.add(s, units.Mbps, 5*units.Mbps, &g) }); o.found != want {
+			t.Errorf("noise of %v: found = %v", noise, o.found)
+		}
 	}
 }
