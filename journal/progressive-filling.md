@@ -19,7 +19,7 @@ that have viewers there hear it. The median reading says when the link was full.
 (223.2 to 224.3 Mbps of 225), and that rests on no viewer's report. The sums lower members at once when newcomers arrive, and hand out what
 the fair shares leave. A told capacity is a ceiling on the same sums, so there is one allocator.
 
-**Company.** A crowd's link gives the same reading again and again, and more to a viewer who repeats the ramp alone. A private link
+**[Finding groups](finding-groups.md).** A crowd's link gives the same reading again and again, and more to a viewer who repeats the ramp alone. A private link
 gives no more. An address only starts that count, so a carrier's customers go back to their own probes. Viewers with no common address are also matched
 within a relay, by delays that move together. They get their fair share and no leftovers.
 

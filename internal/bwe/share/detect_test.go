@@ -44,11 +44,13 @@ func (l *lone) byItself(r ramp.Reading) {
 	}
 }
 
-func full(kbps units.Bitrate) ramp.Reading   { return ramp.Reading{Level: kbps * units.Kbps, Full: true} }
+func full(kbps units.Bitrate) ramp.Reading { return ramp.Reading{Level: kbps * units.Kbps, Full: true} }
+func lossy(kbps units.Bitrate) ramp.Reading {
+	return ramp.Reading{Level: kbps * units.Kbps, Full: true, Dropped: true}
+}
 func passed(kbps units.Bitrate) ramp.Reading { return ramp.Reading{Level: kbps * units.Kbps} }
 
 func TestASharedLinkCarriesMoreInARampRepeatedAlone(t *testing.T) {
-	dropping := ramp.Reading{Level: 800 * units.Kbps, Full: true, Dropped: true}
 	for _, tc := range []struct {
 		rule  string
 		ramps [][2]ramp.Reading // in the common ramp, and off it
@@ -58,9 +60,10 @@ func TestASharedLinkCarriesMoreInARampRepeatedAlone(t *testing.T) {
 		{"once may be other traffic that ended", [][2]ramp.Reading{{full(2000)}, {full(2000), passed(2500)}, {full(2000), full(2000)}, {full(2000)}}, false},
 		{"a limit that is read a little late is no more", [][2]ramp.Reading{{full(2000)}, {full(2000), full(2200)}, {full(2000), full(2200)}, {full(2000)}}, false},
 		{"nor is a link that goes on growing", [][2]ramp.Reading{{full(1500)}, {full(1500), passed(2000)}, {full(2000), passed(2600)}, {full(2600)}}, false},
+		{"nor a download, which drops packets at any level", [][2]ramp.Reading{{full(3000)}, {full(3000), passed(4000)}, {lossy(2000), passed(2600)}, {lossy(1500)}}, false},
 		{"twice full under its own video needs no asking", [][2]ramp.Reading{{full(800)}, {full(800)}}, true},
 		{"unless the two differ", [][2]ramp.Reading{{full(800)}, {full(500)}}, false},
-		{"or the link was dropping packets", [][2]ramp.Reading{{dropping}, {dropping}}, false},
+		{"or the link was dropping packets", [][2]ramp.Reading{{lossy(800)}, {lossy(800)}}, false},
 		{"or no ramp had passed the lowest layer yet", [][2]ramp.Reading{{full(250)}, {full(250)}}, false},
 	} {
 		l := newLone()
@@ -101,6 +104,10 @@ func TestALinkThatEndsAloneTooIsNoCrowdsWhileItEndsThere(t *testing.T) {
 	if l.sharing.presume(presumed); l.sharing.known() {
 		t.Error("its likeness to others still counts")
 	}
+	l.group = &Group{byRate: true, members: []*Member{&l.Member}}
+	if l.group.admit(l.last.number, &poll{Read: 5, Full: 5, Agreed: 5, Level: 2 * mbps}, certain); l.established() {
+		t.Error("a rate group has let it in")
+	}
 	l.together(full(1500))
 	if l.sharing.presume(presumed); !l.sharing.known() {
 		t.Error("nothing counts, though the link has changed")
@@ -117,6 +124,9 @@ func TestOnlyALinkThatContradictsItselfIsSuspect(t *testing.T) {
 		{"congestion well under what it has carried", []func(*lone){congested}, true},
 		{"but not near that", []func(*lone){func(l *lone) { l.in.Layer = top }, congested}, false},
 		{"nor beside a download", []func(*lone){func(l *lone) { l.in.Elastic = true }, congested}, false},
+		{"nor through more jitter than Wi-Fi has", []func(*lone){func(l *lone) { l.in.Gauge.Noise = disorderly }, congested}, false},
+		{"a ramp that fills it under that", []func(*lone){func(l *lone) { l.together(full(300)) }}, true},
+		{"unless its keyframes could", []func(*lone){func(l *lone) { l.past.widest = 400 * units.Kbps; l.together(full(300)) }}, false},
 		{"nor on a radio, which also stands still", []func(*lone){func(l *lone) {
 			l.Observe([]path.Sample{{Sent: path.Sent{At: l.now}}, {Sent: path.Sent{At: l.now.Add(tick)}, Queue: 80 * time.Millisecond}}, l.in.Gauge)
 		}, congested}, false},
@@ -161,16 +171,18 @@ func TestANewcomerWhoFindsNeighboursGivesUpWhatItTookAlone(t *testing.T) {
 func TestALinkThatFillsJustWhenACrowdsDoesIsTheCrowds(t *testing.T) {
 	for _, tc := range []struct {
 		rule  string
+		ramps int
 		crowd int
 		level units.Bitrate
 		want  bool
 	}{
-		{"at the same moment as two", 2, 2000, true},
-		{"one may be chance", 1, 2000, false},
-		{"40 ms later is another link", 2, 2100, false},
+		{"at the same moment as two", young - 1, 2, 2000, true},
+		{"one may be chance", young - 1, 1, 2000, false},
+		{"40 ms later is another link", young - 1, 2, 2100, false},
+		{"a link that has long been alone has more likely changed", young, 2, 2000, false},
 	} {
 		l := newLone()
-		l.ramps = newcomer + 1
+		l.ramps = tc.ramps
 		l.together(full(tc.level))
 		members := []*Member{&l.Member}
 		for range tc.crowd {
@@ -212,7 +224,7 @@ func TestARateGroupAllotsLayersOnlyOnceItsShareHasSettled(t *testing.T) {
 	for i := range ramp.SettledAfter {
 		l.agree(true, true)
 		if l.together(full(2000)); l.allotted() != (i == ramp.SettledAfter-1) {
-			t.Errorf("after %d readings governed is %t", i+1, l.allotted())
+			t.Errorf("after %d readings allotted is %t", i+1, l.allotted())
 		}
 	}
 }
@@ -237,7 +249,7 @@ func TestACarriersCustomersSoonHaveTheLayersOfTheirOwnLinks(t *testing.T) {
 	w.run(3 * ramp.Period)
 	for _, v := range w.viewers {
 		if v.share.Crowded {
-			t.Errorf("on its own %v, a viewer still has a score of %d of company", v.link.rate, v.sharing.score)
+			t.Errorf("on its own %v, a viewer still has a score of %d", v.link.rate, v.sharing.score)
 		}
 	}
 }
@@ -246,18 +258,97 @@ func TestACarriersAddressSaysNothingOfANewcomer(t *testing.T) {
 	w := carrier(20)
 	w.run(time.Minute)
 	if v := w.join(1, &link{rate: 2 * mbps})[0]; v.sharing.suspected() {
-		t.Errorf("its score is %d of company", v.sharing.score)
+		t.Errorf("its score is %d", v.sharing.score)
 	}
 }
 
 func TestAViewerIsNotItsOwnNeighbourForLong(t *testing.T) {
 	w := newWorld().address(0)
 	viewers := w.join(2, &link{rate: 3 * mbps}) // one viewer, and its session on the relay that it has left
-	if w.run(time.Second / 2); !viewers[1].share.Crowded {
-		t.Fatal("two at one address are not taken for neighbours")
-	}
 	w.viewers = slices.Delete(w.viewers, 0, 1)
+	if w.run(ramp.Period / 2); !viewers[1].share.Crowded {
+		t.Fatal("the other has had no time to get a picture")
+	}
 	if w.run(2 * ramp.Period); w.viewers[0].share.Crowded {
-		t.Errorf("it still has a score of %d of company", w.viewers[0].sharing.score)
+		t.Errorf("it still has a score of %d", w.viewers[0].sharing.score)
+	}
+}
+
+// atAddress returns a viewer who has so many others at its address, all on the middle layer or the top.
+func atAddress(others int) *lone {
+	l := newLone()
+	l.group = &Group{introduced: true, share: ramp.Span{Least: 2 * mbps, Most: 2 * mbps}}
+	l.group.total.Members = others + 1
+	l.group.total.Demand.Trials = upgrades{1, mbps}
+	l.group.total.Demand.Padding[middle], l.group.total.Demand.Padding[top] = upgrades{1, l.edge(middle)}, upgrades{1, l.edge(top)}
+	l.sharing.introduce()
+	return l
+}
+
+func TestAPopulousAddressMustProveItselfAndAHouseholdNeedNot(t *testing.T) {
+	for others, trusted := range map[int]bool{1: true, populous: false} {
+		l := atAddress(others)
+		_, l.now = l.Count(l.now, ramp.Period)
+		if l.Advance(l.now, &l.in, l.random); l.allotted() != trusted || l.part.weight != 1 != trusted {
+			t.Errorf("with %d others: allotted %t, and it pads to %.2f of the ramp", others, l.allotted(), l.part.weight)
+		}
+		l.together(full(2000))
+		if l.byItself(passed(2500)); l.sharing.score > presumed != trusted {
+			t.Errorf("with %d others one gain makes a score of %d", others, l.sharing.score)
+		}
+	}
+}
+
+func TestTheFewOfACarriersCustomersWhoReadAlikeAreNoMajority(t *testing.T) {
+	g, alike := atAddress(19).group, &finding{poll: poll{Read: 4, Full: 4, Agreed: 4, Level: 2 * mbps}, readers: 4}
+	for alone, want := range map[int]bool{0: true, 16: false} {
+		if g.total.Alone = alone; g.isMajority(alike) != want {
+			t.Errorf("with %d of 20 on links of their own, a majority is %t", alone, !want)
+		}
+	}
+}
+
+func TestArrivingViewersWhoReadAlikeEndInOneRateGroup(t *testing.T) {
+	for settled, want := range map[bool]string{false: octave(1700 * units.Kbps), true: octave(1500 * units.Kbps)} {
+		l := ungrouped()
+		l.together(full(1700))
+		NewRateGroup(octave(1500*units.Kbps), "relay", port{world: l.world}).Join(l.now, &l.Member)
+		if l.settled, l.verified = settled, false; l.RateGroup() != want {
+			t.Errorf("settled %t: just over the edge of its octave it belongs in %s", settled, l.RateGroup())
+		}
+	}
+}
+
+func TestARampThatWasNotBelievedIsNotRepeated(t *testing.T) {
+	l := newLone()
+	l.sharing.presume(presumed)
+	l.together(full(1500))
+	l.ramp.Number-- // the next is one that the neighbours may sit out
+	if l.together(full(3000)); l.repeating {
+		t.Error("it would read the same alone, and take that for a private link")
+	}
+}
+
+func TestANewSuspectWhoseLinkIsOverloadedStartsAgainAtOnce(t *testing.T) {
+	l := newLone()
+	l.ramps = 1
+	l.follow(l.now, &l.in)
+	for i := range 100 {
+		at := l.now.Add(time.Duration(i) * tick)
+		l.in.Gauge.Take(at, at, []path.Sample{{Sent: path.Sent{At: at, Size: 1200}, Arrived: time.Duration(at), Lost: i%4 == 0}})
+	}
+	l.in.Congested = true
+	if l.follow(l.now, &l.in); l.fair != media.Base {
+		t.Errorf("it is held to layer %d", l.fair)
+	}
+}
+
+func TestAViewerWhoHasLongBeenAloneWaitsForDelaysToMatchTwice(t *testing.T) {
+	l := newLone()
+	if l.meet(l.now); l.sharing.known() {
+		t.Fatal("one match was enough")
+	}
+	if l.meet(l.now.Add(2 * bins * bin)); !l.sharing.known() {
+		t.Error("two are not")
 	}
 }

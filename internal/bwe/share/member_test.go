@@ -32,6 +32,11 @@ func TestWhatAMemberWithNoGroupClimbsBy(t *testing.T) {
 			l.verified, l.group, l.last.size = false, &Group{}, 2
 			l.group.total.Demand.Size = 4
 		}, middle},
+		{"but those who come to its address are nothing to one who is outside the pool", func(l *lone) {
+			l.verified, l.dissents, l.group = false, mostDissents, &Group{}
+			l.group.total.Demand.Size = 4
+		}, top},
+		{"and no more than the newest reading", func(l *lone) { l.last.Level = 2 * mbps }, middle},
 	} {
 		l := ungrouped()
 		l.part = part{weight: 1}
