@@ -83,5 +83,7 @@ A copy of `harrowgate.yaml` with 260 viewers of its six kinds, 130 s and one rel
 - **Small crowds with no address.** `crowds/small.yaml` and `crowds/newcomers.yaml` with `nat: false` break a promise on nearly every seed. A viewer on the top layer is slow to make room,
   since on so full a link no two ramps read alike, and a rate group needs three members.
 - **`search --crowds` with no address** breaks on 16 of 29 such cases from seeds 1 to 100, each run with `--seed 1`. We left out three large ones, and one that has no room for the base layer. Among the worst are links that the base layer alone nearly fills.
+- **Like private links that fall together to just over their layer's rate.** Of twelve that went to 1.36 Mbps within 20 s, among 186 viewers, one to three kept a forbidden layer for 2 to 15 s too long, on each of three seeds.
+  That does not happen without ramps, nor with only those twelve and eight more. We have not traced it.
 - **Like links behind one address** read alike from the first ramp, and stay a group. They get the right layers, but 40 such viewers pad 11% where they would pad 1%.
 - **A carrier's first customers** reach their layer in 7 s at the median, where a viewer with its own address takes 2 s.
