@@ -212,13 +212,19 @@ still fill for no hole, though until that repair comes the parity before it mend
 |---|--:|--:|
 | before | 0.47% | 0.214% |
 | following the decoder | 0.44% | 0.202% |
-| a report with each NACK (not kept) | 0.42% | 0.199% |
+| a report with each NACK | 0.42% | 0.199% |
 | and the longer hold | 0.40% | 0.187% |
 | those, with parity put off until its oldest frame's deadline, to cover more frames (not kept) | 0.50%, on seeds 1-48 | 0.204% |
 | those, with a shorter standing queue (not kept) | 0.43%, on seeds 1-48 | 0.195% |
 | **what was kept** | 0.40%, on seeds 1-40 | 0.193% |
 
+Two changes that each gained too little to see do gain together, and are kept after all: the report with each NACK, and no parity while a keyframe is awaited. Over 60 seeds of `bursty` the mean freeze went from 354 ms to 339, and
+the time frozen from 0.385% to 0.358%; over 100 seeds of that link, from 0.438% to 0.414%.
+
 We suspected probes of the rest. With none at all after the first 20 s, the group `bursty` was frozen 0.36% against 0.39%, and that link 0.44% against 0.40%, so they are not the cause.
 
 **What is left.** A link that just fits its layer has room for about four parity packets within a frame's time, and three runs in ten are longer. Such a viewer is frozen 1 to 6% of the time, and `long-lossy.yaml` draws one or two on most seeds.
 A freeze cannot be much under 250 ms at that distance: a round trip for the news, and the keyframe's own time, less what the frame in hand hides.
+
+On the links that `long-lossy.yaml`'s own seed draws, with 40 other draws of luck, more than two viewers were wrong for over 1% of the time on 3. A firm share of 95% took that link from 0.43% frozen to 0.37% over 100 seeds,
+but `bursty` from 0.36% to 0.38%, with more freezes that no loss caused, so it stays at 80%.
