@@ -212,14 +212,14 @@ still fill for no hole, though until that repair comes the parity before it mend
 |---|--:|--:|
 | before | 0.47% | 0.214% |
 | following the decoder | 0.44% | 0.202% |
-| a report with each NACK | 0.42% | 0.199% |
+| a report with each NACK (not kept) | 0.42% | 0.199% |
 | and the longer hold | 0.40% | 0.187% |
 | those, with parity put off until its oldest frame's deadline, to cover more frames (not kept) | 0.50%, on seeds 1-48 | 0.204% |
 | those, with a shorter standing queue (not kept) | 0.43%, on seeds 1-48 | 0.195% |
 | **what was kept** | 0.40%, on seeds 1-40 | 0.193% |
 
-Two changes that each gained too little to see do gain together, and are kept after all: the report with each NACK, and no parity while a keyframe is awaited. Over 60 seeds of `bursty` the mean freeze went from 354 ms to 339, and
-the time frozen from 0.385% to 0.358%; over 100 seeds of that link, from 0.438% to 0.414%.
+Two changes that each gained too little to see do gain together: the report with each NACK, and no parity while a keyframe is awaited. Over 60 seeds of `bursty` the mean freeze went from 354 ms to 339, and
+the time frozen from 0.385% to 0.358%; over 100 seeds of that link, from 0.438% to 0.414%. But the reports then exceed what a thin way back is allowed (`TestFeedbackIsThrifty`), so neither is kept.
 
 We suspected probes of the rest. With none at all after the first 20 s, the group `bursty` was frozen 0.36% against 0.39%, and that link 0.44% against 0.40%, so they are not the cause.
 

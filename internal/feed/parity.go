@@ -37,9 +37,6 @@ func (c *cover) sent(n, keyframe int64, p *media.Packet, share, wanted float64) 
 // that the video can do without.
 func (f *Feed) owesParity(now units.Instant) bool {
 	c, s := &f.cover, &f.stream
-	if f.outlook.inDoubt(now) {
-		return false // it would only stand before the keyframe
-	}
 	if c.owed < 1 || s.midFrame && f.repairs.log.Head()-c.paidTo < parity.MaxWindow*3/4 {
 		return false
 	}
@@ -59,9 +56,6 @@ func (f *Feed) owesParity(now units.Instant) bool {
 func (f *Feed) hasIdleTimeForParity(now units.Instant) bool {
 	s, b := &f.stream, &f.bottleneck
 	if f.cover.wanted < 1 || b.rate == 0 || s.layer == media.NoLayer || s.midFrame || s.pending() != nil {
-		return false
-	}
-	if f.outlook.inDoubt(now) {
 		return false
 	}
 	nextFrame := s.captured.Add(s.age + f.view.Ladder[s.layer].Interval)

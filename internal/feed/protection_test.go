@@ -174,12 +174,3 @@ func TestWhichHolesParityMendsInTime(t *testing.T) {
 		}
 	}
 }
-
-func TestNoParityIsSentWhileAKeyframeIsAwaited(t *testing.T) {
-	const now = units.Instant(time.Hour)
-	f := Feed{cover: cover{owed: 2}, stream: newStream(nil)}
-	before := f.owesParity(now)
-	if f.outlook.doubt(now, now.Add(verdict)); !before || f.owesParity(now) {
-		t.Errorf("parity was owed: %v, and still is: %v", before, f.owesParity(now))
-	}
-}

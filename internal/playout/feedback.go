@@ -46,8 +46,7 @@ func (s *Session) sendFeedback(now units.Instant) units.Instant {
 		f.plis++
 		f.missed, f.pliAt = false, now.Add(s.RTT()+min(time.Duration(f.plis)*pliStep, maxPLIWait))
 	}
-	// Only a report tells the relay whether parity can mend a loss, so one goes with each request.
-	if f.arrivals.Pending() && (now >= f.reportAt || len(b) > 0) {
+	if f.arrivals.Pending() && now >= f.reportAt {
 		b = f.arrivals.Append(b, f.ssrc)
 		if !f.arrivals.Pending() {
 			f.reportAt = now.Add(f.reportEvery)

@@ -258,15 +258,6 @@ func TestTheLostEndOfTheLastFrameIsAskedFor(t *testing.T) {
 	}
 }
 
-func TestAReportGoesWithARequestForARepair(t *testing.T) {
-	r := watching(0)
-	r.send(false, 0)
-	reports := r.reports
-	if r.send(false, 2); len(r.nacked) == 0 || r.reports != reports+1 {
-		t.Errorf("asked for %v, with %d reports", r.nacked, r.reports-reports)
-	}
-}
-
 func TestFeedbackIsThrifty(t *testing.T) {
 	r := watching(0)
 	r.play(0, 250, 4) // 7.5 s in which no keyframe comes
