@@ -2,6 +2,7 @@ package bwe
 
 import (
 	"encoding/binary"
+	"math"
 
 	"github.com/steadycast/steadycast/internal/bwe/capacity"
 	"github.com/steadycast/steadycast/internal/bwe/selector"
@@ -24,17 +25,19 @@ type proof struct {
 
 type kbps uint16
 
-func inKbps(rate units.Bitrate) kbps { return kbps(min(rate/units.Kbps, 1<<16-1)) }
+func inKbps(rate units.Bitrate) kbps { return kbps(min(rate/units.Kbps, math.MaxUint16)) }
 
 func (k kbps) rate() units.Bitrate { return units.Bitrate(k) * units.Kbps }
 
 // Save returns what has been learnt of the link.
 func (p *Policy) Save() []byte {
 	e := &p.estimate
+	// The layer that it has is proof too, though the lower bound may just have lapsed.
+	low := max(e.Low, p.needs[p.selector.Layer()].Stay.To.Times(1/selector.Share))
 	saved, _ := binary.Append(nil, binary.BigEndian, proof{ // cannot fail: every field has a fixed size
-		Low: inKbps(max(e.Low, p.needs[p.selector.Layer()].Stay.To.Times(1/selector.Share))), Likely: inKbps(e.Likely), Searched: inKbps(e.Searched), BucketKB: uint16(min(e.Bucket/1000, 1<<16-1)),
-		Limited: e.Limited, Limiter: e.Limiter, Layer: p.selector.Layer(), Failures: p.selector.Failures(),
-		Share: p.member.Save(),
+		Low: inKbps(low), Likely: inKbps(e.Likely), Searched: inKbps(e.Searched),
+		BucketKB: uint16(min(e.Bucket/1000, math.MaxUint16)), Limited: e.Limited, Limiter: e.Limiter,
+		Layer: p.selector.Layer(), Failures: p.selector.Failures(), Share: p.member.Save(),
 	})
 	return saved
 }

@@ -115,7 +115,7 @@ func (f *Feed) write(now units.Instant, body []byte, sent path.Sent) units.Bytes
 // emit writes a packet that the pacer has let go.
 func (f *Feed) emit(now units.Instant, body []byte, sent path.Sent) units.Bytes {
 	sent.Train = f.pacer.Train().ID
-	f.excuseWindow(now, sent.Train != 0)
+	f.excuseWindow(now)
 	size := f.write(now, body, sent)
 	rate := f.linkRate()
 	f.pacer.Sent(now, size, f.pace(now, rate))

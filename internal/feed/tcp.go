@@ -14,8 +14,8 @@ const (
 	// in the reports as a queue, as on any full link, and keeps the window in use, so
 	// that it grows. The rest waits in the feed, where late frames are dropped.
 	maxBacklog = 50 * time.Millisecond
-	// With more than probeBacklog waiting, a probe is measuring the window. Less is any burst's.
-	probeBacklog = 20 * time.Millisecond
+	// Any burst leaves up to burstBacklog waiting. More means that the window is too small.
+	burstBacklog = 20 * time.Millisecond
 	// paddingBacklog outlasts unsentRetry, so padding that waits for the window keeps it full.
 	paddingBacklog = 3 * time.Millisecond
 )
@@ -63,20 +63,14 @@ func (f *Feed) windowIsFull() bool {
 }
 
 // excuseWindow keeps a packet's wait for TCP's window from being held against the link.
-// After a loss the window fits only what is being sent, and grows while it is full. So a
-// probe that is not clocked by it is interrupted, and the next finds more room.
-func (f *Feed) excuseWindow(now units.Instant, probing bool) {
-	if f.TCP != nil && f.pacer.Train().Clocked {
-		if f.TCP.Backlog(f.Session) > 0 {
-			f.gauge.Withheld = now
-		}
-		return
+// A probe that is clocked by the window never waits for long, so there any wait counts.
+func (f *Feed) excuseWindow(now units.Instant) {
+	usual := burstBacklog
+	if f.pacer.Train().Clocked {
+		usual = 0
 	}
-	if f.TCP == nil || f.TCP.Backlog(f.Session) <= probeBacklog {
-		return
-	}
-	if f.gauge.Withheld = now; probing {
-		f.policy.Interrupt(now, now)
+	if f.TCP != nil && f.TCP.Backlog(f.Session) > usual {
+		f.gauge.Withheld = now
 	}
 }
 

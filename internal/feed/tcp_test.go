@@ -112,27 +112,34 @@ func TestOverTCPAViewersGuessAtALossIsNotRepaired(t *testing.T) {
 	}
 }
 
-// probing is a policy that never stops probing, and notes whether it was interrupted.
+// probing is a policy that never stops probing, and notes whether it was told of a wait for the window.
 type probing struct {
 	obedient
-	clocked, interrupted bool
+	clocked, told bool
 }
 
-func (p *probing) Interrupt(_, _ units.Instant) { p.interrupted = true }
-
-func (p *probing) Decide(now units.Instant, _ *bwe.View) bwe.Decision {
+func (p *probing) Decide(now units.Instant, v *bwe.View) bwe.Decision {
+	p.told = v.Gauge.Windowed()
 	train := probe.Cluster{ID: 1, Rate: 2000 * kbps, Packet: 1000, Until: now.Add(second), Clocked: p.clocked}
 	return bwe.Decision{Layer: middle, Pace: 2000 * kbps, Train: train, Next: now.Add(10 * ms)}
 }
 
-func TestOverTCPAProbeThatWaitsForTheWindowIsInterrupted(t *testing.T) {
-	for backlog, want := range map[time.Duration]bool{10 * ms: false, 40 * ms: true} {
-		var policy probing
+func TestOverTCPThePolicyIsToldOfAWaitForTheWindow(t *testing.T) {
+	for _, tc := range []struct {
+		rule          string
+		backlog       time.Duration
+		clocked, told bool
+	}{
+		{"not of one that any burst would have", 10 * ms, false, false},
+		{"of a longer one", 40 * ms, false, true},
+		{"and of any in a probe that the window clocks", ms, true, true},
+	} {
+		policy := probing{clocked: tc.clocked}
 		r := newRig(t, link(8000*kbps), func(c *feed.Config) {
-			c.TCP, c.Policy = &stream{backlog: backlog}, func(*rand.Rand) feed.Policy { return &policy }
+			c.TCP, c.Policy = &stream{backlog: tc.backlog}, func(*rand.Rand) feed.Policy { return &policy }
 		})
-		if r.run(second); policy.interrupted != want {
-			t.Errorf("behind %v: interrupted = %v", backlog, policy.interrupted)
+		if r.run(second); policy.told != tc.told {
+			t.Errorf("%s: told = %v", tc.rule, policy.told)
 		}
 	}
 }
@@ -143,8 +150,8 @@ func TestOverTCPAClockedProbePadsOnlyWhileTheWindowHasRoom(t *testing.T) {
 		r := newRig(t, link(8000*kbps), func(c *feed.Config) {
 			c.TCP, c.Policy = &stream{backlog: backlog}, func(*rand.Rand) feed.Policy { return &policy }
 		})
-		if r.run(second); r.Counts.Padding > 10_000 != want || r.Counts.Video < 100_000 || policy.interrupted {
-			t.Errorf("behind %v: %+v, and interrupted = %v", backlog, r.Counts, policy.interrupted)
+		if r.run(second); r.Counts.Padding > 10_000 != want || r.Counts.Video < 100_000 {
+			t.Errorf("behind %v: %+v", backlog, r.Counts)
 		}
 	}
 }
