@@ -100,6 +100,40 @@ Two cases cannot be avoided by any system that keeps the other promises:
 
 We have not counted how many of the rows' cases are just these two.
 
+## Under the new policy
+
+On the same 500 schedules the first policy had come to 91 with a broken promise, and `internal/bwe` began at 105. It is now at 72 (14%), and none has a wrong answer. **The aim was 25, and this misses it.**
+Builds that differ little differ by about five.
+
+| what happened | schedules | what changed |
+|---|--:|---|
+| A crowd's ramp overran a lone viewer's thin link, because reports were late. | 28 | [The ramp ends without them](a-relay-that-lags.md#under-the-new-policy). |
+| A path's first loss came while reports were read late, so neither repair nor parity was there. | 13 | Such a path [is protected](repair-or-parity.md) as a long one is. That took 82 schedules to 72. |
+| A link within a few percent of an edge stayed a layer low. | 11 | In part, a lone viewer had been taken for one of a crowd. In part, 2 ms of jitter passed for batches, and so for a rough link that needs 4.5% more room. Batches no longer count: of 320 such viewers, 4 break `right_layer` where 25 did, and the survey's wireless links are no worse. |
+| One frame, ten seconds old, was the last that a relay had of the base layer. It took the camera for that late, and sent nothing for 11 s. | 1 | A frame that has waited out a silence says nothing of the usual age. |
+
+Three more showed in the pinned scenarios. A search whose clusters had stopped growing went on for ever, and held up the climb that it had earned; it now ends after 4 s. A lump of jitter early in a cluster marked the link as one with
+a queue for good, so a policer was not searched for (`jitter-behind-a-policer.yaml`, 3 seeds of 48, and now none). And a viewer with too little time to take part in a ramp was still held to its layer as a suspect (`last-seats.yaml`, 3 seeds of 48, and now 1).
+
+What is left, with a seed of `search --cluster` for each. A schedule may be in several rows.
+
+| class | schedules | example | why it is left |
+|---|--:|--:|---|
+| A freeze at a change of address. | 35 | 208 | Most last 200 to 250 ms, at 45 ms one way or more: four trips, and a keyframe's time on the link. Seven have a second change before the first is over. |
+| A join or hop took over 2 s. | 12 | 186 | In most, a relay failed during the handshake, and a second follows the first. |
+| A loss while reports are read late. | 7 | 90 | We did not trace these again. Parity takes a moment to begin, and needs room. |
+| Frozen over 1% of the time on a lossy link. | 7 | 259 | Most of the links only just fit a layer, so there is little room for parity. |
+| A drain's taker fails at the handover. | 5 | 463 | As above. The checker counts the taker as off the path until it has sent something. |
+| Not on its target 10 s after a fault. | 2 | 280 | Both links are within 1% of the edge. |
+| No lasting picture in 3 s. | 2 | 159 | A second fault met the first. |
+| The standby fails while the relay reads reports late. | 1 | 482 | [The lease is short then](lease.md). |
+| A freeze or a demotion under a stall. | 2 | 140 | Not traced. |
+
+**What did not help.** Two frames in hand, and not one, took 92 schedules to 84 and the frozen share from 2.50% to 2.24%, for 33 ms more delay on every link. We had expected it to end most freezes at a change of address. But on a long path the
+last frame is already held to its deadline. A camera that follows a relay with over twice as many of its viewers, and not only one with all of them, took 70 to 73.
+
+In the survey's `faults`, seeds 1-20, 22 of 280 cases break a promise, where 29 did under the first policy. Most are far viewers on lossy links. One on a link that loses a fifth of its packets stays on the base layer, since GCC's loss rule forbids a probe there.
+
 ## The test
 
 `lab/search` runs the first 24 seeds. It holds them to every promise but two, and those to a count. At `9a67d2f` it failed by one
@@ -109,6 +143,9 @@ gets parity [however little room there is](repair-or-parity.md#the-first-keyfram
 One count was raised, and should not have been: `base_flows` was set at three, and went to four in `f2b3aaa`. It is now two, `failover` is one, and
 `right_layer` has gone from two to none. Seed 9 has two viewers who lose a packet in their first seconds, before any parity is planned. Seed 22 has two
 changes of address 190 ms apart. Seed 20 left the list by luck: nothing that we changed aimed at its three freezes of about 220 ms.
+
+Seed 22 holds or breaks `right_layer` by luck. Its freeze cannot be avoided: nothing arrives between the two changes, the last frame is stale 230 ms after the first, and no keyframe can be whole until 230 ms after the second.
+That is 2% or more of the viewer's 15 s of steady time. It is excused only in runs where the cut at 43.5 s has also frozen that viewer, and so earned it 10 s of grace. Whether it has depends on which standby the camera had at 27 s.
 
 ## The same rule in a browser
 

@@ -203,7 +203,7 @@ On the long paths 75% and 90% were alike in time frozen, and 75% never froze a v
 - Parity for a loss that may never come kept a thin CoDel link dropping. The first drop by a queue now ends it.
 
 We also tried that parity while a relay is slow to read reports. Of 200 cases of `search/cluster` and `faults/starved-relay` it mended three, and `join-under-slow-feedback.yaml` went from 0.085% frozen to 0.002%.
-But viewers behind a policer were then left a layer low on 3 of 40 seeds, against 1, so it is not sent.
+Viewers behind a policer were then left a layer low on 3 of 40 seeds, against 1, because their own probes' losses made the link seem rough. With that mended none is in 64 seeds, and [the parity is sent](fault-search.md#under-the-new-policy).
 
 **Shorter freezes.** On half of the losses that parity could not mend, the relay asked for a keyframe only when the viewer complained, 150 ms after the report that had told it enough. It took a hole that a repair could
 still fill for no hole, though until that repair comes the parity before it mends nothing. It now follows the decoder. And the frame in hand is held to 390 ms, and not 365, while the next has a hole.
