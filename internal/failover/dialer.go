@@ -1,7 +1,6 @@
 package failover
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -80,7 +79,7 @@ type dialer struct {
 	// each refusal costs three round trips, and there is time for only one.
 	joining, turnedAway bool
 	raced               int           // dials in this race
-	began, nextDial     units.Instant // of this race
+	nextDial            units.Instant // of this race
 }
 
 func newDialer(request session.Request, relays []session.Address, shell session.Shell) dialer {
@@ -184,8 +183,9 @@ func (d *dialer) race(now units.Instant, lines func(session.Address) standing) u
 	}
 	request := d.request
 	request.Insist = !d.joining || d.turnedAway || len(d.pending) > 0
-	d.began = cmp.Or(d.began, now)
-	request.Hurry, request.Stranded = d.joining && now.Sub(d.began) >= hedge, !d.joining
+	if !d.joining {
+		request.Purpose = session.Failover
+	}
 	d.dial(now, best.relay, request)
 	d.nextDial = now.Add(min(hedge+time.Duration(d.raced)*hedge/3, slowestHedge))
 	d.raced++
@@ -204,7 +204,7 @@ func (d *dialer) dial(now units.Instant, relay session.Address, request session.
 
 func (d *dialer) dialStandby(now units.Instant, relay session.Address) {
 	request := d.request
-	request.Insist = true
+	request.Insist, request.Purpose = true, session.Standby
 	d.dial(now, relay, request)
 }
 
@@ -215,7 +215,7 @@ func (d *dialer) dialling(now units.Instant) bool {
 
 // settled ends a race. Dials under way may yet serve as the standby.
 func (d *dialer) settled() {
-	d.joining, d.turnedAway, d.raced, d.began, d.nextDial = false, false, 0, 0, 0
+	d.joining, d.turnedAway, d.raced, d.nextDial = false, false, 0, 0
 	for _, c := range d.order {
 		c.dialled, c.notBefore, c.refusals = 0, 0, 0
 	}

@@ -34,11 +34,11 @@ type world struct {
 }
 
 type dial struct {
-	relay  session.Address
-	insist bool
-	hurry  bool
-	at     units.Instant
-	closed bool
+	relay   session.Address
+	insist  bool
+	purpose session.Purpose
+	at      units.Instant
+	closed  bool
 }
 
 type event struct {
@@ -68,7 +68,7 @@ func (w *world) reply(id session.ID, after time.Duration, do func()) {
 }
 
 func (w *world) Dial(relay session.Address, request session.Request) session.ID {
-	w.dials = append(w.dials, dial{relay: relay, insist: request.Insist, hurry: request.Hurry, at: w.now})
+	w.dials = append(w.dials, dial{relay: relay, insist: request.Insist, purpose: request.Purpose, at: w.now})
 	id := session.ID(len(w.dials))
 	if why, ok := w.refusals[relay]; ok {
 		w.reply(id, 3*w.rtt, func() { w.Closed(w.now, id, why) })
@@ -158,13 +158,11 @@ func TestAJoinFollowsOneRedirectOnly(t *testing.T) {
 	}
 }
 
-func TestOnlyAJoinThatHasLostTimeHurries(t *testing.T) {
-	for rtt, want := range map[time.Duration]bool{20 * ms: false, 110 * ms: true} {
-		w := newWorld(rtt)
-		w.refusals[relays[0]] = session.Refusal{Reason: session.Elsewhere, Relay: relays[1]}
-		if w.run(4 * time.Second); w.dials[0].hurry || w.dials[1].hurry != want || w.dials[2].hurry {
-			t.Errorf("at a round trip of %v: %+v; want hurry = %v after the redirect, and never for the first or a standby", rtt, w.dials, want)
-		}
+func TestAJoinIsStillAJoinAfterARedirect(t *testing.T) {
+	w := newWorld(20 * ms)
+	w.refusals[relays[0]] = session.Refusal{Reason: session.Elsewhere, Relay: relays[1]}
+	if w.run(4 * time.Second); w.dials[0].purpose != session.Join || w.dials[1].purpose != session.Join || w.dials[2].purpose != session.Standby {
+		t.Errorf("dials: %+v; want two joins and then a standby", w.dials)
 	}
 }
 

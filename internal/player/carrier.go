@@ -55,7 +55,7 @@ type Network struct {
 // first returns the carrier that a dial begins with. Networks change, so the best is
 // tried again now and then, though never by a viewer whose relays have just failed it.
 func (n *Network) first(now units.Instant, request session.Request) Carrier {
-	if request.Stranded || now.Sub(n.failedAt) < retryAfter {
+	if request.Purpose == session.Failover || now.Sub(n.failedAt) < retryAfter {
 		return n.works
 	}
 	return Audio

@@ -65,7 +65,7 @@ func (r *Relay) neighbour(now units.Instant, relay session.Address) *neighbour {
 		r.neighbours[relay] = n
 	}
 	if n.neededAt = now; n.id == 0 && now.Sub(n.dialled) >= redial {
-		n.id = r.shell.Dial(relay, session.Request{Role: session.Pull, Camera: noCamera, Steered: true, Insist: true})
+		n.id = r.shell.Dial(relay, session.Request{Role: session.Pull, Camera: noCamera, Steered: true, Insist: true, Purpose: session.Standby})
 		n.dialled, r.parties[n.id] = now, n
 		r.agenda.Set(&n.Task, now.Add(dialTimeout))
 	}

@@ -1,8 +1,6 @@
 package session
 
 import (
-	"time"
-
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/units"
 )
@@ -27,22 +25,21 @@ type Request struct {
 	// Insist says that the client chose this relay on purpose, as a standby or
 	// after a failure, and must not be sent to a better one.
 	Insist bool
-	// Hurry says that a join has lost time to an earlier offer, and Stranded that the client's
-	// relays have failed it. They are for its own shell, and are not sent.
-	Hurry, Stranded bool
+	// Purpose is for the client's own shell, and is not sent.
+	Purpose Purpose
 	// Codec and Layers say what a publisher will send.
 	Codec  media.Codec
 	Layers int
 }
 
-// Hurries reports whether DTLS should not wait for ICE, when the answer has come after so long.
-// On a path that slow, a whole handshake takes half of a join's time, or a third of a failover's.
-func (r Request) Hurries(answered time.Duration) bool {
-	return r.Hurry || (r.Joins() || r.Stranded) && answered >= 500*time.Millisecond
-}
+// Purpose is why a client dials. The handshake is the same for all, but not what may be spent on it.
+type Purpose uint8
 
-// Joins reports whether the offer is a join's first, or one that it makes in a hurry.
-func (r Request) Joins() bool { return !r.Insist || r.Hurry }
+const (
+	Join     Purpose = iota // somebody is waiting for a first picture
+	Standby                 // nobody is waiting
+	Failover                // its relays have failed it, or else its own link has
+)
 
 // Reason is why a session was refused or has ended.
 type Reason uint8

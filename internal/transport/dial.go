@@ -156,7 +156,7 @@ func (e *Endpoint) connect(p *peer, request session.Request, local jsep.Party, a
 		}
 	}
 	e.nextCheck = min(e.nextCheck, e.keepChecking(p, e.now))
-	if !p.Active || !request.Hurries(e.now.Sub(p.began)) {
+	if !p.Active {
 		return
 	}
 	// RFC 8445 §12.1 would have the ClientHello wait for a check's answer, but there is no round trip to spare.

@@ -29,8 +29,7 @@ type fallback struct {
 
 // skipsUDP reports whether to dial a WebSocket first. Only a standby has the time to look for UDP again.
 func (f *fallback) skipsUDP(now units.Instant, request session.Request) bool {
-	standby := !request.Joins() && !request.Stranded
-	return f.blocked != 0 && (!standby || now.Sub(f.blocked) < retryUDP)
+	return f.blocked != 0 && (request.Purpose != session.Standby || now.Sub(f.blocked) < retryUDP)
 }
 
 // headStart returns how long after an answer to wait for UDP. Signalling takes

@@ -90,7 +90,7 @@ func TestAHandshakeSurvivesTheLossOfAnyOneDatagram(t *testing.T) {
 	}
 }
 
-func TestInAHurryDTLSDoesNotWaitForICE(t *testing.T) {
+func TestDTLSDoesNotWaitForICE(t *testing.T) {
 	// Until the relay's first flight comes, nothing gets in, and nothing that is repeated gets out.
 	var checks, hellos int
 	var served bool
@@ -111,7 +111,7 @@ func TestInAHurryDTLSDoesNotWaitForICE(t *testing.T) {
 	}).config()
 	config.Signal = relay.signal
 	viewer := start(t, config)
-	viewer.dial(session.Request{Role: session.Watch, Hurry: true})
+	viewer.dial(session.Request{Role: session.Watch})
 	pair{relay, viewer, await(t, relay.opened), await(t, viewer.opened)}.works(t, 1)
 }
 

@@ -68,7 +68,7 @@ func TestALostSYNIsNotWaitedFor(t *testing.T) {
 }
 
 func TestOnlyAJoinSendsSpareSYNs(t *testing.T) {
-	for request, want := range map[session.Request]int32{{}: 1 + Spares, {Insist: true, Hurry: true}: 1 + Spares, {Insist: true}: 1} {
+	for request, want := range map[session.Request]int32{{}: 1 + Spares, {Insist: true}: 1 + Spares, {Purpose: session.Standby}: 1, {Purpose: session.Failover}: 1} {
 		synctest.Test(t, func(t *testing.T) {
 			var attempts atomic.Int32
 			unanswered := Eagerly(func(context.Context, string, string) (net.Conn, error) {

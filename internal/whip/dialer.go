@@ -54,7 +54,7 @@ func NewDialer(roundTripper http.RoundTripper, token func(session.Request) strin
 
 // Signal is a transport.Signal.
 func (d *Dialer) Signal(ctx context.Context, relay session.Address, request session.Request, offer string) (transport.Answer, *session.Refusal) {
-	ctx = context.WithValue(ctx, joining{}, request.Joins())
+	ctx = context.WithValue(ctx, joining{}, request.Purpose == session.Join)
 	response, body, err := d.do(ctx, http.MethodPost, URL(relay, request), d.token(request), offer, MaxSDP)
 	if err != nil {
 		return transport.Answer{}, unreachable(relay, err)

@@ -56,7 +56,7 @@ func (d *Dialer) Upgrade(ctx context.Context, relay session.Address, request ses
 	if token := d.token(request); token != "" {
 		options.HTTPHeader = http.Header{"Authorization": {"Bearer " + token}}
 	}
-	ctx, cancel := context.WithTimeout(context.WithValue(ctx, joining{}, request.Joins()), patience)
+	ctx, cancel := context.WithTimeout(context.WithValue(ctx, joining{}, request.Purpose == session.Join), patience)
 	defer cancel()
 
 	var socket transport.WebSocket

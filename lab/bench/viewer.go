@@ -85,7 +85,7 @@ func (v *viewer) Opened(now units.Instant, id session.ID, terms session.Terms) {
 		v.nextPing = now
 	case v.player != nil:
 		if !v.seated && v.Foreign == nil && v.Relays == 1 {
-			v.standby = v.shell.Dial(v.relays[0], session.Request{Role: session.Watch, Camera: v.camera.spec.Name, Steered: true, Insist: true})
+			v.standby = v.shell.Dial(v.relays[0], session.Request{Role: session.Watch, Camera: v.camera.spec.Name, Steered: true, Insist: true, Purpose: session.Standby})
 		}
 		v.terms, v.seated = terms, true
 		v.player.Opened(now, id, terms)

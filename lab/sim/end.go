@@ -41,8 +41,6 @@ type end struct {
 	refusal   *session.Refusal // at the relay: what it said to the offer
 	checks    int              // at the relay: how many came during the handshake
 	stepped   time.Duration    // at the dialler: when the exchange under way began
-	began     time.Duration    // its handshake
-	hurried   bool             // DTLS did not wait for ICE
 	answered  bool             // at the dialler: the relay said yes
 }
 

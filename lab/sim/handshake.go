@@ -59,17 +59,13 @@ func (e *end) connect(left []exchange) {
 		e.opened()
 		return
 	}
-	if e.stepped = e.host.Now(); left[0].by == syn {
-		e.began = e.stepped
-	} else if e.onWebSocket && e.socket == nil {
+	if e.stepped = e.host.Now(); left[0].by != syn && e.onWebSocket && e.socket == nil {
 		e.plug()
 	}
-	if left[0].by == ice { // which comes after the answer
-		e.answered, e.hurried = true, e.request.Hurries(e.host.Now()-e.began)
-		if e.hurried { // DTLS then does not wait for it
-			e.exchange(left[0], func(*session.Refusal) { e.stepped = e.host.Now() })
-			left = left[1:]
-		}
+	if left[0].by == ice { // which comes after the answer, and DTLS does not wait for it
+		e.answered = true
+		e.exchange(left[0], func(*session.Refusal) { e.stepped = e.host.Now() })
+		left = left[1:]
 	}
 	e.exchange(left[0], func(no *session.Refusal) {
 		if no != nil {
@@ -129,11 +125,11 @@ func (e *end) exchange(x exchange, done func(no *session.Refusal)) {
 		}
 	}
 	switch try(); {
-	case x.by == syn && e.request.Joins():
+	case x.by == syn && e.request.Purpose == session.Join:
 		for i := range time.Duration(whip.Spares) {
 			e.after(whip.FirstSpare+i*whip.SpareEvery, during, func() { ask(whip.SpareLife) })
 		}
-	case x.by == ice && e.hurried:
+	case x.by == ice:
 		for range checksForHello - 1 {
 			ask(connectLimit)
 		}
@@ -173,7 +169,7 @@ func (e *end) serveCheck(client netip.AddrPort) (bool, *session.Refusal) {
 }
 
 func (e *end) serveHello(netip.AddrPort) (bool, *session.Refusal) {
-	paid := !e.far.hurried || e.checks >= checksForHello
+	paid := e.checks >= checksForHello
 	if e.checks > 0 {
 		e.checks++ // its own bytes pay for the next
 	}
