@@ -84,7 +84,7 @@ func TestABucketThatIsNotSeenAgainIsGivenUpSlowly(t *testing.T) {
 	l := newLink(ms / 2)
 	was := l.probe(8*units.Mbps, 120*ms, 1, 80*ms).Bucket
 	l.rest(2 * time.Second)
-	if got := l.probe(8*units.Mbps, 40*ms, 1, 0).Bucket; got >= was || got < was/2 {
+	if got := l.probe(8*units.Mbps, 40*ms, 1, 0).Bucket; got > was*9/10 || got < was/2 {
 		t.Errorf("the bucket went from %d bytes to %d", was, got)
 	}
 }
