@@ -2,7 +2,7 @@
 
 **The problem.** The first policy grew a rule for each scenario that failed: 19 that lower a layer, three schedulers of probes, and a GCC whose output could be
 ignored with no change in any score. It took 7.6 s to find a layer, and padded cellular viewers by 15%. `internal/bwe` starts again from what packets can tell.
-This page is about a viewer alone on its link, with `--policy bounds`. Every figure is of `sim`'s Go viewer on emulated links.
+This page is about a viewer alone on its link. Every figure is of `sim`'s Go viewer on emulated links.
 
 ## What a packet can tell
 
@@ -18,56 +18,87 @@ In a first-in, first-out queue of rate W, of which others leave A, packets sent 
 ## The design
 
 - **GCC is the brake.** On overuse, or loss over 10%, the target is 85% of what the link serves, until the queue has gone. Nothing else can say that the video does not get through.
+  Beside TCP it brakes only for much more than TCP's own cycle does, since TCP would take up whatever was left.
 - **Two bounds say how far the target may rise**, and that a layer is over 85% though nothing queues. They lapse: the lower after 12 s, the upper after as long as the limit has stood.
 - **The prober asks only while the bounds lie on both sides of a layer's edge.** The 85% rule's own band, 5% wide, is where either answer will do, so a question has an end.
   It starts with a cluster that is harmless on a link that only just carries the video, and grows it fourfold by the queue that it made. It only sends: the estimate reads its packets like any others.
-- **The selector sees the target, the ladder and a frame's time.** It leaves a layer when the queue that the target implies would pass the deadline, after 13 s just over the target,
+- **The selector sees the target, the ladder and a frame's time.** It leaves a layer when the queue that the target implies would pass the deadline, after 15 s just over the target,
   or when the picture keeps breaking. A failed layer waits for 3, 12 and then 17 s of quiet.
 
 ## Beside the first policy
 
-On seeds that nothing was tuned on: 1001-1010 for the first two scenarios, 1001-1003 for the other three, and 1001-1030 for `survey`. Figures are means over seeds.
-The first two columns are c922791, the second with the ramps by which crowds find each other switched off, to show this page's part by itself. The third is 74fefb6, whole.
+At ad3078f, and the first policy at 2feb3eb. These are seeds that we worked on. The first policy's `steady-sweep` and `field-vans` are from seeds 1001-1010 at c922791.
 
-| | first policy | without ramps | with ramps |
+| | first policy | this one | goal |
 |---|--:|--:|--:|
-| `steady-sweep`: violations; target layer at p99 (worst seed); padding | 0; 8.9 s (10.8); 2.44% | 0; 4.4 s (7.5); 0.63% | 0; 4.5 s (7.5); 0.76% |
-| `field-vans`: kbps; padding; frozen; changes a minute; violations | 969; 15.6%; 0.73%; 2.64; 2 | 1,127; 8.1%; 0.84%; 2.99; 8 | 1,120; 11.6%; 0.93%; 3.10; 8 |
-| `changing-links`: violations; worst 1% | 0; 99.85% | 0; 99.83% | 3; 99.46% |
-| `noisy-links`: violations; worst 1% | 1; 99.88% | 7; 98.42% | 10; 80.78% |
-| `far-and-late --max-asymmetry 2`: violations; worst 1% | 59; 91.1% | 68; 95.7% | 58; 95.9% |
-| `links`: broken of 570; good picture; padding | 109; 94.5%; 4.6% | 101; 95.8%; 2.1% | 120; 94.2%; 2.6% |
-| `cameras`: broken of 390 | 24 | 22 | 25 |
-| `faults` but for `crowd`: broken of 390 | 35 | 32 | 51 |
-| `faults/crowd`, `search/cluster`, `search/mixed`: broken of 30 | 2, 4, 19 | 28, 4, 23 | 2, 12, 20 |
+| `steady-sweep`, seeds 1-10: target layer at p99, mean (worst seed); padding | 8.9 s (10.8); 2.44% | 4.1 s (5.0); 0.76% | 4 s on every seed; 1% |
+| `field-vans`, seeds 1-10: kbps; padding; frozen; changes a minute | 969; 15.6%; 0.73%; 2.64 | 989; 11.6%; 0.66%; 3.09 | 1,000; 6%; 0.85%; 3 |
+| `survey links --seeds 1-48`: broken of 912; good picture; padding | 183; 94.9%; 4.6% | 123; 95.5%; 2.3% | half as many |
+| the same without `antipodes`, where every case breaks under both | 135 | 75 | |
+| `survey search/mixed --seeds 1-100`: groups that break a promise | 16.2% | 14.2% | 8% |
+| `rfc8867/5.1`, seeds with a violation | 10 of 64 | 2 of 64 | |
+| `regressions/passing-traffic`, the same | 16 of 48 | 4 of 48 | |
+| `rfc8867/5.6`, violations in 32 seeds | 137 | 78 | |
+| `field.yaml --max-asymmetry 2`, seeds 1-12, `cubic-go`: frozen; kbps | 0.48%; 1,093 | 0.17%; 1,125 | |
+| and `jitter-go` | 0; 3,318 | 0; 3,411 | |
 
-By itself it is quicker, sends a half to a quarter of the padding, and breaks a promise about as often. It is worse on `noisy-links`, and freezes cellular viewers a little more
-for a sixth more picture. Crowds need the ramps, but at that commit viewers who are alone pay for them: one beside a download can pass for a crowd.
-A report costs about the same: 364,000 a second against 385,000 in one run of `BenchmarkReportsOnHugePages` on a busy machine, and 345,000 against 270,000 in another.
+`noisy-links`, `changing-links` and `crowds/others-traffic` hold on each of seeds 1-16. Of the kinds of link, `thin-return` (10 cases against 9) and `policer` (1 against 0) break
+slightly more often than before, which is within chance. Beside a download the layer changes about a sixth more often.
 
 ## What each stage is worth
 
-Each was switched off alone, at c922791 with the crowds' ramps off. The two scenarios are seed 1. The last column is 128 cases of `survey`:
-seeds 1-16 of `links/` `clean`, `steps`, `policer`, `shaper`, `wireless`, `reno`, `cubic` and `hotel`.
+Each was switched off alone, at 1e8df79. `field-vans` is seeds 1 and 2. The links are 240 cases of `survey`: seeds 1-24 of `steps`, `policer`, `shaper`, `wireless`, `reordering`, `thin`,
+`lossy`, `reno`, `cubic` and `hotel`. Any change at all moves that count by about 4, so a smaller difference means nothing.
 
-| Without | `changing-links`: violations; worst 1% | `field-vans`: violations; frozen; changes a minute; padding | Links: broken; good picture |
-|---|---|---|---|
-| nothing | 0; 99.8% | 1; 0.78%; 3.0; 8.5% | 14; 99.6% |
-| **GCC's overuse** | **42**; 96.1% | **35; 1.66%**; 2.1; 6.6% | 19; 99.5% |
-| its threshold's adapting | 0; 99.8% | 0; 0.75%; 3.0; 8.2% | 15; 99.6% |
-| its rule for loss | the same | the same | 16; 99.6% |
-| **the upper bound** | **10; 74.7%** | 0; 0.75%; 2.9; 8.3% | 20; 99.1% |
-| video as a lower bound | 0; 99.8% | 0; 0.78%; 2.9; 8.3% | 14; 99.5% |
-| **the search for a bucket** | 0; 99.8% | 0; 0.77%; 3.2; 6.5% | 19; **97.9%** |
-| **knowing TCP** | 0; 99.8% | 2; 0.68%; 2.9; 9.2% | 12; **94.0%** |
-| the budget for padding | 0; 99.8% | 3; 0.88%; 3.6; 10.4% | 15; 99.6% |
-| the selector's patience | 0; 99.95% | 0; 0.50%; 3.5; 10.3%, at 926 kbps and not 1,123 | 16; 99.1% |
-| its memory of failures | 0; 99.8% | 2; 0.95%; 3.3; 8.6% | 12; 99.4% |
-| its count of breaks | 0; 99.8% | 0; 0.78%; 3.0; 8.2% | 14; 99.4% |
-| more room on rough links | 1; 99.85% | 1; 0.70%; 3.0; 7.8% | 14; 99.4% |
+| Without | `field-vans`: kbps; frozen; changes a minute; padding | Links: broken; good picture; padding |
+|---|---|---|
+| nothing | 992; 0.64%; 3.05; 11.5% | 11; 99.7%; 3.3% |
+| **GCC's overuse** | 1,340; **1.81%**; 2.24; 7.1%, with **79 violations** and not 0 | **29**; 99.6%; 2.9% |
+| its threshold's adapting | 997; 0.62%; 2.96; 11.3% | 17; 99.7%; 3.2% |
+| **the upper bound** | 965; 0.58%; 2.89; 13.6% | 16; 99.7%; **6.0%** |
+| **the search for a bucket** | 997; 0.61%; 3.23; 9.6% | **21; 98.8%**; 2.8% |
+| **knowing TCP** | 985; 0.63%; 3.05; 11.6% | 15; **95.8%**; 3.3% |
+| knowing it by a queue that keeps rising | the same as nothing | 12; 99.5%; 3.3% |
+| **the budget for padding** | 1,058; 0.68%; **3.71; 14.7%** | 12; 99.7%; 3.4% |
+| **the selector's patience** | **786**; 0.54%; 3.44; 14.8% | **27; 98.3%**; 3.8% |
+| **its memory of failures** | 1,106; **0.92%; 3.60**; 13.7% | 11; 99.7%; 3.3% |
+| its count of breaks | 1,011; 0.72%; 3.17; 11.3% | 11; 99.7%; 3.3% |
+| weighing a rough reading against a good one | 979; 0.63%; 3.11; 11.9% | 17; 99.7%; 3.3% |
+| pooling the slopes of a search | 981; 0.65%; 3.00; 11.9% | 14; 99.7%; 3.4% |
+| a slower pace on a link that is nearly full | 990; 0.61%; 3.05; 11.5% | 14; 99.7%; 3.2% |
+| more room on rough links | 975; 0.60%; 3.08; 10.7% | 13; 99.8%; 3.2% |
 
-GCC's overuse now decides something. Its threshold's adapting shows no worth here: the selector's patience already absorbs false alarms. It stays as part of the draft.
-Video as a lower bound shows next to none either. It is what clears a false limit on the base layer, which is never audited, and these runs may not have met one.
+Without GCC's overuse, 224 viewers whose links fall at a stroke also broke a promise 143 times, and with it never.
+
+Seven small rules showed no worth in these runs: video as a lower bound, reading a slow cluster by a fast one, counting a bucket across clusters, giving a bucket up slowly, the rest for an edge that was missed
+by far, the cut to a policer's rate, and the faster pace on a radio. Each was written for a case that is rare among these 240, and each has a unit test that shows that case. They are the first
+to try deleting, on a larger sample. Switching a rule off is a weak test of it: the best guess as a ceiling shows nothing here either, and it took one class of violations from 25 to 0 (below).
+
+## Rare faults, found by crowding the edges
+
+A pinned scenario has few viewers near a layer's edge, so a fault that breaks one seed in five takes minutes to see once. We wrote two throwaway scenarios. One has the links of `noisy-links` with
+every capacity near an edge, and some that fall without a queue. The other has 56 links that fall at a stroke. On 16 seeds the first had 115 violations. Most of those that were mended had one of these causes.
+
+| Cause | Mend | Measured |
+|---|---|---|
+| A crowd's ramp is marked as untimed, and its padding then counted as video. That "proved" a layer on a link that had fallen under it | The usual rate leaves out probes, in bytes and in time | Quiet falls: 55 violations to 1 |
+| Behind steady traffic our own probe's queue drains by 1 to 10% of the time that passes, and passed for TCP's. Half the link was then taken where a seventh was free | What a burst adds is ours until it has drained. Under jitter a rising queue is not enough | With the next row, `rfc8867/5.1`: 16 seeds of 64 to 2 |
+| A fast sender is served at others' expense, so the first step down was too small | While a queue stands the flow is just over its target, and a step down skips a layer whose keyframe would be late | |
+| A link that the layer all but fills has no room for a probe, so no upper bound ever came | Once nothing has been proved for 2 s, the best guess is the ceiling | Falls to 1.3 Mbps under CoDel, with ramps off: 25 violations to 0 |
+| After a probe, video went on at the link's rate, so the probe's 40 ms of queue stood until CoDel dropped a packet | Video waits at the relay until that queue has gone | `links/thin`: 22 cases of 64 to 8 |
+| A link that fell during a ramp had a second of queue, and GCC saw only the queue draining | A deep queue that is served too slowly is congestion, with or without a trend | Freezes of 4.5 s in two seeds of `changing-links` |
+| Beside TCP every rise of its queue was an overuse, and the layer was blamed for frames that any layer would have had late | Only a squeeze or heavy loss lowers the target, and a share has hysteresis | `rfc8867/5.6`: 99 violations to 78. The hysteresis alone: 62 broken of 192 downloads to 47 |
+| The bytes of a lost report were counted after the start of a cluster, and looked like a token bucket | They are counted before it | One viewer of `noisy-links` stayed a layer low for good |
+
+What did not work:
+
+- **Reckoning our own queue from our own bytes.** It needs the whole link's rate, which was known only to a factor of three, and the error passed for TCP. A queue that is ours until it is seen to drain needs no rate.
+- **Giving a young camera's rate the benefit of its doubt.** Its first keyframes make it read 2% high, and that is what keeps the slowest viewers of `steady-sweep` waiting. Taking a standard error off gave 3.1 s at p99
+  and 3.4 s on the worst of eight seeds, which meets the goal. But about four more viewers in 3,000 near an edge took a forbidden layer, and two kept it. The worst viewers count for more, so it is not in.
+- **Taking a queue as proof that no bucket hides a limit.** It was tried with four other changes, and together they took `changing-links` from 3 broken seeds of 16 to 15. We did not find out which was to blame.
+- **A short, steep cluster before a long one.** It took a tenth off cellular padding and showed nothing elsewhere, which did not pay for a second way to size a cluster. Letting a cluster run half as long again gained less.
+- **Making a search wait for 12 s without congestion** when the budget is spent. Cellular padding did not move.
+- **Asking more often about a layer that is over its target**, to catch a gap in others' traffic. Every 1.5, 0.7 and 0.3 s broke 5, 7 and 4 of 100 seeds of `passing-traffic`.
 
 ## What we got wrong
 
@@ -89,7 +120,10 @@ Video as a lower bound shows next to none either. It is what clears a false limi
 
 ## What is still lost
 
-- **Thin links behind CoDel, far away.** Each probe may cost a packet that cannot be repaired in time, and a limit read 8% high leaves room for parity that is not there.
-- **A fall behind steady traffic** (RFC 8867 §5.1). A fast sender is served at the others' expense, so the first step down is too small.
-- **Cellular padding.** Over half of it asks for the top layer on a link that hovers just under it. A budget of 3% took it from 9.5% to 7.8%, but a question may wait only 12 s.
-- **Near an edge under noise**, a link that is asked again and again says yes once by chance, and the wrong layer then stays 13 s.
+- **Cellular padding**, at twice the goal. To prove the top layer to a few percent through a radio's noise takes about 400 kB, and the layer then often lasts ten seconds. Over half the padding is clusters that settle nothing.
+- **Traffic that stays for over 15 s** and then goes. It cannot be told from a fall, which must be acted on within 30 s. That is what breaks `passing-traffic` on one seed in fifteen.
+- **TCP behind a queue of 300 ms** (RFC 8867 §5.6). The top of each of its cycles leaves no frame on time. That freeze is longer on the base layer, whose bursts are too small to make TCP back off early, so a quarter to a third of seeds have a third violation.
+- **BBR**, which keeps a shallow queue overflowing. Half of those cases still freeze for over 1% of the time.
+- **Twenty private links that fall to the same rate within seconds** can pass for a crowd, and some then keep a forbidden layer.
+- **Near an edge under noise**, a link that is asked again and again says yes once by chance, and the wrong layer then stays 15 s.
+- **`search/mixed`** has hardly moved. Its odd cameras and links have not been gone through.
