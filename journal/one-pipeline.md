@@ -72,12 +72,13 @@ Without GCC's overuse, 224 viewers whose links fall at a stroke also broke a pro
 
 Seven small rules showed no worth in these runs: video as a lower bound, reading a slow cluster by a fast one, counting a bucket across clusters, giving a bucket up slowly, the rest for an edge that was missed
 by far, the cut to a policer's rate, and the faster pace on a radio. Each was written for a case that is rare among these 240, and each has a unit test that shows that case. They are the first
-to try deleting, on a larger sample. Switching a rule off is a weak test of it: the best guess as a ceiling shows nothing here either, and it took one class of violations from 25 to 0 (below).
+to try deleting, on a larger sample. Switching a rule off is a weak test of it: the best guess as a ceiling shows nothing here either, yet one class of violations went with it (below).
 
 ## Rare faults, found by crowding the edges
 
 A pinned scenario has few viewers near a layer's edge, so a fault that breaks one seed in five takes minutes to see once. We wrote two throwaway scenarios. One has the links of `noisy-links` with
 every capacity near an edge, and some that fall without a queue. The other has 56 links that fall at a stroke. On 16 seeds the first had 115 violations. Most of those that were mended had one of these causes.
+Several mends were measured together, and the pinned scenarios' figures take in what changed meanwhile in how crowds are found, so the last column is not each mend's worth alone.
 
 | Cause | Mend | Measured |
 |---|---|---|
