@@ -36,8 +36,8 @@ func (g *Group) withdraw(members int) {
 func (g *Group) populous() bool { return !g.named && !g.byRate && g.total.Members >= populous }
 
 // unproven reports whether the address may yet be a carrier's, since most of its viewers have not
-// read a ramp alike. The first few may do so by chance, though not many. Until then each goes by its own readings.
-func (g *Group) unproven() bool { return g.populous() && !g.link.Quorate && !g.link.Crowded }
+// read a ramp alike. The first few may do so by chance. Until then each goes by its own readings.
+func (g *Group) unproven() bool { return g.populous() && !g.link.Quorate }
 
 // carrier reports whether most viewers at the address have found their links to be their own. It
 // then says nothing of a newcomer, and the few whose links happen to be alike are no majority.

@@ -20,8 +20,6 @@ type bottleneck struct {
 	Split bool `json:"split,omitempty"`
 	// Quorate says that most of the members have read a ramp alike, and not only the first few to come.
 	Quorate bool `json:"quorate,omitempty"`
-	// Crowded says that more have found it full at one level than would by chance.
-	Crowded bool `json:"crowded,omitempty"`
 	// FIFO is the evidence that all wait in one queue: the ramps that showed it, less those that showed a fair one.
 	FIFO int `json:"fifo,omitempty"`
 	// Missed is how many ramps in a row have been cut short before they found it full.
@@ -174,7 +172,6 @@ func (g *Group) learnCapacity(f *finding) {
 	if g.obeysOperator() && capacity.N == 0 {
 		capacity.Take(ramp.Reading{Level: g.configured}, false)
 	}
-	link.Crowded = link.Crowded || f.full() && f.Agreed >= populous
 	link.Quorate = link.Quorate || 4*f.readers >= 3*g.total.Demand.Size
 	if !ramp.Near(carried, capacity.Rate) {
 		link.Deepened = 0

@@ -124,13 +124,3 @@ func TestHowFarAGroupsRampGoes(t *testing.T) {
 		}
 	}
 }
-
-func TestAnAddressIsNoCarriersOnceManyHaveFoundItFullAtOneLevel(t *testing.T) {
-	for readers, proved := range map[int]bool{populous - 1: false, populous: true} {
-		g := &Group{self: "here"}
-		g.total.Members, g.total.Demand.Size = 100, 100
-		if g.reads(all(readers, 2*mbps)); g.unproven() == proved || g.trustsItsSums() != proved {
-			t.Errorf("%d of 100 have, and unproven is %t", readers, g.unproven())
-		}
-	}
-}
