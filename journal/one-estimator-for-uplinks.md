@@ -77,6 +77,10 @@ Their own links are wide there. [Neighbours on tight links](one-viewers-keyframe
 
 On real sockets, a drill of 100 s with a tight uplink, a policer, a fall to 800 kbps, an upload and one awful viewer broke no promise, and froze nobody but that viewer.
 
+**A link that is just enough.** The pace was never under 103% of the video's rate, so that a link too narrow would show. On a link with 1.5% to spare and a queue of 40 ms, that filled the queue
+after each keyframe, and its losses froze a viewer in `hard-uplinks.yaml`. Where packet pairs put the link between the two rates, the least pace is now the video's own. On 216 such uplinks the frozen share fell from
+0.008% to 0.004%. Our first guess, to shed an optional layer at its first overflow, froze more: 0.013%.
+
 ## What still falls short
 
 - `go test ./internal/upload -seeds 20` fails 13 runs of about 1,460, where the former code failed 5. Ten are at ten frames a second, eight of them with 2% loss on a link that is 81% full. We found no one cause.

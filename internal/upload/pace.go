@@ -46,7 +46,11 @@ func (s *Sender) pace(now units.Instant, video units.Bitrate) units.Bitrate {
 	if pace = min(pace, f.bottleneck.ceiling()); !g.others.queued {
 		pace = pace.Times(1 - min(mostDrain, float64(f.queue)/float64(drainIn)))
 	}
-	return max(pace, video.Times(overVideo+f.losses.share()), slowestPace)
+	least := video.Times(overVideo + f.losses.share())
+	if link := f.bottleneck.rate(); video < link && link < least {
+		least = video // the link is just enough, and more would overflow a short queue
+	}
+	return max(pace, least, slowestPace)
 }
 
 // limit returns the rate at which the uplink is full, or unbounded. Unlike the bottleneck's,
