@@ -168,7 +168,8 @@ At `80e019f`. The beat's figures are from `2feb3eb`, on seeds 1 to 10 and 21 to 
 On the gate's ten seeds the rate is 1,325 kbps where the beat had 1,355, and padding 4.9% where it had 8.9%. A viewer in a crowd waits for a ramp before it climbs, so it
 reaches its layer after 7 to 10 s, and not 2.
 
-Of the pinned crowds on seeds 1 to 20, `crowds/quiet-fall` breaks on two and `crowds/others-traffic` on one. The rest break on none.
+Of the pinned crowds on seeds 1 to 20, `crowds/quiet-fall` breaks on two and `crowds/others-traffic` on one. The rest break on none. At `7dd2b84`, after a change to the handshake had
+redrawn every seed, `crowds/small` broke on two.
 
 | `search --crowds`, seeds 1 to 100 but for 46 | broken of 99 | padding |
 |---|--:|--:|
@@ -181,6 +182,8 @@ Of the pinned crowds on seeds 1 to 20, `crowds/quiet-fall` breaks on two and `cr
 - **One generated crowd in five** breaks a promise, where the aim was 15%. Being told the capacity no longer helps, so most of what is left is not the estimate's doing.
 - **Where the base layer alone takes 70 to 90% of the link**, the keyframes of viewers on one camera overflow a short buffer together, and each break asks for another.
   `search/crowds` seed 13 is frozen 80% of the time, as it was under the beat.
+- **Such a crowd can take its own standing queue for a download.** On seed 11 of `crowds/small`, whose base layers fill 90% of one link, a few then read their pulses
+  five times too high, and climbed.
 - **With no common address behind a policer**, viewers who hop between cameras lose their group, and climb alone again and again.
 - **Constant traffic behind FQ-CoDel or a policer** gives way to the ramp, so the share reads too high.
 - **A large crowd behind FQ-CoDel** breaks a promise in 12 of 68 cases. Its first members are given leftovers, and pad in proportion, before the rest are trusted to. Those
