@@ -102,7 +102,7 @@ func (b *Bounds) begin(now units.Instant, id path.TrainID, here mark, g *path.Ga
 	b.slopes.next(kept)
 	b.shares.next(float64(sharesMemory) / float64(sharesMemory+pause))
 	b.pooled, b.before, b.video = b.cluster.rate(), b.Estimate(now), b.usual.rate()
-	b.cluster = cluster{id: id, start: here, noise: g.Noise}
+	b.cluster = cluster{id: id, start: here, idle: min(pause, time.Second), noise: g.Noise}
 }
 
 // prove takes a rate that the link has just carried.

@@ -23,6 +23,7 @@ const (
 type cluster struct {
 	id          path.TrainID
 	start       mark
+	idle        time.Duration // since the one before, up to a second, in which any bucket has been filling
 	first, last units.Instant // when its packets were sent
 	bytes       units.Bytes   // after the first
 	dropped     units.Bytes

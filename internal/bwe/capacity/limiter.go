@@ -48,14 +48,16 @@ func (b *Bounds) fastest(served units.Bitrate) units.Bitrate {
 }
 
 // bucket returns how much the link lets through ahead of its rate. It may not have
-// been full this time, so what was seen before is given up slowly.
+// been full this time, so what was seen before is given up by halves.
 func (b *Bounds) bucket(served units.Bitrate, stderr float64) units.Bytes {
 	const packet = 1500
 	c, bucket, most := &b.cluster, b.before.Bucket, served.Times(1+stderr)
 	ahead := max(c.aheadOf(most, c.start), c.aheadOf(most, b.rested))
 	ahead -= packet + served.In(leastQueue+3*c.noise) // that much is in a plain queue before it shows
-	if wasFull := b.video < served/2 && c.start == b.rested; wasFull && b.before.Limiter == Queue && ahead < bucket/2 {
-		bucket = bucket * 3 / 4
+	// Traffic that begins in mid-cluster, as a standby's handshake does, looks just like a bucket running out.
+	// One that is not there would come off every later proof, and keep a link near an edge a layer low.
+	if wasFull := (served - b.video).In(c.idle) >= bucket; wasFull && b.before.Limiter == Queue && ahead < bucket/2 {
+		bucket /= 2
 	}
 	if ahead > packet {
 		bucket = max(bucket, ahead+packet)

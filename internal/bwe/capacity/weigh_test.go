@@ -103,3 +103,13 @@ func TestUnderCoDelTCPIsKnownByAQueueThatKeepsRising(t *testing.T) {
 		}
 	}
 }
+
+func TestABucketThatHasHadTimeToFillAndDoesNotShowIsGivenUp(t *testing.T) {
+	const served, bucket = units.Mbps, 8000
+	for idle, want := range map[time.Duration]units.Bytes{50 * ms: bucket, 200 * ms: bucket / 2} {
+		b := Bounds{before: Estimate{Limiter: Queue, Bucket: bucket}, video: served / 2, cluster: cluster{idle: idle}}
+		if got := b.bucket(served, 0); got != want {
+			t.Errorf("after a pause of %v it is taken to hold %v, want %v", idle, got, want)
+		}
+	}
+}
