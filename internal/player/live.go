@@ -48,11 +48,14 @@ type motion struct {
 // draw takes a frame that is drawn, and reports whether it begins a run.
 func (m *motion) draw(now, captured units.Instant, c cadence) (resumed bool) {
 	age := now.Sub(captured)
+	if m.runFrom == 0 { // not at every run: one late frame after a stop would make a near viewer pass for a far one
+		m.usualAge = age
+	}
 	if resumed = now > m.runUntil; resumed {
 		if now.Sub(m.runFrom) >= scrap {
 			m.runs = 0
 		}
-		m.runs, m.runFrom, m.usualAge = m.runs+1, now, age
+		m.runs, m.runFrom = m.runs+1, now
 	}
 	m.usualAge = min(age, m.usualAge+(age-m.usualAge)/16)
 

@@ -82,6 +82,15 @@ func TestNoPictureOfAnOrdinaryCameraIsLivePastItsDeadline(t *testing.T) {
 	}
 }
 
+func TestOneLateFrameAfterAStopDoesNotExcuseANearViewersLatePicture(t *testing.T) {
+	o := newOnlooker()
+	o.show(20, 30*ms, 80*ms)
+	o.wait(time.Second)
+	if o.show(1, 30*ms, 315*ms); o.motion.until.Sub(o.now)+315*ms > media.Deadline {
+		t.Errorf("it counts as moving until it is %v old", o.motion.until.Sub(o.now)+315*ms)
+	}
+}
+
 func TestAFarPictureThatHitchesNeitherStopsNorFlashes(t *testing.T) {
 	o := newOnlooker()
 	for range 30 {

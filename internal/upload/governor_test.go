@@ -205,6 +205,7 @@ func TestThePaceAndTheRoomForInsurance(t *testing.T) {
 		{"an ample link takes twice the video, in bursts", func(*flight, *governor) {}, 10, 4, false},
 		{"a queue is better kept here", func(f *flight, _ *governor) { f.bottleneck = measured(6 * units.Mbps) }, 6, 0.4, false},
 		{"but too narrow a link must show", func(f *flight, _ *governor) { f.bottleneck = measured(units.Mbps) }, 5.15, 0, false},
+		{"and one that is just enough must drain", func(f *flight, _ *governor) { f.bottleneck, f.queue = measured(5100*units.Kbps), 30*ms }, 5, 0, false},
 		{"a policer's bucket is kept for keyframes", func(_ *flight, g *governor) { g.policer = policer{rate: 8 * units.Mbps, at: start} }, 8, 1.1, true},
 		{"an overflow is not fed", func(f *flight, _ *governor) { f.losses = overflowingAt(7 * units.Mbps) }, 7, 4, true},
 		{"TCP's queue is nearly full", func(_ *flight, g *governor) { addTCP(g) }, 7.5, 4, true},
