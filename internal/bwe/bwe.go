@@ -56,7 +56,8 @@ func (e *Estimator) Report(now units.Instant, samples []path.Sample, g *path.Gau
 			}
 		}
 	}
-	if g.Loss.Recent() > heavyLoss { // a queue that is full has no slope, so any cluster would seem to pass
+	// A queue that is full has no slope, so any cluster would seem to pass. But a radio may lose as much with none.
+	if g.Loss.Recent() > heavyLoss && (g.Loss.Overflowing() || g.Standing >= g.Margin()) {
 		e.calm = now.Add(aftermath)
 	}
 	switch {

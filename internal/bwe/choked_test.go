@@ -7,6 +7,7 @@ import (
 	"github.com/steadycast/steadycast/internal/bwe"
 	"github.com/steadycast/steadycast/internal/bwe/path"
 	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/lab/netem"
 )
 
 func TestDroppingNearlyEverythingIsCongestionButOneOutageIsNot(t *testing.T) {
@@ -32,5 +33,16 @@ func TestDroppingNearlyEverythingIsCongestionButOneOutageIsNot(t *testing.T) {
 		if e.Congested() != tc.want {
 			t.Errorf("%s: congested = %v", tc.rule, !tc.want)
 		}
+	}
+}
+
+func TestALinkThatLosesMuchByChanceIsStillProbed(t *testing.T) {
+	lane := fifo(8000 * kbps)
+	lane.Loss = netem.Loss{Rate: 0.25, Burst: 5}
+	r := newRig(lane, 1)
+	r.run(10 * second)
+	before := r.padding
+	if r.run(30 * second); r.padding-before < 40_000 {
+		t.Errorf("only %d bytes of padding, on layer %d", r.padding-before, r.decision.Layer)
 	}
 }
