@@ -132,7 +132,18 @@ What is left, with a seed of `search --cluster` for each. A schedule may be in s
 **What did not help.** Two frames in hand, and not one, took 92 schedules to 84 and the frozen share from 2.50% to 2.24%, for 33 ms more delay on every link. We had expected it to end most freezes at a change of address. But on a long path the
 last frame is already held to its deadline. A camera that follows a relay with over twice as many of its viewers, and not only one with all of them, took 70 to 73.
 
-In the survey's `faults`, seeds 1-20, 22 of 280 cases break a promise, where 29 did under the first policy. Most are far viewers on lossy links. One on a link that loses a fifth of its packets stays on the base layer, since GCC's loss rule forbids a probe there.
+In the survey's `faults`, seeds 1-20, 22 of 280 cases break a promise, where 29 did under the first policy. Most are far viewers on lossy links.
+
+**Since then** every dial has [one handshake](slow-joins.md), and the 500 stood at 81, of which 14 had a viewer a layer low. We traced two causes.
+
+- A standby's handshake that begins in mid-cluster looks like a token bucket running out. The bucket then came off every later proof, and was hardly ever given up. Now it is halved by each cluster that it had time to fill for and did not show in.
+  That took 81 to 80, and the survey's hotel links from 5 broken of 60 to 6. It mends the cases that we read, and the rates cannot tell it from chance.
+- No link was probed while it lost over a tenth of its packets, in case its queue was full. One that loses so much by chance, with no queue, now is. On the survey's `faults`, seeds 11-40, the worst 1% went from 92.9% to 93.3%, with as many cases broken.
+
+The two took the gate's own seeds from 91.3% to 95.5%, against a limit of 94.5%. Much of that is luck: one viewer left a layer low for a minute costs three points, and other seeds are under the limit.
+
+What is left of that class is a link within 1% of an edge. It is read again and again, one reading is low by chance, and the next search is 12 s away (seed 390). We tried keeping an upper bound until a reading was four standard errors under it.
+That halved such violations, from 17 to 9 among 720 viewers, but took the padding in `faults` from 2.2% to 4.1%, so it was not kept.
 
 ## The test
 
