@@ -3,6 +3,8 @@
 //	packets → groups → filter → detector → rate controller ─┐
 //	losses ──────────────────────────────→ loss controller ─┴→ target
 //
+// Package bwe uses the stages up to the detector, and has a rate controller of its own, since
+// layers cannot creep upward. The whole, Estimator, is the lab's baseline.
 // journal/gcc.md says where it departs from the draft, and why.
 package gcc
 

@@ -92,9 +92,6 @@ func (g *Gauge) Windowed() bool { return g.Withheld != 0 && g.Reported.Sub(g.Wit
 // Received returns the rate at which packets have lately been arriving.
 func (g *Gauge) Received() units.Bitrate { return g.received.rate() }
 
-// LossAge returns for how long only probes have been reported, which Loss leaves out.
-func (g *Gauge) LossAge() time.Duration { return g.newest.At.Sub(g.Loss.newest) }
-
 // Held returns how long the link holds packets back even with no queue.
 func (g *Gauge) Held() time.Duration { return g.Noise + g.batch.holds }
 

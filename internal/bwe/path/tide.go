@@ -53,13 +53,12 @@ type Tide struct {
 	usual      fading           // what is sent, trains aside
 	widest     units.Bitrate    // the most that has lately arrived
 
-	trough    mark // of the present rise
-	crest     mark
-	highs     int
-	pending   time.Duration // of the rise, not yet counted
-	evidence  time.Duration
-	oursUntil units.Instant
-	gaveWay   time.Duration // the highest queue from which others have backed off
+	trough   mark // of the present rise
+	crest    mark
+	highs    int
+	pending  time.Duration // of the rise, not yet counted
+	evidence time.Duration
+	gaveWay  time.Duration // the highest queue from which others have backed off
 }
 
 // mark is a packet's place in the stream, and the queue that it met.
@@ -77,13 +76,6 @@ func (t *Tide) Turned() bool {
 
 // Usual returns the rate that has lately been sent, trains aside.
 func (t *Tide) Usual() units.Bitrate { return t.usual.rate() }
-
-// Passed takes a rate that a probe has got through. The wider the link, the less
-// of a rise can be our own.
-func (t *Tide) Passed(rate units.Bitrate) { t.widest, t.oursUntil = max(t.widest, rate), 0 }
-
-// Filled says that we all but fill the link ourselves, so any rise may be our own.
-func (t *Tide) Filled() { t.oursUntil = t.began.Add(widestMemory) }
 
 // Forget starts afresh, when the rise may have been a layer's own overload.
 func (t *Tide) Forget() {
@@ -146,9 +138,6 @@ func (t *Tide) step(length time.Duration, g *Gauge) {
 		t.Slack = 0
 	}
 	t.Running = t.evidence >= running || t.Running && t.evidence > 0
-	if t.began < t.oursUntil {
-		t.Running, t.evidence = false, 0
-	}
 	if t.evidence == 0 {
 		t.gaveWay = 0
 	}
