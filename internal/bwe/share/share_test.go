@@ -43,8 +43,8 @@ func TestAGroupHandsOut85PercentAFewAtATimeAndThenHolds(t *testing.T) {
 	w, office := newWorld().address(0), &link{rate: 90 * mbps}
 	viewers := w.join(40, office)
 	w.run(15 * time.Second)
-	if got := layers(viewers); got[media.Base] != 0 {
-		t.Fatalf("the fair layer is the middle one, but they are on %v", got)
+	if got := layers(viewers); got[media.Base] != 0 || w.fill(office) > 0.85 {
+		t.Fatalf("the fair layer is the middle one, and a few may have leftovers, but they are on %v", got)
 	}
 	began := w.now
 	w.run(75 * time.Second)

@@ -26,7 +26,7 @@ var lies = map[string]func(*path.Sample, ramp.Ramp){
 
 func TestOneLiarPushesNoNeighbourDown(t *testing.T) {
 	for name, lie := range lies {
-		for _, size := range []int{3, 8} {
+		for _, size := range []int{3, 8, 20} {
 			for _, on := range []media.Layer{middle, top} {
 				w := newWorld().address(0)
 				viewers := w.join(size, &link{rate: units.Bitrate(size) * 2600 * units.Kbps})
