@@ -134,3 +134,30 @@ A fifth rule put off the search for a higher layer too, once a link's limit was 
 **A ramp is steered by reports.** It doubles every 550 ms until one says that the link is full. A relay that had stopped reading for a moment held its padding back, and then took the ramp up where it
 had got to by the clock: 2.8 Mbps into a link of 450 kbps. That froze a viewer in 16 of 500 random schedules. The ramp now ends for good at the first late report. A lone viewer whose picture has
 little time to spare also ends it soon after the limit that it found by itself, which cured most of another 12. We first applied that to every lone viewer, and a newcomer could then no longer make room for itself beside a neighbour.
+
+## A crowd that never climbed
+
+**The problem.** On a host that took CPU away, `steadycast bench` broke `right_layer` in 3 runs of 18. Its viewers have one address, so they are a crowd. Stopping the relay with `SIGSTOP` for 20 ms
+in about every 150 did the same at will. We guessed that a late ramp had been read as the link's capacity, but a log of the readings showed that none had found the link full. Hardly any were read at all.
+A ramp ended for good at the first late report, it takes over three seconds, and a crowd has no other way to climb.
+
+Two things passed for a relay that had stopped reading. After a real stall the reports that had waited are read one after another, which prolongs the span of lateness. In `sim` that takes no time, so no stall there had shown it.
+And when the load generator is held up, all viewers fall silent at once. That made no queue in their reports, since the kernel stamps the arrivals.
+
+We tried two rules. Thirty viewers behind one ample link join a relay that reads late now and then. The figures are good-picture time, on seeds 1-8.
+
+| reports are read late | before | a ramp goes on through 100 ms of that | **a crowd gives up one ramp, and no more** |
+|---|--:|--:|--:|
+| by 40 ms, for 60 ms in every 1.3 s | 61.6% | 100%, all climbed in 9.6 s | 100%, in 14.4 s |
+| by 120 ms, for 300 ms in every 2.1 s | 61.6% | 61.6% | 100% |
+| by 300 ms, likewise | 61.6% | 61.6% | 100% |
+| the same, on a link with room for the middle layer | 61.3% | 61.3% | 99.86%, frozen 0.07% |
+| the same, with room only for the base layer | 100% | 100% | 99.99%, frozen 0.01% |
+
+The second rule won, since it does not depend on how late the relay is, and a single late spell is treated as before. Its price is a ramp that is stopped late. Members whose share is settled still sit ramps out.
+With 300 viewers and the relay stopped as above, 0.1%, 17% and 2.5% of the top layer's frames came without it, and all of them in three runs with it.
+
+**A gap between two thresholds** turned up on the way. The relay tells its feeds of a report that waited 20 ms, but a feed counted only those that waited 50 ms towards a habit. A steady lag between the two
+interrupted every probe for ever, so nobody climbed, alone or in a crowd, under either policy. Both now use one constant. Our scenarios had tried no steady lag so slight.
+
+**What is left.** In four of the real runs, with and without the mend, up to 8 viewers in 100 stepped down one layer soon after their first climb, with no congestion. No promise broke. It did not recur once we were logging for it.

@@ -16,7 +16,7 @@ func (p *Policy) probe(now units.Instant, v *View, in *selector.Input) (cluster 
 	const sipped = 1.1 // a link that is sent no video is tried at a little more than that would take
 	wire := p.needs[p.selector.Layer()].Wire
 	switch {
-	case now < p.lag.deafUntil:
+	case p.deaf(now):
 		return probe.Cluster{}, 0
 	case p.selector.Starved():
 		return p.prober.Sip(now, wire.Times(sipped)), 0

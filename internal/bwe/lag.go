@@ -3,6 +3,7 @@ package bwe
 import (
 	"time"
 
+	"github.com/steadycast/steadycast/internal/bwe/ramp"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
@@ -13,6 +14,8 @@ const (
 	longestLag = time.Minute
 	// A report that is still unread shows itself within unreadFor.
 	unreadFor = 100 * time.Millisecond
+	// A relay that is deaf at least once in deafMemory may spoil every ramp that all take part in.
+	deafMemory = 2 * ramp.Period
 )
 
 // lag is the relay's own lateness, as it bears on one viewer.
@@ -21,8 +24,8 @@ const (
 // blur what a probe reads. So while a relay lags only congestion takes a layer away, and
 // the layer's own edge is not probed.
 type lag struct {
-	since, last units.Instant // of a stretch in which it was held up again and again
-	deafUntil   units.Instant
+	since, last          units.Instant // of a stretch in which it was held up again and again
+	deafSince, deafUntil units.Instant // of one in which it kept leaving reports unread
 }
 
 func (l *lag) note(now units.Instant) {
@@ -36,6 +39,22 @@ func (l *lag) holds(now units.Instant) bool {
 	return l.last != 0 && now.Sub(l.last) < lagMemory && now.Sub(l.since) < longestLag
 }
 
+func (l *lag) noteDeaf(now units.Instant) {
+	if l.deafUntil == 0 || now.Sub(l.deafUntil) > deafMemory {
+		l.deafSince = now
+	}
+	l.deafUntil = now.Add(unreadFor)
+}
+
+// deaf reports whether padding must stop, since nothing would tell of the harm that it did.
+//
+// A lone viewer asks again in a moment. A crowd can climb only by a ramp, which takes seconds,
+// and a busy host may never read on time for so long. So a crowd gives up one ramp, and no more.
+func (p *Policy) deaf(now units.Instant) bool {
+	habitual := now.Sub(p.lag.deafSince) > ramp.Period
+	return now < p.lag.deafUntil && !(p.share.Crowded && habitual)
+}
+
 // Stalled says that the relay did not run for a span. A cluster goes on afterwards, since a
 // relay that stalls often could otherwise never send enough to empty a policer's bucket.
 func (p *Policy) Stalled(from, until units.Instant) {
@@ -43,11 +62,10 @@ func (p *Policy) Stalled(from, until units.Instant) {
 	p.member.Stalled(from, until)
 }
 
-// Interrupt says that what was sent in a span cannot be timed. Padding stops,
-// since nothing would tell of the harm that it did.
+// Interrupt says that what was sent in a span cannot be timed, or its reports are unread.
 func (p *Policy) Interrupt(from, until units.Instant) {
 	if p.Estimator.Interrupt(until); from < until {
 		p.Stalled(from, until)
-		p.lag.deafUntil = until.Add(unreadFor)
+		p.lag.noteDeaf(until)
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/bwe/ramp"
+	"github.com/steadycast/steadycast/internal/bwe/share"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/lab/netem"
@@ -64,6 +66,28 @@ func TestNothingIsPaddedWhileReportsGoUnread(t *testing.T) {
 	}
 	if r.padding != 0 {
 		t.Errorf("%d bytes of padding", r.padding)
+	}
+}
+
+func TestACrowdGivesUpOneRampForUnreadReportsAndNoMore(t *testing.T) {
+	const step = 100 * ms
+	r := newRig(fifo(20_000*kbps), 1)
+	site := share.NewGroup("depot", true, 20_000*kbps, "relay", noBus{})
+	site.Join(r.now, r.Member())
+	r.Interrupt(start.Add(-time.Minute), start.Add(-time.Minute+step)) // too long ago to count
+	runDeaf := func(d time.Duration) (layer media.Layer) {
+		for range d / step {
+			site.Advance(r.now, r.view.Beat, false)
+			r.Interrupt(r.now, r.now.Add(2*ms))
+			layer = r.run(step)
+		}
+		return layer
+	}
+	if runDeaf(ramp.Period); r.padding != 0 {
+		t.Errorf("%d bytes of padding in the first ramp", r.padding)
+	}
+	if layer := runDeaf(4 * ramp.Period); layer != top {
+		t.Errorf("layer %d after four more", layer)
 	}
 }
 

@@ -8,9 +8,11 @@ import (
 )
 
 const (
-	// A report that waited this long to be read is late.
+	// Late is the least lateness that a relay takes for its own fault, and tells its feeds of.
+	Late = 20 * time.Millisecond
+	// A report that waited this long to be read is in doubt.
 	unread = 50 * time.Millisecond
-	// When all have been for so long, that is the relay's habit and no stall.
+	// When all have been Late for so long, that is the relay's habit and no stall.
 	habitAfter = time.Second
 	// A viewer has found its layer this long after its session opened.
 	foundAfter = 20 * time.Second
@@ -24,14 +26,15 @@ type deafness struct{ first, last units.Instant }
 
 // read takes a report, and returns whether its timing is in doubt.
 func (d *deafness) read(now, arrived units.Instant) (doubtful bool) {
-	if now.Sub(arrived) < unread {
+	waited := now.Sub(arrived)
+	if waited < Late {
 		*d = deafness{}
 		return false
 	}
 	if d.last = now; d.first == 0 {
 		d.first = now
 	}
-	return !d.habitual()
+	return waited >= unread && !d.habitual()
 }
 
 func (d *deafness) habitual() bool { return d.last.Sub(d.first) >= habitAfter }

@@ -22,3 +22,16 @@ func TestLateReportsAreTrustedOnlyWhenAllHaveBeenLateForASecond(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLeastLatenessThatARelayTellsOfCanBecomeAHabit(t *testing.T) {
+	var d deafness
+	now := units.Instant(time.Hour)
+	for end := now.Add(2 * habitAfter); now < end; now = now.Add(50 * time.Millisecond) {
+		if d.read(now, now.Add(-Late)) {
+			t.Fatal("a report that is only just late is in doubt")
+		}
+	}
+	if !d.habitual() {
+		t.Error("it is no habit, so every probe would be interrupted")
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/feed"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
@@ -11,7 +12,7 @@ import (
 
 const (
 	// stall is the least lateness that the relay takes for its own fault.
-	stall = 20 * time.Millisecond
+	stall = feed.Late
 	// The relay is behind, and takes no newcomers, while it has been stalled
 	// for more than behindShare of about the last lagMemory.
 	lagMemory   = 2 * time.Second
