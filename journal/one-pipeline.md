@@ -45,6 +45,14 @@ At ad3078f, and the first policy at 2feb3eb. These are seeds that we worked on. 
 `noisy-links`, `changing-links` and `crowds/others-traffic` hold on each of seeds 1-16. Of the kinds of link, `thin-return` (10 cases against 9) and `policer` (1 against 0) break
 slightly more often than before, which is within chance. Beside a download the layer changes about a sixth more often.
 
+## The switch
+
+The first policy was last the default at `0f25743`, and the next commit deletes it. We switched before every pinned scenario passed, so that all the remaining work was done on the code that would ship, and mended the breaks over the next
+sixty commits. No allowance rose. On [seeds that nobody had run](../docs/results.md#in-simulation), 183 of the survey's 2,320 cases break a promise where 337 did, with half the padding.
+
+It is not better everywhere. The worst 1% on `noisy-links` fell from 99.1% to 95.4% on the worst seed, since a noisy link near an edge can be slow to prove. It costs a relay 3% more.
+And it is not smaller, which was half of the purpose: about 7,100 lines, of which crowds take 3,300. Each pinned break was mended in its class, but most mends added lines, and we took little out while seeds were converging.
+
 ## What each stage is worth
 
 Each was switched off alone, at 1e8df79. `field-vans` is seeds 1 and 2. The links are 240 cases of `survey`: seeds 1-24 of `steps`, `policer`, `shaper`, `wireless`, `reordering`, `thin`,
