@@ -149,6 +149,18 @@ We also broke 47 rules one at a time in the code, to see whether a unit test wou
 - That pulses could be trusted sooner, and with no regard to what ramps had read. Beside a download good picture rose from 89.8% to 94.7%. But a crowd that all but
   fills its link was then taken for TCP, and `crowds/quiet-fall` broke on 7 seeds of 16.
 
+### A crowd that changes relay all at once
+
+In a drill, a relay that held all 41 viewers of a 90 Mbps link was cut off for 3 s. Five seconds later 8 of them fell to the base layer and 9 lost the top, with no drops on the link.
+We guessed that the relay's stale tally had reached the group when the cut healed. That was wrong, and the moment was chance. The new relay had no capacity to go by, so it believed its first ramp,
+and it added that ramp up wrongly in two ways. With nobody yet counted, all padded alike, and holders of leftovers were counted at the ramp's 1.7 Mbps while they were sent 3.7.
+That read 63 to 69 Mbps of 90 at every moment of failover that we traced, and took back all leftovers at once. And viewers who arrived too late to pad were not counted at all,
+though their video was on the link. When the arrivals straddled the start of a ramp, as in the drill, it read 28 to 58 Mbps.
+
+The sum now has all the video that the relay was sending when the link filled, and the same first ramps read 83 to 89 Mbps. They are still a little low, probably because the fit expects every
+flow to grow. `regressions/crowd-moves-in-a-ramp.yaml` broke on 15 seeds of 16, with the worst 1% at 85.0%, and now breaks on none, at 99.1%. With the cut at 20 other moments and four seeds each, `no_lockstep` broke 10 times,
+and now it does not. We did not try keeping the old capacity while nobody is counted: a relay that had none of the crowd often never hears it, so the first ramp must be right in any case.
+
 ## Where it stands
 
 At `80e019f`. The beat's figures are from `2feb3eb`, on seeds 1 to 10 and 21 to 30.

@@ -66,6 +66,30 @@ func TestViewersBetweenTwoRelaysKeepTheirShare(t *testing.T) {
 	}
 }
 
+func TestACrowdThatMovesToOtherRelaysIsMeasuredWithAllItsVideo(t *testing.T) {
+	for rule, late := range map[string]int{"leftovers are above the ramp": 0, "some come too late to pad": 10} {
+		w, l, viewers := settledOffice()
+		had := layers(viewers)
+		w.run(ramp.At(w.now, w).Began.Add(ramp.Period + planDelay).Sub(w.now))
+		w.groups, w.viewers = nil, nil
+		w.address(0)
+		for i, v := range viewers {
+			if i == len(viewers)-late {
+				w.run(time.Second)
+			}
+			proof := v.Save()
+			v.Member, v.share, v.sent = Member{}, Share{}, nil
+			v.Resume(w.now, proof)
+			w.groups[i%len(w.groups)].Join(w.now, &v.Member)
+			w.viewers = append(w.viewers, v)
+		}
+		w.run(ramp.Period)
+		if read := w.groups[0].link.Capacity.Rate; !ramp.Same(read, l.rate) {
+			t.Errorf("%s: it reads %v of %v, with layers %v", rule, read, l.rate, had)
+		}
+	}
+}
+
 func TestOnceTheCapacityIsKnownARampEndsByItselfAndStillFindsARise(t *testing.T) {
 	w, l, viewers := settledOffice()
 	w.lag = 300 * time.Millisecond

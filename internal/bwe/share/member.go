@@ -246,5 +246,5 @@ func (m *Member) Save() Proof { return Proof{m.sharing.score, m.fair} }
 func (m *Member) Resume(now units.Instant, p Proof) {
 	m.sharing.resume(p.Sharing)
 	m.fair = min(max(p.Layer, media.Base), media.MaxLayers-1)
-	m.next, m.countedFrom = m.fair, now.Add((expiry+1)*round)
+	m.next, m.countedFrom = m.fair, now.Add(handover)
 }

@@ -13,6 +13,8 @@ const (
 	mostDissents = 2
 	// absent is the silence after which a member takes no room: it may well be at another relay.
 	absent = 1500 * time.Millisecond
+	// handover is how long the relay that a member came from may go on counting it.
+	handover = (expiry + 1) * round
 )
 
 // membership is a member's place in its Group. Being in one says only that the viewer may be
@@ -74,7 +76,12 @@ func (m *Member) dissent() {
 
 // present reports whether the viewer is being sent video by this relay, and by no other.
 func (m *Member) present(now units.Instant) bool {
-	return now >= m.countedFrom && now.Sub(m.heard) <= absent && m.needs[m.layer].Wire != 0 && m.needs[m.layer].Live
+	return now >= m.countedFrom && m.receiving(now)
+}
+
+// receiving reports whether it is being sent video by this relay, whichever counts it.
+func (m *Member) receiving(now units.Instant) bool {
+	return now.Sub(m.heard) <= absent && m.needs[m.layer].Wire != 0 && m.needs[m.layer].Live
 }
 
 // hasChoice reports whether it wants more than the lowest layer. A thumbnail does not, and is like other constant traffic.

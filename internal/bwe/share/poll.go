@@ -61,7 +61,7 @@ type outcome struct {
 	// Light members padded slower than the ramp, and Heavy ones did not.
 	Light poll `json:"light,omitzero"`
 	Heavy poll `json:"heavy,omitzero"`
-	// Those who padded were sent Weight times the ramp, and the others Idle.
+	// Those who padded were sent Weight times the ramp. Idle is the video that was sent besides.
 	Weight float64       `json:"weight"`
 	Idle   units.Bitrate `json:"idle,omitempty"`
 	// So much of that weight stopped at its own edge, lost a packet, or met a policer. To the last, Passed got through.
@@ -108,7 +108,7 @@ func (g *Group) account(now units.Instant, number int64) {
 			if m.sharing.likely() || ramp.Same(m.compared, found.Level) { // a gain over a reading that was too low is no evidence
 				own.Evidence += int(min(m.sharing.score, confirmed))
 			}
-		case m.pooled() && m.present(now) && m.ramps > 1:
+		case m.pooled() && m.sentAt(now, found.Level):
 			own.Idle += m.needs[m.layer].Wire
 		}
 	}
@@ -118,6 +118,9 @@ func (g *Group) account(now units.Instant, number int64) {
 func (o *outcome) add(p *part, level units.Bitrate) {
 	if o.Weight += p.weight; p.capped {
 		o.Capped += p.weight
+	}
+	if level != 0 { // the ramp may not have reached its video, as when it has brought leftovers from another relay
+		o.Idle += max(p.video-level.Times(p.weight), 0)
 	}
 	if p.Dropped {
 		o.Dropped += p.weight
@@ -145,6 +148,13 @@ func (ts tallies) outcome(number int64) outcome {
 // read reports whether the member has a reading of a ramp for its group.
 func (m *Member) read(number int64) bool {
 	return m.last.number == number && (m.sharing.known() || m.group.byRate) && !m.download.running
+}
+
+// sentAt reports whether this relay was sending the member video when the newest ramp reached a level.
+// One who has come from another relay loads the link from its arrival, long before it takes a share.
+func (m *Member) sentAt(now units.Instant, level units.Bitrate) bool {
+	arrived := m.countedFrom != 0 && m.countedFrom.Add(-handover) < m.ramp.Reaches(level)
+	return arrived && m.receiving(now) || m.present(now) && m.ramps > 1
 }
 
 // stoppedBefore reports whether the member met a limit of its own, well under a level.
