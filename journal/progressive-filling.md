@@ -161,6 +161,9 @@ The sum now has all the video that the relay was sending when the link filled, a
 flow to grow. `regressions/crowd-moves-in-a-ramp.yaml` broke on 15 seeds of 16, with the worst 1% at 85.0%, and now breaks on none, at 99.1%. With the cut at 20 other moments and four seeds each, `no_lockstep` broke 10 times,
 and now it does not. We did not try keeping the old capacity while nobody is counted: a relay that had none of the crowd often never hears it, so the first ramp must be right in any case.
 
+On `survey faults/crowd --seeds 1-20` the same two cases break, and changes of layer fall from 0.42 a minute to 0.37. Of the 120 cases of `survey crowds --seeds 1-10`, one more breaks: `starved-relay` on seed 2,
+behind FQ-CoDel. An early ramp there now reads 24.8 Mbps of a true 24.6, and not 19.0. A few members have left the sums either way, and the low reading seems to have left room for them to climb alone.
+
 ## Where it stands
 
 At `80e019f`. The beat's figures are from `2feb3eb`, on seeds 1 to 10 and 21 to 30.
