@@ -143,7 +143,7 @@ In the survey's `faults`, seeds 1-20, 22 of 280 cases break a promise, where 29 
 The two took the gate's own seeds from 91.3% to 95.5%, against a limit of 94.5%. Much of that is luck: one viewer left a layer low for a minute costs three points, and other seeds are under the limit.
 
 What is left of that class is a link within 1% of an edge. It is read again and again, one reading is low by chance, and the next search is 12 s away (seed 390). We tried keeping an upper bound until a reading was four standard errors under it.
-That halved such violations, from 17 to 9 among 720 viewers, but took the padding in `faults` from 2.2% to 4.1%, so it was not kept.
+That halved such violations, from 17 to 9 among 720 viewers, but took the padding in `faults` from 2.2% to 4.1%, so it was not kept. Nor did it help `noisy-links.yaml`, where six seeds of 20 broke with it and five without.
 
 ## The test
 
