@@ -18,8 +18,20 @@ func unsent(conn net.Conn) int64 { return queued(conn, unix.SIOCOUTQNSD) }
 // backlog returns how long those will take to leave, at a congestion window each round trip.
 func backlog(conn net.Conn) time.Duration {
 	info := infoOf(conn)
+	if !windowLimited(&info) {
+		return 0
+	}
 	window := max(int64(info.Snd_cwnd)*int64(info.Snd_mss), 1)
 	return time.Duration(int64(info.Rtt)*int64(info.Notsent_bytes)/window) * time.Microsecond
+}
+
+// windowLimited reports whether unsent bytes would be waiting for a window, ours or the receiver's.
+//
+// The kernel also holds them while its own interface has a queue (TCP small queues). That wait
+// is the link's, and the reports must be believed about it, or no probe would ever find its limit.
+func windowLimited(info *unix.TCPInfo) bool {
+	// Segmentation offload stops sending a third of a window early, to send more at once.
+	return 3*info.Unacked >= 2*info.Snd_cwnd || info.Snd_wnd < (info.Unacked+1)*info.Snd_mss
 }
 
 func describe(conn net.Conn) session.Connection {

@@ -80,3 +80,20 @@ func TestBehindAProxyALapsedLeaseThatIsNotRenewedBreaksTheConnection(t *testing.
 		}
 	}
 }
+
+func TestOnlyAWaitForAWindowIsABacklog(t *testing.T) {
+	const mss, ample = 1400, 1 << 20
+	for _, tc := range []struct {
+		rule string
+		info unix.TCPInfo
+		want bool
+	}{
+		{"the congestion window is full", unix.TCPInfo{Unacked: 10, Snd_cwnd: 10, Snd_wnd: ample}, true},
+		{"the receiver's is closed", unix.TCPInfo{Snd_cwnd: 10}, true},
+		{"both have room, so the host's own interface is the bottleneck", unix.TCPInfo{Unacked: 4, Snd_cwnd: 10, Snd_wnd: ample}, false},
+	} {
+		if tc.info.Snd_mss = mss; windowLimited(&tc.info) != tc.want {
+			t.Errorf("%s: limited by a window is %t", tc.rule, !tc.want)
+		}
+	}
+}
