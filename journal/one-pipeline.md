@@ -136,3 +136,8 @@ What did not work:
 - **Twenty private links that fall to the same rate within seconds** can pass for a crowd, and some then keep a forbidden layer.
 - **Near an edge under noise**, a link that is asked again and again says yes once by chance, and the wrong layer then stays 15 s.
 - **`search/mixed`** has hardly moved. Its odd cameras and links have not been gone through.
+
+## A wait with no end
+
+On a link so slow that a keyframe has no time to wait behind a probe, none is sent in the second before a keyframe is due. For a camera that makes one every second, as the demo's do, that was always,
+so a viewer whose link had once been squeezed never probed again. The browser test of a wall on a thin link failed in about half of its runs. That wait now ends after 3 s.

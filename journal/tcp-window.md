@@ -112,7 +112,7 @@ The simulator has only Reno, so none of this was measured with CUBIC or BBR.
 
 ## A wait that was not the window's
 
-With the new policy, the test that puts Chromium behind the kernel's `tbf` with UDP blocked stayed on the base layer for 20 s in 9 runs of 13. `sim` and `drill` never showed it.
+With the new policy, the test that puts Chromium behind the kernel's `tbf` with UDP blocked stayed on the base layer for 20 s in 9 runs of 14. `sim` and `drill` never showed it.
 There the bottleneck is the relay's own interface, and Linux keeps bytes in the socket while that has a queue, however large the window. We counted any unsent bytes as a wait for the window,
 and a probe that has waited for the window gives no upper bound. So the prober asked about the top layer for ever, and never about the middle one.
 

@@ -15,6 +15,9 @@ import (
 func (p *Policy) probe(now units.Instant, v *View, in *selector.Input) (cluster probe.Cluster, bearable time.Duration) {
 	const sipped = 1.1 // a link that is sent no video is tried at a little more than that would take
 	wire := p.needs[p.selector.Layer()].Wire
+	if !keyframeSoon(now, v) {
+		p.betweenKeyframes = now
+	}
 	switch {
 	case p.deaf(now):
 		return probe.Cluster{}, 0
@@ -53,13 +56,22 @@ func (p *Policy) bands(now units.Instant, in *selector.Input) (bands [media.MaxL
 
 // spareForProbes returns how much later a probe's queue may make the frames.
 func (p *Policy) spareForProbes(now units.Instant, v *View) time.Duration {
-	// A probe leaves up to queued, which may stand for lingers. A keyframe that takes over frozen is a freeze.
-	const queued, lingers, frozen = 60 * time.Millisecond, time.Second, 160 * time.Millisecond
-	e, layer, due := &p.estimate, p.selector.Layer(), v.KeyframeDue.Sub(now)
-	soon := due > 0 && due < v.Gauge.Lag+lingers
+	// A probe leaves up to queued. A keyframe that takes over frozen is a freeze.
+	const queued, frozen = 60 * time.Millisecond, 160 * time.Millisecond
+	// A camera that makes one every second leaves no better moment. To wait for one would keep a low limit for ever.
+	const longestWait = 3 * time.Second
+	e, layer := &p.estimate, p.selector.Layer()
+	soon := keyframeSoon(now, v) && now.Sub(p.betweenKeyframes) < longestWait
 	tight := e.Limited && e.Likely > 0 && e.Likely.TimeFor(v.Ladder[layer].Keyframe)+queued > min(v.KeyframeRoom[layer], frozen)
 	if v.Hold || soon && tight {
 		return 0 // it would spoil the feed's own measurement, or make that keyframe late
 	}
 	return v.Spare
+}
+
+// keyframeSoon reports whether a keyframe is due while a probe's queue might still be standing.
+func keyframeSoon(now units.Instant, v *View) bool {
+	const lingers = time.Second
+	due := v.KeyframeDue.Sub(now)
+	return due > 0 && due < v.Gauge.Lag+lingers
 }

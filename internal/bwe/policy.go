@@ -25,6 +25,8 @@ type Policy struct {
 	lag      lag
 	random   *rand.Rand
 
+	betweenKeyframes units.Instant // when no keyframe was last about to come
+
 	// As of the last decision.
 	ladder
 	share  share.Share

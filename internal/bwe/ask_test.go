@@ -1,0 +1,24 @@
+package bwe
+
+import (
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/bwe/path"
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+func TestAProbeWaitsForAKeyframeOnASlowLinkButNotForEver(t *testing.T) {
+	const began = units.Instant(time.Hour)
+	gauge := path.NewGauge()
+	p, v := NewPolicy(nil), &View{Gauge: &gauge, Spare: 300 * time.Millisecond}
+	p.estimate.Limited, p.estimate.Likely, p.betweenKeyframes = true, 120*units.Kbps, began
+	v.Ladder[media.Base].Keyframe, v.KeyframeRoom[media.Base] = 5000, v.Spare
+	for waited, want := range map[time.Duration]time.Duration{time.Second: 0, 4 * time.Second: v.Spare} {
+		now := began.Add(waited)
+		if v.KeyframeDue = now.Add(time.Second / 2); p.spareForProbes(now, v) != want {
+			t.Errorf("after %v of keyframes that were about to come, a probe may take %v", waited, p.spareForProbes(now, v))
+		}
+	}
+}
