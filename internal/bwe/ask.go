@@ -58,10 +58,11 @@ func (p *Policy) bands(now units.Instant, in *selector.Input) (bands [media.MaxL
 func (p *Policy) spareForProbes(now units.Instant, v *View) time.Duration {
 	// A probe leaves up to queued. A keyframe that takes over frozen is a freeze.
 	const queued, frozen = 60 * time.Millisecond, 160 * time.Millisecond
-	// A camera that makes one every second leaves no better moment. To wait for one would keep a low limit for ever.
+	// A camera that makes one every second leaves no better moment. If the limit is under the base layer, nothing but a probe will ever raise it.
 	const longestWait = 3 * time.Second
 	e, layer := &p.estimate, p.selector.Layer()
-	soon := keyframeSoon(now, v) && now.Sub(p.betweenKeyframes) < longestWait
+	stuck := layer == media.Base && e.Likely < p.needs[layer].Wire && now.Sub(p.betweenKeyframes) >= longestWait
+	soon := keyframeSoon(now, v) && !stuck
 	tight := e.Limited && e.Likely > 0 && e.Likely.TimeFor(v.Ladder[layer].Keyframe)+queued > min(v.KeyframeRoom[layer], frozen)
 	if v.Hold || soon && tight {
 		return 0 // it would spoil the feed's own measurement, or make that keyframe late

@@ -15,6 +15,7 @@ func TestAProbeWaitsForAKeyframeOnASlowLinkButNotForEver(t *testing.T) {
 	p, v := NewPolicy(nil), &View{Gauge: &gauge, Spare: 300 * time.Millisecond}
 	p.estimate.Limited, p.estimate.Likely, p.betweenKeyframes = true, 120*units.Kbps, began
 	v.Ladder[media.Base].Keyframe, v.KeyframeRoom[media.Base] = 5000, v.Spare
+	p.needs[media.Base].Wire = 325 * units.Kbps
 	for waited, want := range map[time.Duration]time.Duration{time.Second: 0, 4 * time.Second: v.Spare} {
 		now := began.Add(waited)
 		if v.KeyframeDue = now.Add(time.Second / 2); p.spareForProbes(now, v) != want {
