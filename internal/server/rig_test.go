@@ -40,6 +40,11 @@ type firm struct {
 
 func newFirm(t *testing.T) *firm {
 	t.Parallel()
+	return alone(t)
+}
+
+// alone is newFirm for a test that no other may run beside, such as a flood.
+func alone(t *testing.T) *firm {
 	f := &firm{T: t, signer: token.NewSigner(), secret: token.NewSecret(), keys: filepath.Join(t.TempDir(), "keys.pub")}
 	f.write(f.keys, f.signer.PublicPEM())
 	t.Cleanup(func() {
