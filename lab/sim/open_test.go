@@ -1,0 +1,64 @@
+package sim_test
+
+import (
+	"maps"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/steadycast/steadycast/internal/testkit"
+	"github.com/steadycast/steadycast/lab/check"
+	"github.com/steadycast/steadycast/lab/scenario"
+	"github.com/steadycast/steadycast/lab/sweep"
+)
+
+// stillOpen names the scenarios in testdata/open, each with the promise that a known bug breaks there.
+var stillOpen = map[string]check.Promise{
+	"beside-bbr":                 check.BaseFlows,
+	"crowd-doubles-without-nats": check.Steady,
+	"crowd-on-a-starved-relay":   check.BaseFlows,
+	"crowd-shrinks-without-nats": check.NoLockstep,
+	"crowd-widens-without-nats":  check.RightLayer,
+	"crowd-with-no-address":      check.Steady,
+	"far-and-dark":               check.BaseFlows,
+	"far-failover":               check.Failover,
+	"far-join":                   check.BaseFlows,
+	"large-keyframes":            check.RightLayer,
+	"latecomers-with-no-address": check.RightLayer,
+	"redial-collapse":            check.BaseFlows,
+	"starved-relay":              check.BaseFlows,
+	"thin-way-back":              check.BaseFlows,
+}
+
+// A bug is not mended until its scenario holds on its own seed and on twenty more, so luck cannot turn this red.
+func TestThePromisesHoldWhereABugIsKnown(t *testing.T) {
+	if testing.Short() {
+		t.Skip("whole scenarios take minutes")
+	}
+	if files := testkit.Must(filepath.Glob("testdata/open/*.yaml")); len(files) != len(stillOpen) {
+		t.Errorf("testdata/open has %d scenarios, and stillOpen names %d", len(files), len(stillOpen))
+	}
+	for _, name := range slices.Sorted(maps.Keys(stillOpen)) {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			promise := stillOpen[name]
+			if testkit.KnownBug(t, promise.String()+" broke on seed") {
+				return
+			}
+			var o scenario.Options
+			for next := range uint64(21) {
+				s := testkit.Must(scenario.Load("testdata/open/"+name+".yaml", o))
+				result := testkit.Must(sweep.Judge(t.Context(), s, nil))
+				for _, wrong := range []check.Promise{check.Decodable, check.Fresh, check.OneFeed} {
+					if tally := result.Promises[wrong.String()]; wrong != promise && tally.Violations > 0 {
+						t.Fatalf("seed %d has a wrong picture, which the known bug does not excuse: %v", s.Seed, tally.Examples)
+					}
+				}
+				if tally := result.Promises[promise.String()]; tally.Violations+tally.Stricter > 0 {
+					t.Fatalf("%v broke on seed %d: %v", promise, s.Seed, tally.Examples)
+				}
+				o.Seed = new(next + 1)
+			}
+		})
+	}
+}
