@@ -37,7 +37,7 @@ test-player:
 	node --test --test-reporter=dot web/test/*.test.js
 
 test-sim:
-	go test -race -short -timeout 30m $(SIM)
+	nice go test -race -short -timeout 30m $(SIM)
 	nice go test -timeout 60m $(SIM)
 
 test-real-time:

@@ -16,9 +16,9 @@ import (
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
 
-// picture is one raw frame, in I420. Encoders share it, so none writes to it.
+// picture is one raw frame. Its pixels last until the decoder's next, unless they are held.
 type picture struct {
-	pixels   []byte
+	pixels   *pixels
 	stamp    time.Duration // on the source's clock
 	arrived  time.Time
 	captured time.Time
@@ -32,6 +32,7 @@ type decoder struct {
 	stamps        *bufio.Reader
 	pipes         []*os.File
 	width, height int
+	buffers       buffers
 	reordering    atomic.Int32 // in frames
 	lookahead     atomic.Int32 // in frames, if the encoder has said
 }
@@ -154,8 +155,8 @@ func (d *decoder) next() (picture, error) {
 	}
 	p := picture{arrived: time.Now()}
 	d.watchdog.Reset(sourcePatience)
-	p.pixels = make([]byte, d.width*d.height*3/2)
-	if _, err := io.ReadFull(d.pictures, p.pixels); err != nil {
+	p.pixels = d.buffers.free(d.width * d.height * 3 / 2)
+	if _, err := io.ReadFull(d.pictures, p.pixels.i420); err != nil {
 		return picture{}, err
 	}
 	var n, microseconds int64

@@ -45,10 +45,12 @@ type encoder struct {
 
 // offer reports whether the encoder had room for a picture.
 func (e *encoder) offer(p picture) bool {
+	p.pixels.hold()
 	select {
 	case e.in <- p:
 		return true
 	default:
+		p.pixels.release()
 		return false
 	}
 }
@@ -117,6 +119,7 @@ func (e *encoder) feed(ffmpeg *child, stdin io.Writer, captures chan<- time.Time
 		select {
 		case captures <- p.captured:
 		case <-ffmpeg.life.Done():
+			p.pixels.release()
 			return
 		}
 		marked := stamp
@@ -124,8 +127,9 @@ func (e *encoder) feed(ffmpeg *child, stdin io.Writer, captures chan<- time.Time
 			marked++
 		}
 		// A write fails only if ffmpeg has ended, which run is about to find.
-		stdin.Write(le.AppendUint64(le.AppendUint32(header, uint32(len(p.pixels))), marked))
-		stdin.Write(p.pixels)
+		stdin.Write(le.AppendUint64(le.AppendUint32(header, uint32(len(p.pixels.i420))), marked))
+		stdin.Write(p.pixels.i420)
+		p.pixels.release()
 		header = header[:0]
 	}
 }

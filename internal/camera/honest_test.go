@@ -122,6 +122,8 @@ func TestAViewerIsToldThePicturesTrueAge(t *testing.T) {
 		bFrames         = "-bf 3 -x264-params b-adapt=0:b-pyramid=normal "
 		ms              = time.Millisecond
 	)
+	// Each case is five ffmpegs and a relay, and a host may have fewer cores free than it shows.
+	atOnce := make(chan struct{}, 4)
 	// Whoever listens does so at NEAR. FAR leads there, by a link of the given delay.
 	for _, tc := range []struct {
 		name        string
@@ -145,6 +147,8 @@ func TestAViewerIsToldThePicturesTrueAge(t *testing.T) {
 	} {
 		t.Run(tc.name, func(t *testing.T) {
 			t.Parallel()
+			atOnce <- struct{}{}
+			t.Cleanup(func() { <-atOnce })
 			var link longLink
 			link.set(tc.link)
 			near, lead := freeAddress(), link.tcp
