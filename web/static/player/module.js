@@ -2,6 +2,7 @@
 // web/module is the other half.
 
 const RETRY_AFTER = 1000;
+const NEWLINE = 10;
 
 /** Returns the module's bytes, however many tries that takes, and calls onProgress with the share that has come. */
 async function download(onProgress) {
@@ -57,10 +58,12 @@ export class Module {
     return datagram.byteLength;
   }
 
-  /** Does the same for lines of text. */
+  /** Does the same for lines of text. Some are relays, so none may become two, or be cut short and so name another host. */
   putLines(lines) {
     const INBOX = 16 << 10;
-    return new TextEncoder().encodeInto(lines.join('\n'), this.bytes(this.#inbox, INBOX)).written;
+    const [text, inbox] = [lines.map((line) => `${line}`.replaceAll('\n', ' ')).join('\n'), this.bytes(this.#inbox, INBOX)];
+    const { read, written } = new TextEncoder().encodeInto(text, inbox);
+    return read < text.length ? Math.max(0, inbox.lastIndexOf(NEWLINE, written - 1)) : written;
   }
 
   // Go's runtime wants a clock, random bytes, and somewhere to write a panic. It has no files, arguments or environment.
