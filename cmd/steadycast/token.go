@@ -62,6 +62,9 @@ type keygenCommand struct {
 
 func (c *keygenCommand) Run() error {
 	private, public := c.Name+".key", c.Name+".pub"
+	if _, err := os.Lstat(public); err == nil {
+		return badInput(fmt.Errorf("%s exists, and tokens may depend on it; name another, as in: steadycast token keygen next", public))
+	}
 	file, err := os.OpenFile(private, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if errors.Is(err, fs.ErrExist) {
 		return badInput(fmt.Errorf("%s exists, and tokens may depend on it; name another, as in: steadycast token keygen next", private))

@@ -20,12 +20,25 @@ type Recorder struct {
 }
 
 // Start starts recording to out.
-func Start(out io.Writer) *Recorder {
+func Start(out io.Writer) *Recorder { return StartInParts(out, nil) }
+
+// StartInParts is Start for a recording that outlives a change of codec. A file
+// holds only one, so next is then called to turn out to a new file.
+func StartInParts(out io.Writer, next func() error) *Recorder {
 	r := &Recorder{frames: make(chan client.Frame, backlog), done: make(chan struct{})}
 	go func() {
 		defer close(r.done)
 		w := NewWriter(out)
 		for f := range r.frames {
+			if next != nil && !w.holds(f.Codec) {
+				if r.err = w.Flush(); r.err != nil {
+					return
+				}
+				if r.err = next(); r.err != nil {
+					return
+				}
+				w = NewWriter(out)
+			}
 			if r.err = w.Write(f); r.err != nil {
 				w.Flush() // what came before is still good
 				return

@@ -37,7 +37,7 @@ func (w *Writer) Write(f client.Frame) error {
 		if err := w.begin(f); err != nil {
 			return err
 		}
-	case f.Codec != w.last.Codec:
+	case !w.holds(f.Codec):
 		return fmt.Errorf("the camera changed from %v to %v, and a file holds only one", w.last.Codec, f.Codec)
 	default:
 		w.at += max(between(w.last, f), time.Millisecond)
@@ -57,6 +57,10 @@ func (w *Writer) Write(f client.Frame) error {
 	})
 	w.last, w.last.Data = f, nil
 	return nil
+}
+
+func (w *Writer) holds(codec client.Codec) bool {
+	return w.last.Captured.IsZero() || codec == w.last.Codec
 }
 
 // between returns the time from one frame to the next. The camera's timestamps
