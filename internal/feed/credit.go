@@ -44,7 +44,7 @@ func (f *Feed) Pledge(s *Surety) { f.pledge.offered = s }
 // before another can be made.
 func (f *Feed) renewPledge(now units.Instant, lasts time.Duration) control.Bond {
 	p := &f.pledge
-	if p.offered == nil || f.overTCP() || now.Sub(p.needed) < reliant || lasts == 0 || lasts > maxLease || p.offered != p.surety && f.pledged() {
+	if p.offered == nil || f.overTCP() || now.Sub(p.needed) < reliant || lasts == 0 || lasts > MaxLease || p.offered != p.surety && f.pledged() {
 		return 0
 	}
 	p.surety, p.until = p.offered, max(p.until, now.Add(lasts))

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// maxLease bounds how long a viewer can have video sent into silence.
-	maxLease = 5 * time.Second
+	// MaxLease bounds how long a viewer can have video sent into silence.
+	MaxLease = 3 * time.Second
 	// A lapse is announced a few times, since the viewer's Pings may not be arriving.
 	notices, noticeEvery = 4, 60 * time.Millisecond
 )
@@ -35,7 +35,7 @@ type lease struct {
 
 func (l *lease) ping(now units.Instant, p control.Ping) {
 	if p.Epoch > l.epoch {
-		l.epoch, l.length = p.Epoch, min(p.Lease, maxLease)
+		l.epoch, l.length = p.Epoch, min(p.Lease, MaxLease)
 	}
 	if echoed, ok := p.Echo.Instant(now); ok && p.Epoch == l.epoch {
 		l.echoed = max(l.echoed, echoed)

@@ -59,6 +59,8 @@ type Lab struct {
 	ClockError time.Duration
 	// HTTP carries what this relay starts toward the others.
 	HTTP http.RoundTripper
+	// RenewEvery, if set, is how often it renews its sessions with them.
+	RenewEvery time.Duration
 	// Tap stands between the relay and its shell. For each loop it calls build once, with
 	// the shell that the relay is to see, and returns what the real shell is to drive.
 	Tap func(shell session.Shell, build func(session.Shell) session.Server) session.Server

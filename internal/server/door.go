@@ -76,7 +76,11 @@ func (d *door) checkPeer(r *http.Request, scope string) *problem {
 // admit returns the Pass on which a session may be had.
 func (d *door) admit(r *http.Request, want session.Request) (token.Pass, *problem) {
 	if want.Role == session.Pull {
-		return token.Pass{Subject: "relay"}, d.checkPeer(r, pullScope(want.Camera))
+		pass, err := d.secret.Pass(bearer(r), pullScope(want.Camera), time.Now())
+		if err != nil {
+			return pass, refuse(http.StatusUnauthorized, "%v", err)
+		}
+		return pass, nil
 	}
 	pass, no := d.check(r)
 	if no != nil {
@@ -91,11 +95,11 @@ func (d *door) admit(r *http.Request, want session.Request) (token.Pass, *proble
 // lapsed returns why a Pass no longer holds, or nil.
 func (d *door) lapsed(pass token.Pass, now time.Time) error {
 	switch {
-	case pass.KeyID == "": // a relay's, or from an open door
+	case pass.Expires.IsZero(): // from an open door
 		return nil
 	case now.After(pass.Expires):
 		return token.ErrExpired
-	case !d.keys.current().Has(pass.KeyID):
+	case pass.KeyID != "" && !d.keys.current().Has(pass.KeyID):
 		return fmt.Errorf("key %s, which signed the token, has been withdrawn", pass.KeyID)
 	default:
 		return nil

@@ -68,7 +68,7 @@ func (s *Server) entitle(r *http.Request, want session.Request) (resource, *prob
 // enrol has a session's loop admit it, within its token's count, and returns its key.
 func (s *Server) enrol(w http.ResponseWriter, r *http.Request, entitled *resource, admit func(*transport.Endpoint) (session.ID, *session.Refusal)) (string, *problem) {
 	if !s.sessions.reserve(entitled.holder, entitled.pass.Sessions) {
-		return "", refuse(http.StatusTooManyRequests, "this token already has its %d sessions on this relay; close some, or ask for a token with more", entitled.pass.Sessions)
+		return "", tooMany(entitled.pass)
 	}
 	var refusal *session.Refusal
 	if entitled.id, refusal = admit(entitled.carrier.endpoint); refusal != nil {
@@ -77,6 +77,10 @@ func (s *Server) enrol(w http.ResponseWriter, r *http.Request, entitled *resourc
 	}
 	s.log.Info("session accepted", entitled.attrs("from", r.RemoteAddr)...)
 	return s.sessions.add(*entitled), nil
+}
+
+func tooMany(pass token.Pass) *problem {
+	return refuse(http.StatusTooManyRequests, "this token already has its %d sessions on this relay; close some, or ask for a token with more", pass.Sessions)
 }
 
 // wouldDropToken reports whether a redirect would cost a request its token: a
@@ -177,7 +181,9 @@ func (s *Server) patch(w http.ResponseWriter, r *http.Request) *problem {
 		if no != nil {
 			return no
 		}
-		s.sessions.renew(found.key, pass)
+		if !s.sessions.renew(found.key, pass, holderOf(r, pass)) {
+			return tooMany(pass)
+		}
 	case mediaType(r) != "application/trickle-ice-sdpfrag":
 		return refuse(http.StatusUnsupportedMediaType, "a session takes application/trickle-ice-sdpfrag, or no body and a new token")
 	case strings.Trim(r.Header.Get("If-Match"), `"`) == "*": // RFC 9725 §4.3.3

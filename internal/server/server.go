@@ -119,6 +119,7 @@ func (s *Server) open() (err error) {
 		return err
 	}
 	s.goroutines.Go(s.keepHouse)
+	s.goroutines.Go(s.keepPulling)
 	return nil
 }
 

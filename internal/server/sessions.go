@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"crypto/rand"
 	"sync"
 	"time"
@@ -52,6 +53,10 @@ func newSessions() *sessions {
 func (ss *sessions) reserve(holder string, limit int) bool {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
+	return ss.count(holder, limit)
+}
+
+func (ss *sessions) count(holder string, limit int) bool {
 	if limit > 0 && ss.held[holder] >= limit {
 		return false
 	}
@@ -133,12 +138,23 @@ func (ss *sessions) name(id session.ID) string {
 	return ""
 }
 
-func (ss *sessions) renew(key string, pass token.Pass) {
+// renew gives a session another pass, and moves it to that holder's count. It
+// reports false, and changes nothing, if the holder is at its limit.
+func (ss *sessions) renew(key string, pass token.Pass, holder string) bool {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	if r := ss.byKey[key]; r != nil {
-		r.pass = pass
+	r := ss.byKey[key]
+	if r == nil || ss.byID[r.id] == nil {
+		return true // it has ended, and is counted no more
 	}
+	if holder != r.holder {
+		if !ss.count(holder, pass.Sessions) {
+			return false
+		}
+		ss.uncount(r.holder)
+	}
+	r.pass, r.holder = pass, holder
+	return true
 }
 
 // sweep returns the sessions whose passes have lapsed, and those that have ended since the last sweep.
@@ -170,6 +186,23 @@ func (s *Server) expire(now time.Time) {
 		if err := s.door.lapsed(r.pass, now); err != nil {
 			s.log.Info("ending a session", r.attrs("why", err)...)
 			s.end(r, session.Refusal{Reason: session.Denied, Detail: err.Error()})
+		}
+	}
+}
+
+// keepPulling renews this relay's sessions with the others, which end with their
+// credentials. Those last for many rounds, so one that fails needs no retry.
+func (s *Server) keepPulling() {
+	tick := time.NewTicker(cmp.Or(s.config.Lab.RenewEvery, time.Minute))
+	defer tick.Stop()
+	for {
+		select {
+		case <-tick.C:
+			if no := s.peers.Renew(s.life); no != nil && no.Reason == session.Denied {
+				s.log.Warn("another relay refused to renew a session", "why", no.Detail)
+			}
+		case <-s.life.Done():
+			return
 		}
 	}
 }

@@ -50,11 +50,17 @@ var ErrStranger = errors.New("this is only for the cluster's relays, which must 
 
 // Check returns nil if text is a Credential for the scope.
 func (s Secret) Check(text, scope string, now time.Time) error {
+	_, err := s.Pass(text, scope, now)
+	return err
+}
+
+// Pass is Check for a session, which lasts only as long as the Credential.
+func (s Secret) Pass(text, scope string, now time.Time) (Pass, error) {
 	var c jwt.RegisteredClaims
 	if s == "" || parse(text, &c, s.derive("credential"), now, clusterAudience, "HS256") != nil || c.Subject != scope {
-		return ErrStranger
+		return Pass{}, ErrStranger
 	}
-	return nil
+	return Pass{Subject: "relay", Expires: c.ExpiresAt.Time}, nil
 }
 
 // TLS returns a configuration, for either end, that connects only to another

@@ -72,7 +72,7 @@ func (e *Endpoint) receiveStranger(l *tcpLink) {
 		evicted.reset()
 		e.count.drop(Overflow, 1)
 	}
-	time.AfterFunc(claimWithin, func() {
+	l.unclaimed = time.AfterFunc(claimWithin, func() {
 		if e.strangers.remove(l) {
 			l.reset()
 		}

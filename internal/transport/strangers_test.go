@@ -3,8 +3,10 @@ package transport
 import (
 	"net"
 	"net/netip"
+	"runtime"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/steadycast/steadycast/internal/testkit"
 )
@@ -38,5 +40,20 @@ func TestAStrangerCannotFillTheLoopsInboxOverTCP(t *testing.T) {
 	}
 	if read := relay.Stats().PacketsIn; read > maxStrangerDatagrams {
 		t.Errorf("%d datagrams were read from a connection that no session had claimed", read)
+	}
+}
+
+func TestAStrangersClosedConnectionIsLetGoAtOnce(t *testing.T) {
+	e := start(t, Config{Listen: "127.0.0.1:0"})
+	listener := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	testkit.Must(net.Dial("tcp", listener.Addr().String())).Close()
+	l := newTCPLink(testkit.Must(listener.Accept()), &e.count)
+	held, began := weak.Make(l), time.Now()
+	e.receiveStranger(l)
+	for l = nil; held.Value() != nil; runtime.GC() {
+		if time.Since(began) > claimWithin*9/10 {
+			t.Fatal("it is kept until its time to be claimed is over")
+		}
 	}
 }

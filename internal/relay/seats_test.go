@@ -1,0 +1,28 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/control"
+)
+
+// Reports alone prolong a lease, so a viewer could once sit out the loss of its seat and watch on.
+func TestWhoeverIsSentVideoHasASeatAndIsListed(t *testing.T) {
+	b := newBench(1)
+	id, _ := b.offer(newcomer)
+	b.Receive(b.now, b.now, id, control.Ping{Sent: 1, Epoch: 1, Echo: control.StampAt(b.now), Lease: time.Minute}.Append(nil))
+	for range 100 {
+		if b.run(50 * ms); b.Load().Viewers == 0 && b.pongs[id].Why != control.NoLease {
+			t.Fatal("its seat is gone, and its lease runs on")
+		}
+	}
+	if b.ping(id, 1, b.now).Why == control.NoLease || b.Load().Viewers != 1 {
+		t.Errorf("it came back, is told %v, and the relay counts %d viewers", b.pongs[id].Why, b.Load().Viewers)
+	}
+	b.run(unseatAfter)
+	b.offer(newcomer)
+	if b.ping(id, 1, b.now); !b.closed[id] {
+		t.Error("it came back to a full relay, and was not turned away")
+	}
+}
