@@ -37,6 +37,7 @@ type dater struct {
 	source   *decoder
 	interval time.Duration
 	report   tap.Report // the last that was heeded
+	newest   time.Time  // the last date given
 
 	said        verdict
 	sureAt      time.Time
@@ -61,6 +62,7 @@ func (d *dater) connect(source *decoder, interval time.Duration, first []picture
 // date fills in when a picture was captured, or returns false if it must be dropped.
 func (d *dater) date(p *picture) (ok bool) {
 	heard := d.source.tap.Heard()
+	d.meter.Reporting = heard.Reporting
 	p.captured, ok = d.meter.Date(p.arrived, p.stamp+time.Duration(heard.Origin)*time.Second/ticksPerSecond, media.SourceDelay{
 		RoundTrip: heard.RoundTrip, Latency: heard.Latency, Reordering: time.Duration(d.source.reordering.Load()) * d.interval,
 		Declared: d.Source.Delay, Decoding: d.Source.decoding(d.interval),
@@ -68,9 +70,14 @@ func (d *dater) date(p *picture) (ok bool) {
 	if ok = ok && !heard.Pending; heard.Report != d.report && d.meter.Steady() {
 		before := d.meter.Delay().Reported
 		d.heed(heard.Report, heard.Origin.Add(p.stamp))
-		return ok && d.meter.Delay().Reported <= before
+		// It is not just dropped: a clock that drifts makes each report say a little more.
+		p.captured = p.captured.Add(-max(0, d.meter.Delay().Reported-before))
 	}
-	return ok
+	if !ok || !p.captured.After(d.newest) {
+		return false
+	}
+	d.newest = p.captured
+	return true
 }
 
 // heed dates a picture by a sender report. The report says what the pictures'

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// Reports are heeded only early in a connection. Later the timestamps show any
-	// backlog, and the reports would add nothing but their own clock's drift and steps.
+	// Reports by a clock that nobody vouches for are heeded only early in a connection. Later the
+	// timestamps show any backlog, and the reports would add nothing but their own clock's drift and steps.
 	heedReportsFor = 30 * time.Second
 	// Some cameras put a number in their reports that has nothing to do with their
 	// pictures' timestamps. No encoder takes this long.
@@ -21,13 +21,18 @@ const (
 // Meter dates the pictures of one source, across its connections.
 type Meter struct {
 	// Synchronised says that the source's wall clock agrees with ours. No picture
-	// is then dated before a report has come, and no report is absurd.
+	// is then dated before a report has come, no report is absurd, and each is heeded.
 	Synchronised bool
+	// Reporting says that this connection can bring reports, so the first is waited for.
+	Reporting bool
 
 	clock     clock
 	delay     media.SourceDelay // of the last picture
 	connected time.Time         // when this connection's first picture came
 	reported  bool              // on this connection
+	answered  bool              // on this connection, if only absurdly
+	mute      bool              // no report came in the time allowed, or since
+	vouched   recent            // on this connection
 	taken     time.Time         // the last picture, before what was reported
 	newest    time.Time         // the last date given
 }
@@ -35,7 +40,7 @@ type Meter struct {
 // Reconnect says that the next picture comes over a new connection.
 func (m *Meter) Reconnect() {
 	m.clock.reconnect()
-	m.connected, m.reported = time.Time{}, false
+	m.connected, m.reported, m.answered, m.vouched = time.Time{}, false, false, recent{}
 }
 
 // Date returns when a picture was taken, given its timestamp and the parts of
@@ -44,6 +49,10 @@ func (m *Meter) Reconnect() {
 func (m *Meter) Date(arrived time.Time, stamp time.Duration, known media.SourceDelay) (taken time.Time, ok bool) {
 	if m.connected.IsZero() {
 		m.connected = arrived
+	}
+	// A report is handed over only once the source is steady, so until then one may have come.
+	if m.Reporting && !m.answered && arrived.Sub(m.connected) >= firstReport && m.Steady() {
+		m.mute = true
 	}
 	// The last connection's report stands until this one has had time to bring its own.
 	if m.reported || arrived.Sub(m.connected) < heedReportsFor {
@@ -60,7 +69,7 @@ func (m *Meter) Date(arrived time.Time, stamp time.Duration, known media.SourceD
 }
 
 // Sure reports whether pictures can be dated. Until then, Delay is only the least that it can be.
-func (m *Meter) Sure() bool { return m.Steady() && (m.reported || !m.Synchronised) }
+func (m *Meter) Sure() bool { return m.Steady() && !m.awaitsReport() }
 
 // Steady reports whether the source runs in real time.
 func (m *Meter) Steady() bool { return m.clock.pace.steady }
@@ -69,10 +78,12 @@ func (m *Meter) Steady() bool { return m.clock.pace.steady }
 // is of use once it is Steady. It can make pictures older, and never younger.
 func (m *Meter) Report(taken time.Time) {
 	beyond := max(0, m.taken.Sub(taken))
-	if m.reported && m.clock.arrived.Sub(m.connected) > heedReportsFor || beyond > absurd && !m.Synchronised {
-		return
-	}
-	if !m.reported || beyond > m.delay.Reported {
+	m.answered, m.mute = true, false
+	switch {
+	case m.Synchronised:
+		m.delay.Reported, m.reported = m.vouched.add(m.clock.arrived, beyond), true
+	case beyond > absurd, m.reported && m.clock.arrived.Sub(m.connected) > heedReportsFor:
+	case !m.reported || beyond > m.delay.Reported:
 		m.delay.Reported, m.reported = beyond, true
 	}
 }

@@ -86,7 +86,7 @@ func (r *rtsp) overhear(now time.Time, frame *base.InterleavedFrame) {
 	case frame.Channel == r.video && !r.started:
 		if _, err := header.Unmarshal(frame.Payload); err == nil {
 			r.started = true
-			r.note(func(h *Heard) { h.Origin = media.Timestamp(header.Timestamp) })
+			r.note(func(h *Heard) { h.Origin, h.Reporting = media.Timestamp(header.Timestamp), true })
 		}
 	case frame.Channel == r.video+1 && report.Unmarshal(frame.Payload) == nil: // it comes first in a compound packet
 		r.note(func(h *Heard) { h.Report = Report{now, media.Timestamp(report.RTPTime), ntp.Decode(report.NTPTime)} })

@@ -25,6 +25,8 @@ type Heard struct {
 	Latency time.Duration
 	// Origin is the RTP timestamp from which ffmpeg counts.
 	Origin media.Timestamp
+	// Reporting says that the video comes inside an RTSP connection, where its reports can be overheard.
+	Reporting bool
 	// Report is the newest sender report for the video, if there has been one.
 	Report Report
 }
