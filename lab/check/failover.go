@@ -19,6 +19,9 @@ const (
 type failover struct {
 	faults  []Fault // the first, and each that restarted the clock
 	freezes []*freeze
+	// relapse says that the picture had lasted since the same fault, and that the link explains this freeze.
+	// Its length is then for base_flows to judge. The layer that follows it is judged as after any failover.
+	relapse bool
 }
 
 func (f *failover) clock() Fault  { return f.faults[len(f.faults)-1] }
@@ -34,22 +37,23 @@ func (v *viewer) findFailovers(faults *faults) {
 			if !found || v.shrugsOff(fz, cause) {
 				continue
 			}
-			v.failovers = append(v.failovers, failover{faults: []Fault{cause}})
+			again := n > 0 && v.failovers[n-1].last().watch == fz.watch && v.failovers[n-1].clock() == cause
+			v.failovers = append(v.failovers, failover{faults: []Fault{cause}, relapse: again && (v.lostAround(fz) || v.contested.has(fz.From))})
 			if cause.From > fz.From+fz.limit {
 				from = cause.From // it was frozen already, and that much is its own doing
 			}
 		}
 		fo := &v.failovers[len(v.failovers)-1]
 		fo.freezes = append(fo.freezes, fz)
-		v.blamed.add(from, fz.To)
 		for _, f := range faults.breaking {
 			if f.From > fo.clock().From && f.From < fz.To && v.onNewPath(f, fo) && !v.late(fo, f.From) {
 				if len(fo.freezes) == 1 && fo.clock().From+recovered < fz.From && f.From <= fz.From+fz.limit {
 					fo.faults = nil // the picture outlived those, so they earn no grace
 				}
-				fo.faults = append(fo.faults, f)
+				fo.faults, fo.relapse = append(fo.faults, f), false
 			}
 		}
+		v.blamed.addIf(!fo.relapse, Span{from, fz.To})
 	}
 	var regaining Times
 	for _, fo := range v.failovers {
@@ -127,7 +131,7 @@ func (v *viewer) late(fo *failover, until time.Duration) bool {
 	for _, feasible := range v.feasible.within(w.From, w.To) {
 		due := max(fo.clock().From+failoverLimit, feasible.From+pictureLimit) + w.camera.keyframeWait()
 		for _, fz := range fo.freezes {
-			if end := min(fz.To, feasible.To, until); end > due && end > fz.From+fz.limit {
+			if end := min(fz.To, feasible.To, until); !fo.relapse && end > due && end > fz.From+fz.limit {
 				return true
 			}
 		}
@@ -142,7 +146,7 @@ func (v *viewer) judgeFailovers() (took []time.Duration) {
 		fo := &v.failovers[i]
 		fault, last := fo.clock(), fo.last()
 		late := v.late(fo, forever)
-		if late || last.after != nil && v.feasible.covers(fault.From, last.To) {
+		if late || !fo.relapse && last.after != nil && v.feasible.covers(fault.From, last.To) {
 			took = append(took, last.To-fault.From)
 		}
 		if len(v.feasible.within(fault.From, last.To)) == 0 {
@@ -163,7 +167,7 @@ func (v *viewer) judgeFailovers() (took []time.Duration) {
 			tally.fail(fault.From, "never had a picture again after the %s", fault)
 		case late:
 			tally.fail(fault.From, "had no lasting picture until %s after the %s", brief(last.To-fault.From), fault)
-		case last.after != nil && !last.after.first.keyframe:
+		case !fo.relapse && last.after != nil && !last.after.first.keyframe:
 			tally.fail(last.To, "went on without a keyframe after the %s had frozen it", fault)
 		case !interrupted && len(onTarget.within(last.To, due+1)) == 0:
 			tally.fail(due, "was on %s, with layer %d its target, %s after the %s",
@@ -190,12 +194,19 @@ func (v *viewer) judgeRestarts(faults *faults) {
 		}
 	}
 	for before, after := range v.moves {
-		gap := Span{before.last.delivered, after.first.delivered}
-		if _, judged := v.safeLayers[after]; judged || faults.draining(before.source.relay, gap.From) && gap.Length() <= freezeLimit {
+		if _, judged := v.safeLayers[after]; judged || faults.draining(before.source.relay, before.last.delivered) && v.seamless(before, after) {
 			continue
 		}
 		v.judgeRestart(after, before.layer)
 	}
+}
+
+// seamless reports whether one run followed another unfrozen. A slow camera's frames
+// may be further apart than a freeze is long, so then none may be missing either.
+func (v *viewer) seamless(before, after *run) bool {
+	return after.first.delivered-before.last.delivered <= freezeLimit ||
+		before.layer == after.layer && after.first.number == before.last.number+1 &&
+			!slices.ContainsFunc(v.freezes, func(f freeze) bool { return f.after == after })
 }
 
 // resumes reports whether the same session went on with the very next frame:

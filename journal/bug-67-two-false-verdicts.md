@@ -1,0 +1,9 @@
+# The checker gave two false verdicts
+
+**A late failover that was none.** In `only-tcp-faults.yaml`, seed 14, the picture was back 1.1 s after a cut and lasted 1.75 s. Then losses froze it, and that was blamed on the cut again, since the old relay still had the camera.
+Such a relapse now makes no failover late, if a lost packet or cross traffic explains it. `base_flows` judges its length, and the target and `safe_restart` are owed as before.
+A simpler rule, that a failover which has lasted opens no second one, lost those two checks.
+
+**A restart that was none.** At 5 frames a second, frames are 200 ms apart, so a drain's seamless handover passed for a restart. It is now also seamless if it goes on with the very next frame of the same layer, and is no freeze.
+
+**Tests.** `TestAFreezeAfterALastingRecovery`, `TestALossAfterALastingRecoveryIsNoLateFailover`, and `regressions/slow-camera-drain.yaml`.
