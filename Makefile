@@ -41,7 +41,8 @@ test-sim:
 	nice go test -timeout 60m $(SIM)
 
 test-real-time:
-	go test -race -count 1 -p 1 -timeout 20m $(REAL_TIME)
+	export STEADYCAST_UNJUDGED=$$(mktemp); trap 'cat $$STEADYCAST_UNJUDGED; rm $$STEADYCAST_UNJUDGED' EXIT; \
+		go test -race -count 1 -p 1 -timeout 20m $(REAL_TIME)
 
 # The gate of many seeds takes every core, so it runs by itself. After a gain,
 # make survey-limits tightens it.

@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"fmt"
 	"math"
 	"os"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/testkit"
 	"github.com/steadycast/steadycast/lab/check"
 	"github.com/steadycast/steadycast/lab/record"
 	"github.com/steadycast/steadycast/lab/scenario"
@@ -94,21 +96,29 @@ func TestABrowserJoinsHopsAndOutlivesACutBehindItsLink(t *testing.T) {
 			t.Fatalf("the picture drawn at %v went around the link", d.At)
 		}
 	}
-	// A busy machine may keep the old camera on the screen, or the new frame off it.
-	promises := []check.Promise{check.OneFeed, check.SafeRestart}
-	if !stalled(timing) {
-		promises = append(promises, check.Fresh, check.Failover)
-	}
-	if timing.Trusted() {
-		promises = append(promises, check.Decodable)
-	}
+	// A busy machine may keep the old camera on the screen, or the new frame off it. It damages
+	// no picture, brings no camera early or back, and does not go back in time.
 	if len(seen.damaged) > 0 {
 		t.Errorf("%d pictures were damaged", len(seen.damaged))
 	}
-	for _, p := range promises {
-		if tally := result.Groups["browser"].Promises[p.String()]; tally.Checked == 0 || tally.Broke() {
-			t.Errorf("%v: %+v", p, tally)
+	for i, d := range seen.draws {
+		last := seen.draws[max(0, i-1)]
+		if d.Camera != first && d.At < hop || d.Camera == first && last.Camera != first || d.Camera == last.Camera && int32(d.Stamp-last.Stamp) < 0 {
+			t.Errorf("it drew %+v after %+v", d, last)
 		}
+	}
+	excused := map[check.Promise]bool{check.Fresh: stalled(timing), check.Failover: stalled(timing), check.Decodable: !timing.Trusted()}
+	for _, p := range []check.Promise{check.OneFeed, check.SafeRestart, check.Fresh, check.Failover, check.Decodable} {
+		t.Run(p.String(), func(t *testing.T) {
+			tally := result.Groups["browser"].Promises[p.String()]
+			switch {
+			case tally.Checked > 0 && !tally.Broke():
+			case excused[p]:
+				testkit.Unjudged(t, fmt.Sprintf("%+v, but %v", tally, timing))
+			default:
+				t.Errorf("%+v", tally)
+			}
+		})
 	}
 }
 

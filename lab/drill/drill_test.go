@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/testkit"
 	"github.com/steadycast/steadycast/internal/wire"
 	"github.com/steadycast/steadycast/lab/check"
 	"github.com/steadycast/steadycast/lab/record"
@@ -105,14 +106,17 @@ func TestViewersOutliveAKillAPauseAndACut(t *testing.T) {
 		}
 	}
 	// A slow machine may cost time, but never a right answer.
-	promises := []check.Promise{check.Decodable, check.OneFeed, check.SafeRestart, check.KeyframeBudget}
-	if timing.packets.Within(1) <= worstLateness {
-		promises = append(promises, check.Fresh, check.Failover)
-	}
-	for _, p := range promises {
-		if tally := result.Promises[p.String()]; tally.Checked == 0 || tally.Violations > 0 {
-			t.Errorf("%v: %+v", p, tally)
-		}
+	for _, p := range []check.Promise{check.Decodable, check.OneFeed, check.SafeRestart, check.KeyframeBudget, check.Fresh, check.Failover} {
+		t.Run(p.String(), func(t *testing.T) {
+			tally := result.Promises[p.String()]
+			switch {
+			case tally.Checked > 0 && tally.Violations == 0:
+			case (p == check.Fresh || p == check.Failover) && timing.packets.Within(1) > worstLateness:
+				testkit.Unjudged(t, fmt.Sprintf("%+v, but %v", tally, timing))
+			default:
+				t.Errorf("%+v", tally)
+			}
+		})
 	}
 	if _, err := syscall.Wait4(-1, nil, syscall.WNOHANG, nil); !errors.Is(err, syscall.ECHILD) {
 		t.Error("the drill left a process behind")
