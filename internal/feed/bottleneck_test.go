@@ -10,6 +10,7 @@ import (
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/feed"
 	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/testkit"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/lab/netem"
 )
@@ -82,6 +83,19 @@ func TestNoFrameWaitsForReportsThatAreNotLate(t *testing.T) {
 		if age := r.oldestIn(1010 * ms); age > delay+45*ms {
 			t.Fatalf("a frame was %v old", age)
 		}
+	}
+}
+
+func TestAKeyframeIsNotMadeLateByALimitThatWasReadLow(t *testing.T) {
+	if testkit.KnownBug(t, `a frame seemed \S+ old`) {
+		return
+	}
+	const delay = 150 * ms
+	r := distant(t, 10*units.Mbps, 40*ms, delay, script(middle, 1500*kbps).option)
+	r.run(5 * second)
+	r.outsize, r.owed = 20_000, r.owed.With(middle)
+	if age := r.oldestIn(second); age+delay > media.Deadline {
+		t.Errorf("a frame seemed %v old", age+delay)
 	}
 }
 

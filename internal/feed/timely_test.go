@@ -71,7 +71,7 @@ func TestALateCameraGetsTheBestLayerWhoseKeyframesAreOnTime(t *testing.T) {
 	// The top layer's keyframes take 49 ms to cross this link, and the middle one's 17.
 	for late, want := range map[time.Duration]media.Layer{150 * ms: top, 250 * ms: middle, 275 * ms: media.Base} {
 		r := distant(t, 5000*kbps, late, 50*ms)
-		r.run(time.Minute)
+		r.run(30 * second)
 		keyframes := r.keyframes
 		if got := r.watch(time.Minute); !got.steadyOn(want) || r.keyframes > keyframes {
 			t.Errorf("%v late: saw %+v and %d keyframes, want layer %d", late, got, r.keyframes-keyframes, want)

@@ -36,8 +36,8 @@ func withAsymmetry(t *testing.T, file string, seeds uint64, judge func(*testing.
 }
 
 func TestNoFrameIsLateOnAPathWithinTheStatedAsymmetry(t *testing.T) {
-	for _, file := range []string{"testdata/standing-queues.yaml", "testdata/standing-queues-by-tcp.yaml", "testdata/lopsided-paths.yaml"} {
-		withAsymmetry(t, file, 6, func(*testing.T, *check.Result) {})
+	for _, file := range []string{"testdata/standing-queues.yaml", "testdata/standing-queues-by-tcp.yaml", "testdata/flooded-by-tcp.yaml", "testdata/lopsided-paths.yaml"} {
+		withAsymmetry(t, file, 12, func(*testing.T, *check.Result) {})
 	}
 }
 

@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -9,6 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/steadycast/steadycast/internal/testkit"
+	"github.com/steadycast/steadycast/lab/check"
 	"github.com/steadycast/steadycast/lab/report"
 	"github.com/steadycast/steadycast/lab/scenario"
 	"github.com/steadycast/steadycast/lab/sim"
@@ -64,15 +67,39 @@ func mustHold(t *testing.T, name string, misses map[miss]int64) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for promise, tally := range verdict.Promises {
+	for _, complaint := range complaints(name, verdict.Promises, misses) {
+		t.Error(complaint)
+	}
+}
+
+// leastFrames is how many frames must be delivered where no promise would miss them, since
+// little of the time is feasible or the miss is known. It is a fifth under what is measured.
+var leastFrames = map[string]int64{"rfc8867/5.6-long-tcp.yaml": 2300, "rfc8867/5.7-short-tcp.yaml": 9100}
+
+func complaints(name string, promises map[string]check.Tally, misses map[miss]int64) (all []string) {
+	if frames, least := promises[check.Decodable.String()].Checked, max(1, leastFrames[name]); frames < least {
+		all = append(all, fmt.Sprintf("%d frames were delivered, where %d must be", frames, least))
+	}
+	for promise, tally := range promises {
 		for stricter, times := range map[bool]int64{false: tally.Violations, true: tally.Stricter} {
 			m := miss{name, promise, stricter}
 			switch most, known := misses[m]; {
 			case times > most:
-				t.Errorf("%+v: it broke %d times, where %d are known; such as %v", m, times, most, tally.Examples)
+				all = append(all, fmt.Sprintf("%+v: it broke %d times, where %d are known; such as %v", m, times, most, tally.Examples))
 			case known && times == 0:
-				t.Errorf("%+v: it holds now, so take its row out of known-misses.md", m)
+				all = append(all, fmt.Sprintf("%+v: it holds now, so take its row out of known-misses.md", m))
 			}
+		}
+	}
+	return all
+}
+
+// A system that shows nobody a single frame must fail every scenario, whatever known-misses.md allows.
+func TestNoScenarioPassesWithNoPictureAtAll(t *testing.T) {
+	for name := range leastFrames {
+		s := testkit.Must(scenario.Load(filepath.Join(root, name), scenario.Options{}))
+		if len(complaints(name, check.New(s).Finish().Promises, knownMisses(t))) == 0 {
+			t.Errorf("%s passes though no frame was delivered", name)
 		}
 	}
 }

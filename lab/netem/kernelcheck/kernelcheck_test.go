@@ -5,6 +5,8 @@ import (
 	"math"
 	"strings"
 	"testing"
+
+	"github.com/steadycast/steadycast/internal/testkit"
 )
 
 func TestTheShaperDropsAndDelaysEachPacketAsTBFDid(t *testing.T) {
@@ -51,5 +53,19 @@ func TestEachFlavourLoadsALinkAsTheKernelsDid(t *testing.T) {
 				near("the period", model.Period, kernel.Period, 0.25, 1.5)
 			}
 		})
+	}
+}
+
+func TestSeveralBBRFlowsLoseAsMuchAsTheKernelsDid(t *testing.T) {
+	if testkit.KnownBug(t, `loss is [\d.]+, and the kernel's was`) {
+		return
+	}
+	for _, d := range testkit.Must(load[download]("testdata/tcp.jsonl")) {
+		if d.Flavour != "bbr" || d.Flows == 1 {
+			continue
+		}
+		if model := testkit.Must(d.model()); math.Abs(model.Loss-d.Kernel.Loss) > 0.65*d.Kernel.Loss+0.1 {
+			t.Fatalf("%d flows on %s: loss is %.2f, and the kernel's was %.2f", d.Flows, d.Link, model.Loss, d.Kernel.Loss)
+		}
 	}
 }

@@ -1,0 +1,9 @@
+# Tests that had been loosened or deleted
+
+| What | Now |
+|---|---|
+| Twelve seeds of each attack on `fresh` had become six, and `flooded-by-tcp` was dropped | Both are back, and pass |
+| A late camera's viewer had 60 s to settle, for a promise of 30 | 30 s, and it passes |
+| `TestAKeyframeIsNotMadeLateByALimitThatWasReadLow` was deleted | Back, and expected to fail |
+| The model's loss was not compared with the kernel's for several BBR flows | `TestSeveralBBRFlowsLoseAsMuchAsTheKernelsDid`, expected to fail. The lab flatters us beside BBR |
+| The test of a Chromium source accepts NEAR LIVE | Not put back yet |
