@@ -25,9 +25,12 @@ var stillOpen = map[string]check.Promise{
 	"far-join":                   check.BaseFlows,
 	"large-keyframes":            check.RightLayer,
 	"latecomers-with-no-address": check.RightLayer,
+	"lossy-tcp":                  check.BaseFlows,
 	"redial-collapse":            check.BaseFlows,
+	"slow-vans":                  check.BaseFlows,
 	"starved-relay":              check.BaseFlows,
 	"thin-way-back":              check.BaseFlows,
+	"two-frames-a-second":        check.BaseFlows,
 }
 
 // A bug is not mended until its scenario holds on its own seed and on twenty more, so luck cannot turn this red.
@@ -60,5 +63,22 @@ func TestThePromisesHoldWhereABugIsKnown(t *testing.T) {
 				o.Seed = new(next + 1)
 			}
 		})
+	}
+}
+
+// The scenario is pinned on its own seed, where it holds by luck.
+func TestFaultsOverTCPKeepThePromisesOnAnySeed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("whole scenarios take minutes")
+	}
+	t.Parallel()
+	if testkit.KnownBug(t, `seed \d+ broke`) {
+		return
+	}
+	for seed := uint64(1); seed <= 20; seed++ {
+		s := testkit.Must(scenario.Load(filepath.Join(root, "only-tcp-faults.yaml"), scenario.Options{Seed: &seed}))
+		if broken := testkit.Must(sweep.Judge(t.Context(), s, nil)).Broken(); len(broken) > 0 {
+			t.Fatalf("seed %d broke %v", seed, broken)
+		}
 	}
 }

@@ -1,0 +1,41 @@
+package recording
+
+import (
+	"bytes"
+	"encoding/binary"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/at-wat/ebml-go"
+	"github.com/at-wat/ebml-go/webm"
+
+	"github.com/steadycast/steadycast/internal/testkit"
+)
+
+// A viewer begins on the base layer, and a tool that converts the file scales all of it to the size declared.
+func TestARecordingDeclaresItsLargestPicture(t *testing.T) {
+	if testkit.KnownBug(t, `the file declares a height of 180`) {
+		return
+	}
+	name := filepath.Join(t.TempDir(), "flight.mkv")
+	files := testkit.Must(Create(name))
+	r := Start(files)
+	for i, height := range []uint16{180, 720} {
+		f := frame(40*i, uint32(40*i), true)
+		binary.LittleEndian.PutUint16(f.Data[6:], height*16/9)
+		binary.LittleEndian.PutUint16(f.Data[8:], height)
+		r.Add(f)
+	}
+	r.Close()
+	files.Close()
+	var file struct {
+		Segment struct{ Tracks webm.Tracks }
+	}
+	if err := ebml.Unmarshal(bytes.NewReader(testkit.Must(os.ReadFile(name))), &file, ebml.WithIgnoreUnknown(true)); err != nil {
+		t.Fatal(err)
+	}
+	if height := file.Segment.Tracks.TrackEntry[0].Video.PixelHeight; height != 720 {
+		t.Errorf("the file declares a height of %d", height)
+	}
+}

@@ -1,0 +1,12 @@
+# Freezes that are left (open)
+
+| Where | What is known | Test, expected to fail |
+|---|---|---|
+| A thin way back: frozen 32% by WebSocket | Acknowledgements and reports fill it, and nothing lowers their rate | `thin-way-back` |
+| A relay that keeps stalling | The clock's margin refuses frames that were held up | `starved-relay`, `crowd-on-a-starved-relay` |
+| Beside BBR: 1 to 5% | Its queue overflows, and repairs wait in it. Not traced | `beside-bbr` |
+| Lossy TCP: 9% at 1% loss and 150 ms | Reno's window falls under the layer's rate. [Several trials failed](tcp-window.md) | `lossy-tcp` |
+| Two frames a second: 13% | Not traced | `two-frames-a-second` |
+| A keyframe under a limit that was read low | It keeps to the limit, and is late | `TestAKeyframeIsNotMadeLateByALimitThatWasReadLow` |
+
+The scenarios are cases of `TestThePromisesHoldWhereABugIsKnown`. None of these is fixed yet. Bystanders of a fault have also been seen frozen for 0.2 to 1.7 s, in 19 of 300 generated cases; those have no test of their own.
