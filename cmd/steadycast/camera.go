@@ -66,7 +66,13 @@ func reportCamera(ctx context.Context, log *slog.Logger, source *camera.Camera, 
 	for often, seldom := time.Tick(time.Second), time.Tick(every); ; {
 		select {
 		case <-often:
-			switch now := publisher.Stats(); {
+			now := publisher.Stats()
+			if now.Displaced && !last.Displaced {
+				log.Warn("displaced: a later publisher has this camera's name, and viewers see that one; stop it, or give this one another --name")
+			} else if last.Displaced && !now.Displaced && now.Relay != "" {
+				log.Info("the later publisher has gone, and viewers see this camera again")
+			}
+			switch last.Displaced = now.Displaced; {
 			case now == last:
 			case now.Relay == "":
 				last = now

@@ -16,6 +16,8 @@ type Need struct {
 	// Urgent those on which someone has no picture until then.
 	Wanted media.LayerSet `json:"wanted,omitempty"`
 	Urgent media.LayerSet `json:"urgent,omitempty"`
+	// Contender is the puller's own publisher, if it may have a rival. It asks for the other's.
+	Contender Contender `json:"contender,omitzero"`
 }
 
 // Supply goes down a Pull session ten times a second.
@@ -27,4 +29,6 @@ type Supply struct {
 	// Heir is the camera's standby, and Leaving says that it is about to go there.
 	Heir    session.Address `json:"heir,omitempty"`
 	Leaving bool            `json:"leaving,omitempty"`
+	// Contender answers that of a Need.
+	Contender Contender `json:"contender,omitzero"`
 }

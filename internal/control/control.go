@@ -31,6 +31,7 @@ const (
 	KindSupply
 	KindRelease
 	KindFiller // says nothing, and takes a TCP segment to do so
+	KindTitle
 )
 
 const (

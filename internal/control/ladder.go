@@ -16,6 +16,8 @@ type Ladder struct {
 	// Source is left out by a publisher that knows nothing of it. While it is
 	// Late no video comes, and this is the only sign that the camera is there.
 	Source media.SourceDelay `json:"source,omitzero"`
+	// Title is the last that a publisher was told, by any relay.
+	Title Title `json:"title,omitzero"`
 }
 
 // Want tells the relay that serves a Pull session which layers to send.

@@ -74,6 +74,7 @@ type dialer struct {
 	pending []pending
 	refusal *session.Refusal
 	stopped bool
+	began   units.Instant // the first dial
 	// joining is true until the first session is active. Till then a relay may
 	// send the client to a better one, unless it has been turned away already:
 	// each refusal costs three round trips, and there is time for only one.
@@ -199,6 +200,12 @@ func (d *dialer) dial(now units.Instant, relay session.Address, request session.
 	}
 	c := d.order[d.rank(relay)]
 	c.dialled = now
+	if d.began == 0 {
+		d.began = now
+	}
+	if request.Run != 0 {
+		request.Age = now.Sub(d.began)
+	}
 	d.pending = append(d.pending, pending{d.shell.Dial(relay, request), c, now})
 }
 

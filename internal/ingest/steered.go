@@ -45,6 +45,16 @@ func (s *Session) Epoch() control.Epoch {
 	return s.steered.epoch
 }
 
+// Ladder returns the sender's newest, which is zero if it has sent none.
+func (s *Session) Ladder() *control.Ladder {
+	if s.steered == nil {
+		return &noLadder
+	}
+	return &s.steered.ladder
+}
+
+var noLadder control.Ladder
+
 func (s *Session) ask(now units.Instant) units.Instant {
 	t := s.steered
 	if now < t.askAt {

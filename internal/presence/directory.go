@@ -53,6 +53,14 @@ func (c *Cluster) Claim(now units.Instant, claim Claim) {
 	c.repeatAt = min(c.repeatAt, now.Add(repeatAfter))
 }
 
+// Repeat has the next beat say a claim again. Peers keep only the best claim on a
+// camera, so they may have passed this one over for another that has since been withdrawn.
+func (c *Cluster) Repeat(camera string) {
+	if claim, ok := c.own[camera]; ok && !slices.Contains(c.next.Claims, claim) {
+		c.next.Claims = append(c.next.Claims, claim)
+	}
+}
+
 // Disclaim says that a camera no longer publishes to this relay.
 func (c *Cluster) Disclaim(camera string) {
 	if _, ok := c.own[camera]; ok {

@@ -143,6 +143,12 @@ func (ps *peers) current(now units.Instant, p *peer) bool {
 	return p.heardAt != 0 && now.Sub(p.heardAt) < ps.patience()
 }
 
+// Current reports whether a peer has been heard lately.
+func (ps *peers) Current(now units.Instant, relay session.Address) bool {
+	p := ps.byAddress[relay]
+	return p != nil && ps.current(now, p)
+}
+
 // Room returns how many more viewers a peer welcomes. It is false if clients
 // should not be sent there at all, as when it has not been heard lately.
 func (ps *peers) Room(now units.Instant, relay session.Address) (int, bool) {

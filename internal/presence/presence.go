@@ -96,6 +96,9 @@ func Join(now units.Instant, self session.Address, seeds []session.Address, bus 
 // CaughtUp reports whether the relay has listened for long enough to answer offers.
 func (c *Cluster) CaughtUp() bool { return c.caughtUp }
 
+// SilentSince returns when any peer was last heard, or else when this relay started.
+func (c *Cluster) SilentSince() units.Instant { return max(c.lastHeard, c.started) }
+
 // Heard takes a message from the Bus.
 func (c *Cluster) Heard(now units.Instant, message []byte) error {
 	var a announcement

@@ -3,6 +3,7 @@
 package publisher
 
 import (
+	"encoding/json"
 	"math/rand/v2"
 	"slices"
 
@@ -34,6 +35,8 @@ type Config struct {
 type Stats struct {
 	Relay, Standby session.Address // empty while there is none
 	Failovers      int
+	// Displaced says that a later publisher has the camera's name, and is shown in place of this one.
+	Displaced bool
 	// Refusal is why the last offer failed, until one succeeds. After
 	// session.Denied the publisher has given up.
 	Refusal *session.Refusal
@@ -68,11 +71,9 @@ type Publisher struct {
 
 // New returns a publisher that connects at its first Advance.
 func New(c Config, shell session.Shell) *Publisher {
-	request := session.Request{Role: session.Publish, Camera: c.Camera, Steered: true, Codec: c.Codec, Layers: c.Layers}
-	p := &Publisher{
-		config: c, shell: shell, lines: failover.New(request, c.Relays, shell, c.Rand),
-		source: upload.NewSource(c.Codec, c.Rand),
-	}
+	source := upload.NewSource(c.Codec, c.Rand)
+	request := session.Request{Role: session.Publish, Camera: c.Camera, Steered: true, Codec: c.Codec, Layers: c.Layers, Run: source.Timeline()}
+	p := &Publisher{config: c, shell: shell, lines: failover.New(request, c.Relays, shell, c.Rand), source: source}
 	for l, rate := range c.Rates {
 		p.source.Declare(media.Layer(l), rate)
 		p.meters[l].Declare(rate)
@@ -105,7 +106,7 @@ func (p *Publisher) Close() {
 
 // Stats returns how publishing is going.
 func (p *Publisher) Stats() Stats {
-	stats := Stats{Failovers: p.failovers, Refusal: p.lines.Refusal()}
+	stats := Stats{Failovers: p.failovers, Displaced: p.source.Title.Displaced, Refusal: p.lines.Refusal()}
 	if l := p.lines.Active; l != nil {
 		stats.Relay = l.Relay
 	}
@@ -138,6 +139,10 @@ func (p *Publisher) Receive(now, _ units.Instant, id session.ID, datagram []byte
 	if kind, body, ok := control.Parse(datagram); ok {
 		if l := p.lines.Line(id); l != nil {
 			p.lines.Receive(now, l, kind, body)
+			var title control.Title
+			if kind == control.KindTitle && l == p.lines.Active && json.Unmarshal(body, &title) == nil {
+				p.source.Title = title
+			}
 		}
 	}
 	if sender := p.sender(id); sender != nil {

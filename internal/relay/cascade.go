@@ -107,7 +107,7 @@ func (c *camera) reviewUpstreams(now units.Instant) {
 		c.neededAt = now
 	}
 	for _, u := range slices.Backward(c.upstreams) {
-		if now.Sub(c.unsettledAt) > linger && (u != direct || now.Sub(c.neededAt) > linger) {
+		if now.Sub(c.unsettledAt) > linger && (u != direct || now.Sub(c.neededAt) > linger) && !u.watchesRival() {
 			c.r.close(now, u.id)
 		}
 	}
@@ -134,6 +134,11 @@ func (c *camera) search(now units.Instant) {
 	if missing < trustBus && !c.r.cluster.Isolated(now) {
 		return
 	}
+	c.sweep(now)
+}
+
+// sweep asks the first relays of the camera's order, and one of the rest.
+func (c *camera) sweep(now units.Instant) {
 	order := c.order()
 	top := order[:min(len(order), sweepWidth)]
 	for _, relay := range top {

@@ -42,7 +42,7 @@ func (d *downstream) opened(now units.Instant, terms session.Terms) {
 	c.reviewNow(now)
 }
 
-func (d *downstream) receive(now, _ units.Instant, datagram []byte) {
+func (d *downstream) receive(now, arrived units.Instant, datagram []byte) {
 	if d.sender == nil {
 		return
 	}
@@ -52,6 +52,7 @@ func (d *downstream) receive(now, _ units.Instant, datagram []byte) {
 	case control.KindNeed:
 		if need, ok := decode[control.Need](c.r, body); ok {
 			d.need = need
+			c.hearOf(now, arrived, need.From, need.Contender)
 		}
 	default:
 		d.sender.Receive(now, datagram)
@@ -68,6 +69,7 @@ func (d *downstream) review(now units.Instant, supply control.Supply) {
 	r := d.camera.r
 	r.agenda.Run(now, &d.Task) // the Ladder goes first
 	if !d.Ended() {
+		supply.Contender = d.camera.answer(now, d.need.Contender)
 		r.send(d.id, control.KindSupply, supply)
 	}
 }

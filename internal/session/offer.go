@@ -1,6 +1,8 @@
 package session
 
 import (
+	"time"
+
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/units"
 )
@@ -30,6 +32,10 @@ type Request struct {
 	// Codec and Layers say what a publisher will send.
 	Codec  media.Codec
 	Layers int
+	// Run names a steered publisher across its sessions, and Age is how long ago
+	// it began. Of two that have one camera's name, the younger is shown.
+	Run uint32
+	Age time.Duration
 }
 
 // Purpose is why a client dials. The handshake is the same for all, but not what may be spent on it.

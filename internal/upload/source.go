@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/codec"
+	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
@@ -17,6 +18,8 @@ type Source struct {
 	camera   media.Camera
 	splitter codec.Splitter
 	governor governor
+	// Title is repeated in every session's Ladders.
+	Title control.Title
 
 	newest media.Timestamp
 	// encoding is how old each layer's last frame was when it was written.
@@ -33,6 +36,9 @@ func NewSource(codec media.Codec, random *rand.Rand) *Source {
 		governor: newGovernor(random),
 	}
 }
+
+// Timeline returns what tells this run of the encoder from others.
+func (s *Source) Timeline() uint32 { return s.camera.Timeline }
 
 // Declare says what rate a layer's encoder is set to.
 func (s *Source) Declare(l media.Layer, rate units.Bitrate) { s.camera.Tracks[l].Declare(rate) }

@@ -5,6 +5,8 @@ package whip
 import (
 	"net/http"
 	"net/url"
+	"strconv"
+	"time"
 
 	"github.com/steadycast/steadycast/internal/session"
 )
@@ -30,6 +32,10 @@ func URL(relay session.Address, request session.Request) string {
 	if request.Insist {
 		query.Set("insist", "1")
 	}
+	if request.Run != 0 {
+		query.Set("run", strconv.FormatUint(uint64(request.Run), 10))
+		query.Set("age", strconv.FormatInt(request.Age.Milliseconds(), 10))
+	}
 	if len(query) == 0 {
 		return target
 	}
@@ -38,7 +44,14 @@ func URL(relay session.Address, request session.Request) string {
 
 // Request is the inverse of URL, given what the path said.
 func Request(role session.Role, camera string, query url.Values) session.Request {
-	return session.Request{Role: role, Camera: camera, Steered: query.Get("steered") == "1", Insist: query.Get("insist") == "1"}
+	request := session.Request{Role: role, Camera: camera, Steered: query.Get("steered") == "1", Insist: query.Get("insist") == "1"}
+	const ageBits = 39 // 17 years of milliseconds
+	run, badRun := strconv.ParseUint(query.Get("run"), 10, 32)
+	age, badAge := strconv.ParseUint(query.Get("age"), 10, ageBits)
+	if role == session.Publish && request.Steered && badRun == nil && badAge == nil {
+		request.Run, request.Age = uint32(run), time.Duration(age)*time.Millisecond
+	}
+	return request
 }
 
 // Problem is the JSON body of every response that says no.

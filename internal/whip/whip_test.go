@@ -4,8 +4,10 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/steadycast/steadycast/internal/session"
 )
@@ -66,6 +68,19 @@ func TestTheTokenGoesNowhereButToTheRelay(t *testing.T) {
 		})
 		if refusal == nil {
 			hangUp()
+		}
+	}
+}
+
+func TestAPublishersOfferSaysWhichRunItIsAndHowOld(t *testing.T) {
+	sent := session.Request{Role: session.Publish, Camera: "drone", Steered: true, Run: 1<<32 - 1, Age: 9000 * time.Hour}
+	target, _ := url.Parse(URL("http://relay", sent))
+	if got := Request(session.Publish, "drone", target.Query()); got != sent {
+		t.Errorf("%s was read as %+v", target, got)
+	}
+	for _, age := range []string{"", "-1", "9999999999999999"} {
+		if got := Request(session.Publish, "drone", url.Values{"steered": {"1"}, "run": {"1"}, "age": {age}}); got.Run != 0 || got.Age != 0 {
+			t.Errorf("an age of %q was read as %+v", age, got)
 		}
 	}
 }

@@ -1,0 +1,27 @@
+package control
+
+// These are said only once two publishers may have one name.
+
+// Run names one run of a publisher, across all its sessions. A steered
+// publisher's is the Timeline of its Ladders. Zero is none.
+type Run uint32
+
+// Title says whether a publisher has its camera's name. A relay sends it, in
+// answer to Pings, to one that has not or that thinks it has not. The publisher
+// repeats it in its Ladders, so that its next relay knows too.
+type Title struct {
+	// Displaced says that a later publisher has the name.
+	Displaced bool `json:"displaced,omitempty"`
+	// YieldsTo is the run that last displaced it. It outlasts Displaced, so that
+	// the two stay in the order first found, whatever their clocks do afterwards.
+	YieldsTo Run `json:"yields_to,omitempty"`
+}
+
+// Contender is a publisher that is sending to the relay that speaks of it,
+// whether or not it has the name. Its times are spans, since clocks disagree.
+type Contender struct {
+	Run      Run   `json:"run"`
+	AgeMs    int64 `json:"age_ms"`              // since it began
+	SilentMs int64 `json:"silent_ms,omitempty"` // since its last video
+	YieldsTo Run   `json:"yields_to,omitempty"`
+}

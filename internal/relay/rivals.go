@@ -1,0 +1,176 @@
+package relay
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// One name shows one camera: of the publishers that are sending under it, to
+// any relay, the one that began last. The others are barred. They go on sending,
+// and nothing of theirs is used, so that one can step in at once. To hang up on
+// them would not do: a stock encoder would come back as the latest of all.
+
+const (
+	// goneAfter is the silence after which a publisher has lost the name. It outlasts
+	// a failover, and leaves time for the next one's picture to be up within 3 s.
+	goneAfter = 1500 * time.Millisecond
+	maxRivals = 8
+)
+
+// contender is one run of a publisher, on this relay's clock.
+type contender struct {
+	run      control.Run
+	began    units.Instant
+	sentAt   units.Instant // its last video
+	yieldsTo control.Run
+	relay    session.Address // empty if it is this one
+}
+
+// laterThan reports whether a has the better right to the name.
+func (a contender) laterThan(b contender) bool {
+	switch aYields, bYields := a.yieldsTo == b.run, b.yieldsTo == a.run; {
+	case aYields != bYields:
+		return bYields
+	case aYields, a.began == b.began: // they began so nearly together that two relays judged differently
+		return a.run > b.run
+	default:
+		return a.began > b.began
+	}
+}
+
+// contenders are those that have lately sent video under one name, in the order of their runs.
+type contenders []contender
+
+// note records that one is sending.
+func (cs *contenders) note(c contender) {
+	i, known := slices.BinarySearchFunc(*cs, c.run, func(c contender, run control.Run) int { return cmp.Compare(c.run, run) })
+	if known {
+		// News of a beginning can only have been delayed, so the earliest is the truest.
+		was := (*cs)[i]
+		c.began, c.yieldsTo = min(c.began, was.began), cmp.Or(c.yieldsTo, was.yieldsTo)
+		if c.sentAt < was.sentAt {
+			c.sentAt, c.relay = was.sentAt, was.relay
+		}
+		(*cs)[i] = c
+	} else if *cs = slices.Insert(*cs, i, c); len(*cs) > maxRivals {
+		*cs = without(*cs, slices.MinFunc(*cs, func(a, b contender) int { return cmp.Compare(a.began, b.began) }))
+	}
+}
+
+// latest returns the one with the best right, of those that have sent since then.
+// There is one even if laterThan goes round in a circle, and it is the same on every relay.
+func (cs contenders) latest(since units.Instant) (best contender, ok bool) {
+	for _, c := range cs {
+		if c.sentAt > since && (!ok || c.laterThan(best)) {
+			best, ok = c, true
+		}
+	}
+	return best, ok
+}
+
+// goneBy returns the time since which a publisher that has not gone has sent video.
+func (c *camera) goneBy(now units.Instant) units.Instant {
+	return now.Add(-max(goneAfter, c.dryAfter()))
+}
+
+// sent notes that a source has video, or would have if it were not late.
+func (s *source) sent(now, arrived units.Instant) {
+	if c := s.camera; s.sentAt <= c.goneBy(now) || !s.barred && !c.local(now) {
+		s.cameAt = now
+		if s.sentAt != 0 && s.sentAt <= c.goneBy(now) {
+			s.backAt = now
+		}
+	}
+	if s.sentAt = arrived; s.run != 0 {
+		s.camera.contenders.note(s.contender)
+	}
+}
+
+// hearTitle takes what a publisher says of itself in its Ladder.
+func (s *source) hearTitle(now units.Instant) {
+	ladder := s.ingest.Ladder()
+	s.run = cmp.Or(s.run, control.Run(ladder.Timeline)) // if its offer did not say
+	if s.yieldsTo == 0 && ladder.Title.YieldsTo != 0 {
+		if s.yieldsTo, s.displaced = ladder.Title.YieldsTo, ladder.Title.Displaced; s.displaced {
+			s.bar(now)
+		}
+	}
+}
+
+// entitled reports whether a source may have the name.
+func (s *source) entitled(now units.Instant) bool {
+	c := s.camera
+	latest, found := c.contenders.latest(c.goneBy(now))
+	if found && latest.run != s.run {
+		return false
+	}
+	c.noteStandstill(now)
+	// One that has only just come waits while other relays are asked, if there is reason to.
+	unsure := s.displaced || !c.local(now) && c.strangerUpstream(now, s)
+	return !unsure || found && s.cameAt <= c.goneBy(now)
+}
+
+// noteStandstill starts the wait of the displaced anew if this relay has stood
+// still. The later publisher may have left it for that, and nobody has been asked.
+func (c *camera) noteStandstill(now units.Instant) {
+	for _, s := range c.sources {
+		if s.displaced && now.Sub(c.reviewAt) > dryAfter {
+			s.cameAt = now
+		}
+	}
+}
+
+// bar keeps a source's video from the camera.
+func (s *source) bar(now units.Instant) {
+	if s.barred {
+		return
+	}
+	c := s.camera
+	if s == c.publisher() {
+		c.publishedAt = 0
+	}
+	s.barred = true
+	s.ingest.Attach(nil)
+	c.reviewNow(now)
+}
+
+// reviewRivals bars the sources that have lost the name, and finds out who has it.
+func (c *camera) reviewRivals(now units.Instant) {
+	c.noteStandstill(now)
+	goneBy := c.goneBy(now)
+	c.contenders = slices.DeleteFunc(c.contenders, func(o contender) bool { return o.sentAt <= goneBy })
+	latest, found := c.contenders.latest(goneBy)
+	for _, s := range c.sources {
+		if s.epoch == control.Standby || !found || s.run == latest.run {
+			continue
+		}
+		s.bar(now)
+		if s.sentAt > goneBy && (!s.displaced || s.yieldsTo != latest.run) {
+			s.displaced, s.yieldsTo = true, latest.run
+			s.tellTitle()
+		}
+	}
+	c.inquire(now, latest)
+}
+
+// tellTitle tells a publisher that it has been displaced, or no longer is.
+func (s *source) tellTitle() {
+	if s.steered && (s.displaced || s.ingest.Ladder().Title.Displaced) {
+		s.camera.r.send(s.id, control.KindTitle, control.Title{Displaced: s.displaced, YieldsTo: s.yieldsTo})
+	}
+}
+
+// sending returns the source with the best right of those that are sending here, or nil.
+func (c *camera) sending(now units.Instant) (best *source) {
+	for _, s := range c.sources {
+		if s.sentAt > c.goneBy(now) && s.run != 0 && (best == nil || s.run == best.run || s.laterThan(best.contender)) {
+			best = s
+		}
+	}
+	return best
+}

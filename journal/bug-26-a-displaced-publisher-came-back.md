@@ -1,0 +1,25 @@
+# Bug 26: a publisher that had been taken over came back
+
+**How it showed.** Two cameras published under one name. After a drain or a failover, viewers were shown the earlier one again, with no sign of it.
+On different relays both stayed, and each had some of the viewers.
+
+**Cause.** "Later" meant "attached last on this relay", and between relays the higher epoch, which only counts one publisher's moves.
+The earlier was never told.
+
+**Fix** (`relay/rivals.go`, `relay/inquiry.go`; [the protocol](../docs/protocol.md#one-name)). Each offer says which run of a publisher it is from, and how long ago that
+began, so no two clocks are compared. Of those that have sent video in the last 1.5 s, a relay uses only the one that began last. It tells the others, who repeat that
+to their next relay, which then waits for the later one. Relays compare publishers over pulls, so NATS is not needed.
+
+**Cost.** Two query parameters, one kind of message, and three optional fields. With one publisher for each name no datagram changes, and the pinned
+reports are the same. A displaced publisher still uses its uplink. When the later goes, viewers wait 1.5 s and a restart's gap for the earlier, even
+if it said goodbye, since a failover closes sessions too. A camera that begins while NATS is silent costs up to five refused offers twice a second, and in the end every 30 s.
+
+**Tests.** `TestTheLaterPublisherKeepsTheNameUntilItHasGone` (`lab/sim`) tells random stories of two or three publishers, with kills, drains, pauses, cuts, outages of
+NATS and clocks that disagree. It runs 16; 700 passed with `-rivals 700`. `TestTheLaterOfTwoPublishersHasTheNameWhileItSends` (`internal/relay`) has stock publishers,
+and `TestAPublisherThatWasTakenOverDoesNotComeBack` (`internal/server`) real sockets.
+
+**What is left.**
+- A stock encoder that reconnects says nothing that a new one would not, so it counts as the later. Its token may be shared, and its address may have changed.
+  `TestADisplacedStockEncoderThatReconnectsStaysDisplaced` is expected to fail.
+- Two relays that cannot reach each other each show their own publisher. One side cannot tell the cut from the other's death, and to go dark for it would lose a healthy camera.
+- Without NATS, in a cluster of more than five, a rival outside the first four relays of the camera's order is found only as the search comes round to it.

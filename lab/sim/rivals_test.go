@@ -1,0 +1,157 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/lab/scenario"
+)
+
+var rivalStories = flag.Uint64("rivals", 16, "how many random stories of publishers with one name to run")
+
+// rivalry is a story of publishers with one name. Each began after those with lower numbers.
+type rivalry struct {
+	*story
+	t   *testing.T
+	log []string
+}
+
+// newRivalry gives the publishers and the relays clocks that are hours apart, and run at different speeds.
+func newRivalry(t *testing.T, seed uint64, relays int, faults ...string) *rivalry {
+	text := fmt.Sprintf(`
+duration: 10m
+relays: %d
+relay_clock_error: [-30s, 30s]
+links:
+  mast: {capacity: 8Mbps, delay: [5ms, 50ms]}
+  office: {capacity: 10Mbps, delay: [5ms, 40ms]}
+cameras:
+  - {name: first, path: [mast], layers: [100kbps], clock: {offset: 3h, drift_ppm: -100}}
+  - {name: second, path: [mast], layers: [100kbps], clock: {offset: -5h, drift_ppm: 100}}
+  - {name: third, path: [mast], layers: [100kbps]}
+viewers:
+  - {name: crew, count: 3, path: [office], watch: {cameras: first}, join: {at: 0s, over: 3s}}
+faults: [%s]
+`, relays, strings.Join(faults, ", "))
+	return &rivalry{story: newStory(t, seed, text), t: t, log: slices.Clone(faults)}
+}
+
+func (r *rivalry) did(format string, args ...any) {
+	r.log = append(r.log, fmt.Sprintf("%v: ", r.world.Now())+fmt.Sprintf(format, args...))
+}
+
+func (r *rivalry) errorf(format string, args ...any) {
+	r.t.Helper()
+	r.t.Errorf("%s\n\t%s", fmt.Sprintf(format, args...), strings.Join(r.log, "\n\t"))
+}
+
+// shows runs the world for d. From settle into that, every viewer must be shown that publisher and
+// no other. At the end those before it, if they are sending, must know that they are displaced.
+func (r *rivalry) shows(publisher int, settle, d time.Duration) {
+	r.t.Helper()
+	began := r.world.Now()
+	r.until(began + d)
+	for viewer := range r.scenario.Viewers {
+		frames := r.shown[viewer]
+		if i := slices.IndexFunc(frames, func(f shown) bool { return f.at > began+settle && f.of.Camera != publisher }); i >= 0 {
+			r.errorf("at %v relay %d showed viewer %d publisher %d, not %d", frames[i].at, frames[i].relay, viewer, frames[i].of.Camera, publisher)
+			return
+		}
+		soon := func(f shown) bool { return f.at > began && f.at <= began+settle && f.of.Camera == publisher }
+		if settle > 0 && !slices.ContainsFunc(frames, soon) || r.longestGap(viewer, began+d-time.Second) >= time.Second {
+			r.errorf("viewer %d had no picture of publisher %d by %v, or none at %v", viewer, publisher, began+settle, began+d)
+			return
+		}
+	}
+	for i, encoder := range r.encoders {
+		if h := r.hosts[i]; h.machine != nil && h.cuts == nil && encoder.Stats().Displaced != (i != publisher) {
+			r.errorf("at %v publisher %d has the name, and %d says %+v", began+d, publisher, i, encoder.Stats())
+		}
+	}
+}
+
+// silence cuts a publisher off, or with false ends that.
+func (r *rivalry) silence(publisher int, cut bool) {
+	r.did("publisher %d is cut off: %v", publisher, cut)
+	if r.hosts[publisher].cuts = nil; cut {
+		r.hosts[publisher].cuts = []*scenario.Fault{{Do: scenario.Isolate, From: scenario.All, Direction: scenario.Both}}
+	}
+}
+
+// elsewhere returns the last relay that a publisher has no session on, or else its standby's.
+func (r *rivalry) elsewhere(publisher int) session.Address {
+	stats := r.encoders[publisher].Stats()
+	for _, relay := range slices.Backward(r.addresses) {
+		if relay != stats.Relay && relay != stats.Standby {
+			return relay
+		}
+	}
+	return stats.Standby
+}
+
+func TestTheLaterPublisherKeepsTheNameUntilItHasGone(t *testing.T) {
+	const second, soon = time.Second, 3 * time.Second
+	for seed := uint64(1); seed <= *rivalStories; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 26))
+			between := func(least, most time.Duration) time.Duration {
+				return (least + time.Duration(random.Int64N(int64(most-least)))).Round(time.Millisecond)
+			}
+			var faults []string
+			if at := [...]time.Duration{0, 0, 5 * second, between(8*second, 60*second)}[seed%4]; at > 0 {
+				faults = append(faults, fmt.Sprintf("{at: %v, do: control_down}", at))
+			}
+			for at := 20 * second; at < 60*second; at += 14 * second {
+				do := [...]string{"kill", "drain", "pause", "isolate", "isolate, from: cameras", "isolate, from: cluster"}[random.IntN(6)]
+				relay := [...]string{"camera:first-0", "camera:first-0", "busiest", "random"}[random.IntN(4)]
+				faults = append(faults, fmt.Sprintf("{at: %v, do: %s, relay: %q, for: %v}", at+between(0, second), do, relay, between(second/4, 6*second)))
+			}
+			r := newRivalry(t, seed, 3+random.IntN(3), faults...)
+			join := func(publisher int) {
+				var relays []session.Address
+				if random.IntN(2) == 0 {
+					relays = append(relays, r.elsewhere(publisher-1))
+				}
+				r.did("publisher %d begins, knowing %v", publisher, relays)
+				r.film(publisher, relays...)
+			}
+			r.film(0)
+			r.until(between(8*second, 9*second))
+			join(1)
+			r.shows(1, soon, 5*second)
+			last := 1 + random.IntN(2)
+			if last == 2 {
+				join(2)
+				r.shows(2, soon, 5*second)
+			}
+			r.shows(last, 0, 64*second-r.world.Now())
+
+			// The earlier is away, and then the later.
+			r.silence(last-1, true)
+			r.until(r.world.Now() + between(second/2, 8*second))
+			r.silence(last-1, false)
+			r.shows(last, 0, 8*second)
+			r.silence(last, true)
+			if random.IntN(2) == 0 {
+				r.until(r.world.Now() + between(second/4, 3*second))
+			} else {
+				r.shows(last-1, soon, between(5*second, 15*second))
+			}
+			r.silence(last, false)
+			r.shows(last, soon+second, 8*second)
+
+			for ; last > 0; last-- {
+				r.did("publisher %d stops", last)
+				[...]func(int){r.quit, r.unplug}[random.IntN(2)](last)
+				r.shows(last-1, soon, 6*second)
+			}
+		})
+	}
+}
