@@ -30,7 +30,8 @@ type flight struct {
 
 	cargo   []cargo       // by transport sequence number, which the ledger keeps as Seq
 	since   units.Instant // what left before this was sent under another load
-	arrival time.Duration // the newest
+	arrival time.Duration // the newest, if any packet has arrived
+	arrived bool
 	queue   time.Duration // by the newest reading
 	recent  delivery
 
@@ -96,7 +97,7 @@ func (f *flight) read(now units.Instant, packet []byte, video units.Bitrate, int
 	r.resumed = f.gauge.Reported != 0 && now.Sub(f.gauge.Reported) > interval+standstill
 	f.gauge.Take(now, now, f.samples)
 
-	previous, least := f.arrival, f.gauge.Queue
+	previous, first, least := f.arrival, !f.arrived, f.gauge.Queue
 	for i := range f.samples {
 		if s := &f.samples[i]; !s.Doubtful {
 			if f.take(s, &r); !s.Lost {
@@ -105,7 +106,7 @@ func (f *flight) read(now units.Instant, packet []byte, video units.Bitrate, int
 		}
 	}
 	r.span, r.queue = f.arrival-previous, max(0, least-f.gauge.Empty(video))
-	if f.queue = r.queue; r.span > interval+standstill {
+	if f.queue = r.queue; first || r.span > interval+standstill {
 		r.delivery = delivery{}
 	}
 	if k := kept(r.span, rateMemory); r.span > 0 {
@@ -127,8 +128,8 @@ func (f *flight) take(s *path.Sample, r *reading) {
 	}
 	if s.Lost {
 		r.bytes -= units.Bytes(s.Size)
-	} else {
-		f.arrival = max(f.arrival, s.Arrived)
+	} else if !f.arrived || s.Arrived > f.arrival {
+		f.arrival, f.arrived = s.Arrived, true
 	}
 }
 

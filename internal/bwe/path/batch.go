@@ -19,14 +19,14 @@ const (
 // each waits a little longer than the last, and the wait looks like a growing queue.
 type batch struct {
 	holds   time.Duration
-	sent    units.Instant // the first packet of the newest batch
+	sent    units.Instant // the first packet of the newest batch; zero before there is one
 	arrived time.Duration
 	span    time.Duration // over which its packets were sent
 }
 
 func (b *batch) add(s *Sample) {
 	since := s.At.Sub(b.sent)
-	if s.Arrived-b.arrived < together {
+	if b.sent != 0 && s.Arrived-b.arrived < together {
 		b.span = since
 		return
 	}
