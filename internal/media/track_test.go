@@ -175,3 +175,16 @@ func TestAKeyframeThatCameBeforeTheClockWasKnownStillShowsHowLongItTook(t *testi
 		t.Errorf("got %+v, want it whole 50ms after its first packet", got)
 	}
 }
+
+func TestWhatWasJustMissedIsNeverFromBeforeTheNight(t *testing.T) {
+	for _, night := range []time.Duration{time.Hour, 7 * time.Hour, 13 * time.Hour} {
+		var track media.Track
+		for _, at := range []time.Duration{time.Second, time.Second + night} {
+			now := units.Instant(at)
+			track.Append(now, media.Packet{First: true, Last: true, Keyframe: true, Captured: now, Timestamp: media.Timestamp(0).Add(at)})
+		}
+		if from := track.JustMissed(); from != 1 {
+			t.Errorf("after %v it begins at packet %d", night, from)
+		}
+	}
+}

@@ -26,6 +26,7 @@ func TestAPictureThatSkipsOrFreezesComesBackNoHigherThanIsProven(t *testing.T) {
 		{"one that freezes does not", true, 2, 400, 450, false},
 		{"nor one that skips a frame", true, 2, 100, 140, false},
 		{"nor a freeze on the same relay", false, 2, 400, 450, false},
+		{"nor a night, over which timestamps wrap", false, 2, 7 * 3600_000, 7*3600_000 + 50, false},
 		{"any of them may come back on the proven layer", true, 1, 400, 450, true},
 		{"a climb on the same relay may skip a frame", false, 2, 100, 140, true},
 	} {
