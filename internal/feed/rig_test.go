@@ -54,6 +54,8 @@ type rig struct {
 	numbered      map[string][]byte
 	lastVideo     units.Instant // when RTP last left
 	keyframes     int           // made because the feed asked
+	// framesAreGivenUp lets padding follow part of a frame, so long as no more of that frame comes.
+	framesAreGivenUp bool
 }
 
 // An option changes how the feed is made.
@@ -323,7 +325,9 @@ func (r *rig) respond() {
 // must decode.
 func (r *rig) decode(p wire.Packet) {
 	if len(p.Payload) == 0 {
-		if r.begun.captured != 0 && !r.begun.whole {
+		if r.begun.captured != 0 && !r.begun.whole && r.framesAreGivenUp {
+			r.begun.layer = media.NoLayer // so only a keyframe will decode
+		} else if r.begun.captured != 0 && !r.begun.whole {
 			r.t.Fatalf("%v: padding in the middle of a frame", r.now.Sub(start))
 		}
 		return

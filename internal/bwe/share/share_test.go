@@ -248,3 +248,16 @@ func TestAGroupWithRoomForAllTakesOnlyEverySecondRamp(t *testing.T) {
 		}
 	}
 }
+
+// Every report adds to a member's delays, but only a decision on a live layer tells it what layers need.
+func TestAMemberThatHasNeverKnownARateIsLikeNoOther(t *testing.T) {
+	pair := []*Member{new(Member), new(Member)}
+	for _, m := range pair {
+		for at := time.Minute; at < time.Minute+6*time.Second; at += 30 * time.Millisecond {
+			m.delays.add(&path.Sample{Sent: path.Sent{At: units.Instant(at)}, Queue: at % time.Second / 8})
+		}
+	}
+	if Correlate(units.Instant(time.Minute+6*time.Second), [][]*Member{pair[:1], pair[1:]}); pair[0].sharing.known() || !pair[0].narrow() {
+		t.Errorf("its score is %d, and narrow is %v", pair[0].sharing.score, pair[0].narrow())
+	}
+}

@@ -34,7 +34,8 @@ func (m *Member) young() bool { return m.ramps < young && !m.sharing.resumed }
 
 // narrow reports whether the link has never carried much more than the lowest layer. Its own keyframes then raise queues enough.
 func (m *Member) narrow() bool {
-	return m.past.widest < m.needs[m.needs.Highest(media.Base)].Wire.Times(wide)
+	base := m.needs.Highest(media.Base) // there is none until its feed has known a layer's rate
+	return base == media.NoLayer || m.past.widest < m.needs[base].Wire.Times(wide)
 }
 
 func (m *Member) suspect(now units.Instant, g *path.Gauge) {
