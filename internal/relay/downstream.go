@@ -20,7 +20,7 @@ type downstream struct {
 
 func newDownstream(c *camera, id session.ID) *downstream {
 	d := &downstream{camera: c, id: id}
-	d.Run = d.advance
+	d.Run = c.r.guarded(&d.id, d.advance)
 	c.downstreams = append(c.downstreams, d)
 	return d
 }

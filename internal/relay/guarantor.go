@@ -31,7 +31,7 @@ type guarantor struct {
 
 func newGuarantor(r *Relay, id session.ID) *guarantor {
 	g := &guarantor{r: r, id: id}
-	g.Run = g.advance
+	g.Run = r.guarded(&g.id, g.advance)
 	for g.bond == 0 || r.guarantors[g.bond] != nil {
 		g.bond = control.Bond(r.config.Rand.Uint32())
 	}

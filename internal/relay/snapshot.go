@@ -90,7 +90,7 @@ func (r *Relay) Snapshot(now units.Instant) Snapshot {
 			state.Upstream = origin
 		}
 		for _, w := range c.watchers {
-			if layer := w.feed.Status().Layer; layer != media.NoLayer {
+			if layer := w.status().Layer; layer != media.NoLayer {
 				state.Viewers[layer]++
 			}
 		}
@@ -105,12 +105,18 @@ func (r *Relay) Viewers() []ViewerState {
 	for _, c := range r.cameras {
 		for _, w := range c.watchers {
 			if w.seated {
-				viewers = append(viewers, ViewerState{w.id, c.name, w.terms.Remote, r.config.Sites.Find(w.terms.Remote.Addr()), w.feed.Status()})
+				viewers = append(viewers, ViewerState{w.id, c.name, w.terms.Remote, r.config.Sites.Find(w.terms.Remote.Addr()), w.status()})
 			}
 		}
 	}
 	slices.SortFunc(viewers, func(a, b ViewerState) int { return cmp.Compare(a.Session, b.Session) })
 	return viewers
+}
+
+func (w *watcher) status() control.Status {
+	status := control.Status{Layer: media.NoLayer}
+	w.r.guard(w.id, func() { status = w.feed.Status() })
+	return status
 }
 
 // Publishes reports whether a camera is sending its video to this relay.

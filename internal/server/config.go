@@ -64,6 +64,8 @@ type Lab struct {
 	// Tap stands between the relay and its shell. For each loop it calls build once, with
 	// the shell that the relay is to see, and returns what the real shell is to drive.
 	Tap func(shell session.Shell, build func(session.Shell) session.Server) session.Server
+	// ContainPanics has a relay in a test, or with a Tap, outlive a session's panic as any other does.
+	ContainPanics bool
 }
 
 // ErrConfig is wrapped by the errors that only other settings can mend.

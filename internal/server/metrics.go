@@ -26,7 +26,7 @@ func (s *Server) serveAdmin() error {
 	}
 	s.addrs.Admin = listener.Addr().String()
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(prometheus.CollectorFunc(s.collect), s.refusals.counts,
+	registry.MustRegister(prometheus.CollectorFunc(s.collect), s.refusals.counts, s.panics.count,
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))

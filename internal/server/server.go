@@ -53,6 +53,7 @@ type Server struct {
 	door     *door
 	sessions *sessions
 	refusals *refusals
+	panics   *panics
 	files    []reloader
 
 	life       context.Context
@@ -70,6 +71,7 @@ func Start(c Config) (*Server, error) {
 	c.Loops = max(c.Loops, 1)
 	s := &Server{config: c, log: cmp.Or(c.Log, slog.New(slog.DiscardHandler)), sessions: newSessions()}
 	s.crowd, s.refusals, s.discord = newCrowd(), newRefusals(s.log), newDiscord(c.Loops, s.log)
+	s.panics = newPanics(s.log)
 	s.ready.question, s.ready.combine, s.ready.goodFor = isReady, all, 20*time.Millisecond
 	s.catalogue.question, s.catalogue.combine, s.catalogue.goodFor = (*relay.Relay).Catalogue, relay.Combine, 500*time.Millisecond
 	s.life, s.stop = context.WithCancelCause(context.Background())

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"sync/atomic"
 
+	"github.com/steadycast/steadycast/internal/contain"
 	"github.com/steadycast/steadycast/internal/session"
 )
 
@@ -30,6 +31,9 @@ type Config struct {
 	Workers int
 	// IDs, if set, counts the sessions of several endpoints, which then use no ID twice between them.
 	IDs *atomic.Uint64
+	// Guard is told of a panic in reading a datagram or tending a data channel, which
+	// then ends only that session. If it is nil, the panic goes on.
+	Guard contain.Guard
 
 	// Signal carries the offers of Dial.
 	Signal Signal

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/contain"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 )
@@ -176,6 +177,7 @@ func (o *outbox) writeAside(l *lane, b *batch) {
 }
 
 func (o *outbox) write(l *lane, b *batch) {
+	defer contain.Never() // a batch is many sessions', and the lane may be locked
 	defer b.recycle()
 	defer l.written.Store(b.serial)
 	if !o.strict {

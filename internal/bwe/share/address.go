@@ -10,7 +10,7 @@ const populous = 8
 func (g *Group) introduce() {
 	if !g.introduced && !g.byRate && (g.named || g.tallies.sum().Members > 1) {
 		g.introduced = true
-		for _, m := range g.members {
+		for m := range g.each {
 			m.sharing.introduce()
 		}
 	}
@@ -26,7 +26,7 @@ func (g *Group) withdraw(members int) {
 		return
 	}
 	g.introduced = false
-	for _, m := range g.members {
+	for m := range g.each {
 		if !m.established() && !m.sharing.resumed {
 			m.sharing.doubt(0)
 		}

@@ -107,7 +107,7 @@ func (g *Group) trustsItsSums() bool {
 // pool returns this relay's members who count in the sums.
 func (g *Group) pool(now units.Instant) iter.Seq[*Member] {
 	return func(yield func(*Member) bool) {
-		for _, m := range g.members {
+		for m := range g.each {
 			if m.present(now) && m.pooled() && !yield(m) {
 				return
 			}

@@ -63,7 +63,7 @@ func (g *Group) conclude(number int64) {
 	if f.grazed && 2*f.Dropped > f.Weight && (!f.policed || f.Level.Times(ramp.Margin*g.shares()) > link.Onset) {
 		return // its bucket ran out when it always does
 	}
-	for _, m := range g.members {
+	for m := range g.each {
 		if !m.read(number) || m.last.Level == 0 || !m.sharing.known() {
 			continue
 		}

@@ -42,9 +42,10 @@ type Group struct {
 	byRate     bool          // its members have no address in common
 
 	members     []*Member
-	introduced  bool  // there have been two
-	alone       bool  // there is one now, so nothing is shared out
-	accompanied int64 // the newest round in which there were more
+	inHand      *Member // the one that it is working on
+	introduced  bool    // there have been two
+	alone       bool    // there is one now, so nothing is shared out
+	accompanied int64   // the newest round in which there were more
 
 	tallies     tallies
 	total       tally // their sum
@@ -94,6 +95,22 @@ func (g *Group) Join(now units.Instant, m *Member) {
 func (g *Group) Leave(m *Member) {
 	g.members = slices.DeleteFunc(g.members, func(n *Member) bool { return n == m })
 	m.membership = membership{countedFrom: m.countedFrom}
+}
+
+// each yields the members, and keeps note of which is in hand.
+func (g *Group) each(yield func(*Member) bool) {
+	for _, m := range g.members {
+		if g.inHand = m; !yield(m) {
+			break
+		}
+	}
+	g.inHand = nil
+}
+
+// Culprit returns the member that the group was working on when it panicked, or nil, and forgets it.
+func (g *Group) Culprit() (m *Member) {
+	m, g.inHand = g.inHand, nil
+	return m
 }
 
 // Close stops listening, if the group has no members here, and reports whether it has.

@@ -87,7 +87,7 @@ func (o *outcome) verdict(fifo, capped bool) (found poll, spared bool) {
 // collect polls this relay's members on a ramp that is over.
 func (g *Group) collect(number int64) {
 	var light, heavy []poll
-	for _, m := range g.members {
+	for m := range g.each {
 		if p := &m.last; m.read(number) && p.weight < 1 {
 			light = append(light, pollOf(p.Reading))
 		} else if m.read(number) {
@@ -101,7 +101,7 @@ func (g *Group) collect(number int64) {
 func (g *Group) account(now units.Instant, number int64) {
 	all, own := g.tallies.outcome(number), &g.tallies.of(g.self).Ramp
 	found, _ := all.verdict(g.link.FIFO > 0, g.capped)
-	for _, m := range g.members {
+	for m := range g.each {
 		switch p := &m.last; {
 		case m.read(number) && (m.pooled() && !p.stoppedBefore(found.Level) || ramp.Near(p.Level, found.Level)):
 			own.add(p, found.Level)

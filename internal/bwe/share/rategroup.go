@@ -61,7 +61,7 @@ func (m *Member) arriving() bool {
 // admit lets in the suspects who have read a ramp as most did. Like links
 // of their own would read alike too, so between them they need as much evidence as one viewer would.
 func (g *Group) admit(number int64, found *poll, evidence int) {
-	for _, m := range g.members {
+	for m := range g.each {
 		if p := &m.last; m.read(number) {
 			if m.peers = 0; p.Full && found.full() && found.carried() && ramp.Same(p.Level, found.Level) {
 				m.peers = found.Agreed

@@ -90,7 +90,7 @@ func (g *Group) count(now units.Instant) {
 		t.Link = g.link
 	}
 	t.Doubt = capacity.Limited() && !capacity.Sure() && !g.obeysOperator() || g.link.Missed > 0 || g.link.Split
-	for _, m := range g.members {
+	for m := range g.each {
 		if t.Lagging = t.Lagging || m.lag.holds(now); !m.present(now) {
 			continue
 		}

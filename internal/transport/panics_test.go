@@ -1,0 +1,29 @@
+package transport
+
+import (
+	"testing"
+
+	"github.com/steadycast/steadycast/internal/contain"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+func TestAPanicInReadingADatagramEndsOnlyItsSession(t *testing.T) {
+	panics := make(chan contain.Panic, 8)
+	relay := start(t, Config{Listen: "127.0.0.1:0", Guard: func(p contain.Panic) { report(panics, p) }})
+	victim, bystander := connect(t, relay, Config{}), connect(t, relay, Config{})
+	relay.do(func(units.Instant) { relay.peers[victim.atRelay.id].keys.opener = opener{} })
+	victim.viewer.send(victim.atViewer.id, receiverReport())
+	await(t, panics)
+	if why := await(t, relay.closed); why != panicked {
+		t.Errorf("the relay was told %+v", why)
+	}
+	await(t, victim.viewer.closed)
+	bystander.works(t, 1)
+}
+
+func TestAPanicInWritingABatchIsNotContained(t *testing.T) {
+	defer func() { _ = recover() }()
+	broken := &batch{serial: 1}
+	contain.Guard(func(contain.Panic) {}).Try(1, func() { new(outbox).write(nil, broken) })
+	t.Error("the loop would go on, with the lane locked")
+}
