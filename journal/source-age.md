@@ -70,12 +70,12 @@ once it was encoded, and not old enough for the agent to hang up. The agent now 
 
 ffmpeg tells nobody the round trip, SRT's latency or RTSP's reports. Go libraries could speak all three protocols, and we read them, but built nothing on them. gosrt never corrects
 for drift, so by arithmetic 100 ppm uses up 120 ms of latency in 20 minutes; and each codec would need repacking for ffmpeg. So `camera/tap` only passes bytes and listens.
-It costs SRT's rendezvous mode, an RTSP camera sees the tap's address in its first requests, and it hears nothing inside TLS.
+It costs SRT's rendezvous mode, an RTSP camera sees the tap's address in its first requests, and it has to end a source's TLS itself.
 
 An RTSP sender report gives two clocks. What its *RTP* clock read as it left needs no agreement with ours, and shows a delay inside the camera, so it always counts.
 The wall clock of a camera that is 3 s slow looks just like a backlog of 3 s, so it counts only with `--source-clock`. Otherwise the log points it out.
 
-x264 writes its lookahead and threads into the stream, and they matter: on four threads it hid 492 ms at `veryfast` and 1,158 ms at `medium`. The agent only warns of them, since a file that is pushed with `-c copy` says the same, and would never be shown.
+x264 writes its lookahead and threads into the stream, and they matter: on four threads it hid 492 ms at `veryfast` and 1,158 ms at `medium`. They [are counted](bug-19-delay-known-and-not-counted.md), unless the operator says that the source is a recording: a file that is pushed with `-c copy` says the same.
 
 ## What each assumption costs if it is false
 

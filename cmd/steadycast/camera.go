@@ -3,8 +3,10 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"os"
+	"strings"
 	"sync"
 	"time"
 
@@ -18,17 +20,19 @@ type cameraCommand struct {
 	Name   string `required:"" help:"The name to publish it under."`
 	Access access `embed:""`
 
-	Listen      bool          `help:"Wait for the camera to push to SOURCE, as drones do."`
-	Codec       string        `default:"vp8" enum:"vp8,h264" help:"vp8, which every browser plays, or h264."`
-	SourceDelay time.Duration `placeholder:"TIME" help:"How old pictures are when they reach this machine. It counts toward the 400 ms."`
-	SourceClock bool          `help:"The RTSP source's clock is synchronised with this machine's: date its pictures by it."`
+	Listen         bool          `help:"Wait for the camera to push to SOURCE, as drones do."`
+	Codec          string        `default:"vp8" enum:"vp8,h264" help:"vp8, which every browser plays, or h264."`
+	SourceDelay    time.Duration `placeholder:"TIME" help:"How old pictures are when they reach this machine. It counts toward the 400 ms."`
+	SourceClock    bool          `help:"The RTSP source's clock is synchronised with this machine's: date its pictures by it."`
+	SourceRecorded bool          `help:"The source plays a recording as it is: do not count what its encoder held back when that was made."`
 }
 
 func (c *cameraCommand) Run(ctx context.Context) error {
 	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
 	codec := map[string]client.Codec{"h264": client.H264, "vp8": client.VP8}[c.Codec]
 	source, err := camera.New(camera.Config{
-		Source: camera.Source{Name: c.Source, Listen: c.Listen, Delay: c.SourceDelay, Synchronised: c.SourceClock}, Codec: codec, Log: log,
+		Source: camera.Source{Name: c.Source, Listen: c.Listen, Delay: c.SourceDelay, Synchronised: c.SourceClock, Recorded: c.SourceRecorded},
+		Codec:  codec, Log: log,
 	})
 	if err != nil {
 		return badInput(err)
@@ -56,6 +60,21 @@ func (c *cameraCommand) Run(ctx context.Context) error {
 	})
 	go c.Access.keepRenewing(ctx, log, token, publisher.Renew)
 	return c.Access.stopped(reportCamera(ctx, log, source, publisher))
+}
+
+// withoutSource returns a complaint about the command line, unless it quotes what may be
+// part of a source's URL: a second one, or what the shell cut off at a space in a password.
+func withoutSource(args []string, complaint error) error {
+	if args[0] != "camera" {
+		return complaint
+	}
+	for _, arg := range args[1:] {
+		if !strings.HasPrefix(arg, "--") && strings.HasPrefix(complaint.Error(), "unexpected argument "+arg) ||
+			strings.Contains(complaint.Error(), arg) && (strings.Contains(arg, "://") || strings.Contains(arg, "@")) {
+			return errors.New("a camera takes one source, and a value for each flag that needs one; put a URL in quotes if it has a space")
+		}
+	}
+	return complaint
 }
 
 // reportCamera logs each change in the connection, and the figures now and

@@ -104,10 +104,10 @@ func (c *Camera) Run(ctx context.Context, write func(client.Frame)) {
 	dates := &dater{Config: c.Config, meter: age.Meter{Synchronised: c.Source.Synchronised}, recovery: age.Recovery{Patience: c.patience}}
 	keepRunning(ctx, c.Log.With("source", c.Source), func() error {
 		decoder, err := c.Source.open(ctx)
-		if err != nil {
-			return err
+		if err == nil {
+			err = decoder.close(c.encode(ctx, decoder, dates, write))
 		}
-		return decoder.close(c.encode(ctx, decoder, dates, write))
+		return c.Source.discreet(err)
 	})
 }
 

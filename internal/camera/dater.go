@@ -35,6 +35,7 @@ type dater struct {
 	recovery age.Recovery
 
 	source   *decoder
+	encoder  opening
 	interval time.Duration
 	report   tap.Report // the last that was heeded
 	newest   time.Time  // the last date given
@@ -50,9 +51,12 @@ func (d *dater) connect(source *decoder, interval time.Duration, first []picture
 	d.said, d.sureAt = unsaid, first[0].arrived
 	d.meter.Reconnect()
 	d.recovery.Reconnect()
-	if hidden := time.Duration(source.lookahead.Load()) * interval; hidden > d.Source.Delay {
-		d.Log.Warn("unless the source is a recording, its x264 holds pictures back, which is not counted in their age",
-			"by", hidden.Round(time.Millisecond), "try", "-tune zerolatency at the source, or else --source-delay")
+	if opening := source.opening.Load(); opening != nil && !d.Source.Recorded {
+		d.encoder = opening.after(d.encoder)
+	}
+	if d.encoder.held > 0 {
+		d.Log.Warn("the source's encoder holds pictures back, which counts toward their age",
+			"by", (time.Duration(d.encoder.held) * interval).Round(time.Millisecond), "try", "-tune zerolatency at the source, or --source-recorded if it plays a recording")
 	}
 	for i := range first {
 		d.date(&first[i])
@@ -62,9 +66,10 @@ func (d *dater) connect(source *decoder, interval time.Duration, first []picture
 // date fills in when a picture was captured, or returns false if it must be dropped.
 func (d *dater) date(p *picture) (ok bool) {
 	heard := d.source.tap.Heard()
+	held := d.encoder.held + int(d.source.reordering.Load()) + p.held
 	d.meter.Reporting = heard.Reporting
 	p.captured, ok = d.meter.Date(p.arrived, p.stamp+time.Duration(heard.Origin)*time.Second/ticksPerSecond, media.SourceDelay{
-		RoundTrip: heard.RoundTrip, Latency: heard.Latency, Reordering: time.Duration(d.source.reordering.Load()) * d.interval,
+		RoundTrip: heard.RoundTrip, Latency: heard.Latency, Reordering: time.Duration(held) * d.interval,
 		Declared: d.Source.Delay, Decoding: d.Source.decoding(d.interval),
 	})
 	if ok = ok && !heard.Pending; heard.Report != d.report && d.meter.Steady() {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,6 +23,7 @@ type picture struct {
 	stamp    time.Duration // on the source's clock
 	arrived  time.Time
 	captured time.Time
+	held     int // how many more went into the decoder first, beyond what B-frames need
 }
 
 // decoder is one connection to a source.
@@ -34,7 +36,10 @@ type decoder struct {
 	width, height int
 	buffers       buffers
 	reordering    atomic.Int32 // in frames
-	lookahead     atomic.Int32 // in frames, if the encoder has said
+	opening       atomic.Pointer[opening]
+
+	mu      sync.Mutex
+	holding age.Holding
 }
 
 const (
@@ -53,9 +58,9 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*child), op
 	}
 	args := slices.Concat(options, input, []string{"-vf", s.filters() + printStamps},
 		strings.Fields("-map 0:v:0 -f yuv4mpegpipe -fps_mode passthrough -enc_time_base 1:1000 -flush_packets 1 pipe:1"))
-	if s.remote() { // a line for each packet, with both its timestamps; and the first packet itself
+	if s.remote() { // a line for each packet, with both its timestamps; and the first packet itself, with its parameter sets
 		args = append(args, strings.Fields(`-map 0:v:0 -c:v copy -f framecrc -flush_packets 1 pipe:4
-			-map 0:v:0 -c:v copy -frames:v 1 -f data -flush_packets 1 pipe:5`)...)
+			-map 0:v:0 -c:v copy -frames:v 1 -bsf:v dump_extra -f data -flush_packets 1 pipe:5`)...)
 	}
 	d := &decoder{child: newChild(ctx, connectPatience, args...), tap: t}
 	prepare(d.child)
@@ -107,6 +112,9 @@ func (d *decoder) watchPackets(packets io.Reader) {
 		if _, err := fmt.Sscanf(lines.Text(), "0, %d, %d,", &dts, &pts); err == nil && ticks > 0 {
 			tick := seconds * time.Second / ticks
 			d.reordering.Store(int32(reordering.Observe(dts*tick, pts*tick)))
+			d.mu.Lock()
+			d.holding.Packet(dts*tick, pts*tick)
+			d.mu.Unlock()
 		} else {
 			fmt.Sscanf(lines.Text(), "#tb 0: %d/%d", &seconds, &ticks) // or another line of the header
 		}
@@ -116,7 +124,7 @@ func (d *decoder) watchPackets(packets io.Reader) {
 func (d *decoder) watchFirstPacket(packet io.Reader) {
 	start := make([]byte, 4096) // an encoder's settings come before the picture
 	n, _ := packet.Read(start)
-	d.lookahead.Store(int32(x264Holds(start[:n])))
+	d.opening.Store(new(readOpening(start[:n])))
 	io.Copy(io.Discard, packet)
 }
 
@@ -154,6 +162,9 @@ func (d *decoder) next() (picture, error) {
 		return picture{}, err
 	}
 	p := picture{arrived: time.Now()}
+	d.mu.Lock()
+	packets := d.holding.Packets()
+	d.mu.Unlock()
 	d.watchdog.Reset(sourcePatience)
 	p.pixels = d.buffers.free(d.width * d.height * 3 / 2)
 	if _, err := io.ReadFull(d.pictures, p.pixels.i420); err != nil {
@@ -165,5 +176,8 @@ func (d *decoder) next() (picture, error) {
 		return picture{}, fmt.Errorf("a picture has no timestamp: %w", err)
 	}
 	p.stamp = time.Duration(microseconds) * time.Microsecond
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	p.held = d.holding.Picture(p.stamp, packets)
 	return p, nil
 }

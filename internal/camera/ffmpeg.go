@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os/exec"
-	"regexp"
 	"strings"
 	"time"
 
@@ -40,7 +39,7 @@ func newChild(ctx context.Context, patience time.Duration, args ...string) *chil
 	c.life, c.kill = context.WithCancelCause(ctx)
 	c.watchdog = time.AfterFunc(patience, func() { c.kill(errSilent) })
 	c.Cmd = exec.CommandContext(c.life, "ffmpeg", append([]string{"-nostdin", "-loglevel", "error"}, args...)...)
-	c.Stderr = &c.lastWords
+	c.Stderr, c.SysProcAttr = &c.lastWords, endsWithUs()
 	return c
 }
 
@@ -89,9 +88,3 @@ func (t *tail) Write(p []byte) (int, error) {
 func (t tail) String() string {
 	return redact(strings.ReplaceAll(strings.TrimSpace(string(t)), "\n", "; "))
 }
-
-var address = regexp.MustCompile(`(\w+://)(?:\S*@)?([^/?\s]*)\S*`)
-
-// redact cuts each URL down to its host. The rest is where cameras keep their
-// passwords and stream keys.
-func redact(text string) string { return address.ReplaceAllString(text, "$1$2") }

@@ -19,7 +19,7 @@ type SourceDelay struct {
 	RoundTrip time.Duration `json:"round_trip,omitempty"`
 	// Latency is what the two ends of an SRT connection agreed to hold back.
 	Latency time.Duration `json:"latency,omitempty"`
-	// Reordering is how long the source's encoder and our decoder wait for B-frames.
+	// Reordering is how long the source's encoder and our decoder hold pictures back: for B-frames, or to look ahead.
 	Reordering time.Duration `json:"reordering,omitempty"`
 	// Reported is what the source's own clock shows beyond the other parts.
 	Reported time.Duration `json:"reported,omitempty"`
@@ -43,7 +43,7 @@ func (d SourceDelay) parts() [7]delayPart {
 		{d.Backlog, "the source has fallen %v behind", "lower the source's bitrate, mend its link, or restart it"},
 		{d.RoundTrip, "the source's link has a round trip of %v", "run steadycast camera nearer the source"},
 		{d.Latency, "SRT holds pictures back for %v", "lower SRT's latency at both ends, as in ?latency=40000"},
-		{d.Reordering, "the source's B-frames cost %v", "turn off B-frames in the source's encoder, as with -tune zerolatency -bf 0"},
+		{d.Reordering, "the source's B-frames or lookahead cost %v", "turn off B-frames and lookahead in the source's encoder, as with -tune zerolatency -bf 0"},
 		{d.Reported, "by its own clock the source sends pictures %v late", "put the source in its low-latency mode, and with --source-clock check that its clock is right"},
 		{d.Declared, "--source-delay says that pictures come %v old", "shorten the way from the lens, then lower --source-delay"},
 		{d.Decoding, "receiving and decoding a picture takes %v", "raise the source's frame rate, or send RTMP"},

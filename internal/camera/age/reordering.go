@@ -9,6 +9,9 @@ import (
 // encoder, and as many in the decoder.
 const deepest = 32
 
+// rounding is how far two timestamps of one moment may differ.
+const rounding = 2 * time.Millisecond
+
 // Reordering learns, from a stream's packets, by how many frames B-frames delay it.
 //
 // A picture is sent no sooner than it is taken, and leaves the decoder when the
@@ -29,7 +32,6 @@ type heldPicture struct {
 
 // Observe takes the next packet's timestamps, and returns the delay in frames.
 func (r *Reordering) Observe(dts, pts time.Duration) int {
-	const rounding = 2 * time.Millisecond
 	r.packets++
 	r.held = slices.DeleteFunc(append(r.held, heldPicture{pts, r.packets}), func(p heldPicture) bool {
 		waited := r.packets - p.packet

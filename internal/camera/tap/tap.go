@@ -51,7 +51,7 @@ type Tap struct {
 }
 
 // usualPorts has the schemes that can be tapped. SRT has no usual port.
-var usualPorts = map[string]string{"rtmp": "1935", "rtsp": "554", "srt": ""}
+var usualPorts = map[string]string{"rtmp": "1935", "rtmps": "443", "rtsp": "554", "rtsps": "322", "srt": ""}
 
 // Knows reports whether a URL's scheme can be tapped.
 func Knows(scheme string) bool {

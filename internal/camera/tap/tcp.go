@@ -1,6 +1,7 @@
 package tap
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net"
@@ -33,8 +34,8 @@ func (t *Tap) answer(ctx context.Context) error {
 
 // call connects to a source, and will put ffmpeg through to it.
 func (t *Tap) call(ctx context.Context) error {
-	dialer, outer := net.Dialer{Timeout: dialPatience}, address(t.Inner)
-	source, err := dialer.DialContext(ctx, "tcp", outer)
+	outer := t.Inner
+	source, err := dial(ctx, outer)
 	if err != nil {
 		return err
 	}
@@ -44,7 +45,7 @@ func (t *Tap) call(ctx context.Context) error {
 		return err
 	}
 	close(t.Called)
-	t.Inner.Host = listener.Addr().String()
+	t.Inner.Scheme, t.Inner.Host = cmp.Or(inClear[outer.Scheme], outer.Scheme), listener.Addr().String()
 	t.carry = func(life context.Context) {
 		defer listener.Close()
 		defer context.AfterFunc(life, func() { listener.Close() })()
@@ -57,7 +58,7 @@ func (t *Tap) call(ctx context.Context) error {
 				return
 			}
 			if source == nil { // ffmpeg calls again when RTMP wants a password
-				if source, err = dialer.DialContext(life, "tcp", outer); err != nil {
+				if source, err = dial(life, outer); err != nil {
 					ffmpeg.Close()
 					return
 				}

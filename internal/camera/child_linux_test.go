@@ -1,0 +1,40 @@
+package camera
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/testkit"
+)
+
+func TestAnAgentThatIsKilledLeavesNoFFmpeg(t *testing.T) {
+	const role = "STEADYCAST_TEST_AGENT"
+	if os.Getenv(role) != "" {
+		ffmpeg := newChild(t.Context(), patience, "-i", "udp://"+freeAddress())
+		ffmpeg.Start()
+		fmt.Println(ffmpeg.Process.Pid)
+		io.Copy(io.Discard, os.Stdin)
+		return
+	}
+	agent := exec.Command(testkit.Must(os.Executable()), "-test.run=^"+t.Name()+"$")
+	agent.Env = append(os.Environ(), role+"=1")
+	defer testkit.Must(agent.StdinPipe()).Close()
+	said := testkit.Must(agent.StdoutPipe())
+	if err := agent.Start(); err != nil {
+		t.Fatal(err)
+	}
+	var pid int
+	testkit.Must(fmt.Fscan(said, &pid))
+	defer testkit.Must(os.FindProcess(pid)).Kill()
+	agent.Process.Kill()
+	agent.Wait()
+	testkit.Poll{Every: 10 * time.Millisecond, Patience: 10 * time.Second}.Until(t, "ffmpeg has ended", func() bool {
+		stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+		return err != nil || strings.Contains(string(stat), ") Z ")
+	})
+}

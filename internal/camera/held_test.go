@@ -1,0 +1,164 @@
+package camera
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/testkit"
+)
+
+// declareReordering makes x264's SPS say that 12 pictures may be reordered, as that of an
+// encoder which leaves the figure at its buffer's size does. It keeps its length.
+func declareReordering(sps []byte) {
+	var bits string
+	for _, b := range sps {
+		bits += fmt.Sprintf("%08b", b)
+	}
+	// It ends: the two longest motion vectors, 0 reordered, 1 buffered, and the stop bit.
+	const is = "010" + "1" + "0001101" + "0001101" + "1"
+	head, ok := strings.CutSuffix(strings.TrimRight(bits, "0"), "1"+"010"+"1")
+	if !ok {
+		panic(bits)
+	}
+	bits = head[:len(head)-14] + is + strings.Repeat("0", 8)
+	for i := range sps {
+		fmt.Sscanf(bits[8*i:8*i+8], "%b", &sps[i])
+	}
+}
+
+// ffmpeg's decoder holds back as many pictures as the SPS says may be reordered, whether or not any is.
+func TestPicturesThatOurDecoderHoldsBackAreCounted(t *testing.T) {
+	agent := freeAddress()
+	listener := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			far, err := net.Dial("tcp", agent)
+			if err != nil {
+				near.Close()
+				continue
+			}
+			go io.Copy(near, far)
+			go func() {
+				defer far.Close()
+				for buffer := make([]byte, 1<<16); ; {
+					n, err := near.Read(buffer)
+					if err != nil {
+						return
+					}
+					if at := bytes.Index(buffer[:n], []byte{0xff, 0xe1, 0}); at >= 0 && at+4 < n && buffer[at+4] == 0x67 { // in the avcC
+						declareReordering(buffer[at+4:][:binary.BigEndian.Uint16(buffer[at+2:])])
+					}
+					far.Write(buffer[:n])
+				}
+			}()
+		}
+	}()
+	i := inspect(t, Source{Name: "rtmp://" + agent + "/live/drone", Listen: true}, newDrone(), "-f flv rtmp://"+listener.Addr().String()+"/live/drone")
+	i.awaitDarkness("-tune zerolatency")
+	if held := i.delay().Reordering.Round(frameTime) / frameTime; held != 12 {
+		t.Errorf("%d pictures are counted", held)
+	}
+}
+
+// awaitDarkness waits until the source is blamed, and fails if anything is shown before that.
+func (i *inspection) awaitDarkness(remedy string) {
+	i.Helper()
+	eventually(i, "the source is late, or shown", func() bool { return i.delay().Late() || len(i.frames()) > 0 })
+	if len(i.frames()) == 0 {
+		i.awaitBlame(remedy)
+	}
+	if len(i.frames()) > 0 {
+		i.judge()
+		i.Fatal("pictures were shown that are past the deadline")
+	}
+}
+
+// The stream's first packet says how many pictures x264 holds back, and the agent reads it.
+func TestWhatX264SaysThatItHoldsBackIsCounted(t *testing.T) {
+	const medium = "-preset medium -tune film -threads 4 -bf 0 -f flv -tcp_nodelay 1 "
+	t.Run("so the source is late", func(t *testing.T) {
+		t.Parallel()
+		url := "rtmp://" + freeAddress() + "/live/drone"
+		inspect(t, Source{Name: url, Listen: true}, newDrone(), medium+url).awaitDarkness("-tune zerolatency")
+	})
+	t.Run("unless it is said to be a recording", func(t *testing.T) {
+		t.Parallel()
+		url := "rtmp://" + freeAddress() + "/live/drone"
+		i := inspect(t, Source{Name: url, Listen: true, Recorded: true}, newDrone(), medium+url)
+		eventually(t, "the viewer has a picture", func() bool { return len(i.frames()) > 0 })
+	})
+}
+
+func TestX264HoldsMoreThanItsSettingsName(t *testing.T) {
+	for _, tc := range []struct {
+		rule, options string
+		want          int
+	}{
+		{"tuned for no latency it holds nothing", "-tune zerolatency -threads 2", 0},
+		{"on one core too", "-tune zerolatency -threads 1", 0},
+		{"otherwise one, to learn its length", "-preset ultrafast -bf 3 -threads 1", 1},
+		{"and with threads, a queue for its lookahead", "-preset veryfast -threads 4", 15},
+	} {
+		for _, container := range []string{"flv", "ts"} {
+			file := filepath.Join(t.TempDir(), "flight."+container)
+			testkit.Must(exec.Command("ffmpeg", strings.Fields("-f lavfi -i testsrc2=duration=0.2 -c:v libx264 "+tc.options+" "+file)...).Output())
+			d := testkit.Must(Source{Name: "file://" + file}.open(t.Context()))
+			eventually(t, "the first packet is read", func() bool { return d.opening.Load() != nil })
+			if got := d.opening.Load(); got.held != tc.want || !got.said || got.sps == "" {
+				t.Errorf("%s, in %s: got %+v", tc.rule, container, got)
+			}
+			d.close(nil)
+		}
+	}
+}
+
+// The figures are how many pictures went into x265 before one came out, less its B-frames.
+func TestWhatX265SaysThatItHoldsBackIsCounted(t *testing.T) {
+	for options, want := range map[string]int{
+		"frame-threads=1 bframes=0 rc-lookahead=0":  0,
+		"frame-threads=5 bframes=0 rc-lookahead=0":  5,
+		"frame-threads=4 bframes=4 rc-lookahead=20": 26,
+	} {
+		if got := readOpening([]byte("x265 (build 199) - options: " + options)).held; got != want {
+			t.Errorf("%s: got %d", options, got)
+		}
+	}
+}
+
+func TestALookaheadOutlivesAConnectionToTheSameEncoder(t *testing.T) {
+	last := opening{sps: "a", said: true, held: 40}
+	for _, tc := range []struct {
+		rule string
+		next opening
+		want int
+	}{
+		{"one in mid-stream hears no settings", opening{sps: "a"}, 40},
+		{"another SPS is another encoder's", opening{sps: "b"}, 0},
+		{"new settings stand", opening{sps: "a", said: true, held: 1}, 1},
+	} {
+		if got := tc.next.after(last).held; got != tc.want {
+			t.Errorf("%s: got %d", tc.rule, got)
+		}
+	}
+}
+
+func TestASourceCannotBeDeclaredYoungerThanItIs(t *testing.T) {
+	if _, err := New(Config{Source: Source{Name: "test", Delay: -5 * time.Second}}); err == nil || !strings.Contains(err.Error(), "--source-delay") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func FuzzOpening(f *testing.F) {
+	f.Add([]byte("\x01\x42\xc0\x1e\xff\xe1\x00\x04\x67\x42\xc0\x1ex264 - core 164 threads=4"))
+	f.Add([]byte("\x00\x00\x01\x67\x42\x00\x00\x01x264 - core 164 threads=4"))
+	f.Fuzz(func(_ *testing.T, packet []byte) { readOpening(packet) })
+}

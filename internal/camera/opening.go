@@ -1,0 +1,97 @@
+package camera
+
+import (
+	"bytes"
+	"regexp"
+	"strconv"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+)
+
+// opening is what a connection's first packet says of the source's encoder.
+type opening struct {
+	sps  string // stands for the encoder's settings
+	said bool   // what they are, as x264 does only at the start of a stream
+	held int    // pictures, beyond its B-frames. Timestamps show none of them
+}
+
+// readOpening takes a first packet, with the stream's parameter sets before it.
+func readOpening(packet []byte) opening {
+	o := opening{sps: string(findSPS(packet))}
+	if options := settings(packet, "x265 (build"); len(options) > 0 {
+		o.said, o.held = true, x265Holds(options)
+		return o
+	}
+	options := settings(packet, x264Banner)
+	if o.said = len(options) > 0; !o.said {
+		return o
+	}
+	o.held = x264Holds(packet)
+	if options["sliced_threads"] == 0 && options["threads"] > 1 { // its lookahead then has a thread, and a queue for it
+		o.held += options["bframes"] + 1
+	}
+	var sps h264.SPS
+	if sps.Unmarshal([]byte(o.sps)) == nil && sps.VUI != nil && sps.VUI.TimingInfo != nil && !sps.VUI.TimingInfo.FixedFrameRateFlag {
+		o.held++ // it waits for the next picture, to learn how long this one lasts
+	}
+	return o
+}
+
+// after returns what is known, given what the last connection showed. A client of
+// a server joins in mid-stream, and the encoder is then the same unless its SPS is not.
+func (o opening) after(last opening) opening {
+	if !o.said && o.sps != "" && o.sps == last.sps {
+		return last
+	}
+	return o
+}
+
+// findSPS returns H.264's sequence parameter set, from an avcC record or from between start codes.
+func findSPS(packet []byte) []byte {
+	const record = 8 // bytes before the first, of which the last two are its length
+	if len(packet) > record && packet[0] == 1 {
+		return packet[record:min(record+int(packet[record-2])<<8+int(packet[record-1]), len(packet))]
+	}
+	for unit := range bytes.SplitSeq(packet, []byte{0, 0, 1}) {
+		if len(unit) > 0 && h264.NALUType(unit[0]&0x1f) == h264.NALUTypeSPS {
+			return bytes.TrimRight(unit, "\x00")
+		}
+	}
+	return nil
+}
+
+const x264Banner = "x264 - core"
+
+var setting = regexp.MustCompile(` (threads|sliced_threads|frame-threads|bframes|rc_lookahead|rc-lookahead)=(\d{1,3})\b`)
+
+// settings returns those that an encoder writes into its first packet, after its banner.
+func settings(packet []byte, banner string) map[string]int {
+	_, text, _ := bytes.Cut(packet, []byte(banner))
+	text, _, _ = bytes.Cut(text, []byte{0})
+	options := map[string]int{}
+	for _, match := range setting.FindAllSubmatch(text, -1) {
+		options[string(match[1])], _ = strconv.Atoi(string(match[2]))
+	}
+	return options
+}
+
+// x265Holds returns how many pictures x265 keeps back beyond its B-frames, as measured on version 3.5.
+func x265Holds(options map[string]int) int {
+	switch threads, lookahead := options["frame-threads"], options["rc-lookahead"]; {
+	case lookahead > 0:
+		return threads + lookahead + 2
+	case threads > 1:
+		return threads
+	}
+	return 0
+}
+
+// x264Holds returns how many pictures x264's settings name, beyond the B-frames.
+func x264Holds(packet []byte) int {
+	options := settings(packet, x264Banner)
+	held := max(0, options["rc_lookahead"]-options["bframes"])
+	if options["sliced_threads"] == 0 { // each thread works on a picture of its own
+		held += max(0, options["threads"]-1)
+	}
+	return held
+}

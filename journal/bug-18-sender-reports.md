@@ -1,0 +1,15 @@
+# Bug 18: RTSP's sender reports were not waited for, and later ignored
+
+**How it showed.** A camera that owned up to 1 s in each report was shown until the first came: 1.07 s old, given as 82 ms. With `--source-clock`, a backlog that formed after 30 s was shown, 2.1 s as 124 ms.
+
+**The cause.** Pictures were dated as soon as the source kept pace. And the rule that reports count only for 30 s, which keeps an unknown clock's drift out, also held for a clock that was vouched for.
+
+**The fix** (`age/reports.go`). Where reports can be overheard, the first is waited for, up to 6.5 s. A source that let that go by is not waited for on later connections.
+With `--source-clock` every report counts. The most of the last 5 to 10 s stands, so the figure also falls again. A report that makes its picture older now dates it anew; it was dropped, which a drifting clock would have done to every picture.
+
+**The cost.** An RTSP source's first picture comes up to 5.5 s later on each connection; once only, if it never reports.
+
+**The tests.** `TestNothingIsShownBeforeASourceHasHadTimeToOwnUp` (real ffmpeg; fails without the fix), `TestAClockThatIsVouchedForIsAlwaysHeeded`, `TestNoPictureIsShownBeforeTheFirstReportCanHaveCome` and `TestAReportIsWaitedForNoLongerThanNeedBe`.
+The first case, a vouched source that falls 2 s behind after 35 s, now showed 1,095 frames, the oldest 219 ms old.
+
+**What is left.** A delay that only reports show is unknown until the next report, or if the first takes over 6.5 s. Nothing else reveals it.
