@@ -94,7 +94,7 @@ and the lossy viewers' good picture was 43%, where `sim` gives 70%.
 - **Loss costs TCP what no sender can mend.** From about 130 ms of round trip one lost packet is a freeze, and so is a burst of losses on any link. Those break `base_flows` with the base layer alone.
 - **A short probe measures the window, not the link.** After a loss the window grows by one segment a round trip, and only while it is full. At 0.5% and 30 ms Reno would carry the top layer,
   but viewers keep missing it. That is since [partly mended](tcp-window.md#a-probes-window).
-- A connection whose **first loss** falls in the last round trip before a handover still sends one segment late.
+- A connection whose **first loss** falls in the last round trip before a handover still sends one segment late. That is [since mended](bug-27-two-relays-on-a-websocket.md).
 - What was written in time can **leave late** in a retransmission timeout, and what is sent again nearly always does. The viewer shows neither.
 - **Behind a proxy** the relay sees no backlog, cannot choose the congestion control, and cannot take back what the proxy holds. The last column of the first table is that case.
 - What a viewer on a WebSocket costs a relay has not been measured. It takes a system call for each packet, where UDP takes one for many.

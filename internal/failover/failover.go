@@ -181,7 +181,7 @@ func (ls *Lines) Opened(now units.Instant, id session.ID, terms session.Terms) *
 	if relay == "" {
 		return nil
 	}
-	l := &Line{Session: id, Relay: relay, Terms: terms}
+	l := &Line{Session: id, Relay: relay, Terms: terms, Opened: now}
 	if returned {
 		l.returned = now
 	}

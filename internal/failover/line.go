@@ -30,6 +30,7 @@ type Line struct {
 	Session session.ID
 	Relay   session.Address
 	Terms   session.Terms
+	Opened  units.Instant
 	// Grant is the Epoch, Echo and Lease that its Pings carry. The owner sets it.
 	Grant control.Ping
 	// Pong is the newest heard, which came at PongAt.

@@ -17,7 +17,7 @@ type seam struct {
 	keyframe media.Timestamp
 	// stopping and stopped are for the feed that ends.
 	stopping, stopped bool
-	flushed           bool // it has stopped, and its last packet has left
+	flushed           units.Instant // when its last packet had left, once it has stopped
 	// awaited is for the feed that begins: zero, or when to stop waiting.
 	awaited units.Instant
 }
@@ -29,7 +29,7 @@ func (f *Feed) StopBeforeKeyframe(stop bool) { f.seam.stopping = stop }
 // StoppedBefore returns the keyframe before which the feed has stopped for
 // good, if it has.
 func (f *Feed) StoppedBefore() (media.Layer, media.Timestamp, bool) {
-	return f.seam.layer, f.seam.keyframe, f.seam.flushed
+	return f.seam.layer, f.seam.keyframe, f.seam.flushed != 0
 }
 
 // StartAt makes a new feed start with the keyframe before which another stopped.
@@ -45,8 +45,12 @@ func (f *Feed) atSeam(now units.Instant) (units.Instant, bool) {
 		s.layer, s.keyframe, s.stopped = f.stream.layer, p.Timestamp, true
 	}
 	if s.stopped {
-		if s.flushed = s.flushed || !f.unsent(); !s.flushed {
-			return now.Add(unsentRetry), true
+		if s.flushed == 0 {
+			if f.unsent() {
+				return now.Add(unsentRetry), true
+			}
+			s.flushed = now
+			f.tellExpiry()
 		}
 		return units.Never, true
 	}

@@ -74,9 +74,17 @@ func (f *Feed) excuseWindow(now units.Instant) {
 	}
 }
 
-// tellExpiry passes each renewal of the lease on to the shell.
+// tellExpiry passes each renewal of the lease on to the shell. A feed that gives its lease up, or
+// hands over, is taken at its word, so from then on its kernel may send nothing again either.
 func (f *Feed) tellExpiry() {
-	if ends := f.leaseEnds(); f.TCP != nil && f.Steered && ends != f.lease.told {
+	ends := f.leaseEnds()
+	if f.lease.lapsed {
+		ends = min(ends, f.lease.lapsedAt)
+	}
+	if f.seam.flushed != 0 {
+		ends = min(ends, f.seam.flushed)
+	}
+	if f.TCP != nil && f.Steered && ends != f.lease.told {
 		f.lease.told = ends
 		f.TCP.Expire(f.Session, ends, f.lease.length, f.gauge.RTT)
 	}

@@ -155,3 +155,23 @@ func TestOverTCPAClockedProbePadsOnlyWhileTheWindowHasRoom(t *testing.T) {
 		}
 	}
 }
+
+func TestOverTCPAFeedThatSaysItHasStoppedTellsTheShellToo(t *testing.T) {
+	for how, stop := range map[string]func(*rig){
+		"gave its lease up": func(r *rig) { r.Surrender(r.now); r.Advance(r.now) },
+		"handed over": func(r *rig) {
+			r.StopBeforeKeyframe(true)
+			for stopped := false; !stopped; _, _, stopped = r.StoppedBefore() {
+				r.run(10 * ms)
+			}
+		},
+	} {
+		var shell stream
+		r := newRig(t, link(8000*kbps), steered, func(c *feed.Config) { c.TCP = &shell })
+		r.tell(control.Ping{Sent: 1, Epoch: 2, Echo: control.StampAt(r.now), Lease: lease}.Append(nil))
+		r.run(2 * second)
+		if stop(r); shell.expires > r.now {
+			t.Errorf("it %s, and its kernel may send for %v more", how, shell.expires.Sub(r.now))
+		}
+	}
+}

@@ -53,7 +53,7 @@ type Reason uint8
 // The reasons, with the HTTP status of those that answer an offer.
 const (
 	Ended       Reason = iota // the far end closed it, or fell silent for good
-	Unreachable               // no answer to the offer, or a failed handshake
+	Unreachable               // no answer to the offer, a failed handshake, or a broken path
 	Elsewhere                 // 307: offer it to Refusal.Relay
 	NoCamera                  // 404: nobody is publishing that camera
 	Busy                      // 503: full, behind, starting or draining

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/testkit"
 	"github.com/steadycast/steadycast/internal/units"
 )
@@ -37,6 +38,16 @@ func TestASessionWhoseConnectionBreaksWithoutAGoodbyeEndsBeforeItsConsent(t *tes
 	})
 	if why := await(t, relay.closed); !strings.Contains(why.Detail, "connection broke") {
 		t.Errorf("the relay was told %+v", why)
+	}
+}
+
+func TestABrokenConnectionIsNotTakenForTheRelaysGoodbye(t *testing.T) {
+	t.Parallel()
+	relay := start(t, Config{Listen: "127.0.0.1:0", TCP: true})
+	s := connect(t, relay, newNAT(t, func(bool, []byte) bool { return false }).config())
+	s.viewer.do(func(units.Instant) { s.viewer.tcpLinkOf(s.atViewer.id).reset() })
+	if why := await(t, s.viewer.closed); why.Reason == session.Ended {
+		t.Errorf("the viewer was told %+v, and would not wait for the lease to end", why)
 	}
 }
 

@@ -1,0 +1,26 @@
+# Bug 27: two relays sent to one WebSocket viewer
+
+**How it showed.** `one_feed` broke on the wire, in three ways. Nothing doubled was shown.
+
+| | cause | fix | seeds that broke: before, of 20 | after, of 40 |
+|---|---|---|--:|--:|
+| A one-way cut | The feed gave its lease up and said so, but left the kernel its old deadline | `tellExpiry` passes the surrender on | 20 | 0 |
+| A loss in a drain | The old relay let the heir start once its last packet had left. If that was the connection's first loss, it left again | The lease ends at the handover, so a connection that still holds video is reset | 6 | 0 |
+| A new address | The viewer took the reset for the relay's word. The relay's kernel had sent it, and was still sending to the old address | The lease is waited out (`viewer/reset.go`) | 20 | 0 |
+
+A new address breaks every connection. So a standby that is older than the relay's last answer may still start at once: if its activation gets through, the address has not changed.
+That keeps the quick failover from a relay that was killed. Over ICE-TCP a relay says goodbye by DTLS, so there the Go client waits out every break, as the page already did.
+
+**What it cost.** A new address on a WebSocket now freezes the picture for the lease. With one every 2.27 s, the frozen share rose from 10.6% to 30.8%, and 14 seeds of 40 have a gap of over 2 s.
+The Go client's failover from a killed relay over ICE-TCP waits for the lease too (not measured). A drained relay resets a connection that it used to close.
+
+**Tests.** `regressions/websocket-surrender.yaml` and `websocket-handover.yaml`, `TestOneRelaySendsToAWebSocketThatChangesItsAddress`,
+`TestOverTCPAFeedThatSaysItHasStoppedTellsTheShellToo`, `TestAResetIsNotTheRelaysWordOnALineThatIsNewerThanIt`.
+
+**What is left.**
+- A firewall that resets one connection, toward the viewer alone, passes for a relay that died: `TestAResetThatAFirewallMadeIsWaitedOut`, which is expected to fail.
+  To wait out every reset mends that (in `Viewer.Closed`, treat a WebSocket as any broken session). We tried it. Each kill then costs the lease, the frozen share of `only-tcp-faults.yaml`
+  rose from 3.1% to 3.6% over 16 seeds, and its own seed broke `right_layer`, by two freezes that random loss made.
+- The real transport gives the farewell 3 ms to leave before it resets, and a retransmission could fall in that time.
+- After a farewell that the viewer asked for, the kernel may retransmit if the acknowledgement and the viewer's close are both lost.
+- A relay that is [cut off and paused](one-feed-over-tcp.md#what-remains).
