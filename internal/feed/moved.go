@@ -39,6 +39,9 @@ func (f *Feed) Moving(now units.Instant) {
 func (f *Feed) Moved(now units.Instant) {
 	f.abandonMissed(now, now)
 	f.move = move{}
+	if f.Steered && f.stream.layer != media.NoLayer && f.ledger.Acked() == 0 {
+		f.announce(now) // the viewer has not heard which layer its first keyframe is, and would refuse it
+	}
 	f.Resend(0, units.Never)
 	f.ledger.WriteOff()
 	f.policy.Interrupt(0, now)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/units"
 )
@@ -36,5 +37,64 @@ func TestAPictureThatSkipsOrFreezesComesBackNoHigherThanIsProven(t *testing.T) {
 		if got := p.allows(at(tc.arrived), frame(tc.layer, tc.captured, true), tc.moved); got != tc.allowed {
 			t.Errorf("%s: allowed = %v", tc.rule, got)
 		}
+	}
+}
+
+// provenOnTop has been shown the top layer for three seconds, up to the time that it returns.
+func provenOnTop() (p proof, now units.Instant) {
+	for now = start; now < start.Add(3*time.Second); now = now.Add(30 * ms) {
+		p.hear(now, control.Proof{Link: []byte("wide")})
+		p.delivered(now, media.Frame{Layer: 2, Timestamp: media.Timestamp(0).Add(now.Sub(start))}, false)
+	}
+	return p, p.last
+}
+
+func keyframe(layer media.Layer, stamp media.Timestamp) media.Frame {
+	return media.Frame{Layer: layer, Keyframe: true, Timestamp: stamp}
+}
+
+func TestAProofLapses(t *testing.T) {
+	for away, kept := range map[time.Duration]bool{10 * time.Second: true, 25 * time.Second: false} {
+		p, now := provenOnTop()
+		allowed := p.allows(now.Add(away), keyframe(2, p.stamp.Add(away)), true)
+		if m := p.message(); allowed != kept || m.Layer == 2 != kept || m.Link != nil != kept {
+			t.Errorf("after %v: allowed = %v, and the next relay is told %+v", away, allowed, m)
+		}
+	}
+}
+
+func TestNothingIsProvedOfALinkWhoseVideoKeepsComingTooLate(t *testing.T) {
+	for lasts, kept := range map[time.Duration]bool{300 * ms: true, 500 * ms: false} {
+		p, now := provenOnTop()
+		p.video(now.Add(lasts))
+		if m := p.message(); m.Layer == 2 != kept || m.Link != nil != kept {
+			t.Errorf("after %v the next relay is told %+v", lasts, m)
+		}
+	}
+}
+
+func TestWhetherAKeyframeRestartsThePictureDoesNotDependOnTheCamerasClock(t *testing.T) {
+	for _, stamp := range []media.Timestamp{0, 1 << 30, 3 << 30} {
+		var newcomer proof
+		if newcomer.allows(start, keyframe(1, stamp), true) {
+			t.Errorf("at %d a first picture may start above the base layer", stamp)
+		}
+		var climber proof
+		climber.delivered(start, keyframe(1, 1<<29), false)
+		if climber.allows(start.Add(time.Second), keyframe(1, stamp), true) {
+			t.Errorf("a camera that restarts at %d may do so on an unproven layer", stamp)
+		}
+	}
+}
+
+func TestACamerasLowestLayerIsAllowedButNotProven(t *testing.T) {
+	var p proof
+	p.hear(start, control.Proof{Layer: 1, Refused: true})
+	if !p.allows(start, keyframe(1, 9000), true) || p.allows(start, keyframe(2, 9000), true) {
+		t.Error("the lowest layer is not the limit")
+	}
+	p.delivered(start, keyframe(1, 9000), false)
+	if p.message().Layer != media.Base || p.allows(start.Add(time.Second), keyframe(1, 99000), true) {
+		t.Error("the next relay, which may have the base layer, may start above it")
 	}
 }

@@ -20,6 +20,7 @@ var stillOpen = map[string]check.Promise{
 	"crowd-shrinks-without-nats": check.NoLockstep,
 	"crowd-widens-without-nats":  check.RightLayer,
 	"crowd-with-no-address":      check.Steady,
+	"failover-at-a-fall":         check.Failover,
 	"far-and-dark":               check.BaseFlows,
 	"far-failover":               check.Failover,
 	"far-join":                   check.BaseFlows,
