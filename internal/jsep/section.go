@@ -64,16 +64,6 @@ func (s section) first(name string) string { return cmp.Or(s.all(name)...) }
 
 func (s section) has(name string) bool { return s.all(name) != nil }
 
-// about returns what the attributes of that name say of one payload type.
-func (s section) about(name, payloadType string) (values []string) {
-	for _, value := range s.all(name) {
-		if subject, rest, _ := strings.Cut(value, " "); subject == payloadType || subject == "*" {
-			values = append(values, strings.TrimSpace(rest))
-		}
-	}
-	return values
-}
-
 // rejected tells port zero's two meanings apart (RFC 9143 §6).
 func (s section) rejected() bool { return s.Port.Value == 0 && !s.has("bundle-only") }
 
