@@ -11,6 +11,7 @@ import (
 // downstream is a Pull session that another relay dialled.
 type downstream struct {
 	agenda.Task
+	intake
 	camera *camera
 	id     session.ID
 	sender *upload.Sender // nil until the session opens
@@ -48,6 +49,7 @@ func (d *downstream) receive(now, arrived units.Instant, datagram []byte) {
 	}
 	c := d.camera
 	d.heard = now
+	sent := d.sender.Packets()
 	switch kind, body, _ := control.Parse(datagram); kind {
 	case control.KindNeed:
 		if need, ok := decode[control.Need](c.r, body); ok {
@@ -58,6 +60,7 @@ func (d *downstream) receive(now, arrived units.Instant, datagram []byte) {
 		d.sender.Receive(now, datagram)
 	}
 	c.r.agenda.Run(now, &d.Task)
+	d.drew(arrived, d.sender.Packets()-sent)
 	c.wake(now)
 }
 

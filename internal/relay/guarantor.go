@@ -20,10 +20,11 @@ const (
 // that relay's viewers is about to be started here (see control.Bond).
 type guarantor struct {
 	agenda.Task
-	r     *Relay
-	id    session.ID
-	bond  control.Bond
-	heard units.Instant
+	r      *Relay
+	id     session.ID
+	bond   control.Bond
+	heard  units.Instant
+	intake intake
 
 	vouched  units.Instant // until
 	withheld units.Instant // until

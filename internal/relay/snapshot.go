@@ -30,6 +30,7 @@ type Counts struct {
 	KeyframeRequests int64 // sent to cameras, after merging and rationing
 	Stalls           int64 // times that the relay found itself behind
 	BadMessages      int64 // from the Bus or a session
+	Excess           int64 // datagrams left unread, since their session was over its limit
 }
 
 // Snapshot is a relay's state, for metrics and the operator's page.

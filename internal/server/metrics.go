@@ -112,6 +112,7 @@ func (m metrics) counts(counts relay.Counts) {
 	})
 	m.counter("keyframe_requests_total", "Keyframes asked of cameras, after merging and rationing.", float64(counts.KeyframeRequests))
 	m.counter("stalls_total", "Times that the relay found itself behind.", float64(counts.Stalls))
+	m.counter("excess_datagrams_total", "Datagrams left unread, since their session asked for more work than its share.", float64(counts.Excess))
 	m.counter("bad_messages_total", "Reports and messages that made no sense.", float64(counts.BadMessages+counts.Feeds.BadReports))
 }
 

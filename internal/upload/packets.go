@@ -74,6 +74,7 @@ func (s *Sender) repairHeader(l *lane) wire.Header {
 
 func (s *Sender) send(now units.Instant, head, body []byte, c cargo) units.Bytes {
 	s.datagram = head
+	s.sent++
 	s.Out.Send(s.Session, head, body)
 	size := units.Bytes(len(head)+len(body)) + session.Overhead
 	if s.source != nil {

@@ -93,6 +93,21 @@ func NACKed(packet []byte) iter.Seq[uint16] {
 	}
 }
 
+// Items returns, without reading it through, the most things that an RTCP packet can have its reader
+// do: the arrivals in a report, the packets that a NACK asks for, or the bytes of a control message.
+func Items(kind Kind, packet []byte) int {
+	switch {
+	case kind == KindReport && len(packet) >= reportHeader:
+		return int(be.Uint16(packet[14:]))
+	case kind == KindNACK:
+		const perWord = 17
+		return max(len(packet)-feedbackHeader, 0) / 4 * perWord
+	case kind == KindApp:
+		return len(packet)
+	}
+	return 0
+}
+
 // SenderReport ties a stream's timestamps to its sender's wall clock.
 type SenderReport struct {
 	SSRC            uint32
