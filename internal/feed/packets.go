@@ -34,6 +34,7 @@ func (f *Feed) sendVideo(now units.Instant, p *media.Packet) {
 	f.repairs.add(sent)
 	f.head = h.Append(f.head[:0], f.Terms.Extensions)
 	f.Counts.Video += f.emit(now, p.Payload, path.Sent{Seq: h.Seq, Video: true})
+	f.padding.earn(now, units.Bytes(len(p.Payload)))
 	f.restart.sent(now, f.ledger.Acked(), f.stream.layer, f.view.Ladder[f.stream.layer].Interval)
 	f.stream.advance(now, p)
 }
@@ -87,7 +88,7 @@ func (f *Feed) sendPadding(now units.Instant, size units.Bytes) {
 // numbers. Left open, that hole would stop the picture like any other.
 func (f *Feed) repeatPadding(now units.Instant, seq uint16) {
 	p := f.repairs.log.At(wire.Unwrap(f.repairs.log.Head(), seq))
-	if p == nil || p.layer != media.NoLayer || p.tries == maxTries || !f.leased(now) || f.unvouched(now) {
+	if p == nil || p.layer != media.NoLayer || p.tries == maxTries || !f.leased(now) || f.unvouched(now) || !f.padding.allowed(now) {
 		return
 	}
 	p.tries++
@@ -97,6 +98,7 @@ func (f *Feed) repeatPadding(now units.Instant, seq uint16) {
 	f.head = h.AppendPadding(f.head[:0], f.Terms.Extensions, int(p.padding)-int(session.Overhead))
 	f.Out.Send(f.Session, f.head, nil)
 	f.Counts.Padding += units.Bytes(p.padding)
+	f.padding.sent(now, units.Bytes(p.padding))
 }
 
 // write sends f.head and body as one packet, and returns its size.

@@ -1,0 +1,45 @@
+package feed
+
+import (
+	"github.com/steadycast/steadycast/internal/budget"
+	"github.com/steadycast/steadycast/internal/bwe/probe"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// How fast a probe goes rests on the rates that the camera claims, and how long it lasts on what
+// the viewer reports. Neither can be checked: an honest camera that looks at a wall sends a
+// fraction of its rate. So padding has a ceiling that rests on neither, only on the video sent.
+const (
+	// fastestTrain is faster than any layer that a media.Track can hold.
+	fastestTrain = 100 * units.Mbps
+	// Each byte of video earns so many of padding, since a faster layer takes a faster probe.
+	paddingPerVideo = 2
+)
+
+// paddingLimit is in bytes: 8 Mbps, after a burst that holds a ramp up to 40 Mbps.
+var paddingLimit = budget.Limit{PerSecond: 1_000_000, Burst: 4_000_000}
+
+// padding is what a feed has lately sent to fill its trains, whether as zeros or as parity.
+type padding struct{ spent budget.Account }
+
+func (p *padding) allowed(now units.Instant) bool { return p.spent.Allows(now, paddingLimit) }
+
+// scarce reports whether a probe that began now might have to be cut short.
+func (p *padding) scarce(now units.Instant) bool {
+	return p.spent.Owes(now, paddingLimit) > paddingLimit.Burst/2
+}
+
+func (p *padding) sent(now units.Instant, size units.Bytes) {
+	p.spent.Spend(now, paddingLimit, int64(size))
+}
+
+func (p *padding) earn(now units.Instant, video units.Bytes) {
+	p.spent.Spend(now, paddingLimit, -paddingPerVideo*int64(video))
+}
+
+// train returns the policy's order, within the ceiling.
+func (f *Feed) train() probe.Cluster {
+	order := f.decision.Train
+	order.Rate = min(order.Rate, fastestTrain)
+	return order
+}
