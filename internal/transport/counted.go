@@ -3,6 +3,9 @@ package transport
 import (
 	"net"
 	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // countedConn counts the bytes that the kernel has taken. Beneath TLS and a
@@ -10,6 +13,17 @@ import (
 type countedConn struct {
 	net.Conn
 	written atomic.Int64
+	pace    atomic.Pointer[rate.Limiter] // of reading, in bytes; nil for none
+}
+
+func (c *countedConn) Read(b []byte) (int, error) {
+	pace := c.pace.Load()
+	if pace == nil {
+		return c.Conn.Read(b)
+	}
+	n, err := c.Conn.Read(b[:min(len(b), pace.Burst())])
+	time.Sleep(pace.ReserveN(time.Now(), n).Delay())
+	return n, err
 }
 
 func (c *countedConn) Write(b []byte) (int, error) {

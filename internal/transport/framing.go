@@ -7,10 +7,8 @@ import (
 	"errors"
 	"io"
 	"net"
-	"time"
 
 	"github.com/coder/websocket"
-	"golang.org/x/time/rate"
 )
 
 // framer marks where each datagram ends in a connection's bytes. One goroutine
@@ -58,13 +56,9 @@ func (*lengthPrefix) close() {}
 // messages is the framing of a WebSocket: one binary message for each datagram.
 // A page is given a message only when all of it has come, so larger ones would
 // blur the arrival times by which the link is measured.
-type messages struct {
-	socket *websocket.Conn
-	pace   *rate.Limiter // of reading
-}
+type messages struct{ socket *websocket.Conn }
 
 func (f messages) read(buffer []byte) ([]byte, error) {
-	time.Sleep(f.pace.Reserve().Delay())
 	kind, message, err := f.socket.Reader(context.Background())
 	if err != nil {
 		return nil, err

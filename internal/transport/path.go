@@ -57,7 +57,7 @@ func (e *Endpoint) pathOf(p *peer, r route) *path {
 		p.paths = slices.Delete(p.paths, oldest, oldest+1)
 	}
 	if connection, ok := r.link.(*tcpLink); ok {
-		e.claim(connection)
+		e.claim(connection, p)
 	}
 	made := &path{route: r, peer: p}
 	p.paths = append(p.paths, made)

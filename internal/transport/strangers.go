@@ -14,9 +14,9 @@ const (
 	// maxStrangers bounds each of the two kinds of stranger.
 	maxStrangers = 2048
 	// A client's first datagram is an ICE check, which claims the connection for
-	// its session. These allow for repeats, and for a loop that is behind.
+	// its session. These allow for a loop that is behind, and for one repeat.
 	claimWithin          = 3 * time.Second
-	maxStrangerDatagrams = 32
+	maxStrangerDatagrams = 2
 )
 
 // strangers is the TCP connections that no session has claimed yet. Anybody can
@@ -81,7 +81,10 @@ func (e *Endpoint) receiveStranger(l *tcpLink) {
 }
 
 // claim notes that a session has a path on a connection.
-func (e *Endpoint) claim(l *tcpLink) {
+func (e *Endpoint) claim(l *tcpLink, p *peer) {
+	if p.caller == nil {
+		l.pace.CompareAndSwap(nil, readingPace(p.role))
+	}
 	l.claimed.Store(true)
 	e.strangers.remove(l)
 }

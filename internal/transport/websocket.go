@@ -12,9 +12,9 @@ import (
 	"github.com/steadycast/steadycast/internal/units"
 )
 
-// A relay reads this many of a viewer's messages a second, which is far more than one sends.
-// The rest wait in its own connection, and cannot crowd others' out of the loop's inbox.
-const feedbackRate, feedbackBurst = 1200, 256
+// A relay reads so many bytes a second from a WebSocket: ten times the feedback on the fastest
+// video. This bounds the frames that make no message, such as pings and empty fragments.
+const webSocketRate, webSocketBurst = 128 << 10, 256 << 10
 
 // WebSocket carries a viewer's session where UDP cannot go. Its messages are
 // plain RTP and RTCP: the connection is the path, and TLS is the encryption, so
@@ -60,11 +60,11 @@ func (e *Endpoint) openOn(p *peer, socket WebSocket) {
 	delete(e.dialled, p.id)
 	delete(e.ufrags, p.local.Ufrag)
 
-	pace := rate.NewLimiter(rate.Inf, 0)
+	conn := beneathTLS(socket.Conn)
 	if p.caller == nil {
-		pace = rate.NewLimiter(feedbackRate, feedbackBurst)
+		conn.pace.Store(rate.NewLimiter(webSocketRate, webSocketBurst))
 	}
-	l := newFramedLink(beneathTLS(socket.Conn), messages{socket.Messages, pace}, &e.count)
+	l := newFramedLink(conn, messages{socket.Messages}, &e.count)
 	p.paths = nil
 	p.path = e.pathOf(p, route{l, l.remote()})
 	p.route = p.path.route
