@@ -1,5 +1,5 @@
 # make test is all that CI runs. Each of its parts can be run alone.
-.PHONY: release test test-rest tools lint test-units test-player test-sim test-real-time test-survey survey-limits
+.PHONY: release test test-rest tools lint test-units test-player test-sim test-real-time test-floods test-survey survey-limits
 
 # These packages run on the real clock, so they run one at a time, and not
 # beside anything that would starve them.
@@ -43,6 +43,11 @@ test-sim:
 test-real-time:
 	export STEADYCAST_UNJUDGED=$$(mktemp); trap 'cat $$STEADYCAST_UNJUDGED; rm $$STEADYCAST_UNJUDGED' EXIT; \
 		go test -race -count 1 -p 1 -timeout 20m $(REAL_TIME)
+
+# The floods at full length, in which a bystander must get 98% of its frames. They
+# need four idle cores, so make test runs them briefly and judges by counts.
+test-floods:
+	STEADYCAST_FLOODS=1 go test -count 1 -parallel 1 -v ./internal/server -run 'Dear|Boasts|LiesAboutJitter|FetchingTheModule|TrickleOfJunk|FloodOfSTUN'
 
 # The gate of many seeds takes every core, so it runs by itself. After a gain,
 # make survey-limits tightens it.

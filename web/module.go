@@ -6,7 +6,6 @@ import (
 	"io"
 	"net/http"
 	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -37,7 +36,7 @@ func serveModule(w http.ResponseWriter, r *http.Request) {
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(downloadLimit)) // not every server has one
 	header, encoding := w.Header(), ""
 	for _, name := range [...]string{"gzip", "br"} {
-		if strings.Contains(r.Header.Get("Accept-Encoding"), name) {
+		if accepts(r, name) {
 			encoding = name
 			header.Set("Content-Encoding", name)
 		}

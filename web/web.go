@@ -66,6 +66,9 @@ func Handler() http.Handler {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Referrer-Policy", "no-referrer") // an address may hold a token
 		w.Header().Set("Cache-Control", "no-cache")
+		if strings.Contains(r.Header.Get("Range"), ",") {
+			r.Header.Del("Range") // one header can ask for thousands of parts, and RFC 9110 §14.2 allows the whole instead
+		}
 		mux.ServeHTTP(w, r)
 	})
 }
@@ -90,6 +93,11 @@ func keptForADay(page http.Handler) http.Handler {
 	})
 }
 
+// accepts reports whether a request names a content coding, whose case means nothing (RFC 9110 §8.4.1).
+func accepts(r *http.Request, coding string) bool {
+	return strings.Contains(strings.ToLower(r.Header.Get("Accept-Encoding")), coding)
+}
+
 // serveFile answers for any version, since in a rolling upgrade a load balancer may
 // bring a request to another relay than served its page. But only its own may be kept.
 func serveFile(w http.ResponseWriter, r *http.Request) {
@@ -105,7 +113,7 @@ func serveFile(w http.ResponseWriter, r *http.Request) {
 	switch zipped := zippedText()[name]; {
 	case name == modulePath:
 		serveModule(w, r)
-	case zipped != nil && strings.Contains(r.Header.Get("Accept-Encoding"), "gzip"):
+	case zipped != nil && accepts(r, "gzip"):
 		w.Header().Set("Content-Encoding", "gzip")
 		http.ServeContent(w, r, name, time.Time{}, bytes.NewReader(zipped))
 	default:

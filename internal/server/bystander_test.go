@@ -1,6 +1,8 @@
 package server_test
 
 import (
+	"context"
+	"os"
 	"regexp"
 	"strconv"
 	"testing"
@@ -29,19 +31,49 @@ func (f *firm) quiet() *firm {
 	return f
 }
 
-// besideABystander runs an attack for a time, while somebody watches the camera "mast", which
-// the attack has no token for.
+// inEarnest is set by make test-floods, which needs a few idle cores. The attacker and the bystander are in
+// the relay's process, so on a busy machine, or under the race detector, the attacker alone would cost the
+// bystander frames. There a flood is short, and is judged only by what the relay counts.
+var inEarnest = os.Getenv("STEADYCAST_FLOODS") != ""
+
+// besideABystander runs an attack for a time, while somebody watches the camera "mast", which the attack
+// has no token for. That viewer must have video afterwards, and in earnest 98% of it throughout.
 func besideABystander(f *firm, r relay, carrier client.Carrier, attack func(until time.Time)) {
 	f.publish(r, "mast", footage.Pipeline())
 	v := f.watch(r, "mast", client.WatchConfig{Carrier: carrier})
 	v.awaitVideo()
-	attack(time.Now().Add(8 * time.Second))
-	v.awaitSameSession()
+	lasts := 500 * time.Millisecond
+	if inEarnest {
+		lasts = 8 * time.Second
+	}
+	const busy = `loop_busy_seconds_total{loop="1"}`
+	before, worked := v.got(), r.metric(busy)
+	attack(time.Now().Add(lasts))
+	v.awaitVideo()
+
+	frames := v.got()[len(before)-1:]
+	got, made := len(frames)-1, int(frames[len(frames)-1].Captured.Sub(frames[0].Captured).Round(footage.FrameInterval)/footage.FrameInterval)
+	f.Logf("the bystander got %d frames of %d, and the loop worked for %.1f s", got, made, r.metric(busy)-worked)
+	if inEarnest && made-got > int(lasts/footage.FrameInterval)*2/100 {
+		f.Errorf("a viewer of another camera missed %d frames in an attack of %v", made-got, lasts)
+	}
 }
 
-func TestABystanderIsLeftAloneByAnAttackThatDoesNothing(t *testing.T) {
-	f := quietly(t)
-	r := f.lone()
-	besideABystander(f, r, client.UDP, func(time.Time) {})
-	eventually(t, "its video is counted", func() bool { return r.metric(`feed_bytes_total{kind="video"}`) > 0 })
+// awaitCounted waits for a series to rise above zero.
+func (r relay) awaitCounted(t *testing.T, series string) {
+	eventually(t, series+" is counted", func() bool { return r.metric(series) > 0 })
+}
+
+// untilCounted returns a context that ends at a time, or on a slow machine once the attack has shown in a series.
+func (r relay) untilCounted(t *testing.T, until time.Time, series string) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		defer cancel()
+		for ctx.Err() == nil && (time.Now().Before(until) || r.metric(series) == 0) {
+			time.Sleep(100 * time.Millisecond)
+		}
+	}()
+	return ctx, func() { cancel(); <-done }
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"crypto/tls"
 	"maps"
 	"net"
@@ -27,6 +28,14 @@ const (
 	// that office load the page together. A connection counts as several, for its TLS.
 	requestRate, requestBurst = 500, 8000
 	connectionCost            = 4
+	// The player's module is half a megabyte at best, and three for a client that takes no compression.
+	// One network may fetch downloadRate bytes a second, after a burst that gives that office the module.
+	downloadRate, downloadBurst = 25 << 20, 512 << 20
+	// An offer over largeOffer takes milliseconds to read, and browsers' are smaller. All networks
+	// together may have so many read a second, a local proxy's too, and wait for at most largeOfferWait.
+	largeOffer                      = 16 << 10
+	largeOfferRate, largeOfferBurst = 25, 25
+	largeOfferWait                  = 5 * time.Second
 )
 
 // crowd keeps any one network from taking all the connections, or the CPU that video needs.
@@ -34,16 +43,21 @@ type crowd struct {
 	mu       sync.Mutex
 	open     *connlimit.Table[net.Conn]
 	networks map[netip.Prefix]*network
+
+	largeOffers *rate.Limiter
 }
 
 // network is the addresses that one client can be taken to command.
 type network struct {
 	connections, limit int
-	budget             *rate.Limiter
+	budget, downloads  *rate.Limiter
 }
 
 func newCrowd() *crowd {
-	return &crowd{open: connlimit.New[net.Conn](connectionLimit), networks: map[netip.Prefix]*network{}}
+	return &crowd{
+		open: connlimit.New[net.Conn](connectionLimit), networks: map[netip.Prefix]*network{},
+		largeOffers: rate.NewLimiter(largeOfferRate, largeOfferBurst),
+	}
 }
 
 // addressOf returns the IP address in a connection's or a request's RemoteAddr.
@@ -56,10 +70,12 @@ func (c *crowd) network(remote string) *network {
 	ip := addressOf(remote)
 	prefix := connlimit.Client(ip)
 	if c.networks[prefix] == nil {
-		c.networks[prefix] = &network{limit: addressLimit, budget: rate.NewLimiter(requestRate, requestBurst)}
+		c.networks[prefix] = &network{
+			limit: addressLimit, budget: rate.NewLimiter(requestRate, requestBurst), downloads: rate.NewLimiter(downloadRate, downloadBurst),
+		}
 		// A proxy on this machine speaks for everybody, and must do its own limiting.
 		if ip == netip.IPv6Loopback() || ip == netip.AddrFrom4([4]byte{127, 0, 0, 1}) {
-			c.networks[prefix] = &network{limit: connectionLimit, budget: rate.NewLimiter(rate.Inf, 0)}
+			c.networks[prefix] = &network{limit: connectionLimit, budget: rate.NewLimiter(rate.Inf, 0), downloads: rate.NewLimiter(rate.Inf, 0)}
 		}
 	}
 	return c.networks[prefix]
@@ -104,11 +120,47 @@ func (c *crowd) pace(next http.Handler) http.Handler {
 	})
 }
 
+// paceDownloads makes what a handler writes wait for its network's budget.
+func (c *crowd) paceDownloads(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		c.mu.Lock()
+		downloads := c.network(r.RemoteAddr).downloads
+		c.mu.Unlock()
+		next.ServeHTTP(pacedWriter{w, downloads}, r)
+	})
+}
+
+type pacedWriter struct {
+	http.ResponseWriter
+	pace *rate.Limiter
+}
+
+func (w pacedWriter) Write(b []byte) (int, error) {
+	time.Sleep(w.pace.ReserveN(time.Now(), len(b)).Delay()) // files are written 32 KB at a time, so under 3 s
+	return w.ResponseWriter.Write(b)
+}
+
+// Unwrap lets a handler set its own deadline.
+func (w pacedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+// awaitTurn waits until an offer of that size may be read, or says why it may not.
+func (c *crowd) awaitTurn(ctx context.Context, size int) *problem {
+	if size <= largeOffer {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, largeOfferWait)
+	defer cancel()
+	if c.largeOffers.Wait(ctx) != nil {
+		return refuse(http.StatusServiceUnavailable, "too many offers of over %d KB are waiting; offer fewer codecs, or try again in a moment", largeOffer>>10)
+	}
+	return nil
+}
+
 // sweep forgets the networks that have left, and owe nothing.
 func (c *crowd) sweep(now time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	maps.DeleteFunc(c.networks, func(_ netip.Prefix, s *network) bool {
-		return s.connections == 0 && s.budget.TokensAt(now) >= float64(s.budget.Burst())
+		return s.connections == 0 && s.budget.TokensAt(now) >= float64(s.budget.Burst()) && s.downloads.TokensAt(now) >= float64(s.downloads.Burst())
 	})
 }

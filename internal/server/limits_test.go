@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -92,6 +94,56 @@ func TestOneSiteCannotTakeAllTheTime(t *testing.T) {
 		}
 		if c.sweep(time.Now().Add(time.Minute)); len(c.networks) > 0 {
 			t.Errorf("%d networks are remembered for good", len(c.networks))
+		}
+	})
+}
+
+func TestOneSiteCannotTakeAllTheTraffic(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, megabyte := newCrowd(), make([]byte, 1<<20)
+		paced := c.paceDownloads(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(megabyte) }))
+		fetch := func(from string, megabytes int) time.Duration {
+			began := time.Now()
+			for range megabytes {
+				paced.ServeHTTP(&httptest.ResponseRecorder{}, &http.Request{RemoteAddr: from + ":1"})
+			}
+			c.sweep(time.Now())
+			return time.Since(began).Round(100 * time.Millisecond)
+		}
+		for _, tc := range []struct {
+			rule      string
+			got, want time.Duration
+		}{
+			{"an office may all fetch the module at once", fetch("203.0.113.7", 512), 0},
+			{"but not go on so", fetch("203.0.113.7", 100), 4 * time.Second},
+			{"a neighbour does not wait", fetch("203.0.113.8", 100), 0},
+			{"nor does a local proxy", fetch("127.0.0.1", 1000), 0},
+		} {
+			if tc.got != tc.want {
+				t.Errorf("%s: it took %v, want %v", tc.rule, tc.got, tc.want)
+			}
+		}
+	})
+}
+
+func TestLargeOffersTakeTurnsAndHoldUpNoOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, began := newCrowd(), time.Now()
+		var read atomic.Int64
+		var offers sync.WaitGroup
+		for range 1000 {
+			offers.Go(func() {
+				if c.awaitTurn(t.Context(), 60<<10) == nil {
+					read.Add(1)
+				}
+			})
+		}
+		synctest.Wait()
+		if no := c.awaitTurn(t.Context(), 10<<10); no != nil || time.Since(began) > 0 {
+			t.Errorf("a browser's offer waited for %v: %+v", time.Since(began), no)
+		}
+		if offers.Wait(); read.Load() < 100 || read.Load() > 150 || time.Since(began) > largeOfferWait {
+			t.Errorf("%d were read in %v", read.Load(), time.Since(began))
 		}
 	})
 }

@@ -28,6 +28,9 @@ func (s *Server) offer(role session.Role) handler {
 			return no
 		}
 		offer, no := readOffer(w, r)
+		if no == nil {
+			no = s.crowd.awaitTurn(r.Context(), len(offer))
+		}
 		if no != nil {
 			return no
 		}
