@@ -13,17 +13,14 @@ was the soonest so far, so it passed for fresh: in `TestNoFrameOfABacklogPassesF
 | **Wait until frames stop gaining on their timestamps** | Chosen, and the only one built |
 
 A backlog shows only in the frames behind it, which come faster than they were stamped. So a new stream's packets wait until they
-have gained no more than 20 ms in 200 ms, and are dated then. The same holds after a stall so long that timestamps seem to leap.
+have kept pace for 200 ms, and are dated then. [Since bug 15](bug-15-a-stranger-that-is-behind.md) the rule is the agent's.
 
 ## What it costs, and what it cannot know
 
 A stranger's first frames are 200 ms older when they reach a viewer. Only one who was already waiting can tell, and it may need
 the next keyframe.
 
-Nothing shows a delay that never shrinks. These still pass for fresh, and only Steadycast's own publisher is proof against them:
-
-- a sender that is always behind, by more than the 120 ms for which its sender reports are believed;
-- a backlog that is worked off at under 1.1 times real time, for as long as that takes;
-- a sender that falls behind and stays there, after 10 to 20 s.
+Nothing shows a delay that was there from the first frame and never shrinks, unless a sender report owns up to it.
+[That, and what looks like a clock's drift,](bug-31-delays-that-nothing-reveals.md) still pass for fresh. Only Steadycast's own publisher is proof against them.
 
 A file that is sent faster than real time never settles, and is not shown.

@@ -34,5 +34,5 @@ relay asks for one a second and has a round trip. The packet that arrives soones
 that, and sender reports add the time spent encoding. In `go test ./internal/ingest`, with clocks 300 ppm off and 2% loss,
 frames are dated 0 to 50 ms early and never late, and the layers agree within 3 ms.
 
-This is an estimate and not a bound. A sender that repeats nothing is taken to be 50 ms away, and one that sends no reports to
+This is an estimate and not a bound. A sender that repeats nothing is timed by its handshake, and one that sends no reports to
 encode in 10 ms. Where that is wrong, its frames are older than they seem.

@@ -35,7 +35,7 @@ Each option below ran for 24 virtual hours. The *swell* is a queue at a new rand
 
 Following the changes adds up exactly, whatever their noise, until one is refused as too large for drift. Each refusal of mere noise leaves an error for good,
 and the errors wander. Our guess was that 10 s, or 250 pictures, must hold one that met no queue. The cure was no cleverer rule but a span long enough
-for that to be true. Its price is that a step of under 72 ms is forgiven.
+for that to be true. Its price was that a step of under 72 ms was forgiven, every minute. [Bug 17](bug-17-a-backlog-that-creeps.md) ended that.
 
 ## Does a new connection prove anything?
 
@@ -44,6 +44,8 @@ No. Over a link that has grown 500 ms longer, hanging up and starting afresh giv
 - **The round trip** is timed in the protocol's own handshake, and counted whole. The kernel's figure would end at the nearest proxy.
 - **The pace.** No picture is dated until the source has run in real time for a second. A rush after that makes it start again, with twice the time.
 - **The timestamps.** If they carry on, the baseline stands, since the backlog is then upstream of the connection.
+
+Where they start anew, [the wall clock is compared, or the connection is kept](bug-16-a-backlog-that-was-forgotten.md).
 
 Hanging up is not free either: a plain ffmpeg that pushes never calls back. So one that pushes gets 30 s, one that is catching up gets longer, and one that its settings make late is left alone.
 
@@ -84,9 +86,9 @@ x264 writes its lookahead and threads into the stream, and they matter: on four 
 | Timestamps are capture times, plus a constant | A server that stamps pictures as it forwards them hides any backlog before it. Nothing can see that |
 | The quickest picture took no longer than the round trip, the latency, the reordering and `--source-delay` | Every age is too low by the rest: a radio, a lookahead, a queue that stood before the first picture |
 | The way here may be the whole round trip | It is usually half, so ages are too high by the other half, and a source 340 ms away and back is dark |
-| Clocks differ by under 1,200 ppm | A slower one goes late and is hung up on. A backlog that grows more slowly is forgiven |
-| A source that keeps pace for a second has no backlog left to send | One that drains by 2% is shown for 5 s before it is found out. Under 0.2% it never is |
-| Timestamps that start anew on a new connection are live | Behind a server that restarts them for each client, our own hang-up turns a known backlog into an unknown one |
+| A clock is between 2,500 ppm fast and 1,200 slow, and keeps within 200 of its first rate | A slower one goes late. A backlog that grows as such a clock would drift is forgiven |
+| A source that keeps pace for a second has no backlog left to send | On a noisy link, one that drains by 2% is shown for a few seconds before it is found out. Under 0.25% it never is |
+| Timestamps that start anew, with no wall clock, after a connection that ended by itself, are live | Behind a server that restarts them for each client, a known backlog becomes an unknown one |
 | Timestamps that carry on come from a clock that kept running | A source that counts frames, and lost some, is dark until it or the agent is restarted |
 | The longest reordering has been seen | Until the encoder first uses all its B-frames, ages are low by a frame for each unused one |
 

@@ -73,10 +73,10 @@ func (d *dater) date(p *picture) (ok bool) {
 		Declared: d.Source.Delay, Decoding: d.Source.decoding(d.interval),
 	})
 	if ok = ok && !heard.Pending; heard.Report != d.report && d.meter.Steady() {
-		before := d.meter.Delay().Reported
+		before := d.meter.Delay().Total()
 		d.heed(heard.Report, heard.Origin.Add(p.stamp))
 		// It is not just dropped: a clock that drifts makes each report say a little more.
-		p.captured = p.captured.Add(-max(0, d.meter.Delay().Reported-before))
+		p.captured = p.captured.Add(-max(0, d.meter.Delay().Total()-before))
 	}
 	if !ok || !p.captured.After(d.newest) {
 		return false
@@ -95,6 +95,7 @@ func (d *dater) heed(r tap.Report, picture media.Timestamp) {
 		d.Log.Warn("the source's clock is slow, or its pictures are older than they seem; if its clock is right, give --source-clock", "by", slow.Round(time.Millisecond))
 	}
 	d.report = r
+	d.meter.Compare(r.Wall.Add(picture.Sub(r.RTP)))
 	d.meter.Report(left.Add(picture.Sub(r.RTP)))
 }
 
@@ -121,7 +122,7 @@ func (d *dater) review(now time.Time, encoded time.Duration) error {
 		d.said = verdict
 		d.say(delay)
 	}
-	if d.recovery.HangUp(now, delay, encoded) {
+	if (d.meter.MayHangUp() || !d.Source.remote()) && d.recovery.HangUp(now, delay, encoded) {
 		d.Log.Warn("hanging up on the source, to connect afresh without its backlog", "age", delay.Total().Round(time.Millisecond))
 		return errLate
 	}

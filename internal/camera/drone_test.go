@@ -68,7 +68,13 @@ func freeAddress() string {
 }
 
 // longLink is a proxy that delays both ways.
-type longLink struct{ delay atomic.Int64 }
+type longLink struct {
+	delay  atomic.Int64
+	latest atomic.Pointer[net.Conn] // over TCP
+}
+
+// cut ends the connection that it carries.
+func (l *longLink) cut() { (*l.latest.Load()).Close() }
 
 func (l *longLink) set(delay time.Duration) { l.delay.Store(int64(delay)) }
 
@@ -105,6 +111,7 @@ func (l *longLink) tcp(t *testing.T, server string) string {
 			if far, err := net.Dial("tcp", server); err != nil {
 				near.Close()
 			} else {
+				l.latest.Store(new(near))
 				go l.carry(far, near)
 				go l.carry(near, far)
 			}

@@ -182,6 +182,7 @@ func TestASourceThatFallsBehindIsLateUntilItIsBack(t *testing.T) {
 		i.awaitPicture()
 		link.set(behind)
 		eventually(t, "the agent sees a backlog", func() bool { return i.delay().Backlog >= media.Deadline })
+		link.cut() // the agent will not, since RTMP's next connection could hide a backlog
 		i.awaitBlame("run steadycast camera nearer")
 		link.set(0)
 		i.awaitPicture()

@@ -152,7 +152,7 @@ func (st *stream) id(repair bool) *uint32 {
 }
 
 // dated reports whether its frames' ages can be told. Until then they wait.
-func (st *stream) dated() bool { return st.stranger == nil || st.stranger.timebase.settled }
+func (st *stream) dated() bool { return st.stranger == nil || st.stranger.timebase.clock.Steady() }
 
 // isVacant keeps a second SSRC from mixing its packets with the first one's.
 func (st *stream) isVacant() bool { return st.heard == 0 || st.ssrc == 0 }
@@ -188,14 +188,12 @@ func (s *Session) drain(now units.Instant, st *stream) units.Instant {
 }
 
 func (s *Session) write(now units.Instant, st *stream, piece codec.Piece) {
-	if !s.Steered {
-		s.restamp(now, st, &piece)
-	}
+	honest := s.Steered || s.restamp(now, st, &piece)
 	if st.layer == media.NoLayer {
 		return
 	}
 	var dated bool
-	if piece.Captured, dated = s.time.Date(now, piece.Timestamp); !dated {
+	if piece.Captured, dated = s.time.Date(now, piece.Timestamp); !dated || !honest {
 		st.splice.joined = false
 		s.Counts.Undecodable++
 		return

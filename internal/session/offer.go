@@ -99,6 +99,8 @@ type Terms struct {
 	Framing units.Bytes
 	// WebSocket says that one carries the session.
 	WebSocket bool
+	// RoundTrip is at least the path's, as the handshake showed it. It is zero unless we answered the offer.
+	RoundTrip time.Duration
 }
 
 // Format is one codec's payload types. Zero means not agreed. Parity (see

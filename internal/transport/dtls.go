@@ -117,6 +117,9 @@ func (e *Endpoint) writeDTLS(p *peer, data []byte) {
 	if p.dtls == nil {
 		return // a WebSocket has overtaken the handshake
 	}
+	if p.greeted == 0 {
+		p.greeted = e.now
+	}
 	if p.path != nil {
 		e.write(p.path, data)
 		return

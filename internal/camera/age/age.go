@@ -72,7 +72,7 @@ func (m *Meter) Date(arrived time.Time, stamp time.Duration, known media.SourceD
 func (m *Meter) Sure() bool { return m.Steady() && !m.awaitsReport() }
 
 // Steady reports whether the source runs in real time.
-func (m *Meter) Steady() bool { return m.clock.pace.steady }
+func (m *Meter) Steady() bool { return m.clock.Steady() }
 
 // Report takes the source's own word for when the last picture was taken, which
 // is of use once it is Steady. It can make pictures older, and never younger.

@@ -1,0 +1,108 @@
+// Package backlog holds one rule, for the agent's sources and for plain WHIP encoders:
+// a source that has fallen behind its own timestamps is late until they show that it
+// has caught up. It does no I/O. journal/source-age.md has its assumptions.
+package backlog
+
+import "time"
+
+const (
+	// Noise is how much slower than ever the quickest pictures may be without being behind.
+	Noise = 30 * time.Millisecond
+	// outage is the most that a source can fall behind between two connections, and be known again by its timestamps.
+	outage = time.Minute
+	// Wrap is the period of RTP's timestamps, and half of MPEG-TS's.
+	Wrap = (1 << 32) * time.Second / 90_000
+)
+
+// Clock says how far a source has fallen behind its own timestamps.
+//
+// A picture's offset is its arrival less its timestamp. The least offset is the
+// baseline, and any excess is backlog. The baseline is never forgotten. It only
+// moves with the drift between the clocks. Arrivals may count from any origin.
+type Clock struct {
+	// Proof is how much video must keep pace before the baseline is believed.
+	Proof time.Duration
+
+	started bool
+	last    picture       // whose timestamp was believed
+	backlog time.Duration // of that one
+	shift   time.Duration // added to timestamps, to join them across jumps
+	jumps   jumps
+	drift   drift
+	pace    pace
+	// After an absence: how far the clocks may have parted unseen, and the backlog before it.
+	unseen, stood time.Duration
+}
+
+type picture struct{ arrived, stamp time.Duration }
+
+// Observe takes a picture and returns its backlog. That is only a lower bound unless Steady.
+func (c *Clock) Observe(arrived, stamp time.Duration) time.Duration {
+	p := picture{arrived, stamp}
+	if !c.started {
+		c.started, c.last = true, p
+		c.drift.restart(arrived, c.offset(p))
+	}
+	if unseen := c.drift.unseen(arrived - c.drift.at); unseen > Noise {
+		if c.unseen == 0 {
+			c.stood = c.Standing()
+		}
+		c.unseen += unseen
+		c.drift.restart(arrived, c.drift.baselineAt(arrived))
+		c.pace.restart()
+	}
+	step, believed := c.follow(p)
+	if !believed {
+		return c.doubted(p)
+	}
+	offset := c.offset(p)
+	c.pace.observe(arrived, offset, step, c.drift.observe(arrived, offset), c.Proof)
+	if c.unseen > 0 && c.pace.steady {
+		c.resume(arrived)
+	}
+	c.last, c.backlog = p, max(0, offset-c.drift.baseline)
+	return c.backlog
+}
+
+// Steady reports whether the source runs in real time.
+func (c *Clock) Steady() bool { return c.pace.steady }
+
+// Standing returns the backlog of the last moment's quickest picture, which leaves out jitter.
+func (c *Clock) Standing() time.Duration { return max(0, c.pace.lately()-c.drift.baseline) }
+
+// Baseline returns the offset of a picture with no backlog. Only its changes mean
+// anything: when it falls, the pictures before were that much older than they seemed.
+func (c *Clock) Baseline() time.Duration { return c.drift.baseline }
+
+// Owe adds a backlog that was there before the first picture.
+func (c *Clock) Owe(backlog time.Duration) {
+	c.drift.restart(c.drift.at, c.drift.baseline-backlog)
+}
+
+// CarryOn reports whether a new connection's timestamp is from the last one's clock,
+// and if so gets ready to Observe it. A connection unwraps its own, and the next starts afresh.
+func (c *Clock) CarryOn(arrived, stamp time.Duration) bool {
+	gap := arrived - c.last.arrived
+	wraps := (c.last.stamp + gap - stamp).Round(Wrap)
+	stamp += wraps
+	backlog, unseen := c.offset(picture{arrived, stamp})-c.drift.baselineAt(arrived), c.drift.unseen(gap)
+	if !c.started || stamp <= c.last.stamp || backlog <= -leap-unseen || backlog >= c.backlog+outage+unseen {
+		return false
+	}
+	c.shift, c.last.stamp, c.jumps = c.shift+wraps, c.last.stamp-wraps, jumps{steps: c.jumps.steps}
+	c.pace.restart()
+	return true
+}
+
+func (c *Clock) offset(p picture) time.Duration { return p.arrived - p.stamp - c.shift }
+
+// resume ends an absence. The source has either caught up or stayed as it was, whichever
+// is nearer. What it is behind beyond that is put down to drift, as far as drift can go.
+func (c *Clock) resume(now time.Duration) {
+	excess := c.Standing()
+	if c.stood > Noise && excess > c.stood/2 {
+		excess -= c.stood
+	}
+	c.drift.restart(now, c.drift.baseline+min(max(excess, 0), c.unseen))
+	c.unseen = 0
+}

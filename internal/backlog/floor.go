@@ -1,0 +1,64 @@
+package backlog
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// abandoned is how long a floor may go untouched before it is looked for afresh.
+	abandoned = 3 * time.Second
+	// A picture proves no more than this, so that even a slow source shows eight for a second, and
+	// no less than that, so that few need be kept.
+	mostPerPicture, leastPerPicture = time.Second / 8, time.Second / 120
+	mostTouches                     = 2048
+)
+
+// floor gathers the evidence that a source has no backlog left to send.
+//
+// No picture can come before it is taken, so a live source's offsets have a floor,
+// which they touch again and again and never pass. With a backlog they wander. They
+// may come back to one level by chance, but are then as likely to pass it as not,
+// so each touch makes a backlog less likely, and a noisy source takes longer to prove.
+type floor struct {
+	level     time.Duration // the least offset
+	touches   []touch       // the pictures within Noise of it
+	touchedAt time.Duration
+}
+
+type touch struct{ arrived, offset, lasts time.Duration }
+
+// observe takes a picture, and returns how much video has come on the floor.
+func (f *floor) observe(arrived, offset, step time.Duration) (total time.Duration) {
+	if len(f.touches) == 0 || arrived-f.touchedAt > abandoned {
+		f.level, f.touches = offset, nil
+	}
+	f.level = min(f.level, offset)
+	within := Noise
+	if offset <= f.level+Noise {
+		f.touches, f.touchedAt = append(f.touches, touch{arrived, offset, min(max(step, leastPerPicture), mostPerPicture)}), arrived
+	} else { // they do wander, so the near misses were no touches
+		within = Noise / 2
+	}
+	f.touches = slices.DeleteFunc(f.touches, func(t touch) bool { return t.offset > f.level+within })
+	f.touches = f.touches[max(0, len(f.touches)-mostTouches):]
+	if len(f.touches) == 0 {
+		return 0
+	}
+	for _, t := range f.touches {
+		total += t.lasts
+	}
+	return min(total, arrived-f.touches[0].arrived) // a burst proves no more time than it took
+}
+
+// sinking reports whether most touches were each the lowest yet, by more than a fast
+// clock would make them. On a quiet link that shows a backlog that drains however gently.
+func (f *floor) sinking() bool {
+	lows, low := 0, f.touches[0]
+	for _, t := range f.touches[1:] {
+		if t.offset < low.offset+fastest.over(t.arrived-low.arrived) {
+			lows, low = lows+1, t
+		}
+	}
+	return 3*lows > 2*len(f.touches)
+}

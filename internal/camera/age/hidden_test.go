@@ -1,0 +1,71 @@
+package age
+
+import (
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/testkit"
+)
+
+func TestNothingWearsABacklogAway(t *testing.T) {
+	type curves = []curve
+	behind := step(2*minute, 800*ms)
+	for _, tc := range []struct {
+		rule string
+		source
+		length time.Duration
+	}{
+		{"not timestamps that run ahead for a frame", source{delay: curves{behind}, skew: curves{every(3*minute, frame, 700*ms)}}, hour},
+		{"nor that go back for a second", source{delay: curves{behind}, skew: curves{every(10*second, second, -300*ms)}}, hour},
+		{"nor a step back just as it forms", source{delay: curves{behind}, skew: curves{step(2*minute, -100*ms)}}, 10 * minute},
+		{"nor a clock that is 0.2% fast", source{delay: curves{behind}, skew: curves{drift(2000)}}, hour},
+		{"nor a night away", source{delay: curves{behind}, silent: during(3*minute, 10*hour, 1)}, 10*hour + 10*minute},
+		{"nor time, once it has stopped creeping", source{delay: curves{ramp(2*minute, 600, 0, 600*ms), jitter(20 * ms)}}, 4 * hour},
+		{"nor time, on a busy link", source{delay: curves{ramp(20*minute, 1000, 0, 600*ms), swell(100 * ms)}}, 4 * hour},
+	} {
+		t.Run(tc.rule, func(t *testing.T) {
+			t.Parallel()
+			if got := tc.film(tc.length); got.tooYoung > 72*ms {
+				t.Errorf("a picture that passed for fresh was %v older than its date", got.tooYoung)
+			}
+		})
+	}
+}
+
+// Each picture is the quickest yet, so none shows how old it is.
+func TestABacklogThatDrainsSlowlyIsNotShown(t *testing.T) {
+	for _, tc := range []struct {
+		ppm, jitter, mayShow time.Duration
+	}{{20_000, 1, 0}, {4000, 1, 0}, {20_000, 10 * ms, 3 * second}} {
+		var m Meter
+		var shown time.Duration
+		backlog, noise := ramp(0, -tc.ppm, 2*second, 0), jitter(tc.jitter)
+		for at := time.Duration(0); backlog(at) > 400*ms; at += frame {
+			if showing(&m, at+backlog(at)+noise(at), at) {
+				shown += frame
+			}
+		}
+		if shown > tc.mayShow {
+			t.Errorf("%v of a backlog that drained by %d ppm, with %v of jitter, was shown", shown, tc.ppm, tc.jitter)
+		}
+	}
+}
+
+// Each of these sends just what some healthy source would, at the same instants.
+func TestADelayThatNothingRevealsIsNotShown(t *testing.T) {
+	for rule, delay := range map[string]curve{
+		"there from the first picture":    step(0, 2*second),
+		"growing as quartz drifts":        ramp(2*minute, 150, 0, hour),
+		"growing from the start as 29.97": ramp(0, 1000, 0, hour),
+		"draining as a fast clock gains":  ramp(0, -2000, 2*second, 0),
+	} {
+		t.Run(rule, func(t *testing.T) {
+			if testkit.KnownBug(t, `older than its date`) {
+				return
+			}
+			if got := (source{delay: []curve{delay}}).film(hour); got.tooYoung > 400*ms {
+				t.Errorf("a picture that passed for fresh was %v older than its date", got.tooYoung)
+			}
+		})
+	}
+}

@@ -1,0 +1,21 @@
+# Bug 15: a plain WHIP encoder that was behind, or far away, passed for fresh
+
+**How it showed.** An encoder that fell 5 s behind was fresh again within half a second, and one that fell 1 s behind after 29 s. At 600 ms each way, frames 716 ms old were given as 176.
+
+**The causes.** The relay forgot a stream's least delay after 10 to 20 s, and took any delay of over 3 s for a leap of the timestamps. It awaited one repeated packet at a time,
+and asked for the next after a second, so a longer round trip was never timed. With no round trip it assumed 50 ms. It believed sender reports only up to 120 ms.
+
+**The fix.**
+- The agent's rule is now a package, `backlog`, and `ingest` dates each stream by it.
+- Sixteen repeats are awaited at once. A standing queue is taken off the round trip, or it would count twice. A short trip takes two answers in a row, since Chromium also repeats packets unasked.
+- Until a packet is repeated, the handshake gives the round trip: the shorter of answer to first ICE check, and DTLS.
+- Two sender reports in a row are believed up to 10 s, as the agent believes RTSP's.
+- Timestamps cannot go back, so when the estimate does, frames whose timestamps would hide their age are dropped.
+
+**The cost.** An encoder whose clock stops or is over 0.12% slow, or whose reports wrongly own up to a delay, is dark until it connects again. So is one that repeats nothing,
+if both parts of its handshake were held up by 350 ms. One that gains 100 ms on its quickest frame must prove its pace again, which takes 400 ms or more and may cost a keyframe.
+
+**The tests.** `TestAStrangerThatFallsBehindStaysLate`, `TestAStrangerIsLateForAsLongAsItIsBehind`, `TestAFarStrangersRoundTripIsCounted`, `TestAFarStrangerIsDatedByItsHandshakeUntilItRepeatsAPacket`,
+`TestWhatAStrangersReportsOwnUpToIsCounted`, `TestAStrangersQueueIsCountedOnceAndOnlyWhileItLasts` and `TestTheHandshakeBoundsTheRoundTrip`. `TestAHealthyStrangerDoesNotGoDark` guards the other side.
+
+**What is left** is [what nothing reveals](bug-31-delays-that-nothing-reveals.md). Each WHIP session starts afresh.

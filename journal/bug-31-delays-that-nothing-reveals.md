@@ -1,0 +1,26 @@
+# Bug 31: a source's delays that nothing reveals
+
+**How it showed.** A backlog that was there from the first picture and drained by 2% was shown for 5 s by the agent. From a plain WHIP encoder, one that drained by under 10% was shown throughout.
+
+**The cause.** Each picture was the quickest yet, and a source was doubted only once it had gained 100 ms. A WHIP encoder never was, after its first 200 ms.
+
+**The fix.** A source has not kept pace while most of its pictures are each the quickest yet, by more than a fast clock would make them. It is doubted again once it has gained
+for three half seconds in a row. On a quiet link nothing is now shown of a backlog that drains by 0.4%; with 10 ms of jitter, under 3 s of one that drains by 2% (`TestABacklogThatDrainsSlowlyIsNotShown`).
+
+**The cost.** A source whose first pictures were only a little late, and that makes it up slowly, is dark until it has.
+
+## What no system could know
+
+All that a source gives us is timestamps, the instants at which they come, and answers to our questions. If a late source and a healthy one give the same, any rule shows both or neither.
+
+| late source | the healthy one that sends the same |
+|---|---|
+| behind from its first picture, upstream of where its round trip and its reports are made | one that started that much later |
+| the same, on a new connection with new timestamps and no wall clock | one that was restarted, or came back into range |
+| falling behind by under 0.12% from the start | 29.97 frames a second stamped as 30 |
+| falling behind by under 200 ppm at any time, or while it is away | a crystal that warms up |
+| catching up by under 0.25% | a clock that is that fast |
+| behind, with timestamps that are set forward by no more than that | one that threw its backlog away |
+
+Showing neither would leave every camera dark. What helps is a fact from outside: `--source-clock` with RTSP, `--source-delay`, or Steadycast's own publisher, which is asked the time.
+`TestADelayThatNothingRevealsIsNotShown` and `TestAStrangerThatWasAlwaysBehindIsNotShown` show it, and are expected to fail.
