@@ -26,6 +26,7 @@ const (
 	sendsOnlyKeyframes
 	firstMangling, lastMangling   = 7, 10
 	firstBadParity, lastBadParity = 9, 11
+	claimsDisplaced               = 12
 	cameraMoods                   = 14
 )
 
@@ -72,6 +73,9 @@ func (w *world) startCamera(n *node, name string, bad bool) *camera {
 		c.rungs[l] = media.Rung{Live: true, Rate: c.rates[l], Keyframe: 4 * c.rates[l].In(c.interval), Interval: c.interval, Doubt: 0.02}
 	}
 	request := session.Request{Role: session.Publish, Camera: name, Steered: c.steered, Insist: true, Codec: c.codec, Layers: c.layers}
+	if bad { // any run, of any age
+		request.Run, request.Age = c.timeline%3, time.Duration(c.zero)<<7>>(c.timeline%40)*milli
+	}
 	c.id = n.open(request, c.terms, func(d []byte) { w.after(c.delay, func() { c.receive(d) }) })
 	if bad && w.chance(0.3) {
 		c.rungs[w.IntN(3)].Rate, c.mood = units.Bitrate(w.IntN(3)), w.IntN(cameraMoods)
@@ -181,6 +185,9 @@ func (c *camera) describe() {
 	ladder := control.Ladder{Serial: c.serial, Epoch: c.epoch, Codec: c.codec, Timeline: c.timeline, Rungs: c.rungs}
 	if c.mood == claimsDelay {
 		ladder.Source = media.SourceDelay{Backlog: time.Duration(c.odd()), Stale: c.chance(0.2)}
+	}
+	if c.mood == claimsDisplaced {
+		ladder.Title = control.Title{Displaced: c.serial%8 < 4, YieldsTo: control.Run(c.serial % 3)}
 	}
 	c.send(control.AppendJSON(nil, control.KindLadder, ladder))
 	c.send(control.AppendJSON(nil, control.KindStanding, control.Standing{Partner: pick(c.world, c.nodes...).name}))

@@ -48,6 +48,8 @@ type viewer struct {
 
 	second     units.Instant
 	inSecond   units.Bytes
+	overdrawn  units.Bytes // padding beyond what time and video have earned
+	drawnAt    units.Instant
 	frameAt    units.Instant
 	longestGap time.Duration // between the ends of two frames
 
@@ -128,18 +130,41 @@ func (v *viewer) say(kind control.Kind, message any) { v.send(control.AppendJSON
 
 // carry takes a datagram over the link.
 func (v *viewer) carry(datagram []byte) {
-	if v.now.Sub(v.second) > time.Second {
-		v.second, v.inSecond = v.now, 0
-	}
-	v.inSecond += units.Bytes(len(datagram))
-	if v.peak = max(v.peak, v.inSecond.Over(time.Second)); v.peak > mostToAViewer {
-		panic("a flood: one viewer is sent over " + mostToAViewer.String())
-	}
+	v.meter(datagram)
 	if v.free = max(v.free, v.now); v.chance(v.loss) || v.free.Sub(v.now) > 300*milli {
 		return
 	}
 	v.free = v.free.Add(v.rate.TimeFor(units.Bytes(len(datagram)) + session.Overhead))
 	v.after(v.free.Sub(v.now)+v.delay, func() { v.receive(datagram) })
+}
+
+// meter panics if the viewer is sent too much in all, or padding beyond the ceiling.
+func (v *viewer) meter(datagram []byte) {
+	size := units.Bytes(len(datagram))
+	if v.now.Sub(v.second) > time.Second {
+		v.second, v.inSecond = v.now, 0
+	}
+	v.inSecond += size
+	if v.peak = max(v.peak, v.inSecond.Over(time.Second)); v.peak > mostToAViewer {
+		panic("a flood: one viewer is sent over " + mostToAViewer.String())
+	}
+	var p wire.Packet
+	if wire.IsRTCP(datagram) || p.Parse(datagram, v.terms.Extensions) != nil {
+		return
+	}
+	rate := paddingRate
+	if v.asymmetric {
+		rate += wayBackRate
+	}
+	v.overdrawn, v.drawnAt = max(0, v.overdrawn-rate.In(min(v.now.Sub(v.drawnAt), time.Minute))), v.now
+	if len(p.Payload) == 0 {
+		v.overdrawn += size
+	} else if p.SSRC == v.terms.Streams[0].SSRC {
+		v.overdrawn -= paddingPerVideo * (size + session.Overhead + v.terms.Framing)
+	}
+	if v.overdrawn > paddingBurst {
+		panic("a flood: one viewer is sent padding beyond the ceiling")
+	}
 }
 
 func (v *viewer) receive(datagram []byte) {

@@ -26,11 +26,12 @@ type world struct {
 	lastID session.ID
 	sends  int // in the relay's present call
 
-	calm    bool          // links are clean, and cameras never pause
-	boast   units.Bitrate // the most that a camera claims
-	sites   int           // how many addresses the viewers have between them
-	winders float64       // the share of lying viewers who wind their clocks
-	peak    units.Bitrate // the most that any viewer was sent in a second
+	asymmetric bool          // the relays test their viewers' way back
+	calm       bool          // links are clean, and cameras never pause
+	boast      units.Bitrate // the most that a camera claims
+	sites      int           // how many addresses the viewers have between them
+	winders    float64       // the share of lying viewers who wind their clocks
+	peak       units.Bitrate // the most that any viewer was sent in a second
 
 	// sabotage may panic. It is called whenever a relay calls out of itself.
 	sabotage func(n *node, call string, id session.ID)
@@ -39,6 +40,7 @@ type world struct {
 // startRelays starts both, and reads their state once a second, as an operator's page does.
 func (w *world) startRelays(seed uint64, asymmetry wayback.Asymmetry, guard contain.Guard) {
 	names := []session.Address{"a", "b"}
+	w.asymmetric = asymmetry != 0
 	for _, name := range names {
 		w.nodes = append(w.nodes, &node{w: w, name: name, ends: map[session.ID]*end{}, subscribed: map[string]bool{}})
 	}
