@@ -15,4 +15,4 @@ The gate, the splice, the meter, the clock's bound and the recorder were read, a
 
 **The cost.** None.
 
-**Tests.** `TestThePictureComesBackAfterHoursWithoutOne`, `TestThePictureComesBackWhicheverLinkWasDownAllNight`, `regressions/camera-away-all-night.yaml` and `regressions/camera-off-overnight.yaml`. For the siblings, a row of `TestAPictureThatSkipsOrFreezesComesBackNoHigherThanIsProven`, and `TestWhatWasJustMissedIsNeverFromBeforeTheNight`.
+**Tests.** `TestThePictureComesBackAfterHoursWithoutOne`, `TestThePictureComesBackWhicheverLinkWasDownAllNight`, `regressions/camera-away-all-night.yaml` and `regressions/camera-off-overnight.yaml`, which both hold on seeds 1 to 20 too. For the siblings, a row of `TestAPictureThatSkipsOrFreezesComesBackNoHigherThanIsProven`, and `TestWhatWasJustMissedIsNeverFromBeforeTheNight`.
