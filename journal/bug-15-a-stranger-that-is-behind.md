@@ -9,8 +9,10 @@ and asked for the next after a second, so a longer round trip was never timed. W
 - The agent's rule is now a package, `backlog`, and `ingest` dates each stream by it.
 - Sixteen repeats are awaited at once. A standing queue is taken off the round trip, or it would count twice. A short trip takes two answers in a row, since Chromium also repeats packets unasked.
 - Until a packet is repeated, the handshake gives the round trip: the shorter of answer to first ICE check, and DTLS.
-- Two sender reports in a row are believed up to 10 s, as the agent believes RTSP's.
+- Two sender reports that agree are believed up to 10 s. Believing any two left a healthy GStreamer dark for 18 s, since its reports ran ahead of its clock (`TestReportsThatRunAheadCostNoPicture`).
 - Timestamps cannot go back, so when the estimate does, frames whose timestamps would hide their age are dropped.
+
+In a rerun on real processes, none of the frames of encoders that fell 1 s and 5 s behind was shown, against 1,060. Real Chromium and GStreamer showed no late frame, 600 ms away or beside an upload.
 
 **The cost.** An encoder whose clock stops or is over 0.12% slow, or whose reports wrongly own up to a delay, is dark until it connects again. So is one that repeats nothing,
 if both parts of its handshake were held up by 350 ms. One that gains 100 ms on its quickest frame must prove its pace again, which takes 400 ms or more and may cost a keyframe.
@@ -18,4 +20,4 @@ if both parts of its handshake were held up by 350 ms. One that gains 100 ms on 
 **The tests.** `TestAStrangerThatFallsBehindStaysLate`, `TestAStrangerIsLateForAsLongAsItIsBehind`, `TestAFarStrangersRoundTripIsCounted`, `TestAFarStrangerIsDatedByItsHandshakeUntilItRepeatsAPacket`,
 `TestWhatAStrangersReportsOwnUpToIsCounted`, `TestAStrangersQueueIsCountedOnceAndOnlyWhileItLasts` and `TestTheHandshakeBoundsTheRoundTrip`. `TestAHealthyStrangerDoesNotGoDark` guards the other side.
 
-**What is left** is [what nothing reveals](bug-31-delays-that-nothing-reveals.md). Each WHIP session starts afresh.
+**What is left** is [what nothing reveals](bug-31-delays-that-nothing-reveals.md). Each WHIP session starts afresh, and what its reports own up to beyond 120 ms counts only from the second.

@@ -7,6 +7,7 @@ import (
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/testkit"
 	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/wire"
 )
 
 // watch returns how many frames of the base layer passed for fresh as they came, and how many of those were not.
@@ -93,9 +94,26 @@ func TestAHandshakeThatWasHeldUpIsOutlived(t *testing.T) {
 func TestWhatAStrangersReportsOwnUpToIsCounted(t *testing.T) {
 	b := publish(t, new(media.Camera), 500)
 	b.encoding = 900 * ms
-	b.run(1230 * ms) // its first report after a frame
+	b.run(2230 * ms) // its second report after a frame
 	if _, stale := b.watch(10*second, true); stale > 0 {
 		t.Errorf("%d late frames passed for fresh", stale)
+	}
+}
+
+// GStreamer's do, when it does not know its stream's clock rate.
+func TestReportsThatRunAheadCostNoPicture(t *testing.T) {
+	b := publish(t, new(media.Camera), 500)
+	b.lose = func(int) bool { return b.now.Sub(start)%second == 200*ms } // its true reports
+	b.run(500 * ms)
+	for range 12 {
+		for range 2 {
+			e := b.encodings[0]
+			b.transmit(wire.SenderReport{SSRC: e.ssrc, Timestamp: b.stamp(e, b.now.Add(b.now.Sub(start)))}.Append(nil))
+			b.run(10 * ms)
+		}
+		if fresh, _ := b.watch(980*ms, true); fresh < 24 {
+			t.Fatalf("%v after the start, %d frames in a second are fresh", b.now.Sub(start), fresh)
+		}
 	}
 }
 
