@@ -25,6 +25,7 @@ type steered struct {
 	// have been answered from the old clock.
 	timelineAt units.Instant
 	epoch      control.Epoch
+	step       control.Step
 }
 
 // Want tells the relay at the far end of a Pull session which layers to send.
@@ -108,6 +109,9 @@ func (s *Session) hearPong(now, arrived units.Instant, pong control.Pong) {
 	asked, ok := pong.Echo.Instant(arrived)
 	if !ok || asked < t.timelineAt {
 		return
+	}
+	if t.step.Check(arrived, &pong, &s.time) {
+		t.askAt, t.wait = now, 0 // our own clock has stood still
 	}
 	s.time.Hear(arrived, pong)
 	if asked > t.ladderAt {

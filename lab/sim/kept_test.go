@@ -32,3 +32,8 @@ func TestARestartAfterALongAbsenceSuitsTheLinkAsItIs(t *testing.T) {
 	t.Parallel()
 	keeps(t, check.SafeRestart, "restart-after-a-blind-fall.yaml", 5)
 }
+
+func TestNoFrameIsLateWhenTwoClocksAreSlewedApart(t *testing.T) {
+	t.Parallel()
+	keeps(t, check.Fresh, "clocks-part.yaml", 2)
+}

@@ -1,0 +1,73 @@
+package control_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/testkit"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+func TestTheBoundKeepsUpWithClocksThatAreSlewedApart(t *testing.T) {
+	fast := func(now units.Instant) media.Timestamp { return camera(now.Add(now.Sub(start) / 1e6 * 1200)) }
+	for rule, queue := range map[string]time.Duration{"on an empty path": 0, "and behind a queue that comes to stay": 200 * ms} {
+		var k control.Timekeeper
+		for asked, there := start, time.Duration(0); asked < start.Add(10*time.Minute); asked, there = asked.Add(250*ms), queue {
+			now := asked.Add(there)
+			k.Hear(now, control.Pong{Echo: control.StampAt(asked), Clock: fast(now), HasClock: true})
+			if short := fast(now).Sub(k.Latest(now)); short > 3500*time.Microsecond {
+				t.Fatalf("%s: after %v the bound is %v under the truth", rule, now.Sub(start), short)
+			}
+		}
+	}
+}
+
+func TestAStepOfEitherClockDoesNotLowerTheBound(t *testing.T) {
+	const oneWay, pause = 10 * ms, 200 * ms
+	for _, ours := range []bool{true, false} {
+		var k control.Timekeeper
+		var step control.Step
+		for i := range 20 {
+			// The far end is a relay, whose own bound is too low for half a second after its pause.
+			truth := start.Add(time.Duration(i) * 250 * ms)
+			here, there, clock := truth, truth.Add(oneWay), camera(truth.Add(oneWay))
+			if i >= 8 && ours {
+				here = here.Add(-pause)
+			} else if i >= 8 {
+				if there = there.Add(-pause); i < 10 {
+					clock = clock.Add(-pause)
+				}
+			}
+			pong, arrived := control.Pong{Sent: control.StampAt(there), Echo: control.StampAt(here), Clock: clock, HasClock: true}, here.Add(2*oneWay)
+			if told := step.Check(arrived, &pong, &k); told != (ours && i == 8) {
+				t.Errorf("ours = %v: Pong %d shows a step of our own = %v", ours, i, told)
+			}
+			k.Hear(arrived, pong)
+			if over := k.Latest(here).Sub(camera(truth)); over < 0 || i == 19 && over > 2*oneWay {
+				t.Errorf("ours = %v: after Pong %d the bound is %v over the truth", ours, i, over)
+			}
+		}
+	}
+}
+
+// The second exchange is just what a path would give whose delay had moved from one direction to the other.
+func TestAStepThatIsShorterThanTheRoundTripDoesNotLowerTheBound(t *testing.T) {
+	if testkit.KnownBug(t, "under the truth") {
+		return
+	}
+	const oneWay = 50 * ms
+	var k control.Timekeeper
+	var step control.Step
+	for i, paused := range []time.Duration{0, 90 * ms} {
+		asked := start.Add(time.Duration(i) * 250 * ms)
+		there, arrived := asked.Add(oneWay-paused), asked.Add(2*oneWay)
+		pong := control.Pong{Sent: control.StampAt(there), Echo: control.StampAt(asked), Clock: camera(there), HasClock: true}
+		step.Check(arrived, &pong, &k)
+		k.Hear(arrived, pong)
+		if short := camera(arrived).Sub(k.Latest(arrived)); short > 0 {
+			t.Errorf("the bound is %v under the truth", short)
+		}
+	}
+}

@@ -1,0 +1,63 @@
+package control
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// leastStep is more than stamps are rounded by, or read early.
+	leastStep = 10 * time.Millisecond
+	// unsettled is how long a far end may take, once its clock runs again, to ask for the camera's and be answered.
+	unsettled = 1500 * time.Millisecond
+)
+
+// Step finds that the clock at one end of a session has stood still, as a virtual machine's
+// does while it is paused. The camera's ran on, so every bound that it carried is too low.
+//
+// A Pong was stamped between its Ping's leaving and its own arrival, which brackets the far
+// clock's lead over ours. One that falls outside the bracket shows a step, and whose it was.
+// The zero Step is ready to use.
+type Step struct {
+	least, most Stamp // the lead, which wraps as stamps do
+	heard       units.Instant
+	// Pongs to Pings from before trusted may tell the time by a clock that was behind.
+	trusted units.Instant
+}
+
+// Check takes a Pong before k hears it. It raises k's bound by what a step may have
+// taken from it, and strips the Pong of its clock if that is not to be believed.
+// It reports whether it was our own clock that stood still.
+func (s *Step) Check(arrived units.Instant, pong *Pong, k *Timekeeper) (ours bool) {
+	asked, ok := pong.Echo.Instant(arrived)
+	if !ok || pong.Sent == 0 {
+		return false
+	}
+	least, most := pong.Sent-StampAt(arrived), pong.Sent-pong.Echo
+	drift := Stamp(1 + max(0, arrived.Sub(s.heard))/100/time.Millisecond) // more than any clock's
+	s.least, s.most = s.least-drift, s.most+drift
+	switch {
+	case s.heard == 0:
+	case least.since(s.most) > leastStep:
+		k.Raise(arrived, most.since(s.least))
+		s.trusted, ours = max(s.trusted, arrived), true
+	case s.least.since(most) > leastStep:
+		if asked > s.trusted { // the Pongs before this one may have hidden part of the step in the bracket
+			k.Raise(arrived, max(0, s.most.since(s.least))+leastStep)
+		}
+		s.trusted = arrived.Add(unsettled)
+	default:
+		if s.least.since(least) > 0 {
+			least = s.least
+		}
+		if most.since(s.most) > 0 {
+			most = s.most
+		}
+	}
+	s.least, s.most, s.heard = least, most, arrived
+	pong.HasClock = pong.HasClock && asked > s.trusted
+	return ours
+}
+
+func (s Stamp) since(t Stamp) time.Duration { return time.Duration(int32(s-t)) * time.Millisecond }
