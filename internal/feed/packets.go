@@ -22,6 +22,7 @@ func (f *Feed) sendVideo(now units.Instant, p *media.Packet) {
 		f.switched = false
 	}
 	f.outlook.sent(p)
+	f.tellDeadline(p)
 	h := f.header(p, f.repairs.nextSeq())
 	if p.First && p.Keyframe {
 		f.repairs.keyframe = f.repairs.log.Head()

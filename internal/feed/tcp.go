@@ -3,6 +3,7 @@ package feed
 import (
 	"time"
 
+	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 )
@@ -18,6 +19,8 @@ const (
 	burstBacklog = 20 * time.Millisecond
 	// paddingBacklog outlasts unsentRetry, so padding that waits for the window keeps it full.
 	paddingBacklog = 3 * time.Millisecond
+	// resetSlack is how long a shell may take to end a connection.
+	resetSlack = 5 * time.Millisecond
 )
 
 // TCP is a shell that may carry a session over TCP, where the kernel goes on
@@ -37,6 +40,9 @@ type TCP interface {
 	// is. None of its RTP may leave after that, even if the session must break.
 	// The round trip is the viewer's, which a connection that ends at a proxy does not know.
 	Expire(id session.ID, at units.Instant, lease, roundTrip time.Duration)
+	// Perish says when a frame that is about to be sent must have left, and so when those
+	// around it must. None may leave for the first time after that, even if the session must break.
+	Perish(id session.ID, frame media.Timestamp, due units.Instant)
 }
 
 // overTCP is a reason to pledge nothing. A pledge is to stop within a quarter of a
@@ -87,5 +93,13 @@ func (f *Feed) tellExpiry() {
 	if f.TCP != nil && f.Steered && ends != f.lease.told {
 		f.lease.told = ends
 		f.TCP.Expire(f.Session, ends, f.lease.length, f.gauge.RTT)
+	}
+}
+
+// tellDeadline tells the shell when a frame will be too old to leave. A plain player is
+// spared, since it may have no other session to go to, and may never dial again.
+func (f *Feed) tellDeadline(p *media.Packet) {
+	if p.First && f.Steered && f.TCP != nil {
+		f.TCP.Perish(f.Session, p.Timestamp+f.timeline.offset, p.Captured.Add(media.Deadline-resetSlack))
 	}
 }

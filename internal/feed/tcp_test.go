@@ -9,6 +9,7 @@ import (
 	"github.com/steadycast/steadycast/internal/bwe/probe"
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/feed"
+	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/internal/wire"
@@ -16,17 +17,19 @@ import (
 
 // stream is a shell whose session runs over TCP.
 type stream struct {
-	expires    units.Instant
-	unsent     bool
-	backlog    time.Duration
-	connection session.Connection
-	losing     bool
+	expires, due units.Instant
+	unsent       bool
+	backlog      time.Duration
+	connection   session.Connection
+	losing       bool
 }
 
 func (*stream) OverTCP(session.ID) bool                                     { return true }
 func (s *stream) Unsent(session.ID) bool                                    { return s.unsent }
 func (s *stream) Backlog(session.ID) time.Duration                          { return s.backlog }
 func (s *stream) Expire(_ session.ID, at units.Instant, _, _ time.Duration) { s.expires = at }
+
+func (s *stream) Perish(_ session.ID, _ media.Timestamp, due units.Instant) { s.due = due }
 
 func (s *stream) Connection(session.ID) session.Connection {
 	if s.losing {

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/transport"
 	"github.com/steadycast/steadycast/internal/units"
@@ -13,6 +14,9 @@ import (
 type expiry struct {
 	leaseEnds time.Duration
 	enforcer  *vtime.Timer // nil while there has been no lease
+
+	perishables transport.Perishables
+	freshness   *vtime.Timer // nil while no frame has been dated
 }
 
 func (h *host) socketOf(id session.ID) *socket {
@@ -67,5 +71,26 @@ func (s *socket) lapsed() bool { return s.enforcer != nil && s.end.host.Now() >=
 func (s *socket) enforce() {
 	if s.lapsed() && s.HoldsMarked() {
 		s.reset()
+	}
+}
+
+// Perish implements feed.TCP.
+func (h *host) Perish(id session.ID, frame media.Timestamp, due units.Instant) {
+	if s := h.socketOf(id); s != nil {
+		if s.perishables.Date(frame, due); s.freshness == nil {
+			s.freshness = h.Timer(func() { h.whenAwake(s.watchFreshness) })
+		}
+	}
+}
+
+// watchFreshness ends the connection if video is due and has not left, and else looks again when some will be.
+func (s *socket) watchFreshness() {
+	h := s.end.host
+	switch due := s.perishables.Next(s.left); {
+	case due == units.Never || s.dead:
+	case due <= h.now():
+		s.reset()
+	default:
+		s.freshness.Set(max(h.clock.When(due.Sub(boot)), h.Now()+time.Microsecond))
 	}
 }

@@ -37,3 +37,8 @@ func TestNoFrameIsLateWhenTwoClocksAreSlewedApart(t *testing.T) {
 	t.Parallel()
 	keeps(t, check.Fresh, "clocks-part.yaml", 2)
 }
+
+func TestTCPSendsNoFrameForTheFirstTimePastItsDeadline(t *testing.T) {
+	t.Parallel()
+	keeps(t, check.Fresh, "stale-in-the-kernel.yaml", 3)
+}

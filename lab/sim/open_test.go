@@ -29,7 +29,6 @@ var stillOpen = map[string]check.Promise{
 	"lossy-tcp":                  check.BaseFlows,
 	"redial-collapse":            check.BaseFlows,
 	"slow-vans":                  check.BaseFlows,
-	"stale-in-the-kernel":        check.Fresh,
 	"starved-relay":              check.BaseFlows,
 	"thin-way-back":              check.BaseFlows,
 	"two-frames-a-second":        check.BaseFlows,

@@ -1,0 +1,83 @@
+package transport
+
+import (
+	"encoding/binary"
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/testkit"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+func frameAt(stamp media.Timestamp) []byte {
+	packet := video(1, 1200)
+	binary.BigEndian.PutUint32(packet[4:], uint32(stamp))
+	return packet
+}
+
+func TestVideoThatIsDueBeforeItHasLeftBreaksTheConnection(t *testing.T) {
+	for _, read := range []bool{true, false} {
+		listener := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+		defer listener.Close()
+		far := testkit.Must(net.Dial("tcp", listener.Addr().String()))
+		defer far.Close()
+		var count counters
+		l := newTCPLink(testkit.Must(listener.Accept()), &count)
+		defer l.reset()
+		x := &l.expiry
+		x.perishables.Date(0, Now().Add(time.Hour))
+		eventually(t, "the far end's window is full", func() bool {
+			for range 100 {
+				l.write([]train{{datagrams: [][]byte{frameAt(0)}}}, units.Never)
+			}
+			return unsent(l.conn) > 100<<10
+		})
+		if read {
+			go io.Copy(io.Discard, far)
+			eventually(t, "all has arrived", func() bool { return l.waiting.Load() == 0 && unacknowledged(l.conn) == 0 })
+		}
+
+		x.mu.Lock()
+		x.perishables.Date(0, Now()) // the hour is up
+		x.perishables.Wrote(x.videoEnd, Now())
+		x.checkFreshnessBy(Now())
+		x.mu.Unlock()
+		eventually(t, "the timer has fired", func() bool {
+			x.mu.Lock()
+			defer x.mu.Unlock()
+			return x.freshnessAt == 0
+		})
+		if broken := count.expiredConnections.Load() > 0; broken == read {
+			t.Errorf("all had left = %v, and the connection was reset = %v", read, broken)
+		}
+		if x.admit(frameAt(0)) {
+			t.Error("a frame may be written after it is due")
+		}
+	}
+}
+
+func TestOnlyVideoPerishes(t *testing.T) {
+	var p Perishables
+	var tunnel audioTunnel
+	due := units.Instant(time.Hour)
+	p.Date(9000, due)
+	padding := frameAt(9000)
+	padding[0] |= 0x20
+	for _, tc := range []struct {
+		what   string
+		packet []byte
+		due    units.Instant
+	}{
+		{"the frame before", frameAt(0), due.Add(-100 * time.Millisecond)},
+		{"padding", padding, units.Never},
+		{"video in a tunnel", tunnel.wrap(nil, 111, frameAt(9000)), due},
+		{"padding in a tunnel", tunnel.wrap(nil, 111, padding), units.Never},
+	} {
+		if got := p.DueOf(tc.packet); got != tc.due {
+			t.Errorf("%s is due at %v, want %v", tc.what, got, tc.due)
+		}
+	}
+}
