@@ -8,6 +8,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/contain"
 	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/relay"
 	"github.com/steadycast/steadycast/internal/send/wayback"
 	"github.com/steadycast/steadycast/internal/session"
@@ -163,7 +164,9 @@ func (n *node) Backlog(id session.ID) time.Duration {
 func (n *node) Connection(session.ID) session.Connection {
 	return session.Connection{RoundTrip: 20 * milli}
 }
-func (n *node) Unsent(session.ID) bool                                         { return false }
+func (n *node) Unsent(session.ID) bool                          { return false }
+func (*node) Perish(session.ID, media.Timestamp, units.Instant) {}
+
 func (n *node) Expire(session.ID, units.Instant, time.Duration, time.Duration) {}
 func (n *node) Stalled(session.ID) time.Duration                               { return 0 }
 
