@@ -36,13 +36,26 @@ type splice struct {
 	// where the track ended when this writer last added to it.
 	joined bool
 	head   media.Index
+	// newest is the timestamp of the writer's latest frame, if it has begun any, and
+	// repeats says that the frame it is in did not go beyond that.
+	newest         media.Timestamp
+	begun, repeats bool
 }
 
 // write appends p if it comes next.
 func (s *splice) write(now units.Instant, track *media.Track, p codec.Piece) fit {
+	if p.First {
+		p.Linked = p.Linked && !s.repeats
+	}
 	f := next
 	if p.First || !s.joined || s.head != track.Head() || track.At(s.head-1) == nil {
 		f = place(now, track, p)
+	}
+	if p.First {
+		s.begin(p.Timestamp, f)
+	}
+	if s.repeats {
+		f = unproven
 	}
 	s.joined, s.head = f != unproven, -1
 	if f == next {
@@ -50,6 +63,21 @@ func (s *splice) write(now units.Instant, track *media.Track, p codec.Piece) fit
 		s.head = track.Head()
 	}
 	return f
+}
+
+// begin notes the start of a frame. One writer never brings a frame twice, so one that
+// goes no further than its last is no copy. It is a frame that the track cannot
+// take, and whose timestamp must not pass for that of the frame that it has.
+func (s *splice) begin(t media.Timestamp, f fit) {
+	step := t.Sub(s.newest)
+	if s.repeats = s.begun && f != next && step <= 0 && step > -forgotten; !s.repeats {
+		s.newest, s.begun = t, true
+	}
+}
+
+// resume says that the writer goes on from the end of the frame stamped t.
+func (s *splice) resume(t media.Timestamp) {
+	s.joined, s.newest, s.begun, s.repeats = false, t, true, false
 }
 
 func place(now units.Instant, track *media.Track, p codec.Piece) fit {

@@ -176,7 +176,7 @@ func (s *Session) drain(now units.Instant, st *stream) units.Instant {
 				return now.Add(seamPoll)
 			}
 			st.framer.Resume(p.Timestamp)
-			st.splice.joined = false
+			st.splice.resume(p.Timestamp)
 		} else if p.Codec == s.codec {
 			for _, piece := range st.framer.Push(p.Codec, p.Timestamp, p.Marker, p.Payload) {
 				s.write(now, st, piece)
