@@ -87,7 +87,13 @@ func (p *Publisher) WriteFrame(now units.Instant, frame media.Frame) {
 	size, meter := units.Bytes(len(frame.Data)), &p.meters[frame.Layer]
 	meter.Add(now, frame.Timestamp, size, frame.Keyframe)
 	if frame.Keyframe {
-		p.rations[frame.Layer].Seen(frame.Captured, size, meter.Rung(now).Rate)
+		charged := frame.Captured
+		// One that is too old to send answers nobody. By its capture it would be paid
+		// for already, and each frame of a backlog would be made a keyframe in turn.
+		if now.Sub(charged) >= media.Deadline {
+			charged = now
+		}
+		p.rations[frame.Layer].Seen(charged, size, meter.Rung(now).Rate)
 	}
 	p.source.Write(now, frame)
 }
