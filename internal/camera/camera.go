@@ -118,15 +118,30 @@ func (c *Camera) encode(ctx context.Context, source *decoder, dates *dater, writ
 		return err
 	}
 	dates.connect(source, time.Duration(float64(time.Second)/rate), first)
-	keepEvery := int(math.Ceil(rate / maxRate))
-	rate /= float64(keepEvery)
 	c.Log.Info("the source is connected", "size", fmt.Sprintf("%dx%d", source.width, source.height), "fps", math.Round(rate))
+	for pace := (frameRate{rate: rate, least: rate}); ; {
+		if err := c.encodeAt(ctx, &pace, source, dates, write); err != nil {
+			return err
+		}
+		c.Log.Info("the source has changed its frame rate", "fps", math.Round(pace.rate))
+	}
+}
+
+// encodeAt returns nil when the source's frame rate has changed, and needs other encoders.
+func (c *Camera) encodeAt(ctx context.Context, pace *frameRate, source *decoder, dates *dater, write func(client.Frame)) error {
+	keepEvery := int(math.Ceil(pace.rate / maxRate))
+	rate := pace.rate / float64(keepEvery)
 
 	ctx, stop := context.WithCancel(ctx)
 	var running sync.WaitGroup
-	defer running.Wait()
-	defer stop()
 	var encoders [media.MaxLayers]encoder
+	defer func() {
+		stop()
+		running.Wait()
+		for layer := range encoders {
+			encoders[layer].drop()
+		}
+	}()
 	var baseAge atomic.Int64 // of the last frame, as it left its encoder
 	for layer := range encoders {
 		encoders[layer] = encoder{
@@ -153,6 +168,9 @@ func (c *Camera) encode(ctx context.Context, source *decoder, dates *dater, writ
 		live := dates.date(&p) && !dates.meter.Delay().Late()
 		if err := dates.review(p.arrived, time.Duration(baseAge.Load())); err != nil {
 			return err
+		}
+		if pace.changed(p.stamp) {
+			return nil
 		}
 		if n%keepEvery != 0 {
 			continue

@@ -55,6 +55,13 @@ func (e *encoder) offer(p picture) bool {
 	}
 }
 
+// drop lets go of a picture that still waits when the encoder has ended for good.
+func (e *encoder) drop() {
+	if len(e.in) > 0 {
+		(<-e.in).pixels.release()
+	}
+}
+
 // args returns ffmpeg's arguments. It has no command for a keyframe, so the
 // request rides in the picture's timestamp: an odd one is a keyframe.
 func (e *encoder) args() []string {

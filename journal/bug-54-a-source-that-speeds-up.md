@@ -1,0 +1,12 @@
+# Bug 54: layers took three times their rate when the source sped up
+
+**How it showed.** A source went from 10 frames a second to 30 on one connection. The base layer took 900 kbps in both codecs, and was declared as 300.
+
+**The cause.** The frame rate was measured once for each connection, and the encoders spend the same bits on each picture.
+
+**The fix.** `camera/rate.go` follows the rate. If it is over 12% higher for two seconds running, the encoders are made anew; the connection and its dates stay.
+They go back after 30 s of a lower rate, though never below the connection's first.
+
+**The cost.** Each change is a short gap and a keyframe on every layer. For the 2 to 3 s before it, the layers still take too much.
+
+**The tests.** `TestLayersKeepTheirRatesWhenTheSourceSpeedsUp` fails without the fix. `TestEncodersStartAgainOnlyForALastingChangeOfRate` has the rules.
