@@ -36,6 +36,8 @@ type Config struct {
 	// Heard is given each message to keep, and returns false if it had no room.
 	Heard func(subject string, message []byte) bool
 	Log   *slog.Logger
+	// WaitUntil, if set, is when Connect stops waiting for a server that does not answer.
+	WaitUntil time.Time
 }
 
 // Stats is what a Bus has done.
@@ -48,7 +50,8 @@ type Stats struct {
 
 // Bus is a connection to NATS that mends itself. Its methods never wait.
 type Bus struct {
-	conn       *nats.Conn
+	conn       *nats.Conn // nil until tried is closed, and after that if the Config was wrong
+	tried      chan struct{}
 	out, in    chan *nats.Msg
 	changed    chan struct{}
 	stop       chan struct{}
@@ -65,15 +68,47 @@ type Bus struct {
 func Connect(c Config) (*Bus, error) {
 	b := &Bus{
 		out: make(chan *nats.Msg, queued), in: make(chan *nats.Msg, queued),
-		changed: make(chan struct{}, 1), stop: make(chan struct{}), changes: map[string]bool{},
+		changed: make(chan struct{}, 1), stop: make(chan struct{}), tried: make(chan struct{}), changes: map[string]bool{},
 	}
+	// The client gives each silent server two seconds before it returns. A mistake it reports at once.
 	var err error
-	if b.conn, err = nats.Connect(strings.Join(c.URLs, ","), b.options(c)...); err != nil {
-		return nil, fmt.Errorf("NATS: %w", err)
+	go func() {
+		defer close(b.tried)
+		b.conn, err = nats.Connect(strings.Join(c.URLs, ","), b.options(c)...)
+	}()
+	var impatient <-chan time.Time
+	if !c.WaitUntil.IsZero() {
+		impatient = time.After(time.Until(c.WaitUntil))
 	}
-	b.goroutines.Go(b.send)
+	select {
+	case <-b.tried:
+		if err != nil {
+			return nil, fmt.Errorf("NATS: %w", err)
+		}
+		b.goroutines.Go(b.send)
+	case <-impatient:
+		b.goroutines.Go(func() {
+			if b.discardUntilTried(); err != nil {
+				c.Log.Error("cannot use NATS; video goes on without it", "error", err)
+			} else {
+				b.send()
+			}
+		})
+	}
 	b.goroutines.Go(func() { b.receive(c.Heard) })
 	return b, nil
+}
+
+// discardUntilTried drops what is published meanwhile, which would be stale by then.
+func (b *Bus) discardUntilTried() {
+	for {
+		select {
+		case <-b.out:
+			b.unsent.Add(1)
+		case <-b.tried:
+			return
+		}
+	}
 }
 
 func (b *Bus) options(c Config) []nats.Option {
@@ -129,7 +164,13 @@ func (b *Bus) Publish(subject string, message []byte) {
 
 // Stats returns what the Bus has done. Unlike the rest, it may wait for NATS.
 func (b *Bus) Stats() Stats {
-	return Stats{b.conn.IsConnected(), b.sent.Load(), b.heard.Load(), b.unsent.Load(), b.unheard.Load()}
+	connected := false
+	select {
+	case <-b.tried:
+		connected = b.conn != nil && b.conn.IsConnected()
+	default:
+	}
+	return Stats{connected, b.sent.Load(), b.heard.Load(), b.unsent.Load(), b.unheard.Load()}
 }
 
 // Close ends the connection, after sending what is waiting if it can.

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/url"
+	"sync"
 	"time"
 
 	"github.com/nats-io/nats-server/v2/server"
@@ -25,20 +26,20 @@ type Mesh struct {
 
 // Embedded is a NATS server inside the relay's process. It takes no client but its own relay.
 type Embedded struct {
-	server   *server.Server
-	password string
+	server         *server.Server
+	name, password string
+	stop           chan struct{}
+	closing        sync.Once
+	rejoining      sync.WaitGroup
 }
 
 // Embed starts a server.
 func Embed(mesh Mesh, log *slog.Logger) (*Embedded, error) {
-	e := &Embedded{password: rand.Text()}
-	options := &server.Options{NoSigs: true, DontListen: true, Authorization: e.password}
-	if mesh.Listen != "" {
-		if err := mesh.configure(options); err != nil {
-			return nil, err
-		}
+	e := &Embedded{name: serverName(mesh), password: rand.Text(), stop: make(chan struct{})}
+	options, err := e.options(mesh)
+	if err != nil {
+		return nil, err
 	}
-	var err error
 	if e.server, err = server.NewServer(options); err != nil {
 		return nil, err
 	}
@@ -53,7 +54,18 @@ func Embed(mesh Mesh, log *slog.Logger) (*Embedded, error) {
 		default:
 		}
 	}
+	if mesh.Listen != "" {
+		e.rejoining.Go(func() { e.rejoin(mesh, logger) })
+	}
 	return e, nil
+}
+
+func (e *Embedded) options(mesh Mesh) (*server.Options, error) {
+	options := &server.Options{ServerName: e.name, NoSigs: true, DontListen: true, Authorization: e.password}
+	if mesh.Listen == "" {
+		return options, nil
+	}
+	return options, mesh.configure(options)
 }
 
 func (m Mesh) configure(options *server.Options) error {
@@ -93,6 +105,8 @@ func (e *Embedded) Addr() string {
 
 // Close stops the server.
 func (e *Embedded) Close() {
+	e.closing.Do(func() { close(e.stop) })
+	e.rejoining.Wait()
 	e.server.Shutdown()
 	e.server.WaitForShutdown()
 }

@@ -143,6 +143,12 @@ func (ps *peers) current(now units.Instant, p *peer) bool {
 	return p.heardAt != 0 && now.Sub(p.heardAt) < ps.patience()
 }
 
+// Gone reports whether a peer has missed beats that others did not.
+func (ps *peers) Gone(relay session.Address) bool {
+	p := ps.byAddress[relay]
+	return p != nil && p.gone
+}
+
 // Current reports whether a peer has been heard lately.
 func (ps *peers) Current(now units.Instant, relay session.Address) bool {
 	p := ps.byAddress[relay]

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/steadycast/steadycast/internal/placement"
@@ -31,7 +32,9 @@ func (r *Relay) Catalogue(now units.Instant) (c Catalogue) {
 	usable, _ := r.cluster.Peers()
 	relays := append(usable, r.config.Address)
 	for _, name := range r.cluster.Cameras() {
-		c = append(c, entry{name, r.origin(now, name), relays})
+		if origin := r.origin(now, name); !r.lost(now, origin) {
+			c = append(c, entry{name, origin, relays})
+		}
 	}
 	return c
 }
@@ -39,9 +42,42 @@ func (r *Relay) Catalogue(now units.Instant) (c Catalogue) {
 // Combine makes one Catalogue of those of siblings.
 func Combine(parts []Catalogue) Catalogue {
 	all := slices.Concat(parts...)
-	slices.SortFunc(all, func(a, b entry) int { return cmp.Compare(a.name, b.name) })
+	slices.SortFunc(all, byName)
 	return all
 }
+
+// Corrected returns the Catalogue with what some peers have just said in place of
+// what was believed of them: which cameras publish to each.
+func (c Catalogue) Corrected(self session.Address, said map[session.Address][]string) Catalogue {
+	relays := append(slices.Sorted(maps.Keys(said)), self)
+	var heard, rest Catalogue
+	for _, relay := range relays {
+		for _, name := range said[relay] {
+			heard = append(heard, entry{name, relay, relays})
+		}
+	}
+	for _, e := range c {
+		if _, answered := said[e.origin]; !answered {
+			rest = append(rest, e)
+		}
+	}
+	all := slices.Concat(heard, rest)
+	slices.SortStableFunc(all, byName)
+	return slices.CompactFunc(all, func(a, b entry) bool { return a.name == b.name })
+}
+
+// At returns the cameras that publish to a relay.
+func (c Catalogue) At(relay session.Address) []string {
+	names := []string{}
+	for _, e := range c {
+		if e.origin == relay {
+			names = append(names, e.name)
+		}
+	}
+	return names
+}
+
+func byName(a, b entry) int { return cmp.Compare(a.name, b.name) }
 
 // List returns the cameras that are wanted, by name.
 func (c Catalogue) List(wanted func(name string) bool) []Listing {
@@ -53,4 +89,10 @@ func (c Catalogue) List(wanted func(name string) bool) []Listing {
 		}
 	}
 	return listings
+}
+
+// Peers returns all the other relays that this one knows of, even those believed to be gone.
+func (r *Relay) Peers() []session.Address {
+	usable, rest := r.cluster.Peers()
+	return append(usable, rest...)
 }

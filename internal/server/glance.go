@@ -72,6 +72,7 @@ func (s *Server) cameras(w http.ResponseWriter, r *http.Request) *problem {
 	if err != nil {
 		return refuse(http.StatusServiceUnavailable, "the relay is stuck, or has stopped; ask another")
 	}
+	catalogue = s.withoutBus(catalogue)
 	query := r.URL.Query()
 	find, found := strings.ToLower(query.Get("find")), 0
 	limit, noLimit := strconv.Atoi(query.Get("limit"))

@@ -48,6 +48,7 @@ type Server struct {
 
 	ready     glance[bool]
 	catalogue glance[relay.Catalogue]
+	canvass   canvass
 
 	crowd    *crowd
 	door     *door
@@ -129,6 +130,7 @@ func (s *Server) open() (err error) {
 func (s *Server) findNATS() (c bus.Config, err error) {
 	c = bus.Config{URLs: s.config.NATS, Credentials: s.config.NATSCreds, Log: s.log}
 	if len(c.URLs) > 0 {
+		c.WaitUntil = time.Now().Add(time.Second) // for all the loops together
 		return c, nil
 	}
 	mesh := bus.Mesh{Listen: s.config.BusListen, Advertise: s.config.BusAdvertise, Routes: s.config.BusRoutes}

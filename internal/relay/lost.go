@@ -1,0 +1,37 @@
+package relay
+
+import (
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// The Bus says that a peer is gone only while some other is heard, since it may
+// be the Bus that has gone. So the last peer to die never is. Neighbours' sessions tell the two apart.
+
+// lostAfter is as long as a silent camera stays listed by its own relay.
+const lostAfter = disclaimAfter
+
+// alone reports whether no peer has been heard for a long while, by any means.
+func (r *Relay) alone(now units.Instant) bool {
+	return now.Sub(max(r.cluster.SilentSince(), r.reach.heard)) > lostAfter
+}
+
+// lost reports whether a peer is dead or out of reach, and so are the cameras that it claimed.
+func (r *Relay) lost(now units.Instant, relay session.Address) bool {
+	if relay == r.config.Address || r.cluster.Current(now, relay) {
+		return false
+	}
+	n := r.neighbours[relay]
+	if n != nil && now.Sub(n.answered) < pullTimeout {
+		return false
+	}
+	return r.cluster.Gone(relay) || r.alone(now) || n != nil && now.Sub(max(n.answered, n.since)) > lostAfter
+}
+
+// missing reports whether nobody is publishing a camera, as far as can be known.
+func (r *Relay) missing(now units.Instant, name string) bool {
+	c, origin := r.cameras[name], r.origin(now, name)
+	nowhere := origin == "" || r.lost(now, origin) && (c == nil || !c.flowing(now))
+	// Without the Bus, it may have turned up on any other relay.
+	return nowhere && (!r.cluster.Isolated(now) || r.alone(now))
+}

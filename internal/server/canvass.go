@@ -1,0 +1,71 @@
+package server
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"sync"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/relay"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// canvassEvery bounds what listing cameras can cost the other relays.
+const canvassEvery = 2 * time.Second
+
+// canvass is which cameras publish to each peer, by its own word. While NATS is
+// away nothing else tells of those that come and go, and it is asked only then.
+type canvass struct {
+	mu   sync.Mutex
+	at   time.Time
+	said map[session.Address][]string // replaced, never changed
+}
+
+// withoutBus corrects a catalogue that NATS is not keeping true.
+func (s *Server) withoutBus(catalogue relay.Catalogue) relay.Catalogue {
+	if !s.sample.Load().snapshot.Isolated {
+		return catalogue
+	}
+	c := &s.canvass
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Since(c.at) >= canvassEvery {
+		c.said, c.at = s.askForCameras(), time.Now()
+	}
+	return catalogue.Corrected(s.addrs.URL, c.said)
+}
+
+func (s *Server) askForCameras() map[session.Address][]string {
+	// The loops differ only in their cameras, so any one knows the peers.
+	ctx, cancel := context.WithTimeout(s.life, loopPatience)
+	defer cancel()
+	known, _ := ask(ctx, s, func(r *relay.Relay, _ units.Instant) []session.Address { return r.Peers() })
+	said := map[session.Address][]string{}
+	if len(known) == 0 {
+		return said
+	}
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for _, peer := range known[0] {
+		asking.Go(func() {
+			var names []string
+			if s.askPeer(s.life, peer, "/peer/cameras", nil, &names) == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				said[peer] = names
+			}
+		})
+	}
+	asking.Wait()
+	return said
+}
+
+func (s *Server) ownCameras(context.Context, url.Values) (any, *problem) {
+	catalogue, err := s.catalogue.take(s)
+	if err != nil {
+		return nil, refuse(http.StatusServiceUnavailable, "the relay is stuck, or has stopped")
+	}
+	return catalogue.At(s.addrs.URL), nil
+}
