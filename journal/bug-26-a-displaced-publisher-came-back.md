@@ -16,10 +16,12 @@ if it said goodbye, since a failover closes sessions too. A camera that begins w
 
 **Tests.** `TestTheLaterPublisherKeepsTheNameUntilItHasGone` (`lab/sim`) tells random stories of two or three publishers, with kills, drains, pauses, cuts, outages of
 NATS and clocks that disagree. It runs 16; 700 passed with `-rivals 700`. `TestTheLaterOfTwoPublishersHasTheNameWhileItSends` (`internal/relay`) has stock publishers,
-and `TestAPublisherThatWasTakenOverDoesNotComeBack` (`internal/server`) real sockets.
+and `TestAPublisherThatWasTakenOverDoesNotComeBack` (`internal/server`) real sockets. `TestOfPublishersThatBeginTogetherOneKeepsTheName` (`lab/sim`) passed 300 stories.
+On real processes, through two rolling upgrades and a loss of NATS, no viewer saw the earlier publisher in 24 cases, and it was back 2.05 s after the later was killed.
 
 **What is left.**
 - A stock encoder that reconnects says nothing that a new one would not, so it counts as the later. Its token may be shared, and its address may have changed.
   `TestADisplacedStockEncoderThatReconnectsStaysDisplaced` is expected to fail.
 - Two relays that cannot reach each other each show their own publisher. One side cannot tell the cut from the other's death, and to go dark for it would lose a healthy camera.
+  `TestRelaysThatCannotReachEachOtherShowOnePublisher` is expected to fail. Not tried: to have the later one vouch for itself on its standby, where that is the other's relay.
 - Without NATS, in a cluster of more than five, a rival outside the first four relays of the camera's order is found only as the search comes round to it.

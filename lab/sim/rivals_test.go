@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/testkit"
 	"github.com/steadycast/steadycast/lab/scenario"
 )
 
@@ -154,4 +155,41 @@ func TestTheLaterPublisherKeepsTheNameUntilItHasGone(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Which of them is the later cannot be told to better than an offer's delay, so relays may judge differently at first.
+func TestOfPublishersThatBeginTogetherOneKeepsTheName(t *testing.T) {
+	for seed := uint64(1); seed <= *rivalStories/2; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			faults := []string{`{at: 15s, do: kill, relay: "camera:first-0", for: 3s}`, `{at: 27s, do: drain, relay: "camera:first-0", for: 3s}`}
+			if seed%2 == 0 {
+				faults = append(faults, "{at: 1s, do: control_down}")
+			}
+			r := newRivalry(t, seed, 4, faults...)
+			r.until(4 * time.Second)
+			for publisher := range 2 + int(seed/2%2) {
+				r.film(publisher, r.addresses[publisher])
+				r.until(r.world.Now() + time.Duration(seed%5)*10*time.Millisecond)
+			}
+			r.until(10 * time.Second)
+			frames := r.shown[0]
+			if len(frames) == 0 {
+				t.Fatal("nobody has the name")
+			}
+			r.shows(frames[len(frames)-1].of.Camera, 0, 30*time.Second)
+		})
+	}
+}
+
+// Neither relay can tell the cut from the other's death.
+func TestRelaysThatCannotReachEachOtherShowOnePublisher(t *testing.T) {
+	if testkit.KnownBug(t, `publisher 0, not 1`) {
+		return
+	}
+	r := newRivalry(t, 1, 2, "{at: 8s, do: isolate, from: cluster, relay: 0}")
+	r.film(0)
+	r.until(12 * time.Second)
+	r.film(1, r.elsewhere(0))
+	r.shows(1, 3*time.Second, 10*time.Second)
 }
