@@ -48,6 +48,7 @@ type candidate struct {
 	refusals  int
 	shunned   units.Instant // until
 	shunFor   time.Duration
+	given     bool // at the start, so it is a stable name, where those that are learnt may all be replaced
 	missing   bool // it has failed since a session to it last opened
 }
 
@@ -86,6 +87,9 @@ type dialer struct {
 func newDialer(request session.Request, relays []session.Address, shell session.Shell) dialer {
 	d := dialer{shell: shell, request: request, limit: len(relays) + maxRelays}
 	d.prefer(relays)
+	for _, c := range d.order {
+		c.given = true
+	}
 	d.retarget(request.Camera)
 	return d
 }
@@ -111,7 +115,11 @@ func (d *dialer) prefer(relays []session.Address) {
 		}
 		d.order = slices.Insert(d.order, 0, c)
 	}
-	d.order = d.order[:min(len(d.order), d.limit)]
+	for i := len(d.order) - 1; len(d.order) > d.limit; i-- {
+		if !d.order[i].given {
+			d.order = slices.Delete(d.order, i, i+1)
+		}
+	}
 }
 
 // learn puts relays that are new at the end of the order.
