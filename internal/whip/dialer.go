@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/session"
@@ -27,6 +28,7 @@ type Dialer struct {
 
 	mu       sync.Mutex
 	sessions map[string]session.Request // the open ones, by URL
+	renewals atomic.Uint64              // calls of Renew, which cannot reach a session that is still being offered
 }
 
 // NewDialer returns a Dialer that asks token for each request's bearer token.
@@ -54,15 +56,16 @@ func NewDialer(roundTripper http.RoundTripper, token func(session.Request) strin
 
 // Signal is a transport.Signal.
 func (d *Dialer) Signal(ctx context.Context, relay session.Address, request session.Request, offer string) (transport.Answer, *session.Refusal) {
+	renewals := d.renewals.Load()
 	ctx = context.WithValue(ctx, joining{}, request.Purpose == session.Join)
 	response, body, err := d.do(ctx, http.MethodPost, URL(relay, request), d.token(request), offer, MaxSDP)
 	if err != nil {
 		return transport.Answer{}, unreachable(relay, err)
 	}
 	if response.StatusCode != http.StatusCreated {
-		return transport.Answer{}, refusal(response, body)
+		return transport.Answer{}, d.unlessRenewed(renewals, refusal(response, body))
 	}
-	resource, forget := d.remember(response.Request.URL, response.Header.Get("Location"), request)
+	resource, forget := d.remember(response.Request.URL, response.Header.Get("Location"), request, renewals)
 	if resource == "" {
 		return transport.Answer{SDP: string(body)}, nil
 	}
@@ -72,9 +75,17 @@ func (d *Dialer) Signal(ctx context.Context, relay session.Address, request sess
 	}}, nil
 }
 
+// unlessRenewed keeps a client from giving up for a token that it has replaced since it asked.
+func (d *Dialer) unlessRenewed(renewals uint64, no *session.Refusal) *session.Refusal {
+	if no.Reason == session.Denied && d.renewals.Load() != renewals {
+		no.Reason = session.Unreachable
+	}
+	return no
+}
+
 // remember lists a session for Renew, and returns its URL, if it has one. The
 // token follows that URL, so it is taken only as a path on the relay that was asked.
-func (d *Dialer) remember(asked *url.URL, location string, request session.Request) (resource string, forget func()) {
+func (d *Dialer) remember(asked *url.URL, location string, request session.Request, renewals uint64) (resource string, forget func()) {
 	given, err := url.Parse(location)
 	if err != nil || given.Path == "" {
 		return "", func() {}
@@ -83,6 +94,9 @@ func (d *Dialer) remember(asked *url.URL, location string, request session.Reque
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.sessions[resource] = request
+	if d.renewals.Load() != renewals { // it was opened with the token before
+		go d.renew(context.Background(), resource, request)
+	}
 	return resource, func() {
 		d.mu.Lock()
 		defer d.mu.Unlock()
@@ -93,6 +107,7 @@ func (d *Dialer) remember(asked *url.URL, location string, request session.Reque
 // Renew shows the current token to every open session, which then lasts as long
 // as it does. Of the failures it returns one, and a denial before any other.
 func (d *Dialer) Renew(ctx context.Context) (worst *session.Refusal) {
+	d.renewals.Add(1)
 	results := make(chan *session.Refusal)
 	d.mu.Lock()
 	waiting := len(d.sessions)

@@ -53,6 +53,7 @@ func (d *Dialer) Upgrade(ctx context.Context, relay session.Address, request ses
 		target.RawQuery = "insist=1"
 	}
 	options := websocket.DialOptions{HTTPClient: &d.http, Subprotocols: []string{Subprotocol}}
+	renewals := d.renewals.Load()
 	if token := d.token(request); token != "" {
 		options.HTTPHeader = http.Header{"Authorization": {"Bearer " + token}}
 	}
@@ -75,9 +76,9 @@ func (d *Dialer) Upgrade(ctx context.Context, relay session.Address, request ses
 		return transport.WebSocket{}, unreachable(relay, err)
 	case greeting.Problem != nil:
 		socket.Close()
-		return transport.WebSocket{}, greeting.refusal(greeting.Status)
+		return transport.WebSocket{}, d.unlessRenewed(renewals, greeting.refusal(greeting.Status))
 	}
-	_, socket.Hangup = d.remember(target, greeting.Session, request)
+	_, socket.Hangup = d.remember(target, greeting.Session, request, renewals)
 	return socket, nil
 }
 
