@@ -5,6 +5,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/playout"
+	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/transport"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/internal/viewer"
@@ -14,11 +15,12 @@ import (
 // judged a frame by the time at which its turn began. Since then the process may
 // have waited for a core, or the application may have dwelt on the frame before.
 type lastWord struct {
-	clock skew
-	now   func() units.Instant
-	both  func() (now units.Instant, wall int64)
-	show  func(Frame)
-	sleep playout.Sleep
+	clock   skew
+	now     func() units.Instant
+	both    func() (now units.Instant, wall int64)
+	show    func(Frame)
+	sleep   playout.Sleep
+	starved starvation
 }
 
 // bothClocks reads the monotonic clock, and the wall clock in Unix nanoseconds.
@@ -27,19 +29,49 @@ func bothClocks() (now units.Instant, wall int64) {
 	return transport.InstantOf(t), t.UnixNano()
 }
 
+// timeOf returns an instant as a time whose wall clock reading is true now, whatever
+// sleeps and steps there have been since the process began.
+func timeOf(t units.Instant) time.Time {
+	now := time.Now()
+	return now.Add(t.Sub(transport.InstantOf(now)))
+}
+
 func (w *lastWord) deliver(_ units.Instant, f media.Frame, from viewer.Source) bool {
 	captured := w.clock.actual(f.Captured)
 	frame := Frame{
-		Layer: int(f.Layer), Keyframe: f.Keyframe, Captured: transport.TimeOf(captured), Data: f.Data,
+		Layer: int(f.Layer), Keyframe: f.Keyframe, Data: f.Data,
 		Codec: f.Codec, Timestamp: uint32(f.Timestamp),
 		Camera: from.Camera, Relay: string(from.Relay), Session: uint64(from.Session),
 	}
 	now, wall := w.both()
 	captured = captured.Add(-w.sleep.Since(captured, now, wall))
+	frame.Captured = timeOf(captured)
 	// A stall after this reading is the application's own, so nothing else belongs there.
-	if !playout.Fresh(w.now(), captured) {
+	if !playout.Fresh(w.now().Add(w.starved.margin()), captured) {
 		return false
 	}
 	w.show(frame)
 	return true
+}
+
+// watchful is a viewer's machine that is told what the process notices of its own clocks.
+type watchful struct {
+	*viewer.Viewer
+	last *lastWord
+}
+
+// newWatchful makes a machine whose frames go to last.
+func newWatchful(c viewer.Config, shell session.Shell, last *lastWord) watchful {
+	c.Deliver = last.deliver
+	machine := viewer.New(c, shell)
+	last.sleep.Woke = func(now units.Instant, slept time.Duration) { machine.Slept(last.clock.local(now), slept) }
+	return watchful{machine, last}
+}
+
+func (w watchful) Advance(now units.Instant) units.Instant {
+	w.last.sleep.Read(w.last.both())
+	w.Hasten(w.last.starved.woken(now))
+	next := w.Viewer.Advance(now)
+	w.last.starved.due = max(now, next)
+	return next
 }

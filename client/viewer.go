@@ -47,11 +47,11 @@ func Watch(c WatchConfig) (*Viewer, error) {
 		return nil, err
 	}
 	last := &lastWord{clock: conn.clock, now: transport.Now, both: bothClocks, show: c.OnFrame}
-	machine := viewer.New(viewer.Config{
-		Camera: c.Camera, Relays: conn.relays, ReportsPerSecond: c.ReportsPerSecond, Rand: newRand(), Deliver: last.deliver,
-	}, conn.endpoint)
+	machine := newWatchful(viewer.Config{
+		Camera: c.Camera, Relays: conn.relays, ReportsPerSecond: c.ReportsPerSecond, Rand: newRand(),
+	}, conn.endpoint, last)
 	conn.start(machine, func() *session.Refusal { return machine.Stats().Refusal })
-	return &Viewer{conn, machine}, nil
+	return &Viewer{conn, machine.Viewer}, nil
 }
 
 // Hop leaves the camera for another. No frame of the old one follows. If the
