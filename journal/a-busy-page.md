@@ -23,4 +23,4 @@ Only the last avoids the question, and it costs about what `drawImage` did. It i
 
 `TestThePictureMovesWhileThePageIsBusy` now asks directly whether frames flow meanwhile, and has no excuse.
 
-**What is left.** The badge is part of the page, so while the page is busy it cannot change: a picture that stops just then keeps its LIVE until the page runs again.
+**The badge** is part of the page, so while the page is busy it cannot change. The worker [now covers it](bug-24-stale-picture-live.md).

@@ -15,6 +15,7 @@ import (
 type record struct {
 	Heights                 []int
 	Frames, Marks           int
+	Unmarked                int // pictures that had stood for 250 ms, and were still in colour
 	LongestGap, SlowestMark float64
 }
 
@@ -73,6 +74,8 @@ func TestThePictureOutlivesItsRelay(t *testing.T) {
 				t.Errorf("no picture for %.0f ms, and the promise is 3000", r.LongestGap)
 			case r.Marks == 0 || r.SlowestMark > 400:
 				t.Errorf("the stopped picture was marked %d times, after up to %.0f ms; want it marked within 400", r.Marks, r.SlowestMark)
+			case r.Unmarked > 0:
+				t.Errorf("%d stopped pictures were not marked within 250 ms", r.Unmarked)
 			}
 		})
 	}

@@ -87,6 +87,8 @@ func TestAPictureWhoseWorkerHangsIsMarked(t *testing.T) {
 	b.run(`startRecord(); inWorker(() => { for (const end = Date.now() + 1500; Date.now() < end;); })`)
 	if seen := eval[record](b, `record`); seen.Marks == 0 || seen.SlowestMark > 400 {
 		t.Errorf("the stopped picture was marked %d times, after up to %.0f ms; want it marked within 400", seen.Marks, seen.SlowestMark)
+	} else if seen.Unmarked > 0 {
+		t.Error("the stopped picture was not marked within 250 ms")
 	}
 	b.await(`liveHeight()`)
 }

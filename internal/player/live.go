@@ -13,13 +13,12 @@ import (
 
 const (
 	// toMark is how long the page takes to change its badge: a timer, and then the compositor.
-	toMark = toShow + 10*time.Millisecond
+	toFire = 10 * time.Millisecond
+	toMark = toFire + toShow
 	// A picture has stopped when it has stood for longestGap, or is both late and mostBehind its usual age.
 	longestGap, mostBehind = 250 * time.Millisecond, 200 * time.Millisecond
 	// Video that stops again within scrap has not really come back.
 	scrap = time.Second
-	// A camera whose frames are further apart is slow. No link could keep its picture within the deadline.
-	slowInterval = 100 * time.Millisecond
 	// jitter is the least by which a frame must be expected to outlast the wait for the next, for the badge to come on.
 	jitter = 20 * time.Millisecond
 	// A badge that has lapsed stays off until the picture has kept the deadline for a while, which doubles if it lapses again.
@@ -29,6 +28,7 @@ const (
 // Picture is what the frame on the screen counts as, should no other follow.
 // A time that has passed says that it is not so now, and zero that it never was.
 type Picture struct {
+	Captured    units.Instant
 	MovingUntil units.Instant
 	LiveUntil   units.Instant // never after MovingUntil
 }
@@ -41,6 +41,7 @@ type motion struct {
 
 	// A run is frames that were drawn without a stop.
 	runFrom, runUntil units.Instant
+	slow              bool          // the camera is known to be
 	runs              int           // in a row, each begun within a scrap of the last
 	usualAge          time.Duration // of a frame as it is drawn
 }
@@ -51,6 +52,10 @@ func (m *motion) draw(now, captured units.Instant, c cadence) (resumed bool) {
 	if m.runFrom == 0 { // not at every run: one late frame after a stop would make a near viewer pass for a far one
 		m.usualAge = age
 	}
+	if c.usual != 0 && !m.slow {
+		m.runs = 0 // what seemed to be stops were its frames
+	}
+	m.slow = c.usual != 0
 	if resumed = now > m.runUntil; resumed {
 		if now.Sub(m.runFrom) >= scrap {
 			m.runs = 0
@@ -59,10 +64,7 @@ func (m *motion) draw(now, captured units.Instant, c cadence) (resumed bool) {
 	}
 	m.usualAge = min(age, m.usualAge+(age-m.usualAge)/16)
 
-	overdue := slowestInterval
-	if c.known() {
-		overdue = c.longest * 3 / 2
-	}
+	overdue := c.usual * 3 / 2
 	oldest := max(media.Deadline-toMark, m.usualAge+max(mostBehind, overdue))
 	m.runUntil = min(now.Add(max(longestGap, overdue)), captured.Add(oldest))
 
@@ -88,8 +90,8 @@ func (b *badge) draw(now, captured units.Instant, c cadence, resumed bool, movin
 		b.lapse(now)
 	}
 	b.freshUntil = captured.Add(media.Deadline - toMark)
-	if c.steady > slowInterval { // its frame is the newest that there is, until it takes the next
-		b.freshUntil = b.freshUntil.Add(c.steady)
+	if c.slow() { // its frame is the newest that there is, until it takes the next
+		b.freshUntil = b.freshUntil.Add(c.shown)
 	}
 	earned := now.Sub(b.lapsedAt) >= b.hold && b.freshUntil.Sub(now) >= c.steady+jitter
 	if now <= b.until || earned && now <= movingUntil {

@@ -63,6 +63,7 @@ type Player struct {
 func New(now units.Instant, c Config, browser Browser) *Player {
 	p := &Player{browser: browser, reportAt: units.Never}
 	p.viewer = viewer.New(viewer.Config{Camera: c.Camera, Relays: c.Relays, Rand: c.Rand, Lead: toDecode, Deliver: p.deliver}, &p.carriers)
+	p.screen.sleep.Woke = p.viewer.Slept
 	p.carriers = carriers{browser: browser, machine: p.viewer, network: c.Network}
 	if n := c.Network; n.left != nil && now.Sub(n.leftAt) < hopWithin {
 		p.viewer.Succeed(n.left)
@@ -141,11 +142,18 @@ func (p *Player) deliver(now units.Instant, frame media.Frame, _ viewer.Source) 
 	return true
 }
 
+// Clocks takes a reading of both, so that a sleep is noticed while nothing is drawn. Call it
+// before Advance. The wall clock is in Unix nanoseconds, and is read first.
+func (p *Player) Clocks(now units.Instant, wall int64) { p.screen.sleep.Read(now, wall) }
+
 // Draw is asked about each decoded frame, at the last moment before it is drawn, and
-// reports whether it may be. The wall clock is in Unix nanoseconds.
+// reports whether it may be. The clocks are as for Clocks.
 func (p *Player) Draw(now units.Instant, wall int64, captured, delivered units.Instant) bool {
 	return p.screen.draw(now, wall, captured, delivered)
 }
 
 // Picture returns what the last frame drawn counts as.
-func (p *Player) Picture() Picture { return Picture{p.screen.motion.until, p.screen.badge.until} }
+func (p *Player) Picture() Picture {
+	moving := p.screen.motion.until.Add(-toFire) // so that a stop has been marked by then
+	return Picture{Captured: p.screen.captured, MovingUntil: max(moving, 0), LiveUntil: max(min(p.screen.badge.until, moving), 0)}
+}

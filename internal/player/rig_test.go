@@ -38,6 +38,7 @@ type rig struct {
 	pong    control.Pong // what it says
 	source  *media.SourceDelay
 	silent  bool
+	ahead   time.Duration // its clock, of the player's
 
 	events []event
 	dials  []Carrier // by connection, less one
@@ -124,7 +125,7 @@ func (r *rig) Send(id session.ID, head, _ []byte) {
 	case control.KindPing:
 		ping, _ := control.ParsePing(body)
 		pong := r.pong
-		pong.Sent, pong.Echo, pong.Epoch = control.StampAt(r.now), ping.Sent, ping.Epoch
+		pong.Sent, pong.Echo, pong.Epoch = control.StampAt(r.now.Add(r.ahead)), ping.Sent, ping.Epoch
 		r.reply(roundTrip, id, pong.Append(nil))
 		if ping.Epoch != control.Standby && pong.Layer != media.NoLayer {
 			r.reply(roundTrip, id, append(wire.Header{}.Append(nil, session.Extensions{}), make([]byte, 1000)...))

@@ -3,7 +3,6 @@ package player
 import (
 	"time"
 
-	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/playout"
 	"github.com/steadycast/steadycast/internal/units"
 )
@@ -15,8 +14,6 @@ const (
 	toShow = 30 * time.Millisecond
 	// A decoder that takes this long is to blame for a late frame.
 	slowDecode = 100 * time.Millisecond
-	// A source slower than this is not video, and is marked as stopped between its frames.
-	slowestInterval = time.Second
 )
 
 // screen has the last word on what is drawn. The gate passed a frame before
@@ -26,6 +23,8 @@ type screen struct {
 	cadence cadence
 	motion  motion
 	badge   badge
+	// captured is that of the frame on the screen.
+	captured units.Instant
 	// When the decoder last refused a frame, or made one late.
 	undecodedAt units.Instant
 }
@@ -39,33 +38,12 @@ func (s *screen) draw(now units.Instant, wall int64, captured, delivered units.I
 		}
 		return false
 	}
+	s.captured = captured
 	resumed := s.motion.draw(now, captured, s.cadence)
 	if s.cadence.known() { // the first frame does not say how long it must last
 		s.badge.draw(now, captured, s.cadence, resumed, s.motion.until)
+	} else {
+		s.badge.until, s.badge.freshUntil = min(s.badge.until, now-1), 0
 	}
 	return true
-}
-
-// cadence is the time between the camera's frames.
-type cadence struct {
-	stamp media.Timestamp // of the last frame
-	begun bool
-	last  time.Duration
-	// steady is the shorter of the last two intervals, so a camera that skips a frame is not
-	// taken for a slow one. longest is forgotten slowly, since such a camera will skip again.
-	steady, longest time.Duration
-}
-
-func (c *cadence) known() bool { return c.longest != 0 }
-
-// note takes a frame that goes to the decoder. Others may have been missed before a keyframe.
-func (c *cadence) note(frame media.Frame) {
-	if c.begun && (!frame.Keyframe || !c.known()) {
-		interval := min(frame.Timestamp.Sub(c.stamp), slowestInterval)
-		if c.steady = interval; c.known() {
-			c.steady = min(interval, c.last)
-		}
-		c.last, c.longest = interval, max(interval, c.longest*7/8)
-	}
-	c.stamp, c.begun = frame.Timestamp, true
 }

@@ -61,9 +61,12 @@ func TestHowLongAPictureMovesAndIsLiveIfNoFrameFollows(t *testing.T) {
 		{"a slow camera's is live until its next frame would be late", 330 * ms, 270 * ms, 495 * ms, 420 * ms},
 	} {
 		o := newOnlooker()
-		o.show(20, tc.interval, tc.age)
+		if o.show(3, tc.interval, tc.age); tc.interval > longestGap {
+			o.stops -= 2 // until two intervals have shown its rate, it cannot be told from a camera that has stopped
+		}
+		o.show(17, tc.interval, tc.age)
 		moving, live := o.motion.until.Sub(o.now), max(o.badge.until.Sub(o.now), 0)
-		if o.stops > 0 || o.spells > 1 || moving != tc.moving || live != tc.live {
+		if o.stops != 0 || o.spells > 1 || moving != tc.moving || live != tc.live {
 			t.Errorf("%s: after %d stops and %d spells, it moves for %v and is live for %v", tc.rule, o.stops, o.spells, moving, live)
 		}
 	}

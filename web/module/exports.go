@@ -85,7 +85,8 @@ func receive(id uint32, now, arrived float64, connection, size uint32) {
 }
 
 //go:wasmexport advance
-func advance(id uint32, now float64) (next float64) {
+func advance(id uint32, wall, now float64) (next float64) {
+	players[id].Clocks(instant(now), int64(wall)*1e6)
 	return milliseconds(players[id].Advance(instant(now)))
 }
 
@@ -93,6 +94,9 @@ func advance(id uint32, now float64) (next float64) {
 func draw(id uint32, now, wall, captured, delivered float64) bool {
 	return players[id].Draw(instant(now), int64(wall)*1e6, instant(captured), instant(delivered))
 }
+
+//go:wasmexport captured
+func captured(id uint32) float64 { return milliseconds(players[id].Picture().Captured) }
 
 // movingUntil and liveUntil are negative for a picture that never was.
 //

@@ -34,13 +34,28 @@ globalThis.until = async (condition, patience) => {
 
 /** Starts a record of the frames that the first player shows, and of when it says that it has stopped. */
 globalThis.startRecord = () => {
-  const record = { heights: [], frames: 0, longestGap: 0, slowestMark: 0, marks: 0 };
+  const record = { heights: [], frames: 0, longestGap: 0, slowestMark: 0, marks: 0, unmarked: 0 };
   let last = performance.now();
+  // A busy machine makes timers late, but keeps their order. So the promise is judged by a timer of
+  // our own, unless the page has stalled: it then waits a moment for newer word from its worker.
+  let [promise, beat, stalled] = [0, last, 0];
+  const pulse = () => {
+    const now = performance.now();
+    if (now - beat > 30) stalled = now;
+    beat = now;
+  };
+  setInterval(pulse, 10);
+  const judge = () => {
+    pulse();
+    if (stalled < beat - 100 && movingHeight()) record.unmarked++;
+  };
   players()[0].addEventListener('frame', ({ target: { state: { height } } }) => {
     if (height !== record.heights.at(-1)) record.heights.push(height);
     record.frames++;
     record.longestGap = Math.max(record.longestGap, performance.now() - last);
     last = performance.now();
+    clearTimeout(promise);
+    promise = setTimeout(() => { promise = setTimeout(judge); }, 250);
   });
   players()[0].addEventListener('stopped', () => {
     record.marks += part('badge').textContent === 'NOT LIVE';
@@ -139,4 +154,11 @@ globalThis.worstConversion = async (colorSpace) => {
     image.close();
   }
   return worst;
+};
+
+/** Reports whether any pixel of an image is not grey. */
+globalThis.hasColour = (image) => {
+  const pen = new OffscreenCanvas(image.width, image.height).getContext('2d');
+  pen.drawImage(image, 0, 0);
+  return pen.getImageData(0, 0, image.width, image.height).data.some((value, i, all) => i % 4 === 0 && Math.abs(value - all[i + 2]) > 16);
 };

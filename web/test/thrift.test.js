@@ -7,6 +7,7 @@ import { Thrift } from '../static/thrift.js';
 const STOPPED = { moving: false, why: Why.TOO_SLOW };
 const NO_CAMERA = { moving: false, why: Why.NO_CAMERA };
 const ON_BASE = { moving: true, layer: 0, why: Why.LINK };
+const PLAIN = { moving: true, unchecked: true };
 const ROOMY = { moving: true, layer: 1, why: Why.LINK };
 
 // Each step is the focused picture's state, and for how many seconds. There are four others.
@@ -18,6 +19,7 @@ for (const [rule, steps, want] of [
   ['and in the end all', [[STOPPED, 16]], 0],
   ['they stay paused while there is only just room', [[STOPPED, 16], [ON_BASE, 300]], 0],
   ['they come back when there is more', [[STOPPED, 16], [ROOMY, 6]], 4],
+  ['or when a plain picture moves, which tells nothing of the room', [[{ ...PLAIN, moving: false }, 16], [PLAIN, 6]], 4],
   ['but later, if they did not fit last time', [[STOPPED, 16], [ROOMY, 6], [STOPPED, 16], [ROOMY, 9]], 0],
 ]) {
   test(rule, () => {

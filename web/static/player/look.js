@@ -9,6 +9,7 @@ export const MARKUP = `
   <div id="top">
     <span id="badge"></span><span id="name"></span><span id="figures"></span>
   </div>
+  <div id="signs" aria-hidden="true"></div>
   <div id="bottom">
     <span id="reduced" role="status"></span>
     <button id="quality" title="Limit the quality, on a metered connection (Q)"></button>
@@ -43,6 +44,8 @@ export const STYLE = `
 .near #badge { animation: wait .15s; } /* a picture passes through this state as it starts */
 @keyframes wait { from, to { visibility: hidden; } }
 .stale #badge { background: #ff6b6b; color: #2b0505; }
+#signs > * { position: absolute; top: clamp(6px, 1.2cqw, 12px); left: clamp(6px, 1.2cqw, 12px); width: 96px; height: 27px; pointer-events: none; }
+#frame:not(.live) .near-sign, #frame:not(.live, .near) .stale-sign { opacity: 0; }
 #name { overflow: hidden; font-weight: 600; text-overflow: ellipsis; }
 #figures { margin-left: auto; }
 #bottom #reduced { margin-right: auto; color: #ffd58a; }

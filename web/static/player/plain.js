@@ -14,6 +14,7 @@ const DENIALS = [400, 401, 403, 413, 415];
  */
 export class PlainWatch {
   element = Object.assign(document.createElement('video'), { autoplay: true, muted: true, playsInline: true, disablePictureInPicture: true });
+  signs = [];
   #options;
   #peer;
   #relay;

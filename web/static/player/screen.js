@@ -25,6 +25,7 @@ export class Screen {
   #layer;
   #waiting = new Map(); // what is known of each frame in the decoder, by its number
   #count = 0;
+  #inColour; // a promise of the frame on it, while that is grey
 
   /** onDecoded is given what is known of a frame, and a function that draws it. */
   constructor(canvas, onDecoded) {
@@ -71,12 +72,23 @@ export class Screen {
       const { displayWidth: width, displayHeight: height } = image;
       if (canvas.width !== width || canvas.height !== height) Object.assign(canvas, { width, height });
       paint();
+      this.#inColour?.then((kept) => kept.close(), () => {});
+      this.#inColour = undefined;
       this.shown = { ...frame, height };
     });
   }
 
+  /** Takes the colour out of the frame on it. A snapshot still has that. */
+  grey() {
+    const pen = this.#pen;
+    this.#inColour ??= createImageBitmap(pen.canvas);
+    Object.assign(pen, { globalCompositeOperation: 'saturation', fillStyle: '#000' });
+    pen.fillRect(0, 0, pen.canvas.width, pen.canvas.height);
+    pen.globalCompositeOperation = 'source-over';
+  }
+
   snapshot() {
-    return createImageBitmap(this.#pen.canvas);
+    return this.#inColour?.then((kept) => createImageBitmap(kept)) ?? createImageBitmap(this.#pen.canvas);
   }
 
   close() {

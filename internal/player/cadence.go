@@ -1,0 +1,60 @@
+package player
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/media"
+)
+
+const (
+	// A camera whose frames are further apart is slow. No link could keep its picture within the deadline.
+	slowInterval = 100 * time.Millisecond
+	// A source slower than this is not video, and is marked as stopped between its frames.
+	slowestInterval = time.Second
+	// What comes after a longer break in the timestamps may be from another camera of the same name.
+	longestBreak = 10 * time.Second
+)
+
+// cadence is the time between the camera's frames. Only a frame that depends on the one before is
+// known to be the next. The gap before a keyframe may be the network's, and so is only an upper bound.
+type cadence struct {
+	stamp media.Timestamp // of the last frame
+	begun bool
+	gaps  int // how many have been seen, up to two
+	// steady is the most that the usual interval can be.
+	steady time.Duration
+	// last is the last true interval, and shown the shorter of the last two, so a camera that skips is not taken for a slow one.
+	last, shown time.Duration
+	// usual is a slow camera's interval, and zero for any other. It outlasts one frame that comes early.
+	usual time.Duration
+}
+
+// known reports whether there is any telling when the next frame is due. One long gap does not tell.
+func (c *cadence) known() bool { return c.gaps > 1 || c.gaps == 1 && c.steady <= slowInterval }
+
+// slow reports whether consecutive frames have shown that the camera is.
+func (c *cadence) slow() bool { return c.shown > slowInterval }
+
+// note takes a frame that goes to the decoder.
+func (c *cadence) note(frame media.Frame) {
+	gap := frame.Timestamp.Sub(c.stamp)
+	if !c.begun || gap <= 0 || gap > longestBreak {
+		*c = cadence{stamp: frame.Timestamp, begun: true}
+		return
+	}
+	gap = min(gap, slowestInterval)
+	if !frame.Keyframe {
+		if c.shown = min(gap, c.last); c.slow() {
+			c.usual = max(c.shown, c.usual*15/16)
+		} else if max(gap, c.last) <= slowInterval {
+			c.usual = 0
+		}
+		c.last = gap
+	}
+	if c.shown != 0 {
+		c.steady = c.shown
+	} else if c.gaps == 0 || gap < c.steady {
+		c.steady = gap
+	}
+	c.stamp, c.gaps = frame.Timestamp, min(c.gaps+1, 2)
+}

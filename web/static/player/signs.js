@@ -1,0 +1,34 @@
+// The badge belongs to the page, and cannot change while the page is busy. So the worker has signs
+// of its own, which lie over the badge. The page hides each once the badge says as much.
+
+const LOOKS = { near: ['NEAR LIVE', '#ffd58a', '#2b1d00'], stale: ['NOT LIVE', '#ff6b6b', '#2b0505'] };
+
+/** Makes their canvases, in the page. They have twice the pixels that they cover. */
+export const makeSigns = () => Object.keys(LOOKS).map((look) => Object.assign(document.createElement('canvas'), { className: `${look}-sign`, width: 192, height: 54 }));
+
+/** Paints them, in the worker. */
+export class Signs {
+  #pens;
+  #look = 'live';
+
+  constructor(canvases) {
+    this.#pens = canvases.map((canvas) => canvas.getContext('2d', { willReadFrequently: true })); // so it asks the page for no GPU
+    this.show('stale'); // a canvas's first picture, and its font, may need the page
+  }
+
+  /** Takes 'live', 'near' or 'stale'. */
+  show(look) {
+    if (look === this.#look) return;
+    this.#look = look;
+    Object.entries(LOOKS).forEach(([name, [words, paper, ink]], i) => {
+      const pen = this.#pens[i];
+      const { width, height } = pen.canvas;
+      pen.clearRect(0, 0, width, height);
+      if (name !== look) return;
+      pen.fillStyle = paper;
+      pen.fillRect(0, 0, width, height);
+      Object.assign(pen, { fillStyle: ink, font: 'bold 24px sans-serif', textAlign: 'center', textBaseline: 'middle' });
+      pen.fillText(words, width / 2, height / 2);
+    });
+  }
+}
