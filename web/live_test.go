@@ -135,3 +135,15 @@ func TestLoneKeyframesAreEachMarkedAsStopped(t *testing.T) {
 		t.Errorf("%d of %d were still in colour after 250 ms", seen.Unmarked, seen.Frames)
 	}
 }
+
+func TestAPlainPictureThatStopsIsMarkedInTime(t *testing.T) {
+	r := startRelay(t)
+	camera := r.publish("mast")
+	b := openAfter(t, noWebCodecs, r.page("/")+"&camera=mast")
+	b.await(`players().length && part('badge').textContent === 'AGE UNKNOWN'`)
+	b.run(`globalThis.stood = standsUnmarked(); 0`)
+	camera.Close()
+	if stood := eval[float64](b, `stood`); stood > 250 {
+		t.Errorf("it was still in colour after %.0f ms", stood)
+	}
+}

@@ -49,13 +49,17 @@ globalThis.startRecord = () => {
     pulse();
     if (stalled < beat - 100 && movingHeight()) record.unmarked++;
   };
+  const expectFrame = () => {
+    clearTimeout(promise);
+    promise = setTimeout(() => { promise = setTimeout(judge); }, 250);
+  };
+  expectFrame();
   players()[0].addEventListener('frame', ({ target: { state: { height } } }) => {
     if (height !== record.heights.at(-1)) record.heights.push(height);
     record.frames++;
     record.longestGap = Math.max(record.longestGap, performance.now() - last);
     last = performance.now();
-    clearTimeout(promise);
-    promise = setTimeout(() => { promise = setTimeout(judge); }, 250);
+    expectFrame();
   });
   players()[0].addEventListener('stopped', () => {
     record.marks += part('badge').textContent === 'NOT LIVE';
@@ -161,4 +165,17 @@ globalThis.hasColour = (image) => {
   const pen = new OffscreenCanvas(image.width, image.height).getContext('2d');
   pen.drawImage(image, 0, 0);
   return pen.getImageData(0, 0, image.width, image.height).data.some((value, i, all) => i % 4 === 0 && Math.abs(value - all[i + 2]) > 16);
+};
+
+/** Waits for a plain picture to be marked, and returns how long it was seen to stand before that, less the page's own stalls. */
+globalThis.standsUnmarked = async () => {
+  let [frames, stood] = [0, 0];
+  for (let last = performance.now(); part('badge').textContent !== 'NOT LIVE';) {
+    const [now, count] = [performance.now(), part('picture').firstChild.getVideoPlaybackQuality().totalVideoFrames];
+    if (count !== frames) stood = 0;
+    else if (now - last < 15) stood += now - last;
+    [frames, last] = [count, now];
+    await new Promise((resolve) => setTimeout(resolve, 5));
+  }
+  return stood;
 };

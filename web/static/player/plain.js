@@ -1,6 +1,7 @@
+import { Motion } from './motion.js';
 import { Peer } from './peer.js';
 
-// A longer gap between frames is a stop. There is no telling how slow the source is.
+// A longer gap between frames is a stop, however slow the source is.
 const LONGEST_GAP = 1000;
 // A connection that brings no frame for this long is given up for the next relay, and twice as long if it is new.
 const PATIENCE = 3000;
@@ -24,6 +25,7 @@ export class PlainWatch {
   #frameAt = -Infinity;
   #giveUpAt;
   #timer = setInterval(() => this.#look(), 200);
+  #motion = new Motion(this.element, () => this.#options.onChange());
 
   /** `options` is as for a Watch, with the `remedy` that would give the full player. */
   constructor(options) {
@@ -32,7 +34,7 @@ export class PlainWatch {
   }
 
   get state() {
-    const moving = performance.now() - this.#frameAt <= LONGEST_GAP;
+    const moving = performance.now() - this.#frameAt <= LONGEST_GAP && !this.#motion.stopped;
     const shown = this.#frameAt > 0;
     const { error, status } = this.#refusal;
     const refusal = error && `${error[0].toUpperCase()}${error.slice(1)}.`;
@@ -73,6 +75,7 @@ export class PlainWatch {
 
   close() {
     clearInterval(this.#timer);
+    this.#motion.close();
     this.#peer?.close();
   }
 
