@@ -1,0 +1,27 @@
+# Bug 24: a stale picture was LIVE
+
+**How it showed.** On a link that let only keyframes through, a picture stayed green until it was 1.3 s old. After a camera had skipped, a real stop stayed in colour for up to 1 s, and so did a lone first frame.
+While a portal kept its page busy, a stopped picture stayed LIVE for as long. Plain WHEP took 1.3 s to mark a stop. A portal got no `stopped` event when it changed camera or paused.
+
+**The causes.** A slow camera is allowed its own interval, and the player was too ready to believe that it had one: the gap before a keyframe counted, so did one long gap, and an unknown rate counted as the slowest.
+The badge and the grey were the page's alone. Plain WHEP allowed every source a second.
+
+**The fix.**
+
+- A camera is slow only when two intervals in a row, each ending in a frame that depends on the one before, are over 100 ms (`internal/player/cadence.go`). A break of 10 s in the timestamps forgets that. Every other picture has 250 ms, less 10 for the page's timer.
+- The worker greys its own canvas at the stop, and covers the badge with a small canvas of its own (`signs.js`). It keeps the frame in colour for a still.
+- Plain WHEP watches its `video` element's count of frames (`motion.js`).
+- A restart sends `stopped`.
+
+**The cost.** A camera of under four frames a second is marked as stopped twice as it joins, and is live from its third frame. One that sends only keyframes gets no allowance, since a viewer cannot tell it from a link that loses all else.
+A plain picture is now marked in a hitch of about 200 ms.
+
+**Tests.** In virtual time: `TestLoneKeyframesAreNotLivePastTheDeadline`, `TestAStopSoonAfterALoneFirstKeyframeIsMarkedInTime`, `TestALoneFirstFrameIsMarkedInTime`, `TestAStopIsMarkedIn250msThoughTheCameraHasLatelySkipped`, `TestOnlyConsecutiveFramesShowThatACameraIsSlow`.
+In Chromium: `TestLoneKeyframesAreEachMarkedAsStopped`, `TestAPictureThatStopsWhileThePageIsBusyIsMarked` (which reads the compositor's pixels), `TestAPlainPictureThatStopsIsMarkedInTime`, `TestAPortalIsToldWhenAPictureIsLiveNoLonger`.
+
+`TestHowLongAPictureMovesAndIsLiveIfNoFrameFollows` wanted no stop at all from a slow camera. No player can give that and also mark a lone first frame in time. It now wants exactly two, before the third frame, and none after.
+
+The page's tests allowed 400 ms for the promise of 250 (bug 68). They still bound the real time so, and now also look at the badge from a timer of 250 ms, whose order among the page's own a busy machine does not change.
+
+**What is left.** A slow camera's picture is LIVE past 400 ms, by its interval, as `docs/player.md` says: it is the newest that exists, and no link could do better. A camera that skips twice running looks the same.
+On a busy page the figures beside the badge stand still, and a plain picture (which is never LIVE) is not marked. Nothing can mark a picture if the page and its worker are both held up.
