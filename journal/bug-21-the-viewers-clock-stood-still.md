@@ -7,7 +7,7 @@
 **The fix.** In the page and the Go client alike:
 
 - When the wall clock gains on the monotonic, the bound is raised by as much, or dropped if that is the deadline or more. Pongs to Pings from before then are ignored. Both clocks are read at every turn, so a sleep before the first frame counts too.
-- A pause that stops both clocks shows in the relay's stamps, which are then further on than any drift explains (`internal/playout/standstill.go`). The bound is then learnt afresh.
+- A pause that stops both clocks shows in the relay's stamps, which are then further on than any drift explains (`internal/control/step.go`). The bound is then raised too.
 
 A lead that only dips and comes back is no sleep, or a browser that rounds its clocks would never have a picture.
 
