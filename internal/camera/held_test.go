@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/testkit"
 )
 
@@ -64,9 +65,7 @@ func TestPicturesThatOurDecoderHoldsBackAreCounted(t *testing.T) {
 	}()
 	i := inspect(t, Source{Name: "rtmp://" + agent + "/live/drone", Listen: true}, newDrone(), "-f flv rtmp://"+listener.Addr().String()+"/live/drone")
 	i.awaitDarkness("-tune zerolatency")
-	if held := i.delay().Reordering.Round(frameTime) / frameTime; held != 12 {
-		t.Errorf("%d pictures are counted", held)
-	}
+	eventually(t, "all twelve are counted, and no more", func() bool { return i.delay().Reordering.Round(frameTime) == 12*frameTime })
 }
 
 // awaitDarkness waits until the source is blamed, and fails if anything is shown before that.
@@ -96,6 +95,17 @@ func TestWhatX264SaysThatItHoldsBackIsCounted(t *testing.T) {
 		i := inspect(t, Source{Name: url, Listen: true, Recorded: true}, newDrone(), medium+url)
 		eventually(t, "the viewer has a picture", func() bool { return len(i.frames()) > 0 })
 	})
+}
+
+// A client that joins a server's stream has missed the packet with x264's settings. Nothing else shows the delay.
+func TestALookaheadThatTheStreamDoesNotNameIsCounted(t *testing.T) {
+	if testkit.KnownBug(t, `a frame was older than the viewer was told`) {
+		return
+	}
+	url := "rtmp://" + freeAddress() + "/live/drone"
+	i := inspect(t, Source{Name: url, Listen: true}, newDrone(), "-preset medium -tune film -threads 4 -bf 0 -bsf:v filter_units=remove_types=6 -f flv "+url)
+	eventually(t, "the source is shown, or its encoder blamed", func() bool { return len(i.frames()) > 0 || i.delay().Reordering > media.Deadline })
+	i.judge()
 }
 
 func TestX264HoldsMoreThanItsSettingsName(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
@@ -96,4 +97,38 @@ func TestTLSHidesNoDelay(t *testing.T) {
 		defer i.judge()
 		i.awaitPicture()
 	})
+}
+
+// usher is an RTSP server that sends every client to another.
+type usher struct{ to string }
+
+func (u usher) OnDescribe(*gortsplib.ServerHandlerOnDescribeCtx) (*base.Response, *gortsplib.ServerStream, error) {
+	return &base.Response{StatusCode: base.StatusFound, Header: base.Header{"Location": {u.to}}}, nil, nil
+}
+
+func redirect(t *testing.T, from, to string) {
+	server := gortsplib.Server{Handler: usher{to}, RTSPAddress: from}
+	if err := server.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(server.Close)
+}
+
+func TestARedirectHidesNoDelay(t *testing.T) {
+	const radio = time.Second
+	front, address := freeAddress(), freeAddress()
+	url := "rtsp://" + address + "/main"
+	serveRTSP(t, address, &ipCamera{password: "secret", rtpLag: radio})
+	redirect(t, front, url)
+	inspect(t, Source{Name: "rtsp://admin:secret@" + front + "/door"}, &drone{time.Now(), radio}, "-f rtsp -rtsp_transport tcp "+url).awaitDarkness("low-latency mode")
+}
+
+func TestARedirectLeadsOnlyToRTSPAndNotForEver(t *testing.T) {
+	for _, to := range []string{"rtsp://HERE/again", "file:///dev/zero", "rtsp://no host/"} {
+		here := freeAddress()
+		redirect(t, here, strings.Replace(to, "HERE", here, 1))
+		if _, err := (Source{Name: "rtsp://" + here + "/main"}).open(t.Context()); err == nil || !strings.Contains(err.Error(), "redirects") {
+			t.Errorf("%s: got %v", to, err)
+		}
+	}
 }

@@ -58,6 +58,10 @@ func (r *rtsp) passIn(ffmpeg io.Writer, source io.Reader) {
 			err = c.WriteRequest(m)
 		case *base.Response:
 			r.answered()
+			if to := m.Header["Location"]; m.StatusCode/100 == 3 && len(to) > 0 {
+				r.note(func(h *Heard) { h.Moved = to[0] })
+				return
+			}
 			delete(m.Header, "RTP-Info")
 			delete(m.Header, "Range")
 			err = c.WriteResponse(m)

@@ -27,6 +27,8 @@ type Heard struct {
 	Origin media.Timestamp
 	// Reporting says that the video comes inside an RTSP connection, where its reports can be overheard.
 	Reporting bool
+	// Moved is where an RTSP server has sent us. ffmpeg is not told, or it would go there past the tap.
+	Moved string
 	// Report is the newest sender report for the video, if there has been one.
 	Report Report
 }
