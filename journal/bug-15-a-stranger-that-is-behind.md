@@ -7,6 +7,7 @@ and asked for the next after a second, so a longer round trip was never timed. W
 
 **The fix.**
 - The agent's rule is now a package, `backlog`, and `ingest` dates each stream by it.
+- A layer that starts while the others are behind is as late as they are (`TestALayerThatStartsBehindAQueueIsAsLateAsTheOthers`).
 - Sixteen repeats are awaited at once. A standing queue is taken off the round trip, or it would count twice. A short trip takes two answers in a row, since Chromium also repeats packets unasked.
 - Until a packet is repeated, the handshake gives the round trip: the shorter of answer to first ICE check, and DTLS.
 - Two sender reports that agree are believed up to 10 s. Believing any two left a healthy GStreamer dark for 18 s, since its reports ran ahead of its clock (`TestReportsThatRunAheadCostNoPicture`).
@@ -18,6 +19,6 @@ In a rerun on real processes, none of the frames of encoders that fell 1 s and 5
 if both parts of its handshake were held up by 350 ms. One that gains 100 ms on its quickest frame must prove its pace again, which takes 400 ms or more and may cost a keyframe.
 
 **The tests.** `TestAStrangerThatFallsBehindStaysLate`, `TestAStrangerIsLateForAsLongAsItIsBehind`, `TestAFarStrangersRoundTripIsCounted`, `TestAFarStrangerIsDatedByItsHandshakeUntilItRepeatsAPacket`,
-`TestWhatAStrangersReportsOwnUpToIsCounted`, `TestAStrangersQueueIsCountedOnceAndOnlyWhileItLasts` and `TestTheHandshakeBoundsTheRoundTrip`. `TestAHealthyStrangerDoesNotGoDark` guards the other side.
+`TestWhatAStrangersReportsOwnUpToIsCounted`, `TestAStrangersQueueIsCountedOnceAndOnlyWhileItLasts` and `TestTheHandshakeBoundsTheRoundTrip`. `TestAHealthyStrangerDoesNotGoDark` and `TestAStrangerWhoseFramesComeUnevenlyIsSoonShown` guard the other side.
 
 **What is left** is [what nothing reveals](bug-31-delays-that-nothing-reveals.md). Each WHIP session starts afresh, and what its reports own up to beyond 120 ms counts only from the second.

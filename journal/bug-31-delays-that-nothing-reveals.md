@@ -7,7 +7,7 @@
 **The fix.** A source has not kept pace while most of its pictures are each the quickest yet, by more than a fast clock would make them. It is doubted again once it has gained
 for three half seconds in a row. On a quiet link nothing is now shown of a backlog that drains by 0.4%; with 10 ms of jitter, under 3 s of one that drains by 2% (`TestABacklogThatDrainsSlowlyIsNotShown`).
 
-**The cost.** A source whose first pictures were only a little late, and that makes it up slowly, is dark until it has.
+**The cost.** A source whose first pictures were only a little late, and that makes it up slowly, is dark until it has: 3 s for a WHIP encoder that makes up 80 ms at 2.5%.
 
 ## What no system could know
 

@@ -20,8 +20,7 @@ const (
 // baseline, and any excess is backlog. The baseline is never forgotten. It only
 // moves with the drift between the clocks. Arrivals may count from any origin.
 type Clock struct {
-	// Proof is how much video must keep pace before the baseline is believed.
-	Proof time.Duration
+	Proof Proof
 
 	started bool
 	last    picture       // whose timestamp was believed
@@ -32,6 +31,15 @@ type Clock struct {
 	pace    pace
 	// After an absence: how far the clocks may have parted unseen, and the backlog before it.
 	unseen, stood time.Duration
+}
+
+// Proof is what a source must do before its baseline is believed.
+type Proof struct {
+	// Length is how much of its video must keep pace.
+	Length time.Duration
+	// Jittery is for packets as a network delivers them, of which few may meet no
+	// queue. It is then enough that none has come much sooner for that long.
+	Jittery bool
 }
 
 type picture struct{ arrived, stamp time.Duration }

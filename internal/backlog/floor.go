@@ -8,6 +8,8 @@ import (
 const (
 	// abandoned is how long a floor may go untouched before it is looked for afresh.
 	abandoned = 3 * time.Second
+	// sooner is how far a jittery source's floor must fall to start its proof again.
+	sooner = 20 * time.Millisecond
 	// A picture proves no more than this, so that even a slow source shows eight for a second, and
 	// no less than that, so that few need be kept.
 	mostPerPicture, leastPerPicture = time.Second / 8, time.Second / 120
@@ -24,14 +26,18 @@ type floor struct {
 	level     time.Duration // the least offset
 	touches   []touch       // the pictures within Noise of it
 	touchedAt time.Duration
+	held      point // when the level last fell by sooner
 }
 
 type touch struct{ arrived, offset, lasts time.Duration }
 
 // observe takes a picture, and returns how much video has come on the floor.
-func (f *floor) observe(arrived, offset, step time.Duration) (total time.Duration) {
-	if len(f.touches) == 0 || arrived-f.touchedAt > abandoned {
-		f.level, f.touches = offset, nil
+func (f *floor) observe(arrived, offset, step time.Duration, jittery bool) (total time.Duration) {
+	if len(f.touches) == 0 || arrived-f.touchedAt > abandoned && offset > f.level+Noise {
+		f.level, f.touches, f.held = offset, nil, point{arrived, offset}
+	}
+	if offset < f.held.offset-sooner {
+		f.held = point{arrived, offset}
 	}
 	f.level = min(f.level, offset)
 	within := Noise
@@ -42,8 +48,11 @@ func (f *floor) observe(arrived, offset, step time.Duration) (total time.Duratio
 	}
 	f.touches = slices.DeleteFunc(f.touches, func(t touch) bool { return t.offset > f.level+within })
 	f.touches = f.touches[max(0, len(f.touches)-mostTouches):]
-	if len(f.touches) == 0 {
+	switch {
+	case len(f.touches) == 0:
 		return 0
+	case jittery:
+		return arrived - f.held.at
 	}
 	for _, t := range f.touches {
 		total += t.lasts
@@ -54,10 +63,10 @@ func (f *floor) observe(arrived, offset, step time.Duration) (total time.Duratio
 // sinking reports whether most touches were each the lowest yet, by more than a fast
 // clock would make them. On a quiet link that shows a backlog that drains however gently.
 func (f *floor) sinking() bool {
-	lows, low := 0, f.touches[0]
-	for _, t := range f.touches[1:] {
-		if t.offset < low.offset+fastest.over(t.arrived-low.arrived) {
-			lows, low = lows+1, t
+	lows, lowest := 0, 0
+	for i, t := range f.touches {
+		if low := f.touches[lowest]; t.offset < low.offset+fastest.over(t.arrived-low.arrived) {
+			lows, lowest = lows+1, i
 		}
 	}
 	return 3*lows > 2*len(f.touches)

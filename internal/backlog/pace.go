@@ -42,7 +42,8 @@ type pace struct {
 func (p *pace) restart() { *p = pace{least: p.lately()} }
 
 // observe takes a picture, the time since the last one by the source's clock, and how far it lowered the baseline.
-func (p *pace) observe(arrived, offset, step, gain, leastProof time.Duration) {
+func (p *pace) observe(arrived, offset, step, gain time.Duration, proof Proof) {
+	leastProof := proof.Length
 	if p.pictures >= windowPictures && arrived-p.windowBegan >= window {
 		p.endWindow(arrived)
 	}
@@ -56,7 +57,7 @@ func (p *pace) observe(arrived, offset, step, gain, leastProof time.Duration) {
 		}
 		*p = pace{longer: longer, draining: p.draining, drained: p.drained}
 	}
-	if !p.steady && p.proof.observe(arrived, offset, step) >= leastProof+p.longer && !p.proof.sinking() && !draining {
+	if !p.steady && p.proof.observe(arrived, offset, step, proof.Jittery) >= leastProof+p.longer && !p.proof.sinking() && !draining {
 		p.steady, p.since, p.gained, p.proof, p.draining, p.drained = true, arrived, 0, floor{}, 0, 0
 		p.windowGain, gain = 0, 0
 	}

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -43,6 +44,23 @@ func TestAHealthyStrangerDoesNotGoDark(t *testing.T) {
 	}
 }
 
+func TestAStrangerWhoseFramesComeUnevenlyIsSoonShown(t *testing.T) {
+	for _, tc := range []struct{ every, jitter, within time.Duration }{{frameTime, 150 * ms, second}, {4 * second, ms, 5 * second}} {
+		for seed := range uint64(20) {
+			b, random := publish(t, new(media.Camera), 500), rand.New(rand.NewPCG(seed, 9))
+			e, leaves := b.encodings[0], time.Duration(0)
+			e.size = 0 // the test does the encoding
+			for at := time.Duration(0); at < tc.within; at += tc.every {
+				leaves = max(leaves, at+b.encoding+time.Duration(random.Int64N(int64(tc.jitter))))
+				b.later(leaves, func() { e.keyframe = true; b.encode(e, start.Add(at)) })
+			}
+			if fresh, _ := b.watch(tc.within, true); fresh == 0 {
+				t.Errorf("seed %d: with a frame every %v and %v of jitter, none was shown in %v", seed, tc.every, tc.jitter, tc.within)
+			}
+		}
+	}
+}
+
 func TestAStrangersQueueIsCountedOnceAndOnlyWhileItLasts(t *testing.T) {
 	b := publish(t, new(media.Camera), 500)
 	b.run(5 * second)
@@ -65,6 +83,35 @@ func TestAStrangersQueueIsCountedOnceAndOnlyWhileItLasts(t *testing.T) {
 		if fresh != tc.want || stale > 0 {
 			t.Errorf("behind a queue of %v, %d of the last 50 frames are fresh, and %d late ones passed", tc.queue, fresh, stale)
 		}
+	}
+}
+
+// Its own frames have never come any sooner.
+func TestALayerThatStartsBehindAQueueIsAsLateAsTheOthers(t *testing.T) {
+	b := publish(t, new(media.Camera), 500, 0)
+	b.run(5 * second)
+	queue := second
+	b.lose = func(int) bool { // it delays only what the sender sends
+		b.delay = 30*ms + queue
+		return false
+	}
+	fresh := 0
+	for n := range 30_000 {
+		if b.delay = 30 * ms; n == 3000 {
+			b.encodings[1].size = 1000
+		} else if n == 20_000 {
+			queue = 0
+		}
+		for _, f := range b.run(ms)[1] {
+			if given := b.now.Sub(f.Captured); given < media.Deadline {
+				if fresh++; b.now.Sub(f.captured) > media.Deadline {
+					t.Fatalf("a frame %v old is dated %v", b.now.Sub(f.captured), given)
+				}
+			}
+		}
+	}
+	if fresh < 200 {
+		t.Errorf("%d frames were fresh in the 10 s after the queue", fresh)
 	}
 }
 
