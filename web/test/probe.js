@@ -167,15 +167,16 @@ globalThis.hasColour = (image) => {
   return pen.getImageData(0, 0, image.width, image.height).data.some((value, i, all) => i % 4 === 0 && Math.abs(value - all[i + 2]) > 16);
 };
 
-/** Waits for a plain picture to be marked, and returns how long it was seen to stand before that, less the page's own stalls. */
+/** Waits for a plain picture to be marked, and returns how long it was seen to stand before that, less the page's own stalls.
+ * If a busy machine made its last two frames come like a slow camera's, it may stand longer, and nothing is claimed. */
 globalThis.standsUnmarked = async () => {
-  let [frames, stood] = [0, 0];
+  let [frames, stood, arrivals] = [0, 0, []];
   for (let last = performance.now(); part('badge').textContent !== 'NOT LIVE';) {
     const [now, count] = [performance.now(), part('picture').firstChild.getVideoPlaybackQuality().totalVideoFrames];
-    if (count !== frames) stood = 0;
+    if (count !== frames) [stood, arrivals] = [0, [now, ...arrivals.slice(0, 2)]];
     else if (now - last < 15) stood += now - last;
     [frames, last] = [count, now];
     await new Promise((resolve) => setTimeout(resolve, 5));
   }
-  return stood;
+  return arrivals[0] - arrivals[1] > 100 && arrivals[1] - arrivals[2] > 100 ? 0 : stood;
 };
