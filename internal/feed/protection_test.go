@@ -174,3 +174,23 @@ func TestWhichHolesParityMendsInTime(t *testing.T) {
 		}
 	}
 }
+
+func TestAPathThatHasLongLostNothingIsProtectedWhileReportsAreReadLate(t *testing.T) {
+	const ms = time.Millisecond
+	for waited, want := range map[time.Duration]bool{0: false, 250 * ms: true} {
+		f := Feed{policy: measured{}, protection: protection{waited: waited, losses: losses{seen: 100 * trialPackets}}}
+		if f.gauge.RTT, f.view.Room = 250*ms, 280*ms; f.presumesLoss() != want {
+			t.Errorf("with reports read %v late, presumesLoss = %v", waited, !want)
+		}
+	}
+}
+
+func TestAnOverflowLongAgoDoesNotKeepParityFromAPathThatIsReadLate(t *testing.T) {
+	const ms, now = time.Millisecond, units.Instant(time.Hour)
+	for ago, want := range map[time.Duration]bool{time.Second: false, time.Minute: true} {
+		f := Feed{policy: measured{}, protection: protection{waited: 250 * ms, planned: now, losses: losses{overflowed: now.Add(-ago)}}}
+		if f.gauge.RTT, f.view.Room = 50*ms, 280*ms; f.presumesLoss() != want {
+			t.Errorf("%v after a queue overflowed, presumesLoss = %v", ago, !want)
+		}
+	}
+}
