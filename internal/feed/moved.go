@@ -13,8 +13,8 @@ const (
 	// After a wait in vain the next is a long way off, or anyone who can forge
 	// an address could keep the picture stopped.
 	wary = 10 * time.Second
-	// sizeRoom is for frames that are larger than usual.
-	sizeRoom = 30 * time.Millisecond
+	// sizeRoom is for frames that are larger than usual. With under leastRoom, to send them only delays the keyframe.
+	sizeRoom, leastRoom = 30 * time.Millisecond, 15 * time.Millisecond
 )
 
 // move is a viewer's change of address. Nothing may go to the new one until it
@@ -63,11 +63,8 @@ func (f *Feed) abandonMissed(now, resume units.Instant) {
 		if p.layer == media.NoLayer || !f.unheardOf(p) || p.tries == maxTries {
 			continue
 		}
-		if !late {
-			first := f.Camera.Tracks[p.layer].At(p.index)
-			if first != nil && resume.Add(f.transit()+f.crossing(p.layer, first.Keyframe)).Sub(first.Captured) < media.Deadline-sizeRoom {
-				return
-			}
+		if !late && f.worthResending(resume, p.layer, f.Camera.Tracks[p.layer].At(p.index)) {
+			return
 		}
 		late, p.tries = true, maxTries
 	}
@@ -76,6 +73,19 @@ func (f *Feed) abandonMissed(now, resume units.Instant) {
 		f.decision.Next = now
 		f.Counts.LateFrames++
 	}
+}
+
+// worthResending reports whether the first packet that was missed, if it is still held, may be
+// in time when sent at resume. If it only just may, a keyframe is got ready as well.
+func (f *Feed) worthResending(resume units.Instant, layer media.Layer, first *media.Packet) bool {
+	if first == nil {
+		return false
+	}
+	spare := media.Deadline - resume.Add(f.transit()+f.crossing(layer, first.Keyframe)).Sub(first.Captured)
+	if spare > leastRoom && spare <= sizeRoom {
+		f.outlook.doubt(first.Captured, first.Captured.Add(verdict))
+	}
+	return spare > leastRoom
 }
 
 // crossing returns how long a frame takes to be paced out.
