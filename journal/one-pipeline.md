@@ -143,5 +143,5 @@ On a link so slow that a keyframe has no time to wait behind a probe, none is se
 so a viewer whose link had once been squeezed never probed again. The browser test of a wall on a thin link failed in about half of its runs. That wait now ends after 3 s, if the limit is under the base layer itself.
 
 Ending it on every layer (`c879b96`) is the better rule. But it, and a form for the base layer alone, redrew `stampede.yaml`, where a link that fits the middle layer with 0.2% to spare then stayed on the base layer.
-That slow climb near an edge is a bug of its own, and is not mended. **We kept the narrow form because that scenario holds with it**, so a viewer on a higher layer can still wait for ever.
-When the edge is mended, the wide rule should come back.
+That slow climb near an edge is a bug of its own, and was not mended then. **We kept the narrow form because that scenario held with it**, so a viewer on a higher layer could still wait for ever.
+[The edge has since been mended](bug-53-a-layer-low-at-an-edge.md), and the wide rule is back.

@@ -39,7 +39,8 @@ func (p *Policy) probe(now units.Instant, v *View, in *selector.Input) (cluster 
 func (p *Policy) bands(now units.Instant, in *selector.Input) (bands [media.MaxLayers]selector.Band) {
 	layer, e := p.selector.Layer(), &p.estimate
 	stay := p.needs[layer].Stay
-	vouched := p.share.Vouched && p.target >= stay.To
+	// A ramp is too gentle to empty a bucket, so it cannot stand in for the search for one.
+	vouched := p.share.Vouched && p.target >= stay.To && e.Searched >= edgeOf(stay).From
 	// A download leaves no room to look for, but a layer that all but fills the link can pass for one.
 	shared := e.Elastic && e.High != capacity.Unbounded
 	if layer > p.needs.Highest(media.Base) && !vouched && !shared {
@@ -58,11 +59,10 @@ func (p *Policy) bands(now units.Instant, in *selector.Input) (bands [media.MaxL
 func (p *Policy) spareForProbes(now units.Instant, v *View) time.Duration {
 	// A probe leaves up to queued. A keyframe that takes over frozen is a freeze.
 	const queued, frozen = 60 * time.Millisecond, 160 * time.Millisecond
-	// A camera that makes one every second leaves no better moment. If the limit is under the base layer, nothing but a probe will ever raise it.
+	// A camera that makes one every second leaves no better moment. To wait for one would keep a low limit for ever.
 	const longestWait = 3 * time.Second
 	e, layer := &p.estimate, p.selector.Layer()
-	stuck := layer == media.Base && e.Likely < p.needs[layer].Wire && now.Sub(p.betweenKeyframes) >= longestWait
-	soon := keyframeSoon(now, v) && !stuck
+	soon := keyframeSoon(now, v) && now.Sub(p.betweenKeyframes) < longestWait
 	tight := e.Limited && e.Likely > 0 && e.Likely.TimeFor(v.Ladder[layer].Keyframe)+queued > min(v.KeyframeRoom[layer], frozen)
 	if v.Hold || soon && tight {
 		return 0 // it would spoil the feed's own measurement, or make that keyframe late

@@ -23,3 +23,15 @@ func TestAProbeWaitsForAKeyframeOnASlowLinkButNotForEver(t *testing.T) {
 		}
 	}
 }
+
+func TestAProbeDoesNotWaitForEverOnAHigherLayerEither(t *testing.T) {
+	const began, middle = units.Instant(time.Hour), media.Layer(1)
+	now, gauge := began.Add(4*time.Second), path.NewGauge()
+	p, v := NewPolicy(nil), &View{Gauge: &gauge, Spare: 300 * time.Millisecond, KeyframeDue: now.Add(time.Second / 2)}
+	p.selector.Resume(began, middle, [media.MaxLayers]uint8{})
+	p.estimate.Limited, p.estimate.Likely, p.betweenKeyframes = true, 1500*units.Kbps, began
+	v.Ladder[middle].Keyframe, v.KeyframeRoom[middle], p.needs[middle].Wire = 20_000, v.Spare, 1270*units.Kbps
+	if got := p.spareForProbes(now, v); got != v.Spare {
+		t.Errorf("after 4 s of keyframes that were about to come, a probe may take %v", got)
+	}
+}

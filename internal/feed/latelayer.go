@@ -52,6 +52,16 @@ func (l *lateLayer) update(now units.Instant, slacks *[media.MaxLayers]time.Dura
 	return 0
 }
 
+// withheld returns the layer to withhold, or zero. On a link that has fallen under a layer its
+// keyframes are late for another reason, and were it withheld no probe would find the link's return.
+func (f *Feed) withheld(now units.Instant, slacks *[media.MaxLayers]time.Duration) media.Layer {
+	l := &f.lateLayer
+	if max(l.forgiven, l.until) > now && f.decision.Tight && f.capacity() < f.view.Ladder[l.layer].Rate {
+		l.forgiven, l.until = now, 0
+	}
+	return l.update(now, slacks)
+}
+
 // noteLate blames the layer for a picture that has stopped, unless the relay itself was held up.
 // A doubt is not enough: the viewer may have had a millisecond more than the relay reckons.
 func (f *Feed) noteLate(now units.Instant) {

@@ -51,3 +51,17 @@ func TestAWithheldLayerComesBackWithMoreTimeOrAfterLong(t *testing.T) {
 		}
 	}
 }
+
+func TestALayerIsNotWithheldForALinkThatFellUnderIt(t *testing.T) {
+	const now, top = units.Instant(time.Hour), media.Layer(2)
+	for rate, want := range map[units.Bitrate]media.Layer{800 * units.Kbps: top, 3500 * units.Kbps: 0} {
+		f := Feed{policy: measured{}, lateLayer: lateLayer{layer: top, forgiven: now.Add(mostLate * lateEvery)}}
+		f.decision.Tight, f.view.Ladder[top].Rate = true, rate
+		if got := f.withheld(now, &[media.MaxLayers]time.Duration{top: -time.Millisecond}); got != want {
+			t.Errorf("a layer of %v on 1 Mbps: layer %d is withheld, want %d", rate, got, want)
+		}
+		if f.view.Ladder[top].Rate = 3500 * units.Kbps; f.withheld(now.Add(time.Second), &[media.MaxLayers]time.Duration{}) != 0 {
+			t.Error("a layer that was withheld still is, on a link that has since fallen under it")
+		}
+	}
+}

@@ -68,7 +68,7 @@ func (f *Feed) budgetTime(now units.Instant) {
 			slack[l] = min(slack[l], left-arrival.First-f.served(f.decision.Pace).TimeFor(onWire(f.view.Ladder[l].Keyframe)))
 		}
 	}
-	f.view.Late = f.lateLayer.update(now, &slack)
+	f.view.Late = f.withheld(now, &slack)
 }
 
 // jitter returns the link's own share of the gauge's noise. On a thin link the rest is our

@@ -24,6 +24,7 @@ var stillOpen = map[string]check.Promise{
 	"far-and-dark":               check.BaseFlows,
 	"far-failover":               check.Failover,
 	"far-join":                   check.BaseFlows,
+	"far-new-address":            check.BaseFlows,
 	"large-keyframes":            check.RightLayer,
 	"latecomers-with-no-address": check.RightLayer,
 	"lossy-tcp":                  check.BaseFlows,
@@ -32,6 +33,8 @@ var stillOpen = map[string]check.Promise{
 	"starved-relay":              check.BaseFlows,
 	"thin-way-back":              check.BaseFlows,
 	"two-frames-a-second":        check.BaseFlows,
+	"websocket-on-a-policer":     check.RightLayer,
+	"websocket-on-a-short-queue": check.RightLayer,
 }
 
 // A bug is not mended until its scenario holds on its own seed and on twenty more, so luck cannot turn this red.

@@ -31,10 +31,12 @@ type Bounds struct {
 	most       units.Bitrate // and ever
 	variance   float64       // of Likely, as a share of it
 
-	delivered units.Bytes   // ever
-	congested units.Instant // when the link last was
-	usual     usual
-	elastic   elastic
+	delivered   units.Bytes   // ever
+	congested   units.Instant // when the link last was
+	withinLimit units.Instant // when the video last gave no reason to doubt it
+	usual       usual
+	elastic     elastic
+	doubt       doubt
 
 	// The newest cluster, and how things stood when it began.
 	cluster cluster
@@ -77,6 +79,7 @@ func (b *Bounds) Observe(now units.Instant, samples []path.Sample, g *path.Gauge
 	if probed {
 		b.weigh(now, g)
 	} else {
+		b.lapseQueue(now)
 		b.weighVideo(now, video, g)
 	}
 }
@@ -87,6 +90,22 @@ func (b *Bounds) weighVideo(now units.Instant, video units.Bitrate, g *path.Gaug
 	if calm && b.known.Bucket == 0 && b.known.Searched > video {
 		b.prove(now, video.Times(1-slight))
 	}
+	// Video that stays well over a limit, by more than any bucket holds, disproves it.
+	// Probes that are sized by so low a limit never would.
+	if e := &b.known; !calm || !e.Limited || video < e.Likely.Times(moved) {
+		b.withinLimit = now
+	} else if (video - e.Likely).In(now.Sub(b.withinLimit)) > max(e.Bucket, b.kept(), video.In(deepestPolicer)) {
+		e.Searched = max(e.Searched, video)
+		b.prove(now, video.Times(1-slight))
+	}
+}
+
+// kept returns the bucket that a Shallow link has, if it is a policer that has fallen.
+func (b *Bounds) kept() units.Bytes {
+	if b.known.Limiter != Shallow {
+		return 0
+	}
+	return b.most.In(deepestPolicer)
 }
 
 // begin takes the first packet of a cluster.
@@ -154,6 +173,7 @@ func (b *Bounds) Bottleneck(rate units.Bitrate) { b.widest.rate = rate }
 // Estimate returns the bounds. They lapse as their evidence ages, which is what makes the prober ask again.
 func (b *Bounds) Estimate(now units.Instant) Estimate {
 	e := b.known
+	e.Kept = b.kept()
 	if now.Sub(b.lowAt) > lowLasts {
 		e.Low = 0
 	}
@@ -166,5 +186,5 @@ func (b *Bounds) Estimate(now units.Instant) Estimate {
 // Resume starts from what another relay had learnt.
 func (b *Bounds) Resume(now units.Instant, e Estimate) {
 	e.HighAt = now
-	*b = Bounds{known: e, lowAt: now, limitSince: now, variance: slight * slight, widest: widest{rate: e.Likely}}
+	*b = Bounds{known: e, lowAt: now, withinLimit: now, limitSince: now, variance: slight * slight, widest: widest{rate: e.Likely}}
 }

@@ -45,6 +45,8 @@ type Estimate struct {
 	// No larger one hides a lower limit, up to the rate Searched.
 	Bucket   units.Bytes
 	Searched units.Bitrate
+	// Kept is the bucket that a Shallow link may have, if it is a policer that has fallen.
+	Kept units.Bytes
 	// Elastic says that traffic which gives way, such as TCP, keeps the link full.
 	Elastic bool
 }
@@ -54,7 +56,7 @@ func (e *Estimate) Hidden(rate units.Bitrate) units.Bytes {
 	if rate <= e.Searched {
 		return e.Bucket
 	}
-	return max(e.Bucket, rate.In(e.deepest()))
+	return max(e.Bucket, e.Kept, rate.In(e.deepest()))
 }
 
 func (e *Estimate) deepest() time.Duration {
@@ -69,5 +71,9 @@ func (e *Estimate) deepest() time.Duration {
 // decides nothing.
 type Edge struct{ From, To units.Bitrate }
 
-// Straddles reports whether the link may be on either side of the edge.
-func (e *Estimate) Straddles(edge Edge) bool { return e.Low < edge.From && e.High >= edge.To }
+// Straddles reports whether the link may be on either side of the edge. One whose queue
+// puts it within the band is not yet a no: the layer's own rate is often read 1% high.
+func (e *Estimate) Straddles(edge Edge) bool {
+	within := e.Limited && e.Limiter == Queue && min(e.Likely, e.High) >= edge.From
+	return e.Low < edge.From && (e.High >= edge.To || within)
+}

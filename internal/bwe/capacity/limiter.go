@@ -18,6 +18,7 @@ func (b *Bounds) weighBusyEnd(now units.Instant, served units.Bitrate, stderr fl
 	switch e.Bucket, e.Searched = b.bucket(served, stderr), served; {
 	case !b.drops(g):
 		e.Limiter, e.Bucket = Queue, min(e.Bucket, served.In(deepestShaper)) // more is a radio's own unevenness
+		b.doubtQueue(now, g)
 		return
 	case e.Bucket > served.In(shallowestPolicer):
 		// Its bucket may not have been full, and outlasts a change of rate.

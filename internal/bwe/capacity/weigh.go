@@ -46,7 +46,7 @@ func (b *Bounds) weigh(now units.Instant, g *path.Gauge) {
 		return
 	case c.paused: // its mean rate is not the one that made its slope
 	case slope > significance*stderr && slope*c.length().Seconds() > c.unevenness().Seconds():
-		b.weighSlope(now, slope, stderr)
+		b.weighSlope(now, slope, stderr, g)
 	case !e.Limited:
 		e.Likely = max(e.Likely, (c.bytes - e.Bucket).Over(c.length()).Times(1/(1+max(0, slope+confidence*stderr))))
 		b.widest.rate = max(b.widest.rate, e.Likely)
@@ -65,13 +65,14 @@ func (b *Bounds) retract() {
 }
 
 // weighSlope takes a cluster that gained delay beyond doubt, though too little for its busy end to be timed.
-func (b *Bounds) weighSlope(now units.Instant, slope, stderr float64) {
+func (b *Bounds) weighSlope(now units.Instant, slope, stderr float64, g *path.Gauge) {
 	e, through := &b.known, b.cluster.rate().Times(1/(1+slope))
 	if b.slowedTo(now, through, stderr/(1+slope)); slope < slight && b.before.Likely > through.Times(moved) {
 		e.Likely, e.Limited = b.before.Likely, b.before.Limited // enough to doubt the layer, but not to slow its keyframes
 	}
 	if e.Limiter != Policer && b.before.Limited { // once might have been a lump of jitter
 		e.Limiter, e.Searched = Queue, max(e.Searched, through)
+		b.doubtQueue(now, g)
 	}
 }
 
@@ -102,13 +103,14 @@ func (b *Bounds) weighPassage(now units.Instant, slope, stderr float64, g *path.
 	growth += (crossTraffic - 1) * max(0, slope-confidence*stderr, growth-slight)
 	over := max(time.Duration(float64(c.length())*(1+growth)), shortestProof)
 	searched := took.Over(over + e.deepest())
+	b.doubt.sounded = max(b.doubt.sounded, took.Over(over+deepestPolicer))
 	if c.withheld { // TCP's window is the limit, and lets no search get past a bucket
 		if over, searched = max(over, Sawtooth), Unbounded; c.length() >= Sawtooth {
 			b.limit(now, took.Over(c.length()), sawtoothError)
 		}
 	}
 	if e.Limiter == Shallow { // it may be a policer that has fallen, and kept its bucket
-		searched = min(searched, (took - b.most.In(deepestPolicer)).Over(over))
+		searched = min(searched, (took - b.kept()).Over(over))
 	}
 	e.Searched = max(e.Searched, searched)
 	b.prove(now, min((took-e.Bucket).Over(over), e.Searched))

@@ -113,3 +113,38 @@ func TestABucketThatHasHadTimeToFillAndDoesNotShowIsGivenUp(t *testing.T) {
 		}
 	}
 }
+
+func TestAQueueThatOneSearchSawThroughJitterLapses(t *testing.T) {
+	for _, tc := range []struct {
+		rule     string
+		noise    time.Duration
+		searches int
+		want     Limiter
+	}{
+		{"it may have been a lump", 3 * ms, 1, Unknown},
+		{"not if another search saw it too", 3 * ms, 2, Queue},
+		{"nor on a smooth link", ms, 1, Queue},
+	} {
+		l := newLink(tc.noise)
+		for range tc.searches {
+			l.rest(2 * time.Second)
+			if e := l.probe(9*units.Mbps, 300*ms, 0.12, 0); e.Limiter != Queue {
+				t.Fatalf("%s: %+v, want a queue", tc.rule, e)
+			}
+		}
+		l.send(3500*units.Kbps, 8*time.Second, path.Sample{}, noQueue, l.take)
+		if e := l.Estimate(l.now); e.Limiter != tc.want || (e.Searched < 4*units.Mbps) != (tc.want == Unknown) {
+			t.Errorf("%s: %+v", tc.rule, e)
+		}
+	}
+}
+
+func TestALinkThatEndsWithinAnEdgesBandIsStillAsked(t *testing.T) {
+	const k = units.Kbps
+	for likely, want := range map[units.Bitrate]bool{1485 * k: true, 1450 * k: false} {
+		e := Estimate{Low: 1405 * k, Likely: likely, High: 1495 * k, Limited: true, Limiter: Queue}
+		if e.Straddles(Edge{From: 1470 * k, To: 1500 * k}) != want {
+			t.Errorf("likely %v: Straddles = %v", likely, !want)
+		}
+	}
+}

@@ -31,6 +31,9 @@ const (
 	guardOverVideo, guardUnderLimit = 1.1, 0.85
 	// pacerWait is how long a cluster may have to wait for the packet before it.
 	pacerWait = 40 * time.Millisecond
+	// On a thin link it may be longer by the time of two of the largestPacket, up to longestPacerWait.
+	longestPacerWait = 200 * time.Millisecond
+	largestPacket    = 1200
 )
 
 // Question is what the prober is to find out.
@@ -82,6 +85,9 @@ func (p *Prober) Advance(now units.Instant, q Question, e *capacity.Estimate, g 
 	if !e.Elastic {
 		q.Edge = p.schedule.worthAsking(now, q)
 	}
+	if e.Searched == capacity.Unbounded && p.schedule.rest > firstRest && q.Edge.From != 0 {
+		q.Edge = q.Nearest // TCP's window cuts short a cluster that is far too fast, before it has shown either bound
+	}
 	affordable := p.schedule.affords(now, q.Sending) || q.Pressing || p.excess != 0
 	if q.Edge.From == 0 {
 		p.excess = 0
@@ -121,6 +127,10 @@ func (p *Prober) begin(now units.Instant, q Question, e *capacity.Estimate, g *p
 	}
 	p.Pad(now, rate, length)
 	p.cluster.Until = p.cluster.Until.Add(pacerWait)
+	if e.Limited && p.schedule.rest > firstRest {
+		// Where the video all but fills the pace, the clusters that were in vain may never have had their turn.
+		p.cluster.Until = p.cluster.Until.Add(min(max(e.Likely, 1).TimeFor(2*largestPacket), longestPacerWait))
+	}
 	if e.Limiter == capacity.Policer { // it has no queue to fill, and with a guard it drops only padding
 		p.cluster.Guard = max(q.Sending.Times(guardOverVideo), e.Likely.Times(guardUnderLimit))
 	} else if e.Limited && !e.Elastic {

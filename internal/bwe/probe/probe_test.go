@@ -41,3 +41,44 @@ func TestVideoWaitsForAClustersQueueOnlyOnALinkOfKnownRate(t *testing.T) {
 		}
 	}
 }
+
+func TestOverTCPASearchInVainIsFollowedByOneForTheNearestEdge(t *testing.T) {
+	q := Question{
+		Edge: capacity.Edge{From: 4200 * units.Kbps, To: 4300 * units.Kbps}, Nearest: capacity.Edge{From: 1500 * units.Kbps, To: 1520 * units.Kbps},
+		Sending: 320 * units.Kbps, Spare: time.Second,
+	}
+	for inVain, want := range map[int]capacity.Edge{0: q.Edge, 2: q.Nearest} {
+		var p Prober
+		for range inVain {
+			p.schedule.unsettled(start)
+		}
+		e, g := capacity.Estimate{High: capacity.Unbounded, Searched: capacity.Unbounded, Likely: 3 * units.Mbps}, path.NewGauge()
+		if p.Advance(start.Add(time.Second), q, &e, &g); p.asked != want {
+			t.Errorf("after %d searches in vain it asks about %v", inVain, p.asked)
+		}
+	}
+}
+
+func TestAPolicerThatHasRisenIsSearchedForAtTheEdge(t *testing.T) {
+	q := Question{Edge: capacity.Edge{From: 4200 * units.Kbps, To: 4300 * units.Kbps}, Sending: 320 * units.Kbps, Spare: time.Second}
+	for limited, reaches := range map[bool]bool{true: false, false: true} {
+		var p Prober
+		p.schedule.unsettled(start)
+		e, g := capacity.Estimate{High: capacity.Unbounded, Likely: 500 * units.Kbps, Limited: limited, Limiter: capacity.Policer}, path.NewGauge()
+		if got := p.Advance(start, q, &e, &g).Rate; (got > q.Edge.To) != reaches {
+			t.Errorf("limited %v: a cluster of %v", limited, got)
+		}
+	}
+}
+
+func TestOnAThinLinkAClusterComesToWaitForItsTurn(t *testing.T) {
+	const link = 120 * units.Kbps
+	q := Question{Edge: capacity.Edge{From: 370 * units.Kbps, To: 380 * units.Kbps}, Sending: 115 * units.Kbps, Spare: time.Second}
+	var p Prober
+	p.schedule.unsettled(start)
+	p.schedule.unsettled(start)
+	now, e, g := start.Add(time.Second), capacity.Estimate{High: capacity.Unbounded, Likely: link, Limited: true}, path.NewGauge()
+	if c := p.Advance(now, q, &e, &g); c.Until.Sub(now) < link.TimeFor(1200)+c.Rate.TimeFor(c.Size) {
+		t.Errorf("it is over after %v, behind a packet that takes %v", c.Until.Sub(now), link.TimeFor(1200))
+	}
+}

@@ -33,6 +33,9 @@ const (
 func (p *Prober) settling(edge units.Bitrate, e *capacity.Estimate, g *path.Gauge) (units.Bitrate, time.Duration) {
 	if e.Limiter == capacity.Policer {
 		rate := min(edge.Times(steepest), e.Likely+max(e.Likely, e.Bucket.Over(policedFor)))
+		if !e.Limited && p.schedule.rest > 0 {
+			rate = edge.Times(steepest) // it has risen, and to double its old rate at each search would take minutes
+		}
 		return rate, max(rate-e.Likely, rate/4).TimeFor(max(e.Bucket, e.Likely.In(policedFor))) + policedFor
 	}
 	if g.Windowed() {

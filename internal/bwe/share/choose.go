@@ -16,6 +16,8 @@ const (
 	stagger, leisure = time.Second, ramp.Period * 3 / 4
 	// patience is how many readings in a row must show that the top layer is too high.
 	patience = 2
+	// A ramp that passes outgrown times the level at which a policer began to drop has met another limit, or none.
+	outgrown = 2
 )
 
 // takeReading acts on the sweep that has just ended.
@@ -56,7 +58,10 @@ func (m *Member) believe(r ramp.Reading) {
 	} else {
 		m.tooHigh = 0
 	}
-	m.level.Take(r, false)
+	was := m.level
+	if m.level.Take(r, false); was.Full && !m.level.Full && m.level.Rate > was.Rate.Times(outgrown) {
+		m.policer = ramp.Policer{} // no ramp may ever fill the link again, to say that its rate has changed
+	}
 	m.settled = m.settled || m.level.Sure() || m.agreed && m.group.link.Capacity.Sure()
 }
 

@@ -25,7 +25,7 @@ func (m *Member) planAsSingle(now units.Instant, r ramp.Ramp, in *Input, random 
 		m.suspect(now, g)
 	}
 	m.sharing.ramped(now)
-	from, pads, until, queue := m.needs[base].Wire, video, m.edge(m.cap), shallow+ramp.Deviations*g.Noise
+	from, pads, until, queue := m.rampFrom(), video, m.edge(m.cap), shallow+ramp.Deviations*g.Noise
 	switch {
 	case now > r.Reaches(from), in.Spare < rampQueue, g.Noise >= noisiest, m.past.radio(now):
 		return // it cannot afford to look for a crowd, or could not tell one from its link's own ways

@@ -1,0 +1,20 @@
+# Bug 33: after a dip a viewer stayed on the base layer for good
+
+**How it showed.** A link fell for a few seconds and came back. Behind a policer no viewer ever climbed again, and each was sent 40 to 55% padding. On real processes half did not.
+
+**The cause** was three beliefs that outlived the dip.
+
+| Belief | Why it never ended | Now |
+|---|---|---|
+| The link may be a policer that has fallen and kept its bucket | That bucket came off every probe's proof, but no probe was sized for it. So each proved about 100 kbps | `Estimate.Hidden` counts it |
+| Ramps have found a policer of 600 kbps | Only a ramp that filled the link could change that, and none did again. A viewer who took itself for one of a crowd was held to it | It is forgotten once ramps pass twice the level at which it dropped |
+| The prober has found such a policer | Each search only doubled the old rate, and the budget then allowed one in 12 s | When one has met no limit, the next goes for the edge |
+
+We did not put a time limit on `Shallow` itself. A short queue that was forgotten would be learnt again from a broken keyframe, every time. It no longer costs a layer, and its bucket is paid for once in each dip.
+
+**The cost.** A search after such a dip is larger. In `policer-after-a-dip` padding is 3.1% of the video, where it was 55%. [Bug 34](bug-34-other-ways-to-stay-low.md#the-cost) has the figures for ordinary runs.
+
+**The tests.** `regressions/policer-after-a-dip.yaml` and `base-for-ever-after-a-dip.yaml` hold on seeds 1 to 20. On real processes, all 12 viewers now get their layer back after three dips.
+`TestAfterADipTheLayerComesBackBehindEveryKindOfQueue`, `TestAPolicerIsForgottenOnceRampsPassFarBeyondIt` and `TestAPolicerThatHasRisenIsSearchedForAtTheEdge` each fail without their fix.
+
+**What is left.** Behind a queue of a few packets, a climb can fail by its own keyframe and be 6 to 8 s late: 2 of 540 generated dips.

@@ -1,0 +1,34 @@
+# Bug 34: other ways to stay low after a dip
+
+**How it showed.** A viewer never climbed again: with a keyframe every second, under a limit below its own video's rate, and on a WebSocket. Generated dips on six kinds of queue showed two more ways.
+
+| Cause | Fix | Test |
+|---|---|---|
+| A probe waited for a second with no keyframe | It waits 3 s, on every layer. That is `c879b96` again, and [what it uncovered](bug-53-a-layer-low-at-an-edge.md) is mended | `TestAProbeDoesNotWaitForEverOnAHigherLayerEither`, `keyframe-every-second` |
+| A thin base layer that flowed counted as trouble, and did not lift the limit under it | It is no trouble unless the link is congested. Calm video well over a limit, by more than any bucket holds, lifts it | `TestAThinBaseLayerThatFlowsLiftsALimitUnderIt`, `limit-under-the-video` |
+| Over TCP only the top edge was asked about, by clusters that the window cut short | After two searches in vain, the nearest edge is | `TestOverTCPASearchInVainIsFollowedByOneForTheNearestEdge`, `websocket-after-a-dip` |
+| The dip made four keyframes late, so the layer was withheld for 5 minutes, and nothing probed | Not when the link has fallen under the layer's rate | `TestALayerIsNotWithheldForALinkThatFellUnderIt` |
+| Where the video filled a thin pace, a cluster's time ran out before its turn came | After searches in vain it waits longer | `TestOnAThinLinkAClusterComesToWaitForItsTurn` |
+
+The scenarios are in `scenarios/regressions`.
+
+## The cost
+
+Of bugs 33, 34, 52 and 53 together, in the mean of the 84 pinned scenarios, of which 41 changed:
+
+| | before | after |
+|---|--:|--:|
+| video | 1,665 kbps | 1,666 kbps |
+| padding, as a share of video | 5.11% | 5.18% |
+| frames' age at p99 | 193 ms | 192 ms |
+
+The largest rises in padding among the main scenarios are in `misleading-addresses`, from 2.9 to 3.6%, and `far-and-late`, from 0.85 to 1.35%.
+
+## What is left (open)
+
+On seeds 1 to 20 `limit-under-the-video` holds. Nobody stays low in `keyframe-every-second`, and in `websocket-after-a-dip` only on the third.
+
+- **The fall itself** freezes a viewer for about 3 s on 4 and 3 of their seeds, while the queue that it filled drains or TCP recovers. That breaks `base_flows`, and these fixes do not bear on it.
+- **WebSockets that dip together can take each other for a crowd.** TCP's window then spoils the ramps that would tell them otherwise, and one stayed a layer low for 80 s. To count no gain made over TCP did not mend it.
+  To count it against the crowd left 19 s, and would dissolve real crowds too. `TestAViewerOverTCPFindsOutThatItIsAlone` is expected to fail.
+- **A WebSocket behind a queue of a few packets** stays a layer or two low, with no dip at all. We have not traced it. `websocket-on-a-short-queue` is expected to fail.
