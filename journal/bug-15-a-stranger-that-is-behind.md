@@ -21,4 +21,10 @@ if both parts of its handshake were held up by 350 ms. One that gains 100 ms on 
 **The tests.** `TestAStrangerThatFallsBehindStaysLate`, `TestAStrangerIsLateForAsLongAsItIsBehind`, `TestAFarStrangersRoundTripIsCounted`, `TestAFarStrangerIsDatedByItsHandshakeUntilItRepeatsAPacket`,
 `TestWhatAStrangersReportsOwnUpToIsCounted`, `TestAStrangersQueueIsCountedOnceAndOnlyWhileItLasts` and `TestTheHandshakeBoundsTheRoundTrip`. `TestAHealthyStrangerDoesNotGoDark` and `TestAStrangerWhoseFramesComeUnevenlyIsSoonShown` guard the other side.
 
+**Two faults of the fix,** found by trying to break it.
+- Behind a lasting delay, such as a longer route, the time to encode was worked out from its own last value, and so gathered the clock's drift. With a clock 100 ppm slow it grew from 20 to 120 ms,
+  and a healthy encoder whose route was 100 ms longer went dark. With a fast clock it shrank, and dates were 50 ms too young. It is now held as it was (`TestALongerRouteAddsToAStrangersAgeOnlyOnce`).
+- An encoder that was late for good was dark with no reason given, though only a restart would help. The relay now gives the cause and the remedy
+  to its viewers and on the cluster's page, as it does for the agent's sources (`TestPeopleAreToldWhyAStrangerIsLate`).
+
 **What is left** is [what nothing reveals](bug-31-delays-that-nothing-reveals.md). Each WHIP session starts afresh, and what its reports own up to beyond 120 ms counts only from the second.
