@@ -20,6 +20,8 @@ After a jump of under a second, up to two pictures are dropped.
 **The tests.** `TestABacklogOutlivesAnyConnectionOnTheSameClock`, `TestATimestampOutOfOrderClearsNoBacklog`, `TestHangingUpHidesNoBacklog`, `TestABacklogThatFormsBetweenTwoConnectionsIsSeen` and `TestNothingWearsABacklogAway`;
 with real ffmpeg, `TestASourceIsLateForAsLongAsItIsBehind`. `TestASourceThatStartsAnewAfterAShortConnectionIsNotLate` and `TestACameraThatRestartsOwesNothing` guard the other side.
 `TestASourceThatFallsBehindIsLateUntilItIsBack` relied on the agent to end a late RTMP connection. It now cuts that itself, and judges the same.
+That the agent keeps such a connection is shown by `TestTheAgentHangsUpOnlyIfThatHidesNoBacklog`.
 
 **What is left.** A connection that ends by itself, or is silent for 3 s, and whose successor has new timestamps and no wall clock. A drone that was out of range looks just the same, and must be shown.
+Waiting longer than 3 s would only move the fault: behind a server that closes up a gap in the timestamps, a drone that came back would be dark for good. `TestABacklogThatEndsAnRTMPConnectionIsNotShown` is expected to fail.
 See [what nothing reveals](bug-31-delays-that-nothing-reveals.md).

@@ -25,4 +25,8 @@ On a busy link, 29.97 stamped as 30 seems older than it is for the first minutes
 
 **The tests.** `TestABacklogThatCreepsIsNotShownAsFresh`, `TestAQueueThatComesAndGoesIsWithinTheTolerance`, `TestNothingWearsABacklogAway` and `TestAHealthySourceDoesNotGoDark`.
 
-**What is left** is [a creep that a real clock could make](bug-31-delays-that-nothing-reveals.md). On a link so busy that minutes pass with no empty queue, a step of a backlog before the rate is learnt can be taken for drift.
+**Two faults of the fix,** found by trying to break it. A rate that was wrongly fast pushed the baseline down, and what that added to every age stayed for good (`TestARateThatWasMislearntAddsNoLastingAge`).
+- On a route that changes by under 30 ms every 15 s, one minute's lows could lie on a line by luck, and its rate was applied to all the minutes before: 115 to 180 ms in 5 runs of 100. Their own trend now outweighs it.
+- A clock that was fast only as it began, as when NTP slews it, left up to 260 ms. On a quiet link that is now given back within three minutes. On a busy one up to about 200 ms may stay.
+
+**What is left** is [a creep that a real clock could make](bug-31-delays-that-nothing-reveals.md). On a link so busy that minutes pass with no empty queue, a step of a backlog before the rate is learnt can be taken for drift: up to 200 ms of it, in runs with a queue that wandered by 100 ms.

@@ -7,7 +7,11 @@
 **The fix.** A source has not kept pace while most of its pictures are each the quickest yet, by more than a fast clock would make them. It is doubted again once it has gained
 for three half seconds in a row. On a quiet link nothing is now shown of a backlog that drains by 0.4%; with 10 ms of jitter, under 3 s of one that drains by 2% (`TestABacklogThatDrainsSlowlyIsNotShown`).
 
-**The cost.** A source whose first pictures were only a little late, and that makes it up slowly, is dark until it has: 3 s for a WHIP encoder that makes up 80 ms at 2.5%.
+That fell short with jitter: of a backlog that drained by 0.4% with 30 ms of it, 6.5 minutes were shown, which was nearly all. So gains are also summed over stretches of 5 s (`backlog/seep.go`), and six in a row that
+outrun a fast clock make the source dark until they stop. About 30 s are now shown (`TestAGentleDrainOnANoisyLinkIsFoundOut`); in the worst of 200 runs, 55 s with 80 ms of jitter, and 3.4 minutes behind a queue that came and went.
+Four stretches would be quicker, but cost one healthy source in a hundred 10 s on a busy link. What is shown until the gain stands out from the jitter is in `TestABacklogThatDrainsSlowlyOnANoisyLinkIsNotShown`, which is expected to fail.
+
+**The cost.** A source whose first pictures were only a little late, and that makes it up slowly, is dark until it has: 3 s for a WHIP encoder that makes up 80 ms at 2.5%. After a drain of half a minute it is dark for up to 15 s more.
 
 ## What no system could know
 

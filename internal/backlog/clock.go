@@ -29,6 +29,7 @@ type Clock struct {
 	jumps   jumps
 	drift   drift
 	pace    pace
+	seep    seep
 	// After an absence: how far the clocks may have parted unseen, and the backlog before it.
 	unseen, stood time.Duration
 }
@@ -48,7 +49,7 @@ type picture struct{ arrived, stamp time.Duration }
 func (c *Clock) Observe(arrived, stamp time.Duration) time.Duration {
 	p := picture{arrived, stamp}
 	if !c.started {
-		c.started, c.last = true, p
+		c.started, c.last, c.seep.began = true, p, arrived
 		c.drift.restart(arrived, c.offset(p))
 	}
 	if unseen := c.drift.unseen(arrived - c.drift.at); unseen > Noise {
@@ -64,7 +65,9 @@ func (c *Clock) Observe(arrived, stamp time.Duration) time.Duration {
 		return c.doubted(p)
 	}
 	offset := c.offset(p)
-	c.pace.observe(arrived, offset, step, c.drift.observe(arrived, offset), c.Proof)
+	gain := c.drift.observe(arrived, offset)
+	c.pace.observe(arrived, offset, step, gain, c.Proof)
+	c.seep.observe(arrived, gain)
 	if c.unseen > 0 && c.pace.steady {
 		c.resume(arrived)
 	}
@@ -73,7 +76,7 @@ func (c *Clock) Observe(arrived, stamp time.Duration) time.Duration {
 }
 
 // Steady reports whether the source runs in real time.
-func (c *Clock) Steady() bool { return c.pace.steady }
+func (c *Clock) Steady() bool { return c.pace.steady && !c.seep.draining }
 
 // Standing returns the backlog of the last moment's quickest picture, which leaves out jitter.
 func (c *Clock) Standing() time.Duration { return max(0, c.pace.lately()-c.drift.baseline) }

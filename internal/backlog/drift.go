@@ -78,6 +78,8 @@ func (d *drift) learn(low point) {
 		if rate, known = d.floors.trend(); !d.learnt && rate.over(time.Duration(d.floors.kept-1)*span).Abs() < 2*stepped {
 			rate = min(max(rate, 0), quartz/2) // a busy link's luck would show as much
 		}
+	} else if trend, any := d.floors.trend(); any && d.floors.kept > strayFor && rate < trend {
+		rate = min(trend, max(rate, 0)) // one that is straight at last may be so by luck, and is no guide to all those before
 	}
 	if known && rate.plausible() {
 		d.rate = min(rate, slowest)
@@ -110,6 +112,9 @@ func (d *drift) follow(low point) {
 			correction = min(miss, max(d.missed, 0))
 		}
 		correction, d.strays = min(max(correction, (d.least-d.rate).over(elapsed)), (d.most-d.rate).over(elapsed)), 0
+	case known && miss > 0 && d.rate+quartz < min(rate, 0) && rate <= d.most: // the clock was fast only for a while, as when NTP slews it
+		miss = low.along(rate, d.at) - d.baseline - d.level
+		correction, d.strays = min(miss, (min(rate, 0)-d.rate).over(time.Duration(d.strays+1)*span)), 0
 	case quiet && miss > 0 && miss <= d.fallen+Noise/2:
 		correction, d.strays = miss, 0
 	case d.strays >= strayFor:

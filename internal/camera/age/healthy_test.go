@@ -1,8 +1,11 @@
 package age
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/steadycast/steadycast/internal/media"
 )
 
 func every(period, lasting, size time.Duration) curve {
@@ -41,5 +44,35 @@ func TestAHealthySourceDoesNotGoDark(t *testing.T) {
 				t.Errorf("dates were up to %v too young, and %v was lost", got.tooYoung, got.lost)
 			}
 		})
+	}
+}
+
+// No picture ever comes soon enough to put right a baseline that a wrong rate has pushed too low.
+func TestARateThatWasMislearntAddsNoLastingAge(t *testing.T) {
+	ageAtLast := func(delay, noise curve) time.Duration {
+		var m Meter
+		var arrived time.Duration
+		for at := time.Duration(0); at < 25*minute; at += frame {
+			arrived = max(arrived, at+delay(at)+noise(at))
+			m.Date(epoch.Add(arrived), at, media.SourceDelay{})
+		}
+		return m.Delay().Backlog
+	}
+	for _, ppm := range []time.Duration{500, 1000, 2000} {
+		if got := ageAtLast(ramp(0, -ppm, 150*ms, 0), jitter(2*ms)); got > 10*ms {
+			t.Errorf("having made up 150 ms at %d ppm as it began, it is %v behind", ppm, got)
+		}
+	}
+	for seed := range uint64(100) {
+		random, height := rand.New(rand.NewPCG(seed, 9)), time.Duration(0)
+		satellites := func(at time.Duration) time.Duration {
+			if at%(15*second) == 0 {
+				height = time.Duration(random.Int64N(int64(30 * ms)))
+			}
+			return height
+		}
+		if got := ageAtLast(satellites, jitter(5*ms)); got > 72*ms {
+			t.Errorf("seed %d: on a route that changes by under 30 ms every 15 s, it is %v behind", seed, got)
+		}
 	}
 }

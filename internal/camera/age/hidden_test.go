@@ -69,3 +69,57 @@ func TestADelayThatNothingRevealsIsNotShown(t *testing.T) {
 		})
 	}
 }
+
+// It gains 20 ms in the second of its proof, which is within what a healthy source's jitter may be.
+func TestABacklogThatDrainsSlowlyOnANoisyLinkIsNotShown(t *testing.T) {
+	if testkit.KnownBug(t, `of a backlog was shown`) {
+		return
+	}
+	var m Meter
+	var shown time.Duration
+	backlog, noise := ramp(0, -20_000, 2*second, 0), jitter(10*ms)
+	for at := time.Duration(0); backlog(at) > 400*ms; at += frame {
+		if showing(&m, at+backlog(at)+noise(at), at) {
+			shown += frame
+		}
+	}
+	if shown > 0 {
+		t.Errorf("%v of a backlog was shown", shown)
+	}
+}
+
+// Any one second of it keeps pace, as far as its jitter lets anybody see.
+func TestAGentleDrainOnANoisyLinkIsFoundOut(t *testing.T) {
+	for _, most := range []time.Duration{2 * ms, 10 * ms, 30 * ms, 80 * ms} {
+		var m Meter
+		var arrived, lastShown time.Duration
+		backlog, noise := ramp(0, -4000, 2*second, 0), jitter(most)
+		for at := time.Duration(0); at < 10*minute; at += frame {
+			arrived = max(arrived, at+backlog(at)+noise(at))
+			if showing(&m, arrived, at) && backlog(at) > 400*ms {
+				lastShown = at
+			}
+		}
+		if lastShown > 31*second || !m.Steady() {
+			t.Errorf("with %v of jitter, it was last shown late at %v; steady once it had caught up: %v", most, lastShown, m.Steady())
+		}
+	}
+}
+
+// The source falls so far behind at once that its silence ends the connection, and the next has nothing
+// to compare. One that was switched off for that long sends the same.
+func TestABacklogThatEndsAnRTMPConnectionIsNotShown(t *testing.T) {
+	if testkit.KnownBug(t, `old was dated`) {
+		return
+	}
+	const behind = 4 * second
+	var f flight
+	for at := time.Duration(0); at < 30*second; at += frame {
+		f.picture(at, at, at)
+	}
+	f.Reconnect()
+	for at := 30 * second; at < minute; at += frame {
+		f.picture(at, at+behind, at-30*second)
+	}
+	f.judge(t)
+}
