@@ -11,4 +11,7 @@ loses each word that is from the rest of the URL: as given, decoded, in another 
 
 **The tests.** `TestNoPartOfASecretIsLogged` and `TestFFmpegsOwnWordsHoldNoSecret` fail without the fix. Also `TestWhatIsNoSecretIsStillLogged` and `TestACommandLineThatIsRefusedIsNotQuotedWithItsPassword`.
 
+**A sibling.** An RTSP redirect's URL may have secrets of its own, and `?key=my hunter2` was logged as `hunter2`. Each connection's errors now lose the words of the URL that it was made to.
+`TestARedirectsSecretsAreNotLoggedEither` fails without that.
+
 **What is left.** The URL is in the arguments of the agent and of ffmpeg, where other users of the machine can read it.

@@ -29,6 +29,7 @@ type picture struct {
 // decoder is one connection to a source.
 type decoder struct {
 	*child
+	source        Source // where redirects have led
 	tap           *tap.Tap
 	pictures      *bufio.Reader
 	stamps        *bufio.Reader
@@ -62,7 +63,7 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*child), op
 		args = append(args, strings.Fields(`-map 0:v:0 -c:v copy -f framecrc -flush_packets 1 pipe:4
 			-map 0:v:0 -c:v copy -frames:v 1 -bsf:v dump_extra -f data -flush_packets 1 pipe:5`)...)
 	}
-	d := &decoder{child: newChild(ctx, connectPatience, args...), tap: t}
+	d := &decoder{child: newChild(ctx, connectPatience, args...), source: s, tap: t}
 	prepare(d.child)
 	pictures, picturesErr := d.StdoutPipe()
 	stamps, stampsErr := d.extraPipe()
@@ -101,7 +102,7 @@ func (d *decoder) close(err error) error {
 	for _, pipe := range d.pipes {
 		pipe.Close()
 	}
-	return err
+	return d.source.discreet(err)
 }
 
 // watchPackets learns the reordering from what the framecrc muxer writes.

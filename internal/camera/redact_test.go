@@ -77,3 +77,16 @@ func TestFFmpegsOwnWordsHoldNoSecret(t *testing.T) {
 		t.Error(line)
 	}
 }
+
+func TestARedirectsSecretsAreNotLoggedEither(t *testing.T) {
+	camera := freeAddress()
+	serveRTSP(t, camera, &ipCamera{})
+	for _, to := range []string{"rtsp://" + camera + "/main?key=my hunter2", "rtsp://hunter2:99999/x@" + camera + "/main"} {
+		front := freeAddress()
+		redirect(t, front, to)
+		source := Source{Name: "rtsp://" + front + "/door"}
+		if _, err := source.open(t.Context()); err == nil || strings.Contains(source.discreet(err).Error(), "hunter2") || strings.Contains(err.Error(), "99999") {
+			t.Errorf("%s: got %v", to, err)
+		}
+	}
+}
