@@ -12,4 +12,9 @@ With `--source-clock` every report counts. The most of the last 5 to 10 s stands
 **The tests.** `TestNothingIsShownBeforeASourceHasHadTimeToOwnUp` (real ffmpeg; fails without the fix), `TestAClockThatIsVouchedForIsAlwaysHeeded`, `TestNoPictureIsShownBeforeTheFirstReportCanHaveCome` and `TestAReportIsWaitedForNoLongerThanNeedBe`.
 The first case, a vouched source that falls 2 s behind after 35 s, now showed 1,095 frames, the oldest 219 ms old.
 
+**Without `--source-clock`**, a delay that was first reported after 30 s was still ignored. A report dates a picture twice, by its own arrival and by its wall clock.
+A report that was held up, or a clock that was set, moves only one of the two. So a rise in both, by 100 ms more than drift of 0.25% explains, is now counted (`age/rising.go`), for the rest of the connection.
+`TestADelayThatIsFirstReportedLateIsCounted` fails without that, and has the healthy sources that must lose nothing.
+
 **What is left.** A delay that only reports show is unknown until the next report, or if the first takes over 6.5 s. Nothing else reveals it.
+Without `--source-clock`, a later rise within those limits is the same as jitter or drift.

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// Reports by a clock that nobody vouches for are heeded only early in a connection. Later the
-	// timestamps show any backlog, and the reports would add nothing but their own clock's drift and steps.
+	// Reports by a clock that nobody vouches for are taken as they are only early in a connection.
+	// Later they hold their own clock's drift and steps too, so only a rise that is neither is heeded.
 	heedReportsFor = 30 * time.Second
 	// Some cameras put a number in their reports that has nothing to do with their
 	// pictures' timestamps. No encoder takes this long.
@@ -33,6 +33,8 @@ type Meter struct {
 	answered  bool              // on this connection, if only absurdly
 	mute      bool              // no report came in the time allowed, or since
 	vouched   recent            // on this connection
+	rising    rising            // on this connection
+	early     time.Duration     // what its first reports said
 	taken     time.Time         // the last picture, before what was reported
 	newest    time.Time         // the last date given
 }
@@ -41,6 +43,7 @@ type Meter struct {
 func (m *Meter) Reconnect() {
 	m.clock.reconnect()
 	m.connected, m.reported, m.answered, m.vouched = time.Time{}, false, false, recent{}
+	m.rising, m.early = rising{}, 0
 }
 
 // Date returns when a picture was taken, given its timestamp and the parts of
@@ -79,12 +82,17 @@ func (m *Meter) Steady() bool { return m.clock.Steady() }
 func (m *Meter) Report(taken time.Time) {
 	beyond := max(0, m.taken.Sub(taken))
 	m.answered, m.mute = true, false
+	risen := m.rising.observe(m.clock.arrived, m.taken.Sub(taken), m.clock.wall.lag)
 	switch {
 	case m.Synchronised:
 		m.delay.Reported, m.reported = m.vouched.add(m.clock.arrived, beyond), true
-	case beyond > absurd, m.reported && m.clock.arrived.Sub(m.connected) > heedReportsFor:
+	case m.reported && m.clock.arrived.Sub(m.connected) > heedReportsFor:
+		if risen > reportJitter {
+			m.delay.Reported = max(m.delay.Reported, min(beyond, m.early+risen))
+		}
+	case beyond > absurd:
 	case !m.reported || beyond > m.delay.Reported:
-		m.delay.Reported, m.reported = beyond, true
+		m.delay.Reported, m.early, m.reported = beyond, beyond, true
 	}
 }
 
