@@ -11,4 +11,12 @@ An RTSP redirect also led ffmpeg past the tap. The agent now follows it itself, 
 
 **The tests.** `TestTLSHidesNoDelay` and `TestARedirectHidesNoDelay` fail without the fix. Also `TestARedirectLeadsOnlyToRTSPAndNotForEver`.
 
-**What is left.** Other URLs, such as `http://` and `udp://`, are still not overheard, nor are the reports of RTSP that is pushed over UDP.
+**RTSP that is pushed over UDP** went past the tap too: a source that owned up to 1 s was shown, 1.09 s old as 103 ms. The tap now takes the UDP ports that ffmpeg had, from 5000, and passes the video on to ffmpeg's, now from 15000 (`tap/rtsp_udp.go`).
+Such a source now waits for its first report like any other. `TestUDPHidesNoDelayOfAPushedRTSPSource` fails without that.
+
+**What is left.** The link of other URLs is not counted. `TestTheLinkOfAnyURLIsCounted` shows it, and is expected to fail.
+
+- Over `udp://` nothing goes back, so a far source sends the same as a near one that started later. No fix is possible.
+- For `http://` we tried two ways, and each would darken healthy cameras. A second connection, only to time it, ended `ffmpeg -listen 1`, which serves one client.
+  Given the tap as its proxy, ffmpeg asks for `GET http://camera:80/video`, a form that a small camera need not know, and that cannot be rewritten under a digest's signature.
+  Linux's own figure for ffmpeg's socket has not been tried. It would end at the nearest proxy.

@@ -3,6 +3,7 @@ package tap
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"io"
 	"slices"
 	"sync/atomic"
@@ -25,21 +26,24 @@ import (
 type rtsp struct {
 	*Tap
 	asked   atomic.Pointer[time.Time] // when ffmpeg spoke, until the source does
-	video   int                       // its interleaved channel; a pull asks for nothing else
-	started bool
+	video   atomic.Int32              // its interleaved channel; a pull asks for nothing else
+	started atomic.Bool
+	streams int // that have been set up over UDP
 }
 
 // passOut copies what ffmpeg says.
-func (r *rtsp) passOut(source io.Writer, ffmpeg io.Reader) {
+func (r *rtsp) passOut(life context.Context, source io.Writer, ffmpeg io.Reader) {
 	for buffer := make([]byte, 4096); ; {
 		n, err := ffmpeg.Read(buffer)
 		if err != nil {
 			return
 		}
-		if buffer[0] != base.InterleavedFrameMagicByte {
+		said := buffer[:n]
+		if said[0] != base.InterleavedFrameMagicByte {
+			said = r.divert(life, said)
 			r.asked.CompareAndSwap(nil, new(time.Now()))
 		}
-		if _, err := source.Write(buffer[:n]); err != nil {
+		if _, err := source.Write(said); err != nil {
 			return
 		}
 	}
@@ -53,7 +57,7 @@ func (r *rtsp) passIn(ffmpeg io.Writer, source io.Reader) {
 		switch m := message.(type) {
 		case *base.Request:
 			if r.answered(); m.Method == base.Announce {
-				r.video = videoChannel(m.Body)
+				r.video.Store(int32(videoChannel(m.Body)))
 			}
 			err = c.WriteRequest(m)
 		case *base.Response:
@@ -78,7 +82,7 @@ func (r *rtsp) passIn(ffmpeg io.Writer, source io.Reader) {
 
 // answered times a turn. Whoever called, the two ends speak by turns until video starts.
 func (r *rtsp) answered() {
-	if asked := r.asked.Swap(nil); asked != nil && !r.started {
+	if asked := r.asked.Swap(nil); asked != nil && !r.started.Load() {
 		r.noteRoundTrip(time.Since(*asked))
 	}
 }
@@ -86,13 +90,13 @@ func (r *rtsp) answered() {
 func (r *rtsp) overhear(now time.Time, frame *base.InterleavedFrame) {
 	var header rtp.Header
 	var report rtcp.SenderReport
-	switch {
-	case frame.Channel == r.video && !r.started:
+	switch video := int(r.video.Load()); {
+	case frame.Channel == video && !r.started.Load():
 		if _, err := header.Unmarshal(frame.Payload); err == nil {
-			r.started = true
+			r.started.Store(true)
 			r.note(func(h *Heard) { h.Origin, h.Reporting = media.Timestamp(header.Timestamp), true })
 		}
-	case frame.Channel == r.video+1 && report.Unmarshal(frame.Payload) == nil: // it comes first in a compound packet
+	case frame.Channel == video+1 && report.Unmarshal(frame.Payload) == nil: // it comes first in a compound packet
 		r.note(func(h *Heard) { h.Report = Report{now, media.Timestamp(report.RTPTime), ntp.Decode(report.NTPTime)} })
 	}
 }

@@ -43,8 +43,7 @@ func (t *Tap) openSRT(listen bool) error {
 		p.close()
 		return err
 	}
-	const keyframe = 4 << 20
-	p.outer.SetReadBuffer(keyframe) // if the system allows less, SRT repairs what overflows
+	p.outer.SetReadBuffer(keyframeRoom) // if the system allows less, SRT repairs what overflows
 	if t.Inner.Host = p.inner.LocalAddr().String(); listen {
 		p.ffmpeg = unmapped(free.LocalAddr().(*net.UDPAddr).AddrPort())
 		t.Inner.Host = p.ffmpeg.String()

@@ -25,7 +25,7 @@ type Heard struct {
 	Latency time.Duration
 	// Origin is the RTP timestamp from which ffmpeg counts.
 	Origin media.Timestamp
-	// Reporting says that the video comes inside an RTSP connection, where its reports can be overheard.
+	// Reporting says that the video comes by RTSP, whose reports can be overheard.
 	Reporting bool
 	// Moved is where an RTSP server has sent us. ffmpeg is not told, or it would go there past the tap.
 	Moved string
@@ -51,6 +51,9 @@ type Tap struct {
 	mu    sync.Mutex
 	heard Heard
 }
+
+// keyframeRoom is how many bytes may wait in a UDP socket.
+const keyframeRoom = 4 << 20
 
 // usualPorts has the schemes that can be tapped. SRT has no usual port.
 var usualPorts = map[string]string{"rtmp": "1935", "rtmps": "443", "rtsp": "554", "rtsps": "322", "srt": ""}

@@ -77,7 +77,7 @@ func (t *Tap) join(life context.Context, source, ffmpeg net.Conn, pushed bool) {
 	context.AfterFunc(life, func() { source.Close(); ffmpeg.Close() })
 	if t.Inner.Scheme == "rtsp" {
 		r := &rtsp{Tap: t}
-		go func() { defer hangUp(); r.passOut(source, ffmpeg) }()
+		go func() { defer hangUp(); r.passOut(life, source, ffmpeg) }()
 		r.passIn(ffmpeg, source)
 	} else if t.shakeHands(source, ffmpeg, pushed) == nil {
 		go func() { defer hangUp(); io.Copy(source, ffmpeg) }()

@@ -1,0 +1,91 @@
+package camera
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bluenviron/gortsplib/v5"
+	"github.com/bluenviron/gortsplib/v5/pkg/base"
+	"github.com/bluenviron/gortsplib/v5/pkg/description"
+	"github.com/bluenviron/gortsplib/v5/pkg/format"
+	"github.com/bluenviron/gortsplib/v5/pkg/ntp"
+	"github.com/pion/rtcp"
+	"github.com/pion/rtp"
+
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/testkit"
+)
+
+// udpPusher pushes on over UDP what is pushed to it, and owns up to rtpLag.
+type udpPusher struct {
+	ipCamera
+	to string
+}
+
+func (c *udpPusher) OnRecord(ctx *gortsplib.ServerHandlerOnRecordCtx) (*base.Response, error) {
+	client := &gortsplib.Client{Protocol: new(gortsplib.ProtocolUDP), DisableRTCPSenderReports: true}
+	if err := client.StartRecording(c.to, ctx.Session.AnnouncedDescription()); err != nil {
+		return &base.Response{StatusCode: base.StatusBadGateway}, err
+	}
+	ctx.Session.SetUserData(client)
+	ctx.Session.OnPacketRTPAny(func(m *description.Media, _ format.Format, p *rtp.Packet) {
+		if client.WritePacketRTP(m, p) != nil {
+			ctx.Session.Close() // and the drone connects again
+		} else if p.Marker {
+			client.WritePacketRTCP(m, &rtcp.SenderReport{
+				SSRC: p.SSRC, NTPTime: ntp.Encode(time.Now()), RTPTime: uint32(media.Timestamp(p.Timestamp).Add(c.rtpLag)),
+			})
+		}
+	})
+	return ok(), nil
+}
+
+func (*udpPusher) OnSessionClose(ctx *gortsplib.ServerHandlerOnSessionCloseCtx) {
+	if client, ok := ctx.Session.UserData().(*gortsplib.Client); ok {
+		client.Close()
+	}
+}
+
+func TestUDPHidesNoDelayOfAPushedRTSPSource(t *testing.T) {
+	t.Run("one that owns up to a second is late", func(t *testing.T) {
+		t.Parallel()
+		const radio = time.Second
+		address, pusher := freeAddress(), &udpPusher{ipCamera{rtpLag: radio}, "rtsp://" + freeAddress() + "/main"}
+		pusher.server = gortsplib.Server{Handler: pusher, RTSPAddress: address}
+		if err := pusher.server.Start(); err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(pusher.server.Close)
+		inspect(t, Source{Name: pusher.to, Listen: true}, &drone{time.Now(), radio}, "-f rtsp -rtsp_transport tcp rtsp://"+address+"/main").awaitDarkness("low-latency mode")
+	})
+	t.Run("and one that is on time is shown", func(t *testing.T) {
+		t.Parallel()
+		url := "rtsp://" + freeAddress() + "/main"
+		inspect(t, Source{Name: url, Listen: true}, newDrone(), "-f rtsp -rtsp_transport udp "+url).awaitPicture()
+	})
+}
+
+// Nothing goes back over udp://, and ffmpeg does not say how long an http:// server took to reach.
+func TestTheLinkOfAnyURLIsCounted(t *testing.T) {
+	for scheme, output := range map[string]string{"http": "-listen 1 -f flv http://NEAR", "udp": "-f mpegts udp://FAR"} {
+		t.Run(scheme, func(t *testing.T) {
+			t.Parallel()
+			if testkit.KnownBug(t, `a frame was older than the viewer was told`) {
+				return
+			}
+			var link longLink
+			link.set(500 * time.Millisecond)
+			near := freeAddress()
+			from, far := near, ""
+			if scheme == "udp" {
+				far = link.udp(t, near)
+			} else {
+				from = link.tcp(t, near)
+			}
+			i := inspect(t, Source{Name: scheme + "://" + from}, newDrone(), strings.NewReplacer("NEAR", near, "FAR", far).Replace(output))
+			eventually(t, "the source is shown, or its link blamed", func() bool { return len(i.frames()) > 0 || i.delay().RoundTrip > media.Deadline })
+			i.judge()
+		})
+	}
+}
