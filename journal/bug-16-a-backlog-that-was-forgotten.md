@@ -22,6 +22,12 @@ with real ffmpeg, `TestASourceIsLateForAsLongAsItIsBehind`. `TestASourceThatStar
 `TestASourceThatFallsBehindIsLateUntilItIsBack` relied on the agent to end a late RTMP connection. It now cuts that itself, and judges the same.
 That the agent keeps such a connection is shown by `TestTheAgentHangsUpOnlyIfThatHidesNoBacklog`.
 
+**Two faults of the fix,** found by trying to break it. Each left a healthy source dark for good.
+- Timestamps that jittered by more than a frame were taken for jumps and their returns: with 65 ms of jitter a source never kept pace. A step back of under 30 ms is now believed
+  of a source whose steps are uneven anyway (`TestTimestampsThatJitterByMoreThanAFrameAreNoJumps`).
+- A report in the first second of a backlog was taken for one from a source that was on time. An RTSP camera whose timestamps had lost 600 ms then owed that even after its restart
+  (`TestRestartingACameraClearsWhatItsTimestampsLost`). It must be away for 20 s, since a quicker restart looks like our hanging up.
+
 **What is left.** A connection that ends by itself, or is silent for 3 s, and whose successor has new timestamps and no wall clock. A drone that was out of range looks just the same, and must be shown.
 Waiting longer than 3 s would only move the fault: behind a server that closes up a gap in the timestamps, a drone that came back would be dark for good. `TestABacklogThatEndsAnRTMPConnectionIsNotShown` is expected to fail.
 See [what nothing reveals](bug-31-delays-that-nothing-reveals.md).

@@ -15,7 +15,8 @@ const (
 // jumps tells a clock that was set from timestamps that are out of order.
 // Neither makes pictures any younger.
 type jumps struct {
-	steps [3]time.Duration // between the last timestamps that were believed
+	steps  [3]time.Duration // between the last timestamps that were believed
+	jitter time.Duration    // how far such a step is from the usual, on average
 
 	// The pictures since then, and the first and last of those that bear one another out.
 	passed, agreeing int
@@ -31,10 +32,18 @@ func (j *jumps) usual() time.Duration {
 	return max(min(a, b), min(max(a, b), c))
 }
 
+// slack returns how far a timestamp may go back by jitter alone. Believing it only makes its picture older.
+func (j *jumps) slack() time.Duration {
+	if j.jitter > Noise/4 {
+		return Noise
+	}
+	return 0
+}
+
 // odd reports whether a timestamp went back, or further ahead than a frame and the time that passed.
 func (j *jumps) odd(from, to picture) bool {
 	step := to.stamp - from.stamp
-	return step < 0 || j.usual() > 0 && step > j.usual()*3/2 && step > to.arrived-from.arrived+Noise
+	return step < -j.slack() || j.usual() > 0 && step > j.usual()*3/2 && step > to.arrived-from.arrived+Noise
 }
 
 // follow returns whether p's timestamp is to be believed, and if so its step.
@@ -56,6 +65,7 @@ func (c *Clock) follow(p picture) (step time.Duration, believed bool) {
 	}
 	if j.last, j.passed = p, j.passed+1; believed {
 		if j.passed, j.agreeing = 0, 0; step > 0 {
+			j.jitter += (min((step-j.usual()).Abs(), Noise) - j.jitter) / 32
 			j.steps = [3]time.Duration{step, j.steps[0], j.steps[1]}
 		}
 	}

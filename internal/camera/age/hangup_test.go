@@ -102,3 +102,25 @@ func TestACameraThatRestartsOwesNothing(t *testing.T) {
 		}
 	}
 }
+
+// Its timestamps count frames, and it leaves some out. The log says to restart it, so that must help.
+func TestRestartingACameraClearsWhatItsTimestampsLost(t *testing.T) {
+	const lost = 600 * ms
+	m := Meter{Reporting: true}
+	for n, from := range []time.Duration{0, minute + second, 3 * minute} { // the agent hangs up, and then it is restarted
+		m.Reconnect()
+		stamp := time.Duration(n*n) * hour
+		for at := from; at < from+minute; at += frame {
+			if during(30*second, 30*second+lost, 1)(at) != 0 {
+				continue
+			}
+			stamp += frame
+			if m.Date(epoch.Add(at), stamp, media.SourceDelay{}); m.Steady() && at%second == 0 {
+				m.Compare(epoch.Add(at))
+			}
+		}
+	}
+	if got := m.Delay().Backlog; got != 0 {
+		t.Errorf("it is still %v behind", got)
+	}
+}

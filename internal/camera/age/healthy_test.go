@@ -76,3 +76,20 @@ func TestARateThatWasMislearntAddsNoLastingAge(t *testing.T) {
 		}
 	}
 }
+
+// Each step back would otherwise be a jump, and some later step forward its return.
+func TestTimestampsThatJitterByMoreThanAFrameAreNoJumps(t *testing.T) {
+	for _, most := range []time.Duration{48 * ms, 65 * ms} {
+		var m Meter
+		var doubted time.Duration
+		noise := jitter(most)
+		for at := time.Duration(0); at < 2*hour; at += frame {
+			if m.Date(epoch.Add(at), at+noise(at), media.SourceDelay{}); !m.Steady() {
+				doubted += frame
+			}
+		}
+		if behind := m.Delay().Backlog; behind > most || doubted > 15*second {
+			t.Errorf("with %v of jitter, it was doubted for %v, and ended %v behind", most, doubted, behind)
+		}
+	}
+}

@@ -75,7 +75,7 @@ func (m *Meter) Compare(taken time.Time) {
 		c.backlog, lag = c.backlog+behind, lag-behind
 		w.carryOn()
 	}
-	if w.lag = lag; !w.known || c.Standing() <= backlog.Noise {
+	if w.lag = lag; !w.known || max(c.Standing(), c.backlog) <= backlog.Noise { // a new backlog takes a second to stand
 		w.known, w.lagOnTime = true, lag
 	}
 }
