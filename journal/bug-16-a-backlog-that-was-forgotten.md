@@ -31,3 +31,5 @@ That the agent keeps such a connection is shown by `TestTheAgentHangsUpOnlyIfTha
 **What is left.** A connection that ends by itself, or is silent for 3 s, and whose successor has new timestamps and no wall clock. A drone that was out of range looks just the same, and must be shown.
 Waiting longer than 3 s would only move the fault: behind a server that closes up a gap in the timestamps, a drone that came back would be dark for good. `TestABacklogThatEndsAnRTMPConnectionIsNotShown` is expected to fail.
 See [what nothing reveals](bug-31-delays-that-nothing-reveals.md).
+On the other side, an RTSP source whose wall clock is set back by 2.5 s or more in a short gap between two connections looks like one that fell so far behind, and is dark until the agent is restarted
+(`TestAWallClockThatIsSetBackBetweenTwoConnectionsCostsNoPicture`, expected to fail).

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/testkit"
 )
 
 // Each connection's timestamps start anew. The source is on time at first, and from 20 s as given.
@@ -122,5 +123,24 @@ func TestRestartingACameraClearsWhatItsTimestampsLost(t *testing.T) {
 	}
 	if got := m.Delay().Backlog; got != 0 {
 		t.Errorf("it is still %v behind", got)
+	}
+}
+
+// It sends just what a source does that fell as far behind between the two.
+func TestAWallClockThatIsSetBackBetweenTwoConnectionsCostsNoPicture(t *testing.T) {
+	if testkit.KnownBug(t, `is taken to be 3s behind`) {
+		return
+	}
+	m := Meter{Reporting: true}
+	for _, on := range []struct{ from, set time.Duration }{{0, 0}, {minute + 4*second, -3 * second}} {
+		m.Reconnect()
+		for at := on.from; at < on.from+minute; at += frame {
+			if m.Date(epoch.Add(at), at-on.from, media.SourceDelay{}); m.Steady() {
+				m.Compare(epoch.Add(at + on.set))
+			}
+		}
+	}
+	if got := m.Delay().Backlog; got != 0 {
+		t.Errorf("a source that is on time is taken to be %v behind", got)
 	}
 }
