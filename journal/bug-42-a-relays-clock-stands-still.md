@@ -24,6 +24,10 @@ A lone relay, 20 seeds, paths of 5 to 50 ms. One viewer is behind a queue that k
 
 **Tests.** `TestARelayWhoseClockStoodStillServesAsBefore`, `TestNoFrameIsLateAfterARelaysClockStoodStill`, `TestAStepOfEitherClockDoesNotLowerTheBound`.
 
+**A bug that the fix brought.** A browser may round its clock, and a Pong that came late in a tick then passed for a step. With ticks of 100 ms and a short path hardly a Pong was believed,
+and the bound rose by 20 s in ten minutes, which leaves no picture. The bracket is now wider by the tick, which is learnt from the clock's own readings, so such a browser misses
+a pause that much longer. `TestAClockThatABrowserRoundsIsNotTakenForOneThatStoodStill` shows it. No such browser was run.
+
 **What is left.** A pause that is shorter than the round trip gives the very stamps of a path whose delay has moved from one direction to the other, so nobody can know of it.
 Ages are then understated by up to the way to the viewer and 10 ms, and the phantom queue stays. Two tests show that, and are expected to fail:
 `TestAStepThatIsShorterThanTheRoundTripDoesNotLowerTheBound` and `TestAPauseOfARelaysClockThatIsShorterThanTheRoundTripLeavesNoQueue`.

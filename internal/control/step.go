@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/units"
@@ -9,6 +10,8 @@ import (
 const (
 	// leastStep is more than stamps are rounded by, or read early.
 	leastStep = 10 * time.Millisecond
+	// coarsest is the most that a browser may round its clock by.
+	coarsest = 100 * time.Millisecond
 	// unsettled is how long a far end may take, once its clock runs again, to ask for the camera's and be answered.
 	unsettled = 1500 * time.Millisecond
 )
@@ -24,6 +27,18 @@ type Step struct {
 	heard       units.Instant
 	// Pongs to Pings from before trusted may tell the time by a clock that was behind.
 	trusted units.Instant
+	// Our own clock was last read at read, and has never moved by less than tick.
+	read units.Instant
+	tick time.Duration
+}
+
+// Read takes a reading of our own clock. An end whose clock may be rounded passes on all that it has,
+// or each Pong that came late in a tick would pass for a step, and no later one be believed.
+func (s *Step) Read(now units.Instant) {
+	if moved := now.Sub(s.read); moved > 0 {
+		s.tick = min(moved, cmp.Or(s.tick, coarsest))
+	}
+	s.read = now
 }
 
 // Check takes a Pong before k hears it. It raises k's bound by what a step may have
@@ -35,6 +50,9 @@ func (s *Step) Check(arrived units.Instant, pong *Pong, k *Timekeeper) (ours boo
 		return false
 	}
 	least, most := pong.Sent-StampAt(arrived), pong.Sent-pong.Echo
+	if s.tick > leastStep { // the Pong may have come that much later than it seems
+		least -= Stamp(s.tick / time.Millisecond)
+	}
 	drift := Stamp(1 + max(0, arrived.Sub(s.heard))/100/time.Millisecond) // more than any clock's
 	s.least, s.most = s.least-drift, s.most+drift
 	switch {
