@@ -7,7 +7,10 @@ import (
 )
 
 // Slept says that the viewer's clock has stood still for a time, at some point before now. Deliver may call it.
-func (v *Viewer) Slept(now units.Instant, d time.Duration) { v.gate.Slept(now, d) }
+func (v *Viewer) Slept(now units.Instant, d time.Duration) {
+	v.gate.Slept(now, d)
+	v.proof.slept(d)
+}
 
 // Hasten has a frame that is held back let go so much younger than its Config's Lead asks.
 func (v *Viewer) Hasten(d time.Duration) { v.gate.Lead = v.config.Lead + d }

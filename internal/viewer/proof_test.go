@@ -63,6 +63,20 @@ func TestAProofLapses(t *testing.T) {
 	}
 }
 
+func TestAProofLapsesInASleepToo(t *testing.T) {
+	for sleep, kept := range map[time.Duration]bool{5 * time.Second: true, 15 * time.Second: false, 8 * time.Hour: false} {
+		v := New(Config{}, nil)
+		p, now := provenOnTop()
+		v.proof = p
+		v.Slept(now, sleep)
+		const dark = 10 * time.Second
+		allowed := v.proof.allows(now.Add(dark), keyframe(2, p.stamp.Add(sleep+dark)), true)
+		if m := v.proof.message(); allowed != kept || m.Layer == 2 != kept || m.Link != nil != kept {
+			t.Errorf("after a sleep of %v: allowed = %v, and the next relay is told %+v", sleep, allowed, m)
+		}
+	}
+}
+
 func TestNothingIsProvedOfALinkWhoseVideoKeepsComingTooLate(t *testing.T) {
 	for lasts, kept := range map[time.Duration]bool{300 * ms: true, 500 * ms: false} {
 		p, now := provenOnTop()
