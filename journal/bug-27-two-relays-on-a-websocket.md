@@ -17,7 +17,12 @@ The Go client's failover from a killed relay over ICE-TCP waits for the lease to
 **Tests.** `regressions/websocket-surrender.yaml` and `websocket-handover.yaml`, `TestOneRelaySendsToAWebSocketThatChangesItsAddress`,
 `TestOverTCPAFeedThatSaysItHasStoppedTellsTheShellToo`, `TestAResetIsNotTheRelaysWordOnALineThatIsNewerThanIt`.
 
+**Checked since.** In 76 storms of faults with WebSockets, `one_feed` broke 289 times before and never after. Drains on the kernel's own TCP froze nobody in 52 handovers, four of them Chromium's.
+In a drill on modelled TCP, a new address froze the picture for about 0.9 s, where it had been 0.3 s.
+
 **What is left.**
+- From about 60 ms one way a drain can freeze a viewer on a clean WebSocket, as it could before: 32 times in 120 simulated drains of eight such viewers, for 36.
+  `lab/sim/testdata/open/far-websocket-drain.yaml` shows it, and is expected to fail. No fix was tried.
 - A firewall that resets one connection, toward the viewer alone, passes for a relay that died: `TestAResetThatAFirewallMadeIsWaitedOut`, which is expected to fail.
   To wait out every reset mends that (in `Viewer.Closed`, treat a WebSocket as any broken session). We tried it. Each kill then costs the lease, the frozen share of `only-tcp-faults.yaml`
   rose from 3.1% to 3.6% over 16 seeds, and its own seed broke `right_layer`, by two freezes that random loss made.

@@ -5,14 +5,16 @@ And by reading: if both Pongs around a keyframe were lost, the viewer judged it 
 
 **Causes, and fixes** (`viewer/proof.go`).
 - The proof never aged. It now lapses after 20 s with no frame shown, which is before a changed link counts as steady. 0 seeds of 20 break.
+  At first those 20 s left out a laptop's sleep, after which it is likeliest to be on another link. A sleep now counts, and so does a wall clock that is set forward.
 - A keyframe's layer is known only from Pongs. If the newest named none, a keyframe that would restart the picture is dropped, and the next comes with Pongs of its own.
   A feed whose first keyframe went to an address that the viewer had left now announces it again; without that, `new-address-lost-keyframe.yaml` froze for 271 ms.
 - A keyframe whose timestamp lay *behind* the last one shown passed for the very next frame, on any layer. That is half of all hops, restarts of a camera, and first pictures. It now counts as a restart.
 
 **What it cost.** After 20 s in the dark a viewer starts on the base layer and climbs. Two lost Pongs cost a keyframe.
 
-**Tests.** `TestARestartAfterALongAbsenceSuitsTheLinkAsItIs`, `TestAProofLapses`, `TestAPictureDoesNotRestartOnAKeyframeWhoseLayerIsUnknown`,
+**Tests.** `TestARestartAfterALongAbsenceSuitsTheLinkAsItIs`, `TestAProofLapses`, `TestAProofLapsesInASleepToo`, `TestAPictureDoesNotRestartOnAKeyframeWhoseLayerIsUnknown`,
 `TestWhetherAKeyframeRestartsThePictureDoesNotDependOnTheCamerasClock`.
 
 **What is left.** If a freeze on one relay ends in a climb's keyframe, and every Pong since the freeze began is lost, the rule rests on the relay's own `limitRestart`.
-Only a layer's number in each keyframe would close that, and no run has shown it. The 20 s are by the monotonic clock, which leaves out a laptop's sleep.
+Only a layer's number in each keyframe would close that, and no run has shown it.
+`TestAKeyframeThatEndsAFreezeDoesNotPassForTheLayerBefore` shows that the viewer cannot tell, and is expected to fail.

@@ -13,4 +13,6 @@ on which some is due and has not left (`transport/perishable.go`), since nothing
 **Tests.** `TestTCPSendsNoFrameForTheFirstTimePastItsDeadline`; on the kernel, `TestVideoThatIsDueBeforeItHasLeftBreaksTheConnection`; `TestOnlyVideoPerishes`.
 
 **What is left.** A paused relay has no timers, and its kernel may send what it holds. A proxy holds what it holds. macOS does not say what is unsent, and a data channel's packets show no timestamp.
-A plain WHEP player over ICE-TCP is not reset, since it may never dial again. A drill sees a WebSocket's frames only as they are written.
+A plain WHEP player over ICE-TCP is not reset, since it may never dial again. Each of these four has a test that is expected to fail:
+`lab/sim/testdata/open/paused-over-tcp.yaml`, `TestVideoThatWaitsUnseenIsTakenBackWhenItIsDue` (a proxy, and a stand-in for macOS) and `TestOverTCPAPlainPlayersFramesAreGivenADeadlineToo`.
+A drill sees a WebSocket's frames only as they are written.

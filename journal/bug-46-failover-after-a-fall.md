@@ -11,4 +11,5 @@
 **Tests.** `regressions/failover-after-a-fall.yaml`, `TestNothingIsProvedOfALinkWhoseVideoKeepsComingTooLate`.
 
 **What is left.** If the fall comes with the kill, nothing has shown it: `lab/sim/testdata/open/failover-at-a-fall.yaml`, which is expected to fail.
-Only starting every failover on the base layer would mend that, at two changes of layer for every viewer. We did not try it, nor look into the slow return to a layer after a dip.
+Only starting every failover on the base layer would mend that, at two changes of layer for every viewer. We did not try it.
+A viewer who fails over just after a dip may still be on the base layer 10 s later. That broke `failover` on 5 seeds of 6 of `failover-after-a-dip.yaml`, in the same folder. No fix was tried.

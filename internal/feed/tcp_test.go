@@ -11,6 +11,7 @@ import (
 	"github.com/steadycast/steadycast/internal/feed"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/testkit"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/internal/wire"
 )
@@ -176,5 +177,16 @@ func TestOverTCPAFeedThatSaysItHasStoppedTellsTheShellToo(t *testing.T) {
 		if stop(r); shell.expires > r.now {
 			t.Errorf("it %s, and its kernel may send for %v more", how, shell.expires.Sub(r.now))
 		}
+	}
+}
+
+func TestOverTCPAPlainPlayersFramesAreGivenADeadlineToo(t *testing.T) {
+	if testkit.KnownBug(t, "however old") {
+		return
+	}
+	var shell stream
+	r := newRig(t, link(8000*kbps), func(c *feed.Config) { c.TCP = &shell })
+	if r.run(second); r.Counts.Video > 0 && shell.due == 0 {
+		t.Error("the kernel may send a frame however old it has grown")
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/parity"
 	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/testkit"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/internal/wire"
 )
@@ -320,5 +321,19 @@ func TestAFrameIsLabelledWithTheLayerThatItWasSentOn(t *testing.T) {
 		if r.seen(); !slices.Equal(r.layers, tc.want) {
 			t.Errorf("%s: layers %v, want %v", tc.rule, r.layers, tc.want)
 		}
+	}
+}
+
+// The viewer refuses a keyframe that would restart its picture too high, or whose layer it knows that it does not know.
+func TestAKeyframeThatEndsAFreezeDoesNotPassForTheLayerBefore(t *testing.T) {
+	if testkit.KnownBug(t, "passes for layer 0") {
+		return
+	}
+	r := watching(0, 20)
+	r.give(control.Pong{Sent: 1, Layer: 0}.Append(nil))
+	r.play(0, 2)
+	r.play(20, 21) // on layer 1, and all the Pongs that said so were lost
+	if r.seen(); r.layers[3] != 1 && !r.Unnamed() {
+		t.Errorf("a keyframe of layer 1 passes for layer %d", r.layers[3])
 	}
 }
