@@ -7,6 +7,9 @@
 | A token for one session held five | A renewal left the session in the count of the token that opened it | It moves to the new token's count, or gets 429 | `TestARenewalCountsTowardItsTokensSessions` |
 | 5,800 connections a second to the media port held 400 MB, though all were closed | Each was kept for 3 s by its timer | The timer stops with the connection | `TestAStrangersClosedConnectionIsLetGoAtOnce` |
 
+At first a relay renewed all its pulls at once, each on a new connection. On two cores, 1,000 such TLS handshakes kept another goroutine waiting for 0.5 s,
+and that would have come every minute. Now four at a time go to each relay: `TestManySessionsAreRenewedAFewAtATimeAndASilentRelayHoldsUpNone`.
+
 **Cost.** One request a minute for each session between two relays. Their clocks must now agree to within nine minutes, and not ten.
 An older relay does not renew, so while a cluster has both, its pulls from a newer one end after ten minutes, and are dialled again.
 Our own viewers never ask for a lease of over 1.5 s.

@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"sync"
 	"time"
@@ -193,14 +194,17 @@ func (s *Server) expire(now time.Time) {
 // keepPulling renews this relay's sessions with the others, which end with their
 // credentials. Those last for many rounds, so one that fails needs no retry.
 func (s *Server) keepPulling() {
+	const longestRound = 4 * time.Minute // so that one slow relay cannot make the sessions with the others lapse
 	tick := time.NewTicker(cmp.Or(s.config.Lab.RenewEvery, time.Minute))
 	defer tick.Stop()
 	for {
 		select {
 		case <-tick.C:
-			if no := s.peers.Renew(s.life); no != nil && no.Reason == session.Denied {
+			round, cancel := context.WithTimeout(s.life, longestRound)
+			if no := s.peers.Renew(round); no != nil && no.Reason == session.Denied {
 				s.log.Warn("another relay refused to renew a session", "why", no.Detail)
 			}
+			cancel()
 		case <-s.life.Done():
 			return
 		}

@@ -18,8 +18,13 @@ import (
 	"github.com/steadycast/steadycast/internal/transport"
 )
 
-// patience bounds a request. Machines give up on a slow relay much sooner.
-const patience = 10 * time.Second
+const (
+	// patience bounds a request. Machines give up on a slow relay much sooner.
+	patience = 10 * time.Second
+	// renewalsAtOnce is for each relay. One may pull a thousand cameras from another,
+	// and as many TLS handshakes together would hold up the video of both.
+	renewalsAtOnce = 4
+)
 
 // Dialer makes the requests of one client, or of one relay toward the others.
 type Dialer struct {
@@ -108,19 +113,52 @@ func (d *Dialer) remember(asked *url.URL, location string, request session.Reque
 // as it does. Of the failures it returns one, and a denial before any other.
 func (d *Dialer) Renew(ctx context.Context) (worst *session.Refusal) {
 	d.renewals.Add(1)
-	results := make(chan *session.Refusal)
-	d.mu.Lock()
-	waiting := len(d.sessions)
-	for resource, request := range d.sessions {
-		go func() { results <- d.renew(ctx, resource, request) }()
-	}
-	d.mu.Unlock()
-	for range waiting {
-		if no := <-results; no != nil && (worst == nil || no.Reason == session.Denied) {
-			worst = no
+	var mu sync.Mutex
+	var lanes sync.WaitGroup
+	for _, queue := range d.sessionsByRelay() {
+		for range min(len(queue), renewalsAtOnce) {
+			lanes.Go(func() {
+				for s := range queue {
+					no := d.renew(ctx, s.resource, s.request)
+					mu.Lock()
+					if no != nil && (worst == nil || no.Reason == session.Denied) {
+						worst = no
+					}
+					mu.Unlock()
+					if no != nil && no.Reason == session.Unreachable {
+						return // or a silent relay would be waited for once for each of its sessions
+					}
+				}
+			})
 		}
 	}
+	lanes.Wait()
 	return worst
+}
+
+type openSession struct {
+	resource string
+	request  session.Request
+}
+
+// sessionsByRelay returns the open sessions, in a closed queue for each relay.
+func (d *Dialer) sessionsByRelay() (queues []chan openSession) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	byHost := map[string][]openSession{}
+	for resource, request := range d.sessions {
+		address, _ := url.Parse(resource) // it was written from a URL
+		byHost[address.Host] = append(byHost[address.Host], openSession{resource, request})
+	}
+	for _, sessions := range byHost {
+		queue := make(chan openSession, len(sessions))
+		for _, s := range sessions {
+			queue <- s
+		}
+		close(queue)
+		queues = append(queues, queue)
+	}
+	return queues
 }
 
 func (d *Dialer) renew(ctx context.Context, resource string, request session.Request) *session.Refusal {
