@@ -13,6 +13,9 @@ which could fill the loop's inbox. A WebSocket's bytes are paced, for frames tha
 
 A datagram is charged as of when it arrived, so the heap that waits after a stall is no burst. No session in the pinned scenarios used a twentieth of its burst.
 
+Two things slipped under the first prices. A datagram of 93 forged DTLS records cost 41 µs and was charged as one, so a page's share was more than the whole loop;
+each record is now charged (`TestForgedRecordsAreCountedOneByOne`). And a control message was charged by the length that it claimed, but read to its end.
+
 **Cost.** A camera cannot send over 10,000 packets a second, which is about 100 Mbps. There is a new metric, `excess_datagrams_total`.
 
 **Tests.** `TestWhatIsParsedForASessionIsBounded`, `TestACamerasPacketsAreBounded`, `TestAPullDrawsBoundedRepeats`, `TestAnHonestViewersHeapIsAllRead`,

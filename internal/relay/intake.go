@@ -2,6 +2,7 @@ package relay
 
 import (
 	"github.com/steadycast/steadycast/internal/budget"
+	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/internal/wire"
 )
@@ -71,6 +72,9 @@ func (in *intake) drew(arrived units.Instant, packets int64) {
 func price(datagram []byte) (sum int64) {
 	for kind, packet := range wire.Compound(datagram) {
 		sum += messagePrice + itemPrice*int64(wire.Items(kind, packet))
+	}
+	if _, _, ok := control.Parse(datagram); ok { // which is read to its end, whatever length it claims
+		return max(sum, messagePrice+itemPrice*int64(len(datagram)))
 	}
 	return max(sum, messagePrice)
 }

@@ -63,6 +63,7 @@ func TestWhatIsParsedForASessionIsBounded(t *testing.T) {
 			{"Pings", ping, 1, 0},
 			{"Pings, 40 to a datagram", bytes.Repeat(ping, 40), 40, 0},
 			{"long control messages", standing, 1, 1800},
+			{"long control messages that claim to be short", slices.Concat(standing[:2], []byte{0, 2}, standing[4:]), 1, 1800},
 		} {
 			b := newBench(10)
 			b.offer(encoder)

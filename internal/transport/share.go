@@ -1,8 +1,10 @@
 package transport
 
 import (
+	"encoding/binary"
 	"time"
 
+	"github.com/pion/dtls/v3/pkg/protocol/recordlayer"
 	"golang.org/x/time/rate"
 
 	"github.com/steadycast/steadycast/internal/budget"
@@ -80,8 +82,20 @@ func (s *share) charge(arrived units.Instant, price int) {
 func (s *share) loud(now units.Instant) bool { return s != nil && now < s.loudUntil }
 
 func price(datagram []byte) int {
-	if len(datagram) > 0 && mayBeSTUN(datagram) {
+	switch {
+	case len(datagram) == 0:
+	case mayBeSTUN(datagram):
 		return datagramPrice + len(datagram)/stunPerUnit
+	case mayBeDTLS(datagram):
+		return datagramPrice * max(recordsIn(datagram), 1) // each is decrypted by itself, and there may be a hundred
 	}
 	return datagramPrice
+}
+
+// recordsIn counts the headers of DTLS records, each of which ends in its record's length.
+func recordsIn(datagram []byte) (records int) {
+	for end := recordlayer.FixedHeaderSize; end <= len(datagram); records++ {
+		end += int(binary.BigEndian.Uint16(datagram[end-2:])) + recordlayer.FixedHeaderSize
+	}
+	return records
 }

@@ -152,6 +152,17 @@ func TestAPagesRecordsHaveABoundedShareOfTheLoop(t *testing.T) {
 	}
 }
 
+// Each is decrypted before it is known to be forged.
+func TestForgedRecordsAreCountedOneByOne(t *testing.T) {
+	const sent, each = 2000, 90
+	record := append([]byte{byte(protocol.ContentTypeApplicationData), 0xfe, 0xfd, 0, 1, 0, 2, 0, 0, 0, 0, 0, 9}, make([]byte, 9)...)
+	s := connectAsPage(t, Config{})
+	unread, _ := s.pelt(sent, slices.Repeat(record, each), s.own)
+	if read := (sent - unread) * each; read > 21_000 || read < 10_000 {
+		t.Errorf("%d records were read at once", read)
+	}
+}
+
 // These measure the time that has passed, so a slow machine only makes them easier to pass.
 func TestAViewerThatFloodsItsTCPConnectionOnlyHoldsUpItself(t *testing.T) {
 	relay, began := start(t, Config{Listen: "127.0.0.1:0", TCP: true}), time.Now()
