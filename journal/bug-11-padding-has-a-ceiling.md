@@ -11,7 +11,13 @@ asks for again. No probe starts while half the burst is spent. Claims cannot be 
 
 The two cases of the search now draw 11 and 17 Mbps at their peak, video included. The pinned scenarios use at most 27% of the burst, and their reports are unchanged.
 
-**Cost.** A ramp past about 40 Mbps is cut short, so a shared link's capacity is read less well for layers far above ours. A lone viewer still climbs to one of 21 Mbps.
+The ceiling brought a bug of its own. The probe for a layer of 25 Mbps is over 5 MB, so it was always cut short, and viewers on idle links stayed on 2 Mbps for good.
+Now the burst is four seconds of the fastest layer that the camera has really sent, counted in bytes as they arrive, between 4 and 16 MB. A relay that pulls
+the camera has not seen that layer, so a feed whose padding runs out demands it for 15 s. `regressions/fast-top-layer.yaml` breaks `right_layer` without either part,
+and holds on 21 seeds with both. Searching for smaller token buckets instead was tried, and left viewers behind fast policers on a forbidden layer.
+
+**Cost.** On a relay that pulls it, a viewer reaches a layer of 25 Mbps in 4 s, where it took 2. One of 45 Mbps takes up to 15 s, since no train is faster than 100 Mbps.
+A camera that declares over about 20 Mbps and has looked at a wall for ten minutes is watched on a lower layer until its scene moves.
 
 **Tests.** `TestACamerasBoastDrawsBoundedPadding`, `TestASweepEndsHoweverMuchQueueItIsToBuild`, `TestTheCeilingOnPaddingLetsAViewerClimbToAFastLayer`.
 On real sockets, `TestACameraThatBoastsOfItsRatesHarmsNobodyElse` and, in `make test-floods` only, `TestAViewerThatLiesAboutJitterDrawsBoundedPadding`.

@@ -89,7 +89,7 @@ func (f *Feed) sendPadding(now units.Instant, size units.Bytes) {
 // numbers. Left open, that hole would stop the picture like any other.
 func (f *Feed) repeatPadding(now units.Instant, seq uint16) {
 	p := f.repairs.log.At(wire.Unwrap(f.repairs.log.Head(), seq))
-	if p == nil || p.layer != media.NoLayer || p.tries == maxTries || !f.leased(now) || f.unvouched(now) || !f.padding.allowed(now) {
+	if p == nil || p.layer != media.NoLayer || p.tries == maxTries || !f.leased(now) || f.unvouched(now) || !f.mayPad(now) {
 		return
 	}
 	p.tries++

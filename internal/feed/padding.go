@@ -1,28 +1,58 @@
 package feed
 
 import (
+	"time"
+
 	"github.com/steadycast/steadycast/internal/budget"
 	"github.com/steadycast/steadycast/internal/bwe/probe"
+	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
 // How fast a probe goes rests on the rates that the camera claims, and how long it lasts on what
 // the viewer reports. Neither can be checked: an honest camera that looks at a wall sends a
-// fraction of its rate. So padding has a ceiling that rests on neither, only on the video sent.
+// fraction of its rate. So padding has a ceiling that rests on neither, only on real video.
 const (
 	// fastestTrain is faster than any layer that a media.Track can hold.
 	fastestTrain = 100 * units.Mbps
 	// Each byte of video earns so many of padding, since a faster layer takes a faster probe.
 	paddingPerVideo = 2
+	// The probe for a layer can be as large as three seconds of it, and proves nothing if it is cut short.
+	// So the burst is deeper for a camera that has really sent a fast layer, up to deepestBurst.
+	burstSeconds, deepestBurst = 4, 16_000_000
+	// A relay that pulls the camera sees only the layers in demand. After a cut, all are for this long.
+	lookAboveFor = 15 * time.Second
 )
 
 // paddingLimit is in bytes: 8 Mbps, after a burst that holds a ramp up to 40 Mbps.
 var paddingLimit = budget.Limit{PerSecond: 1_000_000, Burst: 4_000_000}
 
 // padding is what a feed has lately sent to fill its trains, whether as zeros or as parity.
-type padding struct{ spent budget.Account }
+type padding struct {
+	spent budget.Account
+	cutAt units.Instant // when it last ran out
+}
 
-func (p *padding) allowed(now units.Instant) bool { return p.spent.Allows(now, paddingLimit) }
+// mayPad reports whether anything is left under the ceiling.
+func (f *Feed) mayPad(now units.Instant) bool {
+	owed := f.padding.spent.Owes(now, paddingLimit)
+	if owed < paddingLimit.Burst || owed < min(burstSeconds*int64(f.Camera.BusiestSecond(now)), deepestBurst) {
+		return true
+	}
+	f.padding.cutAt = now
+	return false
+}
+
+// evidence returns the layers that must reach this relay, to show that they deserve a deeper burst.
+func (f *Feed) evidence(now units.Instant) (layers media.LayerSet) {
+	if cut := f.padding.cutAt; cut == 0 || now.Sub(cut) > lookAboveFor {
+		return 0
+	}
+	for l := f.view.Ladder.Above(f.decision.Layer); l != media.NoLayer; l = f.view.Ladder.Above(l) {
+		layers = layers.With(l)
+	}
+	return layers
+}
 
 // scarce reports whether a probe that began now might have to be cut short.
 func (p *padding) scarce(now units.Instant) bool {

@@ -1,0 +1,40 @@
+package feed
+
+import (
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+func TestACameraThatHasReallyBeenFastDrawsADeeperBurstAndNoMore(t *testing.T) {
+	const packet = 1000
+	for _, tc := range []struct {
+		rate  units.Bitrate
+		ago   time.Duration
+		burst units.Bytes
+	}{
+		{4 * units.Mbps, 0, 4_000_000},
+		{24 * units.Mbps, time.Minute, 12_000_000},
+		{80 * units.Mbps, 0, 16_000_000},
+		{80 * units.Mbps, time.Hour, 4_000_000},
+	} {
+		f, now := &Feed{Config: Config{Camera: new(media.Camera)}}, units.Instant(time.Hour)
+		for range 3 { // seconds
+			now = now.Add(time.Second)
+			for range tc.rate.In(time.Second) / packet {
+				f.Camera.Tracks[1].Append(now, media.Packet{Payload: make([]byte, packet)})
+			}
+		}
+		now = now.Add(tc.ago)
+		f.Camera.Tracks[1].Adopt(now, media.Rung{Live: true, Rate: units.Gbps})
+		var sent units.Bytes
+		for ; f.mayPad(now); sent += packet {
+			f.padding.sent(now, packet)
+		}
+		if sent < tc.burst || sent > tc.burst+packet {
+			t.Errorf("%v after sending %v, it drew %d bytes, want %d", tc.ago, tc.rate, sent, tc.burst)
+		}
+	}
+}
