@@ -33,6 +33,7 @@ func TestBothEndsAgreeOnTheTerms(t *testing.T) {
 		client.dial(tc.request) // the earlier sessions stay open, between the same two endpoints
 		theirs, ours := await(t, relay.opened).Terms, await(t, client.opened).Terms
 		theirs.Remote, ours.Remote = netip.AddrPort{}, netip.AddrPort{}
+		theirs.RoundTrip = 0 // like the address, it is found and not agreed, and only by the end that answers
 		if !reflect.DeepEqual(theirs, ours) || len(ours.Streams) != tc.streams || ours.Extensions.TransportSeq == 0 {
 			t.Errorf("%+v: the relay has %+v, the client %+v", tc.request, theirs, ours)
 		}
