@@ -13,6 +13,8 @@ const (
 	slowestInterval = time.Second
 	// What comes after a longer break in the timestamps may be from another camera of the same name.
 	longestBreak = 10 * time.Second
+	// A camera whose frames come in pairs is slow too, but it takes so many long intervals to tell that from skips.
+	fewestPairs = 4
 )
 
 // cadence is the time between the camera's frames. Only a frame that depends on the one before is
@@ -25,8 +27,11 @@ type cadence struct {
 	steady time.Duration
 	// last is the last true interval, and shown the shorter of the last two, so a camera that skips is not taken for a slow one.
 	last, shown time.Duration
-	// usual is a slow camera's interval, and zero for any other. It outlasts one frame that comes early.
+	// usual is how long a slow camera's next frame may take, and zero for any other. It outlasts one frame that comes early.
 	usual time.Duration
+	// long holds the latest intervals over slowInterval, of the longs that there have been since two short ones in a row.
+	long  [8]time.Duration
+	longs int
 }
 
 // known reports whether there is any telling when the next frame is due. One long gap does not tell.
@@ -44,10 +49,10 @@ func (c *cadence) note(frame media.Frame) {
 	}
 	gap = min(gap, slowestInterval)
 	if !frame.Keyframe {
-		if c.shown = min(gap, c.last); c.slow() {
-			c.usual = max(c.shown, c.usual*15/16)
-		} else if max(gap, c.last) <= slowInterval {
-			c.usual = 0
+		if c.shown = min(gap, c.last); gap > slowInterval {
+			c.noteLong(gap)
+		} else if c.last <= slowInterval {
+			c.usual, c.longs = 0, 0
 		}
 		c.last = gap
 	}
@@ -57,4 +62,31 @@ func (c *cadence) note(frame media.Frame) {
 		c.steady = gap
 	}
 	c.stamp, c.gaps = frame.Timestamp, min(c.gaps+1, 2)
+}
+
+// noteLong takes a true interval that is over slowInterval. A slow camera may be uneven, as when its encoder
+// leaves out every third frame. So it is allowed an interval that it has taken twice, up to double its median.
+func (c *cadence) noteLong(gap time.Duration) {
+	c.long[c.longs%len(c.long)] = gap
+	if c.longs++; c.usual == 0 && !c.slow() && c.longs < fewestPairs {
+		return
+	}
+	long := c.long[:min(c.longs, len(c.long))]
+	c.usual = max(c.shown, min(nthLongest(long, 2), 2*nthLongest(long, len(long)/2+1)))
+}
+
+// nthLongest counts from one. It does not sort, which would add 3 kB to the page's module.
+func nthLongest(intervals []time.Duration, n int) (nth time.Duration) {
+	for _, d := range intervals {
+		asLong := 0
+		for _, other := range intervals {
+			if other >= d {
+				asLong++
+			}
+		}
+		if asLong >= n {
+			nth = max(nth, d)
+		}
+	}
+	return nth
 }

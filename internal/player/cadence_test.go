@@ -58,3 +58,41 @@ func TestACameraThatSendsOnlyKeyframesCanBeLive(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowCameraWhoseFramesAreUnevenDoesNotStop(t *testing.T) {
+	for _, intervals := range [][]time.Duration{
+		{200 * ms, 400 * ms}, {133 * ms, 267 * ms}, {333 * ms, 667 * ms}, {200 * ms, 200 * ms, 200 * ms, 400 * ms}, {50 * ms, 450 * ms},
+	} {
+		o := newOnlooker()
+		for i := range 100 {
+			if i == 20 {
+				o.stops = 0
+			}
+			o.show(1, intervals[i%len(intervals)], 80*ms)
+		}
+		if o.stops > 0 {
+			t.Errorf("with frames %v apart, it was stopped before %d of 80", intervals, o.stops)
+		}
+	}
+}
+
+func TestSkipsDoNotExcuseAStopForLong(t *testing.T) {
+	for _, tc := range []struct {
+		then []time.Duration
+		most time.Duration
+	}{
+		{[]time.Duration{33 * ms, 133 * ms}, longestGap},
+		{[]time.Duration{200 * ms}, 300 * ms},
+		{[]time.Duration{200 * ms, 200 * ms, time.Second}, 600 * ms},
+	} {
+		o := newOnlooker()
+		o.show(30, 33*ms, 80*ms)
+		o.show(2, time.Second, 80*ms)
+		for i := range 20 {
+			o.show(1, tc.then[i%len(tc.then)], 80*ms)
+		}
+		if moves := o.motion.until.Sub(o.now); moves > tc.most {
+			t.Errorf("after two skips and 20 frames %v apart, a picture that stops stays in colour for %v", tc.then, moves)
+		}
+	}
+}
