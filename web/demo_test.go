@@ -104,7 +104,8 @@ func TestChromiumPublishesSimulcastAndIsWatched(t *testing.T) {
 	for _, codec := range []string{"video/VP8", "video/H264"} {
 		t.Run(codec, func(t *testing.T) {
 			relay := startRelay(t)
-			open(t, relay.url+"/healthz", keepProbing).run(`publish('/whip/canvas', %q, %q)`, relay.token(token.Everything, time.Hour), codec)
+			source := open(t, relay.url+"/healthz", keepProbing)
+			source.run(`publish('/whip/canvas', %q, %q)`, relay.token(token.Everything, time.Hour), codec)
 			b := open(t, relay.page("/"))
 			b.await(`movingHeight() === 720`)
 			b.press("q")
@@ -113,6 +114,18 @@ func TestChromiumPublishesSimulcastAndIsWatched(t *testing.T) {
 			b.await(`movingHeight() === 180`)
 			if got := eval[string](b, "`video/${players()[0].state.codec}`"); got != codec {
 				t.Errorf("decoded %s, want %s", got, codec)
+			}
+
+			// Two cores cannot always encode three layers in time, but they can one. A new start forgets the badge's lapses.
+			source.run(`{
+				const [sender] = publisher.getSenders(), parameters = sender.getParameters();
+				for (const encoding of parameters.encodings) encoding.active = encoding.rid === 'q';
+				sender.setParameters(parameters);
+			}`)
+			b.run(`players()[0].toggleAttribute('paused')`)
+			b.run(`players()[0].toggleAttribute('paused')`)
+			if !eval[bool](b, fmt.Sprintf(`liveFor(30, %d)`, patience.Milliseconds())) {
+				t.Errorf("it was never LIVE for 30 frames in a row: %s", eval[string](b, `JSON.stringify(players()[0].state)`))
 			}
 		})
 	}

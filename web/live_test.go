@@ -3,6 +3,7 @@ package web_test
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"image"
 	"image/png"
 	"net/http"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/testkit"
 	"github.com/steadycast/steadycast/internal/token"
 	"github.com/steadycast/steadycast/lab/footage"
 )
@@ -66,6 +68,44 @@ func film(b tab) func() look {
 	}
 }
 
+// embed loads the player into a page that is open already, as a portal does when its user first opens a camera.
+func embed(b tab, r relay) {
+	b.run(`import('/static/player.js')`)
+	b.run(`document.body.append(Object.assign(document.createElement('steadycast-player'), { camera: 'mast', token: %q, maxLayer: 0 }))`, r.token(token.Everything, time.Hour))
+}
+
+// holder is a server that keeps whoever asks it waiting, until free is closed.
+type holder struct {
+	t           *testing.T
+	url         string
+	asked, free chan struct{}
+}
+
+func newHolder(t *testing.T) *holder {
+	h := &holder{t: t, asked: make(chan struct{}, 2), free: make(chan struct{})} // a page and its worker
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+		h.asked <- struct{}{}
+		select {
+		case <-h.free:
+		case <-t.Context().Done():
+		}
+	}))
+	t.Cleanup(server.Close)
+	h.url = server.URL
+	return h
+}
+
+// await returns once one more is held.
+func (h *holder) await() {
+	h.t.Helper()
+	select {
+	case <-h.asked:
+	case <-time.After(patience):
+		h.t.Fatal("nobody came to be held")
+	}
+}
+
 func TestAPictureThatStopsWhileThePageIsBusyIsMarked(t *testing.T) {
 	r := startRelay(t)
 	camera := r.publish("mast")
@@ -86,32 +126,99 @@ func TestAPictureThatStopsWhileThePageIsBusyIsMarked(t *testing.T) {
 	sees(look{green: true, coloured: true})
 
 	// The page waits for this server as it would for an alert, from a moment at which it says LIVE.
-	busy, free := make(chan struct{}), make(chan struct{})
-	holder := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set("Access-Control-Allow-Origin", "*")
-		close(busy)
-		select {
-		case <-free:
-		case <-t.Context().Done():
-		}
-	}))
-	t.Cleanup(holder.Close)
-	b.run(`setTimeout(() => until(() => {
-		if (!liveHeight()) return false;
-		const request = new XMLHttpRequest();
-		request.open('GET', %q, false);
-		request.send();
-		return true;
-	}, Infinity)); 0`, holder.URL)
-	<-busy
+	holder := newHolder(t)
+	b.run(`setTimeout(() => until(() => liveHeight() && (waitFor(%q), true), Infinity)); 0`, holder.url)
+	holder.await()
 	camera.Close()
 	sees(look{red: true})
-	close(free)
+	close(holder.free)
 
 	b.await(`part('badge').textContent === 'NOT LIVE'`)
 	if !eval[bool](b, `players()[0].still().then(createImageBitmap).then(hasColour)`) {
 		t.Error("a still of the stopped picture has lost its colour")
 	}
+}
+
+// stopWhileHeld stops the camera while a script has so many threads held, and fails if the picture keeps its colour.
+// A busy machine may have stopped the picture just before, so one that is marked is tried again.
+func stopWhileHeld(t *testing.T, script, badge, hold string, threads int) {
+	r := startRelay(t)
+	b := openAfter(t, script, r.url+"/healthz")
+	must(t, b.Do(chromedp.EmulateViewport(500, 300)))
+	b.run(`document.body.replaceChildren()`)
+	embed(b, r)
+	screen := film(b)
+	for end := time.Now().Add(patience); time.Now().Before(end); {
+		camera, holder := r.publish("mast"), newHolder(t)
+		shows := fmt.Sprintf(`part('badge').textContent === %q`, badge)
+		b.await(shows)
+		time.Sleep(200 * time.Millisecond) // for the compositor to have it
+		b.run(`setTimeout(() => until(() => %s && ((%s)(%q), true), Infinity)); 0`, shows, hold, holder.url)
+		for range threads {
+			holder.await()
+		}
+		camera.Close()
+		time.Sleep(time.Second)
+		seen := screen()
+		if close(holder.free); seen.coloured && !seen.red {
+			t.Fatalf("a second after it stopped, the picture is in colour and says %s", badge)
+		}
+	}
+}
+
+// Only the compositor is left, and it cannot be told whether the worker still draws.
+func TestAPictureThatStopsWhileThePageAndItsWorkerAreBothHeldIsMarked(t *testing.T) {
+	if t.Setenv(builtIn, binaries); testkit.KnownBug(t, `is in colour and says LIVE`) {
+		return
+	}
+	const keepWorker = `; globalThis.Worker = class extends Worker {
+		constructor(url, options) {
+			const holds = "addEventListener('message', ({ data }) => data.hold && (" + waitFor + ")(data.hold))";
+			super(URL.createObjectURL(new Blob(['import ' + JSON.stringify(url) + ';' + holds], { type: 'text/javascript' })), options);
+			globalThis.worker = this;
+		}
+	}`
+	stopWhileHeld(t, keepWorker, "LIVE", `(url) => { worker.postMessage({ hold: url + '/worker' }); waitFor(url); }`, 2)
+}
+
+// A plain picture has no worker.
+func TestAPlainPictureThatStopsWhileThePageIsBusyIsMarked(t *testing.T) {
+	if t.Setenv(builtIn, binaries); testkit.KnownBug(t, `is in colour and says AGE UNKNOWN`) {
+		return
+	}
+	stopWhileHeld(t, noWebCodecs, "AGE UNKNOWN", `waitFor`, 1)
+}
+
+// The page may be busy then.
+func TestTheWorkerMarksASlowCamerasPictureAsSoonAsItsComputerWakes(t *testing.T) {
+	r := startRelay(t)
+	camera := footage.Pipeline().Camera(0)
+	publisher, err := client.Publish(client.PublishConfig{
+		Relays: []string{r.url}, Camera: "mast", Token: r.token(token.Everything, time.Hour), Layers: 1,
+		OnKeyframeRequest: func(int) { camera.RequestKeyframe(media.Base) },
+	})
+	must(t, err)
+	t.Cleanup(publisher.Close)
+	go func() {
+		for captured := range time.Tick(400 * time.Millisecond) {
+			if f := camera.Next()[media.Base]; publisher.Write(client.Frame{Keyframe: f.Keyframe, Captured: captured, Data: f.Data}) != nil {
+				return
+			}
+		}
+	}()
+	b := open(t, r.page("/")+"&camera=mast")
+	b.await(`liveHeight()`)
+	b.await(`markedOnWaking()`)
+}
+
+func TestNoCaptionCoversTheBadgeOfANarrowPlayer(t *testing.T) {
+	r := startRelay(t)
+	r.publish("mast")
+	b := openAfter(t, noWebCodecs, r.url+"/healthz") // which gives the longest
+	must(t, b.Do(chromedp.EmulateViewport(216, 300)))
+	b.run(`document.body.replaceChildren()`)
+	embed(b, r)
+	b.await(`part('reduced').textContent && (({ x, y }) => players()[0].shadowRoot.elementFromPoint(x + 9, y + 9))(part('badge').getBoundingClientRect()).id === 'badge'`)
 }
 
 // As on a link that lets nothing else through.

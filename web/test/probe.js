@@ -68,6 +68,39 @@ globalThis.startRecord = () => {
   globalThis.record = record;
 };
 
+/** Reports whether the first player comes to be LIVE for so many frames in a row. */
+globalThis.liveFor = (frames, patience) => {
+  let run = 0;
+  players()[0].addEventListener('frame', () => { run = liveHeight() ? run + 1 : 0; });
+  players()[0].addEventListener('stopped', () => { run = 0; });
+  return until(() => run >= frames, patience);
+};
+
+/** At the next frame that may stand for long, gives the worker's wall clock an hour more, and reports whether it paints its sign within 150 ms. */
+globalThis.markedOnWaking = () => inWorker(async () => {
+  const pens = OffscreenCanvasRenderingContext2D.prototype;
+  const [{ postMessage }, { now }, { fillText }] = [self, Date, pens];
+  await new Promise((resolve) => {
+    self.postMessage = (message, transfer) => {
+      postMessage(message, transfer);
+      if (message.movesFor > 300) resolve();
+    };
+  });
+  let sign;
+  pens.fillText = (words) => { sign = words; };
+  Date.now = () => now() + 3600e3;
+  await new Promise((resolve) => setTimeout(resolve, 150));
+  [self.postMessage, Date.now, pens.fillText] = [postMessage, now, fillText];
+  return sign === 'NOT LIVE';
+});
+
+/** Blocks the page or the worker that calls it, as an alert would, until a server answers. */
+globalThis.waitFor = (url) => {
+  const request = new XMLHttpRequest();
+  request.open('GET', url, false);
+  request.send();
+};
+
 /** Makes a connection's offer as plain WHIP and WHEP clients do. */
 globalThis.offer = async (connection, url, token) => {
   await connection.setLocalDescription();
@@ -168,15 +201,15 @@ globalThis.hasColour = (image) => {
 };
 
 /** Waits for a plain picture to be marked, and returns how long it was seen to stand before that, less the page's own stalls.
- * If a busy machine made its last two frames come like a slow camera's, it may stand longer, and nothing is claimed. */
+ * If a busy machine made its last frames come like a slow camera's, it may stand longer, and nothing is claimed. */
 globalThis.standsUnmarked = async () => {
-  let [frames, stood, arrivals] = [0, 0, []];
+  let [frames, stood, arrived, gaps] = [0, 0, NaN, ''];
   for (let last = performance.now(); part('badge').textContent !== 'NOT LIVE';) {
     const [now, count] = [performance.now(), part('picture').firstChild.getVideoPlaybackQuality().totalVideoFrames];
-    if (count !== frames) [stood, arrivals] = [0, [now, ...arrivals.slice(0, 2)]];
+    if (count !== frames) [stood, arrived, gaps] = [0, now, gaps + (now - arrived > 100 ? 'L' : 's')];
     else if (now - last < 15) stood += now - last;
     [frames, last] = [count, now];
     await new Promise((resolve) => setTimeout(resolve, 5));
   }
-  return arrivals[0] - arrivals[1] > 100 && arrivals[1] - arrivals[2] > 100 ? 0 : stood;
+  return /(LL(s?L)*|L(s?L){3})s?$/.test(gaps) ? 0 : stood; // long and short gaps, by the rule in motion.js
 };

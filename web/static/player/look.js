@@ -38,6 +38,7 @@ export const STYLE = `
 #top > *, #bottom > * { padding: 5px 9px; border: 0; border-radius: 6px; background: #0d1117c4; color: inherit; font: inherit; }
 #top > * { white-space: nowrap; }
 #frame span:empty { display: none; }
+#badge, #signs > * { z-index: 1; } /* in a narrow player a caption may reach them */
 #badge { font-size: 11px; font-weight: 700; letter-spacing: .06em; line-height: 17px; }
 .live #badge { background: #3fcf8e; color: #06210f; }
 :is(.near, .unchecked) #badge { background: #ffd58a; color: #2b1d00; }

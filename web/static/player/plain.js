@@ -105,8 +105,12 @@ export class PlainWatch {
     if (peer !== this.#peer || peer.connection.signalingState === 'closed') return;
     const now = performance.now();
     const frames = [...stats.values()].find(({ type }) => type === 'inbound-rtp')?.framesDecoded;
-    if (frames > this.#frames) [this.#frames, this.#frameAt, this.#giveUpAt, this.#refusal] = [frames, now, now + PATIENCE, {}];
-    else if (now >= this.#giveUpAt) this.#dial();
+    if (frames > this.#frames) {
+      [this.#frames, this.#frameAt, this.#giveUpAt, this.#refusal] = [frames, now, now + PATIENCE, {}];
+      this.#motion.decoded();
+    } else if (now >= this.#giveUpAt) {
+      this.#dial();
+    }
     this.#options.onChange();
   }
 }
