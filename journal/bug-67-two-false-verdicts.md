@@ -7,3 +7,7 @@ A simpler rule, that a failover which has lasted opens no second one, lost those
 **A restart that was none.** At 5 frames a second, frames are 200 ms apart, so a drain's seamless handover passed for a restart. It is now also seamless if it goes on with the very next frame of the same layer, and is no freeze.
 
 **Tests.** `TestAFreezeAfterALastingRecovery`, `TestALossAfterALastingRecoveryIsNoLateFailover`, and `regressions/slow-camera-drain.yaml`.
+
+**An independent check** found the first form of the rule too wide. Under cross traffic any early freeze passed for the failover, and the real one, 4 s after the cut, for a relapse.
+A relapse now needs a path that already goes round the cut, the same session after it, and a lasting picture within 2 s. `TestALateFailoverDoesNotPassForARelapse` has five
+records that the wider rule passed.

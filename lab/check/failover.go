@@ -19,7 +19,7 @@ const (
 type failover struct {
 	faults  []Fault // the first, and each that restarted the clock
 	freezes []*freeze
-	// relapse says that the picture had lasted since the same fault, and that the link explains this freeze.
+	// relapse says that the picture had lasted on a path round the same fault, and that the link explains this freeze.
 	// Its length is then for base_flows to judge. The layer that follows it is judged as after any failover.
 	relapse bool
 }
@@ -38,13 +38,17 @@ func (v *viewer) findFailovers(faults *faults) {
 				continue
 			}
 			again := n > 0 && v.failovers[n-1].last().watch == fz.watch && v.failovers[n-1].clock() == cause
-			v.failovers = append(v.failovers, failover{faults: []Fault{cause}, relapse: again && (v.lostAround(fz) || v.contested.has(fz.From))})
+			explained := v.lostAround(fz) || v.contested.has(fz.From)
+			v.failovers = append(v.failovers, failover{faults: []Fault{cause}, relapse: again && explained && fz.bypasses(cause)})
 			if cause.From > fz.From+fz.limit {
 				from = cause.From // it was frozen already, and that much is its own doing
 			}
 		}
 		fo := &v.failovers[len(v.failovers)-1]
 		fo.freezes = append(fo.freezes, fz)
+		if fz.before == nil || fz.after == nil || fz.before.source != fz.after.source || fz.To > fo.freezes[0].From+pictureLimit {
+			fo.relapse = false // it moved again, or went on freezing, so its recovery was none
+		}
 		for _, f := range faults.breaking {
 			if f.From > fo.clock().From && f.From < fz.To && v.onNewPath(f, fo) && !v.late(fo, f.From) {
 				if len(fo.freezes) == 1 && fo.clock().From+recovered < fz.From && f.From <= fz.From+fz.limit {
@@ -66,6 +70,18 @@ func (v *viewer) findFailovers(faults *faults) {
 		}
 	}
 	v.regaining = union(regaining)
+}
+
+// bypasses reports whether the picture had left the side that a cut took from its relay.
+// If not, this freeze may be the cut's real failover, and the one before only a loss.
+func (f *freeze) bypasses(cut Fault) bool {
+	switch cut.Side {
+	case record.Viewers:
+		return f.before != nil && f.before.source.relay != cut.Relay
+	case record.Cameras:
+		return !f.watch.camera.publishesTo(cut.Relay, f.From)
+	}
+	return false
 }
 
 // shrugsOff reports whether a stream flowed through a faulty relay before a

@@ -33,6 +33,27 @@ func TestAFreezeAfterALastingRecovery(t *testing.T) {
 	})
 }
 
+// Cross traffic explains any freeze, and the run is so long that none of these is 1% of it.
+func TestALateFailoverDoesNotPassForARelapse(t *testing.T) {
+	twice := func(side record.Side, relays plan, changes ...func(*script)) script {
+		return script{
+			link: "capacity: 12Mbps, cross: [{kind: cbr, rate: 1Mbps}]", duration: 400 * s,
+			faults: []record.Fault{{At: 40 * s, Do: record.Isolate, From: side}},
+			homes:  plan{0: 0}, relays: relays,
+			layers: plan{40 * s: none, 41 * s: top, 42*s + 600*ms: none, 44 * s: top},
+		}.with(changes...)
+	}
+	holdRules(t, []rule{
+		{"a relapse", twice(record.Viewers, plan{41 * s: 1}), ""},
+		{"and one after the camera's move", twice(record.Cameras, nil, func(sc *script) { sc.homes = plan{0: 0, 41 * s: 1} }), ""},
+		{"the viewer left only in the second freeze", twice(record.Cluster, plan{44 * s: 1}), "failover"},
+		{"the camera did", twice(record.Cameras, nil, func(sc *script) { sc.homes = plan{0: 0, 44 * s: 1} }), "failover"},
+		{"nobody left", twice(record.Viewers, nil), "failover"},
+		{"the viewer had to move again", twice(record.Viewers, plan{41 * s: 1, 44 * s: 2}), "failover"},
+		{"the picture went on freezing", twice(record.Viewers, plan{41 * s: 1}, layers(plan{44*s + 200*ms: none, 46 * s: top})), "failover"},
+	})
+}
+
 // The failover's keyframe came 1 s after the cut, and the picture then lasted 1.8 s, which is all
 // that the promise asks. The old relay is still on the path, since it has the camera.
 func TestALossAfterALastingRecoveryIsNoLateFailover(t *testing.T) {
