@@ -14,3 +14,7 @@ A relay that is cut off from all others for 10 s lists only its own cameras.
 
 **Tests.** `TestTheLastRelayListsNoCameraThatHasLeftADeadOneAndStopped`, `TestACameraThatDiedWithItsRelayIsNeitherListedNorOffered` and
 `TestAPeersOwnWordOnItsCamerasOverrulesWhatTheBusLastSaid` (`internal/relay`); `TestTheListOfCamerasStaysTrueWithoutNATS` (`internal/server`).
+
+**What an attempt to break it found.** In a cluster of five or more, a relay that had lost only NATS was taken for dead by those that kept no session to it,
+and they gave plain players 404 for its healthy cameras. Now they dial it when a plain player asks, and say 404 once that has failed. So those who ask in the first
+2 s may get 201 for a dead camera. `TestAPlainPlayerIsTakenForACameraWhoseRelayHasLostOnlyTheBus` fails without this.

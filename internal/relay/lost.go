@@ -25,12 +25,18 @@ func (r *Relay) lost(now units.Instant, relay session.Address) bool {
 	if n != nil && now.Sub(n.answered) < pullTimeout {
 		return false
 	}
-	return r.cluster.Gone(relay) || r.alone(now) || n != nil && now.Sub(max(n.answered, n.since)) > lostAfter
+	if r.cluster.Gone(relay) { // it may have lost only the Bus
+		return r.alone(now) || n != nil && n.failed
+	}
+	return r.alone(now) || n != nil && now.Sub(max(n.answered, n.since)) > lostAfter
 }
 
-// missing reports whether nobody is publishing a camera, as far as can be known.
+// missing reports whether nobody is publishing a camera, as far as can be known. It may dial a peer to find out.
 func (r *Relay) missing(now units.Instant, name string) bool {
 	c, origin := r.cameras[name], r.origin(now, name)
+	if r.cluster.Gone(origin) {
+		r.neighbour(now, origin) // so that the next who asks is told the truth
+	}
 	nowhere := origin == "" || r.lost(now, origin) && (c == nil || !c.flowing(now))
 	// Without the Bus, it may have turned up on any other relay.
 	return nowhere && (!r.cluster.Isolated(now) || r.alone(now))
