@@ -25,3 +25,11 @@ On real processes, through two rolling upgrades and a loss of NATS, no viewer sa
 - Two relays that cannot reach each other each show their own publisher. One side cannot tell the cut from the other's death, and to go dark for it would lose a healthy camera.
   `TestRelaysThatCannotReachEachOtherShowOnePublisher` is expected to fail. Not tried: to have the later one vouch for itself on its standby, where that is the other's relay.
 - Without NATS, in a cluster of more than five, a rival outside the first four relays of the camera's order is found only as the search comes round to it.
+
+**What an attempt to break it found.**
+- An earlier publisher that was away for over a minute, and came back while NATS was down, was never compared with the later: it had a new session, so its relay did not know
+  that it had been away. A start on a session that is new, or has just been silent, now counts as a return. `TestAPublisherThatWasAwayForTheTakeoverIsFoundOutWithoutTheBus` fails without that.
+- A publisher's age left out its machine's sleep, so it could wake as the later. On Linux the sleep is now added (`client/asleep.go`, `TestAPublisherIsNoYoungerForHavingSlept`).
+  No real suspend was tried, and on other systems it is still left out.
+- Still open: a slow camera can take over 3 s to have its name back, since the wait is followed by a keyframe's and each step takes a frame. At 2 frames a second one took 3.1 s.
+  `TestASlowCameraHasItsNameBackWithinThreeSeconds` is expected to fail.

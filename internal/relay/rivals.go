@@ -82,7 +82,8 @@ func (c *camera) goneBy(now units.Instant) units.Instant {
 func (s *source) sent(now, arrived units.Instant) {
 	if c := s.camera; s.sentAt <= c.goneBy(now) || !s.barred && !c.local(now) {
 		s.cameAt = now
-		if s.sentAt != 0 && s.sentAt <= c.goneBy(now) {
+		// A failover is to a standby that has been heard all along. Any other start may follow an absence.
+		if s.sentAt != 0 && s.sentAt <= c.goneBy(now) || s.sentAt == 0 && now.Sub(s.foundAt) < settling {
 			s.backAt = now
 		}
 	}

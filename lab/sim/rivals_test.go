@@ -193,3 +193,37 @@ func TestRelaysThatCannotReachEachOtherShowOnePublisher(t *testing.T) {
 	r.film(1, r.elsewhere(0))
 	r.shows(1, 3*time.Second, 10*time.Second)
 }
+
+// It was never told, and comes back on a session that has not carried its video before.
+func TestAPublisherThatWasAwayForTheTakeoverIsFoundOutWithoutTheBus(t *testing.T) {
+	for seed := uint64(1); seed <= *rivalStories/2; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			r := newRivalry(t, seed, 3+int(seed%3), "{at: 20s, do: control_down}")
+			r.film(0)
+			r.until(5 * time.Second)
+			r.silence(0, true)
+			r.until(10 * time.Second)
+			r.film(1, r.elsewhere(0))
+			r.shows(1, 3*time.Second, time.Duration(20+seed%2*50)*time.Second) // its sessions last a minute
+			r.silence(0, false)
+			r.shows(1, 0, 10*time.Second)
+		})
+	}
+}
+
+func TestASlowCameraHasItsNameBackWithinThreeSeconds(t *testing.T) {
+	if testkit.KnownBug(t, `no picture of publisher 0`) {
+		return
+	}
+	r := newRivalry(t, 1, 3)
+	for i := range r.scenario.Cameras {
+		r.scenario.Cameras[i].FPS = 1
+	}
+	r.film(0)
+	r.until(10 * time.Second)
+	r.film(1)
+	r.until(20 * time.Second)
+	r.unplug(1)
+	r.shows(0, 3*time.Second, 3*time.Second)
+}
