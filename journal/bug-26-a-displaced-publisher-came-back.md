@@ -31,5 +31,5 @@ On real processes, through two rolling upgrades and a loss of NATS, no viewer sa
   that it had been away. A start on a session that is new, or has just been silent, now counts as a return. `TestAPublisherThatWasAwayForTheTakeoverIsFoundOutWithoutTheBus` fails without that.
 - A publisher's age left out its machine's sleep, so it could wake as the later. On Linux the sleep is now added (`client/asleep.go`, `TestAPublisherIsNoYoungerForHavingSlept`).
   No real suspend was tried, and on other systems it is still left out.
-- Still open: a slow camera can take over 3 s to have its name back, since the wait is followed by a keyframe's and each step takes a frame. At 2 frames a second one took 3.1 s.
+- Still open: a slow camera can take over 3 s to have its name back, since the wait is followed by a keyframe's and each step takes a frame. At 2 frames a second one took 3.1 s, and of 300 stories at 10 a second 9 had a step that took too long. To drop the packets held meanwhile did not help.
   `TestASlowCameraHasItsNameBackWithinThreeSeconds` is expected to fail.
