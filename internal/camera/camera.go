@@ -123,6 +123,7 @@ func (c *Camera) encode(ctx context.Context, source *decoder, dates *dater, writ
 		if err := c.encodeAt(ctx, &pace, source, dates, write); err != nil {
 			return err
 		}
+		dates.interval = time.Duration(float64(time.Second) / pace.rate) // what is held back is so many pictures
 		c.Log.Info("the source has changed its frame rate", "fps", math.Round(pace.rate))
 	}
 }
