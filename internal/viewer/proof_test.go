@@ -87,6 +87,25 @@ func TestNothingIsProvedOfALinkWhoseVideoKeepsComingTooLate(t *testing.T) {
 	}
 }
 
+func TestNothingIsProvedOfALinkWhoseWebSocketBrokeWithVideoLate(t *testing.T) {
+	for name, tc := range map[string]struct {
+		activated, video time.Duration // after the last frame
+		kept             bool
+	}{
+		"it broke between frames":      {-time.Second, 30 * ms, true},
+		"video came, and was late":     {-time.Second, 250 * ms, false},
+		"the next one had no video":    {time.Second, time.Second, true},
+		"the next one showed no frame": {time.Second, 1300 * ms, false},
+	} {
+		p, now := provenOnTop()
+		p.activated = now.Add(tc.activated)
+		p.broke(now.Add(tc.video))
+		if m := p.message(); m.Layer == 2 != tc.kept || m.Link != nil != tc.kept {
+			t.Errorf("%s: the next relay is told %+v", name, m)
+		}
+	}
+}
+
 func TestWhetherAKeyframeRestartsThePictureDoesNotDependOnTheCamerasClock(t *testing.T) {
 	for _, stamp := range []media.Timestamp{0, 1 << 30, 3 << 30} {
 		var newcomer proof
