@@ -16,3 +16,25 @@ on which some is due and has not left (`transport/perishable.go`), since nothing
 A plain WHEP player over ICE-TCP is not reset, since it may never dial again. Each of these four has a test that is expected to fail:
 `lab/sim/testdata/open/paused-over-tcp.yaml`, `TestVideoThatWaitsUnseenIsTakenBackWhenItIsDue` (a proxy, and a stand-in for macOS) and `TestOverTCPAPlainPlayersFramesAreGivenADeadlineToo`.
 A drill sees a WebSocket's frames only as they are written.
+
+## The reset could keep a viewer dark for a whole dip
+
+**How it showed.** After this fix `websocket-after-a-dip.yaml` broke `base_flows` on 17 seeds of 40, for 4 before, and some viewers had no picture for all 15 s of the dip.
+
+**Cause.** The reset comes before video has been late for 400 ms, so the viewer [had not given up its Proof](bug-46-failover-after-a-fall.md). The next session started on the old layer, filled the link, and was reset before it had shown a frame, again and again.
+
+**Fix.** The Proof is also given up when a WebSocket ends on which video came a freeze's length after the last frame shown. Now 10 of the 40 break, and the longest stop is 4.1 s.
+The cost is that such a viewer starts on the base layer. `TestAWebSocketViewerHasAPictureThroughADip` fails without it; `TestNothingIsProvedOfALinkWhoseWebSocketBrokeWithVideoLate` has the rule's cases.
+
+**What is left (open).** If frames were still shown up to the first reset, though ever later, one more session is lost: `lab/sim/testdata/open/websocket-at-a-fall.yaml`, which is expected to fail.
+With the patch below 7 of the 40 break, for at most 2.6 s. It redraws `only-tcp-faults.yaml`, and stays out until that has been judged on many seeds.
+
+```go
+// In proof.delivered: the frame's age, and the least of any in its run.
+if p.age = now.Sub(frame.Captured); layer != p.layer || p.frozen(now) {
+	p.layer, p.since, p.leastAge = layer, now, p.age
+}
+p.leastAge = min(p.leastAge, p.age)
+// In proof.broke, in place of p.frozen(videoAt):
+p.frozen(videoAt.Add(p.age - p.leastAge))
+```

@@ -18,3 +18,15 @@ We did not put a time limit on `Shallow` itself. A short queue that was forgotte
 `TestAfterADipTheLayerComesBackBehindEveryKindOfQueue`, `TestAPolicerIsForgottenOnceRampsPassFarBeyondIt` and `TestAPolicerThatHasRisenIsSearchedForAtTheEdge` each fail without their fix.
 
 **What is left.** Behind a queue of a few packets, a climb can fail by its own keyframe and be 6 to 8 s late: 2 of 540 generated dips.
+Behind a policer with jitter, searches can overflow it and settle nothing, and the layer is back only after 40 to 48 s. It was no better before. `lab/sim/testdata/open/policer-slow-climb.yaml` is expected to fail; no fix was tried.
+
+**An attempt to break it.** We generated 1,500 bad spells for one viewer, each with 75 s of calm after it: dips, repeated dips, outages, downloads, other traffic and hops, on seven kinds of queue, seven ladders and five keyframe periods.
+
+| | UDP, of 1,005: before | after | WebSocket, of 495: before | after |
+|---|--:|--:|--:|--:|
+| never on the right layer in the last 40 s | 37 | 0 | 9 | 0 |
+| back, but after more than 30 s | 8 | 2 | 2 | 0 |
+| padding over 20% in the last 40 s | 21 | 0 | 7 | 9 |
+| a freeze in the calm | 1 | 1 | 8 | 9 |
+
+The WebSockets that pad or freeze are all behind a policer or a queue of a few packets, [which](bug-52-a-forbidden-layer-behind-a-policer.md) are [open](bug-34-other-ways-to-stay-low.md). "Before" also lacks bug 29's reset; just before these fixes, with it, 9 froze too.

@@ -31,11 +31,14 @@ var stillOpen = map[string]check.Promise{
 	"latecomers-with-no-address": check.RightLayer,
 	"lossy-tcp":                  check.BaseFlows,
 	"paused-over-tcp":            check.Fresh,
+	"policer-slow-climb":         check.RightLayer,
 	"redial-collapse":            check.BaseFlows,
 	"slow-vans":                  check.BaseFlows,
 	"starved-relay":              check.BaseFlows,
+	"steep-fall":                 check.BaseFlows,
 	"thin-way-back":              check.BaseFlows,
 	"two-frames-a-second":        check.BaseFlows,
+	"websocket-at-a-fall":        check.BaseFlows,
 	"websocket-on-a-policer":     check.RightLayer,
 	"websocket-on-a-short-queue": check.RightLayer,
 }
@@ -86,6 +89,23 @@ func TestFaultsOverTCPKeepThePromisesOnAnySeed(t *testing.T) {
 		s := testkit.Must(scenario.Load(filepath.Join(root, "only-tcp-faults.yaml"), scenario.Options{Seed: &seed}))
 		if broken := testkit.Must(sweep.Judge(t.Context(), s, nil)).Broken(); len(broken) > 0 {
 			t.Fatalf("seed %d broke %v", seed, broken)
+		}
+	}
+}
+
+// About one seed in twenty breaks, so it takes many more than twenty to be sure of one. The first is known to.
+func TestLinksNearAnEdgeKeepTheirLayerOnAnySeed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("whole scenarios take minutes")
+	}
+	t.Parallel()
+	if testkit.KnownBug(t, `seed \d+ kept a viewer on a wrong layer`) {
+		return
+	}
+	for seed := uint64(15); seed < 215; seed++ {
+		s := testkit.Must(scenario.Load(filepath.Join(root, "regressions/near-an-edge.yaml"), scenario.Options{Seed: &seed}))
+		if tally := testkit.Must(sweep.Judge(t.Context(), s, nil)).Promises[check.RightLayer.String()]; tally.Violations > 0 {
+			t.Fatalf("seed %d kept a viewer on a wrong layer: %v", seed, tally.Examples)
 		}
 	}
 }
