@@ -13,6 +13,8 @@ An RTSP redirect also led ffmpeg past the tap. The agent now follows it itself, 
 
 **RTSP that is pushed over UDP** went past the tap too: a source that owned up to 1 s was shown, 1.09 s old as 103 ms. The tap now takes the UDP ports that ffmpeg had, from 5000, and passes the video on to ffmpeg's, now from 15000 (`tap/rtsp_udp.go`).
 Such a source now waits for its first report like any other. `TestUDPHidesNoDelayOfAPushedRTSPSource` fails without that.
+Those ports took video and reports from any host. Once a datagram has come from the host that called, others are now dropped (`TestAStrangersDatagramsAreNotTakenForAnRTSPSources`).
+ffmpeg's own ports still take video from any host, so a firewall should keep those from 15000 closed.
 
 **What is left.** The link of other URLs is not counted. `TestTheLinkOfAnyURLIsCounted` shows it, and is expected to fail.
 

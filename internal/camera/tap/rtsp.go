@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"net/netip"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -28,7 +29,9 @@ type rtsp struct {
 	asked   atomic.Pointer[time.Time] // when ffmpeg spoke, until the source does
 	video   atomic.Int32              // its interleaved channel; a pull asks for nothing else
 	started atomic.Bool
-	streams int // that have been set up over UDP
+	streams int         // that have been set up over UDP
+	peer    netip.Addr  // the source's end of the connection
+	direct  atomic.Bool // its datagrams come from there too
 }
 
 // passOut copies what ffmpeg says.

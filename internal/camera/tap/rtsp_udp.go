@@ -64,11 +64,17 @@ func listenPair(port int) (pair [2]*net.UDPConn, err error) {
 	return pair, nil
 }
 
-func (r *rtsp) passDatagrams(ffmpeg, source net.Conn, channel int) {
+// passDatagrams hears any host until the caller's has been heard, since a proxy or a NAT may give a source two addresses.
+func (r *rtsp) passDatagrams(ffmpeg net.Conn, source *net.UDPConn, channel int) {
 	for buffer := make([]byte, 1<<16); ; {
-		n, err := source.Read(buffer)
+		n, from, err := source.ReadFromUDPAddrPort(buffer)
 		if err != nil {
 			return
+		}
+		if from.Addr().Unmap() == r.peer {
+			r.direct.Store(true)
+		} else if r.direct.Load() {
+			continue
 		}
 		if r.overhear(time.Now(), &base.InterleavedFrame{Channel: channel, Payload: buffer[:n]}); channel%2 == 0 {
 			ffmpeg.Write(buffer[:n]) // one that fails is a loss like any other

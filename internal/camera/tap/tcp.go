@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"net/netip"
 	"time"
 )
 
@@ -76,7 +77,8 @@ func (t *Tap) join(life context.Context, source, ffmpeg net.Conn, pushed bool) {
 	defer hangUp()
 	context.AfterFunc(life, func() { source.Close(); ffmpeg.Close() })
 	if t.Inner.Scheme == "rtsp" {
-		r := &rtsp{Tap: t}
+		peer, _ := netip.ParseAddrPort(source.RemoteAddr().String())
+		r := &rtsp{Tap: t, peer: peer.Addr()}
 		go func() { defer hangUp(); r.passOut(life, source, ffmpeg) }()
 		r.passIn(ffmpeg, source)
 	} else if t.shakeHands(source, ffmpeg, pushed) == nil {
