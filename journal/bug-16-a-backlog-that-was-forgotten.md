@@ -33,3 +33,5 @@ Waiting longer than 3 s would only move the fault: behind a server that closes u
 See [what nothing reveals](bug-31-delays-that-nothing-reveals.md).
 On the other side, an RTSP source whose wall clock is set back by 2.5 s or more in a short gap between two connections looks like one that fell so far behind, and is dark until the agent is restarted
 (`TestAWallClockThatIsSetBackBetweenTwoConnectionsCostsNoPicture`, expected to fail).
+A gap of 20 s or more passes for a restart, and so hides a backlog that formed in it, or one upstream of a server that puts its own time in the reports: 4 s was shown as fresh.
+A camera that was restarted sends the same (`TestALongGapBetweenTwoConnectionsHidesNoBacklog`, expected to fail). A backlog that was seen before, from a source with its own wall clock, outlived gaps of 10 minutes.

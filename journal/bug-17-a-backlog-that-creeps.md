@@ -30,3 +30,4 @@ On a busy link, 29.97 stamped as 30 seems older than it is for the first minutes
 - A clock that was fast only as it began, as when NTP slews it, left up to 260 ms. On a quiet link that is now given back within three minutes. On a busy one up to about 200 ms may stay.
 
 **What is left** is [a creep that a real clock could make](bug-31-delays-that-nothing-reveals.md). On a link so busy that minutes pass with no empty queue, a step of a backlog before the rate is learnt can be taken for drift: up to 200 ms of it, in runs with a queue that wandered by 100 ms.
+`TestABacklogBehindAQueueThatWandersIsNotTakenForDrift` shows that in 4 runs of 20, with dates up to 266 ms too young. `TestAClockThatNTPSlewsCostsNoPicture` shows the cost above. Both are expected to fail.

@@ -18,3 +18,5 @@ A report that was held up, or a clock that was set, moves only one of the two. S
 
 **What is left.** A delay that only reports show is unknown until the next report, or if the first takes over 6.5 s. Nothing else reveals it.
 Without `--source-clock`, a later rise within those limits is the same as jitter or drift.
+A rise that only one report shows, as when it crosses a jump in the timestamps, is counted until the connection ends; if it makes the source late, the agent hangs up.
+Heeding a report that says less would let one that was held up hide a real delay. `TestADelayThatIsReportedOnceIsNotCountedForGood` is expected to fail.

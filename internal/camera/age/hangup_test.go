@@ -144,3 +144,37 @@ func TestAWallClockThatIsSetBackBetweenTwoConnectionsCostsNoPicture(t *testing.T
 		t.Errorf("a source that is on time is taken to be %v behind", got)
 	}
 }
+
+// Each sends just what a camera does that was restarted, and is on time.
+func TestALongGapBetweenTwoConnectionsHidesNoBacklog(t *testing.T) {
+	const behind, gap = 4 * second, 25 * second
+	for _, tc := range []struct {
+		rule      string
+		backlog   curve
+		forwarded bool // by a server that puts its own time in the reports
+	}{
+		{"one that forms in the gap", step(minute, behind), false},
+		{"one that is upstream of a server", step(30*second, behind), true},
+	} {
+		t.Run(tc.rule, func(t *testing.T) {
+			if testkit.KnownBug(t, `old was dated`) {
+				return
+			}
+			f := flight{Meter: Meter{Reporting: true}}
+			for _, from := range []time.Duration{0, minute + gap} {
+				f.Reconnect()
+				for at := from; at < from+minute; at += frame {
+					arrived, wall := at+tc.backlog(at), at
+					if tc.forwarded {
+						wall = arrived
+					}
+					if f.picture(at, arrived, at-from); f.Steady() && at%(5*second) == 0 {
+						f.Compare(epoch.Add(wall))
+						f.Report(epoch.Add(arrived))
+					}
+				}
+			}
+			f.judge(t)
+		})
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/testkit"
 )
 
 // Nobody vouches for these clocks, and in each case the pictures come when their timestamps say.
@@ -52,5 +53,24 @@ func TestADelayThatIsFirstReportedLateIsCounted(t *testing.T) {
 				t.Errorf("%v is counted, want %v to %v", got, tc.least, tc.most)
 			}
 		})
+	}
+}
+
+// One report is out, as when it and its picture are on either side of a jump in the timestamps.
+func TestADelayThatIsReportedOnceIsNotCountedForGood(t *testing.T) {
+	if testkit.KnownBug(t, `is still counted`) {
+		return
+	}
+	var m Meter
+	says := during(minute, minute+frame, 250*ms)
+	for at := time.Duration(0); at < 10*minute; at += frame {
+		now := epoch.Add(at)
+		if m.Date(now, at, media.SourceDelay{}); at%(5*second) == 0 && m.Steady() {
+			m.Compare(now.Add(-says(at)))
+			m.Report(now.Add(-says(at)))
+		}
+	}
+	if got := m.Delay().Reported; got > 0 {
+		t.Errorf("%v is still counted", got)
 	}
 }
