@@ -9,6 +9,8 @@
 
 At first a relay renewed all its pulls at once, each on a new connection. On two cores, 1,000 such TLS handshakes kept another goroutine waiting for 0.5 s,
 and that would have come every minute. Now four at a time go to each relay: `TestManySessionsAreRenewedAFewAtATimeAndASilentRelayHoldsUpNone`.
+Each of the four then stopped at its first failure, so when one request in fifty failed, 767 of 1,000 pulls would have lapsed within half an hour. They now stop
+only when that relay has answered nothing for 10 s: `TestAFewFailedRenewalsDoNotCostTheRestTheirs`.
 
 **Cost.** One request a minute for each session between two relays. Their clocks must now agree to within nine minutes, and not ten.
 An older relay does not renew, so while a cluster has both, its pulls from a newer one end after ten minutes, and are dialled again.

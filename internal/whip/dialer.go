@@ -116,6 +116,7 @@ func (d *Dialer) Renew(ctx context.Context) (worst *session.Refusal) {
 	var mu sync.Mutex
 	var lanes sync.WaitGroup
 	for _, queue := range d.sessionsByRelay() {
+		heard := time.Now()
 		for range min(len(queue), renewalsAtOnce) {
 			lanes.Go(func() {
 				for s := range queue {
@@ -124,8 +125,12 @@ func (d *Dialer) Renew(ctx context.Context) (worst *session.Refusal) {
 					if no != nil && (worst == nil || no.Reason == session.Denied) {
 						worst = no
 					}
+					if no == nil || no.Reason != session.Unreachable {
+						heard = time.Now()
+					}
+					silent := time.Since(heard) >= patience // one failure among answers says nothing of the rest
 					mu.Unlock()
-					if no != nil && no.Reason == session.Unreachable {
+					if silent {
 						return // or a silent relay would be waited for once for each of its sessions
 					}
 				}

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -55,4 +56,34 @@ func TestManySessionsAreRenewedAFewAtATimeAndASilentRelayHoldsUpNone(t *testing.
 			t.Errorf("%d were renewed in %v, as many as %d at once", relays.answered, took, relays.most)
 		}
 	})
+}
+
+// flaky stands for a relay to which every fiftieth request is lost, and is known to be after a while.
+type flaky struct {
+	distant
+	after time.Duration
+	asked atomic.Int64
+}
+
+func (f *flaky) RoundTrip(r *http.Request) (*http.Response, error) {
+	if f.asked.Add(1)%50 == 0 {
+		time.Sleep(f.after)
+		return nil, errors.New("the connection was lost")
+	}
+	return f.distant.RoundTrip(r)
+}
+
+func TestAFewFailedRenewalsDoNotCostTheRestTheirs(t *testing.T) {
+	for _, after := range []time.Duration{0, patience} {
+		synctest.Test(t, func(t *testing.T) {
+			relay := flaky{after: after}
+			d := NewDialer(&relay, func(session.Request) string { return "secret" })
+			for i := range 1000 {
+				d.remember(&url.URL{Scheme: "https", Host: "live"}, fmt.Sprint("/session/", i), session.Request{}, 0)
+			}
+			if d.Renew(t.Context()); relay.answered != 980 {
+				t.Errorf("with 20 of 1000 failing after %v, %d were renewed", after, relay.answered)
+			}
+		})
+	}
 }
