@@ -19,6 +19,10 @@ and holds on 21 seeds with both. Searching for smaller token buckets instead was
 **Cost.** On a relay that pulls it, a viewer reaches a layer of 25 Mbps in 4 s, where it took 2. One of 45 Mbps takes up to 15 s, since no train is faster than 100 Mbps.
 A camera that declares over about 20 Mbps and has looked at a wall for ten minutes is watched on a lower layer until its scene moves.
 
+**Still open.** Two of those costs break `right_layer`, which held there before the ceiling: the still camera (at 25 Mbps; 20 holds), and a layer of 45 Mbps or more
+(40 holds; 45 broke on two seeds of three, with a viewer who hops; 60 was not reached in a minute). `still-and-fast` and `very-fast-layer` in `TestThePromisesHoldWhereABugIsKnown` are expected to fail.
+The ceiling stays, since without it any camera could flood a relay's network. A higher one has not been tried.
+
 **Tests.** `TestACamerasBoastDrawsBoundedPadding`, `TestASweepEndsHoweverMuchQueueItIsToBuild`, `TestTheCeilingOnPaddingLetsAViewerClimbToAFastLayer`.
 On real sockets, `TestACameraThatBoastsOfItsRatesHarmsNobodyElse` and, in `make test-floods` only, `TestAViewerThatLiesAboutJitterDrawsBoundedPadding`.
 
