@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -64,11 +65,13 @@ type pending struct {
 	id session.ID
 	to *candidate
 	at units.Instant
+	progress
 }
 
 // dialer chooses which relays to offer sessions to, and when.
 type dialer struct {
 	shell   session.Shell
+	random  *rand.Rand
 	request session.Request
 	order   []*candidate // best first
 	limit   int
@@ -82,10 +85,11 @@ type dialer struct {
 	joining, turnedAway bool
 	raced               int           // dials in this race
 	nextDial            units.Instant // of this race
+	jam                 jam
 }
 
-func newDialer(request session.Request, relays []session.Address, shell session.Shell) dialer {
-	d := dialer{shell: shell, request: request, limit: len(relays) + maxRelays}
+func newDialer(request session.Request, relays []session.Address, shell session.Shell, random *rand.Rand) dialer {
+	d := dialer{shell: shell, random: random, request: request, limit: len(relays) + maxRelays}
 	d.prefer(relays)
 	for _, c := range d.order {
 		c.given = true
@@ -160,16 +164,17 @@ func (d *dialer) race(now units.Instant, lines func(session.Address) standing) u
 	if d.stopped {
 		return units.Never
 	}
+	d.look(now)
 	for _, p := range d.pending {
-		stalled := d.shell.Stalled(p.id)
-		d.nextDial = max(d.nextDial, now.Add(hedge-stalled))
+		stalled := p.stalled
+		d.nextDial = max(d.nextDial, now.Add(max(hedge, d.jam.patience(now))-stalled))
 		if stalled < now.Sub(p.at)*9/10 { // it has made a step
 			d.nextDial = max(d.nextDial, now.Add(resend-stalled))
 			p.to.notBefore = now.Add(slowestHedge - stalled)
 		}
 	}
 	if now < d.nextDial {
-		return d.nextDial
+		return min(d.nextDial, now.Add(slowestHedge)) // to look again
 	}
 	var best *candidate
 	var bestFailed units.Instant
@@ -198,13 +203,18 @@ func (d *dialer) race(now units.Instant, lines func(session.Address) standing) u
 	d.dial(now, best.relay, request)
 	d.nextDial = now.Add(min(hedge+time.Duration(d.raced)*hedge/3, slowestHedge))
 	d.raced++
-	return d.nextDial
+	d.backOff(now)
+	return min(d.nextDial, now.Add(slowestHedge))
 }
 
 func (d *dialer) dial(now units.Instant, relay session.Address, request session.Request) {
 	if len(d.pending) == maxDials {
-		d.shell.Close(d.pending[0].id)
-		d.pending = slices.Delete(d.pending, 0, 1)
+		oldest := 0
+		if d.furthest() == 0 && d.pending[0].steps > 0 {
+			oldest = 1 // on a slow path, only a dial that is spared can end
+		}
+		d.shell.Close(d.pending[oldest].id)
+		d.pending = slices.Delete(d.pending, oldest, oldest+1)
 	}
 	c := d.order[d.rank(relay)]
 	c.dialled = now
@@ -214,7 +224,7 @@ func (d *dialer) dial(now units.Instant, relay session.Address, request session.
 	if request.Run != 0 {
 		request.Age = now.Sub(d.began)
 	}
-	d.pending = append(d.pending, pending{d.shell.Dial(relay, request), c, now})
+	d.pending = append(d.pending, pending{d.shell.Dial(relay, request), c, now, progress{seen: now}})
 }
 
 func (d *dialer) dialStandby(now units.Instant, relay session.Address) {
@@ -314,6 +324,9 @@ func (d *dialer) refused(now units.Instant, id session.ID, why session.Refusal) 
 	d.nextDial, d.turnedAway = 0, d.turnedAway || why.Reason != session.Unreachable
 	if d.joining && why.Reason != session.Unreachable && c.refusals > hopefulRefusals {
 		d.nextDial = now.Add(slowestHedge)
+	}
+	if why.Reason == session.Unreachable && now.Sub(c.dialled) >= leastWait {
+		d.backOff(now) // it has timed out, as a crowd's do together
 	}
 	switch {
 	case why.Reason == session.Elsewhere && why.Relay != "":

@@ -59,7 +59,7 @@ type Lines struct {
 
 // New returns Lines that start dialling at the first Advance.
 func New(request session.Request, relays []session.Address, shell session.Shell, random *rand.Rand) *Lines {
-	return &Lines{shell: shell, random: random, dialer: newDialer(request, relays, shell)}
+	return &Lines{shell: shell, random: random, dialer: newDialer(request, relays, shell, random)}
 }
 
 // Learn adds relays to those that may be dialled.

@@ -31,18 +31,21 @@ func (ls *Lines) Advance(now units.Instant) units.Instant {
 }
 
 func (ls *Lines) pingAll(now units.Instant, active *Line, probing bool) units.Instant {
-	next := units.Never
+	next, often := units.Never, probeEvery
+	if ls.dialer.jam.patience(now) > 0 {
+		often = activeEvery
+	}
 	if l := ls.Active; l != nil {
 		every := activeEvery
 		if probing {
-			every = probeEvery
+			every = often
 		}
 		next = ls.ping(now, l, every, ls.Standby())
 	}
 	for _, l := range ls.spares {
 		every := standbyEvery
 		if probing {
-			every = probeEvery
+			every = often
 		} else if l.Late(now) > overdue {
 			every = activeEvery
 		}
@@ -90,6 +93,7 @@ func (ls *Lines) keepStandby(now units.Instant) units.Instant {
 	if len(ls.spares) > 1 && !ls.Doubt && ls.spares[0].answered != 0 {
 		ls.closeSpares(ls.spares[0])
 	}
+	ls.yield(now)
 	want := ls.dialer.standbyFor(now, ls.Active.Relay, ls.Spare(func(*Line) bool { return true }))
 	if want == "" {
 		ls.standbyAt = 0
