@@ -1,9 +1,22 @@
-# A crowd's redials fill its own way back (open)
+# A crowd's redials fill its own way back (partly fixed)
 
-**How it shows.** Thirty viewers share 30 Mbps down and 1 Mbps up, with a queue of 2 s on the way up. After an outage of 40 s all stay dark for the remaining 240 s.
+**How it showed.** Thirty viewers share 30 Mbps down and 1 Mbps up, with a queue of 2 s on the way up. After an outage of 40 s all stayed dark for the remaining 240 s.
 
-**Cause.** A race in `failover/dialer.go` dials every 700 ms for ever and kills the oldest of five dials, so none lives over 3.5 s. Each costs about 3.5 kB, and behind that queue no handshake of six round trips can end.
+**Cause.** A race dialled every 700 ms for ever and killed the oldest of five dials, so none lived over 3.5 s. Behind that queue no handshake of six round trips could end. Those that were let end then kept the queue full with a Ping every 60 ms and with dials for standbys.
 
-**Not fixed yet.** A trial that waits longer for a dial that has made a step recovered, but in up to 94 s. Dials must back off, and spare the one that is furthest on.
+**Fix.** `failover/jam.go`. A race spares the dial that is furthest on. A handshake that goes on slowly, late in a race, is taken for a jam: the other dials are closed, further ones back off at random, Pings slow down, and the standby waits. Silence alone changes nothing.
 
-**Test.** `TestThePromisesHoldWhereABugIsKnown`, `redial-collapse`, expected to fail.
+| Until the last viewer's picture is steady | Before (2 seeds) | After (20 seeds) |
+|---|---|---|
+| The case above | not in 90 s | 9.0 to 10.9 s |
+| With a queue of 1 s | 44 s, and not in 90 s | 6.1 to 7.2 s |
+| Joining during an upload of 20 s, from its end | not in 90 s | 6.1 to 13.0 s |
+| A lone viewer | 0.5 s | 0.4 to 0.5 s |
+
+By arithmetic, thirty handshakes of about 4.8 kB need 1.2 s of the way back, so with perfect turns all could have a picture in about 2 s. We take five times that: each viewer has several dials under way before it can see the queue.
+
+**Cost.** For 20 s after a jam the standby is dialled up to 5.3 s after the queue has gone, not 1.8 s after activating. While the round trip is 450 ms or more in those 20 s there is no standby, and a dead relay takes longer to replace. A path that is merely that long can pass for a jam.
+
+**Tests.** `TestRedialsKeepNobodyDarkAfterAnOutage` holds the recovery. `redial-collapse` in `TestThePromisesHoldWhereABugIsKnown` is still expected to fail, on the promise of 2 s.
+
+**Left.** Forty viewers on that line are back in 14 to 17 s (6 seeds), but fifty are not back in 90 s, and nor are thirty on WebSockets (3 seeds each; neither traced). Fifty went dark on one seed of three with no outage at all. A race of under six dials never backs off, so when those thirty lose a relay they still take 8 s.
