@@ -10,6 +10,6 @@
 
 **Why it cannot be zero.** No check is atomic with the call that follows it, and a stall has no bound, so no margin covers all. An application that must be sure can compare `Frame.Captured` with its clock where it uses the frame.
 
-**Tests.** `TestAStarvedViewerLeavesMoreRoomBeforeTheDeadlineForAWhile`. `TestAViewerThatLosesItsCoreAfterItsLastCheckHandsOnNoLateFrame` shows the rest, and is expected to fail.
+**Tests.** `TestAStarvedViewerLeavesMoreRoomBeforeTheDeadlineForAWhile` and `TestAStarvedViewerLetsAHeldFrameGoSooner`. `TestAViewerThatLosesItsCoreAfterItsLastCheckHandsOnNoLateFrame` shows the rest, and is expected to fail.
 
 A slow camera's badge, which is listed with this bug, is in [bug 24](bug-24-stale-picture-live.md).
