@@ -24,7 +24,8 @@ A drill sees a WebSocket's frames only as they are written.
 **Cause.** The reset comes before video has been late for 400 ms, so the viewer [had not given up its Proof](bug-46-failover-after-a-fall.md). The next session started on the old layer, filled the link, and was reset before it had shown a frame, again and again.
 
 **Fix.** The Proof is also given up when a WebSocket ends on which video came a freeze's length after the last frame shown. Now 10 of the 40 break, and the longest stop is 4.1 s.
-The cost is that such a viewer starts on the base layer. `TestAWebSocketViewerHasAPictureThroughADip` fails without it; `TestNothingIsProvedOfALinkWhoseWebSocketBrokeWithVideoLate` has the rule's cases.
+The cost is that such a viewer starts on the base layer, even if only a lost segment held its video up. With 0.5% loss, 29 of 225 moves between relays did, for 10 of 224 before.
+Most were back within 5 s, but six took 23 to 34 s or more, for one before. Without loss, 1 of 192 did. `TestAWebSocketViewerHasAPictureThroughADip` fails without it; `TestNothingIsProvedOfALinkWhoseWebSocketBrokeWithVideoLate` has the rule's cases.
 
 **What is left (open).** If frames were still shown up to the first reset, though ever later, one more session is lost: `lab/sim/testdata/open/websocket-at-a-fall.yaml`, which is expected to fail.
 With the patch below 7 of the 40 break, for at most 2.6 s. It redraws `only-tcp-faults.yaml`, and stays out until that has been judged on many seeds.
