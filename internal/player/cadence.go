@@ -15,6 +15,8 @@ const (
 	longestBreak = 10 * time.Second
 	// A camera whose frames come in pairs is slow too, but it takes so many long intervals to tell that from skips.
 	fewestPairs = 4
+	// They may come in bursts as well. More short intervals in a row than this are a quick camera's.
+	longestBurst = 3
 )
 
 // cadence is the time between the camera's frames. Only a frame that depends on the one before is
@@ -29,9 +31,13 @@ type cadence struct {
 	last, shown time.Duration
 	// usual is how long a slow camera's next frame may take, and zero for any other. It outlasts one frame that comes early.
 	usual time.Duration
-	// long holds the latest intervals over slowInterval, of the longs that there have been since two short ones in a row.
+	// long holds the latest intervals over slowInterval, of the longs that there have been since the camera was last quick.
 	long  [8]time.Duration
 	longs int
+	// shorts is how many intervals have come since a long one, and gained how much they fell short of slowInterval.
+	// burst is the most that a long one has made up for.
+	shorts, burst int
+	gained        time.Duration
 }
 
 // known reports whether there is any telling when the next frame is due. One long gap does not tell.
@@ -51,8 +57,8 @@ func (c *cadence) note(frame media.Frame) {
 	if !frame.Keyframe {
 		if c.shown = min(gap, c.last); gap > slowInterval {
 			c.noteLong(gap)
-		} else if c.last <= slowInterval {
-			c.usual, c.longs = 0, 0
+		} else {
+			c.noteShort(gap)
 		}
 		c.last = gap
 	}
@@ -64,9 +70,22 @@ func (c *cadence) note(frame media.Frame) {
 	c.stamp, c.gaps = frame.Timestamp, min(c.gaps+1, 2)
 }
 
+// noteShort takes a true interval of up to slowInterval. Two in a row end a slow camera's allowance, unless it is known for such bursts.
+func (c *cadence) noteShort(gap time.Duration) {
+	if c.shorts, c.gained = c.shorts+1, c.gained+slowInterval-gap; c.shorts > max(1, c.burst) {
+		c.usual, c.longs = 0, 0
+	}
+}
+
 // noteLong takes a true interval that is over slowInterval. A slow camera may be uneven, as when its encoder
 // leaves out every third frame. So it is allowed an interval that it has taken twice, up to double its median.
 func (c *cadence) noteLong(gap time.Duration) {
+	if c.shorts > longestBurst || c.shorts > 1 && gap-slowInterval <= c.gained {
+		c.usual, c.longs, c.burst = 0, 0, 0
+	} else {
+		c.burst = max(c.burst, c.shorts)
+	}
+	c.shorts, c.gained = 0, 0
 	c.long[c.longs%len(c.long)] = gap
 	if c.longs++; c.usual == 0 && !c.slow() && c.longs < fewestPairs {
 		return

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/testkit"
 )
 
 func TestOnlyConsecutiveFramesShowThatACameraIsSlow(t *testing.T) {
@@ -93,6 +94,63 @@ func TestSkipsDoNotExcuseAStopForLong(t *testing.T) {
 		}
 		if moves := o.motion.until.Sub(o.now); moves > tc.most {
 			t.Errorf("after two skips and 20 frames %v apart, a picture that stops stays in colour for %v", tc.then, moves)
+		}
+	}
+}
+
+// greyed reports whether a picture ever stops, once its camera has repeated some intervals for a while.
+func greyed(intervals ...time.Duration) bool {
+	o := newOnlooker()
+	for i := range 100 {
+		next := intervals[i%len(intervals)]
+		if i > 30 && o.now.Add(next) > o.motion.until {
+			return true
+		}
+		o.show(1, next, 80*ms)
+	}
+	return false
+}
+
+func TestASlowCameraWhoseFramesComeInBurstsIsNotGrey(t *testing.T) {
+	for _, intervals := range [][]time.Duration{
+		{100 * ms, 100 * ms, 300 * ms}, {67 * ms, 67 * ms, 267 * ms}, {33 * ms, 33 * ms, 33 * ms, 900 * ms},
+		{100 * ms, 300 * ms, 100 * ms, 100 * ms, 300 * ms},
+	} {
+		if greyed(intervals...) {
+			t.Errorf("with frames %v apart, it is", intervals)
+		}
+	}
+}
+
+func TestBurstsDoNotExcuseAQuickCamerasStop(t *testing.T) {
+	for _, tc := range []struct {
+		rule         string
+		bursts, then int // of short intervals
+		long         time.Duration
+	}{
+		{"one of over ten frames a second is not slow", 3, 1, 200 * ms},
+		{"nor one that only hitches", 4, 1, time.Second},
+		{"a burst that is longer than before ends the allowance", 2, 3, time.Second},
+	} {
+		o := newOnlooker()
+		for range 10 {
+			o.show(tc.bursts, 33*ms, 80*ms)
+			o.show(1, tc.long, 80*ms)
+		}
+		if o.show(tc.then, 33*ms, 80*ms); o.motion.runUntil.Sub(o.now) > longestGap {
+			t.Errorf("%s: a picture that stops moves for %v", tc.rule, o.motion.runUntil.Sub(o.now))
+		}
+	}
+}
+
+// To allow for these would leave a picture that has really stopped in colour for as long.
+func TestACameraThatPausesEverySecondIsNotGrey(t *testing.T) {
+	if testkit.KnownBug(t, `with frames .* apart, it is`) {
+		return
+	}
+	for _, intervals := range [][]time.Duration{{125 * ms, 125 * ms, 500 * ms}, {100 * ms, 100 * ms, 100 * ms, 100 * ms, 300 * ms}} {
+		if greyed(intervals...) {
+			t.Errorf("with frames %v apart, it is", intervals)
 		}
 	}
 }
