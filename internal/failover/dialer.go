@@ -65,6 +65,9 @@ type pending struct {
 	id session.ID
 	to *candidate
 	at units.Instant
+	// spared says that a race has let it outlive its turn. It may only have sat out a pause or an outage, so its
+	// age must not count against its relay: nor is it spared for so long that it would time out.
+	spared bool
 	progress
 }
 
@@ -210,8 +213,8 @@ func (d *dialer) race(now units.Instant, lines func(session.Address) standing) u
 func (d *dialer) dial(now units.Instant, relay session.Address, request session.Request) {
 	if len(d.pending) == maxDials {
 		oldest := 0
-		if d.furthest() == 0 && d.pending[0].steps > 0 {
-			oldest = 1 // on a slow path, only a dial that is spared can end
+		if d.furthest() == 0 && d.pending[0].steps > 0 && now.Sub(d.pending[0].at) < mostWait {
+			oldest, d.pending[0].spared = 1, true // on a slow path, only a dial that is spared can end
 		}
 		d.shell.Close(d.pending[oldest].id)
 		d.pending = slices.Delete(d.pending, oldest, oldest+1)
@@ -224,7 +227,7 @@ func (d *dialer) dial(now units.Instant, relay session.Address, request session.
 	if request.Run != 0 {
 		request.Age = now.Sub(d.began)
 	}
-	d.pending = append(d.pending, pending{d.shell.Dial(relay, request), c, now, progress{seen: now}})
+	d.pending = append(d.pending, pending{d.shell.Dial(relay, request), c, now, false, progress{seen: now}})
 }
 
 func (d *dialer) dialStandby(now units.Instant, relay session.Address) {
@@ -273,7 +276,7 @@ func (d *dialer) keepOnly(now units.Instant, relay session.Address) (kept bool) 
 		d.settled()
 	}
 	d.pending = slices.DeleteFunc(d.pending, func(p pending) bool {
-		if p.to.relay == relay && !kept {
+		if p.to.relay == relay && !kept && !p.spared {
 			kept = true
 			if now.Sub(p.at) < standbyTimeout {
 				return false

@@ -26,6 +26,8 @@ const (
 type jam struct {
 	until units.Instant
 	wait  time.Duration // for a dial's next step; zero while the active line shows no queue
+	// felt says that the active line has shown the queue too. A handshake is also slow if it sat out a pause or an outage.
+	felt bool
 }
 
 // patience returns how long a dial is waited for because of a jam, or zero if there is none.
@@ -58,7 +60,7 @@ func (d *dialer) look(now units.Instant) {
 	if !slow || d.raced <= maxDials && now >= d.jam.until {
 		return
 	}
-	d.jam = jam{now.Add(jamLasts), max(d.jam.patience(now), leastWait)}
+	d.jam = jam{until: now.Add(jamLasts), wait: max(d.jam.patience(now), leastWait)}
 	best := d.pending[d.furthest()].id
 	d.pending = slices.DeleteFunc(d.pending, func(p pending) bool {
 		if p.id != best {
@@ -93,10 +95,14 @@ func (ls *Lines) yield(now units.Instant) {
 	if now >= j.until {
 		return
 	}
-	if rtt := ls.Active.rtt; rtt != 0 && rtt < slowStep {
+	switch rtt := ls.Active.rtt; {
+	case rtt == 0 || rtt >= slowStep:
+		j.wait, j.felt = max(j.wait, leastWait), j.felt || rtt != 0
+	case j.felt:
 		j.wait = 0
-	} else {
-		j.wait = max(j.wait, leastWait)
+	default:
+		*j, ls.standbyAt = jam{}, 0
+		return
 	}
 	if j.wait > 0 || ls.standbyAt == 0 {
 		ls.standbyAt = now.Add(standbyAfter + time.Duration(ls.random.Int64N(int64(jamSpread))))

@@ -47,7 +47,7 @@ func (e *Endpoint) Dial(relay session.Address, request session.Request) session.
 	p := e.add(e.newID(), jsep.Party{})
 	c := &caller{relay: relay, request: request}
 	c.offer, c.withdraw = context.WithCancel(p.ctx)
-	c.step()
+	c.stepped.Store(int64(e.now)) // and no later, or to begin would pass for a step
 	p.caller = c
 	c.triedWebSocket = e.config.Upgrade != nil && (e.config.Signal == nil || e.fallback.skipsUDP(e.now, request))
 	skipsUDP := c.triedWebSocket

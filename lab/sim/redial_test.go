@@ -2,8 +2,11 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/steadycast/steadycast/internal/testkit"
 )
 
 const behindAThinWayBack = `
@@ -36,5 +39,36 @@ func TestRedialsKeepNobodyDarkAfterAnOutage(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+// It is not mended until twenty seeds hold, so luck cannot turn this red.
+func TestRedialsKeepNoLargerOrWebSocketCrowdDark(t *testing.T) {
+	if testing.Short() {
+		t.Skip("whole scenarios take minutes")
+	}
+	const over, within = 60 * time.Second, 60 * time.Second
+	for name, text := range map[string]string{
+		"fifty":                fmt.Sprintf(behindAThinWayBack, 50),
+		"thirty-on-websockets": strings.Replace(fmt.Sprintf(behindAThinWayBack, 30), "name: v,", "name: v, carrier: websocket,", 1),
+	} {
+		t.Run(name, func(t *testing.T) {
+			if testkit.KnownBug(t, `\d+ viewers are still dark`) {
+				return
+			}
+			for seed := uint64(1); seed <= 20; seed++ {
+				s, dark := newStory(t, seed, strings.Replace(text, "duration: 100s", "duration: 130s", 1)), 0
+				s.film(0)
+				s.until(over + within + 10*time.Second)
+				for v := range s.scenario.Viewers {
+					if s.longestGap(v, over+within) > 5*time.Second {
+						dark++
+					}
+				}
+				if dark > 0 {
+					t.Fatalf("seed %d: %v after the outage, %d viewers are still dark", seed, within, dark)
+				}
+			}
+		})
 	}
 }
