@@ -66,6 +66,7 @@ func (f *Feed) creditWayBack(now, arrived units.Instant, ping control.Ping) (cre
 		credit = min(f.wayBack.Credit(arrived, ping.Sent), most)
 	}
 	f.credited = max(ping.WayBack, credit) // it may hold some from another relay
+	f.waning = f.mayCredit() && credit == 0 && ping.WayBack > 0
 	return credit
 }
 
@@ -92,8 +93,10 @@ func (f *Feed) testWayBack(now units.Instant) units.Instant {
 // needsWayBack reports whether a credit would be of use, and the picture, if there is one, can bear the test.
 func (f *Feed) needsWayBack() bool {
 	bearable := f.stream.layer <= media.Base || f.view.KeyframeRoom[f.stream.layer] > f.wayBack.Queue()+f.linkRate().TimeFor(f.view.Ladder[f.stream.layer].Keyframe)
-	return bearable && f.decision.Why != control.NoCamera && f.view.Room < ampleRoom && f.Asymmetry.Back(f.gauge.RTT)-f.credited >= leastCredit
+	return bearable && f.decision.Why != control.NoCamera && f.view.Room < ampleRoom && f.lacksCredit()
 }
+
+func (f *Feed) lacksCredit() bool { return f.Asymmetry.Back(f.gauge.RTT)-f.credited >= leastCredit }
 
 // sending returns the rate of the video and its parity.
 func (f *Feed) sending() units.Bitrate {

@@ -69,6 +69,9 @@ func (f *Feed) budgetTime(now units.Instant) {
 		}
 	}
 	f.view.Late = f.withheld(now, &slack)
+	if l := f.outgrown(); l != 0 && (f.view.Late == 0 || l < f.view.Late) {
+		f.view.Late = l
+	}
 }
 
 // jitter returns the link's own share of the gauge's noise. On a thin link the rest is our

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/steadycast/steadycast/internal/testkit"
 	"github.com/steadycast/steadycast/lab/check"
 	"github.com/steadycast/steadycast/lab/scenario"
 	"github.com/steadycast/steadycast/lab/sim"
@@ -57,6 +58,46 @@ func TestAStatedAsymmetryGivesFarViewersTheirPictureOverTCPToo(t *testing.T) {
 			if group.Frozen.Worst > 0.15 { // the farthest take some 5 s to join, and without a credit never do
 				t.Errorf("%s: the worst is frozen %.4f", name, group.Frozen.Worst)
 			}
+		}
+	})
+}
+
+func neverFrozeOnceJoined(t *testing.T, r *check.Result) {
+	if r.Promises[check.Failover.String()].Checked == 0 {
+		t.Error("nobody failed over")
+	}
+	for _, v := range r.Promises[check.BaseFlows.String()].Examples {
+		if v.At > 10 { // a join from so far is slow
+			t.Error(v)
+		}
+	}
+}
+
+func TestAFarViewerStepsDownBeforeItsWaningCreditFreezesIt(t *testing.T) {
+	withAsymmetry(t, "testdata/far-after-a-failover.yaml", 4, neverFrozeOnceJoined)
+}
+
+// On one seed in four a keyframe is late before the sum of its delays says so.
+func TestAFarViewerStepsDownInTimeOnAnySeed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("whole scenarios take minutes")
+	}
+	if testkit.KnownBug(t, "froze for|had no picture") {
+		return
+	}
+	withAsymmetry(t, "testdata/far-after-a-failover.yaml", 20, neverFrozeOnceJoined)
+}
+
+func TestAFarViewerKeepsItsLayerAfterAFailover(t *testing.T) {
+	if testing.Short() {
+		t.Skip("whole scenarios take minutes")
+	}
+	if testkit.KnownBug(t, "too low") {
+		return
+	}
+	withAsymmetry(t, "testdata/far-after-a-failover.yaml", 2, func(t *testing.T, r *check.Result) {
+		if tally := r.Promises[check.RightLayer.String()]; tally.Broke() {
+			t.Error(tally.Examples)
 		}
 	})
 }
