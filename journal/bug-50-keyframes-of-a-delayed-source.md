@@ -9,3 +9,7 @@
 **The cost.** Once the budget is used up, such a source's next keyframe is later by its delay.
 
 **The test.** `TestASourceWithADelayKeepsToTheBudget` fails without the fix, from a delay of 100 ms.
+
+**What is left.** A stock WHIP encoder behind an uplink queue of 2 s still made 11 keyframes in 4.8 s, on real processes. The relay asks again every 350 ms while the answers wait in that queue,
+and charges only those that it has seen. The spent budget then kept a viewer dark for up to 3.1 s after frames were fresh again. No fix has been tried: to charge requests would also slow the
+recovery from one that was lost. `TestKeyframesThatAreStillOnTheirWayCountTowardTheBudget` is expected to fail.
