@@ -24,6 +24,8 @@ func glob(patterns ...string) (names []string) {
 	return names
 }
 
+func testFiles() []string { return glob("*/*_test.go", "*/*/*_test.go", "*/*/*/*_test.go") }
+
 // captures returns what the pattern's one group holds in each match.
 func captures(pattern, text string) (all []string) {
 	for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(text, -1) {
@@ -58,7 +60,7 @@ func TestEveryLinkLeadsSomewhere(t *testing.T) {
 // The journal may tell of tests that are gone. The other documents give them as proof.
 func TestEveryTestThatIsCitedExists(t *testing.T) {
 	var tests []string
-	for _, file := range glob("*/*_test.go", "*/*/*_test.go") {
+	for _, file := range testFiles() {
 		tests = append(tests, captures(`(?m)^func (\w+)`, read(file))...)
 	}
 	for _, document := range glob("*.md", "docs/*.md") {
@@ -66,6 +68,32 @@ func TestEveryTestThatIsCitedExists(t *testing.T) {
 			if !slices.Contains(tests, cited) {
 				t.Errorf("%s cites %s", document, cited)
 			}
+		}
+	}
+}
+
+func TestEveryExpectedFailureIsAKnownIssue(t *testing.T) {
+	_, issues, _ := strings.Cut(read("README.md"), "\n## Known issues\n")
+	issues, _, _ = strings.Cut(issues, "\n## ")
+	var marked []string
+	for _, file := range testFiles() {
+		for function := range strings.SplitSeq(read(file), "\nfunc ") {
+			if name, _, _ := strings.Cut(function, "("); strings.Contains(function, "testkit."+"KnownBug(") {
+				marked = append(marked, name)
+			}
+		}
+	}
+	for _, file := range glob("lab/sim/testdata/open/*.yaml") {
+		marked = append(marked, strings.TrimSuffix(path.Base(file), ".yaml"))
+	}
+	for _, name := range marked {
+		if !strings.Contains(issues, "`"+name+"`") {
+			t.Errorf("the README's known issues do not name %s", name)
+		}
+	}
+	for _, cited := range captures("`(Test\\w+)`", issues) {
+		if !slices.Contains(marked, cited) {
+			t.Errorf("the README's known issues name %s, which is not expected to fail", cited)
 		}
 	}
 }
