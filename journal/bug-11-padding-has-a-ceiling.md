@@ -28,3 +28,6 @@ On real sockets, `TestACameraThatBoastsOfItsRatesHarmsNobodyElse` and, in `make 
 
 **Left.** A lying camera can still cost each of its own viewers 8 Mbps. The test of a far viewer's way back (`--max-asymmetry`) is not under this
 ceiling, since one that was cut short could pass wrongly. It has bounds of its own: bursts of 120 KB, and 12 Mbps.
+
+**The hostile search's own ceiling** still allowed only 4 MB after the burst was deepened, and so failed on 6 of 5,000 fresh seeds. In each, a lying camera had really sent 1.5 to 6 MB of one layer in a second.
+It now meters what its cameras send, and allows four seconds of that, from 4 to 16 MB, as `docs/security.md` does. For any slower camera it is as it was.

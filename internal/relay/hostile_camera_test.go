@@ -34,6 +34,7 @@ const (
 type camera struct {
 	*world
 	relay        *node
+	name         string
 	id           session.ID
 	terms        session.Terms
 	delay        time.Duration
@@ -58,12 +59,13 @@ type camera struct {
 	seqs, rtxSeqs [media.MaxLayers]uint16
 	transportSeq  uint16
 	splitter      codec.Splitter
+	lastSecond    [media.MaxLayers][]sentFrame
 }
 
 // startCamera starts one, which another may replace on either relay.
 func (w *world) startCamera(n *node, name string, bad bool) *camera {
 	c := &camera{
-		world: w, relay: n, bad: bad, terms: session.TunnelTerms(), began: w.now, interval: 33 * milli,
+		world: w, relay: n, name: name, bad: bad, terms: session.TunnelTerms(), began: w.now, interval: 33 * milli,
 		steered: w.chance(0.6) || w.calm, codec: pick(w, media.VP8, media.H264), layers: pick(w, 3, 3, 3, 2, 1),
 		zero: media.Timestamp(w.Uint32()), timeline: w.Uint32(), epoch: control.Epoch(1 + w.IntN(3)), delay: pick(w, milli, 20*milli, 80*milli),
 		rates: [...]units.Bitrate{300 * units.Kbps, 1200 * units.Kbps, 3500 * units.Kbps}, asked: [...]bool{true, true, true},
@@ -213,6 +215,21 @@ func (c *camera) encode(l int) media.Frame {
 	return media.Frame{Codec: c.codec, Keyframe: keyframe, Timestamp: c.stamp, Data: data}
 }
 
+type sentFrame struct {
+	at   units.Instant
+	size units.Bytes
+}
+
+// meter notes how fast a layer really is. One that sends only keyframes can earn a deeper burst of padding.
+func (c *camera) meter(l int, size units.Bytes) {
+	c.lastSecond[l] = slices.DeleteFunc(append(c.lastSecond[l], sentFrame{c.now, size}), func(f sentFrame) bool { return c.now.Sub(f.at) > time.Second })
+	var sum units.Bytes
+	for _, f := range c.lastSecond[l] {
+		sum += f.size
+	}
+	c.fastest[c.name] = max(c.fastest[c.name], sum)
+}
+
 func (c *camera) sendFrame(l int) {
 	stream, format := cameraStreams[l], c.terms.Formats[0]
 	if format.Media == 0 {
@@ -220,6 +237,7 @@ func (c *camera) sendFrame(l int) {
 	}
 	var encoder parity.Encoder
 	var packets int
+	var size units.Bytes
 	encoder.Begin(c.seqs[l])
 	c.splitter.Split(c.encode(l), func(p media.Packet) {
 		h := wire.Header{PayloadType: format.Media, Marker: p.Last, Seq: c.seqs[l], Timestamp: c.stamp, SSRC: stream.SSRC, TransportSeq: c.transportSeq}
@@ -233,9 +251,11 @@ func (c *camera) sendFrame(l int) {
 			payload, sent = c.mangle(l, &h, payload)
 		}
 		if sent {
+			size += units.Bytes(len(payload))
 			c.send(append(h.Append(nil, c.terms.Extensions), payload...))
 		}
 	})
+	c.meter(l, size)
 	if c.mood >= firstBadParity && c.mood <= lastBadParity {
 		payload := slices.Clone(encoder.Payload())
 		if c.chance(0.5) {

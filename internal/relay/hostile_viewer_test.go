@@ -162,7 +162,7 @@ func (v *viewer) meter(datagram []byte) {
 	} else if p.SSRC == v.terms.Streams[0].SSRC {
 		v.overdrawn -= paddingPerVideo * (size + session.Overhead + v.terms.Framing)
 	}
-	if v.overdrawn > paddingBurst {
+	if v.overdrawn > min(max(leastBurst, burstSeconds*v.fastest[v.camera]), deepestBurst)+wayBackBurst {
 		panic("a flood: one viewer is sent padding beyond the ceiling")
 	}
 }

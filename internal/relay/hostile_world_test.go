@@ -34,6 +34,8 @@ type world struct {
 	winders    float64       // the share of lying viewers who wind their clocks
 	peak       units.Bitrate // the most that any viewer was sent in a second
 
+	fastest map[string]units.Bytes // by camera, the most that one layer has really sent in any second
+
 	// sabotage may panic. It is called whenever a relay calls out of itself.
 	sabotage func(n *node, call string, id session.ID)
 }
