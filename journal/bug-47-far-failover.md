@@ -1,4 +1,4 @@
-# A far viewer's failover takes 3 to 10 s (open)
+# A far viewer's failover takes 3 to 11 s (open)
 
 **How it shows.** At 120 ms one way, one viewer in eight has no picture for 5 s after a cut. On real processes, with `--max-asymmetry 2`, it took 5.2 s at a round trip of 380 ms. In a later run 8 of 106 were late, the slowest 8.4 s, and a drain froze one viewer for 5.9 s.
 
