@@ -31,3 +31,4 @@ ceiling, since one that was cut short could pass wrongly. It has bounds of its o
 
 **The hostile search's own ceiling** still allowed only 4 MB after the burst was deepened, and so failed on 6 of 5,000 fresh seeds. In each, a lying camera had really sent 1.5 to 6 MB of one layer in a second.
 It now meters what its cameras send, and allows four seconds of that, from 4 to 16 MB, as `docs/security.md` does. For any slower camera it is as it was.
+A first form credited bytes that the relay had thrown away, and so missed a ceiling of twice the rate. It goes by the lesser of its own count and the relay's, and catches that and three other worse ceilings, as the old one did.

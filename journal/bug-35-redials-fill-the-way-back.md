@@ -27,3 +27,6 @@ With those changes the first two rows above are 8.6 to 10.5 s and 5.6 to 6.7 s (
 **Tests.** `TestRedialsKeepNobodyDarkAfterAnOutage` holds the recovery. `redial-collapse` in `TestThePromisesHoldWhereABugIsKnown` is still expected to fail, on the promise of 2 s.
 
 **Left.** Forty viewers on that line are back in 14 to 17 s (6 seeds), but fifty are not back in 90 s, and nor are thirty on WebSockets (3 seeds each; neither traced): `TestRedialsKeepNoLargerOrWebSocketCrowdDark` is expected to fail on both. Fifty went dark on one seed of three with no outage at all. A race of under six dials never backs off, so when those thirty lose a relay they still take 8 s.
+
+**Also left.** Forgetting a jam that the active line does not show has a price at a round trip of 1.2 s, where there is no picture anyway: after a pause and a dead relay, the worst recovery took 13.4 s, for 9.1.
+The unit tests do not notice if that evidence is ignored, or if no dial is spared.

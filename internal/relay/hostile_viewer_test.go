@@ -48,6 +48,7 @@ type viewer struct {
 
 	second     units.Instant
 	inSecond   units.Bytes
+	earned     units.Bytes // the busiest second of its camera
 	overdrawn  units.Bytes // padding beyond what time and video have earned
 	drawnAt    units.Instant
 	frameAt    units.Instant
@@ -162,7 +163,9 @@ func (v *viewer) meter(datagram []byte) {
 	} else if p.SSRC == v.terms.Streams[0].SSRC {
 		v.overdrawn -= paddingPerVideo * (size + session.Overhead + v.terms.Framing)
 	}
-	if v.overdrawn > min(max(leastBurst, burstSeconds*v.fastest[v.camera]), deepestBurst)+wayBackBurst {
+	// What a camera sent and the relay threw away earns nothing.
+	v.earned = max(v.earned, min(v.fastest[v.camera], v.relay.BusiestSecond(v.now, v.camera)))
+	if v.overdrawn > min(max(leastBurst, burstSeconds*v.earned), deepestBurst)+wayBackBurst {
 		panic("a flood: one viewer is sent padding beyond the ceiling")
 	}
 }
