@@ -38,3 +38,7 @@ The last two runs shared a busy host, and most of their freezes near a drain cam
 
 **What is left (open).** Those six, of 0.7 to 4.4 s: `TestAFarViewerStepsDownInTimeOnAnySeed`. To step down sooner after one late keyframe shortened them, but made 1.7 changes a minute.
 And the step down itself: `TestAFarViewerKeepsItsLayerAfterAFailover`. Both are expected to fail. A new relay could perhaps renew the credit that a viewer brings, less a frame's age on arrival. We have not tried that: a mistake there shows late frames as live.
+
+**What the fix brought (open).** An outgrown layer is withheld only while it is being sent. On a link with 5 to 15 ms of jitter the room wobbles, so the viewer may take the layer again at once: five changes in under 3 s at worst.
+`TestAWaningCreditDoesNotFlapAJitteryViewer` is expected to fail: `steady` breaks on two seeds of 20, and on none without the fix.
+To withhold the layer until the credit is renewed or gone ended those breaches, but beside a download, where the test seldom passes, good picture fell from 84.7% to 81.1%.

@@ -101,3 +101,18 @@ func TestAFarViewerKeepsItsLayerAfterAFailover(t *testing.T) {
 		}
 	})
 }
+
+// A layer that a waning credit has outgrown is withheld only while it is being sent, so it can be taken again at once.
+func TestAWaningCreditDoesNotFlapAJitteryViewer(t *testing.T) {
+	if testing.Short() {
+		t.Skip("whole scenarios take minutes")
+	}
+	if testkit.KnownBug(t, "its fifth change") {
+		return
+	}
+	withAsymmetry(t, "testdata/far-and-jittery.yaml", 20, func(t *testing.T, r *check.Result) {
+		if tally := r.Promises[check.Steady.String()]; tally.Broke() {
+			t.Error(tally.Examples)
+		}
+	})
+}
