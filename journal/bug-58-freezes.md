@@ -10,3 +10,6 @@
 | A keyframe under a limit that was read low | It keeps to the limit, and is late | `TestAKeyframeIsNotMadeLateByALimitThatWasReadLow` |
 
 The scenarios are cases of `TestThePromisesHoldWhereABugIsKnown`. None of these is fixed yet. Bystanders of a fault have also been seen frozen for 0.2 to 1.7 s, in 19 of 300 generated cases; those have no test of their own.
+
+On real processes a viewer on 345 kbps also froze just after its join, in 38 of 44 short runs (37 before the last fixes), once for 1.7 s. The simulator shows such freezes behind a queue of 50 to 100 ms:
+`join-on-a-thin-link`, expected to fail. Neither has been traced, so that they share a cause is a guess.
