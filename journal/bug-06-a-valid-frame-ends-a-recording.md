@@ -9,6 +9,8 @@
 - a first keyframe whose SPS the library cannot parse. The file then declares no size, and the player finds it in the stream;
 - the first frame in another codec, after a camera's restart. A file holds one codec, so `flight.mkv` now goes on in `flight-2.mkv`, or the next name that is free.
 
-**What is left.** A pipe has no next file, so a change of codec still ends `--save -`, with a message. What was written before it is whole.
+**Cost.** A recording may now be several files.
+
+**What is left.** A pipe has no next file, so a change of codec still ends `--save -`, with a message. What was written before it is whole. `TestARecordingToAPipeOutlivesAChangeOfCodec` is expected to fail.
 
 **Tests.** `TestAnH264FrameOfManySlicesIsSaved`, which also decodes the file, `TestAnSPSThatWeCannotReadIsLeftToThePlayer`, `TestARecordingGoesOnInAnotherFileWhenTheCodecChanges`.

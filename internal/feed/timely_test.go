@@ -73,7 +73,7 @@ func TestALateCameraGetsTheBestLayerWhoseKeyframesAreOnTime(t *testing.T) {
 		r := distant(t, 5000*kbps, late, 50*ms)
 		r.run(30 * second)
 		keyframes := r.keyframes
-		if got := r.watch(time.Minute); !got.steadyOn(want) || r.keyframes > keyframes {
+		if got := r.watch(90 * second); !got.steadyOn(want) || r.keyframes > keyframes {
 			t.Errorf("%v late: saw %+v and %d keyframes, want layer %d", late, got, r.keyframes-keyframes, want)
 		}
 		if why := r.Status().Why; want < top && why != control.LateSource {

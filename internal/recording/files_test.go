@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -54,5 +55,17 @@ func TestARecordingGoesOnInAnotherFileWhenTheCodecChanges(t *testing.T) {
 	}
 	if earlier := read("flight-2.mkv"); string(earlier) != "earlier" {
 		t.Errorf("an earlier file now holds %q", earlier)
+	}
+}
+
+func TestARecordingToAPipeOutlivesAChangeOfCodec(t *testing.T) {
+	if testkit.KnownBug(t, `a file holds only one`) {
+		return
+	}
+	r := Start(io.Discard)
+	r.Add(frame(0, 0, true))
+	r.Add(slicedFrame(1000, 1))
+	if _, err := r.Close(); err != nil {
+		t.Error(err)
 	}
 }
