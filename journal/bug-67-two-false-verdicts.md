@@ -11,3 +11,5 @@ A simpler rule, that a failover which has lasted opens no second one, lost those
 **An independent check** found the first form of the rule too wide. Under cross traffic any early freeze passed for the failover, and the real one, 4 s after the cut, for a relapse.
 A relapse now needs a path that already goes round the cut, the same session after it, and a lasting picture within 2 s. `TestALateFailoverDoesNotPassForARelapse` has five
 records that the wider rule passed.
+
+A second check found that a fault during a relapse excused all of it. Its time before that fault now stays with `base_flows`: see "and so does its time before a second fault" in `TestAFreezeAfterALastingRecovery`.

@@ -54,6 +54,9 @@ func (v *viewer) findFailovers(faults *faults) {
 				if len(fo.freezes) == 1 && fo.clock().From+recovered < fz.From && f.From <= fz.From+fz.limit {
 					fo.faults = nil // the picture outlived those, so they earn no grace
 				}
+				if fo.relapse && f.From > fz.From+fz.limit {
+					from = f.From // it was frozen already, and base_flows judges that much
+				}
 				fo.faults, fo.relapse = append(fo.faults, f), false
 			}
 		}

@@ -29,6 +29,7 @@ func TestAFreezeAfterALastingRecovery(t *testing.T) {
 		{"and it may not end on an unproven layer", relapse(layers(plan{0: mid, 41 * s: mid}), func(sc *script) { sc.link = "capacity: 4.2Mbps, loss: {rate: 1%}" }), "safe_restart"},
 		{"with no loss, the cut is to blame", relapse(clean), "failover"},
 		{"and within the 3 s, the cut alone", relapse(clean, lasts(plan{42*s + 400*ms: none, froze: top})), ""},
+		{"and so does its time before a second fault", relapse(also(fault(record.Pause, 1, 44*s+400*ms, 100*ms)), lasts(plan{44*s + 600*ms: top})), "base_flows"},
 		{"a second fault has its own 3 s", relapse(also(fault(record.Pause, 1, froze, s)), lasts(plan{45 * s: top})), ""},
 	})
 }
