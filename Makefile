@@ -1,5 +1,5 @@
 # make test is all that CI runs. Each of its parts can be run alone.
-.PHONY: release test test-rest tools lint test-units test-player test-sim test-real-time test-floods test-survey survey-limits
+.PHONY: release test test-rest tools lint test-units test-player test-sim test-real-time test-floods test-recovery test-survey survey-limits
 
 # These packages run on the real clock, so they run one at a time, and not
 # beside anything that would starve them.
@@ -48,6 +48,11 @@ test-real-time:
 # need four idle cores, so make test runs them briefly and judges by counts.
 test-floods:
 	STEADYCAST_FLOODS=1 go test -count 1 -parallel 1 -v ./internal/server -run 'Dear|Boasts|LiesAboutJitter|FetchingTheModule|TrickleOfJunk|FloodOfSTUN'
+
+# Bad spells that make test does not try, at a quarter of a second each. Some are known to fail.
+SPELLS := 2001-4000
+test-recovery:
+	STEADYCAST_SPELLS=$(SPELLS) go test -count 1 -timeout 0 ./lab/sim -run TestEverythingComesBackAfterABadSpell
 
 # The gate of many seeds takes every core, so it runs by itself. After a gain,
 # make survey-limits tightens it.

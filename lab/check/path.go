@@ -92,14 +92,14 @@ func (v *viewer) pathAt(t time.Duration) pathState {
 	for _, l := range v.path {
 		roundTrip += l.Spec.ReverseDelay()
 	}
-	limit := reno(s.loss, roundTrip)
+	limit := Reno(s.loss, roundTrip)
 	s.capacity, s.least, s.most = min(s.capacity, limit), min(s.least, limit), min(s.most, limit)
 	return s
 }
 
-// reno returns the mean rate of a Reno connection, by the equation of RFC 5348 §3.1
+// Reno returns the mean rate of a Reno connection, by the equation of RFC 5348 §3.1
 // with Linux's retransmission timeout.
-func reno(loss float64, roundTrip time.Duration) units.Bitrate {
+func Reno(loss float64, roundTrip time.Duration) units.Bitrate {
 	const segment, leastTimeout = 1448 * 8, 0.2 // bits, and seconds
 	r := roundTrip.Seconds()
 	perSegment := r*math.Sqrt(2*loss/3) + (r+leastTimeout)*3*math.Sqrt(3*loss/8)*loss*(1+32*loss*loss)

@@ -51,6 +51,11 @@ func newStory(t testing.TB, seed uint64, text string) *story {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return stage(plan)
+}
+
+// stage is newStory for a scenario that has been resolved.
+func stage(plan *scenario.Scenario) *story {
 	s := &story{encoders: map[int]*publisher.Publisher{}, captured: map[uint32]record.Capture{}, shown: map[int][]shown{}}
 	m := &sim{
 		scenario: plan, sink: s, window: longestNotice, world: vtime.NewWorld(relaysStart, 1), stocks: newStocks(1),
@@ -101,11 +106,11 @@ func (s *story) film(camera int, relays ...session.Address) {
 	h.machine, s.encoders[camera] = machine, machine
 	var shutter *vtime.Timer
 	shutter = h.Timer(func() {
-		if h.machine == nil {
+		if h.machine != machine {
 			return
 		}
 		shutter.Set(encoder.Advance(h.Now(), func(f synthetic.Frame) {
-			s.Capture(f.Capture(camera))
+			s.sink.Capture(f.Capture(camera))
 			f.Captured = h.instant(f.At)
 			machine.WriteFrame(h.now(), f.Frame)
 			h.touch()
