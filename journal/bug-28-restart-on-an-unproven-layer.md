@@ -15,6 +15,10 @@ And by reading: if both Pongs around a keyframe were lost, the viewer judged it 
 **Tests.** `TestARestartAfterALongAbsenceSuitsTheLinkAsItIs`, `TestAProofLapses`, `TestAProofLapsesInASleepToo`, `TestAPictureDoesNotRestartOnAKeyframeWhoseLayerIsUnknown`,
 `TestWhetherAKeyframeRestartsThePictureDoesNotDependOnTheCamerasClock`.
 
-**What is left.** If a freeze on one relay ends in a climb's keyframe, and every Pong since the freeze began is lost, the rule rests on the relay's own `limitRestart`.
-Only a layer's number in each keyframe would close that, and no run has shown it.
-`TestAKeyframeThatEndsAFreezeDoesNotPassForTheLayerBefore` shows that the viewer cannot tell, and is expected to fail.
+**A climb with every Pong lost.** If a freeze on one relay ended in a climb's keyframe, and the Pongs that announced it were lost, it passed for the layer before.
+But a keyframe states its picture's size. One that was not announced, and whose size is not that of the last, now counts as of an unknown layer (`playout/likeness.go`).
+So a camera that changes its size in a freeze costs one more keyframe, which is announced. Nothing is added on the wire.
+`TestAKeyframeThatEndsAFreezeDoesNotPassForTheLayerBefore`, `TestAKeyframeOfAnotherSizeIsDoubtedUnlessItWasAnnounced`.
+
+**What is left.** Between two layers of one size the rule rests on the relay's own `limitRestart`. Only a layer's number in each keyframe would close that, and no run has shown it.
+`TestAClimbBetweenLayersOfOneSizeDoesNotPassForTheLayerBefore` is expected to fail.

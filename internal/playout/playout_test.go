@@ -9,7 +9,6 @@ import (
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/parity"
 	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/testkit"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/internal/wire"
 )
@@ -326,9 +325,6 @@ func TestAFrameIsLabelledWithTheLayerThatItWasSentOn(t *testing.T) {
 
 // The viewer refuses a keyframe that would restart its picture too high, or whose layer it knows that it does not know.
 func TestAKeyframeThatEndsAFreezeDoesNotPassForTheLayerBefore(t *testing.T) {
-	if testkit.KnownBug(t, "passes for layer 0") {
-		return
-	}
 	r := watching(0, 20)
 	r.give(control.Pong{Sent: 1, Layer: 0}.Append(nil))
 	r.play(0, 2)
