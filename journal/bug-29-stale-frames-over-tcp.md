@@ -12,9 +12,18 @@ on which some is due and has not left (`transport/perishable.go`), since nothing
 
 **Tests.** `TestTCPSendsNoFrameForTheFirstTimePastItsDeadline`; on the kernel, `TestVideoThatIsDueBeforeItHasLeftBreaksTheConnection`; `TestOnlyVideoPerishes`.
 
-**What is left.** A paused relay has no timers, and its kernel may send what it holds. A proxy holds what it holds. macOS does not say what is unsent, and a data channel's packets show no timestamp.
-A plain WHEP player over ICE-TCP is not reset, since it may never dial again. Each of these four has a test that is expected to fail:
-`lab/sim/testdata/open/paused-over-tcp.yaml`, `TestVideoThatWaitsUnseenIsTakenBackWhenItIsDue` (a proxy, and a stand-in for macOS) and `TestOverTCPAPlainPlayersFramesAreGivenADeadlineToo`.
+**A plain player** over ICE-TCP was spared the reset, and it is the one that would show a stale frame. Its frames are now dated too, and a connection with no lease that is closed, or whose relay is killed,
+no longer leaves its video to the kernel. A browser's ICE opens a new connection; a player that does not must dial again.
+`TestOverTCPAPlainPlayersFramesAreGivenADeadlineToo`, `TestVideoWithNoLeaseIsNotLeftToTheKernelWhenItsConnectionEnds`.
+
+**macOS** does not say what is unsent, so there what is unacknowledged stands in for it. That was compiled, and not run.
+
+**What is left.**
+- A proxy holds what it holds, and no relay can mend that. A proxy that has passed a frame on and one that sits on it send the same acknowledgement, and a reset takes nothing back from another machine's kernel.
+  Systems other than Linux and macOS, for which there is no release, say nothing of what they hold. `TestVideoThatWaitsUnseenIsTakenBackWhenItIsDue` has both, and is expected to fail.
+- A paused relay has no timers, and its kernel may send what it holds: `lab/sim/testdata/open/paused-over-tcp.yaml`.
+- A data channel's packets show no timestamp.
+
 A drill sees a WebSocket's frames only as they are written.
 
 ## The reset could keep a viewer dark for a whole dip

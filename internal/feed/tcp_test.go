@@ -11,7 +11,6 @@ import (
 	"github.com/steadycast/steadycast/internal/feed"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/testkit"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/internal/wire"
 )
@@ -181,9 +180,6 @@ func TestOverTCPAFeedThatSaysItHasStoppedTellsTheShellToo(t *testing.T) {
 }
 
 func TestOverTCPAPlainPlayersFramesAreGivenADeadlineToo(t *testing.T) {
-	if testkit.KnownBug(t, "however old") {
-		return
-	}
 	var shell stream
 	r := newRig(t, link(8000*kbps), func(c *feed.Config) { c.TCP = &shell })
 	if r.run(second); r.Counts.Video > 0 && shell.due == 0 {

@@ -12,7 +12,7 @@ import (
 )
 
 // A loss can close TCP's window for longer than a frame lasts, and the kernel then sends what
-// it was given however old that has grown. So a connection under a lease is also ended if
+// it was given however old that has grown. So a connection is also ended if
 // some video has yet to leave for the first time when its frame is due.
 
 // maxPerishables is far more frames than fit in a deadline.
@@ -74,8 +74,16 @@ func (e *Endpoint) Perish(id session.ID, frame media.Timestamp, due units.Instan
 	if l := e.tcpLinkOf(id); l != nil {
 		l.expiry.mu.Lock()
 		defer l.expiry.mu.Unlock()
-		l.expiry.perishables.Date(frame, due)
+		l.expiry.date(frame, due)
 	}
+}
+
+// date says when a frame must have left. From the first on, a relay that is killed leaves its kernel none to send. Hold x.mu.
+func (x *expiry) date(frame media.Timestamp, due units.Instant) {
+	if x.perishables.due == 0 {
+		setLinger(x.conn, discard)
+	}
+	x.perishables.Date(frame, due)
 }
 
 // watchFreshness has the connection ended if video is due before it has left. Hold x.mu.
@@ -104,8 +112,8 @@ func (x *expiry) checkFreshnessBy(due units.Instant) {
 	x.freshness.Reset(due.Sub(Now()))
 }
 
-// left returns how many bytes have left at least once. During a write it errs toward fewer.
-func (x *expiry) left() int64 { return x.written.Load() - unsent(x.conn) }
+// left returns how many bytes have surely left at least once. During a write it errs toward fewer.
+func (x *expiry) left() int64 { return x.written.Load() - mostUnsent(x.conn) }
 
 // writingDue returns when the packet that is being written is due. A write waits while the kernel is full.
 func (x *expiry) writingDue() units.Instant {

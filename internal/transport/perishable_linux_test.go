@@ -59,6 +59,38 @@ func TestVideoThatIsDueBeforeItHasLeftBreaksTheConnection(t *testing.T) {
 	}
 }
 
+// A plain player has no lease, whose end would take its video back.
+func TestVideoWithNoLeaseIsNotLeftToTheKernelWhenItsConnectionEnds(t *testing.T) {
+	for how, end := range map[string]func(*tcpLink){
+		"closed":            func(l *tcpLink) { l.expiry.close() },
+		"its process ended": func(l *tcpLink) { l.conn.Close() },
+	} {
+		listener := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+		defer listener.Close()
+		far := testkit.Must(net.Dial("tcp", listener.Addr().String()))
+		defer far.Close()
+		l := newTCPLink(testkit.Must(listener.Accept()), new(counters))
+		defer l.reset()
+		x := &l.expiry
+		x.mu.Lock()
+		x.date(0, Now().Add(time.Hour))
+		x.mu.Unlock()
+		eventually(t, "the far end's window is full", func() bool {
+			for range 100 {
+				l.write([]train{{datagrams: [][]byte{frameAt(0)}}}, units.Never)
+			}
+			return unsent(l.conn) > 100<<10
+		})
+		x.mu.Lock()
+		x.perishables.Wrote(x.videoEnd, Now()) // the hour is up
+		x.mu.Unlock()
+		end(l)
+		if _, err := io.Copy(io.Discard, far); err == nil {
+			t.Errorf("%s: the kernel delivered video that was past its deadline", how)
+		}
+	}
+}
+
 func TestOnlyVideoPerishes(t *testing.T) {
 	var p Perishables
 	var tunnel audioTunnel
@@ -82,7 +114,7 @@ func TestOnlyVideoPerishes(t *testing.T) {
 	}
 }
 
-// secretive is a connection whose kernel does not say what it has yet to send, as macOS's does not.
+// secretive is a connection whose kernel says nothing of what it holds, as on systems other than Linux and macOS.
 type secretive struct{ net.Conn }
 
 func TestVideoThatWaitsUnseenIsTakenBackWhenItIsDue(t *testing.T) {

@@ -21,6 +21,10 @@ func unacknowledged(conn net.Conn) (bytes int64) {
 // unsent would return how many of those it has yet to send once, but macOS does not say.
 func unsent(net.Conn) int64 { return 0 }
 
+// mostUnsent is what that may be. A viewer counts its whole round trip toward a frame's age,
+// so one that is not acknowledged when it is due would hardly have been shown.
+func mostUnsent(conn net.Conn) int64 { return unacknowledged(conn) }
+
 // limitRetransmission has the kernel drop a connection on which it has retransmitted
 // for a second. That outlasts a lease, but is the least that macOS can be told.
 func limitRetransmission(conn net.Conn, _ time.Duration) {

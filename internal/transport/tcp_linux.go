@@ -15,6 +15,9 @@ func unacknowledged(conn net.Conn) int64 { return queued(conn, unix.SIOCOUTQ) }
 // unsent returns how many of those it has yet to send once.
 func unsent(conn net.Conn) int64 { return queued(conn, unix.SIOCOUTQNSD) }
 
+// mostUnsent is what unsent may be, where that is not known.
+func mostUnsent(conn net.Conn) int64 { return unsent(conn) }
+
 // backlog returns how long those will take to leave, at a congestion window each round trip.
 func backlog(conn net.Conn) time.Duration {
 	info := infoOf(conn)

@@ -21,6 +21,9 @@ func unacknowledged(net.Conn) int64 { return int64(session.MaxUnsent) }
 
 func unsent(net.Conn) int64 { return 0 }
 
+// mostUnsent is no bound here: to assume the most would end every connection.
+func mostUnsent(net.Conn) int64 { return 0 }
+
 func limitRetransmission(net.Conn, time.Duration) {}
 
 func backlog(net.Conn) time.Duration { return 0 }
