@@ -47,6 +47,14 @@ func (f *Files) Write(data []byte) (int, error) {
 	return f.file.Write(data)
 }
 
+func (f *Files) rewrite(header []byte) error {
+	if !f.made {
+		return nil
+	}
+	_, err := f.file.WriteAt(header, 0)
+	return err
+}
+
 // Next ends the file, begins another, and returns its name.
 func (f *Files) Next() (string, error) {
 	if !f.made {

@@ -25,10 +25,15 @@ type Writer struct {
 	last    client.Frame  // without its Data; zero before the first
 	at      time.Duration // of last, in the file
 	cluster webm.Cluster
+	header  header
+	file    rewriter // nil unless the header can be put right later
 }
 
 // NewWriter returns a Writer. Flush must follow the last frame.
-func NewWriter(out io.Writer) *Writer { return &Writer{out: bufio.NewWriter(out)} }
+func NewWriter(out io.Writer) *Writer {
+	file, _ := out.(rewriter)
+	return &Writer{out: bufio.NewWriter(out), file: file}
+}
 
 // Write adds a frame, and keeps its Data. The first must be a keyframe.
 func (w *Writer) Write(f client.Frame) error {
@@ -47,6 +52,9 @@ func (w *Writer) Write(f client.Frame) error {
 			return err
 		}
 		w.cluster.Timecode = uint64(w.at.Milliseconds())
+	}
+	if err := w.enlarge(f); err != nil {
+		return err
 	}
 	data, err := sample(f)
 	if err != nil {
@@ -81,29 +89,4 @@ func (w *Writer) Flush() error {
 	err := ebml.Marshal(&struct{ Cluster webm.Cluster }{w.cluster}, w.out)
 	w.cluster.SimpleBlock = nil
 	return cmp.Or(err, w.out.Flush())
-}
-
-func (w *Writer) begin(first client.Frame) error {
-	track, err := describe(first)
-	if err != nil {
-		return err
-	}
-	track.Name, track.TrackNumber, track.TrackUID, track.TrackType = first.Camera, 1, 1, 1
-	type segment struct {
-		Info   webm.Info
-		Tracks webm.Tracks
-	}
-	return ebml.Marshal(&struct {
-		EBML    webm.EBMLHeader
-		Segment segment `ebml:",size=unknown"`
-	}{
-		webm.EBMLHeader{
-			EBMLVersion: 1, EBMLReadVersion: 1, EBMLMaxIDLength: 4, EBMLMaxSizeLength: 8,
-			DocType: "matroska", DocTypeVersion: 4, DocTypeReadVersion: 2,
-		},
-		segment{
-			webm.Info{TimecodeScale: uint64(time.Millisecond), MuxingApp: "steadycast", WritingApp: "steadycast", DateUTC: first.Captured},
-			webm.Tracks{TrackEntry: []webm.TrackEntry{track}},
-		},
-	}, w.out)
 }

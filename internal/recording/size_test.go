@@ -13,15 +13,12 @@ import (
 	"github.com/steadycast/steadycast/internal/testkit"
 )
 
-// A viewer begins on the base layer, and a tool that converts the file scales all of it to the size declared.
+// A viewer begins on the base layer, and a player sizes its window by what the file declares.
 func TestARecordingDeclaresItsLargestPicture(t *testing.T) {
-	if testkit.KnownBug(t, `the file declares a height of 180`) {
-		return
-	}
 	name := filepath.Join(t.TempDir(), "flight.mkv")
 	files := testkit.Must(Create(name))
 	r := Start(files)
-	for i, height := range []uint16{180, 720} {
+	for i, height := range []uint16{180, 720, 360} {
 		f := frame(40*i, uint32(40*i), true)
 		binary.LittleEndian.PutUint16(f.Data[6:], height*16/9)
 		binary.LittleEndian.PutUint16(f.Data[8:], height)
@@ -37,5 +34,8 @@ func TestARecordingDeclaresItsLargestPicture(t *testing.T) {
 	}
 	if height := file.Segment.Tracks.TrackEntry[0].Video.PixelHeight; height != 720 {
 		t.Errorf("the file declares a height of %d", height)
+	}
+	if got := times(t, testkit.Must(os.ReadFile(name))); len(got) != 3 {
+		t.Errorf("the file has frames at %v", got)
 	}
 }
