@@ -1,8 +1,11 @@
-//go:build !linux
+//go:build !unix
 
 package camera
 
-import "syscall"
+import (
+	"context"
+	"syscall"
+)
 
-// endsWithUs asks for nothing, since only Linux can end a child with its parent.
-func endsWithUs() *syscall.SysProcAttr { return nil }
+// endsWithUs asks for nothing. A camera needs Unix for ffmpeg's pipes in any case.
+func endsWithUs(context.Context) (*syscall.SysProcAttr, error) { return nil, nil }

@@ -12,10 +12,31 @@ import (
 	"github.com/steadycast/steadycast/internal/testkit"
 )
 
-func TestAnAgentThatIsKilledLeavesNoFFmpeg(t *testing.T) {
+func TestAnAgentThatIsKilledLeavesNoFFmpeg(t *testing.T) { killAgent(t, func(*child) {}) }
+
+// That is how macOS does it.
+func TestAKeeperEndsTheFFmpegOfAnAgentThatIsKilled(t *testing.T) {
+	killAgent(t, func(c *child) { c.tie = underKeeper })
+}
+
+func TestAKeeperEndsWithItsFFmpeg(t *testing.T) {
+	ffmpeg := newChild(t.Context(), patience, "-i", "udp://"+freeAddress())
+	ffmpeg.tie = underKeeper
+	if err := ffmpeg.Start(); err != nil {
+		t.Fatal(err)
+	}
+	ffmpeg.close(io.EOF)
+	testkit.Poll{Every: 10 * time.Millisecond, Patience: 10 * time.Second}.Until(t, "the keeper has gone", func() bool {
+		_, err := os.Stat(fmt.Sprint("/proc/", ffmpeg.SysProcAttr.Pgid))
+		return err != nil
+	})
+}
+
+func killAgent(t *testing.T, prepare func(*child)) {
 	const role = "STEADYCAST_TEST_AGENT"
 	if os.Getenv(role) != "" {
 		ffmpeg := newChild(t.Context(), patience, "-i", "udp://"+freeAddress())
+		prepare(ffmpeg)
 		ffmpeg.Start()
 		fmt.Println(ffmpeg.Process.Pid)
 		io.Copy(io.Discard, os.Stdin)

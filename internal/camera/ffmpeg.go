@@ -8,6 +8,7 @@ import (
 	"io"
 	"os/exec"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/steadycast/steadycast/client"
@@ -32,6 +33,7 @@ type child struct {
 	kill      context.CancelCauseFunc
 	watchdog  *time.Timer
 	lastWords tail
+	tie       func(life context.Context) (*syscall.SysProcAttr, error)
 }
 
 func newChild(ctx context.Context, patience time.Duration, args ...string) *child {
@@ -39,8 +41,16 @@ func newChild(ctx context.Context, patience time.Duration, args ...string) *chil
 	c.life, c.kill = context.WithCancelCause(ctx)
 	c.watchdog = time.AfterFunc(patience, func() { c.kill(errSilent) })
 	c.Cmd = exec.CommandContext(c.life, "ffmpeg", append([]string{"-nostdin", "-loglevel", "error"}, args...)...)
-	c.Stderr, c.SysProcAttr = &c.lastWords, endsWithUs()
+	c.Stderr, c.tie = &c.lastWords, endsWithUs
 	return c
+}
+
+// Start starts the child, so that it will not outlive us.
+func (c *child) Start() (err error) {
+	if c.SysProcAttr, err = c.tie(c.life); err != nil {
+		return err
+	}
+	return c.Cmd.Start()
 }
 
 // holdWatchdog stops the watchdog until from is closed, and then allows patience.
