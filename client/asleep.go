@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
 )
 
 // aging is a Shell that adds to a publisher's age the time that its machine has
@@ -24,4 +25,27 @@ func newAging(shell session.Shell, asleep func() time.Duration) aging {
 func (a aging) Dial(relay session.Address, request session.Request) session.ID {
 	request.Age += max(a.asleep()-a.before, 0)
 	return a.Shell.Dial(relay, request)
+}
+
+// longestSleep tells a sleep from the setting of a wall clock that began at some fixed date.
+const longestSleep = 30 * 24 * time.Hour
+
+// sleepMeter returns a function that says how long the machine has slept since now: how far
+// its uptime has outrun Go's clock. Only where there is no uptime does it go by the wall clock's leaps forward.
+func sleepMeter(uptime func() (time.Duration, bool), clocks func() (units.Instant, int64)) func() time.Duration {
+	var slept time.Duration
+	upThen, _ := uptime()
+	then, wallThen := clocks()
+	return func() time.Duration {
+		up, known := uptime()
+		now, wall := clocks()
+		if known {
+			return up - upThen - now.Sub(then)
+		}
+		if leap := time.Duration(wall-wallThen) - now.Sub(then); leap > 0 && leap < longestSleep {
+			slept += leap
+		}
+		then, wallThen = now, wall
+		return slept
+	}
 }

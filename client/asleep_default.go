@@ -1,8 +1,8 @@
-//go:build !linux
+//go:build !linux && !darwin && !windows
 
 package client
 
 import "time"
 
-// timeAsleep knows of no sleep, since it has a clock to tell by only on Linux.
-func timeAsleep() time.Duration { return 0 }
+// uptime knows of no clock that runs on while the machine sleeps.
+func uptime() (time.Duration, bool) { return 0, false }

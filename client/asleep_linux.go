@@ -6,11 +6,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// timeAsleep returns how long the machine has been suspended since it booted.
-func timeAsleep() time.Duration {
-	var awake, up unix.Timespec
-	if unix.ClockGettime(unix.CLOCK_MONOTONIC, &awake) != nil || unix.ClockGettime(unix.CLOCK_BOOTTIME, &up) != nil {
-		return 0
-	}
-	return time.Duration(up.Nano() - awake.Nano())
+// uptime reads a clock that runs on while the machine sleeps.
+func uptime() (time.Duration, bool) {
+	var up unix.Timespec
+	err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &up)
+	return time.Duration(up.Nano()), err == nil
 }
