@@ -32,6 +32,7 @@ const (
 	KindRelease
 	KindFiller // says nothing, and takes a TCP segment to do so
 	KindTitle
+	KindContender
 )
 
 const (

@@ -67,6 +67,8 @@ type Publisher struct {
 	parted    session.ID    // the line left by a handover, still open for repairs
 	partedAt  units.Instant
 	failovers int
+
+	deliveredAt units.Instant // when the newest packet that any relay has confirmed was sent
 }
 
 // New returns a publisher that connects at its first Advance.
@@ -148,6 +150,8 @@ func (p *Publisher) Receive(now, _ units.Instant, id session.ID, datagram []byte
 			var title control.Title
 			if kind == control.KindTitle && l == p.lines.Active && json.Unmarshal(body, &title) == nil {
 				p.source.Title = title
+			} else if kind == control.KindContender {
+				p.hearOfRival(now, l, body)
 			}
 		}
 	}

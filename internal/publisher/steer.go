@@ -39,7 +39,7 @@ func (p *Publisher) steer(now units.Instant) units.Instant {
 
 	sender := p.sender(l.Session)
 	if confirmed := sender.Confirmed(); confirmed != p.confirmed {
-		p.confirmed, p.heardAt = confirmed, now
+		p.confirmed, p.heardAt, p.deliveredAt = confirmed, now, max(p.deliveredAt, confirmed)
 	}
 	silent := now.Sub(p.heardAt)
 	p.lines.Doubt = silent >= quiet && silent < doubtFor || l.Route.Leaving

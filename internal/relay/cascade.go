@@ -21,6 +21,10 @@ const (
 	sweepWidth = 4
 	// Sweeps come less often as a camera stays missing.
 	fastestSweep, slowestSweep = 200 * time.Millisecond, 5 * time.Second
+	// Without the Bus, a camera that returns to a relay far down its order is found only by sweeps. They
+	// then stay this frequent, and reach all relays in blindRound of them, unless that takes over mostFurther each.
+	blindSweep              = 400 * time.Millisecond
+	blindRound, mostFurther = 3, 8
 	// seekFor is how long a camera is fetched on the chance that a viewer comes.
 	seekFor = 3 * time.Second
 )
@@ -128,23 +132,27 @@ func (c *camera) search(now units.Instant) {
 		return
 	}
 	missing := now.Sub(c.missingSince)
-	c.tried, c.sweepAt = location.Relay, now.Add(min(max(missing/8, fastestSweep), slowestSweep))
+	every, further := min(max(missing/8, fastestSweep), slowestSweep), 1
+	if rest := len(c.order()) - sweepWidth; every > blindSweep && rest > 1 && c.r.cluster.Isolated(now) {
+		every, further = blindSweep, min((rest+blindRound-1)/blindRound, mostFurther)
+	}
+	c.tried, c.sweepAt = location.Relay, now.Add(every)
 	c.connect(now, location.Relay)
 	c.connect(now, c.lastHeir)
 	if missing < trustBus && !c.r.cluster.Isolated(now) {
 		return
 	}
-	c.sweep(now)
+	c.sweep(now, further)
 }
 
-// sweep asks the first relays of the camera's order, and one of the rest.
-func (c *camera) sweep(now units.Instant) {
+// sweep asks the first relays of the camera's order, and so many of the rest.
+func (c *camera) sweep(now units.Instant, further int) {
 	order := c.order()
 	top := order[:min(len(order), sweepWidth)]
 	for _, relay := range top {
 		c.connect(now, relay)
 	}
-	if rest := order[len(top):]; len(rest) > 0 {
+	for rest := order[len(top):]; len(rest) > 0 && further > 0; further-- {
 		c.connect(now, rest[c.sweeps%len(rest)])
 		c.sweeps++
 	}

@@ -47,7 +47,7 @@ func (c *camera) inquire(now units.Instant, latest contender) {
 		c.connect(now, location.Relay)
 		if widely {
 			c.connect(now, c.lastHeir)
-			c.sweep(now)
+			c.sweep(now, 1)
 		}
 	}
 	if latest.run != s.run && c.needed(now) && c.direct(now) == nil && c.r.cluster.Knows(latest.relay) {
@@ -101,10 +101,15 @@ func (c *camera) strangerUpstream(now units.Instant, s *source) bool {
 	})
 }
 
-func (s *source) describe(now units.Instant) control.Contender {
+func (c contender) describe(now units.Instant) control.Contender {
 	return control.Contender{
-		Run: s.run, AgeMs: now.Sub(s.began).Milliseconds(), SilentMs: now.Sub(s.sentAt).Milliseconds(), YieldsTo: s.yieldsTo,
+		Run: c.run, AgeMs: now.Sub(c.began).Milliseconds(), SilentMs: now.Sub(c.sentAt).Milliseconds(), YieldsTo: c.yieldsTo,
 	}
+}
+
+// before returns the instant that another's span goes back to.
+func before(t units.Instant, ms int64) units.Instant {
+	return t.Add(-time.Duration(min(max(ms, 0), oldest.Milliseconds())) * time.Millisecond)
 }
 
 // answer returns what to tell a peer that has told of its own publisher.
@@ -120,11 +125,8 @@ func (c *camera) hearOf(now, arrived units.Instant, relay session.Address, word 
 	if word.Run == 0 {
 		return
 	}
-	ago := func(ms int64) units.Instant {
-		return arrived.Add(-time.Duration(min(max(ms, 0), oldest.Milliseconds())) * time.Millisecond)
-	}
 	was, _ := c.contenders.latest(c.goneBy(now))
-	c.contenders.note(contender{run: word.Run, began: ago(word.AgeMs), sentAt: ago(word.SilentMs), yieldsTo: word.YieldsTo, relay: relay})
+	c.contenders.note(contender{run: word.Run, began: before(arrived, word.AgeMs), sentAt: before(arrived, word.SilentMs), yieldsTo: word.YieldsTo, relay: relay})
 	if s := c.sending(now); s != nil && s.run != word.Run {
 		c.contestedAt = now
 	}

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/keyframe"
+	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 )
@@ -28,7 +30,7 @@ type contender struct {
 	began    units.Instant
 	sentAt   units.Instant // its last video
 	yieldsTo control.Run
-	relay    session.Address // empty if it is this one
+	relay    session.Address // empty if it is this one, or is not known
 }
 
 // laterThan reports whether a has the better right to the name.
@@ -54,8 +56,9 @@ func (cs *contenders) note(c contender) {
 		was := (*cs)[i]
 		c.began, c.yieldsTo = min(c.began, was.began), cmp.Or(c.yieldsTo, was.yieldsTo)
 		if c.sentAt < was.sentAt {
-			c.sentAt, c.relay = was.sentAt, was.relay
+			c.sentAt, c.relay = was.sentAt, cmp.Or(was.relay, c.relay)
 		}
+		c.relay = cmp.Or(c.relay, was.relay)
 		(*cs)[i] = c
 	} else if *cs = slices.Insert(*cs, i, c); len(*cs) > maxRivals {
 		*cs = without(*cs, slices.MinFunc(*cs, func(a, b contender) int { return cmp.Compare(a.began, b.began) }))
@@ -75,7 +78,28 @@ func (cs contenders) latest(since units.Instant) (best contender, ok bool) {
 
 // goneBy returns the time since which a publisher that has not gone has sent video.
 func (c *camera) goneBy(now units.Instant) units.Instant {
-	return now.Add(-max(goneAfter, c.dryAfter()))
+	return now.Add(-max(goneAfter, 3*c.interval/2))
+}
+
+// betweenFrames reports whether a slow source that has just been heard counts as sending, though that was
+// no video. So it may skip a frame and keep the name, and yet is known to have gone as soon as any other.
+func (s *source) betweenFrames(now units.Instant) bool {
+	interval := max(s.camera.interval, s.ingest.Ladder().Rungs[media.Base].Interval)
+	return s.videoAt != 0 && now.Sub(s.videoAt)+max(goneAfter, 3*interval/2) < 5*interval/2
+}
+
+// resume gives a source that was barred the name, without waiting for its next frame. That is to be a keyframe.
+func (s *source) resume(now units.Instant) {
+	if s.attach(now); s.barred {
+		return
+	}
+	s.camera.publishedAt = s.videoAt // so that other relays, and their viewers, learn its clock before that frame comes
+	for l := range media.Layer(media.MaxLayers) {
+		if ask, _ := s.camera.rations[l].Ask(now, keyframe.Again); ask {
+			s.ingest.RequestKeyframe(l)
+		}
+	}
+	s.camera.r.agenda.Set(&s.Task, now)
 }
 
 // sent notes that a source has video, or would have if it were not late.
@@ -156,7 +180,11 @@ func (c *camera) reviewRivals(now units.Instant) {
 			s.tellTitle()
 		}
 	}
+	if s := c.sending(now); s != nil && s.barred && s.epoch != control.Standby {
+		s.resume(now)
+	}
 	c.inquire(now, latest)
+	c.spreadWord(now, latest)
 }
 
 // tellTitle tells a publisher that it has been displaced, or no longer is.

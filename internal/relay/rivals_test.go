@@ -7,7 +7,6 @@ import (
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/testkit"
 	"github.com/steadycast/steadycast/internal/wire"
 )
 
@@ -115,11 +114,7 @@ func TestTheOrderOfTwoPublishersOutlastsTheirClocks(t *testing.T) {
 	}
 }
 
-// A stock encoder that connects again says nothing that one which has just been started would not.
 func TestADisplacedStockEncoderThatReconnectsStaysDisplaced(t *testing.T) {
-	if testkit.KnownBug(t, `the earlier took the name`) {
-		return
-	}
 	b := newBench(10)
 	earlier := b.stock('e')
 	b.shown(5*time.Second, earlier)

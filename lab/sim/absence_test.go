@@ -4,16 +4,11 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/steadycast/steadycast/internal/testkit"
 )
 
 // Few seeds show it, so it takes many to be sure of one.
 func TestACameraThatWasLongAwayIsFoundInTimeWithoutTheBus(t *testing.T) {
 	t.Parallel()
-	if testkit.KnownBug(t, `no picture within 2 s`) {
-		return
-	}
 	for seed := uint64(1); seed <= 300; seed++ {
 		r := newRivalry(t, seed, 7, "{at: 8s, do: control_down}")
 		r.film(0)

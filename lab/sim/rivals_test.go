@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/testkit"
 	"github.com/steadycast/steadycast/lab/scenario"
 )
 
@@ -182,16 +181,34 @@ func TestOfPublishersThatBeginTogetherOneKeepsTheName(t *testing.T) {
 	}
 }
 
-// Neither relay can tell the cut from the other's death.
 func TestRelaysThatCannotReachEachOtherShowOnePublisher(t *testing.T) {
-	if testkit.KnownBug(t, `publisher 0, not 1`) {
-		return
-	}
 	r := newRivalry(t, 1, 2, "{at: 8s, do: isolate, from: cluster, relay: 0}")
 	r.film(0)
 	r.until(12 * time.Second)
 	r.film(1, r.elsewhere(0))
 	r.shows(1, 3*time.Second, 10*time.Second)
+}
+
+// The publishers' standbys are all that joins the two sides.
+func TestOnePublisherHasTheNameThroughACutAndAfterIt(t *testing.T) {
+	for seed := uint64(1); seed <= *rivalStories/2; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			faults := []string{`{at: 8s, do: isolate, from: cluster, relay: "camera:first-0", for: 25s}`}
+			if seed%2 == 0 {
+				faults = append(faults, "{at: 5s, do: control_down}")
+			}
+			r := newRivalry(t, seed, 2+int(seed/2%4), faults...)
+			r.film(0)
+			r.until(12 * time.Second)
+			r.film(1, r.elsewhere(0))
+			r.shows(1, 3*time.Second, 8*time.Second)
+			r.silence(1, true)
+			r.shows(0, 3*time.Second, 5*time.Second)
+			r.silence(1, false)
+			r.shows(1, 4*time.Second, 15*time.Second)
+		})
+	}
 }
 
 // It was never told, and comes back on a session that has not carried its video before.
@@ -213,9 +230,6 @@ func TestAPublisherThatWasAwayForTheTakeoverIsFoundOutWithoutTheBus(t *testing.T
 }
 
 func TestASlowCameraHasItsNameBackWithinThreeSeconds(t *testing.T) {
-	if testkit.KnownBug(t, `no picture of publisher 0`) {
-		return
-	}
 	r := newRivalry(t, 1, 3)
 	for i := range r.scenario.Cameras {
 		r.scenario.Cameras[i].FPS = 1
@@ -226,4 +240,23 @@ func TestASlowCameraHasItsNameBackWithinThreeSeconds(t *testing.T) {
 	r.until(20 * time.Second)
 	r.unplug(1)
 	r.shows(0, 3*time.Second, 3*time.Second)
+}
+
+// How soon depends on when the next frame is due, and on whether the new clock is ahead of the old.
+func TestASlowCameraHasItsNameBackInTimeOnAnySeed(t *testing.T) {
+	for seed := uint64(1); seed <= *rivalStories; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			r := newRivalry(t, seed, 3)
+			for i := range r.scenario.Cameras {
+				r.scenario.Cameras[i].FPS = [...]float64{1, 2, 1, 10}[seed%4]
+			}
+			r.film(0)
+			r.until(10 * time.Second)
+			r.film(1, r.elsewhere(0))
+			r.until(15*time.Second + time.Duration(seed)*137*time.Millisecond%time.Second)
+			r.unplug(1)
+			r.shows(0, 3*time.Second, 3*time.Second)
+		})
+	}
 }

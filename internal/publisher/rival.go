@@ -1,0 +1,32 @@
+package publisher
+
+import (
+	"encoding/json"
+
+	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/failover"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// hearOfRival answers a standby that has another publisher of this name, and passes its
+// word to the active relay. This publisher may be all that joins the two.
+func (p *Publisher) hearOfRival(now units.Instant, standby *failover.Line, body []byte) {
+	var rival control.Contender
+	active := p.lines.Active
+	if active == nil || active == standby || json.Unmarshal(body, &rival) != nil {
+		return
+	}
+	if rival.Run != 0 {
+		p.tellOf(active, rival)
+	}
+	// Video that reaches no relay must not keep the name from one whose video does.
+	if p.deliveredAt != 0 {
+		p.tellOf(standby, control.Contender{
+			Run: control.Run(p.source.Timeline()), SilentMs: now.Sub(p.deliveredAt).Milliseconds(), YieldsTo: p.source.Title.YieldsTo,
+		})
+	}
+}
+
+func (p *Publisher) tellOf(l *failover.Line, c control.Contender) {
+	p.shell.Send(l.Session, control.AppendJSON(nil, control.KindContender, c), nil)
+}

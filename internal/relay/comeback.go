@@ -1,0 +1,169 @@
+package relay
+
+import (
+	"fmt"
+	"hash/fnv"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/wire"
+)
+
+// A stock encoder does not say when it began, so each of its sessions would be
+// the latest publisher of all. One that has been displaced is therefore remembered,
+// by every relay that hears the Bus. A new session is taken for it on either ground:
+//
+//   - its RTP clock goes on from the old session's. One that starts anew is random (RFC 3550 §5.1).
+//   - it is from the same address, on the same terms, and the old session was lost with its relay.
+//
+// An encoder that left by itself and has a new clock may have been restarted, and is new.
+
+const (
+	// rememberFor covers a relay's restart, and an encoder's wait before it tries again.
+	rememberFor = time.Minute
+	// sameClock allows for an uplink's queue. A random clock is as near once in 24,000 times.
+	sameClock = time.Second
+	// maxClocks is enough for four layers, their repairs and audio.
+	maxClocks   = 9
+	maxEncoders = 1024
+)
+
+// likeness is what a stock encoder is known by.
+type likeness struct {
+	First     control.Run       `json:"first"`  // the run of its first session, which names it in all
+	Looks     uint32            `json:"looks"`  // a digest of its address and terms
+	Clocks    []media.Timestamp `json:"clocks"` // what its streams' clocks read now
+	Displaced bool              `json:"displaced,omitempty"`
+	// Left says that it hung up or fell silent, and Dropped that its relay is ending the session.
+	Left    bool `json:"left,omitempty"`
+	Dropped bool `json:"dropped,omitempty"`
+}
+
+// stockSource is a stock source's part in that.
+type stockSource struct {
+	first  control.Run
+	looks  uint32
+	clocks []streamClock
+}
+
+type streamClock struct {
+	ssrc    uint32
+	reading media.Timestamp
+	at      units.Instant
+}
+
+func looksOf(terms session.Terms) uint32 {
+	digest := fnv.New32a()
+	fmt.Fprint(digest, terms.Remote.Addr().Unmap(), terms.Formats, terms.Extensions, len(terms.Streams))
+	return digest.Sum32()
+}
+
+// readClock notes the timestamp of a stock source's packet, if it may be needed.
+func (s *source) readClock(now, arrived units.Instant, datagram []byte) {
+	var p wire.Packet
+	if s.first != 0 && s.yieldsTo == 0 || p.Parse(datagram, s.ingest.Terms.Extensions) != nil || len(p.Payload) == 0 {
+		return
+	}
+	if s.first == 0 {
+		s.recall(now, p.Timestamp)
+	}
+	clock := streamClock{p.SSRC, p.Timestamp, arrived}
+	if i := slices.IndexFunc(s.clocks, func(c streamClock) bool { return c.ssrc == p.SSRC }); i >= 0 {
+		s.clocks[i] = clock
+	} else if len(s.clocks) < maxClocks {
+		s.clocks = append(s.clocks, clock)
+	}
+}
+
+// tellOfEncoder tells all relays of a stock source that has been displaced, and whether its session is over.
+// It says no more of one that has long been silent, which may have come back elsewhere.
+func (s *source) tellOfEncoder(now units.Instant, over bool) {
+	r, silent := s.camera.r, now.Sub(s.heard)
+	if s.steered || s.yieldsTo == 0 || silent > 2*goneAfter {
+		return
+	}
+	over = over || silent > goneAfter || r.Drained()
+	known := likeness{First: s.first, Looks: s.looks, Displaced: s.displaced, Left: over && !r.draining(), Dropped: over && r.draining()}
+	for _, c := range s.clocks {
+		known.Clocks = append(known.Clocks, c.reading.Add(now.Sub(c.at)))
+	}
+	word := rumour{Camera: s.camera.name, From: r.config.Address, Contender: s.describe(now), Encoder: &known}
+	r.encoders.note(now, word)
+	r.spread(word)
+}
+
+// dropEncoders says, at the end of a drain, that the stock sources are about to lose their sessions.
+func (r *Relay) dropEncoders(now units.Instant) {
+	for _, c := range r.camerasByName() {
+		for _, s := range c.sources {
+			s.tellOfEncoder(now, true)
+		}
+	}
+}
+
+// recall gives a source, at its first packet, the place of the encoder that it is, if any.
+func (s *source) recall(now units.Instant, clock media.Timestamp) {
+	r := s.camera.r
+	var best remembered
+	for _, e := range r.encoders {
+		if e.Camera != s.camera.name || now.Sub(e.at) > rememberFor {
+			continue
+		}
+		if e.goesOn(now, clock) {
+			best = e
+			break
+		}
+		if e.Encoder.Looks == s.looks && r.dropped(now, e) && (best.Encoder == nil || e.Encoder.First > best.Encoder.First) {
+			best = e
+		}
+	}
+	if s.first = s.run; best.Encoder == nil {
+		return
+	}
+	s.first, s.began, s.yieldsTo = best.Encoder.First, before(best.at, best.Contender.AgeMs), best.Contender.YieldsTo
+	if s.displaced = best.Encoder.Displaced; s.displaced {
+		s.bar(now)
+	}
+	s.tellOfEncoder(now, false) // so that no other is taken for it
+}
+
+// dropped reports whether an encoder lost its session through no act of its own.
+func (r *Relay) dropped(now units.Instant, e remembered) bool {
+	if e.Encoder.Left || e.Encoder.Dropped {
+		return e.Encoder.Dropped
+	}
+	// Its relay has stopped speaking of it. That means nothing if it is the Bus that has stopped.
+	n := r.neighbours[e.From]
+	return e.From != r.config.Address && now.Sub(e.at) > 3*hearsayEvery &&
+		(r.cluster.SilentSince() > e.at.Add(3*hearsayEvery) || n != nil && now.Sub(n.answered) > 3*hearsayEvery)
+}
+
+// remembered is the last word of an encoder.
+type remembered struct {
+	rumour
+	at units.Instant
+}
+
+func (e remembered) goesOn(now units.Instant, clock media.Timestamp) bool {
+	return slices.ContainsFunc(e.Encoder.Clocks, func(was media.Timestamp) bool {
+		return clock.Sub(was.Add(now.Sub(e.at))).Abs() < sameClock
+	})
+}
+
+// encoders are those that a relay remembers, by their first runs.
+type encoders map[control.Run]remembered
+
+func (es encoders) note(now units.Instant, word rumour) {
+	if _, known := es[word.Encoder.First]; !known {
+		maps.DeleteFunc(es, func(_ control.Run, e remembered) bool { return now.Sub(e.at) > rememberFor })
+		if len(es) == maxEncoders {
+			return
+		}
+	}
+	es[word.Encoder.First] = remembered{word, now}
+}

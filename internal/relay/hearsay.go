@@ -1,0 +1,117 @@
+package relay
+
+import (
+	"encoding/json"
+	"slices"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// Two relays that cannot pull from each other may still have something between
+// them: the Bus, or a publisher that stands by on the far side. Word of a rival
+// goes by those too. Only what is known at first hand is passed on, or one that
+// has gone could be kept alive by going round.
+
+const (
+	// rivalsSubject is where relays speak of publishers that share a name.
+	rivalsSubject = "rivals"
+	// hearsayEvery lets several words be lost before a publisher is taken to have gone.
+	hearsayEvery = 200 * time.Millisecond
+)
+
+// rumour is the message on rivalsSubject.
+type rumour struct {
+	Camera    string            `json:"camera"`
+	From      session.Address   `json:"from"`
+	Contender control.Contender `json:"contender"`
+	Encoder   *likeness         `json:"encoder,omitempty"` // if it is to be known again, and is no word of a rival
+}
+
+// hearsay is a camera's part in that.
+type hearsay struct {
+	spreadAt   units.Instant
+	rumouredAt units.Instant // when the Bus last told of another publisher than the one here
+	shared     bool          // several publishers have sessions here
+}
+
+func (c *camera) spreadWord(now units.Instant, latest contender) {
+	var run control.Run
+	c.shared = slices.ContainsFunc(c.sources, func(s *source) bool {
+		if s.run == 0 || now.Sub(s.heard) > goneAfter {
+			return false
+		}
+		other := run != 0 && s.run != run
+		run = s.run
+		return other
+	})
+	if now.Sub(c.spreadAt) < hearsayEvery {
+		return
+	}
+	c.spreadAt = now
+	for _, s := range c.sources {
+		if c.shared && s.steered && s.epoch == control.Standby && now.Sub(s.heard) <= goneAfter {
+			c.r.send(s.id, control.KindContender, c.rivalOf(now, s))
+		}
+		s.tellOfEncoder(now, false)
+	}
+	s := c.sending(now)
+	if s == nil {
+		return
+	}
+	doubled := c.doubledSince != 0 && s.sentAt.Sub(c.doubledSince) > overlap
+	if doubled || s.barred && latest.run == s.run || c.rumouredAt > c.goneBy(now) {
+		c.r.spread(rumour{Camera: c.name, Contender: s.describe(now)})
+	}
+}
+
+// rivalOf returns the best of the other publishers that are here, sending or standing by, or none.
+func (c *camera) rivalOf(now units.Instant, s *source) control.Contender {
+	var others contenders
+	for _, other := range c.sources {
+		if o := other.contender; o.run != 0 && o.run != s.run {
+			o.sentAt = max(o.sentAt, other.vouchedAt)
+			others.note(o)
+		}
+	}
+	if best, found := others.latest(c.goneBy(now)); found {
+		return best.describe(now)
+	}
+	return control.Contender{}
+}
+
+// hearContender takes a publisher's word: of itself if it stands by, or of a rival that its standby knows.
+func (s *source) hearContender(now, arrived units.Instant, word control.Contender) {
+	if word.Run == s.run {
+		s.vouchedAt = before(arrived, word.SilentMs)
+		word.AgeMs = arrived.Sub(s.began).Milliseconds()
+		if s.yieldsTo == 0 {
+			s.yieldsTo = word.YieldsTo
+		}
+	}
+	s.camera.hearOf(now, arrived, "", word)
+}
+
+func (r *Relay) spread(word rumour) {
+	word.From = r.config.Address
+	message, _ := json.Marshal(word)
+	r.bus.Publish(rivalsSubject, message)
+}
+
+func (r *Relay) heardRumour(now units.Instant, message []byte) error {
+	var word rumour
+	if err := json.Unmarshal(message, &word); err != nil {
+		return err
+	}
+	if word.Encoder != nil {
+		r.encoders.note(now, word)
+	} else if c := r.cameras[word.Camera]; c != nil {
+		if s := c.sending(now); s != nil && s.run != word.Contender.Run {
+			c.rumouredAt = now
+			c.hearOf(now, now, word.From, word.Contender)
+		}
+	}
+	return nil
+}
