@@ -6,5 +6,11 @@ That was one story of 28, with clusters of two to eight. With NATS, or after 20 
 **Cause.** A relay looks for a missing camera ever less often, at last every 5 s, and each time asks only one relay beyond the first four of the camera's order.
 The inquiries about rivals play no part: it is the same without those that a return starts.
 
-**Open.** `TestACameraThatWasLongAwayIsFoundInTimeWithoutTheBus` is expected to fail. Its 300 seeds pass with a `slowestSweep` of 400 ms, or a `sweepWidth` of 8.
-Neither was taken: both add dials for every missing camera, the second only moves the limit, and neither has been run against the pinned scenarios.
+**Fix.** Without NATS, in a cluster of more than five, the search stays at one sweep in 400 ms, and each asks a third of the relays beyond the first four, up to eight.
+The shorter wait alone still took 5.5 s with 20 relays. With both, the slowest of 25 stories there took 1.5 s.
+
+**Cost.** While NATS is down, a relay whose viewers wait for a missing camera makes 12 to 30 refused offers a second, for one.
+
+**Test.** `TestACameraThatWasLongAwayIsFoundInTimeWithoutTheBus`, on 300 seeds.
+
+**What is left.** Beyond 28 relays a round takes more than three sweeps. No such cluster was tried.

@@ -19,17 +19,38 @@ NATS and clocks that disagree. It runs 16; 700 passed with `-rivals 700`. `TestT
 and `TestAPublisherThatWasTakenOverDoesNotComeBack` (`internal/server`) real sockets. `TestOfPublishersThatBeginTogetherOneKeepsTheName` (`lab/sim`) passed 300 stories.
 On real processes, through two rolling upgrades and a loss of NATS, no viewer saw the earlier publisher in 24 cases, and it was back 2.05 s after the later was killed.
 
-**What is left.**
-- A stock encoder that reconnects says nothing that a new one would not, so it counts as the later. Its token may be shared, and its address may have changed.
-  `TestADisplacedStockEncoderThatReconnectsStaysDisplaced` is expected to fail.
-- Two relays that cannot reach each other each show their own publisher. One side cannot tell the cut from the other's death, and to go dark for it would lose a healthy camera.
-  `TestRelaysThatCannotReachEachOtherShowOnePublisher` is expected to fail. Not tried: to have the later one vouch for itself on its standby, where that is the other's relay.
+**Relays that cannot reach each other** (`relay/hearsay.go`, `publisher/rival.go`). They compared publishers only over pulls. Word now also goes by NATS, and by a publisher that stands by
+on the far side or on a third relay. The earlier is then barred, and its viewers move to the later if they can. In 300 stories of two to six relays, one cut off for 50 s, with NATS and without,
+no viewer saw the earlier from 3 s after the later began. When a cut heals without NATS, inquiries that had slowed to one in 30 s begin afresh.
+`TestRelaysThatCannotReachEachOtherShowOnePublisher`, `TestOnePublisherHasTheNameThroughACutAndAfterIt`, `TestRelaysThatShareOnlyTheBusShowOnePublisher`,
+`TestARivalIsLookedForAsSoonAsACutHealsWithoutTheBus`. It costs a few small messages five times a second, only while a name has two publishers.
+
+**A stock encoder that reconnects** (`relay/comeback.go`). Relays remember a displaced one for a minute, and tell each other over NATS. A new session takes its age if its RTP clock goes on, or
+if it has the same address and terms and the old session was lost with its relay. One that was stopped or switched off, and started again, is new; so is another behind the same address.
+`TestADisplacedStockEncoderThatReconnectsStaysDisplaced`, `TestWhichStockEncodersAreTakenForOneThatWasDisplaced`. The cost: in the minute after its relay went, a restart or a twin at
+its address is taken for it, and so is any encoder that stamps frames by the same wall clock.
+
+**What no system could fix.**
+- *An encoder that redials by itself, with a new clock.* In one world its uplink fails for ten seconds, and it dials again. In the other it is switched off and on. The relay sees the same
+  silence, address, token, offer and random clock. The first must stay displaced, and the second must have the name. We take it for new.
+  `TestADisplacedStockEncoderThatRedialsWithANewClockStaysDisplaced` is expected to fail.
+- *A cut that nothing crosses.* Relay A has the earlier publisher and a viewer. In one world all other relays have died. In the other they are cut off, and a later publisher has begun among them.
+  A and its clients get the same packets in both. In the first, `failover` and `base_flows` require A to show its camera, so it does in the second. Relay B cannot tell that cut from A's death,
+  and must show the later for the same reason. A quorum would darken a healthy camera whenever most relays, or one of two, are down. `TestRelaysWithNothingBetweenThemShowOnePublisher` is expected to fail.
+
+**What is left to try.**
+- A relay that has just restarted, or does not hear NATS, knows of no encoder that was displaced elsewhere, and takes it for new. The later's relay could tell it over the pull.
+- Two stock encoders with one address and the same terms, which lose their relay together, cannot be told apart.
+- A viewer with a session on each side of a cut could carry word too.
 - Without NATS, in a cluster of more than five, a rival outside the first four relays of the camera's order is found only as the search comes round to it.
 
 **What an attempt to break it found.**
 - An earlier publisher that was away for over a minute, and came back while NATS was down, was never compared with the later: it had a new session, so its relay did not know
   that it had been away. A start on a session that is new, or has just been silent, now counts as a return. `TestAPublisherThatWasAwayForTheTakeoverIsFoundOutWithoutTheBus` fails without that.
-- A publisher's age left out its machine's sleep, so it could wake as the later. On Linux the sleep is now added (`client/asleep.go`, `TestAPublisherIsNoYoungerForHavingSlept`).
-  No real suspend was tried, and on other systems it is still left out.
-- Still open: a slow camera can take over 3 s to have its name back, since the wait is followed by a keyframe's and each step takes a frame. At 2 frames a second one took 3.1 s, and of 300 stories at 10 a second 9 had a step that took too long. To drop the packets held meanwhile did not help.
-  `TestASlowCameraHasItsNameBackWithinThreeSeconds` is expected to fail.
+- A publisher's age left out its machine's sleep, so it could wake as the later. The sleep is now added (`client/asleep.go`), by a clock that runs on: Linux, macOS and Windows
+  each have one, and elsewhere the wall clock's leaps of under 30 days stand in. `TestAPublisherIsNoYoungerForHavingSlept` and `TestASleepIsMeasuredOnEverySystem` use made-up clocks.
+  No real suspend was tried, and the code for macOS and Windows was only compiled.
+- A slow camera took over 3 s to have its name back, for three reasons. The later had gone only after three frames' time; now it is 1.5 s from when it was last heard, and it may still skip one frame.
+  The earlier was let in only at its next frame, and asked for a keyframe after that; now both happen at once. And a viewer learnt that the new clock was ahead of the old only from a frame, which it
+  had to drop; now a Pong over a second ahead tells it. Of 150 stories at one frame a second the slowest takes 2.77 s, and at two 2.70 s. A camera slower than that adds its frame time.
+  `TestASlowCameraHasItsNameBackWithinThreeSeconds`, `TestASlowCameraHasItsNameBackInTimeOnAnySeed`, `TestAPongFromAClockThatIsFarAheadReplacesTheBound`.

@@ -6,6 +6,8 @@
 
 **The fix.** On Linux the kernel now ends each child with the agent (`camera/child_linux.go`). It costs nothing.
 
-**The test.** `TestAnAgentThatIsKilledLeavesNoFFmpeg` fails without the fix.
+macOS has no such signal. There each ffmpeg starts in the process group of a shell, which reads a pipe from the agent and kills the group when that closes (`camera/keeper.go`).
+It costs one idle shell for each ffmpeg.
 
-**What is left.** macOS has no such signal.
+**The tests.** `TestAnAgentThatIsKilledLeavesNoFFmpeg` and `TestAKeeperEndsTheFFmpegOfAnAgentThatIsKilled` fail without the fixes. `TestAKeeperEndsWithItsFFmpeg` shows that no shell is left.
+The keeper was run on Linux, with the kernel's signal off, and only compiled for macOS.

@@ -118,3 +118,15 @@ func TestNoCreditIsTakenForOverHalfTheRoundTrip(t *testing.T) {
 		t.Errorf("holds %v", held)
 	}
 }
+
+func TestAPongFromAClockThatIsFarAheadReplacesTheBound(t *testing.T) {
+	var k control.Timekeeper
+	now := units.Instant(time.Hour)
+	k.Hear(now, control.Pong{Echo: control.StampAt(now), HasClock: true})
+	ahead := media.Timestamp(0).Add(time.Minute)
+	now = now.Add(time.Second)
+	k.Hear(now, control.Pong{Echo: control.StampAt(now), Clock: ahead, HasClock: true})
+	if captured, ok := k.Date(now, ahead); !ok || now.Sub(captured) > 5*time.Millisecond {
+		t.Errorf("the new clock's first frame is %v old, and known: %v", now.Sub(captured), ok)
+	}
+}

@@ -178,3 +178,18 @@ func TestTheLaterHasTheNameSoonAfterATotalCutHeals(t *testing.T) {
 		t.Errorf("the relays show %q and %q", here, there)
 	}
 }
+
+func TestARivalIsLookedForAsSoonAsACutHealsWithoutTheBus(t *testing.T) {
+	for _, cut := range []time.Duration{100 * time.Second, 110 * time.Second} {
+		b := newBench(10)
+		b.mute[next], b.mute[third] = true, true
+		b.run(10 * time.Second)
+		later := b.steered('l', 0)
+		b.shown(cut, later)
+		clear(b.mute)
+		clear(b.dialled)
+		if b.shown(3*time.Second, later); !b.dialled[next] || !b.dialled[third] {
+			t.Errorf("3 s after a cut of %v, it has asked only %v", cut, b.dialled)
+		}
+	}
+}

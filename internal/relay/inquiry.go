@@ -82,7 +82,8 @@ func (c *camera) suspicion(now units.Instant, s *source, latest contender) (ever
 	case cluster.Isolated(now) && s.yieldsTo != 0:
 		return 2 * oftenestInquiry, true
 	case cluster.Isolated(now) && news > cluster.SilentSince().Add(-busDoubt):
-		return min(max(now.Sub(news)/4, oftenestInquiry), seldomestInquiry), true
+		// The rival may be beyond a cut, which no inquiry has crossed until it healed.
+		return min(max(now.Sub(max(news, c.r.reach.regained))/4, oftenestInquiry), seldomestInquiry), true
 	case c.doubledSince != 0 && (location.Epoch == s.epoch || s.sentAt.Sub(c.doubledSince) > overlap):
 		return oftenestInquiry, false
 	}

@@ -31,6 +31,7 @@ type reach struct {
 	chosenFor    uint64 // the version of the cluster's membership
 	began, heard units.Instant
 	healed       units.Instant // when it last stopped being cut off
+	regained     units.Instant // when a peer last answered after a silence
 	cutOff       bool
 	connected    bool // to any sentinel
 	// unadvertised says that the Bus had failed first, so others may not know what is here.
