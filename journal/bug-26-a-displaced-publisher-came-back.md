@@ -25,9 +25,11 @@ no viewer saw the earlier from 3 s after the later began. When a cut heals witho
 `TestRelaysThatCannotReachEachOtherShowOnePublisher`, `TestOnePublisherHasTheNameThroughACutAndAfterIt`, `TestRelaysThatShareOnlyTheBusShowOnePublisher`,
 `TestARivalIsLookedForAsSoonAsACutHealsWithoutTheBus`. It costs a few small messages five times a second, only while a name has two publishers.
 
-**A stock encoder that reconnects** (`relay/comeback.go`). Relays remember a displaced one for a minute, and tell each other over NATS. A new session takes its age if its RTP clock goes on, or
+**A stock encoder that reconnects** (`relay/comeback.go`). Relays remember a displaced one for a minute, and tell each other over NATS. The later publisher carries
+that too (`relay/keepsake.go`), for a relay that has restarted or hears no NATS. A new session takes its age if its RTP clock goes on, or
 if it has the same address and terms and the old session was lost with its relay. One that was stopped or switched off, and started again, is new; so is another behind the same address.
-`TestADisplacedStockEncoderThatReconnectsStaysDisplaced`, `TestWhichStockEncodersAreTakenForOneThatWasDisplaced`. The cost: in the minute after its relay went, a restart or a twin at
+`TestADisplacedStockEncoderThatReconnectsStaysDisplaced`, `TestWhichStockEncodersAreTakenForOneThatWasDisplaced`, `TestARestartedRelayLearnsOfADisplacedEncoderFromTheLaterPublisher`,
+and on real sockets `TestAStockEncoderThatWasTakenOverDoesNotComeBackWhenALoneRelayRestarts`. The cost: in the minute after its relay went, a restart or a twin at
 its address is taken for it, and so is any encoder that stamps frames by the same wall clock.
 
 **What no system could fix.**
@@ -39,7 +41,7 @@ its address is taken for it, and so is any encoder that stamps frames by the sam
   and must show the later for the same reason. A quorum would darken a healthy camera whenever most relays, or one of two, are down. `TestRelaysWithNothingBetweenThemShowOnePublisher` is expected to fail.
 
 **What is left to try.**
-- A relay that has just restarted, or does not hear NATS, knows of no encoder that was displaced elsewhere, and takes it for new. The later's relay could tell it over the pull.
+- A relay that has just restarted, or does not hear NATS, learns of a displaced encoder only if a steered later publisher has a session there. The later's relay could tell it over the pull.
 - Two stock encoders with one address and the same terms, which lose their relay together, cannot be told apart.
 - A viewer with a session on each side of a cut could carry word too.
 - Without NATS, in a cluster of more than five, a rival outside the first four relays of the camera's order is found only as the search comes round to it.

@@ -33,6 +33,7 @@ const (
 	KindFiller // says nothing, and takes a TCP segment to do so
 	KindTitle
 	KindContender
+	KindKeepsake
 )
 
 const (

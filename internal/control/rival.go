@@ -25,3 +25,10 @@ type Contender struct {
 	SilentMs int64 `json:"silent_ms,omitempty"` // since its last video
 	YieldsTo Run   `json:"yields_to,omitempty"`
 }
+
+// Keepsake is what a relay remembers of stock encoders with a publisher's name. The publisher
+// does not read it. It keeps the last, and hands it back to relays for a minute once they stop sending it.
+type Keepsake struct {
+	Kept   []byte `json:"kept"`
+	HeldMs int64  `json:"held_ms,omitempty"` // by the publisher
+}

@@ -69,6 +69,8 @@ type Publisher struct {
 	failovers int
 
 	deliveredAt units.Instant // when the newest packet that any relay has confirmed was sent
+	kept        []byte        // the last Keepsake
+	keptAt      units.Instant
 }
 
 // New returns a publisher that connects at its first Advance.
@@ -128,6 +130,7 @@ func (p *Publisher) Stats() Stats {
 func (p *Publisher) Opened(now units.Instant, id session.ID, terms session.Terms) {
 	if p.lines.Opened(now, id, terms) != nil {
 		p.senders = append(p.senders, upload.Publish(upload.Config{Session: id, Terms: terms, Out: p.shell}, p.source))
+		p.handBack(now, id) // before any video, so that the relay judges rightly from the start
 	}
 }
 
@@ -148,10 +151,15 @@ func (p *Publisher) Receive(now, _ units.Instant, id session.ID, datagram []byte
 		if l := p.lines.Line(id); l != nil {
 			p.lines.Receive(now, l, kind, body)
 			var title control.Title
-			if kind == control.KindTitle && l == p.lines.Active && json.Unmarshal(body, &title) == nil {
+			switch {
+			case kind == control.KindTitle && l == p.lines.Active && json.Unmarshal(body, &title) == nil:
 				p.source.Title = title
-			} else if kind == control.KindContender {
+			case kind == control.KindContender:
 				p.hearOfRival(now, l, body)
+			case kind == control.KindKeepsake:
+				p.keep(now, body)
+			case kind == control.KindPong:
+				p.handBack(now, id)
 			}
 		}
 	}

@@ -2,9 +2,11 @@ package publisher
 
 import (
 	"encoding/json"
+	"time"
 
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/failover"
+	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
@@ -29,4 +31,21 @@ func (p *Publisher) hearOfRival(now units.Instant, standby *failover.Line, body 
 
 func (p *Publisher) tellOf(l *failover.Line, c control.Contender) {
 	p.shell.Send(l.Session, control.AppendJSON(nil, control.KindContender, c), nil)
+}
+
+// A keepsake is handed back once no relay has renewed it for keepsakeStale, and until keepsakeUseless.
+const keepsakeStale, keepsakeUseless = 600 * time.Millisecond, time.Minute
+
+func (p *Publisher) keep(now units.Instant, body []byte) {
+	var keepsake control.Keepsake
+	if json.Unmarshal(body, &keepsake) == nil {
+		p.kept, p.keptAt = keepsake.Kept, now
+	}
+}
+
+// handBack gives a relay the keepsake, if it may need it.
+func (p *Publisher) handBack(now units.Instant, id session.ID) {
+	if held := now.Sub(p.keptAt); p.kept != nil && held >= keepsakeStale && held < keepsakeUseless {
+		p.shell.Send(id, control.AppendJSON(nil, control.KindKeepsake, control.Keepsake{Kept: p.kept, HeldMs: held.Milliseconds()}), nil)
+	}
 }

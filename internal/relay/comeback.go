@@ -3,7 +3,6 @@ package relay
 import (
 	"fmt"
 	"hash/fnv"
-	"maps"
 	"slices"
 	"time"
 
@@ -29,8 +28,9 @@ const (
 	// sameClock allows for an uplink's queue. A random clock is as near once in 24,000 times.
 	sameClock = time.Second
 	// maxClocks is enough for four layers, their repairs and audio.
-	maxClocks   = 9
-	maxEncoders = 1024
+	maxClocks = 9
+	// So many names are remembered, with so many encoders each.
+	maxNames, maxEncoders = 4096, 4
 )
 
 // likeness is what a stock encoder is known by.
@@ -93,7 +93,7 @@ func (s *source) tellOfEncoder(now units.Instant, over bool) {
 		known.Clocks = append(known.Clocks, c.reading.Add(now.Sub(c.at)))
 	}
 	word := rumour{Camera: s.camera.name, From: r.config.Address, Contender: s.describe(now), Encoder: &known}
-	r.encoders.note(now, word)
+	r.encoders.note(now, remembered{rumour: word, at: now})
 	r.spread(word)
 }
 
@@ -103,6 +103,7 @@ func (r *Relay) dropEncoders(now units.Instant) {
 		for _, s := range c.sources {
 			s.tellOfEncoder(now, true)
 		}
+		c.sendKeepsakes(now)
 	}
 }
 
@@ -110,15 +111,12 @@ func (r *Relay) dropEncoders(now units.Instant) {
 func (s *source) recall(now units.Instant, clock media.Timestamp) {
 	r := s.camera.r
 	var best remembered
-	for _, e := range r.encoders {
-		if e.Camera != s.camera.name || now.Sub(e.at) > rememberFor {
-			continue
-		}
+	for _, e := range r.encoders.of(now, s.camera.name) {
 		if e.goesOn(now, clock) {
 			best = e
 			break
 		}
-		if e.Encoder.Looks == s.looks && r.dropped(now, e) && (best.Encoder == nil || e.Encoder.First > best.Encoder.First) {
+		if e.Encoder.Looks == s.looks && r.dropped(now, e) {
 			best = e
 		}
 	}
@@ -137,9 +135,12 @@ func (r *Relay) dropped(now units.Instant, e remembered) bool {
 	if e.Encoder.Left || e.Encoder.Dropped {
 		return e.Encoder.Dropped
 	}
+	if e.From == r.config.Address {
+		return e.at < r.reach.began // before this relay restarted
+	}
 	// Its relay has stopped speaking of it. That means nothing if it is the Bus that has stopped.
 	n := r.neighbours[e.From]
-	return e.From != r.config.Address && now.Sub(e.at) > 3*hearsayEvery &&
+	return now.Sub(e.at) > 3*hearsayEvery &&
 		(r.cluster.SilentSince() > e.at.Add(3*hearsayEvery) || n != nil && now.Sub(n.answered) > 3*hearsayEvery)
 }
 
@@ -155,15 +156,30 @@ func (e remembered) goesOn(now units.Instant, clock media.Timestamp) bool {
 	})
 }
 
-// encoders are those that a relay remembers, by their first runs.
-type encoders map[control.Run]remembered
+// encoders are those that a relay remembers, by camera. The one last heard of comes last.
+type encoders map[string][]remembered
 
-func (es encoders) note(now units.Instant, word rumour) {
-	if _, known := es[word.Encoder.First]; !known {
-		maps.DeleteFunc(es, func(_ control.Run, e remembered) bool { return now.Sub(e.at) > rememberFor })
-		if len(es) == maxEncoders {
+func (es encoders) of(now units.Instant, camera string) []remembered {
+	all := slices.DeleteFunc(es[camera], func(e remembered) bool { return now.Sub(e.at) > rememberFor })
+	if len(all) == 0 {
+		delete(es, camera)
+	} else {
+		es[camera] = all
+	}
+	return all
+}
+
+func (w rumour) isOf(e remembered) bool { return e.Encoder.First == w.Encoder.First }
+
+func (es encoders) note(now units.Instant, e remembered) {
+	if es[e.Camera] == nil {
+		for camera := range es {
+			es.of(now, camera)
+		}
+		if len(es) == maxNames {
 			return
 		}
 	}
-	es[word.Encoder.First] = remembered{word, now}
+	all := append(slices.DeleteFunc(es[e.Camera], e.isOf), e)
+	es[e.Camera] = all[max(len(all)-maxEncoders, 0):]
 }

@@ -1,11 +1,13 @@
 package relay
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"net/netip"
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/testkit"
@@ -190,6 +192,47 @@ func TestARivalIsLookedForAsSoonAsACutHealsWithoutTheBus(t *testing.T) {
 		clear(b.dialled)
 		if b.shown(3*time.Second, later); !b.dialled[next] || !b.dialled[third] {
 			t.Errorf("3 s after a cut of %v, it has asked only %v", cut, b.dialled)
+		}
+	}
+}
+
+// keeper is a bench whose publishers keep their Keepsakes.
+type keeper struct {
+	*bench
+	kept []byte
+}
+
+func (k *keeper) Send(id session.ID, head, body []byte) {
+	if kind, _, _ := control.Parse(head); kind == control.KindKeepsake {
+		k.kept = bytes.Clone(head)
+	}
+	k.bench.Send(id, head, body)
+}
+
+func TestARestartedRelayLearnsOfADisplacedEncoderFromTheLaterPublisher(t *testing.T) {
+	for seed := range uint64(16) {
+		b := &keeper{bench: startBench(10)}
+		restart := func() {
+			seed, b.now = seed+100, b.now.Add(time.Second)
+			b.Relay = New(b.now, Config{Address: self, Peers: order[:1], Rand: rand.New(rand.NewPCG(seed, 1))}, b, b)
+			b.run(time.Second)
+		}
+		restart()
+		earlier := b.stock('e')
+		b.shown(5*time.Second, earlier)
+		b.shown(5*time.Second, earlier, b.steered('l', 0))
+		kept, keptAt := b.kept, b.now
+		restart()
+		earlier, later := b.stock('E'), b.steered('l', 6*time.Second)
+		if seed%2 == 0 { // the keepsake is slow to come
+			b.shown(time.Second, earlier, later)
+		}
+		_, body, _ := control.Parse(kept)
+		keepsake, _ := decode[control.Keepsake](b.Relay, body)
+		keepsake.HeldMs = b.now.Sub(keptAt).Milliseconds()
+		b.Receive(b.now, b.now, later.id, control.AppendJSON(nil, control.KindKeepsake, keepsake))
+		if b.shown(2*time.Second, earlier, later); b.shown(5*time.Second, earlier, later) != "l" {
+			t.Errorf("on seed %d the earlier took the name", seed)
 		}
 	}
 }

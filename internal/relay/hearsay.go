@@ -57,6 +57,7 @@ func (c *camera) spreadWord(now units.Instant, latest contender) {
 		}
 		s.tellOfEncoder(now, false)
 	}
+	c.sendKeepsakes(now)
 	s := c.sending(now)
 	if s == nil {
 		return
@@ -106,7 +107,7 @@ func (r *Relay) heardRumour(now units.Instant, message []byte) error {
 		return err
 	}
 	if word.Encoder != nil {
-		r.encoders.note(now, word)
+		r.encoders.note(now, remembered{rumour: word, at: now})
 	} else if c := r.cameras[word.Camera]; c != nil {
 		if s := c.sending(now); s != nil && s.run != word.Contender.Run {
 			c.rumouredAt = now
