@@ -16,12 +16,9 @@ Now the burst is four seconds of the fastest layer that the camera has really se
 the camera has not seen that layer, so a feed whose padding runs out demands it for 15 s. `regressions/fast-top-layer.yaml` breaks `right_layer` without either part,
 and holds on 21 seeds with both. Searching for smaller token buckets instead was tried, and left viewers behind fast policers on a forbidden layer.
 
-**Cost.** On a relay that pulls it, a viewer reaches a layer of 25 Mbps in 4 s, where it took 2. One of 45 Mbps takes up to 15 s, since no train is faster than 100 Mbps.
-A camera that declares over about 20 Mbps and has looked at a wall for ten minutes is watched on a lower layer until its scene moves.
+It still kept viewers from a layer of 45 Mbps or more, and from a still camera's of 25. [That is mended too](a-layer-beyond-the-ceiling.md), and the ceiling is as it was.
 
-**Still open.** Two of those costs break `right_layer`, which held there before the ceiling: the still camera (at 25 Mbps; 20 holds), and a layer of 45 Mbps or more
-(40 holds; 45 broke on two seeds of three, with a viewer who hops; 60 was not reached in a minute). `still-and-fast` and `very-fast-layer` in `TestThePromisesHoldWhereABugIsKnown` are expected to fail.
-The ceiling stays, since without it any camera could flood a relay's network. A higher one has not been tried.
+**Cost.** On a relay that pulls it, a viewer reaches a layer of 25 Mbps in up to 6 s, where it took 2.
 
 **Tests.** `TestACamerasBoastDrawsBoundedPadding`, `TestASweepEndsHoweverMuchQueueItIsToBuild`, `TestTheCeilingOnPaddingLetsAViewerClimbToAFastLayer`.
 On real sockets, `TestACameraThatBoastsOfItsRatesHarmsNobodyElse` and, in `make test-floods` only, `TestAViewerThatLiesAboutJitterDrawsBoundedPadding`.

@@ -38,3 +38,24 @@ func TestACameraThatHasReallyBeenFastDrawsADeeperBurstAndNoMore(t *testing.T) {
 		}
 	}
 }
+
+func TestAProbeHasOutgrownTheCeilingOnlyIfItHadTheWholeBurst(t *testing.T) {
+	f, now := &Feed{Config: Config{Camera: new(media.Camera)}}, units.Instant(time.Hour)
+	exhaust := func() {
+		for f.mayPad(now) {
+			f.padding.sent(now, 1000)
+		}
+	}
+	if exhaust(); f.padding.outgrown != 0 {
+		t.Error("one cut was enough, though the camera may yet earn a deeper burst")
+	}
+	if now = now.Add(3 * time.Second); !f.padding.scarce(now) {
+		t.Error("the next probe may start with part of the burst")
+	}
+	if now = now.Add(time.Second); f.padding.scarce(now) {
+		t.Error("the next probe may not start with all of it")
+	}
+	if exhaust(); f.padding.outgrown != now {
+		t.Error("a second cut was not enough")
+	}
+}

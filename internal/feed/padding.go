@@ -13,8 +13,6 @@ import (
 // the viewer reports. Neither can be checked: an honest camera that looks at a wall sends a
 // fraction of its rate. So padding has a ceiling that rests on neither, only on real video.
 const (
-	// fastestTrain is faster than any layer that a media.Track can hold.
-	fastestTrain = 100 * units.Mbps
 	// Each byte of video earns so many of padding, since a faster layer takes a faster probe.
 	paddingPerVideo = 2
 	// The probe for a layer can be as large as three seconds of it, and proves nothing if it is cut short.
@@ -22,6 +20,8 @@ const (
 	burstSeconds, deepestBurst = 4, 16_000_000
 	// A relay that pulls the camera sees only the layers in demand. After a cut, all are for this long.
 	lookAboveFor = 15 * time.Second
+	// Cuts within oneCut are of one probe. The next, within cutMemory, waits for the whole burst.
+	oneCut, cutMemory = time.Second, time.Minute
 )
 
 // paddingLimit is in bytes: 8 Mbps, after a burst that holds a ramp up to 40 Mbps.
@@ -31,6 +31,19 @@ var paddingLimit = budget.Limit{PerSecond: 1_000_000, Burst: 4_000_000}
 type padding struct {
 	spent budget.Account
 	cutAt units.Instant // when it last ran out
+	// outgrown is when it did so though there was no more to wait for: the burst was the deepest, or the probe was a second one.
+	outgrown units.Instant
+}
+
+func (p *padding) cut(now units.Instant, owed int64) {
+	if owed >= deepestBurst || p.cutLately(now) && now.Sub(p.cutAt) > oneCut {
+		p.outgrown = now
+	}
+	p.cutAt = now
+}
+
+func (p *padding) cutLately(now units.Instant) bool {
+	return p.cutAt != 0 && now.Sub(p.cutAt) < cutMemory
 }
 
 // mayPad reports whether anything is left under the ceiling.
@@ -39,7 +52,7 @@ func (f *Feed) mayPad(now units.Instant) bool {
 	if owed < paddingLimit.Burst || owed < min(burstSeconds*int64(f.Camera.BusiestSecond(now)), deepestBurst) {
 		return true
 	}
-	f.padding.cutAt = now
+	f.padding.cut(now, owed)
 	return false
 }
 
@@ -56,7 +69,8 @@ func (f *Feed) evidence(now units.Instant) (layers media.LayerSet) {
 
 // scarce reports whether a probe that began now might have to be cut short.
 func (p *padding) scarce(now units.Instant) bool {
-	return p.spent.Owes(now, paddingLimit) > paddingLimit.Burst/2
+	owed := p.spent.Owes(now, paddingLimit)
+	return owed > paddingLimit.Burst/2 || p.cutLately(now) && owed > paddingLimit.Burst/16
 }
 
 func (p *padding) sent(now units.Instant, size units.Bytes) {
@@ -70,6 +84,6 @@ func (p *padding) earn(now units.Instant, video units.Bytes) {
 // train returns the policy's order, within the ceiling.
 func (f *Feed) train() probe.Cluster {
 	order := f.decision.Train
-	order.Rate = min(order.Rate, fastestTrain)
+	order.Rate = min(order.Rate, probe.Fastest)
 	return order
 }

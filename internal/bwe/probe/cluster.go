@@ -5,6 +5,9 @@ import (
 	"github.com/steadycast/steadycast/internal/units"
 )
 
+// Fastest is the most that a feed pads at. It is faster than any layer that a media.Track can hold.
+const Fastest = 100 * units.Mbps
+
 // Cluster tells the pacer to send at exactly Rate, filling the gaps between video
 // packets with padding. The zero Cluster is none.
 type Cluster struct {

@@ -96,3 +96,12 @@ func (f *flight) Delivered() units.Bitrate {
 	}
 	return (f.through - f.cluster.Packet).Over(f.arrived - f.from)
 }
+
+// Passed returns the rate at which a cluster arrived, however much of it was
+// sent. That is zero unless it is the newest, had begun by then, and has all been reported.
+func (f *flight) Passed(begun units.Instant) units.Bitrate {
+	if !f.done || f.first > begun {
+		return 0
+	}
+	return f.through.Over(f.arrived - f.from)
+}

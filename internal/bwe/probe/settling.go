@@ -15,6 +15,8 @@ const (
 	// and its bucket, within shortest and longest.
 	perNoise, perBucket = 150, 8
 	shortest, longest   = 200 * time.Millisecond, 1200 * time.Millisecond
+	// longestFastest is more than the ceiling on padding allows at that rate.
+	longestFastest = 2 * time.Second
 	// The search for a bucket is dear, so it goes so far past an edge that may yet move.
 	searchMargin = 1.08
 	// policedFor is how long a policer's rate takes to measure, once its bucket is empty.
@@ -53,5 +55,8 @@ func (p *Prober) settling(edge units.Bitrate, e *capacity.Estimate, g *path.Gaug
 	rate := edge.Times(overEdge + float64(hidden+3*g.Noise)/float64(length))
 	// Under noise, room to spare shows sooner in a faster cluster.
 	rate = max(rate, min(e.Likely.Times(surely), edge.Times(1+min(fasterPerNoise*g.Noise.Seconds(), mostFaster))))
+	if rate > Fastest { // what it lacks in rate it makes up in time
+		return Fastest, min(max(Fastest-edge, 1).TimeFor((rate - edge).In(length)), longestFastest)
+	}
 	return rate.Times(1 + p.shortfall), length
 }

@@ -1,4 +1,4 @@
-# A still camera has sent nothing that earns the deeper burst of padding, so every probe for the rate that it declares is cut short.
+# A still camera has sent nothing that earns the deeper burst of padding, so probes for the rate that it declares are cut short.
 seed: 1
 duration: 36s
 relays: 1

@@ -1,4 +1,4 @@
-# A layer of 60 Mbps takes a larger or faster probe than the ceiling on padding allows, so a viewer on an idle link stays below it.
+# The probe for a layer of 60 Mbps is larger and faster than the ceiling on padding allows. A viewer on an idle link must reach it all the same.
 seed: 1
 duration: 36s
 relays: 1
