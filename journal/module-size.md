@@ -31,6 +31,8 @@ So it is not enough to leave a function uncalled. The linker keeps whatever a pa
 | one data segment in place of 51,000 | 523 |
 | the player has grown | 528 |
 | no files or lines for the standard library's code | 492 |
+| the player has grown again | 502 |
+| nor that code's arguments and file names, nor any table of where a signal may preempt | 497 |
 
 - **JSON.** A viewer writes five small messages and reads three. Binary ones would have been the least code, but the bytes on the wire had to stay. We recall no library that both reads and writes without
   `fmt` or `encoding/json`, and measured none. So `tinyjson` takes fields that are listed by hand, and tests hold it to `encoding/json` byte for byte. Every Go viewer uses it, not only the browser's: else the page would run code that the lab does not.

@@ -11,12 +11,17 @@ import (
 const (
 	tableMagic = "\xf1\xff\xff\xff\x00\x00\x01\x08"
 	// Where the table's header has the number of functions, and the offsets of its parts.
-	countAt, namesAt, valuesAt, functionsAt = 8, 32, 56, 64
+	countAt, namesAt, filesAt, valuesAt, functionsAt = 8, 32, 48, 56, 64
 	// Where a function's record has its name, three of its tables of values, and the number and list of the others.
 	nameAt, stackAt, fileAt, lineAt, moreCountAt, firstLineAt, moreAt = 4, 16, 20, 24, 28, 36, 44
+	// The first of the others says where a signal may preempt the function, and WebAssembly has no signals.
+	preemptAt = moreAt
+	// After that list comes one of further data, with its length at dataCountAt. These two in it describe the arguments.
+	dataCountAt, argumentsIndex, liveArgumentsIndex = 43, 5, 6
+	noData                                          = "\xff\xff\xff\xff"
 )
 
-// dropLines blanks the file and line of every instruction in the standard library, in the module's memory. Only
+// dropLines blanks the files, lines and arguments of the standard library's functions, in the module's memory. Only
 // a panic's report reads them. It still names every function, and gives files and lines for ours.
 func dropLines(memory []byte) error {
 	start := bytes.Index(memory, []byte(tableMagic))
@@ -32,14 +37,23 @@ func dropLines(memory []byte) error {
 	kept := make([]byte, len(values)) // functions share tables that are alike, so none can be blanked where it lies
 	for i := range word(table[countAt:]) {
 		function := functions[word(functions[8*i+4:]):]
+		more := int(word(function[moreCountAt:]))
+		if more > 0 {
+			clear(function[preemptAt : preemptAt+4])
+		}
 		if name, _, _ := bytes.Cut(part(namesAt)[word(function[nameAt:]):], []byte{0}); !isOurs(string(name)) {
 			for _, at := range []int{fileAt, lineAt, firstLineAt} {
 				clear(function[at : at+4])
 			}
+			for _, index := range []int{argumentsIndex, liveArgumentsIndex} {
+				if index < int(function[dataCountAt]) {
+					copy(function[moreAt+4*(more+index):], noData)
+				}
+			}
 		}
 		tables := []int{stackAt, fileAt, lineAt}
-		for more := range int(word(function[moreCountAt:])) {
-			tables = append(tables, moreAt+4*more)
+		for index := range more {
+			tables = append(tables, moreAt+4*index)
 		}
 		for _, at := range tables {
 			if offset := word(function[at:]); offset != 0 {
@@ -48,6 +62,11 @@ func dropLines(memory []byte) error {
 		}
 	}
 	copy(values, kept)
+	for file := range bytes.SplitSeq(table[word(table[filesAt:]):word(table[valuesAt:])], []byte{0}) {
+		if !isOurs(string(file)) {
+			clear(file)
+		}
+	}
 	return nil
 }
 
