@@ -2,8 +2,11 @@
 
 **How it shows.** A browser's join over TLS takes over 2 s from a round trip of 120 ms with UDP blocked, and of 200 ms with it open. So does nearly every first visit, which must fetch the player.
 
-**Cause.** A join is over six round trips, and more after a redirect. The page also takes a first answer's four round trips for one, and so waits too long before it tries a WebSocket (`player/carrier.go`).
+**Cause.** A join is over six round trips, and more after a redirect. The page also took a first answer's four round trips for one, and so waited too long before it tried a WebSocket: 970 ms at a round trip of 120 (`player/carrier.go`).
 
-**Not fixed yet.**
+**The page's wait is fixed.** It is at most 350 ms. No more is needed, since ICE takes one round trip and a WebSocket at least two, and ICE's success ends the WebSocket.
+The cost is that from a round trip of about 350 ms, a page whose UDP works begins one for nothing. `TestASlowAnswerDoesNotPutOffTheWebSocket` fails without the fix.
 
-**Test.** `TestThePromisesHoldWhereABugIsKnown`, `far-join`, expected to fail. It shows the round trips, with the Go viewer. The page's extra wait has no test yet.
+**The round trips are not fixed yet.**
+
+**Test.** `TestThePromisesHoldWhereABugIsKnown`, `far-join`, expected to fail. It shows the round trips, with the Go viewer.

@@ -27,9 +27,12 @@ type cadence struct {
 	gaps  int // how many have been seen, up to two
 	// steady is the most that the usual interval can be.
 	steady time.Duration
-	// last is the last true interval, and shown the shorter of the last two, so a camera that skips is not taken for a slow one.
-	last, shown time.Duration
-	// usual is how long a slow camera's next frame may take, and zero for any other. It outlasts one frame that comes early.
+	// shown is the least of the last two true intervals and the rhythm's median, so a camera that skips is not taken for a slower one.
+	shown  time.Duration
+	rhythm rhythm
+	// paused says that the wait for the last frame was a slow camera's own.
+	paused bool
+	// usual is what a slow camera's long intervals come to, and zero for any other. It outlasts one frame that comes early.
 	usual time.Duration
 	// long holds the latest intervals over slowInterval, of the longs that there have been since the camera was last quick.
 	long  [8]time.Duration
@@ -46,6 +49,9 @@ func (c *cadence) known() bool { return c.gaps > 1 || c.gaps == 1 && c.steady <=
 // slow reports whether consecutive frames have shown that the camera is.
 func (c *cadence) slow() bool { return c.shown > slowInterval }
 
+// allowed returns how long a slow camera's next frame may take, and zero for any other.
+func (c *cadence) allowed() time.Duration { return max(c.usual, c.rhythm.habit) }
+
 // note takes a frame that goes to the decoder.
 func (c *cadence) note(frame media.Frame) {
 	gap := frame.Timestamp.Sub(c.stamp)
@@ -55,15 +61,16 @@ func (c *cadence) note(frame media.Frame) {
 	}
 	gap = min(gap, slowestInterval)
 	if !frame.Keyframe {
-		if c.shown = min(gap, c.last); gap > slowInterval {
+		c.rhythm.note(gap)
+		if c.shown = min(c.rhythm.lastTwo(), c.rhythm.median()); gap > slowInterval {
 			c.noteLong(gap)
 		} else {
 			c.noteShort(gap)
 		}
-		c.last = gap
 	}
+	c.paused = !frame.Keyframe && c.rhythm.paused()
 	if c.shown != 0 {
-		c.steady = c.shown
+		c.steady = c.rhythm.lastTwo()
 	} else if c.gaps == 0 || gap < c.steady {
 		c.steady = gap
 	}

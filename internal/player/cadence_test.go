@@ -1,11 +1,11 @@
 package player
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/media"
-	"github.com/steadycast/steadycast/internal/testkit"
 )
 
 func TestOnlyConsecutiveFramesShowThatACameraIsSlow(t *testing.T) {
@@ -143,14 +143,51 @@ func TestBurstsDoNotExcuseAQuickCamerasStop(t *testing.T) {
 	}
 }
 
-// To allow for these would leave a picture that has really stopped in colour for as long.
 func TestACameraThatPausesEverySecondIsNotGrey(t *testing.T) {
-	if testkit.KnownBug(t, `with frames .* apart, it is`) {
-		return
-	}
 	for _, intervals := range [][]time.Duration{{125 * ms, 125 * ms, 500 * ms}, {100 * ms, 100 * ms, 100 * ms, 100 * ms, 300 * ms}} {
 		if greyed(intervals...) {
 			t.Errorf("with frames %v apart, it is", intervals)
+		}
+	}
+}
+
+// One whose pauses are further apart than a second may be marked in them, but is shown between.
+func TestNoRhythmOfASlowCameraKeepsItGrey(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	choice := []time.Duration{33 * ms, 33 * ms, 33 * ms, 67 * ms, 100 * ms, 125 * ms, 125 * ms, 200 * ms, 267 * ms, 400 * ms, 500 * ms, 900 * ms}
+	for range 400 {
+		intervals, round := make([]time.Duration, 1+random.IntN(14)), time.Duration(0)
+		for i := range intervals {
+			intervals[i] = choice[random.IntN(len(choice))]
+			round += intervals[i]
+		}
+		if round <= time.Duration(len(intervals))*slowInterval {
+			continue
+		}
+		o, grey := newOnlooker(), 0
+		for i := range 100 {
+			if o.show(1, intervals[i%len(intervals)], 80*ms); o.now > o.motion.until {
+				grey++
+			}
+		}
+		if grey > 50 || round <= time.Second && greyed(intervals...) {
+			t.Fatalf("with frames %v apart it stops, and %d of 100 are drawn grey", intervals, grey)
+		}
+	}
+}
+
+func TestAHabitOfPausingEndsWithThePauses(t *testing.T) {
+	for _, then := range []struct {
+		frames   int
+		interval time.Duration
+	}{{3, 33 * ms}, {12, 125 * ms}} {
+		o := newOnlooker()
+		for range 10 {
+			o.show(2, 125*ms, 80*ms)
+			o.show(1, 500*ms, 80*ms)
+		}
+		if o.show(then.frames, then.interval, 80*ms); o.motion.until.Sub(o.now) > longestGap {
+			t.Errorf("after %+v, a picture that stops moves for %v", then, o.motion.until.Sub(o.now))
 		}
 	}
 }

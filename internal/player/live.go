@@ -47,15 +47,15 @@ type motion struct {
 }
 
 // draw takes a frame that is drawn, and reports whether it begins a run.
-func (m *motion) draw(now, captured units.Instant, c cadence) (resumed bool) {
+func (m *motion) draw(now, captured units.Instant, c *cadence) (resumed bool) {
 	age := now.Sub(captured)
 	if m.runFrom == 0 { // not at every run: one late frame after a stop would make a near viewer pass for a far one
 		m.usualAge = age
 	}
-	if c.usual != 0 && !m.slow {
+	if c.paused || c.allowed() != 0 && !m.slow {
 		m.runs = 0 // what seemed to be stops were its frames
 	}
-	m.slow = c.usual != 0
+	m.slow = c.allowed() != 0
 	if resumed = now > m.runUntil; resumed {
 		if now.Sub(m.runFrom) >= scrap {
 			m.runs = 0
@@ -64,7 +64,7 @@ func (m *motion) draw(now, captured units.Instant, c cadence) (resumed bool) {
 	}
 	m.usualAge = min(age, m.usualAge+(age-m.usualAge)/16)
 
-	overdue := c.usual * 3 / 2
+	overdue := c.allowed() * 3 / 2
 	oldest := max(media.Deadline-toMark, m.usualAge+max(mostBehind, overdue))
 	m.runUntil = min(now.Add(max(longestGap, overdue)), captured.Add(oldest))
 
@@ -85,7 +85,7 @@ type badge struct {
 }
 
 // draw takes a frame that is drawn.
-func (b *badge) draw(now, captured units.Instant, c cadence, resumed bool, movingUntil units.Instant) {
+func (b *badge) draw(now, captured units.Instant, c *cadence, resumed bool, movingUntil units.Instant) {
 	if !resumed && b.freshUntil != 0 && now > b.freshUntil {
 		b.lapse(now)
 	}

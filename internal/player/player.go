@@ -121,6 +121,7 @@ func isVideo(datagram []byte) bool { return !wire.IsRTCP(datagram) && !wire.IsPa
 // Advance does what is due, and returns when to call it again.
 func (p *Player) Advance(now units.Instant) units.Instant {
 	p.carriers.advance(now)
+	p.screen.follow(now, p.viewer.Dates())
 	next := p.viewer.Advance(now)
 	if now >= p.reportAt {
 		p.reportAt = now.Add(reportEvery)
@@ -152,7 +153,7 @@ func (p *Player) Draw(now units.Instant, wall int64, captured, delivered units.I
 	return p.screen.draw(now, wall, captured, delivered)
 }
 
-// Picture returns what the last frame drawn counts as.
+// Picture returns what the last frame drawn counts as. Advance may cut that short.
 func (p *Player) Picture() Picture {
 	moving := p.screen.motion.until.Add(-toFire) // so that a stop has been marked by then
 	return Picture{Captured: p.screen.captured, MovingUntil: max(moving, 0), LiveUntil: max(min(p.screen.badge.until, moving), 0)}

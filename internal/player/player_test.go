@@ -36,6 +36,19 @@ func TestThePlayerSettlesOnTheBestCarrierThatWorks(t *testing.T) {
 	}
 }
 
+// A first answer from 120 ms away takes four round trips.
+func TestASlowAnswerDoesNotPutOffTheWebSocket(t *testing.T) {
+	const answer = 480 * ms
+	r := newRig(map[Carrier]fault{Audio: {stuckAt: Answered, slowAnswer: answer - roundTrip}})
+	if r.run(answer + 360*ms); !slices.Equal(r.dials, []Carrier{Audio, WebSocket}) {
+		t.Errorf("360 ms after the answer, it has dialled by %v", r.dials)
+	}
+	r = newRig(map[Carrier]fault{Audio: {slowICE: 360 * ms, slowAnswer: answer - roundTrip}})
+	if r.run(2 * time.Second); r.carrier() != "audio" || len(r.open) != 1 {
+		t.Errorf("UDP that came before the WebSocket left it with %s, and %d connections open", r.carrier(), len(r.open))
+	}
+}
+
 func TestAPageRemembersForAWhileWhichCarrierWorks(t *testing.T) {
 	r := newRig(map[Carrier]fault{Audio: blocked})
 	r.run(time.Second)

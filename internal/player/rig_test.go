@@ -18,7 +18,9 @@ type fault struct {
 	missing bool // the browser cannot make it at all
 	stuckAt Step // if it gets no further than that
 	slowICE time.Duration
-	largest int // the most bytes that reach the page, if not zero
+	// slowAnswer is what the relay's answer takes beyond a round trip, as for TCP, TLS and a preflight.
+	slowAnswer time.Duration
+	largest    int // the most bytes that reach the page, if not zero
 }
 
 var (
@@ -106,10 +108,11 @@ func (r *rig) Dial(carrier Carrier, _ session.Address, _ session.Request) sessio
 	case carrier == WebSocket:
 		step(2*roundTrip, Ready)
 	default:
-		step(roundTrip, Answered)
-		step(2*roundTrip+f.slowICE, Connected)
-		r.reply(4*roundTrip+f.slowICE, id, control.Pong{Sent: control.StampAt(r.now), Layer: media.NoLayer}.Append(nil))
-		step(5*roundTrip+f.slowICE, Ready)
+		step(roundTrip+f.slowAnswer, Answered)
+		slow := f.slowAnswer + f.slowICE
+		step(2*roundTrip+slow, Connected)
+		r.reply(4*roundTrip+slow, id, control.Pong{Sent: control.StampAt(r.now), Layer: media.NoLayer}.Append(nil))
+		step(5*roundTrip+slow, Ready)
 	}
 	return id
 }

@@ -101,6 +101,22 @@ func TestFramesThatWereSentDuringAPauseOfBothClocksAreNotDrawn(t *testing.T) {
 	}
 }
 
+// What waited comes in a burst, and soon seems to be from the future.
+func TestAPictureIsNotLiveOnceAFrameHasShownAPauseOfBothClocks(t *testing.T) {
+	s := newSleeper()
+	s.unseen = true
+	s.play(100, 50*ms)
+	s.slept = 10 * time.Second
+	for n := range 30 { // a lease's worth
+		s.frame(s.slept + 50*ms - time.Duration(n+1)*33*ms)
+	}
+	for since := ms; since < 500*ms; since += ms {
+		if s.wait(ms); s.now <= s.Picture().MovingUntil {
+			t.Fatalf("%v later, a picture that is %v old moves for %v more", since, s.slept, s.Picture().MovingUntil.Sub(s.now))
+		}
+	}
+}
+
 // A virtual machine is paused for a moment. Later its link fills.
 func TestAShortSleepDoesNotMakeLaterFramesSeemYounger(t *testing.T) {
 	pauseAndFill(t, newSleeper())

@@ -111,6 +111,9 @@ func (g *Gate) admits(now units.Instant, t media.Timestamp) (captured units.Inst
 // WayBack returns how much of the way to the relay is no longer counted toward a frame's age.
 func (g *Gate) WayBack(now units.Instant) time.Duration { return g.time.WayBack(now) }
 
+// Dates reports whether it has a bound on the camera's clock, without which it admits no frame.
+func (g *Gate) Dates() bool { return g.time.Known() }
+
 // Fresh reports whether a frame may still be shown at now.
 func Fresh(now, captured units.Instant) bool { return now.Sub(captured) <= media.Deadline-slack }
 
