@@ -35,9 +35,25 @@ The page's tests allowed 400 ms for the promise of 250 (bug 68). They still boun
 - Firefox's count of a stream's frames is always zero, so its plain picture still took a second. Its count of painted frames is used, unless that stands while frames are decoded, as it does out of sight. `motion.test.js`, and seen in Firefox.
 - In a player 240 pixels wide, a caption lay over the badge. `TestNoCaptionCoversTheBadgeOfANarrowPlayer`.
 
-**What is left.** A slow camera's picture is LIVE past 400 ms, by its interval, as `docs/player.md` says: it is the newest that exists, and no link could do better. A camera that skips twice running looks the same, and asking for more intervals would only move that.
-One that pauses for over 250 ms more than once a second, after four or more short intervals or for over three times its median long one, counts as a picture that keeps stopping, and stays grey.
-With frames 125, 125 and 500 ms apart it was shown before this fix. `TestACameraThatPausesEverySecondIsNotGrey` is expected to fail.
-On a busy page the figures beside the badge stand still, and a plain picture (which is never LIVE) is not marked. Nor is one whose page and worker are both held up.
-Only the compositor runs then. An animation that the page restarts at each frame could cover the picture, but it would cover every healthy one on a busy page too.
-Three more tests are expected to fail: `TestACameraThatSkipsTwiceRunningIsNotLivePastTheDeadline`, `TestAPlainPictureThatStopsWhileThePageIsBusyIsMarked` and `TestAPictureThatStopsWhileThePageAndItsWorkerAreBothHeldIsMarked`.
+**Skips and pauses.** A camera that skipped twice running passed for a slow one, and was LIVE until 1.36 s old. One with frames 125, 125 and 500 ms apart stayed grey. Both came of judging by two intervals.
+No word from the relay would help: a frame that depends on the one before already proves that the camera made none between. What cannot be known is whether it will go on so. The player now keeps eleven intervals (`rhythm.go`).
+
+- A rate counts only if it is also their median, in plain WHEP too. `TestACameraThatSkipsTwiceRunningIsNotLivePastTheDeadline`, `TestSkipsDoNotPassForASlowerRate`.
+- A pause that has come three times, at least once a second and at under ten frames a second, keeps the picture in colour. It does not lengthen LIVE. `TestACameraThatPausesEverySecondIsNotGrey`, `TestAHabitOfPausingEndsWithThePauses`.
+- A slow camera's other pauses are marked, but do not count as a picture that keeps stopping. `TestNoRhythmOfASlowCameraKeepsItGrey`.
+
+Of 20,000 random rhythms of up to a second, at under ten frames a second, 4,466 stopped and now none does. Of 63,538 longer ones, 2,661 were mostly grey and now none is.
+The cost: a quick camera that really drops to one frame a second, as some do at dusk, is marked four times and not twice, and is amber between its frames for about 4 s more (`TestACameraThatSlowsDownIsSoonLiveAgain`).
+
+**Threads that are held up.** With both the page and its worker held, a stopped picture stayed LIVE. So did a plain one stay unmarked on a busy page.
+
+- The worker starts a sentry, a thread that only paints a second set of signs (`sentry.js`). It covers the badge; the picture keeps its colour. `TestAPictureThatStopsWhileThePageAndItsWorkerAreBothHeldIsMarked`.
+  An animation would have covered every healthy picture on a busy page, since a worker cannot put one off.
+- A plain picture has no worker, so there it is an animation: the compositor shows MAY HAVE STOPPED unless the page puts it off at each frame (`doubt.js`). `TestAPlainPictureThatStopsWhileThePageIsBusyIsMarked`.
+  The cost is that a healthy plain picture has that sign too, in colour, once its page has been busy for 200 ms.
+
+On a real screen, in 30 holds each, the sign came within 255 ms in Chromium, and the plain one within 250 in Chromium and Firefox. Firefox showed the sentry's only once its canvases came straight from the page, and then in four holds of four.
+Both tests used to try again for 45 s unless the bug showed. They now try three times, and first require the screen to be free of any mark. They also keep a strip of the page changing, since a screencast delays or omits a small change.
+
+**What is left.** A slow camera's picture is LIVE past 400 ms, by its interval, as `docs/player.md` says: it is the newest that exists, and no link could do better. A camera that skips six times running is such a one.
+A camera of over ten frames a second that stops for 250 ms more than once a second stays grey, as any picture does that keeps stopping. If the browser's whole process is stopped, nothing in it can paint.

@@ -18,7 +18,6 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/media"
-	"github.com/steadycast/steadycast/internal/testkit"
 	"github.com/steadycast/steadycast/internal/token"
 	"github.com/steadycast/steadycast/lab/footage"
 )
@@ -65,6 +64,16 @@ func film(b tab) func() look {
 		screen, err := png.Decode(bytes.NewReader(*latest.Load()))
 		must(b.t, err)
 		return lookAt(screen)
+	}
+}
+
+// sees returns once a screen has a look.
+func sees(t *testing.T, screen func() look, want look) {
+	t.Helper()
+	for end := time.Now().Add(patience); screen() != want; time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(end) {
+			t.Fatalf("the screen is %+v, want %+v", screen(), want)
+		}
 	}
 }
 
@@ -115,22 +124,14 @@ func TestAPictureThatStopsWhileThePageIsBusyIsMarked(t *testing.T) {
 	b.run(`document.body.replaceChildren(Object.assign(document.createElement('steadycast-player'), { camera: 'mast', token: %q, maxLayer: 0 }))`, r.token(token.Everything, time.Hour))
 	b.await(`liveHeight()`)
 	screen := film(b)
-	sees := func(want look) {
-		t.Helper()
-		for end := time.Now().Add(patience); screen() != want; time.Sleep(50 * time.Millisecond) {
-			if time.Now().After(end) {
-				t.Fatalf("the screen is %+v, want %+v", screen(), want)
-			}
-		}
-	}
-	sees(look{green: true, coloured: true})
+	sees(t, screen, look{green: true, coloured: true})
 
 	// The page waits for this server as it would for an alert, from a moment at which it says LIVE.
 	holder := newHolder(t)
 	b.run(`setTimeout(() => until(() => liveHeight() && (waitFor(%q), true), Infinity)); 0`, holder.url)
 	holder.await()
 	camera.Close()
-	sees(look{red: true})
+	sees(t, screen, look{red: true})
 	close(holder.free)
 
 	b.await(`part('badge').textContent === 'NOT LIVE'`)
@@ -147,12 +148,16 @@ func stopWhileHeld(t *testing.T, script, badge, hold string, threads int) {
 	must(t, b.Do(chromedp.EmulateViewport(500, 300)))
 	b.run(`document.body.replaceChildren()`)
 	embed(b, r)
+	// A screencast delays or leaves out a small change that follows a video's last frame. This, below what is looked at, keeps it coming.
+	b.run(`document.body.appendChild(Object.assign(document.createElement('div'), { style: 'position: fixed; inset: 200px 0 0; background: #000' }))
+		.animate({ opacity: [0, 1] }, { duration: 1000, iterations: Infinity }); 0`)
 	screen := film(b)
-	for end := time.Now().Add(patience); time.Now().Before(end); {
+	for range 3 {
 		camera, holder := r.publish("mast"), newHolder(t)
 		shows := fmt.Sprintf(`part('badge').textContent === %q`, badge)
 		b.await(shows)
-		time.Sleep(200 * time.Millisecond) // for the compositor to have it
+		sees(t, screen, look{green: badge == "LIVE", coloured: true}) // a mark that never went would prove nothing
+		time.Sleep(200 * time.Millisecond)
 		b.run(`setTimeout(() => until(() => %s && ((%s)(%q), true), Infinity)); 0`, shows, hold, holder.url)
 		for range threads {
 			holder.await()
@@ -166,11 +171,8 @@ func stopWhileHeld(t *testing.T, script, badge, hold string, threads int) {
 	}
 }
 
-// Only the compositor is left, and it cannot be told whether the worker still draws.
+// Only the sentry is left.
 func TestAPictureThatStopsWhileThePageAndItsWorkerAreBothHeldIsMarked(t *testing.T) {
-	if t.Setenv(builtIn, binaries); testkit.KnownBug(t, `is in colour and says LIVE`) {
-		return
-	}
 	const keepWorker = `; globalThis.Worker = class extends Worker {
 		constructor(url, options) {
 			const holds = "addEventListener('message', ({ data }) => data.hold && (" + waitFor + ")(data.hold))";
@@ -181,11 +183,8 @@ func TestAPictureThatStopsWhileThePageAndItsWorkerAreBothHeldIsMarked(t *testing
 	stopWhileHeld(t, keepWorker, "LIVE", `(url) => { worker.postMessage({ hold: url + '/worker' }); waitFor(url); }`, 2)
 }
 
-// A plain picture has no worker.
+// A plain picture has no worker, so only the compositor is left.
 func TestAPlainPictureThatStopsWhileThePageIsBusyIsMarked(t *testing.T) {
-	if t.Setenv(builtIn, binaries); testkit.KnownBug(t, `is in colour and says AGE UNKNOWN`) {
-		return
-	}
 	stopWhileHeld(t, noWebCodecs, "AGE UNKNOWN", `waitFor`, 1)
 }
 

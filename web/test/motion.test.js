@@ -8,6 +8,8 @@ for (const [rule, gaps, stood, want] of [
   ['a picture that has stood for 200 ms has stopped', [33, 33, 33], 200, true],
   ['one that has only hitched has not', [33, 33, 33], 150, false],
   ['a skip excuses nothing', [33, 33, 1000], 200, true],
+  ['nor do two, after quick frames', [33, 33, 33, 33, 33, 1000, 1000], 200, true],
+  ['a camera that has become slow is allowed for', [33, 33, 33, 33, 33, 1000, 1000, 1000, 1000], 1000, false],
   ['a slow camera has not stopped between its frames', [500, 500, 500], 600, false],
   ['but has when one is overdue', [500, 500, 500], 800, true],
   ['an uneven one has not stopped in its longer gap', [200, 400, 200, 400, 200], 450, false],

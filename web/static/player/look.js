@@ -47,6 +47,8 @@ export const STYLE = `
 .stale #badge { background: #ff6b6b; color: #2b0505; }
 #signs > * { position: absolute; top: clamp(6px, 1.2cqw, 12px); left: clamp(6px, 1.2cqw, 12px); width: 96px; height: 27px; pointer-events: none; }
 #frame:not(.live) .near-sign, #frame:not(.live, .near) .stale-sign { opacity: 0; }
+#signs > .doubt-sign { width: 140px; border-radius: 6px; background: #ff6b6b; color: #2b0505; font-size: 11px; font-weight: 700; line-height: 27px; text-align: center; }
+#frame:not(.unchecked) .doubt-sign { visibility: hidden; }
 #name { overflow: hidden; font-weight: 600; text-overflow: ellipsis; }
 #figures { margin-left: auto; }
 #bottom #reduced { margin-right: auto; color: #ffd58a; }

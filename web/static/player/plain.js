@@ -1,3 +1,4 @@
+import { Doubt } from './doubt.js';
 import { Motion } from './motion.js';
 import { Peer } from './peer.js';
 
@@ -15,7 +16,8 @@ const DENIALS = [400, 401, 403, 413, 415];
  */
 export class PlainWatch {
   element = Object.assign(document.createElement('video'), { autoplay: true, muted: true, playsInline: true, disablePictureInPicture: true });
-  signs = [];
+  #doubt = new Doubt();
+  signs = [this.#doubt.element];
   #options;
   #peer;
   #relay;
@@ -25,7 +27,7 @@ export class PlainWatch {
   #frameAt = -Infinity;
   #giveUpAt;
   #timer = setInterval(() => this.#look(), 200);
-  #motion = new Motion(this.element, () => this.#options.onChange());
+  #motion = new Motion(this.element, () => this.#options.onChange(), (until) => this.#doubt.putOff(Math.min(until, performance.now() + LONGEST_GAP)));
 
   /** `options` is as for a Watch, with the `remedy` that would give the full player. */
   constructor(options) {
@@ -76,6 +78,7 @@ export class PlainWatch {
   close() {
     clearInterval(this.#timer);
     this.#motion.close();
+    this.#doubt.close();
     this.#peer?.close();
   }
 

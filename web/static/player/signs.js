@@ -1,23 +1,41 @@
 // The badge belongs to the page, and cannot change while the page is busy. So the worker has signs
 // of its own, which lie over the badge. The page hides each once the badge says as much.
+// The sentry has a second set, for when the worker is held up as well.
+
+// A timer does not count a sleep, so none is longer than this while the picture is in colour.
+const LOOK_EVERY = 50;
 
 const LOOKS = { near: ['NEAR LIVE', '#ffd58a', '#2b1d00'], stale: ['NOT LIVE', '#ff6b6b', '#2b0505'] };
 
 /** Makes their canvases, in the page. They have twice the pixels that they cover. */
 export const makeSigns = () => Object.keys(LOOKS).map((look) => Object.assign(document.createElement('canvas'), { className: `${look}-sign`, width: 192, height: 54 }));
 
-/** Paints them, in the worker. */
+/** Paints them, in another thread. */
 export class Signs {
   #pens;
   #look = 'live';
+  #timer;
 
   constructor(canvases) {
     this.#pens = canvases.map((canvas) => canvas.getContext('2d', { willReadFrequently: true })); // so it asks the page for no GPU
-    this.show('stale'); // a canvas's first picture, and its font, may need the page
+    this.#show('stale'); // a canvas's first picture, and its font, may need the page
   }
 
-  /** Takes 'live', 'near' or 'stale'. */
-  show(look) {
+  /** Shows what a frame counts as, from now until the next. `lead` was the wall clock's at its drawing. */
+  follow(liveUntil, movingUntil, lead, onStop) {
+    clearTimeout(this.#timer);
+    const time = Math.max(performance.now(), Date.now() - lead);
+    const [look, until] = time < liveUntil ? ['live', liveUntil] : time < movingUntil ? ['near', movingUntil] : ['stale'];
+    this.#show(look);
+    if (until) this.#timer = setTimeout(() => this.follow(liveUntil, movingUntil, lead, onStop), Math.min(LOOK_EVERY, Math.ceil(until - time)));
+    else onStop?.();
+  }
+
+  close() {
+    clearTimeout(this.#timer);
+  }
+
+  #show(look) {
     if (look === this.#look) return;
     this.#look = look;
     Object.entries(LOOKS).forEach(([name, [words, paper, ink]], i) => {
