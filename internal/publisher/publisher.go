@@ -91,7 +91,7 @@ func (p *Publisher) WriteFrame(now units.Instant, frame media.Frame) {
 	size, meter := units.Bytes(len(frame.Data)), &p.meters[frame.Layer]
 	meter.Add(now, frame.Timestamp, size, frame.Keyframe)
 	if frame.Keyframe {
-		charged := frame.Captured
+		charged := min(frame.Captured, now) // or a source's wrong clock would put off the next until then
 		// One that is too old to send answers nobody. By its capture it would be paid
 		// for already, and each frame of a backlog would be made a keyframe in turn.
 		if now.Sub(charged) >= media.Deadline {
