@@ -1,32 +1,43 @@
-# A crowd's redials fill its own way back (partly fixed)
+# A crowd's redials fill its own way back (nobody stays dark; the 2 s are missed)
 
 **How it showed.** Thirty viewers share 30 Mbps down and 1 Mbps up, with a queue of 2 s on the way up. After an outage of 40 s all stayed dark for the remaining 240 s.
+A first fix, which spared the dial that was furthest on, brought them back in 10 s. Fifty, or thirty on WebSockets, still stayed dark, and so did fifty who only lost a relay.
 
-**Cause.** A race dialled every 700 ms for ever and killed the oldest of five dials, so none lived over 3.5 s. Behind that queue no handshake of six round trips could end. Those that were let end then kept the queue full with a Ping every 60 ms and with dials for standbys.
+**Cause.** A viewer with a picture sends 16 kbps, or 33 on a WebSocket. One without sent more, so a queue that had once formed fed itself:
 
-**Fix.** `failover/jam.go`. A race spares the dial that is furthest on. A handshake that goes on slowly, late in a race, is taken for a jam: the other dials are closed, further ones back off at random, Pings slow down, and the standby waits. Silence alone starts no jam.
+- Every SYN of up to five dials was answered when the link came back, and each drew a hello of 1,650 bytes.
+- ICE's checks and DTLS's flights were repeated every 80 and 120 ms, however long the round trip: up to 41 kbps.
+- Lines whose Pongs only waited in the queue passed for silent, and drew more dials. Activations were repeated every 80 ms, with two Proofs.
+- Behind 350 to 400 ms of queue video comes in scraps, and each gap drew an ICE check: 11 kbps, for good.
+- Only a slow handshake counted as a jam. A crowd whose sessions were open, or whose queue was short, never saw one.
 
-| Until the last viewer's picture is steady | Before (2 seeds) | After (20 seeds) |
-|---|---|---|
-| The case above | not in 90 s | 9.0 to 10.9 s |
-| With a queue of 1 s | 44 s, and not in 90 s | 6.1 to 7.2 s |
-| Joining during an upload of 20 s, from its end | not in 90 s | 6.1 to 13.0 s |
-| A lone viewer | 0.5 s | 0.4 to 0.5 s |
+**Fix.** A viewer in a jam sends less than one in calm times, so if the crowd's steady traffic fits, the queue drains. [The protocol](../docs/protocol.md) has the rules: `failover/jam.go` and `queue.go`, and `session/lag.go` for ICE and DTLS.
+Silence alone is still no jam, and dials that get no answer are not slowed.
 
-By arithmetic, thirty handshakes of about 4.8 kB need 1.2 s of the way back, so with perfect turns all could have a picture in about 2 s. We take five times that: each viewer has several dials under way before it can see the queue.
+Seconds from the outage's end until the last viewer's picture has no more gaps of 500 ms; least and most of 20 seeds, and before on one:
 
-**What the fix broke at first.** A dial can make a step and then wait: a paused relay's kernel answers its SYN, a browser has its offer ready, and the Go client's began with a step by mistake. So a plain pause or outage had two effects.
+| Crowd, way back | Its steady load | The way back allows | Queue of 2 s | 400 ms | CoDel | 50 ms | A relay killed, 2 s | Before, 2 s |
+|---|--:|--:|---|---|---|---|---|---|
+| 30, 1 Mbps | 47% | 1.2 | 3.2 to 3.6 | 2.6 to 3.5 | 2.7 to 4.1 | 3.1 to 4.3 | 0.8 to 0.9 | 10.0 |
+| 50, 1 Mbps | 79% | 2.0 | 4.9 to 5.5 | 4.6 to 6.1 | 4.8 to 6.4 | 8.4 to 14.0 | 1.7 to 6.1 | not in 40 |
+| 100, 2 Mbps | 79% | 2.0 | 4.9 to 5.5 | 4.7 to 6.0 | 5.3 to 6.3 | 9.3 to 13.3 | 4.2 to 5.7 | |
+| 30 on WebSockets, 1 Mbps | 99% | 0.7 | 3.6 to 4.5 | 3.4 to 3.9 | 3.2 to 4.1 | 4.2 to 9.9 | 3.4 to 7.4 | not in 40 |
+| 50 on WebSockets, 2 Mbps | 83% | 0.6 | 2.2 to 2.9 | | | | | not in 40 |
+| 100 on WebSockets, 4 Mbps | 83% | 0.6 | 2.2 to 2.9 | 2.2 to 3.4 | 2.9 to 3.7 | 3.5 to 4.2 | 3.2 to 5.0 | |
 
-- Such a dial was spared, and its age was then held against its relay, which was shunned. On a link with 240 ms of round trip and 5% loss, a kill 0.3 s after all relays woke took 2.6 s to get over, not 1.9 s (medians of 40 seeds). A spared dial now shuns nobody, and is given up before it would time out: 1.9 s again (10 seeds).
-- Its next step passed for a jam, and put off the standby by up to 5.3 s. A jam is now forgotten if the active line's round trip never shows it, and to begin a dial is no step.
+What the way back allows is the time to carry one handshake each, of 5.1 kB or 3.0 kB, with perfect turns. We take 2.5 to 6 times that behind a queue of 2 s.
+A hundred on 1.6 Mbps (99%) took 7.0 to 8.4 s behind queues of 300 ms to 2 s, and on 1.7 Mbps up to 23 s behind 50 ms (3 seeds).
 
-With those changes the first two rows above are 8.6 to 10.5 s and 5.6 to 6.7 s (20 seeds). `TestADialThatSatOutAPauseDoesNotCountAgainstItsRelay`, `TestNoDialIsSparedUntilItTimesOut`, `TestOneLongWaitIsNoJam` and `TestToBeginADialIsNoStep` fail without them.
+A lone viewer is as quick as before, on 20 seeds and both carriers: at a round trip of 30 ms it is back within 0.8 s of a kill or an outage, and at 240 ms within 1.9 s.
 
-**Cost.** For 20 s after a jam the standby is dialled up to 5.3 s after the queue has gone, not 1.8 s after activating. While the round trip is 450 ms or more in those 20 s there is no standby, and a dead relay takes longer to replace. A path that is merely that long can pass for a jam. So can a pause, until a line is active: should the one dial that is kept then fall silent, the next waits 2 s.
+**What the first fix broke.** A dial can make a step and then wait: a paused relay's kernel answers its SYN, and a browser has its offer ready. Such a dial's age was held against its relay, and its next step passed for a jam.
+So a spared dial shuns nobody, and one sign is forgotten unless the active line shows a queue. `jam_test.go` and `TestToBeginADialIsNoStep` hold that.
 
-**Tests.** `TestRedialsKeepNobodyDarkAfterAnOutage` holds the recovery. `redial-collapse` in `TestThePromisesHoldWhereABugIsKnown` is still expected to fail, on the promise of 2 s.
+**Cost.** For 20 s after a jam a viewer reports 8 times a second and probes every 250 ms. A new standby comes up to 12 s later, and 32 s if the queue stays. Should a dial then stick at a paused relay, the next waits 2 to 6 s.
+Somebody else's upload is a jam too, as is the first half minute of a round trip over 400 ms, and a relay that reads late for a viewer with no standby.
 
-**Left.** Forty viewers on that line are back in 14 to 17 s (6 seeds), but fifty are not back in 90 s, and nor are thirty on WebSockets (3 seeds each; neither traced): `TestRedialsKeepNoLargerOrWebSocketCrowdDark` is expected to fail on both. Fifty went dark on one seed of three with no outage at all. A race of under six dials never backs off, so when those thirty lose a relay they still take 8 s.
+**Tests.** `TestRedialsKeepNobodyDarkAfterAnOutage`, `TestRedialsKeepNoLargerOrWebSocketCrowdDark` and `TestACrowdThatFitsItsWayBackComesBackBehindAnyQueue` hold the recovery; `failover/queue_test.go` and the two `lag_test.go` each rule.
+Of 33 mutants of the rules in `failover`, its unit tests catch all.
 
-**Also left.** Forgetting a jam that the active line does not show has a price at a round trip of 1.2 s, where there is no picture anyway: after a pause and a dead relay, the worst recovery took 13.4 s, for 9.1.
-The unit tests do not notice if that evidence is ignored, or if no dial is spared.
+**Left.** `redial-collapse` is still expected to fail, on the promise of 2 s. For fifty on 1 Mbps no system that needs a new handshake could keep it. For thirty one might: the rest is TCP's own needless repeats, and the DTLS flights of those who were answered before the queue grew.
+A lost relay costs the larger crowds more than 3 s, since their first second of haste fills the queue. Behind 50 ms nothing shows the jam but dials that fail, which takes seconds. A page cannot see TCP's steps, and its browser paces ICE and DTLS; no crowd of real pages was tried.

@@ -50,6 +50,7 @@ type candidate struct {
 	shunned   units.Instant // until
 	shunFor   time.Duration
 	given     bool // at the start, so it is a stable name, where those that are learnt may all be replaced
+	served    bool // a session to it has opened
 	missing   bool // it has failed since a session to it last opened
 }
 
@@ -80,6 +81,7 @@ type dialer struct {
 	limit   int
 	pending []pending
 	refusal *session.Refusal
+	denier  *candidate // the last to deny the token, since a session opened
 	stopped bool
 	began   units.Instant // the first dial
 	// joining is true until the first session is active. Till then a relay may
@@ -88,6 +90,7 @@ type dialer struct {
 	joining, turnedAway bool
 	raced               int           // dials in this race
 	nextDial            units.Instant // of this race
+	heard               bool          // a dial of this race has made a step
 	jam                 jam
 }
 
@@ -168,20 +171,28 @@ func (d *dialer) race(now units.Instant, lines func(session.Address) standing) u
 		return units.Never
 	}
 	d.look(now)
+	again := now.Add(slowestHedge) // to look
+	if d.raced > maxDials || now < d.jam.until {
+		again = now.Add(probeEvery)
+	}
+	stuck := false
 	for _, p := range d.pending {
 		stalled := p.stalled
-		d.nextDial = max(d.nextDial, now.Add(max(hedge, d.jam.patience(now))-stalled))
+		d.nextDial = max(d.nextDial, now.Add(hedge-stalled))
 		if stalled < now.Sub(p.at)*9/10 { // it has made a step
 			d.nextDial = max(d.nextDial, now.Add(resend-stalled))
 			p.to.notBefore = now.Add(slowestHedge - stalled)
 		}
+		if p.steps > 0 {
+			d.nextDial, stuck = max(d.nextDial, now.Add(d.jam.patience(now)-stalled)), true
+		}
 	}
 	if now < d.nextDial {
-		return min(d.nextDial, now.Add(slowestHedge)) // to look again
+		return min(d.nextDial, again)
 	}
 	var best *candidate
 	var bestFailed units.Instant
-	next := now.Add(slowestHedge)
+	next := again
 	for _, c := range d.order {
 		has, failed := lines(c.relay), c.failed(now)
 		if has == silent {
@@ -206,14 +217,16 @@ func (d *dialer) race(now units.Instant, lines func(session.Address) standing) u
 	d.dial(now, best.relay, request)
 	d.nextDial = now.Add(min(hedge+time.Duration(d.raced)*hedge/3, slowestHedge))
 	d.raced++
-	d.backOff(now)
-	return min(d.nextDial, now.Add(slowestHedge))
+	if stuck {
+		d.backOff(now)
+	}
+	return min(d.nextDial, again)
 }
 
 func (d *dialer) dial(now units.Instant, relay session.Address, request session.Request) {
 	if len(d.pending) == maxDials {
 		oldest := 0
-		if d.furthest() == 0 && d.pending[0].steps > 0 && now.Sub(d.pending[0].at) < mostWait {
+		if d.furthest() == 0 && d.pending[0].steps > 0 && now.Sub(d.pending[0].at) < longestDial {
 			oldest, d.pending[0].spared = 1, true // on a slow path, only a dial that is spared can end
 		}
 		d.shell.Close(d.pending[oldest].id)
@@ -243,7 +256,7 @@ func (d *dialer) dialling(now units.Instant) bool {
 
 // settled ends a race. Dials under way may yet serve as the standby.
 func (d *dialer) settled() {
-	d.joining, d.turnedAway, d.raced, d.nextDial = false, false, 0, 0
+	d.joining, d.turnedAway, d.heard, d.raced, d.nextDial, d.jam.wait = false, false, false, 0, 0, leastWait
 	for _, c := range d.order {
 		c.dialled, c.notBefore, c.refusals = 0, 0, 0
 	}
@@ -278,10 +291,13 @@ func (d *dialer) keepOnly(now units.Instant, relay session.Address) (kept bool) 
 	d.pending = slices.DeleteFunc(d.pending, func(p pending) bool {
 		if p.to.relay == relay && !kept && !p.spared {
 			kept = true
-			if now.Sub(p.at) < standbyTimeout {
+			if now.Sub(p.at) < standbyTimeout || now < d.jam.until && now.Sub(p.at) < longestDial {
 				return false
 			}
 			d.shun(now, relay)
+			if now.Sub(p.at)-d.shell.Stalled(p.id) >= slowStep { // it went on, as one to a dead or paused relay does not
+				d.jam.waste(now)
+			}
 		}
 		d.shell.Close(p.id)
 		return true
@@ -312,7 +328,7 @@ func (d *dialer) opened(id session.ID) (relay session.Address, returned bool) {
 	if c == nil {
 		return "", false
 	}
-	d.refusal = nil
+	d.refusal, d.denier, c.served = nil, nil, true
 	returned, c.missing = c.missing, false
 	return c.relay, returned
 }
@@ -322,14 +338,17 @@ func (d *dialer) refused(now units.Instant, id session.ID, why session.Refusal) 
 	if c == nil {
 		return
 	}
+	if why.Reason == session.Denied {
+		if !d.joining && !c.served && (d.denier == nil || d.denier == c) {
+			why.Reason = session.Busy // others have taken the token, so this one may have the wrong key
+		}
+		d.denier = c
+	}
 	c.notBefore = now.Add(min(afterRefusal<<min(c.refusals, 8), slowestHedge))
 	c.refusals++
 	d.nextDial, d.turnedAway = 0, d.turnedAway || why.Reason != session.Unreachable
 	if d.joining && why.Reason != session.Unreachable && c.refusals > hopefulRefusals {
 		d.nextDial = now.Add(slowestHedge)
-	}
-	if why.Reason == session.Unreachable && now.Sub(c.dialled) >= leastWait {
-		d.backOff(now) // it has timed out, as a crowd's do together
 	}
 	switch {
 	case why.Reason == session.Elsewhere && why.Relay != "":

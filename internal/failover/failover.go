@@ -54,12 +54,13 @@ type Lines struct {
 	standbyAt units.Instant
 	cutOffAt  units.Instant // when the active relay said that it was cut off
 	stumbled  units.Instant // when a spare line last answered late
+	rtt       least         // of all lines
 	buffer    []byte
 }
 
 // New returns Lines that start dialling at the first Advance.
 func New(request session.Request, relays []session.Address, shell session.Shell, random *rand.Rand) *Lines {
-	return &Lines{shell: shell, random: random, dialer: newDialer(request, relays, shell, random)}
+	return &Lines{shell: shell, random: random, dialer: newDialer(request, relays, shell, random), rtt: least{delay: farthest, at: 1}}
 }
 
 // Learn adds relays to those that may be dialled.
@@ -125,6 +126,9 @@ func (ls *Lines) Refuge(now units.Instant) *Line {
 
 // silent reports whether a line is so late that it may be dead.
 func (ls *Lines) silent(now units.Instant, l *Line) bool {
+	if ls.Jammed(now) && (now.Sub(l.PongAt) < allLate+activeEvery || l.answered == 0 && now.Sub(l.Opened) < leastWait) {
+		return false // its answers only wait in the queue, as those of any other line would
+	}
 	return l.Late(now) >= allLate || l.Late(now) >= allLateIfCalm && now.Sub(ls.stumbled) > calm
 }
 
@@ -197,6 +201,9 @@ func (ls *Lines) Opened(now units.Instant, id session.ID, terms session.Terms) *
 // Closed takes a session that has ended, or never opened.
 func (ls *Lines) Closed(now units.Instant, id session.ID, why session.Refusal) {
 	if l := ls.Line(id); l != nil {
+		if l == ls.Active && l.Terms.WebSocket { // a relay resets one whose acknowledgements are late
+			ls.dialer.jam.waste(now)
+		}
 		ls.remove(l)
 		ls.Shun(now, l.Relay)
 		return
@@ -216,7 +223,12 @@ func (ls *Lines) Receive(now units.Instant, l *Line, kind control.Kind, body []b
 		if l != ls.Active && l.Late(now) > overdue {
 			ls.stumbled = now
 		}
-		return err == nil && l.heard(now, pong)
+		before := l.answered
+		newest := err == nil && l.heard(now, pong)
+		if l.answered != before {
+			ls.gauge(now, l, l.answered, pong)
+		}
+		return newest
 	case control.KindRoute:
 		route, err := control.ParseRoute(body)
 		if err != nil || route.Version < l.Route.Version {

@@ -48,6 +48,10 @@ type Line struct {
 	returned           units.Instant // when it opened, if its relay had failed before that
 	standing           control.Standing
 	untold             int // how many more times to send Standing
+
+	down   least         // of its Pongs' delays, give or take offset
+	offset control.Stamp // between the two clocks
+	queued units.Instant // since when its Pings have waited in a queue, or zero
 }
 
 // RTT returns the line's smoothed round trip.

@@ -32,7 +32,7 @@ func (ls *Lines) Advance(now units.Instant) units.Instant {
 
 func (ls *Lines) pingAll(now units.Instant, active *Line, probing bool) units.Instant {
 	next, often := units.Never, probeEvery
-	if ls.dialer.jam.patience(now) > 0 {
+	if ls.Jammed(now) {
 		often = activeEvery
 	}
 	if l := ls.Active; l != nil {

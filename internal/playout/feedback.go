@@ -15,6 +15,8 @@ const (
 	// relay also repairs what the reports show lost, so there is no hurry.
 	retryMargin = 20 * time.Millisecond
 	tailWait    = 100 * time.Millisecond
+	// sparingReports is the time between reports on a way back that is full.
+	sparingReports = 125 * time.Millisecond
 	// The wait between PLIs grows by pliStep for as long as they do not help.
 	pliStep, maxPLIWait = 250 * time.Millisecond, time.Second
 )
@@ -49,7 +51,9 @@ func (s *Session) sendFeedback(now units.Instant) units.Instant {
 	if f.arrivals.Pending() && now >= f.reportAt {
 		b = f.arrivals.Append(b, f.ssrc)
 		if !f.arrivals.Pending() {
-			f.reportAt = now.Add(f.reportEvery)
+			if f.reportAt = now.Add(f.reportEvery); s.Sparing {
+				f.reportAt = max(f.reportAt, now.Add(sparingReports))
+			}
 		}
 	}
 	if f.datagram = b; len(b) > 0 {

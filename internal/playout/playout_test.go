@@ -333,3 +333,17 @@ func TestAKeyframeThatEndsAFreezeDoesNotPassForTheLayerBefore(t *testing.T) {
 		t.Errorf("a keyframe of layer 1 passes for layer %d", r.layers[3])
 	}
 }
+
+func TestReportsAreFewerOnAWayBackThatIsFull(t *testing.T) {
+	for sparing, want := range map[bool]int{false: 20, true: 8} {
+		r := watching(0)
+		r.Sparing = sparing
+		for frame := range 33 {
+			r.send(false, 3*frame, 3*frame+1, 3*frame+2)
+			r.wait(frameTime)
+		}
+		if r.reports != want {
+			t.Errorf("sparing %v: %d reports in a second, want %d", sparing, r.reports, want)
+		}
+	}
+}

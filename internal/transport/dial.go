@@ -40,12 +40,14 @@ type caller struct {
 	video                    units.Instant // when some last came
 	triedTCP, triedWebSocket bool
 	stepped                  atomic.Int64 // the Instant of signalling's last step, which is taken off the loop
+	stepTook                 atomic.Int64 // a Duration
+	lag                      session.Lag
 }
 
 // Dial implements session.Shell.
 func (e *Endpoint) Dial(relay session.Address, request session.Request) session.ID {
 	p := e.add(e.newID(), jsep.Party{})
-	c := &caller{relay: relay, request: request}
+	c := &caller{relay: relay, request: request, lag: session.Lag{Best: &e.bestTrip}}
 	c.offer, c.withdraw = context.WithCancel(p.ctx)
 	c.stepped.Store(int64(e.now)) // and no later, or to begin would pass for a step
 	p.caller = c
@@ -70,7 +72,10 @@ func (e *Endpoint) reach(p *peer, skipsUDP bool) *session.Refusal {
 	return e.call(p, p.caller.relay, p.caller.request)
 }
 
-func (c *caller) step() { c.stepped.Store(int64(Now())) }
+func (c *caller) step() {
+	now := int64(Now())
+	c.stepTook.Store(now - c.stepped.Swap(now))
+}
 
 // traced returns a context in which a request's progress counts as the caller's.
 func (c *caller) traced(ctx context.Context) context.Context {
@@ -148,7 +153,10 @@ func (e *Endpoint) connect(p *peer, request session.Request, local jsep.Party, a
 		return
 	}
 	p.local, p.Agreement, p.wantsChannel = local, agreed, agreed.DataChannel
-	p.caller.socket, p.caller.answered = socket, e.now
+	c := p.caller
+	c.socket, c.answered = socket, e.now
+	c.lag.Add(time.Duration(c.stepTook.Load()))
+	c.lag.Add(e.now.Sub(units.Instant(c.stepped.Load())))
 	e.ufrags[local.Ufrag], e.dialled[p.id] = p, p
 	for _, c := range agreed.Remote.Candidates {
 		if !c.TCP {
@@ -194,9 +202,16 @@ func (e *Endpoint) keepChecking(p *peer, now units.Instant) units.Instant {
 func (c *caller) due(p *peer) units.Instant {
 	switch {
 	case p.state == connecting:
-		return c.checked.Add(checkInterval)
+		wait := c.lag.Spacing(checkInterval)
+		if c.lag.Doubles() {
+			wait += max(0, c.checked.Sub(c.answered))
+		}
+		if p.path == nil && !c.triedTCP {
+			return min(c.checked.Add(wait), c.answered.Add(udpHeadStart))
+		}
+		return c.checked.Add(wait)
 	case c.checked <= c.video:
-		return min(c.video.Add(videoGap), c.checked.Add(consentInterval))
+		return min(max(c.video.Add(videoGap), c.checked.Add(c.lag.Spacing(0))), c.checked.Add(consentInterval))
 	case p.heard < c.checked:
 		// Unanswered: try again soon at first, and less often as the silence grows.
 		return c.checked.Add(min(max(c.checked.Sub(p.heard)/2, videoGap), 4*checkInterval))

@@ -93,8 +93,12 @@ func encryptedRecords(data []byte) []byte {
 
 func (e *Endpoint) startDTLS(p *peer) {
 	p.dtls = e.newPipe(p)
+	interval, doubles := flightInterval, false
+	if c := p.caller; c != nil {
+		interval, doubles = c.lag.Spacing(interval), c.lag.Doubles()
+	}
 	e.attend(p, func(pipe *pipe) session.Refusal {
-		conn, k, err := handshake(p, pipe)
+		conn, k, err := handshake(p, pipe, interval, doubles)
 		if err != nil {
 			pipe.Close()
 			return session.Refusal{Reason: session.Unreachable, Detail: "the DTLS handshake failed: " + err.Error()}
@@ -159,7 +163,7 @@ func (e *Endpoint) converse(p *peer, pipe *pipe, conn *dtls.Conn) session.Refusa
 	return session.Refusal{Reason: session.Ended, Detail: "closed by the far end"}
 }
 
-func handshake(p *peer, pipe *pipe) (conn *dtls.Conn, k keys, err error) {
+func handshake(p *peer, pipe *pipe, interval time.Duration, doubles bool) (conn *dtls.Conn, k keys, err error) {
 	profiles := []dtls.SRTPProtectionProfile{dtls.SRTP_AEAD_AES_128_GCM, dtls.SRTP_AEAD_AES_256_GCM}
 	if !p.Tunnel.Agreed { // Chromium, as the server, would choose this, which costs far more
 		profiles = append(profiles, dtls.SRTP_AES128_CM_HMAC_SHA1_80)
@@ -174,8 +178,8 @@ func handshake(p *peer, pipe *pipe) (conn *dtls.Conn, k keys, err error) {
 			return nil
 		}),
 		dtls.WithSRTPProtectionProfiles(profiles...),
-		dtls.WithFlightInterval(flightInterval),
-		dtls.WithDisableRetransmitBackoff(true),
+		dtls.WithFlightInterval(interval),
+		dtls.WithDisableRetransmitBackoff(!doubles),
 		dtls.WithLoggerFactory(silent),
 	}
 	if p.wantsChannel {

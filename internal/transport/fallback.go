@@ -76,7 +76,11 @@ func (e *Endpoint) raceWebSocket(p *peer, now units.Instant) units.Instant {
 	if c.triedWebSocket || p.path != nil || e.config.Upgrade == nil {
 		return units.Never
 	}
-	if due := c.answered.Add(e.fallback.headStart(c.answered.Sub(p.began))); now < due {
+	wait := e.fallback.headStart(c.answered.Sub(p.began))
+	if e.fallback.udpWorked {
+		wait = c.lag.Spacing(wait/2) * 2 // its answer may be in a queue, which a second handshake would lengthen
+	}
+	if due := c.answered.Add(wait); now < due {
 		return due
 	}
 	c.triedWebSocket = true

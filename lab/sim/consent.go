@@ -24,6 +24,7 @@ type consent struct {
 	video   time.Duration // when some last came
 	checked time.Duration
 	booked  time.Duration // when Handle next has something to look at
+	lag     session.Lag   // at the dialler
 }
 
 // hears notes a packet of the session, from or to the dialler at an address.
@@ -48,7 +49,7 @@ func (e *end) nextCheck() time.Duration {
 	case !e.dialled || e.socket != nil:
 		return vtime.Never
 	case e.checked <= e.video:
-		return min(e.video+videoGap, e.checked+consentInterval)
+		return min(max(e.video+videoGap, e.checked+e.lag.Spacing(0)), e.checked+consentInterval)
 	case e.heard < e.checked:
 		return e.checked + min(max((e.checked-e.heard)/2, videoGap), 4*iceCheck.patience)
 	}
@@ -88,12 +89,18 @@ func (e *end) tend() {
 // check makes one STUN round trip with the dialler at an address. The answer
 // to a relay's check moves the session there.
 func (e *end) check(client netip.AddrPort) {
-	e.checked = e.host.Now()
+	asked := e.host.Now()
+	e.checked = asked
 	e.signal(iceCheck.request, client, func(netip.AddrPort) {
 		if e.far.state != open {
 			return
 		}
-		e.far.signal(iceCheck.reply, client, func(netip.AddrPort) { e.proved(client) })
+		e.far.signal(iceCheck.reply, client, func(netip.AddrPort) {
+			if e.dialled {
+				e.lag.Add(e.host.Now() - asked)
+			}
+			e.proved(client)
+		})
 		e.far.hears(client, false)
 	})
 }

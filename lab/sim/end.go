@@ -49,6 +49,7 @@ func (h *host) Dial(address session.Address, request session.Request) session.ID
 	r := h.sim.byAddress[address]
 	near := &end{dialled: true, host: h, peer: r.host, camera: h.sim.cameras[request.Camera], request: request}
 	near.enrol()
+	near.lag.Best = &h.bestTrip
 	near.flow = uint32(h.index)<<16 ^ uint32(len(h.kind))<<12 ^ uint32(near.id)
 	near.far = &end{host: r.host, peer: h, far: near, flow: near.flow, camera: near.camera, request: request}
 	near.await()

@@ -59,6 +59,9 @@ func (e *end) connect(left []exchange) {
 		e.opened()
 		return
 	}
+	if left[0].by == ice || left[0].by == overTCP {
+		e.lag.Add(e.host.Now() - e.stepped)
+	}
 	if e.stepped = e.host.Now(); left[0].by != syn && e.onWebSocket && e.socket == nil {
 		e.plug()
 	}
@@ -114,13 +117,14 @@ func (e *end) exchange(x exchange, done func(no *session.Refusal)) {
 			})
 		})
 	}
-	patience := x.patience
+	lag := e.lag // which a SYN has yet to learn
+	patience := lag.Spacing(x.patience)
 	var try func()
 	try = func() {
 		if ask(connectLimit); x.by != overTCP && !answered {
 			e.after(patience, during, try)
 		}
-		if x.by == syn {
+		if x.by == syn || lag.Doubles() {
 			patience *= 2
 		}
 	}

@@ -36,6 +36,8 @@ type host struct {
 	ends    []*end    // by ID; nil once closed
 	sockets []*socket // a relay's
 
+	bestTrip time.Duration // see session.Lag
+
 	up, down route             // a client's way to any relay, and back
 	backbone []route           // a relay's way to each other one
 	cuts     []*scenario.Fault // the isolations in force

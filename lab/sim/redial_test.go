@@ -5,8 +5,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/steadycast/steadycast/internal/testkit"
 )
 
 const behindAThinWayBack = `
@@ -28,7 +26,7 @@ viewers:
 
 func TestRedialsKeepNobodyDarkAfterAnOutage(t *testing.T) {
 	const over = 60 * time.Second
-	for viewers, within := range map[int]time.Duration{1: time.Second, 30: 15 * time.Second} {
+	for viewers, within := range map[int]time.Duration{1: time.Second, 30: 6 * time.Second} {
 		for seed := uint64(1); seed <= 2; seed++ {
 			s := newStory(t, seed, fmt.Sprintf(behindAThinWayBack, viewers))
 			s.film(0)
@@ -42,7 +40,6 @@ func TestRedialsKeepNobodyDarkAfterAnOutage(t *testing.T) {
 	}
 }
 
-// It is not mended until twenty seeds hold, so luck cannot turn this red.
 func TestRedialsKeepNoLargerOrWebSocketCrowdDark(t *testing.T) {
 	if testing.Short() {
 		t.Skip("whole scenarios take minutes")
@@ -53,9 +50,7 @@ func TestRedialsKeepNoLargerOrWebSocketCrowdDark(t *testing.T) {
 		"thirty-on-websockets": strings.Replace(fmt.Sprintf(behindAThinWayBack, 30), "name: v,", "name: v, carrier: websocket,", 1),
 	} {
 		t.Run(name, func(t *testing.T) {
-			if testkit.KnownBug(t, `\d+ viewers are still dark`) {
-				return
-			}
+			t.Parallel()
 			for seed := uint64(1); seed <= 20; seed++ {
 				s, dark := newStory(t, seed, strings.Replace(text, "duration: 100s", "duration: 130s", 1)), 0
 				s.film(0)
@@ -70,5 +65,50 @@ func TestRedialsKeepNoLargerOrWebSocketCrowdDark(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// Each crowd's steady traffic is four fifths of its way back or more, and the last two's all but 1%.
+func TestACrowdThatFitsItsWayBackComesBackBehindAnyQueue(t *testing.T) {
+	if testing.Short() {
+		t.Skip("whole scenarios take minutes")
+	}
+	const outage, kill = "outages: [{at: 30s, for: 40s}]", "faults: [{at: 70s, do: kill, relay: busiest, for: 60s}]"
+	const over = 70 * time.Second
+	for _, tc := range []struct {
+		name                    string
+		viewers                 int
+		carrier, wayBack, queue string
+		within                  time.Duration
+	}{
+		{"deep", 50, "", "1Mbps", "droptail, size: 2s", 15 * time.Second},
+		{"short", 50, "", "1Mbps", "droptail, size: 50ms", 40 * time.Second},
+		{"too-long-for-a-picture", 100, "", "1.6Mbps", "droptail, size: 400ms", 20 * time.Second},
+		{"codel-on-websockets", 30, "carrier: websocket,", "1Mbps", "codel", 20 * time.Second},
+	} {
+		for fault, lines := range map[string][2]string{"outage": {outage, ""}, "kill": {"", kill}} {
+			t.Run(tc.name+"/"+fault, func(t *testing.T) {
+				t.Parallel()
+				s := newStory(t, 1, fmt.Sprintf(`
+duration: 130s
+relays: 3
+links:
+  up: {capacity: 20Mbps, delay: 15ms}
+  office: {shared: true, capacity: 100Mbps, delay: 15ms, reverse: {capacity: %s, queue: {kind: %s}}, %s}
+cameras:
+  - {name: cam, path: [up], layers: [300kbps]}
+viewers:
+  - {name: v, count: %d, %s path: [office], watch: {cameras: cam}, join: {at: 0s, over: 15s}}
+%s
+`, tc.wayBack, tc.queue, lines[0], tc.viewers, tc.carrier, lines[1]))
+				s.film(0)
+				s.until(over + tc.within + 10*time.Second)
+				for v := range tc.viewers {
+					if gap := s.longestGap(v, over+tc.within); gap > 2*time.Second {
+						t.Fatalf("%v afterwards, viewer %d still had a gap of %v", tc.within, v, gap)
+					}
+				}
+			})
+		}
 	}
 }

@@ -40,8 +40,9 @@ func build() ([]byte, error) {
 	}
 	defer os.RemoveAll(dir)
 	file := filepath.Join(dir, "viewer.wasm")
-	// Without inlining the runtime is 38 kB smaller, and a viewer that is playing hardly calls it.
-	if _, err := goTool("build", "-buildmode=c-shared", "-gcflags=runtime=-l", "-trimpath", "-buildvcs=false", "-ldflags=-s -w -buildid=", "-o", file, module); err != nil {
+	// Without inlining the runtime is 38 kB smaller, and a viewer that is playing hardly calls it. The choice of relays is 3 kB smaller.
+	const failover = "-gcflags=github.com/steadycast/steadycast/internal/failover=-l"
+	if _, err := goTool("build", "-buildmode=c-shared", "-gcflags=runtime=-l", failover, "-trimpath", "-buildvcs=false", "-ldflags=-s -w -buildid=", "-o", file, module); err != nil {
 		return nil, err
 	}
 	wasm, err := os.ReadFile(file)
