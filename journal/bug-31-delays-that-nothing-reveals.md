@@ -9,7 +9,12 @@ for three half seconds in a row. On a quiet link nothing is now shown of a backl
 
 That fell short with jitter: of a backlog that drained by 0.4% with 30 ms of it, 6.5 minutes were shown, which was nearly all. So gains are also summed over stretches of 5 s (`backlog/seep.go`), and six in a row that
 outrun a fast clock make the source dark until they stop. About 30 s are now shown (`TestAGentleDrainOnANoisyLinkIsFoundOut`); in the worst of 200 runs, 55 s with 80 ms of jitter, and 3.4 minutes behind a queue that came and went.
-Four stretches would be quicker, but cost one healthy source in a hundred 10 s on a busy link. What is shown until the gain stands out from the jitter is in `TestABacklogThatDrainsSlowlyOnANoisyLinkIsNotShown`, which is expected to fail.
+Four stretches would be quicker, but cost one healthy source in a hundred 10 s on a busy link.
+
+The agent's proof of pace now also fails while its pictures trend down, by a test of their ranks (`floor.slides`). At 25 frames a second with 10 ms of jitter, a backlog that drains by 2% was shown in none of 300 runs, for 300, and one of 1% in 105, for 300.
+Healthy sources with up to 80 ms of jitter were first shown no later. `TestABacklogThatDrainsSlowlyOnANoisyLinkIsNotShown` and `TestATrendTellsADrainFromJitter` fail without it. A WHIP encoder's proof is too short for it.
+What is left is a drain that is within the jitter: 0.4% is 4 ms in that second, and a healthy source with 30 ms of jitter often sends the same. To be sure of it, every source would have to wait ten seconds or more for its first picture.
+`TestADrainThatIsWithinTheJitterIsNotShown` is expected to fail.
 
 **The cost.** A source whose first pictures were only a little late, and that makes it up slowly, is dark until it has: 3 s for a WHIP encoder that makes up 80 ms at 2.5%. After a drain of half a minute it is dark for up to 15 s more.
 
@@ -25,6 +30,9 @@ All that a source gives us is timestamps, the instants at which they come, and a
 | falling behind by under 200 ppm at any time, or while it is away | a crystal that warms up |
 | catching up by under 0.25% | a clock that is that fast |
 | behind, with timestamps that are set forward by no more than that | one that threw its backlog away |
+
+Asking more does not part them. Every answer, a round trip or a report, is made downstream of such a delay, by a server or a muxer that has the late pictures in hand and would answer the same if they were new.
+Nor do the pictures, since a scene need not show the time. The two tests below send no report. With reports the rows hold only where those are made from the pictures as they leave; any others [are counted](bug-18-sender-reports.md).
 
 Showing neither would leave every camera dark. What helps is a fact from outside: `--source-clock` with RTSP, `--source-delay`, or Steadycast's own publisher, which is asked the time.
 `TestADelayThatNothingRevealsIsNotShown` and `TestAStrangerThatWasAlwaysBehindIsNotShown` show it, and are expected to fail.

@@ -1,6 +1,8 @@
 package backlog
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 )
@@ -27,6 +29,7 @@ type floor struct {
 	touches   []touch       // the pictures within Noise of it
 	touchedAt time.Duration
 	held      point // when the level last fell by sooner
+	sliding   bool  // the touches have been seen to trend down
 }
 
 type touch struct{ arrived, offset, lasts time.Duration }
@@ -70,4 +73,25 @@ func (f *floor) sinking() bool {
 		}
 	}
 	return 3*lows > 2*len(f.touches)
+}
+
+// slides reports whether the last touches trend down, by more than a fast clock or chance would make them.
+// That shows a backlog that drains even where jitter keeps most pictures from being the quickest yet.
+// The test is Mann and Kendall's, which goes by rank, and so needs no measure of the jitter.
+func (f *floor) slides() bool {
+	const (
+		tested = 64
+		// In standard deviations. It is asked at every picture, so a trend that was seen must not be missed by luck.
+		seen, gone = 3, 1
+	)
+	touches, falls := f.touches[max(0, len(f.touches)-tested):], 0
+	for i, later := range touches {
+		for _, t := range touches[:i] {
+			falls += cmp.Compare(t.offset+fastest.over(later.arrived-t.arrived), later.offset)
+		}
+	}
+	n := float64(len(touches))
+	chance := math.Sqrt(n * (n - 1) * (2*n + 5) / 18)
+	f.sliding = float64(falls) > seen*chance || f.sliding && float64(falls) > gone*chance
+	return f.sliding
 }

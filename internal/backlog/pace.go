@@ -57,7 +57,8 @@ func (p *pace) observe(arrived, offset, step, gain time.Duration, proof Proof) {
 		}
 		*p = pace{longer: longer, draining: p.draining, drained: p.drained}
 	}
-	if !p.steady && p.proof.observe(arrived, offset, step, proof.Jittery) >= leastProof+p.longer && !p.proof.sinking() && !draining {
+	if !p.steady && p.proof.observe(arrived, offset, step, proof.Jittery) >= leastProof+p.longer && !p.proof.sinking() && !draining &&
+		(proof.Jittery || !p.proof.slides()) { // a network's queue makes trends of its own
 		p.steady, p.since, p.gained, p.proof, p.draining, p.drained = true, arrived, 0, floor{}, 0, 0
 		p.windowGain, gain = 0, 0
 	}

@@ -1,6 +1,7 @@
 package age
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -70,14 +71,60 @@ func TestADelayThatNothingRevealsIsNotShown(t *testing.T) {
 	}
 }
 
-// It gains 20 ms in the second of its proof, which is within what a healthy source's jitter may be.
+// It gains 20 ms in the second of its proof. A healthy source's jitter may be as much, but has no trend.
 func TestABacklogThatDrainsSlowlyOnANoisyLinkIsNotShown(t *testing.T) {
+	var m Meter
+	var shown time.Duration
+	backlog, noise := ramp(0, -20_000, 2*second, 0), jitter(10*ms)
+	for at := time.Duration(0); backlog(at) > 400*ms; at += frame {
+		if showing(&m, at+backlog(at)+noise(at), at) {
+			shown += frame
+		}
+	}
+	if shown > 0 {
+		t.Errorf("%v of a backlog was shown", shown)
+	}
+}
+
+func TestATrendTellsADrainFromJitter(t *testing.T) {
+	for _, tc := range []struct {
+		rule         string
+		ppm, jitter  time.Duration
+		keyframes    curve         // and the queue that each leaves
+		shownBy, not time.Duration // when it is first shown
+	}{
+		{"a backlog that drains by 2%", -20_000, 10 * ms, drift(0), hour, 20 * second},
+		{"or by 1% on a quieter link", -10_000, 2 * ms, drift(0), hour, 20 * second},
+		{"a source that is on time", 0, 30 * ms, drift(0), 1200 * ms, 0},
+		{"with a fast clock", -2000, 10 * ms, drift(0), 1200 * ms, 0},
+		{"or 29.97 stamped as 30", 1000, 10 * ms, drift(0), 1200 * ms, 0},
+		{"or a queue that drains after each keyframe", 0, 5 * ms, func(at time.Duration) time.Duration {
+			return max(0, 25*ms-at%(2*second)/40)
+		}, 4 * second, 0},
+	} {
+		for seed := range uint64(50) {
+			var m Meter
+			random, first := rand.New(rand.NewPCG(seed, 1)), hour
+			for at := time.Duration(0); at < 20*second && first == hour; at += frame {
+				if showing(&m, at+drift(tc.ppm)(at)+tc.keyframes(at)+time.Duration(random.Int64N(int64(tc.jitter))), at) {
+					first = at
+				}
+			}
+			if first > tc.shownBy || first < tc.not {
+				t.Errorf("%s, seed %d: it was first shown at %v", tc.rule, seed, first)
+			}
+		}
+	}
+}
+
+// It gains 4 ms in the second of its proof, and so sends what a healthy source now and then would.
+func TestADrainThatIsWithinTheJitterIsNotShown(t *testing.T) {
 	if testkit.KnownBug(t, `of a backlog was shown`) {
 		return
 	}
 	var m Meter
 	var shown time.Duration
-	backlog, noise := ramp(0, -20_000, 2*second, 0), jitter(10*ms)
+	backlog, noise := ramp(0, -4000, 2*second, 0), jitter(30*ms)
 	for at := time.Duration(0); backlog(at) > 400*ms; at += frame {
 		if showing(&m, at+backlog(at)+noise(at), at) {
 			shown += frame
