@@ -29,5 +29,33 @@ On a busy link, 29.97 stamped as 30 seems older than it is for the first minutes
 - On a route that changes by under 30 ms every 15 s, one minute's lows could lie on a line by luck, and its rate was applied to all the minutes before: 115 to 180 ms in 5 runs of 100. Their own trend now outweighs it.
 - A clock that was fast only as it began, as when NTP slews it, left up to 260 ms. On a quiet link that is now given back within three minutes. On a busy one up to about 200 ms may stay.
 
-**What is left** is [a creep that a real clock could make](bug-31-delays-that-nothing-reveals.md). On a link so busy that minutes pass with no empty queue, a step of a backlog before the rate is learnt can be taken for drift: up to 200 ms of it, in runs with a queue that wandered by 100 ms.
-`TestABacklogBehindAQueueThatWandersIsNotTakenForDrift` shows that in 4 runs of 20, with dates up to 266 ms too young. `TestAClockThatNTPSlewsCostsNoPicture` shows the cost above. Both are expected to fail.
+## A queue that wanders
+
+A queue that rose for a quarter of an hour was learnt as a slow clock. The baseline then climbed through a backlog that stood on it, until that was within luck of nothing.
+Now, for the first hour, and only while the lows stand a sheer step above where they began, the drift since the start is reckoned afresh each minute from all of them, at the least rate that they bear out (`backlog/hindsight.go`).
+With a queue that wanders by 100 ms and a step of 200 ms, in 100 runs of 90 minutes, these many had a date over 72 ms too young:
+
+| the clock | no step | step at 2 minutes | at 5 | at 25 |
+|---|---|---|---|---|
+| true | 6, and 6 before | 5, for 31 | 10, for 30 | 7, for 18 |
+| 100 ppm slow | 8, for 8 | 6, for 35 | 9, for 36 | 7, for 16 |
+| 100 ppm fast | 17, for 17 | 48, for 94 | 34, for 66 | 32, for 32 |
+| 0.1% fast | 55, for 55 | 90, for 90 | 61, for 61 | 60, for 60 |
+
+`TestABacklogBehindAQueueThatWandersIsNotTakenForDrift` fails without it, and `TestASourceOnAQueueThatWandersIsLiveOnceItsBacklogHasGone` guards the other side.
+
+**The cost.** Behind such a step, the worst date from a clock 100 ppm slow is 114 ms too old in the median run, for 30, so a source that is 200 to 300 ms behind loses pictures that had just been in time.
+On a route that changes by up to 120 ms every 7 minutes, 3 runs of 40 lost pictures in six hours, for 1. After a backlog of 150 ms that drains gently, a slow clock's pictures can stay up to 200 ms too old.
+
+**What failed.** Withholding drift with no step as well left healthy sources up to 244 ms too old for good. Feeding what was withheld back in each minute made it add up.
+A backlog that drained was fitted as a fast clock, and left up to a second withheld. So nothing is once the lows have sunk by more than a queue wanders, and never over 200 ms.
+
+## What is left
+
+- [A creep that a real clock could make](bug-31-delays-that-nothing-reveals.md). A queue that rises evenly for minutes is one, as is a step that a fast clock has made up before its rate is known. The worst of the runs above was 291 ms too young, as before (`TestNoQueueThatWandersPassesForDrift`).
+- **A clock that NTP slews** by 500 ppm sends, to the nanosecond, what a backlog does that creeps at that rate. Its reports do not help: both their clocks are slewed, and a queue holds them up as it does the pictures.
+  Forgiving it is this bug again, so it stays dark (`TestAClockThatNTPSlewsCostsNoPicture`). A wall clock that comes to rest on ours is a hint, but so is a clock that was ahead by just the backlog.
+- **A queue that wanders by 200 ms for hours** leaves about half of healthy sources dark, with or without hindsight. Its falls are followed as a fast clock's gain, and its rises stand as backlog (`TestAQueueThatWandersFarForHoursCostsNoPicture`).
+  The lows of whole hours could give back what the baseline has sunk. That has not been tried.
+
+Each of those tests is expected to fail.

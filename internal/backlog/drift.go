@@ -24,6 +24,7 @@ type drift struct {
 
 	began  time.Duration // this span
 	floors floors
+	past   hindsight
 
 	level   time.Duration // the backlog above which the drift is being followed
 	strays  int           // spans in a row that were not at that level
@@ -49,24 +50,49 @@ func (d *drift) unseen(gap time.Duration) time.Duration {
 func (d *drift) restart(now, baseline time.Duration) {
 	d.baseline, d.was, d.at, d.began, d.floors = baseline, baseline, now, now, floors{}
 	d.floors.keep(point{now, baseline})
+	d.past.restart(point{now, baseline})
 }
 
 // observe takes a picture's offset, and returns how far it was under the baseline.
 func (d *drift) observe(now, offset time.Duration) (gain time.Duration) {
 	d.baseline, d.at = d.baselineAt(now), now
 	if now-d.began >= span {
-		if low, any := d.floors.lowest(d.rate); any && d.learnt {
-			d.follow(low)
-		} else if any {
-			d.learn(low)
+		if low, any := d.floors.lowest(d.rate); any {
+			d.endSpan(low)
 		}
-		d.began, d.was, d.floors.parts = now, d.baseline, [partsOfSpan]part{}
+		d.began, d.was, d.floors.parts = now, d.baseline+d.past.withheld, [partsOfSpan]part{}
 	}
 	d.floors.observe(now-d.began, point{now, offset}, d.rate)
 	gain = max(0, d.baseline-offset)
 	d.baseline -= gain
 	return gain
 }
+
+// endSpan moves the baseline by a span's low. What hindsight withholds is put back first, or it would add up.
+func (d *drift) endSpan(low point) {
+	if d.past.withheld > 0 {
+		d.baseline = min(d.baseline+d.past.withheld, low.along(d.rate, d.at))
+	}
+	if d.learnt {
+		d.follow(low)
+	} else {
+		d.learn(low)
+	}
+	if d.past.over {
+		return
+	}
+	d.past.review(low, point{d.at, d.baseline}, d.rate)
+	if d.quiet() || d.past.over && d.past.withheld <= Noise {
+		d.past.withheld = 0
+	}
+	if d.baseline -= d.past.withheld; d.past.over {
+		d.level += d.past.withheld
+		d.past = hindsight{over: true}
+	}
+}
+
+// quiet reports whether a span's floor has lately been straight.
+func (d *drift) quiet() bool { return d.at-d.ruledAt < spansKept*span }
 
 // learn ends one of the first spans. One straight floor settles the rate; a noisy link takes several.
 func (d *drift) learn(low point) {
@@ -97,7 +123,7 @@ func (d *drift) follow(low point) {
 	if known {
 		d.ruledAt = d.at
 	}
-	quiet, luck := d.at-d.ruledAt < spansKept*span, stepped
+	quiet, luck := d.quiet(), stepped
 	if quiet {
 		luck = Noise
 	}

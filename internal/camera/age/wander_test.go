@@ -21,12 +21,53 @@ func wander(seed uint64, most time.Duration) curve {
 
 // The backlog forms before the clock's rate is learnt, and the queue can make it look like part of a slope.
 func TestABacklogBehindAQueueThatWandersIsNotTakenForDrift(t *testing.T) {
-	if testkit.KnownBug(t, `older than its date`) {
-		return
-	}
 	for seed := range uint64(20) {
 		if got := (source{delay: []curve{wander(seed, 100*ms), step(5*minute, 200*ms)}}).film(hour); got.tooYoung > 72*ms {
 			t.Errorf("seed %d: a picture that passed for fresh was %v older than its date", seed, got.tooYoung)
+		}
+	}
+}
+
+// sparse leaves five pictures a second, to save time.
+func sparse(at time.Duration) time.Duration { return at % (5 * frame) }
+
+// Some queues rise for so long, and so evenly, that they are just what a slow clock would send.
+func TestNoQueueThatWandersPassesForDrift(t *testing.T) {
+	if testkit.KnownBug(t, `older than its date`) {
+		return
+	}
+	for seed := range uint64(100) {
+		if got := (source{delay: []curve{wander(seed, 100*ms), step(5*minute, 200*ms)}, silent: sparse}).film(hour); got.tooYoung > 72*ms {
+			t.Fatalf("seed %d: a picture that passed for fresh was %v older than its date", seed, got.tooYoung)
+		}
+	}
+}
+
+// What is withheld of the drift while a backlog stands is given back with it.
+func TestASourceOnAQueueThatWandersIsLiveOnceItsBacklogHasGone(t *testing.T) {
+	t.Parallel()
+	for _, ppm := range []time.Duration{-150, 0, 500} {
+		for seed := range uint64(20) {
+			backlog := []curve{wander(seed, 100*ms), during(10*minute, 20*minute, second)}
+			if seed == 0 { // or it drains
+				backlog = []curve{swell(80 * ms), step(10*minute, 500*ms), ramp(11*minute, -1000, 0, -500*ms)}
+			}
+			s := source{delay: backlog, skew: []curve{drift(ppm)}, silent: sparse}
+			if got := s.film(90 * minute); seed > 0 && got.lost > 4*second || got.tooOld > 250*ms { // so few pictures are slow to prove their pace
+				t.Errorf("%d ppm, seed %d: %v of pictures that were on time was lost, and dates were up to %v too old", ppm, seed, got.lost, got.tooOld)
+			}
+		}
+	}
+}
+
+// A fall of the queue is taken for a fast clock's gain, and a rise for a backlog, so the two add up.
+func TestAQueueThatWandersFarForHoursCostsNoPicture(t *testing.T) {
+	if testkit.KnownBug(t, `of pictures that were on time was lost`) {
+		return
+	}
+	for seed := range uint64(20) {
+		if got := (source{delay: []curve{wander(seed, 200*ms)}, silent: sparse}).film(6 * hour); got.lost > 4*second {
+			t.Fatalf("seed %d: %v of pictures that were on time was lost", seed, got.lost)
 		}
 	}
 }
