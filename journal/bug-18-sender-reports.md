@@ -16,7 +16,9 @@ The first case, a vouched source that falls 2 s behind after 35 s, now showed 1,
 A report that was held up, or a clock that was set, moves only one of the two. So a rise in both, by 100 ms more than drift of 0.25% explains, is now counted (`age/rising.go`), for the rest of the connection.
 `TestADelayThatIsFirstReportedLateIsCounted` fails without that, and has the healthy sources that must lose nothing.
 
+**A fault of that fix.** A rise that only one report showed, as when it crossed a jump in the timestamps, was counted until the connection ended. Heeding any report that says less would let one that was held up hide a real delay.
+But that moves only one of the two dates, as does a clock that is set forward. So a fall in both, which three reports in a row bear out over 15 s, is given back (`age/falling.go`). It costs nothing.
+`TestADelayThatIsReportedOnceIsNotCountedForGood` and `TestAReportedDelayIsCountedForAsLongAsItLasts` fail without it. The second also has what must give nothing back.
+
 **What is left.** A delay that only reports show is unknown until the next report, or if the first takes over 6.5 s. Nothing else reveals it.
-Without `--source-clock`, a later rise within those limits is the same as jitter or drift.
-A rise that only one report shows, as when it crosses a jump in the timestamps, is counted until the connection ends; if it makes the source late, the agent hangs up.
-Heeding a report that says less would let one that was held up hide a real delay. `TestADelayThatIsReportedOnceIsNotCountedForGood` is expected to fail.
+Without `--source-clock`, a later rise or fall within those limits is the same as jitter or drift.

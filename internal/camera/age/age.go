@@ -34,7 +34,9 @@ type Meter struct {
 	mute      bool              // no report came in the time allowed, or since
 	vouched   recent            // on this connection
 	rising    rising            // on this connection
+	falling   falling           // on this connection
 	early     time.Duration     // what its first reports said
+	before    time.Duration     // what was counted before the last rise
 	taken     time.Time         // the last picture, before what was reported
 	newest    time.Time         // the last date given
 }
@@ -43,7 +45,7 @@ type Meter struct {
 func (m *Meter) Reconnect() {
 	m.clock.reconnect()
 	m.connected, m.reported, m.answered, m.vouched = time.Time{}, false, false, recent{}
-	m.rising, m.early = rising{}, 0
+	m.rising, m.falling, m.early, m.before = rising{}, falling{}, 0, 0
 }
 
 // Date returns when a picture was taken, given its timestamp and the parts of
@@ -86,13 +88,22 @@ func (m *Meter) Report(taken time.Time) {
 	switch {
 	case m.Synchronised:
 		m.delay.Reported, m.reported = m.vouched.add(m.clock.arrived, beyond), true
+		return
 	case m.reported && m.clock.arrived.Sub(m.connected) > heedReportsFor:
-		if risen > reportJitter {
-			m.delay.Reported = max(m.delay.Reported, min(beyond, m.early+risen))
+		if says := min(beyond, m.early+risen); risen > reportJitter && says > m.delay.Reported {
+			m.before, m.delay.Reported = m.delay.Reported, says
 		}
 	case beyond > absurd:
 	case !m.reported || beyond > m.delay.Reported:
-		m.delay.Reported, m.early, m.reported = beyond, beyond, true
+		m.before, m.delay.Reported, m.early, m.reported = m.early, beyond, beyond, true
+	}
+	if m.taken.Sub(taken).Abs() > absurd { // it neither bears a delay out nor denies one
+		return
+	}
+	if fallen := m.falling.observe(m.clock.arrived, m.taken.Sub(taken), m.clock.wall.lag); fallen > 0 {
+		// A rise is counted less its drift, so all of the fall would wear away what was there before it.
+		m.delay.Reported = min(m.delay.Reported, max(m.delay.Reported-fallen, min(beyond, m.before)))
+		m.early = min(m.early, m.delay.Reported)
 	}
 }
 

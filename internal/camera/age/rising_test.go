@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/media"
-	"github.com/steadycast/steadycast/internal/testkit"
 )
 
 // Nobody vouches for these clocks, and in each case the pictures come when their timestamps say.
@@ -58,9 +57,6 @@ func TestADelayThatIsFirstReportedLateIsCounted(t *testing.T) {
 
 // One report is out, as when it and its picture are on either side of a jump in the timestamps.
 func TestADelayThatIsReportedOnceIsNotCountedForGood(t *testing.T) {
-	if testkit.KnownBug(t, `is still counted`) {
-		return
-	}
 	var m Meter
 	says := during(minute, minute+frame, 250*ms)
 	for at := time.Duration(0); at < 10*minute; at += frame {
