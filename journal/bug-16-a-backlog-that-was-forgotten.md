@@ -28,10 +28,30 @@ That the agent keeps such a connection is shown by `TestTheAgentHangsUpOnlyIfTha
 - A report in the first second of a backlog was taken for one from a source that was on time. An RTSP camera whose timestamps had lost 600 ms then owed that even after its restart
   (`TestRestartingACameraClearsWhatItsTimestampsLost`). It must be away for 20 s, since a quicker restart looks like our hanging up.
 
-**What is left.** A connection that ends by itself, or is silent for 3 s, and whose successor has new timestamps and no wall clock. A drone that was out of range looks just the same, and must be shown.
-Waiting longer than 3 s would only move the fault: behind a server that closes up a gap in the timestamps, a drone that came back would be dark for good. `TestABacklogThatEndsAnRTMPConnectionIsNotShown` is expected to fail.
-See [what nothing reveals](bug-31-delays-that-nothing-reveals.md).
-On the other side, an RTSP source whose wall clock is set back by 2.5 s or more in a short gap between two connections looks like one that fell so far behind, and is dark until the agent is restarted
-(`TestAWallClockThatIsSetBackBetweenTwoConnectionsCostsNoPicture`, expected to fail).
-A gap of 20 s or more passes for a restart, and so hides a backlog that formed in it, or one upstream of a server that puts its own time in the reports: 4 s was shown as fresh.
-A camera that was restarted sends the same (`TestALongGapBetweenTwoConnectionsHidesNoBacklog`, expected to fail). A backlog that was seen before, from a source with its own wall clock, outlived gaps of 10 minutes.
+## A backlog that forms in a gap, and a clock that is set in one
+
+Both move the wall clock in the next connection's reports by the same amount. So a gap of 20 s or more passed for a restart, and 4 s of backlog was shown as fresh;
+and after a shorter one, a clock that had been set back by 3 s left a healthy source dark. Two more witnesses now tell them apart (`age/wall.go`).
+
+- **The server's `Date`.** If the reports go by the server's clock, and that has moved as far as they have, it was set. If it has not, the pictures are older, after any gap. A date is taken only from an answer that came within 250 ms.
+- **Our own clock.** One that agreed with it is kept right, so 2.5 s or more that it loses in a long gap, beyond drift, is a backlog. A camera with no battery for its clock starts with an old time, so that debt is cancelled when its clock is set forward again.
+
+**The cost.** A camera whose clock was right, comes back slow, gives no date and never reaches NTP again is dark until the agent is restarted.
+
+**The tests.** The first case of `TestALongGapBetweenTwoConnectionsHidesNoBacklog`, `TestABacklogIsToldFromAClockThatWasSet` and, with real ffmpeg, `TestACameraWhoseClockIsSetBackComesBack` fail without this.
+
+## What is left
+
+In each row the two send the same timestamps, reports and dates at the same instants, so any rule shows both or neither.
+
+| a late source | the healthy one | we | expected to fail |
+|---|---|---|---|
+| falls so far behind that its RTMP or WHIP connection ends, and the next starts anew | was out of range for that long | show both | `TestABacklogThatEndsAnRTMPConnectionIsNotShown`, `TestABacklogThatEndsAWHIPSessionIsNotShown` |
+| is behind, upstream of a server that makes its own reports, and is away for 20 s | was restarted, as the log asks | show both | `TestALongGapBetweenTwoConnectionsHidesNoBacklog` |
+| falls behind in such a gap, by a clock that was never right and with no date | starts up with the time that it last saved | show both | the same |
+| falls behind by under 2.5 s in a gap | has a clock, or a date, that keeps only whole seconds | show both | the same |
+| falls 3 s behind in a short gap, and gives no date | had its clock set back by 3 s | show neither | `TestAWallClockThatIsSetBackBetweenTwoConnectionsCostsNoPicture` |
+
+Keeping a silent connection for longer than 3 s would only move the first row: behind a server that closes up a gap in the timestamps, a drone that came back would be dark for good.
+The relay does not look whether a WHIP encoder's timestamps carry on from its last session. RFC 3550 has them start at random, and for one that counts frames a new session is the only way back.
+See also [what nothing reveals](bug-31-delays-that-nothing-reveals.md).

@@ -2,6 +2,7 @@ package camera
 
 import (
 	"math/rand/v2"
+	"net/http"
 	"sync"
 	"testing"
 	"time"
@@ -26,10 +27,13 @@ type gateway struct {
 	cache     bool   // a new client is first sent the pictures since the last keyframe
 	glitch    bool   // one picture in each second is stamped 100 ms early
 	wallClock bool   // a report follows each picture, with the wall clock of its capture
+	dates     bool   // its answers give the time
 
 	mu       sync.Mutex
 	playedAt time.Time
 	shift    uint32
+	slow     time.Duration // its wall clock
+	silent   time.Time     // it passes nothing on until then
 }
 
 func (g *gateway) serve(t *testing.T, address string) {
@@ -49,6 +53,14 @@ func (g *gateway) OnPlay(ctx *gortsplib.ServerHandlerOnPlayCtx) (*base.Response,
 	return g.ipCamera.OnPlay(ctx)
 }
 
+func (g *gateway) OnResponse(_ *gortsplib.ServerConn, answer *base.Response) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.dates {
+		answer.Header["Date"] = base.HeaderValue{time.Now().Add(-g.slow).UTC().Format(http.TimeFormat)}
+	}
+}
+
 func (g *gateway) OnRecord(ctx *gortsplib.ServerHandlerOnRecordCtx) (*base.Response, error) {
 	stream := g.stream.Load()
 	var began time.Time
@@ -58,6 +70,9 @@ func (g *gateway) OnRecord(ctx *gortsplib.ServerHandlerOnRecordCtx) (*base.Respo
 	ctx.Session.OnPacketRTPAny(func(m *description.Media, _ format.Format, p *rtp.Packet) {
 		g.mu.Lock()
 		defer g.mu.Unlock()
+		if time.Now().Before(g.silent) {
+			return
+		}
 		stamp := media.Timestamp(p.Timestamp)
 		if began.IsZero() {
 			if began, first = time.Now(), stamp; g.origin != 0 {
@@ -67,7 +82,7 @@ func (g *gateway) OnRecord(ctx *gortsplib.ServerHandlerOnRecordCtx) (*base.Respo
 		if stamp != last {
 			last, pictures = stamp, pictures+1
 		}
-		taken := began.Add(stamp.Sub(first))
+		taken := began.Add(stamp.Sub(first) - g.slow)
 		if g.glitch && pictures%30 == 15 {
 			stamp = stamp.Add(-100 * time.Millisecond)
 		}
@@ -128,4 +143,19 @@ func TestASourceIsLateForAsLongAsItIsBehind(t *testing.T) {
 			time.Sleep(4 * second) // a keyframe, and time to keep pace
 		})
 	}
+}
+
+func TestACameraWhoseClockIsSetBackComesBack(t *testing.T) {
+	t.Parallel()
+	address, server := freeAddress(), &gateway{anew: true, wallClock: true, dates: true}
+	server.serve(t, address)
+	i := inspect(t, Source{Name: "rtsp://" + address + "/main"}, newDrone(), "-f rtsp -rtsp_transport tcp rtsp://"+address+"/main")
+	defer i.judge()
+	i.awaitPicture()
+	plays := server.plays.Load()
+	server.mu.Lock()
+	server.slow, server.silent = 3*time.Second, time.Now().Add(sourcePatience+time.Second)
+	server.mu.Unlock()
+	eventually(t, "the agent has connected again", func() bool { return server.plays.Load() > plays })
+	i.awaitPicture()
 }

@@ -74,6 +74,9 @@ func (d *dater) date(p *picture) (ok bool) {
 	})
 	if ok = ok && !heard.Pending; heard.Report != d.report && d.meter.Steady() {
 		before := d.meter.Delay().Total()
+		if date := heard.Date; !date.Says.IsZero() {
+			d.meter.Dated(date.Arrived.Sub(date.Says))
+		}
 		d.heed(heard.Report, heard.Origin.Add(p.stamp))
 		// It is not just dropped: a clock that drifts makes each report say a little more.
 		p.captured = p.captured.Add(-max(0, d.meter.Delay().Total()-before))

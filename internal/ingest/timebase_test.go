@@ -208,3 +208,24 @@ func TestAStrangerThatComesBackLaterIsNotDatedByTheOldClock(t *testing.T) {
 		}
 	}
 }
+
+// Its silence ends the session, and the next has new timestamps. One that was switched off for that long sends the same.
+func TestABacklogThatEndsAWHIPSessionIsNotShown(t *testing.T) {
+	if testkit.KnownBug(t, `passed for fresh`) {
+		return
+	}
+	const behind = 10 * second
+	var camera media.Camera
+	first := publish(t, &camera, 500)
+	first.run(2 * second)
+	b := publish(t, &camera, 600)
+	b.now = first.now
+	e := b.encodings[0]
+	e.size, b.lose = 0, func(int) bool { return b.now.Sub(start)%second == 200*ms } // no sender reports
+	for captured := b.now; captured < b.now.Add(5*second); captured = captured.Add(frameTime) {
+		b.later(captured.Sub(b.now)+behind+ms, func() { b.encode(e, captured) })
+	}
+	if _, stale := b.watch(behind+5*second, true); stale > 0 {
+		t.Errorf("%d late frames passed for fresh", stale)
+	}
+}

@@ -126,7 +126,7 @@ func TestRestartingACameraClearsWhatItsTimestampsLost(t *testing.T) {
 	}
 }
 
-// It sends just what a source does that fell as far behind between the two.
+// Its server gives no date, so it sends just what a source does that fell as far behind between the two.
 func TestAWallClockThatIsSetBackBetweenTwoConnectionsCostsNoPicture(t *testing.T) {
 	if testkit.KnownBug(t, `is taken to be 3s behind`) {
 		return
@@ -145,26 +145,30 @@ func TestAWallClockThatIsSetBackBetweenTwoConnectionsCostsNoPicture(t *testing.T
 	}
 }
 
-// Each sends just what a camera does that was restarted, and is on time.
+// Those that are open send just what a camera does that was restarted, and is on time.
 func TestALongGapBetweenTwoConnectionsHidesNoBacklog(t *testing.T) {
 	const behind, gap = 4 * second, 25 * second
 	for _, tc := range []struct {
 		rule      string
 		backlog   curve
-		forwarded bool // by a server that puts its own time in the reports
+		forwarded bool          // by a server that puts its own time in the reports
+		slow      time.Duration // its wall clock
+		open      bool
 	}{
-		{"one that forms in the gap", step(minute, behind), false},
-		{"one that is upstream of a server", step(30*second, behind), true},
+		{"one that forms in the gap", step(minute, behind), false, 0, false},
+		{"the same, by a wall clock that was never right", step(minute, behind), false, hour, true},
+		{"one that is as short as a restart may cost a clock", step(minute, second), false, 0, true},
+		{"one that is upstream of a server", step(30*second, behind), true, 0, true},
 	} {
 		t.Run(tc.rule, func(t *testing.T) {
-			if testkit.KnownBug(t, `old was dated`) {
+			if tc.open && testkit.KnownBug(t, `old was dated`) {
 				return
 			}
 			f := flight{Meter: Meter{Reporting: true}}
 			for _, from := range []time.Duration{0, minute + gap} {
 				f.Reconnect()
 				for at := from; at < from+minute; at += frame {
-					arrived, wall := at+tc.backlog(at), at
+					arrived, wall := at+tc.backlog(at), at-tc.slow
 					if tc.forwarded {
 						wall = arrived
 					}

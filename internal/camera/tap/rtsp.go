@@ -16,6 +16,7 @@ import (
 	"github.com/pion/rtcp"
 	"github.com/pion/rtp"
 
+	"github.com/steadycast/steadycast/internal/camera/age"
 	"github.com/steadycast/steadycast/internal/media"
 )
 
@@ -64,6 +65,7 @@ func (r *rtsp) passIn(ffmpeg io.Writer, source io.Reader) {
 			}
 			err = c.WriteRequest(m)
 		case *base.Response:
+			r.noteDate(m.Header["Date"])
 			r.answered()
 			if to := m.Header["Location"]; m.StatusCode/100 == 3 && len(to) > 0 {
 				r.note(func(h *Heard) { h.Moved = to[0] })
@@ -87,6 +89,22 @@ func (r *rtsp) passIn(ffmpeg io.Writer, source io.Reader) {
 func (r *rtsp) answered() {
 	if asked := r.asked.Swap(nil); asked != nil && !r.started.Load() {
 		r.noteRoundTrip(time.Since(*asked))
+	}
+}
+
+// dateLayouts are HTTP's, and the one that live555 has put in most cameras.
+var dateLayouts = []string{"Mon, 2 Jan 2006 15:04:05 GMT", "Mon, Jan 2 2006 15:04:05 GMT"}
+
+// noteDate takes an answer's Date, unless the answer was held up, which would pass for a clock that is slow.
+func (r *rtsp) noteDate(date base.HeaderValue) {
+	now, asked := time.Now(), r.asked.Load()
+	if len(date) == 0 || asked == nil || now.Sub(*asked) > age.DatedWithin {
+		return
+	}
+	for _, layout := range dateLayouts {
+		if says, err := time.Parse(layout, date[0]); err == nil {
+			r.note(func(h *Heard) { h.Date = Date{now, says} })
+		}
 	}
 }
 

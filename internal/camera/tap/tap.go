@@ -29,9 +29,16 @@ type Heard struct {
 	Reporting bool
 	// Moved is where an RTSP server has sent us. ffmpeg is not told, or it would go there past the tap.
 	Moved string
+	// Failed is why the last call that ffmpeg made through its proxy did, which it is not told.
+	Failed error
 	// Report is the newest sender report for the video, if there has been one.
 	Report Report
+	// Date is the time that an RTSP server last gave in a prompt answer, if it has.
+	Date Date
 }
+
+// Date is what a server's wall clock read as it answered, in whole seconds (RFC 2326 §12.18).
+type Date struct{ Arrived, Says time.Time }
 
 // Report is an RTCP sender report (RFC 3550 §6.4.1): what the source's two clocks read when it was sent.
 type Report struct {
@@ -55,8 +62,8 @@ type Tap struct {
 // keyframeRoom is how many bytes may wait in a UDP socket.
 const keyframeRoom = 4 << 20
 
-// usualPorts has the schemes that can be tapped. SRT has no usual port.
-var usualPorts = map[string]string{"rtmp": "1935", "rtmps": "443", "rtsp": "554", "rtsps": "322", "srt": ""}
+// usualPorts has the schemes that can be tapped. SRT and bare TCP have no usual port.
+var usualPorts = map[string]string{"rtmp": "1935", "rtmps": "443", "rtsp": "554", "rtsps": "322", "srt": "", "tcp": "", "http": "80", "https": "443"}
 
 // Knows reports whether a URL's scheme can be tapped.
 func Knows(scheme string) bool {

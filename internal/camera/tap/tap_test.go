@@ -101,3 +101,24 @@ func FuzzWhatASourceSays(f *testing.F) {
 		}
 	})
 }
+
+func TestAServersDateIsTakenOnlyFromAPromptAnswer(t *testing.T) {
+	want := time.Date(2027, 1, 5, 18, 0, 1, 0, time.UTC)
+	for _, tc := range []struct {
+		date  string
+		asked time.Duration // ago
+		taken bool
+	}{
+		{"Tue, 05 Jan 2027 18:00:01 GMT", -time.Hour, true},
+		{"Tue, Jan 05 2027 18:00:01 GMT", -time.Hour, true},
+		{"Tue, 05 Jan 2027 18:00:01 GMT", time.Second, false},
+		{"soon", -time.Hour, false},
+	} {
+		r := rtsp{Tap: new(Tap)}
+		r.asked.Store(new(time.Now().Add(-tc.asked)))
+		r.passIn(io.Discard, strings.NewReader("RTSP/1.0 200 OK\r\nDate: "+tc.date+"\r\n\r\n"))
+		if got := r.Heard().Date.Says; got.Equal(want) != tc.taken {
+			t.Errorf("%+v: got %v", tc, got)
+		}
+	}
+}
