@@ -16,4 +16,7 @@ Whoever gave x264's delay as `--source-delay` must take it out, or it counts twi
 Also `TestAPasswordDoesNotHideWhatASourceOwnsUpTo`, `TestX264HoldsMoreThanItsSettingsName`, `TestWhatX265SaysThatItHoldsBackIsCounted`, `TestALookaheadOutlivesAConnectionToTheSameEncoder` and `age/holding_test.go`.
 
 **What is left** is what the stream does not reveal: another encoder's lookahead, x264's if the agent missed the stream's first packet, and x265's as ffmpeg sends it over RTSP (240 ms as 83).
-Such a stream is the same, byte for byte and in its timing, as a recording's that is on time. `TestALookaheadThatTheStreamDoesNotNameIsCounted` is marked as expected to fail.
+Such a stream is the same, byte for byte and in its timing, as a recording's that is on time. Nor do its parameter sets tell it from a live source that is:
+x264 at `medium` on four threads wrote the very SPS and PPS that it did on one with `rc-lookahead=0:sync-lookahead=0:mbtree=0`.
+The wait between a pushed connection and its first picture is no measure either, since an encoder may connect before its camera has started, and a server's client never sees it.
+`TestALookaheadThatTheStreamDoesNotNameIsCounted` is marked as expected to fail.

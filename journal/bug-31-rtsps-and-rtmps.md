@@ -16,9 +16,14 @@ Such a source now waits for its first report like any other. `TestUDPHidesNoDela
 Those ports took video and reports from any host. Once a datagram has come from the host that called, others are now dropped (`TestAStrangersDatagramsAreNotTakenForAnRTSPSources`).
 ffmpeg's own ports still take video from any host, so a firewall should keep those from 15000 closed.
 
-**What is left.** The link of other URLs is not counted. `TestTheLinkOfAnyURLIsCounted` shows it, and is expected to fail.
+**`http://`, `https://` and `tcp://`** were not tapped: over 500 ms each way, a picture passed for fresh. The tap is now ffmpeg's proxy (`tap/http.go`), so redirects and playlists pass it too.
+It hands the server the request that ffmpeg would have sent directly. We had thought that a digest's signature forbade that, but ffmpeg signs only the path.
 
-- Over `udp://` nothing goes back, so a far source sends the same as a near one that started later. No fix is possible.
-- For `http://` we tried two ways, and each would darken healthy cameras. A second connection, only to time it, ended `ffmpeg -listen 1`, which serves one client.
-  Given the tap as its proxy, ffmpeg asks for `GET http://camera:80/video`, a form that a small camera need not know, and that cannot be rewritten under a digest's signature.
-  Linux's own figure for ffmpeg's socket has not been tried. It would end at the nearest proxy.
+The connection's own round trip ends at the nearest proxy, and the time to the first answer may be a camera's time to start. If they differ by over 30 ms, `OPTIONS *` is timed on a second connection.
+That comes after the stream has begun, since an earlier one ended `ffmpeg -listen 1`. If it is refused or left waiting, the connection's figure stands. Bare TCP has only that one.
+
+The cost: such a source's round trip counts. A server that is slow to start, and also drops any second caller unanswered, looks like a far one behind a proxy, and its start-up counts as well.
+`TestTheLinkOfAnyURLIsCounted/http`, `TestAWebSourceIsReadAndTimed` and `TestABareTCPSourceIsTimed` fail without the fix. Also `TestALinkIsToldFromACameraThatIsSlowToStart`.
+
+**What is left.** Over `udp://` nothing goes back, so a far source sends the same as a near one that started later. A probe of the sender's address would time only the way to the last box that passed the packets on,
+if that answers at all. `TestTheLinkOfAnyURLIsCounted/udp` has such a box, and is expected to fail. Other schemes, such as `rtp://` and `rist://`, are not tapped either.

@@ -66,12 +66,12 @@ func TestUDPHidesNoDelayOfAPushedRTSPSource(t *testing.T) {
 	})
 }
 
-// Nothing goes back over udp://, and ffmpeg does not say how long an http:// server took to reach.
+// Nothing goes back over udp://, so a far source sends the same as a near one that started later.
 func TestTheLinkOfAnyURLIsCounted(t *testing.T) {
 	for scheme, output := range map[string]string{"http": "-listen 1 -f flv http://NEAR", "udp": "-f mpegts udp://FAR"} {
 		t.Run(scheme, func(t *testing.T) {
 			t.Parallel()
-			if testkit.KnownBug(t, `a frame was older than the viewer was told`) {
+			if scheme == "udp" && testkit.KnownBug(t, `a frame was older than the viewer was told`) {
 				return
 			}
 			var link longLink

@@ -6,6 +6,9 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"net/url"
+	"sync"
+	"syscall"
 	"time"
 )
 
@@ -36,7 +39,7 @@ func (t *Tap) answer(ctx context.Context) error {
 // call connects to a source, and will put ffmpeg through to it.
 func (t *Tap) call(ctx context.Context) error {
 	outer := t.Inner
-	source, err := dial(ctx, outer)
+	source, err := t.dial(ctx, outer)
 	if err != nil {
 		return err
 	}
@@ -59,7 +62,7 @@ func (t *Tap) call(ctx context.Context) error {
 				return
 			}
 			if source == nil { // ffmpeg calls again when RTMP wants a password
-				if source, err = dial(life, outer); err != nil {
+				if source, err = t.dial(life, outer); err != nil {
 					ffmpeg.Close()
 					return
 				}
@@ -69,6 +72,34 @@ func (t *Tap) call(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// dial calls the source at u. Over bare TCP nothing is asked, so only the connection can be timed.
+func (t *Tap) dial(ctx context.Context, u url.URL) (net.Conn, error) {
+	if u.Scheme != "tcp" {
+		return dial(ctx, u)
+	}
+	source, took, err := connect(ctx, address(u))
+	t.noteRoundTrip(took)
+	return source, err
+}
+
+// connect returns how long TCP's handshake took too, without the time to look the name up or to try its other addresses.
+func connect(ctx context.Context, address string) (net.Conn, time.Duration, error) {
+	var began sync.Map // by address, since two may be tried at once
+	dialer, start := net.Dialer{Timeout: dialPatience}, time.Now()
+	dialer.Control = func(_, to string, _ syscall.RawConn) error {
+		began.Store(to, time.Now())
+		return nil
+	}
+	conn, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, 0, err
+	}
+	if at, ok := began.Load(conn.RemoteAddr().String()); ok {
+		start = at.(time.Time)
+	}
+	return conn, time.Since(start), nil
 }
 
 // join passes bytes between the two until either ends, and closes both.
@@ -81,7 +112,7 @@ func (t *Tap) join(life context.Context, source, ffmpeg net.Conn, pushed bool) {
 		r := &rtsp{Tap: t, peer: peer.Addr()}
 		go func() { defer hangUp(); r.passOut(life, source, ffmpeg) }()
 		r.passIn(ffmpeg, source)
-	} else if t.shakeHands(source, ffmpeg, pushed) == nil {
+	} else if t.Inner.Scheme == "tcp" || t.shakeHands(source, ffmpeg, pushed) == nil {
 		go func() { defer hangUp(); io.Copy(source, ffmpeg) }()
 		io.Copy(ffmpeg, source)
 	}
