@@ -55,7 +55,9 @@ A backlog that drained was fitted as a fast clock, and left up to a second withh
 - [A creep that a real clock could make](bug-31-delays-that-nothing-reveals.md). A queue that rises evenly for minutes is one, as is a step that a fast clock has made up before its rate is known. The worst of the runs above was 291 ms too young, as before (`TestNoQueueThatWandersPassesForDrift`).
 - **A clock that NTP slews** by 500 ppm sends, to the nanosecond, what a backlog does that creeps at that rate. Its reports do not help: both their clocks are slewed, and a queue holds them up as it does the pictures.
   Forgiving it is this bug again, so it stays dark (`TestAClockThatNTPSlewsCostsNoPicture`). A wall clock that comes to rest on ours is a hint, but so is a clock that was ahead by just the backlog.
+  For an RTSP server that gives the date, enough of its answers could show the slew, though each is in whole seconds. That has not been tried.
 - **A queue that wanders by 200 ms for hours** leaves about half of healthy sources dark, with or without hindsight. Its falls are followed as a fast clock's gain, and its rises stand as backlog (`TestAQueueThatWandersFarForHoursCostsNoPicture`).
+  So does a backlog that drains by 0.04% on a busy link (`TestABacklogThatDrainsForMinutesOnABusyLinkLeavesNoAge`).
   The lows of whole hours could give back what the baseline has sunk. That has not been tried.
 
 Each of those tests is expected to fail.

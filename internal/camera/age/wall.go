@@ -17,8 +17,8 @@ const (
 	stall = 2500 * time.Millisecond
 	// sloppy is how far two connections' reports may differ for no reason.
 	sloppy = 2 * backlog.Noise
-	// wholeSeconds is how far two of a server's answers may differ on its clock, which they give in those.
-	wholeSeconds = time.Second + DatedWithin
+	// coarse is how far two of a server's answers may differ on its clock, which they give in whole seconds.
+	coarse = time.Second + DatedWithin
 	// Two crystals drift apart by at most one part in quartz.
 	quartz = 5000
 )
@@ -52,7 +52,7 @@ func (m *Meter) Dated(slow time.Duration) { m.clock.wall.server = serverClock{tr
 // tells a backlog from a clock that was set back. It returns false unless the reports go by that clock.
 func (w *wall) byServer(lag time.Duration) (grown time.Duration, ok bool) {
 	was := w.lag - w.serverThen.slow
-	return lag - w.server.slow - was, w.server.known && w.serverThen.known && was.Abs() <= wholeSeconds
+	return lag - w.server.slow - was, w.server.known && w.serverThen.known && was.Abs() <= coarse
 }
 
 // keptRight reports whether the source's clock agreed with ours, and so would not be set wrong by a restart.
@@ -85,7 +85,7 @@ func (w *wall) behind(lag time.Duration) time.Duration {
 		return w.owed
 	case wasSet, grown <= sloppy:
 		return 0
-	case dated && older <= w.owed+wholeSeconds: // whatever more it has grown by, the server's clock was set back by
+	case dated && older <= w.owed+coarse: // whatever more it has grown by, the server's clock was set back by
 	case grown >= stall && w.gap < restart:
 		return grown
 	case grown >= stall+w.gap/quartz && (dated || w.keptRight()):

@@ -72,6 +72,17 @@ func TestAQueueThatWandersFarForHoursCostsNoPicture(t *testing.T) {
 	}
 }
 
+// Some of its fall is followed as a fast clock's gain, so it is still owed when the source has caught up.
+func TestABacklogThatDrainsForMinutesOnABusyLinkLeavesNoAge(t *testing.T) {
+	if testkit.KnownBug(t, `of pictures that were on time was lost`) {
+		return
+	}
+	s := source{delay: []curve{wander(1, 100*ms), step(3*minute, 300*ms), ramp(3*minute, -400, 0, -300*ms)}, silent: sparse}
+	if got := s.film(hour); got.lost > time.Minute {
+		t.Errorf("%v of pictures that were on time was lost", got.lost)
+	}
+}
+
 // It sends just what a source does whose backlog creeps up.
 func TestAClockThatNTPSlewsCostsNoPicture(t *testing.T) {
 	if testkit.KnownBug(t, `of pictures that were on time was lost`) {

@@ -28,7 +28,7 @@ type web struct {
 	server string // the last to answer, whose round trip stands. It is under the tap's lock
 }
 
-// OpenProxy returns a tap whose Inner is for ffmpeg's -http_proxy. The caller must go on to Carry.
+// OpenProxy returns a tap whose Inner is for ffmpeg's http_proxy. The caller must go on to Carry.
 func OpenProxy(u url.URL) (*Tap, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
