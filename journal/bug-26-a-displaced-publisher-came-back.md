@@ -18,10 +18,11 @@ if it said goodbye, since a failover closes sessions too. A camera that begins w
 NATS and clocks that disagree. It runs 16; 700 passed with `-rivals 700`. `TestTheLaterOfTwoPublishersHasTheNameWhileItSends` (`internal/relay`) has stock publishers,
 and `TestAPublisherThatWasTakenOverDoesNotComeBack` (`internal/server`) real sockets. `TestOfPublishersThatBeginTogetherOneKeepsTheName` (`lab/sim`) passed 300 stories.
 On real processes, through two rolling upgrades and a loss of NATS, no viewer saw the earlier publisher in 24 cases, and it was back 2.05 s after the later was killed.
+With two relays cut apart and NATS dead, all four viewers moved to the later publisher, after a gap of 0.5 to 0.9 s.
 
 **Relays that cannot reach each other** (`relay/hearsay.go`, `publisher/rival.go`). They compared publishers only over pulls. Word now also goes by NATS, and by a publisher that stands by
 on the far side or on a third relay. The earlier is then barred, and its viewers move to the later if they can. In 300 stories of two to six relays, one cut off for 50 s, with NATS and without,
-no viewer saw the earlier from 3 s after the later began. When a cut heals without NATS, inquiries that had slowed to one in 30 s begin afresh.
+no viewer saw the earlier from 3 s after the later began. In 2 of 60 others, where the later had first to find a relay, its picture came 3.1 s after it began. When a cut heals without NATS, inquiries that had slowed to one in 30 s begin afresh.
 `TestRelaysThatCannotReachEachOtherShowOnePublisher`, `TestOnePublisherHasTheNameThroughACutAndAfterIt`, `TestRelaysThatShareOnlyTheBusShowOnePublisher`,
 `TestARivalIsLookedForAsSoonAsACutHealsWithoutTheBus`. It costs a few small messages five times a second, only while a name has two publishers.
 

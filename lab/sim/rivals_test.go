@@ -256,7 +256,13 @@ func TestASlowCameraHasItsNameBackInTimeOnAnySeed(t *testing.T) {
 			r.film(1, r.elsewhere(0))
 			r.until(15*time.Second + time.Duration(seed)*137*time.Millisecond%time.Second)
 			r.unplug(1)
-			r.shows(0, 3*time.Second, 3*time.Second)
+			gone := r.world.Now()
+			r.until(gone + 3*time.Second)
+			for viewer := range r.scenario.Viewers { // shows would take the second between two frames for a freeze
+				if !slices.ContainsFunc(r.shown[viewer], func(f shown) bool { return f.at > gone && f.of.Camera == 0 }) {
+					t.Errorf("viewer %d had no picture within 3 s", viewer)
+				}
+			}
 		})
 	}
 }
