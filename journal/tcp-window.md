@@ -110,6 +110,30 @@ breaks on about half of all seeds. In each freeze that we read, four or five seg
 We had expected the last to be the cure. But the top layer's keyframe takes over 200 ms through such a window, and so is a freeze itself, where the backlog would often have cleared.
 The simulator has only Reno, so none of this was measured with CUBIC or BBR.
 
+## Dips
+
+Frame by frame, the freezes on that link had four causes that were the feed's own. `feed/dip.go` mends them.
+
+- It let 50 ms wait in the kernel however old the frame was. One more loss then had the connection [reset](bug-29-stale-frames-over-tcp.md), which costs a failover. Now less may wait as a frame nears its deadline.
+- It judged a frame by the link's rate, and so asked for a keyframe only as it gave up. The window then stood idle for the 100 ms that the camera took. Now it asks while 60 ms are left, by the kernel's backlog.
+- It sent frames ahead of a waiting keyframe, and they used up that keyframe's time.
+- It gave a keyframe up near its end, on reports of a queue that had gone, when the next could not be had for 330 ms.
+
+Four viewers on that link for 200 s with no fault, counted from 20 s. A stretch is any 48 s of one viewer, and fails if over 1% of it is frozen or on a lower layer, as `right_layer` would have it.
+
+| | seeds | stretches that fail | frozen | frames skipped outside a freeze | moves to another relay, a run |
+|---|--:|--:|--:|--:|--:|
+| before | 24 | 27% | 0.59% | 0.45% | 1.2 |
+| the first three mended | 66 | 16% | 0.42% | 0.93% | 0.05 |
+| **all four** | 66 | 13% | 0.36% | 0.99% | 0.03 |
+
+So part of the gain is a stutter in place of a freeze, and the cameras make a fifth more keyframes. At a round trip of 150 ms the last three rules made things worse, so they act only on near paths.
+
+**What did not help.** Asking 110 to 190 ms ahead, since more of those keyframes are late themselves. Pacing faster. Not slowing for what is unreported. CUBIC's cut to 0.7 and its slower growth, in the model of TCP.
+
+**What is left.** The layer needs a window of 12 segments, and Reno's mean there is 17. Three losses close together leave it near 5, through which the 58 kB keyframe takes over 200 ms, and the frames without it fall behind.
+To bridge that on a lower layer would count against `right_layer` just as much, and against `steady` too. A second connection to the same relay would even out the dips, and was not tried.
+
 ## A wait that was not the window's
 
 With the new policy, the test that puts Chromium behind the kernel's `tbf` with UDP blocked stayed on the base layer for 20 s in 9 runs of 14. `sim` and `drill` never showed it.

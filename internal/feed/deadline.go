@@ -16,7 +16,7 @@ const (
 // Our round trip is measured long, and the viewer has the last word, so the doubt
 // goes to the frame.
 func (f *Feed) oldestOnTime(now units.Instant) units.Instant {
-	transit := f.transit()*3/4 + f.queued(now)
+	transit := f.transit()*3/4 + f.queuedInDip(now)
 	if now.Sub(f.gauge.Reported) > overdue {
 		transit = 0
 	}

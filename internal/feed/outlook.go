@@ -63,11 +63,12 @@ func (f *Feed) lookAhead(now units.Instant) {
 	whole := linkFree.Add(rate.TimeFor(onWire(s.restOfFrame(rung))))
 	spare := f.spare(p.Captured, whole)
 
+	f.foreseeDip(now, p)
 	if k := s.keyframeAhead(); k != nil {
 		// Each frame that goes before the keyframe is one fewer missed, so it
 		// jumps the queue only when it must.
 		atOnce, inTurn := f.spare(k.Captured, linkFree.Add(keyframeTakes)), f.spare(k.Captured, whole.Add(keyframeTakes))
-		needed := spare < 0 || !p.Keyframe && (o.inDoubt(now) || inTurn < g.Margin())
+		needed := spare < 0 || !p.Keyframe && (o.inDoubt(now) || inTurn < g.Margin() || f.sunkInDip(now))
 		if needed && atOnce > -g.Margin() {
 			s.skipToKeyframe()
 			f.Counts.LateFrames++

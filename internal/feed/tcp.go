@@ -57,7 +57,11 @@ func (f *Feed) windowOpens(now units.Instant) units.Instant {
 	if f.TCP == nil {
 		return now
 	}
-	if excess := f.TCP.Backlog(f.Session) - maxBacklog; excess > 0 {
+	allowed := f.allowedBacklog(now)
+	if excess := f.TCP.Backlog(f.Session) - allowed; excess > 0 {
+		if allowed < burstBacklog { // no packet will be sent behind enough to say so
+			f.gauge.Withheld = now
+		}
 		return now.Add(max(excess/2, unsentRetry))
 	}
 	return now
