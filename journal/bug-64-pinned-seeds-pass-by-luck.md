@@ -6,4 +6,7 @@
 
 **Not fixed yet.** It goes as those do. Meanwhile a fix is best made to act only where its bug is, which leaves other runs byte for byte the same.
 
+**`only-tcp-faults.yaml`.** Every breach on seeds 1 to 42 is by a viewer on its lossy link. [Four causes were mended](tcp-window.md#dips), which halved the stretches that fail there.
+With those, and with every reset now waited out, it holds on 24 seeds of 42, for 19 before. It still passes by luck: what is left is a keyframe that is too large for Reno's window at its smallest.
+
 **Test.** `TestFaultsOverTCPKeepThePromisesOnAnySeed`, expected to fail.

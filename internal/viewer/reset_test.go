@@ -1,38 +1,42 @@
 package viewer
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/testkit"
+	"github.com/steadycast/steadycast/internal/failover"
+	"github.com/steadycast/steadycast/internal/session"
 )
 
-// waitAfterReset returns what is waited out on a line that opened so long after the old relay last answered.
-func waitAfterReset(opened time.Duration, released bool) time.Duration {
-	l, now := lease{length: 800 * ms, released: released}, start.Add(100*ms)
-	l.extend(start)
-	var r reset
-	var left remnant
-	r.add(now, l, start)
-	r.charge(now, start.Add(opened), &left)
-	return max(0, left.ends.Sub(now))
+// waitAfterReset returns what a standby is told to wait out, when the active
+// WebSocket has ended 100 ms into a lease of 800. How old the standby is plays no part.
+func waitAfterReset(released bool) time.Duration {
+	v := New(Config{Relays: []session.Address{"a", "b"}, Rand: rand.New(rand.NewPCG(1, 1))}, nil)
+	terms, now := session.Terms{WebSocket: true}, start.Add(100*ms)
+	v.lines.Activate(&failover.Line{Session: 1, Relay: "a", Terms: terms, PongAt: start})
+	v.lease = lease{length: 800 * ms, released: released}
+	v.lease.extend(start)
+	v.Closed(now, 1, session.Refusal{Reason: session.Ended})
+
+	standby := &failover.Line{Session: 2, Relay: "b", Terms: terms, PongAt: now}
+	v.activate(now, standby, 800*ms)
+	return standby.Grant.Wait
 }
 
+// A relay's kernel resets a connection that comes from a new address, and goes on sending to the old.
 func TestAResetIsNotTheRelaysWordOnALineThatIsNewerThanIt(t *testing.T) {
-	if wait := waitAfterReset(50*ms, false); wait != 700*ms+margin {
+	if wait := waitAfterReset(false); wait != 701*ms+margin {
 		t.Errorf("a line that may be from a new address waits %v", wait)
 	}
-	if wait := waitAfterReset(50*ms, true); wait != 0 {
+	if wait := waitAfterReset(true); wait != 0 {
 		t.Errorf("a relay that had said farewell is waited for %v", wait)
 	}
 }
 
 // A firewall may reset one connection toward the viewer alone, and drop what the relay goes on sending.
 func TestAResetThatAFirewallMadeIsWaitedOut(t *testing.T) {
-	if testkit.KnownBug(t, "the standby starts at once") {
-		return
-	}
-	if waitAfterReset(-time.Minute, false) == 0 {
-		t.Error("the standby starts at once")
+	if wait := waitAfterReset(false); wait != 701*ms+margin {
+		t.Errorf("the standby starts after %v", wait)
 	}
 }
