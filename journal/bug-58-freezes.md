@@ -2,7 +2,7 @@
 
 | Where | What is known | Test, expected to fail |
 |---|---|---|
-| A thin way back: frozen 32% by WebSocket | Acknowledgements and reports fill it, and nothing lowers their rate | `thin-way-back` |
+| A thin way back: frozen 12 to 14% by WebSocket, for 28 to 30% before [reports were thinned](bug-35-redials-fill-the-way-back.md) (3 seeds) | The middle layer's acknowledgements take three quarters of it, and thinned reports the rest. Each burst of half as much again on the way down, probably a probe, overfills it, and connections are reset. Thinning reports for good did not help. Not tried: a relay that takes a queue on a TCP viewer's way back for a limit | `thin-way-back` |
 | A relay that keeps stalling | The clock's margin refuses frames that were held up | `starved-relay`, `crowd-on-a-starved-relay` |
 | Beside BBR: 1 to 5% | Its queue overflows, and repairs wait in it. Not traced | `beside-bbr` |
 | Lossy TCP: 9% at 1% loss and 150 ms | Reno's window falls under the layer's rate. [Several trials failed](tcp-window.md) | `lossy-tcp` |
