@@ -13,7 +13,7 @@ on which some is due and has not left (`transport/perishable.go`), since nothing
 **Tests.** `TestTCPSendsNoFrameForTheFirstTimePastItsDeadline`; on the kernel, `TestVideoThatIsDueBeforeItHasLeftBreaksTheConnection`; `TestOnlyVideoPerishes`.
 
 **A plain player** over ICE-TCP was spared the reset, and it is the one that would show a stale frame. Its frames are now dated too, and a connection with no lease that is closed, or whose relay is killed,
-no longer leaves its video to the kernel. A browser's ICE opens a new connection; a player that does not must dial again.
+no longer leaves its video to the kernel. A browser's ICE should open a new connection, which was not run; a player that does not must dial again.
 `TestOverTCPAPlainPlayersFramesAreGivenADeadlineToo`, `TestVideoWithNoLeaseIsNotLeftToTheKernelWhenItsConnectionEnds`.
 
 **macOS** does not say what is unsent, so there what is unacknowledged stands in for it. That was compiled, and not run.
@@ -21,7 +21,10 @@ no longer leaves its video to the kernel. A browser's ICE opens a new connection
 **What is left.**
 - A proxy holds what it holds, and no relay can mend that. A proxy that has passed a frame on and one that sits on it send the same acknowledgement, and a reset takes nothing back from another machine's kernel.
   Systems other than Linux and macOS, for which there is no release, say nothing of what they hold. `TestVideoThatWaitsUnseenIsTakenBackWhenItIsDue` has both, and is expected to fail.
-- A paused relay has no timers, and its kernel may send what it holds: `lab/sim/testdata/open/paused-over-tcp.yaml`.
+- A paused relay has no timers, and its kernel may send what it holds: `lab/sim/testdata/open/paused-over-tcp.yaml`. No socket option dates what is unsent, so the only cure is to give the kernel none.
+  We tried that in the feed, which wrote a packet only while the window had room for it. `fresh` then held on 20 seeds of 20, where it had broken on 19.
+  But packets no longer share segments, and Reno counts segments. With 0.5% loss viewers were on too low a layer 20% of the time, for 0.5%, and frozen 1.4%, for 0.36%, and `only-tcp-faults.yaml` broke on 12 seeds of 12. It stays out.
+  Left to try: hold the backlog as bytes in `transport`, and give the kernel whole segments as its window opens.
 - A data channel's packets show no timestamp.
 
 A drill sees a WebSocket's frames only as they are written.
