@@ -101,6 +101,19 @@ func (f *Feed) checkTime(now units.Instant) {
 	}
 }
 
+// watchSource adds to a demand what it takes to see a late source be on time again. Without that, a relay
+// that pulls the camera would be sent nothing, and go by what it measured in a dip until that had lapsed.
+func (f *Feed) watchSource(now units.Instant, d Demand) Demand {
+	// Only a keyframe can start the layer again, or show how long one takes now. Few are asked for, since all who watch pay for them.
+	const askEvery, askFor = 3 * time.Second, 300 * time.Millisecond
+	lowest := f.view.Ladder.Highest(media.Base)
+	d.Layers = d.Layers.With(lowest)
+	if lowest != media.NoLayer && f.Camera.Tracks[lowest].Arrival(now).Whole > media.Deadline && time.Duration(now)%askEvery < askFor {
+		d.Keyframe = lowest
+	}
+	return d
+}
+
 // lacksOnlyTime reports whether a layer is withheld for its keyframes' sake, where the link may have room for its rate.
 func (f *Feed) lacksOnlyTime(l media.Layer) bool {
 	rung, room := f.view.Ladder[l], f.view.KeyframeRoom[l]

@@ -67,5 +67,8 @@ func (t *Track) Arrival(now units.Instant) (usual Arrival) {
 	return usual
 }
 
+// KeyframePeriod returns the longest that it has been without one, or zero before the second.
+func (t *Track) KeyframePeriod() time.Duration { return t.arrivals.period }
+
 // NextKeyframe returns when one will come unasked, if the encoder keeps a period.
 func (t *Track) NextKeyframe() units.Instant { return t.arrivals.keyframeAt.Add(t.arrivals.period) }

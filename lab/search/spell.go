@@ -115,7 +115,11 @@ func (s *spell) watch(layers []float64, bad bool) (seats int) {
 		}
 		rate := wire(layers[s.IntN(len(layers))]) * s.scaled(1.25, 3)
 		v.link = append(v.link, s.link(rate*float64(count), wire(layers[0]), 70, bad)...)
-		v.with("join: {at: %.1fs, over: 1s}", []float64{1, 1, 1, s.between(1, s.until-1)}[s.IntN(4)])
+		at, over := []float64{1, 1, 1, s.between(1, s.until-1)}[s.IntN(4)], 1.0
+		if count == 3 || count == 5 { // these come one by one
+			over = s.until - at
+		}
+		v.with("join: {at: %.1fs, over: %.3gs}", at, over)
 		s.maybe(&v.traits, 0.3, "carrier: websocket")
 		s.maybe(&v.traits, 0.1, "rebind_every: %.0fs", s.scaled(5, 40))
 		s.maybe(&v.traits, 0.1, "reports_per_second: %s", s.oneOf("5", "10", "50"))

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/steadycast/steadycast/internal/testkit"
 	"github.com/steadycast/steadycast/lab/search"
 )
 
@@ -59,4 +60,36 @@ func seedsOf(t *testing.T, list string) (seeds []uint64) {
 		}
 	}
 	return seeds
+}
+
+// journal/recovery.md says what is wrong in each of these.
+func TestNobodyStaysStuckAfterABadSpell(t *testing.T) {
+	if testing.Short() {
+		t.Skip("a spell takes seconds under the race detector")
+	}
+	t.Parallel()
+	if testkit.KnownBug(t, `spell \d+: \S+ is stuck`) {
+		return
+	}
+	for _, seed := range seedsOf(t, "917,1530,2160,82,3150,92,921,1405,2629,4499,477,4636,1710,185") {
+		missed, _ := newSpell(search.Spell(seed).String()).play()
+		if i := slices.IndexFunc(missed, func(o outcome) bool { return o.stuck }); i >= 0 {
+			t.Fatalf("spell %d: %v", seed, missed[i])
+		}
+	}
+}
+
+func TestEveryBadSpellIsOverInTime(t *testing.T) {
+	if testing.Short() {
+		t.Skip("a spell takes seconds under the race detector")
+	}
+	t.Parallel()
+	if testkit.KnownBug(t, `spell \d+: \[view`) {
+		return
+	}
+	for _, seed := range seedsOf(t, "2218,1078,968,1709,166,3997,4561,236,114,1114,52,1168") {
+		if missed, _ := newSpell(search.Spell(seed).String()).play(); len(missed) > 0 {
+			t.Fatalf("spell %d: %v", seed, missed)
+		}
+	}
 }

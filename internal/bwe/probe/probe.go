@@ -112,6 +112,8 @@ func (p *Prober) begin(now units.Instant, q Question, e *capacity.Estimate, g *p
 	p.asked, p.bearable, p.usual = q.Edge, min(harmless, q.Spare/2), min(g.Usual(), 3*g.Noise)
 	if e.Elastic {
 		p.usual = g.Queue
+	} else if p.schedule.rest > firstRest && g.Usual() > harmless+p.usual && level(g) {
+		p.usual = g.Usual() // a longer route passes for a queue for minutes, and would end every cluster at its first report
 	}
 	if p.excess == 0 {
 		p.served, p.began = 0, now
@@ -136,6 +138,12 @@ func (p *Prober) begin(now units.Instant, q Question, e *capacity.Estimate, g *p
 	} else if e.Limited && !e.Elastic {
 		p.cluster.Drain = e.Likely
 	}
+}
+
+// level reports whether the delay has stood where it is, with no loss. A queue that others keep moves, or overflows.
+func level(g *path.Gauge) bool {
+	const lossless = 0.01
+	return (g.Queue-g.Standing).Abs() < g.Margin()/2 && !g.Tide.Running && g.Loss.Recent() < lossless
 }
 
 // overflowed reports whether the link has dropped much of the cluster, and so of the video in it.

@@ -68,6 +68,7 @@ type Selector struct {
 	reached   bool          // the feed was last sending the layer
 	broken    units.Instant
 	breaks    float64
+	restarts  restarts
 }
 
 // Select returns the layer to send, or NoLayer if the link cannot carry any.
@@ -88,6 +89,7 @@ func (s *Selector) Select(now units.Instant, in *Input, random *rand.Rand) media
 	}
 	s.account(now, elapsed, in)
 	broke := s.countBreaks(now, in)
+	s.restarts.follow(elapsed, in.Sending, broke)
 
 	lowest := s.layer == in.Needs.Highest(media.Base)
 	switch {
@@ -136,7 +138,7 @@ func (s *Selector) fails(now units.Instant, in *Input) bool {
 	if in.Sending == media.NoLayer && in.Broken > s.taken && now.Sub(in.Broken) < time.Second {
 		patience = fade // it needs a keyframe anyway, so more would save nothing
 	}
-	return s.arrears > arrears || now.Sub(s.overSince) > patience || s.breaks >= mostBreaks || in.Missed >= mostMissed
+	return s.arrears > arrears || now.Sub(s.overSince) > patience || s.breaks >= mostBreaks || in.Missed >= mostMissed || s.restarts.futile
 }
 
 // startsLate reports whether the layer's keyframe would be late, behind the queue that the one above it has left.
@@ -207,6 +209,6 @@ func (s *Selector) Resume(now units.Instant, l media.Layer, failures [media.MaxL
 }
 
 func (s *Selector) move(now units.Instant, l media.Layer) {
-	s.taken = now
+	s.taken, s.restarts = now, restarts{}
 	s.layer, s.arrears, s.overSince, s.fed, s.breaks, s.reached = l, 0, now, now, 0, false
 }

@@ -26,6 +26,8 @@ type bottleneck struct {
 	Missed int `json:"missed,omitempty"`
 	// Deepened is how often it had not grown after all, as behind a shaper's bucket. Each time doubles their queue.
 	Deepened uint8 `json:"deepened,omitempty"`
+	// Outrun says that the ramps end too late to be added up, as on a roomy link with very fast layers. Each member then goes by its own readings.
+	Outrun bool `json:"outrun,omitempty"`
 }
 
 // finding is what a group makes of one ramp.
@@ -45,6 +47,9 @@ type finding struct {
 func (g *Group) conclude(number int64) {
 	f, link := finding{outcome: g.tallies.outcome(number)}, &g.link
 	f.readers = f.Light.Read + f.Heavy.Read
+	if f.readers == 0 && g.awaited && everybodys(number) {
+		*link = bottleneck{Ramps: link.Ramps + 1, FIFO: link.FIFO, Outrun: true}
+	}
 	if tooFew := f.readers == 0 || 2*f.readers < g.total.Demand.Size && link.Capacity.N > 0; tooFew || g.isolated && !everybodys(number) {
 		return
 	}
@@ -74,6 +79,7 @@ func (g *Group) conclude(number int64) {
 		}
 	}
 	if link.Ramps, link.Split = link.Ramps+1, !f.majority; f.majority {
+		link.Outrun = false
 		link.learnQueue(&f)
 		g.learnCapacity(&f)
 	} else if f.Level != 0 {
@@ -163,7 +169,7 @@ func (g *Group) learnCapacity(f *finding) {
 		return // a relay that has just gone may have been sending too
 	}
 	if !f.conclusive {
-		if link.Newest = ramp.Unlimited; !g.obeysOperator() && (f.grazed || !link.Policed) {
+		if link.Newest = ramp.Unlimited; !g.obeysOperator() && (f.grazed || !link.Policed || link.Missed > 0 || !capacity.Sure()) {
 			link.Missed++
 		}
 		return

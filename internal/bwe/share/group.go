@@ -24,6 +24,8 @@ const (
 	loneEvery = 16
 	// Adding up a ramp takes so many steps. Each needs what the other relays made of the last, and waits a hop for that.
 	steps, hop = 3, 150 * time.Millisecond
+	// collected is how long after a ramp began the first of them takes the readings.
+	collected = ramp.Period - steps*hop
 	// skew is more than relays' clocks differ by.
 	skew      = 50 * time.Millisecond
 	maxRelays = 4096
@@ -66,9 +68,10 @@ type Group struct {
 	bounded  bool          // it is cut short soon after the capacity
 	capped   bool          // light members stop at their edges
 
-	judged int64 // the newest ramp that has been
-	link   bottleneck
-	share  ramp.Span
+	awaited bool  // the ramp was still going on here, with no sign of a limit, when its readings were collected
+	judged  int64 // the newest ramp that has been
+	link    bottleneck
+	share   ramp.Span
 }
 
 // NewGroup starts listening for the other members of an address's group, or of a

@@ -87,7 +87,9 @@ func (o *outcome) verdict(fifo, capped bool) (found poll, spared bool) {
 // collect polls this relay's members on a ramp that is over.
 func (g *Group) collect(number int64) {
 	var light, heavy []poll
+	g.awaited = false
 	for m := range g.each {
+		g.awaited = g.awaited || m.pooled() && m.outruns(number)
 		if p := &m.last; m.read(number) && p.weight < 1 {
 			light = append(light, pollOf(p.Reading))
 		} else if m.read(number) {
@@ -148,6 +150,11 @@ func (ts tallies) outcome(number int64) outcome {
 // read reports whether the member has a reading of a ramp for its group.
 func (m *Member) read(number int64) bool {
 	return m.last.number == number && (m.sharing.known() || m.group.byRate) && !m.download.running
+}
+
+// outruns reports whether the member is still in a ramp whose readings are due, because its layers take it so far.
+func (m *Member) outruns(number int64) bool {
+	return m.pending && !m.repeating && m.part.number == number && m.part.overtime
 }
 
 // sentAt reports whether this relay was sending the member video when the newest ramp reached a level.
