@@ -18,5 +18,5 @@ A lead that only dips and comes back is no sleep, or a browser that rounds its c
 **Tests.** `TestFramesThatWereSentDuringASleepAreNotDrawn`, `TestAShortSleepDoesNotMakeLaterFramesSeemYounger`, `TestNorDoesAPauseThatOnlyTheRelaysClockShows`, `TestThePictureGoesOnAfterAStepOfTheWallClock`, `TestWhatCountsAsASleep`, `TestAViewerNoticesASleepInWhichItHadNoFrame`.
 
 **What is left.** If both clocks stop, what the viewer sees until a frame is from the future, or its next Ping is answered, is exactly what it would have seen with no pause, so frames that waited pass for new: those that were on their way, and 30 ms more. The page's picture from before the pause stays LIVE too, for up to 250 ms, and the Go client still hands on the one frame that it held. Holding every frame for a round trip would only move the pause, to just after that Pong had left.
-`TestFramesThatWereSentDuringAPauseOfBothClocksAreNotDrawn` shows it, and is expected to fail. Such a pause is also missed if it is shorter than a round trip and 10 ms, or if the viewer changes relay just then.
+`TestFramesThatWereSentDuringAPauseOfBothClocksAreNotDrawn` shows it, and is expected to fail. Such a pause is also missed if [the link's jitter hides it](bug-42-a-relays-clock-stands-still.md#a-pause-that-is-shorter-than-the-round-trip), or if the viewer changes relay just then.
 In that last case, one that is 30 ms longer than the frames' age still shows, in frames from the future.

@@ -28,7 +28,21 @@ A lone relay, 20 seeds, paths of 5 to 50 ms. One viewer is behind a queue that k
 and the bound rose by 20 s in ten minutes, which leaves no picture. The bracket is now wider by the tick, which is learnt from the clock's own readings, so such a browser misses
 a pause that much longer. `TestAClockThatABrowserRoundsIsNotTakenForOneThatStoodStill` shows it. No such browser was run.
 
-**What is left.** A pause that is shorter than the round trip gives the very stamps of a path whose delay has moved from one direction to the other, so nobody can know of it.
-Ages are then understated by up to the way to the viewer and 10 ms, and the phantom queue stays. Two tests show that, and are expected to fail:
-`TestAStepThatIsShorterThanTheRoundTripDoesNotLowerTheBound` and `TestAPauseOfARelaysClockThatIsShorterThanTheRoundTripLeavesNoQueue`.
-Until its camera answers, the relay also sends frames that it takes for younger than they are; its viewers drop them. None of this has been run on a real virtual machine.
+## A pause that is shorter than the round trip
+
+It stays within the bracket, so ages were understated and the phantom queue stayed. It gives the very stamps of a path whose delay has moved from one direction to the other, and we had
+concluded that nothing could be done. But the two do not need opposite answers: to take such a path for a pause only makes frames seem older for a moment.
+
+- When both ends of the bracket move alike, by more than Pings have lately jittered, that is a step (`control/step.go`). An exchange that was under way shows only one end's move, which is remembered.
+- When a queue comes to stay just as the round trip becomes shorter than ever, by as much, the gauge starts from it (`path/tilt.go`).
+
+Six pairs of paths, of 5 to 80 ms with up to 6 ms of jitter, pauses of 15 to 200 ms, and 20 seeds: ages were understated by over 4 ms in 151 runs of 960, by up to 74 ms, and now in none. A phantom queue was left in 519, and now in one.
+
+**What it cost.** It can be mistaken. In the pinned scenarios it was a handful of times, and no promise broke. A real queue is then overlooked until it drains.
+
+**Tests.** `TestAStepThatIsShorterThanTheRoundTripDoesNotLowerTheBound`, `TestAShortStepOfOurOwnClockIsFoundWhereverItFalls`, `TestAPauseOfARelaysClockThatIsShorterThanTheRoundTripLeavesNoQueue`.
+
+**What is left.** Until its camera answers, a relay cannot know of its pause. A viewer whose first Pong comes then has none to compare it with, and sees just what it would of a relay that is nearer the camera:
+`TestTheFirstPongOfARelayThatHasJustBeenPausedDoesNotLowerTheBound` is expected to fail. Its bound mends by 1.2 ms a second; the relay could say that it has raised its own, which we have not tried.
+A pause under about 20 ms and twice the Pings' jitter is still missed, and so is the phantom of one in a session's first three seconds.
+Meanwhile the relay also sends frames that it takes for younger than they are; its viewers drop them. None of this has been run on a real virtual machine.

@@ -52,11 +52,8 @@ func TestAStepOfEitherClockDoesNotLowerTheBound(t *testing.T) {
 	}
 }
 
-// The second exchange is just what a path would give whose delay had moved from one direction to the other.
+// The second exchange is also what a path would give whose delay had moved from one direction to the other.
 func TestAStepThatIsShorterThanTheRoundTripDoesNotLowerTheBound(t *testing.T) {
-	if testkit.KnownBug(t, "under the truth") {
-		return
-	}
 	const oneWay = 50 * ms
 	var k control.Timekeeper
 	var step control.Step
@@ -69,5 +66,46 @@ func TestAStepThatIsShorterThanTheRoundTripDoesNotLowerTheBound(t *testing.T) {
 		if short := camera(arrived).Sub(k.Latest(arrived)); short > 0 {
 			t.Errorf("the bound is %v under the truth", short)
 		}
+	}
+}
+
+// A relay asks its camera every half second. The pause may fall anywhere, and so within an exchange.
+func TestAShortStepOfOurOwnClockIsFoundWhereverItFalls(t *testing.T) {
+	const there, back = 10 * ms, 140 * ms
+	for _, pause := range []time.Duration{30 * ms, 80 * ms, 150 * ms} {
+		for began := start.Add(3 * time.Second); began < start.Add(3500*ms); began = began.Add(20 * ms) {
+			ours := func(truth units.Instant) units.Instant { return truth.Add(-min(max(truth.Sub(began), 0), pause)) }
+			var k control.Timekeeper
+			var step control.Step
+			for asked := start; asked < start.Add(6*time.Second); asked = asked.Add(500 * ms) {
+				if asked >= began {
+					asked = max(asked, began.Add(pause)) // nothing is sent meanwhile
+				}
+				arrived := asked.Add(there + back)
+				pong := control.Pong{Sent: control.StampAt(asked.Add(there)), Echo: control.StampAt(ours(asked)), Clock: camera(asked.Add(there)), HasClock: true}
+				step.Check(ours(arrived), &pong, &k)
+				k.Hear(ours(arrived), pong)
+				if short := camera(arrived).Sub(k.Latest(ours(arrived))); asked >= began && short > 0 {
+					t.Fatalf("%v after a pause of %v at %v, the bound is %v under the truth", arrived.Sub(began), pause, began.Sub(start), short)
+				}
+			}
+		}
+	}
+}
+
+// Until its camera answers, a relay cannot know of its pause, and a newcomer has no earlier Pong to compare with.
+func TestTheFirstPongOfARelayThatHasJustBeenPausedDoesNotLowerTheBound(t *testing.T) {
+	if testkit.KnownBug(t, "under the truth") {
+		return
+	}
+	const oneWay, pause = 10 * ms, 90 * ms
+	var k control.Timekeeper
+	var step control.Step
+	there, arrived := start.Add(oneWay-pause), start.Add(2*oneWay)
+	pong := control.Pong{Sent: control.StampAt(there), Echo: control.StampAt(start), Clock: camera(there), HasClock: true}
+	step.Check(arrived, &pong, &k)
+	k.Hear(arrived, pong)
+	if short := camera(arrived).Sub(k.Latest(arrived)); short > 0 {
+		t.Errorf("the bound is %v under the truth", short)
 	}
 }

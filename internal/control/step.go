@@ -21,10 +21,18 @@ const (
 //
 // A Pong was stamped between its Ping's leaving and its own arrival, which brackets the far
 // clock's lead over ours. One that falls outside the bracket shows a step, and whose it was.
+//
+// A step that is shorter than the round trip stays within it, and moves both of its ends alike. So does
+// a delay that goes from one direction to the other, but to take that for a step only makes frames seem older.
 // The zero Step is ready to use.
 type Step struct {
 	least, most Stamp // the lead, which wraps as stamps do
 	heard       units.Instant
+	// jitter is how much Pings have lately been delayed on their way.
+	jitter time.Duration
+	// Pongs have come sooner by gained, since a little before gainedAt.
+	gained   time.Duration
+	gainedAt units.Instant
 	// Pongs to Pings from before trusted may tell the time by a clock that was behind.
 	trusted units.Instant
 	// Our own clock was last read at read, and has never moved by less than tick.
@@ -55,6 +63,13 @@ func (s *Step) Check(arrived units.Instant, pong *Pong, k *Timekeeper) (ours boo
 	}
 	drift := Stamp(1 + max(0, arrived.Sub(s.heard))/100/time.Millisecond) // more than any clock's
 	s.least, s.most = s.least-drift, s.most+drift
+	sooner, later, visible := least.since(s.least), most.since(s.most), leastStep+drift.since(0)+2*s.jitter+s.tick
+	if arrived.Sub(s.gainedAt) > unsettled {
+		s.gained = 0
+	}
+	if s.heard != 0 && sooner > leastStep { // a Ping that was under way during a step shows only this half of it
+		s.gained, s.gainedAt = s.gained+sooner, arrived
+	}
 	switch {
 	case s.heard == 0:
 	case least.since(s.most) > leastStep:
@@ -65,7 +80,13 @@ func (s *Step) Check(arrived units.Instant, pong *Pong, k *Timekeeper) (ours boo
 			k.Raise(arrived, max(0, s.most.since(s.least))+leastStep)
 		}
 		s.trusted = arrived.Add(unsettled)
+	case later > visible && s.gained > max(0, later-leastStep):
+		k.Raise(arrived, later+2*leastStep)
+		s.trusted, s.gained, ours = max(s.trusted, arrived), 0, true
+	case -later > visible && -sooner > leastStep && k.Known():
+		s.trusted = arrived.Add(unsettled)
 	default:
+		s.jitter = max(later, s.jitter-s.jitter/8)
 		if s.least.since(least) > 0 {
 			least = s.least
 		}

@@ -13,6 +13,7 @@ func (g *Gauge) Rebase(reported units.Instant, samples []Sample) {
 	if g.newest.At == 0 {
 		return
 	}
+	g.untilt(reported)
 	for i := len(samples) - 1; i >= 0; i-- { // the newest has waited least for the report
 		if s := &samples[i]; !s.Lost {
 			if queue := s.Arrived - time.Duration(s.At) - g.least; queue > reported.Sub(s.At)+g.Margin() {
