@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -56,17 +57,21 @@ func (f *Feed) readConnection(now units.Instant) {
 }
 
 // creditWayBack returns how long a Ping surely took to come, and notes what the viewer has been credited so far.
-func (f *Feed) creditWayBack(now, arrived units.Instant, ping control.Ping) (credit time.Duration) {
+func (f *Feed) creditWayBack(now, arrived units.Instant, ping control.Ping, pong control.Pong) (credit time.Duration) {
 	most := time.Duration(math.MaxInt64)
 	if f.wayBack != nil && f.overTCP() {
 		f.readConnection(now)
 		most = f.Asymmetry.Back(f.connection.RoundTrip) // what lies beyond a near proxy is untested
 	}
-	if f.mayCredit() {
-		credit = min(f.wayBack.Credit(arrived, ping.Sent), most)
+	if f.waning = false; f.mayCredit() {
+		credit = f.wayBack.Credit(arrived, ping.Sent)
+		f.waning = credit == 0 && ping.WayBack > 0
+		if ping.Epoch != control.Standby && ping.Epoch == pong.Epoch { // or the viewer takes no time from the Pong
+			credit = cmp.Or(credit, f.wayBack.Renew(arrived, ping, pong))
+		}
+		credit = min(credit, most)
 	}
 	f.credited = max(ping.WayBack, credit) // it may hold some from another relay
-	f.waning = f.mayCredit() && credit == 0 && ping.WayBack > 0
 	return credit
 }
 
@@ -76,7 +81,7 @@ func (f *Feed) testWayBack(now units.Instant) units.Instant {
 	if !f.mayCredit() {
 		return units.Never
 	}
-	if f.needsWayBack() && f.decision.Train.ID == 0 {
+	if f.needsWayBack(now) && f.decision.Train.ID == 0 {
 		f.wayBack.Test(now, &f.gauge, f.sending())
 	}
 	next := f.wayBack.Send(now, func(size units.Bytes) {
@@ -91,9 +96,12 @@ func (f *Feed) testWayBack(now units.Instant) units.Instant {
 }
 
 // needsWayBack reports whether a credit would be of use, and the picture, if there is one, can bear the test.
-func (f *Feed) needsWayBack() bool {
-	bearable := f.stream.layer <= media.Base || f.view.KeyframeRoom[f.stream.layer] > f.wayBack.Queue()+f.linkRate().TimeFor(f.view.Ladder[f.stream.layer].Keyframe)
-	return bearable && f.decision.Why != control.NoCamera && f.view.Room < ampleRoom && f.lacksCredit()
+func (f *Feed) needsWayBack(now units.Instant) bool {
+	return f.wantsCredit() && f.bearsTest(now)
+}
+
+func (f *Feed) wantsCredit() bool {
+	return f.decision.Why != control.NoCamera && f.view.Room < ampleRoom && f.lacksCredit()
 }
 
 func (f *Feed) lacksCredit() bool { return f.Asymmetry.Back(f.gauge.RTT)-f.credited >= leastCredit }

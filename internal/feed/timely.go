@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -69,7 +70,7 @@ func (f *Feed) budgetTime(now units.Instant) {
 		}
 	}
 	f.view.Late = f.withheld(now, &slack)
-	if l := f.outgrown(); l != 0 && (f.view.Late == 0 || l < f.view.Late) {
+	if l := cmp.Or(f.outgrown(now), f.leftForTest(now)); l != 0 && (f.view.Late == 0 || l < f.view.Late) {
 		f.view.Late = l
 	}
 }

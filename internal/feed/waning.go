@@ -1,22 +1,42 @@
 package feed
 
-import "github.com/steadycast/steadycast/internal/media"
+import (
+	"time"
 
-// outgrown returns the layer being sent if a waning credit no longer has time for its keyframes, or zero.
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// outgrownFor is how long a layer that was left stays withheld, if no test passes. On a jittery
+// link the room wobbles, and the layer would be taken again at once. Beside a download none may ever pass.
+const outgrownFor = 20 * time.Second
+
+// outgrew is the layer that a waning credit last had no time for.
+type outgrew struct {
+	layer media.Layer
+	until units.Instant
+}
+
+// outgrown returns the layer whose keyframes a waning credit no longer has time for, or zero.
 //
-// A credit for the way back that only another relay has proved wanes, by as much as two clocks may part.
-// This feed can prove it again only by a test, which a layer that is short of time cannot bear. Left
+// A credit for the way back that this feed has not proved wanes, by as much as the clocks are seen to part.
+// It can be proved again only by a test, which a layer that is short of time cannot bear. Left
 // alone, the picture would freeze for seconds. A layer lower the test passes, and the viewer climbs back.
-func (f *Feed) outgrown() media.Layer {
-	l := f.stream.layer
-	if !f.waning || !f.lacksCredit() || l <= media.Base {
+func (f *Feed) outgrown(now units.Instant) media.Layer {
+	if !f.waning || !f.lacksCredit() {
+		f.outgrew = outgrew{}
 		return 0
 	}
-	// A link that has fallen under the layer is the policy's affair. The room is what is
-	// surely there, so a keyframe that overruns it by a little is still on time.
-	rung, capacity := &f.view.Ladder[l], f.capacity()
-	if capacity > rung.Rate && capacity.TimeFor(onWire(rung.Keyframe)) > f.view.KeyframeRoom[l]+wobble {
-		return l
+	// A link that has fallen under the layer is the policy's affair. No overrun is allowed for:
+	// a credit may wane so slowly that keyframes would be late by a little for minutes.
+	if l := f.stream.layer; l > media.Base {
+		rung, capacity := &f.view.Ladder[l], f.capacity()
+		if capacity > rung.Rate && capacity.TimeFor(onWire(rung.Keyframe)) > f.view.KeyframeRoom[l] {
+			f.outgrew = outgrew{l, now.Add(outgrownFor)}
+		}
+	}
+	if now < f.outgrew.until {
+		return f.outgrew.layer
 	}
 	return 0
 }

@@ -5,7 +5,6 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/steadycast/steadycast/internal/testkit"
 	"github.com/steadycast/steadycast/lab/check"
 	"github.com/steadycast/steadycast/lab/scenario"
 	"github.com/steadycast/steadycast/lab/sim"
@@ -77,24 +76,11 @@ func TestAFarViewerStepsDownBeforeItsWaningCreditFreezesIt(t *testing.T) {
 	withAsymmetry(t, "testdata/far-after-a-failover.yaml", 4, neverFrozeOnceJoined)
 }
 
-// On one seed in four a keyframe is late before the sum of its delays says so.
 func TestAFarViewerStepsDownInTimeOnAnySeed(t *testing.T) {
-	if testing.Short() {
-		t.Skip("whole scenarios take minutes")
-	}
-	if testkit.KnownBug(t, "froze for|had no picture") {
-		return
-	}
 	withAsymmetry(t, "testdata/far-after-a-failover.yaml", 20, neverFrozeOnceJoined)
 }
 
 func TestAFarViewerKeepsItsLayerAfterAFailover(t *testing.T) {
-	if testing.Short() {
-		t.Skip("whole scenarios take minutes")
-	}
-	if testkit.KnownBug(t, "too low") {
-		return
-	}
 	withAsymmetry(t, "testdata/far-after-a-failover.yaml", 2, func(t *testing.T, r *check.Result) {
 		if tally := r.Promises[check.RightLayer.String()]; tally.Broke() {
 			t.Error(tally.Examples)
@@ -102,17 +88,34 @@ func TestAFarViewerKeepsItsLayerAfterAFailover(t *testing.T) {
 	})
 }
 
-// A layer that a waning credit has outgrown is withheld only while it is being sent, so it can be taken again at once.
 func TestAWaningCreditDoesNotFlapAJitteryViewer(t *testing.T) {
-	if testing.Short() {
-		t.Skip("whole scenarios take minutes")
-	}
-	if testkit.KnownBug(t, "its fifth change") {
-		return
-	}
 	withAsymmetry(t, "testdata/far-and-jittery.yaml", 20, func(t *testing.T, r *check.Result) {
 		if tally := r.Promises[check.Steady.String()]; tally.Broke() {
 			t.Error(tally.Examples)
 		}
 	})
+}
+
+func keeping(p check.Promise) func(*testing.T, *check.Result) {
+	return func(t *testing.T, r *check.Result) {
+		if tally := r.Promises[p.String()]; tally.Broke() {
+			t.Error(tally.Examples)
+		}
+	}
+}
+
+func TestNoFrameIsLateOnACreditThatAnotherRelayProved(t *testing.T) {
+	withAsymmetry(t, "testdata/inherited-credit.yaml", 4, func(*testing.T, *check.Result) {})
+}
+
+func TestAFarViewerWhoseClockDriftsStepsDownInTime(t *testing.T) {
+	withAsymmetry(t, "testdata/far-and-drifting.yaml", 2, keeping(check.RightLayer))
+}
+
+func TestALayerThatASlowlyWaningCreditHasOutgrownIsNotTakenAgainAtOnce(t *testing.T) {
+	withAsymmetry(t, "testdata/far-jittery-and-drifting.yaml", 3, keeping(check.Steady))
+}
+
+func TestAFarViewerThatClimbsBeforeItsTestIsStillTested(t *testing.T) {
+	withAsymmetry(t, "testdata/far-and-untested.yaml", 4, keeping(check.RightLayer))
 }

@@ -1,0 +1,12 @@
+# Far viewers on jittery links fail over. Their credit wanes so slowly that for minutes the room wobbles about what a keyframe needs.
+duration: 600s
+relays: 2
+links:
+  up: {capacity: 20Mbps, delay: 11ms}
+  jittery: {capacity: 1.9Mbps, delay: [160ms, 170ms], jitter: [5ms, 10ms]}
+cameras:
+  - {name: cam, path: [up]}
+viewers:
+  - {name: jittery, count: 6, path: [jittery], watch: {cameras: cam}, clock: {drift_ppm: [-100, 100]}}
+faults:
+  - {at: 25s, do: drain, relay: busiest}
