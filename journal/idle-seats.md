@@ -11,3 +11,5 @@ So it went round the one or two that it knew for ever. The standbys on the relay
 **Cost.** One more field in a 503. A viewer that knows that relay does as before.
 
 **Test.** `TestViewersThatWereGivenOneRelayFillEverySeat`: 18 of its 20 seeds fail without the fix.
+
+**What an attack found.** The log leaves out redirects, and knew them by their naming a relay. So these refusals were no longer logged. `TestARefusalThatNamesARelayWithASeatIsLogged`.

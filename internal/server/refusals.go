@@ -25,7 +25,8 @@ func newRefusals(log *slog.Logger) *refusals {
 
 func (rs *refusals) note(r *http.Request, no *problem) {
 	rs.counts.WithLabelValues(strconv.Itoa(no.status)).Inc()
-	if no.Relay == "" && rs.budget.Allow() {
+	// A redirect is routine. A 503 is not one, though it may name a relay too.
+	if (no.Relay == "" || no.status == http.StatusServiceUnavailable) && rs.budget.Allow() {
 		// The pattern and not the URL, which may hold a token or a session's key.
 		rs.log.Info("refused", "request", r.Pattern, "status", no.status, "why", no.Error, "from", r.RemoteAddr)
 	}
