@@ -53,7 +53,14 @@ The cost: a quick camera that really drops to one frame a second, as some do at 
   The cost is that a healthy plain picture has that sign too, in colour, once its page has been busy for 200 ms.
 
 On a real screen, in 30 holds each, the sign came within 255 ms in Chromium, and the plain one within 250 in Chromium and Firefox. Firefox showed the sentry's only once its canvases came straight from the page, and then in four holds of four.
-Both tests used to try again for 45 s unless the bug showed. They now try three times, and first require the screen to be free of any mark. They also keep a strip of the page changing, since a screencast delays or omits a small change.
+Both tests now first require the screen to be free of any mark. They also keep a strip of the page changing, since a screencast delays or omits a small change.
+
+An independent check found two things:
+
+- Any error in the sentry, such as one player's canvas failing, made the worker stop telling it of frames. It then covered every healthy picture with NOT LIVE until the page was reloaded.
+  Only a sentry that never started is given up now. `TestAnErrorInTheSentryDoesNotCoverHealthyPictures`.
+- Both tests had been cut from 45 s of holds to three, and so passed signs that stop working after 20 s. They hold for 45 s again, which costs the suite about 75 s. They also fail signs that are missing, a second late, or always there.
+  The strip is not what brings the sign: without it, a real screen showed the sentry's in ten holds of ten, and the plain one within 230 ms in fifteen of fifteen.
 
 **What is left.** A slow camera's picture is LIVE past 400 ms, by its interval, as `docs/player.md` says: it is the newest that exists, and no link could do better. A camera that skips six times running is such a one.
 A camera of over ten frames a second that stops for 250 ms more than once a second stays grey, as any picture does that keeps stopping. If the browser's whole process is stopped, nothing in it can paint.

@@ -6,6 +6,7 @@
 
 **The page's wait is fixed.** It is at most 350 ms. No more is needed, since ICE takes one round trip and a WebSocket at least two, and ICE's success ends the WebSocket.
 The cost is that from a round trip of about 350 ms, a page whose UDP works begins one for nothing. `TestASlowAnswerDoesNotPutOffTheWebSocket` fails without the fix.
+The wait also no longer grows when it is the browser that is slow. With twelve players on a quarter of a core, one join in 72 ended on a WebSocket though UDP worked, and none had before.
 In one drill of each at a round trip of 200 ms, on a machine that the drill called too busy, Chromium with UDP blocked joined in 2.6 to 2.7 s, for 3.4 to 3.5. With UDP open it takes 2.3 to 2.5.
 
 **The round trips are not fixed yet.**

@@ -152,7 +152,7 @@ func stopWhileHeld(t *testing.T, script, badge, hold string, threads int) {
 	b.run(`document.body.appendChild(Object.assign(document.createElement('div'), { style: 'position: fixed; inset: 200px 0 0; background: #000' }))
 		.animate({ opacity: [0, 1] }, { duration: 1000, iterations: Infinity }); 0`)
 	screen := film(b)
-	for range 3 {
+	for end := time.Now().Add(patience); time.Now().Before(end); {
 		camera, holder := r.publish("mast"), newHolder(t)
 		shows := fmt.Sprintf(`part('badge').textContent === %q`, badge)
 		b.await(shows)
@@ -252,4 +252,21 @@ func TestAPlainPictureThatStopsIsMarkedInTime(t *testing.T) {
 	if stood := eval[float64](b, `stood`); stood > 250 {
 		t.Errorf("it was still in colour after %.0f ms", stood)
 	}
+}
+
+// One player's canvas may fail, as when a browser has no memory left for them. The sentry must go on hearing of the others.
+func TestAnErrorInTheSentryDoesNotCoverHealthyPictures(t *testing.T) {
+	r := startRelay(t)
+	r.publish("mast")
+	b := open(t, r.url+"/healthz")
+	must(t, b.Do(chromedp.EmulateViewport(500, 300)))
+	b.run(`document.body.replaceChildren()`)
+	embed(b, r)
+	b.await(`liveHeight()`)
+	b.run(`inWorker(() => { console.warn = () => { globalThis.warned = true; }; })`)
+	b.run(`fetch('/static/player.js').then(({ url }) => import(new URL('player/watch.js', url)))
+		.then(({ loading }) => loading.sentry.postMessage({ id: -1, canvases: [null] }))`)
+	b.await(`inWorker(() => Boolean(globalThis.warned))`)
+	time.Sleep(media.Deadline) // for the sentry's last word of the picture to run out
+	sees(t, film(b), look{green: true, coloured: true})
 }
