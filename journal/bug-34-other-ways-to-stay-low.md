@@ -28,8 +28,8 @@ The largest rises in padding among the main scenarios are in `misleading-address
 
 On seeds 1 to 20 `limit-under-the-video` holds. Nobody stays low in `keyframe-every-second`, and in `websocket-after-a-dip` only on the third.
 
-- **The fall itself** freezes a viewer for about 3 s on 4 and 3 of their seeds, while the queue that it filled drains or TCP recovers. That breaks `base_flows`, and these fixes do not bear on it.
-  Over UDP the same four seeds broke before them, for just as long: `steep-fall` is expected to fail. Over a WebSocket it was [made worse by another fix, and partly mended](bug-29-stale-frames-over-tcp.md): `websocket-at-a-fall`.
+- **The fall itself** could freeze a viewer for about 3 s, while the queue that it filled drained or TCP recovered. [Over UDP](a-steep-fall.md) that is partly mended, and `steep-fall` is expected to fail.
+  Over a WebSocket it was [made worse by another fix, and partly mended](bug-29-stale-frames-over-tcp.md): `websocket-at-a-fall`.
 - **WebSockets that dip together can take each other for a crowd.** TCP's window then spoils the ramps that would tell them otherwise, and one stayed a layer low for 80 s. To count no gain made over TCP did not mend it.
   To count it against the crowd left 19 s, and would dissolve real crowds too. `TestAViewerOverTCPFindsOutThatItIsAlone` is expected to fail.
 - **A WebSocket behind a queue of a few packets** stays a layer or two low, with no dip at all. We have not traced it. `websocket-on-a-short-queue` is expected to fail.

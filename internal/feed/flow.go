@@ -51,7 +51,7 @@ func (f *Feed) blockedUntil(now units.Instant) units.Instant {
 		return max(drained, now.Add(f.ahead(now)-g.Usual()-maxGrowth))
 	}
 	if g.Busy.Rate() == 0 {
-		return now
+		return max(now, f.collapse.until)
 	}
 	return now.Add(f.ahead(now) - g.Usual() - maxGrowth)
 }
