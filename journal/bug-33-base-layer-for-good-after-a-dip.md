@@ -18,7 +18,11 @@ We did not put a time limit on `Shallow` itself. A short queue that was forgotte
 `TestAfterADipTheLayerComesBackBehindEveryKindOfQueue`, `TestAPolicerIsForgottenOnceRampsPassFarBeyondIt` and `TestAPolicerThatHasRisenIsSearchedForAtTheEdge` each fail without their fix.
 
 **What is left.** Behind a queue of a few packets, a climb can fail by its own keyframe and be 6 to 8 s late: 2 of 540 generated dips.
-Behind a policer with jitter, searches can overflow it and settle nothing, and the layer is back only after 40 to 48 s. It was no better before. `lab/sim/testdata/open/policer-slow-climb.yaml` is expected to fail; no fix was tried.
+Behind a policer with jitter the layer was back only after up to 48 s. A viewer in its first minute who finds room again suspects a crowd, and climbs only as far as a ramp allows.
+A ramp that met a policer allowed nothing, and to repeat it alone made the viewer miss the next, which alone could clear it. Now such a ramp allows what got through, and is repeated only if all took part in it
+(`TestASuspectBehindAPolicerMayHaveWhatGotThroughInARampOfEverybodys`, `TestASuspectBehindAPolicerDoesNotMissEverybodysRampToRepeatAnother`).
+Over 20 seeds of `lab/sim/testdata/open/policer-slow-climb.yaml` good picture rose from 98.1% to 99.6%, and on its own seed the layer is 4 s late, where it was 17.
+But as many seeds break, and it is still expected to fail. The first search after the dip spends its budget on the nearest edge, so the next is 12 s later, and the ramp that all take part in up to 9.5 s after that.
 
 **An attempt to break it.** We generated 1,500 bad spells for one viewer, each with 75 s of calm after it: dips, repeated dips, outages, downloads, other traffic and hops, on seven kinds of queue, seven ladders and five keyframe periods.
 

@@ -33,3 +33,5 @@ On seeds 1 to 20 `limit-under-the-video` holds. Nobody stays low in `keyframe-ev
 - **WebSockets that dip together can take each other for a crowd.** TCP's window then spoils the ramps that would tell them otherwise, and one stayed a layer low for 80 s. To count no gain made over TCP did not mend it.
   To count it against the crowd left 19 s, and would dissolve real crowds too. `TestAViewerOverTCPFindsOutThatItIsAlone` is expected to fail.
 - **A WebSocket behind a queue of a few packets** stays a layer or two low, with no dip at all. We have not traced it. `websocket-on-a-short-queue` is expected to fail.
+- **A few viewers at one address, on links of their own,** can pass for a crowd on any carrier, as they did before these fixes. In a group of under eight, members pad in proportion to their layers from the second ramp on.
+  Links in about that proportion then read alike, and a member who has agreed is not tested alone again. `few-at-one-address` is expected to fail; no fix was tried.

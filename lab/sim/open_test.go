@@ -27,6 +27,7 @@ var stillOpen = map[string]check.Promise{
 	"far-join":                   check.BaseFlows,
 	"far-new-address":            check.BaseFlows,
 	"far-websocket-drain":        check.Failover,
+	"few-at-one-address":         check.RightLayer,
 	"join-on-a-thin-link":        check.BaseFlows,
 	"large-keyframes":            check.RightLayer,
 	"latecomers-with-no-address": check.RightLayer,

@@ -52,3 +52,22 @@ func TestAViewerOverTCPFindsOutThatItIsAlone(t *testing.T) {
 		t.Error("after six ramps it still takes itself for one of a crowd")
 	}
 }
+
+func TestASuspectBehindAPolicerMayHaveWhatGotThroughInARampOfEverybodys(t *testing.T) {
+	for share, want := range map[float64]media.Layer{0.5: top, 0.2: middle} {
+		l := newLone()
+		l.sharing.suspect(l.now)
+		if l.together(ramp.Reading{Level: 12 * mbps, Full: true, Dropped: true, Passed: share}); l.fair != want {
+			t.Errorf("with %v of 12 Mbps through, it may have layer %d", share, l.fair)
+		}
+	}
+}
+
+func TestASuspectBehindAPolicerDoesNotMissEverybodysRampToRepeatAnother(t *testing.T) {
+	l := newLone()
+	l.sharing.suspect(l.now)
+	l.ramp.Number++
+	if l.together(ramp.Reading{Level: 12 * mbps, Full: true, Dropped: true, Passed: 0.5}); l.repeating {
+		t.Error("it repeats a ramp that the neighbours may have sat out")
+	}
+}

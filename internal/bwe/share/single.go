@@ -90,14 +90,20 @@ func (m *Member) weighEvidence(now units.Instant, g *path.Gauge, random *rand.Ra
 // test acts on a ramp that the viewer has padded all through.
 func (m *Member) test(now units.Instant, g *path.Gauge, random *rand.Rand) {
 	c, r, everybody := &m.sharing, m.sweep.Reading, everybodys(m.ramp.Number)
-	if !c.known() && r.Passed == 0 && everybody { // a suspect may have what would be its share
-		m.fair = max(m.fair, m.within(r.Level))
+	if !c.known() && everybody { // a suspect may have what would be its share
+		share := r.Level
+		if r.Passed != 0 { // a policer's bucket let the ramp go past that
+			share = min(r.Level.Times(min(r.Passed, 1)), m.policer.Bounds(r.Level).Least)
+		}
+		m.fair = max(m.fair, m.within(share))
 		m.next = m.fair
 	}
 	switch {
 	case r.Standing && c.known() && !m.new() && !m.addressed(): // a download, most likely
 		c.refute(now, 1)
 	case c.score == certain && random.IntN(recheck) != 0:
+	case !everybody && !c.known() && r.Passed != 0:
+		// To empty the bucket again takes until the next ramp has begun, and only that one can clear it.
 	case m.peers >= leastPeers: // they repeat it in place of the next
 	case everybody && r.Level >= m.edge(m.cap): // with room for all, neighbours are of no consequence
 		c.refute(now, 1)
