@@ -191,3 +191,15 @@ func TestAHabitOfPausingEndsWithThePauses(t *testing.T) {
 		}
 	}
 }
+
+// Only a slow camera's pauses are forgiven. To show a quick one between its stops would make the page flash.
+func TestAQuickCameraThatKeepsPausingStaysGrey(t *testing.T) {
+	o := newOnlooker()
+	for range 20 {
+		o.show(1, 300*ms, 80*ms)
+		o.show(9, 33*ms, 80*ms)
+	}
+	if o.now <= o.motion.until {
+		t.Error("it is shown as moving between its stops")
+	}
+}
