@@ -39,15 +39,5 @@ A drill sees a WebSocket's frames only as they are written.
 The cost is that such a viewer starts on the base layer, even if only a lost segment held its video up. With 0.5% loss, 29 of 225 moves between relays did, for 10 of 224 before.
 Most were back within 5 s, but six took 23 to 34 s or more, for one before. Without loss, 1 of 192 did. `TestAWebSocketViewerHasAPictureThroughADip` fails without it; `TestNothingIsProvedOfALinkWhoseWebSocketBrokeWithVideoLate` has the rule's cases.
 
-**What is left (open).** If frames were still shown up to the first reset, though ever later, one more session is lost: `lab/sim/testdata/open/websocket-at-a-fall.yaml`, which is expected to fail.
-With the patch below 7 of the 40 break, for at most 2.6 s. It redraws `only-tcp-faults.yaml`, and stays out until that has been judged on many seeds.
-
-```go
-// In proof.delivered: the frame's age, and the least of any in its run.
-if p.age = now.Sub(frame.Captured); layer != p.layer || p.frozen(now) {
-	p.layer, p.since, p.leastAge = layer, now, p.age
-}
-p.leastAge = min(p.leastAge, p.age)
-// In proof.broke, in place of p.frozen(videoAt):
-p.frozen(videoAt.Add(p.age - p.leastAge))
-```
+**Most of those resets were needless.** The feed [misread what TCP had held back](what-tcp-holds-back.md), and went on filling the link. With that mended none of the 40 breaks.
+For the resets that are left, the Proof is also given up if frames were shown to the end, but ever later: `TestNothingIsProvedOfALinkWhoseWebSocketBrokeAsFramesCameEverLater`.

@@ -26,12 +26,13 @@ The largest rises in padding among the main scenarios are in `misleading-address
 
 ## What is left (open)
 
-On seeds 1 to 20 `limit-under-the-video` holds. Nobody stays low in `keyframe-every-second`, and in `websocket-after-a-dip` only on the third.
+On seeds 1 to 20 `limit-under-the-video` and `websocket-after-a-dip` hold, and nobody stays low in `keyframe-every-second`.
 
 - **The fall itself** could freeze a viewer for about 3 s, while the queue that it filled drained or TCP recovered. [Over UDP](a-steep-fall.md) that is partly mended, and `steep-fall` is expected to fail.
-  Over a WebSocket it was [made worse by another fix, and partly mended](bug-29-stale-frames-over-tcp.md): `websocket-at-a-fall`.
-- **WebSockets that dip together can take each other for a crowd.** TCP's window then spoils the ramps that would tell them otherwise, and one stayed a layer low for 80 s. To count no gain made over TCP did not mend it.
-  To count it against the crowd left 19 s, and would dissolve real crowds too. `TestAViewerOverTCPFindsOutThatItIsAlone` is expected to fail.
-- **A WebSocket behind a queue of a few packets** stays a layer or two low, with no dip at all. We have not traced it. `websocket-on-a-short-queue` is expected to fail.
+  [Over a WebSocket](what-tcp-holds-back.md) it is mended, and so is the false crowd that kept one low.
+- **A WebSocket behind a queue of a few packets** stays a layer or two low, with no dip at all. `websocket-on-a-short-queue` is expected to fail.
+  The feed sees no loss over TCP, so it sends in bursts, and the kernel sends what has waited for its window in bursts too. Each overflows the queue and halves the window.
+  An even pace in the feed raised good picture from 45% to 47%, and with only a packet left to wait in the kernel to 67%. Pacing in the simulated kernel, at 1.2 windows a round trip, raised it to 94%, though promises still broke.
+  So the next thing to try is `SO_MAX_PACING_RATE`, which has Linux pace Reno. It bears on every TCP viewer and on the test of the way back, and needs measuring on a real kernel.
 - **A few viewers at one address, on links of their own,** can pass for a crowd on any carrier, as they did before these fixes. In a group of under eight, members pad in proportion to their layers from the second ramp on.
   Links in about that proportion then read alike, and a member who has agreed is not tested alone again. `few-at-one-address` is expected to fail; no fix was tried.

@@ -49,6 +49,15 @@ type TCP interface {
 // second, which on TCP would break the connection at every retransmission timeout.
 func (f *Feed) overTCP() bool { return f.TCP != nil && f.TCP.OverTCP(f.Session) }
 
+// noteCarrier tells the gauge how to read the report in hand.
+func (f *Feed) noteCarrier(now units.Instant) {
+	const drains = 3 * time.Second // what a higher layer has left in a fallen link and in the kernel
+	if max(f.stream.layer, f.decision.Layer) > media.Base {
+		f.aloft = now
+	}
+	f.gauge.Ordered, f.gauge.Sheddable = f.overTCP(), f.aloft != 0 && now.Sub(f.aloft) < drains
+}
+
 func (f *Feed) unsent() bool { return f.TCP != nil && f.TCP.Unsent(f.Session) }
 
 // windowOpens returns when TCP will take more, if it will not now. Reports would tell of a

@@ -44,7 +44,7 @@ func TestAPictureThatSkipsOrFreezesComesBackNoHigherThanIsProven(t *testing.T) {
 func provenOnTop() (p proof, now units.Instant) {
 	for now = start; now < start.Add(3*time.Second); now = now.Add(30 * ms) {
 		p.hear(now, control.Proof{Link: []byte("wide")})
-		p.delivered(now, media.Frame{Layer: 2, Timestamp: media.Timestamp(0).Add(now.Sub(start))}, false)
+		p.delivered(now, media.Frame{Layer: 2, Captured: now, Timestamp: media.Timestamp(0).Add(now.Sub(start))}, false)
 	}
 	return p, p.last
 }
@@ -102,6 +102,20 @@ func TestNothingIsProvedOfALinkWhoseWebSocketBrokeWithVideoLate(t *testing.T) {
 		p.broke(now.Add(tc.video))
 		if m := p.message(); m.Layer == 2 != tc.kept || m.Link != nil != tc.kept {
 			t.Errorf("%s: the next relay is told %+v", name, m)
+		}
+	}
+}
+
+func TestNothingIsProvedOfALinkWhoseWebSocketBrokeAsFramesCameEverLater(t *testing.T) {
+	for later, kept := range map[time.Duration]bool{0: true, 50 * ms: false} {
+		p, now := proof{proven: 2}, start
+		for n := range time.Duration(5) {
+			captured := start.Add(n * 33 * ms)
+			now = captured.Add(60*ms + n*later)
+			p.delivered(now, media.Frame{Layer: 2, Captured: captured, Timestamp: media.Timestamp(0).Add(n * 33 * ms)}, false)
+		}
+		if p.broke(now.Add(30 * ms)); p.message().Layer == 2 != kept {
+			t.Errorf("with each frame %v older than the last, the next relay is told %+v", later, p.message())
 		}
 	}
 }

@@ -22,12 +22,15 @@ type batch struct {
 	sent    units.Instant // the first packet of the newest batch; zero before there is one
 	arrived time.Duration
 	span    time.Duration // over which its packets were sent
+	resent  bool          // they waited for one that TCP had lost, which is no habit of the link's
 }
 
 func (b *batch) add(s *Sample) {
 	since := s.At.Sub(b.sent)
 	if b.sent != 0 && s.Arrived-b.arrived < together {
-		b.span = since
+		if !b.resent {
+			b.span = since
+		}
 		return
 	}
 	// A queue that empties at once makes a long batch too, but only now and then.
@@ -36,5 +39,5 @@ func (b *batch) add(s *Sample) {
 	} else if span > 0 {
 		b.holds -= (b.holds - span) / 64
 	}
-	b.sent, b.arrived, b.span = s.At, s.Arrived, 0
+	b.sent, b.arrived, b.span, b.resent = s.At, s.Arrived, 0, s.Dropped
 }

@@ -31,12 +31,16 @@ func (b *Busy) Rate() units.Bitrate {
 }
 
 // add takes a packet that arrived gap after the one before it.
-func (b *Busy) add(s *Sample, gap, usual, margin time.Duration) {
+//
+// Packets that are kept in order wait for one that the queue has dropped, and then arrive
+// all at once. The link was serving them meanwhile, so that wait is no hiccup.
+func (b *Busy) add(s *Sample, gap, usual, margin time.Duration, ordered bool) {
 	stoodStill := gap > hiccup && gap > hiccupRatio*b.lastGap
+	heldBack := ordered && b.Rate() != 0
 	switch waitedBehind := s.Queue-gap > usual+margin/2; {
 	case s.Queue <= usual+margin:
 		*b = Busy{}
-	case waitedBehind && !stoodStill:
+	case waitedBehind && !stoodStill, heldBack && stoodStill:
 		b.served.add(units.Bytes(s.Size), gap, busyMemory)
 		b.For += gap
 	}

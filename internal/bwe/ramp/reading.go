@@ -1,6 +1,7 @@
 package ramp
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -55,6 +56,8 @@ type trace struct {
 
 	last  units.Instant // when the newest packet was sent
 	risen units.Instant // and the first that showed the link full
+	// broken says that TCP has lost a packet, after which delays say nothing of the link.
+	broken bool
 }
 
 // anew returns an empty trace of a ramp, in this one's memory.
@@ -63,6 +66,12 @@ func (t *trace) anew(r Ramp) trace { return trace{Ramp: r, points: t.points[:0]}
 // add takes a packet that was sent with the ramp, or with video that is faster.
 func (t *trace) add(s *path.Sample, video units.Bitrate, g *path.Gauge) {
 	if s.At < t.last {
+		return
+	}
+	if s.Dropped && t.queued(g) {
+		// All behind it are a round trip late too. Taken for queue, that step would put the link's rate at half what it is.
+		t.close(g)
+		t.risen, t.broken = cmp.Or(t.risen, t.last), true
 		return
 	}
 	if t.last = s.At; s.At.Sub(t.opened) >= Step {
@@ -140,7 +149,9 @@ func (t *trace) burst(video units.Bitrate) bool {
 }
 
 // complete reports whether a rise has been followed for as long as it means anything.
-func (t *trace) complete() bool { return t.risen != 0 && t.last.Sub(t.risen) >= followed }
+func (t *trace) complete() bool {
+	return t.broken || t.risen != 0 && t.last.Sub(t.risen) >= followed
+}
 
 // read returns what the trace shows.
 func (t *trace) read(g *path.Gauge) Reading {

@@ -27,10 +27,16 @@ func read(video units.Bitrate, queue func(s *path.Sample, backlog time.Duration)
 
 func TestASweepReadsWhereTheLinkBecameFull(t *testing.T) {
 	var shed time.Duration
+	var mended bool
 	for name, queue := range map[string]func(*path.Sample, time.Duration){
 		"a plain queue":                     func(s *path.Sample, backlog time.Duration) { s.Queue = backlog },
 		"one that other traffic half fills": func(s *path.Sample, backlog time.Duration) { s.Queue = backlog / 2 },
 		"a shaper's":                        func(s *path.Sample, backlog time.Duration) { s.Queue = max(backlog-80*time.Millisecond, 0) },
+		"one whose drop TCP mends": func(s *path.Sample, backlog time.Duration) {
+			if s.Queue = backlog; backlog > 20*time.Millisecond {
+				s.Queue, s.Dropped, mended = backlog+80*time.Millisecond, !mended, true
+			}
+		},
 		"one that CoDel keeps short": func(s *path.Sample, backlog time.Duration) {
 			if s.Queue = backlog - shed; s.Queue > 12*time.Millisecond {
 				s.Lost, shed = true, shed+full.TimeFor(units.Bytes(s.Size))

@@ -23,7 +23,7 @@ const (
 // takeReading acts on the sweep that has just ended.
 func (m *Member) takeReading(now units.Instant, in *Input, random *rand.Rand) {
 	if m.repeating {
-		if m.repeatedAlone(now); m.sharing.known() && !m.crowded {
+		if m.repeatedAlone(now, in.Gauge); m.sharing.known() && !m.crowded {
 			m.choose(now, in.Gauge, random)
 		}
 		return

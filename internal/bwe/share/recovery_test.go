@@ -6,7 +6,6 @@ import (
 	"github.com/steadycast/steadycast/internal/bwe/ramp"
 	"github.com/steadycast/steadycast/internal/bwe/selector"
 	"github.com/steadycast/steadycast/internal/media"
-	"github.com/steadycast/steadycast/internal/testkit"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
@@ -38,9 +37,6 @@ func TestAViewerOfAThinBaseLayerTakesPartInRamps(t *testing.T) {
 
 // Behind CoDel a WebSocket's ramps end wherever TCP's window does, well under its link's 2 Mbps.
 func TestAViewerOverTCPFindsOutThatItIsAlone(t *testing.T) {
-	if testkit.KnownBug(t, "still takes itself for one of a crowd") {
-		return
-	}
 	l := newLone()
 	l.in.Gauge.Withheld, l.in.Gauge.Reported = l.now, l.now
 	l.sharing.presume(presumed) // a like link dipped at the same moment

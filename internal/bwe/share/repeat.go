@@ -52,7 +52,7 @@ func (m *Member) repeatAlone(now, at units.Instant, g *path.Gauge) {
 }
 
 // repeatedAlone takes the reading of a ramp that was repeated alone.
-func (m *Member) repeatedAlone(now units.Instant) {
+func (m *Member) repeatedAlone(now units.Instant, g *path.Gauge) {
 	c, r, more := &m.sharing, m.sweep.Reading, m.compared.Times(ramp.Margin)
 	if r.Full { // this ramp is cut short, and beside constant traffic that puts a limit a tenth too high
 		more = m.compared.Times(ramp.WideMargin)
@@ -60,6 +60,10 @@ func (m *Member) repeatedAlone(now units.Instant) {
 	switch {
 	case r.Level > more && m.addressed() && !m.group.populous():
 		c.confirm() // a household needs no second witness
+	case r.Level > more && g.Windowed() && !m.addressed() && !m.established():
+		// The common ramp opened TCP's window for this one, so a viewer who is alone gains too. Were
+		// that to count for nothing, a likeness to other viewers would be believed for ever.
+		c.refute(now, refuted)
 	case r.Level > more:
 		c.gained = r.Level
 	case !everybodys(m.last.number): // the neighbours may have sat that ramp out

@@ -1,4 +1,4 @@
-# WebSockets of 2 Mbps fall to 450 kbps. The relay resets those whose video is about to be late, and the picture stops for 2 to 4 s.
+# WebSockets of 2 Mbps fall to 450 kbps. What TCP holds back behind a drop comes all at once, and must not pass for a fast link.
 seed: 2
 duration: 25s
 links:
