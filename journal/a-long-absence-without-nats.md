@@ -14,3 +14,7 @@ The shorter wait alone still took 5.5 s with 20 relays. With both, the slowest o
 **Test.** `TestACameraThatWasLongAwayIsFoundInTimeWithoutTheBus`, on 300 seeds.
 
 **What is left.** Beyond 28 relays a round takes more than three sweeps. No such cluster was tried.
+
+**A fault of the fix.** With 20 relays, 200 missing cameras drew 4,759 offers a second from one relay, for as long as NATS was down. The frequent sweeps now take turns, within 500 offers a second
+(`TestManyMissingCamerasDrawNoFloodOfOffers`). So beyond some twenty missing cameras the wait comes back by degrees, and `TestEachMissingCameraIsSoughtEverywhereInTime/200` is expected to fail.
+Left to try: ask each peer once for all its cameras.

@@ -43,7 +43,9 @@ its address is taken for it, and so is any encoder that stamps frames by the sam
 
 **What is left to try.**
 - A relay that has just restarted, or does not hear NATS, learns of a displaced encoder only if a steered later publisher has a session there. The later's relay could tell it over the pull.
-- Two stock encoders with one address and the same terms, which lose their relay together, cannot be told apart.
+- Two stock encoders with one address and the same terms, which lose their relay together, cannot be told apart (`TestTwinEncodersThatLoseTheirRelayTogetherKeepTheirOrder`, expected to fail).
+- One that had the name, and was away for the takeover because its relay died, is not remembered.
+- Word that NATS delays evenly, by more than lay between two beginnings, would still swap them where nothing else crosses.
 - A viewer with a session on each side of a cut could carry word too.
 - Without NATS, in a cluster of more than five, a rival outside the first four relays of the camera's order is found only as the search comes round to it.
 
@@ -57,3 +59,12 @@ its address is taken for it, and so is any encoder that stamps frames by the sam
   The earlier was let in only at its next frame, and asked for a keyframe after that; now both happen at once. And a viewer learnt that the new clock was ahead of the old only from a frame, which it
   had to drop; now a Pong over a second ahead tells it. Of 150 stories at one frame a second the slowest takes 2.77 s, and at two 2.70 s. A camera slower than that adds its frame time.
   `TestASlowCameraHasItsNameBackWithinThreeSeconds`, `TestASlowCameraHasItsNameBackInTimeOnAnySeed`, `TestAPongFromAClockThatIsFarAheadReplacesTheBound`.
+
+**What a second attempt found.** Each test fails without its fix.
+- An encoder was judged by its first packet. If that was sound it was taken for new, on 20 seeds of 20; if padding, it and the later yielded to each other, and it won on 10. Sound also kept the name for
+  one whose picture had stopped. Only video counts now. `TestADisplacedEncoderIsKnownAgainWhateverItSendsFirst`, `TestAnEncoderWhoseVideoHasStoppedDoesNotKeepTheName`.
+- One that was away when the later began had never been displaced, so it was not remembered, and took the name though its clock went on. Any that goes is now remembered by its clock.
+  `TestAnEncoderThatWasAwayForTheTakeoverIsKnownAgain`; `TestAnEncoderThatRedialsAtOnceIsShownAtOnce` guards the other side. The cost: one that stamps by the time of day must be off for a minute to be new.
+- A new encoder at another address, on the same wall clock as a displaced one that was still sending, was taken for it and never shown. `TestAnotherEncoderOnTheClockOfOneThatStillSendsIsNew`.
+- A 4 s stall of NATS just after a takeover, between relays that could not pull, swapped the two for good: word that has waited makes a beginning seem later. A beginning must now stand for two words,
+  which costs 200 ms. `TestWordThatWasHeldUpSwapsNoPublishers`.

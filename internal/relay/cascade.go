@@ -25,6 +25,8 @@ const (
 	// then stay this frequent, and reach all relays in blindRound of them, unless that takes over mostFurther each.
 	blindSweep              = 400 * time.Millisecond
 	blindRound, mostFurther = 3, 8
+	// blindOffer is the time that each of their offers takes up. Where many cameras are missing they take turns, lest they swamp the peers.
+	blindOffer = 2 * time.Millisecond
 	// seekFor is how long a camera is fetched on the chance that a viewer comes.
 	seekFor = 3 * time.Second
 )
@@ -134,7 +136,10 @@ func (c *camera) search(now units.Instant) {
 	missing := now.Sub(c.missingSince)
 	every, further := min(max(missing/8, fastestSweep), slowestSweep), 1
 	if rest := len(c.order()) - sweepWidth; every > blindSweep && rest > 1 && c.r.cluster.Isolated(now) {
-		every, further = blindSweep, min((rest+blindRound-1)/blindRound, mostFurther)
+		if wait := max(blindSweep, c.r.blindUntil.Sub(now)); wait < every {
+			every, further = wait, min((rest+blindRound-1)/blindRound, mostFurther)
+			c.r.blindUntil = now.Add(wait + time.Duration(sweepWidth+further)*blindOffer)
+		}
 	}
 	c.tried, c.sweepAt = location.Relay, now.Add(every)
 	c.connect(now, location.Relay)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/codec"
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/session"
@@ -21,14 +22,15 @@ import (
 //   - it is from the same address, on the same terms, and the old session was lost with its relay.
 //
 // An encoder that left by itself and has a new clock may have been restarted, and is new.
+// One that goes while it has the name is remembered too, by its clock alone: another may begin in its absence.
 
 const (
 	// rememberFor covers a relay's restart, and an encoder's wait before it tries again.
 	rememberFor = time.Minute
 	// sameClock allows for an uplink's queue. A random clock is as near once in 24,000 times.
 	sameClock = time.Second
-	// maxClocks is enough for four layers, their repairs and audio.
-	maxClocks = 9
+	// maxClocks is enough for four layers and their repairs.
+	maxClocks = 8
 	// So many names are remembered, with so many encoders each.
 	maxNames, maxEncoders = 4096, 4
 )
@@ -63,11 +65,15 @@ func looksOf(terms session.Terms) uint32 {
 	return digest.Sum32()
 }
 
-// readClock notes the timestamp of a stock source's packet, if it may be needed.
-func (s *source) readClock(now, arrived units.Instant, datagram []byte) {
+// readClock notes the timestamp of a stock source's packet, and reports whether that is video.
+// Sound and padding tell neither which encoder it is, nor that its picture goes on.
+func (s *source) readClock(now, arrived units.Instant, datagram []byte) bool {
 	var p wire.Packet
-	if s.first != 0 && s.yieldsTo == 0 || p.Parse(datagram, s.ingest.Terms.Extensions) != nil || len(p.Payload) == 0 {
-		return
+	if p.Parse(datagram, s.ingest.Terms.Extensions) != nil || len(p.Payload) == 0 {
+		return false
+	}
+	if _, _, ok := codec.Identify(s.ingest.Terms.Formats, p.PayloadType); !ok {
+		return false
 	}
 	if s.first == 0 {
 		s.recall(now, p.Timestamp)
@@ -78,17 +84,19 @@ func (s *source) readClock(now, arrived units.Instant, datagram []byte) {
 	} else if len(s.clocks) < maxClocks {
 		s.clocks = append(s.clocks, clock)
 	}
+	return true
 }
 
-// tellOfEncoder tells all relays of a stock source that has been displaced, and whether its session is over.
+// tellOfEncoder tells all relays of a stock source that has been displaced or has gone, and whether its session is over.
 // It says no more of one that has long been silent, which may have come back elsewhere.
 func (s *source) tellOfEncoder(now units.Instant, over bool) {
 	r, silent := s.camera.r, now.Sub(s.heard)
-	if s.steered || s.yieldsTo == 0 || silent > 2*goneAfter {
+	over = over || silent > goneAfter || r.Drained()
+	if s.first == 0 || s.yieldsTo == 0 && !over || silent > 2*goneAfter {
 		return
 	}
-	over = over || silent > goneAfter || r.Drained()
-	known := likeness{First: s.first, Looks: s.looks, Displaced: s.displaced, Left: over && !r.draining(), Dropped: over && r.draining()}
+	dropped := over && r.draining() && s.yieldsTo != 0
+	known := likeness{First: s.first, Looks: s.looks, Displaced: s.displaced, Left: over && !dropped, Dropped: dropped}
 	for _, c := range s.clocks {
 		known.Clocks = append(known.Clocks, c.reading.Add(now.Sub(c.at)))
 	}
@@ -110,20 +118,28 @@ func (r *Relay) dropEncoders(now units.Instant) {
 // recall gives a source, at its first packet, the place of the encoder that it is, if any.
 func (s *source) recall(now units.Instant, clock media.Timestamp) {
 	r := s.camera.r
+	const byLooks, byClock, byBoth = 1, 2, 3 // two that stamp by the time of day have one clock
 	var best remembered
+	surest := byLooks
 	for _, e := range r.encoders.of(now, s.camera.name) {
-		if e.goesOn(now, clock) {
-			best = e
-			break
+		var grounds int
+		switch looks, goesOn := e.Encoder.Looks == s.looks, e.goesOn(now, clock); {
+		case goesOn && looks:
+			grounds = byBoth
+		case goesOn && !e.stillSends(now):
+			grounds = byClock
+		case looks && r.dropped(now, e):
+			grounds = byLooks
 		}
-		if e.Encoder.Looks == s.looks && r.dropped(now, e) {
-			best = e
+		if grounds >= surest {
+			best, surest = e, grounds
 		}
 	}
 	if s.first = s.run; best.Encoder == nil {
 		return
 	}
 	s.first, s.began, s.yieldsTo = best.Encoder.First, before(best.at, best.Contender.AgeMs), best.Contender.YieldsTo
+	s.camera.contenders.forget(best.Contender.Run) // or it could yield to its own old session
 	if s.displaced = best.Encoder.Displaced; s.displaced {
 		s.bar(now)
 	}
@@ -154,6 +170,11 @@ func (e remembered) goesOn(now units.Instant, clock media.Timestamp) bool {
 	return slices.ContainsFunc(e.Encoder.Clocks, func(was media.Timestamp) bool {
 		return clock.Sub(was.Add(now.Sub(e.at))).Abs() < sameClock
 	})
+}
+
+// stillSends reports whether its old session has had video too lately for it to have dialled from somewhere else.
+func (e remembered) stillSends(now units.Instant) bool {
+	return !e.Encoder.Left && !e.Encoder.Dropped && now.Sub(before(e.at, e.Contender.SilentMs)) < 3*hearsayEvery
 }
 
 // encoders are those that a relay remembers, by camera. The one last heard of comes last.

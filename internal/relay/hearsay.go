@@ -34,6 +34,7 @@ type rumour struct {
 type hearsay struct {
 	spreadAt   units.Instant
 	rumouredAt units.Instant // when the Bus last told of another publisher than the one here
+	rumoured   contenders    // as they were first told of, with when that was for sentAt
 	shared     bool          // several publishers have sessions here
 }
 
@@ -110,9 +111,28 @@ func (r *Relay) heardRumour(now units.Instant, message []byte) error {
 		r.encoders.note(now, remembered{rumour: word, at: now})
 	} else if c := r.cameras[word.Camera]; c != nil {
 		if s := c.sending(now); s != nil && s.run != word.Contender.Run {
-			c.rumouredAt = now
-			c.hearOf(now, now, word.From, word.Contender)
+			if c.rumouredAt = now; c.borneOut(now, &word.Contender) {
+				c.hearOf(now, now, word.From, word.Contender)
+			}
 		}
 	}
 	return nil
+}
+
+// borneOut reports whether the Bus's word of a rival may be believed. What has waited, in the Bus or while
+// this relay stood still, makes a publisher seem to have begun that much later, and whoever yields to it does so for
+// good. But it comes in a burst, in which each word moves that beginning back. So the beginning must first stand.
+func (c *camera) borneOut(now units.Instant, word *control.Contender) bool {
+	const stands = hearsayEvery / 2
+	began, same := before(now, word.AgeMs), func(o contender) bool { return o.run == word.Run }
+	if slices.ContainsFunc(c.contenders, same) { // its beginning can only move back
+		return true
+	}
+	if i := slices.IndexFunc(c.rumoured, same); i >= 0 && c.rumoured[i].began.Sub(began) < stands {
+		word.AgeMs = max(word.AgeMs, now.Sub(c.rumoured[i].began).Milliseconds())
+		return now.Sub(c.rumoured[i].sentAt) >= stands
+	}
+	c.rumoured = slices.DeleteFunc(c.rumoured, func(o contender) bool { return now.Sub(o.sentAt) > goneAfter })
+	c.rumoured.note(contender{run: word.Run, began: began, sentAt: now})
+	return false
 }

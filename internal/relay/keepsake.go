@@ -60,8 +60,8 @@ func (c *camera) takeKeepsake(now, arrived units.Instant, keepsake control.Keeps
 // another run, so that nobody who has yielded to it meanwhile goes on doing so.
 func (s *source) recallLate(now units.Instant) {
 	c := s.camera
-	if s.recall(now, s.clocks[0].reading.Add(now.Sub(s.clocks[0].at))); s.yieldsTo != 0 {
-		c.contenders = slices.DeleteFunc(c.contenders, func(o contender) bool { return o.run == s.run })
+	if s.recall(now, s.clocks[0].reading.Add(now.Sub(s.clocks[0].at))); s.first != s.run {
+		c.contenders.forget(s.run)
 		s.run = c.r.newRun()
 	}
 }

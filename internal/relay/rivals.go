@@ -65,6 +65,10 @@ func (cs *contenders) note(c contender) {
 	}
 }
 
+func (cs *contenders) forget(run control.Run) {
+	*cs = slices.DeleteFunc(*cs, func(c contender) bool { return c.run == run })
+}
+
 // latest returns the one with the best right, of those that have sent since then.
 // There is one even if laterThan goes round in a circle, and it is the same on every relay.
 func (cs contenders) latest(since units.Instant) (best contender, ok bool) {
@@ -85,7 +89,8 @@ func (c *camera) goneBy(now units.Instant) units.Instant {
 // no video. So it may skip a frame and keep the name, and yet is known to have gone as soon as any other.
 func (s *source) betweenFrames(now units.Instant) bool {
 	interval := max(s.camera.interval, s.ingest.Ladder().Rungs[media.Base].Interval)
-	return s.videoAt != 0 && now.Sub(s.videoAt)+max(goneAfter, 3*interval/2) < 5*interval/2
+	begun := s.steered || s.first != 0 // until its first video, a stock one has no place among its rivals
+	return begun && s.videoAt != 0 && now.Sub(s.videoAt)+max(goneAfter, 3*interval/2) < 5*interval/2
 }
 
 // resume gives a source that was barred the name, without waiting for its next frame. That is to be a keyframe.

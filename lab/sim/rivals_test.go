@@ -263,6 +263,12 @@ func TestASlowCameraHasItsNameBackInTimeOnAnySeed(t *testing.T) {
 					t.Errorf("viewer %d had no picture within 3 s", viewer)
 				}
 			}
+			r.until(gone + 6*time.Second)
+			for viewer := range r.scenario.Viewers {
+				if last := r.shown[viewer][len(r.shown[viewer])-1]; last.at < gone+4*time.Second || last.of.Camera != 0 || r.encoders[0].Stats().Displaced {
+					t.Errorf("viewer %d was last shown publisher %d, at %v; the earlier says %+v", viewer, last.of.Camera, last.at, r.encoders[0].Stats())
+				}
+			}
 		})
 	}
 }
