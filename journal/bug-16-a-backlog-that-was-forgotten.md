@@ -40,6 +40,9 @@ and after a shorter one, a clock that had been set back by 3 s left a healthy so
 
 **The tests.** The first case of `TestALongGapBetweenTwoConnectionsHidesNoBacklog`, `TestABacklogIsToldFromAClockThatWasSet` and, with real ffmpeg, `TestACameraWhoseClockIsSetBackComesBack` fail without this.
 
+**A fault of that fix.** A `Date` that had been right and then stood still, as from a cache, passed for a clock that was set back, and 4 s of backlog was shown as 10 ms old.
+A date by which pictures come before they are taken now proves nothing. Two cases of `TestABacklogIsToldFromAClockThatWasSet` fail without that.
+
 ## What is left
 
 In each row the two send the same timestamps, reports and dates at the same instants, so any rule shows both or neither.

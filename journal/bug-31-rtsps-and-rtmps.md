@@ -22,8 +22,15 @@ It hands the server the request that ffmpeg would have sent directly. We had tho
 The connection's own round trip ends at the nearest proxy, and the time to the first answer may be a camera's time to start. If they differ by over 30 ms, `OPTIONS *` is timed on a second connection.
 That comes after the stream has begun, since an earlier one ended `ffmpeg -listen 1`. If it is refused or left waiting, the connection's figure stands. Bare TCP has only that one.
 
-The cost: such a source's round trip counts. A server that is slow to start, and also drops any second caller unanswered, looks like a far one behind a proxy, and its start-up counts as well.
+The cost: such a source's round trip counts. A server that is slow to start, and also drops any second caller unheard, looks like a far one behind a proxy, and its start-up counts as well.
 `TestTheLinkOfAnyURLIsCounted/http`, `TestAWebSourceIsReadAndTimed` and `TestABareTCPSourceIsTimed` fail without the fix. Also `TestALinkIsToldFromACameraThatIsSlowToStart`.
+
+**Faults of that fix,** found by trying to break it.
+- OpenSSL hangs up on `OPTIONS *` without a word, so a slow handshake counted as link. A call in which nothing is said now tells that from a proxy's hanging up (`TestALinkIsToldFromACameraThatIsSlowToStart`).
+  A camera that drops even that one is the same as a proxy to us: `TestTheStartOfACameraThatDropsASecondCallerIsNotTakenForItsLink` is expected to fail.
+- Anybody on the machine could use the proxy, fill it with idle calls, or have a near server's round trip taken for the source's. ffmpeg now has a password for it, and no server is passed a proxy's
+  (`TestAStrangerCanNeitherUseTheTapNorFillIt`). If `http_proxy` has a password of its own the tap asks for none, since ffmpeg answers only one challenge.
+- `HTTP_PROXY` overruled `http_proxy`, and `no_proxy` was not read as ffmpeg reads it (`TestTheOperatorsProxyIsChosenAsFFmpegWould`).
 
 **What is left.** Over `udp://` nothing goes back, so a far source sends the same as a near one that started later. A probe of the sender's address would time only the way to the last box that passed the packets on,
 if that answers at all. `TestTheLinkOfAnyURLIsCounted/udp` has such a box, and is expected to fail. Other schemes, such as `rtp://` and `rist://`, are not tapped either.

@@ -51,8 +51,9 @@ func (m *Meter) Dated(slow time.Duration) { m.clock.wall.server = serverClock{tr
 // byServer returns how much older pictures have become by their server's own clock, which
 // tells a backlog from a clock that was set back. It returns false unless the reports go by that clock.
 func (w *wall) byServer(lag time.Duration) (grown time.Duration, ok bool) {
-	was := w.lag - w.serverThen.slow
-	return lag - w.server.slow - was, w.server.known && w.serverThen.known && was.Abs() <= coarse
+	was, is := w.lag-w.serverThen.slow, lag-w.server.slow
+	// A date by which pictures come before they are taken is from a cache, or another clock.
+	return is - was, w.server.known && w.serverThen.known && was.Abs() <= coarse && is >= -coarse
 }
 
 // keptRight reports whether the source's clock agreed with ours, and so would not be set wrong by a restart.

@@ -28,6 +28,8 @@ func TestABacklogIsToldFromAClockThatWasSet(t *testing.T) {
 		{"a clock that is set hides no backlog that was seen", 4 * second, step(30*second, 2*second), after(3 * second), after(3 * second), never},
 		{"nor one that forms as well", 9 * second, after(3 * second), after(3 * second), after(3 * second), never},
 		{"a date that stands still proves nothing", 5 * second, after(4 * second), none, func(at time.Duration) time.Duration { return at + hour }, never},
+		{"nor does one that was right, and has been kept in a cache", 5 * second, after(4 * second), none, ramp(55*second, 1_000_000, 0, hour), never},
+		{"nor one that is set back by more than the reports", 5 * second, after(4 * second), none, after(hour), never},
 		{"a clock that was right shows a backlog after any gap", hour, after(5 * second), none, nil, never},
 		{"until it has been sent", 25 * second, ramp(2*minute, -500_000, 0, -4*second).plus(after(4 * second)), none, nil, 50 * second},
 		{"but may drift while it is off", 10 * hour, none, after(7 * second), nil, 7 * second},

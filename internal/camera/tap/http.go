@@ -4,12 +4,14 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"crypto/rand"
+	"crypto/subtle"
+	"encoding/base64"
 	"errors"
 	"io"
 	"net"
 	"net/http"
 	"net/url"
-	"os"
 	"strings"
 	"time"
 )
@@ -19,29 +21,36 @@ const (
 	mostCalls = 64
 	// prompt is how much longer than its connection an answer may take, and all of it be put down to the link.
 	prompt = 30 * time.Millisecond
+	// askWithin keeps callers that say nothing from taking ffmpeg's place.
+	askWithin = 5 * time.Second
 )
 
 // web is ffmpeg's proxy for an http:// or https:// source, so that redirects and playlists pass it too.
 // The server is asked what ffmpeg would have asked it directly.
 type web struct {
 	*Tap
+	key    string // that ffmpeg gives, and others on this machine cannot
 	server string // the last to answer, whose round trip stands. It is under the tap's lock
 }
 
 // OpenProxy returns a tap whose Inner is for ffmpeg's http_proxy. The caller must go on to Carry.
-func OpenProxy(u url.URL) (*Tap, error) {
+func OpenProxy() (*Tap, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return nil, err
 	}
 	t := &Tap{Inner: url.URL{Scheme: "http", Host: listener.Addr().String()}, Called: make(chan struct{})}
-	if next := operatorsProxy(u.Host); next != nil { // it is ffmpeg that answers its challenge
+	w := &web{Tap: t}
+	if next := anyProxy(); next != nil && next.User != nil { // ffmpeg answers only one challenge, so that must be this proxy's
 		t.Inner.User = next.User
+	} else {
+		t.Inner.User = url.UserPassword("ffmpeg", rand.Text())
+		w.key = "Basic " + base64.StdEncoding.EncodeToString([]byte(t.Inner.User.String()))
 	}
 	close(t.Called)
 	t.carry = func(life context.Context) {
 		context.AfterFunc(life, func() { listener.Close() })
-		w, calls := &web{Tap: t}, make(chan struct{}, mostCalls)
+		calls := make(chan struct{}, mostCalls)
 		for ffmpeg, err := listener.Accept(); err == nil; ffmpeg, err = listener.Accept() {
 			calls <- struct{}{}
 			go func() { w.serve(life, ffmpeg); <-calls }()
@@ -50,25 +59,22 @@ func OpenProxy(u url.URL) (*Tap, error) {
 	return t, nil
 }
 
-// operatorsProxy returns the proxy that ffmpeg would have used for a host, if any. It knows only this variable.
-func operatorsProxy(host string) *url.URL {
-	if !strings.HasPrefix(os.Getenv("http_proxy"), "http://") {
-		return nil
-	}
-	proxy, _ := http.ProxyFromEnvironment(&http.Request{URL: &url.URL{Scheme: "http", Host: host}})
-	return proxy
-}
-
 // serve passes bytes between ffmpeg and the server that it asks for, until either ends.
 func (w *web) serve(life context.Context, ffmpeg net.Conn) {
 	call, hangUp := context.WithCancel(life)
 	defer hangUp()
 	context.AfterFunc(call, func() { ffmpeg.Close() })
 	said := bufio.NewReader(ffmpeg)
+	ffmpeg.SetReadDeadline(time.Now().Add(askWithin))
 	r, err := readRequest(said)
 	if err != nil {
 		return
 	}
+	if w.key != "" && subtle.ConstantTimeCompare([]byte(r.key), []byte(w.key)) == 0 {
+		io.WriteString(ffmpeg, "HTTP/1.1 407 Proxy Authentication Required\r\nProxy-Authenticate: Basic realm=\"tap\"\r\nConnection: close\r\n\r\n")
+		return
+	}
+	ffmpeg.SetReadDeadline(time.Time{})
 	server, next := address(url.URL{Scheme: "http", Host: r.host}), operatorsProxy(r.host)
 	if next != nil {
 		server = address(*next)
@@ -79,7 +85,7 @@ func (w *web) serve(life context.Context, ffmpeg net.Conn) {
 	}
 	context.AfterFunc(call, func() { source.Close() })
 
-	first := r.to(next)
+	first := w.passOn(r, next)
 	if r.tunnel && next == nil { // TLS starts with ffmpeg's hello
 		io.WriteString(ffmpeg, "HTTP/1.1 200 OK\r\n\r\n")
 		if _, err := said.Peek(1); err != nil {
@@ -90,7 +96,7 @@ func (w *web) serve(life context.Context, ffmpeg net.Conn) {
 	asked := time.Now()
 	go func() {
 		defer hangUp()
-		for _, err := io.WriteString(source, first); err == nil && !r.tunnel; _, err = io.WriteString(source, r.to(next)) {
+		for _, err := io.WriteString(source, first); err == nil && !r.tunnel; _, err = io.WriteString(source, w.passOn(r, next)) {
 			if r, err = readRequest(said); err != nil {
 				return
 			}
@@ -130,36 +136,50 @@ func (w *web) answered(life context.Context, server string, connecting, answerin
 // ping times the request that starts nothing (RFC 9110 §9.3.7). Any answer will do. It is sent only once the
 // stream has begun, so it takes no server's only place. It returns zero if the server is too busy with that.
 func ping(life context.Context, server string, before time.Duration) time.Duration {
-	life, hangUp := context.WithTimeout(life, min(3*before+prompt, dialPatience))
+	took, dropped := try(life, server, "OPTIONS * HTTP/1.1\r\nHost: "+server+"\r\nConnection: close\r\n\r\n", 3*before)
+	if !dropped {
+		return took
+	}
+	// What drops a call in which nothing was said is a proxy, whose own call was refused.
+	if _, dropped = try(life, server, "", before); dropped {
+		return before
+	}
+	return took // to hang up was its answer, as it is of most servers of TLS
+}
+
+// try makes a call, and returns how soon it was answered or dropped, or zero.
+func try(life context.Context, server, say string, patience time.Duration) (took time.Duration, dropped bool) {
+	life, hangUp := context.WithTimeout(life, min(patience+prompt, dialPatience))
 	defer hangUp()
 	conn, _, err := connect(life, server)
 	if err != nil {
-		return 0
+		return 0, false
 	}
 	context.AfterFunc(life, func() { conn.Close() })
 	asked := time.Now()
-	io.WriteString(conn, "OPTIONS * HTTP/1.1\r\nHost: "+server+"\r\nConnection: close\r\n\r\n")
-	switch _, err := conn.Read(make([]byte, 1)); {
-	case err == nil:
-		return time.Since(asked)
-	case life.Err() != nil:
-		return 0
+	io.WriteString(conn, say)
+	if _, err = conn.Read(make([]byte, 1)); err != nil && life.Err() != nil {
+		return 0, false
 	}
-	return before // what takes a call only to drop it is a proxy, whose own call was refused
+	return time.Since(asked), err != nil
 }
 
 // request is the head of one that ffmpeg has made of its proxy. None has a body.
 type request struct {
-	head, direct string // as it came, and as a server expects it
-	host         string
-	tunnel       bool
+	head, keyless, direct string // as it came, without its key, and as a server expects it
+	host, key             string
+	tunnel                bool
 }
 
-func (r request) to(proxy *url.URL) string {
-	if proxy != nil {
+// passOn returns what is said to the next proxy, or to the server. Neither is given a key that is not its own.
+func (w *web) passOn(r request, next *url.URL) string {
+	switch {
+	case next == nil:
+		return r.direct
+	case w.key == "":
 		return r.head
 	}
-	return r.direct
+	return r.keyless
 }
 
 func readRequest(from *bufio.Reader) (r request, err error) {
@@ -172,7 +192,14 @@ func readRequest(from *bufio.Reader) (r request, err error) {
 			return r, errors.New("the request is too long")
 		}
 	}
-	method, rest, _ := strings.Cut(r.head, " ")
+	for line := range strings.Lines(r.head) {
+		if key, is := strings.CutPrefix(line, "Proxy-Authorization:"); is {
+			r.key = strings.TrimSpace(key)
+		} else {
+			r.keyless += line
+		}
+	}
+	method, rest, _ := strings.Cut(r.keyless, " ")
 	rest = strings.TrimPrefix(rest, "http://")
 	end := max(0, strings.IndexAny(rest, "/? "))
 	r.host, r.tunnel = rest[:end], method == http.MethodConnect

@@ -2,8 +2,13 @@ package tap
 
 import (
 	"bufio"
+	"context"
+	"encoding/base64"
+	"fmt"
 	"io"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"strings"
 	"testing"
@@ -26,16 +31,53 @@ func TestAServerIsAskedWhatFFmpegWouldHaveAskedIt(t *testing.T) {
 	}
 }
 
-// The answer to the request for the stream takes half a second, and the connection no time.
-func TestALinkIsToldFromACameraThatIsSlowToStart(t *testing.T) {
-	const slow = 500 * ms
-	answer := func(after time.Duration) func(net.Conn) {
-		return func(c net.Conn) {
-			c.Read(make([]byte, 4096))
-			time.Sleep(after)
-			io.WriteString(c, "HTTP/1.0 200 OK\r\n\r\n")
-		}
+const slow = 500 * ms
+
+func answer(after time.Duration) func(net.Conn) {
+	return func(c net.Conn) {
+		c.Read(make([]byte, 4096))
+		time.Sleep(after)
+		io.WriteString(c, "HTTP/1.0 200 OK\r\n\r\n")
 	}
+}
+
+// ask makes a request of a tap, and returns the first line of the answer.
+func ask(t *testing.T, tap *Tap, as *url.Userinfo, target string) string {
+	ffmpeg := testkit.Must(net.Dial("tcp", tap.Inner.Host))
+	t.Cleanup(func() { ffmpeg.Close() })
+	password, _ := as.Password()
+	fmt.Fprintf(ffmpeg, "GET %s HTTP/1.1\r\nHost: camera\r\nProxy-Authorization: Basic %s\r\n\r\n", target, base64.StdEncoding.EncodeToString([]byte(as.Username()+":"+password)))
+	line, _ := bufio.NewReader(ffmpeg).ReadString('\n')
+	return line
+}
+
+// timed returns the round trip to a server whose first answer is slow, and whose connection takes no time.
+func timed(t *testing.T, later func(net.Conn)) time.Duration {
+	server := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer server.Close()
+	go func() {
+		for serve := answer(slow); serve != nil; serve = later {
+			c, err := server.Accept()
+			if err != nil {
+				return
+			}
+			context.AfterFunc(t.Context(), func() { c.Close() })
+			if later == nil {
+				server.Close()
+			}
+			serve(c)
+		}
+	}()
+	tap := testkit.Must(OpenProxy())
+	go tap.Carry(t.Context())
+	if got := ask(t, tap, tap.Inner.User, "http://"+server.Addr().String()+"/video"); !strings.Contains(got, "200") {
+		t.Fatalf("the answer is %q", got)
+	}
+	testkit.Poll{Every: 10 * ms, Patience: time.Minute}.Until(t, "the link is timed", func() bool { return !tap.Heard().Pending })
+	return tap.Heard().RoundTrip
+}
+
+func TestALinkIsToldFromACameraThatIsSlowToStart(t *testing.T) {
 	for _, tc := range []struct {
 		rule   string
 		second func(net.Conn) // what becomes of another call, if it is taken
@@ -44,37 +86,62 @@ func TestALinkIsToldFromACameraThatIsSlowToStart(t *testing.T) {
 		{"a link holds up any answer", answer(slow), true},
 		{"and a proxy drops a call that it cannot put through", func(c net.Conn) { c.Close() }, true},
 		{"a camera answers other requests at once", answer(0), false},
+		{"or hangs up on what it cannot read, as OpenSSL does", func(c net.Conn) { c.Read(make([]byte, 4096)); c.Close() }, false},
 		{"or leaves them waiting while it streams", func(net.Conn) {}, false},
 		{"or listens no more", nil, false},
 	} {
 		t.Run(tc.rule, func(t *testing.T) {
 			t.Parallel()
-			server := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
-			defer server.Close()
-			go func() {
-				for _, serve := range []func(net.Conn){answer(slow), tc.second} {
-					c, err := server.Accept()
-					if err != nil {
-						return
-					}
-					defer c.Close()
-					if tc.second == nil {
-						server.Close()
-					}
-					serve(c)
-				}
-				<-t.Context().Done()
-			}()
-			tap := testkit.Must(OpenProxy(url.URL{}))
-			go tap.Carry(t.Context())
-			ffmpeg := testkit.Must(net.Dial("tcp", tap.Inner.Host))
-			defer ffmpeg.Close()
-			io.WriteString(ffmpeg, "GET http://"+server.Addr().String()+"/video HTTP/1.1\r\n\r\n")
-			testkit.Must(ffmpeg.Read(make([]byte, 1)))
-			testkit.Poll{Every: 10 * ms, Patience: time.Minute}.Until(t, "the link is timed", func() bool { return !tap.Heard().Pending })
-			if got := tap.Heard().RoundTrip; got >= slow != tc.far {
+			if got := timed(t, tc.second); got >= slow != tc.far {
 				t.Errorf("the round trip is %v", got)
 			}
 		})
+	}
+}
+
+// It does just what a proxy does, which has a far camera behind it that takes one call.
+func TestTheStartOfACameraThatDropsASecondCallerIsNotTakenForItsLink(t *testing.T) {
+	if testkit.KnownBug(t, `the round trip is`) {
+		return
+	}
+	if got := timed(t, func(c net.Conn) { c.Close() }); got >= slow {
+		t.Errorf("the round trip is %v", got)
+	}
+}
+
+// Its server, being near, would have passed for the source's.
+func TestAStrangerCanNeitherUseTheTapNorFillIt(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if key := r.Header.Get("Proxy-Authorization"); key != "" {
+			t.Errorf("the server was told %q", key)
+		}
+	}))
+	defer server.Close()
+	tap := testkit.Must(OpenProxy())
+	go tap.Carry(t.Context())
+	if got := ask(t, tap, url.UserPassword("a", "guess"), server.URL); !strings.Contains(got, "407") || tap.Heard() != (Heard{}) {
+		t.Errorf("a stranger was told %q, and the tap has heard %+v", got, tap.Heard())
+	}
+	for range mostCalls {
+		defer testkit.Must(net.Dial("tcp", tap.Inner.Host)).Close()
+	}
+	if got := ask(t, tap, tap.Inner.User, server.URL); !strings.Contains(got, "200") {
+		t.Errorf("ffmpeg was told %q", got)
+	}
+}
+
+func TestTheOperatorsProxyIsChosenAsFFmpegWould(t *testing.T) {
+	t.Setenv("HTTP_PROXY", "http://other")
+	t.Setenv("NO_PROXY", "*")
+	t.Setenv("http_proxy", "http://proxy:3128")
+	t.Setenv("no_proxy", ".site.test *.yard.test,192.0.2.1")
+	for host, proxied := range map[string]bool{
+		"camera:81": true, "offsite.test": true, "192.0.2.11": true,
+		"site.test": false, "a.site.test:81": false, "a.yard.test": false, "192.0.2.1:81": false, "[::1]:81": false, "localhost": false,
+	} {
+		if got := operatorsProxy(host); got != nil != proxied || proxied && got.Host != "proxy:3128" {
+			t.Errorf("%s is reached by %v", host, got)
+		}
 	}
 }
