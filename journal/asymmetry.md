@@ -80,7 +80,7 @@ We have not tried a browser, nor a host that paces with `fq`. We expect that to 
 ## Whose credit it is
 
 The relay has both directions' times, so it runs the test and names a credit in each Pong. The viewer keeps the result as a bound on the camera's clock, which is a
-fact about two clocks and so stays true on any relay. It tells each relay how much it holds, and the relay [renews that](far-credit-renewed.md). In a drill at 380 ms of round trip, four viewers were back 1.8 s after their relay was killed, before any new test.
+fact about two clocks and so stays true on any relay. It tells each relay how much it holds. In a drill at 380 ms of round trip, four viewers were back 1.8 s after their relay was killed, before any new test.
 
 ## When there is no time
 

@@ -8,7 +8,7 @@
 for a camera that has long been silent. No frame is late in those 20 seeds. A bound that is renewed within five seconds is just what it was.
 
 **What it cost.** Behind a queue on the way back, frames seem older by 0.6 ms more each second. In that scenario, whose queue keeps filling, the frozen share rose from 8.7% to 9.8%: the late frames are now dropped.
-A far viewer's credit also waned twice as fast after a failover, which froze it sooner and more often. [It is now renewed](far-credit-renewed.md).
+A far viewer's credit also wanes twice as fast after a failover, [which costs it a layer sooner and more often](far-credit-renewed.md).
 
 **Tests.** `TestNoFrameIsLateWhenTwoClocksAreSlewedApart`, `TestTheBoundKeepsUpWithClocksThatAreSlewedApart`.
 

@@ -11,4 +11,4 @@ In another, one sufficed on the layer that a viewer had just resumed. On 20 seed
 
 ## A credit that wanes
 
-With `--max-asymmetry`, far viewers also froze or dropped a layer half a minute after a failover. That is [fixed](far-credit-renewed.md).
+With `--max-asymmetry`, far viewers also drop a layer or freeze half a minute after a failover. That is [still open](far-credit-renewed.md).

@@ -58,7 +58,7 @@ func (f *Feed) sendPong(now, arrived units.Instant, ping control.Ping) {
 	pong.Bond = f.renewPledge(now, ping.Pledge)
 	if ping.Sent != 0 && f.Camera.Clock.Known() {
 		pong.Clock, pong.HasClock = f.Camera.Clock.Wary(arrived)+f.timeline.offset, true
-		pong.WayBack = f.creditWayBack(now, arrived, ping, pong)
+		pong.WayBack = f.creditWayBack(now, arrived, ping)
 	}
 	f.sendControl(pong.Append(f.head[:0]))
 }

@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"cmp"
 	"math"
 	"time"
 
@@ -57,21 +56,17 @@ func (f *Feed) readConnection(now units.Instant) {
 }
 
 // creditWayBack returns how long a Ping surely took to come, and notes what the viewer has been credited so far.
-func (f *Feed) creditWayBack(now, arrived units.Instant, ping control.Ping, pong control.Pong) (credit time.Duration) {
+func (f *Feed) creditWayBack(now, arrived units.Instant, ping control.Ping) (credit time.Duration) {
 	most := time.Duration(math.MaxInt64)
 	if f.wayBack != nil && f.overTCP() {
 		f.readConnection(now)
 		most = f.Asymmetry.Back(f.connection.RoundTrip) // what lies beyond a near proxy is untested
 	}
-	if f.waning = false; f.mayCredit() {
-		credit = f.wayBack.Credit(arrived, ping.Sent)
-		f.waning = credit == 0 && ping.WayBack > 0
-		if ping.Epoch != control.Standby && ping.Epoch == pong.Epoch { // or the viewer takes no time from the Pong
-			credit = cmp.Or(credit, f.wayBack.Renew(arrived, ping, pong))
-		}
-		credit = min(credit, most)
+	if f.mayCredit() {
+		credit = min(f.wayBack.Credit(arrived, ping.Sent), most)
 	}
 	f.credited = max(ping.WayBack, credit) // it may hold some from another relay
+	f.waning = f.mayCredit() && credit == 0 && ping.WayBack > 0
 	return credit
 }
 

@@ -19,7 +19,8 @@ type outgrew struct {
 
 // outgrown returns the layer whose keyframes a waning credit no longer has time for, or zero.
 //
-// A credit for the way back that this feed has not proved wanes, by as much as the clocks are seen to part.
+// A credit for the way back that this feed has not proved wanes, by as much as two clocks may part.
+// It must, though the Pings show no drift: that could be hiding a way back that shortens.
 // It can be proved again only by a test, which a layer that is short of time cannot bear. Left
 // alone, the picture would freeze for seconds. A layer lower the test passes, and the viewer climbs back.
 func (f *Feed) outgrown(now units.Instant) media.Layer {
@@ -28,7 +29,7 @@ func (f *Feed) outgrown(now units.Instant) media.Layer {
 		return 0
 	}
 	// A link that has fallen under the layer is the policy's affair. No overrun is allowed for:
-	// a credit may wane so slowly that keyframes would be late by a little for minutes.
+	// the room only shrinks, so keyframes that are late by a little would stay so.
 	if l := f.stream.layer; l > media.Base {
 		rung, capacity := &f.view.Ladder[l], f.capacity()
 		if capacity > rung.Rate && capacity.TimeFor(onWire(rung.Keyframe)) > f.view.KeyframeRoom[l] {

@@ -66,10 +66,6 @@ type Bound struct {
 	proved   time.Duration // the round trip with empty queues, or zero
 	seenAt   units.Instant // when a packet last met an empty queue
 	pingedAt units.Instant // and when a Ping did
-
-	rtt    time.Duration // by the reports
-	recent [8]exchange   // the newest first
-	legacy legacy
 }
 
 // New returns a Bound that credits nothing yet. The session's carrier adds framing to each packet.
@@ -100,7 +96,7 @@ func (b *Bound) Credit(arrived units.Instant, sent control.Stamp) time.Duration 
 // Report takes the samples of a report that is read now. It marks as Doubtful those
 // whose delay was a burst's doing, since they say nothing of the link's own state.
 func (b *Bound) Report(now units.Instant, samples []path.Sample, g *path.Gauge) {
-	b.noise, b.rtt = g.Noise, g.RTT
+	b.noise = g.Noise
 	for i := range samples {
 		s := &samples[i]
 		if !s.Lost && !s.Doubtful {
@@ -162,9 +158,9 @@ func (b *Bound) Send(now units.Instant, pad func(units.Bytes)) units.Instant {
 }
 
 // roundTrip returns the newest Ping's way back, plus the way there with empty queues.
-func (b *Bound) roundTrip() time.Duration { return wrapped(b.there + b.back) }
-
-func wrapped(d time.Duration) time.Duration { return (d%reportWrap + reportWrap) % reportWrap }
+func (b *Bound) roundTrip() time.Duration {
+	return ((b.there+b.back)%reportWrap + reportWrap) % reportWrap
+}
 
 // tolerance is how far jitter may move a least delay.
 func (b *Bound) tolerance() time.Duration { return 10*time.Millisecond + 4*b.noise }

@@ -7,6 +7,7 @@ import (
 	"github.com/steadycast/steadycast/internal/bwe/path"
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/send/wayback"
+	"github.com/steadycast/steadycast/internal/testkit"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/lab/netem"
 )
@@ -188,5 +189,20 @@ func TestACarriersFramingDoesNotCostTheCredit(t *testing.T) {
 	s.Bound, s.framing = wayback.New(2, 12), 12
 	if s.run(5*second).credit == 0 {
 		t.Error("nothing was credited")
+	}
+}
+
+// Every stamp is then just what it would be on a path that stays as it was, between clocks that drift.
+func TestAQueueThatGrowsAsSlowlyAsTheWayBackShortensIsNotCredited(t *testing.T) {
+	if testkit.KnownBug(t, "more than the way back takes") {
+		return
+	}
+	const from = joinsAt + 10*second
+	spec := link(20*mbps, 100*ms, 130*ms, deep, netem.Cross{Kind: netem.CBR, Rate: 20 * mbps, From: from})
+	for less := ms; less <= 80*ms; less += ms {
+		spec.Routes = append(spec.Routes, netem.Route{At: from + 2000*less, Delay: 100 * ms, ReverseDelay: 130*ms - less})
+	}
+	if s := newSession(1, spec).run(3 * time.Minute); s.excess > 0 {
+		t.Errorf("credited %v more than the way back takes", s.excess)
 	}
 }

@@ -1,4 +1,4 @@
-# Far viewers fail over on layers that leave no time to test the way back again, so the credit that they hold must be renewed without.
+# Far viewers fail over on layers that leave no time to test the way back again, so the credit that they hold wanes.
 duration: 100s
 relays: 2
 links:

@@ -1,4 +1,4 @@
-# Far viewers on jittery links fail over. If their credit wanes, the time that a keyframe has wobbles about what it needs.
+# Far viewers on jittery links fail over. Their credit wanes, and the time that a keyframe has wobbles about what it needs.
 duration: 70s
 relays: 2
 links:
