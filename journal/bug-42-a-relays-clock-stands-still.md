@@ -42,7 +42,18 @@ Six pairs of paths, of 5 to 80 ms with up to 6 ms of jitter, pauses of 15 to 200
 
 **Tests.** `TestAStepThatIsShorterThanTheRoundTripDoesNotLowerTheBound`, `TestAShortStepOfOurOwnClockIsFoundWhereverItFalls`, `TestAPauseOfARelaysClockThatIsShorterThanTheRoundTripLeavesNoQueue`.
 
-**What is left.** Until its camera answers, a relay cannot know of its pause. A viewer whose first Pong comes then has none to compare it with, and sees just what it would of a relay that is nearer the camera:
-`TestTheFirstPongOfARelayThatHasJustBeenPausedDoesNotLowerTheBound` is expected to fail. Its bound mends by 1.2 ms a second; the relay could say that it has raised its own, which we have not tried.
+Where a queue on the way back has stood since the join, and ends just as one of its size begins on the way there, the gauge was mistaken 37 times among 144 viewers. No frame was late, and they were frozen 0.19% of the time, for 0.12%.
+
+## A viewer that could not see the pause
+
+One whose first Pong came just after the pause kept that low bound, which mends by only 1.2 ms a second. Now each Pong says how much the relay has raised its own bound by in all, and a viewer or a relay that
+did not see the step raises its own by what that has grown. With viewers joining around pauses of 100 and 150 ms, 967 frames were late in 48 runs, by up to 115 ms, and now none is.
+`TestNoFrameIsLateLongAfterJoiningARelayThatHadJustBeenPaused` shows it. It costs up to 12 bytes in each Pong of a relay that has been paused, and a relay's false alarm now makes its viewers' frames seem older too, until their next Pong but one.
+
+## What is left
+
+Until its camera answers, a relay cannot know of its pause. A viewer whose first Pong comes then has none to compare it with, and sees just what it would of a relay that is nearer the camera:
+`TestTheFirstPongOfARelayThatHasJustBeenPausedDoesNotLowerTheBound` is expected to fail. That now lasts until the relay's next Ping and the viewer's have been answered.
+A relay says nothing if it did not see the step itself: its camera is a stock WHIP encoder, which answers no Ping, or it changed its source just then.
 A pause under about 20 ms and twice the Pings' jitter is still missed, and so is the phantom of one in a session's first three seconds.
 Meanwhile the relay also sends frames that it takes for younger than they are; its viewers drop them. None of this has been run on a real virtual machine.

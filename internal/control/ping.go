@@ -69,6 +69,9 @@ type Pong struct {
 	// package wayback. It is true only for a client that stamps its Pings and its
 	// transport-wide reports from one clock.
 	WayBack time.Duration
+	// Raised is the sum of what the sender has raised its own bound by, on finding that a clock had stood still.
+	// When it grows, the Pongs before may have told too early a time, by as much.
+	Raised time.Duration
 }
 
 // Why is the reason that a viewer has no picture, or not the best one.
@@ -118,7 +121,7 @@ func ParsePing(body []byte) (Ping, error) {
 
 // Append appends the message to b.
 func (p Pong) Append(b []byte) []byte {
-	optional := trimZeros([]uint32{uint32(p.Bond), uint32(p.WayBack.Milliseconds())}, 0)
+	optional := trimZeros([]uint32{uint32(p.Bond), uint32(p.WayBack.Milliseconds()), uint32(p.Raised.Milliseconds())}, 0)
 	b = appendWords(appendHeader(b, KindPong, pongSize+4*len(optional)),
 		uint32(p.Sent), uint32(p.Epoch), uint32(p.Echo), uint32(p.Clock))
 	return appendWords(append(b, flag(p.HasClock), byte(p.Layer), byte(p.Why), flag(p.CutOff)), optional...)
@@ -133,7 +136,7 @@ func ParsePong(body []byte) (Pong, error) {
 		Sent: Stamp(word(body, 0)), Epoch: Epoch(word(body, 1)), Echo: Stamp(word(body, 2)),
 		Clock: media.Timestamp(word(body, 3)), HasClock: body[16] != 0,
 		Layer: media.Layer(body[17]), Why: Why(body[18]), CutOff: body[19] != 0, Bond: Bond(word(body, 5)),
-		WayBack: millis(word(body, 6)),
+		WayBack: millis(word(body, 6)), Raised: millis(word(body, 7)),
 	}, nil
 }
 

@@ -21,6 +21,7 @@ func (k *Timekeeper) allowForSlew(asked units.Instant, reading media.Timestamp) 
 
 // Raise says that the bound may be too low by d.
 func (k *Timekeeper) Raise(now units.Instant, d time.Duration) {
+	k.Raised += d
 	raise(&k.Clock, now, d)
 	raise(&k.uncredited, now, d)
 }

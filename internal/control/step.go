@@ -35,6 +35,7 @@ type Step struct {
 	gainedAt units.Instant
 	// Pongs to Pings from before trusted may tell the time by a clock that was behind.
 	trusted units.Instant
+	raised  time.Duration // as the last Pong had it
 	// Our own clock was last read at read, and has never moved by less than tick.
 	read units.Instant
 	tick time.Duration
@@ -94,7 +95,11 @@ func (s *Step) Check(arrived units.Instant, pong *Pong, k *Timekeeper) (ours boo
 			most = s.most
 		}
 	}
-	s.least, s.most, s.heard = least, most, arrived
+	// The far end's own word is for a step that we did not see: one before our first Pong, or amid jitter.
+	if missed := pong.Raised - s.raised; s.heard != 0 && missed > 0 && asked > s.trusted {
+		k.correct(arrived, missed)
+	}
+	s.least, s.most, s.heard, s.raised = least, most, arrived, pong.Raised
 	pong.HasClock = pong.HasClock && asked > s.trusted
 	return ours
 }

@@ -55,7 +55,7 @@ func (f *Feed) sendPong(now, arrived units.Instant, ping control.Ping) {
 	if f.timeline.follow(now, f.Camera) {
 		f.stream = newStream(f.Camera)
 	}
-	pong.Bond = f.renewPledge(now, ping.Pledge)
+	pong.Bond, pong.Raised = f.renewPledge(now, ping.Pledge), f.Camera.Raised
 	if ping.Sent != 0 && f.Camera.Clock.Known() {
 		pong.Clock, pong.HasClock = f.Camera.Clock.Wary(arrived)+f.timeline.offset, true
 		pong.WayBack = f.creditWayBack(now, arrived, ping)

@@ -110,6 +110,7 @@ func (s *Session) hearPong(now, arrived units.Instant, pong control.Pong) {
 	if !ok || asked < t.timelineAt {
 		return
 	}
+	raised := s.time.Raised
 	if t.step.Check(arrived, &pong, &s.time) {
 		t.askAt, t.wait = now, 0 // our own clock has stood still
 	}
@@ -119,6 +120,7 @@ func (s *Session) hearPong(now, arrived units.Instant, pong control.Pong) {
 	}
 	if s.writing(now) {
 		s.camera.Clock = s.time.Clock
+		s.camera.Raised += s.time.Raised - raised
 	}
 }
 

@@ -68,7 +68,9 @@ type Camera struct {
 	// when an encoder restarts, and not when it fails over.
 	Timeline uint32
 	Clock    Clock
-	Tracks   [MaxLayers]Track
+	// Raised is the sum of what Clock has been found to be too low by, after a pause of some relay.
+	Raised time.Duration
+	Tracks [MaxLayers]Track
 	// ArrivalAge is the most that the newest frame's age can have been when it had arrived whole.
 	ArrivalAge time.Duration
 
