@@ -10,6 +10,8 @@
 - A pause that stops both clocks shows in the relay's stamps, which are then further on than any drift explains (`internal/control/step.go`). The bound is then raised too.
 - Frames that waited through such a pause come in a burst, and one soon seems to be from the future. The page then marks its picture at once, and draws no frame that was dated before. It had stayed LIVE for over 300 ms more
   (`TestAPictureIsNotLiveOnceAFrameHasShownAPauseOfBothClocks`). A camera whose clock jumps forward is marked as soon, and had stopped anyway.
+- The frame that is held back was dated before the pause showed. It is now aged by what a Pong raises the bound by, and dropped when a frame is from the future, unless that is further on than a lease
+  could bring, and so of another clock (`TestTheFrameInHandIsNotShownOnceAnotherHasShownAPauseOfBothClocks`, `TestTheFrameInHandIsNotShownOnceAPongHasShownAPauseOfBothClocks`).
 
 A lead that only dips and comes back is no sleep, or a browser that rounds its clocks would never have a picture.
 
@@ -17,6 +19,6 @@ A lead that only dips and comes back is no sleep, or a browser that rounds its c
 
 **Tests.** `TestFramesThatWereSentDuringASleepAreNotDrawn`, `TestAShortSleepDoesNotMakeLaterFramesSeemYounger`, `TestNorDoesAPauseThatOnlyTheRelaysClockShows`, `TestThePictureGoesOnAfterAStepOfTheWallClock`, `TestWhatCountsAsASleep`, `TestAViewerNoticesASleepInWhichItHadNoFrame`.
 
-**What is left.** If both clocks stop, what the viewer sees until a frame is from the future, or its next Ping is answered, is exactly what it would have seen with no pause, so frames that waited pass for new: those that were on their way, and 30 ms more. The page's picture from before the pause stays LIVE too, for up to 250 ms, and the Go client still hands on the one frame that it held. Holding every frame for a round trip would only move the pause, to just after that Pong had left.
+**What is left.** If both clocks stop, what the viewer sees until a frame is from the future, or its next Ping is answered, is exactly what it would have seen with no pause, so frames that waited pass for new: those that were on their way, and 30 ms more. The page's picture from before the pause stays LIVE too, for up to 250 ms. Holding every frame for a round trip would only move the pause, to just after that Pong had left.
 `TestFramesThatWereSentDuringAPauseOfBothClocksAreNotDrawn` shows it, and is expected to fail. Such a pause is also missed if [the link's jitter hides it](bug-42-a-relays-clock-stands-still.md#a-pause-that-is-shorter-than-the-round-trip), or if the viewer changes relay just then.
 In that last case, one that is 30 ms longer than the frames' age still shows, in frames from the future.

@@ -20,6 +20,8 @@ const (
 	oldestAtBreak = media.Deadline - 10*time.Millisecond
 	// A camera too slow for that has each gap stretched a little, until its frames have a delay to spend.
 	stretch = 10 * time.Millisecond
+	// What waits through a pause was sent under one lease. A frame from further on is of another clock.
+	longestBurst = 4 * time.Second
 )
 
 // Gate decides which frames are shown, and when. One Gate serves
@@ -104,9 +106,14 @@ func (g *Gate) forKeyframe(frame []byte) []byte {
 // admits returns the earliest that a frame stamped t can have been captured,
 // and whether it could be shown now.
 func (g *Gate) admits(now units.Instant, t media.Timestamp) (captured units.Instant, ok bool) {
-	captured, ok = g.time.Date(now, t)
+	if captured, ok = g.time.Date(now, t); !ok && t.Sub(g.last) < longestBurst {
+		g.age(media.Deadline) // a frame from the future may be the only sign that both our clocks stood still
+	}
 	return captured, ok && Fresh(now, captured) && !g.goesBack(now, t)
 }
+
+// age says that the frame in hand may be so much older than it was dated.
+func (g *Gate) age(d time.Duration) { g.inHand.Captured = g.inHand.Captured.Add(-d) }
 
 // WayBack returns how much of the way to the relay is no longer counted toward a frame's age.
 func (g *Gate) WayBack(now units.Instant) time.Duration { return g.time.WayBack(now) }

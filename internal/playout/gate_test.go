@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/units"
 )
@@ -114,5 +115,36 @@ func TestAFrameThatHasYetToBeDecodedIsLetGoSooner(t *testing.T) {
 	}
 	if sooner := heldUntil(0) - heldUntil(30*ms); sooner != 30*ms {
 		t.Errorf("it was let go %v sooner", sooner)
+	}
+}
+
+// Both of a virtual machine's clocks may stand still. What waited then comes in a burst, and soon seems to be from the future.
+func TestTheFrameInHandIsNotShownOnceAnotherHasShownAPauseOfBothClocks(t *testing.T) {
+	r := watching(0)
+	r.play(0, 10)
+	r.send(false, 3*14)
+	r.send(false, 3*11, 3*11+1, 3*11+2, 3*12, 3*12+1, 3*12+2, 3*13, 3*13+1, 3*13+2)
+	if r.Gate.Dates() {
+		t.Fatal("no frame was from the future")
+	}
+	before := len(r.shown)
+	if r.wait(time.Second); len(r.shown) > before {
+		t.Errorf("it went on to show %v", r.shown[before:])
+	}
+}
+
+func TestTheFrameInHandIsNotShownOnceAPongHasShownAPauseOfBothClocks(t *testing.T) {
+	r := watching(0)
+	pong := func(paused time.Duration) {
+		there := r.now.Add(paused - rtt/2)
+		r.give(control.Pong{
+			Sent: control.StampAt(there), Echo: control.StampAt(r.now.Add(-rtt)), Clock: r.origin.Add(there.Sub(start)), HasClock: true,
+		}.Append(nil))
+	}
+	r.play(0, 10)
+	pong(0)
+	pong(500 * ms)
+	if r.wait(time.Second); !slices.Equal(r.shown, frames(0, 9)) {
+		t.Errorf("shown %v", r.shown)
 	}
 }
