@@ -91,6 +91,8 @@ type dialer struct {
 	raced               int           // dials in this race
 	nextDial            units.Instant // of this race
 	heard               bool          // a dial of this race has made a step
+	slowed              bool          // one has shown a jam
+	deserted            bool          // there is an active line, but it is silent
 	jam                 jam
 }
 
@@ -183,7 +185,9 @@ func (d *dialer) race(now units.Instant, lines func(session.Address) standing) u
 			d.nextDial = max(d.nextDial, now.Add(resend-stalled))
 			p.to.notBefore = now.Add(slowestHedge - stalled)
 		}
-		if p.steps > 0 {
+		if p.steps == 1 && d.hasty(now) {
+			d.nextDial = max(d.nextDial, now.Add(min(d.jam.trip*3/2, leastWait)-stalled))
+		} else if p.steps > 0 {
 			d.nextDial, stuck = max(d.nextDial, now.Add(d.jam.patience(now)-stalled)), true
 		}
 	}
@@ -256,7 +260,7 @@ func (d *dialer) dialling(now units.Instant) bool {
 
 // settled ends a race. Dials under way may yet serve as the standby.
 func (d *dialer) settled() {
-	d.joining, d.turnedAway, d.heard, d.raced, d.nextDial, d.jam.wait = false, false, false, 0, 0, leastWait
+	d.joining, d.turnedAway, d.heard, d.slowed, d.raced, d.nextDial, d.jam.wait = false, false, false, false, 0, 0, leastWait
 	for _, c := range d.order {
 		c.dialled, c.notBefore, c.refusals = 0, 0, 0
 	}

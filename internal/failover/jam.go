@@ -33,6 +33,7 @@ const (
 type jam struct {
 	since, until units.Instant
 	wait         time.Duration // for a dial's next step
+	trip         time.Duration // of the last Ping to show it
 	// felt says that it has shown more than once. A handshake is also slow if it sat out a pause or an outage.
 	felt bool
 	debt units.Instant // when what was wasted is paid off
@@ -72,6 +73,11 @@ type progress struct {
 	stalled time.Duration
 }
 
+// hasty reports whether a race goes on much as in calm times, in spite of a jam. A queue does not explain why the active line is
+// silent, so other relays may be gone too, and a dial's first step says nothing of that: a paused relay's kernel answers a SYN,
+// and a browser makes its offer whoever listens. Somebody's upload must not make each such relay cost seconds.
+func (d *dialer) hasty(now units.Instant) bool { return now < d.jam.until && d.deserted && !d.slowed }
+
 // look follows the dials under way. In a jam, only the one that is furthest on is kept.
 func (d *dialer) look(now units.Instant) {
 	slow, stepped := false, false
@@ -88,8 +94,9 @@ func (d *dialer) look(now units.Instant) {
 	late, jammed := d.raced > maxDials, now < d.jam.until
 	if slow = slow && (late || jammed); slow {
 		d.jam.show(now)
+		d.slowed = true
 	}
-	if slow || stepped && (jammed || late && !d.heard) {
+	if slow || stepped && (jammed && !d.hasty(now) || late && !d.heard) {
 		best := d.pending[d.furthest()].id
 		d.pending = slices.DeleteFunc(d.pending, func(p pending) bool {
 			needless := p.id != best && (slow || p.steps == 0)

@@ -56,5 +56,6 @@ func (ls *Lines) gauge(now units.Instant, l *Line, sent units.Instant, pong cont
 	case now.Sub(l.queued) < queueStands, l != ls.Active && ls.Active != nil:
 	case ls.Spare(func(s *Line) bool { return s.answered != 0 && s.queued == 0 && s.Answering(now) }) == nil: // or it is the relay that is slow
 		ls.dialer.jam.show(now)
+		ls.dialer.jam.trip = now.Sub(sent)
 	}
 }

@@ -357,3 +357,40 @@ func TestSessionsThatKeepFailingAreAJamWhereNoQueueShows(t *testing.T) {
 		}
 	}
 }
+
+// pauses has relays stop, whose kernels still answer a SYN.
+type pauses struct {
+	*crowded
+	paused []session.Address
+}
+
+func (w pauses) Stalled(id session.ID) time.Duration {
+	if d := w.dials[id-1]; slices.Contains(w.paused, d.relay) {
+		if answered := d.at.Add(w.rtt + w.up); w.now >= answered {
+			return w.now.Sub(answered)
+		}
+	}
+	return w.crowded.Stalled(id)
+}
+
+func TestAnUploadDoesNotMakeEachPausedRelayCostSeconds(t *testing.T) {
+	for _, queue := range []time.Duration{0, 200 * ms, 300 * ms} {
+		for paused := 3; paused <= 4; paused++ {
+			w := newCrowded(session.Watch, 1)
+			w.Learn([]session.Address{"e"})
+			w.dialer.shell = pauses{w, relays[2:paused]}
+			w.run(5 * time.Second)
+			w.up = 300 * ms
+			w.run(3 * time.Second)
+			w.up = queue
+			w.run(time.Second)
+			w.kill(true, relays[:paused]...)
+			// Each relay that is asked in vain may cost three of the upload's round trips.
+			trip := w.rtt + 300*ms
+			within := time.Second + time.Duration(3*(paused-2))*trip + 7*(w.rtt+queue)
+			if took := w.until(func() bool { return !w.dead[w.Active.Relay] }); took > within {
+				t.Errorf("behind %v, with %d relays paused, it took %v to find another; want %v", queue, paused, took, within)
+			}
+		}
+	}
+}

@@ -68,6 +68,7 @@ func (ls *Lines) search(now units.Instant, active *Line) units.Instant {
 		}
 		ls.Drop(stalest)
 	}
+	ls.dialer.deserted = active != nil && ls.silent(now, active)
 	return ls.dialer.race(now, func(relay session.Address) standing {
 		found := unconnected
 		for _, l := range append([]*Line{active}, ls.spares...) {
