@@ -33,11 +33,18 @@ A lone viewer is as quick as before, on 20 seeds and both carriers: at a round t
 **What the first fix broke.** A dial can make a step and then wait: a paused relay's kernel answers its SYN, and a browser has its offer ready. Such a dial's age was held against its relay, and its next step passed for a jam.
 So a spared dial shuns nobody, and one sign is forgotten unless the active line shows a queue. `jam_test.go` and `TestToBeginADialIsNoStep` hold that.
 
-**Cost.** For 20 s after a jam a viewer reports 8 times a second and probes every 250 ms. A new standby comes up to 12 s later, and 32 s if the queue stays. Should a dial then stick at a paused relay, the next waits 2 to 6 s.
+**What the second fix broke.** A lone viewer beside an upload is in a jam too. Each paused relay that it dialled answered the SYN, closed the dial to one that was well, and was waited for 2 s and then 4 s.
+With three of four relays paused, behind an upload's queue of 200 or 300 ms, a picture that had taken about 2 s to return took 3.5 to 4.6 s, and on some seeds over 11 s (medians of 20 seeds).
+A queue does not make the active line silent. So while it is, and until a dial of the race is slow, a first step closes nothing and is waited on for one and a half round trips.
+That gives 1.9 to 3.0 s. Over UDP 10 runs of 40 still take over 3 s, and at worst 4.5 s: a handshake is six round trips of up to 330 ms.
+Crowds came back as before, but for a second outage within a jam, where fifty took up to 1.7 s longer, and one run of thirty WebSockets behind 50 ms, which took 9.4 s for 5.0 after a pause (3 seeds each).
+`TestAnUploadDoesNotMakeEachPausedRelayCostSeconds` holds it.
+
+**Cost.** For 20 s after a jam a viewer reports 8 times a second and probes every 250 ms. A new standby comes up to 12 s later, and 32 s if the queue stays. Should a dial then stick at a paused relay while there is no active line, the next waits 2 to 6 s.
 Somebody else's upload is a jam too, as is the first half minute of a round trip over 400 ms, and a relay that reads late for a viewer with no standby.
 
 **Tests.** `TestRedialsKeepNobodyDarkAfterAnOutage`, `TestRedialsKeepNoLargerOrWebSocketCrowdDark` and `TestACrowdThatFitsItsWayBackComesBackBehindAnyQueue` hold the recovery; `failover/queue_test.go` and the two `lag_test.go` each rule.
 Of 33 mutants of the rules in `failover`, its unit tests catch all.
 
 **Left.** `redial-collapse` is still expected to fail, on the promise of 2 s. For fifty on 1 Mbps no system that needs a new handshake could keep it. For thirty one might: the rest is TCP's own needless repeats, and the DTLS flights of those who were answered before the queue grew.
-A lost relay costs the larger crowds more than 3 s, since their first second of haste fills the queue. Behind 50 ms nothing shows the jam but dials that fail, which takes seconds. A page cannot see TCP's steps, and its browser paces ICE and DTLS; no crowd of real pages was tried.
+A lost relay costs the larger crowds more than 3 s, since their first second of haste fills the queue (`TestACrowdThatAllButFillsItsWayBackFailsOverInTime`). Behind 50 ms nothing shows the jam but dials that fail, which takes seconds. A page cannot see TCP's steps, and its browser paces ICE and DTLS; no crowd of real pages was tried.

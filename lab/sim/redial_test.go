@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/steadycast/steadycast/internal/testkit"
 )
 
 const behindAThinWayBack = `
@@ -109,6 +111,40 @@ viewers:
 					}
 				}
 			})
+		}
+	}
+}
+
+// Their first second of haste fills the way back. Of thirty on UDP, who take half of it, none waits over a second.
+func TestACrowdThatAllButFillsItsWayBackFailsOverInTime(t *testing.T) {
+	if testing.Short() {
+		t.Skip("whole scenarios take minutes")
+	}
+	t.Parallel()
+	if testkit.KnownBug(t, `3 s after its relay was killed`) {
+		return
+	}
+	const killed, within = 25 * time.Second, 3 * time.Second
+	for seed := uint64(1); seed <= 20; seed++ {
+		s := newStory(t, seed, `
+duration: 40s
+relays: 3
+links:
+  up: {capacity: 20Mbps, delay: 15ms}
+  office: {shared: true, capacity: 100Mbps, delay: 15ms, reverse: {capacity: 1Mbps, queue: {kind: droptail, size: 50ms}}}
+cameras:
+  - {name: cam, path: [up], layers: [300kbps]}
+viewers:
+  - {name: v, count: 30, carrier: websocket, path: [office], watch: {cameras: cam}, join: {at: 0s, over: 10s}}
+faults:
+  - {at: 25s, do: kill, relay: busiest}
+`)
+		s.film(0)
+		s.until(killed + 12*time.Second)
+		for v := range s.scenario.Viewers {
+			if gap := s.longestGap(v, killed+within); gap > 500*time.Millisecond {
+				t.Fatalf("seed %d: 3 s after its relay was killed, viewer %d still had a gap of %v", seed, v, gap)
+			}
 		}
 	}
 }
