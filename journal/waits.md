@@ -26,4 +26,4 @@ Three had none, or the wrong one. None was seen in a run; each test failed befor
 | An open pull, or a neighbour | 900 ms of silence |
 | A TCP writer | Its queue is bounded and its datagrams expire; closing gives it 100 ms |
 
-**Not mended.** A Go viewer or a publisher stays with a relay that answers Pings while a path loses every large packet. Only the page tries another carrier then. That is from reading, and has no test.
+**Mended in part.** A Go viewer stayed on [a path that loses every large packet](small-mtu.md).

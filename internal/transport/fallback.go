@@ -13,6 +13,8 @@ const (
 	checksFirst = 5 * checkInterval / 2
 	// retryUDP is how long a client that found UDP blocked takes that as known.
 	retryUDP = time.Minute
+	// stuckAfter is some twenty repeats of a DTLS flight.
+	stuckAfter = 2500 * time.Millisecond
 )
 
 // Upgrade asks a relay for a session on a WebSocket. It is called off the loop,
@@ -24,7 +26,7 @@ type Upgrade func(ctx context.Context, relay session.Address, request session.Re
 // outcome is remembered, so that a failover does not wait to learn it again.
 type fallback struct {
 	udpWorked bool          // at the last try
-	blocked   units.Instant // when a WebSocket last won; zero if UDP has since
+	blocked   units.Instant // when a WebSocket last won, or UDP passed only checks; zero if it has answered since
 }
 
 // skipsUDP reports whether to dial a WebSocket first. Only a standby has the time to look for UDP again.
@@ -40,6 +42,14 @@ func (f *fallback) headStart(signalling time.Duration) time.Duration {
 		return udpHeadStart / 2
 	}
 	return min(checksFirst+signalling/2, udpHeadStart/2)
+}
+
+// passesOnlyChecks reports whether a dial's DTLS stands, though its checks are answered at
+// once. The path then loses large packets, or all but STUN, and would do the same to the next dial.
+func (p *peer) passesOnlyChecks(now units.Instant) bool {
+	c := p.caller
+	return c != nil && p.state == connecting && p.path != nil &&
+		now.Sub(c.answered) >= stuckAfter && now.Sub(p.heard) < udpHeadStart/2 && c.lag.Spacing(0) == 0
 }
 
 // dialWebSocket runs off the loop. The WebSocket is taken unless UDP has answered first.

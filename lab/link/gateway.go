@@ -48,6 +48,8 @@ type Gateway struct {
 	Mirror *Mirror
 	// BlocksUDP makes it a hotel's network, from which only a server's HTTP port can be reached.
 	BlocksUDP bool
+	// LargestUDP, if set, loses every longer datagram without a word, as a path with too small an MTU does.
+	LargestUDP int
 	// Resolve, if set, turns a server's host and port into the TCP address to
 	// connect to. With the empty string, the connection is refused.
 	Resolve func(server string) string

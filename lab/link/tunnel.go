@@ -71,7 +71,9 @@ func (t *tunnel) run() {
 		}
 		if m := t.mappingOf(from); m != nil {
 			t.show(at, Up, datagram)
-			t.up.send(at, m.flow, udpHeaders+units.Bytes(len(datagram)), datagram, m.toServer)
+			if t.fits(datagram) {
+				t.up.send(at, m.flow, udpHeaders+units.Bytes(len(datagram)), datagram, m.toServer)
+			}
 		}
 	})
 	t.inner.Close()
@@ -81,6 +83,10 @@ func (t *tunnel) run() {
 		outer.Close()
 	}
 	clear(t.mappings)
+}
+
+func (t *tunnel) fits(datagram []byte) bool {
+	return t.gateway.LargestUDP == 0 || len(datagram) <= t.gateway.LargestUDP
 }
 
 func (t *tunnel) show(at units.Instant, heading Heading, datagram []byte) {
@@ -135,7 +141,9 @@ func (t *tunnel) bind(m *mapping) bool {
 			}
 			t.show(at, Down, datagram)
 			if m.outer.Load() == outer && !t.gateway.cuts(t.host, Down) {
-				t.down.send(at, m.flow, udpHeaders+units.Bytes(len(datagram)), datagram, m.toClient)
+				if t.fits(datagram) {
+					t.down.send(at, m.flow, udpHeaders+units.Bytes(len(datagram)), datagram, m.toClient)
+				}
 			}
 		})
 	}()

@@ -1,0 +1,66 @@
+package server_test
+
+import (
+	"errors"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/testkit"
+	"github.com/steadycast/steadycast/lab/footage"
+)
+
+// smallMTU is a network that loses long datagrams. It lets a WebSocket through only once UDP
+// has had its chance, since on a busy machine one may win the race by luck.
+type smallMTU struct {
+	*network
+	triedUDP atomic.Bool
+}
+
+func (f *firm) smallMTU(largest int) *smallMTU {
+	n := &smallMTU{network: f.network(false)}
+	n.LargestUDP = largest
+	return n
+}
+
+func (n *smallMTU) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.Header.Get("Upgrade") != "" && !n.triedUDP.Load() {
+		return nil, errors.New("no WebSocket yet")
+	}
+	return n.network.RoundTrip(request)
+}
+
+func TestAViewerLeavesAPathThatPassesChecksButNoHandshake(t *testing.T) {
+	f := newFirm(t)
+	r, path := f.lone(), f.smallMTU(400)
+	f.publish(r, "drone", footage.Pipeline())
+	v := f.watch(r, "drone", client.WatchConfig{Network: client.Network{HTTP: path}})
+	time.Sleep(2 * time.Second)
+	path.triedUDP.Store(true)
+	v.awaitVideo()
+}
+
+func TestAViewerLeavesAPathThatPassesAHandshakeButNoKeyframe(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, `stayed on a path that loses every large packet`) {
+		return
+	}
+	f := alone(t)
+	r, path := f.lone(), f.smallMTU(1000)
+	f.publish(r, "drone", footage.Pipeline())
+	var viewers []*viewer
+	for range 3 { // a stall of the machine may move one
+		v := f.watch(r, "drone", client.WatchConfig{Network: client.Network{HTTP: path}})
+		eventually(t, "it has a session", func() bool { return v.Stats().Relay != "" })
+		viewers = append(viewers, v)
+	}
+	path.triedUDP.Store(true)
+	time.Sleep(8 * time.Second) // the page gives a carrier that brings no video 3 s
+	for _, v := range viewers {
+		if len(v.got()) == 0 {
+			t.Fatalf("a viewer stayed on a path that loses every large packet, and says %q", v.Stats().Why)
+		}
+	}
+}
