@@ -24,6 +24,7 @@ func (f *Feed) sendVideo(now units.Instant, p *media.Packet) {
 	f.outlook.sent(p)
 	f.tellDeadline(p)
 	h := f.header(p, f.repairs.nextSeq())
+	h.Rank = f.rank(p, f.stream.layer)
 	if p.First && p.Keyframe {
 		f.repairs.keyframe = f.repairs.log.Head()
 	}
@@ -45,6 +46,7 @@ func (f *Feed) sendRepair(now units.Instant, n int64, lost *sentPacket, p *media
 	lost.sent, lost.lost = now, false
 	lost.tries++
 	h := f.header(p, uint16(n))
+	h.Rank = f.rank(p, lost.layer)
 	if !f.hasRTX() {
 		// The very same packet: other bytes under the same SRTP index would reuse a nonce.
 		h.TransportSeq, f.ledger.Repeats = lost.transportSeq, true
@@ -135,6 +137,14 @@ func (f *Feed) header(p *media.Packet, seq uint16) wire.Header {
 		PayloadType: f.Terms.Formats[f.Camera.Codec].Media, SSRC: f.Terms.Streams[0].SSRC, Seq: seq,
 		Timestamp: p.Timestamp + f.timeline.offset, Marker: p.Last, TransportSeq: f.ledger.NextSeq(),
 	}
+}
+
+// rank has a keyframe say its layer to a steered viewer, which may have lost every Pong that did.
+func (f *Feed) rank(p *media.Packet, layer media.Layer) uint8 {
+	if !f.Steered || !p.Keyframe {
+		return 0
+	}
+	return uint8(layer) + 1
 }
 
 func (f *Feed) hasRTX() bool {

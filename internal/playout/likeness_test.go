@@ -1,11 +1,13 @@
 package playout
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/media"
-	"github.com/steadycast/steadycast/internal/testkit"
+	"github.com/steadycast/steadycast/internal/wire"
 )
 
 // keyframeOf returns a keyframe whose size of picture goes by size, and whose contents by at.
@@ -47,12 +49,26 @@ func TestAKeyframeOfAnotherSizeIsDoubtedUnlessItWasAnnounced(t *testing.T) {
 }
 
 func TestAClimbBetweenLayersOfOneSizeDoesNotPassForTheLayerBefore(t *testing.T) {
-	if testkit.KnownBug(t, "passes for layer 0") {
-		return
-	}
-	var l likeness
-	l.doubts(keyframeOf(media.VP8, 0, 1, 0))
-	if !l.doubts(keyframeOf(media.VP8, 0, 1, time.Second)) { // on layer 1, and all the Pongs that said so were lost
-		t.Error("a keyframe of layer 1 passes for layer 0")
+	r := watching()
+	r.give(control.Pong{Sent: 1, Layer: 0}.Append(nil)) // and all later ones are lost
+	for i, step := range []struct {
+		what       string
+		rank, size byte
+		doubted    bool
+	}{
+		{"the first", 1, 1, false},
+		{"another like it", 1, 1, false},
+		{"one of layer 1", 2, 1, true},
+		{"one that parity has rebuilt whole", 0, 1, true},
+		{"one of layer 0, whose encoder has changed its size", 1, 2, false},
+	} {
+		at := time.Duration(i) * time.Second
+		r.wait(start.Add(at).Sub(r.now))
+		h := wire.Header{PayloadType: 96, SSRC: 1, Seq: uint16(i), Marker: true, Timestamp: r.origin.Add(at), TransportSeq: uint16(i), Rank: step.rank}
+		const descriptor = 0x10
+		r.give(slices.Concat(h.Append(nil, terms.Extensions), []byte{descriptor}, keyframeOf(media.VP8, 0, step.size, at).Data))
+		if len(r.seen()) != i+1 || r.Unnamed() != step.doubted {
+			t.Errorf("%s: %d keyframes have passed, as layers %v, and its own is in doubt = %v", step.what, len(r.shown), r.layers, r.Unnamed())
+		}
 	}
 }

@@ -35,7 +35,8 @@ type Packet struct {
 	Codec     media.Codec
 	// Entry says that the stream can be taken up here: a keyframe starts.
 	Entry   bool
-	Repair  bool // it came as a retransmission
+	Repair  bool  // it came as a retransmission
+	Rank    uint8 // as in its header
 	Arrived units.Instant
 	// Expires is when its frame becomes useless, and with it all earlier ones.
 	Expires units.Instant

@@ -30,6 +30,8 @@ const (
 	oneByteProfile = 0xbede
 	twoByteProfile = 0x1000
 	maxOneByteID   = 14
+	// lastElement is the ID at which every reader stops, with a length that it must ignore (RFC 8285 §4.2).
+	lastElement = 15
 )
 
 var be = binary.BigEndian
@@ -43,6 +45,9 @@ type Header struct {
 	SSRC        uint32
 	// TransportSeq counts all of a session's packets, for transport-wide feedback.
 	TransportSeq uint16
+	// Rank, unless it is zero, is one more than the layer of the keyframe that this packet is of. It takes
+	// the byte of padding that follows TransportSeq in the one-byte form, and is left out if there is none.
+	Rank uint8
 }
 
 // Append appends the header to b, with TransportSeq if ext has an ID for it.
@@ -91,6 +96,9 @@ func (h Header) append(b []byte, seqID uint8, atLeast int) []byte {
 	elements := len(b)
 	if seqID != 0 {
 		b = be.AppendUint16(appendElementHead(b, profile, seqID, 2), h.TransportSeq)
+		if h.Rank != 0 && profile == oneByteProfile {
+			b = append(b, lastElement<<4|h.Rank)
+		}
 	}
 	b = appendZeros(b, max(atLeast-(len(b)-start), (start-len(b))&3))
 	be.PutUint16(b[elements-2:], uint16((len(b)-elements)/4))
@@ -152,7 +160,7 @@ func (p *Packet) Parse(datagram []byte, ext session.Extensions) error {
 
 // readExtensions stops at the first element that makes no sense, as RFC 8285 asks.
 func (p *Packet) readExtensions(profile uint16, b []byte, ext session.Extensions) {
-	for len(b) >= 2 {
+	for len(b) > 0 {
 		var id uint8
 		var from, to int
 		switch {
@@ -164,7 +172,9 @@ func (p *Packet) readExtensions(profile uint16, b []byte, ext session.Extensions
 			continue
 		case profile == oneByteProfile && b[0]>>4 <= maxOneByteID:
 			id, from, to = b[0]>>4, 1, 2+int(b[0]&0x0f)
-		case profile&^0x0f == twoByteProfile:
+		case profile == oneByteProfile:
+			p.Rank = b[0] & 0x0f
+		case profile&^0x0f == twoByteProfile && len(b) >= 2:
 			id, from, to = b[0], 2, 2+int(b[1])
 		}
 		if id == 0 || to > len(b) {

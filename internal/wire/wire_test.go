@@ -36,6 +36,22 @@ func TestPionReadsOurHeaders(t *testing.T) {
 	}
 }
 
+func TestARankTakesNoRoomAndMisleadsNoOtherReader(t *testing.T) {
+	ranked := header
+	ranked.Rank = 3
+	for id, want := range map[uint8]uint8{0: 0, 3: 3, 15: 0} {
+		ext := session.Extensions{TransportSeq: id}
+		datagram := append(ranked.Append(nil, ext), "video"...)
+		if p := readByPion(t, datagram); string(p.Payload) != "video" || len(datagram) != len(header.Append(nil, ext))+len("video") {
+			t.Errorf("with %+v, Pion reads %q in %d bytes", ext, p.Payload, len(datagram))
+		}
+		var p Packet
+		if err := p.Parse(datagram, ext); err != nil || p.Rank != want || id != 0 && p.TransportSeq != header.TransportSeq {
+			t.Errorf("with %+v, we read %+v, %v", ext, p.Header, err)
+		}
+	}
+}
+
 func TestPaddingHasTheSizeAskedForAndNoPayload(t *testing.T) {
 	ext := session.Extensions{TransportSeq: 3}
 	for size := range 1300 {
