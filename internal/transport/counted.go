@@ -8,12 +8,13 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// countedConn counts the bytes that the kernel has taken. Beneath TLS and a
+// countedConn counts the bytes that have been written. Beneath TLS and a
 // WebSocket, nothing else knows where in the stream a datagram ends.
 type countedConn struct {
 	net.Conn
 	written atomic.Int64
 	pace    atomic.Pointer[rate.Limiter] // of reading, in bytes; nil for none
+	sluiced atomic.Pointer[expiry]       // that takes its writes, and counts them; nil for none
 }
 
 func (c *countedConn) Read(b []byte) (int, error) {
@@ -27,6 +28,9 @@ func (c *countedConn) Read(b []byte) (int, error) {
 }
 
 func (c *countedConn) Write(b []byte) (int, error) {
+	if x := c.sluiced.Load(); x != nil {
+		return x.hold(b)
+	}
 	n, err := c.Conn.Write(b)
 	c.written.Add(int64(n))
 	return n, err

@@ -75,6 +75,7 @@ func (e *Endpoint) Perish(id session.ID, frame media.Timestamp, due units.Instan
 		l.expiry.mu.Lock()
 		defer l.expiry.mu.Unlock()
 		l.expiry.date(frame, due)
+		l.expiry.sluiceOn(l.writer)
 	}
 }
 
@@ -113,11 +114,12 @@ func (x *expiry) checkFreshnessBy(due units.Instant) {
 }
 
 // left returns how many bytes have surely left at least once. During a write it errs toward fewer.
-func (x *expiry) left() int64 { return x.written.Load() - mostUnsent(x.conn) }
+func (x *expiry) left() int64 { return x.handed() - mostUnsent(x.conn) }
 
-// writingDue returns when the packet that is being written is due. A write waits while the kernel is full.
+// writingDue returns when the packet that is being written is due. A write waits while the kernel is full,
+// unless it goes to the sluice, which sees to what it is given.
 func (x *expiry) writingDue() units.Instant {
-	if !x.writing {
+	if !x.writing || x.sluiced {
 		return units.Never
 	}
 	return x.due

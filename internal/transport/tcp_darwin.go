@@ -32,7 +32,7 @@ func limitRetransmission(conn net.Conn, _ time.Duration) {
 }
 
 // backlog is not known either, so a feed goes by its reports alone, as it does behind a proxy.
-func backlog(net.Conn) time.Duration { return 0 }
+func backlog(net.Conn, int) time.Duration { return 0 }
 
 // useReno does nothing: macOS has no congestion control that paces.
 func useReno(net.Conn) {}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"math"
 	"net"
 	"time"
 
@@ -18,14 +19,14 @@ func unsent(conn net.Conn) int64 { return queued(conn, unix.SIOCOUTQNSD) }
 // mostUnsent is what unsent may be, where that is not known.
 func mostUnsent(conn net.Conn) int64 { return unsent(conn) }
 
-// backlog returns how long those will take to leave, at a congestion window each round trip.
-func backlog(conn net.Conn) time.Duration {
+// backlog returns how long those, and so many that are held back, will take to leave, at a congestion window each round trip.
+func backlog(conn net.Conn, held int) time.Duration {
 	info := infoOf(conn)
 	if !windowLimited(&info) {
 		return 0
 	}
 	window := max(int64(info.Snd_cwnd)*int64(info.Snd_mss), 1)
-	return time.Duration(int64(info.Rtt)*int64(info.Notsent_bytes)/window) * time.Microsecond
+	return time.Duration(int64(info.Rtt)*(int64(info.Notsent_bytes)+int64(held))/window) * time.Microsecond
 }
 
 // windowLimited reports whether unsent bytes would be waiting for a window, ours or the receiver's.
@@ -35,6 +36,32 @@ func backlog(conn net.Conn) time.Duration {
 func windowLimited(info *unix.TCPInfo) bool {
 	// Segmentation offload stops sending a third of a window early, to send more at once.
 	return 3*info.Unacked >= 2*info.Snd_cwnd || info.Snd_wnd < (info.Unacked+1)*info.Snd_mss
+}
+
+// tellsWindow reports whether windowRoom can be known. Before Linux 5.4 the receiver's window reads as zero.
+func tellsWindow(conn net.Conn) bool { return infoOf(conn).Snd_wnd > 0 }
+
+// windowRoom returns how many more bytes both windows would let leave at once.
+func windowRoom(conn net.Conn) int {
+	queued := unacknowledged(conn) // first, so that an acknowledgement between the two errs toward less
+	info := infoOf(conn)
+	if info.State != unix.BPF_TCP_ESTABLISHED && info.State != unix.BPF_TCP_CLOSE_WAIT {
+		return math.MaxInt // nothing will leave, and a write says so
+	}
+	inFlight := int64(info.Unacked) - int64(info.Sacked) - int64(info.Lost) + int64(info.Retrans) // RFC 6675's pipe
+	ours := (int64(info.Snd_cwnd)-inFlight)*int64(info.Snd_mss) - int64(info.Notsent_bytes)
+	return int(min(ours, int64(info.Snd_wnd)-queued))
+}
+
+// sendNow writes what the kernel will take without waiting. To mark
+// the end keeps it from holding segments back, in the hope of more.
+func sendNow(conn net.Conn, b []byte) (n int, err error) {
+	err = net.ErrClosed
+	withSocket(conn, func(fd int) { n, err = unix.SendmsgN(fd, b, nil, nil, unix.MSG_EOR|unix.MSG_NOSIGNAL) })
+	if err == unix.EAGAIN || err == unix.EINTR {
+		return 0, nil
+	}
+	return n, err
 }
 
 func describe(conn net.Conn) session.Connection {

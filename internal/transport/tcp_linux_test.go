@@ -27,14 +27,14 @@ func TestAConnectionUsesRenoAndTellsOfItsBacklog(t *testing.T) {
 			t.Errorf("its congestion control is %q", name)
 		}
 	})
-	if wait := backlog(l.conn); wait != 0 {
+	if wait := backlog(l.conn, 0); wait != 0 {
 		t.Errorf("an idle connection has a backlog of %v", wait)
 	}
 	eventually(t, "a backlog, and drops beyond it", func() bool {
 		for range 100 {
 			l.write([]train{{datagrams: [][]byte{video(1, 1200)}}}, units.Never)
 		}
-		return backlog(l.conn) > 0 && e.count.dropped[Overflow].Load() > 0
+		return backlog(l.conn, 0) > 0 && e.count.dropped[Overflow].Load() > 0
 	})
 }
 

@@ -26,7 +26,7 @@ func mostUnsent(net.Conn) int64 { return 0 }
 
 func limitRetransmission(net.Conn, time.Duration) {}
 
-func backlog(net.Conn) time.Duration { return 0 }
+func backlog(net.Conn, int) time.Duration { return 0 }
 
 func useReno(net.Conn) {}
 

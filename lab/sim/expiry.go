@@ -94,3 +94,17 @@ func (s *socket) watchFreshness() {
 		s.freshness.Set(max(h.clock.When(due.Sub(boot)), h.Now()+time.Microsecond))
 	}
 }
+
+// sluice keeps what waits for the window from leaving while the process is frozen. Package transport holds
+// that itself, from a connection's first frame on, and looks at the time before it lets any go. There it
+// learns of an open window some half a millisecond late, and has no new data for a tail loss probe; here, neither.
+func (s *socket) sluice() {
+	h, was := s.end.host, s.Withheld
+	s.Withheld = h.freezes > 0 && s.freshness != nil && s.Unsent() > 0
+	if s.Withheld && !was {
+		h.whenAwake(s.flush)
+	} else if was && !s.Withheld {
+		s.watchFreshness()
+		s.enforce()
+	}
+}

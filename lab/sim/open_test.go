@@ -32,7 +32,6 @@ var stillOpen = map[string]check.Promise{
 	"large-keyframes":                check.RightLayer,
 	"latecomers-with-no-address":     check.RightLayer,
 	"lossy-tcp":                      check.BaseFlows,
-	"paused-over-tcp":                check.Fresh,
 	"policer-slow-climb":             check.RightLayer,
 	"redial-collapse":                check.BaseFlows,
 	"slow-vans":                      check.BaseFlows,

@@ -15,6 +15,8 @@ type Sender struct {
 	// UserTimeout, if set, breaks the connection when that long has passed since
 	// the first of a run of retransmission timeouts, as TCP_USER_TIMEOUT does.
 	UserTimeout time.Duration
+	// Withheld says that what has yet to leave is with a process that is not running, and not with the kernel.
+	Withheld bool
 
 	queue  []queued // all that is not acknowledged in order, by number
 	first  int64    // the number of the oldest
@@ -96,11 +98,15 @@ func (s *Sender) Poll(now time.Duration) (Segment, bool) {
 	if next < 0 {
 		next = s.sent
 	}
-	if s.mustProbe {
-		next = min(next, len(s.queue)-1) // something new, or else the newest again
+	end := len(s.queue)
+	if s.Withheld {
+		end = s.sent
+	}
+	if s.mustProbe && end > 0 {
+		next = min(next, end-1) // something new, or else the newest again
 	}
 	inFlight := s.inFlight()
-	if s.broken || next == len(s.queue) || inFlight >= s.window.size && !s.mustProbe {
+	if s.broken || next == end || inFlight >= s.window.size && !s.mustProbe {
 		return Segment{}, false
 	}
 	q := &s.queue[next]

@@ -1,4 +1,4 @@
-# A relay is paused just after its viewers' links have fallen. Its timers stand still, and its kernel goes on sending what it was given.
+# A relay is paused just after its viewers' links have fallen. Its timers stand still, and its kernel would go on sending what it was given.
 seed: 1
 duration: 20s
 relays: 1
