@@ -129,6 +129,12 @@ Four viewers on that link for 200 s with no fault, counted from 20 s. A stretch 
 
 So part of the gain is a stutter in place of a freeze, and the cameras make a fifth more keyframes. At a round trip of 150 ms the last three rules made things worse, so they act only on near paths.
 
+**Checked since,** by measures that know no limit for a freeze. With 0.5% loss the harmonic frame rate is 23.9, for 22.4 with none of the four rules and 23.6 with the first alone (24 seeds).
+So the gain is true, but most of it is the first rule's, which spares resets; the others mostly turn gaps of over 200 ms into shorter ones. The keyframe budget held throughout, and falls of capacity ran the same with and without.
+
+With 1.5% loss the last three did harm: viewers kept going back to a layer that the window could not carry, and were frozen 1.2% of the time, for 0.6% with the first rule alone.
+They now stand aside while TCP sends more than 0.8% of its packets again, which makes that 0.7% (30 seeds). `TestOverTCPAWindowThatLossKeepsSmallIsNoDip`.
+
 **What did not help.** Asking 110 to 190 ms ahead, since more of those keyframes are late themselves. Pacing faster. Not slowing for what is unreported. CUBIC's cut to 0.7 and its slower growth, in the model of TCP.
 
 **What is left.** The layer needs a window of 12 segments, and Reno's mean there is 17. Three losses close together leave it near 5, through which the 58 kB keyframe takes over 200 ms, and the frames without it fall behind.

@@ -24,7 +24,23 @@ const (
 	warning = 100 * time.Millisecond
 	// A stream that is farBehind does not wait to see whether it could catch up through a keyframe.
 	farBehind = 100 * time.Millisecond
+	// A connection is lossy while it has sent beyondChance more segments again than one in lossEvery explains.
+	// No more than mostExcess are held against it.
+	lossEvery, beyondChance, mostExcess = 125, 5, 20
 )
+
+// resends tells a window that dips now and then from one that loss always keeps small.
+type resends struct {
+	resent, sent int64
+	excess       int64 // in packets that would have to pass without loss
+}
+
+// lossy takes how many segments have been sent again, and how many packets in all.
+func (r *resends) lossy(resent, sent int64) bool {
+	r.excess = min(max(r.excess+(resent-r.resent)*lossEvery-(sent-r.sent), 0), mostExcess*lossEvery)
+	r.resent, r.sent = resent, sent
+	return r.excess > beyondChance*lossEvery
+}
 
 // allowedBacklog returns how much may wait for the window ahead of the pending packet.
 func (f *Feed) allowedBacklog(now units.Instant) time.Duration {
@@ -38,11 +54,16 @@ func (f *Feed) allowedBacklog(now units.Instant) time.Duration {
 
 // inDip reports whether the stream waits for TCP's window, on a path short enough for a
 // keyframe to get through that in time. On a longer one it would only add to the wait.
+// On a lossy one the window will not grow back, and to ride that out only keeps a layer that is too high.
 func (f *Feed) inDip(now units.Instant) bool {
 	if f.gauge.Withheld == 0 || f.view.Room < ampleRoom {
 		return false
 	}
-	return now.Sub(f.gauge.Withheld) < warning || f.TCP.Backlog(f.Session) > burstBacklog
+	if now.Sub(f.gauge.Withheld) >= warning && f.TCP.Backlog(f.Session) <= burstBacklog {
+		return false
+	}
+	f.readConnection(now)
+	return !f.resends.lossy(int64(f.connection.Resent), f.repairs.log.Head())
 }
 
 // queuedInDip is queued, but in a dip no more than waits in the kernel now. The reports tell of the window at its

@@ -54,3 +54,13 @@ func TestOverTCPAStreamThatIsFarBehindGoesStraightToAKeyframe(t *testing.T) {
 		t.Errorf("it skipped %d times", r.Counts.LateFrames)
 	}
 }
+
+func TestOverTCPAWindowThatLossKeepsSmallIsNoDip(t *testing.T) {
+	r, shell := dipped(t)
+	shell.connection.Resent = int(r.Counts.Packets)/50 + 10
+	for range 260 {
+		if r.run(ms); r.Demand().Keyframe != media.NoLayer {
+			t.Fatal("it asked for a keyframe ahead of need, on a layer that the window will not carry")
+		}
+	}
+}

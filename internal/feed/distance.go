@@ -48,7 +48,10 @@ func (f *Feed) watchConnection(now units.Instant) {
 
 func (f *Feed) readConnection(now units.Instant) {
 	before := f.connection
-	if f.connection = f.TCP.Connection(f.Session); f.connection.Resent != before.Resent {
+	if f.connection = f.TCP.Connection(f.Session); f.wayBack == nil {
+		return
+	}
+	if f.connection.Resent != before.Resent {
 		f.wayBack.Lost(now)
 	} else if f.connection.Waiting {
 		f.wayBack.Held(now)
