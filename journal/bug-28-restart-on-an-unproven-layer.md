@@ -20,5 +20,8 @@ But a keyframe states its picture's size. One that was not announced, and whose 
 So a camera that changes its size in a freeze costs one more keyframe, which is announced. Nothing is added on the wire.
 `TestAKeyframeThatEndsAFreezeDoesNotPassForTheLayerBefore`, `TestAKeyframeOfAnotherSizeIsDoubtedUnlessItWasAnnounced`.
 
-**What is left.** Between two layers of one size the rule rests on the relay's own `limitRestart`. Only a layer's number in each keyframe would close that, and no run has shown it.
-`TestAClimbBetweenLayersOfOneSizeDoesNotPassForTheLayerBefore` is expected to fail.
+**Layers of one size** looked alike to that rule. So a keyframe's packets now say its layer, in the byte of padding after the transport-wide sequence number (`wire.Header.Rank`).
+No packet grows. A keyframe that says another layer than the Pongs did, or that parity has rebuilt whole, counts as of an unknown one. The size is used only with an older relay,
+so a camera that resizes, or whose parameter set changes at every keyframe, no longer costs a keyframe.
+`TestAClimbBetweenLayersOfOneSizeDoesNotPassForTheLayerBefore`, `TestAKeyframeSaysItsLayerToASteeredViewerAlone`, `TestARankTakesNoRoomAndMisleadsNoOtherReader`.
+The first now gives a session packets. It used to give the rule two keyframes with no layer in them, which no fix could have told apart.

@@ -13,7 +13,7 @@ on which some is due and has not left (`transport/perishable.go`), since nothing
 **Tests.** `TestTCPSendsNoFrameForTheFirstTimePastItsDeadline`; on the kernel, `TestVideoThatIsDueBeforeItHasLeftBreaksTheConnection`; `TestOnlyVideoPerishes`.
 
 **A plain player** over ICE-TCP was spared the reset, and it is the one that would show a stale frame. Its frames are now dated too, and a connection with no lease that is closed, or whose relay is killed,
-no longer leaves its video to the kernel. A browser's ICE should open a new connection, which was not run; a player that does not must dial again.
+no longer leaves its video to the kernel. The reset itself [proved too dear](#the-sluice).
 `TestOverTCPAPlainPlayersFramesAreGivenADeadlineToo`, `TestVideoWithNoLeaseIsNotLeftToTheKernelWhenItsConnectionEnds`.
 
 **macOS** does not say what is unsent, so there what is unacknowledged stands in for it. That was compiled, and not run.
@@ -21,13 +21,32 @@ no longer leaves its video to the kernel. A browser's ICE should open a new conn
 **What is left.**
 - A proxy holds what it holds, and no relay can mend that. A proxy that has passed a frame on and one that sits on it send the same acknowledgement, and a reset takes nothing back from another machine's kernel.
   Systems other than Linux and macOS, for which there is no release, say nothing of what they hold. `TestVideoThatWaitsUnseenIsTakenBackWhenItIsDue` has both, and is expected to fail.
-- A paused relay has no timers, and its kernel may send what it holds: `lab/sim/testdata/open/paused-over-tcp.yaml`. No socket option dates what is unsent, so the only cure is to give the kernel none.
-  We tried that in the feed, which wrote a packet only while the window had room for it. `fresh` then held on 20 seeds of 20, where it had broken on 19.
-  But packets no longer share segments, and Reno counts segments. With 0.5% loss viewers were on too low a layer 20% of the time, for 0.5%, and frozen 1.4%, for 0.36%, and `only-tcp-faults.yaml` broke on 12 seeds of 12. It stays out.
-  Left to try: hold the backlog as bytes in `transport`, and give the kernel whole segments as its window opens.
+- The kernel also keeps bytes waiting while the relay's own interface has a queue, and macOS and Linux before 5.4 do not tell their window. There the reset is still the only cure, and a paused relay has none.
+- What TCP sends again after a loss may be late.
 - A data channel's packets show no timestamp.
 
 A drill sees a WebSocket's frames only as they are written.
+
+## The sluice
+
+**How it showed.** A paused relay has no timers, and its kernel sent what it held: `paused-over-tcp.yaml` broke `fresh` on 19 seeds of 20.
+And the reset brought a new bug. A plain Pion player never replaces its connection, so one dip left it dark for good.
+Chromium's came back from a single reset in up to 2 s, but behind a policer it failed for good at the second. Before, it had only lagged.
+
+**Fix** (`transport/sluice.go`). From a connection's first frame on, the kernel is given only what both windows let it send at once. The rest waits in the relay, as bytes beneath TLS,
+and the time is checked before any is let go. A late packet on a WebSocket, or under a lease, still ends the connection. For a plain player its remaining bytes are spoilt, so SRTP drops it, and the connection stays.
+That also keeps a thread that stalls in a write from having a plain player reset.
+
+We first tried it in the feed, by whole packets. Those no longer shared segments, which Reno counts, and with 0.5% loss viewers were on too low a layer 20% of the time, for 0.5%.
+
+**Since.** `fresh` holds on those 20 seeds. On the kernel's own TCP, plain Chromium and Pion each kept one connection through cuts of 0.3 to 3 s, the policer, and 40 pauses of the relay.
+
+**What it cost.** The kernel does not say when a window opens, so the relay looks, every 0.5 to 8 ms while bytes wait. The simulator leaves that delay out, so we ran four WebSocket viewers on the kernel,
+at 5 Mbps and a round trip of 30 ms, twice for 90 s. With no loss they had the top layer throughout, as before. With 0.2% they had it for 39 and 88% of the time, for 33 and 94%, and never froze.
+With 0.5% they had it 41 and 42% of the time, for 5 and 24%, and were frozen 0.6 and 0.7%, for at most 0.1%. Runs differ too much for that to be sure.
+
+**Tests.** `regressions/paused-over-tcp.yaml`; on the kernel, `TestAPausedRelayLeavesItsKernelNoVideoToSendLate`, `TestAPlainPlayerLosesLateVideoAndKeepsItsConnection`,
+`TestTheSluiceIsBoundedWhoeverWrites` and `TestAPlainPlayerOverTCPOutlivesADip`.
 
 ## The reset could keep a viewer dark for a whole dip
 

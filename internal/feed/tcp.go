@@ -110,7 +110,7 @@ func (f *Feed) tellExpiry() {
 }
 
 // tellDeadline tells the shell when a frame will be too old to leave. That matters most to a
-// plain player, which would show it. A browser's ICE opens a new connection for one that is reset.
+// plain player, which would show it.
 func (f *Feed) tellDeadline(p *media.Packet) {
 	if p.First && f.TCP != nil {
 		f.TCP.Perish(f.Session, p.Timestamp+f.timeline.offset, p.Captured.Add(media.Deadline-resetSlack))

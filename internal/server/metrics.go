@@ -127,7 +127,7 @@ func (m metrics) transport(t transport.Stats) {
 		dropped[transport.Drop(reason).String()] = float64(n)
 	}
 	m.counters("dropped_packets_total", "Datagrams that went no further, by reason.", "reason", dropped)
-	m.counter("expired_connections_total", "TCP connections that were reset, since a lease ended with video unacknowledged.", float64(t.ExpiredConnections))
+	m.counter("expired_connections_total", "TCP connections that were reset, since a lease ended with video unacknowledged, or video was due before it had left.", float64(t.ExpiredConnections))
 	m.counter("failed_handshakes_total", "Sessions that were accepted and never connected.", float64(t.FailedHandshakes))
 }
 

@@ -13,7 +13,7 @@ import (
 
 // A loss can close TCP's window for longer than a frame lasts, and the kernel then sends what
 // it was given however old that has grown. So a connection is also ended if
-// some video has yet to leave for the first time when its frame is due.
+// some video has yet to leave for the first time when its frame is due. See sluice.go for what makes that rare.
 
 // maxPerishables is far more frames than fit in a deadline.
 const maxPerishables = 256
