@@ -22,6 +22,7 @@ no longer leaves its video to the kernel. The reset itself [proved too dear](#th
 - A proxy holds what it holds, and no relay can mend that. A proxy that has passed a frame on and one that sits on it send the same acknowledgement, and a reset takes nothing back from another machine's kernel.
   Systems other than Linux and macOS, for which there is no release, say nothing of what they hold. `TestVideoThatWaitsUnseenIsTakenBackWhenItIsDue` has both, and is expected to fail.
 - The kernel also keeps bytes waiting while the relay's own interface has a queue, and macOS and Linux before 5.4 do not tell their window. There the reset is still the only cure, and a paused relay has none.
+  With the relay's own interface cut to 100 kbps, a plain player was reset twice; at 400 kbps it was not. `TestWhatTheKernelKeepsBackCostsAPlainPlayerNoConnection` is expected to fail.
 - What TCP sends again after a loss may be late.
 - A data channel's packets show no timestamp.
 
@@ -43,7 +44,8 @@ We first tried it in the feed, by whole packets. Those no longer shared segments
 
 **What it cost.** The kernel does not say when a window opens, so the relay looks, every 0.5 to 8 ms while bytes wait. The simulator leaves that delay out, so we ran four WebSocket viewers on the kernel,
 at 5 Mbps and a round trip of 30 ms, twice for 90 s. With no loss they had the top layer throughout, as before. With 0.2% they had it for 39 and 88% of the time, for 33 and 94%, and never froze.
-With 0.5% they had it 41 and 42% of the time, for 5 and 24%, and were frozen 0.6 and 0.7%, for at most 0.1%. Runs differ too much for that to be sure.
+With 0.5% they had it 41 and 42% of the time, for 5 and 24%, and were frozen 0.6 and 0.7%, for at most 0.1%. Runs differ too much for that to be sure:
+with 1.5%, over eight runs each, they were frozen 0.1% of the time with the sluice and 0.8% without.
 
 **Tests.** `regressions/paused-over-tcp.yaml`; on the kernel, `TestAPausedRelayLeavesItsKernelNoVideoToSendLate`, `TestAPlainPlayerLosesLateVideoAndKeepsItsConnection`,
 `TestTheSluiceIsBoundedWhoeverWrites` and `TestAPlainPlayerOverTCPOutlivesADip`.

@@ -134,6 +134,7 @@ So the gain is true, but most of it is the first rule's, which spares resets; th
 
 With 1.5% loss the last three did harm: viewers kept going back to a layer that the window could not carry, and were frozen 1.2% of the time, for 0.6% with the first rule alone.
 They now stand aside while TCP sends more than 0.8% of its packets again, which makes that 0.7% (30 seeds). `TestOverTCPAWindowThatLossKeepsSmallIsNoDip`.
+On the kernel's TCP with that loss, 12 runs of 14 were then frozen under 1% of the time. The other two had 4.5 and 7%, and much more time on the top layer; we did not trace them.
 
 **What did not help.** Asking 110 to 190 ms ahead, since more of those keyframes are late themselves. Pacing faster. Not slowing for what is unreported. CUBIC's cut to 0.7 and its slower growth, in the model of TCP.
 

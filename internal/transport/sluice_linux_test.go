@@ -116,3 +116,19 @@ func TestTheSluiceIsBoundedWhoeverWrites(t *testing.T) {
 	}
 	t.Error("it takes all that it is given")
 }
+
+// The kernel also keeps bytes back while its own interface has a queue, and does not say beforehand that it will.
+func TestWhatTheKernelKeepsBackCostsAPlainPlayerNoConnection(t *testing.T) {
+	if testkit.KnownBug(t, "was reset") {
+		return
+	}
+	l, _ := dammed(t)
+	x := &l.expiry
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.handOver(len(x.sluice.held))
+	x.perishables.Wrote(x.handed(), Now()) // the hour is up
+	if x.watchFreshness(); l.count.expiredConnections.Load() > 0 {
+		t.Error("its connection was reset")
+	}
+}
