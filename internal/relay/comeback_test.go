@@ -11,6 +11,7 @@ import (
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/testkit"
+	"github.com/steadycast/steadycast/internal/wire"
 )
 
 // pair is two relays that cannot pull from each other. Each is the other's Bus, while that is up.
@@ -233,6 +234,55 @@ func TestARestartedRelayLearnsOfADisplacedEncoderFromTheLaterPublisher(t *testin
 		b.Receive(b.now, b.now, later.id, control.AppendJSON(nil, control.KindKeepsake, keepsake))
 		if b.shown(2*time.Second, earlier, later); b.shown(5*time.Second, earlier, later) != "l" {
 			t.Errorf("on seed %d the earlier took the name", seed)
+		}
+	}
+}
+
+func TestAStockEncoderThatIsBehindIsAsLateInItsNextSession(t *testing.T) {
+	for rule, tc := range map[string]struct {
+		elsewhere, hangsUp bool
+		mark               byte
+		shown              string
+	}{
+		"on this relay":                  {false, true, 'e', ""},
+		"while the last is still open":   {false, false, 'e', ""},
+		"on another relay":               {true, true, 'e', ""},
+		"but not one with another clock": {false, true, 'n', "n"},
+	} {
+		p := newPair()
+		b, next := p.here, p.here
+		if tc.elsewhere {
+			next = p.there
+		}
+		// film returns the mark if a frame was taken for fresh.
+		film := func(b *bench, e *rival, d, behind time.Duration) (fresh string) {
+			for range d / (100 * ms) {
+				e.seq++
+				clock := media.Timestamp(uint32(e.mark) << 24).Add(time.Duration(b.now) - behind)
+				b.Receive(b.now, b.now, e.id, append(wire.Header{PayloadType: 96, SSRC: 1, Seq: e.seq, Marker: true, Timestamp: clock}.Append(nil, session.Extensions{}), 0x10, 0, e.mark))
+				track := &b.cameras["cam"].video.Tracks[media.Base]
+				if last := track.At(track.Head() - 1); last != nil && b.now.Sub(last.Captured) < media.Deadline {
+					fresh = string(e.mark)
+				}
+				p.shown(100*ms, nil, nil)
+			}
+			return fresh
+		}
+		first := b.stockFrom("192.0.2.1", 'e')
+		if film(b, first, 5*time.Second, 0) == "" {
+			t.Fatalf("%s: it was not shown while it was on time", rule)
+		}
+		p.shown(3*time.Second, nil, nil)
+		if film(b, first, 5*time.Second, 3*time.Second); tc.hangsUp {
+			b.Closed(b.now, first.id, session.Refusal{})
+			p.shown(5*time.Second, nil, nil)
+		}
+		second := next.stockFrom("192.0.2.1", tc.mark)
+		if got := film(next, second, 10*time.Second, 3*time.Second); got != tc.shown {
+			t.Errorf("%s: %q passed for fresh, not %q", rule, got, tc.shown)
+		}
+		if film(next, second, 5*time.Second, 0) == "" {
+			t.Errorf("%s: it was not shown once it had caught up", rule)
 		}
 	}
 }
