@@ -1,6 +1,8 @@
 package camera
 
 import (
+	"fmt"
+	"net"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"github.com/pion/rtcp"
 	"github.com/pion/rtp"
 
+	"github.com/steadycast/steadycast/internal/camera/tap"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/testkit"
 )
@@ -66,7 +69,38 @@ func TestUDPHidesNoDelayOfAPushedRTSPSource(t *testing.T) {
 	})
 }
 
-// Nothing goes back over udp://, so a far source sends the same as a near one that started later.
+// The sender has an address of its own here, at which the answer to a probe takes the link's time.
+func TestTheLinkOfAUDPSourceThatSendsDirectlyIsCounted(t *testing.T) {
+	t.Parallel()
+	const host, way = "127.0.0.31", 500 * time.Millisecond
+	listen := func(address string) *udpEnd {
+		conn, err := net.ListenPacket("udp", address)
+		if err != nil {
+			t.Skip("the sender cannot have its address:", err)
+		}
+		t.Cleanup(func() { conn.Close() })
+		return &udpEnd{PacketConn: conn}
+	}
+	near, in, out, probed := freeAddress(), listen("127.0.0.1:0"), listen(host+":0"), listen(fmt.Sprint(host, ":", tap.TraceroutePort))
+	out.peer.Store(testkit.Must(net.ResolveUDPAddr("udp", near)))
+	var link longLink
+	link.set(way)
+	go link.carry(out, in)
+	go func() {
+		for {
+			_, from, err := probed.ReadFrom(make([]byte, 1))
+			if err != nil {
+				return
+			}
+			time.AfterFunc(2*way, func() { probed.WriteTo(nil, from) })
+		}
+	}()
+	i := inspect(t, Source{Name: "udp://" + near}, newDrone(), "-f mpegts udp://"+in.LocalAddr().String())
+	eventually(t, "the source is shown, or its link blamed", func() bool { return len(i.frames()) > 0 || i.delay().RoundTrip > media.Deadline })
+	i.judge()
+}
+
+// Nothing goes back over udp://, and a probe stops at the box that passes the packets on. So a far source sends the same as a near one that started later.
 func TestTheLinkOfAnyURLIsCounted(t *testing.T) {
 	for scheme, output := range map[string]string{"http": "-listen 1 -f flv http://NEAR", "udp": "-f mpegts udp://FAR"} {
 		t.Run(scheme, func(t *testing.T) {
@@ -87,5 +121,16 @@ func TestTheLinkOfAnyURLIsCounted(t *testing.T) {
 			eventually(t, "the source is shown, or its link blamed", func() bool { return len(i.frames()) > 0 || i.delay().RoundTrip > media.Deadline })
 			i.judge()
 		})
+	}
+}
+
+func TestATapLeavesAUDPSourceThatBindsItsOwnWayToFFmpeg(t *testing.T) {
+	for name, want := range map[string]string{
+		"udp://:1234": "1234", "udp://@:1234": "1234", "udp://0.0.0.0:1234?fifo_size=5000": "1234", "udp://[::1]:1234": "1234",
+		"udp://239.0.0.1:1234": "", "udp://group.example:1234": "", "udp://:1234?localaddr=10.0.0.1": "", "udp://:1234?a=b&sources=10.0.0.1": "", "tcp://:1234": "",
+	} {
+		if got := parseAddress(name).unicastPort(); got != want {
+			t.Errorf("%s is tapped at %q, not %q", name, got, want)
+		}
 	}
 }

@@ -104,7 +104,11 @@ func (t *Tap) note(f func(*Heard)) {
 	f(&t.heard)
 }
 
-// noteRoundTrip keeps the least of its samples.
 func (t *Tap) noteRoundTrip(sample time.Duration) {
-	t.note(func(h *Heard) { h.RoundTrip, h.Pending = min(cmp.Or(h.RoundTrip, sample), sample), false })
+	t.note(func(h *Heard) { h.addRoundTrip(sample) })
+}
+
+// addRoundTrip keeps the least of its samples.
+func (h *Heard) addRoundTrip(sample time.Duration) {
+	h.RoundTrip, h.Pending = min(cmp.Or(h.RoundTrip, sample), sample), false
 }
