@@ -43,6 +43,17 @@ and after a shorter one, a clock that had been set back by 3 s left a healthy so
 **A fault of that fix.** A `Date` that had been right and then stood still, as from a cache, passed for a clock that was set back, and 4 s of backlog was shown as 10 ms old.
 A date by which pictures come before they are taken now proves nothing. Two cases of `TestABacklogIsToldFromAClockThatWasSet` fail without that.
 
+## A WHIP encoder whose timestamps carry on
+
+Each session began afresh, so an encoder that was 4 s behind passed for fresh once it had connected again. Now what relays tell one another of a stock encoder includes how each late stream stood at its last frame,
+and a new stream whose timestamps go on from that starts with the backlog that they show (`ingest/arrears.go`). One that was on time, or that has thrown its queue away, owes nothing.
+Timestamps that stood still in the gap may count frames, and such an encoder could never show that it had caught up. So that debt lapses after a minute, and is no more than was seen unless that was already too late.
+
+**The cost.** An encoder that counts frames, and was dark for having left some out, stays dark for that minute. If it went on counting through the gap, it is the same to us as one with a standing backlog,
+and is dark as it was in its old session: until it is restarted, or has been away for a minute.
+
+**The tests.** `TestABacklogOutlivesAWHIPSessionWhoseTimestampsCarryOn` and `TestAStockEncoderThatIsBehindIsAsLateInItsNextSession` fail without this.
+
 ## What is left
 
 In each row the two send the same timestamps, reports and dates at the same instants, so any rule shows both or neither.
@@ -50,11 +61,12 @@ In each row the two send the same timestamps, reports and dates at the same inst
 | a late source | the healthy one | we | expected to fail |
 |---|---|---|---|
 | falls so far behind that its RTMP or WHIP connection ends, and the next starts anew | was out of range for that long | show both | `TestABacklogThatEndsAnRTMPConnectionIsNotShown`, `TestABacklogThatEndsAWHIPSessionIsNotShown` |
+| is a WHIP encoder that keeps its queue across two sessions, and never drains it | counts frames, and made none meanwhile | show both: after a minute, if it was late before | `TestAQueueThatIsKeptAcrossWHIPSessionsAndNeverDrainsIsNotShown` |
 | is behind, upstream of a server that makes its own reports, and is away for 20 s | was restarted, as the log asks | show both | `TestALongGapBetweenTwoConnectionsHidesNoBacklog` |
 | falls behind in such a gap, by a clock that was never right and with no date | starts up with the time that it last saved | show both | the same |
 | falls behind by under 2.5 s in a gap | has a clock, or a date, that keeps only whole seconds | show both | the same |
 | falls 3 s behind in a short gap, and gives no date | had its clock set back by 3 s | show neither | `TestAWallClockThatIsSetBackBetweenTwoConnectionsCostsNoPicture` |
 
 Keeping a silent connection for longer than 3 s would only move the first row: behind a server that closes up a gap in the timestamps, a drone that came back would be dark for good.
-The relay does not look whether a WHIP encoder's timestamps carry on from its last session. RFC 3550 has them start at random, and for one that counts frames a new session is the only way back.
+A WHIP encoder's backlog is also lost to sight after a minute away, or if its relay crashes, or if it comes to another relay that no word has reached.
 See also [what nothing reveals](bug-31-delays-that-nothing-reveals.md).

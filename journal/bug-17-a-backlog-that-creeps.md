@@ -55,9 +55,30 @@ A backlog that drained was fitted as a fast clock, and left up to a second withh
 - [A creep that a real clock could make](bug-31-delays-that-nothing-reveals.md). A queue that rises evenly for minutes is one, as is a step that a fast clock has made up before its rate is known. The worst of the runs above was 291 ms too young, as before (`TestNoQueueThatWandersPassesForDrift`).
 - **A clock that NTP slews** by 500 ppm sends, to the nanosecond, what a backlog does that creeps at that rate. Its reports do not help: both their clocks are slewed, and a queue holds them up as it does the pictures.
   Forgiving it is this bug again, so it stays dark (`TestAClockThatNTPSlewsCostsNoPicture`). A wall clock that comes to rest on ours is a hint, but so is a clock that was ahead by just the backlog.
-  For an RTSP server that gives the date, enough of its answers could show the slew, though each is in whole seconds. That has not been tried.
+  Nor does a server's `Date`: see below.
 - **A queue that wanders by 200 ms for hours** leaves about half of healthy sources dark, with or without hindsight. Its falls are followed as a fast clock's gain, and its rises stand as backlog (`TestAQueueThatWandersFarForHoursCostsNoPicture`).
   So does a backlog that drains by 0.04% on a busy link (`TestABacklogThatDrainsForMinutesOnABusyLinkLeavesNoAge`).
-  The lows of whole hours could give back what the baseline has sunk. That has not been tried.
+  The lows of whole hours do not mend that safely: see below.
 
 Each of those tests is expected to fail.
+
+### Tried and left out: the lows of whole hours
+
+The quickest picture so far was carried on at the least rate between the lows of the last four hours, and no backlog was counted from more than 75 ms under that.
+A step between two minutes' lows began the four hours again. In 100 runs of 8 hours at one picture a second, for clocks that were true, 50 ppm slow and 50 ppm fast:
+
+| | without | steps of 200 ms begin again | of 112 ms | of 75 ms |
+|---|---|---|---|---|
+| wanders by 200 ms: still losing pictures after six hours | 50, 64, 32 | 5, 64, 31 | 11, 64, 31 | 49, 64, 32 |
+| drains by 0.04%: the same | 97, 97, 96 | 0, 0, 1 | 0, 0, 1 | 8, 22, 3 |
+| a backlog that grows by a step every 50 minutes: runs whose worst date got younger | | all, by up to 1.2 s (steps of 150 ms) | 49, 29, 59, by up to 0.8 s (110 ms) | 6, 4, 3, by up to 0.2 s (70 ms) |
+
+It cannot act for four hours, so neither test would pass. It does little for a wandering queue unless the clock is exactly true. And each form takes some real backlog for drift, since a small step hides in a minute's wandering.
+Raising the baseline itself was worse: it wandered up from there, and a backlog of 500 ms was worn away. A clock 0.05% fast whose backlog crept as fast was also shown 14 s late.
+
+### Tried and left out: the server's `Date`
+
+Each answer bounds the server's clock to within a second, and many at different phases narrow that. What the clock had provably lost was forgiven, in 100 runs of the slew of 600 ms.
+With answers at the phases of ffmpeg's own, every 30 s, 85 runs still lost pictures. With questions of our own at random phases, 3 did, and none if they came every 5 s.
+But a gateway gives its own `Date` and passes on its camera's reports. When its clock was slewed, or ran 100 ppm slow, a standing backlog of 500 ms was shown in 91 to 100 runs.
+Forgiving only a backlog that creeps while the clock is lost would narrow that, but not end it: a gateway that is slewed while its backlog creeps sends the same timestamps, reports and dates as a healthy camera that is slewed.

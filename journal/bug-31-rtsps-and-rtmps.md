@@ -32,5 +32,9 @@ The cost: such a source's round trip counts. A server that is slow to start, and
   (`TestAStrangerCanNeitherUseTheTapNorFillIt`). If `http_proxy` has a password of its own the tap asks for none, since ffmpeg answers only one challenge.
 - `HTTP_PROXY` overruled `http_proxy`, and `no_proxy` was not read as ffmpeg reads it (`TestTheOperatorsProxyIsChosenAsFFmpegWould`).
 
-**What is left.** Over `udp://` nothing goes back, so a far source sends the same as a near one that started later. A probe of the sender's address would time only the way to the last box that passed the packets on,
-if that answers at all. `TestTheLinkOfAnyURLIsCounted/udp` has such a box, and is expected to fail. Other schemes, such as `rtp://` and `rist://`, are not tapped either.
+**`udp://`.** Nothing goes back over it, so its link was not counted. The tap now takes a unicast source's port, passes the packets on to ffmpeg, and times their sender as traceroute does its last hop (`tap/udp.go`):
+three empty datagrams to port 33434, a second apart, which a host refuses. That takes no privilege, as a ping may. Pictures wait for the first answer for up to 1.5 s.
+`TestTheLinkOfAUDPSourceThatSendsDirectlyIsCounted` fails without it, and `TestAUDPSenderIsTimedIfItAnswersAndShownIfItDoesNot` guards the other side.
+
+**What is left.** A probe times only the way to the last box that passed the packets on, if that answers at all. Behind it, a far source sends the same as a near one that started later.
+A multicast source, or one whose URL says how to bind, is still read by ffmpeg itself, and is not timed. `TestTheLinkOfAnyURLIsCounted/udp` has such a box, and is expected to fail. Other schemes, such as `rtp://` and `rist://`, are not tapped either.
