@@ -27,7 +27,8 @@ func (c *camera) sendKeepsakes(now units.Instant) {
 	}
 	var kept []keptEncoder
 	for _, e := range all[max(len(all)-mostKept, 0):] {
-		e.Camera = ""
+		e.Camera, e.Encoder = "", new(*e.Encoder)
+		e.Encoder.Arrears = nil // they could leave no room for the rest
 		kept = append(kept, keptEncoder{e.rumour, now.Sub(e.at).Milliseconds()})
 	}
 	text, _ := json.Marshal(kept)
