@@ -79,6 +79,6 @@ Raising the baseline itself was worse: it wandered up from there, and a backlog 
 ### Tried and left out: the server's `Date`
 
 Each answer bounds the server's clock to within a second, and many at different phases narrow that. What the clock had provably lost was forgiven, in 100 runs of the slew of 600 ms.
-With answers at the phases of ffmpeg's own, every 30 s, 85 runs still lost pictures. With questions of our own at random phases, 3 did, and none if they came every 5 s.
+ffmpeg asks about every 30 s, at a phase that moves by a frame at most, and with such answers 85 runs still lost pictures. With questions of our own at random phases, 3 did, and none if they came every 5 s.
 But a gateway gives its own `Date` and passes on its camera's reports. When its clock was slewed, or ran 100 ppm slow, a standing backlog of 500 ms was shown in 91 to 100 runs.
 Forgiving only a backlog that creeps while the clock is lost would narrow that, but not end it: a gateway that is slewed while its backlog creeps sends the same timestamps, reports and dates as a healthy camera that is slewed.

@@ -48,6 +48,7 @@ func (c *camera) takeKeepsake(now, arrived units.Instant, keepsake control.Keeps
 		if e.Encoder == nil || now.Sub(at) > rememberFor || slices.ContainsFunc(c.r.encoders.of(now, c.name), e.isOf) {
 			continue
 		}
+		e.Encoder.Arrears = nil // no relay sent any, and one publisher must not make another late
 		c.r.encoders.note(now, remembered{e.rumour, at})
 		for _, s := range c.sources { // the encoder may have been the quicker
 			if !s.steered && s.first == s.run && s.yieldsTo == 0 && s.began > at && len(s.clocks) > 0 {
