@@ -25,7 +25,7 @@ That was thought to take a path that had left the stated asymmetry. It does not.
 | A queue has stood since the failover, and the relay's own way to the camera slowly shortens | 88 ms | 2 ms |
 | Delay creeps from the way back to the way there | 88 ms | 2 ms |
 
-The first needs no coincidence of rates, and was 15 ms even at 100 ppm. In `shortening-route.yaml`, whose paths are all within the asymmetry, 172 frames were late on 15 seeds of 20; without the renewal, [3 on two](#what-is-left).
+The first needs no coincidence of rates, and was 15 ms even at 100 ppm. In `shortening-route.yaml`, whose paths are all within the asymmetry, 172 frames were late on 15 seeds of 20; without the renewal, 3 on two, for the reason below.
 No relay can tell the last two from a steady path between good clocks, so any renewal beyond the 1.2 ms a second can be wrong by all that it adds. A late frame is worse than a lost layer, so it is undone.
 `TestNoFrameIsLateOnARouteThatShortensAsTheClocksPart` fails with it.
 
@@ -41,10 +41,16 @@ No relay can tell the last two from a steady path between good clocks, so any re
 
 To test a waning credit between keyframes kept no layer either, and made the longest spell on a lower one 34 s, for 9.
 
+## A tested credit behind a download (fixed)
+
+While a queue stands toward the viewer, the least delay that way is only a memory. It creeps up, and the clocks part, and both hid as much of a shorter way back for as long as the proof lasted.
+The credit now loses 1.9 ms for each second since a packet last had that delay, beyond the first 3 ms. On `shortening-route.yaml` and a variant with smaller steps, 32 seeds each, 22 frames were late, and now none is.
+Beside a download and through a drain the picture is good 84.0% of the time, for 84.5%. `TestARouteThatShortensALittleBehindAQueueLosesAsMuchCredit` shows it.
+
 ## What is left
 
-- `TestAFarViewerKeepsItsLayerAfterAFailover` and `TestAFarViewerStepsDownInTimeOnAnySeed` are expected to fail. The layer is back after 2 to 9 s, and one seed in twenty has a freeze.
+- `TestAFarViewerKeepsItsLayerAfterAFailover` and `TestAFarViewerStepsDownInTimeOnAnySeed` are expected to fail. The layer is back after 2 to 9 s, and four seeds in a hundred have a freeze.
 - **A credit that a test has proved has always had a like flaw.** The least delay toward the viewer may creep up by 0.67 ms a second, to follow drift. A queue that grows no faster passes for that,
   and hides a way back that shortens as slowly, even between good clocks. The error can reach the whole credit: 87 ms of 100 where the path also left the asymmetry, and 24 ms in
-  `TestAQueueThatGrowsAsSlowlyAsTheWayBackShortensIsNotCredited`, where it does not. That test is expected to fail. The late frames above, at most 403.5 ms old, came on seeds of which we traced one: a download there kept such a credit alive.
+  `TestAQueueThatGrowsAsSlowlyAsTheWayBackShortensIsNotCredited`, where it does not. That test is expected to fail.
   The stamps are those of clocks that drift, but a new test would find the queue. We have not tried repeating it whenever that delay has crept, which would cost healthy viewers a layer each time.

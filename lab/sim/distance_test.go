@@ -77,7 +77,7 @@ func TestAFarViewerStepsDownBeforeItsWaningCreditFreezesIt(t *testing.T) {
 	withAsymmetry(t, "testdata/far-after-a-failover.yaml", 4, neverFrozeOnceJoined)
 }
 
-// On one seed in twenty a keyframe is late before the sum of its delays says so.
+// On one seed in twenty-five a keyframe is late before the sum of its delays says so.
 func TestAFarViewerStepsDownInTimeOnAnySeed(t *testing.T) {
 	if testing.Short() {
 		t.Skip("whole scenarios take minutes")
@@ -85,7 +85,7 @@ func TestAFarViewerStepsDownInTimeOnAnySeed(t *testing.T) {
 	if testkit.KnownBug(t, "froze for|had no picture") {
 		return
 	}
-	withAsymmetry(t, "testdata/far-after-a-failover.yaml", 20, neverFrozeOnceJoined)
+	withAsymmetry(t, "testdata/far-after-a-failover.yaml", 100, neverFrozeOnceJoined)
 }
 
 func TestAFarViewerKeepsItsLayerAfterAFailover(t *testing.T) {

@@ -43,6 +43,8 @@ const (
 	// creep lets the least delay rise by one part in so many of the time that passes,
 	// to follow the two clocks' drift.
 	creep = 1500
+	// Two clocks that NTP slews apart differ by one part in parting.
+	parting = 800
 	// rounding covers the resolution of stamps, and a marker's own time on a thin link.
 	rounding = 3 * time.Millisecond
 	// A proof lapses when the path has not been seen as it was for proofLasts.
@@ -66,6 +68,7 @@ type Bound struct {
 	proved   time.Duration // the round trip with empty queues, or zero
 	seenAt   units.Instant // when a packet last met an empty queue
 	pingedAt units.Instant // and when a Ping did
+	metAt    units.Instant // when a packet last had the least delay itself
 }
 
 // New returns a Bound that credits nothing yet. The session's carrier adds framing to each packet.
@@ -90,6 +93,9 @@ func (b *Bound) Credit(arrived units.Instant, sent control.Stamp) time.Duration 
 		b.proved, b.test = 0, queueTest{}
 		return 0
 	}
+	// While a queue stands, the least delay is only a memory, and what it may be out by can hide as much of a shorter way back.
+	unseen := max(0, arrived.Sub(b.metAt))
+	shortened += max(0, unseen/creep+unseen/parting-rounding)
 	return max(0, b.asymmetry.Back(b.proved-rounding)-max(0, shortened))
 }
 
@@ -118,6 +124,9 @@ func (b *Bound) arrived(now units.Instant, s *path.Sample) {
 		b.there = delay(s)
 	} else {
 		b.there = min(delay(s), b.there+max(0, s.At.Sub(b.thereAt))/creep)
+	}
+	if delay(s) == b.there {
+		b.metAt = now
 	}
 	if b.thereAt = max(b.thereAt, s.At); delay(s)-b.there < b.tolerance() {
 		b.seenAt = now

@@ -192,6 +192,19 @@ func TestACarriersFramingDoesNotCostTheCredit(t *testing.T) {
 	}
 }
 
+func TestARouteThatShortensALittleBehindAQueueLosesAsMuchCredit(t *testing.T) {
+	const fills = joinsAt + 10*second
+	spec := link(10*mbps, 200*ms, 100*ms, netem.Queue{}, netem.Cross{Kind: netem.CBR, Rate: 11 * mbps, From: fills})
+	spec.Jitter, spec.Routes = 0, []netem.Route{{At: fills + 9*second, Delay: 188 * ms, ReverseDelay: 94 * ms}}
+	s := newSession(1, spec).run(9 * second)
+	if s.credit == 0 {
+		t.Fatal("there was no credit to lose")
+	}
+	if s.run(time.Minute); s.excess > 0 {
+		t.Errorf("credited %v more than the new way back takes", s.excess)
+	}
+}
+
 // Every stamp is then just what it would be on a path that stays as it was, between clocks that drift.
 func TestAQueueThatGrowsAsSlowlyAsTheWayBackShortensIsNotCredited(t *testing.T) {
 	if testkit.KnownBug(t, "more than the way back takes") {
