@@ -48,3 +48,15 @@ Of 33 mutants of the rules in `failover`, its unit tests catch all.
 
 **Left.** `redial-collapse` is still expected to fail, on the promise of 2 s. For fifty on 1 Mbps no system that needs a new handshake could keep it. For thirty one might: the rest is TCP's own needless repeats, and the DTLS flights of those who were answered before the queue grew.
 A lost relay costs the larger crowds more than 3 s, since their first second of haste fills the queue (`TestACrowdThatAllButFillsItsWayBackFailsOverInTime`). Behind 50 ms nothing shows the jam but dials that fail, which takes seconds. A page cannot see TCP's steps, and its browser paces ICE and DTLS; no crowd of real pages was tried.
+
+## On real sockets
+
+**How it showed.** With all of the above, thirty Go viewers as real processes on 1 Mbps were whole only 39 s after an outage of 40 s. Each held about 60 sockets, and a lone one with 128 kbps back took 6.6 s.
+
+**Cause.** Go's HTTP client lets a dial outlive its request. So a dial that the client had closed went on repeating its SYN, and sent its ClientHello when the link returned: 1,760 of them. The simulator's closed dials send nothing.
+
+**Fix** (`whip/tether.go`). A request that is given up ends its dial, and resets its connection, so that the kernel repeats nothing either. One that has been lent to another request is spared. Relays dial each other in the same way.
+
+**Cost.** A handshake that ends after its offer was given up no longer serves the next. A browser's sockets are its own affair, and a crowd of real pages has not been tried.
+
+**Tests.** `TestAnOfferThatIsGivenUpLeavesNoConnection` and `TestARequestThatIsGivenUpStopsRepeatingItsSYN` fail without it. `TestARequestThatIsGivenUpSparesAConnectionThatWasLentToAnother` guards the other side.

@@ -44,10 +44,10 @@ func NewDialer(roundTripper http.RoundTripper, token func(session.Request) strin
 		// HTTP/2 would queue every later offer behind it.
 		var http1 http.Protocols
 		http1.SetHTTP1(true)
-		roundTripper = &http.Transport{
-			Proxy: http.ProxyFromEnvironment, DialContext: Eagerly(new(net.Dialer).DialContext),
-			Protocols: &http1, IdleConnTimeout: 30 * time.Second,
-		}
+		roundTripper = tether(&http.Transport{
+			Proxy: http.ProxyFromEnvironment, DialContext: Eagerly((&net.Dialer{Timeout: patience}).DialContext),
+			Protocols: &http1, IdleConnTimeout: 30 * time.Second, TLSHandshakeTimeout: patience,
+		})
 	}
 	return &Dialer{
 		http: http.Client{
