@@ -123,6 +123,20 @@ viewers:
 `)
 }
 
+// The dip's queue hides the step, so it is not written off.
+func TestARouteThatGrewInADipDoesNotKeepAViewerLow(t *testing.T) {
+	comesBack(t, `
+# calm 30s
+links:
+  mast: {delay: 10ms}
+  van: {capacity: 2Mbps, delay: 10ms, routes: [{at: 20s, delay: 80ms}], steps: [{at: 12s, capacity: 200kbps}, {at: 30s, capacity: 6Mbps}]}
+cameras:
+  - {name: drone, path: [mast]}
+viewers:
+  - {name: crew, path: [van], watch: {cameras: drone}}
+`)
+}
+
 // While the camera is away TCP's window shrinks, and then a keyframe of the top layer is too much for it.
 func TestALayerThatCannotStartAgainIsLeftThoughItsKeyframesAreRare(t *testing.T) {
 	comesBack(t, `

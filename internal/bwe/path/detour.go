@@ -1,0 +1,58 @@
+package path
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+const (
+	// leastDetour is the least step in delay that is worth writing off.
+	leastDetour = 25 * time.Millisecond
+	// A queue would have drained or grown within detourAfter. The gauge's readers take it for a download soon after.
+	detourAfter = 2 * time.Second
+	// Keyframes and probes may stand on top of a step for some of that time, but it is given up after detourWithin.
+	detourWithin = 6 * time.Second
+)
+
+// detour notices that the route has grown longer: the delay rises from one packet to the next, and stays just there.
+//
+// The least delay would take minutes to creep up. Meanwhile the step passes for a queue that
+// a download keeps, so probes end at once, and a layer that overloads the link is not blamed.
+type detour struct {
+	at    units.Instant // the packet was sent that first took it; zero if there is no step
+	floor time.Duration // the least queue since
+	was   time.Duration // the queue before
+	// Reports have shown a floor near mark for as long as level. One that sinks from it is a queue that drains.
+	mark, level time.Duration
+}
+
+// add takes a packet, and the one before it.
+func (d *detour) add(s, before *Sample, margin time.Duration) {
+	switch {
+	case d.at != 0 && s.At.Sub(d.at) < detourWithin && s.Queue >= d.was+leastDetour:
+		if s.Queue < d.mark-margin/2 {
+			d.mark, d.level = s.Queue, 0
+		}
+		d.floor = min(d.floor, s.Queue)
+	case s.Queue-before.Queue > max(leastDetour, margin):
+		*d = detour{at: s.At, floor: s.Queue, mark: s.Queue, was: before.Queue}
+	default:
+		*d = detour{}
+	}
+}
+
+// writeOffDetour takes the least queue of a report that spans so long. A step that has stayed becomes part of the route.
+func (g *Gauge) writeOffDetour(lowest, span time.Duration) {
+	d := &g.detour
+	if d.at == 0 || lowest > d.floor+g.Margin()/2 {
+		return
+	}
+	if d.level += min(span, longestStep); d.level < detourAfter {
+		return
+	}
+	step := d.floor - d.was
+	g.least, g.RTT, g.Standing = g.least+step, g.RTT+step, max(0, g.Standing-step)
+	g.Queue, g.newest.Queue, g.lone.Queue = g.Queue-step, g.newest.Queue-step, g.lone.Queue-step
+	*d = detour{}
+}

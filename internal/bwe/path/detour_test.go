@@ -1,0 +1,34 @@
+package path_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/bwe/path"
+)
+
+func TestOnlyAStepInDelayThatStaysIsTakenForALongerRoute(t *testing.T) {
+	const step = 100 * ms
+	for name, tc := range map[string]struct {
+		extra  func(since time.Duration) time.Duration
+		detour bool
+	}{
+		"a step that stays":         {func(time.Duration) time.Duration { return step }, true},
+		"one that drains":           {func(since time.Duration) time.Duration { return step - since/100 }, false},
+		"one that grows":            {func(since time.Duration) time.Duration { return step + since/100 }, false},
+		"a queue that builds first": {func(since time.Duration) time.Duration { return min(since/4, step) }, false},
+	} {
+		g := path.NewGauge()
+		var extra time.Duration
+		for sent := time.Duration(0); sent < 8*time.Second; sent += 30 * ms {
+			if since := sent - 4*time.Second; since > 0 {
+				extra = tc.extra(since)
+			}
+			now := start.Add(sent + 2*oneWay + extra)
+			g.Take(now, now, []path.Sample{{Sent: path.Sent{At: start.Add(sent), Size: size}, Arrived: sent + oneWay + extra}})
+		}
+		if g.Queue < 5*ms != tc.detour || (g.RTT+g.Queue-2*oneWay-extra).Abs() > 5*ms {
+			t.Errorf("%s: %v more is read as a queue of %v and a round trip of %v", name, extra, g.Queue, g.RTT)
+		}
+	}
+}
