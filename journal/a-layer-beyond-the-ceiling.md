@@ -23,3 +23,8 @@ To climb at the first cut was tried. It put viewers behind policers of about 65 
 A policer that no burst can find may then be found only when the scene moves.
 
 **Tests.** `very-fast-layer`, `still-and-fast` and `very-fast-layer-policed` in `scenarios/regressions` break `right_layer` without the fix. `TestAProbeHasOutgrownTheCeilingOnlyIfItHadTheWholeBurst` has the rule.
+
+**What is left (open).** That last cost breaks `right_layer`. With a still camera of 60 Mbps, behind policers of 35 to 70 Mbps and 400 to 600 ms, 5 seeds of 8 put a viewer on a forbidden layer; none did before the fix.
+When the scene moves it freezes for up to 0.3 s, or leaves the layer within 18 s. With a moving scene none of 8 broke. `still-and-fast-policed` is expected to fail.
+Under this ceiling no rule gets both right: a still scene earns a burst of 4 MB, and a policer of 64 Mbps and 550 ms passes all of that as an idle link does.
+The fix stays, since without it nobody reaches the layer on any link.

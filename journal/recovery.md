@@ -3,7 +3,8 @@
 `TestEverythingComesBackAfterABadSpell` makes up a bad spell (`search.Spell`), follows it with calm, and wants every viewer on the right layer within 30 s. [The lab](../docs/lab.md) says how to run it.
 
 **What is asked.** The layer is the one that `right_layer` asks for, but only if its keyframes can be on time with 50 ms to spare, counting round trips as the relay must ([bug 61](bug-61-too-far-or-too-large.md)).
-A camera that ignores requests adds its keyframe period to the 30 s. A gap of over a second counts as having no picture; shorter ones are left to `base_flows`.
+A camera that ignores requests adds its keyframe period to the 30 s. A gap of over a second counts as having no picture; so does a picture of under half the frames. Lesser freezes are not judged here.
+Where not even the base layer's keyframes can be on time, no picture is asked for: 41 of 849 viewers in the first 375 cases.
 
 **What is left out, and why.**
 
@@ -15,9 +16,10 @@ A camera that ignores requests adds its keyframe period to the 30 s. A gap of ov
 | More than 70 ms one way, and `--max-asymmetry` | Bug 61 |
 | Hops, and two encoders at once | A case has one camera. `rivals_test.go` has the second |
 
-**It finds the old dead ends.** Before bugs 32 to 43 were mended, 17 of the first 500 cases were stuck for good. With bug 33's fix taken out again case 227 is, and with bug 37's case 145.
+**It finds the old dead ends.** Before bugs 32 to 43 were mended, 17 of the first 500 cases were stuck for good. With bug 33's fix taken out again case 227 is, with bug 37's case 145, with both halves of bug 32's cases 94, 158 and 212, and with bug 34's wait for a keyframe case 1470.
+Bug 34's other dead ends were not found in 260 cases, and have scenarios of their own: the generator draws no base layer under 150 kbps.
 
-`make test` runs those two, the cases of later fixes, and the first 51 but for 3, 9, 20, 22, 36 and 37, which hold as they are but were late with some other luck.
+`make test` runs those, the cases of later fixes, and the first 51 but for 3, 9, 20, 22, 36 and 37, which hold as they are but were late with some other luck.
 
 | Cases | stuck for good | back too late | fine | a late, undecodable or doubled frame |
 |---|--:|--:|--:|--:|

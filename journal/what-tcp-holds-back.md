@@ -33,4 +33,12 @@ A likeness to others could also be believed for ever, since one ramp opens TCP's
 `websocket-fall-unseen` is expected to fail; no fix was tried, since the same patience keeps a lossy link its layer. Behind a policer there is no queue to go by: `websocket-on-a-policer` is [open](bug-52-a-forbidden-layer-behind-a-policer.md).
 While the first rule acted on the base layer too, bad spell 145 was back 0.3 s late. Two WebSockets share a queue of three packets there, and one's probe cost the other its connection.
 Such a pair freezes with none of these rules too, and to take out any one of them let the case pass. So it passes by luck, and the bug is open: `websockets-share-a-short-queue`.
+With 40 other draws of its luck, case 145 is late on one whether the rule leaves the base layer out, acts on it too, or is taken out. So the limit to higher layers was judged apart from that case, and stays, by a small margin:
+
+| Time frozen, on the base layer | seeds | with the limit | without | standard error of the difference |
+|---|--:|--:|--:|--:|
+| That pair | 360 | 2.99% | 3.19% | 0.10 |
+| Six whose links fall under it, behind fq_codel | 96 | 1.15% | 1.39% | 0.09 |
+| The same behind drop-tail queues | 96 | 1.00% | 0.92% | 0.04 |
+
 The third row is held down by [another bug](bug-34-other-ways-to-stay-low.md#what-is-left-open).

@@ -120,6 +120,14 @@ func TestNothingIsProvedOfALinkWhoseWebSocketBrokeAsFramesCameEverLater(t *testi
 	}
 }
 
+func TestAFarViewerKeepsItsProofWhenItsWebSocketBreaksBetweenFrames(t *testing.T) {
+	p := proof{proven: 2}
+	p.delivered(start.Add(300*ms), media.Frame{Layer: 2, Captured: start}, false)
+	if p.broke(start.Add(330 * ms)); p.message().Layer != 2 {
+		t.Errorf("its frames were old, but no older than before, and the next relay is told %+v", p.message())
+	}
+}
+
 func TestWhetherAKeyframeRestartsThePictureDoesNotDependOnTheCamerasClock(t *testing.T) {
 	for _, stamp := range []media.Timestamp{0, 1 << 30, 3 << 30} {
 		var newcomer proof

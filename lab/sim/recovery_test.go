@@ -7,14 +7,15 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/steadycast/steadycast/internal/testkit"
 	"github.com/steadycast/steadycast/lab/search"
 )
 
-// usualSpells are the first that hold whatever their luck, and then some in which a bug once kept
+// usualSpells are the first that also held with other luck, and then some in which a bug once kept
 // a viewer stuck. journal/recovery.md says what becomes of those that are left out.
-const usualSpells = "1-2,4-8,10-19,21,23-35,38-51,94,145,158,176,212,227,282,341,404,423,502,639,1317"
+const usualSpells = "1-2,4-8,10-19,21,23-35,38-51,94,145,158,176,212,227,282,341,404,423,502,639,1317,1470"
 
 // Whatever happened before, 30 s after its link turns steady a viewer is on the right layer.
 // STEADYCAST_SPELLS names other seeds, as in make test-recovery.
@@ -45,6 +46,32 @@ func TestEverythingComesBackAfterABadSpell(t *testing.T) {
 				t.Errorf("%v %v, in\n%v", wrong, missed, plan)
 			}
 		})
+	}
+}
+
+func TestASlideShowDoesNotPassForAPictureThatIsBack(t *testing.T) {
+	t.Parallel()
+	s := newSpell(`
+duration: 50s
+# calm 1s
+links:
+  plain: {delay: 10ms}
+cameras:
+  - {name: drone, path: [plain], layers: [300kbps]}
+viewers:
+  - {name: crew, path: [plain], watch: {cameras: drone}}
+`)
+	s.until(50 * time.Second)
+	if missed, _ := s.play(); len(missed) > 0 {
+		t.Fatalf("with every frame: %v", missed)
+	}
+	var slides []shown
+	for frames := range slices.Chunk(s.shown[0], 20) {
+		slides = append(slides, frames[0])
+	}
+	s.shown[0] = slides
+	if missed, _ := s.play(); len(missed) == 0 {
+		t.Error("one frame in twenty was enough")
 	}
 }
 

@@ -22,6 +22,8 @@ const (
 	staysFor = 15 * time.Second
 	// A gap of up to hiccup does not end that. Freezes are for base_flows to judge.
 	hiccup = time.Second
+	// But a picture of less than leastShown of the frames is none, however short its gaps.
+	leastShown = 0.5
 )
 
 // spell is a story that acts out a plan of search.Spell, comments and all.
@@ -179,7 +181,12 @@ func (s *spell) play() (missed []outcome, wrong []string) {
 		o := outcome{viewer: v.Name, due: due, stuck: least != media.NoLayer}
 		for end := s.calm + due + staysFor; o.stuck && end < s.scenario.Duration; end += 5 * time.Second {
 			s.until(end)
-			o.took, o.saw = s.lastWrong(i, least, most, gap, end)
+			if took, saw := s.lastWrong(i, least, most, gap, end); took > o.took {
+				o.took, o.saw = took, saw
+			}
+			if share := s.shareShown(i, end); share < leastShown && s.calm+o.took <= end-staysFor {
+				o.took, o.saw = end-s.calm, fmt.Sprintf("jerky, with %.0f%% of the frames", 100*share)
+			}
 			o.stuck = s.calm+o.took > end-staysFor
 		}
 		if o.stuck || o.took > due {
@@ -219,4 +226,15 @@ func (s *spell) lastWrong(viewer int, least, most media.Layer, gap, end time.Dur
 		next = f.at
 	}
 	return next - s.calm, "dark from the start"
+}
+
+// shareShown returns how many of the camera's frames a viewer was shown in the staysFor before end.
+func (s *spell) shareShown(viewer int, end time.Duration) float64 {
+	var shown time.Duration
+	for _, f := range s.shown[viewer] {
+		if f.at > end-staysFor && f.at <= end {
+			shown += s.scenario.Cameras[0].FrameTime()
+		}
+	}
+	return shown.Seconds() / staysFor.Seconds()
 }
