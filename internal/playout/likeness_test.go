@@ -72,3 +72,24 @@ func TestAClimbBetweenLayersOfOneSizeDoesNotPassForTheLayerBefore(t *testing.T) 
 		}
 	}
 }
+
+func TestAKeyframesRankIsTakenFromAnyOfItsOwnPacketsAndNoOthers(t *testing.T) {
+	for _, tc := range []struct {
+		rebuilt string
+		ranks   []uint8
+		doubted bool
+	}{
+		{"its first packet", []uint8{0, 1}, false},
+		{"its last packet", []uint8{1, 0}, false},
+		{"all of it", []uint8{0, 0}, true},
+	} {
+		var l likeness
+		l.hear(true, 1) // the keyframe before
+		for i, rank := range tc.ranks {
+			l.hear(i == 0, rank)
+		}
+		if doubted := l.doubts(keyframeOf(media.VP8, 0, 1, 0)); doubted != tc.doubted {
+			t.Errorf("parity has rebuilt %s, and it is in doubt = %v", tc.rebuilt, doubted)
+		}
+	}
+}
