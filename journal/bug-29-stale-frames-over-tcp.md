@@ -21,9 +21,9 @@ no longer leaves its video to the kernel. The reset itself [proved too dear](#th
 **What is left.**
 - A proxy holds what it holds, and no relay can mend that. A proxy that has passed a frame on and one that sits on it send the same acknowledgement, and a reset takes nothing back from another machine's kernel.
   Systems other than Linux and macOS, for which there is no release, say nothing of what they hold. `TestVideoThatWaitsUnseenIsTakenBackWhenItIsDue` has both, and is expected to fail.
-- The kernel also keeps bytes waiting while the relay's own interface has a queue, and macOS and Linux before 5.4 do not tell their window. There the reset is still the only cure, and a paused relay has none.
-  With the relay's own interface cut to 100 kbps, a plain player was reset twice; at 400 kbps it was not. `TestWhatTheKernelKeepsBackCostsAPlainPlayerNoConnection` is expected to fail.
-- What TCP sends again after a loss may be late.
+- The kernel also keeps bytes waiting while the relay's own interface has a queue, and a paused relay cannot take those back. macOS and Linux before 5.4 do not tell their window,
+  so there the reset is still the only cure. `TestAKernelThatTakesCopiesCostsAPlainPlayerNoConnection` is expected to fail.
+- What TCP sends again after a loss may be late, until a lease ends it. Our viewers drop that, and for a plain player it [is spoilt](tcp-sent-stale-frames-again.md).
 - A data channel's packets show no timestamp.
 
 A drill sees a WebSocket's frames only as they are written.
@@ -42,10 +42,14 @@ We first tried it in the feed, by whole packets. Those no longer shared segments
 
 **Since.** `fresh` holds on those 20 seeds. On the kernel's own TCP, plain Chromium and Pion each kept one connection through cuts of 0.3 to 3 s, the policer, and 40 pauses of the relay.
 
-**What it cost.** The kernel does not say when a window opens, so the relay looks, every 0.5 to 8 ms while bytes wait. The simulator leaves that delay out, so we ran four WebSocket viewers on the kernel,
+**What it cost.** The kernel does not say when a window opens, so the relay looks, every 0.5 ms while bytes wait, and less often as it stays shut. The simulator leaves that delay out, so we ran four WebSocket viewers on the kernel,
 at 5 Mbps and a round trip of 30 ms, twice for 90 s. With no loss they had the top layer throughout, as before. With 0.2% they had it for 39 and 88% of the time, for 33 and 94%, and never froze.
 With 0.5% they had it 41 and 42% of the time, for 5 and 24%, and were frozen 0.6 and 0.7%, for at most 0.1%. Runs differ too much for that to be sure:
 with 1.5%, over eight runs each, they were frozen 0.1% of the time with the sluice and 0.8% without.
+
+**Attacked since.** 500 plain players that never read took 46 MB and a goroutine each, and left nothing behind. But looking at their windows every 8 ms took 40% of a core.
+The wait now grows to 125 ms, and is never over a thirtieth of the time that the window has been shut, or half a millisecond: 7%. `TestAWindowThatStaysShutIsSeldomLookedAt`.
+And cuts and falls [still had plain players reset](tcp-sent-stale-frames-again.md).
 
 **Tests.** `regressions/paused-over-tcp.yaml`; on the kernel, `TestAPausedRelayLeavesItsKernelNoVideoToSendLate`, `TestAPlainPlayerLosesLateVideoAndKeepsItsConnection`,
 `TestTheSluiceIsBoundedWhoeverWrites` and `TestAPlainPlayerOverTCPOutlivesADip`.

@@ -44,8 +44,8 @@ func TestAPlainPlayerOverTCPOutlivesADip(t *testing.T) {
 		})
 		eventually(t, "a picture", func() bool { return frames.Load() > 30 })
 
-		heal := w.cutTCP(0)
-		time.Sleep(time.Second) // for video to wait past its deadline
+		heal := w.cutTCP(w.packets(func(p packet) bool { return p.tcp && p.video })[0].relay) // it may have been redirected
+		time.Sleep(time.Second)                                                               // for video to wait past its deadline
 		heal()
 		before := frames.Load()
 		eventually(t, "the picture is back", func() bool { return frames.Load() > before+45 })

@@ -89,6 +89,7 @@ func (x *expiry) date(frame media.Timestamp, due units.Instant) {
 
 // watchFreshness has the connection ended if video is due before it has left. Hold x.mu.
 func (x *expiry) watchFreshness() {
+	x.checkFreshnessBy(x.spoilLent())
 	switch due := min(x.writingDue(), x.perishables.Next(x.left())); {
 	case due == units.Never:
 	case due <= Now():

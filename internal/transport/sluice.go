@@ -13,7 +13,7 @@ import (
 // It waits as bytes, beneath TLS, so that packets still share segments, which are what Reno counts.
 
 // The kernel does not tell when a window opens, so we look: less often as it stays shut.
-const soonestLook, latestLook, lookShare = 500 * time.Microsecond, 8 * time.Millisecond, 32
+const soonestLook, latestLook, lookShare = 500 * time.Microsecond, 125 * time.Millisecond, 32
 
 var (
 	errFlooded = errors.New("the far end asks for answers, and does not read them")
@@ -45,6 +45,9 @@ func (x *expiry) sluiceOn(conn *countedConn) {
 		defer x.mu.Unlock()
 		x.release()
 	})
+	if x.srtp && x.timer == nil {
+		x.loan.pages = newPages()
+	}
 	conn.sluiced.Store(x)
 }
 
@@ -94,8 +97,12 @@ func (x *expiry) release() {
 		s.moved = now
 	}
 	if len(s.held) > 0 {
-		s.timer.Reset(min(max(now.Sub(s.moved)/lookShare, soonestLook), latestLook))
+		s.timer.Reset(nextLook(now.Sub(s.moved)))
 	}
+}
+
+func nextLook(shut time.Duration) time.Duration {
+	return min(max(shut/lookShare, soonestLook), latestLook)
 }
 
 // handOver gives the kernel up to so many bytes, and reports whether it took any. Hold x.mu.
@@ -104,15 +111,27 @@ func (x *expiry) handOver(most int) bool {
 	if most = min(most, len(s.held)); most <= 0 {
 		return false
 	}
-	n, err := sendNow(x.conn, s.held[:most])
+	n, err := x.send(s.held[:most])
 	if s.held = s.held[:copy(s.held, s.held[n:])]; err != nil {
 		s.held, s.packets, s.err = nil, nil, err
 	}
 	for ; len(s.packets) > 0 && s.packets[0].to <= x.handed(); s.packets = s.packets[1:] {
-		x.perishables.Wrote(s.packets[0].to, s.packets[0].due) // the kernel's own interface may yet keep it waiting
-		x.checkFreshnessBy(s.packets[0].due)
+		p := s.packets[0]
+		if x.lends() {
+			x.loan.packets = append(x.loan.packets, p)
+		} else {
+			x.perishables.Wrote(p.to, p.due) // the kernel's own interface may yet keep it waiting
+		}
+		x.checkFreshnessBy(p.due)
 	}
 	return n > 0
+}
+
+func (x *expiry) send(b []byte) (int, error) {
+	if x.lends() {
+		return x.lend(b)
+	}
+	return sendNow(x.conn, b)
 }
 
 // takeBack sees to it that no video which is due can be shown, and reports false if only a reset would.
@@ -130,9 +149,7 @@ func (x *expiry) takeBack(now units.Instant) bool {
 		if !x.srtp || x.timer != nil {
 			return false
 		}
-		for i := max(p.from+framing, handed); i < p.to; i++ {
-			s.held[i-handed] ^= 0xff
-		}
+		spoil(s.held[max(p.from+framing-handed, 0) : p.to-handed])
 	}
 	s.packets = fresh
 	return true

@@ -15,19 +15,8 @@ import (
 
 // dammed returns a link whose far end has read nothing, so that video waits for the window. It is due in an hour.
 func dammed(t *testing.T) (*tcpLink, net.Conn) {
-	listener := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
-	defer listener.Close()
-	far := testkit.Must(net.Dial("tcp", listener.Addr().String()))
-	l := newTCPLink(testkit.Must(listener.Accept()), new(counters))
-	t.Cleanup(func() { l.reset(); far.Close() })
-	if !tellsWindow(l.conn) {
-		t.Skip("this kernel does not tell its window")
-	}
+	l, far := plainLink(t)
 	x := &l.expiry
-	x.mu.Lock()
-	x.date(0, Now().Add(time.Hour))
-	x.sluiceOn(l.writer)
-	x.mu.Unlock()
 	eventually(t, "the far end's window is full", func() bool {
 		if l.waiting.Load() > 0 {
 			return false
@@ -117,8 +106,48 @@ func TestTheSluiceIsBoundedWhoeverWrites(t *testing.T) {
 	t.Error("it takes all that it is given")
 }
 
+func TestWhatWaitsInTheSluiceIsABacklog(t *testing.T) {
+	l, _ := dammed(t)
+	eventually(t, "it counts", func() bool { return backlog(l.conn, 1<<30) > backlog(l.conn, 0) })
+}
+
+// A plain player that never reads keeps its connection, and there may be hundreds.
+func TestAWindowThatStaysShutIsSeldomLookedAt(t *testing.T) {
+	looks := 0
+	for shut := time.Duration(0); shut < time.Minute; looks++ {
+		wait := nextLook(shut)
+		if wait > max(shut/20, time.Millisecond) {
+			t.Fatalf("a window that opens after %v goes unused for %v", shut, wait)
+		}
+		shut += wait
+	}
+	if looks > 1000 {
+		t.Errorf("it is looked at %d times in a minute", looks)
+	}
+}
+
 // The kernel also keeps bytes back while its own interface has a queue, and does not say beforehand that it will.
 func TestWhatTheKernelKeepsBackCostsAPlainPlayerNoConnection(t *testing.T) {
+	l, far := dammed(t)
+	x := &l.expiry
+	x.mu.Lock()
+	hourIsUp(x)
+	x.handOver(len(x.sluice.held))
+	x.watchFreshness()
+	left, all := x.acknowledged(), x.written.Load()
+	x.mu.Unlock()
+	if l.count.expiredConnections.Load() > 0 {
+		t.Fatal("its connection was reset")
+	}
+	for size, end := int64(framing+len(frameAt(0))), int64(0); end < all; {
+		if end += size; nextIsWhole(far) && end > left {
+			t.Fatalf("the packet that ends at %d left late, and whole", end)
+		}
+	}
+}
+
+// macOS takes copies, and so does Linux before 5.4, which has no sluice.
+func TestAKernelThatTakesCopiesCostsAPlainPlayerNoConnection(t *testing.T) {
 	if testkit.KnownBug(t, "was reset") {
 		return
 	}
@@ -126,6 +155,7 @@ func TestWhatTheKernelKeepsBackCostsAPlainPlayerNoConnection(t *testing.T) {
 	x := &l.expiry
 	x.mu.Lock()
 	defer x.mu.Unlock()
+	x.loan.end()
 	x.handOver(len(x.sluice.held))
 	x.perishables.Wrote(x.handed(), Now()) // the hour is up
 	if x.watchFreshness(); l.count.expiredConnections.Load() > 0 {

@@ -1,0 +1,24 @@
+# TCP sent a plain player stale frames again, and the sluice did not spare it every reset
+
+**How it showed.** Five Pion players on ICE-TCP, real processes, four cuts of 0.15 to 0.5 s and then a fall to 450 kbps. The relay's kernel sent video again that was up to 1.1 s old, and the players were handed it.
+Three of them were also reset, in spite of [the sluice](bug-29-stale-frames-over-tcp.md#the-sluice), and were dark for 3.3 to 4 s, until they dialled again.
+
+**Cause.** A frame's deadline was met once it had left for the first time. A lease ends a steered viewer's retransmissions, but a plain player has none.
+And the room in a window is known only roughly, so the kernel is now and then left with a few bytes, which only a reset took back.
+
+**Fix** (`transport/loan.go`). To reset at each late retransmission would leave Pion dark for good. So a plain player's bytes go to the kernel by `sendfile`, from a file in memory, and it reads those pages each time that it sends.
+A packet that is due and unacknowledged is spoilt there. Its length stays, SRTP drops it, and the player takes it for a loss.
+
+**Since.** No player was reset, in two runs. One that waits for no missing packet was handed 6 late frames, for 46, and the oldest was 526 ms, for 1,108.
+One that waits 300 ms was handed 88, for 84: it holds the next keyframe back while it waits for what was spoilt, as it would for a loss on UDP. No relay can see to that.
+Plain Chromium kept one connection through six cuts of 0.3 to 2 s and five pauses of the relay. It counted 546 packets as lost, and decoded 871 of the 872 frames that it had whole.
+
+**What it cost.** For each plain player on TCP a file descriptor, what is unacknowledged and up to 128 kB more, and two more system calls a write.
+A firewall that compares a retransmission with the first sending may end the connection, as the other cure would have. We had none to try.
+
+**Tests.** `TestWhatTCPSendsAPlainPlayerAgainIsWholeOnlyWhileItIsFresh`, `TestWhatTheKernelKeepsBackCostsAPlainPlayerNoConnection`, `TestLentPagesAreFreedAndStayWhole`.
+
+**What is left.**
+- A paused relay spoils nothing, and its kernel goes on. `TestAPausedRelaysKernelSendsAPlainPlayerNothingAgainLate` is expected to fail.
+  `TCP_USER_TIMEOUT` would shorten that, but ends the connection at each cut too.
+- What left in time and waits in the network, or in the player's kernel behind a lost segment, is out of reach. Of the second only a keyframe, and what follows it, can be decoded.
