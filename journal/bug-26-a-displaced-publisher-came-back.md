@@ -37,16 +37,16 @@ its address is taken for it, and so is any encoder that stamps frames by the sam
 - *An encoder that redials by itself, with a new clock.* In one world its uplink fails for ten seconds, and it dials again. In the other it is switched off and on. The relay sees the same
   silence, address, token, offer and random clock. The first must stay displaced, and the second must have the name. We take it for new.
   `TestADisplacedStockEncoderThatRedialsWithANewClockStaysDisplaced` is expected to fail.
-- *A cut that nothing crosses.* Relay A has the earlier publisher and a viewer. In one world all other relays have died. In the other they are cut off, and a later publisher has begun among them.
+- *A cut that nothing crosses, not even a client.* Relay A has the earlier publisher and a viewer. In one world all other relays have died. In the other they are cut off, and a later publisher has begun among them.
   A and its clients get the same packets in both. In the first, `failover` and `base_flows` require A to show its camera, so it does in the second. Relay B cannot tell that cut from A's death,
   and must show the later for the same reason. A quorum would darken a healthy camera whenever most relays, or one of two, are down. `TestRelaysWithNothingBetweenThemShowOnePublisher` is expected to fail.
 
-**What is left to try.**
-- A relay that has just restarted, or does not hear NATS, learns of a displaced encoder only if a steered later publisher has a session there. The later's relay could tell it over the pull.
-- Two stock encoders with one address and the same terms, which lose their relay together, cannot be told apart (`TestTwinEncodersThatLoseTheirRelayTogetherKeepTheirOrder`, expected to fail).
-- One that had the name, and was away for the takeover because its relay died, is not remembered.
-- Word that NATS delays evenly, by more than lay between two beginnings, would still swap them where nothing else crosses.
-- A viewer with a session on each side of a cut could carry word too.
+**What is left to try.** None of these is impossible.
+- Two stock encoders whose relay restarts, and is alone or hears no NATS, can swap though their clocks go on: nothing that outlives the process knows their order.
+  A lone relay would need a file, and it keeps none; in a cluster, peers could remind it without NATS. `TestALoneRelayThatRestartsKeepsTheOrderOfTwoStockEncoders` is expected to fail.
+- Two stock encoders with one address and the same terms, which lose their relay together, cannot be told apart if their clocks are new (`TestTwinEncodersThatLoseTheirRelayTogetherKeepTheirOrder`, expected to fail).
+- A split that only viewers cross, as between two stock encoders, is treated as one that nothing crosses, and shares its test. So is one in which the publisher
+  is sent only to relays where the other has no session. Viewers could carry word too, and a standby's relay could pass it on.
 - Without NATS, in a cluster of more than five, a rival outside the first four relays of the camera's order is found only as the search comes round to it.
 
 **What an attempt to break it found.**
@@ -68,3 +68,23 @@ its address is taken for it, and so is any encoder that stamps frames by the sam
 - A new encoder at another address, on the same wall clock as a displaced one that was still sending, was taken for it and never shown. `TestAnotherEncoderOnTheClockOfOneThatStillSendsIsNew`.
 - A 4 s stall of NATS just after a takeover, between relays that could not pull, swapped the two for good: word that has waited makes a beginning seem later. A beginning must now stand for two words,
   which costs 200 ms. `TestWordThatWasHeldUpSwapsNoPublishers`.
+
+**What real processes then showed.**
+- *A restarted relay gave the name to whichever of two stock encoders was back last.* The others remembered, but only a relay with the live session spoke. It now asks them at each stock offer
+  (`relay/reminder.go`), and judges its sessions again if the answer is late. `TestARestartedRelayIsRemindedOfTheOrderOfTwoStockEncoders`.
+- *An encoder that gave up a paused relay, and redialled with a new clock, was taken for one that had left by choice.* The relay knows of its own pause, and a session that does not outlive it counts as dropped.
+  `TestAnEncoderThatGivesUpAPausedRelayStaysDisplaced`.
+- *With the relays split two and two, each publisher stood by on its own side,* and viewers saw the earlier for the whole cut. A publisher that may have a rival is now sent to the relays that
+  are out of reach, and so are the viewers of one that is barred (`relay/split.go`). `TestAPublisherThatBeginsBeyondASplitHasTheName` passed 60 stories of four or five relays, with NATS and without.
+  `TestASplitDoesNotGiveTheEarlierPublisherItsNameBack` guards two that were already sending, and passed before too.
+- *After a total split had healed, the earlier was shown for 3.1 s more.* Each side heard NATS from its own relays, so neither inquired until NATS crossed again. A neighbour's first answer now starts an inquiry.
+  `TestTheLaterIsLookedForAsSoonAsASplitHeals`.
+
+Run again on real processes, no viewer saw the earlier through drains, kills and a pause of three relays, or through a two-and-two split that clients could cross. After a total split of 4 s
+the later's picture was up 1.7 s past the healing.
+
+Two more had been known, and had no test.
+- An encoder that had the name, and whose relay died before the takeover, was not remembered. Every stock encoder is now told of every 10 s. `TestAnEncoderWhoseRelayDiedBeforeTheTakeoverIsKnownAgain`;
+  `TestATwinOfAnEncoderThatHasTheNameAndStillSendsIsNew` guards the other side.
+- Where NATS delayed all word by more than lay between two beginnings, each publisher yielded to the other. Relays now compare how much later each seems. `TestWordThatIsEvenlyDelayedSwapsNoPublishers`
+  has delays of up to 2 s. If word goes only one way, a rival that is under 5 s later is believed 5 s late.

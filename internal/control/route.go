@@ -14,6 +14,7 @@ type Route struct {
 	// Dry says that no video of the camera is reaching this relay.
 	Dry bool `json:"dry,omitempty"`
 	// Adrift adds that the fault may be this relay's own, so others are worth asking.
+	// To a publisher it says that the first Relays are out of this one's reach, and are to be dialled.
 	Adrift bool `json:"adrift,omitempty"`
 	// Leaving asks the client to hand over to its standby.
 	Leaving bool `json:"leaving,omitempty"`

@@ -24,10 +24,13 @@ import (
 //
 // An encoder that left by itself and has a new clock may have been restarted, and is new.
 // One that goes while it has the name is remembered too, by its clock alone: another may begin in its absence.
+// Its relay may die with no time to say so, and therefore tells of it now and then beforehand.
 
 const (
 	// rememberFor covers a relay's restart, and an encoder's wait before it tries again.
 	rememberFor = time.Minute
+	// holderEvery is how often one that has always had the name is told of. Every stock camera is such a one.
+	holderEvery = 10 * time.Second
 	// sameClock allows for an uplink's queue. A random clock is as near once in 24,000 times.
 	sameClock = time.Second
 	// maxClocks is enough for four layers and their repairs.
@@ -54,6 +57,11 @@ type stockSource struct {
 	first  control.Run
 	looks  uint32
 	clocks []streamClock
+
+	offeredAt units.Instant
+	toldAt    units.Instant // when other relays were last told of it
+	askedAt   units.Instant // when an offer for its name last came, to any relay
+	unheardAt units.Instant // when the Bus was last silent
 }
 
 type streamClock struct {
@@ -90,15 +98,16 @@ func (s *source) readClock(now, arrived units.Instant, datagram []byte) bool {
 	return true
 }
 
-// tellOfEncoder tells all relays of a stock source that has been displaced or has gone, and whether its session is over.
+// tellOfEncoder tells all relays of a stock source, and whether its session is over.
 // It says no more of one that has long been silent, which may have come back elsewhere.
 func (s *source) tellOfEncoder(now units.Instant, over bool) {
 	r, silent := s.camera.r, now.Sub(s.heard)
 	over = over || silent > goneAfter || r.Drained()
-	if s.first == 0 || s.yieldsTo == 0 && !over || silent > 2*goneAfter {
+	if s.first == 0 || s.yieldsTo == 0 && !over && !s.dueAsHolder(now) || silent > 2*goneAfter {
 		return
 	}
-	dropped := over && r.draining() && s.yieldsTo != 0
+	s.toldAt = now
+	dropped := s.yieldsTo != 0 && (over && r.draining() || s.stranded())
 	known := likeness{First: s.first, Looks: s.looks, Displaced: s.displaced, Left: over && !dropped, Dropped: dropped}
 	known.Arrears = s.ingest.Arrears(now)
 	for _, c := range s.clocks {
@@ -122,6 +131,20 @@ func (s *source) inherit(now units.Instant) {
 	}
 }
 
+// dueAsHolder reports whether it is time to tell of one that has always had the name.
+func (s *source) dueAsHolder(now units.Instant) bool {
+	if s.toldAt == 0 { // one that is taken for new may yet prove not to be
+		return s.first != s.run || now.Sub(max(s.offeredAt, s.unheardAt)) > askFor
+	}
+	return now.Sub(s.toldAt) >= holderEvery || now.Sub(s.askedAt) < dialTimeout
+}
+
+// stranded reports whether a session has yet to show that it outlived a pause of this relay. What waited to be read shows nothing.
+func (s *source) stranded() bool {
+	woke := s.camera.r.lag.wokeAt
+	return s.offeredAt < woke && s.heard.Sub(woke) < goneAfter
+}
+
 // dropEncoders says, at the end of a drain, that the stock sources are about to lose their sessions.
 func (r *Relay) dropEncoders(now units.Instant) {
 	for _, c := range r.camerasByName() {
@@ -141,6 +164,11 @@ func (s *source) recall(now units.Instant, clock media.Timestamp) {
 	for _, e := range r.encoders.of(now, s.camera.name) {
 		var grounds int
 		switch looks, goesOn := e.Encoder.Looks == s.looks, e.goesOn(now, clock); {
+		case e.Encoder.First == s.first: // this very session
+		case e.holds():
+			if goesOn && looks && !e.stillSends(now) {
+				grounds = byBoth
+			}
 		case goesOn && looks:
 			grounds = byBoth
 		case goesOn && !e.stillSends(now):
@@ -160,6 +188,7 @@ func (s *source) recall(now units.Instant, clock media.Timestamp) {
 	if s.displaced = best.Encoder.Displaced; s.displaced {
 		s.bar(now)
 	}
+	s.toldAt = 0
 	s.tellOfEncoder(now, false) // so that no other is taken for it
 }
 
@@ -169,7 +198,7 @@ func (r *Relay) dropped(now units.Instant, e remembered) bool {
 		return e.Encoder.Dropped
 	}
 	if e.From == r.config.Address {
-		return e.at < r.reach.began // before this relay restarted
+		return e.at < max(r.reach.began, r.lag.wokeAt) // before this relay restarted, or woke
 	}
 	// Its relay has stopped speaking of it. That means nothing if it is the Bus that has stopped.
 	n := r.neighbours[e.From]
@@ -188,6 +217,9 @@ func (e remembered) goesOn(now units.Instant, clock media.Timestamp) bool {
 		return clock.Sub(was.Add(now.Sub(e.at))).Abs() < sameClock
 	})
 }
+
+// holds reports whether it had always had the name, and was sending. It may be still, since such word is seldom renewed.
+func (e remembered) holds() bool { return e.Contender.YieldsTo == 0 && !e.Encoder.Left }
 
 // stillSends reports whether its old session has had video too lately for it to have dialled from somewhere else.
 func (e remembered) stillSends(now units.Instant) bool {

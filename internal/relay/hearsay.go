@@ -20,6 +20,8 @@ const (
 	rivalsSubject = "rivals"
 	// hearsayEvery lets several words be lost before a publisher is taken to have gone.
 	hearsayEvery = 200 * time.Millisecond
+	// A rival that seems less than slowestBus later may owe that to the Bus. Its relay is given as long to say how things seem there.
+	slowestBus = 5 * time.Second
 )
 
 // rumour is the message on rivalsSubject.
@@ -28,6 +30,11 @@ type rumour struct {
 	From      session.Address   `json:"from"`
 	Contender control.Contender `json:"contender"`
 	Encoder   *likeness         `json:"encoder,omitempty"` // if it is to be known again, and is no word of a rival
+	// LeadsMs is how much later than the Contender each rival seems to have begun, by the Bus's word.
+	LeadsMs map[control.Run]int64 `json:"leads_ms,omitempty"`
+	// Asks is for what is remembered of the camera's encoders, and Kept is an answer.
+	Asks bool          `json:"asks,omitempty"`
+	Kept []keptEncoder `json:"kept,omitempty"`
 }
 
 // hearsay is a camera's part in that.
@@ -56,6 +63,7 @@ func (c *camera) spreadWord(now units.Instant, latest contender) {
 		if c.shared && s.steered && s.epoch == control.Standby && now.Sub(s.heard) <= goneAfter {
 			c.r.send(s.id, control.KindContender, c.rivalOf(now, s))
 		}
+		s.askOfEncoder(now)
 		s.tellOfEncoder(now, false)
 	}
 	c.sendKeepsakes(now)
@@ -65,7 +73,7 @@ func (c *camera) spreadWord(now units.Instant, latest contender) {
 	}
 	doubled := c.doubledSince != 0 && s.sentAt.Sub(c.doubledSince) > overlap
 	if doubled || s.barred && latest.run == s.run || c.rumouredAt > c.goneBy(now) {
-		c.r.spread(rumour{Camera: c.name, Contender: s.describe(now)})
+		c.r.spread(rumour{Camera: c.name, Contender: s.describe(now), LeadsMs: c.leads(s)})
 	}
 }
 
@@ -107,11 +115,17 @@ func (r *Relay) heardRumour(now units.Instant, message []byte) error {
 	if err := json.Unmarshal(message, &word); err != nil {
 		return err
 	}
-	if word.Encoder != nil {
+	switch c := r.cameras[word.Camera]; {
+	case word.Encoder != nil:
 		r.encoders.note(now, remembered{rumour: word, at: now})
-	} else if c := r.cameras[word.Camera]; c != nil {
+	case word.Asks:
+		r.remind(now, word.Camera)
+	case c == nil:
+	case word.Kept != nil:
+		c.learnOfEncoders(now, now, word.Kept)
+	default:
 		if s := c.sending(now); s != nil && s.run != word.Contender.Run {
-			if c.rumouredAt = now; c.borneOut(now, &word.Contender) {
+			if c.rumouredAt = now; c.borneOut(now, &word.Contender) && !c.disputed(now, s, word) {
 				c.hearOf(now, now, word.From, word.Contender)
 			}
 		}
@@ -135,4 +149,32 @@ func (c *camera) borneOut(now units.Instant, word *control.Contender) bool {
 	c.rumoured = slices.DeleteFunc(c.rumoured, func(o contender) bool { return now.Sub(o.sentAt) > goneAfter })
 	c.rumoured.note(contender{run: word.Run, began: began, sentAt: now})
 	return false
+}
+
+func (c *camera) leads(s *source) map[control.Run]int64 {
+	leads := map[control.Run]int64{}
+	for _, o := range c.rumoured {
+		leads[o.run] = o.began.Sub(s.began).Milliseconds()
+	}
+	return leads
+}
+
+// disputed reports whether a rival may only seem later than s. Where the Bus delays all word by more than
+// lay between two beginnings, each seems the later to the other's relay. The one that is seems so by more.
+func (c *camera) disputed(now units.Instant, s *source, word rumour) bool {
+	rival := word.Contender
+	same := func(o contender) bool { return o.run == rival.Run }
+	i := slices.IndexFunc(c.rumoured, same)
+	if i < 0 || rival.YieldsTo == s.run || s.yieldsTo == rival.Run || slices.ContainsFunc(c.contenders, same) {
+		return false
+	}
+	lead := c.rumoured[i].began.Sub(s.began).Milliseconds()
+	theirs, said := word.LeadsMs[s.run]
+	switch {
+	case lead < 0, lead > slowestBus.Milliseconds():
+		return false
+	case !said:
+		return now.Sub(c.rumoured[i].sentAt) < slowestBus
+	}
+	return theirs > lead || theirs == lead && s.run > rival.Run
 }

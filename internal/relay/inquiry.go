@@ -79,6 +79,8 @@ func (c *camera) suspicion(now units.Instant, s *source, latest contender) (ever
 		return fastestSweep, true
 	case s.barred:
 		return 0, false
+	case s.rejoined(now):
+		return oftenestInquiry, true
 	case cluster.Isolated(now) && s.yieldsTo != 0:
 		return 2 * oftenestInquiry, true
 	case cluster.Isolated(now) && news > cluster.SilentSince().Add(-busDoubt):

@@ -19,19 +19,23 @@ type keptEncoder struct {
 	AgoMs int64 `json:"ago_ms"`
 }
 
-// sendKeepsakes gives the camera's steered publishers what is remembered of its stock ones.
-func (c *camera) sendKeepsakes(now units.Instant) {
-	all := c.r.encoders.of(now, c.name)
-	if len(all) == 0 {
-		return
-	}
-	var kept []keptEncoder
-	for _, e := range all[max(len(all)-mostKept, 0):] {
-		e.Camera, e.Encoder = "", new(*e.Encoder)
-		e.Encoder.Arrears = nil // they could leave no room for the rest
+// kept returns the last so many of a camera's encoders.
+func (r *Relay) kept(now units.Instant, camera string, most int) (kept []keptEncoder) {
+	all := r.encoders.of(now, camera)
+	for _, e := range all[max(len(all)-most, 0):] {
+		e.Camera = ""
 		kept = append(kept, keptEncoder{e.rumour, now.Sub(e.at).Milliseconds()})
 	}
-	text, _ := json.Marshal(kept)
+	return kept
+}
+
+// sendKeepsakes gives the camera's steered publishers what is remembered of its stock ones.
+func (c *camera) sendKeepsakes(now units.Instant) {
+	kept := c.r.kept(now, c.name, mostKept)
+	if len(kept) == 0 {
+		return
+	}
+	text, _ := json.Marshal(withoutArrears(kept)) // they could leave no room for the rest
 	for _, s := range c.sources {
 		if s.steered && s.epoch != control.Standby && len(text) <= keepsakeSize {
 			c.r.send(s.id, control.KindKeepsake, control.Keepsake{Kept: text})
@@ -42,18 +46,35 @@ func (c *camera) sendKeepsakes(now units.Instant) {
 // takeKeepsake learns from a publisher of the encoders that this relay does not know.
 func (c *camera) takeKeepsake(now, arrived units.Instant, keepsake control.Keepsake) {
 	kept, _ := decode[[]keptEncoder](c.r, keepsake.Kept)
-	for _, e := range kept[:min(len(kept), mostKept)] {
-		e.Camera = c.name
-		at := before(before(arrived, keepsake.HeldMs), e.AgoMs)
-		if e.Encoder == nil || now.Sub(at) > rememberFor || slices.ContainsFunc(c.r.encoders.of(now, c.name), e.isOf) {
-			continue
+	kept = withoutArrears(kept[:min(len(kept), mostKept)]) // no relay sent any, and one publisher must not make another late
+	c.learnOfEncoders(now, before(arrived, keepsake.HeldMs), kept)
+}
+
+func withoutArrears(kept []keptEncoder) []keptEncoder {
+	for i, e := range kept {
+		if e.Encoder != nil {
+			kept[i].Encoder = new(*e.Encoder)
+			kept[i].Encoder.Arrears = nil
 		}
-		e.Encoder.Arrears = nil // no relay sent any, and one publisher must not make another late
-		c.r.encoders.note(now, remembered{e.rumour, at})
-		for _, s := range c.sources { // the encoder may have been the quicker
-			if !s.steered && s.first == s.run && s.yieldsTo == 0 && s.began > at && len(s.clocks) > 0 {
-				s.recallLate(now)
-			}
+	}
+	return kept
+}
+
+// learnOfEncoders takes what another relay remembered at some time.
+func (c *camera) learnOfEncoders(now, then units.Instant, kept []keptEncoder) {
+	oldest := units.Never
+	for _, e := range kept {
+		e.Camera, e.Kept = c.name, nil
+		at := before(then, e.AgoMs)
+		if e.Encoder != nil && now.Sub(at) <= rememberFor && !slices.ContainsFunc(c.r.encoders.of(now, c.name), e.isOf) {
+			c.r.encoders.note(now, remembered{e.rumour, at})
+			oldest = min(oldest, at)
+		}
+	}
+	// The encoders may have been the quicker. All are judged again, even one that has yielded: the other may prove older than it seemed.
+	for _, s := range c.sources {
+		if !s.steered && s.first == s.run && s.began > oldest && len(s.clocks) > 0 {
+			s.recallLate(now)
 		}
 	}
 }
@@ -65,5 +86,6 @@ func (s *source) recallLate(now units.Instant) {
 	if s.recall(now, s.clocks[0].reading.Add(now.Sub(s.clocks[0].at))); s.first != s.run {
 		c.contenders.forget(s.run)
 		s.run = c.r.newRun()
+		c.reviewNow(now)
 	}
 }

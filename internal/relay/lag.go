@@ -46,6 +46,7 @@ type lag struct {
 
 	stalled   time.Duration // a decaying sum
 	stalledAt units.Instant
+	wokeAt    units.Instant // from a stall so long that others may have given the relay up
 	now       units.Instant
 }
 
@@ -136,7 +137,9 @@ func (r *Relay) stalled(from, until units.Instant) {
 	if until <= l.stalledAt {
 		return
 	}
-	r.counts.Stalls++
+	if r.counts.Stalls++; until.Sub(from) > goneAfter {
+		l.wokeAt = until
+	}
 	// One long pause says little about the load that follows it.
 	l.stalled = l.decayed(until) + min(until.Sub(max(from, l.stalledAt)), lagMemory/4)
 	l.stalledAt = until

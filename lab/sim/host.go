@@ -41,6 +41,7 @@ type host struct {
 	up, down route             // a client's way to any relay, and back
 	backbone []route           // a relay's way to each other one
 	cuts     []*scenario.Fault // the isolations in force
+	side     int               // of a split of the cluster, which nothing between relays crosses
 	backlog
 }
 
@@ -111,6 +112,8 @@ func (h *host) transmit(p *packet, to *host) {
 		p.launch(h.Island, &h.up)
 	case to.kind != scenario.Cluster:
 		p.launch(h.Island, &to.down)
+	case h.side != to.side && h != h.sim.bus.host:
+		h.stock().release(p)
 	default:
 		p.launch(h.Island, &h.backbone[to.index])
 	}

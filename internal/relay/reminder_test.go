@@ -1,0 +1,142 @@
+package relay
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/testkit"
+)
+
+// restartThere gives the far relay a new process, after some seconds without one.
+func (p *pair) restartThere(seed uint64) {
+	p.there.Relay = newBench(10).Relay
+	p.here.run(3 * time.Second)
+	p.there.now = p.here.now
+	config := Config{Address: next, Peers: order, Rand: rand.New(rand.NewPCG(seed, 7))}
+	p.there.Relay = New(p.there.now, config, p.there, busTo{p.here, &p.busDown})
+	p.there.hear(self, 100)
+	p.shown(100*ms, nil, nil)
+}
+
+// twoStock has two stock encoders, the earlier at home, publish to the far relay.
+func (p *pair) twoStock() {
+	both := []*rival{p.there.stockFrom("192.0.2.1", 'e')}
+	p.shown(5*time.Second, nil, both)
+	p.shown(5*time.Second, nil, append(both, p.there.stockFrom("192.0.2.2", 'l')))
+}
+
+// No steered publisher is there to bring a keepsake.
+func TestARestartedRelayIsRemindedOfTheOrderOfTwoStockEncoders(t *testing.T) {
+	for seed := range uint64(32) {
+		drains, busIsLate, laterIsFirst, newClock := seed&1 != 0, seed&2 != 0, seed&4 != 0, seed&8 != 0
+		p := newPair()
+		p.twoStock()
+		if drains {
+			p.there.Drain(p.there.now)
+			p.there.dropEncoders(p.there.now)
+		}
+		p.restartThere(seed)
+		p.busDown = busIsLate
+		mark := byte('e')
+		if newClock {
+			mark = 'E'
+		}
+		var both []*rival
+		for _, later := range []bool{laterIsFirst, !laterIsFirst} {
+			if later {
+				both = append(both, p.there.stockFrom("192.0.2.2", 'l'))
+			} else {
+				both = append(both, p.there.stockFrom("192.0.2.1", mark))
+			}
+			if _, got := p.shown(400*ms, nil, both); laterIsFirst && !busIsLate && got != "l" {
+				t.Errorf("seed %d: %q was shown at once", seed, got)
+			}
+		}
+		p.busDown = false
+		p.shown(2500*ms, nil, both)
+		if got := p.there.shown(5*time.Second, both...); got != "l" {
+			t.Errorf("seed %d: %q were shown", seed, got)
+		}
+	}
+}
+
+// The relay's memory is all in its process. A first session of each, in that order, would look the same.
+func TestALoneRelayThatRestartsKeepsTheOrderOfTwoStockEncoders(t *testing.T) {
+	if testkit.KnownBug(t, `the earlier took the name`) {
+		return
+	}
+	p := newPair()
+	p.busDown = true
+	p.twoStock()
+	p.restartThere(1)
+	p.there.run(time.Second)
+	later := p.there.stockFrom("192.0.2.2", 'l')
+	p.there.shown(time.Second, later)
+	if got := p.there.shown(5*time.Second, p.there.stockFrom("192.0.2.1", 'e'), later); got != "l" {
+		t.Errorf("the earlier took the name: %q were shown", got)
+	}
+}
+
+func TestAnEncoderWhoseRelayDiedBeforeTheTakeoverIsKnownAgain(t *testing.T) {
+	for mark, want := range map[byte]string{'e': "l", 'n': "n"} { // with its old clock, or restarted
+		p := newPair()
+		p.shown(25*time.Second, nil, []*rival{p.there.stockFrom("192.0.2.1", 'e')})
+		p.there.Relay = newBench(10).Relay
+		later := p.here.steered('l', 0)
+		p.here.shown(5*time.Second, later)
+		if got := p.here.shown(5*time.Second, p.here.stockFrom("192.0.2.1", mark), later); got != want {
+			t.Errorf("%q were shown, not %q", got, want)
+		}
+	}
+}
+
+// The two stamp their frames by the time of day, and are behind one address.
+func TestATwinOfAnEncoderThatHasTheNameAndStillSendsIsNew(t *testing.T) {
+	for _, oneRelay := range []bool{false, true} {
+		p := newPair()
+		first := []*rival{p.there.stockFrom("192.0.2.1", 'e')}
+		p.shown(7*time.Second, nil, first)
+		b := p.here
+		if oneRelay {
+			b = p.there
+		}
+		twin := b.stockFrom("192.0.2.1", 'e')
+		b.shown(100*ms, twin)
+		if s := b.parties[twin.id].(*source); s.first != s.run {
+			t.Errorf("on one relay %v: it was taken for the first", oneRelay)
+		}
+	}
+}
+
+func TestAnEncoderThatGivesUpAPausedRelayStaysDisplaced(t *testing.T) {
+	for rule, tc := range map[string]struct {
+		woken func(b *bench, earlier, later *rival)
+		want  string
+	}{
+		"nothing of its session waited": {func(*bench, *rival, *rival) {}, "l"},
+		"some video did":                {func(b *bench, e, l *rival) { b.shown(100*ms, e, l) }, "l"},
+		"and its goodbye": {func(b *bench, e, l *rival) {
+			b.shown(100*ms, e, l)
+			b.Closed(b.now, e.id, session.Refusal{})
+		}, "l"},
+		"one that outlasts the pause and is then restarted is new": {func(b *bench, e, l *rival) {
+			b.shown(3*time.Second, e, l)
+			b.Closed(b.now, e.id, session.Refusal{})
+		}, "n"},
+	} {
+		b := newBench(10)
+		earlier := b.stock('e')
+		b.shown(5*time.Second, earlier)
+		later := b.steered('l', 0)
+		b.shown(5*time.Second, earlier, later)
+		b.now = b.now.Add(8 * time.Second)
+		b.run(ms)
+		tc.woken(b, earlier, later)
+		b.shown(300*ms, later)
+		if got := b.shown(5*time.Second, b.stock('n'), later); got != tc.want {
+			t.Errorf("%s: %q were shown, not %q", rule, got, tc.want)
+		}
+	}
+}

@@ -1,0 +1,73 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/session"
+)
+
+// split parts the relays that a publisher has sessions on from the rest, and returns the rest. Clients still reach all.
+func (r *rivalry) split(publisher int) (far []session.Address) {
+	stats := r.encoders[publisher].Stats()
+	far = slices.DeleteFunc(slices.Clone(r.addresses), func(a session.Address) bool { return a == stats.Relay || a == stats.Standby })
+	r.part(far)
+	return far
+}
+
+func (r *rivalry) part(far []session.Address) {
+	r.did("%v are split from the rest", far)
+	for _, relay := range far {
+		r.byAddress[relay].side = 1
+	}
+}
+
+func (r *rivalry) heal() {
+	r.did("the split heals")
+	for _, relay := range r.relays {
+		relay.side = 0
+	}
+}
+
+func splitStories(t *testing.T, tell func(r *rivalry, seed uint64)) {
+	for seed := uint64(1); seed <= *rivalStories/2; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			var faults []string
+			if seed%2 == 0 {
+				faults = append(faults, "{at: 5s, do: control_down}")
+			}
+			r := newRivalry(t, seed, 4+int(seed/2%2), faults...)
+			r.film(0)
+			r.until(8 * time.Second)
+			tell(r, seed)
+		})
+	}
+}
+
+// Neither side is cut off, and each has room for its publisher's standby.
+func TestAPublisherThatBeginsBeyondASplitHasTheName(t *testing.T) {
+	splitStories(t, func(r *rivalry, seed uint64) {
+		far := r.split(0)
+		r.until(r.world.Now() + time.Duration(1+seed%3*3)*time.Second)
+		r.film(1, far[0])
+		r.shows(1, 3*time.Second, 12*time.Second)
+		r.heal()
+		r.shows(1, 0, 6*time.Second)
+	})
+}
+
+// The first split leaves the two on different relays. In the second their standbys would go back to their own sides.
+func TestASplitDoesNotGiveTheEarlierPublisherItsNameBack(t *testing.T) {
+	splitStories(t, func(r *rivalry, _ uint64) {
+		far := r.split(0)
+		r.film(1, far[0])
+		r.until(r.world.Now() + 5*time.Second)
+		r.heal()
+		r.shows(1, 3*time.Second, 6*time.Second)
+		r.part(far)
+		r.shows(1, 0, 15*time.Second)
+	})
+}
