@@ -64,6 +64,9 @@ func (p *Policy) spareForProbes(now units.Instant, v *View) time.Duration {
 	e, layer := &p.estimate, p.selector.Layer()
 	soon := keyframeSoon(now, v) && now.Sub(p.betweenKeyframes) < longestWait
 	tight := e.Limited && e.Likely > 0 && e.Likely.TimeFor(v.Ladder[layer].Keyframe)+queued > min(v.KeyframeRoom[layer], frozen)
+	if p.prober.Thwarted() && tight { // the only moment that is a second before a keyframe may be that of the one before
+		soon = v.InKeyframe || keyframeSoon(now, v) && v.KeyframeDue.Sub(now) < v.Gauge.Lag+2*frozen
+	}
 	if v.Hold || soon && tight {
 		return 0 // it would spoil the feed's own measurement, or make that keyframe late
 	}

@@ -70,7 +70,10 @@ func (e *Estimator) Report(now units.Instant, samples []path.Sample, g *path.Gau
 	default:
 		e.rate.report(e.detector.Usage(), g)
 	}
-	if e.rate.congested {
+	if policed := e.capacity.Policed(now); e.rate.congested && policed != 0 {
+		e.rate.served = policed // what has just arrived has waited for TCP's repairs
+		e.calm = now.Add(aftermath)
+	} else if e.rate.congested {
 		e.capacity.Congested(now, e.rate.served, g)
 		e.calm = now.Add(aftermath)
 	}

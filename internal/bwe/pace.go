@@ -54,8 +54,11 @@ func (p *Policy) pace(now units.Instant, v *View, d *Decision) {
 	e, rung := &p.estimate, v.Ladder[max(d.Layer, p.selector.Layer())]
 	wire, policer := selector.Wire(rung), e.Limiter == capacity.Policer
 	k := p.pacing(now, wire, v.Gauge.Loss.Seen())
+	if v.Fragile {
+		k = shallow
+	}
 	d.Tight, d.Shared, d.Even = k.tight || e.Limited, k.shared, k.even || e.Limiter == capacity.Shallow
-	if v.Gauge.Noise > wandering && !policer && d.Layer <= media.Base {
+	if v.Gauge.Noise > wandering && !policer && !v.Fragile && d.Layer <= media.Base {
 		k.layer, d.Tight = wanderingPace, false
 	}
 	room := max(v.Room*3/4, longKeyframe)

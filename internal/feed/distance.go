@@ -46,6 +46,7 @@ func (f *Feed) watchConnection(now units.Instant) {
 	}
 }
 
+// readConnection is the only reader, since a shell tells of each wait once, and a test must hear of it.
 func (f *Feed) readConnection(now units.Instant) {
 	before := f.connection
 	if f.connection = f.TCP.Connection(f.Session); f.wayBack == nil {

@@ -56,6 +56,10 @@ func (f *Feed) noteCarrier(now units.Instant) {
 		f.aloft = now
 	}
 	f.gauge.Ordered, f.gauge.Sheddable = f.overTCP(), f.aloft != 0 && now.Sub(f.aloft) < drains
+	if f.gauge.Ordered {
+		f.readConnection(now)
+		f.gauge.Resent = f.connection.Resent
+	}
 }
 
 func (f *Feed) unsent() bool { return f.TCP != nil && f.TCP.Unsent(f.Session) }

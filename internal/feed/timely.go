@@ -55,6 +55,8 @@ func (f *Feed) budgetTime(now units.Instant) {
 	if l := f.stream.layer; l != media.NoLayer {
 		f.view.KeyframeDue = f.Camera.Tracks[l].NextKeyframe()
 	}
+	p := f.stream.pending()
+	f.view.InKeyframe = p != nil && p.Keyframe
 	// A late keyframe is a freeze, so both links' jitter is allowed for. The round trip is its least, three deviations under its mean.
 	usable := media.Deadline - gateSlack - f.transit() - 3*f.jitter()
 	var slack [media.MaxLayers]time.Duration

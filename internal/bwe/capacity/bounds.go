@@ -29,6 +29,7 @@ type Bounds struct {
 	limitSince units.Instant // when the link last fell
 	proved     units.Bitrate // the most since then
 	most       units.Bitrate // and ever
+	fellFrom   units.Bitrate // the most that a policer may have been set to, before it fell
 	variance   float64       // of Likely, as a share of it
 
 	delivered   units.Bytes   // ever
@@ -37,6 +38,7 @@ type Bounds struct {
 	usual       usual
 	elastic     elastic
 	doubt       doubt
+	overruns    overruns
 
 	// The newest cluster, and how things stood when it began.
 	cluster cluster
@@ -82,6 +84,7 @@ func (b *Bounds) Observe(now units.Instant, samples []path.Sample, g *path.Gauge
 		b.lapseQueue(now)
 		b.weighVideo(now, video, g)
 	}
+	b.weighOverrun(now, samples, g)
 }
 
 // weighVideo takes the video's own rate as a lower bound, if it has met no queue and no bucket can have hidden one.
@@ -105,7 +108,7 @@ func (b *Bounds) kept() units.Bytes {
 	if b.known.Limiter != Shallow {
 		return 0
 	}
-	return b.most.In(deepestPolicer)
+	return max(b.most, b.fellFrom).In(deepestPolicer)
 }
 
 // begin takes the first packet of a cluster.
@@ -187,4 +190,5 @@ func (b *Bounds) Estimate(now units.Instant) Estimate {
 func (b *Bounds) Resume(now units.Instant, e Estimate) {
 	e.HighAt = now
 	*b = Bounds{known: e, lowAt: now, withinLimit: now, limitSince: now, variance: slight * slight, widest: widest{rate: e.Likely}}
+	b.overruns.read = now
 }

@@ -34,6 +34,7 @@ func (b *Bounds) Congested(now units.Instant, served units.Bitrate, g *path.Gaug
 	// Losses with no queue are a shallow one's, or a policer has come into sight. A search will tell.
 	if e.Limiter <= Queue && g.Loss.Overflowing() && g.Queue+g.Standing < g.Margin() {
 		e.Limiter, e.Searched, b.before.Searched = Shallow, 0, 0
+		b.fellFrom = b.fastest(served)
 	}
 }
 

@@ -24,7 +24,10 @@ func (b *Bounds) weighBusyEnd(now units.Instant, served units.Bitrate, stderr fl
 		// Its bucket may not have been full, and outlasts a change of rate.
 		e.Limiter, e.Bucket = Policer, max(e.Bucket, b.fastest(served).In(deepestPolicer))
 	default:
-		e.Limiter = Shallow
+		if e.Limiter = Shallow; g.Noise >= lumpy && stderr > slight {
+			// Jitter hides a small bucket, so what passed ahead of a rough reading may have been one.
+			e.Searched = served.Times(1 - significance*stderr)
+		}
 	}
 	b.prove(now, served.Times(1-significance*stderr))
 }

@@ -35,6 +35,10 @@ func (b *Bounds) weigh(now units.Instant, g *path.Gauge) {
 	if b.retract(); e.Elastic && b.weighShare(now, slope, stderr) {
 		return
 	}
+	if b.policedTCP(g) {
+		b.weighPolicedTCP(now)
+		return
+	}
 	c.withheld = c.withheld || g.Withheld >= c.first
 	slope, stderr = b.pool(slope, stderr)
 	switch served, spread := c.served(g); {

@@ -66,10 +66,15 @@ type Prober struct {
 	served units.Bitrate
 	// shortfall is the share by which a sender that is often held up misses a cluster's rate.
 	shortfall float64
+	// unsent is how many clusters in a row were cut before any of them had left.
+	unsent int
 }
 
 // Searching reports whether a cluster is on its way, or another is about to follow it.
 func (p *Prober) Searching() bool { return p.cluster.ID != 0 || p.excess != 0 }
+
+// Thwarted reports whether its clusters keep being cut before they begin.
+func (p *Prober) Thwarted() bool { return p.unsent >= 3 }
 
 // Advance returns the cluster to send now, if any.
 func (p *Prober) Advance(now units.Instant, q Question, e *capacity.Estimate, g *path.Gauge) Cluster {
@@ -133,6 +138,9 @@ func (p *Prober) begin(now units.Instant, q Question, e *capacity.Estimate, g *p
 		// Where the video all but fills the pace, the clusters that were in vain may never have had their turn.
 		p.cluster.Until = p.cluster.Until.Add(min(max(e.Likely, 1).TimeFor(2*largestPacket), longestPacerWait))
 	}
+	if e.Limiter == capacity.Policer && g.Ordered { // no guard can keep video from waiting behind lost padding
+		return
+	}
 	if e.Limiter == capacity.Policer { // it has no queue to fill, and with a guard it drops only padding
 		p.cluster.Guard = max(q.Sending.Times(guardOverVideo), e.Likely.Times(guardUnderLimit))
 	} else if e.Limited && !e.Elastic {
@@ -173,7 +181,9 @@ func (p *Prober) conclude(now units.Instant, q Question, e *capacity.Estimate, g
 	}
 	p.served = (p.sent - e.Bucket).Over(p.cluster.Rate.TimeFor(p.sent) + max(rise, p.queue-p.usual-g.Noise, min(harmless/2, g.Noise*3/2)))
 	p.excess = max(beyond(max(q.Sending, e.Low))*units.Bytes(p.bearable)/units.Bytes(rise), 1)
-	p.cluster = Cluster{}
+	if p.cluster, p.unsent = (Cluster{}), p.unsent+1; p.sent != 0 || !p.done {
+		p.unsent = 0
+	}
 
 	switch {
 	case !e.Straddles(p.asked):

@@ -46,6 +46,8 @@ type Input struct {
 	Broken units.Instant
 	// Unbuffered says that the link drops what it is short of, and does not hold it.
 	Unbuffered bool
+	// Overrunning says that the layer itself keeps the link dropping packets, so it is not harmless over the target.
+	Overrunning bool
 	// Blameless says that the picture would break on any layer.
 	Blameless bool
 	// Missed is how many of the layer's keyframes in a row were too old to restart the picture from.
@@ -137,6 +139,9 @@ func (s *Selector) fails(now units.Instant, in *Input) bool {
 	}
 	if in.Sending == media.NoLayer && in.Broken > s.taken && now.Sub(in.Broken) < time.Second {
 		patience = fade // it needs a keyframe anyway, so more would save nothing
+	}
+	if in.Overrunning {
+		patience = fade
 	}
 	return s.arrears > arrears || now.Sub(s.overSince) > patience || s.breaks >= mostBreaks || in.Missed >= mostMissed || s.restarts.futile
 }

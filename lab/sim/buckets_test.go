@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/steadycast/steadycast/internal/testkit"
+)
+
+func TestAWebSocketBehindAThinPolicerKeepsItsConnection(t *testing.T) {
+	comesBack(t, `
+# calm 5s
+links:
+  mast: {delay: 10ms}
+  hotel: {capacity: 450kbps, delay: 3ms, queue: {kind: policer, size: 115ms}}
+cameras:
+  - {name: drone, path: [mast], keyframe_every: 180s}
+viewers:
+  - {name: crew, path: [hotel], watch: {cameras: drone}, carrier: websocket}
+`)
+}
+
+func TestAWebSocketLeavesALayerThatRunsIntoAPolicer(t *testing.T) {
+	comesBack(t, `
+# calm 5s
+links:
+  mast: {delay: 10ms}
+  hotel: {capacity: 3450kbps, delay: 10ms, queue: {kind: policer, size: 180ms}}
+cameras:
+  - {name: drone, path: [mast]}
+viewers:
+  - {name: crew, path: [hotel], watch: {cameras: drone}, carrier: websocket}
+`)
+}
+
+func TestABucketThatJitterHidesProvesNoLayer(t *testing.T) {
+	comesBack(t, `
+# calm 5s
+links:
+  mast: {delay: 10ms}
+  van: {capacity: 357kbps, delay: 5ms, jitter: 5.8ms, queue: {kind: policer, size: 210ms}}
+cameras:
+  - {name: drone, path: [mast], layers: [209kbps, 325kbps, 1492kbps], fps: 25, keyframe_every: 2.3s}
+viewers:
+  - {name: crew, path: [van], watch: {cameras: drone}}
+`)
+}
+
+// journal/a-bucket-that-hides-a-limit.md says why this is open.
+func TestAFastPolicerThatFellIsSearchedThroughItsOldBucket(t *testing.T) {
+	if testing.Short() {
+		t.Skip("a spell takes seconds under the race detector")
+	}
+	if testkit.KnownBug(t, `high, on layer 2 and not 1`) {
+		return
+	}
+	comesBack(t, `
+# calm 15s
+links:
+  mast: {delay: 10ms}
+  van: {capacity: 10.3Mbps, delay: 20ms, queue: {kind: policer, size: 560ms}, steps: [{at: 12s, capacity: 74kbps}, {at: 15s, capacity: 3.7Mbps}]}
+cameras:
+  - {name: drone, path: [mast]}
+viewers:
+  - {name: crew, path: [van], watch: {cameras: drone}}
+`)
+}
+
+func TestProbesThatKeyframesKeepCuttingFindAnotherMoment(t *testing.T) {
+	comesBack(t, `
+# calm 13s
+links:
+  mast: {delay: 7ms}
+  van: {capacity: 239kbps, delay: 3ms, jitter: 1.8ms, queue: {kind: shaper, size: 141ms, burst: 34ms}, steps: [{at: 13s, capacity: 412kbps}]}
+cameras:
+  - {name: drone, path: [mast], layers: [158kbps, 246kbps, 891kbps], keyframe_ratio: 9.7, keyframes_on_request: false, keyframe_every: 1.1s}
+viewers:
+  - {name: crew, count: 8, path: [van], watch: {cameras: drone}}
+`)
+}
