@@ -26,6 +26,7 @@ Later probes must get through the bucket. The belief lapses 25 s after it was la
 **The test.** `TestAWebSocketLeavesALayerThatRunsIntoAPolicer`: stuck on 7 of 10 seeds and late on 3 without the fix, and back in time on all with it.
 
 **The cost.** A short queue can pass for a policer, and is then read at about its rate. Where timeouts let the bucket fill, the reading is too low: 357 kbps for 585 in case 3150.
+Of the 19 cases in 4,000 fresh ones that are stuck, two were not without these fixes: WebSockets that stay on the base layer (23328, 23989). We have not traced them.
 
 **Tried, and left out.** An even pace on any layer after any burst of losses mended short queues (921, 1405), but kept more viewers too high behind policers.
 

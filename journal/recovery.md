@@ -26,25 +26,28 @@ Bug 34's other dead ends were not found in 260 cases, and have scenarios of thei
 | 1 to 2,000, at first | 19 | 45 | 1,936 | 0 |
 | 10,001 to 12,000, after the fixes below | 15 | 52 | 1,933 | 0 |
 | those of them in which the worst viewer is on UDP | 3 | 14 | | |
+| 20,001 to 22,000, after those for policers and buckets too | 7 | 56 | 1,937 | 0 |
+| 22,001 to 24,000, with a judge that refuses a slide show | 12 | 59 | 1,929 | 0 |
 
-Between the two, crowds of three and five began to join one by one. So the fixes hardly show in the sums: each mends a few cases in thousands, and most of what fails needs no spell at all.
+Between the first two, crowds of three and five began to join one by one. So the fixes hardly show in the sums: each mends a few cases in thousands, and most of what fails needs no spell at all.
 
 **What it found, and is mended:** [a restart on a starved link](a-restart-while-a-link-is-starved.md), [ramps that end too late](a-crowd-whose-ramps-end-too-late.md), [a far crowd](a-far-crowd-after-a-dip.md),
 [three rhythms of keyframes](keyframes-that-keep-a-rhythm.md), [a longer route](a-longer-route.md) and [a dip between relays](dark-after-a-dip-between-relays.md).
+Then [a WebSocket behind a policer](a-websocket-behind-a-policer.md), [buckets that hide a limit](a-bucket-that-hides-a-limit.md) and [probes that keyframes cut](probes-that-keyframes-cut.md).
 
 ## What is left (open)
 
-`TestNobodyStaysStuckAfterABadSpell` and `TestEveryBadSpellIsOverInTime` are expected to fail. These were cut down and looked at; no fix was tried.
+`TestNobodyStaysStuckAfterABadSpell` and `TestEveryBadSpellIsOverInTime` are expected to fail. These were looked at; no fix was tried, unless a link says so.
 
 | What goes wrong | Cases | Needs a spell |
 |---|---|---|
-| A WebSocket behind a policer keeps too high a layer, or tries it again and again ([bug 52](bug-52-a-forbidden-layer-behind-a-policer.md)) | 917, 1530, 1114 | no |
-| One behind a thin policer loses its connection every few seconds. Each time it takes its last session for a neighbour, and pads a ramp | 82, 114, 431 | no |
-| One behind a short queue or on a lossy link stays low or freezes ([bug 34](bug-34-other-ways-to-stay-low.md)); so do several on one link | 921, 1405, 4636, 92, 2629, 477 | no |
-| A far one never has a picture if the base layer's keyframes are 32 kB | 11590 | not known |
+| A WebSocket behind a policer keeps too high a layer while that loses few packets ([bug 52](bug-52-a-forbidden-layer-behind-a-policer.md)) | 10658 | no |
+| One behind a thin policer is dark for a second or more, now and then | 10054 | not known |
+| One behind a short queue or on a lossy link stays low or freezes ([bug 34](bug-34-other-ways-to-stay-low.md)); so do several on one link | 921, 1405, 4636, 92, 2629, 477, 20572, 21072, 21299, 21563 | no |
+| A far one never has a picture if the base layer's keyframes are 32 kB: each is given up while it waits for TCP's window | 11590 | not known |
 | One whose link is just at a thin layer's edge stays under it | 1710 | no |
-| Over UDP a policer with jitter, a shaper, or a policer that fell and kept its bucket, carries a layer that takes over 85% of it. The picture is whole | 185, 10242, 11987 | the last |
-| On a link of 400 kbps, with a large keyframe every second, probes stay too small to lift an old limit | 10319 | yes |
-| A top layer whose keyframes just fail is tried again and again, and each failure costs the middle one too | 1168, 11499 | not known |
+| Behind a shaper whose rate is read 2% high, a layer is kept that takes 85.3% of it | 10242 | no |
+| Two WebSockets are dark after the uplink has narrowed. The base layer's keyframes take 180 ms to cross it; we have not found why | 11597 | not known |
+| A top layer whose keyframes just fail is tried again and again, and each failure costs the middle one too | 11499 | not known |
 | Large keyframes freeze the picture for a second or more, now and then, on a tight link or uplink | 968, 1078, 1709 | no |
-| A crowd stays low without NATS ([bug 44](bug-44-a-crowd-without-nats.md)), and a far one is late | 4561, 11099, 2218 | yes |
+| A crowd stays low without NATS ([bug 44](bug-44-a-crowd-without-nats.md)), and a far one is late | 21207, 21322, 21751, 2218 | yes |

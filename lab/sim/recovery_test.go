@@ -98,7 +98,7 @@ func TestNobodyStaysStuckAfterABadSpell(t *testing.T) {
 	if testkit.KnownBug(t, `spell \d+: \S+ is stuck`) {
 		return
 	}
-	for _, seed := range seedsOf(t, "917,1530,2160,82,3150,92,921,1405,2629,4499,477,4636,1710,185,10242,10319,11590,11987") {
+	for _, seed := range seedsOf(t, "917,1530,2160,82,3150,92,921,1405,2629,4499,477,4636,1710,185,10242,10319,11590,11987,11597,20572,21072,21207,21299,21322,21563,21751,23328,23989") {
 		missed, _ := newSpell(search.Spell(seed).String()).play()
 		if i := slices.IndexFunc(missed, func(o outcome) bool { return o.stuck }); i >= 0 {
 			t.Fatalf("spell %d: %v", seed, missed[i])
