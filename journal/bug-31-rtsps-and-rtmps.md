@@ -30,6 +30,7 @@ The cost: such a source's round trip counts. A server that is slow to start, and
   A camera that drops even that one is the same as a proxy to us: `TestTheStartOfACameraThatDropsASecondCallerIsNotTakenForItsLink` is expected to fail.
 - Anybody on the machine could use the proxy, fill it with idle calls, or have a near server's round trip taken for the source's. ffmpeg now has a password for it, and no server is passed a proxy's
   (`TestAStrangerCanNeitherUseTheTapNorFillIt`). If `http_proxy` has a password of its own the tap asks for none, since ffmpeg answers only one challenge.
+  Every 64 idle calls still kept ffmpeg waiting for 5 s. The oldest now gives way (`TestNoNumberOfIdleCallsKeepsFFmpegWaiting`).
 - `HTTP_PROXY` overruled `http_proxy`, and `no_proxy` was not read as ffmpeg reads it (`TestTheOperatorsProxyIsChosenAsFFmpegWould`).
 
 **`udp://`.** Nothing goes back over it, so its link was not counted. The tap now takes a unicast source's port, passes the packets on to ffmpeg, and times their sender as traceroute does its last hop (`tap/udp.go`):

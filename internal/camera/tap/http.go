@@ -21,7 +21,7 @@ const (
 	mostCalls = 64
 	// prompt is how much longer than its connection an answer may take, and all of it be put down to the link.
 	prompt = 30 * time.Millisecond
-	// askWithin keeps callers that say nothing from taking ffmpeg's place.
+	// askWithin ends the calls of those that say nothing.
 	askWithin = 5 * time.Second
 )
 
@@ -29,8 +29,9 @@ const (
 // The server is asked what ffmpeg would have asked it directly.
 type web struct {
 	*Tap
-	key    string // that ffmpeg gives, and others on this machine cannot
-	server string // the last to answer, whose round trip stands. It is under the tap's lock
+	calls  chan struct{} // one for each that has been let in
+	key    string        // that ffmpeg gives, and others on this machine cannot
+	server string        // the last to answer, whose round trip stands. It is under the tap's lock
 }
 
 // OpenProxy returns a tap whose Inner is for ffmpeg's http_proxy. The caller must go on to Carry.
@@ -40,7 +41,7 @@ func OpenProxy() (*Tap, error) {
 		return nil, err
 	}
 	t := &Tap{Inner: url.URL{Scheme: "http", Host: listener.Addr().String()}, Called: make(chan struct{})}
-	w := &web{Tap: t}
+	w := &web{Tap: t, calls: make(chan struct{}, mostCalls)}
 	if next := anyProxy(); next != nil && next.User != nil { // ffmpeg answers only one challenge, so that must be this proxy's
 		t.Inner.User = next.User
 	} else {
@@ -50,20 +51,26 @@ func OpenProxy() (*Tap, error) {
 	close(t.Called)
 	t.carry = func(life context.Context) {
 		context.AfterFunc(life, func() { listener.Close() })
-		calls := make(chan struct{}, mostCalls)
+		var waiting []func() // each ends a call, unless it has been let in
 		for ffmpeg, err := listener.Accept(); err == nil; ffmpeg, err = listener.Accept() {
-			calls <- struct{}{}
-			go func() { w.serve(life, ffmpeg); <-calls }()
+			turn, end := context.WithCancel(life)
+			if waiting = append(waiting, end); len(waiting) > mostCalls {
+				waiting[0]()
+				waiting = waiting[1:]
+			}
+			go w.serve(life, turn, ffmpeg)
 		}
 	}
 	return t, nil
 }
 
-// serve passes bytes between ffmpeg and the server that it asks for, until either ends.
-func (w *web) serve(life context.Context, ffmpeg net.Conn) {
+// serve passes bytes between ffmpeg and the server that it asks for, until either ends. A caller
+// that has not been let in when its turn ends gives way to newer ones, so that no stranger keeps ffmpeg waiting.
+func (w *web) serve(life, turn context.Context, ffmpeg net.Conn) {
 	call, hangUp := context.WithCancel(life)
 	defer hangUp()
 	context.AfterFunc(call, func() { ffmpeg.Close() })
+	letIn := context.AfterFunc(turn, hangUp)
 	said := bufio.NewReader(ffmpeg)
 	ffmpeg.SetReadDeadline(time.Now().Add(askWithin))
 	r, err := readRequest(said)
@@ -74,6 +81,13 @@ func (w *web) serve(life context.Context, ffmpeg net.Conn) {
 		io.WriteString(ffmpeg, "HTTP/1.1 407 Proxy Authentication Required\r\nProxy-Authenticate: Basic realm=\"tap\"\r\nConnection: close\r\n\r\n")
 		return
 	}
+	select {
+	case w.calls <- struct{}{}:
+		defer func() { <-w.calls }()
+	case <-turn.Done():
+		return
+	}
+	letIn()
 	ffmpeg.SetReadDeadline(time.Time{})
 	server, next := address(url.URL{Scheme: "http", Host: r.host}), operatorsProxy(r.host)
 	if next != nil {

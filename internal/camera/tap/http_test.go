@@ -145,3 +145,18 @@ func TestTheOperatorsProxyIsChosenAsFFmpegWould(t *testing.T) {
 		}
 	}
 }
+
+// Each idle call once kept a place for askWithin, and ffmpeg waited behind them all.
+func TestNoNumberOfIdleCallsKeepsFFmpegWaiting(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	defer server.Close()
+	tap := testkit.Must(OpenProxy())
+	go tap.Carry(t.Context())
+	for range 2 * mostCalls {
+		defer testkit.Must(net.Dial("tcp", tap.Inner.Host)).Close()
+	}
+	began := time.Now()
+	if got := ask(t, tap, tap.Inner.User, server.URL); !strings.Contains(got, "200") || time.Since(began) >= askWithin {
+		t.Errorf("after %v ffmpeg was told %q", time.Since(began), got)
+	}
+}
