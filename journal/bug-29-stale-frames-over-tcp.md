@@ -49,6 +49,7 @@ with 1.5%, over eight runs each, they were frozen 0.1% of the time with the slui
 
 **Attacked since.** 500 plain players that never read took 46 MB and a goroutine each, and left nothing behind. But looking at their windows every 8 ms took 40% of a core.
 The wait now grows to 125 ms, and is never over a thirtieth of the time that the window has been shut, or half a millisecond: 7%. `TestAWindowThatStaysShutIsSeldomLookedAt`.
+Six more pairs of runs at 0.5%, with the same seeds and only the sluice taken out, show no cost: frozen 0.9% of the time with it and 0.8% without, and the same rate.
 And cuts and falls [still had plain players reset](tcp-sent-stale-frames-again.md).
 
 **Tests.** `regressions/paused-over-tcp.yaml`; on the kernel, `TestAPausedRelayLeavesItsKernelNoVideoToSendLate`, `TestAPlainPlayerLosesLateVideoAndKeepsItsConnection`,
