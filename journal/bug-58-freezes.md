@@ -9,7 +9,7 @@
 | Two frames a second: 13% | Not traced | `two-frames-a-second` |
 | A keyframe under a limit that was read low | It keeps to the limit, and is late | `TestAKeyframeIsNotMadeLateByALimitThatWasReadLow` |
 
-The scenarios are cases of `TestThePromisesHoldWhereABugIsKnown`. None of these is fixed yet. Bystanders of a fault have also been seen frozen for 0.2 to 1.7 s, in 19 of 300 generated cases; those have no test of their own.
+The scenarios are cases of `TestThePromisesHoldWhereABugIsKnown`. None of these is fixed yet. Bystanders of a fault have also been seen frozen for 0.2 to 1.7 s, in 19 of 300 generated cases; `bystander-on-a-thin-link` shows one kind on 7 seeds of 20, and none of them freezes then without the fault. It comes 1 to 1.7 s after the drain, which is when a new standby is dialled; that the handshake is the cause has not been traced.
 
 On real processes a viewer on 345 kbps also froze just after its join, in 38 of 44 short runs (37 before the last fixes), once for 1.7 s. The simulator shows such freezes behind a queue of 50 to 100 ms:
 `join-on-a-thin-link`, expected to fail. Neither has been traced, so that they share a cause is a guess.

@@ -88,6 +88,22 @@ func TestAFarViewerStepsDownInTimeOnAnySeed(t *testing.T) {
 	withAsymmetry(t, "testdata/far-after-a-failover.yaml", 100, neverFrozeOnceJoined)
 }
 
+func TestAFarViewerDoesNotClimbToALayerThatFreezesIt(t *testing.T) {
+	if testing.Short() {
+		t.Skip("whole scenarios take minutes")
+	}
+	if testkit.KnownBug(t, "froze for") {
+		return
+	}
+	withAsymmetry(t, "testdata/farthest.yaml", 20, func(t *testing.T, r *check.Result) {
+		for _, v := range r.Promises[check.BaseFlows.String()].Examples {
+			if v.At > 15 { // a join from so far is slow
+				t.Error(v)
+			}
+		}
+	})
+}
+
 func TestAFarViewerKeepsItsLayerAfterAFailover(t *testing.T) {
 	if testing.Short() {
 		t.Skip("whole scenarios take minutes")

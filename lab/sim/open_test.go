@@ -15,6 +15,7 @@ import (
 // stillOpen names the scenarios in testdata/open, each with the promise that a known bug breaks there.
 var stillOpen = map[string]check.Promise{
 	"beside-bbr":                     check.BaseFlows,
+	"bystander-on-a-thin-link":       check.Failover,
 	"crowd-doubles-without-nats":     check.Steady,
 	"crowd-on-a-starved-relay":       check.BaseFlows,
 	"crowd-shrinks-without-nats":     check.NoLockstep,
