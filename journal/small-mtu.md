@@ -14,7 +14,10 @@
 **Fix.** If a dial ends with its DTLS unfinished after 2.5 s, while its checks are still answered quickly, UDP counts as blocked, and the next dial is a WebSocket.
 A queue or a relay that has stopped does not count. `TestAViewerLeavesAPathThatPassesChecksButNoHandshake` and `TestOnlyAHandshakeThatStandsBesideQuickChecksCountsAgainstUDP` hold that.
 
-**Cost.** The first picture still waits for the dial's 10 s. A relay that answers checks, but is too busy for DTLS, sends a viewer to a WebSocket until it next changes relay.
+At first one relay that was slow with a standby's DTLS was enough, though the picture came by UDP from another. A session that is open on UDP, and heard, now overrules it:
+`TestARelayThatIsSlowWithDTLSDoesNotCountAgainstUDPThatWorks`.
+
+**Cost.** The first picture still waits for the dial's 10 s. A relay that answers checks, but is too busy for DTLS, sends a viewer that has no such session to a WebSocket until it next changes relay.
 
 **Left.** Where the handshake passes and keyframes do not, the viewer stays: `TestAViewerLeavesAPathThatPassesAHandshakeButNoKeyframe`. No fix was tried.
 The page's rule would not do, for it or for the page, since any packet of over 400 bytes satisfies it; and a healthy camera may send none that is large.

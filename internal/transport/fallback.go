@@ -52,6 +52,16 @@ func (p *peer) passesOnlyChecks(now units.Instant) bool {
 		now.Sub(c.answered) >= stuckAfter && now.Sub(p.heard) < udpHeadStart/2 && c.lag.Spacing(0) == 0
 }
 
+// hearsByUDP reports whether an open session is doing well on UDP. A handshake that stands is then its relay's fault.
+func (e *Endpoint) hearsByUDP() bool {
+	for _, p := range e.dialled {
+		if p.state == open && p.path != nil && p.path.link == p.caller.socket && e.now.Sub(p.heard) < udpHeadStart {
+			return true
+		}
+	}
+	return false
+}
+
 // dialWebSocket runs off the loop. The WebSocket is taken unless UDP has answered first.
 func (e *Endpoint) dialWebSocket(p *peer, request session.Request) *session.Refusal {
 	socket, refusal := e.config.Upgrade(p.caller.traced(p.ctx), p.caller.relay, request)

@@ -31,3 +31,18 @@ func TestOnlyAHandshakeThatStandsBesideQuickChecksCountsAgainstUDP(t *testing.T)
 		}
 	}
 }
+
+// A standby's dial is given up after 3 s, and the next standby would be a WebSocket, on a network that has nothing wrong.
+func TestARelayThatIsSlowWithDTLSDoesNotCountAgainstUDPThatWorks(t *testing.T) {
+	const now = units.Instant(time.Hour)
+	for silent, blocked := range map[time.Duration]bool{250 * time.Millisecond: false, 3 * time.Second: true} {
+		active := &peer{id: 1, caller: new(caller), state: open, path: new(path), heard: now.Add(-silent)}
+		c := &caller{answered: now.Add(-3 * time.Second), lag: session.Lag{Best: new(time.Duration)}}
+		stuck := &peer{id: 2, caller: c, path: new(path), heard: now, cancel: func() {}}
+		e := &Endpoint{now: now, dialled: map[session.ID]*peer{1: active, 2: stuck}}
+		e.remove(stuck)
+		if got := e.fallback.skipsUDP(now, session.Request{Purpose: session.Standby}); got != blocked {
+			t.Errorf("beside a session that has been silent for %v, UDP counts as blocked: %v", silent, got)
+		}
+	}
+}
