@@ -62,5 +62,7 @@ An independent check found two things:
 - Both tests had been cut from 45 s of holds to three, and so passed signs that stop working after 20 s. They hold for 45 s again, which costs the suite about 75 s. They also fail signs that are missing, a second late, or always there.
   The strip is not what brings the sign: without it, a real screen showed the sentry's in ten holds of ten, and the plain one within 230 ms in fifteen of fifteen.
 
+The module may also end a frame's time early. `TestAPictureThatIsCutShortIsMarkedAtOnce` holds that the worker and the page each mark it then.
+
 **What is left.** A slow camera's picture is LIVE past 400 ms, by its interval, as `docs/player.md` says: it is the newest that exists, and no link could do better. A camera that skips six times running is such a one.
 A camera of over ten frames a second that stops for 250 ms more than once a second stays grey, as any picture does that keeps stopping (`TestAQuickCameraThatKeepsPausingStaysGrey`), unless two of its pauses bring its last eleven intervals under that rate. If the browser's whole process is stopped, nothing in it can paint.

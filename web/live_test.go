@@ -67,6 +67,12 @@ func film(b tab) func() look {
 	}
 }
 
+// keepFilming keeps a strip changing, below what is looked at. A screencast delays or leaves out a small change that follows a video's last frame.
+func keepFilming(b tab) {
+	b.run(`document.body.appendChild(Object.assign(document.createElement('div'), { style: 'position: fixed; inset: 200px 0 0; background: #000' }))
+		.animate({ opacity: [0, 1] }, { duration: 1000, iterations: Infinity }); 0`)
+}
+
 // sees returns once a screen has a look.
 func sees(t *testing.T, screen func() look, want look) {
 	t.Helper()
@@ -148,9 +154,7 @@ func stopWhileHeld(t *testing.T, script, badge, hold string, threads int) {
 	must(t, b.Do(chromedp.EmulateViewport(500, 300)))
 	b.run(`document.body.replaceChildren()`)
 	embed(b, r)
-	// A screencast delays or leaves out a small change that follows a video's last frame. This, below what is looked at, keeps it coming.
-	b.run(`document.body.appendChild(Object.assign(document.createElement('div'), { style: 'position: fixed; inset: 200px 0 0; background: #000' }))
-		.animate({ opacity: [0, 1] }, { duration: 1000, iterations: Infinity }); 0`)
+	keepFilming(b)
 	screen := film(b)
 	for end := time.Now().Add(patience); time.Now().Before(end); {
 		camera, holder := r.publish("mast"), newHolder(t)
@@ -269,4 +273,30 @@ func TestAnErrorInTheSentryDoesNotCoverHealthyPictures(t *testing.T) {
 	b.await(`inWorker(() => Boolean(globalThis.warned))`)
 	time.Sleep(media.Deadline) // for the sentry's last word of the picture to run out
 	sees(t, film(b), look{green: true, coloured: true})
+}
+
+// The module ends a frame's time early when it finds that its clock was wrong, and no later frame need come to say so.
+// Here it first gives a frame an hour, so that no timer can be what marks it.
+func TestAPictureThatIsCutShortIsMarkedAtOnce(t *testing.T) {
+	r := startRelay(t)
+	r.publish("mast")
+	b := open(t, r.url+"/healthz")
+	must(t, b.Do(chromedp.EmulateViewport(500, 300)))
+	b.run(`document.body.replaceChildren()`)
+	embed(b, r)
+	b.await(`liveHeight()`)
+	keepFilming(b)
+	screen := film(b)
+	page, module := newHolder(t), newHolder(t)
+	b.run(`standUntilAnswered(%q)`, module.url)
+	module.await()
+	b.run(`setTimeout(() => until(() => liveHeight() && (waitFor(%q), true), Infinity)); 0`, page.url)
+	page.await()
+	time.Sleep(media.Deadline)
+	sees(t, screen, look{green: true, coloured: true})
+
+	close(module.free)
+	sees(t, screen, look{red: true}) // by the worker
+	close(page.free)
+	b.await(`part('badge').textContent === 'NOT LIVE'`)
 }

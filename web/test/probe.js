@@ -94,6 +94,31 @@ globalThis.markedOnWaking = () => inWorker(async () => {
   return sign === 'NOT LIVE';
 });
 
+/** Has the module draw one more frame and give it an hour, and take that back when a server answers. */
+globalThis.standUntilAnswered = async (server) => {
+  const meddle = async (source, url) => {
+    const { prototype } = (await import(source)).Module;
+    const { put } = prototype;
+    const module = await new Promise((resolve) => {
+      prototype.put = function (datagram) {
+        resolve(this);
+        return put.call(this, datagram);
+      };
+    });
+    const { go } = module;
+    let end;
+    const draw = (...args) => {
+      if (end || !go.draw(...args)) return false;
+      end = performance.now() + 3600e3;
+      fetch(url).then(() => { end = performance.now(); });
+      return true;
+    };
+    module.go = { ...go, draw, movingUntil: (id) => end ?? go.movingUntil(id), liveUntil: (id) => end ?? go.liveUntil(id) };
+  };
+  const source = new URL('player/module.js', (await fetch('/static/player.js')).url);
+  await inWorker(`() => (${meddle})('${source}', '${server}')`);
+};
+
 /** Blocks the page or the worker that calls it, as an alert would, until a server answers. */
 globalThis.waitFor = (url) => {
   const request = new XMLHttpRequest();
