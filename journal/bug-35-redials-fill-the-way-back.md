@@ -40,6 +40,17 @@ That gives 1.9 to 3.0 s. Over UDP 10 runs of 40 still take over 3 s, and at wors
 Crowds came back as before, but for a second outage within a jam, where fifty took up to 1.7 s longer, and one run of thirty WebSockets behind 50 ms, which took 9.4 s for 5.0 after a pause (3 seeds each).
 `TestAnUploadDoesNotMakeEachPausedRelayCostSeconds` holds it.
 
+The worst of those runs had [given up their standby](the-last-relay-left.md). With that mended, these many of 60 seeds take over 3 s:
+
+| Upload's queue, and pauses | Before the second fix | Now |
+|---|--:|--:|
+| 200 ms, three at once | 4, at worst 3.4 s | 2, at worst 3.1 s |
+| 300 ms, three at once | 8, at worst 3.9 s | 11, at worst 3.1 s |
+| 500 ms, two 8 s apart | 27 | 53 |
+
+Behind 300 ms, the run that we traced dialled 150 ms later than before. Behind 500 ms the picture comes and goes with no fault at all, and at the second pause the new standby is still put off.
+Both are the thrift that lets a crowd's queue drain, and a viewer cannot see whose queue it is in. No fix was tried: `TestALoneViewerBesideAnUploadFailsOverInTimeWhenMostRelaysPause` is expected to fail.
+
 **Cost.** For 20 s after a jam a viewer reports 8 times a second and probes every 250 ms. A new standby comes up to 12 s later, and 32 s if the queue stays. Should a dial then stick at a paused relay while there is no active line, the next waits 2 to 6 s.
 Somebody else's upload is a jam too, as is the first half minute of a round trip over 400 ms, and a relay that reads late for a viewer with no standby.
 
@@ -57,6 +68,7 @@ A lost relay costs the larger crowds more than 3 s, since their first second of 
 
 **Fix** (`whip/tether.go`). A request that is given up ends its dial, and resets its connection, so that the kernel repeats nothing either. One that has been lent to another request is spared. Relays dial each other in the same way.
 
-**Cost.** A handshake that ends after its offer was given up no longer serves the next. A browser's sockets are its own affair, and a crowd of real pages has not been tried.
+**Cost.** A handshake that ends after its offer was given up no longer serves the next. On real sockets, with one relay or three, joins took as long as before at round trips of 0.3 to 1.5 s. At 2 s, where no picture is fresh, a camera and a UDP viewer got no session in 30 s, for one in 11 to 18 s.
+A browser's sockets are its own affair, and a crowd of real pages has not been tried.
 
 **Tests.** `TestAnOfferThatIsGivenUpLeavesNoConnection` and `TestARequestThatIsGivenUpStopsRepeatingItsSYN` fail without it. `TestARequestThatIsGivenUpSparesAConnectionThatWasLentToAnother` guards the other side.

@@ -243,6 +243,20 @@ func TestAStandbyThatIsCutOffIsReplaced(t *testing.T) {
 	w.run(4*time.Second).has(t, relays[0], relays[2])
 }
 
+// It says that it is cut off because the others have stopped, which the active line's Pings have yet to show.
+func TestAStandbyOnTheLastRelayLeftIsKept(t *testing.T) {
+	for after := time.Duration(0); after < standbyEvery; after += 20 * ms {
+		w := settled(200 * ms)
+		w.run(after)
+		w.dead[relays[0]] = true
+		w.run(w.rtt) // for answers that are on their way
+		w.cutOff[relays[1]] = true
+		if w.run(time.Second); w.dials[1].closed {
+			t.Errorf("with the others stopped after %v, it was closed", after)
+		}
+	}
+}
+
 func TestARelayThatIsCutOffIsLeftOnlyForOneThatIsNot(t *testing.T) {
 	w := settled(50 * ms)
 	w.cutOff[relays[0]], w.cutOff[relays[1]] = true, true

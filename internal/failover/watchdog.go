@@ -112,8 +112,9 @@ func (ls *Lines) keepStandby(now units.Instant) units.Instant {
 }
 
 // remote reports whether a spare's relay is cut off from a cluster that has the camera.
+// The last relay left says so too, before the active line seems late. So that must have answered since.
 func (ls *Lines) remote(l *Line) bool {
-	return l.Pong.CutOff && !ls.Active.Route.CutOff && !ls.Active.Route.Dry
+	return l.Pong.CutOff && !ls.Active.Route.CutOff && !ls.Active.Route.Dry && ls.Active.answered >= l.answered
 }
 
 // outdone reports whether the active line has long been answering Pings that

@@ -148,3 +148,34 @@ faults:
 		}
 	}
 }
+
+func TestALoneViewerBesideAnUploadFailsOverInTimeWhenMostRelaysPause(t *testing.T) {
+	if testing.Short() {
+		t.Skip("whole scenarios take minutes")
+	}
+	t.Parallel()
+	if testkit.KnownBug(t, `beside an upload, the picture stopped for`) {
+		return
+	}
+	const paused, within = 30 * time.Second, 3 * time.Second
+	for seed := uint64(1); seed <= 60; seed++ {
+		s := newStory(t, seed, `
+duration: 50s
+relays: 4
+links:
+  up: {capacity: 20Mbps, delay: 15ms}
+  v: {capacity: 10Mbps, delay: 15ms, reverse: {capacity: 2Mbps, queue: {kind: droptail, size: 300ms}, cross: [{kind: tcp, flows: 1, flavour: cubic, from: 15s}]}}
+cameras:
+  - {name: cam, path: [up], layers: [300kbps]}
+viewers:
+  - {name: v, path: [v], watch: {cameras: cam}, join: {at: 1s, over: 2s}}
+faults:
+  - {at: 30s, do: pause, relay: busiest, count: 3}
+`)
+		s.film(0)
+		s.until(paused + 12*time.Second)
+		if gap := s.longestGap(0, paused-100*time.Millisecond); gap > within {
+			t.Fatalf("seed %d: beside an upload, the picture stopped for %v", seed, gap)
+		}
+	}
+}
