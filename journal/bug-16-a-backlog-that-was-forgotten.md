@@ -54,6 +54,14 @@ and is dark as it was in its old session: until it is restarted, or has been awa
 
 **The tests.** `TestABacklogOutlivesAWHIPSessionWhoseTimestampsCarryOn` and `TestAStockEncoderThatIsBehindIsAsLateInItsNextSession` fail without this.
 
+**Faults of that fix,** found by trying to break it. Each test fails without its mend.
+- A random new clock passed for one that went on, if a stream had been silent for an hour or had lost one: about once in 13 times. The gap may now be two minutes, and the timestamps must be within a minute of where they were or of having caught up.
+  A layer that was switched off in a backlog also lent it long after the others had caught up, and no longer does (`TestAHealthyEncoderIsNotDarkForADebtThatIsNotItsOwn`).
+- A change of way was taken for a change of backlog. One that left in a queue of 100 ms and came back with a round trip of 300 ms was dark for good, and with a shorter way frames 470 ms old passed for fresh.
+  Half the change in the round trip is now allowed for (the same test, and `TestAChangeOfWayPaysNoDebt`).
+- A doubted debt became certain in a further session, and a late layer put off its lapse (`TestADoubtedDebtLapsesWhateverComesMeanwhile`).
+- A relay's crash lost the debt, since it was told of only as the session ended. It is now told for as long as it stands (`relay/arrears.go`, `TestAStockEncodersBacklogOutlivesItsRelay`), at up to five small messages a second.
+
 ## What is left
 
 In each row the two send the same timestamps, reports and dates at the same instants, so any rule shows both or neither.
@@ -62,11 +70,14 @@ In each row the two send the same timestamps, reports and dates at the same inst
 |---|---|---|---|
 | falls so far behind that its RTMP or WHIP connection ends, and the next starts anew | was out of range for that long | show both | `TestABacklogThatEndsAnRTMPConnectionIsNotShown`, `TestABacklogThatEndsAWHIPSessionIsNotShown` |
 | is a WHIP encoder that keeps its queue across two sessions, and never drains it | counts frames, and made none meanwhile | show both: after a minute, if it was late before | `TestAQueueThatIsKeptAcrossWHIPSessionsAndNeverDrainsIsNotShown` |
+| is a WHIP encoder that has made up only part of its backlog | is another, that stamps by a time of day which is that slow | show neither | `TestAnEncoderWhoseClockIsSlowerThanALateOnesIsNotDark` |
+| is a WHIP encoder that is as far behind after a minute away | stamps by a time of day that has lost as much | show both | `TestAStockEncoderIsLateThoughNoRelayRemembersIt` |
 | is behind, upstream of a server that makes its own reports, and is away for 20 s | was restarted, as the log asks | show both | `TestALongGapBetweenTwoConnectionsHidesNoBacklog` |
 | falls behind in such a gap, by a clock that was never right and with no date | starts up with the time that it last saved | show both | the same |
 | falls behind by under 2.5 s in a gap | has a clock, or a date, that keeps only whole seconds | show both | the same |
 | falls 3 s behind in a short gap, and gives no date | had its clock set back by 3 s | show neither | `TestAWallClockThatIsSetBackBetweenTwoConnectionsCostsNoPicture` |
 
 Keeping a silent connection for longer than 3 s would only move the first row: behind a server that closes up a gap in the timestamps, a drone that came back would be dark for good.
-A WHIP encoder's backlog is also lost to sight after a minute away, or if its relay crashes, or if it comes to another relay that no word has reached.
+A longer memory would only move that minute, and being away is all that cures the healthy one. Two encoders could be told apart while the late one still sends; that is not tried.
+A WHIP encoder's backlog is also lost to sight if it comes to a relay that NATS has not told (`TestAStockEncoderIsLateThoughNoRelayRemembersIt`). Relays that reach one another could ask; that is not tried either.
 See also [what nothing reveals](bug-31-delays-that-nothing-reveals.md).

@@ -1,6 +1,8 @@
 package ingest
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -20,6 +22,9 @@ const (
 	ranOn = 250 * time.Millisecond
 	// lapsesAfter is long enough for a real queue to be seen to drain or grow.
 	lapsesAfter = time.Minute
+	// A clock that starts anew may be anywhere. Few pass for one that goes on, if that can have been silent
+	// for only so long, and is within so much of where it was or of having caught up.
+	longestGap, mostMadeUp = 2 * time.Minute, time.Minute
 	// maxArrears is enough for the streams of several sessions.
 	maxArrears = 4 * maxStreams
 )
@@ -29,22 +34,34 @@ type Arrears struct {
 	Timestamp media.Timestamp `json:"timestamp"`
 	SilentMs  uint32          `json:"silent_ms"`
 	BehindMs  uint32          `json:"behind_ms"`
+	DoubtedMs uint32          `json:"doubted_ms,omitempty"` // the part of that which was to lapse
+	TripMs    uint32          `json:"trip_ms,omitempty"`
 }
 
 // debt is Arrears on this relay's clock.
 type debt struct {
 	timestamp media.Timestamp
 	arrived   units.Instant
-	behind    time.Duration
+
+	behind, doubted, trip time.Duration
 }
 
-// Arrears returns those of a stock encoder's streams that are behind.
+// Arrears returns those of a stock encoder's streams that are behind. One that was
+// switched off while others went on is left out, since they know better.
 func (s *Session) Arrears(now units.Instant) (all []Arrears) {
+	if s.foreign == nil {
+		return nil
+	}
+	var latest units.Instant
 	for i := range s.streams {
-		if x := s.streams[i].stranger; x != nil && x.since != 0 && x.timebase.clock.Standing() > backlog.Noise {
+		latest = max(latest, s.streams[i].stranger.timebase.arrived)
+	}
+	ms := func(d time.Duration) uint32 { return uint32(d.Milliseconds()) }
+	for i := range s.streams {
+		if x := s.streams[i].stranger; x.since != 0 && latest.Sub(x.timebase.arrived) < quiet && x.timebase.clock.Standing() > backlog.Noise {
 			b, last := &x.timebase, x.timebase.newest()
 			behind := max(0, b.arrived.Sub(0)-last.place-b.clock.Baseline())
-			all = append(all, Arrears{last.timestamp, uint32(now.Sub(b.arrived).Milliseconds()), uint32(behind.Milliseconds())})
+			all = append(all, Arrears{last.timestamp, ms(now.Sub(b.arrived)), ms(behind), ms(x.doubted), ms(s.foreign.trip.most())})
 		}
 	}
 	return all
@@ -52,33 +69,60 @@ func (s *Session) Arrears(now units.Instant) (all []Arrears) {
 
 // Inherit takes what another session's Arrears returned at some instant. It comes before the first video.
 func (s *Session) Inherit(at units.Instant, all []Arrears) {
+	ms := func(n uint32) time.Duration { return time.Duration(n) * time.Millisecond }
 	for _, a := range all[:min(len(all), maxStreams)] {
-		d := debt{a.Timestamp, at.Add(-time.Duration(a.SilentMs) * time.Millisecond), time.Duration(a.BehindMs) * time.Millisecond}
+		d := debt{a.Timestamp, at.Add(-ms(a.SilentMs)), ms(a.BehindMs), ms(a.DoubtedMs), ms(a.TripMs)}
 		debts := append(slices.DeleteFunc(s.foreign.debts, func(o debt) bool { return o.timestamp == d.timestamp }), d)
 		s.foreign.debts = debts[max(0, len(debts)-maxArrears):]
 	}
 }
 
-// carryOn charges a stream, at its first frame, with the debt of the one whose timestamps it goes on from most nearly.
-func (f *foreign) carryOn(x *stranger) {
+// creditor returns the debt of the stream whose timestamps a new one goes on from most nearly, and what they lost meanwhile.
+func (f *foreign) creditor(x *stranger) (found debt, lost time.Duration, ok bool) {
 	first := x.timebase.newest().timestamp
-	var nearest, owed, doubted time.Duration
 	for _, d := range f.debts {
 		step, gap := first.Sub(d.timestamp), x.since.Sub(d.arrived)
-		lost := gap - step
-		if step <= 0 || d.behind+lost < -time.Second || nearest != 0 && step >= nearest {
-			continue
-		}
-		if nearest, owed, doubted = step, d.behind+lost, 0; lost > min(gap/2, ranOn) {
-			if d.behind < media.Deadline { // a doubt alone costs no picture
-				owed = d.behind
-			}
-			doubted = owed
+		left := d.behind + gap - step
+		goesOn := step > 0 && gap <= longestGap && left >= -time.Second && min(left, d.behind-left) <= mostMadeUp
+		if goesOn && (!ok || step < first.Sub(found.timestamp)) {
+			found, lost, ok = d, gap-step, true
 		}
 	}
-	if owed > backlog.Noise {
-		x.timebase.clock.Owe(owed)
-		x.doubted, f.lapsesAt = doubted, x.since.Add(lapsesAfter)
+	return found, lost, ok
+}
+
+// carryOn charges a stream, at its first frame, with its creditor's debt.
+func (f *foreign) carryOn(x *stranger) {
+	d, lost, ok := f.creditor(x)
+	if !ok {
+		return
+	}
+	clock, owed := &x.timebase.clock, d.behind+lost
+	if lost <= min(x.since.Sub(d.arrived)/2, ranOn) {
+		x.carried = carried{baseline: clock.Baseline() - owed - d.trip/2, trip: math.MaxInt64}
+		f.allowForTrip(x.since, x)
+		x.doubted = d.doubted
+	} else {
+		if d.behind < media.Deadline { // a doubt alone costs no picture
+			owed = d.behind
+		}
+		clock.Owe(owed)
+		x.doubted = owed
+	}
+	f.lapsesAt = cmp.Or(f.lapsesAt, x.since.Add(lapsesAfter))
+}
+
+// carried is the last session's baseline, less its way here, and the least round trip that has been allowed for in this one.
+type carried struct{ baseline, trip time.Duration }
+
+// allowForTrip keeps a debt apart from the way here. A longer one is no backlog, as its round trip is counted
+// anyway, and a shorter one pays none off. The handshake may have met a queue, so echoes can take some of that back.
+func (f *foreign) allowForTrip(now units.Instant, x *stranger) {
+	if trip := f.trip.most(); trip < x.carried.trip && now.Sub(x.since) < lapsesAfter {
+		x.carried.trip = trip
+		if owed := x.timebase.clock.Baseline() - x.carried.baseline - trip/2; owed > backlog.Noise {
+			x.timebase.clock.Owe(owed)
+		}
 	}
 }
 
@@ -86,6 +130,6 @@ func (f *foreign) carryOn(x *stranger) {
 func (f *foreign) lapse(now units.Instant, x *stranger) {
 	if x.doubted = min(x.doubted, x.timebase.clock.Standing()); x.doubted > 0 && now >= f.lapsesAt {
 		x.timebase.clock.Owe(-x.doubted)
-		x.doubted = 0
+		x.doubted, x.carried = 0, carried{}
 	}
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/steadycast/steadycast/internal/codec"
 	"github.com/steadycast/steadycast/internal/control"
-	"github.com/steadycast/steadycast/internal/ingest"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
@@ -48,8 +47,6 @@ type likeness struct {
 	// Left says that it hung up or fell silent, and Dropped that its relay is ending the session.
 	Left    bool `json:"left,omitempty"`
 	Dropped bool `json:"dropped,omitempty"`
-	// Arrears is how far its streams had fallen behind, if they had.
-	Arrears []ingest.Arrears `json:"arrears,omitempty"`
 }
 
 // stockSource is a stock source's part in that.
@@ -57,6 +54,7 @@ type stockSource struct {
 	first  control.Run
 	looks  uint32
 	clocks []streamClock
+	owing  bool // as far as other relays were last told
 
 	offeredAt units.Instant
 	toldAt    units.Instant // when other relays were last told of it
@@ -109,26 +107,12 @@ func (s *source) tellOfEncoder(now units.Instant, over bool) {
 	s.toldAt = now
 	dropped := s.yieldsTo != 0 && (over && r.draining() || s.stranded())
 	known := likeness{First: s.first, Looks: s.looks, Displaced: s.displaced, Left: over && !dropped, Dropped: dropped}
-	known.Arrears = s.ingest.Arrears(now)
 	for _, c := range s.clocks {
 		known.Clocks = append(known.Clocks, c.reading.Add(now.Sub(c.at)))
 	}
 	word := rumour{Camera: s.camera.name, From: r.config.Address, Contender: s.describe(now), Encoder: &known}
 	r.encoders.note(now, remembered{rumour: word, at: now})
 	r.spread(word)
-}
-
-// inherit tells a stock source's session how far behind the others under its name were. One that is
-// still open here may be the same encoder's, whose silence has been too short to be told of.
-func (s *source) inherit(now units.Instant) {
-	for _, e := range s.camera.r.encoders.of(now, s.camera.name) {
-		s.ingest.Inherit(e.at, e.Encoder.Arrears)
-	}
-	for _, other := range s.camera.sources {
-		if other.first != 0 {
-			s.ingest.Inherit(now, other.ingest.Arrears(now))
-		}
-	}
 }
 
 // dueAsHolder reports whether it is time to tell of one that has always had the name.

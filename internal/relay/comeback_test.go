@@ -11,7 +11,6 @@ import (
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/testkit"
-	"github.com/steadycast/steadycast/internal/wire"
 )
 
 // pair is two relays that cannot pull from each other. Each is the other's Bus, while that is up.
@@ -254,20 +253,7 @@ func TestAStockEncoderThatIsBehindIsAsLateInItsNextSession(t *testing.T) {
 		if tc.elsewhere {
 			next = p.there
 		}
-		// film returns the mark if a frame was taken for fresh.
-		film := func(b *bench, e *rival, d, behind time.Duration) (fresh string) {
-			for range d / (100 * ms) {
-				e.seq++
-				clock := media.Timestamp(uint32(e.mark) << 24).Add(time.Duration(b.now) - behind)
-				b.Receive(b.now, b.now, e.id, append(wire.Header{PayloadType: 96, SSRC: 1, Seq: e.seq, Marker: true, Timestamp: clock}.Append(nil, session.Extensions{}), 0x10, 0, e.mark))
-				track := &b.cameras["cam"].video.Tracks[media.Base]
-				if last := track.At(track.Head() - 1); last != nil && b.now.Sub(last.Captured) < media.Deadline {
-					fresh = string(e.mark)
-				}
-				p.shown(100*ms, nil, nil)
-			}
-			return fresh
-		}
+		film := p.film
 		first := b.stockFrom("192.0.2.1", 'e')
 		if film(b, first, 5*time.Second, 0) == "" {
 			t.Fatalf("%s: it was not shown while it was on time", rule)

@@ -35,6 +35,8 @@ type rumour struct {
 	// Asks is for what is remembered of the camera's encoders, and Kept is an answer.
 	Asks bool          `json:"asks,omitempty"`
 	Kept []keptEncoder `json:"kept,omitempty"`
+	// Arrears is how far a stock encoder is behind.
+	Arrears *account `json:"arrears,omitempty"`
 }
 
 // hearsay is a camera's part in that.
@@ -65,6 +67,7 @@ func (c *camera) spreadWord(now units.Instant, latest contender) {
 		}
 		s.askOfEncoder(now)
 		s.tellOfEncoder(now, false)
+		s.tellOfArrears(now)
 	}
 	c.sendKeepsakes(now)
 	s := c.sending(now)
@@ -118,8 +121,11 @@ func (r *Relay) heardRumour(now units.Instant, message []byte) error {
 	switch c := r.cameras[word.Camera]; {
 	case word.Encoder != nil:
 		r.encoders.note(now, remembered{rumour: word, at: now})
+	case word.Arrears != nil:
+		r.ledger.note(now, word.Camera, *word.Arrears)
 	case word.Asks:
 		r.remind(now, word.Camera)
+		r.remindOfArrears(now, word.Camera)
 	case c == nil:
 	case word.Kept != nil:
 		c.learnOfEncoders(now, now, word.Kept)

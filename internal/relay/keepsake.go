@@ -35,7 +35,7 @@ func (c *camera) sendKeepsakes(now units.Instant) {
 	if len(kept) == 0 {
 		return
 	}
-	text, _ := json.Marshal(withoutArrears(kept)) // they could leave no room for the rest
+	text, _ := json.Marshal(kept)
 	for _, s := range c.sources {
 		if s.steered && s.epoch != control.Standby && len(text) <= keepsakeSize {
 			c.r.send(s.id, control.KindKeepsake, control.Keepsake{Kept: text})
@@ -46,18 +46,7 @@ func (c *camera) sendKeepsakes(now units.Instant) {
 // takeKeepsake learns from a publisher of the encoders that this relay does not know.
 func (c *camera) takeKeepsake(now, arrived units.Instant, keepsake control.Keepsake) {
 	kept, _ := decode[[]keptEncoder](c.r, keepsake.Kept)
-	kept = withoutArrears(kept[:min(len(kept), mostKept)]) // no relay sent any, and one publisher must not make another late
-	c.learnOfEncoders(now, before(arrived, keepsake.HeldMs), kept)
-}
-
-func withoutArrears(kept []keptEncoder) []keptEncoder {
-	for i, e := range kept {
-		if e.Encoder != nil {
-			kept[i].Encoder = new(*e.Encoder)
-			kept[i].Encoder.Arrears = nil
-		}
-	}
-	return kept
+	c.learnOfEncoders(now, before(arrived, keepsake.HeldMs), kept[:min(len(kept), mostKept)])
 }
 
 // learnOfEncoders takes what another relay remembered at some time.
