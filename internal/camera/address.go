@@ -1,7 +1,6 @@
 package camera
 
 import (
-	"net"
 	"net/url"
 	"regexp"
 	"slices"
@@ -38,19 +37,6 @@ func (a address) place() (url.URL, bool) {
 		return url.URL{}, false
 	}
 	return *u, true
-}
-
-// udpBinding finds the options by which ffmpeg's own socket must choose where it listens, or to whom.
-var udpBinding = regexp.MustCompile(`[?&](localaddr|localport|local_port|sources|block|connect|reuse|reuse_socket)\b`)
-
-// unicastPort returns the port of a udp:// source that a tap can listen for in ffmpeg's place, or nothing.
-func (a address) unicastPort() string {
-	u, ok := a.place()
-	host := net.ParseIP(u.Hostname()) // any other name might be a group's
-	if !ok || a.scheme != "udp" || udpBinding.MatchString(a.rest) || host.IsMulticast() || host == nil && u.Hostname() != "" && u.Hostname() != "localhost" {
-		return ""
-	}
-	return u.Port()
 }
 
 // elided stands for what a log may not show.

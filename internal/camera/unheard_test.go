@@ -126,11 +126,31 @@ func TestTheLinkOfAnyURLIsCounted(t *testing.T) {
 
 func TestATapLeavesAUDPSourceThatBindsItsOwnWayToFFmpeg(t *testing.T) {
 	for name, want := range map[string]string{
-		"udp://:1234": "1234", "udp://@:1234": "1234", "udp://0.0.0.0:1234?fifo_size=5000": "1234", "udp://[::1]:1234": "1234",
-		"udp://239.0.0.1:1234": "", "udp://group.example:1234": "", "udp://:1234?localaddr=10.0.0.1": "", "udp://:1234?a=b&sources=10.0.0.1": "", "tcp://:1234": "",
+		"udp://:1234": "{ 1234 [] []}?", "udp://@:1234": "{ 1234 [] []}?", "udp://[::1]:1234": "{ 1234 [] []}?",
+		"udp://0.0.0.0:1234?fifo_size=5000":           "{ 1234 [] []}?fifo_size=5000",
+		"udp://:1234?localaddr=10.0.0.1&localport=99": "{10.0.0.1 99 [] []}?",
+		"udp://:1234?a=b&sources=10.0.0.1,::1&c=d":    "{ 1234 [10.0.0.1 ::1] []}?a=b&c=d",
+		"udp://:1234?block=10.0.0.1&reuse=0":          "{ 1234 [] [10.0.0.1]}?",
+		"udp://239.0.0.1:1234":                        "", "udp://group.example:1234": "", "udp://:1234?sources=drone.example": "", "udp://:1234?reuse=1": "", "tcp://:1234": "",
 	} {
-		if got := parseAddress(name).unicastPort(); got != want {
-			t.Errorf("%s is tapped at %q, not %q", name, got, want)
+		got := ""
+		if b, rest, ok := parseAddress(name).unicast(); ok {
+			got = fmt.Sprint(b) + rest
+		}
+		if got != want {
+			t.Errorf("%s is tapped as %q, not %q", name, got, want)
+		}
+	}
+}
+
+// ffmpeg does not say who sends it such a source, so there is nobody to time.
+func TestTheSenderOfAnyUDPSourceIsTimed(t *testing.T) {
+	if testkit.KnownBug(t, `link is not counted`) {
+		return
+	}
+	for _, name := range []string{"udp://239.0.0.1:1234", "udp://:1234?reuse=1", "udp://10.0.0.1:1234?connect=1", "udp://:1234?sources=drone.example"} {
+		if _, _, tapped := parseAddress(name).unicast(); !tapped {
+			t.Errorf("%s goes past the tap, so its link is not counted", name)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"net/url"
+	"slices"
 	"syscall"
 	"time"
 )
@@ -20,13 +21,25 @@ const (
 	probes, probeEvery, probePatience = 3, time.Second, 5 * time.Second
 	// A firewall never answers, so pictures wait no longer than it takes anyway to open a stream and see it keep pace.
 	probeAwaited = 1500 * time.Millisecond
-	// senderGone is the silence after which another address is taken for the sender's.
-	senderGone = time.Second
+	// Another host is taken for the sender once others have sent so many times as much, or mostLead datagrams
+	// in a row. That happens no oftener than leastReign, so that forged addresses draw few probes.
+	outnumbered, mostLead, leastReign = 4, 64, time.Second
 )
 
-// OpenUDP takes the port of a unicast udp:// source, on every address as ffmpeg would. The caller must go on to Carry.
-func OpenUDP(port string) (*Tap, error) {
-	source, err := net.ListenPacket("udp", ":"+port)
+// Binding is where a udp:// source's options say to listen, and to whom.
+type Binding struct {
+	Host, Port  string // with no host, on every address as ffmpeg would
+	Only, Never []netip.Addr
+}
+
+func (b Binding) admits(host netip.Addr) bool {
+	host = host.WithZone("")
+	return (len(b.Only) == 0 || slices.Contains(b.Only, host)) && !slices.Contains(b.Never, host)
+}
+
+// OpenUDP takes the port of a unicast udp:// source. The caller must go on to Carry.
+func OpenUDP(b Binding) (*Tap, error) {
+	source, err := net.ListenPacket("udp", net.JoinHostPort(b.Host, b.Port))
 	if err != nil {
 		return nil, err
 	}
@@ -36,32 +49,61 @@ func OpenUDP(port string) (*Tap, error) {
 		return nil, err
 	}
 	defer free.Close()
+	inner, err := net.ListenPacket("udp", "127.0.0.1:0") // the source's may be of another family
+	if err != nil {
+		source.Close()
+		return nil, err
+	}
 	t := &Tap{Inner: url.URL{Scheme: "udp", Host: free.LocalAddr().String()}}
 	t.carry = func(life context.Context) {
+		defer inner.Close()
 		context.AfterFunc(life, func() { source.Close() })
-		t.passUDP(life, source.(*net.UDPConn), free.LocalAddr())
+		t.passUDP(life, source.(*net.UDPConn), b, func(datagram []byte) {
+			inner.WriteTo(datagram, free.LocalAddr()) // one that fails is a loss like any other
+		})
 	}
 	return t, nil
 }
 
-func (t *Tap) passUDP(life context.Context, source *net.UDPConn, ffmpeg net.Addr) {
+func (t *Tap) passUDP(life context.Context, source *net.UDPConn, b Binding, pass func([]byte)) {
 	source.SetReadBuffer(keyframeRoom)
-	var sender netip.Addr
-	var heard time.Time
+	var chief chief
 	forget := func() {}
 	for buffer := make([]byte, 1<<16); ; {
 		n, from, err := source.ReadFromUDPAddrPort(buffer)
 		if err != nil {
 			return
 		}
-		if host := from.Addr().Unmap(); host == sender {
-			heard = time.Now()
-		} else if time.Since(heard) > senderGone {
-			forget()
-			sender, heard, forget = host, time.Now(), t.timeSender(life, host)
+		host := from.Addr().Unmap()
+		if !b.admits(host) {
+			continue
 		}
-		source.WriteTo(buffer[:n], ffmpeg) // one that fails is a loss like any other
+		if chief.becomes(time.Now(), host) {
+			forget()
+			forget = t.timeSender(life, host)
+		}
+		pass(buffer[:n])
 	}
+}
+
+// chief is the host that is taken for the video's sender. ffmpeg skips what a stray one sends beside it.
+type chief struct {
+	host  netip.Addr
+	since time.Time
+	lead  int // over all others
+}
+
+// becomes takes a datagram, and reports whether its host has just become the chief.
+func (c *chief) becomes(now time.Time, host netip.Addr) bool {
+	if host == c.host {
+		c.lead = min(c.lead+outnumbered, mostLead)
+		return false
+	}
+	if c.lead = max(c.lead-1, 0); c.lead > 0 || now.Sub(c.since) < leastReign {
+		return false
+	}
+	*c = chief{host, now, outnumbered}
+	return true
 }
 
 // timeSender starts to find the round trip to a host, and returns what stops that.

@@ -3,6 +3,7 @@ package tap
 import (
 	"fmt"
 	"net"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -17,17 +18,18 @@ func TestAUDPSenderIsTimedIfItAnswersAndShownIfItDoesNot(t *testing.T) {
 			t.Skip("the sender cannot have its address:", err)
 		}
 		defer sender.Close()
-		if !answers {
-			firewall, err := net.ListenPacket("udp", fmt.Sprint(host, ":", TraceroutePort))
-			if err != nil {
-				t.Skip("the port is taken:", err)
-			}
-			defer firewall.Close()
+		firewall, err := net.ListenPacket("udp", fmt.Sprint(host, ":", TraceroutePort))
+		if err != nil {
+			t.Skip("the port is taken:", err) // as any socket may by chance, and nothing is then refused
+		}
+		defer firewall.Close()
+		if answers {
+			firewall.Close()
 		}
 		free := testkit.Must(net.ListenPacket("udp", ":0"))
 		free.Close()
 		port := free.LocalAddr().(*net.UDPAddr).Port
-		tap := testkit.Must(OpenUDP(fmt.Sprint(port)))
+		tap := testkit.Must(OpenUDP(Binding{Port: fmt.Sprint(port)}))
 		go tap.Carry(t.Context())
 		ffmpeg := testkit.Must(net.ListenPacket("udp", tap.Inner.Host))
 		defer ffmpeg.Close()
@@ -44,6 +46,55 @@ func TestAUDPSenderIsTimedIfItAnswersAndShownIfItDoesNot(t *testing.T) {
 		}
 		if h := tap.Heard(); !settled(h) {
 			t.Errorf("of one that answers (%v), %+v was heard", answers, h)
+		}
+	}
+}
+
+func TestAStrayHostIsNotTakenForAUDPSourcesSender(t *testing.T) {
+	stray, drone, next := netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("192.0.2.2"), netip.MustParseAddr("192.0.2.3")
+	var c chief
+	now, changes := time.Unix(0, 0), 0
+	for _, step := range []struct {
+		rule   string
+		d      time.Duration
+		sender netip.Addr
+	}{{"it was heard first", 1100 * time.Millisecond, drone}, {"it goes on", time.Minute, drone}, {"another takes over", 700 * time.Millisecond, next}} {
+		for n := range step.d / (10 * time.Millisecond) {
+			if now = now.Add(10 * time.Millisecond); n%50 == 0 && c.becomes(now, stray) {
+				changes++
+			}
+			if c.becomes(now, step.sender) {
+				changes++
+			}
+		}
+		if c.host != step.sender || changes > 3 {
+			t.Errorf("%s: %v is timed, after %d changes", step.rule, c.host, changes)
+		}
+	}
+}
+
+func TestATapPassesOnlyWhatAUDPSourcesOptionsAdmit(t *testing.T) {
+	unwanted, wanted := netip.MustParseAddr("127.0.0.34"), netip.MustParseAddr("127.0.0.35")
+	for _, b := range []Binding{{Only: []netip.Addr{wanted}}, {Never: []netip.Addr{unwanted}}} {
+		free := testkit.Must(net.ListenPacket("udp", "127.0.0.1:0"))
+		free.Close()
+		b.Host, b.Port, _ = net.SplitHostPort(free.LocalAddr().String())
+		tap := testkit.Must(OpenUDP(b))
+		go tap.Carry(t.Context())
+		ffmpeg := testkit.Must(net.ListenPacket("udp", tap.Inner.Host))
+		defer ffmpeg.Close()
+		for _, host := range []netip.Addr{unwanted, wanted} {
+			sender, err := net.ListenPacket("udp", host.String()+":0")
+			if err != nil {
+				t.Skip("the sender cannot have its address:", err)
+			}
+			defer sender.Close()
+			sender.WriteTo([]byte(host.String()), free.LocalAddr())
+		}
+		got := make([]byte, 20)
+		ffmpeg.SetDeadline(time.Now().Add(30 * time.Second))
+		if n, _, err := ffmpeg.ReadFrom(got); string(got[:n]) != wanted.String() {
+			t.Errorf("with %+v, ffmpeg got %q: %v", b, got[:n], err)
 		}
 	}
 }
