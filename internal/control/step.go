@@ -27,7 +27,8 @@ const (
 // The zero Step is ready to use.
 type Step struct {
 	least, most Stamp // the lead, which wraps as stamps do
-	heard       units.Instant
+	// The first Pong came at began, and the last at heard.
+	began, heard units.Instant
 	// jitter is how much Pings have lately been delayed on their way.
 	jitter time.Duration
 	// Pongs have come sooner by gained, since a little before gainedAt.
@@ -73,6 +74,7 @@ func (s *Step) Check(arrived units.Instant, pong *Pong, k *Timekeeper) (ours boo
 	}
 	switch {
 	case s.heard == 0:
+		s.began = arrived
 	case least.since(s.most) > leastStep:
 		k.Raise(arrived, most.since(s.least))
 		s.trusted, ours = max(s.trusted, arrived), true
@@ -96,7 +98,9 @@ func (s *Step) Check(arrived units.Instant, pong *Pong, k *Timekeeper) (ours boo
 		}
 	}
 	// The far end's own word is for a step that we did not see: one before our first Pong, or amid jitter.
-	if missed := pong.Raised - s.raised; s.heard != 0 && missed > 0 && asked > s.trusted {
+	// While the session is young, a step that we did see may have come on the heels of such a one.
+	young := arrived.Sub(s.began) < 2*unsettled
+	if missed := pong.Raised - s.raised; s.heard != 0 && missed > 0 && (asked > s.trusted || young) {
 		k.correct(arrived, missed)
 	}
 	s.least, s.most, s.heard, s.raised = least, most, arrived, pong.Raised

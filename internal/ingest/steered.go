@@ -26,6 +26,8 @@ type steered struct {
 	timelineAt units.Instant
 	epoch      control.Epoch
 	step       control.Step
+	// unowned is what the bound has been raised by since the camera was last given it.
+	unowned time.Duration
 }
 
 // Want tells the relay at the far end of a Pull session which layers to send.
@@ -118,9 +120,15 @@ func (s *Session) hearPong(now, arrived units.Instant, pong control.Pong) {
 	if asked > t.ladderAt {
 		t.epoch = pong.Epoch
 	}
+	// A frame from the future often shows a pause first, and leaves no bound to raise. The camera then keeps
+	// its old one until a later Pong, and a viewer that heard of the rise any sooner would learn that again.
+	if s.claimed {
+		t.unowned += s.time.Raised - raised
+	}
 	if s.writing(now) {
 		s.camera.Clock = s.time.Clock
-		s.camera.Raised += s.time.Raised - raised
+		s.camera.Raised += t.unowned
+		t.unowned = 0
 	}
 }
 
