@@ -68,7 +68,9 @@ type Bound struct {
 	proved   time.Duration // the round trip with empty queues, or zero
 	seenAt   units.Instant // when a packet last met an empty queue
 	pingedAt units.Instant // and when a Ping did
-	metAt    units.Instant // when a packet last had the least delay itself
+	// A packet last had no more delay than drift explains at metAt, and that was met.
+	metAt units.Instant
+	met   time.Duration
 }
 
 // New returns a Bound that credits nothing yet. The session's carrier adds framing to each packet.
@@ -94,8 +96,7 @@ func (b *Bound) Credit(arrived units.Instant, sent control.Stamp) time.Duration 
 		return 0
 	}
 	// While a queue stands, the least delay is only a memory, and what it may be out by can hide as much of a shorter way back.
-	unseen := max(0, arrived.Sub(b.metAt))
-	shortened += max(0, unseen/creep+unseen/parting-rounding)
+	shortened += max(0, b.doubt(arrived)-rounding)
 	return max(0, b.asymmetry.Back(b.proved-rounding)-max(0, shortened))
 }
 
@@ -125,11 +126,12 @@ func (b *Bound) arrived(now units.Instant, s *path.Sample) {
 	} else {
 		b.there = min(delay(s), b.there+max(0, s.At.Sub(b.thereAt))/creep)
 	}
-	if delay(s) == b.there {
-		b.metAt = now
-	}
 	if b.thereAt = max(b.thereAt, s.At); delay(s)-b.there < b.tolerance() {
 		b.seenAt = now
+		// The least delay itself lags behind clocks that part faster than it creeps, and then no packet has it.
+		if delay(s) <= max(b.there, b.met+b.doubt(now)) {
+			b.metAt, b.met = now, delay(s)
+		}
 	}
 }
 
@@ -169,6 +171,12 @@ func (b *Bound) Send(now units.Instant, pad func(units.Bytes)) units.Instant {
 // roundTrip returns the newest Ping's way back, plus the way there with empty queues.
 func (b *Bound) roundTrip() time.Duration {
 	return ((b.there+b.back)%reportWrap + reportWrap) % reportWrap
+}
+
+// doubt returns how far the least delay may be out, for having gone unseen.
+func (b *Bound) doubt(now units.Instant) time.Duration {
+	unseen := max(0, now.Sub(b.metAt))
+	return unseen/creep + unseen/parting
 }
 
 // tolerance is how far jitter may move a least delay.

@@ -29,6 +29,7 @@ type session struct {
 
 	framing   units.Bytes
 	pingClock time.Duration // how far the Pings' clock is from the reports'
+	gainsPPM  time.Duration // how fast the receiver's clock runs ahead
 	flying    []path.Sample
 	padding   units.Bytes
 	// credit is the newest Ping's, and excess the most by which any was credited beyond the truth.
@@ -46,6 +47,10 @@ func newSession(seed uint64, specs ...netem.Spec) *session {
 	return s
 }
 
+func (s *session) receiverReads(at units.Instant) time.Duration {
+	return time.Duration(at) + receiverClock + at.Sub(start)*s.gainsPPM/1e6
+}
+
 func (s *session) send(size units.Bytes) {
 	size += s.framing
 	sample, at := path.Sample{Sent: path.Sent{At: s.now, Size: uint16(size)}}, s.now
@@ -57,7 +62,7 @@ func (s *session) send(size units.Bytes) {
 			break
 		}
 	}
-	sample.Arrived = time.Duration(at) + receiverClock
+	sample.Arrived = s.receiverReads(at)
 	s.flying, s.padding = append(s.flying, sample), s.padding+size
 }
 
@@ -76,7 +81,7 @@ func (s *session) run(d time.Duration) *session {
 // hear takes the report, and perhaps the Ping, that reach the sender now.
 func (s *session) hear(ping bool) {
 	back := s.links[0].Reverse.Enter(s.now, netem.Packet{}).Arrives.Sub(s.now)
-	left, reported := time.Duration(s.now)-back+receiverClock, 0
+	left, reported := s.receiverReads(s.now.Add(-back)), 0
 	for i, sample := range s.flying {
 		if !sample.Lost && sample.Arrived <= left {
 			reported = i + 1
@@ -202,6 +207,19 @@ func TestARouteThatShortensALittleBehindAQueueLosesAsMuchCredit(t *testing.T) {
 	}
 	if s.run(time.Minute); s.excess > 0 {
 		t.Errorf("credited %v more than the new way back takes", s.excess)
+	}
+}
+
+// The least delay then lags behind, and no packet has it, though there is no queue.
+func TestACreditOutlastsClocksThatPartFasterThanTheLeastDelayCreeps(t *testing.T) {
+	for _, jitter := range []time.Duration{0, 2 * ms} {
+		spec := link(10*mbps, 200*ms, 100*ms, deep)
+		spec.Jitter = jitter
+		s := newSession(1, spec)
+		s.gainsPPM = 700
+		if s.run(2 * time.Minute); s.credit < 85*ms || s.excess > 0 {
+			t.Errorf("with %v of jitter: credited %v in the end, and at worst %v too much; the way back takes 100ms", jitter, s.credit, s.excess)
+		}
 	}
 }
 
