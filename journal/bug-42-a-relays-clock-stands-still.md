@@ -50,6 +50,15 @@ One whose first Pong came just after the pause kept that low bound, which mends 
 did not see the step raises its own by what that has grown. With viewers joining around pauses of 100 and 150 ms, 967 frames were late in 48 runs, by up to 115 ms, and now none is.
 `TestNoFrameIsLateLongAfterJoiningARelayThatHadJustBeenPaused` shows it. It costs up to 12 bytes in each Pong of a relay that has been paused, and a relay's false alarm now makes its viewers' frames seem older too, until their next Pong but one.
 
+That word was at first lost in two ways.
+- With a quick encoder, the frames that waited seem to be from the future, so the relay had dropped its bound before its camera answered, and did not count the rise. Viewers a little further off showed frames up to 476 ms old,
+  long afterwards. The rise is now kept, and told together with the new bound (`TestARelayOwnsUpToAPauseThatAFrameShowedFirst`, which also runs a cascade).
+- A newcomer that saw a second pause took all of the word to be for that one. In a session's first 3 s it is now always heeded (`TestASecondPauseDoesNotHideTheRelaysWordOfTheFirst`).
+  So a viewer that joined just before a pause can lose its picture for the 1.5 s in which it trusts no Pong.
+
+In 480 runs with one pause or two, of 60 to 300 ms, on two or three relays, with drains and restarts of the camera, no frame is late after 11.7 s, where the first pause began at 10.
+Any value of the word only raises the bound, and the same Pong mends that (`TestNoWordOfAPauseLowersTheBoundOrOutlastsItsPong`).
+
 ## What is left
 
 Until its camera answers, a relay cannot know of its pause. A viewer whose first Pong comes then has none to compare it with, and sees just what it would of a relay that is nearer the camera:

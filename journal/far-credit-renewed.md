@@ -47,10 +47,33 @@ While a queue stands toward the viewer, the least delay that way is only a memor
 The credit now loses 1.9 ms for each second since a packet last had that delay, beyond the first 3 ms. On `shortening-route.yaml` and a variant with smaller steps, 32 seeds each, 22 frames were late, and now none is.
 Beside a download and through a drain the picture is good 84.0% of the time, for 84.5%. `TestARouteThatShortensALittleBehindAQueueLosesAsMuchCredit` shows it.
 
+At first that took clocks that part for a queue. The least delay creeps by only 667 ppm, so beyond that no packet had it, and the credit waned to nothing while its proof stood in the way of a new test.
+Far viewers whose clocks gain 700 ppm were frozen 41% of the time, for 5%, and on jittery links 12%, for 1%. A packet now also counts if drift since the last one explains its delay, and those figures are 6% and 0.5% (16 seeds).
+`shortening-route.yaml` still has no late frame on 32 seeds. `TestACreditOutlastsClocksThatPartFasterThanTheLeastDelayCreeps` shows it.
+
+## Testing again when the least delay has crept: tried, and left out
+
+This was for the slow queue, below. All that the least delay had risen by since the proof came off the credit. Once that was 10 ms the path was tested again, a layer lower if need be, as after a failover.
+The marked test then passes. But every clock that gains looks the same, and a far viewer has no time to spare. So we also tried testing between keyframes, which was no better, and forgiving the drift that two passed tests had shown.
+Healthy viewers at 300 to 380 ms, for 400 s with no fault, on 16 seeds, without the retest and with the best of them:
+
+| The viewer's clock gains | good picture | frozen | changes of layer a minute |
+|---|--:|--:|--:|
+| 100 ppm | 99.6%, 99.4% | 0.35%, 0.36% | 0.15, 0.24 |
+| 100 ppm, on a jittery link | 98.0%, 95.7% | 0.24%, 0.32% | 0.21, 0.37 |
+| 500 ppm | 99.7%, 94.4% | 0.28%, 0.64% | 0.16, 0.29 |
+| 500 ppm, on a jittery link | 93.4%, 81.6% | 1.2%, 2.0% | 0.20, 0.34 |
+
+On the second row `steady` broke five times, for none. Nor would it close the hole. If the viewer's clock loses as fast as the queue grows and the way back shortens, no stamp moves at all, just as on a steady path between good clocks.
+Only a credit that always wanes, with every far viewer tested several times a minute, would be safe from that.
+
 ## What is left
 
 - `TestAFarViewerKeepsItsLayerAfterAFailover` and `TestAFarViewerStepsDownInTimeOnAnySeed` are expected to fail. The layer is back after 2 to 9 s, and four seeds in a hundred have a freeze.
+- A far viewer whose clock gains 1,000 ppm for minutes is frozen about two fifths of the time, as it was before any of this. The gauge follows only 333 ppm, takes the rest for a queue, and finds the round trip
+  shorter by as much, so each new proof earns less. That is only part of the cause: a gauge that followed 1,250 ppm halved the time frozen, and won back no layer.
+  `TestAFarViewerKeepsItsPictureWhileItsClockIsSlewed` is expected to fail.
 - **A credit that a test has proved has always had a like flaw.** The least delay toward the viewer may creep up by 0.67 ms a second, to follow drift. A queue that grows no faster passes for that,
   and hides a way back that shortens as slowly, even between good clocks. The error can reach the whole credit: 87 ms of 100 where the path also left the asymmetry, and 24 ms in
   `TestAQueueThatGrowsAsSlowlyAsTheWayBackShortensIsNotCredited`, where it does not. That test is expected to fail.
-  The stamps are those of clocks that drift, but a new test would find the queue. We have not tried repeating it whenever that delay has crept, which would cost healthy viewers a layer each time.
+  The stamps are those of clocks that drift, but a new test would find the queue. [Repeating it](#testing-again-when-the-least-delay-has-crept-tried-and-left-out) cost healthy viewers their layer.

@@ -149,3 +149,17 @@ func TestALayerThatASlowlyWaningCreditHasOutgrownIsNotTakenAgainAtOnce(t *testin
 func TestAFarViewerThatClimbsBeforeItsTestIsStillTested(t *testing.T) {
 	withAsymmetry(t, "testdata/far-and-untested.yaml", 4, keeping(check.RightLayer))
 }
+
+func TestAFarViewerKeepsItsPictureWhileItsClockIsSlewed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("whole scenarios take minutes")
+	}
+	if testkit.KnownBug(t, "is frozen") {
+		return
+	}
+	withAsymmetry(t, "testdata/far-and-slewing.yaml", 2, func(t *testing.T, r *check.Result) {
+		if worst := r.Groups["far"].Frozen.Worst; worst > 0.05 {
+			t.Errorf("the worst is frozen %.4f", worst)
+		}
+	})
+}
