@@ -9,7 +9,11 @@ import (
 // Few seeds show it, so it takes many to be sure of one.
 func TestACameraThatWasLongAwayIsFoundInTimeWithoutTheBus(t *testing.T) {
 	t.Parallel()
-	for seed := uint64(1); seed <= 300; seed++ {
+	seeds := uint64(300)
+	if testing.Short() { // the race detector would take twenty minutes over them all
+		seeds = 3
+	}
+	for seed := uint64(1); seed <= seeds; seed++ {
 		r := newRivalry(t, seed, 7, "{at: 8s, do: control_down}")
 		r.film(0)
 		r.until(15 * time.Second)
