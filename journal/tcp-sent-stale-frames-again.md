@@ -16,9 +16,22 @@ Plain Chromium kept one connection through six cuts of 0.3 to 2 s and five pause
 **What it cost.** For each plain player on TCP a file descriptor, what is unacknowledged and up to 128 kB more, and two more system calls a write.
 A firewall that compares a retransmission with the first sending may end the connection, as the other cure would have. We had none to try.
 
-**Tests.** `TestWhatTCPSendsAPlainPlayerAgainIsWholeOnlyWhileItIsFresh`, `TestWhatTheKernelKeepsBackCostsAPlainPlayerNoConnection`, `TestLentPagesAreFreedAndStayWhole`.
+**Tests.** `TestWhatTCPSendsAPlainPlayerAgainIsWholeOnlyWhileItIsFresh`, `TestWhatTheKernelKeepsBackCostsAPlainPlayerNoConnection`, `TestLentPagesAreFreedAndStayWhole`,
+`TestEachLentPacketIsSpoiltInItsTurn`, `TestALoanLastsWhileItsVideoMayBeSentAndNoLonger`.
+
+**Attacked since.** Two faults, both mended.
+- On a host that gives shared memory huge pages, to free part of one filled that part with zeros. A reader on the same machine, such as a forwarder, had yet to read it, and lost the stream's framing.
+  Now only whole pages are freed, so each player there holds one or two huge ones. `TestHugePagesAreFreedAndStayWhole`, which is skipped without the right to make a file system.
+- If a write to the file, `sendfile` or `fallocate` failed, so did the connection: in a strict sandbox, every plain player's. Now the rest goes as copies, as on macOS.
+  `TestAPlainPlayerIsGivenCopiesIfItsPagesFail`. Our systemd unit allows all the calls.
+
+Forty connections ran for 8 to 12 s under `-race`: half through a TUN device with no offload, 0.5% loss, cuts and conntrack, and half on loopback, some with slow readers.
+Of 88,000 packets none was out of frame or another's, and no STUN, DTLS or RTCP was spoilt. No checksum was wrong, conntrack refused nothing, nobody was reset, and no descriptor was left.
 
 **What is left.**
 - A paused relay spoils nothing, and its kernel goes on. `TestAPausedRelaysKernelSendsAPlainPlayerNothingAgainLate` is expected to fail.
   `TCP_USER_TIMEOUT` would shorten that, but ends the connection at each cut too.
-- What left in time and waits in the network, or in the player's kernel behind a lost segment, is out of reach. Of the second only a keyframe, and what follows it, can be decoded.
+- What left in time and waits in the network, or in the player's kernel behind a lost segment, cannot be spoilt. If what was lost is video, only a keyframe and what follows it can be decoded.
+  If it is RTCP, STUN or padding, all of it can. `TestVideoThatWaitsBehindALossIsNotHandedToAPlainPlayerLate` is expected to fail.
+  This one is not beyond a relay, but we have tried neither cure. It could reset the connection rather than fill the gap late, which leaves some players dark for good.
+  Or it could keep back a frame's last packet until all before it is acknowledged, which allows one frame a round trip.

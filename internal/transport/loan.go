@@ -10,18 +10,19 @@ import (
 // show the frame, and may never replace a connection that is reset. So its bytes are only lent to the kernel, in
 // pages that we can still write to, and a packet that is due and unacknowledged is spoilt where it lies.
 
-// freeEvery is a whole number of pages of any size.
+// freeEvery is a whole number of pages of any size but the huge.
 const freeEvery = 64 << 10
 
 // loan is what the kernel has been lent of a plain player's stream. expiry.mu guards it.
 type loan struct {
 	pages   *os.File     // each byte at its place in the stream; nil if the kernel is given copies
-	freed   int64        // and none before this
+	freed   int64        // and none before this, but in a huge page that reaches past it
 	packets []heldPacket // those of video that are all the kernel's, and may be sent yet
+	failed  bool         // so the rest goes as copies
 }
 
 // lends reports whether what is handed over now can be spoilt later. Hold x.mu.
-func (x *expiry) lends() bool { return x.loan.pages != nil && x.timer == nil }
+func (x *expiry) lends() bool { return x.loan.pages != nil && !x.loan.failed && x.timer == nil }
 
 // lend is sendNow for a plain player. Hold x.mu.
 func (x *expiry) lend(b []byte) (int, error) {

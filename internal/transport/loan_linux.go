@@ -33,6 +33,15 @@ func lendNow(conn net.Conn, pages *os.File, at int64, b []byte) (n int, err erro
 }
 
 // freePages lets go of whole pages. Whoever still has one, as a reader on this machine may, finds it unchanged.
+// To free part of a huge page would fill that part with zeros, so one is kept until its end is freed.
 func freePages(pages *os.File, from, to int64) error {
+	var file unix.Stat_t
+	if err := unix.Fstat(int(pages.Fd()), &file); err != nil {
+		return err
+	}
+	page := int64(file.Blksize)
+	if from, to = from-from%page, to-to%page; from == to {
+		return nil
+	}
 	return unix.Fallocate(int(pages.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, from, to-from)
 }

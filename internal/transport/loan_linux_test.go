@@ -4,8 +4,12 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"io"
+	"math"
 	"net"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -34,8 +38,12 @@ func plainLink(t *testing.T) (*tcpLink, net.Conn) {
 
 // cutOff loses all that is sent to far, until heal is called.
 func cutOff(t *testing.T, far net.Conn) (heal func()) {
+	return filter(t, far, unix.SockFilter{Code: unix.BPF_RET})
+}
+
+func filter(t *testing.T, far net.Conn, program ...unix.SockFilter) (heal func()) {
 	withSocket(far, func(fd int) {
-		if err := unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET}}); err != nil {
+		if err := unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]}); err != nil {
 			t.Skipf("this system allows no filter: %v", err)
 		}
 	})
@@ -118,4 +126,144 @@ func TestAPausedRelaysKernelSendsAPlainPlayerNothingAgainLate(t *testing.T) {
 	if heal(); nextIsWhole(far) {
 		t.Error("a packet came whole after it was due")
 	}
+}
+
+// lendFrom has the link lend from another file.
+func lendFrom(l *tcpLink, pages *os.File) {
+	l.expiry.mu.Lock()
+	defer l.expiry.mu.Unlock()
+	l.expiry.loan.end()
+	l.expiry.loan.pages = pages
+}
+
+// staysWhole writes so many packets, which far reads long after it has acknowledged them.
+func staysWhole(t *testing.T, l *tcpLink, far net.Conn, packets int) {
+	const unread = 30
+	packet := append(binary.BigEndian.AppendUint16(nil, uint16(len(frameAt(0)))), frameAt(0)...)
+	_ = far.SetReadDeadline(time.Now().Add(patience))
+	for i, read := 0, make([]byte, len(packet)); i < packets; i++ {
+		if _, err := l.writer.Write(packet); err != nil {
+			t.Fatalf("packet %d cannot be written: %v", i, err)
+		}
+		if i < unread {
+			continue
+		}
+		if _, err := io.ReadFull(far, read); !bytes.Equal(read, packet) {
+			t.Fatalf("packet %d has changed: %v", i-unread, err)
+		}
+	}
+}
+
+// A host may give every file in memory huge pages, and to free part of one is to fill that part with zeros.
+func TestHugePagesAreFreedAndStayWhole(t *testing.T) {
+	system, err := unix.Fsopen("tmpfs", unix.FSOPEN_CLOEXEC)
+	if err != nil {
+		t.Skipf("no file system can be made here: %v", err)
+	}
+	defer unix.Close(system)
+	err = errors.Join(unix.FsconfigSetString(system, "huge", "always"), unix.FsconfigCreate(system))
+	root, refused := unix.Fsmount(system, unix.FSMOUNT_CLOEXEC, 0) // which nobody else can see
+	defer unix.Close(root)
+	if err != nil || refused != nil {
+		t.Skipf("this system has no huge pages: %v", errors.Join(err, refused))
+	}
+	pages := testkit.Must(unix.Openat(root, "video", unix.O_CREAT|unix.O_RDWR|unix.O_CLOEXEC, 0o600))
+	l, far := plainLink(t)
+	lendFrom(l, os.NewFile(uintptr(pages), "video"))
+	staysWhole(t, l, far, 7<<20/len(frameAt(0)))
+	var file unix.Stat_t
+	if err := unix.Fstat(pages, &file); err != nil || 512*file.Blocks > 2*max(int64(file.Blksize), 1<<20) {
+		t.Errorf("%d bytes are still held: %v", 512*file.Blocks, err)
+	}
+}
+
+// A sandbox may refuse any of the calls, and a limit on the size of files is reached in time.
+func TestAPlainPlayerIsGivenCopiesIfItsPagesFail(t *testing.T) {
+	for what, flag := range map[string]int{"cannot be written": os.O_RDONLY, "cannot be sent": os.O_WRONLY} {
+		t.Run(what, func(t *testing.T) {
+			l, far := plainLink(t)
+			lendFrom(l, testkit.Must(os.OpenFile(filepath.Join(t.TempDir(), "video"), os.O_CREATE|flag, 0o600)))
+			staysWhole(t, l, far, 100)
+			sendOne(t, l, time.Hour)
+			x := &l.expiry
+			x.mu.Lock()
+			defer x.mu.Unlock()
+			if len(x.loan.packets) > 0 {
+				t.Error("a copy is taken for a loan, and so would leave however late")
+			}
+		})
+	}
+}
+
+// TCP hands on nothing past a gap. What lies behind one is in the far end's kernel, where we cannot spoil it.
+func TestVideoThatWaitsBehindALossIsNotHandedToAPlainPlayerLate(t *testing.T) {
+	if testkit.KnownBug(t, "was handed on after it was due") {
+		return
+	}
+	var l *tcpLink
+	var far net.Conn
+	var heal func()
+	lost := []byte{0, 4, 0x80, 200, 0, 0} // RTCP, without which video can be decoded
+	eventually(t, "the far end has video, behind a gap", func() bool {
+		l, far = plainLink(t)
+		heal = filter(t, far, // which loses what is short, as often as it is sent
+			unix.SockFilter{Code: unix.BPF_LD | unix.BPF_LEN},
+			unix.SockFilter{Code: unix.BPF_JMP | unix.BPF_JGE, K: uint32(len(frameAt(0))), Jt: 1},
+			unix.SockFilter{Code: unix.BPF_RET},
+			unix.SockFilter{Code: unix.BPF_RET, K: math.MaxUint32})
+		testkit.Must(l.writer.Write(lost))
+		sendOne(t, l, time.Hour)
+		eventually(t, "the loss is noticed", func() bool { return infoOf(l.conn).Total_retrans > 0 })
+		return infoOf(l.conn).Sacked > 0 // unless we stalled between the two, until the window had shut
+	})
+	x := &l.expiry
+	x.mu.Lock()
+	x.loan.packets[0].due = Now() // the hour is up
+	x.watchFreshness()
+	_, _ = x.loan.pages.WriteAt(frameAt(0), int64(len(lost)+framing)) // on one machine the far end shares our pages; on another it has its own
+	x.mu.Unlock()
+	heal()
+	if _, err := io.ReadFull(far, lost); err == nil && nextIsWhole(far) {
+		t.Error("a packet was handed on after it was due")
+	}
+}
+
+func TestEachLentPacketIsSpoiltInItsTurn(t *testing.T) {
+	l, far := plainLink(t)
+	cutOff(t, far)
+	sendOne(t, l, 50*time.Millisecond)
+	sendOne(t, l, 100*time.Millisecond)
+	eventually(t, "both have been seen to", func() bool {
+		l.expiry.mu.Lock()
+		defer l.expiry.mu.Unlock()
+		return len(l.expiry.loan.packets) == 0
+	})
+}
+
+// A page that has been freed can no longer be spoilt, and nor can any once the connection is left to the kernel.
+func TestALoanLastsWhileItsVideoMayBeSentAndNoLonger(t *testing.T) {
+	l, far := plainLink(t)
+	x := &l.expiry
+	cutOff(t, far)
+	sendOne(t, l, time.Hour)
+	if x.closeUnlessHolding() <= 0 {
+		t.Fatal("a close leaves the kernel video to send however late")
+	}
+	for range 4 * freeEvery / 1000 {
+		_, _ = l.writer.Write(make([]byte, 1000)) // a kernel with small buffers takes fewer
+		x.mu.Lock()
+		x.handOver(len(x.sluice.held))
+		x.mu.Unlock()
+	}
+	x.mu.Lock()
+	pages, freed := x.loan.pages, x.loan.freed
+	x.mu.Unlock()
+	if freed > 0 {
+		t.Error("pages were freed that are not acknowledged")
+	}
+	l.reset()
+	eventually(t, "its file is closed", func() bool {
+		_, err := pages.Stat()
+		return errors.Is(err, os.ErrClosed)
+	})
 }

@@ -127,9 +127,13 @@ func (x *expiry) handOver(most int) bool {
 	return n > 0
 }
 
+// send lends if it can. If it is the connection that has failed, a copy fails too. Hold x.mu.
 func (x *expiry) send(b []byte) (int, error) {
 	if x.lends() {
-		return x.lend(b)
+		if n, err := x.lend(b); err == nil {
+			return n, nil
+		}
+		x.loan.failed = true
 	}
 	return sendNow(x.conn, b)
 }
