@@ -132,6 +132,7 @@ func TestATapLeavesAUDPSourceThatBindsItsOwnWayToFFmpeg(t *testing.T) {
 		"udp://:1234?a=b&sources=10.0.0.1,::1&c=d":    "{ 1234 [10.0.0.1 ::1] []}?a=b&c=d",
 		"udp://:1234?block=10.0.0.1&reuse=0":          "{ 1234 [] [10.0.0.1]}?",
 		"udp://239.0.0.1:1234":                        "", "udp://group.example:1234": "", "udp://:1234?sources=drone.example": "", "udp://:1234?reuse=1": "", "tcp://:1234": "",
+		"udp://10.0.0.1:1234?connect=1": "", "udp://:1234?reuse_socket=1": "", "udp://:1234?local_port=99": "",
 	} {
 		got := ""
 		if b, rest, ok := parseAddress(name).unicast(); ok {

@@ -98,3 +98,18 @@ func TestATapPassesOnlyWhatAUDPSourcesOptionsAdmit(t *testing.T) {
 		}
 	}
 }
+
+// The operator may have named an address to keep another network's senders out.
+func TestATapListensOnlyWhereAUDPSourcesOptionsSay(t *testing.T) {
+	other, err := net.ListenPacket("udp", "127.0.0.36:0")
+	if err != nil {
+		t.Skip("there is no second address:", err)
+	}
+	defer other.Close()
+	_, port, _ := net.SplitHostPort(other.LocalAddr().String())
+	tap, err := OpenUDP(Binding{Host: "127.0.0.37", Port: port})
+	if err != nil {
+		t.Fatal("it wants the port on another address too:", err)
+	}
+	go tap.Carry(t.Context())
+}
