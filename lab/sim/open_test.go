@@ -64,21 +64,44 @@ func TestThePromisesHoldWhereABugIsKnown(t *testing.T) {
 			if testkit.KnownBug(t, promise.String()+" broke on seed") {
 				return
 			}
-			var o scenario.Options
-			for next := range uint64(21) {
-				s := testkit.Must(scenario.Load("testdata/open/"+name+".yaml", o))
-				result := testkit.Must(sweep.Judge(t.Context(), s, nil))
-				for _, wrong := range []check.Promise{check.Decodable, check.Fresh, check.OneFeed} {
-					if tally := result.Promises[wrong.String()]; wrong != promise && tally.Violations > 0 {
-						t.Fatalf("seed %d has a wrong picture, which the known bug does not excuse: %v", s.Seed, tally.Examples)
-					}
-				}
-				if tally := result.Promises[promise.String()]; tally.Violations+tally.Stricter > 0 {
-					t.Fatalf("%v broke on seed %d: %v", promise, s.Seed, tally.Examples)
-				}
-				o.Seed = new(next + 1)
-			}
+			holdsOnManySeeds(t, "testdata/open/"+name+".yaml", promise)
 		})
+	}
+}
+
+// These were open, and are pinned now. One seed would not show that their bugs had come back.
+func TestThePromisesHoldWhereABugWasMended(t *testing.T) {
+	if testing.Short() {
+		t.Skip("whole scenarios take minutes")
+	}
+	for name, promise := range map[string]check.Promise{
+		"paused-over-tcp":     check.Fresh,
+		"still-and-fast":      check.RightLayer,
+		"very-fast-layer":     check.RightLayer,
+		"websocket-at-a-fall": check.BaseFlows,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			holdsOnManySeeds(t, filepath.Join(root, "regressions", name+".yaml"), promise)
+		})
+	}
+}
+
+// holdsOnManySeeds runs a scenario on its own seed and on twenty more.
+func holdsOnManySeeds(t *testing.T, file string, promise check.Promise) {
+	var o scenario.Options
+	for next := range uint64(21) {
+		s := testkit.Must(scenario.Load(file, o))
+		result := testkit.Must(sweep.Judge(t.Context(), s, nil))
+		for _, wrong := range []check.Promise{check.Decodable, check.Fresh, check.OneFeed} {
+			if tally := result.Promises[wrong.String()]; wrong != promise && tally.Violations > 0 {
+				t.Fatalf("seed %d has a wrong picture, which the known bug does not excuse: %v", s.Seed, tally.Examples)
+			}
+		}
+		if tally := result.Promises[promise.String()]; tally.Violations+tally.Stricter > 0 {
+			t.Fatalf("%v broke on seed %d: %v", promise, s.Seed, tally.Examples)
+		}
+		o.Seed = new(next + 1)
 	}
 }
 
