@@ -55,7 +55,7 @@ The cost: a quick camera that really drops to one frame a second, as some do at 
 On a real screen, in 30 holds each, the sign came within 255 ms in Chromium, and the plain one within 250 in Chromium and Firefox. Firefox showed the sentry's only once its canvases came straight from the page, and then in four holds of four.
 Both tests now first require the screen to be free of any mark. They also keep a strip of the page changing, since a screencast delays or omits a small change.
 
-An independent check found two things:
+Two more faults showed later:
 
 - Any error in the sentry, such as one player's canvas failing, made the worker stop telling it of frames. It then covered every healthy picture with NOT LIVE until the page was reloaded.
   Only a sentry that never started is given up now. `TestAnErrorInTheSentryDoesNotCoverHealthyPictures`.

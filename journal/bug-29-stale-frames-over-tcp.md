@@ -47,7 +47,7 @@ at 5 Mbps and a round trip of 30 ms, twice for 90 s. With no loss they had the t
 With 0.5% they had it 41 and 42% of the time, for 5 and 24%, and were frozen 0.6 and 0.7%, for at most 0.1%. Runs differ too much for that to be sure:
 with 1.5%, over eight runs each, they were frozen 0.1% of the time with the sluice and 0.8% without.
 
-**Attacked since.** 500 plain players that never read took 46 MB and a goroutine each, and left nothing behind. But looking at their windows every 8 ms took 40% of a core.
+**Under load.** 500 plain players that never read took 46 MB and a goroutine each, and left nothing behind. But looking at their windows every 8 ms took 40% of a core.
 The wait now grows to 125 ms, and is never over a thirtieth of the time that the window has been shut, or half a millisecond: 7%. `TestAWindowThatStaysShutIsSeldomLookedAt`.
 Six more pairs of runs at 0.5%, with the same seeds and only the sluice taken out, show no cost: frozen 0.9% of the time with it and 0.8% without, and the same rate.
 And cuts and falls [still had plain players reset](tcp-sent-stale-frames-again.md).

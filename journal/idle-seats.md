@@ -12,4 +12,4 @@ So it went round the one or two that it knew for ever. The standbys on the relay
 
 **Test.** `TestViewersThatWereGivenOneRelayFillEverySeat`: 18 of its 20 seeds fail without the fix.
 
-**What an attack found.** The log leaves out redirects, and knew them by their naming a relay. So these refusals were no longer logged. `TestARefusalThatNamesARelayWithASeatIsLogged`.
+**What the fix broke.** The log leaves out redirects, and knew them by their naming a relay. So these refusals were no longer logged. `TestARefusalThatNamesARelayWithASeatIsLogged`.
