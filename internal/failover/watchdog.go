@@ -122,3 +122,6 @@ func (ls *Lines) remote(l *Line) bool {
 func (ls *Lines) outdone(l *Line) bool {
 	return l.waiting != 0 && ls.Active.answered.Sub(max(l.waiting, ls.Active.runStart)) > standbyDead
 }
+
+// Searching reports whether a search has begun to dial, and has not been called off.
+func (ls *Lines) Searching() bool { return ls.dialer.raced > 0 }

@@ -67,6 +67,7 @@ type Publisher struct {
 	parted    session.ID    // the line left by a handover, still open for repairs
 	partedAt  units.Instant
 	failovers int
+	scouting
 
 	deliveredAt units.Instant // when the newest packet that any relay has confirmed was sent
 	kept        []byte        // the last Keepsake
@@ -128,8 +129,9 @@ func (p *Publisher) Stats() Stats {
 
 // Opened implements session.Machine.
 func (p *Publisher) Opened(now units.Instant, id session.ID, terms session.Terms) {
-	if p.lines.Opened(now, id, terms) != nil {
+	if l := p.lines.Opened(now, id, terms); l != nil {
 		p.senders = append(p.senders, upload.Publish(upload.Config{Session: id, Terms: terms, Out: p.shell}, p.source))
+		p.endScouting(l)
 		p.handBack(now, id) // before any video, so that the relay judges rightly from the start
 	}
 }

@@ -43,7 +43,7 @@ func (p *Publisher) steer(now units.Instant) units.Instant {
 	}
 	silent := now.Sub(p.heardAt)
 	p.lines.Doubt = silent >= quiet && silent < doubtFor || l.Route.Leaving
-	p.lines.Scout = l.Route.Adrift
+	p.scout(l.Route)
 	if !l.Route.Leaving {
 		p.welcomeAt = now
 	}
