@@ -45,7 +45,7 @@ its address is taken for it, and so is any encoder that stamps frames by the sam
 - Two stock encoders whose relay restarts, and is alone or hears no NATS, can swap though their clocks go on: nothing that outlives the process knows their order.
   A lone relay would need a file, and it keeps none; in a cluster, peers could remind it without NATS. `TestALoneRelayThatRestartsKeepsTheOrderOfTwoStockEncoders` is expected to fail.
 - Two stock encoders with one address and the same terms, which lose their relay together, cannot be told apart if their clocks are new (`TestTwinEncodersThatLoseTheirRelayTogetherKeepTheirOrder`, expected to fail).
-- A split that only viewers cross, as between two stock encoders, is treated as one that nothing crosses, and shares its test. So is one in which the publisher
+- A split that only viewers cross, as between two stock encoders, is treated as one that nothing crosses (`TestASplitThatOnlyViewersCrossShowsOnePublisher`, expected to fail). So is one in which the publisher
   is sent only to relays where the other has no session. Viewers could carry word too, and a standby's relay could pass it on.
 - Without NATS, in a cluster of more than five, a rival outside the first four relays of the camera's order is found only as the search comes round to it.
 
@@ -88,3 +88,15 @@ Two more had been known, and had no test.
   `TestATwinOfAnEncoderThatHasTheNameAndStillSendsIsNew` guards the other side.
 - Where NATS delayed all word by more than lay between two beginnings, each publisher yielded to the other. Relays now compare how much later each seems. `TestWordThatIsEvenlyDelayedSwapsNoPublishers`
   has delays of up to 2 s. If word goes only one way, a rival that is under 5 s later is believed 5 s late.
+
+**What an attempt to break those found.**
+- *The search for a rival froze a lone, healthy camera.* With any relay down, a new publisher went on dialling healthy relays for the whole 3 s. With 100 kbit/s of video on a 150 kbit/s uplink, and one of
+  12 relays down, its viewers' longest gap was 1.8 s in the median of 20 seeds and 3.8 s at worst, against 0.14 and 1.2 s without the search. It now ends at the first line to a relay other than the Route's first
+  (`publisher/scout.go`): 0.6 and 1.3 s. The rest is the cost of dialling at once; at 175 kbit/s no gap was over 0.15 s even before. `TestAPublisherThatFindsNobodyBeyondDialsNoMoreThanAStandby` fails without it.
+- *A twin whose video began 3 s or more after its offer was taken for the encoder that had the name, and stayed barred.* The two need one address, make and wall clock. Word that the first still sent
+  had ended 2 s after the last question. The question is now repeated each second until the first video, for a minute at most. `TestATwinThatIsSlowToSendIsNew` fails without that.
+- Open: in the minute after NATS fails no such word comes, and the twin is still mistaken. A relay could undo that when a pull shows both sending; that was not tried.
+  `TestATwinThatBeginsJustAfterTheBusHasFailedIsNew` is expected to fail.
+- Open, and older: seeds 42 and 58 of `TestOnePublisherHasTheNameThroughACutAndAfterIt` show the later 3.04 to 3.12 s after it began. It knows only the relay that is cut off. It takes 1 s to get in there,
+  and 0.7 s to flee to another; viewers have its picture 1.3 s after that, from its fourth keyframe there. Why the first three are not shown was not traced, and no fix was tried.
+  `TestAPublisherThatBeginsOnACutOffRelayIsShownInTime` is expected to fail.

@@ -59,6 +59,7 @@ type stockSource struct {
 	offeredAt units.Instant
 	toldAt    units.Instant // when other relays were last told of it
 	askedAt   units.Instant // when an offer for its name last came, to any relay
+	askingAt  units.Instant // when it last asked only because it had no video yet
 	unheardAt units.Instant // when the Bus was last silent
 }
 

@@ -19,9 +19,15 @@ func (s *source) askOfEncoder(now units.Instant) {
 	if s.steered || s.first != 0 && s.first != s.run || now.Sub(s.offeredAt) > rememberFor {
 		return
 	}
+	// Until its first video it goes on asking, or a twin that still sends would by then seem to have stopped.
+	waiting := s.first == 0 && now.Sub(s.askingAt) >= dialTimeout/2
+	if waiting {
+		s.askingAt = now
+		r.showEncoders(now, s.camera.name)
+	}
 	if r.cluster.Isolated(now) {
 		s.unheardAt = now
-	} else if now.Sub(max(s.offeredAt, s.unheardAt)) < askFor {
+	} else if waiting || now.Sub(max(s.offeredAt, s.unheardAt)) < askFor {
 		r.spread(rumour{Camera: s.camera.name, Asks: true})
 	}
 }

@@ -110,6 +110,44 @@ func TestATwinOfAnEncoderThatHasTheNameAndStillSendsIsNew(t *testing.T) {
 	}
 }
 
+// twinIsNew has such a twin begin on b, and send its first video some time after its offer.
+func (p *pair) twinIsNew(b *bench, first []*rival, after time.Duration) bool {
+	twin := b.stockFrom("192.0.2.1", 'e')
+	p.shown(after, nil, first)
+	b.shown(time.Second, twin)
+	s := b.parties[twin.id].(*source)
+	return s.first == s.run && !s.barred
+}
+
+func TestATwinThatIsSlowToSendIsNew(t *testing.T) {
+	for after := time.Second; after <= 8*time.Second; after += time.Second {
+		for _, oneRelay := range []bool{false, true} {
+			p := newPair()
+			first := []*rival{p.there.stockFrom("192.0.2.1", 'e')}
+			b := p.here
+			if oneRelay {
+				b = p.there
+			}
+			if p.shown(5*time.Second, nil, first); !p.twinIsNew(b, first, after) {
+				t.Errorf("on one relay %v, after %v: it was taken for the first", oneRelay, after)
+			}
+		}
+	}
+}
+
+// Nothing tells its relay that the first is still sending.
+func TestATwinThatBeginsJustAfterTheBusHasFailedIsNew(t *testing.T) {
+	if testkit.KnownBug(t, `it was taken for the first`) {
+		return
+	}
+	p := newPair()
+	first := []*rival{p.there.stockFrom("192.0.2.1", 'e')}
+	p.shown(5*time.Second, nil, first)
+	if p.busDown = true; !p.twinIsNew(p.here, first, time.Second) {
+		t.Error("it was taken for the first")
+	}
+}
+
 func TestAnEncoderThatGivesUpAPausedRelayStaysDisplaced(t *testing.T) {
 	for rule, tc := range map[string]struct {
 		woken func(b *bench, earlier, later *rival)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/testkit"
 )
 
 // split parts the relays that a publisher has sessions on from the rest, and returns the rest. Clients still reach all.
@@ -70,4 +71,65 @@ func TestASplitDoesNotGiveTheEarlierPublisherItsNameBack(t *testing.T) {
 		r.part(far)
 		r.shows(1, 0, 15*time.Second)
 	})
+}
+
+// confined is the shell of a publisher whose offers do not cross a split.
+type confined struct {
+	*host
+	lost map[session.ID]time.Duration // when each that would have was made
+}
+
+func (c confined) Dial(relay session.Address, request session.Request) session.ID {
+	if c.sim.byAddress[relay].side == c.side {
+		return c.host.Dial(relay, request)
+	}
+	lost := &end{host: c.host}
+	lost.enrol()
+	lost.forget()
+	c.lost[lost.id] = c.Now()
+	return lost.id
+}
+
+func (c confined) Stalled(id session.ID) time.Duration {
+	if at, ok := c.lost[id]; ok {
+		return c.Now() - at
+	}
+	return c.host.Stalled(id)
+}
+
+// The viewers reach both sides, but nothing sends them to look, and they carry no word.
+func TestASplitThatOnlyViewersCrossShowsOnePublisher(t *testing.T) {
+	if testkit.KnownBug(t, `showed viewer \d publisher 0, not 1`) {
+		return
+	}
+	r := newRivalry(t, 1, 4)
+	r.shells = map[int]session.Shell{}
+	for i := range 2 {
+		r.hosts[i].side = i
+		r.shells[i] = confined{r.hosts[i], map[session.ID]time.Duration{}}
+	}
+	r.film(0)
+	r.until(8 * time.Second)
+	far := r.split(0)
+	r.until(12 * time.Second)
+	r.film(1, far[0])
+	r.until(14 * time.Second)
+	if stats := r.encoders[1].Stats(); !slices.Contains(far, stats.Relay) {
+		t.Fatalf("the later is not sending beyond the split: %+v", stats)
+	}
+	r.shows(1, time.Second, 10*time.Second)
+}
+
+// It knows only a relay that is cut off. It takes a second to get in there, and must then flee to another.
+func TestAPublisherThatBeginsOnACutOffRelayIsShownInTime(t *testing.T) {
+	if testkit.KnownBug(t, `had no picture of publisher 1 by 15s`) {
+		return
+	}
+	for _, seed := range []uint64{42, 58} {
+		r := newRivalry(t, seed, 3, `{at: 8s, do: isolate, from: cluster, relay: "camera:first-0", for: 25s}`, "{at: 5s, do: control_down}")
+		r.film(0)
+		r.until(12 * time.Second)
+		r.film(1, r.elsewhere(0))
+		r.shows(1, 3*time.Second, 8*time.Second)
+	}
 }

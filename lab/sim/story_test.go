@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -22,6 +23,7 @@ type story struct {
 	*sim
 	hosts    []*host
 	encoders map[int]*publisher.Publisher
+	shells   map[int]session.Shell     // of encoders that do not dial through their hosts alone
 	captured map[uint32]record.Capture // by digest
 	shown    map[int][]shown           // by viewer
 }
@@ -102,7 +104,7 @@ func (s *story) film(camera int, relays ...session.Address) {
 	machine := publisher.New(publisher.Config{
 		Camera: s.scenario.Cameras[0].Name, Codec: media.VP8, Layers: len(spec.Layers), Rates: spec.Declared(), Relays: relays,
 		RequestKeyframe: encoder.RequestKeyframe, Rand: rand.New(rand.NewPCG(spec.Seed, 0)),
-	}, h)
+	}, cmp.Or(s.shells[camera], session.Shell(h)))
 	h.machine, s.encoders[camera] = machine, machine
 	var shutter *vtime.Timer
 	shutter = h.Timer(func() {
