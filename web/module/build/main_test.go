@@ -29,7 +29,7 @@ func TestTheCommittedModuleIsThatOfTheseSources(t *testing.T) {
 
 // A first visit at 1 Mbps waits a second for each 120 kB. One import of fmt adds 100.
 func TestTheModuleStaysSmall(t *testing.T) {
-	const limit = 510_000
+	const limit = 500_000
 	if size := len(testkit.Must(os.ReadFile("../../static/player/viewer.wasm.br"))); size > limit {
 		t.Errorf("the module is %d bytes, over %d; journal/module-size.md has what takes room", size, limit)
 	}
