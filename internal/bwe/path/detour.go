@@ -45,7 +45,7 @@ func (d *detour) add(s, before *Sample, margin time.Duration) {
 // writeOffDetour takes the least queue of a report that spans so long. A step that has stayed becomes part of the route.
 func (g *Gauge) writeOffDetour(lowest, span time.Duration) {
 	d := &g.detour
-	if d.at == 0 || lowest > d.floor+g.Margin()/2 {
+	if d.at == 0 || lowest > d.floor+g.Margin()/2 || g.spills() {
 		return
 	}
 	if d.level += min(span, longestStep); d.level < detourAfter {
@@ -55,4 +55,11 @@ func (g *Gauge) writeOffDetour(lowest, span time.Duration) {
 	g.least, g.RTT, g.Standing = g.least+step, g.RTT+step, max(0, g.Standing-step)
 	g.Queue, g.newest.Queue, g.lone.Queue = g.Queue-step, g.newest.Queue-step, g.lone.Queue-step
 	*d = detour{}
+}
+
+// spills reports whether more is being lost than the link loses by habit. A queue that
+// a flood has filled at once is as sudden and as level as a longer route, but it overflows.
+func (g *Gauge) spills() bool {
+	const slight = 0.01
+	return g.Loss.Recent() > slight+2*g.Loss.Usual()
 }

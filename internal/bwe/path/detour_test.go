@@ -32,3 +32,27 @@ func TestOnlyAStepInDelayThatStaysIsTakenForALongerRoute(t *testing.T) {
 		}
 	}
 }
+
+func TestAFullQueueIsNotTakenForALongerRoute(t *testing.T) {
+	const step, floodAt = 100 * ms, 20 * time.Second
+	for name, tc := range map[string]struct {
+		before, after int // one packet in so many is lost
+		detour        bool
+	}{
+		"a queue that overflows":           {1e6, 8, false},
+		"a link that has always lost some": {50, 50, true},
+	} {
+		g := path.NewGauge()
+		for i, sent := 1, time.Duration(0); sent < floodAt+4*time.Second; i, sent = i+1, sent+5*ms {
+			extra, every := time.Duration(0), tc.before
+			if sent > floodAt {
+				extra, every = step, tc.after
+			}
+			now := start.Add(sent + 2*oneWay + extra)
+			g.Take(now, now, []path.Sample{{Sent: path.Sent{At: start.Add(sent), Size: size}, Arrived: sent + oneWay + extra, Lost: i%every == 0}})
+		}
+		if g.Queue < step/2 != tc.detour {
+			t.Errorf("%s: %v more is read as a queue of %v", name, step, g.Queue)
+		}
+	}
+}
