@@ -149,9 +149,10 @@ func (p *Prober) begin(now units.Instant, q Question, e *capacity.Estimate, g *p
 }
 
 // level reports whether the delay has stood where it is, with no loss. A queue that others keep moves, or overflows.
+// Under a thin layer it does so only now and then, so the last moments are too few to go by.
 func level(g *path.Gauge) bool {
 	const lossless = 0.01
-	return (g.Queue-g.Standing).Abs() < g.Margin()/2 && !g.Tide.Running && g.Loss.Recent() < lossless
+	return (g.Queue-g.Standing).Abs() < g.Margin()/2 && !g.Tide.Running && max(g.Loss.Recent(), g.Loss.Seen()) < lossless
 }
 
 // overflowed reports whether the link has dropped much of the cluster, and so of the video in it.
