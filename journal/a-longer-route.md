@@ -19,10 +19,20 @@ The first fix stays, for a step that a queue has hidden.
 | The same with 100 ms more (22 break if the route was always so long) | 3 of 40 | 10 | 11 |
 | A camera's route grows by 70 ms | | 6 of 10 | 0 |
 
-**The cost.** The third row: a viewer that probes again has the troubles of any far one beside steady traffic. And where steady traffic leaves just less than the base layer needs, its queue is level too.
-The first fix probes there, and `steady` broke on 10 seeds of 40, for 5.
+**The cost.** The third row: a viewer that probes again has the troubles of any far one beside steady traffic. It goes by the link: with four viewers on 3 Mbps, 8 seeds of 40 break, for 1; on 2 Mbps 3 do, for 11.
+It is the second fix's doing as much as the first's. `far-beside-steady-traffic` is expected to fail; no fix was tried.
+
+**Each fix took a real queue for a route.** Both queues overflow, which a route does not.
+
+- A flood fills a queue at once, and keeps it level. A camera at a round trip of 265 ms wrote it off, and was then [dark after the flood](a-far-camera-after-a-flood.md) on 12 seeds of 20, for 2.
+  Now no step is written off while more is lost than is usual, and it is 2 again. A fixed limit of 1% was tried: with 2% of loss, a camera whose route had grown then held layers back on 15 seeds of 20, for 2.
+- Where steady traffic leaves just less than the base layer needs, the queue overflows only now and then. The first fix probed in between, and with twelve such viewers `steady` broke on 20 seeds of 30, for 5.
+  Now the loss of the last 10 s counts too, and it is 5 again. Those are open, as `just-under-the-base-layer`. The cost: with 2% of loss, a step that a queue has hidden keeps a viewer low, as it did before either fix.
+
+No frame was late beside such queues: floods, falls, BBR and sixteen downloads, for viewers by UDP and WebSocket, with and without `--max-asymmetry`, and for cameras.
 
 **The tests.** `TestALongerRouteDoesNotKeepAViewerLow`. `TestARouteThatGrewInADipDoesNotKeepAViewerLow` fails without the first fix.
 `TestOnlyAStepInDelayThatStaysIsTakenForALongerRoute`, and `longer-route-beside-others` and `longer-uplink` in `scenarios/regressions`, fail without the second.
+`TestAFullQueueIsNotTakenForALongerRoute` and `TestAQueueThatOverflowsNowAndThenIsNotLevel` have the real queues.
 
 **What is left (open).** A route that grows by smaller steps, or under a queue, is still written off slowly. `route-grows-by-steps` is expected to fail. To write off any level delay has not been tried; a real queue can be level too.
