@@ -25,10 +25,11 @@ Later probes must get through the bucket. The belief lapses 25 s after it was la
 
 **The test.** `TestAWebSocketLeavesALayerThatRunsIntoAPolicer`: stuck on 7 of 10 seeds and late on 3 without the fix, and back in time on all with it.
 
-**The cost.** A short queue can pass for a policer, and is then read at about its rate. Where timeouts let the bucket fill, the reading is too low: 357 kbps for 585 in case 3150.
-Of the 19 cases in 4,000 fresh ones that are stuck, two were not without these fixes: WebSockets that stay on the base layer (23328, 23989). We have not traced them.
+**The cost.** [Fades can pass for a policer](fades-that-pass-for-a-policer.md). Where timeouts let the bucket fill, the reading is too low: 357 kbps for 585 in case 3150.
 
 **Tried, and left out.** An even pace on any layer after any burst of losses mended short queues (921, 1405), but kept more viewers too high behind policers.
 
 **What is left (open).** A layer that takes over 85% but seldom empties the bucket is still kept: [bug 52](bug-52-a-forbidden-layer-behind-a-policer.md). Each probe behind a thin policer still breaks the picture for a moment.
-All of this was run in the simulator only.
+
+**On the kernel's own TCP** (`scripts/kernel-drill`, Reno, one run of 60 s each), the viewer behind 450 kbps was frozen for 45% of the time without these fixes, and for 1.4% with them.
+One behind 3.45 Mbps was too high for 52%, and then for 9%: it still tries the top layer for 5 s now and then.

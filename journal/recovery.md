@@ -47,7 +47,7 @@ Then [a WebSocket behind a policer](a-websocket-behind-a-policer.md), [buckets t
 | A far one never has a picture if the base layer's keyframes are 32 kB: each is given up while it waits for TCP's window | 11590 | not known |
 | One whose link is just at a thin layer's edge stays under it | 1710 | no |
 | Behind a shaper whose rate is read 2% high, a layer is kept that takes 85.3% of it | 10242 | no |
-| Two WebSockets are dark after the uplink has narrowed. The base layer's keyframes take 180 ms to cross it; we have not found why | 11597 | not known |
+| Viewers with little time to spare are dark, since [each base keyframe waits behind another layer's](a-base-keyframe-behind-another.md) on a tight uplink | 11597 | no |
 | A top layer whose keyframes just fail is tried again and again, and each failure costs the middle one too | 11499 | not known |
 | Large keyframes freeze the picture for a second or more, now and then, on a tight link or uplink | 968, 1078, 1709 | no |
 | A crowd stays low without NATS ([bug 44](bug-44-a-crowd-without-nats.md)), and a far one is late | 21207, 21322, 21751, 2218 | yes |

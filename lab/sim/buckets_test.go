@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/steadycast/steadycast/internal/testkit"
 )
@@ -32,6 +34,19 @@ viewers:
 `)
 }
 
+func TestChanceLossOnANearWebSocketIsNoPolicer(t *testing.T) {
+	comesBack(t, `
+# calm 5s
+links:
+  mast: {delay: 10ms}
+  hotel: {capacity: 2.5Mbps, delay: 2ms, loss: {rate: 4%}}
+cameras:
+  - {name: drone, path: [mast]}
+viewers:
+  - {name: crew, path: [hotel], watch: {cameras: drone}, carrier: websocket}
+`)
+}
+
 func TestABucketThatJitterHidesProvesNoLayer(t *testing.T) {
 	comesBack(t, `
 # calm 5s
@@ -43,6 +58,30 @@ cameras:
 viewers:
   - {name: crew, path: [van], watch: {cameras: drone}}
 `)
+}
+
+func TestAShortQueueWithJitterIsNotSearchedForABucketAgainAndAgain(t *testing.T) {
+	if testing.Short() {
+		t.Skip("a spell takes seconds under the race detector")
+	}
+	t.Parallel()
+	for seed := uint64(1); seed <= 6; seed++ {
+		s := newStory(t, seed, `
+duration: 2m
+links:
+  mast: {delay: 10ms}
+  van: {capacity: 4.6Mbps, delay: 15ms, jitter: 6ms, queue: {kind: droptail, size: 20ms}}
+cameras:
+  - {name: drone, path: [mast]}
+viewers:
+  - {name: crew, path: [van], watch: {cameras: drone}}
+`)
+		s.film(0)
+		s.until(100 * time.Second)
+		if i := slices.IndexFunc(s.shown[0], func(f shown) bool { return f.at > backWithin && f.of.Layer < 2 }); i >= 0 {
+			t.Errorf("seed %d: not on the top layer at %v", seed, s.shown[0][i].at)
+		}
+	}
 }
 
 // journal/a-bucket-that-hides-a-limit.md says why this is open.

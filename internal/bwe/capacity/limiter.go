@@ -10,6 +10,9 @@ import (
 // shallowestPolicer tells its bucket from a queue of a packet or two.
 const shallowestPolicer = 25 * time.Millisecond
 
+// thin is the rate under which that is no more than two packets.
+const thin = 960 * units.Kbps
+
 // weighBusyEnd takes the rate at which the link served a cluster that it could not keep up with,
 // and learns what kind of limit that is.
 func (b *Bounds) weighBusyEnd(now units.Instant, served units.Bitrate, stderr float64, g *path.Gauge) {
@@ -24,8 +27,9 @@ func (b *Bounds) weighBusyEnd(now units.Instant, served units.Bitrate, stderr fl
 		// Its bucket may not have been full, and outlasts a change of rate.
 		e.Limiter, e.Bucket = Policer, max(e.Bucket, b.fastest(served).In(deepestPolicer))
 	default:
-		if e.Limiter = Shallow; g.Noise >= lumpy && stderr > slight {
-			// Jitter hides a small bucket, so what passed ahead of a rough reading may have been one.
+		if e.Limiter = Shallow; g.Noise >= lumpy && stderr > slight && served < thin {
+			// Jitter hides a bucket of a few packets, so what passed ahead of a rough reading may have been one.
+			// On a faster link that doubt would only call for search after search, each of which overflows it.
 			e.Searched = served.Times(1 - significance*stderr)
 		}
 	}
