@@ -19,7 +19,7 @@ A firewall that compares a retransmission with the first sending may end the con
 **Tests.** `TestWhatTCPSendsAPlainPlayerAgainIsWholeOnlyWhileItIsFresh`, `TestWhatTheKernelKeepsBackCostsAPlainPlayerNoConnection`, `TestLentPagesAreFreedAndStayWhole`,
 `TestEachLentPacketIsSpoiltInItsTurn`, `TestALoanLastsWhileItsVideoMayBeSentAndNoLonger`.
 
-**Attacked since.** Two faults, both mended.
+**Two faults showed later,** and both are mended.
 - On a host that gives shared memory huge pages, to free part of one filled that part with zeros. A reader on the same machine, such as a forwarder, had yet to read it, and lost the stream's framing.
   Now only whole pages are freed, so each player there holds one or two huge ones. `TestHugePagesAreFreedAndStayWhole`, which is skipped without the right to make a file system.
 - If a write to the file, `sendfile` or `fallocate` failed, so did the connection: in a strict sandbox, every plain player's. Now the rest goes as copies, as on macOS.
