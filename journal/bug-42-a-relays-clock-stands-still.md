@@ -50,11 +50,13 @@ One whose first Pong came just after the pause kept that low bound, which mends 
 did not see the step raises its own by what that has grown. With viewers joining around pauses of 100 and 150 ms, 967 frames were late in 48 runs, by up to 115 ms, and now none is.
 `TestNoFrameIsLateLongAfterJoiningARelayThatHadJustBeenPaused` shows it. It costs up to 12 bytes in each Pong of a relay that has been paused, and a relay's false alarm now makes its viewers' frames seem older too, until their next Pong but one.
 
-That word was at first lost in two ways.
+That word was at first lost in three ways.
 - With a quick encoder, the frames that waited seem to be from the future, so the relay had dropped its bound before its camera answered, and did not count the rise. Viewers a little further off showed frames up to 476 ms old,
   long afterwards. The rise is now kept, and told together with the new bound (`TestARelayOwnsUpToAPauseThatAFrameShowedFirst`, which also runs a cascade).
 - A newcomer that saw a second pause took all of the word to be for that one. In a session's first 3 s it is now always heeded (`TestASecondPauseDoesNotHideTheRelaysWordOfTheFirst`).
   So a viewer that joined just before a pause can lose its picture for the 1.5 s in which it trusts no Pong.
+- Only a viewer's Pongs carried it, and not a pull's. A relay that began to pull just after the pause, as when the camera has moved, kept the low bound, and its viewers showed frames up to 518 ms old
+  for the 15 s that we watched. A pull's Pongs now carry it too (`TestARelayOwnsUpToAPauseToOneThatPullsFromIt`).
 
 In 480 runs with one pause or two, of 60 to 300 ms, on two or three relays, with drains and restarts of the camera, no frame is late after 11.7 s, where the first pause began at 10.
 Any value of the word only raises the bound, and the same Pong mends that (`TestNoWordOfAPauseLowersTheBoundOrOutlastsItsPong`).
@@ -64,5 +66,7 @@ Any value of the word only raises the bound, and the same Pong mends that (`Test
 Until its camera answers, a relay cannot know of its pause. A viewer whose first Pong comes then has none to compare it with, and sees just what it would of a relay that is nearer the camera:
 `TestTheFirstPongOfARelayThatHasJustBeenPausedDoesNotLowerTheBound` is expected to fail. That now lasts until the relay's next Ping and the viewer's have been answered.
 A relay says nothing if it did not see the step itself: its camera is a stock WHIP encoder, which answers no Ping, or it changed its source just then.
+`TestARelayOwnsUpToAPauseThoughItsCameraDialsAgain` shows the second, with frames up to 512 ms old, and is expected to fail. No fix has been tried. One to try: when a new session on the same timeline
+gives a bound that lies over a round trip above the camera's last, count the difference as raised.
 A pause under about 20 ms and twice the Pings' jitter is still missed, and so is the phantom of one in a session's first three seconds.
 Meanwhile the relay also sends frames that it takes for younger than they are; its viewers drop them. None of this has been run on a real virtual machine.

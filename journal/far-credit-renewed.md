@@ -50,6 +50,8 @@ Beside a download and through a drain the picture is good 84.0% of the time, for
 At first that took clocks that part for a queue. The least delay creeps by only 667 ppm, so beyond that no packet had it, and the credit waned to nothing while its proof stood in the way of a new test.
 Far viewers whose clocks gain 700 ppm were frozen 41% of the time, for 5%, and on jittery links 12%, for 1%. A packet now also counts if drift since the last one explains its delay, and those figures are 6% and 0.5% (16 seeds).
 `shortening-route.yaml` still has no late frame on 32 seeds. `TestACreditOutlastsClocksThatPartFasterThanTheLeastDelayCreeps` shows it.
+That widened the slow queue's flaw, below, whose stamps are the same. Where delay moves from the way back to the way there at 0.8 to 1 ms a second, a minute now leaves the credit 35 to 43 ms too high, for under 1 ms.
+At 1.5 ms a second it is up to 14 ms, and at 3 under 1.
 
 ## Testing again when the least delay has crept: tried, and left out
 
