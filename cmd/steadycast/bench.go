@@ -13,10 +13,12 @@ import (
 )
 
 type benchCommand struct {
-	Viewers int           `default:"300" help:"How many watch."`
-	Cameras int           `placeholder:"N" help:"How many publish (default: one for six viewers)."`
-	Zipf    float64       `placeholder:"S" help:"Spread viewers over cameras by Zipf's law, such as 1.1, and not evenly."`
-	Rush    int           `placeholder:"N" help:"This many more viewers arrive within one second, at full load."`
+	Viewers int     `default:"300" help:"How many watch."`
+	Cameras int     `placeholder:"N" help:"How many publish (default: one for six viewers)."`
+	Zipf    float64 `placeholder:"S" help:"Spread viewers over cameras by Zipf's law, such as 1.1, and not evenly."`
+	Rush    int     `placeholder:"N" help:"This many more viewers arrive within one second, at full load."`
+	// Native measures Go clients, of which a core carried 507 for 492 pages, in one run each. It is off because
+	// inspectors use the page. Turn it on to compare with an older build. See journal/what-a-page-costs.md.
 	Native  bool          `help:"Viewers connect as the Go client does, and not as the page. Builds that are older than the page's tunnel need it."`
 	Ramp    time.Duration `placeholder:"TIME" help:"How long viewers take to join (default: a second for each 100)."`
 	Settle  time.Duration `default:"30s" help:"From then until the measurement. Links count as steady after 30s."`

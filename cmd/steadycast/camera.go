@@ -20,11 +20,24 @@ type cameraCommand struct {
 	Name   string `required:"" help:"The name to publish it under."`
 	Access access `embed:""`
 
-	Listen         bool          `help:"Wait for the camera to push to SOURCE, as drones do."`
-	Codec          string        `default:"vp8" enum:"vp8,h264" help:"vp8, which every browser plays, or h264."`
-	SourceDelay    time.Duration `placeholder:"TIME" help:"How old pictures are when they reach this machine. It counts toward the 400 ms."`
-	SourceClock    bool          `help:"The RTSP source's clock is synchronised with this machine's: date its pictures by it."`
-	SourceRecorded bool          `help:"The source plays a recording as it is: do not count what its encoder held back when that was made."`
+	// Listen serves a camera that can only push; there is no measured gain. It is off because it opens a port to any
+	// caller, and most sources are dialled. Turn it on for a drone's RTMP or SRT. See journal/camera-agent.md.
+	Listen bool   `help:"Wait for the camera to push to SOURCE, as drones do."`
+	Codec  string `default:"vp8" enum:"vp8,h264" help:"vp8, which every browser plays, or h264."`
+	// SourceDelay counts a delay that nothing in the stream reveals, so that late pictures are not called live. The
+	// gain is the figure given, and was not measured apart. It is off because only the operator can know that. Give it
+	// behind a radio link or a forwarder. See journal/source-age.md.
+	SourceDelay time.Duration `placeholder:"TIME" help:"How old pictures are when they reach this machine. It counts toward the 400 ms."`
+	// SourceClock reveals a backlog before the source, even one that was always there. With it, a source that fell 2 s
+	// behind showed no frame over 219 ms old; that case was not measured without it. It is off because a clock that is
+	// 3 s slow looks like a backlog of 3 s, and would leave a healthy camera dark. Turn it on where NTP keeps both
+	// clocks. See journal/source-age.md and journal/bug-18-sender-reports.md.
+	SourceClock bool `help:"The RTSP source's clock is synchronised with this machine's: date its pictures by it."`
+	// SourceRecorded gives a picture to a recording whose stream names its encoder's lookahead: 492 ms at x264's
+	// veryfast, and 1,158 ms at medium. It is off because a live encoder's lookahead is real delay, which then passes
+	// for fresh: 1.2 s did as 40 ms. Turn it on only for a file that is pushed with -c copy. See journal/source-age.md
+	// and journal/bug-19-delay-known-and-not-counted.md.
+	SourceRecorded bool `help:"The source plays a recording as it is: do not count what its encoder held back when that was made."`
 }
 
 func (c *cameraCommand) Run(ctx context.Context) error {

@@ -19,17 +19,24 @@ import (
 )
 
 type drillCommand struct {
-	File    string           `arg:"" help:"The scenario."`
-	Seed    *uint64          `placeholder:"N" help:"In place of the file's."`
-	Out     string           `placeholder:"DIR" help:"Where to write report.html, report.json and the relays' logs."`
+	File string  `arg:"" help:"The scenario."`
+	Seed *uint64 `placeholder:"N" help:"In place of the file's."`
+	Out  string  `placeholder:"DIR" help:"Where to write report.html, report.json and the relays' logs."`
+	// Record is as for sim: off for its size, and on to have a run judged again. That gain has no figure. See
+	// journal/checker-that-streams.md.
 	Record  bool             `help:"Also keep the record there."`
 	Traces  string           `placeholder:"DIR" help:"Where the scenario's traces are."`
 	Only    []string         `placeholder:"GROUP" help:"Leave out the viewers of all other groups. A name may be a pattern, such as far-*."`
 	Browser scenario.Program `enum:",chromium,firefox" default:"" help:"Use this for every viewer that is a browser: chromium or firefox."`
 	Policy  string           `enum:"steadycast,plain-gcc,base-only" default:"steadycast" help:"What chooses layers: steadycast, or the baseline plain-gcc or base-only."`
 
+	// MaxAsymmetry is off as a relay's is. Turn it on for far viewers: server.Config has the gain, from
+	// journal/asymmetry.md.
 	MaxAsymmetry wayback.Asymmetry `placeholder:"N" help:"Give the relays this --max-asymmetry."`
-	KernelTCP    bool              `name:"kernel-tcp" hidden:"" help:"For scripts/kernel-drill."`
+	// KernelTCP runs WebSockets on Linux's own TCP, and not the model's: one scenario had 1 breach there, for 3. It is
+	// off because it needs a network namespace. Turn it on, by the script, to check a change to how TCP is fed. See
+	// journal/tcp-window.md.
+	KernelTCP bool `name:"kernel-tcp" hidden:"" help:"For scripts/kernel-drill."`
 
 	Relays []string   `group:"Relays that are already up" placeholder:"URL" help:"Use these, and start none. Faults are then yours to inflict."`
 	Token  string     `group:"Relays that are already up" env:"STEADYCAST_TOKEN" help:"One that may watch and publish every camera."`

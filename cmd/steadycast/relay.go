@@ -21,7 +21,9 @@ type relayCommand struct {
 
 	LogLevel  slog.Level `group:"Output" env:"LOG_LEVEL" default:"info" placeholder:"LEVEL" help:"debug, info, warn or error (default: ${default})."`
 	LogFormat string     `group:"Output" env:"LOG_FORMAT" default:"text" enum:"text,json" help:"text or json."`
-	Announce  bool       `group:"Output" env:"ANNOUNCE" help:"Print the addresses listened on as a line of JSON, for whoever asked for port 0."`
+	// Announce tells a parent process which ports were taken; there is no measured gain, and no journal entry. It is
+	// off because a person reads them in the log. Turn it on in a script that asks for port 0.
+	Announce bool `group:"Output" env:"ANNOUNCE" help:"Print the addresses listened on as a line of JSON, for whoever asked for port 0."`
 }
 
 // viewerHeap is what a viewer adds to the heap, with its standby and its share of a camera.

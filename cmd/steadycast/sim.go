@@ -24,18 +24,22 @@ import (
 )
 
 type simCommand struct {
-	File    string      `arg:"" help:"The scenario to run."`
-	Seed    *uint64     `placeholder:"N" xor:"seed" help:"Use this seed, and not the file's."`
-	Seeds   sweep.Seeds `placeholder:"1-20" xor:"seed,viewer" help:"Run once for each seed, side by side, and print a table."`
-	Out     string      `placeholder:"DIR" help:"Where to write report.html and report.json; with --seeds, in DIR/seed-N."`
-	Record  bool        `help:"Also write the record there, for steadycast check."`
-	Policy  string      `default:"steadycast" help:"What chooses layers: steadycast, or the baseline plain-gcc or base-only."`
-	Traces  string      `placeholder:"DIR" help:"Where the scenario's traces are, if not where it says."`
-	Only    []string    `placeholder:"GROUP" help:"Leave out the viewers of all other groups. A name may be a pattern, such as far-*."`
-	Viewer  string      `placeholder:"NAME" xor:"viewer" help:"Print what happens to one viewer, such as office-7, four times a second."`
-	Workers int         `placeholder:"N" help:"The most cores to use. The result is the same with any number."`
-	Profile string      `placeholder:"FILE" help:"Write a CPU profile, for go tool pprof."`
+	File  string      `arg:"" help:"The scenario to run."`
+	Seed  *uint64     `placeholder:"N" xor:"seed" help:"Use this seed, and not the file's."`
+	Seeds sweep.Seeds `placeholder:"1-20" xor:"seed,viewer" help:"Run once for each seed, side by side, and print a table."`
+	Out   string      `placeholder:"DIR" help:"Where to write report.html and report.json; with --seeds, in DIR/seed-N."`
+	// Record lets another checker judge the run again; that gain has no figure. It is off for its size: the fleet's
+	// record would be about 40 GB. Turn it on to look into a verdict. See journal/checker-that-streams.md.
+	Record  bool     `help:"Also write the record there, for steadycast check."`
+	Policy  string   `default:"steadycast" help:"What chooses layers: steadycast, or the baseline plain-gcc or base-only."`
+	Traces  string   `placeholder:"DIR" help:"Where the scenario's traces are, if not where it says."`
+	Only    []string `placeholder:"GROUP" help:"Leave out the viewers of all other groups. A name may be a pattern, such as far-*."`
+	Viewer  string   `placeholder:"NAME" xor:"viewer" help:"Print what happens to one viewer, such as office-7, four times a second."`
+	Workers int      `placeholder:"N" help:"The most cores to use. The result is the same with any number."`
+	Profile string   `placeholder:"FILE" help:"Write a CPU profile, for go tool pprof."`
 
+	// MaxAsymmetry is off as a relay's is. Turn it on for far viewers: server.Config has the gain, from
+	// journal/asymmetry.md.
 	MaxAsymmetry wayback.Asymmetry `placeholder:"N" help:"Give the relays this --max-asymmetry."`
 
 	policy feed.NewPolicy

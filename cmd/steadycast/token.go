@@ -26,9 +26,12 @@ func (tokenCommand) Help() string {
 }
 
 type signCommand struct {
-	Key      string        `default:"steadycast.key" env:"STEADYCAST_SIGNING_KEY" placeholder:"FILE" help:"The signing key (default: ${default})."`
-	Watch    []string      `placeholder:"CAMERA" help:"Cameras that the holder may watch, such as 'turbine-*'."`
-	Publish  []string      `placeholder:"CAMERA" help:"Cameras that the holder may publish."`
+	Key     string   `default:"steadycast.key" env:"STEADYCAST_SIGNING_KEY" placeholder:"FILE" help:"The signing key (default: ${default})."`
+	Watch   []string `placeholder:"CAMERA" help:"Cameras that the holder may watch, such as 'turbine-*'."`
+	Publish []string `placeholder:"CAMERA" help:"Cameras that the holder may publish."`
+	// Operate gains the operator's page and API, which has no figure. It is off because they show every camera and who
+	// watches it. Turn it on in the tokens of those who run the cluster. No journal entry weighs it;
+	// journal/relay-shell.md says how that API is served.
 	Operate  bool          `help:"The holder may read the operator's page and API."`
 	Sessions int           `default:"64" help:"The most sessions that it may have on one relay at once; 0 for no limit."`
 	For      time.Duration `default:"12h" help:"How long the token lasts, such as 30m or 720h."`

@@ -28,24 +28,45 @@ type Config struct {
 	URL       string   `group:"Addresses" env:"URL" placeholder:"URL" help:"Where clients and other relays reach --listen. It is this relay's name in a cluster."`
 	UDP       string   `group:"Addresses" env:"UDP" default:":8189" placeholder:"HOST:PORT" help:"For video, over UDP and over TCP (default: ${default})."`
 	Advertise []string `group:"Addresses" env:"ADVERTISE" placeholder:"IP[:PORT]" help:"Where clients reach --udp, if this relay is behind a NAT."`
-	Admin     string   `group:"Addresses" env:"ADMIN" placeholder:"HOST:PORT" help:"For metrics and profiles, which ask for no token: keep it private."`
+	// Admin gains metrics, alerts and profiles; neither that nor their cost was measured. It is off because it asks
+	// for no token. Turn it on wherever a private address can be scraped. No journal entry weighs it;
+	// journal/a-crowded-relay.md shows what its traces found.
+	Admin string `group:"Addresses" env:"ADMIN" placeholder:"HOST:PORT" help:"For metrics and profiles, which ask for no token: keep it private."`
 
-	Keys    string `group:"Access" env:"KEYS" placeholder:"FILE" help:"The public keys that tokens are checked with. Changes apply without a restart."`
-	Open    bool   `group:"Access" env:"OPEN" help:"Ask for no tokens: anybody may watch, publish and operate."`
+	Keys string `group:"Access" env:"KEYS" placeholder:"FILE" help:"The public keys that tokens are checked with. Changes apply without a restart."`
+	// Open spares making keys and tokens; that gain was not measured. It is off because anybody could then watch, or
+	// take a camera's name. Turn it on only for a trial, on a network that is all yours. No journal entry weighs it;
+	// journal/relay-shell.md has what checking tokens costs.
+	Open bool `group:"Access" env:"OPEN" help:"Ask for no tokens: anybody may watch, publish and operate."`
+	// TLSCert keeps tokens from crossing the network in the clear; its cost was not measured by itself. It is off
+	// because only the operator has a certificate. Turn it on unless a proxy adds HTTPS. No journal entry weighs it;
+	// journal/one-feed-over-tcp.md has what such a proxy costs.
 	TLSCert string `group:"Access" env:"TLS_CERT" name:"tls-cert" placeholder:"FILE" help:"Serve HTTPS with this certificate chain. Renewals apply without a restart."`
 	TLSKey  string `group:"Access" env:"TLS_KEY" name:"tls-key" placeholder:"FILE" help:"The certificate's private key."`
 
-	Secret       token.Secret `group:"Cluster" env:"SECRET" placeholder:"TEXT" help:"What the cluster's relays know each other by, from: steadycast token secret."`
-	Peers        []string     `group:"Cluster" env:"PEERS" placeholder:"URL" help:"Other relays, to be asked directly while NATS is away."`
-	Capacity     int          `group:"Cluster" env:"CAPACITY" default:"600" help:"The most viewers to carry, a dead neighbour's included."`
-	Loops        int          `group:"Cluster" env:"LOOPS" default:"1" help:"One for each 600 of --capacity, with two cores, and the same on all relays. Each takes the next port after --udp."`
-	BusListen    string       `group:"Cluster" env:"BUS_LISTEN" placeholder:"HOST:PORT" help:"Where the embedded NATS server takes those of other relays."`
-	BusAdvertise string       `group:"Cluster" env:"BUS_ADVERTISE" placeholder:"HOST:PORT" help:"Where they reach --bus-listen, if that differs."`
-	BusRoutes    []string     `group:"Cluster" env:"BUS_ROUTES" placeholder:"HOST:PORT" help:"The --bus-listen of some other relays."`
-	NATS         []string     `group:"Cluster" env:"NATS" name:"nats" placeholder:"URL" help:"Use these NATS servers, and embed none."`
-	NATSCreds    string       `group:"Cluster" env:"NATS_CREDS" name:"nats-creds" placeholder:"FILE" help:"The .creds file for them."`
+	Secret   token.Secret `group:"Cluster" env:"SECRET" placeholder:"TEXT" help:"What the cluster's relays know each other by, from: steadycast token secret."`
+	Peers    []string     `group:"Cluster" env:"PEERS" placeholder:"URL" help:"Other relays, to be asked directly while NATS is away."`
+	Capacity int          `group:"Cluster" env:"CAPACITY" default:"600" help:"The most viewers to carry, a dead neighbour's included."`
+	// More loops first doubled what eight cores carry, to 2,000 viewers, and later took them to between 2,600 and
+	// 2,980. One is the default because each takes a port and two cores, and all relays must agree. Raise it with a
+	// Capacity over 600. See journal/several-loops.md.
+	Loops        int      `group:"Cluster" env:"LOOPS" default:"1" help:"One for each 600 of --capacity, with two cores, and the same on all relays. Each takes the next port after --udp."`
+	BusListen    string   `group:"Cluster" env:"BUS_LISTEN" placeholder:"HOST:PORT" help:"Where the embedded NATS server takes those of other relays."`
+	BusAdvertise string   `group:"Cluster" env:"BUS_ADVERTISE" placeholder:"HOST:PORT" help:"Where they reach --bus-listen, if that differs."`
+	BusRoutes    []string `group:"Cluster" env:"BUS_ROUTES" placeholder:"HOST:PORT" help:"The --bus-listen of some other relays."`
+	NATS         []string `group:"Cluster" env:"NATS" name:"nats" placeholder:"URL" help:"Use these NATS servers, and embed none."`
+	NATSCreds    string   `group:"Cluster" env:"NATS_CREDS" name:"nats-creds" placeholder:"FILE" help:"The .creds file for them."`
 
-	Sites        []site.Site       `group:"Viewers" env:"SITES" placeholder:"'NAME RANGE... [CAPACITY]'" help:"Viewers who share an uplink, such as 'office 203.0.113.0/24 900Mbps'. Give every relay the same."`
+	// Sites spares finding out by trial who shares a link. Of 132 made-up crowds, 79 kept every promise untold, 88
+	// with their addresses and 107 with their capacity too; padding was 8.9%, 6.9% and 4.1%. It is off because only
+	// the operator knows these, and relays obey a capacity that the link has outgrown. Turn it on for any office whose
+	// addresses you know. See journal/named-sites.md.
+	Sites []site.Site `group:"Viewers" env:"SITES" placeholder:"'NAME RANGE... [CAPACITY]'" help:"Viewers who share an uplink, such as 'office 203.0.113.0/24 900Mbps'. Give every relay the same."`
+	// MaxAsymmetry gives far viewers a picture. At 2, in simulation, good-picture time went from 71.1% to 99.9% at a
+	// round trip of 220 to 300 ms, and from none to 98.0% at 340 to 400 ms; journal/far-credit-renewed.md has what
+	// later fixes took back. It is off because no relay can check it: where it is false, a frame shown as live can be
+	// late by 1/(1+N) of the round trip. Turn it on for viewers that far away, if you know that their paths are not
+	// lopsided, as a satellite downlink with a land line back is. See journal/asymmetry.md.
 	MaxAsymmetry wayback.Asymmetry `group:"Viewers" env:"MAX_ASYMMETRY" placeholder:"N" help:"Your word that no path takes over N times as long toward a viewer as back, such as 2. Far viewers then get a picture; if it is false, a late one can pass for live."`
 
 	Log *slog.Logger `kong:"-"` // nil discards
@@ -65,6 +86,8 @@ type Lab struct {
 	// the shell that the relay is to see, and returns what the real shell is to drive.
 	Tap func(shell session.Shell, build func(session.Shell) session.Server) session.Server
 	// ContainPanics has a relay in a test, or with a Tap, outlive a session's panic as any other does.
+	// That lets containment itself be tested, which has no figure. It is off so that a panic fails any other test. See
+	// journal/containing-panics.md.
 	ContainPanics bool
 }
 
