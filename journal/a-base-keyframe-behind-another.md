@@ -1,5 +1,7 @@
 # Each base keyframe waits behind another layer's (open)
 
+Found by a developer, with the generated bad spells.
+
 **How it showed.** In [bad spell](recovery.md) 11597 both viewers are dark for good once the uplink has narrowed to 5.1 Mbps. It needs neither the spell nor a WebSocket.
 
 **The cause.** The camera makes no keyframes on request, and its layers keep one period. The base layer's comes two frames after the middle layer's, every time.

@@ -1,5 +1,7 @@
 # Over UDP a bucket still hid a limit, in two ways
 
+Found by a developer, with the generated bad spells.
+
 [Generated bad spells](recovery.md) found both. The picture was whole, but took over 85% of the link for good.
 
 **Jitter hid a small bucket** (case 185). A cluster far over a policer of 357 kbps gave a rough reading, and through 6 ms of jitter its bucket was not seen. The reading counted as searched at face value, so the bucket's bytes proved 443 kbps.

@@ -1,5 +1,7 @@
 # With a top layer of over 5 Mbps, viewers at one address stayed on the base layer for good
 
+Found by a developer, with the generated bad spells.
+
 **How it showed.** In [bad spells](recovery.md), and then with no spell at all. In an office of 200 Mbps, whoever joined after the others never left the base layer. Nor did anybody, once a thin link had widened.
 
 **The cause.** A group adds up its members' readings 4.28 s into a ramp. On a link with room, a ramp goes on for 0.94 s past the top layer's edge, so from about 5 Mbps it ended after that.

@@ -1,5 +1,7 @@
 # A far crowd stayed low for good after a dip or an outage
 
+Found by a developer, with the generated bad spells.
+
 **How it showed.** In [bad spells](recovery.md). Three viewers whose frames had under 150 ms to spare shared a link that grew from 2 to 40 Mbps, or was down for 2 s. None left the base layer again.
 
 **The cause.** Such a group's ramps stop soon after the capacity that it knows. Each miss made the next a little deeper, but never past about three times that capacity, and a ramp that finds no limit teaches nothing.

@@ -1,5 +1,7 @@
 # The ceiling on padding kept viewers from a very fast layer
 
+Found by developers, while they tested other fixes.
+
 **How it showed.** After [bug 11's fix](bug-11-padding-has-a-ceiling.md) a viewer on an idle link never reached a layer of 60 Mbps, nor one of 25 Mbps while its scene was still.
 
 **Cause.** To rule out a token bucket, a probe must carry 600 ms more than the layer's edge. It was planned at twice the edge and sent at 100 Mbps for no longer, so it proved too little.

@@ -1,5 +1,7 @@
 # A camera that returns after a long absence, without NATS
 
+Found by developers, while they tested other fixes.
+
 **How it showed.** In a cluster of seven with NATS down, a lone camera was cut off for 70 s. Its viewers had a picture 5.8 s after its return, where 2 s are promised.
 That was one story of 28, with clusters of two to eight. With NATS, or after 20 s away, none took over 1.1 s.
 

@@ -1,5 +1,7 @@
 # A longer route passed for a queue for minutes
 
+Found by a developer, with the generated bad spells.
+
 **How it showed.** In [bad spells](recovery.md). A route grew by 80 ms each way, and the viewer had its layer back only after more than two minutes.
 
 **The cause.** The extra delay passes for a queue, and is written off at a third of a millisecond a second. A probe stops at 40 ms of queue, so each stopped at its first report.

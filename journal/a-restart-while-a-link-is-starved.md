@@ -1,5 +1,7 @@
 # A camera restarted while a viewer's link was too slow, and the viewer stayed dark for good
 
+Found by a developer, with the generated bad spells.
+
 **How it showed.** In 5 of 2,000 [bad spells](recovery.md). The link was fine again, and the relay went on saying that it could not bring even the base layer.
 
 **The cause.** A link that is sent no video is tried with short clusters of padding. A cluster is known to be over only when a later packet is reported, and those were sent

@@ -1,5 +1,7 @@
 # A steep fall stopped the picture for over 2 s
 
+Found by developers, while they tested other fixes.
+
 **How it showed.** Links of 6 Mbps fell to 380 kbps, and the picture was back after up to 3 s: on 4 seeds of 20 of `keyframe-every-second`.
 
 **Cause.** All that was sent before the news came must drain at the new rate, and 80 KB is as much as 2 s allow. The gauge needs two slow packets to measure a rate.

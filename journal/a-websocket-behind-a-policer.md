@@ -1,5 +1,7 @@
 # A WebSocket behind a policer was dark, or kept a layer that filled it
 
+Found by a developer, with the generated bad spells.
+
 [Generated bad spells](recovery.md) found both. Neither needs a spell.
 
 ## One timeout caused the next

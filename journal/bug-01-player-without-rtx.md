@@ -1,5 +1,7 @@
 # Bug 1: an honest player with no RTX crashed the relay
 
+Found by the security review.
+
 **How it showed.** A WHEP player with transport-wide feedback and no RTX, at 2% loss and a round trip of 200 ms, ended the process within 15 s: `index out of range [-1]`.
 
 **The cause.** Without RTX, padding takes the video's sequence numbers, and is in the log of repairs with no layer. Once a loss could not be repaired in time, the feed looked every later entry up in its layer's track.

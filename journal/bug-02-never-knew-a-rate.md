@@ -1,5 +1,7 @@
 # Bug 2: a feed that never knew a rate crashed the relay
 
+Found by the security review.
+
 **How it showed.** A viewer whose delay wobbles by 25 ms ended the process, if its camera stated no rate, or if it held its first report until the camera paused. A watch token was enough.
 
 **The cause.** Every report adds to a member's history of delays, but only a decision on a live layer tells it what the layers need. Correlation took a lively history, and looked up the lowest live layer when there was none.

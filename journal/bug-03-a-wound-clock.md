@@ -1,5 +1,7 @@
 # Bug 3: a viewer that wound its report clock crashed the relay
 
+Found by the security review.
+
 **How it showed.** With 600 KB of reports, a viewer moved its clock by centuries. The queue and the noise overflowed below zero, and reading a ramp ran off its ring.
 
 **The cause.** Each report may move the clock by six days, and nothing bounded the sum.

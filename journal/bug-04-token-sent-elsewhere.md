@@ -1,5 +1,7 @@
 # Bug 4: a crafted link sent the token to any server
 
+Found by the review of the viewer.
+
 **How it showed.** Opening `https://RELAY/#camera=x%0Ahttps://stranger` and signing in made the page offer to the stranger, with the inspector's token. A portal that takes `camera` from its address needed no sign-in.
 
 **The cause.** The worker hands the module a camera and its relays as lines of text, and a name could hold a newline.

@@ -1,5 +1,7 @@
 # `watch --save` emptied an existing recording
 
+Found by the review of the viewer.
+
 **How it showed.** Running the same command twice, or a supervisor's restart of it, left the first inspection at 0 bytes, even when the second run then failed.
 
 **Cause.** The file was opened with `os.Create`.

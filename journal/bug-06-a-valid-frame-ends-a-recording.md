@@ -1,5 +1,7 @@
 # A valid frame ended a recording
 
+Found by the review of the viewer.
+
 **How it showed.** x264 with `slice-max-size` cuts a keyframe into over 50 NAL units. Relays and browsers take those, but `watch --save` stopped: "NALU count (70) exceeds maximum allowed (50)".
 
 **Cause.** The library that split the frame has that limit.

@@ -1,5 +1,7 @@
 # Bug 7: TCP junk closed the sieve, and STUN indications passed it
 
+Found by the security review.
+
 **How it showed.** With no token, 2,000 TCP connections a second of 64 zero bytes each left 0 of 20 sessions opening over UDP.
 A flood of STUN Binding Indications never turned the sieve on, and a viewer got 189 frames of 239.
 

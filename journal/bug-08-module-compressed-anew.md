@@ -1,5 +1,7 @@
 # Bug 8: the module was compressed anew for each request
 
+Found by the security review.
+
 **How it showed.** With no token, 200 connections that asked for the module in `zstd` or `GZIP` left a viewer 29 frames of 239, on a busy host.
 
 **Cause.** The module is kept in Brotli and gzip. Asked for in anything else, its plain 3.3 MB went through the server's compressor, any number at once.

@@ -1,5 +1,7 @@
 # Bug 9: one session's reports starved the relay
 
+Found by the security review.
+
 **How it showed.** One watch session that sent 40 Mbps of reports left another camera's viewer 19 to 71 frames of 239.
 
 **Cause.** A report of 24 bytes can speak of 2,048 packets, and nothing bounded what was parsed for a session. Taking only four reports

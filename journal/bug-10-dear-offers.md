@@ -1,5 +1,7 @@
 # Bug 10: one offer cost 0.2 s and 226 MB
 
+Found by the security review.
+
 **How it showed.** 64 such offers at once, with any token, left a viewer 75 frames of 239.
 
 **Cause.** For each of 128 formats, the reader went through all the attributes and copied those that matched. It had siblings: one long `a=fmtp`

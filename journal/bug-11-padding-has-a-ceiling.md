@@ -1,5 +1,7 @@
 # Bug 11: padding had no ceiling
 
+Found by the security review.
+
 **How it showed.** A camera that sent 200 kbps and claimed 1 Gbps had four honest viewers sent 1 GB of padding in 8 s. Two viewers that lied about
 jitter drew 690 MB in 5 s. With that lie closed, the hostile-peer search still drew 159 Mbps by a viewer's lies and over 300 by a camera's.
 

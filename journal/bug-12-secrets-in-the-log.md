@@ -1,5 +1,7 @@
 # Bug 12: passwords and stream keys reached the log
 
+Found by the review of the camera's side.
+
 **How it showed.** `rtsp://admin:my hunter2@…` was logged whole, and a passphrase or key with `@` as `srt://hunter2`.
 
 **The cause.** One regular expression guessed where a URL ended and where its host began. Nor did it know a secret outside a URL, as when a server quotes a key or a resolver a "host".

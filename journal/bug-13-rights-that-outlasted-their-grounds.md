@@ -1,5 +1,7 @@
 # Four things that outlasted their grounds
 
+Found by the security review.
+
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | A pull that was opened with an overheard credential still had video 12 s after that expired | A relay's pass had no expiry | It has its credential's, and relays renew their pulls every minute | `TestAnOverheardCredentialIsNoUseOnceItHasExpired`, `TestARelayRenewsItsPulls` |

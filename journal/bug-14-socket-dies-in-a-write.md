@@ -1,5 +1,7 @@
 # Bug 14: the simulator panicked when a WebSocket died in a write
 
+Found by the review of the relay.
+
 **How it showed.** Two scenarios ended with a nil dereference in the relay's watcher.
 
 **The cause.** TCP gave a connection up inside the relay's own `Send`, and the simulated shell called `Closed` from there. The contract forbids that, and the real shell does not do it.

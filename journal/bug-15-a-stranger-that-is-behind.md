@@ -1,5 +1,7 @@
 # Bug 15: a plain WHIP encoder that was behind, or far away, passed for fresh
 
+Found by the review of the camera's side and the check on real processes.
+
 **How it showed.** An encoder that fell 5 s behind was fresh again within half a second, and one that fell 1 s behind after 29 s. At 600 ms each way, frames 716 ms old were given as 176.
 
 **The causes.** The relay forgot a stream's least delay after 10 to 20 s, and took any delay of over 3 s for a leap of the timestamps. It awaited one repeated packet at a time,

@@ -1,5 +1,7 @@
 # Bug 16: the agent found a source late, hung up, and then called it live
 
+Found by the review of the camera's side.
+
 **How it showed.** A source 2 s behind was shown as 0.1 to 0.3 s old, in five ways.
 
 | the way | the cause | the fix |

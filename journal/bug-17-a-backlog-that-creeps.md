@@ -1,5 +1,7 @@
 # Bug 17: a backlog that crept was fresh without bound
 
+Found by the audit of tests and documents and the review of the camera's side.
+
 **How it showed.** At 1 ms a second, a picture that passed for fresh was 3.5 s older than its date after an hour. On a busy link a healthy source's dates were up to 111 ms too young.
 Two faults of bug 43 had the same roots: a source whose clock was 0.2% fast was dark 93% of the time, and one with timestamps out of order could be dark for good.
 

@@ -1,5 +1,7 @@
 # Bug 18: RTSP's sender reports were not waited for, and later ignored
 
+Found by the review of the camera's side.
+
 **How it showed.** A camera that owned up to 1 s in each report was shown until the first came: 1.07 s old, given as 82 ms. With `--source-clock`, a backlog that formed after 30 s was shown, 2.1 s as 124 ms.
 
 **The cause.** Pictures were dated as soon as the source kept pace. And the rule that reports count only for 30 s, which keeps an unknown clock's drift out, also held for a clock that was vouched for.

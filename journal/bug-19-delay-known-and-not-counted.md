@@ -1,5 +1,7 @@
 # Bug 19: delay that was known, and not counted
 
+Found by the review of the camera's side and the check in real Chromium.
+
 | how it showed | the cause | the fix |
 |---|---|---|
 | 461 ms old, given as 69 | ffmpeg's decoder holds as many pictures as the SPS says may be reordered, which no timestamp shows | `age.Holding` counts the packets that have gone in when a picture comes out |

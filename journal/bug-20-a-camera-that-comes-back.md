@@ -1,5 +1,7 @@
 # Bug 20: late frames after a camera came back
 
+Found by the review of the relay.
+
 **How it showed.** A camera was away for 20 minutes, and the viewer's clock was 100 ppm slow. Behind a queue, 88 frames were then shown late, the worst at 479 ms.
 
 **The cause.** The new encoder's timestamps were made to carry on from the relay's bound on the old clock, so the viewer kept its own bound. But during the absence each had run on by its own quartz.

@@ -1,5 +1,7 @@
 # Bug 21, the viewer's half: late frames after its machine slept
 
+Found by the review of the viewer and the review of the relay.
+
 **How it showed.** Frames that the path had kept through a sleep of 10 s were drawn and called live. After a pause of 180 ms, a frame 510 ms old was drawn 20 s later.
 
 **The cause.** The bound on the camera's clock is carried forward by the viewer's monotonic clock, which leaves out a sleep. The bound was then too low, and the lowest is the one that is kept. Only frames that had been dated before the sleep was noticed were aged.

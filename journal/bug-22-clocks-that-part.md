@@ -1,5 +1,7 @@
 # Bug 22: late frames when two clocks part by over 600 ppm
 
+Found by the search in simulation.
+
 **How it showed.** With the camera's clock at +500 ppm and the viewer's at -500, both within what NTP may do, 311 frames were shown late in 20 seeds.
 
 **Cause.** A bound on the camera's clock gains 600 ppm, which covers the slew of one host and not of two. It then sank under the truth for good, since only a lower bound ever replaced it.

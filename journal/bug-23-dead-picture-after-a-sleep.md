@@ -1,5 +1,7 @@
 # Bug 23: after a sleep, a dead picture stayed LIVE and capture times were false
 
+Found by the review of the viewer.
+
 **How it showed.** In a portal that loaded the player after its computer had slept, a dead picture stayed LIVE for as long as that sleep. A still saved after a sleep of 3 h was dated 3 h late. The Go client's `Frame.Captured` was early by every sleep since the process began.
 
 **The cause.** Each turned monotonic time into wall time by an offset that was taken once: `performance.timeOrigin`, which differs between a page and its worker, and the process's own start.

@@ -1,5 +1,7 @@
 # Bug 24: a stale picture was LIVE
 
+Found by the check in real Chromium and the review of the viewer.
+
 **How it showed.** On a link that let only keyframes through, a picture stayed green until it was 1.3 s old. After a camera had skipped, a real stop stayed in colour for up to 1 s, and so did a lone first frame.
 While a portal kept its page busy, a stopped picture stayed LIVE for as long. Plain WHEP took 1.3 s to mark a stop. A portal got no `stopped` event when it changed camera or paused.
 

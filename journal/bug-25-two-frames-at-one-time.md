@@ -1,5 +1,7 @@
 # Bug 25: two frames with one capture time gave undecodable video
 
+Found by the review of the camera's side.
+
 **How it showed.** A Go publisher wrote two frames with one `Captured`. A viewer then had "frame 46 is no keyframe, and came after frame 44".
 
 **The cause.** A timestamp names a frame. The relay took the second for a copy and dropped it, and then linked the third to the first, whose timestamp it seemed to follow.

@@ -1,5 +1,7 @@
 # Bug 26: a publisher that had been taken over came back
 
+Found by the check on real processes.
+
 **How it showed.** Two cameras published under one name. After a drain or a failover, viewers were shown the earlier one again, with no sign of it.
 On different relays both stayed, and each had some of the viewers.
 

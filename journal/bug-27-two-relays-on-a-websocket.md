@@ -1,5 +1,7 @@
 # Bug 27: two relays sent to one WebSocket viewer
 
+Found by the search in simulation and the audit of tests and documents.
+
 **How it showed.** `one_feed` broke on the wire, in three ways. Nothing doubled was shown.
 
 | | cause | fix | seeds that broke: before, of 20 | after, of 40 |

@@ -1,5 +1,7 @@
 # Bug 28: a restart on a layer that was forbidden, or not proven
 
+Found by the search in simulation and the audit of tests and documents.
+
 **How it showed.** A link fell while its only relay was away, and 44 s on the picture restarted on the old layer: `safe_restart` broke on 20 seeds of 20.
 And by reading: if both Pongs around a keyframe were lost, the viewer judged it by the layer before.
 

@@ -1,5 +1,7 @@
 # Bug 29: over TCP a relay sent frames over 400 ms old, and the checker did not look
 
+Found by the audit of tests and documents.
+
 **How it showed.** It did not: the simulator judged a frame's age at its write. Judged when TCP first sends it, `stale-in-the-kernel.yaml` broke `fresh` 23 times in 20 seeds. No viewer showed those frames.
 
 **Cause.** A feed lets up to 50 ms of video wait for TCP's window. A loss can then shut the window for longer than a frame lasts, and the kernel sends what it holds all the same.

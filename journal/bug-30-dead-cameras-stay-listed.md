@@ -1,5 +1,7 @@
 # Bug 30: the last relay listed a dead peer's cameras for ever
 
+Found by the review of the relay.
+
 **How it showed.** Of two relays one was killed, and then all cameras were stopped. `/api/cameras` still listed them after 45 s, with the dead relay first.
 In any cluster, a plain player got 201 for 10 minutes after a camera had died with its relay. And while NATS was away the list stood still.
 

@@ -1,5 +1,7 @@
 # Bug 31: a starved Go client hands on a frame late
 
+Found by the review of the viewer and the audit of tests and documents.
+
 **How it showed.** On one core beside three busy loops, one frame in 120,000 reached the application late: at 471 ms when it was passed at 390, and at 457 when passed at 365. None did when passed at 250.
 
 **The cause.** The process loses its core between its last look at the clock and the call. The margin was 4 ms, and in a hitch the frame in hand is let go at 365 ms or more.

@@ -1,5 +1,7 @@
 # Bug 31: a source's delays that nothing reveals
 
+Found by the review of the viewer and the audit of tests and documents.
+
 **How it showed.** A backlog that was there from the first picture and drained by 2% was shown for 5 s by the agent. From a plain WHIP encoder, one that drained by under 10% was shown throughout.
 
 **The cause.** Each picture was the quickest yet, and a source was doubted only once it had gained 100 ms. A WHIP encoder never was, after its first 200 ms.

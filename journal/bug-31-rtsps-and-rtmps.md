@@ -1,5 +1,7 @@
 # Bug 31, in part: `rtsps://` and `rtmps://` hid their delay
 
+Found by the review of the viewer and the audit of tests and documents.
+
 **How it showed.** Inside TLS, a camera that owned up to 1 s was shown, 1.07 s old as 75 ms; and RTMP over a link of 100 ms each way, 139 ms as 48.
 
 **The cause.** Those URLs went straight to ffmpeg, since the tap could not overhear them.

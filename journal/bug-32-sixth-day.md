@@ -1,5 +1,7 @@
 # Bug 32: from a relay's sixth day, cameras could not measure their uplink
 
+Found by the review of the relay.
+
 **How it showed.** On a relay that had been up for 7 or 12 days, a camera on a 2 Mbps uplink got 449 frames of 1,800 through. It held for days 6.2 to 12.4 of every 12.4.
 
 **The cause.** A report's reference time has 24 bits, and the first was read with a sign, so every arrival was negative. The publisher's "newest arrival" began at zero, never moved, and so no delivery was ever measured.

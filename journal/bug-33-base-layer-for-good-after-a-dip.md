@@ -1,5 +1,7 @@
 # Bug 33: after a dip a viewer stayed on the base layer for good
 
+Found by the check on real processes and the search in simulation.
+
 **How it showed.** A link fell for a few seconds and came back. Behind a policer no viewer ever climbed again, and each was sent 40 to 55% padding. On real processes half did not.
 
 **The cause** was three beliefs that outlived the dip.

@@ -1,5 +1,7 @@
 # Bug 34: other ways to stay low after a dip
 
+Found by the search in simulation.
+
 **How it showed.** A viewer never climbed again: with a keyframe every second, under a limit below its own video's rate, and on a WebSocket. Generated dips on six kinds of queue showed two more ways.
 
 | Cause | Fix | Test |

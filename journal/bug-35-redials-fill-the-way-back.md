@@ -1,5 +1,7 @@
 # A crowd's redials fill its own way back (nobody stays dark; the 2 s are missed)
 
+Found by the search in simulation.
+
 **How it showed.** Thirty viewers share 30 Mbps down and 1 Mbps up, with a queue of 2 s on the way up. After an outage of 40 s all stayed dark for the remaining 240 s.
 A first fix, which spared the dial that was furthest on, brought them back in 10 s. Fifty, or thirty on WebSockets, still stayed dark, and so did fifty who only lost a relay.
 

@@ -1,5 +1,7 @@
 # Bug 36: a viewer who waited all night stayed dark in the morning
 
+Found by the review of the relay and the review of the camera's side.
+
 This is the viewer's half of the bug. The other is a plain publisher's layer that returns after hours.
 
 **How it showed.** A camera's uplink was down for seven hours, and a screen stayed on it. The camera came back, and the picture did not.

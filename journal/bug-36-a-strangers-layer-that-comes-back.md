@@ -1,5 +1,7 @@
 # Bug 36: a plain WHIP layer that came back after hours blacked out every layer
 
+Found by the review of the relay and the review of the camera's side.
+
 **How it showed.** A simulcast layer paused for seven hours. When it came back, the base layer had none of the next 1,500 frames.
 
 **The cause.** Its next timestamp was made to follow its last, which after half a wrap seemed hours ahead. A frame from the future makes a session forget its clock,

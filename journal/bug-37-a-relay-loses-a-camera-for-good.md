@@ -1,5 +1,7 @@
 # Bug 37: a relay lost a camera for good, and said that it flowed
 
+Found by the review of the relay.
+
 **How it showed.** After a camera restarted on another relay, a viewer had no picture for the remaining 4 min 19 s, and was never told to leave.
 When the later of two publishers died silently, nobody had a picture for 30 s, though the earlier was sending.
 

@@ -1,5 +1,7 @@
 # Bug 38: no picture for a new viewer, once a camera's base layer has stopped
 
+Found by the review of the viewer.
+
 **How it showed.** 0 frames in 15 s, while an earlier viewer had 450. It struck for half of the camera's timestamps.
 
 **Cause.** The relay offered the lowest layer that it had. The viewer refused every keyframe above the proven layer, which for a newcomer is the base, and nothing ended that.

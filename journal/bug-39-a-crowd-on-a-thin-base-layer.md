@@ -1,5 +1,7 @@
 # Bug 39: viewers with one address never left a base layer of 100 kbps
 
+Found by the review of the relay.
+
 **How it showed.** Two viewers behind one address and 100 Mbps had the base layer for the whole run.
 
 **The cause.** A crowd climbs only by ramps, and a viewer sat out one that had already passed its base layer. A ramp begins at 100 kbps and is planned 150 ms later, so it had always passed one of under 121 kbps.

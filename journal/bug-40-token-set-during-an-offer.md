@@ -1,5 +1,7 @@
 # Bug 40: a token that was set during an offer was ignored
 
+Found by the review of the viewer.
+
 **How it showed.** A laptop wakes, the player redials with its old token, and the portal renews a moment later. The player said for good that the token had expired. If the old one was still good, the session ended when it expired.
 
 **The cause.** A renewal reached only sessions that had an address already, and a refusal was taken to be of the token now held. The Go client had both faults too.

@@ -1,5 +1,7 @@
 # Bug 41: five states that a viewer never left
 
+Found by the review of the viewer.
+
 | How it showed | The cause | The fix | Test |
 |---|---|---|---|
 | A page that had used a WebSocket dialled 430 more in 5 minutes, on a network with only UDP | A failover took only the carrier that had last worked | Every sixth dial in a row starts from the best. Each player counts its own, and not those for a standby, so a wall's failover is no slower | `TestAPageOnAWebSocketFindsUDPWhenThatIsAllThereIs`, `TestAWallOnWebSocketsFailsOverByThem` |

@@ -1,5 +1,7 @@
 # Bug 43, in part: `kill -9` of the agent left an ffmpeg behind
 
+Found by the review of the camera's side, the second run of the reviews' cases and the review of the relay.
+
 **How it showed.** An ffmpeg that was waiting for a source (`udp://`, or SRT) outlived the agent, and kept its port.
 
 **The cause.** A child learnt of the agent's end only from a broken pipe, and an idle one writes nothing.

@@ -1,5 +1,7 @@
 # Bug 46: a slow failover just after a fall in capacity
 
+Found by the search in simulation and the audit of tests and documents.
+
 **How it showed.** A link fell from 6 Mbps to 400 kbps a second before its relay was killed. On 12 seeds of 20, 36 of the 120 failovers took over 3 s.
 
 **Cause.** The viewer handed on the old layer and capacity, though video had been coming too late to show. The new relay sent a megabit into 400 kbps.

@@ -1,5 +1,7 @@
 # A far viewer's failover takes 3 to 11 s (open)
 
+Found by the search in simulation, the check on real processes and the audit of tests and documents.
+
 **How it shows.** At 120 ms one way, one viewer in eight has no picture for 5 s after a cut. On real processes, with `--max-asymmetry 2`, it took 5.2 s at a round trip of 380 ms. In a later run 8 of 106 were late, the slowest 8.4 s, and a drain froze one viewer for 5.9 s.
 
 **Cause.** The hop between relays uses up the top keyframe's margin. Only a climb checks that, and `feed/latelayer.go` waits for four late keyframes. On real processes a waning credit, below, is another cause; what is left there has not been traced.

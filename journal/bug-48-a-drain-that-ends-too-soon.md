@@ -1,5 +1,7 @@
 # Bug 48: a drain that ended too soon
 
+Found by the review of the relay and the check on real processes.
+
 **How it showed.** In a rolling upgrade of two relays, the second exited in 25 to 93 ms with no handover, and viewers froze for up to 581 ms.
 And a relay that was drained just as a camera connected exited under it. A camera that had been given only that relay then knew of no other, and stayed dark.
 

@@ -1,5 +1,7 @@
 # Bug 50: a source with a delay exceeded the keyframe budget
 
+Found by the check in real Chromium and the check on real processes.
+
 **How it showed.** By SRT at its usual latency, with viewers who kept asking, there were 11 keyframes in 4.87 s. The budget is 10 in 5 s.
 
 **The cause.** The ration compared captures with the present. A request is answered by a picture that was captured the source's delay earlier, so the window was shorter by that delay.

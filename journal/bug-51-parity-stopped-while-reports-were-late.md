@@ -1,5 +1,7 @@
 # Bug 51: parity stopped while reports were read late
 
+Found by the audit of tests and documents.
+
 **How it showed.** On links that lose a packet now and then, a relay that read reports 300 ms late froze viewers for 300 to 700 ms, on 10 seeds of 10.
 
 **The cause.** A repair is then too late, so only parity helps. A path that had lost nothing was given parity only for its first 2,000 packets, and never again once a queue had dropped one, as CoDel does in most probes.

@@ -1,5 +1,7 @@
 # Bug 52: a forbidden layer was kept for good behind a policer
 
+Found by the audit of tests and documents and the search in simulation.
+
 **How it showed.** With 4 ms of jitter behind a policer of 3.9 Mbps, a viewer held the top layer to the end, on 3 seeds of 80. On a WebSocket they all do.
 
 **The cause.** A lump of jitter in one fast cluster passed for a queue at 8.7 Mbps. A queue ends the search for a bucket, and nothing probes past the top layer's edge, so nothing looked again.

@@ -1,5 +1,7 @@
 # Bug 53: a link just over an edge stayed a layer low
 
+Found by the audit of tests and documents and the search in simulation.
+
 **How it showed.** Links within 1.5% of an edge took 50 to 85 s to climb. One in `stampede.yaml` was low for 94 s.
 
 **The cause.** A search ended as a no once the upper bound was within the edge's band, while the lower one was still short of it. That is right only if the layer's rate is read exactly, and it is often read 1% high. Nothing asked again for 14 s.

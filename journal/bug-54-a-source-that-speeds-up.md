@@ -1,5 +1,7 @@
 # Bug 54: layers took three times their rate when the source sped up
 
+Found by the review of the camera's side.
+
 **How it showed.** A source went from 10 frames a second to 30 on one connection. The base layer took 900 kbps in both codecs, and was declared as 300.
 
 **The cause.** The frame rate was measured once for each connection, and the encoders spend the same bits on each picture.

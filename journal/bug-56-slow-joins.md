@@ -1,5 +1,7 @@
 # A join takes over 2 s (open)
 
+Found by the check in real Chromium and the check on real processes.
+
 **How it shows.** A browser's join over TLS takes over 2 s from a round trip of 120 ms with UDP blocked, and of 200 ms with it open. So does nearly every first visit, which must fetch the player.
 
 **Cause.** A join is over six round trips, and more after a redirect. The page also took a first answer's four round trips for one, and so waited too long before it tried a WebSocket: 970 ms at a round trip of 120 (`player/carrier.go`).

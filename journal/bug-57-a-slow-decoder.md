@@ -1,5 +1,7 @@
 # Bug 57: a device that decodes too slowly stays on the top layer (open)
 
+Found by the check in real Chromium.
+
 **How it showed.** On a busy machine a 720p page was frozen 29% of five minutes, with no change of layer, beside 360p pages that were frozen under 1%.
 
 **The cause.** The player knows when its decoder made a frame late, and uses that only to choose a caption. The relay sees a link with room.

@@ -1,5 +1,7 @@
 # Bug 58: a freeze at a new address (in part)
 
+Found by the search in simulation, the audit of tests and documents and the review of the viewer.
+
 **How it showed.** The 17th schedule of random faults changes a viewer's address at 51 ms one way. It froze for 200 to 245 ms on 13 draws of 20.
 
 **The cause.** What the viewer had missed was given up with 30 ms still to spare, often only at the proof, and the keyframe was asked for then.

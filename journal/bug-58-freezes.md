@@ -1,5 +1,7 @@
 # Freezes that are left (open)
 
+Found by the search in simulation, the audit of tests and documents and the review of the viewer.
+
 | Where | What is known | Test, expected to fail |
 |---|---|---|
 | A thin way back: frozen 12 to 14% by WebSocket, for 28 to 30% before [reports were thinned](bug-35-redials-fill-the-way-back.md) (3 seeds) | The middle layer's acknowledgements take three quarters of it, and thinned reports the rest. Each burst of half as much again on the way down, probably a probe, overfills it, and connections are reset. Thinning reports for good did not help. Not tried: a relay that takes a queue on a TCP viewer's way back for a limit | `thin-way-back` |

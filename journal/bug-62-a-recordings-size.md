@@ -1,5 +1,7 @@
 # Bug 62, in part: a recording declared the base layer's size
 
+Found by the audit of tests and documents, the review of the relay and the review of the viewer.
+
 **How it showed.** A viewer begins on the base layer, so a file of 720p video said that it was 320x180.
 
 **Cause.** The header is written at the first frame.

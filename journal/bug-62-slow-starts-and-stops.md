@@ -1,5 +1,7 @@
 # Bug 62: a silent NATS delayed a start, and a lone survivor drained for 25 s
 
+Found by the audit of tests and documents, the review of the relay and the review of the viewer.
+
 **How it showed.** With a NATS server that took connections and said nothing, a relay of four loops took 8.8 s to start. A relay whose peers were all dead took 25.2 s to exit.
 
 **Cause.** The NATS client waits 2 s for each silent server, and the loops connected in turn. The Bus never says that the last peer has died, so the drain waited for heirs.

@@ -1,5 +1,7 @@
 # Bug 63: the test of a picture's true age failed now and then
 
+Found by the second run of the reviews' cases.
+
 **How it showed.** In one `make test`, ten of the eleven cases of `TestAViewerIsToldThePicturesTrueAge` never had a picture.
 Every source fell a second behind within 5 s, and stayed behind.
 

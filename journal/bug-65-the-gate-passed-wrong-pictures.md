@@ -1,5 +1,7 @@
 # The survey's gate passed wrong pictures
 
+Found by the audit of tests and documents.
+
 **How it showed.** With `decodable`, `fresh`, `one_feed` or `safe_restart` broken in a tenth of its 580 cases, the gate passed.
 
 **Cause.** It counted such a case as one more that was broken, and allows a share of those.

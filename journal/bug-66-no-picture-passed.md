@@ -1,5 +1,7 @@
 # Two scenarios passed with no picture at all
 
+Found by the audit of tests and documents.
+
 **How it showed.** With no frame delivered, `rfc8867/5.6` and `5.7` passed.
 
 **Cause.** In 5.7 no time counts as feasible, so nothing is owed. In 5.6 darkness breaks `base_flows` no more often than its row allows.

@@ -1,5 +1,7 @@
 # The checker gave two false verdicts
 
+Found by the audit of tests and documents and the search in simulation.
+
 **A late failover that was none.** In `only-tcp-faults.yaml`, seed 14, the picture was back 1.1 s after a cut and lasted 1.75 s. Then losses froze it, and that was blamed on the cut again, since the old relay still had the camera.
 Such a relapse now makes no failover late, if a lost packet or cross traffic explains it. `base_flows` judges its length, and the target and `safe_restart` are owed as before.
 A simpler rule, that a failover which has lasted opens no second one, lost those two checks.

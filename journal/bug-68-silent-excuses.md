@@ -1,5 +1,7 @@
 # On a busy host the drills passed what they had not judged
 
+Found by the audit of tests and documents.
+
 **How it showed.** On two cores the drills dropped `fresh`, `failover` and a browser's `decodable`, and passed in silence.
 
 **Fix.** Each promise is now judged on any host. If one breaks while the host was too busy, that test is skipped, and `make test` prints NOT JUDGED with the figures.

@@ -1,5 +1,7 @@
 # Tests that had been loosened or deleted
 
+Found by the audit of tests and documents.
+
 | What | Now |
 |---|---|
 | Twelve seeds of each attack on `fresh` had become six, and `flooded-by-tcp` was dropped | Both are back, and pass |

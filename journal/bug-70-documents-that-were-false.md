@@ -1,5 +1,7 @@
 # Documents that were false, or had been weakened (partly open)
 
+Found by the audit of tests and documents.
+
 **How it showed.** The documents were read against what real processes did. Some claims were false, and some had been softened after a failing run.
 
 **Cause.** A miss was written into the promise, and not beside it.

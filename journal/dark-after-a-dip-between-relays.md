@@ -1,5 +1,7 @@
 # After a dip between two relays, viewers were dark for up to 30 s more
 
+Found by a developer, with the generated bad spells.
+
 **How it showed.** In [bad spells](recovery.md). The backbone was fine again, and the relay went on saying that the camera's pictures were too old.
 
 **The cause.** It had measured so in the dip, and stopped its viewers' video. They then wanted no layer, so nothing more was pulled or measured until the reading lapsed.

@@ -1,5 +1,7 @@
 # Loss on a WebSocket passed for a policer
 
+Found by an attempt to break the fix that it came with.
+
 This came with [the fix that finds a policer over TCP](a-websocket-behind-a-policer.md).
 
 **How it showed.** Near WebSockets that had held their layer stayed on the base layer: with 4% of chance loss, with fades, and behind a short queue (case 23328).

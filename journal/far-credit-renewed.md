@@ -1,5 +1,7 @@
 # A far viewer's credit wanes after a failover (open), and renewing it showed late frames
 
+Found by developers, while they tested other fixes.
+
 **How it shows.** With `--max-asymmetry 2`, viewers at 300 to 440 ms of round trip drop a layer, flap or freeze, half a minute or more after a failover or a drain.
 [Bug 22's fix](bug-22-clocks-that-part.md) made it worse. Some also stayed a layer low with no fault at all.
 

@@ -1,5 +1,7 @@
 # A nearly full cluster refused newcomers while seats were idle
 
+Found by the check on real processes.
+
 **How it showed.** Four relays of 8 seats, as real processes, went through six faults and a rolling upgrade with 23 viewers. Then 11 more came. In three runs 30, 31 and 31 seats were filled.
 Those left out were told "this relay is full" for as long as the runs lasted.
 

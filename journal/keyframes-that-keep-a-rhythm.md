@@ -1,5 +1,7 @@
 # Keyframes that keep a rhythm kept a viewer low, or dark, for good
 
+Found by a developer, with the generated bad spells.
+
 [Bad spells](recovery.md) found three ways. In each, what is bad luck once with a camera that heeds requests came round again with every period.
 
 | How it showed | The cause | The fix |

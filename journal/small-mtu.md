@@ -1,5 +1,7 @@
 # A path that loses every large packet (partly fixed)
 
+Found by developers, while they tested other fixes.
+
 **How it showed.** A Go viewer watched for 25 s across a path that silently loses UDP datagrams over a size, and on which a WebSocket works.
 
 | Largest datagram | Frames, of 750 | What it did |

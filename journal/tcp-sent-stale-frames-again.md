@@ -1,5 +1,7 @@
 # TCP sent a plain player stale frames again, and the sluice did not spare it every reset
 
+Found by developers, while they tested other fixes.
+
 **How it showed.** Five Pion players on ICE-TCP, real processes, four cuts of 0.15 to 0.5 s and then a fall to 450 kbps. The relay's kernel sent video again that was up to 1.1 s old, and the players were handed it.
 Three of them were also reset, in spite of [the sluice](bug-29-stale-frames-over-tcp.md#the-sluice), and were dark for 3.3 to 4 s, until they dialled again.
 

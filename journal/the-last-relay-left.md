@@ -1,5 +1,7 @@
 # A viewer gave up its standby on the last relay left
 
+Found by developers, while they tested other fixes.
+
 **How it showed.** Three of four relays paused, and a viewer's standby was on the fourth. Beside an upload it was still dark for up to 4.5 s, and for 3.6 s at a round trip of 200 ms.
 
 **Cause.** The last relay hears nobody, and says that it is cut off. That reached the viewer before its active line seemed late, so it closed the standby and shunned its relay. It then dialled every paused relay first.

@@ -1,5 +1,7 @@
 # What TCP held back behind a drop was read as the link
 
+Found by developers, while they tested other fixes.
+
 **How it showed.** WebSocket viewers whose links dipped together took each other for a crowd, and stayed a layer low for a minute or for good. And at a fall many were reset, and had no picture for 2 to 4 s.
 
 **Cause.** A packet that a queue drops is never lost to a WebSocket. It arrives a round trip late, at once with all that were behind it. Three readers took that for the link.
