@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -79,7 +80,11 @@ func (f *Files) Next() (string, error) {
 // Close ends the file. One that got no video is removed, so that it does not stand in the way of another try.
 func (f *Files) Close() error {
 	own, _ := f.file.Stat()
-	err := f.file.Close()
+	var err error
+	if f.made { // or a recording that was reported as saved might not outlive a loss of power
+		err = f.file.Sync()
+	}
+	err = cmp.Or(err, f.file.Close())
 	if named, _ := os.Lstat(f.file.Name()); f.made && !f.used && os.SameFile(own, named) && named.Size() == 0 {
 		os.Remove(f.file.Name())
 	}

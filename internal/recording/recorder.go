@@ -43,6 +43,12 @@ func StartInParts(out io.Writer, next func() error) *Recorder {
 				w.Flush() // what came before is still good
 				return
 			}
+			// No frame waits for the next: a player may be reading, and the next may never come.
+			if len(r.frames) == 0 {
+				if r.err = w.Flush(); r.err != nil {
+					return
+				}
+			}
 		}
 		r.err = w.Flush()
 	}()

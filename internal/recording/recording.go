@@ -16,7 +16,7 @@ import (
 	"github.com/steadycast/steadycast/internal/media"
 )
 
-// clusterLength bounds what is held back, and so what a crash loses.
+// clusterLength bounds what is held back while more frames are waiting.
 const clusterLength = time.Second
 
 // Writer writes one file, front to back, so that it may be a pipe.
@@ -47,7 +47,7 @@ func (w *Writer) Write(f client.Frame) error {
 	default:
 		w.at += max(between(w.last, f), time.Millisecond)
 	}
-	if f.Keyframe || w.at-time.Duration(w.cluster.Timecode)*time.Millisecond >= clusterLength {
+	if f.Keyframe || len(w.cluster.SimpleBlock) == 0 || w.at-time.Duration(w.cluster.Timecode)*time.Millisecond >= clusterLength {
 		if err := w.Flush(); err != nil {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/at-wat/ebml-go/mkvcore"
@@ -69,4 +70,24 @@ func TestAStuckDiskCostsFramesUpToAKeyframeAndNoWait(t *testing.T) {
 	if before := len(got) - 2; len(got)+dropped != n || got[before] != int64(40*before) || got[before+1] != int64(40*(n-1)) {
 		t.Errorf("of %d frames %d were dropped, and the file ends %v", n, dropped, got[before:])
 	}
+}
+
+func TestAFrameIsWrittenWithoutWaitingForTheNext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var file bytes.Buffer
+		r := Start(&file)
+		defer r.Close()
+		var want []int64
+		for ms := 0; ms < 1200; ms += 40 {
+			before := file.Len()
+			r.Add(frame(ms, uint32(ms), ms == 0))
+			if synctest.Wait(); file.Len() == before {
+				t.Fatalf("the frame of %d ms is held back", ms)
+			}
+			want = append(want, int64(ms))
+		}
+		if got := times(t, file.Bytes()); !slices.Equal(got, want) {
+			t.Errorf("got %v, want %v", got, want)
+		}
+	})
 }
