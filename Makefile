@@ -63,13 +63,15 @@ test-survey:
 survey-limits:
 	$(GATE) --tighten
 
-# Static binaries in dist/, each packed with the licence and deploy/.
+# Static binaries in dist/, each packed with the licence and deploy/. Its files are
+# named, since whoever has tried compose.yaml has a signing key beside them.
+DEPLOY := $(addprefix deploy/,Dockerfile Dockerfile.dockerignore alerts.yaml alerts_test.yaml compose.yaml dashboard.json steadycast-camera@.service steadycast.service steadycast.yaml)
 PLATFORMS := linux-amd64 linux-arm64 darwin-amd64 darwin-arm64
 release:
 	go test ./web/module/build
 	rm -rf dist && mkdir dist
 	for platform in $(PLATFORMS); do \
 		CGO_ENABLED=0 GOOS=$${platform%-*} GOARCH=$${platform#*-} go build -trimpath -ldflags=-s -o dist/steadycast ./cmd/steadycast && \
-		tar -czf dist/steadycast-$$platform.tar.gz LICENSE deploy -C dist steadycast || exit; \
+		tar -czf dist/steadycast-$$platform.tar.gz LICENSE $(DEPLOY) -C dist steadycast || exit; \
 	done
 	cd dist && rm steadycast && shasum -a 256 *.tar.gz > SHA256SUMS

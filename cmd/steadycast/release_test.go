@@ -1,0 +1,44 @@
+package main
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/steadycast/steadycast/internal/testkit"
+)
+
+func TestAReleaseHasTheFilesOfDeployAndNoSecretThatLiesBesideThem(t *testing.T) {
+	dir := t.TempDir()
+	write := func(name, text string) {
+		if err := os.WriteFile(filepath.Join(dir, name), []byte(text), 0o700); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := os.CopyFS(filepath.Join(dir, "deploy"), os.DirFS("../../deploy")); err != nil {
+		t.Fatal(err)
+	}
+	write("Makefile", string(testkit.Must(os.ReadFile("../../Makefile"))))
+	write("LICENSE", "")
+	write("deploy/steadycast.key", "a signing key")
+	write("deploy/.env", "the cluster's secret")
+	write("go", "#!/bin/sh\n[ $1 != build ] || touch dist/steadycast\n")
+	write("shasum", "#!/bin/sh\n")
+
+	pack := exec.Command("sh", "-c", `PATH=$PWD:$PATH MAKEFLAGS= make release >/dev/null && tar -tzf dist/steadycast-linux-amd64.tar.gz`)
+	pack.Dir = dir
+	listing, err := pack.CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v: %s", err, listing)
+	}
+	packed := strings.Fields(string(listing))
+	for _, file := range testkit.Must(os.ReadDir(filepath.Join(dir, "deploy"))) {
+		wanted := slices.Contains([]string{"", ".dockerignore", ".yaml", ".json", ".service"}, filepath.Ext(file.Name()))
+		if got := slices.Contains(packed, "deploy/"+file.Name()); got != wanted {
+			t.Errorf("deploy/%s is in the release: %v", file.Name(), got)
+		}
+	}
+}
