@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/steadycast/steadycast/internal/transport"
-	"github.com/steadycast/steadycast/internal/whip"
 )
 
 // Carrier is how video reaches a Viewer. The zero value is Auto.
@@ -31,7 +30,7 @@ func (c Carrier) check() error {
 }
 
 // ways returns how an endpoint may dial.
-func (c Carrier) ways(dialer *whip.Dialer) (config transport.Config) {
+func (c Carrier) ways(dialer *bearer) (config transport.Config) {
 	if c != WebSocket {
 		config.Signal = dialer.Signal
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"sync/atomic"
 
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/token"
@@ -17,9 +16,8 @@ import (
 // connection is the shell that a Viewer and a Publisher have in common.
 type connection struct {
 	relays   []session.Address
-	token    atomic.Pointer[string]
 	clock    skew
-	dialer   *whip.Dialer
+	dialer   *bearer
 	endpoint *transport.Endpoint
 
 	life context.Context
@@ -28,7 +26,7 @@ type connection struct {
 }
 
 // open opens the socket. start must follow.
-func open(relays []string, camera, bearer string, network Network, carrier Carrier) (*connection, error) {
+func open(relays []string, camera, first string, network Network, carrier Carrier) (*connection, error) {
 	if len(relays) == 0 {
 		return nil, errors.New("no relay to connect to; give the URL of one")
 	}
@@ -37,8 +35,7 @@ func open(relays []string, camera, bearer string, network Network, carrier Carri
 		return nil, err
 	}
 	c := &connection{relays: addresses, clock: network.skew(), done: make(chan struct{})}
-	c.token.Store(&bearer)
-	c.dialer = whip.NewDialer(network.HTTP, func(session.Request) string { return *c.token.Load() })
+	c.dialer = newBearer(network, first)
 	if c.endpoint, err = transport.Listen(carrier.ways(c.dialer)); err != nil {
 		return nil, err
 	}
@@ -65,18 +62,14 @@ func (c *connection) do(f func(now units.Instant)) error {
 
 // Renew replaces the token without a break in the video. A relay ends a
 // session when its token expires. If one refuses the new token, the error wraps
-// [ErrRefused], and the client carries on with the old. After any other error,
-// call Renew again.
+// [ErrRefused], and the client carries on with the old, and tries the new again
+// if the old is ever denied. Renew may be called again with the same token, since
+// its key may not have reached every relay yet, and should be after any other error.
 func (c *connection) Renew(ctx context.Context, token string) error {
-	old := c.token.Swap(&token)
-	refusal := c.dialer.Renew(ctx)
-	if refusal == nil {
-		return nil
+	if refusal := c.dialer.renew(ctx, token); refusal != nil {
+		return errorOf(refusal)
 	}
-	if refusal.Reason == session.Denied {
-		c.token.CompareAndSwap(&token, old) // or the next failover would be the last
-	}
-	return errorOf(refusal)
+	return nil
 }
 
 // Done returns a channel that is closed once the client has stopped for good.

@@ -34,11 +34,17 @@ func (a access) token() (string, error) {
 	return "", fmt.Errorf("--token-file %s is empty; fill it with the output of: steadycast token", a.TokenFile)
 }
 
+// retryRefused is how often a refused token is shown again. It may have come before its key did.
+const retryRefused = 3 * time.Second
+
 // keepRenewing gives renew each token that follows the last in the file, until ctx ends.
 func (a access) keepRenewing(ctx context.Context, log *slog.Logger, last string, renew func(context.Context, string) error) {
+	var refused string
+	var refusedAt time.Time
 	for tick := time.Tick(time.Second); a.TokenFile != ""; {
+		var now time.Time
 		select {
-		case <-tick:
+		case now = <-tick:
 		case <-ctx.Done():
 			return
 		}
@@ -46,13 +52,18 @@ func (a access) keepRenewing(ctx context.Context, log *slog.Logger, last string,
 		if err != nil || next == last { // a file that is being rewritten is empty for a moment
 			continue
 		}
+		if next == refused && now.Sub(refusedAt) < retryRefused {
+			continue
+		}
 		switch err := renew(ctx, next); {
 		case err == nil:
 			last = next
 			log.Info("renewed the token")
 		case errors.Is(err, client.ErrRefused):
-			last = next
-			log.Error("keeping the old token", "why", err)
+			if next != refused {
+				log.Error("keeping the old token, until the new one is taken", "why", err)
+			}
+			refused, refusedAt = next, now
 		default:
 			log.Warn("not every relay has the new token yet", "why", err)
 		}

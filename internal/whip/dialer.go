@@ -59,11 +59,25 @@ func NewDialer(roundTripper http.RoundTripper, token func(session.Request) strin
 	}
 }
 
+type otherToken struct{}
+
+// WithToken has the requests that are made under a context show this token, and not the Dialer's.
+func WithToken(ctx context.Context, token string) context.Context {
+	return context.WithValue(ctx, otherToken{}, token)
+}
+
+func (d *Dialer) tokenFor(ctx context.Context, request session.Request) string {
+	if token, ok := ctx.Value(otherToken{}).(string); ok {
+		return token
+	}
+	return d.token(request)
+}
+
 // Signal is a transport.Signal.
 func (d *Dialer) Signal(ctx context.Context, relay session.Address, request session.Request, offer string) (transport.Answer, *session.Refusal) {
 	renewals := d.renewals.Load()
 	ctx = context.WithValue(ctx, joining{}, request.Purpose == session.Join)
-	response, body, err := d.do(ctx, http.MethodPost, URL(relay, request), d.token(request), offer, MaxSDP)
+	response, body, err := d.do(ctx, http.MethodPost, URL(relay, request), d.tokenFor(ctx, request), offer, MaxSDP)
 	if err != nil {
 		return transport.Answer{}, unreachable(relay, err)
 	}
@@ -141,6 +155,13 @@ func (d *Dialer) Renew(ctx context.Context) (worst *session.Refusal) {
 	return worst
 }
 
+// HasSessions reports whether Renew has anybody to ask.
+func (d *Dialer) HasSessions() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return len(d.sessions) > 0
+}
+
 type openSession struct {
 	resource string
 	request  session.Request
@@ -167,7 +188,7 @@ func (d *Dialer) sessionsByRelay() (queues []chan openSession) {
 }
 
 func (d *Dialer) renew(ctx context.Context, resource string, request session.Request) *session.Refusal {
-	switch response, body, err := d.do(ctx, http.MethodPatch, resource, d.token(request), "", MaxSDP); {
+	switch response, body, err := d.do(ctx, http.MethodPatch, resource, d.tokenFor(ctx, request), "", MaxSDP); {
 	case err != nil:
 		return unreachable("a relay", err)
 	case response.StatusCode == http.StatusNoContent, response.StatusCode == http.StatusNotFound: // it has ended meanwhile

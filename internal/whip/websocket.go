@@ -54,7 +54,7 @@ func (d *Dialer) Upgrade(ctx context.Context, relay session.Address, request ses
 	}
 	options := websocket.DialOptions{HTTPClient: &d.http, Subprotocols: []string{Subprotocol}}
 	renewals := d.renewals.Load()
-	if token := d.token(request); token != "" {
+	if token := d.tokenFor(ctx, request); token != "" {
 		options.HTTPHeader = http.Header{"Authorization": {"Bearer " + token}}
 	}
 	ctx, cancel := context.WithTimeout(context.WithValue(ctx, joining{}, request.Purpose == session.Join), patience)
