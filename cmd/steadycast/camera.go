@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"os"
 	"strings"
 	"sync"
 	"time"
@@ -41,7 +40,8 @@ type cameraCommand struct {
 }
 
 func (c *cameraCommand) Run(ctx context.Context) error {
-	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
+	log, done := openLog("text", slog.LevelInfo)
+	defer done()
 	codec := map[string]client.Codec{"h264": client.H264, "vp8": client.VP8}[c.Codec]
 	source, err := camera.New(camera.Config{
 		Source: camera.Source{Name: c.Source, Listen: c.Listen, Delay: c.SourceDelay, Synchronised: c.SourceClock, Recorded: c.SourceRecorded},

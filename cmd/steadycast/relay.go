@@ -30,11 +30,9 @@ type relayCommand struct {
 const viewerHeap = 256 << 10
 
 func (c *relayCommand) Run(ctx context.Context) error {
-	options := &slog.HandlerOptions{Level: c.LogLevel}
-	c.Log = slog.New(slog.NewTextHandler(os.Stderr, options))
-	if c.LogFormat == "json" {
-		c.Log = slog.New(slog.NewJSONHandler(os.Stderr, options))
-	}
+	log, done := openLog(c.LogFormat, c.LogLevel)
+	defer done()
+	c.Log = log
 	// Forwarding makes no garbage, so collections are rare, and Go's habit of
 	// letting the heap double between them would only waste memory.
 	if os.Getenv("GOGC") == "" {
