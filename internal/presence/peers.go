@@ -139,6 +139,17 @@ func (ps *peers) Loads(now units.Instant) []Load {
 	return loads
 }
 
+// Unheard returns the peers that Loads leaves out, each as it was last heard.
+func (ps *peers) Unheard(now units.Instant) []Load {
+	var loads []Load
+	for _, p := range ps.list {
+		if !ps.current(now, p) {
+			loads = append(loads, p.Load)
+		}
+	}
+	return loads
+}
+
 func (ps *peers) current(now units.Instant, p *peer) bool {
 	return p.heardAt != 0 && now.Sub(p.heardAt) < ps.patience()
 }

@@ -41,6 +41,7 @@ type Snapshot struct {
 	Skew     time.Duration `json:"skew"`     // how far its wall clock is known to be ahead of the cluster's
 	Counts   Counts        `json:"counts"`
 	Peers    []Load        `json:"peers"` // the other relays that it hears, by address
+	Unheard  []Load        `json:"-"`     // those that it remembers, as they last were
 	Sources  []CameraState `json:"sources"`
 }
 
@@ -77,7 +78,7 @@ func (r *Relay) Load() Load {
 func (r *Relay) Snapshot(now units.Instant) Snapshot {
 	s := Snapshot{
 		Load: r.Load(), Isolated: r.cluster.Isolated(now), Lag: r.lag.recent(now),
-		Skew: r.beat.Offset(), Counts: r.counts, Peers: r.cluster.Loads(now),
+		Skew: r.beat.Offset(), Counts: r.counts, Peers: r.cluster.Loads(now), Unheard: r.cluster.Unheard(now),
 	}
 	for _, c := range r.camerasByName() {
 		if !c.claimed && len(c.upstreams) == 0 {

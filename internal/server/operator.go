@@ -97,17 +97,26 @@ func (s *Server) gather(ctx context.Context, parameters url.Values) overview.Clu
 		})
 	}
 	asking.Wait()
+	// One that said goodbye is asked, since it may be back while NATS is not. But it is not missed.
+	reports = slices.DeleteFunc(reports, func(r overview.Report) bool {
+		return r.Relay.Error != "" && r.Relay.Draining && !lists(own.snapshot.Peers, r.Relay.Address)
+	})
 	return overview.Merge(append(reports, own.report(filter)), filter.Limit)
 }
 
 // knownPeers returns the relays that are heard, and those whose silence an
-// operator will want to see: named at the start, or with another number of loops.
+// operator will want to see: named at the start, with another number of loops, or heard before.
 func (s *Server) knownPeers() []relay.Load {
 	latest := s.sample.Load()
 	peers := slices.Clone(latest.snapshot.Peers)
 	for _, named := range slices.AppendSeq(slices.Clone(s.namedPeers), maps.Keys(latest.dissenters)) {
 		if named != s.addrs.URL && !lists(peers, named) {
 			peers = append(peers, relay.Load{Address: named})
+		}
+	}
+	for _, unheard := range latest.snapshot.Unheard {
+		if !lists(peers, unheard.Address) {
+			peers = append(peers, relay.Load{Address: unheard.Address, Draining: unheard.Draining})
 		}
 	}
 	return peers

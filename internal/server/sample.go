@@ -59,7 +59,7 @@ func whole(loops []loopSample) relay.Snapshot {
 	w, peers := relay.Snapshot{Skew: loops[0].Skew}, map[session.Address]relay.Load{}
 	for _, l := range loops {
 		w.Load, w.Isolated, w.Lag = addLoad(w.Load, l.Load), w.Isolated || l.Isolated, max(w.Lag, l.Lag)
-		w.Sources = append(w.Sources, l.Sources...)
+		w.Sources, w.Unheard = append(w.Sources, l.Sources...), append(w.Unheard, l.Unheard...)
 		for _, peer := range l.Peers {
 			peers[peer.Address] = addLoad(peers[peer.Address], peer)
 		}
