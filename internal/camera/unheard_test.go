@@ -1,8 +1,12 @@
 package camera
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"net"
+	"net/netip"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -124,34 +128,106 @@ func TestTheLinkOfAnyURLIsCounted(t *testing.T) {
 	}
 }
 
-func TestATapLeavesAUDPSourceThatBindsItsOwnWayToFFmpeg(t *testing.T) {
-	for name, want := range map[string]string{
-		"udp://:1234": "{ 1234 [] []}?", "udp://@:1234": "{ 1234 [] []}?", "udp://[::1]:1234": "{ 1234 [] []}?",
-		"udp://0.0.0.0:1234?fifo_size=5000":           "{ 1234 [] []}?fifo_size=5000",
-		"udp://:1234?localaddr=10.0.0.1&localport=99": "{10.0.0.1 99 [] []}?",
-		"udp://:1234?a=b&sources=10.0.0.1,::1&c=d":    "{ 1234 [10.0.0.1 ::1] []}?a=b&c=d",
-		"udp://:1234?block=10.0.0.1&reuse=0":          "{ 1234 [] [10.0.0.1]}?",
-		"udp://239.0.0.1:1234":                        "", "udp://group.example:1234": "", "udp://:1234?sources=drone.example": "", "udp://:1234?reuse=1": "", "tcp://:1234": "",
-		"udp://10.0.0.1:1234?connect=1": "", "udp://:1234?reuse_socket=1": "", "udp://:1234?local_port=99": "",
-	} {
-		got := ""
-		if b, rest, ok := parseAddress(name).unicast(); ok {
-			got = fmt.Sprint(b) + rest
+func exampleHosts(_ context.Context, _, name string) ([]netip.Addr, error) {
+	host, ok := map[string]string{"group.example": "239.255.0.31", "drone.example": "127.0.0.1"}[name]
+	if !ok {
+		return nil, errors.New("no such host")
+	}
+	return []netip.Addr{netip.MustParseAddr("::ffff:" + host)}, nil
+}
+
+func TestATapBindsAsAUDPSourcesOptionsSay(t *testing.T) {
+	hosts := func(names ...string) (all []netip.Addr) {
+		for _, name := range names {
+			all = append(all, netip.MustParseAddr(name))
 		}
-		if got != want {
-			t.Errorf("%s is tapped as %q, not %q", name, got, want)
+		return all
+	}
+	group := netip.MustParseAddr("239.255.0.31")
+	for name, want := range map[string]struct {
+		tap.Binding
+		rest string // none if it is refused
+	}{
+		"udp://:1234":                                 {tap.Binding{Port: "1234"}, "?"},
+		"udp://@:1234":                                {tap.Binding{Port: "1234"}, "?"},
+		"udp://[::1]:1234":                            {tap.Binding{Port: "1234"}, "?"},
+		"udp://drone.example:1234":                    {tap.Binding{Port: "1234"}, "?"},
+		"udp://0.0.0.0:1234?fifo_size=5000":           {tap.Binding{Port: "1234"}, "?fifo_size=5000"},
+		"udp://:1234?localaddr=10.0.0.1&localport=99": {tap.Binding{Host: "10.0.0.1", Port: "99"}, "?"},
+		"udp://:1234?local_port=99":                   {tap.Binding{Port: "99"}, "?"},
+		"udp://:1234?a=b&sources=10.0.0.1,::1&c=d":    {tap.Binding{Port: "1234", Only: hosts("10.0.0.1", "::1")}, "?a=b&c=d"},
+		"udp://:1234?sources=drone.example":           {tap.Binding{Port: "1234", Only: hosts("127.0.0.1")}, "?"},
+		"udp://:1234?block=10.0.0.1&reuse=0":          {tap.Binding{Port: "1234", Never: hosts("10.0.0.1")}, "?"},
+		"udp://:1234?reuse=1":                         {tap.Binding{Port: "1234", Shared: true}, "?"},
+		"udp://:1234?reuse_socket=1":                  {tap.Binding{Port: "1234", Shared: true}, "?"},
+		"udp://10.0.0.1:1234?connect=1&localport=99":  {tap.Binding{Port: "99", Peers: []netip.AddrPort{netip.MustParseAddrPort("10.0.0.1:1234")}}, "?"},
+		"udp://239.255.0.31:1234?localport=99":        {tap.Binding{Port: "1234", Group: group, Shared: true}, "?"},
+		"udp://group.example:1234?reuse=0":            {tap.Binding{Port: "1234", Group: group}, "?"},
+		"udp://:1234?sources=nobody.example":          {}, // or anybody would be heard
+		"udp://nobody.example:1234":                   {},
+		"udp://10.0.0.1":                              {},
+	} {
+		b, rest, err := parseAddress(name).binding(t.Context(), exampleHosts)
+		if err != nil {
+			b, rest = tap.Binding{}, ""
+		}
+		if !reflect.DeepEqual(b, want.Binding) || rest != want.rest {
+			t.Errorf("%s is tapped as %+v%s (%v), not %+v", name, b, rest, err, want)
 		}
 	}
 }
 
-// ffmpeg does not say who sends it such a source, so there is nobody to time.
+// Each is also sent what its URL does not ask for, which must not be heard.
 func TestTheSenderOfAnyUDPSourceIsTimed(t *testing.T) {
-	if testkit.KnownBug(t, `link is not counted`) {
-		return
-	}
-	for _, name := range []string{"udp://239.0.0.1:1234", "udp://:1234?reuse=1", "udp://10.0.0.1:1234?connect=1", "udp://:1234?sources=drone.example"} {
-		if _, _, tapped := parseAddress(name).unicast(); !tapped {
-			t.Errorf("%s goes past the tap, so its link is not counted", name)
-		}
+	for name, tc := range map[string]struct{ to, stray string }{
+		"udp://239.255.0.31:PORT?localaddr=127.0.0.1":                        {"239.255.0.31", "239.255.0.32"},
+		"udp://group.example:PORT?localaddr=127.0.0.1&sources=drone.example": {"239.255.0.31", "239.255.0.32"},
+		"udp://drone.example:PORT":                                           {to: "127.0.0.1"},
+		"udp://:PORT?reuse=1":                                                {to: "127.0.0.1"},
+		"udp://:1?local_port=PORT":                                           {to: "127.0.0.1"},
+		"udp://:PORT?sources=drone.example":                                  {to: "127.0.0.1"},
+		"udp://127.0.0.1:FROM?connect=1&localport=PORT":                      {"127.0.0.1", "127.0.0.1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			socket := func(address string) (net.PacketConn, string) {
+				conn := testkit.Must(net.ListenPacket("udp4", address))
+				t.Cleanup(func() { conn.Close() })
+				return conn, fmt.Sprint(conn.LocalAddr().(*net.UDPAddr).Port)
+			}
+			sender, from := socket("127.0.0.1:0") // whose address keeps a group's packets on this machine
+			stranger, _ := socket("127.0.0.1:0")
+			_, port, _ := net.SplitHostPort(freeAddress())
+			open := func(name string) *tap.Tap {
+				b, _, err := parseAddress(strings.NewReplacer("PORT", port, "FROM", from).Replace(name)).binding(t.Context(), exampleHosts)
+				if err != nil {
+					t.Fatal(err)
+				}
+				tapped := testkit.Must(tap.OpenUDP(b))
+				go tapped.Carry(t.Context())
+				return tapped
+			}
+			switch {
+			case strings.Contains(name, "reuse"):
+				open("udp://:PORT?reuse=1&localaddr=127.0.0.1&sources=192.0.2.1")
+				tc.to = "127.0.0.38"
+			case strings.HasPrefix(tc.stray, "239."):
+				open("udp://" + tc.stray + ":PORT?localaddr=127.0.0.1")
+			}
+			tapped := open(name)
+			ffmpeg, _ := socket(tapped.Inner.Host)
+			if tc.stray != "" {
+				stranger.WriteTo([]byte("stray"), testkit.Must(net.ResolveUDPAddr("udp", tc.stray+":"+port)))
+			}
+			if _, err := sender.WriteTo([]byte("video"), testkit.Must(net.ResolveUDPAddr("udp", tc.to+":"+port))); err != nil {
+				t.Skip("this machine cannot send there:", err)
+			}
+			got := make([]byte, 10)
+			ffmpeg.SetDeadline(time.Now().Add(30 * time.Second))
+			if n, _, err := ffmpeg.ReadFrom(got); string(got[:n]) != "video" {
+				t.Fatalf("ffmpeg got %q: %v", got[:n], err)
+			}
+			eventually(t, "its link is counted", func() bool { return tapped.Heard().RoundTrip > 0 })
+		})
 	}
 }
