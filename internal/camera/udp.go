@@ -1,46 +1,73 @@
 package camera
 
 import (
-	"net"
+	"cmp"
+	"context"
+	"errors"
 	"net/netip"
+	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
 
-// unicast returns how a tap can listen for a udp:// source in ffmpeg's place, and the options that are left
-// for ffmpeg. It returns false if ffmpeg's own socket must choose where it listens, or to whom.
-func (a address) unicast() (b tap.Binding, rest string, ok bool) {
-	u, ok := a.place()
-	host := net.ParseIP(u.Hostname()) // any other name might be a group's
-	if !ok || a.scheme != "udp" || host.IsMulticast() || host == nil && u.Hostname() != "" && u.Hostname() != "localhost" {
-		return b, "", false
-	}
+// resolver is net.Resolver's LookupNetIP.
+type resolver func(ctx context.Context, network, host string) ([]netip.Addr, error)
+
+// binding returns how a tap must listen for a udp:// source in ffmpeg's place, and the options that are left for ffmpeg.
+func (a address) binding(ctx context.Context, resolve resolver) (b tap.Binding, rest string, err error) {
 	hosts := func(list string) (all []netip.Addr) {
-		for name := range strings.SplitSeq(list, ",") {
-			host, err := netip.ParseAddr(name)
-			all, ok = append(all, host.Unmap()), ok && err == nil
+		for name := range strings.FieldsFuncSeq(list, func(r rune) bool { return r == ',' }) {
+			if host, notOne := netip.ParseAddr(name); notOne == nil {
+				all = append(all, host.Unmap())
+				continue
+			}
+			found, failed := resolve(ctx, "ip", name)
+			for _, host := range found {
+				all = append(all, host.Unmap())
+			}
+			err = cmp.Or(err, failed)
 		}
 		return all
 	}
+	u, _ := a.place()
+	named := hosts(u.Hostname())
+	if i := slices.IndexFunc(named, netip.Addr.IsMulticast); i >= 0 {
+		b.Group, b.Shared = named[i], true
+	}
 	b.Port = u.Port()
 	var left []string
+	var connected bool
 	_, options, _ := strings.Cut(a.rest, "?")
 	for option := range strings.SplitSeq(options, "&") {
-		switch key, value, _ := strings.Cut(option, "="); key {
+		key, value, _ := strings.Cut(option, "=")
+		switch on := value != "0" && value != "false"; key {
 		case "localaddr":
 			b.Host = value
-		case "localport":
-			b.Port = value
+		case "localport", "local_port":
+			if port, _ := strconv.Atoi(value); port > 0 && !b.Group.IsValid() {
+				b.Port = value
+			}
 		case "sources":
 			b.Only = hosts(value)
 		case "block":
 			b.Never = hosts(value)
-		case "connect", "reuse", "reuse_socket", "local_port":
-			ok = ok && value == "0"
+		case "reuse", "reuse_socket":
+			b.Shared = on
+		case "connect":
+			connected = on
 		default:
 			left = append(left, option)
 		}
 	}
-	return b, "?" + strings.Join(left, "&"), ok && b.Port != ""
+	if port, _ := strconv.ParseUint(u.Port(), 10, 16); connected && !b.Group.IsValid() {
+		for _, host := range named {
+			b.Peers = append(b.Peers, netip.AddrPortFrom(host.WithZone(""), uint16(port)))
+		}
+	}
+	if b.Port == "" {
+		err = errors.New("a udp:// source needs a port, as in udp://:1234")
+	}
+	return b, "?" + strings.Join(left, "&"), err
 }

@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/netip"
 	"net/url"
-	"slices"
 	"syscall"
 	"time"
 )
@@ -26,20 +25,9 @@ const (
 	outnumbered, mostLead, leastReign = 4, 64, time.Second
 )
 
-// Binding is where a udp:// source's options say to listen, and to whom.
-type Binding struct {
-	Host, Port  string // with no host, on every address as ffmpeg would
-	Only, Never []netip.Addr
-}
-
-func (b Binding) admits(host netip.Addr) bool {
-	host = host.WithZone("")
-	return (len(b.Only) == 0 || slices.Contains(b.Only, host)) && !slices.Contains(b.Never, host)
-}
-
-// OpenUDP takes the port of a unicast udp:// source. The caller must go on to Carry.
+// OpenUDP takes the port of a udp:// source. The caller must go on to Carry.
 func OpenUDP(b Binding) (*Tap, error) {
-	source, err := net.ListenPacket("udp", net.JoinHostPort(b.Host, b.Port))
+	source, err := b.listen()
 	if err != nil {
 		return nil, err
 	}
@@ -74,11 +62,10 @@ func (t *Tap) passUDP(life context.Context, source *net.UDPConn, b Binding, pass
 		if err != nil {
 			return
 		}
-		host := from.Addr().Unmap()
-		if !b.admits(host) {
+		if !b.admits(from) {
 			continue
 		}
-		if chief.becomes(time.Now(), host) {
+		if host := from.Addr().Unmap(); chief.becomes(time.Now(), host) {
 			forget()
 			forget = t.timeSender(life, host)
 		}
