@@ -1,6 +1,7 @@
 package tap
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -12,6 +13,7 @@ import (
 
 // Nothing goes back over udp://, so its sender is timed as traceroute's last hop is: by an empty
 // datagram to a port that is set aside for being closed. That takes no privilege, as a ping may.
+// A ping stands in only while no probe is answered, since a box on the way may answer that for the sender.
 
 const (
 	// TraceroutePort is where the probes go.
@@ -26,7 +28,12 @@ const (
 )
 
 // OpenUDP takes the port of a udp:// source. The caller must go on to Carry.
-func OpenUDP(b Binding) (*Tap, error) {
+func OpenUDP(b Binding) (*Tap, error) { return openUDP(b, echo) }
+
+// stopwatch is a way to time a host.
+type stopwatch func(context.Context, netip.Addr) (took time.Duration, answered bool)
+
+func openUDP(b Binding, ping stopwatch) (*Tap, error) {
 	source, err := b.listen()
 	if err != nil {
 		return nil, err
@@ -46,14 +53,14 @@ func OpenUDP(b Binding) (*Tap, error) {
 	t.carry = func(life context.Context) {
 		defer inner.Close()
 		context.AfterFunc(life, func() { source.Close() })
-		t.passUDP(life, source.(*net.UDPConn), b, func(datagram []byte) {
+		t.passUDP(life, source.(*net.UDPConn), b, ping, func(datagram []byte) {
 			inner.WriteTo(datagram, free.LocalAddr()) // one that fails is a loss like any other
 		})
 	}
 	return t, nil
 }
 
-func (t *Tap) passUDP(life context.Context, source *net.UDPConn, b Binding, pass func([]byte)) {
+func (t *Tap) passUDP(life context.Context, source *net.UDPConn, b Binding, ping stopwatch, pass func([]byte)) {
 	source.SetReadBuffer(keyframeRoom)
 	var chief chief
 	forget := func() {}
@@ -67,7 +74,7 @@ func (t *Tap) passUDP(life context.Context, source *net.UDPConn, b Binding, pass
 		}
 		if host := from.Addr().Unmap(); chief.becomes(time.Now(), host) {
 			forget()
-			forget = t.timeSender(life, host)
+			forget = t.timeSender(life, host, ping)
 		}
 		pass(buffer[:n])
 	}
@@ -94,23 +101,30 @@ func (c *chief) becomes(now time.Time, host netip.Addr) bool {
 }
 
 // timeSender starts to find the round trip to a host, and returns what stops that.
-func (t *Tap) timeSender(life context.Context, host netip.Addr) context.CancelFunc {
+func (t *Tap) timeSender(life context.Context, host netip.Addr, ping stopwatch) context.CancelFunc {
 	life, stop := context.WithCancel(life)
-	note := func(f func(*Heard)) {
+	var probed, pinged Heard
+	var awaited bool
+	note := func(f func()) {
 		t.note(func(h *Heard) {
-			if life.Err() == nil { // or it is of the sender before
-				f(h)
+			if f(); life.Err() != nil { // it is of the sender before
+				return
+			}
+			if h.RoundTrip, h.Pending = probed.RoundTrip, probed.RoundTrip == 0 && !awaited; awaited {
+				h.RoundTrip = cmp.Or(probed.RoundTrip, pinged.RoundTrip)
 			}
 		})
 	}
-	note(func(h *Heard) { h.RoundTrip, h.Pending = 0, true })
-	time.AfterFunc(probeAwaited, func() { note(func(h *Heard) { h.Pending = false }) })
-	for n := range time.Duration(probes) {
-		time.AfterFunc(n*probeEvery, func() {
-			if took, answered := probe(life, host); answered {
-				note(func(h *Heard) { h.addRoundTrip(took) })
-			}
-		})
+	note(func() {})
+	time.AfterFunc(probeAwaited, func() { note(func() { awaited = true }) })
+	for found, ask := range map[*Heard]stopwatch{&probed: probe, &pinged: ping} {
+		for n := range time.Duration(probes) {
+			time.AfterFunc(n*probeEvery, func() {
+				if took, answered := ask(life, host); answered {
+					note(func() { found.addRoundTrip(took) })
+				}
+			})
+		}
 	}
 	return stop
 }
