@@ -179,6 +179,11 @@ func TestATapBindsAsAUDPSourcesOptionsSay(t *testing.T) {
 
 // Each is also sent what its URL does not ask for, which must not be heard.
 func TestTheSenderOfAnyUDPSourceIsTimed(t *testing.T) {
+	probed, err := net.ListenPacket("udp", fmt.Sprint("127.0.0.1:", tap.TraceroutePort))
+	if err != nil {
+		t.Skip("the port is taken:", err) // as any socket may by chance, and nothing is then refused
+	}
+	probed.Close()
 	for name, tc := range map[string]struct{ to, stray string }{
 		"udp://239.255.0.31:PORT?localaddr=127.0.0.1":                        {"239.255.0.31", "239.255.0.32"},
 		"udp://group.example:PORT?localaddr=127.0.0.1&sources=drone.example": {"239.255.0.31", "239.255.0.32"},

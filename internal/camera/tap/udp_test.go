@@ -1,6 +1,7 @@
 package tap
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"net/netip"
@@ -10,7 +11,7 @@ import (
 	"github.com/steadycast/steadycast/internal/testkit"
 )
 
-// One refuses the probe, as any host does. The other's firewall drops it, which must cost it no picture.
+// One refuses the probe, as any host does. The other's firewall drops it, and pings too, which must cost it no picture.
 func TestAUDPSenderIsTimedIfItAnswersAndShownIfItDoesNot(t *testing.T) {
 	for host, answers := range map[string]bool{"127.0.0.32": true, "127.0.0.33": false} {
 		sender, err := net.ListenPacket("udp", host+":0")
@@ -29,7 +30,7 @@ func TestAUDPSenderIsTimedIfItAnswersAndShownIfItDoesNot(t *testing.T) {
 		free := testkit.Must(net.ListenPacket("udp", ":0"))
 		free.Close()
 		port := free.LocalAddr().(*net.UDPAddr).Port
-		tap := testkit.Must(OpenUDP(Binding{Port: fmt.Sprint(port)}))
+		tap := testkit.Must(openUDP(Binding{Port: fmt.Sprint(port)}, func(context.Context, netip.Addr) (time.Duration, bool) { return 0, false }))
 		go tap.Carry(t.Context())
 		ffmpeg := testkit.Must(net.ListenPacket("udp", tap.Inner.Host))
 		defer ffmpeg.Close()
