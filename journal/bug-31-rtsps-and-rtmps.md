@@ -39,11 +39,10 @@ The cost: such a source's round trip counts. A server that is slow to start, and
 three empty datagrams to port 33434, a second apart, which a host refuses. That takes no privilege, as a ping may. Pictures wait for the first answer for up to 1.5 s.
 `TestTheLinkOfAUDPSourceThatSendsDirectlyIsCounted` fails without it, and `TestAUDPSenderIsTimedIfItAnswersAndShownIfItDoesNot` guards the other side.
 
-Two faults were found by trying to break that. A URL with `localaddr`, `localport`, `sources` or `block` went past the tap, which now heeds those itself (`TestATapPassesOnlyWhatAUDPSourcesOptionsAdmit`, `TestATapLeavesAUDPSourceThatBindsItsOwnWayToFFmpeg`).
+Two faults were found by trying to break that. A URL with `localaddr`, `localport`, `sources` or `block` went past the tap, which now heeds those itself (`TestATapPassesOnlyWhatAUDPSourcesOptionsAdmit`, `TestATapBindsAsAUDPSourcesOptionsSay`).
 And a stray host that was heard first, and sent once a second, was timed in the sender's place. The one that sends by far the most now is (`TestAStrayHostIsNotTakenForAUDPSourcesSender`).
 The tap costs no packets: of 16,000 in bursts of 2,000 on a busy machine, ffmpeg got 13,795 alone and 14,562 through it, and all with `buffer_size=4194304`.
 
 **What is left.** A probe times only the way to the last box that passed the packets on, if that answers at all. Behind it, a far source sends the same as a near one that started later.
-`TestTheLinkOfAnyURLIsCounted/udp` has such a box, and is expected to fail. Where a firewall drops the probe, a ping might be answered; that is not tried.
-A multicast source, or one whose URL has a host's name, `reuse`, `connect` or `local_port`, is still read by ffmpeg itself, and is not timed (`TestTheSenderOfAnyUDPSourceIsTimed`, expected to fail).
-A second socket in the group could learn its sender, if it can be kept from hearing other groups on that port. That is not tried either. Other schemes, such as `rtp://` and `rist://`, are not tapped either.
+`TestTheLinkOfAnyURLIsCounted/udp` has such a box, and is expected to fail. So does one that answers nothing at all.
+Multicast, the other options and a firewall that passes only pings [were mended later](udp-sources-that-went-past-the-tap.md). Other schemes, such as `rtp://` and `rist://`, are not tapped.
