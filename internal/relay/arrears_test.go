@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"encoding/json"
+	"slices"
 	"testing"
 	"time"
 
@@ -70,8 +72,8 @@ func TestAStockEncoderIsLateThoughNoRelayRemembersIt(t *testing.T) {
 		away    time.Duration
 		busDown bool
 	}{
-		"after a minute away":       {away: rememberFor + 5*time.Second},
-		"on another, without a Bus": {away: 5 * time.Second, busDown: true},
+		"after a minute away":                           {away: rememberFor + 5*time.Second},
+		"on another, that reaches its relay by nothing": {away: 5 * time.Second, busDown: true},
 	} {
 		t.Run(rule, func(t *testing.T) {
 			if testkit.KnownBug(t, `passed for fresh`) {
@@ -86,5 +88,82 @@ func TestAStockEncoderIsLateThoughNoRelayRemembersIt(t *testing.T) {
 				t.Error("late frames passed for fresh")
 			}
 		})
+	}
+}
+
+// asksDirectly does as a relay's shell does.
+func (b *bench) asksDirectly(peer *bench, camera string) {
+	var said Accounts
+	if err := json.Unmarshal(testkit.Must(json.Marshal(peer.Accounts(peer.now, camera))), &said); err != nil {
+		panic(err)
+	}
+	b.TakeAccounts(b.now, said)
+}
+
+func TestARelayThatTheBusHasNotToldOfABacklogLearnsOfItFromAPeer(t *testing.T) {
+	for rule, tc := range map[string]struct {
+		toldOfLess bool
+		outrun     time.Duration
+		lost       time.Duration // by its timestamps, all told
+		want       string
+	}{
+		"before its video":                       {lost: 3 * time.Second},
+		"after it":                               {outrun: 2 * time.Second, lost: 3 * time.Second},
+		"after it, and it has kept its queue":    {outrun: 2 * time.Second, lost: 8 * time.Second},
+		"the Bus had told of less":               {toldOfLess: true, lost: 8 * time.Second},
+		"and its video has come":                 {toldOfLess: true, outrun: 2 * time.Second, lost: 8 * time.Second},
+		"it has thrown its queue away":           {want: "e"},
+		"and its video has come, and is on time": {outrun: 2 * time.Second, want: "e"},
+	} {
+		p := newPair()
+		p.busDown = !tc.toldOfLess
+		e := p.here.stockFrom("192.0.2.1", 'e')
+		p.film(p.here, e, 5*time.Second, 0)
+		p.shown(100*ms, nil, nil)
+		p.film(p.here, e, 3*time.Second, 100*ms)
+		p.busDown = true
+		p.shown(2900*ms, nil, nil)
+		p.film(p.here, e, 5*time.Second, 3*time.Second)
+		p.here.Closed(p.here.now, e.id, session.Refusal{})
+		p.shown(5*time.Second, nil, nil)
+		again := p.there.stockFrom("192.0.2.1", 'e')
+		p.film(p.there, again, tc.outrun, tc.lost)
+		for range 3 { // which charges it only once
+			p.there.asksDirectly(p.here, "cam")
+		}
+		p.film(p.there, again, min(tc.outrun, media.Deadline), tc.lost) // until what was let in is old
+		if got := p.film(p.there, again, 10*time.Second, tc.lost); got != tc.want {
+			t.Errorf("%s: %q passed for fresh, not %q", rule, got, tc.want)
+		}
+		if tc.lost > 0 && p.film(p.there, again, 10*time.Second, 0) == "" {
+			t.Errorf("%s: it is dark though it has caught up", rule)
+		}
+	}
+}
+
+func TestRelaysThatAskEachOtherKeepNoDebtAlive(t *testing.T) {
+	for rule, paid := range map[string]bool{"one that is paid": true, "one that is a minute old": false} {
+		p := newPair()
+		p.busDown = true
+		e := p.late()
+		p.there.asksDirectly(p.here, "")
+		wait := rememberFor + 5*time.Second
+		if paid {
+			p.film(p.here, e, 5*time.Second, 0)
+			wait = time.Second
+		}
+		p.here.Closed(p.here.now, e.id, session.Refusal{})
+		for range wait / time.Second {
+			for _, way := range [][2]*bench{{p.here, p.there}, {p.there, p.here}} {
+				said := way[1].Accounts(way[1].now, "")
+				p.shown(500*ms, nil, nil) // on its way
+				way[0].TakeAccounts(way[0].now, said)
+			}
+		}
+		for _, b := range []*bench{p.here, p.there} {
+			if slices.ContainsFunc(b.ledger.of(b.now, "cam"), func(a account) bool { return len(a.Streams) > 0 }) {
+				t.Errorf("%s is still owed", rule)
+			}
+		}
 	}
 }

@@ -74,6 +74,7 @@ func TestEachBadRequestIsToldWhyAndHarmsNobody(t *testing.T) {
 			{"an operator cannot aim the relay at any host", "GET /api/viewer?relay=http://127.0.0.1:9", operator, "", 404, "no such relay"},
 			{"reports are for relays", "GET /peer/report", everything, "", 401, "only for the cluster"},
 			{"as are their viewers", "GET /peer/viewer", peer, "", 401, "only for the cluster"},
+			{"and their encoders' arrears", "GET /peer/arrears", everything, "", 401, "only for the cluster"},
 			{"a session cannot be guessed", "DELETE /session/2", everything, "", 404, "no such session"},
 			{"an offer is SDP", "POST /whep/drone", viewer, `{"sdp": ""}`, 400, "not SDP"},
 			{"and says so", "POST /whep/drone", viewer, "", 415, "application/sdp"},

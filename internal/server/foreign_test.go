@@ -94,6 +94,7 @@ type bareEncoder struct {
 	payloadType   uint8
 	layers        []int // of the clip, in the order of their RIDs
 	senderReports bool
+	clock         func(time.Time) uint32 // if its timestamps are not from a new one that keeps time
 }
 
 // publish starts sending, and returns the session's URL.
@@ -122,6 +123,9 @@ func (e bareEncoder) publish(f *firm, r relay) string {
 		picture := camera.Next()
 		for i, layer := range e.layers {
 			stamp := origins[i] + uint32(now.Sub(began)*9/100_000)
+			if e.clock != nil {
+				stamp = e.clock(now)
+			}
 			for _, packet := range streams[i].Packetize(picture[layer].Data, 0) {
 				if packet.Timestamp = stamp; len(e.layers) > 1 {
 					packet.SetExtension(1, []byte("1"))
