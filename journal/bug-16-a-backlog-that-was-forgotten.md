@@ -81,5 +81,5 @@ In each row the two send the same timestamps, reports and dates at the same inst
 
 Keeping a silent connection for longer than 3 s would only move the first row: behind a server that closes up a gap in the timestamps, a drone that came back would be dark for good.
 A longer memory would only move that minute, and being away is all that cures the healthy one. Two encoders could be told apart while the late one still sends; that is not tried.
-A WHIP encoder's backlog is also lost to sight if it comes to a relay that NATS has not told (`TestAStockEncoderIsLateThoughNoRelayRemembersIt`). Relays that reach one another could ask; that is not tried either.
+Where NATS has not told of a WHIP encoder's backlog, [relays ask one another](a-backlog-that-nats-did-not-tell-of.md). With nothing between them, its next relay gets what a healthy encoder with a new clock sends (`TestAStockEncoderIsLateThoughNoRelayRemembersIt`).
 See also [what nothing reveals](bug-31-delays-that-nothing-reveals.md).

@@ -77,9 +77,34 @@ func (s *Session) Inherit(at units.Instant, all []Arrears) {
 	}
 }
 
+// InheritLate is Inherit for word that the first video may have outrun.
+func (s *Session) InheritLate(now, at units.Instant, all []Arrears) {
+	f, charged := s.foreign, false
+	s.Inherit(at, all)
+	for i := range s.streams {
+		if x := s.streams[i].stranger; x.since != 0 && now.Sub(x.since) < lapsesAfter && f.carryOn(x) {
+			charged = true
+		}
+	}
+	for i := range s.streams {
+		if x := s.streams[i].stranger; charged && !x.origin.charged { // it is as late as those that are
+			x.compared = false
+		}
+	}
+}
+
+// origin is how a stream stood at its first frame.
+type origin struct {
+	timestamp media.Timestamp
+	baseline  time.Duration
+
+	charged  bool
+	creditor media.Timestamp // of the debt that it was charged with
+}
+
 // creditor returns the debt of the stream whose timestamps a new one goes on from most nearly, and what they lost meanwhile.
 func (f *foreign) creditor(x *stranger) (found debt, lost time.Duration, ok bool) {
-	first := x.timebase.newest().timestamp
+	first := x.origin.timestamp
 	for _, d := range f.debts {
 		step, gap := first.Sub(d.timestamp), x.since.Sub(d.arrived)
 		left := d.behind + gap - step
@@ -91,25 +116,28 @@ func (f *foreign) creditor(x *stranger) (found debt, lost time.Duration, ok bool
 	return found, lost, ok
 }
 
-// carryOn charges a stream, at its first frame, with its creditor's debt.
-func (f *foreign) carryOn(x *stranger) {
+// carryOn charges a stream, as of its first frame, with its creditor's debt, and reports whether that is news.
+func (f *foreign) carryOn(x *stranger) bool {
 	d, lost, ok := f.creditor(x)
-	if !ok {
-		return
+	if !ok || x.origin.charged && x.origin.creditor == d.timestamp {
+		return false
 	}
+	x.origin.charged, x.origin.creditor = true, d.timestamp
 	clock, owed := &x.timebase.clock, d.behind+lost
 	if lost <= min(x.since.Sub(d.arrived)/2, ranOn) {
-		x.carried = carried{baseline: clock.Baseline() - owed - d.trip/2, trip: math.MaxInt64}
+		x.carried = carried{baseline: x.origin.baseline - owed - d.trip/2, trip: math.MaxInt64}
 		f.allowForTrip(x.since, x)
-		x.doubted = d.doubted
+		x.doubted = max(x.doubted, d.doubted)
 	} else {
 		if d.behind < media.Deadline { // a doubt alone costs no picture
 			owed = d.behind
 		}
+		owed = max(0, owed-(x.origin.baseline-clock.Baseline())) // less what it has been charged, or has made up
 		clock.Owe(owed)
-		x.doubted = owed
+		x.doubted += owed
 	}
 	f.lapsesAt = cmp.Or(f.lapsesAt, x.since.Add(lapsesAfter))
+	return true
 }
 
 // carried is the last session's baseline, less its way here, and the least round trip that has been allowed for in this one.

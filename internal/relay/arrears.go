@@ -1,20 +1,25 @@
 package relay
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/ingest"
+	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
 // A stock encoder's backlog outlives its session, and may outlive its relay too.
 // So all relays are told of it for as long as it stands, and once more when it has gone.
+// Where the Bus does not reach, the shell asks: see Accounts.
 
 // account is how far the streams of one stock encoder are behind.
 type account struct {
 	First   control.Run      `json:"first"`
 	Streams []ingest.Arrears `json:"streams"`
+	Run     control.Run      `json:"run,omitempty"`    // of the session, whose accounts
+	Serial  uint32           `json:"serial,omitempty"` // are counted
 	AgoMs   int64            `json:"ago_ms,omitempty"` // if it is told again
 	at      units.Instant
 }
@@ -26,6 +31,8 @@ func (s *source) tellOfArrears(now units.Instant) {
 	}
 	r, a := s.camera.r, account{First: s.first, Streams: s.ingest.Arrears(now)}
 	if s.owing || len(a.Streams) > 0 {
+		s.accounts++
+		a.Run, a.Serial = s.run, s.accounts
 		r.ledger.note(now, s.camera.name, a)
 		r.spread(rumour{Camera: s.camera.name, Contender: s.describe(now), Arrears: &a})
 	}
@@ -38,8 +45,60 @@ func (r *Relay) remindOfArrears(now units.Instant, camera string) {
 		return
 	}
 	for _, a := range slices.Clone(r.ledger.of(now, camera)) {
-		a.AgoMs = max(1, now.Sub(a.at).Milliseconds())
-		r.spread(rumour{Camera: camera, Arrears: &a})
+		if a = a.retold(now); len(a.Streams) > 0 {
+			r.spread(rumour{Camera: camera, Arrears: &a})
+		}
+	}
+}
+
+func (a account) retold(now units.Instant) account {
+	a.AgoMs = max(1, now.Sub(a.at).Milliseconds())
+	return a
+}
+
+// Accounts is what a relay remembers of stock encoders that were behind, by camera.
+type Accounts map[string][]account
+
+// Accounts returns those of one camera, or of all if none is named.
+func (r *Relay) Accounts(now units.Instant, camera string) Accounts {
+	names, all := []string{camera}, Accounts{}
+	if camera == "" {
+		names = slices.Collect(maps.Keys(r.ledger))
+	}
+	for _, name := range names {
+		for _, a := range r.ledger.of(now, name) {
+			all[name] = append(all[name], a.retold(now))
+		}
+	}
+	return all
+}
+
+// TakeAccounts takes what another relay's Accounts has just returned.
+func (r *Relay) TakeAccounts(now units.Instant, all Accounts) {
+	for camera, accounts := range all {
+		for _, a := range accounts[:min(len(accounts), maxEncoders)] {
+			r.hearOfArrears(now, camera, a)
+		}
+	}
+}
+
+// Unheard returns the peers whose word the Bus is not bringing.
+func (r *Relay) Unheard(now units.Instant) []session.Address {
+	return slices.DeleteFunc(r.Peers(), func(peer session.Address) bool {
+		return !r.cluster.Isolated(now) && r.cluster.Current(now, peer)
+	})
+}
+
+// hearOfArrears takes a peer's account. One that is told again is an answer, which the encoder's video may have outrun.
+func (r *Relay) hearOfArrears(now units.Instant, camera string, a account) {
+	r.ledger.note(now, camera, a)
+	paid := slices.ContainsFunc(r.ledger[camera], func(o account) bool { return o.Run == a.Run && a.addsNothingTo(o) && len(o.Streams) == 0 })
+	if c := r.cameras[camera]; c != nil && a.AgoMs != 0 && !paid {
+		for _, s := range c.sources {
+			if s.first != 0 {
+				s.ingest.InheritLate(now, before(now, a.AgoMs), a.Streams)
+			}
+		}
 	}
 }
 
@@ -57,10 +116,11 @@ func (s *source) inherit(now units.Instant) {
 }
 
 // ledger has the accounts that a relay remembers, by camera. The one last heard of comes last.
+// One that has been paid off is kept too, or a peer that missed that would bring the debt back.
 type ledger map[string][]account
 
 func (l ledger) of(now units.Instant, camera string) []account {
-	all := slices.DeleteFunc(l[camera], func(a account) bool { return len(a.Streams) == 0 || now.Sub(a.at) > rememberFor })
+	all := slices.DeleteFunc(l[camera], func(a account) bool { return now.Sub(a.at) > rememberFor })
 	if len(all) == 0 {
 		delete(l, camera)
 	} else {
@@ -79,10 +139,18 @@ func (l ledger) note(now units.Instant, camera string, a account) {
 		}
 	}
 	same := func(o account) bool { return o.First == a.First }
-	if a.AgoMs != 0 && slices.ContainsFunc(l[camera], same) { // what it was told at first hand is as new
+	if a.at = before(now, a.AgoMs); a.AgoMs != 0 && slices.ContainsFunc(l[camera], a.addsNothingTo) {
 		return
 	}
-	a.at, a.Streams = before(now, a.AgoMs), slices.Clone(a.Streams[:min(len(a.Streams), maxClocks)])
+	a.Streams = slices.Clone(a.Streams[:min(len(a.Streams), maxClocks)])
 	all := append(slices.DeleteFunc(l.of(now, camera), same), a)
 	l[camera] = all[max(len(all)-maxEncoders, 0):]
+}
+
+// addsNothingTo reports whether an account that is told again is no newer than o. Each telling makes it seem a little newer.
+func (a account) addsNothingTo(o account) bool {
+	if o.Run == a.Run {
+		return o.First == a.First && a.Serial <= o.Serial
+	}
+	return o.First == a.First && a.at <= o.at
 }

@@ -51,10 +51,11 @@ type likeness struct {
 
 // stockSource is a stock source's part in that.
 type stockSource struct {
-	first  control.Run
-	looks  uint32
-	clocks []streamClock
-	owing  bool // as far as other relays were last told
+	first    control.Run
+	looks    uint32
+	clocks   []streamClock
+	owing    bool   // as far as other relays were last told
+	accounts uint32 // how often they have been
 
 	offeredAt units.Instant
 	toldAt    units.Instant // when other relays were last told of it

@@ -122,7 +122,7 @@ func (r *Relay) heardRumour(now units.Instant, message []byte) error {
 	case word.Encoder != nil:
 		r.encoders.note(now, remembered{rumour: word, at: now})
 	case word.Arrears != nil:
-		r.ledger.note(now, word.Camera, *word.Arrears)
+		r.hearOfArrears(now, word.Camera, *word.Arrears)
 	case word.Asks:
 		r.remind(now, word.Camera)
 		r.remindOfArrears(now, word.Camera)

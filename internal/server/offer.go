@@ -43,6 +43,9 @@ func (s *Server) offer(role session.Role) handler {
 			return no
 		}
 		accepted.carrier.endpoint.Expect(addressOf(r.RemoteAddr))
+		if role == session.Publish && !want.Steered {
+			s.auditCamera(r.Context(), want.Camera)
+		}
 		w.Header().Set("Location", s.sessionURL(query, key))
 		w.Header().Set("Content-Type", whip.SDP)
 		w.Header().Set("Content-Length", strconv.Itoa(len(answer))) // not every camera reads chunks

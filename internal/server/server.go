@@ -49,6 +49,7 @@ type Server struct {
 	ready     glance[bool]
 	catalogue glance[relay.Catalogue]
 	canvass   canvass
+	audit     audit
 
 	crowd    *crowd
 	door     *door
@@ -123,6 +124,7 @@ func (s *Server) open() (err error) {
 	}
 	s.goroutines.Go(s.keepHouse)
 	s.goroutines.Go(s.keepPulling)
+	s.goroutines.Go(s.keepAuditing)
 	return nil
 }
 

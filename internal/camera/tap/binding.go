@@ -2,6 +2,7 @@ package tap
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -98,5 +99,5 @@ func (b Binding) via() (*net.Interface, error) {
 			return &via, nil
 		}
 	}
-	return nil, fmt.Errorf("localaddr= must be an address of this machine, which %v is not", local)
+	return nil, errors.New("no interface of this machine has the address that the URL says to listen at")
 }

@@ -1,0 +1,141 @@
+package server
+
+import (
+	"context"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/relay"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// A stock encoder's backlog outlives its session, and NATS may not have told of it. So a relay asks its peers
+// when such an encoder calls. Those that it does not hear it also asks every second, since they may be dead by then.
+
+const (
+	auditEvery = time.Second
+	// auditAwaited is the most that an encoder's answer waits for a peer. Word that comes later still counts.
+	auditAwaited = 500 * time.Millisecond
+	// mostAudits is how many questions one peer may have at once.
+	mostAudits = 32
+)
+
+// audit has the turns that questions take, by peer.
+type audit struct {
+	mu    sync.Mutex
+	turns map[session.Address]chan struct{}
+}
+
+func (a *audit) turnsAt(peer session.Address, known []session.Address) chan struct{} {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.turns == nil {
+		a.turns = map[session.Address]chan struct{}{}
+	}
+	if a.turns[peer] == nil {
+		maps.DeleteFunc(a.turns, func(old session.Address, _ chan struct{}) bool { return !slices.Contains(known, old) })
+		a.turns[peer] = make(chan struct{}, mostAudits)
+	}
+	return a.turns[peer]
+}
+
+// auditCamera asks every peer, since NATS may only just have failed, and waits for those that are known to be unheard.
+func (s *Server) auditCamera(ctx context.Context, camera string) {
+	if !s.config.clustered() {
+		return
+	}
+	known, unheard := s.peersOf(s.ownLoop(camera))
+	var awaited []<-chan struct{}
+	for _, peer := range known {
+		if done := s.askForArrears(peer, known, camera); slices.Contains(unheard, peer) {
+			awaited = append(awaited, done)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, auditAwaited)
+	defer cancel()
+	for _, done := range awaited {
+		select {
+		case <-done:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (s *Server) keepAuditing() {
+	if !s.config.clustered() {
+		return
+	}
+	tick := time.NewTicker(auditEvery)
+	defer tick.Stop()
+	for {
+		select {
+		case <-tick.C:
+			known, unheard := s.peersOf(s.loops[0]) // the loops differ only in their cameras
+			for _, peer := range unheard {
+				s.askForArrears(peer, known, "")
+			}
+		case <-s.life.Done():
+			return
+		}
+	}
+}
+
+func (s *Server) peersOf(l *loop) (known, unheard []session.Address) {
+	ctx, cancel := context.WithTimeout(s.life, loopPatience)
+	defer cancel()
+	l.endpoint.Do(ctx, func(now units.Instant) { known, unheard = l.relay.Peers(), l.relay.Unheard(now) })
+	return known, unheard
+}
+
+// askForArrears asks about one camera, or all if none is named. The channel is closed once the loops have the answer, or none will come.
+func (s *Server) askForArrears(peer session.Address, known []session.Address, camera string) <-chan struct{} {
+	done, turns := make(chan struct{}), s.audit.turnsAt(peer, known)
+	go func() {
+		defer close(done)
+		ctx, cancel := context.WithTimeout(s.life, loopPatience)
+		defer cancel()
+		select {
+		case turns <- struct{}{}:
+			defer func() { <-turns }()
+		case <-ctx.Done():
+			return
+		}
+		var said relay.Accounts
+		if s.askPeer(ctx, peer, "/peer/arrears", url.Values{"camera": {camera}}, &said) != nil {
+			return
+		}
+		for _, l := range s.loops {
+			own := relay.Accounts{}
+			for camera, accounts := range said {
+				if s.ownLoop(camera) == l {
+					own[camera] = accounts
+				}
+			}
+			if len(own) > 0 {
+				l.endpoint.Do(ctx, func(now units.Instant) { l.relay.TakeAccounts(now, own) })
+			}
+		}
+	}()
+	return done
+}
+
+func (s *Server) ownArrears(ctx context.Context, parameters url.Values) (any, *problem) {
+	ctx, cancel := context.WithTimeout(ctx, loopPatience)
+	defer cancel()
+	each, err := ask(ctx, s, func(r *relay.Relay, now units.Instant) relay.Accounts {
+		return r.Accounts(now, parameters.Get("camera"))
+	})
+	if err != nil {
+		return nil, refuse(http.StatusServiceUnavailable, "the relay is stuck, or has stopped")
+	}
+	said := relay.Accounts{}
+	for _, accounts := range each {
+		maps.Copy(said, accounts)
+	}
+	return said, nil
+}
