@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -163,12 +164,19 @@ func (d *decoder) next() (picture, error) {
 		return picture{}, err
 	}
 	p := picture{arrived: time.Now()}
+	d.watchdog.Reset(sourcePatience)
+	p.pixels = d.buffers.free(d.width * d.height * 3 / 2)
+	// ffmpeg told of its last packet just before this picture, by a pipe that may not have been read yet.
+	// Halfway through the picture that has had its turn, and ffmpeg has not gone on to the next.
+	half := len(p.pixels.i420) / 2
+	if _, err := io.ReadFull(d.pictures, p.pixels.i420[:half]); err != nil {
+		return picture{}, err
+	}
+	runtime.Gosched()
 	d.mu.Lock()
 	packets := d.holding.Packets()
 	d.mu.Unlock()
-	d.watchdog.Reset(sourcePatience)
-	p.pixels = d.buffers.free(d.width * d.height * 3 / 2)
-	if _, err := io.ReadFull(d.pictures, p.pixels.i420); err != nil {
+	if _, err := io.ReadFull(d.pictures, p.pixels.i420[half:]); err != nil {
 		return picture{}, err
 	}
 	var n, microseconds int64
