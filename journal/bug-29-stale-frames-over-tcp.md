@@ -20,9 +20,12 @@ no longer leaves its video to the kernel. The reset itself [proved too dear](#th
 
 **macOS** does not say what is unsent, so there what is unacknowledged stands in for it. That was compiled, and not run.
 
+**Other systems,** for which there is no release, are not asked what they hold, and sent it however late. Found by review. A relay there now offers no ICE-TCP and refuses WebSockets, so its viewers need UDP.
+`TestARelayThatCannotSeeIntoTCPSendsNoVideoOverIt` has one on Linux do so; for FreeBSD it was compiled, and not run.
+
 **What is left.**
 - A proxy holds what it holds, and no relay can mend that. A proxy that has passed a frame on and one that sits on it send the same acknowledgement, and a reset takes nothing back from another machine's kernel.
-  Systems other than Linux and macOS, for which there is no release, say nothing of what they hold. `TestVideoThatWaitsUnseenIsTakenBackWhenItIsDue` has both, and is expected to fail.
+  `TestVideoThatWaitsUnseenIsTakenBackWhenItIsDue` is expected to fail.
 - The kernel also keeps bytes waiting while the relay's own interface has a queue, and a paused relay cannot take those back. macOS and Linux before 5.4 do not tell their window,
   so there the reset is still the only cure. `TestAKernelThatTakesCopiesCostsAPlainPlayerNoConnection` is expected to fail.
 - What TCP sends again after a loss may be late, until a lease ends it. Our viewers drop that, and for a plain player it [is spoilt](tcp-sent-stale-frames-again.md).

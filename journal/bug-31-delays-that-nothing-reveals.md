@@ -16,7 +16,8 @@ Four stretches would be quicker, but cost one healthy source in a hundred 10 s o
 The agent's proof of pace now also fails while its pictures trend down, by a test of their ranks (`floor.slides`). At 25 frames a second with 10 ms of jitter, a backlog that drains by 2% was shown in none of 300 runs, for 300, and one of 1% in 105, for 300.
 Healthy sources with up to 80 ms of jitter were first shown no later. `TestABacklogThatDrainsSlowlyOnANoisyLinkIsNotShown` and `TestATrendTellsADrainFromJitter` fail without it. A WHIP encoder's proof is too short for it.
 What is left is a drain that is within the jitter: 0.4% is 4 ms in that second, and a healthy source with 30 ms of jitter often sends the same. To be sure of it, every source would have to wait ten seconds or more for its first picture.
-`TestADrainThatIsWithinTheJitterIsNotShown` is expected to fail.
+That was tried. With a proof of 5 s, 14 s of that backlog were shown, for 29. With 10 s none was, but every source lost 10 s at each connection, and a healthy one that stamps 29.97 as 30 on a busy link lost 4.5 minutes.
+With 20 s that one lost 35 minutes, and a clock that is 0.2% fast was dark for the whole hour. `TestADrainThatIsWithinTheJitterIsNotShown` is expected to fail.
 
 **The cost.** A source whose first pictures were only a little late, and that makes it up slowly, is dark until it has: 3 s for a WHIP encoder that makes up 80 ms at 2.5%. After a drain of half a minute it is dark for up to 15 s more.
 

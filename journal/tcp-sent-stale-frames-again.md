@@ -32,8 +32,31 @@ Of 88,000 packets none was out of frame or another's, and no STUN, DTLS or RTCP 
 
 **What is left.**
 - A paused relay spoils nothing, and its kernel goes on. `TestAPausedRelaysKernelSendsAPlainPlayerNothingAgainLate` is expected to fail.
-  `TCP_USER_TIMEOUT` would shorten that, but ends the connection at each cut too.
+  A cure [was tried](#tried-and-left-out).
 - What left in time and waits in the network, or in the player's kernel behind a lost segment, cannot be spoilt. If what was lost is video, only a keyframe and what follows it can be decoded.
   If it is RTCP, STUN or padding, all of it can. `TestVideoThatWaitsBehindALossIsNotHandedToAPlainPlayerLate` is expected to fail.
-  This one is not beyond a relay, but we have tried neither cure. It could reset the connection rather than fill the gap late, which leaves some players dark for good.
-  Or it could keep back a frame's last packet until all before it is acknowledged, which allows one frame a round trip.
+  A cure for this was tried too.
+
+## Tried and left out
+
+One Pion player on ICE-TCP, for 40 s a run, on the kernel's TCP through a TUN device that delays and loses.
+
+**For a paused relay: a timeout that only a running one takes off.** `TCP_USER_TIMEOUT` was 500 ms while any whole video was unacknowledged, and none once it had been spoilt.
+Cuts of 0.15 to 1 s with 1 or 2% loss then reset nobody, in two runs. With a cut of 1 s, in which the relay was paused for 2 s, two runs each gave:
+
+| | late frames | afterwards |
+|---|---|---|
+| as it is | 2, up to 1.9 s old | the picture came back |
+| with the timeout | none | dark for good |
+
+Nor does it close the gap: the kernel looks at that timeout only from its second retransmission on, and the first may be late already. Two old frames, on a screen that showed an older one, were judged less bad than no picture ever again.
+
+**For video behind a loss: keeping it back.** A video packet's last byte waited until all before it that was not video had been acknowledged. Padding is not video, so each probe stalled, with no loss at all:
+
+| round trip | kbps as it is | kbps with the wait | frames that the wait made late |
+|---|--:|--:|--:|
+| 30 ms | 3,351 | 1,121 and 1,098 | 0 |
+| 100 ms | 3,297 and 3,244 | 290 and 290 | 2 and 3 |
+
+So it kept the player one or two layers low for good, and handed it late frames that it had not had. It left out the keyframe behind lost video, which would have to wait a round trip too.
+The other cure is to reset the connection rather than fill the gap late, which leaves Pion dark for good at any cut, [as it did](bug-29-stale-frames-over-tcp.md#the-sluice).

@@ -17,6 +17,7 @@ import (
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/site"
 	"github.com/steadycast/steadycast/internal/token"
+	"github.com/steadycast/steadycast/internal/transport"
 	"github.com/steadycast/steadycast/internal/whip"
 )
 
@@ -89,7 +90,12 @@ type Lab struct {
 	// That lets containment itself be tested, which has no figure. It is off so that a panic fails any other test. See
 	// journal/containing-panics.md.
 	ContainPanics bool
+	// BlindToTCP has a relay do as on a system that is neither Linux nor macOS.
+	BlindToTCP bool
 }
+
+// carriesTCP reports whether video may go over TCP: only where what is late can be taken back.
+func (c Config) carriesTCP() bool { return transport.SeesIntoTCP && !c.Lab.BlindToTCP }
 
 // ErrConfig is wrapped by the errors that only other settings can mend.
 var ErrConfig = errors.New("bad settings")

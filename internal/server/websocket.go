@@ -47,6 +47,9 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) *problem {
 }
 
 func (s *Server) admitToWebSocket(w http.ResponseWriter, r *http.Request) (accepted resource, key string, no *problem) {
+	if !s.config.carriesTCP() {
+		return accepted, "", refuse(http.StatusServiceUnavailable, "on this system a relay sends no video over TCP; allow UDP, or run it on Linux")
+	}
 	query := r.URL.Query()
 	want := whip.Request(session.Watch, r.PathValue("camera"), query)
 	want.Steered = true

@@ -9,6 +9,9 @@ import (
 	"github.com/steadycast/steadycast/internal/session"
 )
 
+// SeesIntoTCP is false here: video could wait in the kernel unseen, and leave however late.
+const SeesIntoTCP = false
+
 // limitUnsent can only bound the whole of the kernel's buffer here, with what is in flight.
 func limitUnsent(conn net.Conn) {
 	if tcp, ok := conn.(*net.TCPConn); ok {

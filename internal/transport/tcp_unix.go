@@ -11,6 +11,9 @@ import (
 	"github.com/steadycast/steadycast/internal/session"
 )
 
+// SeesIntoTCP says that this kernel tells what it holds of a connection, so that late video can be taken back.
+const SeesIntoTCP = true
+
 // limitUnsent bounds what the kernel holds back, but not what it has in flight,
 // so the connection stays as fast as its path.
 func limitUnsent(conn net.Conn) {
