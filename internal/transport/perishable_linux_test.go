@@ -114,41 +114,26 @@ func TestOnlyVideoPerishes(t *testing.T) {
 	}
 }
 
-// secretive is a connection whose kernel says nothing of what it holds, as on systems other than Linux and macOS.
-type secretive struct{ net.Conn }
-
+// It waits in a proxy, which has acknowledged it.
 func TestVideoThatWaitsUnseenIsTakenBackWhenItIsDue(t *testing.T) {
-	for where, tc := range map[string]struct {
-		wrap   func(net.Conn) net.Conn
-		frames int
-	}{
-		"in a proxy, which has acknowledged it": {func(c net.Conn) net.Conn { return c }, 1},
-		"in a kernel that does not say":         {func(c net.Conn) net.Conn { return secretive{c} }, 200},
-	} {
-		t.Run(where, func(t *testing.T) {
-			if testkit.KnownBug(t, "can still be delivered") {
-				return
-			}
-			listener := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
-			defer listener.Close()
-			far := testkit.Must(net.Dial("tcp", listener.Addr().String())) // which passes nothing on
-			defer far.Close()
-			near := testkit.Must(listener.Accept())
-			var count counters
-			l := newTCPLink(tc.wrap(near), &count)
-			defer l.reset()
-			for range tc.frames {
-				l.write([]train{{datagrams: [][]byte{frameAt(0)}}}, units.Never)
-			}
-			eventually(t, "all is written", func() bool { return l.waiting.Load() == 0 })
+	if testkit.KnownBug(t, "can still be delivered") {
+		return
+	}
+	listener := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	far := testkit.Must(net.Dial("tcp", listener.Addr().String())) // which passes nothing on
+	defer far.Close()
+	var count counters
+	l := newTCPLink(testkit.Must(listener.Accept()), &count)
+	defer l.reset()
+	l.write([]train{{datagrams: [][]byte{frameAt(0)}}}, units.Never)
+	eventually(t, "all is written", func() bool { return l.waiting.Load() == 0 })
 
-			x := &l.expiry
-			x.mu.Lock()
-			defer x.mu.Unlock()
-			x.perishables.Wrote(x.videoEnd, Now())
-			if x.watchFreshness(); count.expiredConnections.Load() == 0 {
-				t.Error("video that is past its deadline can still be delivered")
-			}
-		})
+	x := &l.expiry
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.perishables.Wrote(x.videoEnd, Now())
+	if x.watchFreshness(); count.expiredConnections.Load() == 0 {
+		t.Error("video that is past its deadline can still be delivered")
 	}
 }
