@@ -8,7 +8,7 @@ Found by the review of the relay.
 It was done in two places: a feed shifted the timestamps, and a plain WHIP publisher's timeline began there.
 
 **The fix.** A steered viewer gets the timestamps as they are, and so learns the new clock afresh. That also ends the freeze at a later drain, whose next relay knew nothing of the shift.
-A plain publisher carries on only from a camera that stopped within 5 s, and 10 ms back, which is more than bounds can part in that time. Otherwise it starts anywhere. Plain players keep the feed's shift; they hold no bound.
+A plain publisher carries on only from a camera that stopped within 5 s, and 10 ms back, which is more than bounds can part in that time. Otherwise it starts anywhere; [now it always does](a-clock-that-was-carried-on.md). Plain players keep the feed's shift; they hold no bound.
 
 **The cost.** The gap at a camera's restart grows from 192-240 ms to 578-1,216 ms (12 seeds in the simulator).
 

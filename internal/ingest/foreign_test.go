@@ -292,15 +292,20 @@ func TestAnOutageEndsInAKeyframe(t *testing.T) {
 	}
 }
 
-func TestASecondPublisherCarriesTheTimestampsOn(t *testing.T) {
+// A viewer keeps its bound on a clock that seems to go on, and that bound may be lower than the relay's.
+// A plain player, which holds none, has its timestamps carried on by its feed.
+func TestASecondPublisherHasATimelineThatNoViewerTakesForTheLast(t *testing.T) {
 	var camera media.Camera
 	first := publish(t, &camera, 4000)
 	before, timeline := first.run(2 * second)[media.Base], camera.Timeline
 	next := publish(t, &camera, 5000)
 	next.now, next.read = first.now, first.read
 	after := next.run(2 * second)[media.Base]
-	if step := after[0].Timestamp.Sub(before[len(before)-1].Timestamp); step <= 0 || step > second || camera.Timeline == timeline {
+	if step := after[0].Timestamp.Sub(before[len(before)-1].Timestamp); step.Abs() < 2*second || camera.Timeline == timeline {
 		t.Errorf("timestamps stepped by %v, from timeline %d to %d", step, timeline, camera.Timeline)
+	}
+	if wait := after[0].Captured.Sub(before[len(before)-1].Captured); wait <= 0 || wait > second {
+		t.Errorf("its first frame was captured %v after the last", wait)
 	}
 }
 
