@@ -109,7 +109,7 @@ func (g *Gate) admits(now units.Instant, t media.Timestamp) (captured units.Inst
 	if captured, ok = g.time.Date(now, t); !ok && t.Sub(g.last) < longestBurst {
 		g.age(media.Deadline) // a frame from the future may be the only sign that both our clocks stood still
 	}
-	return captured, ok && Fresh(now, captured) && !g.goesBack(now, t)
+	return captured, ok && Fresh(now, captured) && !g.goesBack(now, captured, t)
 }
 
 // age says that the frame in hand may be so much older than it was dated.
@@ -126,9 +126,11 @@ func Fresh(now, captured units.Instant) bool { return now.Sub(captured) <= media
 
 // goesBack reports whether t is no later than the last frame taken. That one
 // was fresh, so a while later the deadline alone rules out all before it, and
-// a camera that has restarted its clock is not held to the old one.
-func (g *Gate) goesBack(now units.Instant, t media.Timestamp) bool {
-	return g.lastAt != 0 && now.Sub(g.lastAt) < 2*media.Deadline && t.Sub(g.last) <= 0
+// a camera that has restarted its clock is not held to the old one. If its
+// clock has leapt ahead, the frame must have been captured since the last one came.
+func (g *Gate) goesBack(now, captured units.Instant, t media.Timestamp) bool {
+	step := t.Sub(g.last)
+	return g.lastAt != 0 && now.Sub(g.lastAt) < 2*media.Deadline && (step <= 0 || step > 2*media.Deadline && captured < g.lastAt)
 }
 
 // take keeps a frame that was admitted, with its Data, and returns memory for the

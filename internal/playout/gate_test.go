@@ -148,3 +148,17 @@ func TestTheFrameInHandIsNotShownOnceAPongHasShownAPauseOfBothClocks(t *testing.
 		t.Errorf("shown %v", r.shown)
 	}
 }
+
+func TestAnotherCamerasClockBringsNoFrameFromBeforeTheLast(t *testing.T) {
+	r := watching(0)
+	r.play(0, 10)
+	took := r.now
+	r.origin = r.origin.Add(time.Hour)
+	r.wait(100 * ms)
+	r.pong()
+	for since, want := range map[time.Duration]bool{-200 * ms: false, 50 * ms: true} {
+		if _, got := r.Gate.admits(r.now, r.origin.Add(took.Add(since).Sub(start))); got != want {
+			t.Errorf("a frame that was captured %v after the last one came is admitted: %v", since, got)
+		}
+	}
+}
