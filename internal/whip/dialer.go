@@ -77,6 +77,11 @@ func (d *Dialer) tokenFor(ctx context.Context, request session.Request) string {
 func (d *Dialer) Signal(ctx context.Context, relay session.Address, request session.Request, offer string) (transport.Answer, *session.Refusal) {
 	renewals := d.renewals.Load()
 	ctx = context.WithValue(ctx, joining{}, request.Purpose == session.Join)
+	if request.Role == session.Watch && !request.Insist { // no other takes a seat before it opens
+		var done func()
+		ctx, done = lingering(ctx)
+		defer done()
+	}
 	response, body, err := d.do(ctx, http.MethodPost, URL(relay, request), d.tokenFor(ctx, request), offer, MaxSDP)
 	if err != nil {
 		return transport.Answer{}, unreachable(relay, err)
