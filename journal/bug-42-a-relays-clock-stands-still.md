@@ -63,12 +63,19 @@ That word was at first lost in three ways.
 In 480 runs with one pause or two, of 60 to 300 ms, on two or three relays, with drains and restarts of the camera, no frame is late after 11.7 s, where the first pause began at 10.
 Any value of the word only raises the bound, and the same Pong mends that (`TestNoWordOfAPauseLowersTheBoundOrOutlastsItsPong`).
 
+## A camera that dials again at the pause
+
+Found by review. The session that could have shown the relay its pause never answers again, and the next has nothing to compare with. So the relay's bound was mended without a word, and newcomers kept the low one for minutes.
+
+Now, when a session takes over a camera on the same timeline with a bound that is over 10 ms higher, the difference counts as raised (`ingest/steered.go`). To ask for a round trip more would miss the shorter pauses.
+With pauses of 100 and 150 ms, and cameras 15 and 60 ms away, 1,211 frames were late in 78 runs of 100, the oldest 515 ms old. Now none is. `TestARelayOwnsUpToAPauseThoughItsCameraDialsAgain` shows it.
+
+**What it cost.** A longer way to the camera, as after it has moved, is taken for a pause. Viewers' bounds then rise at once to what a newcomer's would be, and the frame in hand seems older by as much.
+
 ## What is left
 
 Until its camera answers, a relay cannot know of its pause. A viewer whose first Pong comes then has none to compare it with, and sees just what it would of a relay that is nearer the camera:
 `TestTheFirstPongOfARelayThatHasJustBeenPausedDoesNotLowerTheBound` is expected to fail. That now lasts until the relay's next Ping and the viewer's have been answered.
-A relay says nothing if it did not see the step itself: its camera is a stock WHIP encoder, which answers no Ping, or it changed its source just then.
-`TestARelayOwnsUpToAPauseThoughItsCameraDialsAgain` shows the second, with frames up to 512 ms old, and is expected to fail. No fix has been tried. One to try: when a new session on the same timeline
-gives a bound that lies over a round trip above the camera's last, count the difference as raised.
+A relay says nothing if its camera is a stock WHIP encoder, which answers no Ping.
 A pause under about 20 ms and twice the Pings' jitter is still missed, and so is the phantom of one in a session's first three seconds.
 Meanwhile the relay also sends frames that it takes for younger than they are; its viewers drop them. None of this has been run on a real virtual machine.

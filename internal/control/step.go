@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// leastStep is more than stamps are rounded by, or read early.
-	leastStep = 10 * time.Millisecond
+	// LeastStep is more than stamps are rounded by, or read early.
+	LeastStep = 10 * time.Millisecond
 	// coarsest is the most that a browser may round its clock by.
 	coarsest = 100 * time.Millisecond
 	// unsettled is how long a far end may take, once its clock runs again, to ask for the camera's and be answered.
@@ -60,33 +60,33 @@ func (s *Step) Check(arrived units.Instant, pong *Pong, k *Timekeeper) (ours boo
 		return false
 	}
 	least, most := pong.Sent-StampAt(arrived), pong.Sent-pong.Echo
-	if s.tick > leastStep { // the Pong may have come that much later than it seems
+	if s.tick > LeastStep { // the Pong may have come that much later than it seems
 		least -= Stamp(s.tick / time.Millisecond)
 	}
 	drift := Stamp(1 + max(0, arrived.Sub(s.heard))/100/time.Millisecond) // more than any clock's
 	s.least, s.most = s.least-drift, s.most+drift
-	sooner, later, visible := least.since(s.least), most.since(s.most), leastStep+drift.since(0)+2*s.jitter+s.tick
+	sooner, later, visible := least.since(s.least), most.since(s.most), LeastStep+drift.since(0)+2*s.jitter+s.tick
 	if arrived.Sub(s.gainedAt) > unsettled {
 		s.gained = 0
 	}
-	if s.heard != 0 && sooner > leastStep { // a Ping that was under way during a step shows only this half of it
+	if s.heard != 0 && sooner > LeastStep { // a Ping that was under way during a step shows only this half of it
 		s.gained, s.gainedAt = s.gained+sooner, arrived
 	}
 	switch {
 	case s.heard == 0:
 		s.began = arrived
-	case least.since(s.most) > leastStep:
+	case least.since(s.most) > LeastStep:
 		k.Raise(arrived, most.since(s.least))
 		s.trusted, ours = max(s.trusted, arrived), true
-	case s.least.since(most) > leastStep:
+	case s.least.since(most) > LeastStep:
 		if asked > s.trusted { // the Pongs before this one may have hidden part of the step in the bracket
-			k.Raise(arrived, max(0, s.most.since(s.least))+leastStep)
+			k.Raise(arrived, max(0, s.most.since(s.least))+LeastStep)
 		}
 		s.trusted = arrived.Add(unsettled)
-	case later > visible && s.gained > max(0, later-leastStep):
-		k.Raise(arrived, later+2*leastStep)
+	case later > visible && s.gained > max(0, later-LeastStep):
+		k.Raise(arrived, later+2*LeastStep)
 		s.trusted, s.gained, ours = max(s.trusted, arrived), 0, true
-	case -later > visible && -sooner > leastStep && k.Known():
+	case -later > visible && -sooner > LeastStep && k.Known():
 		s.trusted = arrived.Add(unsettled)
 	default:
 		s.jitter = max(later, s.jitter-s.jitter/8)

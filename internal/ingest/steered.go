@@ -132,6 +132,15 @@ func (s *Session) hearPong(now, arrived units.Instant, pong control.Pong) {
 	}
 }
 
+// ownUpToRise is for a session that is about to replace another's bound on the same clock. If ours is higher,
+// a pause may have come between the two, which neither saw. It may as well be a longer way to the camera,
+// but to take that for a pause only makes frames seem older.
+func (s *Session) ownUpToRise(now units.Instant) {
+	if rise := s.time.Latest(now).Sub(s.camera.Clock.Latest(now)); rise > control.LeastStep {
+		s.camera.Raised += rise
+	}
+}
+
 func (s *Session) hearLadder(now units.Instant, ladder control.Ladder) {
 	t := s.steered
 	if s.described && (ladder.Timeline != s.timeline || ladder.Codec != s.codec) {
