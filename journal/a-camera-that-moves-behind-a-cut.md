@@ -1,8 +1,18 @@
-# A viewer stayed dark while its camera was behind a cut (open)
+# A viewer stayed dark while its camera was behind a cut
 
 **How it showed.** Once, on three relays as real processes on a busy host. Relay 3 lost what it sent to the cluster for 4 s, and 10 ms later relay 2, which had the camera and the viewer, was paused for 0.5 s.
 The camera went to relay 3 and stayed. The viewer, which had just lost its standby there, went to relay 1. It was told that nothing came from the camera until the cut healed, 4.3 s in all.
 
-**Cause.** Not traced. A camera stays on a relay that is cut off while all whom it knows to watch are there, so this viewer should have followed it, and did not.
+Found by a check of the promises from outside.
 
-**Test.** None yet. The two faults were simulated some 400 times: for each pair of relays, with NATS and without, and after the restarts and cuts that might have cost the viewer its standby. No failover was late.
+**Cause.** A camera stays on a relay that is cut off while all whom it knows to watch are there, and the others know where to send the rest. They did not know: the camera came after the cut, so its claim never got out.
+The relay that it had left withdrew its own on waking. Relay 1 then took the camera for gone, and did not say `adrift`, so its viewer did not look further. Nor did that viewer stand by on relay 3, which it shunned for being cut off.
+
+Some 400 simulations of the two faults had missed it. It takes a second viewer, already on the relay that is cut off, or the camera leaves for want of one.
+The record of the real run was not kept, so we cannot say that it had one. All that was noted of it fits.
+
+**Fix.** A camera also leaves if its publisher came after the relay last heard a peer, or under 180 ms before (`relay/reach.go`).
+
+**Test.** `TestNobodyIsLeftBehindByACameraThatMovesToACutOffRelay`. On 40 seeds, ten viewers in nine runs were dark for 5.6 s, until they no longer shunned that relay. Now none is for over 3 s.
+
+**What it cost.** Such a camera moves twice, and its viewers with it, though all of them may have reached it.

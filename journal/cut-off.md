@@ -31,7 +31,7 @@ In `relay-faults.yaml`, seeds 1-8, that fault had frozen 798 viewers for 953 ms 
 Review found the case that this got wrong: every viewer of a camera on its relay, and long paths to the others. Leaving froze them
 for 4.1% of the time, where staying had cost 0.02%. Since `1ef08c8` a camera stays while all its viewers are here, the relay has room
 and is not draining, and the bus was up when the cut came, so that the others know where to send a newcomer (`relay/reach.go`). That
-case is at 0.00%. Once a camera has begun to leave, it does not turn back.
+case is at 0.00%. Once a camera has begun to leave, it does not turn back. Nor does one stay that [came after the cut](a-camera-that-moves-behind-a-cut.md).
 
 ## A cut heals by fits
 

@@ -83,7 +83,13 @@ func (r *Relay) advanceReach(now units.Instant) units.Instant {
 // stays only while all who watch it are here, and any who come can be sent here.
 func (c *camera) reviewFlight(now units.Instant) {
 	r := c.r
-	c.fleeing = r.reach.cutOff && (c.fleeing || r.reach.unadvertised || r.draining() || r.free() <= 0 ||
+	c.fleeing = r.reach.cutOff && (c.fleeing || c.unadvertised() || r.draining() || r.free() <= 0 ||
 		slices.ContainsFunc(c.downstreams, func(d *downstream) bool { return d.need.Viewers > 0 }) ||
 		!slices.ContainsFunc(c.watchers, func(w *watcher) bool { return now.Sub(w.heard) < unseatAfter/3 }))
+}
+
+// unadvertised reports whether the others may not know that the camera is here:
+// the Bus had failed before the cut, or the camera came too late for its claim to get out.
+func (c *camera) unadvertised() bool {
+	return c.r.reach.unadvertised || c.claimed && c.r.reach.heard.Sub(c.claimedAt) < cutAfter
 }

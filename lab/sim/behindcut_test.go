@@ -1,0 +1,42 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// One viewer is left on relay 1, which is also the camera's standby, and the rest are with the camera on relay 0.
+// Relay 1 is cut off, and some replace their standbys for that. The camera has yet to, when its own relay is paused.
+func TestNobodyIsLeftBehindByACameraThatMovesToACutOffRelay(t *testing.T) {
+	for seed := range uint64(4) {
+		s := newStory(t, seed, `
+duration: 1m
+relays: 3
+links:
+  mast: {capacity: 8Mbps, delay: 10ms}
+  van: {capacity: 4Mbps, delay: 10ms}
+  ship: {capacity: 4Mbps, delay: 60ms}
+cameras:
+  - {name: drone, path: [mast], layers: [300kbps]}
+viewers:
+  - {name: early, path: [ship], watch: {cameras: drone}, join: {at: 1s, over: 100ms}}
+  - {name: crew, count: 16, path: [van], watch: {cameras: drone}, join: {at: 5s, over: 1s}}
+faults:
+  - {at: 3s, do: isolate, from: cameras, relay: "camera:drone-0", for: 1s}
+  - {at: 3500ms, do: isolate, from: cameras, relay: 2, for: 10s}
+  - {at: 15s, do: isolate, from: cluster, direction: outbound, relay: 1, for: 8s}
+  - {at: 15250ms, do: pause, relay: 0, for: 500ms}
+`)
+		s.film(0)
+		s.until(15800 * time.Millisecond)
+		if !s.relays[1].process.Publishes("drone-0") {
+			t.Fatalf("seed %d: the camera did not come to the relay that is cut off", seed)
+		}
+		s.until(21 * time.Second)
+		for viewer := range s.scenario.Viewers {
+			if gap := s.longestGap(viewer, 14*time.Second); gap > 3*time.Second {
+				t.Errorf("seed %d: viewer %d had no picture for %v", seed, viewer, gap)
+			}
+		}
+	}
+}
