@@ -72,9 +72,20 @@ With pauses of 100 and 150 ms, and cameras 15 and 60 ms away, 1,211 frames were 
 
 **What it cost.** A longer way to the camera, as after it has moved, is taken for a pause. Viewers' bounds then rise at once to what a newcomer's would be, and the frame in hand seems older by as much.
 
+## Before the camera has answered
+
+Found by review. The relay's next Ping may be half a second off, and until then it told newcomers too early a time. But the camera's video shows the pause at once: it comes sooner than it ever has.
+When that gain passes 30 ms between two Pongs, the relay asks again at once, and its own Pongs tell no time until it has been answered (`ingest/forewarning.go`).
+
+With viewers who join around pauses of 60 to 380 ms, on nine pairs of paths too slow for any frame, 577 frames were shown in 35 runs of 180, the oldest 633 ms old. Now none is.
+`TestARelayTellsANewcomerNoTimeOnceFramesHaveHintedAtAPause` shows it.
+
+**What it cost.** A camera whose delay falls by 30 ms, to less than it has lately been, gives the same sign. A viewer that joins in the next round trip to the camera then waits for a later Pong.
+
 ## What is left
 
-Until its camera answers, a relay cannot know of its pause. A viewer whose first Pong comes then has none to compare it with, and sees just what it would of a relay that is nearer the camera:
+Until something comes from its camera, a relay cannot know of its pause. Nor does the video show one of under 30 ms and its own jitter, or one in a session's first 3 s.
+A viewer whose first Pong comes then has none to compare it with, and sees just what it would of a relay that is nearer the camera, so no viewer can mend it:
 `TestTheFirstPongOfARelayThatHasJustBeenPausedDoesNotLowerTheBound` is expected to fail. That now lasts until the relay's next Ping and the viewer's have been answered.
 A relay says nothing if its camera is a stock WHIP encoder, which answers no Ping.
 A pause under about 20 ms and twice the Pings' jitter is still missed, and so is the phantom of one in a session's first three seconds.

@@ -57,7 +57,7 @@ func (f *Feed) sendPong(now, arrived units.Instant, ping control.Ping) {
 	}
 	pong.Bond, pong.Raised = f.renewPledge(now, ping.Pledge), f.Camera.Raised
 	if ping.Sent != 0 && f.Camera.Clock.Known() {
-		pong.Clock, pong.HasClock = f.Camera.Clock.Wary(arrived)+f.timeline.offset, true
+		pong.Clock, pong.HasClock = f.Camera.Clock.Wary(arrived)+f.timeline.offset, f.Camera.Doubted == 0
 		pong.WayBack = f.creditWayBack(now, arrived, ping)
 	}
 	f.sendControl(pong.Append(f.head[:0]))

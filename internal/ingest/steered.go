@@ -27,7 +27,8 @@ type steered struct {
 	epoch      control.Epoch
 	step       control.Step
 	// unowned is what the bound has been raised by since the camera was last given it.
-	unowned time.Duration
+	unowned     time.Duration
+	forewarning forewarning
 }
 
 // Want tells the relay at the far end of a Pull session which layers to send.
@@ -129,7 +130,11 @@ func (s *Session) hearPong(now, arrived units.Instant, pong control.Pong) {
 		s.camera.Clock = s.time.Clock
 		s.camera.Raised += t.unowned
 		t.unowned = 0
+		if pong.HasClock && asked > s.camera.Doubted {
+			s.camera.Doubted = 0
+		}
 	}
+	t.forewarning.gained = 0
 }
 
 // ownUpToRise is for a session that is about to replace another's bound on the same clock. If ours is higher,
@@ -145,6 +150,7 @@ func (s *Session) hearLadder(now units.Instant, ladder control.Ladder) {
 	t := s.steered
 	if s.described && (ladder.Timeline != s.timeline || ladder.Codec != s.codec) {
 		s.time.Clock, s.claimed, t.timelineAt = media.Clock{}, false, now
+		t.forewarning = forewarning{}
 	}
 	if !s.time.Known() {
 		t.askAt, t.wait = min(t.askAt, now.Add(time.Millisecond)), 0

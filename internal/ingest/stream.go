@@ -192,6 +192,9 @@ func (s *Session) write(now units.Instant, st *stream, piece codec.Piece) {
 	if st.layer == media.NoLayer {
 		return
 	}
+	if s.Steered {
+		s.watchForPause(now, piece.Timestamp)
+	}
 	var dated bool
 	if piece.Captured, dated = s.time.Date(now, piece.Timestamp); !dated || !honest {
 		st.splice.joined = false

@@ -70,7 +70,9 @@ type Camera struct {
 	Clock    Clock
 	// Raised is the sum of what Clock has been found to be too low by, after a pause of some relay.
 	Raised time.Duration
-	Tracks [MaxLayers]Track
+	// Doubted is when there was a sign of such a pause, or zero once Clock has been checked. Nobody is told it meanwhile.
+	Doubted units.Instant
+	Tracks  [MaxLayers]Track
 	// ArrivalAge is the most that the newest frame's age can have been when it had arrived whole.
 	ArrivalAge time.Duration
 
