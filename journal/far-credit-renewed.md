@@ -71,6 +71,10 @@ Healthy viewers at 300 to 380 ms, for 400 s with no fault, on 16 seeds, without 
 On the second row `steady` broke five times, for none. Nor would it close the hole. If the viewer's clock loses as fast as the queue grows and the way back shortens, no stamp moves at all, just as on a steady path between good clocks.
 Only a credit that always wanes, with every far viewer tested several times a minute, would be safe from that.
 
+We tried that too: the credit lost 1.25 ms a second from its proof, and the proof lapsed after 20 s. The marked test passes. But in `far-and-late.yaml`, with `ocean` and `antipodes` on seeds 1 to 6 and no fault,
+`steady` broke 685 times and `right_layer` 84, for none. `antipodes` changed layer 4.4 times a minute, for 0.3, and was frozen 3.0% of the time, for 1.8%. That is the lot of the viewers for whom the setting exists, so it is left out.
+Without the setting nothing is credited, and no age is understated this way.
+
 ## What is left
 
 - `TestAFarViewerKeepsItsLayerAfterAFailover` and `TestAFarViewerStepsDownInTimeOnAnySeed` are expected to fail. The layer is back after 2 to 9 s, and four seeds in a hundred have a freeze.
