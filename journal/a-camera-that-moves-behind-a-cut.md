@@ -3,7 +3,7 @@
 **How it showed.** Once, on three relays as real processes on a busy host. Relay 3 lost what it sent to the cluster for 4 s, and 10 ms later relay 2, which had the camera and the viewer, was paused for 0.5 s.
 The camera went to relay 3 and stayed. The viewer, which had just lost its standby there, went to relay 1. It was told that nothing came from the camera until the cut healed, 4.3 s in all.
 
-Found by a check of the promises from outside.
+Found by the check of the promises from outside.
 
 **Cause.** A camera stays on a relay that is cut off while all whom it knows to watch are there, and the others know where to send the rest. They did not know: the camera came after the cut, so its claim never got out.
 The relay that it had left withdrew its own on waking. Relay 1 then took the camera for gone, and did not say `adrift`, so its viewer did not look further. Nor did that viewer stand by on relay 3, which it shunned for being cut off.
