@@ -126,11 +126,15 @@ func Fresh(now, captured units.Instant) bool { return now.Sub(captured) <= media
 
 // goesBack reports whether t is no later than the last frame taken. That one
 // was fresh, so a while later the deadline alone rules out all before it, and
-// a camera that has restarted its clock is not held to the old one. If its
-// clock has leapt ahead, the frame must have been captured since the last one came.
+// a camera that has restarted its clock is not held to the old one. If its clock has
+// leapt ahead, or is far behind, the frame must have been captured since the last one came.
 func (g *Gate) goesBack(now, captured units.Instant, t media.Timestamp) bool {
 	step := t.Sub(g.last)
-	return g.lastAt != 0 && now.Sub(g.lastAt) < 2*media.Deadline && (step <= 0 || step > 2*media.Deadline && captured < g.lastAt)
+	back := step <= 0
+	if step > 2*media.Deadline || step <= -longestBurst {
+		back = captured < g.lastAt
+	}
+	return back && g.lastAt != 0 && now.Sub(g.lastAt) < 2*media.Deadline
 }
 
 // take keeps a frame that was admitted, with its Data, and returns memory for the

@@ -162,3 +162,22 @@ func TestAnotherCamerasClockBringsNoFrameFromBeforeTheLast(t *testing.T) {
 		}
 	}
 }
+
+func TestAnotherCameraIsNotHeldToTheClockOfTheLast(t *testing.T) {
+	var gate Gate
+	const last = media.Timestamp(1 << 30)
+	gate.take(start, waiting{media.Frame{Keyframe: true, Timestamp: last, Captured: start}, func(units.Instant, media.Frame) bool { return true }})
+	for rule, tc := range map[string]struct {
+		captured, back time.Duration
+		refused        bool
+	}{
+		"a later frame of another clock is shown":     {100 * ms, time.Hour, false},
+		"one that may be from before the last is not": {-10 * ms, time.Hour, true},
+		"nor is the last again, however it is dated":  {100 * ms, 0, true},
+		"nor one just before it":                      {100 * ms, frameTime, true},
+	} {
+		if gate.goesBack(start.Add(200*ms), start.Add(tc.captured), last.Add(-tc.back)) != tc.refused {
+			t.Error(rule)
+		}
+	}
+}

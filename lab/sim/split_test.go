@@ -122,9 +122,6 @@ func TestASplitThatOnlyViewersCrossShowsOnePublisher(t *testing.T) {
 
 // It knows only a relay that is cut off. It takes a second to get in there, and must then flee to another.
 func TestAPublisherThatBeginsOnACutOffRelayIsShownInTime(t *testing.T) {
-	if testkit.KnownBug(t, `had no picture of publisher 1 by 15s`) {
-		return
-	}
 	for _, seed := range []uint64{42, 58} {
 		r := newRivalry(t, seed, 3, `{at: 8s, do: isolate, from: cluster, relay: "camera:first-0", for: 25s}`, "{at: 5s, do: control_down}")
 		r.film(0)
