@@ -57,6 +57,9 @@ type stockSource struct {
 	owing    bool   // as far as other relays were last told
 	accounts uint32 // how often they have been
 
+	namesake namesake
+	twin     control.Run // the first run of an encoder that it has proved not to be
+
 	offeredAt units.Instant
 	toldAt    units.Instant // when other relays were last told of it
 	askedAt   units.Instant // when an offer for its name last came, to any relay
@@ -151,6 +154,7 @@ func (s *source) recall(now units.Instant, clock media.Timestamp) {
 		var grounds int
 		switch looks, goesOn := e.Encoder.Looks == s.looks, e.goesOn(now, clock); {
 		case e.Encoder.First == s.first: // this very session
+		case e.Encoder.First == s.twin:
 		case e.holds():
 			if goesOn && looks && !e.stillSends(now) {
 				grounds = byBoth
@@ -170,6 +174,9 @@ func (s *source) recall(now units.Instant, clock media.Timestamp) {
 		return
 	}
 	s.first, s.began, s.yieldsTo = best.Encoder.First, before(best.at, best.Contender.AgeMs), best.Contender.YieldsTo
+	if !best.Encoder.Left && !best.Encoder.Dropped && best.From != r.config.Address && (best.holds() || surest != byBoth) {
+		s.namesake = namesake{run: best.Contender.Run, relay: best.From, since: now}
+	}
 	s.camera.contenders.forget(best.Contender.Run) // or it could yield to its own old session
 	if s.displaced = best.Encoder.Displaced; s.displaced {
 		s.bar(now)

@@ -54,7 +54,7 @@ func (d *downstream) receive(now, arrived units.Instant, datagram []byte) {
 	case control.KindNeed:
 		if need, ok := decode[control.Need](c.r, body); ok {
 			d.need = need
-			c.hearOf(now, arrived, need.From, need.Contender)
+			c.hearByPull(now, arrived, need.From, need.Contender)
 		}
 	default:
 		d.sender.Receive(now, datagram)

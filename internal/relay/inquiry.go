@@ -50,6 +50,7 @@ func (c *camera) inquire(now units.Instant, latest contender) {
 			c.sweep(now, 1)
 		}
 	}
+	c.verify(now)
 	if latest.run != s.run && c.needed(now) && c.direct(now) == nil && c.r.cluster.Knows(latest.relay) {
 		c.connect(now, latest.relay) // its claim may not have been heard
 	}
