@@ -46,7 +46,10 @@ func Watch(c WatchConfig) (*Viewer, error) {
 	if err != nil {
 		return nil, err
 	}
-	last := &lastWord{clock: conn.clock, now: transport.Now, both: bothClocks, show: c.OnFrame}
+	last := &lastWord{clock: conn.clock, now: transport.Now, both: bothClocks, show: func(f Frame) {
+		conn.endpoint.Pictured()
+		c.OnFrame(f)
+	}}
 	machine := newWatchful(viewer.Config{
 		Camera: c.Camera, Relays: conn.relays, ReportsPerSecond: c.ReportsPerSecond, Rand: newRand(),
 	}, conn.endpoint, last)

@@ -3,12 +3,12 @@ package server_test
 import (
 	"errors"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/steadycast/steadycast/client"
-	"github.com/steadycast/steadycast/internal/testkit"
 	"github.com/steadycast/steadycast/lab/footage"
 )
 
@@ -17,6 +17,7 @@ import (
 type smallMTU struct {
 	*network
 	triedUDP atomic.Bool
+	upgrades atomic.Int32
 }
 
 func (f *firm) smallMTU(largest int) *smallMTU {
@@ -28,6 +29,9 @@ func (f *firm) smallMTU(largest int) *smallMTU {
 func (n *smallMTU) RoundTrip(request *http.Request) (*http.Response, error) {
 	if request.Header.Get("Upgrade") != "" && !n.triedUDP.Load() {
 		return nil, errors.New("no WebSocket yet")
+	}
+	if request.Header.Get("Upgrade") != "" {
+		n.upgrades.Add(1)
 	}
 	return n.network.RoundTrip(request)
 }
@@ -44,9 +48,6 @@ func TestAViewerLeavesAPathThatPassesChecksButNoHandshake(t *testing.T) {
 
 func TestAViewerLeavesAPathThatPassesAHandshakeButNoKeyframe(t *testing.T) {
 	t.Parallel()
-	if testkit.KnownBug(t, `stayed on a path that loses every large packet`) {
-		return
-	}
 	f := alone(t)
 	r, path := f.lone(), f.smallMTU(1000)
 	f.publish(r, "drone", footage.Pipeline())
@@ -62,5 +63,18 @@ func TestAViewerLeavesAPathThatPassesAHandshakeButNoKeyframe(t *testing.T) {
 		if len(v.got()) == 0 {
 			t.Fatalf("a viewer stayed on a path that loses every large packet, and says %q", v.Stats().Why)
 		}
+	}
+}
+
+func TestAViewerWithNoCameraStaysOnAPathThatIsWideEnough(t *testing.T) {
+	f := newFirm(t)
+	r, path := f.lone(), f.smallMTU(1232)
+	v := f.watch(r, "drone", client.WatchConfig{Network: client.Network{HTTP: path}})
+	eventually(t, "it has a session", func() bool { return v.Stats().Relay != "" })
+	time.Sleep(time.Second) // for any WebSocket that raced it
+	path.triedUDP.Store(true)
+	time.Sleep(5 * time.Second)
+	if strings.Contains(v.Stats().Why, "MTU") || path.upgrades.Load() > 0 {
+		t.Errorf("it left UDP, and says %q", v.Stats().Why)
 	}
 }

@@ -42,6 +42,7 @@ type caller struct {
 	stepped                  atomic.Int64 // the Instant of signalling's last step, which is taken off the loop
 	stepTook                 atomic.Int64 // a Duration
 	lag                      session.Lag
+	trial
 }
 
 // Dial implements session.Shell.
@@ -178,8 +179,8 @@ func (e *Endpoint) connect(p *peer, request session.Request, local jsep.Party, a
 // keepChecking sends a dialled session's checks, and returns when more are due.
 func (e *Endpoint) keepChecking(p *peer, now units.Instant) units.Instant {
 	c := p.caller
-	if now < c.due(p) {
-		return c.due(p)
+	if due := min(c.due(p), e.trialDue(p)); now < due {
+		return due
 	}
 	c.checked = now
 	if p.path != nil {
