@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"runtime/debug"
 
 	"github.com/steadycast/steadycast/internal/prefetch"
@@ -40,6 +41,9 @@ func (c *relayCommand) Run(ctx context.Context) error {
 	}
 	prefetch.HugePages(min(c.Capacity, 1<<15) * viewerHeap)
 	transport.Reserve(max(c.Loops, 1))
+	if cache, err := os.UserCacheDir(); err == nil {
+		c.CacheDir = filepath.Join(cache, "steadycast")
+	}
 	relay, err := server.Start(c.Config)
 	if errors.Is(err, server.ErrConfig) {
 		return badInput(c.File.Locate(err))

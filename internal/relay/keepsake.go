@@ -51,21 +51,27 @@ func (c *camera) takeKeepsake(now, arrived units.Instant, keepsake control.Keeps
 
 // learnOfEncoders takes what another relay remembered at some time.
 func (c *camera) learnOfEncoders(now, then units.Instant, kept []keptEncoder) {
-	oldest := units.Never
-	for _, e := range kept {
-		e.Camera, e.Kept = c.name, nil
-		at := before(then, e.AgoMs)
-		if e.Encoder != nil && now.Sub(at) <= rememberFor && !slices.ContainsFunc(c.r.encoders.of(now, c.name), e.isOf) {
-			c.r.encoders.note(now, remembered{e.rumour, at})
-			oldest = min(oldest, at)
-		}
-	}
+	oldest := c.r.noteKept(now, then, c.name, kept)
 	// The encoders may have been the quicker. All are judged again, even one that has yielded: the other may prove older than it seemed.
 	for _, s := range c.sources {
 		if !s.steered && s.first == s.run && s.began > oldest && len(s.clocks) > 0 {
 			s.recallLate(now)
 		}
 	}
+}
+
+// noteKept remembers those that are news, and returns when the oldest of them was last heard of.
+func (r *Relay) noteKept(now, then units.Instant, camera string, kept []keptEncoder) units.Instant {
+	oldest := units.Never
+	for _, e := range kept {
+		e.Camera, e.Kept = camera, nil
+		at := before(then, e.AgoMs)
+		if e.Encoder != nil && now.Sub(at) <= rememberFor && !slices.ContainsFunc(r.encoders.of(now, camera), e.isOf) {
+			r.encoders.note(now, remembered{e.rumour, at})
+			oldest = min(oldest, at)
+		}
+	}
+	return oldest
 }
 
 // recallLate is recall for a source that has been taken for new. If it is not, it gets

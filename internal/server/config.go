@@ -70,6 +70,9 @@ type Config struct {
 	// lopsided, as a satellite downlink with a land line back is. See journal/asymmetry.md.
 	MaxAsymmetry wayback.Asymmetry `group:"Viewers" env:"MAX_ASYMMETRY" placeholder:"N" help:"Your word that no path takes over N times as long toward a viewer as back, such as 2. Far viewers then get a picture; if it is false, a late one can pass for live."`
 
+	// CacheDir is where the order of two stock encoders outlives the process. Empty means nowhere.
+	CacheDir string `kong:"-"`
+
 	Log *slog.Logger `kong:"-"` // nil discards
 	Lab Lab          `kong:"-"`
 }

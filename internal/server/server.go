@@ -117,6 +117,7 @@ func (s *Server) open() (err error) {
 	if err := s.openLoops(nats); err != nil {
 		return err
 	}
+	s.recallMementos()
 	s.sample.Store(&sample{})
 	s.takeSample()
 	if err := cmp.Or(s.servePublic(public), s.serveAdmin()); err != nil {

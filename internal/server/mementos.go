@@ -1,0 +1,88 @@
+package server
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/relay"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// mementos is the one file that a relay keeps, and only while some name has a displaced stock encoder.
+type mementos struct {
+	At      time.Time                  `json:"at"`
+	Cameras map[string]json.RawMessage `json:"cameras"`
+}
+
+// mementoFile is named after the relay, since several may share the directory.
+func (s *Server) mementoFile() string {
+	return filepath.Join(s.config.CacheDir, fmt.Sprintf("encoders-%.8x.json", sha256.Sum256([]byte(s.addrs.URL))))
+}
+
+// recallMementos hands the loops what the last process left, and starts keeping the file.
+func (s *Server) recallMementos() {
+	if s.config.CacheDir == "" {
+		return
+	}
+	var kept mementos
+	text, err := os.ReadFile(s.mementoFile())
+	if err == nil && json.Unmarshal(text, &kept) == nil {
+		for camera, memento := range kept.Cameras {
+			l := s.ownLoop(camera)
+			l.endpoint.Do(s.life, func(now units.Instant) {
+				if age := time.Since(kept.At); age >= 0 && age < relay.MementoLasts {
+					l.relay.TakeMemento(now, camera, memento, age)
+				}
+			})
+		}
+	}
+	s.goroutines.Go(func() { s.keepMementos(err == nil) })
+}
+
+// keepMementos has a goroutine to itself, so that a slow disk holds up nothing else.
+func (s *Server) keepMementos(exists bool) {
+	tick := time.NewTicker(time.Second)
+	defer tick.Stop()
+	for warned := false; ; {
+		select {
+		case <-tick.C:
+		case <-s.life.Done():
+			return
+		}
+		all, err := ask(s.life, s, (*relay.Relay).Mementos)
+		if err != nil {
+			return
+		}
+		kept := mementos{time.Now(), map[string]json.RawMessage{}}
+		for i, cameras := range all {
+			maps.DeleteFunc(cameras, func(camera string, _ json.RawMessage) bool { return s.ownLoop(camera) != s.loops[i] })
+			maps.Copy(kept.Cameras, cameras)
+		}
+		if len(kept.Cameras) > 0 {
+			err = kept.write(s.mementoFile())
+		} else if exists {
+			os.Remove(s.mementoFile())
+		}
+		if exists = len(kept.Cameras) > 0; err != nil && !warned {
+			warned = true
+			s.log.Warn("two encoders have one name, and may swap if this relay restarts; give each its own, or let the relay write its cache directory", "error", err)
+		}
+	}
+}
+
+// write replaces the file in one step, so that a crash leaves the old one.
+func (m mementos) write(file string) error {
+	text, _ := json.Marshal(m)
+	if err := os.MkdirAll(filepath.Dir(file), 0o700); err != nil {
+		return err
+	}
+	if err := os.WriteFile(file+".new", text, 0o600); err != nil {
+		return err
+	}
+	return os.Rename(file+".new", file)
+}
