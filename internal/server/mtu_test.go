@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/testkit"
 	"github.com/steadycast/steadycast/lab/footage"
 )
 
@@ -76,5 +77,29 @@ func TestAViewerWithNoCameraStaysOnAPathThatIsWideEnough(t *testing.T) {
 	time.Sleep(5 * time.Second)
 	if strings.Contains(v.Stats().Why, "MTU") || path.upgrades.Load() > 0 {
 		t.Errorf("it left UDP, and says %q", v.Stats().Why)
+	}
+}
+
+func TestAPublisherGetsThroughAPathThatLosesLargePackets(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, `no frame got through`) {
+		return
+	}
+	f := alone(t)
+	r, path, clip := f.lone(), f.smallMTU(1000), footage.Pipeline()
+	path.triedUDP.Store(true)
+	camera := clip.Camera(0)
+	p := testkit.Must(client.Publish(client.PublishConfig{
+		Relays: []string{r.url}, Camera: "drone", Token: f.token(mayPublish), Codec: clip.Codec, Layers: 1, Network: client.Network{HTTP: path},
+		OnKeyframeRequest: func(int) { camera.RequestKeyframe(1) },
+	}))
+	t.Cleanup(p.Close)
+	repeat(t, footage.FrameInterval, func(now time.Time) {
+		frame := camera.Next()[1]
+		p.Write(client.Frame{Keyframe: frame.Keyframe, Captured: now, Data: frame.Data})
+	})
+	v := f.watch(r, "drone", client.WatchConfig{})
+	if time.Sleep(8 * time.Second); len(v.got()) == 0 {
+		t.Fatal("no frame got through")
 	}
 }

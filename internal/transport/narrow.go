@@ -19,8 +19,8 @@ const (
 	attrFull, attrFiller stun.AttrType = 0xC5C1, 0xC5C2
 	// fullSize is about a packet of video, and what any IPv6 path must carry.
 	fullSize = 1232
-	// darkAfter outlasts the gap between a slow camera's frames.
-	darkAfter = 1500 * time.Millisecond
+	// darkAfter outlasts most failovers, whose keyframes need the room.
+	darkAfter = time.Second
 	// A path is narrow once narrowAfter large answers in a row are missing. Were half
 	// of all packets lost by chance, that would be once in 60,000 trials.
 	narrowAfter = 10
@@ -31,8 +31,8 @@ const (
 
 // trial is a dialled session's part in that.
 type trial struct {
-	openedAt, wideAt, missedAt units.Instant
-	missing                    int
+	openedAt, wideAt units.Instant
+	missing          int
 }
 
 var filler [fullSize]byte
@@ -47,7 +47,8 @@ func (e *Endpoint) doubtsPath(p *peer) units.Instant {
 		return units.Never
 	}
 	from := max(c.openedAt, e.picturedAt).Add(darkAfter)
-	if e.narrow { // a standby is trying UDP again, and must know before it is needed
+	// A standby that tries UDP again must know before it is needed. And a keyframe that just fits does not end a trial.
+	if e.narrow || c.missing > 0 {
 		from = c.openedAt
 	}
 	if c.wideAt != 0 {
@@ -96,10 +97,7 @@ func (e *Endpoint) missFull(p *peer) {
 	if e.now < e.doubtsPath(p) || c.lag.Spacing(0) != 0 { // a full queue, too, has room only for small packets
 		return
 	}
-	if e.picturedAt > c.missedAt && !e.narrow {
-		c.missing = 0
-	}
-	if c.missing, c.missedAt = c.missing+1, e.now; c.missing >= narrowAfter {
+	if c.missing++; c.missing >= narrowAfter {
 		e.fallback, e.narrow = fallback{blocked: e.now}, true
 		e.end(p, session.Refusal{Reason: session.Unreachable, Detail: "the path loses large UDP packets; is its MTU too small?"})
 	}

@@ -30,8 +30,8 @@ func TestOnlyLargeAnswersThatAreAllMissingCountAgainstUDP(t *testing.T) {
 				e.noteSize(p.path, fullSize)
 			}
 		}, false},
-		"or a frame": {30 * ms, func(e *Endpoint, _ *peer, n int) {
-			if n%(narrowAfter+3) == 0 {
+		"a slow camera is shown": {30 * ms, func(e *Endpoint, _ *peer, n int) {
+			if n%4 == 0 {
 				e.Pictured()
 			}
 		}, false},
@@ -42,7 +42,9 @@ func TestOnlyLargeAnswersThatAreAllMissingCountAgainstUDP(t *testing.T) {
 		p, machine := &peer{caller: c, state: open, cancel: func() {}}, new(closings)
 		p.path = &path{peer: p}
 		e := &Endpoint{now: units.Instant(time.Hour), machine: machine}
-		e.config.Upgrade = func(context.Context, session.Address, session.Request) (WebSocket, *session.Refusal) { panic("dialled") }
+		e.config.Upgrade = func(context.Context, session.Address, session.Request) (WebSocket, *session.Refusal) {
+			panic("dialled")
+		}
 		for n := range 500 {
 			e.now = e.now.Add(trialEvery)
 			tc.meantime(e, p, n)
