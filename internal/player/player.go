@@ -134,7 +134,10 @@ func (p *Player) Advance(now units.Instant) units.Instant {
 	return min(next, p.carriers.due(), p.reportAt, p.tellAt)
 }
 
-func (p *Player) deliver(now units.Instant, frame media.Frame, _ viewer.Source) bool {
+func (p *Player) deliver(now units.Instant, frame media.Frame, from viewer.Source) bool {
+	if c := p.carriers.call(from.Session); c != nil {
+		c.attempts[0].holes.frame()
+	}
 	if !p.browser.Decode(frame) {
 		p.screen.undecodedAt = now
 		return false
