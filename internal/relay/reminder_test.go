@@ -62,7 +62,7 @@ func TestARestartedRelayIsRemindedOfTheOrderOfTwoStockEncoders(t *testing.T) {
 	}
 }
 
-// The relay's memory is all in its process. A first session of each, in that order, would look the same.
+// This one can keep no file, so its memory is all in its process. A first session of each, in that order, would look the same.
 func TestALoneRelayThatRestartsKeepsTheOrderOfTwoStockEncoders(t *testing.T) {
 	if testkit.KnownBug(t, `the earlier took the name`) {
 		return
@@ -135,15 +135,16 @@ func TestATwinThatIsSlowToSendIsNew(t *testing.T) {
 	}
 }
 
-// Nothing tells its relay that the first is still sending.
+// Only a pull can tell its relay that the first is still sending.
 func TestATwinThatBeginsJustAfterTheBusHasFailedIsNew(t *testing.T) {
-	if testkit.KnownBug(t, `it was taken for the first`) {
-		return
-	}
 	p := newPair()
 	first := []*rival{p.there.stockFrom("192.0.2.1", 'e')}
 	p.shown(5*time.Second, nil, first)
-	if p.busDown = true; !p.twinIsNew(p.here, first, time.Second) {
+	p.busDown = true
+	twin := p.here.stockFrom("192.0.2.1", 'e')
+	p.pulling(time.Second, nil, first)
+	p.pulling(time.Second, []*rival{twin}, first)
+	if s := p.here.parties[twin.id].(*source); s.first != s.run || s.barred {
 		t.Error("it was taken for the first")
 	}
 }
