@@ -42,13 +42,15 @@ its address is taken for it, and so is any encoder that stamps frames by the sam
 - *A cut that nothing crosses, not even a client.* Relay A has the earlier publisher and a viewer. In one world all other relays have died. In the other they are cut off, and a later publisher has begun among them.
   A and its clients get the same packets in both. In the first, `failover` and `base_flows` require A to show its camera, so it does in the second. Relay B cannot tell that cut from A's death,
   and must show the later for the same reason. A quorum would darken a healthy camera whenever most relays, or one of two, are down. `TestRelaysWithNothingBetweenThemShowOnePublisher` is expected to fail.
+- *A relay that restarts with no NATS and no file.* Two stock encoders dial it, the later first. Two that had never run before, started in that order, would send the same, and then the second must
+  have the name. `TestALoneRelayThatRestartsKeepsTheOrderOfTwoStockEncoders` is such a relay, and is expected to fail. One that can keep a file now does: see below.
+- *Twins that lose their relay together, and have new clocks.* They have one address and the same terms, and all else that a relay sees is drawn anew. So the world in which the earlier is back first
+  is the one in which the later is, and the two need opposite answers. `TestTwinEncodersThatLoseTheirRelayTogetherKeepTheirOrder` is expected to fail. Twins with tokens of their own, or that keep a certificate, could be told apart; that was not tried.
 
-**What is left to try.** None of these is impossible.
-- Two stock encoders whose relay restarts, and is alone or hears no NATS, can swap though their clocks go on: nothing that outlives the process knows their order.
-  A lone relay would need a file, and it keeps none; in a cluster, peers could remind it without NATS. `TestALoneRelayThatRestartsKeepsTheOrderOfTwoStockEncoders` is expected to fail.
-- Two stock encoders with one address and the same terms, which lose their relay together, cannot be told apart if their clocks are new (`TestTwinEncodersThatLoseTheirRelayTogetherKeepTheirOrder`, expected to fail).
+**What is left to try.** Neither is impossible, and neither was tried.
 - A split that only viewers cross, as between two stock encoders, is treated as one that nothing crosses (`TestASplitThatOnlyViewersCrossShowsOnePublisher`, expected to fail). So is one in which the publisher
   is sent only to relays where the other has no session. Viewers could carry word too, and a standby's relay could pass it on.
+  Nothing on the earlier's side knows of the later, so some viewer of every camera would have to keep a third session, to relays that seem dead, for as long as they do.
 - Without NATS, in a cluster of more than five, a rival outside the first four relays of the camera's order is found only as the search comes round to it.
 
 **What an attempt to break it found.**
@@ -97,8 +99,16 @@ Two more had been known, and had no test.
   (`publisher/scout.go`): 0.6 and 1.3 s. The rest is the cost of dialling at once; at 175 kbit/s no gap was over 0.15 s even before. `TestAPublisherThatFindsNobodyBeyondDialsNoMoreThanAStandby` fails without it.
 - *A twin whose video began 3 s or more after its offer was taken for the encoder that had the name, and stayed barred.* The two need one address, make and wall clock. Word that the first still sent
   had ended 2 s after the last question. The question is now repeated each second until the first video, for a minute at most. `TestATwinThatIsSlowToSendIsNew` fails without that.
-- Open: in the minute after NATS fails no such word comes, and the twin is still mistaken. A relay could undo that when a pull shows both sending; that was not tried.
-  `TestATwinThatBeginsJustAfterTheBusHasFailedIsNew` is expected to fail.
-- Open, and older: seeds 42 and 58 of `TestOnePublisherHasTheNameThroughACutAndAfterIt` show the later 3.04 to 3.12 s after it began. It knows only the relay that is cut off. It takes 1 s to get in there,
-  and 0.7 s to flee to another; viewers have its picture 1.3 s after that, from its fourth keyframe there. Why the first three are not shown was not traced, and no fix was tried.
-  `TestAPublisherThatBeginsOnACutOffRelayIsShownInTime` is expected to fail.
+
+**Three that had been left open.** Found by the review above, and by a run of more seeds.
+- *In the minute after NATS failed, a twin was still taken for the encoder that had the name.* Its relay now pulls from that one's, and if the old session has sent 600 ms past the new one's first video,
+  the twin is new after all (`relay/twins.go`). Any later pull does as well. Until then, word of the old session is ignored: it would bar an encoder that had only moved, for over a second.
+  `TestATwinThatBeginsWithoutTheBusIsFoundOutOverAPull` (24 seeds) and `TestATwinIsFoundOutOnceACutHeals` fail without the first, and `TestAnEncoderThatMovesDoesNotYieldToItsOldSession` without the second.
+  `TestATwinThatBeginsJustAfterTheBusHasFailedIsNew` had let no pull through, which is a cut that nothing crosses; now it does. None of these has real sockets.
+  The cost: for 5 s after an encoder is known again, its relay dials the old one up to twice a second.
+- *A later publisher that knew only a relay that was cut off took 3.04 to 3.12 s to be shown.* Its clock was behind the earlier's, and for 800 ms after a frame the viewer refused any with a lower timestamp.
+  That wasted two more keyframes, and the camera's ration with them. A frame that is over 4 s lower, and surely captured after the last was taken, is now of another clock (`playout/gate.go`).
+  `TestAPublisherThatBeginsOnACutOffRelayIsShownInTime` fails without that, and `TestOnePublisherHasTheNameThroughACutAndAfterIt` now passes 150 stories. It costs nothing.
+- *A lone relay that restarted forgot the order of two stock encoders.* While a name has a displaced one, the relay now writes what it remembers each second to a file in the user's cache directory, and the next
+  process reads it if it is under a minute old (`relay/memento.go`, `server/mementos.go`). `TestAMementoKeepsTheOrderOfTwoStockEncoders` has 32 cases; `TestALoneRelayKeepsTheOrderOfTwoStockEncodersInItsCache`
+  has real sockets, and fails if the second relay has no file. The cost: a relay now writes a file. A takeover in its last second is lost, and our container has nowhere to write. The systemd unit's two new lines were not run.

@@ -21,6 +21,19 @@ At first one relay that was slow with a standby's DTLS was enough, though the pi
 
 **Cost.** The first picture still waits for the dial's 10 s. A relay that answers checks, but is too busy for DTLS, sends a viewer that has no such session to a WebSocket until it next changes relay.
 
-**Left.** Where the handshake passes and keyframes do not, the viewer stays: `TestAViewerLeavesAPathThatPassesAHandshakeButNoKeyframe`. No fix was tried.
-The page's rule would not do, for it or for the page, since any packet of over 400 bytes satisfies it; and a healthy camera may send none that is large.
-A probe of full size, repeated beside small ones that get through, would tell. A publisher has no other carrier to try.
+**Where the handshake passes and keyframes do not.** Found by the same runs. That no packet is large proves nothing, since a healthy camera may send none.
+
+- A Go viewer that has had no frame for 1 s asks for its ICE checks to be answered twice: in 1,232 bytes, and then as usual (`transport/narrow.go`). After ten quick small answers with no large datagram
+  between them, UDP counts as blocked. Of the 750 frames it now gets 631 at 1,000 bytes, the first after 3.9 s; 541 at 1,100; and 557 at 1,150. At 1,230 and 1,300 it stays, with 663 and 746.
+  At first any frame ended a trial, which began after 1.5 s. That gave 124 and 232 frames at 1,100 and 1,150, since now and then a keyframe just fits.
+- A page cannot send checks. It goes to a WebSocket if its video has holes for 3 s, and no frame, on a connection that has brought neither 150 frames nor a packet of over 1,150 bytes (`player/holes.go`).
+  Chromium had been dark for good at 800 and 1,000 bytes. At 900 to 1,100 it now has a picture from the WebSocket after 6 to 9 s.
+
+`TestAViewerLeavesAPathThatPassesAHandshakeButNoKeyframe` and `TestThePageLeavesAPathThatPassesAHandshakeButNoKeyframe` show the two. `TestAViewerWithNoCameraStaysOnAPathThatIsWideEnough`,
+`TestOnlyLargeAnswersThatAreAllMissingCountAgainstUDP` and `TestOnlyHolesWithNoFrameAndNoLargePacketCountAgainstUDP` guard the other side.
+
+**Cost.** A Go viewer with no picture is sent 1,232 bytes on each session every 10 s. An older relay sends none, and the viewer then stays. The page's module is 900 bytes larger.
+A policer that passes only small packets for seconds can pass for such a path, and so, for a page that has just joined, can heavy loss with small keyframes. Neither was measured.
+
+**Left.** At 1,150 bytes the page stays, and its picture keeps stopping; so it does if the path narrows later. A publisher has no other carrier to try: `TestAPublisherGetsThroughAPathThatLosesLargePackets`.
+It could cut its frames smaller, which was not tried.
