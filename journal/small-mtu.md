@@ -32,7 +32,7 @@ At first one relay that was slow with a standby's DTLS was enough, though the pi
 `TestAViewerLeavesAPathThatPassesAHandshakeButNoKeyframe` and `TestThePageLeavesAPathThatPassesAHandshakeButNoKeyframe` show the two. `TestAViewerWithNoCameraStaysOnAPathThatIsWideEnough`,
 `TestOnlyLargeAnswersThatAreAllMissingCountAgainstUDP` and `TestOnlyHolesWithNoFrameAndNoLargePacketCountAgainstUDP` guard the other side.
 
-**Cost.** A Go viewer with no picture is sent 1,232 bytes on each session every 10 s. An older relay sends none, and the viewer then stays. The page's module is 900 bytes larger.
+**Cost.** A Go viewer with no picture is sent 1,232 bytes on each session every 10 s. An older relay sends none, and the viewer then stays. The page's module is 1 to 2.5 kB larger.
 A policer that passes only small packets for seconds can pass for such a path, and so, for a page that has just joined, can heavy loss with small keyframes. Neither was measured.
 
 **Left.** At 1,150 bytes the page stays, and its picture keeps stopping; so it does if the path narrows later. A publisher has no other carrier to try: `TestAPublisherGetsThroughAPathThatLosesLargePackets`.
