@@ -1,6 +1,7 @@
 package player
 
 import (
+	"encoding/binary"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/units"
@@ -36,7 +37,7 @@ func (h *holes) narrow(now units.Instant, datagram []byte) bool {
 	if h.wide = h.wide || len(datagram) > large; h.wide || len(datagram) < header || !isVideo(datagram) {
 		return false
 	}
-	seq := uint16(datagram[2])<<8 | uint16(datagram[3]) // encoding/binary would cost the module 800 bytes
+	seq := binary.BigEndian.Uint16(datagram[2:])
 	step := seq - h.seq
 	if h.seq = seq; step <= 1 || step > farthest {
 		return false
