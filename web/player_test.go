@@ -191,8 +191,8 @@ func TestOnlyThePageItselfIsFetchedAgain(t *testing.T) {
 			t.Errorf("a browser that takes %q is sent the module with %v", encodings, header)
 		}
 	}
-	if header, body := get("/static/v-0/player/worker.js", ""); kept(header) || !strings.Contains(body, "import") {
-		t.Errorf("another version's file comes with %v; want this version's, and not to be kept", header)
+	if header, body := get("/static/v-0/player/worker.js", ""); header.Get("Cache-Control") != "no-store" || !strings.Contains(body, "reload the page") {
+		t.Errorf("another version's file comes with %v; want a refusal, and not to be kept", header)
 	}
 }
 

@@ -98,14 +98,18 @@ func accepts(r *http.Request, coding string) bool {
 	return strings.Contains(strings.ToLower(r.Header.Get("Accept-Encoding")), coding)
 }
 
-// serveFile answers for any version, since in a rolling upgrade a load balancer may
-// bring a request to another relay than served its page. But only its own may be kept.
+// serveFile refuses another version's file, which a page may ask for during a rolling
+// upgrade. Files of two versions do not work together, and the page starts again.
 func serveFile(w http.ResponseWriter, r *http.Request) {
 	name := r.PathValue("file")
 	if asked, rest, ok := strings.Cut(name, "/"); ok && strings.HasPrefix(asked, "v-") {
-		if name = rest; asked == version() {
-			w.Header().Set("Cache-Control", "public, max-age=31536000, immutable")
+		if asked != version() {
+			w.Header().Set("Cache-Control", "no-store")
+			http.Error(w, "this relay has another version of the player; reload the page", http.StatusGone)
+			return
 		}
+		name = rest
+		w.Header().Set("Cache-Control", "public, max-age=31536000, immutable")
 	}
 	w.Header().Set("ETag", `W/"`+version()+`"`)
 	w.Header().Set("Vary", "Accept-Encoding")

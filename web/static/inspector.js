@@ -2,6 +2,7 @@
 
 import './player.js';
 import { api, byId, el, homeRelays, learnRelays, poll, refill, settings, token } from './page.js';
+import { loading } from './player/watch.js';
 import { Thrift } from './thrift.js';
 
 const MAX_LISTED = 100; // the list shares the link with the video
@@ -13,6 +14,9 @@ const kept = new Set(settings.getAll('wall')); // on the wall even when not focu
 let maxLayer = settings.get('max-layer'); // for all cameras, since it is the link that is metered
 const players = new Map();
 const thrift = new Thrift();
+let lastUsed = []; // the relays of the last picture that was live
+
+loading.addEventListener('change', () => loading.outdated && location.reload());
 
 const listed = () => cameras.filter(({ name }) => name.toLowerCase().includes(byId('filter').value.toLowerCase()));
 
@@ -51,6 +55,8 @@ function listItem({ name }) {
 // The other pictures are held to the base layer, so the focused one gets all
 // the room that is left, and the feeds do not compete for it.
 function renderWall() {
+  const playing = [...players.values()].find(({ state }) => state.live)?.state;
+  if (playing) lastUsed = [playing.relay, playing.standby].filter(Boolean);
   for (const [name, player] of players) {
     if (name === focused || kept.has(name)) continue;
     player.remove();
@@ -59,8 +65,10 @@ function renderWall() {
   for (const { name, relays } of cameras) {
     if (name !== focused && !kept.has(name)) continue;
     if (!players.has(name)) players.set(name, el('steadycast-player', { camera: name, token, onclick: () => focus(name) }));
-    const player = Object.assign(players.get(name), { relays: relays.join(' ') });
-    if (!player.isConnected) byId('wall').append(player);
+    const player = players.get(name);
+    if (!player.isConnected) byId('wall').append(Object.assign(player, { relays: relays.join(' ') }));
+    // The list may be from before some relays died and others came back. Those that a player is told of later, it tries last.
+    player.relays = [...new Set([...relays, ...lastUsed])].join(' ');
   }
   let others = 0;
   for (const [name, player] of players) {

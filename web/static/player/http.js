@@ -5,7 +5,18 @@ export const bearer = (token) => (token ? { Authorization: `Bearer ${token}` } :
 /** Returns a session's address. The token follows it, so it is taken only as a path on the relay that answered. */
 export const sessionAt = (given, asked) => new URL(new URL(asked).origin + new URL(given, asked).pathname.replace(/^\/?/, '/'));
 
-/** Makes a request of a session's address. A relay that does not hear it ends the session by itself. */
-export function tell(session, method, token) {
-  if (session) fetch(session, { method, headers: bearer(token), signal: AbortSignal.timeout(2000) }).catch(() => {});
+const tell = (session, method, token) => fetch(session, { method, headers: bearer(token), signal: AbortSignal.timeout(2000) }).catch(() => {});
+
+/** Ends a session. A relay that does not hear it ends the session by itself. */
+export function hangUp(session) {
+  if (session) tell(session, 'DELETE');
+}
+
+/** Shows a session a new token until it is taken, or not `wanted()`. One that is refused may only have come before its key. */
+export async function renew(session, token, wanted) {
+  while (session && wanted()) {
+    const response = await tell(session, 'PATCH', token);
+    if (response?.ok || response?.status === 404) return;
+    await new Promise((resolve) => setTimeout(resolve, response ? 3000 : 1000));
+  }
 }

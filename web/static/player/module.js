@@ -3,18 +3,31 @@
 
 const RETRY_AFTER = 1000;
 const NEWLINE = 10;
+// Behind a balancer, the next try may reach a relay that has yet to be upgraded.
+const TRIES_FOR_OURS = 4;
+
+/** The relay no longer has the module that goes with these scripts. */
+export class Outdated extends Error {}
+
+// An older relay sends its own version's file, and says so only in the ETag.
+function isAnothers({ status, url, headers }) {
+  const [asked, got] = [/\/(v-\w+)\//.exec(new URL(url).pathname), /"(v-\w+)"/.exec(headers.get('ETag'))];
+  return status === 410 || Boolean(asked && got && asked[1] !== got[1]);
+}
 
 /** Returns the module's bytes, however many tries that takes, and calls onProgress with the share that has come. */
 async function download(onProgress) {
-  for (;;) {
+  for (let others = 0; others < TRIES_FOR_OURS;) {
     try {
       const response = await fetch(new URL('viewer.wasm', import.meta.url));
-      if (response.status < 500) return await read(response, onProgress);
+      if (isAnothers(response)) others++;
+      else if (response.status < 500) return await read(response, onProgress);
     } catch {
       onProgress(0);
     }
     await new Promise((resolve) => setTimeout(resolve, RETRY_AFTER));
   }
+  throw new Outdated();
 }
 
 async function read(response, onProgress) {
