@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"strings"
 	"sync"
 
 	"github.com/steadycast/steadycast/internal/session"
@@ -9,19 +10,20 @@ import (
 	"github.com/steadycast/steadycast/internal/whip"
 )
 
-// bearer is a dialer with a client's token. It also keeps a new token that was refused, since
-// that may only have come too soon: before its key reached a relay, or before its time began.
+// bearer is a dialer with a client's token. A new token may be bad, or may only have come too soon: before
+// its key reached a relay, or before its time began. So both are kept until a relay has taken the new one.
 type bearer struct {
 	*whip.Dialer
 
 	mu      sync.Mutex
-	token   string
+	token   string // that offers show
+	taken   string // the first, or the last that a relay has taken
 	refused string // no offer relies on it until a relay has taken it
 	why     *session.Refusal
 }
 
 func newBearer(network Network, token string) *bearer {
-	b := &bearer{token: token}
+	b := &bearer{token: token, taken: token}
 	b.Dialer = whip.NewDialer(network.HTTP, func(session.Request) string {
 		b.mu.Lock()
 		defer b.mu.Unlock()
@@ -30,33 +32,61 @@ func newBearer(network Network, token string) *bearer {
 	return b
 }
 
-func (b *bearer) spare() (token string, why *session.Refusal) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.refused, b.why
+// checkToken refuses what no header can hold, which would pass for a relay that cannot be reached.
+func checkToken(token string) *session.Refusal {
+	if strings.ContainsFunc(token, func(r rune) bool { return r <= ' ' || r > '~' }) {
+		return &session.Refusal{Reason: session.Denied, Detail: "a token is one word on one line; give only the newest"}
+	}
+	return nil
 }
 
 // renew takes a new token, and shows it to the open sessions.
 func (b *bearer) renew(ctx context.Context, token string) *session.Refusal {
-	if refused, why := b.spare(); why != nil && refused == token {
-		if !b.HasSessions() { // nobody can say that it has become good
-			return why
-		}
-		if no := b.Dialer.Renew(whip.WithToken(ctx, token)); no != nil {
-			return no
-		}
+	if no := checkToken(token); no != nil {
+		return no
 	}
 	b.mu.Lock()
-	old := b.token
-	b.token, b.refused, b.why = token, "", nil
+	why := b.why
+	if why == nil || token != b.refused {
+		b.token, b.refused, b.why, why = token, "", nil, nil
+	}
 	b.mu.Unlock()
-	no := b.Dialer.Renew(ctx)
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if denied(no) && b.token == token {
-		b.token, b.refused, b.why = old, token, no // or the next failover would be the last
+	judged := b.HasSessions()
+	if why != nil && !judged { // nobody can say that it has become good
+		return why
+	}
+	no := b.Renew(whip.WithToken(ctx, token))
+	if judged && (no == nil || denied(no)) {
+		b.note(token, no)
+	}
+	if why != nil && no == nil { // for a session that was offered meanwhile
+		return b.Renew(ctx)
 	}
 	return no
+}
+
+// note records a relay's word on a token.
+func (b *bearer) note(token string, no *session.Refusal) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	switch {
+	case no == nil && token == b.refused && b.token == b.taken:
+		b.token, b.taken, b.refused, b.why = token, token, "", nil
+	case no == nil && token == b.token && token != b.taken:
+		b.taken, b.refused, b.why = token, "", nil
+	case no != nil && token == b.token && token != b.taken:
+		b.token, b.refused, b.why = b.taken, token, no // or the next failover would be the last
+	}
+}
+
+// both returns the token to show, and the one to try if that is denied, which may be the same.
+func (b *bearer) both() (first, second string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.token == b.taken && b.why != nil {
+		return b.token, b.refused
+	}
+	return b.token, b.taken
 }
 
 // Signal is a transport.Signal.
@@ -73,21 +103,23 @@ func (b *bearer) Upgrade(ctx context.Context, relay session.Address, request ses
 	})
 }
 
-// withEither dials with the token, and if that is denied, with the one that was to follow it.
+// withEither dials with one token, and if that is denied, with the other.
 func withEither[T any](ctx context.Context, b *bearer, dial func(context.Context) (T, *session.Refusal)) (T, *session.Refusal) {
+	first, second := b.both()
 	answer, no := dial(ctx)
-	spare, why := b.spare()
-	if !denied(no) || why == nil {
+	if no == nil {
+		b.note(first, nil)
+	}
+	if !denied(no) || second == first {
 		return answer, no
 	}
-	answer, again := dial(whip.WithToken(ctx, spare))
+	answer, again := dial(whip.WithToken(ctx, second))
 	if denied(again) {
 		return answer, no
 	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if again == nil && b.refused == spare {
-		b.token, b.refused, b.why = spare, "", nil
+	if again == nil {
+		b.note(first, no)
+		b.note(second, nil)
 	}
 	return answer, again
 }

@@ -34,6 +34,9 @@ func open(relays []string, camera, first string, network Network, carrier Carrie
 	if err := cmp.Or(err, token.CheckCamera(camera), carrier.check()); err != nil {
 		return nil, err
 	}
+	if no := checkToken(first); no != nil {
+		return nil, errorOf(no)
+	}
 	c := &connection{relays: addresses, clock: network.skew(), done: make(chan struct{})}
 	c.dialer = newBearer(network, first)
 	if c.endpoint, err = transport.Listen(carrier.ways(c.dialer)); err != nil {

@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
@@ -64,4 +65,29 @@ func TestARefusedTokenIsNotTakenMerelyBecauseNoRelayCanBeAsked(t *testing.T) {
 		}
 		return errors.Is(err, client.ErrRefused)
 	})
+}
+
+func TestABadTokenThatNoRelayCouldJudgeDoesNotDisplaceAGoodOne(t *testing.T) {
+	for _, bad := range []string{"forged", "two\nlines"} {
+		t.Run(bad, func(t *testing.T) {
+			f := newFirm(t)
+			r := f.lone()
+			f.publish(r, "drone", footage.Pipeline())
+			f.publish(r, "crane", footage.Pipeline())
+			v := f.watch(r, "drone", client.WatchConfig{})
+			v.awaitVideo()
+			unanswered, cancel := context.WithCancel(t.Context())
+			cancel()
+			v.Renew(unanswered, bad)
+			v.Hop("crane") // which takes a new session
+			v.await("the other camera", func(frame client.Frame) bool { return frame.Camera == "crane" })
+
+			v.Renew(unanswered, bad)
+			if err := v.Renew(t.Context(), bad); !errors.Is(err, client.ErrRefused) {
+				t.Errorf("Renew gave %v", err)
+			}
+			v.Hop("drone")
+			v.await("the first camera", func(frame client.Frame) bool { return frame.Camera == "drone" })
+		})
+	}
 }
