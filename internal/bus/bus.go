@@ -6,9 +6,11 @@ package bus
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
+	"net/url"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -75,6 +77,9 @@ func Connect(c Config) (*Bus, error) {
 	go func() {
 		defer close(b.tried)
 		b.conn, err = nats.Connect(strings.Join(c.URLs, ","), b.options(c)...)
+		if _, quotes := errors.AsType[*url.Error](err); quotes { // the address, and so its password
+			err = errors.New("an address is no URL; in a password, write / as %2F, a comma as %2C and % as %25")
+		}
 	}()
 	var impatient <-chan time.Time
 	if !c.WaitUntil.IsZero() {

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/url"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -134,4 +135,14 @@ func TestNothingWaitsForAServerThatIsStuck(t *testing.T) {
 		t.Error("nothing was dropped, so something waited or grew")
 	}
 	eventually(t, "each is sent or counted", func() bool { return m.sent.Load()+m.unsent.Load() == messages })
+}
+
+func TestAnAddressThatMakesNoSenseIsNotQuotedWithItsPassword(t *testing.T) {
+	for _, password := range []string{"Zm9v/S3cr3t", "S3cr3t%zz", "S3cr3t,x"} {
+		if b, err := Connect(Config{URLs: []string{"nats://relay:" + password + "@127.0.0.1:1"}, Log: quiet}); err == nil {
+			b.Close()
+		} else if text := err.Error(); strings.Contains(text, "S3cr3t") || strings.Contains(text, "Zm9v") || strings.Contains(text, "zz") {
+			t.Errorf("the error is %q", text)
+		}
+	}
 }

@@ -104,7 +104,10 @@ func valueFor(flag *kong.Flag, node ast.Node) (any, error) {
 		}
 		words = append(words, item.GetToken().Value)
 	}
-	value := kong.JoinEscaped(words, flag.Tag.Sep)
+	value := words[0]
+	if flag.IsSlice() {
+		value = kong.JoinEscaped(words, flag.Tag.Sep)
+	}
 	scanner := kong.ScanFromTokens(kong.Token{Type: kong.FlagValueToken, Value: value})
 	if err := flag.Mapper.Decode(&kong.DecodeContext{Value: flag.Value, Scan: scanner}, reflect.New(flag.Target.Type()).Elem()); err != nil {
 		return nil, err

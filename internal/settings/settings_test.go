@@ -103,3 +103,9 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestAValueThatIsNoListKeepsItsCommas(t *testing.T) {
+	if got, err := load(t, "tls-cert: a,b.pem"); err != nil || got.TLSCert != "a,b.pem" {
+		t.Errorf("got %q, %v", got.TLSCert, err)
+	}
+}

@@ -153,3 +153,12 @@ func FuzzCheck(f *testing.F) {
 		}
 	})
 }
+
+// A relay counts sessions by what was signed.
+func TestTwoTokensWithOneGrantAreTwo(t *testing.T) {
+	signer, expires := NewSigner(), time.Now().Add(time.Hour)
+	first, _ := signer.Sign("", Everything, expires)
+	if second, _ := signer.Sign("", Everything, expires); first == second {
+		t.Error("they are the same")
+	}
+}
