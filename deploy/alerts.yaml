@@ -64,7 +64,11 @@ groups:
         annotations: {summary: "Most clients of {{ $labels.instance }} never connect. Check --advertise and the firewall."}
 
       - alert: ViewersWithoutPicture
-        expr: sum(steadycast_viewers{layer="none"}) > 0.05 * sum(steadycast_viewers) and sum(steadycast_viewers{layer="none"}) >= 5
+        # Those whose link has died soon lose their seats. They show as viewers who fell silent, and have not turned up elsewhere.
+        expr: >
+          sum(steadycast_viewers{layer="none"}) > 0.05 * sum(steadycast_viewers) and sum(steadycast_viewers{layer="none"}) >= 5
+          or sum(increase(steadycast_silenced_viewers_total[15m])) > 0.05 * sum(steadycast_viewers offset 15m) >= 5
+          and sum(steadycast_viewers offset 15m) - sum(steadycast_viewers) > 0.05 * sum(steadycast_viewers offset 15m) >= 5
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "Over 5% of viewers have no video. The cluster page says who, and why."}
+        annotations: {summary: "Over 5% of viewers have no video. The cluster page says who, and why, unless their link has died."}

@@ -75,6 +75,28 @@ tests:
     promql_expr_test:
       - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="ViewersWithoutPicture"}', value: 1}]}
 
+  - name: a site's link has died
+    interval: 1m
+    input_series:
+      - {series: 'steadycast_viewers{instance="a",layer="2"}', values: 550x17 510x12}
+      - &silenced {series: 'steadycast_silenced_viewers_total{instance="a"}', values: 0x17 40x12}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="ViewersWithoutPicture"}', value: 1}]}
+
+  - name: viewers who fell silent have failed over
+    interval: 1m
+    input_series: [*watching, *silenced]
+    promql_expr_test:
+      - {expr: *firing, eval_time: 25m, exp_samples: []}
+
+  - name: viewers have gone home
+    interval: 1m
+    input_series:
+      - {series: 'steadycast_viewers{instance="a",layer="2"}', values: 550x17 300x12}
+      - {series: 'steadycast_silenced_viewers_total{instance="a"}', values: 0x17 3x12}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 25m, exp_samples: []}
+
   - name: a relay was started with another number of loops
     interval: 1m
     input_series:

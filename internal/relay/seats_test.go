@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/session"
 )
 
 // Reports alone prolong a lease, so a viewer could once sit out the loss of its seat and watch on.
@@ -24,5 +25,19 @@ func TestWhoeverIsSentVideoHasASeatAndIsListed(t *testing.T) {
 	b.offer(newcomer)
 	if b.ping(id, 1, b.now); !b.closed[id] {
 		t.Error("it came back to a full relay, and was not turned away")
+	}
+}
+
+// Once it has lost its seat it is in no other figure.
+func TestAViewerThatFallsSilentIsCounted(t *testing.T) {
+	b := newBench(2)
+	silent, _ := b.offer(newcomer)
+	leaving, _ := b.offer(newcomer)
+	b.ping(silent, 1, b.now)
+	b.ping(leaving, 1, b.now)
+	b.run(50 * ms)
+	b.Closed(b.now, leaving, session.Refusal{})
+	if b.run(2 * unseatAfter); b.Snapshot(b.now).Counts.Silenced != 1 {
+		t.Errorf("the counts are %+v", b.Snapshot(b.now).Counts)
 	}
 }

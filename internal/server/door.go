@@ -109,3 +109,6 @@ func (d *door) lapsed(pass token.Pass, now time.Time) error {
 func verb(role session.Role) string {
 	return [...]string{session.Watch: "watch", session.Publish: "publish", session.Pull: "pull"}[role]
 }
+
+// shut reports whether no token can be good.
+func (d *door) shut() bool { return d.keys != nil && len(d.keys.current()) == 0 }

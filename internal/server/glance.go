@@ -53,6 +53,8 @@ func (s *Server) health(needsReady bool) handler {
 			reply(w, http.StatusServiceUnavailable, whip.Problem{Error: "the relay is stuck, or has stopped"})
 		case needsReady && !ready:
 			reply(w, http.StatusServiceUnavailable, whip.Problem{Error: "the relay is starting or draining"})
+		case needsReady && s.door.shut():
+			reply(w, http.StatusServiceUnavailable, whip.Problem{Error: "the relay has no keys, and admits nobody"})
 		default:
 			reply(w, http.StatusOK, struct{}{})
 		}

@@ -41,6 +41,7 @@ func (s *Server) serveAdmin() error {
 // has the same few dozen series at any load; those are for the operator's API.
 func (s *Server) collect(out chan<- prometheus.Metric) {
 	m, latest := metrics{}, s.sample.Load()
+	m.gauge("ready", "1 if the relay takes new sessions.", truth(latest.snapshot.Ready && !s.door.shut()))
 	m.relay(latest)
 	connected := true
 	for i, l := range latest.loops {
@@ -77,7 +78,6 @@ func (m metrics) bus(bus bus.Stats) {
 
 func (m metrics) relay(latest *sample) {
 	state := latest.snapshot
-	m.gauge("ready", "1 if the relay takes new sessions.", truth(state.Ready))
 	m.gauge("isolated", "1 if the relay knows of others and hears none.", truth(state.Isolated))
 	m.gauge("peers", "Other relays that this one hears.", float64(len(state.Peers)))
 	m.gauge("discordant_peers", "Other relays that have another number of loops, and so are no help to this one.", float64(len(latest.dissenters)))
@@ -111,6 +111,7 @@ func (m metrics) counts(counts relay.Counts) {
 		"duplicate": float64(in.Duplicate), "undecodable": float64(in.Undecodable), "overflow": float64(in.Overflow),
 	})
 	m.counter("keyframe_requests_total", "Keyframes asked of cameras, after merging and rationing.", float64(counts.KeyframeRequests))
+	m.counter("silenced_viewers_total", "Viewers that lost their seats by falling silent, without hanging up.", float64(counts.Silenced))
 	m.counter("stalls_total", "Times that the relay found itself behind.", float64(counts.Stalls))
 	m.counter("excess_datagrams_total", "Datagrams left unread, since their session asked for more work than its share.", float64(counts.Excess))
 	m.counter("bad_messages_total", "Reports and messages that made no sense.", float64(counts.BadMessages+counts.Feeds.BadReports))

@@ -73,7 +73,8 @@ func (s *Server) entitle(r *http.Request, want session.Request) (resource, *prob
 
 // enrol has a session's loop admit it, within its token's count, and returns its key.
 func (s *Server) enrol(w http.ResponseWriter, r *http.Request, entitled *resource, admit func(*transport.Endpoint) (session.ID, *session.Refusal)) (string, *problem) {
-	if !s.sessions.reserve(entitled.holder, entitled.pass.Sessions) {
+	reserve := func() bool { return s.sessions.reserve(entitled.holder, entitled.pass.Sessions) }
+	if !reserve() && !(s.makeWay(r, entitled) && reserve()) {
 		return "", tooMany(entitled.pass)
 	}
 	var refusal *session.Refusal

@@ -156,7 +156,7 @@ func (s *Server) keepHouse() {
 		select {
 		case now := <-tick.C:
 			for _, file := range s.files {
-				file.reload(now, s.log)
+				file.follow(now, s.log)
 			}
 			s.expire(now)
 			s.crowd.sweep(now)

@@ -21,11 +21,13 @@ const (
 	emptySettleTime = 3 * time.Second
 	// complainEvery is how often files that are still broken are logged.
 	complainEvery = time.Minute
+	// A read is waited for only so long, since a mount may have died. After hungAfter the files count as broken.
+	readPatience, hungAfter = 100 * time.Millisecond, 5 * time.Second
 )
 
 // reloader is a watched of any type.
 type reloader interface {
-	reload(now time.Time, log *slog.Logger)
+	follow(now time.Time, log *slog.Logger)
 	broken() bool
 }
 
@@ -36,6 +38,10 @@ type watched[T any] struct {
 	parse  func(contents [][]byte) (T, error)
 	value  atomic.Pointer[T]
 	failed atomic.Bool
+
+	reloaded chan struct{} // of the reload under way, if any
+	began    time.Time     // that one
+	hung     atomic.Bool
 
 	seen       reading
 	since      time.Time // when seen last changed
@@ -55,7 +61,28 @@ func watch[T any](parse func([][]byte) (T, error), paths ...string) (*watched[T]
 }
 
 func (w *watched[T]) current() T   { return *w.value.Load() }
-func (w *watched[T]) broken() bool { return w.failed.Load() }
+func (w *watched[T]) broken() bool { return w.failed.Load() || w.hung.Load() }
+
+// follow reloads on a goroutine of its own, one at a time, so that a read which hangs holds up nothing else.
+func (w *watched[T]) follow(now time.Time, log *slog.Logger) {
+	if w.reloaded == nil {
+		done := make(chan struct{})
+		w.reloaded, w.began = done, now
+		go func() {
+			defer close(done)
+			w.reload(now, log)
+		}()
+	}
+	select {
+	case <-w.reloaded:
+		w.reloaded = nil
+		w.hung.Store(false)
+	case <-time.After(readPatience):
+		if now.Sub(w.began) >= hungAfter && !w.hung.Swap(true) {
+			log.Error("keeping what was loaded before", "error", "a read does not end", "files", w.paths)
+		}
+	}
+}
 
 // reload looks at the files, and takes up a change that has settled.
 func (w *watched[T]) reload(now time.Time, log *slog.Logger) {
