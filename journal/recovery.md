@@ -50,4 +50,4 @@ Then [a WebSocket behind a policer](a-websocket-behind-a-policer.md), [buckets t
 | Viewers with little time to spare are dark, since [each base keyframe waits behind another layer's](a-base-keyframe-behind-another.md) on a tight uplink | 11597 | no |
 | A top layer whose keyframes just fail is tried again and again, and each failure costs the middle one too | 11499 | not known |
 | Large keyframes freeze the picture for a second or more, now and then, on a tight link or uplink | 968, 1078, 1709 | no |
-| A crowd stays low without NATS ([bug 44](bug-44-a-crowd-without-nats.md)), and a far one is late | 21207, 21322, 21751, 2218 | yes |
+| A crowd is late without NATS, though no longer stuck ([bug 44](bug-44-a-crowd-without-nats.md)), and so is a far one | 21207, 21322, 2218 | yes |

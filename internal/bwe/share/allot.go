@@ -35,6 +35,7 @@ const (
 // Each relay works out the same list of changes from the same tallies, with the
 // relays in order of address, and makes those that fall to it.
 func (g *Group) allot(now units.Instant, afterRamp bool) {
+	g.release(now)
 	room, d := g.divide(now), &g.total.Demand
 	if d.Size == 0 && !g.byRate {
 		g.link = bottleneck{Ramps: g.link.Ramps, FIFO: g.link.FIFO}
@@ -45,12 +46,20 @@ func (g *Group) allot(now units.Instant, afterRamp bool) {
 	if room.Least == 0 {
 		return
 	}
+	tooMuch := room.Most.Times(overload)
+	if g.isolated {
+		room.Most, tooMuch = g.isolatedLimits(now, room)
+	}
 	earlier := g.tallies.before(g.self).sum().Demand
 	overfull := d.Reserved > room.Most.Times(highWater) && d.leftovers().Steps > 0
 	switch {
+	case overfull && g.holds() && !g.cut.blind(): // were they to give way now, the next ramp would read too much
+		g.endHold()
+		g.allot(now, afterRamp)
+		return
 	case overfull:
 		// Other relays' sums are a round old, and too high if they were made with fewer to share.
-		if urgent := d.Sending > room.Most.Times(overload); urgent || g.partial || !g.grewIn(1) {
+		if urgent := d.Sending > tooMuch; urgent || g.partial || !g.grewIn(1) {
 			g.takeBack(now, d.Reserved-room.Most.Times((lowWater+highWater)/2), &earlier, urgent)
 		}
 	case afterRamp && d.Trials.Steps > d.Rising:
@@ -73,11 +82,13 @@ func (g *Group) allot(now units.Instant, afterRamp bool) {
 // divide works out the fair share, and returns the capacity that belongs to the members that this relay knows of.
 func (g *Group) divide(now units.Instant) ramp.Span {
 	g.count(now)
-	room, was, shares := g.room(), g.share, g.shares()
-	g.share = room.Times(1 / shares)
-	if g.isolated && g.meanEdge != 0 && was.Least != 0 { // as others give way the level rises, but the fair share does not
-		g.share.Least, g.share.Most = min(g.share.Least, max(was.Least, was.Most.Times(1/ramp.Margin))), min(g.share.Most, was.Most)
+	g.countNewcomers(now)
+	room, shares := g.room(), g.shares()
+	share := room.Times(1 / shares)
+	if g.isolated {
+		share = g.isolatedShare(now, share)
 	}
+	g.share = share
 	if g.count(now); g.partial {
 		return room.Times(g.totalWeight() / shares)
 	}
@@ -169,7 +180,7 @@ func (g *Group) takeBack(now units.Instant, excess units.Bitrate, earlier *deman
 				if left, at = left-step.Rate, at+1; urgent {
 					m.moveAt = now.Add(m.jitter)
 				}
-				if g.isolated { // its level was read with more on the link
+				if g.holds() { // its level was read with more on the link
 					g.link.Capacity.Unsettle()
 				}
 			}
@@ -183,8 +194,14 @@ func (g *Group) moment(now units.Instant, m *Member, place int) units.Instant {
 	if m.ramps <= settlingRamps && m.countedFrom == 0 {
 		return now.Add(m.jitter)
 	}
+	if g.isolated {
+		return g.isolatedMoment(now, m, place)
+	}
 	return now.Add(movesTake * time.Duration(place) / time.Duration(max(2, g.total.Demand.Size/10)))
 }
+
+// pace returns the time from one change of layer to the next, in a crowd of some size.
+func pace(size int) time.Duration { return movesTake / time.Duration(max(2, size/10)) }
 
 // planned returns the layer that room is reserved for, given the fair share.
 func (m *Member) planned(share units.Bitrate) media.Layer {

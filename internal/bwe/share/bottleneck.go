@@ -50,7 +50,7 @@ func (g *Group) conclude(number int64) {
 	if f.readers == 0 && g.awaited && everybodys(number) {
 		*link = bottleneck{Ramps: link.Ramps + 1, FIFO: link.FIFO, Outrun: true}
 	}
-	if tooFew := f.readers == 0 || 2*f.readers < g.total.Demand.Size && link.Capacity.N > 0; tooFew || g.isolated && !everybodys(number) {
+	if tooFew := f.readers == 0 || 2*f.readers < g.total.Demand.Size && link.Capacity.N > 0; tooFew || g.isolated && (!everybodys(number) || number == g.cut.spoilt) {
 		return
 	}
 	if f.poll, f.spared = f.verdict(link.FIFO > 0, f.Capped > 0); g.byRate {
@@ -85,6 +85,7 @@ func (g *Group) conclude(number int64) {
 	} else if f.Level != 0 {
 		link.doubt()
 	}
+	g.noticeFall(&f)
 }
 
 // isMajority reports whether enough members read a ramp alike for that not to be chance.
@@ -179,6 +180,9 @@ func (g *Group) learnCapacity(f *finding) {
 		capacity.Take(ramp.Reading{Level: g.configured}, false)
 	}
 	link.Quorate = link.Quorate || 4*f.readers >= 3*g.total.Demand.Size
+	if g.isolated {
+		link.second(carried)
+	}
 	if !ramp.Near(carried, capacity.Rate) {
 		link.Deepened = 0
 	} else if link.Missed > 0 {
@@ -186,6 +190,7 @@ func (g *Group) learnCapacity(f *finding) {
 	}
 	link.Newest, link.Missed = carried, 0
 	capacity.Take(ramp.Reading{Level: carried, Full: f.full()}, wary)
+	g.cut.shaken = g.cut.shaken && capacity.Outlier != 0
 }
 
 // obeysOperator reports whether the configured capacity is the one in force. Readings outvote it only if they are lower.

@@ -15,12 +15,14 @@
 //	  lag.go         what changes while its relay is starved
 //
 //	A group, which has no leader: each relay works out the same from the same messages
-//	  group.go       the rounds in which relays exchange them, and what happens without the Bus
+//	  group.go       the rounds in which relays exchange them
 //	  tally.go       the message
 //	  poll.go        from the members' readings of a ramp to one that no minority can move
 //	  bottleneck.go  from that to a capacity
 //	  membership.go  who counts as behind the bottleneck
 //	  allot.go       from the capacity to layers, a few changes at a time
+//	  isolation.go   what each relay does by itself, without the Bus
+//	  hold.go        how leftovers stay where they are then, until something changes
 //
 //	Shared bottleneck detection (RFC 8382): has this viewer any neighbours?
 //	  evidence.go    the score, and the states that it leads through

@@ -62,6 +62,7 @@ type Group struct {
 	isolated, partial bool
 	isolatedUntil     int64
 	lastSize          float64
+	cut               isolation
 
 	// Of the ramp under way.
 	meanEdge units.Bitrate // the edge of a layer that pads at the ramp's own rate, or zero if all do
@@ -183,7 +184,7 @@ func (g *Group) Advance(now units.Instant, clock ramp.Clock, isolated bool) unit
 
 func (g *Group) beginRound(now units.Instant, number int64, isolated bool) {
 	g.round, g.step = number, 0
-	g.isolate(isolated)
+	g.isolate(now, isolated)
 	if g.expire(); g.alone {
 		g.withdraw(len(g.members))
 		g.link, g.share, g.total = bottleneck{}, ramp.Span{}, tally{}
@@ -197,7 +198,7 @@ func (g *Group) beginRound(now units.Instant, number int64, isolated bool) {
 }
 
 // isolate notes whether the Bus is away. It counts as away until the other relays have had time to be heard again.
-func (g *Group) isolate(isolated bool) {
+func (g *Group) isolate(now units.Instant, isolated bool) {
 	if isolated {
 		g.isolatedUntil = g.round + expiry
 	}
@@ -210,6 +211,11 @@ func (g *Group) isolate(isolated bool) {
 		}
 	case !isolated && g.isolated && g.lastSize <= 1:
 		g.link = bottleneck{}
+	}
+	if !isolated {
+		g.cut = isolation{}
+	} else if !g.isolated {
+		g.cutOff(now)
 	}
 	g.isolated, g.partial = isolated, isolated || g.byRate
 }
