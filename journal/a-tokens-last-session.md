@@ -10,4 +10,4 @@ Found by a tester of the operator's tools.
 
 **Cost.** Two viewers that share a token of one session can take it from each other while one is joining or cut off. A stock client's dead session still counts for 30 s, since a healthy one may be as quiet.
 
-**Test.** `TestAViewersOwnBlockedOfferDoesNotTakeItsTokensLastSession`.
+**Tests.** `TestAViewersOwnBlockedOfferDoesNotTakeItsTokensLastSession` and `TestADeadSessionGivesUpItsTokensLastPlace`.

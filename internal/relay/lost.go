@@ -31,9 +31,19 @@ func (r *Relay) lost(now units.Instant, relay session.Address) bool {
 	return r.alone(now) || n != nil && now.Sub(max(n.answered, n.since)) > lostAfter
 }
 
+// forsaken reports whether all that is left of a camera here is the session of a publisher that has long been silent.
+func (c *camera) forsaken(now units.Instant) bool {
+	s := c.publisher()
+	return s != nil && !c.claimed && !c.flowing(now) && now.Sub(s.heard) > lostAfter
+}
+
 // missing reports whether nobody is publishing a camera, as far as can be known. It may dial a peer to find out.
 func (r *Relay) missing(now units.Instant, name string) bool {
 	c, origin := r.cameras[name], r.origin(now, name)
+	if c != nil && origin == r.config.Address && c.forsaken(now) {
+		location, _ := r.cluster.Locate(name)
+		origin = location.Relay
+	}
 	if r.cluster.Gone(origin) {
 		r.neighbour(now, origin) // so that the next who asks is told the truth
 	}

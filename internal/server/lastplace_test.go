@@ -11,7 +11,10 @@ import (
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/testkit"
 	"github.com/steadycast/steadycast/internal/token"
+	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/lab/footage"
+	"github.com/steadycast/steadycast/lab/link"
+	"github.com/steadycast/steadycast/lab/netem"
 )
 
 func TestAViewersOwnBlockedOfferDoesNotTakeItsTokensLastSession(t *testing.T) {
@@ -55,4 +58,25 @@ func TestAKeyFileThatHangsKeepsNoSessionAliveAndIsLoud(t *testing.T) {
 	awaitRefusal(t, f.watch(r, "drone", client.WatchConfig{Token: brief}), "expired")
 	r.awaitMetrics(t, "broken_files 1")
 	r.Close()
+}
+
+func TestADeadSessionGivesUpItsTokensLastPlace(t *testing.T) {
+	f := newFirm(t)
+	r := f.lone()
+	f.publish(r, "drone", footage.Pipeline())
+	one := f.token(token.Grant{Watch: []string{"drone"}, Sessions: 1})
+	network := testkit.Must(link.NewNetwork())
+	t.Cleanup(network.Close)
+	spec := netem.Spec{Lane: netem.Lane{Capacity: 20 * units.Mbps}}
+	wire := link.NewLink(spec, time.Now(), 1)
+	f.watch(r, "drone", client.WatchConfig{Token: one, Network: client.Network{HTTP: &link.Gateway{Path: network.NewPath(wire)}}}).awaitVideo()
+
+	spec.Outages = []netem.Outage{{For: time.Hour}}
+	wire.Reshape(spec)
+	died := time.Now()
+	next := f.watch(r, "drone", client.WatchConfig{Token: one})
+	eventually(t, "its successor has a session", func() bool { return next.Stats().Relay != "" })
+	if waited := time.Since(died); waited > 25*time.Second { // it would time out after 30
+		t.Errorf("that took %v", waited)
+	}
 }
