@@ -107,6 +107,10 @@ func (c *Camera) Run(ctx context.Context, write func(client.Frame)) {
 		if err == nil {
 			err = decoder.close(c.encode(ctx, decoder, dates, write))
 		}
+		if errors.Is(err, errGrowing) {
+			c.Log.Warn("the source is not played yet", "because", err)
+			c.Source.awaitFinished(ctx)
+		}
 		return c.Source.discreet(err)
 	})
 }

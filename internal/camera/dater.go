@@ -70,7 +70,7 @@ func (d *dater) date(p *picture) (ok bool) {
 	d.meter.Reporting = heard.Reporting
 	p.captured, ok = d.meter.Date(p.arrived, p.stamp+time.Duration(heard.Origin)*time.Second/ticksPerSecond, media.SourceDelay{
 		RoundTrip: heard.RoundTrip, Latency: heard.Latency, Reordering: time.Duration(held) * d.interval,
-		Declared: d.Source.Delay, Decoding: d.Source.decoding(d.interval),
+		Declared: d.Source.Delay, Decoding: d.source.source.decoding(d.interval),
 	})
 	if ok = ok && !heard.Pending; heard.Report != d.report && d.meter.Steady() {
 		before := d.meter.Delay().Total()
@@ -125,7 +125,7 @@ func (d *dater) review(now time.Time, encoded time.Duration) error {
 		d.said = verdict
 		d.say(delay)
 	}
-	if (d.meter.MayHangUp() || !d.Source.remote()) && d.recovery.HangUp(now, delay, encoded) {
+	if (d.meter.MayHangUp() || !d.Source.streamed()) && d.recovery.HangUp(now, delay, encoded) {
 		d.Log.Warn("hanging up on the source, to connect afresh without its backlog", "age", delay.Total().Round(time.Millisecond))
 		return errLate
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"runtime"
 	"slices"
@@ -30,7 +31,8 @@ type picture struct {
 // decoder is one connection to a source.
 type decoder struct {
 	*child
-	source        Source // where redirects have led
+	source        Source      // where redirects have led
+	file          fs.FileInfo // as it was at first, if the source is one
 	tap           *tap.Tap
 	pictures      *bufio.Reader
 	stamps        *bufio.Reader
@@ -54,17 +56,21 @@ const (
 
 // decode starts ffmpeg, once prepare has seen it.
 func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*child), options ...string) (*decoder, error) {
+	s.wasPiped = s.piped() != ""
 	input, err := s.input()
 	if err != nil {
 		return nil, err
 	}
 	args := slices.Concat(options, input, []string{"-vf", s.filters() + printStamps},
 		strings.Fields("-map 0:v:0 -f yuv4mpegpipe -fps_mode passthrough -enc_time_base 1:1000 -flush_packets 1 pipe:1"))
-	if s.remote() { // a line for each packet, with both its timestamps; and the first packet itself, with its parameter sets
+	if s.streamed() { // a line for each packet, with both its timestamps; and the first packet itself, with its parameter sets
 		args = append(args, strings.Fields(`-map 0:v:0 -c:v copy -f framecrc -flush_packets 1 pipe:4
 			-map 0:v:0 -c:v copy -frames:v 1 -bsf:v dump_extra -f data -flush_packets 1 pipe:5`)...)
 	}
-	d := &decoder{child: newChild(ctx, connectPatience, args...), source: s, tap: t}
+	d := &decoder{child: newChild(ctx, connectPatience, args...), source: s, file: s.recording(), tap: t}
+	if s.piped() == "pipe:0" {
+		d.Stdin = os.Stdin
+	}
 	prepare(d.child)
 	pictures, picturesErr := d.StdoutPipe()
 	stamps, stampsErr := d.extraPipe()
@@ -165,6 +171,9 @@ func (d *decoder) next() (picture, error) {
 	}
 	p := picture{arrived: time.Now()}
 	d.watchdog.Reset(sourcePatience)
+	if d.source.written(d.file) {
+		return picture{}, errGrowing
+	}
 	p.pixels = d.buffers.free(d.width * d.height * 3 / 2)
 	// ffmpeg told of its last packet just before this picture, by a pipe that may not have been read yet.
 	// Halfway through the picture that has had its turn, and ffmpeg has not gone on to the next.

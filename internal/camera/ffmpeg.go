@@ -73,7 +73,7 @@ func (c *child) close(err error) error {
 	switch words := c.lastWords.String(); {
 	case context.Cause(c.life) == errSilent:
 		return errSilent
-	case errors.Is(err, errLate):
+	case errors.Is(err, errLate), errors.Is(err, errGrowing):
 		return err
 	case words != "":
 		return errors.New("ffmpeg: " + words)

@@ -1,0 +1,15 @@
+# A pipe was taken for a recording
+
+Found by a tester of the clients.
+
+**How it showed.** A live encoder that wrote to a named pipe was shown 4 to 5 s old as 47 ms, for good.
+
+**The cause.** Whatever had a name on disk was a recording. ffmpeg probed 5 s of it, and those were then paced out from the first, so the agent made a backlog that it could not see.
+
+**The fix.** A pipe or a socket is read as a URL is (`file.go`). `/dev/stdin` and `/dev/fd/N`, which were taken for capture cards, are too.
+Two siblings were paced in the same way. A file that grows is now left until it has not for 15 s, and a playlist on disk that has not ended is refused.
+
+**The cost.** A recording that is poured into a pipe is no longer paced for its writer. Two frames count for the decoder, as for MPEG-TS, which overstates FLV's age by that much.
+A file that grows less often than once a second is played until it first does, since until then it is a recording like any other.
+
+**The tests.** `TestAPipeIsALiveSource`, `TestStandardInputAndSocketsAreReadAsPipes`, `TestAFileThatIsStillWrittenIsNotPlayedAsARecording` and `TestALivePlaylistIsRefused` fail without the fix.
