@@ -45,4 +45,4 @@ The tap costs no packets: of 16,000 in bursts of 2,000 on a busy machine, ffmpeg
 
 **What is left.** A probe times only the way to the last box that passed the packets on, if that answers at all. Behind it, a far source sends the same as a near one that started later.
 `TestTheLinkOfAnyURLIsCounted/udp` has such a box, and is expected to fail. So does one that answers nothing at all.
-Multicast, the other options and a firewall that passes only pings [were mended later](udp-sources-that-went-past-the-tap.md). Other schemes, such as `rtp://` and `rist://`, are not tapped.
+Multicast, the other options and a firewall that passes only pings [were mended later](udp-sources-that-went-past-the-tap.md). So [were `rtp://`, `rist://` and a `tcp://` that listens](links-of-rtp-rist-and-tcp-callers.md).

@@ -123,19 +123,25 @@ func (c *Camera) encode(ctx context.Context, source *decoder, dates *dater, writ
 	}
 	dates.connect(source, time.Duration(float64(time.Second)/rate), first)
 	c.Log.Info("the source is connected", "size", fmt.Sprintf("%dx%d", source.width, source.height), "fps", math.Round(rate))
+	if buffer := source.tap.Heard().Latency; source.tap.Inner.Scheme == "rist" && buffer > media.Deadline/2 {
+		c.Log.Warn("RIST holds pictures back, which counts toward their age as SRT's latency does", "by", buffer, "try", "?buffer=100 in the source's URL")
+	}
+	if source.uneven {
+		c.Log.Warn("the source may have no timestamps, and its pictures come at no even, usual rate, so a backlog cannot be told", "try", "a fixed frame rate, a lower bitrate, or its RTSP stream")
+	}
 	for pace := (frameRate{rate: rate, least: rate}); ; {
 		if err := c.encodeAt(ctx, &pace, source, dates, write); err != nil {
 			return err
 		}
-		dates.interval = time.Duration(float64(time.Second) / pace.rate) // what is held back is so many pictures
-		c.Log.Info("the source has changed its frame rate", "fps", math.Round(pace.rate))
+		c.Log.Info("the source has changed", "size", fmt.Sprintf("%dx%d", source.width, source.height), "fps", math.Round(pace.rate))
 	}
 }
 
-// encodeAt returns nil when the source's frame rate has changed, and needs other encoders.
+// encodeAt returns nil when the source's size or frame rate has changed, and needs other encoders.
 func (c *Camera) encodeAt(ctx context.Context, pace *frameRate, source *decoder, dates *dater, write func(client.Frame)) error {
 	keepEvery := int(math.Ceil(pace.rate / maxRate))
 	rate := pace.rate / float64(keepEvery)
+	thin := thinning{every: keepEvery, interval: time.Duration(float64(time.Second) / rate)}
 
 	ctx, stop := context.WithCancel(ctx)
 	var running sync.WaitGroup
@@ -165,7 +171,7 @@ func (c *Camera) encodeAt(ctx context.Context, pace *frameRate, source *decoder,
 			keepRunning(ctx, c.Log.With("encoder", layer), func() error { return encoders[layer].run(ctx) })
 		})
 	}
-	for n := 0; ; n++ {
+	for {
 		p, err := source.next()
 		if err != nil {
 			return err
@@ -174,10 +180,19 @@ func (c *Camera) encodeAt(ctx context.Context, pace *frameRate, source *decoder,
 		if err := dates.review(p.arrived, time.Duration(baseAge.Load())); err != nil {
 			return err
 		}
+		if dates.measured {
+			if dates.measured = false; pace.startsAnew(1 / dates.interval.Seconds()) {
+				return nil
+			}
+		}
 		if pace.changed(p.stamp) {
+			dates.interval = time.Duration(float64(time.Second) / pace.rate) // what is held back is so many pictures
 			return nil
 		}
-		if n%keepEvery != 0 {
+		if source.width != encoders[0].width || source.height != encoders[0].height {
+			return nil
+		}
+		if !thin.keeps(p.stamp) {
 			continue
 		}
 		for layer := range encoders {
@@ -215,4 +230,7 @@ func keepRunning(ctx context.Context, log *slog.Logger, run func() error) {
 var (
 	errSilent = errors.New("it gave no picture for too long")
 	errLate   = errors.New("it stayed late")
+
+	errNoKeyframe = errors.New("it sent no keyframe")
+	errNotTS      = errors.New("it is not MPEG-TS")
 )

@@ -35,10 +35,16 @@ type dater struct {
 	recovery age.Recovery
 
 	source   *decoder
+	opening  *opening // the last that was heeded
 	encoder  opening
 	interval time.Duration
 	report   tap.Report // the last that was heeded
 	newest   time.Time  // the last date given
+
+	last picture // without its pixels
+	// Since the timestamps jumped: their steps, until there are enough to give the interval.
+	steps               []time.Duration
+	measuring, measured bool
 
 	said        verdict
 	sureAt      time.Time
@@ -48,23 +54,22 @@ type dater struct {
 // connect starts on a new connection, whose first pictures have been read.
 func (d *dater) connect(source *decoder, interval time.Duration, first []picture) {
 	d.source, d.interval, d.report = source, interval, tap.Report{}
-	d.said, d.sureAt = unsaid, first[0].arrived
-	d.meter.Reconnect()
-	d.recovery.Reconnect()
-	if opening := source.opening.Load(); opening != nil && !d.Source.Recorded {
-		d.encoder = opening.after(d.encoder)
-	}
-	if d.encoder.held > 0 {
-		d.Log.Warn("the source's encoder holds pictures back, which counts toward their age",
-			"by", (time.Duration(d.encoder.held) * interval).Round(time.Millisecond), "try", "-tune zerolatency at the source, or --source-recorded if it plays a recording")
-	}
+	d.last, d.measuring = picture{}, false
+	d.reconnect(first[0].arrived)
 	for i := range first {
 		d.date(&first[i])
 	}
 }
 
+func (d *dater) reconnect(now time.Time) {
+	d.said, d.sureAt = unsaid, now
+	d.meter.Reconnect()
+	d.recovery.Reconnect()
+}
+
 // date fills in when a picture was captured, or returns false if it must be dropped.
 func (d *dater) date(p *picture) (ok bool) {
+	followed := d.follow(*p)
 	heard := d.source.tap.Heard()
 	held := d.encoder.held + int(d.source.reordering.Load()) + p.held
 	d.meter.Reporting = heard.Reporting
@@ -81,7 +86,7 @@ func (d *dater) date(p *picture) (ok bool) {
 		// It is not just dropped: a clock that drifts makes each report say a little more.
 		p.captured = p.captured.Add(-max(0, d.meter.Delay().Total()-before))
 	}
-	if !ok || !p.captured.After(d.newest) {
+	if !ok || !followed || !p.captured.After(d.newest) {
 		return false
 	}
 	d.newest = p.captured

@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -37,10 +39,14 @@ type decoder struct {
 	pictures      *bufio.Reader
 	stamps        *bufio.Reader
 	pipes         []*os.File
-	width, height int
+	width, height int      // of the last picture, or at first of the next
+	announced     *picture // by the filter, and yet to be read
 	buffers       buffers
 	reordering    atomic.Int32 // in frames
 	opening       atomic.Pointer[opening]
+	untimed       atomic.Bool // its timestamps may only be a count
+	stretch       float64     // by which such a count is put right
+	uneven        bool        // its pictures came at no usual rate
 
 	mu      sync.Mutex
 	holding age.Holding
@@ -49,9 +55,11 @@ type decoder struct {
 const (
 	connectPatience = 20 * time.Second // a camera's next keyframe may be ten seconds away
 	sourcePatience  = 3 * time.Second
-	// Raw video has no room for timestamps, so they come through a pipe of their own. A filter
-	// prints them, since a muxer would hold them still when they go back. It prints only frames with a tag.
-	printStamps = `,settb=AVTB,metadata=add:key=k:value=1,metadata=print:key=k:direct=1:file='pipe\:3',setpts=N*1000`
+	// Raw video has no room for timestamps or sizes, so they come through a pipe of their own. A filter prints them, since a
+	// muxer would hold timestamps still when they go back. The size is that of a box round all that is above the blackest black.
+	printStamps = `,metadata=delete,limiter=min=1:planes=1,bbox=min_val=0,settb=AVTB,metadata=print:direct=1:file='pipe\:3',setpts=N*1000`
+	// Settling takes so many steps between timestamps, and at most so many pictures.
+	leastSteps, mostSettling = 8, 10_000
 )
 
 // decode starts ffmpeg, once prepare has seen it.
@@ -61,11 +69,11 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*child), op
 	if err != nil {
 		return nil, err
 	}
+	// Each picture keeps its own size, and threads to write it would hold it back.
 	args := slices.Concat(options, input, []string{"-vf", s.filters() + printStamps},
-		strings.Fields("-map 0:v:0 -f yuv4mpegpipe -fps_mode passthrough -enc_time_base 1:1000 -flush_packets 1 pipe:1"))
-	if s.streamed() { // a line for each packet, with both its timestamps; and the first packet itself, with its parameter sets
-		args = append(args, strings.Fields(`-map 0:v:0 -c:v copy -f framecrc -flush_packets 1 pipe:4
-			-map 0:v:0 -c:v copy -frames:v 1 -bsf:v dump_extra -f data -flush_packets 1 pipe:5`)...)
+		strings.Fields("-map 0:v:0 -noautoscale -threads 1 -f rawvideo -fps_mode passthrough -enc_time_base 1:1000 -flush_packets 1 pipe:1"))
+	if s.streamed() {
+		args = append(args, strings.Fields(packetOutputs)...)
 	}
 	d := &decoder{child: newChild(ctx, connectPatience, args...), source: s, file: s.recording(), tap: t}
 	if s.piped() == "pipe:0" {
@@ -75,8 +83,9 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*child), op
 	pictures, picturesErr := d.StdoutPipe()
 	stamps, stampsErr := d.extraPipe()
 	packets, packetsErr := d.extraPipe()
-	first, firstErr := d.extraPipe()
-	if err = errors.Join(picturesErr, stampsErr, packetsErr, firstErr); err == nil {
+	lengths, lengthsErr := d.extraPipe()
+	keyframes, keyframesErr := d.extraPipe()
+	if err = errors.Join(picturesErr, stampsErr, packetsErr, lengthsErr, keyframesErr); err == nil {
 		err = d.Start()
 	}
 	for _, theirs := range d.ExtraFiles {
@@ -86,12 +95,14 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*child), op
 		return nil, d.close(err)
 	}
 	go d.watchPackets(packets)
-	go d.watchFirstPacket(first)
+	go d.watchKeyframes(lengths, keyframes)
 	d.pictures, d.stamps = bufio.NewReader(pictures), bufio.NewReader(stamps)
-	if _, err := fmt.Fscanf(d.pictures, "YUV4MPEG2 W%d H%d", &d.width, &d.height); err != nil {
+	if err = d.announce(); err == nil {
+		_, err = d.pictures.Peek(1)
+	}
+	if err != nil {
 		return nil, d.close(err)
 	}
-	d.pictures.ReadString('\n') // the rest of the header; a failure shows at the next read
 	return d, nil
 }
 
@@ -109,44 +120,26 @@ func (d *decoder) close(err error) error {
 	for _, pipe := range d.pipes {
 		pipe.Close()
 	}
-	return d.source.discreet(err)
-}
-
-// watchPackets learns the reordering from what the framecrc muxer writes.
-func (d *decoder) watchPackets(packets io.Reader) {
-	var reordering age.Reordering
-	var ticks, seconds, dts, pts time.Duration
-	for lines := bufio.NewScanner(packets); lines.Scan(); {
-		if _, err := fmt.Sscanf(lines.Text(), "0, %d, %d,", &dts, &pts); err == nil && ticks > 0 {
-			tick := seconds * time.Second / ticks
-			d.reordering.Store(int32(reordering.Observe(dts*tick, pts*tick)))
-			d.mu.Lock()
-			d.holding.Packet(dts*tick, pts*tick)
-			d.mu.Unlock()
-		} else {
-			fmt.Sscanf(lines.Text(), "#tb 0: %d/%d", &seconds, &ticks) // or another line of the header
-		}
+	switch words := d.lastWords.String(); {
+	case strings.Contains(words, "dimensions not set"):
+		return errNoKeyframe
+	case strings.Contains(words, "scan_all_pmts"):
+		return errNotTS
 	}
-}
-
-func (d *decoder) watchFirstPacket(packet io.Reader) {
-	start := make([]byte, 4096) // an encoder's settings come before the picture
-	n, _ := packet.Read(start)
-	d.opening.Store(new(readOpening(start[:n])))
-	io.Copy(io.Discard, packet)
+	return d.source.discreet(err)
 }
 
 // settle reads the source's first pictures, which come in a rush and are old.
 // It returns their times without their pixels, and the frame rate.
 func (d *decoder) settle() (first []picture, rate float64, err error) {
-	const leastTime, leastFrames, mostFrames = 500 * time.Millisecond, 8, 10_000
+	const leastTime = 500 * time.Millisecond
 	var steps []time.Duration
-	for began := time.Now(); time.Since(began) < leastTime && len(first) < mostFrames || len(steps) < leastFrames; {
+	for began := time.Now(); time.Since(began) < leastTime && len(first) < mostSettling || len(steps) < leastSteps; {
 		p, err := d.next()
 		if err != nil {
 			return nil, 0, err
 		}
-		if len(first) == mostFrames {
+		if len(first) == mostSettling {
 			return nil, 0, errors.New("its timestamps stand still")
 		}
 		if len(first) > 0 && p.stamp > first[len(first)-1].stamp {
@@ -155,21 +148,62 @@ func (d *decoder) settle() (first []picture, rate float64, err error) {
 		p.pixels = nil
 		first = append(first, p)
 	}
-	// The mean of the middle half ignores gaps, and is finer than a millisecond.
-	slices.Sort(steps)
-	steps = steps[len(steps)/4 : len(steps)*3/4]
+	if rate = 1 / usualStep(steps).Seconds(); d.untimed.Load() && math.Abs(rate-assumedRate) < 0.01 {
+		return d.count(first)
+	}
+	return first, rate, nil
+}
+
+// usualStep returns the mean of the middle half, which ignores gaps, and is finer than a millisecond.
+func usualStep(steps []time.Duration) time.Duration {
+	steps = slices.Sorted(slices.Values(steps))[len(steps)/4 : len(steps)*3/4]
 	var sum time.Duration
 	for _, step := range steps {
 		sum += step
 	}
-	return first, float64(len(steps)) / sum.Seconds(), nil
+	return sum / time.Duration(len(steps))
+}
+
+// announce reads the next picture's timestamp and size, unless that has been done.
+func (d *decoder) announce() error {
+	if d.announced != nil {
+		return nil
+	}
+	var width, height int
+	var microseconds int64
+	for stamped := false; height == 0; {
+		line, err := d.stamps.ReadString('\n')
+		if err != nil {
+			return err
+		}
+		switch key, value, _ := strings.Cut(strings.TrimSpace(line), "="); {
+		case key == "lavfi.bbox.w":
+			width, _ = strconv.Atoi(value)
+		case key == "lavfi.bbox.h":
+			height, _ = strconv.Atoi(value)
+		case !stamped:
+			if _, err := fmt.Sscanf(line, "frame:%d pts:%d", new(int64), &microseconds); err != nil {
+				return fmt.Errorf("a picture has no timestamp: %w", err)
+			}
+			stamped = true
+		}
+	}
+	if width != d.width || height != d.height {
+		d.width, d.height, d.buffers = width, height, nil
+	}
+	d.announced = &picture{stamp: time.Duration(microseconds) * time.Microsecond}
+	return nil
 }
 
 func (d *decoder) next() (picture, error) {
-	if _, err := d.pictures.ReadString('\n'); err != nil { // "FRAME"
+	if err := d.announce(); err != nil {
 		return picture{}, err
 	}
-	p := picture{arrived: time.Now()}
+	if _, err := d.pictures.Peek(1); err != nil {
+		return picture{}, err
+	}
+	p := *d.announced
+	p.arrived, d.announced = time.Now(), nil
 	d.watchdog.Reset(sourcePatience)
 	if d.source.written(d.file) {
 		return picture{}, errGrowing
@@ -188,14 +222,9 @@ func (d *decoder) next() (picture, error) {
 	if _, err := io.ReadFull(d.pictures, p.pixels.i420[half:]); err != nil {
 		return picture{}, err
 	}
-	var n, microseconds int64
-	var seconds string
-	if _, err := fmt.Fscanf(d.stamps, "frame:%d pts:%d pts_time:%s\nk=1\n", &n, &microseconds, &seconds); err != nil {
-		return picture{}, fmt.Errorf("a picture has no timestamp: %w", err)
-	}
-	p.stamp = time.Duration(microseconds) * time.Microsecond
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	p.held = d.holding.Picture(p.stamp, packets)
+	p.stamp = d.stretched(p.stamp)
 	return p, nil
 }

@@ -49,7 +49,9 @@ func inspect(t *testing.T, source Source, d *drone, output string) *inspection {
 		publisher.Explain(delay)
 	}
 	agent.start(func(f client.Frame) { publisher.Write(f) })
-	background(t, func(ctx context.Context) { d.fly(ctx, output) })
+	if output != "" { // or the test flies it
+		background(t, func(ctx context.Context) { d.fly(ctx, output) })
+	}
 	i.viewer = testkit.Must(client.Watch(client.WatchConfig{Relays: []string{i.relay}, Camera: "drone", OnFrame: func(f client.Frame) {
 		f.Data = bytes.Clone(f.Data)
 		i.locked(func() { i.shown = append(i.shown, encoded{f, time.Now()}) })

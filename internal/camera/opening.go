@@ -8,7 +8,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 )
 
-// opening is what a connection's first packet says of the source's encoder.
+// opening is what a stream's first packet says of the source's encoder.
 type opening struct {
 	sps  string // stands for the encoder's settings
 	said bool   // what they are, as x264 does only at the start of a stream
@@ -46,18 +46,24 @@ func (o opening) after(last opening) opening {
 	return o
 }
 
+// replaces reports whether a later keyframe of the same connection is from another encoder.
+func (o opening) replaces(last opening) bool {
+	return o != last && (o.said || o.sps != "" && o.sps != last.sps)
+}
+
 // findSPS returns H.264's sequence parameter set, from an avcC record or from between start codes.
-func findSPS(packet []byte) []byte {
+// Of several it is the last, since ffmpeg puts the connection's first before a keyframe's own.
+func findSPS(packet []byte) (sps []byte) {
 	const record = 8 // bytes before the first, of which the last two are its length
 	if len(packet) > record && packet[0] == 1 {
 		return packet[record:min(record+int(packet[record-2])<<8+int(packet[record-1]), len(packet))]
 	}
 	for unit := range bytes.SplitSeq(packet, []byte{0, 0, 1}) {
 		if len(unit) > 0 && h264.NALUType(unit[0]&0x1f) == h264.NALUTypeSPS {
-			return bytes.TrimRight(unit, "\x00")
+			sps = bytes.TrimRight(unit, "\x00")
 		}
 	}
-	return nil
+	return sps
 }
 
 const x264Banner = "x264 - core"

@@ -45,3 +45,30 @@ func (f *frameRate) changed(stamp time.Duration) bool {
 	}
 	return true
 }
+
+// startsAnew takes the rate of a sender that may have replaced the last, and reports whether that needs other encoders.
+func (f *frameRate) startsAnew(rate float64) bool {
+	if rate > f.rate*rateMargin || rate*rateMargin < f.rate {
+		*f = frameRate{rate: rate, least: rate}
+		return true
+	}
+	return false
+}
+
+// thinning keeps one picture in so many, and more if the source has slowed down.
+type thinning struct {
+	every    int
+	interval time.Duration // that the encoders are made for
+
+	kept   time.Duration // the last one's timestamp
+	toSkip int
+}
+
+func (t *thinning) keeps(stamp time.Duration) bool {
+	if t.toSkip > 0 && float64(stamp-t.kept)*rateMargin < float64(t.interval) {
+		t.toSkip--
+		return false
+	}
+	t.kept, t.toSkip = stamp, t.every-1
+	return true
+}

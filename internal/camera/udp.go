@@ -3,7 +3,7 @@ package camera
 import (
 	"cmp"
 	"context"
-	"errors"
+	"fmt"
 	"net/netip"
 	"slices"
 	"strconv"
@@ -15,7 +15,7 @@ import (
 // resolver is net.Resolver's LookupNetIP.
 type resolver func(ctx context.Context, network, host string) ([]netip.Addr, error)
 
-// binding returns how a tap must listen for a udp:// source in ffmpeg's place, and the options that are left for ffmpeg.
+// binding returns how a tap must listen for a source over UDP in ffmpeg's place, and the options that are left for ffmpeg.
 func (a address) binding(ctx context.Context, resolve resolver) (b tap.Binding, rest string, err error) {
 	hosts := func(list string) (all []netip.Addr) {
 		for name := range strings.FieldsFuncSeq(list, func(r rune) bool { return r == ',' }) {
@@ -45,7 +45,7 @@ func (a address) binding(ctx context.Context, resolve resolver) (b tap.Binding, 
 		switch on := value != "0" && value != "false"; key {
 		case "localaddr":
 			b.Host = value
-		case "localport", "local_port":
+		case "localport", "local_port", "localrtpport":
 			if port, _ := strconv.Atoi(value); port > 0 && !b.Group.IsValid() {
 				b.Port = value
 			}
@@ -67,7 +67,7 @@ func (a address) binding(ctx context.Context, resolve resolver) (b tap.Binding, 
 		}
 	}
 	if b.Port == "" {
-		err = errors.New("a udp:// source needs a port, as in udp://:1234")
+		err = fmt.Errorf("the source needs a port, as in %s://:1234", a.scheme)
 	}
 	return b, "?" + strings.Join(left, "&"), err
 }

@@ -34,7 +34,7 @@ func (h *Holding) Packets() int { return h.packets }
 // That is the median of the last few, since packets and pictures are heard of by different ways.
 func (h *Holding) Picture(pts time.Duration, packets int) int {
 	const kept = 15
-	// It has no packet if the timestamps have gone back, since the muxer that tells of them then holds them still.
+	// It has no packet if the stream has no timestamps of its own, and the decoder has guessed another.
 	if own := slices.IndexFunc(h.inside, func(p packet) bool { return (p.pts - pts).Abs() <= rounding }); own >= 0 {
 		waited := 0
 		for _, p := range h.inside[own+1:] {

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/url"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/media"
@@ -21,7 +22,9 @@ type Heard struct {
 	Pending bool
 	// RoundTrip bounds the time that the quickest picture took to get here.
 	RoundTrip time.Duration
-	// Latency is what SRT holds back.
+	// NewSender is when the video over udp:// last came from another socket than before.
+	NewSender time.Time
+	// Latency is what SRT or RIST holds back.
 	Latency time.Duration
 	// Origin is the RTP timestamp from which ffmpeg counts.
 	Origin media.Timestamp
@@ -54,9 +57,10 @@ type Tap struct {
 	// Called is closed once there is a source at the other end.
 	Called chan struct{}
 
-	carry func(context.Context)
-	mu    sync.Mutex
-	heard Heard
+	carry   func(context.Context)
+	doubted atomic.Bool // the round trip
+	mu      sync.Mutex
+	heard   Heard
 }
 
 // keyframeRoom is how many bytes may wait in a UDP socket.
@@ -96,6 +100,16 @@ func (t *Tap) Carry(life context.Context) { t.carry(life) }
 func (t *Tap) Heard() (h Heard) {
 	t.note(func(now *Heard) { h = *now })
 	return h
+}
+
+// TimeAgain has the link of a udp:// source timed afresh, since it may hold a queue by now.
+func (t *Tap) TimeAgain() {
+	t.note(func(h *Heard) {
+		if h.RoundTrip > 0 {
+			h.Pending = true
+			t.doubted.Store(true)
+		}
+	})
 }
 
 func (t *Tap) note(f func(*Heard)) {

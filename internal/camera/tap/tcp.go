@@ -24,6 +24,9 @@ func (t *Tap) answer(ctx context.Context) error {
 	t.Inner = source.inner
 	t.carry = func(life context.Context) {
 		defer source.Close()
+		if t.Inner.Scheme == "tcp" {
+			t.timeCaller(life, source.Conn.(*net.TCPConn))
+		}
 		var dialer net.Dialer
 		for life.Err() == nil {
 			if ffmpeg, err := dialer.DialContext(life, "tcp", t.Inner.Host); err == nil {
@@ -34,6 +37,15 @@ func (t *Tap) answer(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// timeCaller times one that is asked nothing, over bare TCP.
+func (t *Tap) timeCaller(life context.Context, conn *net.TCPConn) {
+	if took := handshakeTime(conn); took > 0 {
+		t.noteRoundTrip(took)
+	} else {
+		t.timeSender(life, conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap(), echo, false)
+	}
 }
 
 // call connects to a source, and will put ffmpeg through to it.

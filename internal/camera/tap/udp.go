@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"net/url"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -49,21 +50,23 @@ func openUDP(b Binding, ping stopwatch) (*Tap, error) {
 		source.Close()
 		return nil, err
 	}
-	t := &Tap{Inner: url.URL{Scheme: "udp", Host: free.LocalAddr().String()}}
+	t := &Tap{Inner: url.URL{Scheme: "udp", Host: free.LocalAddr().String()}, Called: make(chan struct{})}
 	t.carry = func(life context.Context) {
 		defer inner.Close()
 		context.AfterFunc(life, func() { source.Close() })
-		t.passUDP(life, source.(*net.UDPConn), b, ping, func(datagram []byte) {
+		t.passUDP(life, source.(*net.UDPConn), b, ping, func(datagram []byte, _ netip.AddrPort) {
 			inner.WriteTo(datagram, free.LocalAddr()) // one that fails is a loss like any other
 		})
 	}
 	return t, nil
 }
 
-func (t *Tap) passUDP(life context.Context, source *net.UDPConn, b Binding, ping stopwatch, pass func([]byte)) {
+// passUDP hands on each datagram, with the socket of the host that is taken for the video's sender.
+func (t *Tap) passUDP(life context.Context, source *net.UDPConn, b Binding, ping stopwatch, pass func([]byte, netip.AddrPort)) {
 	source.SetReadBuffer(keyframeRoom)
 	var chief chief
-	forget := func() {}
+	var socket socket
+	forget, called := func() {}, sync.OnceFunc(func() { close(t.Called) })
 	for buffer := make([]byte, 1<<16); ; {
 		n, from, err := source.ReadFromUDPAddrPort(buffer)
 		if err != nil {
@@ -72,11 +75,17 @@ func (t *Tap) passUDP(life context.Context, source *net.UDPConn, b Binding, ping
 		if !b.admits(from) {
 			continue
 		}
-		if host := from.Addr().Unmap(); chief.becomes(time.Now(), host) {
+		called()
+		now, host := time.Now(), from.Addr().Unmap()
+		if another := chief.becomes(now, host); another || t.doubted.Load() {
 			forget()
-			forget = t.timeSender(life, host, ping)
+			forget = t.timeSender(life, chief.host, ping, !another)
+			t.doubted.Store(false)
 		}
-		pass(buffer[:n])
+		if host == chief.host && socket.changes(now, from) {
+			t.note(func(h *Heard) { h.NewSender = now })
+		}
+		pass(buffer[:n], socket.address)
 	}
 }
 
@@ -100,8 +109,25 @@ func (c *chief) becomes(now time.Time, host netip.Addr) bool {
 	return true
 }
 
+// socket is the one from which the chief sends.
+type socket struct {
+	address netip.AddrPort
+	since   time.Time
+}
+
+// changes takes a datagram, and reports whether it ends another socket's long run. Some senders use several at once.
+func (s *socket) changes(now time.Time, from netip.AddrPort) bool {
+	last := *s
+	if from == last.address {
+		return false
+	}
+	*s = socket{from, now}
+	return last.address.IsValid() && now.Sub(last.since) >= leastReign
+}
+
 // timeSender starts to find the round trip to a host, and returns what stops that.
-func (t *Tap) timeSender(life context.Context, host netip.Addr, ping stopwatch) context.CancelFunc {
+// One that has answered before has no firewall, so its pictures wait for as long as an answer can take.
+func (t *Tap) timeSender(life context.Context, host netip.Addr, ping stopwatch, answers bool) context.CancelFunc {
 	life, stop := context.WithCancel(life)
 	var probed, pinged Heard
 	var awaited bool
@@ -110,13 +136,15 @@ func (t *Tap) timeSender(life context.Context, host netip.Addr, ping stopwatch) 
 			if f(); life.Err() != nil { // it is of the sender before
 				return
 			}
-			if h.RoundTrip, h.Pending = probed.RoundTrip, probed.RoundTrip == 0 && !awaited; awaited {
+			if h.RoundTrip = probed.RoundTrip; awaited {
 				h.RoundTrip = cmp.Or(probed.RoundTrip, pinged.RoundTrip)
 			}
+			h.Pending = h.RoundTrip == 0 && (!awaited || answers)
 		})
 	}
 	note(func() {})
 	time.AfterFunc(probeAwaited, func() { note(func() { awaited = true }) })
+	time.AfterFunc((probes-1)*probeEvery+probePatience, func() { note(func() { answers = false }) })
 	for found, ask := range map[*Heard]stopwatch{&probed: probe, &pinged: ping} {
 		for n := range time.Duration(probes) {
 			time.AfterFunc(n*probeEvery, func() {

@@ -1,0 +1,62 @@
+package camera
+
+import (
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/testkit"
+)
+
+func TestTheLinkOfATCPCallerAndOfRTPAndRISTIsTimed(t *testing.T) {
+	for source, output := range map[string]string{
+		"tcp://AT?listen":      "-f mpegts tcp://AT?tcp_nodelay=1",
+		"rtp://AT":             "-f rtp_mpegts rtp://AT",
+		"rist://@AT?buffer=90": "-f mpegts rist://AT",
+		"rist://AT?buffer=90":  "-f mpegts rist://@AT",
+	} {
+		t.Run(strings.NewReplacer("/", "", "AT", "").Replace(source), func(t *testing.T) {
+			t.Parallel()
+			needProtocol(t, parseAddress(source).scheme)
+			at := strings.NewReplacer("AT", freeAddress())
+			i := inspect(t, Source{Name: at.Replace(source)}, newDrone(), at.Replace(output))
+			defer i.judge()
+			if i.awaitPicture(); i.delay().RoundTrip == 0 {
+				t.Error("its link is not counted")
+			}
+		})
+	}
+}
+
+func needProtocol(t *testing.T, scheme string) {
+	if known, _ := exec.Command("ffmpeg", "-protocols").Output(); !strings.Contains(string(known), " "+scheme+"\n") {
+		t.Skip("this ffmpeg was built without", scheme)
+	}
+}
+
+func TestWhatRISTHoldsBackIsCounted(t *testing.T) {
+	t.Parallel()
+	for options, want := range map[string]time.Duration{"?": time.Second, "?buffer=50": 50 * time.Millisecond, "?buffer-min=50&buffer-max=90": 90 * time.Millisecond, "?buffer-min=50": time.Second} {
+		if got := ristBuffer(options); got != want {
+			t.Errorf("%s: got %v", options, got)
+		}
+	}
+	needProtocol(t, "rist")
+	at := freeAddress()
+	inspect(t, Source{Name: "rist://@" + at}, newDrone(), "-f mpegts rist://"+at).awaitDarkness("latency")
+}
+
+// ffmpeg has dozens of schemes, and each would need a tap of its own. This one is TCP under another name.
+func TestTheLinkOfARareSchemeIsCounted(t *testing.T) {
+	if testkit.KnownBug(t, `a frame was older than the viewer was told`) {
+		return
+	}
+	var link longLink
+	link.set(500 * time.Millisecond)
+	near := freeAddress()
+	i := inspect(t, Source{Name: "gopher://" + link.tcp(t, near) + "/9/video"}, newDrone(), "-f mpegts tcp://"+near+"?listen")
+	eventually(t, "the source is shown, or its link blamed", func() bool { return len(i.frames()) > 0 || i.delay().RoundTrip > media.Deadline })
+	i.judge()
+}

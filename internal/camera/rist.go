@@ -1,0 +1,54 @@
+package camera
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/camera/tap"
+)
+
+// decodeRIST has ffmpeg read a rist:// source by way of a tap. With an @ before its host, the source calls us.
+func (s Source) decodeRIST(ctx context.Context, a address) (*decoder, error) {
+	if strings.Contains(a.rest, "miface=") {
+		return nil, errors.New("name the interface by its address: as the URL's host, or for a multicast group as localaddr=")
+	}
+	b, rest, err := a.binding(ctx, net.DefaultResolver.LookupNetIP)
+	if err != nil {
+		return nil, s.discreet(err)
+	}
+	var called *net.UDPAddr
+	if place, _ := a.place(); a.user == "" {
+		if called, err = net.ResolveUDPAddr("udp", place.Host); err != nil {
+			return nil, s.discreet(err)
+		}
+		b = tap.Binding{Port: "0", Peers: []netip.AddrPort{netip.AddrPortFrom(called.AddrPort().Addr().Unmap().WithZone(""), uint16(called.Port))}}
+	} else if !b.Group.IsValid() {
+		b.Host = cmp.Or(b.Host, place.Hostname())
+	}
+	t, err := tap.OpenRIST(b, called, ristBuffer(rest))
+	if err != nil {
+		return nil, err
+	}
+	s.Name = address{"rist", a.user, t.Inner.Host, strings.TrimSuffix(rest, "?")}.String()
+	return s.decode(ctx, t, func(ffmpeg *child) { go t.Carry(ffmpeg.life) })
+}
+
+// ristBuffer returns the longest that librist may hold packets back, given a URL's options. The sender has no say in it.
+func ristBuffer(options string) time.Duration {
+	values, _ := url.ParseQuery(strings.TrimPrefix(options, "?"))
+	given := func(key string, otherwise time.Duration) time.Duration {
+		if ms, err := strconv.ParseUint(values.Get(key), 10, 31); err == nil {
+			return time.Duration(ms) * time.Millisecond
+		}
+		return otherwise
+	}
+	both := given("buffer", time.Second)
+	return max(given("buffer-min", both), given("buffer-max", both))
+}

@@ -1,0 +1,28 @@
+# A sender that was replaced within a connection passed for the last one
+
+Found by a tester of the clients.
+
+**How it showed.** A `udp://` sender was restarted within 3 s, so the same ffmpeg read on.
+
+- With x264's lookahead it was shown 771 ms old as 115, with `-bf 8` 437 ms as 114, and at 8 frames a second after 60, 503 ms as 297.
+- One that had been late stayed dark for ever, though its log and its viewers were told to restart it.
+- A larger picture was shrunk to the first one's size, an upright one was stretched, and 8 frames a second after 60 became 4. Drones change their size without a restart too.
+
+**The cause.** The encoder's settings, the rate and the size were read once for each connection. The muxer that tells of B-frames held timestamps still once they had gone back. And a jump of timestamps keeps a backlog as it was.
+
+**The fix.** The decoder is not started again for any of this. That would lose the one packet with x264's settings, hang up on a drone that may never call back, and forgive an RTMP source's backlog.
+
+- Every keyframe is read for its encoder's settings, and packets' timestamps pass the muxer unchanged (`packets.go`).
+- After a jump of over a second, the B-frames and the rate are learnt again (`restart.go`).
+- Each picture comes with its own size, and the encoders start again when that changes. A picture is left out only if the last one kept was recent.
+- A jump counts as a new connection only if the video has just begun to come from another socket, whose host answers probes. The sender's own queue went with its socket.
+  One on its link did not, so the link is timed again before any picture is sent. Behind a forwarder the backlog stands.
+
+ffmpeg's `setts` filter holds each packet until the next, and its threads hold a raw picture too. A first attempt cost two frames by those. A second framed the keyframes with a muxer that ffmpeg 7 keeps for JPEG.
+
+**The cost.** One picture at each jump, and a second's proof for a new sender. The encoders' start at each change of size. The blackest black is 1 and not 0, which no screen shows.
+
+**The tests.** `TestASenderThatIsReplacedWithinAConnectionIsDatedAfresh`, `TestARestartOverUDPForgivesOnlyABacklogThatHasGone`, `TestPicturesFollowTheSourcesSize` and `TestASourceThatSlowsDownLosesNoMorePictures`.
+
+**What is left.** A late sender stays dark if it comes back within 3 s on its old socket, or answers no probe, or sends bare H.264, whose count of pictures shows no jump. Its queue may still be there, and nothing shows that it is not.
+`TestALateSenderThatIsRestartedOnItsOldSocketComesBack` is expected to fail.
