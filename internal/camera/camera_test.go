@@ -185,7 +185,7 @@ func TestItOutlivesItsChildren(t *testing.T) {
 	for _, fault := range []struct {
 		child  string // one of its arguments
 		signal syscall.Signal
-	}{{"libx264", syscall.SIGKILL}, {"yuv4mpegpipe", syscall.SIGKILL}, {"yuv4mpegpipe", syscall.SIGSTOP}, {"libx264", syscall.SIGSTOP}} {
+	}{{"libx264", syscall.SIGKILL}, {"autoscale", syscall.SIGKILL}, {"autoscale", syscall.SIGSTOP}, {"libx264", syscall.SIGSTOP}} {
 		r.await(5)
 		for pid := range strings.FieldsSeq(string(testkit.Must(exec.Command("pgrep", "-P", strconv.Itoa(os.Getpid()), "-f", fault.child).Output()))) {
 			syscall.Kill(testkit.Must(strconv.Atoi(pid)), fault.signal)
