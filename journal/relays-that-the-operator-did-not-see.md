@@ -11,3 +11,5 @@ Found by a tester of the operator's tools.
 **Cost.** For ten minutes after a relay has gone, an answer can take a second.
 
 **Tests.** `TestAnOperatorSeesARelayThatHasDiedButNotOneThatHasLeft` and `TestAnOperatorSeesTheWholeClusterWithoutNATS`.
+
+**A fault of the fix,** found by a tester of it. A relay whose `--url` had changed was asked at both addresses, and it and its viewers were counted twice. Reports now count once for the address that they state (`TestARelayThatAnswersAtTwoAddressesIsCountedOnce`).

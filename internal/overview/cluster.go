@@ -56,7 +56,11 @@ type Cluster struct {
 
 // Merge makes one view of the reports, with at most limit viewers in it.
 func Merge(reports []Report, limit int) Cluster {
-	slices.SortFunc(reports, func(a, b Report) int { return cmp.Compare(a.Relay.Address, b.Relay.Address) })
+	slices.SortFunc(reports, func(a, b Report) int {
+		return cmp.Or(cmp.Compare(a.Relay.Address, b.Relay.Address), cmp.Compare(a.Relay.Error, b.Relay.Error))
+	})
+	// A relay that was renamed may still answer at its old address.
+	reports = slices.CompactFunc(reports, func(a, b Report) bool { return a.Relay.Address == b.Relay.Address })
 	var all Cluster
 	cameras := map[string]Camera{}
 	for _, r := range reports {

@@ -73,3 +73,11 @@ func TestReportsAddUpAcrossRelays(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestARelayThatAnswersAtTwoAddressesIsCountedOnce(t *testing.T) {
+	report := Report{Relay: Relay{Load: relay.Load{Address: "https://new"}}, Worst: []Viewer{{}}}
+	silent := Report{Relay: Relay{Load: report.Relay.Load, Error: "no answer"}}
+	if all := Merge([]Report{silent, report, report}, 10); len(all.Relays) != 1 || len(all.Worst) != 1 {
+		t.Errorf("got %+v", all)
+	}
+}
