@@ -16,3 +16,6 @@ The record of the real run was not kept, so we cannot say that it had one. All t
 **Test.** `TestNobodyIsLeftBehindByACameraThatMovesToACutOffRelay`. On 40 seeds, ten viewers in nine runs were dark for 5.6 s, until they no longer shunned that relay. Now none is for over 3 s.
 
 **What it cost.** Such a camera moves twice, and its viewers with it, though all of them may have reached it.
+
+**A fault of the fix,** found by a tester of it. A camera that was restarted on the relay that was cut off left too, and a viewer who reached only that relay was dark until the cut healed.
+The others know where such a camera is, so it now stays (`TestACameraThatRestartsOnACutOffRelayStaysWithItsViewers`).

@@ -93,3 +93,8 @@ func (c *camera) reviewFlight(now units.Instant) {
 func (c *camera) unadvertised() bool {
 	return c.r.reach.unadvertised || c.claimed && c.r.reach.heard.Sub(c.claimedAt) < cutAfter
 }
+
+// restartedBehindACut reports whether a publisher begins where the others last heard that the camera was.
+func (c *camera) restartedBehindACut(s *source) bool {
+	return c.r.reach.cutOff && c.heldAt > c.r.reach.heard && s.epoch <= 1
+}

@@ -40,3 +40,34 @@ faults:
 		}
 	}
 }
+
+// The others have known all along where it is, and its viewer could not follow it.
+func TestACameraThatRestartsOnACutOffRelayStaysWithItsViewers(t *testing.T) {
+	for seed := range uint64(4) {
+		s := newStory(t, seed, `
+duration: 1m
+relays: 3
+links:
+  mast: {capacity: 8Mbps, delay: 10ms}
+  van: {capacity: 4Mbps, delay: 10ms}
+cameras:
+  - {name: drone, path: [mast], layers: [300kbps]}
+  - {name: again, path: [mast], layers: [300kbps]}
+viewers:
+  - {name: crew, path: [van], watch: {cameras: drone}, join: {at: 1s, over: 100ms}}
+faults:
+  - {at: 5s, do: isolate, from: viewers, relay: 0, for: 40s}
+  - {at: 5s, do: isolate, from: viewers, relay: 2, for: 40s}
+  - {at: 10s, do: isolate, from: cluster, relay: 1, for: 30s}
+`)
+		s.film(0)
+		s.until(15 * time.Second)
+		s.quit(0)
+		s.until(15200 * time.Millisecond)
+		s.film(1, s.addresses[1])
+		s.until(25 * time.Second)
+		if gap := s.longestGap(0, 14*time.Second); gap > 2*time.Second {
+			t.Errorf("seed %d: the viewer had no picture for %v", seed, gap)
+		}
+	}
+}
