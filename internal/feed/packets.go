@@ -73,15 +73,18 @@ func (f *Feed) canPad() bool {
 	return f.Terms.Extensions.TransportSeq != 0 && (f.hasRTX() || !f.stream.midFrame)
 }
 
-func (f *Feed) sendPadding(now units.Instant, size units.Bytes) {
+func (f *Feed) sendPadding(now units.Instant, size units.Bytes, marked bool) {
 	if !f.canPad() {
 		return
 	}
-	h := f.header(&media.Packet{Timestamp: f.stream.last}, f.repairs.nextSeq())
+	h := f.header(&media.Packet{Timestamp: f.stream.last, Last: marked}, f.repairs.nextSeq())
 	if f.hasRTX() {
 		h = f.asRTX(h)
 	} else {
-		f.repairs.add(sentPacket{sent: now, layer: media.NoLayer, transportSeq: h.TransportSeq, padding: uint16(size), index: media.Index(h.Timestamp)})
+		if marked {
+			h.Timestamp++ // or it would seem to complete a frame that was given up
+		}
+		f.repairs.add(sentPacket{sent: now, layer: media.NoLayer, transportSeq: h.TransportSeq, padding: uint16(size), marked: marked, index: media.Index(h.Timestamp)})
 	}
 	f.head = h.AppendPadding(f.head[:0], f.Terms.Extensions, int(size-session.Overhead))
 	f.Counts.Padding += f.emit(now, nil, path.Sent{})
@@ -96,7 +99,7 @@ func (f *Feed) repeatPadding(now units.Instant, seq uint16) {
 	}
 	p.tries++
 	f.ledger.Repeats = true
-	h := f.header(&media.Packet{}, seq)
+	h := f.header(&media.Packet{Last: p.marked}, seq)
 	h.Timestamp, h.TransportSeq = media.Timestamp(p.index), p.transportSeq
 	f.head = h.AppendPadding(f.head[:0], f.Terms.Extensions, int(p.padding)-int(session.Overhead))
 	f.Out.Send(f.Session, f.head, nil)
