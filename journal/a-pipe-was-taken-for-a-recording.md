@@ -10,6 +10,6 @@ Found by a tester of the clients.
 Two siblings were paced in the same way. A file that grows is now left until it has not for 15 s, and a playlist on disk that has not ended is refused.
 
 **The cost.** A recording that is poured into a pipe is no longer paced for its writer. Two frames count for the decoder, as for MPEG-TS, which overstates FLV's age by that much.
-A file that grows less often than once a second is played until it first does, since until then it is a recording like any other.
+A file that grows less often than once a second is played until it first does, since until then it is a recording like any other. `TestAFileThatGrowsSeldomIsNotPlayedMeanwhile` is expected to fail.
 
 **The tests.** `TestAPipeIsALiveSource`, `TestStandardInputAndSocketsAreReadAsPipes`, `TestAFileThatIsStillWrittenIsNotPlayedAsARecording` and `TestALivePlaylistIsRefused` fail without the fix.

@@ -1,6 +1,6 @@
 # `rtp://`, `rist://` and a `tcp://` that listens went past the tap
 
-Found by review. Trying it showed RIST's buffer.
+Found by a developer. Trying it showed RIST's buffer.
 
 **How it showed.** Over a link of 40 ms each way, ages were understated by 31 ms. RIST, as it comes, was shown 1,148 ms old as 118.
 
