@@ -9,6 +9,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/media"
@@ -62,7 +64,11 @@ func errorOf(refusal *session.Refusal) error {
 	return errors.New(refusal.Detail)
 }
 
-// Cameras returns the names of the live cameras that a token may watch.
+// unreachedPatience is how long a list waits for a relay that may be dead.
+const unreachedPatience = 2 * time.Second
+
+// Cameras returns the names of the live cameras that a token may watch. It
+// also asks the relays that this one cannot reach, and waits up to 2 s for those.
 func Cameras(ctx context.Context, relayURL, token string) ([]string, error) {
 	address, err := whip.ParseAddress(relayURL)
 	if err != nil {
@@ -70,13 +76,28 @@ func Cameras(ctx context.Context, relayURL, token string) ([]string, error) {
 	}
 	dialer := whip.NewDialer(nil, nil)
 	defer dialer.Close()
-	var list struct{ Cameras []relay.Listing }
-	if refusal := dialer.Get(ctx, address, "/api/cameras", token, &list); refusal != nil {
+	type list struct {
+		Cameras   []relay.Listing
+		Unreached []session.Address
+	}
+	var near list
+	if refusal := dialer.Get(ctx, address, "/api/cameras", token, &near); refusal != nil {
 		return nil, errorOf(refusal)
 	}
-	names := make([]string, len(list.Cameras))
-	for i, camera := range list.Cameras {
-		names[i] = camera.Name
+	ctx, cancel := context.WithTimeout(ctx, unreachedPatience)
+	defer cancel()
+	far := make([]list, len(near.Unreached))
+	var asking sync.WaitGroup
+	for i, other := range near.Unreached {
+		asking.Go(func() { dialer.Get(ctx, other, "/api/cameras", token, &far[i]) }) // one that fails is dead, as a rule
 	}
-	return names, nil
+	asking.Wait()
+	names := []string{}
+	for _, l := range append(far, near) {
+		for _, camera := range l.Cameras {
+			names = append(names, camera.Name)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names), nil
 }

@@ -53,8 +53,8 @@ func (c *Cluster) Claim(now units.Instant, claim Claim) {
 	c.repeatAt = min(c.repeatAt, now.Add(repeatAfter))
 }
 
-// Repeat has the next beat say a claim again. Peers keep only the best claim on a
-// camera, so they may have passed this one over for another that has since been withdrawn.
+// Repeat has the next beat say a claim again. Peers go by the best claim on a
+// camera, so they may have passed this one over for another that has since run dry.
 func (c *Cluster) Repeat(camera string) {
 	if claim, ok := c.own[camera]; ok && !slices.Contains(c.next.Claims, claim) {
 		c.next.Claims = append(c.next.Claims, claim)
@@ -75,14 +75,10 @@ func (d *directory) Locate(camera string) (Location, bool) {
 	return location, ok
 }
 
-// Cameras returns the names of the cluster's cameras, in order.
+// Cameras returns the names of the cluster's cameras, in order. Those of a peer
+// that is gone are among them, since it may have lost only the Bus.
 func (c *Cluster) Cameras() []string {
-	names := slices.Collect(maps.Keys(c.own))
-	for name, location := range c.locations {
-		if !c.byAddress[location.Relay].gone {
-			names = append(names, name)
-		}
-	}
+	names := slices.AppendSeq(slices.Collect(maps.Keys(c.own)), maps.Keys(c.locations))
 	slices.Sort(names)
 	return slices.Compact(names)
 }
@@ -94,25 +90,32 @@ func (d *directory) roster() []Claim {
 func (c *Cluster) learn(now units.Instant, p *peer, a announcement) {
 	before := p.claims
 	if a.Roster {
-		p.claims, p.rostered = make(map[string]bool, len(a.Claims)), true
+		p.claims, p.rostered = make(map[string]Claim, len(a.Claims)), true
 	}
 	for _, claim := range a.Claims {
-		held, ok := c.locations[claim.Camera]
-		if ok && held.Relay != p.Address && !c.beaten(held, claim) || !ok && len(c.locations) == maxCameras {
-			continue
-		}
-		p.claims[claim.Camera] = true
-		c.locations[claim.Camera] = Location{claim, p.Address}
-		if c.Moved != nil && !claim.Dry && (held.Relay != p.Address || held.Dry) {
-			c.Moved(now, claim.Camera)
+		if _, ok := c.locations[claim.Camera]; ok || len(c.locations) < maxCameras {
+			p.claims[claim.Camera] = claim
+			c.weigh(now, p, claim)
 		}
 	}
 	if a.Roster {
 		for camera := range before {
-			if !p.claims[camera] {
-				c.unlocate(camera, p)
+			if _, kept := p.claims[camera]; !kept {
+				c.unlocate(now, camera, p)
 			}
 		}
+	}
+}
+
+// weigh makes a peer's claim the camera's location, unless another's is better.
+func (c *Cluster) weigh(now units.Instant, p *peer, claim Claim) {
+	held, ok := c.locations[claim.Camera]
+	if ok && held.Relay != p.Address && !c.beaten(held, claim) {
+		return
+	}
+	c.locations[claim.Camera] = Location{claim, p.Address}
+	if c.Moved != nil && !claim.Dry && (held.Relay != p.Address || held.Dry) {
+		c.Moved(now, claim.Camera)
 	}
 }
 
@@ -120,15 +123,23 @@ func (c *Cluster) beaten(held Location, by Claim) bool {
 	return c.byAddress[held.Relay].gone || !by.Dry && (held.Dry || by.Epoch >= held.Epoch)
 }
 
-func (d *directory) forget(p *peer) {
+func (c *Cluster) forget(now units.Instant, p *peer) {
 	for camera := range p.claims {
-		d.unlocate(camera, p)
+		c.unlocate(now, camera, p)
 	}
 	clear(p.claims)
 }
 
-func (d *directory) unlocate(camera string, from *peer) {
-	if d.locations[camera].Relay == from.Address {
-		delete(d.locations, camera)
+// unlocate withdraws a peer's claim. The best of those that it had beaten takes its
+// place: a camera that is restarted begins again at the lowest epoch.
+func (c *Cluster) unlocate(now units.Instant, camera string, from *peer) {
+	if c.locations[camera].Relay != from.Address {
+		return
+	}
+	delete(c.locations, camera)
+	for _, p := range c.list {
+		if claim, ok := p.claims[camera]; ok && p != from && !claim.Dry && c.current(now, p) {
+			c.weigh(now, p, claim)
+		}
 	}
 }

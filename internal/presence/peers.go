@@ -23,8 +23,8 @@ type peer struct {
 	gone     bool
 	seed     bool
 	rostered bool
-	promised int // viewers sent there that its Load may not show yet
-	claims   map[string]bool
+	promised int              // viewers sent there that its Load may not show yet
+	claims   map[string]Claim // those that others have beaten too
 }
 
 func (p *peer) usable() bool { return p.Ready && !p.Draining && !p.gone }
@@ -51,7 +51,7 @@ func newPeers(self session.Address, seeds []session.Address) peers {
 }
 
 func (ps *peers) add(address session.Address) *peer {
-	p := &peer{Load: Load{Address: address, Ready: true}, claims: map[string]bool{}}
+	p := &peer{Load: Load{Address: address, Ready: true}, claims: map[string]Claim{}}
 	ps.byAddress[address] = p
 	at, _ := slices.BinarySearchFunc(ps.list, address, func(p *peer, a session.Address) int { return cmp.Compare(p.Address, a) })
 	ps.list = slices.Insert(ps.list, at, p)
@@ -85,9 +85,9 @@ func (ps *peers) beat() time.Duration {
 func (ps *peers) patience() time.Duration { return time.Duration(missedBeats * float64(ps.beat())) }
 
 // expire is the work of each beat.
-func (c *Cluster) expire() {
+func (c *Cluster) expire(now units.Instant) {
 	patience := c.patience()
-	c.list = slices.DeleteFunc(c.list, func(p *peer) bool {
+	for _, p := range c.list {
 		p.promised /= 2
 		silent := c.busTime - p.heardOn
 		if !p.gone && silent > patience {
@@ -95,15 +95,15 @@ func (c *Cluster) expire() {
 			c.version++
 		}
 		if silent < forgetAfter {
-			return false
+			continue
 		}
-		c.forget(p)
+		c.forget(now, p)
 		c.version++
 		if !p.seed {
 			delete(c.byAddress, p.Address)
 		}
-		return !p.seed
-	})
+	}
+	c.list = slices.DeleteFunc(c.list, func(p *peer) bool { return c.byAddress[p.Address] == nil })
 }
 
 // Version changes whenever Peers does.
@@ -158,6 +158,21 @@ func (ps *peers) current(now units.Instant, p *peer) bool {
 func (ps *peers) Gone(relay session.Address) bool {
 	p := ps.byAddress[relay]
 	return p != nil && p.gone
+}
+
+// HeardAt returns when a peer was last heard, or zero.
+func (ps *peers) HeardAt(relay session.Address) units.Instant {
+	if p := ps.byAddress[relay]; p != nil {
+		return p.heardAt
+	}
+	return 0
+}
+
+// Reached notes that a peer has answered by other means. If it is gone it stays so, but is not forgotten.
+func (ps *peers) Reached(relay session.Address) {
+	if p := ps.byAddress[relay]; p != nil && p.gone {
+		p.heardOn = ps.busTime
+	}
 }
 
 // Current reports whether a peer has been heard lately.

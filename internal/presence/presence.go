@@ -149,7 +149,7 @@ func (c *Cluster) Advance(now units.Instant) units.Instant {
 		if !c.caughtUp {
 			c.nextBeat = now.Add(recall)
 		}
-		c.expire()
+		c.expire(now)
 		c.speak()
 	case now >= c.nextAt && c.budget.allows(now):
 		c.budget.spend(now)

@@ -139,6 +139,25 @@ func TestWhoseClaimHolds(t *testing.T) {
 	a.finds(t, "cam", "", "when nobody claims it")
 }
 
+// The new run begins again at the lowest epoch, and is claimed before the old one's claim is withdrawn.
+func TestARestartedCameraIsNeverUnlocated(t *testing.T) {
+	for phase := time.Duration(0); phase < rosterEvery*leastBeat; phase += 130 * time.Millisecond {
+		w := newWorld("a", "b", "c")
+		a, b, c := w.members[0], w.members[1], w.members[2]
+		b.Claim(w.now, Claim{Camera: "cam", Epoch: 2})
+		w.run(time.Second + phase)
+		b.Disclaim("cam")
+		c.Claim(w.now, Claim{Camera: "cam", Epoch: 1})
+		for range 2 * leastBeat / gather {
+			w.run(gather)
+			if _, ok := a.Locate("cam"); !ok {
+				t.Fatalf("restarted at %v, it is nowhere", phase)
+			}
+		}
+		a.finds(t, "cam", "c", "two beats later")
+	}
+}
+
 func TestALostClaimIsRepeatedSoon(t *testing.T) {
 	w := newWorld("a", "b")
 	w.busDown = true

@@ -39,6 +39,7 @@ type cascade struct {
 	neededAt     units.Instant // when the direct one was
 	sweepAt      units.Instant
 	sweeps       int
+	straySweeps  int
 	tried        session.Address // the origin when the last sweep was made
 	lastHeir     session.Address
 	heirSince    units.Instant // when it was last new, or unready
@@ -144,6 +145,7 @@ func (c *camera) search(now units.Instant) {
 	c.tried, c.sweepAt = location.Relay, now.Add(every)
 	c.connect(now, location.Relay)
 	c.connect(now, c.lastHeir)
+	c.sweepAstray(now)
 	if missing < trustBus && !c.r.cluster.Isolated(now) {
 		return
 	}
@@ -152,14 +154,18 @@ func (c *camera) search(now units.Instant) {
 
 // sweep asks the first relays of the camera's order, and so many of the rest.
 func (c *camera) sweep(now units.Instant, further int) {
-	order := c.order()
+	c.sweepOver(now, c.order(), further, &c.sweeps)
+}
+
+// sweepOver takes the rest in turn, by a count that it keeps.
+func (c *camera) sweepOver(now units.Instant, order []session.Address, further int, turn *int) {
 	top := order[:min(len(order), sweepWidth)]
 	for _, relay := range top {
 		c.connect(now, relay)
 	}
 	for rest := order[len(top):]; len(rest) > 0 && further > 0; further-- {
-		c.connect(now, rest[c.sweeps%len(rest)])
-		c.sweeps++
+		c.connect(now, rest[*turn%len(rest)])
+		*turn++
 	}
 }
 

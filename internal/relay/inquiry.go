@@ -49,6 +49,7 @@ func (c *camera) inquire(now units.Instant, latest contender) {
 			c.connect(now, c.lastHeir)
 			c.sweep(now, 1)
 		}
+		c.sweepAstray(now)
 	}
 	c.verify(now)
 	if latest.run != s.run && c.needed(now) && c.direct(now) == nil && c.r.cluster.Knows(latest.relay) {
@@ -89,6 +90,9 @@ func (c *camera) suspicion(now units.Instant, s *source, latest contender) (ever
 		return min(max(now.Sub(max(news, c.r.reach.regained))/4, oftenestInquiry), seldomestInquiry), true
 	case c.doubledSince != 0 && (location.Epoch == s.epoch || s.sentAt.Sub(c.doubledSince) > overlap):
 		return oftenestInquiry, false
+	}
+	if d, hidden := c.hiddenFor(now, s); hidden {
+		return min(max(d/4, oftenestInquiry), seldomestInquiry), false
 	}
 	return 0, false
 }

@@ -96,3 +96,16 @@ func (r *Relay) Peers() []session.Address {
 	usable, rest := r.cluster.Peers()
 	return append(usable, rest...)
 }
+
+// unreached returns the peers that left without a goodbye, and do not answer. They may be dead, or have
+// cameras beyond a cut, which only a client can find out. Those that were last known to have some come first.
+func (r *Relay) unreached(now units.Instant) (relays []session.Address) {
+	unheard := r.cluster.Unheard(now)
+	slices.SortStableFunc(unheard, func(a, b Load) int { return cmp.Compare(b.Cameras, a.Cameras) })
+	for _, peer := range unheard {
+		if !peer.Draining && (r.outOfReach(now, peer.Address) || r.lost(now, peer.Address)) {
+			relays = append(relays, peer.Address)
+		}
+	}
+	return relays
+}

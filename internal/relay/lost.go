@@ -48,6 +48,6 @@ func (r *Relay) missing(now units.Instant, name string) bool {
 		r.neighbour(now, origin) // so that the next who asks is told the truth
 	}
 	nowhere := origin == "" || r.lost(now, origin) && (c == nil || !c.flowing(now))
-	// Without the Bus, it may have turned up on any other relay.
-	return nowhere && (!r.cluster.Isolated(now) || r.alone(now))
+	// Without the Bus, it may have turned up on any other relay, and with it on one that is astray.
+	return nowhere && (!r.cluster.Isolated(now) || r.alone(now)) && len(r.astray(now)) == 0
 }

@@ -28,7 +28,8 @@ const (
 type reach struct {
 	agenda.Task
 	sentinels    []session.Address
-	chosenFor    uint64 // the version of the cluster's membership
+	absent       []session.Address // the peers that are not usable
+	chosenFor    uint64            // the version of the cluster's membership
 	began, heard units.Instant
 	healed       units.Instant // when it last stopped being cut off
 	regained     units.Instant // when a peer last answered after a silence
@@ -49,6 +50,7 @@ func (r *Relay) advanceReach(now units.Instant) units.Instant {
 	if version := r.cluster.Version(); s.sentinels == nil || s.chosenFor != version {
 		// Each relay has its own order, so none is listened for by all.
 		s.sentinels = firstDistinct(sentinels, r.config.Address, r.order(string(r.config.Address)))
+		_, s.absent = r.cluster.Peers()
 		s.chosenFor = version
 	}
 	var rtt time.Duration
@@ -59,6 +61,7 @@ func (r *Relay) advanceReach(now units.Instant) units.Instant {
 			rtt, s.connected = max(rtt, n.rtt), s.connected || n.open
 		}
 	}
+	r.probe(now)
 	since := cmp.Or(s.heard, s.began.Add(dialTimeout))
 	if !s.cutOff { // while the relay stood still it asked nobody
 		since = max(since, r.lag.stalledAt)

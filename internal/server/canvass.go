@@ -15,8 +15,8 @@ import (
 // canvassEvery bounds what listing cameras can cost the other relays.
 const canvassEvery = 2 * time.Second
 
-// canvass is which cameras publish to each peer, by its own word. While NATS is
-// away nothing else tells of those that come and go, and it is asked only then.
+// canvass is which cameras publish to each peer, by its own word. While NATS is away,
+// from here or from there, nothing else tells of those that come and go, and it is asked only then.
 type canvass struct {
 	mu   sync.Mutex
 	at   time.Time
@@ -25,30 +25,39 @@ type canvass struct {
 
 // withoutBus corrects a catalogue that NATS is not keeping true.
 func (s *Server) withoutBus(catalogue relay.Catalogue) relay.Catalogue {
-	if !s.sample.Load().snapshot.Isolated {
+	state := s.sample.Load().snapshot
+	if !state.Isolated && len(state.Astray) == 0 {
 		return catalogue
 	}
 	c := &s.canvass
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if time.Since(c.at) >= canvassEvery {
-		c.said, c.at = s.askForCameras(), time.Now()
+		peers := state.Astray
+		if state.Isolated {
+			peers = s.allPeers()
+		}
+		c.said, c.at = s.askForCameras(peers), time.Now()
 	}
 	return catalogue.Corrected(s.addrs.URL, c.said)
 }
 
-func (s *Server) askForCameras() map[session.Address][]string {
+func (s *Server) allPeers() []session.Address {
 	// The loops differ only in their cameras, so any one knows the peers.
 	ctx, cancel := context.WithTimeout(s.life, loopPatience)
 	defer cancel()
 	known, _ := ask(ctx, s, func(r *relay.Relay, _ units.Instant) []session.Address { return r.Peers() })
-	said := map[session.Address][]string{}
 	if len(known) == 0 {
-		return said
+		return nil
 	}
+	return known[0]
+}
+
+func (s *Server) askForCameras(peers []session.Address) map[session.Address][]string {
+	said := map[session.Address][]string{}
 	var mu sync.Mutex
 	var asking sync.WaitGroup
-	for _, peer := range known[0] {
+	for _, peer := range peers {
 		asking.Go(func() {
 			var names []string
 			if s.askPeer(s.life, peer, "/peer/cameras", nil, &names) == nil {

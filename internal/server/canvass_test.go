@@ -2,11 +2,17 @@ package server_test
 
 import (
 	"net"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	natsd "github.com/nats-io/nats-server/v2/server"
+
+	"github.com/steadycast/steadycast/internal/overview"
 	"github.com/steadycast/steadycast/internal/server"
 	"github.com/steadycast/steadycast/internal/testkit"
+	"github.com/steadycast/steadycast/internal/token"
 	"github.com/steadycast/steadycast/lab/footage"
 )
 
@@ -25,4 +31,35 @@ func TestTheListOfCamerasStaysTrueWithoutNATS(t *testing.T) {
 	eventually(t, "the other relay lists the camera", listed)
 	publisher.Close()
 	eventually(t, "it drops the camera", func() bool { return !listed() })
+}
+
+func TestTheCamerasOfARelayThatAloneHasNoNATSAreListed(t *testing.T) {
+	f := newFirm(t)
+	silent := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer silent.Close()
+	nats := testkit.Must(natsd.NewServer(&natsd.Options{Host: "127.0.0.1", Port: natsd.RANDOM_PORT, NoSigs: true}))
+	defer nats.Shutdown()
+	if nats.Start(); !nats.ReadyForConnections(time.Minute) {
+		t.Fatal("NATS did not start")
+	}
+	home := f.start(server.Config{NATS: []string{silent.Addr().String()}})
+	c := server.Config{NATS: []string{nats.ClientURL()}, Peers: []string{home.url}}
+	other, _ := f.start(c), f.start(c)
+	eventually(t, "the others hear each other", func() bool {
+		return slices.ContainsFunc(f.overview(other).Relays, func(r overview.Relay) bool { return string(r.Address) == other.url && r.Ready && !r.Isolated })
+	})
+	f.publish(home, "drone", footage.Pipeline())
+	time.Sleep(3 * time.Second) // for a relay's figures are up to a second old, and its peers' word two
+	f.awaitListed(other, "drone")
+}
+
+// The one relay knows of the other, and cannot reach it: they do not share a secret.
+func TestAClientListsTheCamerasBeyondACut(t *testing.T) {
+	f := newFirm(t)
+	far := f.lone()
+	f.publish(far, "drone", footage.Pipeline())
+	silent := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer silent.Close()
+	f.secret = token.NewSecret()
+	f.awaitListed(f.start(server.Config{NATS: []string{silent.Addr().String()}, Peers: []string{far.url}}), "drone")
 }

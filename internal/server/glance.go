@@ -62,6 +62,9 @@ func (s *Server) health(needsReady bool) handler {
 	}
 }
 
+// mostUnreached bounds the relays that a client is sent to ask for the rest of a list.
+const mostUnreached = 8
+
 // cameras lists what a token may watch. A fleet's whole list would crowd the
 // video off a thin link, so a page asks for the first few that match a search,
 // and by name for those that it is showing.
@@ -90,7 +93,11 @@ func (s *Server) cameras(w http.ResponseWriter, r *http.Request) *problem {
 			listings[i].Relays = []session.Address{calledAs(r)}
 		}
 	}
-	reply(w, http.StatusOK, map[string]any{"cameras": listings})
+	answer := map[string]any{"cameras": listings}
+	if unreached := s.sample.Load().snapshot.Unreached; len(unreached) > 0 {
+		answer["unreached"] = unreached[:min(len(unreached), mostUnreached)]
+	}
+	reply(w, http.StatusOK, answer)
 	return nil
 }
 

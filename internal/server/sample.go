@@ -60,12 +60,22 @@ func whole(loops []loopSample) relay.Snapshot {
 	for _, l := range loops {
 		w.Load, w.Isolated, w.Lag = addLoad(w.Load, l.Load), w.Isolated || l.Isolated, max(w.Lag, l.Lag)
 		w.Sources, w.Unheard = append(w.Sources, l.Sources...), append(w.Unheard, l.Unheard...)
+		w.Astray, w.Unreached = union(w.Astray, l.Astray), union(w.Unreached, l.Unreached)
 		for _, peer := range l.Peers {
 			peers[peer.Address] = addLoad(peers[peer.Address], peer)
 		}
 	}
 	w.Peers, w.Sources = slices.Collect(maps.Values(peers)), unspilt(w.Sources)
 	return w
+}
+
+func union(relays, more []session.Address) []session.Address {
+	for _, relay := range more {
+		if !slices.Contains(relays, relay) {
+			relays = append(relays, relay)
+		}
+	}
+	return relays
 }
 
 // unspilt makes one camera of each that is on several loops.

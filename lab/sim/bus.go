@@ -92,7 +92,7 @@ func (c busClient) Publish(subject string, message []byte) {
 	message = bytes.Clone(message)
 	c.tell(func() {
 		for _, to := range c.bus.subscribers[subject] {
-			if to != c.relay && c.bus.outages == 0 && to.side == c.relay.side {
+			if to != c.relay && c.bus.outages == 0 && to.side == c.relay.side && to.busSide == c.relay.busSide {
 				c.bus.deliver(to, subject, message)
 			}
 		}

@@ -20,6 +20,7 @@ var wallZero = time.Unix(1_799_512_000, 0)
 // relay is a relay's host, and the process on it.
 type relay struct {
 	*host
+	busSide   int           // of a split of the bus alone
 	process   *relays.Relay // nil while it is dead
 	starts    uint64
 	draining  bool

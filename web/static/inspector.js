@@ -1,7 +1,7 @@
 // The inspector's page: a list of cameras, and a wall of their pictures.
 
 import './player.js';
-import { api, byId, el, homeRelays, learnRelays, poll, refill, settings, token } from './page.js';
+import { byId, el, homeRelays, learnRelays, listCameras, poll, refill, settings, token } from './page.js';
 import { loading } from './player/watch.js';
 import { Thrift } from './thrift.js';
 
@@ -83,13 +83,16 @@ function renderWall() {
 async function fetchCameras() {
   const find = byId('filter').value;
   const query = new URLSearchParams([['find', find], ['limit', MAX_LISTED], ...[focused ?? '', ...kept].map((name) => ['also', name])]);
-  const answer = await api(`/api/cameras?${query}`);
-  if (find === byId('filter').value) cameras = answer.cameras; // or a later search has overtaken it
+  await listCameras(query, (found) => {
+    if (find !== byId('filter').value) return; // a later search has overtaken it
+    cameras = found;
+    render();
+  });
 }
 
 byId('filter').oninput = () => {
   render();
-  fetchCameras().then(render, () => {}); // the next poll reports a failure
+  fetchCameras().catch(() => {}); // the next poll reports a failure
 };
 
 setInterval(() => {

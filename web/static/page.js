@@ -47,9 +47,8 @@ export function learnRelays(addresses) {
   relays.push(...new Set(addresses.filter((address) => !relays.includes(address))));
 }
 
-/** Gets JSON from the API. A relay that gives no answer goes to the back of the line. */
-export async function api(path) {
-  const relay = relays[0];
+/** Gets JSON from the API. A relay that gives no answer, or has failed, goes to the back of the line. */
+export async function api(path, relay = relays[0]) {
   const headers = token ? { Authorization: `Bearer ${token}` } : {};
   let response, body;
   try {
@@ -59,8 +58,33 @@ export async function api(path) {
     if (relays[0] === relay) relays.push(relays.shift());
     throw new Error(`No answer from ${relay}. Still trying.`);
   }
+  if (response.status >= 500 && relays[0] === relay) relays.push(relays.shift());
   if (!response.ok) throw Object.assign(new Error(body.error), { status: response.status });
   return body;
+}
+
+let near = { cameras: [] }; // the last list
+const beyond = new Map(); // what each relay that it names as unreached last listed
+
+/**
+ * Gets a list of cameras, with those of the relays that the one asked cannot reach. They are
+ * dead as a rule, so none is waited for: show is called at once, and again when one answers.
+ */
+export async function listCameras(query, show) {
+  const path = `/api/cameras?${query}`;
+  const merge = () => {
+    const all = [...(near.unreached ?? []).flatMap((relay) => beyond.get(relay) ?? []), ...near.cameras];
+    show([...new Map(all.map((camera) => [camera.name, camera])).values()].sort((a, b) => (a.name < b.name ? -1 : 1)));
+  };
+  near = await api(path);
+  for (const relay of beyond.keys()) if (!near.unreached?.includes(relay)) beyond.delete(relay);
+  merge();
+  for (const relay of near.unreached ?? []) {
+    api(path, new Map(aliases).get(relay) ?? relay).then(({ cameras }) => {
+      beyond.set(relay, cameras);
+      merge();
+    }, () => beyond.delete(relay));
+  }
 }
 
 const SIGN_IN = 'To sign in, open the link that you were sent, or paste your token here.';

@@ -1,0 +1,66 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// A peer is astray if it is gone from the Bus and yet answers as a neighbour: it has lost
+// the Bus, or the Bus is split. Any camera may publish there unannounced, so it is asked directly.
+
+const (
+	// A peer that is gone, and has failed to answer, is dialled again this often.
+	probeEvery = 5 * time.Second
+	// One that is back from a cut or a pause is given this long to be heard on the Bus too.
+	busLag = 1500 * time.Millisecond
+)
+
+// probe keeps a session to each peer that is gone from the Bus, if it will have one.
+func (r *Relay) probe(now units.Instant) {
+	for _, relay := range r.reach.absent {
+		if n := r.neighbours[relay]; r.cluster.Gone(relay) && (n == nil || !n.failed || now.Sub(n.dialled) >= probeEvery) {
+			r.neighbour(now, relay)
+		}
+	}
+}
+
+func (r *Relay) isAstray(now units.Instant, relay session.Address) bool {
+	n := r.neighbours[relay]
+	return n != nil && r.cluster.Gone(relay) && now.Sub(n.answered) < pullTimeout && now.Sub(n.regained) > busLag
+}
+
+// astray returns the peers that are.
+func (r *Relay) astray(now units.Instant) (relays []session.Address) {
+	for _, relay := range r.reach.absent {
+		if r.isAstray(now, relay) {
+			relays = append(relays, relay)
+		}
+	}
+	return relays
+}
+
+// hiddenFor returns for how long a peer that is astray may have had a rival to s that could
+// be asked about. It is false if the Bus, while it still heard them, would have told of any.
+func (c *camera) hiddenFor(now units.Instant, s *source) (time.Duration, bool) {
+	r, news := c.r, max(s.began, s.backAt)
+	since, hidden := news, false
+	for _, relay := range r.astray(now) {
+		if s.yieldsTo != 0 || news > r.cluster.HeardAt(relay).Add(-busDoubt) {
+			since, hidden = max(since, r.neighbours[relay].regained), true
+		}
+	}
+	return now.Sub(since), hidden
+}
+
+// sweepAstray is a sweep of the peers that are astray, which come last in the camera's order.
+func (c *camera) sweepAstray(now units.Instant) {
+	astray := c.r.astray(now)
+	if len(astray) == 0 {
+		return
+	}
+	order := slices.DeleteFunc(slices.Clone(c.order()), func(relay session.Address) bool { return !slices.Contains(astray, relay) })
+	c.sweepOver(now, order, 1, &c.straySweeps)
+}

@@ -1,0 +1,103 @@
+package relay
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/presence"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/testkit"
+)
+
+// hearAllButNext runs a cluster so large that a peer which is gone is neither a sentinel nor at the top of a sweep.
+func (b *bench) hearAllButNext(d time.Duration) {
+	for range d / time.Second {
+		b.run(time.Second)
+		for _, peer := range []session.Address{third, "d", "e", "f", "g", "h"} {
+			b.hear(peer, 100)
+		}
+	}
+}
+
+// A peer that is not named at the start is forgotten after ten minutes off the Bus, unless it answers.
+func TestANewPublisherIsComparedWithThatOfARelayThatHasLostOnlyTheBus(t *testing.T) {
+	const stray = "stray"
+	for _, away := range []time.Duration{5 * time.Second, 11 * time.Minute} {
+		b := newBench(10)
+		b.hear(stray, 100)
+		b.hearAllButNext(away)
+		if b.shown(500*ms, b.stock('l')); !b.dialled[stray] {
+			t.Errorf("after %v it is not asked", away)
+		}
+	}
+}
+
+func TestAPublisherThatTheBusToldOfIsNotAskedAbout(t *testing.T) {
+	b := newBench(10)
+	publisher := b.stock('e')
+	for i := range 20 {
+		b.shown(time.Second, publisher)
+		if b.hear(third, 100); i < 5 {
+			b.hear(next, 100)
+		}
+	}
+	if b.dialled[next] {
+		t.Error("a relay that lost the Bus later was asked")
+	}
+}
+
+func TestTheCamerasOfARelayThatHasLostOnlyTheBusAreListedAndFound(t *testing.T) {
+	b := newBench(10)
+	b.hear(next, 100, presence.Claim{Camera: "old", Epoch: 1})
+	b.hearAllButNext(20 * time.Second)
+	if listed := b.Catalogue(b.now).At(next); len(listed) != 1 {
+		t.Errorf("it is listed with %v", listed)
+	}
+	id, refusal := b.offer(session.Request{Role: session.Watch, Camera: "cam", Insist: true})
+	if b.run(100 * ms); id == 0 || !b.dialled[next] {
+		t.Errorf("for a camera that may have begun there, a plain player gets %+v, and it is asked: %v", refusal, b.dialled[next])
+	}
+	b.mute[next] = true
+	b.hearAllButNext(3 * time.Second)
+	if _, refusal := b.offer(session.Request{Role: session.Watch, Camera: "cam", Insist: true}); refusal.Reason != session.NoCamera || len(b.Catalogue(b.now)) > 0 {
+		t.Errorf("once it has died, a plain player gets %+v, and the list is %v", refusal, b.Catalogue(b.now))
+	}
+}
+
+func TestAListNamesThePeersThatMayBeBeyondACut(t *testing.T) {
+	b := newBench(10)
+	b.Heard(b.now, presence.Subject, []byte(`{"address": "left", "draining": true}`))
+	b.mute["left"] = true
+	if b.run(20 * time.Second); len(b.Snapshot(b.now).Unreached) > 0 {
+		t.Errorf("with only the Bus away: %v", b.Snapshot(b.now).Unreached)
+	}
+	b.mute[next], b.mute[third] = true, true
+	b.run(2 * time.Second)
+	if got := b.Snapshot(b.now).Unreached; len(got) != 2 || !slices.Contains(got, next) || !slices.Contains(got, third) {
+		t.Errorf("when cut off: %v", got)
+	}
+}
+
+func TestACameraThatBeginsJustAsItsRelayLosesTheBusGetsNo404(t *testing.T) {
+	if testkit.KnownBug(t, `nobody is publishing`) {
+		return
+	}
+	b := newBench(10)
+	b.hearAllButNext(2 * time.Second)
+	if id, refusal := b.offer(session.Request{Role: session.Watch, Camera: "cam", Insist: true}); id == 0 {
+		t.Error(refusal.Detail)
+	}
+}
+
+func TestARelayThatIsLongCutOffIsStillNamedInLists(t *testing.T) {
+	if testkit.KnownBug(t, `it is forgotten`) {
+		return
+	}
+	b := newBench(10)
+	b.hear("stray", 100, presence.Claim{Camera: "cam", Epoch: 1})
+	b.mute["stray"] = true
+	if b.hearAllButNext(11 * time.Minute); !slices.Contains(b.Snapshot(b.now).Unreached, "stray") {
+		t.Error("it is forgotten")
+	}
+}

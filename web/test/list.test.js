@@ -1,0 +1,38 @@
+// The list of cameras, while the relays cannot all reach each other.
+
+import assert from 'node:assert/strict';
+import test from 'node:test';
+
+Object.assign(globalThis, { location: new URL('https://one.example/'), addEventListener() {} });
+const { learnRelays, listCameras } = await import('../static/page.js');
+
+const listing = (...names) => names.map((name) => ({ name, relays: [] }));
+
+/** Lists once, from relays that answer so. Any other is silent. It returns each list that was shown. */
+async function shown(answers) {
+  globalThis.fetch = (url) => new Promise((resolve) => {
+    const { status = 200, ...body } = answers[new URL(url).origin] ?? { status: 0 };
+    if (status) resolve({ status, ok: status === 200, json: async () => body });
+  });
+  const lists = [];
+  await listCameras('', (cameras) => lists.push(cameras.map(({ name }) => name).join('')));
+  await new Promise((resolve) => setTimeout(resolve));
+  return lists;
+}
+
+test('the cameras beyond a cut are listed, and a dead relay is not waited for', async () => {
+  const cut = {
+    'https://one.example': { cameras: listing('b'), unreached: ['https://dead.example', 'https://two.example'] },
+    'https://two.example': { cameras: listing('a', 'b', 'c') },
+  };
+  assert.deepEqual(await shown(cut), ['b', 'abc']);
+  assert.deepEqual(await shown(cut), ['abc', 'abc']);
+  assert.deepEqual(await shown({ 'https://one.example': { cameras: listing('b') } }), ['b']);
+});
+
+test('a relay that says to ask another is left', async () => {
+  learnRelays(['https://two.example']);
+  const answers = { 'https://one.example': { status: 503, error: 'stuck' }, 'https://two.example': { cameras: listing('a') } };
+  await assert.rejects(shown(answers));
+  assert.deepEqual(await shown(answers), ['a']);
+});
