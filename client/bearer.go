@@ -51,18 +51,18 @@ func (b *bearer) renew(ctx context.Context, token string) *session.Refusal {
 		b.token, b.refused, b.why, why = token, "", nil, nil
 	}
 	b.mu.Unlock()
-	judged := b.HasSessions()
-	if why != nil && !judged { // nobody can say that it has become good
-		return why
-	}
-	no := b.Renew(whip.WithToken(ctx, token))
-	if judged && (no == nil || denied(no)) {
+	taken, no := b.Show(whip.WithToken(ctx, token))
+	if taken && no == nil || denied(no) {
 		b.note(token, no)
 	}
-	if why != nil && no == nil { // for a session that was offered meanwhile
+	switch {
+	case why == nil || no != nil:
+		return no
+	case !taken: // nobody has said that it has become good
+		return why
+	default: // for a session that was offered meanwhile
 		return b.Renew(ctx)
 	}
-	return no
 }
 
 // note records a relay's word on a token.

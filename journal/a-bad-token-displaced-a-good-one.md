@@ -9,3 +9,5 @@ Found by a tester of the operator's tools.
 **Fix.** The client keeps the last token that a relay has taken, and dials with that if a newer is denied (`client/bearer.go`). A token of more than one word is refused at once.
 
 **Test.** `TestABadTokenThatNoRelayCouldJudgeDoesNotDisplaceAGoodOne`.
+
+**A fault of the fix,** found by a tester of it. A restarted relay's 404 for a session that it never had passed for its taking the token, so a refused one still displaced the good one: 2 to 4 clients of 12. Only a 204 counts now (`TestASessionThatHasEndedVouchesForNoToken`).

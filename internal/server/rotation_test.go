@@ -3,6 +3,9 @@ package server_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -88,6 +91,38 @@ func TestABadTokenThatNoRelayCouldJudgeDoesNotDisplaceAGoodOne(t *testing.T) {
 			}
 			v.Hop("drone")
 			v.await("the first camera", func(frame client.Frame) bool { return frame.Camera == "drone" })
+		})
+	}
+}
+
+// forgetful answers renewals as a relay does that has been restarted.
+type forgetful struct{ has atomic.Bool }
+
+func (f *forgetful) RoundTrip(r *http.Request) (*http.Response, error) {
+	if f.has.Load() && r.Method == http.MethodPatch {
+		return &http.Response{StatusCode: http.StatusNotFound, Body: http.NoBody, Request: r}, nil
+	}
+	return http.DefaultTransport.RoundTrip(r)
+}
+
+func TestASessionThatHasEndedVouchesForNoToken(t *testing.T) {
+	for _, refusedBefore := range []bool{false, true} {
+		t.Run(fmt.Sprint("refused before: ", refusedBefore), func(t *testing.T) {
+			f := newFirm(t)
+			r, restarted := f.lone(), new(forgetful)
+			f.publish(r, "drone", footage.Pipeline())
+			f.publish(r, "crane", footage.Pipeline())
+			v := f.watch(r, "drone", client.WatchConfig{Carrier: client.UDP, Network: client.Network{HTTP: restarted}})
+			v.awaitVideo()
+			if refusedBefore {
+				v.Renew(t.Context(), "forged")
+			}
+			restarted.has.Store(true)
+			if err := v.Renew(t.Context(), "forged"); refusedBefore && err == nil {
+				t.Fatal("it was taken")
+			}
+			v.Hop("crane")
+			v.await("the other camera", func(frame client.Frame) bool { return frame.Camera == "crane" })
 		})
 	}
 }

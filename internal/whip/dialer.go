@@ -130,7 +130,13 @@ func (d *Dialer) remember(asked *url.URL, location string, request session.Reque
 
 // Renew shows the current token to every open session, which then lasts as long
 // as it does. Of the failures it returns one, and a denial before any other.
-func (d *Dialer) Renew(ctx context.Context) (worst *session.Refusal) {
+func (d *Dialer) Renew(ctx context.Context) *session.Refusal {
+	_, worst := d.Show(ctx)
+	return worst
+}
+
+// Show is Renew, and also reports whether any relay took the token. One whose session has ended does not look at it.
+func (d *Dialer) Show(ctx context.Context) (taken bool, worst *session.Refusal) {
 	d.renewals.Add(1)
 	var mu sync.Mutex
 	var lanes sync.WaitGroup
@@ -139,8 +145,9 @@ func (d *Dialer) Renew(ctx context.Context) (worst *session.Refusal) {
 		for range min(len(queue), renewalsAtOnce) {
 			lanes.Go(func() {
 				for s := range queue {
-					no := d.renew(ctx, s.resource, s.request)
+					took, no := d.renew(ctx, s.resource, s.request)
 					mu.Lock()
+					taken = taken || took
 					if no != nil && (worst == nil || no.Reason == session.Denied) {
 						worst = no
 					}
@@ -157,14 +164,7 @@ func (d *Dialer) Renew(ctx context.Context) (worst *session.Refusal) {
 		}
 	}
 	lanes.Wait()
-	return worst
-}
-
-// HasSessions reports whether Renew has anybody to ask.
-func (d *Dialer) HasSessions() bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return len(d.sessions) > 0
+	return taken, worst
 }
 
 type openSession struct {
@@ -192,14 +192,14 @@ func (d *Dialer) sessionsByRelay() (queues []chan openSession) {
 	return queues
 }
 
-func (d *Dialer) renew(ctx context.Context, resource string, request session.Request) *session.Refusal {
+func (d *Dialer) renew(ctx context.Context, resource string, request session.Request) (taken bool, no *session.Refusal) {
 	switch response, body, err := d.do(ctx, http.MethodPatch, resource, d.tokenFor(ctx, request), "", MaxSDP); {
 	case err != nil:
-		return unreachable("a relay", err)
+		return false, unreachable("a relay", err)
 	case response.StatusCode == http.StatusNoContent, response.StatusCode == http.StatusNotFound: // it has ended meanwhile
-		return nil
+		return response.StatusCode == http.StatusNoContent, nil
 	default:
-		return refusal(response, body)
+		return false, refusal(response, body)
 	}
 }
 
