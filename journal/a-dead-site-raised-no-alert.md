@@ -9,3 +9,5 @@ Found by a tester of the operator's tools.
 **Fix.** `steadycast_silenced_viewers_total` counts them. The alert also fires if over 5% of viewers, and more than five, fell silent in 15 minutes and the cluster has as many fewer. It clears after those 15 minutes, since a relay cannot know that they still want to watch.
 
 **Tests.** `TestAViewerThatFallsSilentIsCounted`, and three cases in `deploy/alerts_test.yaml`, which `promtool` runs and `make test` does not.
+
+**A gap in the fix,** found by a tester of it. A WebSocket is reset before its seat goes, and so was not counted; nor was a plain player. A session that ends in silence now is (`TestAViewerWhoseSessionEndsInSilenceIsCounted`).

@@ -41,3 +41,14 @@ func TestAViewerThatFallsSilentIsCounted(t *testing.T) {
 		t.Errorf("the counts are %+v", b.Snapshot(b.now).Counts)
 	}
 }
+
+// A WebSocket is reset when its lease lapses, long before its seat would go.
+func TestAViewerWhoseSessionEndsInSilenceIsCounted(t *testing.T) {
+	b := newBench(1)
+	id, _ := b.offer(newcomer)
+	b.ping(id, 1, b.now)
+	b.run(600 * ms)
+	if b.Closed(b.now, id, session.Refusal{}); b.Snapshot(b.now).Counts.Silenced != 1 {
+		t.Errorf("the counts are %+v", b.Snapshot(b.now).Counts)
+	}
+}
