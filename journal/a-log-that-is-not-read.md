@@ -11,3 +11,5 @@ Found by a tester of the operator's tools.
 **Cost.** A crash can lose the last lines, though not its own stack. An exit waits up to 1 s for a stalled log.
 
 **Tests.** `TestARelayWhoseLogIsNotReadStartsAndDrains` fails without the fix. Also `TestAStalledReaderCostsLinesThatAreCountedAndNoWait`.
+
+**Two siblings,** found by a tester of the fix. A relay or camera died of SIGPIPE if its log's reader exited (`TestALogWhoseReaderHasGoneEndsNoProgram`). And `watch` heeded neither `--for` nor SIGTERM while its figures were not read (`TestAWatchWhoseFiguresAreNotReadStillEnds`).

@@ -4,13 +4,21 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/steadycast/steadycast/internal/spool"
 )
 
-// openLog returns a log on standard error that never waits for its reader: whoever
-// logs may also be who ends sessions, reloads keys or passes video on. Call done last.
+// openLog is spooledLog for a service, which must also outlive its log's reader.
 func openLog(format string, level slog.Level) (log *slog.Logger, done func()) {
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // not Ignore, which children would inherit
+	return spooledLog(format, level)
+}
+
+// spooledLog returns a log on standard error that never waits for its reader: whoever
+// logs may also be who ends sessions, reloads keys or passes video on. Call done last.
+func spooledLog(format string, level slog.Level) (log *slog.Logger, done func()) {
 	to := func(out io.Writer) *slog.Logger {
 		options := &slog.HandlerOptions{Level: level}
 		if format == "json" {
