@@ -6,6 +6,6 @@ Found by a tester of the clients.
 
 **Cause.** A new player was given only the relays that the last list had named for its camera.
 
-**Fix.** It is also told of those that the last live picture used, which it tries last.
+**Fix.** It is also told of those that the last moving picture used, which it tries last.
 
 **Test.** `TestAHopCanUseTheRelayThatThePageIsPlayingFrom`, in Chromium.

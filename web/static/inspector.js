@@ -14,7 +14,7 @@ const kept = new Set(settings.getAll('wall')); // on the wall even when not focu
 let maxLayer = settings.get('max-layer'); // for all cameras, since it is the link that is metered
 const players = new Map();
 const thrift = new Thrift();
-let lastUsed = []; // the relays of the last picture that was live
+let lastUsed = []; // the relays of the last picture that moved
 
 loading.addEventListener('change', () => loading.outdated && location.reload());
 
@@ -55,7 +55,7 @@ function listItem({ name }) {
 // The other pictures are held to the base layer, so the focused one gets all
 // the room that is left, and the feeds do not compete for it.
 function renderWall() {
-  const playing = [...players.values()].find(({ state }) => state.live)?.state;
+  const playing = [...players.values()].find(({ state }) => state.moving)?.state;
   if (playing) lastUsed = [playing.relay, playing.standby].filter(Boolean);
   for (const [name, player] of players) {
     if (name === focused || kept.has(name)) continue;
