@@ -21,7 +21,7 @@ const (
 	sweepWidth = 4
 	// Sweeps come less often as a camera stays missing.
 	fastestSweep, slowestSweep = 200 * time.Millisecond, 5 * time.Second
-	// Without the Bus, a camera that returns to a relay far down its order is found only by sweeps. They
+	// Without the Bus, a camera that returns is found only by sweeps. They
 	// then stay this frequent, and reach all relays in blindRound of them, unless that takes over mostFurther each.
 	blindSweep              = 400 * time.Millisecond
 	blindRound, mostFurther = 3, 8
@@ -40,6 +40,7 @@ type cascade struct {
 	sweepAt      units.Instant
 	sweeps       int
 	straySweeps  int
+	regained     units.Instant   // the relay's, as the search last saw it
 	tried        session.Address // the origin when the last sweep was made
 	lastHeir     session.Address
 	heirSince    units.Instant // when it was last new, or unready
@@ -130,13 +131,14 @@ func (c *camera) search(now units.Instant) {
 		c.connect(now, Sibling)
 		return
 	}
+	c.sweepForRegained(now)
 	location, _ := c.r.cluster.Locate(c.name)
 	if now < c.sweepAt && location.Relay == c.tried {
 		return
 	}
 	missing := now.Sub(c.missingSince)
 	every, further := min(max(missing/8, fastestSweep), slowestSweep), 1
-	if rest := len(c.order()) - sweepWidth; every > blindSweep && rest > 1 && c.r.cluster.Isolated(now) {
+	if rest := len(c.order()) - sweepWidth; every > blindSweep && (c.r.cluster.Isolated(now) || c.healing(now)) {
 		if wait := max(blindSweep, c.r.blindUntil.Sub(now)); wait < every {
 			every, further = wait, min((rest+blindRound-1)/blindRound, mostFurther)
 			c.r.blindUntil = now.Add(wait + time.Duration(sweepWidth+further)*blindOffer)
@@ -150,6 +152,23 @@ func (c *camera) search(now units.Instant) {
 		return
 	}
 	c.sweep(now, further)
+}
+
+// sweepForRegained brings the next sweep forward when a peer answers again. The camera
+// may have been there all along, and the Bus then has no news of it.
+func (c *camera) sweepForRegained(now units.Instant) {
+	if c.regained == c.r.reach.regained {
+		return
+	}
+	c.regained = c.r.reach.regained
+	if turn := max(now, c.r.blindUntil); c.sweepAt.Sub(turn) > blindSweep {
+		c.sweepAt, c.r.blindUntil = turn, turn.Add((sweepWidth+1)*blindOffer)
+	}
+}
+
+// healing reports whether a dial that was made during a cut may still stand in the way of a new one.
+func (c *camera) healing(now units.Instant) bool {
+	return c.regained > c.missingSince && now.Sub(c.regained) < dialTimeout
 }
 
 // sweep asks the first relays of the camera's order, and so many of the rest.

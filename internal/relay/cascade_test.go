@@ -30,9 +30,11 @@ func (p *refusers) Dial(relay session.Address, request session.Request) session.
 }
 
 // missing returns a relay whose viewers have long waited for so many cameras, as when pages stay open all night.
-func missing(cameras int) *refusers {
+func missing(cameras int) *refusers { return missingAmong(20, cameras) }
+
+func missingAmong(relays, cameras int) *refusers {
 	var fleet []session.Address
-	for i := range 20 {
+	for i := range relays {
 		fleet = append(fleet, session.Address(fmt.Sprint("relay", i)))
 	}
 	p := &refusers{bench: startBench(cameras)}
@@ -76,5 +78,17 @@ func TestEachMissingCameraIsSoughtEverywhereInTime(t *testing.T) {
 				t.Errorf("in 2 s it asked %d peers of 19", len(p.asked))
 			}
 		})
+	}
+}
+
+func TestASmallClusterIsSweptAsOftenAsALargeOne(t *testing.T) {
+	for relays := 2; relays <= 5; relays++ {
+		p := missingAmong(relays, 1)
+		for range 10 {
+			if p.wait(500 * ms); len(p.asked) < relays-1 {
+				t.Errorf("in half a second it asked %d peers of %d", len(p.asked), relays-1)
+				break
+			}
+		}
 	}
 }
