@@ -112,3 +112,13 @@ Two more had been known, and had no test.
 - *A lone relay that restarted forgot the order of two stock encoders.* While a name has a displaced one, the relay now writes what it remembers each second to a file in the user's cache directory, and the next
   process reads it if it is under a minute old (`relay/memento.go`, `server/mementos.go`). `TestAMementoKeepsTheOrderOfTwoStockEncoders` has 32 cases; `TestALoneRelayKeepsTheOrderOfTwoStockEncodersInItsCache`
   has real sockets, and fails if the second relay has no file. The cost: a relay now writes a file. A takeover in its last second is lost, and our container has nowhere to write. The systemd unit's two new lines were not run.
+
+**Found by a tester of that fix,** the file.
+- *A restarted relay trusted its file over its peers.* A displaced encoder moved to another relay and was stopped there. Started again on the first, it was taken for the old one by its looks, and stayed barred.
+  A record that was known had never been replaced by an answer. Now it is, if the answer is later both by its arrival and by the encoder's own age, which a slow Bus cannot raise. The relay also asks about
+  the file's names as soon as it hears the Bus, since an encoder's video may overtake the answer to its offer. `TestAPeersNewerWordOutweighsAMemento` (20 seeds) and `TestTheAnswerToAMementosQuestionNeedsNoSession` fail without that.
+  Open: one that is started before the relay has heard the Bus is still mistaken, as it must be on a lone relay (`TestAnEncoderThatIsStartedBeforeItsRelayHearsTheBusIsNew`, expected to fail). Undoing that later was not tried.
+- *A cache directory that hung kept a relay from starting, or from exiting.* It now waits a second at most for either. `TestACacheThatIsOfNoUseHarmsNothing` has a read and a write that hang, which fail
+  without that, a full disk, and a directory that cannot be made. The cost: a file that takes over a second to read is not used.
+  systemd starts no unit whose `CacheDirectory` it cannot make, so the unit's is now under `/run`, and does not outlive a reboot. That was checked only with `systemd-analyze verify`.
+- *The file was written for as long as a once displaced encoder went on.* It now goes a minute after the other has. `TestAnEncoderWhoseRivalHasLongGoneLeavesNoMemento` fails without that.

@@ -127,6 +127,9 @@ func (r *Relay) heardRumour(now units.Instant, message []byte) error {
 		r.remind(now, word.Camera)
 		r.remindOfArrears(now, word.Camera)
 	case c == nil:
+		if word.Kept != nil && slices.Contains(r.inherited, word.Camera) {
+			r.noteKept(now, now, word.Camera, word.Kept)
+		}
 	case word.Kept != nil:
 		c.learnOfEncoders(now, now, word.Kept)
 	default:

@@ -66,7 +66,11 @@ func (r *Relay) noteKept(now, then units.Instant, camera string, kept []keptEnco
 	for _, e := range kept {
 		e.Camera, e.Kept = camera, nil
 		at := before(then, e.AgoMs)
-		if e.Encoder != nil && now.Sub(at) <= rememberFor && !slices.ContainsFunc(r.encoders.of(now, camera), e.isOf) {
+		// Word that was slow to come seems newer than it is, but the encoder's own age shows that.
+		asNew := func(known remembered) bool {
+			return e.isOf(known) && (known.at >= at || known.Contender.AgeMs >= e.Contender.AgeMs)
+		}
+		if e.Encoder != nil && now.Sub(at) <= rememberFor && !slices.ContainsFunc(r.encoders.of(now, camera), asNew) {
 			r.encoders.note(now, remembered{e.rumour, at})
 			oldest = min(oldest, at)
 		}

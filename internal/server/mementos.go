@@ -13,6 +13,9 @@ import (
 	"github.com/steadycast/steadycast/internal/units"
 )
 
+// diskPatience is the longest that a relay waits for its cache, as it starts and as it stops.
+const diskPatience = time.Second
+
 // mementos is the one file that a relay keeps, and only while some name has a displaced stock encoder.
 type mementos struct {
 	At      time.Time                  `json:"at"`
@@ -25,23 +28,46 @@ func (s *Server) mementoFile() string {
 }
 
 // recallMementos hands the loops what the last process left, and starts keeping the file.
+// Nothing can interrupt a call to a disk that hangs, so its goroutine may be left behind.
 func (s *Server) recallMementos() {
 	if s.config.CacheDir == "" {
 		return
 	}
-	var kept mementos
-	text, err := os.ReadFile(s.mementoFile())
-	if err == nil && json.Unmarshal(text, &kept) == nil {
-		for camera, memento := range kept.Cameras {
-			l := s.ownLoop(camera)
-			l.endpoint.Do(s.life, func(now units.Instant) {
-				if age := time.Since(kept.At); age >= 0 && age < relay.MementoLasts {
-					l.relay.TakeMemento(now, camera, memento, age)
-				}
-			})
+	read, done := make(chan []byte, 1), make(chan struct{})
+	go func() {
+		defer close(done)
+		text, err := os.ReadFile(s.mementoFile())
+		read <- text
+		s.keepMementos(err == nil)
+	}()
+	s.goroutines.Go(func() {
+		<-s.life.Done()
+		select {
+		case <-done:
+		case <-time.After(diskPatience):
 		}
+	})
+	select {
+	case text := <-read:
+		s.takeMementos(text)
+	case <-time.After(diskPatience):
+		s.log.Warn("the cache directory does not answer; going on without it", "directory", s.config.CacheDir)
 	}
-	s.goroutines.Go(func() { s.keepMementos(err == nil) })
+}
+
+func (s *Server) takeMementos(text []byte) {
+	var kept mementos
+	if json.Unmarshal(text, &kept) != nil {
+		return
+	}
+	for camera, memento := range kept.Cameras {
+		l := s.ownLoop(camera)
+		l.endpoint.Do(s.life, func(now units.Instant) {
+			if age := time.Since(kept.At); age >= 0 && age < relay.MementoLasts {
+				l.relay.TakeMemento(now, camera, memento, age)
+			}
+		})
+	}
 }
 
 // keepMementos has a goroutine to itself, so that a slow disk holds up nothing else.
@@ -82,6 +108,7 @@ func (m mementos) write(file string) error {
 		return err
 	}
 	if err := os.WriteFile(file+".new", text, 0o600); err != nil {
+		os.Remove(file + ".new")
 		return err
 	}
 	return os.Rename(file+".new", file)
