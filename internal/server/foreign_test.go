@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"crypto/tls"
 	"fmt"
@@ -94,6 +95,7 @@ type bareEncoder struct {
 	payloadType   uint8
 	layers        []int // of the clip, in the order of their RIDs
 	senderReports bool
+	packetSize    uint16                 // if not 1200
 	clock         func(time.Time) uint32 // if its timestamps are not from a new one that keeps time
 }
 
@@ -115,7 +117,7 @@ func (e bareEncoder) publish(f *firm, r relay) string {
 	began := time.Now()
 	streams := make([]rtp.Packetizer, len(e.layers))
 	for i := range streams { // each on a clock of its own
-		streams[i] = rtp.NewPacketizerWithOptions(1200, &codecs.H264Payloader{}, rtp.NewFixedSequencer(uint16(rand.N(1<<15))), 90_000,
+		streams[i] = rtp.NewPacketizerWithOptions(cmp.Or(e.packetSize, 1200), &codecs.H264Payloader{}, rtp.NewFixedSequencer(uint16(rand.N(1<<15))), 90_000,
 			rtp.WithSSRC(100+uint32(i)), rtp.WithPayloadType(e.payloadType))
 	}
 	origins, frames := []uint32{rand.Uint32(), rand.Uint32(), rand.Uint32()}, 0

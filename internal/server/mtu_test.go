@@ -103,3 +103,16 @@ func TestAPublisherGetsThroughAPathThatLosesLargePackets(t *testing.T) {
 		t.Fatal("no frame got through")
 	}
 }
+
+// A relay's packets are as large as the camera made them, and here larger than the least that a trial has.
+func TestAViewerLeavesAPathThatPassesASmallTrialButNoKeyframe(t *testing.T) {
+	t.Parallel()
+	f := alone(t)
+	r, path := f.lone(), f.smallMTU(1252)
+	bareEncoder{offer: "ffmpeg", path: "/whip/drone", payloadType: 106, layers: []int{2}, packetSize: 1400}.publish(f, r)
+	f.awaitListed(r, "drone")
+	v := f.watch(r, "drone", client.WatchConfig{Network: client.Network{HTTP: path}})
+	eventually(t, "it has a session", func() bool { return v.Stats().Relay != "" })
+	path.triedUDP.Store(true)
+	v.awaitVideo()
+}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"encoding/binary"
 	"time"
 
 	"github.com/pion/stun/v4"
@@ -12,13 +13,18 @@ import (
 // A path may pass a handshake and silently lose every packet of a keyframe. That none is
 // large proves nothing, since a healthy camera may send none. So a viewer that has no picture
 // asks for its checks to be answered twice: at full size, and then as usual.
+//
+// A full queue or a policer, too, has room only for small packets. So in the last check of a trial it
+// also asks for as many bytes in small pieces. Only a path that minds the size brings all those.
 
 const (
-	// attrFull asks for that in a check. In an answer it says that the large one went first.
-	// attrFiller makes up the size. Other agents ignore both.
-	attrFull, attrFiller stun.AttrType = 0xC5C1, 0xC5C2
-	// fullSize is about a packet of video, and what any IPv6 path must carry.
+	// attrFull asks for that in a check, and gives the least size. In an answer it gives the size of the large one that went first.
+	// attrFiller makes up the size, and attrPieces asks for the pieces. Other agents ignore all three.
+	attrFull, attrFiller, attrPieces stun.AttrType = 0xC5C1, 0xC5C2, 0xC5C3
+	// fullSize is what any IPv6 path must carry. An answer is larger if the session's packets have been.
 	fullSize = 1232
+	// pieceSize passes wherever a handshake has.
+	pieceSize = 360
 	// darkAfter outlasts most failovers, whose keyframes need the room.
 	darkAfter = time.Second
 	// A path is narrow once narrowAfter large answers in a row are missing. Were half
@@ -32,10 +38,31 @@ const (
 // trial is a dialled session's part in that.
 type trial struct {
 	openedAt, wideAt units.Instant
+	toldAt           units.Instant // when the relay last said how large its packets are
+	largest          int           // by that, or by what has come
 	missing          int
+	piecesOf         [stun.TransactionIDSize]byte
+	pieces           int // bytes of them
 }
 
-var filler [fullSize]byte
+var filler [maxDatagram]byte
+
+// inWords rounds a size up, as STUN must. No usual MTU lies between the two.
+func inWords(size int) int { return min((size+3)&^3, maxDatagram) }
+
+func fullOf(size int) stun.RawAttribute {
+	return stun.RawAttribute{Type: attrFull, Value: binary.BigEndian.AppendUint16(nil, uint16(size))}
+}
+
+func sizeIn(m *stun.Message) int {
+	if value, _ := m.Get(attrFull); len(value) == 2 {
+		return inWords(int(binary.BigEndian.Uint16(value)))
+	}
+	return 0
+}
+
+// mustPass returns the size that vouches for a path. A standby has had no video, and goes by the session that was lost.
+func (e *Endpoint) mustPass(c *caller) int { return max(fullSize, c.largest, e.lostSize) }
 
 // Pictured says that the viewer has been given a frame. Only the loop may call it.
 func (e *Endpoint) Pictured() { e.picturedAt = e.now }
@@ -48,11 +75,11 @@ func (e *Endpoint) doubtsPath(p *peer) units.Instant {
 	}
 	from := max(c.openedAt, e.picturedAt).Add(darkAfter)
 	// A standby that tries UDP again must know before it is needed. And a keyframe that just fits does not end a trial.
-	if e.narrow || c.missing > 0 {
+	if e.lostSize != 0 || c.missing > 0 {
 		from = c.openedAt
 	}
-	if c.wideAt != 0 {
-		from = max(from, c.wideAt.Add(wideFor))
+	if c.wideAt != 0 && c.largest >= e.lostSize {
+		from = max(from, min(c.wideAt, c.toldAt).Add(wideFor)) // larger packets than have come may have been sent
 	}
 	return from
 }
@@ -66,29 +93,75 @@ func (e *Endpoint) trialDue(p *peer) units.Instant {
 	return max(e.doubtsPath(p), c.checked.Add(c.lag.Spacing(trialEvery)))
 }
 
-// answerInFull sends the large answer to a check that asks for one, and reports whether it did.
-func (e *Endpoint) answerInFull(path *path, check *stun.Message, answer []stun.Setter) bool {
+// askInFull adds to a check what a trial needs, if there is one.
+func (e *Endpoint) askInFull(p *peer, check []stun.Setter) []stun.Setter {
+	if e.now < e.doubtsPath(p) {
+		return check
+	}
+	if p.caller.missing >= narrowAfter-1 {
+		check = append(check, stun.RawAttribute{Type: attrPieces})
+	}
+	return append(check, fullOf(e.mustPass(p.caller)))
+}
+
+// answerInFull sends the large answer to a check that asks for one, and returns the small one that is to follow.
+func (e *Endpoint) answerInFull(path *path, check *stun.Message, answer []stun.Setter) []stun.Setter {
 	p := path.peer
 	if !check.Contains(attrFull) || path != p.path || !path.proved || e.now.Sub(p.filledAt) < trialEvery*3/4 {
-		return false
+		return answer
 	}
 	signature := stun.NewShortTermIntegrity(p.local.Password)
 	if e.reply.Build(append(answer, stun.RawAttribute{Type: attrFiller}, signature, stun.Fingerprint)...) != nil {
-		return false
+		return answer
 	}
 	p.filledAt = e.now
-	e.writeSTUN(path, append(answer, stun.RawAttribute{Type: attrFiller, Value: filler[len(e.reply.Raw):]}, signature, stun.Fingerprint)...)
-	return true
+	size := inWords(max(fullSize, sizeIn(check), p.largestSent+p.keys.sealer.tag))
+	e.writeSTUN(path, append(answer, stun.RawAttribute{Type: attrFiller, Value: filler[len(e.reply.Raw):size]}, signature, stun.Fingerprint)...)
+	if check.Contains(attrPieces) {
+		const frame = 32 // a header, and the two attributes but for the filler
+		id := stun.NewTransactionIDSetter(stun.NewTransactionID())
+		for sent := 0; sent < size; sent += pieceSize {
+			e.writeSTUN(path, id, stun.NewType(stun.MethodBinding, stun.ClassIndication),
+				stun.RawAttribute{Type: attrFiller, Value: filler[frame:pieceSize]}, stun.Fingerprint)
+		}
+	}
+	return append(answer, fullOf(size))
+}
+
+// takeIndication takes a keepalive or a piece, and reports whether it is from a known path.
+func (e *Endpoint) takeIndication(path *path, m *stun.Message) bool {
+	if path != nil && path.peer.caller != nil && m.Contains(attrFiller) {
+		c := path.peer.caller
+		if c.piecesOf != m.TransactionID {
+			c.piecesOf, c.pieces = m.TransactionID, 0
+		}
+		c.pieces += len(m.Raw)
+	}
+	return path != nil
 }
 
 // noteSize takes any datagram on a path.
 func (e *Endpoint) noteSize(path *path, size int) {
-	if size < fullSize || path == nil {
+	if size = inWords(size); size < fullSize || path == nil {
 		return
 	}
-	if c := path.peer.caller; c != nil && path.link == c.socket {
-		c.wideAt, c.missing, e.narrow = e.now, 0, false
+	if c := path.peer.caller; c != nil && path.link == c.socket && size >= e.mustPass(c) {
+		c.wideAt, c.largest, c.missing, e.lostSize = e.now, size, 0, 0
 	}
+}
+
+// takeSmall takes the small answer that follows a large one of some size.
+func (e *Endpoint) takeSmall(p *peer, size int) {
+	c := p.caller
+	if size > c.largest {
+		c.largest, c.wideAt = size, 0
+	}
+	hadRoom := c.pieces >= size
+	if c.toldAt, c.pieces = e.now, 0; c.missing >= narrowAfter-1 && !hadRoom {
+		c.missing = narrowAfter / 2 // a piece may have been lost by chance
+		return
+	}
+	e.missFull(p)
 }
 
 // missFull takes a small answer that has come without the large one, and ends a session whose path is narrow.
@@ -98,7 +171,7 @@ func (e *Endpoint) missFull(p *peer) {
 		return
 	}
 	if c.missing++; c.missing >= narrowAfter {
-		e.fallback, e.narrow = fallback{blocked: e.now}, true
+		e.fallback, e.lostSize = fallback{blocked: e.now}, e.mustPass(c)
 		e.end(p, session.Refusal{Reason: session.Unreachable, Detail: "the path loses large UDP packets; is its MTU too small?"})
 	}
 }

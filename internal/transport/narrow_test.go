@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pion/stun/v4"
+
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 )
@@ -52,6 +54,69 @@ func TestOnlyLargeAnswersThatAreAllMissingCountAgainstUDP(t *testing.T) {
 		}
 		if blocked := e.fallback.skipsUDP(e.now, c.request); blocked != tc.narrow || (machine.n == 1) != tc.narrow {
 			t.Errorf("%s: UDP counts as blocked: %v, and %d sessions ended", rule, blocked, machine.n)
+		}
+	}
+}
+
+// narrowLane is a way from a relay to a viewer, which has room for so many bytes at a time, in packets of up to some size.
+type narrowLane struct {
+	link
+	to            func(datagram []byte)
+	room, largest int
+}
+
+func (l *narrowLane) write(trains []train, _ units.Instant) {
+	for _, d := range trains[0].datagrams {
+		if len(d) <= min(l.room, l.largest) {
+			l.room -= len(d)
+			l.to(d)
+		}
+	}
+}
+
+func TestATrialTellsANarrowPathFromAFullOne(t *testing.T) {
+	const plenty = 1 << 20
+	for rule, tc := range map[string]struct {
+		room, largest, video, lostSize int
+		narrow                         bool
+	}{
+		"a small MTU":                        {plenty, 1000, 1200, 0, true},
+		"a full queue":                       {300, 1472, 1200, 0, false},
+		"one with a little more room":        {1200, 1472, 1200, 0, false},
+		"video that is larger than the path": {plenty, 1252, 1400, 0, true},
+		"video that just fits":               {plenty, 1252, 1250, 0, false},
+		"a standby that tries it again":      {plenty, 1252, 0, 1400, true},
+		"and finds that it has widened":      {plenty, 1472, 0, 1400, false},
+	} {
+		machine := new(closings)
+		viewer, relay := &Endpoint{now: units.Instant(time.Hour), machine: machine, lostSize: tc.lostSize}, &Endpoint{}
+		viewer.config.Upgrade = func(context.Context, session.Address, session.Request) (WebSocket, *session.Refusal) {
+			panic("dialled")
+		}
+		p := &peer{caller: &caller{request: session.Request{Role: session.Watch}, lag: session.Lag{Best: new(time.Duration)}}, state: open, cancel: func() {}}
+		near := &path{peer: p}
+		p.path = near
+		lane := &narrowLane{largest: tc.largest, to: func(d []byte) {
+			if viewer.noteSize(near, len(d)); stun.Decode(d, &viewer.message) == nil && viewer.message.Type.Class == stun.ClassIndication {
+				viewer.takeIndication(near, &viewer.message)
+			}
+		}}
+		far := &path{peer: &peer{}, route: route{link: lane}, proved: true}
+		far.peer.path = far
+		for n := 0; n < 300 && machine.n == 0; n++ {
+			viewer.now = viewer.now.Add(trialEvery)
+			relay.now, lane.room = viewer.now, tc.room
+			if n > 20 && tc.video > 0 { // the camera begins late, and the ends of its keyframes are smaller
+				far.peer.largestSent = tc.video
+				viewer.noteSize(near, min(tc.room, tc.largest, tc.video)-8)
+			}
+			check := stun.MustBuild(viewer.askInFull(p, []stun.Setter{stun.BindingRequest})...)
+			if small := stun.MustBuild(relay.answerInFull(far, check, []stun.Setter{stun.BindingSuccess})...); small.Contains(attrFull) {
+				viewer.takeSmall(p, sizeIn(small))
+			}
+		}
+		if left := machine.n > 0; left != tc.narrow {
+			t.Errorf("%s: it left UDP: %v", rule, left)
 		}
 	}
 }
