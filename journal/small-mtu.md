@@ -33,7 +33,19 @@ At first one relay that was slow with a standby's DTLS was enough, though the pi
 `TestOnlyLargeAnswersThatAreAllMissingCountAgainstUDP` and `TestOnlyHolesWithNoFrameAndNoLargePacketCountAgainstUDP` guard the other side.
 
 **Cost.** A Go viewer with no picture is sent 1,232 bytes on each session every 10 s. An older relay sends none, and the viewer then stays. The page's module is 1 to 2.5 kB larger.
-A policer that passes only small packets for seconds can pass for such a path, and so, for a page that has just joined, can heavy loss with small keyframes. Neither was measured.
+For a page that has just joined, congestion or heavy loss with small keyframes can pass for such a path. That was not measured.
+
+**Found by a tester of that fix.**
+- *Eight seconds of congestion sent a Go viewer to a WebSocket for good,* where 2% loss then froze it 5 to 8% of the time. A queue that is counted in bytes has room only for small packets, and one of 100 ms was not excused.
+  No bound on the round trip would excuse every queue, or a policer. So the last check of a trial also asks for as many bytes in pieces of 360, and the path is narrow only if they all come.
+  Under floods of 300, 500 and 1,400 bytes and a policer of 32 kbps it now stays on UDP (5 runs of 5), and at 2% loss afterwards was frozen 0.4% of the time.
+  The cost: 1.5 kB a second more while large answers are lost, and a second more to leave a narrow path for each time that a piece is lost.
+- *With an MTU of 1,280 to 1,420, a Go viewer of a stock encoder was dark for ever.* The trial passed, and the video's packets were larger. The answer is now as large as any packet of the session, and only that size vouches
+  for the path; a standby asks for the size that was lost. The viewer now gets 638 of 750 frames, for none. If the camera begins after the viewer, it leaves up to 10 s later.
+  `TestAViewerLeavesAPathThatPassesASmallTrialButNoKeyframe` fails without this fix, and `TestATrialTellsANarrowPathFromAFullOne` without the one before.
+- *A page forgot such a path after a minute, and a later failover was dark for 10 s.* Its standby tried UDP again, and seemed to work, since it is sent no video. Now only a join tries again, and a page that finds holes
+  ends its other sessions on UDP too. That failover took 0.9 s, and the first steady picture 5 and 9 s, for 9 to 11. `TestOnlyAJoinTriesANarrowPathAgain` and `TestAPageThatFindsHolesKeepsNoStandbyOnUDP` fail without that.
+  The cost: a page whose path widens stays on WebSockets until it joins a camera; and one whose path does not pays for finding out again at a join that is over a minute later.
 
 **Left.** At 1,150 bytes the page stays, and its picture keeps stopping; so it does if the path narrows later. A publisher has no other carrier to try: `TestAPublisherGetsThroughAPathThatLosesLargePackets`.
 It could cut its frames smaller, which was not tried.
