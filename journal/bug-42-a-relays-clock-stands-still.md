@@ -82,6 +82,16 @@ With viewers who join around pauses of 60 to 380 ms, on nine pairs of paths too 
 
 **What it cost.** A camera whose delay falls by 30 ms, to less than it has lately been, gives the same sign. A viewer that joins in the next round trip to the camera then waits for a later Pong.
 
+### That froze viewers in a drain
+
+Found by a tester of frames' ages. Every pull that replaces a nearer source has a looser bound. Viewers were told of a pause, gave up a bound that was right, and the handover's frames missed the deadline:
+with relays 30 ms apart, 6 drains of 10 froze a far viewer of a third relay, for up to 762 ms.
+
+A pause shows in the old session's video (`forewarning.go`). So no rise is counted if that has gone on since the new session opened, and within the last 400 ms, with no sign of one.
+On the same real processes no drain of 10 freezes anybody. `TestALongerWayIsTakenForAPauseOnlyIfVideoCannotShowOtherwise` fails without it.
+
+**What it cost.** A pause goes unowned if the old session's video does not show it, and that session then ends before its next Pong: one under 30 ms, in that session's first 3 s, or between its last frame and the new session's first Pong.
+
 ## What is left
 
 Until something comes from its camera, a relay cannot know of its pause. Nor does the video show one of under 30 ms and its own jitter, or one in a session's first 3 s.

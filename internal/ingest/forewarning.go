@@ -42,6 +42,7 @@ func (f *forewarning) sees(now units.Instant, stamp media.Timestamp) bool {
 
 // watchForPause has the camera's clock told to nobody, on a sign of a pause, until the sender has been asked again.
 func (s *Session) watchForPause(now units.Instant, stamp media.Timestamp) {
+	s.camera.Watched = now
 	if t := s.steered; t.forewarning.sees(now, stamp) && s.camera.Doubted == 0 {
 		s.camera.Doubted, t.askAt, t.wait = now, now.Add(time.Millisecond), 0
 	}

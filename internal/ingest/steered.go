@@ -15,6 +15,8 @@ const soonest, pingEvery = 50 * time.Millisecond, 500 * time.Millisecond
 
 // steered is the conversation with a sender that speaks the control protocol.
 type steered struct {
+	opened units.Instant
+
 	askAt units.Instant
 	wait  time.Duration
 	want  control.Want // its Serial is zero on a Publish session
@@ -139,8 +141,12 @@ func (s *Session) hearPong(now, arrived units.Instant, pong control.Pong) {
 
 // ownUpToRise is for a session that is about to replace another's bound on the same clock. If ours is higher,
 // a pause may have come between the two, which neither saw. It may as well be a longer way to the camera,
-// but to take that for a pause only makes frames seem older.
+// and to take that for a pause can freeze a far viewer. So it is not, if the other's video has gone on
+// beside this session with no sign of one, as in a drain.
 func (s *Session) ownUpToRise(now units.Instant) {
+	if c := s.camera; c.Watched > s.steered.opened && now.Sub(c.Watched) < media.Deadline && c.Doubted == 0 {
+		return
+	}
 	if rise := s.time.Latest(now).Sub(s.camera.Clock.Latest(now)); rise > control.LeastStep {
 		s.camera.Raised += rise
 	}

@@ -72,6 +72,8 @@ type Camera struct {
 	Raised time.Duration
 	// Doubted is when there was a sign of such a pause, or zero once Clock has been checked. Nobody is told it meanwhile.
 	Doubted units.Instant
+	// Watched is when video was last searched for such a sign.
+	Watched units.Instant
 	Tracks  [MaxLayers]Track
 	// ArrivalAge is the most that the newest frame's age can have been when it had arrived whole.
 	ArrivalAge time.Duration

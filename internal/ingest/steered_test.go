@@ -1,0 +1,49 @@
+package ingest
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// Viewers give up a bound that was right if they are told of a pause, and a far one then freezes.
+func TestALongerWayIsTakenForAPauseOnlyIfVideoCannotShowOtherwise(t *testing.T) {
+	for rule, tc := range map[string]struct {
+		goesOn, pause time.Duration // the old session's video, after the new one has opened
+		owned         bool
+	}{
+		"a drain":                {goesOn: 200 * ms},
+		"a drain, and a pause":   {goesOn: 200 * ms, pause: 100 * ms, owned: true},
+		"the old one has ceased": {owned: true},
+	} {
+		var camera media.Camera
+		clock := func(now units.Instant) media.Timestamp { return media.Timestamp(0).Add(now.Sub(start)) }
+		open := func(now units.Instant) *Session {
+			s := New(now, Config{Steered: true, Out: discard{}, Rand: rand.New(rand.NewPCG(1, 1)), Counts: &Counts{}})
+			s.Attach(&camera)
+			s.hearLadder(now, control.Ladder{Serial: 1, Timeline: 1})
+			return s
+		}
+		answer := func(s *Session, asked units.Instant, way, pause time.Duration) {
+			now := asked.Add(2 * way)
+			s.hearPong(now, now, control.Pong{Echo: control.StampAt(asked), Clock: clock(asked.Add(way + pause)), HasClock: true})
+		}
+		old, moved := open(start), start.Add(5*second)
+		answer(old, start.Add(ms), 5*ms, 0)
+		for now := start.Add(20 * ms); now <= moved.Add(tc.goesOn); now = now.Add(20 * ms) {
+			if now > moved {
+				old.watchForPause(now, clock(now.Add(tc.pause)))
+			} else {
+				old.watchForPause(now, clock(now))
+			}
+		}
+		answer(open(moved), moved.Add(150*ms), 40*ms, tc.pause)
+		if camera.Raised > 0 != tc.owned || camera.Raised < tc.pause {
+			t.Errorf("%s: viewers are told of a pause of %v", rule, camera.Raised)
+		}
+	}
+}
