@@ -88,7 +88,7 @@ Found by a tester of frames' ages. Every pull that replaces a nearer source has 
 with relays 30 ms apart, 6 drains of 10 froze a far viewer of a third relay, for up to 762 ms.
 
 A pause shows in the old session's video (`forewarning.go`). So no rise is counted if that has gone on since the new session opened, and within the last 400 ms, with no sign of one.
-On the same real processes no drain of 10 freezes anybody. `TestALongerWayIsTakenForAPauseOnlyIfVideoCannotShowOtherwise` fails without it.
+On the same real processes no drain of 10 freezes anybody. With relays 50 ms apart 3 of 10 freeze the furthest viewer, as before the pause was owned up to, where 7 froze it or the next. `TestALongerWayIsTakenForAPauseOnlyIfVideoCannotShowOtherwise` fails without it.
 
 **What it cost.** A pause goes unowned if the old session's video does not show it, and that session then ends before its next Pong: one under 30 ms, in that session's first 3 s, or between its last frame and the new session's first Pong.
 

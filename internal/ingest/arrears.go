@@ -56,7 +56,7 @@ func (s *Session) Arrears(now units.Instant) (all []Arrears) {
 	for i := range s.streams {
 		latest = max(latest, s.streams[i].stranger.timebase.arrived)
 	}
-	ms := func(d time.Duration) uint32 { return uint32(d.Milliseconds()) }
+	ms := func(d time.Duration) uint32 { return uint32(d.Round(time.Millisecond).Milliseconds()) } // or each session would lose some
 	for i := range s.streams {
 		if x := s.streams[i].stranger; x.since != 0 && latest.Sub(x.timebase.arrived) < quiet && x.timebase.clock.Standing() > backlog.Noise {
 			b, last := &x.timebase, x.timebase.newest()
@@ -72,7 +72,11 @@ func (s *Session) Inherit(at units.Instant, all []Arrears) {
 	ms := func(n uint32) time.Duration { return time.Duration(n) * time.Millisecond }
 	for _, a := range all[:min(len(all), maxStreams)] {
 		d := debt{a.Timestamp, at.Add(-ms(a.SilentMs)), ms(a.BehindMs), ms(a.DoubtedMs), ms(a.TripMs)}
-		debts := append(slices.DeleteFunc(s.foreign.debts, func(o debt) bool { return o.timestamp == d.timestamp }), d)
+		same := func(o debt) bool { return o.timestamp == d.timestamp }
+		if i := slices.IndexFunc(s.foreign.debts, same); i >= 0 { // slow word makes a frame seem to have come later
+			d.arrived = min(d.arrived, s.foreign.debts[i].arrived)
+		}
+		debts := append(slices.DeleteFunc(s.foreign.debts, same), d)
 		s.foreign.debts = debts[max(0, len(debts)-maxArrears):]
 	}
 }
@@ -99,7 +103,7 @@ type origin struct {
 	baseline  time.Duration
 
 	charged  bool
-	creditor media.Timestamp // of the debt that it was charged with
+	creditor debt // that it was charged with
 }
 
 // creditor returns the debt of the stream whose timestamps a new one goes on from most nearly, and what they lost meanwhile.
@@ -119,10 +123,10 @@ func (f *foreign) creditor(x *stranger) (found debt, lost time.Duration, ok bool
 // carryOn charges a stream, as of its first frame, with its creditor's debt, and reports whether that is news.
 func (f *foreign) carryOn(x *stranger) bool {
 	d, lost, ok := f.creditor(x)
-	if !ok || x.origin.charged && x.origin.creditor == d.timestamp {
+	if !ok || x.origin.charged && x.origin.creditor.timestamp == d.timestamp && x.origin.creditor.arrived <= d.arrived {
 		return false
 	}
-	x.origin.charged, x.origin.creditor = true, d.timestamp
+	x.origin.charged, x.origin.creditor = true, d
 	clock, owed := &x.timebase.clock, d.behind+lost
 	if lost <= min(x.since.Sub(d.arrived)/2, ranOn) {
 		x.carried = carried{baseline: x.origin.baseline - owed - d.trip/2, trip: math.MaxInt64}
@@ -148,8 +152,10 @@ type carried struct{ baseline, trip time.Duration }
 func (f *foreign) allowForTrip(now units.Instant, x *stranger) {
 	if trip := f.trip.most(); trip < x.carried.trip && now.Sub(x.since) < lapsesAfter {
 		x.carried.trip = trip
-		if owed := x.timebase.clock.Baseline() - x.carried.baseline - trip/2; owed > backlog.Noise {
-			x.timebase.clock.Owe(owed)
+		clock := &x.timebase.clock
+		// Only the whole can be noise. A part that was let off would be let off again in every session.
+		if owed := clock.Baseline() - x.carried.baseline - trip/2; owed > 0 && owed+clock.Standing() > backlog.Noise {
+			clock.Owe(owed)
 		}
 	}
 }

@@ -166,6 +166,25 @@ func TestAChangeOfWayPaysNoDebt(t *testing.T) {
 	}
 }
 
+func TestDiallingAgainPaysNoDebt(t *testing.T) {
+	b := fallenBehind(t, 4*ms, 440*ms, 500)
+	for n := range 20 {
+		next := b.again(0, 500)
+		next.delay, next.encoding = 4*ms, 450*ms
+		next.lose = func(int) bool { return next.now.Sub(start)%second == 200*ms } // no sender reports
+		if _, stale := next.watch(5*second, true); stale > 0 {
+			t.Fatalf("in session %d, %d late frames passed for fresh", n+2, stale)
+		}
+		b = next
+	}
+	b = b.again(0, 500)
+	b.delay = 4 * ms
+	b.run(3 * second)
+	if fresh, _ := b.watch(2*second, true); fresh < 25 || len(b.Arrears(b.now)) > 0 {
+		t.Errorf("once it has caught up, %d frames of 50 are fresh, and it owes %v", fresh, b.Arrears(b.now))
+	}
+}
+
 func TestADoubtedDebtLapsesWhateverComesMeanwhile(t *testing.T) {
 	for rule, meanwhile := range map[string]func(*browser) *browser{
 		"another session": func(b *browser) *browser { return b.again(0, 500) },

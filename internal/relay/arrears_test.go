@@ -167,3 +167,69 @@ func TestRelaysThatAskEachOtherKeepNoDebtAlive(t *testing.T) {
 		}
 	}
 }
+
+// heldBus keeps what is published.
+type heldBus struct {
+	busTo
+	held *[][]byte
+}
+
+func (b heldBus) Publish(subject string, message []byte) {
+	if subject == rivalsSubject {
+		*b.held = append(*b.held, slices.Clone(message))
+	}
+}
+
+func TestWordOfABacklogThatIsSlowPaysNoneOfIt(t *testing.T) {
+	for rule, tc := range map[string]struct{ toldBefore, asks, outrun bool }{
+		"earlier word was quick":            {toldBefore: true},
+		"an answer is":                      {asks: true},
+		"an answer is, but after its video": {asks: true, outrun: true},
+	} {
+		for behind, want := range map[time.Duration]string{3 * time.Second: "", 0: "e"} {
+			p := newPair()
+			p.busDown = !tc.toldBefore
+			e := p.late()
+			var held [][]byte
+			bus := p.here.bus.(busTo)
+			p.here.bus = heldBus{bus, &held}
+			p.film(p.here, e, time.Second, 3*time.Second)
+			p.here.Closed(p.here.now, e.id, session.Refusal{})
+			p.shown(3*time.Second, nil, nil)
+			for _, message := range held {
+				p.there.Heard(p.there.now, rivalsSubject, message)
+			}
+			p.shown(3*time.Second, nil, nil)
+			again := p.there.stockFrom("192.0.2.1", 'e')
+			if tc.outrun {
+				p.film(p.there, again, time.Second, behind)
+			}
+			if tc.asks {
+				p.there.asksDirectly(p.here, "cam")
+			}
+			p.film(p.there, again, media.Deadline, behind) // until what was let in is old
+			if got := p.film(p.there, again, 70*time.Second, behind); got != want {
+				t.Errorf("%s, and it is %v behind: %q passed for fresh, not %q", rule, behind, got, want)
+			}
+		}
+	}
+}
+
+func TestTheWayBetweenRelaysIsAllowedForOnce(t *testing.T) {
+	p := newPair()
+	p.late()
+	if got := p.there.Creditors(p.there.now); !slices.Equal(got, []session.Address{p.here.config.Address}) {
+		t.Errorf("%v are asked how long their word takes", got)
+	}
+	made := p.here.ledger["cam"][0].at
+	for range 10 { // these take no time, so each allowance is too much
+		for _, way := range [][2]*bench{{p.there, p.here}, {p.here, p.there}} {
+			said := way[1].Accounts(way[1].now, "")
+			said.Travelled(150 * ms)
+			way[0].TakeAccounts(way[0].now, said)
+		}
+	}
+	if here, there := made.Sub(p.here.ledger["cam"][0].at), made.Sub(p.there.ledger["cam"][0].at); here != 0 || (there-152*ms).Abs() > 2*ms {
+		t.Errorf("the account has aged by %v at its maker, and %v at the other", here, there)
+	}
+}

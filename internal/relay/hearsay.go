@@ -122,6 +122,9 @@ func (r *Relay) heardRumour(now units.Instant, message []byte) error {
 	case word.Encoder != nil:
 		r.encoders.note(now, remembered{rumour: word, at: now})
 	case word.Arrears != nil:
+		if word.Arrears.Own {
+			word.Arrears.from = word.From
+		}
 		r.hearOfArrears(now, word.Camera, *word.Arrears)
 	case word.Asks:
 		r.remind(now, word.Camera)

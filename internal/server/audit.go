@@ -4,9 +4,11 @@ import (
 	"context"
 	"maps"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/relay"
@@ -16,6 +18,7 @@ import (
 
 // A stock encoder's backlog outlives its session, and NATS may not have told of it. So a relay asks its peers
 // when such an encoder calls. Those that it does not hear it also asks every second, since they may be dead by then.
+// So it does those that have an encoder behind, since only an answer shows how long word of that takes.
 
 const (
 	auditEvery = time.Second
@@ -23,12 +26,32 @@ const (
 	auditAwaited = 500 * time.Millisecond
 	// mostAudits is how many questions one peer may have at once.
 	mostAudits = 32
+	// A peer is as near as the quickest of its last tripsKept answers shows. One beyond longestWay is busy, not far.
+	tripsKept, longestWay = 8, 200 * time.Millisecond
 )
 
 // audit has the turns that questions take, by peer.
 type audit struct {
 	mu    sync.Mutex
 	turns map[session.Address]chan struct{}
+	trips map[session.Address][]time.Duration
+}
+
+// wayFrom takes a question's round trip, and returns how long the answer was on its way.
+// A single one may have waited for a paused peer, and would put an encoder that has caught up in debt.
+func (a *audit) wayFrom(peer session.Address, trip time.Duration) time.Duration {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.trips == nil {
+		a.trips = map[session.Address][]time.Duration{}
+	}
+	maps.DeleteFunc(a.trips, func(old session.Address, _ []time.Duration) bool { return a.turns[old] == nil && old != peer })
+	trips := append(a.trips[peer], trip)
+	trips = trips[max(0, len(trips)-tripsKept):]
+	if a.trips[peer] = trips; len(trips) < 2 {
+		return 0
+	}
+	return min(slices.Min(trips)/2, longestWay)
 }
 
 func (a *audit) turnsAt(peer session.Address, known []session.Address) chan struct{} {
@@ -76,8 +99,11 @@ func (s *Server) keepAuditing() {
 		select {
 		case <-tick.C:
 			known, unheard := s.peersOf(s.loops[0]) // the loops differ only in their cameras
-			for _, peer := range unheard {
-				s.askForArrears(peer, known, "")
+			creditors := s.creditors()
+			for _, peer := range known {
+				if slices.Contains(unheard, peer) || slices.Contains(creditors, peer) {
+					s.askForArrears(peer, known, "")
+				}
 			}
 		case <-s.life.Done():
 			return
@@ -90,6 +116,13 @@ func (s *Server) peersOf(l *loop) (known, unheard []session.Address) {
 	defer cancel()
 	l.endpoint.Do(ctx, func(now units.Instant) { known, unheard = l.relay.Peers(), l.relay.Unheard(now) })
 	return known, unheard
+}
+
+func (s *Server) creditors() []session.Address {
+	ctx, cancel := context.WithTimeout(s.life, loopPatience)
+	defer cancel()
+	each, _ := ask(ctx, s, (*relay.Relay).Creditors) // if a loop is stuck, they are asked later
+	return slices.Concat(each...)
 }
 
 // askForArrears asks about one camera, or all if none is named. The channel is closed once the loops have the answer, or none will come.
@@ -106,9 +139,12 @@ func (s *Server) askForArrears(peer session.Address, known []session.Address, ca
 			return
 		}
 		var said relay.Accounts
-		if s.askPeer(ctx, peer, "/peer/arrears", url.Values{"camera": {camera}}, &said) != nil {
+		began, left := time.Now(), new(atomic.Int64) // a new connection's handshake is no part of the round trip
+		traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { left.Store(int64(time.Since(began))) }})
+		if s.askPeer(traced, peer, "/peer/arrears", url.Values{"camera": {camera}}, &said) != nil {
 			return
 		}
+		said.Travelled(s.audit.wayFrom(peer, time.Since(began)-time.Duration(left.Load())))
 		for _, l := range s.loops {
 			own := relay.Accounts{}
 			for camera, accounts := range said {
