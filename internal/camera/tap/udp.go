@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"net/url"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -21,6 +22,8 @@ const (
 	TraceroutePort = 33434
 	// Hosts refuse no more than one datagram a second.
 	probes, probeEvery, probePatience = 3, time.Second, 5 * time.Second
+	// Silence may be a way back that is down for now, so the asking goes on, ever less often, up to seldom.
+	seldom = 4 * time.Second
 	// A firewall never answers, so pictures wait no longer than it takes anyway to open a stream and see it keep pace.
 	probeAwaited = 1500 * time.Millisecond
 	// Another host is taken for the sender once others have sent so many times as much, or mostLead datagrams
@@ -145,16 +148,39 @@ func (t *Tap) timeSender(life context.Context, host netip.Addr, ping stopwatch, 
 	note(func() {})
 	time.AfterFunc(probeAwaited, func() { note(func() { awaited = true }) })
 	time.AfterFunc((probes-1)*probeEvery+probePatience, func() { note(func() { answers = false }) })
-	for found, ask := range map[*Heard]stopwatch{&probed: probe, &pinged: ping} {
-		for n := range time.Duration(probes) {
-			time.AfterFunc(n*probeEvery, func() {
-				if took, answered := ask(life, host); answered {
-					note(func() { found.addRoundTrip(took) })
-				}
-			})
+	measure := func(life context.Context, ask stopwatch, found *Heard) {
+		keepAsking(life, func() bool {
+			took, answered := ask(life, host)
+			if answered {
+				note(func() { found.addRoundTrip(took) })
+			}
+			return answered
+		})
+	}
+	standIn, relieve := context.WithCancel(life)
+	go measure(standIn, ping, &pinged)
+	go func() {
+		defer relieve()
+		measure(life, probe, &probed)
+	}()
+	return stop
+}
+
+// keepAsking goes on until enough answers have come for one of them to have met no queue. It waits for none.
+func keepAsking(life context.Context, ask func() (answered bool)) {
+	var answers atomic.Int32
+	for n := 1; answers.Load() < probes; n++ {
+		go func() {
+			if ask() {
+				answers.Add(1)
+			}
+		}()
+		select {
+		case <-time.After(min(time.Duration(1+n/(2*probes))*probeEvery, seldom)):
+		case <-life.Done():
+			return
 		}
 	}
-	return stop
 }
 
 func probe(life context.Context, host netip.Addr) (took time.Duration, answered bool) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -47,6 +48,25 @@ func TestAUDPSenderIsTimedIfItAnswersAndShownIfItDoesNot(t *testing.T) {
 		}
 		if h := tap.Heard(); !settled(h) {
 			t.Errorf("of one that answers (%v), %+v was heard", answers, h)
+		}
+	}
+}
+
+func TestAUDPSenderIsTimedThoughTheWayBackWasDownAtFirst(t *testing.T) {
+	var asked atomic.Int32
+	var tap Tap
+	host := netip.MustParseAddr("127.0.0.38")
+	firewall, err := net.ListenPacket("udp", netip.AddrPortFrom(host, TraceroutePort).String())
+	if err != nil {
+		t.Skip("the sender cannot have its address:", err)
+	}
+	defer firewall.Close()
+	defer tap.timeSender(t.Context(), host, func(context.Context, netip.Addr) (time.Duration, bool) {
+		return time.Second, asked.Add(1) > probes
+	}, false)()
+	for patience := time.Now().Add(20 * time.Second); tap.Heard().RoundTrip != time.Second; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(patience) {
+			t.Fatalf("it was asked %d times, and never timed", asked.Load())
 		}
 	}
 }
