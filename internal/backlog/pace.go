@@ -52,7 +52,9 @@ func (p *pace) observe(arrived, offset, step, gain time.Duration, proof Proof) {
 	if p.steady && (p.gained > rush || draining) {
 		// A gentle rush looks level for a moment, so each relapse is watched for twice as long.
 		longer := min(2*p.longer+leastProof, (mostProof-1)*leastProof)
-		if arrived-p.since > calm {
+		// Not so a leap after it has kept pace for longer than any proof, which is also how a pause of our own clock looks.
+		leapt := proof.Jittery && p.windowGain+gain > rush && arrived-p.since > mostProof*leastProof
+		if arrived-p.since > calm || leapt {
 			longer = 0
 		}
 		*p = pace{longer: longer, draining: p.draining, drained: p.drained}
