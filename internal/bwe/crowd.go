@@ -23,7 +23,7 @@ func (p *Policy) takeShare(now units.Instant, v *View, in *selector.Input) {
 		Needs: &p.needs, Layer: p.needs.Highest(p.selector.Layer()), Cap: in.Cap,
 		Own: p.estimate.Likely, Most: p.estimate.High, Limited: p.estimate.Limited, Elastic: p.estimate.Elastic, Target: in.Target, Probing: p.prober.Until() > now, Congested: p.Congested(),
 		Policed: p.estimate.Limiter == capacity.Policer, Deaf: p.deaf(now) || v.Deaf && !p.share.Crowded,
-		Spare: v.Room - v.Reserved, Gauge: v.Gauge, Clock: v.Beat,
+		Spare: v.Room - v.Reserved, Gauge: v.Gauge, Clock: v.Beat, Moved: v.Moved,
 	}, p.random)
 	if !p.share.Held {
 		return

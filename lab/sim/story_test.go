@@ -91,7 +91,10 @@ func (s *story) until(end time.Duration) {
 }
 
 // film starts an encoder, which knows of the given relays, or else of all.
-func (s *story) film(camera int, relays ...session.Address) {
+func (s *story) film(camera int, relays ...session.Address) { s.filmAs(0, camera, relays...) }
+
+// filmAs is film under the name of another of the scenario's cameras.
+func (s *story) filmAs(name, camera int, relays ...session.Address) {
 	h, spec := s.hosts[camera], &s.scenario.Cameras[camera]
 	encoder := synthetic.New(spec)
 	encoder.Advance(h.Now(), func(synthetic.Frame) {})
@@ -102,7 +105,7 @@ func (s *story) film(camera int, relays ...session.Address) {
 		relays = slices.Clone(s.addresses)
 	}
 	machine := publisher.New(publisher.Config{
-		Camera: s.scenario.Cameras[0].Name, Codec: media.VP8, Layers: len(spec.Layers), Rates: spec.Declared(), Relays: relays,
+		Camera: s.scenario.Cameras[name].Name, Codec: media.VP8, Layers: len(spec.Layers), Rates: spec.Declared(), Relays: relays,
 		RequestKeyframe: encoder.RequestKeyframe, Rand: rand.New(rand.NewPCG(spec.Seed, 0)),
 	}, cmp.Or(s.shells[camera], session.Shell(h)))
 	h.machine, s.encoders[camera] = machine, machine

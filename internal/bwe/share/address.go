@@ -8,12 +8,18 @@ const populous = 8
 
 // introduce has the first members take each other for neighbours, until they know better.
 func (g *Group) introduce() {
-	if !g.introduced && !g.byRate && (g.named || g.tallies.sum().Members > 1) {
+	if !g.introduced && !g.byRate && (g.named || g.tallies.sum().Members > 1 && !g.mayBeItself()) {
 		g.introduced = true
 		for m := range g.each {
 			m.sharing.introduce()
 		}
 	}
+}
+
+// mayBeItself reports whether the only neighbour of a viewer who has just failed over may be that
+// very viewer, still counted where it was. One that brought a Proof goes by that instead.
+func (g *Group) mayBeItself() bool {
+	return len(g.members) == 1 && g.members[0].moved && g.members[0].new() && g.tallies.sum().Members == 2
 }
 
 // withdraw takes the introduction back from a member who is left alone before a ramp has borne

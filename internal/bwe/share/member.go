@@ -33,6 +33,8 @@ type Input struct {
 	Policed bool
 	// Deaf says that reports are read too late for a ramp to be stopped in time.
 	Deaf bool
+	// Moved says that it has come from another relay, with a Proof or without.
+	Moved bool
 	// Spare is how much later its frames could be.
 	Spare time.Duration
 	Gauge *path.Gauge
@@ -67,6 +69,7 @@ type Member struct {
 	heard      units.Instant
 	spare      time.Duration
 	crowded    bool
+	moved      bool
 	lag        lag
 
 	ramp       ramp.Ramp // the newest that has been planned for
@@ -176,7 +179,7 @@ func (m *Member) follow(now units.Instant, in *Input) {
 	if m.sharing.known() && (!m.crowded || in.Layer < m.layer) {
 		in.Gauge.Tide.Forget() // a crowd that takes too much raises the queue just as TCP does
 	}
-	m.crowded = m.sharing.known()
+	m.crowded, m.moved = m.sharing.known(), in.Moved
 	m.needs, m.layer, m.cap, m.heard, m.spare = *in.Needs, in.Layer, in.Cap, in.Gauge.Reported, in.Spare
 	m.noticeDownload(now, in.Gauge)
 	m.watch(now, in)
