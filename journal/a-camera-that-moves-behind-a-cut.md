@@ -19,3 +19,5 @@ The record of the real run was not kept, so we cannot say that it had one. All t
 
 **A fault of the fix,** found by a tester of it. A camera that was restarted on the relay that was cut off left too, and a viewer who reached only that relay was dark until the cut healed.
 The others know where such a camera is, so it now stays (`TestACameraThatRestartsOnACutOffRelayStaysWithItsViewers`).
+
+**Checked again.** Before the fix, a check from outside saw 3 failovers of 312 take 3.2 to 3.3 s in this case, at a round trip of 160 ms. With it, none of 481 took over 3 s, and the slowest 2.94 s.
