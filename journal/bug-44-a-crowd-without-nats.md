@@ -39,7 +39,7 @@ Leftovers that are taken back are not handed out again until NATS returns.
 **What failed.** Letting the light members pad past their edges after one ramp that found no limit: behind FQ-CoDel it froze the holders of leftovers. Believing one high reading after such a ramp: a relay read its neighbours' absence as room.
 Having everybody pad alike whenever the queue's kind was unknown: holders of leftovers then depressed the reading, and a crowd that began without NATS was 13 s late.
 
-**The tests.** Those three and `fair-queue-long-without-nats`, in `regressions`, and `share/isolation_test.go`.
+**The tests.** Those three, on 21 seeds each, and `fair-queue-long-without-nats`, in `regressions`, and `share/isolation_test.go`.
 
 **What is left (open).**
 

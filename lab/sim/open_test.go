@@ -78,10 +78,13 @@ func TestThePromisesHoldWhereABugWasMended(t *testing.T) {
 		t.Skip("whole scenarios take minutes")
 	}
 	for name, promise := range map[string]check.Promise{
-		"paused-over-tcp":     check.Fresh,
-		"still-and-fast":      check.RightLayer,
-		"very-fast-layer":     check.RightLayer,
-		"websocket-at-a-fall": check.BaseFlows,
+		"crowd-doubles-without-nats": check.Steady,
+		"crowd-shrinks-without-nats": check.NoLockstep,
+		"crowd-widens-without-nats":  check.RightLayer,
+		"paused-over-tcp":            check.Fresh,
+		"still-and-fast":             check.RightLayer,
+		"very-fast-layer":            check.RightLayer,
+		"websocket-at-a-fall":        check.BaseFlows,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
