@@ -194,6 +194,13 @@ func TestOnlyThePageItselfIsFetchedAgain(t *testing.T) {
 	if header, body := get("/static/v-0/player/worker.js", ""); header.Get("Cache-Control") != "no-store" || !strings.Contains(body, "reload the page") {
 		t.Errorf("another version's file comes with %v; want a refusal, and not to be kept", header)
 	}
+	for path, want := range map[string]int{files: http.StatusOK, "/static/v-0/": http.StatusGone} {
+		response := httptest.NewRecorder()
+		web.Handler().ServeHTTP(response, httptest.NewRequest("GET", path+"player/worker.js", nil))
+		if script := strings.Contains(response.Body.String(), "import"); response.Code != want || script != (want == http.StatusOK) {
+			t.Errorf("the worker in %s comes with %d, and is a script: %v", path, response.Code, script)
+		}
+	}
 }
 
 func TestThePageIsKeptForADayUnlessItIsFromThisMachine(t *testing.T) {
