@@ -104,7 +104,7 @@ Two more had been known, and had no test.
 - *In the minute after NATS failed, a twin was still taken for the encoder that had the name.* Its relay now pulls from that one's, and if the old session has sent 600 ms past the new one's first video,
   the twin is new after all (`relay/twins.go`). Any later pull does as well. Until then, word of the old session is ignored: it would bar an encoder that had only moved, for over a second.
   `TestATwinThatBeginsWithoutTheBusIsFoundOutOverAPull` (24 seeds) and `TestATwinIsFoundOutOnceACutHeals` fail without the first, and `TestAnEncoderThatMovesDoesNotYieldToItsOldSession` without the second.
-  `TestATwinThatBeginsJustAfterTheBusHasFailedIsNew` had let no pull through, which is a cut that nothing crosses; now it does. None of these has real sockets.
+  `TestATwinThatBeginsJustAfterTheBusHasFailedIsNew` had let no pull through, which is a cut that nothing crosses; now it does, and the old case is `TestATwinThatBeginsBehindATotalCutIsNew`, which is expected to fail. None of these has real sockets.
   The cost: for 5 s after an encoder is known again, its relay dials the old one up to twice a second.
 - *A later publisher that knew only a relay that was cut off took 3.04 to 3.12 s to be shown.* Its clock was behind the earlier's, and for 800 ms after a frame the viewer refused any with a lower timestamp.
   That wasted two more keyframes, and the camera's ration with them. A frame that is over 4 s lower, and surely captured after the last was taken, is now of another clock (`playout/gate.go`).

@@ -149,6 +149,19 @@ func TestATwinThatBeginsJustAfterTheBusHasFailedIsNew(t *testing.T) {
 	}
 }
 
+// Nothing tells its relay that the first is still sending.
+func TestATwinThatBeginsBehindATotalCutIsNew(t *testing.T) {
+	if testkit.KnownBug(t, `it was taken for the first`) {
+		return
+	}
+	p := newPair()
+	first := []*rival{p.there.stockFrom("192.0.2.1", 'e')}
+	p.shown(5*time.Second, nil, first)
+	if p.busDown = true; !p.twinIsNew(p.here, first, time.Second) {
+		t.Error("it was taken for the first")
+	}
+}
+
 func TestAnEncoderThatGivesUpAPausedRelayStaysDisplaced(t *testing.T) {
 	for rule, tc := range map[string]struct {
 		woken func(b *bench, earlier, later *rival)
