@@ -49,3 +49,5 @@ For a page that has just joined, congestion or heavy loss with small keyframes c
 
 **Left.** At 1,150 bytes the page stays, and its picture keeps stopping; so it does if the path narrows later. A publisher has no other carrier to try: `TestAPublisherGetsThroughAPathThatLosesLargePackets`.
 It could cut its frames smaller, which was not tried.
+
+**A fault of that,** found by a tester of it. On a healthy path the trial never rested, so a viewer with no picture drew 109 kbps of large answers, for 2.6. The small answer that would have rested it found its check already answered (`TestALargeAnswerRestsTheTrial`).

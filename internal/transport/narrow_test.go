@@ -120,3 +120,18 @@ func TestATrialTellsANarrowPathFromAFullOne(t *testing.T) {
 		}
 	}
 }
+
+func TestALargeAnswerRestsTheTrial(t *testing.T) {
+	p := &peer{caller: &caller{request: session.Request{Role: session.Watch}, lag: session.Lag{Best: new(time.Duration)}}, state: open}
+	p.path = &path{peer: p, proved: true, check: stun.NewTransactionID()}
+	e := &Endpoint{now: units.Instant(time.Hour), checks: map[[stun.TransactionIDSize]byte]*path{p.path.check: p.path}, routes: map[route]*path{}}
+	e.config.Upgrade = func(context.Context, session.Address, session.Request) (WebSocket, *session.Refusal) {
+		panic("dialled")
+	}
+	large := stun.MustBuild(stun.NewTransactionIDSetter(p.path.check), stun.BindingSuccess,
+		stun.RawAttribute{Type: attrFiller, Value: filler[:fullSize]}, stun.NewShortTermIntegrity(""))
+	e.noteSize(p.path, len(large.Raw))
+	if !e.takeAnswer(route{}, large) || e.doubtsPath(p) < e.now.Add(wideFor) {
+		t.Error("the next check asks for a large answer again")
+	}
+}
