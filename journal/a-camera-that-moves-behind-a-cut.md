@@ -21,3 +21,5 @@ The record of the real run was not kept, so we cannot say that it had one. All t
 The others know where such a camera is, so it now stays (`TestACameraThatRestartsOnACutOffRelayStaysWithItsViewers`).
 
 **Checked again.** Before the fix, a check from outside saw 3 failovers of 312 take 3.2 to 3.3 s in this case, at a round trip of 160 ms. With it, none of 481 took over 3 s, and the slowest 2.94 s.
+
+Another tester found that it then also stayed if it had been on another relay meanwhile, and the others' viewers were dark. So it must be back within 5 s (`TestACameraThatReturnsToACutOffRelayDoesNotStay`). After longer it leaves, and a viewer who reaches only that relay is dark (`TestACameraThatRestartsSlowlyOnACutOffRelayStaysWithItsViewers`, expected to fail).

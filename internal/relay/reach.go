@@ -17,6 +17,8 @@ const (
 	sentinelEvery = 60 * time.Millisecond
 	// cutAfter, with a round trip, spans three of their answers.
 	cutAfter = 3 * sentinelEvery
+	// A camera that was away for longer may have been heard of elsewhere.
+	restartWithin = 5 * time.Second
 )
 
 // reach is whether the relay can talk to the rest of the cluster. Silent pulls
@@ -98,6 +100,6 @@ func (c *camera) unadvertised() bool {
 }
 
 // restartedBehindACut reports whether a publisher begins where the others last heard that the camera was.
-func (c *camera) restartedBehindACut(s *source) bool {
-	return c.r.reach.cutOff && c.heldAt > c.r.reach.heard && s.epoch <= 1
+func (c *camera) restartedBehindACut(now units.Instant, s *source) bool {
+	return c.r.reach.cutOff && c.heldAt > c.r.reach.heard && now.Sub(c.heldAt) < restartWithin && s.epoch <= 1
 }

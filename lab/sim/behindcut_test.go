@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"github.com/steadycast/steadycast/internal/testkit"
 )
 
 // One viewer is left on relay 1, which is also the camera's standby, and the rest are with the camera on relay 0.
@@ -43,6 +45,17 @@ faults:
 
 // The others have known all along where it is, and its viewer could not follow it.
 func TestACameraThatRestartsOnACutOffRelayStaysWithItsViewers(t *testing.T) {
+	restartBehindACut(t, 200*time.Millisecond)
+}
+
+func TestACameraThatRestartsSlowlyOnACutOffRelayStaysWithItsViewers(t *testing.T) {
+	if testkit.KnownBug(t, `had no picture`) {
+		return
+	}
+	restartBehindACut(t, 6*time.Second)
+}
+
+func restartBehindACut(t *testing.T, away time.Duration) {
 	for seed := range uint64(4) {
 		s := newStory(t, seed, `
 duration: 1m
@@ -63,11 +76,41 @@ faults:
 		s.film(0)
 		s.until(15 * time.Second)
 		s.quit(0)
-		s.until(15200 * time.Millisecond)
+		s.until(15*time.Second + away)
 		s.film(1, s.addresses[1])
-		s.until(25 * time.Second)
-		if gap := s.longestGap(0, 14*time.Second); gap > 2*time.Second {
+		s.until(25*time.Second + away)
+		if gap := s.longestGap(0, 14*time.Second); gap > away+1800*time.Millisecond {
 			t.Errorf("seed %d: the viewer had no picture for %v", seed, gap)
 		}
+	}
+}
+
+// The others last had it elsewhere, so they send nobody there.
+func TestACameraThatReturnsToACutOffRelayDoesNotStay(t *testing.T) {
+	s := newStory(t, 1, `
+duration: 1m
+relays: 3
+links:
+  mast: {capacity: 8Mbps, delay: 10ms}
+  van: {capacity: 4Mbps, delay: 10ms}
+cameras:
+  - {name: drone, path: [mast], layers: [300kbps]}
+  - {name: again, count: 2, path: [mast], layers: [300kbps]}
+viewers:
+  - {name: crew, path: [van], watch: {cameras: drone}, join: {at: 1s, over: 100ms}}
+faults:
+  - {at: 5s, do: isolate, from: viewers, relay: 0, for: 40s}
+  - {at: 5s, do: isolate, from: viewers, relay: 2, for: 40s}
+  - {at: 10s, do: isolate, from: cluster, relay: 1, for: 30s}
+`)
+	s.film(0)
+	s.until(15 * time.Second)
+	s.quit(0)
+	s.film(1, s.addresses[0])
+	s.until(25 * time.Second)
+	s.quit(1)
+	s.film(2, s.addresses[1])
+	if s.until(30 * time.Second); s.relays[1].process.Publishes("drone-0") {
+		t.Error("it stays")
 	}
 }
