@@ -16,6 +16,7 @@ import (
 var stillOpen = map[string]check.Promise{
 	"beside-bbr":                     check.BaseFlows,
 	"bystander-on-a-thin-link":       check.Failover,
+	"crowd-beside-a-cut-off-relay":   check.BaseFlows,
 	"crowd-grows-without-nats":       check.NoLockstep,
 	"crowd-on-a-starved-relay":       check.BaseFlows,
 	"crowd-thins-without-nats":       check.RightLayer,
