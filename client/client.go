@@ -65,10 +65,10 @@ func errorOf(refusal *session.Refusal) error {
 }
 
 // unreachedPatience is how long a list waits for a relay that may be dead.
-const unreachedPatience = 2 * time.Second
+const unreachedPatience = 4 * time.Second
 
 // Cameras returns the names of the live cameras that a token may watch. It
-// also asks the relays that this one cannot reach, and waits up to 2 s for those.
+// also asks the relays that this one cannot reach, and waits up to 4 s for those.
 func Cameras(ctx context.Context, relayURL, token string) ([]string, error) {
 	address, err := whip.ParseAddress(relayURL)
 	if err != nil {

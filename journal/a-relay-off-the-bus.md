@@ -22,3 +22,6 @@ On real processes every viewer had the later publisher about 1 s after its start
 
 **Still open.** A peer is gone only after 2.5 beats, at the next beat: up to 3.5 s in a small cluster. Until then a camera that begins on it gets 404 elsewhere, and a takeover waits
 (`TestACameraThatBeginsJustAsItsRelayLosesTheBusGetsNo404`). A shorter patience would take late beats for a lost Bus, and was not tried.
+
+**A fault of the fix,** found by a tester of it. A relay's second address, such as its old `--url`, is never heard on NATS and yet answers. So it was astray for good: no relay said 404, and lists gave that address first.
+A relay now asks such a peer for its name (`server/alias.go`), which takes a second or two. `TestAnotherNameForARelayIsNotTakenForOneThatHasLostNATS` fails without that.

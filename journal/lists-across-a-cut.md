@@ -8,7 +8,7 @@ Found by a tester of the clients, with Chromium and real processes.
 
 **Fix.** The list names, as `unreached`, up to eight peers that left without a goodbye and do not answer. The page and `client.Cameras` ask those too, and merge the answers. The page leaves a relay that answers 5xx.
 
-**Cost.** While a relay is dead and remembered, each list costs a client a request to it. The page does not wait for that; `client.Cameras` and `watch` wait up to 2 s if it is silent.
+**Cost.** While a relay is dead and remembered, each list costs a client a request to it. The page does not wait for that; `client.Cameras` and `watch` wait up to 4 s if it is silent.
 A program that reads the API itself must ask the `unreached` to have the whole list.
 
 **Tests.** `TestAListNamesThePeersThatMayBeBeyondACut` (`internal/relay`), `TestAClientListsTheCamerasBeyondACut` (`internal/server`) and `web/test/list.test.js`.
@@ -16,3 +16,9 @@ On real processes the page and `watch` at each relay had all three cameras 45 s 
 
 **Still open.** After ten minutes the others forget a relay that `--peers` does not name, and their lists no longer name it (`TestARelayThatIsLongCutOffIsStillNamedInLists`).
 To remember it for ever would have every client ask every relay that ever died. Nor is a ninth named; those that last had the most cameras come first.
+
+**Three gaps in the fix,** found by a tester of it. Each left a live camera out of a list.
+
+- A relay that had said goodbye came back cut off. A goodbye now excuses only one that `--peers` does not name (`TestANamedPeerThatSaidGoodbyeMayBeBackBeyondACut`).
+- Without NATS a relay missed only the three peers that it listens for. It now names all that do not answer its own question (`TestWithoutNATSAListNamesEveryPeerThatDoesNotAnswer`).
+- A client 350 ms away ran out of its 2 s. It now has 4 (`TestAListWaitsForAFarRelayBeyondACut`).

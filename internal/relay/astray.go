@@ -29,7 +29,14 @@ func (r *Relay) probe(now units.Instant) {
 
 func (r *Relay) isAstray(now units.Instant, relay session.Address) bool {
 	n := r.neighbours[relay]
-	return n != nil && r.cluster.Gone(relay) && now.Sub(n.answered) < pullTimeout && now.Sub(n.regained) > busLag
+	return n != nil && !n.alias && r.cluster.Gone(relay) && now.Sub(n.answered) < pullTimeout && now.Sub(n.regained) > busLag
+}
+
+// NoteAlias says that the relay which answers at an address is heard on the Bus by another, if at all.
+func (r *Relay) NoteAlias(address session.Address) {
+	if n := r.neighbours[address]; n != nil && n.open {
+		n.alias = true
+	}
 }
 
 // astray returns the peers that are.

@@ -101,3 +101,12 @@ func TestARelayThatIsLongCutOffIsStillNamedInLists(t *testing.T) {
 		t.Error("it is forgotten")
 	}
 }
+
+func TestANamedPeerThatSaidGoodbyeMayBeBackBeyondACut(t *testing.T) {
+	b := newBench(10)
+	b.Heard(b.now, presence.Subject, []byte(`{"address": "`+next+`", "draining": true}`))
+	b.mute[next] = true
+	if b.hearAllButNext(20 * time.Second); !slices.Contains(b.Snapshot(b.now).Unreached, next) {
+		t.Error("lists do not name it")
+	}
+}

@@ -97,13 +97,13 @@ func (r *Relay) Peers() []session.Address {
 	return append(usable, rest...)
 }
 
-// unreached returns the peers that left without a goodbye, and do not answer. They may be dead, or have
+// unreached returns the peers that do not answer, but for those that said goodbye and were not named at the start. They may be dead, or have
 // cameras beyond a cut, which only a client can find out. Those that were last known to have some come first.
 func (r *Relay) unreached(now units.Instant) (relays []session.Address) {
 	unheard := r.cluster.Unheard(now)
 	slices.SortStableFunc(unheard, func(a, b Load) int { return cmp.Compare(b.Cameras, a.Cameras) })
 	for _, peer := range unheard {
-		if !peer.Draining && (r.outOfReach(now, peer.Address) || r.lost(now, peer.Address)) {
+		if (!peer.Draining || slices.Contains(r.config.Peers, peer.Address)) && (r.outOfReach(now, peer.Address) || r.lost(now, peer.Address)) {
 			relays = append(relays, peer.Address)
 		}
 	}

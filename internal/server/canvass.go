@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,13 +22,14 @@ type canvass struct {
 	mu   sync.Mutex
 	at   time.Time
 	said map[session.Address][]string // replaced, never changed
+	mute []session.Address            // those that did not answer
 }
 
-// withoutBus corrects a catalogue that NATS is not keeping true.
-func (s *Server) withoutBus(catalogue relay.Catalogue) relay.Catalogue {
+// withoutBus corrects a catalogue that NATS is not keeping true, and returns the peers that could not be asked.
+func (s *Server) withoutBus(catalogue relay.Catalogue) (relay.Catalogue, []session.Address) {
 	state := s.sample.Load().snapshot
 	if !state.Isolated && len(state.Astray) == 0 {
-		return catalogue
+		return catalogue, nil
 	}
 	c := &s.canvass
 	c.mu.Lock()
@@ -38,8 +40,9 @@ func (s *Server) withoutBus(catalogue relay.Catalogue) relay.Catalogue {
 			peers = s.allPeers()
 		}
 		c.said, c.at = s.askForCameras(peers), time.Now()
+		c.mute = slices.DeleteFunc(slices.Clone(peers), func(peer session.Address) bool { _, answered := c.said[peer]; return answered })
 	}
-	return catalogue.Corrected(s.addrs.URL, c.said)
+	return catalogue.Corrected(s.addrs.URL, c.said), c.mute
 }
 
 func (s *Server) allPeers() []session.Address {

@@ -77,7 +77,7 @@ func (s *Server) cameras(w http.ResponseWriter, r *http.Request) *problem {
 	if err != nil {
 		return refuse(http.StatusServiceUnavailable, "the relay is stuck, or has stopped; ask another")
 	}
-	catalogue = s.withoutBus(catalogue)
+	catalogue, mute := s.withoutBus(catalogue)
 	query := r.URL.Query()
 	find, found := strings.ToLower(query.Get("find")), 0
 	limit, noLimit := strconv.Atoi(query.Get("limit"))
@@ -94,7 +94,7 @@ func (s *Server) cameras(w http.ResponseWriter, r *http.Request) *problem {
 		}
 	}
 	answer := map[string]any{"cameras": listings}
-	if unreached := s.sample.Load().snapshot.Unreached; len(unreached) > 0 {
+	if unreached := union(slices.Clone(s.sample.Load().snapshot.Unreached), mute); len(unreached) > 0 {
 		answer["unreached"] = unreached[:min(len(unreached), mostUnreached)]
 	}
 	reply(w, http.StatusOK, answer)

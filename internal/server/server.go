@@ -125,6 +125,7 @@ func (s *Server) open() (err error) {
 	}
 	s.goroutines.Go(s.keepHouse)
 	s.goroutines.Go(s.keepPulling)
+	s.goroutines.Go(s.findAliases)
 	s.goroutines.Go(s.keepAuditing)
 	return nil
 }

@@ -2,7 +2,11 @@ package server_test
 
 import (
 	"context"
+	"fmt"
+	"net"
+	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -45,5 +49,42 @@ func TestAnOperatorSeesTheWholeClusterWithoutNATS(t *testing.T) {
 	eventually(t, "both are shown as isolated, and the camera too", func() bool {
 		seen := f.overview(other)
 		return len(seen.Relays) == 2 && seen.Relays[0].Isolated && seen.Relays[1].Isolated && len(seen.Cameras) == 1
+	})
+}
+
+func TestAnotherNameForARelayIsNotTakenForOneThatHasLostNATS(t *testing.T) {
+	f := newFirm(t)
+	c := server.Config{BusListen: "127.0.0.1:0"}
+	home := f.start(c)
+	c.BusRoutes, c.Peers = []string{home.Addrs().Bus}, []string{strings.Replace(home.url, "127.0.0.1", "localhost", 1)}
+	other := f.start(c)
+	f.publish(home, "drone", footage.Pipeline())
+	f.awaitListed(other, "drone")
+	time.Sleep(8 * time.Second) // by when that name has been missed on the Bus
+	bearer := f.token(watching("*"))
+	eventually(t, "a camera that nobody publishes gets 404, and the list has only true names", func() bool {
+		return call("POST", other.url+"/whep/crane?insist=1", bearer, offer("player")).StatusCode == http.StatusNotFound &&
+			!strings.Contains(call("GET", other.url+"/api/cameras", bearer, "").body, `["http://localhost`)
+	})
+}
+
+// Without NATS nobody is gone, and a relay listens for only three of its peers.
+func TestWithoutNATSAListNamesEveryPeerThatDoesNotAnswer(t *testing.T) {
+	f := newFirm(t)
+	silent := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer silent.Close()
+	c := server.Config{NATS: []string{silent.Addr().String()}}
+	c.Peers = []string{f.start(c).url}
+	var beyond []string
+	for port := range 7 {
+		beyond = append(beyond, fmt.Sprint("http://127.0.0.1:", port+1))
+	}
+	c.Peers = append(c.Peers, f.start(c).url, f.start(c).url, f.start(c).url, f.start(c).url)
+	c.Peers = append(c.Peers, beyond...)
+	r := f.start(c)
+	eventually(t, "all are named", func() bool {
+		named := get[struct{ Unreached []string }](r.url+"/api/cameras", f.token(watching("*"))).Unreached
+		slices.Sort(named)
+		return slices.Equal(named, beyond)
 	})
 }
