@@ -226,7 +226,7 @@ func (ls *Lines) Receive(now units.Instant, l *Line, kind control.Kind, body []b
 		before := l.answered
 		newest := err == nil && l.heard(now, pong)
 		if l.answered != before {
-			ls.gauge(now, l, l.answered, pong)
+			ls.gauge(now, l, before, pong)
 		}
 		return newest
 	case control.KindRoute:

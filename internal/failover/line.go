@@ -38,6 +38,8 @@ type Line struct {
 	PongAt units.Instant
 	// Route is the newest heard. Only an active line gets one.
 	Route control.Route
+	// Trip is the round trip of a viewer's last Ping to be answered.
+	Trip time.Duration
 
 	rtt    time.Duration
 	pinged units.Instant
@@ -52,6 +54,9 @@ type Line struct {
 	down   least         // of its Pongs' delays, give or take offset
 	offset control.Stamp // between the two clocks
 	queued units.Instant // since when its Pings have waited in a queue, or zero
+	// queue is how long the last one did. It surges if that was much longer than the one before did.
+	queue  time.Duration
+	surges bool
 }
 
 // RTT returns the line's smoothed round trip.

@@ -34,20 +34,22 @@ func (m *least) excess(now units.Instant, delay time.Duration) time.Duration {
 	return delay - m.delay
 }
 
-// gauge takes the answer to a viewer's Ping that was sent then, and notices a queue on the way to the relays.
+// gauge takes the answer to a viewer's Ping, and when the last one to be answered was sent, and notices a queue on the way to the relays.
 // One on the way from them is the relay's to deal with, and a publisher's own video makes its queue.
-func (ls *Lines) gauge(now units.Instant, l *Line, sent units.Instant, pong control.Pong) {
+func (ls *Lines) gauge(now units.Instant, l *Line, before units.Instant, pong control.Pong) {
 	if ls.dialer.request.Role != session.Watch {
 		return
 	}
 	if l.down.at == 0 {
 		l.offset = control.StampAt(now) - pong.Sent
 	}
+	sent := l.answered
 	down := time.Duration(int32(control.StampAt(now)-pong.Sent-l.offset)) * time.Millisecond
 	queue, limit := ls.rtt.excess(now, now.Sub(sent))-l.down.excess(now, down), longQueue
 	if ls.Jammed(now) {
 		limit /= 2
 	}
+	l.Trip, l.queue, l.surges = now.Sub(sent), queue, before != 0 && queue-l.queue >= min(sent.Sub(before), longQueue)/2
 	switch {
 	case queue < limit:
 		l.queued = 0
@@ -58,4 +60,13 @@ func (ls *Lines) gauge(now units.Instant, l *Line, sent units.Instant, pong cont
 		ls.dialer.jam.show(now)
 		ls.dialer.jam.trip = now.Sub(sent)
 	}
+}
+
+// Queued reports whether the active line's Pings wait in a long queue on the way to the relays, and whether that grows fast.
+// Unlike Jammed it does not wait to see the queue stand, nor for the next answer. A spare that is prompt puts the blame on the relay.
+func (ls *Lines) Queued(now units.Instant) (queued, surging bool) {
+	l := ls.Active
+	queued = (l.queue >= longQueue || l.surges && l.queue >= longQueue/2 && l.Late(now) > longQueue) &&
+		ls.Spare(func(s *Line) bool { return s.answered != 0 && s.queued == 0 && s.Late(now) < overdue/2 }) == nil
+	return queued, queued && l.surges
 }

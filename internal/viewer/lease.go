@@ -45,6 +45,7 @@ type lease struct {
 	pledge  time.Duration
 	bond    control.Bond
 	pledged units.Instant
+	stretch stretch
 }
 
 // extend notes something that the viewer will acknowledge.
@@ -77,11 +78,16 @@ func (l *lease) lengthen(now units.Instant, rtt time.Duration) bool {
 	case l.tightAt == 0:
 		l.tightAt = now
 	case now.Sub(l.tightAt) >= tightFor && l.length < longestLease:
-		more := longestLease - l.length
-		l.length, l.ends, l.pledged = longestLease, l.ends.Add(more), l.pledged.Add(more)
+		l.resize(longestLease)
 		return true
 	}
 	return false
+}
+
+// resize changes the length. The end is never brought forward: the next renewal does that.
+func (l *lease) resize(length time.Duration) {
+	more := length - l.length
+	l.length, l.ends, l.pledged = length, l.ends.Add(max(more, 0)), l.pledged.Add(more)
 }
 
 // over reports whether the relay is sure to have stopped.

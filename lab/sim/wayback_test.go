@@ -1,0 +1,112 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/testkit"
+)
+
+const uploadBegins = 12 * time.Second
+
+// besideAnUpload films for a lone viewer, whose router has so deep a queue on the way back, and an upload to fill it until 40 s.
+func besideAnUpload(t *testing.T, seed uint64, carrier string, queue time.Duration, faults string) *story {
+	s := newStory(t, seed, fmt.Sprintf(`
+duration: 70s
+relays: 2
+links:
+  up: {capacity: 20Mbps, delay: 5ms}
+  v: {capacity: 2Mbps, delay: 15ms, reverse: {capacity: 1Mbps, queue: {kind: droptail, size: %v}, cross: [{kind: tcp, flows: 1, flavour: reno, from: %v, until: 40s}]}}
+cameras:
+  - {name: cam, path: [up], layers: [300kbps, 900kbps]}
+viewers:
+  - {name: v, %s path: [v], watch: {cameras: cam}, join: {at: 1s, over: 2s}}
+faults: [%s]
+`, queue, uploadBegins, carrier, faults))
+	s.film(0)
+	return s
+}
+
+const byUDP, byWebSocket = "", "carrier: websocket,"
+
+// uploadsThatStop returns on how many of some seeds the upload stops the picture for over so long.
+func uploadsThatStop(t *testing.T, seeds uint64, carrier string, queue, over time.Duration) (stopped int) {
+	for seed := uint64(1); seed <= seeds; seed++ {
+		s := besideAnUpload(t, seed, carrier, queue, "")
+		if s.until(25 * time.Second); s.longestGap(0, uploadBegins) > over {
+			stopped++
+		}
+	}
+	return stopped
+}
+
+func TestAnUploadThatFillsADeepQueueFreezesNobodyOnUDP(t *testing.T) {
+	t.Parallel()
+	seeds := uint64(20)
+	if testing.Short() {
+		seeds = 1
+	}
+	for _, queue := range []time.Duration{time.Second, 1500 * time.Millisecond} {
+		if n := uploadsThatStop(t, seeds, byUDP, queue, 200*time.Millisecond); n > 0 {
+			t.Errorf("behind a queue of %v, the picture froze on %d seeds of %d", queue, n, seeds)
+		}
+	}
+}
+
+// All twenty once went dark. The test below is for those that still do.
+func TestMostWebSocketsOutliveAnUploadThatFillsADeepQueue(t *testing.T) {
+	if testing.Short() {
+		t.Skip("whole scenarios take minutes")
+	}
+	t.Parallel()
+	if n := uploadsThatStop(t, 20, byWebSocket, time.Second, 2*time.Second); n > 6 {
+		t.Errorf("the picture stopped for over 2 s on %d seeds of 20", n)
+	}
+}
+
+func TestAnUploadThatFillsADeepQueueFreezesNoWebSocket(t *testing.T) {
+	if testing.Short() {
+		t.Skip("whole scenarios take minutes")
+	}
+	t.Parallel()
+	if testkit.KnownBug(t, `a WebSocket froze on`) {
+		return
+	}
+	if n := uploadsThatStop(t, 20, byWebSocket, 1500*time.Millisecond, 200*time.Millisecond); n > 0 {
+		t.Errorf("a WebSocket froze on %d seeds of 20", n)
+	}
+}
+
+func TestASessionThatBeginsBehindADeepQueueHasAPicture(t *testing.T) {
+	if testing.Short() {
+		t.Skip("whole scenarios take minutes")
+	}
+	t.Parallel()
+	if testkit.KnownBug(t, `there was no picture for`) {
+		return
+	}
+	const killed = 25 * time.Second
+	for seed := uint64(1); seed <= 20; seed++ {
+		s := besideAnUpload(t, seed, byUDP, time.Second, fmt.Sprintf("{at: %v, do: kill, relay: busiest}", killed))
+		s.until(40 * time.Second)
+		if gap := s.longestGap(0, killed); gap > 3*time.Second {
+			t.Fatalf("seed %d: after its relay was killed, there was no picture for %v", seed, gap)
+		}
+	}
+}
+
+func TestAnUploadThatHasEndedDoesNotSlowAFailover(t *testing.T) {
+	if testing.Short() {
+		t.Skip("whole scenarios take minutes")
+	}
+	t.Parallel()
+	const killed = 48 * time.Second
+	for seed := uint64(1); seed <= 5; seed++ {
+		s := besideAnUpload(t, seed, byUDP, time.Second, fmt.Sprintf("{at: %v, do: kill, relay: busiest}", killed))
+		s.until(killed + 4*time.Second)
+		if gap := s.longestGap(0, killed-time.Second); gap > 800*time.Millisecond {
+			t.Errorf("seed %d: the picture stopped for %v", seed, gap)
+		}
+	}
+}
