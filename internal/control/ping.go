@@ -51,6 +51,9 @@ type Ping struct {
 	Bond Bond
 	// WayBack is how much the sender's bound on the camera's clock now owes to Pongs' WayBack.
 	WayBack time.Duration
+	// Transit is how much older a frame seems to the sender than it did to the relay as it left. It is said
+	// only where that is far less than the round trip, whose way back has filled since the bound was learnt.
+	Transit time.Duration
 }
 
 // Pong answers a Ping at once.
@@ -102,6 +105,7 @@ func (p Ping) Append(b []byte) []byte {
 	words := []uint32{
 		uint32(p.Sent), uint32(p.Epoch), uint32(p.Echo), uint32(p.Lease.Milliseconds()),
 		uint32(p.Pledge.Milliseconds()), uint32(p.Wait.Milliseconds()), uint32(p.Bond), uint32(p.WayBack.Milliseconds()),
+		uint32(p.Transit.Milliseconds()),
 	}
 	words = trimZeros(words, pingSize/4)
 	return appendWords(appendHeader(b, KindPing, 4*len(words)), words...)
@@ -115,7 +119,7 @@ func ParsePing(body []byte) (Ping, error) {
 	return Ping{
 		Sent: Stamp(word(body, 0)), Epoch: Epoch(word(body, 1)), Echo: Stamp(word(body, 2)),
 		Lease: millis(word(body, 3)), Pledge: millis(word(body, 4)), Wait: millis(word(body, 5)), Bond: Bond(word(body, 6)),
-		WayBack: millis(word(body, 7)),
+		WayBack: millis(word(body, 7)), Transit: millis(word(body, 8)),
 	}, nil
 }
 

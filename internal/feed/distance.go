@@ -29,7 +29,11 @@ func (f *Feed) transit() time.Duration {
 	if !f.Steered {
 		return f.gauge.RTT - f.Asymmetry.Back(f.gauge.RTT)
 	}
-	return f.gauge.RTT - min(f.credited, f.gauge.RTT/2)
+	transit := f.gauge.RTT - min(f.credited, f.gauge.RTT/2)
+	if f.told > 0 { // its bound is from before the way back filled, and the round trip is all that this session has seen
+		return min(transit, f.told)
+	}
+	return transit
 }
 
 // mayCredit reports whether the path's queue can be tested. Behind a proxy it cannot: the

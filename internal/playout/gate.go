@@ -115,6 +115,14 @@ func (g *Gate) admits(now units.Instant, t media.Timestamp) (captured units.Inst
 // age says that the frame in hand may be so much older than it was dated.
 func (g *Gate) age(d time.Duration) { g.inHand.Captured = g.inHand.Captured.Add(-d) }
 
+// Transit returns how much older a frame seems here than it did to the relay that sent a Pong, which has just come, or zero if there is no telling.
+func (g *Gate) Transit(now units.Instant, pong control.Pong) time.Duration {
+	if !pong.HasClock || !g.time.Known() {
+		return 0
+	}
+	return max(g.time.Latest(now).Sub(pong.Clock), time.Millisecond)
+}
+
 // WayBack returns how much of the way to the relay is no longer counted toward a frame's age.
 func (g *Gate) WayBack(now units.Instant) time.Duration { return g.time.WayBack(now) }
 
