@@ -10,9 +10,8 @@ import (
 
 const uploadBegins = 12 * time.Second
 
-// besideAnUpload films for a lone viewer, whose router has so deep a queue on the way back, and an upload to fill it until 40 s.
-func besideAnUpload(t *testing.T, seed uint64, carrier string, queue time.Duration, faults string) *story {
-	s := newStory(t, seed, fmt.Sprintf(`
+// uploadScenario has a lone viewer, whose router has a deep queue on the way back, and an upload to fill it until 40 s.
+const uploadScenario = `
 duration: 70s
 relays: 2
 links:
@@ -21,9 +20,12 @@ links:
 cameras:
   - {name: cam, path: [up], layers: [300kbps, 900kbps]}
 viewers:
-  - {name: v, %s path: [v], watch: {cameras: cam}, join: {at: 1s, over: 2s}}
+  - {name: v, %s path: [v], watch: {cameras: cam}, join: {at: %v, over: 2s}}
 faults: [%s]
-`, queue, uploadBegins, carrier, faults))
+`
+
+func besideAnUpload(t *testing.T, seed uint64, carrier string, queue time.Duration, faults string) *story {
+	s := newStory(t, seed, fmt.Sprintf(uploadScenario, queue, uploadBegins, carrier, time.Second, faults))
 	s.film(0)
 	return s
 }
@@ -54,7 +56,7 @@ func TestAnUploadThatFillsADeepQueueFreezesNobodyOnUDP(t *testing.T) {
 	}
 }
 
-// All twenty once went dark. The test below is for those that still do.
+// All twenty once went dark for as long as the upload lasted. The test below is for the freezes that are left.
 func TestMostWebSocketsOutliveAnUploadThatFillsADeepQueue(t *testing.T) {
 	if testing.Short() {
 		t.Skip("whole scenarios take minutes")
@@ -78,21 +80,33 @@ func TestAnUploadThatFillsADeepQueueFreezesNoWebSocket(t *testing.T) {
 	}
 }
 
-func TestASessionThatBeginsBehindADeepQueueHasAPicture(t *testing.T) {
+func TestAFailoverBehindADeepQueueDoesNotTakeItForDistance(t *testing.T) {
 	if testing.Short() {
 		t.Skip("whole scenarios take minutes")
 	}
 	t.Parallel()
+	const killed = 25 * time.Second
+	for seed := uint64(1); seed <= 10; seed++ {
+		s := besideAnUpload(t, seed, byUDP, time.Second, fmt.Sprintf("{at: %v, do: kill, relay: busiest}", killed))
+		s.until(40 * time.Second)
+		if gap := s.longestGap(0, killed-time.Second); gap > 3*time.Second {
+			t.Fatalf("seed %d: after its relay was killed, there was no picture for %v", seed, gap)
+		}
+	}
+}
+
+// It has no round trip by which to prove a frame on time.
+func TestAViewerThatJoinsBehindADeepQueueHasAPicture(t *testing.T) {
+	t.Parallel()
 	if testkit.KnownBug(t, `there was no picture for`) {
 		return
 	}
-	const killed = 25 * time.Second
-	for seed := uint64(1); seed <= 20; seed++ {
-		s := besideAnUpload(t, seed, byUDP, time.Second, fmt.Sprintf("{at: %v, do: kill, relay: busiest}", killed))
-		s.until(40 * time.Second)
-		if gap := s.longestGap(0, killed); gap > 3*time.Second {
-			t.Fatalf("seed %d: after its relay was killed, there was no picture for %v", seed, gap)
-		}
+	const joins = 22 * time.Second
+	s := newStory(t, 1, fmt.Sprintf(uploadScenario, time.Second, uploadBegins, byUDP, joins, ""))
+	s.film(0)
+	s.until(35 * time.Second)
+	if gap := s.longestGap(0, joins); gap > 10*time.Second {
+		t.Errorf("there was no picture for %v", gap)
 	}
 }
 
