@@ -96,6 +96,7 @@ version let a Ping lengthen the lease of its own epoch, which gave up a rule for
 
 Over seeds 1-20 that viewer went from 5.3% frozen and 21 breaches of `base_flows` to 2.7% and 1. The lease stays long until the viewer next moves,
 so that one failover may take 0.6 s more. The browser's player does not do this.
+That was too late and too little for [an upload that fills a deep queue](an-upload-that-fills-the-way-back.md).
 
 ## A relay says when it has stopped
 

@@ -1,0 +1,50 @@
+# An upload fills a deep queue on the way back (mended over UDP; WebSockets still freeze)
+
+Found by the check of the promises on real processes.
+
+**How it showed.** One viewer, 2 Mbps down and 1 Mbps up, and no fault. Another machine behind its router starts one Reno upload. The way toward the viewer stays clean.
+Behind a queue of 1 s a WebSocket was frozen 93% of the time. A UDP viewer froze for 1.5 s, and behind 1.5 s it could stay dark.
+
+**Causes.**
+
+1. The upload fills the queue in about a second, and reports come too late to renew the lease. The viewer did lengthen that, but only once it had all but lapsed, by a Ping that had to cross the same queue, and only to 1.5 s.
+   A lapse ends a WebSocket, and can make a UDP viewer move.
+2. A session that began behind the queue never saw a short round trip. Its relay reckoned that every frame would seem that much older to the viewer, and sent none. But the viewer's bound on the camera's clock was from before the queue, and still good.
+   So any failover there was dark too.
+
+**Fix.**
+
+1. `viewer/stretch.go`. When Pings wait in a queue that grows fast, video flows, and no standby is prompt, the viewer grants 2 s at once. After that the lease follows the round trip, up to the 3 s that a relay takes, and is back to its usual length within about 4 s of the queue's end.
+   The viewer counts on a longer lease before it asks for it, and on a shorter one only when the relay has answered with its epoch. So there is still one feed.
+2. `viewer/transit.go`. A Ping can say how much older frames really seem to the viewer. It does so only if no round trip of the session has come within 200 ms of that. The relay plans by it. The viewer's gate is unchanged, so no frame is shown later than before.
+
+In simulation, on 20 seeds. The first figures are of 48 s with no fault; the failover is a relay killed 28 s into the upload.
+
+| Queue | Seeds that froze, before | Now | Frozen at worst, before | Now | Failover's median, before | Now |
+|---|--:|--:|--:|--:|--:|--:|
+| UDP, 300 ms | 0 | 0 | | | 1.1 s | 1.1 s |
+| UDP, 500 ms | 0 | 0 | | | 1.3 s | 1.3 s |
+| UDP, 700 ms | 1 | 0 | 0.9 s | | 17 s | 1.4 s |
+| UDP, 1 s | 20 | 0 | 45 s | | 16 s | 2.2 s |
+| UDP, 1.5 s | 20 | 0 | 7.5 s | | 16 s | 2.6 s, and once 3.7 |
+| WebSocket, 300 ms | 0 | 0 | | | 1.1 s | 1.4 s |
+| WebSocket, 500 ms | 2 | 2 | 1.7 s | 0.4 s | 1.8 s | 1.9 s |
+| WebSocket, 700 ms | 12 | 5 | 46 s | 3.5 s | 15 s | 2.1 s |
+| WebSocket, 1 s | 20 | 13 | 46 s | 9.4 s | 8.4 s | 6.1 s |
+| WebSocket, 1.5 s | 20 | 18 | 46 s | 16 s | 6.3 s | 6.7 s |
+
+On real processes no UDP viewer froze, behind 200 ms to 1.5 s. Seven WebSockets behind 1 s were frozen for 0.4 to 16% of a minute, and three behind 500 ms for up to 0.5%.
+
+**Cost.** A longer lease is a slower failover. For up to about 4 s after the way back has suddenly gained 150 ms or so, as when a cellular uplink stalls, the lease is 2 s for 0.9.
+Behind a standing queue a WebSocket's is two round trips and 600 ms, and its failover beside a queue of 300 ms takes 0.3 s longer. A Ping that has a `transit` is up to 16 bytes longer. An older relay ignores it.
+
+**Tests.** `TestAnUploadThatFillsADeepQueueFreezesNobodyOnUDP` and `TestMostWebSocketsOutliveAnUploadThatFillsADeepQueue` fail without the first fix, and `TestAFailoverBehindADeepQueueDoesNotTakeItForDistance` without the second.
+`TestAnUploadThatHasEndedDoesNotSlowAFailover` and `viewer/stretch_test.go` hold the way back to the usual lease.
+
+**Left.**
+
+- A WebSocket can still be reset as the queue fills: the first Ping to ask comes too late, or acknowledgements stop for so long that video is due while it waits for TCP's window. The next connection must then open its window at a round trip of a second,
+  and is often reset too. `TestAnUploadThatFillsADeepQueueFreezesNoWebSocket` is expected to fail.
+- A viewer that joins behind the queue, or hops to another camera, has no round trip by which to prove a frame on time, so it must show none. `TestAViewerThatJoinsBehindADeepQueueHasAPicture` is expected to fail.
+
+**Tried.** To begin with 3 s in place of 2 kept no more WebSockets. To give the next session the stretched lease from its start made their failovers slower: a median of 8.7 s for 6.1 behind 1 s, and 14 s for 6.7 behind 1.5 s.
