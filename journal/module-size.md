@@ -44,7 +44,7 @@ So it is not enough to leave a function uncalled. The linker keeps whatever a pa
 
 Reports of `sim` on `relay-faults`, `long-lossy` and `every-fault` were the same to the byte before and after the first step. The others change nothing outside a browser.
 
-Later, `failover` was compiled without inlining too, which saved 2.8 kB and paid for [its rules for a jam](bug-35-redials-fill-the-way-back.md). The same for `tinyjson` saved 4 kB.
+Later, `failover` was compiled without inlining too, which saved 2.8 kB and paid for [its rules for a jam](bug-35-redials-fill-the-way-back.md). The same for `tinyjson` saved 4 kB, and for `control` 2.
 
 ## What we left
 
