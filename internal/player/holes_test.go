@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/testkit"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/internal/wire"
 )
@@ -36,4 +37,19 @@ func TestOnlyHolesWithNoFrameAndNoLargePacketCountAgainstUDP(t *testing.T) {
 			t.Errorf("%s: it counts: %v", rule, got)
 		}
 	}
+}
+
+// A stock encoder's small frames have any size, and its keyframes' packets may be larger still.
+func TestOneMiddlingPacketDoesNotVouchForAPathThatBringsNoFrame(t *testing.T) {
+	if testkit.KnownBug(t, `it stays`) {
+		return
+	}
+	var h holes
+	for n := range 600 {
+		packet := append(wire.Header{PayloadType: 96, Seq: uint16(2 * n)}.Append(nil, session.Extensions{}), make([]byte, 1300-n)...)
+		if h.narrow(units.Instant(time.Hour).Add(time.Duration(n)*100*ms), packet) {
+			return
+		}
+	}
+	t.Error("after a minute of holes and no frame, it stays")
 }
