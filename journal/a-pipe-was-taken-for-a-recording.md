@@ -13,3 +13,14 @@ Two siblings were paced in the same way. A file that grows is now left until it 
 A file that grows less often than once a second is played until it first does, since until then it is a recording like any other. `TestAFileThatGrowsSeldomIsNotPlayedMeanwhile` is expected to fail.
 
 **The tests.** `TestAPipeIsALiveSource`, `TestStandardInputAndSocketsAreReadAsPipes`, `TestAFileThatIsStillWrittenIsNotPlayedAsARecording` and `TestALivePlaylistIsRefused` fail without the fix.
+
+## Two holes in that fix
+
+Found by a tester of the camera's sources.
+
+**A live stream's master playlist was still played,** 7 s old as 48 ms. It has no segments of its own, and never grows. The lists that it names are now read too, as are those in an `ffconcat` list.
+`TestAListThatNamesALivePlaylistIsRefused` fails without that. A DASH manifest, and a list that names a pipe or a growing file, were not tried, and are not looked into.
+
+**Standard input in FLV, NUT or Matroska was dark for good after 3 s of silence.** The decoder was started again, and the next had missed the header. Once it has given a picture, such a decoder is now never given up for a silence.
+All three came back after the tester's pause of 4 s, and `TestStandardInputIsGivenUpForASilenceOnlyIfItCanBeJoinedAgain` fails without the fix.
+The cost: one that hangs is not replaced, which would not have helped. The container is told by its time base, so one with a header and 90,000 ticks a second is still given up.

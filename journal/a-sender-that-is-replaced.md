@@ -26,3 +26,18 @@ ffmpeg's `setts` filter holds each packet until the next, and its threads hold a
 
 **What is left.** A late sender stays dark if it comes back within 3 s on its old socket, or answers no probe, or sends bare H.264, whose count of pictures shows no jump. Its queue may still be there, and nothing shows that it is not.
 `TestALateSenderThatIsRestartedOnItsOldSocketComesBack` is expected to fail.
+
+## Three faults of that fix
+
+Found by a tester of the camera's sources.
+
+**A new SPS lost the lookahead.** x264 sends one, and no settings, when its pictures change shape. That was taken for another encoder, and pictures of 930 ms passed for 340.
+An SPS alone now keeps what was known, unless the timestamps jump within 3 s of it (`restart.go`). The tester's case went from about 400 late frames to none, and `TestALookaheadOutlivesANewSPSUnlessTheTimestampsJump` fails without the fix.
+The cost: an encoder that names no settings, and takes over from one with a lookahead without a jump, is charged for that lookahead until the agent is restarted.
+
+**Open: a restart behind a NAT forgives a backlog.** The NAT gives the new port and answers the probes itself, so a queue beyond it is neither gone nor timed: 1.1 s passed for 115 ms. "Behind a forwarder the backlog stands" holds only if it keeps one port.
+The packets are the same as those of a near sender whose own queue went with it. A lower TTL might give a NAT away, but not a proxy, and was not tried. Otherwise only to forgive no restart mends it, which leaves every late sender dark until it is stopped for 3 s.
+`TestARestartBehindANATForgivesNoBacklog` is expected to fail.
+
+**Open: a change of size stops the picture,** for about 180 ms, and over SRT for 378 to 905 ms. The old encoders stop before the new ones start. Over SRT the first keyframe is then probably too late, and is asked for again.
+No fix was tried: the old encoders would have to be fed scaled pictures meanwhile. `TestAChangeOfSizeDoesNotStopThePicture` is expected to fail.

@@ -20,3 +20,15 @@ To date pictures by their arrival, or to take any rate, would have shown every c
 - A link that carries, evenly and to within 0.5%, a usual rate below the camera's is taken for the camera (`TestALinkThatCarriesJustAUsualRateIsNotTakenForTheCamera`). That was so of one rate, and is now of fourteen.
 
 The `X-Timestamp` that some servers give each picture would mend both for those. It was not tried: ffmpeg drops it, so the tap would have to read the stream.
+
+## Two more faults
+
+Found by a tester of the camera's sources.
+
+**B-frames were not counted in a bare stream,** since only timestamps told of them. At 15 frames a second, pictures of 472 ms passed for 283.
+They are now taken from the encoder's settings and the SPS (`opening.go`), which gives what MPEG-TS does. The tester's three cases went from nearly every frame late to none shown, and `TestTheBFramesOfABareStreamAreCounted` fails without the fix. H.265 was not run.
+Without the settings, as many B-frames are assumed as the SPS nests. That overstates a stream which declares more than it uses, and understates a long run: `TestBFramesThatABareStreamDoesNotNameAreCounted` is expected to fail. The slices' types would tell, but only keyframes are read.
+
+**A link that was rough in the first 6 s left a healthy camera dark for good,** since its rate was never sought again. It now is, until a picture has been shown. Once one has held for 13 s the agent connects again, which drops what has queued, and counts afresh.
+The tester's cameras were back 16 s after their links had calmed. `TestARateThatARoughLinkHidIsFoundOnceItIsCalm` covers the search, but not the hanging up.
+The cost: a thin link that carries just a usual rate for that long is taken for the camera whenever it does so, and not only at the start. A source that pushes must call again.

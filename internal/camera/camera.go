@@ -180,6 +180,10 @@ func (c *Camera) encodeAt(ctx context.Context, pace *frameRate, source *decoder,
 		if err := dates.review(p.arrived, time.Duration(baseAge.Load())); err != nil {
 			return err
 		}
+		// One that was shown has the assumed rate, so any other is its link's. A new connection drops what has queued.
+		if source.uneven = source.uneven && !live; source.uneven && source.recount.found(p.arrived) {
+			return errRecount
+		}
 		if dates.measured {
 			if dates.measured = false; pace.startsAnew(1 / dates.interval.Seconds()) {
 				return nil
@@ -230,6 +234,8 @@ func keepRunning(ctx context.Context, log *slog.Logger, run func() error) {
 var (
 	errSilent = errors.New("it gave no picture for too long")
 	errLate   = errors.New("it stayed late")
+
+	errRecount = errors.New("its pictures now come at a usual rate")
 
 	errNoKeyframe = errors.New("it sent no keyframe")
 	errNotTS      = errors.New("it is not MPEG-TS")

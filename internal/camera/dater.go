@@ -41,6 +41,8 @@ type dater struct {
 	report   tap.Report // the last that was heeded
 	newest   time.Time  // the last date given
 
+	jumpedAt, amendedAt time.Time // when the timestamps last did, and the encoder's SPS last was
+
 	last picture // without its pixels
 	// Since the timestamps jumped: their steps, until there are enough to give the interval.
 	steps               []time.Duration
@@ -71,10 +73,9 @@ func (d *dater) reconnect(now time.Time) {
 func (d *dater) date(p *picture) (ok bool) {
 	followed := d.follow(*p)
 	heard := d.source.tap.Heard()
-	held := d.encoder.held + int(d.source.reordering.Load()) + p.held
 	d.meter.Reporting = heard.Reporting
 	p.captured, ok = d.meter.Date(p.arrived, p.stamp+time.Duration(heard.Origin)*time.Second/ticksPerSecond, media.SourceDelay{
-		RoundTrip: heard.RoundTrip, Latency: heard.Latency, Reordering: time.Duration(held) * d.interval,
+		RoundTrip: heard.RoundTrip, Latency: heard.Latency, Reordering: time.Duration(d.held(*p)) * d.interval,
 		Declared: d.Source.Delay, Decoding: d.source.source.decoding(d.interval),
 	})
 	if ok = ok && !heard.Pending; heard.Report != d.report && d.meter.Steady() {

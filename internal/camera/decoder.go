@@ -45,8 +45,10 @@ type decoder struct {
 	reordering    atomic.Int32 // in frames
 	opening       atomic.Pointer[opening]
 	untimed       atomic.Bool // its timestamps may only be a count
+	headed        atomic.Bool // its container cannot be joined in mid-stream, as MPEG-TS and bare streams can
 	stretch       float64     // by which such a count is put right
-	uneven        bool        // its pictures came at no usual rate
+	uneven        bool        // its pictures came at no usual rate, and none has been shown
+	recount       recount
 
 	mu      sync.Mutex
 	holding age.Holding
@@ -204,7 +206,11 @@ func (d *decoder) next() (picture, error) {
 	}
 	p := *d.announced
 	p.arrived, d.announced = time.Now(), nil
-	d.watchdog.Reset(sourcePatience)
+	if d.Stdin != nil && d.headed.Load() { // the next ffmpeg would have missed the header, for good
+		d.watchdog.Stop()
+	} else {
+		d.watchdog.Reset(sourcePatience)
+	}
 	if d.source.written(d.file) {
 		return picture{}, errGrowing
 	}

@@ -1,12 +1,13 @@
 package camera
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
+	"strings"
 	"time"
 )
 
@@ -56,17 +57,47 @@ func (s Source) awaitFinished(ctx context.Context) {
 	}
 }
 
-// livePlaylist reports whether the source's file is a list of segments that is yet to end (RFC 8216 §4.3.3.4).
+// livePlaylist reports whether the source's file is a list of segments that is yet to end (RFC 8216 §4.3.3.4),
+// or names one, as a master playlist or one of ffmpeg's own lists may.
 func (s Source) livePlaylist() bool {
+	const mostFiles = 10_000
+	names, seen := []string{s.Name}, map[string]bool{s.Name: true}
+	for i := 0; i < len(names); i++ {
+		list := readList(names[i])
+		if strings.Contains(list, "#EXTINF") {
+			if !strings.Contains(list, "#EXT-X-ENDLIST") {
+				return true
+			}
+			continue
+		}
+		for line := range strings.Lines(list) {
+			name := strings.Trim(strings.TrimPrefix(strings.TrimSpace(line), "file "), " '")
+			if name = strings.TrimPrefix(name, "file:"); !filepath.IsAbs(name) {
+				name = filepath.Join(filepath.Dir(names[i]), name)
+			}
+			if line[0] != '#' && !seen[name] && len(names) < mostFiles {
+				names, seen[name] = append(names, name), true
+			}
+		}
+	}
+	return false
+}
+
+// readList returns a file's text if it is a list of others, and otherwise nothing.
+func readList(name string) string {
 	const longest = 16 << 20
-	file, err := os.Open(s.Name)
+	if (Source{Name: name}).recording() == nil { // to open a pipe would wait for its writer
+		return ""
+	}
+	file, err := os.Open(name)
 	if err != nil {
-		return false
+		return ""
 	}
 	defer file.Close()
-	if start, _ := io.ReadAll(io.LimitReader(file, 7)); string(start) != "#EXTM3U" {
-		return false
+	start, _ := io.ReadAll(io.LimitReader(file, 8))
+	if !strings.HasPrefix(string(start), "#EXTM3U") && string(start) != "ffconcat" {
+		return ""
 	}
-	list, _ := io.ReadAll(io.LimitReader(file, longest))
-	return bytes.Contains(list, []byte("#EXTINF")) && !bytes.Contains(list, []byte("#EXT-X-ENDLIST"))
+	rest, _ := io.ReadAll(io.LimitReader(file, longest))
+	return string(start) + string(rest)
 }

@@ -107,3 +107,45 @@ func TestAFileThatGrowsSeldomIsNotPlayedMeanwhile(t *testing.T) {
 		}
 	}
 }
+
+func TestAListThatNamesALivePlaylistIsRefused(t *testing.T) {
+	folder := t.TempDir()
+	os.Mkdir(filepath.Join(folder, "low"), 0o700)
+	os.WriteFile(filepath.Join(folder, "master"), []byte("#EXTM3U\r\n#EXT-X-STREAM-INF:BANDWIDTH=1\r\nmaster\r\n#EXT-X-STREAM-INF:BANDWIDTH=2\r\nlow/v.m3u8\r\n"), 0o600)
+	os.WriteFile(filepath.Join(folder, "concat"), []byte("ffconcat version 1.0\nfile 'master'\n"), 0o600)
+	for end, live := range map[string]bool{"": true, "#EXT-X-ENDLIST\n": false} {
+		os.WriteFile(filepath.Join(folder, "low", "v.m3u8"), []byte("#EXTM3U\n#EXTINF:2,\nv0.ts\n"+end), 0o600)
+		for _, list := range []string{"master", "concat"} {
+			if _, err := (Source{Name: filepath.Join(folder, list)}).input(); (err != nil) != live {
+				t.Errorf("%s, with one that ends with %q: %v", list, end, err)
+			}
+		}
+	}
+}
+
+func TestStandardInputIsGivenUpForASilenceOnlyIfItCanBeJoinedAgain(t *testing.T) {
+	stdin := testkit.Must(syscall.Dup(0))
+	defer syscall.Close(stdin)
+	defer unix.Dup2(stdin, 0)
+	for format, want := range map[string]bool{"flv": false, "nut": false, "matroska": false, "mpegts": true, "h264": true} {
+		video := testkit.Must(exec.Command("ffmpeg", strings.Fields("-f lavfi -i testsrc2=duration=2 -c:v libx264 -preset ultrafast -f "+format+" -")...).Output())
+		ours, theirs, _ := os.Pipe()
+		unix.Dup2(int(ours.Fd()), 0)
+		ours.Close()
+		go func() { theirs.Write(video); theirs.Close() }()
+		d := testkit.Must(Source{Name: "/dev/stdin"}.open(t.Context()))
+		for range 10 {
+			testkit.Must(d.next())
+		}
+		eventually(t, "its packets are heard of", func() bool {
+			d.mu.Lock()
+			defer d.mu.Unlock()
+			return d.holding.Packets() > 0
+		})
+		testkit.Must(d.next())
+		if got := d.watchdog.Stop(); got != want {
+			t.Errorf("%s: it would be given up: %v", format, got)
+		}
+		d.close(nil)
+	}
+}

@@ -2,6 +2,7 @@ package camera
 
 import (
 	"bytes"
+	"cmp"
 	"regexp"
 	"strconv"
 
@@ -13,16 +14,29 @@ type opening struct {
 	sps  string // stands for the encoder's settings
 	said bool   // what they are, as x264 does only at the start of a stream
 	held int    // pictures, beyond its B-frames. Timestamps show none of them
+	// reordered is the pictures' delay by B-frames, for a stream with no timestamps to show it.
+	reordered int
+	// amends is the earlier opening of its connection, if this one has only another SPS.
+	amends *opening
 }
 
 // readOpening takes a first packet, with the stream's parameter sets before it.
 func readOpening(packet []byte) opening {
 	o := opening{sps: string(findSPS(packet))}
 	if options := settings(packet, "x265 (build"); len(options) > 0 {
-		o.said, o.held = true, x265Holds(options)
+		o.said, o.held, o.reordered = true, x265Holds(options), reorderedBy(options["bframes"], 0)
 		return o
 	}
+	var vui h264.SPS_VUI
+	if sps := new(h264.SPS); sps.Unmarshal([]byte(o.sps)) == nil && sps.VUI != nil {
+		vui = *sps.VUI
+	}
+	var depth int
+	if vui.BitstreamRestriction != nil {
+		depth = int(min(vui.BitstreamRestriction.MaxNumReorderFrames, mostReordered))
+	}
 	options := settings(packet, x264Banner)
+	o.reordered = reorderedBy(options["bframes"], depth)
 	if o.said = len(options) > 0; !o.said {
 		return o
 	}
@@ -30,11 +44,19 @@ func readOpening(packet []byte) opening {
 	if options["sliced_threads"] == 0 && options["threads"] > 1 { // its lookahead then has a thread, and a queue for it
 		o.held += options["bframes"] + 1
 	}
-	var sps h264.SPS
-	if sps.Unmarshal([]byte(o.sps)) == nil && sps.VUI != nil && sps.VUI.TimingInfo != nil && !sps.VUI.TimingInfo.FixedFrameRateFlag {
+	if vui.TimingInfo != nil && !vui.TimingInfo.FixedFrameRateFlag {
 		o.held++ // it waits for the next picture, to learn how long this one lasts
 	}
 	return o
+}
+
+// mostReordered is H.264's limit on the pictures that a decoder keeps.
+const mostReordered = 16
+
+// reorderedBy adds the B-frames that an encoder waits for to the pictures that our decoder does. Either may
+// be unknown: it takes at least as many B-frames as the depth, and x264 and x265 nest theirs two deep.
+func reorderedBy(bframes, depth int) int {
+	return max(bframes, depth) + cmp.Or(depth, min(bframes, 2))
 }
 
 // after returns what is known, given what the last connection showed. A client of
@@ -46,7 +68,7 @@ func (o opening) after(last opening) opening {
 	return o
 }
 
-// replaces reports whether a later keyframe of the same connection is from another encoder.
+// replaces reports whether a later keyframe of the same connection may be from another encoder.
 func (o opening) replaces(last opening) bool {
 	return o != last && (o.said || o.sps != "" && o.sps != last.sps)
 }

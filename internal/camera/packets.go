@@ -2,6 +2,7 @@ package camera
 
 import (
 	"bufio"
+	"cmp"
 	"fmt"
 	"io"
 	"strings"
@@ -32,6 +33,7 @@ func (d *decoder) watchPackets(packets io.Reader) {
 			fmt.Sscanf(lines.Text(), "#tb 0: %d/%d", &seconds, &ticks) // or another line of the header
 			if codec, ok := strings.CutPrefix(lines.Text(), "#codec_id 0: "); ok {
 				d.untimed.Store(untimed(codec, int(seconds), int(ticks)))
+				d.headed.Store(!d.untimed.Load() && ticks != ticksPerSecond)
 			}
 			continue
 		}
@@ -61,6 +63,9 @@ func (d *decoder) watchKeyframes(lengths, keyframes io.Reader) {
 		}
 		n, _ := io.ReadFull(keyframes, start[:min(size, int64(len(start)))])
 		if o, last := readOpening(start[:n]), d.opening.Load(); last == nil || o.replaces(*last) {
+			if last != nil && !o.said {
+				o.amends = cmp.Or(last.amends, last)
+			}
 			d.opening.Store(&o)
 		}
 		io.CopyN(io.Discard, keyframes, size-int64(n))

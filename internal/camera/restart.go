@@ -1,6 +1,7 @@
 package camera
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -15,13 +16,13 @@ func jumped(step, took time.Duration) bool { return step < -time.Second || step 
 
 // follow heeds a change of sender. It returns false for a picture that cannot be dated for that.
 func (d *dater) follow(p picture) bool {
-	d.heedOpening()
+	defer d.heedOpening(p.arrived)
 	last := d.last
 	d.last = picture{stamp: p.stamp, arrived: p.arrived}
 	switch step := p.stamp - last.stamp; {
 	case last.arrived.IsZero():
 	case jumped(step, p.arrived.Sub(last.arrived)):
-		d.steps, d.measuring = nil, true
+		d.steps, d.measuring, d.jumpedAt = nil, true, p.arrived
 		if d.restarted(p.arrived, d.source.tap.Heard()) {
 			d.Log.Info("the source has another sender")
 			d.source.tap.TimeAgain()
@@ -45,14 +46,38 @@ func (d *dater) restarted(now time.Time, heard tap.Heard) bool {
 	return now.Sub(heard.NewSender) < sourcePatience+time.Second && (heard.RoundTrip > 0 || heard.Pending)
 }
 
-// heedOpening counts what the source's encoder has last said that it holds back.
-func (d *dater) heedOpening() {
-	opening := d.source.opening.Load()
-	if opening == d.opening || opening == nil || d.Source.Recorded {
+// heedOpening counts what the source's encoder has last said that it holds back. An SPS alone does not
+// make it another encoder, since x264 sends one when its pictures change shape. With a jump it does.
+func (d *dater) heedOpening(now time.Time) {
+	latest := d.source.opening.Load()
+	if latest == nil {
 		return
 	}
-	if d.opening, d.encoder = opening, opening.after(d.encoder); d.encoder.held > 0 {
-		d.Log.Warn("the source's encoder holds pictures back, which counts toward their age",
-			"by", (time.Duration(d.encoder.held) * d.interval).Round(time.Millisecond), "try", "-tune zerolatency at the source, or --source-recorded if it plays a recording")
+	if first := cmp.Or(latest.amends, latest); d.opening == nil || first != cmp.Or(d.opening.amends, d.opening) {
+		d.opening, d.encoder, d.amendedAt = first, first.after(d.encoder), time.Time{}
+		if d.encoder.held > 0 && !d.Source.Recorded {
+			d.Log.Warn("the source's encoder holds pictures back, which counts toward their age",
+				"by", (time.Duration(d.encoder.held) * d.interval).Round(time.Millisecond), "try", "-tune zerolatency at the source, or --source-recorded if it plays a recording")
+		}
 	}
+	if latest != d.opening {
+		d.opening, d.amendedAt = latest, now
+		d.encoder.sps, d.encoder.reordered = latest.sps, max(d.encoder.reordered, latest.reordered)
+	}
+	// The keyframe and the jump are heard of by different ways, in either order.
+	if !d.amendedAt.IsZero() && d.amendedAt.Sub(d.jumpedAt).Abs() < sourcePatience {
+		d.encoder = *latest
+	}
+}
+
+// held returns how many pictures later than p its encoder and our decoder had to see.
+func (d *dater) held(p picture) int {
+	held := int(d.source.reordering.Load()) + p.held
+	if d.source.untimed.Load() {
+		held = max(held, d.encoder.reordered)
+	}
+	if d.Source.Recorded {
+		return held
+	}
+	return held + d.encoder.held
 }

@@ -1,6 +1,7 @@
 package camera
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net"
@@ -18,6 +19,7 @@ import (
 	"github.com/steadycast/steadycast/internal/camera/tap"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/testkit"
+	"github.com/steadycast/steadycast/internal/units"
 )
 
 // sender is a drone that is restarted by the test.
@@ -223,6 +225,85 @@ func TestASourceThatSlowsDownLosesNoMorePictures(t *testing.T) {
 		}
 		if kept != tc.kept {
 			t.Errorf("of %d pictures a second, %d were kept", tc.fps, kept)
+		}
+	}
+}
+
+// The NAT gives the restarted sender a new port, and answers probes itself. The queue is beyond it, and stands.
+func TestARestartBehindANATForgivesNoBacklog(t *testing.T) {
+	if testkit.KnownBug(t, `its backlog is forgiven`) {
+		return
+	}
+	if now := time.Now(); new(dater).restarted(now, tap.Heard{NewSender: now, RoundTrip: time.Millisecond}) {
+		t.Error("its backlog is forgiven")
+	}
+}
+
+// ffmpeg's long probe waits for the sound as well as for the keyframe.
+func TestSoundThatNeverComesDoesNotDelayAJoinOverAConnection(t *testing.T) {
+	if testkit.KnownBug(t, `no picture, though its keyframe has come`) {
+		return
+	}
+	video := testkit.Must(exec.Command("ffmpeg", strings.Fields(`-f lavfi -i testsrc2=size=320x180:duration=9 -f lavfi -i sine=duration=9 -c:v libx264 -preset ultrafast -g 200
+		-bsf:v noise=amount=0:drop=eq(n\,0) -c:a aac -bsf:a noise=amount=0:drop=1 -f mpegts -`)...).Output())
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Write(video)
+		w.(http.Flusher).Flush()
+		<-r.Context().Done()
+	}))
+	defer server.Close()
+	ctx, stop := context.WithTimeout(t.Context(), 5*time.Second)
+	defer stop()
+	d, err := Source{Name: server.URL}.open(ctx)
+	if err != nil {
+		t.Fatal("no picture, though its keyframe has come: ", err)
+	}
+	d.close(nil)
+}
+
+// Its first keyframe comes after 3 s, and it ends before a long probe would.
+func TestSoundThatNeverComesDoesNotDelayAJoinOverUDP(t *testing.T) {
+	t.Parallel()
+	url := "udp://" + freeAddress()
+	ctx, stop := context.WithCancel(t.Context())
+	background(t, func(life context.Context) {
+		defer stop()
+		exec.CommandContext(life, "ffmpeg", strings.Fields(`-re -f lavfi -i testsrc2=size=320x180[out0];sine[out1] -t 15 -c:v libx264 -preset ultrafast -tune zerolatency -g 25
+			-bsf:v noise=amount=0:drop=key*lt(n\,75) -c:a aac -bsf:a noise=amount=0:drop=1 -max_interleave_delta 1 -flush_packets 1 -f mpegts `+url)...).Run()
+	})
+	d, err := Source{Name: url}.open(ctx)
+	if err != nil {
+		t.Fatal("no picture, though its keyframes have come: ", err)
+	}
+	d.close(nil)
+}
+
+// Each encoder is made to take 300 ms to start, as on a slow machine.
+func TestAChangeOfSizeDoesNotStopThePicture(t *testing.T) {
+	if testkit.KnownBug(t, `the picture stopped for`) {
+		return
+	}
+	const start = 300 * time.Millisecond
+	var video []byte
+	for i, size := range []string{"320x176", "480x272"} {
+		video = append(video, testkit.Must(exec.Command("ffmpeg", strings.Fields(fmt.Sprintf(
+			"-f lavfi -i testsrc2=duration=4:size=%s -c:v libx264 -preset ultrafast -output_ts_offset %d -f mpegts -", size, 4*i))...).Output())...)
+	}
+	file := filepath.Join(t.TempDir(), "flight.ts")
+	os.WriteFile(file, video, 0o600)
+	r := prepare(t, Source{Name: file}, client.VP8)
+	r.Options = func(bitrate units.Bitrate) string {
+		time.Sleep(start)
+		return codecs[client.VP8].options(bitrate, 25)
+	}
+	r.start(func(client.Frame) {})
+	for n := 1; ; n++ {
+		eventually(t, "the next frame comes", func() bool { return len(r.got()[0]) > n })
+		if frames := r.got()[0]; frames[n].Keyframe && !bytes.Equal(frames[n].Data[6:10], frames[0].Data[6:10]) { // RFC 6386 §9.1
+			if gap := frames[n].at.Sub(frames[n-1].at); gap >= start {
+				t.Error("the picture stopped for", gap)
+			}
+			return
 		}
 	}
 }

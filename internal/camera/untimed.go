@@ -64,6 +64,30 @@ func (d *decoder) count(first []picture) (_ []picture, rate float64, err error) 
 	return first, rate, nil
 }
 
+// recount goes on seeking the rate of a source that showed none at first.
+type recount struct {
+	pictures []picture // of the last moments
+	checked  time.Time
+	rate     float64
+	since    time.Time // it has held
+}
+
+// found takes a picture's arrival, and reports whether a usual rate other than the assumed one has long held.
+// It asks more than a connection's start does, since a thin link has all day to pass through such a rate.
+func (r *recount) found(arrived time.Time) bool {
+	const heldFor = 10 * time.Second
+	r.pictures = append(r.pictures[max(0, len(r.pictures)-mostSettling):], picture{arrived: arrived})
+	if arrived.Sub(r.checked) < time.Second {
+		return false
+	}
+	r.pictures = slices.DeleteFunc(r.pictures, func(p picture) bool { return arrived.Sub(p.arrived) > countedFor })
+	rate, _ := usualRate(r.pictures)
+	if r.checked = arrived; rate != r.rate {
+		r.rate, r.since = rate, arrived
+	}
+	return rate != assumedRate && arrived.Sub(r.since) >= heldFor
+}
+
 func (d *decoder) stretched(stamp time.Duration) time.Duration {
 	if d.stretch == 0 {
 		return stamp

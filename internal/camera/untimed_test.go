@@ -1,6 +1,7 @@
 package camera
 
 import (
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -66,5 +67,23 @@ func TestALinkThatCarriesJustAUsualRateIsNotTakenForTheCamera(t *testing.T) {
 	}
 	if _, ok := usualRate(arrivals(15, 0, rand.New(rand.NewPCG(0, 0)))); ok {
 		t.Error("its backlog passes for fresh")
+	}
+}
+
+// The link's delay wanders by 150 ms for 8 s, and is then calm.
+func TestARateThatARoughLinkHidIsFoundOnceItIsCalm(t *testing.T) {
+	for rate, want := range map[float64]bool{30: true, 15: true, assumedRate: false, 13.3: false} {
+		var r recount
+		var found time.Duration
+		for n := 0.0; n < 30*rate && found == 0; n++ {
+			at := n / rate
+			at += 0.075 * (1 - math.Cos(min(at, 8)*math.Pi/2))
+			if r.found(time.Unix(1, int64(at*1e9))) {
+				found = time.Duration(at * 1e9)
+			}
+		}
+		if (found > 0) != want || want && found < 18*time.Second {
+			t.Errorf("%v a second is found after %v", rate, found)
+		}
 	}
 }

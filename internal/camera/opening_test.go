@@ -1,0 +1,84 @@
+package camera
+
+import (
+	"fmt"
+	"log/slog"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/camera/tap"
+	"github.com/steadycast/steadycast/internal/testkit"
+)
+
+func TestALookaheadOutlivesANewSPSUnlessTheTimestampsJump(t *testing.T) {
+	const lookahead, never = 20, -1
+	for _, tc := range []struct {
+		rule      string
+		sps, jump int // at which picture
+		want      int
+	}{
+		{"its pictures change shape", 200, never, lookahead},
+		{"they do before the first is dated", 0, never, lookahead},
+		{"it jumps long before", 200, 10, lookahead},
+		{"it jumps long after", 10, 200, lookahead},
+		{"another encoder's keyframe is heard of first", 198, 200, 0},
+		{"its picture is", 202, 200, 0},
+	} {
+		source := &decoder{tap: new(tap.Tap)}
+		keyframe := func(packet string) {
+			source.watchKeyframes(strings.NewReader(fmt.Sprintf("0, 0, 0, 0, %d,", len(packet))), strings.NewReader(packet))
+		}
+		keyframe("\x00\x00\x01\x67a\x00\x00\x01\x06x264 - core 164 rc_lookahead=20")
+		d := &dater{Config: Config{Log: slog.New(slog.DiscardHandler)}, source: source, interval: frameTime}
+		p := picture{arrived: time.Unix(1, 0)}
+		for n := range 300 {
+			if n == tc.sps {
+				keyframe("\x00\x00\x01\x67b")
+			}
+			if n == tc.jump {
+				p.stamp -= time.Hour
+			}
+			p.arrived, p.stamp = p.arrived.Add(frameTime), p.stamp+frameTime
+			d.date(&p)
+		}
+		if got := int(d.meter.Delay().Reordering / frameTime); got != tc.want {
+			t.Errorf("%s: %d pictures are counted", tc.rule, got)
+		}
+	}
+}
+
+// countedInBare returns how many pictures the agent takes a bare stream of x264's to be delayed by.
+func countedInBare(t *testing.T, options string) int {
+	file := filepath.Join(t.TempDir(), "flight.h264")
+	testkit.Must(exec.Command("ffmpeg", strings.Fields("-f lavfi -i testsrc2=duration=1 -c:v libx264 -preset ultrafast -tune zerolatency -threads 1 "+options+" "+file)...).Output())
+	source := testkit.Must(Source{Name: "file://" + file}.open(t.Context()))
+	defer source.close(nil)
+	eventually(t, "the first packet is read", func() bool { return source.opening.Load() != nil && source.untimed.Load() })
+	d := &dater{Config: Config{Log: slog.New(slog.DiscardHandler)}}
+	d.connect(source, frameTime, []picture{{arrived: time.Now()}})
+	return int(d.meter.Delay().Reordering / frameTime)
+}
+
+const withoutBanner = " -bsf:v filter_units=remove_types=6"
+
+// The figures are those that the timestamps of MPEG-TS give.
+func TestTheBFramesOfABareStreamAreCounted(t *testing.T) {
+	for options, want := range map[string]int{"-bf 0": 0, "-bf 1": 2, "-bf 3": 5, "-bf 8": 10, "-bf 0" + withoutBanner: 0, "-bf 2" + withoutBanner: 4} {
+		if got := countedInBare(t, options); got != want {
+			t.Errorf("%s: got %d, want %d", options, got, want)
+		}
+	}
+}
+
+// Its SPS says only how deep they nest. The slices' types would say the rest.
+func TestBFramesThatABareStreamDoesNotNameAreCounted(t *testing.T) {
+	if testkit.KnownBug(t, `pictures are counted, of 10`) {
+		return
+	}
+	if got := countedInBare(t, "-bf 8"+withoutBanner); got < 10 {
+		t.Errorf("%d pictures are counted, of 10", got)
+	}
+}
