@@ -26,5 +26,5 @@ The estimate is made only at first hand, or it would grow as relays asked each o
 
 **The cost.** While an encoder is behind, its relay gets a request a second from each peer. Each move makes it seem about 1 ms further behind. Where the two directions between relays differ, a move is out by half the difference, either way, as it is for the encoder's own link.
 
-**What is left.** A relay that has had no quick word of a debt, and can reach no relay that has, still forgives what the quickest took. That is the known issue of a relay that nothing can tell, in part.
+**What is left.** A relay that has had no quick word of a debt, and can reach no relay that has, still forgives what the quickest took. `TestWordOfABacklogThatIsOnlyEverSlowPaysNoneOfIt` is expected to fail.
 The way itself is forgiven once if the maker dies before it has answered twice, or if the new relay has only just started.

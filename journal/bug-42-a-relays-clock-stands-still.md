@@ -91,6 +91,7 @@ A pause shows in the old session's video (`forewarning.go`). So no rise is count
 On the same real processes no drain of 10 freezes anybody. With relays 50 ms apart 3 of 10 freeze the furthest viewer, as before the pause was owned up to, where 7 froze it or the next. `TestALongerWayIsTakenForAPauseOnlyIfVideoCannotShowOtherwise` fails without it.
 
 **What it cost.** A pause goes unowned if the old session's video does not show it, and that session then ends before its next Pong: one under 30 ms, in that session's first 3 s, or between its last frame and the new session's first Pong.
+`TestAPauseIsOwnedUpToThoughTheOldSessionEndsWithNoSignOfIt` has all three, and is expected to fail.
 
 ## What is left
 

@@ -15,7 +15,7 @@ A program that reads the API itself must ask the `unreached` to have the whole l
 On real processes the page and `watch` at each relay had all three cameras 45 s into the cut, and the arrow key played one from beyond it.
 
 **Still open.** After ten minutes the others forget a relay that `--peers` does not name, and their lists no longer name it (`TestARelayThatIsLongCutOffIsStillNamedInLists`).
-To remember it for ever would have every client ask every relay that ever died. Nor is a ninth named; those that last had the most cameras come first.
+To remember it for ever would have every client ask every relay that ever died. Nor is a ninth named (`TestAListNamesEveryPeerBeyondALargeCut`); those that last had the most cameras come first.
 
 **Three gaps in the fix,** found by a tester of it. Each left a live camera out of a list.
 

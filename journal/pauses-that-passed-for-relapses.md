@@ -9,4 +9,4 @@ Found by a tester of frames' ages, who stopped a real process and set its clocks
 **The fix** (`backlog/pace.go`). A WHIP encoder that has kept pace for longer than the longest proof, and then gains over 100 ms within one window, starts from the shortest again.
 The gaps are now 1.8, 1.9, 1.9, 2.1, 2.2 and 2.8 s for our viewer, and little more than the pause for a plain player. `TestEachPauseOfOurOwnClockCostsNoMoreThanTheFirst` fails without it.
 
-**The cost.** An encoder with a backlog from before its first frame, which it sends in leaps over 3.2 s apart, is shown again sooner after each. Pauses that are closer than that still double the proof.
+**The cost.** An encoder with a backlog from before its first frame, which it sends in leaps over 3.2 s apart, is shown again sooner after each. Pauses that are closer than that still double the proof: with 3 s between them, the fifth and all later ones leave no picture. `TestPausesOfOurOwnClockThatAreCloseTogetherCostNoMoreThanTheFirst` is expected to fail.

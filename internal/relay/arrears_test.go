@@ -233,3 +233,29 @@ func TestTheWayBetweenRelaysIsAllowedForOnce(t *testing.T) {
 		t.Errorf("the account has aged by %v at its maker, and %v at the other", here, there)
 	}
 }
+
+func TestWordOfABacklogThatIsOnlyEverSlowPaysNoneOfIt(t *testing.T) {
+	if testkit.KnownBug(t, `word that took 3s: late frames passed for fresh`) {
+		return
+	}
+	for _, took := range []time.Duration{0, 3 * time.Second} {
+		p := newPair()
+		p.busDown = true
+		e := p.late()
+		var held [][]byte
+		p.here.bus = heldBus{p.here.bus.(busTo), &held}
+		p.film(p.here, e, time.Second, 3*time.Second)
+		p.here.Closed(p.here.now, e.id, session.Refusal{})
+		p.shown(took, nil, nil)
+		for _, message := range held {
+			p.there.Heard(p.there.now, rivalsSubject, message)
+		}
+		if len(p.there.ledger["cam"]) == 0 {
+			t.Fatal("no word came")
+		}
+		p.shown(3*time.Second, nil, nil)
+		if p.film(p.there, p.there.stockFrom("192.0.2.1", 'e'), 10*time.Second, 3*time.Second) != "" {
+			t.Fatalf("word that took %v: late frames passed for fresh", took)
+		}
+	}
+}

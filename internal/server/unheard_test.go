@@ -88,3 +88,25 @@ func TestWithoutNATSAListNamesEveryPeerThatDoesNotAnswer(t *testing.T) {
 		return slices.Equal(named, beyond)
 	})
 }
+
+func TestAListNamesEveryPeerBeyondALargeCut(t *testing.T) {
+	if testkit.KnownBug(t, `only 8 of 9 are named`) {
+		return
+	}
+	f := newFirm(t)
+	silent := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer silent.Close()
+	c := server.Config{NATS: []string{silent.Addr().String()}}
+	for port := range 9 {
+		c.Peers = append(c.Peers, fmt.Sprint("http://127.0.0.1:", port+1))
+	}
+	r := f.start(c)
+	var named []string
+	eventually(t, "they are missed", func() bool {
+		named = get[struct{ Unreached []string }](r.url+"/api/cameras", f.token(watching("*"))).Unreached
+		return len(named) >= 8
+	})
+	if len(named) < len(c.Peers) {
+		t.Errorf("only %d of %d are named", len(named), len(c.Peers))
+	}
+}
