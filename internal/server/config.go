@@ -94,6 +94,8 @@ type Lab struct {
 	// journal/containing-panics.md.
 	ContainPanics bool
 	// BlindToTCP has a relay do as on a system that is neither Linux nor macOS.
+	// That lets its refusal of TCP be tested, which has no figure. It is off because it takes WebSockets
+	// away; only that test turns it on. See .
 	BlindToTCP bool
 }
 
