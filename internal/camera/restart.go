@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/backlog"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
 
@@ -26,7 +27,10 @@ func (d *dater) follow(p picture) bool {
 		if d.restarted(p.arrived, d.source.tap.Heard()) {
 			d.Log.Info("the source has another sender")
 			d.source.tap.TimeAgain()
-			d.reconnect(p.arrived)
+			// A NAT gives a new port too, and answers probes on the near side of a queue. So a backlog stands.
+			if d.meter.Delay().Backlog <= backlog.Noise {
+				d.reconnect(p.arrived)
+			}
 		}
 		return false
 	case d.measuring && step > 0:
@@ -40,8 +44,7 @@ func (d *dater) follow(p picture) bool {
 	return true
 }
 
-// restarted reports whether a jump is as good as a new connection, which forgives a backlog. The
-// sender's own queue went with its socket. One on its link did not, so that must be one that can be timed.
+// restarted reports whether a jump has come with another socket, whose link can be timed.
 func (d *dater) restarted(now time.Time, heard tap.Heard) bool {
 	return now.Sub(heard.NewSender) < sourcePatience+time.Second && (heard.RoundTrip > 0 || heard.Pending)
 }
