@@ -120,14 +120,13 @@ func TestARestartOverUDPForgivesOnlyABacklogThatHasGone(t *testing.T) {
 			}
 		}()
 	}
-	t.Run("its own queue went with it", func(t *testing.T) {
+	t.Run("one behind a NAT stands", func(t *testing.T) {
 		t.Parallel()
 		answer(t, "127.0.0.41", new(atomic.Pointer[longLink]))
-		s, link, restart := start(t, "127.0.0.41")
+		s, _, restart := start(t, "127.0.0.41")
 		defer s.judge()
 		restart(true)
-		link.set(0)
-		s.awaitPicture()
+		time.Sleep(behind + 5*time.Second)
 	})
 	t.Run("one on its link is timed", func(t *testing.T) {
 		t.Parallel()
