@@ -102,10 +102,15 @@ func (c *Camera) Run(ctx context.Context, write func(client.Frame)) {
 		c.Log.Info("waiting for the camera to push", "to", c.Source)
 	}
 	dates := &dater{Config: c.Config, meter: age.Meter{Synchronised: c.Source.Synchronised}, recovery: age.Recovery{Patience: c.patience}}
+	var swapped time.Time // when the source's file last was
 	keepRunning(ctx, c.Log.With("source", c.Source), func() error {
 		decoder, err := c.Source.open(ctx)
 		if err == nil {
 			err = decoder.close(c.encode(ctx, decoder, dates, write))
+		}
+		if errors.Is(err, errGrowing) && time.Since(swapped) > finishedAfter && c.Source.swapped(decoder.file) {
+			swapped = time.Now()
+			return errSwapped
 		}
 		if errors.Is(err, errGrowing) {
 			c.Log.Warn("the source is not played yet", "because", err)
@@ -153,6 +158,7 @@ func (c *Camera) encodeAt(ctx context.Context, pace *frameRate, source *decoder,
 			encoders[layer].drop()
 		}
 	}()
+	var enlarged buffers
 	var baseAge atomic.Int64 // of the last frame, as it left its encoder
 	for layer := range encoders {
 		encoders[layer] = encoder{
@@ -193,11 +199,16 @@ func (c *Camera) encodeAt(ctx context.Context, pace *frameRate, source *decoder,
 			dates.interval = time.Duration(float64(time.Second) / pace.rate) // what is held back is so many pictures
 			return nil
 		}
-		if source.width != encoders[0].width || source.height != encoders[0].height {
+		if !encoders[0].suits(source.width, source.height) {
 			return nil
 		}
 		if !thin.keeps(p.stamp) {
 			continue
+		}
+		if width, height := encoders[0].width, encoders[0].height; live && (source.width != width || source.height != height) {
+			large := enlarged.free(width * height * 3 / 2)
+			enlarge(large.i420, width, height, p.pixels.i420, source.width, source.height)
+			p.pixels = large
 		}
 		for layer := range encoders {
 			if !live || time.Since(p.captured) > media.Deadline || !encoders[layer].offer(p) {
@@ -239,4 +250,5 @@ var (
 
 	errNoKeyframe = errors.New("it sent no keyframe")
 	errNotTS      = errors.New("it is not MPEG-TS")
+	errMute       = fmt.Errorf("%w, and none of the sound that it names", errNoKeyframe)
 )

@@ -39,6 +39,7 @@ type decoder struct {
 	pictures      *bufio.Reader
 	stamps        *bufio.Reader
 	pipes         []*os.File
+	mute          <-chan bool
 	width, height int      // of the last picture, or at first of the next
 	announced     *picture // by the filter, and yet to be read
 	buffers       buffers
@@ -87,7 +88,9 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*child), op
 	packets, packetsErr := d.extraPipe()
 	lengths, lengthsErr := d.extraPipe()
 	keyframes, keyframesErr := d.extraPipe()
-	if err = errors.Join(picturesErr, stampsErr, packetsErr, lengthsErr, keyframesErr); err == nil {
+	warnings, warningsErr := d.extraPipe()
+	if err = errors.Join(picturesErr, stampsErr, packetsErr, lengthsErr, keyframesErr, warningsErr); err == nil {
+		d.Env, d.mute = append(d.Environ(), reportWarnings), watchWarnings(warnings)
 		err = d.Start()
 	}
 	for _, theirs := range d.ExtraFiles {
@@ -120,9 +123,11 @@ func (d *decoder) extraPipe() (io.Reader, error) {
 func (d *decoder) close(err error) error {
 	err = d.child.close(err)
 	for _, pipe := range d.pipes {
-		pipe.Close()
+		defer pipe.Close()
 	}
 	switch words := d.lastWords.String(); {
+	case strings.Contains(words, "dimensions not set") && <-d.mute:
+		return errMute
 	case strings.Contains(words, "dimensions not set"):
 		return errNoKeyframe
 	case strings.Contains(words, "scan_all_pmts"):

@@ -18,6 +18,8 @@ const finishedAfter = 15 * time.Second
 
 var errGrowing = errors.New("the file is still being written, so it is neither live nor a recording; send live video through a named pipe")
 
+var errSwapped = errors.New("another file has taken its name")
+
 // piped returns ffmpeg's name for the source if it is a pipe or a socket, and otherwise nothing.
 func (s Source) piped() string {
 	switch info, err := os.Stat(s.Name); {
@@ -46,6 +48,13 @@ func (s Source) written(since fs.FileInfo) bool {
 	}
 	now := s.recording()
 	return now != nil && (now.Size() != since.Size() || !os.SameFile(now, since))
+}
+
+// swapped reports whether a finished file has made way for another, which is then as new as at the start.
+// One that is replaced often is live, as a camera's snapshot is.
+func (s Source) swapped(old fs.FileInfo) bool {
+	now := s.recording()
+	return now != nil && !os.SameFile(now, old) && time.Since(old.ModTime()) >= finishedAfter
 }
 
 // awaitFinished returns once the source's file is no longer written.

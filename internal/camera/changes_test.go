@@ -1,0 +1,157 @@
+package camera
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/testkit"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// The first two callers miss the keyframe. The stream then stalls, so a probe that waits for 15 s of it never ends.
+func TestAStreamThatNamesSoundAndSendsNoneIsJoinedWithShortProbes(t *testing.T) {
+	t.Parallel()
+	stream := func(options string) (mute []byte) {
+		all := testkit.Must(exec.Command("ffmpeg", strings.Fields(`-f lavfi -i testsrc2=size=320x180:duration=4 -f lavfi -i sine=duration=4
+			-c:v libx264 -preset ultrafast -g 200 `+options+" -f mpegts -")...).Output())
+		for packet := range slices.Chunk(all, 188) {
+			if pid := int(packet[1]&31)<<8 | int(packet[2]); pid != 0x101 {
+				mute = append(mute, packet...)
+			}
+		}
+		return mute
+	}
+	between, whole := stream(`-bsf:v noise=amount=0:drop=eq(n\,0)`), stream("")
+	var calls atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if calls.Add(1) <= 2 {
+			w.Write(between)
+		} else {
+			w.Write(whole)
+		}
+		w.(http.Flusher).Flush()
+		<-r.Context().Done()
+	}))
+	defer server.Close()
+	d, err := Source{Name: server.URL}.open(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	d.close(nil)
+}
+
+// filmOfSizes returns a file of ten pictures a second, whose size changes every 2 s.
+func filmOfSizes(t *testing.T, sizes ...string) string {
+	var video []byte
+	for i, size := range sizes {
+		video = append(video, testkit.Must(exec.Command("ffmpeg", strings.Fields(fmt.Sprintf(
+			"-f lavfi -i testsrc2=size=%s:duration=2:rate=10 -c:v libx264 -preset ultrafast -tune zerolatency -output_ts_offset %d -f mpegts -", size, 2*i))...).Output())...)
+	}
+	file := filepath.Join(t.TempDir(), "flight.ts")
+	os.WriteFile(file, video, 0o600)
+	return file
+}
+
+// playSizes streams such a file round and round, until each size has been shown. Encoders take start to start.
+func playSizes(t *testing.T, start time.Duration, sizes ...string) (starts int, gap time.Duration) {
+	file, url := filmOfSizes(t, sizes...), "tcp://"+freeAddress()
+	background(t, func(ctx context.Context) {
+		exec.CommandContext(ctx, "ffmpeg", "-re", "-stream_loop", "-1", "-i", file, "-c", "copy", "-f", "flv", "-flush_packets", "1", url+"?listen").Run()
+	})
+	r := prepare(t, Source{Name: url}, client.VP8)
+	var started atomic.Int32
+	r.Options = func(b units.Bitrate) string {
+		if b == ladder[0].bitrate {
+			started.Add(1)
+		}
+		time.Sleep(start)
+		return codecs[client.VP8].options(b, 10)
+	}
+	r.start(func(client.Frame) {})
+	eventually(t, "each size has been played", func() bool { return len(r.got()[0]) > 20*len(sizes) })
+	frames := r.got()[0]
+	for i := 3; i < len(frames); i++ {
+		gap = max(gap, frames[i].Captured.Sub(frames[i-1].Captured))
+	}
+	return int(started.Load()), gap
+}
+
+func TestASmallerPictureOfTheSameShapeKeepsItsEncoders(t *testing.T) {
+	t.Parallel()
+	if starts, _ := playSizes(t, 0, "240x136", "160x88"); starts != 1 {
+		t.Errorf("they were started %d times", starts)
+	}
+}
+
+func TestAChangeOfShapeDoesNotFreezeThePicture(t *testing.T) {
+	if testkit.KnownBug(t, `the picture froze`) {
+		return
+	}
+	if _, gap := playSizes(t, 600*time.Millisecond, "160x88", "88x160"); gap > 250*time.Millisecond {
+		t.Errorf("the picture froze for %v", gap)
+	}
+}
+
+// ffmpeg makes its filters anew for each size, and the one that paces a file then lets a picture go at once.
+func TestAFileWhoseSizeChangesKeepsItsPace(t *testing.T) {
+	if testkit.KnownBug(t, `came too soon`) {
+		return
+	}
+	d := testkit.Must(Source{Name: filmOfSizes(t, "240x136", "160x88")}.open(t.Context()))
+	defer d.close(nil)
+	var earliest time.Duration
+	first := testkit.Must(d.next())
+	for n := range 70 {
+		p := testkit.Must(d.next())
+		early := p.stamp - first.stamp - p.arrived.Sub(first.arrived)
+		if n < 15 {
+			earliest = max(earliest, early)
+		} else if early > earliest+150*time.Millisecond {
+			t.Fatalf("a picture came too soon by %v", early-earliest)
+		}
+	}
+}
+
+func TestAnEnlargedPictureKeepsItsPlanesAndItsSlopes(t *testing.T) {
+	from, to := []byte{0, 100, 100, 200, 7, 9}, make([]byte, 24)
+	want := []byte{0, 25, 75, 100, 25, 50, 100, 125, 75, 100, 150, 175, 100, 125, 175, 200, 7, 7, 7, 7, 9, 9, 9, 9}
+	if enlarge(to, 4, 4, from, 2, 2); !bytes.Equal(to, want) {
+		t.Error(to)
+	}
+}
+
+func TestAFinishedFileThatIsReplacedIsNotWaitedFor(t *testing.T) {
+	t.Parallel()
+	old, next, yesterday := film(t, small), film(t, small), time.Now().Add(-24*time.Hour)
+	source := Source{Name: old}
+	fresh := source.recording()
+	os.Chtimes(old, yesterday, yesterday)
+	r := prepare(t, source, client.VP8)
+	r.start(func(client.Frame) {})
+	r.await(5)
+	if err := os.Rename(next, old); err != nil {
+		t.Fatal(err)
+	}
+	if source.swapped(fresh) {
+		t.Error("one that had just been written passed for finished")
+	}
+	replaced := time.Now()
+	for deadline := replaced.Add(finishedAfter); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+		if frames := r.got()[0]; frames[len(frames)-1].Captured.After(replaced.Add(time.Second)) {
+			return
+		}
+	}
+	t.Error("it is dark")
+}

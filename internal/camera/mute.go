@@ -1,0 +1,26 @@
+package camera
+
+import (
+	"bufio"
+	"io"
+	"strings"
+)
+
+// reportWarnings has ffmpeg write its warnings to a pipe of their own, so that its last words are still its errors.
+const reportWarnings = "FFREPORT=file=/dev/fd/7:level=24"
+
+// watchWarnings says, once ffmpeg has ended, whether its probe waited in vain for sound that the stream names.
+func watchWarnings(warnings io.Reader) <-chan bool {
+	verdict := make(chan bool, 1)
+	go func() {
+		mute := false
+		for lines := bufio.NewScanner(warnings); lines.Scan(); {
+			_, stream, _ := strings.Cut(lines.Text(), "Could not find codec parameters for stream")
+			mute = mute || strings.Contains(stream, "(Audio:")
+		}
+		io.Copy(io.Discard, warnings) // a line too long must not stall it
+		verdict <- mute
+		close(verdict)
+	}()
+	return verdict
+}
