@@ -24,3 +24,9 @@ Found by a tester of the camera's sources.
 **Standard input in FLV, NUT or Matroska was dark for good after 3 s of silence.** The decoder was started again, and the next had missed the header. Once it has given a picture, such a decoder is now never given up for a silence.
 All three came back after the tester's pause of 4 s, and `TestStandardInputIsGivenUpForASilenceOnlyIfItCanBeJoinedAgain` fails without the fix.
 The cost: one that hangs is not replaced, which would not have helped. The container is told by its time base, so one with a header and 90,000 ticks a second is still given up.
+
+## A file that was replaced went dark
+
+Found by a tester of the camera's sources. A file that another replaced by `mv` was taken for one that grows, and left for 15 s.
+Now the new one is opened at once, if the old had not been written for 15 s, and no oftener than that: a snapshot that is replaced again and again is live.
+The picture stops for as long as any start takes. `TestAFinishedFileThatIsReplacedIsNotWaitedFor` fails without it.

@@ -14,9 +14,9 @@ Found by a tester of the clients.
 
 - Every keyframe is read for its encoder's settings, and packets' timestamps pass the muxer unchanged (`packets.go`).
 - After a jump of over a second, the B-frames and the rate are learnt again (`restart.go`).
-- Each picture comes with its own size, and the encoders start again when that changes. A picture is left out only if the last one kept was recent.
-- A jump counts as a new connection only if the video has just begun to come from another socket, whose host answers probes. The sender's own queue went with its socket.
-  One on its link did not, so the link is timed again before any picture is sent. Behind a forwarder the backlog stands.
+- Each picture comes with its own size, and the encoders start again when that changes (but see [below](#what-the-fix-broke)). A picture is left out only if the last one kept was recent.
+- A jump counts as a new connection only if the video has just begun to come from another socket, whose host answers probes, and there is no backlog.
+  With one or without, the link is timed again before any picture is sent.
 
 ffmpeg's `setts` filter holds each packet until the next, and its threads hold a raw picture too. A first attempt cost two frames by those. A second framed the keyframes with a muxer that ffmpeg 7 keeps for JPEG.
 
@@ -24,7 +24,7 @@ ffmpeg's `setts` filter holds each packet until the next, and its threads hold a
 
 **The tests.** `TestASenderThatIsReplacedWithinAConnectionIsDatedAfresh`, `TestARestartOverUDPForgivesOnlyABacklogThatHasGone`, `TestPicturesFollowTheSourcesSize` and `TestASourceThatSlowsDownLosesNoMorePictures`.
 
-**What is left.** A late sender stays dark if it comes back within 3 s on its old socket, or answers no probe, or sends bare H.264, whose count of pictures shows no jump. Its queue may still be there, and nothing shows that it is not.
+**What is left.** A late sender stays dark if it comes back within 3 s. Its queue may still be there, and nothing shows that it is not.
 `TestALateSenderThatIsRestartedOnItsOldSocketComesBack` is expected to fail.
 
 ## Three faults of that fix
@@ -35,9 +35,14 @@ Found by a tester of the camera's sources.
 An SPS alone now keeps what was known, unless the timestamps jump within 3 s of it (`restart.go`). The tester's case went from about 400 late frames to none, and `TestALookaheadOutlivesANewSPSUnlessTheTimestampsJump` fails without the fix.
 The cost: an encoder that names no settings, and takes over from one with a lookahead without a jump, is charged for that lookahead until the agent is restarted.
 
-**Open: a restart behind a NAT forgives a backlog.** The NAT gives the new port and answers the probes itself, so a queue beyond it is neither gone nor timed: 1.1 s passed for 115 ms. "Behind a forwarder the backlog stands" holds only if it keeps one port.
-The packets are the same as those of a near sender whose own queue went with it. A lower TTL might give a NAT away, but not a proxy, and was not tried. Otherwise only to forgive no restart mends it, which leaves every late sender dark until it is stopped for 3 s.
-`TestARestartBehindANATForgivesNoBacklog` is expected to fail.
+**A new port forgave a backlog.** The sender's own queue goes with its socket, and one on its link was to be timed. But a NAT gives the new port too, and answers the probe on the near side of the queue: 405 frames were 1,105 ms old as 115.
+The agent gets the same packets at the same times in both cases, and a lower TTL would give away a NAT but not a proxy. So that part is undone, and none is sent. The cost is the dark sender above, whatever its port.
+The case "one behind a NAT stands" of `TestARestartOverUDPForgivesOnlyABacklogThatHasGone` has taken the place of "its own queue went with it".
 
-**Open: a change of size stops the picture,** for about 180 ms, and over SRT for 378 to 905 ms. The old encoders stop before the new ones start. Over SRT the first keyframe is then probably too late, and is asked for again.
-No fix was tried: the old encoders would have to be fed scaled pictures meanwhile. `TestAChangeOfSizeDoesNotStopThePicture` is expected to fail.
+**Each change of size froze the picture** while the encoders started: for 180 ms, and over SRT for 378 to 905 ms. A smaller picture of the same shape is now enlarged for the encoders that run (`enlarge.go`), at the cost of that work.
+A stream that changes between 480x272 and 320x180 has no gap over 150 ms by SRT, RTMP or RTSP. `TestASmallerPictureOfTheSameShapeKeepsItsEncoders` fails without it.
+
+A larger picture or another shape still freezes, and `TestAChangeOfSizeDoesNotStopThePicture` is expected to fail. That is not undone, since a picture that is stretched or shrunk for a whole flight is worse.
+The old encoders would have to run until the new ones have caught up, which has not been tried.
+
+A file also gains a picture's time at each change of size, since ffmpeg makes the filter that paces it anew. At 25 frames a second it was dark for 1.9 s after four changes. That is not mended, and `TestAFileWhoseSizeChangesKeepsItsPace` is expected to fail.

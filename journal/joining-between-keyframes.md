@@ -16,9 +16,11 @@ An agent that waits for a `udp://` sender also no longer starts ffmpeg again eve
 
 ## A stream that names sound and sends none
 
-Found by a tester of the camera's sources.
+Found by a tester of the camera's sources. The long probe took all its 15 s for the sound, so a join that missed a keyframe took 18 to 44 s.
 
-The long probe takes all its 15 s for such a stream, so a join that missed a keyframe took 18 to 44 s, where it had often taken 6. A `udp://` or `rtp://` source now gets up to five probes of 3 s instead.
-With a keyframe every 2, 4 and 10 s, the slowest of three joins took 6.0, 8.0 and 11.5 s. `TestSoundThatNeverComesDoesNotDelayAJoinOverUDP` fails without that. The cost is more moments between two tries in which a keyframe can fall.
+ffmpeg warns that it found no sound, and its warnings now come by a pipe of their own (`mute.go`). Such a stream gets probes of 2 s, end to end, for 40 s before a long one is tried.
+Joins took 2 to 5 s with a keyframe every 2 s, 2 to 7 s with one every 4 s, and 9 to 10.4 s with one every 10 s. The cost is more moments between tries, and a new connection for each.
+`TestAStreamThatNamesSoundAndSendsNoneIsJoinedWithShortProbes` fails without it.
+So does `TestSoundThatNeverComesDoesNotDelayAJoinOverUDP`. A first fix gave every `udp://` source probes of 3 s, with sound or without, and helped no other.
 
-Other sources keep the long probe, since each try hangs up on them, and a server may begin each from the same place. `TestSoundThatNeverComesDoesNotDelayAJoinOverAConnection` is expected to fail.
+A source that pushes over a connection keeps the long probe, since each try hangs up on it. A server that begins each connection from the same place gains nothing, and is called twenty times more. `TestSoundThatNeverComesDoesNotDelayAJoinOverAConnection` is expected to fail.
