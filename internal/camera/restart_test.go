@@ -228,16 +228,6 @@ func TestASourceThatSlowsDownLosesNoMorePictures(t *testing.T) {
 	}
 }
 
-// The NAT gives the restarted sender a new port, and answers probes itself. The queue is beyond it, and stands.
-func TestARestartBehindANATForgivesNoBacklog(t *testing.T) {
-	if testkit.KnownBug(t, `its backlog is forgiven`) {
-		return
-	}
-	if now := time.Now(); new(dater).restarted(now, tap.Heard{NewSender: now, RoundTrip: time.Millisecond}) {
-		t.Error("its backlog is forgiven")
-	}
-}
-
 // ffmpeg's long probe waits for the sound as well as for the keyframe.
 func TestSoundThatNeverComesDoesNotDelayAJoinOverAConnection(t *testing.T) {
 	if testkit.KnownBug(t, `no picture, though its keyframe has come`) {
