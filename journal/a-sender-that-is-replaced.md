@@ -14,7 +14,7 @@ Found by a tester of the clients.
 
 - Every keyframe is read for its encoder's settings, and packets' timestamps pass the muxer unchanged (`packets.go`).
 - After a jump of over a second, the B-frames and the rate are learnt again (`restart.go`).
-- Each picture comes with its own size, and the encoders start again when that changes (but see [below](#what-the-fix-broke)). A picture is left out only if the last one kept was recent.
+- Each picture comes with its own size, and the encoders start again when that changes (but see [below](#three-faults-of-that-fix)). A picture is left out only if the last one kept was recent.
 - A jump counts as a new connection only if the video has just begun to come from another socket, whose host answers probes, and there is no backlog.
   With one or without, the link is timed again before any picture is sent.
 

@@ -19,7 +19,7 @@ An agent that waits for a `udp://` sender also no longer starts ffmpeg again eve
 Found by a tester of the camera's sources. The long probe took all its 15 s for the sound, so a join that missed a keyframe took 18 to 44 s.
 
 ffmpeg warns that it found no sound, and its warnings now come by a pipe of their own (`mute.go`). Such a stream gets probes of 2 s, end to end, twenty before a long one is tried.
-Joins took 2 to 5 s with a keyframe every 2 s, 2 to 7 s with one every 4 s, and 9 to 10.4 s with one every 10 s. The cost is more moments between tries, and a new connection for each.
+Joins took 2 to 5 s with a keyframe every 2 s, 2 to 11 s with one every 4 s, and 9 to 10.4 s with one every 10 s, but for one of six that took 20 s. The cost is more moments between tries, and a new connection for each.
 `TestAStreamThatNamesSoundAndSendsNoneIsJoinedWithShortProbes` fails without it.
 So does `TestSoundThatNeverComesDoesNotDelayAJoinOverUDP`. A first fix gave every `udp://` source probes of 3 s, with sound or without, and helped no other.
 
