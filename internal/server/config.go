@@ -95,7 +95,7 @@ type Lab struct {
 	ContainPanics bool
 	// BlindToTCP has a relay do as on a system that is neither Linux nor macOS.
 	// That lets its refusal of TCP be tested, which has no figure. It is off because it takes WebSockets
-	// away; only that test turns it on. See .
+	// away; only that test turns it on. See journal/bug-29-stale-frames-over-tcp.md.
 	BlindToTCP bool
 }
 
