@@ -90,7 +90,7 @@ func (d *directory) roster() []Claim {
 func (c *Cluster) learn(now units.Instant, p *peer, a announcement) {
 	before := p.claims
 	if a.Roster {
-		p.claims, p.rostered = make(map[string]Claim, len(a.Claims)), true
+		p.claims, p.rostered, p.outdated = make(map[string]Claim, len(a.Claims)), true, false
 	}
 	for _, claim := range a.Claims {
 		if _, ok := c.locations[claim.Camera]; ok || len(c.locations) < maxCameras {
@@ -121,6 +121,24 @@ func (c *Cluster) weigh(now units.Instant, p *peer, claim Claim) {
 
 func (c *Cluster) beaten(held Location, by Claim) bool {
 	return c.byAddress[held.Relay].gone || !by.Dry && (held.Dry || by.Epoch >= held.Epoch)
+}
+
+// Narrow drops the claims of a peer that is gone, but for those on the cameras that it is known to have.
+func (c *Cluster) Narrow(now units.Instant, relay session.Address, cameras []string) {
+	p := c.byAddress[relay]
+	if p == nil || !p.gone {
+		return
+	}
+	kept := map[string]bool{}
+	for _, camera := range cameras {
+		kept[camera] = true
+	}
+	for camera := range p.claims {
+		if !kept[camera] {
+			delete(p.claims, camera)
+			c.unlocate(now, camera, p)
+		}
+	}
 }
 
 func (c *Cluster) forget(now units.Instant, p *peer) {

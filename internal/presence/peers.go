@@ -23,6 +23,7 @@ type peer struct {
 	gone     bool
 	seed     bool
 	rostered bool
+	outdated bool             // it has been gone since its last roster
 	promised int              // viewers sent there that its Load may not show yet
 	claims   map[string]Claim // those that others have beaten too
 }
@@ -91,7 +92,7 @@ func (c *Cluster) expire(now units.Instant) {
 		p.promised /= 2
 		silent := c.busTime - p.heardOn
 		if !p.gone && silent > patience {
-			p.gone = true
+			p.gone, p.outdated = true, true
 			c.version++
 		}
 		if silent < forgetAfter {
@@ -158,6 +159,12 @@ func (ps *peers) current(now units.Instant, p *peer) bool {
 func (ps *peers) Gone(relay session.Address) bool {
 	p := ps.byAddress[relay]
 	return p != nil && p.gone
+}
+
+// Outdated reports whether a peer is gone, or has sent no roster since it was.
+func (ps *peers) Outdated(relay session.Address) bool {
+	p := ps.byAddress[relay]
+	return p != nil && p.outdated
 }
 
 // HeardAt returns when a peer was last heard, or zero.

@@ -24,7 +24,14 @@ func (r *Relay) probe(now units.Instant) {
 		if n := r.neighbours[relay]; r.cluster.Gone(relay) && (n == nil || !n.failed || now.Sub(n.dialled) >= probeEvery) {
 			r.neighbour(now, relay)
 		}
+		if r.isAstray(now, relay) && !slices.Contains(r.reach.strayed, relay) {
+			r.reach.strayed = append(r.reach.strayed, relay)
+		}
 	}
+	r.reach.strayed = slices.DeleteFunc(r.reach.strayed, func(relay session.Address) bool {
+		n := r.neighbours[relay]
+		return n == nil || n.alias || !r.cluster.Outdated(relay)
+	})
 }
 
 func (r *Relay) isAstray(now units.Instant, relay session.Address) bool {
@@ -49,6 +56,22 @@ func (r *Relay) astray(now units.Instant) (relays []session.Address) {
 	return relays
 }
 
+// untold returns the peers that answer, and whose cameras the Bus has not told of since they went astray.
+// That outlasts a pause of theirs, and their first beats.
+func (r *Relay) untold(now units.Instant) (relays []session.Address) {
+	for _, relay := range r.reach.strayed {
+		if n := r.neighbours[relay]; n != nil && now.Sub(n.answered) < pullTimeout {
+			relays = append(relays, relay)
+		}
+	}
+	return relays
+}
+
+// NoteCameras takes a peer's own word for which cameras publish to it.
+func (r *Relay) NoteCameras(now units.Instant, relay session.Address, names []string) {
+	r.cluster.Narrow(now, relay, names)
+}
+
 // hiddenFor returns for how long a peer that is astray may have had a rival to s that could
 // be asked about. It is false if the Bus, while it still heard them, would have told of any.
 func (c *camera) hiddenFor(now units.Instant, s *source) (time.Duration, bool) {
@@ -62,9 +85,22 @@ func (c *camera) hiddenFor(now units.Instant, s *source) (time.Duration, bool) {
 	return now.Sub(since), hidden
 }
 
-// sweepAstray is a sweep of the peers that are astray, which come last in the camera's order.
-func (c *camera) sweepAstray(now units.Instant) {
-	astray := c.r.astray(now)
+// searchAstray keeps up the search where the Bus would not tell of the camera's return, however
+// rare sweeps have become. Missing cameras take turns, as they do when all sweeps are blind.
+func (c *camera) searchAstray(now units.Instant) {
+	r := c.r
+	if now < c.strayAt || r.cluster.Isolated(now) {
+		return
+	}
+	if untold := r.untold(now); len(untold) > 0 {
+		c.strayAt = max(now.Add(blindSweep), r.reach.straysBusy)
+		r.reach.straysBusy = c.strayAt.Add(time.Duration(min(len(untold), sweepWidth+1)) * blindOffer)
+		c.sweepAmong(now, untold)
+	}
+}
+
+// sweepAmong is a sweep of peers that are astray, which come last in the camera's order.
+func (c *camera) sweepAmong(now units.Instant, astray []session.Address) {
 	if len(astray) == 0 {
 		return
 	}

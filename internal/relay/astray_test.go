@@ -110,3 +110,46 @@ func TestANamedPeerThatSaidGoodbyeMayBeBackBeyondACut(t *testing.T) {
 		t.Error("lists do not name it")
 	}
 }
+
+func TestACameraThatIsLongMissingIsStillSoughtOnARelayThatHasLostOnlyTheBus(t *testing.T) {
+	b := newBench(10)
+	b.hearAllButNext(10 * time.Second)
+	c := b.camera(b.now, "cam")
+	c.missingSince, c.sweepAt = b.now.Add(-time.Minute), b.now.Add(slowestSweep)
+	if c.search(b.now); !b.dialled[next] || b.dialled[third] {
+		t.Errorf("between two sweeps these are asked: %v", b.dialled)
+	}
+}
+
+func TestARelayThatWasAstrayIsAskedUntilItsRosterComes(t *testing.T) {
+	for name, event := range map[string]func(*bench){
+		"its first beat": func(b *bench) { b.Heard(b.now, presence.Subject, []byte(`{"address": "`+next+`", "ready": true}`)) },
+		"a pause": func(b *bench) {
+			b.mute[next] = true
+			b.run(goneAfter + keepAlive)
+			b.mute[next] = false
+			b.hear(third, 100)
+		},
+	} {
+		b := newBench(10)
+		b.hearAllButNext(10 * time.Second)
+		event(b)
+		if b.run(2 * keepAlive); b.missing(b.now, "cam") || !slices.Contains(b.Snapshot(b.now).Astray, next) {
+			t.Errorf("after %s its cameras are taken to be known", name)
+		}
+		b.Heard(b.now, presence.Subject, []byte(`{"address": "`+next+`", "ready": true, "roster": true}`))
+		if b.run(keepAlive); !b.missing(b.now, "cam") {
+			t.Errorf("after %s and its roster they are not", name)
+		}
+	}
+}
+
+func TestAClaimThatARelayOffTheBusHasDeniedIsForgotten(t *testing.T) {
+	b := newBench(10)
+	b.hear(next, 100, presence.Claim{Camera: "dead", Epoch: 1}, presence.Claim{Camera: "live", Epoch: 1})
+	b.hearAllButNext(10 * time.Second)
+	b.NoteCameras(b.now, next, []string{"live"})
+	if listed := b.Catalogue(b.now).At(next); !slices.Equal(listed, []string{"live"}) {
+		t.Errorf("it is listed with %v", listed)
+	}
+}

@@ -40,6 +40,7 @@ type cascade struct {
 	sweepAt      units.Instant
 	sweeps       int
 	straySweeps  int
+	strayAt      units.Instant   // when the peers that are astray are next asked, between sweeps
 	regained     units.Instant   // the relay's, as the search last saw it
 	tried        session.Address // the origin when the last sweep was made
 	lastHeir     session.Address
@@ -134,6 +135,7 @@ func (c *camera) search(now units.Instant) {
 	c.sweepForRegained(now)
 	location, _ := c.r.cluster.Locate(c.name)
 	if now < c.sweepAt && location.Relay == c.tried {
+		c.searchAstray(now)
 		return
 	}
 	missing := now.Sub(c.missingSince)
@@ -147,7 +149,8 @@ func (c *camera) search(now units.Instant) {
 	c.tried, c.sweepAt = location.Relay, now.Add(every)
 	c.connect(now, location.Relay)
 	c.connect(now, c.lastHeir)
-	c.sweepAstray(now)
+	c.strayAt = now.Add(blindSweep)
+	c.sweepAmong(now, c.r.untold(now))
 	if missing < trustBus && !c.r.cluster.Isolated(now) {
 		return
 	}

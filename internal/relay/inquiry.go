@@ -49,7 +49,7 @@ func (c *camera) inquire(now units.Instant, latest contender) {
 			c.connect(now, c.lastHeir)
 			c.sweep(now, 1)
 		}
-		c.sweepAstray(now)
+		c.sweepAmong(now, c.r.astray(now))
 	}
 	c.verify(now)
 	if latest.run != s.run && c.needed(now) && c.direct(now) == nil && c.r.cluster.Knows(latest.relay) {

@@ -44,7 +44,7 @@ type Snapshot struct {
 	Peers    []Load        `json:"peers"` // the other relays that it hears, by address
 	Unheard  []Load        `json:"-"`     // those that it remembers, as they last were
 	Sources  []CameraState `json:"sources"`
-	// Astray are the peers that answer but are gone from the Bus, and Unreached those that may be beyond a cut.
+	// Astray are the peers that answer but whose cameras the Bus has not told of, and Unreached those that may be beyond a cut.
 	Astray, Unreached []session.Address `json:"-"`
 }
 
@@ -82,7 +82,7 @@ func (r *Relay) Snapshot(now units.Instant) Snapshot {
 	s := Snapshot{
 		Load: r.Load(), Isolated: r.cluster.Isolated(now), Lag: r.lag.recent(now),
 		Skew: r.beat.Offset(), Counts: r.counts, Peers: r.cluster.Loads(now), Unheard: r.cluster.Unheard(now),
-		Astray: r.astray(now), Unreached: r.unreached(now),
+		Astray: r.untold(now), Unreached: r.unreached(now),
 	}
 	for _, c := range r.camerasByName() {
 		if !c.claimed && len(c.upstreams) == 0 {

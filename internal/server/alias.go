@@ -34,5 +34,8 @@ func (s *Server) findAliases() {
 				ask(s.life, s, func(r *relay.Relay, _ units.Instant) bool { r.NoteAlias(peer); return true })
 			}
 		}
+		if len(astray) > 0 && !s.sample.Load().snapshot.Isolated {
+			s.canvassed(false, astray) // so that its dead cameras are forgotten though nobody asks for a list
+		}
 	}
 }

@@ -31,18 +31,41 @@ func (s *Server) withoutBus(catalogue relay.Catalogue) (relay.Catalogue, []sessi
 	if !state.Isolated && len(state.Astray) == 0 {
 		return catalogue, nil
 	}
+	said, mute := s.canvassed(state.Isolated, state.Astray)
+	return catalogue.Corrected(s.addrs.URL, said), mute
+}
+
+// canvassed returns the canvass, which it repeats if it is old or has left out a peer that is astray.
+func (s *Server) canvassed(isolated bool, astray []session.Address) (map[session.Address][]string, []session.Address) {
 	c := &s.canvass
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if time.Since(c.at) >= canvassEvery {
-		peers := state.Astray
-		if state.Isolated {
+	unasked := func(peer session.Address) bool {
+		_, answered := c.said[peer]
+		return !answered && !slices.Contains(c.mute, peer)
+	}
+	if time.Since(c.at) >= canvassEvery || !isolated && slices.ContainsFunc(astray, unasked) {
+		peers := astray
+		if isolated {
 			peers = s.allPeers()
 		}
 		c.said, c.at = s.askForCameras(peers), time.Now()
 		c.mute = slices.DeleteFunc(slices.Clone(peers), func(peer session.Address) bool { _, answered := c.said[peer]; return answered })
+		s.dropDenied(c.said)
 	}
-	return catalogue.Corrected(s.addrs.URL, c.said), c.mute
+	return c.said, c.mute
+}
+
+// dropDenied has the loops forget the claims that peers have denied, or those would count again whenever a peer could not be asked.
+func (s *Server) dropDenied(said map[session.Address][]string) {
+	ctx, cancel := context.WithTimeout(s.life, loopPatience)
+	defer cancel()
+	ask(ctx, s, func(r *relay.Relay, now units.Instant) bool {
+		for peer, names := range said {
+			r.NoteCameras(now, peer, names)
+		}
+		return true
+	})
 }
 
 func (s *Server) allPeers() []session.Address {
