@@ -90,7 +90,9 @@ func (d *directory) roster() []Claim {
 func (c *Cluster) learn(now units.Instant, p *peer, a announcement) {
 	before := p.claims
 	if a.Roster {
-		p.claims, p.rostered, p.outdated = make(map[string]Claim, len(a.Claims)), true, false
+		p.claims, p.rostered = make(map[string]Claim, len(a.Claims)), true
+		// What comes first after a cut may have waited in a socket since it began.
+		p.outdated = p.outdated && now.Sub(p.backAt) < c.beat()
 	}
 	for _, claim := range a.Claims {
 		if _, ok := c.locations[claim.Camera]; ok || len(c.locations) < maxCameras {

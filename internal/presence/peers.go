@@ -20,6 +20,7 @@ type peer struct {
 	Load
 	heardAt  units.Instant
 	heardOn  time.Duration // heardAt, by peers.busTime
+	backAt   units.Instant // when it last stopped being gone
 	gone     bool
 	seed     bool
 	rostered bool
@@ -70,6 +71,9 @@ func (ps *peers) heard(now units.Instant, load Load) *peer {
 			return nil
 		}
 		p = ps.add(load.Address)
+	}
+	if p.gone {
+		p.backAt = now
 	}
 	was := p.usable()
 	p.Load, p.heardAt, p.heardOn, p.gone = load, now, ps.busTime, false
@@ -161,7 +165,7 @@ func (ps *peers) Gone(relay session.Address) bool {
 	return p != nil && p.gone
 }
 
-// Outdated reports whether a peer is gone, or has sent no roster since it was.
+// Outdated reports whether a peer is gone, or has sent no fresh roster since it was.
 func (ps *peers) Outdated(relay session.Address) bool {
 	p := ps.byAddress[relay]
 	return p != nil && p.outdated

@@ -122,8 +122,10 @@ func TestACameraThatIsLongMissingIsStillSoughtOnARelayThatHasLostOnlyTheBus(t *t
 }
 
 func TestARelayThatWasAstrayIsAskedUntilItsRosterComes(t *testing.T) {
+	roster := []byte(`{"address": "` + next + `", "ready": true, "roster": true}`)
 	for name, event := range map[string]func(*bench){
-		"its first beat": func(b *bench) { b.Heard(b.now, presence.Subject, []byte(`{"address": "`+next+`", "ready": true}`)) },
+		"its first beat":                func(b *bench) { b.Heard(b.now, presence.Subject, []byte(`{"address": "`+next+`", "ready": true}`)) },
+		"a roster that may have waited": func(b *bench) { b.Heard(b.now, presence.Subject, roster) },
 		"a pause": func(b *bench) {
 			b.mute[next] = true
 			b.run(goneAfter + keepAlive)
@@ -137,7 +139,9 @@ func TestARelayThatWasAstrayIsAskedUntilItsRosterComes(t *testing.T) {
 		if b.run(2 * keepAlive); b.missing(b.now, "cam") || !slices.Contains(b.Snapshot(b.now).Astray, next) {
 			t.Errorf("after %s its cameras are taken to be known", name)
 		}
-		b.Heard(b.now, presence.Subject, []byte(`{"address": "`+next+`", "ready": true, "roster": true}`))
+		b.Heard(b.now, presence.Subject, roster)
+		b.hearAllButNext(time.Second)
+		b.Heard(b.now, presence.Subject, roster)
 		if b.run(keepAlive); !b.missing(b.now, "cam") {
 			t.Errorf("after %s and its roster they are not", name)
 		}
@@ -151,5 +155,19 @@ func TestAClaimThatARelayOffTheBusHasDeniedIsForgotten(t *testing.T) {
 	b.NoteCameras(b.now, next, []string{"live"})
 	if listed := b.Catalogue(b.now).At(next); !slices.Equal(listed, []string{"live"}) {
 		t.Errorf("it is listed with %v", listed)
+	}
+}
+
+func TestACameraOnARelayOffTheBusGetsNo404AsThatWakesFromALongPause(t *testing.T) {
+	if testkit.KnownBug(t, `nobody is publishing`) {
+		return
+	}
+	b := newBench(10)
+	b.hearAllButNext(10 * time.Second)
+	b.mute[next] = true
+	b.hearAllButNext(3 * time.Second)
+	b.mute[next] = false
+	if id, refusal := b.offer(session.Request{Role: session.Watch, Camera: "cam", Insist: true}); id == 0 {
+		t.Error(refusal.Detail)
 	}
 }

@@ -94,7 +94,7 @@ func (s *Server) cameras(w http.ResponseWriter, r *http.Request) *problem {
 		}
 	}
 	answer := map[string]any{"cameras": listings}
-	if unreached := union(slices.Clone(s.sample.Load().snapshot.Unreached), mute); len(unreached) > 0 {
+	if unreached := s.strangers.without(union(slices.Clone(s.sample.Load().snapshot.Unreached), mute)); len(unreached) > 0 {
 		answer["unreached"] = unreached[:min(len(unreached), mostUnreached)]
 	}
 	reply(w, http.StatusOK, answer)

@@ -49,6 +49,7 @@ type Server struct {
 	ready     glance[bool]
 	catalogue glance[relay.Catalogue]
 	canvass   canvass
+	strangers strangers
 	audit     audit
 
 	crowd    *crowd
@@ -126,6 +127,7 @@ func (s *Server) open() (err error) {
 	s.goroutines.Go(s.keepHouse)
 	s.goroutines.Go(s.keepPulling)
 	s.goroutines.Go(s.findAliases)
+	s.goroutines.Go(s.findStrangers)
 	s.goroutines.Go(s.keepAuditing)
 	return nil
 }

@@ -1,0 +1,25 @@
+# A relay off NATS: a camera that returned there was slow, and its return to NATS hid cameras
+
+Found by a tester of the fix in [a-relay-off-the-bus.md](a-relay-off-the-bus.md), on real processes.
+
+**How it showed.**
+
+1. A camera that had been off for 45 s, and came back on a relay that had lost only NATS, was dark for up to 5.2 s (over 2 s in 7 of 12 returns).
+2. When NATS came back to that relay, or it woke from a pause, its cameras got 404 and left the list for about 2 s.
+3. At each such change, cameras that had died there long before were listed again for up to 4 s.
+
+**Causes and fixes.**
+
+1. Peers that are astray were asked only with a camera's sweeps, which slow to one in 5 s. They are now also asked between those, every 400 ms (`searchAstray`). Many missing cameras take turns.
+2. A peer stopped being astray at its first beat, up to five before its roster, and for 1.5 s after a pause. One that has been astray is now asked, whenever it answers, until its roster comes (`untold`).
+   A roster in the first beat does not count. While it did, one healing of five still had the 404, probably from an old roster that had waited in a socket.
+3. What a peer said of its cameras corrected one list and was not kept. The claims that it denies are now dropped (`Narrow`), and it is asked though nobody wants a list.
+
+**Cost.** While a peer is astray, and for some six beats after: an offer to it every 400 ms for each missing camera that is wanted, and a request every 2 s from each relay.
+For those beats too, a plain player gets 201 and not 404 for a camera that nobody publishes. Nothing changes on NATS.
+
+**Tests.** `TestACameraThatIsLongMissingIsStillSoughtOnARelayThatHasLostOnlyTheBus`, `TestARelayThatWasAstrayIsAskedUntilItsRosterComes` and `TestAClaimThatARelayOffTheBusHasDeniedIsForgotten` (`internal/relay`).
+On real processes six returns of six had a picture within 1.4 s, and a long-dead camera was not listed again at a pause, kill, restart or healing.
+
+**Still open.** A relay that is paused is taken for dead until it is next reached, and lists go by figures that are up to a second old. So its cameras were still unlisted for up to 0.6 s after a pause of 2 s,
+and unlisted with 404 for 1.3 s after one of 10 s (`TestACameraOnARelayOffTheBusGetsNo404AsThatWakesFromALongPause`). To do better, each refusal would have to wait for a dial. That was not tried.
