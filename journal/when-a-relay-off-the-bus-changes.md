@@ -13,12 +13,13 @@ Found by a tester of the fix in [a-relay-off-the-bus.md](a-relay-off-the-bus.md)
 1. Peers that are astray were asked only with a camera's sweeps, which slow to one in 5 s. They are now also asked between those, every 400 ms (`searchAstray`). Many missing cameras take turns.
 2. A peer stopped being astray at its first beat, up to five before its roster, and for 1.5 s after a pause. One that has been astray is now asked, whenever it answers, until its roster comes (`untold`).
    A roster in the first beat does not count. While it did, one healing of five still had the 404, probably from an old roster that had waited in a socket.
+   One of fifteen then had it 13 s after the healing, which fits the kernel's retries on the connection that was given up. Such a connection is now reset, and its unsent data dropped (`bus/dial.go`). After that none of 25 had it; the old roster itself was not captured.
 3. What a peer said of its cameras corrected one list and was not kept. The claims that it denies are now dropped (`Narrow`), and it is asked though nobody wants a list.
 
 **Cost.** While a peer is astray, and for some six beats after: an offer to it every 400 ms for each missing camera that is wanted, and a request every 2 s from each relay.
-For those beats too, a plain player gets 201 and not 404 for a camera that nobody publishes. Nothing changes on NATS.
+For those beats too, a plain player gets 201 and not 404 for a camera that nobody publishes. No message on NATS changes.
 
-**Tests.** `TestACameraThatIsLongMissingIsStillSoughtOnARelayThatHasLostOnlyTheBus`, `TestARelayThatWasAstrayIsAskedUntilItsRosterComes` and `TestAClaimThatARelayOffTheBusHasDeniedIsForgotten` (`internal/relay`).
+**Tests.** `TestACameraThatIsLongMissingIsStillSoughtOnARelayThatHasLostOnlyTheBus`, `TestARelayThatWasAstrayIsAskedUntilItsRosterComes` and `TestAClaimThatARelayOffTheBusHasDeniedIsForgotten` (`internal/relay`), and `TestAConnectionThatIsGivenUpDeliversNothingLater` (`internal/bus`).
 On real processes six returns of six had a picture within 1.4 s, and a long-dead camera was not listed again at a pause, kill, restart or healing.
 
 **Still open.** A relay that is paused is taken for dead until it is next reached, and lists go by figures that are up to a second old. So its cameras were still unlisted for up to 0.6 s after a pause of 2 s,

@@ -53,6 +53,7 @@ type Stats struct {
 // Bus is a connection to NATS that mends itself. Its methods never wait.
 type Bus struct {
 	conn       *nats.Conn // nil until tried is closed, and after that if the Config was wrong
+	dialer     dialer
 	tried      chan struct{}
 	out, in    chan *nats.Msg
 	changed    chan struct{}
@@ -123,6 +124,7 @@ func (b *Bus) options(c Config) []nats.Option {
 		nats.ReconnectWait(250 * time.Millisecond), nats.ReconnectJitter(250*time.Millisecond, 250*time.Millisecond),
 		nats.PingInterval(ping), nats.MaxPingsOutstanding(2), nats.FlusherTimeout(2 * ping),
 		nats.ReconnectBufSize(-1), // soft state that waited out an outage is wrong
+		nats.SetCustomDialer(&b.dialer),
 		nats.DisconnectErrHandler(func(_ *nats.Conn, err error) { c.Log.Warn("lost NATS; video goes on without it", "error", err) }),
 		nats.ReconnectHandler(func(conn *nats.Conn) { c.Log.Info("reached NATS", "server", conn.ConnectedUrlRedacted()) }),
 		nats.ErrorHandler(func(_ *nats.Conn, _ *nats.Subscription, err error) {
@@ -182,6 +184,7 @@ func (b *Bus) Stats() Stats {
 func (b *Bus) Close() {
 	close(b.stop)
 	b.goroutines.Wait()
+	b.dialer.spare()
 	b.conn.Close()
 }
 
