@@ -1,4 +1,4 @@
-# An upload fills a deep queue on the way back (mended over UDP; WebSockets still freeze)
+# An upload fills a deep queue on the way back (mended for near viewers on UDP)
 
 Found by the check of the promises on real processes.
 
@@ -14,11 +14,11 @@ Behind a queue of 1 s a WebSocket was frozen 93% of the time. A UDP viewer froze
 
 **Fix.**
 
-1. `viewer/stretch.go`. When Pings wait in a queue that grows fast, video flows, and no standby is prompt, the viewer grants 2 s at once. After that the lease follows the round trip, up to the 3 s that a relay takes, and is back to its usual length within about 4 s of the queue's end.
+1. `viewer/stretch.go`. When Pings wait in a queue that grows fast, video flows, and no standby is prompt, the viewer grants 2 s at once. After that the lease follows the round trip, up to 2.3 s, and is back to its usual length within about 4 s of the queue's end.
    The viewer counts on a longer lease before it asks for it, and on a shorter one only when the relay has answered with its epoch. So there is still one feed.
 2. `viewer/transit.go`. A Ping can say how much older frames really seem to the viewer. It does so only if no round trip of the session has come within 200 ms of that. The relay plans by it. The viewer's gate is unchanged, so no frame is shown later than before.
 
-In simulation, on 20 seeds. The first figures are of 48 s with no fault; the failover is a relay killed 28 s into the upload.
+In simulation, on 20 seeds, when a lease could still grow to 3 s. The first figures are of 48 s with no fault; the failover is a relay killed 28 s into the upload.
 
 | Queue | Seeds that froze, before | Now | Frozen at worst, before | Now | Failover's median, before | Now |
 |---|--:|--:|--:|--:|--:|--:|
@@ -33,7 +33,7 @@ In simulation, on 20 seeds. The first figures are of 48 s with no fault; the fai
 | WebSocket, 1 s | 20 | 13 | 46 s | 9.4 s | 8.4 s | 6.1 s |
 | WebSocket, 1.5 s | 20 | 18 | 46 s | 16 s | 6.3 s | 6.7 s |
 
-On real processes no UDP viewer froze, behind 200 ms to 1.5 s. Seven WebSockets behind 1 s were frozen for 0.4 to 16% of a minute, and three behind 500 ms for up to 0.5%.
+On real processes, at 15 ms each way, no UDP viewer froze, behind 200 ms to 1.5 s. Seven WebSockets behind 1 s were frozen for 0.4 to 16% of a minute, and three behind 500 ms for up to 0.5%.
 
 **Cost.** A longer lease is a slower failover. For up to about 4 s after the way back has suddenly gained 150 ms or so, as when a cellular uplink stalls, the lease is 2 s for 0.9.
 Behind a standing queue a WebSocket's is two round trips and 600 ms, and its failover beside a queue of 300 ms takes 0.3 s longer. A Ping that has a `transit` is up to 16 bytes longer. An older relay ignores it.
@@ -41,8 +41,18 @@ Behind a standing queue a WebSocket's is two round trips and 600 ms, and its fai
 **Tests.** `TestAnUploadThatFillsADeepQueueFreezesNobodyOnUDP` and `TestMostWebSocketsOutliveAnUploadThatFillsADeepQueue` fail without the first fix, and `TestAFailoverBehindADeepQueueDoesNotTakeItForDistance` without the second.
 `TestAnUploadThatHasEndedDoesNotSlowAFailover` and `viewer/stretch_test.go` hold the way back to the usual lease.
 
+**Three faults of the fix,** found by a tester of it on real processes. Each has a test in `viewer/stretch_test.go` that fails without its mend.
+
+| How it showed | The mend | Now |
+|---|---|---|
+| A lease of 3 s outlasted a short upload, and a failover then took up to 3.3 s | It is at most 2.3 s | At most 2.6 s |
+| At 55 ms or more each way, most uploads froze a viewer, where only the first had | A lease that has lapsed is cut back only to 1.5 s | Only the first |
+| A session that began just as an upload did was told no `transit`, and was dark until that ended | The newest round trip counts too | None was; 2 of 15 still froze again over 3 s after the kill |
+
 **Left.**
 
+- From about 50 ms each way, the first upload of a session freezes a UDP viewer for 1 to 3 s: the Ping that stretches its lease comes too late. A failover or drain just as an upload begins can freeze it too.
+  `TestAnUploadThatFillsADeepQueueFreezesNobodyFurtherAway` is expected to fail, and shows the first.
 - A WebSocket can still be reset as the queue fills: the first Ping to ask comes too late, or acknowledgements stop for so long that video is due while it waits for TCP's window. The next connection must then open its window at a round trip of a second,
   and is often reset too. `TestAnUploadThatFillsADeepQueueFreezesNoWebSocket` is expected to fail.
 - A viewer that joins behind the queue, or hops to another camera, has no round trip by which to prove a frame on time, so it must show none. `TestAViewerThatJoinsBehindADeepQueueHasAPicture` is expected to fail.

@@ -12,8 +12,8 @@ const (
 	stretchSlack, stretchStep = 400 * time.Millisecond, 200 * time.Millisecond
 	// A queue that surges is expected to make reports wait for surgeWait. By the time that its depth is known, it is too late to ask.
 	surgeWait = 1400 * time.Millisecond
-	// longestStretch is the most that a relay takes.
-	longestStretch = 3 * time.Second
+	// longestStretch leaves a failover time for a round trip and a keyframe, within its 3 s.
+	longestStretch = 2300 * time.Millisecond
 	// A lease is cut back to what was needed in the last stretchFor, since it slows a failover.
 	stretchFor = 2 * time.Second
 )
@@ -46,6 +46,13 @@ func (s *stretch) fit(now units.Instant, granted, wait time.Duration, queued boo
 	}
 	s.began, s.needed = now, 0
 	return granted
+}
+
+// lapsed notes that a stretch came too late. The next would too, so the lease is not cut back all the way.
+func (s *stretch) lapsed() {
+	if s.usual != 0 {
+		s.usual = max(s.usual, longestLease)
+	}
 }
 
 // stretchLease fits the active line's lease to the way back. Only video shows that a relay whose answers are late is alive.

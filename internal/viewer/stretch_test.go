@@ -7,6 +7,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/control"
 	"github.com/steadycast/steadycast/internal/failover"
+	"github.com/steadycast/steadycast/internal/playout"
 )
 
 func TestALeaseFollowsAQueueOnTheWayBack(t *testing.T) {
@@ -56,5 +57,38 @@ func TestAShorterLeaseCountsOnlyOnceTheRelayHasIt(t *testing.T) {
 	l.Pong.Epoch = 3
 	if v.stretchLease(start, l, true); v.lease.length != usual {
 		t.Errorf("the relay has the short lease, but the viewer counts on %v", v.lease.length)
+	}
+}
+
+func TestAStretchedLeaseLeavesTimeToFailOver(t *testing.T) {
+	var s stretch
+	if granted := s.fit(start, 900*ms, 5*time.Second, true); granted > 2500*ms {
+		t.Errorf("it grants %v, of a failover's 3 s", granted)
+	}
+}
+
+func TestALeaseThatLapsedThoughItWasStretchedStaysLong(t *testing.T) {
+	v := New(Config{Rand: rand.New(rand.NewPCG(1, 1))}, nil)
+	l := &failover.Line{Grant: control.Ping{Epoch: 2, Lease: 2000 * ms}, Pong: control.Pong{Epoch: 2, Why: control.NoLease}, Trip: 30 * ms}
+	v.lines.Active, v.epoch, v.lease = l, 2, lease{length: 2000 * ms, stretch: stretch{usual: 900 * ms}}
+	v.playout = new(playout.Session)
+	v.pong(start, l)
+	for after := time.Duration(0); after < 5*stretchFor; after += 50 * ms {
+		v.stretchLease(start.Add(after), l, true)
+	}
+	if l.Grant.Lease != longestLease {
+		t.Errorf("it is cut back to %v", l.Grant.Lease)
+	}
+}
+
+// The relay times only video, which may have begun after the queue did.
+func TestTheTransitIsToldThoughAPingCrossedBeforeTheQueue(t *testing.T) {
+	var tr transit
+	l := &failover.Line{Trip: 30 * ms}
+	tr.begin(l)
+	tr.hear(l, 30*ms)
+	l.Trip = time.Second
+	if tr.hear(l, 30*ms); l.Grant.Transit != 30*ms {
+		t.Errorf("it tells of %v", l.Grant.Transit)
 	}
 }

@@ -37,7 +37,7 @@ func (t *transit) hear(l *failover.Line, seen time.Duration) {
 }
 
 func (t *transit) tell(l *failover.Line) {
-	if l.Grant.Transit = 0; t.quickest > t.least+l.Grant.WayBack+misled {
+	if l.Grant.Transit = 0; max(t.quickest, l.Trip) > t.least+l.Grant.WayBack+misled {
 		l.Grant.Transit = t.least
 	}
 }

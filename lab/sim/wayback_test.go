@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -121,6 +122,21 @@ func TestAnUploadThatHasEndedDoesNotSlowAFailover(t *testing.T) {
 		s.until(killed + 4*time.Second)
 		if gap := s.longestGap(0, killed-time.Second); gap > 800*time.Millisecond {
 			t.Errorf("seed %d: the picture stopped for %v", seed, gap)
+		}
+	}
+}
+
+// The Ping that stretches the lease comes too late there.
+func TestAnUploadThatFillsADeepQueueFreezesNobodyFurtherAway(t *testing.T) {
+	if testkit.KnownBug(t, `the picture stopped`) {
+		return
+	}
+	for seed := uint64(1); seed <= 10; seed++ {
+		text := fmt.Sprintf(uploadScenario, time.Second, uploadBegins, byUDP, time.Second, "")
+		s := newStory(t, seed, strings.Replace(text, "delay: 15ms", "delay: 80ms", 1))
+		s.film(0)
+		if s.until(25 * time.Second); s.longestGap(0, uploadBegins) > 200*time.Millisecond {
+			t.Fatalf("seed %d: the picture stopped for %v", seed, s.longestGap(0, uploadBegins))
 		}
 	}
 }
