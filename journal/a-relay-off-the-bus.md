@@ -25,3 +25,5 @@ On real processes every viewer had the later publisher about 1 s after its start
 
 **A fault of the fix,** found by a tester of it. A relay's second address, such as its old `--url`, is never heard on NATS and yet answers. So it was astray for good: no relay said 404, and lists gave that address first.
 A relay now asks such a peer for its name (`server/alias.go`), which takes a second or two. `TestAnotherNameForARelayIsNotTakenForOneThatHasLostNATS` fails without that.
+
+Another tester found that this wrote off a relay that had never had NATS, and was known only by such an address. So the name that it gives must be a known one (`TestARelayWithoutNATSThatIsKnownOnlyByAnotherNameIsStillAsked`).

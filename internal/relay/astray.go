@@ -39,9 +39,10 @@ func (r *Relay) isAstray(now units.Instant, relay session.Address) bool {
 	return n != nil && !n.alias && r.cluster.Gone(relay) && now.Sub(n.answered) < pullTimeout && now.Sub(n.regained) > busLag
 }
 
-// NoteAlias says that the relay which answers at an address is heard on the Bus by another, if at all.
-func (r *Relay) NoteAlias(address session.Address) {
-	if n := r.neighbours[address]; n != nil && n.open {
+// NoteAlias says that the relay which answers at an address goes by another name.
+// Until that name is known here, the address is the only way to it.
+func (r *Relay) NoteAlias(address, name session.Address) {
+	if n := r.neighbours[address]; n != nil && n.open && (name == r.config.Address || r.cluster.Knows(name)) {
 		n.alias = true
 	}
 }

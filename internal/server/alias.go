@@ -31,7 +31,7 @@ func (s *Server) findAliases() {
 				continue
 			}
 			if genuine[peer] = report.Relay.Address == peer; !genuine[peer] {
-				ask(s.life, s, func(r *relay.Relay, _ units.Instant) bool { r.NoteAlias(peer); return true })
+				ask(s.life, s, func(r *relay.Relay, _ units.Instant) bool { r.NoteAlias(peer, report.Relay.Address); return true })
 			}
 		}
 		if len(astray) > 0 && !s.sample.Load().snapshot.Isolated {

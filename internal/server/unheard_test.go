@@ -110,3 +110,17 @@ func TestAListNamesEveryPeerBeyondALargeCut(t *testing.T) {
 		t.Errorf("only %d of %d are named", len(named), len(c.Peers))
 	}
 }
+
+func TestARelayWithoutNATSThatIsKnownOnlyByAnotherNameIsStillAsked(t *testing.T) {
+	f := newFirm(t)
+	silent := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer silent.Close()
+	stray := f.start(server.Config{NATS: []string{silent.Addr().String()}})
+	c := server.Config{BusListen: "127.0.0.1:0", Peers: []string{strings.Replace(stray.url, "127.0.0.1", "localhost", 1)}}
+	other := f.start(c)
+	c.BusRoutes = []string{other.Addrs().Bus}
+	f.start(c)
+	f.publish(stray, "drone", footage.Pipeline())
+	time.Sleep(10 * time.Second) // by when it has been asked for its name
+	f.awaitListed(other, "drone")
+}
