@@ -24,3 +24,5 @@ Joins took 2 to 5 s with a keyframe every 2 s, 2 to 11 s with one every 4 s, and
 So does `TestSoundThatNeverComesDoesNotDelayAJoinOverUDP`. A first fix gave every `udp://` source probes of 3 s, with sound or without, and helped no other.
 
 A source that pushes over a connection keeps the long probe, since each try hangs up on it. A server that begins each connection from the same place gains nothing, and is called twenty times more. `TestSoundThatNeverComesDoesNotDelayAJoinOverAConnection` is expected to fail.
+
+A tester of that mend found the same wait for a second video stream that is named and silent: 18 s, where it had been 4. That gets the short probes too, and takes 5 s (`TestAnyOtherStreamThatNeverComesGetsShortProbes`).

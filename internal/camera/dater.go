@@ -42,6 +42,7 @@ type dater struct {
 	newest   time.Time  // the last date given
 
 	jumpedAt, amendedAt time.Time // when the timestamps last did, and the encoder's SPS last was
+	namedAt             time.Time // when its encoder last named its settings
 
 	last picture // without its pixels
 	// Since the timestamps jumped: their steps, until there are enough to give the interval.

@@ -45,6 +45,7 @@ type decoder struct {
 	buffers       buffers
 	reordering    atomic.Int32 // in frames
 	opening       atomic.Pointer[opening]
+	named         atomic.Bool // its encoder has named its settings, since the dater last looked
 	untimed       atomic.Bool // its timestamps may only be a count
 	headed        atomic.Bool // its container cannot be joined in mid-stream, as MPEG-TS and bare streams can
 	stretch       float64     // by which such a count is put right

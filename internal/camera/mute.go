@@ -9,14 +9,17 @@ import (
 // reportWarnings has ffmpeg write its warnings to a pipe of their own, so that its last words are still its errors.
 const reportWarnings = "FFREPORT=file=/dev/fd/7:level=24"
 
-// watchWarnings says, once ffmpeg has ended, whether its probe waited in vain for sound that the stream names.
+// watchWarnings says, once ffmpeg has ended, whether its probe waited in vain for sound, or a second video, that the stream names.
 func watchWarnings(warnings io.Reader) <-chan bool {
 	verdict := make(chan bool, 1)
 	go func() {
-		mute := false
+		mute, videos := false, 0
 		for lines := bufio.NewScanner(warnings); lines.Scan(); {
 			_, stream, _ := strings.Cut(lines.Text(), "Could not find codec parameters for stream")
-			mute = mute || strings.Contains(stream, "(Audio:")
+			if strings.Contains(stream, "(Video:") {
+				videos++
+			}
+			mute = mute || strings.Contains(stream, "(Audio:") || videos > 1
 		}
 		io.Copy(io.Discard, warnings) // a line too long must not stall it
 		verdict <- mute

@@ -82,3 +82,23 @@ func TestBFramesThatABareStreamDoesNotNameAreCounted(t *testing.T) {
 		t.Errorf("%d pictures are counted, of 10", got)
 	}
 }
+
+func TestALookaheadThatARestartedSenderNamesAgainOutlivesItsNextSPS(t *testing.T) {
+	const named = "\x00\x00\x01\x67a\x00\x00\x01\x06x264 - core 164 rc_lookahead=20"
+	source := &decoder{tap: new(tap.Tap)}
+	d := &dater{Config: Config{Log: slog.New(slog.DiscardHandler)}, source: source, interval: frameTime}
+	p := picture{arrived: time.Unix(1, 0)}
+	for n := range 400 {
+		if packet := map[int]string{0: named, 199: named, 245: "\x00\x00\x01\x67b"}[n]; packet != "" {
+			source.watchKeyframes(strings.NewReader(fmt.Sprintf("0, 0, 0, 0, %d,", len(packet))), strings.NewReader(packet))
+		}
+		if n == 200 {
+			p.stamp -= time.Hour
+		}
+		p.arrived, p.stamp = p.arrived.Add(frameTime), p.stamp+frameTime
+		d.date(&p)
+	}
+	if got := int(d.meter.Delay().Reordering / frameTime); got != 20 {
+		t.Errorf("%d pictures are counted", got)
+	}
+}

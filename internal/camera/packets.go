@@ -62,7 +62,11 @@ func (d *decoder) watchKeyframes(lengths, keyframes io.Reader) {
 			continue
 		}
 		n, _ := io.ReadFull(keyframes, start[:min(size, int64(len(start)))])
-		if o, last := readOpening(start[:n]), d.opening.Load(); last == nil || o.replaces(*last) {
+		o := readOpening(start[:n])
+		if o.said {
+			d.named.Store(true)
+		}
+		if last := d.opening.Load(); last == nil || o.replaces(*last) {
 			if last != nil && !o.said {
 				o.amends = cmp.Or(last.amends, last)
 			}

@@ -67,8 +67,12 @@ func (d *dater) heedOpening(now time.Time) {
 		d.opening, d.amendedAt = latest, now
 		d.encoder.sps, d.encoder.reordered = latest.sps, max(d.encoder.reordered, latest.reordered)
 	}
-	// The keyframe and the jump are heard of by different ways, in either order.
-	if !d.amendedAt.IsZero() && d.amendedAt.Sub(d.jumpedAt).Abs() < sourcePatience {
+	if d.source.named.Swap(false) {
+		d.namedAt = now
+	}
+	// The keyframe and the jump are heard of by different ways, in either order. A sender that named its settings as it began is known.
+	atJump := func(at time.Time) bool { return !at.IsZero() && at.Sub(d.jumpedAt).Abs() < sourcePatience }
+	if atJump(d.amendedAt) && !atJump(d.namedAt) {
 		d.encoder = *latest
 	}
 }
