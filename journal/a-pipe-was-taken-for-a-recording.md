@@ -25,6 +25,15 @@ Found by a tester of the camera's sources.
 All three came back after the tester's pause of 4 s, and `TestStandardInputIsGivenUpForASilenceOnlyIfItCanBeJoinedAgain` fails without the fix.
 The cost: one that hangs is not replaced, which would not have helped. The container is told by its time base, so one with a header and 90,000 ticks a second is still given up.
 
+## Standard input in fragmented MP4 stays dark
+
+Found by a tester of the camera's sources. It is open.
+
+A copy from MPEG-TS or RTSP keeps their 90,000 ticks a second, so `packets.go` takes it for MPEG-TS. After a silence of 4 s its decoder was given up, and the next had no header: no frame came again. NUT that is copied so is given up too, but came back.
+
+No fix was tried. One is left to try: tell the container by its first bytes, or by ffmpeg's name for it, and not by its time base.
+`TestStandardInputInFragmentedMP4IsNotGivenUpForASilence` is expected to fail.
+
 ## A file that was replaced went dark
 
 Found by a tester of the camera's sources. A file that another replaced by `mv` was taken for one that grows, and left for 15 s.

@@ -49,3 +49,15 @@ A file also gains a picture's time at each change of size, since ffmpeg makes th
 
 **One more,** found by a tester of those mends. A sender that was restarted, named its lookahead, and sent a new SPS within 3 s had that lookahead forgotten: 805 ms passed for 244.
 A new SPS at a jump now means another encoder only if none has named its settings at that jump (`TestALookaheadThatARestartedSenderNamesAgainOutlivesItsNextSPS`).
+
+## A new sender's opening rush pays off a backlog
+
+Found by a tester of the camera's sources. It is open, and was there before these fixes.
+
+A queue of 1 s stood beyond a NAT, and the sender was restarted. It was `ffmpeg -c copy`, which probes its live input for 1.2 s and then sends that much at once. About 361 frames were 1,170 ms old as 113, from a new port or the old one.
+`join` (`internal/backlog/jumps.go`) ties the new clock to the old backlog at its first pictures. Those had waited at the sender, so the rush that follows looks like catching up.
+
+No fix was tried. One is left to try: after a jump of over `leap`, hold the backlog until the pace is steady again, and tie the clocks then. WHIP encoders share that code.
+`TestANewSendersOpeningRushPaysOffNoBacklog` is expected to fail.
+
+With no backlog, a new port has the sender prove its pace, so its rush is not shown. Review found that no test needed that any more. `TestANewSenderMustKeepPaceBeforeItIsShown` fails without it.

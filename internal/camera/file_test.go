@@ -149,3 +149,32 @@ func TestStandardInputIsGivenUpForASilenceOnlyIfItCanBeJoinedAgain(t *testing.T)
 		d.close(nil)
 	}
 }
+
+// A copy from MPEG-TS or RTSP keeps their 90,000 ticks a second.
+func TestStandardInputInFragmentedMP4IsNotGivenUpForASilence(t *testing.T) {
+	if testkit.KnownBug(t, `it would be given up, and the next decoder would have no header`) {
+		return
+	}
+	stdin := testkit.Must(syscall.Dup(0))
+	defer syscall.Close(stdin)
+	defer unix.Dup2(stdin, 0)
+	video := testkit.Must(exec.Command("ffmpeg", strings.Fields(`-f lavfi -i testsrc2=duration=2 -c:v libx264 -preset ultrafast
+		-video_track_timescale 90000 -movflags empty_moov+frag_every_frame -f mp4 -`)...).Output())
+	ours, theirs, _ := os.Pipe()
+	unix.Dup2(int(ours.Fd()), 0)
+	ours.Close()
+	go func() { theirs.Write(video); theirs.Close() }()
+	d := testkit.Must(Source{Name: "/dev/stdin"}.open(t.Context()))
+	defer d.close(nil)
+	for range 10 {
+		testkit.Must(d.next())
+	}
+	eventually(t, "its packets are heard of", func() bool {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		return d.holding.Packets() > 0
+	})
+	if testkit.Must(d.next()); d.watchdog.Stop() {
+		t.Error("it would be given up, and the next decoder would have no header")
+	}
+}
