@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -38,6 +39,44 @@ faults:
 		for viewer := range s.scenario.Viewers {
 			if gap := s.longestGap(viewer, 14*time.Second); gap > 3*time.Second {
 				t.Errorf("seed %d: viewer %d had no picture for %v", seed, viewer, gap)
+			}
+		}
+	}
+}
+
+// Relay 1 gives up its silent sessions a moment before a peer does, and takes that peer's last Ping for the end of the cut.
+// That depends on where the cut falls between two Pings, so it is tried all along them. The first pause puts the relays' Pings out of step.
+func TestACameraLeavesACutOffRelayThatStillHearsItsPeersPings(t *testing.T) {
+	if testkit.KnownBug(t, `the camera stays`) {
+		return
+	}
+	for seed := range uint64(4) {
+		for cut := 15 * time.Second; cut < 15060*time.Millisecond; cut += 4 * time.Millisecond {
+			s := newStory(t, seed, fmt.Sprintf(`
+duration: 1m
+relays: 3
+links:
+  mast: {capacity: 8Mbps, delay: 10ms}
+  van: {capacity: 4Mbps, delay: 10ms}
+  ship: {capacity: 4Mbps, delay: 80ms}
+cameras:
+  - {name: drone, path: [mast], layers: [300kbps]}
+viewers:
+  - {name: early, path: [ship], watch: {cameras: drone}, join: {at: 1s, over: 100ms}}
+  - {name: crew, count: 6, path: [van], watch: {cameras: drone}, join: {at: 5s, over: 1s}}
+faults:
+  - {at: 3s, do: isolate, from: cameras, relay: "camera:drone-0", for: 1s}
+  - {at: 3500ms, do: isolate, from: cameras, relay: 2, for: 10s}
+  - {at: 9s, do: pause, relay: 2, for: 1234ms}
+  - {at: %v, do: isolate, from: cluster, direction: outbound, relay: 1, for: 8s}
+  - {at: %v, do: pause, relay: 0, for: 500ms}
+`, cut, cut+100*time.Millisecond))
+			s.film(0)
+			if s.until(15800 * time.Millisecond); !s.relays[1].process.Publishes("drone-0") {
+				t.Fatalf("seed %d, cut at %v: the camera did not come to the relay that is cut off", seed, cut)
+			}
+			if s.until(19 * time.Second); s.relays[1].process.Publishes("drone-0") {
+				t.Fatalf("seed %d, cut at %v: the camera stays", seed, cut)
 			}
 		}
 	}
