@@ -45,12 +45,14 @@ Behind a standing queue a WebSocket's is two round trips and 600 ms, and its fai
 
 | How it showed | The mend | Now |
 |---|---|---|
-| A lease of 3 s outlasted a short upload, and a failover then took up to 3.3 s | It is at most 2.3 s | At most 2.6 s |
+| A lease of 3 s outlasted a short upload, and a failover then took up to 3.3 s | It is at most 2.3 s | At most 2.6 s, up to 50 ms each way |
 | At 55 ms or more each way, most uploads froze a viewer, where only the first had | A lease that has lapsed is cut back only to 1.5 s | Only the first |
 | A session that began just as an upload did was told no `transit`, and was dark until that ended | The newest round trip counts too | None was; 2 of 15 still froze again over 3 s after the kill |
 
 **Left.**
 
+- Found by a tester of those mends, and a cost of the fix: at 80 to 100 ms each way, a failover just after an upload can still take 3.3 s, where none took over 2. The round trip could come off the longest stretch; that was not tried.
+  The fix stays, since without it a failover during such an upload took 16 s. `TestAFarViewerFailsOverInTimeJustAfterAnUpload` is expected to fail.
 - From about 50 ms each way, the first upload of a session freezes a UDP viewer for 1 to 3 s: the Ping that stretches its lease comes too late. A failover or drain just as an upload begins can freeze it too.
   `TestAnUploadThatFillsADeepQueueFreezesNobodyFurtherAway` is expected to fail, and shows the first.
 - A WebSocket can still be reset as the queue fills: the first Ping to ask comes too late, or acknowledgements stop for so long that video is due while it waits for TCP's window. The next connection must then open its window at a round trip of a second,

@@ -22,3 +22,6 @@ To remember it for ever would have every client ask every relay that ever died. 
 - A relay that had said goodbye came back cut off. A goodbye now excuses only one that `--peers` does not name (`TestANamedPeerThatSaidGoodbyeMayBeBackBeyondACut`).
 - Without NATS a relay missed only the three peers that it listens for. It now names all that do not answer its own question (`TestWithoutNATSAListNamesEveryPeerThatDoesNotAnswer`).
 - A client 350 ms away ran out of its 2 s. It now has 4 (`TestAListWaitsForAFarRelayBeyondACut`).
+
+**Open,** found by a tester. When a whole cut heals, lists stop naming the relay 1 to 4.5 s before they have a camera that began there, which gets 404 meanwhile: 9 healings of 10. The relay is heard before its roster is.
+No fix was tried. It could be asked until then, as [one that was astray](a-relay-off-the-bus.md) is. `TestAPeerThatIsBackFromACutIsAskedUntilItsRosterComes` is expected to fail.

@@ -171,3 +171,18 @@ func TestACameraOnARelayOffTheBusGetsNo404AsThatWakesFromALongPause(t *testing.T
 		t.Error(refusal.Detail)
 	}
 }
+
+// Its first beat has no roster, so a camera that began there during the cut is not known yet.
+func TestAPeerThatIsBackFromACutIsAskedUntilItsRosterComes(t *testing.T) {
+	if testkit.KnownBug(t, `nobody is publishing`) {
+		return
+	}
+	b := newBench(10)
+	b.mute[next] = true
+	b.hearAllButNext(20 * time.Second)
+	b.mute[next] = false
+	b.Heard(b.now, presence.Subject, []byte(`{"address": "`+next+`", "ready": true, "cameras": 1}`))
+	if id, refusal := b.offer(session.Request{Role: session.Watch, Camera: "cam", Insist: true}); id == 0 {
+		t.Error(refusal.Detail)
+	}
+}

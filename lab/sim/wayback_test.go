@@ -140,3 +140,20 @@ func TestAnUploadThatFillsADeepQueueFreezesNobodyFurtherAway(t *testing.T) {
 		}
 	}
 }
+
+// The longest stretch leaves no time for a far viewer's round trips.
+func TestAFarViewerFailsOverInTimeJustAfterAnUpload(t *testing.T) {
+	if testkit.KnownBug(t, `the picture stopped`) {
+		return
+	}
+	for seed := uint64(1); seed <= 10; seed++ {
+		for _, paused := range []time.Duration{16500 * time.Millisecond, 17500 * time.Millisecond, 18500 * time.Millisecond} {
+			text := fmt.Sprintf(uploadScenario, time.Second, uploadBegins, byWebSocket, time.Second, fmt.Sprintf("{at: %v, do: pause, for: 10s, relay: busiest}", paused))
+			s := newStory(t, seed, strings.NewReplacer("delay: 15ms", "delay: 115ms", "until: 40s", "until: 15s").Replace(text))
+			s.film(0)
+			if s.until(paused + 5*time.Second); s.longestGap(0, paused) > 3*time.Second {
+				t.Fatalf("seed %d: the picture stopped for %v", seed, s.longestGap(0, paused))
+			}
+		}
+	}
+}
