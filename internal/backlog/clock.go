@@ -27,6 +27,7 @@ type Clock struct {
 	backlog time.Duration // of that one
 	shift   time.Duration // added to timestamps, to join them across jumps
 	jumps   jumps
+	hold    hold
 	drift   drift
 	pace    pace
 	seep    seep
@@ -64,6 +65,7 @@ func (c *Clock) Observe(arrived, stamp time.Duration) time.Duration {
 	if !believed {
 		return c.doubted(p)
 	}
+	c.shift -= c.hold.observe(arrived, c.offset(p), step, c.offset(p)-c.drift.baselineAt(arrived), c.Proof)
 	offset := c.offset(p)
 	gain := c.drift.observe(arrived, offset)
 	c.pace.observe(arrived, offset, step, gain, c.Proof)
@@ -76,7 +78,9 @@ func (c *Clock) Observe(arrived, stamp time.Duration) time.Duration {
 }
 
 // Steady reports whether the source runs in real time.
-func (c *Clock) Steady() bool { return c.pace.steady && !c.seep.draining }
+func (c *Clock) Steady() bool {
+	return c.pace.steady && !c.seep.draining && c.hold.owed == 0 && !c.mayBeRushing()
+}
 
 // Standing returns the backlog of the last moment's quickest picture, which leaves out jitter.
 func (c *Clock) Standing() time.Duration { return max(0, c.pace.lately()-c.drift.baseline) }

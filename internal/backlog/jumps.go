@@ -91,9 +91,12 @@ func (c *Clock) join(p picture) {
 	size, shift := step-j.usual()*time.Duration(j.passed-j.agreeing+2), c.shift
 	switch ahead := c.drift.baselineAt(p.arrived) - c.offset(p); {
 	case j.size != 0 && (size+j.size).Abs() < j.usual()/2 && p.arrived-j.at < undoneWithin:
-		c.shift, size = j.shift, 0
+		c.shift, size, c.hold = j.shift, 0, hold{}
 	case step < 0, ahead > leap && step > leap:
 		c.shift -= size
+		if c.mayBeRushing() {
+			c.hold = hold{owed: max(c.Standing(), c.hold.owed)}
+		}
 		// A wait before a restart is taken for a pause at the source. It may have been a stall, which the pace will show.
 		if wait := c.offset(p) - c.pace.lately(); wait > Noise && step.Abs() > leap {
 			if c.shift += wait; wait > rush {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/steadycast/steadycast/internal/camera/tap"
 	"github.com/steadycast/steadycast/internal/media"
-	"github.com/steadycast/steadycast/internal/testkit"
 )
 
 // replacement is a udp:// sender that is restarted on another port, whose host answers probes at once.
@@ -63,9 +62,6 @@ func TestANewSenderMustKeepPaceBeforeItIsShown(t *testing.T) {
 }
 
 func TestANewSendersOpeningRushPaysOffNoBacklog(t *testing.T) {
-	if testkit.KnownBug(t, `after a rush, \d+ late pictures passed for fresh`) {
-		return
-	}
 	r := replacement{queue: time.Second, pause: 2 * time.Second}
 	if fresh, _ := r.play(); fresh > 0 {
 		t.Fatal("the backlog does not stand even with no rush")
@@ -73,5 +69,19 @@ func TestANewSendersOpeningRushPaysOffNoBacklog(t *testing.T) {
 	r.rush = probed
 	if _, late := r.play(); late > 0 {
 		t.Errorf("after a rush, %d late pictures passed for fresh", late)
+	}
+}
+
+// A short queue leaves the source live, so the rush itself must not be shown, and what follows must.
+func TestARushIsNotShownBehindAQueueOfAnyLength(t *testing.T) {
+	for queue := 50 * time.Millisecond; queue < 2*time.Second; queue += 250 * time.Millisecond {
+		for _, pause := range []time.Duration{0, 200 * time.Millisecond, 2 * time.Second} {
+			for _, rush := range []time.Duration{300 * time.Millisecond, probed, 5 * time.Second} {
+				r := replacement{queue, pause, rush}
+				if fresh, late := r.play(); late > 0 || queue <= 300*time.Millisecond && fresh < int(5*time.Second/frameTime) {
+					t.Errorf("%+v: %d pictures passed for fresh, of which %d were late", r, fresh, late)
+				}
+			}
+		}
 	}
 }
