@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/media"
-	"github.com/steadycast/steadycast/internal/testkit"
 )
 
 func TestTheLinkOfATCPCallerAndOfRTPAndRISTIsTimed(t *testing.T) {
@@ -50,13 +50,15 @@ func TestWhatRISTHoldsBackIsCounted(t *testing.T) {
 
 // ffmpeg has dozens of schemes, and each would need a tap of its own. This one is TCP under another name.
 func TestTheLinkOfARareSchemeIsCounted(t *testing.T) {
-	if testkit.KnownBug(t, `a frame was older than the viewer was told`) {
-		return
-	}
 	var link longLink
 	link.set(500 * time.Millisecond)
 	near := freeAddress()
-	i := inspect(t, Source{Name: "gopher://" + link.tcp(t, near) + "/9/video"}, newDrone(), "-f mpegts tcp://"+near+"?listen")
-	eventually(t, "the source is shown, or its link blamed", func() bool { return len(i.frames()) > 0 || i.delay().RoundTrip > media.Deadline })
+	source := Source{Name: "gopher://" + link.tcp(t, near) + "/9/video"}
+	if _, err := New(Config{Source: source, Codec: client.VP8}); err == nil || !strings.Contains(err.Error(), "--source-delay") {
+		t.Fatalf("with no delay given: %v", err)
+	}
+	source.Delay = 500 * time.Millisecond
+	i := inspect(t, source, newDrone(), "-f mpegts tcp://"+near+"?listen")
+	eventually(t, "the source is shown, or its link blamed", func() bool { return len(i.frames()) > 0 || i.delay().Declared > media.Deadline })
 	i.judge()
 }
