@@ -25,14 +25,14 @@ Found by a tester of the camera's sources.
 All three came back after the tester's pause of 4 s, and `TestStandardInputIsGivenUpForASilenceOnlyIfItCanBeJoinedAgain` fails without the fix.
 The cost: one that hangs is not replaced, which would not have helped. The container is told by its time base, so one with a header and 90,000 ticks a second is still given up.
 
-## Standard input in fragmented MP4 stays dark
+## Standard input in fragmented MP4 stayed dark
 
-Found by a tester of the camera's sources. It is open.
+Found by a tester of the camera's sources.
 
 A copy from MPEG-TS or RTSP keeps their 90,000 ticks a second, so `packets.go` takes it for MPEG-TS. After a silence of 4 s its decoder was given up, and the next had no header: no frame came again. NUT that is copied so is given up too, but came back.
 
-No fix was tried. One is left to try: tell the container by its first bytes, or by ffmpeg's name for it, and not by its time base.
-`TestStandardInputInFragmentedMP4IsNotGivenUpForASilence` is expected to fail.
+Such a container is now also told by its parameter sets, which are a record and have no start codes. The tester's case came back after its 4 s, with 390 frames.
+`TestStandardInputInFragmentedMP4IsNotGivenUpForASilence` fails without that. It costs nothing more.
 
 ## A file that was replaced went dark
 

@@ -14,4 +14,5 @@ The tap does not take RTCP's port, since a lone stream needs no reports. A `tcp:
 
 **The tests.** `TestTheLinkOfATCPCallerAndOfRTPAndRISTIsTimed` and `TestWhatRISTHoldsBackIsCounted` fail without the fix.
 
-**What is left.** As for `udp://`, a link counts only as far as a forwarder. ffmpeg's rarer schemes, such as `tls://`, `srtp://`, `udplite://` and `rtmpt://`, are still not tapped: `TestTheLinkOfARareSchemeIsCounted` is expected to fail.
+**What is left.** As for `udp://`, a link counts only as far as a forwarder. ffmpeg's rarer schemes, such as `tls://`, `srtp://`, `udplite://` and `rtmpt://`, are still not tapped, and a link of 500 ms passed for none.
+They are now refused unless `--source-delay` says what their link takes, which costs those who use them that flag. `TestTheLinkOfARareSchemeIsCounted` fails without that.

@@ -182,8 +182,11 @@ func (c *Camera) encodeAt(ctx context.Context, pace *frameRate, source *decoder,
 		if err != nil {
 			return err
 		}
-		live := dates.date(&p) && !dates.meter.Delay().Late()
+		live := dates.date(&p) && !dates.meter.Delay().Late() && !p.damaged
 		if err := dates.review(p.arrived, time.Duration(baseAge.Load())); err != nil {
+			return err
+		}
+		if err := dates.reviewLoss(p); err != nil {
 			return err
 		}
 		// One that was shown has the assumed rate, so any other is its link's. A new connection drops what has queued.
@@ -196,7 +199,7 @@ func (c *Camera) encodeAt(ctx context.Context, pace *frameRate, source *decoder,
 			}
 		}
 		if pace.changed(p.stamp) {
-			dates.interval = time.Duration(float64(time.Second) / pace.rate) // what is held back is so many pictures
+			dates.followRate(pace.rate)
 			return nil
 		}
 		if !encoders[0].suits(source.width, source.height) {

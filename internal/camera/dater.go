@@ -49,6 +49,8 @@ type dater struct {
 	steps               []time.Duration
 	measuring, measured bool
 
+	wholeAt, lossSaidAt time.Time // when a picture last was undamaged, and the log last spoke of a loss
+
 	said        verdict
 	sureAt      time.Time
 	explainedAt time.Time
@@ -57,7 +59,7 @@ type dater struct {
 // connect starts on a new connection, whose first pictures have been read.
 func (d *dater) connect(source *decoder, interval time.Duration, first []picture) {
 	d.source, d.interval, d.report = source, interval, tap.Report{}
-	d.last, d.measuring = picture{}, false
+	d.last, d.measuring, d.wholeAt = picture{}, false, first[0].arrived
 	d.reconnect(first[0].arrived)
 	for i := range first {
 		d.date(&first[i])
@@ -93,6 +95,12 @@ func (d *dater) date(p *picture) (ok bool) {
 	}
 	d.newest = p.captured
 	return true
+}
+
+// followRate takes a new frame rate. What is held back is so many pictures, and so less time at a faster one.
+// A slower one's longer wait has shown as backlog already, and would be counted twice.
+func (d *dater) followRate(rate float64) {
+	d.interval = min(d.interval, time.Duration(float64(time.Second)/rate))
 }
 
 // heed dates a picture by a sender report. The report says what the pictures'

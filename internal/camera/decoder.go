@@ -27,7 +27,8 @@ type picture struct {
 	stamp    time.Duration // on the source's clock
 	arrived  time.Time
 	captured time.Time
-	held     int // how many more went into the decoder first, beyond what B-frames need
+	damaged  bool // by a loss on the source's link
+	held     int  // how many more went into the decoder first, beyond what B-frames need
 }
 
 // decoder is one connection to a source.
@@ -48,12 +49,16 @@ type decoder struct {
 	named         atomic.Bool // its encoder has named its settings, since the dater last looked
 	untimed       atomic.Bool // its timestamps may only be a count
 	headed        atomic.Bool // its container cannot be joined in mid-stream, as MPEG-TS and bare streams can
+	gradual       atomic.Bool // its last keyframe only began a refresh
 	stretch       float64     // by which such a count is put right
 	uneven        bool        // its pictures came at no usual rate, and none has been shown
 	recount       recount
 
 	mu      sync.Mutex
 	holding age.Holding
+	damage  age.Damage
+	// When its last keyframe came, and the last hint of a loss.
+	keyframeAt, hintedAt time.Time
 }
 
 const (
@@ -91,7 +96,8 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*child), op
 	keyframes, keyframesErr := d.extraPipe()
 	warnings, warningsErr := d.extraPipe()
 	if err = errors.Join(picturesErr, stampsErr, packetsErr, lengthsErr, keyframesErr, warningsErr); err == nil {
-		d.Env, d.mute = append(d.Environ(), reportWarnings), watchWarnings(warnings)
+		d.Env, d.mute = append(d.Environ(), reportWarnings), watchWarnings(io.TeeReader(warnings, lossLog{d}))
+		d.Stderr = io.MultiWriter(d.Stderr, dropLog{d})
 		err = d.Start()
 	}
 	for _, theirs := range d.ExtraFiles {
@@ -236,7 +242,7 @@ func (d *decoder) next() (picture, error) {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	p.held = d.holding.Picture(p.stamp, packets)
+	p.held, p.damaged = d.holding.Picture(p.stamp, packets), d.damage.Picture(p.stamp)
 	p.stamp = d.stretched(p.stamp)
 	return p, nil
 }

@@ -73,7 +73,7 @@ func (c *child) close(err error) error {
 	switch words := c.lastWords.String(); {
 	case context.Cause(c.life) == errSilent:
 		return errSilent
-	case errors.Is(err, errLate), errors.Is(err, errGrowing), errors.Is(err, errRecount):
+	case errors.Is(err, errLate), errors.Is(err, errGrowing), errors.Is(err, errRecount), errors.Is(err, errUnmended):
 		return err
 	case words != "":
 		return errors.New("ffmpeg: " + words)

@@ -152,9 +152,6 @@ func TestStandardInputIsGivenUpForASilenceOnlyIfItCanBeJoinedAgain(t *testing.T)
 
 // A copy from MPEG-TS or RTSP keeps their 90,000 ticks a second.
 func TestStandardInputInFragmentedMP4IsNotGivenUpForASilence(t *testing.T) {
-	if testkit.KnownBug(t, `it would be given up, and the next decoder would have no header`) {
-		return
-	}
 	stdin := testkit.Must(syscall.Dup(0))
 	defer syscall.Close(stdin)
 	defer unix.Dup2(stdin, 0)

@@ -26,14 +26,16 @@ const (
 // watchPackets learns the reordering from what the framecrc muxer writes.
 func (d *decoder) watchPackets(packets io.Reader) {
 	var reordering age.Reordering
-	var ticks, seconds, n, dts, pts, last time.Duration
+	var ticks, seconds, n, dts, pts, last, step, own time.Duration
 	var lastRead time.Time
 	for lines := bufio.NewScanner(packets); lines.Scan(); {
 		if _, err := fmt.Sscanf(lines.Text(), "0, %d, %d, %d,", &n, &pts, &dts); err != nil || ticks <= 0 {
 			fmt.Sscanf(lines.Text(), "#tb 0: %d/%d", &seconds, &ticks) // or another line of the header
 			if codec, ok := strings.CutPrefix(lines.Text(), "#codec_id 0: "); ok {
 				d.untimed.Store(untimed(codec, int(seconds), int(ticks)))
-				d.headed.Store(!d.untimed.Load() && ticks != ticksPerSecond)
+				if !d.untimed.Load() && ticks != ticksPerSecond {
+					d.headed.Store(true)
+				}
 			}
 			continue
 		}
@@ -45,7 +47,8 @@ func (d *decoder) watchPackets(packets io.Reader) {
 		if n > 0 && jumped(dts-last, time.Since(lastRead)) { // it may be another encoder
 			reordering = age.Reordering{}
 		}
-		last, lastRead = dts, time.Now()
+		d.heedPacket(lines.Text(), own, n > 0 && dts-last > step*3/2)
+		own, step, last, lastRead = pts, dts-last, dts, time.Now()
 		d.reordering.Store(int32(reordering.Observe(dts, pts)))
 		d.mu.Lock()
 		d.holding.Packet(dts, pts)
@@ -62,6 +65,10 @@ func (d *decoder) watchKeyframes(lengths, keyframes io.Reader) {
 			continue
 		}
 		n, _ := io.ReadFull(keyframes, start[:min(size, int64(len(start)))])
+		if hasRecord(start[:n]) {
+			d.headed.Store(true)
+		}
+		d.gradual.Store(refreshesGradually(start[:n]))
 		o := readOpening(start[:n])
 		if o.said {
 			d.named.Store(true)
@@ -75,3 +82,7 @@ func (d *decoder) watchKeyframes(lengths, keyframes io.Reader) {
 		io.CopyN(io.Discard, keyframes, size-int64(n))
 	}
 }
+
+// hasRecord reports whether a keyframe's parameter sets came in a container's header, as in MP4: they are then a record
+// that begins with its version (ISO/IEC 14496-15 §5.3.3), or AV1's marker. MPEG-TS and bare streams have start codes.
+func hasRecord(keyframe []byte) bool { return len(keyframe) > 0 && keyframe[0]&0x7f == 1 }

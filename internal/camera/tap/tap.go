@@ -24,6 +24,8 @@ type Heard struct {
 	RoundTrip time.Duration
 	// NewSender is when the video over udp:// last came from another socket than before.
 	NewSender time.Time
+	// Lost is when the MPEG-TS over udp:// last seemed to lack a packet, of whichever stream.
+	Lost time.Time
 	// Latency is what SRT or RIST holds back.
 	Latency time.Duration
 	// Origin is the RTP timestamp from which ffmpeg counts.

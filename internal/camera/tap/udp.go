@@ -57,7 +57,11 @@ func openUDP(b Binding, ping stopwatch) (*Tap, error) {
 	t.carry = func(life context.Context) {
 		defer inner.Close()
 		context.AfterFunc(life, func() { source.Close() })
+		var counts continuity
 		t.passUDP(life, source.(*net.UDPConn), b, ping, func(datagram []byte, _ netip.AddrPort) {
+			if counts.skips(datagram) {
+				t.note(func(h *Heard) { h.Lost = time.Now() })
+			}
 			inner.WriteTo(datagram, free.LocalAddr()) // one that fails is a loss like any other
 		})
 	}

@@ -1,0 +1,45 @@
+package age
+
+import "time"
+
+// Damage follows a loss on a source's link through our decoder.
+//
+// The decoder patches what is missing with the last picture that it has, and builds the next ones on that.
+// They bear new timestamps, and show the view from before the loss until the source's next keyframe.
+type Damage struct {
+	packets int
+	broken  bool
+	from    int  // the first packet that may mend it
+	begun   bool // a gradual refresh has, since then
+
+	// Once a keyframe has gone in: its timestamp, and how many earlier pictures may still come out.
+	mendedAt time.Duration
+	inside   int
+}
+
+// Lost says that the stream is not whole, up to so many packets after the last that went in.
+func (d *Damage) Lost(ahead int) {
+	d.broken, d.begun, d.from = true, false, max(d.from, d.packets+ahead+1)
+}
+
+// Packet takes the next one to go in. A gradual keyframe only begins a refresh, which the next one ends.
+func (d *Damage) Packet(pts time.Duration, key, gradual bool) {
+	if d.packets++; !d.broken || !key || d.packets < d.from {
+		return
+	}
+	if gradual && !d.begun {
+		d.begun = true
+		return
+	}
+	d.broken, d.mendedAt, d.inside = false, pts, deepest
+}
+
+// Picture takes one that has come out, and reports whether it may be damaged.
+func (d *Damage) Picture(pts time.Duration) bool {
+	// One that is far beyond the keyframe is from before a jump of the timestamps.
+	if after := pts - d.mendedAt; -rounding <= after && after < 3*time.Second {
+		d.inside = 0
+	}
+	d.inside = max(d.inside-1, 0)
+	return d.broken || d.inside > 0
+}

@@ -1,0 +1,115 @@
+package camera
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+)
+
+// A loss on a source's link shows in one of three ways. MPEG-TS counts its packets, and ffmpeg flags the video
+// where the count skips. But that count has four bits, so a gap in the timestamps is also taken for a loss if
+// anything else has just hinted at one. Without MPEG-TS, ffmpeg only says so in its log.
+
+const (
+	// hintLasts covers what ffmpeg has been handed, and has yet to tell of.
+	hintLasts = 2 * time.Second
+	// untold is how many packets that is as it logs: one each in its parser and its filter.
+	untold = 2
+	// remindOfLoss is how often our log speaks of losses that go on.
+	remindOfLoss = 30 * time.Second
+)
+
+var errUnmended = errors.New("it lost packets, and sent no keyframe")
+
+// flagsOf reads a line of the framecrc muxer, which names a packet's flags unless it is just a keyframe.
+func flagsOf(line string) (key, corrupt bool) {
+	flags := 1
+	if _, named, ok := strings.Cut(line, "F=0x"); ok {
+		fmt.Sscanf(named, "%x", &flags)
+	}
+	return flags&1 != 0, flags&2 != 0
+}
+
+// heedPacket takes a packet's line and timestamp, and whether more than the usual time lies between it and the next.
+func (d *decoder) heedPacket(line string, pts time.Duration, gap bool) {
+	key, corrupt := flagsOf(line)
+	tapped := d.tap.Heard().Lost
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.damage.Packet(pts, key, d.gradual.Load())
+	if key {
+		d.keyframeAt = time.Now()
+	}
+	if corrupt { // the parser puts the flag on the packet before the damaged one
+		d.damage.Lost(1)
+	} else if gap && min(time.Since(tapped), time.Since(d.hintedAt)) < hintLasts {
+		d.damage.Lost(0)
+	}
+}
+
+// lossLog takes ffmpeg's warnings.
+type lossLog struct{ *decoder }
+
+func (l lossLog) Write(text []byte) (int, error) {
+	says := func(words string) bool { return bytes.Contains(text, []byte(words)) }
+	if says("RTP: missed") || l.untimed.Load() && (says("error while decoding MB") || says("Could not find ref")) {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.damage.Lost(untold)
+	}
+	return len(text), nil
+}
+
+// dropLog takes ffmpeg's standard error, where libsrt says that it has given packets up. They may be the sound's.
+type dropLog struct{ *decoder }
+
+func (l dropLog) Write(text []byte) (int, error) {
+	if bytes.Contains(text, []byte("RCV-DROPPED")) {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.hintedAt = time.Now()
+	}
+	return len(text), nil
+}
+
+// refreshesGradually reports whether a keyframe is H.264's recovery point, and no IDR picture.
+func refreshesGradually(keyframe []byte) bool {
+	isH264 := false
+	for unit := range bytes.SplitSeq(keyframe, []byte{0, 0, 1}) {
+		if len(unit) == 0 {
+			continue
+		}
+		switch h264.NALUType(unit[0] & 0x1f) {
+		case h264.NALUTypeSPS:
+			isH264 = true
+		case h264.NALUTypeIDR:
+			return false
+		case h264.NALUTypeNonIDR:
+			return isH264
+		}
+	}
+	return false
+}
+
+// reviewLoss takes a picture that may be damaged. It returns an error if only a new connection would bring a keyframe.
+func (d *dater) reviewLoss(p picture) error {
+	if !p.damaged {
+		d.wholeAt = p.arrived
+		return nil
+	}
+	if p.arrived.Sub(d.lossSaidAt) >= remindOfLoss {
+		d.lossSaidAt = p.arrived
+		d.Log.Warn("the source's link has lost packets, so its pictures are not sent until its next keyframe",
+			"try", "a keyframe every second at the source, a longer SRT latency, or RTMP or RTSP")
+	}
+	d.source.mu.Lock()
+	defer d.source.mu.Unlock()
+	if min(p.arrived.Sub(d.wholeAt), p.arrived.Sub(d.source.keyframeAt)) > connectPatience && d.meter.MayHangUp() {
+		return errUnmended
+	}
+	return nil
+}

@@ -1,0 +1,45 @@
+package camera
+
+import (
+	"log/slog"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/camera/tap"
+)
+
+// Our decoder holds two pictures of MPEG-TS, which is longer by night.
+func TestACameraWhoseRateFollowsTheLightIsDatedTruly(t *testing.T) {
+	source, start := &decoder{tap: new(tap.Tap), source: Source{Name: "udp://:1234"}}, time.Unix(1e9, 0)
+	d, pace := dater{Config: Config{Log: slog.New(slog.DiscardHandler)}}, frameRate{rate: 8, least: 8}
+	d.connect(source, time.Second/8, []picture{{arrived: start.Add(time.Second / 4)}})
+	var taken time.Duration
+	for phase, rate := range []time.Duration{8, 30, 8, 30, 8} {
+		var p picture
+		var ok bool
+		for range 50 * rate {
+			taken += time.Second / rate
+			p = picture{stamp: taken, arrived: start.Add(taken + 2*time.Second/rate)}
+			if ok = d.date(&p); pace.changed(p.stamp) {
+				d.followRate(pace.rate)
+			}
+		}
+		if over := start.Add(taken).Sub(p.captured); !ok || over < -10*time.Millisecond || over > 30*time.Millisecond {
+			t.Errorf("in phase %d, dated: %v; its age is overstated by %v", phase, ok, over)
+		}
+	}
+}
+
+func TestAFileInSharedMemoryIsNoDevice(t *testing.T) {
+	file, err := os.CreateTemp("/dev/shm", "flight")
+	if err != nil {
+		t.Skip("there is no /dev/shm")
+	}
+	defer os.Remove(file.Name())
+	defer file.Close()
+	if args, _ := (Source{Name: file.Name()}).input(); !slices.Contains(args, "-stream_loop") {
+		t.Errorf("it is read with %v", args)
+	}
+}

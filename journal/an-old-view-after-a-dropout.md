@@ -1,0 +1,17 @@
+# After a dropout on a source's link, the view from before it passed for live
+
+Found by a tester of the clients.
+
+**How it showed.** A `udp://` or `rtp://` source lost 0.5 s, or an SRT one 2 s, while its view changed. Viewers got the old view at 30 frames a second for up to 8.5 s, as 115 to 240 ms old. That was so in 12 dropouts of 12.
+
+**The cause.** ffmpeg patches what is missing with the last picture that it has, and builds the next ones on that. They bear new timestamps, and nothing looked at loss.
+
+**The fix.** From a loss until a keyframe has mended it, no picture is sent, and the log says why (`camera/loss.go`, `age/damage.go`). H.264's gradual refresh takes two recovery points.
+A loss is told by ffmpeg's flag on MPEG-TS, or by its word of RTP or of a bare stream. MPEG-TS counts to sixteen, so a gap in the timestamps counts too if the tap or libsrt has just seen anything go missing.
+A gap alone does not, since healthy encoders leave pictures out. After 20 s with no keyframe the agent connects again. The tester's nine dropouts then showed no old view.
+
+**The cost.** Darkness in place of a smear, for as long as the source's next keyframe takes: 8 s at x264's default. On a link that loses a packet in most keyframe periods there is little picture.
+
+**The tests.** `TestTheViewFromBeforeADropoutIsNotShownAsLive` shows 45 old frames without the fix. Also `TestPicturesAreDamagedFromALossUntilAKeyframeHasMendedIt`, `TestAConnectionThatStaysDamagedIsGivenUp` and `TestAMissingDatagramSkipsACount`.
+
+**What is left.** A loss that leaves no sign in the container: `TestALossThatNoCountShowsIsNoticed` is expected to fail. H.264's frame numbers would show most of those, but only keyframes are read.
