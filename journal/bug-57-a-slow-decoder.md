@@ -1,11 +1,14 @@
-# Bug 57: a device that decodes too slowly stays on the top layer (open)
+# Bug 57: a device that decoded too slowly stayed on the top layer
 
 Found by the check in real Chromium.
 
 **How it showed.** On a busy machine a 720p page was frozen 29% of five minutes, with no change of layer, beside 360p pages that were frozen under 1%.
 
-**The cause.** The player knows when its decoder made a frame late, and uses that only to choose a caption. The relay sees a link with room.
+**The cause.** The player knew when its decoder made a frame late, and used that only to choose a caption. The relay sees a link with room.
 
-**Not fixed.** Nothing was tried. The player could lower its Wish while that lasts, but needs a rule for going back up that does not flicker. No late frame is drawn meanwhile, and the caption says that a lower quality may help.
+**The fix.** After four seconds in which the decoder has cost three frames or more, the player wishes for a layer less, and says why (`player/burden.go`). One stall does not count, however long.
+It tries the next layer again after 25 s, and after five minutes if that fails, so that the picture changes at most four times in five.
 
-**Test.** `TestADeviceThatDecodesTooSlowlyAsksForALowerLayer`, which is expected to fail.
+**The cost.** A device that was only busy is a layer low for that long. One that is always too slow freezes for 4 s at each try.
+
+**The tests.** `TestADeviceThatDecodesTooSlowlyAsksForALowerLayer` fails without the fix. Also `TestASlowDeviceSettlesOnALayerThatItDecodes` and `TestADeviceThatWasOnlyBusyGetsItsLayerBack`.

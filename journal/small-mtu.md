@@ -52,5 +52,6 @@ It could cut its frames smaller, which was not tried.
 
 **A fault of that,** found by a tester of it. On a healthy path the trial never rested, so a viewer with no picture drew 109 kbps of large answers, for 2.6. The small answer that would have rested it found its check already answered (`TestALargeAnswerRestsTheTrial`).
 
-**Open,** found by a tester of these fixes. At an MTU of 1,420, with an encoder whose packets are 1,400 bytes, the page was dark on 8 joins of 15, one for over a minute. Any datagram over 1,150 bytes vouches for its path (`player/holes.go`), and a small frame can be that.
-No fix was tried. It could leave after a longer run of holes, if no frame has ever come. `TestOneMiddlingPacketDoesNotVouchForAPathThatBringsNoFrame` is expected to fail.
+**WireGuard's MTU,** found by a tester of these fixes. At an MTU of 1,420, with an encoder whose packets are 1,400 bytes, the page was dark on 8 joins of 15, one for over a minute. Any datagram over 1,150 bytes vouched for its path (`player/holes.go`), and a small frame can be that.
+A frame's last packet now vouches for nothing, and any other for 25 s if no frame has ever come. In Chromium 8 joins of 8 had a picture by WebSocket, after 5 to 8 s.
+`TestTheLastPacketOfAFrameVouchesForNoPath` and `TestOneMiddlingPacketDoesNotVouchForAPathThatBringsNoFrame` fail without that. The cost: a page that gets no whole frame in its first 25 s, for any kind of loss, goes to a WebSocket.

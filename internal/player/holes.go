@@ -12,13 +12,15 @@ const (
 	large = 1150
 	// So many holes, over so long, are not those of one outage.
 	manyHoles, holesFor = 4, 3 * time.Second
+	// A large packet may still be smaller than a keyframe's, so it vouches only for so long with no frame at all.
+	vouchedFor = 25 * time.Second
 	// Now and then a keyframe may just fit, and bring a few frames.
 	manyFrames = 150
 )
 
 // holes notices a path that passes small frames, and silently loses the packets of every keyframe.
 type holes struct {
-	wide   bool // the connection has brought a large packet, or manyFrames
+	wide   bool // the connection has brought a large packet that was not the last of its frame
 	frames int
 	seq    uint16
 	count  int
@@ -28,13 +30,18 @@ type holes struct {
 // frame notes that one has come whole.
 func (h *holes) frame() {
 	h.frames++
-	h.count, h.wide = 0, h.wide || h.frames >= manyFrames
+	h.count = 0
 }
 
 // narrow takes a datagram, and reports whether the path is such a one.
 func (h *holes) narrow(now units.Instant, datagram []byte) bool {
-	const header, farthest = 12, 1000 // a longer step is to another stream
-	if h.wide = h.wide || len(datagram) > large; h.wide || len(datagram) < header || !isVideo(datagram) {
+	const header, marker, farthest = 12, 0x80, 1000 // a longer step is to another stream
+	if len(datagram) < header || h.frames >= manyFrames {
+		return false
+	}
+	// A frame's last packet has whatever is left, which says nothing of the others' size.
+	h.wide = h.wide || len(datagram) > large && datagram[1]&marker == 0
+	if h.wide && h.frames > 0 || !isVideo(datagram) {
 		return false
 	}
 	seq := binary.BigEndian.Uint16(datagram[2:])
@@ -45,5 +52,9 @@ func (h *holes) narrow(now units.Instant, datagram []byte) bool {
 	if h.count++; h.count == 1 {
 		h.since = now
 	}
-	return h.count >= manyHoles && now.Sub(h.since) >= holesFor
+	patience := holesFor
+	if h.wide {
+		patience = vouchedFor
+	}
+	return h.count >= manyHoles && now.Sub(h.since) >= patience
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/testkit"
 	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/internal/wire"
 )
@@ -41,9 +40,6 @@ func TestOnlyHolesWithNoFrameAndNoLargePacketCountAgainstUDP(t *testing.T) {
 
 // A stock encoder's small frames have any size, and its keyframes' packets may be larger still.
 func TestOneMiddlingPacketDoesNotVouchForAPathThatBringsNoFrame(t *testing.T) {
-	if testkit.KnownBug(t, `it stays`) {
-		return
-	}
 	var h holes
 	for n := range 600 {
 		packet := append(wire.Header{PayloadType: 96, Seq: uint16(2 * n)}.Append(nil, session.Extensions{}), make([]byte, 1300-n)...)
@@ -52,4 +48,15 @@ func TestOneMiddlingPacketDoesNotVouchForAPathThatBringsNoFrame(t *testing.T) {
 		}
 	}
 	t.Error("after a minute of holes and no frame, it stays")
+}
+
+func TestTheLastPacketOfAFrameVouchesForNoPath(t *testing.T) {
+	var h holes
+	for n := range 40 {
+		packet := append(wire.Header{PayloadType: 96, Marker: true, Seq: uint16(2 * n)}.Append(nil, session.Extensions{}), make([]byte, 1300)...)
+		if h.narrow(units.Instant(time.Hour).Add(time.Duration(n)*100*ms), packet) {
+			return
+		}
+	}
+	t.Error("after 4 s of holes and no frame, it stays")
 }

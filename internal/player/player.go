@@ -55,13 +55,16 @@ type Player struct {
 	screen   screen
 	caption  caption
 
+	layer               media.Layer // of the last frame
+	preferred, bearable media.Layer // the highest that the inspector wants, and that the device decodes in time
+
 	heardAt, videoAt units.Instant // when the last datagram came, and the last of video
 	tellAt, reportAt units.Instant
 }
 
 // New returns a player that connects at its first Advance.
 func New(now units.Instant, c Config, browser Browser) *Player {
-	p := &Player{browser: browser, reportAt: units.Never}
+	p := &Player{browser: browser, reportAt: units.Never, preferred: media.MaxLayers - 1, bearable: media.MaxLayers - 1}
 	p.viewer = viewer.New(viewer.Config{Camera: c.Camera, Relays: c.Relays, Rand: c.Rand, Lead: toDecode, Deliver: p.deliver}, &p.carriers)
 	p.screen.sleep.Woke = p.viewer.Slept
 	p.carriers = carriers{browser: browser, machine: p.viewer, network: c.Network}
@@ -74,7 +77,8 @@ func New(now units.Instant, c Config, browser Browser) *Player {
 
 // Prefer sets the highest layer wanted, and whether the Browser gets Reports.
 func (p *Player) Prefer(highest media.Layer, reports bool) {
-	p.viewer.Limit(highest)
+	p.preferred = highest
+	p.viewer.Limit(min(highest, p.bearable))
 	if p.reportAt = units.Never; reports {
 		p.reportAt = 0
 	}
@@ -122,6 +126,8 @@ func isVideo(datagram []byte) bool { return !wire.IsRTCP(datagram) && !wire.IsPa
 func (p *Player) Advance(now units.Instant) units.Instant {
 	p.carriers.advance(now)
 	p.screen.follow(now, p.viewer.Dates())
+	p.bearable = p.screen.burden.highest(now, p.layer)
+	p.viewer.Limit(min(p.preferred, p.bearable))
 	next := p.viewer.Advance(now)
 	if now >= p.reportAt {
 		p.reportAt = now.Add(reportEvery)
@@ -138,8 +144,8 @@ func (p *Player) deliver(now units.Instant, frame media.Frame, from viewer.Sourc
 	if c := p.carriers.call(from.Session); c != nil {
 		c.attempts[0].holes.frame()
 	}
-	if !p.browser.Decode(frame) {
-		p.screen.undecodedAt = now
+	if p.layer = frame.Layer; !p.browser.Decode(frame) {
+		p.screen.undecoded(now)
 		return false
 	}
 	p.screen.cadence.note(frame)

@@ -23,6 +23,7 @@ type screen struct {
 	cadence cadence
 	motion  motion
 	badge   badge
+	burden  burden
 	// captured is that of the frame on the screen.
 	captured units.Instant
 	// When the decoder last refused a frame, or made one late.
@@ -42,6 +43,12 @@ func (s *screen) follow(now units.Instant, dated bool) {
 	s.dated = dated
 }
 
+// undecoded notes a frame that the decoder refused, or made late.
+func (s *screen) undecoded(now units.Instant) {
+	s.undecodedAt = now
+	s.burden.lost++
+}
+
 // draw implements Player.Draw. A frame that is not drawn has still been decoded, so the next needs no keyframe.
 func (s *screen) draw(now units.Instant, wall int64, captured, delivered units.Instant) bool {
 	captured = captured.Add(-s.sleep.Since(captured, now, wall))
@@ -50,7 +57,7 @@ func (s *screen) draw(now units.Instant, wall int64, captured, delivered units.I
 	}
 	if !playout.Fresh(now.Add(toShow), captured) {
 		if now.Sub(delivered) >= slowDecode {
-			s.undecodedAt = now
+			s.undecoded(now)
 		}
 		return false
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/testkit"
 )
 
 // laggard is a sleeper that never sleeps, on a device that takes too long over a frame of the top layer.
@@ -27,9 +26,6 @@ func (l *laggard) Decode(f media.Frame) bool {
 }
 
 func TestADeviceThatDecodesTooSlowlyAsksForALowerLayer(t *testing.T) {
-	if testkit.KnownBug(t, `it has asked for no lower layer`) {
-		return
-	}
 	l := &laggard{sleeper: newSleeper()}
 	l.Player = New(l.now, Config{Camera: "mast", Relays: []session.Address{"relay"}, Network: &l.network, Rand: rand.New(rand.NewPCG(1, 1))}, l)
 	l.events = nil

@@ -59,6 +59,9 @@ func wordsFor(words []string, why control.Why) string {
 func (p *Player) state(now units.Instant) State {
 	stats := p.viewer.Stats()
 	s := State{Relay: stats.Relay, Standby: stats.Standby, Why: stats.Why, Failovers: stats.Failovers, Reduced: wordsFor(reduced[:], stats.Why)}
+	if stats.Why == control.Capped && p.bearable < p.preferred {
+		s.Reduced = "This device cannot decode more in time"
+	}
 	s.Silent = now.Sub(p.heardAt) >= time.Second
 	if c := p.carriers.call(stats.Session); c != nil {
 		s.Connection = c.attempts[0].id
