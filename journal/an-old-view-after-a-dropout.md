@@ -8,10 +8,11 @@ Found by a tester of the clients.
 
 **The fix.** From a loss until a keyframe has mended it, no picture is sent, and the log says why (`camera/loss.go`, `age/damage.go`). H.264's gradual refresh takes two recovery points.
 A loss is told by ffmpeg's flag on MPEG-TS, or by its word of RTP or of a bare stream. MPEG-TS counts to sixteen, so a gap in the timestamps counts too if the tap or libsrt has just seen anything go missing.
+So does one at which H.264's frame numbers skip, which shows a loss before a server (`sequence.go`, `TestALossBeforeTheContainerWasMadeIsNoticed`).
 A gap alone does not, since healthy encoders leave pictures out. After 20 s with no keyframe the agent connects again. The tester's nine dropouts then showed no old view.
 
 **The cost.** Darkness in place of a smear, for as long as the source's next keyframe takes: 8 s at x264's default. On a link that loses a packet in most keyframe periods there is little picture.
 
 **The tests.** `TestTheViewFromBeforeADropoutIsNotShownAsLive` shows 45 old frames without the fix. Also `TestPicturesAreDamagedFromALossUntilAKeyframeHasMendedIt`, `TestAConnectionThatStaysDamagedIsGivenUp` and `TestAMissingDatagramSkipsACount`.
 
-**What is left.** A loss that leaves no sign in the container: `TestALossThatNoCountShowsIsNoticed` is expected to fail. H.264's frame numbers would show most of those, but only keyframes are read.
+**What is left.** A loss that no count shows: `TestALossThatNoCountShowsIsNoticed` is expected to fail. A transcoder upstream leaves no sign at all. H.265's sets of reference pictures would show its losses, which has not been tried.

@@ -27,7 +27,8 @@ Found by a tester of the camera's sources.
 
 **B-frames were not counted in a bare stream,** since only timestamps told of them. At 15 frames a second, pictures of 472 ms passed for 283.
 They are now taken from the encoder's settings and the SPS (`opening.go`), which gives what MPEG-TS does. The tester's three cases went from nearly every frame late to none shown, and `TestTheBFramesOfABareStreamAreCounted` fails without the fix. H.265 was not run.
-Without the settings, as many B-frames are assumed as the SPS nests. That overstates a stream which declares more than it uses, and understates a long run: `TestBFramesThatABareStreamDoesNotNameAreCounted` is expected to fail. The slices' types would tell, but only keyframes are read.
+Without the settings, as many B-frames are assumed as the SPS nests. That overstates a stream which declares more than it uses, and understated a long run. So the order in each picture's first slice is read too, in H.264 and H.265, and the longest run of B-frames counts (`sequence.go`).
+That costs a second copy of each packet through a pipe. `TestBFramesThatABareStreamDoesNotNameAreCounted` and `TestThePicturesOwnOrderTellsOfTheirBFrames` fail without it.
 
 **A link that was rough in the first 6 s left a healthy camera dark for good,** since its rate was never sought again. It now is, until a picture has been shown. Once one has held for 13 s the agent connects again, which drops what has queued, and counts afresh.
 The tester's cameras were back 16 s after their links had calmed. `TestARateThatARoughLinkHidIsFoundOnceItIsCalm` covers the search, but not the hanging up.

@@ -45,6 +45,8 @@ type decoder struct {
 	announced     *picture // by the filter, and yet to be read
 	buffers       buffers
 	reordering    atomic.Int32 // in frames
+	bFrames       atomic.Int32 // the same, by the pictures' own numbers
+	packets       atomic.Int64 // whose headers have been read
 	opening       atomic.Pointer[opening]
 	named         atomic.Bool // its encoder has named its settings, since the dater last looked
 	untimed       atomic.Bool // its timestamps may only be a count

@@ -13,6 +13,7 @@ import (
 // A loss on a source's link shows in one of three ways. MPEG-TS counts its packets, and ffmpeg flags the video
 // where the count skips. But that count has four bits, so a gap in the timestamps is also taken for a loss if
 // anything else has just hinted at one. Without MPEG-TS, ffmpeg only says so in its log.
+// A loss before the container was made shows in none of those, and is left to sequence.go.
 
 const (
 	// hintLasts covers what ffmpeg has been handed, and has yet to tell of.

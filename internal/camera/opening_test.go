@@ -73,12 +73,12 @@ func TestTheBFramesOfABareStreamAreCounted(t *testing.T) {
 	}
 }
 
-// Its SPS says only how deep they nest. The slices' types would say the rest.
+// Its SPS says only how deep they nest. The pictures' order says the rest.
 func TestBFramesThatABareStreamDoesNotNameAreCounted(t *testing.T) {
-	if testkit.KnownBug(t, `pictures are counted, of 10`) {
-		return
-	}
-	if got := countedInBare(t, "-bf 8"+withoutBanner); got < 10 {
+	source, _ := playThrough(t, encodeTo(t, "flight.h264", "-c:v libx264 -preset ultrafast -tune zerolatency -threads 1 -bf 8"+withoutBanner), 15) // as many as settling takes
+	d := &dater{Config: Config{Log: slog.New(slog.DiscardHandler)}}
+	d.connect(source, frameTime, []picture{{arrived: time.Now()}})
+	if got := int(d.meter.Delay().Reordering / frameTime); got < 10 {
 		t.Errorf("%d pictures are counted, of 10", got)
 	}
 }

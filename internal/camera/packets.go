@@ -11,16 +11,16 @@ import (
 	"github.com/steadycast/steadycast/internal/camera/age"
 )
 
-// packetOutputs have ffmpeg write a line for each packet, with both its timestamps; a line for each keyframe, with
-// its length; and that keyframe, after the parameter sets. A muxer would hold timestamps still when they go back, so it is
+// packetOutputs have ffmpeg write a line for each packet, with both its timestamps; another, with
+// its length; and the packet, a keyframe after the parameter sets. A muxer would hold timestamps still when they go back, so it is
 // given a count for the decoding one. The real one rides in the duration, and both are lifted above the count.
 // The filter that does that lets a packet go only when the next has come, so each line tells of the next.
 const (
 	packetOutputs = `-map 0:v:0 -c:v copy -f framecrc -flush_packets 1
 		-bsf:v setts=dts=N:pts=if(eq(NEXT_PTS\,NOPTS)\,NEXT_DTS\,NEXT_PTS)+2^48:duration=NEXT_DTS+2^48 pipe:4` +
-		onlyKeyframes + `-f framecrc pipe:5` + onlyKeyframes + `-f data pipe:6`
-	onlyKeyframes = ` -map 0:v:0 -c:v copy -bsf:v noise=amount=0:drop=not(key),dump_extra -flush_packets 1 `
-	lifted        = 1 << 48
+		copied + `-f framecrc pipe:5` + copied + `-f data pipe:6`
+	copied = ` -map 0:v:0 -c:v copy -bsf:v dump_extra -flush_packets 1 `
+	lifted = 1 << 48
 )
 
 // watchPackets learns the reordering from what the framecrc muxer writes.
@@ -57,30 +57,74 @@ func (d *decoder) watchPackets(packets io.Reader) {
 }
 
 // watchKeyframes reads what each says of its encoder, since that can be replaced within a connection.
-func (d *decoder) watchKeyframes(lengths, keyframes io.Reader) {
+// Of the packets between it reads only their place in the stream.
+func (d *decoder) watchKeyframes(lengths, packets io.Reader) {
 	start := make([]byte, 4096) // an encoder's settings come before the picture
+	var follower follower
 	for lines := bufio.NewScanner(lengths); lines.Scan(); {
-		var other, size int64
-		if _, err := fmt.Sscanf(lines.Text(), "0, %d, %d, %d, %d,", &other, &other, &other, &size); err != nil {
+		var dts, other, size int64
+		if _, err := fmt.Sscanf(lines.Text(), "0, %d, %d, %d, %d,", &dts, &other, &other, &size); err != nil {
+			if codec, ok := strings.CutPrefix(lines.Text(), "#codec_id 0: "); ok {
+				follower.codec = codec
+			}
 			continue
 		}
-		n, _ := io.ReadFull(keyframes, start[:min(size, int64(len(start)))])
-		if hasRecord(start[:n]) {
-			d.headed.Store(true)
+		n, _ := io.ReadFull(packets, start[:min(size, int64(len(start)))])
+		key, _ := flagsOf(lines.Text())
+		if key {
+			d.heedKeyframe(start[:n])
 		}
-		d.gradual.Store(refreshesGradually(start[:n]))
-		o := readOpening(start[:n])
-		if o.said {
-			d.named.Store(true)
-		}
-		if last := d.opening.Load(); last == nil || o.replaces(*last) {
-			if last != nil && !o.said {
-				o.amends = cmp.Or(last.amends, last)
-			}
-			d.opening.Store(&o)
-		}
-		io.CopyN(io.Discard, keyframes, size-int64(n))
+		follower.follow(d, start[:n], key, dts)
+		io.CopyN(io.Discard, packets, size-int64(n))
 	}
+}
+
+func (d *decoder) heedKeyframe(start []byte) {
+	if hasRecord(start) {
+		d.headed.Store(true)
+	}
+	d.gradual.Store(refreshesGradually(start))
+	o := readOpening(start)
+	if o.said {
+		d.named.Store(true)
+	}
+	if last := d.opening.Load(); last == nil || o.replaces(*last) {
+		if last != nil && !o.said {
+			o.amends = cmp.Or(last.amends, last)
+		}
+		d.opening.Store(&o)
+	}
+}
+
+// follower tells a decoder what its packets' sequence shows.
+type follower struct {
+	codec     string
+	headers   headers
+	sequence  sequence
+	dts, step int64
+}
+
+func (f *follower) follow(d *decoder, start []byte, key bool, dts int64) {
+	// Some cameras leave numbers out all the time, and lose nothing. The muxer steps by one while timestamps are behind where they were.
+	gap := dts-f.dts > f.step*3/2 || dts-f.dts <= 1 || d.untimed.Load()
+	defer d.packets.Add(1)
+	f.dts, f.step = dts, dts-f.dts
+	depth := f.headers.depth()
+	s, ok := f.headers.read(f.codec, start, key)
+	if f.headers.depth() != depth { // it is another encoder
+		f.sequence = sequence{}
+	}
+	if !ok {
+		f.sequence = sequence{longest: f.sequence.longest}
+		return
+	}
+	if f.sequence.skips(s, key) && gap {
+		d.mu.Lock()
+		d.damage.LostBefore(int(d.packets.Load()) + 1)
+		d.mu.Unlock()
+		f.sequence.newest = slice{}
+	}
+	d.bFrames.Store(int32(reorderedBy(f.sequence.reorders(s), f.headers.depth())))
 }
 
 // hasRecord reports whether a keyframe's parameter sets came in a container's header, as in MP4: they are then a record

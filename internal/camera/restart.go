@@ -81,7 +81,7 @@ func (d *dater) heedOpening(now time.Time) {
 func (d *dater) held(p picture) int {
 	held := int(d.source.reordering.Load()) + p.held
 	if d.source.untimed.Load() {
-		held = max(held, d.encoder.reordered)
+		held = max(held, d.encoder.reordered, int(d.source.bFrames.Load()))
 	}
 	if d.Source.Recorded {
 		return held

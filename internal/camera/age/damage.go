@@ -7,10 +7,10 @@ import "time"
 // The decoder patches what is missing with the last picture that it has, and builds the next ones on that.
 // They bear new timestamps, and show the view from before the loss until the source's next keyframe.
 type Damage struct {
-	packets int
-	broken  bool
-	from    int  // the first packet that may mend it
-	begun   bool // a gradual refresh has, since then
+	packets, lastKey int
+	broken           bool
+	from             int  // the first packet that may mend it
+	begun            bool // a gradual refresh has, since then
 
 	// Once a keyframe has gone in: its timestamp, and how many earlier pictures may still come out.
 	mendedAt time.Duration
@@ -22,9 +22,19 @@ func (d *Damage) Lost(ahead int) {
 	d.broken, d.begun, d.from = true, false, max(d.from, d.packets+ahead+1)
 }
 
+// LostBefore says that something is missing before the nth packet, which may have gone in some time ago.
+func (d *Damage) LostBefore(nth int) {
+	if d.lastKey < nth {
+		d.Lost(nth - d.packets)
+	}
+}
+
 // Packet takes the next one to go in. A gradual keyframe only begins a refresh, which the next one ends.
 func (d *Damage) Packet(pts time.Duration, key, gradual bool) {
-	if d.packets++; !d.broken || !key || d.packets < d.from {
+	if d.packets++; key && !gradual {
+		d.lastKey = d.packets
+	}
+	if !d.broken || !key || d.packets < d.from {
 		return
 	}
 	if gradual && !d.begun {

@@ -1,0 +1,79 @@
+package camera
+
+import (
+	"log/slog"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/testkit"
+)
+
+// playThrough returns the decoder of a file once so many pictures have come out, and which of them count as damaged.
+func playThrough(t *testing.T, file string, pictures int) (d *decoder, damaged []int) {
+	d = testkit.Must(Source{Name: "file://" + file}.open(t.Context()))
+	t.Cleanup(func() { d.close(nil) })
+	for n := range pictures {
+		eventually(t, "its packet is read", func() bool { return int(d.packets.Load()) >= n })
+		if testkit.Must(d.next()).damaged {
+			damaged = append(damaged, n)
+		}
+	}
+	return d, damaged
+}
+
+func encodeTo(t *testing.T, name, options string) string {
+	file := filepath.Join(t.TempDir(), name)
+	testkit.Must(exec.Command("ffmpeg", strings.Fields("-f lavfi -i testsrc2=rate=30:duration=4 "+options+" "+file)...).Output())
+	return file
+}
+
+// As when a server passes on what is left of a drone's stream.
+func TestALossBeforeTheContainerWasMadeIsNoticed(t *testing.T) {
+	const x264 = "-c:v libx264 -preset veryfast -threads 1 -g 60 -sc_threshold 0 "
+	for _, name := range []string{"flight.ts", "flight.flv", "flight.h264"} {
+		for _, options := range []string{"-bf 0", "-bf 3", "-bf 3 -x264-params open-gop=1", "-flags +ildct", "-bf 0 -intra-refresh 1"} {
+			if _, got := playThrough(t, encodeTo(t, name, x264+options), 100); len(got) > 0 {
+				t.Errorf("%s, %s: with no loss, these count as damaged: %v", name, options, got)
+			}
+		}
+		_, got := playThrough(t, encodeTo(t, name, x264+`-bf 0 -bsf:v noise=amount=0:drop=between(n\,20\,24)`), 100)
+		if !slices.Contains(got, 22) || !slices.Contains(got, 54) || slices.Contains(got, 15) || slices.Contains(got, 62) {
+			t.Errorf("%s: these count as damaged: %v", name, got)
+		}
+	}
+}
+
+func TestThePicturesOwnOrderTellsOfTheirBFrames(t *testing.T) {
+	const x264 = "-c:v libx264 -preset ultrafast -tune zerolatency -threads 1" + withoutBanner
+	const x265 = "-c:v libx265 -preset ultrafast -x265-params info=0:pools=1:frame-threads=1:b-adapt=0:rc-lookahead=10:bframes="
+	for _, tc := range []struct {
+		name, options string
+		want          int
+	}{
+		{"flight.h264", x264 + " -bf 0", 0}, {"flight.h264", x264 + " -bf 1", 2}, {"flight.h264", x264 + " -bf 8", 10},
+		{"flight.hevc", x265 + "0", 0}, {"flight.hevc", x265 + "4", 6},
+	} {
+		source, _ := playThrough(t, encodeTo(t, tc.name, "-g 45 "+tc.options), 100)
+		d := &dater{Config: Config{Log: slog.New(slog.DiscardHandler)}}
+		d.connect(source, frameTime, []picture{{arrived: time.Now()}})
+		if got := int(d.meter.Delay().Reordering / frameTime); got != tc.want {
+			t.Errorf("%s: got %d, want %d", tc.options, got, tc.want)
+		}
+	}
+}
+
+func FuzzHeaders(f *testing.F) {
+	f.Add([]byte("\x00\x00\x01\x67\x42\xc0\x0d\xda\x05\x07\xe8\x40\x00\x00\x01\x65\x88\x84"), true)
+	f.Add([]byte("\x01\x42\xc0\x0d\xff\xe1\x00\x08\x67\x42\xc0\x0d\xda\x05\x07\xe8"), true)
+	f.Fuzz(func(t *testing.T, packet []byte, key bool) {
+		for _, codec := range []string{"h264", "hevc"} {
+			follower := follower{codec: codec}
+			follower.follow(new(decoder), packet, true, 0)
+			follower.follow(new(decoder), packet, key, 1)
+		}
+	})
+}

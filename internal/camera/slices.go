@@ -1,0 +1,162 @@
+package camera
+
+import (
+	"bytes"
+	"encoding/binary"
+	"iter"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/bits"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
+)
+
+// slice is what the header of a picture's first slice says of its place in the stream.
+type slice struct {
+	idr, reference bool
+	// H.264's frame_num, which counts reference pictures, and the order in which it is shown. Each wraps at
+	// its period, which is 0 if the stream has no such number.
+	number, numbers, order, orders int
+}
+
+// headers reads slices by the parameter sets that came last.
+type headers struct {
+	avc      *h264.SPS
+	hevc     *h265.SPS
+	pps      h265.PPS
+	prefixed bool // its units come after their lengths, and not after start codes
+}
+
+// read takes the start of a packet, which is a keyframe's if it has parameter sets.
+func (h *headers) read(codec string, packet []byte, key bool) (slice, bool) {
+	if key {
+		if h.prefixed = hasRecord(packet); h.prefixed {
+			h.learn(codec, findSPS(packet))
+			return slice{}, false // nothing says where the record ends
+		}
+	}
+	for unit := range nalUnits(packet, h.prefixed) {
+		switch {
+		case len(unit) < 3:
+		case codec == "h264" && h.avc != nil && (unit[0]&0x1f == 1 || unit[0]&0x1f == 5):
+			return readAVC(unit, h.avc)
+		case codec == "hevc" && h.hevc != nil && h265.NALUType(unit[0]>>1) <= h265.NALUType_CRA_NUT:
+			return readHEVC(unit, h.hevc, h.pps)
+		default:
+			h.learn(codec, unit)
+		}
+	}
+	return slice{}, false
+}
+
+func (h *headers) learn(codec string, unit []byte) {
+	switch {
+	case len(unit) == 0:
+	case codec == "h264" && h264.NALUType(unit[0]&0x1f) == h264.NALUTypeSPS:
+		if h.avc = new(h264.SPS); h.avc.Unmarshal(unit) != nil {
+			h.avc = nil
+		}
+	case codec == "hevc" && h265.NALUType(unit[0]>>1) == h265.NALUType_SPS_NUT:
+		if h.hevc = new(h265.SPS); h.hevc.Unmarshal(unit) != nil {
+			h.hevc = nil
+		}
+	case codec == "hevc" && h265.NALUType(unit[0]>>1) == h265.NALUType_PPS_NUT:
+		h.pps.Unmarshal(unit)
+	}
+}
+
+// depth returns how many pictures the stream says that a decoder must wait for, or 0.
+func (h *headers) depth() (pictures int) {
+	if h.avc != nil && h.avc.VUI != nil && h.avc.VUI.BitstreamRestriction != nil {
+		return int(min(h.avc.VUI.BitstreamRestriction.MaxNumReorderFrames, mostReordered))
+	}
+	if h.hevc != nil {
+		for _, n := range h.hevc.MaxNumReorderPics {
+			pictures = max(pictures, int(min(n, mostReordered)))
+		}
+	}
+	return pictures
+}
+
+func nalUnits(packet []byte, prefixed bool) iter.Seq[[]byte] {
+	if !prefixed {
+		return bytes.SplitSeq(packet, []byte{0, 0, 1})
+	}
+	return func(yield func([]byte) bool) {
+		for len(packet) > 4 {
+			end := 4 + min(uint64(binary.BigEndian.Uint32(packet)), uint64(len(packet)-4))
+			if !yield(packet[4:end]) {
+				return
+			}
+			packet = packet[end:]
+		}
+	}
+}
+
+// fields reads a header, and remembers if it ran out.
+type fields struct {
+	data []byte
+	at   int
+	bad  bool
+}
+
+func fieldsOf(payload []byte) *fields {
+	const enough = 32
+	return &fields{data: h264.EmulationPreventionRemove(payload[:min(len(payload), enough)])}
+}
+
+func (f *fields) golomb() { // none of those is needed
+	_, err := bits.ReadGolombUnsigned(f.data, &f.at)
+	f.bad = f.bad || err != nil
+}
+
+func (f *fields) fixed(width uint32) int {
+	const widest = 16
+	if f.bad = f.bad || width > widest; f.bad || width == 0 {
+		return 0
+	}
+	value, err := bits.ReadBits(f.data, &f.at, int(width))
+	f.bad = err != nil
+	return int(value)
+}
+
+// readAVC follows H.264 §7.3.3.
+func readAVC(unit []byte, sps *h264.SPS) (slice, bool) {
+	f, s := fieldsOf(unit[1:]), slice{idr: unit[0]&0x1f == 5, reference: unit[0]&0x60 != 0}
+	f.golomb() // its first macroblock
+	f.golomb() // its type
+	f.golomb() // its PPS
+	if s.number = f.fixed(sps.Log2MaxFrameNumMinus4 + 4); !sps.GapsInFrameNumValueAllowedFlag {
+		s.numbers = 16 << sps.Log2MaxFrameNumMinus4
+	}
+	if !sps.FrameMbsOnlyFlag && f.fixed(1) == 1 { // a field, and which
+		f.fixed(1)
+	}
+	if s.idr {
+		f.golomb()
+	}
+	if sps.PicOrderCntType == 0 {
+		s.order, s.orders = f.fixed(sps.Log2MaxPicOrderCntLsbMinus4+4), 16<<sps.Log2MaxPicOrderCntLsbMinus4
+	}
+	return s, !f.bad && !sps.SeparateColourPlaneFlag
+}
+
+// readHEVC follows H.265 §7.3.6.1.
+func readHEVC(unit []byte, sps *h265.SPS, pps h265.PPS) (slice, bool) {
+	kind := h265.NALUType(unit[0] >> 1)
+	f := fieldsOf(unit[2:])
+	s := slice{idr: kind == h265.NALUType_IDR_W_RADL || kind == h265.NALUType_IDR_N_LP, orders: 16 << sps.Log2MaxPicOrderCntLsbMinus4}
+	first := f.fixed(1) == 1
+	if kind >= h265.NALUType_BLA_W_LP {
+		f.fixed(1)
+	}
+	f.golomb() // its PPS
+	f.fixed(uint32(pps.NumExtraSliceHeaderBits))
+	f.golomb() // its type
+	if pps.OutputFlagPresentFlag {
+		f.fixed(1)
+	}
+	if !s.idr {
+		s.order = f.fixed(sps.Log2MaxPicOrderCntLsbMinus4 + 4)
+	}
+	return s, first && !f.bad && !sps.SeparateColourPlaneFlag
+}
