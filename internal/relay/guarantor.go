@@ -24,6 +24,7 @@ type guarantor struct {
 	id     session.ID
 	bond   control.Bond
 	heard  units.Instant
+	since  units.Instant // when it opened
 	intake intake
 
 	vouched  units.Instant // until
@@ -53,12 +54,12 @@ func (r *Relay) callIn(now units.Instant, bond control.Bond, wait time.Duration)
 }
 
 func (g *guarantor) opened(now units.Instant, _ session.Terms) {
-	g.heard = now
+	g.heard, g.since = now, now
 	g.r.agenda.Run(now, &g.Task)
 }
 
 func (g *guarantor) receive(now, _ units.Instant, datagram []byte) {
-	if g.heard = now; !g.r.reach.connected {
+	if g.heard = now; !g.r.reach.connected && g.bothWays(now) {
 		g.r.reach.heard = now // the far end's dial has got through, and ours soon will
 	}
 	switch kind, body, _ := control.Parse(datagram); kind {
@@ -83,6 +84,13 @@ func (g *guarantor) receive(now, _ units.Instant, datagram []byte) {
 			g.r.released(now, release)
 		}
 	}
+}
+
+// bothWays reports whether a Ping shows that the far end hears us, though our own sessions have all ended.
+// A cut that is only outward lets in those of an older session, until that gives up too.
+func (g *guarantor) bothWays(now units.Instant) bool {
+	last := g.r.reach.connectedAt
+	return g.since > last || now.Sub(last) > pullTimeout/2
 }
 
 func (g *guarantor) advance(now units.Instant) units.Instant {

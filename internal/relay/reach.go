@@ -37,6 +37,7 @@ type reach struct {
 	began, heard units.Instant
 	healed       units.Instant // when it last stopped being cut off
 	regained     units.Instant // when a peer last answered after a silence
+	connectedAt  units.Instant // when it was last connected
 	cutOff       bool
 	connected    bool // to any sentinel
 	// unadvertised says that the Bus had failed first, so others may not know what is here.
@@ -64,6 +65,9 @@ func (r *Relay) advanceReach(now units.Instant) units.Instant {
 			n.hurry(now)
 			rtt, s.connected = max(rtt, n.rtt), s.connected || n.open
 		}
+	}
+	if s.connected {
+		s.connectedAt = now
 	}
 	r.probe(now)
 	since := cmp.Or(s.heard, s.began.Add(dialTimeout))

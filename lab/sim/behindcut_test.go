@@ -47,9 +47,6 @@ faults:
 // Relay 1 gives up its silent sessions a moment before a peer does, and takes that peer's last Ping for the end of the cut.
 // That depends on where the cut falls between two Pings, so it is tried all along them. The first pause puts the relays' Pings out of step.
 func TestACameraLeavesACutOffRelayThatStillHearsItsPeersPings(t *testing.T) {
-	if testkit.KnownBug(t, `the camera stays`) {
-		return
-	}
 	for seed := range uint64(4) {
 		for cut := 15 * time.Second; cut < 15060*time.Millisecond; cut += 4 * time.Millisecond {
 			s := newStory(t, seed, fmt.Sprintf(`
