@@ -68,7 +68,7 @@ func errorOf(refusal *session.Refusal) error {
 const unreachedPatience = 4 * time.Second
 
 // Cameras returns the names of the live cameras that a token may watch. It
-// also asks the relays that this one cannot reach, and waits up to 4 s for those.
+// also asks the relays that this one cannot reach, and waits up to 4 s for those to answer.
 func Cameras(ctx context.Context, relayURL, token string) ([]string, error) {
 	address, err := whip.ParseAddress(relayURL)
 	if err != nil {
@@ -84,12 +84,19 @@ func Cameras(ctx context.Context, relayURL, token string) ([]string, error) {
 	if refusal := dialer.Get(ctx, address, "/api/cameras", token, &near); refusal != nil {
 		return nil, errorOf(refusal)
 	}
-	ctx, cancel := context.WithTimeout(ctx, unreachedPatience)
-	defer cancel()
 	far := make([]list, len(near.Unreached))
 	var asking sync.WaitGroup
 	for i, other := range near.Unreached {
-		asking.Go(func() { dialer.Get(ctx, other, "/api/cameras", token, &far[i]) }) // one that fails is dead, as a rule
+		asking.Go(func() {
+			look, cancel := context.WithTimeout(ctx, unreachedPatience)
+			defer cancel()
+			if dialer.Identify(look, other) != whip.Relay { // it is dead, as a rule, and its address may be another's by now
+				return
+			}
+			ask, cancel := context.WithTimeout(ctx, unreachedPatience)
+			defer cancel()
+			dialer.Get(ask, other, "/api/cameras", token, &far[i])
+		})
 	}
 	asking.Wait()
 	names := []string{}

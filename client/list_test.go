@@ -24,3 +24,23 @@ func TestAListWaitsForAFarRelayBeyondACut(t *testing.T) {
 		t.Errorf("got %v, %v", names, err)
 	}
 }
+
+// The relay may not reach what the client does, or may not have looked yet.
+func TestAListTakesNoTokenToAnotherWebServer(t *testing.T) {
+	for _, status := range []int{http.StatusOK, http.StatusFound, http.StatusUnauthorized, http.StatusForbidden, http.StatusBadGateway} {
+		stranger := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Header.Get("Authorization") != "" {
+				t.Errorf("one that answers %d was sent the token", status)
+			}
+			http.Error(w, `{"error": "who are you?"}`, status)
+		}))
+		near := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			fmt.Fprintf(w, `{"cameras": [], "unreached": [%q]}`, stranger.URL)
+		}))
+		if _, err := Cameras(t.Context(), near.URL, "secret"); err != nil {
+			t.Error(err)
+		}
+		near.Close()
+		stranger.Close()
+	}
+}

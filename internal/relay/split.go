@@ -39,14 +39,14 @@ func (r *Relay) outOfReach(now units.Instant, relay session.Address) bool {
 // farSide returns the relays that are out of reach, with those first where another publisher is likeliest to be.
 func (c *camera) farSide(now units.Instant, s *source) []session.Address {
 	r := c.r
-	far := slices.DeleteFunc(slices.Clone(c.order()), func(relay session.Address) bool { return !r.outOfReach(now, relay) })
+	far := slices.DeleteFunc(slices.Clone(c.order()), func(relay session.Address) bool { return !r.outOfReach(now, relay) || r.stranger(now, relay) })
 	if len(far) == 0 {
 		return nil
 	}
 	// Without the Bus, nothing is known of a relay that is no neighbour.
 	location, _ := r.cluster.Locate(c.name)
 	for _, relay := range []session.Address{location.Relay, s.partner} {
-		if slices.Contains(far, relay) || relay != "" && r.neighbours[relay] == nil && r.cluster.Isolated(now) {
+		if slices.Contains(far, relay) || relay != "" && r.neighbours[relay] == nil && r.cluster.Isolated(now) && !r.stranger(now, relay) {
 			far = slices.Insert(without(far, relay), 0, relay)
 		}
 	}

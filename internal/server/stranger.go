@@ -2,18 +2,26 @@ package server
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/relay"
 	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/whip"
 )
 
-// strangersEvery is how often an address that lists would name is looked at.
-const strangersEvery = 2 * time.Second
+const (
+	// strangersEvery is how often the address of a peer that is not heard is looked at.
+	strangersEvery = 2 * time.Second
+	// One that proved a relay's is left alone for clearedFor, unless it stops answering. Without NATS, no peer is heard.
+	clearedFor = 30 * time.Second
+)
 
 // strangers are the addresses of peers at which some other web server answers.
-// A list does not name them as unreached, since clients would take their tokens there.
+// Neither lists nor routes name them, since clients would take their tokens there.
 type strangers struct {
 	mu    sync.Mutex
 	found []session.Address
@@ -28,41 +36,50 @@ func (st *strangers) without(addresses []session.Address) []session.Address {
 	return slices.DeleteFunc(addresses, func(a session.Address) bool { return slices.Contains(st.found, a) })
 }
 
-// findStrangers begins with all of --peers, so that the first list is not too early.
+// findStrangers begins with all of --peers, so that the first list or route is not too early.
 func (s *Server) findStrangers() {
 	tick := time.NewTicker(strangersEvery)
 	defer tick.Stop()
-	suspects := s.namedPeers
+	suspects, cleared := s.namedPeers, map[session.Address]time.Time{}
 	for st := &s.strangers; ; {
-		found := s.strangersAmong(suspects)
+		var found []session.Address
+		for i, identity := range s.identify(suspects) {
+			if identity == whip.Stranger {
+				found = append(found, suspects[i])
+			} else if identity == whip.Relay {
+				cleared[suspects[i]] = time.Now()
+			}
+		}
 		st.mu.Lock()
 		st.found = found
 		st.mu.Unlock()
+		ask(s.life, s, func(r *relay.Relay, _ units.Instant) bool { r.NoteStrangers(found); return true })
 		select {
 		case <-tick.C:
 		case <-s.life.Done():
 			return
 		}
+		state := s.sample.Load().snapshot
 		st.mu.Lock()
-		suspects, st.named = union(union(st.named, found), s.sample.Load().snapshot.Unreached), nil
+		suspects, st.named = union(union(st.named, found), state.Unreached), nil
 		st.mu.Unlock()
+		maps.DeleteFunc(cleared, func(_ session.Address, at time.Time) bool { return time.Since(at) > clearedFor })
+		for _, peer := range state.Unheard { // routes end with these, even if they said goodbye
+			if _, ok := cleared[peer.Address]; !ok {
+				suspects = union(suspects, []session.Address{peer.Address})
+			}
+		}
 	}
 }
 
-func (s *Server) strangersAmong(addresses []session.Address) (found []session.Address) {
+func (s *Server) identify(addresses []session.Address) []whip.Identity {
 	ctx, cancel := context.WithTimeout(s.life, peerPatience)
 	defer cancel()
-	var mu sync.Mutex
+	identities := make([]whip.Identity, len(addresses))
 	var asking sync.WaitGroup
-	for _, address := range addresses {
-		asking.Go(func() {
-			if s.peers.Stranger(ctx, address) {
-				mu.Lock()
-				defer mu.Unlock()
-				found = append(found, address)
-			}
-		})
+	for i, address := range addresses {
+		asking.Go(func() { identities[i] = s.peers.Identify(ctx, address) })
 	}
 	asking.Wait()
-	return found
+	return identities
 }

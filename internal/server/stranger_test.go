@@ -40,9 +40,6 @@ func TestAListDoesNotSendClientsToAnotherWebServer(t *testing.T) {
 }
 
 func TestAListDoesNotSendClientsToAWebServerThatRefusesTheRelay(t *testing.T) {
-	if testkit.KnownBug(t, `clients are sent there`) {
-		return
-	}
 	f := newFirm(t)
 	const dead = "http://127.0.0.1:1"
 	stranger := webServer(t, http.StatusForbidden)
@@ -54,9 +51,6 @@ func TestAListDoesNotSendClientsToAWebServerThatRefusesTheRelay(t *testing.T) {
 }
 
 func TestARouteDoesNotSendAPublisherToAnotherWebServer(t *testing.T) {
-	if testkit.KnownBug(t, `it is sent the publisher's token`) {
-		return
-	}
 	f := newFirm(t)
 	var called atomic.Bool
 	stranger := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -219,15 +219,6 @@ func (d *Dialer) Get(ctx context.Context, relay session.Address, path, token str
 	}
 }
 
-// Stranger reports whether what answers at an address is plainly no relay. It is sent no token.
-// Silence, a refusal or a proxy's error could hide a relay, and prove nothing.
-func (d *Dialer) Stranger(ctx context.Context, address session.Address) bool {
-	const enough = 1 << 10
-	response, body, err := d.do(ctx, http.MethodGet, string(address)+"/api/cameras?limit=0", "", "", enough)
-	return err == nil && (response.StatusCode == http.StatusNotFound ||
-		response.StatusCode == http.StatusOK && !strings.Contains(string(body), `"cameras"`))
-}
-
 // Close lets go of idle connections.
 func (d *Dialer) Close() { d.http.CloseIdleConnections() }
 
