@@ -34,6 +34,7 @@ func (p *peer) usable() bool { return p.Ready && !p.Draining && !p.gone }
 type peers struct {
 	byAddress map[session.Address]*peer
 	list      []*peer // by address
+	vanished  []vanished
 	seeded    bool
 	version   uint64
 	lastHeard units.Instant
@@ -71,6 +72,7 @@ func (ps *peers) heard(now units.Instant, load Load) *peer {
 			return nil
 		}
 		p = ps.add(load.Address)
+		p.outdated, p.backAt = ps.reappears(load.Address), now
 	}
 	if p.gone {
 		p.backAt = now
@@ -106,6 +108,7 @@ func (c *Cluster) expire(now units.Instant) {
 		c.version++
 		if !p.seed {
 			delete(c.byAddress, p.Address)
+			c.noteVanished(now, p)
 		}
 	}
 	c.list = slices.DeleteFunc(c.list, func(p *peer) bool { return c.byAddress[p.Address] == nil })
@@ -212,7 +215,20 @@ func (ps *peers) Promise(relay session.Address) {
 
 // Isolated reports whether the Bus is silent, though there are peers to hear.
 func (ps *peers) Isolated(now units.Instant) bool {
-	return len(ps.list) > 0 && now.Sub(ps.lastHeard) > ps.beat()*5/4
+	return len(ps.list) > 0 && ps.overdue(now, ps.lastHeard)
+}
+
+func (ps *peers) overdue(now, heardAt units.Instant) bool { return now.Sub(heardAt) > ps.beat()*5/4 }
+
+// Doubted returns the peers that are not gone, and yet may have cameras that the Bus has not told of:
+// they have missed a beat, or are back with some and have sent no fresh roster.
+func (ps *peers) Doubted(now units.Instant) (relays []session.Address) {
+	for _, p := range ps.list {
+		if !p.gone && (p.outdated && p.Cameras > 0 || !p.Draining && ps.overdue(now, p.heardAt)) {
+			relays = append(relays, p.Address)
+		}
+	}
+	return relays
 }
 
 // Knows reports whether an address is that of a peer.

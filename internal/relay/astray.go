@@ -65,6 +65,9 @@ func (r *Relay) untold(now units.Instant) (relays []session.Address) {
 			relays = append(relays, relay)
 		}
 	}
+	if s := r.reach.sighted; now < s.until && !slices.Contains(relays, s.relay) {
+		relays = append(relays, s.relay)
+	}
 	return relays
 }
 

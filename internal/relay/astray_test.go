@@ -80,9 +80,6 @@ func TestAListNamesThePeersThatMayBeBeyondACut(t *testing.T) {
 }
 
 func TestACameraThatBeginsJustAsItsRelayLosesTheBusGetsNo404(t *testing.T) {
-	if testkit.KnownBug(t, `nobody is publishing`) {
-		return
-	}
 	b := newBench(10)
 	b.hearAllButNext(2 * time.Second)
 	if id, refusal := b.offer(session.Request{Role: session.Watch, Camera: "cam", Insist: true}); id == 0 {
@@ -91,9 +88,6 @@ func TestACameraThatBeginsJustAsItsRelayLosesTheBusGetsNo404(t *testing.T) {
 }
 
 func TestARelayThatIsLongCutOffIsStillNamedInLists(t *testing.T) {
-	if testkit.KnownBug(t, `it is forgotten`) {
-		return
-	}
 	b := newBench(10)
 	b.hear("stray", 100, presence.Claim{Camera: "cam", Epoch: 1})
 	b.mute["stray"] = true
@@ -174,9 +168,6 @@ func TestACameraOnARelayOffTheBusGetsNo404AsThatWakesFromALongPause(t *testing.T
 
 // Its first beat has no roster, so a camera that began there during the cut is not known yet.
 func TestAPeerThatIsBackFromACutIsAskedUntilItsRosterComes(t *testing.T) {
-	if testkit.KnownBug(t, `nobody is publishing`) {
-		return
-	}
 	b := newBench(10)
 	b.mute[next] = true
 	b.hearAllButNext(20 * time.Second)
@@ -184,5 +175,30 @@ func TestAPeerThatIsBackFromACutIsAskedUntilItsRosterComes(t *testing.T) {
 	b.Heard(b.now, presence.Subject, []byte(`{"address": "`+next+`", "ready": true, "cameras": 1}`))
 	if id, refusal := b.offer(session.Request{Role: session.Watch, Camera: "cam", Insist: true}); id == 0 {
 		t.Error(refusal.Detail)
+	}
+}
+
+func TestAListAsksAPeerWhoseCamerasTheBusMayNotHaveToldOf(t *testing.T) {
+	beat := []byte(`{"address": "stray", "ready": true, "cameras": 1}`)
+	for name, event := range map[string]func(*bench){
+		"it has missed a beat":  func(b *bench) { b.hearAllButNext(2 * time.Second) },
+		"it is back on the Bus": func(b *bench) { b.hearAllButNext(20 * time.Second); b.Heard(b.now, presence.Subject, beat) },
+		"it had been forgotten": func(b *bench) { b.hearAllButNext(11 * time.Minute); b.Heard(b.now, presence.Subject, beat) },
+		"it has answered, just now": func(b *bench) {
+			b.hearAllButNext(20 * time.Second)
+			b.mute["stray"] = false
+			for !b.answers(b.now, "stray") {
+				b.run(100 * ms)
+				b.hear(third, 100)
+			}
+		},
+	} {
+		b := newBench(10)
+		b.hear("stray", 100)
+		b.mute["stray"] = true
+		event(b)
+		if o := b.Outlook(b.now); !slices.Contains(o.Doubted, "stray") {
+			t.Errorf("when %s: %+v", name, o)
+		}
 	}
 }

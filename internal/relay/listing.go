@@ -61,7 +61,12 @@ func (c Catalogue) Corrected(self session.Address, said map[session.Address][]st
 			rest = append(rest, e)
 		}
 	}
-	all := slices.Concat(heard, rest)
+	return heard.With(rest)
+}
+
+// With returns the Catalogue with those cameras of another that it lacks.
+func (c Catalogue) With(more Catalogue) Catalogue {
+	all := slices.Concat(c, more)
 	slices.SortStableFunc(all, byName)
 	return slices.CompactFunc(all, func(a, b entry) bool { return a.name == b.name })
 }
@@ -107,5 +112,5 @@ func (r *Relay) unreached(now units.Instant) (relays []session.Address) {
 			relays = append(relays, peer.Address)
 		}
 	}
-	return relays
+	return append(relays, r.cluster.Vanished(now)...)
 }

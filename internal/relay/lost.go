@@ -49,5 +49,5 @@ func (r *Relay) missing(now units.Instant, name string) bool {
 	}
 	nowhere := origin == "" || r.lost(now, origin) && (c == nil || !c.flowing(now))
 	// Without the Bus, it may have turned up on any other relay, and with it on one that is astray.
-	return nowhere && (!r.cluster.Isolated(now) || r.alone(now)) && len(r.untold(now)) == 0
+	return nowhere && (!r.cluster.Isolated(now) || r.alone(now)) && len(r.untold(now)) == 0 && len(r.doubted(now)) == 0
 }

@@ -33,7 +33,8 @@ type reach struct {
 	absent       []session.Address // the peers that are not usable
 	strayed      []session.Address // those that have been astray since their last roster
 	straysBusy   units.Instant     // until when missing cameras have taken turns to ask them
-	chosenFor    uint64            // the version of the cluster's membership
+	sighted      sighting
+	chosenFor    uint64 // the version of the cluster's membership
 	began, heard units.Instant
 	healed       units.Instant // when it last stopped being cut off
 	regained     units.Instant // when a peer last answered after a silence

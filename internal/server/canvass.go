@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -26,13 +27,18 @@ type canvass struct {
 }
 
 // withoutBus corrects a catalogue that NATS is not keeping true, and returns the peers that could not be asked.
-func (s *Server) withoutBus(catalogue relay.Catalogue) (relay.Catalogue, []session.Address) {
-	state := s.sample.Load().snapshot
-	if !state.Isolated && len(state.Astray) == 0 {
-		return catalogue, nil
+func (s *Server) withoutBus(o relay.Outlook) (relay.Catalogue, []session.Address) {
+	if !o.Isolated && len(o.Astray)+len(o.Doubted) == 0 {
+		return o.Catalogue, nil
 	}
-	said, mute := s.canvassed(state.Isolated, state.Astray)
-	return catalogue.Corrected(s.addrs.URL, said), mute
+	said, mute := s.canvassed(o.Isolated, union(slices.Clone(o.Astray), o.Doubted))
+	if o.Isolated {
+		return o.Corrected(s.addrs.URL, said), mute
+	}
+	// The Bus may have newer word of the others than the canvass, which therefore only adds to it.
+	astray := maps.Clone(said)
+	maps.DeleteFunc(astray, func(peer session.Address, _ []string) bool { return !slices.Contains(o.Astray, peer) })
+	return o.Corrected(s.addrs.URL, astray).With(relay.Catalogue{}.Corrected(s.addrs.URL, said)), mute
 }
 
 // canvassed returns the canvass, which it repeats if it is old or has left out a peer that is astray.
@@ -49,7 +55,7 @@ func (s *Server) canvassed(isolated bool, astray []session.Address) (map[session
 		if isolated {
 			peers = s.allPeers()
 		}
-		c.said, c.at = s.askForCameras(peers), time.Now()
+		c.said, c.at = s.askForCameras(s.life, peers), time.Now()
 		c.mute = slices.DeleteFunc(slices.Clone(peers), func(peer session.Address) bool { _, answered := c.said[peer]; return answered })
 		s.dropDenied(c.said)
 	}
@@ -79,14 +85,14 @@ func (s *Server) allPeers() []session.Address {
 	return known[0]
 }
 
-func (s *Server) askForCameras(peers []session.Address) map[session.Address][]string {
+func (s *Server) askForCameras(ctx context.Context, peers []session.Address) map[session.Address][]string {
 	said := map[session.Address][]string{}
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	for _, peer := range peers {
 		asking.Go(func() {
 			var names []string
-			if s.askPeer(s.life, peer, "/peer/cameras", nil, &names) == nil {
+			if s.askPeer(ctx, peer, "/peer/cameras", nil, &names) == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				said[peer] = names
@@ -98,9 +104,9 @@ func (s *Server) askForCameras(peers []session.Address) map[session.Address][]st
 }
 
 func (s *Server) ownCameras(context.Context, url.Values) (any, *problem) {
-	catalogue, err := s.catalogue.take(s)
+	outlook, err := s.outlook.take(s)
 	if err != nil {
 		return nil, refuse(http.StatusServiceUnavailable, "the relay is stuck, or has stopped")
 	}
-	return catalogue.At(s.addrs.URL), nil
+	return outlook.At(s.addrs.URL), nil
 }

@@ -62,8 +62,16 @@ func (s *Server) health(needsReady bool) handler {
 	}
 }
 
-// mostUnreached bounds the relays that a client is sent to ask for the rest of a list.
-const mostUnreached = 8
+// wholeOutlook makes one of those of the loops.
+func wholeOutlook(loops []relay.Outlook) (w relay.Outlook) {
+	var parts []relay.Catalogue
+	for _, l := range loops {
+		parts, w.Isolated = append(parts, l.Catalogue), w.Isolated || l.Isolated
+		w.Astray, w.Doubted, w.Unreached = union(w.Astray, l.Astray), union(w.Doubted, l.Doubted), union(w.Unreached, l.Unreached)
+	}
+	w.Catalogue = relay.Combine(parts)
+	return w
+}
 
 // cameras lists what a token may watch. A fleet's whole list would crowd the
 // video off a thin link, so a page asks for the first few that match a search,
@@ -73,11 +81,11 @@ func (s *Server) cameras(w http.ResponseWriter, r *http.Request) *problem {
 	if no != nil {
 		return no
 	}
-	catalogue, err := s.catalogue.take(s)
+	outlook, err := s.outlook.take(s)
 	if err != nil {
 		return refuse(http.StatusServiceUnavailable, "the relay is stuck, or has stopped; ask another")
 	}
-	catalogue, mute := s.withoutBus(catalogue)
+	catalogue, mute := s.withoutBus(outlook)
 	query := r.URL.Query()
 	find, found := strings.ToLower(query.Get("find")), 0
 	limit, noLimit := strconv.Atoi(query.Get("limit"))
@@ -94,8 +102,8 @@ func (s *Server) cameras(w http.ResponseWriter, r *http.Request) *problem {
 		}
 	}
 	answer := map[string]any{"cameras": listings}
-	if unreached := s.strangers.without(union(slices.Clone(s.sample.Load().snapshot.Unreached), mute)); len(unreached) > 0 {
-		answer["unreached"] = unreached[:min(len(unreached), mostUnreached)]
+	if unreached := s.strangers.without(union(slices.Clone(outlook.Unreached), mute)); len(unreached) > 0 {
+		answer["unreached"] = unreached
 	}
 	reply(w, http.StatusOK, answer)
 	return nil

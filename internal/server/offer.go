@@ -37,6 +37,9 @@ func (s *Server) offer(role session.Role) handler {
 		var answer string
 		key, no := s.enrol(w, r, &accepted, func(e *transport.Endpoint) (id session.ID, refusal *session.Refusal) {
 			id, answer, refusal = e.Accept(r.Context(), want, offer)
+			if role == session.Watch && refusal != nil && refusal.Reason == session.NoCamera && s.turnsUp(r.Context(), accepted.carrier, want.Camera) {
+				id, answer, refusal = e.Accept(r.Context(), want, offer)
+			}
 			return id, refusal
 		})
 		if no != nil {

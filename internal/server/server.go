@@ -47,7 +47,8 @@ type Server struct {
 	sample     atomic.Pointer[sample]
 
 	ready     glance[bool]
-	catalogue glance[relay.Catalogue]
+	outlook   glance[relay.Outlook]
+	lastCall  lastCall
 	canvass   canvass
 	strangers strangers
 	audit     audit
@@ -76,7 +77,7 @@ func Start(c Config) (*Server, error) {
 	s.crowd, s.refusals, s.discord = newCrowd(), newRefusals(s.log), newDiscord(c.Loops, s.log)
 	s.panics = newPanics(s.log)
 	s.ready.question, s.ready.combine, s.ready.goodFor = isReady, all, 20*time.Millisecond
-	s.catalogue.question, s.catalogue.combine, s.catalogue.goodFor = (*relay.Relay).Catalogue, relay.Combine, 500*time.Millisecond
+	s.outlook.question, s.outlook.combine, s.outlook.goodFor = (*relay.Relay).Outlook, wholeOutlook, 500*time.Millisecond
 	s.life, s.stop = context.WithCancelCause(context.Background())
 	if err := s.open(); err != nil {
 		s.Close()

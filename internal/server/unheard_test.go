@@ -2,11 +2,13 @@ package server_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -90,9 +92,6 @@ func TestWithoutNATSAListNamesEveryPeerThatDoesNotAnswer(t *testing.T) {
 }
 
 func TestAListNamesEveryPeerBeyondALargeCut(t *testing.T) {
-	if testkit.KnownBug(t, `only 8 of 9 are named`) {
-		return
-	}
 	f := newFirm(t)
 	silent := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
 	defer silent.Close()
@@ -124,3 +123,39 @@ func TestARelayWithoutNATSThatIsKnownOnlyByAnotherNameIsStillAsked(t *testing.T)
 	time.Sleep(10 * time.Second) // by when it has been asked for its name
 	f.awaitListed(other, "drone")
 }
+
+// The relay has written its peer off, and would not dial it again for seconds.
+func TestACameraOnAPeerThatIsTakenForDeadGetsNo404(t *testing.T) {
+	f := newFirm(t)
+	silent := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer silent.Close()
+	stray := f.start(server.Config{NATS: []string{silent.Addr().String()}})
+	f.publish(stray, "drone", footage.Pipeline())
+
+	var paused atomic.Bool
+	paused.Store(true)
+	c := server.Config{BusListen: "127.0.0.1:0", Peers: []string{stray.url}}
+	c.Lab.HTTP = roundTripper(func(r *http.Request) (*http.Response, error) {
+		if paused.Load() && strings.HasPrefix(r.URL.String(), stray.url) {
+			return nil, errors.New("no answer")
+		}
+		return http.DefaultTransport.RoundTrip(r)
+	})
+	home := f.start(c)
+	f.start(server.Config{BusListen: "127.0.0.1:0", BusRoutes: []string{home.Addrs().Bus}})
+	bearer := f.token(watching("*"))
+	status := func(camera string) int {
+		return call("POST", home.url+"/whep/"+camera+"?insist=1", bearer, offer("player")).StatusCode
+	}
+	time.Sleep(6 * time.Second) // by when it is gone from the Bus
+	eventually(t, "its camera is missing", func() bool { return status("drone") == http.StatusNotFound })
+	time.Sleep(150 * time.Millisecond) // for so long an answer is shared
+	paused.Store(false)
+	if got := status("drone"); got != http.StatusCreated {
+		t.Errorf("as it wakes, a plain player gets %d", got)
+	}
+}
+
+type roundTripper func(*http.Request) (*http.Response, error)
+
+func (f roundTripper) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }

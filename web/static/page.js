@@ -63,6 +63,7 @@ export async function api(path, relay = relays[0]) {
   return body;
 }
 
+const AT_ONCE = 8; // a fleet's lists would crowd the video off a thin link
 let near = { cameras: [] }; // the last list
 const beyond = new Map(); // what each relay that it names as unreached last listed
 
@@ -79,12 +80,17 @@ export async function listCameras(query, show) {
   near = await api(path);
   for (const relay of beyond.keys()) if (!near.unreached?.includes(relay)) beyond.delete(relay);
   merge();
-  for (const relay of near.unreached ?? []) {
-    api(path, new Map(aliases).get(relay) ?? relay).then(({ cameras }) => {
+  const askFurther = async (rest) => {
+    const asked = rest.splice(0, AT_ONCE);
+    await Promise.all(asked.map((relay) => api(path, new Map(aliases).get(relay) ?? relay).then(({ cameras, unreached = [] }) => {
       beyond.set(relay, cameras);
+      for (const other of rest) if (!unreached.includes(other)) beyond.delete(other);
+      rest = rest.filter((other) => unreached.includes(other)); // it has spoken for those that it reaches
       merge();
-    }, () => beyond.delete(relay));
-  }
+    }, () => beyond.delete(relay))));
+    if (rest.length) askFurther(rest);
+  };
+  askFurther([...near.unreached ?? []]);
 }
 
 const SIGN_IN = 'To sign in, open the link that you were sent, or paste your token here.';

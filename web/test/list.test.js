@@ -30,6 +30,17 @@ test('the cameras beyond a cut are listed, and a dead relay is not waited for', 
   assert.deepEqual(await shown({ 'https://one.example': { cameras: listing('b') } }), ['b']);
 });
 
+test('beyond a large cut every side is asked, but not every relay', async () => {
+  const far = [...'abcdefghijklmnopqrst'].map((name) => `https://${name}.example`);
+  const cut = { 'https://one.example': { cameras: [], unreached: far } };
+  for (const relay of far) cut[relay] = { cameras: listing('a'), unreached: ['https://one.example', far[19]] };
+  cut[far[19]] = { cameras: listing('t') };
+  const lists = await shown(cut);
+  assert.equal(lists.at(-1), 'at');
+  assert.equal(lists.length, 1 + 8 + 1);
+  await shown({ 'https://one.example': { cameras: [] } });
+});
+
 test('a relay that says to ask another is left', async () => {
   learnRelays(['https://two.example']);
   const answers = { 'https://one.example': { status: 503, error: 'stuck' }, 'https://two.example': { cameras: listing('a') } };

@@ -1,0 +1,63 @@
+package relay
+
+import (
+	"slices"
+
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// It takes seconds to find that a peer is astray, and as long for its roster to come when it is back.
+// Meanwhile a camera may publish there unannounced, so the relay must not say that there is none.
+
+// sightedFor lets a peer be dialled, and be found to be astray.
+const sightedFor = dialTimeout + busLag
+
+// sighting is the peer that the shell last found with a camera that was missing here.
+type sighting struct {
+	relay session.Address
+	until units.Instant
+}
+
+// doubted returns the peers that are not known to be astray or out of reach, and whose cameras the Bus may not have told of.
+func (r *Relay) doubted(now units.Instant) []session.Address {
+	if r.cluster.Isolated(now) {
+		return nil
+	}
+	relays := r.cluster.Doubted(now)
+	for _, relay := range r.reach.absent {
+		if r.cluster.Gone(relay) && r.answers(now, relay) {
+			relays = append(relays, relay)
+		}
+	}
+	untold := r.untold(now)
+	return slices.DeleteFunc(relays, func(relay session.Address) bool {
+		n := r.neighbours[relay]
+		return n != nil && n.alias || slices.Contains(untold, relay)
+	})
+}
+
+// TakenForDead returns the peers that a refusal assumes to have no camera. One may have
+// just woken or started, which the relay would find only at its next dial. So the shell asks them first.
+func (r *Relay) TakenForDead(now units.Instant) []session.Address {
+	return slices.DeleteFunc(r.butStrangers(now, r.unreached(now)), func(relay session.Address) bool { return !r.cluster.Knows(relay) })
+}
+
+// Sighted says that one of those has answered, and has a camera that is wanted here.
+func (r *Relay) Sighted(now units.Instant, relay session.Address) {
+	if r.neighbour(now, relay) != nil {
+		r.reach.sighted = sighting{relay, now.Add(sightedFor)}
+	}
+}
+
+// Outlook is a Catalogue, with what it may lack, as of one instant.
+type Outlook struct {
+	Catalogue
+	Isolated                   bool
+	Astray, Doubted, Unreached []session.Address
+}
+
+// Outlook returns what a list of cameras is made from.
+func (r *Relay) Outlook(now units.Instant) Outlook {
+	return Outlook{r.Catalogue(now), r.cluster.Isolated(now), r.untold(now), r.doubted(now), r.unreached(now)}
+}
