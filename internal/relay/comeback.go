@@ -21,6 +21,7 @@ import (
 //   - its RTP clock goes on from the old session's. One that starts anew is random (RFC 3550 §5.1).
 //   - it is from the same address, on the same terms, and the old session was lost with its relay.
 //
+// Neither holds against a token in another's name. A token may be renewed, so otherwise it only decides between twins.
 // An encoder that left by itself and has a new clock may have been restarted, and is new.
 // One that goes while it has the name is remembered too, by its clock alone: another may begin in its absence.
 // Its relay may die with no time to say so, and therefore tells of it now and then beforehand.
@@ -43,6 +44,7 @@ type likeness struct {
 	First     control.Run       `json:"first"`  // the run of its first session, which names it in all
 	Looks     uint32            `json:"looks"`  // a digest of its address and terms
 	Clocks    []media.Timestamp `json:"clocks"` // what its streams' clocks read now
+	Badge     session.Badge     `json:"badge,omitzero"`
 	Displaced bool              `json:"displaced,omitempty"`
 	// Left says that it hung up or fell silent, and Dropped that its relay is ending the session.
 	Left    bool `json:"left,omitempty"`
@@ -53,6 +55,7 @@ type likeness struct {
 type stockSource struct {
 	first    control.Run
 	looks    uint32
+	badge    session.Badge
 	clocks   []streamClock
 	owing    bool   // as far as other relays were last told
 	accounts uint32 // how often they have been
@@ -111,7 +114,7 @@ func (s *source) tellOfEncoder(now units.Instant, over bool) {
 	}
 	s.toldAt = now
 	dropped := s.yieldsTo != 0 && (over && r.draining() || s.stranded())
-	known := likeness{First: s.first, Looks: s.looks, Displaced: s.displaced, Left: over && !dropped, Dropped: dropped}
+	known := likeness{First: s.first, Looks: s.looks, Badge: s.badge, Displaced: s.displaced, Left: over && !dropped, Dropped: dropped}
 	for _, c := range s.clocks {
 		known.Clocks = append(known.Clocks, c.reading.Add(now.Sub(c.at)))
 	}
@@ -150,11 +153,18 @@ func (s *source) recall(now units.Instant, clock media.Timestamp) {
 	const byLooks, byClock, byBoth = 1, 2, 3 // two that stamp by the time of day have one clock
 	var best remembered
 	surest := byLooks
-	for _, e := range r.encoders.of(now, s.camera.name) {
+	all := r.encoders.of(now, s.camera.name)
+	own := func(e remembered) bool {
+		return e.Encoder.First != s.first && e.Encoder.Looks == s.looks && s.badge.Token != 0 && e.Encoder.Badge.Token == s.badge.Token
+	}
+	for _, e := range all {
 		var grounds int
 		switch looks, goesOn := e.Encoder.Looks == s.looks, e.goesOn(now, clock); {
 		case e.Encoder.First == s.first: // this very session
-		case e.Encoder.First == s.twin:
+		case e.Encoder.First == s.twin, differ(e.Encoder.Badge.Holder, s.badge.Holder):
+		case differ(e.Encoder.Badge.Token, s.badge.Token) && slices.ContainsFunc(all, func(o remembered) bool {
+			return own(o) && !o.stillSends(now) && (!goesOn || o.goesOn(now, clock))
+		}):
 		case e.holds():
 			if goesOn && looks && !e.stillSends(now) {
 				grounds = byBoth
@@ -184,6 +194,9 @@ func (s *source) recall(now units.Instant, clock media.Timestamp) {
 	s.toldAt = 0
 	s.tellOfEncoder(now, false) // so that no other is taken for it
 }
+
+// differ reports whether two digests are both known, and not the same.
+func differ(a, b uint32) bool { return a != 0 && b != 0 && a != b }
 
 // dropped reports whether an encoder lost its session through no act of its own.
 func (r *Relay) dropped(now units.Instant, e remembered) bool {

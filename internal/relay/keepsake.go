@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
@@ -36,6 +37,13 @@ func (c *camera) sendKeepsakes(now units.Instant) {
 		return
 	}
 	text, _ := json.Marshal(kept)
+	if len(text) > keepsakeSize { // only twins need their badges
+		for i, e := range kept {
+			bare := *e.Encoder
+			bare.Badge, kept[i].Encoder = session.Badge{}, &bare
+		}
+		text, _ = json.Marshal(kept)
+	}
 	for _, s := range c.sources {
 		if s.steered && s.epoch != control.Standby && len(text) <= keepsakeSize {
 			c.r.send(s.id, control.KindKeepsake, control.Keepsake{Kept: text})

@@ -95,6 +95,7 @@ type bareEncoder struct {
 	payloadType   uint8
 	layers        []int // of the clip, in the order of their RIDs
 	senderReports bool
+	token         string                 // if not a new one
 	packetSize    uint16                 // if not 1200
 	clock         func(time.Time) uint32 // if its timestamps are not from a new one that keeps time
 }
@@ -104,7 +105,7 @@ func (e bareEncoder) publish(f *firm, r relay) string {
 	camera := testkit.Must(h264Clip()).Camera(0)
 	certificate := testkit.Must(selfsign.GenerateSelfSigned())
 	fingerprint := strings.ReplaceAll(fmt.Sprintf("% X", sha256.Sum256(certificate.Certificate[0])), " ", ":")
-	url, bearer := r.url+e.path, f.token(mayPublish)
+	url, bearer := r.url+e.path, cmp.Or(e.token, f.token(mayPublish))
 	if strings.HasSuffix(url, "token=") {
 		url, bearer = url+bearer, ""
 	}

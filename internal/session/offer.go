@@ -36,6 +36,14 @@ type Request struct {
 	// it began. Of two that have one camera's name, the younger is shown.
 	Run uint32
 	Age time.Duration
+	// Badge is set by the relay's shell, for a stock publisher.
+	Badge Badge
+}
+
+// Badge has digests of a token, and of the name in it. Either is zero if there is none.
+type Badge struct {
+	Token  uint32 `json:"token,omitempty"`
+	Holder uint32 `json:"holder,omitempty"`
 }
 
 // Purpose is why a client dials. The handshake is the same for all, but not what may be spent on it.
