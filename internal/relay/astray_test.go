@@ -202,3 +202,43 @@ func TestAListAsksAPeerWhoseCamerasTheBusMayNotHaveToldOf(t *testing.T) {
 		}
 	}
 }
+
+func TestAListNamesARelayOffTheBusForAWhileAfterItWakes(t *testing.T) {
+	b := newBench(10)
+	b.hearAllButNext(10 * time.Second)
+	b.mute[next] = true
+	b.hearAllButNext(3 * time.Second)
+	for b.mute[next] = false; !b.answers(b.now, next); {
+		b.hearAllButNext(time.Second)
+	}
+	if !slices.Contains(b.Outlook(b.now).Unreached, next) {
+		t.Error("it is left out at once")
+	}
+	if b.hearAllButNext(4 * time.Second); slices.Contains(b.Outlook(b.now).Unreached, next) {
+		t.Error("it is named for good")
+	}
+}
+
+// Only if each refusal waited for every peer's next beat could this be known.
+func TestACameraThatBeginsBeforeItsRelayHasMissedABeatGetsNo404(t *testing.T) {
+	if testkit.KnownBug(t, `nobody is publishing`) {
+		return
+	}
+	b := newBench(10)
+	b.hearAllButNext(time.Second)
+	if id, refusal := b.offer(session.Request{Role: session.Watch, Camera: "cam", Insist: true}); id == 0 {
+		t.Error(refusal.Detail)
+	}
+}
+
+func TestARelayThatIsCutOffForOverADayIsStillNamedInLists(t *testing.T) {
+	if testkit.KnownBug(t, `it is forgotten`) {
+		return
+	}
+	b := newBench(10)
+	b.hear("stray", 100, presence.Claim{Camera: "cam", Epoch: 1})
+	b.mute["stray"] = true
+	if b.hearAllButNext(11 * time.Minute); !slices.Contains(b.unreached(b.now.Add(25*time.Hour)), "stray") {
+		t.Error("it is forgotten")
+	}
+}

@@ -59,5 +59,16 @@ type Outlook struct {
 
 // Outlook returns what a list of cameras is made from.
 func (r *Relay) Outlook(now units.Instant) Outlook {
-	return Outlook{r.Catalogue(now), r.cluster.Isolated(now), r.untold(now), r.doubted(now), r.unreached(now)}
+	return Outlook{r.Catalogue(now), r.cluster.Isolated(now), r.untold(now), r.doubted(now), append(r.unreached(now), r.justBack(now)...)}
+}
+
+// justBack returns the peers off the Bus that have lately answered after a silence. Their cameras may be
+// dialling them again, which what they last said would not show. So clients go on asking them for a while.
+func (r *Relay) justBack(now units.Instant) (relays []session.Address) {
+	for _, relay := range r.reach.absent {
+		if n := r.neighbours[relay]; r.cluster.Gone(relay) && r.answers(now, relay) && !n.alias && n.regained != 0 && now.Sub(n.regained) < sightedFor {
+			relays = append(relays, relay)
+		}
+	}
+	return relays
 }
