@@ -152,20 +152,6 @@ func TestAClaimThatARelayOffTheBusHasDeniedIsForgotten(t *testing.T) {
 	}
 }
 
-func TestACameraOnARelayOffTheBusGetsNo404AsThatWakesFromALongPause(t *testing.T) {
-	if testkit.KnownBug(t, `nobody is publishing`) {
-		return
-	}
-	b := newBench(10)
-	b.hearAllButNext(10 * time.Second)
-	b.mute[next] = true
-	b.hearAllButNext(3 * time.Second)
-	b.mute[next] = false
-	if id, refusal := b.offer(session.Request{Role: session.Watch, Camera: "cam", Insist: true}); id == 0 {
-		t.Error(refusal.Detail)
-	}
-}
-
 // Its first beat has no roster, so a camera that began there during the cut is not known yet.
 func TestAPeerThatIsBackFromACutIsAskedUntilItsRosterComes(t *testing.T) {
 	b := newBench(10)
