@@ -27,4 +27,7 @@ The estimate is made only at first hand, or it would grow as relays asked each o
 **The cost.** While an encoder is behind, its relay gets a request a second from each peer. Each move makes it seem about 1 ms further behind. Where the two directions between relays differ, a move is out by half the difference, either way, as it is for the encoder's own link.
 
 **What is left.** A relay that has had no quick word of a debt, and can reach no relay that has, still forgives what the quickest took. `TestWordOfABacklogThatIsOnlyEverSlowPaysNoneOfIt` is expected to fail.
+That case has no fix. In one world the word took 3 s, and the encoder is still 3 s behind. In the other it took no time, the maker's clocks are 3 s slow, and the encoder has since caught up.
+The new relay gets the same bytes at the same instants in both, and must show the second. Where the maker had been heard quickly before the debt, its beats could date the account if they carried its clock.
+That was not tried: a pause of the maker's machine would then pass for slow word, and darken an encoder that has caught up.
 The way itself is forgiven once if the maker dies before it has answered twice, or if the new relay has only just started.

@@ -20,11 +20,11 @@ The record of the real run was not kept, so we cannot say that it had one. All t
 **A fault of the fix,** found by a tester of it. A camera that was restarted on the relay that was cut off left too, and a viewer who reached only that relay was dark until the cut healed.
 The others know where such a camera is, so it now stays (`TestACameraThatRestartsOnACutOffRelayStaysWithItsViewers`).
 
-**Checked again.** Before the fix, a check from outside saw 3 failovers of 312 take 3.2 to 3.3 s in this case, at a round trip of 160 ms. With it, none of 481 took over 3 s, and the slowest 2.94 s. A later check found that the fix is only partial: see the end.
+**Checked again.** Before the fix, a check from outside saw 3 failovers of 312 take 3.2 to 3.3 s in this case, at a round trip of 160 ms. With it, none of 481 took over 3 s, and the slowest 2.94 s. A later check found that the fix was only partial: see the end.
 
 Another tester found that it then also stayed if it had been on another relay meanwhile, and the others' viewers were dark. So it must be back within 5 s (`TestACameraThatReturnsToACutOffRelayDoesNotStay`). After longer it leaves, and a viewer who reaches only that relay is dark (`TestACameraThatRestartsSlowlyOnACutOffRelayStaysWithItsViewers`, expected to fail).
 
-## Still open: the camera sometimes stays
+## The camera sometimes stayed
 
 **How it showed.** On real processes, a relay lost what it sent to the cluster, and 0.1 or 0.3 s later the camera's relay was paused for 0.5 s.
 The camera moved behind the cut, and in 3 rounds of 9 stayed until it healed. A WebSocket viewer at a round trip of 160 ms took 2.7, 3.3 and 3.8 s to fail over. With a pause of 0.8 s the camera left in 9 of 9.
@@ -36,7 +36,8 @@ With none of its own open, it takes any Ping from a peer as a sign that the cut 
 That moves `reach.heard` on, so the relay is briefly not cut off, and the camera stops `fleeing`. When it is cut off again, the claim seems to have had time to get out (`unadvertised`).
 The camera is held if it has not left by then, and it takes about that long to find a refuge.
 
-**Test.** `TestACameraLeavesACutOffRelayThatStillHearsItsPeersPings`, expected to fail. It shows only that the camera stays: in simulation no failover took over 2.6 s, with WebSockets at 160 ms too.
+**Fix.** Such a Ping counts only if its session opened after the relay last had one open to a sentinel, or if that was over 450 ms ago, by when a peer that hears nothing has given up too (`guarantor.bothWays`).
 
-**The fix to try.** Let a peer's Ping count only if its session opened after the relay last had one open to a sentinel. In a trial the camera stayed in none of 384 simulations, against 7 without, and the test passed.
-It is not in, because it came too late to be run against the whole suite or on real processes. It may delay the end of a short cut, where a peer's old session outlives ours.
+**Test.** `TestACameraLeavesACutOffRelayThatStillHearsItsPeersPings`, which tries 60 cases, fails without it.
+
+**What it cost.** Where a peer's old session outlives ours, the end of a short cut can be noticed up to 450 ms later.

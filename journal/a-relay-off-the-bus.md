@@ -20,8 +20,10 @@ While any is, a plain player gets 201 and no picture for a camera that nobody pu
 `TestTheCamerasOfARelayThatAloneHasNoNATSAreListed` (`internal/server`), and `TestAPublisherThatBeginsBeyondASplitOfTheBusHasTheName` (`lab/sim`, 30 seeds by hand) fail without it.
 On real processes every viewer had the later publisher about 1 s after its start, and every relay listed both cameras.
 
-**Still open.** A peer is gone only after 2.5 beats, at the next beat: up to 3.5 s in a small cluster. Until then a camera that begins on it gets 404 elsewhere, and a takeover waits
-(`TestACameraThatBeginsJustAsItsRelayLosesTheBusGetsNo404`). A shorter patience would take late beats for a lost Bus, and was not tried.
+**Before it is gone.** That takes 2.5 beats, and the next beat: up to 3.5 s, in which a camera that began on it got 404 elsewhere. A peer that is a quarter of a beat late is now [doubted](lists-across-a-cut.md) (`TestACameraThatBeginsJustAsItsRelayLosesTheBusGetsNo404`).
+So for some 2 s after any relay dies, a plain player gets 201 for a camera that nobody publishes, and a list may take a second.
+
+**Still open.** The 404 remains until that beat is missed (`TestACameraThatBeginsBeforeItsRelayHasMissedABeatGetsNo404`), and a takeover still waits until the peer is gone. Every 404 would have to ask every peer, or wait for its next beat. That was not tried.
 
 **A fault of the fix,** found by a tester of it. A relay's second address, such as its old `--url`, is never heard on NATS and yet answers. So it was astray for good: no relay said 404, and lists gave that address first.
 A relay now asks such a peer for its name (`server/alias.go`), which takes a second or two. `TestAnotherNameForARelayIsNotTakenForOneThatHasLostNATS` fails without that.

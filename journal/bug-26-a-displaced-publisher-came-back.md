@@ -45,12 +45,15 @@ its address is taken for it, and so is any encoder that stamps frames by the sam
 - *A relay that restarts with no NATS and no file.* Two stock encoders dial it, the later first. Two that had never run before, started in that order, would send the same, and then the second must
   have the name. `TestALoneRelayThatRestartsKeepsTheOrderOfTwoStockEncoders` is such a relay, and is expected to fail. One that can keep a file now does: see below.
 - *Twins that lose their relay together, and have new clocks.* They have one address and the same terms, and all else that a relay sees is drawn anew. So the world in which the earlier is back first
-  is the one in which the later is, and the two need opposite answers. `TestTwinEncodersThatLoseTheirRelayTogetherKeepTheirOrder` is expected to fail. Twins with tokens of their own, or that keep a certificate, could be told apart; that was not tried.
+  is the one in which the later is, and the two need opposite answers. `TestTwinEncodersThatLoseTheirRelayTogetherKeepTheirOrder` is expected to fail. Twins with tokens of their own are now told apart: see the end.
+- *A twin with the same token, behind a cut that nothing crosses.* In one world the encoder has moved here because its relay was lost, and must keep its age. In the other it sends on, and this is its twin.
+  Address, terms, token and clock are the same in both, and nothing comes from the other relay. `TestATwinThatBeginsBehindATotalCutIsNew` is expected to fail.
 
 **What is left to try.** Neither is impossible, and neither was tried.
 - A split that only viewers cross, as between two stock encoders, is treated as one that nothing crosses (`TestASplitThatOnlyViewersCrossShowsOnePublisher`, expected to fail). So is one in which the publisher
   is sent only to relays where the other has no session. Viewers could carry word too, and a standby's relay could pass it on.
   Nothing on the earlier's side knows of the later, so some viewer of every camera would have to keep a third session, to relays that seem dead, for as long as they do.
+  It would have to dial them every 2 s, and the word would have to be signed, or any viewer could bar a camera.
 - Without NATS, in a cluster of more than five, a rival outside the first four relays of the camera's order is found only as the search comes round to it.
 
 **What an attempt to break it found.**
@@ -122,3 +125,7 @@ Two more had been known, and had no test.
   without that, a full disk, and a directory that cannot be made. The cost: a file that takes over a second to read is not used.
   systemd starts no unit whose `CacheDirectory` it cannot make, so the unit's is now under `/run`, and does not outlive a reboot. That was checked only with `systemd-analyze verify`.
 - *The file was written for as long as a once displaced encoder went on.* It now goes a minute after the other has. `TestAnEncoderWhoseRivalHasLongGoneLeavesNoMemento` fails without that.
+
+**Twins with tokens of their own.** Found by review. An encoder's record now has digests of its token and of the name in it. One in another name is another encoder. A token alone may have been renewed,
+so it only decides between two records that a session could match. `TestTwinsWithTokensOfTheirOwnKeepTheirOrder`, `TestATwinInAnothersNameIsNewBehindATotalCut` and, on real sockets, `TestTwinEncodersAreToldApartByTheirTokens` fail without that.
+`TestADisplacedEncoderThatRenewsItsTokenStaysDisplaced` guards the other side. The cost: a displaced encoder that comes back with a token in another name takes the camera's name. A Keepsake that would not fit leaves the digests out.

@@ -101,6 +101,8 @@ In the simulator it takes an encoder of 100 ms, not 60, and 12 seeds of 20 then 
 Until something comes from its camera, a relay cannot know of its pause. Nor does the video show one of under 30 ms and its own jitter, or one in a session's first 3 s.
 A viewer whose first Pong comes then has none to compare it with, and sees just what it would of a relay that is nearer the camera, so no viewer can mend it:
 `TestTheFirstPongOfARelayThatHasJustBeenPausedDoesNotLowerTheBound` is expected to fail. That now lasts until the relay's next Ping and the viewer's have been answered.
+That Pong is, byte for byte, the one of a relay that was never paused, and whose clock and camera's clock are behind by the pause. Both origins are arbitrary, so a margin that covered every pause would leave no time for any frame.
+Only the relay could help, by telling a newcomer no time until the camera has answered a later Ping. That would add a round trip to the camera to every join, and was not tried.
 A relay says nothing if its camera is a stock WHIP encoder, which answers no Ping.
 A pause under about 20 ms and twice the Pings' jitter is still missed, and so is the phantom of one in a session's first three seconds.
 Meanwhile the relay also sends frames that it takes for younger than they are; its viewers drop them. None of this has been run on a real virtual machine.

@@ -12,8 +12,20 @@ Found by a tester of the lists across a cut, on real processes.
 
 **Test.** `TestAListDoesNotSendClientsToAnotherWebServer` (`internal/server`). On real processes the stranger no longer got the viewer's token with a list.
 
-**Still open.** This guards against an accident, and not against a server that poses as a relay.
+## Routes, and servers that refuse
 
-- A stranger is named until it has been looked at, and for good if it is silent to the relay or answers otherwise, as a proxy before a relay might (`TestAListDoesNotSendClientsToAWebServerThatRefusesTheRelay`).
-- Routes end with the peers that are gone or were never heard, so a client of a small cluster can take its token there for a standby, as a publisher did in the same run (`TestARouteDoesNotSendAPublisherToAnotherWebServer`). Leaving strangers out of routes was not tried.
+Found by the same tester. Routes end with the peers that are gone or were never heard, so a publisher took its token there for a standby. And a stranger that answered 403 stayed in lists for good.
+
+**Fix.** Whatever answers, and neither as a relay nor as a proxy in trouble (5xx, 407, 408, 429), is a stranger (`whip/identify.go`). Every peer that is not heard is looked at, even one that said goodbye.
+The loops leave strangers out of routes, listings and redirects, until a relay is heard from there (`relay/stranger.go`). The Go client looks for itself before it asks for a list, and sends its token only to what answers as a relay. For the page, a browser's preflight does much the same.
+
+**Cost.** A round trip more for a list beyond a cut. While NATS is away, a refused request to each peer every 30 s. A gateway that refuses requests without a token in its own words hides its relay from clients, while that relay is neither heard nor reached.
+
+**Tests.** `TestARouteDoesNotSendAPublisherToAnotherWebServer`, `TestAListDoesNotSendClientsToAWebServerThatRefusesTheRelay`, `TestNoClientIsSentToAStrangerThatHasADeadRelaysAddress` and `TestAListTakesNoTokenToAnotherWebServer`.
+On real processes the stranger got the publisher's token before, and no client's now.
+
+**Still open.** This guards against an accident, and not against a server that poses as a relay. Only a certificate does that.
+
+- A route still names a stranger that is silent to the relay or answers 5xx, since a relay beyond a cut looks the same (`TestARouteDoesNotSendAPublisherToAWebServerThatOnlyFails`, expected to fail), and one that has yet to be looked at.
+  A client also remembers relays from earlier routes. It could look before each offer, but that would add a round trip to every failover, and was not tried.
 - The relay's own offers and questions go there too, with the cluster's credentials for them.

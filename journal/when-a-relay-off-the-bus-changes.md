@@ -22,5 +22,8 @@ For those beats too, a plain player gets 201 and not 404 for a camera that nobod
 **Tests.** `TestACameraThatIsLongMissingIsStillSoughtOnARelayThatHasLostOnlyTheBus`, `TestARelayThatWasAstrayIsAskedUntilItsRosterComes` and `TestAClaimThatARelayOffTheBusHasDeniedIsForgotten` (`internal/relay`), and `TestAConnectionThatIsGivenUpDeliversNothingLater` (`internal/bus`).
 On real processes six returns of six had a picture within 1.4 s, and a long-dead camera was not listed again at a pause, kill, restart or healing.
 
-**Still open.** A relay that is paused is taken for dead until it is next reached, and lists go by figures that are up to a second old. So its cameras were still unlisted for up to 0.6 s after a pause of 2 s,
-and unlisted with 404 for 1.3 s after one of 10 s (`TestACameraOnARelayOffTheBusGetsNo404AsThatWakesFromALongPause`). To do better, each refusal would have to wait for a dial. That was not tried.
+**As it wakes from a pause.** A relay that is paused is taken for dead until it is next dialled, so its cameras got 404 for up to 1.3 s after it woke. Nothing at the others shows that it has.
+So a 404 now first asks the peers that are taken for dead, over HTTP, and one that has the camera is dialled at once (`server/lastcall.go`). Lists name such a relay as `unreached` for 3.5 s more, since its cameras may be dialling it again.
+
+That costs a 404 up to 0.5 s while a peer is silent, or 1 s among many. The tests are `TestACameraOnAPeerThatIsTakenForDeadGetsNo404` (`internal/server`) and `TestAListNamesARelayOffTheBusForAWhileAfterItWakes`.
+On real processes, 4 pauses of 4, of 3.5 s, had a 404 before, and none now. Of 4 pauses of 8 s, which the encoder's session did not outlive, one had a 404 at the instant of waking. No list was short.

@@ -67,3 +67,25 @@ func TestARouteDoesNotSendAPublisherToAnotherWebServer(t *testing.T) {
 		}
 	}
 }
+
+// So does a proxy whose relay is starting, or is cut off from it.
+func TestARouteDoesNotSendAPublisherToAWebServerThatOnlyFails(t *testing.T) {
+	if testkit.KnownBug(t, `it is sent the publisher's token`) {
+		return
+	}
+	f := newFirm(t)
+	var called atomic.Bool
+	stranger := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasPrefix(r.URL.Path, "/whip/") && r.Header.Get("Authorization") != "" {
+			called.Store(true)
+		}
+		w.WriteHeader(http.StatusBadGateway)
+	}))
+	defer stranger.Close()
+	f.publish(f.start(server.Config{BusListen: "127.0.0.1:0", Peers: []string{stranger.URL}}), "drone", footage.Pipeline())
+	for end := time.Now().Add(patience); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+		if called.Load() {
+			t.Fatal("it is sent the publisher's token")
+		}
+	}
+}
