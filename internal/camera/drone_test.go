@@ -61,10 +61,16 @@ func (d *drone) filmed(pixels []byte) time.Time {
 	return d.tookOff.Add(time.Duration(n) * frameTime)
 }
 
+// freeAddress returns one that is free for UDP too.
 func freeAddress() string {
-	free := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
-	defer free.Close()
-	return free.Addr().String()
+	for {
+		free := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+		defer free.Close()
+		if too, err := net.ListenPacket("udp", free.Addr().String()); err == nil {
+			too.Close()
+			return free.Addr().String()
+		}
+	}
 }
 
 // longLink is a proxy that delays both ways.
