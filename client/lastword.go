@@ -1,6 +1,7 @@
 package client
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/media"
@@ -15,12 +16,13 @@ import (
 // judged a frame by the time at which its turn began. Since then the process may
 // have waited for a core, or the application may have dwelt on the frame before.
 type lastWord struct {
-	clock   skew
-	now     func() units.Instant
-	both    func() (now units.Instant, wall int64)
-	show    func(Frame)
-	sleep   playout.Sleep
-	starved starvation
+	clock          skew
+	now            func() units.Instant
+	both           func() (now units.Instant, wall int64)
+	show           func(Frame)
+	sleep          playout.Sleep
+	starved        starvation
+	keyframeWanted atomic.Bool
 }
 
 // bothClocks reads the monotonic clock, and the wall clock in Unix nanoseconds.
@@ -37,6 +39,9 @@ func timeOf(t units.Instant) time.Time {
 }
 
 func (w *lastWord) deliver(_ units.Instant, f media.Frame, from viewer.Source) bool {
+	if w.keyframeWanted.Swap(false) && !f.Keyframe {
+		return false // a gap, which the machine mends with a keyframe
+	}
 	captured := w.clock.actual(f.Captured)
 	frame := Frame{
 		Layer: int(f.Layer), Keyframe: f.Keyframe, Data: f.Data,

@@ -35,6 +35,7 @@ type WatchConfig struct {
 type Viewer struct {
 	*connection
 	machine *viewer.Viewer
+	last    *lastWord
 }
 
 // Watch starts watching, and returns without waiting for a relay or the camera.
@@ -54,7 +55,7 @@ func Watch(c WatchConfig) (*Viewer, error) {
 		Camera: c.Camera, Relays: conn.relays, ReportsPerSecond: c.ReportsPerSecond, Rand: newRand(),
 	}, conn.endpoint, last)
 	conn.start(machine, func() *session.Refusal { return machine.Stats().Refusal })
-	return &Viewer{conn, machine.Viewer}, nil
+	return &Viewer{conn, machine.Viewer, last}, nil
 }
 
 // Hop leaves the camera for another. No frame of the old one follows. If the
@@ -65,6 +66,9 @@ func (v *Viewer) Hop(camera string) error {
 	}
 	return v.do(func(now units.Instant) { v.machine.Hop(now, camera) })
 }
+
+// RequestKeyframe is for a program that has lost a frame. The next that it is given is a keyframe. It never waits.
+func (v *Viewer) RequestKeyframe() { v.last.keyframeWanted.Store(true) }
 
 // ViewerStats is how watching is going.
 type ViewerStats struct {

@@ -3,6 +3,7 @@ package recording
 import (
 	"bytes"
 	"io"
+	"sync/atomic"
 
 	"github.com/steadycast/steadycast/client"
 )
@@ -15,7 +16,7 @@ type Recorder struct {
 	frames  chan client.Frame
 	done    chan struct{}
 	err     error
-	broken  bool // a frame was dropped, so the rest are useless until a keyframe
+	broken  atomic.Bool // a frame was dropped, so the rest are useless until a keyframe
 	dropped int
 }
 
@@ -57,14 +58,17 @@ func StartInParts(out io.Writer, next func() error) *Recorder {
 
 // Add is a client.WatchConfig's OnFrame.
 func (r *Recorder) Add(f client.Frame) {
-	r.broken = r.broken && !f.Keyframe || len(r.frames) == backlog
-	if r.broken {
+	r.broken.Store(r.broken.Load() && !f.Keyframe || len(r.frames) == backlog)
+	if r.broken.Load() {
 		r.dropped++
 		return
 	}
 	f.Data = bytes.Clone(f.Data)
 	r.frames <- f
 }
+
+// NeedsKeyframe reports whether the disk has caught up after a drop. A camera may make none unless it is asked.
+func (r *Recorder) NeedsKeyframe() bool { return r.broken.Load() && len(r.frames) < backlog/2 }
 
 // Failed returns a channel that is closed if recording stops before Close, which says why.
 func (r *Recorder) Failed() <-chan struct{} { return r.done }
