@@ -52,8 +52,10 @@ type Stats struct {
 
 // Bus is a connection to NATS that mends itself. Its methods never wait.
 type Bus struct {
-	conn       *nats.Conn // nil until tried is closed, and after that if the Config was wrong
-	dialer     dialer
+	conn   *nats.Conn // nil until tried is closed, and after that if the Config was wrong
+	dialer dialer
+	// While the client seeks a server it holds its lock, for as long as DNS takes to fail.
+	reached    atomic.Bool
 	tried      chan struct{}
 	out, in    chan *nats.Msg
 	changed    chan struct{}
@@ -125,8 +127,15 @@ func (b *Bus) options(c Config) []nats.Option {
 		nats.PingInterval(ping), nats.MaxPingsOutstanding(2), nats.FlusherTimeout(2 * ping),
 		nats.ReconnectBufSize(-1), // soft state that waited out an outage is wrong
 		nats.SetCustomDialer(&b.dialer),
-		nats.DisconnectErrHandler(func(_ *nats.Conn, err error) { c.Log.Warn("lost NATS; video goes on without it", "error", err) }),
-		nats.ReconnectHandler(func(conn *nats.Conn) { c.Log.Info("reached NATS", "server", conn.ConnectedUrlRedacted()) }),
+		nats.DisconnectErrHandler(func(_ *nats.Conn, err error) {
+			b.reached.Store(false)
+			c.Log.Warn("lost NATS; video goes on without it", "error", err)
+		}),
+		nats.ConnectHandler(func(*nats.Conn) { b.reached.Store(true) }),
+		nats.ReconnectHandler(func(conn *nats.Conn) {
+			b.reached.Store(true)
+			c.Log.Info("reached NATS", "server", conn.ConnectedUrlRedacted())
+		}),
 		nats.ErrorHandler(func(_ *nats.Conn, _ *nats.Subscription, err error) {
 			if err == nats.ErrSlowConsumer {
 				b.unheard.Add(1)
@@ -169,23 +178,33 @@ func (b *Bus) Publish(subject string, message []byte) {
 	}
 }
 
-// Stats returns what the Bus has done. Unlike the rest, it may wait for NATS.
+// Stats returns what the Bus has done.
 func (b *Bus) Stats() Stats {
-	connected := false
-	select {
-	case <-b.tried:
-		connected = b.conn != nil && b.conn.IsConnected()
-	default:
-	}
-	return Stats{connected, b.sent.Load(), b.heard.Load(), b.unsent.Load(), b.unheard.Load()}
+	return Stats{b.reached.Load(), b.sent.Load(), b.heard.Load(), b.unsent.Load(), b.unheard.Load()}
 }
 
 // Close ends the connection, after sending what is waiting if it can.
 func (b *Bus) Close() {
+	const patience = 200 * time.Millisecond
+	defer b.reached.Store(false)
 	close(b.stop)
-	b.goroutines.Wait()
-	b.dialer.spare()
-	b.conn.Close()
+	closed := make(chan struct{})
+	go func() {
+		defer close(closed)
+		b.goroutines.Wait()
+		b.dialer.spare()
+		b.conn.Close()
+	}()
+	for {
+		select {
+		case <-closed:
+			return
+		case <-time.After(patience):
+			if !b.reached.Load() { // nothing could be sent anyway
+				return
+			}
+		}
+	}
 }
 
 func (b *Bus) send() {
