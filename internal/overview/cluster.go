@@ -86,7 +86,7 @@ func (c Camera) with(on session.Address, source relay.CameraState) Camera {
 		c.Copies = append(c.Copies, on)
 	case source.Ladder[media.Base].Live || source.Delay.Late(): // a relay where only standbys wait has none of these
 		c.Relay, c.Ladder, c.Delay = on, source.Ladder, source.Delay
-		c.AgeMs, c.Late = max(source.Age, source.Delay.Total()).Milliseconds(), source.Delay.Late()
+		c.AgeMs, c.Late = max(source.Age, source.Delay.Total()).Milliseconds(), source.Delay.Late() || source.Age > media.Deadline
 		if source.Delay.WorthMending() {
 			c.Cause, c.Remedy = source.Delay.Explain()
 		}
