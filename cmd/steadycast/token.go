@@ -55,8 +55,8 @@ func (c *signCommand) Run() error {
 	if err != nil {
 		return badInput(err)
 	}
-	fmt.Println(text)
-	return nil
+	_, err = fmt.Println(text) // a job that renews a token file must learn of a full disk
+	return err
 }
 
 type keygenCommand struct {
@@ -86,6 +86,6 @@ func (c *keygenCommand) Run() error {
 type secretCommand struct{}
 
 func (secretCommand) Run() error {
-	fmt.Println(token.NewSecret())
-	return nil
+	_, err := fmt.Println(token.NewSecret())
+	return err
 }

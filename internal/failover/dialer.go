@@ -88,6 +88,7 @@ type dialer struct {
 	// send the client to a better one, unless it has been turned away already:
 	// each refusal costs three round trips, and there is time for only one.
 	joining, turnedAway bool
+	sentOn              bool          // a relay has taken the token, and named a better one
 	raced               int           // dials in this race
 	nextDial            units.Instant // of this race
 	heard               bool          // a dial of this race has made a step
@@ -261,6 +262,7 @@ func (d *dialer) dialling(now units.Instant) bool {
 // settled ends a race. Dials under way may yet serve as the standby.
 func (d *dialer) settled() {
 	d.joining, d.turnedAway, d.heard, d.slowed, d.raced, d.nextDial, d.jam.wait = false, false, false, false, 0, 0, leastWait
+	d.sentOn = false
 	for _, c := range d.order {
 		c.dialled, c.notBefore, c.refusals = 0, 0, 0
 	}
@@ -343,7 +345,7 @@ func (d *dialer) refused(now units.Instant, id session.ID, why session.Refusal) 
 		return
 	}
 	if why.Reason == session.Denied {
-		if !d.joining && !c.served && (d.denier == nil || d.denier == c) {
+		if (!d.joining || d.sentOn) && !c.served && (d.denier == nil || d.denier == c) {
 			why.Reason = session.Busy // others have taken the token, so this one may have the wrong key
 		}
 		d.denier = c
@@ -359,6 +361,7 @@ func (d *dialer) refused(now units.Instant, id session.ID, why session.Refusal) 
 		if i := d.rank(why.Relay); i < len(d.order) && d.order[i].refusals > 0 {
 			why.Relay, c.notBefore = c.relay, 0 // the client knows better: that one has just failed
 		}
+		d.sentOn = true
 		d.follow(now, why.Relay)
 		return
 	case why.Reason == session.Denied:

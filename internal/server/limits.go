@@ -66,6 +66,11 @@ func addressOf(remote string) netip.Addr {
 	return address.Addr().Unmap()
 }
 
+// isProxy reports whether requests from an address are taken to come through a proxy on this machine.
+func isProxy(ip netip.Addr) bool {
+	return ip == netip.IPv6Loopback() || ip == netip.AddrFrom4([4]byte{127, 0, 0, 1})
+}
+
 func (c *crowd) network(remote string) *network {
 	ip := addressOf(remote)
 	prefix := connlimit.Client(ip)
@@ -74,7 +79,7 @@ func (c *crowd) network(remote string) *network {
 			limit: addressLimit, budget: rate.NewLimiter(requestRate, requestBurst), downloads: rate.NewLimiter(downloadRate, downloadBurst),
 		}
 		// A proxy on this machine speaks for everybody, and must do its own limiting.
-		if ip == netip.IPv6Loopback() || ip == netip.AddrFrom4([4]byte{127, 0, 0, 1}) {
+		if isProxy(ip) {
 			c.networks[prefix] = &network{limit: connectionLimit, budget: rate.NewLimiter(rate.Inf, 0), downloads: rate.NewLimiter(rate.Inf, 0)}
 		}
 	}

@@ -166,6 +166,7 @@ func (s *Server) keepHouse() {
 			s.crowd.sweep(now)
 			for _, l := range s.loops {
 				l.endpoint.Post(l.setWallClock)
+				l.endpoint.Post(l.heedDoor)
 			}
 			s.takeSample()
 		case <-s.life.Done():

@@ -38,6 +38,7 @@ type watched[T any] struct {
 	parse  func(contents [][]byte) (T, error)
 	value  atomic.Pointer[T]
 	failed atomic.Bool
+	piped  bool // it can be read only once, and would then seem to have been emptied
 
 	reloaded chan struct{} // of the reload under way, if any
 	began    time.Time     // that one
@@ -57,6 +58,10 @@ type reading struct {
 
 func watch[T any](parse func([][]byte) (T, error), paths ...string) (*watched[T], error) {
 	w := &watched[T]{paths: paths, parse: parse, seen: read(paths)}
+	w.piped = slices.ContainsFunc(paths, func(path string) bool {
+		info, err := os.Stat(path)
+		return err == nil && info.Mode()&os.ModeNamedPipe != 0
+	})
 	return w, w.adopt()
 }
 
@@ -65,6 +70,9 @@ func (w *watched[T]) broken() bool { return w.failed.Load() || w.hung.Load() }
 
 // follow reloads on a goroutine of its own, one at a time, so that a read which hangs holds up nothing else.
 func (w *watched[T]) follow(now time.Time, log *slog.Logger) {
+	if w.piped {
+		return
+	}
 	if w.reloaded == nil {
 		done := make(chan struct{})
 		w.reloaded, w.began = done, now

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"net"
 	"net/http"
+	"net/netip"
 	"slices"
 	"strings"
 
@@ -54,7 +55,7 @@ func (s *Server) admitToWebSocket(w http.ResponseWriter, r *http.Request) (accep
 	want := whip.Request(session.Watch, r.PathValue("camera"), query)
 	want.Steered = true
 	terms, no := termsFor(query.Get("codecs"))
-	if no == nil {
+	if terms.Remote = forwardedFor(r); no == nil {
 		accepted, no = s.entitle(r, want)
 	}
 	if no == nil {
@@ -63,6 +64,17 @@ func (s *Server) admitToWebSocket(w http.ResponseWriter, r *http.Request) (accep
 		})
 	}
 	return accepted, key, no
+}
+
+// forwardedFor returns the viewer's address if a proxy on this machine names it, by which its site and its
+// neighbours are known. Only the last entry is the proxy's own word.
+func forwardedFor(r *http.Request) netip.AddrPort {
+	entries := strings.Split(strings.Join(r.Header.Values("X-Forwarded-For"), ","), ",")
+	viewer, err := netip.ParseAddr(strings.TrimSpace(entries[len(entries)-1]))
+	if err != nil || !isProxy(addressOf(r.RemoteAddr)) {
+		return netip.AddrPort{}
+	}
+	return netip.AddrPortFrom(viewer.Unmap().WithZone(""), 0)
 }
 
 // termsFor returns the terms for a viewer that can decode the listed codecs, or all if it lists none.

@@ -1,0 +1,13 @@
+# Behind a proxy on the relay's machine, WebSockets escaped their site
+
+Found by a tester of the operator's tools.
+
+**How it showed.** Six viewers took 227% of their site's stated capacity, and all proxied viewers were listed, and grouped, at 127.0.0.1.
+
+**The cause.** A WebSocket's address was that of its connection.
+
+**The fix.** For a request from 127.0.0.1 or ::1 it is the last entry of `X-Forwarded-For`, if there is one. The six now take 78%, and their site is listed.
+
+**The cost.** A proxy must set that header. Behind one that passes the client's own on, a viewer with a token can name its address, and so its site.
+
+**The test.** `TestAWebSocketBehindAProxyIsKnownByItsViewersAddress` fails without it.

@@ -1,0 +1,13 @@
+# Keys from a pipe were revoked after 4 s
+
+Found by a tester of the operator's tools.
+
+**How it showed.** `relay --keys <(cat a.pub)` admitted clients, and then nobody.
+
+**The cause.** The pipe was read again, and seemed to have been emptied.
+
+**The fix.** A pipe is read once.
+
+**The cost.** Such keys cannot be rotated without a restart.
+
+**The test.** `TestAPipeIsReadOnlyOnce` fails without it.
