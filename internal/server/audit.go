@@ -19,9 +19,12 @@ import (
 // A stock encoder's backlog outlives its session, and NATS may not have told of it. So a relay asks its peers
 // when such an encoder calls. Those that it does not hear it also asks every second, since they may be dead by then.
 // So it does those that have an encoder behind, since only an answer shows how long word of that takes.
+// And as it starts it asks them all, since they may be restarted next while such an encoder is away.
 
 const (
 	auditEvery = time.Second
+	// For catchingUp after its start, a relay looks every catchUpEvery for peers that it has not yet asked.
+	catchingUp, catchUpEvery = 5 * time.Second, 100 * time.Millisecond
 	// auditAwaited is the most that an encoder's answer waits for a peer. Word that comes later still counts.
 	auditAwaited = 500 * time.Millisecond
 	// mostAudits is how many questions one peer may have at once.
@@ -106,6 +109,32 @@ func (s *Server) keepAuditing() {
 				}
 			}
 		case <-s.life.Done():
+			return
+		}
+	}
+}
+
+// catchUpOnArrears asks each peer once, as soon as it is known. One that is dead or cut off is asked again with the unheard.
+func (s *Server) catchUpOnArrears() {
+	if !s.config.clustered() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(s.life, catchingUp)
+	defer cancel()
+	tick := time.NewTicker(catchUpEvery)
+	defer tick.Stop()
+	var asked []session.Address
+	for {
+		select {
+		case <-tick.C:
+			known, _ := s.peersOf(s.loops[0])
+			for _, peer := range known {
+				if !slices.Contains(asked, peer) {
+					asked = append(asked, peer)
+					s.askForArrears(peer, known, "")
+				}
+			}
+		case <-ctx.Done():
 			return
 		}
 	}

@@ -130,6 +130,7 @@ func (s *Server) open() (err error) {
 	s.goroutines.Go(s.findAliases)
 	s.goroutines.Go(s.findStrangers)
 	s.goroutines.Go(s.keepAuditing)
+	s.goroutines.Go(s.catchUpOnArrears)
 	return nil
 }
 
