@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/camera/tap"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/testkit"
 )
@@ -21,9 +22,13 @@ import (
 const tsPacket = 188
 
 // flight returns the MPEG-TS of each picture of a still view, which turns from black to white.
-func flight(length, turn int, options string) (pictures [][]byte) {
+func flight(length, turn int, options string) [][]byte {
+	return flightBy("-c:v libx264 -preset veryfast -tune zerolatency -threads 1 -sc_threshold 0 "+options, length, turn)
+}
+
+func flightBy(encoder string, length, turn int) (pictures [][]byte) {
 	stream := testkit.Must(exec.Command("ffmpeg", strings.Fields(fmt.Sprintf(`-f lavfi -i color=black:s=320x180:r=30 -frames:v %d -vf negate=enable=gte(n\,%d)
-		-c:v libx264 -preset veryfast -tune zerolatency -threads 1 -sc_threshold 0 %s -f mpegts -`, length, turn, options))...).Output())
+		%s -f mpegts -`, length, turn, encoder))...).Output())
 	var tables []byte
 	for packet := range slices.Chunk(stream, tsPacket) {
 		switch {
@@ -163,5 +168,37 @@ func TestALossThatNoCountShowsIsNoticed(t *testing.T) {
 	clear(pictures[38:54])
 	if renumber(pictures); !damaged(t, pictures)[70] {
 		t.Error("the pictures after it pass for whole")
+	}
+}
+
+func TestALossIsNoticedAndMendedInH265ThatRefreshesGradually(t *testing.T) {
+	const lost, mended = 100, 150
+	for rule, joined := range map[string]int{"from its start": 0, "joined later": 30} {
+		pictures := flightBy(`-c:v libx265 -preset ultrafast -tune zerolatency
+			-x265-params keyint=30:intra-refresh=1:frame-threads=1:pools=none:scenecut=0:log-level=error`, 200, lost)
+		pictures[lost] = nil
+		if joined > 0 { // after the tables
+			pictures[joined] = append(pictures[0][:slices.IndexFunc(slices.Collect(slices.Chunk(pictures[0], tsPacket)), isVideo)*tsPacket], pictures[joined]...)
+		}
+		for n, is := range damaged(t, pictures[joined:]) {
+			if n += joined; !is && n > lost+5 && n < mended || is && (n < lost-7 || n > mended+10) {
+				t.Errorf("%s: picture %d counts as damaged: %v", rule, n, is)
+			}
+		}
+	}
+}
+
+func TestASenderThatStartsAnewWithAKeyframeIsNotDamaged(t *testing.T) {
+	d := &decoder{tap: new(tap.Tap), hintedAt: time.Now()} // its counts have started anew too
+	lines, stamps := "#tb 0: 1/30\n", []int{100, 101, 102, 103, 0, 1, 2, 3}
+	for n, next := range stamps[1:] {
+		lines += fmt.Sprintf("0, %d, %d, %d, 1, 0x0", n, lifted+next, lifted+next)
+		if stamps[n]%100 != 0 {
+			lines += ", F=0x0"
+		}
+		lines += "\n"
+	}
+	if d.watchPackets(strings.NewReader(lines)); d.damage.Picture(frameTime) {
+		t.Error("the picture after its keyframe counts as damaged")
 	}
 }

@@ -16,10 +16,10 @@ import (
 // given a count for the decoding one. The real one rides in the duration, and both are lifted above the count.
 // The filter that does that lets a packet go only when the next has come, so each line tells of the next.
 const (
-	packetOutputs = `-map 0:v:0 -c:v copy -f framecrc -flush_packets 1
+	packetOutputs = `-map 0:v:0 -c:v copy -copyinkf -f framecrc -flush_packets 1
 		-bsf:v setts=dts=N:pts=if(eq(NEXT_PTS\,NOPTS)\,NEXT_DTS\,NEXT_PTS)+2^48:duration=NEXT_DTS+2^48 pipe:4` +
 		copied + `-f framecrc pipe:5` + copied + `-f data pipe:6`
-	copied = ` -map 0:v:0 -c:v copy -bsf:v dump_extra -flush_packets 1 `
+	copied = ` -map 0:v:0 -c:v copy -copyinkf -bsf:v dump_extra -flush_packets 1 `
 	lifted = 1 << 48
 )
 
@@ -28,10 +28,12 @@ func (d *decoder) watchPackets(packets io.Reader) {
 	var reordering age.Reordering
 	var ticks, seconds, n, dts, pts, last, step, own time.Duration
 	var lastRead time.Time
+	var start joining
 	for lines := bufio.NewScanner(packets); lines.Scan(); {
 		if _, err := fmt.Sscanf(lines.Text(), "0, %d, %d, %d,", &n, &pts, &dts); err != nil || ticks <= 0 {
 			fmt.Sscanf(lines.Text(), "#tb 0: %d/%d", &seconds, &ticks) // or another line of the header
 			if codec, ok := strings.CutPrefix(lines.Text(), "#codec_id 0: "); ok {
+				start.codec = codec
 				d.untimed.Store(untimed(codec, int(seconds), int(ticks)))
 				if !d.untimed.Load() && ticks != ticksPerSecond {
 					d.headed.Store(true)
@@ -39,16 +41,20 @@ func (d *decoder) watchPackets(packets io.Reader) {
 			}
 			continue
 		}
-		if dts < lifted/2 { // the last packet has no next
+		if !start.decodes(lines.Text()) || dts < lifted/2 { // the last packet has no next
 			continue
 		}
 		tick := float64(seconds*time.Second) / float64(ticks)
 		dts, pts = time.Duration(float64(dts-lifted)*tick), time.Duration(float64(pts-lifted)*tick)
-		if n > 0 && jumped(dts-last, time.Since(lastRead)) { // it may be another encoder
+		later := !lastRead.IsZero()
+		if later && jumped(dts-last, time.Since(lastRead)) { // it may be another encoder
 			reordering = age.Reordering{}
 		}
-		d.heedPacket(lines.Text(), own, n > 0 && dts-last > step*3/2)
-		own, step, last, lastRead = pts, dts-last, dts, time.Now()
+		d.heedPacket(lines.Text(), own, later && (dts < last || dts-last > step*3/2))
+		if !later || dts > last { // or the ordinary step after a sender's restart would pass for a gap
+			step = dts - last
+		}
+		own, last, lastRead = pts, dts, time.Now()
 		d.reordering.Store(int32(reordering.Observe(dts, pts)))
 		d.mu.Lock()
 		d.holding.Packet(dts, pts)
@@ -61,11 +67,12 @@ func (d *decoder) watchPackets(packets io.Reader) {
 func (d *decoder) watchKeyframes(lengths, packets io.Reader) {
 	start := make([]byte, 4096) // an encoder's settings come before the picture
 	var follower follower
+	var join joining
 	for lines := bufio.NewScanner(lengths); lines.Scan(); {
 		var dts, other, size int64
 		if _, err := fmt.Sscanf(lines.Text(), "0, %d, %d, %d, %d,", &dts, &other, &other, &size); err != nil {
 			if codec, ok := strings.CutPrefix(lines.Text(), "#codec_id 0: "); ok {
-				follower.codec = codec
+				follower.codec, join.codec = codec, codec
 			}
 			continue
 		}
@@ -74,9 +81,24 @@ func (d *decoder) watchKeyframes(lengths, packets io.Reader) {
 		if key {
 			d.heedKeyframe(start[:n])
 		}
-		follower.follow(d, start[:n], key, dts)
+		if join.decodes(lines.Text()) {
+			follower.follow(d, start[:n], key, dts)
+		}
 		io.CopyN(io.Discard, packets, size-int64(n))
 	}
+}
+
+// joining leaves out the packets before a stream's first keyframe, as our decoder does.
+// Its H.265 does not wait for one, and a stream that refreshes gradually never has another.
+type joining struct {
+	codec string
+	keyed bool
+}
+
+func (j *joining) decodes(line string) bool {
+	key, _ := flagsOf(line)
+	j.keyed = j.keyed || key
+	return j.keyed || j.codec == "hevc"
 }
 
 func (d *decoder) heedKeyframe(start []byte) {
@@ -101,6 +123,7 @@ type follower struct {
 	codec     string
 	headers   headers
 	sequence  sequence
+	refreshes refreshes
 	dts, step int64
 }
 
@@ -109,6 +132,13 @@ func (f *follower) follow(d *decoder, start []byte, key bool, dts int64) {
 	gap := dts-f.dts > f.step*3/2 || dts-f.dts <= 1 || d.untimed.Load()
 	defer d.packets.Add(1)
 	f.dts, f.step = dts, dts-f.dts
+	if f.codec == "hevc" && f.refreshes.begins(start, key) {
+		d.heedKeyframe(start)
+		d.mu.Lock()
+		d.damage.RefreshAt(int(d.packets.Load()) + 1)
+		d.keyframeAt = time.Now()
+		d.mu.Unlock()
+	}
 	depth := f.headers.depth()
 	s, ok := f.headers.read(f.codec, start, key)
 	if f.headers.depth() != depth { // it is another encoder

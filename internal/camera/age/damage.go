@@ -9,8 +9,10 @@ import "time"
 type Damage struct {
 	packets, lastKey int
 	broken           bool
-	from             int  // the first packet that may mend it
-	begun            bool // a gradual refresh has, since then
+	from             int           // the first packet that may mend it
+	begun            bool          // a gradual refresh has, since then
+	refreshes        []int         // the packets yet to go in that begin one, and are no keyframes
+	pts              time.Duration // of the last that went in
 
 	// Once a keyframe has gone in: its timestamp, and how many earlier pictures may still come out.
 	mendedAt time.Duration
@@ -34,14 +36,33 @@ func (d *Damage) Packet(pts time.Duration, key, gradual bool) {
 	if d.packets++; key && !gradual {
 		d.lastKey = d.packets
 	}
-	if !d.broken || !key || d.packets < d.from {
+	d.pts = pts
+	if len(d.refreshes) > 0 && d.refreshes[0] <= d.packets {
+		d.refreshes, key, gradual = d.refreshes[1:], true, true
+	}
+	if key {
+		d.mend(d.packets, gradual)
+	}
+}
+
+// RefreshAt says that the nth packet begins a gradual refresh. It may have gone in already.
+func (d *Damage) RefreshAt(nth int) {
+	if nth <= d.packets {
+		d.mend(nth, true)
+	} else if len(d.refreshes) < deepest {
+		d.refreshes = append(d.refreshes, nth)
+	}
+}
+
+func (d *Damage) mend(nth int, gradual bool) {
+	if !d.broken || nth < d.from {
 		return
 	}
 	if gradual && !d.begun {
 		d.begun = true
 		return
 	}
-	d.broken, d.mendedAt, d.inside = false, pts, deepest
+	d.broken, d.mendedAt, d.inside = false, d.pts, deepest
 }
 
 // Picture takes one that has come out, and reports whether it may be damaged.
