@@ -90,7 +90,7 @@ func (d *directory) roster() []Claim {
 func (c *Cluster) learn(now units.Instant, p *peer, a announcement) {
 	before := p.claims
 	if a.Roster {
-		p.claims, p.rostered = make(map[string]Claim, len(a.Claims)), true
+		p.claims, p.rostered, p.lapsed = make(map[string]Claim, len(a.Claims)), true, false
 		// What comes first after a cut may have waited in a socket since it began.
 		p.outdated = p.outdated && now.Sub(p.backAt) < c.beat()
 	}
@@ -157,6 +157,14 @@ func (c *Cluster) unlocate(now units.Instant, camera string, from *peer) {
 		return
 	}
 	delete(c.locations, camera)
+	c.weighOthers(now, camera, from)
+}
+
+// weighOthers gives another chance to the claims that a peer's has beaten.
+func (c *Cluster) weighOthers(now units.Instant, camera string, from *peer) {
+	if held, ok := c.locations[camera]; ok && held.Relay != from.Address {
+		return
+	}
 	for _, p := range c.list {
 		if claim, ok := p.claims[camera]; ok && p != from && !claim.Dry && c.current(now, p) {
 			c.weigh(now, p, claim)

@@ -2,6 +2,7 @@ package presence
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -25,6 +26,7 @@ type peer struct {
 	seed     bool
 	rostered bool
 	outdated bool             // it has been gone since its last roster
+	lapsed   bool             // it has missed a beat since its last roster, or has sent none
 	promised int              // viewers sent there that its Load may not show yet
 	claims   map[string]Claim // those that others have beaten too
 }
@@ -77,6 +79,7 @@ func (ps *peers) heard(now units.Instant, load Load) *peer {
 	if p.gone {
 		p.backAt = now
 	}
+	p.lapsed = p.lapsed || p.heardAt == 0 || ps.overdue(now, p.heardAt)
 	was := p.usable()
 	p.Load, p.heardAt, p.heardOn, p.gone = load, now, ps.busTime, false
 	if p.usable() != was {
@@ -99,6 +102,9 @@ func (c *Cluster) expire(now units.Instant) {
 		silent := c.busTime - p.heardOn
 		if !p.gone && silent > patience {
 			p.gone, p.outdated = true, true
+			for _, camera := range slices.Sorted(maps.Keys(p.claims)) {
+				c.weighOthers(now, camera, p)
+			}
 			c.version++
 		}
 		if silent < forgetAfter {
@@ -221,10 +227,10 @@ func (ps *peers) Isolated(now units.Instant) bool {
 func (ps *peers) overdue(now, heardAt units.Instant) bool { return now.Sub(heardAt) > ps.beat()*5/4 }
 
 // Doubted returns the peers that are not gone, and yet may have cameras that the Bus has not told of:
-// they have missed a beat, or are back with some and have sent no fresh roster.
+// they have missed a beat, or are new or back with some and have sent no fresh roster.
 func (ps *peers) Doubted(now units.Instant) (relays []session.Address) {
 	for _, p := range ps.list {
-		if !p.gone && (p.outdated && p.Cameras > 0 || !p.Draining && ps.overdue(now, p.heardAt)) {
+		if !p.gone && ((p.outdated || p.lapsed) && p.Cameras > 0 || !p.Draining && ps.overdue(now, p.heardAt)) {
 			relays = append(relays, p.Address)
 		}
 	}

@@ -189,3 +189,43 @@ func FuzzHeard(f *testing.F) {
 		a.Cameras()
 	})
 }
+
+func TestAPeerThatIsHeardAgainIsDoubtedUntilItsRosterComes(t *testing.T) {
+	for _, isNew := range []bool{false, true} {
+		w := newWorld("near", "far")
+		own, far := w.members[0], w.members[1]
+		w.busDown, far.load.Cameras = true, 1
+		far.Claim(w.now, Claim{Camera: "cam", Epoch: 1})
+		w.run(3 * time.Second)
+		if w.join("other"); isNew {
+			own = w.join("new")
+		}
+		w.busDown, far.dead = false, true // its route comes up last, so it misses the call
+		w.run(1500 * time.Millisecond)
+		far.dead, far.subjects, far.beats, far.next = false, nil, 1, announcement{}
+		for range 10 * time.Second / gather {
+			w.run(gather)
+			if _, found := own.Locate("cam"); !found && !slices.Contains(own.Doubted(w.now), "far") && own.Current(w.now, "far") {
+				t.Fatalf("new %v: it is trusted, though its camera is unknown", isNew)
+			}
+		}
+		if own.finds(t, "cam", "far", "in the end"); len(own.Doubted(w.now)) > 0 {
+			t.Errorf("new %v: %v are still doubted", isNew, own.Doubted(w.now))
+		}
+	}
+}
+
+func TestACameraThatRestartsAsItsRelayDiesIsFoundOnceThatIsGone(t *testing.T) {
+	for phase := range rosterEvery {
+		w := newWorld("own", "dying", "new")
+		own, dying, next := w.members[0], w.members[1], w.members[2]
+		dying.Claim(w.now, Claim{Camera: "cam", Epoch: 2})
+		w.run(time.Duration(phase+1) * leastBeat)
+		dying.dead = true
+		next.Claim(w.now, Claim{Camera: "cam", Epoch: 1})
+		for !own.Gone("dying") {
+			w.run(gather)
+		}
+		own.finds(t, "cam", "new", "as soon as its old relay is gone")
+	}
+}

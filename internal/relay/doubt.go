@@ -55,11 +55,13 @@ type Outlook struct {
 	Catalogue
 	Isolated                   bool
 	Astray, Doubted, Unreached []session.Address
+	// Unwatched are the peers of which nothing has long said whether they live.
+	Unwatched []session.Address
 }
 
 // Outlook returns what a list of cameras is made from.
 func (r *Relay) Outlook(now units.Instant) Outlook {
-	return Outlook{r.Catalogue(now), r.cluster.Isolated(now), r.untold(now), r.doubted(now), append(r.unreached(now), r.justBack(now)...)}
+	return Outlook{r.Catalogue(now), r.cluster.Isolated(now), r.untold(now), r.doubted(now), append(r.unreached(now), r.justBack(now)...), r.unwatched(now)}
 }
 
 // justBack returns the peers off the Bus that have lately answered after a silence. Their cameras may be

@@ -71,6 +71,11 @@ func (c Catalogue) With(more Catalogue) Catalogue {
 	return slices.CompactFunc(all, func(a, b entry) bool { return a.name == b.name })
 }
 
+// Without returns the Catalogue less the cameras that publish to some relays.
+func (c Catalogue) Without(relays []session.Address) Catalogue {
+	return slices.DeleteFunc(slices.Clone(c), func(e entry) bool { return slices.Contains(relays, e.origin) })
+}
+
 // At returns the cameras that publish to a relay.
 func (c Catalogue) At(relay session.Address) []string {
 	names := []string{}

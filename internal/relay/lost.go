@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"slices"
+
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 )
@@ -29,6 +31,16 @@ func (r *Relay) lost(now units.Instant, relay session.Address) bool {
 		return r.alone(now) || n != nil && n.failed
 	}
 	return r.alone(now) || n != nil && now.Sub(max(n.answered, n.since)) > lostAfter
+}
+
+// unwatched returns the peers that the Bus has long been silent about, and that do not answer as neighbours. Most are none, so are never found to be lost.
+func (r *Relay) unwatched(now units.Instant) (relays []session.Address) {
+	if !r.cluster.Isolated(now) {
+		return nil
+	}
+	return slices.DeleteFunc(r.Peers(), func(relay session.Address) bool {
+		return r.answers(now, relay) || now.Sub(r.cluster.HeardAt(relay)) <= lostAfter
+	})
 }
 
 // forsaken reports whether all that is left of a camera here is the session of a publisher that has long been silent.

@@ -33,7 +33,8 @@ func (s *Server) withoutBus(o relay.Outlook) (relay.Catalogue, []session.Address
 	}
 	said, mute := s.canvassed(o.Isolated, union(slices.Clone(o.Astray), o.Doubted))
 	if o.Isolated {
-		return o.Corrected(s.addrs.URL, said), mute
+		// What is believed of one that is mute as well is as old as the loss of the Bus. The list names it as unreached.
+		return o.Without(o.Unwatched).Corrected(s.addrs.URL, said), mute
 	}
 	// The Bus may have newer word of the others than the canvass, which therefore only adds to it.
 	astray := maps.Clone(said)

@@ -159,3 +159,29 @@ func TestACameraOnAPeerThatIsTakenForDeadGetsNo404(t *testing.T) {
 type roundTripper func(*http.Request) (*http.Response, error)
 
 func (f roundTripper) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
+
+// In so large a cluster, most relays have no session with any given one.
+func TestWithoutNATSADeadRelaysCamerasLeaveEveryList(t *testing.T) {
+	f := newFirm(t)
+	nats := testkit.Must(natsd.NewServer(&natsd.Options{Host: "127.0.0.1", Port: natsd.RANDOM_PORT, NoSigs: true}))
+	defer nats.Shutdown()
+	if nats.Start(); !nats.ReadyForConnections(time.Minute) {
+		t.Fatal("NATS did not start")
+	}
+	for range 7 {
+		f.start(server.Config{NATS: []string{nats.ClientURL()}})
+	}
+	home, others := f.relays[0], f.relays[1:]
+	eventually(t, "ready", func() bool { return call("GET", home.url+"/readyz", "", "").StatusCode == http.StatusOK })
+	bareEncoder{offer: "ffmpeg", path: "/whip/drone?insist=1", payloadType: 106, layers: []int{1}}.publish(f, home)
+	for _, r := range others {
+		f.awaitListed(r, "drone")
+	}
+	nats.Shutdown()
+	home.Close()
+	eventually(t, "no relay lists it", func() bool {
+		return !slices.ContainsFunc(others, func(r relay) bool {
+			return strings.Contains(call("GET", r.url+"/api/cameras", f.token(watching("*")), "").body, "drone")
+		})
+	})
+}
