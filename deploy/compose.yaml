@@ -1,18 +1,18 @@
 # Three relays on one machine. In this folder:
-#   steadycast token keygen
+#   steadycast token keygen && mkdir keys && mv steadycast.pub keys/
 #   export HOST_IP=192.168.1.20 STEADYCAST_SECRET=$(steadycast token secret)
 #   docker compose up --build
 # HOST_IP is this machine's address, as cameras and viewers reach it.
 
 x-relay: &relay
   build: {context: .., dockerfile: deploy/Dockerfile}
-  volumes: ["./steadycast.pub:/steadycast.pub:ro"]
+  volumes: ["./keys:/keys:ro"] # a folder, since a file that is mounted alone stays as it was when it is replaced
   read_only: true
   restart: unless-stopped
   stop_grace_period: 30s # for the drain
 
 x-settings: &settings
-  STEADYCAST_KEYS: /steadycast.pub
+  STEADYCAST_KEYS: /keys/steadycast.pub
   STEADYCAST_SECRET: ${STEADYCAST_SECRET:?make one with steadycast token secret}
   STEADYCAST_PEERS: http://${HOST_IP:?set it to the address of this machine}:8081,http://${HOST_IP}:8082,http://${HOST_IP}:8083
   STEADYCAST_BUS_LISTEN: :6222

@@ -200,3 +200,13 @@ func TestALateSourceIsBlamedByName(t *testing.T) {
 		})
 	}
 }
+
+func TestDiallingADeadPeerIsNoFailedHandshake(t *testing.T) {
+	f := newFirm(t)
+	c := server.Config{Admin: "127.0.0.1:0", BusListen: "127.0.0.1:0", Peers: []string{"http://127.0.0.1:1"}}
+	r := f.start(c)
+	time.Sleep(4 * time.Second)
+	if failed := r.metric("failed_handshakes_total"); failed > 0 {
+		t.Errorf("%v handshakes have failed, and no client has called", failed)
+	}
+}

@@ -51,10 +51,10 @@ func (s *Server) health(needsReady bool) handler {
 		switch ready, err := s.ready.take(s); {
 		case err != nil:
 			reply(w, http.StatusServiceUnavailable, whip.Problem{Error: "the relay is stuck, or has stopped"})
-		case needsReady && !ready:
-			reply(w, http.StatusServiceUnavailable, whip.Problem{Error: "the relay is starting or draining"})
 		case needsReady && s.door.shut():
 			reply(w, http.StatusServiceUnavailable, whip.Problem{Error: "the relay has no keys, and admits nobody"})
+		case needsReady && !ready:
+			reply(w, http.StatusServiceUnavailable, whip.Problem{Error: "the relay is starting or draining"})
 		default:
 			reply(w, http.StatusOK, struct{}{})
 		}
@@ -67,6 +67,7 @@ func wholeOutlook(loops []relay.Outlook) (w relay.Outlook) {
 	var parts []relay.Catalogue
 	for _, l := range loops {
 		parts, w.Isolated = append(parts, l.Catalogue), w.Isolated || l.Isolated
+		w.Unwatched = union(w.Unwatched, l.Unwatched)
 		w.Astray, w.Doubted, w.Unreached = union(w.Astray, l.Astray), union(w.Doubted, l.Doubted), union(w.Unreached, l.Unreached)
 	}
 	w.Catalogue = relay.Combine(parts)

@@ -63,3 +63,15 @@ func TestABrokenKeyFileIsLoudAndLocksNobodyOut(t *testing.T) {
 		})
 	}
 }
+
+func TestARelayWithNoKeysSendsClientsOnAndDoesNotEndThem(t *testing.T) {
+	f := newFirm(t)
+	r := f.lone()
+	f.write(f.keys)
+	r.awaitMetrics(t, "keys 0")
+	for _, answer := range []response{call("POST", r.url+"/whep/drone", f.token(watching("*")), offer("player")), call("GET", r.url+"/readyz", "", "")} {
+		if answer.StatusCode != http.StatusServiceUnavailable || !strings.Contains(answer.body, "no keys") {
+			t.Errorf("%s: %s", answer.Status, answer.body)
+		}
+	}
+}

@@ -38,6 +38,7 @@ type watched[T any] struct {
 	parse  func(contents [][]byte) (T, error)
 	value  atomic.Pointer[T]
 	failed atomic.Bool
+	linked bool // the files had names at the start, which not every file system counts
 	piped  bool // it can be read only once, and would then seem to have been emptied
 
 	reloaded chan struct{} // of the reload under way, if any
@@ -62,6 +63,7 @@ func watch[T any](parse func([][]byte) (T, error), paths ...string) (*watched[T]
 		info, err := os.Stat(path)
 		return err == nil && info.Mode()&os.ModeNamedPipe != 0
 	})
+	w.linked = !slices.ContainsFunc(paths, unlinked)
 	return w, w.adopt()
 }
 
@@ -94,7 +96,11 @@ func (w *watched[T]) follow(now time.Time, log *slog.Logger) {
 
 // reload looks at the files, and takes up a change that has settled.
 func (w *watched[T]) reload(now time.Time, log *slog.Logger) {
-	if next := read(w.paths); !next.equal(w.seen) {
+	next := read(w.paths)
+	if i := slices.IndexFunc(w.paths, unlinked); i >= 0 && w.linked {
+		next = reading{err: fmt.Errorf("%s has been replaced, but the old one is still mounted here; restart the relay, and mount its folder instead", w.paths[i])}
+	}
+	if !next.equal(w.seen) {
 		w.seen, w.since, w.adopted, w.complained = next, now, false, time.Time{}
 	}
 	if w.adopted || now.Sub(w.since) < w.seen.settleTime() || now.Sub(w.complained) < complainEvery {
