@@ -11,3 +11,5 @@ Found by a tester of the operator's tools.
 **The cost.** None. One that does not explain itself has no `cause`, and `age_ms` is 0.
 
 **The test.** `TestAPublisherThatIsLateAndDoesNotSayWhyIsReportedLate` and `TestACameraWhosePicturesComeTooOldIsLate` fail without it.
+
+**A gap in that fix,** found by another tester: one that was 340 to 400 ms late sent nothing, and was not reported. It now is from 370 ms, and from 320 ms if no frame has left whole for a second. `TestAPublisherThatIsOnlyJustTooLateIsReportedLate` fails without that.

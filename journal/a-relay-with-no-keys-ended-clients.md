@@ -6,10 +6,10 @@ Found by a tester of the operator's tools.
 
 **The cause.** It answered 401, and a client that joins does not try a bad token again.
 
-**The fix.** It answers offers with 503, and `/readyz` says why.
+**The fix.** While another relay is ready it answers offers with 503, and `/readyz` says why.
 
 **The test.** `TestARelayWithNoKeysSendsClientsOnAndDoesNotEndThem` fails without it.
 
-**The cost.** If every relay's keys are removed, new clients go on trying, and show that reason.
+**The cost.** None. With no other that is known to be ready, as without NATS, the answer is still 401.
 
 **What is left.** A relay that has keys, but not the token's, still ends a client that tries it first. To ask for two refusals was tried, and breaks `TestABadTokenIsNotTriedAgain`: a refusal with its reason is what is promised there.

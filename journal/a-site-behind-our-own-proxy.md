@@ -11,3 +11,5 @@ Found by a tester of the operator's tools.
 **The cost.** A proxy must set that header. Behind one that passes the client's own on, a viewer with a token can name its address, and so its site.
 
 **The test.** `TestAWebSocketBehindAProxyIsKnownByItsViewersAddress` fails without it.
+
+**A gap in that fix,** found by another tester: an address with a port was ignored. `TestAProxyMayNameAViewersPortToo` fails without its mend.

@@ -11,3 +11,5 @@ Found by a tester of the operator's tools.
 **The cost.** Such keys cannot be rotated without a restart.
 
 **The test.** `TestAPipeIsReadOnlyOnce` fails without it.
+
+**A fault of that fix,** found by another tester: a key from a pipe kept its certificate's file from being read again too. Each path is now judged alone, and `TestAFileIsFollowedBesideAPipe` fails without that.

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/nats-io/nats.go"
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -120,6 +121,7 @@ func (b *Bus) discardUntilTried() {
 }
 
 func (b *Bus) options(c Config) []nats.Option {
+	complaints := rate.Sometimes{Interval: time.Minute}
 	options := []nats.Option{
 		nats.Name("steadycast"), nats.NoEcho(), nats.NoCallbacksAfterClientClose(),
 		nats.RetryOnFailedConnect(true), nats.MaxReconnects(-1), nats.IgnoreAuthErrorAbort(),
@@ -132,6 +134,9 @@ func (b *Bus) options(c Config) []nats.Option {
 			c.Log.Warn("lost NATS; video goes on without it", "error", err)
 		}),
 		nats.ConnectHandler(func(*nats.Conn) { b.reached.Store(true) }),
+		nats.ReconnectErrHandler(func(_ *nats.Conn, err error) {
+			complaints.Do(func() { c.Log.Warn("cannot reach NATS; video goes on without it", "error", err) })
+		}),
 		nats.ReconnectHandler(func(conn *nats.Conn) {
 			b.reached.Store(true)
 			c.Log.Info("reached NATS", "server", conn.ConnectedUrlRedacted())

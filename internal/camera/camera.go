@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -71,6 +72,8 @@ func New(c Config) (*Camera, error) {
 	if err := checkFFmpeg(c.Codec); err != nil {
 		return nil, err
 	}
+	// As a URL it would be taken for a live source, and be neither paced nor looped. ffmpeg decodes no escapes in one either.
+	c.Source.Name = strings.TrimPrefix(c.Source.Name, "file://")
 	if _, err := c.Source.input(); err != nil {
 		return nil, err
 	}

@@ -202,3 +202,19 @@ func TestASenderThatStartsAnewWithAKeyframeIsNotDamaged(t *testing.T) {
 		t.Error("the picture after its keyframe counts as damaged")
 	}
 }
+
+func TestAKeyframeThatHasLostItsFirstSliceMendsNothing(t *testing.T) {
+	const startCode, idr = "\x00\x00\x01", "\x65"
+	stream := string(testkit.Must(exec.Command("ffmpeg", strings.Fields(`-f lavfi -i testsrc2=s=320x180 -frames:v 1
+		-c:v libx264 -preset ultrafast -slices 3 -f h264 -`)...).Output()))
+	tables, slices, _ := strings.Cut(stream, startCode+idr)
+	_, rest, _ := strings.Cut(slices, startCode+idr)
+	for keyframe, whole := range map[string]bool{stream: true, tables + startCode + idr + rest: false} {
+		var d decoder
+		d.damage.Lost(0)
+		d.watchKeyframes(strings.NewReader(fmt.Sprintf("#codec_id 0: h264\n0, 0, 0, 0, %d,", len(keyframe))), strings.NewReader(keyframe))
+		if d.damage.Packet(0, true, false); d.damage.Picture(0) == whole {
+			t.Errorf("whole %v: it counts as damaged: %[1]v", whole)
+		}
+	}
+}

@@ -141,6 +141,11 @@ func (f *follower) follow(d *decoder, start []byte, key bool, dts int64) {
 	}
 	depth := f.headers.depth()
 	s, ok := f.headers.read(f.codec, start, key)
+	if key && s.headless {
+		d.mu.Lock()
+		d.damage.Cut(int(d.packets.Load()) + 1)
+		d.mu.Unlock()
+	}
 	if f.headers.depth() != depth { // it is another encoder
 		f.sequence = sequence{}
 	}

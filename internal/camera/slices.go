@@ -13,6 +13,7 @@ import (
 // slice is what the header of a picture's first slice says of its place in the stream.
 type slice struct {
 	idr, reference bool
+	headless       bool // the picture's true first slice is missing
 	// H.264's frame_num, which counts reference pictures, and the order in which it is shown. Each wraps at
 	// its period, which is 0 if the stream has no such number.
 	number, numbers, order, orders int
@@ -121,7 +122,7 @@ func (f *fields) fixed(width uint32) int {
 
 // readAVC follows H.264 §7.3.3.
 func readAVC(unit []byte, sps *h264.SPS) (slice, bool) {
-	f, s := fieldsOf(unit[1:]), slice{idr: unit[0]&0x1f == 5, reference: unit[0]&0x60 != 0}
+	f, s := fieldsOf(unit[1:]), slice{idr: unit[0]&0x1f == 5, reference: unit[0]&0x60 != 0, headless: unit[1]&0x80 == 0}
 	f.golomb() // its first macroblock
 	f.golomb() // its type
 	f.golomb() // its PPS
@@ -145,7 +146,7 @@ func readHEVC(unit []byte, sps *h265.SPS, pps h265.PPS) (slice, bool) {
 	kind := h265.NALUType(unit[0] >> 1)
 	f := fieldsOf(unit[2:])
 	s := slice{idr: kind == h265.NALUType_IDR_W_RADL || kind == h265.NALUType_IDR_N_LP, orders: 16 << sps.Log2MaxPicOrderCntLsbMinus4}
-	first := f.fixed(1) == 1
+	s.headless = f.fixed(1) == 0
 	if kind >= h265.NALUType_BLA_W_LP {
 		f.fixed(1)
 	}
@@ -158,5 +159,5 @@ func readHEVC(unit []byte, sps *h265.SPS, pps h265.PPS) (slice, bool) {
 	if !s.idr {
 		s.order = f.fixed(sps.Log2MaxPicOrderCntLsbMinus4 + 4)
 	}
-	return s, first && !f.bad && !sps.SeparateColourPlaneFlag
+	return s, !s.headless && !f.bad && !sps.SeparateColourPlaneFlag
 }

@@ -52,3 +52,17 @@ func TestAViewerWhoseSessionEndsInSilenceIsCounted(t *testing.T) {
 		t.Errorf("the counts are %+v", b.Snapshot(b.now).Counts)
 	}
 }
+
+func TestWithoutTheBusAFullRelayNamesTheOthers(t *testing.T) {
+	b := newBench(1)
+	b.run(10 * time.Second)
+	b.offer(newcomer)
+	named := map[session.Address]bool{}
+	for range 10 {
+		_, refusal := b.offer(insister)
+		named[refusal.Relay] = true
+	}
+	if !named[next] || !named[third] {
+		t.Errorf("it named %v", named)
+	}
+}

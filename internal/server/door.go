@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/session"
@@ -20,6 +21,8 @@ type door struct {
 	// checking bounds the signatures being checked at once. Anybody can ask for
 	// that, and with a crowd of them runnable the loop would wait its turn.
 	checking chan struct{}
+	// othersOpen says that some other relay is ready, and so has keys.
+	othersOpen atomic.Bool
 }
 
 // The scopes of the credentials that relays show each other.

@@ -3,10 +3,12 @@ package server_test
 import (
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/server"
 	"github.com/steadycast/steadycast/internal/token"
 	"github.com/steadycast/steadycast/lab/footage"
 )
@@ -66,12 +68,15 @@ func TestABrokenKeyFileIsLoudAndLocksNobodyOut(t *testing.T) {
 
 func TestARelayWithNoKeysSendsClientsOnAndDoesNotEndThem(t *testing.T) {
 	f := newFirm(t)
-	r := f.lone()
+	c := server.Config{BusListen: "127.0.0.1:0"}
+	c.BusRoutes, f.keys = []string{f.start(c).Addrs().Bus}, f.keys+".other"
+	f.write(f.keys, f.signer.PublicPEM())
+	r := f.start(c)
 	f.write(f.keys)
-	r.awaitMetrics(t, "keys 0")
-	for _, answer := range []response{call("POST", r.url+"/whep/drone", f.token(watching("*")), offer("player")), call("GET", r.url+"/readyz", "", "")} {
-		if answer.StatusCode != http.StatusServiceUnavailable || !strings.Contains(answer.body, "no keys") {
-			t.Errorf("%s: %s", answer.Status, answer.body)
-		}
-	}
+	eventually(t, "offers and probes get 503, and are told why", func() bool {
+		answers := []response{call("POST", r.url+"/whep/drone", f.token(watching("*")), offer("player")), call("GET", r.url+"/readyz", "", "")}
+		return !slices.ContainsFunc(answers, func(a response) bool {
+			return a.StatusCode != http.StatusServiceUnavailable || !strings.Contains(a.body, "no keys")
+		})
+	})
 }

@@ -94,3 +94,18 @@ func TestAPublisherThatIsLateAndDoesNotSayWhyIsReportedLate(t *testing.T) {
 		return len(cameras) == 1 && cameras[0].Late
 	})
 }
+
+func TestAPublisherThatIsOnlyJustTooLateIsReportedLate(t *testing.T) {
+	f := newFirm(t)
+	r, camera := f.lone(), footage.Pipeline().Camera(0)
+	publisher := testkit.Must(client.Publish(client.PublishConfig{Relays: []string{r.url}, Camera: "drone", Token: f.token(token.Everything), Layers: 1}))
+	t.Cleanup(publisher.Close)
+	repeat(t, footage.FrameInterval, func(time.Time) {
+		frame := camera.Next()[0]
+		publisher.Write(client.Frame{Keyframe: frame.Keyframe, Captured: time.Now().Add(-372 * time.Millisecond), Data: frame.Data})
+	})
+	eventually(t, "the operator is told", func() bool {
+		cameras := f.overview(r).Cameras
+		return len(cameras) == 1 && cameras[0].Late
+	})
+}

@@ -39,7 +39,8 @@ type watched[T any] struct {
 	value  atomic.Pointer[T]
 	failed atomic.Bool
 	linked bool // the files had names at the start, which not every file system counts
-	piped  bool // it can be read only once, and would then seem to have been emptied
+	// piped has the contents of those that can be read only once, and would then seem to have been emptied.
+	piped map[string][]byte
 
 	reloaded chan struct{} // of the reload under way, if any
 	began    time.Time     // that one
@@ -58,12 +59,14 @@ type reading struct {
 }
 
 func watch[T any](parse func([][]byte) (T, error), paths ...string) (*watched[T], error) {
-	w := &watched[T]{paths: paths, parse: parse, seen: read(paths)}
-	w.piped = slices.ContainsFunc(paths, func(path string) bool {
-		info, err := os.Stat(path)
-		return err == nil && info.Mode()&os.ModeNamedPipe != 0
-	})
-	w.linked = !slices.ContainsFunc(paths, unlinked)
+	w := &watched[T]{paths: paths, parse: parse, piped: map[string][]byte{}}
+	w.seen = w.read()
+	for i, content := range w.seen.contents {
+		if info, err := os.Stat(paths[i]); err == nil && info.Mode()&os.ModeNamedPipe != 0 {
+			w.piped[paths[i]] = content
+		}
+	}
+	w.linked = !slices.ContainsFunc(paths, w.replaced)
 	return w, w.adopt()
 }
 
@@ -72,9 +75,6 @@ func (w *watched[T]) broken() bool { return w.failed.Load() || w.hung.Load() }
 
 // follow reloads on a goroutine of its own, one at a time, so that a read which hangs holds up nothing else.
 func (w *watched[T]) follow(now time.Time, log *slog.Logger) {
-	if w.piped {
-		return
-	}
 	if w.reloaded == nil {
 		done := make(chan struct{})
 		w.reloaded, w.began = done, now
@@ -96,8 +96,8 @@ func (w *watched[T]) follow(now time.Time, log *slog.Logger) {
 
 // reload looks at the files, and takes up a change that has settled.
 func (w *watched[T]) reload(now time.Time, log *slog.Logger) {
-	next := read(w.paths)
-	if i := slices.IndexFunc(w.paths, unlinked); i >= 0 && w.linked {
+	next := w.read()
+	if i := slices.IndexFunc(w.paths, w.replaced); i >= 0 && w.linked {
 		next = reading{err: fmt.Errorf("%s has been replaced, but the old one is still mounted here; restart the relay, and mount its folder instead", w.paths[i])}
 	}
 	if !next.equal(w.seen) {
@@ -119,6 +119,8 @@ func (w *watched[T]) reload(now time.Time, log *slog.Logger) {
 	w.failed.Store(err != nil)
 }
 
+func (w *watched[T]) replaced(path string) bool { return w.piped[path] == nil && unlinked(path) }
+
 func (w *watched[T]) adopt() error {
 	if w.seen.err != nil {
 		return w.seen.err
@@ -132,8 +134,12 @@ func (w *watched[T]) adopt() error {
 	return nil
 }
 
-func read(paths []string) (r reading) {
-	for _, path := range paths {
+func (w *watched[T]) read() (r reading) {
+	for _, path := range w.paths {
+		if content, ok := w.piped[path]; ok {
+			r.contents = append(r.contents, content)
+			continue
+		}
 		content, err := os.ReadFile(path)
 		if err != nil {
 			return reading{err: err}

@@ -70,7 +70,11 @@ func (s *Server) admitToWebSocket(w http.ResponseWriter, r *http.Request) (accep
 // neighbours are known. Only the last entry is the proxy's own word.
 func forwardedFor(r *http.Request) netip.AddrPort {
 	entries := strings.Split(strings.Join(r.Header.Values("X-Forwarded-For"), ","), ",")
-	viewer, err := netip.ParseAddr(strings.TrimSpace(entries[len(entries)-1]))
+	last := strings.TrimSpace(entries[len(entries)-1])
+	viewer, err := netip.ParseAddr(last)
+	if withPort, bad := netip.ParseAddrPort(last); bad == nil { // as some proxies write it
+		viewer, err = withPort.Addr(), nil
+	}
 	if err != nil || !isProxy(addressOf(r.RemoteAddr)) {
 		return netip.AddrPort{}
 	}

@@ -11,6 +11,8 @@ import (
 const (
 	// tooOld leaves the shell its time to write a packet before the deadline.
 	tooOld = media.Deadline - 30*time.Millisecond
+	// lastMoment is about what a keyframe takes to be paced out.
+	lastMoment = 50 * time.Millisecond
 	// remembered is how many of a layer's packets can be repaired: the
 	// deadline's worth at 25 Mbps.
 	remembered = 1024

@@ -31,6 +31,13 @@ func (d *Damage) LostBefore(nth int) {
 	}
 }
 
+// Cut says that the nth packet is a keyframe which lacks a part, and so mends nothing. It may have gone in some time ago.
+func (d *Damage) Cut(nth int) {
+	if d.lastKey <= nth {
+		d.Lost(nth - d.packets)
+	}
+}
+
 // Packet takes the next one to go in. A gradual keyframe only begins a refresh, which the next one ends.
 func (d *Damage) Packet(pts time.Duration, key, gradual bool) {
 	if d.packets++; key && !gradual {
