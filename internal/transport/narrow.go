@@ -31,6 +31,8 @@ const (
 	// of all packets lost by chance, that would be once in 60,000 trials.
 	narrowAfter = 10
 	trialEvery  = 200 * time.Millisecond
+	// mostFills is how many large answers a path is sent on one proof. The next is asked for half-way.
+	mostFills = 12
 	// wideFor is how long a large datagram vouches for its path.
 	wideFor = 10 * time.Second
 )
@@ -102,6 +104,22 @@ func (e *Endpoint) askInFull(p *peer, check []stun.Setter) []stun.Setter {
 		check = append(check, stun.RawAttribute{Type: attrPieces})
 	}
 	return append(check, fullOf(e.mustPass(p.caller)))
+}
+
+// answerInFullIfThere is answerInFull for as long as the far end shows that it is still on the path. Anybody
+// who once was there could otherwise forge checks from it, and have fifty times their size sent to whoever is there now.
+func (e *Endpoint) answerInFullIfThere(path *path, check *stun.Message, answer []stun.Setter) []stun.Setter {
+	if path.fills >= mostFills/2 && check.Contains(attrFull) && e.now.Sub(path.checked) >= trialEvery*3/4 {
+		e.check(path)
+	}
+	if path.fills >= mostFills {
+		return answer
+	}
+	small := e.answerInFull(path, check, answer)
+	if len(small) > len(answer) {
+		path.fills++
+	}
+	return small
 }
 
 // answerInFull sends the large answer to a check that asks for one, and returns the small one that is to follow.

@@ -39,6 +39,7 @@ type path struct {
 	peer    *peer
 	proved  bool
 	credit  int // bytes that may be sent while it is not
+	fills   int // large answers sent since it last was
 	check   transactionID
 	checked units.Instant // when it was last sent
 	drawn   units.Instant // when it was first sent; zero once answered
@@ -101,7 +102,7 @@ func (e *Endpoint) challenge(path *path) {
 // prove acts on the answer to a check.
 func (e *Endpoint) prove(path *path) {
 	p := path.peer
-	path.proved = true
+	path.proved, path.fills = true, 0
 	if holder := e.routes[path.route]; holder != nil && holder != path && holder.peer.path == holder && holder.proved {
 		e.end(holder.peer, session.Refusal{Reason: session.Ended, Detail: "another session has proved to be at its address"})
 		if p.state == closed {
