@@ -61,7 +61,7 @@ func Start(ctx context.Context, o Options) (c Cluster, err error) {
 
 func (o Options) spawn(arguments []string) (r Relay, err error) {
 	command := exec.Command(o.Command[0], arguments...)
-	command.Env, command.Stderr, command.SysProcAttr = append(os.Environ(), o.Env...), o.Log, dieWithParent()
+	command.Env, command.Stderr, command.SysProcAttr = append(os.Environ(), o.Env...), o.Log, DieWithParent()
 	output, err := command.StdoutPipe()
 	if err != nil {
 		return r, err

@@ -4,5 +4,5 @@ package cluster
 
 import "syscall"
 
-// Only Linux can end a relay whose parent was killed outright.
-func dieWithParent() *syscall.SysProcAttr { return nil }
+// DieWithParent does nothing: only Linux can end a relay whose parent was killed outright.
+func DieWithParent() *syscall.SysProcAttr { return nil }

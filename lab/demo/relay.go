@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/token"
+	"github.com/steadycast/steadycast/lab/cluster"
 )
 
 // condition is how a relay's process is.
@@ -97,7 +99,9 @@ func (r *relay) run(ctx context.Context) error {
 func (r *relay) live(ctx context.Context) error {
 	process := exec.CommandContext(ctx, r.executable, r.args...)
 	process.Env = append(os.Environ(), "STEADYCAST_SECRET="+string(r.secret)) // out of sight of ps
-	process.Stderr = os.Stderr
+	process.Stderr, process.SysProcAttr = os.Stderr, cluster.DieWithParent()
+	runtime.LockOSThread() // or another goroutine might take this thread, and end it
+	defer runtime.UnlockOSThread()
 	if err := process.Start(); err != nil {
 		return err
 	}
