@@ -6,6 +6,9 @@ import { Peer } from './peer.js';
 const LONGEST_GAP = 1000;
 // A connection that brings no frame for this long is given up for the next relay, and twice as long if it is new.
 const PATIENCE = 3000;
+// A paused relay refuses nothing. So while no offer has been answered, another is made this often, to the next relay.
+const HEDGE = 600;
+const MOST_OFFERS = 4;
 const AFTER_REFUSAL = 1000;
 const DENIALS = [400, 401, 403, 413, 415];
 
@@ -21,6 +24,8 @@ export class PlainWatch {
   #options;
   #peer;
   #relay;
+  #offers = new Map(); // the Peers that await an answer, by relay, oldest first
+  #hedgeAt;
   #dials = 0;
   #refusal = {};
   #frames = 0;
@@ -64,7 +69,7 @@ export class PlainWatch {
 
   renew(token) {
     this.#options.token = token;
-    this.#peer?.renew(token);
+    for (const peer of this.#peers()) peer.renew(token);
   }
 
   getStats() {
@@ -79,26 +84,66 @@ export class PlainWatch {
     clearInterval(this.#timer);
     this.#motion.close();
     this.#doubt.close();
-    this.#peer?.close();
+    this.#keepOnly();
+  }
+
+  #peers() {
+    return new Set([this.#peer, ...this.#offers.values()].filter(Boolean));
+  }
+
+  #keepOnly(kept) {
+    for (const peer of this.#peers()) if (peer !== kept) peer.close();
+    this.#offers.clear();
   }
 
   #dial() {
-    const { relays, camera, token } = this.#options;
-    this.#peer?.close();
-    this.#relay = relays[this.#dials++ % relays.length];
+    this.#keepOnly();
     this.#frames = 0;
     this.#giveUpAt = performance.now() + 2 * PATIENCE;
-    const peer = this.#peer = new Peer();
+    [this.#relay, this.#peer] = this.#offer();
+  }
+
+  // Only the first offer to be answered is connected, so there is never a second feed.
+  #offer() {
+    const { relays, camera, token } = this.#options;
+    const [relay, peer] = [relays[this.#dials++ % relays.length], new Peer()];
+    this.#offers.set(relay, peer);
+    this.#hedgeAt = performance.now() + HEDGE;
     const { track } = peer.connection.addTransceiver('video', { direction: 'recvonly' }).receiver;
     track.onunmute = () => { this.element.srcObject = new MediaStream([track]); }; // till then the last frame stays
     peer.offer({
-      url: `${this.#relay}/whep/${encodeURIComponent(camera)}`,
+      url: `${relay}/whep/${encodeURIComponent(camera)}`,
       token,
+      onStep: (step) => {
+        if (step !== 'answered') return;
+        this.#keepOnly(peer);
+        if (peer !== this.#peer) this.#giveUpAt = performance.now() + 2 * PATIENCE;
+        [this.#relay, this.#peer] = [relay, peer];
+      },
       onEnd: (refusal) => {
+        this.#offers.delete(relay);
+        if (this.#offers.size) { // another may yet be answered
+          peer.close();
+          if (peer === this.#peer) [[this.#relay, this.#peer]] = this.#offers;
+          return;
+        }
         this.#refusal = refusal;
         this.#giveUpAt = this.state.denied ? Infinity : performance.now() + AFTER_REFUSAL;
       },
     });
+    return [relay, peer];
+  }
+
+  // The oldest offer is spared, since on a slow link it is the first to be answered.
+  #hedge() {
+    const { relays } = this.#options;
+    if (!this.#offers.size || performance.now() < this.#hedgeAt || this.#offers.has(relays[this.#dials % relays.length])) return;
+    if (this.#offers.size === MOST_OFFERS) {
+      const [, [relay, peer]] = this.#offers;
+      peer.close();
+      this.#offers.delete(relay);
+    }
+    this.#offer();
   }
 
   // It counts frames decoded, since a hidden tab shows none.
@@ -113,6 +158,8 @@ export class PlainWatch {
       this.#motion.decoded();
     } else if (now >= this.#giveUpAt) {
       this.#dial();
+    } else {
+      this.#hedge();
     }
     this.#options.onChange();
   }

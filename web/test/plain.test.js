@@ -1,0 +1,62 @@
+import assert from 'node:assert/strict';
+import test from 'node:test';
+
+import { PlainWatch } from '../static/player/plain.js';
+
+const connections = [];
+globalThis.document = { createElement: () => ({ animate: () => ({ cancel() {} }) }) };
+globalThis.RTCPeerConnection = class {
+  connectionState = 'new';
+  localDescription = { sdp: '' };
+  constructor() { connections.push(this); }
+  addTransceiver() { return { receiver: { track: {} } }; }
+  async setLocalDescription() {}
+  async setRemoteDescription({ sdp }) { this.answeredBy = sdp; }
+  async getStats() { return new Map(); }
+  close() { this.connectionState = this.signalingState = 'closed'; }
+};
+
+/** Watches relays that each take so many ms to answer, and returns what came of it after a time. */
+async function watchFor(t, time, delays) {
+  let now = 0;
+  const requests = [];
+  connections.length = 0;
+  t.mock.timers.enable({ apis: ['setTimeout', 'setInterval'] });
+  t.mock.method(performance, 'now', () => now);
+  t.mock.method(globalThis, 'fetch', (url, { method, signal }) => new Promise((resolve, reject) => {
+    const { host } = new URL(url);
+    requests.push(`${method} ${host}`);
+    signal?.addEventListener('abort', reject);
+    const answer = () => resolve({ ok: true, url, headers: new Headers({ Location: '/session/1' }), text: async () => host });
+    if (delays[host] < Infinity) setTimeout(answer, delays[host]);
+  }));
+  const watch = new PlainWatch({ camera: 'mast', relays: Object.keys(delays).map((host) => `https://${host}`), onChange() {} });
+  for (; now < time; now += 20) {
+    t.mock.timers.tick(20);
+    await new Promise(setImmediate);
+  }
+  const open = connections.filter((c) => c.connectionState !== 'closed').map((c) => c.answeredBy);
+  const result = { open, answered: connections.filter((c) => c.answeredBy).length, relay: watch.state.relay, requests: [...requests] };
+  watch.close();
+  assert.ok(connections.every((c) => c.connectionState === 'closed'), 'a connection outlives the watch');
+  return result;
+}
+
+test('relays that are paused are not waited out', async (t) => {
+  const { open, relay } = await watchFor(t, 2000, { a: Infinity, b: Infinity, c: 100 });
+  assert.deepEqual([open, relay], [['c'], 'https://c']);
+});
+
+test('a relay that answers in time is the only one asked', async (t) => {
+  assert.deepEqual((await watchFor(t, 3000, { a: 400, b: 100 })).requests, ['POST a']);
+});
+
+test('on a slow link the first answer is taken, and no other', async (t) => {
+  const { open, answered } = await watchFor(t, 5500, { a: 4000, b: 4000, c: 4000, d: 4000, e: 4000 });
+  assert.deepEqual([open, answered], [['a'], 1]);
+});
+
+test('the last of many relays is reached', async (t) => {
+  const { open } = await watchFor(t, 5000, { a: Infinity, b: Infinity, c: Infinity, d: Infinity, e: Infinity, f: 100 });
+  assert.deepEqual(open, ['f']);
+});
