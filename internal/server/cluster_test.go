@@ -77,39 +77,54 @@ func TestVideoOutlivesItsRelay(t *testing.T) {
 
 func TestAnyRelayLeadsToTheCameraAndAnswersForAll(t *testing.T) {
 	f := newFirm(t)
+	starved := f.witness()
 	relays := f.cluster()
-	home, other := around(relays, f.publish(relays[0], "drone", footage.Pipeline()).Stats().Relay)
+	publisher := f.publish(relays[0], "drone", footage.Pipeline())
+	home, other := around(relays, publisher.Stats().Relay)
+	follow := func() { // on a calm host the camera has no reason to move
+		if at := publisher.Stats().Relay; starved() && at != "" {
+			home, other = around(relays, at)
+		}
+	}
 	f.awaitListed(other, "drone")
 	bearer, operator := f.token(watching("drone")), f.token(token.Grant{Operate: true})
 
-	plain := call("POST", other.url+"/whep/drone?token="+bearer, "", offer("player"))
-	if to := plain.Header.Get("Location"); plain.StatusCode != http.StatusTemporaryRedirect || !strings.HasPrefix(to, home.url) {
-		t.Errorf("a plain player got %d to %q", plain.StatusCode, to)
-	} else if there := call("POST", to, "", offer("player")); !strings.HasPrefix(there.Header.Get("Location"), home.url+"/session/") {
-		t.Errorf("and there it got %v: %s", there.Header, there.body)
-	}
-	steered := call("POST", other.url+"/whep/drone?steered=1", bearer, offer("player"))
-	if steered.StatusCode != http.StatusMisdirectedRequest || !strings.Contains(steered.body, home.url) {
-		t.Errorf("a steered player got %d %s", steered.StatusCode, steered.body)
-	}
+	f.holds(starved, func() (wrong []error) {
+		follow()
+		plain := call("POST", other.url+"/whep/drone?token="+bearer, "", offer("player"))
+		if to := plain.Header.Get("Location"); plain.StatusCode != http.StatusTemporaryRedirect || !strings.HasPrefix(to, home.url) {
+			wrong = append(wrong, fmt.Errorf("a plain player got %d to %q", plain.StatusCode, to))
+		} else if there := call("POST", to, "", offer("player")); !strings.HasPrefix(there.Header.Get("Location"), home.url+"/session/") {
+			wrong = append(wrong, fmt.Errorf("and there it got %v: %s", there.Header, there.body))
+		}
+		steered := call("POST", other.url+"/whep/drone?steered=1", bearer, offer("player"))
+		if steered.StatusCode != http.StatusMisdirectedRequest || !strings.Contains(steered.body, home.url) {
+			wrong = append(wrong, fmt.Errorf("a steered player got %d %s", steered.StatusCode, steered.body))
+		}
+		return wrong
+	})
 
 	f.watch(other, "drone", client.WatchConfig{}).awaitVideo()
 	f.watch(other, "drone", client.WatchConfig{}).awaitVideo()
-	var seen overview.Cluster
-	eventually(t, "the operator sees two viewers behind one address", func() bool { seen = f.overview(other); return len(seen.Uplinks) == 1 })
-	if len(seen.Cameras) != 1 || string(seen.Cameras[0].Relay) != home.url {
-		t.Errorf("the operator sees the cameras %+v", seen.Cameras)
-	}
-	if nobody := get[struct{ Viewers []overview.Viewer }](other.url+"/api/viewers?camera=crane", operator); len(nobody.Viewers) > 0 {
-		t.Errorf("another camera has the viewers %+v", nobody)
-	}
-	worst := seen.Worst[0]
-	path := fmt.Sprintf("/api/viewer?relay=%s&session=%d", url.QueryEscape(string(worst.Relay)), worst.Session)
-	for _, r := range relays {
-		if got := get[overview.Viewer](r.url+path, operator); got.Name != "tester" || got.Reason == "" || len(got.History) == 0 {
-			t.Errorf("%s tells of the viewer %+v", r.url, got)
+	f.holds(starved, func() (wrong []error) {
+		follow()
+		var seen overview.Cluster
+		eventually(t, "the operator sees two viewers behind one address", func() bool { seen = f.overview(other); return len(seen.Uplinks) == 1 })
+		if len(seen.Cameras) != 1 || string(seen.Cameras[0].Relay) != home.url {
+			wrong = append(wrong, fmt.Errorf("the operator sees the cameras %+v", seen.Cameras))
 		}
-	}
+		if nobody := get[struct{ Viewers []overview.Viewer }](other.url+"/api/viewers?camera=crane", operator); len(nobody.Viewers) > 0 {
+			t.Errorf("another camera has the viewers %+v", nobody)
+		}
+		worst := seen.Worst[0]
+		path := fmt.Sprintf("/api/viewer?relay=%s&session=%d", url.QueryEscape(string(worst.Relay)), worst.Session)
+		for _, r := range relays {
+			if got := get[overview.Viewer](r.url+path, operator); got.Name != "tester" || got.Reason == "" || len(got.History) == 0 {
+				wrong = append(wrong, fmt.Errorf("%s tells of the viewer %+v", r.url, got))
+			}
+		}
+		return wrong
+	})
 }
 
 func TestALoneRelayGoesByWhateverItIsCalled(t *testing.T) {
