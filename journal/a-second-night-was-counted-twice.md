@@ -13,3 +13,6 @@ Found by a tester of the clients.
 **The test.** `TestACameraWhoseRateFollowsTheLightIsDatedTruly` fails without the fix.
 
 The same tester found that a file in `/dev/shm` was opened as a capture card, and never played. `TestAFileInSharedMemoryIsNoDevice` holds that fix, which costs nothing.
+
+**What that left,** found by another tester: a camera that had slowed was dark for good after an outage, since the new connection counted the longer wait beside the backlog that it had kept.
+The faster rate is now kept if that backlog is. `TestACameraThatHasSlowedIsDatedTrulyAfterAnOutage` fails without it, and it costs nothing.

@@ -3,6 +3,7 @@ package camera
 import (
 	"time"
 
+	"github.com/steadycast/steadycast/internal/backlog"
 	"github.com/steadycast/steadycast/internal/camera/age"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 	"github.com/steadycast/steadycast/internal/media"
@@ -58,11 +59,17 @@ type dater struct {
 
 // connect starts on a new connection, whose first pictures have been read.
 func (d *dater) connect(source *decoder, interval time.Duration, first []picture) {
+	was := d.interval
 	d.source, d.interval, d.report = source, interval, tap.Report{}
 	d.last, d.measuring, d.wholeAt = picture{}, false, first[0].arrived
 	d.reconnect(first[0].arrived)
 	for i := range first {
 		d.date(&first[i])
+	}
+	// If the source had slowed, its longer wait in our decoder has come over with the backlog: see followRate.
+	longer := source.source.decoding(interval) - source.source.decoding(was)
+	if was > 0 && longer > backlog.Noise && d.meter.Delay().Backlog >= longer-backlog.Noise {
+		d.interval = was
 	}
 }
 

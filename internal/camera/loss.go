@@ -38,6 +38,9 @@ func flagsOf(line string) (key, corrupt bool) {
 // heedPacket takes a packet's line and timestamp, and whether more than the usual time lies between it and the next.
 func (d *decoder) heedPacket(line string, pts time.Duration, gap bool) {
 	key, corrupt := flagsOf(line)
+	if key {
+		d.awaitKeyframe()
+	}
 	tapped := d.tap.Heard().Lost
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -49,6 +52,17 @@ func (d *decoder) heedPacket(line string, pts time.Duration, gap bool) {
 		d.damage.Lost(1)
 	} else if gap && min(time.Since(tapped), time.Since(d.hintedAt)) < hintLasts {
 		d.damage.Lost(0)
+	}
+}
+
+// awaitKeyframe lets the next packet's bytes be read, which say what kind of keyframe it is.
+// ffmpeg has written them already, but in a burst their reader may be behind.
+func (d *decoder) awaitKeyframe() {
+	d.mu.Lock()
+	before := int64(d.holding.Packets())
+	d.mu.Unlock()
+	for end := time.Now().Add(time.Second); int64(d.packets.Load()) <= before && time.Now().Before(end); {
+		time.Sleep(time.Millisecond)
 	}
 }
 
@@ -79,8 +93,12 @@ func (l dropLog) Write(text []byte) (int, error) {
 
 // refreshesGradually reports whether a keyframe is H.264's recovery point, and no IDR picture.
 func refreshesGradually(keyframe []byte) bool {
-	isH264 := false
-	for unit := range bytes.SplitSeq(keyframe, []byte{0, 0, 1}) {
+	isH264, prefixed := false, hasRecord(keyframe)
+	if prefixed {
+		sps := findSPS(keyframe)
+		isH264, keyframe = len(sps) > 0 && h264.NALUType(sps[0]&0x1f) == h264.NALUTypeSPS, afterRecord("h264", keyframe)
+	}
+	for unit := range nalUnits(keyframe, prefixed) {
 		if len(unit) == 0 {
 			continue
 		}

@@ -190,6 +190,7 @@ func TestALossIsNoticedAndMendedInH265ThatRefreshesGradually(t *testing.T) {
 
 func TestASenderThatStartsAnewWithAKeyframeIsNotDamaged(t *testing.T) {
 	d := &decoder{tap: new(tap.Tap), hintedAt: time.Now()} // its counts have started anew too
+	d.packets.Store(8)
 	lines, stamps := "#tb 0: 1/30\n", []int{100, 101, 102, 103, 0, 1, 2, 3}
 	for n, next := range stamps[1:] {
 		lines += fmt.Sprintf("0, %d, %d, %d, 1, 0x0", n, lifted+next, lifted+next)

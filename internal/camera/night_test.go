@@ -43,3 +43,27 @@ func TestAFileInSharedMemoryIsNoDevice(t *testing.T) {
 		t.Errorf("it is read with %v", args)
 	}
 }
+
+func TestACameraThatHasSlowedIsDatedTrulyAfterAnOutage(t *testing.T) {
+	source, start := &decoder{tap: new(tap.Tap), source: Source{Name: "udp://:1234"}}, time.Unix(1e9, 0)
+	d := dater{Config: Config{Log: slog.New(slog.DiscardHandler)}}
+	var taken time.Duration
+	film := func(rate, pictures time.Duration) (all []picture) {
+		for range pictures {
+			taken += time.Second / rate
+			all = append(all, picture{stamp: taken, arrived: start.Add(taken + 2*time.Second/rate)})
+		}
+		return all
+	}
+	d.connect(source, time.Second/24, slices.Concat(film(24, 240), film(8, 120)))
+	taken += 4 * time.Second
+	d.connect(source, time.Second/8, film(8, leastSteps))
+	var p picture
+	var ok bool
+	for _, p = range film(8, 80) {
+		ok = d.date(&p)
+	}
+	if over := start.Add(taken).Sub(p.captured); !ok || over < -10*time.Millisecond || over > 30*time.Millisecond {
+		t.Errorf("dated: %v; its age is overstated by %v", ok, over)
+	}
+}

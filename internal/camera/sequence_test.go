@@ -77,3 +77,15 @@ func FuzzHeaders(f *testing.F) {
 		}
 	})
 }
+
+func TestALossJustAfterAKeyframeIsNoticedInAContainerWithAHeader(t *testing.T) {
+	const x264 = "-c:v libx264 -preset veryfast -threads 1 -g 40 -sc_threshold 0 -bf 0 "
+	_, got := playThrough(t, encodeTo(t, "flight.flv", x264+`-bsf:v noise=amount=0:drop=between(n\,41\,45)`), 100)
+	if !slices.Contains(got, 60) || slices.Contains(got, 30) || slices.Contains(got, 85) {
+		t.Errorf("these count as damaged: %v", got)
+	}
+	_, got = playThrough(t, encodeTo(t, "flight.flv", x264+`-intra-refresh 1 -bsf:v noise=amount=0:drop=between(n\,20\,24)`), 100)
+	if !slices.Contains(got, 60) || slices.Contains(got, 90) {
+		t.Errorf("with a gradual refresh, these count as damaged: %v", got)
+	}
+}

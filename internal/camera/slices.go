@@ -32,7 +32,7 @@ func (h *headers) read(codec string, packet []byte, key bool) (slice, bool) {
 	if key {
 		if h.prefixed = hasRecord(packet); h.prefixed {
 			h.learn(codec, findSPS(packet))
-			return slice{}, false // nothing says where the record ends
+			packet = afterRecord(codec, packet)
 		}
 	}
 	for unit := range nalUnits(packet, h.prefixed) {

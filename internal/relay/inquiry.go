@@ -30,6 +30,8 @@ const (
 type inquiry struct {
 	word         control.Contender // for those that it pulls from, if they are to be asked
 	inquiredAt   units.Instant
+	roundFor     units.Instant // the news for which every peer is being asked once
+	unasked      int           // of those
 	doubledSince units.Instant // zero unless a peer claims the camera too
 	contestedAt  units.Instant // when a peer last told of another publisher
 }
@@ -47,7 +49,7 @@ func (c *camera) inquire(now units.Instant, latest contender) {
 		c.connect(now, location.Relay)
 		if widely {
 			c.connect(now, c.lastHeir)
-			c.sweep(now, 1)
+			c.sweep(now, c.stride(now, s))
 		}
 		c.sweepAmong(now, c.r.astray(now))
 	}
@@ -62,6 +64,26 @@ func (c *camera) inquire(now units.Instant, latest contender) {
 	if c.claimed && c.contestedAt != 0 && now.Sub(c.contestedAt) < contestedFor {
 		c.r.cluster.Repeat(c.name)
 	}
+}
+
+// stride returns how many peers an inquiry asks beyond the first of the order. Without the Bus a stock encoder
+// stays wherever it called, so all are asked soon after a publisher has begun, as far as the relay has time for.
+func (c *camera) stride(now units.Instant, s *source) int {
+	const inquiries = 4
+	r, rest := c.r, len(c.order())-sweepWidth
+	if rest <= inquiries || !r.cluster.Isolated(now) {
+		return 1
+	}
+	if news := max(s.began, s.backAt); c.roundFor != news {
+		c.roundFor, c.unasked = news, rest
+	}
+	stride := 1
+	if c.unasked > 0 && r.stridesBusy.Sub(now) < oftenestInquiry/2 {
+		stride = (rest + inquiries - 1) / inquiries
+		r.stridesBusy = max(now, r.stridesBusy).Add(time.Duration(stride) * blindOffer)
+	}
+	c.unasked = max(0, c.unasked-stride)
+	return stride
 }
 
 // suspicion returns how often to look for a rival to s, or zero, and whether to look beyond the Bus's word.
@@ -86,6 +108,9 @@ func (c *camera) suspicion(now units.Instant, s *source, latest contender) (ever
 	case cluster.Isolated(now) && s.yieldsTo != 0:
 		return 2 * oftenestInquiry, true
 	case cluster.Isolated(now) && news > cluster.SilentSince().Add(-busDoubt):
+		if c.unasked > 0 && c.roundFor == news {
+			return oftenestInquiry, true
+		}
 		// The rival may be beyond a cut, which no inquiry has crossed until it healed.
 		return min(max(now.Sub(max(news, c.r.reach.regained))/4, oftenestInquiry), seldomestInquiry), true
 	case c.doubledSince != 0 && (location.Epoch == s.epoch || s.sentAt.Sub(c.doubledSince) > overlap):
