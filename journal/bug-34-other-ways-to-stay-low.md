@@ -37,4 +37,5 @@ On seeds 1 to 20 `limit-under-the-video` and `websocket-after-a-dip` hold, and n
   An even pace in the feed raised good picture from 45% to 47%, and with only a packet left to wait in the kernel to 67%. Pacing in the simulated kernel, at 1.2 windows a round trip, raised it to 94%, though promises still broke.
   So the next thing to try is `SO_MAX_PACING_RATE`, which has Linux pace Reno. It bears on every TCP viewer and on the test of the way back, and needs measuring on a real kernel.
 - **A few viewers at one address, on links of their own,** can pass for a crowd on any carrier, as they did before these fixes. In a group of under eight, members pad in proportion to their layers from the second ramp on.
-  Links in about that proportion then read alike, and a member who has agreed is not tested alone again. `few-at-one-address` is expected to fail; no fix was tried.
+  Links in about that proportion then read alike, and a member who has agreed is not tested alone again. `few-at-one-address` is expected to fail.
+  We had the heavier members go on repeating ramps alone, and leave the group once two had found no more room. Of seeds 1 to 40, 6 then broke and not 7, and one of those with freezes that were new.

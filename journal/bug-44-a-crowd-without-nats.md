@@ -41,8 +41,4 @@ Having everybody pad alike whenever the queue's kind was unknown: holders of lef
 
 **The tests.** Those three, on 21 seeds each, and `fair-queue-long-without-nats`, in `regressions`, and `share/isolation_test.go`.
 
-**What is left (open).**
-
-- `crowd-thins-without-nats`: when over a quarter of a relay's members leave, their room is kept for 40 s, so the rest climb late, and together. `TestWithoutTheBusTheShareDoesNotRiseAsOthersGiveWay` asks for 38 s, and `right_layer` allows 30.
-- `fair-queue-widens-without-nats`: behind a fair queue, a link that grows is followed only after that first minute. So it is if NATS goes before the kind of queue is known. That may be why one of the 150, behind drop-tail, was 35 s late.
-- `crowd-grows-without-nats`: relays take back leftovers for their newcomers at the same time, so too many can change layer in one second.
+**What was left.** A crowd that grew or thinned, and a fair queue that widened: see [the rest of it](bug-44-the-rest.md).

@@ -91,7 +91,7 @@ On `crowds/sites.yaml --seeds 1-42`, four seeds broke `right_layer` before and f
 ## Not done
 
 - Newcomers get their fair share at once, while the leftovers that must make way are taken back after 3.5 s. A site can be over 85% for a second or so between. That is what we read on those seeds.
-- A relay that serves on while it alone is cut off from NATS drops out of the others' sums. After about 10 s they give its room away, and only the beat stands against that.
+- A relay that serves on while it alone is cut off from NATS drops out of the others' sums [after 5 minutes](a-crowd-beside-a-relay-that-is-unheard.md).
 - A layer that a camera stops for long needs no room, which is given away. When it comes back the site may be over until the excess is taken back.
 - Sites are read once, at the start, and nothing checks that all relays were given the same.
 - A site inside another counts only toward the inner one's budget.

@@ -31,5 +31,6 @@ func (p *Policy) takeShare(now units.Instant, v *View, in *selector.Input) {
 	if in.Cap = min(in.Cap, p.share.Layer); p.share.Crowded && (!p.Congested() || p.share.Excused) {
 		in.Target = max(in.Target, p.needs[p.needs.Highest(p.share.Layer)].Climb.To)
 	}
+	in.Unbuffered = in.Unbuffered || p.share.Overflowed && p.rate.dropping()
 	p.target = in.Target
 }

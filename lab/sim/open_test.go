@@ -16,10 +16,7 @@ import (
 var stillOpen = map[string]check.Promise{
 	"beside-bbr":                     check.BaseFlows,
 	"bystander-on-a-thin-link":       check.Failover,
-	"crowd-beside-a-cut-off-relay":   check.BaseFlows,
-	"crowd-grows-without-nats":       check.NoLockstep,
 	"crowd-on-a-starved-relay":       check.BaseFlows,
-	"crowd-thins-without-nats":       check.RightLayer,
 	"crowd-with-no-address":          check.Steady,
 	"failover-after-a-dip":           check.Failover,
 	"failover-at-a-fall":             check.Failover,
@@ -79,13 +76,16 @@ func TestThePromisesHoldWhereABugWasMended(t *testing.T) {
 		t.Skip("whole scenarios take minutes")
 	}
 	for name, promise := range map[string]check.Promise{
-		"crowd-doubles-without-nats": check.Steady,
-		"crowd-shrinks-without-nats": check.NoLockstep,
-		"crowd-widens-without-nats":  check.RightLayer,
-		"paused-over-tcp":            check.Fresh,
-		"still-and-fast":             check.RightLayer,
-		"very-fast-layer":            check.RightLayer,
-		"websocket-at-a-fall":        check.BaseFlows,
+		"crowd-beside-a-cut-off-relay": check.BaseFlows,
+		"crowd-doubles-without-nats":   check.Steady,
+		"crowd-grows-without-nats":     check.NoLockstep,
+		"crowd-shrinks-without-nats":   check.NoLockstep,
+		"crowd-thins-without-nats":     check.RightLayer,
+		"crowd-widens-without-nats":    check.RightLayer,
+		"paused-over-tcp":              check.Fresh,
+		"still-and-fast":               check.RightLayer,
+		"very-fast-layer":              check.RightLayer,
+		"websocket-at-a-fall":          check.BaseFlows,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

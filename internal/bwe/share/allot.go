@@ -69,7 +69,7 @@ func (g *Group) allot(now units.Instant, afterRamp bool) {
 	case afterRamp && d.Trials.Steps == 0 && g.trustsItsSums():
 		g.handOut(now, &earlier)
 	}
-	if !overfull && (d.Falling == 0 || g.isolated) {
+	if !overfull && !g.jolted && (d.Falling == 0 || g.isolated) {
 		for m := range g.pool(now) {
 			if l := m.within(g.share.Least); m.agreed && l > m.next {
 				m.next, m.moveAt = l, now.Add(m.jitter)

@@ -62,7 +62,7 @@ func (g *Group) conclude(number int64) {
 	if g.byRate && !everybodys(number) && (!f.full() || g.uncapped(&f) > max(link.Capacity.Rate, link.Onset).Times(ramp.Margin)) {
 		return // other neighbours may have sat it out
 	}
-	g.judged = number
+	g.judged, g.jolted = number, g.joltedIn(number)
 	f.majority, f.conclusive = g.isMajority(&f), f.full() || !g.bounded
 	f.grazed = g.bounded && link.Policed && number%recheckPolicer == 0 && !g.obeysOperator()
 	if f.grazed && 2*f.Dropped > f.Weight && (!f.policed || f.Level.Times(ramp.Margin*g.shares()) > link.Onset) {
@@ -86,6 +86,18 @@ func (g *Group) conclude(number int64) {
 		link.doubt()
 	}
 	g.noticeFall(&f)
+}
+
+// joltedIn reports whether most of this relay's members lost a layer during a ramp, or just before it.
+// They measured its queue against that of the overload, so it may read far too high.
+func (g *Group) joltedIn(number int64) bool {
+	jolted := 0
+	for m := range g.each {
+		if m.read(number) && m.demoted && m.ramp.Began.Sub(m.demotedAt) < drainTime && m.pooled() {
+			jolted++
+		}
+	}
+	return jolted > 1 && 2*jolted > g.tallies.of(g.self).Demand.Size
 }
 
 // isMajority reports whether enough members read a ramp alike for that not to be chance.

@@ -12,6 +12,7 @@
 //	  plan.go        the part that it takes in a ramp
 //	  choose.go      the layer that it takes by its own readings, while no group allots one
 //	  download.go    the same beside TCP, where no ramp can be read
+//	  overflow.go    a fall in capacity that a ramp would hide
 //	  lag.go         what changes while its relay is starved
 //
 //	A group, which has no leader: each relay works out the same from the same messages
@@ -22,7 +23,9 @@
 //	  membership.go  who counts as behind the bottleneck
 //	  allot.go       from the capacity to layers, a few changes at a time
 //	  isolation.go   what each relay does by itself, without the Bus
+//	  unheard.go     all do that while one that has many of the members is silent
 //	  hold.go        how leftovers stay where they are then, until something changes
+//	  portion.go     and how they are given back, though some relays have more of them
 //
 //	Shared bottleneck detection (RFC 8382): has this viewer any neighbours?
 //	  evidence.go    the score, and the states that it leads through

@@ -63,6 +63,7 @@ type Group struct {
 	isolatedUntil     int64
 	lastSize          float64
 	cut               isolation
+	roll              roll
 
 	// Of the ramp under way.
 	meanEdge units.Bitrate // the edge of a layer that pads at the ramp's own rate, or zero if all do
@@ -71,6 +72,7 @@ type Group struct {
 
 	awaited bool  // the ramp was still going on here, with no sign of a limit, when its readings were collected
 	judged  int64 // the newest ramp that has been
+	jolted  bool  // nobody is to climb by that one
 	link    bottleneck
 	share   ramp.Span
 }
@@ -97,6 +99,9 @@ func (g *Group) Join(now units.Instant, m *Member) {
 
 // Leave removes a member.
 func (g *Group) Leave(m *Member) {
+	if m.counted && g.isolated {
+		g.cut.farewell()
+	}
 	g.members = slices.DeleteFunc(g.members, func(n *Member) bool { return n == m })
 	m.membership = membership{countedFrom: m.countedFrom}
 }
@@ -137,6 +142,9 @@ func (g *Group) Heard(message []byte) error {
 	}
 	if !t.plausible() || t.Relay == g.self || len(g.tallies) == maxRelays {
 		return errors.New("share: a tally must add up, and come from another relay")
+	}
+	if !g.byRate { // it never knew the whole
+		g.answers(&t)
 	}
 	before := len(g.tallies)
 	if *g.tallies.of(t.Relay) = t; len(g.tallies) > before && t.Ramp.Number == 0 {
@@ -184,14 +192,18 @@ func (g *Group) Advance(now units.Instant, clock ramp.Clock, isolated bool) unit
 
 func (g *Group) beginRound(now units.Instant, number int64, isolated bool) {
 	g.round, g.step = number, 0
-	g.isolate(now, isolated)
+	unheard := g.callRoll(now, isolated)
+	if g.isolate(now, isolated || unheard); unheard {
+		g.resize(now)
+	}
 	if g.expire(); g.alone {
 		g.withdraw(len(g.members))
 		g.link, g.share, g.total = bottleneck{}, ramp.Span{}, tally{}
 	} else {
 		g.allot(now, number%rounds == 0)
 		g.introduce()
-		g.withdraw(g.total.Members)
+		own := g.tallies.of(g.self) // those who have just failed over are company for each other, though no sum has them yet
+		g.withdraw(max(g.total.Members, own.Members+own.Coming))
 	}
 	idle := g.alone || g.byRate && g.total.Demand.Size == 0
 	g.mustPublish = !idle || number-g.published >= loneEvery
@@ -211,6 +223,8 @@ func (g *Group) isolate(now units.Instant, isolated bool) {
 		}
 	case !isolated && g.isolated && g.lastSize <= 1:
 		g.link = bottleneck{}
+	case !isolated && g.isolated && g.cut.resized && 10*g.roll.heard < 9*int(g.lastSize): // the rest may still be there
+		g.rescale(g.roll.heard)
 	}
 	if !isolated {
 		g.cut = isolation{}

@@ -96,5 +96,8 @@ func (g *Group) endHold() {
 		g.link.Newest = g.share.Least.Times(g.shares()) // so nobody climbs before the next ramp
 		c.Outlier, g.link.Missed, g.cut.spoilt = 0, 0, g.round/rounds
 	}
+	if g.holds() {
+		g.cut.portion.renew()
+	}
 	g.cut.held = 0
 }

@@ -1,6 +1,7 @@
 package share
 
 import (
+	"slices"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/bwe/ramp"
@@ -8,7 +9,7 @@ import (
 )
 
 const (
-	// roomKept is how long the share does not rise after many members have gone. Nothing says that they are not on their way to another relay.
+	// roomKept is how long the share does not rise after many members have fallen silent. Nothing says that they are not on their way to another relay.
 	roomKept = 40 * time.Second
 	// guessedOverload is overload, where it rests on a guess at other relays' newcomers.
 	guessedOverload = 1.25
@@ -18,18 +19,25 @@ const (
 // weights average one, as a rate group does, so ramps read the fair share whatever layers anybody has.
 type isolation struct {
 	hold
+	portion portion
 	// shaken says that many members have lost a layer since a ramp was last believed.
 	shaken bool
 	// whole is the group's size when the Bus went, and own is how many had then begun on this relay.
 	whole, own int
+	// resized says that they are of some later time, since it was only some relays that fell silent.
+	resized bool
 	// most is how many members the relay has lately had, and mostAt when it last had about so many.
 	most   int
 	mostAt units.Instant
+	// left says that some have said goodbye. The weights of the rest then did not average one in a hold, up to the ramp called skewed.
+	left   bool
+	skewed int64
 }
 
 // cutOff takes note of how the group stood when the Bus went.
 func (g *Group) cutOff(now units.Instant) {
-	g.cut = isolation{hold: g.beginHold(now), whole: int(g.lastSize), own: g.among(now, (*Member).begunHere)}
+	own := g.among(now, (*Member).begunHere)
+	g.cut = isolation{hold: g.beginHold(now), portion: g.takePortion(own), whole: int(g.lastSize), own: own}
 }
 
 // padsAlike reports whether the members must do without leftovers. Behind a fair queue the light
@@ -60,6 +68,13 @@ func (g *Group) countNewcomers(now units.Instant) {
 	}
 }
 
+// resize takes the group's size from relays that can still hear each other.
+func (g *Group) resize(now units.Instant) {
+	if g.cut.whole > 1 {
+		g.cut.whole, g.cut.own, g.cut.resized = slices.Max(g.sizes[:]), g.among(now, (*Member).begunHere), true
+	}
+}
+
 // isolatedShare returns the fair share, given the one that ramps have read without the Bus.
 func (g *Group) isolatedShare(now units.Instant, read ramp.Span) ramp.Span {
 	kept := read
@@ -69,14 +84,23 @@ func (g *Group) isolatedShare(now units.Instant, read ramp.Span) ramp.Span {
 	if 4*g.among(now, func(m *Member) bool { return m.demoted }) > g.total.Demand.Size {
 		g.cut.shaken = true
 	}
+	if g.holds() {
+		g.cut.skewed = g.judged
+	}
 	blind := g.holds() && g.cut.blind()
 	if g.reviewHold(now, read, kept); g.thinned(now) || g.holds() || blind {
 		return kept
 	}
+	if g.cut.left && g.judged <= g.cut.skewed {
+		read.Least = kept.Least
+	}
 	return read
 }
 
-// thinned reports whether over a quarter of the relay's members have lately gone.
+// farewell notes that a member has left while it was still heard. No room is kept for it.
+func (c *isolation) farewell() { c.most, c.left = max(c.most-1, 0), true }
+
+// thinned reports whether over a quarter of the relay's members have lately fallen silent.
 func (g *Group) thinned(now units.Instant) bool {
 	c, size := &g.cut, g.total.Demand.Size
 	if now.Sub(c.mostAt) > roomKept {
@@ -101,6 +125,10 @@ func (g *Group) isolatedLimits(now units.Instant, room ramp.Span) (most, urgent 
 		most = most.Times(float64(d.Size-unseen) / float64(d.Size))
 		urgent = min(urgent, most.Times(guessedOverload))
 	}
+	if !g.cut.shaken && !g.holds() {
+		urgent = urgent.Times(g.cut.portion.excuses(d, g.share.Most))
+	}
+	most = g.cut.portion.fits(most, g.share.Most, g.among(now, (*Member).begunHere))
 	if g.padsAlike() {
 		most = min(most, (d.Reserved - d.leftovers().Rate).Times(1/highWater))
 	}

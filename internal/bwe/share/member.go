@@ -53,6 +53,8 @@ type Share struct {
 	Whole units.Bitrate
 	// Excused says that congestion is put down to a relay's catching up, for now.
 	Excused bool
+	// Overflowed says that the link went on dropping video after this ramp, which has hidden that for a while.
+	Overflowed bool
 	// Vouched says that the layer has lately fitted while everybody padded.
 	Vouched bool
 	// Listening says that the viewer must send no probe of its own, and Pad what it sends instead.
@@ -82,6 +84,7 @@ type Member struct {
 	level    ramp.Level
 	policer  ramp.Policer
 	download download
+	overflow overflow
 	filled   bool          // some ramp has found the link full
 	vouched  units.Instant // until when the layer is known to fit
 
@@ -106,7 +109,10 @@ type Member struct {
 // padding may have delayed, since they say nothing of the viewer's own link.
 func (m *Member) Observe(samples []path.Sample, g *path.Gauge) {
 	var filled units.Instant
-	if m.sharing.known() && m.level.Full && len(samples) > 0 {
+	if m.overflow.ramp != m.ramp.Number {
+		m.overflow = overflow{ramp: m.ramp.Number}
+	}
+	if m.sharing.known() && m.level.Full && len(samples) > 0 && !m.overflow.found {
 		filled = m.ramp.Reaches(m.level.Rate)
 		g.Tide.Discount(filled.Add(-ramp.Lead), filled.Add(drainTime))
 		m.forgiveLosses(samples[len(samples)-1].At, filled, &g.Loss)
@@ -117,6 +123,9 @@ func (m *Member) Observe(samples []path.Sample, g *path.Gauge) {
 		m.delays.add(s)
 		m.past.observe(s)
 		m.download.pulses.Observe(s, g)
+		if filled != 0 && m.allotted() && !m.policer.Found() {
+			m.overflow.take(s, filled, &g.Loss)
+		}
 		if s.Train >= ramp.FirstID || s.At > filled && s.At.Sub(filled) < drainTime && s.Queue < rampQueue && !s.Lost {
 			s.Train, s.Doubtful = 0, true
 		}
@@ -142,7 +151,7 @@ func (m *Member) Advance(now units.Instant, in *Input, random *rand.Rand) Share 
 
 	share := Share{
 		Crowded: m.sharing.known(), Held: m.sharing.suspected(), Layer: m.fair,
-		Excused: m.excuses(now, in), Vouched: now < m.vouched, Next: units.Never,
+		Excused: m.excuses(now, in), Overflowed: m.overflow.found, Vouched: now < m.vouched, Next: units.Never,
 	}
 	video := m.needs[m.layer].Wire
 	if g := m.group; m.allotted() && g.link.Capacity.Full && g.share.Least != 0 {

@@ -24,6 +24,7 @@ type membership struct {
 	// countedFrom is when the relay that the member came from will have stopped counting it.
 	countedFrom units.Instant
 
+	counted    bool // it was in the last tally's demand
 	peers      int  // in a rate group, how many read the last ramp as it did
 	dissents   int  // ramps in a row that it did not read as most did
 	agreements int  // ramps in which it found the link full where most did
@@ -35,6 +36,7 @@ type membership struct {
 	// trial is a layer above the fair share that the next ramp is to find room for, or Base.
 	trial                     media.Layer
 	raisedAt, passedOverUntil units.Instant // it last got leftovers, and may next
+	demotedAt                 units.Instant
 }
 
 // proven reports whether it has been behind the bottleneck beyond doubt. Its path
@@ -49,7 +51,7 @@ func (s *membership) excluded() bool {
 
 // demote says that GCC has taken a layer away.
 func (s *membership) demote(now units.Instant) {
-	s.agreed, s.demoted, s.trial = false, true, media.Base
+	s.agreed, s.demoted, s.demotedAt, s.trial = false, true, now, media.Base
 	s.passedOverUntil = max(s.passedOverUntil, now.Add(ramp.Period))
 }
 

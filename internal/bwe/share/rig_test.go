@@ -63,6 +63,7 @@ type viewer struct {
 	joined  units.Instant
 	lie     func(*path.Sample, ramp.Ramp) // changes what it reports
 	choked  bool                          // GCC says that its link is congested
+	arrived bool                          // from another relay
 	highest media.Layer                   // that it wants
 	gauge   path.Gauge
 	share   Share
@@ -80,6 +81,7 @@ type world struct {
 	viewers  []*viewer
 	groups   []*Group
 	away     bool          // the Bus is
+	cut      *Group        // the one relay that it is away from
 	lag      time.Duration // of reports
 	mail     []func()
 	messages int
@@ -107,7 +109,7 @@ func (p port) Publish(_ string, message []byte) {
 	p.messages++
 	p.mail = append(p.mail, func() {
 		for i, g := range p.groups {
-			if i != p.relay && !p.away {
+			if i != p.relay && !p.away && (p.cut == nil || g != p.cut && p.groups[p.relay] != p.cut) {
 				if err := g.Heard(message); err != nil {
 					panic(err)
 				}
@@ -147,7 +149,7 @@ func (w *world) run(d time.Duration) {
 			deliver()
 		}
 		for _, g := range w.groups {
-			g.Advance(w.now, w, w.away)
+			g.Advance(w.now, w, w.away || g == w.cut)
 		}
 		for n, v := range w.viewers {
 			if (i+n)%ticksInEachReport == 0 {
@@ -185,7 +187,7 @@ func (w *world) decide(v *viewer) {
 			own -= ladder[other.now].Wire
 		}
 	}
-	v.share = v.Advance(w.now, &Input{Needs: &ladder, Layer: v.now, Cap: v.highest, Own: own, Most: own, Limited: true, Congested: v.choked, Target: own.Times(selector.Share), Spare: media.Deadline, Gauge: &v.gauge, Clock: w}, w.random)
+	v.share = v.Advance(w.now, &Input{Needs: &ladder, Layer: v.now, Cap: v.highest, Own: own, Most: own, Limited: true, Congested: v.choked, Moved: v.arrived, Target: own.Times(selector.Share), Spare: media.Deadline, Gauge: &v.gauge, Clock: w}, w.random)
 	layer := v.share.Layer
 	if !v.share.Crowded {
 		layer = max(v.now, v.within(own))

@@ -20,6 +20,11 @@ type tally struct {
 	Alone   int             `json:"alone,omitempty"` // members whose links have proved to be their own
 	Doubt   bool            `json:"doubt,omitempty"` // it needs every ramp
 	Lagging bool            `json:"lagging,omitempty"`
+	// Coming have failed over to it, and are not in its demand yet. Moved are all who have, those included.
+	Coming int `json:"coming,omitempty"`
+	Moved  int `json:"moved,omitempty"`
+	// Whole is what it takes the group's size to be, while some are on a relay that has fallen silent.
+	Whole int `json:"whole,omitempty"`
 
 	Demand demand     `json:"demand,omitzero"`
 	Ramp   outcome    `json:"ramp,omitzero"`
@@ -67,11 +72,19 @@ func (c *demand) leftovers() upgrades {
 	return all
 }
 
+// over returns by what factor the members are sent more than a fair share each, or 1 if they are not.
+func (c *demand) over(share units.Bitrate) float64 {
+	if c.Size == 0 || share == 0 {
+		return 1
+	}
+	return max(float64(c.Sending)/float64(share)/float64(c.Size), 1)
+}
+
 // plausible keeps a peer's mistake from overflowing the sums.
 func (t *tally) plausible() bool {
 	const mostMembers, mostRate = 1 << 20, 100_000 * units.Gbps
 	c, r, l := &t.Demand, &t.Ramp, &t.Link
-	counts := []int{t.Members, t.Alone, c.Size, c.Rising, c.Falling, int(r.Weight), int(r.Policed), l.Missed, l.Capacity.N}
+	counts := []int{t.Members, t.Alone, t.Coming, t.Moved, t.Whole, c.Size, c.Rising, c.Falling, int(r.Weight), int(r.Policed), l.Missed, l.Capacity.N}
 	rates := append([]units.Bitrate{c.Highest, c.Sending, c.Reserved, r.Idle, r.Passed, l.Newest, l.Capacity.Rate, l.Capacity.Outlier}, l.Capacity.Readings[:]...)
 	for _, p := range []poll{r.Light, r.Heavy} {
 		counts, rates = append(counts, p.Read, p.Full, p.Agreed), append(rates, p.Level)
@@ -85,12 +98,18 @@ func (t *tally) plausible() bool {
 // count brings this relay's tally up to date, and the sum of all.
 func (g *Group) count(now units.Instant) {
 	t, capacity := g.tallies.of(g.self), &g.link.Capacity
-	*t = tally{Relay: t.Relay, Ramp: t.Ramp, age: t.age}
+	*t = tally{Relay: t.Relay, Ramp: t.Ramp, Whole: g.roll.whole, age: t.age}
 	if !g.isolated { // its capacity may then be of a part of the group, which would mislead the rest
 		t.Link = g.link
 	}
-	t.Doubt = capacity.Limited() && !capacity.Sure() && !g.obeysOperator() || g.link.Missed > 0 || g.link.Split
+	t.Doubt = capacity.Limited() && !capacity.Sure() && !g.obeysOperator() || g.link.Missed > 0 || g.link.Split || g.jolted
 	for m := range g.each {
+		m.counted = m.present(now) && m.pooled()
+		if m.moved && m.receiving(now) && m.pooled() {
+			if t.Moved++; !m.present(now) {
+				t.Coming++
+			}
+		}
 		if t.Lagging = t.Lagging || m.lag.holds(now); !m.present(now) {
 			continue
 		}

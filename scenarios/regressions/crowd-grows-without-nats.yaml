@@ -1,4 +1,4 @@
-# Newcomers trickle in while NATS is away. Each relay takes back leftovers for its own, and too many change layer in one second.
+# Newcomers trickle in while NATS is away. A relay that held many of the leftovers took itself for overloaded, and took them back all at once.
 name: crowd-grows-without-nats
 seed: 3085726598
 duration: 100s

@@ -1,4 +1,4 @@
-# A relay that serves half of an office is cut off. The others take their half for the whole, and overfill the link.
+# A relay that serves half of an office is cut off. The others took their half for the whole, and overfilled the link.
 name: crowd-beside-a-cut-off-relay
 duration: 90s
 relays: 3
