@@ -13,3 +13,6 @@ Found by a tester of the operator's tools.
 **The test.** `TestAWebSocketBehindAProxyIsKnownByItsViewersAddress` fails without it.
 
 **A gap in that fix,** found by another tester: an address with a port was ignored. `TestAProxyMayNameAViewersPortToo` fails without its mend.
+
+**Open.** A proxy that only passes bytes tells the relay nothing. The PROXY protocol would, and is not spoken. We did not try treating such viewers as having no address: an office among them
+would then oscillate, whereas strangers at one address are told apart, as a carrier's are. `TestAWebSocketIsAtItsSiteBehindAProxyThatOnlyPassesBytes` is expected to fail.

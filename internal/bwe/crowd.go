@@ -25,7 +25,7 @@ func (p *Policy) takeShare(now units.Instant, v *View, in *selector.Input) {
 		Policed: p.estimate.Limiter == capacity.Policer, Deaf: p.deaf(now) || v.Deaf && !p.share.Crowded,
 		Spare: v.Room - v.Reserved, Gauge: v.Gauge, Clock: v.Beat, Moved: v.Moved,
 	}, p.random)
-	if !p.share.Held {
+	if in.Cap = min(in.Cap, p.share.Most); !p.share.Held {
 		return
 	}
 	if in.Cap = min(in.Cap, p.share.Layer); p.share.Crowded && (!p.Congested() || p.share.Excused) {

@@ -19,7 +19,7 @@ func (p *Policy) why(now units.Instant, v *View, in *selector.Input) control.Why
 		return control.CameraLink
 	case next == media.NoLayer:
 		return control.Best
-	case p.share.Crowded && next > p.share.Layer && next <= v.Cap:
+	case (p.share.Crowded && next > p.share.Layer || next > p.share.Most) && next <= v.Cap:
 		return control.Shared
 	case next > v.Cap:
 		return control.Capped

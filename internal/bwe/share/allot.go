@@ -35,7 +35,9 @@ const (
 // Each relay works out the same list of changes from the same tallies, with the
 // relays in order of address, and makes those that fall to it.
 func (g *Group) allot(now units.Instant, afterRamp bool) {
-	g.release(now)
+	if g.release(now); g.configured != 0 {
+		g.giveRations(now)
+	}
 	room, d := g.divide(now), &g.total.Demand
 	if d.Size == 0 && !g.byRate {
 		g.link = bottleneck{Ramps: g.link.Ramps, FIFO: g.link.FIFO}

@@ -227,5 +227,9 @@ func (g *Group) room() ramp.Span {
 	if g.link.Newest.Times(ramp.Margin) < s.Least {
 		s.Least = g.link.Newest
 	}
+	if all := &g.rations.all; all.heads() > all.pooled {
+		left := g.leftForPool()
+		s = ramp.Span{Least: min(s.Least, left), Most: min(s.Most, left)}
+	}
 	return s
 }

@@ -22,6 +22,7 @@
 //	  bottleneck.go  from that to a capacity
 //	  membership.go  who counts as behind the bottleneck
 //	  allot.go       from the capacity to layers, a few changes at a time
+//	  ration.go      a stated capacity also binds those who are not behind it
 //	  isolation.go   what each relay does by itself, without the Bus
 //	  unheard.go     all do that while one that has many of the members is silent
 //	  hold.go        how leftovers stay where they are then, until something changes

@@ -75,6 +75,7 @@ type Group struct {
 	jolted  bool  // nobody is to climb by that one
 	link    bottleneck
 	share   ramp.Span
+	rations rations
 }
 
 // NewGroup starts listening for the other members of an address's group, or of a
@@ -238,7 +239,10 @@ func (g *Group) isolate(now units.Instant, isolated bool) {
 // seen most ramps, so a relay that came late or missed a message falls in with the others.
 func (g *Group) expire() {
 	for i := range g.tallies {
-		g.tallies[i].age++
+		t := &g.tallies[i]
+		if t.age++; t.age > expiry && t.Relay != g.self && !g.isolated {
+			g.keepClaims(t)
+		}
 	}
 	g.tallies = slices.DeleteFunc(g.tallies, func(t tally) bool { return t.Relay != g.self && (t.age > expiry || g.isolated) })
 	g.tallies.of(g.self).Link = g.link

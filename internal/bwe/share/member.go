@@ -47,6 +47,8 @@ type Share struct {
 	// Crowded says that they are. It is then to have Layer, which needs no probe of its own.
 	Held, Crowded bool
 	Layer         media.Layer
+	// Most is the highest layer that a stated capacity allows, whatever else holds.
+	Most media.Layer
 	// Rate is its share then, if the link has been found to end.
 	Rate units.Bitrate
 	// Whole is the rate of the whole link, if its group has measured that. A burst is served at it.
@@ -149,7 +151,9 @@ func (m *Member) Advance(now units.Instant, in *Input, random *rand.Rand) Share 
 	m.follow(now, in)
 	m.runRamps(now, in, random)
 
+	most := m.keepToRation(now)
 	share := Share{
+		Most:    most,
 		Crowded: m.sharing.known(), Held: m.sharing.suspected(), Layer: m.fair,
 		Excused: m.excuses(now, in), Overflowed: m.overflow.found, Vouched: now < m.vouched, Next: units.Never,
 	}

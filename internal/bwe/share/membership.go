@@ -23,6 +23,7 @@ type membership struct {
 	group *Group
 	// countedFrom is when the relay that the member came from will have stopped counting it.
 	countedFrom units.Instant
+	ration
 
 	counted    bool // it was in the last tally's demand
 	peers      int  // in a rate group, how many read the last ramp as it did

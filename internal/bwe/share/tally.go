@@ -27,6 +27,7 @@ type tally struct {
 	Whole int `json:"whole,omitempty"`
 
 	Demand demand     `json:"demand,omitzero"`
+	Claims claims     `json:"claims,omitzero"` // only against a stated capacity
 	Ramp   outcome    `json:"ramp,omitzero"`
 	Link   bottleneck `json:"link,omitzero"` // for a relay that comes later
 
@@ -84,12 +85,12 @@ func (c *demand) over(share units.Bitrate) float64 {
 func (t *tally) plausible() bool {
 	const mostMembers, mostRate = 1 << 20, 100_000 * units.Gbps
 	c, r, l := &t.Demand, &t.Ramp, &t.Link
-	counts := []int{t.Members, t.Alone, t.Coming, t.Moved, t.Whole, c.Size, c.Rising, c.Falling, int(r.Weight), int(r.Policed), l.Missed, l.Capacity.N}
+	counts := []int{t.Members, t.Alone, t.Coming, t.Moved, t.Whole, t.Claims.Over, c.Size, c.Rising, c.Falling, int(r.Weight), int(r.Policed), l.Missed, l.Capacity.N}
 	rates := append([]units.Bitrate{c.Highest, c.Sending, c.Reserved, r.Idle, r.Passed, l.Newest, l.Capacity.Rate, l.Capacity.Outlier}, l.Capacity.Readings[:]...)
 	for _, p := range []poll{r.Light, r.Heavy} {
 		counts, rates = append(counts, p.Read, p.Full, p.Agreed), append(rates, p.Level)
 	}
-	for _, s := range slices.Concat(c.Surplus[:], c.Wants[:], c.Padding[:], []upgrades{c.Trials}) {
+	for _, s := range slices.Concat(c.Surplus[:], c.Wants[:], c.Padding[:], []upgrades{c.Trials, t.Claims.Fixed, t.Claims.Outside, t.Claims.Slow}) {
 		counts, rates = append(counts, s.Steps), append(rates, s.Rate)
 	}
 	return t.Relay != "" && slices.Min(counts) >= 0 && slices.Max(counts) <= mostMembers && slices.Min(rates) >= 0 && slices.Max(rates) <= mostRate
@@ -115,6 +116,9 @@ func (g *Group) count(now units.Instant) {
 		}
 		if t.Members++; !m.sharing.known() {
 			t.Alone++
+		}
+		if g.configured != 0 {
+			t.Claims.count(m, &g.rations)
 		}
 		if m.pooled() {
 			t.Doubt = t.Doubt || m.last == part{} || m.trial != media.Base || m.demoted
@@ -172,6 +176,7 @@ func (ts tallies) sum() (s tally) {
 		c.Rising, c.Falling = c.Rising+d.Rising, c.Falling+d.Falling
 		c.Late, c.Highest = max(c.Late, d.Late), max(c.Highest, d.Highest)
 		c.Trials.add(d.Trials)
+		s.Claims.add(t.Claims)
 		for l := range c.Wants {
 			c.Surplus[l].add(d.Surplus[l])
 			c.Wants[l].add(d.Wants[l])
