@@ -28,4 +28,4 @@ On real processes the stranger got the publisher's token before, and no client's
 
 - A route still names a stranger that is silent to the relay or answers 5xx, since a relay beyond a cut looks the same (`TestARouteDoesNotSendAPublisherToAWebServerThatOnlyFails`, expected to fail), and one that has yet to be looked at.
   A client also remembers relays from earlier routes. It could look before each offer, but that would add a round trip to every failover, and was not tried.
-- The relay's own offers and questions go there too, with the cluster's credentials for them.
+- The relay's own offers and questions go to those too. [A stranger that has been found gets none](credentials-to-a-stranger.md).

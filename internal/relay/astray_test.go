@@ -2,6 +2,7 @@ package relay
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -226,5 +227,21 @@ func TestARelayThatIsCutOffForOverADayIsStillNamedInLists(t *testing.T) {
 	b.mute["stray"] = true
 	if b.hearAllButNext(11 * time.Minute); !slices.Contains(b.unreached(b.now.Add(25*time.Hour)), "stray") {
 		t.Error("it is forgotten")
+	}
+}
+
+func TestARelayThatHasJustBeenCutOffDoesNotSayThatACameraIsMissing(t *testing.T) {
+	b := newBench(10)
+	b.run(500 * ms)
+	b.hear(next, 100)
+	b.hear(third, 100)
+	b.mute[next], b.mute[third] = true, true
+	b.run(500 * ms)
+	if id, refusal := b.offer(session.Request{Role: session.Watch, Camera: "cam", Insist: true}); id == 0 || !b.Outlook(b.now).Isolated {
+		t.Errorf("a plain player is told %q, and its list is trusted: %v", refusal.Detail, !b.Outlook(b.now).Isolated)
+	}
+	b.run(time.Minute)
+	if _, refusal := b.offer(session.Request{Role: session.Watch, Camera: "other", Insist: true}); !strings.Contains(refusal.Detail, "can reach") {
+		t.Errorf("when the others might be dead, it is told %q", refusal.Detail)
 	}
 }

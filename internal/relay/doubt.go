@@ -61,7 +61,7 @@ type Outlook struct {
 
 // Outlook returns what a list of cameras is made from.
 func (r *Relay) Outlook(now units.Instant) Outlook {
-	return Outlook{r.Catalogue(now), r.cluster.Isolated(now), r.untold(now), r.doubted(now), append(r.unreached(now), r.justBack(now)...), r.unwatched(now)}
+	return Outlook{r.Catalogue(now), r.deaf(now), r.untold(now), r.doubted(now), append(r.unreached(now), r.justBack(now)...), r.unwatched(now)}
 }
 
 // justBack returns the peers off the Bus that have lately answered after a silence. Their cameras may be

@@ -18,6 +18,11 @@ func (r *Relay) alone(now units.Instant) bool {
 	return now.Sub(max(r.cluster.SilentSince(), r.reach.heard)) > lostAfter
 }
 
+// deaf reports whether news of cameras may not be getting here. A cut shows a second before the Bus is missed.
+func (r *Relay) deaf(now units.Instant) bool {
+	return r.cluster.Isolated(now) || r.reach.cutOff && r.cluster.SilentSince() < r.reach.heard.Add(cutAfter)
+}
+
 // lost reports whether a peer is dead or out of reach, and so are the cameras that it claimed.
 func (r *Relay) lost(now units.Instant, relay session.Address) bool {
 	if relay == r.config.Address || r.cluster.Current(now, relay) {
@@ -61,5 +66,5 @@ func (r *Relay) missing(now units.Instant, name string) bool {
 	}
 	nowhere := origin == "" || r.lost(now, origin) && (c == nil || !c.flowing(now))
 	// Without the Bus, it may have turned up on any other relay, and with it on one that is astray.
-	return nowhere && (!r.cluster.Isolated(now) || r.alone(now)) && len(r.untold(now)) == 0 && len(r.doubted(now)) == 0
+	return nowhere && (!r.deaf(now) || r.alone(now)) && len(r.untold(now)) == 0 && len(r.doubted(now)) == 0
 }

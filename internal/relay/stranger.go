@@ -8,7 +8,7 @@ import (
 )
 
 // A peer's address may have passed to some other web server, which only the shell can find out.
-// Clients are not sent there, since they would take their tokens. The relay still dials it, in case the peer is back.
+// Clients are not sent there, since they would take their tokens. The relay still dials it, in case the peer is back, but the shell looks first.
 
 // NoteStrangers says at which addresses some other web server answers now.
 func (r *Relay) NoteStrangers(addresses []session.Address) { r.strangers = addresses }

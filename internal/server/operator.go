@@ -129,6 +129,9 @@ func lists(peers []relay.Load, address session.Address) bool {
 func (s *Server) askPeer(ctx context.Context, peer session.Address, path string, parameters url.Values, into any) *session.Refusal {
 	ctx, cancel := context.WithTimeout(ctx, peerPatience)
 	defer cancel()
+	if no := s.vet(ctx, peer); no != nil {
+		return no
+	}
 	return s.peers.Get(ctx, peer, fmt.Sprintf("%s?%s", path, parameters.Encode()), s.config.Secret.Credential(reportScope, time.Now()), into)
 }
 

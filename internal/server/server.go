@@ -122,13 +122,14 @@ func (s *Server) open() (err error) {
 	s.recallMementos()
 	s.sample.Store(&sample{})
 	s.takeSample()
+	s.strangers.first.Lock()
+	s.goroutines.Go(s.findStrangers)
 	if err := cmp.Or(s.servePublic(public), s.serveAdmin()); err != nil {
 		return err
 	}
 	s.goroutines.Go(s.keepHouse)
 	s.goroutines.Go(s.keepPulling)
 	s.goroutines.Go(s.findAliases)
-	s.goroutines.Go(s.findStrangers)
 	s.goroutines.Go(s.keepAuditing)
 	s.goroutines.Go(s.catchUpOnArrears)
 	return nil

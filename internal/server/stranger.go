@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -26,20 +27,42 @@ type strangers struct {
 	mu    sync.Mutex
 	found []session.Address
 	named []session.Address // what lists have wanted to name since the last look
+	// first is held during the first look, which a list must not outrun.
+	first sync.RWMutex
 }
 
 // without returns the addresses that are not strangers, and has all of them looked at.
 func (st *strangers) without(addresses []session.Address) []session.Address {
+	if len(addresses) == 0 {
+		return nil
+	}
+	st.first.RLock()
+	defer st.first.RUnlock()
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	st.named = union(st.named, addresses)
 	return slices.DeleteFunc(addresses, func(a session.Address) bool { return slices.Contains(st.found, a) })
 }
 
+// vet keeps the cluster's credentials from a stranger. It looks again, so that a peer which is back need not wait.
+func (s *Server) vet(ctx context.Context, peer session.Address) *session.Refusal {
+	st := &s.strangers
+	st.mu.Lock()
+	suspect := slices.Contains(st.found, peer)
+	st.mu.Unlock()
+	// One that the Bus hears is a relay, whatever its proxy makes of our look.
+	if !suspect || slices.ContainsFunc(s.sample.Load().snapshot.Peers, func(p relay.Load) bool { return p.Address == peer }) ||
+		s.peers.Identify(ctx, peer) == whip.Relay {
+		return nil
+	}
+	return &session.Refusal{Reason: session.Unreachable, Detail: fmt.Sprintf("what answers at %s is no relay", peer)}
+}
+
 // findStrangers begins with all of --peers, so that the first list or route is not too early.
 func (s *Server) findStrangers() {
 	tick := time.NewTicker(strangersEvery)
 	defer tick.Stop()
+	looked := sync.OnceFunc(s.strangers.first.Unlock)
 	suspects, cleared := s.namedPeers, map[session.Address]time.Time{}
 	for st := &s.strangers; ; {
 		var found []session.Address
@@ -53,6 +76,7 @@ func (s *Server) findStrangers() {
 		st.mu.Lock()
 		st.found = found
 		st.mu.Unlock()
+		looked()
 		ask(s.life, s, func(r *relay.Relay, _ units.Instant) bool { r.NoteStrangers(found); return true })
 		select {
 		case <-tick.C:

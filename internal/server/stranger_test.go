@@ -89,3 +89,20 @@ func TestARouteDoesNotSendAPublisherToAWebServerThatOnlyFails(t *testing.T) {
 		}
 	}
 }
+
+func TestAWebServerThatIsKnownForOneGetsNoCredentialsOfTheCluster(t *testing.T) {
+	f := newFirm(t)
+	var given atomic.Int64
+	stranger := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Authorization") != "" {
+			given.Store(time.Now().UnixNano())
+		}
+		http.NotFound(w, r)
+	}))
+	t.Cleanup(stranger.Close)
+	named, began := f.unreachedOf(t, stranger.URL), time.Now()
+	eventually(t, "it gets none for seconds on end", func() bool {
+		named()
+		return min(time.Since(began), time.Since(time.Unix(0, given.Load()))) > 4*time.Second
+	})
+}
