@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"sync"
 
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/token"
@@ -47,9 +48,12 @@ func open(relays []string, camera, first string, network Network, carrier Carrie
 }
 
 // start drives machine until the client is closed, or refusal says that it gave up.
-func (c *connection) start(machine session.Machine, refusal func() *session.Refusal) {
+func (c *connection) start(machine rostered, refusal func() *session.Refusal) {
 	go func() {
+		var asking sync.WaitGroup
+		asking.Go(func() { c.keepRoster(machine) })
 		c.stop(c.endpoint.Run(c.life, driven{machine, c, refusal}))
+		asking.Wait()
 		c.dialer.Close()
 		close(c.done)
 	}()

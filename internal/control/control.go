@@ -34,6 +34,7 @@ const (
 	KindTitle
 	KindContender
 	KindKeepsake
+	KindPlea
 )
 
 const (

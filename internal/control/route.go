@@ -5,6 +5,9 @@ import (
 	"github.com/steadycast/steadycast/internal/session"
 )
 
+// RouteLength is the most relays that a Route names.
+const RouteLength = 4
+
 // Route tells a client where else its camera can be had. A relay sends it in
 // answer to the Pings of an active session, until a Standing names its Version.
 type Route struct {
@@ -32,6 +35,14 @@ type Standing struct {
 	// Seeking says that the Partner is adrift, and asks a standby's relay to look
 	// for the camera, so that its Pongs can say whether it would do better.
 	Seeking bool `json:"seeking,omitempty"`
+}
+
+// Plea goes from the relay where a publisher stands by, through that publisher, to
+// its active relay. Viewers wait at From, which cannot pull the camera.
+type Plea struct {
+	From session.Address `json:"from"`
+	// Standbys is how many of the active relay's viewers stand by at From, and so could follow the camera.
+	Standbys int `json:"standbys,omitempty"`
 }
 
 // Handover moves a viewer from a relay that is leaving to its standby, between

@@ -50,6 +50,7 @@ type candidate struct {
 	shunned   units.Instant // until
 	shunFor   time.Duration
 	given     bool // at the start, so it is a stable name, where those that are learnt may all be replaced
+	enlisted  bool // it was learnt from a roster
 	served    bool // a session to it has opened
 	missing   bool // it has failed since a session to it last opened
 }
@@ -74,16 +75,17 @@ type pending struct {
 
 // dialer chooses which relays to offer sessions to, and when.
 type dialer struct {
-	shell   session.Shell
-	random  *rand.Rand
-	request session.Request
-	order   []*candidate // best first
-	limit   int
-	pending []pending
-	refusal *session.Refusal
-	denier  *candidate // the last to deny the token, since a session opened
-	stopped bool
-	began   units.Instant // the first dial
+	shell    session.Shell
+	random   *rand.Rand
+	request  session.Request
+	order    []*candidate // best first
+	limit    int
+	enlisted int // how much of that is for rosters
+	pending  []pending
+	refusal  *session.Refusal
+	denier   *candidate // the last to deny the token, since a session opened
+	stopped  bool
+	began    units.Instant // the first dial
 	// joining is true until the first session is active. Till then a relay may
 	// send the client to a better one, unless it has been turned away already:
 	// each refusal costs three round trips, and there is time for only one.

@@ -68,6 +68,7 @@ type Publisher struct {
 	partedAt  units.Instant
 	failovers int
 	scouting
+	pleas
 
 	deliveredAt units.Instant // when the newest packet that any relay has confirmed was sent
 	kept        []byte        // the last Keepsake
@@ -127,6 +128,12 @@ func (p *Publisher) Stats() Stats {
 	return stats
 }
 
+// Informant returns a relay that may know of more than it has named, or "".
+func (p *Publisher) Informant() session.Address { return p.lines.Informant() }
+
+// Enlist takes all the cluster's relays.
+func (p *Publisher) Enlist(relays []session.Address) { p.lines.Enlist(relays) }
+
 // Opened implements session.Machine.
 func (p *Publisher) Opened(now units.Instant, id session.ID, terms session.Terms) {
 	if l := p.lines.Opened(now, id, terms); l != nil {
@@ -158,6 +165,8 @@ func (p *Publisher) Receive(now, _ units.Instant, id session.ID, datagram []byte
 				p.source.Title = title
 			case kind == control.KindContender:
 				p.hearOfRival(now, l, body)
+			case kind == control.KindPlea:
+				p.passPlea(now, l, body)
 			case kind == control.KindKeepsake:
 				p.keep(now, body)
 			case kind == control.KindPong:

@@ -61,6 +61,7 @@ func (p *Publisher) steer(now units.Instant) units.Instant {
 		sender.Stop()
 		p.lines.Shun(now, l.Relay)
 		p.parted, p.partedAt = l.Session, now
+		p.handedOver(now)
 		p.activate(now, fresh)
 		p.sender(fresh.Session).Continue(now, p.epoch)
 	}

@@ -57,11 +57,15 @@ type Outlook struct {
 	Astray, Doubted, Unreached []session.Address
 	// Unwatched are the peers of which nothing has long said whether they live.
 	Unwatched []session.Address
+	Relays    []session.Address // all that clients may be sent to, this one too
 }
 
 // Outlook returns what a list of cameras is made from.
 func (r *Relay) Outlook(now units.Instant) Outlook {
-	return Outlook{r.Catalogue(now), r.deaf(now), r.untold(now), r.doubted(now), append(r.unreached(now), r.justBack(now)...), r.unwatched(now)}
+	return Outlook{
+		r.Catalogue(now), r.deaf(now), r.untold(now), r.doubted(now), append(r.unreached(now), r.justBack(now)...),
+		r.unwatched(now), append(r.butStrangers(now, r.Peers()), r.config.Address),
+	}
 }
 
 // justBack returns the peers off the Bus that have lately answered after a silence. Their cameras may be

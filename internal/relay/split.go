@@ -36,6 +36,17 @@ func (r *Relay) outOfReach(now units.Instant, relay session.Address) bool {
 	return r.cluster.Gone(relay) || n != nil && n.neededAt.Add(pullTimeout) > now && now.Sub(max(n.answered, n.since, r.lag.wokeAt)) > pullTimeout
 }
 
+// sundered reports whether several peers are out of reach. One alone would know itself to be cut off.
+func (r *Relay) sundered(now units.Instant) bool {
+	far := 0
+	for relay := range r.neighbours { // which include every peer that is gone
+		if r.outOfReach(now, relay) {
+			far++
+		}
+	}
+	return far > 1
+}
+
 // farSide returns the relays that are out of reach, with those first where another publisher is likeliest to be.
 func (c *camera) farSide(now units.Instant, s *source) []session.Address {
 	r := c.r
@@ -68,6 +79,8 @@ func (c *camera) beyond(now units.Instant) (relays []session.Address, scout bool
 	}
 	// One that hears of the later keeps its standby where it is, since that may be how.
 	doubtful := (s.yieldsTo != 0 || now.Sub(s.began) < splitDoubt) && !c.outdone(now, s)
+	// Its viewers may all be beyond a split, and can plead for it only where it stands by.
+	doubtful = doubtful || c.forlorn(now) && r.sundered(now)
 	contested := c.contestedAt != 0 && now.Sub(c.contestedAt) < contestedFor
 	if !doubtful && !contested && len(s.scouted) == 0 {
 		return nil, false

@@ -68,6 +68,7 @@ func wholeOutlook(loops []relay.Outlook) (w relay.Outlook) {
 	for _, l := range loops {
 		parts, w.Isolated = append(parts, l.Catalogue), w.Isolated || l.Isolated
 		w.Unwatched = union(w.Unwatched, l.Unwatched)
+		w.Relays = union(w.Relays, l.Relays)
 		w.Astray, w.Doubted, w.Unreached = union(w.Astray, l.Astray), union(w.Doubted, l.Doubted), union(w.Unreached, l.Unreached)
 	}
 	w.Catalogue = relay.Combine(parts)
@@ -107,6 +108,22 @@ func (s *Server) cameras(w http.ResponseWriter, r *http.Request) *problem {
 		answer["unreached"] = unreached
 	}
 	reply(w, http.StatusOK, answer)
+	return nil
+}
+
+// relays lists the cluster's relays to whoever has a token. Those that are gone are among them, since they may be back.
+func (s *Server) relays(w http.ResponseWriter, r *http.Request) *problem {
+	if _, no := s.door.check(r); no != nil {
+		return no
+	}
+	outlook, err := s.outlook.take(s)
+	if err != nil {
+		return refuse(http.StatusServiceUnavailable, "the relay is stuck, or has stopped; ask another")
+	}
+	if s.config.nameless() {
+		outlook.Relays = []session.Address{calledAs(r)}
+	}
+	reply(w, http.StatusOK, map[string]any{"relays": outlook.Relays})
 	return nil
 }
 

@@ -42,6 +42,10 @@ func (s *Server) offer(role session.Role) handler {
 		var answer string
 		key, no := s.enrol(w, r, &accepted, func(e *transport.Endpoint) (id session.ID, refusal *session.Refusal) {
 			id, answer, refusal = e.Accept(r.Context(), want, offer)
+			if !want.Steered && refusal != nil && refusal.Reason == session.Elsewhere && s.leadsNowhere(r, want, refusal.Relay) {
+				want.Insist = true
+				id, answer, refusal = e.Accept(r.Context(), want, offer)
+			}
 			if role == session.Watch && refusal != nil && refusal.Reason == session.NoCamera && s.turnsUp(r.Context(), accepted.carrier, want.Camera) {
 				id, answer, refusal = e.Accept(r.Context(), want, offer)
 			}

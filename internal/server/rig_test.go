@@ -161,9 +161,13 @@ func repeat(t *testing.T, interval time.Duration, f func(now time.Time)) {
 
 // publish plays a clip as a camera, and waits until the cluster lists it.
 func (f *firm) publish(r relay, name string, clip *footage.Clip) *client.Publisher {
+	return f.publishBy(client.Network{}, r, name, clip)
+}
+
+func (f *firm) publishBy(network client.Network, r relay, name string, clip *footage.Clip) *client.Publisher {
 	camera := clip.Camera(0)
 	publisher := testkit.Must(client.Publish(client.PublishConfig{
-		Relays: []string{r.url}, Camera: name, Token: f.token(token.Grant{Publish: []string{name}}), Codec: clip.Codec, Layers: 3,
+		Relays: []string{r.url}, Camera: name, Token: f.token(token.Grant{Publish: []string{name}}), Codec: clip.Codec, Layers: 3, Network: network,
 		OnKeyframeRequest: func(layer int) { camera.RequestKeyframe(media.Layer(layer)) },
 	}))
 	f.Cleanup(publisher.Close)

@@ -51,6 +51,7 @@ type Server struct {
 	lastCall  lastCall
 	canvass   canvass
 	strangers strangers
+	detours   detours
 	audit     audit
 
 	crowd    *crowd

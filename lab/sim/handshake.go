@@ -141,7 +141,7 @@ func (e *end) exchange(x exchange, done func(no *session.Refusal)) {
 }
 
 func (e *end) serveTCP(netip.AddrPort) (bool, *session.Refusal) {
-	if e.host.machine == nil {
+	if e.host.machine == nil || e.host.shut {
 		return true, &session.Refusal{Reason: session.Unreachable, Detail: "connection refused"}
 	}
 	return true, nil
@@ -149,7 +149,7 @@ func (e *end) serveTCP(netip.AddrPort) (bool, *session.Refusal) {
 
 func (e *end) serveOffer(client netip.AddrPort) (bool, *session.Refusal) {
 	h := e.host
-	if h.machine == nil {
+	if h.machine == nil || h.shut {
 		return e.serveTCP(client)
 	}
 	if e.state == unknown {

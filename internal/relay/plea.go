@@ -1,0 +1,141 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+// A relay cannot always tell that others are unable to pull from it. Only its HTTP side may have
+// died, or it may have one peer, or be cut off together with some. But the relay where its publisher
+// stands by can tell, and says so through that publisher. The camera then goes there, if that leaves nobody behind.
+
+const (
+	// pleadAfter lets viewers come to the camera first, if they can.
+	pleadAfter = trustBus
+	// A plea is repeated every pleadEvery, and stands for pleaStands.
+	pleadEvery, pleaStands = 200 * time.Millisecond, 700 * time.Millisecond
+	// A standby pings once a second, so one that is silent for standbySilence may have gone.
+	standbySilence = 1500 * time.Millisecond
+	// arrival is time for a viewer that has found this relay to start on it.
+	arrival = time.Second
+)
+
+// pleading is a camera's part in that.
+type pleading struct {
+	pleadedAt units.Instant // where its publisher stands by
+
+	plea            control.Plea
+	pleaSince       units.Instant // when its repeats began
+	pleaAt          units.Instant
+	summoned        bool          // it is to go to the relay that pleads
+	viewedAt        units.Instant // when a viewer was last known to be served from here
+	viewerArrivedAt units.Instant
+}
+
+// standby returns the session of a publisher that is alive, and sends to another relay.
+func (c *camera) standby(now units.Instant) *source {
+	for _, s := range c.sources {
+		if s.steered && s.epoch == control.Standby && s.partner != "" && now.Sub(s.heard) < standbySilence {
+			return s
+		}
+	}
+	return nil
+}
+
+// plead asks for a camera that viewers wait for, and whose own relay does not answer a pull.
+func (c *camera) plead(now units.Instant) {
+	r, s := c.r, c.standby(now)
+	if s == nil || c.missingSince == 0 || now.Sub(c.missingSince) < pleadAfter || s.heard < c.missingSince || now.Sub(c.pleadedAt) < pleadEvery {
+		return
+	}
+	// From a relay that is cut off or drains, it would have to go on at once.
+	if r.reach.cutOff || r.draining() || c.flowing(now) || c.viewers(now) == 0 || c.pulls(now, s.partner) {
+		return
+	}
+	plea := control.Plea{From: r.config.Address}
+	for _, p := range r.parties {
+		if w, ok := p.(*watcher); ok && w.camera == c && w.primary == s.partner && w.heard > c.missingSince && now.Sub(w.heard) < standbySilence {
+			plea.Standbys++
+		}
+	}
+	c.pleadedAt = now
+	r.send(s.id, control.KindPlea, plea)
+}
+
+// hearPlea takes one that the publisher has passed on.
+func (s *source) hearPlea(now units.Instant, plea control.Plea) {
+	c := s.camera
+	if s != c.publisher() || s.partner == "" || plea.From != s.partner {
+		return
+	}
+	if now.Sub(c.pleaAt) >= pleaStands || plea.From != c.plea.From {
+		c.pleaSince = now
+	} else if now.Sub(c.pleaAt) < pleadEvery/2 {
+		return // or a publisher could have its standby's relay dialled as often as it liked
+	}
+	if c.plea, c.pleaAt = plea, now; c.viewers(now) > 0 {
+		c.unsettledAt = now
+		c.connect(now, plea.From) // to find out whether they could be served from there
+	}
+	c.reviewNow(now)
+}
+
+// reviewPlea decides whether the camera is to go. It never leaves viewers that would then be dark, so it is not called back.
+func (c *camera) reviewPlea(now units.Instant) {
+	c.summoned = false
+	if !c.local(now) {
+		c.viewedAt = now
+		return
+	}
+	viewers := c.viewers(now)
+	if viewers > 0 {
+		c.viewedAt = now
+	}
+	from := c.plea.From
+	if now.Sub(c.pleaAt) >= pleaStands || from != c.heir(now) ||
+		slices.ContainsFunc(c.downstreams, func(d *downstream) bool { return d.need.From == from && now.Sub(d.heard) < dryAfter }) {
+		return
+	}
+	// Those who wait may be on their way here, and must not cross with it.
+	coming := now.Sub(max(c.viewerArrivedAt, c.soughtUntil.Add(-seekFor))) < arrival
+	c.summoned = c.pulls(now, from) || !coming && !c.pulled(now) && viewers <= c.plea.Standbys
+}
+
+// summonedNow reports whether those who pull the camera have had time to connect to where it is going.
+func (c *camera) summonedNow(now units.Instant) bool {
+	return c.summoned && (!c.pulled(now) || now.Sub(c.pleaSince) >= firstEviction)
+}
+
+// forlorn reports whether a camera that publishes here has lately had no viewer on this side of any cut.
+func (c *camera) forlorn(now units.Instant) bool {
+	return c.local(now) && now.Sub(c.viewedAt) >= dryAfter
+}
+
+// viewers returns how many are known to want the camera from this relay, here or on those that pull it.
+func (c *camera) viewers(now units.Instant) (n int) {
+	for _, w := range c.watchers {
+		if silent := now.Sub(w.heard); silent < unseatAfter/3 || !w.steered && silent < plainSilence {
+			n++
+		}
+	}
+	for _, d := range c.downstreams {
+		if now.Sub(d.heard) < pullTimeout {
+			n += d.need.Viewers
+		}
+	}
+	return n
+}
+
+// pulled reports whether another relay gets the camera from this one for its viewers.
+func (c *camera) pulled(now units.Instant) bool {
+	return slices.ContainsFunc(c.downstreams, func(d *downstream) bool { return d.need.Viewers > 0 && now.Sub(d.heard) < pullTimeout })
+}
+
+// pulls reports whether a relay answers this one's pull.
+func (c *camera) pulls(now units.Instant, relay session.Address) bool {
+	return slices.ContainsFunc(c.upstreams, func(u *upstream) bool { return u.relay == relay && u.heard != 0 && now.Sub(u.heard) < pullTimeout })
+}

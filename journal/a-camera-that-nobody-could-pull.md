@@ -1,0 +1,37 @@
+# A camera stayed where nobody could pull it
+
+**How it showed.** On real processes, in three ways. In each the viewers were dark for as long as the fault lasted.
+
+- Only the HTTP side of the camera's relay died, as when its proxy does. Its UDP sessions and its NATS lived on. WebSocket viewers lost their picture, and no newcomer got one.
+- One of two relays was cut off from the other and from the viewers, but not from the camera.
+- So were two of four, which held both of the camera's sessions.
+
+Found by a tester.
+
+**Cause.** A camera left only a relay that [knew itself to be cut off](cut-off.md), by hearing none of at least two peers. In these cases it hears some, or has only one.
+Nor can it learn the truth by asking: that a peer is silent does not say where the viewers are.
+
+**Fix.** The relay where the publisher stands by does know. If viewers have waited there for a second, or on a relay that pulls from it, and the camera's relay does not answer its pull, it sends a Plea, which the publisher
+passes on (`relay/plea.go`). That needs neither NATS nor any path between the two. The camera's relay then hands the camera over, as in a drain, but only if that leaves nobody behind:
+
+- it can pull from the other, which it tries first; or
+- nobody pulls from it, no viewer has found it in the last second, and all its own viewers stand by on the other.
+
+The publisher still sends each frame to one relay, so the camera is never shown from two places. After such a move it passes on no plea for 5 s, and twice as long each time, up to five minutes (`publisher/plea.go`).
+With two sites the standby may be on the wrong one. So a relay that has lost several peers, and has no viewer for a camera, sends its publisher to look for them, as it does [for a rival](bug-26-a-displaced-publisher-came-back.md).
+
+Plain clients needed two more things. A relay where the publisher stands by no longer answers 404 when it has lost the camera's relay. And a plain client was redirected to the dead proxy each time that it asked, since NATS still heard that relay.
+Now one that comes back within a minute is served where it asks, if the other does not answer this relay either (`server/detour.go`).
+
+**Tests.** `TestACameraLeavesARelayThatTakesNoOffers`, `TestACameraLeavesARelayThatIsCutOffFromItsViewersAndTheirRelays`, `TestViewersWhoCanFollowACameraDoNotKeepItFromThoseWhoCannotCome`,
+`TestARelayWhereTheCameraStandsByDoesNotTellAPlainPlayerThatThereIsNone`, `TestAViewerHasAPictureThoughTheProxyOfTheCamerasRelayIsDead` and `TestAPlainClientIsNotRedirectedToADeadProxyForEver` fail without it. `TestACameraStaysWithViewersWhoCouldNotFollowIt`,
+`TestACameraStaysWhenItsViewersCanComeToIt` and `TestPleasDoNotKeepACameraOnTheMove` hold it back. On real processes the three cases now cost 1.4, 1.9 and 2.3 s, once each. A stock player that joins by another relay has its picture in 3.8 s.
+
+**What it cost.** A new message, which an older publisher ignores, and so stays. Viewers who were well served on the old relay freeze once: for about 0.3 s if it can pull, and otherwise for a failover.
+Unwatched cameras dial for 3 s when a second relay is lost. A plain client that comes back to be redirected again can wait a second for the answer.
+
+**Still open.**
+
+- Viewers on both sides of a split who can each reach only their own: those away from the camera are dark (`TestViewersOnBothSidesOfASplitHaveAPicture`). To move the camera would only change who is dark.
+  It would take a publisher that sends to two relays, at twice its uplink. With two sites, any viewer on the camera's side holds it there, since its standby is on that side too.
+- A stock WHIP encoder has no standby, and cannot be moved. If its relay were to hang up on it, it would dial the URL that it was given, which may be the dead one, and its present viewers would be dark too.

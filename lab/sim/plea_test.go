@@ -1,0 +1,179 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/testkit"
+)
+
+// stranding tells a story on several seeds, half of them without the Bus. Viewer 0 has watched for ten seconds when it begins, and viewer 1 joins at 20 s.
+func stranding(t *testing.T, relays int, tell func(t *testing.T, s *story)) {
+	for seed := uint64(1); seed <= *rivalStories/2; seed++ {
+		t.Run(fmt.Sprintf("%d relays, seed %d", relays, seed), func(t *testing.T) {
+			t.Parallel()
+			faults := "[]"
+			if seed%2 == 0 {
+				faults = "[{at: 5s, do: control_down}]"
+			}
+			s := newStory(t, seed, fmt.Sprintf(`
+duration: 3m
+relays: %d
+links:
+  mast: {capacity: 8Mbps, delay: 15ms}
+  van: {capacity: 4Mbps, delay: 15ms}
+cameras:
+  - {name: drone, path: [mast], layers: [300kbps]}
+viewers:
+  - {name: early, path: [van], watch: {cameras: drone}, join: {at: 1s, over: 100ms}}
+  - {name: late, path: [van], watch: {cameras: drone}, join: {at: 20s, over: 1ms}}
+faults: %s
+`, relays, faults))
+			s.film(0)
+			s.until(11*time.Second + time.Duration(seed)*137*time.Millisecond%time.Second)
+			tell(t, s)
+		})
+	}
+}
+
+// sunder parts the camera's relay, and in a larger cluster its standby's, from the rest. The camera still reaches all.
+func (s *story) sunder() {
+	stats := s.encoders[0].Stats()
+	if s.byAddress[stats.Relay].side = 1; len(s.relays) > 2 {
+		s.byAddress[stats.Standby].side = 1
+	}
+}
+
+// confine lets a viewer reach only the relays of one side.
+func (s *story) confine(viewer, side int) {
+	h := s.hosts[len(s.scenario.Cameras)+viewer]
+	h.confined, h.side = true, side
+}
+
+func (s *story) darkAtMost(t *testing.T, viewer int, from, limit time.Duration) {
+	t.Helper()
+	if gap := s.longestGap(viewer, from); gap > limit {
+		t.Errorf("viewer %d had no picture for %v", viewer, gap)
+	}
+}
+
+func (s *story) movedAtMost(t *testing.T, times int) {
+	t.Helper()
+	if moves := s.encoders[0].Stats().Failovers; moves > times {
+		t.Errorf("the camera moved %d times", moves)
+	}
+}
+
+// Its sessions live on, and so does its Bus, so nothing tells it that nobody can come.
+func TestACameraLeavesARelayThatTakesNoOffers(t *testing.T) {
+	for _, relays := range []int{2, 3, 8} {
+		stranding(t, relays, func(t *testing.T, s *story) {
+			s.byAddress[s.encoders[0].Stats().Relay].shut = true
+			s.until(time.Minute)
+			s.darkAtMost(t, 0, 10*time.Second, 400*time.Millisecond) // the move takes a keyframe
+			s.darkAtMost(t, 1, 20*time.Second, 4*time.Second)
+			s.movedAtMost(t, 2) // it may go on to where they are
+		})
+	}
+}
+
+func TestACameraLeavesARelayThatIsCutOffFromItsViewersAndTheirRelays(t *testing.T) {
+	for _, relays := range []int{2, 4} {
+		stranding(t, relays, func(t *testing.T, s *story) {
+			s.sunder()
+			s.confine(0, 0)
+			s.confine(1, 0)
+			s.until(time.Minute)
+			s.darkAtMost(t, 0, 10*time.Second, 3*time.Second)
+			s.darkAtMost(t, 1, 20*time.Second, 3*time.Second)
+			s.movedAtMost(t, relays/2) // to their side, and then to their relay
+		})
+	}
+}
+
+func TestViewersWhoCanFollowACameraDoNotKeepItFromThoseWhoCannotCome(t *testing.T) {
+	stranding(t, 2, func(t *testing.T, s *story) {
+		s.sunder()
+		s.confine(1, 0)
+		s.until(time.Minute)
+		s.darkAtMost(t, 0, 10*time.Second, 1500*time.Millisecond)
+		s.darkAtMost(t, 1, 20*time.Second, 4*time.Second)
+		s.movedAtMost(t, 1)
+	})
+}
+
+func TestACameraStaysWithViewersWhoCouldNotFollowIt(t *testing.T) {
+	for _, relays := range []int{2, 4} {
+		stranding(t, relays, func(t *testing.T, s *story) {
+			s.sunder()
+			s.confine(0, 1)
+			s.confine(1, 0)
+			s.until(time.Minute)
+			s.darkAtMost(t, 0, 10*time.Second, 200*time.Millisecond)
+			s.movedAtMost(t, 0)
+		})
+	}
+}
+
+func TestACameraStaysWhenItsViewersCanComeToIt(t *testing.T) {
+	for _, relays := range []int{2, 4} {
+		stranding(t, relays, func(t *testing.T, s *story) {
+			s.sunder()
+			s.until(time.Minute)
+			s.darkAtMost(t, 0, 10*time.Second, 200*time.Millisecond)
+			s.movedAtMost(t, 0)
+		})
+	}
+}
+
+// Its viewer holds the camera beyond the cut, for so long that the other relay gives that one up.
+func TestARelayWhereTheCameraStandsByDoesNotTellAPlainPlayerThatThereIsNone(t *testing.T) {
+	stranding(t, 2, func(t *testing.T, s *story) {
+		standby := s.byAddress[s.encoders[0].Stats().Standby]
+		s.sunder()
+		s.byAddress[s.encoders[0].Stats().Relay].busSide = 1
+		s.confine(0, 1)
+		s.confine(1, 1)
+		s.until(30 * time.Second)
+		if no := standby.process.Admit(standby.now(), 1<<20, session.Request{Role: session.Watch, Camera: "drone-0"}); no != nil {
+			t.Errorf("it is told: %s", no.Detail)
+		}
+	})
+}
+
+// A publisher sends each frame to one relay.
+func TestViewersOnBothSidesOfASplitHaveAPicture(t *testing.T) {
+	if testkit.KnownBug(t, `had no picture`) {
+		return
+	}
+	stranding(t, 2, func(t *testing.T, s *story) {
+		s.sunder()
+		s.confine(0, 1)
+		s.confine(1, 0)
+		s.until(30 * time.Second)
+		s.darkAtMost(t, 1, 20*time.Second, 4*time.Second)
+	})
+}
+
+// Pleas are made to come without end, as some partial cut might.
+func TestPleasDoNotKeepACameraOnTheMove(t *testing.T) {
+	stranding(t, 2, func(t *testing.T, s *story) {
+		s.sunder()
+		s.confine(0, 0)
+		s.confine(1, 0)
+		for s.world.Now() < 150*time.Second { // its viewers are always on the side that it has left
+			s.until(s.world.Now() + 100*time.Millisecond)
+			here := slices.IndexFunc(s.relays, func(r *relay) bool { return r.process.Publishes("drone-0") })
+			if here >= 0 {
+				s.confine(0, 1-s.relays[here].side)
+				s.confine(1, 1-s.relays[here].side)
+			}
+		}
+		if moves := s.encoders[0].Stats().Failovers; moves < 2 || moves > 6 {
+			t.Errorf("the camera moved %d times", moves)
+		}
+	})
+}
