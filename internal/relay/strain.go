@@ -99,7 +99,7 @@ func (r *Relay) spare(l limit) int {
 	}
 	expected := r.expected()
 	viewers := (l.loop - expected.Loop) / viewerLoop
-	if cores := r.config.Cores; cores > 1 {
+	if cores := r.config.Cores; cores > 0 {
 		viewers = min(viewers, (l.cores*float64(cores)-expected.Cores-r.config.Siblings.Held().Expected)/viewerCores)
 	}
 	return int(viewers)

@@ -4,13 +4,9 @@ import (
 	"testing"
 
 	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/testkit"
 )
 
 func TestARushDoesNotBringInMoreViewersThanOneCoreCarries(t *testing.T) {
-	if testkit.KnownBug(t, `one core took \d+ viewers`) {
-		return
-	}
 	const carries = 540 // the most that docs/performance.md has measured
 	b := newBench(1200)
 	b.config.Cores = 1
