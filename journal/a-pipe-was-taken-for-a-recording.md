@@ -39,3 +39,5 @@ Such a container is now also told by its parameter sets, which are a record and 
 Found by a tester of the camera's sources. A file that another replaced by `mv` was taken for one that grows, and left for 15 s.
 Now the new one is opened at once, if the old had not been written for 15 s, and no oftener than that: a snapshot that is replaced again and again is live.
 The picture stops for as long as any start takes. `TestAFinishedFileThatIsReplacedIsNotWaitedFor` fails without it.
+
+The same tester found that VP9 was still dark, since it has no parameter sets. A codec that MPEG-TS cannot carry is now taken to have a header. `TestNorIsVP9WhichHasNoParameterSets` fails without that.

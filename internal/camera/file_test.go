@@ -152,10 +152,18 @@ func TestStandardInputIsGivenUpForASilenceOnlyIfItCanBeJoinedAgain(t *testing.T)
 
 // A copy from MPEG-TS or RTSP keeps their 90,000 ticks a second.
 func TestStandardInputInFragmentedMP4IsNotGivenUpForASilence(t *testing.T) {
+	outlivesASilence(t, "libx264 -preset ultrafast")
+}
+
+func TestNorIsVP9WhichHasNoParameterSets(t *testing.T) {
+	outlivesASilence(t, "libvpx-vp9 -deadline realtime -cpu-used 8 -lag-in-frames 0")
+}
+
+func outlivesASilence(t *testing.T, encoder string) {
 	stdin := testkit.Must(syscall.Dup(0))
 	defer syscall.Close(stdin)
 	defer unix.Dup2(stdin, 0)
-	video := testkit.Must(exec.Command("ffmpeg", strings.Fields(`-f lavfi -i testsrc2=duration=2 -c:v libx264 -preset ultrafast
+	video := testkit.Must(exec.Command("ffmpeg", strings.Fields(`-f lavfi -i testsrc2=duration=2 -c:v `+encoder+`
 		-video_track_timescale 90000 -movflags empty_moov+frag_every_frame -f mp4 -`)...).Output())
 	ours, theirs, _ := os.Pipe()
 	unix.Dup2(int(ours.Fd()), 0)

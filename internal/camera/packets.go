@@ -35,7 +35,7 @@ func (d *decoder) watchPackets(packets io.Reader) {
 			if codec, ok := strings.CutPrefix(lines.Text(), "#codec_id 0: "); ok {
 				start.codec = codec
 				d.untimed.Store(untimed(codec, int(seconds), int(ticks)))
-				if !d.untimed.Load() && ticks != ticksPerSecond {
+				if !d.untimed.Load() && (ticks != ticksPerSecond || needsHeader(codec)) {
 					d.headed.Store(true)
 				}
 			}
@@ -160,6 +160,11 @@ func (f *follower) follow(d *decoder, start []byte, key bool, dts int64) {
 		f.sequence.newest = slice{}
 	}
 	d.bFrames.Store(int32(reorderedBy(f.sequence.reorders(s), f.headers.depth())))
+}
+
+// needsHeader reports whether a codec has no place in MPEG-TS, so that its container must have a header. These have no record to show that.
+func needsHeader(codec string) bool {
+	return codec == "vp8" || codec == "vp9" || codec == "mjpeg"
 }
 
 // hasRecord reports whether a keyframe's parameter sets came in a container's header, as in MP4: they are then a record
