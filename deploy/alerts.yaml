@@ -46,7 +46,10 @@ groups:
         annotations: {summary: "{{ $labels.instance }} could not take on a dead neighbour's viewers."}
 
       - alert: NoRoomForAFailure
-        expr: sum(steadycast_viewers) > sum(steadycast_capacity_viewers) - max(steadycast_capacity_viewers) and count(steadycast_ready) > 1
+        # A relay that is not ready seats nobody.
+        expr: >
+          sum(steadycast_viewers) > sum(steadycast_capacity_viewers * steadycast_ready) - max(steadycast_capacity_viewers * steadycast_ready)
+          and count(steadycast_ready) > 1
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "If one relay fails, the rest cannot seat its viewers. Add a relay."}

@@ -59,6 +59,17 @@ tests:
           - {labels: '{alertname="NoRoomForAFailure"}', value: 1}
           - {labels: '{alertname="OffersRefused"}', value: 1}
 
+  - name: the spare relay is up, and admits nobody
+    interval: 1m
+    input_series:
+      - *aReady
+      - *aSeats
+      - *bSeats
+      - *watching
+      - {series: 'steadycast_ready{instance="b"}', values: 0x30}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="NoRoomForAFailure"}', value: 1}]}
+
   - name: the media port is closed
     interval: 1m
     input_series:
