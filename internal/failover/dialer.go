@@ -44,7 +44,8 @@ const (
 
 type candidate struct {
 	relay     session.Address
-	dialled   units.Instant // last, in this race
+	ledTo     session.Address // the Name of the last session to open
+	dialled   units.Instant   // last, in this race
 	notBefore units.Instant
 	refusals  int
 	shunned   units.Instant // until
@@ -272,11 +273,11 @@ func (d *dialer) settled() {
 
 // standbyFor returns the relay to dial for a standby, if any. One that works
 // is given up only for the first in the order, where the camera would go.
-func (d *dialer) standbyFor(now units.Instant, active session.Address, have *Line) session.Address {
+func (d *dialer) standbyFor(now units.Instant, active, have *Line) session.Address {
 	for _, c := range d.order {
 		switch {
-		case c.relay == active:
-		case d.stopped, have != nil && (c.relay == have.Relay || now < c.shunned):
+		case active.goesBy(c.relay):
+		case d.stopped, have != nil && (have.goesBy(c.relay) || now < c.shunned):
 			return ""
 		case now >= c.shunned:
 			return c.relay
@@ -284,7 +285,7 @@ func (d *dialer) standbyFor(now units.Instant, active session.Address, have *Lin
 	}
 	// All have failed lately, but any standby is better than none.
 	for _, c := range d.order {
-		if c.relay != active && now.Sub(c.shunned.Add(-c.shunFor)) >= leastShun {
+		if !active.goesBy(c.relay) && c.ledTo != active.Name() && now.Sub(c.shunned.Add(-c.shunFor)) >= leastShun {
 			return c.relay
 		}
 	}
@@ -331,12 +332,12 @@ func (d *dialer) take(id session.ID) *candidate {
 }
 
 // opened returns the relay of a session that has opened, if it was dialled, and whether that relay had been missing.
-func (d *dialer) opened(id session.ID) (relay session.Address, returned bool) {
+func (d *dialer) opened(id session.ID, name session.Address) (relay session.Address, returned bool) {
 	c := d.take(id)
 	if c == nil {
 		return "", false
 	}
-	d.refusal, d.denier, c.served = nil, nil, true
+	d.refusal, d.denier, c.served, c.ledTo = nil, nil, true, name
 	returned, c.missing = c.missing, false
 	return c.relay, returned
 }

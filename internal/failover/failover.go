@@ -181,7 +181,7 @@ func (ls *Lines) Line(id session.ID) *Line {
 
 // Opened takes a session that has opened, as a spare line.
 func (ls *Lines) Opened(now units.Instant, id session.ID, terms session.Terms) *Line {
-	relay, returned := ls.dialer.opened(id)
+	relay, returned := ls.dialer.opened(id, terms.Name)
 	if relay == "" {
 		return nil
 	}
@@ -252,5 +252,6 @@ func (ls *Lines) Receive(now units.Instant, l *Line, kind control.Kind, body []b
 }
 
 func (ls *Lines) rank() {
-	slices.SortStableFunc(ls.spares, func(a, b *Line) int { return ls.dialer.rank(a.Relay) - ls.dialer.rank(b.Relay) })
+	rank := func(l *Line) int { return min(ls.dialer.rank(l.Relay), ls.dialer.rank(l.Name())) }
+	slices.SortStableFunc(ls.spares, func(a, b *Line) int { return rank(a) - rank(b) })
 }

@@ -59,6 +59,18 @@ type Line struct {
 	surges bool
 }
 
+// Name returns what other relays call the line's relay. Relay is only what was dialled, which may be
+// a balancer or an alias. A Name is for comparing and telling, and is not dialled until a relay refers to it.
+func (l *Line) Name() session.Address {
+	if l.Terms.Name != "" {
+		return l.Terms.Name
+	}
+	return l.Relay
+}
+
+// goesBy reports whether the line's relay is known by an address.
+func (l *Line) goesBy(relay session.Address) bool { return relay == l.Relay || relay == l.Terms.Name }
+
 // RTT returns the line's smoothed round trip.
 func (l *Line) RTT() time.Duration {
 	if l.rtt == 0 {
@@ -120,7 +132,7 @@ func (ls *Lines) ping(now units.Instant, l *Line, every time.Duration, partner *
 		l.waiting = now
 	}
 	if partner != nil {
-		standing := control.Standing{Partner: partner.Relay, Seeking: partner.Route.Adrift}
+		standing := control.Standing{Partner: partner.Name(), Seeking: partner.Route.Adrift}
 		if ls.mayNeed(now, l) {
 			// To name a partner is to ask that a seat be kept for the day when all its viewers come.
 			// That may be refused where there is a seat for this one, who needs it now.

@@ -73,7 +73,7 @@ func (ls *Lines) search(now units.Instant, active *Line) units.Instant {
 		found := unconnected
 		for _, l := range append([]*Line{active}, ls.spares...) {
 			switch {
-			case l == nil || l.Relay != relay:
+			case l == nil || !l.goesBy(relay):
 			case !ls.silent(now, l):
 				return connected
 			default:
@@ -87,7 +87,7 @@ func (ls *Lines) search(now units.Instant, active *Line) units.Instant {
 // keepStandby is the work of calm times: to have one spare line, that answers,
 // on the relay that the camera itself would move to.
 func (ls *Lines) keepStandby(now units.Instant) units.Instant {
-	if dead := ls.Spare(func(l *Line) bool { return l.Relay == ls.Active.Relay || ls.outdone(l) || ls.remote(l) }); dead != nil {
+	if dead := ls.Spare(func(l *Line) bool { return ls.twin(l) || ls.outdone(l) || ls.remote(l) }); dead != nil {
 		ls.Shun(now, dead.Relay)
 		ls.Drop(dead)
 	}
@@ -95,7 +95,7 @@ func (ls *Lines) keepStandby(now units.Instant) units.Instant {
 		ls.closeSpares(ls.spares[0])
 	}
 	ls.yield(now)
-	want := ls.dialer.standbyFor(now, ls.Active.Relay, ls.Spare(func(*Line) bool { return true }))
+	want := ls.dialer.standbyFor(now, ls.Active, ls.Spare(func(*Line) bool { return true }))
 	if want == "" {
 		ls.standbyAt = 0
 	} else if ls.standbyAt == 0 {
@@ -109,6 +109,11 @@ func (ls *Lines) keepStandby(now units.Instant) units.Instant {
 		return ls.standbyAt
 	}
 	return units.Never
+}
+
+// twin reports whether a spare leads to the active relay.
+func (ls *Lines) twin(l *Line) bool {
+	return l.Relay == ls.Active.Relay || l.Name() == ls.Active.Name()
 }
 
 // remote reports whether a spare's relay is cut off from a cluster that has the camera.

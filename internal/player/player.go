@@ -98,6 +98,13 @@ func (p *Player) Stepped(now units.Instant, connection session.ID, step Step) {
 	p.carriers.stepped(now, connection, step)
 }
 
+// Named says what a connection's relay calls itself. It comes with the relay's answer.
+func (p *Player) Named(connection session.ID, name session.Address) {
+	if _, a := p.carriers.find(connection); a != nil {
+		a.name = name
+	}
+}
+
 // Ended says that a connection has ended, or could not be made.
 func (p *Player) Ended(now units.Instant, connection session.ID) {
 	p.carriers.ended(now, connection, session.Refusal{Reason: session.Ended}, false)

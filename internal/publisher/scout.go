@@ -28,7 +28,7 @@ func (p *Publisher) scout(route control.Route) {
 
 // endScouting ends the search if a line that has opened shows that it has got past the first relay.
 func (p *Publisher) endScouting(l *failover.Line) {
-	if p.lines.Scout && p.lines.Searching() && l.Relay != p.sentTo {
+	if p.lines.Scout && p.lines.Searching() && l.Name() != p.sentTo {
 		p.scouted = true
 	}
 }

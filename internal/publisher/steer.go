@@ -76,7 +76,7 @@ func (p *Publisher) steer(now units.Instant) units.Instant {
 // expects reports whether a relay that is leaving has had others start to pull
 // from that line's relay, so that their viewers will not notice the move.
 func expects(route control.Route, to *failover.Line) bool {
-	return route.Leaving && len(route.Relays) > 0 && route.Relays[0] == to.Relay
+	return route.Leaving && len(route.Relays) > 0 && route.Relays[0] == to.Name()
 }
 
 func (p *Publisher) activate(now units.Instant, l *failover.Line) {

@@ -36,6 +36,8 @@ const (
 	largeOffer                      = 16 << 10
 	largeOfferRate, largeOfferBurst = 25, 25
 	largeOfferWait                  = 5 * time.Second
+	// So many requests a second are passed on to other relays, where they must not use up this one's requestRate.
+	passOnRate, passOnBurst = 30, 600
 )
 
 // crowd keeps any one network from taking all the connections, or the CPU that video needs.
@@ -44,7 +46,7 @@ type crowd struct {
 	open     *connlimit.Table[net.Conn]
 	networks map[netip.Prefix]*network
 
-	largeOffers *rate.Limiter
+	largeOffers, passedOn *rate.Limiter
 }
 
 // network is the addresses that one client can be taken to command.
@@ -56,7 +58,7 @@ type network struct {
 func newCrowd() *crowd {
 	return &crowd{
 		open: connlimit.New[net.Conn](connectionLimit), networks: map[netip.Prefix]*network{},
-		largeOffers: rate.NewLimiter(largeOfferRate, largeOfferBurst),
+		largeOffers: rate.NewLimiter(largeOfferRate, largeOfferBurst), passedOn: rate.NewLimiter(passOnRate, passOnBurst),
 	}
 }
 

@@ -59,6 +59,7 @@ func (s *Server) offer(role session.Role) handler {
 			s.auditCamera(r.Context(), want.Camera)
 		}
 		w.Header().Set("Location", s.sessionURL(query, key))
+		w.Header().Set(whip.NameHeader, string(s.addrs.URL))
 		w.Header().Set("Content-Type", whip.SDP)
 		w.Header().Set("Content-Length", strconv.Itoa(len(answer))) // not every camera reads chunks
 		w.WriteHeader(http.StatusCreated)
@@ -98,6 +99,7 @@ func (s *Server) enrol(w http.ResponseWriter, r *http.Request, entitled *resourc
 		return "", turnAway(w, r, entitled.request, *refusal)
 	}
 	s.log.Info("session accepted", entitled.attrs("from", r.RemoteAddr)...)
+	entitled.key = s.newKey()
 	return s.sessions.add(*entitled), nil
 }
 
@@ -191,10 +193,10 @@ var noSession = refuse(http.StatusNotFound, "there is no such session; it may ha
 
 // hangUp ends a session. Its URL is proof enough: only who made the offer was
 // told it, and a camera whose token was in the offer's URL sends none here.
-func (s *Server) hangUp(_ http.ResponseWriter, r *http.Request) *problem {
+func (s *Server) hangUp(w http.ResponseWriter, r *http.Request) *problem {
 	found, ok := s.sessions.take(r.PathValue("key"))
 	if !ok {
-		return noSession
+		return s.passOn(w, r)
 	}
 	s.end(found, session.Refusal{Reason: session.Ended})
 	return nil
@@ -205,7 +207,9 @@ func (s *Server) hangUp(_ http.ResponseWriter, r *http.Request) *problem {
 func (s *Server) patch(w http.ResponseWriter, r *http.Request) *problem {
 	found, ok := s.sessions.find(r.PathValue("key"))
 	switch {
-	case !ok:
+	case !ok && r.ContentLength == 0:
+		return s.passOn(w, r)
+	case !ok && s.ownerOf(r.PathValue("key")) == "": // any relay can answer what follows
 		return noSession
 	case r.ContentLength == 0:
 		pass, no := s.door.admit(r, found.request)

@@ -3,7 +3,6 @@ package server
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"sync"
 	"time"
 
@@ -79,7 +78,6 @@ func (ss *sessions) uncount(holder string) {
 
 // add lists a session, and returns its key.
 func (ss *sessions) add(r resource) string {
-	r.key = rand.Text()
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	if _, over := ss.over[r.id]; over {

@@ -31,7 +31,7 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) *problem {
 	}
 	// The session is judged first, while the connection still counts against its address.
 	accepted, key, no := s.admitToWebSocket(w, r)
-	greeting := whip.Greeting{Status: http.StatusCreated, Session: "/session/" + key}
+	greeting := whip.Greeting{Status: http.StatusCreated, Session: "/session/" + key, Name: string(s.addrs.URL)}
 	if no != nil {
 		s.refusals.note(r, no)
 		greeting = whip.Greeting{Status: no.status, Problem: &no.Problem}

@@ -109,6 +109,8 @@ type Terms struct {
 	WebSocket bool
 	// RoundTrip is at least the path's, as the handshake showed it. It is zero unless we answered the offer.
 	RoundTrip time.Duration
+	// Name is what a relay that was dialled calls itself, if it said. It may not be reachable by that.
+	Name Address
 }
 
 // Format is one codec's payload types. Zero means not agreed. Parity (see

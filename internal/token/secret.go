@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/base32"
 	"errors"
 	"fmt"
 	"time"
@@ -43,6 +44,11 @@ func (s Secret) Credential(scope string, now time.Time) string {
 		Subject: scope, Audience: jwt.ClaimStrings{clusterAudience}, ExpiresAt: jwt.NewNumericDate(now.Add(credentialLife)),
 	}).SignedString(s.derive("credential")) // HMAC fails only for a key that is not bytes
 	return text
+}
+
+// Mark returns a few letters for a text, which only a holder of the secret can work out.
+func (s Secret) Mark(text string) string {
+	return base32.StdEncoding.EncodeToString(s.derive("mark " + text)[:10])
 }
 
 // ErrStranger is returned for a credential or certificate from outside the cluster.

@@ -64,4 +64,6 @@ type Answer struct {
 	// Hangup, if set, tells the relay that the session is over: WHIP's DELETE.
 	// It is called once, off the loop, however the session ended.
 	Hangup func(ctx context.Context)
+	// Name is what the relay calls itself, if it said.
+	Name session.Address
 }

@@ -129,6 +129,7 @@ func (e *Endpoint) call(p *peer, relay session.Address, request session.Request)
 	if err != nil {
 		return &session.Refusal{Reason: session.Unreachable, Detail: err.Error()}
 	}
+	agreed.Terms.Name = answer.Name
 	if !e.inbox.put(func(units.Instant) { e.connect(p, request, local, agreed, conn) }) {
 		conn.Close()
 	}

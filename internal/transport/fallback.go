@@ -81,6 +81,7 @@ func (e *Endpoint) dialWebSocket(p *peer, request session.Request) *session.Refu
 		}
 		p.caller.withdraw()
 		p.Terms = session.WebSocketTerms()
+		p.Terms.Name = socket.Name
 		e.openOn(p, socket)
 	})
 	if !queued {

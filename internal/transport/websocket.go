@@ -24,6 +24,8 @@ type WebSocket struct {
 	Conn     net.Conn // that it is on; a relay's must come from [Counted]
 	// Hangup, if set, is called once when a dialled session is over.
 	Hangup func()
+	// Name is what a relay that was dialled calls itself, if it said.
+	Name session.Address
 }
 
 // Close ends the connection, without waiting for the far end.

@@ -56,7 +56,7 @@ func (v *Viewer) beginHandover(now units.Instant) bool {
 	}
 	length := leaseFor(heir.RTT(), v.config.ReportsPerSecond)
 	v.handover = &handover{heir: heir, lease: lease{length: length}, Handover: control.Handover{
-		Ticket: v.config.Rand.Uint32(), To: heir.Relay, Epoch: v.epoch + 1, LeaseMs: int(length / time.Millisecond),
+		Ticket: v.config.Rand.Uint32(), To: heir.Name(), Epoch: v.epoch + 1, LeaseMs: int(length / time.Millisecond),
 	}}
 	return true
 }

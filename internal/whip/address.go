@@ -8,6 +8,9 @@ import (
 	"github.com/steadycast/steadycast/internal/session"
 )
 
+// NameHeader, in the answer to an offer, is the relay's own URL, whichever one it was reached by.
+const NameHeader = "Steadycast-Relay"
+
 // ParseAddress reads a relay's URL as a person wrote it. Addresses are compared
 // and hashed as text, so this is where they get their one spelling.
 func ParseAddress(text string) (session.Address, error) {

@@ -90,10 +90,11 @@ func (d *Dialer) Signal(ctx context.Context, relay session.Address, request sess
 		return transport.Answer{}, d.unlessRenewed(renewals, refusal(response, body))
 	}
 	resource, forget := d.remember(response.Request.URL, response.Header.Get("Location"), request, renewals)
+	name, _ := ParseAddress(response.Header.Get(NameHeader))
 	if resource == "" {
-		return transport.Answer{SDP: string(body)}, nil
+		return transport.Answer{SDP: string(body), Name: name}, nil
 	}
-	return transport.Answer{SDP: string(body), Hangup: func(ctx context.Context) {
+	return transport.Answer{SDP: string(body), Name: name, Hangup: func(ctx context.Context) {
 		forget()
 		d.do(ctx, http.MethodDelete, resource, d.token(request), "", MaxSDP) // unheard, the relay times the session out
 	}}, nil
@@ -217,6 +218,18 @@ func (d *Dialer) Get(ctx context.Context, relay session.Address, path, token str
 	default:
 		return nil
 	}
+}
+
+// PassOn makes a client's request, which has no body, of another relay. It returns the status, and what came with a refusal.
+func (d *Dialer) PassOn(ctx context.Context, relay session.Address, method, path, token string) (status int, problem Problem, err error) {
+	response, body, err := d.do(ctx, method, string(relay)+path, token, "", MaxSDP)
+	if err != nil {
+		return 0, problem, err
+	}
+	if response.StatusCode >= http.StatusMultipleChoices && (json.Unmarshal(body, &problem) != nil || problem.Error == "") {
+		return 0, problem, errors.New("what answered was no relay")
+	}
+	return response.StatusCode, problem, nil
 }
 
 // Close lets go of idle connections.

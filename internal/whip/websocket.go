@@ -30,6 +30,7 @@ const (
 type Greeting struct {
 	Status  int    `json:"status"`
 	Session string `json:"session,omitempty"` // with 201: the path at which its token is renewed
+	Name    string `json:"name,omitempty"`    // with 201: as NameHeader
 	*Problem
 }
 
@@ -79,6 +80,7 @@ func (d *Dialer) Upgrade(ctx context.Context, relay session.Address, request ses
 		return transport.WebSocket{}, d.unlessRenewed(renewals, greeting.refusal(greeting.Status))
 	}
 	_, socket.Hangup = d.remember(target, greeting.Session, request, renewals)
+	socket.Name, _ = ParseAddress(greeting.Name)
 	return socket, nil
 }
 

@@ -68,6 +68,13 @@ func stepped(id uint32, now float64, connection, step uint32) {
 	players[id].Stepped(instant(now), session.ID(connection), player.Step(step))
 }
 
+// named reads what a connection's relay calls itself.
+//
+//go:wasmexport named
+func named(id, connection, size uint32) {
+	players[id].Named(session.ID(connection), session.Address(inbox[:size]))
+}
+
 // ended takes a refusal's HTTP status, or else zero, and reads a better relay and an error.
 //
 //go:wasmexport ended

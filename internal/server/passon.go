@@ -1,0 +1,60 @@
+package server
+
+import (
+	"context"
+	"crypto/rand"
+	"net/http"
+	"strings"
+
+	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/whip"
+)
+
+// A session that was opened through a balancer is renewed and ended through it, and so at any relay. A redirect
+// would not do: a browser drops its token there, and our own clients take theirs to no address that an answer names.
+
+// newKey returns the secret in a session's URL. Its mark tells the other relays, and nobody else, whose it is.
+func (s *Server) newKey() string { return s.marked(rand.Text(), s.addrs.URL) }
+
+func (s *Server) marked(random string, owner session.Address) string {
+	return random + "-" + s.config.Secret.Mark(random+" "+string(owner))
+}
+
+// ownerOf returns the peer that made a key, or "".
+func (s *Server) ownerOf(key string) session.Address {
+	const longest = 64
+	random, _, ok := strings.Cut(key, "-")
+	if !ok || len(key) > longest {
+		return ""
+	}
+	for _, peer := range s.knownPeers() {
+		if s.marked(random, peer.Address) == key {
+			return peer.Address
+		}
+	}
+	return ""
+}
+
+// passOn answers a request for a session that is not here with its owner's answer.
+func (s *Server) passOn(w http.ResponseWriter, r *http.Request) *problem {
+	key := r.PathValue("key")
+	owner := s.ownerOf(key)
+	if owner == "" || r.URL.Query().Has("passed") {
+		return noSession
+	}
+	unreached := refuse(http.StatusServiceUnavailable, "this session is on another relay, which cannot be asked just now; try again")
+	ctx, cancel := context.WithTimeout(r.Context(), 2*peerPatience)
+	defer cancel()
+	if !s.crowd.passedOn.Allow() || s.peers.Identify(ctx, owner) != whip.Relay { // a dead relay's address may be another's by now
+		return unreached
+	}
+	status, said, err := s.peers.PassOn(ctx, owner, r.Method, "/session/"+key+"?passed=1", bearer(r))
+	switch {
+	case err != nil:
+		return unreached
+	case said.Error != "":
+		return &problem{status, said}
+	}
+	w.WriteHeader(status)
+	return nil
+}
