@@ -11,3 +11,5 @@ Found by a tester of the operator's tools.
 **Test.** `TestABadTokenThatNoRelayCouldJudgeDoesNotDisplaceAGoodOne`.
 
 **A fault of the fix,** found by a tester of it. A restarted relay's 404 for a session that it never had passed for its taking the token, so a refused one still displaced the good one: 2 to 4 clients of 12. Only a 204 counts now (`TestASessionThatHasEndedVouchesForNoToken`).
+
+**Cost,** by reading and not measured. One more dial when a new token is denied.

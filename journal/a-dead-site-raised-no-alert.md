@@ -11,3 +11,5 @@ Found by a tester of the operator's tools.
 **Tests.** `TestAViewerThatFallsSilentIsCounted`, and three cases in `deploy/alerts_test.yaml`, which `promtool` runs and `make test` does not.
 
 **A gap in the fix,** found by a tester of it. A WebSocket is reset before its seat goes, and so was not counted; nor was a plain player. A session that ends in silence now is (`TestAViewerWhoseSessionEndsInSilenceIsCounted`).
+
+**Cost,** by reading and not measured. One more metric. The alert can also fire when many viewers leave without a word at once.

@@ -9,3 +9,5 @@ Found by a tester of the clients.
 **Fix.** It is also told of those that the last moving picture used, which it tries last.
 
 **Test.** `TestAHopCanUseTheRelayThatThePageIsPlayingFrom`, in Chromium.
+
+**Cost,** by reading and not measured. A hop may dial a few more relays, last.

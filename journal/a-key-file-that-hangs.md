@@ -9,3 +9,5 @@ Found by a tester of the operator's tools.
 **Fix.** Each read has a goroutine of its own, one at a time. One that takes 5 s counts in `steadycast_broken_files`.
 
 **Test.** `TestAKeyFileThatHangsKeepsNoSessionAliveAndIsLoud`.
+
+**Cost,** by reading and not measured. A read that hangs keeps a thread until it ends.

@@ -9,3 +9,5 @@ Found by a tester of the core.
 **Fix.** Not once that session has been silent for 10 s.
 
 **Test.** `TestACameraThatWasKilledIsNotOfferedWhileItsSessionLingers`.
+
+**Cost,** by reading and not measured. A plain player that calls while a camera has been silent for over 10 s gets 404, and must call again.

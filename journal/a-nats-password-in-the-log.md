@@ -9,3 +9,5 @@ Found by a tester of the operator's tools.
 **Fix.** That error is replaced by one that says how to escape a password.
 
 **Test.** `TestAnAddressThatMakesNoSenseIsNotQuotedWithItsPassword`.
+
+**Cost,** by reading and not measured. The error no longer says which address is wrong.

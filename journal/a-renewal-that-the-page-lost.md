@@ -9,3 +9,5 @@ Found by a tester of the clients.
 **Fix.** It is sent each second until a relay answers, and every 3 s while it is refused, for as long as the session and the token stand.
 
 **Tests.** `web/test/peer.test.js` fails without the fix. Also `web/test/renewal.test.js`.
+
+**Cost,** by reading and not measured. A request a second during an outage.

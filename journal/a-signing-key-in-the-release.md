@@ -9,3 +9,5 @@ Found by a tester of the operator's tools.
 **Fix.** The files are named, and those patterns match at any depth. The Docker build was not run. Whoever has made a release from such a checkout must rotate that key.
 
 **Test.** `TestAReleaseHasTheFilesOfDeployAndNoSecretThatLiesBesideThem`, which also fails if a new file is left out.
+
+**Cost,** by reading and not measured. A new file in `deploy/` must be named in the Makefile.

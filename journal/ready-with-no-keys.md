@@ -6,6 +6,8 @@ Found by a tester of the operator's tools.
 
 **Cause.** Only the loops were asked, and they know nothing of keys.
 
-**Fix.** Both also ask whether there is a key. Other relays still send it clients, and `NoKeys` still fires.
+**Fix.** Both also ask whether there is a key. `NoKeys` still fires, and [its clients are sent on](a-relay-with-no-keys-ended-clients.md).
 
 **Test.** `TestARelayWithNoKeysIsNotReady`.
+
+**Cost,** by reading and not measured. A balancer takes such a relay out, as it should.

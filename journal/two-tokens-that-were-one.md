@@ -9,3 +9,5 @@ Found by a tester of the operator's tools.
 **Fix.** Each has a random `jti`, which makes it 28 bytes longer.
 
 **Test.** `TestTwoTokensWithOneGrantAreTwo`.
+
+**Cost,** by reading and not measured. Those 28 bytes, in each request.
