@@ -8,6 +8,7 @@ import (
 	"github.com/steadycast/steadycast/internal/bwe/ramp"
 	"github.com/steadycast/steadycast/internal/media"
 	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/testkit"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
@@ -148,5 +149,18 @@ func TestViewersWhoFailOverTogetherStayWithTheirAddress(t *testing.T) {
 		if w.run(round / 2); !w.groups[1].introduced {
 			t.Fatal("they are taken for strangers")
 		}
+	}
+}
+
+// The others cannot tell it from one that has died, whose part must not be kept for ever.
+func TestAStatedCapacityHoldsHoweverLongOneRelayIsUnheard(t *testing.T) {
+	if testkit.KnownBug(t, `layers .* fill`) {
+		return
+	}
+	w, l := site()
+	w.cut = w.groups[0]
+	w.run(longestUnheard + time.Minute)
+	if l.rate = 30 * mbps; w.fill(l) > 0.85 {
+		t.Errorf("layers %v fill %.2f", layers(w.viewers), w.fill(l))
 	}
 }
