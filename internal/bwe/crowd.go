@@ -25,6 +25,9 @@ func (p *Policy) takeShare(now units.Instant, v *View, in *selector.Input) {
 		Policed: p.estimate.Limiter == capacity.Policer, Deaf: p.deaf(now) || v.Deaf && !p.share.Crowded,
 		Spare: v.Room - v.Reserved, Gauge: v.Gauge, Clock: v.Beat, Moved: v.Moved,
 	}, p.random)
+	if p.share.Overrun {
+		p.capacity.Overloaded(v.Gauge)
+	}
 	if in.Cap = min(in.Cap, p.share.Most); !p.share.Held {
 		return
 	}

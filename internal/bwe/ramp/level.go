@@ -56,6 +56,14 @@ func (l *Level) Take(r Reading, wary bool) {
 // Unsettle keeps the level, but has the next reading believed.
 func (l *Level) Unsettle() { l.Readings[0], l.N = l.Rate, min(l.N, 1) }
 
+// Scale changes the level and all that it rests on, by a factor that is known without a reading.
+func (l *Level) Scale(factor float64) {
+	for i := range l.Readings {
+		l.Readings[i] = l.Readings[i].Times(factor)
+	}
+	l.Rate, l.Outlier = l.Rate.Times(factor), l.Outlier.Times(factor)
+}
+
 // Limited reports whether a reading has found a limit, believed or not. On a link with room for
 // all there is none to settle: its ramps stop short of the level, and so add nothing to it.
 func (l *Level) Limited() bool { return l.Full || l.Outlier != 0 }

@@ -53,6 +53,7 @@ func (d *drops) overflowing(g *path.Gauge) bool {
 // that follow. A group adds those up at once. A viewer by itself must average over ramps.
 type Policer struct {
 	Rate     units.Bitrate // the mean of what got through
+	onset    units.Bitrate // and of where the drops began
 	readings float64
 	signs    int // less the readings that found a queue
 }
@@ -62,6 +63,8 @@ const (
 	passedError = 0.3
 	// mostReadings keeps the mean moving, should the rate change.
 	mostReadings, mostSigns = 12, 3
+	// A rate that has been scaled is as good as grownReadings.
+	grownReadings = 6
 )
 
 // Take adds a reading of a full link.
@@ -74,6 +77,20 @@ func (p *Policer) Take(r Reading) {
 	}
 	p.signs, p.readings = min(p.signs+1, mostSigns), min(p.readings+1, mostReadings)
 	p.Rate += (r.Level.Times(min(r.Passed, 1)) - p.Rate).Times(1 / p.readings)
+	p.onset += (r.Level - p.onset).Times(1 / p.readings)
+}
+
+// RateAt returns the rate that goes with drops that begin at a level.
+func (p *Policer) RateAt(level units.Bitrate) units.Bitrate {
+	return p.Rate.Times(float64(level) / float64(max(p.onset, 1)))
+}
+
+// Grow takes a level that two ramps in a row have reached. If that is well past where the drops used to begin, which is read
+// far better than the rate, the rate has grown as much. The mean would take minutes to show it.
+func (p *Policer) Grow(level units.Bitrate) {
+	if p.Found() && level > p.onset.Times(WideMargin*WideMargin) {
+		p.Rate, p.onset, p.readings = p.RateAt(level), level, min(p.readings, grownReadings)
+	}
 }
 
 // Found reports whether there is one.

@@ -35,6 +35,14 @@ type Reading struct {
 	Dropped bool
 }
 
+// Rate returns what the link was carrying at the Level.
+func (r Reading) Rate() units.Bitrate {
+	if r.Passed == 0 {
+		return r.Level
+	}
+	return r.Level.Times(min(r.Passed, 1))
+}
+
 // point is the mean delay of the packets of one step, in seconds from the ramp's beginning.
 type point struct {
 	at, delay float64

@@ -52,6 +52,8 @@ func (g *Group) allot(now units.Instant, afterRamp bool) {
 	if g.isolated {
 		room.Most, tooMuch = g.isolatedLimits(now, room)
 	}
+	// Latecomers come in runs, and leftovers take a round or two to give back. So the usual slack goes first.
+	room.Most -= d.Expected + min(d.Expected, room.Most.Times(highWater-lowWater))
 	earlier := g.tallies.before(g.self).sum().Demand
 	overfull := d.Reserved > room.Most.Times(highWater) && d.leftovers().Steps > 0
 	switch {
@@ -134,7 +136,7 @@ func (g *Group) handOut(now units.Instant, earlier *demand) {
 	if g.link.Policed && !g.obeysOperator() {
 		fill = policedLowWater
 	}
-	spare := g.share.Least.Times(fill*g.totalWeight()) - g.total.Demand.Reserved
+	spare := g.share.Least.Times(fill*g.totalWeight()) - g.total.Demand.Reserved - g.total.Demand.Expected
 	for l := media.Base + 1; l < media.MaxLayers; l++ {
 		left := spare - earlier.Wants[l].Rate
 		for m := range g.pool(now) {
@@ -233,7 +235,7 @@ func (m *Member) surplus(share units.Bitrate) (upgrades, bool) {
 // wants returns the step to its next layer, if leftovers may go to that now.
 func (m *Member) wants(now units.Instant, share units.Bitrate) (upgrades, bool) {
 	l := m.needs.Above(m.next)
-	if !m.mayTake(l) || m.planned(share) != m.next || !m.agreed || now < m.passedOverUntil {
+	if !m.mayTake(l) || m.planned(share) != m.next || !m.agreed || now < m.passedOverUntil || m.spent(now) {
 		return upgrades{}, false
 	}
 	return upgrades{1, m.edge(l) - m.edge(m.next)}, true

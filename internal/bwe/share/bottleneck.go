@@ -28,6 +28,8 @@ type bottleneck struct {
 	Deepened uint8 `json:"deepened,omitempty"`
 	// Outrun says that the ramps end too late to be added up, as on a roomy link with very fast layers. Each member then goes by its own readings.
 	Outrun bool `json:"outrun,omitempty"`
+	// Joined says that latecomers have made the shares smaller.
+	Joined bool `json:"joined,omitempty"`
 }
 
 // finding is what a group makes of one ramp.
@@ -81,6 +83,7 @@ func (g *Group) conclude(number int64) {
 	if link.Ramps, link.Split = link.Ramps+1, !f.majority; f.majority {
 		link.Outrun = false
 		link.learnQueue(&f)
+		g.welcome(&f)
 		g.learnCapacity(&f)
 	} else if f.Level != 0 {
 		link.doubt()

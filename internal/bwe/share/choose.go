@@ -41,8 +41,13 @@ func (m *Member) takeReading(now units.Instant, in *Input, random *rand.Rand) {
 	leapt := m.last.Full && r.Level > max(m.last.Level, m.level.Rate).Times(ramp.WideMargin)
 	if leapt && !everybodys(m.ramp.Number) && !m.allotted() {
 		m.level.Outlier = r.Level // perhaps only some were in doubt, and had the link to themselves
-	} else if m.believe(r); m.sharing.known() {
-		m.choose(now, in.Gauge, random)
+	} else {
+		if m.believe(r); everybodys(m.ramp.Number) {
+			m.weighRoom(now, r, in, random)
+		}
+		if m.sharing.known() {
+			m.choose(now, in.Gauge, random)
+		}
 	}
 	m.weighEvidence(now, in.Gauge, random)
 }

@@ -14,6 +14,8 @@
 //	  download.go    the same beside TCP, where no ramp can be read
 //	  overflow.go    a fall in capacity that a ramp would hide
 //	  lag.go         what changes while its relay is starved
+//	  changes.go     how often it has changed layer
+//	  restraint.go   what it may climb by, once that is too often
 //
 //	A group, which has no leader: each relay works out the same from the same messages
 //	  group.go       the rounds in which relays exchange them
@@ -36,6 +38,7 @@
 //	  single.go      the part in a ramp of a viewer who knows of no neighbours
 //	  repeat.go      the test: a shared link has more room when a ramp is repeated alone
 //	  rategroup.go   groups for neighbours who have no address in common
+//	  latecomer.go   how a newcomer finds such a group, before it has harmed it
 //
 // A layer's edge is the capacity at which it takes 85%. Leftovers are layers above the fair
 // share. A crowd is any viewers who share a bottleneck, whether or not they have a Group.

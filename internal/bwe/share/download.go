@@ -43,7 +43,7 @@ func (d *download) demote(now units.Instant) {
 func (m *Member) noticeDownload(now units.Instant, g *path.Gauge) {
 	d := &m.download
 	repeatable := m.level.Sure() && m.last.Full && ramp.Near(m.last.Level, m.level.Rate) && m.last.Level > m.last.video
-	d.running = d.pulses.Known(now) && (d.running || g.Tide.Running || m.last.Standing) && !repeatable
+	d.running = d.pulses.Known(now) && (d.running || g.Tide.Running || m.last.Standing) && !repeatable && !m.overrun()
 	if m.allotted() && m.agreed && m.group.link.Capacity.Sure() {
 		d.ceiling = m.group.share.Least
 	}

@@ -49,6 +49,9 @@ type Group struct {
 	alone       bool    // there is one now, so nothing is shared out
 	accompanied int64   // the newest round in which there were more
 
+	expected []*Member     // latecomers who may be behind the same link
+	misledAt units.Instant // when one of them last proved to be somewhere else
+
 	tallies     tallies
 	total       tally // their sum
 	round       int64 // the newest

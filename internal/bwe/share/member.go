@@ -49,10 +49,14 @@ type Share struct {
 	Layer         media.Layer
 	// Most is the highest layer that a stated capacity allows, whatever else holds.
 	Most media.Layer
+	// Restless says that it is held only for its failures. It may go on probing, to be ready when ramps allow more.
+	Restless bool
 	// Rate is its share then, if the link has been found to end.
 	Rate units.Bitrate
 	// Whole is the rate of the whole link, if its group has measured that. A burst is served at it.
 	Whole units.Bitrate
+	// Overrun says that the queue is the crowd's own, however much it looks like a download's.
+	Overrun bool
 	// Excused says that congestion is put down to a relay's catching up, for now.
 	Excused bool
 	// Overflowed says that the link went on dropping video after this ramp, which has hidden that for a while.
@@ -72,6 +76,7 @@ type Member struct {
 	layer, cap media.Layer
 	heard      units.Instant
 	spare      time.Duration
+	roundTrip  time.Duration
 	crowded    bool
 	moved      bool
 	lag        lag
@@ -97,6 +102,10 @@ type Member struct {
 	moveAt  units.Instant
 	membership
 
+	// How often that has changed, and what follows.
+	changes   changes
+	restraint restraint
+
 	// Whether it has neighbours.
 	sharing   evidence
 	past      linkHistory
@@ -105,6 +114,7 @@ type Member struct {
 	repeating bool          // the sweep is one that it runs alone
 	compared  units.Bitrate // the common ramp's level, which that is to be compared with
 	settled   bool          // its level, or its group's, has been sure
+	latecomer
 }
 
 // Observe takes the samples of one report. It marks as Doubtful those that the neighbours'
@@ -150,11 +160,13 @@ func (m *Member) forgiveLosses(sent, filled units.Instant, loss *path.Loss) {
 func (m *Member) Advance(now units.Instant, in *Input, random *rand.Rand) Share {
 	m.follow(now, in)
 	m.runRamps(now, in, random)
+	m.restrain(now, in)
 
 	most := m.keepToRation(now)
 	share := Share{
 		Most:    most,
-		Crowded: m.sharing.known(), Held: m.sharing.suspected(), Layer: m.fair,
+		Crowded: m.sharing.known(), Held: m.sharing.suspected() || m.restraint.held, Layer: m.fair,
+		Restless: m.restraint.held && !m.sharing.suspected(), Overrun: m.overrun(),
 		Excused: m.excuses(now, in), Overflowed: m.overflow.found, Vouched: now < m.vouched, Next: units.Never,
 	}
 	video := m.needs[m.layer].Wire
@@ -164,7 +176,7 @@ func (m *Member) Advance(now units.Instant, in *Input, random *rand.Rand) Share 
 		share.Rate = max(m.policer.Bounds(m.level.Rate).Least, video)
 	}
 	if s := &m.sweep; s.Open {
-		share.Listening = share.Held && now >= s.From || now >= s.PadFrom.Add(-ramp.Lead)
+		share.Listening = m.padsThrough() && now >= s.From || now >= s.PadFrom.Add(-ramp.Lead)
 		if m.overshoots(now, in) {
 			s.Until = min(s.Until, now)
 		}
@@ -179,6 +191,7 @@ func (m *Member) Advance(now units.Instant, in *Input, random *rand.Rand) Share 
 
 // follow keeps up with the feed.
 func (m *Member) follow(now units.Instant, in *Input) {
+	m.countChange(now, in)
 	switch {
 	case in.Layer < min(m.layer, m.fair, in.Cap) && in.Needs[m.layer].Live: // GCC has taken a layer away
 		m.demote(now)
@@ -189,19 +202,20 @@ func (m *Member) follow(now units.Instant, in *Input) {
 	case now >= m.moveAt:
 		m.fair = m.next
 	}
-	if m.sharing.known() && (!m.crowded || in.Layer < m.layer) {
+	if m.sharing.known() && (!m.crowded || in.Layer < m.layer) || m.overrun() {
 		in.Gauge.Tide.Forget() // a crowd that takes too much raises the queue just as TCP does
 	}
-	m.crowded, m.moved = m.sharing.known(), in.Moved
+	m.crowded, m.moved, m.roundTrip = m.sharing.known(), in.Moved, in.Gauge.RTT
 	m.needs, m.layer, m.cap, m.heard, m.spare = *in.Needs, in.Layer, in.Cap, in.Gauge.Reported, in.Spare
 	m.noticeDownload(now, in.Gauge)
+	m.lookForCrowd(now, in)
 	m.watch(now, in)
 }
 
 // runRamps ends the sweep that is under way, takes its reading, and plans the next.
 func (m *Member) runRamps(now units.Instant, in *Input, random *rand.Rand) {
 	s := &m.sweep
-	spoilt := s.Open && in.Probing && now >= s.From && (now >= s.PadFrom || !m.sharing.suspected()) // by its own probe
+	spoilt := s.Open && in.Probing && now >= s.From && (now >= s.PadFrom || !m.padsThrough()) // by its own probe
 	if spoilt || m.sitsOut(now) || in.Deaf && now >= s.PadFrom {
 		s.Open, m.pending = false, false
 	}

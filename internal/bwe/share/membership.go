@@ -72,6 +72,9 @@ func (m *Member) dissent() {
 	if m.agreed, m.demoted = false, false; m.group.populous() && !m.established() {
 		m.sharing.doubt(known + 1)
 	}
+	if m.late && !m.proven() {
+		m.dissents++ // it came in on one reading, and has a layer to find
+	}
 	if m.dissents++; m.excluded() {
 		m.verified, m.trial = false, media.Base
 	}

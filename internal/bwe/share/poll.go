@@ -71,6 +71,8 @@ type outcome struct {
 	Passed  units.Bitrate `json:"passed,omitempty"`
 	// Evidence is what they have between them for there being a shared bottleneck.
 	Evidence int `json:"evidence,omitempty"`
+	// Arrived is how many of them are latecomers, whom the group has yet to count.
+	Arrived int `json:"arrived,omitempty"`
 }
 
 // verdict returns the poll that counts, and whether the light members were spared what the heavy
@@ -106,7 +108,9 @@ func (g *Group) account(now units.Instant, number int64) {
 	for m := range g.each {
 		switch p := &m.last; {
 		case m.read(number) && (m.pooled() && !p.stoppedBefore(found.Level) || ramp.Near(p.Level, found.Level)):
-			own.add(p, found.Level)
+			if own.add(p, found.Level); m.arrived(number, found.Level) {
+				own.Arrived++
+			}
 			if m.sharing.likely() || ramp.Same(m.compared, found.Level) { // a gain over a reading that was too low is no evidence
 				own.Evidence += int(min(m.sharing.score, confirmed))
 			}
@@ -139,7 +143,7 @@ func (ts tallies) outcome(number int64) outcome {
 	for i := range ts {
 		if t := &ts[i].Ramp; t.Number == number {
 			light, heavy = append(light, t.Light), append(heavy, t.Heavy)
-			o.Capped, o.Dropped, o.Evidence = o.Capped+t.Capped, o.Dropped+t.Dropped, o.Evidence+t.Evidence
+			o.Capped, o.Dropped, o.Evidence, o.Arrived = o.Capped+t.Capped, o.Dropped+t.Dropped, o.Evidence+t.Evidence, o.Arrived+t.Arrived
 			o.Weight, o.Idle, o.Policed, o.Passed = o.Weight+t.Weight, o.Idle+t.Idle, o.Policed+t.Policed, o.Passed+t.Passed
 		}
 	}

@@ -31,6 +31,8 @@ func (m *Member) RateGroup() string {
 	switch c := &m.sharing; {
 	case g == nil, g.introduced, !c.anomalous && !c.suspected():
 		return ""
+	case m.expectedBy != nil && m.last.Full:
+		return m.expectedBy.subject[len(Subject):]
 	case c.known() && m.level.Full:
 	case c.anomalous:
 		level = m.last.Level
@@ -45,6 +47,10 @@ func (m *Member) RateGroup() string {
 	if !g.byRate || level != 0 && m.arriving() {
 		return octave(level)
 	}
+	// A new group would begin from nothing, and take the leftovers back all at once.
+	if name := g.subject[len(Subject):]; g.link.Joined && m.allotted() && name == octave(2*level) {
+		return name
+	}
 	// A share at the edge of two octaves must not move its group to and fro.
 	if name := g.subject[len(Subject):]; level == 0 || level >= ramp.Unlimited/2 || name == octave(level.Times(ramp.WideMargin)) || name == octave(level.Times(1/ramp.WideMargin)) {
 		return name
@@ -55,7 +61,7 @@ func (m *Member) RateGroup() string {
 // arriving reports whether the member is in a rate group, and its share has yet to settle. Those who took a
 // layer alone are then still being found, and the crowd is spread over several groups. So it goes by its own readings.
 func (m *Member) arriving() bool {
-	return m.group != nil && m.group.byRate && !m.settled && !m.sharing.resumed
+	return m.group != nil && m.group.byRate && (!m.settled && !m.sharing.resumed || m.expectedBy != nil)
 }
 
 // admit lets in the suspects who have read a ramp as most did. Like links

@@ -67,7 +67,7 @@ func (m *Member) repeatedAlone(now units.Instant, g *path.Gauge) {
 	case r.Level > more:
 		c.gained = r.Level
 	case !everybodys(m.last.number): // the neighbours may have sat that ramp out
-	case r.Full && ramp.Same(r.Level, m.last.Level) && !m.addressed():
+	case r.Full && (ramp.Same(r.Level, m.last.Level) || m.late && ramp.Near(r.Level, m.last.Level)) && !m.addressed():
 		c.dismiss(now)
 		c.limit, m.verified, m.agreements = r.Level, false, 0
 	case r.Full && ramp.Near(r.Level, m.compared):

@@ -16,7 +16,8 @@ const (
 	noisiest = 6 * time.Millisecond
 )
 
-// planAsSingle plans the part in a ramp of a viewer who knows of no neighbours. A suspect takes all of it.
+// planAsSingle plans the part in a ramp of a viewer who knows of no neighbours. A suspect takes all of it,
+// and so does a restless viewer if everybody takes part.
 // Anybody else only checks the layer that it has, as it would have had to at some other time.
 // When all do that at once, they fill a link that is over 85%.
 func (m *Member) planAsSingle(now units.Instant, r ramp.Ramp, in *Input, random *rand.Rand) {
@@ -27,12 +28,19 @@ func (m *Member) planAsSingle(now units.Instant, r ramp.Ramp, in *Input, random 
 	m.sharing.ramped(now)
 	from, pads, until, queue := m.rampFrom(), video, m.edge(m.cap), shallow+ramp.Deviations*g.Noise
 	switch {
-	case now > r.Reaches(from), in.Spare < rampQueue, g.Noise >= noisiest, m.past.radio(now):
-		return // it cannot afford to look for a crowd, or could not tell one from its link's own ways
+	case now > r.Reaches(from):
+		return
+	case !m.canRamp(now, in):
+		if m.expectedBy != nil && everybody && m.ramps > 1 { // before that, its noise is hardly measured
+			m.sharing.rampsLeft = 0
+		}
+		return
+	case m.expectedBy != nil && !everybody:
+		return // its crowd may sit this one out
 	case m.peers >= leastPeers && !everybody:
 		m.repeatInPlaceOfRamp(now, g, random)
 		return
-	case m.sharing.suspected():
+	case m.padsThrough():
 		if m.layer < m.needs.Highest(m.cap) {
 			queue = deep
 		}
@@ -47,6 +55,11 @@ func (m *Member) planAsSingle(now units.Instant, r ramp.Ramp, in *Input, random 
 	m.part = part{number: r.Number, video: video, weight: 1}
 	m.sweep.Begin(r, video, from, pads, until, queue)
 	m.pending, m.repeating = true, false
+}
+
+// canRamp reports whether the viewer can afford to look for a crowd, and could tell one from its link's own ways.
+func (m *Member) canRamp(now units.Instant, in *Input) bool {
+	return in.Spare >= rampQueue && in.Gauge.Noise < noisiest && !m.past.radio(now)
 }
 
 // overshoots reports whether a ramp has gone well past the limit that the viewer found by

@@ -45,6 +45,8 @@ type demand struct {
 	// Sending is for the layers of the moment, and Reserved for those that they are about to have.
 	Sending  units.Bitrate `json:"sending"`
 	Reserved units.Bitrate `json:"reserved"`
+	// Expected is kept for latecomers, who are not members yet.
+	Expected units.Bitrate `json:"expected,omitempty"`
 	// Rising and Falling are how many await their moment to change layer.
 	Rising  int `json:"rising,omitempty"`
 	Falling int `json:"falling,omitempty"`
@@ -85,8 +87,8 @@ func (c *demand) over(share units.Bitrate) float64 {
 func (t *tally) plausible() bool {
 	const mostMembers, mostRate = 1 << 20, 100_000 * units.Gbps
 	c, r, l := &t.Demand, &t.Ramp, &t.Link
-	counts := []int{t.Members, t.Alone, t.Coming, t.Moved, t.Whole, t.Claims.Over, c.Size, c.Rising, c.Falling, int(r.Weight), int(r.Policed), l.Missed, l.Capacity.N}
-	rates := append([]units.Bitrate{c.Highest, c.Sending, c.Reserved, r.Idle, r.Passed, l.Newest, l.Capacity.Rate, l.Capacity.Outlier}, l.Capacity.Readings[:]...)
+	counts := []int{t.Members, t.Alone, t.Coming, t.Moved, t.Whole, t.Claims.Over, c.Size, c.Rising, c.Falling, int(r.Weight), int(r.Policed), r.Arrived, l.Missed, l.Capacity.N}
+	rates := append([]units.Bitrate{c.Highest, c.Sending, c.Reserved, c.Expected, r.Idle, r.Passed, l.Newest, l.Capacity.Rate, l.Capacity.Outlier}, l.Capacity.Readings[:]...)
 	for _, p := range []poll{r.Light, r.Heavy} {
 		counts, rates = append(counts, p.Read, p.Full, p.Agreed), append(rates, p.Level)
 	}
@@ -125,6 +127,7 @@ func (g *Group) count(now units.Instant) {
 			t.Demand.count(now, m, g.share)
 		}
 	}
+	t.Demand.Expected = g.roomExpected(now)
 	g.total = g.tallies.sum()
 }
 
@@ -173,7 +176,7 @@ func (ts tallies) sum() (s tally) {
 		t, c, d := &ts[i], &s.Demand, &ts[i].Demand
 		s.Members, s.Alone, s.Doubt, s.Lagging = s.Members+t.Members, s.Alone+t.Alone, s.Doubt || t.Doubt, s.Lagging || t.Lagging
 		c.Size, c.Sending, c.Reserved = c.Size+d.Size, c.Sending+d.Sending, c.Reserved+d.Reserved
-		c.Rising, c.Falling = c.Rising+d.Rising, c.Falling+d.Falling
+		c.Rising, c.Falling, c.Expected = c.Rising+d.Rising, c.Falling+d.Falling, c.Expected+d.Expected
 		c.Late, c.Highest = max(c.Late, d.Late), max(c.Highest, d.Highest)
 		c.Trials.add(d.Trials)
 		s.Claims.add(t.Claims)
