@@ -48,6 +48,8 @@ func (b *Bounds) weigh(now units.Instant, g *path.Gauge) {
 		}
 	case c.overflowing(g):
 		return
+	case e.Limiter == Policer && c.dropped == 0 && slope*c.length().Seconds() < g.Margin().Seconds():
+		// A policer that drops nothing has not been reached. Jitter delays packets more when they are closer together.
 	case c.paused: // its mean rate is not the one that made its slope
 	case slope > significance*stderr && slope*c.length().Seconds() > c.unevenness().Seconds():
 		b.weighSlope(now, slope, stderr, g)

@@ -1,4 +1,4 @@
-# Other traffic fills a policed link with jitter for 2 s. Some viewers have the top layer back only after more than 30 s.
+# Other traffic fills a policed link with jitter for 2 s. The jitter once passed for a limit, and kept the top layer away for over 30 s.
 seed: 2
 duration: 70s
 links:
