@@ -25,6 +25,9 @@ const aftermath = 700 * time.Millisecond
 // recheck is how often a limit that is about to cost a layer is measured again. Others' traffic comes and goes.
 const recheck = 1500 * time.Millisecond
 
+// narrowMiss is how far over its likely rate a link may end, if short clusters have read it through jitter.
+const narrowMiss = 1.07
+
 // withinReach is how far past a known limit an edge may lie, and be asked about before a nearer one.
 // A cluster that is far too fast ends in a burst that a full queue drops, and is served at others' expense.
 const withinReach = 1.5
@@ -100,6 +103,9 @@ func (e *Estimator) Searching() bool { return e.prober.Searching() }
 func (e *Estimator) Probe(now units.Instant, g *path.Gauge, sending units.Bitrate, spare time.Duration, bands ...selector.Band) probe.Cluster {
 	if len(bands) > 0 && e.estimate.High < edgeOf(bands[0]).To && now.Sub(e.estimate.HighAt) > recheck {
 		e.estimate.High = capacity.Unbounded
+	}
+	if e.prober.Unconvinced() {
+		e.estimate.High = max(e.estimate.High, e.estimate.Likely.Times(narrowMiss))
 	}
 	q := probe.Question{Sending: sending, Spare: spare}
 	if now >= e.calm {

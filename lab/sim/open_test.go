@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"fmt"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -131,19 +132,19 @@ func TestFaultsOverTCPKeepThePromisesOnAnySeed(t *testing.T) {
 	}
 }
 
-// About one seed in twenty breaks, so it takes many more than twenty to be sure of one. The first is known to.
+// About one seed in twenty-five broke, so it takes many more than twenty to be sure of one.
 func TestLinksNearAnEdgeKeepTheirLayerOnAnySeed(t *testing.T) {
 	if testing.Short() {
 		t.Skip("whole scenarios take minutes")
 	}
 	t.Parallel()
-	if testkit.KnownBug(t, `seed \d+ kept a viewer on a wrong layer`) {
-		return
-	}
 	for seed := uint64(15); seed < 215; seed++ {
-		s := testkit.Must(scenario.Load(filepath.Join(root, "regressions/near-an-edge.yaml"), scenario.Options{Seed: &seed}))
-		if tally := testkit.Must(sweep.Judge(t.Context(), s, nil)).Promises[check.RightLayer.String()]; tally.Violations > 0 {
-			t.Fatalf("seed %d kept a viewer on a wrong layer: %v", seed, tally.Examples)
-		}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := testkit.Must(scenario.Load(filepath.Join(root, "regressions/near-an-edge.yaml"), scenario.Options{Seed: &seed}))
+			if tally := testkit.Must(sweep.Judge(t.Context(), s, nil)).Promises[check.RightLayer.String()]; tally.Violations > 0 {
+				t.Fatalf("seed %d kept a viewer on a wrong layer: %v", seed, tally.Examples)
+			}
+		})
 	}
 }

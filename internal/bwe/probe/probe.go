@@ -68,6 +68,8 @@ type Prober struct {
 	shortfall float64
 	// unsent is how many clusters in a row were cut before any of them had left.
 	unsent int
+	// missed says that the last search ended narrowly short of its edge, and close that the cluster is sized for that.
+	missed, close bool
 }
 
 // Searching reports whether a cluster is on its way, or another is about to follow it.
@@ -93,7 +95,7 @@ func (p *Prober) Advance(now units.Instant, q Question, e *capacity.Estimate, g 
 	if e.Searched == capacity.Unbounded && p.schedule.rest > firstRest && q.Edge.From != 0 {
 		q.Edge = q.Nearest // TCP's window cuts short a cluster that is far too fast, before it has shown either bound
 	}
-	affordable := p.schedule.affords(now, q.Sending) || q.Pressing || p.excess != 0
+	affordable := p.schedule.affords(now, q.Sending) || q.Pressing || p.excess != 0 || p.Unconvinced()
 	if q.Edge.From == 0 {
 		p.excess = 0
 	} else if room := g.Queue < g.Usual()+g.Margin()/2 && q.Spare > harmless/growth; room && affordable && now >= p.schedule.next {
@@ -107,12 +109,19 @@ func (p *Prober) answered(q Question, e *capacity.Estimate) bool {
 	if e.Low >= p.asked.From && e.Searched < p.asked.From.Times(searchMargin) {
 		return false // the search for a bucket is nearly done, and would be dear to begin again
 	}
+	if p.close && e.Low < p.asked.From && (e.High >= p.asked.From || p.sent < p.cluster.Size*2/3) {
+		return false // its first part is no better than a short one
+	}
 	return q.Edge.From == 0 || !e.Straddles(p.asked)
 }
 
 // begin sends as much of the cluster that would settle the question as is safe.
 func (p *Prober) begin(now units.Instant, q Question, e *capacity.Estimate, g *path.Gauge) {
 	rate, length := p.settling(q.Edge.From, e, g)
+	if p.close = p.missed && narrowly(q.Edge.From, e, g); p.close {
+		rate, length = closeCall(q.Edge.From, e)
+	}
+	p.missed = p.close
 	carried := max(q.Sending, e.Low)
 	p.asked, p.bearable, p.usual = q.Edge, min(harmless, q.Spare/2), min(g.Usual(), 3*g.Noise)
 	if e.Elastic {
@@ -190,7 +199,9 @@ func (p *Prober) conclude(now units.Instant, q Question, e *capacity.Estimate, g
 	case !e.Straddles(p.asked):
 		byFar := e.High < p.asked.From*2/5 && q.Edge.From == 0 // and no nearer edge is left to ask about
 		p.schedule.settled(now, e, byFar && !e.Elastic)
+		p.missed = narrowly(p.asked.From, e, g)
 	case p.final || rise >= harmless || now.Sub(p.began) > longestSearch:
+		p.missed = narrowly(p.asked.From, e, g)
 		if p.schedule.unsettled(now) {
 			p.excess = 0
 		}
