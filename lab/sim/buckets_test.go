@@ -84,8 +84,21 @@ viewers:
 	}
 }
 
-// journal/a-bucket-that-hides-a-limit.md says why this is open.
 func TestAFastPolicerThatFellIsSearchedThroughItsOldBucket(t *testing.T) {
+	comesBack(t, `
+# calm 15s
+links:
+  mast: {delay: 10ms}
+  van: {capacity: 10.3Mbps, delay: 20ms, queue: {kind: policer, size: 560ms}, steps: [{at: 12s, capacity: 74kbps}, {at: 15s, capacity: 3.7Mbps}]}
+cameras:
+  - {name: drone, path: [mast]}
+viewers:
+  - {name: crew, path: [van], watch: {cameras: drone}}
+`)
+}
+
+// journal/a-bucket-that-hides-a-limit.md says why this is open.
+func TestAPolicerThatFallsWithoutDroppingAnythingIsFound(t *testing.T) {
 	if testing.Short() {
 		t.Skip("a spell takes seconds under the race detector")
 	}
@@ -96,7 +109,7 @@ func TestAFastPolicerThatFellIsSearchedThroughItsOldBucket(t *testing.T) {
 # calm 15s
 links:
   mast: {delay: 10ms}
-  van: {capacity: 10.3Mbps, delay: 20ms, queue: {kind: policer, size: 560ms}, steps: [{at: 12s, capacity: 74kbps}, {at: 15s, capacity: 3.7Mbps}]}
+  van: {capacity: 6Mbps, delay: 20ms, queue: {kind: policer, size: 300ms}, steps: [{at: 15s, capacity: 4Mbps}]}
 cameras:
   - {name: drone, path: [mast]}
 viewers:

@@ -39,6 +39,7 @@ type Bounds struct {
 	elastic     elastic
 	doubt       doubt
 	overruns    overruns
+	trickle     trickle
 
 	// The newest cluster, and how things stood when it began.
 	cluster cluster
@@ -62,6 +63,7 @@ func (b *Bounds) Observe(now units.Instant, samples []path.Sample, g *path.Gauge
 			b.delivered += units.Bytes(s.Size)
 		}
 		b.usual.add(s)
+		b.weighTrickle(s, g)
 		b.elastic.add(s, video, b.widest.rate, g)
 		if s.Train != 0 && s.At >= b.cluster.last {
 			if s.Train != b.cluster.id {
@@ -103,9 +105,9 @@ func (b *Bounds) weighVideo(now units.Instant, video units.Bitrate, g *path.Gaug
 	}
 }
 
-// kept returns the bucket that a Shallow link has, if it is a policer that has fallen.
+// kept returns the bucket that a link which is Shallow, or has trickled, has if it is a policer that has fallen.
 func (b *Bounds) kept() units.Bytes {
-	if b.known.Limiter != Shallow {
+	if l := b.known.Limiter; l != Shallow && (l != Unknown || !b.trickle.seen) {
 		return 0
 	}
 	return max(b.most, b.fellFrom).In(deepestPolicer)

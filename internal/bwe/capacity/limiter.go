@@ -25,7 +25,7 @@ func (b *Bounds) weighBusyEnd(now units.Instant, served units.Bitrate, stderr fl
 		return
 	case e.Bucket > served.In(shallowestPolicer):
 		// Its bucket may not have been full, and outlasts a change of rate.
-		e.Limiter, e.Bucket = Policer, max(e.Bucket, b.fastest(served).In(deepestPolicer))
+		e.Limiter, e.Bucket = Policer, max(e.Bucket, b.fastest(served).In(deepestPolicer), b.keptThroughTrickle())
 	default:
 		if e.Limiter = Shallow; g.Noise >= lumpy && stderr > slight && served < thin {
 			// Jitter hides a bucket of a few packets, so what passed ahead of a rough reading may have been one.

@@ -115,7 +115,7 @@ func (b *Bounds) weighPassage(now units.Instant, slope, stderr float64, g *path.
 			b.limit(now, took.Over(c.length()), sawtoothError)
 		}
 	}
-	if e.Limiter == Shallow { // it may be a policer that has fallen, and kept its bucket
+	if b.kept() != 0 { // it may be a policer that has fallen, and kept its bucket
 		searched = min(searched, (took - b.kept()).Over(over))
 	}
 	e.Searched = max(e.Searched, searched)
