@@ -15,6 +15,9 @@ func (p *Policy) Member() *share.Member { return &p.member }
 func (p *Policy) Report(now units.Instant, samples []path.Sample, g *path.Gauge) {
 	p.member.Observe(samples, g)
 	p.Estimator.Report(now, samples, g)
+	if g.Ordered {
+		p.sounding.Observe(now, samples, g, now.Sub(max(p.probed, p.keyframed)) < aftermath)
+	}
 }
 
 // takeShare holds a viewer in a crowd to its share, which the crowd has proved for it.

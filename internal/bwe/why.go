@@ -23,6 +23,8 @@ func (p *Policy) why(now units.Instant, v *View, in *selector.Input) control.Why
 		return control.Shared
 	case next > v.Cap:
 		return control.Capped
+	case next == p.barred():
+		return control.Link
 	case p.selector.Next(now, in) == media.NoLayer && p.selector.Failures()[next] > 1:
 		return control.Unsteady
 	case !p.estimate.Limited:

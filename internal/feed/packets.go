@@ -122,7 +122,9 @@ func (f *Feed) write(now units.Instant, body []byte, sent path.Sent) units.Bytes
 
 // emit writes a packet that the pacer has let go.
 func (f *Feed) emit(now units.Instant, body []byte, sent path.Sent) units.Bytes {
-	sent.Train = f.pacer.Train().ID
+	if !f.pacer.Train().Plain {
+		sent.Train = f.pacer.Train().ID
+	}
 	f.excuseWindow(now)
 	size := f.write(now, body, sent)
 	rate := f.linkRate()

@@ -117,6 +117,19 @@ viewers:
 `)
 }
 
+func TestAWebSocketClimbsOnceItsPolicerIsRaised(t *testing.T) {
+	comesBack(t, `
+# calm 35s
+links:
+  mast: {delay: 10ms}
+  hotel: {capacity: 3.9Mbps, delay: 25ms, queue: {kind: policer, size: 250ms}, steps: [{at: 35s, capacity: 4.5Mbps}]}
+cameras:
+  - {name: drone, path: [mast]}
+viewers:
+  - {name: crew, path: [hotel], watch: {cameras: drone}, carrier: websocket}
+`)
+}
+
 func TestProbesThatKeyframesKeepCuttingFindAnotherMoment(t *testing.T) {
 	comesBack(t, `
 # calm 13s

@@ -19,6 +19,9 @@ const Unbounded = units.Bitrate(math.MaxInt64 / 4)
 // give a policer 100 to 500 ms (Flach et al., SIGCOMM 2016). A shaper has a queue, and needs less.
 const deepestPolicer, deepestShaper = 600 * time.Millisecond, 120 * time.Millisecond
 
+// DeepestBucket returns the most that a policer of that rate is expected to let through at once.
+func DeepestBucket(rate units.Bitrate) units.Bytes { return rate.In(deepestPolicer) }
+
 // Limiter is what a link does with traffic that is over its limit.
 type Limiter uint8
 

@@ -58,3 +58,6 @@ func (b *Bounds) Overloaded(g *path.Gauge) {
 	g.Tide.Forget()
 	b.elastic.overloaded()
 }
+
+// WindowShrinks says that a layer has failed over TCP. The window that proved it is gone, and only a search opens it again.
+func (b *Bounds) WindowShrinks() { b.known.Low, b.before.Low = 0, 0 }

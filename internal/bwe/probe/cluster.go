@@ -30,6 +30,8 @@ type Cluster struct {
 	// Clocked says that over TCP the padding waits for room in the congestion window. Video then never
 	// waits behind it, and the window, being full, grows.
 	Clocked bool
+	// Plain says that its packets are to be read as video is. It goes on for seconds, at a rate that the link should carry.
+	Plain bool
 	// Packet is the size of the padding packets.
 	Packet units.Bytes
 }

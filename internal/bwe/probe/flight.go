@@ -11,6 +11,8 @@ import (
 const (
 	// unheard is how long after its end a cluster waits to be reported.
 	unheard = time.Second
+	// longestPaddingWait is the most time that one packet of padding takes.
+	longestPaddingWait = 7 * time.Millisecond
 	// A link that is sent no video is tried for sipFor, with sipRest in between.
 	sipFor, sipRest = 150 * time.Millisecond, 200 * time.Millisecond
 )
@@ -35,11 +37,15 @@ type reported struct {
 // Pad sends at rate for so long, in place of any cluster under way.
 func (f *flight) Pad(now units.Instant, rate units.Bitrate, length time.Duration) Cluster {
 	// Each packet waits for its own time, so a few large ones would measure nothing.
-	const leastPackets, longestWait = 8, 7 * time.Millisecond
-	size := min(max(rate.In(min(length/leastPackets, longestWait)), 150), 1200)
-	f.id = f.id%LastID + 1
-	f.cluster, f.reported = Cluster{ID: f.id, Rate: rate, Until: now.Add(length), Size: rate.In(length), Packet: size, Clocked: true}, reported{}
+	const leastPackets = 8
+	size := min(max(rate.In(min(length/leastPackets, longestPaddingWait)), 150), 1200)
+	f.cluster, f.reported = Cluster{ID: f.nextID(), Rate: rate, Until: now.Add(length), Size: rate.In(length), Packet: size, Clocked: true}, reported{}
 	return f.cluster
+}
+
+func (f *flight) nextID() path.TrainID {
+	f.id = f.id%LastID + 1
+	return f.id
 }
 
 // Sip pads at rate again and again, on a link that is being sent nothing else.
