@@ -104,7 +104,9 @@ func (e *Estimator) Probe(now units.Instant, g *path.Gauge, sending units.Bitrat
 	if len(bands) > 0 && e.estimate.High < edgeOf(bands[0]).To && now.Sub(e.estimate.HighAt) > recheck {
 		e.estimate.High = capacity.Unbounded
 	}
-	if e.prober.Unconvinced() {
+	if e.prober.Patient(now) {
+		e.estimate.High = capacity.Unbounded
+	} else if e.prober.Unconvinced() {
 		e.estimate.High = max(e.estimate.High, e.estimate.Likely.Times(narrowMiss))
 	}
 	q := probe.Question{Sending: sending, Spare: spare}

@@ -59,6 +59,7 @@ func (f *Feed) noteCarrier(now units.Instant) {
 	if f.gauge.Ordered {
 		f.readConnection(now)
 		f.gauge.Resent = f.connection.Resent
+		f.noteLosses(now)
 	}
 }
 

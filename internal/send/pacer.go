@@ -160,3 +160,11 @@ func (p *Pacer) Reported(samples []path.Sample) {
 func (p *Pacer) OwesPadding(now units.Instant) bool {
 	return p.train.Guard != 0 && p.lastSent == now && p.slot.Add(p.train.Rate.TimeFor(p.train.Packet)) <= now
 }
+
+// Resume takes up the pace after a wait, and makes up none of it.
+func (p *Pacer) Resume(now units.Instant) {
+	p.slot, p.free = max(p.slot, now), max(p.free, now.Add(time.Millisecond))
+}
+
+// Lost takes a loss that no report shows.
+func (p *Pacer) Lost(now units.Instant) { p.clump.Lost(now) }

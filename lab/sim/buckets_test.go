@@ -130,6 +130,19 @@ viewers:
 `)
 }
 
+func TestAFarWebSocketIsGivenTimeToOpenItsWindow(t *testing.T) {
+	comesBack(t, `
+# calm 5s
+links:
+  mast: {delay: 10ms}
+  hotel: {capacity: 5.5Mbps, delay: 50ms, queue: {kind: droptail, size: 5ms}}
+cameras:
+  - {name: drone, path: [mast]}
+viewers:
+  - {name: crew, path: [hotel], watch: {cameras: drone}, carrier: websocket}
+`)
+}
+
 func TestProbesThatKeyframesKeepCuttingFindAnotherMoment(t *testing.T) {
 	comesBack(t, `
 # calm 13s

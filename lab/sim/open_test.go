@@ -45,7 +45,6 @@ var stillOpen = map[string]check.Promise{
 	"thin-way-back":                  check.BaseFlows,
 	"two-frames-a-second":            check.BaseFlows,
 	"websocket-fall-unseen":          check.BaseFlows,
-	"websocket-on-a-short-queue":     check.RightLayer,
 	"websockets-share-a-short-queue": check.BaseFlows,
 }
 
@@ -89,6 +88,7 @@ func TestThePromisesHoldWhereABugWasMended(t *testing.T) {
 		"very-fast-layer":              check.RightLayer,
 		"websocket-at-a-fall":          check.BaseFlows,
 		"websocket-on-a-policer":       check.RightLayer,
+		"websocket-on-a-short-queue":   check.RightLayer,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -115,7 +115,7 @@ func (b *Bounds) weighPassage(now units.Instant, slope, stderr float64, g *path.
 			b.limit(now, took.Over(c.length()), sawtoothError)
 		}
 	}
-	if g.Ordered && g.Resent > 0 { // nor can a search that would lose more. A sounding looks for the bucket instead.
+	if g.Ordered && g.Cramped { // nor can a search that would lose more. A sounding looks for the bucket instead.
 		searched = Unbounded
 	}
 	if b.kept() != 0 { // it may be a policer that has fallen, and kept its bucket

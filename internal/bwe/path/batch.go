@@ -25,7 +25,7 @@ type batch struct {
 	resent  bool          // they waited for one that TCP had lost, which is no habit of the link's
 }
 
-func (b *batch) add(s *Sample) {
+func (b *batch) add(s *Sample, resent bool) {
 	since := s.At.Sub(b.sent)
 	if b.sent != 0 && s.Arrived-b.arrived < together {
 		if !b.resent {
@@ -39,5 +39,5 @@ func (b *batch) add(s *Sample) {
 	} else if span > 0 {
 		b.holds -= (b.holds - span) / 64
 	}
-	b.sent, b.arrived, b.span, b.resent = s.At, s.Arrived, 0, s.Dropped
+	b.sent, b.arrived, b.span, b.resent = s.At, s.Arrived, 0, resent
 }

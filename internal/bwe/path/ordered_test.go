@@ -45,3 +45,21 @@ func TestPacketsThatTCPHeldBackDoNotMakeALinkSeemNoisy(t *testing.T) {
 		t.Errorf("it saw %d drops of 6, and %v of noise", dropped, noise)
 	}
 }
+
+func TestARepairWithNoQueueBeforeItDoesNotMakeALinkSeemNoisy(t *testing.T) {
+	g := path.NewGauge()
+	g.Ordered, g.Cramped, g.Noise = true, true, ms
+	var released time.Duration
+	for n := range time.Duration(400) {
+		sent := n * rate.TimeFor(size)
+		if n%40 == 39 { // a queue of a few packets drops it
+			released = sent + 3*oneWay
+		}
+		samples := []path.Sample{{Sent: path.Sent{At: start.Add(sent), Size: size}, Arrived: max(sent+oneWay, released)}}
+		now := start.Add(samples[0].Arrived + oneWay)
+		g.Take(now, now, samples)
+	}
+	if g.Noise > 5*ms {
+		t.Errorf("it saw %v of noise", g.Noise)
+	}
+}

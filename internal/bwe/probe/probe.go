@@ -53,6 +53,7 @@ type Question struct {
 type Prober struct {
 	flight
 	schedule schedule
+	patience patience
 
 	asked    capacity.Edge
 	final    bool          // the cluster is long enough to settle the question
@@ -95,7 +96,10 @@ func (p *Prober) Advance(now units.Instant, q Question, e *capacity.Estimate, g 
 	if e.Searched == capacity.Unbounded && p.schedule.rest > firstRest && q.Edge.From != 0 {
 		q.Edge = q.Nearest // TCP's window cuts short a cluster that is far too fast, before it has shown either bound
 	}
-	affordable := p.schedule.affords(now, q.Sending) || q.Pressing || p.excess != 0 || p.Unconvinced()
+	if p.Patient(now) && q.Edge.From != 0 {
+		q.Edge = p.asked
+	}
+	affordable := p.schedule.affords(now, q.Sending) || q.Pressing || p.excess != 0 || p.Unconvinced() || p.Patient(now)
 	if q.Edge.From == 0 {
 		p.excess = 0
 	} else if room := g.Queue < g.Usual()+g.Margin()/2 && q.Spare > harmless/growth; room && affordable && now >= p.schedule.next {
@@ -121,7 +125,13 @@ func (p *Prober) begin(now units.Instant, q Question, e *capacity.Estimate, g *p
 	if p.close = p.missed && narrowly(q.Edge.From, e, g); p.close {
 		rate, length = closeCall(q.Edge.From, e)
 	}
-	p.missed = p.close
+	p.missed, p.patience.resent = p.close, g.Resent
+	if now < p.patience.gentle && e.Limiter != capacity.Policer && !e.Elastic {
+		rate, length = q.Edge.From.Times(overEdge+float64(3*g.Noise+q.Edge.From.TimeFor(e.Bucket))/float64(longest)), longest
+	}
+	if !p.Patient(now) {
+		p.patience.until = 0
+	}
 	carried := max(q.Sending, e.Low)
 	p.asked, p.bearable, p.usual = q.Edge, min(harmless, q.Spare/2), min(g.Usual(), 3*g.Noise)
 	if e.Elastic {
@@ -138,7 +148,7 @@ func (p *Prober) begin(now units.Instant, q Question, e *capacity.Estimate, g *p
 	served := max(carried, p.served, e.Likely.Times(surely))
 	safe = min(safe, max(rate-served, 1).TimeFor(served.In(p.bearable)+e.Bucket))
 	// One that is long enough to be stopped by its own reports need not be cut short beforehand.
-	if p.final = safe >= min(length, steerable*g.Lag) || e.Limiter == capacity.Policer; !p.final {
+	if p.final = safe >= min(length, steerable*g.Lag) || e.Limiter == capacity.Policer || p.Patient(now); !p.final {
 		length = safe
 	}
 	p.Pad(now, rate, length)
@@ -191,16 +201,19 @@ func (p *Prober) conclude(now units.Instant, q Question, e *capacity.Estimate, g
 	}
 	p.served = (p.sent - e.Bucket).Over(p.cluster.Rate.TimeFor(p.sent) + max(rise, p.queue-p.usual-g.Noise, min(harmless/2, g.Noise*3/2)))
 	p.excess = max(beyond(max(q.Sending, e.Low))*units.Bytes(p.bearable)/units.Bytes(rise), 1)
+	unsettled := p.final || rise >= harmless || now.Sub(p.began) > longestSearch
+	borne := p.bear(now, unsettled || !e.Straddles(p.asked), e, g)
 	if p.cluster, p.unsent = (Cluster{}), p.unsent+1; p.sent != 0 || !p.done {
 		p.unsent = 0
 	}
 
 	switch {
+	case borne:
 	case !e.Straddles(p.asked):
 		byFar := e.High < p.asked.From*2/5 && q.Edge.From == 0 // and no nearer edge is left to ask about
 		p.schedule.settled(now, e, byFar && !e.Elastic)
 		p.missed = narrowly(p.asked.From, e, g)
-	case p.final || rise >= harmless || now.Sub(p.began) > longestSearch:
+	case unsettled:
 		p.missed = narrowly(p.asked.From, e, g)
 		if p.schedule.unsettled(now) {
 			p.excess = 0

@@ -83,9 +83,11 @@ func (s *Sounding) Forget() { s.cleared = 0 }
 
 // Wants reports whether the edge of the layer that is being sent has yet to be sounded.
 func (s *Sounding) Wants(edge units.Bitrate) bool {
-	lossy := s.chance >= leastByChance && s.chance*chanceEvery > s.packets
-	return s.under.edge == 0 && !s.Bars(edge) && edge > s.cleared.Times(higher) && !lossy
+	return s.under.edge == 0 && !s.Bars(edge) && edge > s.cleared.Times(higher) && !s.Lossy()
 }
+
+// Lossy reports whether the connection loses packets by chance, which no sounding could tell from a policer.
+func (s *Sounding) Lossy() bool { return s.chance >= leastByChance && s.chance*chanceEvery > s.packets }
 
 // Begin sounds an edge, at a rate that every link which must carry its layer can take.
 func (s *Sounding) Begin(now units.Instant, edge, rate units.Bitrate) {

@@ -1,4 +1,4 @@
-# A queue of a few packets keeps TCP's window small, and viewers on a WebSocket stay a layer or two low on a link with room for the top.
+# A queue of a few packets drops TCP's bursts. That once kept its window small, and viewers on a WebSocket a layer or two low.
 seed: 1
 duration: 70s
 relays: 1
