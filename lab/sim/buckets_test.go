@@ -143,6 +143,19 @@ viewers:
 `)
 }
 
+func TestAFarWebSocketWhoseWindowHoldsNoKeyframeGetsAPicture(t *testing.T) {
+	comesBack(t, `
+# calm 5s
+links:
+  mast: {delay: 10ms}
+  hotel: {capacity: 3.4Mbps, delay: 68ms, queue: {kind: fq_codel, size: 137ms}, steps: [{at: 0s, capacity: 1Mbps}, {at: 5s, capacity: 3.4Mbps}]}
+cameras:
+  - {name: drone, path: [mast], fps: 10, keyframe_ratio: 8.5, keyframe_every: 3.3s}
+viewers:
+  - {name: crew, path: [hotel], watch: {cameras: drone}, carrier: websocket}
+`)
+}
+
 func TestProbesThatKeyframesKeepCuttingFindAnotherMoment(t *testing.T) {
 	comesBack(t, `
 # calm 13s
