@@ -16,5 +16,9 @@ At 4.6 Mbps, with 6 ms of jitter and a queue of 8 ms, a viewer was a layer low f
 
 **The cost.** Longer searches on a link that drops bursts, if it is thin and jitters, or has fallen.
 
-**What is left (open).** A fall so deep that almost nothing arrives looks like an outage, and what was searched before it stands. To forget that after any congestion would cost every link a search; we did not try it.
-`TestAFastPolicerThatFellIsSearchedThroughItsOldBucket` is expected to fail. Its viewer is stuck on 6 of 10 seeds, and was on all.
+**A fall so deep that almost nothing arrived** looked like an outage, and what was searched before it stood. But an outage is one run of losses, and a full queue delays what it lets by.
+Several runs, with a few undelayed packets between them, now call for a new search, through the old bucket (`capacity/trickle.go`). That costs one longer search after such a fall.
+`TestAFastPolicerThatFellIsSearchedThroughItsOldBucket` fails on 13 of 20 seeds without that, and on none with it.
+
+**What is left (open).** A policer that falls to just over the layer's rate drops nothing, so nothing calls for a search. Only probing at intervals could find it, which would cost every viewer; we did not try it.
+`TestAPolicerThatFallsWithoutDroppingAnythingIsFound` is expected to fail.

@@ -31,7 +31,7 @@ Later probes must get through the bucket. The belief lapses 25 s after it was la
 
 **Tried, and left out.** An even pace on any layer after any burst of losses mended short queues (921, 1405), but kept more viewers too high behind policers.
 
-**What is left (open).** A layer that takes over 85% but seldom empties the bucket is still kept: [bug 52](bug-52-a-forbidden-layer-behind-a-policer.md). Each probe behind a thin policer still breaks the picture for a moment.
+**What is left (open).** Each probe behind a thin policer still breaks the picture for a moment. A layer that takes over 85% but seldom empties the bucket [is now left too](a-policer-under-a-websockets-layer.md).
 
 **On the kernel's own TCP** (`scripts/kernel-drill`, Reno, one run of 60 s each), the viewer behind 450 kbps was frozen for 45% of the time without these fixes, and for 1.4% with them.
 One behind 3.45 Mbps was too high for 52%, and then for 9%: it still tries the top layer for 5 s now and then.

@@ -23,8 +23,8 @@ We did not put a time limit on `Shallow` itself. A short queue that was forgotte
 Behind a policer with jitter the layer was back only after up to 48 s. A viewer in its first minute who finds room again suspects a crowd, and climbs only as far as a ramp allows.
 A ramp that met a policer allowed nothing, and to repeat it alone made the viewer miss the next, which alone could clear it. Now such a ramp allows what got through, and is repeated only if all took part in it
 (`TestASuspectBehindAPolicerMayHaveWhatGotThroughInARampOfEverybodys`, `TestASuspectBehindAPolicerDoesNotMissEverybodysRampToRepeatAnother`).
-Over 20 seeds of `lab/sim/testdata/open/policer-slow-climb.yaml` good picture rose from 98.1% to 99.6%, and on its own seed the layer is 4 s late, where it was 17.
-But as many seeds break, and it is still expected to fail. The first search after the dip spends its budget on the nearest edge, so the next is 12 s later, and the ramp that all take part in up to 9.5 s after that.
+Over 20 seeds of `policer-slow-climb` good picture rose from 98.1% to 99.6%, and on its own seed the layer is 4 s late, where it was 17.
+But as many seeds broke, [for another reason](jitter-behind-a-policer-is-no-limit.md).
 
 **An attempt to break it.** We generated 1,500 bad spells for one viewer, each with 75 s of calm after it: dips, repeated dips, outages, downloads, other traffic and hops, on seven kinds of queue, seven ladders and five keyframe periods.
 
@@ -35,4 +35,4 @@ But as many seeds break, and it is still expected to fail. The first search afte
 | padding over 20% in the last 40 s | 21 | 0 | 7 | 9 |
 | a freeze in the calm | 1 | 1 | 8 | 9 |
 
-The WebSockets that pad or freeze are all behind a policer or a queue of a few packets, [which](bug-52-a-forbidden-layer-behind-a-policer.md) are [open](bug-34-other-ways-to-stay-low.md). "Before" also lacks bug 29's reset; just before these fixes, with it, 9 froze too.
+The WebSockets that pad or freeze are all behind a policer or a queue of a few packets, [which](bug-52-a-forbidden-layer-behind-a-policer.md) were [mended later](bug-34-other-ways-to-stay-low.md). "Before" also lacks bug 29's reset; just before these fixes, with it, 9 froze too.

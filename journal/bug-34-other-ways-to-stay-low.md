@@ -32,10 +32,7 @@ On seeds 1 to 20 `limit-under-the-video` and `websocket-after-a-dip` hold, and n
 
 - **The fall itself** could freeze a viewer for about 3 s, while the queue that it filled drained or TCP recovered. [Over UDP](a-steep-fall.md) that is partly mended, and `steep-fall` is expected to fail.
   [Over a WebSocket](what-tcp-holds-back.md) it is mended, and so is the false crowd that kept one low.
-- **A WebSocket behind a queue of a few packets** stays a layer or two low, with no dip at all. `websocket-on-a-short-queue` is expected to fail.
-  The feed sees no loss over TCP, so it sends in bursts, and the kernel sends what has waited for its window in bursts too. Each overflows the queue and halves the window.
-  An even pace in the feed raised good picture from 45% to 47%, and with only a packet left to wait in the kernel to 67%. Pacing in the simulated kernel, at 1.2 windows a round trip, raised it to 94%, though promises still broke.
-  So the next thing to try is `SO_MAX_PACING_RATE`, which has Linux pace Reno. It bears on every TCP viewer and on the test of the way back, and needs measuring on a real kernel.
+- **A WebSocket behind a queue of a few packets** stayed a layer or two low, with no dip at all. That [is mended](a-websocket-behind-a-short-queue.md) for one that has the queue to itself.
 - **A few viewers at one address, on links of their own,** can pass for a crowd on any carrier, as they did before these fixes. In a group of under eight, members pad in proportion to their layers from the second ramp on.
   Links in about that proportion then read alike, and a member who has agreed is not tested alone again. `few-at-one-address` is expected to fail.
   We had the heavier members go on repeating ramps alone, and leave the group once two had found no more room. Of seeds 1 to 40, 6 then broke and not 7, and one of those with freezes that were new.

@@ -13,5 +13,4 @@ No forbidden layer is now kept on seeds 1 to 80. One seed breaks `right_layer` b
 
 **The tests.** `TestAQueueThatOneSearchSawThroughJitterLapses` and `regressions/jitter-passes-for-a-queue.yaml` fail without the fix.
 
-**What is left (open).** Over TCP the window ends a search before any bucket is empty, and the search is taken as done. To go on would mean losses on a connection whose video waits behind each one; we did not try it.
-A layer that does empty the bucket [is now left](a-websocket-behind-a-policer.md). Otherwise the picture is whole, but takes over 85% of the link. `websocket-on-a-policer` is expected to fail.
+**Over TCP** the window ends a search before any bucket is empty. A layer that does empty the bucket [is now left](a-websocket-behind-a-policer.md), and any other [is sounded](a-policer-under-a-websockets-layer.md).

@@ -20,4 +20,4 @@ The first has links just under an edge too, and none keeps a forbidden layer.
 **The tests.** Both scenarios, in `scenarios/regressions`, and `TestALinkThatEndsWithinAnEdgesBandIsStillAsked` fail without the fix.
 
 **What is left (open).** The slowest climb still takes 25 s. Over lossy TCP one bad stretch of the window sets a limit, and the next search is 12 s later; that is not changed. `TestFaultsOverTCPKeepThePromisesOnAnySeed` is expected to fail.
-On seeds 1 to 50 `near-an-edge` breaks `right_layer` on 3, where it broke on 7. On seed 15, which held before, a viewer gives up the top layer after its probes have settled nothing, and is without it for 19 s. `TestLinksNearAnEdgeKeepTheirLayerOnAnySeed` is expected to fail.
+`near-an-edge` still broke on 3 of seeds 1 to 50, [which is mended](an-edge-that-was-narrowly-missed.md).

@@ -28,12 +28,15 @@ Bug 34's other dead ends were not found in 260 cases, and have scenarios of thei
 | those of them in which the worst viewer is on UDP | 3 | 14 | | |
 | 20,001 to 22,000, after those for policers and buckets too | 7 | 56 | 1,937 | 0 |
 | 22,001 to 24,000, with a judge that refuses a slide show | 12 | 59 | 1,929 | 0 |
+| 30,001 to 32,000, before the fixes for a WebSocket's policer, short queue and window | 6 | 50 | 1,944 | 0 |
+| the same, after them | 3 | 48 | 1,949 | 0 |
 
 Between the first two, crowds of three and five began to join one by one. So the fixes hardly show in the sums: each mends a few cases in thousands, and most of what fails needs no spell at all.
 
 **What it found, and is mended:** [a restart on a starved link](a-restart-while-a-link-is-starved.md), [ramps that end too late](a-crowd-whose-ramps-end-too-late.md), [a far crowd](a-far-crowd-after-a-dip.md),
 [three rhythms of keyframes](keyframes-that-keep-a-rhythm.md), [a longer route](a-longer-route.md) and [a dip between relays](dark-after-a-dip-between-relays.md).
 Then [a WebSocket behind a policer](a-websocket-behind-a-policer.md), [buckets that hide a limit](a-bucket-that-hides-a-limit.md) and [probes that keyframes cut](probes-that-keyframes-cut.md).
+Then, on a WebSocket, [a policer under the layer](a-policer-under-a-websockets-layer.md), [a short queue](a-websocket-behind-a-short-queue.md) and [a window too small for a keyframe](a-window-too-small-for-a-keyframe.md).
 
 ## What is left (open)
 
@@ -41,13 +44,12 @@ Then [a WebSocket behind a policer](a-websocket-behind-a-policer.md), [buckets t
 
 | What goes wrong | Cases | Needs a spell |
 |---|---|---|
-| A WebSocket behind a policer keeps too high a layer while that loses few packets ([bug 52](bug-52-a-forbidden-layer-behind-a-policer.md)) | 10658 | no |
-| One behind a thin policer is dark for a second or more, now and then | 10054 | not known |
-| One behind a short queue or on a lossy link stays low or freezes ([bug 34](bug-34-other-ways-to-stay-low.md)); so do several on one link | 921, 1405, 4636, 92, 2629, 477, 20572, 21072, 21299, 21563 | no |
-| A far one never has a picture if the base layer's keyframes are 32 kB: each is given up while it waits for TCP's window | 11590 | not known |
+| A WebSocket behind a thin policer is dark for a second or more, now and then | 10054 | not known |
+| One on a lossy link stays low or freezes; so do several on one link | 92, 2629, 477, 21072, 21299 | no |
 | One whose link is just at a thin layer's edge stays under it | 1710 | no |
 | Behind a shaper whose rate is read 2% high, a layer is kept that takes 85.3% of it | 10242 | no |
 | Viewers with little time to spare are dark, since [each base keyframe waits behind another layer's](a-base-keyframe-behind-another.md) on a tight uplink | 11597 | no |
 | A top layer whose keyframes just fail is tried again and again, and each failure costs the middle one too | 11499 | not known |
 | Large keyframes freeze the picture for a second or more, now and then, on a tight link or uplink | 968, 1078, 1709 | no |
 | A crowd is late without NATS, though no longer stuck ([bug 44](bug-44-a-crowd-without-nats.md)), and so is a far one | 21207, 21322, 2218 | yes |
+| Two stay low and one dark, for reasons that have not been traced | 31071, 31726, 31700 | not known |

@@ -32,7 +32,7 @@ A likeness to others could also be believed for ever, since one ramp opens TCP's
 `TestASweepReadsWhereTheLinkBecameFull` and `TestAViewerOverTCPFindsOutThatItIsAlone` each fail without the fix.
 
 **What is left (open).** If the window is short before a fall has been measured, the fall passes for a dip of the window, and the layer is kept for up to 3 s: 3 seeds of 60 with eight viewers.
-`websocket-fall-unseen` is expected to fail; no fix was tried, since the same patience keeps a lossy link its layer. Behind a policer there is no queue to go by: `websocket-on-a-policer` is [open](bug-52-a-forbidden-layer-behind-a-policer.md).
+`websocket-fall-unseen` is expected to fail; no fix was tried, since the same patience keeps a lossy link its layer. Behind a policer there is no queue to go by: there the layer [is sounded](a-policer-under-a-websockets-layer.md).
 While the first rule acted on the base layer too, bad spell 145 was back 0.3 s late. Two WebSockets share a queue of three packets there, and one's probe cost the other its connection.
 Such a pair freezes with none of these rules too, and to take out any one of them let the case pass. So it passes by luck, and the bug is open: `websockets-share-a-short-queue`.
 With 40 other draws of its luck, case 145 is late on one whether the rule leaves the base layer out, acts on it too, or is taken out. So the limit to higher layers was judged apart from that case, and stays, by a small margin:

@@ -1,0 +1,18 @@
+# A WebSocket kept a layer that took over 85% of a policer
+
+Found by a simulation. It is what was left of [bug 52](bug-52-a-forbidden-layer-behind-a-policer.md).
+
+**How it showed.** Behind a policer of 3.8 to 4.05 Mbps every viewer on a WebSocket held the top layer for good.
+
+**The cause.** TCP's window ends a search before any bucket is empty, and the search was taken as done. The layer itself seldom empties the bucket.
+
+**The fix** (`bwe/sound.go`, `probe/sounding.go`). Once such a layer is being sent, padding tops it up to the least capacity that would require it, until more has passed than any bucket holds.
+If it meets loss after loss short of the edge, the layer is barred, and that edge is sounded again every 17 s. A connection that loses packets by chance is not sounded.
+
+**The tests.** `websocket-on-a-policer` broke `right_layer` on all of seeds 1 to 20, and breaks it on none. `TestAWebSocketClimbsOnceItsPolicerIsRaised` shows that the bar is lifted; on one seed of 20 that takes 34 s.
+A sounding that went on after its link had fallen broke `websocket-at-a-fall`, so it now ends there.
+
+**The cost.** It is dear. A viewer who is barred gets 1,341 kbps, for 3,324 that it should not have had. Its padding is 25% of the video, for 1.4%, for as long as the policer stays, and its frames are 199 ms old at p99, for 181.
+It is frozen no more than before. Other WebSockets pay for a sounding of each new layer: with 0.5% loss and two failovers a minute, padding is 4.5%, for 2.8%, and the picture is good 94.9% of the time, for 95.0%.
+
+**What is left (open).** A policer on a link that also loses by chance is found only if [the layer runs into it](a-websocket-behind-a-policer.md). None of this has been run on a kernel's own TCP.
