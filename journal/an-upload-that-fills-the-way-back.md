@@ -49,10 +49,23 @@ Behind a standing queue a WebSocket's is two round trips and 600 ms, and its fai
 | At 55 ms or more each way, most uploads froze a viewer, where only the first had | A lease that has lapsed is cut back only to 1.5 s | Only the first |
 | A session that began just as an upload did was told no `transit`, and was dark until that ended | The newest round trip counts too | None was; 2 of 15 still froze again over 3 s after the kill |
 
+**A fourth,** found by a tester of those mends. At 80 to 100 ms each way, a failover just after an upload could take 3.3 s, where none had taken over 2.
+The longest stretch is now at most 2.8 s less the failover's round trips: two on UDP, and three on a WebSocket. `TestAFarViewerFailsOverInTimeJustAfterAnUpload` fails without that.
+
+| A WebSocket's late failovers, of 160 in simulation | 100 ms each way | 115 ms | 135 ms |
+|---|--:|--:|--:|
+| Before | 6 | 11 | 23 |
+| **Three round trips** | **4** | **1** | **18** |
+| Four | 2 | 4 | 28 |
+| Five | 4 | 4 | 38 |
+
+A shorter lease lapses more often, so more does not help. Those that we traced of the rest are the first case below. On UDP none of 80 was late in simulation, before or after, and at 135 ms the slowest takes 2.8 s for 2.9.
+The time frozen during a long upload rose by at most 5%. This was not run again on real processes.
+
 **Left.**
 
-- Found by a tester of those mends, and a cost of the fix: at 80 to 100 ms each way, a failover just after an upload can still take 3.3 s, where none took over 2. The round trip could come off the longest stretch; that was not tried.
-  The fix stays, since without it a failover during such an upload took 16 s. `TestAFarViewerFailsOverInTimeJustAfterAnUpload` is expected to fail.
+- A far WebSocket that the upload has reset goes to its standby, and takes over 3 s to dial another. If it loses that relay too meanwhile, the failover takes up to 4.6 s.
+  `TestAFarWebSocketThatAnUploadHasResetFailsOverInTime` is expected to fail.
 - From about 50 ms each way, the first upload of a session freezes a UDP viewer for 1 to 3 s: the Ping that stretches its lease comes too late. A failover or drain just as an upload begins can freeze it too.
   `TestAnUploadThatFillsADeepQueueFreezesNobodyFurtherAway` is expected to fail, and shows the first.
 - A WebSocket can still be reset as the queue fills: the first Ping to ask comes too late, or acknowledgements stop for so long that video is due while it waits for TCP's window. The next connection must then open its window at a round trip of a second,

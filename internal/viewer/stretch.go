@@ -14,6 +14,9 @@ const (
 	surgeWait = 1400 * time.Millisecond
 	// longestStretch leaves a failover time for a round trip and a keyframe, within its 3 s.
 	longestStretch = 2300 * time.Millisecond
+	// From further away, the lease and a failover's round trips must be over within stretchAndTrips.
+	// It takes tripsByUDP, and a WebSocket more, to open its window.
+	stretchAndTrips, tripsByUDP, tripsByWebSocket = 2800 * time.Millisecond, 2, 3
 	// A lease is cut back to what was needed in the last stretchFor, since it slows a failover.
 	stretchFor = 2 * time.Second
 )
@@ -24,12 +27,17 @@ type stretch struct {
 	usual  time.Duration // the lease without it, or zero if there is none
 	needed time.Duration // the most since began
 	began  units.Instant
+	trips  time.Duration // what those of a failover take, with no queue
+}
+
+func (s *stretch) longest() time.Duration {
+	return min(max(stretchAndTrips-s.trips, longestLease), longestStretch)
 }
 
 // fit takes how long a report may have to wait, and returns the lease to grant in place of granted.
 // A stretch begins only if that wait is for a queue.
 func (s *stretch) fit(now units.Instant, granted, wait time.Duration, queued bool) time.Duration {
-	need := min(wait+stretchSlack, longestStretch)
+	need := min(wait+stretchSlack, s.longest())
 	if s.usual == 0 {
 		if !queued || need <= granted {
 			return granted
@@ -42,7 +50,7 @@ func (s *stretch) fit(now units.Instant, granted, wait time.Duration, queued boo
 	case s.needed <= s.usual:
 		granted, s.usual = s.usual, 0
 	case need > granted, s.needed+2*stretchStep <= granted:
-		granted = min(s.needed+stretchStep, longestStretch).Round(time.Millisecond)
+		granted = min(s.needed+stretchStep, s.longest()).Round(time.Millisecond)
 	}
 	s.began, s.needed = now, 0
 	return granted
@@ -67,6 +75,10 @@ func (v *Viewer) stretchLease(now units.Instant, l *failover.Line, flowing bool)
 		wait = max(2*wait, surgeWait) // an upload that starts doubles the queue in each round trip
 	} else if l.Terms.WebSocket {
 		wait *= 2 // a full queue drops a report, and the rest wait for it to be sent again
+	}
+	trip := (v.transit.known + l.Grant.WayBack).Round(20 * time.Millisecond) // each change of the lease costs an epoch
+	if v.lease.stretch.trips = tripsByUDP * trip; l.Terms.WebSocket {
+		v.lease.stretch.trips = tripsByWebSocket * trip
 	}
 	if length := v.lease.stretch.fit(now, l.Grant.Lease, wait, queued); length != l.Grant.Lease {
 		v.regrant(l, length)

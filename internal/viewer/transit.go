@@ -18,6 +18,7 @@ const (
 // reckons that frames seem a round trip older here, but the viewer's bound on the camera's clock is from before the queue.
 type transit struct {
 	least    time.Duration // on the active line: see control.Ping
+	known    time.Duration // the same, or that of the line before until this one has shown its own
 	quickest time.Duration // of its round trips
 }
 
@@ -32,6 +33,7 @@ func (t *transit) begin(l *failover.Line) {
 func (t *transit) hear(l *failover.Line, seen time.Duration) {
 	if seen != 0 {
 		t.least, t.quickest = min(seen, cmp.Or(t.least, seen)+transitCreep), min(l.Trip, cmp.Or(t.quickest, l.Trip))
+		t.known = t.least
 		t.tell(l)
 	}
 }

@@ -141,11 +141,12 @@ func TestAnUploadThatFillsADeepQueueFreezesNobodyFurtherAway(t *testing.T) {
 	}
 }
 
-// The longest stretch leaves no time for a far viewer's round trips.
+// The longest stretch once left no time for a far viewer's round trips.
 func TestAFarViewerFailsOverInTimeJustAfterAnUpload(t *testing.T) {
-	if testkit.KnownBug(t, `the picture stopped`) {
-		return
+	if testing.Short() {
+		t.Skip("whole scenarios take minutes")
 	}
+	t.Parallel()
 	for seed := uint64(1); seed <= 10; seed++ {
 		for _, paused := range []time.Duration{16500 * time.Millisecond, 17500 * time.Millisecond, 18500 * time.Millisecond} {
 			text := fmt.Sprintf(uploadScenario, time.Second, uploadBegins, byWebSocket, time.Second, fmt.Sprintf("{at: %v, do: pause, for: 10s, relay: busiest}", paused))
@@ -154,6 +155,22 @@ func TestAFarViewerFailsOverInTimeJustAfterAnUpload(t *testing.T) {
 			if s.until(paused + 5*time.Second); s.longestGap(0, paused) > 3*time.Second {
 				t.Fatalf("seed %d: the picture stopped for %v", seed, s.longestGap(0, paused))
 			}
+		}
+	}
+}
+
+// It has gone to its standby, and takes over 3 s to dial another through the queue.
+func TestAFarWebSocketThatAnUploadHasResetFailsOverInTime(t *testing.T) {
+	if testkit.KnownBug(t, `the picture stopped`) {
+		return
+	}
+	const paused = 15500 * time.Millisecond
+	for seed := uint64(1); seed <= 20; seed++ {
+		text := fmt.Sprintf(uploadScenario, time.Second, uploadBegins, byWebSocket, time.Second, fmt.Sprintf("{at: %v, do: pause, for: 10s, relay: busiest}", paused))
+		s := newStory(t, seed, strings.NewReplacer("delay: 15ms", "delay: 135ms", "until: 40s", "until: 15s").Replace(text))
+		s.film(0)
+		if s.until(paused + 5*time.Second); s.longestGap(0, paused) > 3*time.Second {
+			t.Fatalf("seed %d: the picture stopped for %v", seed, s.longestGap(0, paused))
 		}
 	}
 }
