@@ -67,5 +67,6 @@ func (f *Feed) withheld(now units.Instant, slacks *[media.MaxLayers]time.Duratio
 func (f *Feed) noteLate(now units.Instant) {
 	if now.Sub(f.delayed) > stallMemory {
 		f.lateLayer.late(now, f.stream.layer, f.stream.keyframeSent)
+		f.trial.doubt(now, f.stream.layer)
 	}
 }

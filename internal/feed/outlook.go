@@ -100,6 +100,7 @@ func (f *Feed) lookBack(now units.Instant, told news) {
 		f.giveUp(now)
 	default:
 		f.outlook.doubt(told.captured, now.Add(verdict))
+		f.trial.doubt(now, f.stream.layer)
 	}
 }
 

@@ -38,6 +38,7 @@ func (f *Feed) sendVideo(now units.Instant, p *media.Packet) {
 	f.Counts.Video += f.emit(now, p.Payload, path.Sent{Seq: h.Seq, Video: true})
 	f.padding.earn(now, units.Bytes(len(p.Payload)))
 	f.restart.sent(now, f.ledger.Acked(), f.stream.layer, f.view.Ladder[f.stream.layer].Interval)
+	f.trial.sent(now, f.stream.layer)
 	f.stream.advance(now, p)
 }
 

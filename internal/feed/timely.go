@@ -72,7 +72,7 @@ func (f *Feed) budgetTime(now units.Instant) {
 		}
 	}
 	f.view.Late = f.withheld(now, &slack)
-	if l := cmp.Or(f.outgrown(now), f.leftForTest(now)); l != 0 && (f.view.Late == 0 || l < f.view.Late) {
+	if l := cmp.Or(f.failedTrial(now, &slack), f.outgrown(now), f.leftForTest(now)); l != 0 && (f.view.Late == 0 || l < f.view.Late) {
 		f.view.Late = l
 	}
 }
