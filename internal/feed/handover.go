@@ -18,7 +18,8 @@ type seam struct {
 	// stopping and stopped are for the feed that ends.
 	stopping, stopped bool
 	flushed           units.Instant // when its last packet had left, once it has stopped
-	// awaited is for the feed that begins: zero, or when to stop waiting.
+	// began and awaited are for the feed that begins. The second is zero, or when to stop waiting.
+	began   bool
 	awaited units.Instant
 }
 
@@ -34,7 +35,7 @@ func (f *Feed) StoppedBefore() (media.Layer, media.Timestamp, bool) {
 
 // StartAt makes a new feed start with the keyframe before which another stopped.
 func (f *Feed) StartAt(now units.Instant, layer media.Layer, keyframe media.Timestamp) {
-	f.seam = seam{layer: layer, keyframe: keyframe, awaited: now.Add(awaitSeam)}
+	f.seam = seam{layer: layer, keyframe: keyframe, began: true, awaited: now.Add(awaitSeam)}
 	f.restart.firmAt = 0 // a picture that goes on unbroken need not be on a proven layer
 }
 

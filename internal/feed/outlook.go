@@ -100,7 +100,9 @@ func (f *Feed) lookBack(now units.Instant, told news) {
 		f.giveUp(now)
 	default:
 		f.outlook.doubt(told.captured, now.Add(verdict))
-		f.trial.doubt(now, f.stream.layer)
+		if !f.seam.began { // a handover's keyframes are few, and no failover's clock is running
+			f.trial.doubt(now, f.stream.layer)
+		}
 	}
 }
 

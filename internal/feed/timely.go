@@ -72,9 +72,20 @@ func (f *Feed) budgetTime(now units.Instant) {
 		}
 	}
 	f.view.Late = f.withheld(now, &slack)
-	if l := cmp.Or(f.failedTrial(now, &slack), f.outgrown(now), f.leftForTest(now)); l != 0 && (f.view.Late == 0 || l < f.view.Late) {
-		f.view.Late = l
+	for _, l := range [...]media.Layer{cmp.Or(f.outgrown(now), f.leftForTest(now)), f.failedTrial(now, &slack), f.leftForHandover(&slack)} {
+		if l != 0 && (f.view.Late == 0 || l < f.view.Late) {
+			f.view.Late = l
+		}
 	}
+}
+
+// tooFarFor reports whether distance leaves a layer's keyframes, which have that slack, less than they need to spare.
+// A link whose limit is not known is taken at the rate that it has proved, as it is for a climb.
+func (f *Feed) tooFarFor(l media.Layer, slack, needs time.Duration) bool {
+	if capacity := f.capacity(); capacity > 0 {
+		slack = min(slack, f.view.KeyframeRoom[l]-capacity.TimeFor(onWire(f.view.Ladder[l].Keyframe)))
+	}
+	return slack < needs && f.view.Room-needs < ampleRoom
 }
 
 // jitter returns the link's own share of the gauge's noise. On a thin link the rest is our

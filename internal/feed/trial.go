@@ -37,10 +37,9 @@ func (t *trial) doubt(now units.Instant, layer media.Layer) {
 }
 
 // failedTrial takes the time that each layer's keyframes have to spare, and returns the one to withhold, or zero.
-// A link whose limit is not known is taken at the rate that it has proved, as it is for a climb.
 func (f *Feed) failedTrial(now units.Instant, slacks *[media.MaxLayers]time.Duration) media.Layer {
 	t := &f.trial
-	if t.doubted && (slacks[t.layer] < 0 || f.capacity().In(f.view.KeyframeRoom[t.layer]) < onWire(f.view.Ladder[t.layer].Keyframe)) {
+	if t.doubted && f.tooFarFor(t.layer, slacks[t.layer], 0) {
 		t.ends, t.until = now, now.Add(setAside)
 	}
 	if t.doubted = false; now < t.until {
