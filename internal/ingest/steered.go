@@ -129,7 +129,9 @@ func (s *Session) hearPong(now, arrived units.Instant, pong control.Pong) {
 		t.unowned += s.time.Raised - raised
 	}
 	if s.writing(now) {
-		s.camera.Clock = s.time.Clock
+		if !s.roundabout(now) || t.unowned != 0 {
+			s.camera.Clock = s.time.Clock
+		}
 		s.camera.Raised += t.unowned
 		t.unowned = 0
 		if pong.HasClock && asked > s.camera.Doubted {
@@ -137,6 +139,21 @@ func (s *Session) hearPong(now, arrived units.Instant, pong control.Pong) {
 		}
 	}
 	t.forewarning.gained = 0
+}
+
+// roundabout reports whether this session's bound is looser than that of one which has the last word, and whose
+// video shows no sign of a pause. So it is on a relay that a camera has just moved to, and that still pulls it.
+func (s *Session) roundabout(now units.Instant) bool {
+	c := s.camera
+	return s.guest && c.Clock.Known() && c.Doubted == 0 && now.Sub(c.Watched) < media.Deadline &&
+		s.time.Latest(now).Sub(c.Clock.Latest(now)) > control.LeastStep
+}
+
+// Nearer says that the sender has just come nearer to the camera, so that its bound is worth asking for again. Call Advance after it.
+func (s *Session) Nearer(now units.Instant) {
+	if t := s.steered; t != nil && s.time.RTT > 2*control.LeastStep {
+		t.askAt, t.wait = now, 0
+	}
 }
 
 // ownUpToRise is for a session that is about to replace another's bound on the same clock. If ours is higher,
