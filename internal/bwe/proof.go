@@ -56,3 +56,6 @@ func (p *Policy) Resume(now units.Instant, saved []byte) {
 	p.member.Resume(now, was.Share)
 	p.selector.Resume(now, min(max(was.Layer, media.Base), media.MaxLayers-1), was.Failures)
 }
+
+// Excuse is for a viewer that has stayed through a fault of this relay, and is owed its layer as if it had moved.
+func (p *Policy) Excuse(now units.Instant) { p.selector.Excuse(now) }

@@ -54,6 +54,7 @@ func (p *Proof) fields() []tinyjson.Field {
 		tinyjson.Int("layer", &p.Layer),
 		tinyjson.Bytes("link", &p.Link).OmitEmpty(),
 		tinyjson.Bool("refused", &p.Refused).OmitEmpty(),
+		tinyjson.Bool("excused", &p.Excused).OmitEmpty(),
 		tinyjson.Int("packet_rate", &p.PacketRate).OmitEmpty(),
 		tinyjson.Int("rtt_ms", &p.RTTMs).OmitEmpty(),
 	}

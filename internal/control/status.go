@@ -44,6 +44,9 @@ type Proof struct {
 	// Refused, to a relay that is already sending, says that the picture froze and
 	// the viewer will not have it back on a layer above Layer.
 	Refused bool `json:"refused,omitempty"`
+	// Excused, to a relay that is already sending, says that it has just been silent while
+	// the standby answered. The link was not to blame, and the viewer is owed its layer as after a move.
+	Excused bool `json:"excused,omitempty"`
 	// On a WebSocket the viewer adds how many packets of video it has been getting a
 	// second, and this session's round trip, so that the relay can open TCP's window.
 	PacketRate int `json:"packet_rate,omitempty"`

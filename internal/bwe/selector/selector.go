@@ -204,6 +204,11 @@ func (s *Selector) Above(now units.Instant, in *Input, l media.Layer) media.Laye
 // Troubled starts the wait for every failed layer afresh.
 func (s *Selector) Troubled(now units.Instant) { s.memory.troubled(now) }
 
+// Excuse leaves no more of that wait than a move to another relay would.
+func (s *Selector) Excuse(now units.Instant) {
+	s.memory.trouble = min(s.memory.trouble, recall(now, s.memory.failures).trouble)
+}
+
 // Failures returns how often each layer has lately failed.
 func (s *Selector) Failures() [media.MaxLayers]uint8 { return s.memory.failures }
 
