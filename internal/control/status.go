@@ -49,6 +49,7 @@ type Proof struct {
 	Excused bool `json:"excused,omitempty"`
 	// On a WebSocket the viewer adds how many packets of video it has been getting a
 	// second, and this session's round trip, so that the relay can open TCP's window.
+	// It adds the round trip to any Layer above the base too, so that the relay knows how long a frame can wait.
 	PacketRate int `json:"packet_rate,omitempty"`
 	RTTMs      int `json:"rtt_ms,omitempty"`
 }

@@ -30,7 +30,7 @@ func (f *Feed) oldestKeyframe(now, oldest units.Instant) units.Instant {
 	if !s.begun {
 		return oldest
 	}
-	if s.layer == media.NoLayer {
+	if s.layer == media.NoLayer && !f.opening.draining(now) { // that link has no room to catch up after one that is late
 		margin = -margin
 	}
 	takes := max(f.decision.Pace, leastPace/10).TimeFor(onWire(f.view.Ladder[s.wanted].Keyframe))
