@@ -27,7 +27,7 @@ In a drill on modelled TCP, a new address froze the picture for about 0.9 s, whe
 
 **What is left.**
 - From about 60 ms one way a drain can freeze a viewer on a clean WebSocket, as it could before: 32 times in 120 simulated drains of eight such viewers, for 36.
-  `lab/sim/testdata/open/far-websocket-drain.yaml` shows it, and is expected to fail. No fix was tried.
+  `lab/sim/testdata/open/far-websocket-drain.yaml` shows it, and is expected to fail. It has [since been made rarer](far-drains.md).
 - The real transport gives the farewell 3 ms to leave before it resets, and a retransmission could fall in that time.
 - After a farewell that the viewer asked for, the kernel may retransmit if the acknowledgement and the viewer's close are both lost.
 - A relay that is [cut off and paused](one-feed-over-tcp.md#what-remains).

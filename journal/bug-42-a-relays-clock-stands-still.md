@@ -90,8 +90,8 @@ with relays 30 ms apart, 6 drains of 10 froze a far viewer of a third relay, for
 A pause shows in the old session's video (`forewarning.go`). So no rise is counted if that has gone on since the new session opened, and within the last 400 ms, with no sign of one.
 On the same real processes no drain of 10 freezes anybody. With relays 50 ms apart 3 of 10 freeze the furthest viewer, as before the pause was owned up to, where 7 froze it or the next. `TestALongerWayIsTakenForAPauseOnlyIfVideoCannotShowOtherwise` fails without it.
 
-Those freezes are still open, and their cause has not been traced. A second run had 3 of 10 again, of 832 to 1,049 ms, each as the camera moved away from the viewer's relay.
-In the simulator it takes an encoder of 100 ms, not 60, and 12 seeds of 20 then freeze, for up to 476 ms: `TestADrainAmongFarRelaysFreezesNoFarViewer` is expected to fail.
+Those freezes had [another cause](far-drains.md#a-bound-from-the-long-way-round). A second run had 3 of 10 again, of 832 to 1,049 ms, each as the camera moved away from the viewer's relay.
+In the simulator it takes an encoder of 100 ms, not 60, and 12 seeds of 20 then froze, for up to 476 ms.
 
 **What it cost.** A pause goes unowned if the old session's video does not show it, and that session then ends before its next Pong: one under 30 ms, in that session's first 3 s, or between its last frame and the new session's first Pong.
 `TestAPauseIsOwnedUpToThoughTheOldSessionEndsWithNoSignOfIt` has all three, and is expected to fail.

@@ -12,6 +12,37 @@ Found by the search in simulation and the audit of tests and documents.
 
 **Tests.** `regressions/failover-after-a-fall.yaml`, `TestNothingIsProvedOfALinkWhoseVideoKeepsComingTooLate`.
 
-**What is left.** If the fall comes with the kill, nothing has shown it: `lab/sim/testdata/open/failover-at-a-fall.yaml`, which is expected to fail.
-Only starting every failover on the base layer would mend that, at two changes of layer for every viewer. We did not try it.
-A viewer who fails over just after a dip may still be on the base layer 10 s later. That broke `failover` on 5 seeds of 6 of `failover-after-a-dip.yaml`, in the same folder. No fix was tried.
+## A fall that comes with the kill (in part)
+
+**How it showed.** Nothing has shown the fall, so the next relay starts on the top layer. In `failover-at-a-fall.yaml` it sent 140 KB before the reports told it, which 400 kbps takes 2.8 s to drain.
+
+**Fix** (`feed/opening.go`). Once 50 KB are on their way, the frames of a resumed feed wait for the reports of its first four packets, for as long as they have the time and leave no gap of over 135 ms.
+The viewer's Proof says its round trip for that. After one slow packet the feed waits for the next report, and for 3 s it then starts on no base keyframe that has waited too long to be sure of.
+
+| Late failovers | before | frames wait | and no doubtful keyframe |
+|---|--:|--:|--:|
+| Seeds 1-20, of 120 | 117 | 13 to 17 | 7, on 5 seeds |
+| Seeds 21-60, of 240 | 236 | | 27, on 19 seeds |
+| A pause for the kill, of 120 | 116 | | 9 |
+
+**What it cost.** A failover's second frame comes up to 100 ms later. On tight, jittery and lossy links through three faults, 20 seeds, no promise broke, and 1.96% of the time was frozen, for 1.92%.
+
+**Test.** `TestMostViewersFailOverInTimeThoughTheLinkFallsAsTheRelayDies`.
+
+**What is left.** In those that we traced, the round trip was over 100 ms and the feed began with a keyframe that it had just missed, so its frames could not wait. Once a probe flooded the fallen link.
+`failover-at-a-fall` is still expected to fail. To wait for a fresh keyframe, or to try the link before any video, would slow every failover, and was not tried.
+
+## Slow to its layer after a dip
+
+**How it showed.** In `failover-after-a-dip.yaml` a viewer was still on the base layer 10 s after its relay was cut off for half a second: 46 of 120, on all of 20 seeds.
+
+**Cause.** They had not moved. A dip counts as two failures of the layer, which call for 12 s of quiet, and the cut began that afresh. One who moves has only 3 s left to wait, but a relay cannot tell a short cut from an outage of the link.
+
+**Fix.** The viewer can, since its standby went on answering. If its relay then says that the next layer keeps failing, it sends a Proof with `excused`, and waits as if it had moved. None of 300 is late, on 50 seeds, and none with a pause for the cut.
+
+**What it cost.** A layer that really fails is tried once more, up to 14 s sooner, after each such fault.
+
+**Test.** `regressions/failover-after-a-dip.yaml`, on 21 seeds.
+
+**What is left.** After a cut of 300 ms, 7 of 60 are still late, for 27: the standby has not always had time to show it. If it is the camera that the relay loses for a moment, its Pongs go on, and 22 of 60 are, for 28:
+`camera-cut-after-a-dip` is expected to fail. With WebSockets nothing changed: of 60, 3 have no lasting picture in time and 5 are slow to their layer.

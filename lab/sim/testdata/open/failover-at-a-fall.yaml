@@ -1,4 +1,5 @@
-# A link falls from 6 Mbps to 400 kbps just as its relay dies. Nothing has shown the fall, so the next relay starts on the old layer and fills the queue.
+# A link falls from 6 Mbps to 400 kbps just as its relay dies. Nothing has shown the fall, so the next relay starts on the old layer.
+# Where its frames have no time to wait for the first reports, they fill the queue.
 seed: 1
 duration: 60s
 relays: 4

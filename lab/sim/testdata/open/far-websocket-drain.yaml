@@ -1,4 +1,4 @@
-# A relay is drained, and viewers on clean WebSockets 135 ms away freeze for half a second or more.
+# A relay is drained, and now and then a viewer on a clean WebSocket 135 ms away freezes for half a second.
 seed: 1
 duration: 30s
 relays: 3

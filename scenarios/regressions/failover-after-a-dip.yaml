@@ -1,4 +1,4 @@
-# A link is down to 200 kbps for 4 s, and its relay is cut off just after. Ten seconds later some viewers are still on the base layer.
+# A link is down to 200 kbps for 4 s, and its relay is cut off just after. Ten seconds later those who had stayed were still on the base layer.
 seed: 1
 duration: 60s
 relays: 3
