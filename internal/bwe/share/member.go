@@ -177,7 +177,7 @@ func (m *Member) Advance(now units.Instant, in *Input, random *rand.Rand) Share 
 	}
 	if s := &m.sweep; s.Open {
 		share.Listening = m.padsThrough() && now >= s.From || now >= s.PadFrom.Add(-ramp.Lead)
-		if m.overshoots(now, in) {
+		if m.overshoots(now, in) || m.outdated(now, in) {
 			s.Until = min(s.Until, now)
 		}
 		share.Pad, share.Next = s.Pad(now, random)

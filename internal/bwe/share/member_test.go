@@ -154,3 +154,19 @@ func TestALinkWhoseRampsReadTheSameEachTimeHasNoDownload(t *testing.T) {
 		t.Error("it goes by pulses")
 	}
 }
+
+func TestALoneViewerDoesNotPadForALayerThatItsLinkHasSinceFallenUnder(t *testing.T) {
+	for own, pads := range map[units.Bitrate]bool{5 * mbps: true, 400 * units.Kbps: false} {
+		l := newLone()
+		video := ladder[top].Wire
+		l.in.Layer, l.in.Limited, l.ramp.Began = top, true, l.now
+		l.Advance(l.now, &l.in, l.random)
+		l.sweep.Begin(l.ramp, video, ramp.Lowest, video, 2*video, shallow)
+		if l.in.Own = own; !pads {
+			l.in.Layer = media.Base
+		}
+		if pad := l.Advance(l.sweep.PadFrom, &l.in, l.random).Pad; pad.ID != 0 != pads {
+			t.Errorf("on a link of %v it pads at %v", own, pad.Rate)
+		}
+	}
+}

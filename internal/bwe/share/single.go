@@ -73,6 +73,14 @@ func (m *Member) overshoots(now units.Instant, in *Input) bool {
 	return unnoticed > ramp.Builds(in.Spare/3) && m.sweep.Ramp.Rate(now) > m.past.widest.Times(well)
 }
 
+// outdated reports whether the padding that is due was planned for a layer that the link has since fallen far under.
+// It would begin at that layer's rate, and have left seconds of queue before a report could stop it.
+func (m *Member) outdated(now units.Instant, in *Input) bool {
+	const far = 2
+	s := &m.sweep
+	return now >= s.PadFrom && !m.sharing.known() && in.Limited && s.Video > max(in.Own, m.needs[m.layer].Wire).Times(far)
+}
+
 // weighEvidence takes the reading of a common ramp as evidence for or against there being neighbours.
 func (m *Member) weighEvidence(now units.Instant, g *path.Gauge, random *rand.Rand) {
 	if m.established() || m.part.weight != 1 {
