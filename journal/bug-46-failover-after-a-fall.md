@@ -29,8 +29,23 @@ The viewer's Proof says its round trip for that. After one slow packet the feed 
 
 **Test.** `TestMostViewersFailOverInTimeThoughTheLinkFallsAsTheRelayDies`.
 
-**What is left.** In those that we traced, the round trip was over 100 ms and the feed began with a keyframe that it had just missed, so its frames could not wait. Once a probe flooded the fallen link.
-`failover-at-a-fall` is still expected to fail. To wait for a fresh keyframe, or to try the link before any video, would slow every failover, and was not tried.
+**Two more causes,** found by tracing the rest in simulation.
+
+- From a round trip of 100 ms, the feed began with a keyframe that it had just missed, and the frames behind that had no time to wait. It now takes one only if its age and two round trips come to under 300 ms, and otherwise asks for another.
+  `TestAResumedFeedTakesAKeyframeThatItJustMissedOnlyIfTheNextFramesCanWait` fails without that.
+- A viewer had planned to check its top layer in a ramp that began just before the fall showed. Seconds later it padded at that layer's rate, ten times the link's, and froze again. Any fall could do that.
+  A lone viewer now leaves out padding that would begin at over twice both its layer and its link (`share/single.go`). `TestALoneViewerDoesNotPadForALayerThatItsLinkHasSinceFallenUnder` fails without that.
+
+| Late failovers | before these | a fresh keyframe | and no such padding |
+|---|--:|--:|--:|
+| Seeds 1-20, of 120 | 7 | 0 | |
+| Seeds 21-60, of 240 | 27 | 12 | 7 |
+| Seeds 61-90, not tuned on, of 180 | 15 | | 5 |
+
+**What they cost.** A far viewer who fails over just after a nearer one waits for the next keyframe, and all on that layer are sent it. With no fall, the median failover stayed at 578 ms, and a seed's slowest went from 607 to 670 ms in the mean.
+
+**What is left.** The six that we traced were at a round trip of over 100 ms, and late by under 0.1 s. Four had waited for the fresh keyframe. For four the base layer began behind what was left of the queue, and its first keyframes were late.
+`failover-at-a-fall` is still expected to fail, and has one of those seeds as its own. To try the link before any video would slow every failover, and was not tried.
 
 ## Slow to its layer after a dip
 

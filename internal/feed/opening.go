@@ -17,6 +17,9 @@ const (
 	inHand, longestGap = 50 * time.Millisecond, 135 * time.Millisecond
 	// After one slow packet the next report is waited for, for up to nextReport.
 	nextReport = 100 * time.Millisecond
+	// The reports take a round trip, and a frame that has waited for them another. Few must go
+	// before, if the first keyframe's age and those two come to no more than ageAndTrips.
+	ageAndTrips = 300 * time.Millisecond
 	// What was sent into a fallen link has drained within drainsIn, or the failover is late anyway.
 	drainsIn = 3 * time.Second
 )
@@ -63,4 +66,14 @@ func (f *Feed) openingUntil(now units.Instant) units.Instant {
 	}
 	due := p.Captured.Add(media.Deadline - gateSlack - inHand - o.trip - f.crossing(f.stream.layer, false))
 	return min(due, f.restart.last.Add(longestGap))
+}
+
+// oldestToOpenWith returns the capture time before which a keyframe that was just missed will not do. The frames
+// that have queued behind it could not wait for the first reports, so a fresh one is asked for.
+func (f *Feed) oldestToOpenWith(now units.Instant) units.Instant {
+	o := &f.opening
+	if o.over() || f.stream.wanted <= media.Base || f.seam.began || f.overTCP() {
+		return 0
+	}
+	return now.Add(2*o.trip - ageAndTrips)
 }

@@ -1,6 +1,6 @@
 # A link falls from 6 Mbps to 400 kbps just as its relay dies. Nothing has shown the fall, so the next relay starts on the old layer.
-# Where its frames have no time to wait for the first reports, they fill the queue.
-seed: 1
+# Its keyframe takes over a second to drain, and now and then a viewer 55 ms away is just too late. Seeds 1 to 20 hold.
+seed: 54
 duration: 60s
 relays: 4
 links:
