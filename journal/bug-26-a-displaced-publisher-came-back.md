@@ -129,3 +129,12 @@ Two more had been known, and had no test.
 **Twins with tokens of their own.** Found by review. An encoder's record now has digests of its token and of the name in it. One in another name is another encoder. A token alone may have been renewed,
 so it only decides between two records that a session could match. `TestTwinsWithTokensOfTheirOwnKeepTheirOrder`, `TestATwinInAnothersNameIsNewBehindATotalCut` and, on real sockets, `TestTwinEncodersAreToldApartByTheirTokens` fail without that.
 `TestADisplacedEncoderThatRenewsItsTokenStaysDisplaced` guards the other side. The cost: a displaced encoder that comes back with a token in another name takes the camera's name. A Keepsake that would not fit leaves the digests out.
+
+## Over 2 s for the earlier to be shown (open)
+
+Found by the check on real processes, where a picture took 2.05 to 2.2 s after a publisher was replaced or restarted.
+
+In simulation, a publisher that starts is shown within 0.9 s on near links and 1.4 s at a round trip of 100 ms, whether the one before it has just gone, went long ago or is still sending. That was 12 seeds each of 52 cases.
+Only one case has the check's figures: the later goes, and the earlier is shown again. That is the wait of 1.5 s, and then a pull and a keyframe: up to 1.8 s on near links, 2.0 s at a round trip of 200 ms and 2.2 s at 240. That the check met this case is a guess.
+
+**Not fixed.** The wait must outlast the later one's failover, which takes up to 1.3 s, or viewers would be shown the wrong camera in each. `TestAFarViewerWaitsNoMoreThanTwoSecondsForADisplacedPublisher` is expected to fail.

@@ -14,3 +14,4 @@ In one drill of each at a round trip of 200 ms, on a machine that the drill call
 **The round trips are not fixed yet.**
 
 **Test.** `TestThePromisesHoldWhereABugIsKnown`, `far-join`, expected to fail. It shows the round trips, with the Go viewer.
+Through a proxy a join took over 2 s from a round trip of 90 ms. `TestAPageJoinsInTimeThroughAProxy` has that path, and is expected to fail. So far it fails at the first visit, before it comes to the second.

@@ -24,7 +24,11 @@ Found by the check of the promises on real processes, and by developers while th
 
 **Tests.** `TestADrainFreezesFewFarWebSockets` and `TestADrainToAFarRelayFreezesFewFarViewers`.
 
-**What is left.** `far-websocket-drain` is still expected to fail, on 4 seeds of 20. Two of those viewers kept their layer by a millisecond, and two froze on the base layer a second after the handover, which was not traced.
+**What is left.** `far-websocket-drain` is still expected to fail, on 4 seeds of 20. Two of those viewers kept their layer by a millisecond, and two froze as they climbed back, a second after the handover.
+With so little to spare, about one climb in seven has a late frame, whenever it is made. An heir also takes a layer that it has yet to pull to have no delay at all, and so may climb to one that is too far.
+
+**Tried since,** and left out: 8 ms more over TCP, no such climb for 3 s after a handover, and a layer that is not pulled yet taken to be as late as the one under it. Together they left no freeze in 60 seeds, for 8.
+But that only put the climbs off until the drain was over, and made more of them. On steady links 7 of 80 viewers froze, for 4, and `right_layer` broke 43 times, for 27. The last of the three alone left 7 for 8, and 5 for 4.
 
 ## A bound from the long way round
 

@@ -15,6 +15,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/steadycast/steadycast/internal/testkit"
+	"github.com/steadycast/steadycast/lab/browser"
 	"github.com/steadycast/steadycast/lab/link"
 	"github.com/steadycast/steadycast/lab/netem"
 )
@@ -65,6 +66,34 @@ func TestThePagePlaysAndFailsOverThroughAProxyWithTLS(t *testing.T) {
 		crossed, _ := hotel.Counts()
 		if frames := eval[int](b, `record.frames`); int(crossed[netem.Delivered]) < frames || frames == 0 {
 			t.Errorf("%d frames were shown, and %d packets passed the proxy", frames, crossed[netem.Delivered])
+		}
+	}, flags...)
+}
+
+// The page, its player, an offer, the wait for UDP and a WebSocket are each a round trip or several. The second visit has the player already.
+func TestAPageJoinsInTimeThroughAProxy(t *testing.T) {
+	t.Parallel()
+	var flags []string
+	if inOwnNamespace() {
+		flags = certificateFlags(t)
+	} else if testkit.KnownBug(t, `visit had no picture for`) {
+		return
+	}
+	onWire(t, func(w *wire) {
+		network, listener := testkit.Must(link.NewNetwork()), testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+		defer network.Close()
+		hotel := link.NewLink(netem.Spec{Lane: netem.Lane{Capacity: 3_000_000}, Delay: 45 * time.Millisecond}, time.Now(), 1)
+		gateway := &link.Gateway{Path: network.NewPath(hotel)}
+		network.ServeProxy(listener, gateway, gateway.DialContext)
+		b := openAfter(t, noUDP, browser.Blank, chromedp.IgnoreCertErrors,
+			chromedp.ProxyServer(listener.Addr().String()), chromedp.Flag("proxy-bypass-list", "<-loopback>"))
+		for _, visit := range []string{"first", "second"} {
+			must(t, b.Do(chromedp.Navigate(w.urls()[0]+"/#camera=mast")))
+			b.await(`liveHeight()`)
+			if took := eval[float64](b, `performance.now()`); took > 2000 {
+				t.Fatalf("the %s visit had no picture for %.0f ms", visit, took)
+			}
+			must(t, b.Do(chromedp.Navigate(browser.Blank)))
 		}
 	}, flags...)
 }

@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"github.com/steadycast/steadycast/internal/testkit"
 )
 
 const twoWithOneName = `
@@ -67,6 +69,39 @@ faults:
 	for viewer := range 5 {
 		if gap := s.longestGap(viewer, 41*time.Second); gap > 3*time.Second {
 			t.Errorf("viewer %d had no picture for %v", viewer, gap)
+		}
+	}
+}
+
+// The later one's silence must outlast a failover before it counts. The earlier one's keyframe then has less than half a second.
+func TestAFarViewerWaitsNoMoreThanTwoSecondsForADisplacedPublisher(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, `had no picture for 2\.`) {
+		return
+	}
+	for seed := uint64(1); seed <= 20; seed++ {
+		s := newStory(t, seed, `
+duration: 1m
+relays: 4
+links:
+  mast: {capacity: 8Mbps, delay: 30ms}
+  van: {capacity: 4Mbps, delay: [100ms, 120ms]}
+cameras:
+  - {name: drone, path: [mast], layers: [150kbps]}
+  - {name: later, path: [mast], layers: [150kbps]}
+viewers:
+  - {name: crew, count: 4, path: [van], watch: {cameras: drone}, join: {at: 1s, over: 1s}}
+`)
+		s.film(0)
+		s.until(4 * time.Second)
+		s.film(1, s.addresses[seed%4])
+		s.until(9 * time.Second)
+		s.quit(1)
+		s.until(13 * time.Second)
+		for v := range 4 {
+			if gap := s.longestGap(v, 8*time.Second); gap > 2*time.Second {
+				t.Fatalf("seed %d: viewer %d had no picture for %v", seed, v, gap)
+			}
 		}
 	}
 }
