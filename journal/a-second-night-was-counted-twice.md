@@ -16,3 +16,4 @@ The same tester found that a file in `/dev/shm` was opened as a capture card, an
 
 **What that left,** found by another tester: a camera that had slowed was dark for good after an outage, since the new connection counted the longer wait beside the backlog that it had kept.
 The faster rate is now kept if that backlog is. `TestACameraThatHasSlowedIsDatedTrulyAfterAnOutage` fails without it, and it costs nothing.
+A third tester showed the same after a restart of the sender, which `TestACameraThatHasSlowedIsDatedTrulyAfterItsSenderRestarts` now holds.

@@ -11,3 +11,8 @@ Found by a tester of the clients.
 **The test.** `TestALossIsNoticedAndMendedInH265ThatRefreshesGradually` fails without it.
 
 **The cost.** Such a source is dark for one to two periods after a loss, as H.264 is. If it marks no refresh, it is dark until the agent connects again, after 20 s.
+
+**A tester of the fix** found that a restarted sender's keyframe counted as a second, so that no refresh was known after it. `TestARefreshIsStillKnownAfterItsSenderRestarts` fails without its mend.
+
+**What is left,** by the same tester. x265's refresh is not exact, so after some losses parts of the picture stay garbled through many refreshes, and are shown. Only a keyframe, which such a source never sends, or a fresh decoder mends that.
+To hang up at each loss was not tried. `TestTwoRefreshesOfX265MendALoss` is expected to fail.

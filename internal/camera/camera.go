@@ -197,7 +197,7 @@ func (c *Camera) encodeAt(ctx context.Context, pace *frameRate, source *decoder,
 			return errRecount
 		}
 		if dates.measured {
-			if dates.measured = false; pace.startsAnew(1 / dates.interval.Seconds()) {
+			if dates.measured = false; pace.startsAnew(1 / usualStep(dates.steps).Seconds()) {
 				return nil
 			}
 		}

@@ -49,6 +49,8 @@ type dater struct {
 	// Since the timestamps jumped: their steps, until there are enough to give the interval.
 	steps               []time.Duration
 	measuring, measured bool
+	lately              [3]time.Duration // the last steps before that
+	slowed              time.Duration    // see slowedBy
 
 	wholeAt, lossSaidAt time.Time // when a picture last was undamaged, and the log last spoke of a loss
 

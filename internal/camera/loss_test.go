@@ -219,3 +219,39 @@ func TestAKeyframeThatHasLostItsFirstSliceMendsNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestARefreshIsStillKnownAfterItsSenderRestarts(t *testing.T) {
+	const sps, picture = "\x00\x00\x01\x42\x01\x01", "\x00\x00\x01\x02\x01\x80"
+	var d decoder
+	f, dts := follower{codec: "hevc"}, int64(0)
+	for _, step := range []int64{3000, 1} { // the muxer steps by one while timestamps are behind
+		for n := range 30 {
+			dts += step
+			f.follow(&d, []byte(picture), n == 0, dts)
+		}
+	}
+	if f.follow(&d, []byte(sps+picture), false, dts+1); d.keyframeAt.IsZero() {
+		t.Error("it is missed")
+	}
+}
+
+// x265's refresh is not exact: a part that has been refreshed may be built on one that has not.
+func TestTwoRefreshesOfX265MendALoss(t *testing.T) {
+	if testkit.KnownBug(t, `still differs`) {
+		return
+	}
+	file := encodeTo(t, "flight.ts", `-vf scroll=h=0.01 -c:v libx265 -preset ultrafast -tune zerolatency
+		-x265-params keyint=30:intra-refresh=1:frame-threads=1:pools=none:scenecut=0:log-level=error`)
+	cut := file + ".ts"
+	testkit.Must(exec.Command("ffmpeg", "-i", file, "-c", "copy", "-bsf:v", `noise=amount=0:drop=between(n\,10\,18)`, cut).Output())
+	last := func(file string) []byte {
+		all := testkit.Must(exec.Command("ffmpeg", "-i", file, "-vf", "scale=32:24", "-pix_fmt", "gray", "-f", "rawvideo", "-").Output())
+		return all[len(all)-32*24:]
+	}
+	whole, mended := last(file), last(cut)
+	for i := range whole {
+		if d := int(whole[i]) - int(mended[i]); max(d, -d) > 32 {
+			t.Fatal("three refreshes after the loss, the picture still differs")
+		}
+	}
+}

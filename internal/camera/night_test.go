@@ -67,3 +67,25 @@ func TestACameraThatHasSlowedIsDatedTrulyAfterAnOutage(t *testing.T) {
 		t.Errorf("dated: %v; its age is overstated by %v", ok, over)
 	}
 }
+
+func TestACameraThatHasSlowedIsDatedTrulyAfterItsSenderRestarts(t *testing.T) {
+	source, start := &decoder{tap: new(tap.Tap), source: Source{Name: "udp://:1234"}}, time.Unix(1e9, 0)
+	d := dater{Config: Config{Log: slog.New(slog.DiscardHandler)}}
+	d.connect(source, time.Second/24, []picture{{arrived: start.Add(time.Second / 12)}})
+	var taken, stamp time.Duration
+	var p picture
+	var ok bool
+	for phase, rate := range []time.Duration{24, 8, 8} {
+		if phase == 2 {
+			stamp = 0
+		}
+		for range 15 * rate {
+			taken, stamp = taken+time.Second/rate, stamp+time.Second/rate
+			p = picture{stamp: stamp, arrived: start.Add(taken + 2*time.Second/rate)}
+			ok = d.date(&p)
+		}
+	}
+	if over := start.Add(taken).Sub(p.captured); !ok || over < -10*time.Millisecond || over > 30*time.Millisecond {
+		t.Errorf("dated: %v; its age is overstated by %v", ok, over)
+	}
+}

@@ -131,6 +131,9 @@ func (f *follower) follow(d *decoder, start []byte, key bool, dts int64) {
 	// Some cameras leave numbers out all the time, and lose nothing. The muxer steps by one while timestamps are behind where they were.
 	gap := dts-f.dts > f.step*3/2 || dts-f.dts <= 1 || d.untimed.Load()
 	defer d.packets.Add(1)
+	if step := dts - f.dts; f.step > 1 && (step <= 1 || step > anotherSender*f.step) {
+		f.refreshes = refreshes{}
+	}
 	f.dts, f.step = dts, dts-f.dts
 	if f.codec == "hevc" && f.refreshes.begins(start, key) {
 		d.heedKeyframe(start)

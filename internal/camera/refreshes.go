@@ -12,6 +12,9 @@ type refreshes struct {
 // shortestRefresh is in pictures. Some encoders send their parameter sets with every one.
 const shortestRefresh = 8
 
+// anotherSender is the least number of steps that timestamps leap by, if its first keyframe is not to count as a second.
+const anotherSender = 30
+
 // begins takes the start of each packet.
 func (r *refreshes) begins(packet []byte, key bool) bool {
 	if key {

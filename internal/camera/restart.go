@@ -23,7 +23,10 @@ func (d *dater) follow(p picture) bool {
 	switch step := p.stamp - last.stamp; {
 	case last.arrived.IsZero():
 	case jumped(step, p.arrived.Sub(last.arrived)):
-		d.steps, d.measuring, d.jumpedAt = nil, true, p.arrived
+		if !d.measuring {
+			d.slowed = d.slowedBy()
+		}
+		d.steps, d.measuring, d.measured, d.jumpedAt = nil, true, false, p.arrived
 		if d.restarted(p.arrived, d.source.tap.Heard()) {
 			d.Log.Info("the source has another sender")
 			d.source.tap.TimeAgain()
@@ -36,12 +39,28 @@ func (d *dater) follow(p picture) bool {
 	case d.measuring && step > 0:
 		// The clock takes the wait at a jump for a pause, so a slower sender's longer stay in our decoder shows in no backlog.
 		d.steps = append(d.steps, step)
-		d.interval = max(d.interval, slices.Sorted(slices.Values(d.steps))[len(d.steps)/2])
+		d.interval = max(d.interval, slices.Sorted(slices.Values(d.steps))[len(d.steps)/2]-d.slowed)
 		if len(d.steps) == leastSteps {
-			d.interval, d.measuring, d.measured = usualStep(d.steps), false, true
+			d.interval, d.measuring, d.measured = d.lessSlowed(usualStep(d.steps)), false, true
 		}
+	case step > 0:
+		d.lately = [3]time.Duration{step, d.lately[0], d.lately[1]}
 	}
 	return true
+}
+
+// slowedBy returns by how much the time between pictures has grown, if their longer wait in our decoder stands as backlog.
+func (d *dater) slowedBy() time.Duration {
+	step, decoding := slices.Min(d.lately[:]), d.source.source.decoding
+	if longer := decoding(step) - decoding(d.interval); longer <= backlog.Noise || d.meter.Delay().Backlog < longer-backlog.Noise {
+		return 0
+	}
+	return step - d.interval
+}
+
+// lessSlowed leaves that out of a new sender's interval, since the backlog is kept.
+func (d *dater) lessSlowed(interval time.Duration) time.Duration {
+	return max(interval-d.slowed, min(interval, d.interval))
 }
 
 // restarted reports whether a jump has come with another socket, whose link can be timed.

@@ -13,8 +13,6 @@ const (
 	rushOver = 100 * time.Millisecond
 	// reportsDue is longer than RFC 3550 lets a sender go without a report.
 	reportsDue = 8 * time.Second
-	// mostRise is more than two clocks part by between reports.
-	mostRise = 3 * time.Millisecond
 )
 
 // standstill keeps a pause of our own machine from paying off a stock encoder's backlog.
@@ -23,21 +21,21 @@ const (
 // its queue away. But then its time of day gains too, which its next report shows. A backlog that the
 // reports have shown to be inside the encoder therefore stands until that report.
 type standstill struct {
-	// A report's offset is its arrival less its time of day. These are the last, and the least before it since there was no backlog.
+	// A report's offset is its arrival less its time of day. These are the last, and the least before it that is believed.
 	last, least time.Duration
-	reported    bool
-	erratic     bool          // they gain on our clock by themselves
+	calm        bool          // there was no backlog at the last
+	known       bool          // least is
 	inside      time.Duration // the part of the backlog that the last one did not wait in
 
-	stood, stoodAt time.Duration // the backlog, an instant ago
+	behind         time.Duration // the last frame's backlog
+	stood, stoodAt time.Duration // the standing one, an instant ago
 	fall           *fall
 }
 
 // fall is one that no report has explained yet.
 type fall struct {
 	at, from time.Duration
-	gained   time.Duration
-	held     time.Duration // the part of that which is owed meanwhile
+	held     time.Duration // what is owed meanwhile
 }
 
 // beforeFrame and afterFrame go round the clock's Observe.
@@ -50,13 +48,12 @@ func (s *standstill) beforeFrame(c *backlog.Clock, arrived time.Duration) {
 	}
 }
 
-func (s *standstill) afterFrame(c *backlog.Clock, arrived time.Duration) {
-	if s.fall == nil && s.reported && !s.erratic && s.stood-c.Standing() > sudden {
-		s.fall = &fall{at: arrived, from: s.stood}
+func (s *standstill) afterFrame(c *backlog.Clock, arrived, behind time.Duration) {
+	if s.behind = behind; s.fall == nil && s.inside > 0 && s.stood-c.Standing() > sudden {
+		s.fall = &fall{at: arrived, from: min(s.stood, s.inside)}
 	}
 	if f := s.fall; f != nil {
-		f.gained = max(f.gained, min(f.from, f.from-c.Standing()+f.held))
-		if short := min(f.from, s.inside) - c.Standing(); short > backlog.Noise {
+		if short := f.from - c.Standing(); short > backlog.Noise {
 			c.Owe(short)
 			f.held += short
 		}
@@ -69,24 +66,20 @@ func (s *standstill) sawReport(c *backlog.Clock, arrived time.Duration, ntp uint
 		return
 	}
 	offset := arrived - time.Duration(ntp>>32)*time.Second - time.Duration(ntp&(1<<32-1))*time.Second>>32
+	calm, erratic := max(c.Standing(), s.behind) <= backlog.Noise, false
 	switch {
 	case s.fall != nil:
 		s.settle(c, s.least-offset)
-		s.least = offset
-	case !s.reported:
-		s.least, s.reported = offset, true
+		s.least, calm = min(s.least, offset), false
+	case calm && s.calm && (offset-s.last).Abs() <= backlog.Noise:
+		// Only so can it rise. A report that had waited in a queue would make the next that had not look like a pause.
+		s.least, s.known = min(offset, s.last), true
 	default:
-		// A report may come before the frames that show the same pause, so it is the next that finds it unexplained.
-		s.erratic, s.least = s.least-s.last > backlog.Noise, min(s.least, s.last)
-		if rise := offset - s.least; c.Standing() <= backlog.Noise && rise > 0 {
-			if rise < time.Second { // more is a clock that was set, and less may be only this report's luck
-				rise = min(rise, mostRise)
-			}
-			s.least += rise
-		}
+		// A report may come before the frames that show the same pause. If none do, its time of day gains by itself.
+		erratic, s.least = s.least-s.last > backlog.Noise, min(s.least, s.last)
 	}
-	s.last, s.inside = offset, 0
-	if inside := c.Standing() - max(0, offset-s.least); inside > sudden {
+	s.last, s.calm, s.inside = offset, calm, 0
+	if inside := c.Standing() - max(0, offset-s.least); s.known && !erratic && inside > sudden {
 		s.inside = inside
 	}
 }
@@ -95,10 +88,10 @@ func (s *standstill) sawReport(c *backlog.Clock, arrived time.Duration, ntp uint
 func (s *standstill) settle(c *backlog.Clock, paused time.Duration) {
 	owed := time.Duration(0)
 	if paused > backlog.Noise {
-		owed = min(paused, max(s.fall.gained, s.fall.held))
+		owed = min(paused, s.fall.held)
 	}
 	if owed != s.fall.held {
 		c.Owe(owed - s.fall.held)
 	}
-	s.fall, s.stood = nil, c.Standing()
+	s.fall, s.stood, s.inside = nil, c.Standing(), 0
 }

@@ -112,3 +112,27 @@ func TestAPauseOfOurOwnClockPaysOffNoBacklogOfAnEncoderWithNoTimeOfDay(t *testin
 		t.Errorf("%d late frames passed for fresh", stale)
 	}
 }
+
+// Its reports wait in that queue too, each for less than the last.
+func TestAQueueOnTheLinkThatDrainsFastIsNotTakenForOurPause(t *testing.T) {
+	for _, calm := range []time.Duration{0, 10 * second} {
+		d := &dated{browser: publish(t, new(media.Camera), 500)}
+		d.encoding, d.lose = 10*ms, func(int) bool { return d.now.Sub(start)%second == 200*ms }
+		for at := 900 * ms; at < time.Minute; at += second {
+			d.later(at, d.report)
+		}
+		d.run(calm + 300*ms)
+		for range 100 {
+			d.delay += 3 * frameTime
+			d.run(frameTime)
+		}
+		for d.delay > 30*ms {
+			d.delay -= frameTime * 4 / 5
+			d.run(frameTime)
+		}
+		d.run(12 * second)
+		if fresh, _ := d.watch(10*second, true); fresh < 240 {
+			t.Errorf("after %v of calm: %d frames of 250 are fresh", calm, fresh)
+		}
+	}
+}

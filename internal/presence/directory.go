@@ -20,6 +20,8 @@ type Claim struct {
 	Door session.Address `json:"door,omitempty"`
 	// Dry says that the camera has stopped sending. Any other claim beats it.
 	Dry bool `json:"dry,omitempty"`
+	// Stock says that its publisher cannot be called to another relay.
+	Stock bool `json:"stock,omitempty"`
 }
 
 // Location is the best claim on a camera, and who made it.

@@ -139,3 +139,10 @@ func (c *camera) pulled(now units.Instant) bool {
 func (c *camera) pulls(now units.Instant, relay session.Address) bool {
 	return slices.ContainsFunc(c.upstreams, func(u *upstream) bool { return u.relay == relay && u.heard != 0 && now.Sub(u.heard) < pullTimeout })
 }
+
+// OnlyAt reports whether a camera's video can be had from no relay but that one, even if it were called away.
+func (r *Relay) OnlyAt(now units.Instant, name string, relay session.Address) bool {
+	location, _ := r.cluster.Locate(name)
+	c := r.cameras[name]
+	return location.Stock && location.Relay == relay && (c == nil || !c.flowing(now))
+}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/internal/whip"
 )
 
@@ -44,9 +45,14 @@ type look struct {
 
 // leadsNowhere reports whether a plain client is better served here than sent to a peer. The peer's silence is
 // not enough, since clients may reach one that this relay cannot. So it is sent there every other time.
-func (s *Server) leadsNowhere(r *http.Request, want session.Request, to session.Address) bool {
+func (s *Server) leadsNowhere(r *http.Request, l *loop, want session.Request, to session.Address) bool {
 	d, key := &s.detours, detour{addressOf(r.RemoteAddr), want.Role, want.Camera, to}
 	if !d.note(key, time.Now()) || d.lookAt(to, func() bool { return s.identify([]session.Address{to})[0] == whip.Relay })() {
+		return false
+	}
+	var dark bool // it would be here, so even a doubtful redirect is better
+	l.endpoint.Do(r.Context(), func(now units.Instant) { dark = want.Role == session.Watch && l.relay.OnlyAt(now, want.Camera, to) })
+	if dark {
 		return false
 	}
 	d.mu.Lock()

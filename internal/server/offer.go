@@ -42,7 +42,7 @@ func (s *Server) offer(role session.Role) handler {
 		var answer string
 		key, no := s.enrol(w, r, &accepted, func(e *transport.Endpoint) (id session.ID, refusal *session.Refusal) {
 			id, answer, refusal = e.Accept(r.Context(), want, offer)
-			if !want.Steered && refusal != nil && refusal.Reason == session.Elsewhere && s.leadsNowhere(r, want, refusal.Relay) {
+			if !want.Steered && refusal != nil && refusal.Reason == session.Elsewhere && s.leadsNowhere(r, accepted.carrier, want, refusal.Relay) {
 				want.Insist = true
 				id, answer, refusal = e.Accept(r.Context(), want, offer)
 			}

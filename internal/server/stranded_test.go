@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/overview"
@@ -118,5 +119,36 @@ func TestClientsThatWereGivenOneRelayFindTheLastOfEight(t *testing.T) {
 	v.await("video from the last relay", func(frame client.Frame) bool { return frame.Relay == last })
 	if at := publisher.Stats().Relay; at != last {
 		t.Errorf("the camera is at %q", at)
+	}
+}
+
+// Players may reach a relay that its peer cannot.
+func TestAPlainPlayerIsNotKeptWhereAStockEncoderCannotBeHad(t *testing.T) {
+	f := newFirm(t)
+	failing := f.proxied()
+	home, other := f.relays[0], f.relays[1]
+	bareEncoder{offer: "ffmpeg", path: "/whip/drone?insist=1", payloadType: 106, layers: []int{1}}.publish(f, home)
+	f.awaitListed(other, "drone")
+	failing[home.url].Store(true)
+	eventually(t, "players at one address are all sent on", func() bool {
+		return !slices.ContainsFunc(make([]int, 4), func(int) bool {
+			return call("POST", other.url+"/whep/drone", f.token(watching("*")), offer("player")).StatusCode != http.StatusTemporaryRedirect
+		})
+	})
+}
+
+func TestAStockEncoderIsSeenThoughTheProxyOfItsRelayIsDead(t *testing.T) {
+	if testkit.KnownBug(t, `no picture`) {
+		return
+	}
+	f := newFirm(t)
+	failing := f.proxied()
+	home, other := f.relays[0], f.relays[1]
+	bareEncoder{offer: "ffmpeg", path: "/whip/drone?insist=1", payloadType: 106, layers: []int{1}}.publish(f, home)
+	f.awaitListed(other, "drone")
+	failing[home.url].Store(true)
+	v := f.watch(other, "drone", client.WatchConfig{})
+	if time.Sleep(6 * time.Second); v.Stats().Frames == 0 {
+		t.Error("there is no picture")
 	}
 }
