@@ -12,4 +12,4 @@ Found by a tester of the operator's tools.
 
 **The cost.** None. With no other that is known to be ready, as without NATS, the answer is still 401.
 
-**What is left.** A relay that has keys, but not the token's, still ends a client that tries it first. To ask for two refusals was tried, and breaks `TestABadTokenIsNotTriedAgain`: a refusal with its reason is what is promised there.
+**What is left.** A relay that has keys, but not the token's, still ends a client that tries it first. To ask for two refusals was tried, and breaks `TestABadTokenIsNotTriedAgain`: a refusal with its reason is what is promised there. `TestAJoinOutlivesOneGivenRelayWithTheWrongKey` is expected to fail.

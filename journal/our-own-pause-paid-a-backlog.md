@@ -15,7 +15,7 @@ if the last one showed it to be inside the encoder. As much of it stays as that 
 
 **A fault of the fix,** found by a tester of it on real processes: after a dip of a healthy encoder's uplink it was dark for good. A report that had waited in the draining queue was taken for the norm, and the next for a pause.
 The norm now comes only from two reports that agree, with no backlog at either, and only what they showed to be inside the encoder is ever kept. `TestAQueueOnTheLinkThatDrainsFastIsNotTakenForOurPause` fails without that.
-An encoder whose wall clock is set forward within the few seconds in which it throws its queue away is still taken for late, until it is restarted.
+An encoder whose wall clock is set forward within the few seconds in which it throws its queue away is still taken for late, until it is restarted: `TestAnEncoderWhoseTimeOfDayIsSetAsItCatchesUpIsNotDark` is expected to fail.
 
 **What is left.** An encoder whose reports have no time of day, or wait in the same queue, sends the same bytes at the same instants in both cases, and the one that has caught up must be shown.
 `TestAPauseOfOurOwnClockPaysOffNoBacklogOfAnEncoderWithNoTimeOfDay` is expected to fail. Pauses under 100 ms are forgiven too, as is one before a report has shown the backlog, or in a session that has been late from its start.

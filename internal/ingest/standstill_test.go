@@ -136,3 +136,16 @@ func TestAQueueOnTheLinkThatDrainsFastIsNotTakenForOurPause(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEncoderWhoseTimeOfDayIsSetAsItCatchesUpIsNotDark(t *testing.T) {
+	if testkit.KnownBug(t, `0 frames of 50`) {
+		return
+	}
+	d := fallenBehindWithDates(t, 2*second, dated{})
+	d.ahead += 3 * second
+	d.catchUp()
+	d.run(10 * second)
+	if fresh, _ := d.watch(2*second, true); fresh < 45 {
+		t.Errorf("%d frames of 50 are fresh", fresh)
+	}
+}
