@@ -7,7 +7,14 @@ Found by a tester.
 **Cause.** The test took it that viewers are always sent to the relay where the camera began. But a relay that is kept from its core has no room, so in those three runs they were refused with "short of CPU", or sent to another.
 The tester also saw the camera fail over, as it should when its relay is silent and its standby is not. The system was right each time.
 
-**Fix.** The test has a witness of the host. While that has seen no stall of 20 ms, all is judged as before, at the first try. After one, the same checks must pass together within 30 s, by where the camera is then.
-If they never do, it fails, unless a relay still has no room: then it is listed as not judged.
+**Fix.** The test has a witness of the host, and of each relay's room. It tries again, for up to a minute, only if all that was wrong has its own excuse:
 
-**What it cost.** On a host that has stalled, an answer that is wrong only now and then can pass.
+- a viewer was seated elsewhere, sent on or refused as busy, and the camera's relay had just said that it had no room, on a host that has stalled; or the camera has moved, after a stall of 100 ms;
+- after such a stall the operator missed a camera that was silent or had moved, or a viewer that had moved or whose relay took a second to answer.
+
+Anything else fails at once, and the test is never skipped. It passed 24 times of 24 with three copies on one core, 8 of them after an excuse.
+
+**A fault of the first fix,** found by a review. After any stall of 20 ms it tried everything again. Stopped for 120 ms in every 820, it passed relays that once gave a 404, seated a viewer in the wrong place,
+refused one for no cause, or lost one for the operator. With relays that never had room it was skipped. All five fail now.
+
+**What it cost.** A host that stands still half of the time, for a whole minute, still fails the test.

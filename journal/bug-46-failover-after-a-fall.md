@@ -45,7 +45,7 @@ The viewer's Proof says its round trip for that. After one slow packet the feed 
 **What they cost.** A far viewer who fails over just after a nearer one waits for the next keyframe, and all on that layer are sent it. With no fall, the median failover stayed at 578 ms, and a seed's slowest went from 607 to 670 ms in the mean.
 
 **What is left.** The six that we traced were at a round trip of over 100 ms, and late by under 0.1 s. Four had waited for the fresh keyframe. For four the base layer began behind what was left of the queue, and its first keyframes were late.
-`failover-at-a-fall` is still expected to fail, and has one of those seeds as its own. To try the link before any video would slow every failover, and was not tried.
+`failover-at-a-fall` is still expected to fail, and has one of those seeds as its own. Seed 1, which it had before, and seeds 2 to 20 must hold (`TestAFailoverAtAFallIsInTimeOnTheSeedsThatWereMended`). To try the link before any video would slow every failover, and was not tried.
 
 ## Slow to its layer after a dip
 

@@ -2,44 +2,101 @@ package server_test
 
 import (
 	"errors"
+	"fmt"
+	"net/http"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/feed"
 	"github.com/steadycast/steadycast/internal/overview"
-	"github.com/steadycast/steadycast/internal/testkit"
 )
 
 // A relay that is kept from its core has no room, so viewers are sent elsewhere, and its camera may leave it.
-// All that is right. So where a test names the relay that must serve, it has a witness of the host.
+// All that is right. So where a test names the relay that must serve, it has a witness, who excuses that and nothing else.
 
-// witness returns a way to ask whether the host has since stood still for as long as a relay would notice.
-func (f *firm) witness() (starved func() bool) {
+const (
+	// No client gives a relay up for a stall that is shorter than longStall.
+	longStall = 100 * time.Millisecond
+	// Beats and an operator's figures tell of a relay as it was up to hearsay ago.
+	hearsay = 3 * time.Second
+)
+
+// witness knows when the host last stood still, and when each relay last said that it had no room.
+type witness struct {
+	mu                   sync.Mutex
+	stalled, stalledLong time.Time
+	full                 map[string]time.Time
+}
+
+func (f *firm) witness(relays []relay) *witness {
 	const every = 5 * time.Millisecond
-	var stalled atomic.Bool
-	last := time.Now()
+	w, last := &witness{full: map[string]time.Time{}}, time.Now()
 	repeat(f.T, every, func(now time.Time) {
+		w.mu.Lock()
+		defer w.mu.Unlock()
 		if now.Sub(last) >= every+feed.Late {
-			stalled.Store(true)
+			w.stalled = now
+		}
+		if now.Sub(last) >= every+longStall {
+			w.stalledLong = now
 		}
 		last = now
 	})
-	return stalled.Load
+	repeat(f.T, 250*time.Millisecond, func(now time.Time) {
+		for _, r := range relays {
+			if said := get[overview.Report](r.url+"/peer/report", f.secret.Credential("report", now)).Relay; said.Ready && said.Room <= 0 {
+				w.mu.Lock()
+				w.full[r.url] = time.Now()
+				w.mu.Unlock()
+			}
+		}
+	})
+	return w
 }
 
-// holds requires a check to pass at once, unless the host has been starved. It must then pass as a whole on some later try.
-func (f *firm) holds(starved func() bool, check func() []error) {
+// stoodStill reports whether the host has had a long stall since then.
+func (w *witness) stoodStill(since time.Time) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.stalledLong.After(since)
+}
+
+// starved reports whether a relay has had no room since then, on a host that gave it cause.
+func (w *witness) starved(r relay, since time.Time) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.full[r.url].After(since) && !w.stalled.IsZero()
+}
+
+// suspect is an answer that is wrong, unless something has happened that excuses it.
+type suspect struct {
+	error
+	excused func(since time.Time) bool
+}
+
+// misplaced describes an answer to an offer. It is only suspect if it seats the viewer, sends it on, or says that the relay is busy.
+func misplaced(who string, got response, excused func(time.Time) bool) error {
+	err := fmt.Errorf("%s got %d to %q: %s", who, got.StatusCode, got.Header.Get("Location"), got.body)
+	if slices.Contains([]int{http.StatusCreated, http.StatusTemporaryRedirect, http.StatusMisdirectedRequest, http.StatusServiceUnavailable}, got.StatusCode) {
+		return suspect{err, excused}
+	}
+	return err
+}
+
+// holds requires a check to pass as a whole. It is tried again only if all that was wrong is excused.
+func (f *firm) holds(check func() []error) {
 	f.Helper()
-	err := errors.Join(check()...)
-	for end := time.Now().Add(patience / 2); err != nil && starved() && time.Now().Before(end); err = errors.Join(check()...) {
-		time.Sleep(time.Second)
+	for end := time.Now().Add(patience); ; {
+		since, wrong := time.Now().Add(-hearsay), check()
+		if len(wrong) == 0 {
+			return
+		}
+		time.Sleep(hearsay) // for the witness to hear of it
+		if time.Now().After(end) || slices.ContainsFunc(wrong, func(err error) bool { s, ok := err.(suspect); return !ok || !s.excused(since) }) {
+			f.Error(errors.Join(wrong...))
+			return
+		}
+		f.Logf("excused: %v", errors.Join(wrong...))
 	}
-	if err == nil {
-		return
-	}
-	if starved() && slices.ContainsFunc(f.overview(f.relays[0]).Relays, func(r overview.Relay) bool { return r.Room <= 0 }) {
-		testkit.Unjudged(f.T, err)
-	}
-	f.Error(err)
 }

@@ -77,41 +77,46 @@ func TestVideoOutlivesItsRelay(t *testing.T) {
 
 func TestAnyRelayLeadsToTheCameraAndAnswersForAll(t *testing.T) {
 	f := newFirm(t)
-	starved := f.witness()
 	relays := f.cluster()
+	w := f.witness(relays)
 	publisher := f.publish(relays[0], "drone", footage.Pipeline())
 	home, other := around(relays, publisher.Stats().Relay)
+	moved := func(since time.Time) bool { return publisher.Stats().Relay != home.url && w.stoodStill(since) }
 	follow := func() { // on a calm host the camera has no reason to move
-		if at := publisher.Stats().Relay; starved() && at != "" {
+		if at := publisher.Stats().Relay; at != "" && w.stoodStill(time.Time{}) {
 			home, other = around(relays, at)
 		}
 	}
+	diverted := func(since time.Time) bool { return w.starved(home, since) || moved(since) }
 	f.awaitListed(other, "drone")
 	bearer, operator := f.token(watching("drone")), f.token(token.Grant{Operate: true})
 
-	f.holds(starved, func() (wrong []error) {
+	f.holds(func() (wrong []error) {
 		follow()
 		plain := call("POST", other.url+"/whep/drone?token="+bearer, "", offer("player"))
 		if to := plain.Header.Get("Location"); plain.StatusCode != http.StatusTemporaryRedirect || !strings.HasPrefix(to, home.url) {
-			wrong = append(wrong, fmt.Errorf("a plain player got %d to %q", plain.StatusCode, to))
+			wrong = append(wrong, misplaced("a plain player", plain, diverted))
 		} else if there := call("POST", to, "", offer("player")); !strings.HasPrefix(there.Header.Get("Location"), home.url+"/session/") {
-			wrong = append(wrong, fmt.Errorf("and there it got %v: %s", there.Header, there.body))
+			wrong = append(wrong, misplaced("and there it", there, diverted))
 		}
 		steered := call("POST", other.url+"/whep/drone?steered=1", bearer, offer("player"))
 		if steered.StatusCode != http.StatusMisdirectedRequest || !strings.Contains(steered.body, home.url) {
-			wrong = append(wrong, fmt.Errorf("a steered player got %d %s", steered.StatusCode, steered.body))
+			wrong = append(wrong, misplaced("a steered player", steered, diverted))
 		}
 		return wrong
 	})
 
 	f.watch(other, "drone", client.WatchConfig{}).awaitVideo()
 	f.watch(other, "drone", client.WatchConfig{}).awaitVideo()
-	f.holds(starved, func() (wrong []error) {
+	f.holds(func() (wrong []error) {
 		follow()
 		var seen overview.Cluster
 		eventually(t, "the operator sees two viewers behind one address", func() bool { seen = f.overview(other); return len(seen.Uplinks) == 1 })
 		if len(seen.Cameras) != 1 || string(seen.Cameras[0].Relay) != home.url {
-			wrong = append(wrong, fmt.Errorf("the operator sees the cameras %+v", seen.Cameras))
+			silent := len(seen.Cameras) == 0 || len(seen.Cameras) == 1 && seen.Cameras[0].Relay == ""
+			wrong = append(wrong, suspect{fmt.Errorf("the operator sees the cameras %+v", seen.Cameras), func(since time.Time) bool {
+				return w.stoodStill(since) && (silent || publisher.Stats().Failovers > 0)
+			}})
 		}
 		if nobody := get[struct{ Viewers []overview.Viewer }](other.url+"/api/viewers?camera=crane", operator); len(nobody.Viewers) > 0 {
 			t.Errorf("another camera has the viewers %+v", nobody)
@@ -119,7 +124,13 @@ func TestAnyRelayLeadsToTheCameraAndAnswersForAll(t *testing.T) {
 		worst := seen.Worst[0]
 		path := fmt.Sprintf("/api/viewer?relay=%s&session=%d", url.QueryEscape(string(worst.Relay)), worst.Session)
 		for _, r := range relays {
-			if got := get[overview.Viewer](r.url+path, operator); got.Name != "tester" || got.Reason == "" || len(got.History) == 0 {
+			asked := time.Now()
+			if got := get[overview.Viewer](r.url+path, operator); got.Session == 0 {
+				gaveUp := time.Since(asked) >= time.Second
+				wrong = append(wrong, suspect{fmt.Errorf("%s does not find the viewer", r.url), func(since time.Time) bool {
+					return w.stoodStill(since) && (gaveUp || get[overview.Viewer](string(worst.Relay)+path, operator).Session == 0) // or it has moved
+				}})
+			} else if got.Name != "tester" || got.Reason == "" || len(got.History) == 0 {
 				wrong = append(wrong, fmt.Errorf("%s tells of the viewer %+v", r.url, got))
 			}
 		}

@@ -99,21 +99,37 @@ func TestThePromisesHoldWhereABugWasMended(t *testing.T) {
 	}
 }
 
+// The scenario is still open on its own seed, which ends that test before it comes to these. They all broke once.
+func TestAFailoverAtAFallIsInTimeOnTheSeedsThatWereMended(t *testing.T) {
+	if testing.Short() {
+		t.Skip("whole scenarios take minutes")
+	}
+	t.Parallel()
+	holdsOnTwentySeeds(t, "testdata/open/failover-at-a-fall.yaml", check.Failover)
+}
+
 // holdsOnManySeeds runs a scenario on its own seed and on twenty more.
 func holdsOnManySeeds(t *testing.T, file string, promise check.Promise) {
-	var o scenario.Options
-	for next := range uint64(21) {
-		s := testkit.Must(scenario.Load(file, o))
-		result := testkit.Must(sweep.Judge(t.Context(), s, nil))
-		for _, wrong := range []check.Promise{check.Decodable, check.Fresh, check.OneFeed} {
-			if tally := result.Promises[wrong.String()]; wrong != promise && tally.Violations > 0 {
-				t.Fatalf("seed %d has a wrong picture, which the known bug does not excuse: %v", s.Seed, tally.Examples)
-			}
+	holdsOnce(t, file, scenario.Options{}, promise)
+	holdsOnTwentySeeds(t, file, promise)
+}
+
+func holdsOnTwentySeeds(t *testing.T, file string, promise check.Promise) {
+	for seed := uint64(1); seed <= 20; seed++ {
+		holdsOnce(t, file, scenario.Options{Seed: &seed}, promise)
+	}
+}
+
+func holdsOnce(t *testing.T, file string, o scenario.Options, promise check.Promise) {
+	s := testkit.Must(scenario.Load(file, o))
+	result := testkit.Must(sweep.Judge(t.Context(), s, nil))
+	for _, wrong := range []check.Promise{check.Decodable, check.Fresh, check.OneFeed} {
+		if tally := result.Promises[wrong.String()]; wrong != promise && tally.Violations > 0 {
+			t.Fatalf("seed %d has a wrong picture, which the known bug does not excuse: %v", s.Seed, tally.Examples)
 		}
-		if tally := result.Promises[promise.String()]; tally.Violations+tally.Stricter > 0 {
-			t.Fatalf("%v broke on seed %d: %v", promise, s.Seed, tally.Examples)
-		}
-		o.Seed = new(next + 1)
+	}
+	if tally := result.Promises[promise.String()]; tally.Violations+tally.Stricter > 0 {
+		t.Fatalf("%v broke on seed %d: %v", promise, s.Seed, tally.Examples)
 	}
 }
 
