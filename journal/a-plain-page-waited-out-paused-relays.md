@@ -11,3 +11,6 @@ Found by a tester.
 **Test.** Two of the four in `web/test/plain.test.js` fail without it. The hop takes under 2 s there. The browser is a stand-in in those tests.
 
 **What it cost.** Where an answer takes over 0.6 s, as from far away, further offers cross the link, and each holds a seat until it is hung up.
+
+**A fault of the fix,** found by a tester of it. A refusal was dropped while another offer waited, and one to a paused relay always does. So a bad token or a missing camera showed as "Connecting" for as long as the pause.
+A refusal is now shown at once, and a denial ends the redialling, unless an offer that waits is answered. Three more tests in that file fail without it. The cost: one relay's refusal may show briefly before another's picture.

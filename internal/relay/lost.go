@@ -65,10 +65,8 @@ func (r *Relay) missing(now units.Instant, name string) bool {
 		r.neighbour(now, origin) // so that the next who asks is told the truth
 	}
 	nowhere := origin == "" || r.lost(now, origin) && (c == nil || !c.flowing(now))
-	if c != nil {
-		if s := c.standby(now); s != nil && r.lost(now, s.partner) {
-			return false // its relay lives, beyond a cut, and a viewer who waits here has it come
-		}
+	if c != nil && slices.ContainsFunc(c.sources, func(s *source) bool { return s.standsBy(now) && r.lost(now, s.partner) }) {
+		return false // its relay lives, beyond a cut, and a viewer who waits here has it come
 	}
 	// Without the Bus, it may have turned up on any other relay, and with it on one that is astray.
 	return nowhere && (!r.deaf(now) || r.alone(now)) && len(r.untold(now)) == 0 && len(r.doubted(now)) == 0

@@ -20,6 +20,8 @@ const (
 	pleadEvery, pleaStands = 200 * time.Millisecond, 700 * time.Millisecond
 	// A standby pings once a second, so one that is silent for standbySilence may have gone.
 	standbySilence = 1500 * time.Millisecond
+	// standbyPause is a little under that second, and well over the wait before a Ping is repeated.
+	standbyPause = 800 * time.Millisecond
 	// arrival is time for a viewer that has found this relay to start on it.
 	arrival = time.Second
 )
@@ -36,34 +38,54 @@ type pleading struct {
 	viewerArrivedAt units.Instant
 }
 
-// standby returns the session of a publisher that is alive, and sends to another relay.
-func (c *camera) standby(now units.Instant) *source {
-	for _, s := range c.sources {
-		if s.steered && s.epoch == control.Standby && s.partner != "" && now.Sub(s.heard) < standbySilence {
-			return s
-		}
+// hearing tells whether a viewer hears this relay, which the arrival of its Pings does not show.
+// A standby repeats a Ping that is not answered, so one that is followed by a full pause was.
+type hearing struct {
+	pingedAt   units.Instant
+	answeredAt units.Instant // of the last Ping that is known to have had its answer
+}
+
+func (h *hearing) pinged(at units.Instant) {
+	if at.Sub(h.pingedAt) >= standbyPause {
+		h.answeredAt = h.pingedAt
 	}
-	return nil
+	h.pingedAt = at
+}
+
+// standsBy reports whether the session's publisher is alive, and sends to another relay.
+func (s *source) standsBy(now units.Instant) bool {
+	return s.steered && s.epoch == control.Standby && s.partner != "" && now.Sub(s.heard) < standbySilence
 }
 
 // plead asks for a camera that viewers wait for, and whose own relay does not answer a pull.
 func (c *camera) plead(now units.Instant) {
-	r, s := c.r, c.standby(now)
-	if s == nil || c.missingSince == 0 || now.Sub(c.missingSince) < pleadAfter || s.heard < c.missingSince || now.Sub(c.pleadedAt) < pleadEvery {
+	r := c.r
+	if c.missingSince == 0 || now.Sub(c.missingSince) < pleadAfter || now.Sub(c.pleadedAt) < pleadEvery {
 		return
 	}
 	// From a relay that is cut off or drains, it would have to go on at once.
-	if r.reach.cutOff || r.draining() || c.flowing(now) || c.viewers(now) == 0 || c.pulls(now, s.partner) {
+	if r.reach.cutOff || r.draining() || c.flowing(now) {
 		return
 	}
-	plea := control.Plea{From: r.config.Address}
-	for _, p := range r.parties {
-		if w, ok := p.(*watcher); ok && w.camera == c && w.primary == s.partner && w.heard > c.missingSince && now.Sub(w.heard) < standbySilence {
-			plea.Standbys++
+	// Only their own relays know which of several publishers has the name.
+	for _, s := range c.sources {
+		if s.standsBy(now) && s.heard >= c.missingSince && c.viewers(now) > 0 && !c.pulls(now, s.partner) {
+			c.pleadedAt = now
+			r.send(s.id, control.KindPlea, control.Plea{From: r.config.Address, Standbys: c.followers(now, s.partner)})
 		}
 	}
-	c.pleadedAt = now
-	r.send(s.id, control.KindPlea, plea)
+}
+
+// followers returns how many of a relay's viewers stand by here, and have heard this one since it lost the camera.
+func (c *camera) followers(now units.Instant, primary session.Address) (n int) {
+	for _, p := range c.r.parties {
+		w, ok := p.(*watcher)
+		if ok && w.camera == c && w.primary == primary && w.hearing.answeredAt > c.missingSince &&
+			now.Sub(w.hearing.answeredAt) < standbyPause+standbySilence && now.Sub(w.heard) < standbySilence {
+			n++
+		}
+	}
+	return n
 }
 
 // hearPlea takes one that the publisher has passed on.

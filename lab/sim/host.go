@@ -43,6 +43,7 @@ type host struct {
 	cuts     []*scenario.Fault // the isolations in force
 	side     int               // of a split of the cluster, which nothing between relays crosses
 	confined bool              // it is a client that reaches only the relays of its side
+	audible  bool              // it is confined one way only: the others still hear it
 	shut     bool              // it is a relay whose HTTP side is dead
 	backlog
 }
@@ -108,7 +109,7 @@ func (h *host) take(p *packet) {
 func (h *host) transmit(p *packet, to *host) {
 	p.from, p.to = h, to
 	switch {
-	case h.isCut(to.kind, scenario.Outbound), (h.confined || to.confined) && h.side != to.side:
+	case h.isCut(to.kind, scenario.Outbound), (h.confined && !h.audible || to.confined) && h.side != to.side:
 		h.stock().release(p)
 	case h.kind != scenario.Cluster:
 		p.launch(h.Island, &h.up)

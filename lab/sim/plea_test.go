@@ -118,6 +118,49 @@ func TestACameraStaysWithViewersWhoCouldNotFollowIt(t *testing.T) {
 	}
 }
 
+// The other relay goes on hearing the standby's pings for a while, though its answers are lost.
+func TestACameraStaysWithViewersWhoDoNotHearTheirStandby(t *testing.T) {
+	stranding(t, 2, func(t *testing.T, s *story) {
+		phase := s.world.Now() % time.Second
+		s.sunder()
+		s.confine(1, 0)
+		s.until(19*time.Second + phase)
+		s.confine(0, 1)
+		s.hosts[len(s.scenario.Cameras)].audible = true
+		s.until(30 * time.Second)
+		s.darkAtMost(t, 0, 10*time.Second, 200*time.Millisecond)
+		s.movedAtMost(t, 0)
+	})
+}
+
+// Both have the camera's order of relays, so they stand by on the same one.
+func TestADisplacedPublisherDoesNotKeepACameraOnARelayThatTakesNoOffers(t *testing.T) {
+	for seed := uint64(1); seed <= *rivalStories/2; seed++ {
+		t.Run(fmt.Sprintf("seed %d", seed), func(t *testing.T) {
+			t.Parallel()
+			s := newStory(t, seed, `
+duration: 1m
+relays: 3
+links:
+  mast: {capacity: 8Mbps, delay: 15ms}
+  van: {capacity: 4Mbps, delay: 15ms}
+cameras:
+  - {name: drone, path: [mast], layers: [300kbps]}
+  - {name: spare, path: [mast], layers: [300kbps]}
+viewers:
+  - {name: late, path: [van], watch: {cameras: drone}, join: {at: 20s, over: 1ms}}
+`)
+			s.film(0)
+			s.until(5 * time.Second)
+			s.filmAs(0, 1)
+			s.until(15 * time.Second)
+			s.byAddress[s.encoders[1].Stats().Relay].shut = true
+			s.until(35 * time.Second)
+			s.darkAtMost(t, 0, 20*time.Second, 4*time.Second)
+		})
+	}
+}
+
 func TestACameraStaysWhenItsViewersCanComeToIt(t *testing.T) {
 	for _, relays := range []int{2, 4} {
 		stranding(t, relays, func(t *testing.T, s *story) {

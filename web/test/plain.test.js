@@ -16,8 +16,8 @@ globalThis.RTCPeerConnection = class {
   close() { this.connectionState = this.signalingState = 'closed'; }
 };
 
-/** Watches relays that each take so many ms to answer, and returns what came of it after a time. */
-async function watchFor(t, time, delays) {
+/** Watches relays that each take so many ms to answer, some with a refusal's status, and returns what came of it after a time. */
+async function watchFor(t, time, delays, statuses = {}) {
   let now = 0;
   const requests = [];
   connections.length = 0;
@@ -28,7 +28,8 @@ async function watchFor(t, time, delays) {
     requests.push(`${method} ${host}`);
     signal?.addEventListener('abort', reject);
     const answer = () => resolve({ ok: true, url, headers: new Headers({ Location: '/session/1' }), text: async () => host });
-    if (delays[host] < Infinity) setTimeout(answer, delays[host]);
+    const refuse = () => resolve({ ok: false, status: statuses[host], json: async () => ({ error: 'no' }) });
+    if (delays[host] < Infinity) setTimeout(statuses[host] ? refuse : answer, delays[host]);
   }));
   const watch = new PlainWatch({ camera: 'mast', relays: Object.keys(delays).map((host) => `https://${host}`), onChange() {} });
   for (; now < time; now += 20) {
@@ -36,7 +37,7 @@ async function watchFor(t, time, delays) {
     await new Promise(setImmediate);
   }
   const open = connections.filter((c) => c.connectionState !== 'closed').map((c) => c.answeredBy);
-  const result = { open, answered: connections.filter((c) => c.answeredBy).length, relay: watch.state.relay, requests: [...requests] };
+  const result = { open, answered: connections.filter((c) => c.answeredBy).length, relay: watch.state.relay, state: watch.state, requests: [...requests] };
   watch.close();
   assert.ok(connections.every((c) => c.connectionState === 'closed'), 'a connection outlives the watch');
   return result;
@@ -59,4 +60,20 @@ test('on a slow link the first answer is taken, and no other', async (t) => {
 test('the last of many relays is reached', async (t) => {
   const { open } = await watchFor(t, 5000, { a: Infinity, b: Infinity, c: Infinity, d: Infinity, e: Infinity, f: 100 });
   assert.deepEqual(open, ['f']);
+});
+
+test('a refusal is shown while a relay is paused, and the camera is still sought', async (t) => {
+  const { state, requests } = await watchFor(t, 8000, { a: Infinity, b: 100, c: 100 }, { b: 404, c: 404 });
+  assert.deepEqual([state.refusal, state.denied], ['No.', false]);
+  assert.ok(requests.length > 3);
+});
+
+test('a denial is shown while a relay is paused, and is not asked for again', async (t) => {
+  const { state, requests } = await watchFor(t, 20000, { a: Infinity, b: 100, c: 100 }, { b: 401, c: 401 });
+  assert.deepEqual([state.denied, requests], [true, ['POST a', 'POST b', 'POST c']]);
+});
+
+test('a denial does not outlast an answer from a slower relay', async (t) => {
+  const { state, open } = await watchFor(t, 9000, { a: 7000, b: 100 }, { b: 401 });
+  assert.deepEqual([state.denied, open], [false, ['a']]);
 });

@@ -117,13 +117,16 @@ export class PlainWatch {
       onStep: (step) => {
         if (step !== 'answered') return;
         this.#keepOnly(peer);
-        if (peer !== this.#peer) this.#giveUpAt = performance.now() + 2 * PATIENCE;
+        const { denied } = this.state; // by another relay
+        if (denied) this.#refusal = {};
+        if (denied || peer !== this.#peer) this.#giveUpAt = performance.now() + 2 * PATIENCE;
         [this.#relay, this.#peer] = [relay, peer];
       },
       onEnd: (refusal) => {
         this.#offers.delete(relay);
         if (this.#offers.size) { // another may yet be answered
           peer.close();
+          if (refusal.status) this.#refusal = refusal; // but a paused relay never is, and the reason must not wait for it
           if (peer === this.#peer) [[this.#relay, this.#peer]] = this.#offers;
           return;
         }
@@ -156,7 +159,7 @@ export class PlainWatch {
     if (frames > this.#frames) {
       [this.#frames, this.#frameAt, this.#giveUpAt, this.#refusal] = [frames, now, now + PATIENCE, {}];
       this.#motion.decoded();
-    } else if (now >= this.#giveUpAt) {
+    } else if (now >= this.#giveUpAt && !this.state.denied) {
       this.#dial();
     } else {
       this.#hedge();
