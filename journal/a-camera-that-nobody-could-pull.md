@@ -39,10 +39,12 @@ Unwatched cameras dial for 3 s when a second relay is lost. A plain client that 
 **A fault of the fix,** found by a tester of it. Between two relays that could not reach each other, every other plain player at one address was kept where a stock encoder could not be had.
 A claim now says `stock`, and such a player is always sent on. `TestAPlainPlayerIsNotKeptWhereAStockEncoderCannotBeHad` fails without that.
 
-**Two more,** found by the same tester.
+**Three more,** found by the same tester.
 
 - When only what the standby's relay sent was lost, the camera was called away from viewers who were well served, and they were dark for 6 to 8 s. That relay counted the standbys that it heard, which does not show that they hear it.
   A standby repeats a Ping that is not answered, so now it counts only if a Ping since the camera went missing was followed by a full pause. `TestACameraStaysWithViewersWhoDoNotHearTheirStandby` fails without that, on 16 seeds of 20.
   It costs up to a second more before a camera moves with viewers who must follow it. One whose standby is pinged often, as on a bad link, holds the camera while that lasts.
 - A Plea went through the oldest standby session only. If that was a displaced publisher's it was dropped, and the camera stayed. It now goes through each.
   `TestADisplacedPublisherDoesNotKeepACameraOnARelayThatTakesNoOffers` fails without that.
+- A standby that had gone beyond a split to look for viewers stayed there when some came on the camera's side, so the next failover took the camera from them. It now comes back, unless a rival is heard of (`relay/split.go`).
+  `TestAStandbyComesBackFromBeyondASplitWhenItsCameraHasViewers` fails without that. It costs a handshake each time that the camera gains or loses its last viewer in a split. A relay that dies in the two seconds before it is back still does that harm.

@@ -25,6 +25,7 @@ const (
 type scouting struct {
 	scoutedAt units.Instant     // when it was last sent
 	scouted   []session.Address // those that were out of reach then, and have been since
+	lonely    bool              // it was sent only for want of viewers
 }
 
 // outOfReach reports whether a peer is dead, or beyond a cut.
@@ -64,10 +65,26 @@ func (c *camera) farSide(now units.Instant, s *source) []session.Address {
 	return far
 }
 
+// nearSide returns the first other relay that is not among far, if there is one.
+func (c *camera) nearSide(now units.Instant, far []session.Address) []session.Address {
+	r := c.r
+	for _, relay := range c.order() {
+		if relay != r.config.Address && !slices.Contains(far, relay) && !r.stranger(now, relay) && (r.cluster.Usable(relay) || r.cluster.Isolated(now)) {
+			return []session.Address{relay}
+		}
+	}
+	return nil
+}
+
 // outdone reports whether a later publisher than s is being heard of.
 func (c *camera) outdone(now units.Instant, s *source) bool {
 	latest, found := c.contenders.latest(now.Add(-2 * c.dryAfter()))
 	return found && s.barred && latest.run != s.run
+}
+
+// hearsAnother reports whether any publisher but s is being heard of, which may be by its standby.
+func (c *camera) hearsAnother(now units.Instant, s *source) bool {
+	return slices.ContainsFunc(c.contenders, func(o contender) bool { return o.run != s.run && now.Sub(o.sentAt) < 2*c.dryAfter() })
 }
 
 // beyond returns the relays out of reach that belong first in the publisher's Route, and whether it is to dial them now.
@@ -78,9 +95,9 @@ func (c *camera) beyond(now units.Instant) (relays []session.Address, scout bool
 		return nil, false
 	}
 	// One that hears of the later keeps its standby where it is, since that may be how.
-	doubtful := (s.yieldsTo != 0 || now.Sub(s.began) < splitDoubt) && !c.outdone(now, s)
+	rivalled := (s.yieldsTo != 0 || now.Sub(s.began) < splitDoubt) && !c.outdone(now, s)
 	// Its viewers may all be beyond a split, and can plead for it only where it stands by.
-	doubtful = doubtful || c.forlorn(now) && r.sundered(now)
+	doubtful := rivalled || c.forlorn(now) && r.sundered(now)
 	contested := c.contestedAt != 0 && now.Sub(c.contestedAt) < contestedFor
 	if !doubtful && !contested && len(s.scouted) == 0 {
 		return nil, false
@@ -88,7 +105,16 @@ func (c *camera) beyond(now units.Instant) (relays []session.Address, scout bool
 	far := c.farSide(now, s)
 	s.scouted = slices.DeleteFunc(s.scouted, func(relay session.Address) bool { return !slices.Contains(far, relay) })
 	if doubtful && len(s.scouted) < len(far) {
+		s.lonely = s.lonely || len(s.scouted) == 0
 		s.scoutedAt, s.scouted = now, slices.Clone(far)
+	}
+	s.lonely = s.lonely && !rivalled && !contested && s.yieldsTo == 0 && !c.hearsAnother(now, s)
+	// From over there, a failover would take the camera from the viewers that it now has.
+	if s.lonely && c.viewers(now) > 0 {
+		if slices.Contains(s.scouted, s.partner) {
+			return c.nearSide(now, far), false
+		}
+		s.scouted = nil
 	}
 	switch {
 	case len(s.scouted) > 0 && now.Sub(s.scoutedAt) < scoutFor:

@@ -161,6 +161,26 @@ viewers:
 	}
 }
 
+// It went to look for viewers. Were it to stay there, the next failover would take the camera from those who have come since.
+func TestAStandbyComesBackFromBeyondASplitWhenItsCameraHasViewers(t *testing.T) {
+	stranding(t, 5, func(t *testing.T, s *story) {
+		s.sunder()
+		s.relays[slices.IndexFunc(s.relays, func(r *relay) bool { return r.side == 0 })].side = 1
+		s.confine(0, 2) // it is gone
+		s.confine(1, 1)
+		s.until(19 * time.Second)
+		if s.byAddress[s.encoders[0].Stats().Standby].side != 0 {
+			t.Fatal("its standby did not go to look")
+		}
+		s.until(30 * time.Second)
+		if standby := s.byAddress[s.encoders[0].Stats().Standby]; standby == nil || standby.side != 1 {
+			t.Error("the camera has no standby on its viewer's side")
+		}
+		s.darkAtMost(t, 1, 25*time.Second, 200*time.Millisecond)
+		s.movedAtMost(t, 0)
+	})
+}
+
 func TestACameraStaysWhenItsViewersCanComeToIt(t *testing.T) {
 	for _, relays := range []int{2, 4} {
 		stranding(t, relays, func(t *testing.T, s *story) {
