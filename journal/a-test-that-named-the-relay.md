@@ -18,3 +18,5 @@ Anything else fails at once, and the test is never skipped. It passed 24 times o
 refused one for no cause, or lost one for the operator. With relays that never had room it was skipped. All five fail now.
 
 **What it cost.** A host that stands still half of the time, for a whole minute, still fails the test.
+
+Two others checked the replacement with worse systems, and each made it stricter: a wrong answer is now excused only by evidence of its own, and a lack of room only after 400 ms of lost time. A needless move of the camera is still forgiven after a stall of 100 ms.

@@ -43,3 +43,6 @@ Going only by the policers that ramps have found missed some, and `steady` broke
   Behind a fair queue the same crowd breaks `right_layer` on four of five, as it did, and three viewers break `steady` on one of five, as they did.
 - `policer-widens-with-no-address`: after the rate is more than doubled, some climb late on seven seeds of ten (nine before).
 - A latecomer is expected only on a relay that has members of its crowd.
+
+**A latecomer in a ramp,** found by seed 16 of `latecomers-with-no-address` once other fixes had changed its luck. One who joined during the crowd's ramp took that queue for distance, so was not held, and took the top layer.
+The least queue that the crowd has now is allowed for. That seed fails without it, and seeds 1 to 20 then break no promise. It costs a stranger who is that much further away the same wait, if it joins just then.

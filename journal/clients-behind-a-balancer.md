@@ -29,3 +29,6 @@ It first looks, with no token, whether a relay still answers at that address.
 
 **The cost.** Two requests between relays for each that went astray. A relay passes on 30 a second, after 600, so that nobody can use up its allowance at its peers.
 Whoever has had a session can use those up, and others then get 503 and must try again. An older relay neither marks nor passes on.
+
+**A tester of the fix** used up that allowance with no token, by ending dead sessions again and again. Renewals with a good token now have one of their own (`TestRequestsWithNoTokenDoNotUseUpWhatRenewalsMayHavePassedOn`).
+They also saw, once, a relay with no `--peers` answer 404 for a peer's session in its first 1.3 s. That has no test.

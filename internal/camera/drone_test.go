@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"os/exec"
 	"strings"
 	"sync/atomic"
@@ -61,14 +62,20 @@ func (d *drone) filmed(pixels []byte) time.Time {
 	return d.tookOff.Add(time.Duration(n) * frameTime)
 }
 
-// freeAddress returns one that is free for UDP too.
+// lastPort is below those that the system gives out, one of which could go to any connection before its test had bound it.
+var lastPort atomic.Int32
+
+// freeAddress returns one that is free for UDP too. No other test is given the port after it, which RTCP may take.
 func freeAddress() string {
+	lastPort.CompareAndSwap(0, int32(10_000+os.Getpid()%8*500))
 	for {
-		free := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
-		defer free.Close()
-		if too, err := net.ListenPacket("udp", free.Addr().String()); err == nil {
-			too.Close()
-			return free.Addr().String()
+		address := fmt.Sprint("127.0.0.1:", lastPort.Add(2))
+		if free, err := net.Listen("tcp", address); err == nil {
+			free.Close()
+			if too, err := net.ListenPacket("udp", address); err == nil {
+				too.Close()
+				return address
+			}
 		}
 	}
 }

@@ -162,9 +162,9 @@ func (c *camera) pulls(now units.Instant, relay session.Address) bool {
 	return slices.ContainsFunc(c.upstreams, func(u *upstream) bool { return u.relay == relay && u.heard != 0 && now.Sub(u.heard) < pullTimeout })
 }
 
-// OnlyAt reports whether a camera's video can be had from no relay but that one, even if it were called away.
-func (r *Relay) OnlyAt(now units.Instant, name string, relay session.Address) bool {
+// OnlyAt reports whether a camera's video can now be had from no relay but that one, and whether no plea could call it away.
+func (r *Relay) OnlyAt(now units.Instant, name string, relay session.Address) (only, rooted bool) {
 	location, _ := r.cluster.Locate(name)
 	c := r.cameras[name]
-	return location.Stock && location.Relay == relay && (c == nil || !c.flowing(now))
+	return location.Relay == relay && (c == nil || !c.flowing(now)), location.Stock
 }

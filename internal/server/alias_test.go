@@ -158,3 +158,22 @@ func TestALoneRelaysOwnNameIsNeverDialled(t *testing.T) {
 		t.Error("a token went to the name that the relay gave itself")
 	}
 }
+
+func TestRequestsWithNoTokenDoNotUseUpWhatRenewalsMayHavePassedOn(t *testing.T) {
+	f := newFirm(t)
+	home, other := f.twoRelays()
+	f.publish(home, "drone", footage.Pipeline())
+	bearer := f.token(watching("drone"))
+	open := func() string {
+		return other.url + call("POST", home.url+"/whep/drone?insist=1", bearer, offer("player")).Header.Get("Location")
+	}
+	ended := open()
+	for n := 0; n < 5000 && call("DELETE", ended, "", "").StatusCode != http.StatusServiceUnavailable; n++ {
+	}
+	live := open()
+	for range 20 {
+		if got := call("PATCH", live, bearer, ""); got.StatusCode == http.StatusServiceUnavailable {
+			t.Fatal(got.body)
+		}
+	}
+}

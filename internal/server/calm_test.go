@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/feed"
 	"github.com/steadycast/steadycast/internal/overview"
 )
 
@@ -20,13 +19,21 @@ const (
 	longStall = 100 * time.Millisecond
 	// Beats and an operator's figures tell of a relay as it was up to hearsay ago.
 	hearsay = 3 * time.Second
+	// A relay that has lost less than starving of late has no cause to be out of room. It is half of what puts one behind.
+	starving = 400 * time.Millisecond
 )
 
 // witness knows when the host last stood still, and when each relay last said that it had no room.
 type witness struct {
-	mu                   sync.Mutex
-	stalled, stalledLong time.Time
-	full                 map[string]time.Time
+	mu          sync.Mutex
+	stalledLong time.Time
+	stalls      []stall
+	full        map[string]time.Time
+}
+
+type stall struct {
+	ended  time.Time
+	length time.Duration
 }
 
 func (f *firm) witness(relays []relay) *witness {
@@ -35,8 +42,8 @@ func (f *firm) witness(relays []relay) *witness {
 	repeat(f.T, every, func(now time.Time) {
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		if now.Sub(last) >= every+feed.Late {
-			w.stalled = now
+		if late := now.Sub(last) - every; late >= every {
+			w.stalls = append(w.stalls, stall{now, late})
 		}
 		if now.Sub(last) >= every+longStall {
 			w.stalledLong = now
@@ -66,7 +73,13 @@ func (w *witness) stoodStill(since time.Time) bool {
 func (w *witness) starved(r relay, since time.Time) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.full[r.url].After(since) && !w.stalled.IsZero()
+	var lost time.Duration
+	for _, s := range w.stalls {
+		if s.ended.After(since.Add(-hearsay)) {
+			lost += s.length
+		}
+	}
+	return w.full[r.url].After(since) && lost >= starving
 }
 
 // suspect is an answer that is wrong, unless something has happened that excuses it.

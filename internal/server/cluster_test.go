@@ -113,7 +113,8 @@ func TestAnyRelayLeadsToTheCameraAndAnswersForAll(t *testing.T) {
 		var seen overview.Cluster
 		eventually(t, "the operator sees two viewers behind one address", func() bool { seen = f.overview(other); return len(seen.Uplinks) == 1 })
 		if len(seen.Cameras) != 1 || string(seen.Cameras[0].Relay) != home.url {
-			silent := len(seen.Cameras) == 0 || len(seen.Cameras) == 1 && seen.Cameras[0].Relay == ""
+			unheard := slices.ContainsFunc(seen.Relays, func(r overview.Relay) bool { return r.Error != "" })
+			silent := len(seen.Cameras) == 0 && unheard || len(seen.Cameras) == 1 && seen.Cameras[0].Relay == ""
 			wrong = append(wrong, suspect{fmt.Errorf("the operator sees the cameras %+v", seen.Cameras), func(since time.Time) bool {
 				return w.stoodStill(since) && (silent || publisher.Stats().Failovers > 0)
 			}})

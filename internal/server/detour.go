@@ -50,13 +50,22 @@ func (s *Server) leadsNowhere(r *http.Request, l *loop, want session.Request, to
 	if !d.note(key, time.Now()) || d.lookAt(to, func() bool { return s.identify([]session.Address{to})[0] == whip.Relay })() {
 		return false
 	}
-	var dark bool // it would be here, so even a doubtful redirect is better
-	l.endpoint.Do(r.Context(), func(now units.Instant) { dark = want.Role == session.Watch && l.relay.OnlyAt(now, want.Camera, to) })
-	if dark {
-		return false
-	}
+	var only, rooted bool
+	l.endpoint.Do(r.Context(), func(now units.Instant) { only, rooted = l.relay.OnlyAt(now, want.Camera, to) })
+	return d.keeps(key, time.Now(), only && want.Role == session.Watch, rooted)
+}
+
+// keeps has the last word on a client that has come back. It may be dark here, unless the camera comes.
+func (d *detours) keeps(key detour, now time.Time, dark, rooted bool) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if dark { // one is enough to call the camera
+		anybody := detour{role: key.role, camera: key.camera, to: key.to}
+		if _, called := d.given[anybody]; called || rooted {
+			return false
+		}
+		d.given[anybody] = now // in the place of the key
+	}
 	delete(d.given, key)
 	return true
 }

@@ -46,7 +46,7 @@ type crowd struct {
 	open     *connlimit.Table[net.Conn]
 	networks map[netip.Prefix]*network
 
-	largeOffers, passedOn *rate.Limiter
+	largeOffers, passedOn, renewalsPassedOn *rate.Limiter
 }
 
 // network is the addresses that one client can be taken to command.
@@ -59,6 +59,7 @@ func newCrowd() *crowd {
 	return &crowd{
 		open: connlimit.New[net.Conn](connectionLimit), networks: map[netip.Prefix]*network{},
 		largeOffers: rate.NewLimiter(largeOfferRate, largeOfferBurst), passedOn: rate.NewLimiter(passOnRate, passOnBurst),
+		renewalsPassedOn: rate.NewLimiter(passOnRate, passOnBurst),
 	}
 }
 

@@ -45,7 +45,11 @@ func (s *Server) passOn(w http.ResponseWriter, r *http.Request) *problem {
 	unreached := refuse(http.StatusServiceUnavailable, "this session is on another relay, which cannot be asked just now; try again")
 	ctx, cancel := context.WithTimeout(r.Context(), 2*peerPatience)
 	defer cancel()
-	if !s.crowd.passedOn.Allow() || s.peers.Identify(ctx, owner) != whip.Relay { // a dead relay's address may be another's by now
+	allowance := s.crowd.passedOn
+	if _, no := s.door.check(r); no == nil && r.Method == http.MethodPatch { // a key outlives its session, and its token
+		allowance = s.crowd.renewalsPassedOn
+	}
+	if !allowance.Allow() || s.peers.Identify(ctx, owner) != whip.Relay { // a dead relay's address may be another's by now
 		return unreached
 	}
 	status, said, err := s.peers.PassOn(ctx, owner, r.Method, "/session/"+key+"?passed=1", bearer(r))

@@ -43,6 +43,17 @@ func Crowds(byCamera [][]*Member) (crowds []Crowd) {
 	return crowds
 }
 
+// queue returns what stands before all of a crowd now, as in its ramps. A latecomer takes that for distance.
+func (c Crowd) queue() time.Duration {
+	least := time.Duration(-1)
+	for _, m := range c.group.members {
+		if m.allotted() && (least < 0 || m.queue < least) {
+			least = m.queue
+		}
+	}
+	return max(least, 0)
+}
+
 func (m *Member) inSettledCrowd() bool {
 	g := m.group
 	return g != nil && g.byRate && g.link.Capacity.Full && g.link.Capacity.N >= ramp.SettledAfter
@@ -65,7 +76,7 @@ func (m *Member) lookForCrowd(now units.Instant, in *Input) {
 		m.crowds = nil
 	}
 	for _, crowd := range m.crowds {
-		if m.roundTrip < crowd.least-nearer || m.roundTrip > crowd.most+farther || !m.hasChoice() {
+		if m.roundTrip < crowd.least-nearer || m.roundTrip > crowd.most+farther+crowd.queue() || !m.hasChoice() {
 			continue
 		}
 		if m.suspect(now, in.Gauge); c.suspected() {

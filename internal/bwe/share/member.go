@@ -77,6 +77,7 @@ type Member struct {
 	heard      units.Instant
 	spare      time.Duration
 	roundTrip  time.Duration
+	queue      time.Duration
 	crowded    bool
 	moved      bool
 	lag        lag
@@ -205,7 +206,7 @@ func (m *Member) follow(now units.Instant, in *Input) {
 	if m.sharing.known() && (!m.crowded || in.Layer < m.layer) || m.overrun() {
 		in.Gauge.Tide.Forget() // a crowd that takes too much raises the queue just as TCP does
 	}
-	m.crowded, m.moved, m.roundTrip = m.sharing.known(), in.Moved, in.Gauge.RTT
+	m.crowded, m.moved, m.roundTrip, m.queue = m.sharing.known(), in.Moved, in.Gauge.RTT, in.Gauge.Queue
 	m.needs, m.layer, m.cap, m.heard, m.spare = *in.Needs, in.Layer, in.Cap, in.Gauge.Reported, in.Spare
 	m.noticeDownload(now, in.Gauge)
 	m.lookForCrowd(now, in)
