@@ -48,5 +48,5 @@ A claim now says `stock`, and such a player is always sent on. `TestAPlainPlayer
   `TestADisplacedPublisherDoesNotKeepACameraOnARelayThatTakesNoOffers` fails without that.
 - A standby that had gone beyond a split to look for viewers stayed there when some came on the camera's side, so the next failover took the camera from them. It now comes back, unless a rival is heard of (`relay/split.go`).
   `TestAStandbyComesBackFromBeyondASplitWhenItsCameraHasViewers` fails without that. It costs a handshake each time that the camera gains or loses its last viewer in a split. A relay that dies in the two seconds before it is back still does that harm.
-The next tester showed the same with a camera that its viewers hold where it is. Only one player a minute is now kept to call a camera (`TestOnlyOnePlainPlayerIsKeptToCallACamera`).
+The next tester showed the same with a camera that its viewers hold where it is. Only one player in 10 s is now kept to call a camera (`TestOnlyOnePlainPlayerIsKeptToCallACamera`). It was a minute at first, and a third tester was dark for that long when the first player had left (`TestAnotherPlainPlayerIsSoonKeptIfTheCameraHasNotCome`).
 That one is dark until it dials again, and `TestNoPlainPlayerIsKeptWhoseRedirectWouldHaveWorked` is expected to fail. The fix stays, since behind a dead proxy all plain players were dark for good.

@@ -19,6 +19,8 @@ const (
 	// A client that is back within detourFor may have found nobody where it was sent.
 	detourFor   = time.Minute
 	mostDetours = 4096
+	// A player that is kept calls the camera within callFor, unless it has left or the camera is held where it is.
+	callFor = 10 * time.Second
 	// What was seen of a peer stands for lookFor, however many clients come back.
 	lookFor = time.Second
 )
@@ -61,7 +63,7 @@ func (d *detours) keeps(key detour, now time.Time, dark, rooted bool) bool {
 	defer d.mu.Unlock()
 	if dark { // one is enough to call the camera
 		anybody := detour{role: key.role, camera: key.camera, to: key.to}
-		if _, called := d.given[anybody]; called || rooted {
+		if at, called := d.given[anybody]; called && now.Sub(at) < callFor || rooted {
 			return false
 		}
 		d.given[anybody] = now // in the place of the key

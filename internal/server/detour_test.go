@@ -22,7 +22,14 @@ func keptOf(players int) (kept int) {
 }
 
 func TestOnlyOnePlainPlayerIsKeptToCallACamera(t *testing.T) {
-	if kept := keptOf(10); kept != 1 {
+	if kept := keptOf(5); kept != 1 {
+		t.Errorf("%d were kept", kept)
+	}
+}
+
+// The first may have left.
+func TestAnotherPlainPlayerIsSoonKeptIfTheCameraHasNotCome(t *testing.T) {
+	if kept := keptOf(6); kept != 2 {
 		t.Errorf("%d were kept", kept)
 	}
 }
@@ -32,7 +39,7 @@ func TestNoPlainPlayerIsKeptWhoseRedirectWouldHaveWorked(t *testing.T) {
 	if testkit.KnownBug(t, `1 were kept`) {
 		return
 	}
-	if kept := keptOf(10); kept > 0 {
+	if kept := keptOf(5); kept > 0 {
 		t.Errorf("%d were kept", kept)
 	}
 }
