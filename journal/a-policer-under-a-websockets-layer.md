@@ -16,3 +16,17 @@ A sounding that went on after its link had fallen broke `websocket-at-a-fall`, s
 It is frozen no more than before. Other WebSockets pay for a sounding of each new layer: with 0.5% loss and two failovers a minute, padding is 4.5%, for 2.8%, and the picture is good 94.9% of the time, for 95.0%.
 
 **What is left (open).** A policer on a link that also loses by chance is found only if [the layer runs into it](a-websocket-behind-a-policer.md). None of this has been run on a kernel's own TCP.
+
+**A tester of the fix,** on a kernel's own TCP, found it incomplete. Two policed viewers of 15 kept a layer that takes 91 to 96% of the policer: a sounding that runs out of time counts as cleared, whatever it has dropped.
+A bar does not outlast a failover. On the base layer the link was sent 1.4 to 2 times the video, and not 1.25.
+
+**It also costs links that lose by chance,** as does [the even pace](a-websocket-behind-a-short-queue.md). Twelve WebSocket viewers at 2 to 10 Mbps and 10 to 40 ms, on six fresh seeds:
+
+| good picture (padding) | 0.5% loss | 1% loss |
+|---|--:|--:|
+| before | 97.1% (8.5%) | 93.2% (10.2%) |
+| with soundings | 96.3% (11.5%) | 92.5% (10.5%) |
+| and the even pace | 95.4% (12.4%) | 90.1% (12.0%) |
+
+In simulation they are frozen no more than before. On real processes, on a noisy host, they were for 1.2% of the time against 0.7%, which has not been traced.
+Both fixes stay, since each mends a case that failed on every seed. `lossy-tcp` is still expected to fail.

@@ -22,3 +22,5 @@ For ten minutes after a loss such a connection is sent no clumps, and the feed m
 A viewer who loses by chance, and stays low, is paced evenly until that is seen not to help.
 
 **What is left (open).** `websockets-share-a-short-queue` is still expected to fail. None of this has been run on a kernel's own TCP.
+
+On links that lose 0.5 to 1% by chance it [costs one or two points of good picture](a-policer-under-a-websockets-layer.md).
