@@ -12,3 +12,5 @@ It tries the next layer again after 25 s, and after five minutes if that fails, 
 **The cost.** A device that was only busy is a layer low for that long. One that is always too slow freezes for 4 s at each try.
 
 **The tests.** `TestADeviceThatDecodesTooSlowlyAsksForALowerLayer` fails without the fix. Also `TestASlowDeviceSettlesOnALayerThatItDecodes` and `TestADeviceThatWasOnlyBusyGetsItsLayerBack`.
+
+A tester then starved the decoder of real Chromium. The page stepped down in 3 to 5 s and said why, and was back on the top layer about 50 s after an 11 s spell.
