@@ -272,3 +272,30 @@ func TestAStockEncoderThatIsBehindIsAsLateInItsNextSession(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeepsakeDoesNotGiveTheNameBackToTheEarlierPublisherThatBringsIt(t *testing.T) {
+	for seed := range uint64(8) {
+		b := &keeper{bench: startBench(10)}
+		restart := func() {
+			seed, b.now = seed+100, b.now.Add(time.Second)
+			b.Relay = New(b.now, Config{Address: self, Peers: order[:1], Rand: rand.New(rand.NewPCG(seed, 1))}, b, b)
+			b.run(time.Second)
+		}
+		restart()
+		earlier := b.steered('e', 0)
+		b.shown(5*time.Second, earlier)
+		b.shown(15*time.Second, earlier, b.stock('l'))
+		kept, keptAt := b.kept, b.now
+		restart()
+		earlier, later := b.steered('e', 22*time.Second), b.stock('l') // whose clock goes on
+		b.shown(time.Second, earlier, later)
+		_, body, _ := control.Parse(kept)
+		keepsake, _ := decode[control.Keepsake](b.Relay, body)
+		keepsake.HeldMs = b.now.Sub(keptAt).Milliseconds()
+		b.Receive(b.now, b.now, earlier.id, control.AppendJSON(nil, control.KindKeepsake, keepsake))
+		b.run(ms) // before the encoder's next packet
+		if b.shown(3*time.Second, earlier, later); b.shown(5*time.Second, earlier, later) != "l" {
+			t.Errorf("on seed %d the earlier took the name", seed)
+		}
+	}
+}

@@ -93,6 +93,7 @@ func (s *source) recallLate(now units.Instant) {
 	if s.recall(now, s.clocks[0].reading.Add(now.Sub(s.clocks[0].at))); s.first != s.run {
 		c.contenders.forget(s.run)
 		s.run = c.r.newRun()
+		c.contenders.note(s.contender) // or until its next packet it would seem gone, and yield for good to any other
 		c.reviewNow(now)
 	}
 }
