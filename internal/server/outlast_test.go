@@ -102,12 +102,19 @@ func TestARelayRenewsItsPulls(t *testing.T) {
 
 func TestARenewalCountsTowardItsTokensSessions(t *testing.T) {
 	f := newFirm(t)
-	r := f.lone()
+	began, r := time.Now(), f.lone()
+	w := f.witness(nil)
 	f.publish(r, "drone", footage.Pipeline())
 	forOne := func(minutes time.Duration) string {
 		return testkit.Must(f.signer.Sign("ada", token.Grant{Watch: []string{"drone"}, Sessions: 1}, time.Now().Add(minutes*time.Minute)))
 	}
-	open := func(bearer string) response { return call("POST", r.url+"/whep/drone", bearer, offer("player")) }
+	open := func(bearer string) response {
+		got := call("POST", r.url+"/whep/drone", bearer, offer("player"))
+		if strings.Contains(got.body, "short of CPU") && w.stoodStill(began) { // so it is, and a player then insists
+			return call("POST", r.url+"/whep/drone?insist=1", bearer, offer("player"))
+		}
+		return got
+	}
 	first, second, third := forOne(10), forOne(11), forOne(12)
 	a, b := r.url+open(first).Header.Get("Location"), r.url+open(second).Header.Get("Location")
 	for _, step := range []struct {
