@@ -21,4 +21,6 @@ refused one for no cause, or lost one for the operator. With relays that never h
 
 Two others checked the replacement with worse systems, and each made it stricter: a wrong answer is now excused only by evidence of its own, and a lack of room only after 400 ms of lost time. A needless move of the camera is still forgiven after a stall of 100 ms.
 
-`TestARenewalCountsTowardItsTokensSessions` failed once in the same way: the host stood still for 2 s, and the relay rightly refused newcomers as short of CPU. After such a stall, and for that refusal alone, it now offers again and insists. The answers that it requires are the same.
+`TestARenewalCountsTowardItsTokensSessions` failed once in the same way: the host stalled again and again, and the relay rightly refused newcomers as short of CPU. After 400 ms of lost time, and for that refusal alone, it now offers again and insists. The answers that it requires are the same.
+
+`TestACameraWhoseClockIsSetBackComesBack` twice found its port in use, the second time one that nothing else is given. By inference, an ffmpeg that another test was starting held the socket with which the port had been found free. It is now found by dialling.

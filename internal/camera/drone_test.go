@@ -65,18 +65,17 @@ func (d *drone) filmed(pixels []byte) time.Time {
 // lastPort is below those that the system gives out, one of which could go to any connection before its test had bound it.
 var lastPort atomic.Int32
 
-// freeAddress returns one that is free for UDP too. No other test is given the port after it, which RTCP may take.
+// freeAddress returns one that no other test is given, nor the port after it, which RTCP may take.
+// It does not listen to find out: an ffmpeg that is being started meanwhile would hold that socket for a moment longer.
 func freeAddress() string {
 	lastPort.CompareAndSwap(0, int32(10_000+os.Getpid()%8*500))
 	for {
 		address := fmt.Sprint("127.0.0.1:", lastPort.Add(2))
-		if free, err := net.Listen("tcp", address); err == nil {
-			free.Close()
-			if too, err := net.ListenPacket("udp", address); err == nil {
-				too.Close()
-				return address
-			}
+		taken, err := net.Dial("tcp", address)
+		if err != nil {
+			return address
 		}
+		taken.Close()
 	}
 }
 

@@ -71,15 +71,22 @@ func (w *witness) stoodStill(since time.Time) bool {
 
 // starved reports whether a relay has had no room since then, on a host that gave it cause.
 func (w *witness) starved(r relay, since time.Time) bool {
+	lost := w.lost(since)
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	var lost time.Duration
+	return w.full[r.url].After(since) && lost >= starving
+}
+
+// lost returns how long the host has stood still since then, or just before.
+func (w *witness) lost(since time.Time) (lost time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	for _, s := range w.stalls {
 		if s.ended.After(since.Add(-hearsay)) {
 			lost += s.length
 		}
 	}
-	return w.full[r.url].After(since) && lost >= starving
+	return lost
 }
 
 // suspect is an answer that is wrong, unless something has happened that excuses it.

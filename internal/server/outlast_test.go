@@ -102,15 +102,15 @@ func TestARelayRenewsItsPulls(t *testing.T) {
 
 func TestARenewalCountsTowardItsTokensSessions(t *testing.T) {
 	f := newFirm(t)
-	began, r := time.Now(), f.lone()
-	w := f.witness(nil)
+	r, w := f.lone(), f.witness(nil)
 	f.publish(r, "drone", footage.Pipeline())
 	forOne := func(minutes time.Duration) string {
 		return testkit.Must(f.signer.Sign("ada", token.Grant{Watch: []string{"drone"}, Sessions: 1}, time.Now().Add(minutes*time.Minute)))
 	}
 	open := func(bearer string) response {
+		asked := time.Now()
 		got := call("POST", r.url+"/whep/drone", bearer, offer("player"))
-		if strings.Contains(got.body, "short of CPU") && w.stoodStill(began) { // so it is, and a player then insists
+		if strings.Contains(got.body, "short of CPU") && w.lost(asked) >= starving { // so it is, and a player then insists
 			return call("POST", r.url+"/whep/drone?insist=1", bearer, offer("player"))
 		}
 		return got
