@@ -44,6 +44,8 @@ A claim now says `stock`, and such a player is always sent on. `TestAPlainPlayer
 - When only what the standby's relay sent was lost, the camera was called away from viewers who were well served, and they were dark for 6 to 8 s. That relay counted the standbys that it heard, which does not show that they hear it.
   A standby repeats a Ping that is not answered, so now it counts only if a Ping since the camera went missing was followed by a full pause. `TestACameraStaysWithViewersWhoDoNotHearTheirStandby` fails without that, on 16 seeds of 20.
   It costs up to a second more before a camera moves with viewers who must follow it. One whose standby is pinged often, as on a bad link, holds the camera while that lasts.
+  *That is still open if the cut reaches the viewers late,* in the second or so between the Ping that is counted and the move. The camera then goes, and they are dark. In simulation it did so on 8 seeds of 8 for a cut 1.4 s after a viewer had begun to wait there, and on none up to 0.6 s.
+  `TestACameraStaysWithViewersWhoHaveJustStoppedHearingTheirStandby` is expected to fail. No fix was tried: a later Ping would shorten that time and delay every move, and a cut just after the move does the same harm.
 - A Plea went through the oldest standby session only. If that was a displaced publisher's it was dropped, and the camera stayed. It now goes through each.
   `TestADisplacedPublisherDoesNotKeepACameraOnARelayThatTakesNoOffers` fails without that.
 - A standby that had gone beyond a split to look for viewers stayed there when some came on the camera's side, so the next failover took the camera from them. It now comes back, unless a rival is heard of (`relay/split.go`).

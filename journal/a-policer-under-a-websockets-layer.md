@@ -15,10 +15,11 @@ A sounding that went on after its link had fallen broke `websocket-at-a-fall`, s
 **The cost.** It is dear. A viewer who is barred gets 1,341 kbps, for 3,324 that it should not have had. Its padding is 25% of the video, for 1.4%, for as long as the policer stays, and its frames are 199 ms old at p99, for 181.
 It is frozen no more than before. Other WebSockets pay for a sounding of each new layer: with 0.5% loss and two failovers a minute, padding is 4.5%, for 2.8%, and the picture is good 94.9% of the time, for 95.0%.
 
-**What is left (open).** A policer on a link that also loses by chance is found only if [the layer runs into it](a-websocket-behind-a-policer.md). None of this has been run on a kernel's own TCP.
+**What is left (open).** A policer on a link that also loses by chance is found only if [the layer runs into it](a-websocket-behind-a-policer.md): `policer-on-a-lossy-websocket` is expected to fail, and does on five seeds of six. No fix was tried.
 
 **A tester of the fix,** on a kernel's own TCP, found it incomplete. Two policed viewers of 15 kept a layer that takes 91 to 96% of the policer: a sounding that runs out of time counts as cleared, whatever it has dropped.
-A bar does not outlast a failover. On the base layer the link was sent 1.4 to 2 times the video, and not 1.25.
+A bar does not outlast a failover, so the next relay sends that layer for up to 13 s: `policer-after-a-failover` is expected to fail, and does on five seeds of six. The viewer would have to carry the bar there, which was not tried.
+On the base layer the link was sent 1.4 to 2 times the video, and not 1.25.
 
 **It also costs links that lose by chance,** as does [the even pace](a-websocket-behind-a-short-queue.md). Twelve WebSocket viewers at 2 to 10 Mbps and 10 to 40 ms, on six fresh seeds:
 
@@ -30,3 +31,7 @@ A bar does not outlast a failover. On the base layer the link was sent 1.4 to 2 
 
 In simulation they are frozen no more than before. On real processes, on a noisy host, they were for 1.2% of the time against 0.7%, which has not been traced.
 Both fixes stay, since each mends a case that failed on every seed. `lossy-tcp` is still expected to fail.
+So is `TestChanceLossCostsWebSocketsNoMoreThanItDid`: on its seeds, at 1% loss, the picture was good 95.4% of the time before both fixes, and is for 91.9%. A far link [pays more](three-bad-spells.md).
+
+**Slow climbs after a dip.** On a starved host the same tester saw 5 viewers of 8 stay low for 45 to 75 s after a dip, for 2 of 8 before. That it is worse than before could not be reproduced: in seven kinds of dip in simulation, two with a relay that stalls, the climb was no later.
+But with 0.1% of loss it takes over 30 s on 2 seeds of 30, and did on 3. On the one that we read, probes were few and each read less than the link had, and no layer was barred. `websocket-slow-after-a-dip` is expected to fail. No fix was tried.

@@ -21,6 +21,10 @@ With these fixes, [that of an unheard relay](a-crowd-beside-a-relay-that-is-unhe
 One that had held now breaks `no_lockstep`: a drain without NATS, behind a fair queue. Most of the 28 are behind a fair queue or a policer.
 A crowd that grows by half in 10 s still takes no turns.
 
+Both are expected to fail, and no fix was tried: relays that do not hear each other cannot take turns.
+`crowd-grows-fast-without-nats` breaks `no_lockstep` on 12 seeds of 20, and on none with NATS. `crowd-moves-without-nats` breaks it 13 to 18 s after the drain on 4, and on none of those without the drain or with NATS.
+On two other seeds it breaks before any fault, some 40 s after the joins, which was not traced.
+
 **What failed, and is open.** `fair-queue-widens-without-nats` is still expected to fail. Behind a fair queue no ramp can find that the link has grown until the leftovers are gone, since a relay with none sees no queue.
 We gave them back after 5 s, and not a minute. That scenario then held on 19 seeds of 20, and 19 of the 110 broke. But a link that grew within 12 s of the outage was still followed up to 15 s late, on 8 seeds of 8.
 And any outage of 5 s cost most of a crowd a layer: behind fair queues the mean fell from 989 to 841 kbps, and in two cases the giving back itself broke `no_lockstep`.

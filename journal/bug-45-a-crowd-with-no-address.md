@@ -38,7 +38,8 @@ Going only by the policers that ramps have found missed some, and `steady` broke
 
 **What is left (open).**
 
-- `crowd-with-no-address` still breaks `no_lockstep` on two seeds of 20, and `right_layer` on one.
+- `crowd-with-no-address` still breaks `no_lockstep` on two seeds of 20, and `right_layer` on one (`TestACrowdWithNoAddressKeepsItsOtherPromisesOnAnySeed`, expected to fail).
+  On seeds 7 and 13 three of the four change layer in one second, and on seed 18 three are too high for a while. They share a policer, and so seldom know of each other. These seeds were not traced further, and no fix was tried.
 - `eight-with-no-address`: where a policer has room for the top layer of a few, `steady` breaks on three seeds of five (four before), and `right_layer` on four.
   Behind a fair queue the same crowd breaks `right_layer` on four of five, as it did, and three viewers break `steady` on one of five, as they did.
 - `policer-widens-with-no-address`: after the rate is more than doubled, some climb late on seven seeds of ten (nine before).

@@ -11,3 +11,5 @@ It now stays. So the old test never saw this freeze's length, and passed one of 
 Somebody who did not write it tried 24 worse systems. It catches all that the old test caught, and freezes of 0.54 to 2.6 s that the old one passed. They closed one hole in it: a freeze of over 2 s is worded otherwise.
 
 **The freeze is still open,** and is [what is left at a new address](new-address.md). The second change alone costs four trips of 38.5 ms before anything can arrive. That does not show that there is no cure, and none has been tried.
+
+**Its own test.** `TestTwoChangesOfAddressInARowFreezeNobody` is expected to fail. It has one viewer and no fault. One change leaves a gap of 180 ms on 19 seeds of 20; two, 189 ms apart, leave over 200 ms on 18, and up to 316.

@@ -50,6 +50,16 @@ For a page that has just joined, congestion or heavy loss with small keyframes c
 **Left.** At 1,150 bytes the page stays, and its picture keeps stopping; so it does if the path narrows later. A publisher has no other carrier to try: `TestAPublisherGetsThroughAPathThatLosesLargePackets`.
 It could cut its frames smaller, which was not tried.
 
+Nor does any viewer leave such a path within the 2 s that it may be dark. These are expected to fail. No shorter wait was tried, since the waits are what tells a narrow path from a full or lossy one.
+
+| Test | On a path that takes no time, it leaves UDP |
+|---|---|
+| `TestAViewerLeavesANarrowPathInTime` | after 2.8 s; after 10.8 s if a smaller trial had passed just before the camera began |
+| `TestAViewerLeavesAPathThatLosesItsHandshakeInTime` | after 10 s |
+| `TestAPageLeavesANarrowPathInTime` | after 3.5 s |
+| `TestAPageThatKnowsItsPathToBeNarrowJoinsInTime` | only when it has found out again |
+| `TestAPageLeavesAPathThatMostKeyframesJustFit` | never |
+
 **A fault of that,** found by a tester of it. On a healthy path the trial never rested, so a viewer with no picture drew 109 kbps of large answers, for 2.6. The small answer that would have rested it found its check already answered (`TestALargeAnswerRestsTheTrial`).
 
 **WireGuard's MTU,** found by a tester of these fixes. At an MTU of 1,420, with an encoder whose packets are 1,400 bytes, the page was dark on 8 joins of 15, one for over a minute. Any datagram over 1,150 bytes vouched for its path (`player/holes.go`), and a small frame can be that.

@@ -15,38 +15,45 @@ import (
 
 // stillOpen names the scenarios in testdata/open, each with the promise that a known bug breaks there.
 var stillOpen = map[string]check.Promise{
-	"beside-bbr":                     check.BaseFlows,
-	"bystander-on-a-thin-link":       check.Failover,
-	"camera-cut-after-a-dip":         check.Failover,
-	"crowd-on-a-starved-relay":       check.BaseFlows,
-	"eight-with-no-address":          check.Steady,
-	"failover-at-a-fall":             check.Failover,
-	"fair-queue-widens-without-nats": check.RightLayer,
-	"far-and-dark":                   check.BaseFlows,
-	"far-beside-steady-traffic":      check.BaseFlows,
-	"far-camera-after-a-flood":       check.BaseFlows,
-	"far-drain":                      check.RightLayer,
-	"far-failover":                   check.Failover,
-	"far-join":                       check.BaseFlows,
-	"far-new-address":                check.BaseFlows,
-	"far-websocket-drain":            check.Failover,
-	"faster-crowd-on-a-policer":      check.RightLayer,
-	"few-at-one-address":             check.RightLayer,
-	"join-on-a-thin-link":            check.BaseFlows,
-	"just-under-the-base-layer":      check.Steady,
-	"large-keyframes":                check.RightLayer,
-	"lossy-tcp":                      check.BaseFlows,
-	"policer-widens-with-no-address": check.RightLayer,
-	"redial-collapse":                check.BaseFlows,
-	"route-grows-by-steps":           check.RightLayer,
-	"slow-vans":                      check.BaseFlows,
-	"starved-relay":                  check.BaseFlows,
-	"steep-fall":                     check.BaseFlows,
-	"still-and-fast-policed":         check.RightLayer,
-	"thin-way-back":                  check.BaseFlows,
-	"two-frames-a-second":            check.BaseFlows,
-	"websocket-fall-unseen":          check.BaseFlows,
-	"websockets-share-a-short-queue": check.BaseFlows,
+	"beside-bbr":                       check.BaseFlows,
+	"bystander-on-a-thin-link":         check.Failover,
+	"camera-cut-after-a-dip":           check.Failover,
+	"crowd-grows-fast-without-nats":    check.NoLockstep,
+	"crowd-moves-without-nats":         check.NoLockstep,
+	"crowd-on-a-starved-relay":         check.BaseFlows,
+	"eight-with-no-address":            check.Steady,
+	"failover-at-a-fall":               check.Failover,
+	"fair-queue-widens-without-nats":   check.RightLayer,
+	"far-and-dark":                     check.BaseFlows,
+	"far-beside-steady-traffic":        check.BaseFlows,
+	"far-camera-after-a-flood":         check.BaseFlows,
+	"far-drain":                        check.RightLayer,
+	"far-failover":                     check.Failover,
+	"far-join":                         check.BaseFlows,
+	"far-new-address":                  check.BaseFlows,
+	"far-websocket-drain":              check.Failover,
+	"far-websocket-with-rare-loss":     check.RightLayer,
+	"far-websockets-with-room-for-all": check.RightLayer,
+	"faster-crowd-on-a-policer":        check.RightLayer,
+	"few-at-one-address":               check.RightLayer,
+	"join-on-a-thin-link":              check.BaseFlows,
+	"just-under-the-base-layer":        check.Steady,
+	"large-keyframes":                  check.RightLayer,
+	"lossy-tcp":                        check.BaseFlows,
+	"policer-after-a-failover":         check.RightLayer,
+	"policer-on-a-lossy-websocket":     check.RightLayer,
+	"policer-widens-with-no-address":   check.RightLayer,
+	"redial-collapse":                  check.BaseFlows,
+	"route-grows-by-steps":             check.RightLayer,
+	"slow-vans":                        check.BaseFlows,
+	"starved-relay":                    check.BaseFlows,
+	"steep-fall":                       check.BaseFlows,
+	"still-and-fast-policed":           check.RightLayer,
+	"thin-way-back":                    check.BaseFlows,
+	"two-frames-a-second":              check.BaseFlows,
+	"websocket-fall-unseen":            check.BaseFlows,
+	"websocket-slow-after-a-dip":       check.RightLayer,
+	"websockets-share-a-short-queue":   check.BaseFlows,
 }
 
 // A bug is not mended until its scenario holds on its own seed and on twenty more, so luck cannot turn this red.
@@ -164,5 +171,56 @@ func TestLinksNearAnEdgeKeepTheirLayerOnAnySeed(t *testing.T) {
 				t.Fatalf("seed %d kept a viewer on a wrong layer: %v", seed, tally.Examples)
 			}
 		})
+	}
+}
+
+// It is steady on any seed. The seeds that broke these come first, so that the test is short while they do.
+func TestACrowdWithNoAddressKeepsItsOtherPromisesOnAnySeed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("whole scenarios take minutes")
+	}
+	t.Parallel()
+	for promise, seeds := range map[check.Promise][]uint64{check.NoLockstep: {7, 13}, check.RightLayer: {18}} {
+		t.Run(promise.String(), func(t *testing.T) {
+			t.Parallel()
+			if testkit.KnownBug(t, promise.String()+" broke on seed") {
+				return
+			}
+			for seed := range uint64(100) {
+				seeds = append(seeds, seed+1)
+			}
+			for _, seed := range seeds {
+				holdsOnce(t, filepath.Join(root, "regressions/crowd-with-no-address.yaml"), scenario.Options{Seed: &seed}, promise)
+			}
+		})
+	}
+}
+
+// The picture was that good before WebSockets were sounded for policers and paced for short queues.
+func TestChanceLossCostsWebSocketsNoMoreThanItDid(t *testing.T) {
+	if testing.Short() {
+		t.Skip("whole scenarios take minutes")
+	}
+	t.Parallel()
+	if testkit.KnownBug(t, `the picture is good for \d`) {
+		return
+	}
+	const seeds, was = 6, 0.95
+	var good float64
+	for seed := uint64(1); seed <= seeds; seed++ {
+		s := testkit.Must(scenario.Parse("chance.yaml", []byte(`
+duration: 60s
+links:
+  up: {capacity: 20Mbps, delay: 15ms}
+  v: {capacity: [2Mbps, 10Mbps], delay: [10ms, 40ms], loss: {rate: 1%}}
+cameras:
+  - {name: cam, path: [up]}
+viewers:
+  - {name: v, count: 12, path: [v], watch: {cameras: cam}, carrier: websocket}
+`), scenario.Options{Seed: &seed}))
+		good += testkit.Must(sweep.Judge(t.Context(), s, nil)).GoodPicture.Mean / seeds
+	}
+	if good < was {
+		t.Errorf("the picture is good for %.1f%% of the time, and was for %.0f%%", 100*good, 100*was)
 	}
 }

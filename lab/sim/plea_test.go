@@ -133,6 +133,25 @@ func TestACameraStaysWithViewersWhoDoNotHearTheirStandby(t *testing.T) {
 	})
 }
 
+// The cut comes when that standby has just been counted. journal/a-camera-that-nobody-could-pull.md says why this is open.
+func TestACameraStaysWithViewersWhoHaveJustStoppedHearingTheirStandby(t *testing.T) {
+	if testkit.KnownBug(t, `(?s)viewer 0 had no picture.*the camera moved`) {
+		return
+	}
+	stranding(t, 2, func(t *testing.T, s *story) {
+		s.sunder()
+		s.confine(1, 0)
+		if s.until(21400 * time.Millisecond); s.encoders[0].Stats().Failovers > 0 {
+			return // it went while they could follow
+		}
+		s.confine(0, 1)
+		s.hosts[len(s.scenario.Cameras)].audible = true
+		s.until(30 * time.Second)
+		s.darkAtMost(t, 0, 10*time.Second, 200*time.Millisecond)
+		s.movedAtMost(t, 0)
+	})
+}
+
 // Both have the camera's order of relays, so they stand by on the same one.
 func TestADisplacedPublisherDoesNotKeepACameraOnARelayThatTakesNoOffers(t *testing.T) {
 	for seed := uint64(1); seed <= *rivalStories/2; seed++ {

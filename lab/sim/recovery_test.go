@@ -120,3 +120,18 @@ func TestEveryBadSpellIsOverInTime(t *testing.T) {
 		}
 	}
 }
+
+// Its encoder makes no keyframes on request, and has them all together after its restart.
+func TestAViewerOnAThinLinkKeepsItsPictureWhenKeyframesComeTogether(t *testing.T) {
+	if testing.Short() {
+		t.Skip("a spell takes seconds under the race detector")
+	}
+	t.Parallel()
+	if testkit.KnownBug(t, `viewa-0 is stuck dark`) {
+		return
+	}
+	s := newSpell(search.Spell(31700).String())
+	if missed, wrong := s.play(); len(missed)+len(wrong) > 0 {
+		t.Error(missed, wrong)
+	}
+}
