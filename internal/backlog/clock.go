@@ -85,6 +85,9 @@ func (c *Clock) Steady() bool {
 // Standing returns the backlog of the last moment's quickest picture, which leaves out jitter.
 func (c *Clock) Standing() time.Duration { return max(0, c.pace.lately()-c.drift.baseline) }
 
+// Excuse counts the last moment as one with no backlog, so that a jump now would keep none. It makes no picture younger.
+func (c *Clock) Excuse() { c.pace.least = min(c.pace.least, c.drift.baseline) }
+
 // Baseline returns the offset of a picture with no backlog. Only its changes mean
 // anything: when it falls, the pictures before were that much older than they seemed.
 func (c *Clock) Baseline() time.Duration { return c.drift.baseline }

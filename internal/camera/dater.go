@@ -45,7 +45,7 @@ type dater struct {
 	jumpedAt, amendedAt time.Time // when the timestamps last did, and the encoder's SPS last was
 	namedAt             time.Time // when its encoder last named its settings
 
-	last picture // without its pixels
+	last, onTime picture // without their pixels: the last of all, and the last with no backlog
 	// Since the timestamps jumped: their steps, until there are enough to give the interval.
 	steps               []time.Duration
 	measuring, measured bool
@@ -63,7 +63,7 @@ type dater struct {
 func (d *dater) connect(source *decoder, interval time.Duration, first []picture) {
 	was := d.interval
 	d.source, d.interval, d.report = source, interval, tap.Report{}
-	d.last, d.measuring, d.wholeAt = picture{}, false, first[0].arrived
+	d.last, d.onTime, d.measuring, d.wholeAt = picture{}, picture{}, false, first[0].arrived
 	d.reconnect(first[0].arrived)
 	for i := range first {
 		d.date(&first[i])
@@ -90,6 +90,9 @@ func (d *dater) date(p *picture) (ok bool) {
 		RoundTrip: heard.RoundTrip, Latency: heard.Latency, Reordering: time.Duration(d.held(*p)) * d.interval,
 		Declared: d.Source.Delay, Decoding: d.source.source.decoding(d.interval),
 	})
+	if followed && d.meter.OnTime() {
+		d.onTime = d.last
+	}
 	if ok = ok && !heard.Pending; heard.Report != d.report && d.meter.Steady() {
 		before := d.meter.Delay().Total()
 		if date := heard.Date; !date.Says.IsZero() {

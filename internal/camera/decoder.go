@@ -26,6 +26,7 @@ type picture struct {
 	pixels   *pixels
 	stamp    time.Duration // on the source's clock
 	arrived  time.Time
+	stalled  time.Duration // for so long had we not run by then, on this connection
 	captured time.Time
 	damaged  bool // by a loss on the source's link
 	held     int  // how many more went into the decoder first, beyond what B-frames need
@@ -55,6 +56,7 @@ type decoder struct {
 	stretch       float64     // by which such a count is put right
 	uneven        bool        // its pictures came at no usual rate, and none has been shown
 	recount       recount
+	stalls        stalls
 
 	mu      sync.Mutex
 	holding age.Holding
@@ -108,6 +110,7 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*child), op
 	if err != nil {
 		return nil, d.close(err)
 	}
+	go d.stalls.watch(d.life)
 	go d.watchPackets(packets)
 	go d.watchKeyframes(lengths, keyframes)
 	d.pictures, d.stamps = bufio.NewReader(pictures), bufio.NewReader(stamps)
@@ -220,6 +223,7 @@ func (d *decoder) next() (picture, error) {
 	}
 	p := *d.announced
 	p.arrived, d.announced = time.Now(), nil
+	p.stalled = d.stalls.until(p.arrived)
 	if d.Stdin != nil && d.headed.Load() { // the next ffmpeg would have missed the header, for good
 		d.watchdog.Stop()
 	} else {

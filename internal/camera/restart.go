@@ -19,10 +19,13 @@ func jumped(step, took time.Duration) bool { return step < -time.Second || step 
 func (d *dater) follow(p picture) bool {
 	defer d.heedOpening(p.arrived)
 	last := d.last
-	d.last = picture{stamp: p.stamp, arrived: p.arrived}
+	d.last = picture{stamp: p.stamp, arrived: p.arrived, stalled: p.stalled}
 	switch step := p.stamp - last.stamp; {
 	case last.arrived.IsZero():
 	case jumped(step, p.arrived.Sub(last.arrived)):
+		if d.onlyStalled(p) {
+			d.meter.Excuse()
+		}
 		if !d.measuring {
 			d.slowed = d.slowedBy()
 		}

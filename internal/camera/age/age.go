@@ -6,6 +6,7 @@ package age
 import (
 	"time"
 
+	"github.com/steadycast/steadycast/internal/backlog"
 	"github.com/steadycast/steadycast/internal/media"
 )
 
@@ -78,6 +79,12 @@ func (m *Meter) Sure() bool { return m.Steady() && !m.awaitsReport() }
 
 // Steady reports whether the source runs in real time.
 func (m *Meter) Steady() bool { return m.clock.Steady() }
+
+// OnTime reports whether the last picture had no backlog.
+func (m *Meter) OnTime() bool { return m.delay.Backlog <= backlog.Noise }
+
+// Excuse says that what has stood as backlog since a picture was last OnTime was our own delay.
+func (m *Meter) Excuse() { m.clock.Excuse() }
 
 // Report takes the source's own word for when the last picture was taken, which
 // is of use once it is Steady. It can make pictures older, and never younger.

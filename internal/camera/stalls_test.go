@@ -1,0 +1,85 @@
+package camera
+
+import (
+	"log/slog"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/camera/tap"
+	"github.com/steadycast/steadycast/internal/media"
+)
+
+// stutter is a udp:// sender that is restarted while the agent runs only now and then.
+type stutter struct {
+	joined         time.Duration // the first sender's first picture that is decoded
+	flown          time.Duration // by it
+	from, until    time.Duration // the agent stutters, counted from the restart
+	queue, formed  time.Duration // stands beyond a NAT, from so long before the restart
+	socketIsTheOld bool
+}
+
+// play returns how many pictures of the last five seconds pass for fresh, and how many of all pass for younger than they are.
+func (s stutter) play() (fresh, understated int) {
+	const stall, run, work, after = 550 * time.Millisecond, 50 * time.Millisecond, 10 * time.Millisecond, 20 * time.Second
+	source, start := &decoder{tap: new(tap.Tap)}, time.Unix(1e9, 0)
+	heard := (*tap.Heard)(reflect.ValueOf(source.tap).Elem().FieldByName("heard").Addr().UnsafePointer())
+	heard.RoundTrip = time.Millisecond
+	d := dater{Config: Config{Log: slog.New(slog.DiscardHandler)}}
+	d.connect(source, frameTime, []picture{{stamp: s.joined, arrived: start.Add(s.joined)}})
+	for now, taken := s.joined, s.joined+frameTime; taken < s.flown+after; now += work {
+		if since := now - s.flown; since >= s.from && since < s.until && (since-s.from)%(stall+run) < stall {
+			continue
+		}
+		p := picture{stamp: taken, arrived: start.Add(now), stalled: source.stalls.until(start.Add(now))}
+		if now < taken || taken > s.flown-s.formed && now < taken+s.queue {
+			continue
+		}
+		if taken >= s.flown {
+			if p.stamp -= s.flown; heard.NewSender.IsZero() && !s.socketIsTheOld {
+				heard.NewSender = p.arrived
+			}
+		}
+		heard.Pending = false
+		if d.date(&p) && p.arrived.Sub(p.captured) < media.Deadline {
+			if taken > s.flown+after-5*time.Second {
+				fresh++
+			}
+			if p.captured.Sub(start.Add(taken)) > unrevealed {
+				understated++
+			}
+		}
+		taken += frameTime
+	}
+	return fresh, understated
+}
+
+func TestOurOwnStallsAreNotKeptAsARestartedSendersBacklog(t *testing.T) {
+	for _, old := range []bool{false, true} {
+		for from := -200 * time.Millisecond; from > -1400*time.Millisecond; from -= 70 * time.Millisecond {
+			s := stutter{flown: 10 * time.Second, from: from, until: 2 * time.Second, socketIsTheOld: old}
+			if fresh, understated := s.play(); fresh < 145 || understated > 0 {
+				t.Errorf("%+v: %d pictures passed for fresh in the end, and %d for younger than they were", s, fresh, understated)
+			}
+		}
+	}
+}
+
+func TestOurOwnStallsExcuseNoBacklogThatStoodBeforeThem(t *testing.T) {
+	for _, old := range []bool{false, true} {
+		for from := -200 * time.Millisecond; from > -2*time.Second; from -= 70 * time.Millisecond {
+			s := stutter{flown: 10 * time.Second, from: from, until: 2 * time.Second, queue: 600 * time.Millisecond, formed: 600*time.Millisecond - from, socketIsTheOld: old}
+			if fresh, understated := s.play(); fresh > 0 || understated > 0 {
+				t.Errorf("%+v: %d pictures passed for fresh in the end, and %d for younger than they were", s, fresh, understated)
+			}
+		}
+	}
+}
+
+// Its timestamps pass the last sender's before it has been seen to keep pace.
+func TestASenderThatStartsOverIsNotTakenForTheSequelOfAShortOne(t *testing.T) {
+	s := stutter{joined: time.Second, flown: 3 * time.Second, from: 200 * time.Millisecond, until: 4 * time.Second}
+	if fresh, understated := s.play(); fresh < 145 || understated > 0 {
+		t.Errorf("%d pictures passed for fresh in the end, and %d for younger than they were", fresh, understated)
+	}
+}
