@@ -65,3 +65,6 @@ Nor does any viewer leave such a path within the 2 s that it may be dark. These 
 **WireGuard's MTU,** found by a tester of these fixes. At an MTU of 1,420, with an encoder whose packets are 1,400 bytes, the page was dark on 8 joins of 15, one for over a minute. Any datagram over 1,150 bytes vouched for its path (`player/holes.go`), and a small frame can be that.
 A frame's last packet now vouches for nothing, and any other for 25 s if no frame has ever come. In Chromium 8 joins of 8 had a picture by WebSocket, after 5 to 8 s.
 `TestTheLastPacketOfAFrameVouchesForNoPath` and `TestOneMiddlingPacketDoesNotVouchForAPathThatBringsNoFrame` fail without that. The cost: a page that gets no whole frame in its first 25 s, for any kind of loss, goes to a WebSocket.
+
+**A test of that failed once** on a starved host, where even the publisher kept dialling again. Its viewers had left UDP in time. They take 3.7 to 4.4 s, and under stalls no longer than that and the time that was lost.
+So the 8 s of `TestAViewerLeavesAPathThatPassesAHandshakeButNoKeyframe` no longer count what a witness has seen the host lose. As before, it fails if a trial never ends, begins after 6.5 s, or is sent no pieces.

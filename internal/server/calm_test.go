@@ -89,6 +89,14 @@ func (w *witness) lost(since time.Time) (lost time.Duration) {
 	return lost
 }
 
+// sleep returns once the host has run for so long. It waits out no more than patience of stalls.
+func (w *witness) sleep(d time.Duration) {
+	for began, ran := time.Now(), time.Duration(0); ran < d; ran = time.Since(began) - min(w.lost(began.Add(hearsay)), patience) {
+		time.Sleep(d - ran)
+		time.Sleep(10 * time.Millisecond) // for the witness to note a stall that has only just ended
+	}
+}
+
 // suspect is an answer that is wrong, unless something has happened that excuses it.
 type suspect struct {
 	error

@@ -50,7 +50,7 @@ func TestAViewerLeavesAPathThatPassesChecksButNoHandshake(t *testing.T) {
 func TestAViewerLeavesAPathThatPassesAHandshakeButNoKeyframe(t *testing.T) {
 	t.Parallel()
 	f := alone(t)
-	r, path := f.lone(), f.smallMTU(1000)
+	r, path, w := f.lone(), f.smallMTU(1000), f.witness(nil)
 	f.publish(r, "drone", footage.Pipeline())
 	var viewers []*viewer
 	for range 3 { // a stall of the machine may move one
@@ -59,7 +59,7 @@ func TestAViewerLeavesAPathThatPassesAHandshakeButNoKeyframe(t *testing.T) {
 		viewers = append(viewers, v)
 	}
 	path.triedUDP.Store(true)
-	time.Sleep(8 * time.Second) // the page gives a carrier that brings no video 3 s
+	w.sleep(8 * time.Second) // the page gives a carrier that brings no video 3 s
 	for _, v := range viewers {
 		if len(v.got()) == 0 {
 			t.Fatalf("a viewer stayed on a path that loses every large packet, and says %q", v.Stats().Why)
