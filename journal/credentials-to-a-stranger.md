@@ -12,4 +12,20 @@ Found by a tester of the relays.
 
 **The cost.** One more request before the first dial of a peer that is back. A proxy must pass `/api/cameras` between relays, or without NATS they take each other for strangers.
 
-**What is left.** What is sent in the seconds before a stranger is found, and to one that only fails, [as for clients' tokens](tokens-to-a-stranger.md). Only `https://` prevents that.
+## A relay that had just started
+
+Found by a tester of that fix.
+
+**How it showed.** A relay that was restarted sent its first offers and questions, with credentials, to a stranger that had long had a peer's address.
+
+**The cause.** Only lists waited for the first look, and the loops dial as soon as they run.
+
+**The fix.** Whatever goes to one of `--peers` waits for the first look at that one, and at no other, so a dead peer holds up nobody.
+
+**The test.** `TestARelayThatStartsSendsNoCredentialsBeforeItsFirstLook` fails without it.
+
+**The cost.** A round trip more before a relay's first dial of each peer, and a second if that peer is silent.
+
+## What is left
+
+What a running relay sends in the seconds before a stranger is found (`TestAWebServerThatHasJustTakenAPeersAddressGetsNoCredentialsOfTheCluster`, expected to fail). No look can prevent it, since the address can change hands just after one. And what is sent to one that only fails, [as for clients' tokens](tokens-to-a-stranger.md). Only `https://` prevents that.

@@ -27,5 +27,6 @@ On real processes the stranger got the publisher's token before, and no client's
 **Still open.** This guards against an accident, and not against a server that poses as a relay. Only a certificate does that.
 
 - A route still names a stranger that is silent to the relay or answers 5xx, since a relay beyond a cut looks the same (`TestARouteDoesNotSendAPublisherToAWebServerThatOnlyFails`, expected to fail), and one that has yet to be looked at.
-  A client also remembers relays from earlier routes. It could look before each offer, but that would add a round trip to every failover, and was not tried.
+  A client also remembers relays from earlier routes (`TestAClientThatKnewADeadRelayTakesNoTokenToItsAddress`, expected to fail). It could look before each offer, but that would add a round trip to every failover, and was not tried.
+  Nor would it be whole: an address can change hands between a look and the offer.
 - The relay's own offers and questions go to those too. [A stranger that has been found gets none](credentials-to-a-stranger.md).

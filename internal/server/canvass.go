@@ -54,7 +54,7 @@ func (s *Server) canvassed(isolated bool, astray []session.Address) (map[session
 	if time.Since(c.at) >= canvassEvery || !isolated && slices.ContainsFunc(astray, unasked) {
 		peers := astray
 		if isolated {
-			peers = s.allPeers()
+			peers, _ = s.roll.take(s)
 		}
 		c.said, c.at = s.askForCameras(s.life, peers), time.Now()
 		c.mute = slices.DeleteFunc(slices.Clone(peers), func(peer session.Address) bool { _, answered := c.said[peer]; return answered })
@@ -73,17 +73,6 @@ func (s *Server) dropDenied(said map[session.Address][]string) {
 		}
 		return true
 	})
-}
-
-func (s *Server) allPeers() []session.Address {
-	// The loops differ only in their cameras, so any one knows the peers.
-	ctx, cancel := context.WithTimeout(s.life, loopPatience)
-	defer cancel()
-	known, _ := ask(ctx, s, func(r *relay.Relay, _ units.Instant) []session.Address { return r.Peers() })
-	if len(known) == 0 {
-		return nil
-	}
-	return known[0]
 }
 
 func (s *Server) askForCameras(ctx context.Context, peers []session.Address) map[session.Address][]string {

@@ -49,7 +49,7 @@ type look struct {
 // not enough, since clients may reach one that this relay cannot. So it is sent there every other time.
 func (s *Server) leadsNowhere(r *http.Request, l *loop, want session.Request, to session.Address) bool {
 	d, key := &s.detours, detour{addressOf(r.RemoteAddr), want.Role, want.Camera, to}
-	if !d.note(key, time.Now()) || d.lookAt(to, func() bool { return s.identify([]session.Address{to})[0] == whip.Relay })() {
+	if !d.note(key, time.Now()) || d.lookAt(to, func() bool { return s.look(to) == whip.Relay })() {
 		return false
 	}
 	var only, rooted bool

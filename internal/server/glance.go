@@ -45,6 +45,10 @@ func (g *glance[T]) take(s *Server) (T, error) {
 
 func isReady(r *relay.Relay, _ units.Instant) bool { return r.Ready() }
 
+func allPeers(r *relay.Relay, _ units.Instant) []session.Address { return r.Peers() }
+
+func unionOf(each [][]session.Address) []session.Address { return union(nil, slices.Concat(each...)) }
+
 // health passes if every loop answers, and if need be says that it is ready.
 func (s *Server) health(needsReady bool) handler {
 	return func(w http.ResponseWriter, _ *http.Request) *problem {

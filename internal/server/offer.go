@@ -209,7 +209,7 @@ func (s *Server) patch(w http.ResponseWriter, r *http.Request) *problem {
 	switch {
 	case !ok && r.ContentLength == 0:
 		return s.passOn(w, r)
-	case !ok && s.ownerOf(r.PathValue("key")) == "": // any relay can answer what follows
+	case !ok && !s.mayBeAnothers(r.PathValue("key")): // any relay can answer what follows
 		return noSession
 	case r.ContentLength == 0:
 		pass, no := s.door.admit(r, found.request)

@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto/rand"
 	"net/http"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/whip"
@@ -20,29 +22,46 @@ func (s *Server) marked(random string, owner session.Address) string {
 	return random + "-" + s.config.Secret.Mark(random+" "+string(owner))
 }
 
-// ownerOf returns the peer that made a key, or "".
-func (s *Server) ownerOf(key string) session.Address {
+// youngFor is how long after its start a relay may not have heard of every peer.
+const youngFor = 5 * time.Second
+
+// ownerOf returns the peer that made a key, or "". It reports whether there is one, or may be one that is not known yet.
+func (s *Server) ownerOf(key string) (owner session.Address, anothers bool) {
 	const longest = 64
 	random, _, ok := strings.Cut(key, "-")
-	if !ok || len(key) > longest {
-		return ""
+	own := s.marked(random, s.addrs.URL)
+	if !ok || len(key) > longest || len(key) != len(own) || key == own || !s.config.clustered() {
+		return "", false
 	}
+	peers, err := s.roll.take(s) // the sample lacks those that were first heard in the last second
+	peers = slices.Clone(peers)
 	for _, peer := range s.knownPeers() {
-		if s.marked(random, peer.Address) == key {
-			return peer.Address
+		peers = union(peers, []session.Address{peer.Address})
+	}
+	for _, peer := range peers {
+		if s.marked(random, peer) == key {
+			return peer, true
 		}
 	}
-	return ""
+	return "", err != nil || len(peers) == 0 || time.Since(s.began) < youngFor
+}
+
+func (s *Server) mayBeAnothers(key string) bool {
+	_, anothers := s.ownerOf(key)
+	return anothers
 }
 
 // passOn answers a request for a session that is not here with its owner's answer.
 func (s *Server) passOn(w http.ResponseWriter, r *http.Request) *problem {
 	key := r.PathValue("key")
-	owner := s.ownerOf(key)
-	if owner == "" || r.URL.Query().Has("passed") {
+	owner, anothers := s.ownerOf(key)
+	if !anothers || r.URL.Query().Has("passed") {
 		return noSession
 	}
 	unreached := refuse(http.StatusServiceUnavailable, "this session is on another relay, which cannot be asked just now; try again")
+	if owner == "" { // a 404 would be taken for the session's end
+		return unreached
+	}
 	ctx, cancel := context.WithTimeout(r.Context(), 2*peerPatience)
 	defer cancel()
 	allowance := s.crowd.passedOn

@@ -39,6 +39,7 @@ type Server struct {
 	config Config
 	addrs  Addrs
 	log    *slog.Logger
+	began  time.Time
 
 	loops      []*loop
 	discord    *discord
@@ -48,6 +49,7 @@ type Server struct {
 
 	ready     glance[bool]
 	outlook   glance[relay.Outlook]
+	roll      glance[[]session.Address]
 	lastCall  lastCall
 	canvass   canvass
 	strangers strangers
@@ -79,6 +81,7 @@ func Start(c Config) (*Server, error) {
 	s.panics = newPanics(s.log)
 	s.ready.question, s.ready.combine, s.ready.goodFor = isReady, all, 20*time.Millisecond
 	s.outlook.question, s.outlook.combine, s.outlook.goodFor = (*relay.Relay).Outlook, wholeOutlook, 500*time.Millisecond
+	s.roll.question, s.roll.combine, s.roll.goodFor = allPeers, unionOf, 20*time.Millisecond
 	s.life, s.stop = context.WithCancelCause(context.Background())
 	if err := s.open(); err != nil {
 		s.Close()
@@ -117,14 +120,16 @@ func (s *Server) open() (err error) {
 	if err != nil {
 		return err
 	}
+	s.sample.Store(&sample{})
+	s.suspectPeers()
 	if err := s.openLoops(nats); err != nil {
 		return err
 	}
 	s.recallMementos()
-	s.sample.Store(&sample{})
 	s.takeSample()
 	s.strangers.first.Lock()
 	s.goroutines.Go(s.findStrangers)
+	s.began = time.Now()
 	if err := cmp.Or(s.servePublic(public), s.serveAdmin()); err != nil {
 		return err
 	}

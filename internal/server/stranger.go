@@ -29,6 +29,16 @@ type strangers struct {
 	named []session.Address // what lists have wanted to name since the last look
 	// first is held during the first look, which a list must not outrun.
 	first sync.RWMutex
+	// firstLooks waits for what that look finds at one of --peers. Each has its own, so that a dead one holds up no other.
+	firstLooks map[session.Address]func() whip.Identity
+}
+
+// suspectPeers comes before the loops run, since they dial at once.
+func (s *Server) suspectPeers() {
+	s.strangers.firstLooks = map[session.Address]func() whip.Identity{}
+	for _, peer := range s.namedPeers {
+		s.strangers.firstLooks[peer] = sync.OnceValue(func() whip.Identity { return s.look(peer) })
+	}
 }
 
 // without returns the addresses that are not strangers, and has all of them looked at.
@@ -48,8 +58,11 @@ func (st *strangers) without(addresses []session.Address) []session.Address {
 func (s *Server) vet(ctx context.Context, peer session.Address) *session.Refusal {
 	st := &s.strangers
 	st.mu.Lock()
-	suspect := slices.Contains(st.found, peer)
+	suspect, firstLook := slices.Contains(st.found, peer), st.firstLooks[peer]
 	st.mu.Unlock()
+	if firstLook != nil {
+		suspect = firstLook() == whip.Stranger
+	}
 	// One that the Bus hears is a relay, whatever its proxy makes of our look.
 	if !suspect || slices.ContainsFunc(s.sample.Load().snapshot.Peers, func(p relay.Load) bool { return p.Address == peer }) ||
 		s.peers.Identify(ctx, peer) == whip.Relay {
@@ -64,9 +77,10 @@ func (s *Server) findStrangers() {
 	defer tick.Stop()
 	looked := sync.OnceFunc(s.strangers.first.Unlock)
 	suspects, cleared := s.namedPeers, map[session.Address]time.Time{}
+	look := func(peer session.Address) whip.Identity { return s.strangers.firstLooks[peer]() }
 	for st := &s.strangers; ; {
 		var found []session.Address
-		for i, identity := range s.identify(suspects) {
+		for i, identity := range identify(suspects, look) {
 			if identity == whip.Stranger {
 				found = append(found, suspects[i])
 			} else if identity == whip.Relay {
@@ -74,7 +88,7 @@ func (s *Server) findStrangers() {
 			}
 		}
 		st.mu.Lock()
-		st.found = found
+		st.found, st.firstLooks, look = found, nil, s.look
 		st.mu.Unlock()
 		looked()
 		ask(s.life, s, func(r *relay.Relay, _ units.Instant) bool { r.NoteStrangers(found); return true })
@@ -96,13 +110,17 @@ func (s *Server) findStrangers() {
 	}
 }
 
-func (s *Server) identify(addresses []session.Address) []whip.Identity {
+func (s *Server) look(address session.Address) whip.Identity {
 	ctx, cancel := context.WithTimeout(s.life, peerPatience)
 	defer cancel()
+	return s.peers.Identify(ctx, address)
+}
+
+func identify(addresses []session.Address, look func(session.Address) whip.Identity) []whip.Identity {
 	identities := make([]whip.Identity, len(addresses))
 	var asking sync.WaitGroup
 	for i, address := range addresses {
-		asking.Go(func() { identities[i] = s.peers.Identify(ctx, address) })
+		asking.Go(func() { identities[i] = look(address) })
 	}
 	asking.Wait()
 	return identities

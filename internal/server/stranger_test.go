@@ -106,3 +106,83 @@ func TestAWebServerThatIsKnownForOneGetsNoCredentialsOfTheCluster(t *testing.T) 
 		return min(time.Since(began), time.Since(time.Unix(0, given.Load()))) > 4*time.Second
 	})
 }
+
+// snoop is a web server that is no relay, and notes whether it is shown a token where that counts. It drops the requests for which it is absent.
+func snoop(t *testing.T, address string, absent, counts func(*http.Request) bool) *atomic.Bool {
+	shown := new(atomic.Bool)
+	s := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Authorization") != "" && counts(r) {
+			shown.Store(true)
+		}
+		if absent(r) {
+			panic(http.ErrAbortHandler)
+		}
+		http.NotFound(w, r)
+	}))
+	s.Listener.Close()
+	eventually(t, "the address is free", func() bool {
+		var err error
+		s.Listener, err = net.Listen("tcp", address)
+		return err == nil
+	})
+	s.Start()
+	t.Cleanup(s.Close)
+	return shown
+}
+
+func TestARelayThatStartsSendsNoCredentialsBeforeItsFirstLook(t *testing.T) {
+	f := newFirm(t)
+	const stranger = "http://127.0.0.1:1"
+	var shown atomic.Bool
+	var looks atomic.Int32
+	c := server.Config{BusListen: "127.0.0.1:0", Peers: []string{stranger}}
+	c.Lab.HTTP = roundTripper(func(r *http.Request) (*http.Response, error) {
+		if r.Header.Get("Authorization") != "" {
+			shown.Store(true)
+		} else if looks.Add(1) == 1 {
+			time.Sleep(500 * time.Millisecond) // it is some way off
+		}
+		return &http.Response{StatusCode: http.StatusNotFound, Body: http.NoBody, Request: r}, nil
+	})
+	f.start(c)
+	eventually(t, "the relay has wanted it more than once", func() bool { return looks.Load() > 2 })
+	if shown.Load() {
+		t.Error("it is sent the cluster's credentials")
+	}
+}
+
+// A look before each offer would add a round trip to every failover.
+func TestAClientThatKnewADeadRelayTakesNoTokenToItsAddress(t *testing.T) {
+	if testkit.KnownBug(t, `it is sent the publisher's token`) {
+		return
+	}
+	f := newFirm(t)
+	first, second := f.twoRelays()
+	publisher := f.publish(first, "drone", footage.Pipeline())
+	eventually(t, "a standby", func() bool { return publisher.Stats().Standby != "" })
+	_, dead := around([]relay{first, second}, publisher.Stats().Relay)
+	dead.Close()
+	never := func(*http.Request) bool { return false }
+	shown := snoop(t, dead.Addrs().HTTP, never, func(r *http.Request) bool { return strings.HasPrefix(r.URL.Path, "/whip/") })
+	for end := time.Now().Add(patience); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+		if shown.Load() {
+			t.Fatal("it is sent the publisher's token")
+		}
+	}
+}
+
+func TestAWebServerThatHasJustTakenAPeersAddressGetsNoCredentialsOfTheCluster(t *testing.T) {
+	if testkit.KnownBug(t, `it is sent the cluster's credentials`) {
+		return
+	}
+	f := newFirm(t)
+	home, dead := f.twoRelays()
+	dead.Close()
+	look := func(r *http.Request) bool { return r.URL.Path == "/api/cameras" } // it comes just after one, whenever that is
+	shown := snoop(t, dead.Addrs().HTTP, look, func(*http.Request) bool { return true })
+	for end := time.Now().Add(patience); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+		if f.overview(home); shown.Load() {
+			t.Fatal("it is sent the cluster's credentials")
+		}
+	}
+}
