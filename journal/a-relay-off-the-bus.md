@@ -23,7 +23,7 @@ On real processes every viewer had the later publisher about 1 s after its start
 **Before it is gone.** That takes 2.5 beats, and the next beat: up to 3.5 s, in which a camera that began on it got 404 elsewhere. A peer that is a quarter of a beat late is now [doubted](lists-across-a-cut.md) (`TestACameraThatBeginsJustAsItsRelayLosesTheBusGetsNo404`).
 So for some 2 s after any relay dies, a plain player gets 201 for a camera that nobody publishes, and a list may take a second.
 
-**Still open.** The 404 remains until that beat is missed (`TestACameraThatBeginsBeforeItsRelayHasMissedABeatGetsNo404`), and a takeover still waits until the peer is gone. Every 404 would have to ask every peer, or wait for its next beat. That was not tried.
+**Still open.** Lists lack the camera until that beat is missed (`TestACameraThatBeginsBeforeItsRelayHasMissedABeatIsListed`), and a takeover still waits until the peer is gone. [A 404 now asks every peer first](a-camera-between-two-claims.md).
 
 **A fault of the fix,** found by a tester of it. A relay's second address, such as its old `--url`, is never heard on NATS and yet answers. So it was astray for good: no relay said 404, and lists gave that address first.
 A relay now asks such a peer for its name (`server/alias.go`), which takes a second or two. `TestAnotherNameForARelayIsNotTakenForOneThatHasLostNATS` fails without that.

@@ -31,8 +31,9 @@ type Location struct {
 }
 
 type directory struct {
-	own       map[string]Claim
-	locations map[string]Location // claimed by peers
+	own        map[string]Claim
+	locations  map[string]Location // claimed by peers
+	orphanedAt units.Instant
 	// Moved, if set, is called when a peer claims a camera that was elsewhere.
 	Moved func(now units.Instant, camera string)
 }
@@ -106,10 +107,16 @@ func (c *Cluster) learn(now units.Instant, p *peer, a announcement) {
 		for camera := range before {
 			if _, kept := p.claims[camera]; !kept {
 				c.unlocate(now, camera, p)
+				if _, located := c.locations[camera]; !located && (!a.Ready || a.Draining) {
+					c.orphanedAt = now
+				}
 			}
 		}
 	}
 }
+
+// UnsettledAt returns when a relay that is starting or leaving last withdrew a camera's only claim, or else when this one started.
+func (c *Cluster) UnsettledAt() units.Instant { return max(c.orphanedAt, c.started) }
 
 // weigh makes a peer's claim the camera's location, unless another's is better.
 func (c *Cluster) weigh(now units.Instant, p *peer, claim Claim) {

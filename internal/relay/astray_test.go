@@ -206,15 +206,19 @@ func TestAListNamesARelayOffTheBusForAWhileAfterItWakes(t *testing.T) {
 	}
 }
 
-// Only if each refusal waited for every peer's next beat could this be known.
-func TestACameraThatBeginsBeforeItsRelayHasMissedABeatGetsNo404(t *testing.T) {
-	if testkit.KnownBug(t, `nobody is publishing`) {
+// Only if each list asked every peer could this be known. A refusal does, in the shell.
+func TestACameraThatBeginsBeforeItsRelayHasMissedABeatIsListed(t *testing.T) {
+	if testkit.KnownBug(t, `no list asks its relay`) {
 		return
 	}
 	b := newBench(10)
+	for range 10 {
+		b.hearAllButNext(time.Second)
+		b.hear(next, 100)
+	}
 	b.hearAllButNext(time.Second)
-	if id, refusal := b.offer(session.Request{Role: session.Watch, Camera: "cam", Insist: true}); id == 0 {
-		t.Error(refusal.Detail)
+	if o := b.Outlook(b.now); !o.Isolated && !slices.Contains(slices.Concat(o.Astray, o.Doubted, o.Heirs, o.Unreached), next) {
+		t.Error("no list asks its relay")
 	}
 }
 

@@ -37,15 +37,15 @@ func (r *Relay) doubted(now units.Instant) []session.Address {
 	})
 }
 
-// TakenForDead returns the peers that a refusal assumes to have no camera. One may have
+// takenForDead returns the peers that a refusal assumes to have no camera. One may have
 // just woken or started, which the relay would find only at its next dial. So the shell asks them first.
-func (r *Relay) TakenForDead(now units.Instant) []session.Address {
+func (r *Relay) takenForDead(now units.Instant) []session.Address {
 	return slices.DeleteFunc(r.butStrangers(now, r.unreached(now)), func(relay session.Address) bool { return !r.cluster.Knows(relay) })
 }
 
-// Sighted says that one of those has answered, and has a camera that is wanted here.
+// Sighted says that a peer has answered, and has a camera that is wanted here. If it was taken for dead, it may have others.
 func (r *Relay) Sighted(now units.Instant, relay session.Address) {
-	if r.neighbour(now, relay) != nil {
+	if !r.cluster.Current(now, relay) && r.neighbour(now, relay) != nil {
 		r.reach.sighted = sighting{relay, now.Add(sightedFor)}
 	}
 }
@@ -58,13 +58,19 @@ type Outlook struct {
 	// Unwatched are the peers of which nothing has long said whether they live.
 	Unwatched []session.Address
 	Relays    []session.Address // all that clients may be sent to, this one too
+	// Heirs are the peers that may have a camera which is between two claims.
+	Heirs []session.Address
 }
 
 // Outlook returns what a list of cameras is made from.
 func (r *Relay) Outlook(now units.Instant) Outlook {
+	var heirs []session.Address
+	if r.unsettled(now) {
+		heirs = r.heardPeers(now)
+	}
 	return Outlook{
 		r.Catalogue(now), r.deaf(now), r.untold(now), r.doubted(now), append(r.unreached(now), r.justBack(now)...),
-		r.unwatched(now), append(r.butStrangers(now, r.Peers()), r.config.Address),
+		r.unwatched(now), append(r.butStrangers(now, r.Peers()), r.config.Address), heirs,
 	}
 }
 

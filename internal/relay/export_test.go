@@ -81,3 +81,14 @@ func (r *Relay) Audit() (err error) {
 	check("groups that are gone and have members", 0, len(members))
 	return err
 }
+
+// At returns the cameras that publish to a relay.
+func (c Catalogue) At(relay session.Address) []string {
+	names := []string{}
+	for _, e := range c {
+		if e.origin == relay {
+			names = append(names, e.name)
+		}
+	}
+	return names
+}

@@ -49,7 +49,7 @@ func Combine(parts []Catalogue) Catalogue {
 // Corrected returns the Catalogue with what some peers have just said in place of
 // what was believed of them: which cameras publish to each.
 func (c Catalogue) Corrected(self session.Address, said map[session.Address][]string) Catalogue {
-	relays := append(slices.Sorted(maps.Keys(said)), self)
+	relays := append(without(slices.Sorted(maps.Keys(said)), self), self)
 	var heard, rest Catalogue
 	for _, relay := range relays {
 		for _, name := range said[relay] {
@@ -74,17 +74,6 @@ func (c Catalogue) With(more Catalogue) Catalogue {
 // Without returns the Catalogue less the cameras that publish to some relays.
 func (c Catalogue) Without(relays []session.Address) Catalogue {
 	return slices.DeleteFunc(slices.Clone(c), func(e entry) bool { return slices.Contains(relays, e.origin) })
-}
-
-// At returns the cameras that publish to a relay.
-func (c Catalogue) At(relay session.Address) []string {
-	names := []string{}
-	for _, e := range c {
-		if e.origin == relay {
-			names = append(names, e.name)
-		}
-	}
-	return names
 }
 
 func byName(a, b entry) int { return cmp.Compare(a.name, b.name) }

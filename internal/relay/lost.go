@@ -68,6 +68,9 @@ func (r *Relay) missing(now units.Instant, name string) bool {
 	if c != nil && slices.ContainsFunc(c.sources, func(s *source) bool { return s.standsBy(now) && r.lost(now, s.partner) }) {
 		return false // its relay lives, beyond a cut, and a viewer who waits here has it come
 	}
+	if now < r.reach.witnessed[name] {
+		return false
+	}
 	// Without the Bus, it may have turned up on any other relay, and with it on one that is astray.
 	return nowhere && (!r.deaf(now) || r.alone(now)) && len(r.untold(now)) == 0 && len(r.doubted(now)) == 0
 }

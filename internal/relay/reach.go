@@ -34,7 +34,8 @@ type reach struct {
 	strayed      []session.Address // those that have been astray since their last roster
 	straysBusy   units.Instant     // until when missing cameras have taken turns to ask them
 	sighted      sighting
-	chosenFor    uint64 // the version of the cluster's membership
+	witnessed    map[string]units.Instant // until when cameras are not missing, by a relay's own word
+	chosenFor    uint64                   // the version of the cluster's membership
 	began, heard units.Instant
 	healed       units.Instant // when it last stopped being cut off
 	regained     units.Instant // when a peer last answered after a silence

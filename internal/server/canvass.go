@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"encoding/json"
 	"maps"
 	"net/http"
 	"net/url"
@@ -20,30 +21,39 @@ const canvassEvery = 2 * time.Second
 // canvass is which cameras publish to each peer, by its own word. While NATS is away,
 // from here or from there, nothing else tells of those that come and go, and it is asked only then.
 type canvass struct {
-	mu   sync.Mutex
-	at   time.Time
-	said map[session.Address][]string // replaced, never changed
-	mute []session.Address            // those that did not answer
+	mu sync.Mutex
+	at time.Time
+	canvassing
+}
+
+// canvassing is one round of it, which is replaced and never changed.
+type canvassing struct {
+	said map[session.Address][]string
+	mute []session.Address // those that did not answer
+	// about is those cameras, this relay's own, and those that any expected. One that has moved since is among them.
+	about relay.Catalogue
+	// before is what was about in the round before, if some peer is mute. A camera may be fleeing that one, with no standby yet.
+	before relay.Catalogue
 }
 
 // withoutBus corrects a catalogue that NATS is not keeping true, and returns the peers that could not be asked.
 func (s *Server) withoutBus(o relay.Outlook) (relay.Catalogue, []session.Address) {
-	if !o.Isolated && len(o.Astray)+len(o.Doubted) == 0 {
+	if !o.Isolated && len(o.Astray)+len(o.Doubted)+len(o.Heirs) == 0 {
 		return o.Catalogue, nil
 	}
-	said, mute := s.canvassed(o.Isolated, union(slices.Clone(o.Astray), o.Doubted))
+	c := s.canvassed(o.Isolated, union(nil, slices.Concat(o.Astray, o.Doubted, o.Heirs)))
 	if o.Isolated {
 		// What is believed of one that is mute as well is as old as the loss of the Bus. The list names it as unreached.
-		return o.Without(o.Unwatched).Corrected(s.addrs.URL, said), mute
+		return o.Without(o.Unwatched).Corrected(s.addrs.URL, c.said).With(c.about).With(c.before), c.mute
 	}
 	// The Bus may have newer word of the others than the canvass, which therefore only adds to it.
-	astray := maps.Clone(said)
+	astray := maps.Clone(c.said)
 	maps.DeleteFunc(astray, func(peer session.Address, _ []string) bool { return !slices.Contains(o.Astray, peer) })
-	return o.Corrected(s.addrs.URL, astray).With(relay.Catalogue{}.Corrected(s.addrs.URL, said)), mute
+	return o.Corrected(s.addrs.URL, astray).With(c.about), c.mute
 }
 
 // canvassed returns the canvass, which it repeats if it is old or has left out a peer that is astray.
-func (s *Server) canvassed(isolated bool, astray []session.Address) (map[session.Address][]string, []session.Address) {
+func (s *Server) canvassed(isolated bool, astray []session.Address) canvassing {
 	c := &s.canvass
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -56,11 +66,29 @@ func (s *Server) canvassed(isolated bool, astray []session.Address) (map[session
 		if isolated {
 			peers, _ = s.roll.take(s)
 		}
-		c.said, c.at = s.askForCameras(s.life, peers), time.Now()
-		c.mute = slices.DeleteFunc(slices.Clone(peers), func(peer session.Address) bool { _, answered := c.said[peer]; return answered })
+		recent, next := time.Since(c.at) < 2*canvassEvery, s.canvassOf(peers)
+		if recent && len(next.mute) > 0 {
+			next.before = c.about
+		}
+		c.canvassing, c.at = next, time.Now()
 		s.dropDenied(c.said)
 	}
-	return c.said, c.mute
+	return c.canvassing
+}
+
+func (s *Server) canvassOf(peers []session.Address) canvassing {
+	own, _ := s.testimony.take(s)
+	c := canvassing{said: map[session.Address][]string{}}
+	all := s.askForCameras(s.life, peers)
+	for peer, said := range all {
+		c.said[peer] = said.Here
+	}
+	all[s.addrs.URL] = own
+	expected := relay.Expected(all)
+	expected[s.addrs.URL] = append(expected[s.addrs.URL], own.Here...)
+	c.mute = slices.DeleteFunc(slices.Clone(peers), func(peer session.Address) bool { _, answered := c.said[peer]; return answered })
+	c.about = relay.Catalogue{}.Corrected(s.addrs.URL, c.said).With(relay.Catalogue{}.Corrected(s.addrs.URL, expected))
+	return c
 }
 
 // dropDenied has the loops forget the claims that peers have denied, or those would count again whenever a peer could not be asked.
@@ -75,28 +103,43 @@ func (s *Server) dropDenied(said map[session.Address][]string) {
 	})
 }
 
-func (s *Server) askForCameras(ctx context.Context, peers []session.Address) map[session.Address][]string {
-	said := map[session.Address][]string{}
+func (s *Server) askForCameras(ctx context.Context, peers []session.Address) map[session.Address]relay.Testimony {
+	said := map[session.Address]relay.Testimony{}
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	for _, peer := range peers {
 		asking.Go(func() {
-			var names []string
-			if s.askPeer(ctx, peer, "/peer/cameras", nil, &names) == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				said[peer] = names
+			var answer json.RawMessage
+			var t relay.Testimony
+			if s.askPeer(ctx, peer, "/peer/cameras", url.Values{"expected": {"1"}}, &answer) != nil ||
+				json.Unmarshal(answer, &t) != nil && json.Unmarshal(answer, &t.Here) != nil { // an older relay gives only the names
+				return
 			}
+			mu.Lock()
+			defer mu.Unlock()
+			said[peer] = t
 		})
 	}
 	asking.Wait()
 	return said
 }
 
-func (s *Server) ownCameras(context.Context, url.Values) (any, *problem) {
-	outlook, err := s.outlook.take(s)
-	if err != nil {
+func (s *Server) ownCameras(_ context.Context, parameters url.Values) (any, *problem) {
+	own, err := s.testimony.take(s)
+	switch {
+	case err != nil:
 		return nil, refuse(http.StatusServiceUnavailable, "the relay is stuck, or has stopped")
+	case !parameters.Has("expected"):
+		return own.Here, nil
 	}
-	return outlook.At(s.addrs.URL), nil
+	return own, nil
+}
+
+// wholeTestimony makes one of those of the loops.
+func wholeTestimony(loops []relay.Testimony) relay.Testimony {
+	w := relay.Testimony{Here: []string{}}
+	for _, l := range loops {
+		w.Here, w.Expected, w.Idle = append(w.Here, l.Here...), append(w.Expected, l.Expected...), append(w.Idle, l.Idle...)
+	}
+	return w
 }

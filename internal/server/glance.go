@@ -72,7 +72,7 @@ func wholeOutlook(loops []relay.Outlook) (w relay.Outlook) {
 	for _, l := range loops {
 		parts, w.Isolated = append(parts, l.Catalogue), w.Isolated || l.Isolated
 		w.Unwatched = union(w.Unwatched, l.Unwatched)
-		w.Relays = union(w.Relays, l.Relays)
+		w.Relays, w.Heirs = union(w.Relays, l.Relays), union(w.Heirs, l.Heirs)
 		w.Astray, w.Doubted, w.Unreached = union(w.Astray, l.Astray), union(w.Doubted, l.Doubted), union(w.Unreached, l.Unreached)
 	}
 	w.Catalogue = relay.Combine(parts)

@@ -6,48 +6,61 @@ import (
 	"sync"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/relay"
 	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
 const (
-	// lastCallPatience is how long a 404 waits for a peer that is dead as a rule.
+	// lastCallPatience is how long a 404 waits for a peer that is silent.
 	lastCallPatience = 500 * time.Millisecond
-	// lastCallEvery bounds what a flood of offers for missing cameras can cost such peers.
-	lastCallEvery = 100 * time.Millisecond
+	// An answer is shared for lastCallEvery. That bounds what a flood of offers for missing cameras can cost the
+	// peers. In a large cluster the calls are further apart, by lastCallEach for each peer, up to lastCallPatience.
+	lastCallEvery, lastCallEach = 100 * time.Millisecond, 10 * time.Millisecond
 )
 
-// lastCall is what the peers that are taken for dead said of their cameras, when they were last asked.
+// lastCall is what the peers said of their cameras, when they were last asked before a 404.
 type lastCall struct {
-	mu    sync.Mutex
-	began time.Time
-	said  map[session.Address][]string
+	mu       sync.Mutex
+	began    time.Time
+	said     map[session.Address]relay.Testimony
+	expected map[session.Address][]string
 }
 
-// turnsUp reports whether a camera that a loop takes for missing is on such a peer, and if so tells the loop.
+// turnsUp reports whether some relay has a camera that a loop takes for missing, or expects it, and if so tells the loop.
 func (s *Server) turnsUp(ctx context.Context, l *loop, camera string) bool {
 	var peers []session.Address
-	if l.endpoint.Do(ctx, func(now units.Instant) { peers = l.relay.TakenForDead(now) }) != nil || len(peers) == 0 {
+	if !s.config.clustered() || l.endpoint.Do(ctx, func(now units.Instant) { peers = l.relay.Witnesses(now) }) != nil {
 		return false
 	}
-	for peer, names := range s.lastCalled(peers) {
-		if slices.Contains(names, camera) {
-			return l.endpoint.Do(ctx, func(now units.Instant) { l.relay.Sighted(now, peer) }) == nil
+	said, expected := s.lastCalled(peers)
+	for peer, t := range said {
+		if here := slices.Contains(t.Here, camera); here || slices.Contains(expected[peer], camera) {
+			return l.endpoint.Do(ctx, func(now units.Instant) {
+				if l.relay.Witnessed(now, camera); here {
+					l.relay.Sighted(now, peer)
+				}
+			}) == nil
 		}
 	}
 	return false
 }
 
 // lastCalled asks them, unless others have since it began to wait.
-func (s *Server) lastCalled(peers []session.Address) map[session.Address][]string {
+func (s *Server) lastCalled(peers []session.Address) (map[session.Address]relay.Testimony, map[session.Address][]string) {
 	c, came := &s.lastCall, time.Now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if came.Sub(c.began) > lastCallEvery {
+		time.Sleep(min(time.Duration(len(peers))*lastCallEach, lastCallPatience) - time.Since(c.began))
 		ctx, cancel := context.WithTimeout(s.life, lastCallPatience)
 		defer cancel()
 		c.began = time.Now()
 		c.said = s.askForCameras(ctx, peers)
+		if own, err := s.testimony.take(s); err == nil {
+			c.said[s.addrs.URL] = own
+		}
+		c.expected = relay.Expected(c.said)
 	}
-	return c.said
+	return c.said, c.expected
 }

@@ -50,6 +50,7 @@ type Server struct {
 	ready     glance[bool]
 	outlook   glance[relay.Outlook]
 	roll      glance[[]session.Address]
+	testimony glance[relay.Testimony]
 	lastCall  lastCall
 	canvass   canvass
 	strangers strangers
@@ -82,6 +83,7 @@ func Start(c Config) (*Server, error) {
 	s.ready.question, s.ready.combine, s.ready.goodFor = isReady, all, 20*time.Millisecond
 	s.outlook.question, s.outlook.combine, s.outlook.goodFor = (*relay.Relay).Outlook, wholeOutlook, 500*time.Millisecond
 	s.roll.question, s.roll.combine, s.roll.goodFor = allPeers, unionOf, 20*time.Millisecond
+	s.testimony.question, s.testimony.combine, s.testimony.goodFor = (*relay.Relay).Testimony, wholeTestimony, 20*time.Millisecond
 	s.life, s.stop = context.WithCancelCause(context.Background())
 	if err := s.open(); err != nil {
 		s.Close()
