@@ -19,7 +19,7 @@ refused one for no cause, or lost one for the operator. With relays that never h
 
 **What it cost.** A host that stands still half of the time, for a whole minute, still fails the test.
 
-Two others checked the replacement with worse systems, and each made it stricter: a wrong answer is now excused only by evidence of its own, and a lack of room only after 400 ms of lost time. A needless move of the camera is still forgiven after a stall of 100 ms.
+Two others checked the replacement with worse systems, and each made it stricter: a wrong answer is now excused only by evidence of its own, and a lack of room only after 400 ms of lost time. A third found that a stall of 100 ms still forgave a needless move of the camera. It now also takes 250 ms lost within half a second, or a relay that was rightly out of room.
 
 `TestARenewalCountsTowardItsTokensSessions` failed once in the same way: the host stalled again and again, and the relay rightly refused newcomers as short of CPU. After 400 ms of lost time, and for that refusal alone, it now offers again and insists. The answers that it requires are the same.
 

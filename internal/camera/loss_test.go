@@ -9,8 +9,10 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/steadycast/steadycast/client"
@@ -218,6 +220,22 @@ func TestAKeyframeThatHasLostItsFirstSliceMendsNothing(t *testing.T) {
 			t.Errorf("whole %v: it counts as damaged: %[1]v", whole)
 		}
 	}
+}
+
+// In a burst, a packet's line may be read before its bytes, which say whether it mends anything.
+func TestARefreshWhoseBytesAreReadLateDoesNotPassForAWholeKeyframe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const refresh = "\x00\x00\x01\x67\x42\x00\x00\x01\x41\x80"
+		d := &decoder{tap: new(tap.Tap)}
+		d.damage.Lost(0)
+		var reading sync.WaitGroup
+		reading.Go(func() { d.heedPacket("0, 0, 0, 0, 1, 0x0", 0, false) })
+		time.Sleep(100 * time.Millisecond)
+		d.watchKeyframes(strings.NewReader(fmt.Sprintf("#codec_id 0: h264\n0, 0, 0, 0, %d,", len(refresh))), strings.NewReader(refresh))
+		if reading.Wait(); !d.damage.Picture(0) {
+			t.Error("the refresh has only begun, and its picture passes for whole")
+		}
+	})
 }
 
 func TestARefreshIsStillKnownAfterItsSenderRestarts(t *testing.T) {

@@ -17,6 +17,9 @@ import (
 const (
 	// No client gives a relay up for a stall that is shorter than longStall.
 	longStall = 100 * time.Millisecond
+	// A publisher gives its relay up after 370 ms without a report, and a healthy one is never quiet for 120.
+	// So it takes silencing of lost time, all within silenceSpan.
+	silencing, silenceSpan = 250 * time.Millisecond, 500 * time.Millisecond
 	// Beats and an operator's figures tell of a relay as it was up to hearsay ago.
 	hearsay = 3 * time.Second
 	// A relay that has lost less than starving of late has no cause to be out of room. It is half of what puts one behind.
@@ -75,6 +78,25 @@ func (w *witness) starved(r relay, since time.Time) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.full[r.url].After(since) && lost >= starving
+}
+
+// silenced reports whether the host has lost so much time at once, since then, that a client may rightly have left its relay.
+func (w *witness) silenced(since time.Time) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for i, last := range w.stalls {
+		var lost time.Duration
+		for _, s := range slices.Backward(w.stalls[:i+1]) {
+			if last.ended.Sub(s.ended) > silenceSpan {
+				break
+			}
+			lost += s.length
+		}
+		if last.ended.After(since) && lost >= silencing {
+			return true
+		}
+	}
+	return false
 }
 
 // lost returns how long the host has stood still since then, or just before.

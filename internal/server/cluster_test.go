@@ -81,9 +81,13 @@ func TestAnyRelayLeadsToTheCameraAndAnswersForAll(t *testing.T) {
 	w := f.witness(relays)
 	publisher := f.publish(relays[0], "drone", footage.Pipeline())
 	home, other := around(relays, publisher.Stats().Relay)
-	moved := func(since time.Time) bool { return publisher.Stats().Relay != home.url && w.stoodStill(since) }
+	first := home
+	mayMove := func() bool { return w.silenced(time.Time{}) || w.starved(first, time.Time{}) } // at once, or later after its viewers
+	moved := func(since time.Time) bool {
+		return publisher.Stats().Relay != home.url && w.stoodStill(since) && mayMove()
+	}
 	follow := func() { // on a calm host the camera has no reason to move
-		if at := publisher.Stats().Relay; at != "" && w.stoodStill(time.Time{}) {
+		if at := publisher.Stats().Relay; at != "" && w.stoodStill(time.Time{}) && mayMove() {
 			home, other = around(relays, at)
 		}
 	}
@@ -116,7 +120,7 @@ func TestAnyRelayLeadsToTheCameraAndAnswersForAll(t *testing.T) {
 			unheard := slices.ContainsFunc(seen.Relays, func(r overview.Relay) bool { return r.Error != "" })
 			silent := len(seen.Cameras) == 0 && unheard || len(seen.Cameras) == 1 && seen.Cameras[0].Relay == ""
 			wrong = append(wrong, suspect{fmt.Errorf("the operator sees the cameras %+v", seen.Cameras), func(since time.Time) bool {
-				return w.stoodStill(since) && (silent || publisher.Stats().Failovers > 0)
+				return w.stoodStill(since) && (silent || publisher.Stats().Failovers > 0 && mayMove())
 			}})
 		}
 		if nobody := get[struct{ Viewers []overview.Viewer }](other.url+"/api/viewers?camera=crane", operator); len(nobody.Viewers) > 0 {

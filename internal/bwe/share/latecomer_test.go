@@ -57,3 +57,18 @@ func TestACrowdForgetsALatecomerWhoHasLeft(t *testing.T) {
 		t.Errorf("it keeps %v for %d", room, len(g.expected))
 	}
 }
+
+func TestALatecomerWhoJoinsInItsCrowdsRampDoesNotTakeThatQueueForDistance(t *testing.T) {
+	l, g := late(func(l *lone) {
+		member := newLone()
+		member.in.Gauge.Queue = 25 * time.Millisecond
+		member.follow(member.now, &member.in)
+		member.agree(true, true)
+		member.group, member.settled = l.crowds[0].group, true
+		member.group.members = []*Member{&member.Member}
+		l.in.Gauge.RTT += member.in.Gauge.Queue
+	})
+	if l.expectedBy != g {
+		t.Error("it is taken for a stranger")
+	}
+}

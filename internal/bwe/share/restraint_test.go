@@ -94,3 +94,22 @@ func TestTheNextRelayDoesNotHoldARestlessViewer(t *testing.T) {
 		t.Errorf("held is %t on the first relay, and %t on the next", l.restraint.held, next.restraint.held)
 	}
 }
+
+func TestARestlessViewerTakesTheLayerThatRampsHaveAllowed(t *testing.T) {
+	l := restless()
+	l.restraint.allowed = middle
+	if l.goes(tick, media.Base); !l.restraint.held || l.fair != middle {
+		t.Errorf("held is %t, to layer %d", l.restraint.held, l.fair)
+	}
+}
+
+func TestARateGroupGivesNoLeftoversToAMemberWhoHasNoChangesLeft(t *testing.T) {
+	for changes, want := range map[int]bool{1: true, tooManyChanges: false} {
+		l := newLone()
+		l.goes(2*proving, []media.Layer{media.Base, middle, media.Base}[:changes]...)
+		l.group, l.agreed, l.passedOverUntil = NewRateGroup(octave(mbps), "relay", port{world: l.world}), true, 0
+		if _, wants := l.wants(l.now, 0); wants != want {
+			t.Errorf("after %d changes, it may have them: %t", changes, wants)
+		}
+	}
+}

@@ -1,0 +1,52 @@
+// The worker's WebSockets, with stand-ins for the browser and for the Go viewer.
+
+import assert from 'node:assert/strict';
+import test from 'node:test';
+
+import { Module } from '../static/player/module.js';
+
+const [sockets, ended] = [[], []];
+const canvas = { getContext: () => ({ canvas, clearRect() {}, fillRect() {}, fillText() {} }) };
+let browser;
+
+Object.defineProperty(globalThis, 'navigator', { value: { userAgent: 'Gecko/20100101 Firefox/153.0' } });
+Object.assign(globalThis, {
+  self: globalThis,
+  postMessage() {},
+  Worker: class { postMessage() {} },
+  VideoDecoder: { isConfigSupported: async () => ({ supported: true }) },
+  WebSocket: class { constructor() { sockets.push(this); } },
+});
+Object.assign(Module.prototype, {
+  async load(imports) {
+    browser = imports;
+    this.go = { start() {}, stepped() {}, advance: () => Infinity, movingUntil: () => 0, ended: (id, at, connection) => ended.push(connection) };
+  },
+  text: (text) => text,
+  putLines() {},
+});
+await import('../static/player/worker.js');
+await new Promise(setImmediate);
+
+/** Dials a WebSocket while a plain request would get a status, and returns what the worker did. */
+async function dial(status) {
+  let knocked = false;
+  globalThis.fetch = async () => {
+    knocked = true;
+    return { status };
+  };
+  sockets.length = 0;
+  const connection = browser.dial(1, 'websocket', 0, 'https://one.example', 0);
+  await new Promise(setImmediate);
+  return { knocked, opened: sockets.length > 0, ended: ended.includes(connection) };
+}
+
+test('after one has failed, Firefox opens no WebSocket until the relay answers', async () => {
+  self.onmessage({ data: { id: 1, type: 'start', canvas, signs: [canvas, canvas], camera: 'mast', relays: [], aliases: new Map() } });
+  assert.deepEqual(await dial(502), { knocked: false, opened: true, ended: false });
+  sockets[0].onerror?.();
+  assert.deepEqual(await dial(502), { knocked: true, opened: false, ended: true });
+  assert.deepEqual(await dial(404), { knocked: true, opened: true, ended: false });
+  sockets[0].onopen?.();
+  assert.deepEqual(await dial(404), { knocked: false, opened: true, ended: false });
+});
