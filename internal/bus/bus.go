@@ -139,7 +139,7 @@ func (b *Bus) options(c Config) []nats.Option {
 		}),
 		nats.ReconnectHandler(func(conn *nats.Conn) {
 			b.reached.Store(true)
-			c.Log.Info("reached NATS", "server", conn.ConnectedUrlRedacted())
+			c.Log.Info("reached NATS", "server", conn.ConnectedAddr()) // its URL may have a token in the place of a user, which redaction leaves
 		}),
 		nats.ErrorHandler(func(_ *nats.Conn, _ *nats.Subscription, err error) {
 			if err == nats.ErrSlowConsumer {

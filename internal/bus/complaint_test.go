@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nats-io/nats-server/v2/server"
+
 	"github.com/steadycast/steadycast/internal/testkit"
 )
 
@@ -20,5 +22,25 @@ func TestABusThatHasNeverBeenReachedSaysWhy(t *testing.T) {
 	said.SetReadDeadline(time.Now().Add(time.Minute))
 	if line, _ := bufio.NewReader(said).ReadString('\n'); !strings.Contains(line, "cannot reach NATS") || strings.Contains(line, "hush") {
 		t.Errorf("it said %q", line)
+	}
+}
+
+func TestATokenForNATSDoesNotReachTheLog(t *testing.T) {
+	nats := testkit.Must(server.NewServer(&server.Options{Host: "127.0.0.1", Port: -1, NoSigs: true, Authorization: "hush"}))
+	nats.Start()
+	defer nats.Shutdown()
+	nats.ReadyForConnections(time.Minute)
+	said, log, _ := os.Pipe()
+	defer said.Close()
+	defer log.Close()
+	b := testkit.Must(Connect(Config{URLs: []string{"nats://hush@" + nats.Addr().String()}, Log: slog.New(slog.NewTextHandler(log, nil))}))
+	defer b.Close()
+	eventually(t, "it is connected", b.conn.IsConnected)
+	b.conn.ForceReconnect()
+	said.SetReadDeadline(time.Now().Add(time.Minute))
+	for lines, line := bufio.NewReader(said), ""; !strings.Contains(line, "reached NATS"); {
+		if line = testkit.Must(lines.ReadString('\n')); strings.Contains(line, "hush") {
+			t.Errorf("it said %q", line)
+		}
 	}
 }

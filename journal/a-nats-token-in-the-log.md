@@ -1,0 +1,13 @@
+# A token for NATS reached the log
+
+Found by a tester.
+
+**How it showed.** With `--nats nats://TOKEN@host`, a restart of NATS logged the whole URL. Whoever can use NATS can pose as a relay.
+
+**The cause.** The URL was redacted as URLs usually are, which hides a password. A token stands in the user's place.
+
+**The fix.** The log has the server's address alone. The tester's script then found no token.
+
+**The test.** `TestATokenForNATSDoesNotReachTheLog`.
+
+**The cost.** The line has an address where it had a URL. **Change a token that may be in old logs.**
