@@ -68,3 +68,16 @@ func TestACamerasNameCannotSendTheTokenElsewhere(t *testing.T) {
 		})
 	}
 }
+
+// A relay that was given no name calls itself localhost, which to an operator is another machine.
+func TestTheOperatorsPageDoesNotDialALoneRelaysOwnName(t *testing.T) {
+	r, _ := startRelayWith(t, token.NewSigner(), "--listen=:0")
+	r.url = strings.Replace(r.url, "localhost", "127.0.0.1", 1)
+	b := open(t, r.page("/cluster"))
+	b.await(`relays.textContent.includes('Ready')`)
+	b.run(`window.asked = []; window.working = fetch; window.fetch = (url, options) => (asked.push(url), asked.length > 3 ? Promise.reject() : working(url, options))`)
+	b.await(`asked.length > 8`)
+	if others := eval[string](b, `asked.filter((url) => !url.startsWith(location.origin)).join()`); others != "" {
+		t.Errorf("the token went to %s", others)
+	}
+}

@@ -127,7 +127,8 @@ async function showChosen() {
 poll(2000, async () => {
   const filter = new URLSearchParams({ name: byId('name').value, camera: byId('camera').value, limit: 50 });
   const [cluster, viewers] = await Promise.all([api('/api/cluster'), api(`/api/viewers?${filter}`), showChosen()]);
-  learnRelays(cluster.relays.map(({ address }) => address));
+  // Not those of the table, which has the name that a lone relay gives itself, and addresses that have passed to strangers.
+  api('/api/relays').then(({ relays }) => learnRelays(relays), () => {});
   showCluster(cluster);
   showViewers(viewers);
 });

@@ -1,0 +1,13 @@
+# The operator's page took its token to localhost
+
+Found by a tester.
+
+**How it showed.** A lone relay with no `--url` was restarted while `/cluster` was open on another machine. A web server at that machine's `localhost:8080` got the operator's token. If a relay was there, the page showed its figures for good.
+
+**The cause.** The page learnt where else to ask from its table. That has the name that a relay gives itself, and addresses that have passed to strangers.
+
+**The fix.** It learns from `/api/relays`, which leaves out both. In the tester's two cases the token then went nowhere, and the figures stayed right.
+
+**The test.** `TestTheOperatorsPageDoesNotDialALoneRelaysOwnName`, in Chromium.
+
+**The cost.** One more small request every 2 s for each open page.
