@@ -79,7 +79,7 @@ func (d *decoder) watchKeyframes(lengths, packets io.Reader) {
 		n, _ := io.ReadFull(packets, start[:min(size, int64(len(start)))])
 		key, _ := flagsOf(lines.Text())
 		if key {
-			d.heedKeyframe(start[:n])
+			d.heedKeyframe(follower.codec, start[:n])
 		}
 		if join.decodes(lines.Text()) {
 			follower.follow(d, start[:n], key, dts)
@@ -101,9 +101,12 @@ func (j *joining) decodes(line string) bool {
 	return j.keyed || j.codec == "hevc"
 }
 
-func (d *decoder) heedKeyframe(start []byte) {
+func (d *decoder) heedKeyframe(codec string, start []byte) {
 	if hasRecord(start) {
 		d.headed.Store(true)
+	}
+	if codec != "h264" && codec != "hevc" {
+		start = nil // it has no parameter sets, though a JPEG's bytes can pass for one
 	}
 	d.gradual.Store(refreshesGradually(start))
 	o := readOpening(start)
@@ -136,7 +139,7 @@ func (f *follower) follow(d *decoder, start []byte, key bool, dts int64) {
 	}
 	f.dts, f.step = dts, dts-f.dts
 	if f.codec == "hevc" && f.refreshes.begins(start, key) {
-		d.heedKeyframe(start)
+		d.heedKeyframe(f.codec, start)
 		d.mu.Lock()
 		d.damage.RefreshAt(int(d.packets.Load()) + 1)
 		d.keyframeAt = time.Now()
