@@ -37,6 +37,7 @@ type decoder struct {
 	*child
 	source        Source      // where redirects have led
 	file          fs.FileInfo // as it was at first, if the source is one
+	fifo          *os.File    // held open, if the source is a named pipe
 	tap           *tap.Tap
 	pictures      *bufio.Reader
 	stamps        *bufio.Reader
@@ -89,9 +90,10 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*child), op
 		args = append(args, strings.Fields(packetOutputs)...)
 	}
 	d := &decoder{child: newChild(ctx, connectPatience, args...), source: s, file: s.recording(), tap: t}
-	if s.piped() == "pipe:0" {
+	if s.standardInput() {
 		d.Stdin = os.Stdin
 	}
+	d.holdPipe()
 	prepare(d.child)
 	pictures, picturesErr := d.StdoutPipe()
 	stamps, stampsErr := d.extraPipe()
@@ -134,6 +136,7 @@ func (d *decoder) extraPipe() (io.Reader, error) {
 
 func (d *decoder) close(err error) error {
 	err = d.child.close(err)
+	d.letGo(err)
 	for _, pipe := range d.pipes {
 		defer pipe.Close()
 	}
@@ -224,7 +227,7 @@ func (d *decoder) next() (picture, error) {
 	p := *d.announced
 	p.arrived, d.announced = time.Now(), nil
 	p.stalled = d.stalls.until(p.arrived)
-	if d.Stdin != nil && d.headed.Load() { // the next ffmpeg would have missed the header, for good
+	if (d.Stdin != nil || d.fifo != nil) && d.headed.Load() { // the next ffmpeg would have missed the header, for good
 		d.watchdog.Stop()
 	} else {
 		d.watchdog.Reset(sourcePatience)

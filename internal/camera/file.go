@@ -25,13 +25,15 @@ func (s Source) piped() string {
 	switch info, err := os.Stat(s.Name); {
 	case err != nil || info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket) == 0:
 		return ""
-	case s.Name == "/dev/stdin" || s.Name == "/dev/fd/0":
+	case s.standardInput():
 		return "pipe:0"
 	case info.Mode()&fs.ModeSocket != 0:
 		return "unix:" + s.Name
 	}
 	return "file:" + s.Name
 }
+
+func (s Source) standardInput() bool { return s.Name == "/dev/stdin" || s.Name == "/dev/fd/0" }
 
 // recording returns the source's file as it is now, or nil if it is not one.
 func (s Source) recording() fs.FileInfo {

@@ -1,0 +1,85 @@
+//go:build unix
+
+package camera
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/steadycast/steadycast/internal/testkit"
+)
+
+// silentPipe returns the decoder of a named pipe whose writer has sent two seconds of video, and stays.
+func silentPipe(t *testing.T, format string) (d *decoder, writer *os.File) {
+	video := testkit.Must(exec.Command("ffmpeg", strings.Fields("-f lavfi -i testsrc2=duration=2:size=160x90 -c:v libx264 -preset ultrafast -f "+format+" -")...).Output())
+	pipe := filepath.Join(t.TempDir(), "pipe")
+	if err := syscall.Mkfifo(pipe, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	opened := make(chan *os.File, 1)
+	go func() {
+		writer := testkit.Must(os.OpenFile(pipe, os.O_WRONLY, 0))
+		opened <- writer
+		writer.Write(video)
+	}()
+	d, writer = testkit.Must(Source{Name: pipe}.open(t.Context())), <-opened
+	t.Cleanup(func() { writer.Close() })
+	for range 10 {
+		testkit.Must(d.next())
+	}
+	return d, writer
+}
+
+// drain returns why a decoder ended.
+func drain(d *decoder) error {
+	for {
+		if _, err := d.next(); err != nil {
+			return d.close(err)
+		}
+	}
+}
+
+func TestANamedPipeWithAHeaderIsGivenUpOnlyOnceItIsReplaced(t *testing.T) {
+	t.Parallel()
+	d, writer := silentPipe(t, "flv")
+	eventually(t, "its header is heard of", d.headed.Load)
+	if testkit.Must(d.next()); d.watchdog.Stop() {
+		t.Error("it would be given up, and the next decoder would have no header")
+	}
+	os.Remove(writer.Name())
+	syscall.Mkfifo(writer.Name(), 0o600)
+	if err := drain(d); err != errSilent {
+		t.Errorf("it ended with %v", err)
+	}
+}
+
+func TestTheWriterOfANamedPipeOutlivesItsSilence(t *testing.T) {
+	t.Parallel()
+	d, writer := silentPipe(t, "mpegts")
+	if err := drain(d); err != errSilent {
+		t.Fatalf("it ended with %v", err)
+	}
+	if _, err := writer.Write([]byte{0x47}); err != nil {
+		t.Errorf("between two decoders: %v", err)
+	}
+}
+
+func TestAFileCanBeRedirectedToStandardInput(t *testing.T) {
+	file := testkit.Must(os.Open(film(t, small)))
+	defer file.Close()
+	stdin := testkit.Must(syscall.Dup(0))
+	defer syscall.Close(stdin)
+	unix.Dup2(int(file.Fd()), 0)
+	defer unix.Dup2(stdin, 0)
+	d, err := Source{Name: "/dev/stdin"}.open(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	d.close(nil)
+}

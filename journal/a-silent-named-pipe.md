@@ -1,0 +1,13 @@
+# A named pipe that was silent for 3 s was dark for good
+
+Found by a tester.
+
+**How it showed.** The writer of a named pipe was stopped for 4 s. With FLV or NUT no picture ever came again, and with MPEG-TS the writer was killed. Also, `camera /dev/stdin < flight.mp4` never had a picture.
+
+**The cause.** The watchdog started another ffmpeg, which had missed the header; and between the two the pipe had no reader. Only standard input had been spared that. And ffmpeg was given standard input only if that was a pipe.
+
+**The fix.** A named pipe with a header is given up for a silence only once another has taken its name. Any is held open from one ffmpeg to the next after a silence (`camera/fifo.go`). In the tester's three cases the picture then came back within 1.3 s of the writer, with no late frame.
+
+**The test.** `TestANamedPipeWithAHeaderIsGivenUpOnlyOnceItIsReplaced`, `TestTheWriterOfANamedPipeOutlivesItsSilence` and `TestAFileCanBeRedirectedToStandardInput`.
+
+**The cost.** The log no longer tells of such a pipe's silence. A writer that hangs with the pipe open keeps it, so end that one before starting another.
