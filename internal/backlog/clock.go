@@ -29,6 +29,7 @@ type Clock struct {
 	jumps   jumps
 	hold    hold
 	drift   drift
+	inTurn  inTurn
 	pace    pace
 	seep    seep
 	// After an absence: how far the clocks may have parted unseen, and the backlog before it.
@@ -42,6 +43,8 @@ type Proof struct {
 	// Jittery is for packets as a network delivers them, of which few may meet no
 	// queue. It is then enough that none has come much sooner for that long.
 	Jittery bool
+	// Large counts the pictures so far that made our own decoder hand on the one before them early.
+	Large int
 }
 
 type picture struct{ arrived, stamp time.Duration }
@@ -68,7 +71,7 @@ func (c *Clock) Observe(arrived, stamp time.Duration) time.Duration {
 	c.shift -= c.hold.observe(arrived, c.offset(p), step, c.offset(p)-c.drift.baselineAt(arrived), c.Proof)
 	offset := c.offset(p)
 	gain := c.drift.observe(arrived, offset)
-	c.pace.observe(arrived, offset, step, gain, c.Proof)
+	c.pace.observe(arrived, offset, step, c.inTurn.observe(offset, step, gain, c.drift.baseline, c.Proof), c.Proof)
 	c.seep.observe(arrived, gain)
 	if c.unseen > 0 && c.pace.steady {
 		c.resume(arrived)

@@ -30,6 +30,7 @@ type floor struct {
 	touchedAt time.Duration
 	held      point // when the level last fell by sooner
 	sliding   bool  // the touches have been seen to trend down
+	early     bool  // some of the source's pictures are
 }
 
 type touch struct{ arrived, offset, lasts time.Duration }
@@ -45,7 +46,11 @@ func (f *floor) observe(arrived, offset, step time.Duration, jittery bool) (tota
 	f.level = min(f.level, offset)
 	within := Noise
 	if offset <= f.level+Noise {
-		f.touches, f.touchedAt = append(f.touches, touch{arrived, offset, min(max(step, leastPerPicture), mostPerPicture)}), arrived
+		f.touches = append(f.touches, touch{arrived, offset, min(max(step, leastPerPicture), mostPerPicture)})
+		// An early picture that was not known for one sets a level that the rest just reach, and would keep for good.
+		if !f.early || offset <= f.level+Noise/2 {
+			f.touchedAt = arrived
+		}
 	} else { // they do wander, so the near misses were no touches
 		within = Noise / 2
 	}

@@ -28,6 +28,7 @@ type pace struct {
 	at     time.Duration // of the last picture
 	longer time.Duration // than the least is the proof that it needs
 	proof  floor
+	turn   turn
 
 	windowBegan        time.Duration
 	pictures           int
@@ -59,7 +60,9 @@ func (p *pace) observe(arrived, offset, step, gain time.Duration, proof Proof) {
 		}
 		*p = pace{longer: longer, draining: p.draining, drained: p.drained}
 	}
-	if !p.steady && p.proof.observe(arrived, offset, step, proof.Jittery) >= leastProof+p.longer && !p.proof.sinking() && !draining &&
+	p.proof.early = proof.Large > 0
+	usual := p.turn.observe(offset, step, proof)
+	if !p.steady && p.proof.observe(arrived, usual, step, proof.Jittery) >= leastProof+p.longer && !p.proof.sinking() && !draining && p.turn.wait == 0 &&
 		(proof.Jittery || !p.proof.slides()) { // a network's queue makes trends of its own
 		p.steady, p.since, p.gained, p.proof, p.draining, p.drained = true, arrived, 0, floor{}, 0, 0
 		p.windowGain, gain = 0, 0

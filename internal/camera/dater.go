@@ -85,7 +85,7 @@ func (d *dater) reconnect(now time.Time) {
 func (d *dater) date(p *picture) (ok bool) {
 	followed := d.follow(*p)
 	heard := d.source.tap.Heard()
-	d.meter.Reporting = heard.Reporting
+	d.meter.Reporting, d.meter.Large = heard.Reporting, p.large
 	p.captured, ok = d.meter.Date(p.arrived, p.stamp+time.Duration(heard.Origin)*time.Second/ticksPerSecond, media.SourceDelay{
 		RoundTrip: heard.RoundTrip, Latency: heard.Latency, Reordering: time.Duration(d.held(*p)) * d.interval,
 		Declared: d.Source.Delay, Decoding: d.source.source.decoding(d.interval),

@@ -30,6 +30,7 @@ type picture struct {
 	captured time.Time
 	damaged  bool // by a loss on the source's link
 	held     int  // how many more went into the decoder first, beyond what B-frames need
+	large    int  // the decoder's count of such packets, as it came
 }
 
 // decoder is one connection to a source.
@@ -49,6 +50,7 @@ type decoder struct {
 	reordering    atomic.Int32 // in frames
 	bFrames       atomic.Int32 // the same, by the pictures' own numbers
 	packets       atomic.Int64 // whose headers have been read
+	large         atomic.Int64 // of those, the ones that ffmpeg read in parts
 	opening       atomic.Pointer[opening]
 	named         atomic.Bool // its encoder has named its settings, since the dater last looked
 	untimed       atomic.Bool // its timestamps may only be a count
@@ -252,6 +254,6 @@ func (d *decoder) next() (picture, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	p.held, p.damaged = d.holding.Picture(p.stamp, packets), d.damage.Picture(p.stamp)
-	p.stamp = d.stretched(p.stamp)
+	p.stamp, p.large = d.stretched(p.stamp), int(d.large.Load())
 	return p, nil
 }

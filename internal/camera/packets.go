@@ -81,11 +81,22 @@ func (d *decoder) watchKeyframes(lengths, packets io.Reader) {
 		if key {
 			d.heedKeyframe(follower.codec, start[:n])
 		}
+		if size > largestWhole && d.mayBeMPEGTS() {
+			d.large.Add(1)
+		}
 		if join.decodes(lines.Text()) {
 			follower.follow(d, start[:n], key, dts)
 		}
 		io.CopyN(io.Discard, packets, size-int64(n))
 	}
+}
+
+// largestWhole is about the most of a packet that ffmpeg gathers from MPEG-TS before it hands that on. The picture before
+// a larger one is then known to have ended, a frame sooner than others are. The option that would raise it is refused by every other format.
+const largestWhole = 200_000
+
+func (d *decoder) mayBeMPEGTS() bool {
+	return !d.headed.Load() && !d.untimed.Load() && !strings.HasPrefix(parseAddress(d.source.Name).scheme, "rtsp")
 }
 
 // joining leaves out the packets before a stream's first keyframe, as our decoder does.

@@ -26,6 +26,8 @@ type Meter struct {
 	Synchronised bool
 	// Reporting says that this connection can bring reports, so the first is waited for.
 	Reporting bool
+	// Large counts this connection's pictures that made our decoder hand on the one before them early.
+	Large int
 
 	clock     clock
 	delay     media.SourceDelay // of the last picture
@@ -64,7 +66,7 @@ func (m *Meter) Date(arrived time.Time, stamp time.Duration, known media.SourceD
 	if m.reported || arrived.Sub(m.connected) < heedReportsFor {
 		known.Reported = m.delay.Reported
 	}
-	known.Backlog = m.clock.observe(arrived.Add(-known.Latency), stamp) // another connection may agree on another latency
+	known.Backlog = m.clock.observe(arrived.Add(-known.Latency), stamp, m.Large) // another connection may agree on another latency
 	m.delay, taken = known, arrived.Add(-known.Total())
 	m.taken = taken.Add(known.Reported)
 	if !m.Sure() || !taken.After(m.newest) {
