@@ -85,6 +85,10 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*child), op
 	if err != nil {
 		return nil, err
 	}
+	again := s.repeat()
+	if again != nil {
+		input = []string{"-i", "pipe:0"}
+	}
 	// Each picture keeps its own size, and threads to write it would hold it back.
 	args := slices.Concat(options, input, []string{"-vf", s.filters() + printStamps},
 		strings.Fields("-map 0:v:0 -noautoscale -threads 1 -f rawvideo -fps_mode passthrough -enc_time_base 1:1000 -flush_packets 1 pipe:1"))
@@ -94,6 +98,9 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*child), op
 	d := &decoder{child: newChild(ctx, connectPatience, args...), source: s, file: s.recording(), tap: t}
 	if s.standardInput() {
 		d.Stdin = os.Stdin
+	} else if again != nil {
+		d.Stdin = again
+		context.AfterFunc(d.life, func() { again.Close() })
 	}
 	d.holdPipe()
 	prepare(d.child)

@@ -1,6 +1,8 @@
 package camera
 
 import (
+	"bytes"
+	"hash/crc32"
 	"os"
 	"os/exec"
 	"strings"
@@ -26,9 +28,6 @@ func TestAFileThatIsNamedByAURLIsPlayedAsAFile(t *testing.T) {
 }
 
 func TestABareStreamInAFileLoopsWithoutABreak(t *testing.T) {
-	if testkit.KnownBug(t, `its decoder ended`) {
-		return
-	}
 	d := testkit.Must(Source{Name: clip(t, "clip.h264", "")}.open(t.Context()))
 	defer d.close(nil)
 	for n := range 45 {
@@ -39,9 +38,6 @@ func TestABareStreamInAFileLoopsWithoutABreak(t *testing.T) {
 }
 
 func TestMPEGTSWithBFramesInAFileLoopsWhole(t *testing.T) {
-	if testkit.KnownBug(t, `pictures are missing`) {
-		return
-	}
 	d := testkit.Must(Source{Name: clip(t, "clip.ts", "-g 15")}.open(t.Context()))
 	defer d.close(nil)
 	last := testkit.Must(d.next()).stamp
@@ -49,6 +45,84 @@ func TestMPEGTSWithBFramesInAFileLoopsWhole(t *testing.T) {
 		p := testkit.Must(d.next())
 		if p.stamp-last > 5*frameTime {
 			t.Fatalf("%v of pictures are missing", p.stamp-last)
+		}
+		last = p.stamp
+	}
+}
+
+// Each pass must be the first over again, picture for picture: one that was built on the end of the last would be garbled.
+func TestEachPassOfAFileIsLikeTheFirst(t *testing.T) {
+	const x265 = "-c:v libx265 -preset ultrafast -x265-params pools=none:frame-threads=1:log-level=error"
+	for _, tc := range []struct {
+		name, options string
+		cut           bool // within its first group of pictures
+		pictures      int
+	}{
+		{"clip.h264", "-g 15", false, 30},
+		{"clip.h264", "-frames:v 3", false, 3},
+		{"clip.h264", "-g 15 -sc_threshold 0", true, 15},
+		{"clip.hevc", x265, false, 30},
+		{"clip.ts", "-g 15", false, 30},
+		{"clip.ts", x265, false, 30},
+		{"clip.ts", "-c:v mpeg2video -bf 2", false, 30},
+	} {
+		t.Run(tc.name+" "+tc.options, func(t *testing.T) {
+			t.Parallel()
+			file := clip(t, tc.name, tc.options)
+			if tc.cut {
+				whole := testkit.Must(os.ReadFile(file))
+				testkit.Must(0, os.WriteFile(file, whole[bytes.Index(whole, []byte(startCode+"\x41")):], 0o600))
+			}
+			d := testkit.Must(Source{Name: file}.open(t.Context()))
+			defer d.close(nil)
+			var sums []uint32
+			var last time.Duration
+			for n := range 2*tc.pictures + 10 {
+				p := testkit.Must(d.next())
+				if sums = append(sums, crc32.ChecksumIEEE(p.pixels.i420)); n >= tc.pictures && sums[n] != sums[n-tc.pictures] {
+					t.Fatalf("picture %d differs from that of the pass before", n)
+				}
+				if n > 0 && (p.stamp-last-frameTime).Abs() > frameTime/2 {
+					t.Fatalf("picture %d comes %v after the last", n, p.stamp-last)
+				}
+				last = p.stamp
+			}
+		})
+	}
+}
+
+func TestFilesThatFFmpegCanLoopAreLeftToIt(t *testing.T) {
+	for name, options := range map[string]string{"clip.mp4": "", "clip.mkv": "", "clip.mpg": "", "clip.ts": "-bf 0", "clip.m2v": "-c:v mpeg2video"} {
+		if again := (Source{Name: clip(t, name, options)}).repeat(); again != nil {
+			again.Close()
+			t.Errorf("%s is fed to it", name)
+		}
+	}
+}
+
+func FuzzTheStartOfAFile(f *testing.F) {
+	f.Add([]byte(startCode + "\x67\x01" + startCode + "\x65\x88"))
+	f.Add(bytes.Repeat([]byte("\x47\x41\x00\x10"+startCode+"\xe0\x00\x00\x80\xc0\xff\x31"+strings.Repeat("\x01", tsLength-14)), 2))
+	f.Fuzz(func(t *testing.T, stream []byte) {
+		if from, ok := bareStart(stream); ok && from >= len(stream) {
+			t.Errorf("it starts at %d", from)
+		}
+		reorderedTS(stream)
+	})
+}
+
+// ffmpeg joins timestamps only where they go back by over a tenth of a second.
+func TestMPEGTSOfAFewPicturesInAFileLoops(t *testing.T) {
+	if testkit.KnownBug(t, `its timestamps go back`) {
+		return
+	}
+	d := testkit.Must(Source{Name: clip(t, "clip.ts", "-frames:v 3")}.open(t.Context()))
+	defer d.close(nil)
+	last := testkit.Must(d.next()).stamp
+	for range 10 {
+		p := testkit.Must(d.next())
+		if p.stamp < last {
+			t.Fatal("its timestamps go back")
 		}
 		last = p.stamp
 	}
