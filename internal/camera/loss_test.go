@@ -273,3 +273,26 @@ func TestTwoRefreshesOfX265MendALoss(t *testing.T) {
 		}
 	}
 }
+
+// So it is no help to hang up after a loss: a fresh decoder lacks all that went before.
+func TestTwoRefreshesOfX265MendAJoin(t *testing.T) {
+	if testkit.KnownBug(t, `with constrained-intra=0, .* still differs`) {
+		return
+	}
+	last := func(file string) []byte {
+		all := testkit.Must(exec.Command("ffmpeg", "-i", file, "-vf", "scale=32:24", "-pix_fmt", "gray", "-f", "rawvideo", "-").Output())
+		return all[len(all)-32*24:]
+	}
+	for _, constrained := range []string{"constrained-intra=1", "constrained-intra=0"} {
+		file := encodeTo(t, "flight.ts", `-vf scroll=h=0.01 -c:v libx265 -preset ultrafast -tune zerolatency
+			-x265-params keyint=30:intra-refresh=1:frame-threads=1:pools=none:scenecut=0:log-level=error:`+constrained)
+		cut := file + ".ts"
+		testkit.Must(exec.Command("ffmpeg", "-i", file, "-c", "copy", "-bsf:v", `noise=amount=0:drop=lt(n\,30)`, cut).Output())
+		whole, joined := last(file), last(cut)
+		for i := range whole {
+			if d := int(whole[i]) - int(joined[i]); max(d, -d) > 32 {
+				t.Fatalf("with %s, three refreshes after the join, the picture still differs", constrained)
+			}
+		}
+	}
+}
