@@ -105,7 +105,18 @@ func (g *Group) shares() float64 {
 		return max(g.lastSize, 1)
 	}
 	// Tallies name nobody, so a viewer between two relays is in neither's. Its share is not given away at once.
-	return float64(max(g.total.Demand.Size, slices.Max(g.sizes[:]), 1))
+	return float64(max(g.total.Demand.Size+g.unremembered(), slices.Max(g.sizes[:]), 1))
+}
+
+// unremembered returns how many are failing over to a site that this relay has only just come to know. Each
+// relay counts its own a round before it hears of the others', and would give them all of a stated capacity.
+func (g *Group) unremembered() (coming int) {
+	if g.configured != 0 && slices.Min(g.sizes[:]) == 0 {
+		for i := range g.tallies {
+			coming += g.tallies[i].Coming
+		}
+	}
+	return coming
 }
 
 // grewIn reports whether over a tenth of the members have come in the last so many rounds.

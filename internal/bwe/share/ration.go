@@ -86,7 +86,7 @@ func (g *Group) takeCensus() {
 	if own.Fixed.Steps > r.own.Fixed.Steps { // they have come since the Bus went
 		r.all.Fixed.add(upgrades{own.Fixed.Steps - r.own.Fixed.Steps, max(own.Fixed.Rate-r.own.Fixed.Rate, 0)})
 	}
-	choosers := r.all.choosers() + max(own.choosers()-r.own.choosers(), 0)
+	choosers := r.all.choosers() + max(own.choosers()-r.own.choosers(), 0) + g.unremembered()
 	free := max(g.configured-r.all.Fixed.Rate, 0)
 	r.equal = free / units.Bitrate(max(choosers, 1))
 	r.most = max(r.equal, (free-r.all.Slow.Rate)/units.Bitrate(max(choosers-r.all.Slow.Steps, 1)))
