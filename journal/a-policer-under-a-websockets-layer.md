@@ -17,7 +17,7 @@ It is frozen no more than before. Other WebSockets pay for a sounding of each ne
 
 **What is left (open).** A policer on a link that also loses by chance is found only if [the layer runs into it](a-websocket-behind-a-policer.md): `policer-on-a-lossy-websocket` is expected to fail, and does on five seeds of six. No fix was tried.
 
-**A tester of the fix,** on a kernel's own TCP, found it incomplete. Two policed viewers of 15 kept a layer that takes 91 to 96% of the policer: a sounding that runs out of time counts as cleared, whatever it has dropped.
+**A tester of the fix,** on a kernel's own TCP, found it incomplete. Two policed viewers of 15 kept a layer that takes 91 to 96% of the policer: a sounding that ran out of time counted as cleared, whatever it had dropped. That is [mostly mended](a-sounding-that-ran-out-of-time.md).
 A bar does not outlast a failover, so the next relay sends that layer for up to 13 s: `policer-after-a-failover` is expected to fail, and does on five seeds of six. The viewer would have to carry the bar there, which was not tried.
 On the base layer the link was sent 1.4 to 2 times the video, and not 1.25.
 

@@ -52,6 +52,7 @@ var stillOpen = map[string]check.Promise{
 	"thin-way-back":                    check.BaseFlows,
 	"two-frames-a-second":              check.BaseFlows,
 	"websocket-fall-unseen":            check.BaseFlows,
+	"websocket-on-a-thin-policer":      check.RightLayer,
 	"websocket-slow-after-a-dip":       check.RightLayer,
 	"websockets-share-a-short-queue":   check.BaseFlows,
 }

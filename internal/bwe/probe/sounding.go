@@ -23,6 +23,9 @@ const (
 	laterDrops, laterSpan = 2, 700 * time.Millisecond
 	// An empty bucket drops leastLost segments at a time or more, where chance and CoDel take one.
 	leastLost = 3
+	// A thin policer drops only fewLost at a time, as a short queue or bursts of loss do too. So it takes a whole push to tell:
+	// manyDrops losses, a rate of nearEdge or more, and one packet in unqueuedEvery that has waited for under noQueue.
+	fewLost, manyDrops, nearEdge, unqueuedEvery, noQueue = 2, 18, 0.9, 4, time.Millisecond
 	// A keyframe overflows a short queue too, which would not bear the push. So mostExcused losses to one are let pass.
 	mostExcused = 2
 	// A sounding that has shown nothing after so long, or so long after a loss, is given up.
@@ -61,9 +64,10 @@ type sounding struct {
 	queued  bool // as of the last report
 	excused int  // losses that a probe or a keyframe may have caused
 	// Since the first loss:
-	drops, lost int
-	from        time.Duration
-	delivered   units.Bytes
+	drops, lost       int
+	from              time.Duration
+	delivered         units.Bytes
+	packets, unqueued int
 }
 
 // Bars reports whether a policer has been found under that edge.
@@ -114,6 +118,7 @@ func (s *Sounding) Observe(now units.Instant, samples []path.Sample, g *path.Gau
 	for i := range samples {
 		if p := &samples[i]; !p.Lost {
 			bytes, s.arrived = bytes+units.Bytes(p.Size)+p.Skipped, max(s.arrived, p.Arrived)
+			u.count(p)
 		}
 	}
 	// The repairs of one window are one loss.
@@ -135,6 +140,8 @@ func (s *Sounding) Observe(now units.Instant, samples []path.Sample, g *path.Gau
 	was := u.queued
 	u.queued = g.Queue > g.Usual()+g.Margin() && !repaired
 	switch {
+	case now > u.until && u.tokens >= 0 && s.thinPolicer():
+		s.bar(now)
 	case u.tokens < 0 || was && u.queued || now > u.until:
 		if s.cleared = max(s.cleared, u.edge); s.Bars(u.edge) {
 			s.barred = 0
@@ -163,9 +170,35 @@ func (s *Sounding) weighDrop(now units.Instant, g *path.Gauge, provoked bool) {
 		drops, span = laterDrops, laterSpan
 	}
 	if took := s.arrived - u.from; u.drops >= drops && took >= span && u.lost >= leastLost*(u.drops-1) && u.delivered.Over(took) < u.edge {
-		s.barred, s.cleared, s.again = u.edge, u.delivered.Over(took).Times(1/sameLayer), now.Add(soundAgain)
-		s.Abandon()
+		s.bar(now)
 	}
+}
+
+// count takes a packet that has arrived.
+func (u *sounding) count(p *path.Sample) {
+	if u.drops == 0 {
+		return
+	}
+	if u.packets++; p.Queue < noQueue {
+		u.unqueued++
+	}
+}
+
+// thinPolicer reports whether a push that has run out of time was held just under its edge, by loss after loss and no queue.
+func (s *Sounding) thinPolicer() bool {
+	u := &s.under
+	if u.drops < manyDrops || u.lost < fewLost*(u.drops-1) || u.unqueued*unqueuedEvery < u.packets || s.Lossy() {
+		return false
+	}
+	rate := u.delivered.Over(s.arrived - u.from)
+	return rate >= u.edge.Times(nearEdge) && rate < u.edge
+}
+
+// bar ends the sounding under way, which has found a policer.
+func (s *Sounding) bar(now units.Instant) {
+	u := &s.under
+	s.barred, s.cleared, s.again = u.edge, u.delivered.Over(s.arrived-u.from).Times(1/sameLayer), now.Add(soundAgain)
+	s.Abandon()
 }
 
 // Advance returns the cluster to send now, if any. It takes its numbers from the prober, which must be idle if it may.
