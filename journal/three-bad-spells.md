@@ -1,6 +1,6 @@
 # Three bad spells that nobody had traced (open)
 
-Found by a simulation: [the generated bad spells](recovery.md) 31071, 31700 and 31726. None is caused by its spell.
+Found by a simulation: [the generated bad spells](recovery.md) 31071, 31700 and 31726. The first two below need no spell.
 
 ## 31071: a far WebSocket with rare loss and large keyframes
 
@@ -36,7 +36,17 @@ Why they are held for so long was not traced, and no fix was tried. Before sound
 
 **How it showed.** Half a minute after its encoder had restarted, a viewer on 883 kbps went dark, and stayed so for the six minutes that were left.
 
-**The cause.** The encoder makes no keyframes on request, and the new one makes those of all layers together. They overflow the uplink, so [the base layer's waits](a-base-keyframe-behind-another.md), and is shown 347 ms old where it was 240.
-The link is then read as 537 kbps. After one late keyframe the relay sends no other, and no probe, so nothing corrects that.
+**The cause.** The encoder makes no keyframes on request, and the new one seems to make those of all layers together: the uplink drops 40 packets at each, for 3 before. So [the base layer's waits](a-base-keyframe-behind-another.md), and is shown 347 ms old where it was 240.
+The link is then read as 537 kbps. After one late keyframe the relay passes over every other, since at that rate one that has waited would be late (`oldestKeyframe` in `feed/deadline.go`). It sends no probe either, so nothing corrects the reading.
 
-**The test.** `TestAViewerOnAThinLinkKeepsItsPictureWhenKeyframesComeTogether`. No fix was tried.
+**Tried, and left out.** A stopped stream that had passed over six keyframes in a row tried the next all the same:
+
+```go
+if !s.begun || s.layer == media.NoLayer && s.missed >= 6 {
+	return oldest
+}
+```
+
+The viewer was then dark for 9 s and 17 s, and back for good 56 s into the calm. That is still late, and the rule would act wherever keyframes really are too old, as behind a flooded uplink. What it does there was not measured.
+
+**The test.** `TestAViewerOnAThinLinkKeepsItsPictureWhenKeyframesComeTogether`.
