@@ -64,6 +64,7 @@ type decoder struct {
 	mu      sync.Mutex
 	holding age.Holding
 	damage  age.Damage
+	midway  bool // it was joined between keyframes, and no picture has been whole yet
 	// When its last keyframe came, and the last hint of a loss.
 	keyframeAt, hintedAt time.Time
 }

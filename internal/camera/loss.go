@@ -24,7 +24,7 @@ const (
 	remindOfLoss = 30 * time.Second
 )
 
-var errUnmended = errors.New("it lost packets, and sent no keyframe")
+var errUnmended = errors.New("its pictures need a keyframe, and it sent none")
 
 // flagsOf reads a line of the framecrc muxer, which names a packet's flags unless it is just a keyframe.
 func flagsOf(line string) (key, corrupt bool) {
@@ -53,6 +53,14 @@ func (d *decoder) heedPacket(line string, pts time.Duration, gap bool) {
 	} else if gap && min(time.Since(tapped), time.Since(d.hintedAt)) < hintLasts {
 		d.damage.Lost(0)
 	}
+}
+
+// joinedMidway takes all that came before a connection's first packet for lost.
+func (d *decoder) joinedMidway() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.midway = true
+	d.damage.Lost(0)
 }
 
 // awaitKeyframe lets the next packet's bytes be read, which say what kind of keyframe it is.
@@ -116,18 +124,24 @@ func refreshesGradually(keyframe []byte) bool {
 
 // reviewLoss takes a picture that may be damaged. It returns an error if only a new connection would bring a keyframe.
 func (d *dater) reviewLoss(p picture) error {
-	if !p.damaged {
+	d.source.mu.Lock()
+	d.source.midway = d.source.midway && p.damaged
+	midway, keyframeAt := d.source.midway, d.source.keyframeAt
+	d.source.mu.Unlock()
+	switch {
+	case !p.damaged:
 		d.wholeAt = p.arrived
 		return nil
-	}
-	if p.arrived.Sub(d.lossSaidAt) >= remindOfLoss {
+	case p.arrived.Sub(d.lossSaidAt) < remindOfLoss, midway && p.arrived.Sub(d.wholeAt) < sourcePatience:
+	case midway:
+		d.lossSaidAt = p.arrived
+		d.Log.Warn("the source was joined between keyframes, so its pictures are not sent until its next", "try", "a keyframe every second at the source")
+	default:
 		d.lossSaidAt = p.arrived
 		d.Log.Warn("the source's link has lost packets, so its pictures are not sent until its next keyframe",
 			"try", "a keyframe every second at the source, a longer SRT latency, or RTMP or RTSP")
 	}
-	d.source.mu.Lock()
-	defer d.source.mu.Unlock()
-	if min(p.arrived.Sub(d.wholeAt), p.arrived.Sub(d.source.keyframeAt)) > connectPatience && d.meter.MayHangUp() {
+	if min(p.arrived.Sub(d.wholeAt), p.arrived.Sub(keyframeAt)) > connectPatience && d.meter.MayHangUp() {
 		return errUnmended
 	}
 	return nil

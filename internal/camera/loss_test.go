@@ -183,7 +183,11 @@ func TestALossIsNoticedAndMendedInH265ThatRefreshesGradually(t *testing.T) {
 			pictures[joined] = append(pictures[0][:slices.IndexFunc(slices.Collect(slices.Chunk(pictures[0], tsPacket)), isVideo)*tsPacket], pictures[joined]...)
 		}
 		for n, is := range damaged(t, pictures[joined:]) {
-			if n += joined; !is && n > lost+5 && n < mended || is && (n < lost-7 || n > mended+10) {
+			if n += joined; joined > 0 && n < lost-7 { // a join takes two refreshes too
+				if !is && n > joined && n < 3*joined-2 || is && n > 3*joined+1 {
+					t.Errorf("%s: picture %d counts as damaged: %v", rule, n, is)
+				}
+			} else if !is && n > lost+5 && n < mended || is && (n < lost-7 || n > mended+10) {
 				t.Errorf("%s: picture %d counts as damaged: %v", rule, n, is)
 			}
 		}

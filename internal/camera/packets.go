@@ -41,6 +41,9 @@ func (d *decoder) watchPackets(packets io.Reader) {
 			}
 			continue
 		}
+		if start.midway(lines.Text()) {
+			d.joinedMidway()
+		}
 		if !start.decodes(lines.Text()) || dts < lifted/2 { // the last packet has no next
 			continue
 		}
@@ -100,16 +103,26 @@ func (d *decoder) mayBeMPEGTS() bool {
 }
 
 // joining leaves out the packets before a stream's first keyframe, as our decoder does.
-// Its H.265 does not wait for one, and a stream that refreshes gradually never has another.
+// Its H.265 and MPEG-4 do not wait for one, and a stream that refreshes gradually never has another.
 type joining struct {
-	codec string
-	keyed bool
+	codec        string
+	keyed, begun bool
+}
+
+func (j *joining) eager() bool { return j.codec == "hevc" || j.codec == "mpeg4" }
+
+// midway reports whether a line is the first, and our decoder will build its picture on grey for lack of a keyframe.
+func (j *joining) midway(line string) bool {
+	key, _ := flagsOf(line)
+	first := !j.begun
+	j.begun = true
+	return first && !key && j.eager()
 }
 
 func (j *joining) decodes(line string) bool {
 	key, _ := flagsOf(line)
 	j.keyed = j.keyed || key
-	return j.keyed || j.codec == "hevc"
+	return j.keyed || j.eager()
 }
 
 func (d *decoder) heedKeyframe(codec string, start []byte) {

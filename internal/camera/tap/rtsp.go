@@ -57,6 +57,7 @@ func (r *rtsp) passOut(life context.Context, source io.Writer, ffmpeg io.Reader)
 func (r *rtsp) passIn(ffmpeg io.Writer, source io.Reader) {
 	c := conn.NewConn(bufio.NewReader(source), ffmpeg)
 	buffer := make([]byte, 4+1<<16)
+	var numbers numbering
 	for message, err := c.Read(); err == nil; message, err = c.Read() {
 		switch m := message.(type) {
 		case *base.Request:
@@ -75,6 +76,9 @@ func (r *rtsp) passIn(ffmpeg io.Writer, source io.Reader) {
 			delete(m.Header, "Range")
 			err = c.WriteResponse(m)
 		case *base.InterleavedFrame:
+			if m.Channel == int(r.video.Load()) && numbers.skips(m.Payload) {
+				r.note(func(h *Heard) { h.Lost = time.Now() })
+			}
 			if r.overhear(time.Now(), m); m.Channel%2 == 0 {
 				err = c.WriteInterleavedFrame(m, buffer)
 			}
