@@ -97,11 +97,11 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*child), op
 		args = append(args, strings.Fields(packetOutputs)...)
 	}
 	d := &decoder{child: newChild(ctx, connectPatience, args...), source: s, file: s.recording(), tap: t}
-	if s.standardInput() {
-		d.Stdin = os.Stdin
-	} else if again != nil {
+	if again != nil {
 		d.Stdin = again
 		context.AfterFunc(d.life, func() { again.Close() })
+	} else if s.standardInput() {
+		d.Stdin = os.Stdin
 	}
 	d.holdPipe()
 	prepare(d.child)
