@@ -15,4 +15,8 @@ A gap alone does not, since healthy encoders leave pictures out. After 20 s with
 
 **The tests.** `TestTheViewFromBeforeADropoutIsNotShownAsLive` shows 45 old frames without the fix. Also `TestPicturesAreDamagedFromALossUntilAKeyframeHasMendedIt`, `TestAConnectionThatStaysDamagedIsGivenUp` and `TestAMissingDatagramSkipsACount`.
 
-**What is left.** A loss that no count shows: `TestALossThatNoCountShowsIsNoticed` is expected to fail. A transcoder upstream leaves no sign at all. H.265's sets of reference pictures would show its losses, which has not been tried.
+**What is left.** A loss that no count shows: `TestALossThatNoCountShowsIsNoticed` is expected to fail. A transcoder upstream leaves no sign at all. A picture cannot tell that part of the one before it is missing, and neither can a count that has come round.
+
+**H.265 before a server** was mended later. It counts no pictures, but each names those that a decoder is to keep. One that is built on a picture which went missing at a gap in the timestamps now shows a loss (`references.go`).
+`TestALossOfH265BeforeTheContainerWasMadeIsNoticed` fails without that. With real processes, four such losses showed 125 garbled frames by `udp://` and 149 by RTSP, and now none, at the cost of darkness until each next keyframe.
+An encoder that only leaves pictures out lost nothing. A header that derives its set from another is not followed, and sets in the SPS, which encoders in hardware use, were tried only on made-up headers.

@@ -147,11 +147,12 @@ func (d *decoder) heedKeyframe(codec string, start []byte) {
 
 // follower tells a decoder what its packets' sequence shows.
 type follower struct {
-	codec     string
-	headers   headers
-	sequence  sequence
-	refreshes refreshes
-	dts, step int64
+	codec      string
+	headers    headers
+	sequence   sequence
+	references references
+	refreshes  refreshes
+	dts, step  int64
 }
 
 func (f *follower) follow(d *decoder, start []byte, key bool, dts int64) {
@@ -180,10 +181,10 @@ func (f *follower) follow(d *decoder, start []byte, key bool, dts int64) {
 		f.sequence = sequence{}
 	}
 	if !ok {
-		f.sequence = sequence{longest: f.sequence.longest}
+		f.sequence, f.references = sequence{longest: f.sequence.longest}, references{}
 		return
 	}
-	if f.sequence.skips(s, key) && gap {
+	if skips := f.sequence.skips(s, key); f.references.lacks(s, key, gap) || skips && gap {
 		d.mu.Lock()
 		d.damage.LostBefore(int(d.packets.Load()) + 1)
 		d.mu.Unlock()

@@ -16,9 +16,7 @@ func afterRecord(codec string, keyframe []byte) []byte {
 			r.skipUnits(int(r.take(4)[3]))
 		}
 	case "hevc":
-		for range r.take(23)[22] {
-			r.skipUnits(int(binary.BigEndian.Uint16(r.take(3)[1:])))
-		}
+		r.hevcUnits()
 	default:
 		return nil
 	}
@@ -35,6 +33,16 @@ func (r *record) take(n int) (field []byte) {
 	}
 	field, *r = (*r)[:n], (*r)[n:]
 	return field
+}
+
+// hevcUnits reads H.265's record, and returns its parameter sets.
+func (r *record) hevcUnits() (units [][]byte) {
+	for range r.take(23)[22] {
+		for count := binary.BigEndian.Uint16(r.take(3)[1:]); count > 0 && *r != nil; count-- {
+			units = append(units, r.take(int(binary.BigEndian.Uint16(r.take(2)))))
+		}
+	}
+	return units
 }
 
 func (r *record) skipUnits(count int) {

@@ -17,6 +17,9 @@ type slice struct {
 	// H.264's frame_num, which counts reference pictures, and the order in which it is shown. Each wraps at
 	// its period, which is 0 if the stream has no such number.
 	number, numbers, order, orders int
+	// H.265's earlier pictures that are to be kept, if they could be read.
+	names bool
+	named []reference
 }
 
 // headers reads slices by the parameter sets that came last.
@@ -31,7 +34,13 @@ type headers struct {
 func (h *headers) read(codec string, packet []byte, key bool) (slice, bool) {
 	if key {
 		if h.prefixed = hasRecord(packet); h.prefixed {
-			h.learn(codec, findSPS(packet))
+			units := [][]byte{findSPS(packet)}
+			if r := record(packet); codec == "hevc" {
+				units = r.hevcUnits()
+			}
+			for _, unit := range units {
+				h.learn(codec, unit)
+			}
 			packet = afterRecord(codec, packet)
 		}
 	}
@@ -105,9 +114,10 @@ func fieldsOf(payload []byte) *fields {
 	return &fields{data: h264.EmulationPreventionRemove(payload[:min(len(payload), enough)])}
 }
 
-func (f *fields) golomb() { // none of those is needed
-	_, err := bits.ReadGolombUnsigned(f.data, &f.at)
+func (f *fields) golomb() int {
+	value, err := bits.ReadGolombUnsigned(f.data, &f.at)
 	f.bad = f.bad || err != nil
+	return int(value)
 }
 
 func (f *fields) fixed(width uint32) int {
@@ -156,8 +166,9 @@ func readHEVC(unit []byte, sps *h265.SPS, pps h265.PPS) (slice, bool) {
 	if pps.OutputFlagPresentFlag {
 		f.fixed(1)
 	}
-	if !s.idr {
+	if s.names = s.idr; !s.idr {
 		s.order = f.fixed(sps.Log2MaxPicOrderCntLsbMinus4 + 4)
+		s.named, s.names = readReferences(*f, s, sps.ShortTermRefPicSets)
 	}
 	return s, !s.headless && !f.bad && !sps.SeparateColourPlaneFlag
 }
