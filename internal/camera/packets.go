@@ -129,7 +129,7 @@ func (d *decoder) heedKeyframe(codec string, start []byte) {
 	if hasRecord(start) {
 		d.headed.Store(true)
 	}
-	if codec != "h264" && codec != "hevc" {
+	if codec != "" && codec != "h264" && codec != "hevc" {
 		start = nil // it has no parameter sets, though a JPEG's bytes can pass for one
 	}
 	d.gradual.Store(refreshesGradually(start))
