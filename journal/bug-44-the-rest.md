@@ -23,7 +23,7 @@ A crowd that grows by half in 10 s still takes no turns.
 
 Both are expected to fail, and no fix was tried: relays that do not hear each other cannot take turns.
 `crowd-grows-fast-without-nats` breaks `no_lockstep` on 12 seeds of 20, and on none with NATS. `crowd-moves-without-nats` breaks it 13 to 18 s after the drain on 4, and on none of those without the drain or with NATS.
-On two other seeds it breaks before any fault, some 40 s after the joins, which was not traced.
+On two other seeds it breaks before any fault, some 40 s after the joins, which is [open too](two-crowds-with-no-fault.md).
 
 **What failed, and is open.** `fair-queue-widens-without-nats` is still expected to fail. Behind a fair queue no ramp can find that the link has grown until the leftovers are gone, since a relay with none sees no queue.
 We gave them back after 5 s, and not a minute. That scenario then held on 19 seeds of 20, and 19 of the 110 broke. But a link that grew within 12 s of the outage was still followed up to 15 s late, on 8 seeds of 8.

@@ -45,6 +45,7 @@ type host struct {
 	confined bool              // it is a client that reaches only the relays of its side
 	audible  bool              // it is confined one way only: the others still hear it
 	shut     bool              // it is a relay whose HTTP side is dead
+	onlyUDP  bool              // all TCP to and from it is lost
 	backlog
 }
 
@@ -110,6 +111,8 @@ func (h *host) transmit(p *packet, to *host) {
 	p.from, p.to = h, to
 	switch {
 	case h.isCut(to.kind, scenario.Outbound), (h.confined && !h.audible || to.confined) && h.side != to.side:
+		h.stock().release(p)
+	case p.kernel && (h.onlyUDP || to.onlyUDP):
 		h.stock().release(p)
 	case h.kind != scenario.Cluster:
 		p.launch(h.Island, &h.up)

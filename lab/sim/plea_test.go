@@ -80,6 +80,33 @@ func TestACameraLeavesARelayThatTakesNoOffers(t *testing.T) {
 	}
 }
 
+// Its UDP lives on, so the camera stays until it is asked for, and until the viewer on UDP is known to be able to follow.
+func TestAWebSocketIsBackInTimeWhenOnlyTCPOfTheCamerasRelayIsCut(t *testing.T) {
+	if testkit.KnownBug(t, `viewer 0 had no picture`) {
+		return
+	}
+	for seed := uint64(1); seed <= 20; seed++ {
+		s := newStory(t, seed, `
+duration: 1m
+relays: 4
+links:
+  mast: {capacity: 8Mbps, delay: 15ms}
+  van: {capacity: 2Mbps, delay: [10ms, 20ms]}
+cameras:
+  - {name: drone, path: [mast], layers: [300kbps]}
+viewers:
+  - {name: tcp, path: [van], watch: {cameras: drone}, carrier: websocket, join: {at: 1s, over: 1s}}
+  - {name: udp, count: 3, path: [van], watch: {cameras: drone}, join: {at: 1s, over: 1s}}
+`)
+		s.film(0)
+		s.until(11*time.Second + time.Duration(seed)*137*time.Millisecond%time.Second)
+		home := s.byAddress[s.encoders[0].Stats().Relay]
+		home.onlyUDP, home.busSide = true, 1
+		s.until(20 * time.Second)
+		s.darkAtMost(t, 0, 10*time.Second, 3*time.Second)
+	}
+}
+
 func TestACameraLeavesARelayThatIsCutOffFromItsViewersAndTheirRelays(t *testing.T) {
 	for _, relays := range []int{2, 4} {
 		stranding(t, relays, func(t *testing.T, s *story) {
