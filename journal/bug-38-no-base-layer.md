@@ -14,3 +14,17 @@ It does not count as proven, so a relay that has the base layer is still held to
 `safe_restart` says "base if none", which a camera with no base layer cannot give.
 
 **Tests.** `TestACameraWhoseBaseLayerHasStoppedCanStillBeWatched`, `TestACamerasLowestLayerIsAllowedButNotProven`.
+
+## Dark for good once the relay had climbed
+
+Found by running that test while its process was stopped now and then for 0.2 to 0.5 s.
+
+**How it showed.** In 6 runs of 136 the viewer had no picture in the end, though it was told "the camera's best picture".
+
+**Cause.** After a refusal the relay held the picture to the proven layer only if that was live. Without a base layer it went on sending the top one, which the viewer went on refusing.
+The same held for a proven middle layer that had stopped, until the proof lapsed.
+
+**Fix** (`feed/restart.go`). After a refusal the picture starts on the nearest live layer below the proven one, or else on the lowest. None of 288 runs was dark for that reason.
+One had no picture within 9 s, and said that nothing came from the camera. That was not traced. `TestAPictureWhoseProvenLayerHasStoppedRestartsOnOneThatItsViewerAllows` fails without the fix.
+
+**What it cost.** Such a picture stays on that layer for 1.2 s, like any other that restarts. The survey's faults and cameras are unchanged on two seeds.
