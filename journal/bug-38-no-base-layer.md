@@ -25,6 +25,16 @@ Found by running that test while its process was stopped now and then for 0.2 to
 The same held for a proven middle layer that had stopped, until the proof lapsed.
 
 **Fix** (`feed/restart.go`). After a refusal the picture starts on the nearest live layer below the proven one, or else on the lowest. None of 288 runs was dark for that reason.
-One had no picture within 9 s, and said that nothing came from the camera. That was not traced. `TestAPictureWhoseProvenLayerHasStoppedRestartsOnOneThatItsViewerAllows` fails without the fix.
+`TestAPictureWhoseProvenLayerHasStoppedRestartsOnOneThatItsViewerAllows` fails without the fix.
 
 **What it cost.** Such a picture stays on that layer for 1.2 s, like any other that restarts. The survey's faults and cameras are unchanged on two seeds.
+
+## Dark for good if the publisher had shed the rest
+
+Found by the same runs: about one in 300 said "nothing is coming from the camera", for 45 s and more. The cause was found by reading, and shown in virtual time.
+
+**Cause.** The publisher had shed its upper layers when the base stopped. With no video to send it measured nothing, and so never climbed again.
+
+**Fix** (`upload/bare.go`). Once only layers that are not carried have been written for 2 s, the lowest of them is sent. `TestACameraWhoseOnlyCarriedLayerStopsSendsTheNext` fails without it.
+
+**What it cost.** An uplink that is too thin for that layer is filled again 2 s after each time that it is shed, for as long as the base is missing. The survey's cameras are unchanged on two seeds.

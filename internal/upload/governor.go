@@ -41,6 +41,7 @@ type governor struct {
 	others   crossTraffic
 	policer  policer
 	shortage shortage
+	bare     bare
 
 	parting int // how many layers were carried before, and are sent until partsAt
 	partsAt units.Instant

@@ -53,6 +53,7 @@ func (s *Source) Write(now units.Instant, frame media.Frame) {
 		clock.Learn(frame.Captured, frame.Timestamp)
 	}
 	frame.Codec, s.encoding[frame.Layer] = s.camera.Codec, now.Sub(frame.Captured)
+	s.governor.written(now, frame.Layer)
 	track := &s.camera.Tracks[frame.Layer]
 	if frame.Keyframe {
 		s.keyframes[frame.Layer] = track.Head()
