@@ -1,6 +1,10 @@
 package relay
 
-import "github.com/steadycast/steadycast/internal/session"
+import (
+	"maps"
+
+	"github.com/steadycast/steadycast/internal/session"
+)
 
 // seats counts viewers against the relay's capacity.
 //
@@ -22,8 +26,8 @@ func (b backing) add(primary session.Address, n int) {
 	}
 }
 
-func (s *seats) kept() (most int) {
-	for _, n := range s.backing {
+func (b backing) most() (most int) {
+	for _, n := range b {
 		most = max(most, n)
 	}
 	return most
@@ -35,16 +39,29 @@ func (r *Relay) capacity() int { return r.config.Capacity - r.config.Siblings.He
 // free returns how many more viewers the relay can carry at all.
 func (r *Relay) free() int { return r.capacity() - r.seats.taken }
 
-// unpromised returns the free seats that no sibling keeps. A neighbour's loops
-// fail together, so what each keeps adds up.
-func (r *Relay) unpromised() int { return r.free() - r.config.Siblings.Held().Kept }
+// promised returns the standbys of this relay and its siblings. A neighbour's loops
+// fail together, so what each keeps for the same one adds up.
+func (r *Relay) promised() backing {
+	others := r.config.Siblings.Held().backings
+	if len(others) == 0 {
+		return r.seats.backing
+	}
+	all := backing{}
+	maps.Copy(all, r.seats.backing)
+	for _, other := range others {
+		for primary, n := range other {
+			all[primary] += n
+		}
+	}
+	return all
+}
 
 // room returns how many more viewers it can carry and still keep its promises.
 func (r *Relay) room() int {
 	if r.lag.behind() || r.reach.cutOff {
 		return 0
 	}
-	return min(r.unpromised()-r.seats.kept(), r.spare(roomy))
+	return min(r.free()-r.promised().most(), r.spare(roomy))
 }
 
 // sit gives the viewer a seat, and reports whether there was one.
@@ -67,7 +84,7 @@ func (w *watcher) sit() bool {
 func (w *watcher) standBy(primary session.Address) bool {
 	w.release()
 	s := &w.r.seats
-	if s.backing[primary] >= w.r.unpromised() {
+	if w.r.promised()[primary] >= w.r.free() {
 		return false
 	}
 	w.primary = primary

@@ -66,3 +66,32 @@ func TestWithoutTheBusAFullRelayNamesTheOthers(t *testing.T) {
 		t.Errorf("it named %v", named)
 	}
 }
+
+// loop is one of two that tell each other what they hold.
+type loop struct {
+	onlyChild
+	own, other *Holding
+}
+
+func (loop) Name() string     { return "#1" }
+func (l loop) Hold(h Holding) { *l.own = h }
+func (l loop) Held() Holding  { return Holding{}.Plus(*l.other) }
+
+func TestLoopsKeepSeatsForAnyOneNeighbourBetweenThem(t *testing.T) {
+	var held [2]Holding
+	a, b := newBench(3), newBench(3)
+	a.config.Siblings, b.config.Siblings = loop{own: &held[0], other: &held[1]}, loop{own: &held[1], other: &held[0]}
+	for i, step := range []struct {
+		on      *bench
+		primary session.Address
+		kept    bool
+		room    int
+	}{
+		{a, next, true, 2}, {a, next, true, 1}, {b, third, true, 1}, {b, third, true, 1},
+		{b, next, true, 0}, {a, next, false, 0}, {a, third, true, 0}, {b, third, false, 0},
+	} {
+		if _, kept := step.on.standBy(step.primary); kept != step.kept || a.room() != step.room || b.room() != step.room {
+			t.Fatalf("standby %d: kept is %v, and the loops have room for %d and %d", i, kept, a.room(), b.room())
+		}
+	}
+}

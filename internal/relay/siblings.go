@@ -1,6 +1,11 @@
 package relay
 
-import "github.com/steadycast/steadycast/internal/session"
+import (
+	"maps"
+	"slices"
+
+	"github.com/steadycast/steadycast/internal/session"
+)
 
 // Siblings is the other Relays of a process that has several loops. Each has
 // cameras of its own, and peers on other machines only, so none ever stands by
@@ -23,18 +28,23 @@ const Sibling session.Address = "sibling"
 // Holding is a part of a machine.
 type Holding struct {
 	Taken    int     // seats
-	Kept     int     // for the standbys of a neighbour that fails
 	Cores    float64 // in use
 	Expected float64 // cores, once its viewers have climbed
+
+	backings []backing // of each loop that has standbys; nobody writes to them
 }
 
 // Plus returns the two together.
 func (h Holding) Plus(o Holding) Holding {
-	return Holding{h.Taken + o.Taken, h.Kept + o.Kept, h.Cores + o.Cores, h.Expected + o.Expected}
+	return Holding{h.Taken + o.Taken, h.Cores + o.Cores, h.Expected + o.Expected, slices.Concat(h.backings, o.backings)}
 }
 
 func (r *Relay) hold() {
-	r.config.Siblings.Hold(Holding{r.seats.taken, r.seats.kept(), r.strain.means[0].Cores, r.expected().Cores})
+	h := Holding{Taken: r.seats.taken, Cores: r.strain.means[0].Cores, Expected: r.expected().Cores}
+	if r.seats.standbys > 0 && r.config.Siblings.Name() != "" { // or there is nobody to read it
+		h.backings = []backing{maps.Clone(r.seats.backing)}
+	}
+	r.config.Siblings.Hold(h)
 }
 
 type onlyChild struct{}
