@@ -93,6 +93,7 @@ type Meter struct {
 	overshoot   overshoot
 	busiest     spell
 	declared    units.Bitrate
+	clump       clump
 }
 
 // surge is the outsize frames that have just come. It goes by the smallest, since
@@ -117,7 +118,7 @@ func (m *Meter) Declare(rate units.Bitrate) { m.declared, m.known = rate, false 
 // Add counts size bytes of the frame stamped t. Frames come in order.
 func (m *Meter) Add(now units.Instant, t Timestamp, size units.Bytes, keyframe bool) {
 	if m.heard != 0 && t != m.stamp {
-		m.endFrame(t.Sub(m.stamp))
+		m.step(t.Sub(m.stamp))
 		m.size = 0
 	}
 	m.heard, m.stamp, m.isKeyframe = now, t, keyframe
