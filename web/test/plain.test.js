@@ -77,3 +77,25 @@ test('a denial does not outlast an answer from a slower relay', async (t) => {
   const { state, open } = await watchFor(t, 9000, { a: 7000, b: 100 }, { b: 401 });
   assert.deepEqual([state.denied, open], [false, ['a']]);
 });
+
+test('one relay names the others', async (t) => {
+  let now = 0;
+  const offers = [];
+  t.mock.timers.enable({ apis: ['setTimeout', 'setInterval'] });
+  t.mock.method(performance, 'now', () => now);
+  t.mock.method(RTCPeerConnection.prototype, 'getStats', async () => new Map(now < 1000 ? [[1, { type: 'inbound-rtp', framesDecoded: now }]] : []));
+  t.mock.method(globalThis, 'fetch', async (url, { method, headers }) => {
+    const { host, pathname } = new URL(url);
+    if (method === 'POST') offers.push(host);
+    if (now >= 1000) throw new Error('no answer');
+    if (pathname === '/api/relays' && headers.Authorization === 'Bearer pass') return { json: async () => ({ relays: [...'abcdef'].map((name) => `https://${name}`) }) };
+    return { ok: true, url, headers: new Headers({ Location: '/session/1' }), text: async () => host };
+  });
+  const watch = new PlainWatch({ camera: 'mast', token: 'pass', relays: ['https://b'], onChange() {} });
+  for (; now < 15000; now += 20) {
+    t.mock.timers.tick(20);
+    await new Promise(setImmediate);
+  }
+  watch.close();
+  assert.deepEqual(offers.slice(0, 5), [...'bacdb']);
+});

@@ -1,4 +1,6 @@
+import aliases from './aliases.js';
 import { Doubt } from './doubt.js';
+import { bearer } from './http.js';
 import { Motion } from './motion.js';
 import { Peer } from './peer.js';
 
@@ -9,6 +11,8 @@ const PATIENCE = 3000;
 // A paused relay refuses nothing. So while no offer has been answered, another is made this often, to the next relay.
 const HEDGE = 600;
 const MOST_OFFERS = 4;
+// Each relay that cannot be reached from here delays the next try, so no more are asked for than a Route names.
+const ENOUGH_RELAYS = 4;
 const AFTER_REFUSAL = 1000;
 const DENIALS = [400, 401, 403, 413, 415];
 
@@ -149,6 +153,17 @@ export class PlainWatch {
     this.#offer();
   }
 
+  // Plain WHEP has no Route to name the others.
+  async #askForRelays() {
+    if (this.#options.relays.length >= ENOUGH_RELAYS) return;
+    try {
+      const response = await fetch(`${this.#relay}/api/relays`, { headers: bearer(this.#options.token), signal: AbortSignal.timeout(2 * PATIENCE) });
+      const named = (await response.json()).relays.map((relay) => new Map(aliases).get(relay) ?? relay);
+      const known = this.#options.relays;
+      this.learn(named.filter((relay) => !known.includes(relay)).slice(0, Math.max(0, ENOUGH_RELAYS - known.length)));
+    } catch {} // the next connection asks again
+  }
+
   // It counts frames decoded, since a hidden tab shows none.
   async #look() {
     const peer = this.#peer;
@@ -157,6 +172,7 @@ export class PlainWatch {
     const now = performance.now();
     const frames = [...stats.values()].find(({ type }) => type === 'inbound-rtp')?.framesDecoded;
     if (frames > this.#frames) {
+      if (!this.#frames) this.#askForRelays();
       [this.#frames, this.#frameAt, this.#giveUpAt, this.#refusal] = [frames, now, now + PATIENCE, {}];
       this.#motion.decoded();
     } else if (now >= this.#giveUpAt && !this.state.denied) {
