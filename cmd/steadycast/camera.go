@@ -6,7 +6,6 @@ import (
 	"errors"
 	"log/slog"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/steadycast/steadycast/client"
@@ -65,14 +64,15 @@ func (c *cameraCommand) Run(ctx context.Context) error {
 	source.Explain = func(delay client.SourceDelay) { publisher.Explain(delay) } // it fails only once Done
 
 	ctx, stop := context.WithCancel(ctx)
-	var encoding sync.WaitGroup
-	defer encoding.Wait()
-	defer stop()
-	encoding.Go(func() {
-		source.Run(ctx, func(f client.Frame) { publisher.Write(f) }) // it fails only once Done
-	})
+	ended := make(chan error, 1)
+	go func() {
+		defer stop()
+		ended <- source.Run(ctx, func(f client.Frame) { publisher.Write(f) }) // it fails only once Done
+	}()
 	go c.Access.keepRenewing(ctx, log, token, publisher.Renew)
-	return c.Access.stopped(reportCamera(ctx, log, source, publisher))
+	err = c.Access.stopped(reportCamera(ctx, log, source, publisher))
+	stop()
+	return cmp.Or(err, <-ended)
 }
 
 // withoutSource returns a complaint about the command line, unless it quotes what may be

@@ -99,8 +99,10 @@ func (c *Camera) count(f func(*Stats)) {
 }
 
 // Run gives write each frame until ctx ends, from one goroutine for each layer.
-// It outlives the source and the encoders, and starts them again.
-func (c *Camera) Run(ctx context.Context, write func(client.Frame)) {
+// It outlives the source and the encoders, and starts them again. It fails only with ErrEnded.
+func (c *Camera) Run(ctx context.Context, write func(client.Frame)) (failure error) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	if c.Source.Listen {
 		c.Log.Info("waiting for the camera to push", "to", c.Source)
 	}
@@ -110,6 +112,10 @@ func (c *Camera) Run(ctx context.Context, write func(client.Frame)) {
 		decoder, err := c.Source.open(ctx)
 		if err == nil {
 			err = decoder.close(c.encode(ctx, decoder, dates, write))
+		}
+		if ctx.Err() == nil && c.Source.ended() {
+			failure = fmt.Errorf("%w (%v)", ErrEnded, c.Source.discreet(err))
+			stop()
 		}
 		if errors.Is(err, errGrowing) && time.Since(swapped) > finishedAfter && c.Source.swapped(decoder.file) {
 			swapped = time.Now()
@@ -121,7 +127,11 @@ func (c *Camera) Run(ctx context.Context, write func(client.Frame)) {
 		}
 		return c.Source.discreet(err)
 	})
+	return failure
 }
+
+// ErrEnded says that the source was a pipe which can bring no more.
+var ErrEnded = errors.New("the program that wrote to the source has closed it")
 
 // encode feeds one connection to the source into encoders made for it.
 func (c *Camera) encode(ctx context.Context, source *decoder, dates *dater, write func(client.Frame)) error {

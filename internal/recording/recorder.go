@@ -18,6 +18,7 @@ type Recorder struct {
 	err     error
 	broken  atomic.Bool // a frame was dropped, so the rest are useless until a keyframe
 	dropped int
+	pipe    *pipe // or nil
 }
 
 // Start starts recording to out.
@@ -26,7 +27,10 @@ func Start(out io.Writer) *Recorder { return StartInParts(out, nil) }
 // StartInParts is Start for a recording that outlives a change of codec. A file
 // holds only one, so next is then called to turn out to a new file.
 func StartInParts(out io.Writer, next func() error) *Recorder {
-	r := &Recorder{frames: make(chan client.Frame, backlog), done: make(chan struct{})}
+	r := &Recorder{frames: make(chan client.Frame, backlog), done: make(chan struct{}), pipe: asPipe(out)}
+	if r.pipe != nil {
+		out = r.pipe
+	}
 	go func() {
 		defer close(r.done)
 		w := NewWriter(out)
@@ -77,6 +81,9 @@ func (r *Recorder) Failed() <-chan struct{} { return r.done }
 // disk was too slow for.
 func (r *Recorder) Close() (dropped int, err error) {
 	close(r.frames)
+	if r.pipe != nil && !r.pipe.await(r.done) {
+		return r.dropped, ErrStalled
+	}
 	<-r.done
 	return r.dropped, r.err
 }

@@ -1,0 +1,44 @@
+package recording
+
+import (
+	"io"
+	"os"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/steadycast/steadycast/client"
+)
+
+func TestAPipeIsWaitedForOnlyWhileItIsRead(t *testing.T) {
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer reader.Close()
+	defer writer.Close()
+	if Start(writer).pipe == nil {
+		t.Error("a pipe is taken for a disk")
+	}
+	for pause, want := range map[time.Duration]error{8 * time.Second: nil, time.Minute: ErrStalled} {
+		synctest.Test(t, func(t *testing.T) {
+			reader, writer := io.Pipe()
+			r := &Recorder{frames: make(chan client.Frame), done: make(chan struct{}), pipe: &pipe{out: writer}}
+			go func() {
+				defer close(r.done)
+				r.pipe.Write(make([]byte, 1<<20))
+				writer.Close()
+			}()
+			go func() {
+				for err := error(nil); err == nil; _, err = reader.Read(make([]byte, 16<<10)) {
+					time.Sleep(pause)
+				}
+			}()
+			if _, err := r.Close(); err != want {
+				t.Errorf("with a read every %v, it gave %v", pause, err)
+			}
+			reader.Close()
+			time.Sleep(2 * pause)
+		})
+	}
+}
