@@ -15,6 +15,8 @@ const (
 	maxStreams = 4
 	// maxPayload is the most that can be sent on in a datagram of 1500 bytes.
 	maxPayload = 1430
+	// maxStockPayload is more than such a datagram can bring. A stock encoder's that are over maxPayload are cut.
+	maxStockPayload = 1500
 )
 
 // stream is one layer as it arrives.
@@ -96,8 +98,9 @@ func (s *Session) receiveRTP(arrived units.Instant, datagram []byte) *stream {
 
 // file puts a packet of video in its stream's buffer.
 func (s *Session) file(arrived units.Instant, st *stream, c media.Codec, p parity.Packet, repair bool) {
-	if len(p.Payload) > maxPayload {
+	if len(p.Payload) > maxStockPayload || len(p.Payload) > maxPayload && s.Steered {
 		s.Counts.Malformed++
+		s.unfit = tooLarge
 		return
 	}
 	packet := reorder.Packet{
@@ -178,13 +181,30 @@ func (s *Session) drain(now units.Instant, st *stream) units.Instant {
 			st.framer.Resume(p.Timestamp)
 			st.splice.resume(p.Timestamp)
 		} else if p.Codec == s.codec {
-			for _, piece := range st.framer.Push(p.Codec, p.Timestamp, p.Marker, p.Payload) {
-				s.write(now, st, piece)
-			}
+			s.frame(now, st, p, p.Payload, p.Marker)
 		}
 		st.buffer.Pop(now)
 	}
 	return units.Never
+}
+
+// frame writes the pieces that a payload, which is p's or a part of it, makes ready.
+func (s *Session) frame(now units.Instant, st *stream, p *reorder.Packet, payload []byte, marker bool) {
+	if len(payload) <= maxPayload {
+		for _, piece := range st.framer.Push(p.Codec, p.Timestamp, marker, payload) {
+			s.write(now, st, piece)
+		}
+		return
+	}
+	parts := codec.Cut(p.Codec, payload, maxPayload)
+	for i, part := range parts {
+		s.frame(now, st, p, part, marker && i == len(parts)-1)
+	}
+	if len(parts) == 0 {
+		s.Counts.Malformed++
+		st.framer.Break()
+		st.splice.joined, st.broken = false, true
+	}
 }
 
 func (s *Session) write(now units.Instant, st *stream, piece codec.Piece) {
