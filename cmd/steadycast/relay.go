@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"runtime/debug"
 
+	"github.com/alecthomas/kong"
+
 	"github.com/steadycast/steadycast/internal/prefetch"
 	"github.com/steadycast/steadycast/internal/server"
 	"github.com/steadycast/steadycast/internal/settings"
@@ -30,7 +32,36 @@ type relayCommand struct {
 // viewerHeap is what a viewer adds to the heap, with its standby and its share of a camera.
 const viewerHeap = 256 << 10
 
+// BeforeReset is called by kong before it reads the environment. An empty variable,
+// as Compose makes of one that is unset, gives no value.
+func (*relayCommand) BeforeReset(path *kong.Path) error {
+	for _, flag := range path.Command.Flags {
+		for _, name := range flag.Envs {
+			if os.Getenv(name) == "" {
+				os.Unsetenv(name)
+			}
+		}
+	}
+	return nil
+}
+
+// check refuses the values that a server.Config takes for "not given".
+func (c *relayCommand) check() error {
+	switch {
+	case c.Listen == "":
+		return errors.New("--listen is empty; give an address, such as :8080")
+	case c.UDP == "":
+		return errors.New("--udp is empty; give an address, such as :8189")
+	case c.Capacity == 0:
+		return errors.New("--capacity is 0; give a number of viewers")
+	}
+	return nil
+}
+
 func (c *relayCommand) Run(ctx context.Context) error {
+	if err := c.check(); err != nil {
+		return badInput(c.File.Locate(err))
+	}
 	log, done := openLog(c.LogFormat, c.LogLevel)
 	defer done()
 	c.Log = log

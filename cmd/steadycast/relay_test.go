@@ -1,8 +1,10 @@
 package main
 
 import (
+	"context"
 	"os"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/alecthomas/kong"
@@ -25,6 +27,33 @@ func TestTheExampleConfigHasEverySettingAndLoads(t *testing.T) {
 	for _, flag := range parsed.Selected().Flags {
 		if flag.Name != "config" && !regexp.MustCompile("(?m)^"+flag.Name+":").Match(uncommented) {
 			t.Errorf("the example lacks %s", flag.Name)
+		}
+	}
+}
+
+func TestAnEmptyVariableIsOneThatIsNotSet(t *testing.T) {
+	for _, name := range []string{"LISTEN", "UDP", "CAPACITY"} {
+		t.Setenv("STEADYCAST_"+name, "")
+	}
+	t.Setenv("STEADYCAST_LOOPS", "2")
+	var c commands
+	_, err := kong.Must(&c).Parse([]string{"relay"})
+	if r := c.Relay; err != nil || r.Listen != ":8080" || r.UDP != ":8189" || r.Capacity != 600 || r.Loops != 2 {
+		t.Errorf("it listens on %q and %q, for %d viewers on %d loops: %v", r.Listen, r.UDP, r.Capacity, r.Loops, err)
+	}
+}
+
+func TestARelayTakesNoValueForAnother(t *testing.T) {
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	ended, end := context.WithCancel(t.Context())
+	end()
+	for flag, value := range map[string]string{"--listen": "", "--udp": "", "--capacity": "0"} {
+		var c commands
+		if _, err := kong.Must(&c).Parse([]string{"relay", "--open", "--listen=127.0.0.1:0", "--udp=127.0.0.1:0", flag, value}); err != nil {
+			t.Fatal(err)
+		}
+		if err := c.Relay.Run(ended); err == nil || !strings.Contains(err.Error(), flag) {
+			t.Errorf("%s %q gave %v", flag, value, err)
 		}
 	}
 }

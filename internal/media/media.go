@@ -89,3 +89,13 @@ func (c *Camera) Ladder(now units.Instant) (ladder Ladder) {
 	}
 	return ladder
 }
+
+// Arriving reports whether any layer has grown lately. A Ladder that was told outlasts that by seconds.
+func (c *Camera) Arriving(now units.Instant) bool {
+	for l := range c.Tracks {
+		if c.Tracks[l].meter.Rung(now).Live {
+			return true
+		}
+	}
+	return false
+}

@@ -46,6 +46,13 @@ type Snapshot struct {
 	Sources  []CameraState `json:"sources"`
 	// Astray are the peers that answer but whose cameras the Bus has not told of, and Unreached those that may be beyond a cut.
 	Astray, Unreached []session.Address `json:"-"`
+	Unfit             []Unfit           `json:"-"`
+}
+
+// Unfit is a publisher whose video cannot be shown, and which cannot be told so.
+type Unfit struct {
+	Session     session.ID
+	Camera, Why string
 }
 
 // CameraState is one camera whose video passes through a relay.
@@ -85,6 +92,11 @@ func (r *Relay) Snapshot(now units.Instant) Snapshot {
 		Astray: r.untold(now), Unreached: r.unreached(now),
 	}
 	for _, c := range r.camerasByName() {
+		if p := c.publisher(); p != nil && p.ingest != nil {
+			if why := p.ingest.Unfit(now); why != "" {
+				s.Unfit = append(s.Unfit, Unfit{p.id, c.name, why})
+			}
+		}
 		if !c.claimed && len(c.upstreams) == 0 {
 			continue
 		}
@@ -95,8 +107,12 @@ func (r *Relay) Snapshot(now units.Instant) Snapshot {
 		if origin := c.origin(now); origin != r.config.Address {
 			state.Upstream = origin
 		}
+		silent := c.silent(now)
+		for l := range state.Ladder {
+			state.Ladder[l].Live = state.Ladder[l].Live && !silent
+		}
 		for _, w := range c.watchers {
-			if layer := w.status().Layer; layer != media.NoLayer {
+			if layer := w.status().Layer; layer != media.NoLayer && !silent {
 				state.Viewers[layer]++
 			}
 		}
@@ -117,6 +133,22 @@ func (r *Relay) Viewers() []ViewerState {
 	}
 	slices.SortFunc(viewers, func(a, b ViewerState) int { return cmp.Compare(a.Session, b.Session) })
 	return viewers
+}
+
+// ViewersAt is Viewers for operators. A feed keeps its layer for a while after its camera has fallen silent, but has no picture.
+func (r *Relay) ViewersAt(now units.Instant) []ViewerState {
+	viewers := r.Viewers()
+	for i := range viewers {
+		if v := &viewers[i]; v.Layer != media.NoLayer && r.cameras[v.Camera].silent(now) {
+			v.Layer, v.Why = media.NoLayer, control.NoCamera
+		}
+	}
+	return viewers
+}
+
+// silent reports whether the camera has stopped, whatever its last Ladder said.
+func (c *camera) silent(now units.Instant) bool {
+	return !c.local(now) && !c.video.Arriving(now) && !c.video.Delay(now).Late()
 }
 
 func (w *watcher) status() control.Status {

@@ -22,6 +22,7 @@ type sample struct {
 	viewers    overview.Viewers
 	busy       float64 // of the busiest loop
 	dissenters map[session.Address]dissenter
+	unfit      map[relay.Unfit]bool
 }
 
 type loopSample struct {
@@ -33,7 +34,7 @@ func (s *Server) takeSample() {
 	last, next := s.sample.Load(), &sample{}
 	var viewers []relay.ViewerState
 	loops, err := ask(s.life, s, func(r *relay.Relay, now units.Instant) loopSample {
-		viewers = append(viewers, r.Viewers()...)
+		viewers = append(viewers, r.ViewersAt(now)...)
 		return loopSample{Snapshot: r.Snapshot(now)}
 	})
 	if err != nil {
@@ -48,10 +49,24 @@ func (s *Server) takeSample() {
 		next.busy = max(next.busy, min(1, worked.Seconds()/next.at.Sub(last.at).Seconds()))
 	}
 	next.snapshot = whole(loops)
+	next.unfit = s.tellOfUnfit(last.unfit, loops)
 	next.snapshot.Capacity = cmp.Or(s.config.Capacity, relay.DefaultCapacity)
 	next.viewers = last.viewers.Next(next.at, s.addrs.URL, viewers, s.sessions.name)
 	next.dissenters = s.discord.lately(next.at)
 	s.sample.Store(next)
+}
+
+// tellOfUnfit logs the publishers that have become unfit since the last sample, and returns all that are.
+func (s *Server) tellOfUnfit(told map[relay.Unfit]bool, loops []loopSample) map[relay.Unfit]bool {
+	all := map[relay.Unfit]bool{}
+	for _, l := range loops {
+		for _, u := range l.Unfit {
+			if all[u] = true; !told[u] {
+				s.log.Warn("an encoder's video cannot be shown", "session", u.Session, "camera", u.Camera, "why", u.Why)
+			}
+		}
+	}
+	return all
 }
 
 // whole makes one relay of its loops. It has the troubles of any of them.

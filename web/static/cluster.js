@@ -47,7 +47,7 @@ function showCluster({ relays, cameras, uplinks }) {
   const dark = Math.max(0, viewers - sum(onLayer));
   const figures = {
     'Relays ready': tinted(ready < relays.length ? 'bad' : '', `${ready} of ${relays.length}`),
-    Cameras: cameras?.length ?? 0,
+    Cameras: (cameras ?? []).filter((c) => c.relay || sum(c.viewers)).length, // one that has gone is listed while viewers wait for it
     Viewers: viewers,
     'No picture': tinted(dark ? 'bad' : '', dark),
     ...Object.fromEntries(LAYER_NAMES.map((name, layer) => [`On ${name}`, onLayer[layer]])),
