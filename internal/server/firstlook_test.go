@@ -21,6 +21,7 @@ func TestAListWaitsForTheFirstLookForStrangers(t *testing.T) {
 	stranger := make(slowStranger)
 	s := &Server{life: t.Context(), peers: whip.NewDialer(stranger, nil), namedPeers: []session.Address{"http://stranger"}}
 	s.sample.Store(&sample{})
+	s.suspectPeers()
 	s.strangers.first.Lock() // as Start does
 	s.goroutines.Go(s.findStrangers)
 	t.Cleanup(s.goroutines.Wait)
