@@ -62,6 +62,14 @@ func (f *Feed) leased(now units.Instant) bool {
 	return !f.lease.lapsed
 }
 
+// Heeded reports whether the viewer has lately shown that it takes its video from here.
+func (f *Feed) Heeded(now units.Instant) bool {
+	if f.Steered {
+		return !f.lease.lapsed && now < f.leaseEnds()
+	}
+	return now.Sub(f.gauge.Reported) < MaxLease/2
+}
+
 // Surrender ends the lease now, as if it had lapsed. Call Advance after it.
 func (f *Feed) Surrender(now units.Instant) {
 	f.lease.lapsed, f.lease.lapsedAt, f.lease.noticed = true, now, 0

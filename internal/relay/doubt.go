@@ -69,7 +69,7 @@ func (r *Relay) Outlook(now units.Instant) Outlook {
 		heirs = r.heardPeers(now)
 	}
 	return Outlook{
-		r.Catalogue(now), r.deaf(now), r.untold(now), r.doubted(now), append(r.unreached(now), r.justBack(now)...),
+		r.Catalogue(now), r.deaf(now) && !r.shrunk(now), r.untold(now), r.doubted(now), append(r.unreached(now), r.justBack(now)...),
 		r.unwatched(now), append(r.butStrangers(now, r.Peers()), r.config.Address), heirs,
 	}
 }

@@ -23,6 +23,18 @@ func (r *Relay) deaf(now units.Instant) bool {
 	return r.cluster.Isolated(now) || r.reach.cutOff && r.cluster.SilentSince() < r.reach.heard.Add(cutAfter)
 }
 
+// lastOneLeft reports whether every peer has said that it was leaving, and no longer answers. The Bus then has nothing to carry.
+func (r *Relay) lastOneLeft(now units.Instant) bool {
+	return len(r.cluster.Loads(now)) == 0 && !slices.ContainsFunc(r.cluster.Unheard(now), func(peer Load) bool {
+		return !peer.Draining || r.answers(now, peer.Address)
+	})
+}
+
+// shrunk reports whether they have also left for good, as far as can be told: the operator has named none.
+func (r *Relay) shrunk(now units.Instant) bool {
+	return !slices.ContainsFunc(r.config.Peers, r.cluster.Knows) && r.lastOneLeft(now)
+}
+
 // lost reports whether a peer is dead or out of reach, and so are the cameras that it claimed.
 func (r *Relay) lost(now units.Instant, relay session.Address) bool {
 	if relay == r.config.Address || r.cluster.Current(now, relay) {

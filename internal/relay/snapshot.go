@@ -87,7 +87,7 @@ func (r *Relay) Load() Load {
 // Snapshot returns the relay's state. It shares no memory with the relay.
 func (r *Relay) Snapshot(now units.Instant) Snapshot {
 	s := Snapshot{
-		Load: r.Load(), Isolated: r.cluster.Isolated(now), Lag: r.lag.recent(now),
+		Load: r.Load(), Isolated: r.cluster.Isolated(now) && !r.shrunk(now), Lag: r.lag.recent(now),
 		Skew: r.beat.Offset(), Counts: r.counts, Peers: r.cluster.Loads(now), Unheard: r.cluster.Unheard(now),
 		Astray: r.untold(now), Unreached: r.unreached(now),
 	}

@@ -97,6 +97,7 @@ func TestThePromisesHoldWhereABugWasMended(t *testing.T) {
 		"failover-after-a-dip":         check.Failover,
 		"paused-over-tcp":              check.Fresh,
 		"policer-slow-climb":           check.RightLayer,
+		"site-grows-without-nats":      check.RightLayer,
 		"still-and-fast":               check.RightLayer,
 		"very-fast-layer":              check.RightLayer,
 		"websocket-at-a-fall":          check.BaseFlows,
@@ -117,6 +118,20 @@ func TestAFailoverAtAFallIsInTimeOnTheSeedsThatWereMended(t *testing.T) {
 	}
 	t.Parallel()
 	holdsOnTwentySeeds(t, "testdata/open/failover-at-a-fall.yaml", check.Failover)
+}
+
+// The scenario is pinned on seeds 1 to 20. It breaks as often with no capacity stated.
+func TestNewcomersAtASiteHaveTheirShareInTimeWithoutNATSOnAnySeed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("whole scenarios take minutes")
+	}
+	t.Parallel()
+	if testkit.KnownBug(t, check.RightLayer.String()+" broke on seed") {
+		return
+	}
+	for seed := uint64(41); seed <= 100; seed++ {
+		holdsOnce(t, filepath.Join(root, "regressions", "site-grows-without-nats.yaml"), scenario.Options{Seed: &seed}, check.RightLayer)
+	}
 }
 
 // holdsOnManySeeds runs a scenario on its own seed and on twenty more.

@@ -211,7 +211,7 @@ func (g *Group) learnCapacity(f *finding) {
 // obeysOperator reports whether the configured capacity is the one in force. Readings outvote it only if they are lower.
 func (g *Group) obeysOperator() bool {
 	c := &g.link.Capacity
-	return g.configured != 0 && (!g.partial || g.lastSize > 1) && (!c.Full || g.configured < c.Rate.Times(highWater))
+	return g.configured != 0 && (!g.partial || g.lastSize > 1 || g.cut.whole > 1) && (!c.Full || g.configured < c.Rate.Times(highWater))
 }
 
 // room returns the capacity that there is to share out. Members are raised by the least
@@ -230,7 +230,7 @@ func (g *Group) room() ramp.Span {
 	if g.link.Newest.Times(ramp.Margin) < s.Least {
 		s.Least = g.link.Newest
 	}
-	if all := &g.rations.all; all.heads() > all.pooled {
+	if all := &g.rations.all; all.heads() > all.pooled || g.apart() && g.cut.whole <= 1 {
 		left := g.leftForPool()
 		s = ramp.Span{Least: min(s.Least, left), Most: min(s.Most, left)}
 	}

@@ -59,7 +59,11 @@ func (g *Group) reviewHold(now units.Instant, read, kept ramp.Span) {
 			h.grown = read.Least
 		}
 	}
-	if g.cut.shaken || !g.cut.blind() && (moved || keptLow > 0) {
+	freed := g.cut.turnover.pool.heads > 0 && g.obeysOperator() // by a count, so no ramp is needed to see it
+	if freed && keptLow == 0 && read.Least > g.cut.held {       // too little for another layer is not worth the leftovers
+		moved = false
+	}
+	if g.cut.shaken || freed && keptLow > 0 || !g.cut.blind() && (moved || keptLow > 0) {
 		g.endHold()
 	}
 }

@@ -19,7 +19,8 @@ const (
 // weights average one, as a rate group does, so ramps read the fair share whatever layers anybody has.
 type isolation struct {
 	hold
-	portion portion
+	portion  portion
+	turnover turnover
 	// shaken says that many members have lost a layer since a ramp was last believed.
 	shaken bool
 	// whole is the group's size when the Bus went, and own is how many had then begun on this relay.
@@ -36,8 +37,11 @@ type isolation struct {
 
 // cutOff takes note of how the group stood when the Bus went.
 func (g *Group) cutOff(now units.Instant) {
-	own := g.among(now, (*Member).begunHere)
-	g.cut = isolation{hold: g.beginHold(now), portion: g.takePortion(own), whole: int(g.lastSize), own: own}
+	begun, own := g.among(now, (*Member).begunHere), g.among(now, (*Member).added)
+	g.cut = isolation{hold: g.beginHold(now), portion: g.takePortion(begun), whole: int(g.lastSize), own: own}
+	for m := range g.each {
+		m.sized = m.counted
+	}
 }
 
 // padsAlike reports whether the members must do without leftovers. Behind a fair queue the light
@@ -64,14 +68,19 @@ func (m *Member) unseen() bool { return m.begunHere() && !m.established() && !m.
 // countNewcomers adds this relay's to the group's size. They may fill the link before a ramp can tell of them.
 func (g *Group) countNewcomers(now units.Instant) {
 	if c := &g.cut; c.whole > 1 {
-		g.lastSize = float64(c.whole + max(g.among(now, (*Member).begunHere)-c.own, 0))
+		if size := c.turnover.pool.size(c.whole, c.own, g.among(now, (*Member).added)); g.apart() {
+			g.resizeApart(size)
+		} else {
+			g.lastSize = float64(size)
+		}
 	}
 }
 
 // resize takes the group's size from relays that can still hear each other.
 func (g *Group) resize(now units.Instant) {
 	if g.cut.whole > 1 {
-		g.cut.whole, g.cut.own, g.cut.resized = slices.Max(g.sizes[:]), g.among(now, (*Member).begunHere), true
+		g.cut.whole, g.cut.own, g.cut.resized = slices.Max(g.sizes[:]), g.among(now, (*Member).added), true
+		g.cut.turnover.pool = departures{}
 	}
 }
 

@@ -80,6 +80,7 @@ type Member struct {
 	queue      time.Duration
 	crowded    bool
 	moved      bool
+	brought    media.Layer // from the relay that it was on
 	lag        lag
 
 	ramp       ramp.Ramp // the newest that has been planned for
@@ -163,7 +164,7 @@ func (m *Member) Advance(now units.Instant, in *Input, random *rand.Rand) Share 
 	m.runRamps(now, in, random)
 	m.restrain(now, in)
 
-	most := m.keepToRation(now)
+	most := min(m.keepToRation(now), m.keepToCeiling())
 	share := Share{
 		Most:    most,
 		Crowded: m.sharing.known(), Held: m.sharing.suspected() || m.restraint.held, Layer: m.fair,
@@ -277,5 +278,5 @@ func (m *Member) Save() Proof { return Proof{m.sharing.score, m.fair} }
 func (m *Member) Resume(now units.Instant, p Proof) {
 	m.sharing.resume(p.Sharing)
 	m.fair = min(max(p.Layer, media.Base), media.MaxLayers-1)
-	m.next, m.countedFrom = m.fair, now.Add(handover)
+	m.next, m.brought, m.countedFrom = m.fair, m.fair, now.Add(handover)
 }

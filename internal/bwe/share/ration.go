@@ -48,6 +48,9 @@ type rations struct {
 	past [2 * rounds]census
 	own  census
 	all  census
+	// begun is how many of own had begun here.
+	begun  int
+	relays func(now units.Instant) int
 	// unheard are the claims of relays that have fallen silent, one for each.
 	unheard []unheardClaims
 	// equal is the part of each who has a choice, and most is that with what the slow ones leave.
@@ -68,14 +71,18 @@ type ration struct {
 	most     media.Layer
 	// lowerAt is its turn to give up a layer above that, or zero.
 	lowerAt units.Instant
+	// ceiling holds though its group allots its layer: see setCeilings.
+	ceiled  bool
+	ceiling media.Layer
 }
 
 // takeCensus decides whom the capacity is for. A viewer between two relays is in no tally, so it goes by the fullest of the last rounds.
-func (g *Group) takeCensus() {
+func (g *Group) takeCensus(now units.Instant) {
 	r, own := &g.rations, g.tallies.of(g.self).census()
 	if !g.isolated {
 		copy(r.past[1:], r.past[:])
 		r.past[0], r.own = g.withUnheard(g.total.census()), own
+		r.begun, _ = g.here(now)
 	}
 	r.all = r.past[0]
 	for _, c := range r.past {
@@ -83,10 +90,10 @@ func (g *Group) takeCensus() {
 			r.all = c
 		}
 	}
-	if own.Fixed.Steps > r.own.Fixed.Steps { // they have come since the Bus went
-		r.all.Fixed.add(upgrades{own.Fixed.Steps - r.own.Fixed.Steps, max(own.Fixed.Rate-r.own.Fixed.Rate, 0)})
+	if g.isolated {
+		r.all = g.updated(now, r.all, own)
 	}
-	choosers := r.all.choosers() + max(own.choosers()-r.own.choosers(), 0) + g.unremembered()
+	choosers := r.all.choosers() + g.unremembered()
 	free := max(g.configured-r.all.Fixed.Rate, 0)
 	r.equal = free / units.Bitrate(max(choosers, 1))
 	r.most = max(r.equal, (free-r.all.Slow.Rate)/units.Bitrate(max(choosers-r.all.Slow.Steps, 1)))
@@ -120,8 +127,12 @@ func (g *Group) withUnheard(all census) census {
 func (g *Group) leftForPool() units.Bitrate {
 	c := &g.rations.all
 	free := g.configured - c.Fixed.Rate
-	if c.Outside.Steps > 0 { // shares go on counting, for a while, those who have just left the pool
-		free = min(free, (free - c.Outside.Rate).Times(max(g.shares()/float64(max(c.pooled, 1)), 1)))
+	if c.Outside.Steps > 0 {
+		counted := g.shares() / float64(max(c.pooled, 1))
+		if !g.partial { // shares go on counting, for a while, those who have just left the pool
+			counted = max(counted, 1)
+		}
+		free = min(free, (free - c.Outside.Rate).Times(counted))
 	}
 	if g.partial { // the pool may have grown since, and its size is not known
 		free = min(free, g.rations.most.Times(g.shares()))
@@ -132,7 +143,8 @@ func (g *Group) leftForPool() units.Bitrate {
 // giveRations sets every member's. One who has more keeps it until others need the room, and then they take turns.
 func (g *Group) giveRations(now units.Instant) {
 	g.count(now)
-	g.takeCensus()
+	g.takeCensus(now)
+	g.setCeilings(now)
 	r, c := &g.rations, &g.total.Claims
 	pool := max(g.total.Demand.Reserved, r.equal*units.Bitrate(r.all.pooled))
 	needed := pool+r.all.Fixed.Rate+max(c.Outside.Rate, r.all.Outside.Rate) > g.configured.Times(highWater)

@@ -1,0 +1,43 @@
+package share
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/units"
+)
+
+func TestViewersWhoFailOverToRelaysWithNoCensusKeepToAStatedCapacity(t *testing.T) {
+	w, l := site()
+	w.away = true
+	had := w.viewers
+	w.viewers, w.groups = nil, nil
+	for _, g := range w.address(30 * mbps).groups {
+		g.CountRelays(func(units.Instant) int { return 2 })
+	}
+	w.arrive(had[:5], true)
+	w.groups[1], w.groups[2] = w.groups[2], w.groups[1]
+	w.arrive(had[5:], true)
+	before := layers(had)
+	w.run(time.Minute)
+	if l.rate = 30 * mbps; w.fill(l) > 0.85 || layers(had)[middle]+layers(had)[top] != len(had) {
+		t.Errorf("layers %v became %v, and fill %.2f", before, layers(had), w.fill(l))
+	}
+}
+
+func TestTheRoomOfThoseWhoMoveToAnotherRelayWithoutTheBusIsNotGivenAway(t *testing.T) {
+	w, l := site()
+	w.away = true
+	w.run(10 * time.Second)
+	movers := slices.DeleteFunc(slices.Clone(w.viewers), func(v *viewer) bool { return v.group == w.groups[1] })[:10]
+	for _, v := range movers {
+		v.group.Leave(&v.Member)
+	}
+	w.viewers = slices.DeleteFunc(w.viewers, func(v *viewer) bool { return v.group == nil })
+	w.arrive(movers, true)
+	w.run(2 * time.Minute)
+	if l.rate = 30 * mbps; w.fill(l) > 0.85 || layers(w.viewers)[middle]+layers(w.viewers)[top] != len(w.viewers) {
+		t.Errorf("layers %v fill %.2f", layers(w.viewers), w.fill(l))
+	}
+}
