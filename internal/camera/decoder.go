@@ -49,6 +49,7 @@ type decoder struct {
 	buffers       buffers
 	reordering    atomic.Int32 // in frames
 	bFrames       atomic.Int32 // the same, by the pictures' own numbers
+	outOfOrder    atomic.Bool  // by those, it has B-frames
 	packets       atomic.Int64 // whose headers have been read
 	large         atomic.Int64 // of those, the ones that ffmpeg read in parts
 	opening       atomic.Pointer[opening]

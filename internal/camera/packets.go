@@ -170,6 +170,10 @@ func (f *follower) follow(d *decoder, start []byte, key bool, dts int64) {
 		d.keyframeAt = time.Now()
 		d.mu.Unlock()
 	}
+	if f.codec == "mpeg4" && d.headed.Load() { // elsewhere its timestamps show them, and a loss could join two runs
+		f.reordered(d, f.sequence.lasts(isBVOP(start)))
+		return
+	}
 	depth := f.headers.depth()
 	s, ok := f.headers.read(f.codec, start, key)
 	if key && s.headless {
@@ -190,7 +194,17 @@ func (f *follower) follow(d *decoder, start []byte, key bool, dts int64) {
 		d.mu.Unlock()
 		f.sequence.newest = slice{}
 	}
-	d.bFrames.Store(int32(reorderedBy(f.sequence.reorders(s), f.headers.depth())))
+	f.reordered(d, f.sequence.reorders(s))
+}
+
+// reordered tells the decoder of the longest run of B-frames.
+func (f *follower) reordered(d *decoder, run int) {
+	held := reorderedBy(run, f.headers.depth())
+	if isMPEG2(f.codec) || f.codec == "mpeg4" { // theirs are never nested, and our decoder waits for one picture
+		held = run + 1
+	}
+	d.bFrames.Store(int32(held))
+	d.outOfOrder.Store(run > 0)
 }
 
 // needsHeader reports whether a codec has no place in MPEG-TS, so that its container must have a header. These have no record to show that.

@@ -104,6 +104,8 @@ func (d *dater) held(p picture) int {
 	held := int(d.source.reordering.Load()) + p.held
 	if d.source.untimed.Load() {
 		held = max(held, d.encoder.reordered, int(d.source.bFrames.Load()))
+	} else if d.source.headed.Load() && d.source.outOfOrder.Load() && d.source.reordering.Load() == 0 { // AVI does not say when a picture is shown
+		held = max(held, int(d.source.bFrames.Load()))
 	}
 	if d.Source.Recorded {
 		return held

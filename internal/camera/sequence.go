@@ -44,3 +44,12 @@ func (q *sequence) reorders(s slice) int {
 	}
 	return q.longest
 }
+
+// lasts is reorders for pictures of which only their kind is known.
+func (q *sequence) lasts(bFrame bool) int {
+	if q.run++; !bFrame {
+		q.run = 0
+	}
+	q.longest = max(q.longest, min(q.run, mostReordered))
+	return q.longest
+}

@@ -32,6 +32,9 @@ type headers struct {
 
 // read takes the start of a packet, which is a keyframe's if it has parameter sets.
 func (h *headers) read(codec string, packet []byte, key bool) (slice, bool) {
+	if isMPEG2(codec) {
+		return readMPEG2(packet)
+	}
 	if key {
 		if h.prefixed = hasRecord(packet); h.prefixed {
 			units := [][]byte{findSPS(packet)}
@@ -171,4 +174,22 @@ func readHEVC(unit []byte, sps *h265.SPS, pps h265.PPS) (slice, bool) {
 		s.named, s.names = readReferences(*f, s, sps.ShortTermRefPicSets)
 	}
 	return s, !s.headless && !f.bad && !sps.SeparateColourPlaneFlag
+}
+
+func isMPEG2(codec string) bool { return codec == "mpeg2video" || codec == "mpeg1video" }
+
+// readMPEG2 follows H.262 §6.2.3. A picture's temporal reference is its place in its group.
+func readMPEG2(packet []byte) (slice, bool) {
+	const intra = 1
+	_, header, _ := bytes.Cut(packet, []byte(startCode+"\x00"))
+	f := &fields{data: header}
+	s := slice{order: f.fixed(10), orders: 1 << 10}
+	s.idr = f.fixed(3) == intra
+	return s, !f.bad
+}
+
+// isBVOP reports whether a packet of MPEG-4 is a B-frame (ISO/IEC 14496-2 §6.2.5).
+func isBVOP(packet []byte) bool {
+	_, header, _ := bytes.Cut(packet, []byte(startCode+"\xb6"))
+	return len(header) > 0 && header[0]>>6 == 2
 }
