@@ -27,6 +27,8 @@ const (
 	queued = 4096
 	// ping is how soon a silent server is noticed: after three of these.
 	ping = time.Second
+	// askAgain is how long after NATS has refused a subscription they are all made anew.
+	askAgain = 3 * time.Second
 )
 
 // Config says how to reach NATS.
@@ -60,6 +62,7 @@ type Bus struct {
 	tried      chan struct{}
 	out, in    chan *nats.Msg
 	changed    chan struct{}
+	refused    chan struct{}
 	stop       chan struct{}
 	goroutines sync.WaitGroup
 
@@ -73,7 +76,7 @@ type Bus struct {
 // Connect returns a Bus even if NATS is down, since video does not need it.
 func Connect(c Config) (*Bus, error) {
 	b := &Bus{
-		out: make(chan *nats.Msg, queued), in: make(chan *nats.Msg, queued),
+		out: make(chan *nats.Msg, queued), in: make(chan *nats.Msg, queued), refused: make(chan struct{}, 1),
 		changed: make(chan struct{}, 1), stop: make(chan struct{}), tried: make(chan struct{}), changes: map[string]bool{},
 	}
 	// The client gives each silent server two seconds before it returns. A mistake it reports at once.
@@ -121,7 +124,7 @@ func (b *Bus) discardUntilTried() {
 }
 
 func (b *Bus) options(c Config) []nats.Option {
-	complaints := rate.Sometimes{Interval: time.Minute}
+	complaints, refusals := rate.Sometimes{Interval: time.Minute}, rate.Sometimes{Interval: time.Minute}
 	options := []nats.Option{
 		nats.Name("steadycast"), nats.NoEcho(), nats.NoCallbacksAfterClientClose(),
 		nats.RetryOnFailedConnect(true), nats.MaxReconnects(-1), nats.IgnoreAuthErrorAbort(),
@@ -146,7 +149,15 @@ func (b *Bus) options(c Config) []nats.Option {
 				b.unheard.Add(1)
 				return
 			}
-			c.Log.Warn("NATS", "error", err)
+			if !refusesSubscription(err) {
+				c.Log.Warn("NATS", "error", err)
+				return
+			}
+			refusals.Do(func() { c.Log.Warn("NATS refuses a subscription; still trying", "error", err) })
+			select {
+			case b.refused <- struct{}{}:
+			default:
+			}
 		}),
 	}
 	if c.Embedded != nil {
@@ -156,6 +167,10 @@ func (b *Bus) options(c Config) []nats.Option {
 		options = append(options, nats.UserCredentials(c.Credentials))
 	}
 	return options
+}
+
+func refusesSubscription(err error) bool {
+	return errors.Is(err, nats.ErrMaxSubscriptionsExceeded) || errors.Is(err, nats.ErrPermissionViolation) && strings.Contains(err.Error(), "for Subscription")
 }
 
 // Subscribe implements session.Bus.
@@ -214,8 +229,16 @@ func (b *Bus) Close() {
 
 func (b *Bus) send() {
 	subscriptions := map[string]*nats.Subscription{}
+	var again <-chan time.Time
 	for {
 		select {
+		case <-b.refused:
+			if again == nil {
+				again = time.After(askAgain)
+			}
+		case <-again:
+			again = nil
+			b.renew(subscriptions)
 		case <-b.changed:
 			b.resubscribe(subscriptions)
 		case message := <-b.out:
@@ -253,6 +276,16 @@ func (b *Bus) resubscribe(subscriptions map[string]*nats.Subscription) {
 			if s, err := b.conn.ChanSubscribe(prefix+subject, b.in); err == nil {
 				subscriptions[subject] = s
 			}
+		}
+	}
+}
+
+// renew makes every subscription again. The server has forgotten those that it refused, and the client would repeat them only at a reconnection.
+func (b *Bus) renew(subscriptions map[string]*nats.Subscription) {
+	for subject, old := range subscriptions {
+		_ = old.Unsubscribe() // like the next, it fails only if the connection is closed
+		if s, err := b.conn.ChanSubscribe(prefix+subject, b.in); err == nil {
+			subscriptions[subject] = s
 		}
 	}
 }
