@@ -205,3 +205,14 @@ func TestThePagesFitAPhone(t *testing.T) {
 		b.Close()
 	}
 }
+
+func TestAPageThatIsOpenedBeforeAnyCameraOutlivesItsRelay(t *testing.T) {
+	first, second := startPair(t)
+	const note = `window.answers = ''; const working = fetch;
+		window.fetch = (...request) => working(...request).then((r) => (r.clone().text().then((text) => (answers += text), () => {}), r))`
+	b := openAfter(t, note, first.page("/"))
+	b.await(fmt.Sprintf(`answers.split(%q).length > 2`, second.url))
+	must(t, first.process.Kill())
+	second.publish("turbine")
+	b.await(`cameras.textContent.includes('turbine')`)
+}

@@ -1,7 +1,7 @@
 // The inspector's page: a list of cameras, and a wall of their pictures.
 
 import './player.js';
-import { byId, el, homeRelays, learnRelays, listCameras, poll, refill, settings, token } from './page.js';
+import { byId, el, homeRelays, learnAllRelays, learnRelays, listCameras, poll, refill, settings, token } from './page.js';
 import { loading } from './player/watch.js';
 import { Thrift } from './thrift.js';
 
@@ -126,6 +126,7 @@ if (focused) {
 poll(5000, async () => {
   await fetchCameras();
   learnRelays(cameras.flatMap(({ relays }) => relays));
+  if (!cameras.length) learnAllRelays(); // or the page would know of no other when its own is gone
   focus(focused ?? cameras[0]?.name);
   if (!cameras.length) throw new Error('No camera that you may watch is sending video. It will appear here when one does.');
   if (!players.has(focused)) throw new Error(`${focused} is not sending video. It will appear here when it does.`);

@@ -47,6 +47,11 @@ export function learnRelays(addresses) {
   relays.push(...new Set(addresses.filter((address) => !relays.includes(address))));
 }
 
+/** Asks for the cluster's relays. A failure is left to the next request to report. */
+export function learnAllRelays() {
+  api('/api/relays').then((all) => learnRelays(all.relays.map((relay) => new Map(aliases).get(relay) ?? relay))).catch(() => {});
+}
+
 /** Gets JSON from the API. A relay that gives no answer, or has failed, goes to the back of the line. */
 export async function api(path, relay = relays[0]) {
   const headers = token ? { Authorization: `Bearer ${token}` } : {};
