@@ -27,6 +27,7 @@
 //	  ration.go      a stated capacity also binds those who are not behind it
 //	  isolation.go   what each relay does by itself, without the Bus
 //	  unheard.go     all do that while one that has many of the members is silent
+//	  wake.go        what that one says if it was only paused
 //	  hold.go        how leftovers stay where they are then, until something changes
 //	  portion.go     and how they are given back, though some relays have more of them
 //

@@ -67,6 +67,7 @@ type Group struct {
 	lastSize          float64
 	cut               isolation
 	roll              roll
+	waking            waking
 
 	// Of the ramp under way.
 	meanEdge units.Bitrate // the edge of a layer that pads at the ramp's own rate, or zero if all do
@@ -131,6 +132,7 @@ func (g *Group) Close() bool {
 	if len(g.members) > 0 {
 		return false
 	}
+	g.waking.mute = false // there is no doubt left
 	if *g.tallies.of(g.self) = (tally{Relay: g.self}); len(g.tallies) > 1 {
 		g.publish()
 	}
@@ -161,6 +163,11 @@ func (g *Group) Heard(message []byte) error {
 
 // Advance does what is due, and returns when more will be. It is told whether the relay is isolated from the Bus.
 func (g *Group) Advance(now units.Instant, clock ramp.Clock, isolated bool) units.Instant {
+	speaks := g.speakAgain(now)
+	return min(speaks, g.advance(now, clock, isolated))
+}
+
+func (g *Group) advance(now units.Instant, clock ramp.Clock, isolated bool) units.Instant {
 	number, next := clock.Count(now, round)
 	if g.round == 0 {
 		g.round, g.published = number, number
@@ -253,6 +260,9 @@ func (g *Group) expire() {
 }
 
 func (g *Group) publish() {
+	if g.waking.mute {
+		return
+	}
 	message, _ := json.Marshal(g.tallies.of(g.self)) // its types cannot fail
 	g.bus.Publish(g.subject, message)
 	g.published = g.round

@@ -88,6 +88,9 @@ func (m *Member) present(now units.Instant) bool {
 
 // receiving reports whether it is being sent video by this relay, whichever counts it.
 func (m *Member) receiving(now units.Instant) bool {
+	if m.group != nil && m.group.waking.left(m.heard) {
+		return false
+	}
 	return now.Sub(m.heard) <= absent && m.needs[m.layer].Wire != 0 && m.needs[m.layer].Live
 }
 
