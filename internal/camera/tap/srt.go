@@ -17,6 +17,7 @@ type srtPath struct {
 
 	mu             sync.Mutex
 	source, ffmpeg netip.AddrPort
+	called         []byte // the control message that came with the source's last datagram
 	handshake      srtHandshake
 }
 
@@ -44,6 +45,9 @@ func (t *Tap) openSRT(listen bool) error {
 		return err
 	}
 	p.outer.SetReadBuffer(keyframeRoom) // if the system allows less, SRT repairs what overflows
+	if listen && (at.IP == nil || at.IP.IsUnspecified()) {
+		askWhatIsCalled(p.outer)
+	}
 	if t.Inner.Host = p.inner.LocalAddr().String(); listen {
 		p.ffmpeg = unmapped(free.LocalAddr().(*net.UDPAddr).AddrPort())
 		t.Inner.Host = p.ffmpeg.String()
@@ -68,8 +72,8 @@ func (p *srtPath) close() {
 
 // pass sends each datagram where route says, if anywhere, until the sockets are closed.
 func (p *srtPath) pass(in, out *net.UDPConn, route func(netip.AddrPort, srtPacket) netip.AddrPort) {
-	for buffer := make([]byte, 1<<16); ; {
-		n, from, err := in.ReadFromUDPAddrPort(buffer)
+	for buffer, control := make([]byte, 1<<16), make([]byte, controlRoom); ; {
+		n, controlled, _, from, err := in.ReadMsgUDPAddrPort(buffer, control)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
@@ -78,10 +82,22 @@ func (p *srtPath) pass(in, out *net.UDPConn, route func(netip.AddrPort, srtPacke
 		}
 		p.mu.Lock()
 		to := route(unmapped(from), buffer[:n])
-		p.mu.Unlock()
-		if to.IsValid() {
-			out.WriteToUDPAddrPort(buffer[:n], to) // one that fails is a loss like any other
+		var via []byte
+		if out == p.outer {
+			via = answerFrom(p.called)
+		} else if to.IsValid() {
+			p.called = append(p.called[:0], control[:controlled]...)
 		}
+		p.mu.Unlock()
+		if !to.IsValid() {
+			continue
+		}
+		if via != nil {
+			if _, _, err := out.WriteMsgUDPAddrPort(buffer[:n], via, to); err == nil {
+				continue
+			}
+		}
+		out.WriteToUDPAddrPort(buffer[:n], to) // one that fails is a loss like any other
 	}
 }
 
