@@ -97,7 +97,8 @@ byId('filter').oninput = () => {
 
 setInterval(() => {
   if (document.hidden || !players.has(focused)) return; // a hidden tab shows no frames
-  thrift.observe(performance.now(), players.get(focused).state, players.size - 1);
+  const unlisted = !cameras.some(({ name }) => name === focused);
+  thrift.observe(performance.now(), { ...players.get(focused).state, unlisted }, players.size - 1);
   renderWall();
 }, 250);
 

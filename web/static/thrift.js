@@ -21,8 +21,10 @@ export class Thrift {
   #wait = LEAST_WAIT;
 
   /** Takes the focused player's state, a few times a second, and how many others there are. */
-  observe(now, { moving, unchecked, layer, why, refusal, silent }, others) {
-    const roomWouldNotHelp = silent || refusal || [Why.NO_CAMERA, Why.NO_CODEC, Why.LATE_SOURCE, Why.TOO_FAR].includes(why);
+  observe(now, { moving, unchecked, layer, why, refusal, silent, unlisted }, others) {
+    // A plain player is not told that its camera is gone, and seems to struggle until the list shows that.
+    const gone = unchecked && (refusal || unlisted);
+    const roomWouldNotHelp = gone || silent || refusal || [Why.NO_CAMERA, Why.NO_CODEC, Why.LATE_SOURCE, Why.TOO_FAR].includes(why);
     const stopped = !moving && !roomWouldNotHelp;
     this.#samples.push({ at: now, stopped });
     const seenEnough = now - this.#samples[0].at >= WINDOW;
@@ -30,7 +32,7 @@ export class Thrift {
 
     // A step up is the relay's proof of room for several base layers. Where
     // there is no step up to take, trying is the only way to know.
-    const roomy = moving && (unchecked || layer > 0 || [Why.BEST, Why.CAPPED, Why.CAMERA_LINK].includes(why));
+    const roomy = moving ? unchecked || layer > 0 || [Why.BEST, Why.CAPPED, Why.CAMERA_LINK].includes(why) : gone;
     this.#roomySince = roomy ? (this.#roomySince ?? now) : undefined;
 
     const playing = Math.min(this.allowed, others);

@@ -20,6 +20,7 @@ for (const [rule, steps, want] of [
   ['they stay paused while there is only just room', [[STOPPED, 16], [ON_BASE, 300]], 0],
   ['they come back when there is more', [[STOPPED, 16], [ROOMY, 6]], 4],
   ['or when a plain picture moves, which tells nothing of the room', [[{ ...PLAIN, moving: false }, 16], [PLAIN, 6]], 4],
+  ['or when the camera of a plain player has left the list', [[{ ...PLAIN, moving: false }, 6], [{ ...PLAIN, moving: false, unlisted: true }, 6]], 4],
   ['but later, if they did not fit last time', [[STOPPED, 16], [ROOMY, 6], [STOPPED, 16], [ROOMY, 9]], 0],
 ]) {
   test(rule, () => {
