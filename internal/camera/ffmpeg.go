@@ -71,8 +71,8 @@ func (c *child) close(err error) error {
 	c.kill(err)
 	c.Wait()
 	switch words := c.lastWords.String(); {
-	case context.Cause(c.life) == errSilent:
-		return errSilent
+	case context.Cause(c.life) == errSilent, context.Cause(c.life) == errOtherCodec:
+		return context.Cause(c.life)
 	case errors.Is(err, errLate), errors.Is(err, errGrowing), errors.Is(err, errRecount), errors.Is(err, errUnmended):
 		return err
 	case words != "":

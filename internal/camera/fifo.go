@@ -43,11 +43,11 @@ func (d *decoder) watchName(held fs.FileInfo) {
 	}
 }
 
-// letGo closes the pipe. After anything but a silence that is at once, since a writer that is hung up on should know.
+// letGo closes the pipe. Unless the next ffmpeg may well do better, that is at once, since a writer that is hung up on should know.
 func (d *decoder) letGo(err error) {
 	switch {
 	case d.fifo == nil:
-	case err == errSilent:
+	case err == errSilent, err == errOtherCodec, d.source.hasty:
 		time.AfterFunc(handover, func() { d.fifo.Close() })
 	default:
 		d.fifo.Close()

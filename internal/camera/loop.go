@@ -125,7 +125,6 @@ func hevcKind(header byte) unitKind {
 
 // reorderedTS reports whether a stream is MPEG-TS whose first picture needs no other, and is decoded before it is shown (H.222.0 §2.4.3).
 func reorderedTS(stream []byte) bool {
-	const mpeg2Sequence = startCode + "\xb3"
 	pes := firstVideoPES(stream)
 	// After the flags come two timestamps, which differ in their first four bits anyway.
 	if len(pes) < 19 || pes[7]>>6 != 3 || pes[9]&0xf == pes[14]&0xf && bytes.Equal(pes[10:14], pes[15:19]) {

@@ -90,7 +90,14 @@ func (d *decoder) watchKeyframes(lengths, packets io.Reader) {
 		if join.decodes(lines.Text()) {
 			follower.follow(d, start[:n], key, dts)
 		}
-		io.CopyN(io.Discard, packets, size-int64(n))
+		rest := io.Discard
+		if follower.codec == "h264" && join.keyed && d.mayBeMPEGTS() {
+			rest = swapWatch{d}
+		}
+		rest.Write(start[:n])
+		if size > int64(n) {
+			io.CopyN(rest, packets, size-int64(n))
+		}
 	}
 }
 

@@ -1,0 +1,104 @@
+//go:build unix
+
+package camera
+
+import (
+	"bytes"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/testkit"
+)
+
+func encodedBy(options string) []byte {
+	return testkit.Must(exec.Command("ffmpeg", strings.Fields("-f lavfi -i testsrc2=duration=2:size=160x90 "+options+" -")...).Output())
+}
+
+// standingPipe returns a named pipe, and a writer that stays whoever reads it.
+func standingPipe(t *testing.T) (Source, io.Writer) {
+	name := filepath.Join(t.TempDir(), "pipe")
+	testkit.Must(0, syscall.Mkfifo(name, 0o600))
+	writer := testkit.Must(os.OpenFile(name, os.O_RDWR, 0))
+	t.Cleanup(func() { writer.Close() })
+	return Source{Name: name}, writer
+}
+
+func TestADecoderOfH264IsEndedWhenMPEG2Comes(t *testing.T) {
+	t.Parallel()
+	source, pipe := standingPipe(t)
+	go pipe.Write(slices.Concat(encodedBy("-c:v libx264 -preset ultrafast -f mpegts"), encodedBy("-c:v mpeg2video -f mpegts")))
+	d, err := source.open(t.Context())
+	if err == nil {
+		for err == nil {
+			_, err = d.next()
+			d.watchdog.Reset(30 * time.Second) // as its chance pictures would
+		}
+		err = d.close(err)
+	}
+	if !strings.Contains(err.Error(), "changed its codec") {
+		t.Errorf("it ended with: %v", err)
+	}
+}
+
+func TestThinBareMJPEGIsRecognised(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for the watchdog")
+	}
+	t.Parallel()
+	source, pipe := standingPipe(t)
+	jpeg := encodedBy("-frames:v 1 -s 32x18 -pix_fmt yuvj420p -f mjpeg")
+	go func() {
+		for _, err := pipe.Write(jpeg); err == nil; _, err = pipe.Write(jpeg) {
+			time.Sleep(time.Duration(len(jpeg)) * time.Second / 40_000)
+		}
+	}()
+	d, err := source.open(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	d.close(nil)
+}
+
+// A silence of 3 s ends a decoder, and the next one reads on from there.
+func TestBareH264WithParameterSetsOnlyAtItsStartOutlivesItsDecoder(t *testing.T) {
+	if testkit.KnownBug(t, `the next decoder has no picture`) {
+		return
+	}
+	source, pipe := standingPipe(t)
+	const bare = "-c:v libx264 -preset ultrafast -g 5 -f h264"
+	first, rest := encodedBy(bare), encodedBy(bare+" -bsf:v filter_units=remove_types=7|8")
+	go pipe.Write(first)
+	drain(testkit.Must(source.open(t.Context())))
+	go pipe.Write(bytes.Repeat(rest, 100))
+	d, err := source.open(t.Context())
+	if err != nil {
+		t.Fatalf("the next decoder has no picture: %v", err)
+	}
+	d.close(nil)
+}
+
+// Its edit list hides the pictures before the cut, and ffmpeg counts them in the length of each loop.
+func TestATrimmedMP4LoopsWithoutABreak(t *testing.T) {
+	if testkit.KnownBug(t, `it stands still`) {
+		return
+	}
+	trimmed := filepath.Join(t.TempDir(), "trimmed.mp4")
+	testkit.Must(exec.Command("ffmpeg", "-ss", "0.6", "-i", clip(t, "clip.mp4", ""), "-c", "copy", trimmed).Output())
+	d := testkit.Must(Source{Name: trimmed}.open(t.Context()))
+	defer d.close(nil)
+	last := testkit.Must(d.next()).stamp
+	for range 30 {
+		p := testkit.Must(d.next())
+		if p.stamp-last > 5*frameTime {
+			t.Fatalf("it stands still for %v", p.stamp-last)
+		}
+		last = p.stamp
+	}
+}
