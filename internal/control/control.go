@@ -35,6 +35,7 @@ const (
 	KindContender
 	KindKeepsake
 	KindPlea
+	KindRollCall // a viewer says it back, which shows that it hears the relay
 )
 
 const (

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -22,6 +23,10 @@ const (
 	standbySilence = 1500 * time.Millisecond
 	// standbyPause is a little under that second, and well over the wait before a Ping is repeated.
 	standbyPause = 800 * time.Millisecond
+	// presentFor is how long an answer to a roll call counts. One may be lost.
+	presentFor = 5 * pleadEvery / 2
+	// rollCallFor is how long after the first plea the roll is called. By then Pings have shown who hears.
+	rollCallFor = 2 * time.Second
 	// arrival is time for a viewer that has found this relay to start on it.
 	arrival = time.Second
 )
@@ -43,6 +48,15 @@ type pleading struct {
 type hearing struct {
 	pingedAt   units.Instant
 	answeredAt units.Instant // of the last Ping that is known to have had its answer
+
+	// That takes up to two seconds to show, so a relay that pleads also calls the roll. An older viewer does not answer.
+	presentAt units.Instant
+}
+
+// hears reports whether the viewer is known to have heard this relay lately, and after since.
+func (h *hearing) hears(now, since units.Instant) bool {
+	return h.presentAt > since && now.Sub(h.presentAt) < presentFor ||
+		h.answeredAt > since && now.Sub(h.answeredAt) < standbyPause+standbySilence
 }
 
 func (h *hearing) pinged(at units.Instant) {
@@ -72,20 +86,46 @@ func (c *camera) plead(now units.Instant) {
 		if s.standsBy(now) && s.heard >= c.missingSince && c.viewers(now) > 0 && !c.pulls(now, s.partner) {
 			c.pleadedAt = now
 			r.send(s.id, control.KindPlea, control.Plea{From: r.config.Address, Standbys: c.followers(now, s.partner)})
+			c.callRoll(now, s.partner)
+		}
+	}
+}
+
+// standbys yields the viewers of another relay who stand by here.
+func (c *camera) standbys(now units.Instant, primary session.Address) iter.Seq[*watcher] {
+	return func(yield func(*watcher) bool) {
+		for _, p := range c.r.parties {
+			w, ok := p.(*watcher)
+			if ok && w.camera == c && w.primary == primary && now.Sub(w.heard) < standbySilence && !yield(w) {
+				return
+			}
 		}
 	}
 }
 
 // followers returns how many of a relay's viewers stand by here, and have heard this one since it lost the camera.
 func (c *camera) followers(now units.Instant, primary session.Address) (n int) {
-	for _, p := range c.r.parties {
-		w, ok := p.(*watcher)
-		if ok && w.camera == c && w.primary == primary && w.hearing.answeredAt > c.missingSince &&
-			now.Sub(w.hearing.answeredAt) < standbyPause+standbySilence && now.Sub(w.heard) < standbySilence {
+	for w := range c.standbys(now, primary) {
+		if w.hearing.hears(now, c.missingSince) {
 			n++
 		}
 	}
 	return n
+}
+
+// callRoll asks them whether they hear. The next plea counts the answers.
+func (c *camera) callRoll(now units.Instant, primary session.Address) {
+	if now.Sub(c.missingSince) >= pleadAfter+rollCallFor {
+		return
+	}
+	var called []session.ID
+	for w := range c.standbys(now, primary) {
+		called = append(called, w.id)
+	}
+	slices.Sort(called) // a map's order would differ from run to run
+	for _, id := range called {
+		c.r.send(id, control.KindRollCall, control.Query{})
+	}
 }
 
 // hearPlea takes one that the publisher has passed on.

@@ -82,9 +82,6 @@ func TestACameraLeavesARelayThatTakesNoOffers(t *testing.T) {
 
 // Its UDP lives on, so the camera stays until it is asked for, and until the viewer on UDP is known to be able to follow.
 func TestAWebSocketIsBackInTimeWhenOnlyTCPOfTheCamerasRelayIsCut(t *testing.T) {
-	if testkit.KnownBug(t, `viewer 0 had no picture`) {
-		return
-	}
 	for seed := uint64(1); seed <= 20; seed++ {
 		s := newStory(t, seed, `
 duration: 1m
