@@ -53,4 +53,4 @@ Then, on a WebSocket, [a policer under the layer](a-policer-under-a-websockets-l
 | Large keyframes freeze the picture for a second or more, now and then, on a tight link or uplink | 968, 1078, 1709 | no |
 | A crowd is late without NATS, though no longer stuck ([bug 44](bug-44-a-crowd-without-nats.md)), and so is a far one | 21207, 21322, 2218 | yes |
 | A far WebSocket with rare loss is low for minutes, alone or beside another: [three spells, traced](three-bad-spells.md) | 31071, 31726 | no |
-| After a restart all layers make their keyframes together, and [a viewer on a thin link is dark for good](three-bad-spells.md) | 31700 | not known |
+| After a restart all layers make their keyframes together, and [a viewer on a thin link freezes, though it no longer stays dark](three-bad-spells.md) | 31700 | not known |

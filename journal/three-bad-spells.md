@@ -39,14 +39,12 @@ Why they are held for so long was not traced, and no fix was tried. Before sound
 **The cause.** The encoder makes no keyframes on request, and the new one seems to make those of all layers together: the uplink drops 40 packets at each, for 3 before. So [the base layer's waits](a-base-keyframe-behind-another.md), and is shown 347 ms old where it was 240.
 The link is then read as 537 kbps. After one late keyframe the relay passes over every other, since at that rate one that has waited would be late (`oldestKeyframe` in `feed/deadline.go`). It sends no probe either, so nothing corrects the reading.
 
-**Tried, and left out.** A stopped stream that had passed over six keyframes in a row tried the next all the same:
+**The fix, in part.** Once a picture has been stopped for 2 s, and a keyframe has been passed over, the next is tried whatever the link was read as. It must still be young enough to send, and the viewer drops it if it comes late.
+This viewer is now back after 32.2 s. On twenty links of 803 to 955 kbps the longest darkness fell from 148 s to 7.4 s, and those with one of over 9 s from eleven to none. None got worse, and no frame was shown late.
+Waiting for three keyframes to be passed over left gaps of 10 s, and for six of 17 s.
 
-```go
-if !s.begun || s.layer == media.NoLayer && s.missed >= 6 {
-	return oldest
-}
-```
+**What it cost.** A link that really is too slow can be sent a keyframe in vain, at most every 2 s. Of 158 scenarios one has another report, `limit-under-the-video`, which holds as before. Spells 1 to 120 end as they did.
 
-The viewer was then dark for 9 s and 17 s, and back for good 56 s into the calm. That is still late, and the rule would act wherever keyframes really are too old, as behind a flooded uplink. What it does there was not measured.
+**Still open.** The link is still read low, so a keyframe is missed now and then, which is 2.6 s without a picture. The spell is over a second too late, and at 899 kbps under half the frames are shown.
 
-**The test.** `TestAViewerOnAThinLinkKeepsItsPictureWhenKeyframesComeTogether`.
+**The tests.** `TestALinkThatIsReadLowDoesNotKeepItsViewerDark` fails without the fix. `TestAViewerOnAThinLinkKeepsItsPictureWhenKeyframesComeTogether` is expected to fail.

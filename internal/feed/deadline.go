@@ -10,6 +10,8 @@ import (
 const (
 	// writeSlack is how long a shell may take to write what it was given.
 	writeSlack = 35 * time.Millisecond
+	// longDark is how long a picture may be stopped before the link's reading is no reason to pass over its keyframes.
+	longDark = 2 * time.Second
 )
 
 // oldestOnTime returns the capture time before which nothing is worth sending.
@@ -28,6 +30,10 @@ func (f *Feed) oldestOnTime(now units.Instant) units.Instant {
 func (f *Feed) oldestKeyframe(now, oldest units.Instant) units.Instant {
 	s, margin := &f.stream, f.gauge.Margin()
 	if !s.begun {
+		return oldest
+	}
+	// While nothing is sent, nothing corrects a reading that is too low. The viewer drops what does come late.
+	if s.layer == media.NoLayer && s.missed > 0 && now.Sub(s.begunAt) >= longDark {
 		return oldest
 	}
 	if s.layer == media.NoLayer && !f.opening.draining(now) { // that link has no room to catch up after one that is late

@@ -127,11 +127,27 @@ func TestAViewerOnAThinLinkKeepsItsPictureWhenKeyframesComeTogether(t *testing.T
 		t.Skip("a spell takes seconds under the race detector")
 	}
 	t.Parallel()
-	if testkit.KnownBug(t, `viewa-0 is stuck dark`) {
+	if testkit.KnownBug(t, `viewa-0 was back after`) {
 		return
 	}
 	s := newSpell(search.Spell(31700).String())
 	if missed, wrong := s.play(); len(missed)+len(wrong) > 0 {
 		t.Error(missed, wrong)
+	}
+}
+
+// On these links the same spell left it dark for 45 s or more, since no keyframe was sent that might correct their reading.
+func TestALinkThatIsReadLowDoesNotKeepItsViewerDark(t *testing.T) {
+	if testing.Short() {
+		t.Skip("a spell takes seconds under the race detector")
+	}
+	t.Parallel()
+	for _, link := range []string{"851kbps", "883kbps", "891kbps"} {
+		s := newSpell(strings.Replace(search.Spell(31700).String(), "883kbps", link, 1))
+		s.until(200 * time.Second)
+		s.darkAtMost(t, 0, s.calm, 5*time.Second)
+		if late, _ := s.shownLate(0); late > 0 {
+			t.Errorf("on %s, %d frames were shown late", link, late)
+		}
 	}
 }
