@@ -18,6 +18,11 @@ Lists add those cameras while NATS is away, and for 5 s after a relay that start
 **Cost.** A true 404 takes a round trip to the furthest peer (136 ms for 48, with 40 ms between any two), and 0.5 s if one is silent. A relay that is asked without pause for missing cameras asks each peer ten times a second, and above ten peers less often, down to twice from fifty. Its 404s then wait for up to 0.5 s more.
 While lists are made by asking, a camera that has ended stays in them for 2 s, and for 5 s if a peer is mute. One that sends nothing can be listed for some seconds after it moves.
 
+**A tester of the fix** found two faults in it. While one relay was off the bus, the others listed cameras that sent no video, because those stood by on it and their own relay was not asked. A list now asks every peer for its idle cameras meanwhile, at most every 2 s.
+And an offer that waited for its 404 held a place of its token's, so that a live camera could get 429. It now waits with none.
+`TestACameraWithNoVideoIsNotListedForStandingByOnARelayThatIsOffTheBus` and `TestAnOfferThatWaitsForIts404HoldsNoPlaceOfItsTokens` fail without those mends.
+An older relay does not name its idle cameras, so during an upgrade without NATS the newer ones can list them.
+
 ## Still open
 
 - A camera that has no session on this side of a cut gets 404 (`TestACameraThatIsWhollyBeyondACutGetsNo404`, expected to fail). No fix is possible: a relay that is cut off with a live camera, and one that died with its camera,

@@ -21,8 +21,9 @@ const canvassEvery = 2 * time.Second
 // canvass is which cameras publish to each peer, by its own word. While NATS is away,
 // from here or from there, nothing else tells of those that come and go, and it is asked only then.
 type canvass struct {
-	mu sync.Mutex
-	at time.Time
+	mu   sync.Mutex
+	at   time.Time
+	wide bool // every peer was asked for its idle cameras
 	canvassing
 }
 
@@ -41,7 +42,7 @@ func (s *Server) withoutBus(o relay.Outlook) (relay.Catalogue, []session.Address
 	if !o.Isolated && len(o.Astray)+len(o.Doubted)+len(o.Heirs) == 0 {
 		return o.Catalogue, nil
 	}
-	c := s.canvassed(o.Isolated, union(nil, slices.Concat(o.Astray, o.Doubted, o.Heirs)))
+	c := s.canvassed(o.Isolated, len(o.Astray) > 0, union(nil, slices.Concat(o.Astray, o.Doubted, o.Heirs)))
 	if o.Isolated {
 		// What is believed of one that is mute as well is as old as the loss of the Bus. The list names it as unreached.
 		return o.Without(o.Unwatched).Corrected(s.addrs.URL, c.said).With(c.about).With(c.before), c.mute
@@ -52,8 +53,8 @@ func (s *Server) withoutBus(o relay.Outlook) (relay.Catalogue, []session.Address
 	return o.Corrected(s.addrs.URL, astray).With(c.about), c.mute
 }
 
-// canvassed returns the canvass, which it repeats if it is old or has left out a peer that is astray.
-func (s *Server) canvassed(isolated bool, astray []session.Address) canvassing {
+// canvassed returns the canvass, which it repeats if it is old or has left out a peer that is astray. One of them may be deaf to the Bus.
+func (s *Server) canvassed(isolated, deaf bool, astray []session.Address) canvassing {
 	c := &s.canvass
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -61,27 +62,34 @@ func (s *Server) canvassed(isolated bool, astray []session.Address) canvassing {
 		_, answered := c.said[peer]
 		return !answered && !slices.Contains(c.mute, peer)
 	}
-	if time.Since(c.at) >= canvassEvery || !isolated && slices.ContainsFunc(astray, unasked) {
-		peers := astray
+	if time.Since(c.at) >= canvassEvery || !isolated && (deaf && !c.wide || slices.ContainsFunc(astray, unasked)) {
+		peers, rest := astray, []session.Address(nil)
 		if isolated {
 			peers, _ = s.roll.take(s)
+		} else if deaf { // it expects every camera that stands by on it, and only that camera's relay can say that it is idle
+			rest, _ = s.roll.take(s)
 		}
-		recent, next := time.Since(c.at) < 2*canvassEvery, s.canvassOf(peers)
+		recent, next := time.Since(c.at) < 2*canvassEvery, s.canvassOf(peers, rest)
 		if recent && len(next.mute) > 0 {
 			next.before = c.about
 		}
-		c.canvassing, c.at = next, time.Now()
+		c.canvassing, c.at, c.wide = next, time.Now(), deaf
 		s.dropDenied(c.said)
 	}
 	return c.canvassing
 }
 
-func (s *Server) canvassOf(peers []session.Address) canvassing {
+// canvassOf asks peers for their cameras, and the rest only for those that are idle.
+func (s *Server) canvassOf(peers, rest []session.Address) canvassing {
 	own, _ := s.testimony.take(s)
 	c := canvassing{said: map[session.Address][]string{}}
-	all := s.askForCameras(s.life, peers)
+	all := s.askForCameras(s.life, union(slices.Clone(peers), rest))
 	for peer, said := range all {
-		c.said[peer] = said.Here
+		if slices.Contains(peers, peer) {
+			c.said[peer] = said.Here
+		} else {
+			all[peer] = relay.Testimony{Idle: said.Idle}
+		}
 	}
 	all[s.addrs.URL] = own
 	expected := relay.Expected(all)

@@ -40,17 +40,20 @@ func (s *Server) offer(role session.Role) handler {
 			want.Badge = session.Badge{Token: digest(bearer(r)), Holder: digest(accepted.pass.Subject)}
 		}
 		var answer string
-		key, no := s.enrol(w, r, &accepted, func(e *transport.Endpoint) (id session.ID, refusal *session.Refusal) {
+		var missing bool
+		admit := func(e *transport.Endpoint) (id session.ID, refusal *session.Refusal) {
 			id, answer, refusal = e.Accept(r.Context(), want, offer)
 			if !want.Steered && refusal != nil && refusal.Reason == session.Elsewhere && s.leadsNowhere(r, accepted.carrier, want, refusal.Relay) {
 				want.Insist = true
 				id, answer, refusal = e.Accept(r.Context(), want, offer)
 			}
-			if role == session.Watch && refusal != nil && refusal.Reason == session.NoCamera && s.turnsUp(r.Context(), accepted.carrier, want.Camera) {
-				id, answer, refusal = e.Accept(r.Context(), want, offer)
-			}
+			missing = role == session.Watch && refusal != nil && refusal.Reason == session.NoCamera
 			return id, refusal
-		})
+		}
+		key, no := s.enrol(w, r, &accepted, admit)
+		if missing && s.turnsUp(r.Context(), accepted.carrier, want.Camera) { // which takes a while, and so holds no place of its token's
+			key, no = s.enrol(w, r, &accepted, admit)
+		}
 		if no != nil {
 			return no
 		}

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -225,5 +226,43 @@ func TestACameraThatIsWhollyBeyondACutGetsNo404(t *testing.T) {
 		if got := call("POST", near.url+"/whep/drone", f.token(watching("*")), offer("player")); got.StatusCode == http.StatusNotFound {
 			t.Fatal(got.body)
 		}
+	}
+}
+
+// tardy holds up the first question about a peer's cameras, once it is armed.
+type tardy struct {
+	armed       atomic.Bool
+	asked, free chan struct{}
+}
+
+func (d *tardy) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Path == "/peer/cameras" && r.URL.Query().Has("expected") && d.armed.Swap(false) {
+		close(d.asked)
+		<-d.free
+	}
+	return http.DefaultTransport.RoundTrip(r)
+}
+
+func TestAnOfferThatWaitsForIts404HoldsNoPlaceOfItsTokens(t *testing.T) {
+	f, peers := newFirm(t), &tardy{asked: make(chan struct{}), free: make(chan struct{})}
+	home := f.start(server.Config{BusListen: "127.0.0.1:0", Lab: server.Lab{HTTP: peers}})
+	f.start(server.Config{BusListen: "127.0.0.1:0", BusRoutes: []string{home.Addrs().Bus}})
+	eventually(t, "ready", func() bool { return f.playerGets(home, "crane") == http.StatusNotFound })
+	bareEncoder{offer: "ffmpeg", path: "/whip/drone?insist=1", payloadType: 106, layers: []int{1}}.publish(f, home)
+	f.awaitListed(home, "drone")
+	one := f.token(token.Grant{Watch: []string{"*"}, Sessions: 1})
+	peers.armed.Store(true)
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	defer close(peers.free)
+	asking.Go(func() {
+		for peers.armed.Load() {
+			call("POST", home.url+"/whep/crane", one, offer("player"))
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
+	<-peers.asked
+	if got := call("POST", home.url+"/whep/drone?insist=1", one, offer("player")); got.StatusCode == http.StatusTooManyRequests {
+		t.Errorf("a token with no session was told: %s", got.body)
 	}
 }
