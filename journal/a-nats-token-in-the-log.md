@@ -11,3 +11,5 @@ Found by a tester.
 **The test.** `TestATokenForNATSDoesNotReachTheLog`.
 
 **The cost.** The line has an address where it had a URL. **Change a token that may be in old logs.**
+
+**A tester of the fix** found that a token with `/`, `?` or `#` passed for a host, and so was looked up and logged in part. Such an address, which never worked, is now refused: `TestATokenThatWouldPassForAHostIsRefused`.

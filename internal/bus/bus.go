@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"maps"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -73,8 +74,21 @@ type Bus struct {
 	sent, heard, unsent, unheard atomic.Uint64
 }
 
+var errNoURL = errors.New("an address is no URL; in a password or a token, write / as %2F, ? as %3F, # as %23, a comma as %2C and % as %25")
+
+// secretPassesForHost reports whether a token ends the host's part of an address early. It would be looked up, and logged.
+func secretPassesForHost(address string) bool {
+	if _, rest, ok := strings.Cut(address, "://"); ok {
+		address = rest
+	}
+	return strings.ContainsAny(address[:strings.LastIndexByte(address, '@')+1], "/?#")
+}
+
 // Connect returns a Bus even if NATS is down, since video does not need it.
 func Connect(c Config) (*Bus, error) {
+	if slices.ContainsFunc(strings.Split(strings.Join(c.URLs, ","), ","), secretPassesForHost) {
+		return nil, fmt.Errorf("NATS: %w", errNoURL)
+	}
 	b := &Bus{
 		out: make(chan *nats.Msg, queued), in: make(chan *nats.Msg, queued), refused: make(chan struct{}, 1),
 		changed: make(chan struct{}, 1), stop: make(chan struct{}), tried: make(chan struct{}), changes: map[string]bool{},
@@ -85,7 +99,7 @@ func Connect(c Config) (*Bus, error) {
 		defer close(b.tried)
 		b.conn, err = nats.Connect(strings.Join(c.URLs, ","), b.options(c)...)
 		if _, quotes := errors.AsType[*url.Error](err); quotes { // the address, and so its password
-			err = errors.New("an address is no URL; in a password, write / as %2F, a comma as %2C and % as %25")
+			err = errNoURL
 		}
 	}()
 	var impatient <-chan time.Time

@@ -44,3 +44,12 @@ func TestATokenForNATSDoesNotReachTheLog(t *testing.T) {
 		}
 	}
 }
+
+func TestATokenThatWouldPassForAHostIsRefused(t *testing.T) {
+	for _, address := range []string{"nats://hush/hush@127.0.0.1:1", "hush#hush@127.0.0.1:1", "tls://hush?hush@127.0.0.1:1"} {
+		if b, err := Connect(Config{URLs: []string{address}, Log: quiet}); err == nil {
+			b.Close()
+			t.Errorf("%s was dialled", address)
+		}
+	}
+}
