@@ -11,3 +11,5 @@ Found by a tester.
 **The test.** `TestTheOperatorsPageDoesNotDialALoneRelaysOwnName`, in Chromium.
 
 **The cost.** One more small request every 2 s for each open page.
+
+**A tester of the fix** found the same behind a proxy that puts `localhost` in `Host`. A page that is not itself on a loopback address now learns of no relay on one (`web/test/list.test.js`).

@@ -43,8 +43,11 @@ const relays = [new URL('.', location).href.replace(/\/$/, '')];
 /** The relays that are known before any has been asked. A proxy that renames them is not one itself. */
 export const homeRelays = aliases.length ? aliases.map(([, alias]) => alias) : [...relays];
 
+const isLocal = (address) => /^https?:\/\/(localhost|127\.[\d.]+|\[::1\])(:|\/|$)/.test(address);
+
 export function learnRelays(addresses) {
-  relays.push(...new Set(addresses.filter((address) => !relays.includes(address))));
+  // A relay with no name takes it from the request, in which a proxy may have put localhost. Here that is another machine.
+  relays.push(...new Set(addresses.filter((address) => !relays.includes(address) && (isLocal(location.href) || !isLocal(address)))));
 }
 
 /** Asks for the cluster's relays. A failure is left to the next request to report. */

@@ -47,3 +47,14 @@ test('a relay that says to ask another is left', async () => {
   await assert.rejects(shown(answers));
   assert.deepEqual(await shown(answers), ['a']);
 });
+
+test("a page from another machine does not take its token to this one's localhost", async () => {
+  learnRelays(['http://localhost:8080', 'http://127.0.0.1:8080']);
+  const asked = new Set();
+  globalThis.fetch = async (url) => {
+    asked.add(new URL(url).protocol);
+    throw new Error('down');
+  };
+  for (let tries = 0; tries < 5; tries++) await assert.rejects(listCameras('', () => {}));
+  assert.deepEqual([...asked], ['https:']);
+});
