@@ -35,6 +35,7 @@ Found by the same runs: about one in 300 said "nothing is coming from the camera
 
 **Cause.** The publisher had shed its upper layers when the base stopped. With no video to send it measured nothing, and so never climbed again.
 
-**Fix** (`upload/bare.go`). Once only layers that are not carried have been written for 2 s, the lowest of them is sent. `TestACameraWhoseOnlyCarriedLayerStopsSendsTheNext` fails without it.
+**Fix** (`upload/bare.go`). Once only layers that are not carried have been written for 2 s and thirty frames, the lowest of them is sent. `TestACameraWhoseOnlyCarriedLayerStopsSendsTheNext` fails without it.
 
 **What it cost.** An uplink that is too thin for that layer is filled again 2 s after each time that it is shed, for as long as the base is missing. The survey's cameras are unchanged on two seeds.
+A tester of the fix found that thirty frames take 6 s at five frames a second, and 15 s at two. Such a camera used to stay dark for good.
