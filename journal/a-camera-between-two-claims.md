@@ -21,10 +21,11 @@ While lists are made by asking, a camera that has ended stays in them for 2 s, a
 **A tester of the fix** found two faults in it. While one relay was off the bus, the others listed cameras that sent no video, because those stood by on it and their own relay was not asked. A list now asks every peer for its idle cameras meanwhile, at most every 2 s.
 And an offer that waited for its 404 held a place of its token's, so that a live camera could get 429. It now waits with none.
 `TestACameraWithNoVideoIsNotListedForStandingByOnARelayThatIsOffTheBus` and `TestAnOfferThatWaitsForIts404HoldsNoPlaceOfItsTokens` fail without those mends.
-An older relay does not name its idle cameras, so during an upgrade without NATS the newer ones can list them.
 
 ## Still open
 
 - A camera that has no session on this side of a cut gets 404 (`TestACameraThatIsWhollyBeyondACutGetsNo404`, expected to fail). No fix is possible: a relay that is cut off with a live camera, and one that died with its camera,
   send the others just the same, which is nothing. A 503 or a redirect would be given in both cases, so a missing camera would get no 404 for as long as any relay was dead. The 404 says that it speaks only for the relays that can be reached, and a list names the rest.
 - For 1.25 s after a relay has lost NATS, lists lack a camera that begins on it (`TestACameraThatBeginsBeforeItsRelayHasMissedABeatIsListed`, expected to fail). Every list would have to ask every peer, in a healthy cluster too.
+- An older relay does not name its idle cameras, so during an upgrade without NATS the newer ones can list them (`TestAnOlderRelaysCameraWithNoVideoIsNotListedWithoutNATS`, expected to fail). That was noticed while the mend above was made.
+  No fix was tried. An older relay's answer is the same for a camera that is idle and for one that is leaving it, and to drop both would bring back the short lists.

@@ -11,3 +11,6 @@ Found by a tester.
 **The test.** A row of `web/test/thrift.test.js`.
 
 **The cost.** On a thin link the main picture, when it is back, must win its room again.
+
+**What is left** is that first pause, of about 14 s. Until the list changes, the page sees the same of a dead camera as of a thin link, and it then waits 5 s more.
+Nothing else was tried. The test in `web/test/known-bugs.test.js` is expected to fail.

@@ -38,3 +38,14 @@ Relays would have to tell each other their counts over their own sessions, which
 
 **Tests.** `TestAStatedCapacityIsKeptAndUsedByARelayThatHearsNoOther`, which held on seeds 1 to 20 and runs four; `site-grows-without-nats`; `share/apart_test.go`; `TestTheLastRelayIsNotIsolatedIfTheOthersHaveLeftForGood`.
 `TestAStatedCapacityIsKeptAndUsedBySeveralRelaysThatHearNoOther` and `TestNewcomersAtASiteHaveTheirShareInTimeWithoutNATSOnAnySeed` are expected to fail.
+
+## When NATS comes back
+
+Found by a simulation of this fix, and still open. Both scenarios are expected to fail.
+
+| | a layer low | too many change at once | |
+|---|--:|--:|---|
+| `site-grows-and-nats-returns` | 6 seeds of 6 | 5 | Some 3 s after NATS is back, up to nine of sixteen drop to the base layer, mostly for 8 s |
+| `site-shrinks-and-nats-returns` | 5 of 6 | 3 | Those who stayed are on the middle layer for 7 to 18 s longer than they may be |
+
+The cause has not been traced, and no fix was tried. The place to look is `Group.isolate`, where a group drops all that it counted while it was apart.

@@ -30,3 +30,7 @@ if both parts of its handshake were held up by 350 ms. One that gains 100 ms on 
   to its viewers and on the cluster's page, as it does for the agent's sources (`TestPeopleAreToldWhyAStrangerIsLate`).
 
 **What is left** is [what nothing reveals](bug-31-delays-that-nothing-reveals.md). Each WHIP session starts afresh, and what its reports own up to beyond 120 ms counts only from the second.
+
+**A stall of the relay just as an encoder connects** is the cost above in another form, and is still open. If it holds up both parts of the handshake, it is taken for the round trip, and only a repeated packet corrects that
+(`TestAHandshakeThatWasHeldUpIsOutlived`). An encoder that repeats none is dark until it connects again: `TestAHandshakeThatWasHeldUpIsOutlivedThoughNothingIsRepeated` is expected to fail.
+It gives the session a handshake of 1 s, and does not stall a real relay. No fix was tried. To forget the handshake after a while would let a far encoder pass for fresh, so the relay would have to take its own stalls off it.

@@ -22,3 +22,6 @@ Such a stream is the same, byte for byte and in its timing, as a recording's tha
 x264 at `medium` on four threads wrote the very SPS and PPS that it did on one with `rc-lookahead=0:sync-lookahead=0:mbtree=0`.
 The wait between a pushed connection and its first picture is no measure either, since an encoder may connect before its camera has started, and a server's client never sees it.
 `TestALookaheadThatTheStreamDoesNotNameIsCounted` is marked as expected to fail.
+
+A tester once saw ffmpeg's MPEG-2, with no B-frames and in MPEG-TS, given as 148 ms old when it was 172. That seems to be the same, for one frame. With `-flags +low_delay` such a source was two frames younger (82 ms for 150),
+and the agent counts only the one that its own decoder holds. The other is the encoder's, which the stream does not name. In that run the margin for decoding covered it, and no age of 121 was understated, so it has no test of its own.

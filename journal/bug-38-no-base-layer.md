@@ -39,3 +39,5 @@ Found by the same runs: about one in 300 said "nothing is coming from the camera
 
 **What it cost.** An uplink that is too thin for that layer is filled again 2 s after each time that it is shed, for as long as the base is missing. The survey's cameras are unchanged on two seeds.
 A tester of the fix found that thirty frames take 6 s at five frames a second, and 15 s at two. Such a camera used to stay dark for good.
+That is still open (`TestASlowCameraWhoseOnlyCarriedLayerStopsSoonSendsTheNext`, expected to fail; it passes at thirty frames a second).
+The frames are counted so that a stall of the process does not pass for the 2 s. Adding up the gaps between them, each for at most 500 ms, might do both, and has not been tried.

@@ -15,3 +15,6 @@ Every other file is looped as before. With real processes, such files of 4 s the
 
 **What is left.** The decoder is not emptied between passes, so a file that does not begin with an IDR picture would be garbled at each, and is left to ffmpeg's seeking.
 And ffmpeg joins timestamps only where they go back by over a tenth of a second, so `TestMPEGTSOfAFewPicturesInAFileLoops` is expected to fail.
+
+Two more tests, also expected to fail, show the first of these on files that were cut from open groups. MPEG-TS loses its first 15 pictures of 45 in every pass but the first (`TestMPEGTSThatBeginsWithNoIDRPictureLoopsWhole`),
+and the decoder of a bare stream ends with each pass (`TestABareStreamWithNoIDRPictureLoopsWithoutABreak`). Nothing more was tried.

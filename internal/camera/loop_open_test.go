@@ -1,0 +1,55 @@
+package camera
+
+import (
+	"bytes"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/testkit"
+)
+
+// openGroups makes every keyframe but the first an I picture that is no IDR picture.
+const openGroups = "-frames:v 60 -g 15 -sc_threshold 0 -x264-params open-gop=1:b-adapt=0:repeat-headers=1"
+
+// cutAtSecondKeyframe takes away what comes before a file's second SPS, in whole units.
+func cutAtSecondKeyframe(file string, head, unit int) {
+	const sps = "\x00" + startCode + "\x67"
+	whole := testkit.Must(os.ReadFile(file))
+	second := bytes.Index(whole, []byte(sps)) + len(sps)
+	second += bytes.Index(whole[second:], []byte(sps))
+	testkit.Must(0, os.WriteFile(file, append(whole[:head:head], whole[second/unit*unit:]...), 0o600))
+	testkit.Must(0, os.Chtimes(file, time.Unix(1e9, 0), time.Unix(1e9, 0)))
+}
+
+func TestMPEGTSThatBeginsWithNoIDRPictureLoopsWhole(t *testing.T) {
+	if testkit.KnownBug(t, `its first picture was not shown again`) {
+		return
+	}
+	file := clip(t, "clip.ts", openGroups)
+	cutAtSecondKeyframe(file, 3*tsLength, tsLength) // its tables stay
+	d := testkit.Must(Source{Name: file}.open(t.Context()))
+	defer d.close(nil)
+	first := bytes.Clone(testkit.Must(d.next()).pixels.i420)
+	for range 60 {
+		if bytes.Equal(testkit.Must(d.next()).pixels.i420, first) {
+			return
+		}
+	}
+	t.Error("its first picture was not shown again")
+}
+
+func TestABareStreamWithNoIDRPictureLoopsWithoutABreak(t *testing.T) {
+	if testkit.KnownBug(t, `its decoder ended after \d\d pictures`) {
+		return
+	}
+	file := clip(t, "clip.h264", openGroups)
+	cutAtSecondKeyframe(file, 0, 1)
+	d := testkit.Must(Source{Name: file}.open(t.Context()))
+	defer d.close(nil)
+	for n := range 60 {
+		if _, err := d.next(); err != nil {
+			t.Fatalf("its decoder ended after %d pictures: %v", n, err)
+		}
+	}
+}
