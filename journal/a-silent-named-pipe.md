@@ -11,3 +11,6 @@ Found by a tester.
 **The test.** `TestANamedPipeWithAHeaderIsGivenUpOnlyOnceItIsReplaced`, `TestTheWriterOfANamedPipeOutlivesItsSilence` and `TestAFileCanBeRedirectedToStandardInput`.
 
 **The cost.** The log no longer tells of such a pipe's silence. A writer that hangs with the pipe open keeps it, so end that one before starting another.
+
+**A tester of the fix** found that an encoder which was restarted into a pipe that stayed open was now dark for good: the old ffmpeg swallowed its header. After 3 s of silence ffmpeg is now held still, and the next bytes are looked at. If they begin a container, they go to a new ffmpeg (`TestAnEncoderThatIsRestartedIntoAnOpenPipeIsReadFromItsHeader`). If they make no picture for 6 s more, the writer is hung up on.
+Only Linux can look into a pipe, so elsewhere a named pipe keeps its watchdog, and this bug.

@@ -6,10 +6,13 @@ Found by a tester.
 
 **The cause.** We go by ffmpeg's word of missed packets, which comes from its reordering queue. Over TCP it has none.
 
-**The fix.** A pulled source is given a queue of two. Since that would drop all after a leap back in the numbers, the tap makes such a leap a gap (`tap/numbering.go`). It also notes any gap, which shows a loss of whole frames in RTSP that is pushed over TCP. The tester's four cases then had no garbled, old or late frame.
+**The fix.** A pulled source is given a queue of two. The tap gives the packets numbers of its own, which skip just where some are missing (`tap/numbering.go`). The tester's four cases then had no garbled, old or late frame.
 
-**The test.** `TestPacketsThatAnRTSPServerLeavesOutAreALoss` and `TestAGapInRTPIsNoticedAndALeapBackIsMadeOne`.
+**The test.** `TestPacketsThatAnRTSPServerLeavesOutAreALoss` and `TestRTPOverTCPSkipsANumberJustWherePacketsAreMissing`.
 
 **The cost.** After such a gap the source is dark until its next keyframe. So is one whose server passes on its own source's restart. Ages were the same as before.
 
-**What is left.** Pushed over TCP, the loss of only part of a frame is still not noticed. The queue is set before the transport is known, and one of two would take UDP's reordering for loss.
+**A tester of the fix** broke its first form, which passed the server's numbers on. A server that counts its sound with its video, or sends other data or reports on the video's channel, went dark though it lost nothing. And after a small step back ffmpeg dropped good packets with no word, so that an old view was shown for 3.6 s.
+Now only the video's own gaps count, a step back is one, and numbers that are left out before a fifth of the frames are a habit and no loss (`TestNumbersThatAreLeftOutBeforeEveryFrameAreNoLoss`). Behind such a server the loss of a few packets between two frames is not noticed by these numbers.
+
+They also showed that RTSP which is pushed over TCP still gave 180 garbled frames. It can have no queue of two, since its transport is not known yet, and that would take UDP's reordering for loss. So the tap withholds the rest of that frame and the next, which leaves a gap in the timestamps (`TestALossInAPushedStreamLeavesAGapInItsTimestamps`), and no picture is sent for half a second, which covers the torn one. That last rule was checked only with real processes.

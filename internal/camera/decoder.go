@@ -52,6 +52,7 @@ type decoder struct {
 	outOfOrder    atomic.Bool  // by those, it has B-frames
 	packets       atomic.Int64 // whose headers have been read
 	large         atomic.Int64 // of those, the ones that ffmpeg read in parts
+	read          atomic.Int64 // pictures
 	opening       atomic.Pointer[opening]
 	named         atomic.Bool // its encoder has named its settings, since the dater last looked
 	untimed       atomic.Bool // its timestamps may only be a count
@@ -132,6 +133,9 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*child), op
 	}
 	if err != nil {
 		return nil, d.close(err)
+	}
+	if d.fifo != nil {
+		go d.watchPipe()
 	}
 	return d, nil
 }
@@ -238,7 +242,8 @@ func (d *decoder) next() (picture, error) {
 	p := *d.announced
 	p.arrived, d.announced = time.Now(), nil
 	p.stalled = d.stalls.until(p.arrived)
-	if (d.Stdin != nil || d.fifo != nil) && d.headed.Load() { // the next ffmpeg would have missed the header, for good
+	d.read.Add(1)
+	if d.spared() {
 		d.watchdog.Stop()
 	} else {
 		d.watchdog.Reset(sourcePatience)
@@ -260,9 +265,10 @@ func (d *decoder) next() (picture, error) {
 	if _, err := io.ReadFull(d.pictures, p.pixels.i420[half:]); err != nil {
 		return picture{}, err
 	}
+	torn := d.torn()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	p.held, p.damaged = d.holding.Picture(p.stamp, packets), d.damage.Picture(p.stamp)
+	p.held, p.damaged = d.holding.Picture(p.stamp, packets), d.damage.Picture(p.stamp) || torn
 	p.stamp, p.large = d.stretched(p.stamp), int(d.large.Load())
 	return p, nil
 }

@@ -71,7 +71,7 @@ func (c *child) close(err error) error {
 	c.kill(err)
 	c.Wait()
 	switch words := c.lastWords.String(); {
-	case context.Cause(c.life) == errSilent, context.Cause(c.life) == errOtherCodec:
+	case context.Cause(c.life) == errSilent, context.Cause(c.life) == errOtherCodec, context.Cause(c.life) == errUnreadable:
 		return context.Cause(c.life)
 	case errors.Is(err, errLate), errors.Is(err, errGrowing), errors.Is(err, errRecount), errors.Is(err, errUnmended):
 		return err

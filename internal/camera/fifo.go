@@ -1,8 +1,9 @@
 package camera
 
 import (
-	"io/fs"
+	"errors"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -18,28 +19,65 @@ func (d *decoder) holdPipe() {
 	if !strings.HasPrefix(d.source.piped(), "file:") {
 		return
 	}
-	pipe, err := os.OpenFile(d.source.Name, os.O_RDONLY|syscall.O_NONBLOCK, 0)
-	if err != nil {
-		return // ffmpeg will say why
-	}
-	d.fifo = pipe
-	if held, err := pipe.Stat(); err == nil {
-		go d.watchName(held)
+	d.fifo, _ = os.OpenFile(d.source.Name, os.O_RDONLY|syscall.O_NONBLOCK, 0) // if that fails, ffmpeg will say why
+}
+
+// spared reports whether the source is to have no watchdog, since the next ffmpeg would have missed its header for good.
+func (d *decoder) spared() bool {
+	return (d.Stdin != nil || d.fifo != nil && mayPeek) && d.headed.Load()
+}
+
+var errUnreadable = errors.New("what is written to the pipe makes no picture")
+
+// watchPipe stands in for the watchdog of a named pipe that is spared.
+func (d *decoder) watchPipe() {
+	const tick = sourcePatience / 3
+	for idle, read := time.Duration(0), d.read.Load(); d.pause(tick); {
+		if now := d.read.Load(); now != read || !d.spared() {
+			idle, read = 0, now
+			continue
+		}
+		switch idle += tick; idle {
+		case sourcePatience:
+			d.outwaitSilence()
+		case 3 * sourcePatience: // so that its writer is hung up on, and starts again with a header
+			d.kill(errUnreadable)
+		}
 	}
 }
 
-// watchName gives up a silent pipe once another has taken its name, since no watchdog may be running.
-func (d *decoder) watchName(held fs.FileInfo) {
-	for {
-		packets := d.packets.Load()
-		select {
-		case <-d.life.Done():
-			return
-		case <-time.After(sourcePatience):
-		}
-		if named, err := os.Stat(d.source.Name); err == nil && !os.SameFile(named, held) && d.packets.Load() == packets {
+// outwaitSilence holds ffmpeg still until something is written. It would swallow the
+// header of an encoder that has been started again, which is for the next ffmpeg.
+func (d *decoder) outwaitSilence() {
+	d.Process.Signal(syscall.SIGSTOP)
+	defer d.Process.Signal(syscall.SIGCONT)
+	held, _ := d.fifo.Stat()
+	for d.pause(20 * time.Millisecond) {
+		start, silent := peek(d.fifo)
+		if named, err := os.Stat(d.source.Name); beginsContainer(string(start)) || silent && err == nil && !os.SameFile(named, held) {
 			d.kill(errSilent)
+			d.Process.Kill() // before it runs again
 		}
+		if !silent {
+			return
+		}
+	}
+}
+
+// beginsContainer knows how MP4, FLV, NUT, IVF, YUV4MPEG, AVI and Matroska begin.
+func beginsContainer(start string) bool {
+	return len(start) >= 8 && start[4:8] == "ftyp" || slices.ContainsFunc(
+		[]string{"FLV\x01", "nut/multi", "DKIF", "YUV4MPEG", "RIFF", "\x1a\x45\xdf\xa3"},
+		func(signature string) bool { return strings.HasPrefix(start, signature) })
+}
+
+// pause reports whether the child is still wanted after so long.
+func (c *child) pause(d time.Duration) bool {
+	select {
+	case <-c.life.Done():
+		return false
+	case <-time.After(d):
+		return true
 	}
 }
 

@@ -15,9 +15,13 @@ import (
 	"github.com/steadycast/steadycast/internal/testkit"
 )
 
+func twoSeconds(format string) []byte {
+	return testkit.Must(exec.Command("ffmpeg", strings.Fields("-f lavfi -i testsrc2=duration=2:size=160x90 -c:v libx264 -preset ultrafast -f "+format+" -")...).Output())
+}
+
 // silentPipe returns the decoder of a named pipe whose writer has sent two seconds of video, and stays.
 func silentPipe(t *testing.T, format string) (d *decoder, writer *os.File) {
-	video := testkit.Must(exec.Command("ffmpeg", strings.Fields("-f lavfi -i testsrc2=duration=2:size=160x90 -c:v libx264 -preset ultrafast -f "+format+" -")...).Output())
+	video := twoSeconds(format)
 	pipe := filepath.Join(t.TempDir(), "pipe")
 	if err := syscall.Mkfifo(pipe, 0o600); err != nil {
 		t.Fatal(err)
@@ -42,20 +46,6 @@ func drain(d *decoder) error {
 		if _, err := d.next(); err != nil {
 			return d.close(err)
 		}
-	}
-}
-
-func TestANamedPipeWithAHeaderIsGivenUpOnlyOnceItIsReplaced(t *testing.T) {
-	t.Parallel()
-	d, writer := silentPipe(t, "flv")
-	eventually(t, "its header is heard of", d.headed.Load)
-	if testkit.Must(d.next()); d.watchdog.Stop() {
-		t.Error("it would be given up, and the next decoder would have no header")
-	}
-	os.Remove(writer.Name())
-	syscall.Mkfifo(writer.Name(), 0o600)
-	if err := drain(d); err != errSilent {
-		t.Errorf("it ended with %v", err)
 	}
 }
 

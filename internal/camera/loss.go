@@ -55,6 +55,11 @@ func (d *decoder) heedPacket(line string, pts time.Duration, gap bool) {
 	}
 }
 
+// torn reports whether a picture of pushed RTSP may be the one in which packets have just gone missing. The gap after it is heard of too late.
+func (d *decoder) torn() bool {
+	return d.source.Listen && strings.HasPrefix(d.source.Name, "rtsp") && time.Since(d.tap.Heard().Lost) < time.Second/2
+}
+
 // joinedMidway takes all that came before a connection's first packet for lost.
 func (d *decoder) joinedMidway() {
 	d.mu.Lock()

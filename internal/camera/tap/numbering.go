@@ -1,33 +1,62 @@
 package tap
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"math/bits"
+)
 
-// numbering follows the sequence numbers of RTP over TCP. A server leaves packets out for a client
-// that was slow for a moment, and may pass on the gaps and the restarts of its own source.
+// numbering follows the sequence numbers of RTP over TCP. A server leaves packets out for a client that was slow
+// for a moment, and may pass on the gaps and restarts of its own source. ffmpeg would take any oddity for
+// a loss, and drop what seems to come too late. So it gets numbers of our own, which skip just where packets are missing.
 type numbering struct {
-	begun         bool
-	newest, shift uint16
+	last     rtpPlace
+	kinds    [128]rtpKind // by payload type
+	habit    uint32       // a bit for each of the last frames, set if numbers were left out before it
+	pushed   bool
+	withhold int // frames
 }
 
-// mostMisordered is how far back a packet can be from, before its sender is taken to have begun anew (RFC 3550, A.1).
-const mostMisordered = 100
+type rtpPlace struct {
+	seen, marker bool
+	number       uint16
+	stamp        uint32
+}
 
-// skips reports whether packets are missing before one. It makes a leap back look like
-// a gap, since ffmpeg would drop all that follow as having come too late.
-func (n *numbering) skips(packet []byte) bool {
-	if len(packet) < 4 {
-		return false
+type rtpKind struct {
+	rtpPlace
+	ours uint16
+}
+
+// A server that counts its sound and its video as one leaves a few numbers out before many frames, and loses nothing.
+const habitualFrames, mostHabitual = 6, 16
+
+// take renumbers a packet. It reports whether to pass it on, and whether some are missing before it.
+func (n *numbering) take(packet []byte) (pass, lost bool) {
+	if len(packet) < 8 || packet[1] >= 192 && packet[1] <= 223 { // RTCP (RFC 5761, section 4)
+		return true, false
 	}
-	number := binary.BigEndian.Uint16(packet[2:]) + n.shift
-	step := int16(number - n.newest)
-	switch {
-	case !n.begun:
-		n.begun, step = true, 1
-	case step < -mostMisordered:
-		n.shift, number, step = n.shift+n.newest+2-number, n.newest+2, 2
+	at := rtpPlace{true, packet[1]&0x80 != 0, binary.BigEndian.Uint16(packet[2:]), binary.BigEndian.Uint32(packet[4:])}
+	kind := &n.kinds[packet[1]&0x7f]
+	if at == kind.rtpPlace {
+		return false, false
 	}
-	if binary.BigEndian.PutUint16(packet[2:], number); step > 0 {
-		n.newest = number
+	lost = kind.seen && at.number != kind.number+1 && at.number != n.last.number+1
+	if kind.marker {
+		if n.habit <<= 1; lost && at.number-kind.number <= mostHabitual {
+			n.habit |= 1
+			lost = bits.OnesCount32(n.habit) < habitualFrames
+		}
 	}
-	return step > 1
+	if at.stamp != kind.stamp {
+		n.withhold = max(n.withhold-1, 0)
+	}
+	if kind.ours++; lost {
+		kind.ours++
+	}
+	if lost && n.pushed { // ffmpeg then heeds no numbers, so the loss must show in the timestamps
+		n.withhold = 2
+	}
+	n.last, kind.rtpPlace = at, at
+	binary.BigEndian.PutUint16(packet[2:], kind.ours)
+	return n.withhold == 0, lost
 }

@@ -2,21 +2,69 @@ package tap
 
 import (
 	"encoding/binary"
+	"slices"
 	"testing"
 )
 
-func TestAGapInRTPIsNoticedAndALeapBackIsMadeOne(t *testing.T) {
-	var n numbering
-	for _, tc := range []struct {
-		sent, passed uint16
-		skips        bool
-	}{
-		{65535, 65535, false}, {0, 0, false}, {2, 2, true}, {1, 1, false}, {3, 3, false},
-		{50000, 5, true}, {50001, 6, false}, {50011, 16, true},
-	} {
-		packet := binary.BigEndian.AppendUint16([]byte{0x80, 96}, tc.sent)
-		if skips, passed := n.skips(packet), binary.BigEndian.Uint16(packet[2:]); skips != tc.skips || passed != tc.passed {
-			t.Errorf("%d was passed on as %d, after a gap: %t", tc.sent, passed, skips)
+type numbered struct {
+	kind   byte // with the marker
+	number uint16
+	stamp  uint32
+}
+
+const video, videoEnds, private, senderReport = 96, 96 | 0x80, 98, 200
+
+// passed returns the numbers that ffmpeg gets of the video, and how many losses were found.
+func passed(n numbering, packets []numbered) (numbers []uint16, losses int) {
+	for _, p := range packets {
+		packet := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16([]byte{0x80, p.kind}, p.number), p.stamp)
+		pass, lost := n.take(packet)
+		if pass && p.kind&0x7f == video {
+			numbers = append(numbers, binary.BigEndian.Uint16(packet[2:]))
 		}
+		if lost {
+			losses++
+		}
+	}
+	return numbers, losses
+}
+
+func TestRTPOverTCPSkipsANumberJustWherePacketsAreMissing(t *testing.T) {
+	for rule, tc := range map[string]struct {
+		sent   []numbered
+		want   []uint16
+		losses int
+	}{
+		"a wrap":                       {[]numbered{{video, 65535, 1}, {video, 0, 1}}, []uint16{1, 2}, 0},
+		"a gap":                        {[]numbered{{video, 7, 1}, {video, 9, 1}, {video, 10, 1}}, []uint16{1, 3, 4}, 1},
+		"a step back":                  {[]numbered{{video, 7, 1}, {video, 4, 2}, {video, 5, 2}}, []uint16{1, 3, 4}, 1},
+		"a repeat":                     {[]numbered{{video, 7, 1}, {video, 7, 1}, {video, 8, 1}}, []uint16{1, 2}, 0},
+		"other data in the count":      {[]numbered{{video, 7, 1}, {private, 8, 1}, {video, 9, 1}}, []uint16{1, 2}, 0},
+		"other data with its own":      {[]numbered{{video, 7, 1}, {private, 500, 1}, {video, 8, 1}, {private, 501, 1}}, []uint16{1, 2}, 0},
+		"a report on the same channel": {[]numbered{{video, 7, 1}, {senderReport, 6, 9}, {video, 8, 1}}, []uint16{1, 2}, 0},
+	} {
+		if got, losses := passed(numbering{}, tc.sent); !slices.Equal(got, tc.want) || losses != tc.losses {
+			t.Errorf("%s: passed on as %v, with %d losses", rule, got, losses)
+		}
+	}
+}
+
+func TestNumbersThatAreLeftOutBeforeEveryFrameAreNoLoss(t *testing.T) {
+	var sent []numbered
+	for frame := range uint16(100) {
+		sent = append(sent, numbered{videoEnds, 2 * frame, uint32(frame)})
+	}
+	if _, losses := passed(numbering{}, sent); losses >= habitualFrames {
+		t.Errorf("%d losses", losses)
+	}
+	if _, losses := passed(numbering{}, append(sent, numbered{video, 200, 100}, numbered{videoEnds, 202, 100})); losses != habitualFrames {
+		t.Error("a gap within a frame was forgiven too")
+	}
+}
+
+func TestALossInAPushedStreamLeavesAGapInItsTimestamps(t *testing.T) {
+	sent := []numbered{{video, 1, 1}, {videoEnds, 3, 1}, {videoEnds, 4, 2}, {videoEnds, 5, 3}}
+	if got, _ := passed(numbering{pushed: true}, sent); !slices.Equal(got, []uint16{1, 5}) {
+		t.Errorf("passed on as %v", got)
 	}
 }

@@ -63,6 +63,7 @@ func (r *rtsp) passIn(ffmpeg io.Writer, source io.Reader) {
 		case *base.Request:
 			if r.answered(); m.Method == base.Announce {
 				r.video.Store(int32(videoChannel(m.Body)))
+				numbers.pushed = true
 			}
 			err = c.WriteRequest(m)
 		case *base.Response:
@@ -76,10 +77,14 @@ func (r *rtsp) passIn(ffmpeg io.Writer, source io.Reader) {
 			delete(m.Header, "Range")
 			err = c.WriteResponse(m)
 		case *base.InterleavedFrame:
-			if m.Channel == int(r.video.Load()) && numbers.skips(m.Payload) {
+			pass, lost := m.Channel%2 == 0, false
+			if m.Channel == int(r.video.Load()) {
+				pass, lost = numbers.take(m.Payload)
+			}
+			if lost {
 				r.note(func(h *Heard) { h.Lost = time.Now() })
 			}
-			if r.overhear(time.Now(), m); m.Channel%2 == 0 {
+			if r.overhear(time.Now(), m); pass {
 				err = c.WriteInterleavedFrame(m, buffer)
 			}
 		}

@@ -1,0 +1,46 @@
+package camera
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/steadycast/steadycast/internal/testkit"
+)
+
+func TestANamedPipeWithAHeaderIsGivenUpOnlyOnceItIsReplaced(t *testing.T) {
+	t.Parallel()
+	d, writer := silentPipe(t, "flv")
+	eventually(t, "its header is heard of", d.headed.Load)
+	if testkit.Must(d.next()); d.watchdog.Stop() {
+		t.Error("it would be given up, and the next decoder would have no header")
+	}
+	os.Remove(writer.Name())
+	syscall.Mkfifo(writer.Name(), 0o600)
+	if err := drain(d); err != errSilent {
+		t.Errorf("it ended with %v", err)
+	}
+}
+
+func TestAnEncoderThatIsRestartedIntoAnOpenPipeIsReadFromItsHeader(t *testing.T) {
+	for _, format := range []string{"flv", "matroska", "mp4 -movflags empty_moov+frag_every_frame"} {
+		t.Run(format, func(t *testing.T) {
+			t.Parallel()
+			d, writer := silentPipe(t, format)
+			eventually(t, "its header is heard of", d.headed.Load)
+			video, ended := twoSeconds(format), make(chan error, 1)
+			go func() { ended <- drain(d) }()
+			eventually(t, "ffmpeg is held still", func() bool {
+				state, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", d.Process.Pid))
+				return strings.Contains(string(state), ") T ")
+			})
+			go writer.Write(video)
+			if err := <-ended; err != errSilent {
+				t.Fatalf("it ended with %v", err)
+			}
+			testkit.Must(Source{Name: writer.Name()}.open(t.Context())).close(nil)
+		})
+	}
+}

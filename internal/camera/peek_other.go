@@ -1,0 +1,10 @@
+//go:build !linux
+
+package camera
+
+import "os"
+
+// Only Linux can look into a pipe, so elsewhere a named one keeps its watchdog.
+const mayPeek = false
+
+func peek(*os.File) (start []byte, silent bool) { return nil, false }
