@@ -99,3 +99,63 @@ test('one relay names the others', async (t) => {
   watch.close();
   assert.deepEqual(offers.slice(0, 5), [...'bacdb']);
 });
+
+/** Watches by relay a, which names b and c. `status` is how a relay takes an offer at a time, with 0 for dead. It returns the offers. */
+async function watchByOne(t, time, { status, framesUntil = 0, connected = false }) {
+  let now = 0;
+  const offers = [];
+  t.mock.timers.enable({ apis: ['setTimeout', 'setInterval'] });
+  t.mock.method(performance, 'now', () => now);
+  t.mock.method(RTCPeerConnection.prototype, 'setRemoteDescription', async function () {
+    if (!connected) return;
+    this.connectionState = this.iceConnectionState = 'connected';
+    this.oniceconnectionstatechange();
+  });
+  t.mock.method(RTCPeerConnection.prototype, 'getStats', async () => new Map(now < framesUntil ? [[1, { type: 'inbound-rtp', framesDecoded: now }]] : []));
+  t.mock.method(globalThis, 'fetch', async (url, { method }) => {
+    const { host, pathname } = new URL(url);
+    const code = status(host, now);
+    if (method === 'POST') offers.push({ host, at: now });
+    if (!code) throw new Error('no answer');
+    if (pathname === '/api/relays') return { json: async () => ({ relays: [...'abc'].map((name) => `https://${name}`) }) };
+    return { ok: code === 201, status: code, url, headers: new Headers({ Location: '/session/1' }), text: async () => host, json: async () => ({ error: 'no' }) };
+  });
+  const watch = new PlainWatch({ camera: 'mast', relays: ['https://a'], onChange() {} });
+  for (; now < time; now += 20) {
+    t.mock.timers.tick(20);
+    await new Promise(setImmediate);
+  }
+  watch.close();
+  return { offers, hosts: offers.map(({ host }) => host).join(''), denied: watch.state.denied };
+}
+
+test('a denial by a relay that was not given is not final', async (t) => {
+  const { hosts, denied } = await watchByOne(t, 9000, { framesUntil: 1000, status: (host) => (host === 'a' ? 201 : 401) });
+  assert.deepEqual([hosts, denied], ['abca', false]);
+});
+
+test('a denial by the relay that was given is final, whatever others it has named', async (t) => {
+  const { hosts, denied } = await watchByOne(t, 20000, { framesUntil: 1000, status: (_, now) => (now < 1000 ? 201 : 401) });
+  assert.deepEqual([hosts, denied], ['abca', true]);
+});
+
+test('a pause of the camera leads to the same relay, once', async (t) => {
+  const { hosts } = await watchByOne(t, 12000, { framesUntil: 1000, connected: true, status: () => 201 });
+  assert.equal(hosts, 'aab');
+});
+
+test('a dead relay that is tried again delays the next by no more than a look', async (t) => {
+  const { offers } = await watchByOne(t, 6000, { framesUntil: 1000, connected: true, status: (host, now) => (host === 'a' && now >= 1000 ? 0 : 201) });
+  assert.ok(offers.find(({ host }) => host === 'b').at <= 4200);
+});
+
+for (const waiting of [201, 404]) {
+  test(`a player that waits for its camera after a ${waiting} learns of the others`, async (t) => {
+    const { hosts } = await watchByOne(t, 9000, { connected: true, status: (host, now) => (host === 'a' && now >= 500 ? 0 : waiting) });
+    assert.match(hosts, /b/);
+  });
+}
+
+test('a player that waits for its camera keeps to the relay that it was given, while that is there', async (t) => {
+  assert.equal((await watchByOne(t, 20000, { connected: true, status: () => 201 })).hosts, 'aaaa');
+});

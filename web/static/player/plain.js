@@ -31,6 +31,7 @@ export class PlainWatch {
   #offers = new Map(); // the Peers that await an answer, by relay, oldest first
   #hedgeAt;
   #dials = 0;
+  #named; // the relays that it was not given, once one has been asked for them
   #refusal = {};
   #frames = 0;
   #frameAt = -Infinity;
@@ -101,14 +102,19 @@ export class PlainWatch {
   }
 
   #dial() {
+    // It may be only the camera that has paused or not begun, and a relay that was not given may be out of reach.
+    const { relays } = this.#options;
+    const waiting = this.#frameAt < 0 && !this.#named?.has(this.#relay);
+    const again = (this.#frames > 0 || waiting) && this.#peer?.connection.connectionState === 'connected' && this.#named?.has(relays[this.#dials % relays.length]);
+    if (again) this.#dials = waiting ? 0 : relays.indexOf(this.#relay);
     this.#keepOnly();
     this.#frames = 0;
     this.#giveUpAt = performance.now() + 2 * PATIENCE;
-    [this.#relay, this.#peer] = this.#offer();
+    [this.#relay, this.#peer] = this.#offer(again);
   }
 
   // Only the first offer to be answered is connected, so there is never a second feed.
-  #offer() {
+  #offer(again) {
     const { relays, camera, token } = this.#options;
     const [relay, peer] = [relays[this.#dials++ % relays.length], new Peer()];
     this.#offers.set(relay, peer);
@@ -119,6 +125,7 @@ export class PlainWatch {
       url: `${relay}/whep/${encodeURIComponent(camera)}`,
       token,
       onStep: (step) => {
+        if (step === 'connected' && !this.#named) this.#askForRelays(relay); // the camera may begin after this relay is gone
         if (step !== 'answered') return;
         this.#keepOnly(peer);
         const { denied } = this.state; // by another relay
@@ -127,6 +134,9 @@ export class PlainWatch {
         [this.#relay, this.#peer] = [relay, peer];
       },
       onEnd: (refusal) => {
+        // One that was not given may only lack a key, so its denial is not the last word.
+        if (this.#named?.has(relay) && DENIALS.includes(refusal.status)) refusal = { error: refusal.error };
+        if (refusal.status === 404 && !this.#named) this.#askForRelays(relay);
         this.#offers.delete(relay);
         if (this.#offers.size) { // another may yet be answered
           peer.close();
@@ -135,7 +145,7 @@ export class PlainWatch {
           return;
         }
         this.#refusal = refusal;
-        this.#giveUpAt = this.state.denied ? Infinity : performance.now() + AFTER_REFUSAL;
+        this.#giveUpAt = this.state.denied ? Infinity : performance.now() + (again && !refusal.error ? 0 : AFTER_REFUSAL);
       },
     });
     return [relay, peer];
@@ -154,13 +164,15 @@ export class PlainWatch {
   }
 
   // Plain WHEP has no Route to name the others.
-  async #askForRelays() {
+  async #askForRelays(asked) {
     if (this.#options.relays.length >= ENOUGH_RELAYS) return;
     try {
-      const response = await fetch(`${this.#relay}/api/relays`, { headers: bearer(this.#options.token), signal: AbortSignal.timeout(2 * PATIENCE) });
+      const response = await fetch(`${asked}/api/relays`, { headers: bearer(this.#options.token), signal: AbortSignal.timeout(2 * PATIENCE) });
       const named = (await response.json()).relays.map((relay) => new Map(aliases).get(relay) ?? relay);
       const known = this.#options.relays;
-      this.learn(named.filter((relay) => !known.includes(relay)).slice(0, Math.max(0, ENOUGH_RELAYS - known.length)));
+      const others = named.filter((relay) => !known.includes(relay)).slice(0, Math.max(0, ENOUGH_RELAYS - known.length));
+      this.#named = new Set([...this.#named ?? [], ...others]);
+      this.learn(others);
     } catch {} // the next connection asks again
   }
 
@@ -172,7 +184,7 @@ export class PlainWatch {
     const now = performance.now();
     const frames = [...stats.values()].find(({ type }) => type === 'inbound-rtp')?.framesDecoded;
     if (frames > this.#frames) {
-      if (!this.#frames) this.#askForRelays();
+      if (!this.#frames) this.#askForRelays(this.#relay);
       [this.#frames, this.#frameAt, this.#giveUpAt, this.#refusal] = [frames, now, now + PATIENCE, {}];
       this.#motion.decoded();
     } else if (now >= this.#giveUpAt && !this.state.denied) {
