@@ -20,3 +20,10 @@ And timestamps that begin up to 20 s before the last connection's first are from
 **The cost.** A timer wakes 50 times a second while a source is connected. A true queue is forgiven if it forms during the very stall in which its sender is restarted, and outlives that sender where no probe shows it.
 
 **What is left.** Only the agent's own process is watched. If its ffmpeg alone is starved, or it has run for half a second without catching up, the source counts as late, and a late sender that is restarted within 3 s stays dark.
+
+## Still open: a true backlog that forms during the stall
+
+Found by a tester. A `udp://` link became 0.5 s late just as the agent was stopped for 2.3 s, and the sender was restarted meanwhile. From then on pictures were 604 ms old, and said to be 114. That was so before this fix too.
+
+The old sender's last pictures are read in one burst with the jump, so nothing says how much of their wait was ours. Keeping all of it was tried. That mends the case as `stalls_test.go` plays it, but a healthy sender is then dark for good, which is the bug above; and by the tester's runs it would not be enough on real processes.
+It needs times of arrival that a stall does not move, such as the kernel's, carried through ffmpeg to each picture. That has not been tried. `TestABacklogThatFormsDuringOurStallOutlivesItsSender` is expected to fail.

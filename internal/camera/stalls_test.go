@@ -8,6 +8,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/camera/tap"
 	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/testkit"
 )
 
 // stutter is a udp:// sender that is restarted while the agent runs only now and then.
@@ -81,5 +82,17 @@ func TestASenderThatStartsOverIsNotTakenForTheSequelOfAShortOne(t *testing.T) {
 	s := stutter{joined: time.Second, flown: 3 * time.Second, from: 200 * time.Millisecond, until: 4 * time.Second}
 	if fresh, understated := s.play(); fresh < 145 || understated > 0 {
 		t.Errorf("%d pictures passed for fresh in the end, and %d for younger than they were", fresh, understated)
+	}
+}
+
+// The old sender's last pictures are read in one burst with the jump, so nothing says how long they waited for us.
+func TestABacklogThatFormsDuringOurStallOutlivesItsSender(t *testing.T) {
+	if testkit.KnownBug(t, `passed for younger`) {
+		return
+	}
+	const before = 500 * time.Millisecond
+	s := stutter{flown: 10 * time.Second, from: -before, until: 2 * time.Second, queue: 500 * time.Millisecond, formed: before}
+	if _, understated := s.play(); understated > 0 {
+		t.Errorf("%d pictures passed for younger than they were", understated)
 	}
 }
