@@ -10,4 +10,6 @@ Found by a tester.
 
 **The test.** `TestBFramesThatNoTimestampShowsAreCounted`.
 
-**The cost.** They are now taken for up to 90 ms older than they are, as in FLV: 258, 177, 337 and 258 ms. Bare MPEG-2 that says `low_delay` is charged a frame that it does not take.
+**The cost.** They are now taken for up to 90 ms older than they are, as in FLV: 258, 177, 337 and 258 ms.
+
+**What a tester then found.** Bare MPEG-2 that says `low_delay` was charged a frame that it does not take, and so was dark at 8 frames a second. That bit is now read from each sequence extension, and believed unless B-frames come. The tester's source went from no frame to 189, and no age was understated. The test has that case, which fails without it.

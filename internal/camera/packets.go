@@ -210,6 +210,9 @@ func (f *follower) reordered(d *decoder, run int) {
 	if isMPEG2(f.codec) || f.codec == "mpeg4" { // theirs are never nested, and our decoder waits for one picture
 		held = run + 1
 	}
+	if f.headers.lowDelay && run == 0 { // then it waits for none
+		held = 0
+	}
 	d.bFrames.Store(int32(held))
 	d.outOfOrder.Store(run > 0)
 }

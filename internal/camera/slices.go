@@ -28,11 +28,16 @@ type headers struct {
 	hevc     *h265.SPS
 	pps      h265.PPS
 	prefixed bool // its units come after their lengths, and not after start codes
+	lowDelay bool // it is MPEG-2 that says it has no B-frames
 }
 
 // read takes the start of a packet, which is a keyframe's if it has parameter sets.
 func (h *headers) read(codec string, packet []byte, key bool) (slice, bool) {
 	if isMPEG2(codec) {
+		// The last one, since ffmpeg puts the stream's first before a keyframe's own.
+		if at := bytes.LastIndex(packet, []byte(startCode+"\xb3")); at >= 0 {
+			h.lowDelay = saysLowDelay(packet[at:])
+		}
 		return readMPEG2(packet)
 	}
 	if key {
@@ -186,6 +191,13 @@ func readMPEG2(packet []byte) (slice, bool) {
 	s := slice{order: f.fixed(10), orders: 1 << 10}
 	s.idr = f.fixed(3) == intra
 	return s, !f.bad
+}
+
+// saysLowDelay reads the extension that follows a sequence header (H.262 §6.2.2.3).
+func saysLowDelay(sequence []byte) bool {
+	const ofSequence = 1
+	_, extension, _ := bytes.Cut(sequence, []byte(startCode+"\xb5"))
+	return len(extension) > 5 && extension[0]>>4 == ofSequence && extension[5]&0x80 != 0
 }
 
 // isBVOP reports whether a packet of MPEG-4 is a B-frame (ISO/IEC 14496-2 §6.2.5).

@@ -13,6 +13,7 @@ func TestBFramesThatNoTimestampShowsAreCounted(t *testing.T) {
 		want          int
 	}{
 		{"clip.m2v", "-c:v mpeg2video -bf 0", 1},
+		{"clip.m2v", "-c:v mpeg2video -flags +low_delay", 0},
 		{"clip.m2v", "-c:v mpeg2video -bf 2", 3},
 		{"clip.m2v", "-c:v mpeg2video -bf 4", 5},
 		{"clip.m1v", "-c:v mpeg1video -bf 2", 3},
