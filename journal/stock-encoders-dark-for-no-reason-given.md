@@ -12,6 +12,8 @@ Found by a tester, with GStreamer.
 
 **What it cost.** Up to twice the packets for such an encoder's viewers, and two small allocations for each that is cut.
 
+**What a tester then found.** Packets of over 2,048 bytes are larger than a relay reads, so it saw only that no keyframe came, and blamed intra-refresh. That advice now names the MTU too: `TestAnEncoderWhosePacketsAreTooLargeToArriveIsToldOfItsMTU`.
+
 ## H.264 with intra-refresh: still open
 
 Such an encoder answers a request for a keyframe with a refresh, and no IDR picture. Taking a recovery point for a keyframe was weighed and not tried: a viewer would be shown undecodable frames for a whole period, at every join and change of layer, and browsers' decoders want an IDR picture to start on.

@@ -11,8 +11,9 @@ import (
 const keyframePatience = 12 * time.Second
 
 var (
-	tooLarge    = fmt.Sprintf("its packets carry over %d bytes of video, which fit no ordinary link; set its MTU to 1200", maxStockPayload)
-	noKeyframes = fmt.Sprintf("it has sent no keyframe for %v, though one is needed; turn off intra-refresh, and set its keyframe interval to 1 s", keyframePatience)
+	tooLarge = fmt.Sprintf("its packets carry over %d bytes of video, which fit no ordinary link; set its MTU to 1200", maxStockPayload)
+	// Packets that are larger than a relay reads are never seen here, and a keyframe is then lost with them.
+	noKeyframes = fmt.Sprintf("it has sent no keyframe for %v, though one is needed; turn off intra-refresh, and set its keyframe interval to 1 s and its MTU to 1200", keyframePatience)
 )
 
 // Unfit returns what a stock encoder must do otherwise for its video to be shown, if anything.

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 	"time"
 
@@ -85,5 +86,13 @@ func TestAStockEncoderWithIntraRefreshIsShown(t *testing.T) {
 	b := publish(t, new(media.Camera), 1)
 	if b.sendH264(10*second, func(int) []byte { return picture(nonIDR, 1200) }) == 0 {
 		t.Error("no viewer could start, though every picture is a recovery point")
+	}
+}
+
+func TestAnEncoderWhosePacketsAreTooLargeToArriveIsToldOfItsMTU(t *testing.T) {
+	b := publish(t, new(media.Camera), 1)
+	b.sendH264(20*second, func(int) []byte { return picture(nonIDR, 300) }) // only its small frames come
+	if why := b.Unfit(b.now); !strings.Contains(why, "MTU") {
+		t.Errorf("the operator is told %q", why)
 	}
 }
