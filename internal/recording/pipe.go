@@ -16,6 +16,7 @@ var ErrStalled = errors.New("the recording's end is not saved, since its reader 
 type pipe struct {
 	out    io.Writer
 	pieces atomic.Int64 // that it has taken
+	linger func() bool  // or nil
 }
 
 // asPipe returns nil if out is a file on a disk.
@@ -45,10 +46,10 @@ func (p *pipe) Write(data []byte) (written int, err error) {
 	return written, nil
 }
 
-// await reports whether done was closed before the reader had stalled for longer than the backlog lasts.
+// await reports whether done was closed before the reader had stalled for too long.
 func (p *pipe) await(done <-chan struct{}) bool {
-	const patience = 10 // seconds, counted one by one, so that a pause of this process is only one
-	for idle, before := 0, p.pieces.Load(); idle < patience; idle++ {
+	const patience, lingering = 10, 60 // seconds, counted one by one, so that a pause of this process is only one
+	for idle, before := 0, p.pieces.Load(); idle < patience || idle < lingering && p.linger != nil && p.linger(); idle++ {
 		select {
 		case <-done:
 			return true

@@ -42,3 +42,24 @@ func TestAPipeIsWaitedForOnlyWhileItIsRead(t *testing.T) {
 		})
 	}
 }
+
+func TestAStalledReaderIsWaitedForAMinuteUnlessASignalComes(t *testing.T) {
+	for _, tc := range []struct {
+		stall, signal, ends time.Duration
+		want                error
+	}{
+		{50 * time.Second, time.Hour, 50 * time.Second, nil},
+		{time.Hour, time.Hour, time.Minute, ErrStalled},
+		{time.Hour, 0, 10 * time.Second, ErrStalled},
+		{time.Hour, 20 * time.Second, 20 * time.Second, ErrStalled},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			r, start := &Recorder{frames: make(chan client.Frame), done: make(chan struct{}), pipe: new(pipe)}, time.Now()
+			defer time.AfterFunc(tc.stall, func() { close(r.done) }).Stop()
+			r.LingerWhile(func() bool { return time.Since(start) < tc.signal })
+			if _, err := r.Close(); err != tc.want || time.Since(start) != tc.ends {
+				t.Errorf("with a stall of %v and a signal at %v, it gave %v after %v", tc.stall, tc.signal, err, time.Since(start))
+			}
+		})
+	}
+}

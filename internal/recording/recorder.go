@@ -77,6 +77,13 @@ func (r *Recorder) NeedsKeyframe() bool { return r.broken.Load() && len(r.frames
 // Failed returns a channel that is closed if recording stops before Close, which says why.
 func (r *Recorder) Failed() <-chan struct{} { return r.done }
 
+// LingerWhile has Close wait a minute for a pipe's stalled reader, and not ten seconds, so long as unhurried says so.
+func (r *Recorder) LingerWhile(unhurried func() bool) {
+	if r.pipe != nil {
+		r.pipe.linger = unhurried
+	}
+}
+
 // Close finishes the file, after the last Add. It returns how many frames the
 // disk was too slow for.
 func (r *Recorder) Close() (dropped int, err error) {
