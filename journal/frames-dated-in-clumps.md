@@ -9,3 +9,8 @@ Found by a tester, with a Go publisher whose `Captured` went in steps of 100 ms,
 **Test.** `TestFramesThatAreDatedInClumpsHaveTheirTrueRate` fails without it.
 
 **What it cost.** Such a layer's rate is still wrong for its first four clumps. A source that only begins to clump later loses the memory of its busiest scene, once.
+
+**What a tester then found.** Frames that are dated as each is encoded are 3 to 8 ms apart, which was not taken for a clump, so 960 kbps read as 3,400 to 7,700. Now six runs in a row of three frames or more, under 10 ms apart and each followed by a wait of twice its length, are a habit too.
+`TestClumpsWhoseFramesAreSomeMillisecondsApartHaveTheirTrueRate` fails without it. At 3 and 5 ms the tester's publisher reads 961 kbps. At 8 ms, on a busy host, it still read up to 1,570, and its viewer had the top layer.
+
+A camera of over 100 frames a second looks the same if it loses over half of them in just that rhythm. Its rate is then read too low, until 64 frames in a row have come and the meter starts again: `TestAFastCameraThatLosesFramesIsNotTakenForClumps`, `TestAFastCameraThatWasTakenForClumpsSoonHasItsTrueRate`.

@@ -11,6 +11,9 @@ const (
 	sameDate = 2 * time.Millisecond
 	// So many clumps of three frames or more, with under habitBreak steps between them, are the source's habit.
 	habit, habitBreak = 4, 4
+	// Frames under closeDate apart may have been read together, and dated as each was encoded. Or they are
+	// a fast camera's, of which some were lost. So it takes closeHabit such clumps, with nothing between them.
+	closeDate, closeHabit = 10 * time.Millisecond, 6
 	// No source's clumps are larger than mostInClump frames.
 	mostInClump = 64
 )
@@ -23,18 +26,44 @@ type clump struct {
 	lasted            time.Duration
 
 	seen, since int // clumps lately, and steps since the last
+
+	within time.Duration // a shorter step does not end a clump
+	close  closeRun
+}
+
+// closeRun is the frames that have come under closeDate apart.
+type closeRun struct {
+	steps, seen int
+	lasted      time.Duration
+}
+
+// note reports whether a step shows that such runs, each with a far longer wait after it, are a habit.
+func (r *closeRun) note(lasted time.Duration) bool {
+	switch {
+	case lasted <= 0:
+	case lasted < closeDate:
+		r.steps, r.lasted = r.steps+1, r.lasted+lasted
+	case r.steps >= 2 && lasted > 2*r.lasted:
+		*r = closeRun{seen: r.seen + 1}
+	default:
+		*r = closeRun{}
+	}
+	return r.seen == closeHabit
 }
 
 // step ends the frame being counted.
 func (m *Meter) step(lasted time.Duration) {
 	c := &m.clump
 	if c.seen < habit {
-		if !c.note(lasted) {
+		within := sameDate
+		if c.close.note(lasted) {
+			within = max(closeDate, lasted/4) // a frame can take longer to encode than these did
+		} else if !c.note(lasted) {
 			m.endFrame(lasted)
 			return
 		}
 		// What has been measured is wrong.
-		*m = Meter{heard: m.heard, declared: m.declared, keyframe: m.keyframe, before: m.before, clump: clump{seen: habit}}
+		*m = Meter{heard: m.heard, declared: m.declared, keyframe: m.keyframe, before: m.before, clump: clump{seen: habit, within: within}}
 		return
 	}
 	if lasted <= 0 {
@@ -45,7 +74,7 @@ func (m *Meter) step(lasted time.Duration) {
 	} else {
 		c.deltas += m.size
 	}
-	if lasted < max(sameDate, m.interval/4) && c.frames < mostInClump {
+	if lasted < max(c.within, m.interval/4) && c.frames < mostInClump {
 		return
 	}
 	for i := range c.frames {
@@ -56,7 +85,11 @@ func (m *Meter) step(lasted time.Duration) {
 		}
 		m.endFrame(c.lasted / time.Duration(c.frames))
 	}
-	*c = clump{seen: habit}
+	if c.frames == mostInClump && c.within > sameDate { // it is a fast camera after all
+		*m = Meter{heard: m.heard, declared: m.declared, keyframe: m.keyframe, before: m.before}
+		return
+	}
+	*c = clump{seen: habit, within: c.within}
 }
 
 // note reports whether a step shows that clumps are a habit.

@@ -32,3 +32,57 @@ func TestFramesThatAreDatedInClumpsHaveTheirTrueRate(t *testing.T) {
 		}
 	}
 }
+
+func TestClumpsWhoseFramesAreSomeMillisecondsApartHaveTheirTrueRate(t *testing.T) {
+	const interval, size = time.Second / 30, 4000
+	for _, frames := range []int{3, 4, 6} {
+		for _, gap := range []time.Duration{3 * time.Millisecond, 5 * time.Millisecond, 8 * time.Millisecond} {
+			for seed := range uint64(20) {
+				random := rand.New(rand.NewPCG(seed, 0))
+				var m Meter
+				for i := range 600 {
+					at := time.Second + time.Duration(i-i%frames)*interval + time.Duration(i%frames)*gap + time.Duration(random.Int64N(int64(gap/3)))
+					now := units.Instant(0).Add(at)
+					m.Add(now, Timestamp(0).Add(at), size, i%100 == 0)
+					if rung, want := m.Rung(now), units.Bytes(size).Over(interval); i >= 120 && (rung.Rate < want.Times(0.9) || rung.Rate > want.Times(1.1)) {
+						t.Fatalf("%d frames %v apart, with seed %d, frame %d: the rate is %v, not %v", frames, gap, seed, i, rung.Rate, want)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestAFastCameraThatLosesFramesIsNotTakenForClumps(t *testing.T) {
+	const interval, size = time.Second / 120, 4000
+	for seed := range uint64(50) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var m Meter
+		for i := 0; i < 7200; i++ {
+			if random.IntN(10) == 0 {
+				i += 2 + random.IntN(10)
+			}
+			at := time.Second + time.Duration(i)*interval
+			now := units.Instant(0).Add(at)
+			m.Add(now, Timestamp(0).Add(at), size, false)
+			if m.clump.seen == habit {
+				t.Fatalf("with seed %d, it is at frame %d", seed, i)
+			}
+		}
+	}
+}
+
+func TestAFastCameraThatWasTakenForClumpsSoonHasItsTrueRate(t *testing.T) {
+	const interval, size = time.Second / 120, 4000
+	var m Meter
+	var now units.Instant
+	for i := range 1440 {
+		if at := time.Second + time.Duration(i)*interval; i >= 1200 || i%12 < 3 {
+			now = units.Instant(0).Add(at)
+			m.Add(now, Timestamp(0).Add(at), size, false)
+		}
+	}
+	if rung, want := m.Rung(now), units.Bytes(size).Over(interval); rung.Rate < want.Times(0.95) || rung.Rate > want.Times(1.05) {
+		t.Errorf("the rate is %v, not %v", rung.Rate, want)
+	}
+}
