@@ -15,6 +15,8 @@ type turnover struct {
 	all, pool departures
 	// filled says that a ramp has found the link full. Other relays' members have then found so too, and give way.
 	filled bool
+	// least is the smallest that the pool has been. The link carried so many, so those who came later take nothing off its capacity when they go.
+	least float64
 }
 
 // departures is so many members, of whom some had begun here.
@@ -47,8 +49,9 @@ func (g *Group) HangsUp(now units.Instant, m *Member) {
 		return
 	}
 	g.cut.turnover.pool.add(m)
-	if !g.obeysOperator() { // it is for ramps to say what the link now has for each
+	if t := &g.cut.turnover; !g.obeysOperator() && g.lastSize-1 < t.least { // it is for ramps to say what the link now has for each
 		g.link.scale((g.lastSize - 1) / g.lastSize)
+		t.least = g.lastSize - 1
 	}
 	g.lastSize--
 }
@@ -65,6 +68,7 @@ func (g *Group) resizeApart(size int) {
 	g.lastSize = float64(max(size, g.tallies.of(g.self).Demand.Size, 1)) // some may have begun elsewhere since, and moved here
 	if grown := min(float64(back), g.lastSize-was); grown > 0 {
 		g.link.scale((was + grown) / was)
+		g.cut.turnover.least += grown
 	}
 }
 

@@ -41,3 +41,21 @@ func TestTheRoomOfThoseWhoMoveToAnotherRelayWithoutTheBusIsNotGivenAway(t *testi
 		t.Errorf("layers %v fill %.2f", layers(w.viewers), w.fill(l))
 	}
 }
+
+func TestOneWhoComesAndGoesWithoutTheBusTakesNothingOffTheCapacity(t *testing.T) {
+	w, l := newWorld().address(60*mbps), &link{rate: 21 * mbps}
+	w.groups = w.groups[:1]
+	g, stay := w.groups[0], w.join(11, l)
+	w.run(time.Minute)
+	w.away = true
+	w.run(10 * time.Second)
+	for visit := range 25 {
+		v := w.join(1, l)[0]
+		w.run(3 * time.Second)
+		g.HangsUp(w.now, &v.Member)
+		g.Leave(&v.Member)
+		if w.viewers = w.viewers[:len(stay)]; layers(stay)[0] > 0 {
+			t.Fatalf("after visit %d the others' layers are %v, and the capacity is %v", visit, layers(stay), g.link.Capacity.Rate)
+		}
+	}
+}

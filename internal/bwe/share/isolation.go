@@ -39,6 +39,7 @@ type isolation struct {
 func (g *Group) cutOff(now units.Instant) {
 	begun, own := g.among(now, (*Member).begunHere), g.among(now, (*Member).added)
 	g.cut = isolation{hold: g.beginHold(now), portion: g.takePortion(begun), whole: int(g.lastSize), own: own}
+	g.cut.turnover.least = g.lastSize
 	for m := range g.each {
 		m.sized = m.counted
 	}
