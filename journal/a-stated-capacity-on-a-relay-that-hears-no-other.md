@@ -50,6 +50,8 @@ Found by a simulation of this fix, and still open. Both scenarios are expected t
 
 The cause has not been traced, and no fix was tried. The place to look is `Group.isolate`, where a group drops all that it counted while it was apart.
 
-**What a tester then found.** Where the link is thinner than stated, each hang-up took a share off the capacity that ramps had read, and no newcomer put one back. So one viewer who came and went every 3 s pushed up to nine of the other eleven to the base layer.
+## One who comes and goes
+
+Found by a tester of this fix. Where the link is thinner than stated, each hang-up took a share off the capacity that ramps had read, and no newcomer put one back. So one viewer who came and went every 3 s pushed up to nine of the other eleven to the base layer.
 Now a share is taken off only when the pool gets smaller than it has been since NATS went. Going by its size at the last ramp was tried first, and still wore the capacity down by a fifth, since that is a mean of many ramps.
 `TestOneWhoComesAndGoesWithoutTheBusTakesNothingOffTheCapacity` fails without it. The room of newcomers who leave is now given out as soon as they have.
