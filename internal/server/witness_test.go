@@ -106,9 +106,18 @@ func TestACameraThatBeginsBeforeItsRelayHasMissedABeatGetsNo404(t *testing.T) {
 	eventually(t, "ready", func() bool { return f.playerGets(home, "crane") == http.StatusNotFound })
 	bareEncoder{offer: "ffmpeg", path: "/whip/drone?insist=1", payloadType: 106, layers: []int{1}}.publish(f, home)
 	f.awaitListed(home, "drone")
+	eventually(t, "the relays find each other", func() bool { return len(f.overview(other).Relays) == 2 })
+	time.Sleep(200 * time.Millisecond) // for so long a peer's answer may be old
 	eventually(t, "it is found, and one that nobody publishes is not", func() bool {
-		return f.playerGets(other, "crane") == http.StatusNotFound && f.playerGets(other, "drone") < http.StatusBadRequest &&
-			f.playerGets(other, "crane") == http.StatusNotFound
+		asked := time.Now()
+		if f.playerGets(other, "crane") != http.StatusNotFound {
+			return false
+		}
+		status := f.playerGets(other, "drone")
+		if status == http.StatusNotFound && time.Since(asked) < 500*time.Millisecond { // a peer that is slower is not waited for
+			t.Fatal("a camera that is live got a 404")
+		}
+		return status < http.StatusBadRequest && f.playerGets(other, "crane") == http.StatusNotFound
 	})
 }
 

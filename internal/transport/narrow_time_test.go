@@ -44,6 +44,17 @@ func onALane(largest int) (viewer *Endpoint, far *peer, step func()) {
 	}
 }
 
+// On real sockets the host's stalls must be allowed for, so it is here that the time is held.
+func TestAViewerLeavesANarrowPathNoLaterThanItDid(t *testing.T) {
+	viewer, far, step := onALane(1000)
+	began := viewer.now
+	for far.largestSent = 1200; viewer.fallback.blocked == 0; step() {
+		if viewer.now.Sub(began) > 4*time.Second {
+			t.Fatal("it is still on UDP")
+		}
+	}
+}
+
 // journal/small-mtu.md says why this is open.
 func TestAViewerLeavesANarrowPathInTime(t *testing.T) {
 	for name, tc := range map[string]struct {
