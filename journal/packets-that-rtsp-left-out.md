@@ -16,3 +16,7 @@ Found by a tester.
 Now only the video's own gaps count, a step back is one, and numbers that are left out before a fifth of the frames are a habit and no loss (`TestNumbersThatAreLeftOutBeforeEveryFrameAreNoLoss`). Behind such a server the loss of a few packets between two frames is not noticed by these numbers.
 
 They also showed that RTSP which is pushed over TCP still gave 180 garbled frames. It can have no queue of two, since its transport is not known yet, and that would take UDP's reordering for loss. So the tap withholds the rest of that frame and the next, which leaves a gap in the timestamps (`TestALossInAPushedStreamLeavesAGapInItsTimestamps`), and no picture is sent for half a second, which covers the torn one. That last rule was checked only with real processes.
+
+**A second tester** found that two swapped packets now counted as losses, and that a server which began to lose often passed for one with a habit. A swap is now passed on as one, and a server that has numbered 32 frames in a row truly is never forgiven (`TestAServerThatHasNumberedTrulyIsNotForgivenFrequentLosses`). Their cases then had no gap for the swap, and no old or garbled frame for the losses.
+
+**What is left.** A server that loses so from its first second, and one whose shared count begins late, cannot be told from their opposites by their numbers. `TestAServersHabitIsToldFromItsLosses` is expected to fail. The second is new with this fix, and is dark where the first would be wrong. So is a server whose packets are often out of order by more than one place.

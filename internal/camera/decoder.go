@@ -52,7 +52,7 @@ type decoder struct {
 	outOfOrder    atomic.Bool  // by those, it has B-frames
 	packets       atomic.Int64 // whose headers have been read
 	large         atomic.Int64 // of those, the ones that ffmpeg read in parts
-	read          atomic.Int64 // pictures
+	turns         atomic.Int64 // odd while a picture is awaited
 	opening       atomic.Pointer[opening]
 	named         atomic.Bool // its encoder has named its settings, since the dater last looked
 	untimed       atomic.Bool // its timestamps may only be a count
@@ -233,6 +233,8 @@ func (d *decoder) announce() error {
 }
 
 func (d *decoder) next() (picture, error) {
+	d.turns.Add(1)
+	defer d.turns.Add(1)
 	if err := d.announce(); err != nil {
 		return picture{}, err
 	}
@@ -242,7 +244,6 @@ func (d *decoder) next() (picture, error) {
 	p := *d.announced
 	p.arrived, d.announced = time.Now(), nil
 	p.stalled = d.stalls.until(p.arrived)
-	d.read.Add(1)
 	if d.spared() {
 		d.watchdog.Stop()
 	} else {

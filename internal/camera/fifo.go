@@ -31,17 +31,18 @@ var errUnreadable = errors.New("what is written to the pipe makes no picture")
 
 // watchPipe stands in for the watchdog of a named pipe that is spared.
 func (d *decoder) watchPipe() {
-	const tick = sourcePatience / 3
-	for idle, read := time.Duration(0), d.read.Load(); d.pause(tick); {
-		if now := d.read.Load(); now != read || !d.spared() {
-			idle, read = 0, now
+	const tick, silence, useless = 100 * time.Millisecond, 400 * time.Millisecond, 4 * time.Second
+	for idle, turns := time.Duration(0), d.turns.Load(); d.pause(tick); {
+		if now := d.turns.Load(); now != turns || now%2 == 0 || !d.spared() {
+			idle, turns = 0, now
 			continue
 		}
-		switch idle += tick; idle {
-		case sourcePatience:
-			d.outwaitSilence()
-		case 3 * sourcePatience: // so that its writer is hung up on, and starts again with a header
+		switch idle += tick; { // a silence counts as one tick
+		case idle >= useless:
+			d.fifo.Close() // first, so that its writer is hung up on with nothing left in the pipe, and starts again with a header
 			d.kill(errUnreadable)
+		case idle >= silence && asleep(d.Process.Pid):
+			d.outwaitSilence()
 		}
 	}
 }

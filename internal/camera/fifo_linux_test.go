@@ -1,11 +1,13 @@
 package camera
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/steadycast/steadycast/internal/testkit"
 )
@@ -42,5 +44,25 @@ func TestAnEncoderThatIsRestartedIntoAnOpenPipeIsReadFromItsHeader(t *testing.T)
 			}
 			testkit.Must(Source{Name: writer.Name()}.open(t.Context())).close(nil)
 		})
+	}
+}
+
+func TestAWriterWhoseHeaderWasSwallowedIsHungUpOn(t *testing.T) {
+	t.Parallel()
+	d, writer := silentPipe(t, "flv")
+	eventually(t, "its header is heard of", d.headed.Load)
+	refused := make(chan error, 1)
+	go func() {
+		for {
+			if _, err := writer.Write(make([]byte, 15)); err != nil { // an empty tag
+				refused <- err
+				return
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+	}()
+	drain(d)
+	if err := <-refused; !errors.Is(err, syscall.EPIPE) {
+		t.Error(err)
 	}
 }

@@ -1,6 +1,8 @@
 package camera
 
 import (
+	"bytes"
+	"fmt"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -21,4 +23,10 @@ func peek(pipe *os.File) (start []byte, silent bool) {
 	raw.Control(func(fd uintptr) { _, err = unix.Tee(int(fd), scratch[1], len(start), unix.SPLICE_F_NONBLOCK) })
 	n, _ := unix.Read(scratch[0], start)
 	return start[:max(n, 0)], err == unix.EAGAIN || err == unix.EINTR
+}
+
+// asleep reports whether a process waits for something other than a core.
+func asleep(pid int) bool {
+	state, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	return err != nil || bytes.Contains(state, []byte(") S "))
 }

@@ -8,3 +8,5 @@ import "os"
 const mayPeek = false
 
 func peek(*os.File) (start []byte, silent bool) { return nil, false }
+
+func asleep(int) bool { return false }

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"slices"
 	"testing"
+
+	"github.com/steadycast/steadycast/internal/testkit"
 )
 
 type numbered struct {
@@ -38,6 +40,7 @@ func TestRTPOverTCPSkipsANumberJustWherePacketsAreMissing(t *testing.T) {
 		"a wrap":                       {[]numbered{{video, 65535, 1}, {video, 0, 1}}, []uint16{1, 2}, 0},
 		"a gap":                        {[]numbered{{video, 7, 1}, {video, 9, 1}, {video, 10, 1}}, []uint16{1, 3, 4}, 1},
 		"a step back":                  {[]numbered{{video, 7, 1}, {video, 4, 2}, {video, 5, 2}}, []uint16{1, 3, 4}, 1},
+		"two that are swapped":         {[]numbered{{video, 7, 1}, {video, 9, 1}, {video, 8, 1}, {video, 10, 1}}, []uint16{1, 3, 2, 4}, 1},
 		"a repeat":                     {[]numbered{{video, 7, 1}, {video, 7, 1}, {video, 8, 1}}, []uint16{1, 2}, 0},
 		"other data in the count":      {[]numbered{{video, 7, 1}, {private, 8, 1}, {video, 9, 1}}, []uint16{1, 2}, 0},
 		"other data with its own":      {[]numbered{{video, 7, 1}, {private, 500, 1}, {video, 8, 1}, {private, 501, 1}}, []uint16{1, 2}, 0},
@@ -62,9 +65,40 @@ func TestNumbersThatAreLeftOutBeforeEveryFrameAreNoLoss(t *testing.T) {
 	}
 }
 
+func TestAServerThatHasNumberedTrulyIsNotForgivenFrequentLosses(t *testing.T) {
+	var sent []numbered
+	for frame := range uint16(140) {
+		if frame < 40 || frame%4 != 0 {
+			sent = append(sent, numbered{videoEnds, frame, uint32(frame)})
+		}
+	}
+	if _, losses := passed(numbering{}, sent); losses != 25 {
+		t.Errorf("%d losses of 25", losses)
+	}
+}
+
 func TestALossInAPushedStreamLeavesAGapInItsTimestamps(t *testing.T) {
 	sent := []numbered{{video, 1, 1}, {videoEnds, 3, 1}, {videoEnds, 4, 2}, {videoEnds, 5, 3}}
 	if got, _ := passed(numbering{pushed: true}, sent); !slices.Equal(got, []uint16{1, 5}) {
 		t.Errorf("passed on as %v", got)
+	}
+}
+
+// The numbers are the same in both, so the tap can only guess.
+func TestAServersHabitIsToldFromItsLosses(t *testing.T) {
+	if testkit.KnownBug(t, `losses were found`) {
+		return
+	}
+	for rule, tc := range map[string]struct {
+		from  uint16
+		loses bool
+	}{"it loses packets from the start": {0, true}, "its sound, which it counts with its video, begins late": {40, false}} {
+		var sent []numbered
+		for frame := range uint16(140) {
+			sent = append(sent, numbered{videoEnds, frame + max(frame, tc.from), uint32(frame)})
+		}
+		if _, losses := passed(numbering{}, sent); losses > habitualFrames != tc.loses {
+			t.Errorf("%s: %d losses were found", rule, losses)
+		}
 	}
 }
