@@ -14,3 +14,5 @@ Found by a tester, with a Go publisher whose `Captured` went in steps of 100 ms,
 `TestClumpsWhoseFramesAreSomeMillisecondsApartHaveTheirTrueRate` fails without it. At 3 and 5 ms the tester's publisher reads 961 kbps. At 8 ms, on a busy host, it still read up to 1,570, and its viewer had the top layer.
 
 A camera of over 100 frames a second looks the same if it loses over half of them in just that rhythm. Its rate is then read too low, until 64 frames in a row have come and the meter starts again: `TestAFastCameraThatLosesFramesIsNotTakenForClumps`, `TestAFastCameraThatWasTakenForClumpsSoonHasItsTrueRate`.
+
+**What is left.** Frames that are 10 ms or more apart within a clump are not taken for one, which may be what that host did. `TestClumpsWhoseFramesAreFurtherApartHaveTheirTrueRate` is expected to fail.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/testkit"
 	"github.com/steadycast/steadycast/internal/units"
 )
 
@@ -50,6 +51,23 @@ func TestClumpsWhoseFramesAreSomeMillisecondsApartHaveTheirTrueRate(t *testing.T
 				}
 			}
 		}
+	}
+}
+
+func TestClumpsWhoseFramesAreFurtherApartHaveTheirTrueRate(t *testing.T) {
+	if testkit.KnownBug(t, `the rate is`) {
+		return
+	}
+	const interval, gap, size = time.Second / 30, 11 * time.Millisecond, 4000
+	var m Meter
+	var now units.Instant
+	for i := range 600 {
+		at := time.Second + time.Duration(i-i%4)*interval + time.Duration(i%4)*gap
+		now = units.Instant(0).Add(at)
+		m.Add(now, Timestamp(0).Add(at), size, i%100 == 0)
+	}
+	if got, want := m.Rung(now).Rate, units.Bytes(size).Over(interval); got > want.Times(1.1) {
+		t.Errorf("the rate is %v, not %v", got, want)
 	}
 }
 
