@@ -22,6 +22,9 @@ While lists are made by asking, a camera that has ended stays in them for 2 s, a
 And an offer that waited for its 404 held a place of its token's, so that a live camera could get 429. It now waits with none.
 `TestACameraWithNoVideoIsNotListedForStandingByOnARelayThatIsOffTheBus` and `TestAnOfferThatWaitsForIts404HoldsNoPlaceOfItsTokens` fail without those mends.
 
+**A tester of that mend** found that it also asked peers that were taken for dead. With one relay off the bus and another silent, a list took 1 s every 3 s, for as long as that lasted.
+Those that the list names as `unreached` are now left out: `TestAListDoesNotWaitForTheIdleCamerasOfARelayThatIsTakenForDead`. Lists still wait until the silence is noticed.
+
 ## Still open
 
 - A camera that has no session on this side of a cut gets 404 (`TestACameraThatIsWhollyBeyondACutGetsNo404`, expected to fail). No fix is possible: a relay that is cut off with a live camera, and one that died with its camera,

@@ -35,7 +35,7 @@ func (s *Server) findAliases() {
 			}
 		}
 		if len(astray) > 0 && !s.sample.Load().snapshot.Isolated {
-			s.canvassed(false, false, astray) // so that its dead cameras are forgotten though nobody asks for a list
+			s.canvassed(false, false, astray, nil) // so that its dead cameras are forgotten though nobody asks for a list
 		}
 	}
 }

@@ -42,7 +42,7 @@ func (s *Server) withoutBus(o relay.Outlook) (relay.Catalogue, []session.Address
 	if !o.Isolated && len(o.Astray)+len(o.Doubted)+len(o.Heirs) == 0 {
 		return o.Catalogue, nil
 	}
-	c := s.canvassed(o.Isolated, len(o.Astray) > 0, union(nil, slices.Concat(o.Astray, o.Doubted, o.Heirs)))
+	c := s.canvassed(o.Isolated, len(o.Astray) > 0, union(nil, slices.Concat(o.Astray, o.Doubted, o.Heirs)), o.Unreached)
 	if o.Isolated {
 		// What is believed of one that is mute as well is as old as the loss of the Bus. The list names it as unreached.
 		return o.Without(o.Unwatched).Corrected(s.addrs.URL, c.said).With(c.about).With(c.before), c.mute
@@ -54,7 +54,7 @@ func (s *Server) withoutBus(o relay.Outlook) (relay.Catalogue, []session.Address
 }
 
 // canvassed returns the canvass, which it repeats if it is old or has left out a peer that is astray. One of them may be deaf to the Bus.
-func (s *Server) canvassed(isolated, deaf bool, astray []session.Address) canvassing {
+func (s *Server) canvassed(isolated, deaf bool, astray, unreached []session.Address) canvassing {
 	c := &s.canvass
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -68,6 +68,8 @@ func (s *Server) canvassed(isolated, deaf bool, astray []session.Address) canvas
 			peers, _ = s.roll.take(s)
 		} else if deaf { // it expects every camera that stands by on it, and only that camera's relay can say that it is idle
 			rest, _ = s.roll.take(s)
+			// Every round would wait for one that is taken for dead.
+			rest = slices.DeleteFunc(slices.Clone(rest), func(peer session.Address) bool { return slices.Contains(unreached, peer) })
 		}
 		recent, next := time.Since(c.at) < 2*canvassEvery, s.canvassOf(peers, rest)
 		if recent && len(next.mute) > 0 {

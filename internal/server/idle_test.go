@@ -30,3 +30,27 @@ func TestACameraWithNoVideoIsNotListedForStandingByOnARelayThatIsOffTheBus(t *te
 		t.Errorf("the list is %v", listed)
 	}
 }
+
+func TestAListDoesNotWaitForTheIdleCamerasOfARelayThatIsTakenForDead(t *testing.T) {
+	s := &Server{life: t.Context(), peers: whip.NewDialer(shunning{t, "dead"}, nil)}
+	s.sample.Store(&sample{})
+	later := time.Now().Add(time.Hour) // so that no loop is asked
+	s.testimony.at, s.roll.at, s.roll.answer = later, later, []session.Address{"http://dead", "http://deaf"}
+	s.withoutBus(relay.Outlook{Astray: []session.Address{"http://deaf"}, Unreached: []session.Address{"http://dead"}})
+	if s.roll.answer[0] != "http://dead" {
+		t.Errorf("the roll, which others read, became %v", s.roll.answer)
+	}
+}
+
+// shunning fails a test that asks one host.
+type shunning struct {
+	t    *testing.T
+	host string
+}
+
+func (s shunning) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Host == s.host {
+		s.t.Errorf("%s was asked", s.host)
+	}
+	return testifying{r.URL.Host: "{}"}.RoundTrip(r)
+}
