@@ -84,9 +84,21 @@ func secretPassesForHost(address string) bool {
 	return strings.ContainsAny(address[:strings.LastIndexByte(address, '@')+1], "/?#")
 }
 
+// secretIsSplit reports whether a list reads as one address with a comma in its token: a bare name, and then the rest with no scheme.
+func secretIsSplit(addresses []string) bool {
+	for i := 1; i < len(addresses); i++ {
+		bare := !strings.ContainsAny(strings.Replace(addresses[i-1], "://", "", 1), ":@")
+		if bare && strings.Contains(addresses[i], "@") && !strings.Contains(addresses[i], "://") {
+			return true
+		}
+	}
+	return false
+}
+
 // Connect returns a Bus even if NATS is down, since video does not need it.
 func Connect(c Config) (*Bus, error) {
-	if slices.ContainsFunc(strings.Split(strings.Join(c.URLs, ","), ","), secretPassesForHost) {
+	addresses := strings.Split(strings.Join(c.URLs, ","), ",")
+	if slices.ContainsFunc(addresses, secretPassesForHost) || secretIsSplit(addresses) {
 		return nil, fmt.Errorf("NATS: %w", errNoURL)
 	}
 	b := &Bus{
