@@ -13,3 +13,6 @@ Found by a tester.
 **The cost.** One more small request every 2 s for each open page.
 
 **A tester of the fix** found the same behind a proxy that puts `localhost` in `Host`. A page that is not itself on a loopback address now learns of no relay on one (`web/test/list.test.js`).
+
+**Another** found that the inspector's page still gave that address to its players, which took the token there and got no session. The list of cameras is now sifted in the same way, and a camera with no relay left is asked for at the page's own address (the same file of tests).
+Any other name that a proxy puts in `Host`, such as `backend`, cannot be told from a true one. A relay behind such a proxy needs `--url`.

@@ -45,9 +45,17 @@ export const homeRelays = aliases.length ? aliases.map(([, alias]) => alias) : [
 
 const isLocal = (address) => /^https?:\/\/(localhost|127\.[\d.]+|\[::1\])(:|\/|$)/.test(address);
 
+// A relay with no name takes it from the request, in which a proxy may have put localhost. Here that is another machine.
+const isMisnamed = (address) => isLocal(address) && !isLocal(location.href);
+
 export function learnRelays(addresses) {
-  // A relay with no name takes it from the request, in which a proxy may have put localhost. Here that is another machine.
-  relays.push(...new Set(addresses.filter((address) => !relays.includes(address) && (isLocal(location.href) || !isLocal(address)))));
+  relays.push(...new Set(addresses.filter((address) => !relays.includes(address) && !isMisnamed(address))));
+}
+
+/** Returns a camera's listing with only the relays that a player may dial. It dials one that has an alias by that. */
+function dialable(camera) {
+  const left = camera.relays.filter((relay) => !isMisnamed(new Map(aliases).get(relay) ?? relay));
+  return left.length === camera.relays.length ? camera : { ...camera, relays: left.length ? left : homeRelays };
 }
 
 /** Asks for the cluster's relays. A failure is left to the next request to report. */
@@ -83,7 +91,7 @@ export async function listCameras(query, show) {
   const path = `/api/cameras?${query}`;
   const merge = () => {
     const all = [...(near.unreached ?? []).flatMap((relay) => beyond.get(relay) ?? []), ...near.cameras];
-    show([...new Map(all.map((camera) => [camera.name, camera])).values()].sort((a, b) => (a.name < b.name ? -1 : 1)));
+    show([...new Map(all.map((camera) => [camera.name, dialable(camera)])).values()].sort((a, b) => (a.name < b.name ? -1 : 1)));
   };
   near = await api(path);
   for (const relay of beyond.keys()) if (!near.unreached?.includes(relay)) beyond.delete(relay);

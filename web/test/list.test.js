@@ -58,3 +58,11 @@ test("a page from another machine does not take its token to this one's localhos
   for (let tries = 0; tries < 5; tries++) await assert.rejects(listCameras('', () => {}));
   assert.deepEqual([...asked], ['https:']);
 });
+
+test('nor does it give that address to a player, but its own', async () => {
+  const cameras = [{ name: 'a', relays: ['http://localhost:8080'] }, { name: 'b', relays: ['https://two.example', 'http://[::1]'] }];
+  globalThis.fetch = async () => ({ status: 200, ok: true, json: async () => ({ cameras }) });
+  let given;
+  await listCameras('', (list) => (given = list.map(({ relays }) => relays)));
+  assert.deepEqual(given, [['https://one.example'], ['https://two.example']]);
+});
