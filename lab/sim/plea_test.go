@@ -104,6 +104,38 @@ viewers:
 	}
 }
 
+// The publisher rests twice as long after each move that was pleaded for, and passes on no plea meanwhile.
+func TestAWebSocketIsBackInTimeWhenTCPOfTheCamerasRelayIsCutAgainAndAgain(t *testing.T) {
+	if testkit.KnownBug(t, `cut [45]: viewer 0 had no picture`) {
+		return
+	}
+	s := newStory(t, 1, `
+duration: 2m
+relays: 4
+links:
+  mast: {capacity: 8Mbps, delay: 15ms}
+  van: {capacity: 2Mbps, delay: [10ms, 20ms]}
+cameras:
+  - {name: drone, path: [mast], layers: [300kbps]}
+viewers:
+  - {name: tcp, path: [van], watch: {cameras: drone}, carrier: websocket, join: {at: 1s, over: 1s}}
+  - {name: udp, count: 3, path: [van], watch: {cameras: drone}, join: {at: 1s, over: 1s}}
+`)
+	s.film(0)
+	for cut := range 5 {
+		at := 11*time.Second + time.Duration(cut)*18*time.Second
+		s.until(at)
+		home := s.byAddress[s.encoders[0].Stats().Relay]
+		home.onlyUDP, home.busSide = true, 1
+		s.until(at + 8*time.Second)
+		home.onlyUDP, home.busSide = false, 0
+		s.until(at + 16*time.Second)
+		if gap := s.longestGap(0, at-time.Second); gap > 3*time.Second {
+			t.Fatalf("cut %d: viewer 0 had no picture for %v", cut+1, gap)
+		}
+	}
+}
+
 func TestACameraLeavesARelayThatIsCutOffFromItsViewersAndTheirRelays(t *testing.T) {
 	for _, relays := range []int{2, 4} {
 		stranding(t, relays, func(t *testing.T, s *story) {
