@@ -1,6 +1,7 @@
 // What the pages share: making elements, and asking the relays.
 
 import aliases from './player/aliases.js';
+import { isMisnamed } from './player/http.js';
 
 /** Makes an element. A property with a dash in its name is an attribute. */
 export function el(tag, properties = {}, ...children) {
@@ -43,18 +44,13 @@ const relays = [new URL('.', location).href.replace(/\/$/, '')];
 /** The relays that are known before any has been asked. A proxy that renames them is not one itself. */
 export const homeRelays = aliases.length ? aliases.map(([, alias]) => alias) : [...relays];
 
-const isLocal = (address) => /^https?:\/\/(localhost|127\.[\d.]+|\[::1\])(:|\/|$)/.test(address);
-
-// A relay with no name takes it from the request, in which a proxy may have put localhost. Here that is another machine.
-const isMisnamed = (address) => isLocal(address) && !isLocal(location.href);
-
 export function learnRelays(addresses) {
-  relays.push(...new Set(addresses.filter((address) => !relays.includes(address) && !isMisnamed(address))));
+  relays.push(...new Set(addresses.filter((address) => !relays.includes(address) && !isMisnamed(address, location.href))));
 }
 
 /** Returns a camera's listing with only the relays that a player may dial. It dials one that has an alias by that. */
 function dialable(camera) {
-  const left = camera.relays.filter((relay) => !isMisnamed(new Map(aliases).get(relay) ?? relay));
+  const left = camera.relays.filter((relay) => !isMisnamed(new Map(aliases).get(relay) ?? relay, location.href));
   return left.length === camera.relays.length ? camera : { ...camera, relays: left.length ? left : homeRelays };
 }
 

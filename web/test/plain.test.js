@@ -78,6 +78,28 @@ test('a denial does not outlast an answer from a slower relay', async (t) => {
   assert.deepEqual([state.denied, open], [false, ['a']]);
 });
 
+test("a relay on another machine cannot name this one's localhost", async (t) => {
+  let now = 0;
+  const offered = new Set();
+  t.mock.timers.enable({ apis: ['setTimeout', 'setInterval'] });
+  t.mock.method(performance, 'now', () => now);
+  t.mock.method(RTCPeerConnection.prototype, 'getStats', async () => new Map(now < 1000 ? [[1, { type: 'inbound-rtp', framesDecoded: now }]] : []));
+  t.mock.method(globalThis, 'fetch', async (url, { method }) => {
+    const { host, pathname } = new URL(url);
+    if (method === 'POST') offered.add(host);
+    if (now >= 1000) throw new Error('no answer');
+    if (pathname === '/api/relays') return { json: async () => ({ relays: ['http://localhost:8080', 'https://a'] }) };
+    return { ok: true, url, headers: new Headers({ Location: '/session/1' }), text: async () => host };
+  });
+  const watch = new PlainWatch({ camera: 'mast', token: 'pass', relays: ['https://b'], onChange() {} });
+  for (; now < 15000; now += 20) {
+    t.mock.timers.tick(20);
+    await new Promise(setImmediate);
+  }
+  watch.close();
+  assert.deepEqual([...offered], ['b', 'a']);
+});
+
 test('one relay names the others', async (t) => {
   let now = 0;
   const offers = [];

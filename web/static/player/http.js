@@ -5,6 +5,11 @@ export const bearer = (token) => (token ? { Authorization: `Bearer ${token}` } :
 /** Returns a session's address. The token follows it, so it is taken only as a path on the relay that answered. */
 export const sessionAt = (given, asked) => new URL(new URL(asked).origin + new URL(given, asked).pathname.replace(/^\/?/, '/'));
 
+const isLocal = (address) => /^https?:\/\/(localhost|127\.[\d.]+|\[::1\])(:|\/|$)/.test(address);
+
+/** A relay with no name takes it from the request, in which a proxy may have put localhost. Here that is another machine than `source`. */
+export const isMisnamed = (address, source) => isLocal(address) && !isLocal(source);
+
 const tell = (session, method, token) => fetch(session, { method, headers: bearer(token), signal: AbortSignal.timeout(2000) }).catch(() => {});
 
 /** Ends a session. A relay that does not hear it ends the session by itself. */
