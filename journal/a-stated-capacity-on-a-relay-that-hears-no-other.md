@@ -58,3 +58,13 @@ The cause has not been traced, and no fix was tried. The place to look is `Group
 Found by a tester of this fix. Where the link is thinner than stated, each hang-up took a share off the capacity that ramps had read, and no newcomer put one back. So one viewer who came and went every 3 s pushed up to nine of the other eleven to the base layer.
 Now a share is taken off only when the pool gets smaller than it has been since NATS went. Going by its size at the last ramp was tried first, and still wore the capacity down by a fifth, since that is a mean of many ramps.
 `TestOneWhoComesAndGoesWithoutTheBusTakesNothingOffTheCapacity` fails without it. The room of newcomers who leave is now given out as soon as they have.
+
+## Newcomers after a failover
+
+Found by a tester, on real processes, and still open. It is older than this fix. A site is stated as 20 Mbps, and its link has 7. NATS goes, then the relay of its twelve viewers. Six leave, the rest climb to the top layer, and six more come.
+The first six kept the top layer for 20 to 40 s, the newcomers waited about 40 s, and all together had 63 and 67 gaps of over 200 ms in two runs. Before this fix they had 38 and 45.
+
+`site-grows-after-a-failover` tells that story, and is expected to fail. On at least seven of seeds 1 to 10 pictures freeze for 0.2 to 0.7 s after the newcomers have come, and on at least five viewers are on the base layer for 11 to 21 s longer than they may be.
+With NATS, or with no failover, six seeds have neither, and the misses of the other four begin long before the newcomers come. With no capacity stated it is as bad.
+
+The cause has not been traced, and no fix was tried. What the failover changes is that the viewers' new relay has never had a census of the site. The tester's idea is that such a relay should make room for newcomers at once, if ramps have found the link full.

@@ -20,3 +20,6 @@ They also showed that RTSP which is pushed over TCP still gave 180 garbled frame
 **A second tester** found that two swapped packets now counted as losses, and that a server which began to lose often passed for one with a habit. A swap is now passed on as one, and a server that has numbered 32 frames in a row truly is never forgiven (`TestAServerThatHasNumberedTrulyIsNotForgivenFrequentLosses`). Their cases then had no gap for the swap, and no old or garbled frame for the losses.
 
 **What is left.** A server that loses so from its first second, and one whose shared count begins late, cannot be told from their opposites by their numbers. `TestAServersHabitIsToldFromItsLosses` is expected to fail. The second is new with this fix, and is dark where the first would be wrong. So is a server whose packets are often out of order by more than one place.
+
+**A packet that comes twice.** A tester's server repeated one each second, and was dark as "not running in real time". That no longer happens, now that the tap drops a repeat: with H.264 and with H.265 the same case had no gap, and no late or garbled frame.
+`TestRTPOverTCPSkipsANumberJustWherePacketsAreMissing` has such a repeat.

@@ -33,3 +33,12 @@ That costs a second copy of each packet through a pipe. `TestBFramesThatABareStr
 **A link that was rough in the first 6 s left a healthy camera dark for good,** since its rate was never sought again. It now is, until a picture has been shown. Once one has held for 13 s the agent connects again, which drops what has queued, and counts afresh.
 The tester's cameras were back 16 s after their links had calmed. `TestARateThatARoughLinkHidIsFoundOnceItIsCalm` covers the search, but not the hanging up.
 The cost: a thin link that carries just a usual rate for that long is taken for the camera whenever it does so, and not only at the start. A source that pushes must call again.
+
+## Bare MPEG-2 that loses pictures
+
+Found by a tester, and still open. Over `udp://`, one outage of 0.3 s left it dark for the 40 s that were watched, as having "fallen 300ms behind". With no loss it was shown throughout, and in MPEG-TS it came back after each of six outages.
+
+**The cause.** ffmpeg counts the pictures that come, so those that were lost look like a backlog that never drains. Nor does the agent hang up, since a new connection would forgive a true one.
+`TestBareMPEG2IsNotLateForThePicturesThatItLost` is expected to fail. No fix was tried. The time code in each group's header, which ffmpeg does not stamp by, would tell a loss from a queue.
+
+In two of the tester's runs it was behind from its start, before any outage was made. That did not happen again in two runs, and has no test.

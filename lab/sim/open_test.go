@@ -47,6 +47,7 @@ var stillOpen = map[string]check.Promise{
 	"policer-widens-with-no-address":   check.RightLayer,
 	"redial-collapse":                  check.BaseFlows,
 	"route-grows-by-steps":             check.RightLayer,
+	"site-grows-after-a-failover":      check.RightLayer,
 	"site-grows-and-nats-returns":      check.NoLockstep,
 	"site-shrinks-and-nats-returns":    check.RightLayer,
 	"slow-vans":                        check.BaseFlows,

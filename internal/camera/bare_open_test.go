@@ -1,0 +1,63 @@
+//go:build unix
+
+package camera
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/camera/age"
+	"github.com/steadycast/steadycast/internal/camera/tap"
+	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/testkit"
+)
+
+// ffmpeg counts the pictures that come, so those that were lost leave no gap in its timestamps.
+// The meter is told that each of the others came just when it was taken.
+func TestBareMPEG2IsNotLateForThePicturesThatItLost(t *testing.T) {
+	if testkit.KnownBug(t, `it is on time, and still dark`) {
+		return
+	}
+	const before, lost, after = 30, 15, 90
+	header := []byte{0, 0, 1, 0xb3}
+	each := bytes.Split(encodedBy("-vf loop=2:50 -r 25 -c:v mpeg2video -g 1 -q 31 -f mpeg2video"), header)
+	source, pipe := standingPipe(t)
+	go pipe.Write(bytes.Repeat(bytes.Join(slices.Delete(each, 1+before, 1+before+lost), header), 10))
+	d := testkit.Must(source.decode(t.Context(), new(tap.Tap), func(*child) {}))
+	defer d.close(nil)
+	var meter age.Meter
+	for taken := range time.Duration(before + lost + after) {
+		if taken < before || taken >= before+lost {
+			stamp := testkit.Must(d.next()).stamp
+			d.watchdog.Stop()
+			meter.Date(time.Unix(1, 0).Add(taken*time.Second/25), stamp, media.SourceDelay{})
+		}
+	}
+	if meter.Delay().Late() {
+		t.Errorf("it is on time, and still dark: %+v", meter.Delay())
+	}
+}
+
+// ffmpeg looks for a format only each time that it has read twice as much. This keyframe comes just after
+// it has looked at 256 kB, and in a thin stream its next look is later than we wait.
+func TestThinBareH265ThatIsJoinedMidwayIsShownFromItsNextKeyframe(t *testing.T) {
+	if testkit.KnownBug(t, `no picture, though a keyframe has come`) {
+		return
+	}
+	const looked, patience = 256 << 10, 5 * time.Second
+	whole := encodedBy(eagerEncoders["H.265"] + " -f hevc")
+	trailing := []byte{0, 0, 1, 2, 1}
+	rest := whole[bytes.Index(whole, trailing):]
+	source, pipe := standingPipe(t)
+	go pipe.Write(slices.Concat(bytes.Repeat(rest, looked/len(rest)+1), whole, whole))
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	d, err := source.open(ctx)
+	if err != nil {
+		t.Fatalf("no picture, though a keyframe has come: %v", err)
+	}
+	d.close(nil)
+}
