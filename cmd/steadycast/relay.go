@@ -27,6 +27,8 @@ type relayCommand struct {
 	// Announce tells a parent process which ports were taken; there is no measured gain, and no journal entry. It is
 	// off because a person reads them in the log. Turn it on in a script that asks for port 0.
 	Announce bool `group:"Output" env:"ANNOUNCE" help:"Print the addresses listened on as a line of JSON, for whoever asked for port 0."`
+
+	parsed bool
 }
 
 // viewerHeap is what a viewer adds to the heap, with its standby and its share of a camera.
@@ -45,9 +47,16 @@ func (*relayCommand) BeforeReset(path *kong.Path) error {
 	return nil
 }
 
+// AfterApply notes that the defaults are in, so that whatever is still empty was given so.
+func (c *relayCommand) AfterApply() error {
+	c.parsed = true
+	return nil
+}
+
 // check refuses the values that a server.Config takes for "not given".
 func (c *relayCommand) check() error {
 	switch {
+	case !c.parsed:
 	case c.Listen == "":
 		return errors.New("--listen is empty; give an address, such as :8080")
 	case c.UDP == "":
