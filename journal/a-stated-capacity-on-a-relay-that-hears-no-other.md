@@ -32,8 +32,8 @@ A relay that is cut off from every other takes itself for the only one.
 
 **What is left.** `site-grows-without-nats` broke on 28 of seeds 21 to 80, and now breaks on 5: as many as with no capacity stated. On two of them newcomers take 43 s.
 
-On real processes it can be worse, and those who were there can lose their share too. In one run of four by a tester, ten joined six on one relay, and within 6 s five of the six were on the base layer. They stayed there for 85 s or more, and the sixth followed.
-Only two of the 16 had left it by the run's end, with about 6 of 28 Mbps in use. The other three runs held. Three runs of four broke before the fix, so it is rarer, but not gone. The cause has not been traced, and no test shows the old viewers' loss.
+On real processes it can be worse, and those who were there can lose their share too. In one run of five by a tester, ten joined six on one relay, and within 6 s five of the six were on the base layer. They stayed there for 85 s or more, and the sixth followed.
+Only two of the 16 had left it by the run's end, with about 6 of 28 Mbps in use. The other four runs held. Three runs of four broke before the fix, so it is rarer, but not gone. The cause has not been traced, and no test shows the old viewers' loss.
 
 A relay counts only those who come to it or leave it. So a crowd that comes to several relays without NATS can be sold the capacity by each, and the room of one that leaves several is only partly taken up.
 Giving each relay an equal part was weighed, and not built. Viewers gather on their camera's relay, so that would put a healthy site on the base layer at a third of its capacity.

@@ -49,6 +49,7 @@ var stillOpen = map[string]check.Promise{
 	"route-grows-by-steps":             check.RightLayer,
 	"site-grows-after-a-failover":      check.RightLayer,
 	"site-grows-and-nats-returns":      check.NoLockstep,
+	"site-regrows-after-a-failover":    check.RightLayer,
 	"site-shrinks-and-nats-returns":    check.RightLayer,
 	"slow-vans":                        check.BaseFlows,
 	"starved-relay":                    check.BaseFlows,
