@@ -59,6 +59,9 @@ func (n *numbering) take(packet []byte) (pass, lost bool) {
 	if at.stamp != kind.stamp {
 		n.withhold = max(n.withhold-1, 0)
 	}
+	if !kind.seen {
+		kind.ours = at.number - 1
+	}
 	if kind.ours++; lost {
 		kind.ours++
 	}

@@ -16,13 +16,13 @@ type numbered struct {
 
 const video, videoEnds, private, senderReport = 96, 96 | 0x80, 98, 200
 
-// passed returns the numbers that ffmpeg gets of the video, and how many losses were found.
+// passed returns the numbers that ffmpeg gets of the video, counted from 1, and how many losses were found.
 func passed(n numbering, packets []numbered) (numbers []uint16, losses int) {
 	for _, p := range packets {
 		packet := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16([]byte{0x80, p.kind}, p.number), p.stamp)
 		pass, lost := n.take(packet)
 		if pass && p.kind&0x7f == video {
-			numbers = append(numbers, binary.BigEndian.Uint16(packet[2:]))
+			numbers = append(numbers, binary.BigEndian.Uint16(packet[2:])-packets[0].number+1)
 		}
 		if lost {
 			losses++
