@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 	"syscall"
+	"time"
 
 	"golang.org/x/net/ipv4"
 	"golang.org/x/net/ipv6"
@@ -28,7 +29,20 @@ func (b Binding) admits(from netip.AddrPort) bool {
 		(len(b.Peers) == 0 || slices.Contains(b.Peers, netip.AddrPortFrom(host, from.Port())))
 }
 
-func (b Binding) listen() (net.PacketConn, error) {
+// listen waits a moment for a port that is taken. The last connection lets go of it in its own time,
+// and so does any ffmpeg that was being started just then.
+func (b Binding) listen() (conn net.PacketConn, err error) {
+	const tries, apart = 50, 20 * time.Millisecond
+	for range tries {
+		if conn, err = b.bind(); !errors.Is(err, syscall.EADDRINUSE) {
+			break
+		}
+		time.Sleep(apart)
+	}
+	return conn, err
+}
+
+func (b Binding) bind() (net.PacketConn, error) {
 	if !b.Group.IsValid() {
 		var config net.ListenConfig
 		if b.Shared {
