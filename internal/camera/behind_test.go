@@ -79,6 +79,9 @@ func (g *gateway) OnRecord(ctx *gortsplib.ServerHandlerOnRecordCtx) (*base.Respo
 				g.shift = g.origin - p.Timestamp
 			}
 		}
+		if since := time.Now().Add(-stamp.Sub(first)); since.Before(began) { // the first was held up, and no report may date a picture after it came
+			began = since
+		}
 		if stamp != last {
 			last, pictures = stamp, pictures+1
 		}
