@@ -12,8 +12,6 @@ UNITS = $(filter-out $(shell go list $(REAL_TIME) $(SIM)),$(shell go list ./...)
 # The longest scenario takes minutes on one core. A large machine has room to
 # run the other tests meanwhile; a small one does one thing at a time.
 LANES := $(shell [ "$$(nproc 2>/dev/null || sysctl -n hw.ncpu)" -ge 16 ] && echo 2 || echo 1)
-# The scenarios take hours of CPU in all, so only a large machine can be held to one.
-SIM_PATIENCE := $(if $(filter 2,$(LANES)),60m,6h)
 
 test:
 	@$(MAKE) -j1 tools lint
@@ -40,7 +38,7 @@ test-player:
 
 test-sim:
 	nice go test -race -short -timeout 30m $(SIM)
-	nice go test -timeout $(SIM_PATIENCE) $(SIM)
+	nice go test -timeout 60m $(SIM)
 
 test-real-time:
 	export STEADYCAST_UNJUDGED=$$(mktemp); trap 'cat $$STEADYCAST_UNJUDGED; rm $$STEADYCAST_UNJUDGED' EXIT; \

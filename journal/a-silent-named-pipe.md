@@ -12,8 +12,8 @@ Found by a tester.
 
 **The cost.** The log no longer tells of such a pipe's silence. A writer that hangs with the pipe open keeps it, so end that one before starting another.
 
-**A tester of the fix** found that an encoder which was restarted into a pipe that stayed open was now dark for good: the old ffmpeg swallowed its header. After 0.4 s of silence ffmpeg is now held still, and the next bytes are looked at. If they begin a container, they go to a new ffmpeg (`TestAnEncoderThatIsRestartedIntoAnOpenPipeIsReadFromItsHeader`). If 10 s of what is written makes no picture, the writer is hung up on, as it always was after 3 s (`TestAWriterWhoseHeaderWasSwallowedIsHungUpOn`). A second tester found that holding it only after 3 s missed quicker restarts; theirs, after 0 to 2 s, are now back 2 s later.
+**A tester of the fix** found that an encoder which was restarted into a pipe that stayed open was now dark for good: the old ffmpeg swallowed its header. After 0.4 s of silence ffmpeg is now held still, and the next bytes are looked at. If they begin a container, they go to a new ffmpeg (`TestAnEncoderThatIsRestartedIntoAnOpenPipeIsReadFromItsHeader`). If 4 s of what is written makes no picture, the writer is hung up on, as it always was after 3 s (`TestAWriterWhoseHeaderWasSwallowedIsHungUpOn`). A second tester found that holding it only after 3 s missed quicker restarts; theirs, after 0.1 to 2 s, are now back 2 s later. One that is quicker still is hung up on.
 A source of under 2.5 frames a second can wait 20 ms for that look, which its age does not count.
 Only Linux can look into a pipe, so elsewhere a named pipe keeps its watchdog, and this bug.
 
-**What is left.** That hang-up also strikes a writer whose video stalls for 10 s while its sound goes on, since we cannot tell the two apart. `TestAWriterWhoseSoundOutlastsItsVideoIsNotHungUpOn` is expected to fail.
+**What is left.** That hang-up also strikes a writer whose video stalls for 4 s while its sound goes on, as it always did, since we cannot tell the two apart. To wait 10 s was tried, and kept an encoder that restarts at once dark for 14 s. `TestAWriterWhoseSoundOutlastsItsVideoIsNotHungUpOn` is expected to fail.

@@ -31,7 +31,7 @@ var errUnreadable = errors.New("what is written to the pipe makes no picture")
 
 // watchPipe stands in for the watchdog of a named pipe that is spared.
 func (d *decoder) watchPipe() {
-	const tick, silence, useless = 100 * time.Millisecond, 400 * time.Millisecond, 10 * time.Second
+	const tick, silence, useless = 100 * time.Millisecond, 400 * time.Millisecond, 4 * time.Second
 	for idle, turns := time.Duration(0), d.turns.Load(); d.pause(tick); {
 		if now := d.turns.Load(); now != turns || now%2 == 0 || !d.spared() {
 			idle, turns = 0, now
