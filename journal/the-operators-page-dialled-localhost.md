@@ -17,3 +17,5 @@ Found by a tester.
 **Another** found that the inspector's page still gave that address to its players, which took the token there and got no session. The list of cameras is now sifted in the same way, and a camera with no relay left is asked for at the page's own address (the same file of tests).
 The plain player also learnt that address from `/api/relays`, and offered there when the relay restarted. It no longer does (`web/test/plain.test.js`).
 Any other name that a proxy puts in `Host`, such as `backend`, cannot be told from a true one. A relay behind such a proxy needs `--url`.
+
+**Another tester** found that a cluster on one machine, named by loopback and opened by that machine's name, then no longer failed over. Several loopback relays on different ports are now taken at their word (`web/test/list.test.js`).

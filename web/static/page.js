@@ -45,12 +45,12 @@ const relays = [new URL('.', location).href.replace(/\/$/, '')];
 export const homeRelays = aliases.length ? aliases.map(([, alias]) => alias) : [...relays];
 
 export function learnRelays(addresses) {
-  relays.push(...new Set(addresses.filter((address) => !relays.includes(address) && !isMisnamed(address, location.href))));
+  relays.push(...new Set(addresses.filter((address) => !relays.includes(address) && !isMisnamed(address, location.href, addresses))));
 }
 
 /** Returns a camera's listing with only the relays that a player may dial. It dials one that has an alias by that. */
 function dialable(camera) {
-  const left = camera.relays.filter((relay) => !isMisnamed(new Map(aliases).get(relay) ?? relay, location.href));
+  const left = camera.relays.filter((relay) => !isMisnamed(new Map(aliases).get(relay) ?? relay, location.href, camera.relays));
   return left.length === camera.relays.length ? camera : { ...camera, relays: left.length ? left : homeRelays };
 }
 

@@ -66,3 +66,11 @@ test('nor does it give that address to a player, but its own', async () => {
   await listCameras('', (list) => (given = list.map(({ relays }) => relays)));
   assert.deepEqual(given, [['https://one.example'], ['https://two.example']]);
 });
+
+test('a cluster that is named by loopback on purpose keeps its names', async () => {
+  const relays = ['http://127.0.0.1:8001', 'http://127.0.0.1:8002'];
+  globalThis.fetch = async () => ({ status: 200, ok: true, json: async () => ({ cameras: [{ name: 'a', relays }] }) });
+  let given;
+  await listCameras('', ([camera]) => (given = camera.relays));
+  assert.deepEqual(given, relays);
+});

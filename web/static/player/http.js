@@ -7,8 +7,13 @@ export const sessionAt = (given, asked) => new URL(new URL(asked).origin + new U
 
 const isLocal = (address) => /^https?:\/\/(localhost|127\.[\d.]+|\[::1\])(:|\/|$)/.test(address);
 
-/** A relay with no name takes it from the request, in which a proxy may have put localhost. Here that is another machine than `source`. */
-export const isMisnamed = (address, source) => isLocal(address) && !isLocal(source);
+const portOf = (address) => address.split(':').at(-1);
+
+/**
+ * A relay with no name takes it from the request, in which a proxy may have put localhost. Here that is another machine than `source`.
+ * It has no peers, so several that are `named` together, all on loopback, were named so on purpose.
+ */
+export const isMisnamed = (address, source, named) => isLocal(address) && !isLocal(source) && !(new Set(named.map(portOf)).size > 1 && named.every(isLocal));
 
 const tell = (session, method, token) => fetch(session, { method, headers: bearer(token), signal: AbortSignal.timeout(2000) }).catch(() => {});
 

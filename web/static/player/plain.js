@@ -170,7 +170,7 @@ export class PlainWatch {
       const response = await fetch(`${asked}/api/relays`, { headers: bearer(this.#options.token), signal: AbortSignal.timeout(2 * PATIENCE) });
       const named = (await response.json()).relays.map((relay) => new Map(aliases).get(relay) ?? relay);
       const known = this.#options.relays;
-      const others = named.filter((relay) => !known.includes(relay) && !isMisnamed(relay, asked)).slice(0, Math.max(0, ENOUGH_RELAYS - known.length));
+      const others = named.filter((relay) => !known.includes(relay) && !isMisnamed(relay, asked, named)).slice(0, Math.max(0, ENOUGH_RELAYS - known.length));
       this.#named = new Set([...this.#named ?? [], ...others]);
       this.learn(others);
     } catch {} // the next connection asks again
