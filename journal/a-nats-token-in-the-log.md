@@ -16,3 +16,5 @@ Found by a tester.
 
 **Another** found that a token with a comma was still split there, and its first part looked up and logged. A list is now refused if a name with no port and no `@` is followed by an address with `@` and no scheme: `TestATokenWithACommaIsRefusedButAListIsNot`.
 The cost is that a true list of that shape, such as `nats://a,TOKEN@b`, must now give the second its scheme. A token with a colon before its last comma can still pass for a host and a port.
+
+Another tester found that an empty entry of a list was then taken for the start of a token. It no longer is: `TestAnEmptyEntryOfAListIsNoPartOfAToken`.

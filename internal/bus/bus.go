@@ -74,7 +74,7 @@ type Bus struct {
 	sent, heard, unsent, unheard atomic.Uint64
 }
 
-var errNoURL = errors.New("an address is no URL; in a password or a token, write / as %2F, ? as %3F, # as %23, a comma as %2C and % as %25")
+var errNoURL = errors.New("an address is no URL; in a password or a token, write / as %2F, ? as %3F, # as %23, a comma as %2C and % as %25; in a list, give each its scheme")
 
 // secretPassesForHost reports whether a token ends the host's part of an address early. It would be looked up, and logged.
 func secretPassesForHost(address string) bool {
@@ -97,7 +97,7 @@ func secretIsSplit(addresses []string) bool {
 
 // Connect returns a Bus even if NATS is down, since video does not need it.
 func Connect(c Config) (*Bus, error) {
-	addresses := strings.Split(strings.Join(c.URLs, ","), ",")
+	addresses := strings.FieldsFunc(strings.Join(c.URLs, ","), func(r rune) bool { return r == ',' })
 	if slices.ContainsFunc(addresses, secretPassesForHost) || secretIsSplit(addresses) {
 		return nil, fmt.Errorf("NATS: %w", errNoURL)
 	}

@@ -69,3 +69,7 @@ func TestATokenWithACommaIsRefusedButAListIsNot(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEmptyEntryOfAListIsNoPartOfAToken(t *testing.T) {
+	testkit.Must(Connect(Config{URLs: []string{"", "hush@127.0.0.1:1"}, Log: quiet})).Close()
+}
