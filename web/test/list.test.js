@@ -67,10 +67,16 @@ test('nor does it give that address to a player, but its own', async () => {
   assert.deepEqual(given, [['https://one.example'], ['https://two.example']]);
 });
 
-test('a cluster that is named by loopback on purpose keeps its names', async () => {
+test('a cluster that is named by loopback keeps its names, unless it is seen through a proxy', async (t) => {
   const relays = ['http://127.0.0.1:8001', 'http://127.0.0.1:8002'];
   globalThis.fetch = async () => ({ status: 200, ok: true, json: async () => ({ cameras: [{ name: 'a', relays }] }) });
   let given;
+  await listCameras('', ([camera]) => (given = camera.relays));
+  assert.deepEqual(given, ['https://one.example']);
+
+  const home = globalThis.location;
+  t.after(() => (globalThis.location = home));
+  globalThis.location = new URL('http://myhost:8002/#token=x');
   await listCameras('', ([camera]) => (given = camera.relays));
   assert.deepEqual(given, relays);
 });

@@ -7,13 +7,16 @@ export const sessionAt = (given, asked) => new URL(new URL(asked).origin + new U
 
 const isLocal = (address) => /^https?:\/\/(localhost|127\.[\d.]+|\[::1\])(:|\/|$)/.test(address);
 
-const portOf = (address) => address.split(':').at(-1);
+const portOf = (address) => /^https?:\/\/[^/]+:(\d+)(\/|$)/.exec(address)?.[1];
 
-/**
- * A relay with no name takes it from the request, in which a proxy may have put localhost. Here that is another machine than `source`.
- * It has no peers, so several that are `named` together, all on loopback, were named so on purpose.
- */
-export const isMisnamed = (address, source, named) => isLocal(address) && !isLocal(source) && !(new Set(named.map(portOf)).size > 1 && named.every(isLocal));
+/** Several relays on loopback, one of which has the port of `source`, are a cluster on this machine. A proxy has a port of its own. */
+function isLocalCluster(named, source) {
+  const ports = new Set(named.map(portOf).filter(Boolean));
+  return ports.size > 1 && ports.has(portOf(source)) && named.every(isLocal);
+}
+
+/** A relay with no name takes it from the request, in which a proxy may have put localhost. Here that is another machine than `source`. */
+export const isMisnamed = (address, source, named) => isLocal(address) && !isLocal(source) && !isLocalCluster(named, source);
 
 const tell = (session, method, token) => fetch(session, { method, headers: bearer(token), signal: AbortSignal.timeout(2000) }).catch(() => {});
 
