@@ -15,6 +15,6 @@ Found by a tester.
 **A tester of the fix** found that a token with `/`, `?` or `#` passed for a host, and so was looked up and logged in part. Such an address, which never worked, is now refused: `TestATokenThatWouldPassForAHostIsRefused`.
 
 **Another** found that a token with a comma was still split there, and its first part looked up and logged. A list is now refused if a name with no port and no `@` is followed by an address with `@` and no scheme: `TestATokenWithACommaIsRefusedButAListIsNot`.
-The cost is that a true list of that shape, such as `nats://a,TOKEN@b`, must now give the second its scheme. A token with a colon before its last comma can still pass for a host and a port.
+The cost is that a true list of that shape, such as `nats://a,TOKEN@b`, must now give the second its scheme. A token with a colon before its last comma can still pass for a host and a port: `TestATokenWithAColonAndACommaIsRefused` is expected to fail.
 
 Another tester found that an empty entry of a list was then taken for the start of a token. It no longer is: `TestAnEmptyEntryOfAListIsNoPartOfAToken`.

@@ -73,3 +73,13 @@ func TestATokenWithACommaIsRefusedButAListIsNot(t *testing.T) {
 func TestAnEmptyEntryOfAListIsNoPartOfAToken(t *testing.T) {
 	testkit.Must(Connect(Config{URLs: []string{"", "hush@127.0.0.1:1"}, Log: quiet})).Close()
 }
+
+func TestATokenWithAColonAndACommaIsRefused(t *testing.T) {
+	if testkit.KnownBug(t, `was dialled`) {
+		return
+	}
+	if b, err := Connect(Config{URLs: []string{"nats://localhost:1,hush@127.0.0.1:1"}, Log: quiet}); err == nil {
+		b.Close()
+		t.Error("the token's first part was dialled")
+	}
+}
