@@ -9,3 +9,7 @@ Found by the tests, once, on a busy host.
 **The fix** is in the test's server, which now counts from its quickest picture. No limit or timing of any test is changed.
 
 **The cost.** None.
+
+Somebody else confirmed the cause: with the first packet held for 0.6 s, the old server failed six runs of six, and the new one none. Both caught the same four worse systems.
+
+**What is left.** A real source whose reports run ahead of its server's date stays dark in the same way. `TestAWallClockThatIsSetBackCostsNoPictureThoughReportsRunAheadOfTheDate` is expected to fail.

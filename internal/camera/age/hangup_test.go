@@ -145,6 +145,26 @@ func TestAWallClockThatIsSetBackBetweenTwoConnectionsCostsNoPicture(t *testing.T
 	}
 }
 
+func TestAWallClockThatIsSetBackCostsNoPictureThoughReportsRunAheadOfTheDate(t *testing.T) {
+	if testkit.KnownBug(t, `is taken to be 3s behind`) {
+		return
+	}
+	const ahead, leftOut = 600 * ms, 900 * ms // by the reports, and of the date's whole seconds
+	m := Meter{Reporting: true}
+	for _, on := range []struct{ from, set time.Duration }{{0, 0}, {minute + 4*second, -3 * second}} {
+		m.Reconnect()
+		for at := on.from; at < on.from+minute; at += frame {
+			if m.Date(epoch.Add(at), at-on.from, media.SourceDelay{}); m.Steady() {
+				m.Dated(leftOut - on.set)
+				m.Compare(epoch.Add(at + on.set + ahead))
+			}
+		}
+	}
+	if got := m.Delay().Backlog; got != 0 {
+		t.Errorf("a source that is on time is taken to be %v behind", got)
+	}
+}
+
 // Those that are open send just what a camera does that was restarted, and is on time.
 func TestALongGapBetweenTwoConnectionsHidesNoBacklog(t *testing.T) {
 	const behind, gap = 4 * second, 25 * second
