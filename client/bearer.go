@@ -5,9 +5,9 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/transport"
-	"github.com/steadycast/steadycast/internal/whip"
+	"github.com/steadycast/steadycast/internal/transport/whip"
 )
 
 // bearer is a dialer with a client's token. A new token may be bad, or may only have come too soon: before

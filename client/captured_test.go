@@ -5,10 +5,10 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/clients/viewer"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/transport"
-	"github.com/steadycast/steadycast/internal/units"
-	"github.com/steadycast/steadycast/internal/viewer"
 )
 
 //go:linkname processOrigin github.com/steadycast/steadycast/internal/transport.origin

@@ -4,12 +4,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/media"
-	"github.com/steadycast/steadycast/internal/playout"
-	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/clients/playout"
+	"github.com/steadycast/steadycast/internal/clients/viewer"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/transport"
-	"github.com/steadycast/steadycast/internal/units"
-	"github.com/steadycast/steadycast/internal/viewer"
 )
 
 // lastWord stands between a viewer's machine and its application. The machine

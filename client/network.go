@@ -4,7 +4,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 )
 
 // Network changes how a client reaches relays, and how its clock errs. The

@@ -3,9 +3,9 @@ package client
 import (
 	"time"
 
-	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/units"
-	"github.com/steadycast/steadycast/internal/whip"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/transport/whip"
 )
 
 // A relay names only four others as it serves. A client that knew of no more would be stranded when those were gone.

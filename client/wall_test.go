@@ -5,7 +5,7 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 )
 
 func TestATimeWithNoMonotonicReadingIsDatedTrulyAcrossAStep(t *testing.T) {

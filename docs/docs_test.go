@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/steadycast/steadycast/internal/testkit"
+	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
 var repository = os.DirFS("..")
@@ -24,7 +24,9 @@ func glob(patterns ...string) (names []string) {
 	return names
 }
 
-func testFiles() []string { return glob("*/*_test.go", "*/*/*_test.go", "*/*/*/*_test.go") }
+func testFiles() []string {
+	return glob("*/*_test.go", "*/*/*_test.go", "*/*/*/*_test.go", "*/*/*/*/*_test.go")
+}
 
 // captures returns what the pattern's one group holds in each match.
 func captures(pattern, text string) (all []string) {

@@ -6,7 +6,7 @@ Found by a tester of the operator's tools.
 
 **Cause.** Whoever logged waited for the write, and one goroutine reloads keys, ends sessions and logs that.
 
-**Fix.** `relay`, `camera` and `watch` log through a queue of 1 MB (`internal/spool`). What does not fit is dropped, and a line says how much.
+**Fix.** `relay`, `camera` and `watch` log through a queue of 1 MB (`internal/server/spool`). What does not fit is dropped, and a line says how much.
 
 **Cost.** A crash can lose the last lines, though not its own stack. An exit waits up to 1 s for a stalled log.
 

@@ -10,4 +10,4 @@ Found by a tester of the relays, on real processes.
 
 **Cost.** A claim is held twice, and a withdrawal looks at each peer.
 
-**Test.** `TestARestartedCameraIsNeverUnlocated` (`internal/presence`), at every phase of the roster, fails without it. On real processes: 0 restarts of 6.
+**Test.** `TestARestartedCameraIsNeverUnlocated` (`internal/cluster/presence`), at every phase of the roster, fails without it. On real processes: 0 restarts of 6.

@@ -55,7 +55,7 @@ A new SPS at a jump now means another encoder only if none has named its setting
 Found by a tester of the camera's sources. It was there before these fixes.
 
 A queue of 1 s stood beyond a NAT, and the sender was restarted. It was `ffmpeg -c copy`, which probes its live input for 1.2 s and then sends that much at once. About 361 frames were 1,170 ms old as 113, from a new port or the old one.
-`join` (`internal/backlog/jumps.go`) ties the new clock to the old backlog at its first pictures. Those had waited at the sender, so the rush that follows looks like catching up.
+`join` (`internal/protocol/backlog/jumps.go`) ties the new clock to the old backlog at its first pictures. Those had waited at the sender, so the rush that follows looks like catching up.
 
 **The fix.** After a jump of over a second, a backlog is held as it stood until the new timestamps have kept pace, and nothing is shown meanwhile (`backlog/hold.go`). The tester's two cases now give no frame.
 WHIP is left as it was, since one session has one sender. `TestANewSendersOpeningRushPaysOffNoBacklog` fails without the fix, and so does `TestARushIsNotShownBehindAQueueOfAnyLength`.

@@ -30,7 +30,7 @@ Those are seeds from 201, and include the padding with which every viewer looks 
 
 | | Belief | Bounds | The first design |
 |---|--:|--:|--:|
-| Reports a second on one core, from bytes to a layer (`BenchmarkReports` in `internal/feed`, one run each) | 262,000 | 336,000 | 354,000 |
+| Reports a second on one core, from bytes to a layer (`BenchmarkReports` in `internal/send/feed`, one run each) | 262,000 | 336,000 | 354,000 |
 | Lines of the estimate, and of the part of the prober that only it uses | 930 + 110 | 640 + about 200 | |
 | Memory for each viewer | 30 kB | under 1 kB | |
 

@@ -9,7 +9,7 @@ Found by the review of the viewer and the review of the relay.
 **The fix.** In the page and the Go client alike:
 
 - When the wall clock gains on the monotonic, the bound is raised by as much, or dropped if that is the deadline or more. Pongs to Pings from before then are ignored. Both clocks are read at every turn, so a sleep before the first frame counts too.
-- A pause that stops both clocks shows in the relay's stamps, which are then further on than any drift explains (`internal/control/step.go`). The bound is then raised too.
+- A pause that stops both clocks shows in the relay's stamps, which are then further on than any drift explains (`internal/protocol/control/step.go`). The bound is then raised too.
 - Frames that waited through such a pause come in a burst, and one soon seems to be from the future. The page then marks its picture at once, and draws no frame that was dated before. It had stayed LIVE for over 300 ms more
   (`TestAPictureIsNotLiveOnceAFrameHasShownAPauseOfBothClocks`). A camera whose clock jumps forward is marked as soon, and had stopped anyway.
 - The frame that is held back was dated before the pause showed. It is now aged by what a Pong raises the bound by, and dropped when a frame is from the future, unless that is further on than a lease

@@ -10,7 +10,7 @@ The badge and the grey were the page's alone. Plain WHEP allowed every source a 
 
 **The fix.**
 
-- A camera is slow only when two intervals in a row, each ending in a frame that depends on the one before, are over 100 ms (`internal/player/cadence.go`). A break of 10 s in the timestamps forgets that. Every other picture has 250 ms, less 10 for the page's timer.
+- A camera is slow only when two intervals in a row, each ending in a frame that depends on the one before, are over 100 ms (`internal/clients/player/cadence.go`). A break of 10 s in the timestamps forgets that. Every other picture has 250 ms, less 10 for the page's timer.
 - The worker greys its own canvas at the stop, and covers the badge with a small canvas of its own (`signs.js`). It keeps the frame in colour for a still.
 - Plain WHEP watches its `video` element's count of frames (`motion.js`).
 - A restart sends `stopped`.

@@ -10,4 +10,4 @@ Found by the review of the camera's side, the second run of the reviews' cases a
 
 **Cost.** A dial a second to each relay that has gone, for that hour. A relay that was never part of the cluster still needs a live seed.
 
-**Test.** `TestServersWhoseOneSeedIsDeadFindEachOtherAfterARestart` (`internal/bus`).
+**Test.** `TestServersWhoseOneSeedIsDeadFindEachOtherAfterARestart` (`internal/server/bus`).

@@ -10,4 +10,4 @@ Found by the audit of tests and documents, the review of the relay and the revie
 
 **Cost.** A relay that has been cut off from its whole cluster for 10 s no longer waits in a drain. It could hand nobody over; its clients fail over.
 
-**Tests.** `TestAServerThatDoesNotAnswerDoesNotHoldUpTheStart` (`internal/bus`), `TestADrainLastsAsLongAsSomeRelayCouldTakeOver` (`internal/relay`).
+**Tests.** `TestAServerThatDoesNotAnswerDoesNotHoldUpTheStart` (`internal/server/bus`), `TestADrainLastsAsLongAsSomeRelayCouldTakeOver` (`internal/relay`).

@@ -29,7 +29,7 @@ Nor does the browser lose any: 2.1% of the audio's sequence numbers were missing
 
 ## Choosing
 
-No browser says that it will swallow false audio, and no network that it blocks UDP. So `internal/player` watches each step of a dial, and when one is overdue starts the next carrier beside it.
+No browser says that it will swallow false audio, and no network that it blocks UDP. So `internal/clients/player` watches each step of a dial, and when one is overdue starts the next carrier beside it.
 
 | what does not come | within | tried beside it |
 |---|---|---|

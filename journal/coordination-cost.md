@@ -3,7 +3,7 @@
 **The problem.** Ten times the fleet should need only more relays. Every relay hears all of the `presence` subject, and its beats
 were already spaced so that each hears at most 64 a second. The test for that looked only at a quiet fleet.
 
-`go test ./internal/presence -run x -bench Fleet -benchtime 1x -timeout 1h` counts what one relay hears, with 50 cameras on each.
+`go test ./internal/cluster/presence -run x -bench Fleet -benchtime 1x -timeout 1h` counts what one relay hears, with 50 cameras on each.
 (600 relays take ten minutes and 9 GiB.) "Busy" is every relay swapping a camera every 2 s, far more than drones do.
 
 | messages, and kB | 6 relays | 60 | 600 |

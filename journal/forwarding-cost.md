@@ -26,7 +26,7 @@ itself unless it was pressed, and rested without telling the scheduler. Alternat
 
 **Cache misses.** Video evicts everything, and the line that first touches a session cost about 400 ns. So the cost is for each train,
 not each packet, and pacing in 5 ms bursts makes trains of three or four. Waiting at the relay for whole frames would spend the
-deadline. Instead both pacers learn how large a clump the path takes with under 6 ms of queue and no loss (`internal/clump`).
+deadline. Instead both pacers learn how large a clump the path takes with under 6 ms of queue and no loss (`internal/send/clump`).
 
 We feared for the picture. `sim scenarios/noisy-links.yaml --seeds 1-6` with and without it differs by at most 0.01 points of good
 picture in seven of nine groups. `jittery` was better by 0.14, and `download` worse by 0.75; on 20 more seeds `download` was better by 4.1,

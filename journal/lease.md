@@ -8,8 +8,8 @@ A lease is a slack, plus the round trip, plus the time between reports. The slac
 
 ## What decides false failovers
 
-Commit `cc74b29` could set the slack (`-X .../internal/viewer.trial=200ms`), and fail over on silence alone
-(`-X .../internal/failover.trial=timeout`). The next commit removed both. `field-vans.yaml` with `relays: 3` (seed 4; 90 viewers,
+Commit `cc74b29` could set the slack (`-X .../internal/clients/viewer.trial=200ms`), and fail over on silence alone
+(`-X .../internal/clients/failover.trial=timeout`). The next commit removed both. `field-vans.yaml` with `relays: 3` (seed 4; 90 viewers,
 300 s) has no fault, so every move in it is a false failover:
 
 | slack | moves when | false failovers | lapses | frozen | backbone |

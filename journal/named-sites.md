@@ -6,7 +6,7 @@ they can break pictures on a thin link, and behind a policer they say little. An
 ## The design
 
 A site is a name, address ranges and perhaps a capacity. Its addresses alone tell each viewer that it is in a crowd. With a
-capacity, `internal/site` shares the link out.
+capacity, `internal/bwe/site` shares the link out.
 
 - **A tally a second from each relay**, for each site where it has viewers: six numbers, however many viewers those are.
 - **No leader.** Each relay works out the same max-min fair share from the same tallies. Only the leftovers need agreement, and
@@ -68,7 +68,7 @@ Knowing only its own two viewers, it would have allowed every arrival the top la
 looked wrong when NATS returned. Then the pauses emptied the link for a second. That is inferred, since relays do not log allowances; but with such an outage put first,
 one simulated run in 42 went over in the same way (`regressions/site-guessed-allowance.yaml`), and none does now.
 
-There were three ways for a viewer to be allowed room that nobody counted. Each has a test in `internal/site` that failed before.
+There were three ways for a viewer to be allowed room that nobody counted. Each has a test in `internal/bwe/site` that failed before.
 
 | the way | now |
 |---|---|

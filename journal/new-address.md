@@ -42,5 +42,5 @@ it was not kept. Leaving 0 or 60 ms for large frames, not 30, left 142 and 136.
 ## What is left
 
 In the cases that we read: a path of 50 ms or more, where most freezes are of 200 to 230 ms; a second change before the first is over; and a change just after two keyframes, when
-[the ration](../internal/keyframe/keyframe.go) is spent. Sending a little to an unproved address, as QUIC does,
+[the ration](../internal/send/keyframe/keyframe.go) is spent. Sending a little to an unproved address, as QUIC does,
 would not help: three times a report is not one frame.

@@ -83,6 +83,6 @@ after each keyframe, and its losses froze a viewer in `hard-uplinks.yaml`. Where
 
 ## What still falls short
 
-- `go test ./internal/upload -seeds 20` fails 13 runs of about 1,460, where the former code failed 5. Ten are at ten frames a second, eight of them with 2% loss on a link that is 81% full. We found no one cause.
+- `go test ./internal/send/upload -seeds 20` fails 13 runs of about 1,460, where the former code failed 5. Ten are at ten frames a second, eight of them with 2% loss on a link that is 81% full. We found no one cause.
 - On the search's odd uplinks it is no better than before. Several cameras on one uplink are the worst of them: each takes the others for TCP now and then.
 - Most of what still breaks in `cameras` is on viewers' links: scenes that change, stock Chromium on a still scene, and the awful viewer's own picture.

@@ -16,7 +16,7 @@ prove that a new session's first frame follows the last one held.
 The direct path beats the one through the old relay, so a seam usually names a frame that has not yet come. The new stream
 waits up to 120 ms for it, and then settles for a keyframe.
 
-`go test ./internal/upload -run Handover` moves a camera on 6.5 Mbps at twelve points of a frame's sending, with a backbone
+`go test ./internal/send/upload -run Handover` moves a camera on 6.5 Mbps at twelve points of a frame's sending, with a backbone
 of 10 ms. Neither relay misses a frame on any layer, and no keyframe is asked for.
 
 That needs the new relay to hold the frame that the seam names. One that had been killed and restarted was still the camera's standby by name, so the camera
@@ -31,7 +31,7 @@ of five mean frames on 5.8 Mbps, 70 drains froze viewers 20 times before, and 3 
 
 A browser or OBS answers no Ping, and starts each layer's timestamps anywhere. Most do repeat a packet when asked, so the
 relay asks for one a second and has a round trip. The packet that arrives soonest after its timestamp took no longer than
-that, and sender reports add the time spent encoding. In `go test ./internal/ingest`, with clocks 300 ppm off and 2% loss,
+that, and sender reports add the time spent encoding. In `go test ./internal/relay/ingest`, with clocks 300 ppm off and 2% loss,
 frames are dated 0 to 50 ms early and never late, and the layers agree within 3 ms.
 
 This is an estimate and not a bound. A sender that repeats nothing is timed by its handshake, and one that sends no reports to

@@ -54,7 +54,7 @@ The old badge had also hidden something from a test. On two busy cores Chromium'
 
 ## What porting the twin's tests found
 
-Its fault tests now run against `internal/player`. The Go viewer failed three of them.
+Its fault tests now run against `internal/clients/player`. The Go viewer failed three of them.
 
 - It took any closed session for a relay that had stopped. A browser can end a connection without the relay's knowing, and two relays then fed it in turn for the rest of the lease. Such a session is now waited out.
 - Refused by three relays, it made 132 offers in 30 s, where the limit was 70. A join that keeps being refused now makes one every 700 ms.

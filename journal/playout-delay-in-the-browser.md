@@ -14,7 +14,7 @@ on a machine that was busy with other work:
     go run ./lab/browser/witness LINK -smoothing N -for 80s -settle 20s chromium
 
 `-smoothing` set `jitterBufferTarget`. It came in 8f1b77b and went in 89e1bef. For the extension's rows, the two
-calls of `Header.Append` in `internal/feed/send.go` were changed to `AppendWithDelay`, which that commit also has. Age is the player's upper
+calls of `Header.Append` in `internal/send/feed/send.go` were changed to `AppendWithDelay`, which that commit also has. Age is the player's upper
 bound at the screen, so it is too high by one trip to the relay. Freezes are Chromium's own count.
 
 | link | setting | age p50 / p99, ms | shown, of 1,800 | gaps over 100 ms | freezes | shown over 400 ms |

@@ -39,5 +39,5 @@ it, and through a policer they measure nothing. Both of those read high and look
 to a layer that fails. Bursts also need frames to leave unpaced, which a shallow queue does not forgive. 5fdfa3c removed them.
 
 **What this leaves out.** The rig sends a train as even padding with the video taken to be inside it, has no keyframes, and asks
-once. `internal/feed`'s tests and `sim` cover the real mix. We did not build an estimator that varies the pace of its bursts to
+once. `internal/send/feed`'s tests and `sim` cover the real mix. We did not build an estimator that varies the pace of its bursts to
 find the others' share, which might mend the row for cross traffic, though not the one for the policer.

@@ -19,7 +19,7 @@ From about 80 ms one way no repair is on time, and at 2% loss the top layer lose
 | bursty | 60-120 ms | 1%, in threes | 57.76% | 74.17% | 7.32% | 1.57% | 910 | 1360 |
 
 Repair and parity together rose from 2.3% of the video's bytes to 12.8%. `noisy-links` and `field-vans` gave the very same
-figures on both commits. One parity packet over 48 full ones takes 4.5 µs (`go test ./internal/parity -bench .`).
+figures on both commits. One parity packet over 48 full ones takes 4.5 µs (`go test ./internal/protocol/parity -bench .`).
 
 ## Why not FlexFEC
 

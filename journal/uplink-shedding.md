@@ -44,7 +44,7 @@ Each cause is a file in `scenarios/regressions/`. Good-picture time with `steady
 
 ## Shedding
 
-From `go test ./internal/upload -v -run Shrinking`, at 30 ms one way:
+From `go test ./internal/send/upload -v -run Shrinking`, at 30 ms one way:
 
 | from 8 Mbps to | shed after | the base layer meanwhile | all back, after the recovery |
 |---|---|---|---|

@@ -85,7 +85,7 @@ some of both. We put it at 3%, for a count of references in every packet, and di
 
 ### One report
 
-`go test ./internal/feed -run x -bench Reports` spent 46% of its time in prefetches, of about 110 lines a report. Our guess was that they were too
+`go test ./internal/send/feed -run x -bench Reports` spent 46% of its time in prefetches, of about 110 lines a report. Our guess was that they were too
 many, and that they should overlap with the arithmetic. That was mostly wrong. Huge pages alone took a report from 5.5 to 4.1 µs, so much of the wait
 is for looking up pages, and the ledger's and the log's could not begin until the feed had come with their addresses.
 

@@ -3,7 +3,7 @@
 **The problem.** A new session costs six round trips. A standby costs a second handshake for every viewer, a Ping a second, and a
 promised seat.
 
-Both were built. The cold reconnect is in commit `cc74b29` (`-X .../internal/failover.trial=cold`), and was removed in the next. It
+Both were built. The cold reconnect is in commit `cc74b29` (`-X .../internal/clients/failover.trial=cold`), and was removed in the next. It
 is the best that we could make: it starts racing offers as soon as Pings are overdue, while the lease is still running out. On the
 small stampede of [placement.md](placement.md), seeds 1 and 2:
 

@@ -19,7 +19,7 @@ Found by a tester of the fix in [a-relay-off-the-bus.md](a-relay-off-the-bus.md)
 **Cost.** While a peer is astray, and for some six beats after: an offer to it every 400 ms for each missing camera that is wanted, and a request every 2 s from each relay.
 For those beats too, a plain player gets 201 and not 404 for a camera that nobody publishes. No message on NATS changes.
 
-**Tests.** `TestACameraThatIsLongMissingIsStillSoughtOnARelayThatHasLostOnlyTheBus`, `TestARelayThatWasAstrayIsAskedUntilItsRosterComes` and `TestAClaimThatARelayOffTheBusHasDeniedIsForgotten` (`internal/relay`), and `TestAConnectionThatIsGivenUpDeliversNothingLater` (`internal/bus`).
+**Tests.** `TestACameraThatIsLongMissingIsStillSoughtOnARelayThatHasLostOnlyTheBus`, `TestARelayThatWasAstrayIsAskedUntilItsRosterComes` and `TestAClaimThatARelayOffTheBusHasDeniedIsForgotten` (`internal/relay`), and `TestAConnectionThatIsGivenUpDeliversNothingLater` (`internal/server/bus`).
 On real processes six returns of six had a picture within 1.4 s, and a long-dead camera was not listed again at a pause, kill, restart or healing.
 
 **As it wakes from a pause.** A relay that is paused is taken for dead until it is next dialled, so its cameras got 404 for up to 1.3 s after it woke. Nothing at the others shows that it has.

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/token"
+	"github.com/steadycast/steadycast/internal/protocol/token"
 )
 
 func TestAPageThatKnowsTheRelaysByOtherNamesIsHandedOver(t *testing.T) {

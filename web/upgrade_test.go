@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/testkit"
-	"github.com/steadycast/steadycast/internal/token"
+	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/protocol/token"
 )
 
 // front is a proxy for a relay's HTTP. It returns its address. What meddle answers, the relay does not see.

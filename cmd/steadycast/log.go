@@ -7,7 +7,7 @@ import (
 	"os/signal"
 	"syscall"
 
-	"github.com/steadycast/steadycast/internal/spool"
+	"github.com/steadycast/steadycast/internal/server/spool"
 )
 
 // openLog is spooledLog for a service, which must also outlive its log's reader.

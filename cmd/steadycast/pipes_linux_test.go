@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera"
-	"github.com/steadycast/steadycast/internal/testkit"
 )
 
 var nowhere = access{Relay: []string{"http://127.0.0.1:1"}}

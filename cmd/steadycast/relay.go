@@ -11,9 +11,9 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/steadycast/steadycast/internal/prefetch"
+	"github.com/steadycast/steadycast/internal/base/prefetch"
 	"github.com/steadycast/steadycast/internal/server"
-	"github.com/steadycast/steadycast/internal/settings"
+	"github.com/steadycast/steadycast/internal/server/settings"
 	"github.com/steadycast/steadycast/internal/transport"
 )
 

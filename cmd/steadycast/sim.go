@@ -12,7 +12,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/feed"
+	"github.com/steadycast/steadycast/internal/send/feed"
 	"github.com/steadycast/steadycast/internal/send/wayback"
 	"github.com/steadycast/steadycast/lab/baseline"
 	"github.com/steadycast/steadycast/lab/check"

@@ -7,7 +7,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/token"
+	"github.com/steadycast/steadycast/internal/protocol/token"
 )
 
 type tokenCommand struct {

@@ -1,11 +1,11 @@
 package bwe
 
 import (
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/bwe/capacity"
 	"github.com/steadycast/steadycast/internal/bwe/path"
 	"github.com/steadycast/steadycast/internal/bwe/selector"
 	"github.com/steadycast/steadycast/internal/bwe/share"
-	"github.com/steadycast/steadycast/internal/units"
 )
 
 // Member returns the viewer's part in a crowd, for its group to deal with.

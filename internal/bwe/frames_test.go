@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/control"
-	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/protocol/control"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 func TestALayerWhoseKeyframesHaveProvedLateIsLeft(t *testing.T) {

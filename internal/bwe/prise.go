@@ -3,9 +3,9 @@ package bwe
 import (
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/bwe/probe"
-	"github.com/steadycast/steadycast/internal/media"
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 // Over TCP, a base keyframe that waits too long for the window is given up, and nothing is sent until the next. A window

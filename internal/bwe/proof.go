@@ -4,11 +4,11 @@ import (
 	"encoding/binary"
 	"math"
 
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/bwe/capacity"
 	"github.com/steadycast/steadycast/internal/bwe/selector"
 	"github.com/steadycast/steadycast/internal/bwe/share"
-	"github.com/steadycast/steadycast/internal/media"
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 // proof is what a viewer carries from one relay to the next. It is not signed: a

@@ -3,8 +3,8 @@ package bwe
 import (
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/bwe/selector"
-	"github.com/steadycast/steadycast/internal/units"
 )
 
 // trustFor outlasts the wait for a cluster's last report.

@@ -15,8 +15,8 @@ import (
 	"github.com/pion/rtcp"
 	"github.com/pion/rtp"
 
-	"github.com/steadycast/steadycast/internal/codec"
-	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/protocol/codec"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 // gateway is an RTSP server with the habits of real ones, for one client at a time.

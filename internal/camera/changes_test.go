@@ -16,8 +16,8 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/client"
-	"github.com/steadycast/steadycast/internal/testkit"
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/base/units"
 )
 
 // The first two callers miss the keyframe. The stream then stalls, so a probe that waits for 15 s of it never ends.

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/testkit"
+	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
 func TestAnAgentThatIsKilledLeavesNoFFmpeg(t *testing.T) { killAgent(t, func(*child) {}) }

@@ -3,10 +3,10 @@ package camera
 import (
 	"time"
 
-	"github.com/steadycast/steadycast/internal/backlog"
 	"github.com/steadycast/steadycast/internal/camera/age"
 	"github.com/steadycast/steadycast/internal/camera/tap"
-	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/protocol/backlog"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 const (

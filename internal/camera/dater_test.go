@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/camera/age"
-	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 // RTMP's next connection would have new timestamps, and no wall clock to compare.

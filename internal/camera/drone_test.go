@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/testkit"
+	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
 // drone burns the time into each picture, as bands of grey, and streams it with ffmpeg.

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/client"
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 )
 
 const (

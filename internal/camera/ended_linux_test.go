@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/steadycast/steadycast/internal/testkit"
+	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
 func TestAPipeThatMayYetBringVideoHasNotEnded(t *testing.T) {

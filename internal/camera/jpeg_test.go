@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera/tap"
-	"github.com/steadycast/steadycast/internal/testkit"
 )
 
 func TestBytesOfAJPEGAreNotTakenForAnSPS(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera/tap"
-	"github.com/steadycast/steadycast/internal/testkit"
 )
 
 func TestOnlyLargePacketsOfMPEGTSAreCounted(t *testing.T) {

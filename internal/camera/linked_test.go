@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/client"
-	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 func TestTheLinkOfATCPCallerAndOfRTPAndRISTIsTimed(t *testing.T) {

@@ -12,8 +12,8 @@ import (
 	"github.com/bluenviron/gortsplib/v5/pkg/format"
 	"github.com/pion/rtp"
 
+	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera/tap"
-	"github.com/steadycast/steadycast/internal/testkit"
 )
 
 // sieve is an RTSP server that has an encoder's whole flight, and plays each client all but some of its pictures.

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera/tap"
-	"github.com/steadycast/steadycast/internal/testkit"
 )
 
 func TestALookaheadOutlivesANewSPSUnlessTheTimestampsJump(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"runtime"
 	"testing"
 
-	"github.com/steadycast/steadycast/internal/testkit"
+	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
 func TestAPictureTakesNoFreshMemory(t *testing.T) {

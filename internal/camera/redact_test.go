@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"github.com/steadycast/steadycast/client"
-	"github.com/steadycast/steadycast/internal/testkit"
+	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
 func TestNoPartOfASecretIsLogged(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/backlog"
 	"github.com/steadycast/steadycast/internal/camera/tap"
+	"github.com/steadycast/steadycast/internal/protocol/backlog"
 )
 
 // A sender can be replaced within a connection: udp:// has none to end, and a server may keep its clients.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/camera/tap"
-	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 // replacement is a udp:// sender that is restarted on another port, whose host answers probes at once.

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/testkit"
+	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
 // playThrough returns the decoder of a file once so many pictures have come out, and which of them count as damaged.

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/backlog"
+	"github.com/steadycast/steadycast/internal/protocol/backlog"
 )
 
 // While the agent is kept from running, pictures wait for it, and then seem to have come late. That passes, unless the

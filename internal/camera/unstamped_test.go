@@ -3,7 +3,7 @@ package camera
 import (
 	"testing"
 
-	"github.com/steadycast/steadycast/internal/testkit"
+	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
 // ffmpeg makes up when the pictures of a bare stream or of AVI are shown, which hides what their encoder waited for.

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera/age"
-	"github.com/steadycast/steadycast/internal/media"
-	"github.com/steadycast/steadycast/internal/testkit"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 func TestASourceWithNoTimestampsIsShownAtItsOwnRate(t *testing.T) {

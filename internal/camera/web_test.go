@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/testkit"
+	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
 // The tap must be in no server's way, and count the link to the one that sends the video.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 // A peer is astray if it is gone from the Bus and yet answers as a neighbour: it has lost

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/presence"
-	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/testkit"
+	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/cluster/presence"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 // hearAllButNext runs a cluster so large that a peer which is gone is neither a sentinel nor at the top of a sweep.

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/testkit"
+	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 // refusers are 19 peers that have no camera, and no Bus.

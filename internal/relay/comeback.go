@@ -6,12 +6,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/codec"
-	"github.com/steadycast/steadycast/internal/control"
-	"github.com/steadycast/steadycast/internal/media"
-	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/units"
-	"github.com/steadycast/steadycast/internal/wire"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/codec"
+	"github.com/steadycast/steadycast/internal/protocol/control"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/protocol/wire"
 )
 
 // A stock encoder does not say when it began, so each of its sessions would be

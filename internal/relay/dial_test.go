@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/presence"
-	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/cluster/presence"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 // slowPeer is a shell whose dials make a step every so often.

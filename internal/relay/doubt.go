@@ -3,8 +3,8 @@ package relay
 import (
 	"slices"
 
-	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 // It takes seconds to find that a peer is astray, and as long for its roster to come when it is back.

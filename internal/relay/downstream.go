@@ -1,11 +1,11 @@
 package relay
 
 import (
-	"github.com/steadycast/steadycast/internal/agenda"
-	"github.com/steadycast/steadycast/internal/control"
-	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/units"
-	"github.com/steadycast/steadycast/internal/upload"
+	"github.com/steadycast/steadycast/internal/base/agenda"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/control"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/send/upload"
 )
 
 // downstream is a Pull session that another relay dialled.

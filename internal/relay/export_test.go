@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/steadycast/steadycast/internal/bwe/share"
-	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 var FindQueues = &findQueues

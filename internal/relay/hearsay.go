@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/control"
-	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/control"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 // Two relays that cannot pull from each other may still have something between

@@ -5,13 +5,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/codec"
-	"github.com/steadycast/steadycast/internal/control"
-	"github.com/steadycast/steadycast/internal/media"
-	"github.com/steadycast/steadycast/internal/parity"
-	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/units"
-	"github.com/steadycast/steadycast/internal/wire"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/codec"
+	"github.com/steadycast/steadycast/internal/protocol/control"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+	"github.com/steadycast/steadycast/internal/protocol/parity"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/protocol/wire"
 )
 
 var cameraStreams = []session.Stream{{SSRC: 10, RTX: 11}, {SSRC: 12, RTX: 13}, {SSRC: 14, RTX: 15}}

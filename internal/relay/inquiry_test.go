@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 func TestWithoutTheBusEveryPeerOfAFleetIsSoonAskedAboutANewPublisher(t *testing.T) {

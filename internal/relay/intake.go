@@ -1,10 +1,10 @@
 package relay
 
 import (
-	"github.com/steadycast/steadycast/internal/budget"
-	"github.com/steadycast/steadycast/internal/control"
-	"github.com/steadycast/steadycast/internal/units"
-	"github.com/steadycast/steadycast/internal/wire"
+	"github.com/steadycast/steadycast/internal/base/budget"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/control"
+	"github.com/steadycast/steadycast/internal/protocol/wire"
 )
 
 // All sessions share one loop, and a datagram's size says little of what it costs: 24 bytes

@@ -5,9 +5,9 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/steadycast/steadycast/internal/placement"
-	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/cluster/placement"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 // Listing is one camera of the cluster.

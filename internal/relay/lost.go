@@ -3,8 +3,8 @@ package relay
 import (
 	"slices"
 
-	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 // The Bus says that a peer is gone only while some other is heard, since it may

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 )
 
 // A relay that restarts alone, or hears no Bus, has nobody to remind it of the order of two

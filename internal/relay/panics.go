@@ -4,8 +4,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 // A session whose code panics is condemned: none of that code runs again, and Advance closes it.

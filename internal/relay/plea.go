@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/control"
-	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/control"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 // A relay cannot always tell that others are unable to pull from it. Only its HTTP side may have

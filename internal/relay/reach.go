@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/agenda"
-	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/agenda"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 const (

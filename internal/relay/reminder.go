@@ -3,7 +3,7 @@ package relay
 import (
 	"time"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 )
 
 // A relay that has restarted has forgotten the stock encoders that then dial it again.

@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/control"
-	"github.com/steadycast/steadycast/internal/media"
-	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/wire"
+	"github.com/steadycast/steadycast/internal/protocol/control"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/protocol/wire"
 )
 
 // Steered publishers on several relays are run by lab/sim, which has no stock ones.

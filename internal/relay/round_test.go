@@ -3,7 +3,7 @@ package relay
 import (
 	"testing"
 
-	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 func TestARoundReachesEveryWatcherOnceAfterTheLastNews(t *testing.T) {

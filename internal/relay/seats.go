@@ -3,7 +3,7 @@ package relay
 import (
 	"maps"
 
-	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 // seats counts viewers against the relay's capacity.

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 // Siblings is the other Relays of a process that has several loops. Each has

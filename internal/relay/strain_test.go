@@ -3,7 +3,7 @@ package relay
 import (
 	"testing"
 
-	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 func TestARushDoesNotBringInMoreViewersThanOneCoreCarries(t *testing.T) {

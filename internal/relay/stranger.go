@@ -3,8 +3,8 @@ package relay
 import (
 	"slices"
 
-	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 // A peer's address may have passed to some other web server, which only the shell can find out.

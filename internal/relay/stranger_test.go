@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/presence"
-	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/cluster/presence"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 func TestNoClientIsSentToAStrangerThatHasADeadRelaysAddress(t *testing.T) {

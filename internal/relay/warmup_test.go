@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/control"
+	"github.com/steadycast/steadycast/internal/protocol/control"
 )
 
 func TestAStandbyOnAWebSocketOpensItsWindowBeforeItStarts(t *testing.T) {

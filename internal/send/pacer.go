@@ -4,10 +4,10 @@ package send
 import (
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/bwe/path"
 	"github.com/steadycast/steadycast/internal/bwe/probe"
-	"github.com/steadycast/steadycast/internal/clump"
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/send/clump"
 )
 
 const (

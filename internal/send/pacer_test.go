@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/bwe/probe"
-	"github.com/steadycast/steadycast/internal/units"
 )
 
 func TestAnEvenPaceKeepsItsRateThoughEveryWakeIsLate(t *testing.T) {

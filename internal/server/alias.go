@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/overview"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/relay"
-	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/server/overview"
 )
 
 // findAliases asks each peer that seems to have lost the Bus for its name. An address that is never heard

@@ -11,9 +11,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/relay"
-	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/units"
 )
 
 // A stock encoder's backlog outlives its session, and NATS may not have told of it. So a relay asks its peers

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/server"
-	"github.com/steadycast/steadycast/internal/testkit"
 )
 
 func TestAStockEncodersBacklogFollowsItWithoutNATS(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/overview"
+	"github.com/steadycast/steadycast/internal/server/overview"
 )
 
 // A relay that is kept from its core has no room, so viewers are sent elsewhere, and its camera may leave it.

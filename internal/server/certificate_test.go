@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/steadycast/steadycast/internal/testkit"
+	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
 func TestAChainThatIsCutOffIsNotTakenForAShorterOne(t *testing.T) {

@@ -12,13 +12,13 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/feed"
+	"github.com/steadycast/steadycast/internal/bwe/site"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/protocol/token"
+	"github.com/steadycast/steadycast/internal/send/feed"
 	"github.com/steadycast/steadycast/internal/send/wayback"
-	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/site"
-	"github.com/steadycast/steadycast/internal/token"
 	"github.com/steadycast/steadycast/internal/transport"
-	"github.com/steadycast/steadycast/internal/whip"
+	"github.com/steadycast/steadycast/internal/transport/whip"
 )
 
 // Config is a relay's settings. The tags give each its flag, and so its key in

@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/units"
-	"github.com/steadycast/steadycast/internal/whip"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/transport/whip"
 )
 
 // A peer's HTTP side can die while the Bus still hears it. Our own clients then come back and insist.

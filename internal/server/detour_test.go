@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/testkit"
+	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 // keptOf returns how many plain players at one address, three seconds apart, are kept where a camera that does not come cannot be had.

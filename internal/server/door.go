@@ -8,10 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/token"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/transport"
-	"github.com/steadycast/steadycast/internal/whip"
+	"github.com/steadycast/steadycast/internal/transport/whip"
 )
 
 // door decides who may do what.

@@ -23,8 +23,8 @@ import (
 	"github.com/pion/stun/v4"
 
 	"github.com/steadycast/steadycast/client"
-	"github.com/steadycast/steadycast/internal/testkit"
-	"github.com/steadycast/steadycast/internal/token"
+	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/lab/footage"
 )
 

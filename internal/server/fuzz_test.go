@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/token"
+	"github.com/steadycast/steadycast/internal/protocol/token"
 )
 
 // Whatever is asked of a real relay, it neither fails nor lets a stranger in.

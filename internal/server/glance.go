@@ -9,10 +9,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/relay"
-	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/units"
-	"github.com/steadycast/steadycast/internal/whip"
+	"github.com/steadycast/steadycast/internal/transport/whip"
 )
 
 // glance is a question to the relay's loops that is asked only so often, however

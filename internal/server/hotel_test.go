@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/steadycast/steadycast/client"
-	"github.com/steadycast/steadycast/internal/testkit"
+	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/lab/footage"
 	"github.com/steadycast/steadycast/lab/link"
 )

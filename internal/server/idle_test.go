@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/relay"
-	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/whip"
+	"github.com/steadycast/steadycast/internal/transport/whip"
 )
 
 // testifying is what each peer says of its cameras.

@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/server"
-	"github.com/steadycast/steadycast/internal/token"
 	"github.com/steadycast/steadycast/lab/footage"
 )
 

@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/steadycast/steadycast/internal/connlimit"
+	"github.com/steadycast/steadycast/internal/transport/connlimit"
 )
 
 const (

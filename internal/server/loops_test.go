@@ -10,14 +10,14 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/client"
-	"github.com/steadycast/steadycast/internal/media"
-	"github.com/steadycast/steadycast/internal/overview"
-	"github.com/steadycast/steadycast/internal/placement"
+	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/bwe/site"
+	"github.com/steadycast/steadycast/internal/cluster/placement"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/server"
-	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/site"
-	"github.com/steadycast/steadycast/internal/testkit"
-	"github.com/steadycast/steadycast/internal/whip"
+	"github.com/steadycast/steadycast/internal/server/overview"
+	"github.com/steadycast/steadycast/internal/transport/whip"
 	"github.com/steadycast/steadycast/lab/footage"
 )
 

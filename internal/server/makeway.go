@@ -3,8 +3,8 @@ package server
 import (
 	"net/http"
 
-	"github.com/steadycast/steadycast/internal/feed"
-	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/send/feed"
 )
 
 // mostAsked bounds what an offer that is refused anyway can cost a loop.

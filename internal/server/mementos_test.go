@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/server"
-	"github.com/steadycast/steadycast/internal/testkit"
 )
 
 // A named pipe that nobody has open hangs whoever opens it, as a dead mount does.

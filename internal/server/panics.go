@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
-	"github.com/steadycast/steadycast/internal/contain"
+	"github.com/steadycast/steadycast/internal/protocol/session/contain"
 )
 
 // panics counts those that the loops contain, and logs as many as a person could

@@ -7,10 +7,10 @@ import (
 	"testing"
 
 	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/bwe"
-	"github.com/steadycast/steadycast/internal/feed"
+	"github.com/steadycast/steadycast/internal/send/feed"
 	"github.com/steadycast/steadycast/internal/server"
-	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/lab/footage"
 )
 

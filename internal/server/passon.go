@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/whip"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/transport/whip"
 )
 
 // A session that was opened through a balancer is renewed and ended through it, and so at any relay. A redirect

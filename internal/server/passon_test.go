@@ -5,8 +5,8 @@ import (
 	"net/http"
 	"testing"
 
+	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/server"
-	"github.com/steadycast/steadycast/internal/testkit"
 	"github.com/steadycast/steadycast/lab/footage"
 )
 

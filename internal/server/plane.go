@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/bwe/share"
-	"github.com/steadycast/steadycast/internal/presence"
-	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/cluster/presence"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 // plane is the loops of one number on all of a cluster's relays. They carry the

@@ -8,9 +8,9 @@ import (
 	"testing"
 
 	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/bwe/site"
 	"github.com/steadycast/steadycast/internal/server"
-	"github.com/steadycast/steadycast/internal/site"
-	"github.com/steadycast/steadycast/internal/testkit"
 	"github.com/steadycast/steadycast/lab/footage"
 )
 

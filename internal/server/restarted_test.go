@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/steadycast/steadycast/client"
-	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/lab/footage"
 )
 

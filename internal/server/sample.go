@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/overview"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/relay"
-	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/server/overview"
 	"github.com/steadycast/steadycast/internal/transport"
-	"github.com/steadycast/steadycast/internal/units"
 )
 
 // sample is the relay's state as of the last second. Operators and Prometheus

@@ -7,12 +7,12 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/client"
-	"github.com/steadycast/steadycast/internal/control"
-	"github.com/steadycast/steadycast/internal/media"
-	"github.com/steadycast/steadycast/internal/overview"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/bwe/site"
+	"github.com/steadycast/steadycast/internal/protocol/control"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/server"
-	"github.com/steadycast/steadycast/internal/site"
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/server/overview"
 	"github.com/steadycast/steadycast/lab/footage"
 )
 

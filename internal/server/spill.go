@@ -4,8 +4,8 @@ import (
 	"context"
 	"sync"
 
-	"github.com/steadycast/steadycast/internal/placement"
-	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/cluster/placement"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/transport"
 )
 

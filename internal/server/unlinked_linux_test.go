@@ -6,7 +6,7 @@ import (
 	"regexp"
 	"testing"
 
-	"github.com/steadycast/steadycast/internal/testkit"
+	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
 func TestAKeyFileThatIsReplacedBehindItsMountIsLoud(t *testing.T) {

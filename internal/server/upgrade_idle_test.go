@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/relay"
-	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/testkit"
-	"github.com/steadycast/steadycast/internal/whip"
+	"github.com/steadycast/steadycast/internal/transport/whip"
 )
 
 // An older relay names only its cameras that send video. This one's standby is on a newer relay, which expects it.

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/testkit"
+	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
 func TestAChangedFileCountsOnceItHasSettled(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 	"github.com/coder/websocket"
 
 	"github.com/steadycast/steadycast/client"
-	"github.com/steadycast/steadycast/internal/whip"
+	"github.com/steadycast/steadycast/internal/transport/whip"
 	"github.com/steadycast/steadycast/lab/footage"
 )
 

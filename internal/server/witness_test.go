@@ -17,12 +17,12 @@ import (
 	natsd "github.com/nats-io/nats-server/v2/server"
 
 	"github.com/steadycast/steadycast/client"
-	"github.com/steadycast/steadycast/internal/presence"
+	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/cluster/presence"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/server"
-	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/testkit"
-	"github.com/steadycast/steadycast/internal/token"
-	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/lab/footage"
 )
 

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/jsep"
-	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/transport/jsep"
 )
 
 func TestAReboundViewerIsFollowedOnItsNextReport(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/jsep"
+	"github.com/steadycast/steadycast/internal/transport/jsep"
 )
 
 // lookup is of the candidates, which tell a client where the port is. A machine can get or

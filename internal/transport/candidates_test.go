@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 func TestAnswersFollowTheMachinesAddress(t *testing.T) {

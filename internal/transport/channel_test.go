@@ -8,8 +8,8 @@ import (
 
 	"github.com/pion/dtls/v3/pkg/protocol/recordlayer"
 
-	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 // connectAsPage returns a session through a tunnel, once reports cross its channel.

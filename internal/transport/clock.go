@@ -3,7 +3,7 @@ package transport
 import (
 	"time"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 )
 
 // origin is an hour before the process began, so that the zero Instant is long ago.

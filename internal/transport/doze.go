@@ -7,7 +7,7 @@ import (
 
 	"github.com/pion/dtls/v3"
 
-	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 // Once it has made the keys, DTLS has nothing to do for a session without a

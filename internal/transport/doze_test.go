@@ -3,7 +3,7 @@ package transport
 import (
 	"testing"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 )
 
 // sweep does the loop's sweep now, and reports whether the session's DTLS is then dozing.

@@ -18,9 +18,9 @@ import (
 	"github.com/pion/dtls/v3/pkg/protocol/recordlayer"
 	"github.com/pion/logging"
 
-	"github.com/steadycast/steadycast/internal/jsep"
-	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/transport/jsep"
 )
 
 // flightInterval is how soon a DTLS flight is repeated. RFC 6347's second,

@@ -5,7 +5,7 @@ import (
 
 	"github.com/pion/stun/v4"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 )
 
 // Whoever has left an address can still forge checks in its name, but cannot answer ours.

@@ -8,10 +8,10 @@ import (
 
 	"github.com/pion/webrtc/v4"
 
-	"github.com/steadycast/steadycast/internal/control"
-	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/testkit"
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/control"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 // running reports whether any goroutine is in a function whose name has that in it.

@@ -5,7 +5,7 @@ import (
 	"net"
 	"net/netip"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 )
 
 // What the kernel is asked to buffer each way. The port's rides out a stall of

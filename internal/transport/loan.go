@@ -3,7 +3,7 @@ package transport
 import (
 	"os"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 )
 
 // TCP sends what was lost again, however old it has grown. A lease ends that, but a plain player has none, would

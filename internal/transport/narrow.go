@@ -6,8 +6,8 @@ import (
 
 	"github.com/pion/stun/v4"
 
-	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 // A path may pass a handshake and silently lose every packet of a keyframe. That none is

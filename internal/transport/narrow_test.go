@@ -7,8 +7,8 @@ import (
 
 	"github.com/pion/stun/v4"
 
-	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 type closings struct {

@@ -3,8 +3,8 @@ package transport
 import (
 	"testing"
 
-	"github.com/steadycast/steadycast/internal/contain"
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/session/contain"
 )
 
 func TestAPanicInReadingADatagramEndsOnlyItsSession(t *testing.T) {

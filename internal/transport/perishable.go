@@ -5,10 +5,10 @@ import (
 	"math"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/jsep"
-	"github.com/steadycast/steadycast/internal/media"
-	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/transport/jsep"
 )
 
 // A loss can close TCP's window for longer than a frame lasts, and the kernel then sends what

@@ -6,7 +6,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 )
 
 // poller is what the loop sleeps in. Here it watches no sockets: each has a

@@ -10,8 +10,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/steadycast/steadycast/internal/prefetch"
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/prefetch"
+	"github.com/steadycast/steadycast/internal/base/units"
 )
 
 const readMessages = 32

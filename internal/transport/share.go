@@ -7,9 +7,9 @@ import (
 	"github.com/pion/dtls/v3/pkg/protocol/recordlayer"
 	"golang.org/x/time/rate"
 
-	"github.com/steadycast/steadycast/internal/budget"
-	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/budget"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 // The machine bounds what it is handed. But whoever has a session can also send what never gets

@@ -15,9 +15,9 @@ import (
 	"github.com/coder/websocket"
 	"github.com/pion/dtls/v3/pkg/protocol"
 
-	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/testkit"
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 // overheard returns a session, and one of its viewer's signed checks.

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 // What the kernel holds for a shut window it sends when that opens, even if we are paused by then, and only

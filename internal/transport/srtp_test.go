@@ -8,7 +8,7 @@ import (
 
 	"github.com/pion/srtp/v3"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 )
 
 // wire is one end's keys, made so that it can open what it seals.

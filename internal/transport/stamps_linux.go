@@ -1,6 +1,6 @@
 package transport
 
-import "github.com/steadycast/steadycast/internal/units"
+import "github.com/steadycast/steadycast/internal/base/units"
 
 // stamps turns the kernel's stamps, which are by the wall clock, into times of arrival.
 //

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 )
 
 func TestSettingTheWallClockMakesNoArrivalSeemEarlier(t *testing.T) {

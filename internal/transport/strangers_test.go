@@ -8,7 +8,7 @@ import (
 	"time"
 	"weak"
 
-	"github.com/steadycast/steadycast/internal/testkit"
+	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
 func TestAnOfficeThatJoinsAtOnceKeepsItsPlacesWhoeverElseComes(t *testing.T) {

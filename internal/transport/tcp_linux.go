@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 // unacknowledged returns how many written bytes the kernel still holds, sent or not.

@@ -6,7 +6,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 // SeesIntoTCP is false here: video could wait in the kernel unseen, and leave however late.

@@ -3,7 +3,7 @@ package transport
 import (
 	"encoding/binary"
 
-	"github.com/steadycast/steadycast/internal/jsep"
+	"github.com/steadycast/steadycast/internal/transport/jsep"
 )
 
 // tunnelHeader is what an audioTunnel adds to a datagram.

@@ -1,8 +1,8 @@
 package bench
 
 import (
-	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 // crowd is a machine made of many clients, each with sockets of its own.

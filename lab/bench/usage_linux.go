@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 )
 
 // readUsage reads a process's entry in proc_pid_stat(5).

@@ -1,6 +1,6 @@
 package check
 
-import "github.com/steadycast/steadycast/internal/units"
+import "github.com/steadycast/steadycast/internal/base/units"
 
 // Layers are numbered from the base upward. Two more numbers stand for being on none.
 const (

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 )
 
 // share is the most that any one client gets of a shared queue under max-min

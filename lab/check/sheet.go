@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 )
 
 // Sheet is what the Figures of a set of viewers are worked out from. Shares and

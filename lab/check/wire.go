@@ -3,7 +3,7 @@ package check
 import (
 	"time"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/lab/record"
 )
 

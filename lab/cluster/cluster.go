@@ -13,8 +13,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/server"
-	"github.com/steadycast/steadycast/internal/token"
 )
 
 // Options says what to start.

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/lab/link"
 	"github.com/steadycast/steadycast/lab/netem"
 )

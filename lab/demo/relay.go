@@ -15,7 +15,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/token"
+	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/lab/cluster"
 )
 

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/testkit"
+	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/lab/check"
 	"github.com/steadycast/steadycast/lab/record"
 	"github.com/steadycast/steadycast/lab/scenario"

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/whip"
+	"github.com/steadycast/steadycast/internal/transport/whip"
 	"github.com/steadycast/steadycast/lab/scenario"
 )
 

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/relay"
-	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/internal/transport"
-	"github.com/steadycast/steadycast/internal/units"
 )
 
 // mostWaiting is about what a socket's buffer holds of small datagrams.

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 )
 
 // Name is an encoder and its settings.

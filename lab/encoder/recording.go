@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 )
 
 // FPS is the frame rate of every recording.

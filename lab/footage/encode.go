@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 // Record encodes source, a video file of Frames pictures, into the files that

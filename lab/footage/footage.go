@@ -12,8 +12,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/media"
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 //go:generate go run ./render pipeline

@@ -12,8 +12,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/units"
-	"github.com/steadycast/steadycast/internal/whip"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/transport/whip"
 	"github.com/steadycast/steadycast/lab/netem"
 )
 

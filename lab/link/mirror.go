@@ -8,8 +8,8 @@ import (
 	"os"
 	"sync"
 
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/transport"
-	"github.com/steadycast/steadycast/internal/units"
 )
 
 // mirrored is the addresses that lead to a Mirror.

@@ -7,8 +7,8 @@ import (
 	"net"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/transport"
-	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/lab/tcp"
 )
 

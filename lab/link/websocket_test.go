@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 )
 
 func TestAWebSocketIsTappedMessageByMessageAndItsVideoAgainWhenResent(t *testing.T) {

@@ -3,7 +3,7 @@ package netem
 import (
 	"math"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 )
 
 // bbrPolicer is how BBR spots a policer, whose bucket makes a path look faster

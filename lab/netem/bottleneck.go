@@ -1,6 +1,6 @@
 package netem
 
-import "github.com/steadycast/steadycast/internal/units"
+import "github.com/steadycast/steadycast/internal/base/units"
 
 // bottleneck is a limited capacity, its queue, and the cross traffic in it.
 //

@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 )
 
 // RFC 8289 §4.2 and §4.3.

@@ -1,6 +1,6 @@
 package netem
 
-import "github.com/steadycast/steadycast/internal/units"
+import "github.com/steadycast/steadycast/internal/base/units"
 
 // flight is the packets in flight. It samples the round trip and the delivery
 // rate, as in draft-cheng-iccrg-delivery-rate-estimation.

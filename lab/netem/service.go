@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 )
 
 // work is a place on a link's service curve: the bytes that it could have sent

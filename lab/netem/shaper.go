@@ -1,6 +1,6 @@
 package netem
 
-import "github.com/steadycast/steadycast/internal/units"
+import "github.com/steadycast/steadycast/internal/base/units"
 
 // shaper is a token bucket with a queue, as Linux's tbf. A packet leaves whole as
 // soon as there are tokens for it, so it may run ahead of the service curve by

@@ -10,7 +10,7 @@ package netem
 import (
 	"time"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 )
 
 // Spec is one copy of a scenario's link, with every range drawn. Its times

@@ -3,7 +3,7 @@ package netem
 import (
 	"time"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 )
 
 // longestTrace bounds the table that a Trace keeps, which has a row a millisecond.

@@ -11,8 +11,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/media"
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 // Bounds on what a file may ask for, so that a slip of the finger gets an

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/lab/netem"
 )
 

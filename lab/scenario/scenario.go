@@ -12,7 +12,7 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/lab/encoder"
 	"github.com/steadycast/steadycast/lab/netem"
 )

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/site"
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/bwe/site"
 )
 
 // Site is what the relays' operator says of a shared link, rightly or not.

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 )
 
 // quantity is a kind of number: how it is written, and what it may be.

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/steadycast/steadycast/internal/testkit"
+	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
 // Designs are held to figures that were measured on these cases. A new kind

@@ -4,7 +4,7 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/lab/vtime"
 )
 

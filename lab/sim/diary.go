@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/units"
 	relays "github.com/steadycast/steadycast/internal/relay"
-	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/lab/record"
 	"github.com/steadycast/steadycast/lab/scenario"
 )

@@ -4,8 +4,8 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/media"
-	"github.com/steadycast/steadycast/internal/session"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/lab/scenario"
 )
 

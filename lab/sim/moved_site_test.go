@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 )
 
 // With all its viewers on one relay, no other knows how many the site has.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/placement"
+	"github.com/steadycast/steadycast/internal/cluster/placement"
 )
 
 // Until its video flows, a camera's session is not what a drain waits for. Nor has it been told of any other relay.

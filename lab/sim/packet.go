@@ -4,9 +4,9 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/prefetch"
+	"github.com/steadycast/steadycast/internal/base/prefetch"
+	"github.com/steadycast/steadycast/internal/base/units"
 	relays "github.com/steadycast/steadycast/internal/relay"
-	"github.com/steadycast/steadycast/internal/units"
 	"github.com/steadycast/steadycast/lab/netem"
 	"github.com/steadycast/steadycast/lab/record"
 	"github.com/steadycast/steadycast/lab/scenario"

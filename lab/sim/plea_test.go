@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/testkit"
+	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 // stranding tells a story on several seeds, half of them without the Bus. Viewer 0 has watched for ten seconds when it begins, and viewer 1 joins at 20 s.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/testkit"
+	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
 // The simulator has no proxy, so the link plays its part. Every ten seconds BBR sends only four

@@ -5,8 +5,8 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/protocol/session"
 	relays "github.com/steadycast/steadycast/internal/relay"
-	"github.com/steadycast/steadycast/internal/session"
 	"github.com/steadycast/steadycast/lab/record"
 	"github.com/steadycast/steadycast/lab/scenario"
 )

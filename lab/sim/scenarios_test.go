@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/steadycast/steadycast/internal/testkit"
+	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/lab/check"
 	"github.com/steadycast/steadycast/lab/report"
 	"github.com/steadycast/steadycast/lab/scenario"

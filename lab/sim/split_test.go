@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/testkit"
+	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 // split parts the relays that a publisher has sessions on from the rest, and returns the rest. Clients still reach all.

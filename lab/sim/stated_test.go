@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 )
 
 // The checker knows only what a link carries, and this one carries far more than the relays are told.

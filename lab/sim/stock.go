@@ -3,7 +3,7 @@ package sim
 import (
 	"sync"
 
-	"github.com/steadycast/steadycast/internal/prefetch"
+	"github.com/steadycast/steadycast/internal/base/prefetch"
 )
 
 const (

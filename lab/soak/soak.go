@@ -18,7 +18,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/token"
+	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/lab/cluster"
 	"github.com/steadycast/steadycast/lab/link"
 )

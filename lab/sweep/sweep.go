@@ -15,7 +15,7 @@ import (
 	"sync"
 	"text/tabwriter"
 
-	"github.com/steadycast/steadycast/internal/feed"
+	"github.com/steadycast/steadycast/internal/send/feed"
 	"github.com/steadycast/steadycast/lab/check"
 	"github.com/steadycast/steadycast/lab/scenario"
 	"github.com/steadycast/steadycast/lab/sim"

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/lab/encoder"
 	"github.com/steadycast/steadycast/lab/record"
 	"github.com/steadycast/steadycast/lab/scenario"

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 // outline is a frame before it has been given its bytes.

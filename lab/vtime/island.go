@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/prefetch"
+	"github.com/steadycast/steadycast/internal/base/prefetch"
 )
 
 // Handler is an event.

@@ -1,6 +1,6 @@
 package vtime
 
-import "github.com/steadycast/steadycast/internal/prefetch"
+import "github.com/steadycast/steadycast/internal/base/prefetch"
 
 // worker is one goroutine's part in running islands.
 type worker struct {

@@ -8,10 +8,10 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/steadycast/steadycast/internal/media"
-	"github.com/steadycast/steadycast/internal/player"
-	"github.com/steadycast/steadycast/internal/session"
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/clients/player"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 var (

@@ -7,7 +7,7 @@ package beat
 import (
 	"time"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 )
 
 // Clock places the wall clock on one relay's monotonic clock. Relays that serve the

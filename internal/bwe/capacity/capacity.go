@@ -9,7 +9,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 )
 
 // Unbounded is the High of a link whose limit is not known.

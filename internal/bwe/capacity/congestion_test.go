@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/bwe/path"
-	"github.com/steadycast/steadycast/internal/units"
 )
 
 // Probes stop at the top layer's edge, so a policer may have been much faster than was proved.

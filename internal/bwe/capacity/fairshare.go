@@ -1,7 +1,7 @@
 package capacity
 
 import (
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 )
 
 const (

@@ -3,8 +3,8 @@ package capacity
 import (
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/bwe/path"
-	"github.com/steadycast/steadycast/internal/units"
 )
 
 // Over TCP no report shows a loss, so a policer shows only in what the kernel sends again. Its bucket

@@ -1,8 +1,8 @@
 package capacity
 
 import (
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/bwe/path"
-	"github.com/steadycast/steadycast/internal/units"
 )
 
 // A policer that falls so far that almost nothing arrives looks like an outage, and gives no rate to go by.

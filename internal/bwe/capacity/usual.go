@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/bwe/path"
-	"github.com/steadycast/steadycast/internal/units"
 )
 
 // usual is the rate at which video has got through over the last seconds. It leaves out

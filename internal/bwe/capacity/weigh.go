@@ -4,8 +4,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/bwe/path"
-	"github.com/steadycast/steadycast/internal/units"
 )
 
 // What a probe cluster proves. In a first-in, first-out queue of rate W, of which others

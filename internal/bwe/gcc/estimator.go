@@ -11,7 +11,7 @@ package gcc
 import (
 	"time"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 )
 
 // Trend is the queueing delay that a link would gain in TrendSpan at its

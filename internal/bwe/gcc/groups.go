@@ -3,7 +3,7 @@ package gcc
 import (
 	"time"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 )
 
 // Gradient compares one packet group with the one before (§5.1).

@@ -3,7 +3,7 @@ package gcc
 import (
 	"time"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 )
 
 // The draft steps on every report. At twenty reports a second, one of the base

@@ -3,7 +3,7 @@ package gcc
 import (
 	"time"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 )
 
 // Detector is the delay-based half of the draft, from packets to the overuse

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/bwe/path"
-	"github.com/steadycast/steadycast/internal/units"
-	"github.com/steadycast/steadycast/internal/wire"
+	"github.com/steadycast/steadycast/internal/protocol/wire"
 )
 
 // gauged sends a packet every so often, and returns the gauge and the longest queue that it showed.

@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 )
 
 const recentLoss, usualLoss = 300 * time.Millisecond, 10 * time.Second

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/bwe/path"
-	"github.com/steadycast/steadycast/internal/units"
 )
 
 // overTCP sends at rate into a link that serves half as much. Every 20th packet

@@ -3,7 +3,7 @@ package path
 import (
 	"time"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 )
 
 // Rebase notices that our own clock has stood still, as a paused virtual machine's does. Every later

@@ -3,9 +3,9 @@ package probe
 import (
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/bwe/capacity"
 	"github.com/steadycast/steadycast/internal/bwe/path"
-	"github.com/steadycast/steadycast/internal/units"
 )
 
 // Through jitter, the usual cluster is too fast for a link that is only just over an edge. Its queue then keeps the

@@ -1,8 +1,8 @@
 package probe
 
 import (
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/bwe/path"
-	"github.com/steadycast/steadycast/internal/units"
 )
 
 // Fastest is the most that a feed pads at. It is faster than any layer that a media.Track can hold.

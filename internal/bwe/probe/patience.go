@@ -3,9 +3,9 @@ package probe
 import (
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/bwe/capacity"
 	"github.com/steadycast/steadycast/internal/bwe/path"
-	"github.com/steadycast/steadycast/internal/units"
 )
 
 // Once TCP has lost a packet, its window grows by one segment a round trip, and only while it is full. On a far path

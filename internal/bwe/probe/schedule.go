@@ -3,8 +3,8 @@ package probe
 import (
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/bwe/capacity"
-	"github.com/steadycast/steadycast/internal/units"
 )
 
 const (

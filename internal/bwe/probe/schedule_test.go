@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/bwe/capacity"
-	"github.com/steadycast/steadycast/internal/units"
 )
 
 const start = units.Instant(time.Hour)

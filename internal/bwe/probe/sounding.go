@@ -3,9 +3,9 @@ package probe
 import (
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/bwe/capacity"
 	"github.com/steadycast/steadycast/internal/bwe/path"
-	"github.com/steadycast/steadycast/internal/units"
 )
 
 // Over TCP the congestion window ends a search before any bucket is empty, so a policer can hide under a layer that has

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 )
 
 // The queue that a sweep is to build rests on the link's noise, which is the viewer's word.

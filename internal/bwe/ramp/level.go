@@ -3,7 +3,7 @@ package ramp
 import (
 	"slices"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 )
 
 const (

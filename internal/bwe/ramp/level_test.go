@@ -3,7 +3,7 @@ package ramp
 import (
 	"testing"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 )
 
 func TestOneOddReadingIsNoChangeButTwoAlikeAre(t *testing.T) {

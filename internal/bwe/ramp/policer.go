@@ -3,8 +3,8 @@ package ramp
 import (
 	"math"
 
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/bwe/path"
-	"github.com/steadycast/steadycast/internal/units"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/bwe/path"
 	"github.com/steadycast/steadycast/internal/bwe/probe"
-	"github.com/steadycast/steadycast/internal/units"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/media"
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 const (

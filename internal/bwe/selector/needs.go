@@ -3,8 +3,8 @@ package selector
 import (
 	"time"
 
-	"github.com/steadycast/steadycast/internal/media"
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 // Share is how much of a link video may take, and so the target's share of the capacity.

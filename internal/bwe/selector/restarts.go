@@ -3,7 +3,7 @@ package selector
 import (
 	"time"
 
-	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 // A picture that waited longWait for a keyframe, and breaks again within briefly, has not started at all.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/bwe/ramp"
-	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 func on(l media.Layer, viewers []*viewer) []*viewer {

@@ -3,8 +3,8 @@ package share
 import (
 	"slices"
 
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/bwe/ramp"
-	"github.com/steadycast/steadycast/internal/units"
 )
 
 // bottleneck is what a group knows of its link.

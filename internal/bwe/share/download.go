@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"math/rand/v2"
 
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/bwe/path"
 	"github.com/steadycast/steadycast/internal/bwe/ramp"
-	"github.com/steadycast/steadycast/internal/units"
 )
 
 const (

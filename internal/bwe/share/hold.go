@@ -3,8 +3,8 @@ package share
 import (
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/bwe/ramp"
-	"github.com/steadycast/steadycast/internal/units"
 )
 
 // longestBlind is how long leftovers are kept without the Bus behind a fair queue.

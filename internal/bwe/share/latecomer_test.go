@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/bwe/ramp"
-	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 // late returns a new viewer, on a relay with a crowd that is 40 to 50 ms away and has 1 Mbps each.

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/bwe/ramp"
-	"github.com/steadycast/steadycast/internal/units"
 )
 
 // poll is how many read a ramp, how many of them found the link full, the median level

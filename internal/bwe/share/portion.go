@@ -3,7 +3,7 @@ package share
 import (
 	"math"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 )
 
 // portion is what this relay's members had when the Bus went. Leftovers lie unevenly on the relays, and none

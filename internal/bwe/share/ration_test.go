@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 func TestRoomIsKeptForASilentRelaysViewersWhoHaveNoChoice(t *testing.T) {

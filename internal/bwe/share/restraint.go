@@ -3,9 +3,9 @@ package share
 import (
 	"math/rand/v2"
 
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/bwe/ramp"
-	"github.com/steadycast/steadycast/internal/media"
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 // Neighbours who have not found each other each find room alone, and take it from one another, again and again. To

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/bwe/ramp"
-	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 // goes has the viewer take each of some layers, so long after the last.

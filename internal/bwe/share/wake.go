@@ -3,7 +3,7 @@ package share
 import (
 	"time"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 )
 
 // A relay that wakes from a pause has an old tally, and reads old reports as if they were new. Its viewers may long have been

@@ -6,8 +6,8 @@ package age
 import (
 	"time"
 
-	"github.com/steadycast/steadycast/internal/backlog"
-	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/protocol/backlog"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 func TestAReportedDelayIsCountedForAsLongAsItLasts(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/media"
-	"github.com/steadycast/steadycast/internal/testkit"
+	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 // Each connection's timestamps start anew. The source is on time at first, and from 20 s as given.

@@ -3,7 +3,7 @@ package age
 import (
 	"time"
 
-	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 // longestPatience bounds the wait between hang-ups, and so the time that a

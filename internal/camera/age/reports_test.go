@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 // showing dates a picture, and reports whether it passes for fresh.

@@ -3,8 +3,8 @@ package age
 import (
 	"time"
 
-	"github.com/steadycast/steadycast/internal/backlog"
-	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/protocol/backlog"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 // DatedWithin is how soon a server must answer for the time that it gives to be of use.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 // A source is on time for a minute, and away for a while. Each connection's timestamps start anew.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/testkit"
+	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
 // wander is a queue that moves by up to 10 ms each second, and so may not be empty for minutes.

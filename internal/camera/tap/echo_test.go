@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/net/icmp"
 
-	"github.com/steadycast/steadycast/internal/testkit"
+	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
 func TestAUDPSenderWhoseFirewallPassesOnlyPingsIsTimed(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/steadycast/steadycast/internal/testkit"
+	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
 type numbered struct {

@@ -17,7 +17,7 @@ import (
 	"github.com/pion/rtp"
 
 	"github.com/steadycast/steadycast/internal/camera/age"
-	"github.com/steadycast/steadycast/internal/media"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 // rtsp overhears one RTSP connection, and the RTP inside it.

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/testkit"
+	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
 // The ports are well known, and a camera that had them before may still be sending.

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/testkit"
+	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
 // One refuses the probe, as any host does. The other's firewall drops it, and pings too, which must cost it no picture.

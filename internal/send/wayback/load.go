@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/bwe/path"
-	"github.com/steadycast/steadycast/internal/units"
-	"github.com/steadycast/steadycast/internal/wire"
+	"github.com/steadycast/steadycast/internal/protocol/wire"
 )
 
 // load is the padding that one step of a test adds to the link, and what became of it.

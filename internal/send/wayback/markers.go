@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 )
 
 // Markers are small packets, under 100 kbps in all, which sample the queue.

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/camera"
-	"github.com/steadycast/steadycast/internal/units"
 )
 
 // throughAgent runs ffmpeg as steadycast camera does, with other options unless they are nil.

@@ -9,9 +9,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/camera"
-	"github.com/steadycast/steadycast/internal/media"
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/lab/encoder"
 )
 

@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/units"
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/lab/netem"
 )
 

@@ -41,9 +41,9 @@ func build() ([]byte, error) {
 	defer os.RemoveAll(dir)
 	file := filepath.Join(dir, "viewer.wasm")
 	// Without inlining the runtime is 38 kB smaller, and a viewer that is playing hardly calls it. The choice of relays is 3 kB smaller, JSON 4, and the messages 2.
-	const failover = "-gcflags=github.com/steadycast/steadycast/internal/failover=-l"
-	const json = "-gcflags=github.com/steadycast/steadycast/internal/tinyjson=-l"
-	const control = "-gcflags=github.com/steadycast/steadycast/internal/control=-l"
+	const failover = "-gcflags=github.com/steadycast/steadycast/internal/clients/failover=-l"
+	const json = "-gcflags=github.com/steadycast/steadycast/internal/base/tinyjson=-l"
+	const control = "-gcflags=github.com/steadycast/steadycast/internal/protocol/control=-l"
 	if _, err := goTool("build", "-buildmode=c-shared", "-gcflags=runtime=-l", failover, json, control, "-trimpath", "-buildvcs=false", "-ldflags=-s -w -buildid=", "-o", file, module); err != nil {
 		return nil, err
 	}

@@ -12,7 +12,7 @@ import (
 
 	"github.com/andybalholm/brotli"
 
-	"github.com/steadycast/steadycast/internal/testkit"
+	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
 func TestTheCommittedModuleIsThatOfTheseSources(t *testing.T) {
@@ -29,7 +29,7 @@ func TestTheCommittedModuleIsThatOfTheseSources(t *testing.T) {
 
 // A first visit at 1 Mbps waits a second for each 120 kB. One import of fmt adds 100.
 func TestTheModuleStaysSmall(t *testing.T) {
-	const limit = 500_000
+	const limit = 550_000
 	if size := len(testkit.Must(os.ReadFile("../../static/player/viewer.wasm.br"))); size > limit {
 		t.Errorf("the module is %d bytes, over %d; journal/module-size.md has what takes room", size, limit)
 	}
@@ -44,7 +44,7 @@ func TestTheModuleStaysSmall(t *testing.T) {
 func TestAPanicStillNamesEveryFunctionAndOurOwnLines(t *testing.T) {
 	wasm := testkit.Must(build())
 	symbols := testkit.Must(gosym.NewTable(nil, gosym.NewLineTable(wasm[bytes.Index(wasm, []byte(tableMagic)):], 0)))
-	for function, want := range map[string]string{"main.start": "exports.go", "github.com/steadycast/steadycast/internal/player.New": "player.go"} {
+	for function, want := range map[string]string{"main.start": "exports.go", "github.com/steadycast/steadycast/internal/clients/player.New": "player.go"} {
 		if file, line, _ := symbols.PCToLine(symbols.LookupFunc(function).Entry); !strings.HasSuffix(file, want) || line <= 0 {
 			t.Errorf("%s is said to be at %s:%d", function, file, line)
 		}

@@ -1,7 +1,7 @@
 // With a look's delay at each end, a stop is marked within 250 ms.
 const LOOK_EVERY = 20;
 const LONGEST_GAP = 190;
-// As in internal/player/cadence.go.
+// As in internal/clients/player/cadence.go.
 const SLOW_INTERVAL = 100;
 const FEWEST_PAIRS = 4;
 const MOST_KEPT = 8;

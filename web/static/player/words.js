@@ -1,4 +1,4 @@
-// What the pages call things. What the player says of a picture is in internal/player.
+// What the pages call things. What the player says of a picture is in internal/clients/player.
 
 export const LAYER_NAMES = ['Low', 'Medium', 'High'];
 

@@ -1,0 +1,144 @@
+package player
+
+import (
+	"cmp"
+	"strings"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/clients/viewer"
+	"github.com/steadycast/steadycast/internal/protocol/control"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+)
+
+// State is how watching is going, and what to say of it.
+type State struct {
+	Connection     session.ID // that brings the video, or zero
+	Relay, Standby session.Address
+	Why            control.Why
+	Failovers      int
+	// Silent says that nothing at all has come for a second, which is an outage and not a crowded link.
+	Silent bool
+	// Refusal is why no relay will have the player. After Denied it has given up.
+	Refusal string
+	Denied  bool
+	// Headline and Cause stand in place of a picture that does not move. Reduced says why one that moves is not the best, or not live.
+	Headline, Cause, Reduced string
+}
+
+var reduced = [...]string{
+	control.Starting:   "Measuring your connection",
+	control.Link:       "Your connection has no room for more",
+	control.Unsteady:   "Your connection keeps failing at higher quality",
+	control.Shared:     "Others on your network need the room",
+	control.CameraLink: "The camera’s own connection has no room for more",
+	control.Capped:     "You have limited the quality",
+	control.LateSource: "The camera’s own delay leaves no time for more",
+	control.TooFar:     "The relay is too far away to bring more in time",
+}
+
+var stopped = [...]string{
+	control.NoCamera: "Nothing is coming from the camera.",
+	control.TooSlow:  "Your connection is too slow to bring the picture in time.",
+	control.NoLease:  "The relay cannot hear from you.",
+	control.NoCodec:  "This browser cannot decode the camera’s video. Try another, or have the camera send VP8.",
+	control.LateSource: "The camera’s pictures are too old before they reach the relay. " +
+		"Its operator can lower its bitrate or SRT latency, or turn off B-frames.",
+	control.TooFar: "The relay is too far away to prove that the picture is live. " +
+		"Its operator can set --max-asymmetry, or run a relay nearer you.",
+}
+
+// wordsFor returns nothing for a reason that a later relay may have added.
+func wordsFor(words []string, why control.Why) string {
+	if int(why) >= len(words) {
+		return ""
+	}
+	return words[why]
+}
+
+func (p *Player) state(now units.Instant) State {
+	stats := p.viewer.Stats()
+	s := State{Relay: stats.Relay, Standby: stats.Standby, Why: stats.Why, Failovers: stats.Failovers, Reduced: wordsFor(reduced[:], stats.Why)}
+	if stats.Why == control.Capped && p.bearable < p.preferred {
+		s.Reduced = "This device cannot decode more in time"
+	}
+	s.Silent = now.Sub(p.heardAt) >= time.Second
+	if c := p.carriers.call(stats.Session); c != nil {
+		s.Connection = c.attempts[0].id
+	}
+	if no := stats.Refusal; no != nil && stats.Relay == "" {
+		s.Refusal, s.Denied = cmp.Or(sentence(no.Detail), "No relay can be reached. Still trying."), no.Reason == session.Denied
+	}
+	if now > p.screen.badge.until && p.screen.cadence.known() {
+		s.Reduced = "The picture takes so long to come that at times it may be over 400 ms old"
+	}
+	known := p.caption.hold(now, cmp.Or(s.Refusal, p.knownCause(now, stats)), now < p.screen.motion.until)
+	s.Cause = cmp.Or(known, p.symptom(now, stats))
+	p.screen.motion.marginal = known != "" && (stats.Why == control.TooFar || stats.Why == control.LateSource || stats.Why == control.TooSlow)
+	switch {
+	case p.screen.motion.until != 0:
+		s.Headline = "Picture stopped"
+	case known != "":
+		s.Headline = "No picture"
+	default:
+		s.Headline = "Connecting"
+	}
+	return s
+}
+
+// knownCause returns why there is no picture, if there is evidence for it.
+func (p *Player) knownCause(now units.Instant, stats viewer.Stats) string {
+	switch {
+	case !stats.Answering:
+		return "" // what the relay last said is out of date
+	case p.screen.undecodedAt != 0 && now.Sub(p.screen.undecodedAt) < time.Second:
+		return "This device is not decoding the video in time. A lower quality may help."
+	case stats.Why == control.LateSource && stats.Source != nil:
+		if cause, remedy := stats.Source.Explain(); cause != "" {
+			return "The camera is late: " + cause + ". Its operator can " + remedy + "."
+		}
+	}
+	return wordsFor(stopped[:], stats.Why)
+}
+
+// symptom says what can be seen, and blames nobody that it cannot be sure of.
+func (p *Player) symptom(now units.Instant, stats viewer.Stats) string {
+	switch hasMoved := p.screen.motion.until != 0; {
+	case stats.Answering && hasMoved && now.Sub(p.videoAt) < longestGap:
+		return "Frames are arriving late or incomplete."
+	case stats.Answering:
+		return "Waiting for a fresh frame."
+	case !hasMoved:
+		return "Reaching a relay."
+	case stats.StandbyAnswering:
+		return "The relay has stopped answering. Moving to another."
+	default:
+		return "No relay is answering. Your connection may be down."
+	}
+}
+
+// caption keeps a known cause on the screen through moments in which it is not said,
+// as when a relay tries whether a frame would now be on time.
+type caption struct {
+	cause string
+	at    units.Instant
+}
+
+func (c *caption) hold(now units.Instant, cause string, moving bool) string {
+	const holdFor = 2 * time.Second
+	if cause != "" || moving || now.Sub(c.at) >= holdFor {
+		c.cause, c.at = cause, now
+	}
+	return c.cause
+}
+
+// sentence makes one of a relay's error.
+func sentence(words string) string {
+	if words == "" {
+		return ""
+	}
+	if first := words[0]; 'a' <= first && first <= 'z' {
+		words = string(first-'a'+'A') + words[1:]
+	}
+	return strings.TrimSuffix(words, ".") + "."
+}

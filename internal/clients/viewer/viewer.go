@@ -1,0 +1,267 @@
+// Package viewer watches one camera at a time across sessions: it connects,
+// keeps a standby, and fails over. It does no I/O.
+package viewer
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/clients/failover"
+	"github.com/steadycast/steadycast/internal/clients/playout"
+	"github.com/steadycast/steadycast/internal/protocol/control"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/protocol/wire"
+)
+
+// Config is what a Viewer is made from.
+type Config struct {
+	Camera string
+	// Relays are some relays of the cluster, in any order. One is enough: it names others.
+	Relays []session.Address
+	// ReportsPerSecond is the rate of transport-wide feedback. Zero means 20.
+	ReportsPerSecond int
+	// Lead is how long a frame may take from Deliver to the screen: see [playout.Gate].
+	Lead time.Duration
+	// Deliver is given each frame that is whole, fresh and decodable. The
+	// frame's Data is valid until it returns. It must not call the Viewer.
+	// It returns false if the frame has grown late since now: see [playout.Config].
+	Deliver func(now units.Instant, frame media.Frame, from Source) (shown bool)
+	Rand    *rand.Rand
+}
+
+// Source says where a frame came from.
+type Source struct {
+	Camera  string
+	Relay   session.Address
+	Session session.ID
+}
+
+// Stats is how watching is going.
+type Stats struct {
+	Camera         string
+	Relay, Standby session.Address // empty while there is none
+	Session        session.ID      // the active one
+	// Answering says that the relay's answer is not overdue, and StandbyAnswering that the standby's has just come.
+	Answering, StandbyAnswering bool
+	Layer                       media.Layer        // of the last frame delivered
+	Why                         control.Why        // as the relay last said
+	Source                      *media.SourceDelay // what the camera's delay is made of, if the relay has blamed it
+	RTT                         time.Duration
+	Frames                      int64
+	Bytes                       units.Bytes
+	Failovers                   int
+	// Refusal is why the last offer failed, until one succeeds. After
+	// session.Denied the viewer has given up.
+	Refusal *session.Refusal
+}
+
+// Viewer is a session.Machine.
+type Viewer struct {
+	config Config
+	shell  session.Shell
+	lines  *failover.Lines
+	stats  Stats
+
+	gate     *playout.Gate
+	playout  *playout.Session // of the active line; nil once the viewer is leaving it
+	hoppedAt units.Instant    // when the last frame of another camera was shown
+	videoAt  units.Instant    // when the active line last brought video, or was activated
+
+	epoch    control.Epoch
+	lease    lease
+	proof    proof
+	proofAt  units.Instant // when next to repeat an activation
+	offered  units.Instant // since when a standby has had the camera that the active relay lacks
+	statusAt units.Instant // when next it may ask about a late source
+	wish     wish
+	now      units.Instant // of the last Advance
+	handover *handover
+	remnant  remnant
+	transit  transit
+
+	excuseUntil units.Instant
+}
+
+// New returns a viewer that connects at its first Advance.
+func New(c Config, shell session.Shell) *Viewer {
+	request := session.Request{Role: session.Watch, Camera: c.Camera, Steered: true}
+	return &Viewer{
+		config: c, shell: shell, lines: failover.New(request, c.Relays, shell, c.Rand),
+		stats: Stats{Camera: c.Camera, Layer: media.NoLayer, Why: control.Starting}, gate: &playout.Gate{Lead: c.Lead},
+	}
+}
+
+// Hop leaves the camera being watched for another. Call Advance after it.
+func (v *Viewer) Hop(now units.Instant, camera string) {
+	v.abandonHandover(now)
+	v.sayFarewell()
+	v.lines.Retarget(camera)
+	v.hoppedAt, v.transit = v.proof.last, transit{}
+	v.gate = &playout.Gate{Lead: v.config.Lead}
+	v.stats.Camera, v.stats.Layer, v.stats.Why = camera, media.NoLayer, control.Starting
+}
+
+// Succeed makes a new viewer go on from one that has just been closed, as if that
+// had hopped: it need not find out again what their link carries.
+func (v *Viewer) Succeed(old *Viewer) { v.proof, v.hoppedAt = old.proof, old.proof.last }
+
+// Learn adds relays to those of its Config.
+func (v *Viewer) Learn(relays []session.Address) { v.lines.Learn(relays) }
+
+// Close ends all sessions, for good.
+func (v *Viewer) Close() {
+	v.playout, v.handover, v.gate = nil, nil, new(playout.Gate)
+	v.lines.Close()
+}
+
+// Stats returns how watching is going.
+func (v *Viewer) Stats() Stats {
+	stats := v.stats
+	stats.Refusal = v.lines.Refusal()
+	if l := v.lines.Active; l != nil {
+		stats.Relay, stats.Session, stats.RTT, stats.Answering = l.Relay, l.Session, l.RTT(), l.Answering(v.now)
+	}
+	if l := v.lines.Standby(); l != nil {
+		stats.Standby, stats.StandbyAnswering = l.Relay, l.Fresh(v.now)
+	}
+	return stats
+}
+
+// Informant returns a relay that may know of more than it has named, or "".
+func (v *Viewer) Informant() session.Address { return v.lines.Informant() }
+
+// Enlist takes all the cluster's relays.
+func (v *Viewer) Enlist(relays []session.Address) { v.lines.Enlist(relays) }
+
+// Opened implements session.Machine.
+func (v *Viewer) Opened(now units.Instant, id session.ID, terms session.Terms) {
+	v.lines.Opened(now, id, terms)
+}
+
+// Closed implements session.Machine.
+func (v *Viewer) Closed(now units.Instant, id session.ID, why session.Refusal) {
+	if l := v.lines.Active; l != nil && l.Session == id {
+		// The relay may not know of a break at this end. And a WebSocket's end is never its word: a firewall
+		// may have reset it, or a kernel that met a new address and goes on sending to the old.
+		if why.Reason != session.Ended || l.Terms.WebSocket {
+			v.lease.pledged = 0
+			v.remnant.add(now, v.lease)
+		}
+		v.leave()
+	}
+	if v.handover != nil && v.handover.heir.Session == id {
+		v.handover = nil
+	}
+	v.lines.Closed(now, id, why)
+}
+
+// Receive implements session.Machine.
+func (v *Viewer) Receive(now, arrived units.Instant, id session.ID, datagram []byte) {
+	l := v.lines.Line(id)
+	if l == nil {
+		return
+	}
+	kind, body, isControl := control.Parse(datagram)
+	isRTP := !wire.IsRTCP(datagram)
+	newPong := isControl && v.lines.Receive(now, l, kind, body)
+	if h := v.handover; h != nil && l == h.heir {
+		h.ready = h.ready || kind == control.KindHandover
+		if isRTP || newPong && l.Pong.Epoch == h.Epoch {
+			v.completeHandover(now)
+		}
+	}
+	if l != v.lines.Active {
+		if kind == control.KindRollCall {
+			v.lines.Send(l, kind, control.Query{})
+		}
+		return
+	}
+	switch {
+	case newPong:
+		v.pong(now, l)
+		v.askAboutSource(now, l)
+	case v.playout == nil:
+	case isRTP:
+		v.lease.extend(now)
+		if !wire.IsPadded(datagram) { // a relay goes on probing when it has no video
+			v.videoAt = now
+			v.proof.video(now)
+		}
+	case kind == control.KindStatus:
+		if source, err := control.ParseSource(body); err == nil {
+			v.stats.Source = source
+		}
+	case kind == control.KindProof:
+		if proof, err := control.ParseProof(body); err == nil {
+			v.proof.hear(now, proof)
+		}
+	}
+	if v.playout != nil {
+		v.playout.Receive(now, arrived, datagram)
+	}
+}
+
+// askAboutSource asks for the Status once a second while the relay blames the camera.
+func (v *Viewer) askAboutSource(now units.Instant, l *failover.Line) {
+	if l.Pong.Why != control.LateSource {
+		v.stats.Source = nil
+	} else if now >= v.statusAt {
+		v.statusAt = now.Add(time.Second)
+		v.AskForStatus()
+	}
+}
+
+// Advance implements session.Machine.
+func (v *Viewer) Advance(now units.Instant) units.Instant {
+	v.now = now
+	v.proof.lapse(now)
+	next := units.Never
+	if v.playout != nil {
+		v.playout.Sparing = v.lines.Jammed(now)
+		next = v.playout.Advance(now)
+	}
+	next = min(next, v.gate.Advance(now), v.steer(now), v.repeatWish(now))
+	if l := v.lines.Active; l != nil {
+		l.Grant.WayBack = v.gate.WayBack(now) // a new relay must know how much time its frames have
+	}
+	return min(next, v.lines.Advance(now))
+}
+
+// play starts taking video from the active line.
+func (v *Viewer) play(now units.Instant) {
+	l := v.lines.Active
+	from := Source{Camera: v.stats.Camera, Relay: l.Relay, Session: l.Session}
+	v.videoAt, v.proof.activated, v.proof.lowest = now, now, media.Base
+	shown := false
+	var playing *playout.Session
+	playing = playout.New(now, playout.Config{
+		Session: l.Session, Terms: l.Terms, Out: v.shell, Gate: v.gate, ReportsPerSecond: v.config.ReportsPerSecond,
+		Deliver: func(now units.Instant, frame media.Frame) bool {
+			if frame.Captured < v.hoppedAt {
+				return false // it may be older than the last frame of the camera before
+			}
+			if v.proof.needsKeyframe(now, frame) {
+				return false
+			}
+			if playing.Unnamed() && v.stats.Layer != media.NoLayer && v.proof.doubts(now, frame, !shown) {
+				return false // the next keyframe comes with Pongs of its own
+			}
+			if !v.proof.allows(now, frame, !shown) {
+				v.lines.Send(l, control.KindProof, control.Proof{Layer: v.proof.proven, Refused: true})
+				return false
+			}
+			if !v.config.Deliver(now, frame, from) {
+				return false
+			}
+			v.proof.delivered(now, frame, !shown && v.stats.Layer != media.NoLayer)
+			shown = true
+			v.stats.Layer = frame.Layer
+			v.stats.Frames++
+			v.stats.Bytes += units.Bytes(len(frame.Data))
+			return true
+		},
+	})
+	v.playout = playing
+}

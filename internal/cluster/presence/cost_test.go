@@ -1,0 +1,115 @@
+package presence
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+)
+
+// traffic is what a relay has heard on the Bus.
+type traffic struct{ messages, bytes int }
+
+// fleet is a world whose relays each have their share of cameras.
+type fleet struct {
+	*world
+	random  *rand.Rand
+	cameras int
+}
+
+func newFleet(relays, camerasEach int) *fleet {
+	f := &fleet{world: &world{now: units.Instant(time.Hour)}, random: rand.New(rand.NewPCG(1, 1))}
+	for i := range relays {
+		f.join(session.Address(fmt.Sprintf("https://relay-%d.example.com", i)))
+	}
+	f.run(time.Second)
+	for _, m := range f.members {
+		for range camerasEach {
+			f.launch(m)
+		}
+	}
+	f.run(3 * f.members[0].beat())
+	return f
+}
+
+func (f *fleet) launch(m *member) {
+	f.cameras++
+	m.Claim(f.now, Claim{Camera: fmt.Sprint("turbine-", f.cameras), Epoch: 1})
+}
+
+// churn runs for a time in which each relay swaps one camera for another that often.
+func (f *fleet) churn(length, every time.Duration) {
+	for range length / gather {
+		for _, m := range f.members {
+			if f.random.Int64N(int64(every)) < int64(gather) {
+				if roster := m.roster(); len(roster) > 0 {
+					m.Disclaim(roster[0].Camera)
+				}
+				f.launch(m)
+			}
+		}
+		f.run(gather)
+	}
+}
+
+// restart returns a relay's successor, a second after it started.
+func (f *fleet) restart() *member {
+	last := len(f.members) - 1
+	name := f.members[last].self
+	f.members = f.members[:last]
+	successor := f.join(name)
+	f.run(time.Second)
+	return successor
+}
+
+// cost returns what one relay hears while something happens.
+func (f *fleet) cost(happen func()) traffic {
+	f.members[0].heard = traffic{}
+	happen()
+	return f.members[0].heard
+}
+
+func TestWhatARelayHearsDoesNotGrowWithTheFleet(t *testing.T) {
+	const seconds = 4
+	f := newFleet(160, 2)
+	if got := f.cost(func() { f.run(5 * time.Second) }).messages / 5; got > 70 {
+		t.Errorf("a quiet fleet: heard %d messages a second, want about 64", got)
+	}
+	if got := f.cost(func() { f.restart() }).messages; got > len(f.members)+10 {
+		t.Errorf("another relay's restart: heard %d messages, want its calls and at most a beat of each peer", got)
+	}
+	f.churn(2*time.Second, time.Second/4) // which spends the burst
+	if got := f.cost(func() { f.churn(seconds*time.Second, time.Second/4) }).messages / seconds; got > 150 {
+		t.Errorf("cameras coming and going: heard %d messages a second, want about 128", got)
+	}
+}
+
+func TestNewsThatIsHeldBackGoesWithTheNextBeat(t *testing.T) {
+	f := newFleet(160, 2)
+	f.churn(2*time.Second, time.Second/4)
+	f.launch(f.members[1])
+	f.run(f.members[1].beat() + gather)
+	f.members[0].finds(t, fmt.Sprint("turbine-", f.cameras), f.members[1].self, "a beat later")
+}
+
+// BenchmarkFleet counts what one relay hears, in fleets with 50 cameras a relay.
+func BenchmarkFleet(b *testing.B) {
+	for _, relays := range []int{6, 60, 600} {
+		b.Run(fmt.Sprint(relays), func(b *testing.B) {
+			const seconds = 50 // five beats of the largest
+			f := newFleet(relays, 50)
+			report := func(name string, t traffic, per float64) {
+				b.ReportMetric(float64(t.messages)/per, name+"-msgs")
+				b.ReportMetric(float64(t.bytes)/per/1000, name+"-kB")
+			}
+			report("quiet", f.cost(func() { f.run(seconds * time.Second) }), seconds)
+			var newcomer *member
+			report("bystander", f.cost(func() { newcomer = f.restart() }), 1)
+			report("newcomer", newcomer.heard, 1)
+			report("churn", f.cost(func() { f.churn(seconds*time.Second, 2*time.Second) }), seconds)
+		})
+	}
+}

@@ -1,0 +1,62 @@
+package backlog
+
+import (
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/testkit"
+)
+
+// What waited while our own clock stood still comes in a rush, as a backlog does. To watch for longer each time would not show which it was.
+func TestEachPauseOfOurOwnClockCostsNoMoreThanTheFirst(t *testing.T) {
+	const proof, interval, pause = 200 * time.Millisecond, 40 * time.Millisecond, 480 * time.Millisecond
+	c := Clock{Proof: Proof{Length: proof, Jittery: true}}
+	var arrived, stamp time.Duration
+	for n := range 8 {
+		var withheld time.Duration
+		for range 9 * time.Second / interval {
+			arrived, stamp = arrived+interval, stamp+interval
+			if c.Observe(arrived, stamp); !c.Steady() {
+				withheld += interval
+			}
+		}
+		if withheld > 3*proof {
+			t.Errorf("after %d pauses, %v of video is withheld", n, withheld)
+		}
+		for range pause / interval {
+			stamp += interval
+			c.Observe(arrived, stamp)
+		}
+		if c.Steady() {
+			t.Error("a rush went unnoticed")
+		}
+	}
+}
+
+func TestPausesOfOurOwnClockThatAreCloseTogetherCostNoMoreThanTheFirst(t *testing.T) {
+	if testkit.KnownBug(t, `after [2-9] pauses, \S+ of video is withheld`) {
+		return
+	}
+	const proof, interval, pause = 200 * time.Millisecond, 40 * time.Millisecond, 480 * time.Millisecond
+	c := Clock{Proof: Proof{Length: proof, Jittery: true}}
+	var arrived, stamp time.Duration
+	film := func(d time.Duration) (withheld time.Duration) {
+		for range d / interval {
+			arrived, stamp = arrived+interval, stamp+interval
+			if c.Observe(arrived, stamp); !c.Steady() {
+				withheld += interval
+			}
+		}
+		return withheld
+	}
+	film(9 * time.Second)
+	for n := range 8 {
+		for range pause / interval {
+			stamp += interval
+			c.Observe(arrived, stamp)
+		}
+		if withheld := film(3 * time.Second); withheld > 3*proof {
+			t.Errorf("after %d pauses, %v of video is withheld", n+1, withheld)
+		}
+	}
+}

@@ -1,0 +1,34 @@
+package control
+
+import (
+	"github.com/steadycast/steadycast/internal/protocol/media"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+)
+
+// Need goes up a Pull session ten times a second. It carries the merged
+// keyframe requests of everyone behind it, to be rationed at the camera's relay.
+type Need struct {
+	From    session.Address `json:"from"`
+	Viewers int             `json:"viewers,omitempty"`
+	// Playing are the layers on which someone's picture stops if the session's does.
+	Playing media.LayerSet `json:"playing,omitempty"`
+	// Wanted are the layers on which someone is waiting for a keyframe, and
+	// Urgent those on which someone has no picture until then.
+	Wanted media.LayerSet `json:"wanted,omitempty"`
+	Urgent media.LayerSet `json:"urgent,omitempty"`
+	// Contender is the puller's own publisher, if it may have a rival. It asks for the other's.
+	Contender Contender `json:"contender,omitzero"`
+}
+
+// Supply goes down a Pull session ten times a second.
+type Supply struct {
+	// Flowing says that the relay is getting the camera's video, and Origin
+	// that it gets it from the camera itself.
+	Flowing bool `json:"flowing,omitempty"`
+	Origin  bool `json:"origin,omitempty"`
+	// Heir is the camera's standby, and Leaving says that it is about to go there.
+	Heir    session.Address `json:"heir,omitempty"`
+	Leaving bool            `json:"leaving,omitempty"`
+	// Contender answers that of a Need.
+	Contender Contender `json:"contender,omitzero"`
+}

@@ -1,0 +1,177 @@
+package control
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+)
+
+// Stamp is an Instant cut to 32 bits of milliseconds, for its maker to read
+// back from an echo. Zero is no stamp.
+type Stamp uint32
+
+// StampAt returns the Stamp for now.
+func StampAt(now units.Instant) Stamp { return Stamp(now / units.Instant(time.Millisecond)) }
+
+// Instant returns when s was made, rounded down, or false if it cannot have
+// been made in the last minute.
+func (s Stamp) Instant(now units.Instant) (units.Instant, bool) {
+	ago := time.Duration(StampAt(now)-s) * time.Millisecond
+	return now.Add(-ago - time.Duration(now)%time.Millisecond), s != 0 && ago < time.Minute
+}
+
+// Epoch counts a client's activations. The highest is the only one in force.
+type Epoch uint32
+
+// Standby is the epoch of a session that must carry no video.
+const Standby Epoch = 0
+
+// Farewell is the last epoch of a session. In a Ping it tells the relay to
+// stop for good, and in a Pong it says that the relay has.
+const Farewell = ^Epoch(0)
+
+// Ping goes against the video: viewer to relay, relay to publisher. It asks
+// for the camera's clock, and from a viewer it also grants the lease.
+type Ping struct {
+	Sent  Stamp
+	Epoch Epoch
+	// Echo is the newest Pong.Sent heard. With a viewer's epoch, it lets the
+	// relay send until Lease after that stamp, on the relay's own clock.
+	Echo  Stamp
+	Lease time.Duration // fixed for an epoch; whole milliseconds
+	// Pledge asks for a Bond on the leases that run from what is sent within so
+	// long of the answer. It should reach to the next answer and little further: a
+	// relay that loses its surety has only a short lease until its pledges are over.
+	Pledge time.Duration
+	// Wait, in an activation, is how much longer the viewer's last relay may
+	// send. Bond is what that relay pledged for the last Credit of it, if anything.
+	Wait time.Duration
+	Bond Bond
+	// WayBack is how much the sender's bound on the camera's clock now owes to Pongs' WayBack.
+	WayBack time.Duration
+	// Transit is how much older a frame seems to the sender than it did to the relay as it left. It is said
+	// only where that is far less than the round trip, whose way back has filled since the bound was learnt.
+	Transit time.Duration
+}
+
+// Pong answers a Ping at once.
+type Pong struct {
+	Sent  Stamp
+	Epoch Epoch // the one in force on this session
+	Echo  Stamp // the Ping's Sent
+	// Clock is no earlier than the camera's clock when the Ping came.
+	Clock    media.Timestamp
+	HasClock bool
+	Layer    media.Layer // being sent to a viewer
+	Why      Why
+	CutOff   bool // on a standby: the relay can reach no other
+	Bond     Bond // what the relay pledges
+	// WayBack is how long the Ping surely took to come, by the operator's word: see
+	// package wayback. It is true only for a client that stamps its Pings and its
+	// transport-wide reports from one clock.
+	WayBack time.Duration
+	// Raised is the sum of what the sender has raised its own bound by, on finding that a clock had stood still.
+	// When it grows, the Pongs before may have told too early a time, by as much.
+	Raised time.Duration
+}
+
+// Why is the reason that a viewer has no picture, or not the best one.
+type Why uint8
+
+// The reasons.
+const (
+	Best       Why = iota // the camera's top layer is flowing
+	Starting              // waiting for a keyframe, or still measuring the link
+	Link                  // the viewer's link has no room for more
+	Unsteady              // the next layer keeps failing on this link
+	Shared                // others behind the same uplink need the room
+	CameraLink            // the camera has shed its higher layers
+	Capped                // the viewer asked for no more
+	NoCamera              // the relay gets nothing from the camera
+	TooSlow               // the link cannot bring even the base layer in time
+	NoLease               // the relay has not heard from the viewer
+	NoCodec               // the viewer did not offer the camera's codec
+	LateSource            // the camera's pictures are too old when they reach the relay
+	TooFar                // the way to the viewer takes too long for a frame to be provably on time
+)
+
+// These are the least sizes. Words beyond them are left off while they are zero.
+const pingSize, pongSize = 16, 20
+
+// Append appends the message to b.
+func (p Ping) Append(b []byte) []byte {
+	words := []uint32{
+		uint32(p.Sent), uint32(p.Epoch), uint32(p.Echo), uint32(p.Lease.Milliseconds()),
+		uint32(p.Pledge.Milliseconds()), uint32(p.Wait.Milliseconds()), uint32(p.Bond), uint32(p.WayBack.Milliseconds()),
+		uint32(p.Transit.Milliseconds()),
+	}
+	words = trimZeros(words, pingSize/4)
+	return appendWords(appendHeader(b, KindPing, 4*len(words)), words...)
+}
+
+// ParsePing reads the body of a KindPing message.
+func ParsePing(body []byte) (Ping, error) {
+	if len(body) < pingSize {
+		return Ping{}, ErrMalformed
+	}
+	return Ping{
+		Sent: Stamp(word(body, 0)), Epoch: Epoch(word(body, 1)), Echo: Stamp(word(body, 2)),
+		Lease: millis(word(body, 3)), Pledge: millis(word(body, 4)), Wait: millis(word(body, 5)), Bond: Bond(word(body, 6)),
+		WayBack: millis(word(body, 7)), Transit: millis(word(body, 8)),
+	}, nil
+}
+
+// Append appends the message to b.
+func (p Pong) Append(b []byte) []byte {
+	optional := trimZeros([]uint32{uint32(p.Bond), uint32(p.WayBack.Milliseconds()), uint32(p.Raised.Milliseconds())}, 0)
+	b = appendWords(appendHeader(b, KindPong, pongSize+4*len(optional)),
+		uint32(p.Sent), uint32(p.Epoch), uint32(p.Echo), uint32(p.Clock))
+	return appendWords(append(b, flag(p.HasClock), byte(p.Layer), byte(p.Why), flag(p.CutOff)), optional...)
+}
+
+// ParsePong reads the body of a KindPong message.
+func ParsePong(body []byte) (Pong, error) {
+	if len(body) < pongSize || media.Layer(body[17]) < media.NoLayer || media.Layer(body[17]) >= media.MaxLayers {
+		return Pong{}, ErrMalformed
+	}
+	return Pong{
+		Sent: Stamp(word(body, 0)), Epoch: Epoch(word(body, 1)), Echo: Stamp(word(body, 2)),
+		Clock: media.Timestamp(word(body, 3)), HasClock: body[16] != 0,
+		Layer: media.Layer(body[17]), Why: Why(body[18]), CutOff: body[19] != 0, Bond: Bond(word(body, 5)),
+		WayBack: millis(word(body, 6)), Raised: millis(word(body, 7)),
+	}, nil
+}
+
+func flag(set bool) byte {
+	if set {
+		return 1
+	}
+	return 0
+}
+
+func millis(n uint32) time.Duration { return time.Duration(n) * time.Millisecond }
+
+// trimZeros leaves off the zeros at the end of words, down to least.
+func trimZeros(words []uint32, least int) []uint32 {
+	for len(words) > least && words[len(words)-1] == 0 {
+		words = words[:len(words)-1]
+	}
+	return words
+}
+
+func appendWords(b []byte, words ...uint32) []byte {
+	for _, w := range words {
+		b = binary.BigEndian.AppendUint32(b, w)
+	}
+	return b
+}
+
+// word returns the ith word of a body, or zero past its end.
+func word(body []byte, i int) uint32 {
+	if len(body) < 4*(i+1) {
+		return 0
+	}
+	return binary.BigEndian.Uint32(body[4*i:])
+}

@@ -1,0 +1,146 @@
+package control_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/control"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+)
+
+func TestTheBoundKeepsUpWithClocksThatAreSlewedApart(t *testing.T) {
+	fast := func(now units.Instant) media.Timestamp { return camera(now.Add(now.Sub(start) / 1e6 * 1200)) }
+	for rule, queue := range map[string]time.Duration{"on an empty path": 0, "and behind a queue that comes to stay": 200 * ms} {
+		var k control.Timekeeper
+		for asked, there := start, time.Duration(0); asked < start.Add(10*time.Minute); asked, there = asked.Add(250*ms), queue {
+			now := asked.Add(there)
+			k.Hear(now, control.Pong{Echo: control.StampAt(asked), Clock: fast(now), HasClock: true})
+			if short := fast(now).Sub(k.Latest(now)); short > 3500*time.Microsecond {
+				t.Fatalf("%s: after %v the bound is %v under the truth", rule, now.Sub(start), short)
+			}
+		}
+	}
+}
+
+func TestAStepOfEitherClockDoesNotLowerTheBound(t *testing.T) {
+	const oneWay, pause = 10 * ms, 200 * ms
+	for _, ours := range []bool{true, false} {
+		var k control.Timekeeper
+		var step control.Step
+		for i := range 20 {
+			// The far end is a relay, whose own bound is too low for half a second after its pause.
+			truth := start.Add(time.Duration(i) * 250 * ms)
+			here, there, clock := truth, truth.Add(oneWay), camera(truth.Add(oneWay))
+			if i >= 8 && ours {
+				here = here.Add(-pause)
+			} else if i >= 8 {
+				if there = there.Add(-pause); i < 10 {
+					clock = clock.Add(-pause)
+				}
+			}
+			pong, arrived := control.Pong{Sent: control.StampAt(there), Echo: control.StampAt(here), Clock: clock, HasClock: true}, here.Add(2*oneWay)
+			if told := step.Check(arrived, &pong, &k); told != (ours && i == 8) {
+				t.Errorf("ours = %v: Pong %d shows a step of our own = %v", ours, i, told)
+			}
+			k.Hear(arrived, pong)
+			if over := k.Latest(here).Sub(camera(truth)); over < 0 || i == 19 && over > 2*oneWay {
+				t.Errorf("ours = %v: after Pong %d the bound is %v over the truth", ours, i, over)
+			}
+		}
+	}
+}
+
+// The second exchange is also what a path would give whose delay had moved from one direction to the other.
+func TestAStepThatIsShorterThanTheRoundTripDoesNotLowerTheBound(t *testing.T) {
+	const oneWay = 50 * ms
+	var k control.Timekeeper
+	var step control.Step
+	for i, paused := range []time.Duration{0, 90 * ms} {
+		asked := start.Add(time.Duration(i) * 250 * ms)
+		there, arrived := asked.Add(oneWay-paused), asked.Add(2*oneWay)
+		pong := control.Pong{Sent: control.StampAt(there), Echo: control.StampAt(asked), Clock: camera(there), HasClock: true}
+		step.Check(arrived, &pong, &k)
+		k.Hear(arrived, pong)
+		if short := camera(arrived).Sub(k.Latest(arrived)); short > 0 {
+			t.Errorf("the bound is %v under the truth", short)
+		}
+	}
+}
+
+// A relay asks its camera every half second. The pause may fall anywhere, and so within an exchange.
+func TestAShortStepOfOurOwnClockIsFoundWhereverItFalls(t *testing.T) {
+	const there, back = 10 * ms, 140 * ms
+	for _, pause := range []time.Duration{30 * ms, 80 * ms, 150 * ms} {
+		for began := start.Add(3 * time.Second); began < start.Add(3500*ms); began = began.Add(20 * ms) {
+			ours := func(truth units.Instant) units.Instant { return truth.Add(-min(max(truth.Sub(began), 0), pause)) }
+			var k control.Timekeeper
+			var step control.Step
+			for asked := start; asked < start.Add(6*time.Second); asked = asked.Add(500 * ms) {
+				if asked >= began {
+					asked = max(asked, began.Add(pause)) // nothing is sent meanwhile
+				}
+				arrived := asked.Add(there + back)
+				pong := control.Pong{Sent: control.StampAt(asked.Add(there)), Echo: control.StampAt(ours(asked)), Clock: camera(asked.Add(there)), HasClock: true}
+				step.Check(ours(arrived), &pong, &k)
+				k.Hear(ours(arrived), pong)
+				if short := camera(arrived).Sub(k.Latest(ours(arrived))); asked >= began && short > 0 {
+					t.Fatalf("%v after a pause of %v at %v, the bound is %v under the truth", arrived.Sub(began), pause, began.Sub(start), short)
+				}
+			}
+		}
+	}
+}
+
+// The newcomer sees the second pause, and is told of both at once.
+func TestASecondPauseDoesNotHideTheRelaysWordOfTheFirst(t *testing.T) {
+	const oneWay, pause = 10 * ms, 90 * ms
+	var k control.Timekeeper
+	var step control.Step
+	for i, relay := range []struct{ behind, raised time.Duration }{{pause, 0}, {2 * pause, 0}, {2 * pause, 2 * pause}} {
+		asked := start.Add(time.Duration(i) * 250 * ms)
+		there, arrived := asked.Add(oneWay-relay.behind), asked.Add(2*oneWay)
+		pong := control.Pong{
+			Sent: control.StampAt(there), Echo: control.StampAt(asked), Clock: camera(there.Add(relay.raised)), HasClock: true, Raised: relay.raised,
+		}
+		step.Check(arrived, &pong, &k)
+		k.Hear(arrived, pong)
+		if short := camera(arrived).Sub(k.Latest(arrived)); relay.raised > 0 && short > 0 {
+			t.Errorf("the bound is %v under the truth", short)
+		}
+	}
+}
+
+func TestNoWordOfAPauseLowersTheBoundOrOutlastsItsPong(t *testing.T) {
+	const oneWay = 10 * ms
+	var k control.Timekeeper
+	var step control.Step
+	for i, raised := range []time.Duration{0, 399 * ms, 0, 7 * time.Hour, 20 * time.Hour, (1<<32 - 1) * ms, ms, 400 * ms, 0} {
+		asked := start.Add(time.Duration(i) * 250 * ms)
+		there, arrived := asked.Add(oneWay), asked.Add(2*oneWay)
+		pong := control.Pong{Sent: control.StampAt(there), Echo: control.StampAt(asked), Clock: camera(there), HasClock: true, Raised: raised}
+		step.Check(arrived, &pong, &k)
+		k.Hear(arrived, pong)
+		if over := k.Latest(arrived).Sub(camera(arrived)); !k.Known() || over < 0 || over > 2*oneWay {
+			t.Errorf("told of %v, the bound is %v over the truth", raised, over)
+		}
+	}
+}
+
+// Until its camera answers, a relay cannot know of its pause, and a newcomer has no earlier Pong to compare with.
+func TestTheFirstPongOfARelayThatHasJustBeenPausedDoesNotLowerTheBound(t *testing.T) {
+	if testkit.KnownBug(t, "under the truth") {
+		return
+	}
+	const oneWay, pause = 10 * ms, 90 * ms
+	var k control.Timekeeper
+	var step control.Step
+	there, arrived := start.Add(oneWay-pause), start.Add(2*oneWay)
+	pong := control.Pong{Sent: control.StampAt(there), Echo: control.StampAt(start), Clock: camera(there), HasClock: true}
+	step.Check(arrived, &pong, &k)
+	k.Hear(arrived, pong)
+	if short := camera(arrived).Sub(k.Latest(arrived)); short > 0 {
+		t.Errorf("the bound is %v under the truth", short)
+	}
+}

@@ -1,0 +1,93 @@
+package media
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+)
+
+// SourceDelay is what a picture's age is made of when its publisher gets it.
+// Capture times already include it. It travels beside them so that, when the
+// source is to blame, people can be told what to change.
+type SourceDelay struct {
+	// Backlog is how far the source has fallen behind its own timestamps.
+	Backlog time.Duration `json:"backlog,omitempty"`
+	// RoundTrip is the source's connection's. It bounds the delay one way, which cannot be seen.
+	RoundTrip time.Duration `json:"round_trip,omitempty"`
+	// Latency is what the two ends of an SRT connection agreed to hold back.
+	Latency time.Duration `json:"latency,omitempty"`
+	// Reordering is how long the source's encoder and our decoder hold pictures back: for B-frames, or to look ahead.
+	Reordering time.Duration `json:"reordering,omitempty"`
+	// Reported is what the source's own clock shows beyond the other parts.
+	Reported time.Duration `json:"reported,omitempty"`
+	// Declared is what the operator says came before.
+	Declared time.Duration `json:"declared,omitempty"`
+	// Decoding is finding the end of a frame, and decoding it.
+	Decoding time.Duration `json:"decoding,omitempty"`
+
+	// Stale is set by the sender: the last frame was too old to cross its uplink by the time it was encoded.
+	Stale bool `json:"stale,omitempty"`
+}
+
+// delayPart is one part of a SourceDelay, in words.
+type delayPart struct {
+	length        time.Duration
+	cause, remedy string // the length goes where the cause has %v
+}
+
+func (d SourceDelay) parts() [7]delayPart {
+	return [...]delayPart{
+		{d.Backlog, "the source has fallen %v behind", "lower the source's bitrate, mend its link, or restart it"},
+		{d.RoundTrip, "the source's link has a round trip of %v", "run steadycast camera nearer the source"},
+		{d.Latency, "SRT holds pictures back for %v", "lower SRT's latency at both ends, as in ?latency=40000"},
+		{d.Reordering, "the source's B-frames or lookahead cost %v", "turn off B-frames and lookahead in the source's encoder, as with -tune zerolatency -bf 0"},
+		{d.Reported, "by its own clock the source sends pictures %v late", "put the source in its low-latency mode, and with --source-clock check that its clock is right"},
+		{d.Declared, "--source-delay says that pictures come %v old", "shorten the way from the lens, then lower --source-delay"},
+		{d.Decoding, "receiving and decoding a picture takes %v", "raise the source's frame rate, or send RTMP"},
+	}
+}
+
+// Total returns the sum of the parts.
+func (d SourceDelay) Total() time.Duration {
+	return d.Backlog + d.RoundTrip + d.Latency + d.Reordering + d.Reported + d.Declared + d.Decoding
+}
+
+// onward is the least that encoding, a relay and a viewer need between them.
+const onward = 50 * time.Millisecond
+
+// Late reports whether pictures have no chance of being on time when they set out.
+func (d SourceDelay) Late() bool { return d.Stale || d.Total() >= Deadline-onward }
+
+// WorthMending reports whether the source takes so much of the time that distant viewers will feel it.
+func (d SourceDelay) WorthMending() bool { return d.Total() >= Deadline/3 }
+
+// Explain names the largest part, and what would shorten it. Both are empty if there is no delay.
+func (d SourceDelay) Explain() (cause, remedy string) {
+	parts := d.parts()
+	largest := slices.MaxFunc(parts[:], func(a, b delayPart) int { return cmp.Compare(a.length, b.length) })
+	if largest.length == 0 {
+		return "", ""
+	}
+	return strings.Replace(largest.cause, "%v", largest.length.Round(time.Millisecond).String(), 1), largest.remedy
+}
+
+// Plausible reports whether d is safe to add up. It may have come from anybody.
+func (d SourceDelay) Plausible() bool {
+	const longest = 100_000 * time.Hour
+	parts := d.parts()
+	return !slices.ContainsFunc(parts[:], func(p delayPart) bool { return p.length < 0 || p.length > longest })
+}
+
+// AdoptDelay takes the publisher's account of its source. It stands for toldFor unless told again.
+func (c *Camera) AdoptDelay(now units.Instant, d SourceDelay) { c.delay, c.delayAt = d, now }
+
+// Delay returns the publisher's account of its source, which is zero if it gives none.
+func (c *Camera) Delay(now units.Instant) SourceDelay {
+	if now.Sub(c.delayAt) >= toldFor {
+		return SourceDelay{}
+	}
+	return c.delay
+}

@@ -1,0 +1,101 @@
+// Package media holds a camera's video as a relay keeps it: a short log of
+// packets for each layer, shared by everyone who watches.
+package media
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+)
+
+// Deadline is the greatest age, from capture, at which a frame may be shown.
+const Deadline = 400 * time.Millisecond
+
+// Codec is a video format.
+type Codec uint8
+
+// The codecs that relays forward.
+const (
+	VP8 Codec = iota
+	H264
+	Codecs = iota // how many there are
+)
+
+func (c Codec) String() string { return [...]string{"VP8", "H264"}[c] }
+
+// Layer is a simulcast layer's rank by rate, from Base upward.
+type Layer int8
+
+// The bounds of a Layer.
+const (
+	NoLayer   Layer = -1
+	Base      Layer = 0
+	MaxLayers       = 3
+)
+
+// LayerSet is a set of layers.
+type LayerSet uint8
+
+// With returns s with l added. Adding NoLayer changes nothing.
+func (s LayerSet) With(l Layer) LayerSet {
+	if l == NoLayer {
+		return s
+	}
+	return s | 1<<l
+}
+
+// Has reports whether l is in s.
+func (s LayerSet) Has(l Layer) bool { return l != NoLayer && s&(1<<l) != 0 }
+
+// Frame is one encoded picture, as a camera makes it and a viewer gets it.
+type Frame struct {
+	Codec     Codec
+	Layer     Layer
+	Keyframe  bool
+	Timestamp Timestamp
+	// Captured is on the holder's clock: exact at the camera, and downstream
+	// no later than the truth.
+	Captured units.Instant
+	// Data is a VP8 frame, or an H.264 access unit in Annex B form.
+	Data []byte
+}
+
+// Camera is one camera's video on one relay. It outlives the sessions that
+// fill it, so viewers stay attached while the camera moves between relays.
+type Camera struct {
+	Codec Codec
+	// Timeline names the clock that the timestamps are read from. It changes
+	// when an encoder restarts, and not when it fails over.
+	Timeline uint32
+	Clock    Clock
+	// Raised is the sum of what Clock has been found to be too low by, after a pause of some relay.
+	Raised time.Duration
+	// Doubted is when there was a sign of such a pause, or zero once Clock has been checked. Nobody is told it meanwhile.
+	Doubted units.Instant
+	// Watched is when video was last searched for such a sign.
+	Watched units.Instant
+	Tracks  [MaxLayers]Track
+	// ArrivalAge is the most that the newest frame's age can have been when it had arrived whole.
+	ArrivalAge time.Duration
+
+	delay   SourceDelay
+	delayAt units.Instant
+}
+
+// Ladder returns what each layer costs, and whether it can be had.
+func (c *Camera) Ladder(now units.Instant) (ladder Ladder) {
+	for l := range c.Tracks {
+		ladder[l] = c.Tracks[l].Rung(now)
+	}
+	return ladder
+}
+
+// Arriving reports whether any layer has grown lately. A Ladder that was told outlasts that by seconds.
+func (c *Camera) Arriving(now units.Instant) bool {
+	for l := range c.Tracks {
+		if c.Tracks[l].meter.Rung(now).Live {
+			return true
+		}
+	}
+	return false
+}

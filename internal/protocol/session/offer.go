@@ -1,0 +1,130 @@
+package session
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+)
+
+// Role is what a session is for.
+type Role uint8
+
+// The roles.
+const (
+	Watch   Role = iota + 1 // WHEP: one layer at a time, to a viewer
+	Publish                 // WHIP: all layers, from a camera
+	Pull                    // several layers, to another relay of the cluster
+)
+
+// Request is what an offer asks for.
+type Request struct {
+	Role   Role
+	Camera string
+	// Steered is set by clients that speak the control protocol. Their
+	// sessions are silent until activated; plain WHIP and WHEP ones start at once.
+	Steered bool
+	// Insist says that the client chose this relay on purpose, as a standby or
+	// after a failure, and must not be sent to a better one.
+	Insist bool
+	// Purpose is for the client's own shell, and is not sent.
+	Purpose Purpose
+	// Codec and Layers say what a publisher will send.
+	Codec  media.Codec
+	Layers int
+	// Run names a steered publisher across its sessions, and Age is how long ago
+	// it began. Of two that have one camera's name, the younger is shown.
+	Run uint32
+	Age time.Duration
+	// Badge is set by the relay's shell, for a stock publisher.
+	Badge Badge
+}
+
+// Badge has digests of a token, and of the name in it. Either is zero if there is none.
+type Badge struct {
+	Token  uint32 `json:"token,omitempty"`
+	Holder uint32 `json:"holder,omitempty"`
+}
+
+// Purpose is why a client dials. The handshake is the same for all, but not what may be spent on it.
+type Purpose uint8
+
+const (
+	Join     Purpose = iota // somebody is waiting for a first picture
+	Standby                 // nobody is waiting
+	Failover                // its relays have failed it, or else its own link has
+)
+
+// Reason is why a session was refused or has ended.
+type Reason uint8
+
+// The reasons, with the HTTP status of those that answer an offer.
+const (
+	Ended       Reason = iota // the far end closed it, or fell silent for good
+	Unreachable               // no answer to the offer, a failed handshake, or a broken path
+	Elsewhere                 // 307: offer it to Refusal.Relay
+	NoCamera                  // 404: nobody is publishing that camera
+	Busy                      // 503: full, behind, starting or draining
+	Denied                    // other 4xx: a bad token or offer; retrying cannot help
+)
+
+// ReasonOf returns the reason behind an HTTP status, whether a relay's or a proxy's.
+// It spells them as numbers, since net/http is too large for the page's module.
+func ReasonOf(status int) Reason {
+	switch status {
+	case 307, 421:
+		return Elsewhere
+	case 404:
+		return NoCamera
+	case 429, 503:
+		return Busy
+	case 400, 401, 403, 413, 415:
+		return Denied
+	default:
+		return Unreachable
+	}
+}
+
+// Refusal says why there is no session, and what to do about it.
+type Refusal struct {
+	Reason Reason
+	Relay  Address // where to go instead, if the relay knows
+	Detail string  // for a person
+}
+
+// Terms is what the offer and its answer agreed.
+type Terms struct {
+	Remote AddrPort
+	// Formats has an entry for each codec that both ends accept. A viewer's
+	// session agrees on all it can, since a standby may not know the camera's.
+	Formats [media.Codecs]Format
+	// Streams are the video's RTP streams: one to a viewer, and one for each
+	// layer otherwise. Steered publishers and relays list them from Base upward.
+	Streams    []Stream
+	Extensions Extensions
+	// Framing is what each packet costs on the wire beyond Overhead. Left uncounted,
+	// it would make every link seem a few per cent narrower than it is.
+	Framing units.Bytes
+	// WebSocket says that one carries the session.
+	WebSocket bool
+	// RoundTrip is at least the path's, as the handshake showed it. It is zero unless we answered the offer.
+	RoundTrip time.Duration
+	// Name is what a relay that was dialled calls itself, if it said. It may not be reachable by that.
+	Name Address
+}
+
+// Format is one codec's payload types. Zero means not agreed. Parity (see
+// package parity) travels on the repair stream, where both ends offer it.
+type Format struct{ Media, RTX, Parity uint8 }
+
+// Stream is one RTP stream and its repair stream. A simulcast offer may give
+// only the RID, and leave the SSRCs to be learnt from the packets.
+type Stream struct {
+	RID       string
+	SSRC, RTX uint32
+}
+
+// Extensions are the IDs of RTP header extensions. Zero means not agreed.
+type Extensions struct {
+	TransportSeq, MID, RID, RepairedRID uint8
+}

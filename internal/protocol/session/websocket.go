@@ -1,0 +1,37 @@
+package session
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+)
+
+// MaxUnsent is how much a TCP connection may hold that it has yet to send. A shell drops what would go beyond.
+const MaxUnsent units.Bytes = 64 << 10
+
+// webSocketOverhead is what IPv4, TCP with timestamps, TLS 1.3 and a WebSocket's frame add to an RTP packet.
+const webSocketOverhead units.Bytes = 20 + 32 + 22 + 4
+
+// WebSocketTerms returns the terms of every session that a WebSocket carries.
+// They are fixed, so that opening one takes no offer and no answer. There is no
+// parity, since TCP loses nothing. The repair stream carries padding.
+func WebSocketTerms() Terms {
+	return Terms{
+		Formats:    [media.Codecs]Format{media.VP8: {Media: 96, RTX: 97}, media.H264: {Media: 102, RTX: 103}},
+		Streams:    []Stream{{SSRC: 1 << 30, RTX: 1<<30 + 1}},
+		Extensions: Extensions{TransportSeq: 3},
+		Framing:    webSocketOverhead - Overhead,
+		WebSocket:  true,
+	}
+}
+
+// Connection is what a shell knows of the TCP connection that carries a session.
+type Connection struct {
+	// RoundTrip is the least to wherever TCP ends, which may be a proxy. It is zero if unknown.
+	RoundTrip time.Duration
+	// Waiting says that something written has been kept from leaving at once.
+	Waiting bool
+	// Resent counts the segments that have been sent again.
+	Resent int
+}

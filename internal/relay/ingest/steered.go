@@ -1,0 +1,205 @@
+package ingest
+
+import (
+	"encoding/json"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/control"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+)
+
+// Pings and Wants are repeated soon after something has changed, in case they
+// were lost, and then ever less often.
+const soonest, pingEvery = 50 * time.Millisecond, 500 * time.Millisecond
+
+// steered is the conversation with a sender that speaks the control protocol.
+type steered struct {
+	opened units.Instant
+
+	askAt units.Instant
+	wait  time.Duration
+	want  control.Want // its Serial is zero on a Publish session
+
+	ladder   control.Ladder
+	ladderAt units.Instant
+	// timelineAt is when the timeline last changed. A Ping from before then may
+	// have been answered from the old clock.
+	timelineAt units.Instant
+	epoch      control.Epoch
+	step       control.Step
+	// unowned is what the bound has been raised by since the camera was last given it.
+	unowned     time.Duration
+	forewarning forewarning
+}
+
+// Want tells the relay at the far end of a Pull session which layers to send.
+// Call Advance after it.
+func (s *Session) Want(now units.Instant, layers media.LayerSet) {
+	if t := s.steered; t != nil && (t.want.Serial == 0 || layers != t.want.Layers) {
+		t.want.Serial++
+		t.want.Layers, t.askAt, t.wait = layers, now, 0
+	}
+}
+
+// Epoch returns the epoch that the sender last stated, which is Standby until
+// a steered publisher starts on this session.
+func (s *Session) Epoch() control.Epoch {
+	if s.steered == nil {
+		return control.Standby
+	}
+	return s.steered.epoch
+}
+
+// Ladder returns the sender's newest, which is zero if it has sent none.
+func (s *Session) Ladder() *control.Ladder {
+	if s.steered == nil {
+		return &noLadder
+	}
+	return &s.steered.ladder
+}
+
+var noLadder control.Ladder
+
+func (s *Session) ask(now units.Instant) units.Instant {
+	t := s.steered
+	if now < t.askAt {
+		return t.askAt
+	}
+	s.send(control.Ping{Sent: control.StampAt(now)}.Append(s.datagram[:0]))
+	if t.want.Serial != 0 {
+		t.want.Held = s.held(now)
+		s.send(control.AppendJSON(s.datagram[:0], control.KindWant, t.want))
+	}
+	t.wait = min(max(2*t.wait, soonest), pingEvery)
+	t.askAt = now.Add(t.wait)
+	return t.askAt
+}
+
+// held returns the newest whole frame of each wanted layer that is still fresh.
+func (s *Session) held(now units.Instant) (held [media.MaxLayers]*media.Timestamp) {
+	if s.camera == nil || !s.camera.Clock.Known() {
+		return held
+	}
+	for l := range media.Layer(media.MaxLayers) {
+		track := &s.camera.Tracks[l]
+		i, ok := track.Newest(s.camera.Clock.Latest(now))
+		if ok && s.steered.want.Layers.Has(l) && now.Sub(track.At(i).Captured) < media.Deadline {
+			held[l] = new(track.At(i).Timestamp)
+		}
+	}
+	return held
+}
+
+func (s *Session) receiveControl(now, arrived units.Instant, datagram []byte) {
+	switch kind, body, _ := control.Parse(datagram); kind {
+	case control.KindPong:
+		if pong, err := control.ParsePong(body); err != nil {
+			s.Counts.Malformed++
+		} else {
+			s.hearPong(now, arrived, pong)
+		}
+	case control.KindLadder:
+		var ladder control.Ladder
+		if json.Unmarshal(body, &ladder) != nil || !plausible(ladder) {
+			s.Counts.Malformed++
+		} else if ladder.Serial > s.steered.ladder.Serial {
+			s.hearLadder(now, ladder)
+		}
+	}
+}
+
+func (s *Session) hearPong(now, arrived units.Instant, pong control.Pong) {
+	t := s.steered
+	asked, ok := pong.Echo.Instant(arrived)
+	if !ok || asked < t.timelineAt {
+		return
+	}
+	raised := s.time.Raised
+	if t.step.Check(arrived, &pong, &s.time) {
+		t.askAt, t.wait = now, 0 // our own clock has stood still
+	}
+	s.time.Hear(arrived, pong)
+	if asked > t.ladderAt {
+		t.epoch = pong.Epoch
+	}
+	// A frame from the future often shows a pause first, and leaves no bound to raise. The camera then keeps
+	// its old one until a later Pong, and a viewer that heard of the rise any sooner would learn that again.
+	if s.claimed {
+		t.unowned += s.time.Raised - raised
+	}
+	if s.writing(now) {
+		if !s.roundabout(now) || t.unowned != 0 {
+			s.camera.Clock = s.time.Clock
+		}
+		s.camera.Raised += t.unowned
+		t.unowned = 0
+		if pong.HasClock && asked > s.camera.Doubted {
+			s.camera.Doubted = 0
+		}
+	}
+	t.forewarning.gained = 0
+}
+
+// roundabout reports whether this session's bound is looser than that of one which has the last word, and whose
+// video shows no sign of a pause. So it is on a relay that a camera has just moved to, and that still pulls it.
+func (s *Session) roundabout(now units.Instant) bool {
+	c := s.camera
+	return s.guest && c.Clock.Known() && c.Doubted == 0 && now.Sub(c.Watched) < media.Deadline &&
+		s.time.Latest(now).Sub(c.Clock.Latest(now)) > control.LeastStep
+}
+
+// Nearer says that the sender has just come nearer to the camera, so that its bound is worth asking for again. Call Advance after it.
+func (s *Session) Nearer(now units.Instant) {
+	if t := s.steered; t != nil && s.time.RTT > 2*control.LeastStep {
+		t.askAt, t.wait = now, 0
+	}
+}
+
+// ownUpToRise is for a session that is about to replace another's bound on the same clock. If ours is higher,
+// a pause may have come between the two, which neither saw. It may as well be a longer way to the camera,
+// and to take that for a pause can freeze a far viewer. So it is not, if the other's video has gone on
+// beside this session with no sign of one, as in a drain.
+func (s *Session) ownUpToRise(now units.Instant) {
+	if c := s.camera; c.Watched > s.steered.opened && now.Sub(c.Watched) < media.Deadline && c.Doubted == 0 {
+		return
+	}
+	if rise := s.time.Latest(now).Sub(s.camera.Clock.Latest(now)); rise > control.LeastStep {
+		s.camera.Raised += rise
+	}
+}
+
+func (s *Session) hearLadder(now units.Instant, ladder control.Ladder) {
+	t := s.steered
+	if s.described && (ladder.Timeline != s.timeline || ladder.Codec != s.codec) {
+		s.time.Clock, s.claimed, t.timelineAt = media.Clock{}, false, now
+		t.forewarning = forewarning{}
+	}
+	if !s.time.Known() {
+		t.askAt, t.wait = min(t.askAt, now.Add(time.Millisecond)), 0
+	}
+	t.ladder, t.ladderAt, t.epoch = ladder, now, ladder.Epoch
+	s.described, s.timeline, s.codec = true, ladder.Timeline, ladder.Codec
+	if s.writing(now) {
+		s.adoptRungs(now)
+	}
+}
+
+func (s *Session) adoptRungs(now units.Instant) {
+	for l, rung := range s.steered.ladder.Rungs {
+		s.camera.Tracks[l].Adopt(now, rung)
+	}
+	s.camera.AdoptDelay(now, s.steered.ladder.Source)
+}
+
+// plausible keeps figures that could upset arithmetic away from the feeds.
+func plausible(ladder control.Ladder) bool {
+	const fastest, largest, slowest = units.Gbps, 64 << 20, 10 * time.Second
+	for _, r := range ladder.Rungs {
+		if r.Rate < 0 || r.Rate > fastest || r.Unused < 0 || r.Unused > r.Rate || r.Keyframe < 0 || r.Keyframe > largest ||
+			r.Interval < 0 || r.Interval > slowest || r.Doubt < 0 || r.Doubt > 1 {
+			return false
+		}
+	}
+	return ladder.Codec < media.Codecs && ladder.Source.Plausible()
+}

@@ -1,0 +1,98 @@
+package feed
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+)
+
+const (
+	// proofTime, with two round trips, is how long a new address is waited for.
+	proofTime = 100 * time.Millisecond
+	// After a wait in vain the next is a long way off, or anyone who can forge
+	// an address could keep the picture stopped.
+	wary = 10 * time.Second
+	// sizeRoom is for frames that are larger than usual. With under leastRoom, to send them only delays the keyframe.
+	sizeRoom, leastRoom = 30 * time.Millisecond, 15 * time.Millisecond
+)
+
+// move is a viewer's change of address. Nothing may go to the new one until it
+// has answered a challenge, and what goes to the old one is lost. That round
+// trip is the time in which to get ready whatever the viewer will need.
+type move struct {
+	heldUntil units.Instant // zero once the address is proved
+}
+
+// Moving says that the viewer has been heard from an address not yet proved.
+// If what it has missed would come too late by then, a keyframe is asked for now.
+func (f *Feed) Moving(now units.Instant) {
+	if f.move.heldUntil != 0 && now.Sub(f.move.heldUntil) < wary {
+		return
+	}
+	f.move.heldUntil = now.Add(2*f.gauge.RTT + proofTime)
+	f.pacer.Cut()
+}
+
+// Moved says that the viewer's new address is proved. What is unacknowledged
+// went to the old one, and waiting to be told so would cost another round trip.
+func (f *Feed) Moved(now units.Instant) {
+	f.abandonMissed(now, now)
+	f.move = move{}
+	if f.Steered && f.stream.layer != media.NoLayer && f.ledger.Acked() == 0 {
+		f.announce(now) // the viewer has not heard which layer its first keyframe is, and would refuse it
+	}
+	f.Resend(0, units.Never)
+	f.ledger.WriteOff()
+	f.policy.Interrupt(0, now)
+}
+
+// awaitMove returns until when the feed waits for a new address.
+func (f *Feed) awaitMove(now units.Instant) units.Instant {
+	if until := f.move.heldUntil; now < until {
+		f.abandonMissed(now, max(now, until.Add(-f.gauge.RTT-proofTime)))
+	}
+	return f.move.heldUntil
+}
+
+// abandonMissed gives up what is unacknowledged, if it would be late when sent at resume.
+func (f *Feed) abandonMissed(now, resume units.Instant) {
+	r, late := &f.repairs, false
+	for n := r.log.Tail(); n < r.log.Head(); n++ {
+		p := r.log.At(n)
+		if p.layer == media.NoLayer || !f.unheardOf(p) || p.tries == maxTries {
+			continue
+		}
+		if !late && f.worthResending(resume, p.layer, f.Camera.Tracks[p.layer].At(p.index)) {
+			return
+		}
+		late, p.tries = true, maxTries
+	}
+	if late && f.stream.layer != media.NoLayer {
+		f.stream.stop()
+		f.decision.Next = now
+		f.Counts.LateFrames++
+	}
+}
+
+// worthResending reports whether the first packet that was missed, if it is still held, may be
+// in time when sent at resume. If it only just may, a keyframe is got ready as well.
+func (f *Feed) worthResending(resume units.Instant, layer media.Layer, first *media.Packet) bool {
+	if first == nil {
+		return false
+	}
+	spare := media.Deadline - resume.Add(f.transit()+f.crossing(layer, first.Keyframe)).Sub(first.Captured)
+	if spare > leastRoom && spare <= sizeRoom {
+		f.outlook.doubt(first.Captured, first.Captured.Add(verdict))
+	}
+	return spare > leastRoom
+}
+
+// crossing returns how long a frame takes to be paced out.
+func (f *Feed) crossing(layer media.Layer, keyframe bool) time.Duration {
+	rung := &f.view.Ladder[layer]
+	if keyframe {
+		return f.linkRate().TimeFor(rung.Keyframe)
+	}
+	return f.linkRate().TimeFor(rung.Rate.In(rung.Interval))
+}

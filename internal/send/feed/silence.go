@@ -1,0 +1,32 @@
+package feed
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/bwe/path"
+)
+
+// silence is how long reports may be missing before that says anything of the way there.
+//
+// Where the way back loses them, a few in a row are lost sooner or later. To hold video
+// back for that would freeze a picture whose link is empty.
+type silence struct {
+	gap time.Duration // that a lost report last left
+	at  units.Instant
+}
+
+// reported takes a report that came so long after the last. A gap that is overdue
+// may be an outage, in which both ways lose everything, and teaches no patience.
+func (s *silence) reported(now units.Instant, gap time.Duration, samples []path.Sample) {
+	if len(samples) > 0 && samples[0].Skipped > 0 && gap < overdue {
+		s.gap, s.at = gap, now
+	}
+}
+
+func (s *silence) patience(now units.Instant) time.Duration {
+	if now.Sub(s.at) > lossMemory {
+		return overdue
+	}
+	return overdue + s.gap
+}

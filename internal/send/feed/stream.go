@@ -1,0 +1,231 @@
+package feed
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+)
+
+// stagger is how much later than one layer's frame another's may reach the relay.
+const stagger = 45 * time.Millisecond
+
+const noKeyframe media.Index = -1
+
+// stream reads a camera's tracks so that what it yields always decodes: one
+// layer in order, and another only from a keyframe captured after the last
+// frame begun.
+type stream struct {
+	camera *media.Camera
+	layer  media.Layer // being read; NoLayer until a keyframe
+	next   media.Index
+	// last is the newest frame begun, if any has been.
+	last            media.Timestamp
+	captured        units.Instant // and when it was
+	begunAt         units.Instant // it outlives the camera's clock
+	begun, midFrame bool
+	ofFrame         units.Bytes // how much of it has been read
+	keyframeSent    units.Instant
+	// age is how old frames usually are when they are begun.
+	age time.Duration
+
+	wanted   media.Layer
+	scanned  media.Index   // on the wanted layer's track
+	keyframe media.Index   // the newest found there
+	missed   int           // how many in a row were too old to start a stopped picture from
+	missedAt units.Instant // when the last of those was captured
+	straggle straggle
+}
+
+func newStream(camera *media.Camera) stream {
+	return stream{camera: camera, layer: media.NoLayer, wanted: media.NoLayer, keyframe: noKeyframe}
+}
+
+// anew returns the stream for a camera whose clock has been replaced.
+func (s *stream) anew() stream {
+	next := newStream(s.camera)
+	next.begunAt = s.begunAt
+	return next
+}
+
+// want sets the layer to move to at its next keyframe, and reports whether that
+// begins a wait for one. NoLayer stops the stream.
+func (s *stream) want(l media.Layer) bool {
+	if l == s.wanted {
+		return false
+	}
+	s.wanted, s.keyframe, s.missed = l, noKeyframe, 0
+	if l == media.NoLayer {
+		s.layer, s.midFrame = media.NoLayer, false
+		return false
+	}
+	s.scanned = s.camera.Tracks[l].Head()
+	return true
+}
+
+// rewind lets a stream begin with a keyframe that it has only just missed,
+// unless that was captured before since.
+func (s *stream) rewind(since units.Instant) {
+	track := &s.camera.Tracks[s.wanted]
+	if from := track.JustMissed(); from < s.scanned && track.At(from).Captured >= since {
+		s.scanned = from
+	}
+}
+
+// stop abandons the layer being read. A keyframe already waiting in it will do
+// to start again.
+func (s *stream) stop() {
+	if s.layer == s.wanted {
+		s.scanned = s.next
+	}
+	s.layer, s.midFrame = media.NoLayer, false
+}
+
+// broken reports whether there was a picture, and it has stopped.
+func (s *stream) broken() bool { return s.begun && s.layer == media.NoLayer }
+
+func (s *stream) switching() bool { return s.wanted != s.layer && s.wanted != media.NoLayer }
+
+func (s *stream) needsKeyframe() bool { return s.switching() && s.keyframe == noKeyframe }
+
+// lost reports whether the track has let go of the next packet.
+func (s *stream) lost() bool {
+	return s.layer != media.NoLayer && s.pending() == nil && s.next < s.camera.Tracks[s.layer].Head()
+}
+
+// pending returns the next packet of the layer being read, if it has come.
+func (s *stream) pending() *media.Packet {
+	if s.layer == media.NoLayer {
+		return nil
+	}
+	return s.camera.Tracks[s.layer].At(s.next)
+}
+
+// backlog returns how much longer than usual the next packet has waited.
+func (s *stream) backlog(now units.Instant) time.Duration {
+	if p := s.pending(); p != nil {
+		return max(0, now.Sub(p.Captured)-s.age)
+	}
+	return 0
+}
+
+// restOfFrame returns about how much of the pending frame is still to be read. A
+// real encoder's frames may be many times the usual size. What has come of such a
+// frame shows it, and all that waits is then taken to be part of it.
+func (s *stream) restOfFrame(rung *media.Rung) units.Bytes {
+	track := &s.camera.Tracks[s.layer]
+	p, usual, read, packets := track.At(s.next), rung.Rate.In(rung.Interval), s.ofFrame, units.Bytes(1)
+	if p.Keyframe {
+		usual = rung.Keyframe
+	}
+	if p.First {
+		read = 0
+	}
+	if read > 2*usual || track.At(track.Head()-1).Timestamp == p.Timestamp {
+		packets = units.Bytes(track.Head() - s.next)
+	}
+	return max(usual-read, packets*units.Bytes(len(p.Payload)))
+}
+
+// sizeOfFrame returns about how large the frame being read is.
+func (s *stream) sizeOfFrame(rung *media.Rung) units.Bytes {
+	switch p := s.pending(); {
+	case p == nil:
+		return s.ofFrame
+	case p.First:
+		return s.restOfFrame(rung)
+	}
+	return s.ofFrame + s.restOfFrame(rung)
+}
+
+// outsize reports whether the pending frame is no keyframe, and yet far larger than the layer's rate explains.
+func (s *stream) outsize(rung *media.Rung) bool {
+	p := s.pending()
+	return p != nil && !p.Keyframe && s.sizeOfFrame(rung) > 3*rung.Rate.In(rung.Interval)
+}
+
+// keyframeAhead returns the start of a keyframe that waits behind the pending
+// packet, or nil.
+func (s *stream) keyframeAhead() *media.Packet {
+	if track := &s.camera.Tracks[s.layer]; track.LastKeyframe() > s.next {
+		return track.At(track.LastKeyframe())
+	}
+	return nil
+}
+
+// skipToKeyframe passes over all that is before keyframeAhead.
+func (s *stream) skipToKeyframe() {
+	s.next, s.midFrame = s.camera.Tracks[s.layer].LastKeyframe(), false
+}
+
+// trySwitch, while switching, moves to the wanted layer if its keyframe has come,
+// was captured after oldest, and is next in turn. If urgent, it jumps the turn.
+func (s *stream) trySwitch(now, oldest units.Instant, urgent bool) bool {
+	track := &s.camera.Tracks[s.wanted]
+	for ; s.scanned < track.Head(); s.scanned++ {
+		if p := track.At(s.scanned); p != nil && p.First && p.Keyframe {
+			s.keyframe = s.scanned
+		}
+	}
+	k := track.At(s.keyframe)
+	if k == nil || k.Captured < oldest || s.passed(k) {
+		if k != nil && k.Captured < oldest && s.layer == media.NoLayer {
+			s.missed, s.missedAt = s.missed+1, k.Captured
+		} else if k != nil && k.Captured >= oldest && s.layer != media.NoLayer {
+			s.straggle.note(now, k.Captured)
+		}
+		s.keyframe = noKeyframe
+		return false
+	}
+	if p := s.pending(); p != nil && !urgent && p.Timestamp.Sub(k.Timestamp) < 0 {
+		return false
+	}
+	s.layer, s.next, s.keyframe, s.midFrame, s.missed = s.wanted, s.keyframe, noKeyframe, false, 0
+	s.straggle = straggle{}
+	return true
+}
+
+// passed reports whether p is no later than the last frame begun. Timestamps wrap,
+// so they cannot be compared across a silence of hours.
+func (s *stream) passed(p *media.Packet) bool {
+	if !s.begun {
+		// A frame of the clock before may have been captured at any time until it was sent, and this source may be slower.
+		return s.begunAt != 0 && p.Captured < s.begunAt
+	}
+	return p.Captured.Sub(s.captured) < time.Minute && p.Timestamp.Sub(s.last) <= 0
+}
+
+// heldUntil returns when p, the pending packet, may go. During a switch a frame
+// waits a moment for its twin on the wanted layer, which may be the keyframe:
+// once this one is begun, that one would no longer be later.
+func (s *stream) heldUntil(p *media.Packet) units.Instant {
+	if !s.switching() || !p.First || s.keyframe != noKeyframe {
+		return 0
+	}
+	track := &s.camera.Tracks[s.wanted]
+	if twin := track.At(track.Head() - 1); twin != nil && twin.Timestamp.Sub(p.Timestamp) >= 0 {
+		return 0
+	}
+	return p.Captured.Add(max(s.age+stagger, s.straggle.wait(p.Captured)))
+}
+
+// advance moves past p, the pending packet, which has been sent.
+func (s *stream) advance(now units.Instant, p *media.Packet) {
+	if p.First {
+		// The age follows a fall at once and a rise slowly, so it is that of
+		// frames which did not wait.
+		if age := now.Sub(p.Captured); !s.begun || age < s.age {
+			s.age = age
+		} else if !s.switching() {
+			s.age += (age - s.age) / 32
+		}
+		s.last, s.captured, s.begun, s.ofFrame = p.Timestamp, p.Captured, true, 0
+		s.begunAt = now
+	}
+	s.ofFrame += units.Bytes(len(p.Payload))
+	if p.Keyframe {
+		s.keyframeSent = now
+	}
+	s.midFrame = !p.Last
+	s.next++
+}

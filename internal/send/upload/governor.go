@@ -1,0 +1,170 @@
+package upload
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/bwe"
+	"github.com/steadycast/steadycast/internal/bwe/capacity"
+	"github.com/steadycast/steadycast/internal/bwe/probe"
+	"github.com/steadycast/steadycast/internal/bwe/selector"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+)
+
+const (
+	// A link that falls short delivers less video than it could, since a part of it goes on repairs.
+	shedMargin = 1.1
+	// A layer that is shed before it has done harm goes on for this long, so that its
+	// viewers can move down without a freeze.
+	notice = time.Second
+	// An overflow that ends within this long of a probe was the probe's.
+	probeWake = time.Second
+)
+
+// governor decides how many layers an uplink carries. It outlives sessions.
+//
+// It has a viewer's estimator, prober and selector, on a ladder whose every rung needs what
+// those below it do as well. But it does not shed on GCC's word, since with 5% to spare
+// each keyframe is an overuse: that is for shortage to say. Nor does it probe the layers that
+// it carries, since none is forbidden while it gets through.
+type governor struct {
+	estimator bwe.Estimator
+	estimate  capacity.Estimate // its latest
+	selector  selector.Selector
+	random    *rand.Rand
+	cluster   probe.Cluster
+	probed    units.Instant // when a cluster was last under way
+	// probeOverflow says that any overflow is the work of a probe, and no sign of a shortage.
+	probeOverflow bool
+
+	others   crossTraffic
+	policer  policer
+	shortage shortage
+	bare     bare
+
+	parting int // how many layers were carried before, and are sent until partsAt
+	partsAt units.Instant
+}
+
+// load is what the camera asks of the uplink.
+type load struct {
+	needs   needs
+	backlog time.Duration // how long packets are waiting to be sent
+	broke   bool          // a frame has gone stale while it waited
+	// spare is how long a new packet could wait, here or on the way, and still be of use.
+	spare time.Duration
+}
+
+func newGovernor(random *rand.Rand) governor {
+	g := governor{estimator: bwe.NewEstimator(), random: random}
+	g.selector.Resume(0, media.MaxLayers-1, [media.MaxLayers]uint8{}) // most uplinks carry them all
+	return g
+}
+
+// carried returns how many layers the uplink has room for.
+func (g *governor) carried() int { return int(g.selector.Layer()) + 1 }
+
+// sending returns how many are being sent, which may take in one that has had its notice.
+func (g *governor) sending(now units.Instant) int {
+	if now < g.partsAt {
+		return max(g.carried(), g.parting)
+	}
+	return g.carried()
+}
+
+// besideTCP reports whether the queue is kept full by traffic that gives way. A steady stream
+// that leaves a little too little looks the same, so a deep queue must have been seen to fall.
+func (g *governor) besideTCP() bool {
+	c := &g.others
+	return c.queued && g.estimate.Elastic && (c.gaveWay || c.queue < harmfulDelay)
+}
+
+// observe takes a report's reading. It reports whether the load has changed, so
+// that what is in flight says nothing of it from now on.
+func (g *governor) observe(now units.Instant, r reading, f *flight, l load) (changed bool) {
+	g.estimator.Bottleneck(f.bottleneck.rate())
+	g.estimator.Report(now, f.samples, &f.gauge)
+	if r.resumed {
+		g.shortage.resume()
+	}
+	before := g.carried()
+	video := l.needs[before].mean
+	if r.span == 0 || video == 0 {
+		g.shortage.interrupt()
+		return false
+	}
+	g.measure(now, r, f, &l)
+
+	rungs := rungsOf(&l)
+	stay := rungs[before-1].Stay.To // the selector is never given less, so it only climbs
+	estimated := g.estimator.Target(now, stay)
+	g.estimate = g.estimator.Capacity()
+	target, rising := g.target(now, f, estimated)
+	in := selector.Input{Target: max(target, stay), Rising: rising, Needs: &rungs, Cap: media.MaxLayers - 1, Spare: l.spare}
+	delivered, short := g.shortage.observe(r, l, l.needs[before], g.symptoms(now, f, l.needs[before]))
+	if short && video > l.needs[1].mean { // the base is sent come what may: there is nobody to make room for
+		in.Target = delivered.Times(shedMargin * selector.Share)
+		g.shed(now, &in, f, r.queue+l.backlog < harmfulDelay && !f.losses.overflowing)
+	} else if g.selector.Select(now, &in, g.random); g.carried() > before {
+		g.shortage, g.policer = shortage{}, policer{}
+	}
+	if changed = g.carried() != before; changed {
+		g.others.loadChanged(now)
+	}
+	g.probe(now, &in, f, &l)
+	return changed
+}
+
+// measure learns who else fills the link, and how it limits us.
+func (g *governor) measure(now units.Instant, r reading, f *flight, l *load) {
+	if g.cluster.ID != 0 {
+		g.probed, g.probeOverflow = now, true
+	} else if !f.losses.overflowing || now.Sub(g.probed) >= probeWake {
+		g.probeOverflow = false
+	}
+	g.others.observe(now, r.queue, f.gauge.RTT, f.bottleneck.rate(), l.needs[g.carried()].mean)
+	if rate, ok := f.losses.limit(); ok && r.queue == 0 && f.bottleneck.rate() > 2*rate {
+		g.policer.met(now, rate, g.probeOverflow)
+	}
+	if l.backlog > harmfulDelay && r.runs == 0 {
+		g.policer.doubt(r.span)
+	}
+}
+
+// symptoms returns what a shortage is judged by, on an uplink whose layers have that need.
+func (g *governor) symptoms(now units.Instant, f *flight, n need) symptoms {
+	s := symptoms{overflowing: f.losses.overflowing && !g.probeOverflow, loss: f.gauge.Loss.Recent()}
+	switch {
+	case g.besideTCP():
+		s.queue = ofTCP
+	case g.others.mayBeTCP(f.bottleneck.ceiling()):
+		s.queue = maybeOfTCP
+	case g.others.queued:
+		s.queue = ofOthers
+	}
+	most := f.bottleneck.ceiling()
+	if g.policer.sure {
+		most = min(most, g.policer.limit(now, n.least))
+	}
+	s.marginal = marginal(n.least, min(most, f.bottleneck.rate()), most)
+	// Layers that fit only while nothing moves are better shed now than when there is something to see.
+	s.marginal = s.marginal || n.idle && f.bottleneck.ceiling() < n.mean && g.confirms(f.bottleneck.rate())
+	return s
+}
+
+// shed gives up the layers that are over the target, with notice if they have done no harm yet.
+func (g *governor) shed(now units.Instant, in *selector.Input, f *flight, harmless bool) {
+	if g.parting, g.partsAt = g.carried(), 0; harmless {
+		g.partsAt = now.Add(notice)
+	}
+	g.selector.Shed(now, in, g.random)
+	g.shortage.forgive()
+	f.gauge.Loss.Forget(now)
+}
+
+// interrupt forgets what was being measured.
+func (g *governor) interrupt(now units.Instant) {
+	g.estimator.Interrupt(now)
+	g.shortage.interrupt()
+}

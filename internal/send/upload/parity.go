@@ -1,0 +1,122 @@
+package upload
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+	"github.com/steadycast/steadycast/internal/protocol/parity"
+	"github.com/steadycast/steadycast/internal/protocol/wire"
+)
+
+const (
+	planEvery = 250 * time.Millisecond
+	// A loss on the uplink holds up every viewer. It should not leave a gap of more
+	// than longestGap, nor take more of the deadline than leaves them viewersPart.
+	longestGap, viewersPart = 190 * time.Millisecond, 120 * time.Millisecond
+	// fill is the share of the uplink that video and its insurance may take.
+	fill = 0.9
+	// Beside TCP, insuredShare of the link counts as ours. The estimate is on the low side by about caution.
+	insuredShare, caution = 0.6, 1.1
+	// tailDropBurst is the mean run of a paced flow's losses in a queue that TCP overflows.
+	tailDropBurst = 1.3
+)
+
+// room returns what the uplink has left for insurance against loss: parity, and
+// repairs that may prove needless.
+func (s *Sender) room(now units.Instant, video units.Bitrate) units.Bitrate {
+	g, f := &s.source.governor, &s.flight
+	standing := f.gauge.Standing > f.gauge.Empty(max(video, units.Kbps))+f.gauge.Margin()
+	if standing && !g.besideTCP() || g.others.queued && g.shortage.strain > 0 {
+		return 0 // whatever got through that queue was taken from a neighbour
+	}
+	left := func(link units.Bitrate) units.Bitrate {
+		return max(0, min(link, 2*video).Times(fill)-video.Times(1+f.losses.share()))
+	}
+	link := f.bottleneck.rate()
+	if g.besideTCP() {
+		return left(link.Times(insuredShare))
+	}
+	if g.estimate.Limited {
+		link = min(link, g.estimate.Likely.Times(caution))
+	}
+	if policer := g.policer.limit(now, video); policer != unbounded {
+		return left(min(link, policer)) / 2 // keyframes live on what the bucket has saved
+	}
+	return left(link)
+}
+
+// planParity decides how much parity follows each layer's frames: none, unless
+// the uplink loses packets and a repair cannot be counted on to come in time.
+func (s *Sender) planParity(now units.Instant, ladder *media.Ladder, video units.Bitrate) {
+	if now.Sub(s.planned) < planEvery || s.Terms.Formats[s.camera.Codec].Parity == 0 {
+		return
+	}
+	s.planned = now
+	f := &s.flight
+	way := parity.Path{RTT: f.gauge.RTT + f.gauge.Standing, Runs: f.losses.runs(), Burst: f.losses.burst()}
+	if runs := f.gauge.Loss.Seen(); s.source.governor.besideTCP() && runs > way.Runs {
+		way.Runs, way.Burst = runs, tailDropBurst // a repair would wait in that queue too
+	}
+	var cost units.Bitrate
+	for i := range s.lanes {
+		l, rung := &s.lanes[i], ladder[i]
+		if l.parity.share = 0; !l.on || rung.Interval == 0 || way.Runs == 0 {
+			continue
+		}
+		way.Packets, way.Interval = max(1, float64(rung.Rate.In(rung.Interval))/wire.MaxPayload+0.5)/rung.Interval.Seconds(), rung.Interval
+		way.Spare = min(longestGap-rung.Interval, s.spare()-viewersPart-f.gauge.Standing)
+		l.parity.share = way.Share()
+		cost += (units.Bytes(way.Packets) * wire.MaxPayload).Over(time.Second).Times(l.parity.share)
+	}
+	if room := s.room(now, video); cost > room {
+		for i := range s.lanes {
+			s.lanes[i].parity.share *= float64(room) / float64(cost)
+		}
+	}
+}
+
+// guard is the parity that a lane owes.
+type guard struct {
+	share, owed float64 // in packets: for each of video, and so far
+	covers      int     // how many of the newest packets it may cover
+	due         bool    // a frame has just ended
+}
+
+// sent notes a packet of video.
+func (g *guard) sent(p *media.Packet) {
+	if p.First && p.Keyframe {
+		g.covers = 0
+	}
+	g.covers, g.owed = min(g.covers+1, parity.Window), min(g.owed+g.share, 1+g.share*parity.Window)
+}
+
+// ended notes a frame's last packet. behind says that more frames are waiting:
+// parity would then only add to a backlog, which none but a keyframe's is worth.
+func (g *guard) ended(p *media.Packet, behind bool) { g.due = g.owed >= 1 && (!behind || p.Keyframe) }
+
+// sendParity covers a lane's newest packets, as far back as they are of use.
+func (s *Sender) sendParity(now units.Instant, l *lane) units.Bytes {
+	l.parity.owed--
+	l.parity.due = l.parity.owed >= 1
+	video := func(seq uint16) *media.Packet { return l.track.At(l.history[seq%remembered].index) }
+	first := l.seq
+	for range l.parity.covers {
+		if p := video(first - 1); p == nil || p.Captured < s.oldestUseful(now) {
+			break
+		}
+		first--
+	}
+	if first == l.seq {
+		return 0
+	}
+	format, h := s.Terms.Formats[s.camera.Codec], s.repairHeader(l)
+	s.encoder.Begin(first)
+	for seq := first; seq != l.seq; seq++ {
+		p := video(seq)
+		s.encoder.Add(parity.Packet{Seq: seq, PayloadType: format.Media, Marker: p.Last, Timestamp: p.Timestamp, Payload: p.Payload})
+		h.Timestamp = p.Timestamp
+	}
+	h.PayloadType = format.Parity
+	return s.send(now, h.Append(s.datagram[:0], s.Terms.Extensions), s.encoder.Payload(), cargo{})
+}

@@ -1,0 +1,46 @@
+package upload
+
+import (
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+)
+
+// publish is Advance for a publisher's active session.
+func (s *Sender) publish(now units.Instant) units.Instant {
+	ladder := s.camera.Ladder(now)
+	carried, sending := s.source.Carried(), s.source.governor.sending(now)
+	video := needsOf(ladder)[sending].mean
+	for i := range s.lanes {
+		ladder[i].Live = ladder[i].Live && i < carried
+		switch l := &s.lanes[i]; {
+		case i >= sending:
+			l.on, l.asked, l.repairs = false, false, l.repairs[:0]
+		case l.on:
+			s.skipToKeyframe(l, ladder[i])
+		default:
+			l.start(nil)
+		}
+	}
+	next := s.tell(now, ladder)
+	s.planParity(now, &ladder, video)
+	return min(next, s.sendPaced(now, &ladder, video))
+}
+
+func (s *Sender) receiveReport(now units.Instant, packet []byte) {
+	ladder, f := s.camera.Ladder(now), &s.flight
+	l := load{needs: needsOf(ladder), backlog: s.backlog(now)}
+	sending := max(l.needs[s.source.Carried()].mean, 100*units.Kbps)
+	r, ok := f.read(now, packet, sending, ladder[media.Base].Interval)
+	if !ok {
+		return
+	}
+	s.pacer.Reported(f.samples)
+	l.spare = s.spare()
+	for i := range s.lanes {
+		l.broke, s.lanes[i].broke = l.broke || s.lanes[i].broke, false
+	}
+	if s.source.governor.observe(now, r, f, l) {
+		f.restart(now)
+	}
+	f.repairLost(now)
+}

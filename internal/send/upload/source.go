@@ -1,0 +1,109 @@
+package upload
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/codec"
+	"github.com/steadycast/steadycast/internal/protocol/control"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/protocol/wire"
+)
+
+// Source is a publisher's video, and what it has learnt of its uplink. It
+// outlives the sessions that send it.
+type Source struct {
+	camera   media.Camera
+	splitter codec.Splitter
+	governor governor
+	// Title is repeated in every session's Ladders.
+	Title control.Title
+
+	newest media.Timestamp
+	// encoding is how old each layer's last frame was when it was written.
+	encoding  [media.MaxLayers]time.Duration
+	keyframes [media.MaxLayers]media.Index // where the newest starts
+	// sent is the last frame of each layer that some session sent whole.
+	sent [media.MaxLayers]media.Timestamp
+}
+
+// NewSource returns the Source for one run of an encoder.
+func NewSource(codec media.Codec, random *rand.Rand) *Source {
+	return &Source{
+		camera:   media.Camera{Codec: codec, Timeline: random.Uint32() | 1},
+		governor: newGovernor(random),
+	}
+}
+
+// Timeline returns what tells this run of the encoder from others.
+func (s *Source) Timeline() uint32 { return s.camera.Timeline }
+
+// Declare says what rate a layer's encoder is set to.
+func (s *Source) Declare(l media.Layer, rate units.Bitrate) { s.camera.Tracks[l].Declare(rate) }
+
+// Write takes a frame, whose Data it does not keep. Advance the senders after it.
+func (s *Source) Write(now units.Instant, frame media.Frame) {
+	if frame.Layer < media.Base || frame.Layer >= media.MaxLayers {
+		return
+	}
+	if clock := &s.camera.Clock; !clock.Known() || frame.Timestamp != s.newest {
+		*clock, s.newest = media.Clock{}, frame.Timestamp
+		clock.Learn(frame.Captured, frame.Timestamp)
+	}
+	frame.Codec, s.encoding[frame.Layer] = s.camera.Codec, now.Sub(frame.Captured)
+	s.governor.written(now, frame.Layer)
+	track := &s.camera.Tracks[frame.Layer]
+	if frame.Keyframe {
+		s.keyframes[frame.Layer] = track.Head()
+	}
+	s.splitter.Split(frame, func(p media.Packet) { track.Append(now, p) })
+}
+
+// Explain says how old pictures are when they come, and why. The camera's clock
+// reads clock now, which the relay must be able to ask even if no frame is ever written.
+func (s *Source) Explain(now units.Instant, clock media.Timestamp, delay media.SourceDelay) {
+	s.camera.Clock.Learn(now, clock)
+	s.camera.AdoptDelay(now, delay)
+}
+
+// Carried returns how many layers, from Base upward, the uplink has room for.
+func (s *Source) Carried() int { return s.governor.carried() }
+
+// needs is what the lowest so many layers take on the wire, from none to all.
+type needs [media.MaxLayers + 1]need
+
+type need struct {
+	mean units.Bitrate // while the scene moves
+	// least is what they surely take at present.
+	least    units.Bitrate
+	idle     bool        // the highest layer leaves most of its rate unused
+	keyframe units.Bytes // of the highest layer
+}
+
+// keyframeWait returns by how much a keyframe's wait, on an uplink that is just
+// enough, exceeds the usual one's.
+func (n need) keyframeWait() time.Duration {
+	return max(0, max(n.mean, units.Kbps).TimeFor(n.keyframe)-100*time.Millisecond)
+}
+
+// header is what a packet takes on the wire beside its payload.
+const header = session.Overhead + 20
+
+func needsOf(ladder media.Ladder) (n needs) {
+	for l, rung := range ladder {
+		n[l+1] = n[l]
+		if rung.Live {
+			n[l+1].mean += onWire(rung.Rate, rung.Interval)
+			n[l+1].keyframe, n[l+1].idle = rung.Keyframe, rung.Unused > rung.Rate/2
+			n[l+1].least += onWire(rung.Current(), rung.Interval).Times(max(0, 1-1.5*float64(rung.Doubt)))
+		}
+	}
+	return n
+}
+
+// onWire adds the headers to a rate. Half of each frame's last packet is wasted, on average.
+func onWire(payload units.Bitrate, interval time.Duration) units.Bitrate {
+	return payload.Times(1+float64(header)/wire.MaxPayload) + (header / 2).Over(interval)
+}

@@ -1,0 +1,102 @@
+package overview
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/steadycast/steadycast/internal/protocol/media"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/relay"
+)
+
+// Relay is one relay's state.
+type Relay struct {
+	relay.Load
+	Loops    int     `json:"loops"`
+	Isolated bool    `json:"isolated"`
+	LagMs    float64 `json:"lag_ms"`
+	SkewMs   float64 `json:"skew_ms"` // how far its clock is ahead of the cluster's, if beyond doubt
+	Busy     float64 `json:"busy"`    // the share of the last second that its busiest loop worked
+	// Error is why it gave no report. Its Load is then as last heard.
+	Error string `json:"error,omitempty"`
+}
+
+// Report is what one relay tells the one that an operator asked.
+type Report struct {
+	Relay   Relay               `json:"relay"`
+	Sources []relay.CameraState `json:"sources"`
+	Uplinks []Uplink            `json:"uplinks"`
+	Worst   []Viewer            `json:"worst"`
+}
+
+// Camera is one camera, on all the relays that carry it.
+type Camera struct {
+	Name    string               `json:"name"`
+	Relay   session.Address      `json:"relay"` // where it publishes; empty if nowhere that reported
+	Ladder  media.Ladder         `json:"ladder"`
+	Viewers [media.MaxLayers]int `json:"viewers"` // on each layer
+	Copies  []session.Address    `json:"copies"`  // the relays that pull it
+	// AgeMs is how old its pictures are when they reach its relay, or when its publisher drops them as late.
+	AgeMs int64             `json:"age_ms"`
+	Late  bool              `json:"late"` // too old to be sent
+	Delay media.SourceDelay `json:"source_delay,omitzero"`
+	// Cause and Remedy are given when the source takes much of the time that a picture has.
+	Cause  string `json:"cause,omitempty"`
+	Remedy string `json:"remedy,omitempty"`
+}
+
+// Cluster is the operator's view.
+type Cluster struct {
+	Relays  []Relay  `json:"relays"`  // by address
+	Cameras []Camera `json:"cameras"` // by name
+	Uplinks []Uplink `json:"uplinks"` // named sites, and addresses with several viewers, the most first
+	Worst   []Viewer `json:"worst"`
+}
+
+// Merge makes one view of the reports, with at most limit viewers in it.
+func Merge(reports []Report, limit int) Cluster {
+	slices.SortFunc(reports, func(a, b Report) int {
+		return cmp.Or(cmp.Compare(a.Relay.Address, b.Relay.Address), cmp.Compare(a.Relay.Error, b.Relay.Error))
+	})
+	// A relay that was renamed may still answer at its old address.
+	reports = slices.CompactFunc(reports, func(a, b Report) bool { return a.Relay.Address == b.Relay.Address })
+	var all Cluster
+	cameras := map[string]Camera{}
+	for _, r := range reports {
+		all.Relays = append(all.Relays, r.Relay)
+		all.Uplinks = append(all.Uplinks, r.Uplinks...)
+		all.Worst = append(all.Worst, r.Worst...)
+		for _, source := range r.Sources {
+			cameras[source.Name] = cameras[source.Name].with(r.Relay.Address, source)
+		}
+	}
+	all.Cameras = slices.AppendSeq([]Camera{}, maps.Values(cameras))
+	slices.SortFunc(all.Cameras, func(a, b Camera) int { return cmp.Compare(a.Name, b.Name) })
+	all.Uplinks = slices.DeleteFunc(append([]Uplink{}, addUp(all.Uplinks)...), func(u Uplink) bool { return total(u.Viewers) < 2 && u.Site == "" })
+	slices.SortStableFunc(all.Uplinks, func(a, b Uplink) int { return total(b.Viewers) - total(a.Viewers) })
+	all.Worst = worstOf(all.Worst, limit)
+	return all
+}
+
+func (c Camera) with(on session.Address, source relay.CameraState) Camera {
+	c.Name, c.Viewers, c.Copies = source.Name, add(c.Viewers, source.Viewers), append([]session.Address{}, c.Copies...)
+	switch {
+	case source.Upstream != "":
+		c.Copies = append(c.Copies, on)
+	case source.Ladder[media.Base].Live || source.Delay.Late(): // a relay where only standbys wait has none of these
+		c.Relay, c.Ladder, c.Delay = on, source.Ladder, source.Delay
+		c.AgeMs, c.Late = max(source.Age, source.Delay.Total()).Milliseconds(), source.Delay.Late() || source.Age > media.Deadline
+		if source.Delay.WorthMending() {
+			c.Cause, c.Remedy = source.Delay.Explain()
+		}
+	}
+	return c
+}
+
+func total(onLayer [media.MaxLayers]int) (n int) {
+	for _, viewers := range onLayer {
+		n += viewers
+	}
+	return n
+}

@@ -1,0 +1,177 @@
+// Package overview is what operators are shown: how each viewer has fared of
+// late, and the relays' reports merged into one view of the cluster.
+package overview
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/bwe/site"
+	"github.com/steadycast/steadycast/internal/protocol/control"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/relay"
+)
+
+// remembered is how many samples are kept of a viewer: at one a second, two minutes.
+const remembered = 120
+
+// Sample is a relay's view of a viewer's link at one time.
+type Sample struct {
+	At int64 `json:"at"` // Unix milliseconds
+	control.Status
+}
+
+// Viewer is one viewer now, and how the remembered time went.
+type Viewer struct {
+	Relay   session.Address `json:"relay"`
+	Session session.ID      `json:"session"`
+	Name    string          `json:"name"` // from the token
+	Camera  string          `json:"camera"`
+	Remote  netip.AddrPort  `json:"remote"`
+	control.Status
+	Reason string `json:"reason"` // Why, in words
+
+	Stopped   int      `json:"stopped_s"` // seconds with no video
+	MeanLayer float64  `json:"mean_layer"`
+	Changes   int      `json:"changes"` // of layer
+	History   []Sample `json:"history,omitempty"`
+
+	site *site.Site
+}
+
+// worse orders viewers, the worst off first.
+func worse(a, b Viewer) int {
+	return cmp.Or(cmp.Compare(b.Stopped, a.Stopped), cmp.Compare(a.MeanLayer, b.MeanLayer), cmp.Compare(b.Changes, a.Changes),
+		cmp.Compare(a.Relay, b.Relay), cmp.Compare(a.Session, b.Session))
+}
+
+// Viewers is one relay's viewers. The zero value has none.
+type Viewers struct{ bySession map[session.ID]Viewer }
+
+// Next returns vs with one more sample of each viewer, less those who have
+// left. vs is unchanged and may be read meanwhile, but Next is called on it only once.
+func (vs Viewers) Next(at time.Time, self session.Address, states []relay.ViewerState, name func(session.ID) string) Viewers {
+	next := Viewers{make(map[session.ID]Viewer, len(states))}
+	for _, s := range states {
+		history := append(vs.bySession[s.Session].History, Sample{at.UnixMilli(), s.Status})
+		v := Viewer{
+			Relay: self, Session: s.Session, Name: name(s.Session), Camera: s.Camera, Remote: s.Remote, site: s.Site,
+			Status: s.Status, Reason: s.Reason(), History: history[max(0, len(history)-remembered):],
+		}
+		v.summarise()
+		next.bySession[s.Session] = v
+	}
+	return next
+}
+
+func (v *Viewer) summarise() {
+	shown, layers, last := 0, 0, media.NoLayer
+	for i, s := range v.History {
+		if s.Layer == media.NoLayer {
+			v.Stopped += min(i, 1) // any newcomer may be caught before its first keyframe
+			continue
+		}
+		if last != media.NoLayer && s.Layer != last {
+			v.Changes++
+		}
+		shown, layers, last = shown+1, layers+int(s.Layer), s.Layer
+	}
+	v.MeanLayer = float64(layers) / float64(max(1, shown))
+}
+
+// One returns a viewer with its History.
+func (vs Viewers) One(id session.ID) (Viewer, bool) {
+	v, ok := vs.bySession[id]
+	return v, ok
+}
+
+// Filter picks the viewers whose camera and name contain its own, in either case.
+type Filter struct {
+	Camera, Name string
+	Limit        int
+}
+
+// Worst returns the worst off of those that match, without their History.
+func (vs Viewers) Worst(f Filter) []Viewer {
+	var found []Viewer
+	for _, v := range vs.bySession {
+		if contains(v.Camera, f.Camera) && contains(v.Name, f.Name) {
+			v.History = nil
+			found = append(found, v)
+		}
+	}
+	return worstOf(found, f.Limit)
+}
+
+func contains(text, part string) bool {
+	return strings.Contains(strings.ToLower(text), strings.ToLower(part))
+}
+
+func worstOf(viewers []Viewer, limit int) []Viewer {
+	slices.SortFunc(viewers, worse)
+	return append([]Viewer{}, viewers[:min(limit, len(viewers))]...)
+}
+
+// Uplink is the viewers who come from one named site, or else from one public address.
+type Uplink struct {
+	Site     string               `json:"site,omitempty"`
+	Capacity units.Bitrate        `json:"capacity,omitempty"` // as the operator gave it
+	Address  netip.Addr           `json:"address,omitzero"`
+	Viewers  [media.MaxLayers]int `json:"viewers"` // on each layer
+	// Shared says that some are held back for the others' sake.
+	Shared bool `json:"shared"`
+}
+
+// Uplinks returns an Uplink for each viewer who has video, for Merge to add up.
+func (vs Viewers) Uplinks() []Uplink {
+	var all []Uplink
+	for _, v := range vs.bySession {
+		if v.Layer != media.NoLayer {
+			u := Uplink{Address: v.Remote.Addr(), Shared: v.Why == control.Shared}
+			if v.site != nil {
+				u.Site, u.Capacity, u.Address = v.site.Name, v.site.Capacity, netip.Addr{}
+			}
+			u.Viewers[v.Layer] = 1
+			all = append(all, u)
+		}
+	}
+	return addUp(all)
+}
+
+// addUp leaves one Uplink for each site or address.
+func addUp(all []Uplink) (sums []Uplink) {
+	order := func(a, b Uplink) int { return cmp.Or(cmp.Compare(a.Site, b.Site), a.Address.Compare(b.Address)) }
+	slices.SortStableFunc(all, order)
+	for _, u := range all {
+		if len(sums) == 0 || order(sums[len(sums)-1], u) != 0 {
+			sums = append(sums, Uplink{Site: u.Site, Capacity: u.Capacity, Address: u.Address})
+		}
+		sum := &sums[len(sums)-1]
+		sum.Viewers, sum.Shared = add(sum.Viewers, u.Viewers), sum.Shared || u.Shared
+	}
+	return sums
+}
+
+// Tally counts the viewers on each layer, and those with no video.
+func (vs Viewers) Tally() (onLayer [media.MaxLayers]int, stopped int) {
+	for _, v := range vs.bySession {
+		if v.Layer == media.NoLayer {
+			stopped++
+		} else {
+			onLayer[v.Layer]++
+		}
+	}
+	return onLayer, stopped
+}
+
+func add(a, b [media.MaxLayers]int) [media.MaxLayers]int {
+	for layer, n := range b {
+		a[layer] += n
+	}
+	return a
+}

@@ -1,0 +1,93 @@
+package whip
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/http/httptrace"
+	"net/url"
+	"strings"
+
+	"github.com/coder/websocket"
+
+	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/transport"
+)
+
+const (
+	// WebSocketPrefix is the path under which a viewer asks for a WebSocket, before the camera's name.
+	WebSocketPrefix = "/watch/"
+	// Subprotocol names the framing, and session.WebSocketTerms.
+	Subprotocol = "steadycast.1"
+	// A page can set no header but the list of subprotocols, so its token goes
+	// there. In the URL it would be written to every proxy's log.
+	tokenSubprotocol = "bearer."
+)
+
+// Greeting is a WebSocket's first message, and its only text. It says what the
+// response to an offer would have, since a page cannot read why an upgrade failed.
+type Greeting struct {
+	Status  int    `json:"status"`
+	Session string `json:"session,omitempty"` // with 201: the path at which its token is renewed
+	Name    string `json:"name,omitempty"`    // with 201: as NameHeader
+	*Problem
+}
+
+// WebSocketToken returns the token that a request has among its subprotocols, if any.
+func WebSocketToken(r *http.Request) string {
+	for offered := range strings.SplitSeq(strings.Join(r.Header.Values("Sec-WebSocket-Protocol"), ","), ",") {
+		if token, ok := strings.CutPrefix(strings.TrimSpace(offered), tokenSubprotocol); ok {
+			return token
+		}
+	}
+	return ""
+}
+
+// Upgrade is a transport.Upgrade.
+func (d *Dialer) Upgrade(ctx context.Context, relay session.Address, request session.Request) (transport.WebSocket, *session.Refusal) {
+	target, err := url.Parse(string(relay) + WebSocketPrefix + url.PathEscape(request.Camera))
+	if err != nil {
+		return transport.WebSocket{}, unreachable(relay, err)
+	}
+	if request.Insist {
+		target.RawQuery = "insist=1"
+	}
+	options := websocket.DialOptions{HTTPClient: &d.http, Subprotocols: []string{Subprotocol}}
+	renewals := d.renewals.Load()
+	if token := d.tokenFor(ctx, request); token != "" {
+		options.HTTPHeader = http.Header{"Authorization": {"Bearer " + token}}
+	}
+	ctx, cancel := context.WithTimeout(context.WithValue(ctx, joining{}, request.Purpose == session.Join), patience)
+	defer cancel()
+
+	var socket transport.WebSocket
+	traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { socket.Conn = got.Conn }})
+	if socket.Messages, _, err = websocket.Dial(traced, target.String(), &options); err != nil {
+		return transport.WebSocket{}, unreachable(relay, err)
+	}
+	if socket.Conn == nil {
+		socket.Messages.CloseNow()
+		return transport.WebSocket{}, unreachable(relay, errors.New("a WebSocket needs a RoundTripper that is built on an http.Transport"))
+	}
+	greeting, err := readGreeting(ctx, socket.Messages)
+	switch {
+	case err != nil:
+		socket.Close()
+		return transport.WebSocket{}, unreachable(relay, err)
+	case greeting.Problem != nil:
+		socket.Close()
+		return transport.WebSocket{}, d.unlessRenewed(renewals, greeting.refusal(greeting.Status))
+	}
+	_, socket.Hangup = d.remember(target, greeting.Session, request, renewals)
+	socket.Name, _ = ParseAddress(greeting.Name)
+	return socket, nil
+}
+
+func readGreeting(ctx context.Context, socket *websocket.Conn) (g Greeting, err error) {
+	kind, text, err := socket.Read(ctx)
+	if err == nil && (kind != websocket.MessageText || json.Unmarshal(text, &g) != nil || (g.Status == http.StatusCreated) == (g.Problem != nil)) {
+		err = errors.New("what answered was no relay")
+	}
+	return g, err
+}
