@@ -75,8 +75,7 @@ func TestEveryTestThatIsCitedExists(t *testing.T) {
 }
 
 func TestEveryExpectedFailureIsAKnownIssue(t *testing.T) {
-	_, issues, _ := strings.Cut(read("README.md"), "\n## Known issues\n")
-	issues, _, _ = strings.Cut(issues, "\n## ")
+	issues := read("docs/known-issues.md")
 	var marked []string
 	for _, file := range testFiles() {
 		for function := range strings.SplitSeq(read(file), "\nfunc ") {
@@ -90,12 +89,12 @@ func TestEveryExpectedFailureIsAKnownIssue(t *testing.T) {
 	}
 	for _, name := range marked {
 		if !strings.Contains(issues, "`"+name+"`") {
-			t.Errorf("the README's known issues do not name %s", name)
+			t.Errorf("the known issues do not name %s", name)
 		}
 	}
 	for _, cited := range captures("`(Test\\w+)`", issues) {
 		if !slices.Contains(marked, cited) {
-			t.Errorf("the README's known issues name %s, which is not expected to fail", cited)
+			t.Errorf("the known issues name %s, which is not expected to fail", cited)
 		}
 	}
 }
