@@ -20,7 +20,8 @@ import (
 type Config struct {
 	Camera string
 	Codec  media.Codec
-	Layers int // one to media.MaxLayers
+	Layers int         // one to media.MaxLayers
+	Basis  media.Basis // what each frame's Captured is the time of
 	// Rates are what the layers' encoders are set to, if that is known.
 	Rates []units.Bitrate
 	// Relays are some relays of the cluster, in any order. One is enough: it names others.
@@ -78,6 +79,7 @@ type Publisher struct {
 // New returns a publisher that connects at its first Advance.
 func New(c Config, shell session.Shell) *Publisher {
 	source := upload.NewSource(c.Codec, c.Rand)
+	source.SetBasis(c.Basis)
 	request := session.Request{Role: session.Publish, Camera: c.Camera, Steered: true, Codec: c.Codec, Layers: c.Layers, Run: source.Timeline()}
 	p := &Publisher{config: c, shell: shell, lines: failover.New(request, c.Relays, shell, c.Rand), source: source}
 	for l, rate := range c.Rates {

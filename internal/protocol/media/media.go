@@ -67,6 +67,7 @@ type Camera struct {
 	// Timeline names the clock that the timestamps are read from. It changes
 	// when an encoder restarts, and not when it fails over.
 	Timeline uint32
+	Basis    Basis // of that timeline
 	Clock    Clock
 	// Raised is the sum of what Clock has been found to be too low by, after a pause of some relay.
 	Raised time.Duration

@@ -40,6 +40,9 @@ func NewSource(codec media.Codec, random *rand.Rand) *Source {
 // Timeline returns what tells this run of the encoder from others.
 func (s *Source) Timeline() uint32 { return s.camera.Timeline }
 
+// SetBasis says, before the first frame, what the timestamps are measured from.
+func (s *Source) SetBasis(b media.Basis) { s.camera.Basis = b }
+
 // Declare says what rate a layer's encoder is set to.
 func (s *Source) Declare(l media.Layer, rate units.Bitrate) { s.camera.Tracks[l].Declare(rate) }
 
