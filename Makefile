@@ -1,5 +1,5 @@
 # make test is all that CI runs. Each of its parts can be run alone.
-.PHONY: release test test-rest tools lint test-units test-player test-sim test-real-time test-floods test-recovery test-survey survey-limits
+.PHONY: check same release test test-rest tools lint test-units test-player test-sim test-real-time test-floods test-recovery test-survey survey-limits
 
 # These packages run on the real clock, so they run one at a time, and not
 # beside anything that would starve them.
@@ -20,6 +20,19 @@ test:
 
 test-rest:
 	@MAKEFLAGS= $(MAKE) --keep-going test-units test-player test-real-time
+
+# For every day: what runs in virtual time, but for whole scenarios, and with no race detector.
+check:
+	go vet ./...
+	go test -short $(UNITS) $(SIM)
+
+# Shows that the working tree's reports equal those of the commit BASE. It leaves out scenarios
+# of more than LARGEST viewer-seconds, or none with LARGEST=0, and those that need a trace.
+BASE := main
+LARGEST := 2000
+SCENARIOS = $(filter-out %/harrowgate.yaml,$(shell grep -rL 'trace:' --include='*.yaml' scenarios lab/sim/testdata))
+same:
+	@scripts/same $(BASE) $(LARGEST) $(SCENARIOS)
 
 tools:
 	@scripts/install-tools
