@@ -43,6 +43,7 @@ type simCommand struct {
 	MaxAsymmetry wayback.Asymmetry `placeholder:"N" help:"Give the relays this --max-asymmetry."`
 
 	policy feed.NewPolicy
+	salt   uint64
 }
 
 const noBrowsers = "NO BROWSER ran: the Go viewer stood in for each. Only a drill runs browsers."
@@ -55,6 +56,9 @@ func (c *simCommand) Run(ctx context.Context) (err error) {
 		return badInput(errors.New("--workers must be 1 or more"))
 	}
 	if c.policy, err = baseline.Named(c.Policy); err != nil {
+		return badInput(err)
+	}
+	if c.salt, err = sim.Salt(); err != nil {
 		return badInput(err)
 	}
 	if c.Profile != "" {
@@ -135,6 +139,9 @@ func (c *simCommand) once(ctx context.Context, s *scenario.Scenario, out string,
 	}
 	if s.Browsers() > 0 {
 		judge.Notes = append(judge.Notes, noBrowsers)
+	}
+	if c.salt != 0 {
+		judge.Notes = append(judge.Notes, fmt.Sprintf("STEADYCAST_SALT=%d redrew this seed's luck.", c.salt))
 	}
 	sink := judge.Sink
 	options.Asymmetry = c.MaxAsymmetry

@@ -71,8 +71,14 @@ type sim struct {
 }
 
 // Run plays a scenario and tells sink what happened. The same scenario gives
-// the same events from each source, in the same order. It fails only if ctx ends.
+// the same events from each source, in the same order. It fails only if ctx ends,
+// or the [Salt] is bad.
 func Run(ctx context.Context, s *scenario.Scenario, sink record.Sink, o Options) error {
+	salt, err := Salt()
+	if err != nil {
+		return err
+	}
+	s = s.Redrawn(salt)
 	workers := cmp.Or(o.Workers, workersFor(s))
 	m := &sim{
 		Options: o, scenario: s, sink: sink, window: longestNotice,

@@ -33,19 +33,7 @@ func Local(name string, o sim.Options) Contender { return local(name, o, func(*s
 // not. What differs between the two is what a change of no merit would show.
 func Chance(name string, o sim.Options) Contender { return local(name, o, changeLuck) }
 
-func changeLuck(s *scenario.Scenario) {
-	const other = 0x9e3779b97f4a7c15
-	s.Seed ^= other
-	for i := range s.Links {
-		s.Links[i].Seed ^= other
-	}
-	for i := range s.Cameras {
-		s.Cameras[i].Seed ^= other
-	}
-	for i := range s.Viewers {
-		s.Viewers[i].Seed ^= other
-	}
-}
+func changeLuck(s *scenario.Scenario) { *s = *s.Redrawn(1) }
 
 func local(name string, o sim.Options, alter func(*scenario.Scenario)) Contender {
 	return Contender{name, func(ctx context.Context, c *Case) (_ Outcome, err error) {
