@@ -35,12 +35,16 @@ type signCommand struct {
 	Operate  bool          `help:"The holder may read the operator's page and API."`
 	Sessions int           `default:"64" help:"The most sessions that it may have on one relay at once; 0 for no limit."`
 	For      time.Duration `default:"12h" help:"How long the token lasts, such as 30m or 720h."`
-	Name     string        `help:"Who holds it, for the logs and the operator's page."`
+	Name     string        `help:"Who holds it, for the logs and the operator's page. Viewers are told a publisher's."`
+	Rank     uint32        `help:"Of publishers that send under one camera's name, the highest rank is shown; between equals, the last to start."`
 }
 
 func (c *signCommand) Run() error {
 	if len(c.Watch)+len(c.Publish) == 0 && !c.Operate {
 		return badInput(errors.New("this token would allow nothing; give --watch CAMERA, --publish CAMERA or --operate"))
+	}
+	if c.Rank != 0 && len(c.Publish) == 0 {
+		return badInput(errors.New("--rank orders publishers; give --publish CAMERA too"))
 	}
 	key, err := os.ReadFile(c.Key)
 	if err != nil {
@@ -50,7 +54,7 @@ func (c *signCommand) Run() error {
 	if err != nil {
 		return badInput(fmt.Errorf("%s: %w", c.Key, err))
 	}
-	grant := token.Grant{Watch: c.Watch, Publish: c.Publish, Operate: c.Operate, Sessions: c.Sessions}
+	grant := token.Grant{Watch: c.Watch, Publish: c.Publish, Operate: c.Operate, Sessions: c.Sessions, Rank: c.Rank}
 	text, err := signer.Sign(c.Name, grant, time.Now().Add(c.For))
 	if err != nil {
 		return badInput(err)

@@ -21,7 +21,7 @@ import (
 //   - its RTP clock goes on from the old session's. One that starts anew is random (RFC 3550 §5.1).
 //   - it is from the same address, on the same terms, and the old session was lost with its relay.
 //
-// Neither holds against a token in another's name. A token may be renewed, so otherwise it only decides between twins.
+// Neither holds against a token in another's name, or of another rank. A token may be renewed, so otherwise it only decides between twins.
 // An encoder that left by itself and has a new clock may have been restarted, and is new.
 // One that goes while it has the name is remembered too, by its clock alone: another may begin in its absence.
 // Its relay may die with no time to say so, and therefore tells of it now and then beforehand.
@@ -119,6 +119,7 @@ func (s *source) tellOfEncoder(now units.Instant, over bool) {
 		known.Clocks = append(known.Clocks, c.reading.Add(now.Sub(c.at)))
 	}
 	word := rumour{Camera: s.camera.name, From: r.config.Address, Contender: s.describe(now), Encoder: &known}
+	word.Contender.Name = "" // the Badge has its digest
 	r.encoders.note(now, remembered{rumour: word, at: now})
 	r.spread(word)
 }
@@ -161,7 +162,7 @@ func (s *source) recall(now units.Instant, clock media.Timestamp) {
 		var grounds int
 		switch looks, goesOn := e.Encoder.Looks == s.looks, e.goesOn(now, clock); {
 		case e.Encoder.First == s.first: // this very session
-		case e.Encoder.First == s.twin, differ(e.Encoder.Badge.Holder, s.badge.Holder):
+		case e.Encoder.First == s.twin, e.Contender.Rank != s.rank, differ(e.Encoder.Badge.Holder, s.badge.Holder):
 		case differ(e.Encoder.Badge.Token, s.badge.Token) && slices.ContainsFunc(all, func(o remembered) bool {
 			return own(o) && !o.stillSends(now) && (!goesOn || o.goesOn(now, clock))
 		}):

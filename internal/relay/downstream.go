@@ -73,6 +73,7 @@ func (d *downstream) review(now units.Instant, supply control.Supply) {
 	r.agenda.Run(now, &d.Task) // the Ladder goes first
 	if !d.Ended() {
 		supply.Contender = d.camera.answer(now, d.need.Contender)
+		supply.Publishers = d.camera.publishersToTell(now)
 		r.send(d.id, control.KindSupply, supply)
 	}
 }

@@ -90,7 +90,7 @@ func (c *camera) rivalOf(now units.Instant, s *source) control.Contender {
 		}
 	}
 	if best, found := others.latest(c.goneBy(now)); found {
-		return best.describe(now)
+		return c.sealed(best.describe(now))
 	}
 	return control.Contender{}
 }
@@ -99,10 +99,12 @@ func (c *camera) rivalOf(now units.Instant, s *source) control.Contender {
 func (s *source) hearContender(now, arrived units.Instant, word control.Contender) {
 	if word.Run == s.run {
 		s.vouchedAt = before(arrived, word.SilentMs)
-		word.AgeMs = arrived.Sub(s.began).Milliseconds()
+		word.AgeMs, word.Name, word.Rank = arrived.Sub(s.began).Milliseconds(), s.name, s.rank
 		if s.yieldsTo == 0 {
 			s.yieldsTo = word.YieldsTo
 		}
+	} else if !s.camera.hasSeal(word) {
+		word.Name, word.Rank = "", 0
 	}
 	s.camera.hearOf(now, arrived, "", word)
 }
@@ -177,7 +179,7 @@ func (c *camera) disputed(now units.Instant, s *source, word rumour) bool {
 	rival := word.Contender
 	same := func(o contender) bool { return o.run == rival.Run }
 	i := slices.IndexFunc(c.rumoured, same)
-	if i < 0 || rival.YieldsTo == s.run || s.yieldsTo == rival.Run || slices.ContainsFunc(c.contenders, same) {
+	if i < 0 || rival.Rank != s.rank || rival.YieldsTo == s.run || s.yieldsTo == rival.Run || slices.ContainsFunc(c.contenders, same) {
 		return false
 	}
 	lead := c.rumoured[i].began.Sub(s.began).Milliseconds()

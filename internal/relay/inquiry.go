@@ -137,6 +137,7 @@ func (c *camera) strangerUpstream(now units.Instant, s *source) bool {
 func (c contender) describe(now units.Instant) control.Contender {
 	return control.Contender{
 		Run: c.run, AgeMs: now.Sub(c.began).Milliseconds(), SilentMs: now.Sub(c.sentAt).Milliseconds(), YieldsTo: c.yieldsTo,
+		Name: c.name, Rank: c.rank,
 	}
 }
 
@@ -159,11 +160,11 @@ func (c *camera) hearOf(now, arrived units.Instant, relay session.Address, word 
 		return
 	}
 	was, _ := c.contenders.latest(c.goneBy(now))
-	c.contenders.note(contender{run: word.Run, began: before(arrived, word.AgeMs), sentAt: before(arrived, word.SilentMs), yieldsTo: word.YieldsTo, relay: relay})
+	c.contenders.note(contender{run: word.Run, name: word.Name, rank: word.Rank, began: before(arrived, word.AgeMs), sentAt: before(arrived, word.SilentMs), yieldsTo: word.YieldsTo, relay: relay})
 	if s := c.sending(now); s != nil && s.run != word.Run {
 		c.contestedAt = now
 	}
-	if is, _ := c.contenders.latest(c.goneBy(now)); is.run != was.run {
+	if is, _ := c.contenders.latest(c.goneBy(now)); !is.is(was) {
 		c.reviewNow(now)
 	}
 }

@@ -13,7 +13,8 @@ import (
 )
 
 // One name shows one camera: of the publishers that are sending under it, to
-// any relay, the one that began last. The others are barred. They go on sending,
+// any relay, the one whose token has the highest rank, and between equals the one
+// that began last. The others are barred. They go on sending,
 // and nothing of theirs is used, so that one can step in at once. To hang up on
 // them would not do: a stock encoder would come back as the latest of all.
 
@@ -27,15 +28,20 @@ const (
 // contender is one run of a publisher, on this relay's clock.
 type contender struct {
 	run      control.Run
+	name     string // in its token, as is its rank
+	rank     uint32
 	began    units.Instant
 	sentAt   units.Instant // its last video
 	yieldsTo control.Run
 	relay    session.Address // empty if it is this one, or is not known
+	stock    bool            // and sending to this one
 }
 
 // laterThan reports whether a has the better right to the name.
 func (a contender) laterThan(b contender) bool {
 	switch aYields, bYields := a.yieldsTo == b.run, b.yieldsTo == a.run; {
+	case a.rank != b.rank:
+		return a.rank > b.rank
 	case aYields != bYields:
 		return bYields
 	case aYields, a.began == b.began: // they began so nearly together that two relays judged differently
@@ -45,12 +51,15 @@ func (a contender) laterThan(b contender) bool {
 	}
 }
 
+// is reports whether they are one publisher. A publisher chooses its own run, so that alone must not lend it another's rank.
+func (a contender) is(b contender) bool { return a.run == b.run && a.rank == b.rank }
+
 // contenders are those that have lately sent video under one name, in the order of their runs.
 type contenders []contender
 
 // note records that one is sending.
 func (cs *contenders) note(c contender) {
-	i, known := slices.BinarySearchFunc(*cs, c.run, func(c contender, run control.Run) int { return cmp.Compare(c.run, run) })
+	i, known := slices.BinarySearchFunc(*cs, c, func(a, b contender) int { return cmp.Or(cmp.Compare(a.run, b.run), cmp.Compare(a.rank, b.rank)) })
 	if known {
 		// News of a beginning can only have been delayed, so the earliest is the truest.
 		was := (*cs)[i]
@@ -58,10 +67,10 @@ func (cs *contenders) note(c contender) {
 		if c.sentAt < was.sentAt {
 			c.sentAt, c.relay = was.sentAt, cmp.Or(was.relay, c.relay)
 		}
-		c.relay = cmp.Or(c.relay, was.relay)
+		c.relay, c.name = cmp.Or(c.relay, was.relay), cmp.Or(c.name, was.name)
 		(*cs)[i] = c
 	} else if *cs = slices.Insert(*cs, i, c); len(*cs) > maxRivals {
-		*cs = without(*cs, slices.MinFunc(*cs, func(a, b contender) int { return cmp.Compare(a.began, b.began) }))
+		*cs = without(*cs, slices.MinFunc(*cs, func(a, b contender) int { return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.began, b.began)) }))
 	}
 }
 
@@ -136,7 +145,7 @@ func (s *source) hearTitle(now units.Instant) {
 func (s *source) entitled(now units.Instant) bool {
 	c := s.camera
 	latest, found := c.contenders.latest(c.goneBy(now))
-	if found && latest.run != s.run {
+	if found && !s.is(latest) {
 		return false
 	}
 	c.noteStandstill(now)
@@ -176,7 +185,7 @@ func (c *camera) reviewRivals(now units.Instant) {
 	c.contenders = slices.DeleteFunc(c.contenders, func(o contender) bool { return o.sentAt <= goneBy })
 	latest, found := c.contenders.latest(goneBy)
 	for _, s := range c.sources {
-		if s.epoch == control.Standby || !found || s.run == latest.run {
+		if s.epoch == control.Standby || !found || s.is(latest) {
 			continue
 		}
 		s.bar(now)
@@ -188,6 +197,7 @@ func (c *camera) reviewRivals(now units.Instant) {
 	if s := c.sending(now); s != nil && s.barred && s.epoch != control.Standby {
 		s.resume(now)
 	}
+	c.announce(now)
 	c.inquire(now, latest)
 	c.spreadWord(now, latest)
 }
@@ -202,7 +212,7 @@ func (s *source) tellTitle() {
 // sending returns the source with the best right of those that are sending here, or nil.
 func (c *camera) sending(now units.Instant) (best *source) {
 	for _, s := range c.sources {
-		if s.sentAt > c.goneBy(now) && s.run != 0 && (best == nil || s.run == best.run || s.laterThan(best.contender)) {
+		if s.sentAt > c.goneBy(now) && s.run != 0 && (best == nil || s.is(best.contender) || s.laterThan(best.contender)) {
 			best = s
 		}
 	}

@@ -2,8 +2,6 @@ package server
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"io"
 	"mime"
@@ -36,8 +34,8 @@ func (s *Server) offer(role session.Role) handler {
 		if no != nil {
 			return no
 		}
-		if role == session.Publish && !want.Steered {
-			want.Badge = session.Badge{Token: digest(bearer(r)), Holder: digest(accepted.pass.Subject)}
+		if role == session.Publish {
+			s.identifyPublisher(&want, r, accepted.pass)
 		}
 		var answer string
 		var missing bool
@@ -134,15 +132,6 @@ func holderOf(r *http.Request, pass token.Pass) string {
 	}
 	text := bearer(r)
 	return text[:strings.LastIndexByte(text, '.')]
-}
-
-// digest is short, and tells nothing of a token to those who hear it. Only that of nothing is zero.
-func digest(text string) uint32 {
-	if text == "" {
-		return 0
-	}
-	sum := sha256.Sum256([]byte(text))
-	return binary.BigEndian.Uint32(sum[:]) | 1
 }
 
 func readOffer(w http.ResponseWriter, r *http.Request) (string, *problem) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/protocol/token"
 	relays "github.com/steadycast/steadycast/internal/relay"
 	"github.com/steadycast/steadycast/lab/record"
 	"github.com/steadycast/steadycast/lab/scenario"
@@ -46,7 +47,7 @@ func (r *relay) start() {
 	r.starts++
 	r.process = relays.New(r.now(), relays.Config{
 		Address: m.addresses[r.index], Peers: m.addresses, Capacity: m.scenario.RelayCapacity, Policy: m.Policy,
-		TCP: r.host, Sites: m.scenario.SiteList(netip.Addr.Unmap), Asymmetry: m.Asymmetry,
+		TCP: r.host, Sites: m.scenario.SiteList(netip.Addr.Unmap), Asymmetry: m.Asymmetry, Seal: token.Secret("sim").Mark,
 		Rand: rand.New(rand.NewPCG(m.scenario.Seed, r.starts<<32|uint64(r.index))),
 	}, r.host, busClient{m.bus, r})
 	r.machine = r.process

@@ -31,4 +31,6 @@ type Supply struct {
 	Leaving bool            `json:"leaving,omitempty"`
 	// Contender answers that of a Need.
 	Contender Contender `json:"contender,omitzero"`
+	// Publishers is left out if there is only one, with no name or rank.
+	Publishers *Publishers `json:"publishers,omitempty"`
 }

@@ -10,7 +10,7 @@ type Run uint32
 // answer to Pings, to one that has not or that thinks it has not. The publisher
 // repeats it in its Ladders, so that its next relay knows too.
 type Title struct {
-	// Displaced says that a later publisher has the name.
+	// Displaced says that another publisher has the name.
 	Displaced bool `json:"displaced,omitempty"`
 	// YieldsTo is the run that last displaced it. It outlasts Displaced, so that
 	// the two stay in the order first found, whatever their clocks do afterwards.
@@ -24,6 +24,23 @@ type Contender struct {
 	AgeMs    int64 `json:"age_ms"`              // since it began
 	SilentMs int64 `json:"silent_ms,omitempty"` // since its last video
 	YieldsTo Run   `json:"yields_to,omitempty"`
+	// Name and Rank are its token's. Where a publisher carries them between relays, they count only with a relay's Seal.
+	Name string `json:"name,omitempty"`
+	Rank uint32 `json:"rank,omitempty"`
+	Seal string `json:"seal,omitempty"`
+}
+
+// Publisher is one run of a publisher, with the name ("sub") and the rank in its token.
+type Publisher struct {
+	Name string `json:"name,omitempty"`
+	Run  Run    `json:"run"`
+	Rank uint32 `json:"rank,omitempty"`
+}
+
+// Publishers says who is sending under a camera's name.
+type Publishers struct {
+	Holder Publisher   `json:"holder,omitzero"`  // is shown; zero if none is known
+	Others []Publisher `json:"others,omitempty"` // are not
 }
 
 // Keepsake is what a relay remembers of stock encoders with a publisher's name. The publisher

@@ -33,9 +33,12 @@ type Request struct {
 	Codec  media.Codec
 	Layers int
 	// Run names a steered publisher across its sessions, and Age is how long ago
-	// it began. Of two that have one camera's name, the younger is shown.
+	// it began. Of two that have one camera's name and one Rank, the younger is shown.
 	Run uint32
 	Age time.Duration
+	// Name and Rank are those in a publisher's token. The relay's shell sets them, once it has verified that.
+	Name string
+	Rank uint32
 	// Badge is set by the relay's shell, for a stock publisher.
 	Badge Badge
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto"
 	"crypto/x509"
+	"encoding/json"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -90,10 +91,14 @@ func (ks Keys) Check(text string, now time.Time) (Pass, error) {
 		return Pass{}, ErrMissing
 	}
 	for _, k := range ks {
-		var c claims
+		var c struct {
+			claims
+			Rank json.RawMessage `json:"rank"`
+		}
 		switch err := parse(text, &c, k.public, now, audience, "EdDSA", "ES256", "RS256"); err {
 		case nil:
-			return Pass{Grant: c.Grant, Subject: c.Subject, Expires: c.ExpiresAt.Time, KeyID: k.id}, nil
+			bad := c.Rank != nil && json.Unmarshal(c.Rank, &c.Grant.Rank) != nil
+			return Pass{Grant: c.Grant, Subject: c.Subject, Expires: c.ExpiresAt.Time, KeyID: k.id, BadRank: bad}, nil
 		case ErrUntrusted: // try the next
 		default:
 			return Pass{}, err

@@ -26,6 +26,8 @@ type Grant struct {
 	// Sessions is the most that it may have on one relay at once, so that one
 	// holder cannot fill the relay. Zero is no limit.
 	Sessions int `json:"sessions,omitempty"`
+	// Rank orders publishers that send under one camera's name: the highest is shown.
+	Rank uint32 `json:"rank,omitempty"`
 }
 
 // Everything is what a relay that runs open grants to anybody.
@@ -73,6 +75,9 @@ type Pass struct {
 	Subject string    // who holds it, for logs and operators
 	Expires time.Time // zero for never
 	KeyID   string    // the key that signed it
+	// BadRank says that it has a "rank" which is no whole number in Rank's range, and so counts as 0.
+	// A firm's own issuer may mean something else by that claim.
+	BadRank bool
 }
 
 type claims struct {
