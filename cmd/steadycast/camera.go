@@ -54,7 +54,7 @@ func (c *cameraCommand) Run(ctx context.Context) error {
 		return badInput(err)
 	}
 	publisher, err := client.Publish(client.PublishConfig{
-		Relays: c.Access.Relay, Camera: c.Name, Token: token,
+		Relays: c.Access.Relay, Camera: c.Name, Token: token, Basis: source.Source.Basis(),
 		Codec: codec, Layers: media.MaxLayers, Bitrates: camera.Bitrates(), OnKeyframeRequest: source.RequestKeyframe,
 	})
 	if err != nil {

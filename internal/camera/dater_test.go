@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/camera/age"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
@@ -32,6 +33,24 @@ func TestTheAgentHangsUpOnlyIfThatHidesNoBacklog(t *testing.T) {
 		}
 		if hungUp != tc.hangsUp {
 			t.Errorf("%+v: it hung up: %v", tc, hungUp)
+		}
+	}
+}
+
+func TestOnlyASourceWhoseClockIsKnownIsDatedFromCapture(t *testing.T) {
+	pipe, _ := standingPipe(t)
+	for want, sources := range map[client.Basis][]Source{
+		client.Capture:  {{Name: "test"}, {Name: "rtsp://camera.example/main", Synchronised: true}},
+		client.Recorded: {{Name: "dater_test.go"}, {Name: "file://dater_test.go"}, {Name: "rtsp://camera.example/main", Synchronised: true, Recorded: true}},
+		client.Arrival: {
+			{Name: "rtsp://camera.example/main"}, {Name: "rtmp://127.0.0.1/live", Listen: true, Delay: time.Millisecond},
+			{Name: "srt://camera.example:9000"}, {Name: "udp://:9000"}, {Name: "http://camera.example/a.mp4"}, {Name: "/dev/video0"}, pipe,
+		},
+	} {
+		for _, source := range sources {
+			if got := prepare(t, source, client.VP8).Source.Basis(); got != want {
+				t.Errorf("%s is dated from %s, want %s", source.Name, got, want)
+			}
 		}
 	}
 }

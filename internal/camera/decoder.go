@@ -31,6 +31,8 @@ type picture struct {
 	damaged  bool // by a loss on the source's link
 	held     int  // how many more went into the decoder first, beyond what B-frames need
 	large    int  // the decoder's count of such packets, as it came
+
+	interlaced bool
 }
 
 // decoder is one connection to a source.
@@ -76,7 +78,8 @@ const (
 	sourcePatience  = 3 * time.Second
 	// Raw video has no room for timestamps or sizes, so they come through a pipe of their own. A filter prints them, since a
 	// muxer would hold timestamps still when they go back. The size is that of a box round all that is above the blackest black.
-	printStamps = `,metadata=delete,limiter=min=1:planes=1,bbox=min_val=0,settb=AVTB,metadata=print:direct=1:file='pipe\:3',setpts=N*1000`
+	// The timestamp is doubled, and is odd if the picture is interlaced.
+	printStamps = `,metadata=delete,limiter=min=1:planes=1,bbox=min_val=0,settb=AVTB,setpts=2*PTS+INTERLACED,metadata=print:direct=1:file='pipe\:3',setpts=N*1000`
 	// Settling takes so many steps between timestamps, and at most so many pictures.
 	leastSteps, mostSettling = 8, 10_000
 )
@@ -207,7 +210,7 @@ func (d *decoder) announce() error {
 		return nil
 	}
 	var width, height int
-	var microseconds int64
+	var doubled int64 // in microseconds
 	for stamped := false; height == 0; {
 		line, err := d.stamps.ReadString('\n')
 		if err != nil {
@@ -219,7 +222,7 @@ func (d *decoder) announce() error {
 		case key == "lavfi.bbox.h":
 			height, _ = strconv.Atoi(value)
 		case !stamped:
-			if _, err := fmt.Sscanf(line, "frame:%d pts:%d", new(int64), &microseconds); err != nil {
+			if _, err := fmt.Sscanf(line, "frame:%d pts:%d", new(int64), &doubled); err != nil {
 				return fmt.Errorf("a picture has no timestamp: %w", err)
 			}
 			stamped = true
@@ -228,7 +231,7 @@ func (d *decoder) announce() error {
 	if width != d.width || height != d.height {
 		d.width, d.height, d.buffers = width, height, nil
 	}
-	d.announced = &picture{stamp: time.Duration(microseconds) * time.Microsecond}
+	d.announced = &picture{stamp: time.Duration(doubled>>1) * time.Microsecond, interlaced: doubled&1 == 1}
 	return nil
 }
 
@@ -265,6 +268,9 @@ func (d *decoder) next() (picture, error) {
 	d.mu.Unlock()
 	if _, err := io.ReadFull(d.pictures, p.pixels.i420[half:]); err != nil {
 		return picture{}, err
+	}
+	if p.interlaced {
+		deinterlace(p.pixels.i420, d.width, d.height)
 	}
 	torn := d.torn()
 	d.mu.Lock()

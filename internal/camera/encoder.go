@@ -75,7 +75,7 @@ func (e *encoder) args() []string {
 	}
 	return strings.Fields(fmt.Sprintf(`
 		-probesize 32 -analyzeduration 0 -f ivf -i pipe:0 -fps_mode passthrough -enc_time_base 1:%[1]d
-		-filter_threads 1 -vf scale=%[2]d:%[3]d:flags=area -c:v %[4]s -b:v %[5]d -maxrate %[5]d
+		-filter_threads 1 -vf scale=%[2]d:%[3]d:flags=area,`+nameColours+` -c:v %[4]s -b:v %[5]d -maxrate %[5]d
 		-g %[6]d -force_key_frames expr:mod(round(t*%[1]d),2) %[7]s -flush_packets 1 pipe:1`,
 		ticksPerSecond, width, height, codecs[e.codec].library, bitrate,
 		int(e.rate*keyframeEvery.Seconds()), options))

@@ -3,6 +3,9 @@ import { painterFor } from './painter.js';
 // H.264 names a profile, but browsers go by the stream's own, and take it as Annex B.
 const CODECS = { VP8: 'vp8', H264: 'avc1.42e01f' };
 
+// VP8 is BT.601 (RFC 6386 §9.2) and cannot say so, and Chromium would take it for BT.709. H.264 names its own.
+const COLOURS = { VP8: { matrix: 'smpte170m', fullRange: false, primaries: 'bt709', transfer: 'bt709' } };
+
 // A decoder that holds more than the deadline's worth of frames will bring none of them in time.
 const MOST_WAITING = 16;
 
@@ -45,7 +48,7 @@ export class Screen {
     // WebKit scales every frame to the size of the first, until it is configured anew.
     if (this.#decoder.state === 'unconfigured' || frame.keyframe && frame.layer !== this.#layer) {
       this.#layer = frame.layer;
-      this.#decoder.configure({ codec: CODECS[frame.codec], optimizeForLatency: true });
+      this.#decoder.configure({ codec: CODECS[frame.codec], colorSpace: COLOURS[frame.codec], optimizeForLatency: true });
     }
     const timestamp = ++this.#count;
     this.#waiting.set(timestamp, frame);

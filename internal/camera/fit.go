@@ -1,0 +1,26 @@
+package camera
+
+// fit gives pictures square pixels, and a size of at most 720p either way up that is even when quartered for the base layer.
+// The two fields of an interlaced one are scaled apart. Its colours become BT.601's in the limited range, which is all that
+// VP8 has (RFC 6386 §9.2). That is done last, where there are fewest pixels.
+const fit = "scale=iw*sar:ih:interl=-1,scale='min(iw,if(gt(iw,ih),1280,720))':'min(ih,if(gt(iw,ih),720,1280))'" +
+	":force_original_aspect_ratio=decrease:force_divisible_by=8:interl=-1," +
+	"scale=out_color_matrix=bt601:out_range=tv:interl=-1,format=yuv420p"
+
+// nameColours has an encoder say so, if its codec can. Players guess differently about a stream that does not.
+const nameColours = "setparams=range=tv:colorspace=smpte170m:color_primaries=bt709:color_trc=bt709"
+
+// deinterlace takes the combs out of an I420 picture, by a vertical median on one field's rows. Of ffmpeg's filters,
+// yadif and bwdif would hold every source's pictures back by one, and estdif takes 30 ms over each.
+func deinterlace(i420 []byte, width, height int) {
+	for _, shrunk := range []int{1, 2, 2} {
+		w, h := width/shrunk, height/shrunk
+		for y := 1; y < h; y += 2 {
+			above, row, below := i420[(y-1)*w:][:w], i420[y*w:][:w], i420[min(y+1, h-2)*w:][:w]
+			for x := range row {
+				row[x] = max(min(above[x], below[x]), min(max(above[x], below[x]), row[x]))
+			}
+		}
+		i420 = i420[w*h:]
+	}
+}

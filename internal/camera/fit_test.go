@@ -1,0 +1,93 @@
+package camera
+
+import (
+	"bytes"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/recording"
+)
+
+// generated returns a file that ffmpeg has made from a filter graph and what follows it.
+func generated(t *testing.T, name, arguments string) string {
+	file := filepath.Join(t.TempDir(), name)
+	testkit.Must(exec.Command("ffmpeg", strings.Fields("-f lavfi -i "+arguments+" "+file)...).Output())
+	return file
+}
+
+func within(got, want []byte, levels int) bool {
+	for i := range want {
+		if d := int(got[i]) - int(want[i]); max(d, -d) > levels {
+			return false
+		}
+	}
+	return true
+}
+
+const green = "color=0x28b43c:s=320x240:d=1,format=rgb24,scale=out_color_matrix="
+
+func TestEverySourcesColoursBecomeBT601InTheLimitedRange(t *testing.T) {
+	const grey = "color=s=320x240:d=1,format=yuvj420p,geq=cb=128:cr=128:lum="
+	for source, want := range map[string][]byte{
+		green + "bt601,format=yuv420p -colorspace smpte170m":                         {123, 96, 75},
+		green + "bt709,format=yuv420p -colorspace bt709":                             {123, 96, 75},
+		green + "bt709:w=1440:h=1080,setsar=4/3,format=yuv420p -colorspace bt709":    {123, 96, 75},
+		green + "bt709,format=yuv420p,setfield=tff -colorspace bt709 -flags +ildct":  {123, 96, 75},
+		green + "bt709:out_range=pc,format=yuvj420p -colorspace bt709":               {123, 96, 75},
+		green + "bt709:out_range=pc:w=1920:h=1080,format=yuvj420p -colorspace bt709": {123, 96, 75},
+		green + "bt2020,format=yuv420p10le -colorspace bt2020nc":                     {123, 96, 75},
+		green + "bt601:out_range=pc,format=yuvj422p -c:v mjpeg":                      {123, 96, 75},
+		grey + "12 -color_range pc":                                                  {26, 128, 128},
+		grey + "243 -color_range pc":                                                 {225, 128, 128},
+	} {
+		d := testkit.Must(Source{Name: generated(t, "flight.mkv", source+" -frames:v 3 -preset ultrafast")}.open(t.Context()))
+		p := testkit.Must(d.next()).pixels.i420
+		d.close(nil)
+		if got := []byte{p[len(p)/3], p[len(p)*3/4], p[len(p)*11/12]}; !within(got, want, 2) {
+			t.Errorf("%s: got %v, want %v", source, got, want)
+		}
+	}
+}
+
+func TestAPlayerShowsTheSourcesColours(t *testing.T) {
+	file := generated(t, "flight.mkv", green+"bt709,format=yuv420p -colorspace bt709")
+	for codec, named := range map[client.Codec]string{client.VP8: "vp8", client.H264: "(tv, smpte170m"} {
+		t.Run(codec.String(), func(t *testing.T) {
+			t.Parallel()
+			r := prepare(t, Source{Name: file}, codec)
+			r.start(func(client.Frame) {})
+			r.await(5)
+			var saved, log bytes.Buffer
+			writer := recording.NewWriter(&saved)
+			for _, f := range r.got()[0] {
+				writer.Write(f.Frame)
+			}
+			writer.Flush()
+			player := exec.Command("ffmpeg", strings.Fields("-i - -frames:v 1 -pix_fmt rgb24 -f rawvideo -")...)
+			player.Stdin, player.Stderr = &saved, &log
+			if got := testkit.Must(player.Output())[:3]; !within(got, []byte{0x28, 0xb4, 0x3c}, 5) || !strings.Contains(log.String(), named) {
+				t.Errorf("it shows %v, and says: %s", got, &log)
+			}
+		})
+	}
+}
+
+func TestOnlyAnInterlacedSourceIsDeinterlaced(t *testing.T) {
+	const bar = ":r=50:d=0.2,geq=cb=128:cr=128:lum=if(between(X-12*N\\,60\\,120)\\,235\\,16),interlace=lowpass=0 -flags +ildct+ilme"
+	for source, combed := range map[string]bool{
+		"color=s=720x576" + bar:  false,
+		"color=s=1088x864" + bar: false, // which is scaled
+		"color=s=720x576:d=0.2,geq=cb=128:cr=128:lum=16+219*mod(Y\\,2)": true, // fine lines that are really there
+	} {
+		d := testkit.Must(Source{Name: generated(t, "flight.mkv", source+" -preset ultrafast")}.open(t.Context()))
+		luma := testkit.Must(d.next()).pixels.i420[:d.width*d.height]
+		d.close(nil)
+		if got := !within(luma, luma[d.width:], 32); got != combed {
+			t.Errorf("%s: neighbouring rows differ: %v", source, got)
+		}
+	}
+}
