@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"strings"
 	"time"
 
 	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/base/textfile"
 )
 
 // access is how a client command reaches the cluster.
@@ -24,7 +24,7 @@ func (a access) token() (string, error) {
 	if a.TokenFile == "" {
 		return a.Token, nil
 	}
-	text, err := os.ReadFile(a.TokenFile)
+	text, err := textfile.Read(a.TokenFile)
 	if err != nil {
 		return "", fmt.Errorf("--token-file: %w", err)
 	}

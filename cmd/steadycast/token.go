@@ -7,6 +7,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/textfile"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 )
 
@@ -46,7 +47,7 @@ func (c *signCommand) Run() error {
 	if c.Rank != 0 && len(c.Publish) == 0 {
 		return badInput(errors.New("--rank orders publishers; give --publish CAMERA too"))
 	}
-	key, err := os.ReadFile(c.Key)
+	key, err := textfile.Read(c.Key)
 	if err != nil {
 		return badInput(fmt.Errorf("%w; make a key with: steadycast token keygen", err))
 	}

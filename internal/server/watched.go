@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/textfile"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 )
 
@@ -140,7 +141,7 @@ func (w *watched[T]) read() (r reading) {
 			r.contents = append(r.contents, content)
 			continue
 		}
-		content, err := os.ReadFile(path)
+		content, err := textfile.Read(path)
 		if err != nil {
 			return reading{err: err}
 		}

@@ -3,12 +3,12 @@ package scenario
 import (
 	"cmp"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 
+	"github.com/steadycast/steadycast/internal/base/textfile"
 	"github.com/steadycast/steadycast/lab/netem"
 )
 
@@ -26,7 +26,7 @@ type Options struct {
 
 // Load reads and resolves a scenario file. A mistake in it is an [*Error].
 func Load(file string, o Options) (*Scenario, error) {
-	text, err := os.ReadFile(file)
+	text, err := textfile.Read(file)
 	if err != nil {
 		return nil, err
 	}

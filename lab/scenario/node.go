@@ -9,6 +9,8 @@ import (
 	"github.com/goccy/go-yaml"
 	"github.com/goccy/go-yaml/ast"
 	"github.com/goccy/go-yaml/parser"
+
+	"github.com/steadycast/steadycast/internal/base/textfile"
 )
 
 // Error is a mistake in a scenario file.
@@ -67,7 +69,7 @@ func parse(file string, text []byte) node {
 		if syntax, ok := errors.AsType[yaml.Error](err); ok && syntax.GetToken() != nil {
 			root.line, problem = syntax.GetToken().Position.Line, syntax.GetMessage()
 		}
-		root.fail("this is not valid YAML: %s", problem)
+		root.fail("this is not valid YAML: %s", problem+textfile.Invisible(text))
 		return root
 	}
 	for _, doc := range tree.Docs {

@@ -16,6 +16,8 @@ import (
 	"github.com/goccy/go-yaml"
 	"github.com/goccy/go-yaml/ast"
 	"github.com/goccy/go-yaml/parser"
+
+	"github.com/steadycast/steadycast/internal/base/textfile"
 )
 
 // File is the type of the flag that names the file.
@@ -24,7 +26,7 @@ type File string
 // BeforeResolve is called by kong once the command line has been read.
 func (File) BeforeResolve(ctx *kong.Context, path *kong.Path) error {
 	name := string(ctx.FlagValue(path.Flag).(File))
-	text, err := os.ReadFile(name)
+	text, err := textfile.Read(name)
 	if err != nil {
 		return err
 	}
@@ -45,7 +47,7 @@ func (File) BeforeResolve(ctx *kong.Context, path *kong.Path) error {
 // Locate adds to an error the line of the first flag that it names and the file
 // sets. It is for mistakes that show only once the settings are put to use.
 func (f File) Locate(err error) error {
-	text, _ := os.ReadFile(string(f)) // with no file, there is no line
+	text, _ := textfile.Read(string(f)) // with no file, there is no line
 	lines := strings.Split(string(text), "\n")
 	for _, flag := range regexp.MustCompile(`--([a-z-]+)`).FindAllStringSubmatch(err.Error(), -1) {
 		if i := slices.IndexFunc(lines, func(line string) bool { return strings.HasPrefix(line, flag[1]+":") }); i >= 0 {
@@ -60,7 +62,7 @@ func (f File) Locate(err error) error {
 func parse(text []byte, flags []*kong.Flag) (map[*kong.Flag]any, error) {
 	file, err := parser.ParseBytes(text, 0)
 	if syntax, ok := errors.AsType[yaml.Error](err); ok && syntax.GetToken() != nil {
-		return nil, fmt.Errorf("%d: %s", syntax.GetToken().Position.Line, syntax.GetMessage())
+		return nil, fmt.Errorf("%d: %s", syntax.GetToken().Position.Line, syntax.GetMessage()+textfile.Invisible(text))
 	} else if err != nil {
 		return nil, fmt.Errorf("1: %w", err)
 	}

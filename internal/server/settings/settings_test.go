@@ -56,17 +56,18 @@ func TestAFlagWinsOverTheEnvironmentAndThatOverTheFile(t *testing.T) {
 }
 
 var mistakes = map[string]string{
-	"open: true\ncapcity: 5":    `relay.yaml:2: there is no setting "capcity"; did you mean capacity?`,
-	"\n\nTLS_CERT: a.pem":       `relay.yaml:3: there is no setting "TLS_CERT"; did you mean tls-cert?`,
-	"capacity: lots":            `relay.yaml:1: capacity: expected a valid 64 bit int but got "lots"`,
-	"open: perhaps":             `relay.yaml:1: open: bool value must be`,
-	"format: xml":               `relay.yaml:1: format: "xml" is not one of text, json`,
-	"listen: [a, b]":            `relay.yaml:1: listen: this takes plain values`,
-	"open: true\nopen: false":   `relay.yaml:2: mapping key "open" already defined`,
-	"open: true\npeers: [a, b":  `relay.yaml:2:`,
-	"just some words":           `relay.yaml:1: this is not a setting`,
-	"config: and-another.yaml":  `relay.yaml:1: there is no setting "config"`,
-	"peers:\n  - name: relay-2": `relay.yaml:1: peers: this takes plain values`,
+	"open:\u00a0true\ncapacity: 5": `line 1 has a no-break space`,
+	"open: true\ncapcity: 5":       `relay.yaml:2: there is no setting "capcity"; did you mean capacity?`,
+	"\n\nTLS_CERT: a.pem":          `relay.yaml:3: there is no setting "TLS_CERT"; did you mean tls-cert?`,
+	"capacity: lots":               `relay.yaml:1: capacity: expected a valid 64 bit int but got "lots"`,
+	"open: perhaps":                `relay.yaml:1: open: bool value must be`,
+	"format: xml":                  `relay.yaml:1: format: "xml" is not one of text, json`,
+	"listen: [a, b]":               `relay.yaml:1: listen: this takes plain values`,
+	"open: true\nopen: false":      `relay.yaml:2: mapping key "open" already defined`,
+	"open: true\npeers: [a, b":     `relay.yaml:2:`,
+	"just some words":              `relay.yaml:1: this is not a setting`,
+	"config: and-another.yaml":     `relay.yaml:1: there is no setting "config"`,
+	"peers:\n  - name: relay-2":    `relay.yaml:1: peers: this takes plain values`,
 }
 
 func TestAMistakeNamesItsLineAndTheFix(t *testing.T) {
