@@ -69,3 +69,6 @@ require (
 )
 
 tool honnef.co/go/tools/cmd/staticcheck
+
+// One of the linter's packages ships Go files.
+ignore node_modules
