@@ -1,25 +1,32 @@
 # make test is all that CI runs. Each of its parts can be run alone.
-.PHONY: check same release test test-rest tools lint test-units test-player test-sim test-real-time test-floods test-recovery test-survey survey-limits
+.PHONY: check same release test test-rest test-scenarios tools lint test-units test-player test-sim test-real-time test-floods test-recovery test-survey survey-limits
 
-# These packages run on the real clock, so they run one at a time, and not
-# beside anything that would starve them.
-REAL_TIME := ./client/... ./cmd/... ./internal/camera/... ./internal/server/... ./internal/transport/... ./lab/bench/... ./lab/link/... ./lab/drill/... ./web/...
+# These packages run on the real clock, so nothing that would starve them may run on their cores. The longest come first.
+REAL_TIME = $(filter-out %/camera/age,$(shell go list ./web ./internal/camera ./internal/server ./lab/drill/... ./cmd/... ./client/... \
+	./web/... ./internal/camera/... ./internal/server/... ./internal/transport/... ./lab/bench/... ./lab/link/...))
 # Whole scenarios in virtual time take ten times as long under the race
 # detector, so it sees only the short ones.
 SIM := ./lab/sim/...
 UNITS = $(filter-out $(shell go list $(REAL_TIME) $(SIM)),$(shell go list ./...))
 
-# The longest scenario takes minutes on one core. A large machine has room to
-# run the other tests meanwhile; a small one does one thing at a time.
-LANES := $(shell [ "$$(nproc 2>/dev/null || sysctl -n hw.ncpu)" -ge 16 ] && echo 2 || echo 1)
+# A large machine gives half of its cores to the scenarios, and runs the other
+# tests meanwhile on the rest. A small one does one thing at a time.
+CORES := $(shell scripts/cores | wc -l)
+ifeq ($(shell [ $(CORES) -ge 16 ] && echo large),large)
+HALVES := 2
+FIRST_HALF := taskset -c $(shell scripts/cores | head -n $$(($(CORES) / 2)) | paste -sd,)
+OTHER_HALF := taskset -c $(shell scripts/cores | tail -n +$$(($(CORES) / 2 + 1)) | paste -sd,)
+endif
 
 test:
 	@$(MAKE) -j1 tools lint
-	@$(MAKE) -j$(LANES) --keep-going test-rest test-sim
-	@$(MAKE) test-survey
+	@$(MAKE) -j$(or $(HALVES),1) --keep-going test-rest test-scenarios
 
 test-rest:
-	@MAKEFLAGS= $(MAKE) --keep-going test-units test-player test-real-time
+	@MAKEFLAGS= $(FIRST_HALF) $(MAKE) --keep-going test-units test-player test-real-time test-survey
+
+test-scenarios:
+	@MAKEFLAGS= $(OTHER_HALF) $(MAKE) test-sim
 
 # For every day: what runs in virtual time, but for whole scenarios, and with no race detector.
 check:
@@ -37,8 +44,12 @@ same:
 tools:
 	@scripts/install-tools
 
-lint:
-	@test -z "$$(gofmt -l .)" || { echo "Run gofmt -w on:"; gofmt -l .; exit 1; }
+node_modules: package-lock.json
+	npm ci --ignore-scripts && touch $@
+
+lint: node_modules
+	@! gofmt -l . | grep -v ^node_modules/ || { echo "Run gofmt -w on those."; exit 1; }
+	scripts/lint-js
 	go vet ./...
 	GOOS=darwin go vet ./...
 	go tool staticcheck ./...
@@ -54,8 +65,7 @@ test-sim:
 	nice go test -timeout 60m $(SIM)
 
 test-real-time:
-	export STEADYCAST_UNJUDGED=$$(mktemp); trap 'cat $$STEADYCAST_UNJUDGED; rm $$STEADYCAST_UNJUDGED' EXIT; \
-		go test -race -count 1 -p 1 -timeout 20m $(REAL_TIME)
+	@scripts/test-real-time $(REAL_TIME)
 
 # The floods at full length, in which a bystander must get 98% of its frames. They
 # need four idle cores, so make test runs them briefly and judges by counts.
@@ -67,8 +77,7 @@ SPELLS := 2001-4000
 test-recovery:
 	STEADYCAST_SPELLS=$(SPELLS) go test -count 1 -timeout 0 ./lab/sim -run TestEverythingComesBackAfterABadSpell
 
-# The gate of many seeds takes every core, so it runs by itself. After a gain,
-# make survey-limits tightens it.
+# The gate of many seeds. After a gain, make survey-limits tightens it.
 GATE := nice go run ./cmd/steadycast survey --seeds 1-10 --limits scenarios/survey.limits
 test-survey:
 	$(GATE)
