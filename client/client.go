@@ -34,13 +34,23 @@ type Frame struct {
 	Layer    int
 	Keyframe bool
 	// Captured is when the picture was taken, the same on all layers. A viewer
-	// is given the earliest that this can have been, on its own clock.
+	// is given the earliest that this can have been, on its own clock, or the
+	// zero time if that is not proved: see Basis and Reached.
 	Captured time.Time
 	// Data is a VP8 frame, or an H.264 access unit in Annex B form, whose
 	// keyframes carry their SPS and PPS.
 	Data []byte
 
 	// The rest is filled in for a viewer, and ignored when publishing.
+
+	// Reached is the earliest that the picture can have reached Steadycast. It is always
+	// set, and is the same as Captured if the Basis is [Capture].
+	Reached time.Time
+	Basis   Basis
+	// Publisher is the name in the publisher's token, and Run changes whenever another takes over or it starts
+	// again. Either is zero if there is none, or for the moment that word of it is lost.
+	Publisher string
+	Run       uint32
 
 	Codec     Codec
 	Timestamp uint32 // the camera's clock at capture, in ticks of 90 kHz

@@ -47,10 +47,13 @@ func (w *lastWord) deliver(_ units.Instant, f media.Frame, from viewer.Source) b
 		Layer: int(f.Layer), Keyframe: f.Keyframe, Data: f.Data,
 		Codec: f.Codec, Timestamp: uint32(f.Timestamp),
 		Camera: from.Camera, Relay: string(from.Relay), Session: uint64(from.Session),
+		Basis: Basis(f.Origin.Basis.String()), Publisher: f.Origin.Name, Run: f.Origin.Run,
 	}
 	now, wall := w.both()
 	captured = captured.Add(-w.sleep.Since(captured, now, wall))
-	frame.Captured = timeOf(captured)
+	if frame.Reached = timeOf(captured.Add(-f.Credit)); frame.Basis == Capture {
+		frame.Captured = frame.Reached
+	}
 	// A stall after this reading is the application's own, so nothing else belongs there.
 	if !playout.Fresh(w.now().Add(w.starved.margin()), captured) {
 		return false

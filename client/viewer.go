@@ -19,8 +19,9 @@ type WatchConfig struct {
 	Relays []string // URLs; one is enough
 	Camera string
 	Token  string
-	// OnFrame is given each frame, at most 400 ms after its capture, and after
-	// any gap a keyframe first. The frame's Data is valid until it returns.
+	// OnFrame is given each frame, at most 400 ms after what its Basis names, and after
+	// any gap a keyframe first. The frame's Data is valid until it returns. A relay's --max-asymmetry
+	// lets through frames whose times, which never rest on it, show more.
 	//
 	// There is no queue, in which frames could grow old unseen: OnFrame runs
 	// on the Viewer's own goroutine, must be quick, and must not call the Viewer.
@@ -79,6 +80,10 @@ type ViewerStats struct {
 	RTT           time.Duration
 	Frames, Bytes int64
 	Failovers     int
+	// Contested says that a second publisher is sending under the camera's name, and
+	// is not shown. Rival is the name in its token, if that is known.
+	Contested bool
+	Rival     string
 }
 
 // Stats returns how watching is going, or nothing once the Viewer has stopped.
@@ -94,5 +99,6 @@ func (v *Viewer) Stats() ViewerStats {
 	return ViewerStats{
 		Relay: string(s.Relay), Standby: string(s.Standby), Layer: int(s.Layer), Why: why,
 		RTT: s.RTT, Frames: s.Frames, Bytes: int64(s.Bytes), Failovers: s.Failovers,
+		Contested: s.Rival.Sending, Rival: s.Rival.Name,
 	}
 }

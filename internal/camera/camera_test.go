@@ -57,7 +57,7 @@ func (r *running) start(write func(client.Frame)) {
 	background(r.t, func(ctx context.Context) {
 		r.Run(ctx, func(f client.Frame) {
 			r.mu.Lock()
-			f.Codec, f.Timestamp = r.Codec, uint32(f.Captured.UnixMilli()*90)
+			f.Codec, f.Timestamp, f.Reached = r.Codec, uint32(f.Captured.UnixMilli()*90), f.Captured
 			r.frames[f.Layer] = append(r.frames[f.Layer], encoded{f, time.Now()})
 			r.mu.Unlock()
 			write(f)

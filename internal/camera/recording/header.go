@@ -46,7 +46,7 @@ func (w *Writer) begin(first client.Frame) error {
 		DocType: "matroska", DocTypeVersion: 4, DocTypeReadVersion: 2,
 	}
 	segment := &w.header.Segment
-	segment.Info = webm.Info{TimecodeScale: uint64(time.Millisecond), MuxingApp: "steadycast", WritingApp: "steadycast", DateUTC: first.Captured}
+	segment.Info = webm.Info{TimecodeScale: uint64(time.Millisecond), MuxingApp: "steadycast", WritingApp: "steadycast", DateUTC: first.Reached}
 	segment.Tracks.TrackEntry = entry
 	return ebml.Marshal(&w.header, w.out)
 }

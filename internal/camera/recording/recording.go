@@ -38,7 +38,7 @@ func NewWriter(out io.Writer) *Writer {
 // Write adds a frame, and keeps its Data. The first must be a keyframe.
 func (w *Writer) Write(f client.Frame) error {
 	switch {
-	case w.last.Captured.IsZero():
+	case w.last.Reached.IsZero():
 		if err := w.begin(f); err != nil {
 			return err
 		}
@@ -68,13 +68,13 @@ func (w *Writer) Write(f client.Frame) error {
 }
 
 func (w *Writer) holds(codec client.Codec) bool {
-	return w.last.Captured.IsZero() || codec == w.last.Codec
+	return w.last.Reached.IsZero() || codec == w.last.Codec
 }
 
 // between returns the time from one frame to the next. The camera's timestamps
 // are exact, but begin anew if it restarts; capture times are only estimates.
 func between(a, b client.Frame) time.Duration {
-	stamped, estimated := media.Timestamp(b.Timestamp).Sub(media.Timestamp(a.Timestamp)), b.Captured.Sub(a.Captured)
+	stamped, estimated := media.Timestamp(b.Timestamp).Sub(media.Timestamp(a.Timestamp)), b.Reached.Sub(a.Reached)
 	if (stamped - estimated).Abs() > media.Deadline {
 		return estimated
 	}

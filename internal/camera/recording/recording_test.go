@@ -16,7 +16,7 @@ import (
 // That real video decodes from these files is tested with a relay, in internal/server.
 
 func frame(ms int, stampMs uint32, keyframe bool) client.Frame {
-	return client.Frame{Captured: time.UnixMilli(int64(ms)), Timestamp: 90 * stampMs, Keyframe: keyframe, Data: make([]byte, 10)}
+	return client.Frame{Reached: time.UnixMilli(int64(ms)), Timestamp: 90 * stampMs, Keyframe: keyframe, Data: make([]byte, 10)}
 }
 
 // times returns when each of a file's frames is shown, in milliseconds.

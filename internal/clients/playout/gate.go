@@ -109,7 +109,7 @@ func (g *Gate) admits(now units.Instant, t media.Timestamp) (captured units.Inst
 	if captured, ok = g.time.Date(now, t); !ok && t.Sub(g.last) < longestBurst {
 		g.age(media.Deadline) // a frame from the future may be the only sign that both our clocks stood still
 	}
-	return captured, ok && Fresh(now, captured) && !g.goesBack(now, captured, t)
+	return captured, ok && Fresh(now, captured) && !g.goesBack(now, captured, t) && !g.time.Retired(now, t)
 }
 
 // age says that the frame in hand may be so much older than it was dated.

@@ -62,6 +62,7 @@ type Session struct {
 	running, unnamed bool
 	newest           control.Stamp
 	likeness         likeness
+	attribution      attribution
 }
 
 // New returns the receiving end of a session that is being activated. Its first
@@ -77,8 +78,8 @@ func New(now units.Instant, c Config) *Session {
 func (s *Session) Receive(now, arrived units.Instant, datagram []byte) {
 	if !wire.IsRTCP(datagram) {
 		s.receiveRTP(arrived, datagram)
-	} else if kind, body, ok := control.Parse(datagram); ok && kind == control.KindPong {
-		if pong, err := control.ParsePong(body); err == nil {
+	} else if kind, _, ok := control.Parse(datagram); ok && kind == control.KindPong {
+		if pong, err := control.ParseVideoPong(datagram); err == nil {
 			raised := s.Gate.time.Raised
 			s.step.Check(arrived, &pong, &s.Gate.time)
 			s.Gate.age(s.Gate.time.Raised - raised)
@@ -91,6 +92,7 @@ func (s *Session) Receive(now, arrived units.Instant, datagram []byte) {
 			}
 			if s.newest == 0 || int32(pong.Sent-s.newest) > 0 || pong.Sent == s.newest && pong.Layer != media.NoLayer {
 				s.newest, s.running = pong.Sent, pong.Layer != media.NoLayer
+				s.attribution.named = cmp.Or(pong.Timeline, s.attribution.named)
 			}
 		}
 	}
@@ -200,7 +202,8 @@ func (s *Session) assemble(now units.Instant, c media.Codec, piece codec.Piece) 
 	var err error
 	s.frame, err = codec.Join(s.frame, c, piece.Payload)
 	captured, admitted := s.Gate.admits(now, piece.Timestamp)
-	if err != nil || !admitted || len(s.frame) > maxFrame {
+	origin, own := s.attribution.origin(piece.First && piece.Keyframe, s.Gate)
+	if err != nil || !admitted || !own || len(s.frame) > maxFrame {
 		s.miss()
 		return
 	}
@@ -209,6 +212,7 @@ func (s *Session) assemble(now units.Instant, c media.Codec, piece codec.Piece) 
 	}
 	s.feedback.plis = 0
 	frame := media.Frame{Codec: c, Layer: s.layer, Keyframe: piece.Keyframe, Timestamp: piece.Timestamp, Captured: captured, Data: s.frame}
+	frame.Origin, frame.Credit = origin, s.Gate.WayBack(now)
 	if frame.Keyframe && !s.unnamed {
 		s.unnamed = s.likeness.doubts(frame)
 	}

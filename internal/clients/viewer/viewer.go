@@ -48,6 +48,8 @@ type Stats struct {
 	Layer                       media.Layer        // of the last frame delivered
 	Why                         control.Why        // as the relay last said
 	Source                      *media.SourceDelay // what the camera's delay is made of, if the relay has blamed it
+	Origin                      media.Origin       // of the last frame delivered
+	Rival                       media.Rival        // of that one's publisher
 	RTT                         time.Duration
 	Frames                      int64
 	Bytes                       units.Bytes
@@ -80,6 +82,7 @@ type Viewer struct {
 	handover *handover
 	remnant  remnant
 	transit  transit
+	senders  publishers
 
 	excuseUntil units.Instant
 }
@@ -101,6 +104,7 @@ func (v *Viewer) Hop(now units.Instant, camera string) {
 	v.hoppedAt, v.transit = v.proof.last, transit{}
 	v.gate = &playout.Gate{Lead: v.config.Lead}
 	v.stats.Camera, v.stats.Layer, v.stats.Why = camera, media.NoLayer, control.Starting
+	v.stats.Origin = media.Origin{}
 }
 
 // Succeed makes a new viewer go on from one that has just been closed, as if that
@@ -122,6 +126,7 @@ func (v *Viewer) Stats() Stats {
 	stats.Refusal = v.lines.Refusal()
 	if l := v.lines.Active; l != nil {
 		stats.Relay, stats.Session, stats.RTT, stats.Answering = l.Relay, l.Session, l.RTT(), l.Answering(v.now)
+		stats.Rival = v.senders.rival(stats.Origin.Run)
 	}
 	if l := v.lines.Standby(); l != nil {
 		stats.Standby, stats.StandbyAnswering = l.Relay, l.Fresh(v.now)
@@ -166,6 +171,9 @@ func (v *Viewer) Receive(now, arrived units.Instant, id session.ID, datagram []b
 	kind, body, isControl := control.Parse(datagram)
 	isRTP := !wire.IsRTCP(datagram)
 	newPong := isControl && v.lines.Receive(now, l, kind, body)
+	if kind == control.KindNames { // on any line, since they come before the Pong that ends a handover
+		v.senders.hearNames(body)
+	}
 	if h := v.handover; h != nil && l == h.heir {
 		h.ready = h.ready || kind == control.KindHandover
 		if isRTP || newPong && l.Pong.Epoch == h.Epoch {
@@ -180,6 +188,7 @@ func (v *Viewer) Receive(now, arrived units.Instant, id session.ID, datagram []b
 	}
 	switch {
 	case newPong:
+		v.senders.hearPong(datagram)
 		v.pong(now, l)
 		v.askAboutSource(now, l)
 	case v.playout == nil:
@@ -252,12 +261,13 @@ func (v *Viewer) play(now units.Instant) {
 				v.lines.Send(l, control.KindProof, control.Proof{Layer: v.proof.proven, Refused: true})
 				return false
 			}
+			frame.Origin.Name = v.senders.of(frame.Origin.Run).Publisher
 			if !v.config.Deliver(now, frame, from) {
 				return false
 			}
 			v.proof.delivered(now, frame, !shown && v.stats.Layer != media.NoLayer)
 			shown = true
-			v.stats.Layer = frame.Layer
+			v.stats.Layer, v.stats.Origin = frame.Layer, frame.Origin
 			v.stats.Frames++
 			v.stats.Bytes += units.Bytes(len(frame.Data))
 			return true

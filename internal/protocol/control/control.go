@@ -15,7 +15,7 @@ import (
 // Kind is a message's type: the subtype of its APP packet.
 type Kind uint8
 
-// The kinds. Ping and Pong are frequent and binary; the rest are JSON.
+// The kinds. Ping, Pong and Names are binary; the rest are JSON.
 const (
 	KindPing Kind = iota + 1
 	KindPong
@@ -36,12 +36,14 @@ const (
 	KindKeepsake
 	KindPlea
 	KindRollCall // a viewer says it back, which shows that it hears the relay
+	KindNames
 )
 
 const (
 	rtcpApp    = 204
 	name       = "STDY"
 	headerSize = 12
+	noSSRC     = 1 // in every message but a Pong that names a timeline
 )
 
 // ErrMalformed is returned for a message too short for its kind.
@@ -64,9 +66,9 @@ func appendPadded(b []byte, kind Kind, body []byte) []byte {
 }
 
 func appendHeader(b []byte, kind Kind, bodySize int) []byte {
-	const version2, senderSSRC = 0x80, 1
+	const version2 = 0x80
 	b = append(b, version2|byte(kind), rtcpApp)
 	b = binary.BigEndian.AppendUint16(b, uint16((headerSize+bodySize)/4-1))
-	b = binary.BigEndian.AppendUint32(b, senderSSRC)
+	b = binary.BigEndian.AppendUint32(b, noSSRC)
 	return append(b, name...)
 }

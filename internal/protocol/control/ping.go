@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"encoding/binary"
 	"time"
 
@@ -64,10 +65,14 @@ type Pong struct {
 	// Clock is no earlier than the camera's clock when the Ping came.
 	Clock    media.Timestamp
 	HasClock bool
-	Layer    media.Layer // being sent to a viewer
-	Why      Why
-	CutOff   bool // on a standby: the relay can reach no other
-	Bond     Bond // what the relay pledges
+	// Timeline names the camera's clock, or is zero. Basis and Contested are said of it, and only with HasClock.
+	Timeline  uint32
+	Basis     media.Basis
+	Contested bool        // another publisher is sending under the camera's name
+	Layer     media.Layer // being sent to a viewer
+	Why       Why
+	CutOff    bool // on a standby: the relay can reach no other
+	Bond      Bond // what the relay pledges
 	// WayBack is how long the Ping surely took to come, by the operator's word: see
 	// package wayback. It is true only for a client that stamps its Pings and its
 	// transport-wide reports from one clock.
@@ -126,9 +131,11 @@ func ParsePing(body []byte) (Ping, error) {
 // Append appends the message to b.
 func (p Pong) Append(b []byte) []byte {
 	optional := trimZeros([]uint32{uint32(p.Bond), uint32(p.WayBack.Milliseconds()), uint32(p.Raised.Milliseconds())}, 0)
+	start := len(b)
 	b = appendWords(appendHeader(b, KindPong, pongSize+4*len(optional)),
 		uint32(p.Sent), uint32(p.Epoch), uint32(p.Echo), uint32(p.Clock))
-	return appendWords(append(b, flag(p.HasClock), byte(p.Layer), byte(p.Why), flag(p.CutOff)), optional...)
+	binary.BigEndian.PutUint32(b[start+4:], cmp.Or(p.Timeline, noSSRC))
+	return appendWords(append(b, p.clockFlags(), byte(p.Layer), byte(p.Why), flag(p.CutOff)), optional...)
 }
 
 // ParsePong reads the body of a KindPong message.
@@ -136,12 +143,14 @@ func ParsePong(body []byte) (Pong, error) {
 	if len(body) < pongSize || media.Layer(body[17]) < media.NoLayer || media.Layer(body[17]) >= media.MaxLayers {
 		return Pong{}, ErrMalformed
 	}
-	return Pong{
+	pong := Pong{
 		Sent: Stamp(word(body, 0)), Epoch: Epoch(word(body, 1)), Echo: Stamp(word(body, 2)),
-		Clock: media.Timestamp(word(body, 3)), HasClock: body[16] != 0,
+		Clock: media.Timestamp(word(body, 3)),
 		Layer: media.Layer(body[17]), Why: Why(body[18]), CutOff: body[19] != 0, Bond: Bond(word(body, 5)),
 		WayBack: millis(word(body, 6)), Raised: millis(word(body, 7)),
-	}, nil
+	}
+	pong.setClockFlags(body[16])
+	return pong, nil
 }
 
 func flag(set bool) byte {

@@ -22,6 +22,13 @@ const rounding = 2 * time.Millisecond
 // the camera does. The zero Timekeeper is ready to use.
 type Timekeeper struct {
 	media.Clock
+	// Timeline and Basis are what the last Pong to tell the time said of that clock.
+	Timeline uint32
+	Basis    media.Basis
+	// No frame of the timeline before, which was replaced at retiredAt, is stamped after retired.
+	retired   media.Timestamp
+	retiredAt units.Instant
+
 	slewed media.Clock // see allowForSlew
 	// RTT is the smoothed time from Ping to Pong, or zero before the first.
 	RTT time.Duration
@@ -48,6 +55,7 @@ func (k *Timekeeper) Hear(arrived units.Instant, pong Pong) (asked units.Instant
 	if !pong.HasClock || k.woke != 0 && asked <= k.woke {
 		return asked, true
 	}
+	k.follow(arrived, pong)
 	if k.Known() && pong.Clock.Sub(k.Latest(arrived)) > anotherClock {
 		k.forget()
 	}

@@ -54,8 +54,11 @@ type Frame struct {
 	Keyframe  bool
 	Timestamp Timestamp
 	// Captured is on the holder's clock: exact at the camera, and downstream
-	// no later than the truth.
+	// no later than the truth. What it is the time of is the Origin's Basis.
 	Captured units.Instant
+	// Credit is how much of Captured rests on an operator's word: see package wayback. What is proved is so much earlier.
+	Credit time.Duration
+	Origin Origin // for a viewer
 	// Data is a VP8 frame, or an H.264 access unit in Annex B form.
 	Data []byte
 }
@@ -67,8 +70,10 @@ type Camera struct {
 	// Timeline names the clock that the timestamps are read from. It changes
 	// when an encoder restarts, and not when it fails over.
 	Timeline uint32
-	Basis    Basis // of that timeline
-	Clock    Clock
+	// Basis is that timeline's, and Publisher the name in its token.
+	Basis     Basis
+	Publisher string
+	Clock     Clock
 	// Raised is the sum of what Clock has been found to be too low by, after a pause of some relay.
 	Raised time.Duration
 	// Doubted is when there was a sign of such a pause, or zero once Clock has been checked. Nobody is told it meanwhile.
@@ -81,6 +86,8 @@ type Camera struct {
 
 	delay   SourceDelay
 	delayAt units.Instant
+	rival   Rival
+	rivalAt units.Instant
 }
 
 // Ladder returns what each layer costs, and whether it can be had.

@@ -1,5 +1,11 @@
 package media
 
+import (
+	"slices"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+)
+
 // Basis is what a timeline's timestamps, and so its frames' ages, are measured from.
 type Basis uint8
 
@@ -13,4 +19,42 @@ const (
 	FromPlayback
 )
 
-func (b Basis) String() string { return [...]string{"arrival", "capture", "recorded"}[b] }
+var basisWords = [...]string{"arrival", "capture", "recorded"}
+
+func (b Basis) String() string { return basisWords[b] }
+
+// MarshalText implements encoding.TextMarshaler.
+func (b Basis) MarshalText() ([]byte, error) { return []byte(b.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler. A basis that this version does not know proves nothing.
+func (b *Basis) UnmarshalText(text []byte) error {
+	*b = Basis(max(0, slices.Index(basisWords[:], string(text))))
+	return nil
+}
+
+// Origin is who published a frame. The zero Origin says that this is not known.
+type Origin struct {
+	Run   uint32 // the frame's timeline
+	Basis Basis
+	Name  string // in the publisher's token
+}
+
+// MaxName is the most bytes of a publisher's name that are passed on. OpenID Connect allows a subject no more.
+const MaxName = 255
+
+// Rival says whether another publisher is sending under a camera's name, and is not shown.
+type Rival struct {
+	Sending bool
+	Name    string // in its token, if that is known
+}
+
+// AdoptRival takes word of a second publisher, or of none. It stands for toldFor unless told again.
+func (c *Camera) AdoptRival(now units.Instant, r Rival) { c.rival, c.rivalAt = r, now }
+
+// Rival returns what is known of a second publisher.
+func (c *Camera) Rival(now units.Instant) Rival {
+	if !c.rival.Sending || now.Sub(c.rivalAt) >= toldFor {
+		return Rival{}
+	}
+	return c.rival
+}

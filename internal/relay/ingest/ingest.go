@@ -38,9 +38,12 @@ type Config struct {
 	// Steered says that the sender speaks the control protocol, as Steadycast's
 	// publishers and relays do.
 	Steered bool
-	Out     session.Sender
-	Rand    *rand.Rand
-	Counts  *Counts // shared by all of a relay's sessions
+	// Publisher is the name in a publisher's token. Relayed says that the sender is a relay, whose word for it is taken instead.
+	Publisher string
+	Relayed   bool
+	Out       session.Sender
+	Rand      *rand.Rand
+	Counts    *Counts // shared by all of a relay's sessions
 }
 
 // Counts is what sessions have taken in, and what they have dropped and why.
@@ -112,7 +115,7 @@ func (s *Session) Displaced() bool {
 	return s.camera != nil && s.claimed && s.camera.Timeline != s.timeline
 }
 
-// Receive takes one datagram. It acts on Pong and Ladder, and ignores other
+// Receive takes one datagram. It acts on Pong, Ladder and Names, and ignores other
 // control messages. Call Advance after it.
 func (s *Session) Receive(now, arrived units.Instant, datagram []byte) {
 	switch {
@@ -217,6 +220,8 @@ func (s *Session) claim(now units.Instant) {
 	s.claimed = true
 	if c := s.camera; c.Timeline != s.timeline || c.Codec != s.codec {
 		c.Timeline, c.Codec, c.Doubted = s.timeline, s.codec, 0
+		c.Basis, c.Publisher = media.FromArrival, ""
+		c.AdoptRival(now, media.Rival{})
 		for l := range c.Tracks {
 			c.Tracks[l].Clear()
 		}
@@ -227,6 +232,7 @@ func (s *Session) claim(now units.Instant) {
 		s.streams[i].splice = splice{}
 	}
 	s.camera.Clock = s.time.Clock
+	s.describe()
 	if s.Steered {
 		s.adoptRungs(now)
 	}

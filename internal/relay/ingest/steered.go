@@ -23,6 +23,7 @@ type steered struct {
 
 	ladder   control.Ladder
 	ladderAt units.Instant
+	names    control.Names
 	// timelineAt is when the timeline last changed. A Ping from before then may
 	// have been answered from the old clock.
 	timelineAt units.Instant
@@ -94,10 +95,16 @@ func (s *Session) held(now units.Instant) (held [media.MaxLayers]*media.Timestam
 func (s *Session) receiveControl(now, arrived units.Instant, datagram []byte) {
 	switch kind, body, _ := control.Parse(datagram); kind {
 	case control.KindPong:
-		if pong, err := control.ParsePong(body); err != nil {
+		if pong, err := control.ParseVideoPong(datagram); err != nil {
 			s.Counts.Malformed++
 		} else {
 			s.hearPong(now, arrived, pong)
+		}
+	case control.KindNames:
+		if names, err := control.ParseNames(body); err != nil {
+			s.Counts.Malformed++
+		} else if s.steered.names = names; s.writing(now) {
+			s.describe()
 		}
 	case control.KindLadder:
 		var ladder control.Ladder
@@ -129,6 +136,7 @@ func (s *Session) hearPong(now, arrived units.Instant, pong control.Pong) {
 		t.unowned += s.time.Raised - raised
 	}
 	if s.writing(now) {
+		s.describe()
 		if !s.roundabout(now) || t.unowned != 0 {
 			s.camera.Clock = s.time.Clock
 		}

@@ -62,6 +62,8 @@ func (f *Feed) sendPong(now, arrived units.Instant, ping control.Ping) {
 		pong.Clock, pong.HasClock = f.Camera.Clock.Wary(arrived)+f.timeline.offset, f.Camera.Doubted == 0
 		pong.WayBack = f.creditWayBack(now, arrived, ping)
 	}
+	pong.Describe(now, f.Camera)
+	f.sendNames(now, ping.Sent == 0)
 	f.sendControl(pong.Append(f.head[:0]))
 }
 

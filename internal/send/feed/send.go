@@ -24,7 +24,7 @@ func (f *Feed) send(now units.Instant) units.Instant {
 		if !f.leased(now) {
 			return units.Never // only the viewer can renew it
 		}
-		if f.unvouched(now) {
+		if f.unvouched(now) || f.mistakable() {
 			f.pacer.Cut()
 			return now.Add(creditRetry)
 		}

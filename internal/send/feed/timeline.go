@@ -2,6 +2,7 @@ package feed
 
 import (
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
@@ -14,6 +15,11 @@ type timeline struct {
 	// asIs is for a steered viewer, which must learn the new clock afresh: its bound
 	// on the old one has drifted apart from ours, and its next relay has no offset.
 	asIs bool
+	// confusedAt is when a steered viewer's camera got a clock that reads much like the last.
+	confusedAt units.Instant
+
+	names control.Names
+	pongs int // since those changed
 }
 
 // follow keeps up with the camera, and reports whether its clock was replaced.
@@ -24,6 +30,15 @@ func (t *timeline) follow(now units.Instant, camera *media.Camera) (replaced boo
 	if replaced = t.clock.Known() && t.id != camera.Timeline; replaced && !t.asIs {
 		t.offset += t.clock.Latest(now) - camera.Clock.Latest(now)
 	}
+	if replaced && t.asIs && t.clock.Latest(now).Sub(camera.Clock.Latest(now)).Abs() < control.Alike {
+		t.confusedAt = now
+	}
 	t.id, t.clock = camera.Timeline, camera.Clock
 	return replaced
+}
+
+// mistakable reports whether the viewer could take this timeline's frames for the last one's,
+// since it has echoed no Pong that told of the change. Clocks start at random, so that is rare.
+func (f *Feed) mistakable() bool {
+	return f.timeline.confusedAt != 0 && f.lease.echoed <= f.timeline.confusedAt
 }

@@ -48,6 +48,7 @@ type Sender struct {
 	exposed bool          // the loss of the last packet would go unnoticed for long
 
 	told     control.Ladder
+	names    control.Names
 	tellAt   units.Instant
 	tellWait time.Duration
 	datagram []byte
@@ -196,10 +197,12 @@ func (s *Sender) receiveControl(now units.Instant, packet []byte) {
 	switch kind, body, _ := control.Parse(packet); kind {
 	case control.KindPing:
 		if ping, err := control.ParsePing(body); err == nil {
-			s.sendControl(control.Pong{
+			pong := control.Pong{
 				Sent: control.StampAt(now), Epoch: s.epoch, Echo: ping.Sent, Layer: media.NoLayer,
 				Clock: s.camera.Clock.Wary(now), HasClock: s.camera.Clock.Known() && s.camera.Doubted == 0, Raised: s.camera.Raised,
-			}.Append(s.datagram[:0]))
+			}
+			pong.Describe(now, s.camera)
+			s.sendControl(pong.Append(s.datagram[:0]))
 		}
 	case control.KindWant:
 		var want control.Want
@@ -237,7 +240,8 @@ func (s *Sender) tell(now units.Instant, rungs media.Ladder) units.Instant {
 	if s.source != nil {
 		title = s.source.Title
 	}
-	changed := s.told.Epoch != s.epoch || s.told.Title != title || s.told.Timeline != s.camera.Timeline || s.told.Source.Late() != delay.Late()
+	names := control.NamesOf(now, s.camera)
+	changed := s.names != names || s.told.Epoch != s.epoch || s.told.Title != title || s.told.Timeline != s.camera.Timeline || s.told.Source.Late() != delay.Late()
 	for l, rung := range rungs {
 		told := s.told.Rungs[l]
 		changed = changed || rung.Live != told.Live || told.Rate > 0 && rung.Rate > told.Rate.Times(media.Risen)
@@ -249,6 +253,9 @@ func (s *Sender) tell(now units.Instant, rungs media.Ladder) units.Instant {
 		s.told = control.Ladder{
 			Serial: s.told.Serial + 1, Epoch: s.epoch,
 			Codec: s.camera.Codec, Timeline: s.camera.Timeline, Rungs: rungs, Source: delay, Title: title,
+		}
+		if s.names = names; names != (control.Names{}) {
+			s.sendControl(names.Append(s.datagram[:0]))
 		}
 		s.sendControl(control.AppendJSON(s.datagram[:0], control.KindLadder, s.told))
 		s.tellWait = min(max(2*s.tellWait, soonest), ladderEvery)
