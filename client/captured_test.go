@@ -29,7 +29,7 @@ func TestAFramesCaptureTimeFollowsTheWallClock(t *testing.T) {
 	var got Frame
 	captured := transport.Now()
 	w := lastWord{show: func(f Frame) { got = f }, now: func() units.Instant { return captured }, both: bothClocks}
-	w.deliver(0, media.Frame{Captured: captured}, viewer.Source{})
+	w.deliver(0, media.Frame{Origin: media.Origin{Basis: media.FromCapture}, Captured: captured}, viewer.Source{})
 	if wall := time.Now().Round(0); wall.Sub(got.Captured).Abs() > time.Hour {
 		t.Errorf("a frame that was captured at %s says %s", wall.Format(time.DateTime), got.Captured.Format(time.DateTime))
 	}

@@ -84,6 +84,8 @@ type ViewerStats struct {
 	// is not shown. Rival is the name in its token, if that is known.
 	Contested bool
 	Rival     string
+	// Notice says that in plain words, and for 10 s that the publisher has changed. It is usually empty.
+	Notice string
 }
 
 // Stats returns how watching is going, or nothing once the Viewer has stopped.
@@ -99,6 +101,6 @@ func (v *Viewer) Stats() ViewerStats {
 	return ViewerStats{
 		Relay: string(s.Relay), Standby: string(s.Standby), Layer: int(s.Layer), Why: why,
 		RTT: s.RTT, Frames: s.Frames, Bytes: int64(s.Bytes), Failovers: s.Failovers,
-		Contested: s.Rival.Sending, Rival: s.Rival.Name,
+		Contested: s.Rival.Sending, Rival: s.Rival.Name, Notice: s.Notice(),
 	}
 }

@@ -26,7 +26,7 @@ type Status struct {
 func (s Status) Reason() string {
 	if s.Why == LateSource && s.Source != nil {
 		if cause, remedy := s.Source.Explain(); cause != "" {
-			return "the camera is late: " + cause + "; " + remedy
+			return "the camera's pictures are withheld: " + cause + "; " + remedy
 		}
 	}
 	return s.Why.String()

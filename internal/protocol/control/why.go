@@ -12,7 +12,7 @@ var whyWords = [...]string{
 	TooSlow:    "the link cannot bring even the base layer in time",
 	NoLease:    "the relay has not heard from the viewer",
 	NoCodec:    "the viewer cannot decode the camera's codec",
-	LateSource: "the camera's pictures are already too old when they reach the relay",
+	LateSource: "by their timestamps, the camera's pictures reach the relay too late; the cause is not known",
 	TooFar:     "the relay is too far away to prove that a picture is on time; its operator could set --max-asymmetry",
 }
 
