@@ -98,8 +98,8 @@ func advance(id uint32, wall, now float64) (next float64) {
 }
 
 //go:wasmexport draw
-func draw(id uint32, now, wall, captured, delivered float64) bool {
-	return players[id].Draw(instant(now), int64(wall)*1e6, instant(captured), instant(delivered))
+func draw(id uint32, now, wall, captured, delivered, credit float64) bool {
+	return players[id].Draw(instant(now), int64(wall)*1e6, instant(captured), instant(delivered), time.Duration(credit*1e6))
 }
 
 //go:wasmexport captured

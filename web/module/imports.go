@@ -36,21 +36,28 @@ func hangUp(id, connection uint32)
 func (b browser) Close(connection session.ID) { hangUp(uint32(b), uint32(connection)) }
 
 //go:wasmimport browser decode
-func decode(id uint32, data, codec string, keyframe bool, layer int32, captured float64) bool
+func decode(id uint32, data, lines string, keyframe bool, layer int32, captured, credit float64, run uint32) bool
 
 func (b browser) Decode(f media.Frame) bool {
-	return decode(uint32(b), lend(f.Data), f.Codec.String(), f.Keyframe, int32(f.Layer), milliseconds(f.Captured))
+	lines := lendLines(f.Codec.String(), f.Origin.Basis.String(), f.Origin.Name)
+	return decode(uint32(b), lend(f.Data), lines, f.Keyframe, int32(f.Layer), milliseconds(f.Captured), float64(f.Credit)/1e6, f.Origin.Run)
 }
 
 //go:wasmimport browser tell
-func tell(id, connection, why, failovers uint32, silent, denied bool, lines string)
+func tell(id, connection, why, failovers uint32, silent, denied, contested bool, lines string)
 
 func (b browser) Tell(s player.State) {
+	lines := lendLines(string(s.Relay), string(s.Standby), s.Refusal, s.Headline, s.Cause, s.Reduced, s.Notice, s.Rival.Name)
+	tell(uint32(b), uint32(s.Connection), uint32(s.Why), uint32(s.Failovers), s.Silent, s.Denied, s.Rival.Sending, lines)
+}
+
+// lendLines passes several strings as one. Only the last may hold a newline.
+func lendLines(lines ...string) string {
 	outbox = outbox[:0]
-	for _, line := range [...]string{string(s.Relay), string(s.Standby), s.Refusal, s.Headline, s.Cause, s.Reduced} {
+	for _, line := range lines {
 		outbox = append(append(outbox, line...), '\n')
 	}
-	tell(uint32(b), uint32(s.Connection), uint32(s.Why), uint32(s.Failovers), s.Silent, s.Denied, lend(outbox))
+	return lend(outbox[:len(outbox)-1])
 }
 
 //go:wasmimport browser report

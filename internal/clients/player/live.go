@@ -30,7 +30,7 @@ const (
 type Picture struct {
 	Captured    units.Instant
 	MovingUntil units.Instant
-	LiveUntil   units.Instant // never after MovingUntil
+	LiveUntil   units.Instant // never after MovingUntil. It is LIVE only if its age is from capture
 }
 
 // motion says until when the picture counts as moving.

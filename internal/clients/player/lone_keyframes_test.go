@@ -14,7 +14,7 @@ import (
 func (o *onlooker) keyframe(gap, age time.Duration) {
 	o.wait(gap)
 	o.cadence.note(media.Frame{Timestamp: o.cadence.stamp.Add(gap), Keyframe: true})
-	o.draw(o.now, int64(o.now)+1, o.now.Add(-age), o.now)
+	o.draw(o.now, int64(o.now)+1, o.now.Add(-age), o.now, 0)
 }
 
 func TestLoneKeyframesAreNotLivePastTheDeadline(t *testing.T) {

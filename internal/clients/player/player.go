@@ -164,9 +164,9 @@ func (p *Player) deliver(now units.Instant, frame media.Frame, from viewer.Sourc
 func (p *Player) Clocks(now units.Instant, wall int64) { p.screen.sleep.Read(now, wall) }
 
 // Draw is asked about each decoded frame, at the last moment before it is drawn, and
-// reports whether it may be. The clocks are as for Clocks.
-func (p *Player) Draw(now units.Instant, wall int64, captured, delivered units.Instant) bool {
-	return p.screen.draw(now, wall, captured, delivered)
+// reports whether it may be. The clocks are as for Clocks, and credit is the frame's.
+func (p *Player) Draw(now units.Instant, wall int64, captured, delivered units.Instant, credit time.Duration) bool {
+	return p.screen.draw(now, wall, captured, delivered, credit)
 }
 
 // Picture returns what the last frame drawn counts as. Advance may cut that short.

@@ -95,7 +95,7 @@ func TestTheCauseThatIsShownIsTheTrueOne(t *testing.T) {
 	}{
 		{"Nothing is coming from the camera", says(control.NoCamera)},
 		{"--max-asymmetry", says(control.TooFar)},
-		{"too old before they reach the relay", says(control.LateSource)},
+		{"By their timestamps, the camera’s pictures reach the relay too late", says(control.LateSource)},
 		{"SRT holds pictures back for 500ms. Its operator can lower SRT's latency", func(r *rig) {
 			says(control.LateSource)(r)
 			r.source = &media.SourceDelay{Latency: 500 * ms}

@@ -50,7 +50,7 @@ func (s *screen) undecoded(now units.Instant) {
 }
 
 // draw implements Player.Draw. A frame that is not drawn has still been decoded, so the next needs no keyframe.
-func (s *screen) draw(now units.Instant, wall int64, captured, delivered units.Instant) bool {
+func (s *screen) draw(now units.Instant, wall int64, captured, delivered units.Instant, credit time.Duration) bool {
 	captured = captured.Add(-s.sleep.Since(captured, now, wall))
 	if captured <= s.disprovedAt {
 		return false
@@ -61,10 +61,10 @@ func (s *screen) draw(now units.Instant, wall int64, captured, delivered units.I
 		}
 		return false
 	}
-	s.captured = captured
+	s.captured = captured.Add(-credit) // an operator's word may let a frame be drawn, but proves nothing
 	resumed := s.motion.draw(now, captured, &s.cadence)
 	if s.cadence.known() { // the first frame does not say how long it must last
-		s.badge.draw(now, captured, &s.cadence, resumed, s.motion.until)
+		s.badge.draw(now, s.captured, &s.cadence, resumed, s.motion.until)
 	} else {
 		s.badge.until, s.badge.freshUntil = min(s.badge.until, now-1), 0
 	}

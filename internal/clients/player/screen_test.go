@@ -30,7 +30,7 @@ func (o *onlooker) show(frames int, interval, age time.Duration) {
 			o.stops++
 		}
 		wasLive, captured := o.live(), o.now.Add(-age)
-		if o.draw(o.now, int64(o.now)+1, captured, o.now); o.live() {
+		if o.draw(o.now, int64(o.now)+1, captured, o.now, 0); o.live() {
 			o.oldestLive = max(o.oldestLive, o.badge.until.Sub(captured))
 			if !wasLive {
 				o.spells++
@@ -163,9 +163,9 @@ func TestTheDeadlineIsCheckedAgainAtTheDraw(t *testing.T) {
 		{"nor one that waited while the computer slept", 0, time.Hour, false},
 	} {
 		s, start := screen{}, units.Instant(time.Hour)
-		s.draw(start, int64(start)+1, start, start)
+		s.draw(start, int64(start)+1, start, start, 0)
 		now := start.Add(tc.decoded)
-		if drawn := s.draw(now, int64(now.Add(tc.slept))+1, start.Add(-100*ms), start); drawn != tc.drawn {
+		if drawn := s.draw(now, int64(now.Add(tc.slept))+1, start.Add(-100*ms), start, 0); drawn != tc.drawn {
 			t.Errorf("%s: drawn = %v", tc.rule, drawn)
 		}
 	}

@@ -61,7 +61,7 @@ func (s *sleeper) Decode(f media.Frame) bool {
 	if s.unseen {
 		wall = s.now
 	}
-	if s.Draw(s.now, int64(wall)+1, f.Captured, s.now) {
+	if s.Draw(s.now, int64(wall)+1, f.Captured, s.now, 0) {
 		age := s.camera().Sub(f.Timestamp)
 		if s.oldest = max(s.oldest, age); s.now <= s.Picture().LiveUntil {
 			s.oldestLive = max(s.oldestLive, age)

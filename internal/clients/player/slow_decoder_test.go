@@ -18,7 +18,7 @@ type laggard struct {
 func (l *laggard) Decode(f media.Frame) bool {
 	delivered := l.now
 	l.after(350*ms, func() {
-		if !l.Draw(l.now, int64(l.now)+1, f.Captured, delivered) {
+		if !l.Draw(l.now, int64(l.now)+1, f.Captured, delivered, 0) {
 			l.late++
 		}
 	})

@@ -8,6 +8,7 @@ import (
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/clients/viewer"
 	"github.com/steadycast/steadycast/internal/protocol/control"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
@@ -24,6 +25,9 @@ type State struct {
 	Denied  bool
 	// Headline and Cause stand in place of a picture that does not move. Reduced says why one that moves is not the best, or not live.
 	Headline, Cause, Reduced string
+	// Notice tells of a change of publisher, or of a Rival.
+	Notice string
+	Rival  media.Rival
 }
 
 var reduced = [...]string{
@@ -38,12 +42,11 @@ var reduced = [...]string{
 }
 
 var stopped = [...]string{
-	control.NoCamera: "Nothing is coming from the camera.",
-	control.TooSlow:  "Your connection is too slow to bring the picture in time.",
-	control.NoLease:  "The relay cannot hear from you.",
-	control.NoCodec:  "This browser cannot decode the camera’s video. Try another, or have the camera send VP8.",
-	control.LateSource: "The camera’s pictures are too old before they reach the relay. " +
-		"Its operator can lower its bitrate or SRT latency, or turn off B-frames.",
+	control.NoCamera:   "Nothing is coming from the camera.",
+	control.TooSlow:    "Your connection is too slow to bring the picture in time.",
+	control.NoLease:    "The relay cannot hear from you.",
+	control.NoCodec:    "This browser cannot decode the camera’s video. Try another, or have the camera send VP8.",
+	control.LateSource: "By their timestamps, the camera’s pictures reach the relay too late. The cause is not known.",
 	control.TooFar: "The relay is too far away to prove that the picture is live. " +
 		"Its operator can set --max-asymmetry, or run a relay nearer you.",
 }
@@ -62,6 +65,7 @@ func (p *Player) state(now units.Instant) State {
 	if stats.Why == control.Capped && p.bearable < p.preferred {
 		s.Reduced = "This device cannot decode more in time"
 	}
+	s.Notice, s.Rival = stats.Notice(), stats.Rival
 	s.Silent = now.Sub(p.heardAt) >= time.Second
 	if c := p.carriers.call(stats.Session); c != nil {
 		s.Connection = c.attempts[0].id
@@ -95,7 +99,7 @@ func (p *Player) knownCause(now units.Instant, stats viewer.Stats) string {
 		return "This device is not decoding the video in time. A lower quality may help."
 	case stats.Why == control.LateSource && stats.Source != nil:
 		if cause, remedy := stats.Source.Explain(); cause != "" {
-			return "The camera is late: " + cause + ". Its operator can " + remedy + "."
+			return "The camera’s pictures are withheld: " + cause + ". Its operator can " + remedy + "."
 		}
 	}
 	return wordsFor(stopped[:], stats.Why)

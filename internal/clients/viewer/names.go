@@ -1,6 +1,11 @@
 package viewer
 
 import (
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
@@ -10,6 +15,22 @@ type publishers struct {
 	// The names of the timeline before are kept for its last frame, which may still be held back.
 	names, before control.Names
 	contested     uint32 // the timeline that has a rival, or zero
+
+	shown         uint32 // the last timeline that a frame was known to be of
+	announceUntil units.Instant
+}
+
+// announceFor is how long a change of publisher is news.
+const announceFor = 10 * time.Second
+
+func (p *publishers) delivered(now units.Instant, timeline uint32) {
+	if timeline == 0 {
+		return
+	}
+	if p.shown != 0 && p.shown != timeline {
+		p.announceUntil = now.Add(announceFor)
+	}
+	p.shown = timeline
 }
 
 func (p *publishers) hearNames(body []byte) {
@@ -47,4 +68,25 @@ func (p *publishers) rival(timeline uint32) media.Rival {
 		return media.Rival{}
 	}
 	return media.Rival{Sending: true, Name: p.of(timeline).Rival}
+}
+
+// Notice says in one line that the publisher has just changed, or that there is a second, or else nothing.
+func (s Stats) Notice() (notice string) {
+	switch {
+	case s.Replaced: // the same one may have started again, and nothing tells that from another with its token
+		notice = "The picture is now from a new stream" + called(s.Origin.Name) + "."
+	case s.Rival.Sending && s.Origin.Name != "":
+		notice = "The picture is from " + strconv.Quote(s.Origin.Name) + "."
+	}
+	if s.Rival.Sending {
+		notice += " Another publisher" + called(s.Rival.Name) + " is also sending as this camera."
+	}
+	return strings.TrimPrefix(notice, " ")
+}
+
+func called(name string) string {
+	if name == "" {
+		return ""
+	}
+	return " (" + strconv.Quote(name) + ")"
 }

@@ -50,6 +50,7 @@ type Stats struct {
 	Source                      *media.SourceDelay // what the camera's delay is made of, if the relay has blamed it
 	Origin                      media.Origin       // of the last frame delivered
 	Rival                       media.Rival        // of that one's publisher
+	Replaced                    bool               // that publisher has lately followed another
 	RTT                         time.Duration
 	Frames                      int64
 	Bytes                       units.Bytes
@@ -104,7 +105,7 @@ func (v *Viewer) Hop(now units.Instant, camera string) {
 	v.hoppedAt, v.transit = v.proof.last, transit{}
 	v.gate = &playout.Gate{Lead: v.config.Lead}
 	v.stats.Camera, v.stats.Layer, v.stats.Why = camera, media.NoLayer, control.Starting
-	v.stats.Origin = media.Origin{}
+	v.stats.Origin, v.senders = media.Origin{}, publishers{}
 }
 
 // Succeed makes a new viewer go on from one that has just been closed, as if that
@@ -123,6 +124,7 @@ func (v *Viewer) Close() {
 // Stats returns how watching is going.
 func (v *Viewer) Stats() Stats {
 	stats := v.stats
+	stats.Replaced = v.now < v.senders.announceUntil
 	stats.Refusal = v.lines.Refusal()
 	if l := v.lines.Active; l != nil {
 		stats.Relay, stats.Session, stats.RTT, stats.Answering = l.Relay, l.Session, l.RTT(), l.Answering(v.now)
@@ -266,6 +268,7 @@ func (v *Viewer) play(now units.Instant) {
 				return false
 			}
 			v.proof.delivered(now, frame, !shown && v.stats.Layer != media.NoLayer)
+			v.senders.delivered(now, frame.Origin.Run)
 			shown = true
 			v.stats.Layer, v.stats.Origin = frame.Layer, frame.Origin
 			v.stats.Frames++

@@ -7,7 +7,7 @@ export const MARKUP = `
   <div id="picture"></div>
   <div id="stopped" role="status"><b id="headline"></b><span id="cause"></span><progress id="progress" hidden></progress></div>
   <div id="top">
-    <span id="badge"></span><span id="name"></span><span id="figures"></span>
+    <span id="badge"></span><span id="name"></span><span id="publisher" title="The publisher"></span><span id="figures"></span><span id="notice" role="status"></span>
   </div>
   <div id="signs" aria-hidden="true"></div>
   <div id="bottom">
@@ -24,13 +24,13 @@ export const STYLE = `
 #picture, #picture > *, #stopped { position: absolute; inset: 0; width: 100%; height: 100%; box-sizing: border-box; object-fit: contain; }
 
 /* No transition: an old frame must never look live. */
-#frame:not(.live, .near, .unchecked) #picture { filter: grayscale(1) brightness(.45); }
+#frame:not(.live, .near, .unchecked, .streaming, .recording) #picture { filter: grayscale(1) brightness(.45); }
 #frame[class=""] #picture { opacity: 0; }
 #stopped { display: grid; place-content: center; gap: 4px; padding: 0 8%; text-align: center; }
 #stopped b { font-size: clamp(13px, 2.6cqw, 24px); }
 #cause { color: #d5dbe3; font-size: clamp(11px, 1.7cqw, 15px); }
 #progress { justify-self: center; width: min(240px, 60cqw); margin-top: 6px; accent-color: #4cc2ff; }
-:is(.live, .near, .unchecked) #stopped { visibility: hidden; }
+:is(.live, .near, .unchecked, .streaming, .recording) #stopped { visibility: hidden; }
 .stale #stopped { border: 3px solid #ff6b6b; border-radius: 10px; }
 
 #top, #bottom { position: absolute; inset-inline: 0; display: flex; align-items: center; gap: 6px; padding: clamp(6px, 1.2cqw, 12px); }
@@ -42,22 +42,25 @@ export const STYLE = `
 #badge { font-size: 11px; font-weight: 700; letter-spacing: .06em; line-height: 17px; }
 .live #badge { background: #3fcf8e; color: #06210f; }
 :is(.near, .unchecked) #badge { background: #ffd58a; color: #2b1d00; }
+:is(.streaming, .recording) #badge { background: #d5dbe3; color: #0d1117; }
 .near #badge { animation: wait .15s; } /* a picture passes through this state as it starts */
 @keyframes wait { from, to { visibility: hidden; } }
 .stale #badge { background: #ff6b6b; color: #2b0505; }
 #signs > * { position: absolute; top: clamp(6px, 1.2cqw, 12px); left: clamp(6px, 1.2cqw, 12px); width: 96px; height: 27px; pointer-events: none; }
-#frame:not(.live) .near-sign, #frame:not(.live, .near) .stale-sign { opacity: 0; }
+#frame:not(.live) .near-sign, #frame:not(.live, .near) .unproved-sign, #frame:not(.live, .near, .streaming, .recording) .stale-sign { opacity: 0; }
 #signs > .doubt-sign { width: 140px; border-radius: 6px; background: #ff6b6b; color: #2b0505; font-size: 11px; font-weight: 700; line-height: 27px; text-align: center; }
 #frame:not(.unchecked) .doubt-sign { visibility: hidden; }
 #name { overflow: hidden; font-weight: 600; text-overflow: ellipsis; }
+#publisher { flex-shrink: 1000; overflow: hidden; text-overflow: ellipsis; }
 #figures { margin-left: auto; }
+#top #notice { position: absolute; top: 100%; max-width: 85%; background: #ffd58a; color: #2b1d00; white-space: normal; overflow-wrap: anywhere; }
 #bottom #reduced { margin-right: auto; color: #ffd58a; }
 #bottom button { flex: none; height: 32px; cursor: pointer; }
 #bottom button:hover { background: #2b3441; }
 button:disabled { opacity: .4; }
 button:focus-visible { outline: 2px solid #4cc2ff; }
 svg { display: block; width: 18px; fill: none; stroke: currentColor; stroke-width: 1.8; stroke-linejoin: round; stroke-linecap: round; }
-:host([thumbnail]) :is(#bottom, #figures) { display: none; }
-@container (max-width: 480px) { #top, #bottom { font-size: 11px; } #badge { font-size: 9px; line-height: 14px; } }
+:host([thumbnail]) :is(#bottom, #figures, #publisher) { display: none; }
+@container (max-width: 480px) { #top, #bottom { font-size: 11px; } #badge { font-size: 9px; line-height: 14px; } #publisher { display: none; } }
 @container (max-width: 240px) { #cause { display: none; } }
 @media (pointer: coarse) { #bottom button { height: 40px; min-width: 40px; } }`;

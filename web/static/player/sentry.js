@@ -13,8 +13,8 @@ function hearPage({ data: { id, canvases } }) {
 }
 
 // The worker gives a port to the page, and then each frame's times.
-self.onmessage = ({ data: { port, id, at, liveFor, movesFor } }) => {
+self.onmessage = ({ data: { port, id, basis, at, liveFor, movesFor } }) => {
   if (port) port.onmessage = hearPage;
   const drawn = performance.now() - Math.max(0, Date.now() - at); // as in watch.js
-  watched.get(id)?.follow(drawn + liveFor, drawn + movesFor, at - drawn);
+  watched.get(id)?.follow(basis, drawn + liveFor, drawn + movesFor, at - drawn);
 };

@@ -5,10 +5,17 @@
 // A timer does not count a sleep, so none is longer than this while the picture is in colour.
 const LOOK_EVERY = 50;
 
-const LOOKS = { near: ['NEAR LIVE', '#ffd58a', '#2b1d00'], stale: ['NOT LIVE', '#ff6b6b', '#2b0505'] };
+// Each has its sign, words, paper and ink.
+const LOOKS = {
+  near: ['near', 'NEAR LIVE', '#ffd58a', '#2b1d00'],
+  stale: ['stale', 'NOT LIVE', '#ff6b6b', '#2b0505'],
+  arrival: ['unproved', 'STREAMING', '#d5dbe3', '#0d1117'],
+  recorded: ['unproved', 'RECORDING', '#d5dbe3', '#0d1117'],
+};
+const SIGNS = ['near', 'unproved', 'stale'];
 
 /** Makes their canvases, in the page. They have twice the pixels that they cover. */
-export const makeSigns = () => Object.keys(LOOKS).map((look) => Object.assign(document.createElement('canvas'), { className: `${look}-sign`, width: 192, height: 54 }));
+export const makeSigns = () => SIGNS.map((sign) => Object.assign(document.createElement('canvas'), { className: `${sign}-sign`, width: 192, height: 54 }));
 
 /** Paints them, in another thread. */
 export class Signs {
@@ -22,12 +29,12 @@ export class Signs {
   }
 
   /** Shows what a frame counts as, from now until the next. `lead` was the wall clock's at its drawing. */
-  follow(liveUntil, movingUntil, lead, onStop) {
+  follow(basis, liveUntil, movingUntil, lead, onStop) {
     clearTimeout(this.#timer);
     const time = Math.max(performance.now(), Date.now() - lead);
-    const [look, until] = time < liveUntil ? ['live', liveUntil] : time < movingUntil ? ['near', movingUntil] : ['stale'];
+    const [look, until] = time < liveUntil ? ['live', liveUntil] : time < movingUntil ? [basis === 'capture' ? 'near' : basis, movingUntil] : ['stale'];
     this.#show(look);
-    if (until) this.#timer = setTimeout(() => this.follow(liveUntil, movingUntil, lead, onStop), Math.min(LOOK_EVERY, Math.ceil(until - time)));
+    if (until) this.#timer = setTimeout(() => this.follow(basis, liveUntil, movingUntil, lead, onStop), Math.min(LOOK_EVERY, Math.ceil(until - time)));
     else onStop?.();
   }
 
@@ -38,11 +45,11 @@ export class Signs {
   #show(look) {
     if (look === this.#look) return;
     this.#look = look;
-    Object.entries(LOOKS).forEach(([name, [words, paper, ink]], i) => {
-      const pen = this.#pens[i];
+    const [sign, words, paper, ink] = LOOKS[look] ?? [];
+    this.#pens.forEach((pen, i) => {
       const { width, height } = pen.canvas;
       pen.clearRect(0, 0, width, height);
-      if (name !== look) return;
+      if (SIGNS[i] !== sign) return;
       pen.fillStyle = paper;
       pen.fillRect(0, 0, width, height);
       Object.assign(pen, { fillStyle: ink, font: 'bold 24px sans-serif', textAlign: 'center', textBaseline: 'middle' });

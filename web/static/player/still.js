@@ -1,6 +1,10 @@
-/** Returns a frame as a PNG file, with its camera and capture time in the name and in a strip below. */
-export async function still(camera, { image, captured }) {
-  const time = (captured ?? new Date()).toISOString();
+// What goes before the time, in the strip and in the name.
+const WORDS = { capture: ['', ''], arrival: ['captured some time before ', 'before_'], recorded: ['a recording, played at ', 'played_'] };
+
+/** Returns a frame as a PNG file, with its camera and what is known of its time in the name and in a strip below. */
+export async function still(camera, { image, basis = 'arrival', publisher, earliest, drawn = Date.now() }) {
+  const time = new Date(basis === 'arrival' ? drawn : earliest).toISOString(); // "before" needs the latest that it can have been
+  const [words, prefix] = WORDS[basis];
   const { width, height } = image;
   const strip = Math.max(16, Math.round(height / 24));
   const canvas = Object.assign(document.createElement('canvas'), { width, height: height + strip });
@@ -8,7 +12,7 @@ export async function still(camera, { image, captured }) {
   pen.fillRect(0, height, width, strip);
   pen.drawImage(image, 0, 0);
   Object.assign(pen, { fillStyle: '#fff', font: `${0.6 * strip}px sans-serif`, textBaseline: 'middle' });
-  pen.fillText(`${camera}   ${captured ? '' : 'captured some time before '}${time}`, strip / 2, height + strip / 2, width - strip);
+  pen.fillText(`${camera}   ${words}${time}${publisher ? `   from ${publisher}` : ''}`, strip / 2, height + strip / 2, width - strip);
   const png = await new Promise((resolve) => canvas.toBlob(resolve));
-  return new File([png], `${camera}_${captured ? '' : 'before_'}${time.replaceAll(':', '')}.png`, { type: 'image/png' });
+  return new File([png], `${camera}_${prefix}${time.replaceAll(':', '')}.png`, { type: 'image/png' });
 }
