@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -65,6 +66,9 @@ var (
 	ErrRefused = errors.New("refused")
 	// ErrClosed is the error of a client that has been closed.
 	ErrClosed = errors.New("the client is closed")
+	// ErrIncomplete is wrapped by the error that comes with a list of cameras
+	// that may lack some, since a relay does not answer.
+	ErrIncomplete = errors.New("the list may be incomplete")
 )
 
 func errorOf(refusal *session.Refusal) error {
@@ -79,6 +83,7 @@ const unreachedPatience = 4 * time.Second
 
 // Cameras returns the names of the live cameras that a token may watch. It
 // also asks the relays that this one cannot reach, and waits up to 4 s for those to answer.
+// If any does not, the names that were found come with an error that wraps ErrIncomplete.
 func Cameras(ctx context.Context, relayURL, token string) ([]string, error) {
 	address, err := whip.ParseAddress(relayURL)
 	if err != nil {
@@ -89,8 +94,9 @@ func Cameras(ctx context.Context, relayURL, token string) ([]string, error) {
 	type list struct {
 		Cameras   []relay.Listing
 		Unreached []session.Address
+		Complete  bool
 	}
-	var near list
+	near := list{Complete: true}
 	if refusal := dialer.Get(ctx, address, "/api/cameras", token, &near); refusal != nil {
 		return nil, errorOf(refusal)
 	}
@@ -116,5 +122,18 @@ func Cameras(ctx context.Context, relayURL, token string) ([]string, error) {
 		}
 	}
 	slices.Sort(names)
-	return slices.Compact(names), nil
+	var silent []string
+	for i, l := range far {
+		if l.Cameras == nil {
+			silent = append(silent, string(near.Unreached[i]))
+		}
+	}
+	switch {
+	case near.Complete:
+	case len(silent) > 0:
+		err = fmt.Errorf("%w: no answer from %s", ErrIncomplete, strings.Join(silent, ", "))
+	case len(far) == 0:
+		err = fmt.Errorf("%w: %s has not heard from all of its cluster", ErrIncomplete, address)
+	}
+	return slices.Compact(names), err
 }

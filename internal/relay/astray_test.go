@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/cluster/presence"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
@@ -61,7 +60,7 @@ func TestTheCamerasOfARelayThatHasLostOnlyTheBusAreListedAndFound(t *testing.T) 
 	}
 	b.mute[next] = true
 	b.hearAllButNext(3 * time.Second)
-	if _, refusal := b.offer(session.Request{Role: session.Watch, Camera: "cam", Insist: true}); refusal.Reason != session.NoCamera || len(b.Catalogue(b.now)) > 0 {
+	if _, refusal := b.offer(session.Request{Role: session.Watch, Camera: "cam", Insist: true}); refusal.Reason != session.NotKnown || len(b.Catalogue(b.now)) > 0 {
 		t.Errorf("once it has died, a plain player gets %+v, and the list is %v", refusal, b.Catalogue(b.now))
 	}
 }
@@ -206,26 +205,44 @@ func TestAListNamesARelayOffTheBusForAWhileAfterItWakes(t *testing.T) {
 	}
 }
 
-// Only if each list asked every peer could this be known. A refusal does, in the shell.
-func TestACameraThatBeginsBeforeItsRelayHasMissedABeatIsListed(t *testing.T) {
-	if testkit.KnownBug(t, `no list asks its relay`) {
-		return
+// Word of a camera that begins just after its relay's roster may be lost, with that relay's beats or without.
+func TestACompleteListLacksNoCameraThatIsOlderThanItsAge(t *testing.T) {
+	for _, beats := range []bool{false, true} {
+		b := newBench(10)
+		for range 10 {
+			b.hearAllButNext(time.Second)
+			b.hear(next, 100)
+		}
+		began := b.now
+		if census := b.Outlook(b.now).Census; !census.Complete() || census.Age > time.Second {
+			t.Errorf("in a healthy cluster: %+v", census)
+		}
+		for range 5 {
+			if b.hearAllButNext(time.Second); beats {
+				b.Heard(b.now, presence.Subject, []byte(`{"address": "`+next+`", "ready": true, "cameras": 1}`))
+			}
+			if census := b.Outlook(b.now).Census; census.Complete() && census.Age < b.now.Sub(began) {
+				t.Errorf("it lacks a camera that is %v old: %+v", b.now.Sub(began), census)
+			}
+		}
 	}
-	b := newBench(10)
-	for range 10 {
-		b.hearAllButNext(time.Second)
-		b.hear(next, 100)
-	}
-	b.hearAllButNext(time.Second)
-	if o := b.Outlook(b.now); !o.Isolated && !slices.Contains(slices.Concat(o.Astray, o.Doubted, o.Heirs, o.Unreached), next) {
-		t.Error("no list asks its relay")
+}
+
+func TestARelayThatSaidGoodbyeCountsWhileItsDrainMayLast(t *testing.T) {
+	for claims, atFirst := range map[string]session.Reason{`[]`: session.NoCamera, `[{"camera": "cam"}]`: session.NotKnown} {
+		b := newBench(10)
+		b.Heard(b.now, presence.Subject, []byte(`{"address": "`+string(next)+`", "draining": true, "claims": `+claims+`}`))
+		b.mute[next] = true
+		for _, want := range []session.Reason{atFirst, session.NoCamera} {
+			b.hearAllButNext(drainLimit * 2 / 3)
+			if _, refusal := b.offer(session.Request{Role: session.Watch, Camera: "cam", Insist: true}); refusal.Reason != want {
+				t.Errorf("with the claims %s, a plain player gets %+v, not reason %d", claims, refusal, want)
+			}
+		}
 	}
 }
 
 func TestARelayThatIsCutOffForOverADayIsStillNamedInLists(t *testing.T) {
-	if testkit.KnownBug(t, `it is forgotten`) {
-		return
-	}
 	b := newBench(10)
 	b.hear("stray", 100, presence.Claim{Camera: "cam", Epoch: 1})
 	b.mute["stray"] = true
@@ -245,7 +262,7 @@ func TestARelayThatHasJustBeenCutOffDoesNotSayThatACameraIsMissing(t *testing.T)
 		t.Errorf("a plain player is told %q, and its list is trusted: %v", refusal.Detail, !b.Outlook(b.now).Isolated)
 	}
 	b.run(time.Minute)
-	if _, refusal := b.offer(session.Request{Role: session.Watch, Camera: "other", Insist: true}); !strings.Contains(refusal.Detail, "can reach") {
+	if _, refusal := b.offer(session.Request{Role: session.Watch, Camera: "other", Insist: true}); refusal.Reason != session.NotKnown || !strings.Contains(refusal.Detail, "2 relays do not answer") {
 		t.Errorf("when the others might be dead, it is told %q", refusal.Detail)
 	}
 }

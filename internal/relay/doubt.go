@@ -37,12 +37,6 @@ func (r *Relay) doubted(now units.Instant) []session.Address {
 	})
 }
 
-// takenForDead returns the peers that a refusal assumes to have no camera. One may have
-// just woken or started, which the relay would find only at its next dial. So the shell asks them first.
-func (r *Relay) takenForDead(now units.Instant) []session.Address {
-	return slices.DeleteFunc(r.butStrangers(now, r.unreached(now)), func(relay session.Address) bool { return !r.cluster.Knows(relay) })
-}
-
 // Sighted says that a peer has answered, and has a camera that is wanted here. If it was taken for dead, it may have others.
 func (r *Relay) Sighted(now units.Instant, relay session.Address) {
 	if !r.cluster.Current(now, relay) && r.neighbour(now, relay) != nil {
@@ -59,7 +53,8 @@ type Outlook struct {
 	Unwatched []session.Address
 	Relays    []session.Address // all that clients may be sent to, this one too
 	// Heirs are the peers that may have a camera which is between two claims.
-	Heirs []session.Address
+	Heirs  []session.Address
+	Census Census
 }
 
 // Outlook returns what a list of cameras is made from.
@@ -70,7 +65,7 @@ func (r *Relay) Outlook(now units.Instant) Outlook {
 	}
 	return Outlook{
 		r.Catalogue(now), r.deaf(now) && !r.shrunk(now), r.untold(now), r.doubted(now), append(r.unreached(now), r.justBack(now)...),
-		r.unwatched(now), append(r.butStrangers(now, r.Peers()), r.config.Address), heirs,
+		r.unwatched(now), append(r.butStrangers(now, r.Peers()), r.config.Address), heirs, r.census(now),
 	}
 }
 

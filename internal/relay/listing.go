@@ -7,6 +7,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/cluster/placement"
+	"github.com/steadycast/steadycast/internal/cluster/presence"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
@@ -102,9 +103,9 @@ func (r *Relay) unreached(now units.Instant) (relays []session.Address) {
 	unheard := r.cluster.Unheard(now)
 	slices.SortStableFunc(unheard, func(a, b Load) int { return cmp.Compare(b.Cameras, a.Cameras) })
 	for _, peer := range unheard {
-		if (!peer.Draining || slices.Contains(r.config.Peers, peer.Address)) && (r.outOfReach(now, peer.Address) || r.lost(now, peer.Address)) {
+		if (r.cluster.Standing(peer.Address) == presence.Member || slices.Contains(r.config.Peers, peer.Address)) && (r.outOfReach(now, peer.Address) || r.lost(now, peer.Address)) {
 			relays = append(relays, peer.Address)
 		}
 	}
-	return append(relays, r.cluster.Vanished(now)...)
+	return append(relays, slices.DeleteFunc(r.cluster.Members(), r.cluster.Knows)...)
 }

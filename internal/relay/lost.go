@@ -66,7 +66,7 @@ func (c *camera) forsaken(now units.Instant) bool {
 	return s != nil && !c.claimed && !c.flowing(now) && now.Sub(s.heard) > lostAfter
 }
 
-// missing reports whether nobody is publishing a camera, as far as can be known. It may dial a peer to find out.
+// missing reports whether no relay that answers has a camera. It may dial a peer to find out.
 func (r *Relay) missing(now units.Instant, name string) bool {
 	c, origin := r.cameras[name], r.origin(now, name)
 	if c != nil && origin == r.config.Address && c.forsaken(now) {
@@ -76,13 +76,15 @@ func (r *Relay) missing(now units.Instant, name string) bool {
 	if r.cluster.Gone(origin) {
 		r.neighbour(now, origin) // so that the next who asks is told the truth
 	}
-	nowhere := origin == "" || r.lost(now, origin) && (c == nil || !c.flowing(now))
-	if c != nil && slices.ContainsFunc(c.sources, func(s *source) bool { return s.standsBy(now) && r.lost(now, s.partner) }) {
+	nowhere := origin == "" || (r.lost(now, origin) || r.silent(now, origin)) && (c == nil || !c.flowing(now))
+	if c != nil && slices.ContainsFunc(c.sources, func(s *source) bool {
+		return s.standsBy(now) && (r.lost(now, s.partner) || r.silent(now, s.partner))
+	}) {
 		return false // its relay lives, beyond a cut, and a viewer who waits here has it come
 	}
 	if now < r.reach.witnessed[name] {
 		return false
 	}
 	// Without the Bus, it may have turned up on any other relay, and with it on one that is astray.
-	return nowhere && (!r.deaf(now) || r.alone(now)) && len(r.untold(now)) == 0 && len(r.doubted(now)) == 0
+	return nowhere && (!r.deaf(now) || r.alone(now) || r.allSilent(now)) && len(r.untold(now)) == 0 && len(r.doubted(now)) == 0
 }

@@ -28,7 +28,7 @@ func TestACameraIsNotMissingWhileAnyOfItsPublishersStandsByForALostRelay(t *test
 			id, _ := b.offer(session.Request{Role: session.Publish, Camera: "cam", Steered: true, Insist: true})
 			b.Receive(b.now, b.now, id, control.AppendJSON(nil, control.KindStanding, control.Standing{Partner: partner}))
 		}
-		if _, no := b.offer(session.Request{Role: session.Watch, Camera: "cam"}); no.Reason == session.NoCamera != tc.missing {
+		if _, no := b.offer(session.Request{Role: session.Watch, Camera: "cam"}); no.Reason == session.NotKnown != tc.missing || no.Reason == session.NoCamera {
 			t.Errorf("%s: a plain player is told %+v", tc.rule, no)
 		}
 	}

@@ -29,11 +29,14 @@ const (
 	rollCallFor = 2 * time.Second
 	// arrival is time for a viewer that has found this relay to start on it.
 	arrival = time.Second
+	// callFor is time for a camera to come, and for the player that was turned away to ask again.
+	callFor = 10 * time.Second
 )
 
 // pleading is a camera's part in that.
 type pleading struct {
-	pleadedAt units.Instant // where its publisher stands by
+	pleadedAt   units.Instant // where its publisher stands by
+	calledUntil units.Instant // it is wanted for a player that has no session
 
 	plea            control.Plea
 	pleaSince       units.Instant // when its repeats began
@@ -179,6 +182,9 @@ func (c *camera) forlorn(now units.Instant) bool {
 
 // viewers returns how many are known to want the camera from this relay, here or on those that pull it.
 func (c *camera) viewers(now units.Instant) (n int) {
+	if now < c.calledUntil {
+		n++
+	}
 	for _, w := range c.watchers {
 		if silent := now.Sub(w.heard); silent < unseatAfter/3 || !w.steered && silent < plainSilence {
 			n++
@@ -202,9 +208,17 @@ func (c *camera) pulls(now units.Instant, relay session.Address) bool {
 	return slices.ContainsFunc(c.upstreams, func(u *upstream) bool { return u.relay == relay && u.heard != 0 && now.Sub(u.heard) < pullTimeout })
 }
 
-// OnlyAt reports whether a camera's video can now be had from no relay but that one, and whether no plea could call it away.
-func (r *Relay) OnlyAt(now units.Instant, name string, relay session.Address) (only, rooted bool) {
+// Summon reports whether a camera's video can now be had from no relay but that one. If so, the
+// camera is sought and called here for a while, as it would be for a viewer who waited.
+func (r *Relay) Summon(now units.Instant, name string, from session.Address) (awaited bool) {
 	location, _ := r.cluster.Locate(name)
-	c := r.cameras[name]
-	return location.Relay == relay && (c == nil || !c.flowing(now)), location.Stock
+	if c := r.cameras[name]; location.Relay != from || c != nil && c.flowing(now) {
+		return false
+	}
+	if !location.Stock {
+		c := r.camera(now, name)
+		c.calledUntil, c.soughtUntil = now.Add(callFor), now.Add(callFor)
+		c.reviewIfUnsupplied(now)
+	}
+	return true
 }

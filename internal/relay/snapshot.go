@@ -47,6 +47,8 @@ type Snapshot struct {
 	// Astray are the peers that answer but whose cameras the Bus has not told of, and Unreached those that may be beyond a cut.
 	Astray, Unreached []session.Address `json:"-"`
 	Unfit             []Unfit           `json:"-"`
+
+	Standings map[session.Address]presence.Standing `json:"-"` // of the other relays, past and present
 }
 
 // Unfit is a publisher whose video cannot be shown, and which cannot be told so.
@@ -89,7 +91,7 @@ func (r *Relay) Snapshot(now units.Instant) Snapshot {
 	s := Snapshot{
 		Load: r.Load(), Isolated: r.cluster.Isolated(now) && !r.shrunk(now), Lag: r.lag.recent(now),
 		Skew: r.beat.Offset(), Counts: r.counts, Peers: r.cluster.Loads(now), Unheard: r.cluster.Unheard(now),
-		Astray: r.untold(now), Unreached: r.unreached(now),
+		Astray: r.untold(now), Unreached: r.unreached(now), Standings: r.cluster.Standings(),
 	}
 	for _, c := range r.camerasByName() {
 		if p := c.publisher(); p != nil && p.ingest != nil {

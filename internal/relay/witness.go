@@ -67,9 +67,12 @@ func (r *Relay) unsettled(now units.Instant) bool {
 	return r.draining() || now.Sub(r.cluster.UnsettledAt()) < expectedFor
 }
 
-// Witnesses returns the peers to ask before a camera is said to be missing: those that are heard, and those that are taken for dead.
+// Witnesses returns the relays to ask before a camera is said to be missing. One that is
+// taken for dead may have just woken or started, which the relay would find only at its next dial.
 func (r *Relay) Witnesses(now units.Instant) []session.Address {
-	return append(r.takenForDead(now), r.heardPeers(now)...)
+	relays := slices.Concat(r.members(now), r.unreached(now), r.heardPeers(now))
+	slices.Sort(relays)
+	return slices.Compact(relays)
 }
 
 func (r *Relay) heardPeers(now units.Instant) (relays []session.Address) {

@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"encoding/json"
 	"maps"
 	"net/http"
 	"net/url"
@@ -29,28 +28,32 @@ type canvass struct {
 
 // canvassing is one round of it, which is replaced and never changed.
 type canvassing struct {
-	said map[session.Address][]string
-	mute []session.Address // those that did not answer
+	began time.Time
+	said  map[session.Address][]string
+	mute  []session.Address // those that did not answer
 	// about is those cameras, this relay's own, and those that any expected. One that has moved since is among them.
 	about relay.Catalogue
 	// before is what was about in the round before, if some peer is mute. A camera may be fleeing that one, with no standby yet.
 	before relay.Catalogue
 }
 
-// withoutBus corrects a catalogue that NATS is not keeping true, and returns the peers that could not be asked.
-func (s *Server) withoutBus(o relay.Outlook) (relay.Catalogue, []session.Address) {
+// withoutBus corrects an outlook that NATS is not keeping true. Its Unreached gain the peers that could not be asked.
+func (s *Server) withoutBus(o relay.Outlook) relay.Outlook {
 	if !o.Isolated && len(o.Astray)+len(o.Doubted)+len(o.Heirs) == 0 {
-		return o.Catalogue, nil
+		return o
 	}
 	c := s.canvassed(o.Isolated, len(o.Astray) > 0, union(nil, slices.Concat(o.Astray, o.Doubted, o.Heirs)), o.Unreached)
+	o.Unreached, o.Census = union(slices.Clone(o.Unreached), c.mute), o.Census.Answered(slices.Collect(maps.Keys(c.said)), time.Since(c.began))
 	if o.Isolated {
 		// What is believed of one that is mute as well is as old as the loss of the Bus. The list names it as unreached.
-		return o.Without(o.Unwatched).Corrected(s.addrs.URL, c.said).With(c.about).With(c.before), c.mute
+		o.Catalogue = o.Without(o.Unwatched).Corrected(s.addrs.URL, c.said).With(c.about).With(c.before)
+		return o
 	}
 	// The Bus may have newer word of the others than the canvass, which therefore only adds to it.
 	astray := maps.Clone(c.said)
 	maps.DeleteFunc(astray, func(peer session.Address, _ []string) bool { return !slices.Contains(o.Astray, peer) })
-	return o.Corrected(s.addrs.URL, astray).With(c.about), c.mute
+	o.Catalogue = o.Corrected(s.addrs.URL, astray).With(c.about)
+	return o
 }
 
 // canvassed returns the canvass, which it repeats if it is old or has left out a peer that is astray. One of them may be deaf to the Bus.
@@ -84,7 +87,7 @@ func (s *Server) canvassed(isolated, deaf bool, astray, unreached []session.Addr
 // canvassOf asks peers for their cameras, and the rest only for those that are idle.
 func (s *Server) canvassOf(peers, rest []session.Address) canvassing {
 	own, _ := s.testimony.take(s)
-	c := canvassing{said: map[session.Address][]string{}}
+	c := canvassing{began: time.Now(), said: map[session.Address][]string{}}
 	all := s.askForCameras(s.life, union(slices.Clone(peers), rest))
 	for peer, said := range all {
 		if slices.Contains(peers, peer) {
@@ -119,10 +122,8 @@ func (s *Server) askForCameras(ctx context.Context, peers []session.Address) map
 	var asking sync.WaitGroup
 	for _, peer := range peers {
 		asking.Go(func() {
-			var answer json.RawMessage
 			var t relay.Testimony
-			if s.askPeer(ctx, peer, "/peer/cameras", url.Values{"expected": {"1"}}, &answer) != nil ||
-				json.Unmarshal(answer, &t) != nil && json.Unmarshal(answer, &t.Here) != nil { // an older relay gives only the names
+			if s.askPeer(ctx, peer, "/peer/cameras", url.Values{"expected": {"1"}}, &t) != nil {
 				return
 			}
 			mu.Lock()
@@ -134,13 +135,10 @@ func (s *Server) askForCameras(ctx context.Context, peers []session.Address) map
 	return said
 }
 
-func (s *Server) ownCameras(_ context.Context, parameters url.Values) (any, *problem) {
+func (s *Server) ownCameras(context.Context, url.Values) (any, *problem) {
 	own, err := s.testimony.take(s)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, refuse(http.StatusServiceUnavailable, "the relay is stuck, or has stopped")
-	case !parameters.Has("expected"):
-		return own.Here, nil
 	}
 	return own, nil
 }

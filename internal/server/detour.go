@@ -19,8 +19,6 @@ const (
 	// A client that is back within detourFor may have found nobody where it was sent.
 	detourFor   = time.Minute
 	mostDetours = 4096
-	// A player that is kept calls the camera within callFor, unless it has left or the camera is held where it is.
-	callFor = 10 * time.Second
 	// What was seen of a peer stands for lookFor, however many clients come back.
 	lookFor = time.Second
 )
@@ -52,22 +50,13 @@ func (s *Server) leadsNowhere(r *http.Request, l *loop, want session.Request, to
 	if !d.note(key, time.Now()) || d.lookAt(to, func() bool { return s.look(to) == whip.Relay })() {
 		return false
 	}
-	var only, rooted bool
-	l.endpoint.Do(r.Context(), func(now units.Instant) { only, rooted = l.relay.OnlyAt(now, want.Camera, to) })
-	return d.keeps(key, time.Now(), only && want.Role == session.Watch, rooted)
-}
-
-// keeps has the last word on a client that has come back. It may be dark here, unless the camera comes.
-func (d *detours) keeps(key detour, now time.Time, dark, rooted bool) bool {
+	// A player is kept only once there is video for it. Until then its redirect may yet work.
+	var awaited bool
+	if want.Role == session.Watch && l.endpoint.Do(r.Context(), func(now units.Instant) { awaited = l.relay.Summon(now, want.Camera, to) }) != nil || awaited {
+		return false
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if dark { // one is enough to call the camera
-		anybody := detour{role: key.role, camera: key.camera, to: key.to}
-		if at, called := d.given[anybody]; called && now.Sub(at) < callFor || rooted {
-			return false
-		}
-		d.given[anybody] = now // in the place of the key
-	}
 	delete(d.given, key)
 	return true
 }

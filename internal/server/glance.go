@@ -71,7 +71,7 @@ func wholeOutlook(loops []relay.Outlook) (w relay.Outlook) {
 	var parts []relay.Catalogue
 	for _, l := range loops {
 		parts, w.Isolated = append(parts, l.Catalogue), w.Isolated || l.Isolated
-		w.Unwatched = union(w.Unwatched, l.Unwatched)
+		w.Unwatched, w.Census = union(w.Unwatched, l.Unwatched), w.Census.Plus(l.Census)
 		w.Relays, w.Heirs = union(w.Relays, l.Relays), union(w.Heirs, l.Heirs)
 		w.Astray, w.Doubted, w.Unreached = union(w.Astray, l.Astray), union(w.Doubted, l.Doubted), union(w.Unreached, l.Unreached)
 	}
@@ -87,15 +87,16 @@ func (s *Server) cameras(w http.ResponseWriter, r *http.Request) *problem {
 	if no != nil {
 		return no
 	}
+	asked := time.Now()
 	outlook, err := s.outlook.take(s)
 	if err != nil {
 		return refuse(http.StatusServiceUnavailable, "the relay is stuck, or has stopped; ask another")
 	}
-	catalogue, mute := s.withoutBus(outlook)
+	outlook = s.withoutBus(outlook)
 	query := r.URL.Query()
 	find, found := strings.ToLower(query.Get("find")), 0
 	limit, noLimit := strconv.Atoi(query.Get("limit"))
-	listings := catalogue.List(func(name string) bool {
+	listings := outlook.List(func(name string) bool {
 		if (noLimit != nil || found < limit) && strings.Contains(strings.ToLower(name), find) && pass.MayWatch(name) {
 			found++
 			return true
@@ -107,8 +108,13 @@ func (s *Server) cameras(w http.ResponseWriter, r *http.Request) *problem {
 			listings[i].Relays = []session.Address{calledAs(r)}
 		}
 	}
-	answer := map[string]any{"cameras": listings}
-	if unreached := s.strangers.without(union(slices.Clone(outlook.Unreached), mute)); len(unreached) > 0 {
+	answer := map[string]any{
+		"cameras": listings, "complete": outlook.Census.Complete(), "age_ms": (outlook.Census.Age + s.outlook.goodFor + time.Since(asked)).Milliseconds(),
+	}
+	if len(pass.Watch) == 0 {
+		answer["may_watch"] = false
+	}
+	if unreached := s.strangers.without(union(slices.Clone(outlook.Unreached), outlook.Census.Unaccounted)); len(unreached) > 0 {
 		answer["unreached"] = unreached
 	}
 	reply(w, http.StatusOK, answer)

@@ -25,7 +25,7 @@ func TestACameraWithNoVideoIsNotListedForStandingByOnARelayThatIsOffTheBus(t *te
 	s.sample.Store(&sample{})
 	later := time.Now().Add(time.Hour) // so that no loop is asked
 	s.testimony.at, s.roll.at, s.roll.answer = later, later, []session.Address{"http://deaf", "http://heard"}
-	catalogue, _ := s.withoutBus(relay.Outlook{Astray: []session.Address{"http://deaf"}})
+	catalogue := s.withoutBus(relay.Outlook{Astray: []session.Address{"http://deaf"}})
 	if listed := catalogue.List(func(string) bool { return true }); len(listed) != 1 || listed[0].Name != "moving" {
 		t.Errorf("the list is %v", listed)
 	}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -12,7 +13,7 @@ import (
 )
 
 const (
-	// lastCallPatience is how long a 404 waits for a peer that is silent.
+	// lastCallPatience is how long an offer for a missing camera waits for a peer that is silent.
 	lastCallPatience = 500 * time.Millisecond
 	// An answer is shared for lastCallEvery. That bounds what a flood of offers for missing cameras can cost the
 	// peers. In a large cluster the calls are further apart, by lastCallEach for each peer, up to lastCallPatience.
@@ -27,23 +28,34 @@ type lastCall struct {
 	expected map[session.Address][]string
 }
 
-// turnsUp reports whether some relay has a camera that a loop takes for missing, or expects it, and if so tells the loop.
-func (s *Server) turnsUp(ctx context.Context, l *loop, camera string) bool {
+// confirmMissing asks every relay for a camera that a loop takes for missing, and returns the loop's last word.
+// That is nil if some relay has the camera or expects it, and the offer may then be made again.
+func (s *Server) confirmMissing(ctx context.Context, l *loop, camera string) *session.Refusal {
+	stuck := &session.Refusal{Reason: session.Busy, Detail: "the relay is stuck, or has stopped; ask another"}
 	var peers []session.Address
-	if !s.config.clustered() || l.endpoint.Do(ctx, func(now units.Instant) { peers = l.relay.Witnesses(now) }) != nil {
-		return false
+	if l.endpoint.Do(ctx, func(now units.Instant) { peers = l.relay.Witnesses(now) }) != nil {
+		return stuck
 	}
 	said, expected := s.lastCalled(peers)
-	for peer, t := range said {
+	verdict := func(now units.Instant) *session.Refusal {
+		return l.relay.RefuseMissing(now, camera, slices.Collect(maps.Keys(said)))
+	}
+	for peer, t := range said { // a fleet's names are searched here, since a loop's time is for video
 		if here := slices.Contains(t.Here, camera); here || slices.Contains(expected[peer], camera) {
-			return l.endpoint.Do(ctx, func(now units.Instant) {
+			verdict = func(now units.Instant) *session.Refusal {
 				if l.relay.Witnessed(now, camera); here {
 					l.relay.Sighted(now, peer)
 				}
-			}) == nil
+				return nil
+			}
+			break
 		}
 	}
-	return false
+	var refusal *session.Refusal
+	if l.endpoint.Do(ctx, func(now units.Instant) { refusal = verdict(now) }) != nil {
+		return stuck
+	}
+	return refusal
 }
 
 // lastCalled asks them, unless others have since it began to wait.

@@ -45,11 +45,14 @@ func (s *Server) offer(role session.Role) handler {
 				want.Insist = true
 				id, answer, refusal = e.Accept(r.Context(), want, offer)
 			}
-			missing = role == session.Watch && refusal != nil && refusal.Reason == session.NoCamera
+			missing = role == session.Watch && refusal != nil && (refusal.Reason == session.NoCamera || refusal.Reason == session.NotKnown)
 			return id, refusal
 		}
 		key, no := s.enrol(w, r, &accepted, admit)
-		if missing && s.turnsUp(r.Context(), accepted.carrier, want.Camera) { // which takes a while, and so holds no place of its token's
+		if missing && s.config.clustered() { // asking takes a while, and so holds no place of its token's
+			if refusal := s.confirmMissing(r.Context(), accepted.carrier, want.Camera); refusal != nil {
+				return turnAway(w, r, want, *refusal)
+			}
 			key, no = s.enrol(w, r, &accepted, admit)
 		}
 		if no != nil {

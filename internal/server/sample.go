@@ -71,7 +71,7 @@ func (s *Server) tellOfUnfit(told map[relay.Unfit]bool, loops []loopSample) map[
 
 // whole makes one relay of its loops. It has the troubles of any of them.
 func whole(loops []loopSample) relay.Snapshot {
-	w, peers := relay.Snapshot{Skew: loops[0].Skew}, map[session.Address]relay.Load{}
+	w, peers := relay.Snapshot{Skew: loops[0].Skew, Standings: loops[0].Standings}, map[session.Address]relay.Load{}
 	for _, l := range loops {
 		w.Load, w.Isolated, w.Lag = addLoad(w.Load, l.Load), w.Isolated || l.Isolated, max(w.Lag, l.Lag)
 		w.Sources, w.Unheard = append(w.Sources, l.Sources...), append(w.Unheard, l.Unheard...)

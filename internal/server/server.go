@@ -132,6 +132,10 @@ func (s *Server) open() (err error) {
 	s.strangers.first.Lock()
 	s.goroutines.Go(s.findStrangers)
 	s.began = time.Now()
+	if s.config.clustered() {
+		s.setJoining(true)
+		s.goroutines.Go(s.gossip)
+	}
 	if err := cmp.Or(s.servePublic(public), s.serveAdmin()); err != nil {
 		return err
 	}

@@ -148,7 +148,7 @@ func TestACameraOnAPeerThatIsTakenForDeadGetsNo404(t *testing.T) {
 		return call("POST", home.url+"/whep/"+camera+"?insist=1", bearer, offer("player")).StatusCode
 	}
 	time.Sleep(6 * time.Second) // by when it is gone from the Bus
-	eventually(t, "its camera is missing", func() bool { return status("drone") == http.StatusNotFound })
+	eventually(t, "it cannot tell of its camera", func() bool { return status("drone") == http.StatusServiceUnavailable })
 	time.Sleep(150 * time.Millisecond) // for so long an answer is shared
 	paused.Store(false)
 	if got := status("drone"); got != http.StatusCreated {

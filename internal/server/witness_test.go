@@ -50,7 +50,7 @@ func mislead(c *server.Config, instead func(message []byte) [][]byte) {
 	}
 }
 
-// deserted is the relay that a camera seems to have left. It says that it has none, in the words of an older version.
+// deserted is the relay that a camera seems to have left. It says that it has none.
 type deserted struct {
 	url   atomic.Value
 	asked atomic.Int32
@@ -61,7 +61,7 @@ func (d *deserted) RoundTrip(r *http.Request) (*http.Response, error) {
 		return http.DefaultTransport.RoundTrip(r)
 	}
 	d.asked.Add(1)
-	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader("[]")), Request: r}, nil
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(`{"here": []}`)), Request: r}, nil
 }
 
 func (f *firm) playerGets(r relay, camera string) int {
@@ -220,9 +220,6 @@ func TestAStandbyDoesNotListACameraThatSendsNoVideo(t *testing.T) {
 
 // A relay that is dead, with a camera that has ended, sends the others just the same: nothing.
 func TestACameraThatIsWhollyBeyondACutGetsNo404(t *testing.T) {
-	if testkit.KnownBug(t, `nobody is publishing`) {
-		return
-	}
 	f := newFirm(t)
 	far := f.lone()
 	f.publish(far, "drone", footage.Pipeline())

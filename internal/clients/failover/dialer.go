@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -25,6 +26,8 @@ const (
 	// A join that one relay has refused more often than this may have long to wait, and
 	// goes on at the pace of one offer at a time, however many relays there are.
 	hopefulRefusals = 4
+	// denialPatience is how long a join that all others deny waits for a given relay that is silent.
+	denialPatience = 3 * time.Second
 	// standbyTimeout is how long the dial for a standby may take.
 	standbyTimeout = 3 * time.Second
 	// A relay is shunned for twice as long each time.
@@ -54,6 +57,7 @@ type candidate struct {
 	enlisted  bool // it was learnt from a roster
 	served    bool // a session to it has opened
 	missing   bool // it has failed since a session to it last opened
+	denied    bool // the token, in this race
 }
 
 // failed returns when a relay that is still shunned last failed, or else zero.
@@ -84,7 +88,8 @@ type dialer struct {
 	enlisted int // how much of that is for rosters
 	pending  []pending
 	refusal  *session.Refusal
-	denier   *candidate // the last to deny the token, since a session opened
+	denier   *candidate    // the last to deny the token, since a session opened
+	deniedAt units.Instant // when the denials of this race began, with no other answer since
 	stopped  bool
 	began    units.Instant // the first dial
 	// joining is true until the first session is active. Till then a relay may
@@ -265,9 +270,9 @@ func (d *dialer) dialling(now units.Instant) bool {
 // settled ends a race. Dials under way may yet serve as the standby.
 func (d *dialer) settled() {
 	d.joining, d.turnedAway, d.heard, d.slowed, d.raced, d.nextDial, d.jam.wait = false, false, false, false, 0, 0, leastWait
-	d.sentOn = false
+	d.sentOn, d.deniedAt = false, 0
 	for _, c := range d.order {
-		c.dialled, c.notBefore, c.refusals = 0, 0, 0
+		c.dialled, c.notBefore, c.refusals, c.denied = 0, 0, 0, false
 	}
 }
 
@@ -348,10 +353,14 @@ func (d *dialer) refused(now units.Instant, id session.ID, why session.Refusal) 
 		return
 	}
 	if why.Reason == session.Denied {
-		if (!d.joining || d.sentOn) && !c.served && (d.denier == nil || d.denier == c) {
-			why.Reason = session.Busy // others have taken the token, so this one may have the wrong key
+		c.denied, d.deniedAt = true, cmp.Or(d.deniedAt, now)
+		taken := (!d.joining || d.sentOn) && (d.denier == nil || d.denier == c)
+		if !c.served && (taken || d.awaitsGiven(now)) {
+			why.Reason = session.Busy // others have taken the token, or yet may, so this one may have the wrong key
 		}
 		d.denier = c
+	} else if why.Reason != session.Unreachable {
+		d.deniedAt = 0
 	}
 	c.notBefore = now.Add(min(afterRefusal<<min(c.refusals, 8), slowestHedge))
 	c.refusals++
@@ -376,6 +385,11 @@ func (d *dialer) refused(now units.Instant, id session.ID, why session.Refusal) 
 	if !d.joining {
 		d.shun(now, c.relay)
 	}
+}
+
+// awaitsGiven reports whether a join that has been denied is still to hear from some relay that it was given.
+func (d *dialer) awaitsGiven(now units.Instant) bool {
+	return d.joining && now.Sub(d.deniedAt) < denialPatience && slices.ContainsFunc(d.order, func(c *candidate) bool { return c.given && !c.denied })
 }
 
 // follow makes relay the next to be dialled. Hedges to others are given up:

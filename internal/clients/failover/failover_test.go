@@ -168,8 +168,12 @@ func TestAJoinIsStillAJoinAfterARedirect(t *testing.T) {
 
 func TestABadTokenIsNotTriedAgain(t *testing.T) {
 	w := newWorld(50 * ms)
-	w.refusals[relays[0]] = session.Refusal{Reason: session.Denied}
-	if w.run(10 * time.Second); len(w.dials) != 1 || w.Refusal() == nil {
+	for _, relay := range relays {
+		w.refusals[relay] = session.Refusal{Reason: session.Denied}
+	}
+	w.run(10 * time.Second)
+	eachOnce := slices.EqualFunc(w.dials, relays, func(d dial, relay session.Address) bool { return d.relay == relay })
+	if !eachOnce || w.Refusal().Reason != session.Denied {
 		t.Errorf("%d dials, and the refusal is %v", len(w.dials), w.Refusal())
 	}
 }

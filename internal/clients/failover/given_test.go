@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
@@ -70,11 +69,19 @@ func TestAJoinThatIsSentToARelayWithTheWrongKeyGoesElsewhere(t *testing.T) {
 	}
 }
 
-// It is refused just as a bad token is, which must not be tried again.
-func TestAJoinOutlivesOneGivenRelayWithTheWrongKey(t *testing.T) {
-	if testkit.KnownBug(t, `it gave up`) {
-		return
+func TestABadTokenEndsAJoinThoughAGivenRelayIsDead(t *testing.T) {
+	w := newWorld(50 * ms)
+	for _, relay := range relays {
+		w.refusals[relay] = session.Refusal{Reason: session.Denied}
 	}
+	w.dead[relays[1]] = true
+	if w.run(denialPatience + 2*time.Second); w.Refusal().Reason != session.Denied {
+		t.Errorf("it goes on: %+v", w.Refusal())
+	}
+}
+
+// It is refused just as a bad token is.
+func TestAJoinOutlivesOneGivenRelayWithTheWrongKey(t *testing.T) {
 	w := newWorld(50 * ms)
 	w.refusals[w.dialer.order[0].relay] = session.Refusal{Reason: session.Denied}
 	if w.run(3 * time.Second); w.Active == nil {

@@ -78,6 +78,18 @@ func (d *directory) Locate(camera string) (Location, bool) {
 	return location, ok
 }
 
+// Holds reports whether a peer has the best claim on any camera that is sending.
+func (c *Cluster) Holds(relay session.Address) bool {
+	if p := c.byAddress[relay]; p != nil {
+		for camera, claim := range p.claims {
+			if _, moved := c.own[camera]; !claim.Dry && !moved && c.locations[camera].Relay == relay {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // Cameras returns the names of the cluster's cameras, in order. Those of a peer
 // that is gone are among them, since it may have lost only the Bus.
 func (c *Cluster) Cameras() []string {
@@ -92,6 +104,9 @@ func (d *directory) roster() []Claim {
 
 func (c *Cluster) learn(now units.Instant, p *peer, a announcement) {
 	before := p.claims
+	if a.Roster || a.Cameras == 0 {
+		p.listedAt = now
+	}
 	if a.Roster {
 		p.claims, p.rostered, p.lapsed = make(map[string]Claim, len(a.Claims)), true, false
 		// What comes first after a cut may have waited in a socket since it began.

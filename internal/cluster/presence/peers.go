@@ -22,6 +22,7 @@ type peer struct {
 	heardAt  units.Instant
 	heardOn  time.Duration // heardAt, by peers.busTime
 	backAt   units.Instant // when it last stopped being gone
+	listedAt units.Instant // when it last told of all its cameras
 	gone     bool
 	seed     bool
 	rostered bool
@@ -34,9 +35,9 @@ type peer struct {
 func (p *peer) usable() bool { return p.Ready && !p.Draining && !p.gone }
 
 type peers struct {
+	members
 	byAddress map[session.Address]*peer
 	list      []*peer // by address
-	vanished  []vanished
 	seeded    bool
 	version   uint64
 	lastHeard units.Instant
@@ -47,9 +48,11 @@ type peers struct {
 
 func newPeers(self session.Address, seeds []session.Address) peers {
 	ps := peers{byAddress: map[session.Address]*peer{}, seeded: len(seeds) > 0}
+	ps.records = map[session.Address]membership{}
 	for _, seed := range seeds {
 		if seed != self && ps.byAddress[seed] == nil {
 			ps.add(seed).seed = true
+			ps.note(seed, membership{Member, onlyNamed})
 		}
 	}
 	return ps
@@ -68,13 +71,14 @@ func (ps *peers) add(address session.Address) *peer {
 func (ps *peers) heard(now units.Instant, load Load) *peer {
 	ps.busTime += min(now.Sub(ps.lastHeard), ps.beat())
 	ps.lastHeard = now
-	p := ps.byAddress[load.Address]
+	p, before := ps.byAddress[load.Address], ps.Standing(load.Address)
+	ps.note(load.Address, membership{standingOf(load), now})
 	if p == nil {
 		if len(ps.list) == maxPeers {
 			return nil
 		}
 		p = ps.add(load.Address)
-		p.outdated, p.backAt = ps.reappears(load.Address), now
+		p.outdated, p.backAt = before == Member || before == Removed, now
 	}
 	if p.gone {
 		p.backAt = now
@@ -114,7 +118,6 @@ func (c *Cluster) expire(now units.Instant) {
 		c.version++
 		if !p.seed {
 			delete(c.byAddress, p.Address)
-			c.noteVanished(now, p)
 		}
 	}
 	c.list = slices.DeleteFunc(c.list, func(p *peer) bool { return c.byAddress[p.Address] == nil })
@@ -184,6 +187,14 @@ func (ps *peers) Outdated(relay session.Address) bool {
 func (ps *peers) HeardAt(relay session.Address) units.Instant {
 	if p := ps.byAddress[relay]; p != nil {
 		return p.heardAt
+	}
+	return 0
+}
+
+// ListedAt returns when a peer last told of all its cameras, or zero. Word of one that began since may have been lost.
+func (ps *peers) ListedAt(relay session.Address) units.Instant {
+	if p := ps.byAddress[relay]; p != nil {
+		return p.listedAt
 	}
 	return 0
 }

@@ -69,6 +69,7 @@ const (
 	NoCamera                  // 404: nobody is publishing that camera
 	Busy                      // 503: full, behind, starting or draining
 	Denied                    // other 4xx: a bad token or offer; retrying cannot help
+	NotKnown                  // 503: the camera may be on a relay that does not answer
 )
 
 // ReasonOf returns the reason behind an HTTP status, whether a relay's or a proxy's.

@@ -1,0 +1,159 @@
+package server
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/cluster/presence"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/relay"
+	"github.com/steadycast/steadycast/internal/server/overview"
+	"github.com/steadycast/steadycast/internal/transport"
+	"github.com/steadycast/steadycast/internal/transport/whip"
+)
+
+// A silent member cannot speak for itself. So relays pass on what they know of who belongs, by HTTP, which needs no NATS.
+
+const (
+	// A relay fetches one peer's records every gossipEvery, and looks for its first peer every joinEvery.
+	gossipEvery, joinEvery = 2 * time.Second, 100 * time.Millisecond
+	// removeScope is that of the credential with which a relay passes on an operator's removal.
+	removeScope = "remove"
+)
+
+// gossip learns the members from every peer that answers, and then keeps up with one at a time.
+func (s *Server) gossip() {
+	var busMissedAt time.Time
+	for wait := joinEvery; ; {
+		select {
+		case <-time.After(wait):
+		case <-s.life.Done():
+			return
+		}
+		var peers []session.Address
+		var caughtUp, acquainted bool
+		first := s.loops[0]
+		if first.endpoint.Do(s.life, func(now units.Instant) {
+			peers, caughtUp, acquainted = first.relay.Reachable(now), first.relay.CaughtUp(), len(first.relay.Peers()) > 0
+		}) != nil {
+			return
+		}
+		// A route names some other relay, and any number may be on a NATS that cannot be reached.
+		if len(s.config.BusRoutes) > 0 || !first.bus.Stats().Connected {
+			busMissedAt = time.Now()
+		}
+		switch {
+		case wait == gossipEvery && len(peers) > 0:
+			s.fetchRecords(peers[rand.IntN(len(peers))])
+		case wait == joinEvery && caughtUp && (acquainted || time.Since(busMissedAt) > gossipEvery):
+			eachAtOnce(peers, func(_ int, peer session.Address) { s.fetchRecords(peer) })
+			s.setJoining(false)
+			wait = gossipEvery
+		}
+	}
+}
+
+func (s *Server) setJoining(joining bool) {
+	ask(s.life, s, func(r *relay.Relay, _ units.Instant) bool { r.SetJoining(joining); return true })
+}
+
+func eachAtOnce(peers []session.Address, f func(int, session.Address)) {
+	var running sync.WaitGroup
+	for i, peer := range peers {
+		running.Go(func() { f(i, peer) })
+	}
+	running.Wait()
+}
+
+func (s *Server) fetchRecords(peer session.Address) {
+	var records []presence.Record
+	asked, parameters := transport.Now(), url.Values{}
+	if ready, _ := s.ready.take(s); ready {
+		parameters.Set("from", string(s.addrs.URL))
+	}
+	if s.askPeer(s.life, peer, "/peer/members", parameters, &records) == nil {
+		s.mergeRecords(s.life, asked, records...)
+	}
+}
+
+func (s *Server) mergeRecords(ctx context.Context, asked units.Instant, records ...presence.Record) *problem {
+	if _, err := ask(ctx, s, func(r *relay.Relay, now units.Instant) bool { r.MergeRecords(now, asked, records); return true }); err != nil {
+		return refuse(http.StatusServiceUnavailable, "the relay is stuck, or has stopped; ask another")
+	}
+	return nil
+}
+
+func (s *Server) ownRecords(ctx context.Context, parameters url.Values) (any, *problem) {
+	// One that had left is back, which without NATS nothing else would tell.
+	if from := session.Address(parameters.Get("from")); s.sample.Load().snapshot.Standings[from] != "" {
+		s.mergeRecords(ctx, transport.Now(), presence.Record{Address: from, Standing: presence.Member, AgeMs: peerPatience.Milliseconds()})
+	}
+	var records []presence.Record
+	first := s.loops[0]
+	if first.endpoint.Do(ctx, func(now units.Instant) { records = first.relay.Records(now) }) != nil {
+		return nil, refuse(http.StatusServiceUnavailable, "the relay is stuck, or has stopped")
+	}
+	return records, nil
+}
+
+// removeRelay ends the membership of a relay that does not answer, here and on every peer.
+func (s *Server) removeRelay(ctx context.Context, parameters url.Values) (any, *problem) {
+	address, err := whip.ParseAddress(parameters.Get("relay"))
+	if err != nil {
+		return nil, refuse(http.StatusBadRequest, "give relay= an address from /api/cluster: %v", err)
+	}
+	standings := s.sample.Load().snapshot.Standings
+	if address != s.addrs.URL && standings[address] == "" { // or the cluster's credential would go wherever an operator said
+		return nil, refuse(http.StatusNotFound, "no such relay is known; give relay= an address from /api/cluster")
+	}
+	if s.isAlive(ctx, address) {
+		return nil, refuse(http.StatusConflict, "%s is still heard from; to retire it, send it SIGTERM", address)
+	}
+	passed := url.Values{"relay": {string(address)}}
+	if _, no := s.removeHere(ctx, passed); no != nil {
+		return nil, no
+	}
+	untold := slices.DeleteFunc(slices.Sorted(maps.Keys(standings)), func(peer session.Address) bool {
+		return peer == address || standings[peer] != presence.Member
+	})
+	ctx, cancel := context.WithTimeout(ctx, peerPatience)
+	defer cancel()
+	eachAtOnce(untold, func(i int, peer session.Address) {
+		if s.vet(ctx, peer) != nil {
+			return
+		}
+		status, _, _ := s.peers.PassOn(ctx, peer, http.MethodDelete, "/peer/members?"+passed.Encode(), s.config.Secret.Credential(removeScope, time.Now()))
+		if status == http.StatusOK {
+			untold[i] = ""
+		}
+	})
+	untold = slices.DeleteFunc(untold, func(peer session.Address) bool { return peer == "" })
+	return map[string]any{"removed": address, "untold": append([]session.Address{}, untold...)}, nil
+}
+
+// isAlive reports whether a relay is this one, is heard, or answers by that name.
+func (s *Server) isAlive(ctx context.Context, address session.Address) bool {
+	var report overview.Report
+	return address == s.addrs.URL || lists(s.sample.Load().snapshot.Peers, address) ||
+		s.askPeer(ctx, address, "/peer/report", url.Values{"limit": {"0"}}, &report) == nil && report.Relay.Address == address
+}
+
+func (s *Server) removeHere(ctx context.Context, parameters url.Values) (any, *problem) {
+	address := session.Address(parameters.Get("relay"))
+	s.log.Info("an operator has removed a relay", "relay", address)
+	return struct{}{}, s.mergeRecords(ctx, transport.Now(), presence.Record{Address: address, Standing: presence.Removed})
+}
+
+func (s *Server) removeForPeer(w http.ResponseWriter, r *http.Request) *problem {
+	if no := s.door.checkPeer(r, removeScope); no != nil {
+		return no
+	}
+	return query(s.removeHere).serve(w, r)
+}

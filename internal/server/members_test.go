@@ -1,0 +1,117 @@
+package server_test
+
+import (
+	"errors"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/protocol/token"
+	"github.com/steadycast/steadycast/internal/server"
+	"github.com/steadycast/steadycast/lab/footage"
+)
+
+// isSure reports whether a relay denies a camera that nobody publishes, and calls its list complete.
+func (f *firm) isSure(r relay) bool {
+	_, err := client.Cameras(f.Context(), r.url, f.token(watching("*")))
+	return err == nil && f.playerGets(r, "crane") == http.StatusNotFound
+}
+
+// isUnsure reports whether it says, both ways, that it cannot know.
+func (f *firm) isUnsure(r relay) bool {
+	_, err := client.Cameras(f.Context(), r.url, f.token(watching("*")))
+	got := call("POST", r.url+"/whep/crane", f.token(watching("*")), offer("player"))
+	if got.StatusCode == http.StatusNotFound {
+		f.Fatalf("a player is told %s", got.body)
+	}
+	return errors.Is(err, client.ErrIncomplete) && got.StatusCode == http.StatusServiceUnavailable &&
+		got.Header.Get("Retry-After") != "" && strings.Contains(got.body, "not known")
+}
+
+func TestADeadRelayLeavesAnswersOpenUntilAnOperatorRemovesIt(t *testing.T) {
+	f := newFirm(t)
+	c := server.Config{BusListen: "127.0.0.1:0"}
+	for range 3 {
+		c.BusRoutes = append(c.BusRoutes, f.start(c).Addrs().Bus)
+	}
+	f.awaitCluster()
+	one, two, dead := f.relays[0], f.relays[1], f.relays[2]
+	operator := f.token(token.Grant{Operate: true})
+	remove := func(address, bearer string, want int) {
+		t.Helper()
+		if got := call("DELETE", one.url+"/api/relay?relay="+address, bearer, ""); got.StatusCode != want {
+			t.Errorf("removing %q gets %d, not %d: %s", address, got.StatusCode, want, got.body)
+		}
+	}
+	remove(dead.url, operator, http.StatusConflict)
+	remove(one.url, operator, http.StatusConflict)
+	remove(strings.Replace(one.url, "127.0.0.1", "localhost", 1), operator, http.StatusNotFound)
+	remove("", operator, http.StatusBadRequest)
+
+	dead.Close()
+	eventually(t, "neither knows", func() bool { return f.isUnsure(one) && f.isUnsure(two) })
+	late := f.start(c)
+	eventually(t, "nor does one that never heard it", func() bool { return f.isUnsure(late) })
+
+	remove(dead.url, f.token(watching("*")), http.StatusForbidden)
+	if got := call("DELETE", two.url+"/peer/members?relay="+dead.url, operator, ""); got.StatusCode != http.StatusUnauthorized {
+		t.Errorf("without the cluster's secret, a peer's request gets %d", got.StatusCode)
+	}
+	eventually(t, "it is removed", func() bool {
+		return call("DELETE", one.url+"/api/relay?relay="+dead.url, operator, "").StatusCode == http.StatusOK
+	})
+	c.Peers = []string{dead.url}
+	for _, r := range []relay{one, two, late, f.start(c)} {
+		eventually(t, "each is sure again, and shows four relays", func() bool { return f.isSure(r) && len(f.overview(r).Relays) == 4 })
+	}
+}
+
+func TestARelayThatStartsOutOfReachOfItsBusDeniesNoCamera(t *testing.T) {
+	f := newFirm(t)
+	silent := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+	nowhere := []string{silent.Addr().String()}
+	relays := []relay{f.start(server.Config{NATS: nowhere}), f.start(server.Config{BusListen: "127.0.0.1:0", BusRoutes: nowhere})}
+	defer silent.Close()
+	time.Sleep(time.Second)
+	eventually(t, "neither knows", func() bool { return !slices.ContainsFunc(relays, func(r relay) bool { return !f.isUnsure(r) }) })
+}
+
+// A second player at its address looks like the first, come back from a dead proxy.
+func TestNoPlainPlayerIsKeptWhoseRedirectWouldHaveWorked(t *testing.T) {
+	for name, held := range map[string]bool{"a viewer holds the camera where it is": true, "the camera can come": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newFirm(t)
+			failing := f.proxied()
+			publisher := f.publish(f.relays[0], "drone", footage.Pipeline())
+			eventually(t, "it has a standby", func() bool { return publisher.Stats().Standby != "" })
+			home, other := around(f.relays, publisher.Stats().Relay)
+			f.awaitListed(other, "drone")
+			if held {
+				failing[other.url].Store(true)
+				f.watch(home, "drone", client.WatchConfig{}).awaitVideo()
+			}
+			failing[home.url].Store(true)
+			kept := func() bool {
+				status := f.playerGets(relay{url: "http://" + other.Addrs().HTTP}, "drone")
+				if status != http.StatusTemporaryRedirect && publisher.Stats().Relay != other.url {
+					t.Fatalf("a player gets %d where there is no video for it", status)
+				}
+				return status == http.StatusCreated
+			}
+			if !held {
+				eventually(t, "the camera is called, and a player is then kept", kept)
+				return
+			}
+			for end := time.Now().Add(3 * time.Second); time.Now().Before(end); time.Sleep(200 * time.Millisecond) {
+				if kept() {
+					t.Fatal("the camera left its viewer")
+				}
+			}
+		})
+	}
+}
