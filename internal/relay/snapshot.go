@@ -76,6 +76,8 @@ type ViewerState struct {
 	Remote  netip.AddrPort `json:"remote"`
 	Site    *site.Site     `json:"-"` // or nil; it never changes
 	control.Status
+	// Forgone is how many of the top layers the viewer has not asked for, or the camera does not make.
+	Forgone media.Layer `json:"-"`
 }
 
 // Load returns the relay's load. It is cheap.
@@ -129,12 +131,20 @@ func (r *Relay) Viewers() []ViewerState {
 	for _, c := range r.cameras {
 		for _, w := range c.watchers {
 			if w.seated {
-				viewers = append(viewers, ViewerState{w.id, c.name, w.terms.Remote, r.config.Sites.Find(w.terms.Remote.Addr()), w.status()})
+				viewers = append(viewers, w.viewerState())
 			}
 		}
 	}
 	slices.SortFunc(viewers, func(a, b ViewerState) int { return cmp.Compare(a.Session, b.Session) })
 	return viewers
+}
+
+func (w *watcher) viewerState() ViewerState {
+	status, wanted := w.status(), w.feed.Cap()
+	if status.Why == control.Best && status.Layer != media.NoLayer {
+		wanted = status.Layer
+	}
+	return ViewerState{w.id, w.camera.name, w.terms.Remote, w.r.config.Sites.Find(w.terms.Remote.Addr()), status, media.MaxLayers - 1 - wanted}
 }
 
 // ViewersAt is Viewers for operators. A feed keeps its layer for a while after its camera has fallen silent, but has no picture.

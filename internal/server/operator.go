@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/cluster/presence"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/relay"
 	"github.com/steadycast/steadycast/internal/server/overview"
@@ -74,7 +75,8 @@ func (s *Server) cluster(ctx context.Context, parameters url.Values) (any, *prob
 }
 
 func (s *Server) viewers(ctx context.Context, parameters url.Values) (any, *problem) {
-	return map[string]any{"viewers": s.gather(ctx, parameters).Worst}, nil
+	all := s.gather(ctx, parameters)
+	return map[string]any{"viewers": all.Worst, "total": all.Total}, nil
 }
 
 // gather asks every relay, over HTTP and only now: what operators want costs
@@ -92,31 +94,32 @@ func (s *Server) gather(ctx context.Context, parameters url.Values) overview.Clu
 		}
 		asking.Go(func() {
 			if no := s.askPeer(ctx, peer.Address, "/peer/report", parameters, &reports[i]); no != nil {
-				reports[i] = overview.Report{Relay: overview.Relay{Load: peer, Error: no.Detail}}
+				reports[i] = overview.Report{Relay: overview.Relay{Load: relay.Load{Address: peer.Address}, Error: no.Detail, Retired: own.snapshot.Standings[peer.Address] == presence.Retired}}
 			}
 		})
 	}
 	asking.Wait()
-	// One that said goodbye is asked, since it may be back while NATS is not. But it is not missed.
+	// One that said goodbye is asked, since it may be back while NATS is not. But it is shown only while --peers names it.
 	reports = slices.DeleteFunc(reports, func(r overview.Report) bool {
-		return r.Relay.Error != "" && r.Relay.Draining && !lists(own.snapshot.Peers, r.Relay.Address)
+		return r.Relay.Retired && !slices.Contains(s.namedPeers, r.Relay.Address)
 	})
 	return overview.Merge(append(reports, own.report(filter)), filter.Limit)
 }
 
 // knownPeers returns the relays that are heard, and those whose silence an
-// operator will want to see: named at the start, with another number of loops, or heard before.
+// operator will want to see: members, retired ones, and those with another number of loops.
 func (s *Server) knownPeers() []relay.Load {
 	latest := s.sample.Load()
-	peers := slices.Clone(latest.snapshot.Peers)
-	for _, named := range slices.AppendSeq(slices.Clone(s.namedPeers), maps.Keys(latest.dissenters)) {
-		if named != s.addrs.URL && !lists(peers, named) {
-			peers = append(peers, relay.Load{Address: named})
+	peers, standings := slices.Clone(latest.snapshot.Peers), latest.snapshot.Standings
+	silent := slices.AppendSeq(slices.Clone(s.namedPeers), maps.Keys(latest.dissenters))
+	for address, standing := range standings {
+		if standing == presence.Member || lists(latest.snapshot.Unheard, address) {
+			silent = append(silent, address)
 		}
 	}
-	for _, unheard := range latest.snapshot.Unheard {
-		if !lists(peers, unheard.Address) {
-			peers = append(peers, relay.Load{Address: unheard.Address, Draining: unheard.Draining})
+	for _, address := range silent {
+		if address != s.addrs.URL && standings[address] != presence.Removed && !lists(peers, address) {
+			peers = append(peers, relay.Load{Address: address})
 		}
 	}
 	return peers
@@ -154,7 +157,10 @@ func (s *Server) viewer(ctx context.Context, parameters url.Values) (any, *probl
 	}
 	var viewer overview.Viewer
 	if no := s.askPeer(ctx, on, "/peer/viewer", parameters, &viewer); no != nil {
-		return nil, refuse(http.StatusNotFound, "%s", no.Detail)
+		if no.Reason == session.ReasonOf(http.StatusNotFound) {
+			return nil, refuse(http.StatusNotFound, "%s", no.Detail)
+		}
+		return nil, refuse(http.StatusServiceUnavailable, "%s", no.Detail)
 	}
 	return viewer, nil
 }

@@ -7,6 +7,8 @@ import { linkPlots } from './plots.js';
 const MAX_ROWS = 200;
 
 const drawPlots = linkPlots(byId('plots'), 120_000);
+let shown; // the relays of the last answer, and when it came
+let reach = ''; // what an empty table speaks for, if not the whole cluster
 let chosen; // the viewer whose plots are shown
 
 const sum = (numbers) => numbers.reduce((a, b) => a + b, 0);
@@ -25,16 +27,30 @@ function bar(parts, words) {
 const loadBar = (share, words) => bar([[share, share > 0.85 ? 'bad' : 'accent']], words);
 const layerBar = (counts) => bar(counts.map((count, layer) => [count / sum(counts), `layer-${layer}`]), counts.join(' / '));
 
-function table(id, items, whenEmpty, columns) {
+/** `total` is how many there are, if `items` has been cut short already. */
+function table(id, items, whenEmpty, columns, total = items?.length) {
   if (!items?.length) return refill(byId(id), [el('p', { className: 'faint' }, whenEmpty)]);
   const head = el('tr', {}, ...Object.keys(columns).map((title) => el('th', {}, title)));
   const rows = items.slice(0, MAX_ROWS).map((item) => el('tr', {}, ...Object.entries(columns).map(([title, cell]) => el('td', { 'data-title': title }, cell(item)))));
-  const more = items.length > MAX_ROWS ? [el('p', { className: 'faint' }, `and ${items.length - MAX_ROWS} more`)] : [];
-  refill(byId(id), [el('table', {}, head, ...rows), ...more]);
+  const cut = total > rows.length ? [el('p', { className: 'faint' }, `The first ${rows.length} of ${total}.`)] : [];
+  refill(byId(id), [...cut, el('table', {}, head, ...rows)]);
+}
+
+async function remove({ address }) {
+  if (!confirm(`Remove ${host(address)} from the cluster? Do so only if it is down: if it is just cut off, its cameras will be said not to exist.`)) return;
+  try {
+    await api(`/api/relay?${new URLSearchParams({ relay: address })}`, undefined, 'DELETE');
+  } catch (error) {
+    alert(error.status ? error.message : 'There was no answer. If it is still listed, try again.');
+  }
 }
 
 function health(relay) {
-  if (relay.error) return el('span', { className: 'bad', title: relay.error }, '● No answer');
+  if (relay.retired) return tinted('faint', '● Retired');
+  if (relay.error) {
+    const button = el('button', { 'data-key': relay.address, 'aria-label': `Remove ${host(relay.address)}`, onclick: () => remove(relay) }, 'Remove');
+    return el('span', {}, el('span', { className: 'bad', title: relay.error }, '● No answer '), button);
+  }
   if (relay.draining) return tinted('fair', '● Draining');
   if (relay.isolated) return tinted('fair', '● Cut off');
   return relay.ready ? tinted('good', '● Ready') : tinted('fair', '● Starting');
@@ -43,10 +59,12 @@ function health(relay) {
 function showCluster({ relays, cameras, uplinks }) {
   const onLayer = LAYER_NAMES.map((_, layer) => sum((cameras ?? []).map(({ viewers }) => viewers[layer])));
   const ready = relays.filter((r) => r.ready && !r.error).length;
+  const members = relays.filter((r) => !r.retired);
+  reach = members.some((r) => r.error) ? ' on the relays that answer' : '';
   const viewers = sum(relays.map((r) => (r.error ? 0 : r.viewers)));
   const dark = Math.max(0, viewers - sum(onLayer));
   const figures = {
-    'Relays ready': tinted(ready < relays.length ? 'bad' : '', `${ready} of ${relays.length}`),
+    'Relays ready': tinted(ready < members.length ? 'bad' : '', `${ready} of ${members.length}`),
     Cameras: (cameras ?? []).filter((c) => c.relay || sum(c.viewers)).length, // one that has gone is listed while viewers wait for it
     Viewers: viewers,
     'No picture': tinted(dark ? 'bad' : '', dark),
@@ -64,7 +82,7 @@ function showCluster({ relays, cameras, uplinks }) {
     Lag: (r) => (r.error ? '' : `${Math.round(r.lag_ms)} ms`),
     Clock: (r) => (r.skew_ms ? tinted('fair', `${Math.round(Math.abs(r.skew_ms))} ms ${r.skew_ms > 0 ? 'ahead' : 'behind'}`) : ''),
   });
-  table('cameras', cameras?.toSorted((a, b) => sum(b.viewers) - sum(a.viewers)), 'No camera is publishing.', {
+  table('cameras', cameras?.toSorted((a, b) => sum(b.viewers) - sum(a.viewers)), `No camera is publishing${reach}.`, {
     Camera: (c) => c.name,
     Relay: (c) => host(c.relay) + (c.copies?.length ? ` +${c.copies.length}` : ''),
     'Layers, kbps': (c) => c.ladder.map(({ live, rate }) => (live ? Math.round(rate / 1e3) : '–')).join(' / '),
@@ -79,7 +97,7 @@ function showCluster({ relays, cameras, uplinks }) {
     Because: (c) => tinted('prose', c.cause),
     'What would help': (c) => tinted('prose', c.remedy),
   });
-  table('uplinks', uplinks, 'No two viewers come from one address.', {
+  table('uplinks', uplinks, `No two viewers${reach} come from one address.`, {
     From: (u) => u.site ?? u.address,
     Capacity: (u) => (u.capacity ? `${u.capacity / 1e6} Mbps` : ''),
     'Viewers on each layer': (u) => layerBar(u.viewers),
@@ -89,15 +107,15 @@ function showCluster({ relays, cameras, uplinks }) {
 
 const nameOf = (viewer) => viewer.name || viewer.remote;
 
-function showViewers({ viewers }) {
+function showViewers({ viewers, total }) {
   const isChosen = (v) => v.relay === chosen?.relay && v.session === chosen?.session;
   const choose = async (viewer) => {
     chosen = viewer;
-    showViewers({ viewers });
+    showViewers({ viewers, total });
     await showChosen();
     byId('viewer').scrollIntoView({ block: 'nearest', behavior: 'smooth' });
   };
-  table('viewers', viewers, 'No viewers.', {
+  table('viewers', viewers, `No viewers${reach}.`, {
     Viewer: (v) => el('button', { 'data-key': `${v.relay} ${v.session}`, 'aria-pressed': isChosen(v), onclick: () => choose(v) }, nameOf(v)),
     Camera: (v) => v.camera,
     Relay: (v) => host(v.relay),
@@ -108,7 +126,7 @@ function showViewers({ viewers }) {
     Capacity: (v) => formatRate(v.capacity),
     'Round trip': (v) => `${Math.round(v.rtt_ms)} ms`,
     Loss: (v) => percent(v.loss),
-  });
+  }, total);
 }
 
 async function showChosen() {
@@ -124,9 +142,21 @@ async function showChosen() {
   }
 }
 
+/** Nothing on the page is known to hold any longer. */
+function showStale(error) {
+  if (shown && error.status !== 401 && error.status !== 403) {
+    document.body.classList.add('stale');
+    table('relays', shown.relays, 'None.', { Relay: (r) => host(r.address), State: (r) => (r.retired ? health(r) : tinted('fair', '● Stale')) });
+    error.message = `${error.message.replace(/\.?$/, '.')} What is shown is from ${shown.at.toLocaleTimeString()}.`;
+  }
+  throw error;
+}
+
 poll(2000, async () => {
   const filter = new URLSearchParams({ name: byId('name').value, camera: byId('camera').value, limit: 50 });
-  const [cluster, viewers] = await Promise.all([api('/api/cluster'), api(`/api/viewers?${filter}`), showChosen()]);
+  const [cluster, viewers] = await Promise.all([api('/api/cluster'), api(`/api/viewers?${filter}`), showChosen()]).catch(showStale);
+  shown = { relays: cluster.relays, at: new Date() };
+  document.body.classList.remove('stale');
   // Not those of the table, which has the name that a lone relay gives itself, and addresses that have passed to strangers.
   api('/api/relays').then(({ relays }) => learnRelays(relays), () => {});
   showCluster(cluster);

@@ -9,6 +9,7 @@ const MAX_LISTED = 100; // the list shares the link with the video
 const HEAD_START = 250; // for a camera that the link names, ahead of the list
 
 let cameras = []; // [{name, relays}]
+let complete = true; // no relay's cameras are missing from them
 let focused = settings.get('camera');
 const kept = new Set(settings.getAll('wall')); // on the wall even when not focused
 let maxLayer = settings.get('max-layer'); // for all cameras, since it is the link that is metered
@@ -83,9 +84,10 @@ function renderWall() {
 async function fetchCameras() {
   const find = byId('filter').value;
   const query = new URLSearchParams([['find', find], ['limit', MAX_LISTED], ...[focused ?? '', ...kept].map((name) => ['also', name])]);
-  await listCameras(query, (found) => {
+  await listCameras(query, (found, whole) => {
     if (find !== byId('filter').value) return; // a later search has overtaken it
-    cameras = found;
+    [cameras, complete] = [found, whole];
+    byId('incomplete').hidden = complete;
     render();
   });
 }
@@ -129,6 +131,8 @@ poll(5000, async () => {
   learnRelays(cameras.flatMap(({ relays }) => relays));
   if (!cameras.length) learnAllRelays(); // or the page would know of no other when its own is gone
   focus(focused ?? cameras[0]?.name);
+  if (!complete && !players.has(focused)) throw new Error(`A relay does not answer, so it is not known whether ${focused ?? 'any camera'} is sending video. Still trying.`);
+  if (!cameras.length && byId('filter').value) throw new Error('No live camera that you may watch has that in its name.');
   if (!cameras.length) throw new Error('No camera that you may watch is sending video. It will appear here when one does.');
   if (!players.has(focused)) throw new Error(`${focused} is not sending video. It will appear here when it does.`);
 });

@@ -33,7 +33,8 @@ export function formatRate(bitsPerSecond) {
 /** The page's settings, from after the # of its address, which no server sees, or else after the ?. */
 export const settings = new URLSearchParams(`${location.hash.slice(1)}&${location.search.slice(1)}`);
 
-export const token = settings.get('token') ?? '';
+// Mail and chat put quotes around a token, and invisible characters or line breaks in it. None is ever part of one.
+export const token = (settings.get('token') ?? '').replace(/[\s\p{Cf}\p{Quotation_Mark}]/gu, '');
 
 // A browser loads nothing for a link that differs only after the #, such as one with a new token.
 addEventListener('hashchange', () => location.reload());
@@ -60,11 +61,13 @@ export function learnAllRelays() {
 }
 
 /** Gets JSON from the API. A relay that gives no answer, or has failed, goes to the back of the line. */
-export async function api(path, relay = relays[0]) {
+export async function api(path, relay = relays[0], method = 'GET') {
+  const [stray] = token.match(/[^!-~]/u) ?? []; // fetch would fail, as it does for a relay that is dead
+  if (stray) throw Object.assign(new Error(`That is not a token: it has "${stray}" in it. Copy the whole token again.`), { status: 401 });
   const headers = token ? { Authorization: `Bearer ${token}` } : {};
   let response, body;
   try {
-    response = await fetch(relay + path, { headers, signal: AbortSignal.timeout(4000) });
+    response = await fetch(relay + path, { method, headers, signal: AbortSignal.timeout(4000) });
     body = await response.json();
   } catch {
     if (relays[0] === relay) relays.push(relays.shift());
@@ -82,14 +85,17 @@ const beyond = new Map(); // what each relay that it names as unreached last lis
 /**
  * Gets a list of cameras, with those of the relays that the one asked cannot reach. They are
  * dead as a rule, so none is waited for: show is called at once, and again when one answers.
+ * It is given the cameras, and whether every relay's are among them.
  */
 export async function listCameras(query, show) {
   const path = `/api/cameras?${query}`;
   const merge = () => {
     const all = [...(near.unreached ?? []).flatMap((relay) => beyond.get(relay) ?? []), ...near.cameras];
-    show([...new Map(all.map((camera) => [camera.name, dialable(camera)])).values()].sort((a, b) => (a.name < b.name ? -1 : 1)));
+    const complete = near.complete !== false || (near.unreached?.every((relay) => beyond.has(relay)) ?? false);
+    show([...new Map(all.map((camera) => [camera.name, dialable(camera)])).values()].sort((a, b) => (a.name < b.name ? -1 : 1)), complete);
   };
   near = await api(path);
+  if (near.may_watch === false) throw Object.assign(new Error('This token may not watch any camera. Ask for one made with --watch.'), { status: 403 });
   for (const relay of beyond.keys()) if (!near.unreached?.includes(relay)) beyond.delete(relay);
   merge();
   const askFurther = async (rest) => {

@@ -18,8 +18,10 @@ type Relay struct {
 	LagMs    float64 `json:"lag_ms"`
 	SkewMs   float64 `json:"skew_ms"` // how far its clock is ahead of the cluster's, if beyond doubt
 	Busy     float64 `json:"busy"`    // the share of the last second that its busiest loop worked
-	// Error is why it gave no report. Its Load is then as last heard.
+	// Error is why it gave no report. Its Load then has only the Address.
 	Error string `json:"error,omitempty"`
+	// Retired says that it gave none since it has shut down, after saying so.
+	Retired bool `json:"retired,omitempty"`
 }
 
 // Report is what one relay tells the one that an operator asked.
@@ -28,6 +30,7 @@ type Report struct {
 	Sources []relay.CameraState `json:"sources"`
 	Uplinks []Uplink            `json:"uplinks"`
 	Worst   []Viewer            `json:"worst"`
+	Total   int                 `json:"total"` // of the viewers that Worst was cut from
 }
 
 // Camera is one camera, on all the relays that carry it.
@@ -52,6 +55,7 @@ type Cluster struct {
 	Cameras []Camera `json:"cameras"` // by name
 	Uplinks []Uplink `json:"uplinks"` // named sites, and addresses with several viewers, the most first
 	Worst   []Viewer `json:"worst"`
+	Total   int      `json:"total"` // of the viewers that Worst was cut from
 }
 
 // Merge makes one view of the reports, with at most limit viewers in it.
@@ -64,6 +68,8 @@ func Merge(reports []Report, limit int) Cluster {
 	var all Cluster
 	cameras := map[string]Camera{}
 	for _, r := range reports {
+		r.Relay.Room = max(r.Relay.Room, 0) // between relays, less says by how much one is overbooked
+		all.Total += r.Total
 		all.Relays = append(all.Relays, r.Relay)
 		all.Uplinks = append(all.Uplinks, r.Uplinks...)
 		all.Worst = append(all.Worst, r.Worst...)

@@ -24,6 +24,8 @@ const remembered = 120
 type Sample struct {
 	At int64 `json:"at"` // Unix milliseconds
 	control.Status
+
+	wanted media.Layer
 }
 
 // Viewer is one viewer now, and how the remembered time went.
@@ -38,7 +40,8 @@ type Viewer struct {
 
 	Stopped   int      `json:"stopped_s"` // seconds with no video
 	MeanLayer float64  `json:"mean_layer"`
-	Changes   int      `json:"changes"` // of layer
+	Shortfall float64  `json:"shortfall"` // the mean number of layers below the one asked for
+	Changes   int      `json:"changes"`   // of layer
 	History   []Sample `json:"history,omitempty"`
 
 	site *site.Site
@@ -46,7 +49,7 @@ type Viewer struct {
 
 // worse orders viewers, the worst off first.
 func worse(a, b Viewer) int {
-	return cmp.Or(cmp.Compare(b.Stopped, a.Stopped), cmp.Compare(a.MeanLayer, b.MeanLayer), cmp.Compare(b.Changes, a.Changes),
+	return cmp.Or(cmp.Compare(b.Stopped, a.Stopped), cmp.Compare(b.Shortfall, a.Shortfall), cmp.Compare(b.Changes, a.Changes),
 		cmp.Compare(a.Relay, b.Relay), cmp.Compare(a.Session, b.Session))
 }
 
@@ -58,7 +61,7 @@ type Viewers struct{ bySession map[session.ID]Viewer }
 func (vs Viewers) Next(at time.Time, self session.Address, states []relay.ViewerState, name func(session.ID) string) Viewers {
 	next := Viewers{make(map[session.ID]Viewer, len(states))}
 	for _, s := range states {
-		history := append(vs.bySession[s.Session].History, Sample{at.UnixMilli(), s.Status})
+		history := append(vs.bySession[s.Session].History, Sample{at.UnixMilli(), s.Status, media.MaxLayers - 1 - s.Forgone})
 		v := Viewer{
 			Relay: self, Session: s.Session, Name: name(s.Session), Camera: s.Camera, Remote: s.Remote, site: s.Site,
 			Status: s.Status, Reason: s.Reason(), History: history[max(0, len(history)-remembered):],
@@ -70,7 +73,7 @@ func (vs Viewers) Next(at time.Time, self session.Address, states []relay.Viewer
 }
 
 func (v *Viewer) summarise() {
-	shown, layers, last := 0, 0, media.NoLayer
+	shown, layers, short, last := 0, 0, 0, media.NoLayer
 	for i, s := range v.History {
 		if s.Layer == media.NoLayer {
 			v.Stopped += min(i, 1) // any newcomer may be caught before its first keyframe
@@ -80,8 +83,9 @@ func (v *Viewer) summarise() {
 			v.Changes++
 		}
 		shown, layers, last = shown+1, layers+int(s.Layer), s.Layer
+		short += int(max(0, s.wanted-s.Layer))
 	}
-	v.MeanLayer = float64(layers) / float64(max(1, shown))
+	v.MeanLayer, v.Shortfall = float64(layers)/float64(max(1, shown)), float64(short)/float64(max(1, shown))
 }
 
 // One returns a viewer with its History.
@@ -100,12 +104,26 @@ type Filter struct {
 func (vs Viewers) Worst(f Filter) []Viewer {
 	var found []Viewer
 	for _, v := range vs.bySession {
-		if contains(v.Camera, f.Camera) && contains(v.Name, f.Name) {
+		if f.matches(v) {
 			v.History = nil
 			found = append(found, v)
 		}
 	}
 	return worstOf(found, f.Limit)
+}
+
+// Count returns how many match, whatever the limit.
+func (vs Viewers) Count(f Filter) (n int) {
+	for _, v := range vs.bySession {
+		if f.matches(v) {
+			n++
+		}
+	}
+	return n
+}
+
+func (f Filter) matches(v Viewer) bool {
+	return contains(v.Camera, f.Camera) && contains(v.Name, f.Name)
 }
 
 func contains(text, part string) bool {

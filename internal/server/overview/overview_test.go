@@ -39,6 +39,25 @@ func TestNoVideoIsWorstThenLowLayersThenRestlessOnes(t *testing.T) {
 	}
 }
 
+func TestASmallPictureThatWasAskedForIsNotWorstOff(t *testing.T) {
+	vs := Viewers{}.Next(time.Unix(0, 0), "a", []relay.ViewerState{
+		{Session: 1, Status: control.Status{Layer: 0, Why: control.Capped}, Forgone: 2},
+		{Session: 2, Status: control.Status{Layer: 1, Why: control.Link}},
+		{Session: 3, Status: control.Status{Layer: 0, Why: control.Link}},
+	}, func(session.ID) string { return "" })
+	filter := Filter{Limit: 2}
+	all := Merge([]Report{{Worst: vs.Worst(filter), Total: vs.Count(filter)}}, filter.Limit)
+	if len(all.Worst) != 2 || all.Worst[0].Session != 3 || all.Worst[1].Session != 2 || all.Total != 3 {
+		t.Errorf("got %+v", all)
+	}
+}
+
+func TestAnOverbookedRelayHasNoRoom(t *testing.T) {
+	if room := Merge([]Report{{Relay: Relay{Load: relay.Load{Room: -40}}}}, 0).Relays[0].Room; room != 0 {
+		t.Errorf("it has room for %d", room)
+	}
+}
+
 func TestAViewerIsFoundByPartOfTheirName(t *testing.T) {
 	for part, want := range map[string]int{"": 1, "love": 1, "Grace": 0} {
 		if got := len(lived("a", "2").Worst(Filter{Name: part, Limit: 1})); got != want {

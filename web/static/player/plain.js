@@ -136,7 +136,7 @@ export class PlainWatch {
       onEnd: (refusal) => {
         // One that was not given may only lack a key, so its denial is not the last word.
         if (this.#named?.has(relay) && DENIALS.includes(refusal.status)) refusal = { error: refusal.error };
-        if (refusal.status === 404 && !this.#named) this.#askForRelays(relay);
+        if ([404, 503].includes(refusal.status) && !this.#named) this.#askForRelays(relay);
         this.#offers.delete(relay);
         if (this.#offers.size) { // another may yet be answered
           peer.close();

@@ -1,0 +1,56 @@
+package web_test
+
+import (
+	"fmt"
+	"net/url"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/protocol/token"
+)
+
+func TestThePagesTellOfRelaysThatAreDeadRetiredOrOutOfReach(t *testing.T) {
+	t.Setenv("STEADYCAST_SECRET", string(token.NewSecret()))
+	retired, bus := startRelayWith(t, token.NewSigner(), "--bus-listen=127.0.0.1:0")
+	dead, _ := startRelayWith(t, retired.signer, "--bus-listen=127.0.0.1:0", "--bus-routes="+bus)
+	home, _ := startRelayWith(t, retired.signer, "--bus-listen=127.0.0.1:0", "--bus-routes="+bus, "--peers="+retired.url)
+	operator := open(t, home.page("/cluster"))
+	states := func(want string) {
+		t.Helper()
+		operator.await(fmt.Sprintf(`[...document.querySelectorAll('[data-title=State]')].map((td) => td.textContent.slice(2)).sort().join() === %q`, want))
+	}
+	states("Ready,Ready,Ready")
+	must(t, retired.process.Signal(syscall.SIGTERM))
+	states("Ready,Ready,Retired")
+	must(t, dead.process.Kill())
+	states("No answer Remove,Ready,Retired")
+
+	inspector := open(t, home.page("/"))
+	inspector.await(`!incomplete.hidden && notice.textContent.includes('not known')`)
+	operator.run(`window.confirm = () => true; relays.querySelector('button').click()`)
+	states("Ready,Retired")
+	inspector.await(`incomplete.hidden && notice.textContent.startsWith('No camera')`)
+
+	must(t, home.process.Kill())
+	states("Retired,Stale")
+	operator.await(`notice.textContent.includes('What is shown is from')`)
+}
+
+func TestTheInspectorsPageSaysWhatIsWrongWithAToken(t *testing.T) {
+	r := startRelay(t)
+	r.publish("a")
+	good := r.token(token.Grant{Watch: []string{"*"}}, time.Hour)
+	const asks, plays = `notice.querySelector('form') && notice.textContent.includes(%q)`, `players().some((p) => p.state.moving)`
+	b := open(t, r.url)
+	for i, tc := range []struct{ given, shows string }{
+		{r.token(token.Grant{Publish: []string{"*"}}, time.Hour), fmt.Sprintf(asks, "made with --watch")},
+		{r.token(token.Grant{Operate: true}, time.Hour), fmt.Sprintf(asks, "made with --watch")},
+		{good[:40] + "…", fmt.Sprintf(asks, "not a token")},
+		{"“" + good + "”", plays},
+		{good[:40] + "\u200b" + good[40:], plays},
+	} {
+		b.run(`location.href = '/?case=%d#token=%s'`, i, url.QueryEscape(tc.given))
+		b.await(fmt.Sprintf(`performance.getEntriesByType('navigation')[0].name.includes('case=%d') && !!(%s)`, i, tc.shows))
+	}
+}
