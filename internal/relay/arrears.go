@@ -41,7 +41,7 @@ func (s *source) tellOfArrears(now units.Instant) {
 		s.accounts++
 		a.Run, a.Serial, a.MadeMs, a.Own = s.run, s.accounts, now.Sub(0).Milliseconds(), true
 		r.ledger.note(now, s.camera.name, a)
-		r.spread(rumour{Camera: s.camera.name, Contender: s.describe(now), Arrears: &a})
+		r.spread(rumour{Camera: s.camera.name, Arrears: &a})
 	}
 	s.owing = len(a.Streams) > 0
 }

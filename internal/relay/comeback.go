@@ -27,16 +27,12 @@ import (
 // Its relay may die with no time to say so, and therefore tells of it now and then beforehand.
 
 const (
-	// rememberFor covers a relay's restart, and an encoder's wait before it tries again.
-	rememberFor = time.Minute
 	// holderEvery is how often one that has always had the name is told of. Every stock camera is such a one.
 	holderEvery = 10 * time.Second
 	// sameClock allows for an uplink's queue. A random clock is as near once in 24,000 times.
 	sameClock = time.Second
 	// maxClocks is enough for four layers and their repairs.
 	maxClocks = 8
-	// So many names are remembered, with so many encoders each.
-	maxNames, maxEncoders = 4096, 4
 )
 
 // likeness is what a stock encoder is known by.
@@ -118,10 +114,10 @@ func (s *source) tellOfEncoder(now units.Instant, over bool) {
 	for _, c := range s.clocks {
 		known.Clocks = append(known.Clocks, c.reading.Add(now.Sub(c.at)))
 	}
-	word := rumour{Camera: s.camera.name, From: r.config.Address, Contender: s.describe(now), Encoder: &known}
-	word.Contender.Name = "" // the Badge has its digest
-	r.encoders.note(now, remembered{rumour: word, at: now})
-	r.spread(word)
+	word := observation{contender: s.contender, encoder: known, at: now}.report(now)
+	word.From = r.config.Address
+	s.camera.encoders.merge(word.observation(now))
+	r.spread(rumour{Camera: s.camera.name, report: word})
 }
 
 // dueAsHolder reports whether it is time to tell of one that has always had the name.
@@ -152,18 +148,18 @@ func (r *Relay) dropEncoders(now units.Instant) {
 func (s *source) recall(now units.Instant, clock media.Timestamp) {
 	r := s.camera.r
 	const byLooks, byClock, byBoth = 1, 2, 3 // two that stamp by the time of day have one clock
-	var best remembered
+	var best observation
 	surest := byLooks
-	all := r.encoders.of(now, s.camera.name)
-	own := func(e remembered) bool {
-		return e.Encoder.First != s.first && e.Encoder.Looks == s.looks && s.badge.Token != 0 && e.Encoder.Badge.Token == s.badge.Token
+	all := s.camera.remembered(now)
+	own := func(e observation) bool {
+		return e.encoder.First != s.first && e.encoder.Looks == s.looks && s.badge.Token != 0 && e.encoder.Badge.Token == s.badge.Token
 	}
 	for _, e := range all {
 		var grounds int
-		switch looks, goesOn := e.Encoder.Looks == s.looks, e.goesOn(now, clock); {
-		case e.Encoder.First == s.first: // this very session
-		case e.Encoder.First == s.twin, e.Contender.Rank != s.rank, differ(e.Encoder.Badge.Holder, s.badge.Holder):
-		case differ(e.Encoder.Badge.Token, s.badge.Token) && slices.ContainsFunc(all, func(o remembered) bool {
+		switch looks, goesOn := e.encoder.Looks == s.looks, e.goesOn(now, clock); {
+		case e.encoder.First == s.first: // this very session
+		case e.encoder.First == s.twin, e.rank != s.rank, differ(e.encoder.Badge.Holder, s.badge.Holder):
+		case differ(e.encoder.Badge.Token, s.badge.Token) && slices.ContainsFunc(all, func(o observation) bool {
 			return own(o) && !o.stillSends(now) && (!goesOn || o.goesOn(now, clock))
 		}):
 		case e.holds():
@@ -181,82 +177,71 @@ func (s *source) recall(now units.Instant, clock media.Timestamp) {
 			best, surest = e, grounds
 		}
 	}
-	if s.first = s.run; best.Encoder == nil {
+	if s.first = s.run; best.encoder.First == 0 {
 		return
 	}
-	s.first, s.began, s.yieldsTo = best.Encoder.First, before(best.at, best.Contender.AgeMs), best.Contender.YieldsTo
-	if !best.Encoder.Left && !best.Encoder.Dropped && best.From != r.config.Address && (best.holds() || surest != byBoth) {
-		s.namesake = namesake{run: best.Contender.Run, relay: best.From, since: now}
+	s.first, s.began, s.yieldsTo = best.encoder.First, best.began, best.yieldsTo
+	if !best.encoder.Left && !best.encoder.Dropped && best.relay != r.config.Address && (best.holds() || surest != byBoth) {
+		s.namesake = namesake{run: best.run, relay: best.relay, since: now}
 	}
-	s.camera.contenders.forget(best.Contender.Run) // or it could yield to its own old session
-	if s.displaced = best.Encoder.Displaced; s.displaced {
+	s.camera.contenders.forget(best.contender) // or it could yield to its own old session
+	if s.displaced = best.encoder.Displaced; s.displaced {
 		s.bar(now)
 	}
 	s.toldAt = 0
 	s.tellOfEncoder(now, false) // so that no other is taken for it
 }
 
+// recallAgain is recall for the sources that were taken for new since then, before word came.
+// All are judged again, even one that has yielded: the other may prove older than it seemed.
+func (c *camera) recallAgain(now, since units.Instant) {
+	for _, s := range c.sources {
+		if !s.steered && s.first == s.run && s.began > since && len(s.clocks) > 0 {
+			if s.recall(now, s.clocks[0].reading.Add(now.Sub(s.clocks[0].at))); s.first != s.run {
+				s.renumber(now)
+			}
+		}
+	}
+}
+
+// renumber gives a source that was misjudged another run, since others hold the old one to its age, or have yielded to it.
+func (s *source) renumber(now units.Instant) {
+	c, old := s.camera, s.contender
+	c.contenders.forget(old)
+	if s.run = c.r.newRun(); c.announced.Run == old.run {
+		c.announced.Run = s.run
+	}
+	c.contenders.merge(s.observation()) // or until its next packet it would seem gone, and yield for good to any other
+	c.reviewNow(now)
+}
+
 // differ reports whether two digests are both known, and not the same.
 func differ(a, b uint32) bool { return a != 0 && b != 0 && a != b }
 
 // dropped reports whether an encoder lost its session through no act of its own.
-func (r *Relay) dropped(now units.Instant, e remembered) bool {
-	if e.Encoder.Left || e.Encoder.Dropped {
-		return e.Encoder.Dropped
+func (r *Relay) dropped(now units.Instant, e observation) bool {
+	if e.encoder.Left || e.encoder.Dropped {
+		return e.encoder.Dropped
 	}
-	if e.From == r.config.Address {
+	if e.relay == r.config.Address {
 		return e.at < max(r.reach.began, r.lag.wokeAt) // before this relay restarted, or woke
 	}
 	// Its relay has stopped speaking of it. That means nothing if it is the Bus that has stopped.
-	n := r.neighbours[e.From]
+	n := r.neighbours[e.relay]
 	return now.Sub(e.at) > 3*hearsayEvery &&
 		(r.cluster.SilentSince() > e.at.Add(3*hearsayEvery) || n != nil && now.Sub(n.answered) > 3*hearsayEvery)
 }
 
-// remembered is the last word of an encoder.
-type remembered struct {
-	rumour
-	at units.Instant
-}
-
-func (e remembered) goesOn(now units.Instant, clock media.Timestamp) bool {
-	return slices.ContainsFunc(e.Encoder.Clocks, func(was media.Timestamp) bool {
+func (e observation) goesOn(now units.Instant, clock media.Timestamp) bool {
+	return slices.ContainsFunc(e.encoder.Clocks, func(was media.Timestamp) bool {
 		return clock.Sub(was.Add(now.Sub(e.at))).Abs() < sameClock
 	})
 }
 
 // holds reports whether it had always had the name, and was sending. It may be still, since such word is seldom renewed.
-func (e remembered) holds() bool { return e.Contender.YieldsTo == 0 && !e.Encoder.Left }
+func (e observation) holds() bool { return e.yieldsTo == 0 && !e.encoder.Left }
 
 // stillSends reports whether its old session has had video too lately for it to have dialled from somewhere else.
-func (e remembered) stillSends(now units.Instant) bool {
-	return !e.Encoder.Left && !e.Encoder.Dropped && now.Sub(before(e.at, e.Contender.SilentMs)) < 3*hearsayEvery
-}
-
-// encoders are those that a relay remembers, by camera. The one last heard of comes last.
-type encoders map[string][]remembered
-
-func (es encoders) of(now units.Instant, camera string) []remembered {
-	all := slices.DeleteFunc(es[camera], func(e remembered) bool { return now.Sub(e.at) > rememberFor })
-	if len(all) == 0 {
-		delete(es, camera)
-	} else {
-		es[camera] = all
-	}
-	return all
-}
-
-func (w rumour) isOf(e remembered) bool { return e.Encoder.First == w.Encoder.First }
-
-func (es encoders) note(now units.Instant, e remembered) {
-	if es[e.Camera] == nil {
-		for camera := range es {
-			es.of(now, camera)
-		}
-		if len(es) == maxNames {
-			return
-		}
-	}
-	all := append(slices.DeleteFunc(es[e.Camera], e.isOf), e)
-	es[e.Camera] = all[max(len(all)-maxEncoders, 0):]
+func (e observation) stillSends(now units.Instant) bool {
+	return !e.encoder.Left && !e.encoder.Dropped && now.Sub(e.sentAt) < 3*hearsayEvery
 }

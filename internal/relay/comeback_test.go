@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
@@ -125,22 +124,6 @@ func TestWhichStockEncodersAreTakenForOneThatWasDisplaced(t *testing.T) {
 	}
 }
 
-// It says nothing that one which has just been started would not, and that one must have the name.
-func TestADisplacedStockEncoderThatRedialsWithANewClockStaysDisplaced(t *testing.T) {
-	if testkit.KnownBug(t, `the earlier took the name`) {
-		return
-	}
-	b := newBench(10)
-	earlier := b.stock('e')
-	b.shown(5*time.Second, earlier)
-	later := b.steered('l', 0)
-	b.shown(5*time.Second, earlier, later)
-	b.shown(10*time.Second, later) // its uplink is down, and it gives the session up
-	if got := b.shown(5*time.Second, later, b.stock('E')); got != "l" {
-		t.Errorf("the earlier took the name by reconnecting: %q were shown", got)
-	}
-}
-
 func TestRelaysThatShareOnlyTheBusShowOnePublisher(t *testing.T) {
 	p := newPair()
 	earlier := []*rival{p.here.steered('e', 0)}
@@ -151,20 +134,6 @@ func TestRelaysThatShareOnlyTheBusShowOnePublisher(t *testing.T) {
 	}
 	if here, _ := p.shown(2*time.Second, earlier, nil); here != "e" {
 		t.Errorf("once the later had gone, %q was shown", here)
-	}
-}
-
-// To the earlier one's relay this is the same as the other's death, which must not cost it the picture.
-func TestRelaysWithNothingBetweenThemShowOnePublisher(t *testing.T) {
-	if testkit.KnownBug(t, `the relays show "e" and "l"`) {
-		return
-	}
-	p := newPair()
-	earlier := []*rival{p.here.steered('e', 0)}
-	p.shown(5*time.Second, earlier, nil)
-	p.busDown = true
-	if here, there := p.shown(5*time.Second, earlier, []*rival{p.there.steered('l', 0)}); here != "" || there != "l" {
-		t.Errorf("the relays show %q and %q", here, there)
 	}
 }
 

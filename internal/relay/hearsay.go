@@ -7,7 +7,6 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/control"
-	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 // Two relays that cannot pull from each other may still have something between
@@ -26,15 +25,13 @@ const (
 
 // rumour is the message on rivalsSubject.
 type rumour struct {
-	Camera    string            `json:"camera"`
-	From      session.Address   `json:"from"`
-	Contender control.Contender `json:"contender"`
-	Encoder   *likeness         `json:"encoder,omitempty"` // if it is to be known again, and is no word of a rival
+	Camera string `json:"camera"`
+	report        // of a rival, or if it has an Encoder, of one that is to be known again
 	// LeadsMs is how much later than the Contender each rival seems to have begun, by the Bus's word.
 	LeadsMs map[control.Run]int64 `json:"leads_ms,omitempty"`
 	// Asks is for what is remembered of the camera's encoders, and Kept is an answer.
-	Asks bool          `json:"asks,omitempty"`
-	Kept []keptEncoder `json:"kept,omitempty"`
+	Asks bool     `json:"asks,omitempty"`
+	Kept []report `json:"kept,omitempty"`
 	// Arrears is how far a stock encoder is behind.
 	Arrears *account `json:"arrears,omitempty"`
 }
@@ -43,7 +40,6 @@ type rumour struct {
 type hearsay struct {
 	spreadAt   units.Instant
 	rumouredAt units.Instant // when the Bus last told of another publisher than the one here
-	rumoured   contenders    // as they were first told of, with when that was for sentAt
 	shared     bool          // several publishers have sessions here
 }
 
@@ -76,17 +72,17 @@ func (c *camera) spreadWord(now units.Instant, latest contender) {
 	}
 	doubled := c.doubledSince != 0 && s.sentAt.Sub(c.doubledSince) > overlap
 	if doubled || s.barred && latest.run == s.run || c.rumouredAt > c.goneBy(now) {
-		c.r.spread(rumour{Camera: c.name, Contender: s.describe(now), LeadsMs: c.leads(s)})
+		c.r.spread(rumour{Camera: c.name, report: report{Contender: s.describe(now)}, LeadsMs: c.leads(s)})
 	}
 }
 
 // rivalOf returns the best of the other publishers that are here, sending or standing by, or none.
 func (c *camera) rivalOf(now units.Instant, s *source) control.Contender {
-	var others contenders
+	var others observations
 	for _, other := range c.sources {
 		if o := other.contender; o.run != 0 && o.run != s.run {
 			o.sentAt = max(o.sentAt, other.vouchedAt)
-			others.note(o)
+			others.merge(o.observation())
 		}
 	}
 	if best, found := others.latest(c.goneBy(now)); found {
@@ -121,8 +117,11 @@ func (r *Relay) heardRumour(now units.Instant, message []byte) error {
 		return err
 	}
 	switch c := r.cameras[word.Camera]; {
-	case word.Encoder != nil:
-		r.encoders.note(now, remembered{rumour: word, at: now})
+	case word.Encoder.First != 0:
+		rec, o := r.record(now, word.Camera), word.observation(now)
+		if rec.encoders.merge(o); !o.encoder.Displaced && (c == nil || c.sending(now) == nil) {
+			rec.announced = o.identity() // if its relay dies, the next to have the name may come to this one
+		}
 	case word.Arrears != nil:
 		if word.Arrears.Own {
 			word.Arrears.from = word.From
@@ -131,13 +130,9 @@ func (r *Relay) heardRumour(now units.Instant, message []byte) error {
 	case word.Asks:
 		r.remind(now, word.Camera)
 		r.remindOfArrears(now, word.Camera)
-	case c == nil:
-		if word.Kept != nil && slices.Contains(r.inherited, word.Camera) {
-			r.noteKept(now, now, word.Camera, word.Kept)
-		}
 	case word.Kept != nil:
-		c.learnOfEncoders(now, now, word.Kept)
-	default:
+		r.learn(now, now, word.Camera, word.Kept)
+	case c != nil:
 		if s := c.sending(now); s != nil && s.run != word.Contender.Run {
 			if c.rumouredAt = now; c.borneOut(now, &word.Contender) && !c.disputed(now, s, word) {
 				c.hearOf(now, now, word.From, word.Contender)
@@ -152,16 +147,16 @@ func (r *Relay) heardRumour(now units.Instant, message []byte) error {
 // good. But it comes in a burst, in which each word moves that beginning back. So the beginning must first stand.
 func (c *camera) borneOut(now units.Instant, word *control.Contender) bool {
 	const stands = hearsayEvery / 2
-	began, same := before(now, word.AgeMs), func(o contender) bool { return o.run == word.Run }
-	if slices.ContainsFunc(c.contenders, same) { // its beginning can only move back
+	if _, known := c.contenders.find(word.Run); known { // its beginning can only move back
 		return true
 	}
-	if i := slices.IndexFunc(c.rumoured, same); i >= 0 && c.rumoured[i].began.Sub(began) < stands {
-		word.AgeMs = max(word.AgeMs, now.Sub(c.rumoured[i].began).Milliseconds())
-		return now.Sub(c.rumoured[i].sentAt) >= stands
+	began := before(now, word.AgeMs)
+	if first, ok := c.rumoured.find(word.Run); ok && first.began.Sub(began) < stands {
+		word.AgeMs = max(word.AgeMs, now.Sub(first.began).Milliseconds())
+		return now.Sub(first.sentAt) >= stands
 	}
-	c.rumoured = slices.DeleteFunc(c.rumoured, func(o contender) bool { return now.Sub(o.sentAt) > goneAfter })
-	c.rumoured.note(contender{run: word.Run, began: began, sentAt: now})
+	c.rumoured.expire(now.Add(-goneAfter))
+	c.rumoured.merge(contender{run: word.Run, began: began, sentAt: now}.observation())
 	return false
 }
 
@@ -177,18 +172,17 @@ func (c *camera) leads(s *source) map[control.Run]int64 {
 // lay between two beginnings, each seems the later to the other's relay. The one that is seems so by more.
 func (c *camera) disputed(now units.Instant, s *source, word rumour) bool {
 	rival := word.Contender
-	same := func(o contender) bool { return o.run == rival.Run }
-	i := slices.IndexFunc(c.rumoured, same)
-	if i < 0 || rival.Rank != s.rank || rival.YieldsTo == s.run || s.yieldsTo == rival.Run || slices.ContainsFunc(c.contenders, same) {
+	first, heard := c.rumoured.find(rival.Run)
+	if _, known := c.contenders.find(rival.Run); known || !heard || rival.Rank != s.rank || rival.YieldsTo == s.run || s.yieldsTo == rival.Run {
 		return false
 	}
-	lead := c.rumoured[i].began.Sub(s.began).Milliseconds()
+	lead := first.began.Sub(s.began).Milliseconds()
 	theirs, said := word.LeadsMs[s.run]
 	switch {
 	case lead < 0, lead > slowestBus.Milliseconds():
 		return false
 	case !said:
-		return now.Sub(c.rumoured[i].sentAt) < slowestBus
+		return now.Sub(first.sentAt) < slowestBus
 	}
 	return theirs > lead || theirs == lead && s.run > rival.Run
 }

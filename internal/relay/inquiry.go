@@ -160,7 +160,7 @@ func (c *camera) hearOf(now, arrived units.Instant, relay session.Address, word 
 		return
 	}
 	was, _ := c.contenders.latest(c.goneBy(now))
-	c.contenders.note(contender{run: word.Run, name: word.Name, rank: word.Rank, began: before(arrived, word.AgeMs), sentAt: before(arrived, word.SilentMs), yieldsTo: word.YieldsTo, relay: relay})
+	c.contenders.merge(dated(word, arrived, relay).observation())
 	if s := c.sending(now); s != nil && s.run != word.Run {
 		c.contestedAt = now
 	}

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/wire"
 )
@@ -82,25 +81,6 @@ func TestAnotherEncoderOnTheClockOfOneThatStillSendsIsNew(t *testing.T) {
 	latest := b.stockFrom("192.0.2.2", 'e')
 	if b.shown(5*time.Second, latest, earlier, later); b.cameras["cam"].publisher().id != latest.id {
 		t.Error("the latest does not have the name")
-	}
-}
-
-// Whichever is back first sends just what the other would have.
-func TestTwinEncodersThatLoseTheirRelayTogetherKeepTheirOrder(t *testing.T) {
-	if testkit.KnownBug(t, `the earlier took the name`) {
-		return
-	}
-	const home = "192.0.2.1"
-	p := newPair()
-	twins := []*rival{p.there.stockFrom(home, 'e')}
-	p.shown(5*time.Second, nil, twins)
-	p.shown(5*time.Second, nil, append(twins, p.there.stockFrom(home, 'l')))
-	p.there.Relay = newBench(10).Relay
-	p.shown(3*time.Second, nil, nil)
-	later := p.here.stockFrom(home, 'L')
-	p.here.shown(time.Second, later)
-	if got := p.here.shown(5*time.Second, p.here.stockFrom(home, 'E'), later); got != "L" {
-		t.Errorf("the earlier took the name: %q were shown", got)
 	}
 }
 

@@ -85,7 +85,7 @@ func TestTheAnswerToAMementosQuestionNeedsNoSession(t *testing.T) {
 	p := newPair()
 	p.staleMemento(1)
 	p.there.hear(self, 100)
-	if !slices.ContainsFunc(p.there.encoders.of(p.there.now, "cam"), func(e remembered) bool { return e.Encoder.Left }) {
+	if !slices.ContainsFunc(p.there.record(p.there.now, "cam").remembered(p.there.now), func(e observation) bool { return e.encoder.Left }) {
 		t.Error("it has not learnt that one has left")
 	}
 }

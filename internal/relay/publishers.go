@@ -27,9 +27,9 @@ func (c *camera) publishers(now units.Instant) (all control.Publishers) {
 		return all
 	}
 	all.Holder = holder.identity()
-	for _, o := range c.contenders {
+	for _, o := range c.contenders.byRun() {
 		// One that stopped as the holder began was replaced, and the two never sent together.
-		if o.run != holder.run && o.sentAt > max(c.goneBy(now), holder.began.Add(overlap)) && !c.hasLeft(o) && len(all.Others) < maxOthers {
+		if o.run != holder.run && o.sentAt > max(c.goneBy(now), holder.began.Add(overlap)) && !c.hasLeft(o.contender) && len(all.Others) < maxOthers {
 			all.Others = append(all.Others, o.identity())
 		}
 	}

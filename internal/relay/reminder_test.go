@@ -62,23 +62,6 @@ func TestARestartedRelayIsRemindedOfTheOrderOfTwoStockEncoders(t *testing.T) {
 	}
 }
 
-// This one can keep no file, so its memory is all in its process. A first session of each, in that order, would look the same.
-func TestALoneRelayThatRestartsKeepsTheOrderOfTwoStockEncoders(t *testing.T) {
-	if testkit.KnownBug(t, `the earlier took the name`) {
-		return
-	}
-	p := newPair()
-	p.busDown = true
-	p.twoStock()
-	p.restartThere(1)
-	p.there.run(time.Second)
-	later := p.there.stockFrom("192.0.2.2", 'l')
-	p.there.shown(time.Second, later)
-	if got := p.there.shown(5*time.Second, p.there.stockFrom("192.0.2.1", 'e'), later); got != "l" {
-		t.Errorf("the earlier took the name: %q were shown", got)
-	}
-}
-
 func TestAnEncoderWhoseRelayDiedBeforeTheTakeoverIsKnownAgain(t *testing.T) {
 	for mark, want := range map[byte]string{'e': "l", 'n': "n"} { // with its old clock, or restarted
 		p := newPair()

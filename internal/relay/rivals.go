@@ -2,13 +2,11 @@ package relay
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/media"
-	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/send/keyframe"
 )
 
@@ -18,24 +16,9 @@ import (
 // and nothing of theirs is used, so that one can step in at once. To hang up on
 // them would not do: a stock encoder would come back as the latest of all.
 
-const (
-	// goneAfter is the silence after which a publisher has lost the name. It outlasts
-	// a failover, and leaves time for the next one's picture to be up within 3 s.
-	goneAfter = 1500 * time.Millisecond
-	maxRivals = 8
-)
-
-// contender is one run of a publisher, on this relay's clock.
-type contender struct {
-	run      control.Run
-	name     string // in its token, as is its rank
-	rank     uint32
-	began    units.Instant
-	sentAt   units.Instant // its last video
-	yieldsTo control.Run
-	relay    session.Address // empty if it is this one, or is not known
-	stock    bool            // and sending to this one
-}
+// goneAfter is the silence after which a publisher has lost the name. It outlasts
+// a failover, and leaves time for the next one's picture to be up within 3 s.
+const goneAfter = 1500 * time.Millisecond
 
 // laterThan reports whether a has the better right to the name.
 func (a contender) laterThan(b contender) bool {
@@ -54,36 +37,12 @@ func (a contender) laterThan(b contender) bool {
 // is reports whether they are one publisher. A publisher chooses its own run, so that alone must not lend it another's rank.
 func (a contender) is(b contender) bool { return a.run == b.run && a.rank == b.rank }
 
-// contenders are those that have lately sent video under one name, in the order of their runs.
-type contenders []contender
-
-// note records that one is sending.
-func (cs *contenders) note(c contender) {
-	i, known := slices.BinarySearchFunc(*cs, c, func(a, b contender) int { return cmp.Or(cmp.Compare(a.run, b.run), cmp.Compare(a.rank, b.rank)) })
-	if known {
-		// News of a beginning can only have been delayed, so the earliest is the truest.
-		was := (*cs)[i]
-		c.began, c.yieldsTo = min(c.began, was.began), cmp.Or(c.yieldsTo, was.yieldsTo)
-		if c.sentAt < was.sentAt {
-			c.sentAt, c.relay = was.sentAt, cmp.Or(was.relay, c.relay)
-		}
-		c.relay, c.name = cmp.Or(c.relay, was.relay), cmp.Or(c.name, was.name)
-		(*cs)[i] = c
-	} else if *cs = slices.Insert(*cs, i, c); len(*cs) > maxRivals {
-		*cs = without(*cs, slices.MinFunc(*cs, func(a, b contender) int { return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.began, b.began)) }))
-	}
-}
-
-func (cs *contenders) forget(run control.Run) {
-	*cs = slices.DeleteFunc(*cs, func(c contender) bool { return c.run == run })
-}
-
 // latest returns the one with the best right, of those that have sent since then.
 // There is one even if laterThan goes round in a circle, and it is the same on every relay.
-func (cs contenders) latest(since units.Instant) (best contender, ok bool) {
-	for _, c := range cs {
+func (es observations) latest(since units.Instant) (best contender, ok bool) {
+	for _, c := range es.byRun() {
 		if c.sentAt > since && (!ok || c.laterThan(best)) {
-			best, ok = c, true
+			best, ok = c.contender, true
 		}
 	}
 	return best, ok
@@ -126,7 +85,7 @@ func (s *source) sent(now, arrived units.Instant) {
 		}
 	}
 	if s.sentAt = arrived; s.run != 0 {
-		s.camera.contenders.note(s.contender)
+		s.camera.contenders.merge(s.observation())
 	}
 }
 
@@ -182,8 +141,7 @@ func (s *source) bar(now units.Instant) {
 func (c *camera) reviewRivals(now units.Instant) {
 	c.noteStandstill(now)
 	goneBy := c.goneBy(now)
-	c.contenders = slices.DeleteFunc(c.contenders, func(o contender) bool { return o.sentAt <= goneBy })
-	latest, found := c.contenders.latest(goneBy)
+	latest, found := c.contenders.expire(goneBy).latest(goneBy)
 	for _, s := range c.sources {
 		if s.epoch == control.Standby || !found || s.is(latest) {
 			continue

@@ -84,7 +84,7 @@ func (c *camera) outdone(now units.Instant, s *source) bool {
 
 // hearsAnother reports whether any publisher but s is being heard of, which may be by its standby.
 func (c *camera) hearsAnother(now units.Instant, s *source) bool {
-	return slices.ContainsFunc(c.contenders, func(o contender) bool { return o.run != s.run && now.Sub(o.sentAt) < 2*c.dryAfter() })
+	return slices.ContainsFunc(c.contenders, func(o observation) bool { return o.run != s.run && now.Sub(o.sentAt) < 2*c.dryAfter() })
 }
 
 // beyond returns the relays out of reach that belong first in the publisher's Route, and whether it is to dial them now.

@@ -38,18 +38,10 @@ func (c *camera) hearByPull(now, arrived units.Instant, relay session.Address, w
 			if before(arrived, word.SilentMs).Sub(n.since) <= overlap {
 				return // or it could yield to its own old session
 			}
-			s.standApart(now)
+			s.began, s.yieldsTo, s.displaced = s.offeredAt, 0, false // it is new after all
+			s.renumber(now)
+			s.first, s.twin, s.namesake, s.toldAt = s.run, s.first, namesake{}, 0
 		}
 	}
 	c.hearOf(now, arrived, relay, word)
-}
-
-// standApart makes a source new after all. It gets another run, since others hold the old one to its age.
-func (s *source) standApart(now units.Instant) {
-	c := s.camera
-	c.contenders.forget(s.run)
-	s.run, s.began, s.yieldsTo, s.displaced = c.r.newRun(), s.offeredAt, 0, false
-	s.first, s.twin, s.namesake, s.toldAt = s.run, s.first, namesake{}, 0
-	c.contenders.note(s.contender)
-	c.reviewNow(now)
 }
