@@ -62,9 +62,9 @@ func TestAPageGoesWhereItIsSentAndInsistsThere(t *testing.T) {
 
 func TestABadTokenIsShownAndNotTriedAgain(t *testing.T) {
 	w := newWorld(3)
-	w.a.refusal = 401
+	w.a.refusal, w.b.refusal, w.c.refusal = 401, 401, 401
 	want(t, "refusal", w.run(10*second).state.Refusal, "No.")
-	want(t, "offers", len(w.lines), 1)
+	want(t, "offers, one to each relay", len(w.lines), 3)
 }
 
 func TestAClusterThatRefusesIsAskedCalmlyAndWatchedWhenItCanBe(t *testing.T) {
