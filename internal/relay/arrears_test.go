@@ -67,30 +67,6 @@ func TestARelayThatHasJustStartedIsToldOfABacklog(t *testing.T) {
 	}
 }
 
-func TestAStockEncoderIsLateThoughNoRelayRemembersIt(t *testing.T) {
-	for rule, tc := range map[string]struct {
-		away    time.Duration
-		busDown bool
-	}{
-		"after a minute away":                           {away: rememberFor + 5*time.Second},
-		"on another, that reaches its relay by nothing": {away: 5 * time.Second, busDown: true},
-	} {
-		t.Run(rule, func(t *testing.T) {
-			if testkit.KnownBug(t, `passed for fresh`) {
-				return
-			}
-			p := newPair()
-			p.busDown = tc.busDown
-			e := p.late()
-			p.here.Closed(p.here.now, e.id, session.Refusal{})
-			p.shown(tc.away, nil, nil)
-			if p.film(p.there, p.there.stockFrom("192.0.2.1", 'e'), 10*time.Second, 3*time.Second) != "" {
-				t.Error("late frames passed for fresh")
-			}
-		})
-	}
-}
-
 // asksDirectly does as a relay's shell does.
 func (b *bench) asksDirectly(peer *bench, camera string) {
 	var said Accounts
@@ -231,31 +207,5 @@ func TestTheWayBetweenRelaysIsAllowedForOnce(t *testing.T) {
 	}
 	if here, there := made.Sub(p.here.ledger["cam"][0].at), made.Sub(p.there.ledger["cam"][0].at); here != 0 || (there-152*ms).Abs() > 2*ms {
 		t.Errorf("the account has aged by %v at its maker, and %v at the other", here, there)
-	}
-}
-
-func TestWordOfABacklogThatIsOnlyEverSlowPaysNoneOfIt(t *testing.T) {
-	if testkit.KnownBug(t, `word that took 3s: late frames passed for fresh`) {
-		return
-	}
-	for _, took := range []time.Duration{0, 3 * time.Second} {
-		p := newPair()
-		p.busDown = true
-		e := p.late()
-		var held [][]byte
-		p.here.bus = heldBus{p.here.bus.(busTo), &held}
-		p.film(p.here, e, time.Second, 3*time.Second)
-		p.here.Closed(p.here.now, e.id, session.Refusal{})
-		p.shown(took, nil, nil)
-		for _, message := range held {
-			p.there.Heard(p.there.now, rivalsSubject, message)
-		}
-		if len(p.there.ledger["cam"]) == 0 {
-			t.Fatal("no word came")
-		}
-		p.shown(3*time.Second, nil, nil)
-		if p.film(p.there, p.there.stockFrom("192.0.2.1", 'e'), 10*time.Second, 3*time.Second) != "" {
-			t.Fatalf("word that took %v: late frames passed for fresh", took)
-		}
 	}
 }

@@ -20,7 +20,7 @@ func startCamera(h *host, spec *scenario.Camera) {
 	encoder, random := synthetic.New(spec), rand.New(rand.NewPCG(spec.Seed, 0))
 	machine := publisher.New(publisher.Config{
 		Camera: spec.Name, Codec: media.VP8, Layers: len(spec.Layers), Rates: spec.Declared(), Relays: slices.Clone(h.sim.addresses),
-		Basis: media.FromCapture, RequestKeyframe: encoder.RequestKeyframe, Rand: random,
+		RequestKeyframe: encoder.RequestKeyframe, Rand: random,
 	}, h)
 	h.machine = machine
 	h.timer.Set(camerasStart + time.Duration(random.Int64N(int64(-camerasStart/4))))

@@ -23,7 +23,8 @@ type story struct {
 	*sim
 	hosts    []*host
 	encoders map[int]*publisher.Publisher
-	shells   map[int]session.Shell     // of encoders that do not dial through their hosts alone
+	shells   map[int]session.Shell // of encoders that do not dial through their hosts alone
+	bases    map[int]media.Basis
 	captured map[uint32]record.Capture // by digest
 	shown    map[int][]shown           // by viewer
 }
@@ -106,7 +107,7 @@ func (s *story) filmAs(name, camera int, relays ...session.Address) {
 	}
 	machine := publisher.New(publisher.Config{
 		Camera: s.scenario.Cameras[name].Name, Codec: media.VP8, Layers: len(spec.Layers), Rates: spec.Declared(), Relays: relays,
-		RequestKeyframe: encoder.RequestKeyframe, Rand: rand.New(rand.NewPCG(spec.Seed, 0)),
+		Basis: s.bases[camera], RequestKeyframe: encoder.RequestKeyframe, Rand: rand.New(rand.NewPCG(spec.Seed, 0)),
 	}, cmp.Or(s.shells[camera], session.Shell(h)))
 	h.machine, s.encoders[camera] = machine, machine
 	var shutter *vtime.Timer

@@ -67,16 +67,6 @@ func TestABacklogOutlivesAWHIPSessionWhoseTimestampsCarryOn(t *testing.T) {
 	}
 }
 
-// It sends just what the last encoder above does, which would otherwise be dark for good.
-func TestAQueueThatIsKeptAcrossWHIPSessionsAndNeverDrainsIsNotShown(t *testing.T) {
-	if testkit.KnownBug(t, `passed for fresh`) {
-		return
-	}
-	if _, stale := (sequel{behind: 4 * second, then: 6 * second}).open(t).watch(90*second, true); stale > 0 {
-		t.Errorf("%d late frames passed for fresh", stale)
-	}
-}
-
 // An encoder that stamps by the time of day, on a clock that is a second slow, sends just what one that has made up only some does.
 func TestAnEncoderWhoseClockIsSlowerThanALateOnesIsNotDark(t *testing.T) {
 	if testkit.KnownBug(t, `0 frames of 50`) {

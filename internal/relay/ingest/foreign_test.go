@@ -52,6 +52,7 @@ type browser struct {
 
 	read     [media.MaxLayers]media.Index
 	received [media.MaxLayers][]received
+	arrived  map[units.Instant]units.Instant // when each frame did, by its capture
 }
 
 type encoding struct {
@@ -74,7 +75,7 @@ type received struct {
 
 // publish offers streams named "0", "1" and so on, with frames of those sizes.
 func publish(t *testing.T, camera *media.Camera, sizes ...int) *browser {
-	b := &browser{t: t, camera: camera, now: start, delay: 30 * ms, encoding: 60 * ms, speed: 1}
+	b := &browser{t: t, camera: camera, now: start, delay: 30 * ms, encoding: 60 * ms, speed: 1, arrived: map[units.Instant]units.Instant{}}
 	random := rand.New(rand.NewPCG(uint64(sizes[0]), 0))
 	var rids []string
 	for i, size := range sizes {
@@ -138,6 +139,7 @@ func (b *browser) encode(e *encoding, captured units.Instant) {
 		frame[0], e.keyframe = 0, false
 	}
 	n := captured.Sub(start) / frameTime
+	b.arrived[start.Add(n*frameTime)] = b.now.Add(b.delay)
 	copy(frame[1:], []byte{e.rid[0], byte(n >> 8), byte(n)})
 	payloads := e.vp8.Payload(1200, frame)
 	for i, payload := range payloads {

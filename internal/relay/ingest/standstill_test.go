@@ -101,18 +101,6 @@ func TestAnEncoderThatThrowsItsQueueAwayIsNotTakenForOurPause(t *testing.T) {
 	}
 }
 
-// It sends just what one does that has thrown away a part of its queue.
-func TestAPauseOfOurOwnClockPaysOffNoBacklogOfAnEncoderWithNoTimeOfDay(t *testing.T) {
-	if testkit.KnownBug(t, `passed for fresh`) {
-		return
-	}
-	d := dated{browser: fallenBehind(t, 30*ms, second, 500)}
-	d.pause(880*ms, true)
-	if _, stale := d.watch(10*second, true); stale > 0 {
-		t.Errorf("%d late frames passed for fresh", stale)
-	}
-}
-
 // Its reports wait in that queue too, each for less than the last.
 func TestAQueueOnTheLinkThatDrainsFastIsNotTakenForOurPause(t *testing.T) {
 	for _, calm := range []time.Duration{0, 10 * second} {

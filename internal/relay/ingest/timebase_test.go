@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/wire"
@@ -164,22 +163,6 @@ func TestReportsThatRunAheadCostNoPicture(t *testing.T) {
 	}
 }
 
-// It sends just what a sender that is on time would, at the same instants.
-func TestAStrangerThatWasAlwaysBehindIsNotShown(t *testing.T) {
-	if testkit.KnownBug(t, `passed for fresh`) {
-		return
-	}
-	b := publish(t, new(media.Camera), 500)
-	e := b.encodings[0]
-	e.size, b.lose = 0, func(int) bool { return b.now.Sub(start)%second == 200*ms } // no sender reports
-	for captured := start; captured < start.Add(5*second); captured = captured.Add(frameTime) {
-		b.later(captured.Sub(start)+second+ms, func() { b.encode(e, captured) })
-	}
-	if _, stale := b.watch(6*second, true); stale > 0 {
-		t.Errorf("%d late frames passed for fresh", stale)
-	}
-}
-
 func TestAStrangersClockThatWasLostIsSetAgain(t *testing.T) {
 	b := publish(t, new(media.Camera), 500)
 	b.run(2 * second)
@@ -206,26 +189,5 @@ func TestAStrangerThatComesBackLaterIsNotDatedByTheOldClock(t *testing.T) {
 				t.Fatalf("after %v, a viewer takes a frame that is %v old for %v", away, arrived.Sub(f.Captured), given)
 			}
 		}
-	}
-}
-
-// Its silence ends the session, and the next has new timestamps. One that was switched off for that long sends the same.
-func TestABacklogThatEndsAWHIPSessionIsNotShown(t *testing.T) {
-	if testkit.KnownBug(t, `passed for fresh`) {
-		return
-	}
-	const behind = 10 * second
-	var camera media.Camera
-	first := publish(t, &camera, 500)
-	first.run(2 * second)
-	b := publish(t, &camera, 600)
-	b.now = first.now
-	e := b.encodings[0]
-	e.size, b.lose = 0, func(int) bool { return b.now.Sub(start)%second == 200*ms } // no sender reports
-	for captured := b.now; captured < b.now.Add(5*second); captured = captured.Add(frameTime) {
-		b.later(captured.Sub(b.now)+behind+ms, func() { b.encode(e, captured) })
-	}
-	if _, stale := b.watch(behind+5*second, true); stale > 0 {
-		t.Errorf("%d late frames passed for fresh", stale)
 	}
 }

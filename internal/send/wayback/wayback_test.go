@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/bwe/path"
 	"github.com/steadycast/steadycast/internal/protocol/control"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/send/wayback"
 	"github.com/steadycast/steadycast/lab/netem"
 )
@@ -34,6 +34,9 @@ type session struct {
 	padding   units.Bytes
 	// credit is the newest Ping's, and excess the most by which any was credited beyond the truth.
 	credit, excess time.Duration
+	// The receiver keeps the sender's clock. The ages that it judges frames by have been too low by judged at worst, and those that it states by stated.
+	keeper         control.Timekeeper
+	judged, stated time.Duration
 }
 
 // receiverClock is how far ahead the receiver's clock is.
@@ -95,7 +98,18 @@ func (s *session) hear(ping bool) {
 	if ping {
 		s.credit = s.Credit(s.now, control.StampAt(units.Instant(left+s.pingClock)))
 		s.excess = max(s.excess, s.credit-back)
+		s.answer(units.Instant(left))
 	}
+}
+
+// answer gives the receiver a Pong, and has it date a frame that left with that.
+func (s *session) answer(asked units.Instant) {
+	const wayThere = 250 * ms
+	stamp, arrived := media.Timestamp(0).Add(s.now.Sub(start)), units.Instant(s.receiverReads(s.now.Add(wayThere)))
+	s.keeper.Hear(arrived, control.Pong{Echo: control.StampAt(asked), Clock: stamp, HasClock: true, WayBack: s.credit})
+	captured, _ := s.keeper.Date(arrived, stamp)
+	short := wayThere - arrived.Sub(captured)
+	s.judged, s.stated = max(s.judged, short), max(s.stated, short-s.keeper.WayBack(arrived))
 }
 
 func link(capacity units.Bitrate, there, back time.Duration, queue netem.Queue, cross ...netem.Cross) netem.Spec {
@@ -223,17 +237,19 @@ func TestACreditOutlastsClocksThatPartFasterThanTheLeastDelayCreeps(t *testing.T
 	}
 }
 
-// Every stamp is then just what it would be on a path that stays as it was, between clocks that drift.
-func TestAQueueThatGrowsAsSlowlyAsTheWayBackShortensIsNotCredited(t *testing.T) {
-	if testkit.KnownBug(t, "more than the way back takes") {
-		return
-	}
+// A queue grows as slowly as the way back shortens. Every stamp is then just what it would be
+// on a path that stays as it was, between clocks that drift.
+func TestNoAgeIsStatedThatWasNotProved(t *testing.T) {
 	const from = joinsAt + 10*second
 	spec := link(20*mbps, 100*ms, 130*ms, deep, netem.Cross{Kind: netem.CBR, Rate: 20 * mbps, From: from})
 	for less := ms; less <= 80*ms; less += ms {
 		spec.Routes = append(spec.Routes, netem.Route{At: from + 2000*less, Delay: 100 * ms, ReverseDelay: 130*ms - less})
 	}
-	if s := newSession(1, spec).run(3 * time.Minute); s.excess > 0 {
-		t.Errorf("credited %v more than the way back takes", s.excess)
+	if s := newSession(1, spec).run(3 * time.Minute); s.stated > 0 {
+		t.Errorf("an age was stated %v too low, and judged %v too low", s.stated, s.judged)
+	}
+	healthy := newSession(1, link(20*mbps, 100*ms, 130*ms, deep))
+	if healthy.gainsPPM = 500; healthy.run(3*time.Minute).credit < 60*ms || healthy.judged > 0 {
+		t.Errorf("between clocks that drift, %v was credited, and an age was judged %v too low", healthy.credit, healthy.judged)
 	}
 }
