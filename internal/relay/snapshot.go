@@ -67,6 +67,8 @@ type CameraState struct {
 	// Age is how old its pictures are when they reach this relay; zero if none does.
 	Age   time.Duration     `json:"age"`
 	Delay media.SourceDelay `json:"delay"`
+	Run   uint32            `json:"run"` // as its frames have it
+	media.Description
 }
 
 // ViewerState is one viewer that a relay sends video to.
@@ -105,6 +107,7 @@ func (r *Relay) Snapshot(now units.Instant) Snapshot {
 			continue
 		}
 		state := CameraState{Name: c.name, Ladder: c.video.Ladder(now), Pulls: len(c.downstreams), Delay: c.video.Delay(now)}
+		state.Run, state.Description = c.video.Timeline, c.video.Description(now)
 		if c.flowing(now) {
 			state.Age = c.video.ArrivalAge
 		}

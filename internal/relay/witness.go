@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
@@ -24,10 +25,13 @@ type Testimony struct {
 	Here     []string `json:"here"`     // those that publish to it
 	Expected []string `json:"expected"` // those that have just moved to it, or stand by on it
 	Idle     []string `json:"idle"`     // those that have started on it and send no video, which their standbys cannot know
+
+	Videos map[string]media.Description `json:"videos,omitempty"` // of those that are Here, unless zero
 }
 
 // Testimony returns what this relay can say of cameras at first hand.
 func (r *Relay) Testimony(now units.Instant) (t Testimony) {
+	t.Videos = map[string]media.Description{}
 	for name, c := range r.cameras {
 		_, located := r.cluster.Locate(name)
 		alive := func(s *source) bool { return now.Sub(s.heard) < standbySilence }
@@ -39,6 +43,9 @@ func (r *Relay) Testimony(now units.Instant) (t Testimony) {
 		switch s := c.publisher(); {
 		case (c.claimed || located) && c.origin(now) == r.config.Address && !c.forsaken(now):
 			t.Here = append(t.Here, name)
+			if video := c.video.Description(now); video != (media.Description{}) {
+				t.Videos[name] = video
+			}
 		case slices.ContainsFunc(c.sources, expected):
 			t.Expected = append(t.Expected, name)
 		case s != nil && alive(s) && !c.claimed:

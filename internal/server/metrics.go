@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/relay"
 	"github.com/steadycast/steadycast/internal/server/bus"
 	"github.com/steadycast/steadycast/internal/transport"
@@ -84,6 +85,7 @@ func (m metrics) relay(latest *sample) {
 	m.gauge("capacity_viewers", "The most viewers that the relay carries.", float64(state.Capacity))
 	m.gauge("standbys", "Viewers connected in case their own relay fails.", float64(state.Standbys))
 	m.gauge("cameras", "Cameras that publish to this relay.", float64(state.Cameras))
+	m.videos(state.Sources)
 	m.gauge("clock_skew_seconds", "How far the wall clock is known to be ahead of the first relay's. The beat makes up for it.", state.Skew.Seconds())
 	m.gauge("lag_seconds", "How far behind the relay's slowest loop has lately been.", state.Lag.Seconds())
 	m.gauge("sample_timestamp_seconds", "When the loops last answered. The other figures are as of then.", float64(latest.at.UnixMilli())/1000)
@@ -94,6 +96,22 @@ func (m metrics) relay(latest *sample) {
 		viewers[strconv.Itoa(layer)] = float64(n)
 	}
 	m.family(prometheus.GaugeValue, "viewers", "Viewers, by the layer that they are sent.", "layer", viewers)
+}
+
+// videos counts the cameras whose pictures come first hand.
+func (m metrics) videos(sources []relay.CameraState) {
+	byBasis, contested := map[string]float64{}, 0.0
+	for basis := range media.FromPlayback + 1 {
+		byBasis[basis.String()] = 0
+	}
+	for _, s := range sources {
+		if s.Upstream == "" && s.Ladder[media.Base].Live {
+			byBasis[s.Basis.String()]++
+			contested += truth(s.Contested)
+		}
+	}
+	m.family(prometheus.GaugeValue, "cameras_by_basis", "Cameras that send this relay video, by what its age is measured from.", "basis", byBasis)
+	m.gauge("contested_cameras", "Cameras that send this relay video while a second publisher sends under their name.", contested)
 }
 
 func (m metrics) counts(counts relay.Counts) {

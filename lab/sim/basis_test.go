@@ -37,7 +37,7 @@ relays: 5
 relay_capacity: 4
 links:
   mast: {capacity: 8Mbps, delay: [5ms, 30ms]}
-  van: {capacity: 10Mbps, delay: [5ms, 30ms], loss: 2%%}
+  van: {capacity: 10Mbps, delay: [5ms, 30ms], loss: {rate: 2%%}}
 cameras:
   - {name: first, path: [mast], layers: [100kbps]}
   - {name: second, path: [mast], layers: [100kbps]}

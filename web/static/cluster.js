@@ -56,6 +56,8 @@ function health(relay) {
   return relay.ready ? tinted('good', '● Ready') : tinted('fair', '● Starting');
 }
 
+const SINCE = { capture: '', arrival: ' + camera’s delay', recorded: ', a recording' };
+
 function showCluster({ relays, cameras, uplinks }) {
   const onLayer = LAYER_NAMES.map((_, layer) => sum((cameras ?? []).map(({ viewers }) => viewers[layer])));
   const ready = relays.filter((r) => r.ready && !r.error).length;
@@ -86,7 +88,8 @@ function showCluster({ relays, cameras, uplinks }) {
     Camera: (c) => c.name,
     Relay: (c) => host(c.relay) + (c.copies?.length ? ` +${c.copies.length}` : ''),
     'Layers, kbps': (c) => c.ladder.map(({ live, rate }) => (live ? Math.round(rate / 1e3) : '–')).join(' / '),
-    'Age on arrival': (c) => tinted(c.late ? 'bad' : c.cause ? 'fair' : '', formatAge(c.age_ms)),
+    Publisher: (c) => (c.contested ? tinted('fair', `${c.publisher ?? 'One'}; ${c.rival ?? 'another'} is also sending`) : c.publisher ?? ''),
+    'Age on arrival': (c) => tinted(c.late ? 'bad' : c.cause ? 'fair' : '', formatAge(c.age_ms) + (c.relay ? SINCE[c.basis] : '')),
     'Viewers on each': (c) => layerBar(c.viewers),
   });
   const delayed = (cameras ?? []).filter((c) => c.cause).toSorted((a, b) => b.age_ms - a.age_ms);

@@ -7,6 +7,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/control"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
@@ -21,7 +22,8 @@ type Claim struct {
 	// Dry says that the camera has stopped sending. Any other claim beats it.
 	Dry bool `json:"dry,omitempty"`
 	// Stock says that its publisher cannot be called to another relay.
-	Stock bool `json:"stock,omitempty"`
+	Stock bool              `json:"stock,omitempty"`
+	Video media.Description `json:"video,omitzero"`
 }
 
 // Location is the best claim on a camera, and who made it.

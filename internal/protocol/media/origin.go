@@ -58,3 +58,17 @@ func (c *Camera) Rival(now units.Instant) Rival {
 	}
 	return c.rival
 }
+
+// Description is what lists say of a camera's video. The zero Description claims nothing.
+type Description struct {
+	Basis     Basis  `json:"basis"`
+	Publisher string `json:"publisher,omitempty"`
+	Contested bool   `json:"contested,omitempty"`
+	Rival     string `json:"rival,omitempty"`
+}
+
+// Description returns the camera's.
+func (c *Camera) Description(now units.Instant) Description {
+	rival := c.Rival(now)
+	return Description{Basis: c.Basis, Publisher: c.Publisher, Contested: rival.Sending, Rival: rival.Name}
+}

@@ -40,7 +40,9 @@ type Camera struct {
 	Ladder  media.Ladder         `json:"ladder"`
 	Viewers [media.MaxLayers]int `json:"viewers"` // on each layer
 	Copies  []session.Address    `json:"copies"`  // the relays that pull it
-	// AgeMs is how old its pictures are when they reach its relay, or when its publisher drops them as late.
+	Run     uint32               `json:"run,omitempty"`
+	media.Description
+	// AgeMs is how old its pictures are, from that Basis, when they reach its relay, or when its publisher drops them as late.
 	AgeMs int64             `json:"age_ms"`
 	Late  bool              `json:"late"` // too old to be sent
 	Delay media.SourceDelay `json:"source_delay,omitzero"`
@@ -92,6 +94,7 @@ func (c Camera) with(on session.Address, source relay.CameraState) Camera {
 		c.Copies = append(c.Copies, on)
 	case source.Ladder[media.Base].Live || source.Delay.Late(): // a relay where only standbys wait has none of these
 		c.Relay, c.Ladder, c.Delay = on, source.Ladder, source.Delay
+		c.Run, c.Description = source.Run, source.Description
 		c.AgeMs, c.Late = max(source.Age, source.Delay.Total()).Milliseconds(), source.Delay.Late() || source.Age > media.Deadline
 		if source.Delay.WorthMending() {
 			c.Cause, c.Remedy = source.Delay.Explain()

@@ -1,0 +1,85 @@
+package web_test
+
+import (
+	"fmt"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/protocol/token"
+	"github.com/steadycast/steadycast/lab/footage"
+)
+
+// publishAs publishes the camera "mast" with a token in somebody's name.
+func (r relay) publishAs(holder string, basis client.Basis) *client.Publisher {
+	signed, err := r.signer.Sign(holder, token.Everything, time.Now().Add(time.Hour))
+	must(r.t, err)
+	publisher, err := footage.Pipeline().Camera(0).Publish(client.PublishConfig{Relays: []string{r.url}, Camera: "mast", Token: signed, Basis: basis})
+	must(r.t, err)
+	r.t.Cleanup(publisher.Close)
+	return publisher
+}
+
+func TestTheBadgeAndTheStillSayOnlyWhatIsProvedAndNameThePublisher(t *testing.T) {
+	const odd = "<b>Zoë</b>\nradio"
+	r := startRelay(t)
+	b := open(t, r.url+"/healthz")
+	embed(b, r)
+	b.run(`globalThis.events = [];
+		for (const type of ['live', 'streaming', 'recording', 'publisher', 'frame']) {
+			players()[0].addEventListener(type, ({ detail, target: { state } }) => events.push({ type, ...state, ...detail }));
+		}`)
+	var last *client.Publisher
+	for i, tc := range []struct {
+		holder                       string
+		basis                        client.Basis
+		badge, event, figures, still string
+	}{
+		{"lens", client.Capture, "LIVE", "live", "ms old", `^mast_\d`},
+		{odd, client.Arrival, "STREAMING", "streaming", "ms + camera’s delay", `^mast_before_\d`},
+		{"file", client.Recorded, "RECORDING", "recording", "ms since played", `^mast_played_\d`},
+	} {
+		publisher := r.publishAs(tc.holder, tc.basis)
+		b.await(fmt.Sprintf(`part('badge').textContent === %q && part('figures').textContent.endsWith(%q) && part('publisher').textContent === %q`, tc.badge, tc.figures, tc.holder))
+		b.await(fmt.Sprintf(`events.some((e) => e.type === %q && e.basis === %q) && events.filter((e) => e.type === 'publisher').length === %d`, tc.event, tc.basis, i))
+		if name := eval[string](b, `players()[0].still().then(({ name }) => name)`); !regexp.MustCompile(tc.still).MatchString(name) {
+			t.Errorf("a still of a picture that is %s is named %s", tc.badge, name)
+		}
+		if last != nil {
+			b.await(`/new stream.*also sending/.test(part('notice').textContent) && players()[0].state.contested && players()[0].state.rival`)
+			last.Close()
+			b.await(`!players()[0].state.contested && !/also sending/.test(part('notice').textContent)`)
+		}
+		last = publisher
+	}
+	if !eval[bool](b, `events.every((e) => e.publisher === 'lens' || !e.live && e.type !== 'live' && e.basis !== 'capture')`) {
+		t.Error("a picture whose age is not proved passed for live")
+	}
+}
+
+func TestAnUnprovedPictureThatTakesOverWhileThePageIsBusyIsNotLive(t *testing.T) {
+	r := startRelay(t)
+	r.publishAs("lens", client.Capture)
+	b := open(t, r.url+"/healthz")
+	must(t, b.Do(chromedp.EmulateViewport(500, 300)))
+	b.run(`document.body.replaceChildren()`)
+	embed(b, r)
+	b.await(`liveHeight()`)
+	screen := film(b)
+	sees(t, screen, look{green: true, coloured: true})
+
+	holder := newHolder(t)
+	defer close(holder.free)
+	b.run(`setTimeout(() => until(() => liveHeight() && (waitFor(%q), true), Infinity)); 0`, holder.url)
+	holder.await()
+	r.publishAs("radio", client.Arrival)
+	sees(t, screen, look{coloured: true})
+	for range 20 {
+		if time.Sleep(100 * time.Millisecond); screen().green {
+			t.Fatal("the badge says LIVE again")
+		}
+	}
+}
