@@ -15,7 +15,7 @@ func ExampleWatch() {
 		Camera: "turbine-7",
 		Token:  os.Getenv("STEADYCAST_TOKEN"),
 		OnFrame: func(f client.Frame) {
-			fmt.Println(len(f.Data), "bytes of", f.Codec, "on layer", f.Layer, "aged", time.Since(f.Captured))
+			fmt.Println(len(f.Data), "bytes of", f.Codec, "on layer", f.Layer, "aged", time.Since(f.Reached), "since", f.Basis)
 		},
 	})
 	if err != nil {
