@@ -1,14 +1,15 @@
 package client
 
 import (
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/clients/viewer"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/transport"
 )
 
 const ms = time.Millisecond
@@ -70,19 +71,21 @@ func TestAViewerNoticesASleepInWhichItHadNoFrame(t *testing.T) {
 }
 
 // No check is atomic with the call that follows it, so no margin is enough for every stall.
-func TestAViewerThatLosesItsCoreAfterItsLastCheckHandsOnNoLateFrame(t *testing.T) {
-	if testkit.KnownBug(t, `a frame was handed on 450ms old`) {
-		return
-	}
+func TestAFrameThatIsHandedOnAfterAStallStatesItsTrueAgeAndIsTheLast(t *testing.T) {
 	var p *process
-	var shownAt units.Instant
-	p = newProcess(func(Frame) { shownAt = p.now })
+	var stated []time.Duration
+	p = newProcess(func(f Frame) { stated = append(stated, p.now.Sub(transport.InstantOf(f.Captured))) })
+	stall := 100 * ms
 	p.last.now = func() units.Instant {
-		defer func() { p.now = p.now.Add(100 * ms) }()
+		defer func() { p.now, stall = p.now.Add(stall), 0 }()
 		return p.now
 	}
-	captured := p.now.Add(-350 * ms)
-	if p.handsOn(350 * ms); shownAt.Sub(captured) > media.Deadline {
-		t.Errorf("a frame was handed on %v old", shownAt.Sub(captured))
+	// The machine passed all three in one turn. The stall comes just after the first one's last check.
+	turn := p.now
+	for _, age := range []time.Duration{350 * ms, 330 * ms, 301 * ms} {
+		p.last.deliver(turn, media.Frame{Captured: turn.Add(-age), Origin: media.Origin{Basis: media.FromCapture}}, viewer.Source{})
+	}
+	if !slices.Equal(stated, []time.Duration{450 * ms}) {
+		t.Errorf("the frames that were handed on state ages of %v, want only the first, which is 450ms old", stated)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/media"
@@ -85,19 +84,38 @@ func TestFramesThatWereSentDuringASleepAreNotDrawn(t *testing.T) {
 	}
 }
 
-// A virtual machine's host may hold both of its clocks. Nothing then shows the pause until a relay answers a Ping.
-func TestFramesThatWereSentDuringAPauseOfBothClocksAreNotDrawn(t *testing.T) {
-	if testkit.KnownBug(t, `a frame 10\.\d+s old was drawn`) {
-		return
-	}
-	s := newSleeper()
-	s.unseen = true
-	s.play(100, 50*ms)
-	s.slept = 10 * time.Second
-	s.frame(s.slept + 50*ms - 33*ms)
-	s.frame(s.slept + 50*ms - 66*ms)
-	if s.oldest > media.Deadline {
-		t.Errorf("a frame %v old was drawn", s.oldest)
+// A virtual machine's host may hold both of its clocks. Until a frame from the future or a relay's answer
+// shows that, its state is that of one which never stopped.
+func TestNoFrameThatWaitedIsDrawnAfterTheFirstSignOfAPauseOfBothClocks(t *testing.T) {
+	const pause = 10 * time.Second
+	for sign, show := range map[string]func(*sleeper){
+		"a frame from the future": func(s *sleeper) { s.frame(pause - 100*ms) },
+		"a Pong":                  func(s *sleeper) { s.wait(250*ms + roundTrip) },
+	} {
+		for waited := range 3 { // the frames that come before it
+			s := newSleeper()
+			s.unseen = true
+			s.play(100, 50*ms)
+			s.slept = pause
+			stamp := s.camera().Add(-pause - 50*ms)
+			next := func() {
+				stamp = stamp.Add(33 * ms)
+				s.frame(s.camera().Sub(stamp))
+			}
+			for range waited {
+				next()
+			}
+			if show(s); s.oldest == 0 {
+				t.Fatal("nothing was drawn before the pause")
+			}
+			s.oldest = 0
+			for range 30 { // a lease's worth
+				next()
+			}
+			if s.wait(time.Second); s.oldest > media.Deadline {
+				t.Errorf("after %d frames and %s, a frame %v old was drawn", waited, sign, s.oldest)
+			}
+		}
 	}
 }
 
