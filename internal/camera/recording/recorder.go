@@ -8,12 +8,17 @@ import (
 	"github.com/steadycast/steadycast/client"
 )
 
-// backlog is how many frames may wait for a slow disk: ten seconds' worth.
-const backlog = 300
+// So many frames, and so many bytes, may wait for a slow disk: five minutes
+// at 30 frames a second, or one at 70 Mbps.
+const (
+	backlog      = 9000
+	backlogBytes = 512 << 20
+)
 
 // Recorder is a Writer that never keeps a viewer waiting.
 type Recorder struct {
 	frames  chan client.Frame
+	queued  atomic.Int64 // bytes in frames
 	done    chan struct{}
 	err     error
 	broken  atomic.Bool // a frame was dropped, so the rest are useless until a keyframe
@@ -35,6 +40,7 @@ func StartInParts(out io.Writer, next func() error) *Recorder {
 		defer close(r.done)
 		w := NewWriter(out)
 		for f := range r.frames {
+			r.queued.Add(-int64(len(f.Data)))
 			if next != nil && !w.holds(f.Codec) {
 				if r.err = w.Flush(); r.err != nil {
 					return
@@ -62,17 +68,21 @@ func StartInParts(out io.Writer, next func() error) *Recorder {
 
 // Add is a client.WatchConfig's OnFrame.
 func (r *Recorder) Add(f client.Frame) {
-	r.broken.Store(r.broken.Load() && !f.Keyframe || len(r.frames) == backlog)
+	full := len(r.frames) == backlog || r.queued.Load()+int64(len(f.Data)) > backlogBytes
+	r.broken.Store(r.broken.Load() && !f.Keyframe || full)
 	if r.broken.Load() {
 		r.dropped++
 		return
 	}
 	f.Data = bytes.Clone(f.Data)
+	r.queued.Add(int64(len(f.Data)))
 	r.frames <- f
 }
 
 // NeedsKeyframe reports whether the disk has caught up after a drop. A camera may make none unless it is asked.
-func (r *Recorder) NeedsKeyframe() bool { return r.broken.Load() && len(r.frames) < backlog/2 }
+func (r *Recorder) NeedsKeyframe() bool {
+	return r.broken.Load() && len(r.frames) < backlog/2 && r.queued.Load() < backlogBytes/2
+}
 
 // Failed returns a channel that is closed if recording stops before Close, which says why.
 func (r *Recorder) Failed() <-chan struct{} { return r.done }

@@ -1,0 +1,87 @@
+package recording
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"time"
+)
+
+const (
+	shortestHole = 200 * time.Millisecond // the promises' freeze
+	usualJoin    = 2 * time.Second        // the promised wait for a first picture
+	listedHoles  = 10_000
+)
+
+// Holes notes the times in which the live picture had no frames, which a recording of it lacks too.
+type Holes struct {
+	last   time.Time // of the latest frame, or the start
+	frames int
+	gaps   [30]time.Duration // the latest between frames, for the camera's own pace
+	listed []hole
+	count  int
+	total  time.Duration
+}
+
+type hole struct {
+	from   time.Time
+	length time.Duration
+	where  string
+}
+
+// NewHoles begins to wait for a picture.
+func NewHoles(now time.Time) *Holes { return &Holes{last: now} }
+
+// Add notes a frame, by its time.
+func (h *Holes) Add(at time.Time) {
+	gap := at.Sub(h.last)
+	if h.frames++; h.frames == 1 {
+		h.note(hole{h.last, gap, ", before the first frame"}, usualJoin)
+	} else {
+		h.gaps[(h.frames-2)%len(h.gaps)] = gap
+		if h.frames == 3 { // the first gap had nothing to be compared with
+			h.note(hole{h.last.Add(-h.gaps[0]), h.gaps[0], ""}, h.longestUsualGap())
+		}
+		h.note(hole{h.last, gap, ""}, h.longestUsualGap())
+	}
+	h.last = at
+}
+
+// longestUsualGap is longer than a freeze for a camera of a few frames a second.
+func (h *Holes) longestUsualGap() time.Duration {
+	if h.frames < 2 {
+		return shortestHole
+	}
+	return max(shortestHole, slices.Min(h.gaps[:min(h.frames-1, len(h.gaps))])*3/2)
+}
+
+func (h *Holes) note(gap hole, usual time.Duration) {
+	if gap.length <= usual {
+		return
+	}
+	h.count++
+	h.total += gap.length
+	if len(h.listed) < listedHoles {
+		h.listed = append(h.listed, gap)
+	}
+}
+
+// End writes the list. Frames of the last inFlight before now may still have been on their way.
+func (h *Holes) End(now time.Time, inFlight time.Duration, out io.Writer) {
+	if h.frames == 0 {
+		fmt.Fprintln(out, "Nothing was saved, since no picture came.")
+		return
+	}
+	h.note(hole{h.last, now.Sub(h.last), ", after the last frame"}, h.longestUsualGap()+inFlight)
+	if h.count == 0 {
+		fmt.Fprintf(out, "The live picture had no hole of over %v.\n", h.longestUsualGap().Round(10*time.Millisecond))
+		return
+	}
+	fmt.Fprintf(out, "Holes in the live picture, and so in the recording: %d, of %.1f s in all.\n", h.count, h.total.Seconds())
+	for _, hole := range h.listed {
+		fmt.Fprintf(out, "  %s for %.1f s%s\n", hole.from.Format(time.DateTime+".0"), hole.length.Seconds(), hole.where)
+	}
+	if more := h.count - len(h.listed); more > 0 {
+		fmt.Fprintf(out, "  and %d more\n", more)
+	}
+}
