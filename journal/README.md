@@ -1,0 +1,358 @@
+# The journal
+
+One file for each design decision or bug: the problem, each option with its numbers, and what failed.
+An entry tells how things stood when it was written. [The documents](../docs) describe today's product, and [the known issues](../docs/known-issues.md) say what is still open.
+
+## Read these first
+
+- [Virtual time](virtual-time.md)
+- [A frame's age, when no two clocks agree](frame-age.md)
+- [Acting on a late frame before it is late](late-frames.md)
+- [One pipeline, and a pair of bounds](one-pipeline.md)
+- [The bottleneck is the unit](progressive-filling.md)
+- [How long a lease, and when to fail over](lease.md)
+- [A warm standby, and what else it is good for](warm-standby.md)
+- [Viewers go to their camera, not to the emptiest relay](placement.md)
+- [One viewer](one-viewer.md)
+- [What forwarding costs](forwarding-cost.md)
+
+## Ages and clocks
+
+- [A backlog that NATS did not tell of](a-backlog-that-nats-did-not-tell-of.md)
+- [A backlog that was paid by nobody](a-backlog-that-was-paid-by-nobody.md)
+- [A far viewer's credit wanes after a failover (open), and renewing it showed late frames](far-credit-renewed.md)
+- [A frame's age, when no two clocks agree](frame-age.md)
+- [A late Go publisher was reported as not late](a-late-publisher-that-said-nothing.md)
+- [A pause of the relay's machine paid off a stock encoder's backlog](our-own-pause-paid-a-backlog.md)
+- [A rolling upgrade forgot a stock encoder's backlog](a-backlog-lost-in-an-upgrade.md)
+- [A step of a Go publisher's wall clock made old frames fresh, or all dark](a-publishers-wall-clock-was-stepped.md)
+- [A stranger's backlog](a-strangers-backlog.md)
+- [Acting on a late frame before it is late](late-frames.md)
+- [Bug 15: a plain WHIP encoder that was behind, or far away, passed for fresh](bug-15-a-stranger-that-is-behind.md)
+- [Bug 20: late frames after a camera came back](bug-20-a-camera-that-comes-back.md)
+- [Bug 21, the viewer's half: late frames after its machine slept](bug-21-the-viewers-clock-stood-still.md)
+- [Bug 22: late frames when two clocks part by over 600 ppm](bug-22-clocks-that-part.md)
+- [Bug 23: after a sleep, a dead picture stayed LIVE and capture times were false](bug-23-dead-picture-after-a-sleep.md)
+- [Bug 31: a starved Go client hands on a frame late](bug-31-a-starved-client.md)
+- [Bug 42, and the relay's half of bug 21: a relay's clock stands still](bug-42-a-relays-clock-stands-still.md)
+- [Far viewers: crediting the way back](asymmetry.md)
+- [How much delay the Go viewer spends](playout-delay-in-the-go-viewer.md)
+- [How much playout delay the browser player spends](playout-delay-in-the-browser.md)
+- [Late frames after a stock encoder's clock was carried on](a-clock-that-was-carried-on.md)
+- [Pauses that passed for relapses](pauses-that-passed-for-relapses.md)
+- [Time went back at a takeover](time-went-back-at-a-takeover.md)
+
+## Cameras and their sources
+
+- [`rtp://`, `rist://` and a `tcp://` that listens went past the tap](links-of-rtp-rist-and-tcp-callers.md)
+- [`udp://` sources that went past the tap](udp-sources-that-went-past-the-tap.md)
+- [A camera that slows to a frame a second is dark for 11 s](a-camera-that-slows-to-a-frame-a-second.md)
+- [A camera whose frame rate follows the light went dark in its second night](a-second-night-was-counted-twice.md)
+- [A healthy MJPEG camera went dark for good](a-jpeg-passed-for-an-sps.md)
+- [A keyframe that had lost its first slices mended a loss](a-keyframe-with-no-head.md)
+- [A named pipe that was silent for 3 s was dark for good](a-silent-named-pipe.md)
+- [A picture that outran word of its packet](a-picture-that-outran-its-packet.md)
+- [A pipe was taken for a recording](a-pipe-was-taken-for-a-recording.md)
+- [A restarted sender was taken for a loss](a-restart-taken-for-a-loss.md)
+- [A sender that came back as MPEG-2 stayed dark](mpeg2-in-a-decoder-of-h264.md)
+- [A sender that was replaced within a connection passed for the last one](a-sender-that-is-replaced.md)
+- [A source with no timestamps was dark unless it ran at 25 frames a second](sources-with-no-timestamps.md)
+- [A stall of the agent's own outlived the sender](our-own-stall-outlived-a-sender.md)
+- [A trimmed MP4 stands still at each loop](a-trimmed-mp4-stands-still.md)
+- [A udp:// sender that was asked too soon](a-udp-sender-that-was-asked-too-soon.md)
+- [A udp:// source's port was still held by its last probe](a-port-that-was-still-held.md)
+- [After a dropout on a source's link, the view from before it passed for live](an-old-view-after-a-dropout.md)
+- [B-frames of bare MPEG-2, and in AVI, were not counted](b-frames-that-no-timestamp-shows.md)
+- [Bare H.264 with parameter sets only at its start is dark after a silence](parameter-sets-only-at-the-start.md)
+- [Bare MJPEG of under 50 kB/s never had a picture](thin-bare-mjpeg.md)
+- [Bug 16: the agent found a source late, hung up, and then called it live](bug-16-a-backlog-that-was-forgotten.md)
+- [Bug 17: a backlog that crept was fresh without bound](bug-17-a-backlog-that-creeps.md)
+- [Bug 18: RTSP's sender reports were not waited for, and later ignored](bug-18-sender-reports.md)
+- [Bug 19: delay that was known, and not counted](bug-19-delay-known-and-not-counted.md)
+- [Bug 31, in part: `rtsps://` and `rtmps://` hid their delay](bug-31-rtsps-and-rtmps.md)
+- [Bug 31: a source's delays that nothing reveals](bug-31-delays-that-nothing-reveals.md)
+- [Bug 43, in part: `kill -9` of the agent left an ffmpeg behind](bug-43-orphaned-ffmpeg.md)
+- [Bug 54: layers took three times their rate when the source sped up](bug-54-a-source-that-speeds-up.md)
+- [Every datagram of an rtp:// source hinted at a loss](rtp-taken-for-a-loss.md)
+- [Files that did not loop cleanly](files-that-do-not-loop.md)
+- [H.265 that was joined between keyframes was shown as grey garbage](a-join-between-keyframes.md)
+- [Joining a stream between keyframes took up to 70 s](joining-between-keyframes.md)
+- [MPEG-TS with large keyframes took 40 s to be shown](large-keyframes-in-mpeg-ts.md)
+- [No loss was noticed in H.265 that refreshes gradually](losses-in-gradual-h265.md)
+- [Over RTMP, a loss just after a keyframe was not noticed](a-loss-just-after-a-keyframe.md)
+- [Packets that were missing from RTSP over TCP were not noticed](packets-that-rtsp-left-out.md)
+- [SRT could not be called at a host's second address](srt-answered-from-another-address.md)
+- [The age of a source](source-age.md)
+- [The camera agent](camera-agent.md)
+
+## Publishers and their uplinks
+
+- [A camera's uplink on the viewers' estimator](one-estimator-for-uplinks.md)
+- [A far camera stays dark after a flood on its uplink (open)](a-far-camera-after-a-flood.md)
+- [A publisher and its uplink](uplink-shedding.md)
+- [A rolling restart without NATS gave a name back to the earlier publisher](a-keepsake-gave-the-name-back.md)
+- [Bug 25: two frames with one capture time gave undecodable video](bug-25-two-frames-at-one-time.md)
+- [Bug 26: a publisher that had been taken over came back](bug-26-a-displaced-publisher-came-back.md)
+- [Bug 32: from a relay's sixth day, cameras could not measure their uplink](bug-32-sixth-day.md)
+- [Bug 36: a plain WHIP layer that came back after hours blacked out every layer](bug-36-a-strangers-layer-that-comes-back.md)
+- [Bug 38: no picture for a new viewer, once a camera's base layer has stopped](bug-38-no-base-layer.md)
+- [Bug 49: a Go publisher that was held up for 1 s froze its viewers for 5 s](bug-49-a-backlog-of-keyframes.md)
+- [Bug 50: a source with a delay exceeded the keyframe budget](bug-50-keyframes-of-a-delayed-source.md)
+- [Changing a camera's source without a keyframe](one-track-many-writers.md)
+- [Each base keyframe waits behind another layer's (open)](a-base-keyframe-behind-another.md)
+- [Frames that were dated in clumps kept viewers on a low layer](frames-dated-in-clumps.md)
+- [Two stock encoders were dark, and nothing said why](stock-encoders-dark-for-no-reason-given.md)
+- [What one viewer's keyframes may cost](one-viewers-keyframes.md)
+- [Without NATS, a large cluster went on showing a displaced encoder](a-takeover-in-a-fleet-without-nats.md)
+
+## Choosing a layer, and sending it
+
+- [A belief over links, or a pair of bounds](belief-or-bounds.md)
+- [A camera restarted while a viewer's link was too slow, and the viewer stayed dark for good](a-restart-while-a-link-is-starved.md)
+- [A far viewer is dark, and a large keyframe keeps a layer away (open)](bug-61-too-far-or-too-large.md)
+- [A far viewer keeps trying a layer that freezes it (open)](a-climb-that-is-just-too-far.md)
+- [A keyframe every 1.1 s cut every probe](probes-that-keyframes-cut.md)
+- [A longer route passed for a queue for minutes](a-longer-route.md)
+- [A player with no transport-wide feedback stays on the base layer (open)](bug-60-a-player-without-feedback.md)
+- [A relay that lags, on links that we had not tried it with](a-relay-that-lags.md)
+- [A steep fall stopped the picture for over 2 s](a-steep-fall.md)
+- [An overtaken packet is no loss](reordering.md)
+- [An upload fills a deep queue on the way back (mended for near viewers on UDP)](an-upload-that-fills-the-way-back.md)
+- [Bug 33: after a dip a viewer stayed on the base layer for good](bug-33-base-layer-for-good-after-a-dip.md)
+- [Bug 34: other ways to stay low after a dip](bug-34-other-ways-to-stay-low.md)
+- [Bug 51: parity stopped while reports were read late](bug-51-parity-stopped-while-reports-were-late.md)
+- [Bug 52: a forbidden layer was kept for good behind a policer](bug-52-a-forbidden-layer-behind-a-policer.md)
+- [Bug 53: a link just over an edge stayed a layer low](bug-53-a-layer-low-at-an-edge.md)
+- [Bug 58: a freeze at a new address (in part)](bug-58-a-freeze-at-a-new-address.md)
+- [Choosing a layer on a link of one's own](choosing-a-layer.md)
+- [Freezes that are left (open)](bug-58-freezes.md)
+- [GCC: where it departs from the draft, and which filter](gcc.md)
+- [Jitter behind a policer passed for its limit](jitter-behind-a-policer-is-no-limit.md)
+- [Keyframes that keep a rhythm kept a viewer low, or dark, for good](keyframes-that-keep-a-rhythm.md)
+- [Measuring a link: frame bursts or padded trains](probing.md)
+- [One pipeline, and a pair of bounds](one-pipeline.md)
+- [One van of the whole fleet is frozen 1.9% of the time (open)](bug-59-a-frozen-van.md)
+- [Other traffic on a viewer's link](other-traffic.md)
+- [Over UDP a bucket still hid a limit, in two ways](a-bucket-that-hides-a-limit.md)
+- [Retransmission alone, or parity as well](repair-or-parity.md)
+- [The ceiling on padding kept viewers from a very fast layer](a-layer-beyond-the-ceiling.md)
+- [Three bad spells that nobody had traced (open)](three-bad-spells.md)
+- [Through jitter, a link just over an edge was read as just under it](an-edge-that-was-narrowly-missed.md)
+- [What a layer costs when nothing moves](still-scenes.md)
+- [When a viewer's address changes](new-address.md)
+
+## Video over TCP
+
+- [A far WebSocket never had a picture](a-window-too-small-for-a-keyframe.md)
+- [A sounding that ran out of time counted as cleared](a-sounding-that-ran-out-of-time.md)
+- [A viewer's own proxy runs BBR (open)](a-proxy-that-runs-bbr.md)
+- [A WebSocket behind a policer was dark, or kept a layer that filled it](a-websocket-behind-a-policer.md)
+- [A WebSocket behind a queue of a few packets stayed low](a-websocket-behind-a-short-queue.md)
+- [A WebSocket kept a layer that took over 85% of a policer](a-policer-under-a-websockets-layer.md)
+- [Bug 27: two relays sent to one WebSocket viewer](bug-27-two-relays-on-a-websocket.md)
+- [Bug 29: over TCP a relay sent frames over 400 ms old, and the checker did not look](bug-29-stale-frames-over-tcp.md)
+- [Loss on a WebSocket passed for a policer](fades-that-pass-for-a-policer.md)
+- [One feed over TCP](one-feed-over-tcp.md)
+- [TCP sent a plain player stale frames again, and the sluice did not spare it every reset](tcp-sent-stale-frames-again.md)
+- [Video on a WebSocket](websocket.md)
+- [What TCP held back behind a drop was read as the link](what-tcp-holds-back.md)
+- [When TCP's window is not the link](tcp-window.md)
+
+## Shared links and sites
+
+- [A crowd was miscounted while one of its relays was unheard](a-crowd-beside-a-relay-that-is-unheard.md)
+- [A crowd whose link was halved in a ramp had no picture for over 2 s](a-crowd-whose-link-falls-in-a-ramp.md)
+- [A crowd with no common address oscillated, and its latecomers froze everybody](bug-45-a-crowd-with-no-address.md)
+- [A crowd's redials fill its own way back (nobody stays dark; the 2 s are missed)](bug-35-redials-fill-the-way-back.md)
+- [A far crowd stayed low for good after a dip or an outage](a-far-crowd-after-a-dip.md)
+- [A lone viewer was taken for a crowd after a failover](a-viewer-that-is-its-own-neighbour.md)
+- [A relay that heard no other neither kept to a stated capacity nor used it](a-stated-capacity-on-a-relay-that-hears-no-other.md)
+- [A relay that woke counted a site's viewers a second time](a-woken-relay-told-of-viewers-long-gone.md)
+- [A site's viewers all climbed after they had all failed over](a-site-that-failed-over-whole.md)
+- [A stated capacity did not hold for all of a site's viewers](a-stated-capacity-for-all-at-a-site.md)
+- [Behind a proxy on the relay's machine, WebSockets escaped their site](a-site-behind-our-own-proxy.md)
+- [Bug 39: viewers with one address never left a base layer of 100 kbps](bug-39-a-crowd-on-a-thin-base-layer.md)
+- [Finding the viewers who share a bottleneck](finding-groups.md)
+- [Many viewers behind one uplink](shared-uplinks.md)
+- [Named sites, and a shared budget](named-sites.md)
+- [The bottleneck is the unit](progressive-filling.md)
+- [Two crowds that miss a promise with no fault (open)](two-crowds-with-no-fault.md)
+- [With a top layer of over 5 Mbps, viewers at one address stayed on the base layer for good](a-crowd-whose-ramps-end-too-late.md)
+- [Without NATS a crowd oscillated in lockstep, or stayed low](bug-44-a-crowd-without-nats.md)
+- [Without NATS, a crowd that grew changed layer in lockstep, and one that thinned climbed late](bug-44-the-rest.md)
+- [Without NATS, a site that has failed over does not all climb when its link comes back (open)](a-site-that-does-not-regrow.md)
+
+## Failover and drains
+
+- [A camera stayed where nobody could pull it](a-camera-that-nobody-could-pull.md)
+- [A drain froze far viewers (in part)](far-drains.md)
+- [A drain froze other relays' viewers, if the publisher took no keyframe requests](a-drain-before-the-heirs-keyframe.md)
+- [A far viewer's failover took 3 to 11 s (in part)](bug-47-far-failover.md)
+- [A hop went by a stale list of relays](a-hop-by-a-stale-list.md)
+- [A thin link between two relays (open)](a-thin-link-between-relays.md)
+- [A viewer gave up its standby on the last relay left](the-last-relay-left.md)
+- [A viewer stayed dark while its camera was behind a cut](a-camera-that-moves-behind-a-cut.md)
+- [A warm standby, and what else it is good for](warm-standby.md)
+- [After a dip between two relays, viewers were dark for up to 30 s more](dark-after-a-dip-between-relays.md)
+- [Bug 28: a restart on a layer that was forbidden, or not proven](bug-28-restart-on-an-unproven-layer.md)
+- [Bug 37: a relay lost a camera for good, and said that it flowed](bug-37-a-relay-loses-a-camera-for-good.md)
+- [Bug 46: a slow failover just after a fall in capacity](bug-46-failover-after-a-fall.md)
+- [Bug 48: a drain that ended too soon](bug-48-a-drain-that-ends-too-soon.md)
+- [How long a lease, and when to fail over](lease.md)
+- [Only TCP of the camera's relay was cut](only-tcp-of-the-cameras-relay.md)
+- [What random faults found](fault-search.md)
+- [When a camera and its viewers are on different relays](cut-off.md)
+
+## The cluster: presence, lists and seats
+
+- [A camera that moved got 404, or was left out of lists](a-camera-between-two-claims.md)
+- [A camera that restarted as its relay died got 404](a-restart-as-its-relay-died.md)
+- [A camera that returns after a long absence, without NATS](a-long-absence-without-nats.md)
+- [A camera that was killed was still offered](a-killed-camera-was-still-offered.md)
+- [A nearly full cluster refused newcomers while seats were idle](idle-seats.md)
+- [A new relay said that a peer's session had ended](a-new-relay-ended-a-peers-session.md)
+- [A peer was trusted before its roster had come](a-peer-trusted-before-its-roster.md)
+- [A relay off NATS: a camera that returned there was slow, and its return to NATS hid cameras](when-a-relay-off-the-bus-changes.md)
+- [A relay that had just been cut off answered 404 for a camera that it had sent away](a-404-just-after-a-cut.md)
+- [A relay that had lost only NATS hid its cameras, and their rivals](a-relay-off-the-bus.md)
+- [A restarted camera was unlisted for up to 5 s](a-restarted-camera-was-unlisted.md)
+- [A small cluster found a returning camera late, and so did a relay that had been cut off](a-long-absence-in-a-small-cluster.md)
+- [Bug 30: the last relay listed a dead peer's cameras for ever](bug-30-dead-cameras-stay-listed.md)
+- [Bug 43: relays whose one seed was dead stayed isolated](bug-43-relays-whose-seed-is-dead.md)
+- [Bug 62: a silent NATS delayed a start, and a lone survivor drained for 25 s](bug-62-slow-starts-and-stops.md)
+- [Quick hops left seats behind](seats-that-hops-left-behind.md)
+- [Relays stayed deaf after NATS had refused their subscriptions](deaf-after-nats-refused-a-subscription.md)
+- [Viewers go to their camera, not to the emptiest relay](placement.md)
+- [What coordination costs a relay, as the fleet grows](coordination-cost.md)
+- [While a relay was cut off, every list of cameras was short](lists-across-a-cut.md)
+- [With `--loops`, a cluster with room for a failure refused standbys](seats-kept-twice-by-loops.md)
+- [Without NATS, a dead relay's cameras stayed listed](a-dead-relays-cameras-without-nats.md)
+- [Without NATS, a full relay named no other](a-full-relay-without-nats.md)
+
+## Pages and clients
+
+- [A busy page](a-busy-page.md)
+- [A GStreamer player stayed dark after its camera restarted, and froze as it joined](a-gstreamer-player-that-stays-dark.md)
+- [A join takes over 2 s (open)](bug-56-slow-joins.md)
+- [A page got files of two versions](a-page-of-two-versions.md)
+- [A page that has stopped](stopped-pages.md)
+- [A path that loses every large packet (partly fixed)](small-mtu.md)
+- [A plain page waited out each relay that was paused](a-plain-page-waited-out-paused-relays.md)
+- [A player on plain WHEP never learnt of another relay](a-plain-player-knew-one-relay.md)
+- [An inspector's page that was opened before any camera knew only its own relay](a-page-that-knew-only-its-own-relay.md)
+- [Bug 24: a stale picture was LIVE](bug-24-stale-picture-live.md)
+- [Bug 36: a viewer who waited all night stayed dark in the morning](bug-36-a-night-without-video.md)
+- [Bug 41: five states that a viewer never left](bug-41-a-viewer-never-recovers.md)
+- [Bug 57: a device that decoded too slowly stayed on the top layer](bug-57-a-slow-decoder.md)
+- [Carriers into the page](carriers-into-the-page.md)
+- [Clients that were given a balancer or an alias](clients-behind-a-balancer.md)
+- [Firefox stayed dark long after an outage](firefox-after-an-outage.md)
+- [On plain WHEP, a dead camera in focus kept the wall's others paused](a-dead-camera-paused-a-plain-wall.md)
+- [One viewer](one-viewer.md)
+- [The browser player](browser-player.md)
+- [The Go client knew only five relays](five-relays.md)
+- [The size of the page's module](module-size.md)
+- [The slowest joins](slow-joins.md)
+- [Waits that had no way out](waits.md)
+
+## Tokens, keys and hostile input
+
+- [`token` reported success on a full disk](a-token-on-a-full-disk.md)
+- [A bad token displaced a good one](a-bad-token-displaced-a-good-one.md)
+- [A key file that hung stopped sessions from expiring](a-key-file-that-hangs.md)
+- [A NATS password reached the log](a-nats-password-in-the-log.md)
+- [A relay with no keys ended clients that had others to try](a-relay-with-no-keys-ended-clients.md)
+- [A relay with no keys said that it was ready](ready-with-no-keys.md)
+- [A release could hold the signing key](a-signing-key-in-the-release.md)
+- [A revocation never reached a relay in a container](a-key-file-that-was-mounted-alone.md)
+- [A small check drew large answers for ever](large-answers-to-an-address-that-was-left.md)
+- [A token for NATS reached the log](a-nats-token-in-the-log.md)
+- [A token that came before its key was never tried again](a-token-that-came-before-its-key.md)
+- [A token's last session was held by one of no use](a-tokens-last-session.md)
+- [Bug 10: one offer cost 0.2 s and 226 MB](bug-10-dear-offers.md)
+- [Bug 11: padding had no ceiling](bug-11-padding-has-a-ceiling.md)
+- [Bug 12: passwords and stream keys reached the log](bug-12-secrets-in-the-log.md)
+- [Bug 1: an honest player with no RTX crashed the relay](bug-01-player-without-rtx.md)
+- [Bug 2: a feed that never knew a rate crashed the relay](bug-02-never-knew-a-rate.md)
+- [Bug 3: a viewer that wound its report clock crashed the relay](bug-03-a-wound-clock.md)
+- [Bug 40: a token that was set during an offer was ignored](bug-40-token-set-during-an-offer.md)
+- [Bug 4: a crafted link sent the token to any server](bug-04-token-sent-elsewhere.md)
+- [Bug 7: TCP junk closed the sieve, and STUN indications passed it](bug-07-junk-and-the-sieve.md)
+- [Bug 8: the module was compressed anew for each request](bug-08-module-compressed-anew.md)
+- [Bug 9: one session's reports starved the relay](bug-09-dear-reports.md)
+- [Clients took their tokens to a web server that had a relay's old address](tokens-to-a-stranger.md)
+- [Clients were sent to a relay with no keys, and gave up](clients-were-sent-to-a-relay-with-no-keys.md)
+- [Containing a panic](containing-panics.md)
+- [Four things that outlasted their grounds](bug-13-rights-that-outlasted-their-grounds.md)
+- [Half a certificate chain was taken for a whole one](half-a-certificate-chain.md)
+- [Keys from a pipe were revoked after 4 s](keys-from-a-pipe.md)
+- [Places for connections, and the last key](places-and-keys.md)
+- [Relays gave the cluster's credentials to a known stranger](credentials-to-a-stranger.md)
+- [The operator's page took its token to localhost](the-operators-page-dialled-localhost.md)
+- [The page lost a new token that was set during an outage](a-renewal-that-the-page-lost.md)
+- [Two tokens were one](two-tokens-that-were-one.md)
+
+## Running a relay
+
+- [`kill -9` of the demo left its relays running](a-killed-demo-left-its-relays.md)
+- [A comma in the config file was altered](commas-in-the-config-file.md)
+- [A dead relay raised HandshakesFail on all the others](a-dead-peer-failed-our-handshakes.md)
+- [A log that was not read stopped a relay's housekeeping](a-log-that-is-not-read.md)
+- [A relay that had never reached NATS did not say why](a-bus-that-was-never-reached.md)
+- [A relay whose machine changed its address took no camera again](a-machine-that-changed-its-address.md)
+- [A site whose link had died raised no alert](a-dead-site-raised-no-alert.md)
+- [Four wrong answers to operators](what-operators-were-told.md)
+- [NoRoomForAFailure counted seats that nobody could take](seats-that-nobody-could-take.md)
+- [The alert for a wrong `--advertise` could not fire](handshakes-that-were-given-up.md)
+- [The operator's API left out relays without a word](relays-that-the-operator-did-not-see.md)
+- [The relay's shell: HTTP, access and the bus](relay-shell.md)
+- [v0.1.0](v0.1.0.md)
+- [With DNS silent, `/metrics` and a stop waited for NATS](a-relay-waited-for-dns.md)
+
+## Speed
+
+- [A relay takes more viewers than its cores carry](bug-55-more-viewers-than-cores.md)
+- [Several loops in one relay](several-loops.md)
+- [The WebRTC shell](webrtc-shell.md)
+- [What a page costs a relay](what-a-page-costs.md)
+- [What broke on a crowded relay](a-crowded-relay.md)
+- [What forwarding costs](forwarding-cost.md)
+
+## Saving video
+
+- [`watch --save` emptied an existing recording](bug-05-save-empties-a-recording.md)
+- [`watch` and `camera` at the ends of pipes](pipes-that-never-ended.md)
+- [A recording's frames waited for the next](frames-that-waited-for-the-next.md)
+- [A valid frame ended a recording](bug-06-a-valid-frame-ends-a-recording.md)
+- [After a stall of its disk, a recording did not go on](a-recording-that-did-not-resume.md)
+- [Bug 62, in part: a recording declared the base layer's size](bug-62-a-recordings-size.md)
+
+## The lab and the tests
+
+- [A camera for the demo that needs no encoder](demo-footage.md)
+- [A check that owes nothing to our emulator](kernel-check.md)
+- [A checker that keeps almost nothing](checker-that-streams.md)
+- [A stricter checker](a-stricter-checker.md)
+- [A test that named the relay failed on a starved host](a-test-that-named-the-relay.md)
+- [A test's server dated its pictures ahead](a-test-server-that-dated-ahead.md)
+- [Bug 14: the simulator panicked when a WebSocket died in a write](bug-14-socket-dies-in-a-write.md)
+- [Bug 63: the test of a picture's true age failed now and then](bug-63-sources-fall-behind.md)
+- [Bug 64: a test that went by an unrelated fault's grace](bug-64-the-22nd-schedule.md)
+- [Choosing by populations](survey.md)
+- [Documents that were false, or had been weakened (partly open)](bug-70-documents-that-were-false.md)
+- [Finding a leak that load would hide](soak.md)
+- [Judging a real browser](real-browsers.md)
+- [On a busy host the drills passed what they had not judged](bug-68-silent-excuses.md)
+- [Pinned seeds pass by luck (open)](bug-64-pinned-seeds-pass-by-luck.md)
+- [Real encoders in the lab](real-encoders.md)
+- [Recovery as a property](recovery.md)
+- [Tests that had been loosened or deleted](bug-69-tests-that-were-loosened.md)
+- [The checker gave two false verdicts](bug-67-two-false-verdicts.md)
+- [The drill, and how far it agrees with the simulator](drill.md)
+- [The link model](link-model.md)
+- [The link model beside the kernel](links-beside-the-kernel.md)
+- [The survey's gate passed wrong pictures](bug-65-the-gate-passed-wrong-pictures.md)
+- [Two scenarios passed with no picture at all](bug-66-no-picture-passed.md)
+- [Virtual time](virtual-time.md)
+- [What the random search found](random-search.md)
+- [Where the promises left room](reading-the-promises.md)
