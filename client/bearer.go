@@ -2,10 +2,12 @@ package client
 
 import (
 	"context"
+	"net/http"
 	"strings"
 	"sync"
 
 	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/transport"
 	"github.com/steadycast/steadycast/internal/transport/whip"
 )
@@ -22,9 +24,9 @@ type bearer struct {
 	why     *session.Refusal
 }
 
-func newBearer(network Network, token string) *bearer {
+func newBearer(network http.RoundTripper, token string) *bearer {
 	b := &bearer{token: token, taken: token}
-	b.Dialer = whip.NewDialer(network.HTTP, func(session.Request) string {
+	b.Dialer = whip.NewDialer(network, func(session.Request) string {
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		return b.token
@@ -33,8 +35,11 @@ func newBearer(network Network, token string) *bearer {
 }
 
 // checkToken refuses what no header can hold, which would pass for a relay that cannot be reached.
-func checkToken(token string) *session.Refusal {
-	if strings.ContainsFunc(token, func(r rune) bool { return r <= ' ' || r > '~' }) {
+func checkToken(text string) *session.Refusal {
+	if err := token.CheckSize(text); err != nil {
+		return &session.Refusal{Reason: session.Denied, Detail: err.Error()}
+	}
+	if strings.ContainsFunc(text, func(r rune) bool { return r <= ' ' || r > '~' }) {
 		return &session.Refusal{Reason: session.Denied, Detail: "a token is one word on one line; give only the newest"}
 	}
 	return nil

@@ -85,11 +85,23 @@ const unreachedPatience = 4 * time.Second
 // also asks the relays that this one cannot reach, and waits up to 4 s for those to answer.
 // If any does not, the names that were found come with an error that wraps ErrIncomplete.
 func Cameras(ctx context.Context, relayURL, token string) ([]string, error) {
+	return Network{}.Cameras(ctx, relayURL, token)
+}
+
+// Cameras is the function of that name, on this Network.
+func (n Network) Cameras(ctx context.Context, relayURL, token string) ([]string, error) {
 	address, err := whip.ParseAddress(relayURL)
 	if err != nil {
 		return nil, err
 	}
-	dialer := whip.NewDialer(nil, nil)
+	if no := checkToken(token); no != nil {
+		return nil, errorOf(no)
+	}
+	guarded, err := n.guarded(address)
+	if err != nil {
+		return nil, err
+	}
+	dialer := whip.NewDialer(guarded, nil)
 	defer dialer.Close()
 	type list struct {
 		Cameras   []relay.Listing
@@ -104,11 +116,6 @@ func Cameras(ctx context.Context, relayURL, token string) ([]string, error) {
 	var asking sync.WaitGroup
 	for i, other := range near.Unreached {
 		asking.Go(func() {
-			look, cancel := context.WithTimeout(ctx, unreachedPatience)
-			defer cancel()
-			if dialer.Identify(look, other) != whip.Relay { // it is dead, as a rule, and its address may be another's by now
-				return
-			}
 			ask, cancel := context.WithTimeout(ctx, unreachedPatience)
 			defer cancel()
 			dialer.Get(ask, other, "/api/cameras", token, &far[i])

@@ -39,7 +39,11 @@ func open(relays []string, camera, first string, network Network, carrier Carrie
 		return nil, errorOf(no)
 	}
 	c := &connection{relays: addresses, clock: network.skew(), done: make(chan struct{})}
-	c.dialer = newBearer(network, first)
+	guarded, err := network.guarded(addresses...)
+	if err != nil {
+		return nil, err
+	}
+	c.dialer = newBearer(guarded, first)
 	if c.endpoint, err = transport.Listen(carrier.ways(c.dialer)); err != nil {
 		return nil, err
 	}

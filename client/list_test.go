@@ -1,12 +1,17 @@
 package client
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/protocol/token"
+	"github.com/steadycast/steadycast/internal/transport/whip"
 )
 
 // A relay that is cut off first waits a second for its own peers, and a far client needs three round trips.
@@ -27,6 +32,7 @@ func TestAListWaitsForAFarRelayBeyondACut(t *testing.T) {
 
 // The relay may not reach what the client does, or may not have looked yet.
 func TestAListTakesNoTokenToAnotherWebServer(t *testing.T) {
+	key := token.NewSecret().ProofKey()
 	for _, status := range []int{http.StatusOK, http.StatusFound, http.StatusUnauthorized, http.StatusForbidden, http.StatusBadGateway} {
 		stranger := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if r.Header.Get("Authorization") != "" {
@@ -34,7 +40,11 @@ func TestAListTakesNoTokenToAnotherWebServer(t *testing.T) {
 			}
 			http.Error(w, `{"error": "who are you?"}`, status)
 		}))
-		near := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		near := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == whip.ProofPath {
+				json.NewEncoder(w).Encode(whip.Prove(key, session.Address("http://"+r.Host), r, nil))
+				return
+			}
 			fmt.Fprintf(w, `{"cameras": [], "unreached": [%q]}`, stranger.URL)
 		}))
 		if _, err := Cameras(t.Context(), near.URL, "secret"); err != nil {

@@ -3,6 +3,7 @@
 #   export HOST_IP=192.168.1.20 STEADYCAST_SECRET=$(steadycast token secret)
 #   docker compose up --build
 # HOST_IP is this machine's address, as cameras and viewers reach it.
+# On other machines, give `steadycast camera` and `watch` --plain-http.
 
 x-relay: &relay
   build: {context: .., dockerfile: deploy/Dockerfile}
@@ -14,6 +15,7 @@ x-relay: &relay
 x-settings: &settings
   STEADYCAST_KEYS: /keys/steadycast.pub
   STEADYCAST_SECRET: ${STEADYCAST_SECRET:?make one with steadycast token secret}
+  STEADYCAST_PLAIN_HTTP: "true" # tokens are as safe as this network; beyond a trial, use HTTPS
   STEADYCAST_PEERS: http://${HOST_IP:?set it to the address of this machine}:8081,http://${HOST_IP}:8082,http://${HOST_IP}:8083
   STEADYCAST_BUS_LISTEN: :6222
   STEADYCAST_BUS_ROUTES: relay-1:6222,relay-2:6222,relay-3:6222

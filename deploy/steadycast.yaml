@@ -29,9 +29,12 @@ keys: /etc/steadycast/steadycast.pub
 # In place of keys: let anybody watch, publish and operate.
 #open: true
 
-# Serve HTTPS. Without it, or a proxy that adds it, tokens cross the network in the clear.
+# Serve HTTPS. Without it, tokens are taken only from this machine, as from a proxy here that adds it.
 #tls-cert: /etc/steadycast/fullchain.pem
 #tls-key: /etc/steadycast/privkey.pem
+# Take and send tokens over plain HTTP between machines, as from a proxy elsewhere that
+# adds HTTPS. They are then only as safe as that network.
+#plain-http: true
 
 ### Cluster
 

@@ -207,6 +207,7 @@ func TestThePagesFitAPhone(t *testing.T) {
 }
 
 func TestAPageThatIsOpenedBeforeAnyCameraOutlivesItsRelay(t *testing.T) {
+	t.Setenv("STEADYCAST_PLAIN_HTTP", "true")
 	first, second := startPair(t)
 	const note = `window.answers = ''; const working = fetch;
 		window.fetch = (...request) => working(...request).then((r) => (r.clone().text().then((text) => (answers += text), () => {}), r))`

@@ -145,6 +145,7 @@ func TestACameraThatTheLinkNamesDoesNotWaitForTheList(t *testing.T) {
 }
 
 func TestAPageOutlivesTheRelayThatServedItAndCanStillChangeCamera(t *testing.T) {
+	t.Setenv("STEADYCAST_PLAIN_HTTP", "true")
 	first, second := startPair(t)
 	for _, name := range []string{"a", "b"} {
 		first.publish(name)

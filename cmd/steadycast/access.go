@@ -17,7 +17,12 @@ type access struct {
 	Relay     []string `default:"http://localhost:8080" env:"STEADYCAST_RELAY" placeholder:"URL" help:"A relay of the cluster, or several (default: ${default})."`
 	Token     string   `env:"STEADYCAST_TOKEN" help:"From: steadycast token."`
 	TokenFile string   `env:"STEADYCAST_TOKEN_FILE" placeholder:"FILE" help:"Take the token from a file instead. Write a new one there before the old expires, and the video goes on unbroken."`
+	// PlainHTTP is client.Network's, which says what it gains and why it is off.
+	PlainHTTP bool `name:"plain-http" help:"Send the token to http:// relays on other machines. It is then only as safe as the network ($$STEADYCAST_PLAIN_HTTP)."`
 }
+
+// network leaves the environment to the client, which reads it for every program.
+func (a access) network() client.Network { return client.Network{PlainHTTP: a.PlainHTTP} }
 
 // token returns the token as it is now.
 func (a access) token() (string, error) {

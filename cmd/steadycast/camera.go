@@ -54,7 +54,7 @@ func (c *cameraCommand) Run(ctx context.Context) error {
 		return badInput(err)
 	}
 	publisher, err := client.Publish(client.PublishConfig{
-		Relays: c.Access.Relay, Camera: c.Name, Token: token, Basis: source.Source.Basis(),
+		Relays: c.Access.Relay, Camera: c.Name, Token: token, Network: c.Access.network(), Basis: source.Source.Basis(),
 		Codec: codec, Layers: media.MaxLayers, Bitrates: camera.Bitrates(), OnKeyframeRequest: source.RequestKeyframe,
 	})
 	if err != nil {
@@ -100,9 +100,9 @@ func reportCamera(ctx context.Context, log *slog.Logger, source *camera.Camera, 
 		case <-often:
 			now := publisher.Stats()
 			if now.Displaced && !last.Displaced {
-				log.Warn("displaced: a later publisher has this camera's name, and viewers see that one; stop it, or give this one another --name")
+				log.Warn("displaced: a publisher that began later or has a higher rank has this camera's name, and viewers see that one; stop it, or give this one another --name")
 			} else if last.Displaced && !now.Displaced && now.Relay != "" {
-				log.Info("the later publisher has gone, and viewers see this camera again")
+				log.Info("the other publisher has gone, and viewers see this camera again")
 			}
 			switch last.Displaced = now.Displaced; {
 			case now == last:

@@ -42,6 +42,8 @@ type drillCommand struct {
 	Token  string     `group:"Relays that are already up" env:"STEADYCAST_TOKEN" help:"One that may watch and publish every camera."`
 	Part   drill.Part `group:"Relays that are already up" placeholder:"I/N" help:"Run this machine's share of the clients, and write its verdict or its record for steadycast check."`
 	Start  time.Time  `group:"Relays that are already up" placeholder:"TIME" help:"When the run begins, such as 2027-01-04T15:04:05Z."`
+	// PlainHTTP is client.Network's, which says what it gains and why it is off.
+	PlainHTTP bool `group:"Relays that are already up" name:"plain-http" help:"Send the token to http:// relays on other machines ($$STEADYCAST_PLAIN_HTTP)."`
 }
 
 func (c *drillCommand) Run(ctx context.Context) error {
@@ -68,7 +70,7 @@ func (c *drillCommand) Run(ctx context.Context) error {
 	}
 	options := drill.Options{
 		Command: []string{self, "drill-relay", c.Policy}, Logs: c.Out, Progress: os.Stderr, KernelTCP: c.KernelTCP, Asymmetry: c.MaxAsymmetry,
-		Relays: c.Relays, Token: c.Token, Part: c.Part, Start: c.Start,
+		Relays: c.Relays, Token: c.Token, PlainHTTP: c.PlainHTTP, Part: c.Part, Start: c.Start,
 	}
 	if err := options.Check(s); err != nil {
 		return badInput(err)

@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"net"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -10,7 +11,6 @@ import (
 	natsd "github.com/nats-io/nats-server/v2/server"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
-	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/server"
 	"github.com/steadycast/steadycast/internal/server/overview"
 	"github.com/steadycast/steadycast/lab/footage"
@@ -60,6 +60,6 @@ func TestAClientListsTheCamerasBeyondACut(t *testing.T) {
 	f.publish(far, "drone", footage.Pipeline())
 	silent := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
 	defer silent.Close()
-	f.secret = token.NewSecret()
-	f.awaitListed(f.start(server.Config{NATS: []string{silent.Addr().String()}, Peers: []string{far.url}}), "drone")
+	cut := server.Lab{HTTP: roundTripper(func(*http.Request) (*http.Response, error) { return nil, net.ErrClosed })}
+	f.awaitListed(f.start(server.Config{NATS: []string{silent.Addr().String()}, Peers: []string{far.url}, Lab: cut}), "drone")
 }

@@ -77,6 +77,7 @@ func TestVideoOutlivesItsRelay(t *testing.T) {
 
 func TestAnyRelayLeadsToTheCameraAndAnswersForAll(t *testing.T) {
 	f := newFirm(t)
+	f.plainHTTP = true
 	relays := f.cluster()
 	w := f.witness(relays)
 	publisher := f.publish(relays[0], "drone", footage.Pipeline())

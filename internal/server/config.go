@@ -44,6 +44,10 @@ type Config struct {
 	// journal/one-feed-over-tcp.md has what such a proxy costs.
 	TLSCert string `group:"Access" env:"TLS_CERT" name:"tls-cert" placeholder:"FILE" help:"Serve HTTPS with this certificate chain. Renewals apply without a restart."`
 	TLSKey  string `group:"Access" env:"TLS_KEY" name:"tls-key" placeholder:"FILE" help:"The certificate's private key."`
+	// PlainHTTP spares certificates, and lets pages and stock clients move between http:// relays. It is off because
+	// tokens are then only as safe as the network. Turn it on behind a proxy on another machine that adds HTTPS, or in a
+	// network that you trust. See journal/proved-connections.md.
+	PlainHTTP bool `group:"Access" env:"PLAIN_HTTP" name:"plain-http" help:"Take and send tokens over plain HTTP between machines, as from a proxy that adds HTTPS. They are then only as safe as that network."`
 
 	Secret   token.Secret `group:"Cluster" env:"SECRET" placeholder:"TEXT" help:"What the cluster's relays know each other by, from: steadycast token secret."`
 	Peers    []string     `group:"Cluster" env:"PEERS" placeholder:"URL" help:"Other relays, to be asked directly while NATS is away."`

@@ -4,12 +4,12 @@ import (
 	"maps"
 	"net/http"
 	"net/netip"
+	"net/url"
 	"sync"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/session"
-	"github.com/steadycast/steadycast/internal/transport/whip"
 )
 
 // A peer's HTTP side can die while the Bus still hears it. Our own clients then come back and insist.
@@ -47,7 +47,7 @@ type look struct {
 // not enough, since clients may reach one that this relay cannot. So it is sent there every other time.
 func (s *Server) leadsNowhere(r *http.Request, l *loop, want session.Request, to session.Address) bool {
 	d, key := &s.detours, detour{addressOf(r.RemoteAddr), want.Role, want.Camera, to}
-	if !d.note(key, time.Now()) || d.lookAt(to, func() bool { return s.look(to) == whip.Relay })() {
+	if !d.note(key, time.Now()) || d.lookAt(to, func() bool { return s.answers(to) })() {
 		return false
 	}
 	// A player is kept only once there is video for it. Until then its redirect may yet work.
@@ -77,6 +77,10 @@ func (d *detours) note(key detour, now time.Time) (again bool) {
 		d.given[key] = now
 	}
 	return again
+}
+
+func (s *Server) answers(peer session.Address) bool {
+	return s.askPeer(s.life, peer, "/peer/report", url.Values{"limit": {"0"}}, &struct{}{}) == nil
 }
 
 func (d *detours) lookAt(peer session.Address, answers func() bool) func() bool {

@@ -18,6 +18,8 @@ import (
 type door struct {
 	keys   *watched[token.Keys] // nil if the relay runs open
 	secret token.Secret
+	// plainHTTP says that tokens may have crossed a network unencrypted.
+	plainHTTP bool
 	// checking bounds the signatures being checked at once. Anybody can ask for
 	// that, and with a crowd of them runnable the loop would wait its turn.
 	checking chan struct{}
@@ -31,7 +33,7 @@ const reportScope = "report"
 func pullScope(camera string) string { return "pull/" + camera }
 
 func (s *Server) openDoor() (err error) {
-	s.door = &door{secret: s.config.Secret, checking: make(chan struct{}, max(1, transport.Cores()/4))}
+	s.door = &door{secret: s.config.Secret, plainHTTP: s.config.plainHTTP(), checking: make(chan struct{}, max(1, transport.Cores()/4))}
 	if s.config.Open {
 		return nil
 	}
@@ -54,13 +56,30 @@ func bearer(r *http.Request) string {
 	return cmp.Or(whip.WebSocketToken(r), r.URL.Query().Get("token"))
 }
 
+// read returns a request's token or credential, unless it should not have come as it did.
+func (d *door) read(r *http.Request) (string, *problem) {
+	if !d.plainHTTP && cameUnencrypted(r) { // with no token too, so that nobody is asked for one
+		return "", unencrypted
+	}
+	text := bearer(r)
+	if err := token.CheckSize(text); err != nil {
+		const status = http.StatusRequestHeaderFieldsTooLarge
+		return "", refuse(status, "%s: %v", http.StatusText(status), err)
+	}
+	return text, nil
+}
+
 // check returns what a client's token allows.
 func (d *door) check(r *http.Request) (token.Pass, *problem) {
 	if d.keys == nil {
 		return token.Pass{Grant: token.Everything}, nil
 	}
+	text, no := d.read(r)
+	if no != nil {
+		return token.Pass{}, no
+	}
 	d.checking <- struct{}{}
-	pass, err := d.keys.current().Check(bearer(r), time.Now())
+	pass, err := d.keys.current().Check(text, time.Now())
 	<-d.checking
 	if err != nil {
 		return pass, refuse(http.StatusUnauthorized, "%v", err)
@@ -69,21 +88,22 @@ func (d *door) check(r *http.Request) (token.Pass, *problem) {
 }
 
 // checkPeer lets in only the cluster's own relays, even if this one runs open.
-func (d *door) checkPeer(r *http.Request, scope string) *problem {
-	if err := d.secret.Check(bearer(r), scope, time.Now()); err != nil {
-		return refuse(http.StatusUnauthorized, "%v", err)
+func (d *door) checkPeer(r *http.Request, scope string) (token.Pass, *problem) {
+	text, no := d.read(r)
+	if no != nil {
+		return token.Pass{}, no
 	}
-	return nil
+	pass, err := d.secret.Pass(text, scope, time.Now())
+	if err != nil {
+		return pass, refuse(http.StatusUnauthorized, "%v", err)
+	}
+	return pass, nil
 }
 
 // admit returns the Pass on which a session may be had.
 func (d *door) admit(r *http.Request, want session.Request) (token.Pass, *problem) {
 	if want.Role == session.Pull {
-		pass, err := d.secret.Pass(bearer(r), pullScope(want.Camera), time.Now())
-		if err != nil {
-			return pass, refuse(http.StatusUnauthorized, "%v", err)
-		}
-		return pass, nil
+		return d.checkPeer(r, pullScope(want.Camera))
 	}
 	pass, no := d.check(r)
 	if no != nil {

@@ -114,10 +114,10 @@ func (s *Server) cameras(w http.ResponseWriter, r *http.Request) *problem {
 	if len(pass.Watch) == 0 {
 		answer["may_watch"] = false
 	}
-	if unreached := s.strangers.without(union(slices.Clone(outlook.Unreached), outlook.Census.Unaccounted)); len(unreached) > 0 {
+	if unreached := union(slices.Clone(outlook.Unreached), outlook.Census.Unaccounted); len(unreached) > 0 {
 		answer["unreached"] = unreached
 	}
-	reply(w, http.StatusOK, answer)
+	reply(w, http.StatusOK, s.withPlainHTTP(answer))
 	return nil
 }
 
@@ -133,7 +133,7 @@ func (s *Server) relays(w http.ResponseWriter, r *http.Request) *problem {
 	if s.config.nameless() {
 		outlook.Relays = []session.Address{calledAs(r)}
 	}
-	reply(w, http.StatusOK, map[string]any{"relays": outlook.Relays})
+	reply(w, http.StatusOK, s.withPlainHTTP(map[string]any{"relays": outlook.Relays}))
 	return nil
 }
 

@@ -19,7 +19,8 @@ const (
 	// requestLimit is how long a request may take to arrive: enough for an offer
 	// on a link that barely carries the base layer.
 	requestLimit = 10 * time.Second
-	headerLimit  = 16 << 10
+	// headerLimit leaves room to read a token that is well over token.MaxSize, and so to say what is wrong with it.
+	headerLimit = 32 << 10
 	// connectionLimit bounds the memory that connections take. One network gets an
 	// eighth of it, which is several for each viewer in an office of 400.
 	connectionLimit = 16384

@@ -126,9 +126,6 @@ func (s *Server) removeRelay(ctx context.Context, parameters url.Values) (any, *
 	ctx, cancel := context.WithTimeout(ctx, peerPatience)
 	defer cancel()
 	eachAtOnce(untold, func(i int, peer session.Address) {
-		if s.vet(ctx, peer) != nil {
-			return
-		}
 		status, _, _ := s.peers.PassOn(ctx, peer, http.MethodDelete, "/peer/members?"+passed.Encode(), s.config.Secret.Credential(removeScope, time.Now()))
 		if status == http.StatusOK {
 			untold[i] = ""
@@ -152,7 +149,7 @@ func (s *Server) removeHere(ctx context.Context, parameters url.Values) (any, *p
 }
 
 func (s *Server) removeForPeer(w http.ResponseWriter, r *http.Request) *problem {
-	if no := s.door.checkPeer(r, removeScope); no != nil {
+	if _, no := s.door.checkPeer(r, removeScope); no != nil {
 		return no
 	}
 	return query(s.removeHere).serve(w, r)

@@ -86,6 +86,7 @@ func TestNoPlainPlayerIsKeptWhoseRedirectWouldHaveWorked(t *testing.T) {
 	for name, held := range map[string]bool{"a viewer holds the camera where it is": true, "the camera can come": false} {
 		t.Run(name, func(t *testing.T) {
 			f := newFirm(t)
+			f.plainHTTP = true
 			failing := f.proxied()
 			publisher := f.publish(f.relays[0], "drone", footage.Pipeline())
 			eventually(t, "it has a standby", func() bool { return publisher.Stats().Standby != "" })

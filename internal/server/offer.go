@@ -41,7 +41,7 @@ func (s *Server) offer(role session.Role) handler {
 		var missing bool
 		admit := func(e *transport.Endpoint) (id session.ID, refusal *session.Refusal) {
 			id, answer, refusal = e.Accept(r.Context(), want, offer)
-			if !want.Steered && refusal != nil && refusal.Reason == session.Elsewhere && s.leadsNowhere(r, accepted.carrier, want, refusal.Relay) {
+			if !want.Steered && refusal != nil && refusal.Reason == session.Elsewhere && (!s.mayRedirect(r, refusal.Relay) || s.leadsNowhere(r, accepted.carrier, want, refusal.Relay)) {
 				want.Insist = true
 				id, answer, refusal = e.Accept(r.Context(), want, offer)
 			}
@@ -51,7 +51,7 @@ func (s *Server) offer(role session.Role) handler {
 		key, no := s.enrol(w, r, &accepted, admit)
 		if missing && s.config.clustered() { // asking takes a while, and so holds no place of its token's
 			if refusal := s.confirmMissing(r.Context(), accepted.carrier, want.Camera); refusal != nil {
-				return turnAway(w, r, want, *refusal)
+				return s.turnAway(w, r, want, *refusal)
 			}
 			key, no = s.enrol(w, r, &accepted, admit)
 		}
@@ -100,7 +100,7 @@ func (s *Server) enrol(w http.ResponseWriter, r *http.Request, entitled *resourc
 	var refusal *session.Refusal
 	if entitled.id, refusal = admit(entitled.carrier.endpoint); refusal != nil {
 		s.sessions.release(entitled.holder)
-		return "", turnAway(w, r, entitled.request, *refusal)
+		return "", s.turnAway(w, r, entitled.request, *refusal)
 	}
 	s.log.Info("session accepted", entitled.attrs("from", r.RemoteAddr)...)
 	entitled.key = s.newKey()
@@ -160,12 +160,12 @@ const maxRedirects = 5
 
 // turnAway passes on the relay's refusal. A plain client cannot read where else
 // to go, so whenever there is such a place, it is redirected.
-func turnAway(w http.ResponseWriter, r *http.Request, want session.Request, refusal session.Refusal) *problem {
+func (s *Server) turnAway(w http.ResponseWriter, r *http.Request, want session.Request, refusal session.Refusal) *problem {
 	query := r.URL.Query()
 	redirects, _ := strconv.Atoi(query.Get("redirects"))
 	switch {
 	case want.Steered || refusal.Relay == "":
-	case redirects >= maxRedirects:
+	case redirects >= maxRedirects, !s.mayRedirect(r, refusal.Relay):
 		refusal.Reason = session.Busy
 	default:
 		refusal.Reason = session.Elsewhere

@@ -51,7 +51,7 @@ func (s *Server) forOperators(q query) handler {
 
 func (s *Server) forPeers(q query) handler {
 	return func(w http.ResponseWriter, r *http.Request) *problem {
-		if no := s.door.checkPeer(r, reportScope); no != nil {
+		if _, no := s.door.checkPeer(r, reportScope); no != nil {
 			return no
 		}
 		return q.serve(w, r)
@@ -132,9 +132,6 @@ func lists(peers []relay.Load, address session.Address) bool {
 func (s *Server) askPeer(ctx context.Context, peer session.Address, path string, parameters url.Values, into any) *session.Refusal {
 	ctx, cancel := context.WithTimeout(ctx, peerPatience)
 	defer cancel()
-	if no := s.vet(ctx, peer); no != nil {
-		return no
-	}
 	return s.peers.Get(ctx, peer, fmt.Sprintf("%s?%s", path, parameters.Encode()), s.config.Secret.Credential(reportScope, time.Now()), into)
 }
 

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/protocol/session"
-	"github.com/steadycast/steadycast/internal/transport/whip"
 )
 
 // A session that was opened through a balancer is renewed and ended through it, and so at any relay. A redirect
@@ -68,7 +67,7 @@ func (s *Server) passOn(w http.ResponseWriter, r *http.Request) *problem {
 	if _, no := s.door.check(r); no == nil && r.Method == http.MethodPatch { // a key outlives its session, and its token
 		allowance = s.crowd.renewalsPassedOn
 	}
-	if !allowance.Allow() || s.peers.Identify(ctx, owner) != whip.Relay { // a dead relay's address may be another's by now
+	if !allowance.Allow() {
 		return unreached
 	}
 	status, said, err := s.peers.PassOn(ctx, owner, r.Method, "/session/"+key+"?passed=1", bearer(r))

@@ -36,6 +36,8 @@ type firm struct {
 	secret token.Secret
 	log    transcript
 	relays []relay
+	// plainHTTP starts its relays with --plain-http, without which no stock client is redirected.
+	plainHTTP bool
 }
 
 func newFirm(t *testing.T) *firm {
@@ -98,7 +100,7 @@ type relay struct {
 
 // start starts a relay with the firm's key and secret.
 func (f *firm) start(c server.Config) relay {
-	c.Keys, c.Secret = f.keys, f.secret
+	c.Keys, c.Secret, c.PlainHTTP = f.keys, f.secret, f.plainHTTP
 	c.Log = slog.New(slog.NewTextHandler(&f.log, &slog.HandlerOptions{Level: slog.LevelDebug}))
 	s := testkit.Must(server.Start(c))
 	f.Cleanup(s.Close)

@@ -53,7 +53,6 @@ type Server struct {
 	testimony glance[relay.Testimony]
 	lastCall  lastCall
 	canvass   canvass
-	strangers strangers
 	detours   detours
 	audit     audit
 
@@ -93,6 +92,7 @@ func Start(c Config) (*Server, error) {
 	if c.Open {
 		s.log.Warn("running open: anybody who can reach this relay may watch and publish")
 	}
+	s.warnOfPlainNames()
 	if cores := transport.Cores(); c.Loops > cores {
 		s.log.Warn("there are more loops than cores, so video will wait for one; lower --loops on all relays", "loops", c.Loops, "cores", cores)
 	}
@@ -114,7 +114,8 @@ func (s *Server) open() (err error) {
 	if s.addrs.URL, err = s.config.address(public.Addr().(*net.TCPAddr)); err != nil {
 		return mistake("--url: %w", err)
 	}
-	s.peers = whip.NewDialer(s.config.Lab.HTTP, func(r session.Request) string {
+	guarded := whip.TrustSecret(s.config.Secret, s.config.plainHTTP()).Guard(s.config.Lab.HTTP)
+	s.peers = whip.NewDialer(guarded, func(r session.Request) string {
 		return s.config.Secret.Credential(pullScope(r.Camera), time.Now())
 	})
 	s.closers = append(s.closers, s.peers.Close)
@@ -123,14 +124,11 @@ func (s *Server) open() (err error) {
 		return err
 	}
 	s.sample.Store(&sample{})
-	s.suspectPeers()
 	if err := s.openLoops(nats); err != nil {
 		return err
 	}
 	s.recallMementos()
 	s.takeSample()
-	s.strangers.first.Lock()
-	s.goroutines.Go(s.findStrangers)
 	s.began = time.Now()
 	if s.config.clustered() {
 		s.setJoining(true)
@@ -151,6 +149,7 @@ func (s *Server) open() (err error) {
 func (s *Server) findNATS() (c bus.Config, err error) {
 	c = bus.Config{URLs: s.config.NATS, Credentials: s.config.NATSCreds, Log: s.log}
 	if len(c.URLs) > 0 {
+		c.Key = s.config.Secret.BusKey()          // the embedded servers admit nobody else
 		c.WaitUntil = time.Now().Add(time.Second) // for all the loops together
 		return c, nil
 	}

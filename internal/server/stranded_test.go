@@ -67,6 +67,7 @@ func TestAViewerHasAPictureThoughTheProxyOfTheCamerasRelayIsDead(t *testing.T) {
 
 func TestAPlainClientIsNotRedirectedToADeadProxyForEver(t *testing.T) {
 	f := newFirm(t)
+	f.plainHTTP = true
 	failing := f.proxied()
 	bearer := f.token(token.Everything)
 	post := func(r relay) response { return call("POST", r.url+"/whip/drone", bearer, offer("obs")) }
@@ -125,6 +126,7 @@ func TestClientsThatWereGivenOneRelayFindTheLastOfEight(t *testing.T) {
 // Players may reach a relay that its peer cannot.
 func TestAPlainPlayerIsNotKeptWhereAStockEncoderCannotBeHad(t *testing.T) {
 	f := newFirm(t)
+	f.plainHTTP = true
 	failing := f.proxied()
 	home, other := f.relays[0], f.relays[1]
 	bareEncoder{offer: "ffmpeg", path: "/whip/drone?insist=1", payloadType: 106, layers: []int{1}}.publish(f, home)

@@ -1,26 +1,24 @@
 package server_test
 
 import (
+	"context"
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"slices"
+	"net/http/httputil"
+	"net/url"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/server"
+	"github.com/steadycast/steadycast/internal/transport/whip"
 	"github.com/steadycast/steadycast/lab/footage"
 )
-
-// webServer is no relay, and answers everything with one status.
-func webServer(t *testing.T, status int) string {
-	s := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { http.Error(w, "hello", status) }))
-	t.Cleanup(s.Close)
-	return s.URL
-}
 
 // unreachedOf starts a relay without NATS, and returns a way to ask which peers its list names.
 func (f *firm) unreachedOf(t *testing.T, peers ...string) func() []string {
@@ -32,21 +30,31 @@ func (f *firm) unreachedOf(t *testing.T, peers ...string) func() []string {
 	}
 }
 
-func TestAListDoesNotSendClientsToAnotherWebServer(t *testing.T) {
+func TestAListDrawsNoTokenToAnotherWebServer(t *testing.T) {
 	f := newFirm(t)
-	proxy := webServer(t, http.StatusBadGateway)
-	named := f.unreachedOf(t, webServer(t, http.StatusNotFound), webServer(t, http.StatusOK), proxy)
-	eventually(t, "only the proxy, which may hide a relay, is named", func() bool { return slices.Equal(named(), []string{proxy}) })
-}
-
-func TestAListDoesNotSendClientsToAWebServerThatRefusesTheRelay(t *testing.T) {
-	f := newFirm(t)
-	const dead = "http://127.0.0.1:1"
-	stranger := webServer(t, http.StatusForbidden)
-	named := f.unreachedOf(t, stranger, dead)
-	eventually(t, "the dead peer is named", func() bool { return slices.Contains(named(), dead) })
-	if slices.Contains(named(), stranger) {
-		t.Error("clients are sent there")
+	var peers []string
+	var asked sync.Map
+	for _, status := range []int{http.StatusOK, http.StatusForbidden, http.StatusNotFound, http.StatusBadGateway} {
+		s := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Header.Get("Authorization") != "" {
+				t.Errorf("one that answers %d is sent a token", status)
+			}
+			http.Error(w, "hello", status)
+		}))
+		t.Cleanup(s.Close)
+		peers = append(peers, s.URL)
+	}
+	named := f.unreachedOf(t, peers...)
+	eventually(t, "each is named, since its relay is unaccounted for", func() bool { return len(named()) == len(peers) })
+	network := client.Network{HTTP: &http.Transport{DialContext: func(_ context.Context, network, address string) (net.Conn, error) {
+		asked.Store("http://"+address, true)
+		return net.Dial(network, address)
+	}}}
+	network.Cameras(t.Context(), f.relays[0].url, f.token(watching("*")))
+	for _, peer := range peers {
+		if _, ok := asked.Load(peer); !ok {
+			t.Errorf("the client never tried %s", peer)
+		}
 	}
 }
 
@@ -70,9 +78,6 @@ func TestARouteDoesNotSendAPublisherToAnotherWebServer(t *testing.T) {
 
 // So does a proxy whose relay is starting, or is cut off from it.
 func TestARouteDoesNotSendAPublisherToAWebServerThatOnlyFails(t *testing.T) {
-	if testkit.KnownBug(t, `it is sent the publisher's token`) {
-		return
-	}
 	f := newFirm(t)
 	var called atomic.Bool
 	stranger := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -151,11 +156,7 @@ func TestARelayThatStartsSendsNoCredentialsBeforeItsFirstLook(t *testing.T) {
 	}
 }
 
-// A look before each offer would add a round trip to every failover.
 func TestAClientThatKnewADeadRelayTakesNoTokenToItsAddress(t *testing.T) {
-	if testkit.KnownBug(t, `it is sent the publisher's token`) {
-		return
-	}
 	f := newFirm(t)
 	first, second := f.twoRelays()
 	publisher := f.publish(first, "drone", footage.Pipeline())
@@ -172,9 +173,6 @@ func TestAClientThatKnewADeadRelayTakesNoTokenToItsAddress(t *testing.T) {
 }
 
 func TestAWebServerThatHasJustTakenAPeersAddressGetsNoCredentialsOfTheCluster(t *testing.T) {
-	if testkit.KnownBug(t, `it is sent the cluster's credentials`) {
-		return
-	}
 	f := newFirm(t)
 	home, dead := f.twoRelays()
 	dead.Close()
@@ -183,6 +181,49 @@ func TestAWebServerThatHasJustTakenAPeersAddressGetsNoCredentialsOfTheCluster(t 
 	for end := time.Now().Add(patience); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
 		if f.overview(home); shown.Load() {
 			t.Fatal("it is sent the cluster's credentials")
+		}
+	}
+}
+
+func TestAServerThatForwardsChallengesToALiveRelayGetsNoToken(t *testing.T) {
+	f := newFirm(t)
+	live, dead := f.twoRelays()
+	for name, given := range map[string]relay{"drone": live, "crane": dead} {
+		publisher, v := f.publish(given, name, footage.Pipeline()), f.watch(given, name, client.WatchConfig{})
+		eventually(t, "standbys", func() bool { return publisher.Stats().Standby != "" && v.Stats().Standby != "" })
+	}
+	dead.Close()
+	var challenges atomic.Int32
+	forward := httputil.NewSingleHostReverseProxy(testkit.Must(url.Parse(live.url)))
+	mock := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Authorization") != "" {
+			t.Errorf("it is sent a token with %s %.6s", r.Method, r.URL.Path)
+		}
+		if r.URL.Path == whip.ProofPath {
+			challenges.Add(1)
+		}
+		forward.ServeHTTP(w, r)
+	}))
+	mock.Listener.Close()
+	eventually(t, "the address is free", func() bool {
+		var err error
+		mock.Listener, err = net.Listen("tcp", dead.Addrs().HTTP)
+		return err == nil
+	})
+	mock.Start()
+	defer mock.Close()
+	eventually(t, "it is challenged again and again", func() bool { return challenges.Load() >= 30 || t.Failed() })
+}
+
+func TestAStockClientsTokenIsRedirectedToPlainHTTPOnlyIfAllowed(t *testing.T) {
+	f := newFirm(t)
+	for allowed, want := range map[bool]int{false: http.StatusCreated, true: http.StatusTemporaryRedirect} {
+		f.relays, f.plainHTTP = nil, allowed
+		first, _ := f.twoRelays()
+		_, other := around(f.relays, f.publish(first, "drone", footage.Pipeline()).Stats().Relay)
+		f.awaitListed(other, "drone")
+		if got := call("POST", other.url+"/whep/drone?token="+f.token(watching("*")), "", offer("player")); got.StatusCode != want {
+			t.Errorf("allowed %v: got %d, want %d", allowed, got.StatusCode, want)
 		}
 	}
 }

@@ -102,7 +102,7 @@ func greet(w http.ResponseWriter, r *http.Request, greeting whip.Greeting) (tran
 	if err != nil {
 		return transport.WebSocket{}, err
 	}
-	socket := transport.WebSocket{Messages: messages, Conn: r.Context().Value(connKey{}).(net.Conn)}
+	socket := transport.WebSocket{Messages: messages, Conn: connOf(r)}
 	text, _ := json.Marshal(greeting) // it is only strings and a number
 	ctx, cancel := context.WithTimeout(context.Background(), requestLimit)
 	defer cancel()

@@ -80,7 +80,7 @@ func (c *caller) step() {
 
 // traced returns a context in which a request's progress counts as the caller's.
 func (c *caller) traced(ctx context.Context) context.Context {
-	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+	return httptrace.WithClientTrace(context.WithValue(ctx, callerKey{}, c), &httptrace.ClientTrace{
 		ConnectDone: func(_, _ string, err error) {
 			if err == nil { // and not a spare attempt that was given up
 				c.step()
@@ -88,6 +88,15 @@ func (c *caller) traced(ctx context.Context) context.Context {
 		},
 		TLSHandshakeDone: func(tls.ConnectionState, error) { c.step() },
 	})
+}
+
+type callerKey struct{}
+
+// Progressed says that the request of a Signal or an Upgrade has made a round trip that no HTTP trace shows.
+func Progressed(ctx context.Context) {
+	if c, ok := ctx.Value(callerKey{}).(*caller); ok {
+		c.step()
+	}
 }
 
 // Stalled implements session.Shell.

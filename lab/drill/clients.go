@@ -65,8 +65,8 @@ func onLoopback(public netip.Addr) netip.Addr {
 	return netip.AddrFrom4(ip)
 }
 
-func clientNetwork(g *link.Gateway, clock scenario.Clock) client.Network {
-	return client.Network{HTTP: g, ClockOffset: clock.Offset, ClockDriftPPM: clock.DriftPPM}
+func (d *drill) clientNetwork(g *link.Gateway, clock scenario.Clock) client.Network {
+	return client.Network{HTTP: g, PlainHTTP: d.PlainHTTP, ClockOffset: clock.Offset, ClockDriftPPM: clock.DriftPPM}
 }
 
 // sighting is the relay that a client last exchanged video with, as seen from outside.
@@ -110,7 +110,7 @@ func (c *camera) run(ctx context.Context) {
 	}
 	publisher, err := client.Publish(client.PublishConfig{
 		Relays: c.urls(), Camera: c.spec.Name, Token: c.Token, Codec: client.VP8, Layers: len(c.spec.Layers),
-		Bitrates: bitrates, Network: clientNetwork(g, c.spec.Clock),
+		Bitrates: bitrates, Network: c.clientNetwork(g, c.spec.Clock),
 		OnKeyframeRequest: func(layer int) {
 			mu.Lock()
 			defer mu.Unlock()

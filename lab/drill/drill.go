@@ -43,6 +43,8 @@ type Options struct {
 	// records the scenario's faults on the word of whoever inflicts them.
 	Relays []string
 	Token  string
+	// PlainHTTP is client.Network's, which says what it gains and why it is off.
+	PlainHTTP bool
 	// Part is this machine's share of the clients. Start is when all parts begin.
 	Part  Part
 	Start time.Time

@@ -48,7 +48,7 @@ func (v *viewer) join(ctx context.Context, g *link.Gateway, camera string) (play
 	}
 	return client.Watch(client.WatchConfig{
 		Relays: v.urls(), Camera: camera, Token: v.Token, Carrier: carrier,
-		ReportsPerSecond: v.spec.ReportsPerSecond, OnFrame: v.deliver, Network: clientNetwork(g, v.spec.Clock),
+		ReportsPerSecond: v.spec.ReportsPerSecond, OnFrame: v.deliver, Network: v.clientNetwork(g, v.spec.Clock),
 	})
 }
 

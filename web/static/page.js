@@ -45,25 +45,36 @@ const relays = [new URL('.', location).href.replace(/\/$/, '')];
 /** The relays that are known before any has been asked. A proxy that renames them is not one itself. */
 export const homeRelays = aliases.length ? aliases.map(([, alias]) => alias) : [...relays];
 
+let plainHTTP = false; // whether the relays have said that tokens may go to their http:// names
+
+/** Reports whether the token may go to an address that a relay has named. An alias is the word of whoever served the page. */
+const mayDial = (address) => homeRelays.includes(address) || !isMisnamed(address, location.href, { plainHTTP });
+
+const aliased = (relay) => new Map(aliases).get(relay) ?? relay;
+
 export function learnRelays(addresses) {
-  relays.push(...new Set(addresses.filter((address) => !relays.includes(address) && !isMisnamed(address, location.href, addresses))));
+  relays.push(...new Set(addresses.filter((address) => !relays.includes(address) && mayDial(address))));
 }
 
 /** Returns a camera's listing with only the relays that a player may dial. It dials one that has an alias by that. */
 function dialable(camera) {
-  const left = camera.relays.filter((relay) => !isMisnamed(new Map(aliases).get(relay) ?? relay, location.href, camera.relays));
+  const left = camera.relays.filter((relay) => mayDial(aliased(relay)));
   return left.length === camera.relays.length ? camera : { ...camera, relays: left.length ? left : homeRelays };
 }
 
 /** Asks for the cluster's relays. A failure is left to the next request to report. */
 export function learnAllRelays() {
-  api('/api/relays').then((all) => learnRelays(all.relays.map((relay) => new Map(aliases).get(relay) ?? relay))).catch(() => {});
+  api('/api/relays').then((all) => learnRelays(all.relays.map(aliased))).catch(() => {});
 }
+
+const MAX_TOKEN = 20480; // token.MaxSize
 
 /** Gets JSON from the API. A relay that gives no answer, or has failed, goes to the back of the line. */
 export async function api(path, relay = relays[0], method = 'GET') {
   const [stray] = token.match(/[^!-~]/u) ?? []; // fetch would fail, as it does for a relay that is dead
   if (stray) throw Object.assign(new Error(`That is not a token: it has "${stray}" in it. Copy the whole token again.`), { status: 401 });
+  if (token.length > MAX_TOKEN) throw Object.assign(new Error(`The token has ${token.length} bytes, and a relay reads ${MAX_TOKEN} at most.`), { status: 401 });
+  if (!relays.includes(relay) && !mayDial(relay)) throw new Error(`No token is sent to ${relay}, which is not on HTTPS.`);
   const headers = token ? { Authorization: `Bearer ${token}` } : {};
   let response, body;
   try {
@@ -75,6 +86,7 @@ export async function api(path, relay = relays[0], method = 'GET') {
   }
   if (response.status >= 500 && relays[0] === relay) relays.push(relays.shift());
   if (!response.ok) throw Object.assign(new Error(body.error), { status: response.status });
+  plainHTTP ||= Boolean(body.plain_http);
   return body;
 }
 
@@ -100,7 +112,7 @@ export async function listCameras(query, show) {
   merge();
   const askFurther = async (rest) => {
     const asked = rest.splice(0, AT_ONCE);
-    await Promise.all(asked.map((relay) => api(path, new Map(aliases).get(relay) ?? relay).then(({ cameras, unreached = [] }) => {
+    await Promise.all(asked.map((relay) => api(path, aliased(relay)).then(({ cameras, unreached = [] }) => {
       beyond.set(relay, cameras);
       for (const other of rest) if (!unreached.includes(other)) beyond.delete(other);
       rest = rest.filter((other) => unreached.includes(other)); // it has spoken for those that it reaches

@@ -2,7 +2,6 @@
 import assert from 'node:assert/strict';
 import test from 'node:test';
 
-import { isMisnamed } from '../static/player/http.js';
 import { Thrift } from '../static/thrift.js';
 
 function knownBug(rule, symptom, body) {
@@ -20,13 +19,4 @@ knownBug('a dead camera in focus pauses nothing on a plain wall', /small picture
     }
   }
   assert.equal(paused, 0, `the small pictures were paused for ${paused} ms`);
-});
-
-knownBug("a name that a proxy has put in Host is not taken for the relay's", /would be dialled/, () => {
-  assert.ok(isMisnamed('http://backend', 'https://one.example/', ['http://backend']), 'it would be dialled');
-});
-
-knownBug("another machine's cluster on loopback is not taken for this one's", /would be dialled/, () => {
-  const named = ['http://127.0.0.1:8001', 'http://127.0.0.1:8002'];
-  assert.ok(isMisnamed(named[0], 'http://far.example:8001/', named), 'it would be dialled');
 });

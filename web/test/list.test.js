@@ -67,16 +67,19 @@ test('nor does it give that address to a player, but its own', async () => {
   assert.deepEqual(given, [['https://one.example'], ['https://two.example']]);
 });
 
-test('a cluster that is named by loopback keeps its names, unless it is seen through a proxy', async (t) => {
+test('a cluster that is named by loopback keeps its names only on its own machine, and on the operator\'s word', async (t) => {
   const relays = ['http://127.0.0.1:8001', 'http://127.0.0.1:8002'];
-  globalThis.fetch = async () => ({ status: 200, ok: true, json: async () => ({ cameras: [{ name: 'a', relays }] }) });
+  let plainHTTP;
+  globalThis.fetch = async () => ({ status: 200, ok: true, json: async () => ({ cameras: [{ name: 'a', relays }], plain_http: plainHTTP }) });
   let given;
   await listCameras('', ([camera]) => (given = camera.relays));
   assert.deepEqual(given, ['https://one.example']);
 
   const home = globalThis.location;
   t.after(() => (globalThis.location = home));
-  globalThis.location = new URL('http://myhost:8002/#token=x');
-  await listCameras('', ([camera]) => (given = camera.relays));
-  assert.deepEqual(given, relays);
+  for (const [page, word, want] of [['127.0.0.1', false, [relays[1]]], ['myhost', true, ['https://one.example']], ['127.0.0.1', true, relays]]) {
+    [globalThis.location, plainHTTP] = [new URL(`http://${page}:8002/#token=x`), word];
+    await listCameras('', ([camera]) => (given = camera.relays));
+    assert.deepEqual(given, want);
+  }
 });

@@ -50,3 +50,18 @@ test('after one has failed, Firefox opens no WebSocket until the relay answers',
   sockets[0].onopen?.();
   assert.deepEqual(await dial(404), { knocked: false, opened: true, ended: false });
 });
+
+test('a token goes to an http:// relay only if the page lists it, or the relays allow plain HTTP', async () => {
+  let id = 1;
+  for (const [relay, token, plainHTTP, opens] of [['listed', 'x', false, true], ['named', 'x', false, false], ['named', 'x', true, true], ['named', '', false, true]]) {
+    globalThis.fetch = async (url) => {
+      assert.equal(url, 'http://listed/api/relays');
+      return { ok: true, json: async () => ({ plain_http: plainHTTP }) };
+    };
+    self.onmessage({ data: { id: ++id, type: 'start', canvas, signs: [canvas, canvas], camera: 'mast', token, relays: ['http://listed'], aliases: new Map() } });
+    sockets.length = 0;
+    const connection = browser.dial(id, 'websocket', 0, `http://${relay}`, 0);
+    await new Promise(setImmediate);
+    assert.deepEqual([sockets.length > 0, ended.includes(connection)], [opens, !opens]);
+  }
+});

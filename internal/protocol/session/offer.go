@@ -82,7 +82,7 @@ func ReasonOf(status int) Reason {
 		return NoCamera
 	case 429, 503:
 		return Busy
-	case 400, 401, 403, 413, 415:
+	case 400, 401, 403, 413, 415, 431:
 		return Denied
 	default:
 		return Unreachable

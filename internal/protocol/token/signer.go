@@ -1,6 +1,7 @@
 package token
 
 import (
+	"cmp"
 	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -52,13 +53,17 @@ func (s *Signer) Sign(subject string, grant Grant, expires time.Time) (string, e
 	if err := grant.validate(); err != nil {
 		return "", err
 	}
-	return jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims{
+	text, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims{
 		RegisteredClaims: jwt.RegisteredClaims{
 			Subject: subject, Audience: jwt.ClaimStrings{audience}, ExpiresAt: jwt.NewNumericDate(expires),
 			ID: rand.Text()[:12], // or two that are made in one second would share one count of sessions
 		},
 		Grant: grant,
 	}).SignedString(s.key)
+	if err := cmp.Or(err, CheckSize(text)); err != nil {
+		return "", err
+	}
+	return text, nil
 }
 
 // keyID names a public key by its hash.

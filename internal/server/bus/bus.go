@@ -39,6 +39,8 @@ type Config struct {
 	Embedded    *Embedded
 	URLs        []string
 	Credentials string
+	// Key, if set, signs every message, and those that it has not signed are ignored.
+	Key []byte
 	// Heard is given each message to keep, and returns false if it had no room.
 	Heard func(subject string, message []byte) bool
 	Log   *slog.Logger
@@ -58,6 +60,7 @@ type Stats struct {
 type Bus struct {
 	conn   *nats.Conn // nil until tried is closed, and after that if the Config was wrong
 	dialer dialer
+	signer signer
 	// While the client seeks a server it holds its lock, for as long as DNS takes to fail.
 	reached    atomic.Bool
 	tried      chan struct{}
@@ -84,11 +87,10 @@ func secretPassesForHost(address string) bool {
 	return strings.ContainsAny(address[:strings.LastIndexByte(address, '@')+1], "/?#")
 }
 
-// secretIsSplit reports whether a list reads as one address with a comma in its token: a bare name, and then the rest with no scheme.
+// secretIsSplit reports whether a list reads as one address with a comma in its token: a later part has an @, and no scheme.
 func secretIsSplit(addresses []string) bool {
 	for i := 1; i < len(addresses); i++ {
-		bare := !strings.ContainsAny(strings.Replace(addresses[i-1], "://", "", 1), ":@")
-		if bare && strings.Contains(addresses[i], "@") && !strings.Contains(addresses[i], "://") {
+		if strings.Contains(addresses[i], "@") && !strings.Contains(addresses[i], "://") {
 			return true
 		}
 	}
@@ -103,7 +105,7 @@ func Connect(c Config) (*Bus, error) {
 	}
 	b := &Bus{
 		out: make(chan *nats.Msg, queued), in: make(chan *nats.Msg, queued), refused: make(chan struct{}, 1),
-		changed: make(chan struct{}, 1), stop: make(chan struct{}), tried: make(chan struct{}), changes: map[string]bool{},
+		changed: make(chan struct{}, 1), stop: make(chan struct{}), tried: make(chan struct{}), changes: map[string]bool{}, signer: c.Key,
 	}
 	// The client gives each silent server two seconds before it returns. A mistake it reports at once.
 	var err error
@@ -133,7 +135,7 @@ func Connect(c Config) (*Bus, error) {
 			}
 		})
 	}
-	b.goroutines.Go(func() { b.receive(c.Heard) })
+	b.goroutines.Go(func() { b.receive(c.Heard, c.Log) })
 	return b, nil
 }
 
@@ -280,6 +282,7 @@ func (b *Bus) send() {
 }
 
 func (b *Bus) publish(message *nats.Msg) {
+	b.signer.sign(message)
 	if b.conn.PublishMsg(message) != nil {
 		b.unsent.Add(1)
 	} else {
@@ -316,11 +319,16 @@ func (b *Bus) renew(subscriptions map[string]*nats.Subscription) {
 	}
 }
 
-func (b *Bus) receive(heard func(string, []byte) bool) {
+func (b *Bus) receive(heard func(string, []byte) bool, log *slog.Logger) {
+	complaints := rate.Sometimes{Interval: time.Minute}
 	for {
 		select {
 		case message := <-b.in:
-			if heard(strings.TrimPrefix(message.Subject, prefix), message.Data) {
+			if !b.signer.signed(message) {
+				complaints.Do(func() {
+					log.Warn("ignoring messages on NATS that are not signed with this cluster's secret; they may be an older relay's")
+				})
+			} else if heard(strings.TrimPrefix(message.Subject, prefix), message.Data) {
 				b.heard.Add(1)
 			} else {
 				b.unheard.Add(1)

@@ -57,8 +57,8 @@ func TestATokenThatWouldPassForAHostIsRefused(t *testing.T) {
 func TestATokenWithACommaIsRefusedButAListIsNot(t *testing.T) {
 	for list, refused := range map[string]bool{
 		"nats://hush,hush@127.0.0.1:1": true, "hush,hush@127.0.0.1:1": true, "nats://127.0.0.1:1,nats://a,b,c@127.0.0.1:2": true,
-		"nats://hush%2Chush@127.0.0.1:1": false, "nats://127.0.0.1:1,hush@127.0.0.1:2": false,
-		"hush@127.0.0.1:1,hush@127.0.0.1:2": false, "nats://127.0.0.9,nats://hush@127.0.0.1:1": false,
+		"nats://hush%2Chush@127.0.0.1:1": false, "nats://127.0.0.1:1,hush@127.0.0.1:2": true, "nats://127.0.0.1:1,nats://hush@127.0.0.1:2": false,
+		"hush@127.0.0.1:1,hush@127.0.0.1:2": true, "nats://127.0.0.9,nats://hush@127.0.0.1:1": false,
 	} {
 		b, err := Connect(Config{URLs: []string{list}, Log: quiet})
 		if err == nil {
@@ -75,9 +75,6 @@ func TestAnEmptyEntryOfAListIsNoPartOfAToken(t *testing.T) {
 }
 
 func TestATokenWithAColonAndACommaIsRefused(t *testing.T) {
-	if testkit.KnownBug(t, `was dialled`) {
-		return
-	}
 	if b, err := Connect(Config{URLs: []string{"nats://localhost:1,hush@127.0.0.1:1"}, Log: quiet}); err == nil {
 		b.Close()
 		t.Error("the token's first part was dialled")

@@ -37,17 +37,10 @@ type Dialer struct {
 }
 
 // NewDialer returns a Dialer that asks token for each request's bearer token.
-// A nil roundTripper means the ordinary network.
+// A nil roundTripper means the ordinary network. Only one from [Trust.Guard] keeps tokens from strangers.
 func NewDialer(roundTripper http.RoundTripper, token func(session.Request) string) *Dialer {
 	if roundTripper == nil {
-		// A connection that sat out an outage is deep in TCP's back-off, and
-		// HTTP/2 would queue every later offer behind it.
-		var http1 http.Protocols
-		http1.SetHTTP1(true)
-		roundTripper = tether(&http.Transport{
-			Proxy: http.ProxyFromEnvironment, DialContext: Eagerly((&net.Dialer{Timeout: patience}).DialContext),
-			Protocols: &http1, IdleConnTimeout: 30 * time.Second, TLSHandshakeTimeout: patience,
-		})
+		roundTripper = tether(ordinary())
 	}
 	return &Dialer{
 		http: http.Client{
@@ -56,6 +49,17 @@ func NewDialer(roundTripper http.RoundTripper, token func(session.Request) strin
 		},
 		token:    token,
 		sessions: map[string]session.Request{},
+	}
+}
+
+func ordinary() *http.Transport {
+	// A connection that sat out an outage is deep in TCP's back-off, and
+	// HTTP/2 would queue every later offer behind it.
+	var http1 http.Protocols
+	http1.SetHTTP1(true)
+	return &http.Transport{
+		Proxy: http.ProxyFromEnvironment, DialContext: Eagerly((&net.Dialer{Timeout: patience}).DialContext),
+		Protocols: &http1, IdleConnTimeout: 30 * time.Second, TLSHandshakeTimeout: patience,
 	}
 }
 
@@ -257,12 +261,18 @@ func (d *Dialer) do(ctx context.Context, method, target, token, sdp string, limi
 }
 
 func unreachable(relay session.Address, err error) *session.Refusal {
+	if errors.Is(err, errGivenPlain) {
+		return &session.Refusal{Reason: session.Denied, Detail: fmt.Sprintf("%s: %v", relay, errPlain)}
+	}
 	return &session.Refusal{Reason: session.Unreachable, Detail: fmt.Sprintf("cannot reach %s: %v", relay, err)}
 }
 
 func refusal(response *http.Response, body []byte) *session.Refusal {
 	var problem Problem
 	if json.Unmarshal(body, &problem) != nil || problem.Error == "" {
+		if response.StatusCode == http.StatusRequestHeaderFieldsTooLarge { // nothing else of ours is long
+			return &session.Refusal{Reason: session.Denied, Detail: "the token is too long for the proxy at " + response.Request.URL.Host + "; use one with fewer patterns, or raise the proxy's limit on headers"}
+		}
 		// It was a proxy that spoke, and another relay may do better.
 		return &session.Refusal{Reason: session.Unreachable, Detail: response.Request.URL.Host + " answered " + response.Status + ", as no relay would"}
 	}

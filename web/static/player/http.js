@@ -7,16 +7,22 @@ export const sessionAt = (given, asked) => new URL(new URL(asked).origin + new U
 
 const isLocal = (address) => /^https?:\/\/(localhost|127\.[\d.]+|\[::1\])(:|\/|$)/.test(address);
 
-const portOf = (address) => /^https?:\/\/[^/]+:(\d+)(\/|$)/.exec(address)?.[1];
-
-/** Several relays on loopback, one of which has the port of `source`, are a cluster on this machine. A proxy has a port of its own. */
-function isLocalCluster(named, source) {
-  const ports = new Set(named.map(portOf).filter(Boolean));
-  return ports.size > 1 && ports.has(portOf(source)) && named.every(isLocal);
+/**
+ * Reports whether a token must not follow an address that `source` has named. A page cannot challenge a connection, so over
+ * plain HTTP it takes the operator's word, which the API passes on as `plain_http`. And another machine's localhost is not ours.
+ */
+export function isMisnamed(address, source, { plainHTTP }) {
+  if (address === new URL(source).origin) return false;
+  if (isLocal(address) && !isLocal(source)) return true;
+  return !address.startsWith('https:') && !(plainHTTP && source.startsWith('http:'));
 }
 
-/** A relay with no name takes it from the request, in which a proxy may have put localhost. Here that is another machine than `source`. */
-export const isMisnamed = (address, source, named) => isLocal(address) && !isLocal(source) && !isLocalCluster(named, source);
+/** Asks some relays for that word. It is undefined if none answers. */
+export const askPlainHTTP = (relays, token) => Promise.any(relays.map(async (relay) => {
+  const response = await fetch(`${relay}/api/relays`, { headers: bearer(token), signal: AbortSignal.timeout(2000) });
+  if (!response.ok) throw new Error(response.statusText);
+  return Boolean((await response.json()).plain_http);
+})).catch(() => {});
 
 const tell = (session, method, token) => fetch(session, { method, headers: bearer(token), signal: AbortSignal.timeout(2000) }).catch(() => {});
 

@@ -14,7 +14,7 @@ const MOST_OFFERS = 4;
 // Each relay that cannot be reached from here delays the next try, so no more are asked for than a Route names.
 const ENOUGH_RELAYS = 4;
 const AFTER_REFUSAL = 1000;
-const DENIALS = [400, 401, 403, 413, 415];
+const DENIALS = [400, 401, 403, 413, 415, 431];
 
 /**
  * One camera by plain WHEP, for a browser that cannot run the module. The relay still sends
@@ -168,9 +168,10 @@ export class PlainWatch {
     if (this.#options.relays.length >= ENOUGH_RELAYS) return;
     try {
       const response = await fetch(`${asked}/api/relays`, { headers: bearer(this.#options.token), signal: AbortSignal.timeout(2 * PATIENCE) });
-      const named = (await response.json()).relays.map((relay) => new Map(aliases).get(relay) ?? relay);
+      const answer = await response.json();
+      const named = answer.relays.map((relay) => new Map(aliases).get(relay) ?? relay);
       const known = this.#options.relays;
-      const others = named.filter((relay) => !known.includes(relay) && !isMisnamed(relay, asked, named)).slice(0, Math.max(0, ENOUGH_RELAYS - known.length));
+      const others = named.filter((relay) => !known.includes(relay) && !isMisnamed(relay, asked, { plainHTTP: answer.plain_http })).slice(0, Math.max(0, ENOUGH_RELAYS - known.length));
       this.#named = new Set([...this.#named ?? [], ...others]);
       this.learn(others);
     } catch {} // the next connection asks again

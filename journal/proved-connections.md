@@ -1,0 +1,46 @@
+# A credential goes only into a connection that has proved itself
+
+## The problem
+
+Two relays on `http://`, a camera and a viewer. One relay is killed, and a web server that only says 404 takes its port.
+In 25 s it got the publisher's token 3 times, the viewer's 3, and a relay's credential 15. No client had been given that address.
+
+[Two](tokens-to-a-stranger.md) [earlier](credentials-to-a-stranger.md) fixes had relays look at silent addresses and leave strangers out of routes.
+That could not be whole: clients remember addresses, a 502 looks like a proxy, and an address can change hands just after a look.
+
+## The options
+
+| | Why, or why not |
+|---|---|
+| Look before each request | A round trip each, and the request may take another connection |
+| Tokens bound to a client's key | Changes every portal, and no stock encoder could use them |
+| Only `https://` | The first trial would need a certificate |
+| **Challenge each connection** | Chosen. One round trip for each `http://` connection, and none on `https://` |
+
+Only the last was built. With it the same web server gets 0, 0 and 0. The looking, 194 lines, is deleted.
+
+## What the challenge had to allow for
+
+**A server that forwards the challenge** to a live relay brings back a good signature. So the relay signs its own URL too.
+But a balancer does just what that server does, and an alias has the wrong name as well. Three rules tell them apart:
+
+- The challenge names both ends of the connection, and the relay signs whether that is the one it came on. An alias passes so, and no proxy does.
+- Only an address that the user gave may be a balancer.
+- It stops being allowed that once it has proved to be a relay's own.
+
+**The key is kept.** Learning it again from a given address would let clients outlive a change of the secret, but would hand
+the token to any other cluster's relay that took the port. A lone relay with no secret has a key that anybody can work out, so that one is never kept.
+
+**A program's own RoundTripper** hides its dials. The challenge then goes through it as a request, and `httptrace` says which connection
+each took. One that has not proved itself is closed before the token is written. Through a forward proxy even that means nothing, so there the challenge only comes first.
+
+**Pages and stock clients** cannot choose a connection, so they are kept from `http://` addresses that only a relay has named.
+The page learns of `--plain-http` from the API, and not from a served file, since those are cached for good.
+
+**An external NATS** carries a signature in a header. In the body, older relays could not have read the message.
+
+## Wrong guesses
+
+- That a Transport would give a WebSocket's request the connection that had just carried the challenge. It keeps those for upgrades in a pool of their own,
+  so a viewer with UDP blocked had no picture behind a wrapped Transport. The challenge now carries the same `Upgrade` header.
+- That the round trip would cost only its own time. A dial that shows no step for 300 ms is hedged, so the proof has to count as one, as a TLS handshake does.

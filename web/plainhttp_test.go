@@ -1,0 +1,41 @@
+package web_test
+
+import (
+	"fmt"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestThePageTakesNoTokenToAnotherPlainHTTPAddress(t *testing.T) {
+	home, other := startPair(t)
+	publisher := home.publish("mast")
+	for end := time.Now().Add(time.Minute); publisher.Stats().Standby == ""; time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(end) {
+			t.Fatal("the camera has no standby")
+		}
+	}
+	if publisher.Stats().Relay == home.url { // so that the page is told to go to the other
+		home, other = other, home
+	}
+	b := open(t, home.page("/")+"&camera=mast")
+	atHome := fmt.Sprintf(`liveHeight() && players()[0].state.relay === %q`, home.url)
+	b.await(atHome)
+	must(t, other.process.Kill())
+	_, _ = other.process.Wait() // its port is then free
+	listener, err := net.Listen("tcp", strings.TrimPrefix(other.url, "http://"))
+	must(t, err)
+	heir := http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+		w.Header().Set("Access-Control-Allow-Headers", "authorization, content-type")
+		if strings.Contains(fmt.Sprint(r.URL, r.Header), "eyJ") { // every JWT starts so
+			t.Errorf("a token came with %s %.6s", r.Method, r.URL.Path)
+		}
+	})}
+	go heir.Serve(listener)
+	defer heir.Close()
+	time.Sleep(6 * time.Second) // by when lists name it as unreached
+	b.await(atHome)
+}
