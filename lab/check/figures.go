@@ -16,19 +16,21 @@ const (
 
 // Figures is how a set of viewers fared: all of a run's, or one group's.
 type Figures struct {
-	Viewers          int              `json:"viewers"`
-	Promises         map[string]Tally `json:"promises"`
-	GoodPicture      GoodPicture      `json:"good_picture"`
-	Frozen           Share            `json:"frozen"`
-	Smoothness       Share            `json:"smoothness"`
-	ChangesPerMinute float64          `json:"changes_per_minute"`
-	MeanVideoKbps    float64          `json:"mean_video_kbps"`
-	FirstFrame       Spread           `json:"first_frame_ms"`
-	ToTarget         Spread           `json:"to_target_ms"`
-	Failover         Spread           `json:"failover_ms"`
-	Latency          Spread           `json:"latency_ms"`
-	Bytes            Bytes            `json:"bytes"`
-	Laggards         []Laggard        `json:"worst_viewers"`
+	Viewers          int                `json:"viewers"`
+	Promises         map[string]Tally   `json:"promises"`
+	GoodPicture      GoodPicture        `json:"good_picture"`
+	Frozen           Share              `json:"frozen"`
+	LeftOut          map[string]float64 `json:"left_out"` // GoodPicture.Excluded, by Cause
+	AllTime          AllTime            `json:"all_time"`
+	Smoothness       Share              `json:"smoothness"`
+	ChangesPerMinute float64            `json:"changes_per_minute"`
+	MeanVideoKbps    float64            `json:"mean_video_kbps"`
+	FirstFrame       Spread             `json:"first_frame_ms"`
+	ToTarget         Spread             `json:"to_target_ms"`
+	Failover         Spread             `json:"failover_ms"`
+	Latency          Spread             `json:"latency_ms"`
+	Bytes            Bytes              `json:"bytes"`
+	Laggards         []Laggard          `json:"worst_viewers"`
 
 	Sheet *Sheet `json:"-"`
 }
@@ -69,6 +71,8 @@ type Bytes struct {
 	// Backbone and Uplink are by camera: for a group, those that it watched.
 	Backbone units.Bytes `json:"backbone"`
 	Uplink   units.Bytes `json:"uplink"`
+	// BetweenRegions is the part of all those that went from one region to another.
+	BetweenRegions units.Bytes `json:"between_regions"`
 }
 
 func (b *Bytes) add(other Bytes) {
@@ -79,6 +83,7 @@ func (b *Bytes) add(other Bytes) {
 	b.Late += other.Late
 	b.Backbone += other.Backbone
 	b.Uplink += other.Uplink
+	b.BetweenRegions += other.BetweenRegions
 }
 
 func mean(xs []float64) float64 {

@@ -17,6 +17,8 @@ type Sheet struct {
 	Bytes    Bytes
 	Payload  units.Bytes
 	Changes  int
+	AllTime  allTimeSums
+	LeftOut  [Causes]time.Duration
 
 	FirstFrames, ToTargets, Failovers []time.Duration
 }
@@ -30,7 +32,7 @@ func sheetOf(scores []score, cameras []*camera) *Sheet {
 		v := s.viewer
 		sheet.Add(&Sheet{
 			Rows: []Row{{s.watched, s.counted, s.good, s.frozen, s.smooth}}, Tallies: v.tallies, Laggards: laggardsOf(scores[i : i+1]),
-			Ages: v.ages, Bytes: v.wire.bytes, Payload: v.payload, Changes: len(v.changes),
+			Ages: v.ages, Bytes: v.wire.bytes, Payload: v.payload, Changes: len(v.changes), AllTime: v.allTime(), LeftOut: v.leftOut(),
 			FirstFrames: s.firstFrames, ToTargets: s.toTargets, Failovers: s.failovers,
 		})
 	}
@@ -49,6 +51,10 @@ func (s *Sheet) Add(other *Sheet) {
 	s.Laggards = worstFew(append(s.Laggards, other.Laggards...))
 	s.Ages.merge(&other.Ages)
 	s.Bytes.add(other.Bytes)
+	s.AllTime.add(other.AllTime)
+	for cause, length := range other.LeftOut {
+		s.LeftOut[cause] += length
+	}
 	s.Payload, s.Changes = s.Payload+other.Payload, s.Changes+other.Changes
 	s.FirstFrames = append(s.FirstFrames, other.FirstFrames...)
 	s.ToTargets = append(s.ToTargets, other.ToTargets...)
@@ -70,6 +76,10 @@ func (s *Sheet) Figures() Figures {
 	}
 	f.GoodPicture.Share = shareOf(s.Rows, func(r Row) time.Duration { return r.Good }, false)
 	f.GoodPicture.Excluded = ratio(float64(watched-counted), float64(watched))
+	f.AllTime, f.LeftOut = s.AllTime.figures(), map[string]float64{}
+	for cause := range Causes {
+		f.LeftOut[cause.String()] = ratio(float64(s.LeftOut[cause]), float64(watched))
+	}
 	f.Frozen = shareOf(s.Rows, func(r Row) time.Duration { return r.Frozen }, true)
 	f.Smoothness = shareOf(s.Rows, func(r Row) time.Duration { return r.Smooth }, false)
 	f.ChangesPerMinute = ratio(float64(s.Changes), watched.Minutes())

@@ -26,6 +26,7 @@ type terms struct {
 	harsh     Times // a trace or heavy loss on either path
 	contested Times // cross traffic or a trace on either path
 	falls     []time.Duration
+	excused   [Causes]Times // not counted, by cause; they may overlap
 
 	capacity Steps[units.Bitrate]
 	target   Steps[int]
@@ -114,7 +115,9 @@ func (v *viewer) workOutTerms() {
 			target := min(required, ld.carried(up.capacity))
 			v.capacity.set(piece.From, now.capacity)
 			v.target.set(piece.From, target)
-			v.feasible.addIf(w.camera.feasible(up, now), piece)
+			if cause, infeasible := w.camera.obstacle(up, now); infeasible {
+				v.excused[cause].add(piece.From, piece.To)
+			}
 			v.impaired.addIf(now.impaired || up.impaired || v.backbone.Loss.Rate > 0, piece)
 			v.harsh.addIf(now.harsh || up.harsh, piece)
 			v.contested.addIf(now.contested || up.contested, piece)
@@ -137,8 +140,10 @@ func (v *viewer) workOutTerms() {
 	}
 	v.falls = append(own.falls, fromCameras.falls...)
 	v.steady = v.watching.less(own.unsettled, fromCameras.unsettled)
-	v.counted = v.feasible.less(following(starts, pictureLimit), following(v.falls, pictureLimit),
-		following(own.returns, pictureLimit), following(fromCameras.returns, pictureLimit))
+	v.feasible = v.watching.less(v.excused[:AfterJoin]...)
+	v.excused[AfterJoin], v.excused[AfterHop] = following(starts[:1], pictureLimit), following(starts[1:], pictureLimit)
+	v.excused[AfterOutage], v.excused[AfterFall] = following(append(own.returns, fromCameras.returns...), pictureLimit), following(v.falls, pictureLimit)
+	v.counted = v.watching.less(v.excused[:]...)
 }
 
 // adopt adds those of a camera's upsets that a viewer meets while watching it.
@@ -156,9 +161,14 @@ func (u *upsets) adopt(from *upsets, during Span) {
 	}
 }
 
-// feasible reports whether an ideal sender could deliver the base layer on time.
-func (c *camera) feasible(up, down pathState) bool {
+// obstacle returns why not even an ideal sender could deliver the base layer on time, if so.
+func (c *camera) obstacle(up, down pathState) (cause Cause, infeasible bool) {
 	keyframe := c.ladder[base].Times(c.KeyframeRatio).In(c.FrameTime())
-	return c.ladder.flows(up.capacity) && c.ladder.flows(down.capacity) &&
-		up.delay+down.delay+up.crossing(keyframe)+down.crossing(keyframe) <= deadline
+	switch {
+	case up.down || down.down:
+		return Outage, true
+	case !c.ladder.flows(up.capacity) || !c.ladder.flows(down.capacity):
+		return LowCapacity, true
+	}
+	return LongDelay, up.delay+down.delay+up.crossing(keyframe)+down.crossing(keyframe) > deadline
 }

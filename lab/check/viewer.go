@@ -31,6 +31,8 @@ type viewer struct {
 	plot    plot
 	tallies tallies
 
+	warmPayload units.Bytes // the part of payload that AllTime counts
+
 	terms
 	picture
 	found findings
@@ -139,7 +141,9 @@ func (v *viewer) follows(layer int, f frame) bool {
 func (v *viewer) take(stamp uint32, layer int, from source, f frame) {
 	current, last := len(v.watches)-1, v.lastRun()
 	camera := v.watches[current].camera
-	v.payload += f.bytes()
+	if v.payload += f.bytes(); f.delivered > v.watches[0].From+warmUp {
+		v.warmPayload += f.bytes()
+	}
 	v.wire.shown(camera, stamp)
 	if v.follows(layer, f) && last.watch == current && last.source == from && f.delivered-last.last.delivered <= freezeLimit {
 		last.drag += camera.drag(f.delivered - last.last.delivered)

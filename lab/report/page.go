@@ -50,7 +50,7 @@ func (r *Report) writePage(w io.Writer) error {
 	t, err := template.New("page").Funcs(template.FuncMap{
 		"percent": percent, "elapsed": elapsed, "count": count, "size": size, "plural": plural, "together": together,
 		"headline": r.headline, "scale": r.size, "ofVideo": r.ofVideo, "promises": r.promiseRows, "faults": r.faultRows,
-		"style": Style, "drawTimeline": r.drawTimeline, "drawShared": r.drawShared,
+		"allTime": allTime, "leftOut": LeftOut, "style": Style, "drawTimeline": r.drawTimeline, "drawShared": r.drawShared,
 	}).Parse(page)
 	if err != nil {
 		return err

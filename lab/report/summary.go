@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -23,17 +24,15 @@ func (r *Report) Summary(out io.Writer) {
 		fmt.Fprintf(table, "  %s\t%s\t%s checked\t%s\n", p, verdict(t), count(t.Checked), r.byGroup(p))
 	}
 	fmt.Fprint(table, "\n  group\tviewers\tgood\tworst 1%\tfrozen\tsmooth\tleft out\tchanges/min\tkbps\tto target p50, max\tage p99\n")
-	row := func(name string, f check.Figures) {
+	r.eachGroup(func(name string, f check.Figures) {
 		fmt.Fprintf(table, "  %s\t%d\t%s\t%s\t%s\t%s\t%s\t%.2f\t%.0f\t%s, %s\t%s\n", name, f.Viewers,
 			percent(f.GoodPicture.Mean), percent(f.GoodPicture.Worst), percent(f.Frozen.Mean), percent(f.Smoothness.Mean),
 			percent(f.GoodPicture.Excluded), f.ChangesPerMinute, f.MeanVideoKbps, elapsed(f.ToTarget.P50), elapsed(f.ToTarget.Max), elapsed(f.Latency.P99))
-	}
-	if len(r.GroupOrder) > 1 {
-		for _, group := range r.GroupOrder {
-			row(group, r.Groups[group])
-		}
-	}
-	row("all", r.Figures)
+	})
+	fmt.Fprint(table, "\n  over all time\tno picture\tkbps\ttop layer\tnever served\tuplink\tbetween regions\tleft out of the score\n")
+	r.eachGroup(func(name string, f check.Figures) {
+		fmt.Fprintf(table, "  %s\t%s\t%s\t%s\t%s\n", name, strings.Join(allTime(f.AllTime), "\t"), size(f.Bytes.Uplink), size(f.Bytes.BetweenRegions), LeftOut(f.LeftOut))
+	})
 	table.Flush()
 
 	fmt.Fprintf(out, "\n  first frame: %s\n", spread(r.FirstFrame))
@@ -63,6 +62,36 @@ func (r *Report) Summary(out io.Writer) {
 		fmt.Fprint(out, " See ", filepath.Join(r.dir, "report.html"))
 	}
 	fmt.Fprintln(out)
+}
+
+// eachGroup visits the groups, if there are several, and then the whole.
+func (r *Report) eachGroup(visit func(name string, f check.Figures)) {
+	if len(r.GroupOrder) > 1 {
+		for _, group := range r.GroupOrder {
+			visit(group, r.Groups[group])
+		}
+	}
+	visit("all", r.Figures)
+}
+
+// allTime returns the time with no picture, the rate, the time on the top layer, and
+// the viewers never served. If nobody stayed for 10 s, the first three are unknown.
+func allTime(a check.AllTime) []string {
+	if a.Seconds == 0 {
+		return []string{"-", "-", "-", fmt.Sprint(a.NeverServed)}
+	}
+	return []string{percent(a.NoPicture), fmt.Sprintf("%.0f", a.Kbps), percent(a.TopLayer), fmt.Sprint(a.NeverServed)}
+}
+
+// LeftOut lists the causes for which time was left out, each with its share.
+func LeftOut(shares map[string]float64) string {
+	var parts []string
+	for cause := range check.Causes {
+		if share := shares[cause.String()]; share > 0 {
+			parts = append(parts, strings.ReplaceAll(cause.String(), "_", " ")+" "+percent(share))
+		}
+	}
+	return cmp.Or(strings.Join(parts, ", "), "nothing")
 }
 
 // Err returns an error that names the broken promises, or nil if all held.

@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
+
+	"github.com/steadycast/steadycast/lab/check"
 )
 
 // statistic works out a figure from some cases, each taken so many times. The
@@ -44,6 +47,45 @@ var measures = []measure{
 		over: ratio(func(o *Outcome) (float64, float64) { return o.Kbps, 1 })},
 	{key: "padding", title: "padding", better: lower, share: true, decimals: 1,
 		over: ratio(func(o *Outcome) (float64, float64) { return o.Padding, o.Video })},
+	{key: "all_time_no_picture", title: "no picture", better: lower, share: true, decimals: 2,
+		over: ofAllTime(func(a check.AllTime) float64 { return a.NoPicture })},
+	{key: "all_time_kbps", title: "all-time kbps", better: higher,
+		over: ofAllTime(func(a check.AllTime) float64 { return a.Kbps })},
+	{key: "all_time_top_layer", title: "top layer", better: higher, share: true, decimals: 1,
+		over: ofAllTime(func(a check.AllTime) float64 { return a.TopLayer })},
+	{key: "all_time_never_served", title: "never served", better: lower, decimals: 3,
+		over: ofAllTime(func(a check.AllTime) float64 { return float64(a.NeverServed) })},
+}
+
+// asides have a table of their own, and no limits: what was left out of the score, and where the bytes went.
+var asides = append(leftOut(),
+	measure{key: "uplink_kbps", title: "uplink kbps", better: lower,
+		over: meanWhereKnown(func(o *Outcome) (float64, bool) { return o.UplinkKbps, o.UplinkKbps > 0 })},
+	measure{key: "between_regions", title: "between regions", better: lower, share: true, decimals: 1,
+		over: ratio(func(o *Outcome) (float64, float64) { return o.BetweenRegions, o.Video })},
+)
+
+func leftOut() (all []measure) {
+	for cause := range check.Causes {
+		key := cause.String()
+		all = append(all, measure{key: "left_out_" + key, title: strings.ReplaceAll(key, "_", " "), better: lower, share: true, decimals: 2,
+			over: meanWhereKnown(func(o *Outcome) (float64, bool) { return o.LeftOut[key], o.LeftOut != nil })})
+	}
+	return all
+}
+
+func ofAllTime(figure func(check.AllTime) float64) func([]Outcome) statistic {
+	return meanWhereKnown(func(o *Outcome) (float64, bool) { return figure(o.AllTime), o.AllTime.Seconds > 0 })
+}
+
+// meanWhereKnown is a mean over the cases that have the figure.
+func meanWhereKnown(figure func(*Outcome) (value float64, known bool)) func([]Outcome) statistic {
+	return ratio(func(o *Outcome) (float64, float64) {
+		if value, known := figure(o); known {
+			return value, 1
+		}
+		return 0, 0
+	})
 }
 
 // ratio sums a part and a whole over the cases. With no whole, it is not a number.
@@ -74,12 +116,7 @@ func shareThat(is func(*Outcome) bool) func([]Outcome) statistic {
 
 // ofCountedTime is a mean over the cases in which video was ever feasible. The others' zeros say nothing.
 func ofCountedTime(share func(*Outcome) float64) func([]Outcome) statistic {
-	return ratio(func(o *Outcome) (float64, float64) {
-		if o.Excluded >= 1 {
-			return 0, 0
-		}
-		return share(o), 1
-	})
+	return meanWhereKnown(func(o *Outcome) (float64, bool) { return share(o), o.Excluded < 1 })
 }
 
 // worstPercent is the mean good picture of the worst 1%, and at least five, of all the cases' viewers together.

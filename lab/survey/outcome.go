@@ -35,6 +35,13 @@ type Outcome struct {
 	Video   float64  `json:"video_bytes"`
 	Padding float64  `json:"padding_bytes"`
 	Viewers []Cohort `json:"viewers,omitempty"`
+
+	// An older build's report has no AllTime or LeftOut, and so the survey has no figure for them.
+	AllTime check.AllTime      `json:"all_time,omitzero"`
+	LeftOut map[string]float64 `json:"left_out,omitempty"`
+	// UplinkKbps is for each camera, and BetweenRegions is bytes for each viewer.
+	UplinkKbps     float64 `json:"uplink_kbps,omitempty"`
+	BetweenRegions float64 `json:"between_regions_bytes,omitempty"`
 }
 
 // Cohort is so many viewers, and their mean share of good picture.
@@ -49,6 +56,10 @@ func outcomeOf(r *check.Result) Outcome {
 		Excluded: r.GoodPicture.Excluded, Good: r.GoodPicture.Mean, Frozen: r.Frozen.Mean, Smoothness: r.Smoothness.Mean,
 		Changes: r.ChangesPerMinute, Kbps: r.MeanVideoKbps,
 		Video: float64(r.Bytes.Video) / viewers, Padding: float64(r.Bytes.Padding) / viewers,
+		AllTime: r.AllTime, LeftOut: r.LeftOut, BetweenRegions: float64(r.Bytes.BetweenRegions) / viewers,
+	}
+	if r.Bytes.Uplink > 0 {
+		o.UplinkKbps = float64(r.Bytes.Uplink) * 8 / 1000 / r.Seconds / float64(r.Cameras)
 	}
 	for _, promise := range r.Broken() {
 		tally := r.Promises[promise.String()]

@@ -51,6 +51,7 @@ func (s *Survey) page() ([]byte, error) {
 		"tile": func(key string) cell {
 			return s.Totals[0].cell(measures[slices.IndexFunc(measures, func(m measure) bool { return m.key == key })])
 		},
+		"measures": func() []measure { return measures }, "asides": func() []measure { return asides }, "rows": s.rows,
 		"legend": func() string { return legend }, "caution": func() string { return caution },
 	}).Parse(page)
 	if err != nil {
@@ -61,15 +62,15 @@ func (s *Survey) page() ([]byte, error) {
 	return html.Bytes(), err
 }
 
-func titles() (titles []string) {
-	for _, m := range measures {
+func titles(columns []measure) (titles []string) {
+	for _, m := range columns {
 		titles = append(titles, m.title)
 	}
 	return titles
 }
 
-func cells(r Row) (cells []cell) {
-	for _, m := range measures {
+func cells(columns []measure, r Row) (cells []cell) {
+	for _, m := range columns {
 		cells = append(cells, r.cell(m))
 	}
 	return cells

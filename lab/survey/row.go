@@ -78,7 +78,7 @@ func rowOf(name string, cases []*Case) Row {
 	if len(sides) == 2 && len(cases) >= fewestCases {
 		draws = resample(len(cases))
 	}
-	for _, m := range measures {
+	for _, m := range slices.Concat(measures, asides) {
 		if f := m.figure(sides, draws); !slices.ContainsFunc(f.Values, math.IsNaN) && !(m.stricter && firstReading) {
 			row.Figures[m.key] = f
 		}

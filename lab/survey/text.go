@@ -12,7 +12,7 @@ import (
 
 const (
 	missing = "-"
-	legend  = `"broken" is the share of cases in which a promise broke, "+stricter" the same by the stricter reading too, and "groups" the share of viewer groups.`
+	legend  = `"broken" is the share of cases in which a promise broke, "+stricter" the same by the stricter reading too, and "groups" the share of viewer groups. "no picture" and the three after it are of all time, and excuse nothing.`
 	caution = "Differences of shares are in points. ± gives a 95% interval, so chance alone marks about one in twenty better or worse."
 )
 
@@ -28,6 +28,7 @@ func (s *Survey) Print(w io.Writer) {
 		}
 		line()
 	}
+	s.printAsides(line)
 	s.printFigures(line)
 	if s.Paired() {
 		s.printKindDifferences(line)
@@ -42,6 +43,18 @@ func (s *Survey) Print(w io.Writer) {
 		fmt.Fprintln(w, caution)
 	}
 	fmt.Fprintln(w, s.headline())
+}
+
+func (s *Survey) printAsides(line func(...string)) {
+	line(append([]string{"time left out, and bytes"}, titles(asides)...)...)
+	for _, row := range s.rows() {
+		values := []string{row.Name}
+		for _, c := range cells(asides, row) {
+			values = append(values, c.Value)
+		}
+		line(values...)
+	}
+	line()
 }
 
 func (s *Survey) printFigures(line func(...string)) {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/send/feed"
 	"github.com/steadycast/steadycast/lab/check"
+	"github.com/steadycast/steadycast/lab/report"
 	"github.com/steadycast/steadycast/lab/scenario"
 	"github.com/steadycast/steadycast/lab/sim"
 )
@@ -93,7 +94,7 @@ func Each[Job, T any](jobs []Job, workers int, do func(Job) (T, error)) ([]T, er
 // the first violation of each promise in each group.
 func Print(w io.Writer, results []*check.Result) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	const columns = "\tgood\tworst 1%\tfrozen\tchanges/min\tkbps\tpadding\tfirst p99\ttarget p99\tviolations"
+	const columns = "\tgood\tworst 1%\tfrozen\tchanges/min\tkbps\tpadding\tfirst p99\ttarget p99\tall time: no picture\tkbps\ttop layer\tnever served\tuplink MB\tbetween regions MB\tviolations"
 	fmt.Fprintln(table, "seed"+columns)
 	var all total
 	groups, examples := map[string]*total{}, map[string]string{}
@@ -115,6 +116,11 @@ func Print(w io.Writer, results []*check.Result) {
 		}
 	}
 	all.print(table, "all")
+	fmt.Fprintln(table, "\ngroup\tleft out of the score")
+	for _, name := range results[0].GroupOrder {
+		fmt.Fprintf(table, "%s\t%s\n", name, groups[name].causes())
+	}
+	fmt.Fprintf(table, "all\t%s\n", all.causes())
 	fmt.Fprintln(table, "\ngroup"+columns)
 	for _, name := range results[0].GroupOrder {
 		groups[name].print(table, name)
@@ -132,6 +138,9 @@ type total struct {
 	good, frozen, changes, kbps     float64
 	shortfall, firstFrame, toTarget float64
 	video, padding                  float64
+	uplink, betweenRegions          float64
+	allTime                         check.AllTime // its shares and rate are weighted by its seconds
+	leftOut                         [check.Causes]float64
 	violations                      [check.Promises]int64
 }
 
@@ -142,6 +151,13 @@ func (t *total) add(f *check.Figures) {
 	t.good, t.frozen = t.good+f.GoodPicture.Mean, t.frozen+f.Frozen.Mean
 	t.changes, t.kbps = t.changes+f.ChangesPerMinute, t.kbps+f.MeanVideoKbps
 	t.video, t.padding = t.video+float64(f.Bytes.Video), t.padding+float64(f.Bytes.Padding)
+	t.uplink, t.betweenRegions = t.uplink+float64(f.Bytes.Uplink), t.betweenRegions+float64(f.Bytes.BetweenRegions)
+	sum, a := &t.allTime, f.AllTime
+	sum.NoPicture, sum.Kbps, sum.TopLayer = sum.NoPicture+a.NoPicture*a.Seconds, sum.Kbps+a.Kbps*a.Seconds, sum.TopLayer+a.TopLayer*a.Seconds
+	sum.NeverServed, sum.Seconds = sum.NeverServed+a.NeverServed, sum.Seconds+a.Seconds
+	for cause := range check.Causes {
+		t.leftOut[cause] += f.LeftOut[cause.String()]
+	}
 	t.shortfall = max(t.shortfall, 1-f.GoodPicture.Worst)
 	t.firstFrame, t.toTarget = max(t.firstFrame, f.FirstFrame.P99), max(t.toTarget, f.ToTarget.P99)
 	for p := range check.Promises {
@@ -150,7 +166,22 @@ func (t *total) add(f *check.Figures) {
 }
 
 func (t *total) print(w io.Writer, name string) {
-	fmt.Fprintf(w, "%s\t%s\t%.2fs\t%.1fs\t%s\n", name, strings.Join(t.figures(), "\t"), t.firstFrame/1000, t.toTarget/1000, t.broken())
+	fmt.Fprintf(w, "%s\t%s\t%.2fs\t%.1fs\t", name, strings.Join(t.figures(), "\t"), t.firstFrame/1000, t.toTarget/1000)
+	if a := t.allTime; a.Seconds > 0 {
+		fmt.Fprintf(w, "%.2f%%\t%.0f\t%.1f%%\t", 100*a.NoPicture/a.Seconds, a.Kbps/a.Seconds, 100*a.TopLayer/a.Seconds)
+	} else {
+		fmt.Fprint(w, "-\t-\t-\t")
+	}
+	fmt.Fprintf(w, "%d\t%.0f\t%.0f\t%s\n", t.allTime.NeverServed, t.uplink/t.runs/1e6, t.betweenRegions/t.runs/1e6, t.broken())
+}
+
+// causes says why time was left out, in the mean run.
+func (t *total) causes() string {
+	shares := map[string]float64{}
+	for cause := range check.Causes {
+		shares[cause.String()] = t.leftOut[cause] / t.runs
+	}
+	return report.LeftOut(shares)
 }
 
 // figures returns good-picture time, its worst 1%, frozen time, changes a minute, kbps and padding.
