@@ -24,12 +24,12 @@ func TestThePagesTellOfRelaysThatAreDeadRetiredOrOutOfReach(t *testing.T) {
 	must(t, retired.process.Signal(syscall.SIGTERM))
 	states("Ready,Ready,Retired")
 	must(t, dead.process.Kill())
-	states("No answer Remove,Ready,Retired")
+	states("Hears no peer,No answer Remove,Retired")
 
 	inspector := open(t, home.page("/"))
 	inspector.await(`!incomplete.hidden && notice.textContent.includes('not known')`)
 	operator.run(`window.confirm = () => true; relays.querySelector('button').click()`)
-	states("Ready,Retired")
+	states("Hears no peer,Retired")
 	inspector.await(`incomplete.hidden && notice.textContent.startsWith('No camera')`)
 
 	must(t, home.process.Kill())
@@ -42,7 +42,6 @@ func TestTheInspectorsPageSaysWhatIsWrongWithAToken(t *testing.T) {
 	r.publish("a")
 	good := r.token(token.Grant{Watch: []string{"*"}}, time.Hour)
 	const asks, plays = `notice.querySelector('form') && notice.textContent.includes(%q)`, `players().some((p) => p.state.moving)`
-	b := open(t, r.url)
 	for i, tc := range []struct{ given, shows string }{
 		{r.token(token.Grant{Publish: []string{"*"}}, time.Hour), fmt.Sprintf(asks, "made with --watch")},
 		{r.token(token.Grant{Operate: true}, time.Hour), fmt.Sprintf(asks, "made with --watch")},
@@ -50,7 +49,6 @@ func TestTheInspectorsPageSaysWhatIsWrongWithAToken(t *testing.T) {
 		{"“" + good + "”", plays},
 		{good[:40] + "\u200b" + good[40:], plays},
 	} {
-		b.run(`location.href = '/?case=%d#token=%s'`, i, url.QueryEscape(tc.given))
-		b.await(fmt.Sprintf(`performance.getEntriesByType('navigation')[0].name.includes('case=%d') && !!(%s)`, i, tc.shows))
+		t.Run(fmt.Sprint(i), func(t *testing.T) { open(t, r.url+"/#token="+url.QueryEscape(tc.given)).await(tc.shows) })
 	}
 }

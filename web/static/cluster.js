@@ -52,8 +52,8 @@ function health(relay) {
     return el('span', {}, el('span', { className: 'bad', title: relay.error }, '● No answer '), button);
   }
   if (relay.draining) return tinted('fair', '● Draining');
-  if (relay.isolated) return tinted('fair', '● Cut off');
-  return relay.ready ? tinted('good', '● Ready') : tinted('fair', '● Starting');
+  if (relay.isolated) return tinted('fair', '● Hears no peer');
+  return relay.ready ? tinted('good', '● Ready') : tinted('fair', '● Not ready');
 }
 
 const SINCE = { capture: '', arrival: ' + camera’s delay', recorded: ', a recording' };
