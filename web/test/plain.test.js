@@ -73,6 +73,11 @@ test('a denial is shown while a relay is paused, and is not asked for again', as
   assert.deepEqual([state.denied, requests], [true, ['POST a', 'POST b', 'POST c']]);
 });
 
+test('a join outlives one given relay with the wrong key', async (t) => {
+  const { state, open } = await watchFor(t, 3000, { a: 100, b: 100 }, { a: 401 });
+  assert.deepEqual([state.denied, open], [false, ['b']]);
+});
+
 test('a denial does not outlast an answer from a slower relay', async (t) => {
   const { state, open } = await watchFor(t, 9000, { a: 7000, b: 100 }, { b: 401 });
   assert.deepEqual([state.denied, open], [false, ['a']]);

@@ -134,8 +134,9 @@ export class PlainWatch {
         [this.#relay, this.#peer] = [relay, peer];
       },
       onEnd: (refusal) => {
-        // One that was not given may only lack a key, so its denial is not the last word.
-        if (this.#named?.has(relay) && DENIALS.includes(refusal.status)) refusal = { error: refusal.error };
+        // One that was not given may only lack a key, so its denial is not the last word. Nor is any, until all that were given have been asked.
+        const unasked = this.#dials < relays.length && !this.#named?.has(relays[this.#dials]);
+        if ((unasked || this.#named?.has(relay)) && DENIALS.includes(refusal.status)) refusal = { error: refusal.error };
         if ([404, 503].includes(refusal.status) && !this.#named) this.#askForRelays(relay);
         this.#offers.delete(relay);
         if (this.#offers.size) { // another may yet be answered
