@@ -1,5 +1,5 @@
 # make test is all that CI runs. Each of its parts can be run alone.
-.PHONY: check same release test test-rest test-scenarios tools lint test-units test-player test-sim test-real-time test-floods test-recovery test-survey survey-limits
+.PHONY: check same release test test-rest test-scenarios tools lint test-units test-player test-sim test-sim-longest test-sim-others test-real-time test-floods test-recovery test-survey survey-limits
 
 # These packages run on the real clock, so nothing that would starve them may run on their cores. The longest come first.
 REAL_TIME = $(filter-out %/camera/age,$(shell go list ./web ./internal/camera ./internal/server ./lab/drill/... ./cmd/... ./client/... \
@@ -26,7 +26,7 @@ test-rest:
 	@MAKEFLAGS= $(FIRST_HALF) $(MAKE) --keep-going test-units test-player test-real-time test-survey
 
 test-scenarios:
-	@MAKEFLAGS= $(OTHER_HALF) $(MAKE) test-sim
+	@MAKEFLAGS= $(OTHER_HALF) $(MAKE) -j$(or $(HALVES),1) --keep-going test-sim
 
 # For every day: what runs in virtual time, but for whole scenarios, and with no race detector.
 check:
@@ -60,9 +60,16 @@ test-units:
 test-player:
 	node --test --test-reporter=dot web/test/*.test.js
 
-test-sim:
+# These would end last, so they start first, and the others give way to them.
+LONGEST := 'TestThePromisesHoldInTheScenarios/^(office|stampede)'
+test-sim: test-sim-longest test-sim-others
+
+test-sim-longest:
+	go test -timeout 60m $(SIM) -run $(LONGEST)
+
+test-sim-others:
+	nice go test -timeout 60m $(SIM) -skip $(LONGEST)
 	nice go test -race -short -timeout 30m $(SIM)
-	nice go test -timeout 60m $(SIM)
 
 test-real-time:
 	@scripts/test-real-time $(REAL_TIME)

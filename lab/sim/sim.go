@@ -108,10 +108,14 @@ func Prepare(s *scenario.Scenario, runs int) {
 }
 
 // workersFor gives each core enough clients to outweigh the cost of waking it
-// three times a window.
+// three times a window. A run of many minutes is worth four, though they wait more.
 func workersFor(s *scenario.Scenario) int {
-	const clientsPerWorker = 400
-	return max(1, min(runtime.GOMAXPROCS(0), (len(s.Cameras)+len(s.Viewers))/clientsPerWorker))
+	const clientsPerWorker, forALongRun = 400, 4
+	busy := (len(s.Cameras) + len(s.Viewers)) / clientsPerWorker
+	if busy == 0 {
+		return 1
+	}
+	return min(runtime.GOMAXPROCS(0), max(busy, forALongRun))
 }
 
 func (m *sim) populate() {
