@@ -137,6 +137,7 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*child), op
 	if err != nil {
 		return nil, d.close(err)
 	}
+	d.source.mpegTS = t.Heard().MPEGTS
 	if d.fifo != nil {
 		go d.watchPipe()
 	}

@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"slices"
 	"testing"
-
-	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
 type numbered struct {
@@ -14,12 +12,16 @@ type numbered struct {
 	stamp  uint32
 }
 
-const video, videoEnds, private, senderReport = 96, 96 | 0x80, 98, 200
+const video, videoEnds, private, sound, senderReport = 96, 96 | 0x80, 98, 8, 200
 
 // passed returns the numbers that ffmpeg gets of the video, counted from 1, and how many losses were found.
 func passed(n numbering, packets []numbered) (numbers []uint16, losses int) {
 	for _, p := range packets {
 		packet := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16([]byte{0x80, p.kind}, p.number), p.stamp)
+		if p.kind == sound { // on a channel of its own
+			n.account(packet)
+			continue
+		}
 		pass, lost := n.take(packet)
 		if pass && p.kind&0x7f == video {
 			numbers = append(numbers, binary.BigEndian.Uint16(packet[2:])-packets[0].number+1)
@@ -52,19 +54,6 @@ func TestRTPOverTCPSkipsANumberJustWherePacketsAreMissing(t *testing.T) {
 	}
 }
 
-func TestNumbersThatAreLeftOutBeforeEveryFrameAreNoLoss(t *testing.T) {
-	var sent []numbered
-	for frame := range uint16(100) {
-		sent = append(sent, numbered{videoEnds, 2 * frame, uint32(frame)})
-	}
-	if _, losses := passed(numbering{}, sent); losses >= habitualFrames {
-		t.Errorf("%d losses", losses)
-	}
-	if _, losses := passed(numbering{}, append(sent, numbered{video, 200, 100}, numbered{videoEnds, 202, 100})); losses != habitualFrames {
-		t.Error("a gap within a frame was forgiven too")
-	}
-}
-
 func TestAServerThatHasNumberedTrulyIsNotForgivenFrequentLosses(t *testing.T) {
 	var sent []numbered
 	for frame := range uint16(140) {
@@ -84,21 +73,32 @@ func TestALossInAPushedStreamLeavesAGapInItsTimestamps(t *testing.T) {
 	}
 }
 
-// The numbers are the same in both, so the tap can only guess.
-func TestAServersHabitIsToldFromItsLosses(t *testing.T) {
-	if testkit.KnownBug(t, `losses were found`) {
-		return
-	}
+// Each frame is followed by numbers that are left out, and then by some that the sound has.
+func TestJustTheNumbersThatNoStreamHadAreLosses(t *testing.T) {
 	for rule, tc := range map[string]struct {
-		from  uint16
-		loses bool
-	}{"it loses packets from the start": {0, true}, "its sound, which it counts with its video, begins late": {40, false}} {
+		sound  func(frame uint16) (sent, leftOut uint16)
+		losses int
+	}{
+		"its sound is counted with its video": {func(uint16) (uint16, uint16) { return 2, 0 }, 0},
+		"and begins late":                     {func(frame uint16) (uint16, uint16) { return min(frame/40, 1), 0 }, 0},
+		"or pauses":                           {func(frame uint16) (uint16, uint16) { return 1 - frame/40%2, 0 }, 0},
+		"it loses packets from the start":     {func(uint16) (uint16, uint16) { return 0, 1 }, 139},
+		"or once, just before its sound":      {func(frame uint16) (uint16, uint16) { return 1, frame % 100 / 99 }, 1},
+	} {
 		var sent []numbered
+		var number uint16
 		for frame := range uint16(140) {
-			sent = append(sent, numbered{videoEnds, frame + max(frame, tc.from), uint32(frame)})
+			sent = append(sent, numbered{videoEnds, number, uint32(frame)})
+			sounds, leftOut := tc.sound(frame)
+			for number += 1 + leftOut; sounds > 0; sounds, number = sounds-1, number+1 {
+				sent = append(sent, numbered{sound, number, 0})
+			}
 		}
-		if _, losses := passed(numbering{}, sent); losses > habitualFrames != tc.loses {
+		if _, losses := passed(numbering{}, sent); losses != tc.losses {
 			t.Errorf("%s: %d losses were found", rule, losses)
+		}
+		if _, losses := passed(numbering{}, append(sent[:1:1], numbered{video, 1, 1}, numbered{videoEnds, 3, 1})); losses != 1 {
+			t.Error("a gap within a frame was forgiven")
 		}
 	}
 }

@@ -3,10 +3,10 @@ package tap
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"net/netip"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -28,7 +28,7 @@ import (
 type rtsp struct {
 	*Tap
 	asked   atomic.Pointer[time.Time] // when ffmpeg spoke, until the source does
-	video   atomic.Int32              // its interleaved channel; a pull asks for nothing else
+	video   atomic.Pointer[channels]
 	started atomic.Bool
 	streams int         // that have been set up over UDP
 	peer    netip.Addr  // the source's end of the connection
@@ -58,12 +58,15 @@ func (r *rtsp) passIn(ffmpeg io.Writer, source io.Reader) {
 	c := conn.NewConn(bufio.NewReader(source), ffmpeg)
 	buffer := make([]byte, 4+1<<16)
 	var numbers numbering
+	var others gapless
+	var streams tracks
 	for message, err := c.Read(); err == nil; message, err = c.Read() {
 		switch m := message.(type) {
 		case *base.Request:
 			if r.answered(); m.Method == base.Announce {
-				r.video.Store(int32(videoChannel(m.Body)))
-				numbers.pushed = true
+				streams, numbers.pushed = r.described(m.Body), true
+			} else if m.Method == base.Setup {
+				r.setUp(&streams, m.URL, m.Header)
 			}
 			err = c.WriteRequest(m)
 		case *base.Response:
@@ -73,13 +76,21 @@ func (r *rtsp) passIn(ffmpeg io.Writer, source io.Reader) {
 				r.note(func(h *Heard) { h.Moved = to[0] })
 				return
 			}
+			if bytes.Contains(m.Body, []byte("\nm=")) {
+				streams = r.described(m.Body)
+			} else if m.StatusCode == base.StatusOK && len(m.Header["Transport"]) > 0 {
+				r.setUp(&streams, nil, m.Header)
+			}
 			delete(m.Header, "RTP-Info")
 			delete(m.Header, "Range")
 			err = c.WriteResponse(m)
 		case *base.InterleavedFrame:
-			pass, lost := m.Channel%2 == 0, false
-			if m.Channel == int(r.video.Load()) {
+			pass, lost := !isRTCP(m.Payload), false
+			if m.Channel == r.videoChannels().rtp {
 				pass, lost = numbers.take(m.Payload)
+			} else {
+				numbers.account(m.Payload)
+				pass = pass && others.renumber(m)
 			}
 			if lost {
 				r.note(func(h *Heard) { h.Lost = time.Now() })
@@ -117,22 +128,43 @@ func (r *rtsp) noteDate(date base.HeaderValue) {
 	}
 }
 
-func (r *rtsp) overhear(now time.Time, frame *base.InterleavedFrame) {
-	var header rtp.Header
-	var report rtcp.SenderReport
-	switch video := int(r.video.Load()); {
-	case frame.Channel == video && !r.started.Load():
-		if _, err := header.Unmarshal(frame.Payload); err == nil {
-			r.started.Store(true)
-			r.note(func(h *Heard) { h.Origin, h.Reporting = media.Timestamp(header.Timestamp), true })
-		}
-	case frame.Channel == video+1 && report.Unmarshal(frame.Payload) == nil: // it comes first in a compound packet
-		r.note(func(h *Heard) { h.Report = Report{now, media.Timestamp(report.RTPTime), ntp.Decode(report.NTPTime)} })
+func (r *rtsp) described(sdp []byte) tracks {
+	streams := describe(sdp)
+	r.video.Store(new(nthChannels(streams.video)))
+	r.note(func(h *Heard) { h.MPEGTS = streams.mpegTS })
+	return streams
+}
+
+// setUp takes the source's side of a SETUP. Whichever end it is, the channels are its choice.
+func (r *rtsp) setUp(streams *tracks, url *base.URL, h base.Header) {
+	nth, video := streams.next(url)
+	if chosen, ok := channelsOf(h); video && ok {
+		r.video.Store(&chosen)
+	} else if video {
+		r.video.Store(new(nthChannels(nth)))
 	}
 }
 
-// videoChannel returns the channel that ffmpeg gives the first video of a description: two for each section.
-func videoChannel(sdp []byte) int {
-	sections := bytes.Split(sdp, []byte("\nm="))[1:]
-	return 2 * max(0, slices.IndexFunc(sections, func(s []byte) bool { return bytes.HasPrefix(s, []byte("video")) }))
+func (r *rtsp) videoChannels() channels { return *cmp.Or(r.video.Load(), new(nthChannels(0))) }
+
+func (r *rtsp) overhear(now time.Time, frame *base.InterleavedFrame) {
+	var packet rtp.Packet
+	var report rtcp.SenderReport
+	switch video := r.videoChannels(); {
+	case frame.Channel != video.rtp && frame.Channel != video.rtcp:
+	case isRTCP(frame.Payload):
+		if report.Unmarshal(frame.Payload) == nil { // it comes first in a compound packet
+			r.note(func(h *Heard) { h.Report = Report{now, media.Timestamp(report.RTPTime), ntp.Decode(report.NTPTime)} })
+		}
+	case frame.Channel == video.rtp && !r.started.Load() && packet.Unmarshal(frame.Payload) == nil:
+		origin := media.Timestamp(packet.Timestamp)
+		if r.Heard().MPEGTS { // ffmpeg goes by the timestamps inside, and reports by those outside
+			pts, ok := videoPTS(packet.Payload)
+			if origin -= pts; !ok {
+				return
+			}
+		}
+		r.started.Store(true)
+		r.note(func(h *Heard) { h.Origin, h.Reporting = origin, true })
+	}
 }

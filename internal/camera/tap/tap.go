@@ -32,6 +32,8 @@ type Heard struct {
 	Origin media.Timestamp
 	// Reporting says that the video comes by RTSP, whose reports can be overheard.
 	Reporting bool
+	// MPEGTS says that RTSP brings the video inside that.
+	MPEGTS bool
 	// Moved is where an RTSP server has sent us. ffmpeg is not told, or it would go there past the tap.
 	Moved string
 	// Failed is why the last call that ffmpeg made through its proxy did, which it is not told.

@@ -79,7 +79,6 @@ func frame(channel byte, packet srtPacket) string {
 
 func TestRTSPsClocksAreOverheardAndKeptFromFFmpeg(t *testing.T) {
 	audio, video := frame(0, words(0x8061_0000, 111, 0)), frame(2, words(0x8060_0000, 222, 0))
-	report := func(channel byte, rtp uint32) string { return frame(channel, words(0x80c8_0006, 0, 0, 0, rtp, 0, 0)) }
 	var ffmpeg bytes.Buffer
 	r := rtsp{Tap: new(Tap)}
 	r.passIn(&ffmpeg, strings.NewReader(announce+played+audio+video+report(3, 333)+report(1, 444)))
