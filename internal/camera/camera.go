@@ -108,10 +108,12 @@ func (c *Camera) Run(ctx context.Context, write func(client.Frame)) (failure err
 	}
 	dates := &dater{Config: c.Config, meter: age.Meter{Synchronised: c.Source.Synchronised}, recovery: age.Recovery{Patience: c.patience}}
 	var swapped time.Time // when the source's file last was
+	source := c.Source
 	keepRunning(ctx, c.Log.With("source", c.Source), func() error {
-		decoder, err := c.Source.open(ctx)
+		decoder, err := source.open(ctx)
 		if err == nil {
 			err = decoder.close(c.encode(ctx, decoder, dates, write))
+			source.threaded = decoder.mayThread.Load()
 		}
 		if ctx.Err() == nil && c.Source.ended() {
 			failure = fmt.Errorf("%w (%v)", ErrEnded, c.Source.discreet(err))
@@ -138,6 +140,9 @@ func (c *Camera) encode(ctx context.Context, source *decoder, dates *dater, writ
 	first, rate, err := source.settle()
 	if err != nil {
 		return err
+	}
+	if source.source.threaded && !source.mayThread.Load() {
+		return errOtherCodec
 	}
 	dates.connect(source, time.Duration(float64(time.Second)/rate), first)
 	c.Log.Info("the source is connected", "size", fmt.Sprintf("%dx%d", source.width, source.height), "fps", math.Round(rate))

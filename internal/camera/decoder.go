@@ -46,18 +46,23 @@ type decoder struct {
 	stamps        *bufio.Reader
 	pipes         []*os.File
 	mute          <-chan bool
-	width, height int      // of the last picture, or at first of the next
-	announced     *picture // by the filter, and yet to be read
+	tellings      []*telling
+	copies        bool         // ffmpeg tells of each packet
+	decoded       atomic.Int64 // pictures
+	width, height int          // of the last picture, or at first of the next
+	announced     *picture     // by the filter, and yet to be read
 	buffers       buffers
 	reordering    atomic.Int32 // in frames
 	bFrames       atomic.Int32 // the same, by the pictures' own numbers
 	outOfOrder    atomic.Bool  // by those, it has B-frames
+	shows         atomic.Int32 // the most missing pictures that its numbers would show
 	packets       atomic.Int64 // whose headers have been read
 	large         atomic.Int64 // of those, the ones that ffmpeg read in parts
 	turns         atomic.Int64 // odd while a picture is awaited
 	opening       atomic.Pointer[opening]
 	named         atomic.Bool // its encoder has named its settings, since the dater last looked
 	untimed       atomic.Bool // its timestamps may only be a count
+	mayThread     atomic.Bool // see Source.threaded
 	headed        atomic.Bool // its container cannot be joined in mid-stream, as MPEG-TS and bare streams can
 	gradual       atomic.Bool // its last keyframe only began a refresh
 	stretch       float64     // by which such a count is put right
@@ -68,7 +73,7 @@ type decoder struct {
 	mu      sync.Mutex
 	holding age.Holding
 	damage  age.Damage
-	midway  bool // it was joined between keyframes, and no picture has been whole yet
+	doubt   doubt // the last
 	// When its last keyframe came, and the last hint of a loss.
 	keyframeAt, hintedAt time.Time
 }
@@ -101,7 +106,7 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*child), op
 	if s.streamed() {
 		args = append(args, strings.Fields(packetOutputs)...)
 	}
-	d := &decoder{child: newChild(ctx, connectPatience, args...), source: s, file: s.recording(), tap: t}
+	d := &decoder{child: newChild(ctx, connectPatience, args...), source: s, file: s.recording(), tap: t, copies: s.streamed()}
 	if again != nil {
 		d.Stdin = again
 		context.AfterFunc(d.life, func() { again.Close() })
@@ -112,17 +117,19 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*child), op
 	prepare(d.child)
 	pictures, picturesErr := d.StdoutPipe()
 	stamps, stampsErr := d.extraPipe()
-	packets, packetsErr := d.extraPipe()
-	lengths, lengthsErr := d.extraPipe()
+	packets, packetsErr := d.tellingPipe()
+	lengths, lengthsErr := d.tellingPipe()
 	keyframes, keyframesErr := d.extraPipe()
-	warnings, warningsErr := d.extraPipe()
+	warnings, warningsErr := d.tellingPipe()
 	if err = errors.Join(picturesErr, stampsErr, packetsErr, lengthsErr, keyframesErr, warningsErr); err == nil {
 		d.Env, d.mute = append(d.Environ(), reportWarnings), watchWarnings(io.TeeReader(warnings, lossLog{d}))
 		d.Stderr = io.MultiWriter(d.Stderr, dropLog{d})
 		err = d.Start()
 	}
 	for _, theirs := range d.ExtraFiles {
-		theirs.Close()
+		if !slices.ContainsFunc(d.tellings, func(t *telling) bool { return t.theirs == theirs }) {
+			theirs.Close()
+		}
 	}
 	if err != nil {
 		return nil, d.close(err)
@@ -155,6 +162,9 @@ func (d *decoder) extraPipe() (io.Reader, error) {
 
 func (d *decoder) close(err error) error {
 	err = d.child.close(err)
+	for _, t := range d.tellings {
+		t.theirs.Close()
+	}
 	d.letGo(err)
 	for _, pipe := range d.pipes {
 		defer pipe.Close()
@@ -273,6 +283,7 @@ func (d *decoder) next() (picture, error) {
 	if p.interlaced {
 		deinterlace(p.pixels.i420, d.width, d.height)
 	}
+	d.awaitTold()
 	torn := d.torn()
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -2,18 +2,17 @@ package camera
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
 	"time"
-
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 )
 
 // A loss on a source's link shows in one of three ways. MPEG-TS counts its packets, and ffmpeg flags the video
 // where the count skips. But that count has four bits, so a gap in the timestamps is also taken for a loss if
 // anything else has just hinted at one. Without MPEG-TS, ffmpeg only says so in its log.
-// A loss before the container was made shows in none of those, and is left to sequence.go.
+// A loss before the container was made shows in none of those, and is left to sequence.go, gaps.go and complaints.go.
 
 const (
 	// hintLasts covers what ffmpeg has been handed, and has yet to tell of.
@@ -22,6 +21,18 @@ const (
 	untold = 2
 	// remindOfLoss is how often our log speaks of losses that go on.
 	remindOfLoss = 30 * time.Second
+)
+
+// doubt is why pictures are not known to be whole.
+type doubt string
+
+const (
+	joinedLate      doubt = "it was joined between keyframes"
+	packetsMissing  doubt = "some of its packets are missing"
+	picturesMissing doubt = "some of its pictures are missing"
+	unexplainedGap  doubt = "its timestamps have a gap, in which pictures may be missing"
+	unaccounted     doubt = "a picture came without its packet"
+	decodingFailed  doubt = "the decoder found an error"
 )
 
 var errUnmended = errors.New("its pictures need a keyframe, and it sent none")
@@ -50,8 +61,10 @@ func (d *decoder) heedPacket(line string, pts time.Duration, gap bool) {
 	}
 	if corrupt { // the parser puts the flag on the packet before the damaged one
 		d.damage.Lost(1)
+		d.doubt = packetsMissing
 	} else if gap && min(time.Since(tapped), time.Since(d.hintedAt)) < hintLasts {
 		d.damage.Lost(0)
+		d.doubt = packetsMissing
 	}
 }
 
@@ -60,12 +73,14 @@ func (d *decoder) torn() bool {
 	return d.source.Listen && strings.HasPrefix(d.source.Name, "rtsp") && time.Since(d.tap.Heard().Lost) < time.Second/2
 }
 
-// joinedMidway takes all that came before a connection's first packet for lost.
-func (d *decoder) joinedMidway() {
+// lose says that the stream may not be whole, up to so many packets after the last that was heard of.
+func (d *decoder) lose(ahead int, why doubt) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.midway = true
-	d.damage.Lost(0)
+	if !d.damage.Broken() {
+		d.doubt = why
+	}
+	d.damage.Lost(ahead)
 }
 
 // awaitKeyframe lets the next packet's bytes be read, which say what kind of keyframe it is.
@@ -77,19 +92,6 @@ func (d *decoder) awaitKeyframe() {
 	for end := time.Now().Add(time.Second); int64(d.packets.Load()) <= before && time.Now().Before(end); {
 		time.Sleep(time.Millisecond)
 	}
-}
-
-// lossLog takes ffmpeg's warnings.
-type lossLog struct{ *decoder }
-
-func (l lossLog) Write(text []byte) (int, error) {
-	says := func(words string) bool { return bytes.Contains(text, []byte(words)) }
-	if says("RTP: missed") || l.untimed.Load() && (says("error while decoding MB") || says("Could not find ref")) {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.damage.Lost(untold)
-	}
-	return len(text), nil
 }
 
 // dropLog takes ffmpeg's standard error, where libsrt says that it has given packets up. They may be the sound's.
@@ -104,47 +106,23 @@ func (l dropLog) Write(text []byte) (int, error) {
 	return len(text), nil
 }
 
-// refreshesGradually reports whether a keyframe is H.264's recovery point, and no IDR picture.
-func refreshesGradually(keyframe []byte) bool {
-	isH264, prefixed := false, hasRecord(keyframe)
-	if prefixed {
-		sps := findSPS(keyframe)
-		isH264, keyframe = len(sps) > 0 && h264.NALUType(sps[0]&0x1f) == h264.NALUTypeSPS, afterRecord("h264", keyframe)
-	}
-	for unit := range nalUnits(keyframe, prefixed) {
-		if len(unit) == 0 {
-			continue
-		}
-		switch h264.NALUType(unit[0] & 0x1f) {
-		case h264.NALUTypeSPS:
-			isH264 = true
-		case h264.NALUTypeIDR:
-			return false
-		case h264.NALUTypeNonIDR:
-			return isH264
-		}
-	}
-	return false
-}
-
 // reviewLoss takes a picture that may be damaged. It returns an error if only a new connection would bring a keyframe.
 func (d *dater) reviewLoss(p picture) error {
 	d.source.mu.Lock()
-	d.source.midway = d.source.midway && p.damaged
-	midway, keyframeAt := d.source.midway, d.source.keyframeAt
+	why, keyframeAt := cmp.Or(d.source.doubt, packetsMissing), d.source.keyframeAt
 	d.source.mu.Unlock()
 	switch {
 	case !p.damaged:
 		d.wholeAt = p.arrived
 		return nil
-	case p.arrived.Sub(d.lossSaidAt) < remindOfLoss, midway && p.arrived.Sub(d.wholeAt) < sourcePatience:
-	case midway:
-		d.lossSaidAt = p.arrived
-		d.Log.Warn("the source was joined between keyframes, so its pictures are not sent until its next", "try", "a keyframe every second at the source")
+	case p.arrived.Sub(d.lossSaidAt) < remindOfLoss, why == joinedLate && p.arrived.Sub(d.wholeAt) < sourcePatience:
 	default:
 		d.lossSaidAt = p.arrived
-		d.Log.Warn("the source's link has lost packets, so its pictures are not sent until its next keyframe",
-			"try", "a keyframe every second at the source, a longer SRT latency, or RTMP or RTSP")
+		remedy := "a keyframe every second at the source, and no intra-refresh"
+		if why == packetsMissing {
+			remedy += "; a longer SRT latency, or RTMP or RTSP"
+		}
+		d.Log.Warn("the source's pictures are not known to be whole, so none is sent until its next keyframe", "because", why, "try", remedy)
 	}
 	if min(p.arrived.Sub(d.wholeAt), p.arrived.Sub(keyframeAt)) > connectPatience && d.meter.MayHangUp() {
 		return errUnmended

@@ -163,34 +163,10 @@ func TestAConnectionThatStaysDamagedIsGivenUp(t *testing.T) {
 
 // Through a pipe nothing hints at it, and a gap in the timestamps alone may be a healthy encoder's.
 func TestALossThatNoCountShowsIsNoticed(t *testing.T) {
-	if testkit.KnownBug(t, `the pictures after it pass for whole`) {
-		return
-	}
 	pictures := flight(120, 40, "-g 90")
 	clear(pictures[38:54])
 	if renumber(pictures); !damaged(t, pictures)[70] {
 		t.Error("the pictures after it pass for whole")
-	}
-}
-
-func TestALossIsNoticedAndMendedInH265ThatRefreshesGradually(t *testing.T) {
-	const lost, mended = 100, 150
-	for rule, joined := range map[string]int{"from its start": 0, "joined later": 30} {
-		pictures := flightBy(`-c:v libx265 -preset ultrafast -tune zerolatency
-			-x265-params keyint=30:intra-refresh=1:frame-threads=1:pools=none:scenecut=0:log-level=error`, 200, lost)
-		pictures[lost] = nil
-		if joined > 0 { // after the tables
-			pictures[joined] = append(pictures[0][:slices.IndexFunc(slices.Collect(slices.Chunk(pictures[0], tsPacket)), isVideo)*tsPacket], pictures[joined]...)
-		}
-		for n, is := range damaged(t, pictures[joined:]) {
-			if n += joined; joined > 0 && n < lost-7 { // a join takes two refreshes too
-				if !is && n > joined && n < 3*joined-2 || is && n > 3*joined+1 {
-					t.Errorf("%s: picture %d counts as damaged: %v", rule, n, is)
-				}
-			} else if !is && n > lost+5 && n < mended || is && (n < lost-7 || n > mended+10) {
-				t.Errorf("%s: picture %d counts as damaged: %v", rule, n, is)
-			}
-		}
 	}
 }
 
@@ -240,63 +216,4 @@ func TestARefreshWhoseBytesAreReadLateDoesNotPassForAWholeKeyframe(t *testing.T)
 			t.Error("the refresh has only begun, and its picture passes for whole")
 		}
 	})
-}
-
-func TestARefreshIsStillKnownAfterItsSenderRestarts(t *testing.T) {
-	const sps, picture = "\x00\x00\x01\x42\x01\x01", "\x00\x00\x01\x02\x01\x80"
-	var d decoder
-	f, dts := follower{codec: "hevc"}, int64(0)
-	for _, step := range []int64{3000, 1} { // the muxer steps by one while timestamps are behind
-		for n := range 30 {
-			dts += step
-			f.follow(&d, []byte(picture), n == 0, dts)
-		}
-	}
-	if f.follow(&d, []byte(sps+picture), false, dts+1); d.keyframeAt.IsZero() {
-		t.Error("it is missed")
-	}
-}
-
-// x265's refresh is not exact: a part that has been refreshed may be built on one that has not.
-func TestTwoRefreshesOfX265MendALoss(t *testing.T) {
-	if testkit.KnownBug(t, `still differs`) {
-		return
-	}
-	file := encodeTo(t, "flight.ts", `-vf scroll=h=0.01 -c:v libx265 -preset ultrafast -tune zerolatency
-		-x265-params keyint=30:intra-refresh=1:frame-threads=1:pools=none:scenecut=0:log-level=error`)
-	cut := file + ".ts"
-	testkit.Must(exec.Command("ffmpeg", "-i", file, "-c", "copy", "-bsf:v", `noise=amount=0:drop=between(n\,10\,18)`, cut).Output())
-	last := func(file string) []byte {
-		all := testkit.Must(exec.Command("ffmpeg", "-i", file, "-vf", "scale=32:24", "-pix_fmt", "gray", "-f", "rawvideo", "-").Output())
-		return all[len(all)-32*24:]
-	}
-	whole, mended := last(file), last(cut)
-	for i := range whole {
-		if d := int(whole[i]) - int(mended[i]); max(d, -d) > 32 {
-			t.Fatal("three refreshes after the loss, the picture still differs")
-		}
-	}
-}
-
-// So it is no help to hang up after a loss: a fresh decoder lacks all that went before.
-func TestTwoRefreshesOfX265MendAJoin(t *testing.T) {
-	if testkit.KnownBug(t, `with constrained-intra=0, .* still differs`) {
-		return
-	}
-	last := func(file string) []byte {
-		all := testkit.Must(exec.Command("ffmpeg", "-i", file, "-vf", "scale=32:24", "-pix_fmt", "gray", "-f", "rawvideo", "-").Output())
-		return all[len(all)-32*24:]
-	}
-	for _, constrained := range []string{"constrained-intra=1", "constrained-intra=0"} {
-		file := encodeTo(t, "flight.ts", `-vf scroll=h=0.01 -c:v libx265 -preset ultrafast -tune zerolatency
-			-x265-params keyint=30:intra-refresh=1:frame-threads=1:pools=none:scenecut=0:log-level=error:`+constrained)
-		cut := file + ".ts"
-		testkit.Must(exec.Command("ffmpeg", "-i", file, "-c", "copy", "-bsf:v", `noise=amount=0:drop=lt(n\,30)`, cut).Output())
-		whole, joined := last(file), last(cut)
-		for i := range whole {
-			if d := int(whole[i]) - int(joined[i]); max(d, -d) > 32 {
-				t.Fatalf("with %s, three refreshes after the join, the picture still differs", constrained)
-			}
-		}
-	}
 }

@@ -29,6 +29,8 @@ func (d *decoder) watchPackets(packets io.Reader) {
 	var ticks, seconds, n, dts, pts, last, step, own time.Duration
 	var lastRead time.Time
 	var start joining
+	var gaps gaps
+	var predicted bool // some picture has been built on another
 	for lines := bufio.NewScanner(packets); lines.Scan(); {
 		if _, err := fmt.Sscanf(lines.Text(), "0, %d, %d, %d,", &n, &pts, &dts); err != nil || ticks <= 0 {
 			fmt.Sscanf(lines.Text(), "#tb 0: %d/%d", &seconds, &ticks) // or another line of the header
@@ -42,7 +44,7 @@ func (d *decoder) watchPackets(packets io.Reader) {
 			continue
 		}
 		if start.midway(lines.Text()) {
-			d.joinedMidway()
+			d.lose(0, joinedLate)
 		}
 		if !start.decodes(lines.Text()) || dts < lifted/2 { // the last packet has no next
 			continue
@@ -54,6 +56,10 @@ func (d *decoder) watchPackets(packets io.Reader) {
 			reordering = age.Reordering{}
 		}
 		d.heedPacket(lines.Text(), own, later && (dts < last || dts-last > step*3/2))
+		key, _ := flagsOf(lines.Text())
+		if predicted = predicted || !key; later && gaps.room(dts-last) > int(d.shows.Load()) && predicted {
+			d.lose(0, unexplainedGap)
+		}
 		if !later || dts > last { // or the ordinary step after a sender's restart would pass for a gap
 			step = dts - last
 		}
@@ -76,6 +82,7 @@ func (d *decoder) watchKeyframes(lengths, packets io.Reader) {
 		if _, err := fmt.Sscanf(lines.Text(), "0, %d, %d, %d, %d,", &dts, &other, &other, &size); err != nil {
 			if codec, ok := strings.CutPrefix(lines.Text(), "#codec_id 0: "); ok {
 				follower.codec, join.codec = codec, codec
+				d.mayThread.Store(codec != "h264")
 			}
 			continue
 		}
@@ -139,7 +146,6 @@ func (d *decoder) heedKeyframe(codec string, start []byte) {
 	if codec != "" && codec != "h264" && codec != "hevc" {
 		start = nil // it has no parameter sets, though a JPEG's bytes can pass for one
 	}
-	d.gradual.Store(refreshesGradually(start))
 	o := readOpening(start)
 	if o.said {
 		d.named.Store(true)
@@ -158,24 +164,17 @@ type follower struct {
 	headers    headers
 	sequence   sequence
 	references references
-	refreshes  refreshes
+	refreshing int // pictures, until the last refresh is complete
 	dts, step  int64
 }
 
 func (f *follower) follow(d *decoder, start []byte, key bool, dts int64) {
 	// Some cameras leave numbers out all the time, and lose nothing. The muxer steps by one while timestamps are behind where they were.
-	gap := dts-f.dts > f.step*3/2 || dts-f.dts <= 1 || d.untimed.Load()
+	gap := dts-f.dts > f.step*3/2 || dts-f.dts <= 1
 	defer d.packets.Add(1)
-	if step := dts - f.dts; f.step > 1 && (step <= 1 || step > anotherSender*f.step) {
-		f.refreshes = refreshes{}
-	}
 	f.dts, f.step = dts, dts-f.dts
-	if f.codec == "hevc" && f.refreshes.begins(start, key) {
-		d.heedKeyframe(f.codec, start)
-		d.mu.Lock()
-		d.damage.RefreshAt(int(d.packets.Load()) + 1)
-		d.keyframeAt = time.Now()
-		d.mu.Unlock()
+	if f.codec == "h264" {
+		f.followRefresh(d, start, key)
 	}
 	if f.codec == "mpeg4" && d.headed.Load() { // elsewhere its timestamps show them, and a loss could join two runs
 		f.reordered(d, f.sequence.lasts(isBVOP(start)))
@@ -186,6 +185,7 @@ func (f *follower) follow(d *decoder, start []byte, key bool, dts int64) {
 	if key && s.headless {
 		d.mu.Lock()
 		d.damage.Cut(int(d.packets.Load()) + 1)
+		d.doubt = packetsMissing
 		d.mu.Unlock()
 	}
 	if f.headers.depth() != depth { // it is another encoder
@@ -195,9 +195,12 @@ func (f *follower) follow(d *decoder, start []byte, key bool, dts int64) {
 		f.sequence, f.references = sequence{longest: f.sequence.longest}, references{}
 		return
 	}
+	d.shows.Store(int32(s.shows(f.codec)))
+	gap = gap || d.untimed.Load() && !s.sparse
 	if skips := f.sequence.skips(s, key); f.references.lacks(s, key, gap) || skips && gap {
 		d.mu.Lock()
 		d.damage.LostBefore(int(d.packets.Load()) + 1)
+		d.doubt = picturesMissing
 		d.mu.Unlock()
 		f.sequence.newest = slice{}
 	}

@@ -14,6 +14,7 @@ import (
 type slice struct {
 	idr, reference bool
 	headless       bool // the picture's true first slice is missing
+	sparse         bool // its stream may leave numbers out
 	// H.264's frame_num, which counts reference pictures, and the order in which it is shown. Each wraps at
 	// its period, which is 0 if the stream has no such number.
 	number, numbers, order, orders int
@@ -144,9 +145,7 @@ func readAVC(unit []byte, sps *h264.SPS) (slice, bool) {
 	f.golomb() // its first macroblock
 	f.golomb() // its type
 	f.golomb() // its PPS
-	if s.number = f.fixed(sps.Log2MaxFrameNumMinus4 + 4); !sps.GapsInFrameNumValueAllowedFlag {
-		s.numbers = 16 << sps.Log2MaxFrameNumMinus4
-	}
+	s.number, s.numbers, s.sparse = f.fixed(sps.Log2MaxFrameNumMinus4+4), 16<<sps.Log2MaxFrameNumMinus4, sps.GapsInFrameNumValueAllowedFlag
 	if !sps.FrameMbsOnlyFlag && f.fixed(1) == 1 { // a field, and which
 		f.fixed(1)
 	}

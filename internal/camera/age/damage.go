@@ -11,7 +11,7 @@ type Damage struct {
 	broken           bool
 	from             int           // the first packet that may mend it
 	begun            bool          // a gradual refresh has, since then
-	refreshes        []int         // the packets yet to go in that begin one, and are no keyframes
+	disowned         []int         // packets yet to go in
 	pts              time.Duration // of the last that went in
 
 	// Once a keyframe has gone in: its timestamp, and how many earlier pictures may still come out.
@@ -44,22 +44,20 @@ func (d *Damage) Packet(pts time.Duration, key, gradual bool) {
 		d.lastKey = d.packets
 	}
 	d.pts = pts
-	if len(d.refreshes) > 0 && d.refreshes[0] <= d.packets {
-		d.refreshes, key, gradual = d.refreshes[1:], true, true
+	for len(d.disowned) > 0 && d.disowned[0] <= d.packets {
+		d.disowned, key = d.disowned[1:], key && d.disowned[0] < d.packets
 	}
 	if key {
 		d.mend(d.packets, gradual)
 	}
 }
 
-// RefreshAt says that the nth packet begins a gradual refresh. It may have gone in already.
-func (d *Damage) RefreshAt(nth int) {
-	if nth <= d.packets {
-		d.mend(nth, true)
-	} else if len(d.refreshes) < deepest {
-		d.refreshes = append(d.refreshes, nth)
-	}
-}
+// Disown says that the nth packet, which is yet to go in, mends nothing though it is flagged as a keyframe.
+// So many can wait as there are lines in a pipe.
+func (d *Damage) Disown(nth int) { d.disowned = append(d.disowned, nth) }
+
+// Broken reports whether a keyframe is awaited.
+func (d *Damage) Broken() bool { return d.broken }
 
 func (d *Damage) mend(nth int, gradual bool) {
 	if !d.broken || nth < d.from {

@@ -85,8 +85,8 @@ type gapless [256]uint16
 
 func (g *gapless) renumber(frame *base.InterleavedFrame) (ok bool) {
 	if ok = len(frame.Payload) >= 8; ok {
-		g[byte(frame.Channel)]++
 		binary.BigEndian.PutUint16(frame.Payload[2:], g[byte(frame.Channel)])
+		g[byte(frame.Channel)]++
 	}
 	return ok
 }

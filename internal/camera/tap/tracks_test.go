@@ -39,7 +39,7 @@ func TestTheVideoIsOverheardOnWhicheverChannelsTheSourceChose(t *testing.T) {
 		if h := r.Heard(); h.Origin != 222 || h.Report.RTP != 333 || !h.Lost.IsZero() {
 			t.Errorf("%s: heard %+v", rule, h)
 		}
-		if got := ffmpeg.String(); !strings.HasSuffix(got, packets(10, 1, 11, 2)) {
+		if got := ffmpeg.String(); !strings.HasSuffix(got, packets(10, 0, 11, 1)) {
 			t.Errorf("%s: ffmpeg got %q", rule, got)
 		}
 	}

@@ -1,0 +1,84 @@
+package camera
+
+import "github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+
+// ffmpeg flags as a keyframe any picture of H.264 at which a decoder may start. Unless that is an IDR picture, it only
+// begins a refresh, which proves later pictures whole only if the stream says that it is exact (H.264 §D.2.8).
+// H.265's refreshes prove nothing: x265's are not exact, even with constrained intra prediction.
+
+// refresh is what such a keyframe says.
+type refresh struct {
+	exact    bool
+	pictures int // until it is complete
+}
+
+// readRefresh returns false if a keyframe is whole by itself.
+func readRefresh(keyframe []byte) (r refresh, gradual bool) {
+	prefixed := hasRecord(keyframe)
+	if prefixed {
+		keyframe = afterRecord("h264", keyframe)
+	}
+	for unit := range nalUnits(keyframe, prefixed) {
+		if len(unit) == 0 {
+			continue
+		}
+		switch h264.NALUType(unit[0] & 0x1f) {
+		case h264.NALUTypeSEI:
+			if point := recoveryPoint(h264.EmulationPreventionRemove(unit[1:])); point != nil {
+				f := fields{data: point}
+				r.pictures = f.golomb()
+				r.exact = f.fixed(1) == 1
+			}
+		case h264.NALUTypeIDR:
+			return refresh{}, false
+		case h264.NALUTypeNonIDR:
+			const intra = 2
+			f := fieldsOf(unit[1:])
+			f.golomb() // its first macroblock
+			r.exact = r.exact || r.pictures == 0 && f.golomb()%5 == intra
+			return r, true
+		}
+	}
+	return r, r.pictures > 0
+}
+
+// recoveryPoint returns the payload of that message, if it is among those of an SEI (H.264 §7.3.2.3.1).
+func recoveryPoint(messages record) []byte {
+	const kind = 6
+	number := func() (n int) {
+		for more := true; more; {
+			b := messages.take(1)[0]
+			n, more = n+int(b), b == 0xff
+		}
+		return n
+	}
+	for len(messages) > 1 {
+		if is, size := number(), number(); size > len(messages) {
+			break
+		} else if payload := messages.take(size); is == kind {
+			return payload
+		}
+	}
+	return nil
+}
+
+// followRefresh takes the start of each packet of H.264. It disowns a keyframe that is inexact, or that
+// comes before the last one's refresh is complete, so that any two which are left have a whole refresh between them.
+func (f *follower) followRefresh(d *decoder, start []byte, key bool) {
+	if f.refreshing--; !key {
+		return
+	}
+	r, gradual := readRefresh(start)
+	d.gradual.Store(gradual)
+	nth := int(d.packets.Load()) + 1
+	if nth == 1 && gradual && (r.pictures > 0 || !r.exact) {
+		d.lose(0, joinedLate)
+	}
+	if gradual && (!r.exact || f.refreshing > 0) {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.damage.Disown(nth)
+		return
+	}
+	f.refreshing = r.pictures
+}
