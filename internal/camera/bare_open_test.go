@@ -10,17 +10,12 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
-	"github.com/steadycast/steadycast/internal/camera/age"
 	"github.com/steadycast/steadycast/internal/camera/tap"
-	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 // ffmpeg counts the pictures that come, so those that were lost leave no gap in its timestamps.
-// The meter is told that each of the others came just when it was taken.
+// The agent is told that each of the others came just when it was taken.
 func TestBareMPEG2IsNotLateForThePicturesThatItLost(t *testing.T) {
-	if testkit.KnownBug(t, `it is on time, and still dark`) {
-		return
-	}
 	const before, lost, after = 30, 15, 90
 	header := []byte{0, 0, 1, 0xb3}
 	each := bytes.Split(encodedBy("-vf loop=2:50 -r 25 -c:v mpeg2video -g 1 -q 31 -f mpeg2video"), header)
@@ -28,16 +23,17 @@ func TestBareMPEG2IsNotLateForThePicturesThatItLost(t *testing.T) {
 	go pipe.Write(bytes.Repeat(bytes.Join(slices.Delete(each, 1+before, 1+before+lost), header), 10))
 	d := testkit.Must(source.decode(t.Context(), new(tap.Tap), func(*child) {}))
 	defer d.close(nil)
-	var meter age.Meter
+	agent, sent := countedSource(source, 25), false
+	agent.source.counter.interval = 0 // ffmpeg's count is left as it is
 	for taken := range time.Duration(before + lost + after) {
 		if taken < before || taken >= before+lost {
 			stamp := testkit.Must(d.next()).stamp
 			d.watchdog.Stop()
-			meter.Date(time.Unix(1, 0).Add(taken*time.Second/25), stamp, media.SourceDelay{})
+			sent, _ = agent.take(picture{stamp: stamp, arrived: takeOff.Add(taken * time.Second / 25)})
 		}
 	}
-	if meter.Delay().Late() {
-		t.Errorf("it is on time, and still dark: %+v", meter.Delay())
+	if agent.delay().Late() || !sent || !d.untimed.Load() {
+		t.Errorf("it is on time, and still dark: %+v", agent.delay())
 	}
 }
 

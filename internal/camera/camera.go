@@ -137,7 +137,7 @@ var ErrEnded = errors.New("the program that wrote to the source has closed it")
 
 // encode feeds one connection to the source into encoders made for it.
 func (c *Camera) encode(ctx context.Context, source *decoder, dates *dater, write func(client.Frame)) error {
-	first, rate, err := source.settle()
+	first, rate, err := source.settle(dates.uneven)
 	if err != nil {
 		return err
 	}
@@ -148,9 +148,6 @@ func (c *Camera) encode(ctx context.Context, source *decoder, dates *dater, writ
 	c.Log.Info("the source is connected", "size", fmt.Sprintf("%dx%d", source.width, source.height), "fps", math.Round(rate))
 	if buffer := source.tap.Heard().Latency; source.tap.Inner.Scheme == "rist" && buffer > media.Deadline/2 {
 		c.Log.Warn("RIST holds pictures back, which counts toward their age as SRT's latency does", "by", buffer, "try", "?buffer=100 in the source's URL")
-	}
-	if source.uneven {
-		c.Log.Warn("the source may have no timestamps, and its pictures come at no even, usual rate, so a backlog cannot be told", "try", "a fixed frame rate, a lower bitrate, or its RTSP stream")
 	}
 	for pace := (frameRate{rate: rate, least: rate}); ; {
 		if err := c.encodeAt(ctx, &pace, source, dates, write); err != nil {
@@ -200,16 +197,15 @@ func (c *Camera) encodeAt(ctx context.Context, pace *frameRate, source *decoder,
 		if err != nil {
 			return err
 		}
-		live := dates.date(&p) && !dates.meter.Delay().Late() && !p.damaged
+		live := dates.date(&p) && !dates.delay().Late() && !p.damaged
 		if err := dates.review(p.arrived, time.Duration(baseAge.Load())); err != nil {
 			return err
 		}
 		if err := dates.reviewLoss(p); err != nil {
 			return err
 		}
-		// One that was shown has the assumed rate, so any other is its link's. A new connection drops what has queued.
-		if source.uneven = source.uneven && !live; source.uneven && source.recount.found(p.arrived) {
-			return errRecount
+		if err := dates.reviewCount(p.arrived); err != nil {
+			return err
 		}
 		if dates.measured {
 			if dates.measured = false; pace.startsAnew(1 / usualStep(dates.steps).Seconds()) {
@@ -267,7 +263,7 @@ var (
 	errSilent = errors.New("it gave no picture for too long")
 	errLate   = errors.New("it stayed late")
 
-	errRecount = errors.New("its pictures now come at a usual rate")
+	errRecount = errors.New("fewer pictures came than before, so some may have been waiting in the connection")
 
 	errNoKeyframe = errors.New("it sent no keyframe")
 	errNotTS      = errors.New("it is not MPEG-TS")

@@ -54,9 +54,17 @@ type dater struct {
 
 	wholeAt, lossSaidAt time.Time // when a picture last was undamaged, and the log last spoke of a loss
 
-	said        verdict
-	sureAt      time.Time
-	explainedAt time.Time
+	// Of a source with no timestamps: whether a count has failed, for how long this one has not fitted, and its most backlog meanwhile.
+	uneven            bool
+	misfitted, misfit time.Duration
+
+	// The last picture's backlog, the part that our decoder caused, and what it may have added that no timestamp shows.
+	backlog, own, unseen time.Duration
+
+	said           verdict
+	saidOverloaded bool
+	sureAt         time.Time
+	explainedAt    time.Time
 }
 
 // connect starts on a new connection, whose first pictures have been read.
@@ -76,7 +84,7 @@ func (d *dater) connect(source *decoder, interval time.Duration, first []picture
 }
 
 func (d *dater) reconnect(now time.Time) {
-	d.said, d.sureAt = unsaid, now
+	d.said, d.sureAt, d.misfitted = unsaid, now, 0
 	d.meter.Reconnect()
 	d.recovery.Reconnect()
 }
@@ -88,8 +96,9 @@ func (d *dater) date(p *picture) (ok bool) {
 	d.meter.Reporting, d.meter.Large = heard.Reporting, p.large
 	p.captured, ok = d.meter.Date(p.arrived, p.stamp+time.Duration(heard.Origin)*time.Second/ticksPerSecond, media.SourceDelay{
 		RoundTrip: heard.RoundTrip, Latency: heard.Latency, Reordering: time.Duration(d.held(*p)) * d.interval,
-		Declared: d.Source.Delay, Decoding: d.source.source.decoding(d.interval),
+		Declared: d.Source.Delay, Decoding: d.decoding(*p),
 	})
+	d.blame(*p)
 	if followed && d.meter.OnTime() {
 		d.onTime = d.last
 	}
@@ -132,7 +141,7 @@ func (d *dater) heed(r tap.Report, picture media.Timestamp) {
 // review says what has changed, and returns errLate if the connection is to be
 // given up. The last picture was so old when it had been encoded.
 func (d *dater) review(now time.Time, encoded time.Duration) error {
-	delay, verdict := d.meter.Delay(), d.said
+	delay, verdict := d.delay(), d.said
 	if d.meter.Sure() {
 		d.sureAt = now
 	}
@@ -148,11 +157,12 @@ func (d *dater) review(now time.Time, encoded time.Duration) error {
 		d.explainedAt = now
 		d.Explain(delay)
 	}
-	if verdict != d.said {
-		d.said = verdict
+	if verdict != d.said || verdict == late && delay.Overloaded != d.saidOverloaded {
+		d.said, d.saidOverloaded = verdict, delay.Overloaded
 		d.say(delay)
 	}
-	if (d.meter.MayHangUp() || !d.Source.streamed()) && d.recovery.HangUp(now, delay, encoded) {
+	needsThreads := delay.Overloaded && d.Source.remote() && d.source.mayThread.Load() && !d.source.source.threaded
+	if (d.meter.MayHangUp() || needsThreads || !d.Source.streamed()) && d.recovery.HangUp(now, delay, encoded) {
 		d.Log.Warn("hanging up on the source, to connect afresh without its backlog", "age", delay.Total().Round(time.Millisecond))
 		return errLate
 	}
@@ -164,11 +174,11 @@ func (d *dater) say(delay media.SourceDelay) {
 	cause, remedy := delay.Explain()
 	switch {
 	case d.said == late:
-		d.Log.Warn("the source is late, so its pictures are not sent", "age", total, "because", cause, "try", remedy)
+		d.Log.Warn("the source's pictures are withheld", "age", total, "because", cause, "try", remedy)
 	case d.said == live && delay.WorthMending():
-		d.Log.Warn("the source is live, but leaves little time for distant viewers", "age", total, "because", cause, "try", remedy)
+		d.Log.Warn("the source's pictures are sent, but leave little time for distant viewers", "age", total, "because", cause, "try", remedy)
 	case d.said == live:
-		d.Log.Info("the source is live", "age", total)
+		d.Log.Info("the source's pictures are sent", "age", total, "basis", d.Source.Basis())
 	case d.meter.Steady():
 		d.Log.Warn("the source has not told the time, so its pictures are not sent", "try", "send RTSP over TCP, or leave out --source-clock")
 	default:

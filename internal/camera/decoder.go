@@ -32,6 +32,8 @@ type picture struct {
 	held     int  // how many more went into the decoder first, beyond what B-frames need
 	large    int  // the decoder's count of such packets, as it came
 
+	busy       time.Duration // for so long had the decoder had no time to spare
+	waited     time.Duration // since the one before, if it is stamped by its arrival
 	interlaced bool
 }
 
@@ -65,9 +67,10 @@ type decoder struct {
 	mayThread     atomic.Bool // see Source.threaded
 	headed        atomic.Bool // its container cannot be joined in mid-stream, as MPEG-TS and bare streams can
 	gradual       atomic.Bool // its last keyframe only began a refresh
-	stretch       float64     // by which such a count is put right
-	uneven        bool        // its pictures came at no usual rate, and none has been shown
-	recount       recount
+	multipart     atomic.Bool // it is MJPEG as HTTP brings it
+	awaited       atomic.Bool // its next picture is
+	counter       counter
+	busyness      busyness
 	stalls        stalls
 
 	mu      sync.Mutex
@@ -144,6 +147,7 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*child), op
 	if err != nil {
 		return nil, d.close(err)
 	}
+	go d.watchBusyness()
 	d.source.mpegTS = t.Heard().MPEGTS
 	if d.fifo != nil {
 		go d.watchPipe()
@@ -182,7 +186,7 @@ func (d *decoder) close(err error) error {
 
 // settle reads the source's first pictures, which come in a rush and are old.
 // It returns their times without their pixels, and the frame rate.
-func (d *decoder) settle() (first []picture, rate float64, err error) {
+func (d *decoder) settle(uneven bool) (first []picture, rate float64, err error) {
 	const leastTime = 500 * time.Millisecond
 	var steps []time.Duration
 	for began := time.Now(); time.Since(began) < leastTime && len(first) < mostSettling || len(steps) < leastSteps; {
@@ -200,7 +204,7 @@ func (d *decoder) settle() (first []picture, rate float64, err error) {
 		first = append(first, p)
 	}
 	if rate = 1 / usualStep(steps).Seconds(); d.untimed.Load() && math.Abs(rate-assumedRate) < 0.01 {
-		return d.count(first)
+		return d.count(first, uneven)
 	}
 	return first, rate, nil
 }
@@ -249,6 +253,7 @@ func (d *decoder) announce() error {
 func (d *decoder) next() (picture, error) {
 	d.turns.Add(1)
 	defer d.turns.Add(1)
+	d.awaited.Store(true)
 	if err := d.announce(); err != nil {
 		return picture{}, err
 	}
@@ -257,7 +262,8 @@ func (d *decoder) next() (picture, error) {
 	}
 	p := *d.announced
 	p.arrived, d.announced = time.Now(), nil
-	p.stalled = d.stalls.until(p.arrived)
+	d.awaited.Store(false)
+	p.stalled, p.busy = d.stalls.until(p.arrived), d.busyness.until(p.arrived)
 	if d.spared() {
 		d.watchdog.Stop()
 	} else {
@@ -287,7 +293,12 @@ func (d *decoder) next() (picture, error) {
 	torn := d.torn()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	p.held, p.damaged = d.holding.Picture(p.stamp, packets), d.damage.Picture(p.stamp) || torn
-	p.stamp, p.large = d.stretched(p.stamp), int(d.large.Load())
+	if rushed := p.arrived.Sub(d.counter.arrived) < (p.stamp-d.counter.theirs)/4; rushed {
+		p.held = d.holding.Pass(p.stamp)
+	} else {
+		p.held = d.holding.Picture(p.stamp, packets)
+	}
+	p.damaged, p.large = d.damage.Picture(p.stamp) || torn, int(d.large.Load())
+	d.counter.restamp(&p)
 	return p, nil
 }

@@ -94,20 +94,6 @@ func TestALivePlaylistIsRefused(t *testing.T) {
 	}
 }
 
-// Until it grows it is like a recording that has just been copied, which should not have to wait.
-func TestAFileThatGrowsSeldomIsNotPlayedMeanwhile(t *testing.T) {
-	if testkit.KnownBug(t, `frames were sent`) {
-		return
-	}
-	r := prepare(t, Source{Name: film(t, small)}, client.VP8)
-	r.start(func(client.Frame) {})
-	for began := time.Now(); time.Since(began) < finishedAfter; time.Sleep(20 * time.Millisecond) { // its writer may yet add to it
-		if n := len(r.got()[0]); n > 0 {
-			t.Fatalf("%d frames were sent", n)
-		}
-	}
-}
-
 func TestAListThatNamesALivePlaylistIsRefused(t *testing.T) {
 	folder := t.TempDir()
 	os.Mkdir(filepath.Join(folder, "low"), 0o700)

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
-	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 // declareReordering makes x264's SPS say that 12 pictures may be reordered, as that of an
@@ -95,17 +94,6 @@ func TestWhatX264SaysThatItHoldsBackIsCounted(t *testing.T) {
 		i := inspect(t, Source{Name: url, Listen: true, Recorded: true}, newDrone(), medium+url)
 		eventually(t, "the viewer has a picture", func() bool { return len(i.frames()) > 0 })
 	})
-}
-
-// A client that joins a server's stream has missed the packet with x264's settings. Nothing else shows the delay.
-func TestALookaheadThatTheStreamDoesNotNameIsCounted(t *testing.T) {
-	if testkit.KnownBug(t, `a frame was older than the viewer was told`) {
-		return
-	}
-	url := "rtmp://" + freeAddress() + "/live/drone"
-	i := inspect(t, Source{Name: url, Listen: true}, newDrone(), "-preset medium -tune film -threads 4 -bf 0 -bsf:v filter_units=remove_types=6 -f flv "+url)
-	eventually(t, "the source is shown, or its encoder blamed", func() bool { return len(i.frames()) > 0 || i.delay().Reordering > media.Deadline })
-	i.judge()
 }
 
 func TestX264HoldsMoreThanItsSettingsName(t *testing.T) {

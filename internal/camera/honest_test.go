@@ -28,6 +28,7 @@ type inspection struct {
 	*testing.T
 	drone  *drone
 	relay  string
+	basis  client.Basis
 	viewer *client.Viewer
 	mu     sync.Mutex
 	shown  []encoded
@@ -39,8 +40,9 @@ func inspect(t *testing.T, source Source, d *drone, output string) *inspection {
 	t.Cleanup(relay.Close)
 	i := &inspection{T: t, drone: d, relay: string(relay.Addrs().URL)}
 	agent := prepare(t, source, client.VP8)
+	i.basis = agent.Source.Basis()
 	publisher := testkit.Must(client.Publish(client.PublishConfig{
-		Relays: []string{i.relay}, Camera: "drone", Layers: 1, OnKeyframeRequest: agent.RequestKeyframe,
+		Relays: []string{i.relay}, Camera: "drone", Layers: 1, Basis: i.basis, OnKeyframeRequest: agent.RequestKeyframe,
 	}))
 	t.Cleanup(publisher.Close)
 	agent.patience = 2 * time.Second
@@ -104,8 +106,11 @@ func (i *inspection) judge() {
 	pixels := decode(i.T, frames)
 	var actual, given, short []time.Duration
 	for n, f := range frames {
+		if proved := i.basis == client.Capture; f.Basis != i.basis || proved && !f.Captured.Equal(f.Reached) || !proved && !f.Captured.IsZero() {
+			i.Fatalf("a frame is dated from %s, as captured at %v, though its age is known from %s", f.Basis, f.Captured, i.basis)
+		}
 		filmed := i.drone.filmed(pixels[bands*n:])
-		actual, given, short = append(actual, f.at.Sub(filmed)), append(given, f.at.Sub(f.Captured)), append(short, f.Captured.Sub(filmed))
+		actual, given, short = append(actual, f.at.Sub(filmed)), append(given, f.at.Sub(f.Reached)), append(short, f.Reached.Sub(filmed))
 	}
 	median := func(d []time.Duration) time.Duration {
 		return slices.Sorted(slices.Values(d))[len(d)/2].Round(time.Millisecond)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -29,4 +30,13 @@ func peek(pipe *os.File) (start []byte, silent bool) {
 func asleep(pid int) bool {
 	state, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
 	return err != nil || bytes.Contains(state, []byte(") S "))
+}
+
+// allAsleep is asleep for each of a process's threads.
+func allAsleep(pid int) bool {
+	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
+	return !slices.ContainsFunc(threads, func(thread os.DirEntry) bool {
+		state, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%s/stat", pid, thread.Name()))
+		return bytes.Contains(state, []byte(") R "))
+	})
 }

@@ -10,3 +10,6 @@ const mayPeek = false
 func peek(*os.File) (start []byte, silent bool) { return nil, false }
 
 func asleep(int) bool { return false }
+
+// allAsleep cannot tell, so the decoder is never blamed.
+func allAsleep(int) bool { return true }

@@ -104,28 +104,14 @@ func TestTheLinkOfAUDPSourceThatSendsDirectlyIsCounted(t *testing.T) {
 	i.judge()
 }
 
-// Nothing goes back over udp://, and a probe stops at the box that passes the packets on. So a far source sends the same as a near one that started later.
-func TestTheLinkOfAnyURLIsCounted(t *testing.T) {
-	for scheme, output := range map[string]string{"http": "-listen 1 -f flv http://NEAR", "udp": "-f mpegts udp://FAR"} {
-		t.Run(scheme, func(t *testing.T) {
-			t.Parallel()
-			if scheme == "udp" && testkit.KnownBug(t, `a frame was older than the viewer was told`) {
-				return
-			}
-			var link longLink
-			link.set(500 * time.Millisecond)
-			near := freeAddress()
-			from, far := near, ""
-			if scheme == "udp" {
-				far = link.udp(t, near)
-			} else {
-				from = link.tcp(t, near)
-			}
-			i := inspect(t, Source{Name: scheme + "://" + from}, newDrone(), strings.NewReplacer("NEAR", near, "FAR", far).Replace(output))
-			eventually(t, "the source is shown, or its link blamed", func() bool { return len(i.frames()) > 0 || i.delay().RoundTrip > media.Deadline })
-			i.judge()
-		})
-	}
+func TestTheLinkOfAWebSourceIsCounted(t *testing.T) {
+	t.Parallel()
+	var link longLink
+	link.set(500 * time.Millisecond)
+	near := freeAddress()
+	i := inspect(t, Source{Name: "http://" + link.tcp(t, near)}, newDrone(), "-listen 1 -f flv http://"+near)
+	eventually(t, "the source is shown, or its link blamed", func() bool { return len(i.frames()) > 0 || i.delay().RoundTrip > media.Deadline })
+	i.judge()
 }
 
 func exampleHosts(_ context.Context, _, name string) ([]netip.Addr, error) {

@@ -1,14 +1,19 @@
 package camera
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
+
+	"github.com/steadycast/steadycast/internal/camera/age"
+	"github.com/steadycast/steadycast/internal/camera/tap"
+	"github.com/steadycast/steadycast/internal/protocol/backlog"
 )
 
-// MJPEG over HTTP and bare H.264 have no timestamps, so ffmpeg counts their pictures, at 25 a second unless
-// the stream says otherwise. To date them by their arrival would hide every backlog. They are counted at
-// the camera's own rate instead, which is known by being a usual one, and even. A link that is too thin gives neither.
+// MJPEG over HTTP and bare streams have no timestamps, so ffmpeg counts their pictures, at 25 a second unless the stream
+// says otherwise. While they come evenly at a usual rate they are counted at that, so that a stall shows as backlog. But a count
+// proves nothing, since a camera may leave pictures out or slow down. So once it stops fitting, they are dated by their arrival.
 
 const (
 	assumedRate = 25
@@ -16,6 +21,10 @@ const (
 	countedFor, soughtFor = 3 * time.Second, 6 * time.Second
 	// even is how far the quickest pictures of its seconds may differ.
 	even = 10 * time.Millisecond
+	// fastestRate is more than a live camera sends.
+	fastestRate = 125
+	// misfitFor is how long a source may be behind its count without catching up.
+	misfitFor = 2 * time.Second
 )
 
 var usualRates = []float64{assumedRate, 5, 6, 7.5, 8, 10, 12, 12.5, 15, 20, 24, 30, 50, 60}
@@ -43,11 +52,15 @@ func usualRate(pictures []picture) (rate float64, ok bool) {
 	return assumedRate, false
 }
 
-// count reads on until the source's rate is known, and stamps its pictures by that.
-func (d *decoder) count(first []picture) (_ []picture, rate float64, err error) {
-	began, ok := time.Now(), false
-	for wait := countedFor; wait <= soughtFor && !ok; wait += time.Second {
-		for time.Since(began) < wait && len(first) < mostSettling {
+// count reads on until the source's rate is known, and stamps its pictures by that. If it is uneven, no usual rate is sought.
+func (d *decoder) count(first []picture, uneven bool) (_ []picture, rate float64, err error) {
+	began, before, ok := first[len(first)-1].arrived, len(first), false
+	wait, longest := countedFor, soughtFor
+	if uneven {
+		wait, longest = time.Second, time.Second
+	}
+	for ; wait <= longest && !ok; wait += time.Second {
+		for time.Since(began) < wait && len(first) < mostSettling || len(first) == before {
 			p, err := d.next()
 			if err != nil {
 				return nil, 0, err
@@ -55,13 +68,94 @@ func (d *decoder) count(first []picture) (_ []picture, rate float64, err error) 
 			p.pixels = nil
 			first = append(first, p)
 		}
-		rate, ok = usualRate(first)
+		if !uneven {
+			rate, ok = usualRate(first)
+		}
 	}
-	d.stretch, d.uneven = assumedRate/rate, !ok
+	if d.counter = (counter{}); ok {
+		d.counter.countAt(rate)
+	} else if rate = float64(len(first)-before) / time.Since(began).Seconds(); rate > fastestRate {
+		rate = assumedRate
+	} else {
+		d.counter.byArrival = true
+	}
 	for i := range first {
-		first[i].stamp = d.stretched(first[i].stamp)
+		d.counter.restamp(&first[i])
 	}
 	return first, rate, nil
+}
+
+// counter stamps the pictures of a source that has no timestamps. At first it leaves ffmpeg's as they are.
+type counter struct {
+	interval  time.Duration // at which they are counted
+	byArrival bool
+	recount   recount
+
+	theirs, ours   time.Duration // the last picture's stamps
+	arrived        time.Time
+	step, meanStep time.Duration // between arrivals
+}
+
+func (c *counter) countAt(rate float64) {
+	c.interval, c.byArrival, c.recount = time.Duration(float64(time.Second)/rate), false, recount{}
+}
+
+func (c *counter) restamp(p *picture) {
+	step := cmp.Or(c.interval, p.stamp-c.theirs)
+	if !c.arrived.IsZero() {
+		c.step = p.arrived.Sub(c.arrived)
+		if c.meanStep += (c.step - c.meanStep) / 16; c.byArrival {
+			step, p.waited = c.step, c.step
+		}
+	}
+	c.theirs, c.ours, c.arrived = p.stamp, c.ours+step, p.arrived
+	if p.stamp = c.ours; c.byArrival && c.recount.found(p.arrived) && p.busy == 0 {
+		c.countAt(c.recount.rate)
+	}
+}
+
+// reviewCount gives up a count that no longer fits. It returns errRecount if a new connection should drop what may have queued.
+func (d *dater) reviewCount(now time.Time) error {
+	c, delay := &d.source.counter, d.delay()
+	behind := delay.Backlog > backlog.Noise && !delay.Overloaded
+	if !d.source.untimed.Load() || c.byArrival {
+		d.misfitted = 0
+		return nil
+	}
+	d.misfitted += min(c.step, misfitFor/4) // a stall must have its chance to drain
+	if d.misfit = max(d.misfit, delay.Backlog); !behind || delay.Backlog < d.misfit-backlog.Noise {
+		d.misfitted, d.misfit = 0, delay.Backlog
+	}
+	ahead := delay.Backlog <= backlog.Noise && now.Sub(d.sureAt) > soughtFor && c.meanStep > time.Second/fastestRate
+	if !ahead && d.misfitted < misfitFor {
+		return nil
+	}
+	d.Log.Info("the source has no timestamps and keeps no even rate, so its pictures are dated by their arrival")
+	if d.uneven, c.byArrival = true, true; delay.Late() && d.Source.redials() {
+		d.meter = age.Meter{}
+		return errRecount
+	}
+	d.meter.Forgive()
+	return nil
+}
+
+// redials reports whether we call the source, over a connection in which pictures can queue.
+func (s Source) redials() bool {
+	return s.remote() && !s.pushed() && tap.Knows(parseAddress(s.Name).scheme)
+}
+
+// decoding returns how long ffmpeg kept a picture. In a bare stream it sees one end when the next begins. Multipart
+// MJPEG as a rule says where, so that wait is counted only as a margin, which must not darken a slow camera.
+func (d *dater) decoding(p picture) time.Duration {
+	const margin = 100 * time.Millisecond
+	if !d.source.untimed.Load() {
+		return d.source.source.decoding(d.interval)
+	}
+	wait := cmp.Or(p.waited, d.source.counter.interval, d.interval)
+	if d.source.multipart.Load() {
+		wait = min(wait, margin)
+	}
+	return d.source.source.decoding(0) + wait
 }
 
 // recount goes on seeking the rate of a source that showed none at first.
@@ -86,11 +180,4 @@ func (r *recount) found(arrived time.Time) bool {
 		r.rate, r.since = rate, arrived
 	}
 	return rate != assumedRate && arrived.Sub(r.since) >= heldFor
-}
-
-func (d *decoder) stretched(stamp time.Duration) time.Duration {
-	if d.stretch == 0 {
-		return stamp
-	}
-	return time.Duration(float64(stamp) * d.stretch)
 }

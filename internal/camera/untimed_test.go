@@ -1,13 +1,14 @@
 package camera
 
 import (
+	"errors"
+	"log/slog"
 	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/base/testkit"
-	"github.com/steadycast/steadycast/internal/camera/age"
+	"github.com/steadycast/steadycast/internal/camera/tap"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
@@ -43,30 +44,75 @@ func TestOnlyAUsualRateIsTakenForACameras(t *testing.T) {
 	}
 }
 
-// With no timestamps, a picture that was left out looks like a longer link, and a camera's own pace like a link's.
+var takeOff = time.Unix(1e9, 0)
+
+// virtualAgent dates pictures in virtual time.
+type virtualAgent struct{ dater }
+
+// countedSource returns one whose source has no timestamps, and is counted at a rate.
+func countedSource(source Source, rate float64) *virtualAgent {
+	a, decoder := &virtualAgent{dater{Config: Config{Source: source, Log: slog.New(slog.DiscardHandler)}}}, &decoder{tap: new(tap.Tap), source: source}
+	decoder.untimed.Store(true)
+	decoder.counter.countAt(rate)
+	a.source, a.interval = decoder, decoder.counter.interval
+	a.reconnect(takeOff)
+	return a
+}
+
+func (a *virtualAgent) take(p picture) (sent bool, err error) {
+	a.source.counter.restamp(&p)
+	return a.date(&p) && !a.delay().Late() && p.arrived.Sub(p.captured) < media.Deadline, a.reviewCount(p.arrived)
+}
+
 func TestASourceWithNoTimestampsNeedNotKeepAUsualRate(t *testing.T) {
-	if testkit.KnownBug(t, `it is dark`) {
-		return
-	}
-	if _, ok := usualRate(arrivals(13.3, 0, rand.New(rand.NewPCG(0, 0)))); !ok {
-		t.Error("at a rate of its own, it is dark")
-	}
-	var meter age.Meter
-	for n := range time.Duration(1000) {
-		meter.Date(time.Unix(1, 0).Add((n+n/90)*frameTime), n*frameTime, media.SourceDelay{})
-	}
-	if meter.Delay().Late() {
-		t.Error("having left a picture out every 3 s, it is dark")
+	t.Run("at a rate of its own", func(t *testing.T) {
+		t.Parallel()
+		near := freeAddress()
+		i := inspect(t, Source{Name: "http://" + near}, newDrone(), // 13.3 a second, and unevenly
+			`-vf select=lt(mod(n\,9)\,4) -fps_mode passthrough -c:v mjpeg -pix_fmt yuvj420p -threads 1 -listen 1 -f mpjpeg http://`+near)
+		defer i.judge()
+		i.awaitPicture()
+	})
+	for rule, tc := range map[string]struct {
+		step    func(n int) time.Duration // after 10 s at 30 a second
+		mayLose time.Duration
+	}{
+		"it leaves a picture out every 3 s": {func(n int) time.Duration { return frameTime * time.Duration(1+n%90/89) }, 0},
+		"it slows down":                     {func(int) time.Duration { return time.Second / 7 }, 3 * time.Second},
+		"it speeds up":                      {func(int) time.Duration { return time.Second / 47 }, 8 * time.Second},
+	} {
+		agent := countedSource(Source{Name: "udp://:1234"}, 30)
+		var lost time.Duration
+		for n, at, step := 0, time.Duration(0), frameTime; at < 5*time.Minute; n, at = n+1, at+step {
+			if sent, _ := agent.take(picture{arrived: takeOff.Add(at)}); at > 10*time.Second {
+				if step = tc.step(n); !sent {
+					lost += step
+				}
+			}
+		}
+		if lost > tc.mayLose {
+			t.Errorf("%s: it is dark for %v", rule, lost)
+		}
 	}
 }
 
-// The camera takes 30 pictures a second, and its link carries just 15.
-func TestALinkThatCarriesJustAUsualRateIsNotTakenForTheCamera(t *testing.T) {
-	if testkit.KnownBug(t, `its backlog passes for fresh`) {
-		return
-	}
-	if _, ok := usualRate(arrivals(15, 0, rand.New(rand.NewPCG(0, 0)))); ok {
-		t.Error("its backlog passes for fresh")
+func TestAStallOfASourceWithNoTimestampsIsNotShown(t *testing.T) {
+	for rule, drains := range map[string]time.Duration{"one that drains is waited out": frameTime / 5, "one that stands is hung up on": 0} {
+		agent := countedSource(Source{Name: "http://camera.example"}, 30)
+		var err error
+		var sent bool
+		var queue time.Duration
+		for n := time.Duration(0); n < 1500 && err == nil; n++ {
+			if queue = max(0, queue-drains); n == 300 {
+				queue = 3 * time.Second
+			}
+			if sent, err = agent.take(picture{arrived: takeOff.Add(n*frameTime + queue)}); sent && queue > media.Deadline {
+				t.Fatalf("%s: a picture was sent that was %v old", rule, queue)
+			}
+		}
+		if sent != (drains > 0) || errors.Is(err, errRecount) != (drains == 0) {
+			t.Errorf("%s: in the end a picture was sent: %v, and %v", rule, sent, err)
+		}
 	}
 }
 

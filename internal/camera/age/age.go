@@ -36,6 +36,7 @@ type Meter struct {
 	answered  bool              // on this connection, if only absurdly
 	mute      bool              // no report came in the time allowed, or since
 	vouched   recent            // on this connection
+	proved    time.Duration     // by those, at the last
 	rising    rising            // on this connection
 	falling   falling           // on this connection
 	early     time.Duration     // what its first reports said
@@ -66,7 +67,11 @@ func (m *Meter) Date(arrived time.Time, stamp time.Duration, known media.SourceD
 	if m.reported || arrived.Sub(m.connected) < heedReportsFor {
 		known.Reported = m.delay.Reported
 	}
+	baseline := m.clock.Baseline()
 	known.Backlog = m.clock.observe(arrived.Add(-known.Latency), stamp, m.Large) // another connection may agree on another latency
+	if m.Synchronised && m.reported {                                            // what the clock puts down to drift is a guess, which only the next report can bear out
+		known.Reported = max(m.proved, known.Reported+m.clock.Baseline()-baseline)
+	}
 	m.delay, taken = known, arrived.Add(-known.Total())
 	m.taken = taken.Add(known.Reported)
 	if !m.Sure() || !taken.After(m.newest) {
@@ -88,6 +93,9 @@ func (m *Meter) OnTime() bool { return m.delay.Backlog <= backlog.Noise }
 // Excuse says that what has stood as backlog since a picture was last OnTime was our own delay.
 func (m *Meter) Excuse() { m.clock.Excuse() }
 
+// Forgive says that the last picture had no backlog: its timestamps were only a count, which has been given up.
+func (m *Meter) Forgive() { m.clock.Owe(-m.clock.backlog) }
+
 // Report takes the source's own word for when the last picture was taken, which
 // is of use once it is Steady. It can make pictures older, and never younger.
 func (m *Meter) Report(taken time.Time) {
@@ -97,6 +105,7 @@ func (m *Meter) Report(taken time.Time) {
 	switch {
 	case m.Synchronised:
 		m.delay.Reported, m.reported = m.vouched.add(m.clock.arrived, beyond), true
+		m.proved = m.delay.Reported
 		return
 	case m.reported && m.clock.arrived.Sub(m.connected) > heedReportsFor:
 		if says := min(beyond, m.early+risen); risen > reportJitter && says > m.delay.Reported {

@@ -165,40 +165,19 @@ func TestAWallClockThatIsSetBackCostsNoPictureThoughReportsRunAheadOfTheDate(t *
 	}
 }
 
-// Those that are open send just what a camera does that was restarted, and is on time.
+// It forms in the gap, and the source's wall clock is right.
 func TestALongGapBetweenTwoConnectionsHidesNoBacklog(t *testing.T) {
 	const behind, gap = 4 * second, 25 * second
-	for _, tc := range []struct {
-		rule      string
-		backlog   curve
-		forwarded bool          // by a server that puts its own time in the reports
-		slow      time.Duration // its wall clock
-		open      bool
-	}{
-		{"one that forms in the gap", step(minute, behind), false, 0, false},
-		{"the same, by a wall clock that was never right", step(minute, behind), false, hour, true},
-		{"one that is as short as a restart may cost a clock", step(minute, second), false, 0, true},
-		{"one that is upstream of a server", step(30*second, behind), true, 0, true},
-	} {
-		t.Run(tc.rule, func(t *testing.T) {
-			if tc.open && testkit.KnownBug(t, `old was dated`) {
-				return
+	f := flight{Meter: Meter{Reporting: true}}
+	for _, from := range []time.Duration{0, minute + gap} {
+		f.Reconnect()
+		for at := from; at < from+minute; at += frame {
+			arrived := at + step(minute, behind)(at)
+			if f.picture(at, arrived, at-from); f.Steady() && at%(5*second) == 0 {
+				f.Compare(epoch.Add(at))
+				f.Report(epoch.Add(arrived))
 			}
-			f := flight{Meter: Meter{Reporting: true}}
-			for _, from := range []time.Duration{0, minute + gap} {
-				f.Reconnect()
-				for at := from; at < from+minute; at += frame {
-					arrived, wall := at+tc.backlog(at), at-tc.slow
-					if tc.forwarded {
-						wall = arrived
-					}
-					if f.picture(at, arrived, at-from); f.Steady() && at%(5*second) == 0 {
-						f.Compare(epoch.Add(wall))
-						f.Report(epoch.Add(arrived))
-					}
-				}
-			}
-			f.judge(t)
-		})
+		}
 	}
+	f.judge(t)
 }

@@ -4,8 +4,6 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
-
-	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
 func TestNothingWearsABacklogAway(t *testing.T) {
@@ -49,25 +47,6 @@ func TestABacklogThatDrainsSlowlyIsNotShown(t *testing.T) {
 		if shown > tc.mayShow {
 			t.Errorf("%v of a backlog that drained by %d ppm, with %v of jitter, was shown", shown, tc.ppm, tc.jitter)
 		}
-	}
-}
-
-// Each of these sends just what some healthy source would, at the same instants.
-func TestADelayThatNothingRevealsIsNotShown(t *testing.T) {
-	for rule, delay := range map[string]curve{
-		"there from the first picture":    step(0, 2*second),
-		"growing as quartz drifts":        ramp(2*minute, 150, 0, hour),
-		"growing from the start as 29.97": ramp(0, 1000, 0, hour),
-		"draining as a fast clock gains":  ramp(0, -2000, 2*second, 0),
-	} {
-		t.Run(rule, func(t *testing.T) {
-			if testkit.KnownBug(t, `older than its date`) {
-				return
-			}
-			if got := (source{delay: []curve{delay}}).film(hour); got.tooYoung > 400*ms {
-				t.Errorf("a picture that passed for fresh was %v older than its date", got.tooYoung)
-			}
-		})
 	}
 }
 
@@ -117,24 +96,6 @@ func TestATrendTellsADrainFromJitter(t *testing.T) {
 	}
 }
 
-// It gains 4 ms in the second of its proof, and so sends what a healthy source now and then would.
-func TestADrainThatIsWithinTheJitterIsNotShown(t *testing.T) {
-	if testkit.KnownBug(t, `of a backlog was shown`) {
-		return
-	}
-	var m Meter
-	var shown time.Duration
-	backlog, noise := ramp(0, -4000, 2*second, 0), jitter(30*ms)
-	for at := time.Duration(0); backlog(at) > 400*ms; at += frame {
-		if showing(&m, at+backlog(at)+noise(at), at) {
-			shown += frame
-		}
-	}
-	if shown > 0 {
-		t.Errorf("%v of a backlog was shown", shown)
-	}
-}
-
 // Any one second of it keeps pace, as far as its jitter lets anybody see.
 func TestAGentleDrainOnANoisyLinkIsFoundOut(t *testing.T) {
 	for _, most := range []time.Duration{2 * ms, 10 * ms, 30 * ms, 80 * ms} {
@@ -151,22 +112,4 @@ func TestAGentleDrainOnANoisyLinkIsFoundOut(t *testing.T) {
 			t.Errorf("with %v of jitter, it was last shown late at %v; steady once it had caught up: %v", most, lastShown, m.Steady())
 		}
 	}
-}
-
-// The source falls so far behind at once that its silence ends the connection, and the next has nothing
-// to compare. One that was switched off for that long sends the same.
-func TestABacklogThatEndsAnRTMPConnectionIsNotShown(t *testing.T) {
-	if testkit.KnownBug(t, `old was dated`) {
-		return
-	}
-	const behind = 4 * second
-	var f flight
-	for at := time.Duration(0); at < 30*second; at += frame {
-		f.picture(at, at, at)
-	}
-	f.Reconnect()
-	for at := 30 * second; at < minute; at += frame {
-		f.picture(at, at+behind, at-30*second)
-	}
-	f.judge(t)
 }

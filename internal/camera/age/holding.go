@@ -44,6 +44,11 @@ func (h *Holding) Picture(pts time.Duration, packets int) int {
 		}
 		h.lately = append(h.lately[max(0, len(h.lately)-kept+1):], min(waited, deepest))
 	}
+	return h.Pass(pts)
+}
+
+// Pass is Picture for one that came in a rush, and shows nothing: the packets behind it may only have been queued.
+func (h *Holding) Pass(pts time.Duration) int {
 	h.inside = slices.DeleteFunc(h.inside, func(p packet) bool { return p.pts <= pts+rounding })
 	if len(h.lately) == 0 {
 		return 0

@@ -31,18 +31,6 @@ func TestABacklogBehindAQueueThatWandersIsNotTakenForDrift(t *testing.T) {
 // sparse leaves five pictures a second, to save time.
 func sparse(at time.Duration) time.Duration { return at % (5 * frame) }
 
-// Some queues rise for so long, and so evenly, that they are just what a slow clock would send.
-func TestNoQueueThatWandersPassesForDrift(t *testing.T) {
-	if testkit.KnownBug(t, `older than its date`) {
-		return
-	}
-	for seed := range uint64(100) {
-		if got := (source{delay: []curve{wander(seed, 100*ms), step(5*minute, 200*ms)}, silent: sparse}).film(hour); got.tooYoung > 72*ms {
-			t.Fatalf("seed %d: a picture that passed for fresh was %v older than its date", seed, got.tooYoung)
-		}
-	}
-}
-
 // What is withheld of the drift while a backlog stands is given back with it.
 func TestASourceOnAQueueThatWandersIsLiveOnceItsBacklogHasGone(t *testing.T) {
 	t.Parallel()

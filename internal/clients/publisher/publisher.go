@@ -109,8 +109,16 @@ func (p *Publisher) WriteFrame(now units.Instant, frame media.Frame) {
 // Explain tells the relay what the source's delay is made of: see [upload.Source.Explain].
 // Call Advance after it.
 func (p *Publisher) Explain(now units.Instant, clock media.Timestamp, delay media.SourceDelay) {
+	if l := p.lines.Active; l != nil {
+		if sender := p.sender(l.Session); sender != nil {
+			delay = sender.Onward(now, delay)
+		}
+	}
 	p.source.Explain(now, clock, delay)
 }
+
+// Delay returns the last such account, with what the uplink adds.
+func (p *Publisher) Delay(now units.Instant) media.SourceDelay { return p.source.Delay(now) }
 
 // Close ends all sessions, for good.
 func (p *Publisher) Close() {

@@ -84,6 +84,9 @@ func ParseSource(body []byte) (*media.SourceDelay, error) {
 		tinyjson.Int("reported", &d.Reported),
 		tinyjson.Int("declared", &d.Declared),
 		tinyjson.Int("decoding", &d.Decoding),
+		tinyjson.Bool("overloaded", &d.Overloaded),
+		tinyjson.Int("unexplained", &d.Unexplained),
+		tinyjson.Int("uplink", &d.Uplink),
 		tinyjson.Bool("stale", &d.Stale),
 	})})
 	if err != nil || d == (media.SourceDelay{}) {

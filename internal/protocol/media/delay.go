@@ -28,6 +28,13 @@ type SourceDelay struct {
 	// Decoding is finding the end of a frame, and decoding it.
 	Decoding time.Duration `json:"decoding,omitempty"`
 
+	// Overloaded says that most of Backlog grew while the publisher's own decoder had no time to spare.
+	Overloaded bool `json:"overloaded,omitempty"`
+
+	// Unexplained and Uplink come after all that, and are no part of the Total. The sender sets them, in a delay that was explained
+	// to it: how much older the last frame was when it was written, and the round trip to the relay with its queue.
+	Unexplained time.Duration `json:"unexplained,omitempty"`
+	Uplink      time.Duration `json:"uplink,omitempty"`
 	// Stale is set by the sender: the last frame was too old to cross its uplink by the time it was encoded.
 	Stale bool `json:"stale,omitempty"`
 }
@@ -38,15 +45,21 @@ type delayPart struct {
 	cause, remedy string // the length goes where the cause has %v
 }
 
-func (d SourceDelay) parts() [7]delayPart {
+func (d SourceDelay) parts() [9]delayPart {
+	backlog := delayPart{d.Backlog, "the source's timestamps are %v behind", "lower the source's bitrate, mend its link or its clock, or restart it"}
+	if d.Overloaded {
+		backlog = delayPart{d.Backlog, "steadycast camera decodes too slowly, and is up to %v behind", "send smaller pictures or fewer, or give steadycast camera a faster core"}
+	}
 	return [...]delayPart{
-		{d.Backlog, "the source has fallen %v behind", "lower the source's bitrate, mend its link, or restart it"},
+		backlog,
 		{d.RoundTrip, "the source's link has a round trip of %v", "run steadycast camera nearer the source"},
 		{d.Latency, "SRT holds pictures back for %v", "lower SRT's latency at both ends, as in ?latency=40000"},
 		{d.Reordering, "the source's B-frames or lookahead cost %v", "turn off B-frames and lookahead in the source's encoder, as with -tune zerolatency -bf 0"},
 		{d.Reported, "by its own clock the source sends pictures %v late", "put the source in its low-latency mode, and with --source-clock check that its clock is right"},
 		{d.Declared, "--source-delay says that pictures come %v old", "shorten the way from the lens, then lower --source-delay"},
 		{d.Decoding, "receiving and decoding a picture takes %v", "raise the source's frame rate, or send RTMP"},
+		{d.Unexplained, "pictures lose %v before they are sent, for a cause that is not known", "check the CPU of the computer that encodes them, and the source's link"},
+		{d.Uplink, "the camera's uplink takes %v to the relay and back", "use a nearer relay, or a quicker uplink"},
 	}
 }
 
@@ -61,14 +74,17 @@ const onward = 50 * time.Millisecond
 // Late reports whether pictures have no chance of being on time when they set out.
 func (d SourceDelay) Late() bool { return d.Stale || d.Total() >= Deadline-onward }
 
-// WorthMending reports whether the source takes so much of the time that distant viewers will feel it.
-func (d SourceDelay) WorthMending() bool { return d.Total() >= Deadline/3 }
+// WorthMending reports whether the source and its uplink take so much of the time that distant viewers will feel it.
+func (d SourceDelay) WorthMending() bool { return d.Total()+d.Unexplained+d.Uplink >= Deadline/3 }
 
-// Explain names the largest part, and what would shorten it. Both are empty if there is no delay.
+// Explain names the largest part, and what would shorten it. Both are empty if the parts are too short to be anything's cause.
 func (d SourceDelay) Explain() (cause, remedy string) {
 	parts := d.parts()
 	largest := slices.MaxFunc(parts[:], func(a, b delayPart) int { return cmp.Compare(a.length, b.length) })
-	if largest.length == 0 {
+	if d.Overloaded { // pictures that wait for the decoder swell other parts too
+		largest = parts[0]
+	}
+	if !d.WorthMending() {
 		return "", ""
 	}
 	return strings.Replace(largest.cause, "%v", largest.length.Round(time.Millisecond).String(), 1), largest.remedy

@@ -50,7 +50,7 @@ func TestPeopleAreToldWhyAStrangerIsLate(t *testing.T) {
 		cause       string
 		fault, mend func(*browser)
 	}{
-		{"has fallen 1s behind", // its clock stood still
+		{"timestamps are 1s behind", // its clock stood still
 			func(b *browser) {
 				b.encodings[0].origin -= 90_000
 				b.encodings[0].size = 0

@@ -1,0 +1,77 @@
+package camera
+
+import (
+	"math/bits"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/protocol/backlog"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+)
+
+// Pictures fall behind their timestamps whether the source is slow or our decoder is. What tells the two apart
+// is that a decoder which keeps up spends some of its time waiting for the source.
+
+const (
+	lookEvery = 50 * time.Millisecond
+	// The decoder is judged by so many looks, and is busy unless it was waiting at over a tenth of them.
+	leastLooks, mostLooks = 6, 20
+)
+
+// busyness follows whether a decoder has time to spare.
+type busyness struct {
+	mu      sync.Mutex
+	looks   int
+	waiting uint32    // a bit for each
+	since   time.Time // it has had none, or zero
+}
+
+func (b *busyness) look(now time.Time, waiting bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.looks, b.waiting = min(b.looks+1, mostLooks), b.waiting<<1&(1<<mostLooks-1); waiting {
+		b.waiting |= 1
+	}
+	if b.looks < leastLooks || 10*bits.OnesCount32(b.waiting) > b.looks {
+		b.since = time.Time{}
+	} else if b.since.IsZero() {
+		b.since = now
+	}
+}
+
+// until returns for how long it has had none.
+func (b *busyness) until(now time.Time) time.Duration {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.since.IsZero() {
+		return 0
+	}
+	return now.Sub(b.since)
+}
+
+func (d *decoder) watchBusyness() {
+	for d.pause(lookEvery/2 + rand.N(lookEvery)) { // or the looks could keep time with the pictures
+		d.busyness.look(time.Now(), d.awaited.Load() && allAsleep(d.Process.Pid))
+	}
+}
+
+// blame counts what a picture has added to the backlog as our own, if the decoder was busy.
+func (d *dater) blame(p picture) {
+	backlog := d.meter.Delay().Backlog
+	if p.busy > 0 {
+		d.own += max(0, backlog-d.backlog)
+	}
+	d.own, d.backlog, d.unseen = min(d.own, backlog), backlog, 0
+	if p.waited > 0 && p.busy >= media.Deadline { // no timestamp shows how long it stood before the decoder
+		d.unseen = p.busy
+	}
+}
+
+// delay returns what the age of recent pictures is made of.
+func (d *dater) delay() media.SourceDelay {
+	delay := d.meter.Delay()
+	delay.Backlog += d.unseen
+	delay.Overloaded = d.own+d.unseen > max(delay.Backlog/2, 2*backlog.Noise)
+	return delay
+}
