@@ -126,7 +126,7 @@ func (d *dater) reviewCount(now time.Time) error {
 	if d.misfit = max(d.misfit, delay.Backlog); !behind || delay.Backlog < d.misfit-backlog.Noise {
 		d.misfitted, d.misfit = 0, delay.Backlog
 	}
-	ahead := delay.Backlog <= backlog.Noise && now.Sub(d.sureAt) > soughtFor && c.meanStep > time.Second/fastestRate
+	ahead := !d.meter.Steady() && delay.Backlog <= backlog.Noise && now.Sub(d.sureAt) > soughtFor && c.meanStep > time.Second/fastestRate
 	if !ahead && d.misfitted < misfitFor {
 		return nil
 	}

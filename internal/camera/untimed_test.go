@@ -61,7 +61,8 @@ func countedSource(source Source, rate float64) *virtualAgent {
 
 func (a *virtualAgent) take(p picture) (sent bool, err error) {
 	a.source.counter.restamp(&p)
-	return a.date(&p) && !a.delay().Late() && p.arrived.Sub(p.captured) < media.Deadline, a.reviewCount(p.arrived)
+	sent = a.date(&p) && !a.delay().Late() && p.arrived.Sub(p.captured) < media.Deadline
+	return sent, errors.Join(a.review(p.arrived, 0), a.reviewCount(p.arrived))
 }
 
 func TestASourceWithNoTimestampsNeedNotKeepAUsualRate(t *testing.T) {

@@ -1,0 +1,23 @@
+# The source's colours, and 8.5 s that were a colour
+
+**The problem.** Nothing converted or named a source's range or matrix. Colours were up to 24 levels out, greys of 12 and 243 became 0 and 255 from ffmpeg 7.1 on, and interlaced video had combs.
+
+**The choice.** Every layer is BT.601 in the limited range, since VP8 can be nothing else. H.264 says so in its SPS. Chromium's WebCodecs takes VP8 for BT.709, so the page tells it.
+
+| Matrix of BT.709, with ffmpeg 5.1 | CPU for a picture | Error in Y, U and V |
+|---|--:|--:|
+| In the scaler that shrinks 1080p | 13.6 ms | 1 level |
+| **In a scaler of its own, at 720p** | 2.6 ms | 1 level |
+| The same with `accurate_rnd` | 14 ms | none |
+
+A source that names no matrix is read as BT.601, as ffmpeg does. Players that go by the size would read an HD one as BT.709. No filter sets a matrix only where there is none.
+
+| Deinterlacer | Why not |
+|---|---|
+| `yadif`, `bwdif` (not run) | They wait for the next picture, even of a progressive source. Which a source is cannot be known before the filters are made |
+| `estdif` | 56 ms for a picture of 720p, and 29 ms at its cheapest |
+| **A vertical median, in Go** | Chosen. The flag rides in the lowest bit of the timestamp that ffmpeg prints |
+
+**The 8.5 s.** With ffmpeg 8 and 9, `TestASourceWithNoTimestampsIsShownAtItsOwnRate` found a frame 8.49 s older than stated, and a median age of −19 ms.
+That test burns a frame's number into four bands of grey, in base sixteen, and 256 frames are 8.53 s. Its MJPEG is full-range, so the greys were stretched and a digit was misread.
+No frame was late. With the range converted, and nothing else changed, the oldest frame was 189 ms and the median 44 ms.
