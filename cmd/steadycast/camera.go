@@ -95,9 +95,11 @@ func withoutSource(args []string, complaint error) error {
 func reportCamera(ctx context.Context, log *slog.Logger, source *camera.Camera, publisher *client.Publisher) error {
 	const every = 10 * time.Second
 	var last client.PublisherStats
+	var uplink uplinkLog
 	for often, seldom := time.Tick(time.Second), time.Tick(every); ; {
 		select {
 		case <-often:
+			uplink.review(log, time.Now(), publisher.Delay())
 			now := publisher.Stats()
 			if now.Displaced && !last.Displaced {
 				log.Warn("displaced: a publisher that began later or has a higher rank has this camera's name, and viewers see that one; stop it, or give this one another --name")

@@ -133,3 +133,18 @@ func TestTheLogSaysWhyPicturesAreWithheldAndNamesTheSetting(t *testing.T) {
 		t.Errorf("it says: %s", &log)
 	}
 }
+
+// ffmpeg's decoder of H.265 does not check that a slice ends where its bytes do.
+func TestAPictureOfH265ThatLostAPartBeforeItsContainerIsDamaged(t *testing.T) {
+	if testkit.KnownBug(t, `it passes for whole`) {
+		return
+	}
+	file := encodeTo(t, "flight.hevc", eagerEncoders["H.265"])
+	const cut, trailing = 30, startCode + "\x02\x01"
+	units := bytes.Split(testkit.Must(os.ReadFile(file)), []byte(trailing))
+	units[cut] = slices.Delete(units[cut], len(units[cut])/3, len(units[cut])*2/3)
+	testkit.Must(0, os.WriteFile(file, bytes.Join(units, []byte(trailing)), 0o600))
+	if _, got := playThrough(t, file, 60); !slices.Contains(got, cut+10) {
+		t.Error("it passes for whole")
+	}
+}

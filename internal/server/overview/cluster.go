@@ -98,6 +98,8 @@ func (c Camera) with(on session.Address, source relay.CameraState) Camera {
 		c.AgeMs, c.Late = max(source.Age, source.Delay.Total()).Milliseconds(), source.Delay.Late() || source.Age > media.Deadline
 		if source.Delay.WorthMending() {
 			c.Cause, c.Remedy = source.Delay.Explain()
+		} else if c.Late {
+			c.Cause, c.Remedy = "the cause is not known", "check the publisher's encoder and its uplink"
 		}
 	}
 	return c
