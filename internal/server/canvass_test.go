@@ -53,7 +53,7 @@ func TestTheCamerasOfARelayThatAloneHasNoNATSAreListed(t *testing.T) {
 	f.awaitListed(other, "drone")
 }
 
-// The one relay knows of the other, and cannot reach it: they do not share a secret.
+// The one relay knows of the other, and cannot reach it.
 func TestAClientListsTheCamerasBeyondACut(t *testing.T) {
 	f := newFirm(t)
 	far := f.lone()
