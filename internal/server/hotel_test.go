@@ -72,3 +72,11 @@ func TestAWebSocketPassesAnHTTPProxyWithTLS(t *testing.T) {
 	v := f.watch(r, "drone", client.WatchConfig{Carrier: client.WebSocket, Network: client.Network{HTTP: proxied}})
 	eventually(t, "a session is activated", func() bool { return v.Stats().Relay != "" })
 }
+
+func TestAViewerWithATokenWatchesThroughTheLabsLink(t *testing.T) {
+	f := newFirm(t)
+	r := f.lone()
+	f.publish(r, "drone", footage.Pipeline())
+	front := testkit.Must(link.NewFront(&f.network(false).Gateway, "127.0.0.1:0", r.url))
+	f.watch(relay{url: testkit.Must(front.URL(r.url))}, "drone", client.WatchConfig{}).awaitVideo()
+}

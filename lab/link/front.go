@@ -8,6 +8,8 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+
+	"github.com/steadycast/steadycast/internal/transport/whip"
 )
 
 // mostDoors bounds the servers that redirects can add to a Front.
@@ -85,7 +87,7 @@ func (f *Front) leadBack(response *http.Response) error {
 		}
 		response.Header.Set("Location", door)
 	}
-	if !strings.Contains(response.Header.Get("Content-Type"), "json") {
+	if !strings.Contains(response.Header.Get("Content-Type"), "json") || response.Request.URL.Path == whip.ProofPath { // which is signed
 		return nil
 	}
 	body, err := readBody(response.Body)
