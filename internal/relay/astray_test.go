@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/cluster/presence"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
@@ -202,6 +203,22 @@ func TestAListNamesARelayOffTheBusForAWhileAfterItWakes(t *testing.T) {
 	}
 	if b.hearAllButNext(4 * time.Second); slices.Contains(b.Outlook(b.now).Unreached, next) {
 		t.Error("it is named for good")
+	}
+}
+
+// Only if each list asked every peer could this be known. A refusal does, in the shell.
+func TestACameraThatBeginsBeforeItsRelayHasMissedABeatIsListed(t *testing.T) {
+	if testkit.KnownBug(t, `no list asks its relay`) {
+		return
+	}
+	b := newBench(10)
+	for range 10 {
+		b.hearAllButNext(time.Second)
+		b.hear(next, 100)
+	}
+	b.hearAllButNext(time.Second)
+	if o := b.Outlook(b.now); !o.Isolated && !slices.Contains(slices.Concat(o.Astray, o.Doubted, o.Heirs, o.Unreached), next) {
+		t.Error("no list asks its relay")
 	}
 }
 
