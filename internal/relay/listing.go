@@ -8,6 +8,7 @@ import (
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/cluster/placement"
 	"github.com/steadycast/steadycast/internal/cluster/presence"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
@@ -15,6 +16,7 @@ import (
 type Listing struct {
 	Name   string            `json:"name"`
 	Relays []session.Address `json:"relays"` // to try in order; the first is where it publishes
+	media.Description
 }
 
 // Catalogue is the cameras of the whole cluster. It shares no memory with the
@@ -26,6 +28,7 @@ type entry struct {
 	name   string
 	origin session.Address
 	relays []session.Address
+	video  media.Description
 }
 
 // Catalogue returns the cameras that the relay knows of.
@@ -34,7 +37,7 @@ func (r *Relay) Catalogue(now units.Instant) (c Catalogue) {
 	relays := append(usable, r.config.Address)
 	for _, name := range r.cluster.Cameras() {
 		if origin := r.origin(now, name); !r.lost(now, origin) {
-			c = append(c, entry{name, origin, relays})
+			c = append(c, entry{name, origin, relays, r.description(now, name, origin)})
 		}
 	}
 	return c
@@ -54,7 +57,7 @@ func (c Catalogue) Corrected(self session.Address, said map[session.Address][]st
 	var heard, rest Catalogue
 	for _, relay := range relays {
 		for _, name := range said[relay] {
-			heard = append(heard, entry{name, relay, relays})
+			heard = append(heard, entry{name: name, origin: relay, relays: relays})
 		}
 	}
 	for _, e := range c {
@@ -85,7 +88,7 @@ func (c Catalogue) List(wanted func(name string) bool) []Listing {
 	for _, e := range c {
 		if wanted(e.name) {
 			order := append([]session.Address{e.origin}, placement.Order(e.name, e.relays)...)
-			listings = append(listings, Listing{e.name, firstDistinct(routeLength, "", order)})
+			listings = append(listings, Listing{e.name, firstDistinct(routeLength, "", order), e.video})
 		}
 	}
 	return listings

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/relay"
 )
@@ -30,6 +31,7 @@ type canvass struct {
 type canvassing struct {
 	began time.Time
 	said  map[session.Address][]string
+	whole map[session.Address]relay.Testimony
 	mute  []session.Address // those that did not answer
 	// about is those cameras, this relay's own, and those that any expected. One that has moved since is among them.
 	about relay.Catalogue
@@ -46,13 +48,13 @@ func (s *Server) withoutBus(o relay.Outlook) relay.Outlook {
 	o.Unreached, o.Census = union(slices.Clone(o.Unreached), c.mute), o.Census.Answered(slices.Collect(maps.Keys(c.said)), time.Since(c.began))
 	if o.Isolated {
 		// What is believed of one that is mute as well is as old as the loss of the Bus. The list names it as unreached.
-		o.Catalogue = o.Without(o.Unwatched).Corrected(s.addrs.URL, c.said).With(c.about).With(c.before)
+		o.Catalogue = o.Without(o.Unwatched).Corrected(s.addrs.URL, c.said).With(c.about).With(c.before).Described(c.whole)
 		return o
 	}
 	// The Bus may have newer word of the others than the canvass, which therefore only adds to it.
 	astray := maps.Clone(c.said)
 	maps.DeleteFunc(astray, func(peer session.Address, _ []string) bool { return !slices.Contains(o.Astray, peer) })
-	o.Catalogue = o.Corrected(s.addrs.URL, astray).With(c.about)
+	o.Catalogue = o.Corrected(s.addrs.URL, astray).With(c.about).Described(c.whole)
 	return o
 }
 
@@ -96,7 +98,7 @@ func (s *Server) canvassOf(peers, rest []session.Address) canvassing {
 			all[peer] = relay.Testimony{Idle: said.Idle}
 		}
 	}
-	all[s.addrs.URL] = own
+	all[s.addrs.URL], c.whole = own, all
 	expected := relay.Expected(all)
 	expected[s.addrs.URL] = append(expected[s.addrs.URL], own.Here...)
 	c.mute = slices.DeleteFunc(slices.Clone(peers), func(peer session.Address) bool { _, answered := c.said[peer]; return answered })
@@ -145,8 +147,9 @@ func (s *Server) ownCameras(context.Context, url.Values) (any, *problem) {
 
 // wholeTestimony makes one of those of the loops.
 func wholeTestimony(loops []relay.Testimony) relay.Testimony {
-	w := relay.Testimony{Here: []string{}}
+	w := relay.Testimony{Here: []string{}, Videos: map[string]media.Description{}}
 	for _, l := range loops {
+		maps.Copy(w.Videos, l.Videos)
 		w.Here, w.Expected, w.Idle = append(w.Here, l.Here...), append(w.Expected, l.Expected...), append(w.Idle, l.Idle...)
 	}
 	return w
