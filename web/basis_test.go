@@ -49,7 +49,7 @@ func TestTheBadgeAndTheStillSayOnlyWhatIsProvedAndNameThePublisher(t *testing.T)
 			t.Errorf("a still of a picture that is %s is named %s", tc.badge, name)
 		}
 		if last != nil {
-			b.await(`/new stream.*also sending/.test(part('notice').textContent) && players()[0].state.contested && players()[0].state.rival`)
+			b.await(`/New stream.*also sending/.test(part('notice').textContent) && players()[0].state.contested && players()[0].state.rival`)
 			last.Close()
 			b.await(`!players()[0].state.contested && !/also sending/.test(part('notice').textContent)`)
 		}

@@ -74,19 +74,19 @@ func (p *publishers) rival(timeline uint32) media.Rival {
 func (s Stats) Notice() (notice string) {
 	switch {
 	case s.Replaced: // the same one may have started again, and nothing tells that from another with its token
-		notice = "The picture is now from a new stream" + called(s.Origin.Name) + "."
+		notice = "New stream from " + quotedOr(s.Origin.Name, "an unknown publisher") + "."
 	case s.Rival.Sending && s.Origin.Name != "":
-		notice = "The picture is from " + strconv.Quote(s.Origin.Name) + "."
+		notice = "Showing " + strconv.Quote(s.Origin.Name) + "."
 	}
 	if s.Rival.Sending {
-		notice += " Another publisher" + called(s.Rival.Name) + " is also sending as this camera."
+		notice += " " + quotedOr(s.Rival.Name, "Another publisher") + " is also sending as this camera."
 	}
 	return strings.TrimPrefix(notice, " ")
 }
 
-func called(name string) string {
+func quotedOr(name, nameless string) string {
 	if name == "" {
-		return ""
+		return nameless
 	}
-	return " (" + strconv.Quote(name) + ")"
+	return strconv.Quote(name)
 }

@@ -61,6 +61,7 @@ button:disabled { opacity: .4; }
 button:focus-visible { outline: 2px solid #4cc2ff; }
 svg { display: block; width: 18px; fill: none; stroke: currentColor; stroke-width: 1.8; stroke-linejoin: round; stroke-linecap: round; }
 :host([thumbnail]) :is(#bottom, #figures, #publisher) { display: none; }
+:host([thumbnail]) #top #notice { overflow: hidden; white-space: nowrap; text-overflow: ellipsis; }
 @container (max-width: 480px) { #top, #bottom { font-size: 11px; } #badge { font-size: 9px; line-height: 14px; } #publisher { display: none; } }
 @container (max-width: 240px) { #cause { display: none; } }
 @media (pointer: coarse) { #bottom button { height: 40px; min-width: 40px; } }`;
