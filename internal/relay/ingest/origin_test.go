@@ -1,9 +1,11 @@
 package ingest
 
 import (
+	"regexp"
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
@@ -74,4 +76,14 @@ func (b *browser) judgeAges(d time.Duration) (fresh int) {
 		}
 	}
 	return fresh
+}
+
+// This one is healthy, and its clock is slow. All that was measured is its timestamps.
+func TestAnEncoderThatIsDarkForItsTimestampsIsNotCalledOld(t *testing.T) {
+	b := sequel{behind: 4 * second, lost: second}.open(t)
+	b.run(5 * second)
+	reason := control.Status{Why: control.LateSource, Source: new(b.camera.Delay(b.now))}.Reason()
+	if !regexp.MustCompile(`timestamps are \S+ behind`).MatchString(reason) || regexp.MustCompile(`\b(old|late)\b`).MatchString(reason) {
+		t.Errorf("its viewers are told that %s", reason)
+	}
 }
