@@ -39,8 +39,22 @@ The page learns of `--plain-http` from the API, and not from a served file, sinc
 
 **An external NATS** carries a signature in a header. In the body, older relays could not have read the message.
 
+## Upgrading
+
+Three relays of `b42cf987` were replaced in turn, under four of its publishers and four of its viewers in another network namespace. Each row was run once, all four together on two cores.
+
+| | Drains, s | Longest gap between frames |
+|---|---|--:|
+| HTTPS, embedded NATS | 1, 2, 2 | 154 ms |
+| HTTPS, external NATS | 2, 2, 1 | 183 ms |
+| HTTP with `--plain-http`, embedded | 2, 2, 21 | 185 ms |
+| HTTP with `--plain-http`, external | 1, 1, 21 | 175 ms |
+
+Over HTTP a new relay sends an old one no credential, which is the likely cause of the slow last drain; that was not traced. Nobody froze, so nothing was built for old relays.
+
 ## Wrong guesses
 
+- That every proxy would pass a proof on as it is. The lab's `link` rewrites relays' names in JSON, which would break the signature, and now leaves that one answer alone.
 - That a Transport would give a WebSocket's request the connection that had just carried the challenge. It keeps those for upgrades in a pool of their own,
   so a viewer with UDP blocked had no picture behind a wrapped Transport. The challenge now carries the same `Upgrade` header.
 - That the round trip would cost only its own time. A dial that shows no step for 300 ms is hedged, so the proof has to count as one, as a TLS handshake does.
