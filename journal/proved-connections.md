@@ -54,6 +54,8 @@ Over HTTP a new relay sends an old one no credential, which is the likely cause 
 
 ## Wrong guesses
 
+- That unsigned messages could simply be ignored. With no `--peers`, the first new relay then took itself for the whole cluster, and called its empty list complete.
+  While a relay hears any, it now says that it does not know.
 - That every proxy would pass a proof on as it is. The lab's `link` rewrites relays' names in JSON, which would break the signature, and now leaves that one answer alone.
 - That a Transport would give a WebSocket's request the connection that had just carried the challenge. It keeps those for upgrades in a pool of their own,
   so a viewer with UDP blocked had no picture behind a wrapped Transport. The challenge now carries the same `Upgrade` header.

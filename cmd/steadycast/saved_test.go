@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -45,8 +46,8 @@ func TestFilesReadAlikeHoweverTheyWereSaved(t *testing.T) {
 				relay := testkit.Must(server.Start(c.Relay.Config))
 				defer relay.Close()
 				read := testkit.Must(access{TokenFile: save(bearer + "\n")}.token())
-				if _, err := client.Cameras(t.Context(), string(relay.Addrs().URL), read); err != nil {
-					t.Error(err)
+				if _, err := client.Cameras(t.Context(), string(relay.Addrs().URL), read); err != nil && !errors.Is(err, client.ErrIncomplete) {
+					t.Error(err) // a relay that has just started calls its list incomplete, but gives one only for a good token
 				}
 				file := save(plan)
 				if got, err := scenario.Load(file, scenario.Options{}); !reflect.DeepEqual(got, testkit.Must(scenario.Parse(file, []byte(plan), scenario.Options{}))) {

@@ -30,7 +30,11 @@ const (
 
 // gossip learns the members from every peer that answers, and then keeps up with one at a time.
 func (s *Server) gossip() {
-	var busMissedAt time.Time
+	var busMissedAt, unsignedAt time.Time
+	var unsigned uint64
+	if len(s.config.NATS) > 0 { // those who ignore this relay there show only by their next beat
+		busMissedAt = time.Now()
+	}
 	for wait := joinEvery; ; {
 		select {
 		case <-time.After(wait):
@@ -49,7 +53,14 @@ func (s *Server) gossip() {
 		if len(s.config.BusRoutes) > 0 || !first.bus.Stats().Connected {
 			busMissedAt = time.Now()
 		}
+		// What is not signed may be the word of relays that are older, or have yet to be given a new secret.
+		if now := first.bus.Stats().Unsigned; now != unsigned {
+			unsigned, unsignedAt = now, time.Now()
+		}
 		switch {
+		case time.Since(unsignedAt) <= gossipEvery:
+			s.setJoining(true)
+			wait = joinEvery
 		case wait == gossipEvery && len(peers) > 0:
 			s.fetchRecords(peers[rand.IntN(len(peers))])
 		case wait == joinEvery && caughtUp && (acquainted || time.Since(busMissedAt) > gossipEvery):

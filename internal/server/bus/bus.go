@@ -54,6 +54,8 @@ type Stats struct {
 	Sent, Heard uint64
 	// Dropped for want of room, or because NATS was away.
 	Unsent, Unheard uint64
+	// Unsigned were ignored, for want of the Key's signature.
+	Unsigned uint64
 }
 
 // Bus is a connection to NATS that mends itself. Its methods never wait.
@@ -74,7 +76,7 @@ type Bus struct {
 	mu      sync.Mutex
 	changes map[string]bool // the subjects newly wanted
 
-	sent, heard, unsent, unheard atomic.Uint64
+	sent, heard, unsent, unheard, unsigned atomic.Uint64
 }
 
 var errNoURL = errors.New("an address is no URL; in a password or a token, write / as %2F, ? as %3F, # as %23, a comma as %2C and % as %25; in a list, give each its scheme")
@@ -228,7 +230,7 @@ func (b *Bus) Publish(subject string, message []byte) {
 
 // Stats returns what the Bus has done.
 func (b *Bus) Stats() Stats {
-	return Stats{b.reached.Load(), b.sent.Load(), b.heard.Load(), b.unsent.Load(), b.unheard.Load()}
+	return Stats{b.reached.Load(), b.sent.Load(), b.heard.Load(), b.unsent.Load(), b.unheard.Load(), b.unsigned.Load()}
 }
 
 // Close ends the connection, after sending what is waiting if it can.
@@ -325,6 +327,7 @@ func (b *Bus) receive(heard func(string, []byte) bool, log *slog.Logger) {
 		select {
 		case message := <-b.in:
 			if !b.signer.signed(message) {
+				b.unsigned.Add(1)
 				complaints.Do(func() {
 					log.Warn("ignoring messages on NATS that are not signed with this cluster's secret; they may be an older relay's")
 				})
