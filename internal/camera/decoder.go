@@ -180,6 +180,8 @@ func (d *decoder) close(err error) error {
 		return errNoKeyframe
 	case strings.Contains(words, "scan_all_pmts"):
 		return errNotTS
+	case err == errSilent && d.fifo == nil:
+		err = d.whySilent()
 	}
 	return d.source.discreet(err)
 }

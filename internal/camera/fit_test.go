@@ -31,7 +31,7 @@ func within(got, want []byte, levels int) bool {
 const green = "color=0x28b43c:s=320x240:d=1,format=rgb24,scale=out_color_matrix="
 
 func TestEverySourcesColoursBecomeBT601InTheLimitedRange(t *testing.T) {
-	const grey = "color=s=320x240:d=1,format=yuvj420p,geq=cb=128:cr=128:lum="
+	const grey = "color=s=320x240:d=1,format=yuv420p,geq=cb=128:cr=128:lum="
 	for source, want := range map[string][]byte{
 		green + "bt601,format=yuv420p -colorspace smpte170m":                         {123, 96, 75},
 		green + "bt709,format=yuv420p -colorspace bt709":                             {123, 96, 75},
@@ -41,8 +41,8 @@ func TestEverySourcesColoursBecomeBT601InTheLimitedRange(t *testing.T) {
 		green + "bt709:out_range=pc:w=1920:h=1080,format=yuvj420p -colorspace bt709": {123, 96, 75},
 		green + "bt2020,format=yuv420p10le -colorspace bt2020nc":                     {123, 96, 75},
 		green + "bt601:out_range=pc,format=yuvj422p -c:v mjpeg":                      {123, 96, 75},
-		grey + "12 -color_range pc":                                                  {26, 128, 128},
-		grey + "243 -color_range pc":                                                 {225, 128, 128},
+		grey + "12,setparams=range=pc -color_range pc":                               {26, 128, 128},
+		grey + "243,setparams=range=pc -color_range pc":                              {225, 128, 128},
 	} {
 		d := testkit.Must(Source{Name: generated(t, "flight.mkv", source+" -frames:v 3 -preset ultrafast")}.open(t.Context()))
 		p := testkit.Must(d.next()).pixels.i420

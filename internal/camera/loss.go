@@ -35,6 +35,8 @@ const (
 	decodingFailed  doubt = "the decoder found an error"
 )
 
+const keyframesHelp = "a keyframe every second at the source, and no intra-refresh"
+
 var errUnmended = errors.New("its pictures need a keyframe, and it sent none")
 
 // flagsOf reads a line of the framecrc muxer, which names a packet's flags unless it is just a keyframe.
@@ -118,7 +120,7 @@ func (d *dater) reviewLoss(p picture) error {
 	case p.arrived.Sub(d.lossSaidAt) < remindOfLoss, why == joinedLate && p.arrived.Sub(d.wholeAt) < sourcePatience:
 	default:
 		d.lossSaidAt = p.arrived
-		remedy := "a keyframe every second at the source, and no intra-refresh"
+		remedy := keyframesHelp
 		if why == packetsMissing {
 			remedy += "; a longer SRT latency, or RTMP or RTSP"
 		}
@@ -128,4 +130,14 @@ func (d *dater) reviewLoss(p picture) error {
 		return errUnmended
 	}
 	return nil
+}
+
+// whySilent adds what is known to errSilent. ffmpeg 9 gives no picture of H.265 that is built on a missing one.
+func (d *decoder) whySilent() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !d.damage.Broken() {
+		return errSilent
+	}
+	return fmt.Errorf("%w, while a keyframe was awaited because %s; try %s", errSilent, d.doubt, keyframesHelp)
 }

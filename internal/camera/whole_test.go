@@ -3,6 +3,7 @@ package camera
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"log/slog"
@@ -131,6 +132,9 @@ func TestTheLogSaysWhyPicturesAreWithheldAndNamesTheSetting(t *testing.T) {
 	d.source.lose(untold, decodingFailed) // as it then will
 	if d.reviewLoss(picture{damaged: true, arrived: time.Now()}); !strings.Contains(log.String(), string(joinedLate)) || !strings.Contains(log.String(), "intra-refresh") {
 		t.Errorf("it says: %s", &log)
+	}
+	if err := d.source.whySilent(); !errors.Is(err, errSilent) || !strings.Contains(err.Error(), "intra-refresh") {
+		t.Errorf("if the decoder gives no picture at all, it says: %v", err)
 	}
 }
 
