@@ -96,7 +96,7 @@ function showCluster({ relays, cameras, uplinks }) {
   byId('delayed').hidden = !delayed.length;
   table('delays', delayed, '', {
     Camera: (c) => c.name,
-    Pictures: (c) => (c.late ? tinted('bad', `${formatAge(c.age_ms)} old: not shown`) : tinted('fair', `${formatAge(c.age_ms)} old`)),
+    Pictures: (c) => (c.late ? tinted('bad', `${formatAge(c.age_ms)} ${c.basis === 'capture' ? 'old' : 'behind'}: not shown`) : tinted('fair', `${formatAge(c.age_ms)} ${c.basis === 'capture' ? 'old' : 'behind'}`)),
     Because: (c) => tinted('prose', c.cause),
     'What would help': (c) => tinted('prose', c.remedy),
   });
