@@ -83,3 +83,41 @@ func TestAnUnprovedPictureThatTakesOverWhileThePageIsBusyIsNotLive(t *testing.T)
 		}
 	}
 }
+
+func TestASlowSourceIsLiveBetweenItsFramesIfItsAgeIsProvedAndOtherwiseStreaming(t *testing.T) {
+	const fps = 3
+	for badge, publish := range map[string]func(*testing.T, relay){
+		"STREAMING": func(t *testing.T, r relay) {
+			open(t, r.url+"/healthz").run(`publish('/whip/canvas', %q, 'video/VP8', %d)`, r.token(token.Everything, time.Hour), fps)
+		},
+		"LIVE": func(t *testing.T, r relay) {
+			camera := footage.Pipeline().Camera(0)
+			publisher, err := client.Publish(client.PublishConfig{
+				Relays: []string{r.url}, Camera: "mast", Token: r.token(token.Everything, time.Hour), Layers: 1,
+				OnKeyframeRequest: func(int) { camera.RequestKeyframe(0) },
+			})
+			must(t, err)
+			t.Cleanup(publisher.Close)
+			go func() {
+				for captured := range time.Tick(time.Second / fps) {
+					if f := camera.Next()[0]; publisher.Write(client.Frame{Keyframe: f.Keyframe, Captured: captured, Data: f.Data}) != nil {
+						return
+					}
+				}
+			}()
+		},
+	} {
+		t.Run(badge, func(t *testing.T) {
+			r := startRelay(t)
+			publish(t, r)
+			b := open(t, r.page("/")+"&max-layer=0")
+			b.await(fmt.Sprintf(`players().length && part('badge').textContent === %q && players()[0].state.timely`, badge))
+			b.run(`startRecord()`)
+			b.await(`record.frames > 15`)
+			// A busy machine may really stop the picture.
+			if seen := eval[record](b, `record`); seen.Marks > 0 && seen.LongestGap < 450 {
+				t.Errorf("it was marked as not live %d times, though no gap was over %.0f ms", seen.Marks, seen.LongestGap)
+			}
+		})
+	}
+}

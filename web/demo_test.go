@@ -124,7 +124,7 @@ func TestChromiumPublishesSimulcastAndIsWatched(t *testing.T) {
 			}`)
 			b.run(`players()[0].toggleAttribute('paused')`)
 			b.run(`players()[0].toggleAttribute('paused')`)
-			if !eval[bool](b, fmt.Sprintf(`liveFor(30, %d)`, patience.Milliseconds())) {
+			if !eval[bool](b, fmt.Sprintf(`liveFor(30, %d, streamsInTime)`, patience.Milliseconds())) {
 				t.Errorf("it was never LIVE for 30 frames in a row: %s", eval[string](b, `JSON.stringify(players()[0].state)`))
 			}
 		})

@@ -66,19 +66,6 @@ func TestAFrameThatGrowsLateInTheDecoderIsNotDrawn(t *testing.T) {
 	b.await(`liveHeight()`)
 }
 
-func TestASlowSourceIsLiveBetweenItsFrames(t *testing.T) {
-	r := startRelay(t)
-	open(t, r.url+"/healthz").run(`publish('/whip/canvas', %q, 'video/VP8', 3)`, r.token(token.Everything, time.Hour))
-	b := open(t, r.page("/")+"&max-layer=0")
-	b.await(`liveHeight()`)
-	b.run(`startRecord()`)
-	b.await(`record.frames > 15`)
-	// A busy machine may really stop the picture.
-	if seen := eval[record](b, `record`); seen.Marks > 0 && seen.LongestGap < 450 {
-		t.Errorf("it was marked as not live %d times, though no gap was over %.0f ms", seen.Marks, seen.LongestGap)
-	}
-}
-
 func TestAPictureWhoseWorkerHangsIsMarked(t *testing.T) {
 	r := startRelay(t)
 	r.publish("mast")

@@ -7,7 +7,7 @@ globalThis.part = (id, player = players()[0]) => player.shadowRoot.getElementByI
 globalThis.liveHeight = (player = players()[0]) => player && part('badge', player).textContent === 'LIVE' && part('picture', player).firstChild.height;
 
 /** The same while it moves, for a test in which a busy machine may make it too old to be proved live. */
-globalThis.movingHeight = (player = players()[0]) => player && ['LIVE', 'NEAR LIVE'].includes(part('badge', player).textContent) && part('picture', player).firstChild.height;
+globalThis.movingHeight = (player = players()[0]) => player && ['LIVE', 'NEAR LIVE', 'STREAMING'].includes(part('badge', player).textContent) && part('picture', player).firstChild.height;
 
 // The player's worker is given a listener that runs what inWorker sends it.
 {
@@ -68,10 +68,13 @@ globalThis.startRecord = () => {
   globalThis.record = record;
 };
 
-/** Reports whether the first player comes to be LIVE for so many frames in a row. */
-globalThis.liveFor = (frames, patience) => {
+/** What is to a stock encoder's picture as LIVE is to ours: it keeps the deadline by the relay's estimate. */
+globalThis.streamsInTime = () => part('badge').textContent === 'STREAMING' && players()[0].state.timely;
+
+/** Reports whether the first player comes to be LIVE, or to pass another test, for so many frames in a row. */
+globalThis.liveFor = (frames, patience, holds = liveHeight) => {
   let run = 0;
-  players()[0].addEventListener('frame', () => { run = liveHeight() ? run + 1 : 0; });
+  players()[0].addEventListener('frame', () => { run = holds() ? run + 1 : 0; });
   players()[0].addEventListener('stopped', () => { run = 0; });
   return until(() => run >= frames, patience);
 };
