@@ -33,6 +33,20 @@ func (p *Policy) why(now units.Instant, v *View, in *selector.Input) control.Why
 	return control.Link
 }
 
+// told returns a Decision's Told. Only an operator's word proves that a link is shared: private links can read just alike.
+func (p *Policy) told(now units.Instant, v *View, why control.Why) control.Why {
+	const lately = 2 * time.Second
+	switch {
+	case why == control.Best && v.Broken != 0 && now.Sub(v.Broken) < lately:
+		return control.Undelivered
+	case why != control.Shared || p.needs.Above(p.selector.Layer()) > p.share.Stated:
+		return 0
+	case p.share.Rate == 0 && !p.estimate.Limited: // nothing has found the link's end
+		return control.Starting
+	}
+	return control.MaybeShared
+}
+
 // Describe fills in the estimator's part of a Status.
 func (p *Policy) Describe(status *control.Status) {
 	const ms = float32(time.Millisecond)

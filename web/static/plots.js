@@ -44,7 +44,7 @@ const CHARTS = [
     series: [{ colour: 'fair', value: (s) => s.queue_ms, fill: true }],
   },
   {
-    title: 'Layer',
+    title: 'Layer sent',
     height: 90,
     ticks: () => [-1, 0, 1, 2],
     label: (layer) => LAYER_NAMES[layer] ?? 'None',

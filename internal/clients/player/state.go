@@ -31,14 +31,15 @@ type State struct {
 }
 
 var reduced = [...]string{
-	control.Starting:   "Measuring your connection",
-	control.Link:       "Your connection has no room for more",
-	control.Unsteady:   "Your connection keeps failing at higher quality",
-	control.Shared:     "Others on your network need the room",
-	control.CameraLink: "The camera’s own connection has no room for more",
-	control.Capped:     "You have limited the quality",
-	control.LateSource: "The camera’s own delay leaves no time for more",
-	control.TooFar:     "The relay is too far away to bring more in time",
+	control.Starting:    "Measuring your connection",
+	control.Link:        "Your connection has no room for more",
+	control.Unsteady:    "Your connection keeps failing at higher quality",
+	control.Shared:      "Others on your network need the room",
+	control.CameraLink:  "The camera’s own connection has no room for more",
+	control.Capped:      "You have limited the quality",
+	control.LateSource:  "The camera’s own delay leaves no time for more",
+	control.TooFar:      "The relay is too far away to bring more in time",
+	control.MaybeShared: "Your connection seems full, and may be shared with other viewers",
 }
 
 var stopped = [...]string{
@@ -82,7 +83,7 @@ func (p *Player) state(now units.Instant) State {
 	switch {
 	case p.screen.motion.until != 0:
 		s.Headline = "Picture stopped"
-	case known != "":
+	case known != "" || stats.Answering && stats.Why == control.Undelivered:
 		s.Headline = "No picture"
 	default:
 		s.Headline = "Connecting"
@@ -108,7 +109,7 @@ func (p *Player) knownCause(now units.Instant, stats viewer.Stats) string {
 // symptom says what can be seen, and blames nobody that it cannot be sure of.
 func (p *Player) symptom(now units.Instant, stats viewer.Stats) string {
 	switch hasMoved := p.screen.motion.until != 0; {
-	case stats.Answering && hasMoved && now.Sub(p.videoAt) < longestGap:
+	case stats.Answering && (hasMoved || stats.Why == control.Undelivered) && now.Sub(p.videoAt) < longestGap:
 		return "Frames are arriving late or incomplete."
 	case stats.Answering:
 		return "Waiting for a fresh frame."

@@ -152,6 +152,9 @@ func (v *Viewer) pong(now units.Instant, l *failover.Line) {
 	if v.stats.Why = l.Pong.Why; now < v.excuseUntil && l.Pong.Why == control.Unsteady {
 		v.lines.Send(l, control.KindProof, control.Proof{Excused: true})
 	}
+	if l.Pong.Why != control.Best {
+		v.bestSince = now
+	}
 	v.transit.hear(l, v.gate.Transit(now, l.Pong))
 	if asked, ok := l.Pong.Echo.Instant(now); ok && v.handover == nil && v.lease.lengthen(now, now.Sub(asked)) {
 		v.regrant(l, v.lease.length)

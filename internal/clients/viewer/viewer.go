@@ -46,7 +46,7 @@ type Stats struct {
 	// Answering says that the relay's answer is not overdue, and StandbyAnswering that the standby's has just come.
 	Answering, StandbyAnswering bool
 	Layer                       media.Layer        // of the last frame delivered
-	Why                         control.Why        // as the relay last said
+	Why                         control.Why        // as the relay last said, unless the viewer knows better
 	Source                      *media.SourceDelay // what the camera's delay is made of, if the relay has blamed it
 	Origin                      media.Origin       // of the last frame delivered
 	Rival                       media.Rival        // of that one's publisher
@@ -67,10 +67,11 @@ type Viewer struct {
 	lines  *failover.Lines
 	stats  Stats
 
-	gate     *playout.Gate
-	playout  *playout.Session // of the active line; nil once the viewer is leaving it
-	hoppedAt units.Instant    // when the last frame of another camera was shown
-	videoAt  units.Instant    // when the active line last brought video, or was activated
+	gate      *playout.Gate
+	playout   *playout.Session // of the active line; nil once the viewer is leaving it
+	hoppedAt  units.Instant    // when the last frame of another camera was shown
+	videoAt   units.Instant    // when the active line last brought video, or was activated
+	bestSince units.Instant    // when the relay last gave another reason than Best
 
 	epoch    control.Epoch
 	lease    lease
@@ -125,6 +126,11 @@ func (v *Viewer) Close() {
 func (v *Viewer) Stats() Stats {
 	stats := v.stats
 	stats.Replaced = v.now < v.senders.announceUntil
+	if stats.Why == control.Best && stats.Layer == media.NoLayer && v.now.Sub(v.bestSince) < media.Deadline {
+		stats.Why = control.Starting // the first frame is on its way
+	} else if stats.Why == control.Best && v.proof.frozen(v.now) {
+		stats.Why = control.Undelivered
+	}
 	stats.Refusal = v.lines.Refusal()
 	if l := v.lines.Active; l != nil {
 		stats.Relay, stats.Session, stats.RTT, stats.Answering = l.Relay, l.Session, l.RTT(), l.Answering(v.now)

@@ -87,19 +87,21 @@ type Why uint8
 
 // The reasons.
 const (
-	Best       Why = iota // the camera's top layer is flowing
-	Starting              // waiting for a keyframe, or still measuring the link
-	Link                  // the viewer's link has no room for more
-	Unsteady              // the next layer keeps failing on this link
-	Shared                // others behind the same uplink need the room
-	CameraLink            // the camera has shed its higher layers
-	Capped                // the viewer asked for no more
-	NoCamera              // the relay gets nothing from the camera
-	TooSlow               // the link cannot bring even the base layer in time
-	NoLease               // the relay has not heard from the viewer
-	NoCodec               // the viewer did not offer the camera's codec
-	LateSource            // the camera's pictures are too old when they reach the relay
-	TooFar                // the way to the viewer takes too long for a frame to be provably on time
+	Best        Why = iota // the camera's top layer is flowing
+	Starting               // waiting for a keyframe, or still measuring the link
+	Link                   // the viewer's link has no room for more
+	Unsteady               // the next layer keeps failing on this link
+	Shared                 // others at the viewer's site need the capacity that was stated for it
+	CameraLink             // the camera has shed its higher layers
+	Capped                 // the viewer asked for no more
+	NoCamera               // the relay gets nothing from the camera
+	TooSlow                // the link cannot bring even the base layer in time
+	NoLease                // the relay has not heard from the viewer
+	NoCodec                // the viewer did not offer the camera's codec
+	LateSource             // the camera's pictures are too old when they reach the relay
+	TooFar                 // the way to the viewer takes too long for a frame to be provably on time
+	MaybeShared            // the link is held to a share, since its readings are like those of other viewers
+	Undelivered            // the top layer is sent, and the viewer has no picture of it
 )
 
 // These are the least sizes. Words beyond them are left off while they are zero.

@@ -1,19 +1,21 @@
 package control
 
 var whyWords = [...]string{
-	Best:       "the camera's best picture",
-	Starting:   "starting, or still measuring the link",
-	Link:       "the link has no room for more",
-	Unsteady:   "the next layer keeps failing on this link",
-	Shared:     "others behind the same uplink need the room",
-	CameraLink: "the camera's own link has no room for more",
-	Capped:     "the viewer asked for no more",
-	NoCamera:   "nothing is coming from the camera",
-	TooSlow:    "the link cannot bring even the base layer in time",
-	NoLease:    "the relay has not heard from the viewer",
-	NoCodec:    "the viewer cannot decode the camera's codec",
-	LateSource: "by their timestamps, the camera's pictures reach the relay too late; the cause is not known",
-	TooFar:     "the relay is too far away to prove that a picture is on time; its operator could set --max-asymmetry",
+	Best:        "the camera's best picture",
+	Starting:    "starting, or still measuring the link",
+	Link:        "the link has no room for more",
+	Unsteady:    "the next layer keeps failing on this link",
+	Shared:      "others behind the same uplink need the room",
+	CameraLink:  "the camera's own link has no room for more",
+	Capped:      "the viewer asked for no more",
+	NoCamera:    "nothing is coming from the camera",
+	TooSlow:     "the link cannot bring even the base layer in time",
+	NoLease:     "the relay has not heard from the viewer",
+	NoCodec:     "the viewer cannot decode the camera's codec",
+	LateSource:  "by their timestamps, the camera's pictures reach the relay too late; the cause is not known",
+	TooFar:      "the relay is too far away to prove that a picture is on time; its operator could set --max-asymmetry",
+	MaybeShared: "the link seems to have no room for more, and may be shared with other viewers",
+	Undelivered: "frames are late or missing; the cause is not known",
 }
 
 // String returns the reason in plain words.

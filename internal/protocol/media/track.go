@@ -26,6 +26,8 @@ const (
 	keep = Deadline + 20*time.Millisecond
 	// maxSlots bounds a Track's memory. It holds the deadline's worth of 90 Mbps.
 	maxSlots = 4096
+	// MaxFrameSize fits in those, with room for payload headers.
+	MaxFrameSize = 4_800_000
 	// usualRoom holds any packet of a publisher that keeps to 1,200 bytes.
 	usualRoom = 1280
 )

@@ -3,6 +3,7 @@
 package feed
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -337,8 +338,10 @@ func (f *Feed) why() control.Why {
 		return control.NoLease
 	case f.sourceDelay().Late():
 		return control.LateSource
-	case f.stream.layer == media.NoLayer && f.decision.Layer != media.NoLayer:
+	case f.decision.Told == control.Undelivered:
+		return control.Undelivered
+	case f.stream.layer == media.NoLayer && (f.decision.Layer != media.NoLayer || f.decision.Why == control.Best):
 		return control.Starting
 	}
-	return f.decision.Why
+	return cmp.Or(f.decision.Told, f.decision.Why)
 }

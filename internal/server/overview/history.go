@@ -143,6 +143,8 @@ type Uplink struct {
 	Viewers  [media.MaxLayers]int `json:"viewers"` // on each layer
 	// Shared says that some are held back for the others' sake.
 	Shared bool `json:"shared"`
+	// Suspected says that for some of those the only evidence is that their links read alike.
+	Suspected bool `json:"suspected"`
 }
 
 // Uplinks returns an Uplink for each viewer who has video, for Merge to add up.
@@ -150,7 +152,7 @@ func (vs Viewers) Uplinks() []Uplink {
 	var all []Uplink
 	for _, v := range vs.bySession {
 		if v.Layer != media.NoLayer {
-			u := Uplink{Address: v.Remote.Addr(), Shared: v.Why == control.Shared}
+			u := Uplink{Address: v.Remote.Addr(), Shared: v.Why == control.Shared || v.Why == control.MaybeShared, Suspected: v.Why == control.MaybeShared}
 			if v.site != nil {
 				u.Site, u.Capacity, u.Address = v.site.Name, v.site.Capacity, netip.Addr{}
 			}
@@ -170,7 +172,7 @@ func addUp(all []Uplink) (sums []Uplink) {
 			sums = append(sums, Uplink{Site: u.Site, Capacity: u.Capacity, Address: u.Address})
 		}
 		sum := &sums[len(sums)-1]
-		sum.Viewers, sum.Shared = add(sum.Viewers, u.Viewers), sum.Shared || u.Shared
+		sum.Viewers, sum.Shared, sum.Suspected = add(sum.Viewers, u.Viewers), sum.Shared || u.Shared, sum.Suspected || u.Suspected
 	}
 	return sums
 }
