@@ -104,7 +104,7 @@ function showCluster({ relays, cameras, uplinks }) {
     From: (u) => u.site ?? u.address,
     Capacity: (u) => (u.capacity ? `${u.capacity / 1e6} Mbps` : ''),
     'Viewers on each layer': (u) => layerBar(u.viewers),
-    Bottleneck: (u) => (u.shared ? tinted('fair', 'Shared, and rationed') : tinted('faint', 'None found')),
+    Bottleneck: (u) => (u.shared ? tinted('fair', u.suspected ? 'Seems shared, and rationed' : 'Shared, and rationed') : tinted('faint', 'None found')),
   });
 }
 
