@@ -90,7 +90,7 @@ func (c *drillCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	judge.Notes = append(append(judge.Notes, browserNotes(s)...), timing.String())
+	judge.Notes = append(append(s.Caveats(), browserNotes(s)...), timing.String())
 	verdict, err := judge.Finish()
 	if err != nil {
 		return err

@@ -81,6 +81,9 @@ func (c *simCommand) Run(ctx context.Context) (err error) {
 		if s.Browsers() > 0 {
 			fmt.Println(noBrowsers)
 		}
+		for _, caveat := range s.Caveats() {
+			fmt.Println(caveat)
+		}
 		return c.sweep(ctx, sideBySide)
 	}
 	verdict, err := c.once(ctx, s, c.Out, sim.Options{Workers: c.Workers, Progress: simProgress()})
@@ -119,6 +122,9 @@ func (c *simCommand) sweep(ctx context.Context, sideBySide int) error {
 
 func (c *simCommand) load(seed *uint64) (*scenario.Scenario, error) {
 	s, err := scenario.Load(c.File, scenario.Options{Seed: seed, Traces: c.Traces, Only: c.Only})
+	if err == nil {
+		err = s.Runnable()
+	}
 	if err != nil {
 		return nil, badInput(err)
 	}
@@ -137,7 +143,7 @@ func (c *simCommand) once(ctx context.Context, s *scenario.Scenario, out string,
 	if err != nil {
 		return nil, badInput(err)
 	}
-	if s.Browsers() > 0 {
+	if judge.Notes = s.Caveats(); s.Browsers() > 0 {
 		judge.Notes = append(judge.Notes, noBrowsers)
 	}
 	if c.salt != 0 {

@@ -13,7 +13,7 @@ func (v *viewer) judgeBystanding(faults *faults) {
 	calm := v.unexcused().less(v.disturbed())
 	for _, f := range faults.breaking {
 		window := calm.within(f.From, f.From+failoverLimit+recovered)
-		if len(window) == 0 || v.crosses(f.Relay, f.From) {
+		if len(window) == 0 || v.meets(f, f.From) {
 			continue
 		}
 		v.judgeUnfrozen(Failover, window, "the %s, which was off its path", f)
@@ -23,7 +23,9 @@ func (v *viewer) judgeBystanding(faults *faults) {
 		switch {
 		case f.Do == record.ControlDown:
 			v.judgeUnfrozen(Failover, calm.within(f.From, f.To+failoverLimit), "the %s", f)
-		case v.crosses(f.Relay, f.From):
+		case f.Do != record.Drain:
+			v.judgeUnfrozen(Failover, calm.within(f.From, f.From+failoverLimit+recovered), "the %s", f)
+		case v.meets(f, f.From):
 			v.judgeUnfrozen(Failover, v.handover(f, calm), "the %s", f)
 		default:
 			v.judgeUnfrozen(Failover, calm.within(f.From, f.From+failoverLimit+recovered), "the %s, which was off its path", f)
@@ -37,7 +39,7 @@ func (v *viewer) judgeBystanding(faults *faults) {
 func (v *viewer) handover(drain Fault, calm Times) Times {
 	const step = 50 * time.Millisecond
 	left := drain.From
-	for v.crosses(drain.Relay, left) {
+	for v.meets(drain, left) {
 		left += step
 	}
 	return union(calm.within(drain.From, left+recovered), v.unexcused().less(v.harsh).within(left-step, left+deadline))

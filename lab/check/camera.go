@@ -24,7 +24,7 @@ const (
 type camera struct {
 	*scenario.Camera
 	ladder ladder
-	path   path
+	paths  []path
 	uplink uplinkTerms
 
 	mu        sync.RWMutex
@@ -61,9 +61,9 @@ type hop struct {
 	first, last time.Duration
 }
 
-func newCamera(of *scenario.Camera, p path) *camera {
+func newCamera(of *scenario.Camera, paths []path, memory time.Duration) *camera {
 	frames := int(memory/of.FrameTime()) + 1
-	return &camera{Camera: of, ladder: of.Layers, path: p, captures: make([]capture, frames), losses: map[int]Times{}}
+	return &camera{Camera: of, ladder: of.Layers, paths: paths, captures: make([]capture, frames), losses: map[int]Times{}}
 }
 
 func (c *camera) capture(e record.Capture) {
@@ -125,13 +125,16 @@ func (c *capture) layerOf(size units.Bytes, digest uint32) int {
 	return NoPicture
 }
 
-func (c *camera) carry(e record.Carry) {
+func (c *camera) carry(e record.Carry, betweenRegions bool) {
 	c.wireMu.Lock()
 	defer c.wireMu.Unlock()
 	if e.From == record.NoRelay {
 		c.bytes.Uplink += e.Size
 	} else {
 		c.bytes.Backbone += e.Size
+	}
+	if betweenRegions {
+		c.bytes.BetweenRegions += e.Size
 	}
 	if e.Kind == record.Padding {
 		return
@@ -150,7 +153,7 @@ func (c *camera) carry(e record.Carry) {
 		c.hops[i].last = e.At
 	}
 	if e.From != record.NoRelay {
-		c.stale.sent(e.At, previous, c.find(e.Stamp).at, e.From, e.To)
+		c.stale.sent(e.At, previous, c.find(e.Stamp).at, deadline, e.From, e.To)
 	}
 }
 

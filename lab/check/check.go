@@ -6,7 +6,8 @@
 // It works in three stages. While events stream by, each frame is judged alone
 // and each viewer's history is boiled down to a few runs (viewer.go, wire.go,
 // camera.go). At the end, the scenario is turned into sets of times: feasible,
-// steady, below target, forbidden (link.go, share.go, path.go, terms.go). Each
+// steady, below target, forbidden (link.go, share.go, path.go, terms.go), by the
+// best way that the video could have taken (atlas.go, edge.go, way.go). Each
 // promise is then a comparison of those sets with what the viewer saw, which is
 // made twice: as the promises were first read, and more strictly (reading.go).
 package check
@@ -31,6 +32,7 @@ type Result struct {
 	Figures
 	Groups      map[string]Figures `json:"groups"`
 	SharedLinks []SharedLink       `json:"shared_links"`
+	Delayed     *Delayed           `json:"delayed,omitempty"`
 
 	GroupOrder []string   `json:"-"` // as in the scenario
 	Faults     []Fault    `json:"-"`
@@ -54,6 +56,7 @@ func (f Figures) Held() bool { return len(f.Broken()) == 0 }
 // cameras, viewers and layers that the scenario has.
 type Checker struct {
 	scenario *scenario.Scenario
+	atlas    *atlas
 	queues   []*link // the links whose queue is shared
 	cameras  []*camera
 	viewers  []*viewer
@@ -64,18 +67,26 @@ type Checker struct {
 
 // New returns a Checker for one run of s.
 func New(s *scenario.Scenario) *Checker {
-	c := &Checker{scenario: s}
+	c := &Checker{scenario: s, atlas: newAtlas(s)}
 	links := make([]*link, len(s.Links))
 	inParallel(len(links), func(i int) { links[i] = newLink(&s.Links[i], s.Duration) })
 	c.queues = slices.DeleteFunc(slices.Clone(links), func(l *link) bool { return !l.queue })
-	pathOf := func(client *scenario.Client) (p path) {
-		for _, i := range client.Path {
-			p = append(p, links[i])
+	pathsOf := func(client *scenario.Client) (paths []path) {
+		for _, indexes := range client.Paths() {
+			var p path
+			for _, i := range indexes {
+				p = append(p, links[i])
+			}
+			paths = append(paths, p)
 		}
-		return p
+		return paths
+	}
+	kept := memory
+	for i := range s.Viewers {
+		kept = max(kept, memory+s.Viewers[i].Deadline)
 	}
 	for i := range s.Cameras {
-		c.cameras = append(c.cameras, newCamera(&s.Cameras[i], pathOf(&s.Cameras[i].Client)))
+		c.cameras = append(c.cameras, newCamera(&s.Cameras[i], pathsOf(&s.Cameras[i].Client), kept))
 	}
 	backbone := &s.Backbone
 	if s.Relays == 1 {
@@ -83,7 +94,7 @@ func New(s *scenario.Scenario) *Checker {
 	}
 	for i := range s.Viewers {
 		v := &s.Viewers[i]
-		c.viewers = append(c.viewers, &viewer{Viewer: v, path: pathOf(&v.Client), backbone: backbone, plot: newPlot(s.Duration, len(s.Viewers))})
+		c.viewers = append(c.viewers, &viewer{Viewer: v, paths: pathsOf(&v.Client), backbone: backbone, plot: newPlot(s.Duration, len(s.Viewers))})
 	}
 	return c
 }
@@ -92,14 +103,23 @@ func New(s *scenario.Scenario) *Checker {
 func (c *Checker) Capture(e record.Capture) { c.cameras[e.Camera].capture(e) }
 
 // Carry implements record.Sink.
-func (c *Checker) Carry(e record.Carry) { c.cameras[e.Camera].carry(e) }
+func (c *Checker) Carry(e record.Carry) {
+	camera := c.cameras[e.Camera]
+	from := camera.In.Region()
+	if e.From != record.NoRelay {
+		from = c.atlas.regions[e.From]
+	}
+	camera.carry(e, from != c.atlas.regions[e.To])
+}
 
 // Send implements record.Sink.
 func (c *Checker) Send(e record.Send) {
 	v := c.viewers[e.Viewer]
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.wire.send(&e, c.cameras[e.Camera])
+	if v.wire.send(&e, c.cameras[e.Camera], v.oldest()); !v.In.Within(c.atlas.regions[e.Relay]) {
+		v.wire.bytes.BetweenRegions += e.Size
+	}
 }
 
 // Watch implements record.Sink.
@@ -147,14 +167,14 @@ func (c *Checker) Fault(e record.Fault) {
 
 // Finish gives the verdict. Call it once, after the last event.
 func (c *Checker) Finish() *Result {
-	faults := pairFaults(c.faults)
-	c.workOutTerms()
+	faults := pairFaults(c.faults, c.scenario)
+	c.workOutTerms(faults)
 	c.judge(original, faults)
 	scores, shared := c.judge(stricter, faults)
 
 	r := &Result{
 		Scenario: c.scenario.Name, Seed: c.scenario.Seed, Seconds: c.scenario.Duration.Seconds(),
-		Relays: c.scenario.Relays, Cameras: len(c.cameras), SharedLinks: shared, Faults: faults.all,
+		Relays: c.scenario.Relays, Cameras: len(c.cameras), SharedLinks: shared, Faults: faults.joined,
 	}
 	for _, v := range c.viewers {
 		v.wire.stale.judge(&v.found, &v.tallies[Fresh], faults)
@@ -171,6 +191,7 @@ func (c *Checker) Finish() *Result {
 			}
 		}
 	}
+	r.Delayed, scores = delayedOf(c.viewers), slices.DeleteFunc(scores, func(s score) bool { return s.viewer.delayed() })
 	r.Figures, r.Worst = sheetOf(scores, c.cameras).Figures(), worstOf(scores, faults)
 	r.GroupOrder, r.Groups = byGroup(scores)
 	return r
@@ -198,21 +219,33 @@ func (c *Checker) judge(r reading, faults *faults) ([]score, []SharedLink) {
 }
 
 // workOutTerms turns the scenario into what is asked for each viewer.
-func (c *Checker) workOutTerms() {
+func (c *Checker) workOutTerms(faults *faults) {
 	end := c.scenario.Duration
+	c.atlas.chart(faults)
 	for _, cam := range c.cameras {
 		cam.sortHops()
-		cam.path.claim(Span{0, end}, nil)
+		claimQueues(cam.paths, Span{0, end}, nil)
 	}
 	for _, v := range c.viewers {
 		v.endWatches(c.cameras)
 		v.wire.sortStints()
 		if n := len(v.watches); n > 0 {
 			v.wire.close(v.watches[n-1].To)
-			v.path.claim(Span{v.watches[0].From, v.watches[n-1].To}, v)
+			claimQueues(v.paths, Span{v.watches[0].From, v.watches[n-1].To}, v)
 		}
 	}
 	divide(c.queues, end)
+	c.atlas.shareEdges(c.viewers)
+	for _, z := range c.scenario.Zones {
+		if e := c.atlas.edges[z.Name]; e != nil && e.direct.queue {
+			c.queues = append(c.queues, e.direct)
+		}
+	}
+	for _, v := range c.viewers {
+		for i, w := range v.watches {
+			v.watches[i].routes = c.atlas.routesBetween(w.camera.In, v.In)
+		}
+	}
 	inParallel(len(c.cameras), func(i int) { c.cameras[i].workOutTerms(end) })
 	inParallel(len(c.viewers), func(i int) { c.viewers[i].workOutTerms() })
 }

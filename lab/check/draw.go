@@ -50,7 +50,7 @@ func (v *viewer) draw(e record.Draw, cameras []*camera) {
 		decodable.fail(e.At, "went back to a frame captured %s before the one that it had last", brief(last.last.captured-first.at))
 	}
 	age := e.At - drawn.at
-	if fresh.Checked++; age > deadline {
+	if fresh.Checked++; age > v.oldest() {
 		// It may have reached the decoder in time, which was once all that was asked.
 		late := Violation{At: e.At.Seconds(), Saw: "drew a frame that was " + brief(age) + " old", Stricter: true}
 		if fresh.Stricter++; len(fresh.Examples) < examplesPerClient {

@@ -80,9 +80,9 @@ func (v *viewer) findFailovers(faults *faults) {
 func (f *freeze) bypasses(cut Fault) bool {
 	switch cut.Side {
 	case record.Viewers:
-		return f.before != nil && f.before.source.relay != cut.Relay
+		return f.before != nil && !cut.hits(func(relay int) bool { return relay == f.before.source.relay })
 	case record.Cameras:
-		return !f.watch.camera.publishesTo(cut.Relay, f.From)
+		return !cut.hits(func(relay int) bool { return f.watch.camera.publishesTo(relay, f.From) })
 	}
 	return false
 }
@@ -91,7 +91,7 @@ func (f *freeze) bypasses(cut Fault) bool {
 // freeze, and went on through it afterwards. Then that fault did not stop it.
 func (v *viewer) shrugsOff(fz *freeze, f Fault) bool {
 	return fz.before != nil && fz.after != nil && fz.resumes() &&
-		fz.before.last.captured > f.From && f.has(fz.To) && v.crosses(f.Relay, fz.To)
+		fz.before.last.captured > f.From && f.has(fz.To) && v.meets(f, fz.To)
 }
 
 // onNewPath reports whether a further fault hit the path that a failover is
@@ -99,20 +99,27 @@ func (v *viewer) shrugsOff(fz *freeze, f Fault) bool {
 // from its viewers is on it if it has the camera; one cut off from another side,
 // if the viewer has been shown a frame captured since.
 func (v *viewer) onNewPath(f Fault, fo *failover) bool {
-	out := func(old Fault) bool {
-		if old.Relay != f.Relay || !old.has(f.From) {
+	if f.Do == record.Split {
+		return v.meets(f, f.From)
+	}
+	return f.hits(func(relay int) bool { return v.crosses(relay, f.From) && !fo.hasPutOut(relay, f) })
+}
+
+// hasPutOut reports whether the failover's own faults keep a relay off the path, when f hits it.
+func (fo *failover) hasPutOut(relay int, f Fault) bool {
+	return slices.ContainsFunc(fo.faults, func(old Fault) bool {
+		if !old.hits(func(hit int) bool { return hit == relay }) || !old.has(f.From) {
 			return false
 		}
 		switch old.Side {
 		case record.All, f.Side:
 			return true
 		case record.Viewers:
-			return !fo.last().watch.camera.publishesTo(f.Relay, f.From)
+			return !fo.last().watch.camera.publishesTo(relay, f.From)
 		}
 		shown := fo.last().before
 		return shown == nil || shown.last.captured <= old.From
-	}
-	return v.crosses(f.Relay, f.From) && !slices.ContainsFunc(fo.faults, out)
+	})
 }
 
 // moves yields the runs on either side of each change of relay within a watch.
@@ -135,7 +142,7 @@ func (v *viewer) causeOf(gap Span, w *watch, faults *faults) (Fault, bool) {
 		}
 		// The relay must still have been on the path, and not left long before.
 		// The last frame may have set out a deadline before the gap began.
-		onPath := v.crosses(f.Relay, max(f.From, w.From, gap.From-deadline)) || v.crosses(f.Relay, max(f.From, gap.From))
+		onPath := v.meets(f, max(f.From, w.From, gap.From-deadline)) || v.meets(f, max(f.From, gap.From))
 		if onPath && f.To > w.From {
 			return f, true
 		}
@@ -197,7 +204,7 @@ func (v *viewer) judgeFailovers() (took []time.Duration) {
 }
 
 // judgeRestarts holds safe_restart. It applies to every picture that a fault
-// had stopped, and to every change of relay but a drain's seamless one.
+// had stopped, and to every change of relay but a drain's seamless one, or a planned move.
 func (v *viewer) judgeRestarts(faults *faults) {
 	v.safeLayers = map[*run]int{}
 	for _, fo := range v.failovers {
@@ -216,7 +223,9 @@ func (v *viewer) judgeRestarts(faults *faults) {
 		if _, judged := v.safeLayers[after]; judged || faults.draining(before.source.relay, before.last.delivered) && v.seamless(before, after) {
 			continue
 		}
-		v.judgeRestart(after, before.layer)
+		if !faults.planned || !v.plannedMove(before, after, faults) {
+			v.judgeRestart(after, before.layer)
+		}
 	}
 }
 

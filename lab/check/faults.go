@@ -7,17 +7,24 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/lab/record"
+	"github.com/steadycast/steadycast/lab/scenario"
 )
 
-// Fault is one fault on one relay, from its start to its end.
+// Fault is one fault, of a relay or of a zone, from its start to its end.
 type Fault struct {
 	Span
 	Relay int
 	Do    record.Action
 	Side  record.Side // whom it takes the relay from
+	Zone  scenario.Place
+
+	reach *reach // set if it stands for the whole Zone
 }
 
 func (f Fault) String() string {
+	if f.reach != nil {
+		return fmt.Sprintf("%s of %s at %s", f.Do, f.Zone, brief(f.From))
+	}
 	if f.Relay == record.NoRelay {
 		return fmt.Sprintf("%s at %s", f.Do, brief(f.From))
 	}
@@ -26,38 +33,41 @@ func (f Fault) String() string {
 
 // faults is a run's faults in order of time, by what they may do to a viewer.
 type faults struct {
-	all      []Fault
-	breaking []Fault // kills, pauses and cuts: they may stop a picture
+	all      []Fault // relay by relay
+	joined   []Fault // with a zone's as one, as in the lists below
+	planned  bool    // there are several zones, so relays may move a viewer when nothing is wrong
+	breaking []Fault // kills, pauses, cuts and splits: they may stop a picture
 	lagging  []Fault // stalls and slow feedback: they may pass for congestion
 	stalls   []Fault
-	harmless []Fault // drains and control_down: they may do nothing at all
+	harmless []Fault // drains, control_down and zones' returns: they may do nothing at all
 }
 
 // pairFaults joins each start with its end.
-func pairFaults(events []record.Fault) *faults {
+func pairFaults(events []record.Fault, s *scenario.Scenario) *faults {
 	slices.SortStableFunc(events, func(a, b record.Fault) int {
 		return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Relay, b.Relay))
 	})
-	var fs faults
+	fs := faults{planned: len(s.Zones) > 1}
 	open := map[record.Fault][]int{}
 	for _, e := range events {
-		kind := record.Fault{Relay: e.Relay, Do: e.Do, From: e.From, Direction: e.Direction}
+		kind := record.Fault{Relay: e.Relay, Do: e.Do, From: e.From, Direction: e.Direction, Zone: e.Zone}
 		if !e.Over {
 			open[kind] = append(open[kind], len(fs.all))
-			fs.all = append(fs.all, Fault{Span{e.At, forever}, e.Relay, e.Do, cmp.Or(e.From, record.All)})
+			fs.all = append(fs.all, Fault{Span{e.At, forever}, e.Relay, e.Do, cmp.Or(e.From, record.All), e.Zone, nil})
 		} else if started := open[kind]; len(started) > 0 {
 			fs.all[started[0]].To, open[kind] = e.At, started[1:]
 		}
 	}
-	for _, f := range fs.all {
+	fs.joined = joinZones(fs.all, s)
+	for _, f := range fs.joined {
 		switch f.Do {
-		case record.Kill, record.Pause, record.Isolate:
+		case record.Kill, record.Pause, record.Isolate, record.Split:
 			fs.breaking = append(fs.breaking, f)
 		case record.Stall:
 			fs.stalls, fs.lagging = append(fs.stalls, f), append(fs.lagging, f)
 		case record.SlowFeedback:
 			fs.lagging = append(fs.lagging, f)
-		case record.Drain, record.ControlDown:
+		case record.Drain, record.ControlDown, zoneReturn, zoneAdded:
 			fs.harmless = append(fs.harmless, f)
 		}
 	}
@@ -77,7 +87,9 @@ func (fs *faults) woke(relay int, t time.Duration, from ...record.Action) time.D
 
 // draining reports whether a relay was being drained when it sent what arrived at t.
 func (fs *faults) draining(relay int, t time.Duration) bool {
-	return slices.ContainsFunc(fs.harmless, func(f Fault) bool { return f.Relay == relay && f.From <= t && t < f.To+deadline })
+	return slices.ContainsFunc(fs.all, func(f Fault) bool {
+		return f.Do == record.Drain && f.Relay == relay && f.From <= t && t < f.To+deadline
+	})
 }
 
 // crosses reports whether the viewer's video was passing through relay at t.

@@ -49,13 +49,16 @@ func overfills(payload, c units.Bitrate) bool { return 100*payload > 85*c }
 
 // carried returns the highest layer that an uplink carries along with all below it.
 func (ld ladder) carried(uplink units.Bitrate) int {
-	return ld.highest(func(l int) bool {
-		var sum units.Bitrate
-		for below := range l + 1 {
-			sum += ld.wire(below)
-		}
-		return 100*sum <= 95*uplink
-	})
+	return ld.highest(func(l int) bool { return ld.uplinkFor(l) <= uplink })
+}
+
+// uplinkFor returns the least capacity of which a layer and all below it take at most 95%.
+func (ld ladder) uplinkFor(layer int) units.Bitrate {
+	var sum units.Bitrate
+	for below := range layer + 1 {
+		sum += ld.wire(below)
+	}
+	return (100*sum + 94) / 95
 }
 
 // swings reports whether on/off traffic changes which layer fits a viewer's

@@ -2,6 +2,7 @@ package check
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
@@ -82,19 +83,28 @@ func (p path) at(t time.Duration) pathState {
 	return s
 }
 
-// pathAt returns what a viewer's path offers it. Over TCP that is at most what a Reno connection carries.
-func (v *viewer) pathAt(t time.Duration) pathState {
-	s := v.path.at(t)
-	if !v.OverTCP() || s.loss == 0 {
-		return s
+// then returns the path followed by another.
+func (p path) then(next path) path {
+	switch {
+	case len(p) == 0:
+		return next
+	case len(next) == 0:
+		return p
+	}
+	return slices.Concat(p, next)
+}
+
+// reno returns what one TCP connection carries over the path.
+func (p path) reno(t time.Duration) units.Bitrate {
+	s := p.at(t)
+	if s.loss == 0 {
+		return Unlimited
 	}
 	roundTrip := s.delay // others' queueing included
-	for _, l := range v.path {
+	for _, l := range p {
 		roundTrip += l.Spec.ReverseDelay()
 	}
-	limit := Reno(s.loss, roundTrip)
-	s.capacity, s.least, s.most = min(s.capacity, limit), min(s.least, limit), min(s.most, limit)
-	return s
+	return Reno(s.loss, roundTrip)
 }
 
 // Reno returns the mean rate of a Reno connection, by the equation of RFC 5348 §3.1

@@ -28,7 +28,7 @@ viewers: [{name: v, carrier: %s, path: [l], watch: {cameras: cam}}]`, tc.link, t
 		if err != nil {
 			t.Fatal(err)
 		}
-		if got := New(s).viewers[0].pathAt(0).capacity; (got/units.Kbps+50)/100*100 != tc.want {
+		if got := New(s).viewers[0].offerOf(New(s).cameras[0], way{route: new(route)}, 0).down.capacity; (got/units.Kbps+50)/100*100 != tc.want {
 			t.Errorf("%s: C is %v, want %d kbps", tc.rule, got, tc.want)
 		}
 	}

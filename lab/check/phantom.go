@@ -26,7 +26,7 @@ func (v *viewer) lagged(faults *faults) Times {
 	var lagged Times
 	for _, f := range faults.lagging {
 		for t := f.From; t < f.To && v.watching.search(t) < len(v.watching); t += time.Second {
-			if v.crosses(f.Relay, t) {
+			if v.meets(f, t) {
 				lagged = append(lagged, Span{t, min(f.To, t+time.Second) + aftermath + v.watchAt(t).camera.keyframeWait()})
 			}
 		}

@@ -124,17 +124,17 @@ func (v *viewer) gapLimit(gap *freeze, faults *faults) time.Duration {
 	// The gap reaches the viewer later than it left the relay.
 	left := gap.before.last.captured
 	if v.reading == stricter {
-		left = max(left, gap.From-v.path.at(gap.From).delay-v.backbone.Delay)
+		left = max(left, gap.From-v.paths[gap.watch.ways.At(gap.From).own].at(gap.From).delay-v.backbone.Delay)
 	}
 	var stalled Times
 	for _, f := range faults.stalls {
 		from, to := max(f.From, left), min(f.To, gap.To)
-		stalled.addIf(from < to && v.crosses(f.Relay, max(from, gap.From)), Span{from, to})
+		stalled.addIf(from < to && v.meets(f, max(from, gap.From)), Span{from, to})
 	}
 	least := camera.FrameTime() + stalled.length()
 	if r := gap.after; r != nil && !v.forbidden[r.layer].has(gap.To) && v.feasible.has(gap.To) {
-		size := r.first.bytes()
-		least += camera.uplink.states.At(gap.To).crossing(size) + v.path.at(gap.To).crossing(size)
+		size, best := r.first.bytes(), v.offerAt(gap.watch, gap.To)
+		least += best.up.crossing(size) + best.down.crossing(size)
 	}
 	return max(freezeLimit, least+gapSlack)
 }

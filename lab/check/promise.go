@@ -135,7 +135,8 @@ func (v *viewer) circumstances(t time.Duration) string {
 	case v.steady.has(t):
 		state = "steady"
 	}
-	return fmt.Sprintf("C %s, one way %s, target %d, %s", capacity, brief(v.path.at(t).delay), v.target.At(t), state)
+	best := v.offerAt(v.watchAt(t), t)
+	return fmt.Sprintf("C %s, one way %s, target %d, %s", capacity, brief(best.trunk.delay+best.down.delay), v.target.At(t), state)
 }
 
 // brief writes a time with enough digits to tell it from any limit.

@@ -19,17 +19,20 @@ type share struct {
 type claim struct {
 	path    path
 	present Span
+	most    units.Bitrate // that it can use
 	limit   units.Bitrate // scratch: the least that it has been granted so far
 }
 
-// claim registers a client with the shared queues of its path. A camera has no viewer.
-func (p path) claim(present Span, v *viewer) {
-	c := &claim{path: p, present: present}
-	for _, l := range p {
-		if l.queue {
-			l.claims = append(l.claims, c)
-			if v != nil {
-				l.viewers = append(l.viewers, v)
+// claimQueues registers a client with the shared queues of its paths. A camera has no viewer.
+func claimQueues(paths []path, present Span, v *viewer) {
+	for i, p := range paths {
+		c := &claim{path: p, present: present, most: Unlimited}
+		for _, l := range p {
+			if l.queue && !slices.Contains(slices.Concat(paths[:i]...), l) {
+				l.claims = append(l.claims, c)
+				if v != nil {
+					l.viewers = append(l.viewers, v)
+				}
 			}
 		}
 	}
@@ -59,7 +62,7 @@ func divide(queues []*link, end time.Duration) {
 		for _, c := range claims {
 			c.limit = 0
 			if c.present.has(t) {
-				c.limit = c.path.private(t)
+				c.limit = min(c.most, c.path.private(t))
 			}
 		}
 		churn := t

@@ -90,7 +90,11 @@ func (l *link) room(t time.Duration) units.Bitrate {
 // the fair-share one while a shared queue is crowded.
 func (v *viewer) withCrowding() [maxLayers]Times {
 	forbidden := v.oversized
-	for _, l := range v.path {
+	links := slices.Concat(v.paths...)
+	if v.behind != nil {
+		links = append(links, v.behind)
+	}
+	for _, l := range links {
 		for layer := range forbidden {
 			forbidden[layer] = union(forbidden[layer], l.crowded.and(v.aboveFair[layer]))
 		}
@@ -105,6 +109,9 @@ func (l *link) judge(end time.Duration) SharedLink {
 	var counts []int
 	var changes []Step[*viewer]
 	for _, v := range l.viewers {
+		if summary.Layers = append(summary.Layers, v.layers); v.delayed() {
+			continue
+		}
 		own := v.steadyChanges()
 		for _, c := range own {
 			if !v.regaining.has(c.at) {
@@ -115,7 +122,6 @@ func (l *link) judge(end time.Duration) SharedLink {
 			v.cases(NoLockstep).checked++
 			steady, counts = append(steady, v.steady), append(counts, len(own))
 		}
-		summary.Layers = append(summary.Layers, v.layers)
 	}
 	summary.MostAtOnce = l.judgeLockstep(changes)
 	if slices.Sort(counts); len(counts) > 0 {

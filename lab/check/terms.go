@@ -1,6 +1,8 @@
 package check
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
@@ -63,6 +65,14 @@ func (u *upsets) note(piece Span, before, now pathState, churn, moved bool) {
 	}
 }
 
+// noteUplink is note for a path that carries all of a camera's layers.
+func (u *upsets) noteUplink(ld ladder, piece Span, before, now pathState, churn bool) {
+	u.note(piece, before, now, churn, ld.carried(now.capacity) != ld.carried(before.capacity))
+	if now.harsh || now.greedy || ld.carried(now.least) != ld.carried(now.most) {
+		u.unsettled.add(piece.From, piece.To+settling)
+	}
+}
+
 // uplinkTerms is what the scenario says of one camera's uplink.
 type uplinkTerms struct {
 	upsets
@@ -72,15 +82,12 @@ type uplinkTerms struct {
 
 func (c *camera) workOutTerms(end time.Duration) {
 	u := &c.uplink
-	before := c.path.at(0)
-	for piece := range cut(Span{0, end}, c.path.moments()) {
-		now := c.path.at(piece.From)
+	before := c.bestUplink(0).at(0)
+	for piece := range cut(Span{0, end}, slices.Concat(c.paths...).moments()) {
+		best := c.bestUplink(piece.From)
+		now := best.at(piece.From)
 		u.states.set(piece.From, now)
-		moved := c.ladder.carried(now.capacity) != c.ladder.carried(before.capacity)
-		u.note(piece, before, now, c.path.churned(piece.From), moved)
-		if now.harsh || now.greedy || c.ladder.carried(now.least) != c.ladder.carried(now.most) {
-			u.unsettled.add(piece.From, piece.To+settling)
-		}
+		u.noteUplink(c.ladder, piece, before, now, best.churned(piece.From))
 		before = now
 	}
 	for layer := range u.carries {
@@ -98,21 +105,29 @@ func (v *viewer) workOutTerms() {
 	var fromCameras upsets
 	var belowRequired, carried [maxLayers]Times
 	var starts []time.Duration
-	before, moments := v.pathAt(join), v.path.moments()
-	for _, w := range v.watches {
-		ld, uplink := w.camera.ladder, &w.camera.uplink
-		for piece := range cut(w.Span, append(uplink.states.moments(), moments...)) {
-			now, up := v.pathAt(piece.From), uplink.states.At(piece.From)
+	first := v.bestOffer(&v.watches[0], join)
+	before := first.down
+	_, before.private = v.together(first, join)
+	for i := range v.watches {
+		w := &v.watches[i]
+		ld, uplink, trunk := w.camera.ladder, &w.camera.uplink, v.bestOffer(w, w.From).trunk
+		for piece := range cut(w.Span, v.moments(w)) {
+			best := v.bestOffer(w, piece.From)
+			now, up, taken := best.down, best.up, cmp.Or(best.route, &route{})
+			var whole units.Bitrate
+			whole, now.private = v.together(best, piece.From)
+			w.ways.set(piece.From, best.way)
+			own.noteUplink(ld, piece, trunk, best.trunk, taken.trunk.churned(piece.From))
 			required := ld.required(now.capacity, now.noisy)
 			moved := required != ld.required(before.capacity, before.noisy) ||
 				ld.allowed(now.private) != ld.allowed(before.private) || ld.flows(now.capacity) != ld.flows(before.capacity)
-			own.note(piece, before, now, v.path.churned(piece.From), moved)
+			own.note(piece, before, now, taken.onward.then(v.paths[best.own]).churned(piece.From), moved)
 			if now.harsh || now.greedy || ld.swings(now) {
 				own.unsettled.add(piece.From, piece.To+settling)
 			}
-			before = now
+			before, trunk = now, best.trunk
 
-			target := min(required, ld.carried(up.capacity))
+			target := w.camera.target(up, now)
 			v.capacity.set(piece.From, now.capacity)
 			v.target.set(piece.From, target)
 			if cause, infeasible := w.camera.obstacle(up, now); infeasible {
@@ -122,9 +137,9 @@ func (v *viewer) workOutTerms() {
 			v.harsh.addIf(now.harsh || up.harsh, piece)
 			v.contested.addIf(now.contested || up.contested, piece)
 			for layer := range ld {
-				belowRequired[layer].addIf(layer < required, piece)
+				belowRequired[layer].addIf(layer < min(required, ld.carried(trunk.capacity)), piece)
 				v.belowTarget[layer].addIf(layer < target, piece)
-				v.aboveFair[layer].addIf(layer > required, piece)
+				v.aboveFair[layer].addIf(layer > ld.required(whole, now.noisy), piece)
 				v.oversized[layer].addIf(layer > ld.allowed(now.private), piece)
 			}
 		}
@@ -144,6 +159,15 @@ func (v *viewer) workOutTerms() {
 	v.excused[AfterJoin], v.excused[AfterHop] = following(starts[:1], pictureLimit), following(starts[1:], pictureLimit)
 	v.excused[AfterOutage], v.excused[AfterFall] = following(append(own.returns, fromCameras.returns...), pictureLimit), following(v.falls, pictureLimit)
 	v.counted = v.watching.less(v.excused[:]...)
+}
+
+// moments returns the times at which any way from a watch's camera may change.
+func (v *viewer) moments(w *watch) []time.Duration {
+	moments := slices.Concat(slices.Concat(w.camera.paths, v.paths)...).moments()
+	for _, r := range w.routes {
+		moments = append(moments, r.moments...)
+	}
+	return moments
 }
 
 // adopt adds those of a camera's upsets that a viewer meets while watching it.

@@ -108,8 +108,8 @@ func (s *score) timeline(faults *faults) Timeline {
 	for _, r := range v.runs {
 		t.Relay.set(r.first.delivered, r.source.relay)
 	}
-	for _, f := range faults.all {
-		if f.Relay == record.NoRelay || v.crosses(f.Relay, f.From) {
+	for _, f := range faults.joined {
+		if f.Relay == record.NoRelay || v.meets(f, f.From) {
 			t.Faults = append(t.Faults, f)
 		}
 	}

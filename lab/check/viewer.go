@@ -18,7 +18,8 @@ const freezeLimit = 200 * time.Millisecond
 // span time are judged from those at the end.
 type viewer struct {
 	*scenario.Viewer
-	path     path
+	paths    []path
+	behind   *link // that of its edge, if it has no relays
 	backbone *netem.Spec
 
 	mu      sync.Mutex
@@ -42,6 +43,8 @@ type viewer struct {
 type watch struct {
 	Span
 	camera *camera
+	routes []*route
+	ways   Steps[way] // the best
 }
 
 // run is frames that were delivered one after the other, with none missing and
@@ -71,7 +74,7 @@ func (v *viewer) request(at time.Duration, c *camera) {
 		v.watches[n-1].To = min(v.watches[n-1].To, at)
 	}
 	if c != nil {
-		v.watches = append(v.watches, watch{Span{at, forever}, c})
+		v.watches = append(v.watches, watch{Span: Span{at, forever}, camera: c})
 	}
 }
 
@@ -106,7 +109,7 @@ func (v *viewer) deliver(e record.Delivery) {
 	f := frame{e.At, capture.at, capture.layers[layer]}
 	age := f.delivered - f.captured
 	fresh.Checked++
-	if age > deadline {
+	if age > v.oldest() {
 		fresh.fail(e.At, "was handed a frame of layer %d that was %s old", layer, brief(age))
 	}
 	v.ages.add(age)

@@ -42,7 +42,7 @@ type sentFrame struct {
 	spent    units.Bytes
 }
 
-func (w *wire) send(e *record.Send, c *camera) {
+func (w *wire) send(e *record.Send, c *camera, oldest time.Duration) {
 	from := source{e.Relay, e.Session}
 	i := len(w.stints) - 1
 	for i >= 0 && w.stints[i].source != from {
@@ -81,7 +81,7 @@ func (w *wire) send(e *record.Send, c *camera) {
 		w.stamps[w.newest], *f = e.Stamp, sentFrame{camera: c, captured: c.find(e.Stamp).at}
 	}
 	f.spent, f.source = f.spent+e.Size, from
-	w.stale.sent(e.At, previous, f.captured, e.Relay, record.NoRelay)
+	w.stale.sent(e.At, previous, f.captured, oldest, e.Relay, record.NoRelay)
 }
 
 func (w *wire) frame(c *camera, stamp uint32) *sentFrame {
@@ -127,9 +127,9 @@ type staleWrite struct {
 	relay, to    int
 }
 
-func (s *staleWrites) sent(at, previous, captured time.Duration, relay, to int) {
+func (s *staleWrites) sent(at, previous, captured, oldest time.Duration, relay, to int) {
 	s.packets++
-	if at-captured < deadline {
+	if at-captured < oldest {
 		return
 	}
 	for i := len(s.writes) - 1; i >= 0 && at-s.writes[i].at <= oneWrite; i-- {

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/url"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -86,7 +87,7 @@ func (i *inspector) launch(ctx context.Context) error {
 		return err
 	}
 	// An earlier visit leaves in the cache whatever the page lets it keep.
-	if err := i.Load(ctx, i.relays[0].url); err != nil {
+	if err := i.Load(ctx, i.nearest(&i.spec.Client, 0)[0]); err != nil {
 		return err
 	}
 	time.Sleep(2 * time.Second) // a page counts as loaded before its worker has fetched anything
@@ -113,13 +114,8 @@ func (d *drill) closeBrowsers() {
 
 // address returns a camera's link, on a relay that a load balancer would find healthy.
 func (i *inspector) address(camera string) string {
-	front := i.relays[0]
-	for _, n := range i.relays {
-		if n.serves() {
-			front = n
-			break
-		}
-	}
+	near := i.scenario.Nearest(&i.spec.Client, i.now())
+	front := i.relays[near[max(0, slices.IndexFunc(near, func(relay int) bool { return i.relays[relay].serves() }))]]
 	return front.url + "/#" + url.Values{"camera": {camera}}.Encode()
 }
 

@@ -44,7 +44,7 @@ func (d *drill) gateway(c *scenario.Client, side scenario.Peers, index int) *lin
 	for _, i := range c.Path {
 		links = append(links, d.links[i])
 	}
-	g := &link.Gateway{Path: d.network.NewPath(links...), Publishes: side == scenario.Cameras}
+	g := &link.Gateway{Path: d.network.NewPath(links...), Beyond: d.beyond(c), Publishes: side == scenario.Cameras}
 	whose := record.Drop{Viewer: index, Camera: record.NoCamera, To: record.NoRelay}
 	if g.Publishes {
 		whose.Viewer, whose.Camera = record.NoViewer, index
@@ -52,7 +52,10 @@ func (d *drill) gateway(c *scenario.Client, side scenario.Peers, index int) *lin
 	g.Dropped = func(at units.Instant, why netem.Verdict, _ *http.Request) { d.recordDrop(whose, at, why) }
 	if len(d.Relays) == 0 {
 		g.Resolve = d.resolve
-		g.Cut = func(host string, heading link.Heading) bool { return d.relayAt(host).loses(side, heading == link.Up) }
+		g.Cut = func(host string, heading link.Heading) bool {
+			n := d.relayAt(host)
+			return n.loses(side, heading == link.Up) || d.barred(c.In, n.zone.Name, false)
+		}
 	}
 	g.Rebind(onLoopback(c.Address.Addr()))
 	return g
@@ -109,7 +112,7 @@ func (c *camera) run(ctx context.Context) {
 		bitrates = append(bitrates, int(rate))
 	}
 	publisher, err := client.Publish(client.PublishConfig{
-		Relays: c.urls(), Camera: c.spec.Name, Token: c.Token, Codec: client.VP8, Layers: len(c.spec.Layers),
+		Relays: c.nearest(&c.spec.Client, 0), Camera: c.spec.Name, Token: c.Token, Codec: client.VP8, Layers: len(c.spec.Layers),
 		Bitrates: bitrates, Network: c.clientNetwork(g, c.spec.Clock),
 		OnKeyframeRequest: func(layer int) {
 			mu.Lock()

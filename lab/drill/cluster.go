@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
@@ -39,18 +40,22 @@ func (d *drill) startRelays(ctx context.Context) error {
 	if err := d.nats.up(); err != nil {
 		return err
 	}
+	d.layEdges()
 	secret := token.NewSecret()
 	for i, n := range d.relays {
-		n.settings = settings{URL: n.url, Peers: d.urls(), Secret: secret, Capacity: d.scenario.RelayCapacity, Asymmetry: d.Asymmetry}
+		n.settings = settings{URL: n.url, Secret: secret, Capacity: n.zone.RelayCapacity, Asymmetry: d.Asymmetry}
 		n.settings.Sites, n.settings.ClockError = d.scenario.SiteList(onLoopback), d.scenario.RelayClock(i)
 		if err := n.connect(); err != nil {
 			return err
 		}
+	}
+	first := slices.DeleteFunc(slices.Clone(d.relays), func(n *node) bool { return n.zone.From > 0 })
+	for _, n := range first {
 		if err := n.spawn(); err != nil {
 			return err
 		}
 	}
-	for _, n := range d.relays {
+	for _, n := range first {
 		select {
 		case <-n.process.Load().ready:
 		case <-time.After(startPatience):
@@ -73,7 +78,7 @@ func (d *drill) stopRelays() {
 
 func (d *drill) addRelay(index int, address string) {
 	u, _ := url.Parse(address)
-	n := &node{drill: d, index: index, url: address}
+	n := &node{drill: d, index: index, url: address, zone: d.scenario.ZoneOf(index), arrived: make(chan struct{})}
 	d.relays = append(d.relays, n)
 	for _, name := range []string{address, u.Host, u.Host + ":80"} {
 		d.named[name] = n
@@ -90,10 +95,9 @@ func (d *drill) relayAt(name string) *node {
 	return d.relays[0]
 }
 
-func (d *drill) urls() []string {
-	var urls []string
-	for _, n := range d.relays {
-		urls = append(urls, n.url)
+func (d *drill) urls(relays []int) (urls []string) {
+	for _, i := range relays {
+		urls = append(urls, d.relays[i].url)
 	}
 	return urls
 }
@@ -121,12 +125,16 @@ func (n *node) connect() error {
 		return err
 	}
 	n.settings.Proxy, n.settings.NATS = proxy.Addr().String(), "nats://"+door.Addr().String()
+	place := n.natsPlace()
 	bus := &link.Gateway{
-		Path:    n.pathTo(n.index),
+		Path: n.network.NewPath(), Beyond: n.wayTo(place, n.index),
 		Resolve: func(string) string { return n.nats.address() },
-		Cut:     func(_ string, heading link.Heading) bool { return n.loses(scenario.Cluster, heading == link.Down) },
+		Cut: func(_ string, heading link.Heading) bool {
+			return n.loses(scenario.Cluster, heading == link.Down) || n.barred(n.zone.Name, place, true)
+		},
 	}
-	go bus.Forward(door, "nats")
+	n.natsDoor = &natsDoor{Listener: door}
+	go bus.Forward(n.natsDoor, "nats")
 	return nil
 }
 
@@ -140,9 +148,9 @@ func (b backbone) RoundTrip(request *http.Request) (*http.Response, error) {
 
 func (n *node) gatewayTo(peer *node) *link.Gateway {
 	return &link.Gateway{
-		Path: n.pathTo(peer.index), Resolve: n.resolve,
+		Path: n.network.NewPath(), Beyond: n.wayTo(peer.zone.Name, peer.index), Resolve: n.resolve,
 		Cut: func(_ string, heading link.Heading) bool {
-			return n.loses(scenario.Cluster, heading == link.Down) || peer.loses(scenario.Cluster, heading == link.Up)
+			return n.loses(scenario.Cluster, heading == link.Down) || peer.loses(scenario.Cluster, heading == link.Up) || n.barred(n.zone.Name, peer.zone.Name, true)
 		},
 		Watch: func(request *http.Request, answer string) link.Tap {
 			camera := n.cameraAsked(request)
@@ -160,10 +168,16 @@ func (n *node) gatewayTo(peer *node) *link.Gateway {
 	}
 }
 
-// pathTo makes a copy of the backbone's link. The relay's own number stands for NATS.
-func (n *node) pathTo(peer int) *link.Path {
+// wayTo returns a gateway's Beyond: what lies between the relay and a peer's place,
+// or else a copy of the backbone. The relay's own number stands for NATS.
+func (n *node) wayTo(place scenario.Place, peer int) func(string) []*link.Link {
 	s := n.scenario
-	l := link.NewLink(netem.Spec{}, time.Now(), s.Seed+uint64(n.index*s.Relays+peer))
-	n.backbones = append(n.backbones, l)
-	return n.network.NewPath(l)
+	copyOf := func(spec netem.Spec) *link.Link {
+		return n.earlyLink(spec, s.Seed+uint64(n.index*s.Relays+peer)).Reversed()
+	} // video comes from the peer
+	links := n.linksBetween(n.zone.Name, place, copyOf)
+	if links == nil {
+		links = append(links, copyOf(s.Backbone))
+	}
+	return func(string) []*link.Link { return links }
 }

@@ -64,7 +64,9 @@ type drill struct {
 	network    *link.Network
 	mirror     *link.Mirror // nil without KernelTCP
 	links      []*link.Link
-	backbones  []*link.Link // perfect until time zero
+	edges      map[scenario.Place]*link.Link
+	atZero     []func() // give the cluster's links their shape
+	splits     inForce
 	relays     []*node
 	named      map[string]*node
 	nats       *nats
@@ -140,12 +142,15 @@ func (d *drill) play(ctx context.Context) {
 			actors.Go(func() { v.run(ctx) })
 		}
 	}
+	for _, n := range d.relays {
+		actors.Go(func() { n.arrive(ctx) })
+	}
 	for i := range s.Faults {
 		actors.Go(func() { d.strike(ctx, &s.Faults[i]) })
 	}
 	d.until(ctx, 0)
-	for _, l := range d.backbones {
-		l.Reshape(s.Backbone)
+	for _, reshape := range d.atZero {
+		reshape()
 	}
 	const progressEvery = 20 * time.Second
 	for at := progressEvery; at < s.Duration && d.until(ctx, at); at += progressEvery {

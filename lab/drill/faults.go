@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -17,7 +18,12 @@ func (d *drill) strike(ctx context.Context, f *scenario.Fault) {
 	if !d.until(ctx, f.At) || d.Part.Index > 0 {
 		return
 	}
-	if f.Do == scenario.ControlDown {
+	if f.Do == scenario.Split {
+		d.say("%s: %s", f.Do, f.Zone)
+		d.during(ctx, f, record.NoRelay, f.At, f.For, func() { d.splits.set(f, true) }, func() { d.splits.set(f, false) })
+		return
+	}
+	if f.Do == scenario.ControlDown && f.Relay.Rule == "" {
 		d.say("%s", f.Do)
 		d.during(ctx, f, record.NoRelay, f.At, f.For, func() { d.nats.down() }, func() { d.must(d.nats.up()) })
 		return
@@ -34,8 +40,11 @@ func (d *drill) strike(ctx context.Context, f *scenario.Fault) {
 func (d *drill) victims(f *scenario.Fault) (victims []*node) {
 	states := make([]scenario.RelayState, len(d.relays))
 	for i, audience := range d.audiences() {
-		p := d.relays[i].process.Load()
-		states[i] = scenario.RelayState{Live: p == nil || !p.doomed.Load(), Viewers: audience}
+		if n := d.relays[i]; n.zone.From <= f.At {
+			<-n.arrived
+			p := n.process.Load()
+			states[i] = scenario.RelayState{Live: len(d.Relays) > 0 || p != nil && !p.doomed.Load(), Zone: n.zone.Name, Viewers: audience}
+		}
 	}
 	if f.Relay.Rule == scenario.OfCamera {
 		if relay, ok := d.cameras[f.Relay.Index].seen.recent(d.now()); ok {
@@ -74,7 +83,9 @@ func (n *node) suffer(ctx context.Context, f *scenario.Fault) {
 	case scenario.SlowFeedback:
 		lasting(func() { p.order(order{MoreLag: f.Lag}) }, func() { p.order(order{MoreLag: -f.Lag}) })
 	case scenario.Isolate:
-		lasting(func() { n.setCut(f, true) }, func() { n.setCut(f, false) })
+		lasting(func() { n.cuts.set(f, true) }, func() { n.cuts.set(f, false) })
+	case scenario.ControlDown:
+		lasting(func() { n.natsDoor.shut(+1) }, func() { n.natsDoor.shut(-1) })
 	}
 }
 
@@ -84,7 +95,7 @@ func (d *drill) during(ctx context.Context, f *scenario.Fault, relay int, from, 
 	step := func(over bool, do func()) {
 		d.faulting.Lock()
 		d.sink.Fault(record.Fault{
-			At: d.now(), Relay: relay, Do: record.Action(f.Do), Over: over, From: record.Side(f.From), Direction: record.Direction(f.Direction),
+			At: d.now(), Relay: relay, Do: record.Action(f.Do), Over: over, From: record.Side(f.From), Direction: record.Direction(f.Direction), Zone: f.Zone,
 		})
 		d.faulting.Unlock()
 		if len(d.Relays) == 0 {
@@ -97,17 +108,28 @@ func (d *drill) during(ctx context.Context, f *scenario.Fault, relay int, from, 
 	}
 }
 
-func (n *node) setCut(f *scenario.Fault, inForce bool) {
-	n.faulting.Lock()
-	defer n.faulting.Unlock()
-	var cuts []*scenario.Fault
-	if old := n.cuts.Load(); old != nil {
-		cuts = slices.DeleteFunc(slices.Clone(*old), func(other *scenario.Fault) bool { return other == f })
+// inForce is a set of faults that every packet may read without a lock.
+type inForce struct {
+	mu     sync.Mutex
+	faults atomic.Pointer[[]*scenario.Fault] // replaced, never changed
+}
+
+func (s *inForce) set(f *scenario.Fault, holds bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var faults []*scenario.Fault
+	if old := s.faults.Load(); old != nil {
+		faults = slices.DeleteFunc(slices.Clone(*old), func(other *scenario.Fault) bool { return other == f })
 	}
-	if inForce {
-		cuts = append(cuts, f)
+	if holds {
+		faults = append(faults, f)
 	}
-	n.cuts.Store(&cuts)
+	s.faults.Store(&faults)
+}
+
+func (s *inForce) any(test func(*scenario.Fault) bool) bool {
+	faults := s.faults.Load()
+	return faults != nil && slices.ContainsFunc(*faults, test)
 }
 
 // must ends the run if there is an error.

@@ -3,6 +3,7 @@ package drill
 import (
 	"errors"
 	"fmt"
+	"net"
 	"sync"
 
 	"github.com/nats-io/nats-server/v2/server"
@@ -54,4 +55,33 @@ func (n *nats) address() string {
 		return ""
 	}
 	return n.server.Addr().String()
+}
+
+// natsDoor is where one relay connects to NATS. While it is shut, that relay's server seems to have died.
+type natsDoor struct {
+	net.Listener
+
+	mu     sync.Mutex
+	faults int      // in force
+	latest net.Conn // a relay has one at a time
+}
+
+// Accept implements net.Listener.
+func (d *natsDoor) Accept() (net.Conn, error) {
+	conn, err := d.Listener.Accept()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.latest = conn; err == nil && d.faults > 0 {
+		conn.Close()
+	}
+	return conn, err
+}
+
+// shut adds to the faults that keep the door shut, or takes from them.
+func (d *natsDoor) shut(change int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.faults += change; d.faults > 0 && d.latest != nil {
+		d.latest.Close()
+	}
 }

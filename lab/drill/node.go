@@ -23,11 +23,14 @@ type node struct {
 	*drill
 	index    int
 	url      string
+	zone     scenario.Zone
+	arrived  chan struct{} // closed once it has been added to the cluster, or never will be
 	settings settings
+	natsDoor *natsDoor
 	peers    []*link.Gateway
 
 	process atomic.Pointer[process]
-	cuts    atomic.Pointer[[]*scenario.Fault] // in force; replaced, never changed
+	cuts    inForce
 }
 
 // process is one life of a relay.
@@ -71,6 +74,11 @@ func (n *node) spawn() error {
 	if old := n.process.Load(); old != nil && old.latest.Load() != nil {
 		n.settings.UDP = old.latest.Load().UDP // so that it is sent the dead one's packets
 	}
+	var now time.Duration
+	if n.playing.Load() {
+		now = n.now()
+	}
+	n.settings.Peers = n.urls(n.scenario.Fleet(now))
 	p.orders = json.NewEncoder(input)
 	p.order(n.settings)
 	n.process.Store(p)
@@ -136,19 +144,15 @@ func (n *node) loses(side scenario.Peers, inbound bool) bool {
 	if inbound {
 		direction = scenario.Inbound
 	}
-	if cuts := n.cuts.Load(); cuts != nil {
-		for _, f := range *cuts {
-			if f.Cuts(side, direction) {
-				return true
-			}
-		}
-	}
-	return false
+	return n.cuts.any(func(f *scenario.Fault) bool { return f.Cuts(side, direction) })
 }
 
 // serves reports whether the relay is up, awake and open to viewers.
 func (n *node) serves() bool {
 	p := n.process.Load()
+	if p == nil {
+		return false
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.freezes == 0 && !p.doomed.Load() && p.addresses().HTTP != "" && !n.loses(scenario.Viewers, true) && !n.loses(scenario.Viewers, false)

@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -25,7 +26,7 @@ func (p *Part) UnmarshalText(text []byte) error {
 
 // Check returns an error if the scenario cannot be run with these options.
 func (o *Options) Check(s *scenario.Scenario) error {
-	if err := o.checkBrowsers(s); err != nil {
+	if err := cmp.Or(s.Runnable(), o.checkBrowsers(s)); err != nil {
 		return err
 	}
 	if len(o.Relays) == 0 {
@@ -43,12 +44,12 @@ func (o *Options) Check(s *scenario.Scenario) error {
 		return fmt.Errorf("--start was %v ago; choose a time a few seconds ahead", time.Since(o.Start).Round(time.Millisecond))
 	}
 	for _, f := range s.Faults {
-		if f.Do != scenario.ControlDown && (f.Relay.Rule != scenario.Numbered || f.Relay.Count > 1) {
+		if f.Relay.Rule != "" && f.Zone == "" && (f.Relay.Rule != scenario.Numbered || f.Relay.Count > 1) {
 			return fmt.Errorf("with --relays it is you who inflicts the %s at %v, so give its one relay by number", f.Do, f.At)
 		}
 	}
 	_, err := whip.ParseAddresses(o.Relays)
-	return err
+	return cmp.Or(err, checkPlaces(s))
 }
 
 // Alone returns a scenario of this part's clients and no others, which can be

@@ -38,7 +38,7 @@ func (g *Gateway) DialContext(ctx context.Context, network, address string) (net
 
 func (g *Gateway) newStream(host string) *stream {
 	s := &stream{gateway: g, host: host, flow: g.Path.network.flows.Add(1)}
-	s.ways[Up], s.ways[Down] = g.ways(g.Publishes, nil)
+	s.ways[Up], s.ways[Down] = g.ways(host, g.Publishes, nil)
 	return s
 }
 

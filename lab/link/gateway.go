@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -27,6 +28,8 @@ var loopback = netip.AddrFrom4([4]byte{127, 0, 0, 1})
 // Set its fields before first use.
 type Gateway struct {
 	Path *Path
+	// Beyond, if set, returns the links between Path and a server. They face the server, and the last is next to it.
+	Beyond func(server string) []*Link
 	// Publishes says that TCP toward the server goes the way of the video. For
 	// UDP, each answer tells.
 	Publishes bool
@@ -103,15 +106,20 @@ func (g *Gateway) source(server netip.Addr) netip.Addr {
 
 // ways returns the directions to and from the server, for a client that sends
 // video or one that gets it.
-func (g *Gateway) ways(publishes bool, offer *http.Request) (up, down *way) {
-	forward := g.Path.forward
+func (g *Gateway) ways(server string, publishes bool, offer *http.Request) (up, down *way) {
+	forward, reverse := g.Path.forward, g.Path.reverse
 	if g.Dropped != nil {
 		forward.dropped = func(at units.Instant, why netem.Verdict) { g.Dropped(at, why, offer) }
 	}
-	if publishes {
-		return &forward, &g.Path.reverse
+	if up, down = &reverse, &forward; publishes {
+		up, down = down, up
 	}
-	return &g.Path.reverse, &forward
+	if g.Beyond != nil {
+		for _, l := range g.Beyond(server) {
+			up.lanes, down.lanes = slices.Concat(up.lanes, []*lane{l.forward}), slices.Concat([]*lane{l.reverse}, down.lanes)
+		}
+	}
+	return up, down
 }
 
 func (g *Gateway) cuts(server string, heading Heading) bool {
@@ -175,7 +183,7 @@ func (g *Gateway) divert(request *http.Request, answer string) (string, error) {
 		return "", err
 	}
 	t := &tunnel{gateway: g, host: hostPort(request.URL), server: server, inner: inner, mappings: map[netip.AddrPort]*mapping{}}
-	t.up, t.down = g.ways(receivesOnly(answer), request)
+	t.up, t.down = g.ways(t.host, receivesOnly(answer), request)
 	if g.Watch != nil {
 		t.tap = g.Watch(request, answer)
 	}

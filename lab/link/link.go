@@ -13,15 +13,18 @@ import (
 // Link is one netem link in real time. Paths that name the same Link share its queue.
 type Link struct {
 	seed             uint64
-	forward, reverse lane
+	forward, reverse *lane
 }
 
 // NewLink returns a link whose spec's times count from start.
 func NewLink(spec netem.Spec, start time.Time, seed uint64) *Link {
 	at := transport.InstantOf(start)
 	model := netem.New(spec, at, seed)
-	return &Link{seed: seed, forward: lane{pipe: model.Forward}, reverse: lane{pipe: model.Reverse}}
+	return &Link{seed: seed, forward: &lane{pipe: model.Forward}, reverse: &lane{pipe: model.Reverse}}
 }
+
+// Reversed returns the same link, facing the other way.
+func (l *Link) Reversed() *Link { return &Link{l.seed, l.reverse, l.forward} }
 
 // Reshape changes the link while it is in use. The new spec's times count from
 // now, and packets already queued leave as they would have.
@@ -123,8 +126,8 @@ func (n *Network) NewPath(links ...*Link) *Path {
 	empty := way{network: n, loop: n.loops[int(n.paths.Add(1))%len(n.loops)]}
 	p := &Path{network: n, forward: empty, reverse: empty}
 	for _, l := range links {
-		p.forward.lanes = append(p.forward.lanes, &l.forward)
-		p.reverse.lanes = append(p.reverse.lanes, &l.reverse)
+		p.forward.lanes = append(p.forward.lanes, l.forward)
+		p.reverse.lanes = append(p.reverse.lanes, l.reverse)
 	}
 	slices.Reverse(p.reverse.lanes)
 	return p

@@ -1,6 +1,10 @@
 package record
 
-import "time"
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/lab/scenario"
+)
 
 // Fault is the start or the end of one fault on one relay, as it really hit.
 // An end is stamped just before the relay is woken, restarted or reconnected.
@@ -9,9 +13,11 @@ type Fault struct {
 	Relay int
 	Do    Action
 	Over  bool // this is the end of the earlier Fault that is otherwise alike
-	// From and Direction say what Isolate cuts.
+	// From and Direction say what Isolate or Split cuts.
 	From      Side
 	Direction Direction
+	// Zone is the zone or region whose fault this is a part of, if any.
+	Zone scenario.Place
 }
 
 // Action is a kind of fault, by its name in a scenario.
@@ -26,6 +32,7 @@ const (
 	SlowFeedback Action = "slow_feedback"
 	Drain        Action = "drain"
 	ControlDown  Action = "control_down"
+	Split        Action = "split" // of a Zone, and of no relay
 )
 
 // Side is whom a relay is cut off from. Empty means All.

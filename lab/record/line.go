@@ -106,9 +106,12 @@ func parse(line string, s *scenario.Scenario) (event, error) {
 		tell = func(to Sink) { to.Status(e) }
 	case "fault":
 		e := Fault{At: at, Relay: relay(NoRelay), Over: f.flag("over"),
-			Do:        oneOf(f, "action", Kill, Pause, Isolate, Stall, SlowFeedback, Drain, ControlDown),
+			Do:        oneOf(f, "action", Kill, Pause, Isolate, Stall, SlowFeedback, Drain, ControlDown, Split),
 			From:      oneOf(f, "side", All, Viewers, Cameras, Cluster),
 			Direction: oneOf(f, "direction", Both, Inbound, Outbound)}
+		if f.rest != "" && len(s.Zones) > 0 || e.Do == Split {
+			e.Zone = oneOf(f, "zone", s.Places()...)
+		}
 		tell = func(to Sink) { to.Fault(e) }
 	default:
 		return event{}, fmt.Errorf("%.20q is no kind of event; see docs/record.md", name)

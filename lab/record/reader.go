@@ -75,15 +75,35 @@ func validate(s *scenario.Scenario) error {
 	}
 	stray := func(link int) bool { return link < 0 || link >= len(s.Links) }
 	for _, c := range s.Cameras {
-		if slices.ContainsFunc(c.Path, stray) || len(c.Layers) < 1 || len(c.Layers) > 3 || c.FPS < 0.01 || c.FPS > 1000 {
+		if slices.ContainsFunc(slices.Concat(c.Paths()...), stray) || len(c.Layers) < 1 || len(c.Layers) > 3 || c.FPS < 0.01 || c.FPS > 1000 {
 			return fmt.Errorf("camera %q has an impossible path, layers or frame rate", c.Name)
 		}
 	}
 	unknown := func(w scenario.Watch) bool { return w.Camera < 0 || w.Camera >= len(s.Cameras) }
 	for _, v := range s.Viewers {
-		if slices.ContainsFunc(v.Path, stray) || slices.ContainsFunc(v.Watches, unknown) {
+		if slices.ContainsFunc(slices.Concat(v.Paths()...), stray) || slices.ContainsFunc(v.Watches, unknown) {
 			return fmt.Errorf("viewer %q names a link or a camera that is not there", v.Name)
 		}
+		if v.Deadline < 0 || v.Deadline > scenario.LongestDeadline {
+			return fmt.Errorf("viewer %q has an impossible deadline", v.Name)
+		}
+	}
+	if len(s.Zones) == 0 {
+		return nil
+	}
+	relays, places := 0, s.Places()
+	for _, z := range s.Zones {
+		if relays += z.Relays; z.Relays < 0 || z.Behind != nil && stray(*z.Behind) {
+			return fmt.Errorf("zone %q has an impossible link or number of relays", z.Name)
+		}
+	}
+	for _, c := range s.Clients() {
+		if !slices.Contains(places, c.In) {
+			return fmt.Errorf("%q is in a place that is not there", c.Name)
+		}
+	}
+	if relays != s.Relays {
+		return fmt.Errorf("it has %d relays, but its zones have %d", s.Relays, relays)
 	}
 	return nil
 }

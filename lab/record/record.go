@@ -38,7 +38,7 @@ const Skew = 2 * time.Second
 const (
 	NoCamera = -1 // Watch.Camera of a viewer who leaves
 	NoViewer = -1 // Drop.Viewer of a camera's packet
-	NoRelay  = -1 // Carry.From of a camera's own packet; Fault.Relay of ControlDown
+	NoRelay  = -1 // Carry.From of a camera's own packet; Fault.Relay of a Split, or a ControlDown of all
 )
 
 // Capture is one frame of one layer, as the encoder made it.

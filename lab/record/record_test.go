@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -74,7 +75,7 @@ func TestEveryEventSurvivesTheFile(t *testing.T) {
 		s.Watch(Watch{4, 3, NoCamera})
 		s.Deliver(Delivery{5, 3, 2, 9, 10, 11, 12})
 		s.Draw(Draw{5, 3, true, 1, 2, math.MaxUint32})
-		s.Fault(Fault{6, 1, Isolate, true, Viewers, Inbound})
+		s.Fault(Fault{6, 1, Isolate, true, Viewers, Inbound, ""})
 		s.Status(Status{7, 3, 4_000_000, 3_000_000, -5, 6})
 	})
 	if got, err := replay(t, path); err != nil || !reflect.DeepEqual(got, want) {
@@ -146,4 +147,41 @@ func FuzzParse(f *testing.F) {
 			e.tell(&log{})
 		}
 	})
+}
+
+func TestPlacesAndTheirFaultsSurviveTheFile(t *testing.T) {
+	s, err := scenario.Parse("places.yaml", []byte(`
+duration: 60s
+zones: [{name: eu/a}, {name: ship/in, behind: dish}]
+distances: [{between: [eu, ship], delay: 40ms}]
+links: {dish: {capacity: 8Mbps}}
+cameras: [{name: cam, in: ship/in, paths: [[], [dish]]}]`), scenario.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	want := log{Fault{1, NoRelay, Split, false, Cluster, Both, "ship/in"}, Fault{2, 0, Kill, false, All, Both, "eu"}}
+	path := write(t, s, func(to Sink) {
+		for _, f := range want {
+			to.Fault(f.(Fault))
+		}
+	})
+	if got, err := replay(t, path); err != nil || !reflect.DeepEqual(got, want) {
+		t.Fatalf("read back %v, %v; want %v", got, err, want)
+	}
+	r, _ := Open(path) // it has just been opened
+	if r.Close(); !reflect.DeepEqual(r.Scenario, s) {
+		t.Errorf("the scenario came back as %+v", r.Scenario)
+	}
+	for _, zone := range []scenario.Place{"", "us"} {
+		if _, err := replay(t, write(t, s, func(to Sink) { to.Fault(Fault{Relay: NoRelay, Do: Split, Zone: zone}) })); err == nil {
+			t.Errorf("a split of %q was taken", zone)
+		}
+	}
+}
+
+func TestARecordFromBeforePlacesOpens(t *testing.T) {
+	events, err := replay(t, "testdata/one-place.gz")
+	if err != nil || !slices.Contains(events, any(Fault{time.Second, 1, Pause, false, All, Both, ""})) {
+		t.Errorf("its pause is not among the %d events read: %v", len(events), err)
+	}
 }

@@ -114,5 +114,9 @@ func (w *Writer) Status(e Status) {
 func (w *Writer) Fault(e Fault) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	fmt.Fprintln(w.text, "fault", int64(e.At), e.Relay, flag(e.Over), e.Do, cmp.Or(e.From, All), cmp.Or(e.Direction, Both))
+	fields := []any{"fault", int64(e.At), e.Relay, flag(e.Over), e.Do, cmp.Or(e.From, All), cmp.Or(e.Direction, Both)}
+	if e.Zone != "" {
+		fields = append(fields, e.Zone)
+	}
+	fmt.Fprintln(w.text, fields...)
 }

@@ -56,6 +56,7 @@ func Join(paths []string, dir string) (*Report, error) {
 	whole, groups := new(check.Sheet), map[string]*check.Sheet{}
 	for _, p := range parts {
 		whole.Add(p.Whole)
+		r.Delayed = r.Delayed.Add(p.Report.Delayed)
 		for _, name := range p.GroupOrder {
 			if groups[name] == nil {
 				groups[name], r.GroupOrder = new(check.Sheet), append(r.GroupOrder, name)

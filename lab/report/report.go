@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -67,6 +68,10 @@ func (j *Judge) Finish() (*Report, error) {
 	r := &Report{Title: j.options.Title, Notes: j.Notes, Result: j.checker.Finish(), dir: j.options.Dir}
 	if r.Bytes.Sealed > 0 {
 		r.Notes = append(r.Notes, "Some video came SEALED in its carrier: its age on the wire was not checked, and its padding and repair are not counted.")
+	}
+	if d := r.Delayed; d != nil {
+		r.Notes = append(r.Notes, fmt.Sprintf("%s had a DELAYED picture, and count toward no figure. By their own deadline: decodable %s, fresh %s.",
+			plural(d.Viewers, "viewer"), verdict(d.Promises[check.Decodable.String()]), verdict(d.Promises[check.Fresh.String()])))
 	}
 	var err error
 	if j.writer != nil {

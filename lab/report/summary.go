@@ -124,6 +124,9 @@ func (r *Report) examples(p check.Promise, n int) (examples []check.Violation) {
 		lists = append(lists, r.Groups[group].Promises[p.String()].Examples)
 	}
 	lists = append(lists, r.Promises[p.String()].Examples) // a camera may have no viewers
+	if r.Delayed != nil {
+		lists = append(lists, r.Delayed.Promises[p.String()].Examples)
+	}
 	seen := map[check.Violation]bool{}
 	for turn := range n {
 		for _, list := range lists {

@@ -20,6 +20,7 @@ import (
 const (
 	maxClients = 500_000
 	maxMoves   = 2_000_000
+	maxPaths   = 4
 )
 
 // cameraGroup is a run of Scenario.Cameras.
@@ -37,16 +38,42 @@ func (r *resolver) members(group node) int {
 }
 
 // client draws what the ith camera or viewer of a group has in common with the other kind.
-func (r *resolver) client(group node, kind string, i int) (Client, dice) {
-	c := Client{Group: group.get("name").text}
+func (r *resolver) client(group node, kind string, in Place, i int) (Client, dice) {
+	c := Client{Group: group.get("name").text, In: in}
 	c.Name = fmt.Sprintf("%s-%d", c.Group, i)
 	d := r.dice.of(kind).of(c.Name)
 	clock := group.get("clock")
 	clock.keys("offset", "drift_ppm")
 	c.Clock = Clock{Offset: d.duration(clock.get("offset"), offset, 0), DriftPPM: d.draw(clock.get("drift_ppm"), drift, 0)}
-	c.Path, c.Seed = r.path(group.get("path"), d), d.seed
+	paths := pathsOf(group)
+	c.Path, c.Seed = r.path(paths[0], d), d.seed
+	for i, other := range paths[1:] {
+		c.OtherPaths = append(c.OtherPaths, OtherPath{Path: r.path(other, d.of(fmt.Sprint("path ", i+1)))})
+	}
 	return c, d
 }
+
+// pathsOf returns a group's one path, or its several.
+func pathsOf(group node) []node {
+	one, several := group.get("path"), group.get("paths")
+	several.require(!several.present() || !one.present(), "stands in for path; give one or the other")
+	if paths := several.items(); len(paths) >= 1 && len(paths) <= maxPaths {
+		return paths
+	}
+	several.require(!several.present(), "must be one to %d paths, as in [[lte], [dish]]", maxPaths)
+	return []node{one}
+}
+
+// address gives each of a client's paths its public address. nearest returns the link of a path that is nearest the relay, if it has any.
+func (r *resolver) address(c *Client, nearest func(path []int) []int) {
+	c.Address = r.addresses.next(r.nat(nearest(c.Path)))
+	for i, other := range c.OtherPaths {
+		c.OtherPaths[i].Address = r.addresses.next(r.nat(nearest(other.Path)))
+	}
+}
+
+func firstLink(path []int) []int { return path[:min(1, len(path))] }
+func lastLink(path []int) []int  { return path[max(0, len(path)-1):] }
 
 // nat returns the name of the link whose one public address a client shows,
 // given the part of its path that is nearest the relay, or "" if it has its own.
@@ -61,13 +88,13 @@ func (r *resolver) nat(nearest []int) string {
 
 func (r *resolver) cameras(group node) {
 	group.keys("name", "count", "path", "layers", "fps", "encoder", "scene", "frame_spread", "keyframe_ratio", "keyframe_every",
-		"keyframes_on_request", "encode_delay", "still", "declares_layers", "clock")
-	s := r.Scenario
+		"keyframes_on_request", "encode_delay", "still", "declares_layers", "clock", "in", "paths")
+	s, in := r.Scenario, r.home(group)
 	count := r.members(group)
 	r.groups[group.get("name").text] = cameraGroup{len(s.Cameras), count}
 	for i := range count {
-		client, d := r.client(group, "camera", i)
-		client.Address = r.addresses.next(r.nat(client.Path[max(0, len(client.Path)-1):]))
+		client, d := r.client(group, "camera", in, i)
+		r.address(&client, lastLink)
 		camera := Camera{
 			Client:             client,
 			Layers:             layersOf(group.get("layers"), d),
@@ -101,18 +128,21 @@ func layersOf(n node, d dice) []units.Bitrate {
 
 func (r *resolver) viewers(group node) {
 	group.keys("name", "count", "path", "watch", "join", "leave", "rebind_every", "hop_every", "reports_per_second", "clock",
-		"client", "first_visit", "carrier")
-	s := r.Scenario
+		"client", "first_visit", "carrier", "in", "paths", "deadline")
+	s, in := r.Scenario, r.home(group)
 	favour := r.popularity(group.need("watch", "{cameras: cam}"))
 	for i := range r.members(group) {
-		client, d := r.client(group, "viewer", i)
-		nat := r.nat(client.Path[:min(1, len(client.Path))])
-		client.Address = r.addresses.next(nat)
+		client, d := r.client(group, "viewer", in, i)
+		r.address(&client, firstLink)
+		nat := r.nat(firstLink(client.Path))
 		v := Viewer{Client: client, Leave: s.Duration, ReportsPerSecond: group.get("reports_per_second").integer(1, 1000, UsualReportsPerSecond)}
 		v.Program, v.FirstVisit = choice(group.get("client"), Go, Go, Chromium, Firefox), group.get("first_visit").boolean(false)
 		group.get("first_visit").require(!v.FirstVisit || v.InBrowser(), "is for a browser; add client: chromium")
 		if choice(group.get("carrier"), UDP, UDP, WebSocket) == WebSocket {
 			v.Carrier = WebSocket
+		}
+		if limit := group.get("deadline").duration(deadline, liveDeadline); limit > liveDeadline {
+			v.Deadline = limit
 		}
 		if leave := group.get("leave"); leave.present() {
 			leave.need("at", "5m")

@@ -20,7 +20,8 @@ const (
 	Stall        Action = "stall"         // frozen for the first Each of every Every
 	SlowFeedback Action = "slow_feedback" // viewers' reports wait for Lag
 	Drain        Action = "drain"         // a planned shutdown, and a restart after For, if set
-	ControlDown  Action = "control_down"  // the bus between relays is gone
+	ControlDown  Action = "control_down"  // the bus is gone, for all relays or for those chosen
+	Split        Action = "split"         // nothing passes between Zone and the rest: of the cluster's, or with From All, of anyone's
 )
 
 // Peers is whom an isolated relay is cut off from.
@@ -53,6 +54,7 @@ const (
 	Busiest  Rule = "busiest" // the one with the most viewers
 	Random   Rule = "random"
 	OfCamera Rule = "camera" // the one to which Scenario.Cameras[Target.Index] publishes
+	InZone   Rule = "zone"   // all of Fault.Zone
 )
 
 // Target says which relays a fault hits. That depends on the state of the
@@ -68,8 +70,9 @@ type Target struct {
 type Fault struct {
 	At        time.Duration `json:"at"`
 	Do        Action        `json:"do"`
-	Relay     Target        `json:"relay,omitzero"` // zero for ControlDown
-	For       time.Duration `json:"for,omitempty"`  // zero: to the end of the run
+	Relay     Target        `json:"relay,omitzero"` // zero for Split, and for a ControlDown of all
+	Zone      Place         `json:"zone,omitempty"`
+	For       time.Duration `json:"for,omitempty"` // zero: to the end of the run
 	From      Peers         `json:"from,omitempty"`
 	Direction Direction     `json:"direction,omitempty"`
 	Each      time.Duration `json:"each,omitempty"`
@@ -80,6 +83,7 @@ type Fault struct {
 // RelayState is what choosing a fault's victims needs to know of a relay.
 type RelayState struct {
 	Live    bool
+	Zone    Place
 	Viewers int
 	Source  bool // the target's camera publishes to it
 }
@@ -87,6 +91,15 @@ type RelayState struct {
 // Victims returns the distinct live relays that the fault hits. When its rule
 // names fewer than its count, the rest are drawn at random.
 func (f *Fault) Victims(relays []RelayState) []int {
+	if f.Relay.Rule == InZone {
+		var all []int
+		for i, r := range relays {
+			if r.Live && r.Zone.Within(f.Zone) {
+				all = append(all, i)
+			}
+		}
+		return all
+	}
 	rank := func(i int) int {
 		switch t := f.Relay; {
 		case t.Rule == Busiest:
@@ -114,13 +127,19 @@ func (f *Fault) Cuts(peers Peers, direction Direction) bool {
 func (r *resolver) fault(n node) Fault {
 	f := Fault{
 		At:  n.need("at", "60s").duration(span, 0),
-		Do:  choice(n.need("do", "kill"), "", Kill, Pause, Isolate, Stall, SlowFeedback, Drain, ControlDown),
+		Do:  choice(n.need("do", "kill"), "", Kill, Pause, Isolate, Stall, SlowFeedback, Drain, ControlDown, Split),
 		For: n.get("for").duration(period, 0),
 	}
-	keys := []string{"at", "do", "for", "relay", "count"}
+	keys := []string{"at", "do", "for", "relay", "count", "zone"}
 	switch f.Do {
 	case ControlDown:
-		n.keys(keys[:3]...)
+		if !slices.ContainsFunc(keys[3:], func(key string) bool { return n.get(key).present() }) {
+			n.keys(keys...)
+			return f
+		}
+	case Split:
+		n.keys("at", "do", "for", "zone", "from")
+		f.Zone, f.From = r.place(n.need("zone", "eu")), choice(n.get("from"), All, All, Cluster)
 		return f
 	case Isolate:
 		keys = append(keys, "from", "direction")
@@ -135,6 +154,13 @@ func (r *resolver) fault(n node) Fault {
 		f.Lag = n.need("lag", "300ms").duration(period, 0)
 	}
 	n.keys(keys...)
+	if zone := n.get("zone"); zone.present() {
+		zone.require(!n.get("relay").present() && !n.get("count").present(), "hits all of its relays; leave out relay and count")
+		f.Zone, f.Relay = r.place(zone), Target{Rule: InZone}
+		zone.require(slices.ContainsFunc(r.Scenario.Zones, func(z Zone) bool { return z.Name.Within(f.Zone) && z.Relays > 0 && z.From <= f.At }),
+			"%s has no relays at %v", f.Zone, f.At)
+		return f
+	}
 	f.Relay = r.target(n.need("relay", "busiest"))
 	f.Relay.Count = n.get("count").integer(1, r.Scenario.Relays, 1)
 	f.Relay.Seed = r.dice.of("fault").of(f.At.String()).of(string(f.Do)).seed

@@ -16,9 +16,11 @@ import (
 // laneKeys are what a link does in one direction.
 var laneKeys = []string{"capacity", "steps", "queue", "cross", "loss", "jitter", "jitter_reorders", "batch", "reorder", "duplicate"}
 
+const usualBackboneDelay = time.Millisecond
+
 func (r *resolver) backbone(n node) netem.Spec {
 	n.keys(slices.Concat(laneKeys, []string{"delay", "outages"})...)
-	spec := specOf(n, r.dice.of("backbone"), time.Millisecond)
+	spec := specOf(n, r.dice.of("backbone"), usualBackboneDelay)
 	spec.Reverse = spec.Lane // video crosses it both ways
 	return spec
 }
@@ -186,6 +188,7 @@ func (r *resolver) path(n node, client dice) []int {
 				path = append(path, index)
 				continue
 			}
+			r.keepForEdge(name)
 			r.shared[name.text], d = len(s.Links), r.dice.of("shared")
 		}
 		path = append(path, len(s.Links))

@@ -69,7 +69,7 @@ type resolver struct {
 
 func (r *resolver) resolve(root node) {
 	root.keys("name", "seed", "duration", "relays", "relay_capacity", "backbone", "links", "cameras", "viewers", "faults",
-		"sites", "relay_clock_error")
+		"sites", "relay_clock_error", "zones", "distances")
 	s := r.Scenario
 	s.Name = root.get("name").word(strings.TrimSuffix(filepath.Base(root.doc.file), filepath.Ext(root.doc.file)))
 	seed, err := strconv.ParseUint(root.get("seed").word("1"), 10, 64)
@@ -77,13 +77,17 @@ func (r *resolver) resolve(root node) {
 	s.Seed = *cmp.Or(r.Seed, &seed)
 	r.dice = dice{s.Seed}
 	s.Duration = root.need("duration", "5m").duration(period, 0)
-	s.Relays = root.get("relays").integer(1, 1000, 1)
+	s.Relays = root.get("relays").integer(1, maxRelays, 1)
 	s.RelayCapacity = root.get("relay_capacity").integer(1, maxClients, 600)
 	s.Backbone = r.backbone(root.get("backbone"))
 
 	r.links = root.get("links")
 	for _, link := range r.links.fields() {
 		r.link(link, r.dice) // so that a mistake shows even in a link that no path names
+	}
+	r.zones(root)
+	for _, distance := range root.get("distances").items() {
+		s.Distances = append(s.Distances, r.distance(distance))
 	}
 	for _, group := range named(root.need("cameras", "[{name: cam, count: 1}]")) {
 		r.cameras(group)
@@ -126,13 +130,18 @@ func (r *resolver) keepOnly() error {
 	s.Viewers = slices.DeleteFunc(s.Viewers, func(v Viewer) bool {
 		return !slices.ContainsFunc(r.Only, func(pattern string) bool { return matches(pattern, v.Group) })
 	})
+	used := map[int]bool{}
+	for _, c := range s.Clients() {
+		for _, i := range slices.Concat(c.Paths()...) {
+			used[i] = true
+		}
+	}
 	for i, link := range s.Links {
 		complain := r.lacking[link.Trace]
 		if complain == nil {
 			continue
 		}
-		if slices.ContainsFunc(s.Viewers, func(v Viewer) bool { return slices.Contains(v.Path, i) }) ||
-			slices.ContainsFunc(s.Cameras, func(c Camera) bool { return slices.Contains(c.Path, i) }) {
+		if used[i] || slices.ContainsFunc(s.Zones, func(z Zone) bool { return z.Behind != nil && *z.Behind == i }) {
 			complain()
 		}
 		s.Links[i].Trace = ""

@@ -26,11 +26,13 @@ type Scenario struct {
 	// RelayCapacity is the most viewers that one relay may carry.
 	RelayCapacity int `json:"relay_capacity"`
 	// Backbone describes the link between any two relays.
-	Backbone netem.Spec `json:"backbone"`
-	Links    []Link     `json:"links"`
-	Cameras  []Camera   `json:"cameras"`
-	Viewers  []Viewer   `json:"viewers"`
-	Sites    []Site     `json:"sites,omitempty"`
+	Backbone  netem.Spec `json:"backbone"`
+	Links     []Link     `json:"links"`
+	Cameras   []Camera   `json:"cameras"`
+	Viewers   []Viewer   `json:"viewers"`
+	Zones     []Zone     `json:"zones,omitempty"`
+	Distances []Distance `json:"distances,omitempty"`
+	Sites     []Site     `json:"sites,omitempty"`
 	// RelayClocks is how far each relay's wall clock is out, beyond what NTP leaves. It may be empty.
 	RelayClocks []time.Duration `json:"relay_clocks,omitempty"`
 	Faults      []Fault         `json:"faults,omitempty"` // in order of time
@@ -51,10 +53,39 @@ type Client struct {
 	Group string `json:"group"`
 	// Path holds indexes into Scenario.Links, in the order that video crosses them.
 	Path []int `json:"path"`
+	// OtherPaths lie side by side with Path.
+	OtherPaths []OtherPath `json:"other_paths,omitempty"`
+	In         Place       `json:"in,omitempty"`
 	// Address is where relays see it at first.
 	Address netip.AddrPort `json:"address"`
 	Clock   Clock          `json:"clock,omitzero"`
 	Seed    uint64         `json:"seed"` // for whatever it does at random
+}
+
+// OtherPath is a further path of a client's, such as a second modem.
+type OtherPath struct {
+	Path    []int          `json:"path"`
+	Address netip.AddrPort `json:"address"`
+}
+
+// Paths returns all of the client's paths, Path first.
+func (c *Client) Paths() [][]int {
+	paths := [][]int{c.Path}
+	for _, other := range c.OtherPaths {
+		paths = append(paths, other.Path)
+	}
+	return paths
+}
+
+// Clients returns the cameras, and then the viewers.
+func (s *Scenario) Clients() (clients []*Client) {
+	for i := range s.Cameras {
+		clients = append(clients, &s.Cameras[i].Client)
+	}
+	for i := range s.Viewers {
+		clients = append(clients, &s.Viewers[i].Client)
+	}
+	return clients
 }
 
 // Camera is one camera. It runs from the start to the end.
@@ -118,7 +149,12 @@ type Viewer struct {
 	// FirstVisit is a browser that has nothing of the page in its cache.
 	FirstVisit bool    `json:"first_visit,omitempty"`
 	Carrier    Carrier `json:"carrier,omitempty"` // empty for UDP
+	// Deadline is the greatest age of a delayed picture's frames. It is zero for a live one.
+	Deadline time.Duration `json:"deadline,omitempty"`
 }
+
+// A deadline is from that of a live picture to LongestDeadline.
+const liveDeadline, LongestDeadline = 400 * time.Millisecond, 30 * time.Second
 
 // UsualReportsPerSecond is how often a viewer reports, unless its scenario says otherwise.
 const UsualReportsPerSecond = 20

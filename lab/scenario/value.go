@@ -35,6 +35,7 @@ var (
 	span       = quantity{"a time such as 40ms, 30s or 5m", timeUnits, 0, month, "from 0s to 720h"}
 	period     = quantity{span.example, timeUnits, 1e6, month, "from 1ms to 720h"}
 	offset     = quantity{span.example, timeUnits, -month, month, "from -720h to 720h"}
+	deadline   = quantity{span.example, timeUnits, float64(liveDeadline), float64(LongestDeadline), "from 400ms to 30s"}
 	share      = quantity{"a share such as 0.5%", map[string]float64{"%": 0.01}, 0, 1, "from 0% to 100%"}
 	drift      = number(-1e5, 1e5)
 	frameRate  = number(1, 240)

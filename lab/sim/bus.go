@@ -92,14 +92,14 @@ func (c busClient) Publish(subject string, message []byte) {
 	message = bytes.Clone(message)
 	c.tell(func() {
 		for _, to := range c.bus.subscribers[subject] {
-			if to != c.relay && c.bus.outages == 0 && to.side == c.relay.side && to.busSide == c.relay.busSide {
-				c.bus.deliver(to, subject, message)
+			if to != c.relay && c.bus.outages+c.relay.busOutages+to.busOutages == 0 && to.side == c.relay.side && to.busSide == c.relay.busSide {
+				c.bus.deliver(c.relay, to, subject, message)
 			}
 		}
 	})
 }
 
-func (b *bus) deliver(to *relay, subject string, message []byte) {
+func (b *bus) deliver(from, to *relay, subject string, message []byte) {
 	p := b.stock().packet(nil, nil)
 	p.size = busOverhead + units.Bytes(len(subject)+len(message))
 	p.effect = func(netip.AddrPort) {
@@ -108,5 +108,5 @@ func (b *bus) deliver(to *relay, subject string, message []byte) {
 			to.touch()
 		}
 	}
-	b.transmit(p, to.host)
+	from.busServer.transmit(p, to.host)
 }

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
@@ -19,7 +18,7 @@ import (
 func startCamera(h *host, spec *scenario.Camera) {
 	encoder, random := synthetic.New(spec), rand.New(rand.NewPCG(spec.Seed, 0))
 	machine := publisher.New(publisher.Config{
-		Camera: spec.Name, Codec: media.VP8, Layers: len(spec.Layers), Rates: spec.Declared(), Relays: slices.Clone(h.sim.addresses),
+		Camera: spec.Name, Codec: media.VP8, Layers: len(spec.Layers), Rates: spec.Declared(), Relays: h.sim.nearest(&spec.Client, camerasStart),
 		RequestKeyframe: encoder.RequestKeyframe, Rand: random,
 	}, h)
 	h.machine = machine
@@ -44,7 +43,7 @@ func startViewer(h *host, spec *scenario.Viewer) {
 	m := h.sim
 	cameraOf := func(w scenario.Watch) string { return m.scenario.Cameras[w.Camera].Name }
 	machine := viewer.New(viewer.Config{
-		Camera: cameraOf(spec.Watches[0]), Relays: slices.Clone(m.addresses), ReportsPerSecond: spec.ReportsPerSecond,
+		Camera: cameraOf(spec.Watches[0]), Relays: m.nearest(&spec.Client, spec.Watches[0].At), ReportsPerSecond: spec.ReportsPerSecond,
 		Rand: rand.New(rand.NewPCG(spec.Seed, 0)),
 		Deliver: func(_ units.Instant, frame media.Frame, from viewer.Source) bool {
 			m.sink.Deliver(record.Delivery{

@@ -53,6 +53,10 @@ func (h *host) Dial(address session.Address, request session.Request) session.ID
 	near.flow = uint32(h.index)<<16 ^ uint32(len(h.kind))<<12 ^ uint32(near.id)
 	near.far = &end{host: r.host, peer: h, far: near, flow: near.flow, camera: near.camera, request: request}
 	near.await()
+	if !h.sim.scenario.CanDial(h.place, r.place) {
+		near.stepped = h.Now() // the edge's firewall drops every SYN
+		return near.id
+	}
 	if near.onWebSocket = h.kind == scenario.Viewers && h.sim.scenario.Viewers[h.index].OverTCP(); near.onWebSocket {
 		near.connect(upgrade)
 	} else {

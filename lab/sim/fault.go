@@ -40,7 +40,7 @@ func (m *sim) keepAppointments() {
 func (m *sim) note(f *scenario.Fault, relay int, over bool) {
 	m.sink.Fault(record.Fault{
 		At: m.world.Now(), Relay: relay, Do: record.Action(f.Do), Over: over,
-		From: record.Side(f.From), Direction: record.Direction(f.Direction),
+		From: record.Side(f.From), Direction: record.Direction(f.Direction), Zone: f.Zone,
 	})
 }
 
@@ -56,7 +56,11 @@ func (m *sim) inflict(f *scenario.Fault, relay int, d time.Duration, undo func()
 }
 
 func (m *sim) strike(f *scenario.Fault) {
-	if f.Do == scenario.ControlDown {
+	if f.Do == scenario.Split {
+		m.splitOff(f)
+		return
+	}
+	if f.Do == scenario.ControlDown && f.Relay.Rule == "" {
 		m.bus.outages++
 		m.inflict(f, record.NoRelay, f.For, func() { m.bus.After(busReconnect, func() { m.bus.outages-- }) })
 		return
@@ -65,7 +69,7 @@ func (m *sim) strike(f *scenario.Fault) {
 	for i, r := range m.relays {
 		if r.process != nil && !r.draining {
 			states[i] = scenario.RelayState{
-				Live: true, Viewers: r.process.Load().Viewers,
+				Live: true, Zone: r.place, Viewers: r.process.Load().Viewers,
 				Source: f.Relay.Rule == scenario.OfCamera && r.process.Publishes(m.scenario.Cameras[f.Relay.Index].Name),
 			}
 		}
@@ -87,6 +91,9 @@ func (r *relay) suffer(f *scenario.Fault) {
 		if f.For > 0 {
 			m.at(f.At+f.For, func() { r.restartDrained(f) })
 		}
+	case scenario.ControlDown:
+		r.busOutages++
+		m.inflict(f, r.index, f.For, func() { m.at(m.world.Now()+busReconnect, func() { r.busOutages-- }) })
 	case scenario.Pause:
 		r.pause(f, f.For)
 	case scenario.Stall:

@@ -30,6 +30,7 @@ type host struct {
 	index   int            // among its kind
 	clock   scenario.Clock
 	address netip.AddrPort
+	place   scenario.Place
 
 	machine session.Machine // nil while no process runs
 	timer   *vtime.Timer
@@ -38,7 +39,8 @@ type host struct {
 
 	bestTrip time.Duration // see session.Lag
 
-	up, down route             // a client's way to any relay, and back
+	up, down route             // a client's way to the relays of its area, and back
+	far      []*farWay         // by relay, its ways to the others
 	backbone []route           // a relay's way to each other one
 	cuts     []*scenario.Fault // the isolations in force
 	side     int               // of a split of the cluster, which nothing between relays crosses
@@ -112,12 +114,12 @@ func (h *host) transmit(p *packet, to *host) {
 	switch {
 	case h.isCut(to.kind, scenario.Outbound), (h.confined && !h.audible || to.confined) && h.side != to.side:
 		h.stock().release(p)
-	case p.kernel && (h.onlyUDP || to.onlyUDP):
+	case p.kernel && (h.onlyUDP || to.onlyUDP), h.isSplitFrom(to):
 		h.stock().release(p)
 	case h.kind != scenario.Cluster:
-		p.launch(h.Island, &h.up)
+		p.launch(h.Island, h.wayTo(to).up)
 	case to.kind != scenario.Cluster:
-		p.launch(h.Island, &to.down)
+		p.launch(h.Island, to.wayTo(h).down)
 	case h.side != to.side && h != h.sim.bus.host:
 		h.stock().release(p)
 	default:

@@ -30,14 +30,7 @@ type site struct {
 
 // lay builds every client's host and routes: the cameras, and then the viewers.
 func (m *sim) lay() []*host {
-	s := m.scenario
-	var clients []*scenario.Client
-	for i := range s.Cameras {
-		clients = append(clients, &s.Cameras[i].Client)
-	}
-	for i := range s.Viewers {
-		clients = append(clients, &s.Viewers[i].Client)
-	}
+	s, clients := m.scenario, m.scenario.Clients()
 	sites := m.sites(clients)
 	shared := map[int][2]*pipe{}
 	hosts := make([]*host, len(clients))
@@ -65,8 +58,9 @@ func (m *sim) lay() []*host {
 		if h.kind == scenario.Viewers {
 			forward, reverse = reverse, forward
 		}
-		h.address = client.Address
+		h.address, h.place = client.Address, client.In
 		h.up, h.down = m.route(at.home, forward, m.relays[0].Island), m.route(at.back, reverse, at.home)
+		m.layFarWays(h, at, forward, client.Seed)
 		if hosts[i] = h; at.hasViewers {
 			at.notice = min(at.notice, h.up.notice)
 			at.home.GivesNotice(at.notice)

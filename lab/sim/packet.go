@@ -18,6 +18,7 @@ type route struct {
 	island *vtime.Island
 	hops   []hop
 	notice time.Duration // the least time from entering its last queue to arriving
+	next   *route        // by which it goes on, if it does not end at a host
 }
 
 type hop struct {
@@ -31,6 +32,7 @@ type hop struct {
 type packet struct {
 	island   *vtime.Island // of its route; nil once it is past that
 	ahead    []hop
+	next     *route
 	from, to *host
 	size     units.Bytes    // with its IP header
 	flow     uint32         // stands for its addresses and ports
@@ -60,7 +62,7 @@ func (p *packet) stock() *stock { return &p.from.sim.stocks[p.island.Worker()] }
 
 // launch starts a packet on a route.
 func (p *packet) launch(from *vtime.Island, r *route) {
-	p.island, p.ahead = r.island, r.hops
+	p.island, p.ahead, p.next = r.island, r.hops, r.next
 	if from == r.island {
 		p.Handle()
 	} else {
@@ -130,11 +132,15 @@ func (p *packet) recordDrop(at time.Duration, why netem.Verdict) {
 func (p *packet) reach(at time.Duration) {
 	switch island := p.island; {
 	case len(p.ahead) == 0:
-		if !island.Feeds(p.to.Island) {
+		to := p.to.Island
+		if p.island = nil; p.next != nil {
+			to = p.next.island
+			p.island, p.ahead, p.next = to, p.next.hops, p.next.next
+		}
+		if !island.Feeds(to) {
 			at = max(at, island.Now()+shortestWindow)
 		}
-		p.island = nil
-		island.Post(p.to.Island, at, p)
+		island.Post(to, at, p)
 	case p.ahead[0].early:
 		p.enter(at)
 	default:

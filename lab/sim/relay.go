@@ -21,11 +21,13 @@ var wallZero = time.Unix(1_799_512_000, 0)
 // relay is a relay's host, and the process on it.
 type relay struct {
 	*host
-	busSide   int           // of a split of the bus alone
-	process   *relays.Relay // nil while it is dead
-	starts    uint64
-	draining  bool
-	wallError time.Duration // what NTP leaves
+	busSide    int           // of a split of the bus alone
+	busServer  *host         // from which its messages set out
+	busOutages int           // of its own
+	process    *relays.Relay // nil while it is dead
+	starts     uint64
+	draining   bool
+	wallError  time.Duration // what NTP leaves
 }
 
 func (m *sim) addRelay(i int) {
@@ -35,7 +37,7 @@ func (m *sim) addRelay(i int) {
 	r := &relay{host: m.newHost(m.world.Island(relayStage), scenario.Cluster, i, clock)}
 	r.wallError = m.scenario.RelayClock(i) + time.Duration((10*random.Float64()-5)*float64(time.Millisecond))
 	r.address = netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, byte(i >> 8), byte(i)}), 8189)
-	r.reader = r.Timer(r.read)
+	r.reader, r.place = r.Timer(r.read), m.scenario.ZoneOf(i).Name
 	address := session.Address(scenario.RelayURL(i))
 	m.relays, m.addresses, m.byAddress[address] = append(m.relays, r), append(m.addresses, address), r
 	r.After(-r.Now(), r.observe)
@@ -46,7 +48,7 @@ func (r *relay) start() {
 	m := r.sim
 	r.starts++
 	r.process = relays.New(r.now(), relays.Config{
-		Address: m.addresses[r.index], Peers: m.addresses, Capacity: m.scenario.RelayCapacity, Policy: m.Policy,
+		Address: m.addresses[r.index], Peers: m.peers(), Capacity: m.scenario.ZoneOf(r.index).RelayCapacity, Policy: m.Policy,
 		TCP: r.host, Sites: m.scenario.SiteList(netip.Addr.Unmap), Asymmetry: m.Asymmetry, Seal: token.Secret("sim").Mark,
 		Rand: rand.New(rand.NewPCG(m.scenario.Seed, r.starts<<32|uint64(r.index))),
 	}, r.host, busClient{m.bus, r})

@@ -68,14 +68,16 @@ type sim struct {
 	cameras   map[string]int
 	bus       *bus
 	agenda    []appointment
+	edges     map[scenario.Place]edge
+	splits    []*scenario.Fault // those in force
 }
 
 // Run plays a scenario and tells sink what happened. The same scenario gives
 // the same events from each source, in the same order. It fails only if ctx ends,
-// or the [Salt] is bad.
+// the [Salt] is bad, or the scenario is not Runnable.
 func Run(ctx context.Context, s *scenario.Scenario, sink record.Sink, o Options) error {
 	salt, err := Salt()
-	if err != nil {
+	if err = cmp.Or(err, s.Runnable()); err != nil {
 		return err
 	}
 	s = s.Redrawn(salt)
@@ -124,8 +126,14 @@ func (m *sim) populate() {
 		m.addRelay(i)
 	}
 	m.bus = newBus(m)
+	m.layEdges()
+	m.layTrunks()
 	for _, r := range m.relays {
-		r.start()
+		if from := s.ZoneOf(r.index).From; from > 0 {
+			m.at(from, r.start)
+		} else {
+			r.start()
+		}
 	}
 	hosts := m.lay()
 	for i := range s.Cameras {
