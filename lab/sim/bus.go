@@ -30,7 +30,7 @@ type bus struct {
 
 func newBus(m *sim) *bus {
 	b := &bus{m.newHost(m.world.Island(viewerStage), scenario.Cluster, len(m.relays), scenario.Clock{}), 0, map[string][]*relay{}}
-	if len(m.relays) == 1 {
+	if m.layEdges(); len(m.relays) == 1 {
 		return b
 	}
 	for _, from := range append(hostsOf(m.relays), b.host) {
@@ -38,6 +38,7 @@ func newBus(m *sim) *bus {
 			from.backbone = append(from.backbone, m.backbone(from.Island, to.Island, uint64(from.index<<16|to.index)))
 		}
 	}
+	m.layTrunks(b)
 	return b
 }
 

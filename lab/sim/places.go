@@ -97,10 +97,10 @@ func (h *host) wayTo(relay *host) farWay {
 
 // layTrunks puts what lies between areas in place of the backbone. Each zone gets a
 // server of the bus, whose messages cross the backbone and then the same legs.
-func (m *sim) layTrunks() {
+func (m *sim) layTrunks(b *bus) {
 	s := m.scenario
 	for _, from := range m.relays {
-		if from.busServer = m.bus.host; len(s.Zones) == 0 || s.Relays == 1 {
+		if from.busServer = b.host; len(s.Zones) == 0 {
 			continue
 		}
 		for _, to := range m.relays {
@@ -111,13 +111,14 @@ func (m *sim) layTrunks() {
 		if from.index > 0 && m.relays[from.index-1].place == from.place {
 			from.busServer = m.relays[from.index-1].busServer
 		} else {
-			from.busServer = m.busServerIn(from.place, s.Relays+1+from.index)
+			from.busServer = b.serverIn(from.place, s.Relays+1+from.index)
 		}
 	}
 }
 
-func (m *sim) busServerIn(zone scenario.Place, index int) *host {
-	server := m.newHost(m.bus.Island, scenario.Cluster, index, scenario.Clock{})
+func (b *bus) serverIn(zone scenario.Place, index int) *host {
+	m := b.sim
+	server := m.newHost(b.Island, scenario.Cluster, index, scenario.Clock{})
 	server.place = zone
 	for _, to := range m.relays {
 		seed := uint64(index<<16 | to.index)

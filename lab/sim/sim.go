@@ -126,8 +126,6 @@ func (m *sim) populate() {
 		m.addRelay(i)
 	}
 	m.bus = newBus(m)
-	m.layEdges()
-	m.layTrunks()
 	for _, r := range m.relays {
 		if from := s.ZoneOf(r.index).From; from > 0 {
 			m.at(from, r.start)
