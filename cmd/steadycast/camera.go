@@ -5,23 +5,29 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os"
 	"strings"
 	"time"
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/camera"
+	"github.com/steadycast/steadycast/internal/camera/tap"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 type cameraCommand struct {
-	Source string `arg:"" help:"An rtsp://, rtmp:// or srt:// URL, a device such as /dev/video0, a file to loop, or the word test."`
+	Source string `arg:"" optional:"" help:"An rtsp://, rtmp:// or srt:// URL, a device such as /dev/video0, a file to loop, or the word test. Give one with a password or a key as $$STEADYCAST_SOURCE instead."`
 	Name   string `required:"" help:"The name to publish it under."`
 	Access access `embed:""`
 
-	// Listen serves a camera that can only push; there is no measured gain. It is off because it opens a port to any
-	// caller, and most sources are dialled. Turn it on for a drone's RTMP or SRT. See journal/camera-agent.md.
-	Listen bool   `help:"Wait for the camera to push to SOURCE, as drones do."`
-	Codec  string `default:"vp8" enum:"vp8,h264" help:"vp8, which every browser plays, or h264."`
+	// Listen serves a camera that can only push; there is no measured gain. It is off because it opens a port,
+	// and most sources are dialled. Turn it on for a drone's RTMP or SRT. See journal/camera-agent.md.
+	Listen bool `help:"Wait for the camera to push to SOURCE, as drones do."`
+	// Open serves a camera that can send no key; there is no measured gain. It is off because whoever reaches the port is
+	// then shown as this camera. Turn it on where only the camera can. See journal/the-cameras-side-trusts-nobody.md.
+	Open              bool              `help:"Listen to other machines with no secret. Anybody who can reach the port can then be shown as this camera."`
+	SourceFingerprint []tap.Fingerprint `placeholder:"SHA256" help:"Take only this certificate from an rtsps://, rtmps:// or https:// source, whoever has signed it. A refusal prints the value."`
+	Codec             string            `default:"vp8" enum:"vp8,h264" help:"vp8, which every browser plays, or h264."`
 	// SourceDelay counts a delay that nothing in the stream reveals, so that late pictures are not called live. The
 	// gain is the figure given, and was not measured apart. It is off because only the operator can know that. Give it
 	// behind a radio link or a forwarder. See journal/source-age.md.
@@ -38,13 +44,23 @@ type cameraCommand struct {
 	SourceRecorded bool `help:"The source plays a recording as it is: do not count what its encoder held back when that was made."`
 }
 
+const sourceVariable = "STEADYCAST_SOURCE"
+
 func (c *cameraCommand) Run(ctx context.Context) error {
 	log, done := openLog("text", slog.LevelInfo)
 	defer done()
 	codec := map[string]client.Codec{"h264": client.H264, "vp8": client.VP8}[c.Codec]
+	name := cmp.Or(conceal(c.Source, camera.Source{Name: c.Source}.LogValue().String()), os.Getenv(sourceVariable))
+	if name == "" {
+		return badInput(errors.New("a camera needs a source, as its argument or in " + sourceVariable + " (see steadycast camera --help)"))
+	}
+	os.Unsetenv(sourceVariable) // ffmpeg has no need of it
 	source, err := camera.New(camera.Config{
-		Source: camera.Source{Name: c.Source, Listen: c.Listen, Delay: c.SourceDelay, Synchronised: c.SourceClock, Recorded: c.SourceRecorded},
-		Codec:  codec, Log: log,
+		Source: camera.Source{
+			Name: name, Listen: c.Listen, Open: c.Open, Pins: c.SourceFingerprint,
+			Delay: c.SourceDelay, Synchronised: c.SourceClock, Recorded: c.SourceRecorded,
+		},
+		Codec: codec, Log: log,
 	})
 	if err != nil {
 		return badInput(err)

@@ -77,6 +77,10 @@ func New(c Config) (*Camera, error) {
 	if _, err := c.Source.input(); err != nil {
 		return nil, err
 	}
+	if err := c.Source.guarded(); err != nil {
+		return nil, err
+	}
+	c.Source.refused = logRefusals(c.Log)
 	if c.Source.pushed() {
 		return &Camera{Config: c, patience: pushedPatience}, nil
 	}

@@ -85,7 +85,7 @@ func TestTLSHidesNoDelay(t *testing.T) {
 		const radio = time.Second
 		address := freeAddress()
 		serveRTSP(t, address, &ipCamera{password: "secret", rtpLag: radio})
-		source := Source{Name: "rtsps://admin:secret@" + behindTLS(t, address) + "/main"}
+		source := Source{Name: "rtsps://admin:secret@" + behindTLS(t, address) + "/main", Pins: testPin()}
 		inspect(t, source, &drone{time.Now(), radio}, "-f rtsp -rtsp_transport tcp rtsp://"+address+"/main").awaitDarkness("low-latency mode")
 	})
 	t.Run("nor RTMP's link", func(t *testing.T) {
@@ -93,7 +93,7 @@ func TestTLSHidesNoDelay(t *testing.T) {
 		var link longLink
 		link.set(100 * time.Millisecond)
 		address := freeAddress()
-		i := inspect(t, Source{Name: "rtmps://" + link.tcp(t, behindTLS(t, address)) + "/live/drone"}, newDrone(), "-listen 1 -f flv rtmp://"+address+"/live/drone")
+		i := inspect(t, Source{Name: "rtmps://" + link.tcp(t, behindTLS(t, address)) + "/live/drone", Pins: testPin()}, newDrone(), "-listen 1 -f flv rtmp://"+address+"/live/drone")
 		defer i.judge()
 		i.awaitPicture()
 	})

@@ -49,7 +49,7 @@ func TestAWebSourceIsReadAndTimed(t *testing.T) {
 	} {
 		t.Run(regexp.MustCompile(`\W+`).ReplaceAllString(url, " "), func(t *testing.T) {
 			t.Parallel()
-			d, err := Source{Name: hosts.Replace(url)}.open(t.Context())
+			d, err := Source{Name: hosts.Replace(url), Pins: testPin()}.open(t.Context())
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -13,7 +13,7 @@ func TestAnSRTCallerIsAnsweredFromTheAddressThatItCalled(t *testing.T) {
 	free := testkit.Must(net.ListenPacket("udp", ":0"))
 	_, port, _ := net.SplitHostPort(free.LocalAddr().String())
 	free.Close()
-	tap := testkit.Must(Open(t.Context(), url.URL{Scheme: "srt", Host: "0.0.0.0:" + port}, true))
+	tap := testkit.Must(Open(t.Context(), url.URL{Scheme: "srt", Host: "0.0.0.0:" + port}, true, Access{}))
 	ffmpeg := testkit.Must(net.ListenPacket("udp", tap.Inner.Host))
 	defer ffmpeg.Close()
 	go tap.Carry(t.Context())

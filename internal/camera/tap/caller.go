@@ -1,27 +1,33 @@
 package tap
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"net"
 	"net/url"
+	"time"
 )
 
-// MaxSilent bounds the connections that have yet to speak. The oldest makes way.
+// MaxSilent bounds the connections that have yet to be let in. The oldest makes way.
 const MaxSilent = 64
 
-// caller is a connection that has spoken. ffmpeg takes only one caller, and may
-// wait for ever on a silent one, so it is started only when there is one of these.
+// caller is a connection that has spoken, and given the key if there is one. ffmpeg takes only one
+// caller, and may wait for ever on a silent one, so it is started only when there is one of these.
 type caller struct {
 	net.Conn
-	said []byte
-	// inner is where ffmpeg is to listen. It is on the address that was called,
-	// since an RTSP server names its own as the place for video over UDP.
+	rest      io.Reader     // what it says after it is let in
+	said      bytes.Buffer  // before it was let in
+	roundTrip time.Duration // if that showed it
+	// introduce brings ffmpeg to where the caller has got to.
+	introduce func(ffmpeg net.Conn) error
+	// inner is where ffmpeg is to listen. If RTSP may bring video over UDP, it is on the
+	// address that was called, since a server names its own as the place for that.
 	inner url.URL
 }
 
-// awaitCaller listens at u until somebody speaks, and hangs up on everyone else.
-func awaitCaller(ctx context.Context, u url.URL) (*caller, error) {
+// awaitCaller listens at u until somebody is let in, and hangs up on everyone else.
+func awaitCaller(ctx context.Context, u url.URL, access Access) (*caller, error) {
 	listener, err := net.Listen("tcp", address(u))
 	if err != nil {
 		return nil, err
@@ -30,13 +36,17 @@ func awaitCaller(ctx context.Context, u url.URL) (*caller, error) {
 	waiting, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	spoke := make(chan *caller)
-	go func() { stop(accept(waiting, listener, spoke)) }()
+	admit := func(c *caller) error { return c.admit(u.Scheme, access) }
+	go func() { stop(accept(waiting, listener, admit, spoke)) }()
 
 	select {
 	case <-waiting.Done():
 		return nil, context.Cause(waiting)
 	case c := <-spoke:
-		host, _, _ := net.SplitHostPort(c.LocalAddr().String())
+		host := "127.0.0.1"
+		if u.Scheme == "rtsp" && !access.OnlyTCP {
+			host, _, _ = net.SplitHostPort(c.LocalAddr().String())
+		}
 		free, err := net.Listen("tcp", net.JoinHostPort(host, "0"))
 		if err != nil {
 			c.Close()
@@ -48,7 +58,7 @@ func awaitCaller(ctx context.Context, u url.URL) (*caller, error) {
 }
 
 // accept hears out each connection, until the listener is closed.
-func accept(waiting context.Context, listener net.Listener, spoke chan<- *caller) error {
+func accept(waiting context.Context, listener net.Listener, admit func(*caller) error, spoke chan<- *caller) error {
 	var hangUps [MaxSilent]context.CancelFunc
 	for n := 0; ; n = (n + 1) % MaxSilent {
 		conn, err := listener.Accept()
@@ -60,15 +70,15 @@ func accept(waiting context.Context, listener net.Listener, spoke chan<- *caller
 		}
 		var patience context.Context
 		patience, hangUps[n] = context.WithCancel(waiting)
-		go hearOut(patience, conn, spoke)
+		go hearOut(patience, conn, admit, spoke)
 	}
 }
 
-// hearOut passes conn on if it speaks while patience lasts, and otherwise closes it.
-func hearOut(patience context.Context, conn net.Conn, spoke chan<- *caller) {
+// hearOut passes conn on if it is let in while patience lasts, and otherwise closes it.
+func hearOut(patience context.Context, conn net.Conn, admit func(*caller) error, spoke chan<- *caller) {
 	keep := context.AfterFunc(patience, func() { conn.Close() })
-	c := &caller{Conn: conn, said: make([]byte, 1)}
-	if _, err := io.ReadFull(conn, c.said); err == nil && keep() {
+	c := &caller{Conn: conn, rest: conn, introduce: func(net.Conn) error { return nil }}
+	if admit(c) == nil && keep() {
 		select {
 		case spoke <- c:
 			return
@@ -78,12 +88,36 @@ func hearOut(patience context.Context, conn net.Conn, spoke chan<- *caller) {
 	conn.Close()
 }
 
-// Read gives back first what was read to find that the caller had spoken.
-func (c *caller) Read(b []byte) (int, error) {
-	if len(c.said) == 0 {
-		return c.Conn.Read(b)
+func (c *caller) admit(scheme string, access Access) error {
+	switch scheme {
+	case "rtmp":
+		return c.admitRTMP(access)
+	case "rtsp":
+		return c.admitRTSP(access)
 	}
-	n := copy(b, c.said)
-	c.said = c.said[n:]
-	return n, nil
+	_, err := io.CopyN(&c.said, c.Conn, 1)
+	return err
+}
+
+func (c *caller) timed(roundTrip time.Duration) { c.roundTrip = roundTrip }
+
+// hearing returns the connection of one who is yet to be let in. What they say is bounded, and kept.
+func (c *caller) hearing() net.Conn {
+	const most = 64 << 10
+	return readFrom{c.Conn, io.TeeReader(io.LimitReader(c.Conn, most), &c.said)}
+}
+
+type readFrom struct {
+	net.Conn
+	reader io.Reader
+}
+
+func (r readFrom) Read(b []byte) (int, error) { return r.reader.Read(b) }
+
+// Read gives back first what was read before the caller was let in.
+func (c *caller) Read(b []byte) (int, error) {
+	if c.said.Len() == 0 {
+		return c.rest.Read(b)
+	}
+	return c.said.Read(b)
 }

@@ -5,16 +5,19 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"crypto/subtle"
 	"encoding/base64"
 	"errors"
 	"io"
 	"net"
 	"net/http"
 	"net/url"
+	"os"
 	"strings"
 	"time"
 )
+
+// Door is the host that stands for an http:// or https:// source in ffmpeg's arguments.
+const Door = "source.invalid:80"
 
 const (
 	// mostCalls bounds the connections that ffmpeg has at once. A playlist takes three for each rendition.
@@ -29,28 +32,40 @@ const (
 // The server is asked what ffmpeg would have asked it directly.
 type web struct {
 	*Tap
-	calls  chan struct{} // one for each that has been let in
-	key    string        // that ffmpeg gives, and others on this machine cannot
-	server string        // the last to answer, whose round trip stands. It is under the tap's lock
+	calls     chan struct{} // one for each that has been let in
+	key       string        // that ffmpeg gives, and others on this machine cannot
+	authority *authority
+	server    string // the last to answer, whose round trip stands. It is under the tap's lock
 }
 
-// OpenProxy returns a tap whose Inner is for ffmpeg's http_proxy. The caller must go on to Carry.
-func OpenProxy() (*Tap, error) {
+// OpenProxy returns a tap whose Inner is for ffmpeg's http_proxy. ffmpeg is to ask it for any path
+// at Door, and is redirected to the source at u. The caller must go on to Carry.
+func OpenProxy(u url.URL, access Access) (*Tap, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return nil, err
 	}
-	t := &Tap{Inner: url.URL{Scheme: "http", Host: listener.Addr().String()}, Called: make(chan struct{})}
-	w := &web{Tap: t, calls: make(chan struct{}, mostCalls)}
+	authority, err := newAuthority()
+	if err != nil {
+		listener.Close()
+		return nil, err
+	}
+	trusted, err := authority.save()
+	if err != nil && Secure(u.Scheme) { // plain HTTP needs no place to write
+		listener.Close()
+		return nil, err
+	}
+	t := &Tap{Inner: url.URL{Scheme: "http", Host: listener.Addr().String()}, Trusted: trusted, Called: make(chan struct{}), outer: u, access: access}
+	w := &web{Tap: t, calls: make(chan struct{}, mostCalls), authority: authority}
 	if next := anyProxy(); next != nil && next.User != nil { // ffmpeg answers only one challenge, so that must be this proxy's
 		t.Inner.User = next.User
 	} else {
 		t.Inner.User = url.UserPassword("ffmpeg", rand.Text())
-		w.key = "Basic " + base64.StdEncoding.EncodeToString([]byte(t.Inner.User.String()))
+		w.key = basic(t.Inner.User)
 	}
 	close(t.Called)
 	t.carry = func(life context.Context) {
-		context.AfterFunc(life, func() { listener.Close() })
+		context.AfterFunc(life, func() { os.Remove(trusted); listener.Close() })
 		var waiting []func() // each ends a call, unless it has been let in
 		for ffmpeg, err := listener.Accept(); err == nil; ffmpeg, err = listener.Accept() {
 			turn, end := context.WithCancel(life)
@@ -77,8 +92,16 @@ func (w *web) serve(life, turn context.Context, ffmpeg net.Conn) {
 	if err != nil {
 		return
 	}
-	if w.key != "" && subtle.ConstantTimeCompare([]byte(r.key), []byte(w.key)) == 0 {
+	if (w.key != "" || r.host == Door) && !same(r.key, basic(w.Inner.User)) {
 		io.WriteString(ffmpeg, "HTTP/1.1 407 Proxy Authentication Required\r\nProxy-Authenticate: Basic realm=\"tap\"\r\nConnection: close\r\n\r\n")
+		return
+	}
+	if r.host == Door {
+		io.WriteString(ffmpeg, "HTTP/1.1 302 Found\r\nLocation: "+w.outer.Scheme+"://"+w.access.User+w.outer.Host+w.access.Rest+"\r\nConnection: close\r\n\r\n")
+		return
+	}
+	if Secure(w.outer.Scheme) && !r.tunnel {
+		w.note(func(h *Heard) { h.Failed = ErrDowngrade })
 		return
 	}
 	select {
@@ -99,29 +122,25 @@ func (w *web) serve(life, turn context.Context, ffmpeg net.Conn) {
 	}
 	context.AfterFunc(call, func() { source.Close() })
 
-	first := w.passOn(r, next)
-	if r.tunnel && next == nil { // TLS starts with ffmpeg's hello
-		io.WriteString(ffmpeg, "HTTP/1.1 200 OK\r\n\r\n")
-		if _, err := said.Peek(1); err != nil {
-			return
-		}
-		first = ""
+	timed := &firstTurn{Conn: source, took: func(answering time.Duration) { w.answered(life, server, connecting, answering) }}
+	if r.tunnel {
+		w.tunnel(call, ffmpeg, timed, r, next)
+		return
 	}
-	asked := time.Now()
 	go func() {
 		defer hangUp()
-		for _, err := io.WriteString(source, first); err == nil && !r.tunnel; _, err = io.WriteString(source, w.passOn(r, next)) {
-			if r, err = readRequest(said); err != nil {
+		for _, err := io.WriteString(timed, w.passOn(r, next)); err == nil; _, err = io.WriteString(timed, w.passOn(r, next)) {
+			if r, err = readRequest(said); err != nil || r.host == Door { // it asks again on a new connection
 				return
 			}
 		}
-		io.Copy(source, said)
 	}()
-	answer := bufio.NewReader(source)
-	if _, err := answer.Peek(1); err == nil {
-		w.answered(life, server, connecting, time.Since(asked))
-		io.Copy(ffmpeg, answer)
-	}
+	io.Copy(ffmpeg, timed)
+}
+
+func basic(user *url.Userinfo) string {
+	password, _ := user.Password()
+	return "Basic " + base64.StdEncoding.EncodeToString([]byte(user.Username()+":"+password))
 }
 
 // answered takes how long a server took to connect, and to answer. The first ends at the nearest

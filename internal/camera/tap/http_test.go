@@ -68,7 +68,7 @@ func timed(t *testing.T, later func(net.Conn)) time.Duration {
 			serve(c)
 		}
 	}()
-	tap := testkit.Must(OpenProxy())
+	tap := testkit.Must(OpenProxy(url.URL{}, Access{}))
 	go tap.Carry(t.Context())
 	if got := ask(t, tap, tap.Inner.User, "http://"+server.Addr().String()+"/video"); !strings.Contains(got, "200") {
 		t.Fatalf("the answer is %q", got)
@@ -118,7 +118,7 @@ func TestAStrangerCanNeitherUseTheTapNorFillIt(t *testing.T) {
 		}
 	}))
 	defer server.Close()
-	tap := testkit.Must(OpenProxy())
+	tap := testkit.Must(OpenProxy(url.URL{}, Access{}))
 	go tap.Carry(t.Context())
 	if got := ask(t, tap, url.UserPassword("a", "guess"), server.URL); !strings.Contains(got, "407") || tap.Heard() != (Heard{}) {
 		t.Errorf("a stranger was told %q, and the tap has heard %+v", got, tap.Heard())
@@ -150,7 +150,7 @@ func TestTheOperatorsProxyIsChosenAsFFmpegWould(t *testing.T) {
 func TestNoNumberOfIdleCallsKeepsFFmpegWaiting(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 	defer server.Close()
-	tap := testkit.Must(OpenProxy())
+	tap := testkit.Must(OpenProxy(url.URL{}, Access{}))
 	go tap.Carry(t.Context())
 	for range 2 * mostCalls {
 		defer testkit.Must(net.Dial("tcp", tap.Inner.Host)).Close()

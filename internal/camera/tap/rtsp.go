@@ -27,12 +27,13 @@ import (
 // origin is the first packet's timestamp, and the source's own can be had back.
 type rtsp struct {
 	*Tap
-	asked   atomic.Pointer[time.Time] // when ffmpeg spoke, until the source does
-	video   atomic.Pointer[channels]
-	started atomic.Bool
-	streams int         // that have been set up over UDP
-	peer    netip.Addr  // the source's end of the connection
-	direct  atomic.Bool // its datagrams come from there too
+	asked     atomic.Pointer[time.Time] // when ffmpeg spoke, until the source does
+	video     atomic.Pointer[channels]
+	started   atomic.Bool
+	declining atomic.Bool // ffmpeg's next answer is to a SETUP that is refused
+	streams   int         // that have been set up over UDP
+	peer      netip.Addr  // the source's end of the connection
+	direct    atomic.Bool // its datagrams come from there too
 }
 
 // passOut copies what ffmpeg says.
@@ -44,7 +45,7 @@ func (r *rtsp) passOut(life context.Context, source io.Writer, ffmpeg io.Reader)
 		}
 		said := buffer[:n]
 		if said[0] != base.InterleavedFrameMagicByte {
-			said = r.divert(life, said)
+			said = r.divert(life, r.decline(said))
 			r.asked.CompareAndSwap(nil, new(time.Now()))
 		}
 		if _, err := source.Write(said); err != nil {
@@ -65,7 +66,7 @@ func (r *rtsp) passIn(ffmpeg io.Writer, source io.Reader) {
 		case *base.Request:
 			if r.answered(); m.Method == base.Announce {
 				streams, numbers.pushed = r.described(m.Body), true
-			} else if m.Method == base.Setup {
+			} else if m.Method == base.Setup && !r.declines(m) {
 				r.setUp(&streams, m.URL, m.Header)
 			}
 			err = c.WriteRequest(m)

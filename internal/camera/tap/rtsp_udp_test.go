@@ -33,7 +33,7 @@ func TestAStrangersDatagramsAreNotTakenForAnRTSPSources(t *testing.T) {
 	defer caller.Close()
 	inner, answers := net.Pipe()
 	tap := &Tap{Inner: url.URL{Scheme: "rtsp", Host: "127.0.0.1:1"}}
-	go tap.join(t.Context(), testkit.Must(listener.Accept()), inner, true)
+	go tap.join(t.Context(), testkit.Must(listener.Accept()), inner, nil)
 	fmt.Fprintf(answers, "server_port=%d-0", ffmpeg.LocalAddr().(*net.UDPAddr).Port)
 	buffer := make([]byte, 100)
 	answer := buffer[:testkit.Must(caller.Read(buffer))]

@@ -14,11 +14,13 @@ type srtPath struct {
 	*Tap
 	outer, inner *net.UDPConn
 	listening    bool
+	keys         srtKeys
 
 	mu             sync.Mutex
 	source, ffmpeg netip.AddrPort
 	called         []byte // the control message that came with the source's last datagram
 	handshake      srtHandshake
+	concluded      time.Time // when the source last showed its keys
 }
 
 func (t *Tap) openSRT(listen bool) error {
@@ -28,6 +30,7 @@ func (t *Tap) openSRT(listen bool) error {
 	}
 	t.heard.Pending = true
 	p := &srtPath{Tap: t, listening: listen}
+	p.keys, t.Rest = hideSRT(t.access.Rest)
 	if !listen {
 		p.source, at = unmapped(at.AddrPort()), nil
 		close(t.Called)
@@ -92,22 +95,36 @@ func (p *srtPath) pass(in, out *net.UDPConn, route func(netip.AddrPort, srtPacke
 		if !to.IsValid() {
 			continue
 		}
+		datagram := buffer[:n]
+		if out == p.outer {
+			datagram = p.keys.out(datagram, p.listening)
+		}
 		if via != nil {
-			if _, _, err := out.WriteMsgUDPAddrPort(buffer[:n], via, to); err == nil {
+			if _, _, err := out.WriteMsgUDPAddrPort(datagram, via, to); err == nil {
 				continue
 			}
 		}
-		out.WriteToUDPAddrPort(buffer[:n], to) // one that fails is a loss like any other
+		out.WriteToUDPAddrPort(datagram, to) // one that fails is a loss like any other
 	}
 }
 
 // fromSource lets anybody try a handshake until ffmpeg has accepted one, and nobody else after.
 func (p *srtPath) fromSource(from netip.AddrPort, packet srtPacket) netip.AddrPort {
-	if from != p.source && p.listening && !p.handshake.agreed && packet.kind() == srtKindHandshake {
-		p.source, p.handshake = from, srtHandshake{}
+	if calls := p.listening && !p.handshake.agreed && packet.kind() == srtKindHandshake; from != p.source && !calls {
+		return netip.AddrPort{}
+	}
+	if refusal := p.keys.in(packet, p.listening); refusal != "" {
+		p.access.refuse(net.UDPAddrFromAddrPort(from), refusal)
+		return netip.AddrPort{}
 	}
 	if from != p.source {
-		return netip.AddrPort{}
+		if time.Since(p.concluded) < time.Second { // ffmpeg's answer would be this one's
+			return netip.AddrPort{}
+		}
+		p.source, p.handshake = from, srtHandshake{}
+	}
+	if packet.concludes() {
+		p.concluded = time.Now()
 	}
 	if bound, ok := p.handshake.heard(time.Now(), packet); ok {
 		p.noteRoundTrip(bound)

@@ -1,7 +1,8 @@
 // Package tap stands between a source and the ffmpeg that reads it, and overhears
 // what ffmpeg keeps to itself: the connection's round trip, SRT's agreed latency,
 // and RTSP's timestamps and sender reports. ffmpeg still speaks the protocols,
-// since it is what copes with odd cameras.
+// since it is what copes with odd cameras. The tap also checks who is at the far end,
+// and keeps the URL's secrets out of ffmpeg's arguments.
 package tap
 
 import (
@@ -58,9 +59,15 @@ type Report struct {
 type Tap struct {
 	// Inner is the URL to give ffmpeg in place of the source's.
 	Inner url.URL
+	// User and Rest go before and after its host, in place of those of Access. They hold no secret.
+	User, Rest string
+	// Trusted is the file of the certificate that ffmpeg is to trust, if this is its proxy.
+	Trusted string
 	// Called is closed once there is a source at the other end.
 	Called chan struct{}
 
+	outer   url.URL // the source's scheme and host
+	access  Access
 	carry   func(context.Context)
 	doubted atomic.Bool // the round trip
 	mu      sync.Mutex
@@ -85,8 +92,8 @@ func address(u url.URL) string {
 
 // Open calls the source at u, or listens there. Over TCP it returns once there
 // is a connection. The caller must go on to Carry.
-func Open(ctx context.Context, u url.URL, listen bool) (*Tap, error) {
-	t := &Tap{Inner: u, Called: make(chan struct{})}
+func Open(ctx context.Context, u url.URL, listen bool, access Access) (*Tap, error) {
+	t := &Tap{Inner: u, Called: make(chan struct{}), outer: u, access: access}
 	switch {
 	case u.Scheme == "srt":
 		return t, t.openSRT(listen)

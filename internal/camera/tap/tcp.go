@@ -6,7 +6,6 @@ import (
 	"io"
 	"net"
 	"net/netip"
-	"net/url"
 	"sync"
 	"syscall"
 	"time"
@@ -16,12 +15,15 @@ const dialPatience = 10 * time.Second
 
 // answer waits for a source to push, and will put it through to ffmpeg's own listener.
 func (t *Tap) answer(ctx context.Context) error {
-	source, err := awaitCaller(ctx, t.Inner)
+	source, err := awaitCaller(ctx, t.Inner, t.access)
 	if err != nil {
 		return err
 	}
 	close(t.Called)
-	t.Inner = source.inner
+	t.Inner, t.heard.RoundTrip = source.inner, source.roundTrip
+	if t.Rest = "/live/source"; t.Inner.Scheme == "tcp" {
+		t.Rest = t.access.Rest
+	}
 	t.carry = func(life context.Context) {
 		defer source.Close()
 		if t.Inner.Scheme == "tcp" {
@@ -30,7 +32,11 @@ func (t *Tap) answer(ctx context.Context) error {
 		var dialer net.Dialer
 		for life.Err() == nil {
 			if ffmpeg, err := dialer.DialContext(life, "tcp", t.Inner.Host); err == nil {
-				t.join(life, source, ffmpeg, true)
+				defer ffmpeg.Close()
+				defer context.AfterFunc(life, func() { source.Close() })()
+				if source.introduce(ffmpeg) == nil {
+					t.join(life, source, ffmpeg, nil)
+				}
 				return
 			}
 			time.Sleep(10 * time.Millisecond) // it is still starting
@@ -62,10 +68,17 @@ func (t *Tap) call(ctx context.Context) error {
 	}
 	close(t.Called)
 	t.Inner.Scheme, t.Inner.Host = cmp.Or(inClear[outer.Scheme], outer.Scheme), listener.Addr().String()
+	var rtmp *rtmpPull
+	switch t.Inner.Scheme {
+	case "rtmp":
+		rtmp = newRTMPPull(t)
+	case "tcp":
+		t.Rest = t.access.Rest
+	}
 	t.carry = func(life context.Context) {
 		defer listener.Close()
 		defer context.AfterFunc(life, func() { listener.Close() })()
-		for {
+		for ushered := t.Inner.Scheme != "rtsp"; ; {
 			ffmpeg, err := listener.Accept()
 			if err != nil {
 				if source != nil {
@@ -73,27 +86,26 @@ func (t *Tap) call(ctx context.Context) error {
 				}
 				return
 			}
+			if othersCall(ffmpeg) { // ps shows the port
+				ffmpeg.Close()
+				continue
+			}
+			if !ushered {
+				ushered = true
+				go t.usher(ffmpeg)
+				continue
+			}
 			if source == nil { // ffmpeg calls again when RTMP wants a password
 				if source, err = t.dial(life, outer); err != nil {
 					ffmpeg.Close()
 					return
 				}
 			}
-			t.join(life, source, ffmpeg, false)
+			t.join(life, source, ffmpeg, rtmp)
 			source = nil
 		}
 	}
 	return nil
-}
-
-// dial calls the source at u. Over bare TCP nothing is asked, so only the connection can be timed.
-func (t *Tap) dial(ctx context.Context, u url.URL) (net.Conn, error) {
-	if u.Scheme != "tcp" {
-		return dial(ctx, u)
-	}
-	source, took, err := connect(ctx, address(u))
-	t.noteRoundTrip(took)
-	return source, err
 }
 
 // connect returns how long TCP's handshake took too, without the time to look the name up or to try its other addresses.
@@ -115,7 +127,7 @@ func connect(ctx context.Context, address string) (net.Conn, time.Duration, erro
 }
 
 // join passes bytes between the two until either ends, and closes both.
-func (t *Tap) join(life context.Context, source, ffmpeg net.Conn, pushed bool) {
+func (t *Tap) join(life context.Context, source, ffmpeg net.Conn, rtmp *rtmpPull) {
 	life, hangUp := context.WithCancel(life)
 	defer hangUp()
 	context.AfterFunc(life, func() { source.Close(); ffmpeg.Close() })
@@ -124,32 +136,10 @@ func (t *Tap) join(life context.Context, source, ffmpeg net.Conn, pushed bool) {
 		r := &rtsp{Tap: t, peer: peer.Addr()}
 		go func() { defer hangUp(); r.passOut(life, source, ffmpeg) }()
 		r.passIn(ffmpeg, source)
-	} else if t.Inner.Scheme == "tcp" || t.shakeHands(source, ffmpeg, pushed) == nil {
+	} else if rtmp != nil {
+		rtmp.pass(source, ffmpeg, hangUp)
+	} else {
 		go func() { defer hangUp(); io.Copy(source, ffmpeg) }()
 		io.Copy(ffmpeg, source)
 	}
-}
-
-// shakeHands passes on the start of RTMP's handshake (§5.2 of its specification), and
-// times the one exchange that cannot overlap another. The kernel's own figure
-// for the round trip would end at the nearest proxy.
-func (t *Tap) shakeHands(source, ffmpeg io.ReadWriter, pushed bool) error {
-	const version, block = 1, 1536
-	ours := make([]byte, version+block) // C0 and C1, which S0 answers
-	if pushed {
-		if _, err := io.CopyN(ffmpeg, source, version+block); err != nil {
-			return err
-		}
-		ours = make([]byte, version+2*block) // S0, S1 and S2, which C2 answers
-	}
-	if _, err := io.ReadFull(ffmpeg, ours); err != nil {
-		return err
-	}
-	asked := time.Now()
-	if _, err := source.Write(ours); err != nil {
-		return err
-	}
-	_, err := io.CopyN(ffmpeg, source, 1)
-	t.noteRoundTrip(time.Since(asked))
-	return err
 }
