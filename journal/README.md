@@ -84,6 +84,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [SRT could not be called at a host's second address](srt-answered-from-another-address.md)
 - [The age of a source](source-age.md)
 - [The camera agent](camera-agent.md)
+- [The camera's side trusts nobody](the-cameras-side-trusts-nobody.md)
 
 ## Publishers and their uplinks
 
