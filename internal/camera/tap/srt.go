@@ -123,7 +123,7 @@ func (p *srtPath) fromSource(from netip.AddrPort, packet srtPacket) netip.AddrPo
 		}
 		p.source, p.handshake = from, srtHandshake{}
 	}
-	if packet.concludes() {
+	if packet.concludes() && p.keys != (srtKeys{}) {
 		p.concluded = time.Now()
 	}
 	if bound, ok := p.handshake.heard(time.Now(), packet); ok {
