@@ -7,7 +7,7 @@ Found by the audit of tests and documents.
 **Cause.** A feed lets up to 50 ms of video wait for TCP's window. A loss can then shut the window for longer than a frame lasts, and the kernel sends what it holds all the same.
 
 **Fix.** The simulator records when each packet of video first leaves. The feed tells its shell when each frame is due, and the shell resets a connection
-on which some is due and has not left (`transport/perishable.go`), since nothing else takes bytes back from the kernel. The viewer goes to its standby, or dials again. `fresh` now holds on those 20 seeds.
+on which some is due and has not left (`transport/tcp/perishable.go`), since nothing else takes bytes back from the kernel. The viewer goes to its standby, or dials again. `fresh` now holds on those 20 seeds.
 
 **What it cost.** A stall of under a lease can now break a connection. In that scenario the frozen share went from 6.2% to 6.5%.
 `only-tcp-faults.yaml` is redrawn. Over 16 seeds its viewers are frozen 2.9% of the time, for 3.1% before this and [bug 27](bug-27-two-relays-on-a-websocket.md), but its lossy ones break a promise 21 times, for 15.
@@ -39,7 +39,7 @@ A drill sees a WebSocket's frames only as they are written.
 And the reset brought a new bug. A plain Pion player never replaces its connection, so one dip left it dark for good.
 Chromium's came back from a single reset in up to 2 s, but behind a policer it failed for good at the second. Before, it had only lagged.
 
-**Fix** (`transport/sluice.go`). From a connection's first frame on, the kernel is given only what both windows let it send at once. The rest waits in the relay, as bytes beneath TLS,
+**Fix** (`transport/tcp/sluice.go`). From a connection's first frame on, the kernel is given only what both windows let it send at once. The rest waits in the relay, as bytes beneath TLS,
 and the time is checked before any is let go. A late packet on a WebSocket, or under a lease, still ends the connection. For a plain player its remaining bytes are spoilt, so SRTP drops it, and the connection stays.
 That also keeps a thread that stalls in a write from having a plain player reset.
 

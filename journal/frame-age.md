@@ -59,7 +59,7 @@ reading and the call, and the compiled code has no lock, allocation or other cal
 chance in a few instructions. That harness's callback allocates before it reads its own clock, and an allocation can wait for the collector. That is the likely cause, and is not proved.
 
 The same reading found a hole that no run had shown. A relay answers a Ping as of its arrival, by the kernel's stamp, which is on the wall clock. Were that clock
-set forward while the Ping waited, the answer would understate the camera's clock, and the viewer keeps the lowest answer. The step is now taken out (`transport/stamps_linux.go`).
+set forward while the Ping waited, the answer would understate the camera's clock, and the viewer keeps the lowest answer. The step is now taken out (`transport/udp/stamps_linux.go`).
 
 **A wrong guess: that SIGSTOP would show it.** 114 stops of about 440 ms found no late frame even before the fix. A signal comes at any
 time, mostly while the viewer sleeps, but a core is taken away only from a thread that is running.

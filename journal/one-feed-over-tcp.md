@@ -15,7 +15,7 @@ Nothing takes bytes back from a TCP socket but ending the connection. The questi
 | A timer at the lease's end | resets, if the kernel's count of unacknowledged bytes reaches back into video | Exact, but a paused relay has no timers. |
 | `TCP_USER_TIMEOUT` | the kernel gives up by itself | It counts from the first retransmission timeout, so it is only as exact as our guess at when that was. |
 
-We use the last three together (`transport/expiry.go`), and only where there is a lease. A lease that lapses with all its video acknowledged, as when a page has
+We use the last three together (`transport/tcp/expiry.go`), and only where there is a lease. A lease that lapses with all its video acknowledged, as when a page has
 stopped, leaves the connection alone. In a handover the old relay waits until its last packet has left before it tells the new one to start.
 
 **Bonds cannot be kept on TCP.** A [bond](lease.md) lets the standby start about 250 ms after the old relay was last heard. A retransmission timeout is

@@ -8,7 +8,7 @@ Three of them were also reset, in spite of [the sluice](bug-29-stale-frames-over
 **Cause.** A frame's deadline was met once it had left for the first time. A lease ends a steered viewer's retransmissions, but a plain player has none.
 And the room in a window is known only roughly, so the kernel is now and then left with a few bytes, which only a reset took back.
 
-**Fix** (`transport/loan.go`). To reset at each late retransmission would leave Pion dark for good. So a plain player's bytes go to the kernel by `sendfile`, from a file in memory, and it reads those pages each time that it sends.
+**Fix** (`transport/tcp/loan.go`). To reset at each late retransmission would leave Pion dark for good. So a plain player's bytes go to the kernel by `sendfile`, from a file in memory, and it reads those pages each time that it sends.
 A packet that is due and unacknowledged is spoilt there. Its length stays, SRTP drops it, and the player takes it for a loss.
 
 **Since.** No player was reset, in two runs. One that waits for no missing packet was handed 6 late frames, for 46, and the oldest was 526 ms, for 1,108.

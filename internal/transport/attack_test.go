@@ -11,6 +11,7 @@ import (
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/transport/jsep"
+	"github.com/steadycast/steadycast/internal/transport/link"
 )
 
 func TestAReboundViewerIsFollowedOnItsNextReport(t *testing.T) {
@@ -71,7 +72,7 @@ func TestReplaysAndJunkDoNotHoldAFeed(t *testing.T) {
 		s.works(t, 2) // so the relay has had them all
 
 		for _, data := range replays {
-			attacker := route{s.relay.port, addrPort(loopback(t).LocalAddr())}
+			attacker := link.Route{Link: s.relay.port, Addr: link.AddrPort(loopback(t).LocalAddr())}
 			s.relay.do(func(now units.Instant) {
 				s.relay.receive(attacker, data, now)
 				s.relay.now = now.Add(challengeInterval)
@@ -92,7 +93,7 @@ func listen(t *testing.T, conn net.PacketConn) (heard [][]byte) {
 		t.Fatal(err)
 	}
 	for {
-		data := make([]byte, maxDatagram)
+		data := make([]byte, link.MaxDatagram)
 		n, _, err := conn.ReadFrom(data)
 		if err != nil || string(data[:n]) == "end" {
 			return heard
@@ -249,8 +250,8 @@ func FuzzReceive(f *testing.F) {
 	n.mu.Unlock()
 	f.Fuzz(func(t *testing.T, data []byte) {
 		err := s.relay.Do(context.Background(), func(now units.Instant) {
-			s.relay.receive(route{s.relay.port, s.atRelay.Remote}, data, now)
-			s.relay.receive(route{link: s.relay.port}, data, now)
+			s.relay.receive(link.Route{Link: s.relay.port, Addr: s.atRelay.Remote}, data, now)
+			s.relay.receive(link.Route{Link: s.relay.port}, data, now)
 		})
 		if err != nil || len(s.relay.closed)+len(s.viewer.closed)+len(s.relay.moved) > 0 {
 			t.Fatalf("the session was disturbed (%v)", err)

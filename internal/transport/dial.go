@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http/httptrace"
+	"net/netip"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -12,6 +13,9 @@ import (
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/transport/jsep"
+	"github.com/steadycast/steadycast/internal/transport/link"
+	"github.com/steadycast/steadycast/internal/transport/tcp"
+	"github.com/steadycast/steadycast/internal/transport/udp"
 )
 
 const (
@@ -34,7 +38,7 @@ type caller struct {
 	offer    context.Context // ends with the WebRTC session, which a WebSocket may replace
 	withdraw context.CancelFunc
 
-	socket                   link // its own, since two sessions to one relay must differ in address
+	socket                   link.Link // its own, since two sessions to one relay must differ in address
 	answered                 units.Instant
 	checked                  units.Instant
 	video                    units.Instant // when some last came
@@ -158,7 +162,7 @@ func (e *Endpoint) connect(p *peer, request session.Request, local jsep.Party, a
 		conn.Close()
 		return
 	}
-	socket, err := e.adopt(conn, sessionBuffer)
+	socket, err := e.poller.Adopt(conn, udp.SessionBuffer)
 	if err != nil {
 		e.end(p, session.Refusal{Reason: session.Unreachable, Detail: "cannot use the socket: " + err.Error()})
 		return
@@ -171,7 +175,7 @@ func (e *Endpoint) connect(p *peer, request session.Request, local jsep.Party, a
 	e.ufrags[local.Ufrag], e.dialled[p.id] = p, p
 	for _, c := range agreed.Remote.Candidates {
 		if !c.TCP {
-			e.pathOf(p, route{socket, c.Addr})
+			e.pathOf(p, link.Route{Link: socket, Addr: c.Addr})
 		}
 	}
 	e.nextCheck = min(e.nextCheck, e.keepChecking(p, e.now))
@@ -228,5 +232,24 @@ func (c *caller) due(p *peer) units.Instant {
 		return c.checked.Add(min(max(c.checked.Sub(p.heard)/2, videoGap), 4*checkInterval))
 	default:
 		return c.checked.Add(consentInterval)
+	}
+}
+
+// dialTCP gives a dialled session a path over TCP. It runs off the loop.
+func (e *Endpoint) dialTCP(p *peer, to netip.AddrPort) {
+	conn, err := new(net.Dialer).DialContext(p.ctx, "tcp", to.String())
+	if err != nil {
+		return // UDP may yet answer
+	}
+	r := tcp.NewICE(conn, &e.count).Serve(intake{e})
+	queued := e.inbox.put(func(units.Instant) {
+		if p.state == connecting && p.path == nil {
+			e.check(e.pathOf(p, r))
+		} else {
+			r.Link.Close()
+		}
+	})
+	if !queued {
+		r.Link.Close()
 	}
 }

@@ -44,7 +44,7 @@ func TestADozingSessionStillSaysAndHearsGoodbye(t *testing.T) {
 			}
 		},
 		"but not a forged one": func(t *testing.T, s pair) {
-			s.relay.do(func(now units.Instant) { s.relay.receive(s.relay.peers[s.atRelay.id].route, forged, now) })
+			s.relay.do(func(now units.Instant) { s.relay.receive(s.relay.peers[s.atRelay.id].Route, forged, now) })
 			eventually(t, "DTLS is awake again", func() bool { return count(").converse(") == 2 })
 			s.works(t, 2)
 		},

@@ -21,11 +21,19 @@ import (
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/transport/jsep"
+	"github.com/steadycast/steadycast/internal/transport/link"
+	"github.com/steadycast/steadycast/internal/transport/seal"
 )
 
 // flightInterval is how soon a DTLS flight is repeated. RFC 6347's second,
 // doubling, would let two losses spend all the time that a join may take.
 const flightInterval = 120 * time.Millisecond
+
+// keys is what a handshake makes.
+type keys struct {
+	seal.Keys
+	records *recordLayer // nil unless the session has a channel
+}
 
 type certificate struct {
 	tls.Certificate
@@ -45,7 +53,7 @@ var identity = sync.OnceValue(func() certificate {
 // silent keeps Pion from logging what any stranger can cause.
 var silent = &logging.DefaultLoggerFactory{Writer: io.Discard, DefaultLogLevel: logging.LogLevelDisabled}
 
-func (e *Endpoint) receiveDTLS(from route, data []byte, arrived units.Instant) {
+func (e *Endpoint) receiveDTLS(from link.Route, data []byte, arrived units.Instant) {
 	path := e.routes[from]
 	if path == nil {
 		e.receiveStrayRecord(from, data, arrived)
@@ -70,13 +78,13 @@ func (e *Endpoint) receiveDTLS(from route, data []byte, arrived units.Instant) {
 	}
 	if p.state == open {
 		if data = encryptedRecords(data); len(data) == 0 {
-			e.count.drop(Forged, 1)
+			e.count.Drop(Forged, 1)
 			return
 		}
 	}
 	p.rouseDTLS()
 	if !p.dtls.feed(data) {
-		e.count.drop(Overflow, 1)
+		e.count.Drop(Overflow, 1)
 	}
 }
 
@@ -111,7 +119,7 @@ func (e *Endpoint) startDTLS(p *peer) {
 func (e *Endpoint) newPipe(p *peer) *pipe {
 	return newPipe(func(data []byte) {
 		if !e.inbox.offer(func(units.Instant) { e.writeDTLS(p, data) }) {
-			e.count.drop(Overflow, 1)
+			e.count.Drop(Overflow, 1)
 		}
 	})
 }
@@ -200,7 +208,7 @@ func handshake(p *peer, pipe *pipe, interval time.Duration, doubles bool) (conn 
 		return nil, k, err
 	}
 	if err = conn.HandshakeContext(p.ctx); err == nil {
-		k, err = deriveKeys(conn, p.Active)
+		k.Keys, err = seal.Derive(conn, p.Active)
 	}
 	if err == nil && p.wantsChannel {
 		k.records, err = newRecordLayer(conn, p.Active)

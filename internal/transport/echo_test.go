@@ -6,6 +6,7 @@ import (
 	"github.com/pion/stun/v4"
 
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/transport/link"
 )
 
 // Whoever has left an address can still forge checks in its name, but cannot answer ours.
@@ -18,9 +19,9 @@ func TestAnAddressThatHasStoppedAnsweringGetsLittleMoreThanItSent(t *testing.T) 
 			var p *peer
 			for _, p = range e.peers {
 			}
-			real, now := p.path.link, e.now
-			defer func() { p.path.link, e.now, p.heard, p.filledAt, p.path.checked = real, now, now, 0, 0 }()
-			p.path.link = &narrowLane{room: 1 << 30, largest: maxDatagram, to: func(d []byte) {
+			real, now := p.path.Link, e.now
+			defer func() { p.path.Link, e.now, p.heard, p.filledAt, p.path.checked = real, now, now, 0, 0 }()
+			p.path.Link = &narrowLane{room: 1 << 30, largest: link.MaxDatagram, to: func(d []byte) {
 				if sent += len(d); len(d) >= fullSize {
 					large++
 				}
@@ -28,10 +29,10 @@ func TestAnAddressThatHasStoppedAnsweringGetsLittleMoreThanItSent(t *testing.T) 
 			for range checks {
 				e.now = e.now.Add(trialEvery)
 				check := stun.MustBuild(stun.TransactionID, stun.BindingRequest, stun.NewUsername(p.local.Ufrag+":"+p.Remote.Ufrag),
-					stun.RawAttribute{Type: attrPieces}, fullOf(maxDatagram), stun.NewShortTermIntegrity(p.local.Password))
+					stun.RawAttribute{Type: attrPieces}, fullOf(link.MaxDatagram), stun.NewShortTermIntegrity(p.local.Password))
 				asked += len(check.Raw)
-				if e.answerCheck(p.path.route, check, e.now); answers && p.path.drawn != 0 {
-					e.takeAnswer(p.path.route, stun.MustBuild(stun.NewTransactionIDSetter(p.path.check), stun.BindingSuccess, stun.NewShortTermIntegrity(p.Remote.Password)))
+				if e.answerCheck(p.path.Route, check, e.now); answers && p.path.drawn != 0 {
+					e.takeAnswer(p.path.Route, stun.MustBuild(stun.NewTransactionIDSetter(p.path.check), stun.BindingSuccess, stun.NewShortTermIntegrity(p.Remote.Password)))
 				}
 			}
 			if answers && large != checks || !answers && sent > amplification*asked {

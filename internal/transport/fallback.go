@@ -55,7 +55,7 @@ func (p *peer) passesOnlyChecks(now units.Instant) bool {
 // hearsByUDP reports whether an open session is doing well on UDP. A handshake that stands is then its relay's fault.
 func (e *Endpoint) hearsByUDP() bool {
 	for _, p := range e.dialled {
-		if p.state == open && p.path != nil && p.path.link == p.caller.socket && e.now.Sub(p.heard) < udpHeadStart {
+		if p.state == open && p.path != nil && p.path.Link == p.caller.socket && e.now.Sub(p.heard) < udpHeadStart {
 			return true
 		}
 	}

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"encoding/binary"
 	"net"
 	"net/netip"
 	"slices"
@@ -10,13 +9,16 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/transport/link"
+	"github.com/steadycast/steadycast/internal/transport/link/linktest"
+	"github.com/steadycast/steadycast/internal/transport/udp"
 )
 
-// patience is only there to turn a hang into a failure.
-const patience = 30 * time.Second
+const patience, testSSRC = linktest.Patience, linktest.SSRC
+
+var eventually, video, receiverReport = linktest.Eventually, linktest.Video, linktest.ReceiverReport
 
 // probe is an endpoint whose machine reports every call, and does nothing else.
 type probe struct {
@@ -87,9 +89,6 @@ func await[T any](t testing.TB, from chan T) T {
 	}
 }
 
-// eventually repeats step until it holds.
-var eventually = testkit.Poll{Every: 2 * time.Millisecond, Patience: patience}.Until
-
 func (p *probe) Opened(_ units.Instant, id session.ID, terms session.Terms) {
 	report(p.opened, opening{id, terms})
 }
@@ -120,7 +119,7 @@ func (p *probe) send(id session.ID, datagrams ...[]byte) {
 		for _, d := range datagrams {
 			p.Send(id, d[:minDatagram], d[minDatagram:])
 		}
-		p.outbox.flush()
+		p.outbox.Flush()
 		p.tick()
 	})
 }
@@ -165,22 +164,6 @@ func (s pair) works(t testing.TB, sequence uint16) {
 	}
 }
 
-const testSSRC = 0xCAFE
-
-// video returns an RTP packet of VP8's payload type.
-func video(sequence uint16, size int) []byte {
-	packet := make([]byte, size)
-	for i := range packet {
-		packet[i] = byte(i) + byte(sequence)
-	}
-	packet[0], packet[1] = 0x80, 96
-	binary.BigEndian.PutUint16(packet[2:], sequence)
-	binary.BigEndian.PutUint32(packet[8:], testSSRC)
-	return packet
-}
-
-func receiverReport() []byte { return []byte{0x80, 201, 0, 1, 0, 0, 0, 1} }
-
 // nat is a viewer's socket, on which a test can lose, copy and redirect
 // datagrams, and which can take a new address.
 type nat struct {
@@ -202,7 +185,7 @@ func loopback(t testing.TB) net.PacketConn {
 	if err != nil {
 		t.Fatal(err)
 	}
-	conn.(*net.UDPConn).SetReadBuffer(sessionBuffer)
+	conn.(*net.UDPConn).SetReadBuffer(udp.SessionBuffer)
 	t.Cleanup(func() { conn.Close() })
 	return conn
 }
@@ -228,7 +211,7 @@ func (n *nat) rebind() netip.AddrPort {
 	defer n.mu.Unlock()
 	n.conn.Close()
 	n.conn = loopback(n.t)
-	return addrPort(n.conn.LocalAddr())
+	return link.AddrPort(n.conn.LocalAddr())
 }
 
 func (n *nat) ReadFrom(b []byte) (int, net.Addr, error) {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/transport/link"
 )
 
 // maxWaiting bounds the inbox's datagrams, and those of its tasks that may be
@@ -26,7 +27,7 @@ type inbox struct {
 
 // datagram is one that a goroutine other than the loop has read.
 type datagram struct {
-	from    route
+	from    link.Route
 	data    []byte
 	arrived units.Instant
 }
@@ -51,7 +52,7 @@ func (in *inbox) offer(task func(units.Instant)) bool {
 }
 
 // deliver queues a copy of a datagram if there is room.
-func (in *inbox) deliver(from route, data []byte) bool {
+func (in *inbox) deliver(from link.Route, data []byte) bool {
 	return in.admit(func() bool {
 		room := len(in.datagrams) < maxWaiting
 		if room {

@@ -17,6 +17,7 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/transport/link"
 )
 
 // These tests have Pion's PeerConnection at the far end: a full ICE agent and an
@@ -114,7 +115,7 @@ func TestAForeignPublisherMayChooseItsCipherAndItsAudioIsIgnored(t *testing.T) {
 					picture.WriteRTP(&rtp.Packet{Header: rtp.Header{Version: 2, SequenceNumber: sequence}, Payload: []byte("picture")})
 					return len(relay.received) > 0
 				})
-				if data := (<-relay.received).data; !isRTCP(data) {
+				if data := (<-relay.received).data; !link.IsRTCP(data) {
 					var got rtp.Packet
 					if got.Unmarshal(data) != nil || got.SSRC != s.Streams[0].SSRC || string(got.Payload) != "picture" {
 						t.Fatalf("the relay got %v, with terms %+v", got, s.Terms)
@@ -153,7 +154,7 @@ func TestWeCanWatchAForeignServerInEitherDTLSRole(t *testing.T) {
 					return false
 				}
 				data := (<-viewer.received).data
-				return !isRTCP(data) && got.Unmarshal(data) == nil
+				return !link.IsRTCP(data) && got.Unmarshal(data) == nil
 			})
 			if got.SSRC != s.Streams[0].SSRC || got.PayloadType != s.Formats[media.H264].Media {
 				t.Errorf("got %v, with terms %+v", got, s.Terms)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/transport/link"
 )
 
 // A path may pass a handshake and silently lose every packet of a keyframe. That none is
@@ -47,10 +48,10 @@ type trial struct {
 	pieces           int // bytes of them
 }
 
-var filler [maxDatagram]byte
+var filler [link.MaxDatagram]byte
 
 // inWords rounds a size up, as STUN must. No usual MTU lies between the two.
-func inWords(size int) int { return min((size+3)&^3, maxDatagram) }
+func inWords(size int) int { return min((size+3)&^3, link.MaxDatagram) }
 
 func fullOf(size int) stun.RawAttribute {
 	return stun.RawAttribute{Type: attrFull, Value: binary.BigEndian.AppendUint16(nil, uint16(size))}
@@ -72,7 +73,7 @@ func (e *Endpoint) Pictured() { e.picturedAt = e.now }
 // doubtsPath returns from when a session's checks ask for large answers.
 func (e *Endpoint) doubtsPath(p *peer) units.Instant {
 	c := p.caller
-	if c == nil || c.request.Role != session.Watch || e.config.Upgrade == nil || p.state != open || p.path.link != c.socket {
+	if c == nil || c.request.Role != session.Watch || e.config.Upgrade == nil || p.state != open || p.path.Link != c.socket {
 		return units.Never
 	}
 	from := max(c.openedAt, e.picturedAt).Add(darkAfter)
@@ -133,7 +134,7 @@ func (e *Endpoint) answerInFull(path *path, check *stun.Message, answer []stun.S
 		return answer
 	}
 	p.filledAt = e.now
-	size := inWords(max(fullSize, sizeIn(check), p.largestSent+p.keys.sealer.tag))
+	size := inWords(max(fullSize, sizeIn(check), p.largestSent+p.Sealer.Tag()))
 	e.writeSTUN(path, append(answer, stun.RawAttribute{Type: attrFiller, Value: filler[len(e.reply.Raw):size]}, signature, stun.Fingerprint)...)
 	if check.Contains(attrPieces) {
 		const frame = 32 // a header, and the two attributes but for the filler
@@ -163,7 +164,7 @@ func (e *Endpoint) noteSize(path *path, size int) {
 	if size = inWords(size); size < fullSize || path == nil {
 		return
 	}
-	if c := path.peer.caller; c != nil && path.link == c.socket && size >= e.mustPass(c) {
+	if c := path.peer.caller; c != nil && path.Link == c.socket && size >= e.mustPass(c) {
 		c.wideAt, c.largest, c.missing, e.lostSize = e.now, size, 0, 0
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/transport/link"
 )
 
 type closings struct {
@@ -60,13 +61,13 @@ func TestOnlyLargeAnswersThatAreAllMissingCountAgainstUDP(t *testing.T) {
 
 // narrowLane is a way from a relay to a viewer, which has room for so many bytes at a time, in packets of up to some size.
 type narrowLane struct {
-	link
+	link.Link
 	to            func(datagram []byte)
 	room, largest int
 }
 
-func (l *narrowLane) write(trains []train, _ units.Instant) {
-	for _, d := range trains[0].datagrams {
+func (l *narrowLane) Write(trains []link.Train, _ units.Instant) {
+	for _, d := range trains[0].Datagrams {
 		if len(d) <= min(l.room, l.largest) {
 			l.room -= len(d)
 			l.to(d)
@@ -101,7 +102,7 @@ func TestATrialTellsANarrowPathFromAFullOne(t *testing.T) {
 				viewer.takeIndication(near, &viewer.message)
 			}
 		}}
-		far := &path{peer: &peer{}, route: route{link: lane}, proved: true}
+		far := &path{peer: &peer{}, Route: link.Route{Link: lane}, proved: true}
 		far.peer.path = far
 		for n := 0; n < 300 && machine.n == 0; n++ {
 			viewer.now = viewer.now.Add(trialEvery)
@@ -124,14 +125,14 @@ func TestATrialTellsANarrowPathFromAFullOne(t *testing.T) {
 func TestALargeAnswerRestsTheTrial(t *testing.T) {
 	p := &peer{caller: &caller{request: session.Request{Role: session.Watch}, lag: session.Lag{Best: new(time.Duration)}}, state: open}
 	p.path = &path{peer: p, proved: true, check: stun.NewTransactionID()}
-	e := &Endpoint{now: units.Instant(time.Hour), checks: map[[stun.TransactionIDSize]byte]*path{p.path.check: p.path}, routes: map[route]*path{}}
+	e := &Endpoint{now: units.Instant(time.Hour), checks: map[[stun.TransactionIDSize]byte]*path{p.path.check: p.path}, routes: map[link.Route]*path{}}
 	e.config.Upgrade = func(context.Context, session.Address, session.Request) (WebSocket, *session.Refusal) {
 		panic("dialled")
 	}
 	large := stun.MustBuild(stun.NewTransactionIDSetter(p.path.check), stun.BindingSuccess,
 		stun.RawAttribute{Type: attrFiller, Value: filler[:fullSize]}, stun.NewShortTermIntegrity(""))
 	e.noteSize(p.path, len(large.Raw))
-	if !e.takeAnswer(route{}, large) || e.doubtsPath(p) < e.now.Add(wideFor) {
+	if !e.takeAnswer(link.Route{}, large) || e.doubtsPath(p) < e.now.Add(wideFor) {
 		t.Error("the next check asks for a large answer again")
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/transport/link"
 )
 
 // pictureWithin is how long a viewer may be without a picture.
@@ -26,7 +27,7 @@ func onALane(largest int) (viewer *Endpoint, far *peer, step func()) {
 	p := &peer{caller: c, state: open, cancel: func() {}}
 	p.path = &path{peer: p}
 	far = &peer{}
-	far.path = &path{peer: far, proved: true, route: route{link: &narrowLane{room: 1 << 30, largest: largest, to: func(d []byte) {
+	far.path = &path{peer: far, proved: true, Route: link.Route{Link: &narrowLane{room: 1 << 30, largest: largest, to: func(d []byte) {
 		if viewer.noteSize(p.path, len(d)); stun.Decode(d, &viewer.message) == nil && viewer.message.Type.Class == stun.ClassIndication {
 			viewer.takeIndication(p.path, &viewer.message)
 		}
@@ -94,7 +95,7 @@ func TestAViewerLeavesAPathThatLosesItsHandshakeInTime(t *testing.T) {
 	c := &caller{request: session.Request{Role: session.Watch}, answered: began, lag: session.Lag{Best: new(time.Duration)}}
 	p := &peer{id: 1, caller: c, state: connecting, began: began, ctx: t.Context(), cancel: func() {}}
 	p.local.Ufrag = "a-viewer"
-	p.path = &path{peer: p, route: route{link: &narrowLane{}}}
+	p.path = &path{peer: p, Route: link.Route{Link: &narrowLane{}}}
 	e := &Endpoint{now: began, machine: new(closings), peers: map[session.ID]*peer{1: p}, dialled: map[session.ID]*peer{1: p}, checks: map[[stun.TransactionIDSize]byte]*path{}}
 	e.config.Upgrade = func(context.Context, session.Address, session.Request) (WebSocket, *session.Refusal) {
 		return WebSocket{}, &session.Refusal{}

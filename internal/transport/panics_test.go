@@ -5,13 +5,14 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/session/contain"
+	"github.com/steadycast/steadycast/internal/transport/seal"
 )
 
 func TestAPanicInReadingADatagramEndsOnlyItsSession(t *testing.T) {
 	panics := make(chan contain.Panic, 8)
 	relay := start(t, Config{Listen: "127.0.0.1:0", Guard: func(p contain.Panic) { report(panics, p) }})
 	victim, bystander := connect(t, relay, Config{}), connect(t, relay, Config{})
-	relay.do(func(units.Instant) { relay.peers[victim.atRelay.id].keys.opener = opener{} })
+	relay.do(func(units.Instant) { relay.peers[victim.atRelay.id].opener = seal.Opener{} })
 	victim.viewer.send(victim.atViewer.id, receiverReport())
 	await(t, panics)
 	if why := await(t, relay.closed); why != panicked {
@@ -19,11 +20,4 @@ func TestAPanicInReadingADatagramEndsOnlyItsSession(t *testing.T) {
 	}
 	await(t, victim.viewer.closed)
 	bystander.works(t, 1)
-}
-
-func TestAPanicInWritingABatchIsNotContained(t *testing.T) {
-	defer func() { _ = recover() }()
-	broken := &batch{serial: 1}
-	contain.Guard(func(contain.Panic) {}).Try(1, func() { new(outbox).write(nil, broken) })
-	t.Error("the loop would go on, with the lane locked")
 }

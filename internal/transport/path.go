@@ -1,12 +1,13 @@
 package transport
 
 import (
-	"net/netip"
 	"slices"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/transport/link"
+	"github.com/steadycast/steadycast/internal/transport/tcp"
 )
 
 const (
@@ -22,12 +23,6 @@ const (
 	challengeInterval = 25 * time.Millisecond
 )
 
-// route is where a datagram came from, or goes to.
-type route struct {
-	link link
-	addr netip.AddrPort
-}
-
 // path is a route on which a session's far end may be.
 //
 // A datagram's signature says who made it, not where they are: anyone who has
@@ -35,7 +30,7 @@ type route struct {
 // a signed answer to a random check of ours, sent there and nowhere else, and
 // a session moves only on a new proof.
 type path struct {
-	route
+	link.Route
 	peer    *peer
 	proved  bool
 	credit  int // bytes that may be sent while it is not
@@ -47,8 +42,8 @@ type path struct {
 }
 
 // pathOf returns p's path on r, which it makes if there is none.
-func (e *Endpoint) pathOf(p *peer, r route) *path {
-	if i := slices.IndexFunc(p.paths, func(path *path) bool { return path.route == r }); i >= 0 {
+func (e *Endpoint) pathOf(p *peer, r link.Route) *path {
+	if i := slices.IndexFunc(p.paths, func(path *path) bool { return path.Route == r }); i >= 0 {
 		return p.paths[i]
 	}
 	if len(p.paths) == maxPaths {
@@ -57,10 +52,10 @@ func (e *Endpoint) pathOf(p *peer, r route) *path {
 		p.paths[oldest].hangUp()
 		p.paths = slices.Delete(p.paths, oldest, oldest+1)
 	}
-	if connection, ok := r.link.(*tcpLink); ok {
-		e.claim(connection, p)
+	if connection, ok := r.Link.(*tcp.Link); ok {
+		p.claim(connection)
 	}
-	made := &path{route: r, peer: p}
+	made := &path{Route: r, peer: p}
 	p.paths = append(p.paths, made)
 	if e.routes[r] == nil { // taking it from another session needs a proof
 		e.routes[r] = made
@@ -69,16 +64,16 @@ func (e *Endpoint) pathOf(p *peer, r route) *path {
 }
 
 func (e *Endpoint) forget(path *path) {
-	if e.routes[path.route] == path {
-		delete(e.routes, path.route)
+	if e.routes[path.Route] == path {
+		delete(e.routes, path.Route)
 	}
 	delete(e.checks, path.check)
 }
 
 // hangUp closes the path's TCP connection, if it is one.
 func (path *path) hangUp() {
-	if connection, ok := path.link.(*tcpLink); ok {
-		connection.close()
+	if connection, ok := path.Link.(*tcp.Link); ok {
+		connection.Close()
 	}
 }
 
@@ -87,7 +82,7 @@ func (path *path) hangUp() {
 func (e *Endpoint) follow(path *path) {
 	e.challenge(path)
 	if p := path.peer; path != p.path && p.caller == nil && p.state == open {
-		e.server.Moving(e.now, p.id, path.addr)
+		e.server.Moving(e.now, p.id, path.Addr)
 	}
 }
 
@@ -103,16 +98,16 @@ func (e *Endpoint) challenge(path *path) {
 func (e *Endpoint) prove(path *path) {
 	p := path.peer
 	path.proved, path.fills = true, 0
-	if holder := e.routes[path.route]; holder != nil && holder != path && holder.peer.path == holder && holder.proved {
+	if holder := e.routes[path.Route]; holder != nil && holder != path && holder.peer.path == holder && holder.proved {
 		e.end(holder.peer, session.Refusal{Reason: session.Ended, Detail: "another session has proved to be at its address"})
 		if p.state == closed {
 			return
 		}
 	}
-	e.routes[path.route] = path
+	e.routes[path.Route] = path
 	switch {
 	case p.path == nil:
-		if p.caller != nil && path.link == p.caller.socket {
+		if p.caller != nil && path.Link == p.caller.socket {
 			e.fallback = fallback{udpWorked: true}
 		}
 		e.choose(path)
@@ -120,11 +115,11 @@ func (e *Endpoint) prove(path *path) {
 			e.check(path) // now to nominate it
 		}
 	case p.path != path && p.caller == nil:
-		p.path, p.route = path, path.route
+		p.path, p.Route = path, path.Route
 		p.applyLease()
 		if p.state == open {
-			e.count.moves.Add(1)
-			e.server.Moved(e.now, p.id, path.addr)
+			e.count.Moves.Add(1)
+			e.server.Moved(e.now, p.id, path.Addr)
 		}
 	}
 }
@@ -132,7 +127,7 @@ func (e *Endpoint) prove(path *path) {
 // choose gives a session its first path, and starts DTLS if that has not begun.
 func (e *Endpoint) choose(path *path) {
 	p := path.peer
-	p.path, p.route = path, path.route
+	p.path, p.Route = path, path.Route
 	if p.Active {
 		path.credit += helloCredit
 	}
@@ -145,10 +140,10 @@ func (e *Endpoint) choose(path *path) {
 func (e *Endpoint) write(path *path, data []byte) {
 	if !path.proved && path.peer.caller == nil {
 		if path.credit < len(data) {
-			e.count.drop(Unproved, 1)
+			e.count.Drop(Unproved, 1)
 			return
 		}
 		path.credit -= len(data)
 	}
-	path.link.write([]train{{to: path.addr, datagrams: [][]byte{data}}}, units.Never)
+	path.Link.Write([]link.Train{{To: path.Addr, Datagrams: [][]byte{data}}}, units.Never)
 }

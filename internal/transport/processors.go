@@ -1,26 +1,9 @@
 package transport
 
-import (
-	"os"
-	"runtime"
-	"sync"
-	"sync/atomic"
-)
+import "github.com/steadycast/steadycast/internal/transport/udp"
 
 // Cores returns how many cores the process may use.
-var Cores = sync.OnceValue(func() int { return runtime.GOMAXPROCS(0) })
+var Cores = udp.Cores
 
-// reserved is how many crowded loops have a processor of their own.
-var reserved atomic.Int32
-
-// Reserve gives so many crowded loops one of Go's processors each, on top of
-// one for each core, unless GOMAXPROCS is set. It is for a program's main.
-//
-// Such a loop is never idle for long enough to give up its processor. With none
-// to spare, the workers and the collector's threads wait for one in turns of
-// 10 ms, though cores are idle. The kernel shares cores out far more finely.
-func Reserve(loops int) {
-	if cores := Cores(); os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(cores + int(reserved.Add(int32(loops))))
-	}
-}
+// Reserve gives so many crowded loops one of Go's processors each. It is for a program's main: see [udp.Reserve].
+func Reserve(loops int) { udp.Reserve(loops) }

@@ -12,6 +12,8 @@ import (
 	"github.com/pion/dtls/v3/pkg/protocol"
 	"github.com/pion/dtls/v3/pkg/protocol/recordlayer"
 	"github.com/pion/transport/v5/replaydetector"
+
+	"github.com/steadycast/steadycast/internal/transport/seal"
 )
 
 // recordSuites are those that a recordLayer can carry on. RFC 8827 §6.5 has every browser offer the first.
@@ -57,7 +59,7 @@ func newRecordLayer(conn *dtls.Conn, client bool) (*recordLayer, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &recordLayer{next: firstRecord, replays: replaydetector.New(replayWindow, recordlayer.MaxSequenceNumber)}
+	r := &recordLayer{next: firstRecord, replays: replaydetector.New(seal.ReplayWindow, recordlayer.MaxSequenceNumber)}
 	if client {
 		r.cipher, err = ciphersuite.NewGCM(k.ClientWriteKey, k.ClientWriteIV, k.ServerWriteKey, k.ServerWriteIV)
 	} else {

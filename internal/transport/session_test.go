@@ -17,6 +17,7 @@ import (
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/transport/link"
 )
 
 func TestBothEndsAgreeOnTheTerms(t *testing.T) {
@@ -49,12 +50,13 @@ func TestPacketsOfAnySizesArriveWholeAndInOrder(t *testing.T) {
 			relay := start(t, Config{Listen: ":0", Workers: workers, Advertise: []netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:0")}})
 			pairs := []pair{connect(t, relay, Config{}), connect(t, relay, newNAT(t, nil).config())}
 			var sent [][]byte
-			for _, size := range slices.Concat(slices.Repeat([]int{100}, batchPackets), slices.Repeat([]int{1200}, 60), []int{1199, 1199, 1200, 12, 1400, 300, 300}) {
+			for _, size := range slices.Concat(slices.Repeat([]int{100}, link.MaxWrite), slices.Repeat([]int{1200}, 60), []int{1199, 1199, 1200, 12, 1400, 300, 300}) {
 				sent = append(sent, video(uint16(65500+len(sent)), size))
 			}
 			sent = slices.Insert(sent, 3, receiverReport())
 			relay.do(func(units.Instant) {
-				relay.now, relay.outbox.spare = relay.now.Add(patience), batchPackets
+				relay.now = relay.now.Add(patience)
+				relay.outbox.Spare(link.MaxWrite)
 				for _, d := range sent {
 					for _, s := range pairs {
 						relay.Send(s.atRelay.id, d[:len(d)/2], d[len(d)/2:])
@@ -186,7 +188,7 @@ func TestWhatWasDecidedBeforeAStallIsNotSentAfterIt(t *testing.T) {
 	s := connect(t, startRelay(t), Config{})
 	s.relay.do(func(now units.Instant) {
 		s.relay.now = now.Add(-time.Second) // as if paused between reading the clock and sending
-		for i := range 3 * batchPackets {
+		for i := range 3 * link.MaxWrite {
 			s.relay.Send(s.atRelay.id, video(uint16(i), 1200), nil)
 		}
 	})
@@ -194,8 +196,8 @@ func TestWhatWasDecidedBeforeAStallIsNotSentAfterIt(t *testing.T) {
 		t.Errorf("the machine was told of a lag of %v", lag)
 	}
 	s.works(t, 1000) // and is the first to arrive
-	if stale := s.relay.Stats().Dropped[Stale]; stale != 3*batchPackets {
-		t.Errorf("%d datagrams were counted as stale, want %d", stale, 3*batchPackets)
+	if stale := s.relay.Stats().Dropped[Stale]; stale != 3*link.MaxWrite {
+		t.Errorf("%d datagrams were counted as stale, want %d", stale, 3*link.MaxWrite)
 	}
 }
 
@@ -228,7 +230,7 @@ func TestForwardingAllocatesNothing(t *testing.T) {
 				binary.BigEndian.PutUint16(packet[2:], sequence)
 				s.relay.Send(s.atRelay.id, packet[:12], packet[12:])
 			}
-			s.relay.outbox.flush()
+			s.relay.outbox.Flush()
 			s.relay.tick()
 		})
 		if allocations > 0 { // at either end, since it counts the whole process's

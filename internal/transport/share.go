@@ -10,6 +10,7 @@ import (
 	"github.com/steadycast/steadycast/internal/base/budget"
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/transport/link"
 )
 
 // The machine bounds what it is handed. But whoever has a session can also send what never gets
@@ -52,11 +53,11 @@ type share struct {
 
 // shareOn returns the share that pays for a route. The one in use has its own, since anybody
 // who has overheard a check can replay it from elsewhere. It is nil for a session that we dialled.
-func (p *peer) shareOn(r route) *share {
+func (p *peer) shareOn(r link.Route) *share {
 	switch {
 	case p.caller != nil:
 		return nil
-	case p.route == r:
+	case p.Route == r:
 		return &p.inUse
 	}
 	return &p.aside

@@ -18,6 +18,9 @@ import (
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/transport/link"
+	"github.com/steadycast/steadycast/internal/transport/outbox"
+	"github.com/steadycast/steadycast/internal/transport/tcp"
 )
 
 // overheard returns a session, and one of its viewer's signed checks.
@@ -35,23 +38,23 @@ func overheard(t *testing.T) (pair, []byte) {
 
 // pelt hands the relay's loop n copies of a datagram, as if they had all arrived at one
 // instant. It returns how many went unread, and how many were counted for the sieve.
-func (s pair) pelt(n int, datagram []byte, from func(i int) route) (unread, junk int) {
+func (s pair) pelt(n int, datagram []byte, from func(i int) link.Route) (unread, junk int) {
 	s.relay.do(func(now units.Instant) {
 		e := s.relay.Endpoint
-		excess, counted := e.count.dropped[Excess].Load(), e.portJunk
+		excess, counted := e.count.Dropped[Excess].Load(), e.portJunk
 		for i := range n {
 			e.receive(from(i), slices.Clone(datagram), now)
 		}
-		unread, junk = int(e.count.dropped[Excess].Load()-excess), int(e.portJunk-counted)
+		unread, junk = int(e.count.Dropped[Excess].Load()-excess), int(e.portJunk-counted)
 		e.portJunk = counted // the real sieve stays off
 	})
 	return unread, junk
 }
 
-func (s pair) own(int) route { return route{s.relay.port, s.atRelay.Remote} }
+func (s pair) own(int) link.Route { return link.Route{Link: s.relay.port, Addr: s.atRelay.Remote} }
 
-func (s pair) elsewhere(i int) route {
-	return route{s.relay.port, netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(1+i%1000))}
+func (s pair) elsewhere(i int) link.Route {
+	return link.Route{Link: s.relay.port, Addr: netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(1+i%1000))}
 }
 
 func TestASessionsOwnAddressHasABoundedShareOfTheLoop(t *testing.T) {
@@ -93,13 +96,13 @@ func TestOnlyWhatASieveCouldStopCountsAsAFlood(t *testing.T) {
 	for _, tc := range []struct {
 		rule     string
 		datagram []byte
-		from     func(int) route
+		from     func(int) link.Route
 		want     int
 	}{
 		{"a stranger's garbage counts", garbage, s.elsewhere, 100},
 		{"so do its indications", indication, s.elsewhere, 100},
 		{"a session's garbage would pass the sieve", garbage, s.own, 0},
-		{"so would what comes over TCP", garbage, func(int) route { return route{link: new(tcpLink)} }, 0},
+		{"so would what comes over TCP", garbage, func(int) link.Route { return link.Route{Link: new(tcp.Link)} }, 0},
 	} {
 		if _, junk := s.pelt(100, tc.datagram, tc.from); junk != tc.want {
 			t.Errorf("%s: %d of 100 were counted", tc.rule, junk)
@@ -109,23 +112,23 @@ func TestOnlyWhatASieveCouldStopCountsAsAFlood(t *testing.T) {
 
 // sifted is a port that notes whom its sieve would pass.
 type sifted struct {
-	link
+	link.Link
 	known []netip.AddrPort
 }
 
-func (s *sifted) sift(known []netip.AddrPort, _ uint32, _ float64) { s.known = known }
+func (s *sifted) Sift(known []netip.AddrPort, _ uint32, _ float64) { s.known = known }
 
 func TestASessionThatFloodsIsSiftedLikeAStranger(t *testing.T) {
 	port, now := new(sifted), units.Instant(time.Hour)
-	e := &Endpoint{port: port, routes: map[route]*path{}, flood: flood{since: now}}
-	quiet, loud := route{port, netip.MustParseAddrPort("192.0.2.1:1")}, route{port, netip.MustParseAddrPort("192.0.2.2:2")}
-	for _, r := range []route{quiet, loud} {
-		e.routes[r] = &path{route: r, peer: &peer{route: r}}
+	e := &Endpoint{port: port, routes: map[link.Route]*path{}, flood: flood{since: now}}
+	quiet, loud := link.Route{Link: port, Addr: netip.MustParseAddrPort("192.0.2.1:1")}, link.Route{Link: port, Addr: netip.MustParseAddrPort("192.0.2.2:2")}
+	for _, r := range []link.Route{quiet, loud} {
+		e.routes[r] = &path{Route: r, peer: &peer{Stream: outbox.Stream{Route: r}}}
 	}
 	for range 100_000 {
 		e.receive(loud, []byte("garbage garbage"), now)
 	}
-	if e.watchForFlood(now.Add(floodPeriod)); !slices.Equal(port.known, []netip.AddrPort{quiet.addr}) {
+	if e.watchForFlood(now.Add(floodPeriod)); !slices.Equal(port.known, []netip.AddrPort{quiet.Addr}) {
 		t.Errorf("the sieve passes %v", port.known)
 	}
 	if e.watchForFlood(now.Add(2 * loudFor)); len(port.known) != 2 {
@@ -168,10 +171,10 @@ func TestAViewerThatFloodsItsTCPConnectionOnlyHoldsUpItself(t *testing.T) {
 	relay, began := start(t, Config{Listen: "127.0.0.1:0", TCP: true}), time.Now()
 	s := connect(t, relay, newNAT(t, func(bool, []byte) bool { return false }).config())
 	var conn net.Conn
-	s.viewer.do(func(units.Instant) { conn = s.viewer.peers[s.atViewer.id].route.link.(*tcpLink).conn })
+	s.viewer.do(func(units.Instant) { conn = s.viewer.peers[s.atViewer.id].Route.Link.(*tcp.Link).NetConn() })
 	go conn.Write(slices.Repeat([]byte("\x00\x08garbage!"), 100_000))
 	eventually(t, "the flood is being read", func() bool { return relay.Stats().Dropped[Garbage] > 2*feedbackBurst+feedbackRate/2 })
-	if read := float64(relay.Stats().PacketsIn); read > maxStrangerDatagrams+feedbackBurst+feedbackRate*time.Since(began).Seconds() {
+	if read := float64(relay.Stats().PacketsIn); read > tcp.MaxStrangerDatagrams+feedbackBurst+feedbackRate*time.Since(began).Seconds() {
 		t.Errorf("%v datagrams were read in %v", read, time.Since(began))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/steadycast/steadycast/internal/transport/jsep"
+	"github.com/steadycast/steadycast/internal/transport/link"
 )
 
 // tunnelHeader is what an audioTunnel adds to a datagram.
@@ -24,7 +25,7 @@ type audioTunnel struct {
 // either, but a capture of the wire then shows as much as it does of plain SRTP.
 func (t *audioTunnel) wrap(b []byte, payloadType uint8, head []byte) []byte {
 	const version2, marker, padded = 0x80, 0x80, 0x20
-	if t.seq++; !isRTCP(head) && head[0]&padded == 0 {
+	if t.seq++; !link.IsRTCP(head) && head[0]&padded == 0 {
 		t.timestamp, payloadType = binary.BigEndian.Uint32(head[4:]), payloadType|marker
 	}
 	b = binary.BigEndian.AppendUint16(append(b, version2, payloadType), t.seq)
@@ -39,5 +40,5 @@ func (e *Endpoint) sendInTunnel(p *peer, head, body []byte) {
 		return
 	}
 	e.wrapped = p.audio.wrap(e.wrapped[:0], p.Tunnel.Audio, head)
-	e.outbox.add(e.now, p, e.wrapped, body)
+	e.outbox.Add(e.now, &p.Stream, e.wrapped, body)
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/transport/jsep"
+	"github.com/steadycast/steadycast/internal/transport/link"
+	"github.com/steadycast/steadycast/internal/transport/tcp"
 )
 
 // A relay reads so many bytes a second from a WebSocket: ten times the feedback on the fastest
@@ -30,9 +32,13 @@ type WebSocket struct {
 
 // Close ends the connection, without waiting for the far end.
 func (w WebSocket) Close() {
-	beneathTLS(w.Conn).Close()
+	tcp.Abandon(w.Conn)
 	w.Messages.CloseNow()
 }
+
+// Counted wraps a listener whose connections may become a [WebSocket] that
+// carries video under a lease. It goes beneath TLS.
+func Counted(l net.Listener) net.Listener { return tcp.Counted(l) }
 
 // Admit judges a request for a session on a WebSocket, whose token was good.
 // Unless it is refused, Carry or End must follow.
@@ -62,35 +68,32 @@ func (e *Endpoint) openOn(p *peer, socket WebSocket) {
 	delete(e.dialled, p.id)
 	delete(e.ufrags, p.local.Ufrag)
 
-	conn := beneathTLS(socket.Conn)
+	var pace *rate.Limiter
 	if p.caller == nil {
-		conn.pace.Store(rate.NewLimiter(webSocketRate, webSocketBurst))
+		pace = rate.NewLimiter(webSocketRate, webSocketBurst)
 	}
-	l := newFramedLink(conn, messages{socket.Messages}, &e.count)
+	l := tcp.NewWebSocket(socket.Messages, socket.Conn, pace, &e.count)
 	p.paths = nil
-	p.path = e.pathOf(p, route{l, l.remote()})
-	p.route = p.path.route
+	p.path = e.pathOf(p, link.Route{Link: l, Addr: l.Remote()})
+	p.Route = p.path.Route
 	e.open(p, keys{})
-	e.serveTCP(l)
+	l.Serve(intake{e})
 }
 
 // receiveInClear takes a datagram from a WebSocket.
-func (e *Endpoint) receiveInClear(from route, data []byte, arrived units.Instant) {
+func (e *Endpoint) receiveInClear(from link.Route, data []byte, arrived units.Instant) {
 	switch path := e.routes[from]; {
 	case path == nil: // its session has just ended
-		e.count.drop(Stranger, 1)
-	case !isRTPOrRTCP(data):
-		e.count.drop(Garbage, 1)
+		e.count.Drop(Stranger, 1)
+	case !link.IsRTPOrRTCP(data):
+		e.count.Drop(Garbage, 1)
 	default:
 		e.deliver(path, data, arrived)
 	}
 }
 
 // isWebSocket reports whether a route is one.
-func (r route) isWebSocket() bool {
-	l, ok := r.link.(*tcpLink)
-	if ok {
-		_, ok = l.framer.(messages)
-	}
-	return ok
+func isWebSocket(r link.Route) bool {
+	l, ok := r.Link.(*tcp.Link)
+	return ok && l.IsWebSocket()
 }

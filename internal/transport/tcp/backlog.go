@@ -1,0 +1,35 @@
+package tcp
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/protocol/session"
+)
+
+// Unsent reports whether some of what was written has yet to leave, or may leave again.
+func (l *Link) Unsent() bool {
+	waiting := l.waiting.Load() > 0 // in the order that it moves on
+	l.expiry.mu.Lock()
+	defer l.expiry.mu.Unlock()
+	if waiting || len(l.expiry.sluice.held) > 0 || unsent(l.conn) > 0 {
+		return true
+	}
+	return describe(l.conn).Resent > 0 && l.expiry.holdsVideo()
+}
+
+// Backlog returns how long what waits for the window will take to leave.
+func (l *Link) Backlog() time.Duration {
+	l.expiry.mu.Lock()
+	defer l.expiry.mu.Unlock()
+	l.expiry.release() // or a window that has just opened would pass for one that is not in use
+	return backlog(l.conn, len(l.expiry.sluice.held))
+}
+
+// Describe returns what the kernel says of the connection, and whether anything has waited since the last call.
+func (l *Link) Describe() session.Connection {
+	l.expiry.mu.Lock()
+	defer l.expiry.mu.Unlock()
+	c := describe(l.conn)
+	c.Waiting = l.dawdled.Swap(false) || c.Waiting || len(l.expiry.sluice.held) > 0
+	return c
+}

@@ -1,0 +1,76 @@
+package tcp
+
+import (
+	"net"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// countedConn counts the bytes that have been written. Beneath TLS and a
+// WebSocket, nothing else knows where in the stream a datagram ends.
+type countedConn struct {
+	net.Conn
+	written atomic.Int64
+	pace    atomic.Pointer[rate.Limiter] // of reading, in bytes; nil for none
+	sluiced atomic.Pointer[expiry]       // that takes its writes, and counts them; nil for none
+}
+
+func (c *countedConn) Read(b []byte) (int, error) {
+	pace := c.pace.Load()
+	if pace == nil {
+		return c.Conn.Read(b)
+	}
+	n, err := c.Conn.Read(b[:min(len(b), pace.Burst())])
+	time.Sleep(pace.ReserveN(time.Now(), n).Delay())
+	return n, err
+}
+
+func (c *countedConn) Write(b []byte) (int, error) {
+	if x := c.sluiced.Load(); x != nil {
+		return x.hold(b)
+	}
+	n, err := c.Conn.Write(b)
+	c.written.Add(int64(n))
+	return n, err
+}
+
+// CloseWrite lets an HTTP server end a connection without losing its last response.
+func (c *countedConn) CloseWrite() error {
+	if tcp, ok := c.Conn.(*net.TCPConn); ok {
+		return tcp.CloseWrite()
+	}
+	return nil
+}
+
+// Counted wraps a listener whose connections may become a WebSocket that
+// carries video under a lease. It goes beneath TLS.
+func Counted(l net.Listener) net.Listener { return countedListener{l} }
+
+type countedListener struct{ net.Listener }
+
+func (l countedListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &countedConn{Conn: conn}, nil
+}
+
+// beneathTLS returns the connection that the kernel knows, with its count if it has one.
+func beneathTLS(conn net.Conn) *countedConn {
+	for {
+		switch c := conn.(type) {
+		case *countedConn:
+			return c
+		case interface{ NetConn() net.Conn }: // twice, through a proxy that has TLS of its own
+			conn = c.NetConn()
+		default:
+			return &countedConn{Conn: conn}
+		}
+	}
+}
+
+// Abandon closes a connection beneath its TLS, whose goodbye could wait for the far end.
+func Abandon(conn net.Conn) { beneathTLS(conn).Close() }

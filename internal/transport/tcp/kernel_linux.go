@@ -1,0 +1,110 @@
+package tcp
+
+import (
+	"math"
+	"net"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/steadycast/steadycast/internal/protocol/session"
+)
+
+// unacknowledged returns how many written bytes the kernel still holds, sent or not.
+func unacknowledged(conn net.Conn) int64 { return queued(conn, unix.SIOCOUTQ) }
+
+// unsent returns how many of those it has yet to send once.
+func unsent(conn net.Conn) int64 { return queued(conn, unix.SIOCOUTQNSD) }
+
+// mostUnsent is what unsent may be, where that is not known.
+func mostUnsent(conn net.Conn) int64 { return unsent(conn) }
+
+// backlog returns how long those, and so many that are held back, will take to leave, at a congestion window each round trip.
+func backlog(conn net.Conn, held int) time.Duration {
+	info := infoOf(conn)
+	if !windowLimited(&info) {
+		return 0
+	}
+	window := max(int64(info.Snd_cwnd)*int64(info.Snd_mss), 1)
+	return time.Duration(int64(info.Rtt)*(int64(info.Notsent_bytes)+int64(held))/window) * time.Microsecond
+}
+
+// windowLimited reports whether unsent bytes would be waiting for a window, ours or the receiver's.
+//
+// The kernel also holds them while its own interface has a queue (TCP small queues). That wait
+// is the link's, and the reports must be believed about it, or no probe would ever find its limit.
+func windowLimited(info *unix.TCPInfo) bool {
+	// Segmentation offload stops sending a third of a window early, to send more at once.
+	return 3*info.Unacked >= 2*info.Snd_cwnd || info.Snd_wnd < (info.Unacked+1)*info.Snd_mss
+}
+
+// tellsWindow reports whether windowRoom can be known. Before Linux 5.4 the receiver's window reads as zero.
+func tellsWindow(conn net.Conn) bool { return infoOf(conn).Snd_wnd > 0 }
+
+// windowRoom returns how many more bytes both windows would let leave at once.
+func windowRoom(conn net.Conn) int {
+	queued := unacknowledged(conn) // first, so that an acknowledgement between the two errs toward less
+	info := infoOf(conn)
+	if info.State != unix.BPF_TCP_ESTABLISHED && info.State != unix.BPF_TCP_CLOSE_WAIT {
+		return math.MaxInt // nothing will leave, and a write says so
+	}
+	inFlight := int64(info.Unacked) - int64(info.Sacked) - int64(info.Lost) + int64(info.Retrans) // RFC 6675's pipe
+	ours := (int64(info.Snd_cwnd)-inFlight)*int64(info.Snd_mss) - int64(info.Notsent_bytes)
+	return int(min(ours, int64(info.Snd_wnd)-queued))
+}
+
+// sendNow writes what the kernel will take without waiting. To mark
+// the end keeps it from holding segments back, in the hope of more.
+func sendNow(conn net.Conn, b []byte) (n int, err error) {
+	err = net.ErrClosed
+	withSocket(conn, func(fd int) { n, err = unix.SendmsgN(fd, b, nil, nil, unix.MSG_EOR|unix.MSG_NOSIGNAL) })
+	if err == unix.EAGAIN || err == unix.EINTR {
+		return 0, nil
+	}
+	return n, err
+}
+
+func describe(conn net.Conn) session.Connection {
+	info := infoOf(conn)
+	return session.Connection{RoundTrip: time.Duration(info.Min_rtt) * time.Microsecond, Waiting: info.Notsent_bytes > 0, Resent: int(info.Total_retrans)}
+}
+
+// infoOf returns zeros for a connection that is closed.
+func infoOf(conn net.Conn) (info unix.TCPInfo) {
+	withSocket(conn, func(fd int) {
+		if read, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			info = *read
+		}
+	})
+	return info
+}
+
+// useReno sets a connection's congestion control, whatever the host's default.
+//
+// A feed is paced, and has congestion control of its own, so the kernel's should do
+// no more than give way to loss. BBR also paces at the rate that it last saw, which holds
+// back keyframes and probes, and every ten seconds sends next to nothing for 200 ms.
+// Reno is in every kernel, and any process may choose it.
+func useReno(conn net.Conn) {
+	withSocket(conn, func(fd int) {
+		_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+	})
+}
+
+func queued(conn net.Conn, request uint) (bytes int64) {
+	withSocket(conn, func(fd int) {
+		n, _ := unix.IoctlGetInt(fd, request) // fails only for a listener
+		bytes = int64(n)
+	})
+	return bytes
+}
+
+// limitRetransmission has the kernel drop the connection when the far end has
+// acknowledged nothing for about a lease.
+func limitRetransmission(conn net.Conn, lease time.Duration) {
+	info := infoOf(conn)
+	timeout := UserTimeout(lease, time.Duration(info.Rtt)*time.Microsecond, time.Duration(info.Rto)*time.Microsecond)
+	withSocket(conn, func(fd int) {
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+	})
+}

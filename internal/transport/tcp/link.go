@@ -1,0 +1,204 @@
+// Package tcp carries datagrams on TCP connections, as ICE-TCP or on a WebSocket. It owns
+// the connections and their goroutines, and keeps video from leaving them late.
+// It knows nothing of sessions.
+package tcp
+
+import (
+	"bufio"
+	"errors"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/coder/websocket"
+	"golang.org/x/time/rate"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/transport/link"
+)
+
+const (
+	// TCP delivers everything however late, so what is late must be kept from it. A feed
+	// sees to that, by Backlog. These bounds are for a far end that has stopped reading:
+	// the kernel, or the sluice, takes session.MaxUnsent, and the rest is soon dropped.
+	maxTCPQueue = 256 // datagrams: a keyframe of the top layer
+	maxTCPWait  = 100 * time.Millisecond
+	// A datagram that takes over promptly to reach the kernel has been kept waiting.
+	promptly = 3 * time.Millisecond
+)
+
+// Receiver takes what connections read, on their own goroutines.
+type Receiver interface {
+	// Arrive counts a datagram, and queues a copy for the loop.
+	Arrive(from link.Route, data []byte)
+	// Sync returns once the loop has seen all that has arrived.
+	Sync()
+	// Broke says that a connection which was claimed has ended.
+	Broke(link.Route)
+}
+
+// Link is a link on one TCP connection: ICE-TCP (RFC 6544), or a WebSocket.
+type Link struct {
+	conn   net.Conn // the kernel's
+	writer *countedConn
+	framer framer
+	count  *link.Counters
+	queue  chan waiting
+	done   chan struct{}
+	once   sync.Once
+
+	waiting atomic.Int32                 // datagrams in the queue, or being written
+	claimed atomic.Bool                  // by a session
+	dawdled atomic.Bool                  // over some datagram, since this was last read
+	pace    atomic.Pointer[rate.Limiter] // of reading, once an accepted session has claimed it
+	expiry  expiry
+
+	strangers *strangers  // that it was among at first; nil unless a Port accepted it
+	unclaimed *time.Timer // closes a stranger's
+}
+
+type waiting struct {
+	data            []byte
+	queued, expires units.Instant
+}
+
+// NewICE returns a link for ICE-TCP.
+func NewICE(conn net.Conn, count *link.Counters) *Link {
+	counted := &countedConn{Conn: conn}
+	return newFramedLink(counted, &lengthPrefix{in: bufio.NewReader(conn), out: counted}, count)
+}
+
+// NewWebSocket returns a link for a WebSocket, which is on conn. If bytes is set, it limits reading.
+func NewWebSocket(socket *websocket.Conn, conn net.Conn, bytes *rate.Limiter, count *link.Counters) *Link {
+	counted := beneathTLS(conn)
+	counted.pace.Store(bytes)
+	return newFramedLink(counted, messages{socket}, count)
+}
+
+func newFramedLink(conn *countedConn, f framer, count *link.Counters) *Link {
+	l := &Link{conn: conn.Conn, writer: conn, framer: f, count: count, queue: make(chan waiting, maxTCPQueue), done: make(chan struct{})}
+	l.expiry.conn, l.expiry.written, l.expiry.expire = l.conn, &conn.written, func() {
+		count.ExpiredConnections.Add(1)
+		l.Reset()
+	}
+	_, l.expiry.srtp = f.(*lengthPrefix)
+	go l.writeAll()
+	return l
+}
+
+// IsWebSocket tells a WebSocket from ICE-TCP.
+func (l *Link) IsWebSocket() bool {
+	_, is := l.framer.(messages)
+	return is
+}
+
+// NetConn returns the connection that the kernel knows.
+func (l *Link) NetConn() net.Conn { return l.conn }
+
+// Remote returns the far end's address.
+func (l *Link) Remote() netip.AddrPort { return link.AddrPort(l.conn.RemoteAddr()) }
+
+// Serve starts to read the connection, and returns its route.
+func (l *Link) Serve(to Receiver) link.Route {
+	limitUnsent(l.conn)
+	useReno(l.conn)
+	r := link.Route{Link: l, Addr: l.Remote()}
+	go func() {
+		l.readAll(to, r)
+		l.Close()
+		if l.unclaimed != nil {
+			l.unclaimed.Stop() // or it keeps the link and its buffers, of which anybody can make thousands a second
+		}
+		if l.leaveStrangers(); l.claimed.Load() {
+			to.Broke(r)
+		}
+	}()
+	return r
+}
+
+// Pace limits how many datagrams are read a second, unless that is limited already.
+func (l *Link) Pace(datagrams *rate.Limiter) { l.pace.CompareAndSwap(nil, datagrams) }
+
+func (l *Link) readAll(to Receiver, from link.Route) {
+	buffer := make([]byte, link.MaxDatagram+1)
+	for read := 0; read < MaxStrangerDatagrams || l.claimed.Load(); read++ {
+		if pace := l.pace.Load(); pace != nil {
+			time.Sleep(pace.Reserve().Delay())
+		}
+		data, err := l.framer.read(buffer)
+		if errors.Is(err, errGarbage) {
+			l.count.Drop(link.Garbage, 1)
+		}
+		if err != nil {
+			return
+		}
+		if to.Arrive(from, data); !l.claimed.Load() {
+			// Once the loop has seen this, it has been claimed if it is going to be.
+			to.Sync()
+		}
+	}
+}
+
+// Write implements link.Link.
+func (l *Link) Write(trains []link.Train, expires units.Instant) {
+	now := link.Now()
+	expires = min(expires, now.Add(maxTCPWait))
+	for _, t := range trains {
+		for _, data := range t.Datagrams {
+			l.waiting.Add(1)
+			select {
+			case l.queue <- waiting{slices.Clone(data), now, expires}:
+			default:
+				l.waiting.Add(-1)
+				l.count.Drop(link.Overflow, 1)
+			}
+		}
+	}
+}
+
+func (l *Link) writeAll() {
+	defer l.framer.close()
+	defer l.expiry.close()
+	for {
+		var f waiting
+		select {
+		case f = <-l.queue:
+		case <-l.done:
+			select {
+			case f = <-l.queue: // a goodbye, perhaps
+			default:
+				return
+			}
+		}
+		if link.Now() > f.expires || !l.expiry.admit(f.data) {
+			l.count.Drop(link.Stale, 1)
+		} else if l.framer.write(f.data) == nil {
+			l.expiry.wrote()
+			l.count.Sent(1, len(f.data))
+		} else {
+			return
+		}
+		if link.Now().Sub(f.queued) > promptly {
+			l.dawdled.Store(true)
+		}
+		l.waiting.Add(-1)
+	}
+}
+
+// Close implements link.Link. What is queued has a moment to leave.
+func (l *Link) Close() {
+	l.once.Do(func() {
+		close(l.done)
+		_ = l.conn.SetWriteDeadline(time.Now().Add(maxTCPWait)) // fails only if it is closed already
+	})
+}
+
+// Reset ends the connection at once, and takes back what the kernel has yet to deliver.
+func (l *Link) Reset() {
+	setLinger(l.conn, discard)
+	l.conn.Close()
+	l.Close()
+}

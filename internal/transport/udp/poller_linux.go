@@ -1,0 +1,114 @@
+package udp
+
+import (
+	"net"
+	"os"
+	"sync/atomic"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/transport/link"
+)
+
+// Poller is an epoll set of the endpoint's UDP sockets, which the loop sleeps
+// on and then reads itself.
+type Poller struct {
+	sleeper
+	to      Receiver
+	count   *link.Counters
+	epoll   int
+	sockets map[int32]*socket
+	events  [64]unix.EpollEvent
+	ready   int // of events
+}
+
+// NewPoller returns one with no sockets. If crowded, it keeps its thread while it sleeps.
+func NewPoller(crowded bool, to Receiver, count *link.Counters) (*Poller, error) {
+	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("epoll_create1", err)
+	}
+	p := &Poller{to: to, count: count, epoll: epoll, sockets: map[int32]*socket{}}
+	if crowded {
+		p.sleeper, err = newThreadSleeper(epoll)
+	} else {
+		p.sleeper, err = newGoroutineSleeper(epoll, p.poll)
+	}
+	return p, err
+}
+
+// poll reports whether any socket has something to read.
+func (p *Poller) poll() bool {
+	for err := error(unix.EINTR); err == unix.EINTR; {
+		p.ready, err = unix.EpollWait(p.epoll, p.events[:], 0)
+	}
+	return p.ready > 0
+}
+
+// Adopt makes a link of conn, whose datagrams then reach the loop.
+func (p *Poller) Adopt(conn net.PacketConn, buffer int) (link.Link, error) {
+	udp, ok := conn.(*net.UDPConn)
+	if !ok {
+		return newConnLink(conn, buffer, p.to, p.count), nil
+	}
+	s, err := newSocket(p, udp, buffer)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, s.fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(s.fd)}); err != nil {
+		s.Close()
+		return nil, os.NewSyscallError("epoll_ctl", err)
+	}
+	p.sockets[int32(s.fd)] = s
+	return s, nil
+}
+
+// forget stops watching a socket that is about to be closed.
+func (p *Poller) forget(fd int) {
+	_ = unix.EpollCtl(p.epoll, unix.EPOLL_CTL_DEL, fd, nil) // fails only if it was never added
+	delete(p.sockets, int32(fd))
+}
+
+// Wait returns at until, or sooner if there is something to do.
+func (p *Poller) Wait(until units.Instant) error {
+	p.ready = 0
+	return p.sleep(until)
+}
+
+// Rest returns at until, whatever there is to do, or sooner on a signal. Unlike
+// time.Sleep, it wakes no other thread, and is not rounded up to a millisecond.
+func (p *Poller) Rest(until units.Instant) {
+	left := unix.NsecToTimespec(int64(until.Sub(link.Now())))
+	if left.Nano() <= 0 {
+		return
+	}
+	// Told of a blocking call, Go's scheduler wakes several times to look after it.
+	// It is not told by a loop that has a processor of its own.
+	defer resting.Add(-1)
+	if resting.Add(1) <= max(reserved.Load(), int32(Cores()/4)) {
+		unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&left)), 0, 0)
+	} else {
+		_ = unix.Nanosleep(&left, nil)
+	}
+}
+
+var resting atomic.Int32 // loops in this process
+
+// Drain hands the loop every datagram that arrived before began.
+func (p *Poller) Drain(began units.Instant) {
+	if p.ready == 0 {
+		p.poll()
+	}
+	for rounds := len(p.sockets)/len(p.events) + 1; ; p.poll() {
+		for _, event := range p.events[:max(p.ready, 0)] {
+			if s := p.sockets[event.Fd]; s != nil {
+				s.drain(began)
+			}
+		}
+		if rounds--; rounds == 0 || p.ready < len(p.events) {
+			return
+		}
+	}
+}
