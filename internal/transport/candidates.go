@@ -22,36 +22,36 @@ const candidatesLast = time.Second
 // interfaceAddrs is a variable so that a test can give the machine another address.
 var interfaceAddrs = net.InterfaceAddrs
 
-func (e *Endpoint) currentCandidates() []jsep.Candidate {
-	e.lookup.Lock()
-	defer e.lookup.Unlock()
-	if e.addr.IsValid() && time.Since(e.lookup.at) >= candidatesLast {
-		e.findCandidates() // if that fails, the last are still the best guess
+func (l *listener) currentCandidates() []jsep.Candidate {
+	l.lookup.Lock()
+	defer l.lookup.Unlock()
+	if l.addr.IsValid() && time.Since(l.lookup.at) >= candidatesLast {
+		l.findCandidates() // if that fails, the last are still the best guess
 	}
-	return e.candidates
+	return l.candidates
 }
 
-func (e *Endpoint) findCandidates() (err error) {
-	e.lookup.at = time.Now()
-	advertised := e.config.Advertise
+func (l *listener) findCandidates() (err error) {
+	l.lookup.at = time.Now()
+	advertised := l.config.Advertise
 	if len(advertised) == 0 {
-		if advertised, err = reachableAt(e.addr.Addr()); err != nil {
+		if advertised, err = reachableAt(l.addr.Addr()); err != nil {
 			return err
 		}
 	}
 	var list []jsep.Candidate
 	for _, addr := range advertised {
 		if addr.Port() == 0 {
-			addr = netip.AddrPortFrom(addr.Addr(), e.addr.Port())
+			addr = netip.AddrPortFrom(addr.Addr(), l.addr.Port())
 		}
 		list = append(list, jsep.Candidate{Addr: addr})
 	}
-	if e.tcp != nil {
+	if l.tcp != nil {
 		for _, udp := range list {
 			list = append(list, jsep.Candidate{Addr: udp.Addr, TCP: true})
 		}
 	}
-	e.candidates = list
+	l.candidates = list
 	return nil
 }
 

@@ -23,7 +23,7 @@ func (p *peer) mayDoze() bool {
 
 // doze stops p's DTLS without a word. Its state is read when it can send no more,
 // and is resumed at most once, so no nonce is ever used twice.
-func (e *Endpoint) doze(p *peer) {
+func (e *engine) doze(p *peer) {
 	state := p.dtls.state
 	p.dtls.Close()
 	p.dtls = e.newPipe(p)

@@ -53,7 +53,7 @@ var identity = sync.OnceValue(func() certificate {
 // silent keeps Pion from logging what any stranger can cause.
 var silent = &logging.DefaultLoggerFactory{Writer: io.Discard, DefaultLogLevel: logging.LogLevelDisabled}
 
-func (e *Endpoint) receiveDTLS(from link.Route, data []byte, arrived units.Instant) {
+func (e *engine) receiveDTLS(from link.Route, data []byte, arrived units.Instant) {
 	path := e.routes[from]
 	if path == nil {
 		e.receiveStrayRecord(from, data, arrived)
@@ -99,7 +99,7 @@ func encryptedRecords(data []byte) []byte {
 	})...)
 }
 
-func (e *Endpoint) startDTLS(p *peer) {
+func (e *engine) startDTLS(p *peer) {
 	p.dtls = e.newPipe(p)
 	interval, doubles := flightInterval, false
 	if c := p.caller; c != nil {
@@ -116,7 +116,7 @@ func (e *Endpoint) startDTLS(p *peer) {
 	})
 }
 
-func (e *Endpoint) newPipe(p *peer) *pipe {
+func (e *engine) newPipe(p *peer) *pipe {
 	return newPipe(func(data []byte) {
 		if !e.inbox.offer(func(units.Instant) { e.writeDTLS(p, data) }) {
 			e.count.Drop(Overflow, 1)
@@ -125,7 +125,7 @@ func (e *Endpoint) newPipe(p *peer) *pipe {
 }
 
 // writeDTLS sends on the session's path, or on all that a dialler is still checking.
-func (e *Endpoint) writeDTLS(p *peer, data []byte) {
+func (e *engine) writeDTLS(p *peer, data []byte) {
 	if p.dtls == nil {
 		return // a WebSocket has overtaken the handshake
 	}
@@ -142,7 +142,7 @@ func (e *Endpoint) writeDTLS(p *peer, data []byte) {
 }
 
 // attend runs DTLS on p's pipe, off the loop. The session ends when that does, unless it has only dozed off.
-func (e *Endpoint) attend(p *peer, run func(*pipe) session.Refusal) {
+func (e *engine) attend(p *peer, run func(*pipe) session.Refusal) {
 	pipe := p.dtls
 	e.background.Go(func() {
 		why := run(pipe)
@@ -161,7 +161,7 @@ func (e *Endpoint) attend(p *peer, run func(*pipe) session.Refusal) {
 }
 
 // converse is DTLS after its handshake. It repeats its last flight if asked, and hears or says goodbye.
-func (e *Endpoint) converse(p *peer, pipe *pipe, conn *dtls.Conn) session.Refusal {
+func (e *engine) converse(p *peer, pipe *pipe, conn *dtls.Conn) session.Refusal {
 	stop := context.AfterFunc(p.ctx, func() { conn.Close() })
 	readToEnd(conn)
 	stop()

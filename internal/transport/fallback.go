@@ -52,10 +52,20 @@ func (p *peer) passesOnlyChecks(now units.Instant) bool {
 		now.Sub(c.answered) >= stuckAfter && now.Sub(p.heard) < udpHeadStart/2 && c.lag.Spacing(0) == 0
 }
 
+// learnThatUDPWorks follows a dial's first answer, if that came by UDP.
+func (d *dialler) learnThatUDPWorks() { d.fallback = fallback{udpWorked: true} }
+
+// learnFromEnd takes what a session that is about to be removed says of UDP.
+func (d *dialler) learnFromEnd(p *peer) {
+	if p.passesOnlyChecks(d.engine.now) && !d.hearsByUDP() {
+		d.fallback = fallback{blocked: d.engine.now}
+	}
+}
+
 // hearsByUDP reports whether an open session is doing well on UDP. A handshake that stands is then its relay's fault.
-func (e *Endpoint) hearsByUDP() bool {
-	for _, p := range e.dialled {
-		if p.state == open && p.path != nil && p.path.Link == p.caller.socket && e.now.Sub(p.heard) < udpHeadStart {
+func (d *dialler) hearsByUDP() bool {
+	for _, p := range d.dialled {
+		if p.state == open && p.path != nil && p.path.Link == p.caller.socket && d.engine.now.Sub(p.heard) < udpHeadStart {
 			return true
 		}
 	}
@@ -63,26 +73,26 @@ func (e *Endpoint) hearsByUDP() bool {
 }
 
 // dialWebSocket runs off the loop. The WebSocket is taken unless UDP has answered first.
-func (e *Endpoint) dialWebSocket(p *peer, request session.Request) *session.Refusal {
-	socket, refusal := e.config.Upgrade(p.caller.traced(p.ctx), p.caller.relay, request)
+func (d *dialler) dialWebSocket(p *peer, request session.Request) *session.Refusal {
+	socket, refusal := d.config.Upgrade(p.caller.traced(p.ctx), p.caller.relay, request)
 	if refusal != nil {
 		return refusal
 	}
 	if socket.Hangup != nil {
 		context.AfterFunc(p.ctx, socket.Hangup)
 	}
-	queued := e.inbox.put(func(now units.Instant) {
+	queued := d.engine.inbox.put(func(now units.Instant) {
 		if p.path != nil {
 			socket.Close()
 			return
 		}
 		if p.caller.socket != nil {
-			e.fallback = fallback{blocked: now}
+			d.fallback = fallback{blocked: now}
 		}
 		p.caller.withdraw()
 		p.Terms = session.WebSocketTerms()
 		p.Terms.Name = socket.Name
-		e.openOn(p, socket)
+		d.engine.openOn(p, socket)
 	})
 	if !queued {
 		socket.Close()
@@ -92,13 +102,13 @@ func (e *Endpoint) dialWebSocket(p *peer, request session.Request) *session.Refu
 
 // raceWebSocket dials one beside a session's ICE checks, once they have had
 // their head start. It returns when to call it again.
-func (e *Endpoint) raceWebSocket(p *peer, now units.Instant) units.Instant {
+func (d *dialler) raceWebSocket(p *peer, now units.Instant) units.Instant {
 	c := p.caller
-	if c.triedWebSocket || p.path != nil || e.config.Upgrade == nil {
+	if c.triedWebSocket || p.path != nil || d.config.Upgrade == nil {
 		return units.Never
 	}
-	wait := e.fallback.headStart(c.answered.Sub(p.began))
-	if e.fallback.udpWorked {
+	wait := d.fallback.headStart(c.answered.Sub(p.began))
+	if d.fallback.udpWorked {
 		wait = c.lag.Spacing(wait/2) * 2 // its answer may be in a queue, which a second handshake would lengthen
 	}
 	if due := c.answered.Add(wait); now < due {
@@ -108,6 +118,6 @@ func (e *Endpoint) raceWebSocket(p *peer, now units.Instant) units.Instant {
 	request := c.request
 	request.Insist = true // this relay has said yes once
 	// If it is refused, ICE goes on, and may yet find a way over TCP.
-	e.background.Go(func() { e.dialWebSocket(p, request) })
+	d.engine.background.Go(func() { d.dialWebSocket(p, request) })
 	return units.Never
 }

@@ -39,7 +39,8 @@ func TestARelayThatIsSlowWithDTLSDoesNotCountAgainstUDPThatWorks(t *testing.T) {
 		active := &peer{id: 1, caller: new(caller), state: open, path: new(path), heard: now.Add(-silent)}
 		c := &caller{answered: now.Add(-3 * time.Second), lag: session.Lag{Best: new(time.Duration)}}
 		stuck := &peer{id: 2, caller: c, path: new(path), heard: now, cancel: func() {}}
-		e := &Endpoint{now: now, dialled: map[session.ID]*peer{1: active, 2: stuck}}
+		e := offline(now, nil)
+		e.dialled[1], e.dialled[2] = active, stuck
 		e.remove(stuck)
 		if got := e.fallback.skipsUDP(now, session.Request{Purpose: session.Standby}); got != blocked {
 			t.Errorf("beside a session that has been silent for %v, UDP counts as blocked: %v", silent, got)

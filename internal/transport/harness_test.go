@@ -68,6 +68,14 @@ func start(t testing.TB, config Config) *probe {
 	return p
 }
 
+// offline returns an endpoint with no sockets and no loop, whose clock the test moves.
+func offline(now units.Instant, machine session.Machine) *Endpoint {
+	e := new(Endpoint)
+	e.assemble(now)
+	e.machine = machine
+	return e
+}
+
 func startRelay(t testing.TB) *probe { return start(t, Config{Listen: "127.0.0.1:0", Crowded: true}) }
 
 func report[T any](to chan T, event T) {

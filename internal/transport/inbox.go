@@ -17,6 +17,7 @@ const maxWaiting = 8192
 // inbox is how other goroutines reach the loop.
 type inbox struct {
 	wake    func()
+	stopped chan struct{}
 	leaving atomic.Bool // the machine has had its last call
 
 	mu        sync.Mutex
@@ -89,15 +90,20 @@ func (in *inbox) close() {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.closed = true
+	close(in.stopped)
 }
 
 // Do runs f on the loop, where it may call the machine, and waits for it.
 // Advance follows. If Do returns an error, f has not run and never will.
 func (e *Endpoint) Do(ctx context.Context, f func(now units.Instant)) error {
+	return e.inbox.do(ctx, f)
+}
+
+func (in *inbox) do(ctx context.Context, f func(now units.Instant)) error {
 	var settled atomic.Bool // by whichever comes first: the loop, or the caller giving up
 	done := make(chan struct{})
-	e.inbox.put(func(now units.Instant) {
-		if !e.inbox.leaving.Load() && settled.CompareAndSwap(false, true) {
+	in.put(func(now units.Instant) {
+		if !in.leaving.Load() && settled.CompareAndSwap(false, true) {
 			f(now)
 			close(done)
 		}
@@ -108,7 +114,7 @@ func (e *Endpoint) Do(ctx context.Context, f func(now units.Instant)) error {
 		return nil
 	case <-ctx.Done():
 		err = ctx.Err()
-	case <-e.stopped:
+	case <-in.stopped:
 		err = ErrStopped
 	}
 	if settled.CompareAndSwap(false, true) {

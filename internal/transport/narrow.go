@@ -65,51 +65,51 @@ func sizeIn(m *stun.Message) int {
 }
 
 // mustPass returns the size that vouches for a path. A standby has had no video, and goes by the session that was lost.
-func (e *Endpoint) mustPass(c *caller) int { return max(fullSize, c.largest, e.lostSize) }
+func (d *dialler) mustPass(c *caller) int { return max(fullSize, c.largest, d.lostSize) }
 
 // Pictured says that the viewer has been given a frame. Only the loop may call it.
-func (e *Endpoint) Pictured() { e.picturedAt = e.now }
+func (d *dialler) Pictured() { d.picturedAt = d.engine.now }
 
 // doubtsPath returns from when a session's checks ask for large answers.
-func (e *Endpoint) doubtsPath(p *peer) units.Instant {
+func (d *dialler) doubtsPath(p *peer) units.Instant {
 	c := p.caller
-	if c == nil || c.request.Role != session.Watch || e.config.Upgrade == nil || p.state != open || p.path.Link != c.socket {
+	if c == nil || c.request.Role != session.Watch || d.config.Upgrade == nil || p.state != open || p.path.Link != c.socket {
 		return units.Never
 	}
-	from := max(c.openedAt, e.picturedAt).Add(darkAfter)
+	from := max(c.openedAt, d.picturedAt).Add(darkAfter)
 	// A standby that tries UDP again must know before it is needed. And a keyframe that just fits does not end a trial.
-	if e.lostSize != 0 || c.missing > 0 {
+	if d.lostSize != 0 || c.missing > 0 {
 		from = c.openedAt
 	}
-	if c.wideAt != 0 && c.largest >= e.lostSize {
+	if c.wideAt != 0 && c.largest >= d.lostSize {
 		from = max(from, min(c.wideAt, c.toldAt).Add(wideFor)) // larger packets than have come may have been sent
 	}
 	return from
 }
 
 // trialDue returns when the next such check should go. One that is unanswered is repeated like any other.
-func (e *Endpoint) trialDue(p *peer) units.Instant {
+func (d *dialler) trialDue(p *peer) units.Instant {
 	c := p.caller
 	if p.heard < c.checked {
 		return units.Never
 	}
-	return max(e.doubtsPath(p), c.checked.Add(c.lag.Spacing(trialEvery)))
+	return max(d.doubtsPath(p), c.checked.Add(c.lag.Spacing(trialEvery)))
 }
 
 // askInFull adds to a check what a trial needs, if there is one.
-func (e *Endpoint) askInFull(p *peer, check []stun.Setter) []stun.Setter {
-	if e.now < e.doubtsPath(p) {
+func (d *dialler) askInFull(p *peer, check []stun.Setter) []stun.Setter {
+	if d.engine.now < d.doubtsPath(p) {
 		return check
 	}
 	if p.caller.missing >= narrowAfter-1 {
 		check = append(check, stun.RawAttribute{Type: attrPieces})
 	}
-	return append(check, fullOf(e.mustPass(p.caller)))
+	return append(check, fullOf(d.mustPass(p.caller)))
 }
 
 // answerInFullIfThere is answerInFull for as long as the far end shows that it is still on the path. Anybody
 // who once was there could otherwise forge checks from it, and have fifty times their size sent to whoever is there now.
-func (e *Endpoint) answerInFullIfThere(path *path, check *stun.Message, answer []stun.Setter) []stun.Setter {
+func (e *engine) answerInFullIfThere(path *path, check *stun.Message, answer []stun.Setter) []stun.Setter {
 	if path.fills >= mostFills/2 && check.Contains(attrFull) && e.now.Sub(path.checked) >= trialEvery*3/4 {
 		e.check(path)
 	}
@@ -124,7 +124,7 @@ func (e *Endpoint) answerInFullIfThere(path *path, check *stun.Message, answer [
 }
 
 // answerInFull sends the large answer to a check that asks for one, and returns the small one that is to follow.
-func (e *Endpoint) answerInFull(path *path, check *stun.Message, answer []stun.Setter) []stun.Setter {
+func (e *engine) answerInFull(path *path, check *stun.Message, answer []stun.Setter) []stun.Setter {
 	p := path.peer
 	if !check.Contains(attrFull) || path != p.path || !path.proved || e.now.Sub(p.filledAt) < trialEvery*3/4 {
 		return answer
@@ -148,7 +148,7 @@ func (e *Endpoint) answerInFull(path *path, check *stun.Message, answer []stun.S
 }
 
 // takeIndication takes a keepalive or a piece, and reports whether it is from a known path.
-func (e *Endpoint) takeIndication(path *path, m *stun.Message) bool {
+func (e *engine) takeIndication(path *path, m *stun.Message) bool {
 	if path != nil && path.peer.caller != nil && m.Contains(attrFiller) {
 		c := path.peer.caller
 		if c.piecesOf != m.TransactionID {
@@ -160,37 +160,37 @@ func (e *Endpoint) takeIndication(path *path, m *stun.Message) bool {
 }
 
 // noteSize takes any datagram on a path.
-func (e *Endpoint) noteSize(path *path, size int) {
+func (d *dialler) noteSize(path *path, size int) {
 	if size = inWords(size); size < fullSize || path == nil {
 		return
 	}
-	if c := path.peer.caller; c != nil && path.Link == c.socket && size >= e.mustPass(c) {
-		c.wideAt, c.largest, c.missing, e.lostSize = e.now, size, 0, 0
+	if c := path.peer.caller; c != nil && path.Link == c.socket && size >= d.mustPass(c) {
+		c.wideAt, c.largest, c.missing, d.lostSize = d.engine.now, size, 0, 0
 	}
 }
 
 // takeSmall takes the small answer that follows a large one of some size.
-func (e *Endpoint) takeSmall(p *peer, size int) {
+func (d *dialler) takeSmall(p *peer, size int) {
 	c := p.caller
 	if size > c.largest {
 		c.largest, c.wideAt = size, 0
 	}
 	hadRoom := c.pieces >= size
-	if c.toldAt, c.pieces = e.now, 0; c.missing >= narrowAfter-1 && !hadRoom {
+	if c.toldAt, c.pieces = d.engine.now, 0; c.missing >= narrowAfter-1 && !hadRoom {
 		c.missing = narrowAfter / 2 // a piece may have been lost by chance
 		return
 	}
-	e.missFull(p)
+	d.missFull(p)
 }
 
 // missFull takes a small answer that has come without the large one, and ends a session whose path is narrow.
-func (e *Endpoint) missFull(p *peer) {
+func (d *dialler) missFull(p *peer) {
 	c := p.caller
-	if e.now < e.doubtsPath(p) || c.lag.Spacing(0) != 0 { // a full queue, too, has room only for small packets
+	if d.engine.now < d.doubtsPath(p) || c.lag.Spacing(0) != 0 { // a full queue, too, has room only for small packets
 		return
 	}
 	if c.missing++; c.missing >= narrowAfter {
-		e.fallback, e.lostSize = fallback{blocked: e.now}, e.mustPass(c)
-		e.end(p, session.Refusal{Reason: session.Unreachable, Detail: "the path loses large UDP packets; is its MTU too small?"})
+		d.fallback, d.lostSize = fallback{blocked: d.engine.now}, d.mustPass(c)
+		d.engine.end(p, session.Refusal{Reason: session.Unreachable, Detail: "the path loses large UDP packets; is its MTU too small?"})
 	}
 }

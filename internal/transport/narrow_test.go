@@ -44,7 +44,7 @@ func TestOnlyLargeAnswersThatAreAllMissingCountAgainstUDP(t *testing.T) {
 		c.lag.Add(tc.trip)
 		p, machine := &peer{caller: c, state: open, cancel: func() {}}, new(closings)
 		p.path = &path{peer: p}
-		e := &Endpoint{now: units.Instant(time.Hour), machine: machine}
+		e := offline(units.Instant(time.Hour), machine)
 		e.config.Upgrade = func(context.Context, session.Address, session.Request) (WebSocket, *session.Refusal) {
 			panic("dialled")
 		}
@@ -90,7 +90,8 @@ func TestATrialTellsANarrowPathFromAFullOne(t *testing.T) {
 		"and finds that it has widened":      {plenty, 1472, 0, 1400, false},
 	} {
 		machine := new(closings)
-		viewer, relay := &Endpoint{now: units.Instant(time.Hour), machine: machine, lostSize: tc.lostSize}, &Endpoint{}
+		viewer, relay := offline(units.Instant(time.Hour), machine), offline(0, nil)
+		viewer.lostSize = tc.lostSize
 		viewer.config.Upgrade = func(context.Context, session.Address, session.Request) (WebSocket, *session.Refusal) {
 			panic("dialled")
 		}
@@ -125,7 +126,8 @@ func TestATrialTellsANarrowPathFromAFullOne(t *testing.T) {
 func TestALargeAnswerRestsTheTrial(t *testing.T) {
 	p := &peer{caller: &caller{request: session.Request{Role: session.Watch}, lag: session.Lag{Best: new(time.Duration)}}, state: open}
 	p.path = &path{peer: p, proved: true, check: stun.NewTransactionID()}
-	e := &Endpoint{now: units.Instant(time.Hour), checks: map[[stun.TransactionIDSize]byte]*path{p.path.check: p.path}, routes: map[link.Route]*path{}}
+	e := offline(units.Instant(time.Hour), nil)
+	e.checks[p.path.check] = p.path
 	e.config.Upgrade = func(context.Context, session.Address, session.Request) (WebSocket, *session.Refusal) {
 		panic("dialled")
 	}

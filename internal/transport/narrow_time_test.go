@@ -19,7 +19,7 @@ const pictureWithin = 2 * time.Second
 // onALane returns a viewer with one session, on a path that takes no time and loses datagrams over a size.
 // Its step lets a moment pass, and has the relay answer any check that a trial calls for.
 func onALane(largest int) (viewer *Endpoint, far *peer, step func()) {
-	viewer, relay := &Endpoint{now: units.Instant(time.Hour), machine: new(closings)}, &Endpoint{}
+	viewer, relay := offline(units.Instant(time.Hour), new(closings)), offline(0, nil)
 	viewer.config.Upgrade = func(context.Context, session.Address, session.Request) (WebSocket, *session.Refusal) {
 		panic("dialled")
 	}
@@ -96,7 +96,8 @@ func TestAViewerLeavesAPathThatLosesItsHandshakeInTime(t *testing.T) {
 	p := &peer{id: 1, caller: c, state: connecting, began: began, ctx: t.Context(), cancel: func() {}}
 	p.local.Ufrag = "a-viewer"
 	p.path = &path{peer: p, Route: link.Route{Link: &narrowLane{}}}
-	e := &Endpoint{now: began, machine: new(closings), peers: map[session.ID]*peer{1: p}, dialled: map[session.ID]*peer{1: p}, checks: map[[stun.TransactionIDSize]byte]*path{}}
+	e := offline(began, new(closings))
+	e.peers[1], e.dialled[1] = p, p
 	e.config.Upgrade = func(context.Context, session.Address, session.Request) (WebSocket, *session.Refusal) {
 		return WebSocket{}, &session.Refusal{}
 	}

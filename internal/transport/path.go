@@ -42,7 +42,7 @@ type path struct {
 }
 
 // pathOf returns p's path on r, which it makes if there is none.
-func (e *Endpoint) pathOf(p *peer, r link.Route) *path {
+func (e *engine) pathOf(p *peer, r link.Route) *path {
 	if i := slices.IndexFunc(p.paths, func(path *path) bool { return path.Route == r }); i >= 0 {
 		return p.paths[i]
 	}
@@ -63,7 +63,7 @@ func (e *Endpoint) pathOf(p *peer, r link.Route) *path {
 	return made
 }
 
-func (e *Endpoint) forget(path *path) {
+func (e *engine) forget(path *path) {
 	if e.routes[path.Route] == path {
 		delete(e.routes, path.Route)
 	}
@@ -79,7 +79,7 @@ func (path *path) hangUp() {
 
 // follow notes that an accepted session's far end is using path. If that is news, the machine
 // holds its video until the path is proved. So the datagram must be both authentic and no replay.
-func (e *Endpoint) follow(path *path) {
+func (e *engine) follow(path *path) {
 	e.challenge(path)
 	if p := path.peer; path != p.path && p.caller == nil && p.state == open {
 		e.server.Moving(e.now, p.id, path.Addr)
@@ -87,7 +87,7 @@ func (e *Endpoint) follow(path *path) {
 }
 
 // challenge asks for proof that an accepted session's far end is on path, unless that is known.
-func (e *Endpoint) challenge(path *path) {
+func (e *engine) challenge(path *path) {
 	p := path.peer
 	if (path != p.path || !path.proved) && p.caller == nil && e.now.Sub(path.checked) >= challengeInterval {
 		e.check(path)
@@ -95,7 +95,7 @@ func (e *Endpoint) challenge(path *path) {
 }
 
 // prove acts on the answer to a check.
-func (e *Endpoint) prove(path *path) {
+func (e *engine) prove(path *path) {
 	p := path.peer
 	path.proved, path.fills = true, 0
 	if holder := e.routes[path.Route]; holder != nil && holder != path && holder.peer.path == holder && holder.proved {
@@ -108,7 +108,7 @@ func (e *Endpoint) prove(path *path) {
 	switch {
 	case p.path == nil:
 		if p.caller != nil && path.Link == p.caller.socket {
-			e.fallback = fallback{udpWorked: true}
+			e.dialler.learnThatUDPWorks()
 		}
 		e.choose(path)
 		if len(p.paths) > 1 {
@@ -125,7 +125,7 @@ func (e *Endpoint) prove(path *path) {
 }
 
 // choose gives a session its first path, and starts DTLS if that has not begun.
-func (e *Endpoint) choose(path *path) {
+func (e *engine) choose(path *path) {
 	p := path.peer
 	p.path, p.Route = path, path.Route
 	if p.Active {
@@ -137,7 +137,7 @@ func (e *Endpoint) choose(path *path) {
 }
 
 // write sends STUN or DTLS at once, if the path has earned it.
-func (e *Endpoint) write(path *path, data []byte) {
+func (e *engine) write(path *path, data []byte) {
 	if !path.proved && path.peer.caller == nil {
 		if path.credit < len(data) {
 			e.count.Drop(Unproved, 1)

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"encoding/binary"
+	"net/netip"
 	"time"
 
 	"github.com/pion/dtls/v3/pkg/protocol/recordlayer"
@@ -81,6 +82,17 @@ func (s *share) charge(arrived units.Instant, price int) {
 }
 
 func (s *share) loud(now units.Instant) bool { return s != nil && now < s.loudUntil }
+
+// quietAddresses returns those on the port whose sessions keep within their shares.
+func (e *engine) quietAddresses(now units.Instant) []netip.AddrPort {
+	known := make([]netip.AddrPort, 0, len(e.routes))
+	for r, path := range e.routes {
+		if r.Link == e.port && !path.peer.shareOn(r).loud(now) {
+			known = append(known, r.Addr)
+		}
+	}
+	return known
+}
 
 func price(datagram []byte) int {
 	switch {

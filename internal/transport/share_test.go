@@ -120,7 +120,8 @@ func (s *sifted) Sift(known []netip.AddrPort, _ uint32, _ float64) { s.known = k
 
 func TestASessionThatFloodsIsSiftedLikeAStranger(t *testing.T) {
 	port, now := new(sifted), units.Instant(time.Hour)
-	e := &Endpoint{port: port, routes: map[link.Route]*path{}, flood: flood{since: now}}
+	e := offline(0, nil)
+	e.listener.udp, e.engine.port, e.flood = port, port, flood{since: now}
 	quiet, loud := link.Route{Link: port, Addr: netip.MustParseAddrPort("192.0.2.1:1")}, link.Route{Link: port, Addr: netip.MustParseAddrPort("192.0.2.2:2")}
 	for _, r := range []link.Route{quiet, loud} {
 		e.routes[r] = &path{Route: r, peer: &peer{Stream: outbox.Stream{Route: r}}}

@@ -34,7 +34,7 @@ func (t *audioTunnel) wrap(b []byte, payloadType uint8, head []byte) []byte {
 }
 
 // sendInTunnel sends a datagram through a session's tunnel.
-func (e *Endpoint) sendInTunnel(p *peer, head, body []byte) {
+func (e *engine) sendInTunnel(p *peer, head, body []byte) {
 	if p.Tunnel.Audio == 0 || p.caller != nil {
 		e.sendOnChannel(p, head, body)
 		return

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"context"
 	"net"
 
 	"github.com/coder/websocket"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/session"
-	"github.com/steadycast/steadycast/internal/transport/jsep"
 	"github.com/steadycast/steadycast/internal/transport/link"
 	"github.com/steadycast/steadycast/internal/transport/tcp"
 )
@@ -40,21 +38,8 @@ func (w WebSocket) Close() {
 // carries video under a lease. It goes beneath TLS.
 func Counted(l net.Listener) net.Listener { return tcp.Counted(l) }
 
-// Admit judges a request for a session on a WebSocket, whose token was good.
-// Unless it is refused, Carry or End must follow.
-func (e *Endpoint) Admit(ctx context.Context, request session.Request, terms session.Terms) (session.ID, *session.Refusal) {
-	return e.admitOnLoop(ctx, request, jsep.Agreement{Terms: terms}, newParty())
-}
-
-// Carry opens an admitted session on a WebSocket, which the endpoint now owns.
-func (e *Endpoint) Carry(id session.ID, socket WebSocket) {
-	if !e.inbox.put(func(units.Instant) { e.openOn(e.peers[id], socket) }) {
-		socket.Close()
-	}
-}
-
 // openOn makes a WebSocket a session's one path. It ends with the session, and the session with it.
-func (e *Endpoint) openOn(p *peer, socket WebSocket) {
+func (e *engine) openOn(p *peer, socket WebSocket) {
 	if p == nil || p.state != connecting {
 		socket.Close()
 		return
@@ -65,7 +50,7 @@ func (e *Endpoint) openOn(p *peer, socket WebSocket) {
 		p.dtls.Close()
 		p.dtls = nil
 	}
-	delete(e.dialled, p.id)
+	e.dialler.stopChecking(p)
 	delete(e.ufrags, p.local.Ufrag)
 
 	var pace *rate.Limiter
@@ -77,11 +62,11 @@ func (e *Endpoint) openOn(p *peer, socket WebSocket) {
 	p.path = e.pathOf(p, link.Route{Link: l, Addr: l.Remote()})
 	p.Route = p.path.Route
 	e.open(p, keys{})
-	l.Serve(intake{e})
+	l.Serve(e.intake)
 }
 
 // receiveInClear takes a datagram from a WebSocket.
-func (e *Endpoint) receiveInClear(from link.Route, data []byte, arrived units.Instant) {
+func (e *engine) receiveInClear(from link.Route, data []byte, arrived units.Instant) {
 	switch path := e.routes[from]; {
 	case path == nil: // its session has just ended
 		e.count.Drop(Stranger, 1)

@@ -36,7 +36,7 @@ type perishable struct {
 func (p *Perishables) Date(stamp media.Timestamp, due units.Instant) { p.stamp, p.due = stamp, due }
 
 // DueOf returns when an RTP packet must have left. Padding never grows old,
-// nor does what an audioTunnel has left unmarked.
+// nor does what the audio tunnel to a page has left unmarked.
 func (p *Perishables) DueOf(header []byte) units.Instant {
 	const padded, marker, fixedHeader = 0x20, 0x80, 12 // RFC 3550 §5.1
 	if p.due == 0 || len(header) < fixedHeader || header[0]&padded != 0 ||

@@ -30,6 +30,23 @@ const (
 	udpHeadStart = time.Second
 )
 
+// dialler makes the sessions that the machine asks for. It owns their signalling, the timers of
+// their ICE checks, and what has been learnt of this network, by which it chooses between UDP, TCP
+// and a WebSocket. The engine holds the sessions, and tells it what comes on them.
+type dialler struct {
+	config *Config
+	engine *engine
+	poller *udp.Poller
+
+	// The rest belongs to the loop.
+	dialled    map[session.ID]*peer // those that send checks on a timer
+	nextCheck  units.Instant
+	fallback   fallback
+	picturedAt units.Instant
+	lostSize   int           // the last UDP path to be tried lost every packet of that size; zero if not
+	bestTrip   time.Duration // see session.Lag
+}
+
 // caller is what only the dialling end of a session has: it is ICE's
 // controlling agent.
 type caller struct {
@@ -50,31 +67,31 @@ type caller struct {
 }
 
 // Dial implements session.Shell.
-func (e *Endpoint) Dial(relay session.Address, request session.Request) session.ID {
-	p := e.add(e.newID(), jsep.Party{})
-	c := &caller{relay: relay, request: request, lag: session.Lag{Best: &e.bestTrip}}
+func (d *dialler) Dial(relay session.Address, request session.Request) session.ID {
+	p := d.engine.add(d.engine.newID(), jsep.Party{})
+	c := &caller{relay: relay, request: request, lag: session.Lag{Best: &d.bestTrip}}
 	c.offer, c.withdraw = context.WithCancel(p.ctx)
-	c.stepped.Store(int64(e.now)) // and no later, or to begin would pass for a step
+	c.stepped.Store(int64(d.engine.now)) // and no later, or to begin would pass for a step
 	p.caller = c
-	c.triedWebSocket = e.config.Upgrade != nil && (e.config.Signal == nil || e.fallback.skipsUDP(e.now, request))
+	c.triedWebSocket = d.config.Upgrade != nil && (d.config.Signal == nil || d.fallback.skipsUDP(d.engine.now, request))
 	skipsUDP := c.triedWebSocket
-	e.background.Go(func() {
-		if refusal := e.reach(p, skipsUDP); refusal != nil {
-			e.inbox.put(func(units.Instant) { e.end(p, *refusal) })
+	d.engine.background.Go(func() {
+		if refusal := d.reach(p, skipsUDP); refusal != nil {
+			d.engine.inbox.put(func(units.Instant) { d.engine.end(p, *refusal) })
 		}
 	})
 	return p.id
 }
 
 // reach runs off the loop. If a WebSocket gets nowhere, the network may have changed, so UDP is tried after all.
-func (e *Endpoint) reach(p *peer, skipsUDP bool) *session.Refusal {
+func (d *dialler) reach(p *peer, skipsUDP bool) *session.Refusal {
 	if skipsUDP {
-		refusal := e.dialWebSocket(p, p.caller.request)
-		if refusal == nil || refusal.Reason != session.Unreachable || e.config.Signal == nil {
+		refusal := d.dialWebSocket(p, p.caller.request)
+		if refusal == nil || refusal.Reason != session.Unreachable || d.config.Signal == nil {
 			return refusal
 		}
 	}
-	return e.call(p, p.caller.relay, p.caller.request)
+	return d.call(p, p.caller.relay, p.caller.request)
 }
 
 func (c *caller) step() {
@@ -104,31 +121,31 @@ func Progressed(ctx context.Context) {
 }
 
 // Stalled implements session.Shell.
-func (e *Endpoint) Stalled(id session.ID) time.Duration {
-	p := e.peers[id]
+func (d *dialler) Stalled(id session.ID) time.Duration {
+	p := d.engine.peers[id]
 	if p == nil || p.caller == nil {
 		return 0
 	}
-	return e.now.Sub(max(units.Instant(p.caller.stepped.Load()), p.caller.answered, p.heard))
+	return d.engine.now.Sub(max(units.Instant(p.caller.stepped.Load()), p.caller.answered, p.heard))
 }
 
 // call is the signalling of a dialled session, and runs off the loop.
-func (e *Endpoint) call(p *peer, relay session.Address, request session.Request) *session.Refusal {
-	if e.config.Signal == nil {
+func (d *dialler) call(p *peer, relay session.Address, request session.Request) *session.Refusal {
+	if d.config.Signal == nil {
 		return &session.Refusal{Reason: session.Denied, Detail: "this endpoint cannot dial"}
 	}
 	local, proposal := newParty(), jsep.Propose(request)
-	if e.config.AsPage && request.Role == session.Watch {
+	if d.config.AsPage && request.Role == session.Watch {
 		proposal = jsep.ProposeTunnel()
 	}
-	answer, refusal := e.config.Signal(p.caller.traced(p.ctx), relay, request, proposal.SDP(local))
+	answer, refusal := d.config.Signal(p.caller.traced(p.ctx), relay, request, proposal.SDP(local))
 	if refusal != nil {
 		return refusal
 	}
 	if answer.Hangup != nil {
-		e.background.Add(1)
+		d.engine.background.Add(1)
 		context.AfterFunc(p.caller.offer, func() {
-			defer e.background.Done()
+			defer d.engine.background.Done()
 			ctx, cancel := context.WithTimeout(context.Background(), farewell)
 			defer cancel()
 			answer.Hangup(ctx)
@@ -137,78 +154,98 @@ func (e *Endpoint) call(p *peer, relay session.Address, request session.Request)
 	agreed, err := proposal.ParseAnswer(answer.SDP)
 	var conn net.PacketConn
 	if err == nil {
-		conn, err = e.newConn()
+		conn, err = d.newConn()
 	}
 	if err != nil {
 		return &session.Refusal{Reason: session.Unreachable, Detail: err.Error()}
 	}
 	agreed.Terms.Name = answer.Name
-	if !e.inbox.put(func(units.Instant) { e.connect(p, request, local, agreed, conn) }) {
+	if !d.engine.inbox.put(func(units.Instant) { d.connect(p, request, local, agreed, conn) }) {
 		conn.Close()
 	}
 	return nil
 }
 
-func (e *Endpoint) newConn() (net.PacketConn, error) {
-	if e.config.socket != nil {
-		return e.config.socket()
+func (d *dialler) newConn() (net.PacketConn, error) {
+	if d.config.socket != nil {
+		return d.config.socket()
 	}
 	return net.ListenPacket("udp", ":0")
 }
 
 // connect starts ICE for a session whose offer has been answered.
-func (e *Endpoint) connect(p *peer, request session.Request, local jsep.Party, agreed jsep.Agreement, conn net.PacketConn) {
+func (d *dialler) connect(p *peer, request session.Request, local jsep.Party, agreed jsep.Agreement, conn net.PacketConn) {
 	if p.state == closed {
 		conn.Close()
 		return
 	}
-	socket, err := e.poller.Adopt(conn, udp.SessionBuffer)
+	socket, err := d.poller.Adopt(conn, udp.SessionBuffer)
 	if err != nil {
-		e.end(p, session.Refusal{Reason: session.Unreachable, Detail: "cannot use the socket: " + err.Error()})
+		d.engine.end(p, session.Refusal{Reason: session.Unreachable, Detail: "cannot use the socket: " + err.Error()})
 		return
 	}
 	p.local, p.Agreement, p.wantsChannel = local, agreed, agreed.DataChannel
 	c := p.caller
-	c.socket, c.answered = socket, e.now
+	c.socket, c.answered = socket, d.engine.now
 	c.lag.Add(time.Duration(c.stepTook.Load()))
-	c.lag.Add(e.now.Sub(units.Instant(c.stepped.Load())))
-	e.ufrags[local.Ufrag], e.dialled[p.id] = p, p
+	c.lag.Add(d.engine.now.Sub(units.Instant(c.stepped.Load())))
+	d.engine.ufrags[local.Ufrag], d.dialled[p.id] = p, p
 	for _, c := range agreed.Remote.Candidates {
 		if !c.TCP {
-			e.pathOf(p, link.Route{Link: socket, Addr: c.Addr})
+			d.engine.pathOf(p, link.Route{Link: socket, Addr: c.Addr})
 		}
 	}
-	e.nextCheck = min(e.nextCheck, e.keepChecking(p, e.now))
+	d.nextCheck = min(d.nextCheck, d.keepChecking(p, d.engine.now))
 	if !p.Active {
 		return
 	}
 	// RFC 8445 §12.1 would have the ClientHello wait for a check's answer, but there is no round trip to spare.
 	// The relay answers before our address is proved, so a second check must pay for that: see amplification.
 	for _, path := range p.paths {
-		e.check(path)
+		d.engine.check(path)
 	}
-	e.startDTLS(p)
+	d.engine.startDTLS(p)
+}
+
+// sendChecks sends those that are due, and starts the races that are.
+func (d *dialler) sendChecks(now units.Instant) {
+	if now < d.nextCheck {
+		return
+	}
+	d.nextCheck = units.Never
+	for _, p := range d.dialled {
+		d.nextCheck = min(d.nextCheck, d.keepChecking(p, now), d.raceWebSocket(p, now))
+	}
+}
+
+// stopChecking is for a session that has ended, or has no more use for ICE.
+func (d *dialler) stopChecking(p *peer) { delete(d.dialled, p.id) }
+
+// noteVideo has a check follow, if no more video does.
+func (d *dialler) noteVideo(c *caller, now units.Instant) {
+	c.video = now
+	d.nextCheck = min(d.nextCheck, now.Add(videoGap))
 }
 
 // keepChecking sends a dialled session's checks, and returns when more are due.
-func (e *Endpoint) keepChecking(p *peer, now units.Instant) units.Instant {
+func (d *dialler) keepChecking(p *peer, now units.Instant) units.Instant {
 	c := p.caller
-	if due := min(c.due(p), e.trialDue(p)); now < due {
+	if due := min(c.due(p), d.trialDue(p)); now < due {
 		return due
 	}
 	c.checked = now
 	if p.path != nil {
-		e.check(p.path)
+		d.engine.check(p.path)
 		return c.due(p)
 	}
 	if !c.triedTCP && now.Sub(c.answered) >= udpHeadStart {
 		c.triedTCP = true
 		if i := slices.IndexFunc(p.Remote.Candidates, func(c jsep.Candidate) bool { return c.TCP }); i >= 0 {
-			go e.dialTCP(p, p.Remote.Candidates[i].Addr)
+			go d.dialTCP(p, p.Remote.Candidates[i].Addr)
 		}
 	}
 	for _, path := range p.paths {
-		e.check(path)
+		d.engine.check(path)
 	}
 	return c.due(p)
 }
@@ -236,15 +273,15 @@ func (c *caller) due(p *peer) units.Instant {
 }
 
 // dialTCP gives a dialled session a path over TCP. It runs off the loop.
-func (e *Endpoint) dialTCP(p *peer, to netip.AddrPort) {
+func (d *dialler) dialTCP(p *peer, to netip.AddrPort) {
 	conn, err := new(net.Dialer).DialContext(p.ctx, "tcp", to.String())
 	if err != nil {
 		return // UDP may yet answer
 	}
-	r := tcp.NewICE(conn, &e.count).Serve(intake{e})
-	queued := e.inbox.put(func(units.Instant) {
+	r := tcp.NewICE(conn, &d.engine.count).Serve(d.engine.intake)
+	queued := d.engine.inbox.put(func(units.Instant) {
 		if p.state == connecting && p.path == nil {
-			e.check(e.pathOf(p, r))
+			d.engine.check(d.engine.pathOf(p, r))
 		} else {
 			r.Link.Close()
 		}

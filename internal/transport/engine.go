@@ -1,0 +1,129 @@
+package transport
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pion/stun/v4"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/control"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/transport/link"
+	"github.com/steadycast/steadycast/internal/transport/outbox"
+	"github.com/steadycast/steadycast/internal/transport/seal"
+	"github.com/steadycast/steadycast/internal/transport/tcp"
+)
+
+// engine carries packets between links and the machine. It owns every session, whoever began it:
+// its paths, ICE, DTLS, keys and data channel. It opens no socket.
+type engine struct {
+	config     *Config
+	inbox      *inbox
+	intake     tcp.Receiver // of what connections read
+	dialler    *dialler     // is told what happens to its sessions
+	port       link.Link    // the listener's, which sessions share; nil if there is none
+	count      link.Counters
+	background sync.WaitGroup // what should finish before Run returns
+
+	// The rest belongs to the loop.
+	outbox  outbox.Outbox
+	machine session.Machine
+	server  session.Server // the machine, if it is one
+	onEnd   func(session.ID)
+	now     units.Instant // as last told to the machine
+
+	peers  map[session.ID]*peer
+	ufrags map[string]*peer
+	routes map[link.Route]*path
+	checks map[transactionID]*path // unanswered
+
+	waiting []*channel // to be advanced, soonest first
+
+	addressee *peer // of the last Send, and most likely of the next
+
+	nextSweep      units.Instant
+	portJunk       uint64 // datagrams that a sieve could have stopped
+	searches       allowance
+	message, reply stun.Message // scratch
+	plain, wrapped []byte       // scratch
+}
+
+// OnEnd has f called on the loop whenever a session ends, whoever ended it.
+// Call it before Run.
+func (e *engine) OnEnd(f func(session.ID)) { e.onEnd = f }
+
+// EndIfIdle is End for a session that has been silent for so long or, if evenConnecting, has yet to open.
+func (e *engine) EndIfIdle(ctx context.Context, id session.ID, silence time.Duration, evenConnecting bool, why session.Refusal) (ended bool) {
+	err := e.inbox.do(ctx, func(now units.Instant) {
+		p := e.peers[id]
+		if ended = p != nil && (p.state == open && now.Sub(p.heard) >= silence || p.state == connecting && evenConnecting); ended {
+			e.end(p, why)
+		}
+	})
+	return err == nil && ended
+}
+
+// End ends a session from outside the machine, which is told through Closed:
+// for a DELETE, or a token that has expired. It reports whether there was one.
+func (e *engine) End(ctx context.Context, id session.ID, why session.Refusal) (found bool) {
+	err := e.inbox.do(ctx, func(units.Instant) {
+		var p *peer
+		if p, found = e.peers[id]; found {
+			e.end(p, why)
+		}
+	})
+	return err == nil && found
+}
+
+// Close implements session.Shell.
+func (e *engine) Close(id session.ID) {
+	if p := e.peers[id]; p != nil {
+		e.remove(p)
+	}
+}
+
+// peer returns a session, which may have just closed, or nil.
+func (e *engine) peer(id session.ID) *peer {
+	if e.addressee == nil || e.addressee.id != id {
+		e.addressee = e.peers[id]
+	}
+	return e.addressee
+}
+
+// Send implements session.Sender.
+func (e *engine) Send(id session.ID, head, body []byte) {
+	p := e.peer(id)
+	if p == nil || p.state != open {
+		return
+	}
+	if len(head) < minDatagram || link.IsRTCP(head) && len(body) > 0 {
+		head, body = slices.Concat(head, body), nil // the head must say what kind it is
+	}
+	kind, _, isControl := control.Parse(head)
+	if isControl && kind == control.KindRelease {
+		e.outbox.Settle()
+	}
+	switch {
+	case len(head) < minDatagram || len(head)+len(body) > link.MaxDatagram-seal.MaxTrailer-tunnelHeader:
+		e.count.Drop(Unsendable, 1)
+	case p.Tunnel.Agreed:
+		e.sendInTunnel(p, head, body)
+	case p.wantsChannel && isControl:
+		e.sendOnChannel(p, head, body)
+	default:
+		p.largestSent = max(p.largestSent, len(head)+len(body))
+		e.outbox.Add(e.now, &p.Stream, head, body)
+	}
+}
+
+// Lateness returns how much later than decided a session's packet left, at the least.
+// It belongs to the loop.
+func (e *engine) Lateness(id session.ID, decided units.Instant) time.Duration {
+	if p := e.peer(id); p != nil {
+		return p.Lateness(decided)
+	}
+	return 0
+}

@@ -1,0 +1,163 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/netip"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/transport/jsep"
+	"github.com/steadycast/steadycast/internal/transport/link"
+	"github.com/steadycast/steadycast/internal/transport/tcp"
+	"github.com/steadycast/steadycast/internal/transport/udp"
+)
+
+// maxHandshakes bounds the sessions that are not yet open. It leaves room for
+// all the viewers of a failed neighbour to come at once.
+const maxHandshakes = 2048
+
+// listener takes the sessions that others ask for. It owns the ports, the addresses that answers
+// name, and the defence of the ports against floods. What the machine admits, it gives to the engine.
+type listener struct {
+	config *Config
+	engine *engine
+	poller *udp.Poller
+
+	addr       netip.AddrPort
+	udp        link.Link        // nil unless listening
+	tcp        *tcp.Port        // nil unless listening with Config.TCP
+	candidates []jsep.Candidate // replaced under lookup, and never changed
+	lookup     lookup
+	flood      flood // belongs to the loop
+}
+
+// Addr returns the UDP address listened on.
+func (l *listener) Addr() netip.AddrPort { return l.addr }
+
+// Accept judges an SDP offer whose token was good, and answers it. It fills in
+// request's Codec and Layers from the offer before it asks Server.Admit. An
+// unusable offer is refused as Denied, with what is wrong in the Detail.
+func (l *listener) Accept(ctx context.Context, request session.Request, sdp string) (id session.ID, answer string, refusal *session.Refusal) {
+	return l.accept(ctx, request, sdp, l.currentCandidates())
+}
+
+// AcceptLocal is Accept for a caller on this machine, which may not be able to reach what is advertised.
+func (l *listener) AcceptLocal(ctx context.Context, request session.Request, sdp string) (id session.ID, answer string, refusal *session.Refusal) {
+	at := l.addr
+	if at.Addr().IsUnspecified() {
+		at = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), at.Port())
+	}
+	return l.accept(ctx, request, sdp, []jsep.Candidate{{Addr: at}})
+}
+
+func (l *listener) accept(ctx context.Context, request session.Request, sdp string, at []jsep.Candidate) (id session.ID, answer string, refusal *session.Refusal) {
+	offer, err := jsep.ParseOffer(sdp, request.Role)
+	if err != nil {
+		return 0, "", &session.Refusal{Reason: session.Denied, Detail: err.Error()}
+	}
+	if offer.Tunnel.Agreed && !request.Steered {
+		return 0, "", &session.Refusal{Reason: session.Denied, Detail: "a tunnel is for a viewer that steers; add steered=1 to the address"}
+	}
+	if request.Role == session.Publish {
+		request.Codec, request.Layers = offer.Codec, len(offer.Terms.Streams)
+	}
+	local := newParty()
+	local.Candidates = at
+	answer = offer.Answer(local) // before the machine has the terms, which it may change
+	if id, refusal = l.admitOnLoop(ctx, request, offer.Agreement, local); refusal != nil {
+		return 0, "", refusal
+	}
+	return id, answer, nil
+}
+
+func (l *listener) admitOnLoop(ctx context.Context, request session.Request, agreed jsep.Agreement, local jsep.Party) (id session.ID, refusal *session.Refusal) {
+	if l.engine.inbox.do(ctx, func(units.Instant) { id, refusal = l.admit(request, agreed, local) }) != nil {
+		refusal = &session.Refusal{Reason: session.Busy, Detail: "the relay is stopping, or too far behind to answer"}
+	}
+	return id, refusal
+}
+
+func (l *listener) admit(request session.Request, agreed jsep.Agreement, local jsep.Party) (session.ID, *session.Refusal) {
+	if l.engine.server == nil || l.udp == nil {
+		return 0, &session.Refusal{Reason: session.Denied, Detail: "this endpoint takes no offers"}
+	}
+	if l.engine.count.Handshaking.Load() >= maxHandshakes {
+		return 0, &session.Refusal{Reason: session.Busy, Detail: "too many handshakes are under way; try again in a moment"}
+	}
+	id := l.engine.newID()
+	if refusal := l.engine.server.Admit(l.engine.now, id, request); refusal != nil {
+		return 0, refusal
+	}
+	p := l.engine.add(id, local)
+	p.Agreement, p.role, p.wantsChannel = agreed, request.Role, agreed.DataChannel && request.Steered
+	l.engine.ufrags[local.Ufrag] = p
+	return id, nil
+}
+
+// Expect says that an offer from addr was accepted, so that a TCP connection from
+// there need not compete with those that anybody can open.
+func (l *listener) Expect(addr netip.Addr) {
+	if l.tcp != nil {
+		l.tcp.Expect(addr, handshakeTimeout)
+	}
+}
+
+// listen opens the port, and works out what answers will say of it.
+func (l *listener) listen() error {
+	conn, err := l.bind()
+	if err != nil {
+		return fmt.Errorf("cannot open the media port: %w", err)
+	}
+	l.addr = link.AddrPort(conn.LocalAddr())
+	if l.udp, err = l.poller.Adopt(conn, udp.PortBuffer); err != nil {
+		return fmt.Errorf("cannot use the media port: %w", err)
+	}
+	if err = l.findCandidates(); err != nil {
+		return fmt.Errorf("cannot list this machine's addresses: %w; say which to advertise", err)
+	}
+	if l.tcp != nil {
+		go l.tcp.Serve()
+	}
+	return nil
+}
+
+func (l *listener) closePorts() {
+	if l.tcp != nil {
+		l.tcp.Close()
+	}
+	if l.udp != nil {
+		l.udp.Close()
+	}
+}
+
+// bind opens the UDP port, and the TCP port of the same number if that is wanted.
+func (l *listener) bind() (net.PacketConn, error) {
+	for tries := 1; ; tries++ {
+		conn, err := net.ListenPacket("udp", l.config.Listen)
+		if err != nil || !l.config.TCP {
+			return conn, err
+		}
+		if l.tcp, err = tcp.Listen(conn.LocalAddr().String(), l.engine.intake, &l.engine.count); err == nil {
+			return conn, nil
+		}
+		conn.Close()
+		if tries == 10 { // only a port that the system picks can do better next time
+			return nil, err
+		}
+	}
+}
+
+// Admit judges a request for a session on a WebSocket, whose token was good.
+// Unless it is refused, Carry or End must follow.
+func (l *listener) Admit(ctx context.Context, request session.Request, terms session.Terms) (session.ID, *session.Refusal) {
+	return l.admitOnLoop(ctx, request, jsep.Agreement{Terms: terms}, newParty())
+}
+
+// Carry opens an admitted session on a WebSocket, which the endpoint now owns.
+func (l *listener) Carry(id session.ID, socket WebSocket) {
+	if !l.engine.inbox.put(func(units.Instant) { l.engine.openOn(l.engine.peers[id], socket) }) {
+		socket.Close()
+	}
+}
