@@ -44,7 +44,7 @@ func TestOnlyASourceWhoseClockIsKnownIsDatedFromCapture(t *testing.T) {
 		client.Recorded: {{Name: "dater_test.go"}, {Name: "file://dater_test.go"}, {Name: "rtsp://camera.example/main", Synchronised: true, Recorded: true}},
 		client.Arrival: {
 			{Name: "rtsp://camera.example/main"}, {Name: "rtmp://127.0.0.1/live", Listen: true, Delay: time.Millisecond},
-			{Name: "srt://camera.example:9000"}, {Name: "udp://:9000"}, {Name: "http://camera.example/a.mp4"}, {Name: "/dev/video0"}, pipe,
+			{Name: "srt://camera.example:9000"}, {Name: "udp://:9000", Open: true}, {Name: "http://camera.example/a.mp4"}, {Name: "/dev/video0"}, pipe,
 		},
 	} {
 		for _, source := range sources {
