@@ -91,15 +91,10 @@ func validate(s *scenario.Scenario) error {
 	if len(s.Zones) == 0 {
 		return nil
 	}
-	relays, places := 0, s.Places()
+	relays := 0
 	for _, z := range s.Zones {
 		if relays += z.Relays; z.Relays < 0 || z.Behind != nil && stray(*z.Behind) {
 			return fmt.Errorf("zone %q has an impossible link or number of relays", z.Name)
-		}
-	}
-	for _, c := range s.Clients() {
-		if !slices.Contains(places, c.In) {
-			return fmt.Errorf("%q is in a place that is not there", c.Name)
 		}
 	}
 	if relays != s.Relays {

@@ -19,7 +19,8 @@ func TestMistakesInPlacesAndPathsAreNamed(t *testing.T) {
 		"zones: [{name: eu/a, behind: x}]":                  `3: zones[0].behind: there is no link "x"`,
 		"zones: [{name: eu/a, inbound: false}]":             "3: zones[0].inbound: only an edge",
 		"zones: [{name: eu/a, relays: 1000}, {name: eu/b}]": "3: zones[1].relays: that makes over 1000",
-		"zones: [{name: eu/a}, {name: s/in, behind: l}]\ncameras: [{name: c, path: [l]}]": `4: cameras[0].path[0]: the shared link "l" is that of s/in`,
+		"zones: [{name: eu/a}, {name: s/in, behind: l}]\ncameras: [{name: c, path: [l]}]":  `4: cameras[0].path[0]: the shared link "l" is that of s/in`,
+		two + "cameras: [{name: c, in: office}]":                                           `4: cameras[0].in: "office" is not one of`,
 		two + "relays: 2":                                                                  "4: relays: zones stands in",
 		two + "distances: [{between: [eu]}]":                                               "4: distances[0].between: must name two",
 		two + "distances: [{between: [eu, eu]}]":                                           "4: distances[0].between: must name two different",
@@ -81,5 +82,12 @@ viewers: [{name: far, watch: {cameras: drone}, deadline: 1500ms}]`), Options{})
 	}
 	if !strings.Contains(fmt.Sprint(s.Caveats()), "drone") || !strings.Contains(fmt.Sprint(s.Runnable()), `"far"`) {
 		t.Errorf("the caveats are %q, and the refusal is %v", s.Caveats(), s.Runnable())
+	}
+}
+
+func TestBesideASingleRegionClientsMayNameTheirOwn(t *testing.T) {
+	s, err := Parse("f.yaml", []byte("{duration: 9s, zones: [{name: eu/a}], cameras: [{name: c, in: office}]}"), Options{})
+	if err != nil || s.Cameras[0].In != "office" {
+		t.Errorf("got %+v, %v", s, err)
 	}
 }

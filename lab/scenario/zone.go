@@ -90,6 +90,11 @@ func (r *resolver) place(n node) Place {
 // home returns where a group of clients is. It need not say if, edges aside, there is one region.
 func (r *resolver) home(group node) Place {
 	zones, in := slices.Clone(r.Scenario.Zones), group.get("in")
+	// Where all zones are of one region and none is an edge, another region is no further away, so it needs no zone.
+	oneArea := len(zones) > 0 && !slices.ContainsFunc(zones, func(z Zone) bool { return r.Scenario.Area(z.Name) != zones[0].Name.Region() })
+	if named := Place(in.word("")); oneArea && named != "" && named == named.Region() && !zones[0].Name.Within(named) {
+		return named
+	}
 	if in.present() {
 		home := r.place(in)
 		if zones = slices.DeleteFunc(zones, func(z Zone) bool { return !z.Name.Within(home) }); len(zones) == 1 {
