@@ -1,13 +1,11 @@
 package client
 
 import (
-	"cmp"
 	"errors"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/clients/viewer"
-	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/token"
@@ -94,12 +92,8 @@ func (v *Viewer) Stats() ViewerStats {
 	if v.do(func(units.Instant) { s = v.machine.Stats() }) != nil {
 		return ViewerStats{Layer: int(media.NoLayer)}
 	}
-	why := control.Status{Why: s.Why, Source: s.Source}.Reason()
-	if s.Relay == "" {
-		why = cmp.Or(detail(s.Refusal), "connecting")
-	}
 	return ViewerStats{
-		Relay: string(s.Relay), Standby: string(s.Standby), Layer: int(s.Layer), Why: why,
+		Relay: string(s.Relay), Standby: string(s.Standby), Layer: int(s.Layer), Why: reason(s),
 		RTT: s.RTT, Frames: s.Frames, Bytes: int64(s.Bytes), Failovers: s.Failovers,
 		Contested: s.Rival.Sending, Rival: s.Rival.Name, Notice: s.Notice(),
 	}

@@ -35,7 +35,7 @@ var reduced = [...]string{
 	control.Link:        "Your connection has no room for more",
 	control.Unsteady:    "Your connection keeps failing at higher quality",
 	control.Shared:      "Others on your network need the room",
-	control.CameraLink:  "The camera’s own connection has no room for more",
+	control.CameraLink:  "No better picture is coming from the camera. Its connection may be full",
 	control.Capped:      "You have limited the quality",
 	control.LateSource:  "The camera’s own delay leaves no time for more",
 	control.TooFar:      "The relay is too far away to bring more in time",

@@ -45,6 +45,7 @@ type Stats struct {
 	Session        session.ID      // the active one
 	// Answering says that the relay's answer is not overdue, and StandbyAnswering that the standby's has just come.
 	Answering, StandbyAnswering bool
+	Frozen                      bool               // no frame has been delivered of late
 	Layer                       media.Layer        // of the last frame delivered
 	Why                         control.Why        // as the relay last said, unless the viewer knows better
 	Source                      *media.SourceDelay // what the camera's delay is made of, if the relay has blamed it
@@ -125,10 +126,10 @@ func (v *Viewer) Close() {
 // Stats returns how watching is going.
 func (v *Viewer) Stats() Stats {
 	stats := v.stats
-	stats.Replaced = v.now < v.senders.announceUntil
+	stats.Replaced, stats.Frozen = v.now < v.senders.announceUntil, v.proof.frozen(v.now)
 	if stats.Why == control.Best && stats.Layer == media.NoLayer && v.now.Sub(v.bestSince) < media.Deadline {
 		stats.Why = control.Starting // the first frame is on its way
-	} else if stats.Why == control.Best && v.proof.frozen(v.now) {
+	} else if stats.Why == control.Best && stats.Frozen {
 		stats.Why = control.Undelivered
 	}
 	stats.Refusal = v.lines.Refusal()

@@ -6,7 +6,7 @@ var whyWords = [...]string{
 	Link:        "the link has no room for more",
 	Unsteady:    "the next layer keeps failing on this link",
 	Shared:      "others behind the same uplink need the room",
-	CameraLink:  "the camera's own link has no room for more",
+	CameraLink:  "the camera's better layers have stopped coming; its own link may have no room",
 	Capped:      "the viewer asked for no more",
 	NoCamera:    "nothing is coming from the camera",
 	TooSlow:     "the link cannot bring even the base layer in time",
