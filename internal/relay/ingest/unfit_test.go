@@ -96,3 +96,17 @@ func TestAnEncoderWhosePacketsAreTooLargeToArriveIsToldOfItsMTU(t *testing.T) {
 		t.Errorf("the operator is told %q", why)
 	}
 }
+
+// An encoder whose keyframes are too large to be put together looks like one that makes none.
+func TestAnEncoderIsNotSaidToSendNoKeyframes(t *testing.T) {
+	b := publish(t, new(media.Camera), 1)
+	b.sendH264(20*second, func(n int) []byte {
+		if n%25 == 0 {
+			return []byte{0x7c, 0x45, 0x88} // only the last fragment of one
+		}
+		return picture(nonIDR, 300)
+	})
+	if why := b.Unfit(b.now); strings.Contains(why, "sent no") || !strings.Contains(why, "4800000 bytes") {
+		t.Errorf("the operator is told %q", why)
+	}
+}
