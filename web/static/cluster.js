@@ -69,7 +69,7 @@ function showCluster({ relays, cameras, uplinks }) {
     'Relays ready': tinted(ready < members.length ? 'bad' : '', `${ready} of ${members.length}`),
     Cameras: (cameras ?? []).filter((c) => c.relay || sum(c.viewers)).length, // one that has gone is listed while viewers wait for it
     Viewers: viewers,
-    'No picture': tinted(dark ? 'bad' : '', dark),
+    'Sent no video': tinted(dark ? 'bad' : '', dark),
     ...Object.fromEntries(LAYER_NAMES.map((name, layer) => [`On ${name}`, onLayer[layer]])),
   };
   refill(byId('figures'), Object.entries(figures).map(([title, value]) => el('div', {}, el('h2', {}, title), el('b', {}, value))));
@@ -124,7 +124,8 @@ function showViewers({ viewers, total }) {
     Relay: (v) => host(v.relay),
     Layer: (v) => layerName(v.layer),
     Why: (v) => tinted('prose', v.reason),
-    Stopped: (v) => tinted(v.stopped_s ? 'bad' : '', `${v.stopped_s} s`),
+    'None sent': (v) => tinted(v.stopped_s ? 'bad' : '', `${v.stopped_s} s`),
+    'Late or lost': (v) => tinted('bad', v.undelivered_s ? `${v.undelivered_s} s` : ''),
     Changes: (v) => v.changes,
     Capacity: (v) => formatRate(v.capacity),
     'Round trip': (v) => `${Math.round(v.rtt_ms)} ms`,

@@ -38,18 +38,19 @@ type Viewer struct {
 	control.Status
 	Reason string `json:"reason"` // Why, in words
 
-	Stopped   int      `json:"stopped_s"` // seconds with no video
-	MeanLayer float64  `json:"mean_layer"`
-	Shortfall float64  `json:"shortfall"` // the mean number of layers below the one asked for
-	Changes   int      `json:"changes"`   // of layer
-	History   []Sample `json:"history,omitempty"`
+	Stopped     int      `json:"stopped_s"`     // seconds in which it was sent no video
+	Undelivered int      `json:"undelivered_s"` // and the others in which the Why was that frames were late or missing
+	MeanLayer   float64  `json:"mean_layer"`
+	Shortfall   float64  `json:"shortfall"` // the mean number of layers below the one asked for
+	Changes     int      `json:"changes"`   // of layer
+	History     []Sample `json:"history,omitempty"`
 
 	site *site.Site
 }
 
 // worse orders viewers, the worst off first.
 func worse(a, b Viewer) int {
-	return cmp.Or(cmp.Compare(b.Stopped, a.Stopped), cmp.Compare(b.Shortfall, a.Shortfall), cmp.Compare(b.Changes, a.Changes),
+	return cmp.Or(cmp.Compare(b.Stopped+b.Undelivered, a.Stopped+a.Undelivered), cmp.Compare(b.Shortfall, a.Shortfall), cmp.Compare(b.Changes, a.Changes),
 		cmp.Compare(a.Relay, b.Relay), cmp.Compare(a.Session, b.Session))
 }
 
@@ -78,6 +79,9 @@ func (v *Viewer) summarise() {
 		if s.Layer == media.NoLayer {
 			v.Stopped += min(i, 1) // any newcomer may be caught before its first keyframe
 			continue
+		}
+		if s.Why == control.Undelivered {
+			v.Undelivered++
 		}
 		if last != media.NoLayer && s.Layer != last {
 			v.Changes++

@@ -52,6 +52,16 @@ func TestASmallPictureThatWasAskedForIsNotWorstOff(t *testing.T) {
 	}
 }
 
+func TestAViewerWhoseFramesDoNotArriveIsWorstOff(t *testing.T) {
+	worst := Viewers{}.Next(time.Unix(0, 0), "a", []relay.ViewerState{
+		{Session: 1, Status: control.Status{Layer: 0, Why: control.Link}},
+		{Session: 2, Status: control.Status{Layer: 0, Why: control.Undelivered}, Forgone: 2},
+	}, func(session.ID) string { return "" }).Worst(Filter{Limit: 1})[0]
+	if worst.Session != 2 || worst.Undelivered != 1 {
+		t.Errorf("got %+v", worst)
+	}
+}
+
 func TestAnOverbookedRelayHasNoRoom(t *testing.T) {
 	if room := Merge([]Report{{Relay: Relay{Load: relay.Load{Room: -40}}}}, 0).Relays[0].Room; room != 0 {
 		t.Errorf("it has room for %d", room)
