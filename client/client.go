@@ -107,8 +107,9 @@ func (n Network) Cameras(ctx context.Context, relayURL, token string) ([]string,
 		Cameras   []relay.Listing
 		Unreached []session.Address
 		Complete  bool
+		KnowsAll  bool `json:"knows_all"`
 	}
-	near := list{Complete: true}
+	near := list{Complete: true, KnowsAll: true}
 	if refusal := dialer.Get(ctx, address, "/api/cameras", token, &near); refusal != nil {
 		return nil, errorOf(refusal)
 	}
@@ -139,7 +140,7 @@ func (n Network) Cameras(ctx context.Context, relayURL, token string) ([]string,
 	case near.Complete:
 	case len(silent) > 0:
 		err = fmt.Errorf("%w: no answer from %s", ErrIncomplete, strings.Join(silent, ", "))
-	case len(far) == 0:
+	case len(far) == 0 || !near.KnowsAll:
 		err = fmt.Errorf("%w: %s has not heard from all of its cluster", ErrIncomplete, address)
 	}
 	return slices.Compact(names), err

@@ -64,9 +64,21 @@ func (r *Relay) RefuseMissing(now units.Instant, camera string, deniers []sessio
 	case !r.cluster.KnowsAllMembers():
 		why = "this relay may not know all the others"
 	default:
-		return &session.Refusal{Reason: session.NoCamera, Detail: fmt.Sprintf("nobody is publishing %q; check the name, or start the camera", camera)}
+		return &session.Refusal{Reason: session.NoCamera, Detail: fmt.Sprintf("nobody is publishing %q%s; check the name, or start the camera", camera, r.unasked(deniers))}
 	}
 	return &session.Refusal{Reason: session.NotKnown, Detail: fmt.Sprintf("it is not known whether %q is live, since %s; check the name, or try again", camera, why)}
+}
+
+// unasked qualifies a denial. A relay that has left the cluster is not asked, and may have started again beyond a cut.
+func (r *Relay) unasked(deniers []session.Address) string {
+	switch left := except(r.cluster.Former(), deniers); len(left) {
+	case 0:
+		return ""
+	case 1:
+		return fmt.Sprintf(", unless on %s, which has left the cluster", left[0])
+	default:
+		return fmt.Sprintf(", unless on one of the %d relays that have left the cluster", len(left))
+	}
 }
 
 // Census is what a Catalogue rests on.

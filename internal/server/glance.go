@@ -111,6 +111,9 @@ func (s *Server) cameras(w http.ResponseWriter, r *http.Request) *problem {
 	answer := map[string]any{
 		"cameras": listings, "complete": outlook.Census.Complete(), "age_ms": (outlook.Census.Age + s.outlook.goodFor + time.Since(asked)).Milliseconds(),
 	}
+	if outlook.Census.Partial {
+		answer["knows_all"] = false
+	}
 	if len(pass.Watch) == 0 {
 		answer["may_watch"] = false
 	}

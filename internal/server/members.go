@@ -32,6 +32,7 @@ const (
 func (s *Server) gossip() {
 	var busMissedAt, unsignedAt time.Time
 	var unsigned uint64
+	var joined, everAcquainted bool
 	if len(s.config.NATS) > 0 { // those who ignore this relay there show only by their next beat
 		busMissedAt = time.Now()
 	}
@@ -49,8 +50,9 @@ func (s *Server) gossip() {
 		}) != nil {
 			return
 		}
-		// A route names some other relay, and any number may be on a NATS that cannot be reached.
-		if len(s.config.BusRoutes) > 0 || !first.bus.Stats().Connected {
+		everAcquainted = everAcquainted || acquainted
+		// Any number of relays may have a route to this one, or be on a NATS that cannot be reached.
+		if s.config.BusListen != "" || !first.bus.Stats().Connected {
 			busMissedAt = time.Now()
 		}
 		// What is not signed may be the word of relays that are older, or have yet to be given a new secret.
@@ -60,13 +62,14 @@ func (s *Server) gossip() {
 		switch {
 		case time.Since(unsignedAt) <= gossipEvery:
 			s.setJoining(true)
-			wait = joinEvery
-		case wait == gossipEvery && len(peers) > 0:
+			joined, wait = false, joinEvery
+		case joined && len(peers) > 0:
 			s.fetchRecords(peers[rand.IntN(len(peers))])
-		case wait == joinEvery && caughtUp && (acquainted || time.Since(busMissedAt) > gossipEvery):
-			eachAtOnce(peers, func(_ int, peer session.Address) { s.fetchRecords(peer) })
-			s.setJoining(false)
-			wait = gossipEvery
+		case !joined && caughtUp && (everAcquainted || time.Since(busMissedAt) > gossipEvery):
+			told := make([]bool, len(peers))
+			eachAtOnce(peers, func(i int, peer session.Address) { told[i] = s.fetchRecords(peer) })
+			joined, wait = !acquainted || slices.Contains(told, true), gossipEvery
+			s.setJoining(!joined)
 		}
 	}
 }
@@ -83,15 +86,14 @@ func eachAtOnce(peers []session.Address, f func(int, session.Address)) {
 	running.Wait()
 }
 
-func (s *Server) fetchRecords(peer session.Address) {
+// fetchRecords reports whether the peer gave them.
+func (s *Server) fetchRecords(peer session.Address) bool {
 	var records []presence.Record
 	asked, parameters := transport.Now(), url.Values{}
 	if ready, _ := s.ready.take(s); ready {
 		parameters.Set("from", string(s.addrs.URL))
 	}
-	if s.askPeer(s.life, peer, "/peer/members", parameters, &records) == nil {
-		s.mergeRecords(s.life, asked, records...)
-	}
+	return s.askPeer(s.life, peer, "/peer/members", parameters, &records) == nil && s.mergeRecords(s.life, asked, records...) == nil
 }
 
 func (s *Server) mergeRecords(ctx context.Context, asked units.Instant, records ...presence.Record) *problem {

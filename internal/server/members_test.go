@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"context"
 	"errors"
 	"net"
 	"net/http"
@@ -79,6 +80,43 @@ func TestARelayThatStartsOutOfReachOfItsBusDeniesNoCamera(t *testing.T) {
 	defer silent.Close()
 	time.Sleep(time.Second)
 	eventually(t, "neither knows", func() bool { return !slices.ContainsFunc(relays, func(r relay) bool { return !f.isUnsure(r) }) })
+}
+
+// Its settings are those of a cluster's first relay, which has restarted and is yet to be found by the rest.
+func TestARelayThatWaitsToBeFoundDeniesNoCamera(t *testing.T) {
+	f := newFirm(t)
+	first := f.start(server.Config{BusListen: "127.0.0.1:0"})
+	time.Sleep(time.Second)
+	eventually(t, "it does not know", func() bool { return f.isUnsure(first) })
+	f.start(server.Config{BusListen: "127.0.0.1:0", BusRoutes: []string{first.Addrs().Bus}})
+	eventually(t, "it is sure once it has been found", func() bool { return f.isSure(first) })
+}
+
+// The peer may know of others, so a client that reaches both has still not heard from all.
+func TestAListIsIncompleteUntilAPeerHasNamedTheMembers(t *testing.T) {
+	f := newFirm(t)
+	peer := f.start(server.Config{BusListen: "127.0.0.1:0"})
+	cut := &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) { return nil, errors.New("cut") }}
+	near := f.start(server.Config{BusListen: "127.0.0.1:0", Peers: []string{peer.url}, Lab: server.Lab{HTTP: cut}})
+	for end := time.Now().Add(3 * time.Second); time.Now().Before(end); time.Sleep(200 * time.Millisecond) {
+		if _, err := client.Cameras(t.Context(), near.url, f.token(watching("*"))); !errors.Is(err, client.ErrIncomplete) {
+			t.Fatalf("the list came with %v", err)
+		}
+	}
+	eventually(t, "it is sure once its only peer is removed", func() bool {
+		call("DELETE", near.url+"/api/relay?relay="+peer.url, f.token(token.Grant{Operate: true}), "")
+		return f.isSure(near)
+	})
+}
+
+func TestADenialDoesNotSpeakForARelayThatHasLeft(t *testing.T) {
+	f := newFirm(t)
+	relays := f.cluster()
+	waysToStop["drained"](relays[2])
+	eventually(t, "the denial names it", func() bool {
+		got := call("POST", relays[0].url+"/whep/crane", f.token(watching("*")), offer("player"))
+		return got.StatusCode == http.StatusNotFound && strings.Contains(got.body, "unless on "+relays[2].url)
+	})
 }
 
 // A second player at its address looks like the first, come back from a dead proxy.

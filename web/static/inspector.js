@@ -131,7 +131,7 @@ poll(5000, async () => {
   learnRelays(cameras.flatMap(({ relays }) => relays));
   if (!cameras.length) learnAllRelays(); // or the page would know of no other when its own is gone
   focus(focused ?? cameras[0]?.name);
-  if (!complete && !players.has(focused)) throw new Error(`A relay does not answer, so it is not known whether ${focused ?? 'any camera'} is sending video. Still trying.`);
+  if (!complete && !players.has(focused)) throw new Error(`Not every relay has answered, so it is not known whether ${focused ?? 'any camera'} is sending video. Still trying.`);
   if (!cameras.length && byId('filter').value) throw new Error('No live camera that you may watch has that in its name.');
   if (!cameras.length) throw new Error('No camera that you may watch is sending video. It will appear here when one does.');
   if (!players.has(focused)) throw new Error(`${focused} is not sending video. It will appear here when it does.`);

@@ -103,7 +103,7 @@ export async function listCameras(query, show) {
   const path = `/api/cameras?${query}`;
   const merge = () => {
     const all = [...(near.unreached ?? []).flatMap((relay) => beyond.get(relay) ?? []), ...near.cameras];
-    const complete = near.complete !== false || (near.unreached?.every((relay) => beyond.has(relay)) ?? false);
+    const complete = near.complete !== false || (near.knows_all !== false && (near.unreached?.every((relay) => beyond.has(relay)) ?? false));
     show([...new Map(all.map((camera) => [camera.name, dialable(camera)])).values()].sort((a, b) => (a.name < b.name ? -1 : 1)), complete);
   };
   near = await api(path);

@@ -41,6 +41,17 @@ test('beyond a large cut every side is asked, but not every relay', async () => 
   await shown({ 'https://one.example': { cameras: [] } });
 });
 
+test('a list is not made complete by those that a relay names, if it may not know all', async () => {
+  for (const knowsAll of [false, undefined]) {
+    const body = { cameras: [], complete: false, knows_all: knowsAll, unreached: ['https://two.example'] };
+    globalThis.fetch = async () => ({ status: 200, ok: true, json: async () => body });
+    let said;
+    await listCameras('', (_, complete) => (said = complete));
+    await new Promise((resolve) => setTimeout(resolve));
+    assert.equal(said, knowsAll ?? true);
+  }
+});
+
 test('a relay that says to ask another is left', async () => {
   learnRelays(['https://two.example']);
   const answers = { 'https://one.example': { status: 503, error: 'stuck' }, 'https://two.example': { cameras: listing('a') } };

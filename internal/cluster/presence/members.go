@@ -61,7 +61,7 @@ func (ms *members) note(relay session.Address, m membership) {
 
 // dropOldestFormer forgets the relay that left the longest ago, and reports whether any had.
 func (ms *members) dropOldestFormer() bool {
-	former := slices.DeleteFunc(slices.Collect(maps.Keys(ms.records)), func(relay session.Address) bool { return ms.Standing(relay) == Member })
+	former := ms.Former()
 	if len(former) > 0 {
 		delete(ms.records, slices.MinFunc(former, func(a, b session.Address) int {
 			return cmp.Or(cmp.Compare(ms.records[a].at, ms.records[b].at), cmp.Compare(a, b))
@@ -92,6 +92,11 @@ func (ms *members) Standings() map[session.Address]Standing {
 // Members returns the other members, by address. One that has long been silent is among them, though no longer among Peers.
 func (ms *members) Members() []session.Address {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(ms.records)), func(relay session.Address) bool { return ms.Standing(relay) != Member })
+}
+
+// Former returns the relays that have retired or been removed, in any order.
+func (ms *members) Former() []session.Address {
+	return slices.DeleteFunc(slices.Collect(maps.Keys(ms.records)), func(relay session.Address) bool { return ms.Standing(relay) == Member })
 }
 
 // SetJoining says whether this relay has yet to learn the members from its cluster.
