@@ -11,7 +11,7 @@ import (
 	"github.com/steadycast/steadycast/internal/transport"
 )
 
-//go:linkname processOrigin github.com/steadycast/steadycast/internal/transport.origin
+//go:linkname processOrigin github.com/steadycast/steadycast/internal/transport/link.origin
 var processOrigin time.Time
 
 // After a sleep, or once NTP has set the clock of a machine that booted without one.
