@@ -314,6 +314,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 
 - [A relay takes more viewers than its cores carry](bug-55-more-viewers-than-cores.md)
 - [Several loops in one relay](several-loops.md)
+- [Splitting the endpoint](splitting-the-endpoint.md)
 - [The WebRTC shell](webrtc-shell.md)
 - [What a page costs a relay](what-a-page-costs.md)
 - [What broke on a crowded relay](a-crowded-relay.md)
