@@ -25,7 +25,27 @@ func TestThePageTakesNoTokenToAnotherPlainHTTPAddress(t *testing.T) {
 	b.await(atHome)
 	must(t, other.process.Kill())
 	_, _ = other.process.Wait() // its port is then free
-	listener, err := net.Listen("tcp", strings.TrimPrefix(other.url, "http://"))
+	serveStranger(t, other.url)
+	time.Sleep(6 * time.Second) // by when lists name it as unreached
+	b.await(atHome)
+}
+
+func TestThePageTakesNoTokenToWhatFollowsItsOwnRelay(t *testing.T) {
+	home := startRelay(t)
+	home.publish("mast")
+	b := open(t, home.page("/")+"&camera=mast")
+	b.await(`liveHeight()`)
+	must(t, home.process.Kill())
+	_, _ = home.process.Wait()
+	b.await(`notice.textContent.includes('No answer')`)
+	time.Sleep(3 * time.Second) // by when the player has tried each carrier
+	serveStranger(t, home.url)
+	time.Sleep(4 * time.Second)
+}
+
+// serveStranger puts another web server at a dead relay's address, and fails the test if that is sent a token.
+func serveStranger(t *testing.T, url string) {
+	listener, err := net.Listen("tcp", strings.TrimPrefix(url, "http://"))
 	must(t, err)
 	heir := http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*")
@@ -35,7 +55,5 @@ func TestThePageTakesNoTokenToAnotherPlainHTTPAddress(t *testing.T) {
 		}
 	})}
 	go heir.Serve(listener)
-	defer heir.Close()
-	time.Sleep(6 * time.Second) // by when lists name it as unreached
-	b.await(atHome)
+	t.Cleanup(func() { heir.Close() })
 }

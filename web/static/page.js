@@ -1,7 +1,7 @@
 // What the pages share: making elements, and asking the relays.
 
 import aliases from './player/aliases.js';
-import { isMisnamed } from './player/http.js';
+import { fetchWithToken, isMisnamed } from './player/http.js';
 
 /** Makes an element. A property with a dash in its name is an attribute. */
 export function el(tag, properties = {}, ...children) {
@@ -75,10 +75,9 @@ export async function api(path, relay = relays[0], method = 'GET') {
   if (stray) throw Object.assign(new Error(`That is not a token: it has "${stray}" in it. Copy the whole token again.`), { status: 401 });
   if (token.length > MAX_TOKEN) throw Object.assign(new Error(`The token has ${token.length} bytes, and a relay reads ${MAX_TOKEN} at most.`), { status: 401 });
   if (!relays.includes(relay) && !mayDial(relay)) throw new Error(`No token is sent to ${relay}, which is not on HTTPS.`);
-  const headers = token ? { Authorization: `Bearer ${token}` } : {};
   let response, body;
   try {
-    response = await fetch(relay + path, { method, headers, signal: AbortSignal.timeout(4000) });
+    response = await fetchWithToken(relay + path, token, { method, signal: AbortSignal.timeout(4000) });
     body = await response.json();
   } catch {
     if (relays[0] === relay) relays.push(relays.shift());

@@ -1,6 +1,34 @@
 // What the page and its worker both ask of a relay.
 
-export const bearer = (token) => (token ? { Authorization: `Bearer ${token}` } : {});
+// A page cannot challenge the connection that its token will take. But it can ask who has an http:// address that has refused it.
+const vacated = new Set();
+const MOST_VACATED = 4096;
+
+/** Notes that nothing took a connection to a relay, so that another server may be next at its address. */
+export function noteVacated(url) {
+  if (String(url).startsWith('http:') && vacated.size < MOST_VACATED) vacated.add(new URL(url).origin);
+}
+
+export const isVacated = (url) => vacated.size > 0 && vacated.has(new URL(url).origin);
+
+/** Rejects unless a relay is back at a vacated address. It sends no token. */
+export async function confirmRelay(url, signal) {
+  const { origin } = new URL(url);
+  const proof = await (await fetch(`${origin}/api/proof`, { cache: 'no-store', signal })).json();
+  if (!proof.relay || !proof.signature) throw new Error(`${origin} is no relay`);
+  vacated.delete(origin);
+}
+
+/** Is `fetch`, with the token if there is one. */
+export async function fetchWithToken(url, token, options) {
+  if (token && isVacated(url)) await confirmRelay(url, options.signal);
+  try {
+    return await fetch(url, { ...options, headers: { ...options.headers, ...token && { Authorization: `Bearer ${token}` } } });
+  } catch (error) {
+    if (error instanceof TypeError) noteVacated(url); // and not given up by us
+    throw error;
+  }
+}
 
 /** Returns a session's address. The token follows it, so it is taken only as a path on the relay that answered. */
 export const sessionAt = (given, asked) => new URL(new URL(asked).origin + new URL(given, asked).pathname.replace(/^\/?/, '/'));
@@ -19,12 +47,12 @@ export function isMisnamed(address, source, { plainHTTP }) {
 
 /** Asks some relays for that word. It is undefined if none answers. */
 export const askPlainHTTP = (relays, token) => Promise.any(relays.map(async (relay) => {
-  const response = await fetch(`${relay}/api/relays`, { headers: bearer(token), signal: AbortSignal.timeout(2000) });
+  const response = await fetchWithToken(`${relay}/api/relays`, token, { signal: AbortSignal.timeout(2000) });
   if (!response.ok) throw new Error(response.statusText);
   return Boolean((await response.json()).plain_http);
 })).catch(() => {});
 
-const tell = (session, method, token) => fetch(session, { method, headers: bearer(token), signal: AbortSignal.timeout(2000) }).catch(() => {});
+const tell = (session, method, token) => fetchWithToken(session, token, { method, signal: AbortSignal.timeout(2000) }).catch(() => {});
 
 /** Ends a session. A relay that does not hear it ends the session by itself. */
 export function hangUp(session) {

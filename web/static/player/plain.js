@@ -1,6 +1,6 @@
 import aliases from './aliases.js';
 import { Doubt } from './doubt.js';
-import { bearer, isMisnamed } from './http.js';
+import { fetchWithToken, isMisnamed } from './http.js';
 import { Motion } from './motion.js';
 import { Peer } from './peer.js';
 
@@ -168,7 +168,7 @@ export class PlainWatch {
   async #askForRelays(asked) {
     if (this.#options.relays.length >= ENOUGH_RELAYS) return;
     try {
-      const response = await fetch(`${asked}/api/relays`, { headers: bearer(this.#options.token), signal: AbortSignal.timeout(2 * PATIENCE) });
+      const response = await fetchWithToken(`${asked}/api/relays`, this.#options.token, { signal: AbortSignal.timeout(2 * PATIENCE) });
       const answer = await response.json();
       const named = answer.relays.map((relay) => new Map(aliases).get(relay) ?? relay);
       const known = this.#options.relays;
