@@ -18,6 +18,8 @@ type Holes struct {
 	last   time.Time // of the latest frame, or the start
 	frames int
 	gaps   [30]time.Duration // the latest between frames, for the camera's own pace
+	paced  int               // how many of those there have been
+	first  hole              // of those
 	listed []hole
 	count  int
 	total  time.Duration
@@ -32,27 +34,36 @@ type hole struct {
 // NewHoles begins to wait for a picture.
 func NewHoles(now time.Time) *Holes { return &Holes{last: now} }
 
-// Add notes a frame, by its time.
-func (h *Holes) Add(at time.Time) {
-	gap := at.Sub(h.last)
+// AddKeyframe notes one, by its time. It shows nothing of the camera's pace, since frames may have been lost before it.
+func (h *Holes) AddKeyframe(at time.Time) {
 	if h.frames++; h.frames == 1 {
-		h.note(hole{h.last, gap, ", before the first frame"}, usualJoin)
+		h.note(hole{h.last, at.Sub(h.last), ", before the first frame"}, usualJoin)
 	} else {
-		h.gaps[(h.frames-2)%len(h.gaps)] = gap
-		if h.frames == 3 { // the first gap had nothing to be compared with
-			h.note(hole{h.last.Add(-h.gaps[0]), h.gaps[0], ""}, h.longestUsualGap())
-		}
-		h.note(hole{h.last, gap, ""}, h.longestUsualGap())
+		h.note(hole{h.last, at.Sub(h.last), ""}, h.longestUsualGap())
 	}
 	h.last = at
 }
 
+// Add notes any other frame.
+func (h *Holes) Add(at time.Time) {
+	if h.frames > 0 {
+		h.gaps[h.paced%len(h.gaps)] = at.Sub(h.last)
+		switch h.paced++; h.paced {
+		case 1: // it has nothing to be compared with yet
+			h.first = hole{h.last, at.Sub(h.last), ""}
+		case 2:
+			h.note(h.first, h.longestUsualGap())
+		}
+	}
+	h.AddKeyframe(at)
+}
+
 // longestUsualGap is longer than a freeze for a camera of a few frames a second.
 func (h *Holes) longestUsualGap() time.Duration {
-	if h.frames < 2 {
+	if h.paced == 0 {
 		return shortestHole
 	}
-	return max(shortestHole, slices.Min(h.gaps[:min(h.frames-1, len(h.gaps))])*3/2)
+	return max(shortestHole, slices.Min(h.gaps[:min(h.paced, len(h.gaps))])*3/2)
 }
 
 func (h *Holes) note(gap hole, usual time.Duration) {

@@ -35,6 +35,19 @@ func TestEveryHoleOfTheLivePictureIsListed(t *testing.T) {
 	}
 }
 
+func TestLoneKeyframesDoNotPassForASlowCamera(t *testing.T) {
+	h := NewHoles(time.UnixMilli(0))
+	h.AddKeyframe(time.UnixMilli(960))
+	h.Add(time.Unix(1, 0))
+	for second := range int64(60) {
+		h.AddKeyframe(time.Unix(2+second, 0))
+	}
+	var list strings.Builder
+	if h.End(time.Unix(61, 0), 0, &list); !strings.Contains(list.String(), ": 60, of 60.0 s") {
+		t.Errorf("got %.80q", list.String())
+	}
+}
+
 func TestAMinuteOfVideoOutlastsAStalledDisk(t *testing.T) {
 	const frames, size = 60 * 60, 50_000 // 24 Mbps at 60 frames a second
 	disk, file := io.Pipe()
