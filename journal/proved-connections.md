@@ -37,6 +37,10 @@ each took. One that has not proved itself is closed before the token is written.
 **Pages and stock clients** cannot choose a connection, so they are kept from `http://` addresses that only a relay has named.
 The page learns of `--plain-http` from the API, and not from a served file, since those are cached for good.
 
+That left the page's own origin. With its relay killed, and a mock on that port 3 s later, an open page sent the mock its token 36 times in 8 s.
+To ask before every request would add a round trip to each join, and still prove nothing of the next connection. So a page asks for `/api/proof`,
+with no token, only where it has been refused. The same run then gave no token, and the picture was back about a second after the relay.
+
 **An external NATS** carries a signature in a header. In the body, older relays could not have read the message.
 
 ## Upgrading

@@ -43,3 +43,13 @@ would in the end outdate a removal. So it counts from the question.
 - Nothing is on disk. If all relays restart, the members are those that are named or heard.
 - Past 4,096 members a relay is unsure until it restarts.
 - The operator's page ordered viewers by layer, so small pictures that were asked for pushed thin links off the list. It now orders by the layers below the one asked for.
+
+## What three real relays in three namespaces still said
+
+| Case | Said | Now |
+|---|---|---|
+| The first relay, with `--bus-listen` and no routes, restarts | 404 and `complete`, for under a second, or as long as a cut lasted | It is unsure until it has met a peer |
+| One restarts in a cut, knowing one peer of two. The client reaches all | `watch` said that no camera is live, and exited with 0 | Joining ends only once a peer has named the members. Until then lists have `knows_all: false` |
+| One retires, and comes back beyond a cut with a camera | 404 and `complete` | The same, since it is no member. The 404 says that it leaves that relay out |
+
+To keep a retired relay as a member would end the last, but each one that is retired for good would then cost 503s until somebody removed it.
