@@ -17,7 +17,7 @@ That could not be whole: clients remember addresses, a 502 looks like a proxy, a
 | Only `https://` | The first trial would need a certificate |
 | **Challenge each connection** | Chosen. One round trip for each `http://` connection, and none on `https://` |
 
-Only the last was built. With it the same web server gets 0, 0 and 0. The looking, 194 lines, is deleted.
+Only the last was built. With it the same web server gets 0, 0 and 0. The looking no longer guards a relay's own credentials, but still keeps such addresses out of lists and routes.
 
 ## What the challenge had to allow for
 
@@ -58,6 +58,8 @@ Over HTTP a new relay sends an old one no credential, which is the likely cause 
 
 ## Wrong guesses
 
+- That the looking could be deleted whole. Older Go clients make no challenge, and nor do pages and stock clients under `--plain-http`, so they would have lost what it gave them.
+  A list that leaves such an address out says that it does not know all, or a client that had heard from the rest would take it for complete.
 - That unsigned messages could simply be ignored. With no `--peers`, the first new relay then took itself for the whole cluster, and called its empty list complete.
   While a relay hears any, it now says that it does not know.
 - That every proxy would pass a proof on as it is. The lab's `link` rewrites relays' names in JSON, which would break the signature, and now leaves that one answer alone.

@@ -65,7 +65,7 @@ func (r *Relay) Outlook(now units.Instant) Outlook {
 	}
 	return Outlook{
 		r.Catalogue(now), r.deaf(now) && !r.shrunk(now), r.untold(now), r.doubted(now), append(r.unreached(now), r.justBack(now)...),
-		r.unwatched(now), append(r.Peers(), r.config.Address), heirs, r.census(now),
+		r.unwatched(now), append(r.butStrangers(now, r.Peers()), r.config.Address), heirs, r.census(now),
 	}
 }
 

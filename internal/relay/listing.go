@@ -34,7 +34,7 @@ type entry struct {
 // Catalogue returns the cameras that the relay knows of.
 func (r *Relay) Catalogue(now units.Instant) (c Catalogue) {
 	usable, _ := r.cluster.Peers()
-	relays := append(usable, r.config.Address)
+	relays := append(r.butStrangers(now, usable), r.config.Address)
 	for _, name := range r.cluster.Cameras() {
 		if origin := r.origin(now, name); !r.lost(now, origin) {
 			c = append(c, entry{name, origin, relays, r.description(now, name, origin)})

@@ -51,14 +51,14 @@ func (r *Relay) sundered(now units.Instant) bool {
 // farSide returns the relays that are out of reach, with those first where another publisher is likeliest to be.
 func (c *camera) farSide(now units.Instant, s *source) []session.Address {
 	r := c.r
-	far := slices.DeleteFunc(slices.Clone(c.order()), func(relay session.Address) bool { return !r.outOfReach(now, relay) })
+	far := slices.DeleteFunc(slices.Clone(c.order()), func(relay session.Address) bool { return !r.outOfReach(now, relay) || r.stranger(now, relay) })
 	if len(far) == 0 {
 		return nil
 	}
 	// Without the Bus, nothing is known of a relay that is no neighbour.
 	location, _ := r.cluster.Locate(c.name)
 	for _, relay := range []session.Address{location.Relay, s.partner} {
-		if slices.Contains(far, relay) || relay != "" && r.neighbours[relay] == nil && r.cluster.Isolated(now) {
+		if slices.Contains(far, relay) || relay != "" && r.neighbours[relay] == nil && r.cluster.Isolated(now) && !r.stranger(now, relay) {
 			far = slices.Insert(without(far, relay), 0, relay)
 		}
 	}
@@ -69,7 +69,7 @@ func (c *camera) farSide(now units.Instant, s *source) []session.Address {
 func (c *camera) nearSide(now units.Instant, far []session.Address) []session.Address {
 	r := c.r
 	for _, relay := range c.order() {
-		if relay != r.config.Address && !slices.Contains(far, relay) && (r.cluster.Usable(relay) || r.cluster.Isolated(now)) {
+		if relay != r.config.Address && !slices.Contains(far, relay) && !r.stranger(now, relay) && (r.cluster.Usable(relay) || r.cluster.Isolated(now)) {
 			return []session.Address{relay}
 		}
 	}

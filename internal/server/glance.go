@@ -111,13 +111,15 @@ func (s *Server) cameras(w http.ResponseWriter, r *http.Request) *problem {
 	answer := map[string]any{
 		"cameras": listings, "complete": outlook.Census.Complete(), "age_ms": (outlook.Census.Age + s.outlook.goodFor + time.Since(asked)).Milliseconds(),
 	}
-	if outlook.Census.Partial {
+	unreached := s.strangers.without(union(slices.Clone(outlook.Unreached), outlook.Census.Unaccounted))
+	unnamed := func(member session.Address) bool { return !slices.Contains(unreached, member) }
+	if outlook.Census.Partial || slices.ContainsFunc(outlook.Census.Unaccounted, unnamed) {
 		answer["knows_all"] = false
 	}
 	if len(pass.Watch) == 0 {
 		answer["may_watch"] = false
 	}
-	if unreached := union(slices.Clone(outlook.Unreached), outlook.Census.Unaccounted); len(unreached) > 0 {
+	if len(unreached) > 0 {
 		answer["unreached"] = unreached
 	}
 	reply(w, http.StatusOK, s.withPlainHTTP(answer))

@@ -53,6 +53,7 @@ type Server struct {
 	testimony glance[relay.Testimony]
 	lastCall  lastCall
 	canvass   canvass
+	strangers strangers
 	detours   detours
 	audit     audit
 
@@ -129,6 +130,8 @@ func (s *Server) open() (err error) {
 	}
 	s.recallMementos()
 	s.takeSample()
+	s.strangers.first.Lock()
+	s.goroutines.Go(s.findStrangers)
 	s.began = time.Now()
 	if s.config.clustered() {
 		s.setJoining(true)

@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -20,6 +21,13 @@ import (
 	"github.com/steadycast/steadycast/lab/footage"
 )
 
+// webServer is no relay, and answers everything with one status.
+func webServer(t *testing.T, status int) string {
+	s := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { http.Error(w, "hello", status) }))
+	t.Cleanup(s.Close)
+	return s.URL
+}
+
 // unreachedOf starts a relay without NATS, and returns a way to ask which peers its list names.
 func (f *firm) unreachedOf(t *testing.T, peers ...string) func() []string {
 	silent := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
@@ -30,6 +38,25 @@ func (f *firm) unreachedOf(t *testing.T, peers ...string) func() []string {
 	}
 }
 
+func TestAListDoesNotSendClientsToAnotherWebServer(t *testing.T) {
+	f := newFirm(t)
+	proxy := webServer(t, http.StatusBadGateway)
+	named := f.unreachedOf(t, webServer(t, http.StatusNotFound), webServer(t, http.StatusOK), proxy)
+	eventually(t, "only the proxy, which may hide a relay, is named", func() bool { return slices.Equal(named(), []string{proxy}) })
+}
+
+func TestAListDoesNotSendClientsToAWebServerThatRefusesTheRelay(t *testing.T) {
+	f := newFirm(t)
+	const dead = "http://127.0.0.1:1"
+	stranger := webServer(t, http.StatusForbidden)
+	named := f.unreachedOf(t, stranger, dead)
+	eventually(t, "the dead peer is named", func() bool { return slices.Contains(named(), dead) })
+	if slices.Contains(named(), stranger) {
+		t.Error("clients are sent there")
+	}
+}
+
+// These look like proxies to the relay, which therefore names them.
 func TestAListDrawsNoTokenToAnotherWebServer(t *testing.T) {
 	f := newFirm(t)
 	var peers []string
@@ -38,6 +65,10 @@ func TestAListDrawsNoTokenToAnotherWebServer(t *testing.T) {
 		s := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if r.Header.Get("Authorization") != "" {
 				t.Errorf("one that answers %d is sent a token", status)
+			}
+			if r.URL.Query().Has("limit") {
+				w.WriteHeader(http.StatusBadGateway)
+				return
 			}
 			http.Error(w, "hello", status)
 		}))
@@ -225,5 +256,27 @@ func TestAStockClientsTokenIsRedirectedToPlainHTTPOnlyIfAllowed(t *testing.T) {
 		if got := call("POST", other.url+"/whep/drone?token="+f.token(watching("*")), "", offer("player")); got.StatusCode != want {
 			t.Errorf("allowed %v: got %d, want %d", allowed, got.StatusCode, want)
 		}
+	}
+}
+
+// A client takes the list for complete once all that it names have answered, unless it is told of more.
+func TestAListThatLeavesAStrangerOutSaysThatItDoesNotKnowAll(t *testing.T) {
+	f := newFirm(t)
+	var status atomic.Int32
+	status.Store(http.StatusBadGateway)
+	mock := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(int(status.Load())) }))
+	t.Cleanup(mock.Close)
+	c := server.Config{BusListen: "127.0.0.1:0", Peers: []string{mock.URL}}
+	near := f.start(c)
+	c.BusRoutes = []string{near.Addrs().Bus}
+	f.start(c)
+	says := func(word string) bool {
+		return strings.Contains(call("GET", near.url+"/api/cameras", f.token(watching("*")), "").body, word)
+	}
+	eventually(t, "it names what may be a proxy, and knows all", func() bool { return says(mock.URL) && !says("knows_all") })
+	status.Store(http.StatusNotFound)
+	eventually(t, "the stranger is left out", func() bool { return !says(mock.URL) })
+	if !says(`"knows_all":false`) || !says(`"complete":false`) {
+		t.Error("the list could pass for complete")
 	}
 }
