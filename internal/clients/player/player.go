@@ -32,7 +32,7 @@ type Browser interface {
 	// Decode takes a frame, whose Data is valid until it returns, and asks Draw before
 	// showing it. It returns false if the decoder needs a keyframe first.
 	Decode(frame media.Frame) bool
-	// Tell says how things are, ten times a second.
+	// Tell says how things are, ten times a second, and at a change of publisher.
 	Tell(State)
 	// Report hands over a control.Status, as JSON that is valid until it returns.
 	Report(status []byte)
@@ -60,6 +60,8 @@ type Player struct {
 
 	heardAt, videoAt units.Instant // when the last datagram came, and the last of video
 	tellAt, reportAt units.Instant
+
+	timeline, toldTimeline uint32 // of the last frame: now, and when the page was last told
 }
 
 // New returns a player that connects at its first Advance.
@@ -140,9 +142,12 @@ func (p *Player) Advance(now units.Instant) units.Instant {
 		p.reportAt = now.Add(reportEvery)
 		p.viewer.AskForStatus()
 	}
+	if now >= p.tellAt || p.timeline != p.toldTimeline {
+		p.toldTimeline = p.timeline
+		p.browser.Tell(p.state(now))
+	}
 	if now >= p.tellAt {
 		p.tellAt = now.Add(tellEvery)
-		p.browser.Tell(p.state(now))
 	}
 	return min(next, p.carriers.due(), p.reportAt, p.tellAt)
 }
@@ -151,7 +156,7 @@ func (p *Player) deliver(now units.Instant, frame media.Frame, from viewer.Sourc
 	if c := p.carriers.call(from.Session); c != nil {
 		c.attempts[0].holes.frame()
 	}
-	if p.layer = frame.Layer; !p.browser.Decode(frame) {
+	if p.layer, p.timeline = frame.Layer, frame.Origin.Run; !p.browser.Decode(frame) {
 		p.screen.undecoded(now)
 		return false
 	}
