@@ -122,6 +122,7 @@ func TestOnlyAPlannedMoveIsNoRestart(t *testing.T) {
 }
 
 func TestTwoPaths(t *testing.T) {
+	const oneQueue = `{duration: 60s, relays: 3, links: {hotel: {capacity: 3Mbps, shared: true}}, cameras: [{name: cam, count: 2, fps: 25}], viewers: [{name: v, paths: [[hotel], [hotel]], watch: {cameras: cam}, join: {over: 0s}}]}`
 	viewer := func(paths string) string { return world("in: eu", "in: eu, paths: "+paths, "", "", 0) }
 	camera := func(paths string) string { return world("in: eu, paths: "+paths, "in: eu", "", "", 0) }
 	holdRules(t, []rule{
@@ -130,6 +131,7 @@ func TestTwoPaths(t *testing.T) {
 		{"their sum is not required", script{scenario: viewer("[[half], [half]]"), layers: plan{0: mid}}, ""},
 		{"but allowed", script{scenario: viewer("[[half], [half]]")}, ""},
 		{"and no more", script{scenario: viewer("[[half], [thin]]")}, "right_layer"},
+		{"a queue that both cross counts once", script{scenario: oneQueue}, "right_layer"},
 		{"one path's outage excuses nothing", script{scenario: viewer("[[flaky], [fat]]"), layers: dark}, "right_layer base_flows"},
 		{"nor does one of a camera's", script{scenario: camera("[[flaky], [fat]]"), layers: dark}, "right_layer base_flows"},
 		{"that of both does", script{scenario: viewer("[[flaky], [flaky]]"), layers: dark}, ""},

@@ -96,11 +96,13 @@ func (v *viewer) together(o offer, t time.Duration) (capacity, private units.Bit
 	if len(v.paths) == 1 || o.down.down {
 		return o.down.capacity, o.down.private
 	}
+	common := slices.Clone(v.paths[o.own]) // the links that all of them cross, which count once
 	for _, p := range v.paths {
 		if s := p.at(t); !s.down {
 			capacity, private = capacity+s.capacity, private+s.private
+			common = slices.DeleteFunc(common, func(l *link) bool { return !slices.Contains(p, l) })
 		}
 	}
-	onward := o.route.onward.at(t)
+	onward := o.route.onward.then(common).at(t)
 	return min(capacity, onward.capacity), min(private, onward.private)
 }
