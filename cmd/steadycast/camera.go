@@ -42,6 +42,10 @@ type cameraCommand struct {
 	// for fresh: 1.2 s did as 40 ms. Turn it on only for a file that is pushed with -c copy. See journal/source-age.md
 	// and journal/bug-19-delay-known-and-not-counted.md.
 	SourceRecorded bool `help:"The source plays a recording as it is: do not count what its encoder held back when that was made."`
+	// SourceLossless gives a picture to a bare stream in datagrams. It is off because a lost datagram can then garble
+	// pictures unnoticed: 2 of 20 did in H.264, and every cut that was tried in H.265. Turn it on only for a sender that
+	// cannot use MPEG-TS, on a link that loses nothing. See journal/a-picture-that-lost-a-part.md.
+	SourceLossless bool `help:"The source's link loses no datagram: show a bare stream over UDP, SRT or RIST, though a loss could garble it unnoticed."`
 }
 
 const sourceVariable = "STEADYCAST_SOURCE"
@@ -58,7 +62,7 @@ func (c *cameraCommand) Run(ctx context.Context) error {
 	source, err := camera.New(camera.Config{
 		Source: camera.Source{
 			Name: name, Listen: c.Listen, Open: c.Open, Pins: c.SourceFingerprint,
-			Delay: c.SourceDelay, Synchronised: c.SourceClock, Recorded: c.SourceRecorded,
+			Delay: c.SourceDelay, Synchronised: c.SourceClock, Recorded: c.SourceRecorded, Lossless: c.SourceLossless,
 		},
 		Codec: codec, Log: log,
 	})

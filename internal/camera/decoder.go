@@ -64,6 +64,7 @@ type decoder struct {
 	opening       atomic.Pointer[opening]
 	named         atomic.Bool // its encoder has named its settings, since the dater last looked
 	untimed       atomic.Bool // its timestamps may only be a count
+	uncounted     atomic.Bool // its link can lose part of a picture with no sign
 	mayThread     atomic.Bool // see Source.threaded
 	headed        atomic.Bool // its container cannot be joined in mid-stream, as MPEG-TS and bare streams can
 	gradual       atomic.Bool // its last keyframe only began a refresh
@@ -300,7 +301,7 @@ func (d *decoder) next() (picture, error) {
 	} else {
 		p.held = d.holding.Picture(p.stamp, packets)
 	}
-	p.damaged, p.large = d.damage.Picture(p.stamp) || torn, int(d.large.Load())
+	p.damaged, p.large = d.damage.Picture(p.stamp) || torn || d.uncounted.Load(), int(d.large.Load())
 	d.counter.restamp(&p)
 	return p, nil
 }

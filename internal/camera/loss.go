@@ -12,7 +12,7 @@ import (
 // A loss on a source's link shows in one of three ways. MPEG-TS counts its packets, and ffmpeg flags the video
 // where the count skips. But that count has four bits, so a gap in the timestamps is also taken for a loss if
 // anything else has just hinted at one. Without MPEG-TS, ffmpeg only says so in its log.
-// A loss before the container was made shows in none of those, and is left to sequence.go, gaps.go and complaints.go.
+// A loss before the container was made shows in none of those, and is left to sequence.go, gaps.go, partial.go and complaints.go.
 
 const (
 	// hintLasts covers what ffmpeg has been handed, and has yet to tell of.
@@ -118,6 +118,11 @@ func (d *dater) reviewLoss(p picture) error {
 		d.wholeAt = p.arrived
 		return nil
 	case p.arrived.Sub(d.lossSaidAt) < remindOfLoss, why == joinedLate && p.arrived.Sub(d.wholeAt) < sourcePatience:
+	case d.source.uncounted.Load():
+		d.lossSaidAt = p.arrived
+		d.Log.Warn("the source's pictures can never be known to be whole, so none is sent",
+			"because", "nothing shows a lost datagram in such a stream",
+			"try", "MPEG-TS (-f mpegts in ffmpeg, mpegtsmux in GStreamer), RTSP or tcp://; or --source-lossless, if you vouch that its link loses nothing")
 	default:
 		d.lossSaidAt = p.arrived
 		remedy := keyframesHelp

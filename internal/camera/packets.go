@@ -2,6 +2,7 @@ package camera
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"fmt"
 	"io"
@@ -41,6 +42,7 @@ func (d *decoder) watchPackets(packets io.Reader) {
 				if !d.untimed.Load() && (ticks != ticksPerSecond || needsHeader(codec)) {
 					d.headed.Store(true)
 				}
+				d.uncounted.Store(d.source.lossy() && (d.untimed.Load() || codec == "hevc" && d.headed.Load()))
 			}
 			continue
 		}
@@ -76,6 +78,7 @@ func (d *decoder) watchPackets(packets io.Reader) {
 // Of the packets between it reads only their place in the stream.
 func (d *decoder) watchKeyframes(lengths, packets io.Reader) {
 	start := make([]byte, 4096) // an encoder's settings come before the picture
+	var whole bytes.Buffer
 	var follower follower
 	var join joining
 	for lines := bufio.NewScanner(lengths); lines.Scan(); {
@@ -95,16 +98,22 @@ func (d *decoder) watchKeyframes(lengths, packets io.Reader) {
 		if size > largestWhole && d.mayBeMPEGTS() {
 			d.large.Add(1)
 		}
+		packet := start[:n]
+		if follower.codec == "hevc" { // any of its slices may be marked
+			whole.Reset()
+			io.CopyN(&whole, io.MultiReader(bytes.NewReader(packet), packets), size)
+			packet = whole.Bytes()
+		}
 		if join.decodes(lines.Text()) {
-			follower.follow(d, start[:n], key, dts)
+			follower.follow(d, packet, key, dts)
 		}
 		rest := io.Discard
 		if follower.codec == "h264" && join.keyed && d.mayBeMPEGTS() {
 			rest = swapWatch{d}
 		}
-		rest.Write(start[:n])
-		if size > int64(n) {
-			io.CopyN(rest, packets, size-int64(n))
+		rest.Write(packet)
+		if unread := size - int64(len(packet)); unread > 0 {
+			io.CopyN(rest, packets, unread)
 		}
 	}
 }
@@ -183,7 +192,7 @@ func (f *follower) follow(d *decoder, start []byte, key bool, dts int64) {
 	}
 	depth := f.headers.depth()
 	s, ok := f.headers.read(f.codec, start, key)
-	if key && s.headless {
+	if key && s.headless || f.codec == "hevc" && f.headers.markedAsCut(start, key) {
 		d.mu.Lock()
 		d.damage.Cut(int(d.packets.Load()) + 1)
 		d.doubt = packetsMissing

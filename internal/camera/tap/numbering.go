@@ -27,6 +27,7 @@ type rtpKind struct {
 	accounted uint16 // every number up to this one has been seen, here or elsewhere
 	ours      uint16
 	swapped   bool // perhaps: just one is missing before the newest
+	fragments fragments
 }
 
 // isRTCP tells a report from a packet on one channel (RFC 5761 §4).
@@ -62,6 +63,7 @@ func (n *numbering) take(packet []byte) (pass, lost bool) {
 	}
 	lost = kind.seen && at.number != kind.number+1 && at.number != kind.accounted+1
 	kind.swapped = lost && at.number == kind.number+2
+	lost = kind.fragments.skips(packet) || lost
 	if at.stamp != kind.stamp {
 		n.withhold = max(n.withhold-1, 0)
 	}

@@ -66,6 +66,7 @@ func (r *rtsp) passIn(ffmpeg io.Writer, source io.Reader) {
 		case *base.Request:
 			if r.answered(); m.Method == base.Announce {
 				streams, numbers.pushed = r.described(m.Body), true
+				numbers.describe(m.Body)
 			} else if m.Method == base.Setup && !r.declines(m) {
 				r.setUp(&streams, m.URL, m.Header)
 			}
@@ -79,6 +80,7 @@ func (r *rtsp) passIn(ffmpeg io.Writer, source io.Reader) {
 			}
 			if bytes.Contains(m.Body, []byte("\nm=")) {
 				streams = r.described(m.Body)
+				numbers.describe(m.Body)
 			} else if m.StatusCode == base.StatusOK && len(m.Header["Transport"]) > 0 {
 				r.setUp(&streams, nil, m.Header)
 			}

@@ -1,0 +1,126 @@
+package camera
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/bluenviron/gortsplib/v5"
+
+	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+)
+
+const smallH265 = "-s 320x240 -c:v libx265 -preset ultrafast -tune zerolatency -x265-params keyint=40:open-gop=0:repeat-headers=1:frame-threads=1:pools=1:scenecut=0:log-level=error"
+
+func TestAChecksumOrAServersMarkShowsThatH265LostAPart(t *testing.T) {
+	const cut, trailing = 35, "\x02\x01"
+	for name, tc := range map[string]struct {
+		options string
+		slices  int
+		mark    byte
+		from    int
+	}{
+		"a checksum":             {":hash=1", 1, 0, cut + 1}, // ffmpeg 5.1 does not check a picture whose last block it has not reached
+		"a mark on a late slice": {":slices=2:qp=4", 2, 0x80, cut},
+	} {
+		file := encodeTo(t, "flight.hevc", smallH265+tc.options)
+		if _, got := playThrough(t, file, 90); len(got) > 0 {
+			t.Errorf("%s: with no loss, these count as damaged: %v", name, got)
+		}
+		units, n := bytes.Split(testkit.Must(os.ReadFile(file)), []byte(startCode)), 0
+		for i, unit := range units {
+			if !bytes.HasPrefix(unit, []byte(trailing)) {
+				continue
+			}
+			if n++; n == cut*tc.slices {
+				unit[0] |= tc.mark
+				units[i] = unit[:len(unit)-40]
+			}
+		}
+		testkit.Must(0, os.WriteFile(file, bytes.Join(units, []byte(startCode)), 0o600))
+		if _, got := playThrough(t, file, 60); !slices.Contains(got, tc.from) || !slices.Contains(got, 39) || slices.Contains(got, 2) {
+			t.Errorf("%s: these count as damaged: %v", name, got)
+		}
+	}
+}
+
+func TestAJPEGThatTheDecoderGaveUpOnIsDamaged(t *testing.T) {
+	const cut, scan = 40, "\xff\xda"
+	file := encodeTo(t, "flight.mjpeg", "-q 2")
+	scans := bytes.Split(testkit.Must(os.ReadFile(file)), []byte(scan))
+	copy(scans[cut+1][1000:], strings.Repeat("\x00\xff\x00\xff\x00\xff\x00\xff\x00", 8)) // no code is all ones
+	testkit.Must(0, os.WriteFile(file, bytes.Join(scans, []byte(scan)), 0o600))
+	if _, got := playThrough(t, file, 100); !slices.Contains(got, cut) || slices.Contains(got, 5) || slices.Contains(got, 99) {
+		t.Errorf("these count as damaged: %v", got)
+	}
+}
+
+func TestH265ThatLostALastFragmentBeforeAServerIsDamaged(t *testing.T) {
+	const cut = 45
+	s, address := &sieve{omits: func(int) bool { return false }}, freeAddress()
+	s.server = gortsplib.Server{Handler: s, RTSPAddress: address, WriteQueueSize: 4096}
+	testkit.Must(0, s.server.Start())
+	defer s.server.Close()
+	url := "rtsp://" + address + "/main"
+	testkit.Must(exec.Command("ffmpeg", strings.Fields("-f lavfi -i testsrc2=r=30 -frames:v 150 "+eagerEncoders["H.265"]+" -f rtsp -rtsp_transport tcp -pkt_size 300 "+url)...).Output())
+	eventually(t, "the flight is recorded", s.recorded.Load)
+	var ends []int
+	for i, p := range s.packets {
+		if p.Marker {
+			ends = append(ends, i)
+		}
+	}
+	s.packets = slices.Delete(s.packets, ends[cut], ends[cut]+1)
+	for i, p := range s.packets {
+		p.SequenceNumber = uint16(i)
+	}
+	d := testkit.Must(Source{Name: url}.open(t.Context()))
+	defer d.close(nil)
+	for n := range 100 {
+		if is := testkit.Must(d.next()).damaged; !is && n >= cut && n < 90 || is && (n < 5 || n > 93) {
+			t.Fatalf("picture %d counts as damaged: %v", n, is)
+		}
+	}
+}
+
+func TestABareStreamInDatagramsIsWithheldAndMPEGTSIsNot(t *testing.T) {
+	const bareH264 = "-c:v libx264 -preset ultrafast -tune zerolatency -g 30 -f h264"
+	for name, tc := range map[string]struct {
+		encoder            string
+		lossless, withheld bool
+	}{
+		"bare H.265":                    {smallH265 + " -f hevc", false, true},
+		"H.265 in MPEG-TS":              {smallH265 + " -f mpegts", false, false},
+		"bare H.264":                    {bareH264, false, true},
+		"on a link that is vouched for": {bareH264, true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			url := "udp://" + freeAddress()
+			background(t, func(ctx context.Context) {
+				exec.CommandContext(ctx, "ffmpeg", strings.Fields("-readrate 3 -f lavfi -i testsrc2=r=30 "+tc.encoder+" "+url)...).Run()
+			})
+			source := testkit.Must(Source{Name: url, Lossless: tc.lossless}.open(t.Context()))
+			defer source.close(nil)
+			var log strings.Builder
+			d := dater{Config: Config{Log: slog.New(slog.NewTextHandler(&log, nil))}, source: source}
+			var whole int
+			for n := range 100 {
+				p := testkit.Must(source.next())
+				if d.reviewLoss(p); !p.damaged && n >= leastSteps { // those before are never sent
+					whole++
+				}
+			}
+			d.said = live
+			d.say(media.SourceDelay{})
+			if said := log.String(); (whole == 0) != tc.withheld || strings.Contains(said, "-f mpegts") != tc.withheld || strings.Contains(said, "are sent") == tc.withheld {
+				t.Errorf("%d pictures pass for whole, and the log says: %s", whole, &log)
+			}
+		})
+	}
+}
