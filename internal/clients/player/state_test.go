@@ -25,17 +25,25 @@ func TestThePageIsToldOfANewPublisherAtOnce(t *testing.T) {
 	}
 }
 
-// The page would show those words as soon as the picture came back.
-func TestAStoppedPictureIsNotSaidToBeSlow(t *testing.T) {
-	r := newRig(nil)
-	r.run(time.Second)
-	for n := range media.Timestamp(30) {
-		r.screen.cadence.note(media.Frame{Timestamp: 3000 * n})
-	}
-	for left, slow := range map[time.Duration]bool{-ms: false, 100 * ms: true} {
-		r.screen.motion.until = r.now.Add(left)
-		if words := r.state(r.now).Reduced; strings.Contains(words, "so long") != slow {
-			t.Errorf("with %v left to move, the words are %q", left, words)
+func TestOnlyAPictureThatIsSlowIsSaidToBe(t *testing.T) {
+	for rule, tc := range map[string]struct {
+		movesFor     time.Duration
+		judged, slow bool
+	}{
+		"one that moves and is not timely":     {100 * ms, true, true},
+		"one that has stopped":                 {-ms, true, false},
+		"one whose first frame is yet to last": {100 * ms, false, false},
+	} {
+		r := newRig(nil)
+		r.run(time.Second)
+		for n := range media.Timestamp(30) {
+			r.screen.cadence.note(media.Frame{Timestamp: 3000 * n})
+		}
+		if r.screen.motion.until = r.now.Add(tc.movesFor); tc.judged {
+			r.screen.badge.freshUntil = r.now
+		}
+		if words := r.state(r.now).Reduced; strings.Contains(words, "so long") != tc.slow {
+			t.Errorf("%s: the words are %q", rule, words)
 		}
 	}
 }
