@@ -54,7 +54,7 @@ func (d SourceDelay) parts() [9]delayPart {
 		backlog,
 		{d.RoundTrip, "the source's link has a round trip of up to %v", "run steadycast camera nearer the source"},
 		{d.Latency, "RIST or SRT holds pictures back for %v", "lower SRT's latency at both ends, as in ?latency=40000, or RIST's, as in ?buffer=100"},
-		{d.Reordering, "the source's B-frames or lookahead cost %v", "turn off B-frames and lookahead in the source's encoder, as with -tune zerolatency -bf 0"},
+		{d.Reordering, "the source's frame threads, B-frames or lookahead cost %v", "turn off B-frames and lookahead in the source's encoder, as with -tune zerolatency -bf 0, and give x265 frame-threads=1"},
 		{d.Reported, "by its own clock the source sends pictures %v late", "put the source in its low-latency mode, and with --source-clock check that its clock is right"},
 		{d.Declared, "--source-delay says that pictures come %v old", "shorten the way from the lens, then lower --source-delay"},
 		{d.Decoding, "receiving and decoding a picture takes %v", "raise the source's frame rate, or send RTMP"},

@@ -11,6 +11,7 @@ func TestTheLargestPartOfASourcesDelayIsBlamed(t *testing.T) {
 	const little, much = 10 * time.Millisecond, time.Second
 	for remedy, delay := range map[string]SourceDelay{
 		"bitrate":        {Backlog: much, Latency: little},
+		"frame-threads":  {Reordering: much, Latency: little},
 		"nearer":         {RoundTrip: much, Latency: little},
 		"?latency=":      {Latency: much, Backlog: little},
 		"B-frames":       {Reordering: much, Latency: little},
