@@ -75,7 +75,7 @@ func (p *Player) state(now units.Instant) State {
 		s.Refusal, s.Denied = cmp.Or(sentence(no.Detail), "No relay can be reached. Still trying."), no.Reason == session.Denied
 	}
 	if judged := p.screen.badge.freshUntil != 0; judged && now > p.screen.badge.until && now < p.screen.motion.until {
-		s.Reduced = "The picture takes so long to come that at times it may be over 400 ms old"
+		s.Reduced = "At times the picture may be over 400 ms old"
 	}
 	known := p.caption.hold(now, cmp.Or(s.Refusal, p.knownCause(now, stats)), now < p.screen.motion.until)
 	s.Cause = cmp.Or(known, p.symptom(now, stats))

@@ -42,7 +42,7 @@ func TestOnlyAPictureThatIsSlowIsSaidToBe(t *testing.T) {
 		if r.screen.motion.until = r.now.Add(tc.movesFor); tc.judged {
 			r.screen.badge.freshUntil = r.now
 		}
-		if words := r.state(r.now).Reduced; strings.Contains(words, "so long") != tc.slow {
+		if words := r.state(r.now).Reduced; strings.Contains(words, "over 400 ms") != tc.slow {
 			t.Errorf("%s: the words are %q", rule, words)
 		}
 	}
