@@ -53,6 +53,9 @@ func serveStranger(t *testing.T, url string) {
 		if strings.Contains(fmt.Sprint(r.URL, r.Header), "eyJ") { // every JWT starts so
 			t.Errorf("a token came with %s %.6s", r.Method, r.URL.Path)
 		}
+		if strings.HasPrefix(r.UserAgent(), "Go-") { // relays then take it for a proxy, and go on naming it
+			w.WriteHeader(http.StatusBadGateway)
+		}
 	})}
 	go heir.Serve(listener)
 	t.Cleanup(func() { heir.Close() })
