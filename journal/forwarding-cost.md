@@ -129,7 +129,7 @@ Side by side on a Xeon, `internal/bwe` first cost 5 to 7% more than the policy b
 - **A group with room for all ramped twice as often as it should**, for ever. Its first ramp went far, and later ones stopped short of that and were no news, so its capacity never had the three readings that settle it.
   Only a group that has met a limit is now in doubt of it. Any office on an ample link had been paying for this in padding.
 
-Together they changed the verdict of none of 1,164 cases of the survey (`crowds` on seeds 1 to 64, `links` and `faults` on 1 to 12). [The performance page](../docs/performance.md#the-layer-policy) has what is left.
+Together they changed the verdict of none of 1,164 cases of the survey (`crowds` on seeds 1 to 64, `links` and `faults` on 1 to 12). The performance page (`docs/performance.md` at `b42cf987`) has what is left.
 
 | also tried | gain | |
 |---|---|---|

@@ -2,7 +2,7 @@
 
 **The problem.** Every figure that we published was the Go viewer's, and inspectors had a JavaScript twin of it. The twin saw whole frames and not
 packets, so it could have no parity, and could not tell when its browser had last renewed a lease. Judged by its screen in `field.yaml`, it was frozen for 6 to 13% of the time at
-1% loss and 150 ms of round trip, where the Go viewer beside it was not frozen at all ([the table](../docs/results.md#the-javascript-player-that-it-replaced)).
+1% loss and 150 ms of round trip, where the Go viewer beside it was not frozen at all (the table (`docs/results.md` at `b42cf987`)).
 
 | option | |
 |---|---|

@@ -86,7 +86,7 @@ Our first limit was 50 ms of that in any 200. It refused most of our trial runs 
 
 ## What it found
 
-[The results](../docs/results.md#the-javascript-player-that-it-replaced) are close to the outside measurements: in Chromium 11 to 12% frozen at a round trip of 250 ms (theirs 7.5%), 6 to 13% with 1% loss (15%), 15 to 16% in bursts (14%),
+The results (`docs/results.md` at `b42cf987`) are close to the outside measurements: in Chromium 11 to 12% frozen at a round trip of 250 ms (theirs 7.5%), 6 to 13% with 1% loss (15%), 15 to 16% in bursts (14%),
 and no picture at 400 ms. Our jitter is harsher than theirs (10 to 14% against 5.6%), and our checker leaves a trace's outages out (1 to 2% against 7.9%). Three things were new:
 
 - **Firefox draws late frames under jitter**: 104 in one run. The player's gate stands before the decoder, and leaves too little for what follows.
