@@ -1,5 +1,5 @@
 # make test is all that CI runs. Each of its parts can be run alone.
-.PHONY: check same release test test-rest test-scenarios tools lint test-units test-player test-sim test-sim-longest test-sim-others test-real-time test-floods test-recovery test-survey survey-limits
+.PHONY: check same release test test-rest test-scenarios tools lint test-units test-player test-sim test-sim-longest test-sim-others test-sim-race test-real-time test-floods test-recovery test-survey survey-limits
 
 # These packages run on the real clock, so nothing that would starve them may run on their cores. The longest come first.
 REAL_TIME = $(filter-out %/camera/age,$(shell go list ./web ./internal/camera ./internal/server ./lab/drill/... ./cmd/... ./client/... \
@@ -13,20 +13,20 @@ UNITS = $(filter-out $(shell go list $(REAL_TIME) $(SIM)),$(shell go list ./...)
 # tests meanwhile on the rest. A small one does one thing at a time.
 CORES := $(shell scripts/cores | wc -l)
 ifeq ($(shell [ $(CORES) -ge 16 ] && echo large),large)
-HALVES := 2
+AT_ONCE := 3
 FIRST_HALF := taskset -c $(shell scripts/cores | head -n $$(($(CORES) / 2)) | paste -sd,)
 OTHER_HALF := taskset -c $(shell scripts/cores | tail -n +$$(($(CORES) / 2 + 1)) | paste -sd,)
 endif
 
 test:
 	@$(MAKE) -j1 tools lint
-	@$(MAKE) -j$(or $(HALVES),1) --keep-going test-rest test-scenarios
+	@$(MAKE) -j$(or $(AT_ONCE),1) --keep-going test-rest test-scenarios
 
 test-rest:
 	@MAKEFLAGS= $(FIRST_HALF) $(MAKE) --keep-going test-units test-player test-real-time test-survey
 
 test-scenarios:
-	@MAKEFLAGS= $(OTHER_HALF) $(MAKE) -j$(or $(HALVES),1) --keep-going test-sim
+	@MAKEFLAGS= $(OTHER_HALF) $(MAKE) -j$(or $(AT_ONCE),1) --keep-going test-sim
 
 # For every day: what runs in virtual time, but for whole scenarios, and with no race detector.
 check:
@@ -62,14 +62,16 @@ test-player:
 
 # These would end last, so they start first, and the others give way to them.
 LONGEST := 'TestThePromisesHoldInTheScenarios/^(office|stampede)'
-test-sim: test-sim-longest test-sim-others
+test-sim: test-sim-longest test-sim-others test-sim-race
 
 test-sim-longest:
 	go test -timeout 60m $(SIM) -run $(LONGEST)
 
 test-sim-others:
-	nice go test -timeout 60m $(SIM) -skip $(LONGEST)
-	nice go test -race -short -timeout 30m $(SIM)
+	scripts/test-sim -timeout 60m -skip $(LONGEST)
+
+test-sim-race:
+	scripts/test-sim -race -short -timeout 30m
 
 test-real-time:
 	@scripts/test-real-time $(REAL_TIME)
