@@ -1,39 +1,25 @@
 package feed
 
-import (
-	"time"
+import "github.com/steadycast/steadycast/internal/base/units"
 
-	"github.com/steadycast/steadycast/internal/base/units"
-	"github.com/steadycast/steadycast/internal/protocol/control"
-)
+// What waits for TCP's window leaves in bursts, as acknowledgements open it. Behind a queue of a few packets each burst
+// loses one, which halves the window, so that more waits. So a connection that the gauge finds cramped is paced evenly,
+// and is given a packet only when it holds none.
 
-// A connection that loses packets by chance looks at first like one behind a short queue, and what helps the second
-// costs the first its rate. But the first loses them all the time, and mostly gets its layer anyway.
-
-const (
-	// lowFor leaves time to be on the right layer within 30 s.
-	lowFor = 7 * time.Second
-	// Chance that is frequent enough to keep a window small all but never spares cleanRun packets in a row.
-	cleanRun = 1800
-)
-
-// cramping tells whether a TCP connection that has lost packets may be behind a short queue.
-type cramping struct {
-	low    time.Duration // how much longer it has been held under its best layer than it has been on it
-	at     units.Instant
-	resent int
-	since  int64 // the packets that had been sent when that last grew
-}
-
-// add takes the reason for the layer since the last report, and the segments sent again and the packets sent so far.
-func (c *cramping) add(now units.Instant, why control.Why, resent int, sent int64) (cramped bool) {
-	took := min(now.Sub(c.at), time.Second)
-	if why != control.Starting && why != control.Link && why != control.Unsteady && why != control.Shared {
-		took = -took
+// awaitsKernel reports whether a cramped connection still holds the last packet.
+func (f *Feed) awaitsKernel(now units.Instant) bool {
+	if !f.gauge.Cramped || !f.overTCP() {
+		return false
 	}
-	if resent > c.resent {
-		c.resent, c.since = resent, sent
+	if f.TCP.Backlog(f.Session) > 0 {
+		if f.awaited = true; f.pacer.Train().Clocked || f.stream.backlog(now) > burstBacklog {
+			f.gauge.Withheld = now
+		}
+		return true
 	}
-	c.low, c.at = max(c.low+took, 0), now
-	return c.low > lowFor || sent-c.since > cleanRun
+	if f.awaited {
+		f.awaited = false
+		f.pacer.Resume(now)
+	}
+	return false
 }

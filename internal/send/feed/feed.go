@@ -93,9 +93,7 @@ type Feed struct {
 	hoarding   hoarding
 	collapse   collapse
 	timeout    timeout
-	cramping   cramping
-	brittle    brittle
-	written    int64 // packets. Counts has those of all feeds.
+	awaited    bool // the kernel, when a cramped connection was last asked
 	bottleneck bottleneck
 	ledger     path.Ledger
 	gauge      path.Gauge
@@ -108,12 +106,13 @@ type Feed struct {
 	connection session.Connection // as last read for it, over TCP
 	resends    resends
 
-	switched bool // and the new layer's first frame is not all sent
-	rtxSeq   uint16
-	lastSent units.Instant
-	drained  units.Instant // when a link that takes no more than its known rate will have served it
-	aloft    units.Instant // when it was last on a layer above the base
-	delayed  units.Instant // when the relay was last held up
+	switched  bool // and the new layer's first frame is not all sent
+	rtxSeq    uint16
+	lastSent  units.Instant
+	drained   units.Instant // when a link that takes no more than its known rate will have served it
+	aloft     units.Instant // when it was last on a layer above the base
+	aloftRate units.Bitrate // that layer's
+	delayed   units.Instant // when the relay was last held up
 
 	proof        string
 	proofChecked units.Instant
@@ -268,7 +267,7 @@ func (f *Feed) decide(now units.Instant) {
 	v.Room = media.Deadline - f.stream.age - f.transit()
 	v.Reserved = f.protection.reserves(v.Room)
 	v.Hold = f.mayCredit() && f.wayBack.Testing() || f.Trains.Spent() || f.padding.scarce(now)
-	v.Fragile, v.Brittle = f.timeout.recent(now), f.brittle.on(now)
+	v.Fragile = f.timeout.recent(now)
 	v.Rationed = f.padding.outgrown
 	v.Spare = v.Room - v.Backlog - f.gauge.Queue
 	f.budgetTime(now)

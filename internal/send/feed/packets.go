@@ -118,7 +118,6 @@ func (f *Feed) write(now units.Instant, body []byte, sent path.Sent) units.Bytes
 	f.bottleneck.sent(now, size)
 	f.lastSent = now
 	f.Counts.Packets++
-	f.written++
 	return size
 }
 

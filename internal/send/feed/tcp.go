@@ -52,15 +52,24 @@ func (f *Feed) overTCP() bool { return f.TCP != nil && f.TCP.OverTCP(f.Session) 
 // noteCarrier tells the gauge how to read the report in hand.
 func (f *Feed) noteCarrier(now units.Instant) {
 	const drains = 3 * time.Second // what a higher layer has left in a fallen link and in the kernel
-	if max(f.stream.layer, f.decision.Layer) > media.Base {
-		f.aloft = now
+	if l := max(f.stream.layer, f.decision.Layer); l > media.Base {
+		f.aloft, f.aloftRate = now, f.view.Ladder[l].Rate
 	}
 	f.gauge.Ordered, f.gauge.Sheddable = f.overTCP(), f.aloft != 0 && now.Sub(f.aloft) < drains
 	if f.gauge.Ordered {
 		f.readConnection(now)
 		f.gauge.Resent = f.connection.Resent
-		f.noteLosses(now)
 	}
+}
+
+// growth returns how much queue the feed may add. On a link that has fallen under the layer, CoDel answers a standing
+// queue by dropping TCP's repairs too. Nothing is then delivered until the connection has to be reset.
+func (f *Feed) growth() time.Duration {
+	const fallen = 30 * time.Millisecond
+	if g := &f.gauge; g.Ordered && g.Sheddable && !g.ByChance() && g.Busy.Rate() < f.aloftRate {
+		return fallen
+	}
+	return maxGrowth
 }
 
 func (f *Feed) unsent() bool { return f.TCP != nil && f.TCP.Unsent(f.Session) }
