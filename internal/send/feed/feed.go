@@ -102,7 +102,6 @@ type Feed struct {
 	waning     bool           // and that this feed does not renew
 	told       time.Duration  // the Transit of its last Ping
 	outgrew    outgrew
-	untested   untested
 	connection session.Connection // as last read for it, over TCP
 	resends    resends
 

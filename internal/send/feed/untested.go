@@ -1,21 +1,9 @@
 package feed
 
 import (
-	"time"
-
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
-
-// A viewer that has been held low for untestedFor goes a layer lower for a test, and for at most as long.
-const untestedFor = 8 * time.Second
-
-// untested keeps a viewer that took a layer before its way back had passed a test from staying
-// there for good: that layer has no time for the test, and the next has none without the credit.
-type untested struct {
-	since units.Instant // it has been held low, or has left the layer
-	layer media.Layer   // that was left for the test, which is done once
-}
 
 // heldLow reports whether the link has room for the next layer, and the viewer has no credit at all.
 func (f *Feed) heldLow() bool {
@@ -28,7 +16,7 @@ func (f *Feed) heldLow() bool {
 func (f *Feed) bearsTest(now units.Instant) bool {
 	const roundTrips = 5 // that a test takes
 	l := f.stream.layer
-	if l <= media.Base || f.view.KeyframeRoom[l] > f.wayBack.Queue()+f.linkRate().TimeFor(f.view.Ladder[l].Keyframe) {
+	if f.keyframesBearTest(l) {
 		return true
 	}
 	due := f.view.KeyframeDue.Sub(now)
@@ -40,19 +28,19 @@ func (f *Feed) bearsTestBetweenKeyframes(l media.Layer) bool {
 	return f.view.KeyframeRoom[l] > f.wayBack.Queue()+f.linkRate().TimeFor(f.view.Ladder[l].Keyframe)/smaller+4*f.gauge.Noise
 }
 
-// leftForTest returns the layer to withhold while the way back is tested, or zero.
-func (f *Feed) leftForTest(now units.Instant) media.Layer {
-	u, l := &f.untested, f.stream.layer
-	switch {
-	case !f.mayCredit() || f.credited > 0:
-	case u.layer != 0:
-		if now.Sub(u.since) < untestedFor {
-			return u.layer
-		}
-	case l <= media.Base || !f.wantsCredit() || !f.wayBack.Hopeful() || f.wayBack.Testing() || f.bearsTestBetweenKeyframes(l) || !f.heldLow():
-		u.since = now
-	case now.Sub(u.since) >= untestedFor:
-		u.layer, u.since = l, now
+func (f *Feed) keyframesBearTest(l media.Layer) bool {
+	return l <= media.Base || f.view.KeyframeRoom[l] > f.wayBack.Queue()+f.linkRate().TimeFor(f.view.Ladder[l].Keyframe)
+}
+
+// awaitsTest returns the lowest layer that has no time for a test which is about to pass, or zero. A viewer
+// that took it first could not be tested there, and would have no time for the next without the credit.
+func (f *Feed) awaitsTest() media.Layer {
+	l := max(f.stream.layer, f.decision.Layer, media.Base)
+	if !f.mayCredit() || f.credited > 0 || !f.wantsCredit() || !f.wayBack.Pending(&f.gauge) || !f.keyframesBearTest(l) {
+		return 0
 	}
-	return 0
+	for l != media.NoLayer && f.keyframesBearTest(l) {
+		l = f.view.Ladder.Above(l)
+	}
+	return max(l, 0)
 }
