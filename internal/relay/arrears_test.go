@@ -170,7 +170,7 @@ func TestRelaysThatAskEachOtherKeepNoDebtAlive(t *testing.T) {
 
 // heldBus keeps what is published.
 type heldBus struct {
-	busTo
+	session.Bus
 	held *[][]byte
 }
 
@@ -191,7 +191,7 @@ func TestWordOfABacklogThatIsSlowPaysNoneOfIt(t *testing.T) {
 			p.busDown = !tc.toldBefore
 			e := p.late()
 			var held [][]byte
-			bus := p.here.bus.(busTo)
+			bus := p.here.bus
 			p.here.bus = heldBus{bus, &held}
 			p.film(p.here, e, time.Second, 3*time.Second)
 			p.here.Closed(p.here.now, e.id, session.Refusal{})
@@ -243,7 +243,7 @@ func TestWordOfABacklogThatIsOnlyEverSlowPaysNoneOfIt(t *testing.T) {
 		p.busDown = true
 		e := p.late()
 		var held [][]byte
-		p.here.bus = heldBus{p.here.bus.(busTo), &held}
+		p.here.bus = heldBus{p.here.bus, &held}
 		p.film(p.here, e, time.Second, 3*time.Second)
 		p.here.Closed(p.here.now, e.id, session.Refusal{})
 		p.shown(took, nil, nil)

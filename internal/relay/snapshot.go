@@ -9,6 +9,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/bwe/site"
+	"github.com/steadycast/steadycast/internal/cluster/mesh"
 	"github.com/steadycast/steadycast/internal/cluster/presence"
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/media"
@@ -41,6 +42,7 @@ type Snapshot struct {
 	Lag      time.Duration `json:"lag"`      // how far behind it has lately been
 	Skew     time.Duration `json:"skew"`     // how far its wall clock is known to be ahead of the cluster's
 	Counts   Counts        `json:"counts"`
+	Mesh     mesh.Stats    `json:"-"`
 	Peers    []Load        `json:"peers"` // the other relays that it hears, by address
 	Unheard  []Load        `json:"-"`     // those that it remembers, as they last were
 	Sources  []CameraState `json:"sources"`
@@ -88,9 +90,10 @@ func (r *Relay) Load() Load {
 func (r *Relay) Snapshot(now units.Instant) Snapshot {
 	s := Snapshot{
 		Load: r.Load(), Isolated: r.cluster.Isolated(now) && !r.shrunk(now), Lag: r.lag.recent(now),
-		Skew: r.beat.Offset(), Counts: r.counts, Peers: r.cluster.Loads(now), Unheard: r.cluster.Unheard(now),
+		Skew: r.beat.Offset(), Counts: r.counts, Mesh: r.direct.Stats(), Peers: r.cluster.Loads(now), Unheard: r.cluster.Unheard(now),
 		Astray: r.untold(now), Unreached: r.unreached(now),
 	}
+	s.Counts.BadMessages += s.Mesh.Malformed
 	for _, c := range r.camerasByName() {
 		if p := c.publisher(); p != nil && p.ingest != nil {
 			if why := p.ingest.Unfit(now); why != "" {

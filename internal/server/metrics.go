@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/steadycast/steadycast/internal/cluster/mesh"
 	"github.com/steadycast/steadycast/internal/relay"
 	"github.com/steadycast/steadycast/internal/server/bus"
 	"github.com/steadycast/steadycast/internal/transport"
@@ -43,11 +44,15 @@ func (s *Server) collect(out chan<- prometheus.Metric) {
 	m, latest := metrics{}, s.sample.Load()
 	m.gauge("ready", "1 if the relay takes new sessions.", truth(latest.snapshot.Ready && !s.door.shut()))
 	m.relay(latest)
-	connected := true
+	connected, direct := true, 0
 	for i, l := range latest.loops {
 		bus := s.loops[i].bus.Stats()
 		connected = connected && bus.Connected
+		if i == 0 || l.Mesh.Peers < direct {
+			direct = l.Mesh.Peers
+		}
 		m.bus(bus)
+		m.mesh(l.Mesh)
 		m.counts(l.Counts)
 		m.transport(l.transport)
 		m.counters("loop_busy_seconds_total", "Time that each of the relay's loops has worked. One is full at 1 a second.", "loop", map[string]float64{
@@ -55,6 +60,7 @@ func (s *Server) collect(out chan<- prometheus.Metric) {
 		})
 	}
 	m.gauge("bus_connected", "1 while NATS can be reached.", truth(connected))
+	m.gauge("direct_peers", "Other relays that this one would still hear without NATS.", float64(direct))
 	m.files(s.files, s.door)
 	m.send(out)
 }
@@ -73,6 +79,13 @@ func (m metrics) files(files []reloader, door *door) {
 func (m metrics) bus(bus bus.Stats) {
 	m.counters("bus_messages_total", "Messages to and from NATS, by what became of them.", "fate", map[string]float64{
 		"sent": float64(bus.Sent), "heard": float64(bus.Heard), "unsent": float64(bus.Unsent), "unheard": float64(bus.Unheard),
+	})
+}
+
+func (m metrics) mesh(mesh mesh.Stats) {
+	m.counter("direct_bytes_total", "Bytes sent on the direct sessions that carry relays' messages.", float64(mesh.Bytes))
+	m.counters("direct_datagrams_total", "Datagrams sent on those sessions.", "kind", map[string]float64{
+		"first": float64(mesh.Datagrams - mesh.Resent), "resent": float64(mesh.Resent),
 	})
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/token"
+	"github.com/steadycast/steadycast/internal/relay"
 	"github.com/steadycast/steadycast/internal/transport"
 	"github.com/steadycast/steadycast/internal/transport/whip"
 )
@@ -82,6 +83,9 @@ func (s *Server) entitle(r *http.Request, want session.Request) (resource, *prob
 	pass, no := s.door.admit(r, want)
 	if no != nil {
 		return resource{}, no
+	}
+	if relay.IsMesh(want) && !s.config.clustered() {
+		return resource{}, refuse(http.StatusConflict, "this relay is in no cluster; give it --peers, --nats or --bus-listen")
 	}
 	carrier := s.loopFor(want)
 	if carrier == nil {

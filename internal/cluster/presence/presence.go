@@ -123,10 +123,13 @@ func (c *Cluster) Heard(now units.Instant, message []byte) error {
 		c.budget.spend(now)
 	}
 	if a.Call {
-		c.say(inbox(a.Address), announcement{Roster: true})
+		c.Greet(a.Address)
 	}
 	return nil
 }
+
+// Greet sends this relay's roster to a peer that may have missed some of what it said.
+func (c *Cluster) Greet(relay session.Address) { c.say(inbox(relay), announcement{Roster: true}) }
 
 // Announce tells the others that this relay's Load has changed: at once, or with
 // the next beat if the fleet has more news than its budget.
