@@ -80,6 +80,13 @@ func (g *Group) conclude(number int64) {
 			m.dissent()
 		}
 	}
+	if f.Planned && g.planned != number {
+		// Without the plan a level cannot be turned into a capacity. In the next round this relay takes over that of one which had it.
+		if f.majority {
+			g.welcome(&f)
+		}
+		return
+	}
 	if link.Ramps, link.Split = link.Ramps+1, !f.majority; f.majority {
 		link.Outrun = false
 		link.learnQueue(&f)
@@ -193,6 +200,9 @@ func (g *Group) learnCapacity(f *finding) {
 	wary := link.Quorate || g.obeysOperator() || g.partial
 	if g.obeysOperator() && capacity.N == 0 {
 		capacity.Take(ramp.Reading{Level: g.configured}, false)
+	}
+	if g.byRate && capacity.N == 1 && carried > capacity.Rate && f.full() && !f.policed && everybodys(f.Number) {
+		wary = false // its first reading is of a link on which some still had the layers that they had taken alone
 	}
 	link.Quorate = link.Quorate || 4*f.readers >= 3*g.total.Demand.Size
 	if g.isolated {

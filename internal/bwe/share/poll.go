@@ -73,6 +73,8 @@ type outcome struct {
 	Evidence int `json:"evidence,omitempty"`
 	// Arrived is how many of them are latecomers, whom the group has yet to count.
 	Arrived int `json:"arrived,omitempty"`
+	// Planned says that some padded by the group's plan, which sets their weights and where they stop.
+	Planned bool `json:"planned,omitempty"`
 }
 
 // verdict returns the poll that counts, and whether the light members were spared what the heavy
@@ -98,7 +100,7 @@ func (g *Group) collect(number int64) {
 			heavy = append(heavy, pollOf(p.Reading))
 		}
 	}
-	g.tallies.of(g.self).Ramp = outcome{Number: number, Light: merge(light), Heavy: merge(heavy)}
+	g.tallies.of(g.self).Ramp = outcome{Number: number, Light: merge(light), Heavy: merge(heavy), Planned: g.planned == number}
 }
 
 // account adds up what this relay was sending at the level that all relays' polls have found.
@@ -142,7 +144,7 @@ func (ts tallies) outcome(number int64) outcome {
 	var light, heavy []poll
 	for i := range ts {
 		if t := &ts[i].Ramp; t.Number == number {
-			light, heavy = append(light, t.Light), append(heavy, t.Heavy)
+			light, heavy, o.Planned = append(light, t.Light), append(heavy, t.Heavy), o.Planned || t.Planned
 			o.Capped, o.Dropped, o.Evidence, o.Arrived = o.Capped+t.Capped, o.Dropped+t.Dropped, o.Evidence+t.Evidence, o.Arrived+t.Arrived
 			o.Weight, o.Idle, o.Policed, o.Passed = o.Weight+t.Weight, o.Idle+t.Idle, o.Policed+t.Policed, o.Passed+t.Passed
 		}
