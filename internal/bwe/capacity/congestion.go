@@ -40,10 +40,11 @@ func (b *Bounds) Congested(now units.Instant, served units.Bitrate, g *path.Gaug
 
 // guess takes the rate of a congested link for the likely one, unless a probe has measured much the same better.
 func (b *Bounds) guess(served units.Bitrate, g *path.Gauge) {
-	if busy := g.Busy.Rate(); busy != 0 {
+	e, lasted := &b.known, g.Busy.For > congestedFor
+	// After a stall the queue is the relay's own backlog, and a few slow packets in it are no sign of a fall.
+	if busy := g.Busy.Rate(); busy != 0 && (lasted || !g.Tide.Ignores(g.Reported)) {
 		served = min(served, busy) // without the benefit of the doubt that a layer gets
 	}
-	e, lasted := &b.known, g.Busy.For > congestedFor
 	fell := served < e.Likely && !agree(served, e.Likely, congestedError)
 	if !e.Limited || fell {
 		e.Likely, e.Limited, b.variance = served, lasted || g.Loss.Overflowing(), congestedError*congestedError
