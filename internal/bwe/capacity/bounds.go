@@ -26,7 +26,7 @@ const (
 type Bounds struct {
 	known      Estimate // its HighAt is zero once High has been disproved
 	lowAt      units.Instant
-	limitSince units.Instant // when the link last fell
+	limitSince units.Instant // when the link last fell or grew
 	proved     units.Bitrate // the most since then
 	most       units.Bitrate // and ever
 	fellFrom   units.Bitrate // the most that a policer may have been set to, before it fell
@@ -126,7 +126,7 @@ func (b *Bounds) begin(now units.Instant, id path.TrainID, here mark, g *path.Ga
 	b.slopes.next(kept)
 	b.shares.next(float64(sharesMemory) / float64(sharesMemory+pause))
 	b.pooled, b.before, b.video = b.cluster.rate(), b.Estimate(now), b.usual.rate()
-	b.cluster = cluster{id: id, start: here, idle: min(pause, time.Second), noise: g.Noise}
+	b.cluster = cluster{id: id, start: here, idle: min(pause, time.Second), noise: g.Noise, resent: b.overruns.resent}
 }
 
 // prove takes a rate that the link has just carried.
@@ -137,6 +137,9 @@ func (b *Bounds) prove(now units.Instant, rate units.Bitrate) {
 	}
 	if rate > e.High {
 		e.HighAt = 0
+	}
+	if e.Limited && rate >= e.Likely.Times(1+slight) {
+		b.limitSince = 0 // the link has grown, so the next limit is as new as one after a fall
 	}
 	if rate > e.Likely {
 		e.Likely, e.Limited = rate, e.Limited && rate < e.Likely.Times(1+slight)

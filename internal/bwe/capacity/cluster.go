@@ -32,6 +32,8 @@ type cluster struct {
 	delay       line          // queueing delay on send time
 	paused      bool          // the sender was held up, and so sent faster than the mean while it ran
 	withheld    bool          // by TCP, whose window it has then measured, and made larger
+	resent      int           // by TCP, before it was sent
+	repaired    bool          // TCP has lost a packet since
 	busy        busy
 }
 

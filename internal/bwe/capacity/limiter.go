@@ -60,6 +60,9 @@ func (b *Bounds) fastest(served units.Bitrate) units.Bitrate {
 func (b *Bounds) bucket(served units.Bitrate, stderr float64) units.Bytes {
 	const packet = 1500
 	c, bucket, most := &b.cluster, b.before.Bucket, served.Times(1+stderr)
+	if c.withheld && c.repaired {
+		return bucket // a window that a loss has halved looks just like a bucket that has run out
+	}
 	ahead := max(c.aheadOf(most, c.start), c.aheadOf(most, b.rested))
 	ahead -= packet + served.In(leastQueue+3*c.noise) // that much is in a plain queue before it shows
 	// Traffic that begins in mid-cluster, as a standby's handshake does, looks just like a bucket running out.

@@ -39,7 +39,7 @@ func (b *Bounds) weigh(now units.Instant, g *path.Gauge) {
 		b.weighPolicedTCP(now)
 		return
 	}
-	c.withheld = c.withheld || g.Withheld >= c.first
+	c.withheld, c.repaired = c.withheld || g.Withheld >= c.first, g.Resent > c.resent
 	slope, stderr = b.pool(slope, stderr)
 	switch served, spread := c.served(g); {
 	case c.heldBack(served, spread, g):
