@@ -83,6 +83,7 @@ type Feed struct {
 	duty       duty
 	asks       asks
 	outlook    outlook
+	crest      crest
 	shortage   shortage
 	lateLayer  lateLayer
 	trial      trial
@@ -246,6 +247,7 @@ func (f *Feed) receiveReport(now, arrived units.Instant, packet []byte) {
 	f.noteCarrier(now)
 	f.gauge.Rebase(arrived, room.samples)
 	f.gauge.Take(now, arrived, room.samples)
+	f.silence.returned(arrived.Sub(f.ledger.Acked()) - f.gauge.RTT - f.gauge.Queue)
 	f.opening.take(now, room.samples)
 	f.watchForCollapse(now, room.samples)
 	f.lookBack(now, f.repairs.reported(room.samples))

@@ -42,7 +42,7 @@ func (f *Feed) queued(now units.Instant) time.Duration { return min(f.gauge.Queu
 func (f *Feed) blockedUntil(now units.Instant) units.Instant {
 	g := &f.gauge
 	_, since := f.ledger.InFlight()
-	if g.Reported != 0 && since != units.Never && now.Sub(max(since.Add(g.RTT), g.Reported, f.delayed)) > f.patience(now) {
+	if g.Reported != 0 && since != units.Never && now.Sub(max(since.Add(g.RTT+f.returnWait()), g.Reported, f.delayed)) > f.patience(now) {
 		return units.Never
 	}
 	// A keyframe would only wait in the queue that the broken picture left behind,

@@ -94,7 +94,11 @@ func (f *Feed) lookBack(now units.Instant, told news) {
 	if told.losses {
 		f.countHoles(now)
 	}
-	switch spare := f.spare(told.captured, told.captured.Add(told.age)); {
+	spare := f.spare(told.captured, told.captured.Add(told.age))
+	if told.captured != 0 {
+		f.noteCrest(now, spare)
+	}
+	switch {
 	case told.captured == 0 || spare > 0:
 	case spare < -f.gauge.Margin():
 		f.giveUp(now)

@@ -31,6 +31,7 @@ func (f *Feed) send(now units.Instant) units.Instant {
 		if until := f.awaitMove(now); until > now {
 			return until
 		}
+		f.nudge(now)
 		if until := f.blockedUntil(now); until > now {
 			f.pacer.Cut()
 			return min(until, f.knock(now))

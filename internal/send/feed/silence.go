@@ -14,6 +14,8 @@ import (
 type silence struct {
 	gap time.Duration // that a lost report last left
 	at  units.Instant
+	// queued is how long the last report waited on the way back, if that was long. The next will wait as long.
+	queued time.Duration
 }
 
 // reported takes a report that came so long after the last. A gap that is overdue
@@ -29,4 +31,22 @@ func (s *silence) patience(now units.Instant) time.Duration {
 		return overdue
 	}
 	return overdue + s.gap
+}
+
+// returned takes how much longer than a round trip the newest packet took to be reported, the queue on the way there aside.
+func (s *silence) returned(excess time.Duration) {
+	if s.queued = 0; excess > overdue {
+		s.queued = min(excess, longestReturn)
+	}
+}
+
+// longestReturn bounds what is sent into a link that stalls just when its way back is full.
+const longestReturn = time.Second
+
+// returnWait is that wait, while a keyframe is being sent. To stop halfway through would waste the half that has gone.
+func (f *Feed) returnWait() time.Duration {
+	if p := f.stream.pending(); p != nil && p.Keyframe || f.stream.keyframeSent > f.ledger.Acked() {
+		return f.silence.queued
+	}
+	return 0
 }
