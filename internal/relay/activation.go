@@ -24,6 +24,7 @@ type activation struct {
 	greetings int // still to send
 	// kept is a Ping that came before startAt, when the viewer's last relay has stopped and TCP's window is open.
 	kept    control.Ping
+	keptAt  units.Instant
 	startAt units.Instant
 }
 
@@ -41,7 +42,12 @@ func (w *watcher) advanceActivation(now units.Instant) units.Instant {
 	case now < w.startAt:
 		return w.startAt
 	default:
-		w.activate(now, now, w.kept)
+		grant := w.kept
+		grant.Sent = 0 // it has been answered, but for the camera's clock
+		if w.activate(now, now, grant); w.feed != nil {
+			w.feed.AskClock(w.keptAt, w.kept.Sent)
+			w.camera.askThrough(now)
+		}
 	}
 	return units.Never
 }
@@ -71,7 +77,7 @@ func (w *watcher) mustWait(now units.Instant, ping control.Ping) bool {
 		w.startAt = max(w.r.callIn(now, ping.Bond, ping.Wait), w.warmup.opens)
 		w.camera.seek(now)
 	}
-	w.kept, w.kept.Sent = ping, 0 // by then it will have been answered
+	w.kept, w.keptAt = ping, now
 	return now < w.startAt
 }
 
@@ -92,6 +98,7 @@ func (w *watcher) activate(now, arrived units.Instant, ping control.Ping) {
 	}
 	w.feed.Pledge(surety)
 	w.feed.Receive(now, arrived, ping.Append(r.buffer[:0]))
+	c.askThrough(now)
 	c.viewerRoute.offer(r, w.id, w.routeSeen)
 }
 

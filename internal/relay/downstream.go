@@ -58,6 +58,7 @@ func (d *downstream) receive(now, arrived units.Instant, datagram []byte) {
 		}
 	default:
 		d.sender.Receive(now, datagram)
+		c.askThrough(now)
 	}
 	c.r.agenda.Run(now, &d.Task)
 	d.drew(arrived, d.sender.Packets()-sent)

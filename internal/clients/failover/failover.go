@@ -220,6 +220,9 @@ func (ls *Lines) Receive(now units.Instant, l *Line, kind control.Kind, body []b
 	switch kind {
 	case control.KindPong:
 		pong, err := control.ParsePong(body)
+		if pong.Deferred() {
+			return false
+		}
 		if l != ls.Active && l.Late(now) > overdue {
 			ls.stumbled = now
 		}

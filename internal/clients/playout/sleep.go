@@ -61,3 +61,6 @@ func (s *Sleep) Since(t, now units.Instant, wall int64) time.Duration {
 // Slept says that the clock has stood still for a time, at some point before now. It may be
 // called from Deliver. Frames that have been dated already are for [Sleep.Since] to age.
 func (g *Gate) Slept(now units.Instant, d time.Duration) { g.time.Slept(now, d) }
+
+// Urgent reports whether no Pong has told the time since the last sleep: see [control.Ping].
+func (g *Gate) Urgent() bool { return g.time.Urgent }

@@ -236,6 +236,7 @@ func (v *Viewer) Advance(now units.Instant) units.Instant {
 	next = min(next, v.gate.Advance(now), v.steer(now), v.repeatWish(now))
 	if l := v.lines.Active; l != nil {
 		l.Grant.WayBack = v.gate.WayBack(now) // a new relay must know how much time its frames have
+		l.Grant.Urgent = v.gate.Urgent()
 	}
 	return min(next, v.lines.Advance(now))
 }

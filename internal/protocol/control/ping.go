@@ -55,9 +55,11 @@ type Ping struct {
 	// Transit is how much older a frame seems to the sender than it did to the relay as it left. It is said
 	// only where that is far less than the round trip, whose way back has filled since the bound was learnt.
 	Transit time.Duration
+	// Urgent asks for a deferred Pong too: the sender needs an answer that rests on no earlier Ping.
+	Urgent bool
 }
 
-// Pong answers a Ping at once.
+// Pong answers a Ping at once. If the camera's clock had first to be asked for, a [Pong.Deferred] one follows.
 type Pong struct {
 	Sent  Stamp
 	Epoch Epoch // the one in force on this session
@@ -77,9 +79,21 @@ type Pong struct {
 	// package wayback. It is true only for a client that stamps its Pings and its
 	// transport-wide reports from one clock.
 	WayBack time.Duration
-	// Raised is the sum of what the sender has raised its own bound by, on finding that a clock had stood still.
-	// When it grows, the Pongs before may have told too early a time, by as much.
-	Raised time.Duration
+	// Since is the Sent of the Ping after which the camera's clock was read. Clock has been carried on from there by
+	// the Pings' own stamps: see [Answerer]. It is zero if the sender has the clock, and read it for this Pong.
+	Since Stamp
+	// From, unless it is zero, is the first timestamp that Clock can date: see [media.Reading].
+	From media.Timestamp
+}
+
+// Deferred reports whether the Pong waited for the camera, and so says nothing of the path that it came by.
+func (p Pong) Deferred() bool { return p.Since != 0 && p.Since == p.Echo }
+
+// Reading returns what the Pong proves without our own clock's help, or false if that is nothing.
+func (p Pong) Reading(arrived units.Instant) (media.Reading, bool) {
+	since := cmp.Or(p.Since, p.Echo)
+	asked, ok := since.Instant(arrived)
+	return media.Reading{Asked: asked, Clock: p.Clock.Add(since.since(p.Echo)), From: p.From}, ok && p.HasClock
 }
 
 // Why is the reason that a viewer has no picture, or not the best one.
@@ -110,7 +124,7 @@ func (p Ping) Append(b []byte) []byte {
 	words := []uint32{
 		uint32(p.Sent), uint32(p.Epoch), uint32(p.Echo), uint32(p.Lease.Milliseconds()),
 		uint32(p.Pledge.Milliseconds()), uint32(p.Wait.Milliseconds()), uint32(p.Bond), uint32(p.WayBack.Milliseconds()),
-		uint32(p.Transit.Milliseconds()),
+		uint32(p.Transit.Milliseconds()), uint32(flag(p.Urgent)),
 	}
 	words = trimZeros(words, pingSize/4)
 	return appendWords(appendHeader(b, KindPing, 4*len(words)), words...)
@@ -124,13 +138,14 @@ func ParsePing(body []byte) (Ping, error) {
 	return Ping{
 		Sent: Stamp(word(body, 0)), Epoch: Epoch(word(body, 1)), Echo: Stamp(word(body, 2)),
 		Lease: millis(word(body, 3)), Pledge: millis(word(body, 4)), Wait: millis(word(body, 5)), Bond: Bond(word(body, 6)),
-		WayBack: millis(word(body, 7)), Transit: millis(word(body, 8)),
+		WayBack: millis(word(body, 7)), Transit: millis(word(body, 8)), Urgent: word(body, 9) != 0,
 	}, nil
 }
 
 // Append appends the message to b.
 func (p Pong) Append(b []byte) []byte {
-	optional := trimZeros([]uint32{uint32(p.Bond), uint32(p.WayBack.Milliseconds()), uint32(p.Raised.Milliseconds())}, 0)
+	const reserved = 0 // older viewers add it to their bounds
+	optional := trimZeros([]uint32{uint32(p.Bond), uint32(p.WayBack.Milliseconds()), reserved, uint32(p.Since), uint32(p.From)}, 0)
 	start := len(b)
 	b = appendWords(appendHeader(b, KindPong, pongSize+4*len(optional)),
 		uint32(p.Sent), uint32(p.Epoch), uint32(p.Echo), uint32(p.Clock))
@@ -147,7 +162,7 @@ func ParsePong(body []byte) (Pong, error) {
 		Sent: Stamp(word(body, 0)), Epoch: Epoch(word(body, 1)), Echo: Stamp(word(body, 2)),
 		Clock: media.Timestamp(word(body, 3)),
 		Layer: media.Layer(body[17]), Why: Why(body[18]), CutOff: body[19] != 0, Bond: Bond(word(body, 5)),
-		WayBack: millis(word(body, 6)), Raised: millis(word(body, 7)),
+		WayBack: millis(word(body, 6)), Since: Stamp(word(body, 8)), From: media.Timestamp(word(body, 9)),
 	}
 	pong.setClockFlags(body[16])
 	return pong, nil

@@ -16,6 +16,7 @@ func (k *Timekeeper) allowForSlew(asked units.Instant, reading media.Timestamp) 
 	}
 	if short := k.slewed.Wary(asked).Sub(k.Latest(asked)); short > 0 {
 		raise(&k.Clock, asked, short)
+		raise(&k.uncredited, asked, short)
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/media"
@@ -90,57 +89,5 @@ func TestAShortStepOfOurOwnClockIsFoundWhereverItFalls(t *testing.T) {
 				}
 			}
 		}
-	}
-}
-
-// The newcomer sees the second pause, and is told of both at once.
-func TestASecondPauseDoesNotHideTheRelaysWordOfTheFirst(t *testing.T) {
-	const oneWay, pause = 10 * ms, 90 * ms
-	var k control.Timekeeper
-	var step control.Step
-	for i, relay := range []struct{ behind, raised time.Duration }{{pause, 0}, {2 * pause, 0}, {2 * pause, 2 * pause}} {
-		asked := start.Add(time.Duration(i) * 250 * ms)
-		there, arrived := asked.Add(oneWay-relay.behind), asked.Add(2*oneWay)
-		pong := control.Pong{
-			Sent: control.StampAt(there), Echo: control.StampAt(asked), Clock: camera(there.Add(relay.raised)), HasClock: true, Raised: relay.raised,
-		}
-		step.Check(arrived, &pong, &k)
-		k.Hear(arrived, pong)
-		if short := camera(arrived).Sub(k.Latest(arrived)); relay.raised > 0 && short > 0 {
-			t.Errorf("the bound is %v under the truth", short)
-		}
-	}
-}
-
-func TestNoWordOfAPauseLowersTheBoundOrOutlastsItsPong(t *testing.T) {
-	const oneWay = 10 * ms
-	var k control.Timekeeper
-	var step control.Step
-	for i, raised := range []time.Duration{0, 399 * ms, 0, 7 * time.Hour, 20 * time.Hour, (1<<32 - 1) * ms, ms, 400 * ms, 0} {
-		asked := start.Add(time.Duration(i) * 250 * ms)
-		there, arrived := asked.Add(oneWay), asked.Add(2*oneWay)
-		pong := control.Pong{Sent: control.StampAt(there), Echo: control.StampAt(asked), Clock: camera(there), HasClock: true, Raised: raised}
-		step.Check(arrived, &pong, &k)
-		k.Hear(arrived, pong)
-		if over := k.Latest(arrived).Sub(camera(arrived)); !k.Known() || over < 0 || over > 2*oneWay {
-			t.Errorf("told of %v, the bound is %v over the truth", raised, over)
-		}
-	}
-}
-
-// Until its camera answers, a relay cannot know of its pause, and a newcomer has no earlier Pong to compare with.
-func TestTheFirstPongOfARelayThatHasJustBeenPausedDoesNotLowerTheBound(t *testing.T) {
-	if testkit.KnownBug(t, "under the truth") {
-		return
-	}
-	const oneWay, pause = 10 * ms, 90 * ms
-	var k control.Timekeeper
-	var step control.Step
-	there, arrived := start.Add(oneWay-pause), start.Add(2*oneWay)
-	pong := control.Pong{Sent: control.StampAt(there), Echo: control.StampAt(start), Clock: camera(there), HasClock: true}
-	step.Check(arrived, &pong, &k)
-	k.Hear(arrived, pong)
-	if short := camera(arrived).Sub(k.Latest(arrived)); short > 0 {
-		t.Errorf("the bound is %v under the truth", short)
 	}
 }

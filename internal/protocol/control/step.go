@@ -12,7 +12,7 @@ const (
 	LeastStep = 10 * time.Millisecond
 	// coarsest is the most that a browser may round its clock by.
 	coarsest = 100 * time.Millisecond
-	// unsettled is how long a far end may take, once its clock runs again, to ask for the camera's and be answered.
+	// unsettled is how long a far end whose clock runs again may go on sending what it stamped before.
 	unsettled = 1500 * time.Millisecond
 )
 
@@ -26,9 +26,8 @@ const (
 // a delay that goes from one direction to the other, but to take that for a step only makes frames seem older.
 // The zero Step is ready to use.
 type Step struct {
-	least, most Stamp // the lead, which wraps as stamps do
-	// The first Pong came at began, and the last at heard.
-	began, heard units.Instant
+	least, most Stamp         // the lead, which wraps as stamps do
+	heard       units.Instant // when the last Pong came
 	// jitter is how much Pings have lately been delayed on their way.
 	jitter time.Duration
 	// Pongs have come sooner by gained, since a little before gainedAt.
@@ -36,7 +35,6 @@ type Step struct {
 	gainedAt units.Instant
 	// Pongs to Pings from before trusted may tell the time by a clock that was behind.
 	trusted units.Instant
-	raised  time.Duration // as the last Pong had it
 	// Our own clock was last read at read, and has never moved by less than tick.
 	read units.Instant
 	tick time.Duration
@@ -59,6 +57,12 @@ func (s *Step) Check(arrived units.Instant, pong *Pong, k *Timekeeper) (ours boo
 	if !ok || pong.Sent == 0 {
 		return false
 	}
+	if pong.Deferred() {
+		pong.HasClock = pong.HasClock && asked > s.trusted
+		return false
+	}
+	// A relay's answer does not rest on its clock. A camera's does.
+	restsOnIt := pong.HasClock && pong.Since == 0 && pong.From == 0
 	least, most := pong.Sent-StampAt(arrived), pong.Sent-pong.Echo
 	if s.tick > LeastStep { // the Pong may have come that much later than it seems
 		least -= Stamp(s.tick / time.Millisecond)
@@ -74,11 +78,13 @@ func (s *Step) Check(arrived units.Instant, pong *Pong, k *Timekeeper) (ours boo
 	}
 	switch {
 	case s.heard == 0:
-		s.began = arrived
 	case least.since(s.most) > LeastStep:
 		k.Raise(arrived, most.since(s.least))
 		s.trusted, ours = max(s.trusted, arrived), true
 	case s.least.since(most) > LeastStep:
+		if !restsOnIt {
+			break
+		}
 		if asked > s.trusted { // the Pongs before this one may have hidden part of the step in the bracket
 			k.Raise(arrived, max(0, s.most.since(s.least))+LeastStep)
 		}
@@ -87,7 +93,9 @@ func (s *Step) Check(arrived units.Instant, pong *Pong, k *Timekeeper) (ours boo
 		k.Raise(arrived, later+2*LeastStep)
 		s.trusted, s.gained, ours = max(s.trusted, arrived), 0, true
 	case -later > visible && -sooner > LeastStep && k.Known():
-		s.trusted = arrived.Add(unsettled)
+		if restsOnIt {
+			s.trusted = arrived.Add(unsettled)
+		}
 	default:
 		s.jitter = max(later, s.jitter-s.jitter/8)
 		if s.least.since(least) > 0 {
@@ -97,13 +105,7 @@ func (s *Step) Check(arrived units.Instant, pong *Pong, k *Timekeeper) (ours boo
 			most = s.most
 		}
 	}
-	// The far end's own word is for a step that we did not see: one before our first Pong, or amid jitter.
-	// While the session is young, a step that we did see may have come on the heels of such a one.
-	young := arrived.Sub(s.began) < 2*unsettled
-	if missed := pong.Raised - s.raised; s.heard != 0 && missed > 0 && (asked > s.trusted || young) {
-		k.correct(arrived, missed)
-	}
-	s.least, s.most, s.heard, s.raised = least, most, arrived, pong.Raised
+	s.least, s.most, s.heard = least, most, arrived
 	pong.HasClock = pong.HasClock && asked > s.trusted
 	return ours
 }

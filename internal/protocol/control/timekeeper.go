@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
@@ -32,13 +33,16 @@ type Timekeeper struct {
 	slewed media.Clock // see allowForSlew
 	// RTT is the smoothed time from Ping to Pong, or zero before the first.
 	RTT time.Duration
-	// Raised is the sum of what the bound may have been too low by. Those who were told it must hear of that.
-	Raised time.Duration
+	// Raised is the sum of what the bound may have been too low by. A frame that it has dated is so much older.
+	Raised    time.Duration
+	lowerings lowerings
 	// uncredited is the bound that assumes nothing of the way back. It is kept
 	// only from the first Pong that credits some, since until then Clock is that.
 	uncredited media.Clock
 	// woke is when our own clock was last found to have stood still.
 	woke units.Instant
+	// Urgent says that every Pong so far has rested on a Ping from before then. Pings should say so.
+	Urgent bool
 }
 
 // Hear learns from a Pong, and returns when its Ping was sent. It returns
@@ -49,16 +53,18 @@ func (k *Timekeeper) Hear(arrived units.Instant, pong Pong) (asked units.Instant
 	}
 	if sample := min(arrived.Sub(asked), media.Deadline); k.RTT == 0 {
 		k.RTT = sample
-	} else {
+	} else if !pong.Deferred() {
 		k.RTT += (sample - k.RTT) / 4
 	}
-	if !pong.HasClock || k.woke != 0 && asked <= k.woke {
+	if !pong.HasClock || k.woke != 0 && asked.Add(cmp.Or(pong.Since, pong.Echo).since(pong.Echo)) <= k.woke {
 		return asked, true
 	}
+	k.Urgent = false
 	k.follow(arrived, pong)
 	if k.Known() && pong.Clock.Sub(k.Latest(arrived)) > anotherClock {
 		k.forget()
 	}
+	before := k.Clock
 	if pong.WayBack > 0 && !k.uncredited.Known() {
 		k.uncredited = k.Clock
 		k.uncredited.Learn(asked, pong.Clock)
@@ -72,19 +78,27 @@ func (k *Timekeeper) Hear(arrived units.Instant, pong Pong) (asked units.Instant
 	}
 	k.Learn(asked.Add(min(pong.WayBack, most)), pong.Clock)
 	k.allowForSlew(asked.Add(min(pong.WayBack, most)), pong.Clock)
+	k.noteLowering(arrived, before, pong.From)
 	return asked, true
+}
+
+// noteLowering keeps a bound that has just been learnt from dating frames that were stamped before from.
+func (k *Timekeeper) noteLowering(now units.Instant, before media.Clock, from media.Timestamp) {
+	switch {
+	case from == 0:
+		k.lowerings = k.lowerings[:0]
+	case before.Known():
+		k.lowerings.add(k.Latest(now), from, before.Latest(now).Sub(k.Latest(now)))
+	default: // they may be of any age
+		k.lowerings.add(k.Latest(now), from, media.Deadline)
+	}
 }
 
 // Slept says that our own clock has stood still for d, at some point before now, while the camera's ran on.
 // The bound is raised by as much, and Pings that may be from before then prove nothing.
 func (k *Timekeeper) Slept(now units.Instant, d time.Duration) {
-	k.woke = now
-	k.correct(now, d)
-}
-
-// correct raises the bound by d, and drops one that then has no time for any frame.
-func (k *Timekeeper) correct(now units.Instant, d time.Duration) {
-	if k.Raise(now, d); d >= media.Deadline {
+	k.woke, k.Urgent = now, true
+	if k.Raise(now, d); d >= media.Deadline { // it then has no time for any frame
 		k.forget()
 	}
 }
@@ -109,7 +123,7 @@ func (k *Timekeeper) Date(now units.Instant, t media.Timestamp) (units.Instant, 
 	if captured.Sub(now) > wobble {
 		k.forget()
 	}
-	return min(captured, now), k.Known()
+	return min(captured, now).Add(-k.lowerings.since(t)), k.Known()
 }
 
 // Expiry returns when a frame stamped t, arriving now, will be too old to show.

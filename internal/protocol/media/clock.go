@@ -19,6 +19,12 @@ func (t Timestamp) Sub(u Timestamp) time.Duration {
 // Add returns the Timestamp d after t, rounded toward t.
 func (t Timestamp) Add(d time.Duration) Timestamp { return t + Timestamp(d*9/100_000) }
 
+// AtMost returns the most that a clock which reads t can read once another has moved by d, which may be backward.
+func (t Timestamp) AtMost(d time.Duration) Timestamp {
+	clock := Clock{reading: t}
+	return clock.Slewed(units.Instant(d))
+}
+
 const (
 	// driftPPM is how far a clock may differ in speed from the truth. Quartz is within
 	// 100 ppm, and NTP may slew a clock by 500. Two that are slewed apart differ by slewedPPM.

@@ -74,11 +74,9 @@ type Camera struct {
 	Basis     Basis
 	Publisher string
 	Clock     Clock
-	// Raised is the sum of what Clock has been found to be too low by, after a pause of some relay.
-	Raised time.Duration
-	// Doubted is when there was a sign of such a pause, or zero once Clock has been checked. Nobody is told it meanwhile.
-	Doubted units.Instant
-	// Watched is when video was last searched for such a sign.
+	// Readings is what others are told of that clock. Clock itself rests on ours, and is too low just after a pause.
+	Readings Readings
+	// Watched is when a sender that tells of its clock last wrote video.
 	Watched units.Instant
 	Tracks  [MaxLayers]Track
 	// ArrivalAge is the most that the newest frame's age can have been when it had arrived whole.

@@ -130,7 +130,7 @@ func (s *Session) inheritBacklog(now units.Instant, x *stranger) {
 
 // restamp moves a piece from its stream's own timestamps to the timeline's. It
 // returns false if the timestamp, which cannot go back, would hide the frame's age.
-func (s *Session) restamp(now units.Instant, st *stream, p *codec.Piece) bool {
+func (s *Session) restamp(now, arrived units.Instant, st *stream, p *codec.Piece) bool {
 	f, x := s.foreign, st.stranger
 	if p.First {
 		if now.Sub(x.stampedAt) > forgotten { // long before its last timestamp could pass for one from the future
@@ -139,9 +139,10 @@ func (s *Session) restamp(now units.Instant, st *stream, p *codec.Piece) bool {
 		p.Follows, x.stampedAt = x.timebase.last, now
 		age := max(0, now.Sub(x.timebase.captured(p.Timestamp, f.trip.most())))
 		ideal := f.read(now.Add(-min(age, ancient)))
-		x.timebase.next(p.Timestamp, ideal, f.read(now))
+		x.timebase.next(p.Timestamp, ideal, f.read(arrived))
 		hidden := x.timebase.last.Sub(ideal)
-		x.withheld = hidden > usualEncoding || age > media.Deadline && age-hidden <= media.Deadline
+		x.withheld = hidden > usualEncoding || age > media.Deadline && age-hidden <= media.Deadline ||
+			x.timebase.last.Sub(f.read(arrived)) > time.Millisecond
 	}
 	if p.Timestamp = x.timebase.last; p.Keyframe {
 		x.wanted = 0
@@ -170,6 +171,7 @@ func (s *Session) survey(now units.Instant) units.Instant {
 	if s.writing(now) {
 		s.setClock(now)
 		s.camera.Clock = s.time.Clock
+		s.stamped(f.read(now.Add(-time.Second))) // or a long silence would put it in the future
 		s.rank(now)
 		s.camera.AdoptDelay(now, s.lateness(now))
 	}

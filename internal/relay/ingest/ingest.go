@@ -120,8 +120,11 @@ func (s *Session) Displaced() bool {
 func (s *Session) Receive(now, arrived units.Instant, datagram []byte) {
 	switch {
 	case !wire.IsRTCP(datagram):
-		if st := s.receiveRTP(arrived, datagram); st != nil && s.writing(now) && st.dated() {
-			s.drain(now, st)
+		if st := s.receiveRTP(arrived, datagram); st != nil && s.writing(now) {
+			if st.dated() {
+				s.drain(now, st)
+			}
+			s.noteWaiting(arrived, st)
 		}
 	case s.Steered:
 		s.receiveControl(now, arrived, datagram)
@@ -134,7 +137,7 @@ func (s *Session) Receive(now, arrived units.Instant, datagram []byte) {
 func (s *Session) Advance(now units.Instant) units.Instant {
 	var next units.Instant
 	if s.Steered {
-		next = s.ask(now)
+		next = min(s.ask(now), s.hurry(now))
 	} else {
 		next = s.survey(now)
 	}
@@ -219,22 +222,24 @@ func (s *Session) writing(now units.Instant) bool {
 func (s *Session) claim(now units.Instant) {
 	s.claimed = true
 	if c := s.camera; c.Timeline != s.timeline || c.Codec != s.codec {
-		c.Timeline, c.Codec, c.Doubted = s.timeline, s.codec, 0
+		c.Timeline, c.Codec = s.timeline, s.codec
+		c.Readings = media.Readings{Wanted: c.Readings.Wanted}
 		c.Basis, c.Publisher = media.FromArrival, ""
 		c.AdoptRival(now, media.Rival{})
 		for l := range c.Tracks {
 			c.Tracks[l].Clear()
 		}
-	} else if s.Steered {
-		s.ownUpToRise(now)
 	}
 	for i := range s.streams {
 		s.streams[i].splice = splice{}
 	}
-	s.camera.Clock = s.time.Clock
+	s.camera.Clock, s.camera.Readings.Remote = s.time.Clock, s.Steered
 	s.describe()
 	if s.Steered {
 		s.adoptRungs(now)
+		s.passReading()
+	} else {
+		s.stamped(s.foreign.read(now.Add(-time.Second)))
 	}
 }
 

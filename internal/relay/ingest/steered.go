@@ -29,9 +29,10 @@ type steered struct {
 	timelineAt units.Instant
 	epoch      control.Epoch
 	step       control.Step
-	// unowned is what the bound has been raised by since the camera was last given it.
-	unowned     time.Duration
-	forewarning forewarning
+	// reading is the newest that the sender has given, of the timeline readingOf if it named one.
+	reading   media.Reading
+	readingOf uint32
+	haste     haste
 }
 
 // Want tells the relay at the far end of a Pull session which layers to send.
@@ -67,7 +68,7 @@ func (s *Session) ask(now units.Instant) units.Instant {
 	if now < t.askAt {
 		return t.askAt
 	}
-	s.send(control.Ping{Sent: control.StampAt(now)}.Append(s.datagram[:0]))
+	s.ping(now)
 	if t.want.Serial != 0 {
 		t.want.Held = s.held(now)
 		s.send(control.AppendJSON(s.datagram[:0], control.KindWant, t.want))
@@ -122,38 +123,34 @@ func (s *Session) hearPong(now, arrived units.Instant, pong control.Pong) {
 	if !ok || asked < t.timelineAt {
 		return
 	}
-	raised := s.time.Raised
-	if t.step.Check(arrived, &pong, &s.time) {
+	if reading, ok := pong.Reading(arrived); ok && reading.Asked >= t.reading.Asked {
+		t.reading, t.readingOf = reading, pong.Timeline
+	}
+	paused := t.step.Check(arrived, &pong, &s.time)
+	if paused {
 		t.askAt, t.wait = now, 0 // our own clock has stood still
+	}
+	if !s.time.Known() {
+		pong.From = 0 // a viewer may have an earlier bound, by which it can date what we cannot
 	}
 	s.time.Hear(arrived, pong)
 	if asked > t.ladderAt {
 		t.epoch = pong.Epoch
 	}
-	// A frame from the future often shows a pause first, and leaves no bound to raise. The camera then keeps
-	// its old one until a later Pong, and a viewer that heard of the rise any sooner would learn that again.
-	if s.claimed {
-		t.unowned += s.time.Raised - raised
-	}
 	if s.writing(now) {
 		s.describe()
-		if !s.roundabout(now) || t.unowned != 0 {
+		if !s.roundabout(now) || paused {
 			s.camera.Clock = s.time.Clock
 		}
-		s.camera.Raised += t.unowned
-		t.unowned = 0
-		if pong.HasClock && asked > s.camera.Doubted {
-			s.camera.Doubted = 0
-		}
+		s.passReading()
 	}
-	t.forewarning.gained = 0
 }
 
 // roundabout reports whether this session's bound is looser than that of one which has the last word, and whose
-// video shows no sign of a pause. So it is on a relay that a camera has just moved to, and that still pulls it.
+// video still comes. So it is on a relay that a camera has just moved to, and that still pulls it.
 func (s *Session) roundabout(now units.Instant) bool {
 	c := s.camera
-	return s.guest && c.Clock.Known() && c.Doubted == 0 && now.Sub(c.Watched) < media.Deadline &&
+	return s.guest && c.Clock.Known() && now.Sub(c.Watched) < media.Deadline &&
 		s.time.Latest(now).Sub(c.Clock.Latest(now)) > control.LeastStep
 }
 
@@ -164,24 +161,11 @@ func (s *Session) Nearer(now units.Instant) {
 	}
 }
 
-// ownUpToRise is for a session that is about to replace another's bound on the same clock. If ours is higher,
-// a pause may have come between the two, which neither saw. It may as well be a longer way to the camera,
-// and to take that for a pause can freeze a far viewer. So it is not, if the other's video has gone on
-// beside this session with no sign of one, as in a drain.
-func (s *Session) ownUpToRise(now units.Instant) {
-	if c := s.camera; c.Watched > s.steered.opened && now.Sub(c.Watched) < media.Deadline && c.Doubted == 0 {
-		return
-	}
-	if rise := s.time.Latest(now).Sub(s.camera.Clock.Latest(now)); rise > control.LeastStep {
-		s.camera.Raised += rise
-	}
-}
-
 func (s *Session) hearLadder(now units.Instant, ladder control.Ladder) {
 	t := s.steered
 	if s.described && (ladder.Timeline != s.timeline || ladder.Codec != s.codec) {
 		s.time.Clock, s.claimed, t.timelineAt = media.Clock{}, false, now
-		t.forewarning = forewarning{}
+		t.reading = media.Reading{}
 	}
 	if !s.time.Known() {
 		t.askAt, t.wait = min(t.askAt, now.Add(time.Millisecond)), 0

@@ -1,6 +1,8 @@
 package ingest
 
 import (
+	"time"
+
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/codec"
 	"github.com/steadycast/steadycast/internal/protocol/media"
@@ -185,6 +187,10 @@ func (s *Session) drain(now units.Instant, st *stream) units.Instant {
 		}
 		st.buffer.Pop(now)
 	}
+	if t := s.steered; t != nil { // a frame from the future has disproved the bound
+		t.askAt, t.wait = min(t.askAt, now.Add(time.Millisecond)), 0
+		return t.askAt
+	}
 	return units.Never
 }
 
@@ -192,7 +198,7 @@ func (s *Session) drain(now units.Instant, st *stream) units.Instant {
 func (s *Session) frame(now units.Instant, st *stream, p *reorder.Packet, payload []byte, marker bool) {
 	if len(payload) <= maxPayload {
 		for _, piece := range st.framer.Push(p.Codec, p.Timestamp, marker, payload) {
-			s.write(now, st, piece)
+			s.write(now, p.Arrived, st, piece)
 		}
 		return
 	}
@@ -207,13 +213,15 @@ func (s *Session) frame(now units.Instant, st *stream, p *reorder.Packet, payloa
 	}
 }
 
-func (s *Session) write(now units.Instant, st *stream, piece codec.Piece) {
-	honest := s.Steered || s.restamp(now, st, &piece)
+func (s *Session) write(now, arrived units.Instant, st *stream, piece codec.Piece) {
+	honest := s.Steered || s.restamp(now, arrived, st, &piece)
 	if st.layer == media.NoLayer {
 		return
 	}
 	if s.Steered {
-		s.watchForPause(now, piece.Timestamp)
+		s.camera.Watched = now
+	} else {
+		s.stamped(piece.Timestamp)
 	}
 	var dated bool
 	if piece.Captured, dated = s.time.Date(now, piece.Timestamp); !dated || !honest {

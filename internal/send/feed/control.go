@@ -50,21 +50,27 @@ func (f *Feed) timeGreeting(arrived units.Instant, ping control.Ping) {
 // announce sends a Pong that nobody asked for, to tell of a change.
 func (f *Feed) announce(now units.Instant) { f.sendPong(now, now, control.Ping{}) }
 
-// sendPong answers a Ping. The clock is read as of its arrival,
-// or a relay that is slow to read would make every frame seem late.
+// sendPong answers a Ping.
 func (f *Feed) sendPong(now, arrived units.Instant, ping control.Ping) {
+	pong := f.pong(now, ping)
+	if ping.Sent != 0 {
+		if f.tellClock(arrived, ping, &pong); f.Camera.Clock.Known() {
+			pong.WayBack = f.creditWayBack(now, arrived, ping)
+		}
+	}
+	f.sendNames(now, ping.Sent == 0)
+	f.sendControl(pong.Append(f.head[:0]))
+}
+
+// pong returns what every Pong says.
+func (f *Feed) pong(now units.Instant, ping control.Ping) control.Pong {
 	pong := control.Pong{Sent: control.StampAt(now), Epoch: f.lease.epoch, Echo: ping.Sent, Layer: f.stream.layer, Why: f.why()}
 	if f.timeline.follow(now, f.Camera) {
 		f.stream = newStream(f.Camera)
 	}
-	pong.Bond, pong.Raised = f.renewPledge(now, ping.Pledge), f.Camera.Raised
-	if ping.Sent != 0 && f.Camera.Clock.Known() {
-		pong.Clock, pong.HasClock = f.Camera.Clock.Wary(arrived)+f.timeline.offset, f.Camera.Doubted == 0
-		pong.WayBack = f.creditWayBack(now, arrived, ping)
-	}
+	pong.Bond = f.renewPledge(now, ping.Pledge)
 	pong.Describe(now, f.Camera)
-	f.sendNames(now, ping.Sent == 0)
-	f.sendControl(pong.Append(f.head[:0]))
+	return pong
 }
 
 // sendProof hands the viewer what has been learnt of its link: soon after it

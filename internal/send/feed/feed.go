@@ -74,6 +74,7 @@ type Feed struct {
 	move       move
 	restart    restart
 	timeline   timeline
+	answerer   control.Answerer
 	stream     stream
 	repairs    repairs
 	protection protection
@@ -191,9 +192,9 @@ func (f *Feed) Advance(now units.Instant) units.Instant {
 	f.limitAtSeam(now)
 	f.limitRestart(now)
 	if f.stream.want(f.decision.Layer) && !f.stream.begun {
-		f.stream.rewind(max(f.Opened, f.oldestToOpenWith(now)))
+		f.stream.rewind(max(f.datable(now), f.oldestToOpenWith(now)))
 	}
-	next := min(f.send(now), f.decision.Next, f.watchLease(now))
+	next := min(f.sendDeferred(now), f.send(now), f.decision.Next, f.watchLease(now))
 	f.demand = f.seam.add(f.need(now), f.stream.layer)
 	return next
 }

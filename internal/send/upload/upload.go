@@ -47,6 +47,7 @@ type Sender struct {
 	paired  units.Instant // when two packets last left together
 	exposed bool          // the loss of the last packet would go unnoticed for long
 
+	answerer control.Answerer
 	told     control.Ladder
 	names    control.Names
 	tellAt   units.Instant
@@ -144,7 +145,7 @@ func (s *Sender) Advance(now units.Instant) units.Instant {
 	}
 	next := units.Never
 	if s.source == nil {
-		next = s.tell(now, s.camera.Ladder(now))
+		next = min(s.tell(now, s.camera.Ladder(now)), s.sendDeferred(now))
 	}
 	for i := range s.lanes {
 		for s.sendNext(now, &s.lanes[i]) > 0 {
@@ -197,11 +198,8 @@ func (s *Sender) receiveControl(now units.Instant, packet []byte) {
 	switch kind, body, _ := control.Parse(packet); kind {
 	case control.KindPing:
 		if ping, err := control.ParsePing(body); err == nil {
-			pong := control.Pong{
-				Sent: control.StampAt(now), Epoch: s.epoch, Echo: ping.Sent, Layer: media.NoLayer,
-				Clock: s.camera.Clock.Wary(now), HasClock: s.camera.Clock.Known() && s.camera.Doubted == 0, Raised: s.camera.Raised,
-			}
-			pong.Describe(now, s.camera)
+			pong := s.pong(now, ping.Sent)
+			s.answerer.Answer(now, ping, s.camera, &pong)
 			s.sendControl(pong.Append(s.datagram[:0]))
 		}
 	case control.KindWant:
@@ -220,6 +218,25 @@ func (s *Sender) receiveControl(now units.Instant, packet []byte) {
 			}
 		}
 	}
+}
+
+func (s *Sender) pong(now units.Instant, echo control.Stamp) control.Pong {
+	pong := control.Pong{Sent: control.StampAt(now), Epoch: s.epoch, Echo: echo, Layer: media.NoLayer}
+	pong.Describe(now, s.camera)
+	return pong
+}
+
+// AwaitsReading reports whether Advance must be called when a reading of the camera's clock has come.
+func (s *Sender) AwaitsReading() bool { return s.answerer.Waiting() }
+
+// sendDeferred tells the camera's clock to a relay that has waited for it, and returns when to call it again.
+func (s *Sender) sendDeferred(now units.Instant) units.Instant {
+	if now >= s.answerer.Due(s.camera) {
+		pong := s.pong(now, 0)
+		s.answerer.Defer(now, &pong)
+		s.sendControl(pong.Append(s.datagram[:0]))
+	}
+	return s.answerer.Due(s.camera)
 }
 
 // tell sends the Ladder if it is due, and returns when it next will be.
