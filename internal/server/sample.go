@@ -71,7 +71,7 @@ func (s *Server) tellOfUnfit(told map[relay.Unfit]bool, loops []loopSample) map[
 
 // whole makes one relay of its loops. It has the troubles of any of them.
 func whole(loops []loopSample) relay.Snapshot {
-	w, peers := relay.Snapshot{Skew: loops[0].Skew}, map[session.Address]relay.Load{}
+	w, peers := relay.Snapshot{Skew: loops[0].Skew, Standings: loops[0].Standings}, map[session.Address]relay.Load{}
 	for _, l := range loops {
 		w.Load, w.Isolated, w.Lag = addLoad(w.Load, l.Load), w.Isolated || l.Isolated, max(w.Lag, l.Lag)
 		w.Sources, w.Unheard = append(w.Sources, l.Sources...), append(w.Unheard, l.Unheard...)
@@ -130,6 +130,6 @@ func (sm *sample) report(f overview.Filter) overview.Report {
 			Load: sm.snapshot.Load, Loops: len(sm.loops), Isolated: sm.snapshot.Isolated, LagMs: sm.snapshot.Lag.Seconds() * 1000, Busy: sm.busy,
 			SkewMs: sm.snapshot.Skew.Seconds() * 1000,
 		},
-		Sources: sm.snapshot.Sources, Uplinks: sm.viewers.Uplinks(), Worst: sm.viewers.Worst(f),
+		Sources: sm.snapshot.Sources, Uplinks: sm.viewers.Uplinks(), Worst: sm.viewers.Worst(f), Total: sm.viewers.Count(f),
 	}
 }
