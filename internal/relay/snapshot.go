@@ -49,6 +49,8 @@ type Snapshot struct {
 	// Astray are the peers that answer but whose cameras the Bus has not told of, and Unreached those that may be beyond a cut.
 	Astray, Unreached []session.Address `json:"-"`
 	Unfit             []Unfit           `json:"-"`
+
+	Standings map[session.Address]presence.Standing `json:"-"` // of the other relays, past and present
 }
 
 // Unfit is a publisher whose video cannot be shown, and which cannot be told so.
@@ -76,6 +78,8 @@ type ViewerState struct {
 	Remote  netip.AddrPort `json:"remote"`
 	Site    *site.Site     `json:"-"` // or nil; it never changes
 	control.Status
+	// Forgone is how many of the top layers the viewer has not asked for, or the camera does not make.
+	Forgone media.Layer `json:"-"`
 }
 
 // Load returns the relay's load. It is cheap.
@@ -90,9 +94,10 @@ func (r *Relay) Load() Load {
 func (r *Relay) Snapshot(now units.Instant) Snapshot {
 	s := Snapshot{
 		Load: r.Load(), Isolated: r.cluster.Isolated(now) && !r.shrunk(now), Lag: r.lag.recent(now),
-		Skew: r.beat.Offset(), Counts: r.counts, Mesh: r.direct.Stats(), Peers: r.cluster.Loads(now), Unheard: r.cluster.Unheard(now),
-		Astray: r.untold(now), Unreached: r.unreached(now),
+		Skew: r.beat.Offset(), Counts: r.counts, Peers: r.cluster.Loads(now), Unheard: r.cluster.Unheard(now),
+		Astray: r.untold(now), Unreached: r.unreached(now), Standings: r.cluster.Standings(),
 	}
+	s.Mesh = r.direct.Stats()
 	s.Counts.BadMessages += s.Mesh.Malformed
 	for _, c := range r.camerasByName() {
 		if p := c.publisher(); p != nil && p.ingest != nil {
@@ -130,12 +135,20 @@ func (r *Relay) Viewers() []ViewerState {
 	for _, c := range r.cameras {
 		for _, w := range c.watchers {
 			if w.seated {
-				viewers = append(viewers, ViewerState{w.id, c.name, w.terms.Remote, r.config.Sites.Find(w.terms.Remote.Addr()), w.status()})
+				viewers = append(viewers, w.viewerState())
 			}
 		}
 	}
 	slices.SortFunc(viewers, func(a, b ViewerState) int { return cmp.Compare(a.Session, b.Session) })
 	return viewers
+}
+
+func (w *watcher) viewerState() ViewerState {
+	status, wanted := w.status(), w.feed.Cap()
+	if status.Why == control.Best && status.Layer != media.NoLayer {
+		wanted = status.Layer
+	}
+	return ViewerState{w.id, w.camera.name, w.terms.Remote, w.r.config.Sites.Find(w.terms.Remote.Addr()), status, media.MaxLayers - 1 - wanted}
 }
 
 // ViewersAt is Viewers for operators. A feed keeps its layer for a while after its camera has fallen silent, but has no picture.

@@ -38,9 +38,12 @@ type Config struct {
 	// Steered says that the sender speaks the control protocol, as Steadycast's
 	// publishers and relays do.
 	Steered bool
-	Out     session.Sender
-	Rand    *rand.Rand
-	Counts  *Counts // shared by all of a relay's sessions
+	// Publisher is the name in a publisher's token. Relayed says that the sender is a relay, whose word for it is taken instead.
+	Publisher string
+	Relayed   bool
+	Out       session.Sender
+	Rand      *rand.Rand
+	Counts    *Counts // shared by all of a relay's sessions
 }
 
 // Counts is what sessions have taken in, and what they have dropped and why.
@@ -112,13 +115,16 @@ func (s *Session) Displaced() bool {
 	return s.camera != nil && s.claimed && s.camera.Timeline != s.timeline
 }
 
-// Receive takes one datagram. It acts on Pong and Ladder, and ignores other
+// Receive takes one datagram. It acts on Pong, Ladder and Names, and ignores other
 // control messages. Call Advance after it.
 func (s *Session) Receive(now, arrived units.Instant, datagram []byte) {
 	switch {
 	case !wire.IsRTCP(datagram):
-		if st := s.receiveRTP(arrived, datagram); st != nil && s.writing(now) && st.dated() {
-			s.drain(now, st)
+		if st := s.receiveRTP(arrived, datagram); st != nil && s.writing(now) {
+			if st.dated() {
+				s.drain(now, st)
+			}
+			s.noteWaiting(arrived, st)
 		}
 	case s.Steered:
 		s.receiveControl(now, arrived, datagram)
@@ -131,7 +137,7 @@ func (s *Session) Receive(now, arrived units.Instant, datagram []byte) {
 func (s *Session) Advance(now units.Instant) units.Instant {
 	var next units.Instant
 	if s.Steered {
-		next = s.ask(now)
+		next = min(s.ask(now), s.hurry(now))
 	} else {
 		next = s.survey(now)
 	}
@@ -216,19 +222,24 @@ func (s *Session) writing(now units.Instant) bool {
 func (s *Session) claim(now units.Instant) {
 	s.claimed = true
 	if c := s.camera; c.Timeline != s.timeline || c.Codec != s.codec {
-		c.Timeline, c.Codec, c.Doubted = s.timeline, s.codec, 0
+		c.Timeline, c.Codec = s.timeline, s.codec
+		c.Readings = media.Readings{Wanted: c.Readings.Wanted}
+		c.Basis, c.Publisher = media.FromArrival, ""
+		c.AdoptRival(now, media.Rival{})
 		for l := range c.Tracks {
 			c.Tracks[l].Clear()
 		}
-	} else if s.Steered {
-		s.ownUpToRise(now)
 	}
 	for i := range s.streams {
 		s.streams[i].splice = splice{}
 	}
-	s.camera.Clock = s.time.Clock
+	s.camera.Clock, s.camera.Readings.Remote = s.time.Clock, s.Steered
+	s.describe()
 	if s.Steered {
 		s.adoptRungs(now)
+		s.passReading()
+	} else {
+		s.stamped(s.foreign.read(now.Add(-time.Second)))
 	}
 }
 
