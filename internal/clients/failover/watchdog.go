@@ -118,8 +118,11 @@ func (ls *Lines) twin(l *Line) bool {
 
 // remote reports whether a spare's relay is cut off from a cluster that has the camera.
 // The last relay left says so too, before the active line seems late. So that must have answered since.
+// A publisher's Route says CutOff only when it is to leave, so its Pong is what shows that both are.
 func (ls *Lines) remote(l *Line) bool {
-	return l.Pong.CutOff && !ls.Active.Route.CutOff && !ls.Active.Route.Dry && ls.Active.answered >= l.answered
+	active := ls.Active
+	inCluster := !active.Pong.CutOff && !active.Route.CutOff && !active.Route.Dry
+	return l.Pong.CutOff && inCluster && active.answered >= l.answered
 }
 
 // outdone reports whether the active line has long been answering Pings that
