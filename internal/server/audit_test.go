@@ -19,7 +19,7 @@ func TestAStockEncodersBacklogFollowsItWithoutNATS(t *testing.T) {
 			silent := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
 			defer silent.Close()
 			start := func(peers ...string) relay {
-				r := f.start(server.Config{NATS: []string{silent.Addr().String()}, Peers: peers, Loops: 2})
+				r := f.start(onlyByNATS(server.Config{NATS: []string{silent.Addr().String()}, Peers: peers, Loops: 2}))
 				eventually(t, "ready", func() bool { return call("GET", r.url+"/readyz", "", "").StatusCode == http.StatusOK })
 				return r
 			}

@@ -20,7 +20,7 @@ func TestTheListOfCamerasStaysTrueWithoutNATS(t *testing.T) {
 	f := newFirm(t)
 	silent := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
 	defer silent.Close()
-	c := server.Config{NATS: []string{silent.Addr().String()}}
+	c := onlyByNATS(server.Config{NATS: []string{silent.Addr().String()}})
 	home := f.start(c)
 	c.Peers = []string{home.url}
 	other := f.start(c)
@@ -42,7 +42,7 @@ func TestTheCamerasOfARelayThatAloneHasNoNATSAreListed(t *testing.T) {
 	if nats.Start(); !nats.ReadyForConnections(time.Minute) {
 		t.Fatal("NATS did not start")
 	}
-	home := f.start(server.Config{NATS: []string{silent.Addr().String()}})
+	home := f.start(onlyByNATS(server.Config{NATS: []string{silent.Addr().String()}}))
 	c := server.Config{NATS: []string{nats.ClientURL()}, Peers: []string{home.url}}
 	other, _ := f.start(c), f.start(c)
 	eventually(t, "the others hear each other", func() bool {

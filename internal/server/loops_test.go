@@ -159,8 +159,8 @@ func TestVideoOnEveryLoopOutlivesItsRelay(t *testing.T) {
 		t.Run(how, func(t *testing.T) {
 			f := newFirm(t)
 			doomed, heir := f.pair(2, 2)
-			// A neighbour's session in each direction, for each loop.
-			doomed.awaitMetrics(t, "ready 1", "peers 1\n", `sessions{state="open"} 4`)
+			// A neighbour's session in each direction and a direct one, for each loop.
+			doomed.awaitMetrics(t, "ready 1", "peers 1\n", `sessions{state="open"} 6`)
 			heir.awaitMetrics(t, "ready 1", "peers 1\n", "discordant_peers 0")
 			var viewers []*viewer
 			for loop := range 2 {

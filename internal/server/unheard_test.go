@@ -42,7 +42,7 @@ func TestAnOperatorSeesTheWholeClusterWithoutNATS(t *testing.T) {
 	if nats.Start(); !nats.ReadyForConnections(time.Minute) {
 		t.Fatal("NATS did not start")
 	}
-	c := server.Config{NATS: []string{nats.ClientURL()}}
+	c := onlyByNATS(server.Config{NATS: []string{nats.ClientURL()}})
 	home, other := f.start(c), f.start(c)
 	f.publish(home, "drone", footage.Pipeline())
 	f.awaitListed(other, "drone")
@@ -75,7 +75,7 @@ func TestWithoutNATSAListNamesEveryPeerThatDoesNotAnswer(t *testing.T) {
 	f := newFirm(t)
 	silent := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
 	defer silent.Close()
-	c := server.Config{NATS: []string{silent.Addr().String()}}
+	c := onlyByNATS(server.Config{NATS: []string{silent.Addr().String()}})
 	c.Peers = []string{f.start(c).url}
 	var beyond []string
 	for port := range 7 {
@@ -95,7 +95,7 @@ func TestAListNamesEveryPeerBeyondALargeCut(t *testing.T) {
 	f := newFirm(t)
 	silent := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
 	defer silent.Close()
-	c := server.Config{NATS: []string{silent.Addr().String()}}
+	c := onlyByNATS(server.Config{NATS: []string{silent.Addr().String()}})
 	for port := range 9 {
 		c.Peers = append(c.Peers, fmt.Sprint("http://127.0.0.1:", port+1))
 	}
@@ -114,7 +114,7 @@ func TestARelayWithoutNATSThatIsKnownOnlyByAnotherNameIsStillAsked(t *testing.T)
 	f := newFirm(t)
 	silent := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
 	defer silent.Close()
-	stray := f.start(server.Config{NATS: []string{silent.Addr().String()}})
+	stray := f.start(onlyByNATS(server.Config{NATS: []string{silent.Addr().String()}}))
 	c := server.Config{BusListen: "127.0.0.1:0", Peers: []string{strings.Replace(stray.url, "127.0.0.1", "localhost", 1)}}
 	other := f.start(c)
 	c.BusRoutes = []string{other.Addrs().Bus}
@@ -129,7 +129,7 @@ func TestACameraOnAPeerThatIsTakenForDeadGetsNo404(t *testing.T) {
 	f := newFirm(t)
 	silent := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
 	defer silent.Close()
-	stray := f.start(server.Config{NATS: []string{silent.Addr().String()}})
+	stray := f.start(onlyByNATS(server.Config{NATS: []string{silent.Addr().String()}}))
 	f.publish(stray, "drone", footage.Pipeline())
 
 	var paused atomic.Bool
@@ -169,7 +169,7 @@ func TestWithoutNATSADeadRelaysCamerasLeaveEveryList(t *testing.T) {
 		t.Fatal("NATS did not start")
 	}
 	for range 7 {
-		f.start(server.Config{NATS: []string{nats.ClientURL()}})
+		f.start(onlyByNATS(server.Config{NATS: []string{nats.ClientURL()}}))
 	}
 	home, others := f.relays[0], f.relays[1:]
 	eventually(t, "ready", func() bool { return call("GET", home.url+"/readyz", "", "").StatusCode == http.StatusOK })

@@ -46,7 +46,7 @@ func (m misled) Heard(now units.Instant, subject string, message []byte) {
 
 func mislead(c *server.Config, instead func(message []byte) [][]byte) {
 	c.Lab.Tap = func(shell session.Shell, build func(session.Shell) session.Server) session.Server {
-		return misled{build(shell), instead}
+		return misled{tapOnlyByNATS(shell, build), instead}
 	}
 }
 
@@ -150,7 +150,7 @@ func TestACameraThatIsFailingOverIsListedAndGetsNo404(t *testing.T) {
 func TestWithoutNATSACameraThatMovesStaysListed(t *testing.T) {
 	f := newFirm(t)
 	var left deserted
-	stopNATS := f.threeOnNATS(server.Config{Lab: server.Lab{HTTP: &left}})
+	stopNATS := f.threeOnNATS(onlyByNATS(server.Config{Lab: server.Lab{HTTP: &left}}))
 	publisher := f.publish(f.relays[0], "drone", footage.Pipeline())
 	home, others := f.others(publisher)
 	stopNATS()
@@ -196,7 +196,7 @@ func TestWithoutNATSACameraIsNotDroppedAsSoonAsItsRelayIsSilent(t *testing.T) {
 
 func TestAStandbyDoesNotListACameraThatSendsNoVideo(t *testing.T) {
 	f := newFirm(t)
-	stopNATS := f.threeOnNATS(server.Config{})
+	stopNATS := f.threeOnNATS(onlyByNATS(server.Config{}))
 	publisher := testkit.Must(client.Publish(client.PublishConfig{
 		Relays: []string{f.relays[0].url}, Camera: "drone", Token: f.token(token.Grant{Publish: []string{"drone"}}), Codec: footage.Pipeline().Codec, Layers: 1,
 	}))
