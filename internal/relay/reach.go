@@ -92,6 +92,10 @@ func (r *Relay) advanceReach(now units.Instant) units.Instant {
 	return now.Add(sentinelEvery / 2)
 }
 
+// noRefuge is what Pongs say. A relay that has just started behind a cut takes seconds to be sure
+// of that, and the cameras of another that is cut off must not flee to it meanwhile.
+func (s *reach) noRefuge() bool { return s.cutOff || s.heard == 0 && len(s.sentinels) > 1 }
+
 // reviewFlight decides whether a camera must leave a relay that is cut off. It
 // stays only while all who watch it are here, and any who come can be sent here.
 func (c *camera) reviewFlight(now units.Instant) {
