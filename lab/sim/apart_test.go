@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -37,20 +38,26 @@ func TestAStatedCapacityIsKeptAndUsedByARelayThatHearsNoOther(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			wholeScenario(t)
-			site.check(t)
+			if site.check(t, newStory); strings.Contains(site.faults, noNATS) {
+				t.Run("cut", func(t *testing.T) { site.check(t, newTwin) })
+			}
 		})
 	}
 }
 
-// Each relay knows only of those who come to it, or leave it.
+// In a cut, each relay knows only of those who come to it, or leave it.
 func TestAStatedCapacityIsKeptAndUsedBySeveralRelaysThatHearNoOther(t *testing.T) {
 	for name, site := range map[string]siteApart{
 		"all come after NATS has gone": {relays: 3, cameras: 6, faults: noNATS, crew: twelveLater, least: 1},
 		"most leave without NATS":      {relays: 3, cameras: 6, faults: noNATS, crew: "count: 4", others: eightLeave, least: 2},
 	} {
 		t.Run(name, func(t *testing.T) {
+			wholeScenario(t)
+			site.check(t, newStory)
+		})
+		t.Run(name+", cut", func(t *testing.T) {
 			if wholeScenario(t); !testkit.KnownBug(t, "video took|under layer") {
-				site.check(t)
+				site.check(t, newTwin)
 			}
 		})
 	}
@@ -63,7 +70,7 @@ func wholeScenario(t *testing.T) {
 	t.Parallel()
 }
 
-func (site siteApart) check(t *testing.T) {
+func (site siteApart) check(t *testing.T, begin func(testing.TB, uint64, string) *story) {
 	const stated, settled, end = 24 * units.Mbps, 66 * time.Second, 85 * time.Second
 	viewers := ""
 	for i, group := range []string{site.crew, site.others} {
@@ -72,7 +79,7 @@ func (site siteApart) check(t *testing.T) {
 		}
 	}
 	for seed := uint64(1); seed <= 4; seed++ {
-		s := newStory(t, seed, fmt.Sprintf(`
+		s := begin(t, seed, fmt.Sprintf(`
 duration: %v
 relays: %d
 links:

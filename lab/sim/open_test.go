@@ -18,7 +18,6 @@ var stillOpen = map[string]check.Promise{
 	"beside-bbr":                       check.BaseFlows,
 	"bystander-on-a-thin-link":         check.Failover,
 	"camera-cut-after-a-dip":           check.Failover,
-	"crowd-grows-fast-without-nats":    check.NoLockstep,
 	"crowd-moves-without-nats":         check.NoLockstep,
 	"crowd-on-a-fair-queue":            check.NoLockstep,
 	"crowd-on-a-starved-relay":         check.BaseFlows,
@@ -48,9 +47,6 @@ var stillOpen = map[string]check.Promise{
 	"redial-collapse":                  check.BaseFlows,
 	"route-grows-by-steps":             check.RightLayer,
 	"site-grows-after-a-failover":      check.RightLayer,
-	"site-grows-and-nats-returns":      check.NoLockstep,
-	"site-regrows-after-a-failover":    check.RightLayer,
-	"site-shrinks-and-nats-returns":    check.RightLayer,
 	"slow-vans":                        check.BaseFlows,
 	"starved-relay":                    check.BaseFlows,
 	"steep-fall":                       check.BaseFlows,
@@ -73,14 +69,17 @@ func TestThePromisesHoldWhereABugIsKnown(t *testing.T) {
 		t.Errorf("testdata/open has %d scenarios, and stillOpen names %d", len(files), len(stillOpen))
 	}
 	for _, name := range slices.Sorted(maps.Keys(stillOpen)) {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			promise := stillOpen[name]
-			if testkit.KnownBug(t, promise.String()+" broke on seed") {
-				return
-			}
-			holdsOnManySeeds(t, "testdata/open/"+name+".yaml", promise)
-		})
+		file := "testdata/open/" + name + ".yaml"
+		for _, variant := range variants(file) {
+			t.Run(name+variant, func(t *testing.T) {
+				t.Parallel()
+				promise := stillOpen[name]
+				if testkit.KnownBug(t, promise.String()+" broke on seed") {
+					return
+				}
+				holdsOnManySeeds(t, file+variant, promise)
+			})
+		}
 	}
 }
 
@@ -90,28 +89,38 @@ func TestThePromisesHoldWhereABugWasMended(t *testing.T) {
 		t.Skip("whole scenarios take minutes")
 	}
 	for name, promise := range map[string]check.Promise{
-		"crowd-beside-a-cut-off-relay": check.BaseFlows,
-		"crowd-doubles-without-nats":   check.Steady,
-		"crowd-grows-without-nats":     check.NoLockstep,
-		"crowd-shrinks-without-nats":   check.NoLockstep,
-		"crowd-thins-without-nats":     check.RightLayer,
-		"crowd-widens-without-nats":    check.RightLayer,
-		"crowd-with-no-address":        check.Steady,
-		"latecomers-with-no-address":   check.RightLayer,
-		"failover-after-a-dip":         check.Failover,
-		"paused-over-tcp":              check.Fresh,
-		"policer-slow-climb":           check.RightLayer,
-		"site-grows-without-nats":      check.RightLayer,
-		"still-and-fast":               check.RightLayer,
-		"very-fast-layer":              check.RightLayer,
-		"websocket-at-a-fall":          check.BaseFlows,
-		"websocket-on-a-policer":       check.RightLayer,
-		"websocket-on-a-short-queue":   check.RightLayer,
+		"crowd-beside-a-cut-off-relay":  check.BaseFlows,
+		"crowd-doubles-without-nats":    check.Steady,
+		"crowd-grows-without-nats":      check.NoLockstep,
+		"crowd-shrinks-without-nats":    check.NoLockstep,
+		"crowd-thins-without-nats":      check.RightLayer,
+		"crowd-widens-without-nats":     check.RightLayer,
+		"crowd-with-no-address":         check.Steady,
+		"latecomers-with-no-address":    check.RightLayer,
+		"failover-after-a-dip":          check.Failover,
+		"paused-over-tcp":               check.Fresh,
+		"policer-slow-climb":            check.RightLayer,
+		"site-grows-without-nats":       check.RightLayer,
+		"crowd-grows-fast-without-nats": check.NoLockstep,
+		"site-grows-and-nats-returns":   check.NoLockstep,
+		"site-regrows-after-a-failover": check.RightLayer,
+		"site-shrinks-and-nats-returns": check.RightLayer,
+		"still-and-fast":                check.RightLayer,
+		"very-fast-layer":               check.RightLayer,
+		"websocket-at-a-fall":           check.BaseFlows,
+		"websocket-on-a-policer":        check.RightLayer,
+		"websocket-on-a-short-queue":    check.RightLayer,
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			holdsOnManySeeds(t, filepath.Join(root, "regressions", name+".yaml"), promise)
-		})
+		file := "regressions/" + name + ".yaml"
+		for _, variant := range pinnedVariants(file) {
+			if name+variant == "site-grows-without-nats"+twin { // which has a test of its own
+				continue
+			}
+			t.Run(name+variant, func(t *testing.T) {
+				t.Parallel()
+				holdsOnManySeeds(t, filepath.Join(root, file)+variant, promise)
+			})
+		}
 	}
 }
 
@@ -124,15 +133,12 @@ func TestAFailoverAtAFallIsInTimeOnTheSeedsThatWereMended(t *testing.T) {
 	holdsOnTwentySeeds(t, "testdata/open/failover-at-a-fall.yaml", check.Failover)
 }
 
-// The scenario is pinned on seeds 1 to 20. It breaks as often with no capacity stated.
+// The scenario is also pinned on seeds 1 to 20.
 func TestNewcomersAtASiteHaveTheirShareInTimeWithoutNATSOnAnySeed(t *testing.T) {
 	if testing.Short() {
 		t.Skip("whole scenarios take minutes")
 	}
 	t.Parallel()
-	if testkit.KnownBug(t, check.RightLayer.String()+" broke on seed") {
-		return
-	}
 	for seed := uint64(41); seed <= 100; seed++ {
 		holdsOnce(t, filepath.Join(root, "regressions", "site-grows-without-nats.yaml"), scenario.Options{Seed: &seed}, check.RightLayer)
 	}
@@ -151,7 +157,7 @@ func holdsOnTwentySeeds(t *testing.T, file string, promise check.Promise) {
 }
 
 func holdsOnce(t *testing.T, file string, o scenario.Options, promise check.Promise) {
-	s := testkit.Must(scenario.Load(file, o))
+	s := load(file, o)
 	result := testkit.Must(sweep.Judge(t.Context(), s, nil))
 	for _, wrong := range []check.Promise{check.Decodable, check.Fresh, check.OneFeed} {
 		if tally := result.Promises[wrong.String()]; wrong != promise && tally.Violations > 0 {

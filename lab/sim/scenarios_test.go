@@ -34,13 +34,16 @@ func TestThePromisesHoldInTheScenarios(t *testing.T) {
 	}
 	misses := knownMisses(t)
 	err := fs.WalkDir(os.DirFS(root), ".", func(name string, _ fs.DirEntry, err error) error {
-		if filepath.Ext(name) == ".yaml" {
-			t.Run(name, func(t *testing.T) {
+		if filepath.Ext(name) != ".yaml" {
+			return err
+		}
+		for _, variant := range pinnedVariants(name) {
+			t.Run(name+variant, func(t *testing.T) {
 				if why, skip := elsewhere[name]; skip {
 					t.Skip(why)
 				}
 				t.Parallel()
-				mustHold(t, name, misses)
+				mustHold(t, name, variant, misses)
 			})
 		}
 		return err
@@ -50,11 +53,8 @@ func TestThePromisesHoldInTheScenarios(t *testing.T) {
 	}
 }
 
-func mustHold(t *testing.T, name string, misses map[miss]int64) {
-	s, err := scenario.Load(filepath.Join(root, name), scenario.Options{Only: inPart[name]})
-	if err != nil {
-		t.Fatal(err)
-	}
+func mustHold(t *testing.T, name, variant string, misses map[miss]int64) {
+	s := load(filepath.Join(root, name)+variant, scenario.Options{Only: inPart[name]})
 	judge, err := report.Begin(s, report.Options{})
 	if err != nil {
 		t.Fatal(err)

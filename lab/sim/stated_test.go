@@ -23,9 +23,11 @@ func TestAStatedCapacityHoldsForAllOfASitesViewers(t *testing.T) {
 	for name, tc := range map[string]struct {
 		crew, slow, oneLayer int
 		cross, fault         string
+		twin                 bool
 	}{
 		"a camera of one layer":  {crew: 8, oneLayer: 4},
 		"the same without NATS":  {crew: 8, oneLayer: 4, fault: "{at: 30s, do: control_down}"},
+		"the same cut apart":     {crew: 8, oneLayer: 4, fault: "{at: 30s, do: control_down}", twin: true},
 		"a download":             {crew: 12, cross: download},
 		"a download and a crash": {crew: 12, cross: download, fault: "{at: 30s, do: kill, relay: busiest}"},
 		"a download and a cut":   {crew: 12, cross: download, fault: cut},
@@ -33,7 +35,10 @@ func TestAStatedCapacityHoldsForAllOfASitesViewers(t *testing.T) {
 		"half on slow links":     {crew: 6, slow: 6},
 		"most on slow links":     {crew: 4, slow: 8},
 	} {
-		viewers := ""
+		viewers, begin := "", newStory
+		if tc.twin {
+			begin = newTwin
+		}
 		for i, group := range []struct {
 			count        int
 			path, camera string
@@ -45,7 +50,7 @@ func TestAStatedCapacityHoldsForAllOfASitesViewers(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			for seed := uint64(1); seed <= 4; seed++ {
-				s := newStory(t, seed, fmt.Sprintf(`
+				s := begin(t, seed, fmt.Sprintf(`
 duration: %v
 relays: 3
 links:

@@ -1,4 +1,4 @@
-# NATS goes, a site fails over twice, and its link is halved and restored. A viewer is still on the base layer a minute later.
+# NATS goes, a site fails over twice, and its link is halved and restored. A viewer was still on the base layer a minute later.
 seed: 3
 duration: 275s
 relays: 4

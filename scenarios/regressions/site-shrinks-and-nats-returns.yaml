@@ -1,4 +1,4 @@
-# Eight leave a site while NATS is away. Once it is back, those who stayed are a layer low for 7 to 18 s longer than they may be.
+# Eight leave a site while NATS is away. Once it was back, those who stayed were a layer low for 7 to 18 s longer than they may be.
 seed: 5
 duration: 120s
 relays: 3

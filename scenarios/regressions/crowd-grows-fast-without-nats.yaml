@@ -1,4 +1,4 @@
-# A crowd grows by half in 10 s while NATS is away. Each relay makes room by itself, so they take no turns.
+# A crowd grows by half in 10 s while NATS is away. Each relay made room by itself, so they took no turns.
 seed: 2
 duration: 60s
 relays: 3

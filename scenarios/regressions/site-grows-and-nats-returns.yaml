@@ -1,4 +1,4 @@
-# Ten join a site while NATS is away. Some 3 s after it is back, several drop to the base layer together, and 8 s later climb together.
+# Ten join a site while NATS is away. Some 3 s after it was back, several dropped to the base layer together, and 8 s later climbed together.
 seed: 6
 duration: 150s
 relays: 3
