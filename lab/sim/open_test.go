@@ -60,7 +60,7 @@ var stillOpen = map[string]check.Promise{
 	"websockets-share-a-short-queue":   check.BaseFlows,
 }
 
-// A bug is not mended until its scenario holds on its own seed and on twenty more, so luck cannot turn this red.
+// A bug is not mended until its scenario holds on its own seed and on 220 more, so luck can hardly turn this red.
 func TestThePromisesHoldWhereABugIsKnown(t *testing.T) {
 	if testing.Short() {
 		t.Skip("whole scenarios take minutes")
@@ -77,7 +77,7 @@ func TestThePromisesHoldWhereABugIsKnown(t *testing.T) {
 				if testkit.KnownBug(t, promise.String()+" broke on seed") {
 					return
 				}
-				holdsOnManySeeds(t, file+variant, promise)
+				holdsBeyondLuck(t, file+variant, promise)
 			})
 		}
 	}
@@ -150,6 +150,14 @@ func holdsOnManySeeds(t *testing.T, file string, promise check.Promise) {
 	holdsOnTwentySeeds(t, file, promise)
 }
 
+// holdsBeyondLuck goes on to 200 more, for a bug that is rare. The first breach ends it.
+func holdsBeyondLuck(t *testing.T, file string, promise check.Promise) {
+	holdsOnManySeeds(t, file, promise)
+	for seed := uint64(21); seed <= 220; seed++ {
+		holdsOnce(t, file, scenario.Options{Seed: &seed}, promise)
+	}
+}
+
 func holdsOnTwentySeeds(t *testing.T, file string, promise check.Promise) {
 	for seed := uint64(1); seed <= 20; seed++ {
 		holdsOnce(t, file, scenario.Options{Seed: &seed}, promise)
@@ -215,7 +223,7 @@ func TestACrowdWithNoAddressKeepsItsOtherPromisesOnAnySeed(t *testing.T) {
 			if testkit.KnownBug(t, promise.String()+" broke on seed") {
 				return
 			}
-			for seed := range uint64(100) {
+			for seed := range uint64(300) {
 				seeds = append(seeds, seed+1)
 			}
 			for _, seed := range seeds {

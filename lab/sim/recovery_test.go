@@ -130,9 +130,10 @@ func TestAViewerOnAThinLinkKeepsItsPictureWhenKeyframesComeTogether(t *testing.T
 	if testkit.KnownBug(t, `viewa-0 was back after`) {
 		return
 	}
-	s := newSpell(search.Spell(31700).String())
-	if missed, wrong := s.play(); len(missed)+len(wrong) > 0 {
-		t.Error(missed, wrong)
+	for draw := range uint64(201) {
+		if missed, wrong := redrawnSpell(search.Spell(31700).String(), draw).play(); len(missed)+len(wrong) > 0 {
+			t.Fatalf("draw %d: %v %v", draw, missed, wrong)
+		}
 	}
 }
 

@@ -33,8 +33,11 @@ type spell struct {
 	checker *check.Checker
 }
 
-func newSpell(text string) *spell {
-	plan := testkit.Must(scenario.Parse("spell.yaml", []byte(text), scenario.Options{}))
+func newSpell(text string) *spell { return redrawnSpell(text, 0) }
+
+// redrawnSpell is the same spell with other luck.
+func redrawnSpell(text string, draw uint64) *spell {
+	plan := testkit.Must(scenario.Parse("spell.yaml", []byte(text), scenario.Options{})).Redrawn(draw)
 	var notes [][]string
 	s := &spell{}
 	for line := range strings.Lines(text) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/clients/publisher"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
@@ -59,6 +60,7 @@ func newStory(t testing.TB, seed uint64, text string) *story {
 
 // stage is newStory for a scenario that has been resolved.
 func stage(plan *scenario.Scenario) *story {
+	*plan = *plan.Redrawn(testkit.Must(Salt()))
 	s := &story{encoders: map[int]*publisher.Publisher{}, captured: map[uint32]record.Capture{}, shown: map[int][]shown{}}
 	m := &sim{
 		scenario: plan, sink: s, window: longestNotice, world: vtime.NewWorld(relaysStart, 1), stocks: newStocks(1),

@@ -62,7 +62,7 @@ func TestThePromisesHoldThoughNoRelayHearsAnother(t *testing.T) {
 	for name, promise := range openTwins {
 		t.Run(filepath.Base(name), func(t *testing.T) {
 			if t.Parallel(); !testkit.KnownBug(t, promise.String()+" broke on seed") {
-				holdsOnManySeeds(t, filepath.Join(root, name)+twin, promise)
+				holdsBeyondLuck(t, filepath.Join(root, name)+twin, promise)
 			}
 		})
 	}
