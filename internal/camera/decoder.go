@@ -32,6 +32,8 @@ type picture struct {
 	held     int  // how many more went into the decoder first, beyond what B-frames need
 	large    int  // the decoder's count of such packets, as it came
 
+	busy       time.Duration // for so long had the decoder had no time to spare
+	waited     time.Duration // since the one before, if it is stamped by its arrival
 	interlaced bool
 }
 
@@ -46,29 +48,35 @@ type decoder struct {
 	stamps        *bufio.Reader
 	pipes         []*os.File
 	mute          <-chan bool
-	width, height int      // of the last picture, or at first of the next
-	announced     *picture // by the filter, and yet to be read
+	tellings      []*telling
+	copies        bool         // ffmpeg tells of each packet
+	decoded       atomic.Int64 // pictures
+	width, height int          // of the last picture, or at first of the next
+	announced     *picture     // by the filter, and yet to be read
 	buffers       buffers
 	reordering    atomic.Int32 // in frames
 	bFrames       atomic.Int32 // the same, by the pictures' own numbers
 	outOfOrder    atomic.Bool  // by those, it has B-frames
+	shows         atomic.Int32 // the most missing pictures that its numbers would show
 	packets       atomic.Int64 // whose headers have been read
 	large         atomic.Int64 // of those, the ones that ffmpeg read in parts
 	turns         atomic.Int64 // odd while a picture is awaited
 	opening       atomic.Pointer[opening]
 	named         atomic.Bool // its encoder has named its settings, since the dater last looked
 	untimed       atomic.Bool // its timestamps may only be a count
+	mayThread     atomic.Bool // see Source.threaded
 	headed        atomic.Bool // its container cannot be joined in mid-stream, as MPEG-TS and bare streams can
 	gradual       atomic.Bool // its last keyframe only began a refresh
-	stretch       float64     // by which such a count is put right
-	uneven        bool        // its pictures came at no usual rate, and none has been shown
-	recount       recount
+	multipart     atomic.Bool // it is MJPEG as HTTP brings it
+	awaited       atomic.Bool // its next picture is
+	counter       counter
+	busyness      busyness
 	stalls        stalls
 
 	mu      sync.Mutex
 	holding age.Holding
 	damage  age.Damage
-	midway  bool // it was joined between keyframes, and no picture has been whole yet
+	doubt   doubt // the last
 	// When its last keyframe came, and the last hint of a loss.
 	keyframeAt, hintedAt time.Time
 }
@@ -101,7 +109,7 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*child), op
 	if s.streamed() {
 		args = append(args, strings.Fields(packetOutputs)...)
 	}
-	d := &decoder{child: newChild(ctx, connectPatience, args...), source: s, file: s.recording(), tap: t}
+	d := &decoder{child: newChild(ctx, connectPatience, args...), source: s, file: s.recording(), tap: t, copies: s.streamed()}
 	if again != nil {
 		d.Stdin = again
 		context.AfterFunc(d.life, func() { again.Close() })
@@ -112,17 +120,19 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*child), op
 	prepare(d.child)
 	pictures, picturesErr := d.StdoutPipe()
 	stamps, stampsErr := d.extraPipe()
-	packets, packetsErr := d.extraPipe()
-	lengths, lengthsErr := d.extraPipe()
+	packets, packetsErr := d.tellingPipe()
+	lengths, lengthsErr := d.tellingPipe()
 	keyframes, keyframesErr := d.extraPipe()
-	warnings, warningsErr := d.extraPipe()
+	warnings, warningsErr := d.tellingPipe()
 	if err = errors.Join(picturesErr, stampsErr, packetsErr, lengthsErr, keyframesErr, warningsErr); err == nil {
 		d.Env, d.mute = append(d.Environ(), reportWarnings), watchWarnings(io.TeeReader(warnings, lossLog{d}))
 		d.Stderr = io.MultiWriter(d.Stderr, dropLog{d})
 		err = d.Start()
 	}
 	for _, theirs := range d.ExtraFiles {
-		theirs.Close()
+		if !slices.ContainsFunc(d.tellings, func(t *telling) bool { return t.theirs == theirs }) {
+			theirs.Close()
+		}
 	}
 	if err != nil {
 		return nil, d.close(err)
@@ -137,6 +147,8 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*child), op
 	if err != nil {
 		return nil, d.close(err)
 	}
+	go d.watchBusyness()
+	d.source.mpegTS = t.Heard().MPEGTS
 	if d.fifo != nil {
 		go d.watchPipe()
 	}
@@ -154,6 +166,9 @@ func (d *decoder) extraPipe() (io.Reader, error) {
 
 func (d *decoder) close(err error) error {
 	err = d.child.close(err)
+	for _, t := range d.tellings {
+		t.theirs.Close()
+	}
 	d.letGo(err)
 	for _, pipe := range d.pipes {
 		defer pipe.Close()
@@ -171,7 +186,7 @@ func (d *decoder) close(err error) error {
 
 // settle reads the source's first pictures, which come in a rush and are old.
 // It returns their times without their pixels, and the frame rate.
-func (d *decoder) settle() (first []picture, rate float64, err error) {
+func (d *decoder) settle(uneven bool) (first []picture, rate float64, err error) {
 	const leastTime = 500 * time.Millisecond
 	var steps []time.Duration
 	for began := time.Now(); time.Since(began) < leastTime && len(first) < mostSettling || len(steps) < leastSteps; {
@@ -189,7 +204,7 @@ func (d *decoder) settle() (first []picture, rate float64, err error) {
 		first = append(first, p)
 	}
 	if rate = 1 / usualStep(steps).Seconds(); d.untimed.Load() && math.Abs(rate-assumedRate) < 0.01 {
-		return d.count(first)
+		return d.count(first, uneven)
 	}
 	return first, rate, nil
 }
@@ -238,6 +253,7 @@ func (d *decoder) announce() error {
 func (d *decoder) next() (picture, error) {
 	d.turns.Add(1)
 	defer d.turns.Add(1)
+	d.awaited.Store(true)
 	if err := d.announce(); err != nil {
 		return picture{}, err
 	}
@@ -246,7 +262,8 @@ func (d *decoder) next() (picture, error) {
 	}
 	p := *d.announced
 	p.arrived, d.announced = time.Now(), nil
-	p.stalled = d.stalls.until(p.arrived)
+	d.awaited.Store(false)
+	p.stalled, p.busy = d.stalls.until(p.arrived), d.busyness.until(p.arrived)
 	if d.spared() {
 		d.watchdog.Stop()
 	} else {
@@ -272,10 +289,16 @@ func (d *decoder) next() (picture, error) {
 	if p.interlaced {
 		deinterlace(p.pixels.i420, d.width, d.height)
 	}
+	d.awaitTold()
 	torn := d.torn()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	p.held, p.damaged = d.holding.Picture(p.stamp, packets), d.damage.Picture(p.stamp) || torn
-	p.stamp, p.large = d.stretched(p.stamp), int(d.large.Load())
+	if rushed := p.arrived.Sub(d.counter.arrived) < (p.stamp-d.counter.theirs)/4; rushed {
+		p.held = d.holding.Pass(p.stamp)
+	} else {
+		p.held = d.holding.Picture(p.stamp, packets)
+	}
+	p.damaged, p.large = d.damage.Picture(p.stamp) || torn, int(d.large.Load())
+	d.counter.restamp(&p)
 	return p, nil
 }
