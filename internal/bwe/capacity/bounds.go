@@ -1,6 +1,7 @@
 package capacity
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
@@ -185,7 +186,8 @@ func (b *Bounds) Estimate(now units.Instant) Estimate {
 	if now.Sub(b.lowAt) > lowLasts {
 		e.Low = 0
 	}
-	if e.HighAt == 0 || now.Sub(e.HighAt) > min(max(e.HighAt.Sub(b.limitSince), highLastsLeast), highLastsMost) {
+	stood := e.HighAt.Sub(cmp.Or(b.limitSince, e.HighAt))
+	if e.HighAt == 0 || now.Sub(e.HighAt) > min(max(stood, highLastsLeast), highLastsMost) {
 		e.High = Unbounded
 	}
 	return e

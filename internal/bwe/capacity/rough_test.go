@@ -54,3 +54,12 @@ func TestAFewSlowPacketsAfterAStallAreNoFall(t *testing.T) {
 		}
 	}
 }
+
+func TestGrowthDoesNotReviveAnUpperBoundThatHasLapsed(t *testing.T) {
+	now, b := units.Instant(time.Hour), Bounds{}
+	b.limit(now, units.Mbps, 0.2)
+	now = now.Add(2 * highLastsLeast)
+	if b.prove(now, 1200*units.Kbps); b.Estimate(now).High != Unbounded {
+		t.Errorf("the upper bound is %v", b.Estimate(now).High)
+	}
+}
