@@ -36,6 +36,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Bug 31: a starved Go client hands on a frame late](bug-31-a-starved-client.md)
 - [Bug 42, and the relay's half of bug 21: a relay's clock stands still](bug-42-a-relays-clock-stands-still.md)
 - [Far viewers: crediting the way back](asymmetry.md)
+- [A far viewer is tested before it climbs](a-far-viewer-is-tested-before-it-climbs.md)
 - [How much delay the Go viewer spends](playout-delay-in-the-go-viewer.md)
 - [How much playout delay the browser player spends](playout-delay-in-the-browser.md)
 - [Late frames after a stock encoder's clock was carried on](a-clock-that-was-carried-on.md)
@@ -108,6 +109,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 ## Choosing a layer, and sending it
 
 - [A belief over links, or a pair of bounds](belief-or-bounds.md)
+- [Rough readings, and waits behind others' queues](rough-readings.md)
 - [A camera restarted while a viewer's link was too slow, and the viewer stayed dark for good](a-restart-while-a-link-is-starved.md)
 - [A far viewer is dark, and a large keyframe keeps a layer away (open)](bug-61-too-far-or-too-large.md)
 - [A far viewer keeps trying a layer that freezes it (open)](a-climb-that-is-just-too-far.md)
@@ -148,6 +150,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A viewer's own proxy runs BBR (open)](a-proxy-that-runs-bbr.md)
 - [A WebSocket behind a policer was dark, or kept a layer that filled it](a-websocket-behind-a-policer.md)
 - [A WebSocket behind a queue of a few packets stayed low](a-websocket-behind-a-short-queue.md)
+- [A short queue's first loss, and private links that dip together](a-short-queues-first-loss.md)
 - [A WebSocket kept a layer that took over 85% of a policer](a-policer-under-a-websockets-layer.md)
 - [Bug 27: two relays sent to one WebSocket viewer](bug-27-two-relays-on-a-websocket.md)
 - [Bug 29: over TCP a relay sent frames over 400 ms old, and the checker did not look](bug-29-stale-frames-over-tcp.md)
@@ -163,6 +166,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A crowd was miscounted while one of its relays was unheard](a-crowd-beside-a-relay-that-is-unheard.md)
 - [A crowd whose link was halved in a ramp had no picture for over 2 s](a-crowd-whose-link-falls-in-a-ramp.md)
 - [A crowd with no common address oscillated, and its latecomers froze everybody](bug-45-a-crowd-with-no-address.md)
+- [Every relay follows every rate group](every-relay-follows-every-rate-group.md)
 - [A crowd's redials fill its own way back (nobody stays dark; the 2 s are missed)](bug-35-redials-fill-the-way-back.md)
 - [A far crowd stayed low for good after a dip or an outage](a-far-crowd-after-a-dip.md)
 - [A lone viewer was taken for a crowd after a failover](a-viewer-that-is-its-own-neighbour.md)
