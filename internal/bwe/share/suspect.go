@@ -65,10 +65,12 @@ func (m *Member) watch(now units.Instant, in *Input) {
 // startAgain sends a newcomer who has met a crowd back to the lowest layer. While many hold
 // a layer that each has proved alone, every ramp reads low, or cannot be read at all.
 func (m *Member) startAgain(in *Input) {
+	// Two chance losses are that share of a thin layer's packets, and their repairs make a queue. But it is served far faster than the video comes.
+	overflows := in.Congested && in.Gauge.Loss.Recent() > overloaded && in.Gauge.Busy.Rate() < m.needs[m.layer].Wire.Times(wide)
 	switch c, base := &m.sharing, m.needs.Highest(media.Base); {
 	case !c.suspected():
 		c.choseAlone = m.layer > base
-	case c.choseAlone && (c.known() || in.Congested && in.Gauge.Loss.Recent() > overloaded):
+	case c.choseAlone && (c.known() || overflows):
 		m.fair, m.next, m.level, m.filled, c.choseAlone = base, base, ramp.Level{}, false, false
 	}
 }
