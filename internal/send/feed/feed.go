@@ -113,6 +113,7 @@ type Feed struct {
 	drained   units.Instant // when a link that takes no more than its known rate will have served it
 	aloft     units.Instant // when it was last on a layer above the base
 	aloftRate units.Bitrate // that layer's
+	refuted   units.Bitrate // a reading of the link that has proved too low
 	delayed   units.Instant // when the relay was last held up
 
 	proof        string
@@ -302,6 +303,9 @@ func (f *Feed) giveUp(now units.Instant) {
 		return
 	}
 	f.noteLate(now)
+	if now.Sub(f.delayed) > stallMemory && now.Sub(f.gauge.Reported) < overdue {
+		f.refuteLimit()
+	}
 	f.stream.stop()
 	f.decision.Next, f.restart.since = now, 0
 	f.Counts.LateFrames++

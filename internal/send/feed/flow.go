@@ -84,7 +84,7 @@ func (f *Feed) hurried(now units.Instant, rate units.Bitrate) units.Bitrate {
 	}
 	left := f.spare(p.Captured, now.Add(f.gauge.Queue)) - 2*f.gauge.Margin()
 	needed := onWire(f.stream.restOfFrame(&f.view.Ladder[f.stream.layer])).Over(max(left, time.Millisecond))
-	if f.linkIsLimit() { // which may have been read low
+	if f.linkIsLimit() && !(p.Keyframe && f.limitIsRefuted()) { // which may have been read low
 		return min(max(rate, needed), rate.Times(1.2))
 	}
 	return min(max(rate, needed), mostHurry*rate)

@@ -3,6 +3,7 @@ package feed
 import (
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
@@ -32,4 +33,23 @@ func (f *Feed) leftForHandover(slacks *[media.MaxLayers]time.Duration) media.Lay
 		v.layer = l
 	}
 	return v.layer
+}
+
+// slowForHandover returns the lowest layer whose keyframes the camera's own uplink leaves no time to spare, or zero.
+// Around a handover they come close together, and would queue behind each other there.
+func (f *Feed) slowForHandover(now units.Instant, slacks *[media.MaxLayers]time.Duration) media.Layer {
+	if around := f.leaving.on && f.Steered || f.seam.began && now < f.trial.ends; !around {
+		return 0
+	}
+	takes := func(l media.Layer) time.Duration {
+		arrival := f.Camera.Tracks[l].Arrival(now)
+		return arrival.Whole - arrival.First
+	}
+	slowBase := takes(media.Base) > media.Deadline/4 // a relay that pulls the camera may have timed no other layer
+	for l := f.view.Ladder.Above(media.Base); l != media.NoLayer; l = f.view.Ladder.Above(l) {
+		if takes(l) > media.Deadline/2 && slacks[l] < f.leaving.detour+takes(l)/4 || slowBase && l > max(f.stream.layer, f.seam.layer) {
+			return l
+		}
+	}
+	return 0
 }

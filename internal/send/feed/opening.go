@@ -77,3 +77,10 @@ func (f *Feed) oldestToOpenWith(now units.Instant) units.Instant {
 	}
 	return now.Add(2*o.trip - ageAndTrips)
 }
+
+// behindOpening reports whether frames still wait in the queue that a first layer has left on a fallen link.
+// To go on through a doubt would keep that queue standing, and make the next keyframe late too.
+func (f *Feed) behindOpening(now units.Instant) bool {
+	return now < f.trial.ends && f.stream.layer < f.trial.layer && f.gauge.Queue > maxGrowth && !f.overTCP() &&
+		f.capacity() < f.view.Ladder[f.trial.layer].Rate/2
+}

@@ -100,7 +100,7 @@ func (f *Feed) lookBack(now units.Instant, told news) {
 	}
 	switch {
 	case told.captured == 0 || spare > 0:
-	case spare < -f.gauge.Margin():
+	case spare < -f.gauge.Margin(), f.behindOpening(now):
 		f.giveUp(now)
 	default:
 		f.outlook.doubt(told.captured, now.Add(verdict))

@@ -72,7 +72,7 @@ func (f *Feed) budgetTime(now units.Instant) {
 		}
 	}
 	f.view.Late = f.withheld(now, &slack)
-	for _, l := range [...]media.Layer{cmp.Or(f.outgrown(now), f.awaitsTest()), f.failedTrial(now, &slack), f.leftForHandover(&slack)} {
+	for _, l := range [...]media.Layer{cmp.Or(f.outgrown(now), f.awaitsTest()), f.failedTrial(now, &slack), f.leftForHandover(&slack), f.slowForHandover(now, &slack)} {
 		if l != 0 && (f.view.Late == 0 || l < f.view.Late) {
 			f.view.Late = l
 		}

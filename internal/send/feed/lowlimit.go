@@ -1,0 +1,19 @@
+package feed
+
+import "github.com/steadycast/steadycast/internal/protocol/media"
+
+// A limit that was read too low paces keyframes into lateness. On the base layer there is then no picture,
+// and so no probe that would correct the reading.
+
+// refuteLimit is called when a picture is given up. If that is in mid-keyframe, on a link that shows neither queue nor loss, the pace was to blame.
+func (f *Feed) refuteLimit() {
+	p, g := f.stream.pending(), &f.gauge
+	inKeyframe := f.stream.layer == media.Base && f.stream.midFrame && p != nil && p.Keyframe
+	idle := g.Queue < g.Margin() && g.Loss.Recent() == 0 && g.Resent == 0
+	if inKeyframe && idle && f.linkIsLimit() && f.view.Room >= ampleRoom {
+		f.refuted = f.capacity()
+	}
+}
+
+// limitIsRefuted reports whether the link's reading is still that one.
+func (f *Feed) limitIsRefuted() bool { return f.refuted != 0 && f.refuted == f.capacity() }
