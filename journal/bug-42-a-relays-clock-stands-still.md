@@ -1,6 +1,6 @@
 # Bug 42, and the relay's half of bug 21: a relay's clock stands still
 
-Found by the review of the relay.
+Found by the review of the relay. The guesses below, but for the bracket, have since been [replaced by a proof](ask-through.md).
 
 **How it showed.** A virtual machine that is paused or migrated may lose that time from its monotonic clock. In the simulator its viewers were then shown late frames, marked LIVE,
 and stayed a layer low, or dark, for minutes.

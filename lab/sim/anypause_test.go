@@ -16,7 +16,7 @@ import (
 )
 
 // pauseCase is a cluster, and what else happens to it about the time that some of its relays are paused.
-// The camera publishes to the first relay, and each viewer joins any.
+// The camera publishes to the first relay, and the viewers take turns to join each.
 type pauseCase struct {
 	name   string
 	relays int
@@ -145,17 +145,24 @@ func (i insistent) Dial(relay session.Address, request session.Request) session.
 	return i.host.Dial(relay, request)
 }
 
-// watchAt has one of the scenario's viewers join any relay, whether or not the camera is there.
+// watchAt has one of the scenario's viewers join the relay whose turn it is, whether or not the camera is there.
+// It learns of the others a second later, in case that one is dead.
 func (s *story) watchAt(at time.Duration, v int, show func(media.Frame)) {
 	h := s.hosts[len(s.scenario.Cameras)+v]
+	machine := viewer.New(viewer.Config{
+		Camera: s.scenario.Cameras[0].Name, Relays: []session.Address{s.addresses[v%len(s.addresses)]},
+		Rand: rand.New(rand.NewPCG(s.scenario.Viewers[v].Seed, 0)),
+		Deliver: func(_ units.Instant, frame media.Frame, _ viewer.Source) bool {
+			show(frame)
+			return true
+		},
+	}, insistent{h})
 	h.Post(h.Island, at, vtime.Func(func() {
-		h.machine = viewer.New(viewer.Config{
-			Camera: s.scenario.Cameras[0].Name, Relays: slices.Clone(s.addresses), Rand: rand.New(rand.NewPCG(s.scenario.Viewers[v].Seed, 0)),
-			Deliver: func(_ units.Instant, frame media.Frame, _ viewer.Source) bool {
-				show(frame)
-				return true
-			},
-		}, insistent{h})
+		h.machine = machine
+		h.touch()
+	}))
+	h.Post(h.Island, at+time.Second, vtime.Func(func() {
+		machine.Learn(slices.Clone(s.addresses))
 		h.touch()
 	}))
 }

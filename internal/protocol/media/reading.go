@@ -34,9 +34,9 @@ type Readings struct {
 // Awaited reports whether somebody is waiting for a newer reading.
 func (r *Readings) Awaited() bool { return r.Remote && r.Wanted != 0 && r.Wanted >= r.Newest.Asked }
 
-// Take keeps a reading, unless a later one has come.
+// Take keeps a reading of a remote clock, unless a later one has come.
 func (r *Readings) Take(reading Reading) {
-	if reading.Asked > r.Newest.Asked {
+	if r.Remote && reading.Asked > r.Newest.Asked {
 		r.Newest = reading
 	}
 }

@@ -51,6 +51,7 @@ func (s *Session) passReading() {
 
 // stamped notes that a stock encoder's frames may have been given timestamps up to t, which no later reading of our clock can date.
 func (s *Session) stamped(t media.Timestamp) {
+	s.camera.Readings.Remote = false // a pull may have brought our own timeline back to us
 	if from := &s.camera.Readings.Newest.From; *from == 0 || t.Sub(*from) >= 0 || from.Sub(t) > time.Minute {
 		*from = max(t+1, 1)
 	}
