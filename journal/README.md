@@ -35,6 +35,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Bug 23: after a sleep, a dead picture stayed LIVE and capture times were false](bug-23-dead-picture-after-a-sleep.md)
 - [Bug 31: a starved Go client hands on a frame late](bug-31-a-starved-client.md)
 - [Bug 42, and the relay's half of bug 21: a relay's clock stands still](bug-42-a-relays-clock-stands-still.md)
+- [Ask through: no pause of a relay understates an age](ask-through.md)
 - [Far viewers: crediting the way back](asymmetry.md)
 - [How much delay the Go viewer spends](playout-delay-in-the-go-viewer.md)
 - [How much playout delay the browser player spends](playout-delay-in-the-browser.md)
