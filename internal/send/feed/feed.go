@@ -303,9 +303,7 @@ func (f *Feed) giveUp(now units.Instant) {
 		return
 	}
 	f.noteLate(now)
-	if now.Sub(f.delayed) > stallMemory && now.Sub(f.gauge.Reported) < overdue {
-		f.refuteLimit()
-	}
+	f.refuteLimit(now)
 	f.stream.stop()
 	f.decision.Next, f.restart.since = now, 0
 	f.Counts.LateFrames++

@@ -1,16 +1,22 @@
 package feed
 
-import "github.com/steadycast/steadycast/internal/protocol/media"
+import (
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+)
 
 // A limit that was read too low paces keyframes into lateness. On the base layer there is then no picture,
 // and so no probe that would correct the reading.
 
-// refuteLimit is called when a picture is given up. If that is in mid-keyframe, on a link that shows neither queue nor loss, the pace was to blame.
-func (f *Feed) refuteLimit() {
-	p, g := f.stream.pending(), &f.gauge
-	inKeyframe := f.stream.layer == media.Base && f.stream.midFrame && p != nil && p.Keyframe
+// refuteLimit is called when a picture is given up. If that is at a keyframe, on a link that shows neither queue nor loss, the pace was to blame.
+func (f *Feed) refuteLimit(now units.Instant) {
+	g := &f.gauge
+	if now.Sub(f.delayed) <= stallMemory || now.Sub(g.Reported) >= overdue {
+		return
+	}
+	atKeyframe := f.stream.layer == media.Base && now.Sub(f.stream.keyframeSent) < g.Lag+behind
 	idle := g.Queue < g.Margin() && g.Loss.Recent() == 0 && g.Resent == 0
-	if inKeyframe && idle && f.linkIsLimit() && f.view.Room >= ampleRoom {
+	if atKeyframe && idle && f.linkIsLimit() && f.view.Room >= ampleRoom {
 		f.refuted = f.capacity()
 	}
 }
