@@ -19,7 +19,13 @@ groups:
         expr: steadycast_bus_connected == 0
         for: 2m
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} cannot reach NATS. Video goes on, but lists of cameras go stale."}
+        annotations: {summary: "{{ $labels.instance }} cannot reach NATS. Video goes on, but a new relay can join only by --peers."}
+
+      - alert: NoDirectSession
+        expr: steadycast_direct_peers < steadycast_peers
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} hears some relay only through NATS. Check that each reaches the other's URL and UDP port."}
 
       - alert: RelaysDisagree
         expr: steadycast_discordant_peers > 0

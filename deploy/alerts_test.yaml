@@ -39,6 +39,14 @@ tests:
         eval_time: 25m
         exp_samples: [{labels: '{alertname="RelayIsolated"}', value: 1}, {labels: '{alertname="BusDown"}', value: 1}]
 
+  - name: two relays hear each other only through NATS
+    interval: 1m
+    input_series:
+      - {series: 'steadycast_peers{instance="a"}', values: 2x30}
+      - {series: 'steadycast_direct_peers{instance="a"}', values: 1x30}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="NoDirectSession"}', value: 1}]}
+
   - name: the cluster is too small
     interval: 1m
     input_series:

@@ -41,7 +41,7 @@ keys: /etc/steadycast/steadycast.pub
 # From `steadycast token secret`, and the same on all relays. Whoever has it can
 # see every camera, so prefer STEADYCAST_SECRET to a file that others can read.
 #secret: the-same-long-secret-on-every-relay
-# Other relays, to be asked directly while NATS is away. This one may be listed too.
+# Other relays, which are then found without NATS. This one may be listed too.
 #peers: [https://relay-2.example.com, https://relay-3.example.com]
 # The most viewers to carry, a dead neighbour's included.
 capacity: 600

@@ -50,7 +50,7 @@ type Config struct {
 	PlainHTTP bool `group:"Access" env:"PLAIN_HTTP" name:"plain-http" help:"Take and send tokens over plain HTTP between machines, as from a proxy that adds HTTPS. They are then only as safe as that network."`
 
 	Secret   token.Secret `group:"Cluster" env:"SECRET" placeholder:"TEXT" help:"What the cluster's relays know each other by, from: steadycast token secret."`
-	Peers    []string     `group:"Cluster" env:"PEERS" placeholder:"URL" help:"Other relays, to be asked directly while NATS is away."`
+	Peers    []string     `group:"Cluster" env:"PEERS" placeholder:"URL" help:"Other relays, which are then found without NATS."`
 	Capacity int          `group:"Cluster" env:"CAPACITY" default:"600" help:"The most viewers to carry, a dead neighbour's included."`
 	// More loops first doubled what eight cores carry, to 2,000 viewers, and later took them to between 2,600 and
 	// 2,980. One is the default because each takes a port and two cores, and all relays must agree. Raise it with a
