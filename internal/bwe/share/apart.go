@@ -171,11 +171,3 @@ func (m *Member) keepToCeiling() media.Layer {
 	m.fair, m.next = min(m.fair, m.ceiling), min(m.next, m.ceiling)
 	return m.ceiling
 }
-
-// rejoin takes a member back into the pool, which it left when there was room for all, once a ramp has found none for its layer.
-// Outside it, its video would pass for other traffic, and newcomers would share only what that leaves.
-func (m *Member) rejoin(r ramp.Reading) {
-	if g := m.group; g != nil && g.apart() && !m.sharing.known() && r.Full && !r.Standing && m.layer > media.Base && !m.fitsIn(m.layer, r.Level) {
-		m.sharing.presume(presumed)
-	}
-}

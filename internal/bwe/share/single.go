@@ -83,7 +83,7 @@ func (m *Member) outdated(now units.Instant, in *Input) bool {
 
 // weighEvidence takes the reading of a common ramp as evidence for or against there being neighbours.
 func (m *Member) weighEvidence(now units.Instant, g *path.Gauge, random *rand.Rand) {
-	if m.rejoin(m.sweep.Reading); m.established() || m.part.weight != 1 {
+	if m.established() || m.part.weight != 1 {
 		return
 	}
 	c, r := &m.sharing, m.sweep.Reading
@@ -127,7 +127,9 @@ func (m *Member) test(now units.Instant, g *path.Gauge, random *rand.Rand) {
 		// To empty the bucket again takes until the next ramp has begun, and only that one can clear it.
 	case m.peers >= leastPeers: // they repeat it in place of the next
 	case everybody && r.Level >= m.edge(m.cap): // with room for all, neighbours are of no consequence
-		c.refute(now, 1)
+		if !m.rationed { // but a stated capacity cuts ramps short, so none could ever speak for them
+			c.refute(now, 1)
+		}
 	case r.Full && m.last.number == m.ramp.Number: // the reading was believed
 		m.repeatAfterRamp(now, g, random)
 	}
