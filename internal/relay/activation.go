@@ -63,7 +63,7 @@ func (w *watcher) ping(now, arrived units.Instant, body []byte) {
 	case now.Sub(arrived) > stalePing:
 	case ping.Epoch == control.Standby || w.retired:
 		w.answer(now, ping.Sent)
-	case w.feed == nil && w.mustWait(now, ping):
+	case w.feed == nil && w.mustWait(now, arrived, ping):
 		w.answer(now, ping.Sent)
 	default:
 		w.activate(now, arrived, ping)
@@ -72,12 +72,12 @@ func (w *watcher) ping(now, arrived units.Instant, body []byte) {
 
 // mustWait keeps an activation that has come early, and reports whether it has.
 // The time is used to fetch the camera.
-func (w *watcher) mustWait(now units.Instant, ping control.Ping) bool {
+func (w *watcher) mustWait(now, arrived units.Instant, ping control.Ping) bool {
 	if w.startAt == 0 {
 		w.startAt = max(w.r.callIn(now, ping.Bond, ping.Wait), w.warmup.opens)
 		w.camera.seek(now)
 	}
-	w.kept, w.keptAt = ping, now
+	w.kept, w.keptAt = ping, arrived
 	return now < w.startAt
 }
 

@@ -62,6 +62,7 @@ func (a *Answerer) Ask(arrived units.Instant, ping Ping, camera *media.Camera) {
 	if urgent {
 		camera.Readings.Wanted = max(camera.Readings.Wanted, arrived)
 		a.open = a.open[:min(len(a.open), mostOpen-1)]
+		a.settled = 0 // if it was read late, its reading may have come already
 	}
 	if len(a.open) < mostOpen {
 		a.open = append(a.open, question{ping.Sent, urgent, arrived})

@@ -78,6 +78,14 @@ func TestOnlyAFirstPingWaitsForTheCamera(t *testing.T) {
 	}
 }
 
+func TestAFirstPingThatIsReadLateNeedsNoFurtherReading(t *testing.T) {
+	c := newChain()
+	arrived := c.now.Add(-50 * ms)
+	if c.relay.Ask(arrived, control.Ping{Sent: control.StampAt(arrived)}, &c.video); c.relay.Due(&c.video) > c.now {
+		t.Error("it is not answered from a reading that was asked for while it waited")
+	}
+}
+
 func TestNoPauseOfTheRelayLowersWhatItTells(t *testing.T) {
 	for _, pause := range []time.Duration{ms, 25 * ms, 90 * ms, time.Second} {
 		for gaps := range 1 << 9 { // between the steps, and before the first: each has a pause or none
