@@ -67,6 +67,10 @@ func (p *Policy) spareForProbes(now units.Instant, v *View) time.Duration {
 	if p.prober.Thwarted() && tight { // the only moment that is a second before a keyframe may be that of the one before
 		soon = v.InKeyframe || keyframeSoon(now, v) && v.KeyframeDue.Sub(now) < v.Gauge.Lag+2*frozen
 	}
+	// A probe overflows a download's queue, and a picture that breaks on a layer it has only just reached starts again a layer lower.
+	if e.Elastic && layer > p.needs.Highest(media.Base) && now.Sub(p.moved) < settled {
+		return 0
+	}
 	if v.Hold || soon && tight {
 		return 0 // it would spoil the feed's own measurement, or make that keyframe late
 	}

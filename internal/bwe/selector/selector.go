@@ -48,6 +48,8 @@ type Input struct {
 	Unbuffered bool
 	// Overrunning says that the layer itself keeps the link dropping packets, so it is not harmless over the target.
 	Overrunning bool
+	// Contested says that a download keeps the link full, so a climb that breaks at once would do so again.
+	Contested bool
 	// Blameless says that the picture would break on any layer.
 	Blameless bool
 	// Missed is how many of the layer's keyframes in a row were too old to restart the picture from.
@@ -177,7 +179,9 @@ func (s *Selector) countBreaks(now units.Instant, in *Input) bool {
 	if since <= 3*reaction && count == 1 { // so close together, two are one
 		return false
 	}
-	if since <= 3*reaction {
+	if count > 1 && in.Contested {
+		count = mostBreaks
+	} else if since <= 3*reaction {
 		count--
 	}
 	s.breaks, s.broken = max(0, s.breaks-float64(since)/float64(breakEvery))+count, at
