@@ -12,6 +12,9 @@ const (
 	// below. With no limit, the lower layers would keep passing a top keyframe on
 	// a tight uplink, and stretch it into a freeze.
 	headStart = 40 * time.Millisecond
+	// A relay asks for a keyframe within replacedWithin of the last only if that came to nothing. Its
+	// viewers have then used up half of the gap that makes a freeze, so the layer below gets no head start.
+	replacedWithin = 290 * time.Millisecond
 	// But a frame that would otherwise end within nearFreeze of a freeze passes
 	// anything: at ten frames a second, a top keyframe alone lasts longer than one.
 	freeze, nearFreeze = 200 * time.Millisecond, 40 * time.Millisecond
@@ -46,6 +49,9 @@ func (s *Sender) choose(now units.Instant, ladder *media.Ladder) (chosen *lane) 
 			place = repair
 		case p != nil:
 			place = p.Captured.Sub(now) + time.Duration(i)*headStart
+			if p.Keyframe && i > 0 && s.source.replacing[l.layer] {
+				place -= headStart + time.Millisecond
+			}
 			if left, near := l.freezesIn(now, ladder[i].Interval, min(s.rate, ceiling)); near {
 				place = urgent + left
 			}

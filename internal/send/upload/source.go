@@ -25,6 +25,9 @@ type Source struct {
 	// encoding is how old each layer's last frame was when it was written.
 	encoding  [media.MaxLayers]time.Duration
 	keyframes [media.MaxLayers]media.Index // where the newest starts
+	// keyed is when that was captured, and replacing says that it came so soon after the one before that somebody must have missed that.
+	keyed     [media.MaxLayers]units.Instant
+	replacing [media.MaxLayers]bool
 	// sent is the last frame of each layer that some session sent whole.
 	sent [media.MaxLayers]media.Timestamp
 }
@@ -60,6 +63,7 @@ func (s *Source) Write(now units.Instant, frame media.Frame) {
 	track := &s.camera.Tracks[frame.Layer]
 	if frame.Keyframe {
 		s.keyframes[frame.Layer] = track.Head()
+		s.keyed[frame.Layer], s.replacing[frame.Layer] = frame.Captured, frame.Captured.Sub(s.keyed[frame.Layer]) < replacedWithin
 	}
 	s.splitter.Split(frame, func(p media.Packet) { track.Append(now, p) })
 }
