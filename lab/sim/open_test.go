@@ -242,6 +242,12 @@ func TestChanceLossCostsWebSocketsNoMoreThanItDid(t *testing.T) {
 	if testkit.KnownBug(t, `the picture is good for \d`) {
 		return
 	}
+	for draw := range uint64(21) {
+		chanceLossCostsNoMore(t, draw)
+	}
+}
+
+func chanceLossCostsNoMore(t *testing.T, draw uint64) {
 	const seeds, was = 6, 0.95
 	var good float64
 	for seed := uint64(1); seed <= seeds; seed++ {
@@ -255,9 +261,9 @@ cameras:
 viewers:
   - {name: v, count: 12, path: [v], watch: {cameras: cam}, carrier: websocket}
 `), scenario.Options{Seed: &seed}))
-		good += testkit.Must(sweep.Judge(t.Context(), s, nil)).GoodPicture.Mean / seeds
+		good += testkit.Must(sweep.Judge(t.Context(), s.Redrawn(draw), nil)).GoodPicture.Mean / seeds
 	}
 	if good < was {
-		t.Errorf("the picture is good for %.1f%% of the time, and was for %.0f%%", 100*good, 100*was)
+		t.Fatalf("draw %d: the picture is good for %.1f%% of the time, and was for %.0f%%", draw, 100*good, 100*was)
 	}
 }

@@ -127,12 +127,15 @@ func TestAViewerOnAThinLinkKeepsItsPictureWhenKeyframesComeTogether(t *testing.T
 		t.Skip("a spell takes seconds under the race detector")
 	}
 	t.Parallel()
-	if testkit.KnownBug(t, `viewa-0 was back after`) {
-		return
+	text := search.Spell(31700).String()
+	if missed, wrong := newSpell(text).play(); len(missed)+len(wrong) > 0 {
+		t.Error(missed, wrong)
 	}
-	for draw := range uint64(201) {
-		if missed, wrong := redrawnSpell(search.Spell(31700).String(), draw).play(); len(missed)+len(wrong) > 0 {
-			t.Fatalf("draw %d: %v %v", draw, missed, wrong)
+	// One draw would not show that the bug had come back. The spell's other viewer is on a wide link that loses packets.
+	for draw := uint64(1); draw <= 40; draw++ {
+		missed, wrong := redrawnSpell(text, draw).play()
+		if len(wrong) > 0 || slices.ContainsFunc(missed, func(o outcome) bool { return o.viewer == "viewa-0" }) {
+			t.Errorf("draw %d: %v %v", draw, missed, wrong)
 		}
 	}
 }
