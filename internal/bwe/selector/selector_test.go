@@ -22,6 +22,7 @@ type step struct {
 	rising      bool
 	blameless   bool
 	unbuffered  bool
+	contested   bool
 	restarted   bool // the feed is on the base layer, whatever is chosen
 }
 
@@ -45,6 +46,7 @@ func TestTheRulesOfTheSelector(t *testing.T) {
 		"a layer that keeps breaking is left":        {onTop, {target: 4000 * kbps, lasts: 2100 * ms, breaksEvery: 500 * ms, want: middle}},
 		"unless any layer would":                     {onTop, {target: 4000 * kbps, lasts: 2100 * ms, breaksEvery: 500 * ms, blameless: true, want: top}},
 		"so is one that the feed keeps falling from": {onTop, {target: 4000 * kbps, lasts: second, restarted: true, want: top}, onTop, {target: 4000 * kbps, lasts: 50 * ms, restarted: true, want: middle}},
+		"beside a download, once is enough":          {onTop, {target: 4000 * kbps, lasts: 50 * ms, restarted: true, contested: true, want: middle}},
 		"a failed layer waits":                       {onTop, fall, plenty(second, middle), plenty(3*second, top)},
 		"longer the second time":                     {onTop, fall, plenty(4*second, top), fall, plenty(8*second, middle), plenty(5*second, top)},
 		"unless it had held for long":                {onTop, fall, plenty(40*second, top), fall, plenty(4*second, top)},
@@ -67,7 +69,7 @@ func TestTheRulesOfTheSelector(t *testing.T) {
 			if in.Target, in.Spare, in.Rising = step.target, step.spare, step.rising; in.Spare == 0 {
 				in.Spare = 300 * ms
 			}
-			in.Unbuffered, in.Blameless = step.unbuffered, step.blameless
+			in.Unbuffered, in.Blameless, in.Contested = step.unbuffered, step.blameless, step.contested
 			var got media.Layer
 			for passed := 50 * ms; passed <= step.lasts; passed += 50 * ms {
 				if now = now.Add(50 * ms); step.breaksEvery != 0 && passed%step.breaksEvery == 0 {

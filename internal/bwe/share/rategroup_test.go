@@ -76,3 +76,16 @@ func TestAFarViewersRepeatedRampIsReportedBeforeTheNext(t *testing.T) {
 		}
 	}
 }
+
+func TestOneReadingIsNotEnoughForALayerFarOverTheShareAtItsAddress(t *testing.T) {
+	l, g := newLone(), NewGroup("address", false, 0, "here", port{})
+	g.introduced, g.link.Capacity.Full, g.share = true, true, ramp.Span{Least: mbps, Most: mbps}
+	l.group, l.part.weight = g, 1
+	g.total.Members = populous
+	if l.believe(passed(12_000)); l.mayClimb(top) || !l.mayClimb(middle) {
+		t.Errorf("it may take the top layer: %t, and the middle one: %t", l.mayClimb(top), l.mayClimb(middle))
+	}
+	if l.believe(passed(12_000)); !l.mayClimb(top) {
+		t.Error("nor are two")
+	}
+}
