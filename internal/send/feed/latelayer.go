@@ -59,6 +59,9 @@ func (f *Feed) withheld(now units.Instant, slacks *[media.MaxLayers]time.Duratio
 	if max(l.forgiven, l.until) > now && f.decision.Tight && f.capacity() < f.view.Ladder[l.layer].Rate {
 		l.forgiven, l.until = now, 0
 	}
+	if now < l.forgiven && l.layer == f.stream.layer && slacks[l.layer] < wobble {
+		f.view.Hold = true // a probe would put more frames in doubt, and each calls for a keyframe that has no time either
+	}
 	return l.update(now, slacks)
 }
 
