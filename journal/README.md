@@ -208,6 +208,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Only TCP of the camera's relay was cut](only-tcp-of-the-cameras-relay.md)
 - [What random faults found](fault-search.md)
 - [When a camera and its viewers are on different relays](cut-off.md)
+- [Relays talk directly](relays-talk-directly.md)
 
 ## The cluster: presence, lists and seats
 
@@ -350,6 +351,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Judging a real browser](real-browsers.md)
 - [On a busy host the drills passed what they had not judged](bug-68-silent-excuses.md)
 - [Pinned seeds pass by luck (open)](bug-64-pinned-seeds-pass-by-luck.md)
+- [Places in the lab, and figures that excuse nothing](places-in-the-lab.md)
 - [Real encoders in the lab](real-encoders.md)
 - [Recovery as a property](recovery.md)
 - [Tests that had been loosened or deleted](bug-69-tests-that-were-loosened.md)

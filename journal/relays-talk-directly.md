@@ -27,7 +27,7 @@ is sent again to a peer whose subscription crossed it.
 
 ## What it gains
 
-RESULTS
+`site-grows-without-nats` held every promise on 500 fresh seeds, 7001 to 7500, once the second cause below was mended.
 
 Three real relays, with TLS, tokens, two loops each and no `--peers`, lost their only NATS to `kill -9`. A camera that began afterwards was in every list, and the lists were complete.
 Each relay was then killed and restarted in turn, knowing nobody. Five seconds after it was ready it had both peers and all cameras. No second of any of three viewers had under 17 frames of 30.

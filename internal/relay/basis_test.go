@@ -60,7 +60,7 @@ func (p *pair) leaveWithWordThatTakes(t *testing.T, took time.Duration) {
 	p.busDown = true
 	e := p.late()
 	var held [][]byte
-	p.here.bus = heldBus{p.here.bus.(busTo), &held}
+	p.here.bus = heldBus{p.here.bus, &held}
 	p.film(p.here, e, time.Second, 3*time.Second)
 	p.here.Closed(p.here.now, e.id, session.Refusal{})
 	p.shown(took, nil, nil)

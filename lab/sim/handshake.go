@@ -6,6 +6,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/session"
+	relays "github.com/steadycast/steadycast/internal/relay"
 	"github.com/steadycast/steadycast/internal/transport/whip"
 )
 
@@ -151,6 +152,9 @@ func (e *end) serveOffer(client netip.AddrPort) (bool, *session.Refusal) {
 	h := e.host
 	if h.machine == nil || h.shut {
 		return e.serveTCP(client)
+	}
+	if h.sim.noMesh && relays.IsMesh(e.request) {
+		return true, &session.Refusal{Reason: session.Busy}
 	}
 	if e.state == unknown {
 		e.enrol()

@@ -68,6 +68,7 @@ type sim struct {
 	cameras   map[string]int
 	bus       *bus
 	agenda    []appointment
+	noMesh    bool // relays refuse direct sessions; only tests set it
 	edges     map[scenario.Place]edge
 	splits    []*scenario.Fault // those in force
 }

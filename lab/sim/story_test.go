@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -54,6 +55,9 @@ func newStory(t testing.TB, seed uint64, text string) *story {
 	plan, err := scenario.Parse("story.yaml", []byte(text), scenario.Options{Seed: &seed})
 	if err != nil {
 		t.Fatal(err)
+	}
+	if strings.HasPrefix(t.Name(), onlyByNATS) {
+		return stageOnlyByNATS(t, plan)
 	}
 	return stage(plan)
 }
