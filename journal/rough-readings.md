@@ -14,6 +14,7 @@ Each of these turned a pinned scenario red on some draws of its luck (`STEADYCAS
 | Bad spell 31700 | A link of 883 kbps was read as 525. Each base keyframe was paced into lateness, and with no picture no probe was sent | A keyframe that is late on an idle link refutes that reading, and the next may hurry | That viewer is back on 83 draws of 83 |
 | `last-seats` | Two chance losses were over 5% of a thin layer's recent packets. A newcomer took that for a crowd, and spent 11 s on the base layer | Not while the link serves half as much again as the video | Seen on 1 draw of 33 |
 | `crowd-with-no-address` | Behind a policer, the first viewer to be sure of its crowd left for another rate group, and took its evidence along | It stays until the group has agreed | 8 seeds of 96, from 11. Freezes rose from 3 to 6, and one seed broke `steady` |
+| `far-and-late`, with `--max-asymmetry` | Probes of a layer whose keyframes had no time to spare put frames in doubt. Each doubt called for a keyframe, and four late ones withheld the layer for five minutes | No probe while such a layer's late keyframes are remembered | Seen on one seed; not measured by itself |
 | `fair-queue-long-without-nats` | A fair queue spared one newcomer until the rest had stopped. It read the whole link, and took the top layer | A layer two above its address's share takes two readings | 1 draw of 10 still breaks: two viewers leave the pool, and read the link between them |
 
 **A mistake.** The first fix at first revived an upper bound that had lapsed, and `keyframe-every-second` climbed late on 3 draws of 16. Mended, it does on 0 of 32.
