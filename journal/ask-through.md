@@ -6,7 +6,7 @@ a word of the pause in Pongs, and a rule for when a new session's bound was a pa
 
 **How we knew that it was more.** The old tests counted only frames that were shown late. `TestNoPauseOfARelayUnderstatesAnAge` compares every frame's stated age with the truth.
 It pauses any set of relays, up to three times, for 8 to 700 ms, among joins, kills, drains and redials, on paths so short that a bound has no slack.
-130 runs of 660 understated an age, by up to 640 ms. Now none does.
+130 runs of 660 understated an age, by up to 640 ms. Now none does, nor any of 2,200 on other seeds.
 
 ## The argument
 
@@ -47,10 +47,23 @@ In the simulator, before and after, in ms. Each figure is the mean over seeds (2
 | Hop to a camera that loses 5% each way | 401 to 401 | 873 to 867 |
 | Hop to one with 20 ms of jitter each way | 436 to 436 | 618 to 629 |
 | Failover, camera 20 and 100 ms away | 535 to 531, 723 to 719 | 685 to 683, 817 to 817 |
+| Join a stock encoder that takes requests (600 joins, half by a pull; the 99th percentile for the worst) | 770 to 768 | 1,352 to 1,371 |
+| Join one that makes a keyframe every 2 s | 1,503 to 1,509 | 2,646 to 2,662 |
 
-A join pays only when somebody else's keyframe comes sooner than a round trip to the camera. Nothing that rests on order can avoid that. A viewer that fails over has its bound already.
+The last two rows were measured together with other changes. A join pays only when somebody else's keyframe comes sooner than a round trip to the camera. Nothing that rests on order can avoid that. A viewer that fails over has its bound already.
 
 A Pong grows by up to 16 bytes, or 20 for a stock encoder. A join draws two more Pongs, and Pings to the camera that are at least 50 ms apart, however many join.
+
+The survey, with this change alone. The share of cases in which a promise broke, and the difference's 95% interval:
+
+| | cases | before | after | difference |
+|---|--:|--:|--:|--:|
+| links, seeds 101-112 | 228 | 14.9% | 16.7% | +1.8 ±1.7 |
+| links, seeds 201-230 | 570 | 14.7% | 15.3% | +0.5 ±1.5 |
+| links/thin, seeds 1-150 | 150 | 10.7% | 10.7% | 0.0 ±4.6 |
+| crowds | 144 | 2.8% | 6.2% | +3.5 ±4.0 |
+| faults | 168 | 6.5% | 7.1% | +0.6 ±3.0 |
+| cameras | 156 | 6.4% | 5.1% | -1.3 ±1.7 |
 
 The watch on the video also hurried the relay's *own* estimate. After a pause that is too short to put a frame in the future, that is now low until the next Ping, half a second at most.
 The relay may send late frames meanwhile, and our viewers drop them.

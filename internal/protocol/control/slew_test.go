@@ -23,6 +23,20 @@ func TestTheBoundKeepsUpWithClocksThatAreSlewedApart(t *testing.T) {
 	}
 }
 
+// Pings take no time at first, so all of their credit is undeserved. Then a queue comes to stay.
+func TestSlewLeaksNoCreditIntoAStatedAge(t *testing.T) {
+	const credit, roundTrip = 100 * ms, 300 * ms
+	fast := func(now units.Instant) media.Timestamp { return camera(now.Add(now.Sub(start) / 1e6 * 1200)) }
+	var k control.Timekeeper
+	for asked, there := start, time.Duration(0); asked < start.Add(10*time.Minute); asked, there = asked.Add(250*ms), 200*ms {
+		now := asked.Add(roundTrip)
+		k.Hear(now, control.Pong{Echo: control.StampAt(asked), Clock: fast(asked.Add(there)), HasClock: true, WayBack: credit})
+		if short := fast(now).Sub(k.Latest(now)) - k.WayBack(now); short > 3500*time.Microsecond {
+			t.Fatalf("after %v the bound without credit is %v under the truth", now.Sub(start), short)
+		}
+	}
+}
+
 func TestAStepOfEitherClockDoesNotLowerTheBound(t *testing.T) {
 	const oneWay, pause = 10 * ms, 200 * ms
 	for _, ours := range []bool{true, false} {
