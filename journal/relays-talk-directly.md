@@ -64,7 +64,7 @@ Each scenario that takes NATS away has a twin, in which every relay is also cut 
 
 | | Cause | Before | After |
 |---|---|---|---|
-| A relay dies while all are cut off | A publisher dropped every standby that said it was cut off, not seeing that its own relay was too. It ended on another relay than its viewers | late on 8 seeds of 12 | 1 of 40 |
+| A relay dies while all are cut off | A publisher dropped every standby that said it was cut off, not seeing that its own relay was too. It ended on another relay than its viewers | late on 8 seeds of 12, and 98 viewers in `relay-faults` | 1 of 40, and none |
 | It restarts | For 2 s it said that it was not cut off, so cameras fled to it. The first fix made this worse, since they now kept a line there: 10 to 12 freezes in `site-guessed-allowance`, for 0 to 8 | 5 seeds of 6 break | none |
 
 ## What could not be deleted

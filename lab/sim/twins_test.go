@@ -36,7 +36,6 @@ func variants(file string) []string {
 
 // openTwins names the pinned scenarios whose twins break a promise.
 var openTwins = map[string]check.Promise{
-	"relay-faults.yaml":                check.Failover,
 	"regressions/last-seats.yaml":      check.Failover,
 	"regressions/rolling-upgrade.yaml": check.Failover,
 
