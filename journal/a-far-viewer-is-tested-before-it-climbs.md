@@ -16,3 +16,5 @@ And a far viewer that suspected neighbours heard of its repeated ramp so late th
 The last keeps far crowds findable. It replaces a step down for the test, and its two timers of 8 s.
 
 **The cost.** In `standing-queues`, where no test can pass, the picture is good 35.3% of the time, from 37.1% (11 seeds).
+
+**With all changes, on seeds 7001-7500,** nobody is too low. One freeze of 306 ms breaks `right_layer`. Most joins from so far take over 2 s, which is the open `far-join`.

@@ -62,3 +62,7 @@ The rest are [Reno's dips](tcp-window.md). Four viewers on that link for 200 s, 
 | And asking for a keyframe with 25 ms left, not 60 | 98.0% | 0.40% |
 
 The scenario itself did not gain: 39 draws of 72 break. One keyframe that is given up is over 1% of its steady time. It needs a second connection.
+
+## With all changes, on seeds 7001-7500
+
+`websocket-on-a-short-queue` breaks on none. `websockets-that-dip-together` keeps nobody low, but is dark for over 2 s after the fall on 4. `websocket-at-a-fall` breaks on 6.

@@ -28,3 +28,9 @@ That open scenario got worse, on seeds 2001-2034. A rate group's first reading i
 | **And a first reading gives way to a higher one** | 13 | 9 | 94.4% |
 
 **What failed.** Behind a policer a share is read to within 30%, so we let it join the larger group over all of that range. `eight-with-no-address` then broke on 15 seeds of 16, from 12, and `crowd-with-no-address` on 13 of 96, from 11.
+
+## What is left
+
+On seeds 7001-7250, which nobody had run, `right_layer` still breaks on 6, and some promise on 8. So the two fixes above mended their own seeds, and no gain from them shows in the rate.
+In two of the six, one viewer was outside the crowd's group, read 9 Mbps in a ramp that the crowd sat out, and took the top layer. The other four were not traced to a cause.
+A viewer needs a tie to its crowd that outlasts one odd reading. `TestNobodyInACrowdWithNoAddressTakesTooMuchOnAnySeed` is expected to fail.

@@ -267,3 +267,20 @@ viewers:
 		t.Fatalf("draw %d: the picture is good for %.1f%% of the time, and was for %.0f%%", draw, 100*good, 100*was)
 	}
 }
+
+// About one seed in forty breaks. Those that did come first, so that the test is short while they do.
+func TestNobodyInACrowdWithNoAddressTakesTooMuchOnAnySeed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("whole scenarios take minutes")
+	}
+	if t.Parallel(); testkit.KnownBug(t, check.RightLayer.String()+" broke on seed") {
+		return
+	}
+	seeds := []uint64{7184, 7250}
+	for seed := uint64(21); seed <= 220; seed++ {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
+		holdsOnce(t, filepath.Join(root, "regressions/latecomers-with-no-address.yaml"), scenario.Options{Seed: &seed}, check.RightLayer)
+	}
+}
