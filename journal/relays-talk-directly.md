@@ -29,6 +29,15 @@ is sent again to a peer whose subscription crossed it.
 
 `site-grows-without-nats` held every promise on 500 fresh seeds, 7001 to 7500, once the second cause below was mended.
 
+| The seven scenarios, seeds 1 to 10: runs that break | Before | Now |
+|---|--:|--:|
+| Without NATS | 51 | 9 |
+| With it | 8 | 7 |
+| Twins, with every relay cut off | 58 | 57 |
+
+The two more without NATS are freezes in `site-grows-after-a-failover`, 50 s into the outage, which the checker charges to it.
+The twin of `last-seats` is worse on its own seed, with 115 violations for 92. Over six seeds it had 92 to 115 before.
+
 Three real relays, with TLS, tokens, two loops each and no `--peers`, lost their only NATS to `kill -9`. A camera that began afterwards was in every list, and the lists were complete.
 Each relay was then killed and restarted in turn, knowing nobody. Five seconds after it was ready it had both peers and all cameras. No second of any of three viewers had under 17 frames of 30.
 
