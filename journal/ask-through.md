@@ -62,6 +62,7 @@ The survey, with this change alone. The share of cases in which a promise broke,
 | links, seeds 201-230 | 570 | 14.7% | 15.3% | +0.5 ±1.5 |
 | links/thin, seeds 1-150 | 150 | 10.7% | 10.7% | 0.0 ±4.6 |
 | crowds | 144 | 2.8% | 6.2% | +3.5 ±4.0 |
+| crowds with no address, steps or a floor, seeds 201-230 (their rate fell by 7 ±6 kbps, of 1,119) | 90 | 8.9% | 6.7% | -2.2 ±7.0 |
 | faults | 168 | 6.5% | 7.1% | +0.6 ±3.0 |
 | cameras | 156 | 6.4% | 5.1% | -1.3 ±1.7 |
 
