@@ -29,6 +29,15 @@ is sent again to a peer whose subscription crossed it.
 
 `site-grows-without-nats` held every promise on 500 fresh seeds, 7001 to 7500, once the second cause below was mended.
 
+| The seven scenarios, seeds 1 to 10: runs that break | Before | Now |
+|---|--:|--:|
+| Without NATS | 51 | 9 |
+| With it | 8 | 7 |
+| Twins, with every relay cut off | 58 | 57 |
+
+The two more without NATS are freezes in `site-grows-after-a-failover`, 50 s into the outage, which the checker charges to it.
+The twin of `last-seats` is worse on its own seed, with 115 violations for 92. Over six seeds it had 92 to 115 before.
+
 Three real relays, with TLS, tokens, two loops each and no `--peers`, lost their only NATS to `kill -9`. A camera that began afterwards was in every list, and the lists were complete.
 Each relay was then killed and restarted in turn, knowing nobody. Five seconds after it was ready it had both peers and all cameras. No second of any of three viewers had under 17 frames of 30.
 
@@ -64,7 +73,7 @@ Each scenario that takes NATS away has a twin, in which every relay is also cut 
 
 | | Cause | Before | After |
 |---|---|---|---|
-| A relay dies while all are cut off | A publisher dropped every standby that said it was cut off, not seeing that its own relay was too. It ended on another relay than its viewers | late on 8 seeds of 12 | 1 of 40 |
+| A relay dies while all are cut off | A publisher dropped every standby that said it was cut off, not seeing that its own relay was too. It ended on another relay than its viewers | late on 8 seeds of 12, and 98 viewers in `relay-faults` | 1 of 40, and none |
 | It restarts | For 2 s it said that it was not cut off, so cameras fled to it. The first fix made this worse, since they now kept a line there: 10 to 12 freezes in `site-guessed-allowance`, for 0 to 8 | 5 seeds of 6 break | none |
 
 ## What could not be deleted
