@@ -35,7 +35,9 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Bug 23: after a sleep, a dead picture stayed LIVE and capture times were false](bug-23-dead-picture-after-a-sleep.md)
 - [Bug 31: a starved Go client hands on a frame late](bug-31-a-starved-client.md)
 - [Bug 42, and the relay's half of bug 21: a relay's clock stands still](bug-42-a-relays-clock-stands-still.md)
+- [Ask through: no pause of a relay understates an age](ask-through.md)
 - [Far viewers: crediting the way back](asymmetry.md)
+- [A far viewer is tested before it climbs](a-far-viewer-is-tested-before-it-climbs.md)
 - [How much delay the Go viewer spends](playout-delay-in-the-go-viewer.md)
 - [How much playout delay the browser player spends](playout-delay-in-the-browser.md)
 - [Late frames after a stock encoder's clock was carried on](a-clock-that-was-carried-on.md)
@@ -110,6 +112,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 ## Choosing a layer, and sending it
 
 - [A belief over links, or a pair of bounds](belief-or-bounds.md)
+- [Rough readings, and waits behind others' queues](rough-readings.md)
 - [A camera restarted while a viewer's link was too slow, and the viewer stayed dark for good](a-restart-while-a-link-is-starved.md)
 - [A far viewer is dark, and a large keyframe keeps a layer away (open)](bug-61-too-far-or-too-large.md)
 - [A far viewer keeps trying a layer that freezes it (open)](a-climb-that-is-just-too-far.md)
@@ -150,6 +153,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A viewer's own proxy runs BBR (open)](a-proxy-that-runs-bbr.md)
 - [A WebSocket behind a policer was dark, or kept a layer that filled it](a-websocket-behind-a-policer.md)
 - [A WebSocket behind a queue of a few packets stayed low](a-websocket-behind-a-short-queue.md)
+- [A short queue's first loss, and private links that dip together](a-short-queues-first-loss.md)
 - [A WebSocket kept a layer that took over 85% of a policer](a-policer-under-a-websockets-layer.md)
 - [Bug 27: two relays sent to one WebSocket viewer](bug-27-two-relays-on-a-websocket.md)
 - [Bug 29: over TCP a relay sent frames over 400 ms old, and the checker did not look](bug-29-stale-frames-over-tcp.md)
@@ -165,6 +169,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A crowd was miscounted while one of its relays was unheard](a-crowd-beside-a-relay-that-is-unheard.md)
 - [A crowd whose link was halved in a ramp had no picture for over 2 s](a-crowd-whose-link-falls-in-a-ramp.md)
 - [A crowd with no common address oscillated, and its latecomers froze everybody](bug-45-a-crowd-with-no-address.md)
+- [Every relay follows every rate group](every-relay-follows-every-rate-group.md)
 - [A crowd's redials fill its own way back (nobody stays dark; the 2 s are missed)](bug-35-redials-fill-the-way-back.md)
 - [A far crowd stayed low for good after a dip or an outage](a-far-crowd-after-a-dip.md)
 - [A lone viewer was taken for a crowd after a failover](a-viewer-that-is-its-own-neighbour.md)
@@ -204,6 +209,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Only TCP of the camera's relay was cut](only-tcp-of-the-cameras-relay.md)
 - [What random faults found](fault-search.md)
 - [When a camera and its viewers are on different relays](cut-off.md)
+- [Relays talk directly](relays-talk-directly.md)
 
 ## The cluster: presence, lists and seats
 
@@ -347,6 +353,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Judging a real browser](real-browsers.md)
 - [On a busy host the drills passed what they had not judged](bug-68-silent-excuses.md)
 - [Pinned seeds pass by luck (open)](bug-64-pinned-seeds-pass-by-luck.md)
+- [Places in the lab, and figures that excuse nothing](places-in-the-lab.md)
 - [Real encoders in the lab](real-encoders.md)
 - [Recovery as a property](recovery.md)
 - [Tests that had been loosened or deleted](bug-69-tests-that-were-loosened.md)

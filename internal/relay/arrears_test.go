@@ -146,7 +146,7 @@ func TestRelaysThatAskEachOtherKeepNoDebtAlive(t *testing.T) {
 
 // heldBus keeps what is published.
 type heldBus struct {
-	busTo
+	session.Bus
 	held *[][]byte
 }
 
@@ -167,7 +167,7 @@ func TestWordOfABacklogThatIsSlowPaysNoneOfIt(t *testing.T) {
 			p.busDown = !tc.toldBefore
 			e := p.late()
 			var held [][]byte
-			bus := p.here.bus.(busTo)
+			bus := p.here.bus
 			p.here.bus = heldBus{bus, &held}
 			p.film(p.here, e, time.Second, 3*time.Second)
 			p.here.Closed(p.here.now, e.id, session.Refusal{})

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/clients/publisher"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
@@ -54,11 +56,15 @@ func newStory(t testing.TB, seed uint64, text string) *story {
 	if err != nil {
 		t.Fatal(err)
 	}
+	if strings.HasPrefix(t.Name(), onlyByNATS) {
+		return stageOnlyByNATS(t, plan)
+	}
 	return stage(plan)
 }
 
 // stage is newStory for a scenario that has been resolved.
 func stage(plan *scenario.Scenario) *story {
+	*plan = *plan.Redrawn(testkit.Must(Salt()))
 	s := &story{encoders: map[int]*publisher.Publisher{}, captured: map[uint32]record.Capture{}, shown: map[int][]shown{}}
 	m := &sim{
 		scenario: plan, sink: s, window: longestNotice, world: vtime.NewWorld(relaysStart, 1), stocks: newStocks(1),

@@ -75,6 +75,7 @@ type Feed struct {
 	move       move
 	restart    restart
 	timeline   timeline
+	answerer   control.Answerer
 	stream     stream
 	repairs    repairs
 	protection protection
@@ -84,6 +85,7 @@ type Feed struct {
 	duty       duty
 	asks       asks
 	outlook    outlook
+	crest      crest
 	shortage   shortage
 	lateLayer  lateLayer
 	trial      trial
@@ -94,9 +96,7 @@ type Feed struct {
 	hoarding   hoarding
 	collapse   collapse
 	timeout    timeout
-	cramping   cramping
-	brittle    brittle
-	written    int64 // packets. Counts has those of all feeds.
+	awaited    bool // the kernel, when a cramped connection was last asked
 	bottleneck bottleneck
 	ledger     path.Ledger
 	gauge      path.Gauge
@@ -105,16 +105,17 @@ type Feed struct {
 	waning     bool           // and that this feed does not renew
 	told       time.Duration  // the Transit of its last Ping
 	outgrew    outgrew
-	untested   untested
 	connection session.Connection // as last read for it, over TCP
 	resends    resends
 
-	switched bool // and the new layer's first frame is not all sent
-	rtxSeq   uint16
-	lastSent units.Instant
-	drained  units.Instant // when a link that takes no more than its known rate will have served it
-	aloft    units.Instant // when it was last on a layer above the base
-	delayed  units.Instant // when the relay was last held up
+	switched  bool // and the new layer's first frame is not all sent
+	rtxSeq    uint16
+	lastSent  units.Instant
+	drained   units.Instant // when a link that takes no more than its known rate will have served it
+	aloft     units.Instant // when it was last on a layer above the base
+	aloftRate units.Bitrate // that layer's
+	refuted   units.Bitrate // a reading of the link that has proved too low
+	delayed   units.Instant // when the relay was last held up
 
 	proof        string
 	proofChecked units.Instant
@@ -192,9 +193,9 @@ func (f *Feed) Advance(now units.Instant) units.Instant {
 	f.limitAtSeam(now)
 	f.limitRestart(now)
 	if f.stream.want(f.decision.Layer) && !f.stream.begun {
-		f.stream.rewind(max(f.Opened, f.oldestToOpenWith(now)))
+		f.stream.rewind(max(f.datable(now), f.oldestToOpenWith(now)))
 	}
-	next := min(f.send(now), f.decision.Next, f.watchLease(now))
+	next := min(f.sendDeferred(now), f.send(now), f.decision.Next, f.watchLease(now))
 	f.demand = f.seam.add(f.need(now), f.stream.layer)
 	return next
 }
@@ -249,6 +250,7 @@ func (f *Feed) receiveReport(now, arrived units.Instant, packet []byte) {
 	f.noteCarrier(now)
 	f.gauge.Rebase(arrived, room.samples)
 	f.gauge.Take(now, arrived, room.samples)
+	f.silence.returned(arrived.Sub(f.ledger.Acked()) - f.gauge.RTT - f.gauge.Queue)
 	f.opening.take(now, room.samples)
 	f.watchForCollapse(now, room.samples)
 	f.lookBack(now, f.repairs.reported(room.samples))
@@ -269,7 +271,7 @@ func (f *Feed) decide(now units.Instant) {
 	v.Room = media.Deadline - f.stream.age - f.transit()
 	v.Reserved = f.protection.reserves(v.Room)
 	v.Hold = f.mayCredit() && f.wayBack.Testing() || f.Trains.Spent() || f.padding.scarce(now)
-	v.Fragile, v.Brittle = f.timeout.recent(now), f.brittle.on(now)
+	v.Fragile = f.timeout.recent(now)
 	v.Rationed = f.padding.outgrown
 	v.Spare = v.Room - v.Backlog - f.gauge.Queue
 	f.budgetTime(now)
@@ -302,6 +304,7 @@ func (f *Feed) giveUp(now units.Instant) {
 		return
 	}
 	f.noteLate(now)
+	f.refuteLimit(now)
 	f.stream.stop()
 	f.decision.Next, f.restart.since = now, 0
 	f.Counts.LateFrames++

@@ -42,7 +42,7 @@ func (f *Feed) queued(now units.Instant) time.Duration { return min(f.gauge.Queu
 func (f *Feed) blockedUntil(now units.Instant) units.Instant {
 	g := &f.gauge
 	_, since := f.ledger.InFlight()
-	if g.Reported != 0 && since != units.Never && now.Sub(max(since.Add(g.RTT), g.Reported, f.delayed)) > f.patience(now) {
+	if g.Reported != 0 && since != units.Never && now.Sub(max(since.Add(g.RTT+f.returnWait()), g.Reported, f.delayed)) > f.patience(now) {
 		return units.Never
 	}
 	// A keyframe would only wait in the queue that the broken picture left behind,
@@ -53,7 +53,7 @@ func (f *Feed) blockedUntil(now units.Instant) units.Instant {
 	if g.Busy.Rate() == 0 {
 		return max(now, f.collapse.until)
 	}
-	return now.Add(f.ahead(now) - g.Usual() - maxGrowth)
+	return now.Add(f.ahead(now) - g.Usual() - f.growth())
 }
 
 // pace returns how fast to send, on a link that takes packets at rate.
@@ -84,7 +84,7 @@ func (f *Feed) hurried(now units.Instant, rate units.Bitrate) units.Bitrate {
 	}
 	left := f.spare(p.Captured, now.Add(f.gauge.Queue)) - 2*f.gauge.Margin()
 	needed := onWire(f.stream.restOfFrame(&f.view.Ladder[f.stream.layer])).Over(max(left, time.Millisecond))
-	if f.linkIsLimit() { // which may have been read low
+	if f.linkIsLimit() && !(p.Keyframe && f.limitIsRefuted()) { // which may have been read low
 		return min(max(rate, needed), rate.Times(1.2))
 	}
 	return min(max(rate, needed), mostHurry*rate)

@@ -94,9 +94,13 @@ func (f *Feed) lookBack(now units.Instant, told news) {
 	if told.losses {
 		f.countHoles(now)
 	}
-	switch spare := f.spare(told.captured, told.captured.Add(told.age)); {
+	spare := f.spare(told.captured, told.captured.Add(told.age))
+	if told.captured != 0 {
+		f.noteCrest(now, spare)
+	}
+	switch {
 	case told.captured == 0 || spare > 0:
-	case spare < -f.gauge.Margin():
+	case spare < -f.gauge.Margin(), f.behindOpening(now):
 		f.giveUp(now)
 	default:
 		f.outlook.doubt(told.captured, now.Add(verdict))
