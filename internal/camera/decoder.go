@@ -50,6 +50,7 @@ type decoder struct {
 	mute          <-chan bool
 	tellings      []*telling
 	copies        bool         // ffmpeg tells of each packet
+	lossy         bool         // see Source.lossy
 	decoded       atomic.Int64 // pictures
 	width, height int          // of the last picture, or at first of the next
 	announced     *picture     // by the filter, and yet to be read
@@ -138,6 +139,7 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*child), op
 	if err != nil {
 		return nil, d.close(err)
 	}
+	d.lossy = d.source.lossy() // watchPackets may not copy source, which is still to change
 	go d.stalls.watch(d.life)
 	go d.watchPackets(packets)
 	go d.watchKeyframes(lengths, keyframes)

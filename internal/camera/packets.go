@@ -42,7 +42,7 @@ func (d *decoder) watchPackets(packets io.Reader) {
 				if !d.untimed.Load() && (ticks != ticksPerSecond || needsHeader(codec)) {
 					d.headed.Store(true)
 				}
-				d.uncounted.Store(d.source.lossy() && (d.untimed.Load() || codec == "hevc" && d.headed.Load()))
+				d.uncounted.Store(d.lossy && (d.untimed.Load() || codec == "hevc" && d.headed.Load()))
 			}
 			continue
 		}
