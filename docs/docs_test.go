@@ -98,3 +98,12 @@ func TestEveryExpectedFailureIsAKnownIssue(t *testing.T) {
 		}
 	}
 }
+
+func TestTheJournalsIndexHasEveryEntry(t *testing.T) {
+	index := read("journal/README.md")
+	for _, entry := range glob("journal/*.md") {
+		if name := path.Base(entry); name != "README.md" && !strings.Contains(index, "]("+name+")") {
+			t.Errorf("journal/README.md lacks %s", name)
+		}
+	}
+}

@@ -20,6 +20,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 
 - [A backlog that NATS did not tell of](a-backlog-that-nats-did-not-tell-of.md)
 - [A backlog that was paid by nobody](a-backlog-that-was-paid-by-nobody.md)
+- [A far viewer is tested before it climbs](a-far-viewer-is-tested-before-it-climbs.md)
 - [A far viewer's credit wanes after a failover (open), and renewing it showed late frames](far-credit-renewed.md)
 - [A frame's age, when no two clocks agree](frame-age.md)
 - [A late Go publisher was reported as not late](a-late-publisher-that-said-nothing.md)
@@ -28,6 +29,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A step of a Go publisher's wall clock made old frames fresh, or all dark](a-publishers-wall-clock-was-stepped.md)
 - [A stranger's backlog](a-strangers-backlog.md)
 - [Acting on a late frame before it is late](late-frames.md)
+- [Ask through: no pause of a relay understates an age](ask-through.md)
 - [Bug 15: a plain WHIP encoder that was behind, or far away, passed for fresh](bug-15-a-stranger-that-is-behind.md)
 - [Bug 20: late frames after a camera came back](bug-20-a-camera-that-comes-back.md)
 - [Bug 21, the viewer's half: late frames after its machine slept](bug-21-the-viewers-clock-stood-still.md)
@@ -35,14 +37,13 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Bug 23: after a sleep, a dead picture stayed LIVE and capture times were false](bug-23-dead-picture-after-a-sleep.md)
 - [Bug 31: a starved Go client hands on a frame late](bug-31-a-starved-client.md)
 - [Bug 42, and the relay's half of bug 21: a relay's clock stands still](bug-42-a-relays-clock-stands-still.md)
-- [Ask through: no pause of a relay understates an age](ask-through.md)
 - [Far viewers: crediting the way back](asymmetry.md)
-- [A far viewer is tested before it climbs](a-far-viewer-is-tested-before-it-climbs.md)
 - [How much delay the Go viewer spends](playout-delay-in-the-go-viewer.md)
 - [How much playout delay the browser player spends](playout-delay-in-the-browser.md)
 - [Late frames after a stock encoder's clock was carried on](a-clock-that-was-carried-on.md)
 - [Pauses that passed for relapses](pauses-that-passed-for-relapses.md)
 - [Time went back at a takeover](time-went-back-at-a-takeover.md)
+- [What an age is measured from, and whose frame it is](what-an-age-is-measured-from.md)
 
 ## Cameras and their sources
 
@@ -53,6 +54,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A healthy MJPEG camera went dark for good](a-jpeg-passed-for-an-sps.md)
 - [A keyframe that had lost its first slices mended a loss](a-keyframe-with-no-head.md)
 - [A named pipe that was silent for 3 s was dark for good](a-silent-named-pipe.md)
+- [A picture is damaged until it is proved whole](damaged-until-proved-whole.md)
 - [A picture that lost a part, and decoded with no error](a-picture-that-lost-a-part.md)
 - [A picture that outran word of its packet](a-picture-that-outran-its-packet.md)
 - [A pipe was taken for a recording](a-pipe-was-taken-for-a-recording.md)
@@ -88,6 +90,8 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [The age of a source](source-age.md)
 - [The camera agent](camera-agent.md)
 - [The camera's side trusts nobody](the-cameras-side-trusts-nobody.md)
+- [The source's colours, and 8.5 s that were a colour](the-sources-colours.md)
+- [What the agent can prove of an age, and of its cause](what-the-agent-can-prove.md)
 
 ## Publishers and their uplinks
 
@@ -105,6 +109,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Changing a camera's source without a keyframe](one-track-many-writers.md)
 - [Each base keyframe waits behind another layer's (open)](a-base-keyframe-behind-another.md)
 - [Frames that were dated in clumps kept viewers on a low layer](frames-dated-in-clumps.md)
+- [Publishers with one name: a rank, and one record](publishers-rank-and-record.md)
 - [Two stock encoders were dark, and nothing said why](stock-encoders-dark-for-no-reason-given.md)
 - [What one viewer's keyframes may cost](one-viewers-keyframes.md)
 - [Without NATS, a large cluster went on showing a displaced encoder](a-takeover-in-a-fleet-without-nats.md)
@@ -230,6 +235,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Bug 62: a silent NATS delayed a start, and a lone survivor drained for 25 s](bug-62-slow-starts-and-stops.md)
 - [Quick hops left seats behind](seats-that-hops-left-behind.md)
 - [Relays stayed deaf after NATS had refused their subscriptions](deaf-after-nats-refused-a-subscription.md)
+- [Silence is not "no"](silence-is-not-no.md)
 - [Viewers go to their camera, not to the emptiest relay](placement.md)
 - [What coordination costs a relay, as the fleet grows](coordination-cost.md)
 - [While a relay was cut off, every list of cameras was short](lists-across-a-cut.md)
@@ -257,6 +263,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Firefox stayed dark long after an outage](firefox-after-an-outage.md)
 - [On plain WHEP, a dead camera in focus kept the wall's others paused](a-dead-camera-paused-a-plain-wall.md)
 - [One viewer](one-viewer.md)
+- [Reasons that claim no more than is known](true-reasons.md)
 - [The browser player](browser-player.md)
 - [The Go client knew only five relays](five-relays.md)
 - [The size of the page's module](module-size.md)
@@ -267,6 +274,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 
 - [`token` reported success on a full disk](a-token-on-a-full-disk.md)
 - [A bad token displaced a good one](a-bad-token-displaced-a-good-one.md)
+- [A credential goes only into a connection that has proved itself](proved-connections.md)
 - [A key file that hung stopped sessions from expiring](a-key-file-that-hangs.md)
 - [A NATS password reached the log](a-nats-password-in-the-log.md)
 - [A relay with no keys ended clients that had others to try](a-relay-with-no-keys-ended-clients.md)
@@ -358,9 +366,11 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Recovery as a property](recovery.md)
 - [Tests that had been loosened or deleted](bug-69-tests-that-were-loosened.md)
 - [The checker gave two false verdicts](bug-67-two-false-verdicts.md)
+- [The checks, side by side](checks-side-by-side.md)
 - [The drill, and how far it agrees with the simulator](drill.md)
-- [The link model](link-model.md)
+- [The fixes up to `b42cf987`, and what each cost](fixes-and-their-costs.md)
 - [The link model beside the kernel](links-beside-the-kernel.md)
+- [The link model](link-model.md)
 - [The survey's gate passed wrong pictures](bug-65-the-gate-passed-wrong-pictures.md)
 - [Two scenarios passed with no picture at all](bug-66-no-picture-passed.md)
 - [Virtual time](virtual-time.md)

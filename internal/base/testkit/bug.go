@@ -22,7 +22,7 @@ const showing = "STEADYCAST_SHOW_BUG"
 //
 // The rest of it then runs in a process of its own, so it may even crash. The mark
 // fails if the rest passes, or fails for another reason. To see the bug itself, set
-// STEADYCAST_SHOW_BUG to the test's name. The README lists every test that is marked.
+// STEADYCAST_SHOW_BUG to the test's name. docs/known-issues.md lists every test that is marked.
 func KnownBug(t *testing.T, symptom string) (judged bool) {
 	t.Helper()
 	if shown := os.Getenv(showing); shown != "" && strings.HasPrefix(t.Name()+"/", shown+"/") {
@@ -59,7 +59,7 @@ func alone(t *testing.T) *exec.Cmd {
 func judge(output string, failed bool, symptom *regexp.Regexp) string {
 	switch {
 	case !failed:
-		return "it passes now, so take away its mark and its line in the README's known issues"
+		return "it passes now, so take away its mark and its line in docs/known-issues.md"
 	case strings.Contains(output, "WARNING: DATA RACE"):
 		return "it has a data race"
 	case !symptom.MatchString(output):
