@@ -21,6 +21,8 @@ type caller struct {
 	roundTrip time.Duration // if that showed it
 	// introduce brings ffmpeg to where the caller has got to.
 	introduce func(ffmpeg net.Conn) error
+	// answered says that the tap has given the caller its answers, so ffmpeg's are dropped.
+	answered bool
 	// inner is where ffmpeg is to listen. If RTSP may bring video over UDP, it is on the
 	// address that was called, since a server names its own as the place for that.
 	inner url.URL
@@ -113,6 +115,14 @@ type readFrom struct {
 }
 
 func (r readFrom) Read(b []byte) (int, error) { return r.reader.Read(b) }
+
+// Write passes on what ffmpeg says.
+func (c *caller) Write(b []byte) (int, error) {
+	if c.answered {
+		return len(b), nil
+	}
+	return c.Conn.Write(b)
+}
 
 // Read gives back first what was read before the caller was let in.
 func (c *caller) Read(b []byte) (int, error) {

@@ -33,11 +33,11 @@ func (c *caller) admitRTMP(access Access) error {
 		return errRefused
 	}
 	c.said.Next(rtmpHandshake)
+	c.answered = true
 	c.introduce = func(ffmpeg net.Conn) error {
 		if _, _, err := handshake.DoClient(ffmpeg, false, false); err != nil {
 			return err
 		}
-		go io.Copy(io.Discard, ffmpeg)
 		c.rest = io.TeeReader(c.Conn, &acknowledger{server: server, read: server.BytesReceived()})
 		return server.AcceptAction()
 	}
