@@ -1,5 +1,5 @@
 # make test is all that CI runs. Each of its parts can be run alone.
-.PHONY: check same release test test-first-half test-other-half tools lint test-units test-player test-sim test-sim-longest test-sim-others test-sim-race test-real-time test-floods test-recovery test-survey survey-limits
+.PHONY: check same release test test-on-some-cores test-on-other-cores tools lint test-units test-player test-sim test-sim-longest test-sim-others test-sim-race test-real-time test-floods test-recovery test-survey survey-limits
 
 # These packages run on the real clock, so nothing that would starve them may run on their cores. The longest come first.
 REAL_TIME = $(filter-out %/camera/age,$(shell go list ./web ./internal/camera ./internal/server ./lab/drill/... ./cmd/... ./client/... \
@@ -9,24 +9,24 @@ REAL_TIME = $(filter-out %/camera/age,$(shell go list ./web ./internal/camera ./
 SIM := ./lab/sim/...
 UNITS = $(filter-out $(shell go list $(REAL_TIME) $(SIM)),$(shell go list ./...))
 
-# A large machine gives half of its cores to the tests on the real clock, and runs
+# A large machine gives three eighths of its cores to the tests on the real clock, and runs
 # those in virtual time meanwhile on the rest. A small one does one thing at a time.
 CORES := $(shell scripts/cores | wc -l)
 ifeq ($(shell [ $(CORES) -ge 16 ] && echo large),large)
 AT_ONCE := 3
-FIRST_HALF := taskset -c $(shell scripts/cores | head -n $$(($(CORES) / 2)) | paste -sd,)
-OTHER_HALF := taskset -c $(shell scripts/cores | tail -n +$$(($(CORES) / 2 + 1)) | paste -sd,)
+SOME_CORES := taskset -c $(shell scripts/cores | head -n $$(($(CORES) * 3 / 8)) | paste -sd,)
+OTHER_CORES := taskset -c $(shell scripts/cores | tail -n +$$(($(CORES) * 3 / 8 + 1)) | paste -sd,)
 endif
 
 test:
 	@$(MAKE) -j1 tools lint
-	@$(MAKE) -j$(or $(AT_ONCE),1) --keep-going test-first-half test-other-half
+	@$(MAKE) -j$(or $(AT_ONCE),1) --keep-going test-on-some-cores test-on-other-cores
 
-test-first-half:
-	@MAKEFLAGS= $(FIRST_HALF) $(MAKE) --keep-going test-player test-real-time test-survey
+test-on-some-cores:
+	@MAKEFLAGS= $(SOME_CORES) $(MAKE) --keep-going test-player test-real-time test-survey
 
-test-other-half:
-	@MAKEFLAGS= $(OTHER_HALF) $(MAKE) -j$(or $(AT_ONCE),1) --keep-going test-units test-sim
+test-on-other-cores:
+	@MAKEFLAGS= $(OTHER_CORES) $(MAKE) -j$(or $(AT_ONCE),1) --keep-going test-units test-sim
 
 # For every day: what runs in virtual time, but for whole scenarios, and with no race detector.
 check:

@@ -6,7 +6,7 @@
 
 - **Lanes.** Each has three cores and a network namespace, and takes shares of 25 tests. The tests come to 34 lane-minutes. The namespace keeps two lanes
   from taking each other's ports. It has a veth pair, since GStreamer gathers no candidate on loopback alone, and it keeps the caller's user id, so that browsers keep their sandbox.
-- **Two halves.** The lanes have half of the cores to themselves. Sharing them with niced scenarios was not tried: `nice` means nothing between two sessions of a kernel with autogroups, and a starved browser test fails.
+- **Cores of their own.** With half of 32 cores, the lanes and the survey ended after 9 minutes, and the rest after 13. So the lanes have three eighths. Sharing them with niced scenarios was not tried: `nice` means nothing between two sessions of a kernel with autogroups, and a starved browser test fails.
 - **The simulator's tests are shared among processes too.** About a hundred do not call `t.Parallel`. In one process they had used seven minutes of CPU, on one core, before the scenarios had begun.
 - **`office` has four workers.** By its first half minute, one worker needs 9.1 minutes and two need 5.9. Workers spin while they wait, so on contended cores it and `stampede` took 14 minutes. They therefore start first, and the other scenarios give way.
 - **`make same`** caches reports by the digest of the program, built with `-trimpath`. Only keys that the old report has are compared, so a new figure is no difference.

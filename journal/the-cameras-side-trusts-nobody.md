@@ -46,3 +46,8 @@ ffmpeg 5.1 takes an input from a file only by its concat demuxer, which moves ti
   A wrong caller's handshake is dropped, so it now times out where libsrt would have named the reason. The agent's log names it.
 
 The agent also overwrites its own argument, which covers commands and units that were written before `STEADYCAST_SOURCE`, but for the moment of starting.
+
+## ffmpeg's answers leaked to the caller
+
+The tap answers an RTMP caller itself, and a goroutine read ffmpeg's own answers to drop them. But the splice read the same connection, so whichever woke first got them, and now and then a caller was sent
+a second set in the middle of the first. `TestAnRTMPPushIsAcknowledgedAndGoesOn` failed so once. There is now one reader, and the caller's `Write` drops them.
