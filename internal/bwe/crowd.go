@@ -22,8 +22,9 @@ func (p *Policy) Report(now units.Instant, samples []path.Sample, g *path.Gauge)
 
 // takeShare holds a viewer in a crowd to its share, which the crowd has proved for it.
 func (p *Policy) takeShare(now units.Instant, v *View, in *selector.Input) {
+	v.Ceilings.Lift(selector.Site | selector.Crowd | selector.Suspect)
 	p.share = p.member.Advance(now, &share.Input{
-		Needs: &p.needs, Layer: p.needs.Highest(p.selector.Layer()), Cap: in.Cap,
+		Needs: &p.needs, Layer: p.needs.Highest(p.selector.Layer()), Cap: in.Highest(now),
 		Own: p.estimate.Likely, Most: p.estimate.High, Limited: p.estimate.Limited, Elastic: p.estimate.Elastic, Target: in.Target, Probing: p.prober.Until() > now, Congested: p.Congested(),
 		Policed: p.estimate.Limiter == capacity.Policer, Deaf: p.deaf(now) || v.Deaf && !p.share.Crowded,
 		Spare: v.Room - v.Reserved, Gauge: v.Gauge, Clock: v.Beat, Moved: v.Moved,
@@ -31,10 +32,17 @@ func (p *Policy) takeShare(now units.Instant, v *View, in *selector.Input) {
 	if p.share.Overrun {
 		p.capacity.Overloaded(v.Gauge)
 	}
-	if in.Cap = min(in.Cap, p.share.Most); !p.share.Held {
+	v.Ceilings.Set(selector.Site, p.share.Stated, units.Never)
+	v.Ceilings.Set(selector.Crowd, p.share.Most, units.Never)
+	switch {
+	case !p.share.Held:
 		return
+	case p.share.Crowded:
+		v.Ceilings.Set(selector.Crowd, min(p.share.Most, p.share.Layer), units.Never)
+	default:
+		v.Ceilings.Set(selector.Suspect, p.share.Layer, units.Never)
 	}
-	if in.Cap = min(in.Cap, p.share.Layer); p.share.Crowded && (!p.Congested() || p.share.Excused) {
+	if p.share.Crowded && (!p.Congested() || p.share.Excused) {
 		in.Target = max(in.Target, p.needs[p.needs.Highest(p.share.Layer)].Climb.To)
 	}
 	in.Unbuffered = in.Unbuffered || p.share.Overflowed && p.rate.dropping()

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/bwe/selector"
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
@@ -11,7 +13,7 @@ import (
 func TestALayerWhoseKeyframesHaveProvedLateIsLeft(t *testing.T) {
 	r := newRig(fifo(20_000*kbps), 1)
 	r.run(5 * second)
-	r.view.Late = top
+	r.view.Ceilings.Withhold(selector.LateKeyframes, top, units.Never)
 	if got := r.run(20 * second); got != middle {
 		t.Errorf("layer %d, want the middle one", got)
 	}

@@ -53,7 +53,7 @@ func newRig(lane netem.Lane, seed uint64) *rig {
 		Policy: bwe.NewPolicy(rand.New(rand.NewPCG(seed, 1))), now: start, gauge: path.NewGauge(),
 		pipe: netem.New(netem.Spec{Lane: lane, Delay: oneWay}, start, seed).Forward,
 	}
-	r.view = bwe.View{Gauge: &r.gauge, Beat: new(beat.Clock), Cap: top, Room: 300 * ms}
+	r.view = bwe.View{Gauge: &r.gauge, Beat: new(beat.Clock), Room: 300 * ms}
 	for l, rate := range []units.Bitrate{300 * kbps, 1200 * kbps, 3500 * kbps} {
 		r.view.Ladder[l] = media.Rung{Live: true, Rate: rate, Keyframe: rate.In(4 * second / 30), Interval: second / 30}
 		r.view.KeyframeRoom[l] = r.view.Room

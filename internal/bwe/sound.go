@@ -43,19 +43,20 @@ func (p *Policy) sound(now units.Instant, v *View) probe.Cluster {
 		s.Begin(now, edge, need.Wire.Times(0.995/selector.Share))
 	}
 	// If the link has fallen, the padding would break the lower layer too. A layer that is withheld needs no verdict.
-	if (e.Limited && e.Likely < s.Edge()/2 || v.Late != 0 && s.Edge() > 2*edge) && !s.Bars(s.Edge()) {
+	if (e.Limited && e.Likely < s.Edge()/2 || v.Ceilings.Holds(now, selector.Timing) && s.Edge() > 2*edge) && !s.Bars(s.Edge()) {
 		s.Abandon()
 	}
 	quiet := !p.Searching() && !p.share.Listening && !p.selector.Starved() && !p.deaf(now) && !v.Hold
 	return s.Advance(now, quiet && !v.InKeyframe && v.Sending == layer && v.Spare > soundingSpare, &p.prober)
 }
 
-// barred returns the lowest layer above the base that a sounding has ruled out, or zero.
-func (p *Policy) barred() media.Layer {
+// bar withholds the lowest layer above the base that a sounding has ruled out.
+func (p *Policy) bar(v *View) {
+	v.Ceilings.Lift(selector.Policer)
 	for l := p.needs.Above(p.needs.Highest(media.Base)); l != media.NoLayer; l = p.needs.Above(l) {
 		if p.sounding.Bars(edgeOf(p.needs[l].Stay).From) {
-			return l
+			v.Ceilings.Withhold(selector.Policer, l, units.Never)
+			return
 		}
 	}
-	return 0
 }

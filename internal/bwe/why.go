@@ -9,42 +9,36 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
-// why returns the reason that the viewer is given for not having a higher layer.
-func (p *Policy) why(now units.Instant, v *View, in *selector.Input) control.Why {
-	layer := p.selector.Layer()
-	switch next := p.needs.Above(layer); {
-	case p.selector.Starved():
-		return control.TooSlow
-	case next == media.NoLayer && layer+1 < media.MaxLayers && v.Ladder[layer+1].Rate > 0:
-		return control.CameraLink
-	case next == media.NoLayer:
-		return control.Best
-	case (p.share.Crowded && next > p.share.Layer || next > p.share.Most) && next <= v.Cap:
-		return control.Shared
-	case next > v.Cap:
-		return control.Capped
-	case next == p.barred():
-		return control.Link
-	case p.selector.Next(now, in) == media.NoLayer && p.selector.Failures()[next] > 1:
-		return control.Unsteady
-	case !p.estimate.Limited:
-		return control.Starting
-	}
-	return control.Link
-}
-
-// told returns a Decision's Told. Only an operator's word proves that a link is shared: private links can read just alike.
-func (p *Policy) told(now units.Instant, v *View, why control.Why) control.Why {
+// why returns a Decision's Why and Climbing. Only an operator's word proves that a link is shared: private links can read just alike.
+func (p *Policy) why(now units.Instant, v *View, in *selector.Input) (why control.Why, climbing bool) {
 	const lately = 2 * time.Second
-	switch {
-	case why == control.Best && v.Broken != 0 && now.Sub(v.Broken) < lately:
-		return control.Undelivered
-	case why != control.Shared || p.needs.Above(p.selector.Layer()) > p.share.Stated:
-		return 0
-	case p.share.Rate == 0 && !p.estimate.Limited: // nothing has found the link's end
-		return control.Starting
+	layer, e := p.selector.Layer(), &p.estimate
+	next := p.needs.Above(layer)
+	switch ceiling := v.Ceilings.Binding(now, selector.Lasting, next); {
+	case p.selector.Starved():
+		return control.TooSlow, false
+	case next == media.NoLayer && layer+1 < media.MaxLayers && v.Ladder[layer+1].Rate > 0:
+		return control.CameraLink, false
+	case next == media.NoLayer && v.Broken != 0 && now.Sub(v.Broken) < lately:
+		return control.Undelivered, false
+	case next == media.NoLayer:
+		return control.Best, false
+	case ceiling == selector.Wish:
+		return control.Capped, false
+	case ceiling == selector.Site:
+		return control.Shared, false
+	case ceiling == selector.Crowd && p.share.Rate == 0 && !e.Limited: // nothing has found the link's end
+		return control.Starting, false
+	case ceiling == selector.Crowd:
+		return control.MaybeShared, false
+	case ceiling == selector.Policer:
+		return control.Link, false
+	case p.selector.Next(now, in) == media.NoLayer && p.selector.Failures()[next] > 1:
+		return control.Unsteady, false
+	case !e.Limited:
+		return control.Starting, true
 	}
-	return control.MaybeShared
+	return control.Link, false
 }
 
 // Describe fills in the estimator's part of a Status.

@@ -1,7 +1,7 @@
 // Package selector maps a target rate on to a layer.
 //
-// It sees that rate, the ladder, the time that a frame has, and its own memory of
-// failures. It knows nothing of queues, probes or other traffic.
+// It sees that rate, the ladder, the list of ceilings, the time that a frame has, and its own
+// memory of failures. It knows nothing of queues, probes or other traffic.
 package selector
 
 import (
@@ -37,10 +37,10 @@ const (
 
 // Input is what a layer is chosen by.
 type Input struct {
-	Target  units.Bitrate // for the payload
-	Needs   *Needs
-	Cap     media.Layer // the highest that is wanted
-	Sending media.Layer // NoLayer while waiting for a keyframe
+	Target   units.Bitrate // for the payload
+	Needs    *Needs
+	Ceilings *Ceilings   // nil if there are none
+	Sending  media.Layer // NoLayer while waiting for a keyframe
 	// Spare is how much later frames could be and still be shown, and Broken when one last was not.
 	Spare  time.Duration
 	Broken units.Instant
@@ -56,6 +56,14 @@ type Input struct {
 	Missed int
 	// Rising says that the target is about to rise further, so a climb should wait.
 	Rising bool
+}
+
+// Highest returns the highest layer that the ceilings let the Selector choose.
+func (in *Input) Highest(now units.Instant) media.Layer {
+	if in.Ceilings == nil {
+		return top
+	}
+	return in.Ceilings.Highest(now, Lasting)
 }
 
 // Selector chooses a layer. The zero Selector starts on the base layer.
@@ -82,7 +90,7 @@ func (s *Selector) Select(now units.Instant, in *Input, random *rand.Rand) media
 		s.move(now, s.layer)
 	}
 	s.decided = now
-	s.layer = in.Needs.Highest(min(s.layer, in.Cap))
+	s.layer = in.Needs.Highest(min(s.layer, in.Highest(now)))
 	need := &in.Needs[s.layer]
 
 	if s.starved {
@@ -199,7 +207,7 @@ func (s *Selector) Next(now units.Instant, in *Input) media.Layer { return s.Abo
 
 // Above is Next from any layer.
 func (s *Selector) Above(now units.Instant, in *Input, l media.Layer) media.Layer {
-	if l = in.Needs.Above(l); l == media.NoLayer || l > in.Cap || in.Needs[l].Climb.From == 0 || now < s.memory.allows(l) {
+	if l = in.Needs.Above(l); l == media.NoLayer || l > in.Highest(now) || in.Needs[l].Climb.From == 0 || now < s.memory.allows(l) {
 		return media.NoLayer
 	}
 	return l

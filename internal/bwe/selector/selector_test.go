@@ -64,7 +64,7 @@ func TestTheRulesOfTheSelector(t *testing.T) {
 			needs[l] = selector.NeedOf(&media.Rung{Live: true, Rate: rate, Keyframe: rate.In(4 * second / 30)}, 0, 300*ms)
 		}
 		var s selector.Selector
-		now, random, in := units.Instant(time.Hour), rand.New(rand.NewPCG(1, 1)), selector.Input{Needs: &needs, Cap: top}
+		now, random, in := units.Instant(time.Hour), rand.New(rand.NewPCG(1, 1)), selector.Input{Needs: &needs}
 		for i, step := range steps {
 			if in.Target, in.Spare, in.Rising = step.target, step.spare, step.rising; in.Spare == 0 {
 				in.Spare = 300 * ms
@@ -97,7 +97,7 @@ func TestOneBreakTakesOnlyOneLayer(t *testing.T) {
 	var s selector.Selector
 	now, random := units.Instant(time.Hour), rand.New(rand.NewPCG(1, 1))
 	s.Resume(now, 2, [media.MaxLayers]uint8{})
-	in := selector.Input{Needs: &needs, Cap: 2, Sending: 2, Spare: 300 * ms, Target: 3400 * kbps}
+	in := selector.Input{Needs: &needs, Sending: 2, Spare: 300 * ms, Target: 3400 * kbps}
 	s.Select(now, &in, random)
 	now = now.Add(second)
 	in.Sending, in.Broken = media.NoLayer, now

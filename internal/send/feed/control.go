@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/bwe/selector"
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
@@ -33,7 +34,8 @@ func (f *Feed) receiveControl(now, arrived units.Instant, kind control.Kind, bod
 	case control.KindWish:
 		var wish control.Wish
 		if json.Unmarshal(body, &wish) == nil {
-			f.view.Cap, f.decision.Next = min(max(wish.Cap, media.Base), media.MaxLayers-1), now
+			f.view.Ceilings.Set(selector.Wish, max(wish.Cap, media.Base), units.Never)
+			f.decision.Next = now
 		}
 	}
 }
@@ -76,7 +78,7 @@ func (f *Feed) pong(now units.Instant, ping control.Ping) control.Pong {
 // sendProof hands the viewer what has been learnt of its link: soon after it
 // changes, and otherwise rarely, in case the last was lost.
 func (f *Feed) sendProof(now units.Instant) {
-	if since := now.Sub(f.proofChecked); since < startingProofEvery || since < proofEvery && f.decision.Why != control.Starting {
+	if since := now.Sub(f.proofChecked); since < startingProofEvery || since < proofEvery && !f.decision.Climbing {
 		return
 	}
 	f.proofChecked = now

@@ -8,12 +8,12 @@ import (
 )
 
 func TestLateReportsAreTrustedOnlyWhenAllHaveBeenLateForASecond(t *testing.T) {
-	const every, lag = 50 * time.Millisecond, 300 * time.Millisecond
-	var d deafness
+	const every, wait = 50 * time.Millisecond, 300 * time.Millisecond
+	var d lag
 	now := units.Instant(time.Hour)
 	for range 2 { // one report on time starts the count again
 		for since := time.Duration(0); since < 2*habitAfter; since, now = since+every, now.Add(every) {
-			if got, want := d.read(now, now.Add(-lag)), since < habitAfter; got != want {
+			if got, want := d.read(now, now.Add(-wait)), since < habitAfter; got != want {
 				t.Fatalf("after %v of late reports, doubtful is %v", since, got)
 			}
 		}
@@ -24,7 +24,7 @@ func TestLateReportsAreTrustedOnlyWhenAllHaveBeenLateForASecond(t *testing.T) {
 }
 
 func TestTheLeastLatenessThatARelayTellsOfCanBecomeAHabit(t *testing.T) {
-	var d deafness
+	var d lag
 	now := units.Instant(time.Hour)
 	for end := now.Add(2 * habitAfter); now < end; now = now.Add(50 * time.Millisecond) {
 		if d.read(now, now.Add(-Late)) {

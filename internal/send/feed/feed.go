@@ -3,7 +3,6 @@
 package feed
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -13,6 +12,7 @@ import (
 	"github.com/steadycast/steadycast/internal/bwe/beat"
 	"github.com/steadycast/steadycast/internal/bwe/path"
 	"github.com/steadycast/steadycast/internal/bwe/probe"
+	"github.com/steadycast/steadycast/internal/bwe/selector"
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
@@ -66,6 +66,7 @@ type Feed struct {
 	Config
 	policy   Policy
 	decision bwe.Decision
+	heldBack bool // a Brief ceiling has lowered its layer
 	view     bwe.View
 	demand   Demand
 
@@ -82,7 +83,7 @@ type Feed struct {
 	cover      cover
 	pacer      send.Pacer
 	padding    padding
-	duty       duty
+	lag        lag
 	asks       asks
 	outlook    outlook
 	crest      crest
@@ -91,7 +92,6 @@ type Feed struct {
 	trial      trial
 	leaving    leaving
 	opening    opening
-	deafness   deafness
 	silence    silence
 	hoarding   hoarding
 	collapse   collapse
@@ -100,11 +100,10 @@ type Feed struct {
 	bottleneck bottleneck
 	ledger     path.Ledger
 	gauge      path.Gauge
-	wayBack    *wayback.Bound // nil unless the operator has stated an Asymmetry
-	credited   time.Duration  // what the viewer says that it holds of that
-	waning     bool           // and that this feed does not renew
-	told       time.Duration  // the Transit of its last Ping
-	outgrew    outgrew
+	wayBack    *wayback.Bound     // nil unless the operator has stated an Asymmetry
+	credited   time.Duration      // what the viewer says that it holds of that
+	waning     bool               // and that this feed does not renew
+	told       time.Duration      // the Transit of its last Ping
 	connection session.Connection // as last read for it, over TCP
 	resends    resends
 
@@ -115,7 +114,6 @@ type Feed struct {
 	aloft     units.Instant // when it was last on a layer above the base
 	aloftRate units.Bitrate // that layer's
 	refuted   units.Bitrate // a reading of the link that has proved too low
-	delayed   units.Instant // when the relay was last held up
 
 	proof        string
 	proofChecked units.Instant
@@ -130,7 +128,7 @@ type Feed struct {
 
 // New returns a feed for a session that has just opened.
 func New(now units.Instant, c Config) *Feed {
-	f := &Feed{Config: c, gauge: path.NewGauge(), duty: duty{awake: 1}, stream: newStream(c.Camera), proofChecked: now}
+	f := &Feed{Config: c, gauge: path.NewGauge(), lag: lag{awake: 1}, stream: newStream(c.Camera), proofChecked: now}
 	if c.Policy == nil {
 		f.near.policy = *bwe.NewPolicy(c.Rand)
 		f.policy = &f.near.policy
@@ -138,7 +136,7 @@ func New(now units.Instant, c Config) *Feed {
 		f.policy = c.Policy(c.Rand)
 	}
 	f.ledger, f.repairs.log = path.LedgerIn(f.near.ledger[:]), ring.In(f.near.log[:])
-	f.view = bwe.View{Gauge: &f.gauge, Beat: c.Beat, Cap: media.MaxLayers - 1}
+	f.view = bwe.View{Gauge: &f.gauge, Beat: c.Beat}
 	if c.Steered && c.Asymmetry != 0 {
 		f.wayBack = wayback.New(c.Asymmetry, c.Terms.Framing)
 	}
@@ -190,8 +188,7 @@ func (f *Feed) Advance(now units.Instant) units.Instant {
 		f.decide(now)
 	}
 	f.lookAhead(now)
-	f.limitAtSeam(now)
-	f.limitRestart(now)
+	f.holdBack(now)
 	if f.stream.want(f.decision.Layer) && !f.stream.begun {
 		f.stream.rewind(max(f.datable(now), f.oldestToOpenWith(now)))
 	}
@@ -236,7 +233,7 @@ func (f *Feed) receiveReport(now, arrived units.Instant, packet []byte) {
 		f.Counts.BadReports++
 		return
 	}
-	if f.deafness.read(now, arrived) {
+	if f.lag.read(now, arrived) {
 		for i := range room.samples {
 			room.samples[i].Doubtful = true
 		}
@@ -266,8 +263,10 @@ func (f *Feed) decide(now units.Instant) {
 		return
 	}
 	v := &f.view
+	v.Ceilings.Lift(selector.Brief)
+	f.heldBack = false
 	v.Ladder, v.Sending = f.Camera.Ladder(now), f.stream.layer
-	v.Backlog, v.Missed, v.Deaf = f.stream.backlog(now), f.stream.missed, f.deafness.habitual()
+	v.Backlog, v.Missed, v.Deaf = f.stream.backlog(now), f.stream.missed, f.lag.habitual()
 	v.Room = media.Deadline - f.stream.age - f.transit()
 	v.Reserved = f.protection.reserves(v.Room)
 	v.Hold = f.mayCredit() && f.wayBack.Testing() || f.Trains.Spent() || f.padding.scarce(now)
@@ -308,7 +307,7 @@ func (f *Feed) giveUp(now units.Instant) {
 	f.stream.stop()
 	f.decision.Next, f.restart.since = now, 0
 	f.Counts.LateFrames++
-	if now.Sub(f.delayed) > time.Second && f.leased(now) {
+	if !f.lag.recent(now) && f.leased(now) {
 		f.view.Broken = now
 	}
 }
@@ -321,7 +320,7 @@ func (f *Feed) need(now units.Instant) Demand {
 	waiting := (s.needsKeyframe() || doubted) && (f.leased(now) || now.Sub(f.gauge.Reported) < overdue) && f.blockedUntil(now) <= now.Add(f.stream.age)
 	if f.asks.allow(now, s.wanted, waiting) {
 		d.Keyframe, d.Urgent = s.wanted, s.layer == media.NoLayer || f.decision.Urgent || doubted
-		if now.Sub(f.delayed) < stallMemory {
+		if f.lag.recent(now) {
 			f.asks.habit = 0 // the relay is to blame
 		}
 		d.Urgent = d.Urgent && !f.asks.chronic(now, s.wanted, &f.view.Ladder[s.wanted])
@@ -334,17 +333,3 @@ func (f *Feed) need(now units.Instant) Demand {
 
 // sourceDelay returns the camera's account of its source, as of when the viewer was last heard.
 func (f *Feed) sourceDelay() media.SourceDelay { return f.Camera.Delay(f.leaseBegins()) }
-
-func (f *Feed) why() control.Why {
-	switch {
-	case f.lease.lapsed:
-		return control.NoLease
-	case f.sourceDelay().Late():
-		return control.LateSource
-	case f.decision.Told == control.Undelivered:
-		return control.Undelivered
-	case f.stream.layer == media.NoLayer && (f.decision.Layer != media.NoLayer || f.decision.Why == control.Best):
-		return control.Starting
-	}
-	return cmp.Or(f.decision.Told, f.decision.Why)
-}

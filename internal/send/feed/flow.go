@@ -15,9 +15,6 @@ const (
 	// overdue is how long reports may be missing before the feed stops filling
 	// what may be a stalled queue. It then only knocks.
 	overdue, knockEvery = 280 * time.Millisecond, 80 * time.Millisecond
-	// For stallMemory after the relay was held up, it is expected to be again, and
-	// what is unreported may only be unread.
-	stallMemory = time.Second
 	// keepUp is a layer's rate with its headers, and enough over to clear a backlog.
 	keepUp = 1.15
 	// slowed is the share of a layer's rate that is sent while the link may have collapsed.
@@ -42,7 +39,7 @@ func (f *Feed) queued(now units.Instant) time.Duration { return min(f.gauge.Queu
 func (f *Feed) blockedUntil(now units.Instant) units.Instant {
 	g := &f.gauge
 	_, since := f.ledger.InFlight()
-	if g.Reported != 0 && since != units.Never && now.Sub(max(since.Add(g.RTT+f.returnWait()), g.Reported, f.delayed)) > f.patience(now) {
+	if g.Reported != 0 && since != units.Never && now.Sub(max(since.Add(g.RTT+f.returnWait()), g.Reported, f.lag.woke)) > f.patience(now) {
 		return units.Never
 	}
 	// A keyframe would only wait in the queue that the broken picture left behind,
@@ -58,18 +55,18 @@ func (f *Feed) blockedUntil(now units.Instant) units.Instant {
 
 // pace returns how fast to send, on a link that takes packets at rate.
 func (f *Feed) pace(now units.Instant, rate units.Bitrate) units.Bitrate {
-	stalling := now.Sub(f.delayed) < stallMemory
+	stalling := f.lag.recent(now)
 	switch l := f.stream.layer; {
 	case !stalling && f.overdrawn(now, rate):
 		return f.view.Ladder[l].Rate.Times(slowed)
 	case l == media.NoLayer || f.pacer.Train().ID != 0: // a train would take our queue for the link's limit
 		return rate
-	case stalling && f.protection.waited > 0 && f.linkIsLimit() && f.duty.awake == 1:
+	case stalling && f.protection.waited > 0 && f.linkIsLimit() && f.lag.awake == 1:
 		// With reports unread, what overflowed the link could not be repaired in time.
 		return min(rate, max(f.capacity().Times(0.98), (f.view.Ladder[l].Rate+f.protection.rate).Times(1.1)))
 	case stalling:
 		// No faster than keeps up: a keyframe can jump a backlog here, but not on the link.
-		rate = max(rate, (f.view.Ladder[l].Rate + f.protection.rate).Times(keepUp/f.duty.after(now.Sub(f.delayed))))
+		rate = max(rate, (f.view.Ladder[l].Rate + f.protection.rate).Times(keepUp/f.lag.duty(now)))
 	}
 	return f.hurried(now, rate)
 }

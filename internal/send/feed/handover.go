@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/bwe/selector"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
@@ -80,7 +81,7 @@ func (f *Feed) limitAtSeam(now units.Instant) {
 		f.restart.firmAt = units.Never
 	}
 	if f.seam.stopping && f.stream.layer != media.NoLayer {
-		f.decision.Layer = min(f.decision.Layer, f.stream.layer)
+		f.holdTo(now, selector.Handover, f.stream.layer)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/bwe/selector"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
@@ -22,9 +23,7 @@ type lateLayer struct {
 	layer    media.Layer   // that was last late
 	keyframe units.Instant // when its late keyframe was sent, so that each counts once
 	forgiven units.Instant // when all will have been forgotten
-
-	until units.Instant // the layer is withheld
-	needs time.Duration // unless its slack grows to this
+	needs    time.Duration // the slack at which its ceiling is lifted
 }
 
 // late notes that a frame of a layer was late, after the keyframe sent then.
@@ -38,37 +37,35 @@ func (l *lateLayer) late(now units.Instant, layer media.Layer, keyframe units.In
 	l.keyframe, l.forgiven = keyframe, max(l.forgiven, now).Add(lateEvery)
 }
 
-// update takes the time that each layer's keyframes have to spare, and returns the one to withhold, or zero.
-func (l *lateLayer) update(now units.Instant, slacks *[media.MaxLayers]time.Duration) media.Layer {
+// update takes the time that each layer's keyframes have to spare.
+func (l *lateLayer) update(now units.Instant, slacks *slacks, c *selector.Ceilings) {
 	switch slack := slacks[l.layer]; {
 	case l.forgiven.Sub(now) > (mostLate-1)*lateEvery && slack < wobble:
-		l.forgiven, l.until, l.needs = now, now.Add(lateFor), max(slack, 0)+wobble
-	case slack >= l.needs:
-		l.until = 0
+		l.forgiven, l.needs = now, max(slack, 0)+wobble
+		c.Withhold(selector.LateKeyframes, l.layer, now.Add(lateFor))
+	case slack >= l.needs || l.needs == 0: // or another layer has been late since
+		c.Lift(selector.LateKeyframes)
 	}
-	if now < l.until {
-		return l.layer
-	}
-	return 0
 }
 
-// withheld returns the layer to withhold, or zero. On a link that has fallen under a layer its
-// keyframes are late for another reason, and were it withheld no probe would find the link's return.
-func (f *Feed) withheld(now units.Instant, slacks *[media.MaxLayers]time.Duration) media.Layer {
-	l := &f.lateLayer
-	if max(l.forgiven, l.until) > now && f.decision.Tight && f.capacity() < f.view.Ladder[l.layer].Rate {
-		l.forgiven, l.until = now, 0
+// limitLateLayer keeps that ceiling. On a link that has fallen under a layer its keyframes are
+// late for another reason, and were it withheld no probe would find the link's return.
+func (f *Feed) limitLateLayer(now units.Instant, slacks *slacks) {
+	l, c := &f.lateLayer, &f.view.Ceilings
+	if (now < l.forgiven || c.Holds(now, selector.LateKeyframes)) && f.decision.Tight && f.capacity() < f.view.Ladder[l.layer].Rate {
+		l.forgiven = now
+		c.Lift(selector.LateKeyframes)
 	}
 	if now < l.forgiven && l.layer == f.stream.layer && slacks[l.layer] < wobble {
 		f.view.Hold = true // a probe would put more frames in doubt, and each calls for a keyframe that has no time either
 	}
-	return l.update(now, slacks)
+	l.update(now, slacks, c)
 }
 
 // noteLate blames the layer for a picture that has stopped, unless the relay itself was held up.
 // A doubt is not enough: the viewer may have had a millisecond more than the relay reckons.
 func (f *Feed) noteLate(now units.Instant) {
-	if now.Sub(f.delayed) > stallMemory {
+	if !f.lag.recent(now) {
 		f.lateLayer.late(now, f.stream.layer, f.stream.keyframeSent)
 		f.trial.doubt(now, f.stream.layer)
 	}

@@ -5,8 +5,14 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/bwe/selector"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
+
+// withheld returns the lowest layer that is, or zero.
+func withheld(now units.Instant, c *selector.Ceilings) media.Layer {
+	return (c.Highest(now, selector.Lasting) + 1) % media.MaxLayers
+}
 
 func TestWhenALayerWithLateKeyframesIsWithheld(t *testing.T) {
 	const start, ms, top = units.Instant(time.Hour), time.Millisecond, media.Layer(2)
@@ -24,13 +30,15 @@ func TestWhenALayerWithLateKeyframesIsWithheld(t *testing.T) {
 		{"and never the base layer", media.Base, 5 * time.Second, 300 * ms, 0, 0},
 	} {
 		var l lateLayer
+		var c selector.Ceilings
 		var got media.Layer
 		for i := range time.Duration(8) {
 			sent := start.Add(i * tc.every)
 			for range 3 { // the reports and the viewer all tell of it
 				l.late(sent.Add(tc.after), tc.layer, sent)
 			}
-			got = l.update(sent.Add(tc.after), &[media.MaxLayers]time.Duration{tc.slack, tc.slack, tc.slack})
+			l.update(sent.Add(tc.after), &slacks{tc.slack, tc.slack, tc.slack}, &c)
+			got = withheld(sent.Add(tc.after), &c)
 		}
 		if got != tc.want {
 			t.Errorf("%s: layer %d is withheld, want %d", tc.rule, got, tc.want)
@@ -45,8 +53,10 @@ func TestAWithheldLayerComesBackWithMoreTimeOrAfterLong(t *testing.T) {
 		want         media.Layer
 	}{{time.Minute, 8 * ms, top}, {time.Minute, 15 * ms, 0}, {lateFor, 3 * ms, 0}} {
 		l := lateLayer{layer: top, forgiven: now.Add(mostLate * lateEvery)}
-		l.update(now, &[media.MaxLayers]time.Duration{top: 3 * ms})
-		if got := l.update(now.Add(tc.later), &[media.MaxLayers]time.Duration{top: tc.slack}); got != tc.want {
+		var c selector.Ceilings
+		l.update(now, &slacks{top: 3 * ms}, &c)
+		l.update(now.Add(tc.later), &slacks{top: tc.slack}, &c)
+		if got := withheld(now.Add(tc.later), &c); got != tc.want {
 			t.Errorf("after %v, with a slack of %v for 3ms: layer %d is withheld, want %d", tc.later, tc.slack, got, tc.want)
 		}
 	}
@@ -57,10 +67,12 @@ func TestALayerIsNotWithheldForALinkThatFellUnderIt(t *testing.T) {
 	for rate, want := range map[units.Bitrate]media.Layer{800 * units.Kbps: top, 3500 * units.Kbps: 0} {
 		f := Feed{policy: measured{}, lateLayer: lateLayer{layer: top, forgiven: now.Add(mostLate * lateEvery)}}
 		f.decision.Tight, f.view.Ladder[top].Rate = true, rate
-		if got := f.withheld(now, &[media.MaxLayers]time.Duration{top: -time.Millisecond}); got != want {
+		f.limitLateLayer(now, &slacks{top: -time.Millisecond})
+		if got := withheld(now, &f.view.Ceilings); got != want {
 			t.Errorf("a layer of %v on 1 Mbps: layer %d is withheld, want %d", rate, got, want)
 		}
-		if f.view.Ladder[top].Rate = 3500 * units.Kbps; f.withheld(now.Add(time.Second), &[media.MaxLayers]time.Duration{}) != 0 {
+		f.view.Ladder[top].Rate = 3500 * units.Kbps
+		if f.limitLateLayer(now.Add(time.Second), &slacks{}); withheld(now.Add(time.Second), &f.view.Ceilings) != 0 {
 			t.Error("a layer that was withheld still is, on a link that has since fallen under it")
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/bwe/selector"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
@@ -12,32 +13,30 @@ import (
 type leaving struct {
 	on     bool
 	detour time.Duration
-	layer  media.Layer // that is withheld, or zero
 }
 
 // Leaving says that the relay drains, and how much later frames will come by way of the viewer's next.
 func (f *Feed) Leaving(detour time.Duration) { f.leaving.on, f.leaving.detour = true, detour }
 
-// leftForHandover takes the time that each layer's keyframes have to spare, and returns the one to withhold, or zero.
+// limitForDrain takes the time that each layer's keyframes have to spare, and withholds one layer at most.
 // The sum has the benefit of the doubt, but not over TCP, where the next connection's window has carried no video.
-func (f *Feed) leftForHandover(slacks *[media.MaxLayers]time.Duration) media.Layer {
+func (f *Feed) limitForDrain(now units.Instant, slacks *slacks) {
 	v, l := &f.leaving, f.stream.layer
-	if !v.on || v.layer != 0 || l <= media.Base || !f.Steered {
-		return v.layer
+	if !v.on || f.view.Ceilings.Holds(now, selector.Drain) || l <= media.Base || !f.Steered {
+		return
 	}
 	needs := v.detour - wobble
 	if f.overTCP() {
 		needs = v.detour
 	}
 	if f.tooFarFor(l, slacks[l], needs) {
-		v.layer = l
+		f.view.Ceilings.Withhold(selector.Drain, l, units.Never)
 	}
-	return v.layer
 }
 
 // slowForHandover returns the lowest layer whose keyframes the camera's own uplink leaves no time to spare, or zero.
 // Around a handover they come close together, and would queue behind each other there.
-func (f *Feed) slowForHandover(now units.Instant, slacks *[media.MaxLayers]time.Duration) media.Layer {
+func (f *Feed) slowForHandover(now units.Instant, slacks *slacks) media.Layer {
 	if around := f.leaving.on && f.Steered || f.seam.began && now < f.trial.ends; !around {
 		return 0
 	}

@@ -11,7 +11,7 @@ import (
 // refuteLimit is called when a picture is given up. If that is at a keyframe, on a link that shows neither queue nor loss, the pace was to blame.
 func (f *Feed) refuteLimit(now units.Instant) {
 	g := &f.gauge
-	if now.Sub(f.delayed) <= stallMemory || now.Sub(g.Reported) >= overdue {
+	if f.lag.recent(now) || now.Sub(g.Reported) >= overdue {
 		return
 	}
 	atKeyframe := f.stream.layer == media.Base && now.Sub(f.stream.keyframeSent) < g.Lag+behind

@@ -6,6 +6,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/bwe"
+	"github.com/steadycast/steadycast/internal/bwe/selector"
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
@@ -87,20 +88,20 @@ func (f *Feed) inPlaceOf(proven media.Layer) media.Layer {
 	return layer
 }
 
-// limitRestart lowers the decision while the picture is stopped. One that was
+// limitRestart sets a ceiling while the picture is stopped. One that was
 // only held up, and goes on with the next frame, is not restarted.
 func (f *Feed) limitRestart(now units.Instant) {
 	r, ladder := &f.restart, &f.view.Ladder
-	if g := &f.gauge; r.last.Sub(max(f.ledger.Acked(), f.delayed, r.since)) > g.Lag+g.Queue+broken {
+	if g := &f.gauge; r.last.Sub(max(f.ledger.Acked(), f.lag.woke, r.since)) > g.Lag+g.Queue+broken {
 		r.unheard = r.last
 	}
 	if f.stream.layer != media.NoLayer && now.Sub(r.unheard) < media.Deadline {
-		f.decision.Layer = min(f.decision.Layer, max(f.stream.layer, r.proven)) // a climb's keyframe may be the one that restarts it
+		f.holdTo(now, selector.Unproven, max(f.stream.layer, r.proven)) // a climb's keyframe may be the one that restarts it
 	}
 	if now < r.firmAt && ladder[r.proven].Live {
-		f.decision.Layer = min(f.decision.Layer, r.proven)
+		f.holdTo(now, selector.Unproven, r.proven)
 	} else if now < r.firmAt && r.refused {
-		f.decision.Layer = min(f.decision.Layer, f.inPlaceOf(r.proven))
+		f.holdTo(now, selector.Unproven, f.inPlaceOf(r.proven))
 	}
 	if r.last == 0 || max(f.decision.Layer, f.stream.layer) <= r.proven || !ladder[r.proven].Live {
 		return
@@ -116,5 +117,5 @@ func (f *Feed) limitRestart(now units.Instant) {
 			f.stream.stop()
 		}
 	}
-	f.decision.Layer = min(f.decision.Layer, r.proven)
+	f.holdTo(now, selector.Unproven, r.proven)
 }

@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"cmp"
 	"math"
 	"time"
 
@@ -59,7 +58,7 @@ func (f *Feed) budgetTime(now units.Instant) {
 	f.view.InKeyframe = p != nil && p.Keyframe
 	// A late keyframe is a freeze, so both links' jitter is allowed for. The round trip is its least, three deviations under its mean.
 	usable := media.Deadline - gateSlack - f.transit() - 3*f.jitter()
-	var slack [media.MaxLayers]time.Duration
+	var slack slacks
 	for l := range f.view.KeyframeRoom {
 		arrival := f.Camera.Tracks[l].Arrival(now)
 		left := usable - arrival.Jitter
@@ -71,12 +70,7 @@ func (f *Feed) budgetTime(now units.Instant) {
 			slack[l] = min(slack[l], left-arrival.First-f.served(f.decision.Pace).TimeFor(onWire(f.view.Ladder[l].Keyframe)))
 		}
 	}
-	f.view.Late = f.withheld(now, &slack)
-	for _, l := range [...]media.Layer{cmp.Or(f.outgrown(now), f.awaitsTest()), f.failedTrial(now, &slack), f.leftForHandover(&slack), f.slowForHandover(now, &slack)} {
-		if l != 0 && (f.view.Late == 0 || l < f.view.Late) {
-			f.view.Late = l
-		}
-	}
+	f.limitByTime(now, &slack)
 }
 
 // tooFarFor reports whether distance leaves a layer's keyframes, which have that slack, less than they need to spare.
@@ -109,9 +103,10 @@ func (f *Feed) checkTime(now units.Instant) {
 	arrival := f.Camera.Tracks[lowest].Arrival(now)
 	f.shortage.update(media.Deadline-gateSlack-f.transit()-arrival.Whole, max(f.view.Broken, f.stream.missedAt))
 	if f.shortage.on {
-		*d = bwe.Decision{Layer: media.NoLayer, Why: f.blame(arrival.Whole), Next: d.Next}
-	} else if next := ladder.Above(d.Layer); d.Layer != media.NoLayer && next != media.NoLayer && f.lacksOnlyTime(next) {
-		d.Why = f.blame(f.Camera.Tracks[next].Arrival(now).Whole)
+		*d = bwe.Decision{Layer: media.NoLayer, Next: d.Next}
+		d.Why, d.Climbing = f.blame(arrival.Whole)
+	} else if next := ladder.Above(d.Layer); d.Layer != media.NoLayer && next != media.NoLayer && f.lacksOnlyTime(now, next) {
+		d.Why, d.Climbing = f.blame(f.Camera.Tracks[next].Arrival(now).Whole)
 	}
 }
 
@@ -129,30 +124,31 @@ func (f *Feed) watchSource(now units.Instant, d Demand) Demand {
 }
 
 // lacksOnlyTime reports whether a layer is withheld for its keyframes' sake, where the link may have room for its rate.
-func (f *Feed) lacksOnlyTime(l media.Layer) bool {
+func (f *Feed) lacksOnlyTime(now units.Instant, l media.Layer) bool {
 	rung, room := f.view.Ladder[l], f.view.KeyframeRoom[l]
-	switch f.decision.Why {
-	case control.Starting:
-		return room <= 0 || l == f.view.Late
-	case control.Link:
+	withheld := f.view.Ceilings.Binding(now, selector.Timing, l) != 0
+	switch {
+	case f.decision.Climbing:
+		return room <= 0 || withheld
+	case f.decision.Why == control.Link:
 		capacity := f.capacity()
-		return capacity.Times(selector.Share) >= selector.Wire(rung) && (capacity.TimeFor(onWire(rung.Keyframe)) > room || l == f.view.Late)
+		return capacity.Times(selector.Share) >= selector.Wire(rung) && (capacity.TimeFor(onWire(rung.Keyframe)) > room || withheld)
 	}
 	return false
 }
 
 // blame names what takes most of the time of frames that reach the relay at that age.
 // It points to --max-asymmetry only where that could help.
-func (f *Feed) blame(age time.Duration) control.Why {
+func (f *Feed) blame(age time.Duration) (why control.Why, climbing bool) {
 	switch {
 	case age > f.transit():
-		return control.LateSource
+		return control.LateSource, false
 	case (f.Asymmetry == 0 || f.proxied()) && age+f.gauge.RTT/2 < media.Deadline:
-		return control.TooFar
+		return control.TooFar, false
 	case f.mayCredit() && f.credited == 0 && f.wayBack.Hopeful():
-		return control.Starting
+		return control.Starting, true
 	case f.shortage.on:
-		return control.TooSlow
+		return control.TooSlow, false
 	}
-	return control.Link
+	return control.Link, false
 }

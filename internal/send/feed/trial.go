@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/bwe/selector"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
@@ -21,7 +22,6 @@ type trial struct {
 	layer   media.Layer   // zero if there is none
 	ends    units.Instant // zero until it has begun
 	doubted bool
-	until   units.Instant // the layer is withheld
 }
 
 // sent notes a packet of video.
@@ -36,14 +36,12 @@ func (t *trial) doubt(now units.Instant, layer media.Layer) {
 	t.doubted = t.doubted || now < t.ends && layer == t.layer
 }
 
-// failedTrial takes the time that each layer's keyframes have to spare, and returns the one to withhold, or zero.
-func (f *Feed) failedTrial(now units.Instant, slacks *[media.MaxLayers]time.Duration) media.Layer {
+// limitFailedTrial withholds the layer, if a doubt has come and its keyframes have no time to spare.
+func (f *Feed) limitFailedTrial(now units.Instant, slacks *slacks) {
 	t := &f.trial
 	if t.doubted && f.tooFarFor(t.layer, slacks[t.layer], 0) {
-		t.ends, t.until = now, now.Add(setAside)
+		t.ends = now
+		f.view.Ceilings.Withhold(selector.FailedTrial, t.layer, now.Add(setAside))
 	}
-	if t.doubted = false; now < t.until {
-		return t.layer
-	}
-	return 0
+	t.doubted = false
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/bwe/selector"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
@@ -11,33 +12,23 @@ import (
 // link the room wobbles, and the layer would be taken again at once. Beside a download none may ever pass.
 const outgrownFor = 20 * time.Second
 
-// outgrew is the layer that a waning credit last had no time for.
-type outgrew struct {
-	layer media.Layer
-	until units.Instant
-}
-
-// outgrown returns the layer whose keyframes a waning credit no longer has time for, or zero.
+// limitWaning withholds the layer whose keyframes a waning credit no longer has time for.
 //
 // A credit for the way back that this feed has not proved wanes, by as much as two clocks may part.
 // It must, though the Pings show no drift: that could be hiding a way back that shortens.
 // It can be proved again only by a test, which a layer that is short of time cannot bear. Left
 // alone, the picture would freeze for seconds. A layer lower the test passes, and the viewer climbs back.
-func (f *Feed) outgrown(now units.Instant) media.Layer {
+func (f *Feed) limitWaning(now units.Instant) {
 	if !f.waning || !f.lacksCredit() {
-		f.outgrew = outgrew{}
-		return 0
+		f.view.Ceilings.Lift(selector.WaningCredit)
+		return
 	}
 	// A link that has fallen under the layer is the policy's affair. No overrun is allowed for:
 	// the room only shrinks, so keyframes that are late by a little would stay so.
 	if l := f.stream.layer; l > media.Base {
 		rung, capacity := &f.view.Ladder[l], f.capacity()
 		if capacity > rung.Rate && capacity.TimeFor(onWire(rung.Keyframe)) > f.view.KeyframeRoom[l] {
-			f.outgrew = outgrew{l, now.Add(outgrownFor)}
+			f.view.Ceilings.Withhold(selector.WaningCredit, l, now.Add(outgrownFor))
 		}
 	}
-	if now < f.outgrew.until {
-		return f.outgrew.layer
-	}
-	return 0
 }

@@ -101,7 +101,7 @@ func (g *governor) observe(now units.Instant, r reading, f *flight, l load) (cha
 	estimated := g.estimator.Target(now, stay)
 	g.estimate = g.estimator.Capacity()
 	target, rising := g.target(now, f, estimated)
-	in := selector.Input{Target: max(target, stay), Rising: rising, Needs: &rungs, Cap: media.MaxLayers - 1, Spare: l.spare}
+	in := selector.Input{Target: max(target, stay), Rising: rising, Needs: &rungs, Spare: l.spare}
 	delivered, short := g.shortage.observe(r, l, l.needs[before], g.symptoms(now, f, l.needs[before]))
 	if short && video > l.needs[1].mean { // the base is sent come what may: there is nobody to make room for
 		in.Target = delivered.Times(shedMargin * selector.Share)

@@ -1,0 +1,57 @@
+package feed
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/bwe/selector"
+	"github.com/steadycast/steadycast/internal/protocol/control"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+)
+
+// slacks is the time that each layer's keyframes have to spare.
+type slacks [media.MaxLayers]time.Duration
+
+// Cap returns the highest layer that the viewer has asked for.
+func (f *Feed) Cap() media.Layer { return f.view.Ceilings.Highest(0, selector.Wish) }
+
+// limitByTime brings the Timing ceilings up to date, before each decision.
+func (f *Feed) limitByTime(now units.Instant, slacks *slacks) {
+	f.limitLateLayer(now, slacks)
+	f.limitWaning(now)
+	f.view.Ceilings.Withhold(selector.AwaitsTest, f.awaitsTest(), units.Never)
+	f.limitFailedTrial(now, slacks)
+	f.limitForDrain(now, slacks)
+	f.view.Ceilings.Withhold(selector.SlowUplink, f.slowForHandover(now, slacks), units.Never)
+}
+
+// holdBack brings the Brief ceilings up to date, and keeps what is sent under them.
+func (f *Feed) holdBack(now units.Instant) {
+	f.limitAtSeam(now)
+	f.limitRestart(now)
+	if highest := f.view.Ceilings.Highest(now, selector.Brief); highest < f.decision.Layer {
+		f.decision.Layer, f.heldBack = highest, true
+	}
+}
+
+// holdTo lowers a Brief ceiling, until the next decision.
+func (f *Feed) holdTo(now units.Instant, r selector.Reason, highest media.Layer) {
+	c := &f.view.Ceilings
+	c.Set(r, min(highest, c.Highest(now, r)), units.Never)
+}
+
+// why returns what people are told: the decision's reason, unless something else keeps its layer from them.
+func (f *Feed) why() control.Why {
+	switch d := &f.decision; {
+	case f.lease.lapsed:
+		return control.NoLease
+	case f.sourceDelay().Late():
+		return control.LateSource
+	case d.Why == control.Undelivered:
+	case f.stream.layer == media.NoLayer && (d.Layer != media.NoLayer || d.Why == control.Best):
+		return control.Starting
+	case f.heldBack && d.Why != control.Unsteady: // which is as true, and which the viewer may answer
+		return control.Starting
+	}
+	return f.decision.Why
+}

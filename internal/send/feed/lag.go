@@ -1,0 +1,134 @@
+package feed
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/bwe/path"
+	"github.com/steadycast/steadycast/internal/protocol/control"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+)
+
+const (
+	// For stallMemory after the relay was held up, it is expected to be again, and
+	// what is unreported may only be unread.
+	stallMemory = time.Second
+	// Late is the least lateness that a relay takes for its own fault, and tells its feeds of.
+	Late = 20 * time.Millisecond
+	// A report that waited this long to be read is in doubt.
+	unread = 50 * time.Millisecond
+	// When all have been Late for so long, that is the relay's habit and no stall.
+	habitAfter = time.Second
+	// A viewer has found its layer this long after its session opened.
+	foundAfter = 20 * time.Second
+)
+
+// lag is the record of the relay's own lateness, for which neither the link nor a layer is to be blamed.
+type lag struct {
+	woke  units.Instant // when it was last held up, in sending or in reading
+	awake float64       // the share of the time that it ran, up to its last stall
+	slept time.Duration // in that stall
+
+	// A run of reports that were read late cannot at first be told from a stall, which spoils the timing
+	// of what was sent. If it lasts, it is only a longer way back, and the reports are as good as any.
+	firstLate, lastLate units.Instant
+}
+
+// recent reports whether the relay was held up so lately that what goes wrong now may be its doing.
+func (l *lag) recent(now units.Instant) bool { return now.Sub(l.woke) < stallMemory }
+
+// stalled notes that the relay did not run between from and until.
+func (l *lag) stalled(from, until units.Instant) {
+	if from > l.woke {
+		l.awake = max(0.5, float64(from.Sub(l.woke))/float64(until.Sub(l.woke)))
+	}
+	l.slept = until.Sub(from)
+}
+
+// duty returns the share of the time that the relay runs. It must send that much faster while it does, so that
+// the link has work for the rest. If the stalls have ended, what made up for them would overflow a short queue.
+func (l *lag) duty(now units.Instant) float64 {
+	ran := now.Sub(l.woke)
+	return max(l.awake, float64(ran)/float64(max(ran+l.slept, 1)))
+}
+
+// read takes a report, and returns whether its timing is in doubt.
+func (l *lag) read(now, arrived units.Instant) (doubtful bool) {
+	waited := now.Sub(arrived)
+	if waited < Late {
+		l.firstLate, l.lastLate = 0, 0
+		return false
+	}
+	l.firstLate, l.lastLate = cmp.Or(l.firstLate, now), now
+	return waited >= unread && !l.habitual()
+}
+
+// habitual reports whether reports have been read late for too long for a stall to explain.
+func (l *lag) habitual() bool { return l.lastLate.Sub(l.firstLate) >= habitAfter }
+
+// Lateness returns how much later than the feed decided a packet left, at the least.
+type Lateness func(id session.ID, decided units.Instant) time.Duration
+
+// discountLateness takes the relay's own share out of the delays. A probe fails on a
+// rise of two milliseconds, and at six the pacer gives up its clumps, which adds to the load.
+func (f *Feed) discountLateness(samples []path.Sample) {
+	if f.Lateness == nil {
+		return
+	}
+	var sent units.Instant
+	var late time.Duration
+	for i := range samples {
+		if s := &samples[i]; !s.Lost {
+			if s.At != sent {
+				sent, late = s.At, f.Lateness(f.Session, s.At)
+			}
+			s.Arrived -= late
+		}
+	}
+}
+
+// Doubt says that what was sent between from and until may have left a little late.
+// That happens all the time on a busy machine, and costs a probe only a few of its samples.
+func (f *Feed) Doubt(from, until units.Instant) { f.ledger.Doubt(from, until) }
+
+// Delayed says that the relay was held up between from and until: the timing
+// of that span is not the link's doing, and probes can wait.
+func (f *Feed) Delayed(from, until units.Instant) {
+	f.lag.stalled(from, until)
+	f.ledger.Doubt(from, until)
+	f.policy.Stalled(from, until)
+	f.heldUp(from, until)
+}
+
+func (f *Feed) heldUp(from, until units.Instant) {
+	f.gauge.Tide.Ignore(until.Add(stallMemory))
+	if from > f.gauge.Reported && f.lastSent > from { // it goes on sending, but has stopped reading
+		f.protection.waits(media.Deadline)
+	}
+	f.lag.woke, f.decision.Next = until, 0
+}
+
+// Deaf is Delayed for a relay that went on sending, and was late only in reading.
+// The link has then had no idle time to make up.
+func (f *Feed) Deaf(from, until units.Instant) {
+	f.lag.awake = 1
+	if !f.lag.habitual() {
+		f.ledger.Doubt(from, until)
+	}
+	if !f.lag.habitual() || !f.seeking() {
+		f.policy.Interrupt(from, until)
+	}
+	f.heldUp(from, until)
+}
+
+// seeking reports whether the viewer has yet to find its layer. Only that is worth
+// a probe on a deaf relay, which would stop it late and repair its losses later.
+func (f *Feed) seeking() bool {
+	switch f.decision.Why {
+	case control.Starting, control.Link, control.Shared, control.MaybeShared, control.Unsteady:
+		return f.decision.Climbing || f.lag.firstLate.Sub(f.Opened) < foundAfter
+	}
+	return false
+}
