@@ -101,7 +101,7 @@ func (e *end) check(client netip.AddrPort) {
 			}
 			e.proved(client)
 		})
-		e.far.hears(client, false)
+		e.far.hears(client, !e.dialled && e.far.video != 0) // video follows a relay's check, unless the address changes again
 	})
 }
 
