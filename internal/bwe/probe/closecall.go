@@ -15,8 +15,8 @@ import (
 const (
 	// From so much noise on, short clusters cannot tell. Over blinding nor can a long one, and only a faster one shows room.
 	blurred, blinding = 3 * time.Millisecond, 7 * time.Millisecond
-	// A miss is narrow if the link's likely rate is between these shares of the edge.
-	narrowFrom, narrowTo = 0.96, 1.25
+	// A miss is narrow if the link's likely rate is between these shares of the edge. That rate errs low, by up to a tenth through such noise.
+	narrowFrom, narrowTo = 0.9, 1.25
 	// justOver is all that a long cluster's own error takes from what it proves.
 	justOver = 1.008
 	// A bucket comes off the proof, so the cluster lasts up to so many times that, within longestClose.

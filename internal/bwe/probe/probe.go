@@ -99,7 +99,8 @@ func (p *Prober) Advance(now units.Instant, q Question, e *capacity.Estimate, g 
 	if p.Patient(now) && q.Edge.From != 0 {
 		q.Edge = p.asked
 	}
-	affordable := p.schedule.affords(now, q.Sending) || q.Pressing || p.excess != 0 || p.Unconvinced() || p.Patient(now)
+	affordable := p.schedule.affords(now, q.Sending) || p.schedule.owesNewcomer(now) && narrowly(q.Edge.From, e, g) ||
+		q.Pressing || p.excess != 0 || p.Unconvinced() || p.Patient(now)
 	if q.Edge.From == 0 {
 		p.excess = 0
 	} else if room := g.Queue < g.Usual()+g.Margin()/2 && q.Spare > harmless/growth; room && affordable && now >= p.schedule.next {
@@ -212,6 +213,9 @@ func (p *Prober) conclude(now units.Instant, q Question, e *capacity.Estimate, g
 	case !e.Straddles(p.asked):
 		byFar := e.High < p.asked.From*2/5 && q.Edge.From == 0 // and no nearer edge is left to ask about
 		p.schedule.settled(now, e, byFar && !e.Elastic)
+		if e.Low >= p.asked.From {
+			p.began = now // it has not stopped growing
+		}
 		p.missed = narrowly(p.asked.From, e, g)
 	case unsettled:
 		p.missed = narrowly(p.asked.From, e, g)

@@ -1,6 +1,7 @@
 package probe
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
@@ -19,6 +20,8 @@ const (
 	firstBudget, mostSaved, mostOwed units.Bytes = 1_500_000, 200_000, 1_000_000
 	// longestWait leaves time to be on the right layer 30 s after a change, whatever that costs.
 	longestWait = 12 * time.Second
+	// A newcomer is owed its layer in 30 s. For newFor it waits no longer than shortWait after a narrow miss.
+	newFor, shortWait = 25 * time.Second, 4 * time.Second
 )
 
 // schedule spaces out searches that are dear or in vain. On a cellular link every answer
@@ -33,6 +36,7 @@ type schedule struct {
 
 	used          units.Bytes // of firstBudget, less what has been earned
 	earned, spent units.Instant
+	began         units.Instant // to spend
 }
 
 // worthAsking returns the edge of a question that is not out of reach, if it has one.
@@ -64,7 +68,13 @@ func (s *schedule) unsettled(now units.Instant) bool {
 }
 
 func (s *schedule) spend(now units.Instant, padding units.Bytes) {
-	s.used, s.spent = min(s.used+padding, firstBudget+mostOwed), now
+	s.used, s.spent, s.began = min(s.used+padding, firstBudget+mostOwed), now, cmp.Or(s.began, now)
+}
+
+// owesNewcomer reports whether a narrow miss is to be asked about again, whatever the budget. That may
+// have gone on an edge that was too high: a layer's first seconds make it seem a few percent faster than it is.
+func (s *schedule) owesNewcomer(now units.Instant) bool {
+	return now.Sub(s.began) < newFor && now.Sub(s.spent) > shortWait
 }
 
 // affords reports whether the budget lets a search begin, beside so much video.
