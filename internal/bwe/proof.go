@@ -59,3 +59,10 @@ func (p *Policy) Resume(now units.Instant, saved []byte) {
 
 // Excuse is for a viewer that has stayed through a fault of this relay, and is owed its layer as if it had moved.
 func (p *Policy) Excuse(now units.Instant) { p.selector.Excuse(now) }
+
+// Disprove replaces the rate and the layer that Resume took up, since the link has been found to end at a rate far under them.
+func (p *Policy) Disprove(now units.Instant, rate units.Bitrate) {
+	p.rate = rateController{}
+	p.capacity.Resume(now, capacity.Estimate{Likely: rate, High: rate.Times(narrowMiss), Limited: true, Limiter: capacity.Queue})
+	p.selector.Resume(now, media.Base, p.selector.Failures())
+}

@@ -248,7 +248,7 @@ func (f *Feed) receiveReport(now, arrived units.Instant, packet []byte) {
 	f.gauge.Rebase(arrived, room.samples)
 	f.gauge.Take(now, arrived, room.samples)
 	f.silence.returned(arrived.Sub(f.ledger.Acked()) - f.gauge.RTT - f.gauge.Queue)
-	f.opening.take(now, room.samples)
+	f.takeOpening(now, room.samples)
 	f.watchForCollapse(now, room.samples)
 	f.lookBack(now, f.repairs.reported(room.samples))
 	f.protection.count(room.samples, &f.gauge, now.Sub(arrived))

@@ -1,6 +1,8 @@
 package feed
 
 import (
+	"time"
+
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
@@ -14,9 +16,11 @@ func (f *Feed) refuteLimit(now units.Instant) {
 	if f.lag.recent(now) || now.Sub(g.Reported) >= overdue {
 		return
 	}
-	atKeyframe := f.stream.layer == media.Base && now.Sub(f.stream.keyframeSent) < g.Lag+behind
-	idle := g.Queue < g.Margin() && g.Loss.Recent() == 0 && g.Resent == 0
-	if atKeyframe && idle && f.linkIsLimit() && f.view.Room >= ampleRoom {
+	// The viewer's complaints are up to a second apart, and a loss fades but never quite goes.
+	const complaint, faded = time.Second, 0.005
+	atKeyframe := f.stream.layer == media.Base && now.Sub(f.stream.keyframeSent) < complaint
+	idle := g.Queue < g.Margin() && g.Loss.Recent() < faded && g.Resent == 0
+	if atKeyframe && idle && f.linkIsLimit() {
 		f.refuted = f.capacity()
 	}
 }

@@ -1,11 +1,14 @@
 package feed
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/bwe"
 	"github.com/steadycast/steadycast/internal/bwe/path"
 	"github.com/steadycast/steadycast/internal/protocol/media"
+	"github.com/steadycast/steadycast/internal/protocol/wire"
 )
 
 const (
@@ -20,6 +23,8 @@ const (
 	// The reports take a round trip, and a frame that has waited for them another. Few must go
 	// before, if the first keyframe's age and those two come to no more than ageAndTrips.
 	ageAndTrips = 300 * time.Millisecond
+	// A keyframe that is asked for comes within usualWait, unless the camera is far or has just made one.
+	usualWait = 60 * time.Millisecond
 	// What was sent into a fallen link has drained within drainsIn, or the failover is late anyway.
 	drainsIn = 3 * time.Second
 )
@@ -32,6 +37,8 @@ type opening struct {
 	reported int           // packets
 	slow     bool          // the last of them came a lurch after each one before it
 	fell     units.Instant // when one did
+	asked    units.Instant // for the first keyframe
+	probed   int           // packets of padding since
 }
 
 func (o *opening) over() bool { return o.trip <= 0 || o.reported >= telling }
@@ -61,6 +68,9 @@ func (f *Feed) openingUntil(now units.Instant) units.Instant {
 		return f.gauge.Reported.Add(nextReport)
 	}
 	p := f.stream.pending()
+	if o.probed > 0 && !f.stream.begun && p != nil { // the keyframe itself
+		return p.Captured.Add(media.Deadline - gateSlack - sizeRoom - o.trip - f.crossing(f.stream.layer, true))
+	}
 	if inFlight, _ := f.ledger.InFlight(); inFlight < mostUntried || p == nil || !p.First || p.Keyframe {
 		return now
 	}
@@ -83,4 +93,40 @@ func (f *Feed) oldestToOpenWith(now units.Instant) units.Instant {
 func (f *Feed) behindOpening(now units.Instant) bool {
 	return now < f.trial.ends && f.stream.layer < f.trial.layer && f.gauge.Queue > maxGrowth && !f.overTCP() &&
 		f.capacity() < f.view.Ladder[f.trial.layer].Rate/2
+}
+
+// probeOpening draws those reports with padding, if the first keyframe is slow to come, and returns when to call it again.
+// That keyframe alone would hold a fallen link for longer than the failover has left.
+func (f *Feed) probeOpening(now units.Instant) units.Instant {
+	o, l := &f.opening, f.stream.wanted
+	if o.over() || o.probed > telling || f.stream.begun || l <= media.Base || f.view.Ladder[l].Keyframe < mostUntried || f.seam.began || f.overTCP() {
+		return units.Never
+	}
+	if o.asked = cmp.Or(o.asked, now); now < o.asked.Add(usualWait) {
+		return o.asked.Add(usualWait)
+	}
+	for ; o.probed <= telling; o.probed++ {
+		size := units.Bytes(min(o.probed, 1)) * wire.MaxPayload // the first shows the delay with no queue
+		if due := f.pacer.Due(now, size, false); due > now {
+			return due
+		}
+		f.sendPadding(now, size, false)
+	}
+	return units.Never
+}
+
+// takeOpening takes a report's samples. A fall that shows in that padding voids the proof.
+func (f *Feed) takeOpening(now units.Instant, samples []path.Sample) {
+	o := &f.opening
+	if p, ok := f.policy.(*bwe.Policy); ok && o.probed > 0 && !o.over() {
+		for i, s := range samples {
+			if ahead := o.reported + i; ahead > 1 && s.Queue > time.Duration(ahead)*lurch {
+				p.Disprove(now, (units.Bytes(ahead) * wire.MaxPayload).Over(s.Queue))
+				f.stream.stop()
+				o.reported = telling
+				return
+			}
+		}
+	}
+	o.take(now, samples)
 }

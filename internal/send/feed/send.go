@@ -52,6 +52,9 @@ func (f *Feed) send(now units.Instant) units.Instant {
 		if f.stream.switching() && f.stream.trySwitch(now, f.oldestKeyframe(now, oldest), f.decision.Urgent) && f.Steered {
 			f.announce(now)
 			f.switched, f.proofChecked = true, 0
+			if until := f.openingUntil(now); until > now {
+				return until
+			}
 		}
 		due, held := f.atSeam(now)
 		if !held {
@@ -61,7 +64,7 @@ func (f *Feed) send(now units.Instant) units.Instant {
 			due = min(due, f.knock(now))
 		}
 		if due > now {
-			return min(due, echo, f.testWayBack(now))
+			return min(due, echo, f.testWayBack(now), f.probeOpening(now))
 		}
 	}
 }
@@ -186,9 +189,10 @@ func (f *Feed) spareFrame(now units.Instant, p *media.Packet) (hurry bool) {
 }
 
 // mustOutlastKeyframes reports whether the train is one to empty a policer's bucket, which takes longer than the
-// camera leaves between two keyframes. Were each to end it, a limit that holds a viewer to the base layer would never be lifted.
+// camera leaves between two keyframes. Were each to end it, a limit that holds a viewer to the base layer would never be lifted,
+// and nor would a policer that has risen be searched again.
 func (f *Feed) mustOutlastKeyframes() bool {
 	const frequent = 2 * time.Second
 	period := f.Camera.Tracks[f.stream.layer].KeyframePeriod()
-	return f.pacer.Train().Guard != 0 && f.stream.layer == f.view.Ladder.Highest(media.Base) && period != 0 && period < frequent
+	return f.pacer.Train().Guard != 0 && (f.stream.layer == f.view.Ladder.Highest(media.Base) || !f.decision.Tight) && period != 0 && period < frequent
 }
