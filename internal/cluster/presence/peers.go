@@ -84,9 +84,9 @@ func (ps *peers) heard(now units.Instant, load Load) *peer {
 		p.backAt = now
 	}
 	p.lapsed = p.lapsed || p.heardAt == 0 || ps.overdue(now, p.heardAt)
-	was := p.usable()
+	was, moved := p.usable(), p.Zone != load.Zone || p.Weight != load.Weight
 	p.Load, p.heardAt, p.heardOn, p.gone = load, now, ps.busTime, false
-	if p.usable() != was {
+	if p.usable() != was || moved {
 		ps.version++
 	}
 	return p
@@ -123,7 +123,7 @@ func (c *Cluster) expire(now units.Instant) {
 	c.list = slices.DeleteFunc(c.list, func(p *peer) bool { return c.byAddress[p.Address] == nil })
 }
 
-// Version changes whenever Peers does.
+// Version changes whenever Peers does, or the Zone or Weight of one.
 func (ps *peers) Version() uint64 { return ps.version }
 
 // Peers returns the other relays: those believed to take sessions, and the
@@ -143,6 +143,14 @@ func (ps *peers) Peers() (usable, rest []session.Address) {
 func (ps *peers) Usable(relay session.Address) bool {
 	p := ps.byAddress[relay]
 	return p != nil && p.usable()
+}
+
+// LastLoad returns a peer's figures as they were last heard, however long ago, or else the zero Load.
+func (ps *peers) LastLoad(relay session.Address) Load {
+	if p := ps.byAddress[relay]; p != nil {
+		return p.Load
+	}
+	return Load{}
 }
 
 // Loads returns the figures of the peers heard lately, by address.

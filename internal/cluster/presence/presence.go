@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/cluster/placement"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
@@ -36,6 +37,9 @@ type Load struct {
 	Room int `json:"room"`
 	// CutOff says that it can reach no other relay, though the Bus may still hear it.
 	CutOff bool `json:"cut_off,omitempty"`
+	// Zone is where it is, if it has been told. Weight is then its share of the region's cameras: the seats of all its loops.
+	Zone   placement.Zone `json:"zone,omitempty"`
+	Weight int            `json:"weight,omitempty"`
 }
 
 // announcement is the one message on the Bus.

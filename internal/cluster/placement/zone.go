@@ -1,0 +1,45 @@
+package placement
+
+import (
+	"fmt"
+	"strings"
+	"unicode"
+)
+
+// Zone is where a relay is, as REGION/ZONE. The relays of one zone may fail together, and those of one region are near each other.
+// The empty Zone is that of a relay that was given none: it fails alone, and is near every other.
+type Zone string
+
+// maxZone keeps a beat small.
+const maxZone = 64
+
+// ParseZone checks what an operator wrote.
+func ParseZone(text string) (Zone, error) {
+	region, zone, _ := strings.Cut(text, "/")
+	switch {
+	case text == "":
+	case len(text) > maxZone:
+		return "", fmt.Errorf("it is %d bytes long, and may be at most %d", len(text), maxZone)
+	case !isLabel(region) || !isLabel(zone):
+		return "", fmt.Errorf("%q is not REGION/ZONE; write two names of letters, digits, '.', '_' and '-', such as eu/a", text)
+	}
+	return Zone(text), nil
+}
+
+func isLabel(text string) bool {
+	return text != "" && !strings.ContainsFunc(text, func(r rune) bool {
+		return !unicode.IsLetter(r) && !unicode.IsNumber(r) && !strings.ContainsRune("._-", r)
+	})
+}
+
+// Region returns the part before the slash.
+func (z Zone) Region() string {
+	region, _, _ := strings.Cut(string(z), "/")
+	return region
+}
+
+// Near reports whether two relays are in one region, for all that is known.
+func (z Zone) Near(other Zone) bool { return z == "" || other == "" || z.Region() == other.Region() }
+
+// FailsWith reports whether two relays are known to be in one zone.
+func (z Zone) FailsWith(other Zone) bool { return z != "" && z == other }
