@@ -39,7 +39,7 @@ would in the end outdate a removal. So it counts from the question.
 
 ## What is left
 
-- Nobody can know of a relay that starts beyond a cut, unless `--peers` names it and it has not retired or been removed. A retired one that is named is still given as `unreached`, so clients find its cameras.
+- Nobody can know of a new relay that starts beyond a cut, unless `--peers` names it and it has not been removed.
 - Nothing is on disk. If all relays restart, the members are those that are named or heard.
 - Past 4,096 members a relay is unsure until it restarts.
 - The operator's page ordered viewers by layer, so small pictures that were asked for pushed thin links off the list. It now orders by the layers below the one asked for.
@@ -52,4 +52,15 @@ would in the end outdate a removal. So it counts from the question.
 | One restarts in a cut, knowing one peer of two. The client reaches all | `watch` said that no camera is live, and exited with 0 | Joining ends only once a peer has named the members. Until then lists have `knows_all: false` |
 | One retires, and comes back beyond a cut with a camera | 404 and `complete` | The same, since it is no member. The 404 says that it leaves that relay out |
 
-To keep a retired relay as a member would end the last, but each one that is retired for good would then cost 503s until somebody removed it.
+## A goodbye is not "no" either
+
+The last row stayed wrong: SIGTERM begins an upgrade as it does a retirement, and the relay cannot know which.
+
+| Option | |
+|---|---|
+| A clustered relay takes no camera until a member has heard it | Not built. It would darken the first relay of a cluster, and every relay that restarts in a cut. Limiting it to those that said goodbye needs a disk that cannot be lost |
+| A retired relay is silent like any other | Not built. Every upgrade would give 503s and incomplete lists while each relay was down |
+| It stays a member, and a refused connection is its "no" | Chosen. A 404 tries the address anew. Lists rest on a try of the last 3 s, which their `age_ms` includes. It costs each relay two connections a second for each retired one |
+
+A refusal counts only after a goodbye, since a firewall that cuts off a running relay can refuse too. A machine that has gone refuses nothing, so scaling in needs the operator's word:
+a removal, or `--remove-on-stop` beforehand. The 404 says which of the two it rests on, and lists count the removed.

@@ -245,16 +245,41 @@ func TestACompleteListLacksNoCameraThatIsOlderThanItsAge(t *testing.T) {
 	}
 }
 
-func TestARelayThatSaidGoodbyeCountsWhileItsDrainMayLast(t *testing.T) {
-	for claims, atFirst := range map[string]session.Reason{`[]`: session.NoCamera, `[{"camera": "cam"}]`: session.NotKnown} {
+// It may have started again beyond a cut.
+func TestARelayThatSaidGoodbyeCountsUntilItIsRemoved(t *testing.T) {
+	for _, claims := range []string{`[]`, `[{"camera": "cam"}]`} {
 		b := newBench(10)
 		b.Heard(b.now, presence.Subject, []byte(`{"address": "`+string(next)+`", "draining": true, "claims": `+claims+`}`))
 		b.mute[next] = true
-		for _, want := range []session.Reason{atFirst, session.NoCamera} {
-			b.hearAllButNext(drainLimit * 2 / 3)
-			if _, refusal := b.offer(session.Request{Role: session.Watch, Camera: "cam", Insist: true}); refusal.Reason != want {
-				t.Errorf("with the claims %s, a plain player gets %+v, not reason %d", claims, refusal, want)
+		says := func(when string, want session.Reason) {
+			_, refusal := b.offer(session.Request{Role: session.Watch, Camera: "cam", Insist: true})
+			if census := b.Outlook(b.now).Census; refusal.Reason != want || census.Complete() != (want == session.NoCamera) {
+				t.Errorf("with the claims %s, %s a plain player gets %+v, and a list %+v", claims, when, refusal, census)
 			}
+		}
+		for _, d := range []time.Duration{drainLimit * 2 / 3, drainLimit * 2 / 3, 11 * time.Minute} {
+			b.hearAllButNext(d)
+			says("after "+d.String()+" more", session.NotKnown)
+		}
+		b.MergeRecords(b.now, b.now, []presence.Record{{Address: next, Standing: presence.Removed}})
+		says("once it is removed", session.NoCamera)
+	}
+}
+
+func TestARefusedConnectionProvesARelayDownOnlyAfterItsGoodbyeAndNotForLong(t *testing.T) {
+	for _, goodbye := range []bool{false, true} {
+		b := newBench(10)
+		if b.mute[next] = true; goodbye {
+			b.Heard(b.now, presence.Subject, []byte(`{"address": "`+string(next)+`", "draining": true}`))
+		}
+		b.hearAllButNext(20 * time.Second)
+		b.NoteRefused(b.now, next)
+		b.hearAllButNext(2 * time.Second)
+		if census := b.Outlook(b.now).Census; census.Complete() != goodbye || goodbye && census.Age < 2*time.Second {
+			t.Errorf("goodbye %v: %+v", goodbye, census)
+		}
+		if b.hearAllButNext(2 * time.Second); b.Outlook(b.now).Census.Complete() {
+			t.Errorf("goodbye %v: an old refusal still counts", goodbye)
 		}
 	}
 }

@@ -33,14 +33,22 @@ func (r *Relay) Reachable(now units.Instant) []session.Address {
 
 // members returns the other relays that may have a camera. A second name for one of them is left out.
 func (r *Relay) members(now units.Instant) []session.Address {
-	relays := r.cluster.Members()
-	for _, relay := range r.Peers() { // a goodbye begins a drain, through which cameras stay
-		if r.cluster.Standing(relay) == presence.Retired && now.Sub(r.cluster.HeardAt(relay)) < drainLimit && r.cluster.Holds(relay) {
-			relays = append(relays, relay)
-		}
-	}
-	return slices.DeleteFunc(relays, func(relay session.Address) bool { return r.answers(now, relay) && r.neighbours[relay].alias })
+	return slices.DeleteFunc(r.cluster.Members(), func(relay session.Address) bool { return r.answers(now, relay) && r.neighbours[relay].alias })
 }
+
+// Retired returns the members that have said goodbye.
+func (r *Relay) Retired() []session.Address {
+	return slices.DeleteFunc(r.cluster.Members(), func(relay session.Address) bool { return r.cluster.Standing(relay) != presence.Retired })
+}
+
+// NoteRefused says that a peer's address refused a connection, no earlier than asked, and reports whether that proves it down.
+func (r *Relay) NoteRefused(asked units.Instant, relay session.Address) bool {
+	r.cluster.NoteRefused(asked, relay)
+	return r.cluster.DownAt(relay) >= asked
+}
+
+// downFor is how long a list may rest on a proof that a relay is down.
+const downFor = 3 * time.Second
 
 // allSilent reports whether no peer is left from which a camera could be had.
 func (r *Relay) allSilent(now units.Instant) bool {
@@ -69,16 +77,19 @@ func (r *Relay) RefuseMissing(now units.Instant, camera string, deniers []sessio
 	return &session.Refusal{Reason: session.NotKnown, Detail: fmt.Sprintf("it is not known whether %q is live, since %s; check the name, or try again", camera, why)}
 }
 
-// unasked qualifies a denial. A relay that has left the cluster is not asked, and may have started again beyond a cut.
+// unasked qualifies a denial that is not the relays' own: it rests on an operator's removal, or on a refused connection.
 func (r *Relay) unasked(deniers []session.Address) string {
-	switch left := except(r.cluster.Former(), deniers); len(left) {
-	case 0:
-		return ""
-	case 1:
-		return fmt.Sprintf(", unless on %s, which has left the cluster", left[0])
-	default:
-		return fmt.Sprintf(", unless on one of the %d relays that have left the cluster", len(left))
+	removed := except(r.cluster.Former(), deniers)
+	down := slices.DeleteFunc(slices.Clone(deniers), func(relay session.Address) bool { return r.cluster.DownAt(relay) == 0 })
+	switch n := len(removed) + len(down); {
+	case n > 1:
+		return fmt.Sprintf(", unless on one of the %d relays that have shut down or that an operator has removed", n)
+	case len(down) == 1:
+		return fmt.Sprintf(", unless on %s, which has shut down and refuses connections", down[0])
+	case len(removed) == 1:
+		return fmt.Sprintf(", unless on %s, which an operator has removed", removed[0])
 	}
+	return ""
 }
 
 // Census is what a Catalogue rests on.
@@ -89,13 +100,17 @@ type Census struct {
 	Partial bool
 	// Age is how long ago every other member had told of all its cameras.
 	Age time.Duration
+	// Removed is how many relays it leaves out on an operator's word.
+	Removed int
 }
 
 func (r *Relay) census(now units.Instant) Census {
-	c := Census{Partial: !r.cluster.KnowsAllMembers() || !r.cluster.CaughtUp()}
+	c := Census{Partial: !r.cluster.KnowsAllMembers() || !r.cluster.CaughtUp(), Removed: len(r.cluster.Former())}
 	deaf, doubted := r.deaf(now), append(r.doubted(now), r.untold(now)...)
 	for _, relay := range r.members(now) {
-		if deaf || !r.cluster.Current(now, relay) || slices.Contains(doubted, relay) {
+		if at := r.cluster.DownAt(relay); at != 0 && now.Sub(at) < downFor {
+			c.Age = max(c.Age, now.Sub(at))
+		} else if deaf || !r.cluster.Current(now, relay) || slices.Contains(doubted, relay) {
 			c.Unaccounted = append(c.Unaccounted, relay)
 		} else {
 			c.Age = max(c.Age, now.Sub(r.cluster.ListedAt(relay)))
@@ -106,7 +121,7 @@ func (r *Relay) census(now units.Instant) Census {
 
 // Plus returns the Census of two siblings' Catalogues together.
 func (c Census) Plus(other Census) Census {
-	return Census{append(except(c.Unaccounted, other.Unaccounted), other.Unaccounted...), c.Partial || other.Partial, max(c.Age, other.Age)}
+	return Census{append(except(c.Unaccounted, other.Unaccounted), other.Unaccounted...), c.Partial || other.Partial, max(c.Age, other.Age), max(c.Removed, other.Removed)}
 }
 
 // Answered returns the Census once some relays have listed their cameras, when asked so long ago.
@@ -114,7 +129,7 @@ func (c Census) Answered(relays []session.Address, ago time.Duration) Census {
 	if len(relays) == 0 {
 		return c
 	}
-	return Census{except(c.Unaccounted, relays), c.Partial, max(c.Age, ago)}
+	return Census{except(c.Unaccounted, relays), c.Partial, max(c.Age, ago), c.Removed}
 }
 
 // Complete reports whether the Catalogue lacks no camera that has been live for Age.

@@ -61,6 +61,10 @@ type Config struct {
 	BusRoutes    []string `group:"Cluster" env:"BUS_ROUTES" placeholder:"HOST:PORT" help:"The --bus-listen of some other relays."`
 	NATS         []string `group:"Cluster" env:"NATS" name:"nats" placeholder:"URL" help:"Use these NATS servers, and embed none."`
 	NATSCreds    string   `group:"Cluster" env:"NATS_CREDS" name:"nats-creds" placeholder:"FILE" help:"The .creds file for them."`
+	// RemoveOnStop spares an operator the removal of each relay whose machine goes; that has no figure. It is off because
+	// a relay that did start again, beyond a cut, would have its cameras denied. Turn it on where a relay's address is never
+	// used twice, as under an autoscaler. See journal/silence-is-not-no.md.
+	RemoveOnStop bool `group:"Cluster" env:"REMOVE_ON_STOP" help:"Your word that this relay will not start again after SIGTERM, as under an autoscaler. It then removes itself from the cluster."`
 
 	// Sites spares finding out by trial who shares a link. Of 132 made-up crowds, 79 kept every promise untold, 88
 	// with their addresses and 107 with their capacity too; padding was 8.9%, 6.9% and 4.1%. It is off because only

@@ -116,6 +116,9 @@ func (s *Server) cameras(w http.ResponseWriter, r *http.Request) *problem {
 	if outlook.Census.Partial || slices.ContainsFunc(outlook.Census.Unaccounted, unnamed) {
 		answer["knows_all"] = false
 	}
+	if removed := outlook.Census.Removed; removed > 0 {
+		answer["removed"] = removed
+	}
 	if len(pass.Watch) == 0 {
 		answer["may_watch"] = false
 	}

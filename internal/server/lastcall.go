@@ -68,7 +68,14 @@ func (s *Server) lastCalled(peers []session.Address) (map[session.Address]relay.
 		ctx, cancel := context.WithTimeout(s.life, lastCallPatience)
 		defer cancel()
 		c.began = time.Now()
+		down := make(chan []session.Address)
+		go func() { down <- s.proveDown(ctx) }()
 		c.said = s.askForCameras(ctx, peers)
+		for _, peer := range <-down {
+			if _, answered := c.said[peer]; !answered {
+				c.said[peer] = relay.Testimony{}
+			}
+		}
 		if own, err := s.testimony.take(s); err == nil {
 			c.said[s.addrs.URL] = own
 		}

@@ -24,6 +24,7 @@ import (
 const (
 	// A relay fetches one peer's records every gossipEvery, and looks for its first peer every joinEvery.
 	gossipEvery, joinEvery = 2 * time.Second, 100 * time.Millisecond
+	retiredEvery           = 500 * time.Millisecond
 	// removeScope is that of the credential with which a relay passes on an operator's removal.
 	removeScope = "remove"
 )
@@ -72,6 +73,39 @@ func (s *Server) gossip() {
 			s.setJoining(!joined)
 		}
 	}
+}
+
+// watchRetired keeps proving that the relays which said goodbye are still down.
+func (s *Server) watchRetired() {
+	for {
+		select {
+		case <-time.After(retiredEvery):
+		case <-s.life.Done():
+			return
+		}
+		ctx, cancel := context.WithTimeout(s.life, peerPatience)
+		s.proveDown(ctx)
+		cancel()
+	}
+}
+
+// proveDown returns the relays that have said goodbye, and whose addresses refuse a connection now.
+func (s *Server) proveDown(ctx context.Context) []session.Address {
+	var retired []session.Address
+	first := s.loops[0]
+	if first.endpoint.Do(ctx, func(units.Instant) { retired = first.relay.Retired() }) != nil {
+		return nil
+	}
+	eachAtOnce(retired, func(i int, peer session.Address) {
+		asked := transport.Now()
+		if retired[i] = ""; s.peers.Identify(ctx, peer) != whip.Nobody {
+			return
+		}
+		if down, err := ask(ctx, s, func(r *relay.Relay, _ units.Instant) bool { return r.NoteRefused(asked, peer) }); err == nil && all(down) {
+			retired[i] = peer
+		}
+	})
+	return slices.DeleteFunc(retired, func(peer session.Address) bool { return peer == "" })
 }
 
 func (s *Server) setJoining(joining bool) {
@@ -129,10 +163,15 @@ func (s *Server) removeRelay(ctx context.Context, parameters url.Values) (any, *
 	if s.isAlive(ctx, address) {
 		return nil, refuse(http.StatusConflict, "%s is still heard from; to retire it, send it SIGTERM", address)
 	}
-	passed := url.Values{"relay": {string(address)}}
-	if _, no := s.removeHere(ctx, passed); no != nil {
+	if _, no := s.removeHere(ctx, url.Values{"relay": {string(address)}}); no != nil {
 		return nil, no
 	}
+	return map[string]any{"removed": address, "untold": append([]session.Address{}, s.tellOfRemoval(ctx, address)...)}, nil
+}
+
+// tellOfRemoval returns the peers that could not be told.
+func (s *Server) tellOfRemoval(ctx context.Context, address session.Address) []session.Address {
+	passed, standings := url.Values{"relay": {string(address)}}, s.sample.Load().snapshot.Standings
 	untold := slices.DeleteFunc(slices.Sorted(maps.Keys(standings)), func(peer session.Address) bool {
 		return peer == address || standings[peer] != presence.Member
 	})
@@ -144,8 +183,7 @@ func (s *Server) removeRelay(ctx context.Context, parameters url.Values) (any, *
 			untold[i] = ""
 		}
 	})
-	untold = slices.DeleteFunc(untold, func(peer session.Address) bool { return peer == "" })
-	return map[string]any{"removed": address, "untold": append([]session.Address{}, untold...)}, nil
+	return slices.DeleteFunc(untold, func(peer session.Address) bool { return peer == "" })
 }
 
 // isAlive reports whether a relay is this one, is heard, or answers by that name.

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -116,6 +117,58 @@ func TestADenialDoesNotSpeakForARelayThatHasLeft(t *testing.T) {
 	eventually(t, "the denial names it", func() bool {
 		got := call("POST", relays[0].url+"/whep/crane", f.token(watching("*")), offer("player"))
 		return got.StatusCode == http.StatusNotFound && strings.Contains(got.body, "unless on "+relays[2].url)
+	})
+}
+
+func TestARelayThatSaidGoodbyeAndIsBackBeyondACutHasNoCameraDenied(t *testing.T) {
+	f := newFirm(t)
+	var cut atomic.Bool
+	network := roundTripper(func(r *http.Request) (*http.Response, error) {
+		if cut.Load() {
+			return nil, errors.New("no answer")
+		}
+		return http.DefaultTransport.RoundTrip(r)
+	})
+	near := f.start(server.Config{BusListen: "127.0.0.1:0", Lab: server.Lab{HTTP: network}})
+	far := f.start(server.Config{Peers: []string{near.url}})
+	eventually(t, "they find each other", func() bool { return f.isSure(near) })
+	waysToStop["drained"](far)
+	time.Sleep(3 * time.Second) // for it counts as heard for 2.5 s
+	eventually(t, "with no cut, answers are clean", func() bool { return f.isSure(near) && len(f.overview(near).Relays) == 1 })
+
+	cut.Store(true)
+	f.publish(f.start(server.Config{Listen: far.Addrs().HTTP}), "crane", footage.Pipeline())
+	time.Sleep(150 * time.Millisecond) // for so long an answer is shared
+	eventually(t, "lists say that they are incomplete, and the operator sees why", func() bool {
+		if status := f.playerGets(near, "crane"); status == http.StatusNotFound {
+			t.Fatal("a live camera is denied")
+		}
+		list := get[struct {
+			Complete  bool
+			Unreached []string
+		}](near.url+"/api/cameras", f.token(watching("*")))
+		return !list.Complete && slices.Equal(list.Unreached, []string{far.url}) && len(f.overview(near).Relays) == 2
+	})
+
+	call("DELETE", near.url+"/api/relay?relay="+far.url, f.token(token.Grant{Operate: true}), "")
+	eventually(t, "a removal is stated as the operator's word", func() bool {
+		return strings.Contains(call("POST", near.url+"/whep/crane", f.token(watching("*")), offer("player")).body, "unless on "+far.url+", which an operator has removed") &&
+			get[struct{ Removed int }](near.url+"/api/cameras", f.token(watching("*"))).Removed == 1
+	})
+}
+
+func TestARelayThatRemovesItselfLeavesCleanAnswersThoughItsMachineGoes(t *testing.T) {
+	f := newFirm(t)
+	stays := f.start(server.Config{BusListen: "127.0.0.1:0"})
+	goes := f.start(server.Config{Peers: []string{stays.url}, RemoveOnStop: true})
+	eventually(t, "they find each other", func() bool { return f.isSure(stays) && f.isSure(goes) })
+	waysToStop["drained"](goes)
+	if silent, err := net.Listen("tcp", goes.Addrs().HTTP); err == nil {
+		defer silent.Close()
+	}
+	time.Sleep(4 * time.Second) // by when nothing that it said counts
+	eventually(t, "the other is sure", func() bool {
+		return f.isSure(stays) && get[struct{ Removed int }](stays.url+"/api/cameras", f.token(watching("*"))).Removed == 1
 	})
 }
 

@@ -94,12 +94,18 @@ func (s *Server) gather(ctx context.Context, parameters url.Values) overview.Clu
 		}
 		asking.Go(func() {
 			if no := s.askPeer(ctx, peer.Address, "/peer/report", parameters, &reports[i]); no != nil {
-				reports[i] = overview.Report{Relay: overview.Relay{Load: relay.Load{Address: peer.Address}, Error: no.Detail, Retired: own.snapshot.Standings[peer.Address] == presence.Retired}}
+				reports[i] = overview.Report{Relay: overview.Relay{Load: relay.Load{Address: peer.Address}, Error: no.Detail}}
 			}
 		})
 	}
+	patient, cancel := context.WithTimeout(ctx, peerPatience)
+	defer cancel()
+	down := s.proveDown(patient)
 	asking.Wait()
-	// One that said goodbye is asked, since it may be back while NATS is not. But it is shown only while --peers names it.
+	for i, r := range reports {
+		reports[i].Relay.Retired = r.Relay.Error != "" && slices.Contains(down, r.Relay.Address)
+	}
+	// One that is proved to be down costs nothing, and is shown only while --peers names it.
 	reports = slices.DeleteFunc(reports, func(r overview.Report) bool {
 		return r.Relay.Retired && !slices.Contains(s.namedPeers, r.Relay.Address)
 	})
@@ -113,7 +119,7 @@ func (s *Server) knownPeers() []relay.Load {
 	peers, standings := slices.Clone(latest.snapshot.Peers), latest.snapshot.Standings
 	silent := slices.AppendSeq(slices.Clone(s.namedPeers), maps.Keys(latest.dissenters))
 	for address, standing := range standings {
-		if standing == presence.Member || lists(latest.snapshot.Unheard, address) {
+		if standing != presence.Removed {
 			silent = append(silent, address)
 		}
 	}

@@ -136,6 +136,7 @@ func (s *Server) open() (err error) {
 	if s.config.clustered() {
 		s.setJoining(true)
 		s.goroutines.Go(s.gossip)
+		s.goroutines.Go(s.watchRetired)
 	}
 	if err := cmp.Or(s.servePublic(public), s.serveAdmin()); err != nil {
 		return err
@@ -221,6 +222,9 @@ func (s *Server) drain() {
 		}
 	}
 	s.log.Info("drained", "took", time.Since(began).Round(time.Millisecond))
+	if s.config.RemoveOnStop {
+		s.log.Info("removed from the cluster", "untold", s.tellOfRemoval(s.life, s.addrs.URL))
+	}
 }
 
 // Close stops the relay at once, leaving its clients to fail over.

@@ -12,7 +12,7 @@ import (
 )
 
 // A relay that has died sends the others just what one beyond a cut does: nothing. So no timer ends a membership.
-// A relay is a member from when it is named or heard, until it says goodbye or an operator removes it.
+// Nor does a goodbye, since the relay may start again beyond a cut. A relay is a member from when it is named or heard, until an operator removes it.
 
 // Standing is whether a relay belongs to the cluster.
 type Standing string
@@ -20,7 +20,7 @@ type Standing string
 // The standings. That of an unknown relay is empty.
 const (
 	Member  Standing = "member"
-	Retired Standing = "retired" // it said that it was shutting down
+	Retired Standing = "retired" // a member that said that it was shutting down
 	Removed Standing = "removed" // by an operator
 )
 
@@ -34,6 +34,8 @@ type Record struct {
 const (
 	// onlyNamed dates a member that has never been heard, so that any record of it is later.
 	onlyNamed = units.Instant(math.MinInt64)
+	// lastBeats is how long after its removal the beats of a relay that is shutting down may still arrive.
+	lastBeats = 5 * time.Second
 	// oldestRecord keeps arithmetic on a peer's figures from overflowing.
 	oldestRecord = 20 * 365 * 24 * time.Hour
 )
@@ -46,15 +48,22 @@ type membership struct {
 // members holds at most maxPeers relays.
 type members struct {
 	records map[session.Address]membership
+	downAt  map[session.Address]units.Instant // of those that are Retired
 	// overflowed says that a member has found no space.
 	overflowed bool
 	joining    bool
 }
 
 func (ms *members) note(relay session.Address, m membership) {
+	if held := ms.records[relay]; m.standing == Retired && held.standing == Removed && m.at.Sub(held.at) < lastBeats {
+		m.standing = Removed
+	}
+	if m.standing != Retired {
+		delete(ms.downAt, relay)
+	}
 	if _, known := ms.records[relay]; known || len(ms.records) < maxPeers || ms.dropOldestFormer() {
 		ms.records[relay] = m
-	} else if m.standing == Member {
+	} else if m.standing != Removed {
 		ms.overflowed = true
 	}
 }
@@ -91,13 +100,27 @@ func (ms *members) Standings() map[session.Address]Standing {
 
 // Members returns the other members, by address. One that has long been silent is among them, though no longer among Peers.
 func (ms *members) Members() []session.Address {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(ms.records)), func(relay session.Address) bool { return ms.Standing(relay) != Member })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(ms.records)), func(relay session.Address) bool { return ms.Standing(relay) == Removed })
 }
 
-// Former returns the relays that have retired or been removed, in any order.
+// Former returns the relays that have been removed, in any order.
 func (ms *members) Former() []session.Address {
-	return slices.DeleteFunc(slices.Collect(maps.Keys(ms.records)), func(relay session.Address) bool { return ms.Standing(relay) == Member })
+	return slices.DeleteFunc(slices.Collect(maps.Keys(ms.records)), func(relay session.Address) bool { return ms.Standing(relay) != Removed })
 }
+
+// NoteRefused says that a relay's address refused a connection, no earlier than asked. That proves it down only if it
+// had said goodbye: a firewall that cuts off a running relay may refuse in its name.
+func (ms *members) NoteRefused(asked units.Instant, relay session.Address) {
+	if m := ms.records[relay]; m.standing == Retired {
+		if ms.downAt == nil {
+			ms.downAt = map[session.Address]units.Instant{}
+		}
+		ms.downAt[relay] = max(ms.downAt[relay], asked)
+	}
+}
+
+// DownAt returns when a relay was last proved to be down, or zero.
+func (ms *members) DownAt(relay session.Address) units.Instant { return ms.downAt[relay] }
 
 // SetJoining says whether this relay has yet to learn the members from its cluster.
 func (ms *members) SetJoining(joining bool) { ms.joining = joining }
@@ -122,8 +145,11 @@ func (c *Cluster) Records(now units.Instant) []Record {
 func (c *Cluster) Merge(now, asked units.Instant, records []Record) {
 	for _, r := range records {
 		at := asked.Add(-time.Duration(min(max(r.AgeMs, 0), oldestRecord.Milliseconds())) * time.Millisecond)
-		if held, known := c.records[r.Address]; known && held.at >= at || r.Address == "" || r.Address == c.self || c.Current(now, r.Address) {
+		if held, known := c.records[r.Address]; known && held.at >= at || r.Address == "" || r.Address == c.self {
 			continue
+		}
+		if c.Current(now, r.Address) && (r.Standing != Removed || c.Standing(r.Address) != Retired) {
+			continue // it speaks for itself
 		}
 		switch r.Standing {
 		case Member:

@@ -20,7 +20,7 @@ func (m *member) remove(relay session.Address) {
 	m.Merge(m.world.now, m.world.now, []Record{{Address: relay, Standing: Removed}})
 }
 
-func TestOnlyAGoodbyeOrAnOperatorEndsAMembership(t *testing.T) {
+func TestOnlyAnOperatorEndsAMembership(t *testing.T) {
 	w := newWorld("a", "b", "dead", "removed", "retired")
 	a := w.members[0]
 	w.members[4].load.Draining = true
@@ -31,7 +31,7 @@ func TestOnlyAGoodbyeOrAnOperatorEndsAMembership(t *testing.T) {
 	w.run(2 * forgetAfter)
 	a.remove("removed")
 	a.remove("b") // which is heard
-	if got := a.Members(); !slices.Equal(got, []session.Address{"b", "dead"}) {
+	if got := a.Members(); !slices.Equal(got, []session.Address{"b", "dead", "retired"}) {
 		t.Errorf("the members are %v", got)
 	}
 }
@@ -46,7 +46,7 @@ func TestARelayThatStartsLearnsWhoIsSilentAndWhoHasLeft(t *testing.T) {
 	w.run(5 * time.Second)
 	w.members[0].remove("removed")
 	fresh := w.join("fresh", "a", "removed", "retired")
-	if fresh.fetchFrom(w.members[0], gather); !slices.Equal(fresh.Members(), []session.Address{"a", "silent"}) {
+	if fresh.fetchFrom(w.members[0], gather); !slices.Equal(fresh.Members(), []session.Address{"a", "retired", "silent"}) || fresh.Standing("retired") != Retired {
 		t.Errorf("its members are %v", fresh.Members())
 	}
 }

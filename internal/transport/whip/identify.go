@@ -3,8 +3,11 @@ package whip
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"net"
 	"net/http"
 	"strings"
+	"syscall"
 
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
@@ -19,13 +22,17 @@ const (
 	Relay
 	// Stranger is some other web server.
 	Stranger
+	// Nobody listens there: the connection was refused.
+	Nobody
 )
 
 // Identify asks an address for its cameras, with no token.
 func (d *Dialer) Identify(ctx context.Context, address session.Address) Identity {
 	const enough = 1 << 10
 	response, body, err := d.do(ctx, http.MethodGet, string(address)+"/api/cameras?limit=0", "", "", enough)
-	if err != nil {
+	if failed, ok := errors.AsType[*net.OpError](err); ok && failed.Op == "dial" && errors.Is(failed, syscall.ECONNREFUSED) { // a proxy's is "proxyconnect"
+		return Nobody
+	} else if err != nil {
 		return Unknown
 	}
 	var problem Problem
