@@ -45,6 +45,7 @@ const (
 type crowd struct {
 	mu       sync.Mutex
 	open     *connlimit.Table[net.Conn]
+	subflows *connlimit.Table[net.Conn]
 	networks map[netip.Prefix]*network
 
 	largeOffers, passedOn, renewalsPassedOn *rate.Limiter
@@ -58,7 +59,7 @@ type network struct {
 
 func newCrowd() *crowd {
 	return &crowd{
-		open: connlimit.New[net.Conn](connectionLimit), networks: map[netip.Prefix]*network{},
+		open: connlimit.New[net.Conn](connectionLimit), subflows: connlimit.New[net.Conn](subflowLimit), networks: map[netip.Prefix]*network{},
 		largeOffers: rate.NewLimiter(largeOfferRate, largeOfferBurst), passedOn: rate.NewLimiter(passOnRate, passOnBurst),
 		renewalsPassedOn: rate.NewLimiter(passOnRate, passOnBurst),
 	}
@@ -92,7 +93,7 @@ func (c *crowd) network(remote string) *network {
 
 // track is an http.Server's ConnState. It closes a connection that is over its network's
 // limits. When the relay has too many, it closes one of whoever has most. A WebSocket
-// leaves the count: it is either closed at once or is a session, which nobody may evict.
+// leaves the count: it is closed at once, or is a session, which nobody may evict, or is counted as a subflow.
 func (c *crowd) track(conn net.Conn, state http.ConnState) {
 	if state == http.StateActive || state == http.StateIdle {
 		return

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"net"
 
 	"github.com/coder/websocket"
@@ -22,8 +23,10 @@ const webSocketRate, webSocketBurst = 128 << 10, 256 << 10
 type WebSocket struct {
 	Messages *websocket.Conn
 	Conn     net.Conn // that it is on; a relay's must come from [Counted]
-	// Hangup, if set, is called once when a dialled session is over.
+	// Hangup, if set, is called once when a dialled session is over, or an accepted subflow.
 	Hangup func()
+	// Subflow, if set, dials one more connection for a dialled session.
+	Subflow func(context.Context) (WebSocket, error)
 	// Name is what a relay that was dialled calls itself, if it said.
 	Name session.Address
 }
@@ -33,6 +36,16 @@ func (w WebSocket) Close() {
 	tcp.Abandon(w.Conn)
 	w.Messages.CloseNow()
 }
+
+// end closes a subflow that no session has taken.
+func (w WebSocket) end() {
+	if w.Close(); w.Hangup != nil {
+		w.Hangup()
+	}
+}
+
+// Abandon closes the connection that a WebSocket is on, without waiting for the far end.
+func Abandon(conn net.Conn) { tcp.Abandon(conn) }
 
 // Counted wraps a listener whose connections may become a [WebSocket] that
 // carries video under a lease. It goes beneath TLS.
@@ -58,7 +71,7 @@ func (e *engine) openOn(p *peer, socket WebSocket) {
 		pace = rate.NewLimiter(webSocketRate, webSocketBurst)
 	}
 	l := tcp.NewWebSocket(socket.Messages, socket.Conn, pace, &e.count)
-	p.paths = nil
+	p.paths, p.subflows = nil, &subflows{bytes: pace, dial: socket.Subflow}
 	p.path = e.pathOf(p, link.Route{Link: l, Addr: l.Remote()})
 	p.Route = p.path.Route
 	e.open(p, keys{})

@@ -120,6 +120,9 @@ func (c *Checker) Send(e record.Send) {
 	if v.wire.send(&e, c.cameras[e.Camera], v.oldest()); !v.In.Within(c.atlas.regions[e.Relay]) {
 		v.wire.bytes.BetweenRegions += e.Size
 	}
+	if v.OverTCP() {
+		v.connections.send(&e)
+	}
 }
 
 // Watch implements record.Sink.

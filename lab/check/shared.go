@@ -86,10 +86,13 @@ func (l *link) room(t time.Duration) units.Bitrate {
 	return state.rate.Times(float64(watchers) / float64(watchers+state.flows))
 }
 
-// withCrowding returns when each layer is forbidden: if it is oversized, or above
+// withCrowding returns when each layer is forbidden: if it is oversized, beyond its TCP connections, or above
 // the fair-share one while a shared queue is crowded.
 func (v *viewer) withCrowding() [maxLayers]Times {
-	forbidden := v.oversized
+	forbidden := v.beyondReno()
+	for layer := range forbidden {
+		forbidden[layer] = union(forbidden[layer], v.oversized[layer])
+	}
 	links := slices.Concat(v.paths...)
 	if v.behind != nil {
 		links = append(links, v.behind)

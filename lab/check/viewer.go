@@ -22,15 +22,16 @@ type viewer struct {
 	behind   *link // that of its edge, if it has no relays
 	backbone *netem.Spec
 
-	mu      sync.Mutex
-	watches []watch
-	runs    []run
-	losses  Times // when a lost packet would excuse a freeze that began
-	wire    wire
-	ages    histogram
-	payload units.Bytes
-	plot    plot
-	tallies tallies
+	mu          sync.Mutex
+	watches     []watch
+	runs        []run
+	losses      Times // when a lost packet would excuse a freeze that began
+	wire        wire
+	connections connections
+	ages        histogram
+	payload     units.Bytes
+	plot        plot
+	tallies     tallies
 
 	warmPayload units.Bytes // the part of payload that AllTime counts
 

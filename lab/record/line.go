@@ -83,7 +83,10 @@ func parse(line string, s *scenario.Scenario) (event, error) {
 		e := Carry{at, camera(), relay(NoRelay), relay(0), f.kind(), f.uint32("stamp"), f.size()}
 		tell = func(to Sink) { to.Carry(e) }
 	case "send":
-		e := Send{at, viewer(), relay(0), uint64(f.any("session")), camera(), f.kind(), f.uint32("stamp"), f.size()}
+		e := Send{at, viewer(), relay(0), uint64(f.any("session")), camera(), f.kind(), f.uint32("stamp"), f.size(), 0}
+		if f.rest != "" {
+			e.Connection = f.index("connection", 1, MaxConnections)
+		}
 		tell = func(to Sink) { to.Send(e) }
 	case "drop":
 		e := Drop{at, f.index("viewer", NoViewer, len(s.Viewers)), f.index("camera", NoCamera, len(s.Cameras)), relay(NoRelay), f.flag("random")}

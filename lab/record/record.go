@@ -90,7 +90,12 @@ type Send struct {
 	Kind    Kind
 	Stamp   uint32      // its RTP timestamp
 	Size    units.Bytes // with all headers, IP's included
+	// Connection tells apart the TCP connections that a session has at one time. It is zero for the first, and over UDP.
+	Connection int
 }
+
+// MaxConnections bounds a Send's Connection.
+const MaxConnections = 8
 
 // Drop is one packet of any kind that a link dropped in the video's direction:
 // on a viewer's path, on a camera's, or on the backbone. A cut drops none.

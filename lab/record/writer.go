@@ -84,7 +84,11 @@ func (w *Writer) Carry(e Carry) {
 
 // Send implements Sink.
 func (w *Writer) Send(e Send) {
-	w.line("send", e.At, int64(e.Viewer), int64(e.Relay), int64(e.Session), int64(e.Camera), int64(e.Kind), int64(e.Stamp), int64(e.Size))
+	fields := []int64{int64(e.Viewer), int64(e.Relay), int64(e.Session), int64(e.Camera), int64(e.Kind), int64(e.Stamp), int64(e.Size), int64(e.Connection)}
+	if e.Connection == 0 {
+		fields = fields[:len(fields)-1]
+	}
+	w.line("send", e.At, fields...)
 }
 
 // Drop implements Sink.

@@ -128,7 +128,7 @@ func layersOf(n node, d dice) []units.Bitrate {
 
 func (r *resolver) viewers(group node) {
 	group.keys("name", "count", "path", "watch", "join", "leave", "rebind_every", "hop_every", "reports_per_second", "clock",
-		"client", "first_visit", "carrier", "in", "paths", "deadline")
+		"client", "first_visit", "carrier", "one_connection", "in", "paths", "deadline")
 	s, in := r.Scenario, r.home(group)
 	favour := r.popularity(group.need("watch", "{cameras: cam}"))
 	for i := range r.members(group) {
@@ -141,6 +141,8 @@ func (r *resolver) viewers(group node) {
 		if choice(group.get("carrier"), UDP, UDP, WebSocket) == WebSocket {
 			v.Carrier = WebSocket
 		}
+		v.OneConnection = group.get("one_connection").boolean(false)
+		group.get("one_connection").require(!v.OneConnection || v.OverTCP(), "is for a WebSocket; add carrier: websocket")
 		if limit := group.get("deadline").duration(deadline, liveDeadline); limit > liveDeadline {
 			v.Deadline = limit
 		}

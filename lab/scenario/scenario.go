@@ -149,6 +149,8 @@ type Viewer struct {
 	// FirstVisit is a browser that has nothing of the page in its cache.
 	FirstVisit bool    `json:"first_visit,omitempty"`
 	Carrier    Carrier `json:"carrier,omitempty"` // empty for UDP
+	// OneConnection is a viewer on a WebSocket that opens no subflows.
+	OneConnection bool `json:"one_connection,omitempty"`
 	// Deadline is the greatest age of a delayed picture's frames. It is zero for a live one.
 	Deadline time.Duration `json:"deadline,omitempty"`
 }
@@ -179,7 +181,7 @@ const (
 	WebSocket Carrier = "websocket"
 )
 
-// OverTCP reports whether all of the viewer's datagrams go through one TCP connection.
+// OverTCP reports whether all of the viewer's datagrams go through TCP.
 func (v *Viewer) OverTCP() bool { return v.Carrier == WebSocket }
 
 // InBrowser reports whether the viewer watches the shipped page in a browser.

@@ -35,7 +35,10 @@ type end struct {
 	request session.Request
 
 	onWebSocket bool
-	socket      *socket // nil until it is connected
+	socket      *socket   // nil until it is connected
+	subflows    *subflows // nil until it has asked for one, or been offered one
+	session     *end      // whose subflow it is; nil if it is a session's first connection
+	connection  int       // its number in the record
 	consent
 	roundTrip time.Duration    // at the dialler: as its SYN found
 	refusal   *session.Refusal // at the relay: what it said to the offer
@@ -94,7 +97,18 @@ func (e *end) await() {
 }
 
 // forget ends the session on this host, and tells nobody.
-func (e *end) forget() { e.state, e.host.ends[e.id] = closed, nil }
+func (e *end) forget() {
+	if e.state = closed; e.session != nil {
+		return
+	}
+	e.host.ends[e.id] = nil
+	for _, sub := range e.subflows.ends() {
+		if sub != nil && sub.state == open {
+			sub.state = closed
+			sub.socket.close()
+		}
+	}
+}
 
 // fail ends the session and tells the machine, unless it has ended already.
 func (e *end) fail(why session.Refusal) {
@@ -103,8 +117,10 @@ func (e *end) fail(why session.Refusal) {
 		if e.socket != nil {
 			e.socket.reset()
 		}
-		e.host.machine.Closed(e.host.now(), e.id, why)
-		e.host.touch()
+		if e.session == nil {
+			e.host.machine.Closed(e.host.now(), e.id, why)
+			e.host.touch()
+		}
 	}
 }
 
@@ -148,7 +164,7 @@ func (e *end) terms() session.Terms {
 	if e.dialled {
 		t.Remote = e.peer.address
 	}
-	if t.Formats[media.VP8] = vp8; e.request.Role == session.Pull || e.socket != nil {
+	if t.Formats[media.VP8] = vp8; e.request.Role == session.Pull {
 		t.Formats[media.VP8].Parity = 0
 	}
 	if e.socket != nil {

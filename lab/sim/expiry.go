@@ -12,6 +12,7 @@ import (
 
 // expiry keeps a socket's video from outliving its lease, as package transport does.
 type expiry struct {
+	lease     time.Duration
 	leaseEnds time.Duration
 	enforcer  *vtime.Timer // nil while there has been no lease
 
@@ -31,8 +32,12 @@ func (h *host) OverTCP(id session.ID) bool { return h.socketOf(id) != nil }
 
 // Unsent implements feed.TCP.
 func (h *host) Unsent(id session.ID) bool {
-	s := h.socketOf(id)
-	return s != nil && (s.Unsent() > 0 || s.resent > 0 && s.HoldsMarked())
+	for s := range h.ends[id].sockets {
+		if s.Unsent() > 0 || s.resent > 0 && s.HoldsMarked() {
+			return true
+		}
+	}
+	return false
 }
 
 // Backlog implements feed.TCP.
@@ -53,14 +58,22 @@ func (h *host) Connection(id session.ID) session.Connection {
 
 // Expire implements feed.TCP.
 func (h *host) Expire(id session.ID, at units.Instant, lease, _ time.Duration) {
-	s := h.socketOf(id)
-	if s == nil || lease == 0 {
+	for s := range h.ends[id].sockets {
+		s.expire(h.clock.When(max(at, 0).Sub(boot)), lease)
+	}
+}
+
+func (s *socket) inheritLease(from *socket) { s.expire(from.leaseEnds, from.lease) }
+
+func (s *socket) expire(at, lease time.Duration) {
+	h := s.end.host
+	if lease == 0 {
 		return
 	}
 	if s.enforcer == nil {
 		s.enforcer = h.Timer(func() { h.whenAwake(s.enforce) })
 	}
-	s.leaseEnds = h.clock.When(max(at, 0).Sub(boot))
+	s.leaseEnds, s.lease = at, lease
 	s.enforcer.Set(max(s.leaseEnds, h.Now()))
 	rtt, timeout := s.RoundTrip()
 	s.UserTimeout = transport.UserTimeout(lease, rtt, timeout)
@@ -76,7 +89,7 @@ func (s *socket) enforce() {
 
 // Perish implements feed.TCP.
 func (h *host) Perish(id session.ID, frame media.Timestamp, due units.Instant) {
-	if s := h.socketOf(id); s != nil {
+	for s := range h.ends[id].sockets {
 		if s.perishables.Date(frame, due); s.freshness == nil {
 			s.freshness = h.Timer(func() { h.whenAwake(s.watchFreshness) })
 		}

@@ -56,7 +56,10 @@ const checksForHello = 2
 
 // connect takes a dialled session through the exchanges that are left.
 func (e *end) connect(left []exchange) {
-	if len(left) == 0 {
+	if len(left) == 0 && e.session != nil {
+		e.joinSession()
+		return
+	} else if len(left) == 0 {
 		e.opened()
 		return
 	}

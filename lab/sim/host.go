@@ -146,9 +146,7 @@ func (h *host) Send(id session.ID, head, body []byte) {
 		return
 	}
 	if e.socket != nil {
-		if video := !wire.IsRTCP(head); e.socket.write(head, body, video) && video {
-			h.tap(e, head, units.Bytes(len(head)+len(body))+messageOverhead+tcp.Headers)
-		}
+		e.sendOnSocket(head, body)
 		return
 	}
 	size := units.Bytes(len(head)+len(body)) + session.Overhead
@@ -161,6 +159,12 @@ func (h *host) Send(id session.ID, head, body []byte) {
 	p.end, p.size = e.far, size
 	p.flow, p.client = e.flow, e.client()
 	h.transmit(p, e.peer)
+}
+
+func (e *end) sendOnSocket(head, body []byte) {
+	if video := !wire.IsRTCP(head); e.socket.write(head, body, video) && video {
+		e.host.tap(e, head, units.Bytes(len(head)+len(body))+messageOverhead+tcp.Headers)
+	}
 }
 
 // tap records an RTP packet, as someone with the keys would see it on the wire.
@@ -188,5 +192,6 @@ func (h *host) tap(e *end, header []byte, size units.Bytes) {
 // record completes a Send from a relay's end to its viewer.
 func (e *end) record(sent record.Send) {
 	sent.Viewer, sent.Relay, sent.Session, sent.Camera = e.peer.index, e.host.index, uint64(e.far.id), e.camera
+	sent.Connection = e.connection
 	e.host.sim.sink.Send(sent)
 }

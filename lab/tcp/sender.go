@@ -63,6 +63,13 @@ func (s *Sender) Backlog() time.Duration {
 	return s.rtt * time.Duration(s.unsent) / time.Duration(s.window.size*MSS)
 }
 
+// Ready reports whether a segment would leave at once, and behind no gap that has yet to be sent again.
+func (s *Sender) Ready() bool {
+	gap := slices.ContainsFunc(s.queue[:s.sent], func(q queued) bool { return q.arrived })
+	repairing := slices.ContainsFunc(s.queue[:s.sent], func(q queued) bool { return q.Again && !q.arrived && !q.lost })
+	return s.unsent == 0 && s.timeouts == 0 && s.inFlight() < s.window.size && (!gap || repairing)
+}
+
 // HoldsMarked reports whether something that was written with a mark is unacknowledged.
 func (s *Sender) HoldsMarked() bool {
 	return slices.ContainsFunc(s.queue, func(q queued) bool { return q.Marked })

@@ -24,6 +24,7 @@ const tellEvery, reportEvery = 100 * time.Millisecond, 250 * time.Millisecond
 const hopWithin = 500 * time.Millisecond
 
 // Browser is what a Player may ask of its page. No call may call the Player back.
+// One that can open subflows is a session.SubflowDialer too.
 type Browser interface {
 	session.Sender
 	// Dial starts a connection. The Player is then told of each Step, or that it has Ended or been Refused.

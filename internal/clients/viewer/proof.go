@@ -161,6 +161,7 @@ func (p *proof) message() control.Proof {
 
 // sendProof tells a relay that may have to take over what it must know.
 func (v *Viewer) sendProof(l *failover.Line) {
+	v.subflows.prepare(l)
 	m := v.proof.message()
 	if m.Layer > media.Base || l.Terms.WebSocket {
 		m.RTTMs = int(l.RTT() / time.Millisecond)

@@ -86,6 +86,7 @@ type Viewer struct {
 	remnant  remnant
 	transit  transit
 	senders  publishers
+	subflows subflows
 
 	excuseUntil units.Instant
 }
@@ -93,8 +94,9 @@ type Viewer struct {
 // New returns a viewer that connects at its first Advance.
 func New(c Config, shell session.Shell) *Viewer {
 	request := session.Request{Role: session.Watch, Camera: c.Camera, Steered: true}
+	dialer, _ := shell.(session.SubflowDialer)
 	return &Viewer{
-		config: c, shell: shell, lines: failover.New(request, c.Relays, shell, c.Rand),
+		config: c, shell: shell, subflows: subflows{shell: dialer}, lines: failover.New(request, c.Relays, shell, c.Rand),
 		stats: Stats{Camera: c.Camera, Layer: media.NoLayer, Why: control.Starting}, gate: &playout.Gate{Lead: c.Lead},
 	}
 }
@@ -211,6 +213,8 @@ func (v *Viewer) Receive(now, arrived units.Instant, id session.ID, datagram []b
 		if source, err := control.ParseSource(body); err == nil {
 			v.stats.Source = source
 		}
+	case kind == control.KindSubflows:
+		v.subflows.hear(l, body)
 	case kind == control.KindProof:
 		if proof, err := control.ParseProof(body); err == nil {
 			v.proof.hear(now, proof)
@@ -256,7 +260,7 @@ func (v *Viewer) play(now units.Instant) {
 	shown := false
 	var playing *playout.Session
 	playing = playout.New(now, playout.Config{
-		Session: l.Session, Terms: l.Terms, Out: v.shell, Gate: v.gate, ReportsPerSecond: v.config.ReportsPerSecond,
+		Session: l.Session, Terms: l.Terms, Out: v.feedbackOn(l), Gate: v.gate, ReportsPerSecond: v.config.ReportsPerSecond,
 		Deliver: func(now units.Instant, frame media.Frame) bool {
 			if frame.Captured < v.hoppedAt {
 				return false // it may be older than the last frame of the camera before

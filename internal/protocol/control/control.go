@@ -37,6 +37,7 @@ const (
 	KindPlea
 	KindRollCall // a viewer says it back, which shows that it hears the relay
 	KindNames
+	KindSubflows
 )
 
 const (

@@ -14,11 +14,11 @@ const MaxUnsent units.Bytes = 64 << 10
 const webSocketOverhead units.Bytes = 20 + 32 + 22 + 4
 
 // WebSocketTerms returns the terms of every session that a WebSocket carries.
-// They are fixed, so that opening one takes no offer and no answer. There is no
-// parity, since TCP loses nothing. The repair stream carries padding.
+// They are fixed, so that opening one takes no offer and no answer. The repair
+// stream carries padding, and on subflows also repairs and parity.
 func WebSocketTerms() Terms {
 	return Terms{
-		Formats:    [media.Codecs]Format{media.VP8: {Media: 96, RTX: 97}, media.H264: {Media: 102, RTX: 103}},
+		Formats:    [media.Codecs]Format{media.VP8: {Media: 96, RTX: 97, Parity: 98}, media.H264: {Media: 102, RTX: 103, Parity: 104}},
 		Streams:    []Stream{{SSRC: 1 << 30, RTX: 1<<30 + 1}},
 		Extensions: Extensions{TransportSeq: 3},
 		Framing:    webSocketOverhead - Overhead,

@@ -102,7 +102,7 @@ func (f *Feed) planParity(now units.Instant) {
 
 // canProtect reports whether the viewer takes parity, and the layer has been measured.
 func (f *Feed) canProtect(rung *media.Rung) bool {
-	return f.Terms.Formats[f.Camera.Codec].Parity != 0 && f.hasRTX() && rung.Rate != 0 && rung.Interval != 0
+	return f.Terms.Formats[f.Camera.Codec].Parity != 0 && !f.Terms.WebSocket && f.hasRTX() && rung.Rate != 0 && rung.Interval != 0
 }
 
 // pathOf describes the path that a layer takes, but for its losses.

@@ -33,3 +33,12 @@ func (l *Link) Describe() session.Connection {
 	c.Waiting = l.dawdled.Swap(false) || c.Waiting || len(l.expiry.sluice.held) > 0
 	return c
 }
+
+// Ready reports whether one more datagram would leave at once, and behind no loss that has yet to be sent again.
+func (l *Link) Ready() bool {
+	waiting := int(l.waiting.Load()) // in the order that it moves on
+	l.expiry.mu.Lock()
+	defer l.expiry.mu.Unlock()
+	l.expiry.release()
+	return len(l.expiry.sluice.held) == 0 && ready(l.conn, waiting)
+}

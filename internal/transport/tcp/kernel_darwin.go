@@ -38,3 +38,5 @@ func backlog(net.Conn, int) time.Duration { return 0 }
 func useReno(net.Conn) {}
 
 func describe(net.Conn) session.Connection { return session.Connection{} }
+
+func ready(net.Conn, int) bool { return true }

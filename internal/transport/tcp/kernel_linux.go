@@ -48,9 +48,22 @@ func windowRoom(conn net.Conn) int {
 	if info.State != unix.BPF_TCP_ESTABLISHED && info.State != unix.BPF_TCP_CLOSE_WAIT {
 		return math.MaxInt // nothing will leave, and a write says so
 	}
-	inFlight := int64(info.Unacked) - int64(info.Sacked) - int64(info.Lost) + int64(info.Retrans) // RFC 6675's pipe
-	ours := (int64(info.Snd_cwnd)-inFlight)*int64(info.Snd_mss) - int64(info.Notsent_bytes)
+	ours := (int64(info.Snd_cwnd)-inFlight(&info))*int64(info.Snd_mss) - int64(info.Notsent_bytes)
 	return int(min(ours, int64(info.Snd_wnd)-queued))
+}
+
+// inFlight is RFC 6675's pipe, in segments.
+func inFlight(info *unix.TCPInfo) int64 {
+	return int64(info.Unacked) - int64(info.Sacked) - int64(info.Lost) + int64(info.Retrans)
+}
+
+// ready reports whether the congestion window has room for a segment beyond so many, and no loss waits to be sent again.
+func ready(conn net.Conn, ahead int) bool {
+	info := infoOf(conn)
+	if info.State != unix.BPF_TCP_ESTABLISHED || info.Backoff > 0 || info.Sacked > 0 && info.Retrans == 0 {
+		return false
+	}
+	return inFlight(&info)+int64(ahead)+int64(info.Notsent_bytes/max(info.Snd_mss, 1)) < int64(info.Snd_cwnd)
 }
 
 // sendNow writes what the kernel will take without waiting. To mark

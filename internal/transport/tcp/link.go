@@ -122,6 +122,9 @@ func (l *Link) Serve(to Receiver) link.Route {
 // Pace limits how many datagrams are read a second, unless that is limited already.
 func (l *Link) Pace(datagrams *rate.Limiter) { l.pace.CompareAndSwap(nil, datagrams) }
 
+// PaceWith has the connection share another's limit.
+func (l *Link) PaceWith(other *Link) { l.Pace(other.pace.Load()) }
+
 func (l *Link) readAll(to Receiver, from link.Route) {
 	buffer := make([]byte, link.MaxDatagram+1)
 	for read := 0; read < MaxStrangerDatagrams || l.claimed.Load(); read++ {

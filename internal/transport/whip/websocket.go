@@ -53,35 +53,43 @@ func (d *Dialer) Upgrade(ctx context.Context, relay session.Address, request ses
 	if request.Insist {
 		target.RawQuery = "insist=1"
 	}
-	options := websocket.DialOptions{HTTPClient: &d.http, Subprotocols: []string{Subprotocol}}
 	renewals := d.renewals.Load()
+	socket, greeting, err := d.dialWebSocket(context.WithValue(ctx, joining{}, request.Purpose == session.Join), target.String(), request)
+	switch {
+	case err != nil:
+		return transport.WebSocket{}, unreachable(relay, err)
+	case greeting.Problem != nil:
+		return transport.WebSocket{}, d.unlessRenewed(renewals, greeting.refusal(greeting.Status))
+	}
+	var resource string
+	if resource, socket.Hangup = d.remember(target, greeting.Session, request, renewals); resource != "" {
+		socket.Subflow = func(ctx context.Context) (transport.WebSocket, error) { return d.subflow(ctx, resource, request) }
+	}
+	socket.Name, _ = ParseAddress(greeting.Name)
+	return socket, nil
+}
+
+// dialWebSocket opens one and reads its greeting. If that is a refusal, the connection has been closed.
+func (d *Dialer) dialWebSocket(ctx context.Context, target string, request session.Request) (socket transport.WebSocket, greeting Greeting, err error) {
+	options := websocket.DialOptions{HTTPClient: &d.http, Subprotocols: []string{Subprotocol}}
 	if token := d.tokenFor(ctx, request); token != "" {
 		options.HTTPHeader = http.Header{"Authorization": {"Bearer " + token}}
 	}
-	ctx, cancel := context.WithTimeout(context.WithValue(ctx, joining{}, request.Purpose == session.Join), patience)
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 
-	var socket transport.WebSocket
 	traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { socket.Conn = got.Conn }})
-	if socket.Messages, _, err = websocket.Dial(traced, target.String(), &options); err != nil {
-		return transport.WebSocket{}, unreachable(relay, err)
+	if socket.Messages, _, err = websocket.Dial(traced, target, &options); err != nil {
+		return socket, greeting, err
 	}
 	if socket.Conn == nil {
 		socket.Messages.CloseNow()
-		return transport.WebSocket{}, unreachable(relay, errors.New("a WebSocket needs a RoundTripper that is built on an http.Transport"))
+		return socket, greeting, errors.New("a WebSocket needs a RoundTripper that is built on an http.Transport")
 	}
-	greeting, err := readGreeting(ctx, socket.Messages)
-	switch {
-	case err != nil:
+	if greeting, err = readGreeting(ctx, socket.Messages); err != nil || greeting.Problem != nil {
 		socket.Close()
-		return transport.WebSocket{}, unreachable(relay, err)
-	case greeting.Problem != nil:
-		socket.Close()
-		return transport.WebSocket{}, d.unlessRenewed(renewals, greeting.refusal(greeting.Status))
 	}
-	_, socket.Hangup = d.remember(target, greeting.Session, request, renewals)
-	socket.Name, _ = ParseAddress(greeting.Name)
-	return socket, nil
+	return socket, greeting, err
 }
 
 func readGreeting(ctx context.Context, socket *websocket.Conn) (g Greeting, err error) {

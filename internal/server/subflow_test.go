@@ -1,0 +1,80 @@
+package server_test
+
+import (
+	"context"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/steadycast/steadycast/internal/protocol/control"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+)
+
+// pingOn reports whether a Ping on a subflow is answered, which it is on the session's first connection.
+func (f *firm) pingOn(subflow, first *websocket.Conn, stamp control.Stamp) bool {
+	ctx, cancel := context.WithTimeout(f.Context(), 10*time.Second)
+	defer cancel()
+	err := subflow.Write(ctx, websocket.MessageBinary, control.Ping{Sent: stamp}.Append(nil))
+	for err == nil {
+		var datagram []byte
+		_, datagram, err = first.Read(ctx)
+		if kind, body, _ := control.Parse(datagram); kind == control.KindPong {
+			if pong, _ := control.ParsePong(body); pong.Echo == stamp {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func TestASubflowMustProveThatItIsTheSessions(t *testing.T) {
+	f := newFirm(t)
+	r, limited := f.lone(), watching("drone")
+	limited.Sessions = 1
+	bearer := f.token(limited)
+	first, greeting := f.openAsAPage(r.url+"/watch/drone", bearer)
+	for _, tc := range []struct {
+		rule, path, token string
+		want              int
+	}{
+		{"it does not count toward the token's sessions", greeting.Session, bearer, http.StatusCreated},
+		{"the session's URL is not enough", greeting.Session, "nonsense", http.StatusUnauthorized},
+		{"nor with another camera's token", greeting.Session, f.token(watching("mast")), http.StatusForbidden},
+		{"nor is the token", "/session/unknown", bearer, http.StatusNotFound},
+	} {
+		switch subflow, answer := f.openAsAPage(r.url+tc.path, tc.token); {
+		case answer.Status != tc.want:
+			t.Errorf("%s: got %d, want %d", tc.rule, answer.Status, tc.want)
+		case tc.want != http.StatusCreated:
+			f.awaitClosed(subflow)
+		case !f.pingOn(subflow, first, 7):
+			t.Errorf("%s: a Ping on it went unanswered", tc.rule)
+		}
+	}
+}
+
+func TestSubflowsAreBoundedAndEndSinglyOrWithTheirSession(t *testing.T) {
+	f := newFirm(t)
+	r, bearer := f.lone(), f.token(watching("drone"))
+	first, greeting := f.openAsAPage(r.url+"/watch/drone", bearer)
+	var subflows []*websocket.Conn
+	for i := range control.Stamp(session.MaxSubflows) {
+		subflow, _ := f.openAsAPage(r.url+greeting.Session, bearer)
+		if subflows = append(subflows, subflow); !f.pingOn(subflow, first, i+1) {
+			t.Fatalf("subflow %d was not taken", i)
+		}
+	}
+	oneTooMany, _ := f.openAsAPage(r.url+greeting.Session, bearer)
+	f.awaitClosed(oneTooMany)
+
+	subflows[0].CloseNow()
+	if !f.pingOn(subflows[1], first, 100) {
+		t.Fatal("the session ended with one of its subflows")
+	}
+	first.CloseNow()
+	for _, subflow := range subflows {
+		f.awaitClosed(subflow)
+	}
+}
