@@ -1,17 +1,20 @@
 // The inspector's page: a list of cameras, and a wall of their pictures.
 
-import './player.js';
+import { pressesButton } from './player.js';
 import { byId, el, homeRelays, learnAllRelays, learnRelays, listCameras, poll, refill, settings, token } from './page.js';
 import { loading } from './player/watch.js';
 import { Thrift } from './thrift.js';
 
 const MAX_LISTED = 100; // the list shares the link with the video
 const HEAD_START = 250; // for a camera that the link names, ahead of the list
+const FULL_WALL = 16;
 
 let cameras = []; // [{name, relays}]
 let complete = true; // no relay's cameras are missing from them
+let searched; // what that list was asked to match, once there has been one
+let even = settings.get('layout') === 'grid';
 let focused = settings.get('camera');
-const kept = new Set(settings.getAll('wall')); // on the wall even when not focused
+const kept = new Set(settings.getAll('wall').filter(Boolean)); // on the wall even when not focused
 let maxLayer = settings.get('max-layer'); // for all cameras, since it is the link that is metered
 const players = new Map();
 const thrift = new Thrift();
@@ -19,9 +22,17 @@ let lastUsed = []; // the relays of the last picture that moved
 
 loading.addEventListener('change', () => loading.outdated && location.reload());
 
-const listed = () => cameras.filter(({ name }) => name.toLowerCase().includes(byId('filter').value.toLowerCase()));
+const sought = () => byId('filter').value.trim();
+const matches = (name) => name.toLowerCase().includes(sought().toLowerCase());
+const listed = () => cameras.map(({ name }) => name).filter(matches);
+const onWall = () => [...new Set([focused, ...kept])].filter(Boolean);
+/** Returns those on the wall that the list lacks. */
+const absent = () => (searched === undefined ? [] : onWall().filter((name) => !cameras.some((camera) => camera.name === name)));
+
+const liveState = ({ state }) => state.beneath ?? state; // a picture that is held has not stopped
 
 function focus(name) {
+  if (name !== focused && document.activeElement === players.get(focused)) document.activeElement.blur(); // or it would keep the keys
   focused = name;
   render();
 }
@@ -31,48 +42,78 @@ function toggleKept(name) {
   render();
 }
 
+function toggleEven() {
+  even = !even;
+  render();
+}
+
+function fillWall() {
+  for (const name of [focused, ...listed()]) if (name && kept.size < FULL_WALL) kept.add(name);
+  even = true;
+  render();
+}
+
 function step(by) {
-  const names = listed().map(({ name }) => name);
+  const names = listed();
   if (names.length) focus(names.at((names.indexOf(focused) + by) % names.length));
 }
 
 function render() {
-  refill(byId('cameras'), listed().slice(0, MAX_LISTED).map(listItem));
+  const stopped = absent().filter((name) => kept.has(name) && matches(name));
+  const items = [...listed().slice(0, MAX_LISTED).map((name) => listItem(name)), ...stopped.map((name) => listItem(name, complete ? 'not sending' : 'not found yet'))];
+  refill(byId('cameras'), items);
+  const unmatched = sought() && sought() === searched && !items.length ? `No camera was found with “${sought()}” in its name.` : '';
+  if (byId('unmatched').textContent !== unmatched) Object.assign(byId('unmatched'), { hidden: !unmatched, textContent: unmatched });
+  byId('even').ariaPressed = even;
   renderWall();
   // The address brings the same wall back.
-  const choices = [['camera', focused], ...[...kept].map((name) => ['wall', name]), ['max-layer', maxLayer], ['token', token]];
+  const choices = [['camera', focused], ...[...kept].map((name) => ['wall', name]), ['layout', even && 'grid'], ['max-layer', maxLayer], ['token', token]];
   const address = new URLSearchParams(choices.filter(([, value]) => value));
   history.replaceState(null, '', `${location.pathname}#${address}`);
 }
 
-function listItem({ name }) {
+function listItem(name, remark) {
   const label = `Keep ${name} on the wall`;
   return el('li', {},
-    el('button', { 'data-key': name, 'aria-pressed': name === focused, onclick: () => focus(name) }, name),
+    el('button', { 'data-key': name, 'aria-pressed': name === focused, title: name, onclick: () => focus(name) }, name, ...remark ? [el('small', {}, remark)] : []),
     el('button', { 'data-key': label, 'aria-pressed': kept.has(name), 'aria-label': label, title: label, onclick: () => toggleKept(name) },
       kept.has(name) ? '✓' : '+'));
+}
+
+function tile(name) {
+  const label = `Take ${name} off the wall`;
+  const onclick = (event) => {
+    event.stopPropagation();
+    toggleKept(name);
+  };
+  const remove = el('button', { slot: 'over', className: 'remove', title: label, 'aria-label': label, onclick }, '×');
+  return el('steadycast-player', { camera: name, token, onclick: () => name === focused || focus(name) }, remove);
 }
 
 // The other pictures are held to the base layer, so the focused one gets all
 // the room that is left, and the feeds do not compete for it.
 function renderWall() {
-  const playing = [...players.values()].find(({ state }) => state.moving)?.state;
+  const playing = [...players.values()].map(liveState).find(({ moving }) => moving);
   if (playing) lastUsed = [playing.relay, playing.standby].filter(Boolean);
   for (const [name, player] of players) {
     if (name === focused || kept.has(name)) continue;
     player.remove();
     players.delete(name);
   }
-  for (const { name, relays } of cameras) {
+  for (const { name, relays } of [...cameras, ...absent().map((name) => ({ name, relays: homeRelays }))]) {
     if (name !== focused && !kept.has(name)) continue;
-    if (!players.has(name)) players.set(name, el('steadycast-player', { camera: name, token, onclick: () => focus(name) }));
+    if (!players.has(name)) players.set(name, tile(name));
     const player = players.get(name);
     if (!player.isConnected) byId('wall').append(Object.assign(player, { relays: relays.join(' ') }));
     // The list may be from before some relays died and others came back. Those that a player is told of later, it tries last.
     player.relays = [...new Set([...relays, ...lastUsed])].join(' ');
   }
+  const columns = Math.ceil(Math.sqrt(players.size)) || 1;
+  byId('wall').classList.toggle('even', even && players.size > 1);
+  byId('wall').style.cssText = `--columns: ${columns}; --rows: ${Math.ceil(players.size / columns)}`;
   let others = 0;
   for (const [name, player] of players) {
+    player.style.setProperty('--place', [...kept].indexOf(name)); // to move the element would start it again
     player.classList.toggle('focused', name === focused);
     player.toggleAttribute('thumbnail', name !== focused);
     if (maxLayer) player.maxLayer = maxLayer;
@@ -82,11 +123,11 @@ function renderWall() {
 }
 
 async function fetchCameras() {
-  const find = byId('filter').value;
+  const find = sought();
   const query = new URLSearchParams([['find', find], ['limit', MAX_LISTED], ...[focused ?? '', ...kept].map((name) => ['also', name])]);
   await listCameras(query, (found, whole) => {
-    if (find !== byId('filter').value) return; // a later search has overtaken it
-    [cameras, complete] = [found, whole];
+    if (find !== sought()) return; // a later search has overtaken it
+    [cameras, complete, searched] = [found, whole, find];
     byId('incomplete').hidden = complete;
     render();
   });
@@ -97,10 +138,26 @@ byId('filter').oninput = () => {
   fetchCameras().catch(() => {}); // the next poll reports a failure
 };
 
+byId('filter').onkeydown = async ({ key, isComposing }) => {
+  if (key !== 'Enter' || isComposing) return;
+  const find = sought();
+  if (find !== searched) await fetchCameras().catch(() => {});
+  const name = listed().find((name) => name.toLowerCase() === find.toLowerCase()) ?? listed()[0];
+  if (!name || find !== sought()) return;
+  byId('filter').blur();
+  focus(name);
+};
+
+byId('fill').onclick = fillWall;
+byId('even').onclick = toggleEven;
+
+// After a click, Space must hold the picture, and not press that button again.
+addEventListener('click', ({ detail }) => detail && document.activeElement.matches('button') && document.activeElement.blur());
+
 setInterval(() => {
   if (document.hidden || !players.has(focused)) return; // a hidden tab shows no frames
   const unlisted = !cameras.some(({ name }) => name === focused);
-  thrift.observe(performance.now(), { ...players.get(focused).state, unlisted }, players.size - 1);
+  thrift.observe(performance.now(), { ...liveState(players.get(focused)), unlisted }, players.size - 1);
   renderWall();
 }, 250);
 
@@ -110,12 +167,11 @@ byId('wall').onchange = ({ target }) => {
 };
 
 addEventListener('keydown', (event) => {
-  if (event.repeat) return; // a held arrow would open thirty sessions a second
   if (event.defaultPrevented || event.ctrlKey || event.metaKey || event.altKey) return;
-  if (event.composedPath()[0].matches?.('input, select')) return;
-  const action = { ArrowLeft: () => step(-1), ArrowRight: () => step(1), w: () => focused && toggleKept(focused) }[event.key];
-  if (action) action();
-  else players.get(focused)?.press(event.key);
+  if (event.composedPath()[0].matches?.('input, select') || pressesButton(event)) return;
+  if (players.get(focused)?.press(event.key, event)) return event.preventDefault();
+  if (event.repeat) return; // a held arrow would open thirty sessions a second
+  ({ arrowleft: () => step(-1), arrowright: () => step(1), w: () => focused && toggleKept(focused), g: toggleEven })[event.key.toLowerCase()]?.();
 });
 
 // The list would say which relay has the camera, but so will this relay if it has not. The offer
@@ -132,7 +188,7 @@ poll(5000, async () => {
   if (!cameras.length) learnAllRelays(); // or the page would know of no other when its own is gone
   focus(focused ?? cameras[0]?.name);
   if (!complete && !players.has(focused)) throw new Error(`Not every relay has answered, so it is not known whether ${focused ?? 'any camera'} is sending video. Still trying.`);
-  if (!cameras.length && byId('filter').value) throw new Error('No live camera that you may watch has that in its name.');
+  if (!cameras.length && sought()) throw new Error('No live camera that you may watch has that in its name.');
   if (!cameras.length) throw new Error('No camera that you may watch is sending video. It will appear here when one does.');
   if (!players.has(focused)) throw new Error(`${focused} is not sending video. It will appear here when it does.`);
 });

@@ -33,8 +33,11 @@ export function formatRate(bitsPerSecond) {
 /** The page's settings, from after the # of its address, which no server sees, or else after the ?. */
 export const settings = new URLSearchParams(`${location.hash.slice(1)}&${location.search.slice(1)}`);
 
+/** Returns the token in what was pasted, which may be the whole link. */
+const tokenIn = (text) => /[#?&]token=([^&#>]*)/.exec(text)?.[1] ?? text;
+
 // Mail and chat put quotes around a token, and invisible characters or line breaks in it. None is ever part of one.
-export const token = (settings.get('token') ?? '').replace(/[\s\p{Cf}\p{Quotation_Mark}]/gu, '');
+export const token = tokenIn((settings.get('token') ?? '').replace(/[\s\p{Cf}\p{Quotation_Mark}]/gu, ''));
 
 // A browser loads nothing for a link that differs only after the #, such as one with a new token.
 addEventListener('hashchange', () => location.reload());
@@ -134,7 +137,10 @@ export async function poll(interval, refresh) {
     } catch (error) {
       notice.hidden = false;
       notice.textContent = error.status === 401 && !token ? SIGN_IN : error.message.replace(/^./, (first) => first.toUpperCase());
-      if (error.status === 401 || error.status === 403) return notice.append(tokenForm());
+      if (error.status === 401 || error.status === 403) {
+        if (document.fullscreenElement) document.exitFullscreen(); // all else is inert meanwhile
+        return notice.append(tokenForm());
+      }
     }
     await new Promise((resolve) => setTimeout(resolve, notice.hidden ? interval : Math.min(interval, 1000)));
   }
@@ -144,7 +150,7 @@ function tokenForm() {
   const input = el('input', { type: 'password', placeholder: 'Paste your token', required: true, 'aria-label': 'Token' });
   const onsubmit = (event) => {
     event.preventDefault();
-    settings.set('token', input.value.trim());
+    settings.set('token', tokenIn(input.value.trim()));
     history.replaceState(null, '', `${location.pathname}#${settings}`);
     location.reload();
   };

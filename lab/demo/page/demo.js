@@ -1,7 +1,7 @@
 // The demo's page. The picture comes through the emulated network; the
 // controls go straight to the demo.
 
-import '../static/player.js';
+import { pressesButton } from '../static/player.js';
 import { byId, el, formatRate, poll, refill } from '../static/page.js';
 import { linkPlots } from '../static/plots.js';
 
@@ -19,7 +19,11 @@ function choose(place, capacity) {
 
 for (const button of byId('places').children) button.onclick = () => choose(button.value, 0);
 slider.oninput = () => choose(network.place, +(10 ** slider.value).toPrecision(2));
-addEventListener('keydown', (event) => event.defaultPrevented || event.ctrlKey || event.metaKey || player.press(event.key));
+addEventListener('keydown', (event) => {
+  if (event.defaultPrevented || event.ctrlKey || event.metaKey || pressesButton(event)) return;
+  if (event.target === slider && event.key.length > 1) return; // the arrows are its own
+  if (player.press(event.key, event)) event.preventDefault();
+});
 
 function showNetwork() {
   for (const button of byId('places').children) button.ariaPressed = button.value === network.place;

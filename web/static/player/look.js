@@ -1,9 +1,9 @@
 // The inside of <steadycast-player>.
 
-const icon = (path) => `<svg viewBox="0 0 24 24" aria-hidden="true"><path d="${path}"/></svg>`;
+export const icon = (path) => `<svg viewBox="0 0 24 24" aria-hidden="true"><path d="${path}"/></svg>`;
 
 export const MARKUP = `
-<div id="frame">
+<div id="frame" tabindex="-1">
   <div id="picture"></div>
   <div id="stopped" role="status"><b id="headline"></b><span id="cause"></span><progress id="progress" hidden></progress></div>
   <div id="top">
@@ -16,6 +16,7 @@ export const MARKUP = `
     <button id="save" title="Save a still (S)" aria-label="Save a still">${icon('M3 8h4l2-3h6l2 3h4v11H3zM12 16.5a3.5 3.5 0 1 0 0-7 3.5 3.5 0 0 0 0 7')}</button>
     <button id="full" title="Full screen (F)" aria-label="Full screen">${icon('M4 9V4h5M15 4h5v5M20 15v5h-5M9 20H4v-5')}</button>
   </div>
+  <slot name="over"></slot>
 </div>`;
 
 export const STYLE = `
@@ -58,10 +59,12 @@ export const STYLE = `
 #bottom button { flex: none; height: 32px; cursor: pointer; }
 #bottom button:hover { background: #2b3441; }
 button:disabled { opacity: .4; }
+#frame { outline: none; }
 button:focus-visible { outline: 2px solid #4cc2ff; }
 svg { display: block; width: 18px; fill: none; stroke: currentColor; stroke-width: 1.8; stroke-linejoin: round; stroke-linecap: round; }
 :host([thumbnail]) :is(#bottom, #figures, #publisher) { display: none; }
+@container (max-width: 360px) { #frame:not(.held) #figures { min-width: 0; flex-shrink: 1000; overflow: hidden; text-overflow: ellipsis; } }
 :host([thumbnail]) #top #notice { overflow: hidden; white-space: nowrap; text-overflow: ellipsis; }
 @container (max-width: 480px) { #top, #bottom { font-size: 11px; } #badge { font-size: 9px; line-height: 14px; } #publisher { display: none; } }
-@container (max-width: 240px) { #cause { display: none; } }
+@container (max-width: 240px) { #cause { display: none; } #stopped { padding-top: 30px; } }
 @media (pointer: coarse) { #bottom button { height: 40px; min-width: 40px; } }`;

@@ -23,6 +23,8 @@ export class Screen {
   #prepare;
   #turn = Promise.resolve(); // frames are prepared and drawn one at a time
   #onDecoded;
+  #onTaken;
+  #config;
   #decoder;
   #codec;
   #layer;
@@ -30,11 +32,12 @@ export class Screen {
   #count = 0;
   #inColour; // a promise of the frame on it, while that is grey
 
-  /** onDecoded is given what is known of a frame, and a function that draws it. */
-  constructor(canvas, onDecoded) {
+  /** onDecoded is given what is known of a frame, and a function that draws it. onTaken is given each `{chunk, config}` that the decoder takes. */
+  constructor(canvas, onDecoded, onTaken) {
     this.#pen = canvas.getContext('2d', { alpha: false });
     this.#prepare = painterFor(this.#pen);
     this.#onDecoded = onDecoded;
+    this.#onTaken = onTaken;
   }
 
   /** Takes a frame `{codec, keyframe, …}` and its bytes. It returns false if a keyframe must come first. */
@@ -48,12 +51,15 @@ export class Screen {
     // WebKit scales every frame to the size of the first, until it is configured anew.
     if (this.#decoder.state === 'unconfigured' || frame.keyframe && frame.layer !== this.#layer) {
       this.#layer = frame.layer;
-      this.#decoder.configure({ codec: CODECS[frame.codec], colorSpace: COLOURS[frame.codec], optimizeForLatency: true });
+      this.#config = { codec: CODECS[frame.codec], colorSpace: COLOURS[frame.codec], optimizeForLatency: true };
+      this.#decoder.configure(this.#config);
     }
     const timestamp = ++this.#count;
     this.#waiting.set(timestamp, frame);
     try {
-      this.#decoder.decode(new EncodedVideoChunk({ type: frame.keyframe ? 'key' : 'delta', timestamp, data }));
+      const chunk = new EncodedVideoChunk({ type: frame.keyframe ? 'key' : 'delta', timestamp, data });
+      this.#decoder.decode(chunk);
+      this.#onTaken({ chunk, config: this.#config });
     } catch (error) { // an exception must not unwind through the module, which called
       console.warn(`Failed to decode: ${error}`);
       this.close();
@@ -77,7 +83,7 @@ export class Screen {
       paint();
       this.#inColour?.then((kept) => kept.close(), () => {});
       this.#inColour = undefined;
-      this.shown = { ...frame, height };
+      this.shown = { ...frame, height, number: image.timestamp };
     });
   }
 
