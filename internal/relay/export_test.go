@@ -53,7 +53,7 @@ func (r *Relay) Audit() (err error) {
 			}
 			if p.primary != "" {
 				held.standbys++
-				held.backing.add(p.primary, 1)
+				held.backing.add(p.domain, 1)
 				c.backing.add(p.primary, 1)
 			}
 			if p.feed != nil {

@@ -31,7 +31,7 @@ func (c *camera) reviewFollowing(now units.Instant) {
 func (c *camera) watchedAt(now units.Instant) (relay session.Address) {
 	most := 0
 	for _, d := range c.downstreams {
-		if d.need.Viewers > most && now.Sub(d.heard) < dryAfter && c.r.cluster.Usable(d.need.From) {
+		if d.need.Viewers > most && now.Sub(d.heard) < dryAfter && c.r.cluster.Usable(d.need.From) && c.r.zoneOf(d.need.From).Near(c.r.config.Zone) {
 			relay, most = d.need.From, d.need.Viewers
 		}
 	}

@@ -56,7 +56,7 @@ func (r *Relay) advanceReach(now units.Instant) units.Instant {
 	s := &r.reach
 	if version := r.cluster.Version(); s.sentinels == nil || s.chosenFor != version {
 		// Each relay has its own order, so none is listened for by all.
-		s.sentinels = firstDistinct(sentinels, r.config.Address, r.order(string(r.config.Address)))
+		s.sentinels = r.chooseSentinels()
 		_, s.absent = r.cluster.Peers()
 		s.chosenFor = version
 	}

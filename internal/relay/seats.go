@@ -3,6 +3,7 @@ package relay
 import (
 	"maps"
 
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
@@ -10,14 +11,14 @@ import (
 //
 // A standby takes no seat, but is promised one. Relays rarely fail together,
 // so the seats kept free are those of whichever one neighbour has the most
-// standbys here, not the sum.
+// standbys here, not the sum. With zones, they are those of whichever zone has.
 type seats struct {
 	taken    int
 	standbys int
 	backing  backing
 }
 
-// backing counts standbys by the relay that they watch from.
+// backing counts standbys by the relay that they watch from, or by its failure domain.
 type backing map[session.Address]int
 
 func (b backing) add(primary session.Address, n int) {
@@ -80,15 +81,15 @@ func (w *watcher) sit() bool {
 	return true
 }
 
-// standBy promises the viewer a seat if primary fails, and reports whether it can.
-func (w *watcher) standBy(primary session.Address) bool {
+// standBy promises the viewer a seat if primary fails, and reports whether it may stay.
+func (w *watcher) standBy(now units.Instant, primary session.Address) bool {
 	w.release()
-	s := &w.r.seats
-	if w.r.promised()[primary] >= w.r.free() {
+	s, domain := &w.r.seats, w.r.failureDomain(primary)
+	if w.r.promised()[domain] >= w.r.free() && !w.r.lastResort(now, primary) {
 		return false
 	}
-	w.primary = primary
-	s.backing.add(primary, 1)
+	w.primary, w.domain = primary, domain
+	s.backing.add(domain, 1)
 	w.camera.backing.add(primary, 1)
 	s.standbys++
 	w.r.hold()
@@ -107,7 +108,7 @@ func (w *watcher) release() {
 	}
 	if w.primary != "" {
 		s.standbys--
-		s.backing.add(w.primary, -1)
+		s.backing.add(w.domain, -1)
 		w.camera.backing.add(w.primary, -1)
 	}
 	w.seated, w.primary = false, ""

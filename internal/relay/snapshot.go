@@ -86,10 +86,14 @@ type ViewerState struct {
 
 // Load returns the relay's load. It is cheap.
 func (r *Relay) Load() Load {
-	return Load{
+	load := Load{
 		Address: r.config.Address, Ready: r.Ready(), Draining: r.draining(), Capacity: r.capacity(),
 		Viewers: r.seats.taken, Standbys: r.seats.standbys, Cameras: r.claimed, Room: r.room(), CutOff: r.reach.cutOff,
 	}
+	if r.zoned() {
+		load.Zone, load.Weight = r.config.Zone, r.config.Capacity
+	}
+	return load
 }
 
 // Snapshot returns the relay's state. It shares no memory with the relay.

@@ -21,7 +21,7 @@ func startCamera(h *host, spec *scenario.Camera) {
 		Camera: spec.Name, Codec: media.VP8, Layers: len(spec.Layers), Rates: spec.Declared(), Relays: h.sim.nearest(&spec.Client, camerasStart),
 		RequestKeyframe: encoder.RequestKeyframe, Rand: random,
 	}, h)
-	h.machine = machine
+	h.machine, h.sim.clients.cameras = machine, append(h.sim.clients.cameras, machine)
 	h.timer.Set(camerasStart + time.Duration(random.Int64N(int64(-camerasStart/4))))
 
 	write := func(f synthetic.Frame) {
@@ -53,6 +53,7 @@ func startViewer(h *host, spec *scenario.Viewer) {
 			return true
 		},
 	}, h)
+	m.clients.viewers = append(m.clients.viewers, machine)
 	at := func(when time.Duration, f func()) { h.Post(h.Island, when, vtime.Func(f)) }
 	for i, watch := range spec.Watches {
 		at(watch.At, func() {

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/cluster/placement"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 	relays "github.com/steadycast/steadycast/internal/relay"
@@ -49,7 +50,7 @@ func (r *relay) start() {
 	r.starts++
 	r.process = relays.New(r.now(), relays.Config{
 		Address: m.addresses[r.index], Peers: m.peers(), Capacity: m.scenario.ZoneOf(r.index).RelayCapacity, Policy: m.Policy,
-		TCP: r.host, Sites: m.scenario.SiteList(netip.Addr.Unmap), Asymmetry: m.Asymmetry, Seal: token.Secret("sim").Mark,
+		Zone: placement.Zone(r.place), TCP: r.host, Sites: m.scenario.SiteList(netip.Addr.Unmap), Asymmetry: m.Asymmetry, Seal: token.Secret("sim").Mark,
 		Rand: rand.New(rand.NewPCG(m.scenario.Seed, r.starts<<32|uint64(r.index))),
 	}, r.host, busClient{m.bus, r})
 	r.machine = r.process

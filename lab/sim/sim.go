@@ -36,6 +36,8 @@ type Options struct {
 	// Observe, if set, is told what a relay thinks of each of its viewers, four
 	// times a second. It may be called from several goroutines at once.
 	Observe func(at time.Duration, viewer, relay int, state relays.ViewerState)
+	// Census, if set, is told where everybody is, once every second of virtual time.
+	Census func(Census)
 }
 
 // Before time zero the cluster forms and the cameras connect, as they would
@@ -66,6 +68,7 @@ type sim struct {
 	addresses []session.Address // of the relays
 	byAddress map[session.Address]*relay
 	cameras   map[string]int
+	clients   clients
 	bus       *bus
 	agenda    []appointment
 	noMesh    bool // relays refuse direct sessions; only tests set it
@@ -98,6 +101,9 @@ func Run(ctx context.Context, s *scenario.Scenario, sink record.Sink, o Options)
 		m.world.Run(min(second, s.Duration, m.nextAppointment()), m.window)
 		if o.Progress != nil && m.world.Now() == second && second > 0 {
 			o.Progress(second, s.Duration)
+		}
+		if o.Census != nil && m.world.Now() == second && second > 0 {
+			o.Census(m.census())
 		}
 	}
 	return nil

@@ -19,6 +19,8 @@ type Claim struct {
 	Epoch control.Epoch `json:"epoch,omitempty"`
 	// Door is where new viewers should go, if not to the claiming relay.
 	Door session.Address `json:"door,omitempty"`
+	// Doors is among how many relays they should be shared, from that one on, while they come too fast for one.
+	Doors int `json:"doors,omitempty"`
 	// Dry says that the camera has stopped sending. Any other claim beats it.
 	Dry bool `json:"dry,omitempty"`
 	// Stock says that its publisher cannot be called to another relay.

@@ -1,0 +1,90 @@
+package placement
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/steadycast/steadycast/internal/protocol/session"
+)
+
+// Relay is what placement by zone knows of one.
+type Relay struct {
+	Address session.Address
+	Zone    Zone
+	Weight  int  // its seats
+	Open    bool // clients may be sent there
+	// Free is how many more viewers it can carry, and Room how many it can while keeping seats for the worst zone.
+	Free, Room int
+}
+
+// Fleet is some relays, best first.
+type Fleet []Relay
+
+// Rank puts relays in a camera's order: region by region as listed, with any other region last, and within each
+// by the hash, so that each relay comes first for cameras in proportion to its Weight (Schindelhauer and Schomaker, 2005).
+// Among equal relays that is the order of [Order], which is all that a client can work out.
+func Rank(camera string, relays Fleet, regions []string) Fleet {
+	type scored struct {
+		Relay
+		region int
+		wait   float64 // exponential, at the rate of Weight
+	}
+	ranks := make([]scored, len(relays))
+	for i, r := range relays {
+		region := slices.Index(regions, r.Zone.Region())
+		if region < 0 {
+			region = len(regions)
+		}
+		uniform := (float64(score(camera, r.Address)>>12) + 0.5) / (1 << 52)
+		ranks[i] = scored{r, region, -math.Log(uniform) / float64(max(r.Weight, 1))}
+	}
+	slices.SortFunc(ranks, func(a, b scored) int {
+		return cmp.Or(a.region-b.region, cmp.Compare(a.wait, b.wait), cmp.Compare(a.Address, b.Address))
+	})
+	order := make(Fleet, len(ranks))
+	for i, rank := range ranks {
+		order[i] = rank.Relay
+	}
+	return order
+}
+
+// Addresses returns those of the relays, in order.
+func (f Fleet) Addresses() []session.Address {
+	addresses := make([]session.Address, len(f))
+	for i, r := range f {
+		addresses[i] = r.Address
+	}
+	return addresses
+}
+
+// First returns the first relay that passes the first test, or failing that the next test, or else the zero Relay.
+func (f Fleet) First(tests ...func(Relay) bool) Relay {
+	for _, test := range tests {
+		if i := slices.IndexFunc(f, test); i >= 0 {
+			return f[i]
+		}
+	}
+	return Relay{}
+}
+
+// Where returns the relays that pass a test, in order.
+func (f Fleet) Where(test func(Relay) bool) Fleet {
+	return slices.DeleteFunc(slices.Clone(f), func(r Relay) bool { return !test(r) })
+}
+
+// Near returns the open relays of a zone's region.
+func (f Fleet) Near(zone Zone) Fleet {
+	return f.Where(func(r Relay) bool { return r.Open && r.Zone.Near(zone) })
+}
+
+// Has reports whether a relay is among them.
+func (f Fleet) Has(relay session.Address) bool { return f.index(relay) >= 0 }
+
+func (f Fleet) index(relay session.Address) int {
+	return slices.IndexFunc(f, func(r Relay) bool { return r.Address == relay })
+}
+
+func hasRoom(r Relay) bool { return r.Open && r.Room > 0 }
+func hasSeat(r Relay) bool { return r.Open && r.Free > 0 }
+func isOpen(r Relay) bool  { return r.Open }

@@ -1,0 +1,59 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/steadycast/steadycast/internal/protocol/session"
+)
+
+// Standbys returns the relays on which the clients of one should stand by: those in the other zones of its region.
+// If there are none, its own zone comes before another region, or each restart would send cameras abroad.
+func (f Fleet) Standbys(primary Relay) Fleet {
+	others := f.Where(func(r Relay) bool { return r.Open && r.Address != primary.Address })
+	near := others.Near(primary.Zone)
+	if apart := near.Where(func(r Relay) bool { return !r.Zone.FailsWith(primary.Zone) }); len(apart) > 0 {
+		return apart
+	}
+	if len(near) > 0 {
+		return near
+	}
+	return others
+}
+
+// WithRoom returns the first relay that has room for so many viewers, or else the one that has most.
+func (f Fleet) WithRoom(viewers int) Relay {
+	if r := f.First(func(r Relay) bool { return r.Room >= max(viewers, 1) }); r.Address != "" || len(f) == 0 {
+		return r
+	}
+	return slices.MaxFunc(f, func(a, b Relay) int { return a.Room - b.Room })
+}
+
+// Twins reorders the Standbys of a relay that carries a copy of a hot camera, given the camera's order. It begins with
+// a relay that has the same rank in another zone. That one is likely to carry the camera too, and no other copy
+// begins with it, so copies that choose at the same moment do not pile on to one relay.
+func (f Fleet) Twins(primary Relay) Fleet {
+	ranks, counts := map[session.Address]int{}, map[Zone]int{}
+	var zones []Zone
+	for _, r := range f.Near(primary.Zone) {
+		if ranks[r.Address] = counts[r.Zone]; counts[r.Zone] == 0 {
+			zones = append(zones, r.Zone)
+		}
+		counts[r.Zone]++
+	}
+	twins, rank := f.Standbys(primary), ranks[primary.Address]
+	zone, wanted := primary.Zone, rank+1
+	if len(zones) > 1 { // ranks take turns at the other zones, which then share this one's loss
+		zone, wanted = zones[(slices.Index(zones, zone)+1+rank%(len(zones)-1))%len(zones)], rank
+	}
+	at := max(0, slices.IndexFunc(twins, func(r Relay) bool { return r.Zone == zone && ranks[r.Address] == wanted%max(counts[zone], 1) }))
+	return slices.Concat(twins[at:], twins[:at])
+}
+
+// Fallbacks returns what follows the standby in a client's route. First comes a second standby, for a client that the first has
+// no seat for, in a third zone if there is one. Next is the nearest other region, for the day when the whole region fails.
+func (f Fleet) Fallbacks(primary, standby Relay) []session.Address {
+	spares := f.Standbys(primary).Where(func(r Relay) bool { return r.Address != standby.Address })
+	second := spares.First(func(r Relay) bool { return hasRoom(r) && !r.Zone.FailsWith(standby.Zone) }, hasRoom, isOpen)
+	abroad := f.Where(func(r Relay) bool { return !r.Zone.Near(primary.Zone) }).First(hasRoom, hasSeat)
+	return slices.Concat(Fleet{second, abroad}, spares.Where(hasRoom), spares, f).Addresses()
+}

@@ -1,0 +1,87 @@
+package relay
+
+import (
+	"math"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+)
+
+// With zones, a crowd that joins one camera is shared among several relays of its region at once, and so are its standbys.
+
+const (
+	// joinsPerDoor is how many viewers a second one relay is sent. Each brings a standby's handshake to
+	// another relay, and a core manages about 300 handshakes a second beside its video.
+	joinsPerDoor = 60
+	// joinMemory is the time constant of the rate of joins.
+	joinMemory = 250 * time.Millisecond
+	// hotFor outlasts a failover, after which the camera's new relay does not know at first that it is hot.
+	hotFor = 10 * time.Second
+)
+
+// spill is how hot a camera is.
+type spill struct {
+	total     int // viewers in the cluster, at countedAt
+	countedAt units.Instant
+	joinRate  float64 // a second
+	hotUntil  units.Instant
+}
+
+// doors measures how fast viewers join a camera that publishes here, and returns among how many relays to share them, or zero for one.
+func (c *camera) doors(now units.Instant) int {
+	if !c.r.zoned() {
+		return 0
+	}
+	total := c.seated
+	for _, d := range c.downstreams {
+		total += d.need.Viewers
+	}
+	c.joinRate *= math.Exp(-now.Sub(c.countedAt).Seconds() / joinMemory.Seconds())
+	c.joinRate += float64(max(total-c.total, 0)) / joinMemory.Seconds()
+	c.total, c.countedAt = total, now
+	if c.joinRate <= joinsPerDoor {
+		return 0
+	}
+	return int(math.Ceil(c.joinRate / joinsPerDoor))
+}
+
+// doorInRegion returns where the next viewer of a camera that publishes here should go.
+func (c *camera) doorInRegion(now units.Instant) session.Address {
+	self := c.r.describe(now, c.r.config.Address)
+	return c.r.fleet(now, c.order()).Spill(self).Door(hotShare, func(relay session.Address) int {
+		if relay == self.Address {
+			return c.seated
+		}
+		return c.viewersAt(relay)
+	}).Address
+}
+
+// placeInRegion returns the relay for a new viewer, from the door on, or "" if all are full.
+func (r *Relay) placeInRegion(now units.Instant, name string, door session.Address) session.Address {
+	order, origin := r.fleet(now, r.order(name)), r.describe(now, r.origin(now, name))
+	if origin.Address == "" {
+		origin = order[0]
+	}
+	spill := order.Spill(origin)
+	if doors := spill.Doors(door, r.doorsOf(name)); len(doors) > 0 {
+		return doors[r.config.Rand.IntN(len(doors))].Address
+	}
+	return spill.Seat(order).Address
+}
+
+func (r *Relay) doorsOf(name string) int {
+	if r.Publishes(name) {
+		return r.cameras[name].claim.Doors
+	}
+	location, _ := r.cluster.Locate(name)
+	return location.Doors
+}
+
+// isCopy reports whether the camera is pulled from a relay that has all the viewers it should.
+func (c *camera) isCopy(now units.Instant) bool {
+	if location, _ := c.r.cluster.Locate(c.name); location.Door != "" || location.Doors > 0 {
+		c.hotUntil = now.Add(hotFor)
+	}
+	return now < c.hotUntil && c.publisher() == nil
+}

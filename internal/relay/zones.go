@@ -1,0 +1,145 @@
+package relay
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/cluster/placement"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+)
+
+// A relay that has a zone orders its peers by region and size, and has its clients stand by in other zones.
+// Package placement decides; this file gives it the facts.
+
+// regions is how far away the cluster's regions are.
+type regions struct {
+	least   map[string]time.Duration // the shortest round trip to each
+	nearest []string
+}
+
+func (r *Relay) zoned() bool { return r.config.Zone != "" }
+
+// measureRegions keeps the other regions in order of distance.
+func (r *Relay) measureRegions(now units.Instant) units.Instant {
+	least := map[string]time.Duration{}
+	for _, peer := range r.Peers() {
+		if region := r.zoneOf(peer).Region(); r.regions.least[region] > 0 {
+			least[region] = r.regions.least[region]
+		}
+	}
+	for peer, rtt := range r.direct.RoundTrips() {
+		region := r.zoneOf(peer).Region()
+		least[region] = min(cmp.Or(least[region], rtt), rtt)
+	}
+	r.regions = regions{least, slices.SortedFunc(maps.Keys(least), func(a, b string) int {
+		return cmp.Or(cmp.Compare(least[a], least[b]), cmp.Compare(a, b))
+	})}
+	return now.Add(time.Second)
+}
+
+func (r *Relay) zoneOf(relay session.Address) placement.Zone {
+	if relay == r.config.Address {
+		return r.config.Zone
+	}
+	return r.cluster.LastLoad(relay).Zone
+}
+
+// rank puts relays in a camera's order. With zones that begins in the region where the camera is, or else in this one.
+func (r *Relay) rank(name string, relays []session.Address) []session.Address {
+	if !r.zoned() {
+		return placement.Order(name, relays)
+	}
+	fleet := make(placement.Fleet, len(relays))
+	for i, relay := range relays {
+		fleet[i] = placement.Relay{Address: relay, Zone: r.zoneOf(relay), Weight: cmp.Or(r.cluster.LastLoad(relay).Weight, r.config.Capacity)}
+	}
+	// Relays that have no zone are taken to be near, as they are while a cluster is being given zones.
+	return placement.Rank(name, fleet, append([]string{r.regionOf(name), r.config.Zone.Region(), ""}, r.regions.nearest...)).Addresses()
+}
+
+// regionOf returns the region that a camera publishes in, or else this one.
+func (r *Relay) regionOf(name string) string {
+	if location, _ := r.cluster.Locate(name); r.zoned() && !r.Publishes(name) && r.zoneOf(location.Relay) != "" {
+		return r.zoneOf(location.Relay).Region()
+	}
+	return r.config.Zone.Region()
+}
+
+// describe returns what is known of a relay, which may be this one.
+func (r *Relay) describe(now units.Instant, relay session.Address) placement.Relay {
+	if relay == r.config.Address {
+		return placement.Relay{Address: relay, Zone: r.config.Zone, Weight: r.config.Capacity, Open: r.Ready(), Free: r.free(), Room: r.room()}
+	}
+	load := r.cluster.LastLoad(relay)
+	room, open := r.cluster.Room(now, relay)
+	return placement.Relay{
+		Address: relay, Zone: load.Zone, Weight: cmp.Or(load.Weight, load.Capacity), Open: open && !load.CutOff,
+		Free: load.Capacity - load.Viewers - (load.Room - room), Room: room,
+	}
+}
+
+func (r *Relay) fleet(now units.Instant, relays []session.Address) placement.Fleet {
+	fleet := make(placement.Fleet, len(relays))
+	for i, relay := range relays {
+		fleet[i] = r.describe(now, relay)
+	}
+	return fleet
+}
+
+// failureDomain returns what a relay's standbys are counted under: its zone, if both relays have one.
+func (r *Relay) failureDomain(relay session.Address) session.Address {
+	if zone := r.zoneOf(relay); zone != "" && r.zoned() && zone != r.config.Zone {
+		return session.Address(zone)
+	}
+	return relay
+}
+
+// lastResort reports whether a standby that can be promised no seat here would do no better elsewhere.
+// It is then accepted: if less than its whole zone fails it finds a seat, and either way it can tell a dead relay from its own link.
+func (r *Relay) lastResort(now units.Instant, primary session.Address) bool {
+	return r.zoned() && r.fleet(now, r.Peers()).Standbys(r.describe(now, primary)).WithRoom(1).Room <= 0
+}
+
+// acrossZones returns a route that outlasts this relay's zone. near are the relays that have the camera, or would next.
+func (c *camera) acrossZones(now units.Instant, near []session.Address, dry bool) []session.Address {
+	r := c.r
+	fleet, self := r.fleet(now, r.butStrangers(now, c.order())), r.describe(now, r.config.Address)
+	standbys := fleet.Standbys(self)
+	near = firstDistinct(routeLength, self.Address, slices.Clone(r.butStrangers(now, near)))
+	if c.isCopy(now) {
+		if !standbys.Has(c.standby) {
+			c.standby = fleet.Twins(self).WithRoom(max(c.seated, self.Weight/hotShare)).Address
+		}
+	} else if best := r.fleet(now, near).First(func(n placement.Relay) bool {
+		apart := standbys.Has(n.Address) || n.Open && !n.Zone.Near(self.Zone) && !c.local(now)
+		return dry || c.leaving(now) || len(standbys) == 0 || apart && (n.Room > 0 || n.Address == c.standby || c.local(now))
+	}); best.Address != "" {
+		c.standby = best.Address
+	} else if !standbys.Has(c.standby) && len(standbys) > 0 {
+		c.standby = standbys.WithRoom(c.seated).Address
+	}
+	if !dry {
+		near = nil
+	}
+	return r.putFirst(append([]session.Address{c.standby}, near...), fleet.Fallbacks(self, r.describe(now, c.standby)))
+}
+
+// chooseSentinels returns the peers to listen for. With zones they are taken from each zone of the region in turn,
+// or the loss of one zone would leave some relays believing that they were cut off.
+func (r *Relay) chooseSentinels() []session.Address {
+	order := without(r.order(string(r.config.Address)), r.config.Address)
+	if r.zoned() {
+		turns, taken := map[session.Address]int{}, map[placement.Zone]int{}
+		for _, relay := range order {
+			if zone := r.zoneOf(relay); zone.Near(r.config.Zone) && r.cluster.Usable(relay) {
+				turns[relay] = taken[zone] - len(order)
+				taken[zone]++
+			}
+		}
+		slices.SortStableFunc(order, func(a, b session.Address) int { return turns[a] - turns[b] })
+	}
+	return firstDistinct(sentinels, r.config.Address, order)
+}
