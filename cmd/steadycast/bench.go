@@ -13,17 +13,22 @@ import (
 )
 
 type benchCommand struct {
-	Viewers int     `default:"300" help:"How many watch."`
-	Cameras int     `placeholder:"N" help:"How many publish (default: one for six viewers)."`
-	Zipf    float64 `placeholder:"S" help:"Spread viewers over cameras by Zipf's law, such as 1.1, and not evenly."`
-	Rush    int     `placeholder:"N" help:"This many more viewers arrive within one second, at full load."`
+	Viewers   int     `default:"300" help:"How many watch."`
+	Cameras   int     `placeholder:"N" help:"How many publish (default: one for six viewers)."`
+	Zipf      float64 `placeholder:"S" help:"Spread viewers over cameras by Zipf's law, such as 1.1, and not evenly."`
+	Rush      int     `placeholder:"N" help:"This many more viewers arrive within one second, at full load."`
+	Storm     int     `placeholder:"N" help:"This many standbys join at once, at full load, and as many offers of each kind are refused."`
+	Mix       string  `enum:"top,fleet,base" default:"top" help:"The layers that viewers ask for: top, base, or fleet (70% base, 23% middle, 7% top)."`
+	WebSocket bool    `name:"websocket" help:"Viewers use a WebSocket, and not UDP."`
+	Secure    bool    `help:"The relay uses TLS and checks tokens."`
+	Joins     int     `placeholder:"N" help:"Measure no video, but this many joins, idle standbys and refusals, such as 2000."`
 	// Native measures Go clients, of which a core carried 507 for 492 pages, in one run each. It is off because
 	// inspectors use the page. Turn it on to compare with an older build. See journal/what-a-page-costs.md.
 	Native  bool          `help:"Viewers connect as the Go client does, and not as the page. Builds that are older than the page's tunnel need it."`
 	Ramp    time.Duration `placeholder:"TIME" help:"How long viewers take to join (default: a second for each 100)."`
 	Settle  time.Duration `default:"30s" help:"From then until the measurement. Links count as steady after 30s."`
 	Measure time.Duration `default:"20s" help:"How long to measure."`
-	Out     string        `placeholder:"DIR" help:"Where to write bench.json, and the relay's metrics."`
+	Out     string        `placeholder:"DIR" help:"Where to write bench.json and the relay's metrics, or joins.json."`
 
 	Relays   int    `group:"Our own relay" default:"1" help:"Start a cluster of so many, and add up what they use."`
 	Cores    int    `group:"Our own relay" placeholder:"N" help:"Keep the relays to so many, and the clients to the rest."`
@@ -47,13 +52,17 @@ func (c *benchCommand) Run(ctx context.Context) error {
 		Viewers: c.Viewers, Cameras: cmp.Or(c.Cameras, (c.Viewers+5)/6), Zipf: c.Zipf, Rush: c.Rush, Native: c.Native,
 		Ramp: cmp.Or(c.Ramp, time.Duration(c.Viewers)*time.Second/100), Settle: c.Settle, Measure: c.Measure,
 		Command: []string{cmp.Or(c.Binary, self)}, Relays: c.Relays, Cores: c.Cores, Capacity: c.Capacity,
-		Loops:   cmp.Or(c.Loops, min((c.Viewers-1)/max(c.Relays, 1)/500+1, 16)),
+		Loops: cmp.Or(c.Loops, min((c.Viewers-1)/max(c.Relays, 1)/500+1, 16)),
+		Storm: c.Storm, Mix: bench.Mix(c.Mix), WebSocket: c.WebSocket, Secure: c.Secure,
 		Profile: c.Profile, Progress: os.Stderr,
 	}
 	if foreign := (bench.Foreign{WHIP: c.WHIP, WHEP: c.WHEP, PID: c.PID, Token: c.Token}); foreign != (bench.Foreign{Token: c.Token}) {
 		options.Foreign = &foreign
 	}
-	if err := options.Check(); err != nil {
+	if err = options.Check(); c.Joins != 0 {
+		err = options.CheckJoins(c.Joins)
+	}
+	if err != nil {
 		return badInput(err)
 	}
 	if c.Out != "" {
@@ -66,17 +75,27 @@ func (c *benchCommand) Run(ctx context.Context) error {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(400)
 	}
+	if c.Joins > 0 {
+		result, err := bench.RunJoins(ctx, options, c.Joins)
+		if err != nil {
+			return err
+		}
+		result.Summary(os.Stdout)
+		return c.write("joins.json", result)
+	}
 	result, err := bench.Run(ctx, options)
 	if err != nil {
 		return err
 	}
 	result.Summary(os.Stdout)
-	if c.Out != "" {
-		if err := writeJSON(filepath.Join(c.Out, "bench.json"), result); err != nil {
-			return err
-		}
+	return cmp.Or(c.write("bench.json", result), result.Err())
+}
+
+func (c *benchCommand) write(name string, result any) error {
+	if c.Out == "" {
+		return nil
 	}
-	return result.Err()
+	return writeJSON(filepath.Join(c.Out, name), result)
 }
 
 func writeJSON(path string, value any) error {

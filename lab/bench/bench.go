@@ -1,12 +1,13 @@
 // Package bench measures what a relay costs. It loads a relay in another
-// process with real WebRTC clients, all watching the top layer, and reads that
+// process with real WebRTC clients, and reads that
 // process's CPU time and memory from the kernel.
 //
 // A relay that drops its work is cheap, so a run counts only if the checker
-// finds every promise held and the viewers were on the top layer throughout.
+// finds every promise held and the viewers had the layers that they asked for throughout.
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,8 +18,10 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/transport"
+	"github.com/steadycast/steadycast/internal/transport/whip"
 	"github.com/steadycast/steadycast/lab/check"
 	"github.com/steadycast/steadycast/lab/record"
 	"github.com/steadycast/steadycast/lab/scenario"
@@ -31,6 +34,11 @@ type Options struct {
 	// Rush is how many more viewers arrive within one second, halfway through
 	// the settling. They are measured with the rest.
 	Rush int
+	// Storm is how many standbys then join as fast as they can, followed by as many offers of each kind that is refused.
+	Storm int
+	Mix   Mix
+	// WebSocket has viewers use that carrier. Secure has the relay use TLS and check tokens.
+	WebSocket, Secure bool
 	// Native has viewers connect as the Go client does, with plain RTP and RTCP. Otherwise
 	// they connect as the page does, which costs a relay a data channel each.
 	Native bool
@@ -66,10 +74,14 @@ const camerasFirst = 2 * time.Second
 // Check returns what is wrong with the options.
 func (o Options) Check() error {
 	switch f := o.Foreign; {
-	case o.Viewers < 1 || o.Cameras < 1 || o.Relays < 1 || o.Rush < 0 || o.Loops < 0 || o.Zipf < 0:
+	case o.Viewers < 1 || o.Cameras < 1 || o.Relays < 1 || o.Rush < 0 || o.Storm < 0 || o.Loops < 0 || o.Zipf < 0:
 		return errors.New("a bench needs a viewer, a camera and a relay at least, and no number below zero")
 	case o.Ramp < 0 || o.Settle < 0 || o.Measure < time.Second:
 		return errors.New("a bench must measure for a second at least")
+	case o.Secure && o.Relays > 1:
+		return errors.New("--secure is for one relay")
+	case f != nil && (o.Secure || o.WebSocket || o.Storm > 0 || cmp.Or(o.Mix, Top) != Top):
+		return errors.New("--secure, --websocket, --storm and --mix are for our own relay")
 	case f != nil && (f.PID == 0 || !strings.Contains(f.WHIP, cameraMark) || !strings.Contains(f.WHEP, cameraMark)):
 		return errors.New("another server needs its --pid, and --whip and --whep URLs with {camera} in them, such as http://127.0.0.1:8889/{camera}/whep")
 	}
@@ -81,15 +93,28 @@ func (o Options) scenario() (*scenario.Scenario, error) {
 	var text strings.Builder
 	settling := camerasFirst + o.Ramp
 	fmt.Fprintf(&text, "name: bench\nduration: %v\nrelays: %d\nrelay_capacity: %d\n", settling+o.Settle+o.Measure, o.Relays, o.Viewers+o.Rush)
-	fmt.Fprintf(&text, "cameras: [{name: camera, count: %d, path: []}]\nviewers:\n", o.Cameras)
+	fmt.Fprintf(&text, narrowLinks+"cameras: [{name: camera, count: %d, path: []}]\nviewers:\n", o.Cameras)
 	group := func(name string, count int, at, over time.Duration) {
-		fmt.Fprintf(&text, "  - {name: %s, count: %d, path: [], watch: {cameras: camera, zipf: %g}, join: {at: %v, over: %v}}\n", name, count, o.Zipf, at, over)
+		for layer, count := range o.Mix.split(count) {
+			if path := pathFor[layer]; count > 0 {
+				fmt.Fprintf(&text, "  - {name: %s, count: %d, path: [%s], watch: {cameras: camera, zipf: %g}, join: {at: %v, over: %v}}\n",
+					strings.TrimSuffix(name+"-"+path, "-"), count, path, o.Zipf, at, over)
+			}
+		}
 	}
 	group("viewer", o.Viewers, camerasFirst, o.Ramp)
-	if o.Rush > 0 {
-		group("rush", o.Rush, settling+o.Settle/2, time.Second)
-	}
+	group("rush", o.Rush, settling+o.Settle/2, time.Second)
 	return scenario.Parse("bench", []byte(text.String()), scenario.Options{})
+}
+
+// layers returns the layer that each of the scenario's viewers asks for.
+func (o Options) layers() (layers []media.Layer) {
+	for _, group := range []int{o.Viewers, o.Rush} {
+		for layer, count := range o.Mix.split(group) {
+			layers = append(layers, slices.Repeat([]media.Layer{media.Layer(layer)}, count)...)
+		}
+	}
+	return layers
 }
 
 // bench is one run.
@@ -99,7 +124,7 @@ type bench struct {
 	sink     record.Sink
 	fail     context.CancelCauseFunc
 	relays   []session.Address
-	signal   transport.Signal
+	server   *server
 
 	start           units.Instant // the scenario's time zero
 	from, until     units.Instant // the measurement
@@ -122,16 +147,15 @@ func Run(ctx context.Context, o Options) (*Result, error) {
 	defer fail(nil)
 	checker := check.New(s)
 	b := &bench{Options: o, scenario: s, sink: checker, fail: fail}
-	server, err := b.findServer(ctx)
+	if err := b.findServer(ctx); err != nil {
+		return nil, err
+	}
+	defer b.server.stop()
+	samples, err := b.load(ctx)
 	if err != nil {
 		return nil, err
 	}
-	defer server.stop()
-	samples, err := b.load(ctx, server)
-	if err != nil {
-		return nil, err
-	}
-	server.stop()
+	b.server.stop()
 	again, err := measureFloor()
 	if err != nil {
 		return nil, fmt.Errorf("measuring the floor: %w", err)
@@ -147,51 +171,77 @@ func Run(ctx context.Context, o Options) (*Result, error) {
 type samples struct{ idle, first, last usage }
 
 // load runs every client from start to end, and samples the server meanwhile.
-func (b *bench) load(ctx context.Context, server *server) (s samples, err error) {
-	if s.idle, err = server.usage(); err != nil {
+func (b *bench) load(ctx context.Context) (s samples, err error) {
+	if s.idle, err = b.server.usage(); err != nil {
 		return s, err
 	}
-	b.start = transport.Now().Add(100 * time.Millisecond)
-	b.until = b.start.Add(b.scenario.Duration)
-	b.from = b.until.Add(-b.Measure)
-
 	var clients sync.WaitGroup
 	defer clients.Wait()
 	playing, end := context.WithCancel(ctx)
 	defer end()
-	crowds := b.cast()
-	transport.Reserve(len(crowds))
-	for _, c := range crowds {
-		clients.Go(func() { b.play(playing, c) })
-	}
+	b.begin(playing, &clients)
 
 	b.say("%d viewers of %d cameras join, and settle until %v", len(b.viewers), b.Cameras, b.from.Sub(b.start))
+	if b.Storm > 0 && sleepUntil(ctx, b.from.Add(-b.Settle/2)) {
+		for _, kind := range append([]offer{standby}, b.refusable()...) {
+			if _, err := b.storm(playing, &clients, kind, b.Storm); err != nil {
+				return s, err
+			}
+		}
+		if transport.Now() > b.from {
+			return s, errors.New("the storm lasted into the measurement: give a longer --settle")
+		}
+	}
 	if !sleepUntil(ctx, b.from) {
 		return s, context.Cause(ctx)
 	}
 	b.say("measuring for %v", b.Measure)
 	if b.Profile != "" && b.Foreign == nil {
 		clients.Go(func() {
-			b.save(ctx, server, fmt.Sprintf("/debug/pprof/profile?seconds=%d", b.Measure/time.Second), b.Profile)
+			b.save(ctx, fmt.Sprintf("/debug/pprof/profile?seconds=%d", b.Measure/time.Second), b.Profile)
 		})
 	}
-	if s.first, err = server.usage(); err != nil {
+	if s.first, err = b.server.usage(); err != nil {
 		return s, err
 	}
 	if !sleepUntil(ctx, b.until) {
 		return s, context.Cause(ctx)
 	}
-	if s.last, err = server.usage(); b.Metrics != "" && b.Foreign == nil {
-		b.save(ctx, server, "/metrics", b.Metrics)
+	if s.last, err = b.server.usage(); b.Metrics != "" && b.Foreign == nil {
+		b.save(ctx, "/metrics", b.Metrics)
 	}
 	return s, err
 }
 
+// begin starts the scenario's clients, which run until ctx ends.
+func (b *bench) begin(ctx context.Context, clients *sync.WaitGroup) {
+	b.start = transport.Now().Add(100 * time.Millisecond)
+	b.until = b.start.Add(b.scenario.Duration)
+	b.from = b.until.Add(-b.Measure)
+	publishing, watching := b.cast()
+	transport.Reserve(len(publishing) + len(watching) + stormLoops)
+	dialer := b.server.dialer(b.Foreign, false)
+	for _, c := range publishing {
+		clients.Go(func() { b.play(ctx, c, transport.Config{Signal: dialer.Signal, Crowded: true}) })
+	}
+	for _, c := range watching {
+		clients.Go(func() { b.play(ctx, c, b.viewersWay(dialer)) })
+	}
+}
+
+// viewersWay returns how viewers connect.
+func (b *bench) viewersWay(dialer *whip.Dialer) transport.Config {
+	if b.WebSocket {
+		return transport.Config{Upgrade: dialer.Upgrade, Crowded: true}
+	}
+	return transport.Config{Signal: dialer.Signal, Crowded: true, AsPage: !b.Native && b.Foreign == nil}
+}
+
 // cast makes the clients, in crowds small enough for one core each.
-func (b *bench) cast() []*crowd {
+func (b *bench) cast() (publishing, watching []*crowd) {
 	const camerasEach, viewersEach = 100, 160
-	publishing := make([]*crowd, (len(b.scenario.Cameras)-1)/camerasEach+1)
-	watching := make([]*crowd, (len(b.scenario.Viewers)-1)/viewersEach+1)
+	publishing = make([]*crowd, (len(b.scenario.Cameras)-1)/camerasEach+1)
+	watching = make([]*crowd, (len(b.scenario.Viewers)-1)/viewersEach+1)
 	join := func(crowds []*crowd, i int, at time.Duration, begin func(*member) session.Machine) {
 		if i < len(crowds) {
 			crowds[i] = &crowd{owners: map[session.ID]*member{}}
@@ -203,17 +253,17 @@ func (b *bench) cast() []*crowd {
 		b.cameras = append(b.cameras, c)
 		join(publishing, i, time.Duration(i)*camerasFirst/2/time.Duration(b.Cameras), c.begin)
 	}
-	for i := range b.scenario.Viewers {
+	for i, layer := range b.layers() {
 		first := b.scenario.Viewers[i].Watches[0]
-		v := &viewer{bench: b, index: i, camera: b.cameras[first.Camera]}
+		v := &viewer{bench: b, index: i, layer: layer, camera: b.cameras[first.Camera]}
 		b.viewers = append(b.viewers, v)
 		join(watching, i, first.At, v.begin)
 	}
-	return append(publishing, watching...)
+	return publishing, watching
 }
 
-func (b *bench) play(ctx context.Context, c *crowd) {
-	endpoint, err := transport.Listen(transport.Config{Signal: b.signal, Crowded: true, AsPage: !b.Native && b.Foreign == nil})
+func (b *bench) play(ctx context.Context, c *crowd, way transport.Config) {
+	endpoint, err := transport.Listen(way)
 	if err == nil {
 		c.shell = endpoint
 		err = endpoint.Run(ctx, c)

@@ -21,14 +21,19 @@ func small() Options {
 	return Options{Viewers: 3, Cameras: 1, Relays: 1, Settle: time.Second, Measure: 2 * time.Second}
 }
 
-func TestOurRelayIsMeasuredAndJudged(t *testing.T) {
-	t.Parallel()
+func built(t *testing.T) []string {
+	t.Helper()
 	binary := filepath.Join(t.TempDir(), "steadycast")
 	if out, err := exec.Command("go", "build", "-o", binary, "../../cmd/steadycast").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
+	return []string{binary}
+}
+
+func TestOurRelayIsMeasuredAndJudged(t *testing.T) {
+	t.Parallel()
 	o := small()
-	o.Command, o.Capacity = []string{binary}, 2
+	o.Command, o.Capacity = built(t), 2
 	r, err := Run(context.Background(), o)
 	if err != nil {
 		t.Fatal(err)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 
 	"github.com/steadycast/steadycast/internal/base/units"
@@ -36,18 +37,19 @@ type camera struct {
 	spec    *scenario.Camera
 	encoder *synthetic.Camera
 	terms   map[session.ID]*session.Terms
-	newest  media.Timestamp // of the top layer, as sent
+	newest  [media.MaxLayers]media.Timestamp // as sent
 
 	mu     sync.Mutex
-	starts [32]start // of the top layer's last frames
+	starts [32 * media.MaxLayers]start // of the last frames
 	begun  int
 }
 
 // start is when a frame's first packet left. It is known by its last bytes,
 // since some servers rewrite every header.
 type start struct {
-	mark uint64
-	at   units.Instant
+	mark  uint64
+	at    units.Instant
+	layer media.Layer
 }
 
 func markOf(payload []byte) uint64 {
@@ -108,21 +110,23 @@ func (c *camera) Send(id session.ID, head, body []byte) {
 			Stamp: uint32(p.Timestamp), Size: session.Overhead + units.Bytes(len(head)+len(body)),
 		})
 	}
-	if streams := terms.Streams; p.SSRC == streams[len(streams)-1].SSRC && p.Timestamp != c.newest {
-		c.newest = p.Timestamp
+	stream := slices.IndexFunc(terms.Streams, func(s session.Stream) bool { return s.SSRC == p.SSRC })
+	layer := media.Layer(media.MaxLayers - len(terms.Streams) + stream) // a lone stream is the top layer
+	if stream >= 0 && p.Timestamp != c.newest[layer] {
+		c.newest[layer] = p.Timestamp
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.starts[c.begun%len(c.starts)] = start{markOf(body), now}
+		c.starts[c.begun%len(c.starts)] = start{markOf(body), now, layer}
 		c.begun++
 	}
 }
 
-// sentAt returns when the camera sent payload, if that began a top-layer frame.
-func (c *camera) sentAt(payload []byte) (units.Instant, bool) {
+// sentAt returns when the camera sent payload, if that began a frame of that layer.
+func (c *camera) sentAt(layer media.Layer, payload []byte) (units.Instant, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for back := 1; back <= min(c.begun, len(c.starts)); back++ {
-		if s := c.starts[(c.begun-back)%len(c.starts)]; s.mark == markOf(payload) {
+		if s := c.starts[(c.begun-back)%len(c.starts)]; s.mark == markOf(payload) && s.layer == layer {
 			return s.at, true
 		}
 	}

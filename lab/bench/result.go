@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -22,6 +23,11 @@ type usage struct {
 	resident     units.Bytes
 }
 
+// cpuSince is never zero, since figures are divided by it.
+func (u usage) cpuSince(before usage) time.Duration {
+	return max(u.user-before.user+u.kernel-before.kernel, time.Millisecond)
+}
+
 // Result is a run's figures, as bench.json has them.
 type Result struct {
 	// Faults is why the figures do not count. It is empty if they do.
@@ -33,7 +39,8 @@ type Result struct {
 	Cameras    int     `json:"cameras"`
 	Viewers    int     `json:"viewers"` // that were let in
 	TurnedAway int     `json:"turned_away"`
-	OnTop      float64 `json:"top_layer_share"`
+	OnTop      float64 `json:"top_layer_share"` // of the highest that each asked for
+	Mix        Mix     `json:"mix"`
 
 	PacketsPerSecond float64 `json:"packets_per_second"` // of video, to viewers
 	Cores            float64 `json:"cores"`
@@ -53,7 +60,7 @@ type Result struct {
 }
 
 func (b *bench) result(s samples, floor time.Duration) *Result {
-	r := &Result{Relays: b.Relays, Cameras: b.Cameras, Floor: float64(floor) / float64(time.Microsecond), Faults: []string{}}
+	r := &Result{Relays: b.Relays, Cameras: b.Cameras, Mix: cmp.Or(b.Mix, Top), Floor: float64(floor) / float64(time.Microsecond), Faults: []string{}}
 	packets, topFrames := 0, 0
 	for _, v := range b.viewers {
 		if v.player == nil {
@@ -68,7 +75,7 @@ func (b *bench) result(s samples, floor time.Duration) *Result {
 		return r
 	}
 	kernel := s.last.kernel - s.first.kernel
-	cpu := max(s.last.user-s.first.user+kernel, time.Millisecond)
+	cpu := s.last.cpuSince(s.first)
 	viewers := float64(r.Viewers)
 	r.OnTop = float64(topFrames) / (viewers * b.scenario.Cameras[0].FPS * b.Measure.Seconds())
 	r.PacketsPerSecond = float64(packets) / b.Measure.Seconds()
@@ -79,7 +86,7 @@ func (b *bench) result(s samples, floor time.Duration) *Result {
 	r.DelayP50, r.DelayP99 = b.unpaced.millis(0.5), b.unpaced.millis(0.99)
 	r.PacedP99 = b.delays.millis(0.99)
 	if r.OnTop < leastOnTop {
-		r.Faults = append(r.Faults, fmt.Sprintf("viewers got only %.1f%% of the top layer's frames", 100*r.OnTop))
+		r.Faults = append(r.Faults, fmt.Sprintf("viewers got only %.1f%% of %s", 100*r.OnTop, r.Mix.frames()))
 	}
 	return r
 }
@@ -109,7 +116,7 @@ func (r *Result) Summary(out io.Writer) {
 	if r.TurnedAway > 0 {
 		fmt.Fprintf(out, ", and %d turned away", r.TurnedAway)
 	}
-	fmt.Fprintf(out, ": %.0f packets a second, %.1f%% of the top layer's frames\n\n", r.PacketsPerSecond, 100*r.OnTop)
+	fmt.Fprintf(out, ": %.0f packets a second, %.1f%% of %s\n\n", r.PacketsPerSecond, 100*r.OnTop, r.Mix.frames())
 	fmt.Fprintf(out, "  viewers per core   %.0f (%.2f cores, %.0f%% in the kernel)\n", r.ViewersPerCore, r.Cores, 100*r.KernelShare)
 	fmt.Fprintf(out, "  CPU per packet     %.2f us, %.2f times the floor of %.2f us\n", r.PerPacket, r.TimesFloor, r.Floor)
 	fmt.Fprintf(out, "  memory per viewer  %.0f KiB\n", r.PerViewer)

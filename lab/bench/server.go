@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/transport"
 	"github.com/steadycast/steadycast/internal/transport/whip"
 	"github.com/steadycast/steadycast/lab/cluster"
@@ -21,27 +22,45 @@ const cameraMark = "{camera}"
 type server struct {
 	pids        []int
 	started     cluster.Cluster
-	unpin       func() // nil unless they have cores of their own
-	connections *http.Transport
+	unpin       func()       // nil unless they have cores of their own
+	credentials *credentials // nil unless it is secure
+	dir         string       // that holds their files
 }
 
 // findServer starts our relays or finds the other server, and tells b how to reach them.
-func (b *bench) findServer(ctx context.Context) (*server, error) {
-	s := &server{connections: &http.Transport{MaxIdleConnsPerHost: 16}}
+func (b *bench) findServer(ctx context.Context) (err error) {
+	s := &server{}
+	b.server = s
+	defer func() {
+		if err != nil {
+			s.stop()
+		}
+	}()
 	if f := b.Foreign; f != nil {
 		u, err := url.Parse(f.WHEP)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		s.pids, b.relays = []int{f.PID}, []session.Address{session.Address(u.Scheme + "://" + u.Host)}
-		b.signal = whip.NewDialer(readdresser{f, s.connections}, func(session.Request) string { return f.Token }).Signal
-		return s, nil
+		return nil
 	}
-	b.signal = whip.NewDialer(s.connections, func(session.Request) string { return "" }).Signal
+	access := []string{"--open"}
+	if b.Secure {
+		if s.dir, err = os.MkdirTemp("", "steadycast-bench"); err != nil {
+			return err
+		}
+		if s.credentials, err = newCredentials(s.dir); err != nil {
+			return err
+		}
+		access = s.credentials.flags
+	}
 	capacity := cmp.Or(b.Capacity, max(2*len(b.scenario.Viewers)/b.Relays, 1)) // room for a dead neighbour's
 	ours := cluster.Options{
 		Command: b.Command, Relays: b.Relays, Log: b.Progress,
-		Flags: []string{"--open", "--log-level=error", "--capacity=" + strconv.Itoa(capacity)},
+		Flags: append(access, "--log-level=error", "--capacity="+strconv.Itoa(capacity)),
+	}
+	if b.Secure {
+		ours.TLS = s.credentials.client
 	}
 	if b.Loops > 1 { // a build from before there were loops has no such flag
 		ours.Flags = append(ours.Flags, "--loops="+strconv.Itoa(b.Loops))
@@ -50,7 +69,6 @@ func (b *bench) findServer(ctx context.Context) (*server, error) {
 		s.started, err = cluster.Start(ctx, ours)
 		return err
 	}
-	var err error
 	if b.Cores > 0 {
 		s.unpin, err = apart(b.Cores, start)
 	} else {
@@ -59,12 +77,28 @@ func (b *bench) findServer(ctx context.Context) (*server, error) {
 	for _, relay := range s.started {
 		s.pids, b.relays = append(s.pids, relay.Pid), append(b.relays, relay.URL)
 	}
-	return s, err
+	return err
+}
+
+// dialer returns one that makes each offer on a new connection, as separate clients do.
+func (s *server) dialer(f *Foreign, forged bool) *whip.Dialer {
+	connections := &http.Transport{DisableKeepAlives: true}
+	switch {
+	case f != nil:
+		return whip.NewDialer(readdresser{f, connections}, func(session.Request) string { return f.Token })
+	case s.credentials == nil:
+		return whip.NewDialer(connections, func(session.Request) string { return "" })
+	}
+	issuer := s.credentials
+	if connections.TLSClientConfig = issuer.client; forged {
+		issuer = &credentials{signer: token.NewSigner()}
+	}
+	return whip.NewDialer(connections, issuer.token)
 }
 
 func (s *server) stop() {
-	s.connections.CloseIdleConnections()
 	s.started.Stop()
+	_ = os.RemoveAll(s.dir)
 	if s.unpin != nil {
 		s.unpin()
 	}
@@ -83,8 +117,8 @@ func (s *server) usage() (usage, error) {
 }
 
 // save copies a page of the first relay's admin port to a file. The figures stand without it.
-func (b *bench) save(ctx context.Context, s *server, page, file string) {
-	content, err := cluster.Page(ctx, s.started[0].Admin, page)
+func (b *bench) save(ctx context.Context, page, file string) {
+	content, err := cluster.Page(ctx, b.server.started[0].Admin, page)
 	if err == nil {
 		err = os.WriteFile(file, content, 0o666)
 	}

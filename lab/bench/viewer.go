@@ -30,6 +30,7 @@ const (
 type viewer struct {
 	*bench
 	index  int
+	layer  media.Layer // that it asks for
 	camera *camera
 	shell  *member
 	player session.Machine // nil once it has been turned away
@@ -38,7 +39,7 @@ type viewer struct {
 	seated          bool
 	newest          media.Timestamp
 	arrived, padded units.Instant // the last packet, and the last padding
-	onTop           bool          // the frame now arriving is of the top layer
+	onTop           bool          // the frame now arriving is of its layer
 	standby         session.ID
 	nextPing        units.Instant
 
@@ -53,10 +54,12 @@ func (v *viewer) begin(shell *member) session.Machine {
 		v.player = newPlainViewer(shell, v.relays[0], v.camera.spec.Name)
 		return v
 	}
-	v.player = steered.New(steered.Config{
+	player := steered.New(steered.Config{
 		Camera: v.camera.spec.Name, Relays: v.relays, Deliver: v.deliver,
 		Rand: rand.New(rand.NewPCG(uint64(v.index), 0)),
 	}, shell)
+	player.Limit(v.layer)
+	v.player = player
 	return v
 }
 
@@ -138,7 +141,7 @@ func (v *viewer) observe(arrived units.Instant, id session.ID, p *wire.Packet, s
 	if p.Timestamp != v.newest {
 		var sent units.Instant
 		v.newest = p.Timestamp
-		if sent, v.onTop = v.camera.sentAt(p.Payload); v.onTop && measuring {
+		if sent, v.onTop = v.camera.sentAt(v.layer, p.Payload); v.onTop && measuring {
 			v.delays.add(arrived.Sub(sent))
 			// A frame's first packet is paced only in a probe, or behind earlier ones.
 			if previous < sent && arrived.Sub(v.padded) > probeGap {

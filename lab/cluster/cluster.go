@@ -4,6 +4,7 @@ package cluster
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -25,6 +26,8 @@ type Options struct {
 	// Flags and Env are for each relay, beside those that say where it listens.
 	Flags, Env []string
 	Log        io.Writer // nil discards
+	// TLS, if set, trusts the certificate that Flags name.
+	TLS *tls.Config
 }
 
 // Relay is one process, and where it listens.
@@ -50,7 +53,7 @@ func Start(ctx context.Context, o Options) (c Cluster, err error) {
 		}
 	}
 	for i := 0; err == nil && i < len(c); i++ {
-		err = c[i].awaitReady(ctx)
+		err = c[i].awaitReady(ctx, &http.Transport{TLSClientConfig: o.TLS})
 	}
 	if err != nil {
 		c.Stop()
@@ -83,9 +86,9 @@ func (c Cluster) Stop() {
 	}
 }
 
-func (r Relay) awaitReady(ctx context.Context) error {
+func (r Relay) awaitReady(ctx context.Context, via http.RoundTripper) error {
 	for {
-		_, status, err := get(ctx, string(r.URL)+"/readyz")
+		_, status, err := get(ctx, via, string(r.URL)+"/readyz")
 		if err != nil || status == http.StatusOK {
 			return err
 		}
@@ -95,20 +98,20 @@ func (r Relay) awaitReady(ctx context.Context) error {
 
 // Page returns a page of an admin port, such as /metrics.
 func Page(ctx context.Context, admin, path string) ([]byte, error) {
-	body, status, err := get(ctx, "http://"+admin+path)
+	body, status, err := get(ctx, http.DefaultTransport, "http://"+admin+path)
 	if err == nil && status != http.StatusOK {
 		err = fmt.Errorf("%s answered %s with status %d", admin, path, status)
 	}
 	return body, err
 }
 
-func get(ctx context.Context, url string) (body []byte, status int, err error) {
+func get(ctx context.Context, via http.RoundTripper, url string) (body []byte, status int, err error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil, 0, err
 	}
 	request.Close = true // an idle connection would count toward what is measured
-	response, err := http.DefaultTransport.RoundTrip(request)
+	response, err := via.RoundTrip(request)
 	if err != nil {
 		return nil, 0, err
 	}
