@@ -30,6 +30,22 @@ func (b browser) Send(connection session.ID, head, body []byte) {
 	send(uint32(b), uint32(connection), lend(outbox))
 }
 
+//go:wasmimport browser spread
+func spread(id, connection uint32, datagram string)
+
+func (b browser) Spread(connection session.ID, datagram []byte) {
+	spread(uint32(b), uint32(connection), lend(datagram))
+}
+
+//go:wasmimport browser keepSubflows
+func keepSubflows(id, connection, count uint32)
+
+func (b browser) KeepSubflows(connection session.ID, count int) {
+	keepSubflows(uint32(b), uint32(connection), uint32(count))
+}
+
+var _ session.SubflowDialer = browser(0)
+
 //go:wasmimport browser close
 func hangUp(id, connection uint32)
 

@@ -1,0 +1,77 @@
+// @ts-check
+// The further WebSockets of one session, over which a relay spreads the video where the path loses packets.
+
+// Firefox allows 200 WebSockets in all, and a failover must still find one.
+const MOST_IN_ALL = 64;
+
+let inAll = 0;
+
+/** The subflows of one session. The Go viewer says how many to keep. */
+export class Subflows {
+  /** @type {WebSocket[]} those that the relay has taken, in the order of their turns */
+  #open = [];
+  /** @type {WebSocket | undefined} */
+  #dialling;
+  #wanted = 0;
+  #dial;
+  #receive;
+
+  /**
+   * @param {() => WebSocket} dial opens a WebSocket at the session's URL
+   * @param {(datagram: ArrayBuffer) => void} receive
+   */
+  constructor(dial, receive) {
+    this.#dial = dial;
+    this.#receive = receive;
+  }
+
+  /**
+   * Opens or closes some until there are so many. A browser opens one at a time to each relay anyway, and a failure
+   * ends the dialling until the next call.
+   * @param {number} count
+   */
+  keep(count) {
+    this.#wanted = count;
+    for (const socket of this.#open.slice(count)) this.#drop(socket);
+    if (this.#open.length >= count) {
+      if (this.#dialling) this.#drop(this.#dialling);
+    } else if (!this.#dialling && inAll < MOST_IN_ALL) {
+      this.#dialNext();
+    }
+  }
+
+  /** @returns {WebSocket | undefined} the one whose turn it is */
+  next() {
+    const socket = this.#open.shift();
+    if (socket) this.#open.push(socket);
+    return socket;
+  }
+
+  #dialNext() {
+    const socket = this.#dial();
+    this.#dialling = socket;
+    inAll++;
+    socket.binaryType = 'arraybuffer';
+    socket.onclose = () => this.#drop(socket);
+    socket.onmessage = ({ data }) => {
+      if (typeof data !== 'string') {
+        this.#receive(data);
+      } else if (socket === this.#dialling && JSON.parse(data).status === 201) {
+        this.#dialling = undefined;
+        this.#open.push(socket);
+        this.keep(this.#wanted);
+      } else {
+        this.#drop(socket);
+      }
+    };
+  }
+
+  /** @param {WebSocket} socket */
+  #drop(socket) {
+    if (socket === this.#dialling) this.#dialling = undefined;
+    this.#open = this.#open.filter((other) => other !== socket);
+    inAll--;
+    socket.onclose = socket.onmessage = null;
+    socket.close();
+  }
+}
