@@ -28,6 +28,10 @@ type WatchConfig struct {
 	ReportsPerSecond int
 	Carrier          Carrier
 	Network          Network
+	// Scatter sends the first offer to any of Relays, as one name for them all would, so that a crowd's offers do not all reach
+	// one relay. It is off because it mostly costs a redirect, of three round trips. Turn it on where hundreds of Viewers
+	// a second open one camera, with the same Relays. See journal/zones.md.
+	Scatter bool
 }
 
 // Viewer watches one camera at a time. Its methods are safe for concurrent use.
@@ -51,7 +55,7 @@ func Watch(c WatchConfig) (*Viewer, error) {
 		c.OnFrame(f)
 	}}
 	machine := newWatchful(viewer.Config{
-		Camera: c.Camera, Relays: conn.relays, ReportsPerSecond: c.ReportsPerSecond, Rand: newRand(),
+		Camera: c.Camera, Relays: conn.relays, Scatter: c.Scatter, ReportsPerSecond: c.ReportsPerSecond, Rand: newRand(),
 	}, conn.endpoint, last)
 	conn.start(machine, func() *session.Refusal { return machine.Stats().Refusal })
 	return &Viewer{conn, machine.Viewer, last}, nil

@@ -60,6 +60,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "If one relay fails, the rest cannot seat its viewers. Add a relay."}
 
+      - alert: NoRoomForAZone
+        expr: max by (zone) (steadycast_zone_loss_unseated_viewers) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "If zone {{ $labels.zone }} fails, {{ $value }} of its viewers find no seat. Add relays to the other zones."}
+
       - alert: OffersRefused
         expr: sum(rate(steadycast_offers_total{answer="refused"}[5m])) > 0.1 * sum(rate(steadycast_offers_total[5m]))
         for: 5m

@@ -48,6 +48,9 @@ capacity: 600
 # One for each 600 of that, with two cores each, and the same on all relays. Each
 # loop takes the next port after udp's, and after advertise's.
 loops: 1
+# Where this relay is, as REGION/ZONE. Cameras then stay in their region, standbys go
+# to another zone, and relays take cameras in proportion to their capacity.
+#zone: eu/a
 
 # A few relays need no NATS servers but those embedded in them, joined like this...
 #bus-listen: ":6222"

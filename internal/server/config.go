@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/bwe/site"
+	"github.com/steadycast/steadycast/internal/cluster/placement"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/send/feed"
@@ -52,6 +53,10 @@ type Config struct {
 	Secret   token.Secret `group:"Cluster" env:"SECRET" placeholder:"TEXT" help:"What the cluster's relays know each other by, from: steadycast token secret."`
 	Peers    []string     `group:"Cluster" env:"PEERS" placeholder:"URL" help:"Other relays, which are then found without NATS."`
 	Capacity int          `group:"Cluster" env:"CAPACITY" default:"600" help:"The most viewers to carry, a dead neighbour's included."`
+	// Zone keeps cameras in their region and standbys in another zone. In simulation it took local viewers of three regions from
+	// 55% of their time on the top layer to over 99.9%. It is off because only the operator knows where a relay is.
+	// Give it to every relay of a cluster that spans zones or regions, or whose relays differ in size. See journal/zones.md.
+	Zone string `group:"Cluster" env:"ZONE" placeholder:"REGION/ZONE" help:"Where this relay is, such as eu/a. Cameras then stay in their region, and standbys go to another zone."`
 	// More loops first doubled what eight cores carry, to 2,000 viewers, and later took them to between 2,600 and
 	// 2,980. One is the default because each takes a port and two cores, and all relays must agree. Raise it with a
 	// Capacity over 600. See journal/several-loops.md.
@@ -147,6 +152,9 @@ func (c Config) validate() error {
 		return mistake("the relays of a cluster need a --secret in common; make one with: steadycast token secret")
 	case c.clustered() && c.nameless():
 		return mistake("a relay in a cluster needs a name that others can reach it by; give --url, such as https://relay-1.example.com")
+	}
+	if _, err := placement.ParseZone(c.Zone); err != nil {
+		return mistake("--zone: %w", err)
 	}
 	if err := site.List(c.Sites).Check(); err != nil {
 		return mistake("--sites: %w", err)

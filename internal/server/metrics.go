@@ -14,6 +14,7 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/relay"
 	"github.com/steadycast/steadycast/internal/server/bus"
+	"github.com/steadycast/steadycast/internal/server/overview"
 	"github.com/steadycast/steadycast/internal/transport"
 )
 
@@ -99,6 +100,7 @@ func (m metrics) relay(latest *sample) {
 	m.gauge("standbys", "Viewers connected in case their own relay fails.", float64(state.Standbys))
 	m.gauge("cameras", "Cameras that publish to this relay.", float64(state.Cameras))
 	m.videos(state.Sources)
+	m.zone(state)
 	m.gauge("clock_skew_seconds", "How far the wall clock is known to be ahead of the first relay's. The beat makes up for it.", state.Skew.Seconds())
 	m.gauge("lag_seconds", "How far behind the relay's slowest loop has lately been.", state.Lag.Seconds())
 	m.gauge("sample_timestamp_seconds", "When the loops last answered. The other figures are as of then.", float64(latest.at.UnixMilli())/1000)
@@ -109,6 +111,16 @@ func (m metrics) relay(latest *sample) {
 		viewers[strconv.Itoa(layer)] = float64(n)
 	}
 	m.family(prometheus.GaugeValue, "viewers", "Viewers, by the layer that they are sent.", "layer", viewers)
+}
+
+// zone gives the figures of the relay's own zone, if it has one.
+func (m metrics) zone(state relay.Snapshot) {
+	for _, z := range overview.Zones(append([]relay.Load{state.Load}, state.Peers...)) {
+		if name := string(z.Name); z.Name == state.Zone {
+			m.family(prometheus.GaugeValue, "zone_info", "1, with the relay's --zone.", "zone", map[string]float64{name: 1})
+			m.family(prometheus.GaugeValue, "zone_loss_unseated_viewers", "Viewers who would find no seat if the relay's zone failed.", "zone", map[string]float64{name: float64(z.Unseated)})
+		}
+	}
 }
 
 // videos counts the cameras whose pictures come first hand.

@@ -119,7 +119,7 @@ func addLoad(sum, l relay.Load) relay.Load {
 	}
 	return relay.Load{
 		Address: l.Address, Ready: sum.Ready && l.Ready, Draining: sum.Draining || l.Draining, CutOff: sum.CutOff || l.CutOff,
-		Capacity: sum.Capacity + l.Viewers, Room: min(sum.Room, l.Room),
+		Capacity: sum.Capacity + l.Viewers, Room: min(sum.Room, l.Room), Zone: l.Zone, Weight: l.Weight,
 		Viewers: sum.Viewers + l.Viewers, Standbys: sum.Standbys + l.Standbys, Cameras: sum.Cameras + l.Cameras,
 	}
 }

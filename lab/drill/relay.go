@@ -31,6 +31,7 @@ type settings struct {
 	NATS       string
 	Secret     token.Secret
 	Capacity   int
+	Zone       string
 	Sites      site.List
 	ClockError time.Duration
 	Asymmetry  wayback.Asymmetry
@@ -60,7 +61,7 @@ func ServeRelay(ctx context.Context, policy feed.NewPolicy, input io.Reader, out
 	probe := new(probe)
 	config := server.Config{
 		URL: s.URL, UDP: s.UDP, Peers: s.Peers, NATS: []string{s.NATS}, Secret: s.Secret, Capacity: s.Capacity, Open: true,
-		Sites: s.Sites, MaxAsymmetry: s.Asymmetry, Log: slog.New(slog.NewTextHandler(os.Stderr, nil)),
+		Zone: s.Zone, Sites: s.Sites, MaxAsymmetry: s.Asymmetry, Log: slog.New(slog.NewTextHandler(os.Stderr, nil)),
 	}
 	config.Lab.HTTP = &http.Transport{Proxy: http.ProxyURL(&url.URL{Scheme: "http", Host: s.Proxy})}
 	config.Lab.Tap = func(shell session.Shell, build func(session.Shell) session.Server) session.Server {

@@ -47,7 +47,7 @@ func (v *viewer) join(ctx context.Context, g *link.Gateway, camera string) (play
 		carrier = client.WebSocket
 	}
 	return client.Watch(client.WatchConfig{
-		Relays: v.nearest(&v.spec.Client, v.spec.Watches[0].At), Camera: camera, Token: v.Token, Carrier: carrier,
+		Relays: v.nearest(&v.spec.Client, v.spec.Watches[0].At), Scatter: v.scenario.ByName(), Camera: camera, Token: v.Token, Carrier: carrier,
 		ReportsPerSecond: v.spec.ReportsPerSecond, OnFrame: v.deliver, Network: v.clientNetwork(g, v.spec.Clock),
 	})
 }

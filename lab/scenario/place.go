@@ -153,6 +153,9 @@ func (s *Scenario) Nearest(c *Client, at time.Duration) []int {
 	return slices.DeleteFunc(fleet, func(relay int) bool { return remoteness(relay) > least })
 }
 
+// ByName reports whether a viewer's first offer reaches any of its Nearest relays, as by a regional name.
+func (s *Scenario) ByName() bool { return len(s.Zones) > 0 }
+
 // hides reports whether at a time the fault keeps all of an area's relays from a client.
 func (f *Fault) hides(area, client Place, at time.Duration) bool {
 	if f.Zone == "" || at < f.At || f.For > 0 && at >= f.At+f.For {

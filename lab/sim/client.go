@@ -44,7 +44,7 @@ func startViewer(h *host, spec *scenario.Viewer) {
 	cameraOf := func(w scenario.Watch) string { return m.scenario.Cameras[w.Camera].Name }
 	machine := viewer.New(viewer.Config{
 		Camera: cameraOf(spec.Watches[0]), Relays: m.nearest(&spec.Client, spec.Watches[0].At), ReportsPerSecond: spec.ReportsPerSecond,
-		Rand: rand.New(rand.NewPCG(spec.Seed, 0)),
+		Scatter: m.scenario.ByName(), Rand: rand.New(rand.NewPCG(spec.Seed, 0)),
 		Deliver: func(_ units.Instant, frame media.Frame, from viewer.Source) bool {
 			m.sink.Deliver(record.Delivery{
 				At: h.Now(), Viewer: h.index, Relay: m.byAddress[from.Relay].index, Session: uint64(from.Session),

@@ -56,9 +56,16 @@ function health(relay) {
   return relay.ready ? tinted('good', '● Ready') : tinted('fair', '● Not ready');
 }
 
+function ifLost(zone) {
+  if (!zone.seats) return '';
+  if (!zone.falls_back_on) return tinted('fair', 'No other zone is up');
+  if (zone.unseated) return tinted('bad', `${zone.unseated} would find no seat in ${zone.falls_back_on.join(', ')}`);
+  return tinted('good', `All fit in ${zone.falls_back_on.join(', ')}`);
+}
+
 const SINCE = { capture: '', arrival: ' + camera’s delay', recorded: ', a recording' };
 
-function showCluster({ relays, cameras, uplinks }) {
+function showCluster({ relays, zones, cameras, uplinks }) {
   const onLayer = LAYER_NAMES.map((_, layer) => sum((cameras ?? []).map(({ viewers }) => viewers[layer])));
   const ready = relays.filter((r) => r.ready && !r.error).length;
   const members = relays.filter((r) => !r.retired);
@@ -74,8 +81,17 @@ function showCluster({ relays, cameras, uplinks }) {
   };
   refill(byId('figures'), Object.entries(figures).map(([title, value]) => el('div', {}, el('h2', {}, title), el('b', {}, value))));
 
-  table('relays', relays, 'None.', {
+  byId('zoned').hidden = !zones;
+  table('zones', zones, '', {
+    Zone: (z) => z.name,
+    'Relays ready': (z) => tinted(z.ready < z.relays ? 'bad' : '', `${z.ready} of ${z.relays}`),
+    Viewers: (z) => (z.seats ? loadBar(z.viewers / z.seats, `${z.viewers} of ${z.seats}`) : ''),
+    Cameras: (z) => (z.seats ? z.cameras : ''),
+    'If it fails': ifLost,
+  });
+  table('relays', zones ? relays.toSorted((a, b) => (a.zone ?? '').localeCompare(b.zone ?? '')) : relays, 'None.', {
     Relay: (r) => host(r.address),
+    ...(zones && { Zone: (r) => r.zone ?? (r.error ? '' : tinted('fair', 'None')) }),
     State: health,
     Viewers: (r) => (r.error ? '' : loadBar(r.viewers / r.capacity, `${r.viewers} of ${r.capacity}`)),
     Standbys: (r) => (r.error ? '' : r.standbys),

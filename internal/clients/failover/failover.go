@@ -66,6 +66,13 @@ func New(request session.Request, relays []session.Address, shell session.Shell,
 // Learn adds relays to those that may be dialled.
 func (ls *Lines) Learn(relays []session.Address) { ls.dialer.learn(relays) }
 
+// Scatter has the next offer go to any of the relays, as if they were behind one name, and not to the camera's likeliest.
+func (ls *Lines) Scatter() {
+	if d := &ls.dialer; len(d.order) > 1 {
+		d.prefer([]session.Address{d.order[ls.random.IntN(len(d.order))].relay})
+	}
+}
+
 // Retarget starts again for another camera. The active line stays until the
 // owner drops it.
 func (ls *Lines) Retarget(camera string) {

@@ -20,6 +20,8 @@ type Config struct {
 	Camera string
 	// Relays are some relays of the cluster, in any order. One is enough: it names others.
 	Relays []session.Address
+	// Scatter sends the first offer to any of them: see [failover.Lines.Scatter].
+	Scatter bool
 	// ReportsPerSecond is the rate of transport-wide feedback. Zero means 20.
 	ReportsPerSecond int
 	// Lead is how long a frame may take from Deliver to the screen: see [playout.Gate].
@@ -95,10 +97,14 @@ type Viewer struct {
 func New(c Config, shell session.Shell) *Viewer {
 	request := session.Request{Role: session.Watch, Camera: c.Camera, Steered: true}
 	dialer, _ := shell.(session.SubflowDialer)
-	return &Viewer{
+	v := &Viewer{
 		config: c, shell: shell, subflows: subflows{shell: dialer}, lines: failover.New(request, c.Relays, shell, c.Rand),
 		stats: Stats{Camera: c.Camera, Layer: media.NoLayer, Why: control.Starting}, gate: &playout.Gate{Lead: c.Lead},
 	}
+	if c.Scatter {
+		v.lines.Scatter()
+	}
+	return v
 }
 
 // Hop leaves the camera being watched for another. Call Advance after it.

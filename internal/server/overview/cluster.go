@@ -53,9 +53,10 @@ type Camera struct {
 
 // Cluster is the operator's view.
 type Cluster struct {
-	Relays  []Relay  `json:"relays"`  // by address
-	Cameras []Camera `json:"cameras"` // by name
-	Uplinks []Uplink `json:"uplinks"` // named sites, and addresses with several viewers, the most first
+	Relays  []Relay  `json:"relays"`          // by address
+	Zones   []Zone   `json:"zones,omitempty"` // by name
+	Cameras []Camera `json:"cameras"`         // by name
+	Uplinks []Uplink `json:"uplinks"`         // named sites, and addresses with several viewers, the most first
 	Worst   []Viewer `json:"worst"`
 	Total   int      `json:"total"` // of the viewers that Worst was cut from
 }
@@ -68,17 +69,19 @@ func Merge(reports []Report, limit int) Cluster {
 	// A relay that was renamed may still answer at its old address.
 	reports = slices.CompactFunc(reports, func(a, b Report) bool { return a.Relay.Address == b.Relay.Address })
 	var all Cluster
+	var loads []relay.Load
 	cameras := map[string]Camera{}
 	for _, r := range reports {
 		r.Relay.Room = max(r.Relay.Room, 0) // between relays, less says by how much one is overbooked
 		all.Total += r.Total
-		all.Relays = append(all.Relays, r.Relay)
+		all.Relays, loads = append(all.Relays, r.Relay), append(loads, r.Relay.Load)
 		all.Uplinks = append(all.Uplinks, r.Uplinks...)
 		all.Worst = append(all.Worst, r.Worst...)
 		for _, source := range r.Sources {
 			cameras[source.Name] = cameras[source.Name].with(r.Relay.Address, source)
 		}
 	}
+	all.Zones = Zones(loads)
 	all.Cameras = slices.AppendSeq([]Camera{}, maps.Values(cameras))
 	slices.SortFunc(all.Cameras, func(a, b Camera) int { return cmp.Compare(a.Name, b.Name) })
 	all.Uplinks = slices.DeleteFunc(append([]Uplink{}, addUp(all.Uplinks)...), func(u Uplink) bool { return total(u.Viewers) < 2 && u.Site == "" })
