@@ -47,6 +47,22 @@ tests:
     promql_expr_test:
       - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="NoDirectSession"}', value: 1}]}
 
+  - name: one zone's viewers would not fit in the others
+    interval: 1m
+    input_series:
+      - {series: 'steadycast_zone_loss_unseated_viewers{instance="a",zone="eu/a"}', values: 40x30}
+      - {series: 'steadycast_zone_loss_unseated_viewers{instance="b",zone="eu/a"}', values: 42x30}
+      - {series: 'steadycast_zone_loss_unseated_viewers{instance="c",zone="eu/b"}', values: 0x22 9 9 9 0x5}
+      - {series: 'steadycast_zone_loss_unseated_viewers{instance="d",zone="none"}', values: 0x30}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="NoRoomForAZone"}', value: 1}]}
+    alert_rule_test:
+      - alertname: NoRoomForAZone
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {severity: critical, zone: eu/a}
+            exp_annotations: {summary: "If zone eu/a fails, 42 of its viewers find no seat. Add relays to the other zones."}
+
   - name: the cluster is too small
     interval: 1m
     input_series:

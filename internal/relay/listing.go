@@ -15,7 +15,7 @@ import (
 // Listing is one camera of the cluster.
 type Listing struct {
 	Name   string            `json:"name"`
-	Relays []session.Address `json:"relays"` // to try in order; the first is where it publishes
+	Relays []session.Address `json:"relays"` // to try in order; the first is where it publishes, unless it is hot in a cluster with zones
 	media.Description
 }
 
@@ -29,15 +29,21 @@ type entry struct {
 	origin session.Address
 	relays []session.Address
 	video  media.Description
+	fleet  placement.Fleet // those relays, if they have zones
+	hot    bool
 }
 
 // Catalogue returns the cameras that the relay knows of.
 func (r *Relay) Catalogue(now units.Instant) (c Catalogue) {
 	usable, _ := r.cluster.Peers()
 	relays := append(r.butStrangers(now, usable), r.config.Address)
+	var fleet placement.Fleet
+	if r.zoned() {
+		fleet = r.fleet(now, relays)
+	}
 	for _, name := range r.cluster.Cameras() {
 		if origin := r.origin(now, name); !r.lost(now, origin) {
-			c = append(c, entry{name, origin, relays, r.description(now, name, origin)})
+			c = append(c, entry{name, origin, relays, r.description(now, name, origin), fleet, r.zoned() && r.hot(name)})
 		}
 	}
 	return c
@@ -87,11 +93,17 @@ func (c Catalogue) List(wanted func(name string) bool) []Listing {
 	listings := []Listing{}
 	for _, e := range c {
 		if wanted(e.name) {
-			order := append([]session.Address{e.origin}, placement.Order(e.name, e.relays)...)
-			listings = append(listings, Listing{e.name, firstDistinct(routeLength, "", order), e.video})
+			listings = append(listings, Listing{e.name, firstDistinct(routeLength, "", e.order()), e.video})
 		}
 	}
 	return listings
+}
+
+func (e entry) order() []session.Address {
+	if e.fleet == nil {
+		return append([]session.Address{e.origin}, placement.Order(e.name, e.relays)...)
+	}
+	return e.fleet.Entrances(e.name, e.origin, e.relays[len(e.relays)-1], e.hot)
 }
 
 // Peers returns all the other relays that this one knows of, even those believed to be gone.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/cluster/presence"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
@@ -64,23 +65,29 @@ func (r *Relay) placeInRegion(now units.Instant, name string, door session.Addre
 		origin = order[0]
 	}
 	spill := order.Spill(origin)
-	if doors := spill.Doors(door, r.doorsOf(name)); len(doors) > 0 {
+	if doors := spill.Doors(door, r.claimOn(name).Doors); len(doors) > 0 {
 		return doors[r.config.Rand.IntN(len(doors))].Address
 	}
 	return spill.Seat(order).Address
 }
 
-func (r *Relay) doorsOf(name string) int {
+func (r *Relay) claimOn(name string) presence.Claim {
 	if r.Publishes(name) {
-		return r.cameras[name].claim.Doors
+		return r.cameras[name].claim
 	}
 	location, _ := r.cluster.Locate(name)
-	return location.Doors
+	return location.Claim
+}
+
+// hot reports whether a camera's new viewers are sent to other relays than its own.
+func (r *Relay) hot(name string) bool {
+	claim := r.claimOn(name)
+	return claim.Door != "" || claim.Doors > 0
 }
 
 // isCopy reports whether the camera is pulled from a relay that has all the viewers it should.
 func (c *camera) isCopy(now units.Instant) bool {
-	if location, _ := c.r.cluster.Locate(c.name); location.Door != "" || location.Doors > 0 {
+	if c.r.hot(c.name) {
 		c.hotUntil = now.Add(hotFor)
 	}
 	return now < c.hotUntil && c.publisher() == nil

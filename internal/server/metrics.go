@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"net/http"
 	"net/http/pprof"
 	"strconv"
@@ -113,14 +114,16 @@ func (m metrics) relay(latest *sample) {
 	m.family(prometheus.GaugeValue, "viewers", "Viewers, by the layer that they are sent.", "layer", viewers)
 }
 
-// zone gives the figures of the relay's own zone, if it has one.
+// zone gives the figures of the relay's own zone.
 func (m metrics) zone(state relay.Snapshot) {
+	name, unseated := cmp.Or(string(state.Zone), "none"), 0
 	for _, z := range overview.Zones(append([]relay.Load{state.Load}, state.Peers...)) {
-		if name := string(z.Name); z.Name == state.Zone {
-			m.family(prometheus.GaugeValue, "zone_info", "1, with the relay's --zone.", "zone", map[string]float64{name: 1})
-			m.family(prometheus.GaugeValue, "zone_loss_unseated_viewers", "Viewers who would find no seat if the relay's zone failed.", "zone", map[string]float64{name: float64(z.Unseated)})
+		if z.Name == state.Zone {
+			unseated = z.Unseated
 		}
 	}
+	m.family(prometheus.GaugeValue, "zone_info", "1, with the relay's --zone.", "zone", map[string]float64{name: 1})
+	m.family(prometheus.GaugeValue, "zone_loss_unseated_viewers", "Viewers who would find no seat if the relay's zone failed.", "zone", map[string]float64{name: float64(unseated)})
 }
 
 // videos counts the cameras whose pictures come first hand.

@@ -94,7 +94,7 @@ func (s *Server) gather(ctx context.Context, parameters url.Values) overview.Clu
 		}
 		asking.Go(func() {
 			if no := s.askPeer(ctx, peer.Address, "/peer/report", parameters, &reports[i]); no != nil {
-				reports[i] = overview.Report{Relay: overview.Relay{Load: relay.Load{Address: peer.Address}, Error: no.Detail}}
+				reports[i] = overview.Report{Relay: overview.Relay{Load: relay.Load{Address: peer.Address, Zone: peer.Zone}, Error: no.Detail}}
 			}
 		})
 	}
@@ -125,7 +125,11 @@ func (s *Server) knownPeers() []relay.Load {
 	}
 	for _, address := range silent {
 		if address != s.addrs.URL && standings[address] != presence.Removed && !lists(peers, address) {
-			peers = append(peers, relay.Load{Address: address})
+			peer := relay.Load{Address: address}
+			if i := slices.IndexFunc(latest.snapshot.Unheard, func(l relay.Load) bool { return l.Address == address }); i >= 0 {
+				peer.Zone = latest.snapshot.Unheard[i].Zone
+			}
+			peers = append(peers, peer)
 		}
 	}
 	return peers

@@ -18,7 +18,7 @@ type Relay struct {
 	LagMs    float64 `json:"lag_ms"`
 	SkewMs   float64 `json:"skew_ms"` // how far its clock is ahead of the cluster's, if beyond doubt
 	Busy     float64 `json:"busy"`    // the share of the last second that its busiest loop worked
-	// Error is why it gave no report. Its Load then has only the Address.
+	// Error is why it gave no report. Its Load then has only the Address and Zone.
 	Error string `json:"error,omitempty"`
 	// Retired says that it gave none since it has shut down, after saying so.
 	Retired bool `json:"retired,omitempty"`
