@@ -56,6 +56,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A named pipe that was silent for 3 s was dark for good](a-silent-named-pipe.md)
 - [A picture is damaged until it is proved whole](damaged-until-proved-whole.md)
 - [A picture that lost a part, and decoded with no error](a-picture-that-lost-a-part.md)
+- [Reading a picture to its end](reading-a-picture-to-its-end.md)
 - [A picture that outran word of its packet](a-picture-that-outran-its-packet.md)
 - [A pipe was taken for a recording](a-pipe-was-taken-for-a-recording.md)
 - [A restarted sender was taken for a loss](a-restart-taken-for-a-loss.md)

@@ -34,7 +34,9 @@ A decoder's error is luck, and no proof. So every bare stream over UDP, SRT or R
 That darkens such a source even on a link that loses nothing, and some senders have no other format. So `--source-lossless` lets the operator vouch for the link.
 libsrt does log what it gives up, but not where in the stream, so a keyframe from before the loss could be taken to mend it.
 
-## What is left
+## What was left
+
+[A reader of our own](reading-a-picture-to-its-end.md) has since closed these.
 
 - A part that was lost before the last server, with none of those signs; and sixteen packets of MPEG-TS from within one picture, whose count has four bits (0 warnings of 10).
   **This is no limit.** A decoder could nearly always tell, by checking that each slice ends where its bytes do and that the slices cover the picture. It takes a stricter ffmpeg, or a CABAC parser of our own.

@@ -46,6 +46,10 @@ type cameraCommand struct {
 	// pictures unnoticed: 2 of 20 did in H.264, and every cut that was tried in H.265. Turn it on only for a sender that
 	// cannot use MPEG-TS, on a link that loses nothing. See journal/a-picture-that-lost-a-part.md.
 	SourceLossless bool `help:"The source's link loses no datagram: show a bare stream over UDP, SRT or RIST, though a loss could garble it unnoticed."`
+	// SourceUnchecked gives a picture to an encoder that breaks its standard in a way that ffmpeg forgives, and spares the check's CPU.
+	// It is off because a picture that lost a part can then be shown. Turn it on only if the log keeps saying that a picture lacks
+	// a part, on a link that loses nothing. See journal/reading-a-picture-to-its-end.md.
+	SourceUnchecked bool `help:"Do not check that each picture is well formed, though one that lost a part could then be shown."`
 }
 
 const sourceVariable = "STEADYCAST_SOURCE"
@@ -62,7 +66,7 @@ func (c *cameraCommand) Run(ctx context.Context) error {
 	source, err := camera.New(camera.Config{
 		Source: camera.Source{
 			Name: name, Listen: c.Listen, Open: c.Open, Pins: c.SourceFingerprint,
-			Delay: c.SourceDelay, Synchronised: c.SourceClock, Recorded: c.SourceRecorded, Lossless: c.SourceLossless,
+			Delay: c.SourceDelay, Synchronised: c.SourceClock, Recorded: c.SourceRecorded, Lossless: c.SourceLossless, Unchecked: c.SourceUnchecked,
 		},
 		Codec: codec, Log: log,
 	})

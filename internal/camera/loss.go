@@ -29,6 +29,7 @@ type doubt string
 const (
 	joinedLate      doubt = "it was joined between keyframes"
 	packetsMissing  doubt = "some of its packets are missing"
+	partMissing     doubt = "a picture lacks a part, or is malformed"
 	picturesMissing doubt = "some of its pictures are missing"
 	unexplainedGap  doubt = "its timestamps have a gap, in which pictures may be missing"
 	unaccounted     doubt = "a picture came without its packet"

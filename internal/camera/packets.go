@@ -99,11 +99,12 @@ func (d *decoder) watchKeyframes(lengths, packets io.Reader) {
 			d.large.Add(1)
 		}
 		packet := start[:n]
-		if follower.codec == "hevc" { // any of its slices may be marked
+		if readWhole(follower.codec) {
 			whole.Reset()
 			io.CopyN(&whole, io.MultiReader(bytes.NewReader(packet), packets), size)
 			packet = whole.Bytes()
 		}
+		follower.parts.heedSideData(lines.Text())
 		if join.decodes(lines.Text()) {
 			follower.follow(d, packet, key, dts)
 		}
@@ -174,6 +175,7 @@ type follower struct {
 	headers    headers
 	sequence   sequence
 	references references
+	parts      parts
 	refreshing int // pictures, until the last refresh is complete
 	dts, step  int64
 }
@@ -192,11 +194,11 @@ func (f *follower) follow(d *decoder, start []byte, key bool, dts int64) {
 	}
 	depth := f.headers.depth()
 	s, ok := f.headers.read(f.codec, start, key)
-	if key && s.headless || f.codec == "hevc" && f.headers.markedAsCut(start, key) {
-		d.mu.Lock()
-		d.damage.Cut(int(d.packets.Load()) + 1)
-		d.doubt = packetsMissing
-		d.mu.Unlock()
+	if !d.source.Unchecked && (f.parts.broken(f.codec, start, key) || f.parts.checker.Tainted()) {
+		d.cut(partMissing)
+	}
+	if key && s.headless {
+		d.cut(packetsMissing)
 	}
 	if f.headers.depth() != depth { // it is another encoder
 		f.sequence = sequence{}

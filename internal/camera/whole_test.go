@@ -140,9 +140,6 @@ func TestTheLogSaysWhyPicturesAreWithheldAndNamesTheSetting(t *testing.T) {
 
 // ffmpeg's decoder of H.265 does not check that a slice ends where its bytes do.
 func TestAPictureOfH265ThatLostAPartBeforeItsContainerIsDamaged(t *testing.T) {
-	if testkit.KnownBug(t, `it passes for whole`) {
-		return
-	}
 	file := encodeTo(t, "flight.hevc", eagerEncoders["H.265"])
 	const cut, trailing = 30, startCode + "\x02\x01"
 	units := bytes.Split(testkit.Must(os.ReadFile(file)), []byte(trailing))
