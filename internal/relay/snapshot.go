@@ -30,6 +30,8 @@ type Counts struct {
 	Refused          int64 // offers turned down: full, behind, starting or draining
 	KeyframeRequests int64 // sent to cameras, after merging and rationing
 	Silenced         int64 // viewers that lost their seats by falling silent
+	Moves            int64 // of one camera, or of one copy's viewers, to another relay
+	MovesGivenUp     int64
 	Stalls           int64 // times that the relay found itself behind
 	BadMessages      int64 // from the Bus or a session
 	Excess           int64 // datagrams left unread, since their session was over its limit

@@ -109,7 +109,9 @@ func (c *camera) acrossZones(now units.Instant, near []session.Address, dry bool
 	fleet, self := r.fleet(now, r.butStrangers(now, c.order())), r.describe(now, r.config.Address)
 	standbys := fleet.Standbys(self)
 	near = firstDistinct(routeLength, self.Address, slices.Clone(r.butStrangers(now, near)))
-	if c.isCopy(now) {
+	if c.move.to != "" {
+		c.standby = c.move.to
+	} else if c.isCopy(now) || now < c.reseatUntil && !dry {
 		if !standbys.Has(c.standby) {
 			c.standby = fleet.Twins(self).WithRoom(max(c.seated, self.Weight/hotShare)).Address
 		}

@@ -1,0 +1,122 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/cluster/placement"
+)
+
+// Once a second a relay that has a zone looks for what it should move: cameras that are abroad,
+// viewers who are apart from their camera, load that is uneven, and standbys that have no seat.
+
+const (
+	rebalanceEvery = time.Second
+	// calmFor is how long no relay must have come or gone, and a camera must have stayed, before anything is moved.
+	calmFor = 10 * time.Second
+)
+
+// calm is since when the cluster has had the same relays, all in touch.
+type calm struct {
+	version uint64
+	since   units.Instant
+}
+
+func (r *Relay) rebalance(now units.Instant) units.Instant {
+	next := now.Add(rebalanceEvery/2 + time.Duration(r.config.Rand.Int64N(int64(rebalanceEvery)))) // or all would choose on the same news
+	fleet := r.fleet(now, append(r.Peers(), r.config.Address))
+	self := fleet[len(fleet)-1]
+	failing := slices.ContainsFunc(fleet, func(p placement.Relay) bool { return !p.Open && r.cluster.Usable(p.Address) })
+	if version := r.cluster.Version(); version != r.calm.version || failing || !self.Open || r.reach.cutOff || r.lag.behind() {
+		r.calm = calm{version, now}
+	}
+	if now.Sub(r.calm.since) < calmFor {
+		return next
+	}
+	var movable []*camera
+	moving := 0
+	for _, c := range r.camerasByName() {
+		if c.move.to != "" {
+			moving += 1 + c.seated
+		} else if c.movable(now) {
+			movable = append(movable, c)
+		}
+	}
+	// Each client that moves makes two handshakes.
+	budget, region := min(self.Weight/hotShare+1-moving, joinsPerDoor), fleet.Near(self.Zone)
+	for _, c := range movable {
+		if to := c.belongsOn(now, region); to.Open && budget > 0 {
+			c.moveTo(now, to.Address)
+			budget, moving = budget-1-c.seated, moving+1
+		}
+	}
+	if moving == 0 && !r.level(now, self, region, movable) {
+		r.reseatStandbys(now, region.Standbys(self), movable)
+	}
+	return next
+}
+
+// movable reports whether the camera has settled here, and has clients that can be told to go.
+func (c *camera) movable(now units.Instant) bool {
+	if now < c.move.restUntil || !c.flowing(now) || c.moving(now) || c.borrowed || c.r.claimOn(c.name).Doors > 0 {
+		return false
+	}
+	if s := c.publisher(); s != nil {
+		return s.steered && c.local(now) && now.Sub(c.claimedAt) >= calmFor && !c.video.Description(now).Contested
+	}
+	return c.hasMovableViewers()
+}
+
+// belongsOn returns a relay that suits the camera or its viewers better, or the zero Relay.
+func (c *camera) belongsOn(now units.Instant, region placement.Fleet) (none placement.Relay) {
+	r := c.r
+	if c.publisher() != nil {
+		return none
+	}
+	claim, origin := r.claimOn(c.name), r.describe(now, c.origin(now))
+	switch abroad := !origin.Zone.Near(r.config.Zone); {
+	case abroad && claim.Door != "":
+		return r.describe(now, claim.Door)
+	case claim.Door == "" && c.welcomeAt(origin) && (abroad || region.Fits(origin, c.seated)):
+		return origin
+	}
+	return none
+}
+
+// welcomeAt reports whether a relay has room for the camera's viewers, or keeps seats for them already.
+func (c *camera) welcomeAt(to placement.Relay) bool {
+	return to.Room >= c.seated || to.Address == c.standby && to.Free >= c.seated
+}
+
+// level starts the move that does most to even out the region's load, and reports whether there is one.
+func (r *Relay) level(now units.Instant, self placement.Relay, region placement.Fleet, movable []*camera) bool {
+	mean, overbooked := region.Load(), region.Standbys(self).WithRoom(1).Room <= 0
+	for _, i := range r.config.Rand.Perm(len(region)) { // or all would choose the emptiest
+		var best *camera
+		to, most := region[i], 0.0
+		for _, c := range movable {
+			// A stock player cannot follow, and would cost a pull.
+			if gain := placement.Gain(self, to, c.seated, mean); gain > most && (overbooked || c.welcomeAt(to) || to.Zone == self.Zone) &&
+				!slices.ContainsFunc(c.watchers, func(w *watcher) bool { return !w.steered }) {
+				best, most = c, gain
+			}
+		}
+		if best != nil {
+			best.moveTo(now, to.Address)
+			return true
+		}
+	}
+	return false
+}
+
+// reseatStandbys has one camera's clients stand by elsewhere, if their standby has promised more seats than it has.
+func (r *Relay) reseatStandbys(now units.Instant, standbys placement.Fleet, movable []*camera) {
+	if len(movable) == 0 || len(standbys) == 0 {
+		return
+	}
+	c, to := movable[r.config.Rand.IntN(len(movable))], standbys[r.config.Rand.IntN(len(standbys))]
+	if c.seated > 0 && r.describe(now, c.standby).Room < 0 && to.Room >= 2*c.seated {
+		c.standby, c.reseatUntil = to.Address, now.Add(aimFor)
+	}
+}
