@@ -17,7 +17,7 @@ const bytesOf = ({ coded }) => coded.reduce((sum, { chunk }) => sum + chunk.byte
 function play(numbers, { buffer = new ReplayBuffer(), period = 50, byteLength = 1000, players = 1, alter } = {}) {
   for (const number of numbers) {
     buffer.add({ chunk: { type: number % period ? 'delta' : 'key', timestamp: number, byteLength }, config: {} }, players);
-    buffer.noteDrawn({ number, timestamp: (number - 100) * 3600 >>> 0, earliest: 40 * number, drawn: 40 * number + 80, basis: 'capture', run: 1, ...alter?.(number) });
+    buffer.noteDrawn({ number, timestamp: (number - 100) * 3600 >>> 0, earliest: 40 * number, drawn: 40 * number + 80, basis: 'capture', run: 1, width: 1280, height: 720, ...alter?.(number) });
   }
   return buffer;
 }
@@ -87,18 +87,26 @@ test('a time says what it is the time of', () => {
 });
 
 /** Holds some frames, with a decoder that gives a picture only after all those since its keyframe. */
-function hold({ broken } = {}) {
-  const open = new Set();
+function hold({ broken, format = 'I420' } = {}) {
+  const [open, buffers] = [new Set(), new Set()];
   const picture = (timestamp) => {
-    const image = { timestamp, displayWidth: 1280, displayHeight: 720, close: () => open.delete(image) };
+    const image = {
+      timestamp, format, visibleRect: {}, colorSpace: { toJSON() {} }, allocationSize: () => 4, close: () => open.delete(image),
+      async copyTo(planes) {
+        await new Promise(setImmediate);
+        buffers.add(planes);
+        new Uint32Array(planes)[0] = timestamp;
+      },
+    };
     open.add(image);
     return image;
   };
   globalThis.createImageBitmap = async ({ timestamp }) => picture(timestamp);
+  globalThis.VideoFrame = class { constructor(planes) { return picture(new Uint32Array(planes)[0]); } };
   globalThis.VideoDecoder = class {
     chunks = [];
     constructor({ output }) { this.output = output; }
-    configure() { this.state = 'configured'; }
+    configure() { assert.notEqual(this.state, 'closed'); }
     close() { this.state = 'closed'; }
     decode(chunk) {
       assert.ok(this.chunks.length ? chunk.timestamp === this.chunks.at(-1).timestamp + 1 : chunk.type === 'key');
@@ -115,7 +123,7 @@ function hold({ broken } = {}) {
   const { coded, frames } = play(range(0, 200)).copy();
   const painted = [];
   const cursor = new Cursor(new Pictures(coded, frames, picture(199)), 199, (image) => {
-    assert.ok(open.has(image) && open.size <= 18, `${open.size} pictures are open`);
+    assert.ok(open.has(image) && open.size + buffers.size <= 43 + 4, `${open.size} pictures are open`);
     assert.equal(image.timestamp, frames[cursor.shown].number);
     painted.push(image.timestamp);
   });
@@ -123,20 +131,22 @@ function hold({ broken } = {}) {
 }
 
 test('each step paints its own frame, in bounded memory that is all given back', async () => {
-  const { cursor, painted, open } = hold();
-  const walk = [...range(0, 199).reverse(), ...range(1, 200), 3, 120];
-  for (const index of walk) await cursor.moveTo(index);
-  assert.deepEqual(painted, walk);
-  cursor.close();
-  assert.equal(open.size, 0);
+  for (const format of ['I420', null]) {
+    const { cursor, painted, open } = hold({ format });
+    const walk = [...range(0, 199).reverse(), ...range(1, 200), 3, 120, 121, 119];
+    for (const index of walk) await cursor.moveTo(index);
+    assert.deepEqual(painted, walk);
+    await cursor.close();
+    assert.equal(open.size, 0);
+  }
 });
 
 test('a quick scrub decodes its first and last frames, and a return paints nothing more', async () => {
   const { cursor, painted, open } = hold();
   await Promise.all([10, 60, 110, 160].map((index) => cursor.moveTo(index)));
-  const late = cursor.moveTo(159);
+  const late = cursor.moveTo(149);
   for (let turns = 0; turns < 5; turns++) await new Promise(setImmediate);
-  cursor.close();
+  await cursor.close();
   await late;
   assert.deepEqual([painted, open.size], [[10, 160], 0]);
 });

@@ -63,8 +63,9 @@ button:disabled { opacity: .4; }
 button:focus-visible { outline: 2px solid #4cc2ff; }
 svg { display: block; width: 18px; fill: none; stroke: currentColor; stroke-width: 1.8; stroke-linejoin: round; stroke-linecap: round; }
 :host([thumbnail]) :is(#bottom, #figures, #publisher) { display: none; }
-@container (max-width: 360px) { #frame:not(.held) #figures { min-width: 0; flex-shrink: 1000; overflow: hidden; text-overflow: ellipsis; } }
 :host([thumbnail]) #top #notice { overflow: hidden; white-space: nowrap; text-overflow: ellipsis; }
 @container (max-width: 480px) { #top, #bottom { font-size: 11px; } #badge { font-size: 9px; line-height: 14px; } #publisher { display: none; } }
-@container (max-width: 240px) { #cause { display: none; } #stopped { padding-top: 30px; } }
+@container (max-width: 480px) { #bottom #reduced { position: absolute; bottom: 100%; left: 6px; max-width: 85%; } }
+@container (max-width: 290px) { #frame:not(.held) :is(#figures, #reduced, #quality, #full) { display: none; } } /* a tile of an even grid */
+@container (max-width: 240px) { #cause { display: none; } #stopped { padding: 26px 30px 0; } #top { gap: 3px; } #top > * { padding: 3px 5px; } }
 @media (pointer: coarse) { #bottom button { height: 40px; min-width: 40px; } }`;

@@ -25,6 +25,7 @@ const DEADLINE = 400;
  * @property {number} [timestamp] By the run's 90 kHz clock. It is the same on each layer and relay.
  * @property {number} [layer]
  * @property {string} [codec]
+ * @property {number} width
  * @property {number} height
  *
  * @typedef {Drawn & {at: number}} Frame `at` is in milliseconds, on a scale that never goes back.

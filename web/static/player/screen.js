@@ -83,7 +83,7 @@ export class Screen {
       paint();
       this.#inColour?.then((kept) => kept.close(), () => {});
       this.#inColour = undefined;
-      this.shown = { ...frame, height, number: image.timestamp };
+      this.shown = { ...frame, width, height, number: image.timestamp };
     });
   }
 

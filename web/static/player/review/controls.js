@@ -68,5 +68,5 @@ export const STYLE = `
   .held #top { flex-wrap: wrap; }
   .held #bottom { gap: 4px; }
 }
-@container (max-width: 360px) { #rewind, #closer { display: none; } }
+@container (max-width: 360px) { #rewind, #closer, .held[data-zoomed] #full { display: none; } }
 @media (pointer: coarse) { #scrub { height: 36px; } }`;

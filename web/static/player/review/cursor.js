@@ -1,6 +1,6 @@
 // @ts-check
 
-/** @import { Pictures } from './pictures.js' */
+/** @import { Picture, Pictures } from './pictures.js' */
 
 /** Which held frame is shown. It moves only as that frame is painted, so a picture never has another's time. */
 export class Cursor {
@@ -13,9 +13,9 @@ export class Cursor {
   #closed = false;
 
   /**
-   * @param {Pick<Pictures, 'get' | 'close'>} pictures
+   * @param {Pick<Pictures, 'lend' | 'close'>} pictures
    * @param {number} index Of the frame that is shown already.
-   * @param {(picture: ImageBitmap) => void} paint
+   * @param {(picture: Picture) => void} paint
    */
   constructor(pictures, index, paint) {
     this.#pictures = pictures;
@@ -37,21 +37,22 @@ export class Cursor {
 
   close() {
     this.#closed = true;
-    this.#pictures.close();
+    return this.#pictures.close();
   }
 
   /** @param {number} index */
   async #move(index) {
     const by = index - this.shown;
     const stepping = Math.abs(by) <= 5; // a key that repeats gets ahead of the decoder
-    const picture = await this.#pictures.get(index, stepping ? Math.sign(by) : 0).catch(() => {});
-    if (this.#closed) return;
-    this.failed = !picture;
-    if (picture) {
-      this.shown = index;
-      this.#paint(picture);
-    } else if (this.wanted === index) {
-      this.wanted = this.shown;
+    try {
+      await this.#pictures.lend(index, stepping ? Math.sign(by) : 0, (picture) => {
+        if (this.#closed) return;
+        [this.shown, this.failed] = [index, false];
+        this.#paint(picture);
+      });
+    } catch {
+      this.failed = true;
+      if (this.wanted === index) this.wanted = this.shown;
     }
   }
 }

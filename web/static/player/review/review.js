@@ -75,8 +75,8 @@ export class Review {
     if (!this.#hold) return undefined;
     const { timeline, cursor: { shown: index } } = this.#hold;
     const frame = timeline.frames[index];
-    const { basis, publisher, run, timestamp, layer, codec, height } = frame;
-    return { time: timeOf(frame), basis, publisher, run, timestamp, layer, codec, height, index, count: timeline.last + 1, gap: timeline.gapBefore(index) };
+    const { basis, publisher, run, timestamp, layer, codec, width, height } = frame;
+    return { time: timeOf(frame), basis, publisher, run, timestamp, layer, codec, width, height, index, count: timeline.last + 1, gap: timeline.gapBefore(index) };
   }
 
   /** Returns the frame that is held, with its picture as it is at this moment. */
@@ -160,11 +160,13 @@ export class Review {
     return holding;
   }
 
-  /** @param {ImageBitmap} picture */
+  /** @param {import('./pictures.js').Picture} picture Of the frame that the cursor has just moved to. */
   #paint(picture) {
-    const { width, height } = picture;
+    const { width, height } = this.held ?? {};
     if (this.#canvas.width !== width || this.#canvas.height !== height) Object.assign(this.#canvas, { width, height });
-    this.#canvas.getContext('2d', { alpha: false })?.drawImage(picture, 0, 0);
+    const pen = this.#canvas.getContext('2d', { alpha: false });
+    if (picture instanceof ImageData) pen?.putImageData(picture, 0, 0);
+    else pen?.drawImage(picture, 0, 0);
     this.#caption();
     this.#onChange();
   }
