@@ -59,6 +59,8 @@ loops: 1
 # ...while for a fleet, run three, and give these in place of the above.
 #nats: [tls://nats-1.example.com, tls://nats-2.example.com, tls://nats-3.example.com]
 #nats-creds: /etc/steadycast/relay.creds
+# Where no address is used twice, as under an autoscaler: leave the cluster for good at SIGTERM.
+#remove-on-stop: true
 
 ### Viewers
 

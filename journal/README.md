@@ -216,6 +216,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [What random faults found](fault-search.md)
 - [When a camera and its viewers are on different relays](cut-off.md)
 - [Relays talk directly](relays-talk-directly.md)
+- [One state for each peer, and one directory](peers-and-directory.md)
 
 ## The cluster: presence, lists and seats
 

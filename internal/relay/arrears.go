@@ -14,7 +14,7 @@ import (
 
 // A stock encoder's backlog outlives its session, and may outlive its relay too.
 // So all relays are told of it for as long as it stands, and once more when it has gone.
-// Where the Bus does not reach, the shell asks: see Accounts.
+// Where the Bus does not reach, they ask: see audit.
 
 // account is how far the streams of one stock encoder are behind.
 type account struct {
@@ -100,13 +100,6 @@ func (r *Relay) TakeAccounts(now units.Instant, all Accounts) {
 			r.hearOfArrears(now, camera, a)
 		}
 	}
-}
-
-// Unheard returns the peers whose word the Bus is not bringing.
-func (r *Relay) Unheard(now units.Instant) []session.Address {
-	return slices.DeleteFunc(r.Peers(), func(peer session.Address) bool {
-		return !r.cluster.Isolated(now) && r.cluster.Current(now, peer)
-	})
 }
 
 // Creditors returns the peers that the Bus says have an encoder behind. It does not say how long that word takes.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
-	"github.com/steadycast/steadycast/internal/cluster/presence"
+	"github.com/steadycast/steadycast/internal/cluster"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
@@ -50,7 +50,7 @@ func TestAPublisherThatTheBusToldOfIsNotAskedAbout(t *testing.T) {
 
 func TestTheCamerasOfARelayThatHasLostOnlyTheBusAreListedAndFound(t *testing.T) {
 	b := newBench(10)
-	b.hear(next, 100, presence.Claim{Camera: "old", Epoch: 1})
+	b.hear(next, 100, cluster.Claim{Camera: "old", Epoch: 1})
 	b.hearAllButNext(20 * time.Second)
 	if listed := b.Catalogue(b.now).At(next); len(listed) != 1 {
 		t.Errorf("it is listed with %v", listed)
@@ -61,21 +61,21 @@ func TestTheCamerasOfARelayThatHasLostOnlyTheBusAreListedAndFound(t *testing.T) 
 	}
 	b.mute[next] = true
 	b.hearAllButNext(3 * time.Second)
-	if _, refusal := b.offer(session.Request{Role: session.Watch, Camera: "cam", Insist: true}); refusal.Reason != session.NotKnown || len(b.Catalogue(b.now)) > 0 {
+	if _, refusal := b.offer(session.Request{Role: session.Watch, Camera: "cam", Insist: true}); refusal.Reason != session.NotKnown || len(b.Catalogue(b.now).List(anyCamera)) > 0 {
 		t.Errorf("once it has died, a plain player gets %+v, and the list is %v", refusal, b.Catalogue(b.now))
 	}
 }
 
 func TestAListNamesThePeersThatMayBeBeyondACut(t *testing.T) {
-	b := newBench(10)
-	b.Heard(b.now, presence.Subject, []byte(`{"address": "left", "draining": true}`))
-	b.mute["left"] = true
-	if b.run(20 * time.Second); len(b.Snapshot(b.now).Unreached) > 0 {
-		t.Errorf("with only the Bus away: %v", b.Snapshot(b.now).Unreached)
+	b := newAskingBench()
+	b.Heard(b.now, cluster.Subject, []byte(`{"address": "left", "draining": true}`))
+	b.mute["left"], b.listeners["left"] = true, cluster.Nobody
+	if b.run(20 * time.Second); len(b.list().Unreached) > 0 {
+		t.Errorf("with only the Bus away: %v", b.list().Unreached)
 	}
 	b.mute[next], b.mute[third] = true, true
 	b.run(2 * time.Second)
-	if got := b.Snapshot(b.now).Unreached; len(got) != 2 || !slices.Contains(got, next) || !slices.Contains(got, third) {
+	if got := b.list().Unreached; len(got) != 2 || !slices.Contains(got, next) || !slices.Contains(got, third) {
 		t.Errorf("when cut off: %v", got)
 	}
 }
@@ -90,18 +90,18 @@ func TestACameraThatBeginsJustAsItsRelayLosesTheBusGetsNo404(t *testing.T) {
 
 func TestARelayThatIsLongCutOffIsStillNamedInLists(t *testing.T) {
 	b := newBench(10)
-	b.hear("stray", 100, presence.Claim{Camera: "cam", Epoch: 1})
+	b.hear("stray", 100, cluster.Claim{Camera: "cam", Epoch: 1})
 	b.mute["stray"] = true
-	if b.hearAllButNext(11 * time.Minute); !slices.Contains(b.Snapshot(b.now).Unreached, "stray") {
+	if b.hearAllButNext(11 * time.Minute); !slices.Contains(b.list().Unreached, "stray") {
 		t.Error("it is forgotten")
 	}
 }
 
 func TestANamedPeerThatSaidGoodbyeMayBeBackBeyondACut(t *testing.T) {
 	b := newBench(10)
-	b.Heard(b.now, presence.Subject, []byte(`{"address": "`+next+`", "draining": true}`))
+	b.Heard(b.now, cluster.Subject, []byte(`{"address": "`+next+`", "draining": true}`))
 	b.mute[next] = true
-	if b.hearAllButNext(20 * time.Second); !slices.Contains(b.Snapshot(b.now).Unreached, next) {
+	if b.hearAllButNext(20 * time.Second); !slices.Contains(b.list().Unreached, next) {
 		t.Error("lists do not name it")
 	}
 }
@@ -119,8 +119,8 @@ func TestACameraThatIsLongMissingIsStillSoughtOnARelayThatHasLostOnlyTheBus(t *t
 func TestARelayThatWasAstrayIsAskedUntilItsRosterComes(t *testing.T) {
 	roster := []byte(`{"address": "` + next + `", "ready": true, "roster": true}`)
 	for name, event := range map[string]func(*bench){
-		"its first beat":                func(b *bench) { b.Heard(b.now, presence.Subject, []byte(`{"address": "`+next+`", "ready": true}`)) },
-		"a roster that may have waited": func(b *bench) { b.Heard(b.now, presence.Subject, roster) },
+		"its first beat":                func(b *bench) { b.Heard(b.now, cluster.Subject, []byte(`{"address": "`+next+`", "ready": true}`)) },
+		"a roster that may have waited": func(b *bench) { b.Heard(b.now, cluster.Subject, roster) },
 		"a pause": func(b *bench) {
 			b.mute[next] = true
 			b.run(goneAfter + keepAlive)
@@ -131,12 +131,12 @@ func TestARelayThatWasAstrayIsAskedUntilItsRosterComes(t *testing.T) {
 		b := newBench(10)
 		b.hearAllButNext(10 * time.Second)
 		event(b)
-		if b.run(2 * keepAlive); b.missing(b.now, "cam") || !slices.Contains(b.Snapshot(b.now).Astray, next) {
+		if b.run(2 * keepAlive); b.missing(b.now, "cam") || !slices.Contains(b.cluster.Unheard(b.now), next) {
 			t.Errorf("after %s its cameras are taken to be known", name)
 		}
-		b.Heard(b.now, presence.Subject, roster)
+		b.Heard(b.now, cluster.Subject, roster)
 		b.hearAllButNext(time.Second)
-		b.Heard(b.now, presence.Subject, roster)
+		b.Heard(b.now, cluster.Subject, roster)
 		if b.run(keepAlive); !b.missing(b.now, "cam") {
 			t.Errorf("after %s and its roster they are not", name)
 		}
@@ -144,10 +144,13 @@ func TestARelayThatWasAstrayIsAskedUntilItsRosterComes(t *testing.T) {
 }
 
 func TestAClaimThatARelayOffTheBusHasDeniedIsForgotten(t *testing.T) {
-	b := newBench(10)
-	b.hear(next, 100, presence.Claim{Camera: "dead", Epoch: 1}, presence.Claim{Camera: "live", Epoch: 1})
+	b := newAskingBench()
+	b.hear(next, 100, cluster.Claim{Camera: "dead", Epoch: 1}, cluster.Claim{Camera: "live", Epoch: 1})
+	b.statements[next] = cluster.Statement{Here: []string{"live"}}
 	b.hearAllButNext(10 * time.Second)
-	b.NoteCameras(b.now, next, []string{"live"})
+	if _, located := b.cluster.Locate("dead"); located {
+		t.Error("the claim is kept")
+	}
 	if listed := b.Catalogue(b.now).At(next); !slices.Equal(listed, []string{"live"}) {
 		t.Errorf("it is listed with %v", listed)
 	}
@@ -159,7 +162,7 @@ func TestAPeerThatIsBackFromACutIsAskedUntilItsRosterComes(t *testing.T) {
 	b.mute[next] = true
 	b.hearAllButNext(20 * time.Second)
 	b.mute[next] = false
-	b.Heard(b.now, presence.Subject, []byte(`{"address": "`+next+`", "ready": true, "cameras": 1}`))
+	b.Heard(b.now, cluster.Subject, []byte(`{"address": "`+next+`", "ready": true, "cameras": 1}`))
 	if id, refusal := b.offer(session.Request{Role: session.Watch, Camera: "cam", Insist: true}); id == 0 {
 		t.Error(refusal.Detail)
 	}
@@ -169,39 +172,39 @@ func TestAListAsksAPeerWhoseCamerasTheBusMayNotHaveToldOf(t *testing.T) {
 	beat := []byte(`{"address": "stray", "ready": true, "cameras": 1}`)
 	for name, event := range map[string]func(*bench){
 		"it has missed a beat":  func(b *bench) { b.hearAllButNext(2 * time.Second) },
-		"it is back on the Bus": func(b *bench) { b.hearAllButNext(20 * time.Second); b.Heard(b.now, presence.Subject, beat) },
-		"it had been forgotten": func(b *bench) { b.hearAllButNext(11 * time.Minute); b.Heard(b.now, presence.Subject, beat) },
+		"it is back on the Bus": func(b *bench) { b.hearAllButNext(20 * time.Second); b.Heard(b.now, cluster.Subject, beat) },
+		"it had been forgotten": func(b *bench) { b.hearAllButNext(11 * time.Minute); b.Heard(b.now, cluster.Subject, beat) },
 		"it has answered, just now": func(b *bench) {
 			b.hearAllButNext(20 * time.Second)
 			b.mute["stray"] = false
-			for !b.answers(b.now, "stray") {
+			for !b.answers("stray") {
 				b.run(100 * ms)
 				b.hear(third, 100)
 			}
 		},
 	} {
-		b := newBench(10)
+		b := newAskingBench()
 		b.hear("stray", 100)
 		b.mute["stray"] = true
-		event(b)
-		if o := b.Outlook(b.now); !slices.Contains(o.Doubted, "stray") {
+		event(b.bench)
+		if o := b.list(); !b.asked["stray"] {
 			t.Errorf("when %s: %+v", name, o)
 		}
 	}
 }
 
 func TestAListNamesARelayOffTheBusForAWhileAfterItWakes(t *testing.T) {
-	b := newBench(10)
+	b := newAskingBench()
 	b.hearAllButNext(10 * time.Second)
 	b.mute[next] = true
 	b.hearAllButNext(3 * time.Second)
-	for b.mute[next] = false; !b.answers(b.now, next); {
+	for b.mute[next] = false; !b.answers(next); {
 		b.hearAllButNext(time.Second)
 	}
-	if !slices.Contains(b.Outlook(b.now).Unreached, next) {
+	if !slices.Contains(b.list().Unreached, next) {
 		t.Error("it is left out at once")
 	}
-	if b.hearAllButNext(4 * time.Second); slices.Contains(b.Outlook(b.now).Unreached, next) {
+	if b.hearAllButNext(4 * time.Second); slices.Contains(b.list().Unreached, next) {
 		t.Error("it is named for good")
 	}
 }
@@ -211,13 +214,13 @@ func TestACameraThatBeginsBeforeItsRelayHasMissedABeatIsListed(t *testing.T) {
 	if testkit.KnownBug(t, `no list asks its relay`) {
 		return
 	}
-	b := newBench(10)
+	b := newAskingBench()
 	for range 10 {
 		b.hearAllButNext(time.Second)
 		b.hear(next, 100)
 	}
 	b.hearAllButNext(time.Second)
-	if o := b.Outlook(b.now); !o.Isolated && !slices.Contains(slices.Concat(o.Astray, o.Doubted, o.Heirs, o.Unreached), next) {
+	if o := b.list(); !b.asked[next] && !slices.Contains(o.Unreached, next) {
 		t.Error("no list asks its relay")
 	}
 }
@@ -231,14 +234,14 @@ func TestACompleteListLacksNoCameraThatIsOlderThanItsAge(t *testing.T) {
 			b.hear(next, 100)
 		}
 		began := b.now
-		if census := b.Outlook(b.now).Census; !census.Complete() || census.Age > time.Second {
+		if census := b.list(); !census.Complete() || census.Age > time.Second {
 			t.Errorf("in a healthy cluster: %+v", census)
 		}
 		for range 5 {
 			if b.hearAllButNext(time.Second); beats {
-				b.Heard(b.now, presence.Subject, []byte(`{"address": "`+next+`", "ready": true, "cameras": 1}`))
+				b.Heard(b.now, cluster.Subject, []byte(`{"address": "`+next+`", "ready": true, "cameras": 1}`))
 			}
-			if census := b.Outlook(b.now).Census; census.Complete() && census.Age < b.now.Sub(began) {
+			if census := b.list(); census.Complete() && census.Age < b.now.Sub(began) {
 				t.Errorf("it lacks a camera that is %v old: %+v", b.now.Sub(began), census)
 			}
 		}
@@ -249,11 +252,11 @@ func TestACompleteListLacksNoCameraThatIsOlderThanItsAge(t *testing.T) {
 func TestARelayThatSaidGoodbyeCountsUntilItIsRemoved(t *testing.T) {
 	for _, claims := range []string{`[]`, `[{"camera": "cam"}]`} {
 		b := newBench(10)
-		b.Heard(b.now, presence.Subject, []byte(`{"address": "`+string(next)+`", "draining": true, "claims": `+claims+`}`))
+		b.Heard(b.now, cluster.Subject, []byte(`{"address": "`+string(next)+`", "draining": true, "claims": `+claims+`}`))
 		b.mute[next] = true
 		says := func(when string, want session.Reason) {
 			_, refusal := b.offer(session.Request{Role: session.Watch, Camera: "cam", Insist: true})
-			if census := b.Outlook(b.now).Census; refusal.Reason != want || census.Complete() != (want == session.NoCamera) {
+			if census := b.list(); refusal.Reason != want || census.Complete() != (want == session.NoCamera) {
 				t.Errorf("with the claims %s, %s a plain player gets %+v, and a list %+v", claims, when, refusal, census)
 			}
 		}
@@ -261,24 +264,32 @@ func TestARelayThatSaidGoodbyeCountsUntilItIsRemoved(t *testing.T) {
 			b.hearAllButNext(d)
 			says("after "+d.String()+" more", session.NotKnown)
 		}
-		b.MergeRecords(b.now, b.now, []presence.Record{{Address: next, Standing: presence.Removed}})
+		b.cluster.Merge(b.now, b.now, []cluster.Record{{Address: next, Standing: cluster.Removed}})
 		says("once it is removed", session.NoCamera)
 	}
 }
 
 func TestARefusedConnectionProvesARelayDownOnlyAfterItsGoodbyeAndNotForLong(t *testing.T) {
 	for _, goodbye := range []bool{false, true} {
-		b := newBench(10)
+		b := newAskingBench()
 		if b.mute[next] = true; goodbye {
-			b.Heard(b.now, presence.Subject, []byte(`{"address": "`+string(next)+`", "draining": true}`))
+			b.Heard(b.now, cluster.Subject, []byte(`{"address": "`+string(next)+`", "draining": true}`))
 		}
+		b.listeners[next] = cluster.Nobody
 		b.hearAllButNext(20 * time.Second)
-		b.NoteRefused(b.now, next)
-		b.hearAllButNext(2 * time.Second)
-		if census := b.Outlook(b.now).Census; census.Complete() != goodbye || goodbye && census.Age < 2*time.Second {
+		wait := func() { // in which nothing is asked
+			b.now = b.now.Add(2 * time.Second)
+			for _, peer := range b.cluster.LastLoads(b.now.Add(time.Hour)) {
+				if peer.Address != next {
+					b.hear(peer.Address, 100)
+				}
+			}
+		}
+		wait()
+		if census := b.Catalogue(b.now); census.Complete() != goodbye || goodbye && census.Age < 2*time.Second {
 			t.Errorf("goodbye %v: %+v", goodbye, census)
 		}
-		if b.hearAllButNext(2 * time.Second); b.Outlook(b.now).Census.Complete() {
+		if wait(); b.Catalogue(b.now).Complete() {
 			t.Errorf("goodbye %v: an old refusal still counts", goodbye)
 		}
 	}
@@ -286,9 +297,9 @@ func TestARefusedConnectionProvesARelayDownOnlyAfterItsGoodbyeAndNotForLong(t *t
 
 func TestARelayThatIsCutOffForOverADayIsStillNamedInLists(t *testing.T) {
 	b := newBench(10)
-	b.hear("stray", 100, presence.Claim{Camera: "cam", Epoch: 1})
+	b.hear("stray", 100, cluster.Claim{Camera: "cam", Epoch: 1})
 	b.mute["stray"] = true
-	if b.hearAllButNext(11 * time.Minute); !slices.Contains(b.unreached(b.now.Add(25*time.Hour)), "stray") {
+	if b.hearAllButNext(11 * time.Minute); !slices.Contains(b.Catalogue(b.now.Add(25*time.Hour)).Unreached, "stray") {
 		t.Error("it is forgotten")
 	}
 }
@@ -300,8 +311,8 @@ func TestARelayThatHasJustBeenCutOffDoesNotSayThatACameraIsMissing(t *testing.T)
 	b.hear(third, 100)
 	b.mute[next], b.mute[third] = true, true
 	b.run(500 * ms)
-	if id, refusal := b.offer(session.Request{Role: session.Watch, Camera: "cam", Insist: true}); id == 0 || !b.Outlook(b.now).Isolated {
-		t.Errorf("a plain player is told %q, and its list is trusted: %v", refusal.Detail, !b.Outlook(b.now).Isolated)
+	if id, refusal := b.offer(session.Request{Role: session.Watch, Camera: "cam", Insist: true}); id == 0 || b.list().Complete() {
+		t.Errorf("a plain player is told %q, and its list is trusted: %v", refusal.Detail, b.list().Complete())
 	}
 	b.run(time.Minute)
 	if _, refusal := b.offer(session.Request{Role: session.Watch, Camera: "other", Insist: true}); refusal.Reason != session.NotKnown || !strings.Contains(refusal.Detail, "2 relays do not answer") {

@@ -40,7 +40,7 @@ type cascade struct {
 	sweepAt      units.Instant
 	sweeps       int
 	straySweeps  int
-	strayAt      units.Instant   // when the peers that are astray are next asked, between sweeps
+	strayAt      units.Instant   // when the peers that are unheard are next asked, between sweeps
 	regained     units.Instant   // the relay's, as the search last saw it
 	tried        session.Address // the origin when the last sweep was made
 	lastHeir     session.Address
@@ -135,7 +135,7 @@ func (c *camera) search(now units.Instant) {
 	c.sweepForRegained(now)
 	location, _ := c.r.cluster.Locate(c.name)
 	if now < c.sweepAt && location.Relay == c.tried {
-		c.searchAstray(now)
+		c.searchUnheard(now)
 		return
 	}
 	missing := now.Sub(c.missingSince)
@@ -148,9 +148,10 @@ func (c *camera) search(now units.Instant) {
 	}
 	c.tried, c.sweepAt = location.Relay, now.Add(every)
 	c.connect(now, location.Relay)
+	c.connect(now, c.r.cluster.Sighted(now, c.name))
 	c.connect(now, c.lastHeir)
 	c.strayAt = now.Add(blindSweep)
-	c.sweepAmong(now, c.r.untold(now))
+	c.sweepAmong(now, c.r.cluster.Unheard(now))
 	if missing < trustBus && !c.r.cluster.Isolated(now) {
 		return
 	}

@@ -227,9 +227,9 @@ func (r *Relay) dropped(now units.Instant, e observation) bool {
 		return e.at < max(r.reach.began, r.lag.wokeAt) // before this relay restarted, or woke
 	}
 	// Its relay has stopped speaking of it. That means nothing if it is the Bus that has stopped.
-	n := r.neighbours[e.relay]
+	contact := r.cluster.Contact(e.relay)
 	return now.Sub(e.at) > 3*hearsayEvery &&
-		(r.cluster.SilentSince() > e.at.Add(3*hearsayEvery) || n != nil && now.Sub(n.answered) > 3*hearsayEvery)
+		(r.cluster.SilentSince() > e.at.Add(3*hearsayEvery) || contact.Since != 0 && now.Sub(contact.AnsweredAt) > 3*hearsayEvery)
 }
 
 func (e observation) goesOn(now units.Instant, clock media.Timestamp) bool {

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/cluster/presence"
+	"github.com/steadycast/steadycast/internal/cluster"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
@@ -21,7 +21,7 @@ func TestAPullsDialIsGivenUpOnlyWhenItStands(t *testing.T) {
 	for _, tc := range []struct{ stalled, lives time.Duration }{{2 * time.Second, dialTimeout}, {500 * ms, 8 * time.Second}} {
 		b := newBench(10)
 		b.shell = slowPeer{b, tc.stalled}
-		b.hear(third, 100, presence.Claim{Camera: "cam"})
+		b.hear(third, 100, cluster.Claim{Camera: "cam"})
 		viewer, _ := b.offer(insister)
 		b.ping(viewer, 1, b.now)
 		b.run(100 * ms)

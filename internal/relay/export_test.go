@@ -85,9 +85,9 @@ func (r *Relay) Audit() (err error) {
 // At returns the cameras that publish to a relay.
 func (c Catalogue) At(relay session.Address) []string {
 	names := []string{}
-	for _, e := range c {
-		if e.origin == relay {
-			names = append(names, e.name)
+	for _, e := range c.List(anyCamera) {
+		if e.Relays[0] == relay {
+			names = append(names, e.Name)
 		}
 	}
 	return names

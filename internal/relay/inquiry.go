@@ -51,7 +51,7 @@ func (c *camera) inquire(now units.Instant, latest contender) {
 			c.connect(now, c.lastHeir)
 			c.sweep(now, c.stride(now, s))
 		}
-		c.sweepAmong(now, c.r.astray(now))
+		c.sweepAmong(now, c.r.cluster.Unheard(now))
 	}
 	c.verify(now)
 	if latest.run != s.run && c.needed(now) && c.direct(now) == nil && c.r.cluster.Knows(latest.relay) {

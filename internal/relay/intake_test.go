@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
-	"github.com/steadycast/steadycast/internal/cluster/presence"
+	"github.com/steadycast/steadycast/internal/cluster"
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
@@ -67,7 +67,7 @@ func TestWhatIsParsedForASessionIsBounded(t *testing.T) {
 		} {
 			b := newBench(10)
 			b.offer(encoder)
-			b.hear(third, 100, presence.Claim{Camera: "cam"})
+			b.hear(third, 100, cluster.Claim{Camera: "cam"})
 			id, no := b.offer(request)
 			if id == 0 {
 				t.Fatalf("%s was refused: %+v", who, no)

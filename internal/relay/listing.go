@@ -1,13 +1,11 @@
 package relay
 
 import (
-	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/cluster"
 	"github.com/steadycast/steadycast/internal/cluster/placement"
-	"github.com/steadycast/steadycast/internal/cluster/presence"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
@@ -19,108 +17,46 @@ type Listing struct {
 	media.Description
 }
 
-// Catalogue is the cameras of the whole cluster. It shares no memory with the
-// relay, whose loop would stand still for tens of milliseconds if it put a
-// fleet's relays in order for every camera.
-type Catalogue []entry
-
-type entry struct {
-	name   string
-	origin session.Address
-	relays []session.Address
-	video  media.Description
-	fleet  placement.Fleet // those relays, if they have zones
-	hot    bool
+// Catalogue is the cameras of the whole cluster, and where to send their viewers. Any goroutine may read it.
+type Catalogue struct {
+	cluster.Catalogue
+	lister session.Address
+	fleet  placement.Fleet // the Relays, if they have zones
 }
 
-// Catalogue returns the cameras that the relay knows of.
-func (r *Relay) Catalogue(now units.Instant) (c Catalogue) {
-	usable, _ := r.cluster.Peers()
-	relays := append(r.butStrangers(now, usable), r.config.Address)
-	var fleet placement.Fleet
+// Catalogue returns the cameras that the relay knows of. It knows more once cluster.Node.Refresh is done.
+func (r *Relay) Catalogue(now units.Instant) Catalogue {
+	c := Catalogue{Catalogue: r.cluster.Catalogue(now, r.Statement(now)), lister: r.config.Address}
 	if r.zoned() {
-		fleet = r.fleet(now, relays)
-	}
-	for _, name := range r.cluster.Cameras() {
-		if origin := r.origin(now, name); !r.lost(now, origin) {
-			c = append(c, entry{name, origin, relays, r.description(now, name, origin), fleet, r.zoned() && r.hot(name)})
-		}
+		c.fleet = r.fleet(now, c.Relays)
 	}
 	return c
 }
 
 // Combine makes one Catalogue of those of siblings.
-func Combine(parts []Catalogue) Catalogue {
-	all := slices.Concat(parts...)
-	slices.SortFunc(all, byName)
-	return all
-}
-
-// Corrected returns the Catalogue with what some peers have just said in place of
-// what was believed of them: which cameras publish to each.
-func (c Catalogue) Corrected(self session.Address, said map[session.Address][]string) Catalogue {
-	relays := append(without(slices.Sorted(maps.Keys(said)), self), self)
-	var heard, rest Catalogue
-	for _, relay := range relays {
-		for _, name := range said[relay] {
-			heard = append(heard, entry{name: name, origin: relay, relays: relays})
-		}
+func Combine(siblings []Catalogue) (c Catalogue) {
+	parts := make([]cluster.Catalogue, len(siblings))
+	for i, sibling := range siblings {
+		c, parts[i] = sibling, sibling.Catalogue
 	}
-	for _, e := range c {
-		if _, answered := said[e.origin]; !answered {
-			rest = append(rest, e)
-		}
+	c.Catalogue = cluster.Combine(parts)
+	return c
+}
+
+// Page is cluster.Catalogue.Page, as clients are told it.
+func (c Catalogue) Page(after string, limit int, wanted func(name string) bool) (listings []Listing, more bool) {
+	page, more := c.Catalogue.Page(after, limit, wanted)
+	listings = make([]Listing, len(page))
+	for i, at := range page {
+		listings[i] = Listing{at.Camera, c.route(at), at.Video}
 	}
-	return heard.With(rest)
+	return listings, more
 }
 
-// With returns the Catalogue with those cameras of another that it lacks.
-func (c Catalogue) With(more Catalogue) Catalogue {
-	all := slices.Concat(c, more)
-	slices.SortStableFunc(all, byName)
-	return slices.CompactFunc(all, func(a, b entry) bool { return a.name == b.name })
-}
-
-// Without returns the Catalogue less the cameras that publish to some relays.
-func (c Catalogue) Without(relays []session.Address) Catalogue {
-	return slices.DeleteFunc(slices.Clone(c), func(e entry) bool { return slices.Contains(relays, e.origin) })
-}
-
-func byName(a, b entry) int { return cmp.Compare(a.name, b.name) }
-
-// List returns the cameras that are wanted, by name.
-func (c Catalogue) List(wanted func(name string) bool) []Listing {
-	listings := []Listing{}
-	for _, e := range c {
-		if wanted(e.name) {
-			listings = append(listings, Listing{e.name, firstDistinct(routeLength, "", e.order()), e.video})
-		}
+func (c Catalogue) route(at cluster.Location) []session.Address {
+	if c.fleet == nil {
+		return placement.Route(at.Camera, at.Relay, c.Relays, routeLength)
 	}
-	return listings
-}
-
-func (e entry) order() []session.Address {
-	if e.fleet == nil {
-		return append([]session.Address{e.origin}, placement.Order(e.name, e.relays)...)
-	}
-	return e.fleet.Entrances(e.name, e.origin, e.relays[len(e.relays)-1], e.hot)
-}
-
-// Peers returns all the other relays that this one knows of, even those believed to be gone.
-func (r *Relay) Peers() []session.Address {
-	usable, rest := r.cluster.Peers()
-	return append(usable, rest...)
-}
-
-// unreached returns the peers that do not answer, but for those that said goodbye and were not named at the start. They may be dead, or have
-// cameras beyond a cut, which only a client can find out. Those that were last known to have some come first.
-func (r *Relay) unreached(now units.Instant) (relays []session.Address) {
-	unheard := r.cluster.Unheard(now)
-	slices.SortStableFunc(unheard, func(a, b Load) int { return cmp.Compare(b.Cameras, a.Cameras) })
-	for _, peer := range unheard {
-		if (r.cluster.Standing(peer.Address) == presence.Member || slices.Contains(r.config.Peers, peer.Address)) && (r.outOfReach(now, peer.Address) || r.lost(now, peer.Address)) {
-			relays = append(relays, peer.Address)
-		}
-	}
-	return append(relays, slices.DeleteFunc(r.cluster.Members(), r.cluster.Knows)...)
+	order := c.fleet.Entrances(at.Camera, at.Relay, c.lister, at.Door != "" || at.Doors > 0)
+	return slices.Clone(firstDistinct(routeLength, "", order)) // or each would keep a whole order alive
 }

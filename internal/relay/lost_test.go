@@ -3,7 +3,7 @@ package relay
 import (
 	"testing"
 
-	"github.com/steadycast/steadycast/internal/cluster/presence"
+	"github.com/steadycast/steadycast/internal/cluster"
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
@@ -21,9 +21,9 @@ func TestACameraIsNotMissingWhileAnyOfItsPublishersStandsByForALostRelay(t *test
 		{"the newer does", []session.Address{third, next}, false},
 	} {
 		b := newBench(10)
-		b.hear(next, 100, presence.Claim{Camera: "cam", Epoch: 1})
+		b.hear(next, 100, cluster.Claim{Camera: "cam", Epoch: 1})
 		b.mute[next] = true
-		b.hearAllButNext(2 * lostAfter)
+		b.hearAllButNext(2 * cluster.LostAfter)
 		for _, partner := range tc.partners {
 			id, _ := b.offer(session.Request{Role: session.Publish, Camera: "cam", Steered: true, Insist: true})
 			b.Receive(b.now, b.now, id, control.AppendJSON(nil, control.KindStanding, control.Standing{Partner: partner}))

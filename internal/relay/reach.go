@@ -30,12 +30,8 @@ const (
 type reach struct {
 	agenda.Task
 	sentinels    []session.Address
-	absent       []session.Address // the peers that are not usable
-	strayed      []session.Address // those that have been astray since their last roster
-	straysBusy   units.Instant     // until when missing cameras have taken turns to ask them
-	sighted      sighting
-	witnessed    map[string]units.Instant // until when cameras are not missing, by a relay's own word
-	chosenFor    uint64                   // the version of the cluster's membership
+	straysBusy   units.Instant // until when missing cameras have taken turns to ask them
+	chosenFor    uint64        // the version of the cluster's membership
 	began, heard units.Instant
 	healed       units.Instant // when it last stopped being cut off
 	regained     units.Instant // when a peer last answered after a silence
@@ -57,7 +53,6 @@ func (r *Relay) advanceReach(now units.Instant) units.Instant {
 	if version := r.cluster.Version(); s.sentinels == nil || s.chosenFor != version {
 		// Each relay has its own order, so none is listened for by all.
 		s.sentinels = r.chooseSentinels()
-		_, s.absent = r.cluster.Peers()
 		s.chosenFor = version
 	}
 	var rtt time.Duration
@@ -71,7 +66,9 @@ func (r *Relay) advanceReach(now units.Instant) units.Instant {
 	if s.connected {
 		s.connectedAt = now
 	}
-	r.probe(now)
+	r.cluster.Probe(now, func(relay session.Address) { r.neighbour(now, relay) })
+	r.cluster.Poll(now)
+	r.keepAuditing(now)
 	since := cmp.Or(s.heard, s.began.Add(dialTimeout))
 	if !s.cutOff { // while the relay stood still it asked nobody
 		since = max(since, r.lag.stalledAt)

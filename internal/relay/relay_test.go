@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/cluster"
 	"github.com/steadycast/steadycast/internal/cluster/placement"
-	"github.com/steadycast/steadycast/internal/cluster/presence"
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
@@ -113,9 +113,9 @@ func (b *bench) run(d time.Duration) {
 	b.now = end
 }
 
-func (b *bench) hear(from session.Address, room int, claims ...presence.Claim) {
+func (b *bench) hear(from session.Address, room int, claims ...cluster.Claim) {
 	message, _ := json.Marshal(map[string]any{"address": from, "ready": true, "room": room, "roster": true, "claims": claims})
-	b.Heard(b.now, presence.Subject, message)
+	b.Heard(b.now, cluster.Subject, message)
 }
 
 func (b *bench) offer(request session.Request) (session.ID, session.Refusal) {
@@ -158,7 +158,7 @@ func TestARelayAnswersNothingUntilItHasCaughtUp(t *testing.T) {
 
 func TestWhereAViewerIsSent(t *testing.T) {
 	plain := session.Request{Role: session.Watch, Camera: "cam"}
-	at := func(claim presence.Claim, room int) func(*bench) {
+	at := func(claim cluster.Claim, room int) func(*bench) {
 		return func(b *bench) { claim.Camera = "cam"; b.hear(third, room, claim) }
 	}
 	for _, tc := range []struct {
@@ -170,10 +170,10 @@ func TestWhereAViewerIsSent(t *testing.T) {
 	}{
 		{"ours may wait for a camera", func(*bench) {}, newcomer, 0, self},
 		{"a plain player is told that there is none", func(*bench) {}, plain, session.NoCamera, ""},
-		{"to its camera", at(presence.Claim{}, 100), plain, session.Elsewhere, third},
-		{"unless it insists", at(presence.Claim{}, 100), insister, 0, self},
-		{"or that relay is full", at(presence.Claim{}, 0), newcomer, 0, self},
-		{"to where a hot camera spills", at(presence.Claim{Door: next}, 100), newcomer, session.Elsewhere, next},
+		{"to its camera", at(cluster.Claim{}, 100), plain, session.Elsewhere, third},
+		{"unless it insists", at(cluster.Claim{}, 100), insister, 0, self},
+		{"or that relay is full", at(cluster.Claim{}, 0), newcomer, 0, self},
+		{"to where a hot camera spills", at(cluster.Claim{Door: next}, 100), newcomer, session.Elsewhere, next},
 		{"away from a relay that drains", func(b *bench) { b.Drain(b.now) }, newcomer, session.Elsewhere, next},
 		{"and to where its camera will go", func(b *bench) {
 			id, _ := b.offer(session.Request{Role: session.Publish, Camera: "cam", Insist: true})
@@ -273,7 +273,7 @@ func TestALapsedLeaseNeedsALaterEcho(t *testing.T) {
 
 func TestPeersAreAskedDirectlyOnlyWhenTheBusDoesNotTell(t *testing.T) {
 	b := newBench(10)
-	b.hear(third, 100, presence.Claim{Camera: "cam"})
+	b.hear(third, 100, cluster.Claim{Camera: "cam"})
 	id, _ := b.offer(insister)
 	b.ping(id, 1, b.now)
 	if b.run(ms); !b.dialled[third] || b.dialled[next] {

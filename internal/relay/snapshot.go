@@ -9,8 +9,8 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/bwe/site"
+	"github.com/steadycast/steadycast/internal/cluster"
 	"github.com/steadycast/steadycast/internal/cluster/mesh"
-	"github.com/steadycast/steadycast/internal/cluster/presence"
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
@@ -19,7 +19,7 @@ import (
 )
 
 // Load is a relay's state in a few numbers.
-type Load = presence.Load
+type Load = cluster.Load
 
 // Counts is what a relay has done since it started.
 type Counts struct {
@@ -48,11 +48,10 @@ type Snapshot struct {
 	Peers    []Load        `json:"peers"` // the other relays that it hears, by address
 	Unheard  []Load        `json:"-"`     // those that it remembers, as they last were
 	Sources  []CameraState `json:"sources"`
-	// Astray are the peers that answer but whose cameras the Bus has not told of, and Unreached those that may be beyond a cut.
-	Astray, Unreached []session.Address `json:"-"`
-	Unfit             []Unfit           `json:"-"`
+	Unfit    []Unfit       `json:"-"`
 
-	Standings map[session.Address]presence.Standing `json:"-"` // of the other relays, past and present
+	Standings map[session.Address]cluster.Standing `json:"-"` // of the other relays, past and present
+	Down      []session.Address                    `json:"-"` // those that said goodbye, and refuse connections
 }
 
 // Unfit is a publisher whose video cannot be shown, and which cannot be told so.
@@ -101,9 +100,9 @@ func (r *Relay) Load() Load {
 // Snapshot returns the relay's state. It shares no memory with the relay.
 func (r *Relay) Snapshot(now units.Instant) Snapshot {
 	s := Snapshot{
-		Load: r.Load(), Isolated: r.cluster.Isolated(now) && !r.shrunk(now), Lag: r.lag.recent(now),
-		Skew: r.beat.Offset(), Counts: r.counts, Peers: r.cluster.Loads(now), Unheard: r.cluster.Unheard(now),
-		Astray: r.untold(now), Unreached: r.unreached(now), Standings: r.cluster.Standings(),
+		Load: r.Load(), Isolated: r.isolated(now), Lag: r.lag.recent(now),
+		Skew: r.beat.Offset(), Counts: r.counts, Peers: r.cluster.Loads(now), Unheard: r.cluster.LastLoads(now),
+		Down: r.cluster.Down(), Standings: r.cluster.Standings(),
 	}
 	s.Mesh = r.direct.Stats()
 	s.Counts.BadMessages += s.Mesh.Malformed

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
-	"github.com/steadycast/steadycast/internal/cluster/presence"
+	"github.com/steadycast/steadycast/internal/cluster"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
@@ -71,7 +71,7 @@ func (r *Relay) placeInRegion(now units.Instant, name string, door session.Addre
 	return spill.Seat(order).Address
 }
 
-func (r *Relay) claimOn(name string) presence.Claim {
+func (r *Relay) claimOn(name string) cluster.Claim {
 	if r.Publishes(name) {
 		return r.cameras[name].claim
 	}

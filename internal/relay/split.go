@@ -28,15 +28,6 @@ type scouting struct {
 	lonely    bool              // it was sent only for want of viewers
 }
 
-// outOfReach reports whether a peer is dead, or beyond a cut.
-func (r *Relay) outOfReach(now units.Instant, relay session.Address) bool {
-	n := r.neighbours[relay]
-	if n != nil && now.Sub(n.answered) < pullTimeout {
-		return false
-	}
-	return r.cluster.Gone(relay) || n != nil && n.neededAt.Add(pullTimeout) > now && now.Sub(max(n.answered, n.since, r.lag.wokeAt)) > pullTimeout
-}
-
 // sundered reports whether several peers are out of reach. One alone would know itself to be cut off.
 func (r *Relay) sundered(now units.Instant) bool {
 	far := 0

@@ -5,13 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/cluster/presence"
-	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/cluster"
 )
 
 func TestNoClientIsSentToAStrangerThatHasADeadRelaysAddress(t *testing.T) {
-	b := newBench(10)
-	b.hear(next, 100, presence.Claim{Camera: "cam", Epoch: 1})
+	b := newAskingBench()
+	b.hear(next, 100, cluster.Claim{Camera: "cam", Epoch: 1})
 	b.mute[next] = true
 	b.hearAllButNext(5 * time.Second)
 	routed := func() bool {
@@ -24,11 +23,12 @@ func TestNoClientIsSentToAStrangerThatHasADeadRelaysAddress(t *testing.T) {
 	if _, refusal := b.offer(newcomer); refusal.Relay != next || !routed() {
 		t.Fatalf("nobody is sent to look beyond what may be a cut: %+v", refusal)
 	}
-	b.NoteStrangers([]session.Address{next})
+	b.listeners[next] = cluster.OtherServer
+	b.hearAllButNext(3 * time.Second)
 	if _, refusal := b.offer(newcomer); refusal.Relay == next || routed() {
 		t.Errorf("a newcomer is sent to %q, and the route has it: %v", refusal.Relay, routed())
 	}
-	if b.hear(next, 100, presence.Claim{Camera: "cam", Epoch: 1}); !routed() {
+	if b.hear(next, 100, cluster.Claim{Camera: "cam", Epoch: 1}); !routed() {
 		t.Error("the relay is heard again, and is still left out")
 	}
 }

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/cluster"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/relay"
@@ -51,7 +53,7 @@ func (s *Server) offer(role session.Role) handler {
 		}
 		key, no := s.enrol(w, r, &accepted, admit)
 		if missing && s.config.clustered() { // asking takes a while, and so holds no place of its token's
-			if refusal := s.confirmMissing(r.Context(), accepted.carrier, want.Camera); refusal != nil {
+			if refusal := accepted.carrier.confirmMissing(r.Context(), want.Camera); refusal != nil {
 				return s.turnAway(w, r, want, *refusal)
 			}
 			key, no = s.enrol(w, r, &accepted, admit)
@@ -60,8 +62,8 @@ func (s *Server) offer(role session.Role) handler {
 			return no
 		}
 		accepted.carrier.endpoint.Expect(addressOf(r.RemoteAddr))
-		if role == session.Publish && !want.Steered {
-			s.auditCamera(r.Context(), want.Camera)
+		if l := accepted.carrier; role == session.Publish && !want.Steered {
+			l.await(r.Context(), func(now units.Instant) *cluster.Round { return l.relay.AuditCamera(now, want.Camera) })
 		}
 		w.Header().Set("Location", s.sessionURL(query, key))
 		w.Header().Set(whip.NameHeader, string(s.addrs.URL))

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/cluster/presence"
+	"github.com/steadycast/steadycast/internal/cluster"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/relay"
 	"github.com/steadycast/steadycast/internal/server/overview"
@@ -98,12 +98,9 @@ func (s *Server) gather(ctx context.Context, parameters url.Values) overview.Clu
 			}
 		})
 	}
-	patient, cancel := context.WithTimeout(ctx, peerPatience)
-	defer cancel()
-	down := s.proveDown(patient)
 	asking.Wait()
 	for i, r := range reports {
-		reports[i].Relay.Retired = r.Relay.Error != "" && slices.Contains(down, r.Relay.Address)
+		reports[i].Relay.Retired = r.Relay.Error != "" && slices.Contains(own.snapshot.Down, r.Relay.Address)
 	}
 	// One that is proved to be down costs nothing, and is shown only while --peers names it.
 	reports = slices.DeleteFunc(reports, func(r overview.Report) bool {
@@ -119,12 +116,12 @@ func (s *Server) knownPeers() []relay.Load {
 	peers, standings := slices.Clone(latest.snapshot.Peers), latest.snapshot.Standings
 	silent := slices.AppendSeq(slices.Clone(s.namedPeers), maps.Keys(latest.dissenters))
 	for address, standing := range standings {
-		if standing != presence.Removed {
+		if standing != cluster.Removed {
 			silent = append(silent, address)
 		}
 	}
 	for _, address := range silent {
-		if address != s.addrs.URL && standings[address] != presence.Removed && !lists(peers, address) {
+		if address != s.addrs.URL && standings[address] != cluster.Removed && !lists(peers, address) {
 			peer := relay.Load{Address: address}
 			if i := slices.IndexFunc(latest.snapshot.Unheard, func(l relay.Load) bool { return l.Address == address }); i >= 0 {
 				peer.Zone = latest.snapshot.Unheard[i].Zone

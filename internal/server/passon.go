@@ -35,7 +35,7 @@ func (s *Server) ownerOf(key string) (owner session.Address, anothers bool) {
 	peers, err := s.roll.take(s) // the sample lacks those that were first heard in the last second
 	peers = slices.Clone(peers)
 	for _, peer := range s.knownPeers() {
-		peers = union(peers, []session.Address{peer.Address})
+		peers = append(peers, peer.Address)
 	}
 	for _, peer := range peers {
 		if s.marked(random, peer) == key {

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/bwe/share"
-	"github.com/steadycast/steadycast/internal/cluster/presence"
+	"github.com/steadycast/steadycast/internal/cluster"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
@@ -63,7 +63,7 @@ func newDiscord(loops int, log *slog.Logger) *discord {
 	d := &discord{log: log, loops: loops, subjects: map[string]int{}, relays: map[session.Address]dissenter{}}
 	for n := 1; n <= maxLoops; n++ {
 		if n != loops {
-			d.subjects[plane{of: n}.scoped(presence.Subject)] = n
+			d.subjects[plane{of: n}.scoped(cluster.Subject)] = n
 		}
 	}
 	return d
@@ -78,7 +78,7 @@ func (d *discord) listen(bus session.Bus) {
 // heard reports whether a message was from such a relay.
 func (d *discord) heard(subject string, message []byte) bool {
 	loops, foreign := d.subjects[subject]
-	var from presence.Load
+	var from cluster.Load
 	if !foreign || json.Unmarshal(message, &from) != nil {
 		return foreign
 	}

@@ -71,26 +71,16 @@ func (s *Server) tellOfUnfit(told map[relay.Unfit]bool, loops []loopSample) map[
 
 // whole makes one relay of its loops. It has the troubles of any of them.
 func whole(loops []loopSample) relay.Snapshot {
-	w, peers := relay.Snapshot{Skew: loops[0].Skew, Standings: loops[0].Standings}, map[session.Address]relay.Load{}
+	w, peers := relay.Snapshot{Skew: loops[0].Skew, Standings: loops[0].Standings, Down: loops[0].Down}, map[session.Address]relay.Load{}
 	for _, l := range loops {
 		w.Load, w.Isolated, w.Lag = addLoad(w.Load, l.Load), w.Isolated || l.Isolated, max(w.Lag, l.Lag)
 		w.Sources, w.Unheard = append(w.Sources, l.Sources...), append(w.Unheard, l.Unheard...)
-		w.Astray, w.Unreached = union(w.Astray, l.Astray), union(w.Unreached, l.Unreached)
 		for _, peer := range l.Peers {
 			peers[peer.Address] = addLoad(peers[peer.Address], peer)
 		}
 	}
 	w.Peers, w.Sources = slices.Collect(maps.Values(peers)), unspilt(w.Sources)
 	return w
-}
-
-func union(relays, more []session.Address) []session.Address {
-	for _, relay := range more {
-		if !slices.Contains(relays, relay) {
-			relays = append(relays, relay)
-		}
-	}
-	return relays
 }
 
 // unspilt makes one camera of each that is on several loops.

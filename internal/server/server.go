@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/cluster"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/relay"
 	"github.com/steadycast/steadycast/internal/server/bus"
@@ -48,14 +49,10 @@ type Server struct {
 	sample     atomic.Pointer[sample]
 
 	ready     glance[bool]
-	outlook   glance[relay.Outlook]
+	catalogue glance[relay.Catalogue]
 	roll      glance[[]session.Address]
-	testimony glance[relay.Testimony]
-	lastCall  lastCall
-	canvass   canvass
-	strangers strangers
+	statement glance[cluster.Statement]
 	detours   detours
-	audit     audit
 
 	crowd    *crowd
 	door     *door
@@ -81,9 +78,10 @@ func Start(c Config) (*Server, error) {
 	s.crowd, s.refusals, s.discord = newCrowd(), newRefusals(s.log), newDiscord(c.Loops, s.log)
 	s.panics = newPanics(s.log)
 	s.ready.question, s.ready.combine, s.ready.goodFor = isReady, all, 20*time.Millisecond
-	s.outlook.question, s.outlook.combine, s.outlook.goodFor = (*relay.Relay).Outlook, wholeOutlook, 500*time.Millisecond
-	s.roll.question, s.roll.combine, s.roll.goodFor = allPeers, unionOf, 20*time.Millisecond
-	s.testimony.question, s.testimony.combine, s.testimony.goodFor = (*relay.Relay).Testimony, wholeTestimony, 20*time.Millisecond
+	s.catalogue.prepare = (*cluster.Node).Refresh
+	s.catalogue.question, s.catalogue.combine, s.catalogue.goodFor = (*relay.Relay).Catalogue, relay.Combine, 500*time.Millisecond
+	s.roll.question, s.roll.combine, s.roll.goodFor = (*relay.Relay).Relays, unionOf, 20*time.Millisecond
+	s.statement.question, s.statement.combine, s.statement.goodFor = (*relay.Relay).Statement, wholeStatement, 20*time.Millisecond
 	s.life, s.stop = context.WithCancelCause(context.Background())
 	if err := s.open(); err != nil {
 		s.Close()
@@ -130,22 +128,12 @@ func (s *Server) open() (err error) {
 	}
 	s.recallMementos()
 	s.takeSample()
-	s.strangers.first.Lock()
-	s.goroutines.Go(s.findStrangers)
 	s.began = time.Now()
-	if s.config.clustered() {
-		s.setJoining(true)
-		s.goroutines.Go(s.gossip)
-		s.goroutines.Go(s.watchRetired)
-	}
 	if err := cmp.Or(s.servePublic(public), s.serveAdmin()); err != nil {
 		return err
 	}
 	s.goroutines.Go(s.keepHouse)
 	s.goroutines.Go(s.keepPulling)
-	s.goroutines.Go(s.findAliases)
-	s.goroutines.Go(s.keepAuditing)
-	s.goroutines.Go(s.catchUpOnArrears)
 	return nil
 }
 

@@ -19,7 +19,7 @@ import (
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/base/units"
-	"github.com/steadycast/steadycast/internal/cluster/presence"
+	"github.com/steadycast/steadycast/internal/cluster"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/server"
@@ -35,7 +35,7 @@ type misled struct {
 }
 
 func (m misled) Heard(now units.Instant, subject string, message []byte) {
-	if !strings.HasPrefix(subject, presence.Subject) {
+	if !strings.HasPrefix(subject, cluster.Subject) {
 		m.Server.Heard(now, subject, message)
 		return
 	}
@@ -128,7 +128,7 @@ func TestACameraThatIsFailingOverIsListedAndGetsNo404(t *testing.T) {
 	var withdrawn atomic.Int32
 	c := server.Config{Lab: server.Lab{HTTP: &restarted}}
 	mislead(&c, func(message []byte) [][]byte {
-		var from presence.Load
+		var from cluster.Load
 		if json.Unmarshal(message, &from); restarted.url.Load() != string(from.Address) {
 			return [][]byte{message}
 		}

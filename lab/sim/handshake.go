@@ -166,6 +166,9 @@ func (e *end) serveOffer(client netip.AddrPort) (bool, *session.Refusal) {
 		} else {
 			e.await()
 		}
+		if e.refusal == nil && e.request.Role == session.Publish && !e.request.Steered {
+			h.sim.relays[h.index].process.AuditCamera(h.now(), e.request.Camera)
+		}
 		h.touch()
 	}
 	return true, e.refusal

@@ -49,7 +49,7 @@ func (r *relay) start() {
 	m := r.sim
 	r.starts++
 	r.process = relays.New(r.now(), relays.Config{
-		Address: m.addresses[r.index], Peers: m.peers(), Capacity: m.scenario.ZoneOf(r.index).RelayCapacity, Policy: m.Policy,
+		Address: m.addresses[r.index], Peers: m.peers(), Ask: r.ask, Capacity: m.scenario.ZoneOf(r.index).RelayCapacity, Policy: m.Policy,
 		Zone: placement.Zone(r.place), TCP: r.host, Sites: m.scenario.SiteList(netip.Addr.Unmap), Asymmetry: m.Asymmetry, Seal: token.Secret("sim").Mark,
 		Rand: rand.New(rand.NewPCG(m.scenario.Seed, r.starts<<32|uint64(r.index))),
 	}, r.host, busClient{m.bus, r})

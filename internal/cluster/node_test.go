@@ -1,4 +1,4 @@
-package presence
+package cluster
 
 import (
 	"fmt"
@@ -18,7 +18,7 @@ type world struct {
 }
 
 type member struct {
-	*Cluster
+	*Node
 	world *world
 	load  Load
 	dead  bool
@@ -38,7 +38,7 @@ func newWorld(names ...session.Address) *world {
 
 func (w *world) join(name session.Address, seeds ...session.Address) *member {
 	m := &member{world: w, load: Load{Address: name, Ready: true, Room: 10}}
-	m.Cluster = Join(w.now, name, seeds, m, func() Load { return m.load })
+	m.Node = Join(w.now, Config{Self: name, Seeds: seeds, Bus: m, Load: func() Load { return m.load }, Hearing: func() Hearing { return Hearing{} }})
 	w.members = append(w.members, m)
 	return m
 }
@@ -64,6 +64,14 @@ func (w *world) run(d time.Duration) {
 			}
 		}
 	}
+}
+
+func (m *member) suspects() []session.Address {
+	return addresses(m.list, func(p *peer) bool { return m.state(m.world.now, p) == Suspect })
+}
+
+func (m *member) Members() []session.Address {
+	return addresses(m.all, func(p *peer) bool { return m.counts(m.world.now, p) })
 }
 
 func (m *member) finds(t *testing.T, camera string, want session.Address, when string) {
@@ -186,7 +194,7 @@ func FuzzHeard(f *testing.F) {
 		a := w.members[0]
 		a.Heard(w.now, message)
 		w.run(2 * time.Second)
-		a.Cameras()
+		a.Catalogue(w.now, Statement{}).Page("", 10, func(string) bool { return true })
 	})
 }
 
@@ -205,12 +213,12 @@ func TestAPeerThatIsHeardAgainIsDoubtedUntilItsRosterComes(t *testing.T) {
 		far.dead, far.subjects, far.beats, far.next = false, nil, 1, announcement{}
 		for range 10 * time.Second / gather {
 			w.run(gather)
-			if _, found := own.Locate("cam"); !found && !slices.Contains(own.Doubted(w.now), "far") && own.Current(w.now, "far") {
+			if _, found := own.Locate("cam"); !found && own.State(w.now, "far") != Suspect && own.Current(w.now, "far") {
 				t.Fatalf("new %v: it is trusted, though its camera is unknown", isNew)
 			}
 		}
-		if own.finds(t, "cam", "far", "in the end"); len(own.Doubted(w.now)) > 0 {
-			t.Errorf("new %v: %v are still doubted", isNew, own.Doubted(w.now))
+		if own.finds(t, "cam", "far", "in the end"); len(own.suspects()) > 0 {
+			t.Errorf("new %v: %v are still doubted", isNew, own.suspects())
 		}
 	}
 }
@@ -223,7 +231,7 @@ func TestACameraThatRestartsAsItsRelayDiesIsFoundOnceThatIsGone(t *testing.T) {
 		w.run(time.Duration(phase+1) * leastBeat)
 		dying.dead = true
 		next.Claim(w.now, Claim{Camera: "cam", Epoch: 1})
-		for !own.Gone("dying") {
+		for !own.find("dying").gone {
 			w.run(gather)
 		}
 		own.finds(t, "cam", "new", "as soon as its old relay is gone")

@@ -1,0 +1,201 @@
+package cluster
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+)
+
+// Catalogue is the cameras of the whole cluster as of one instant, and what it may lack. It is made of each relay's
+// list as that is kept, which never changes. So taking one costs nothing for each camera, and any goroutine may read it.
+type Catalogue struct {
+	rosters []roster
+	// Relays are those that clients may fall back on.
+	Relays []session.Address
+	// Unreached are the relays that may have cameras which only a client can find. Those that last had most come first.
+	Unreached []session.Address
+	// Partial says that there may be others, which Unreached cannot name.
+	Partial     bool
+	unaccounted bool
+	// Age is how long ago every other member had told of all its cameras.
+	Age time.Duration
+	// Removed is how many relays it leaves out on an operator's word.
+	Removed int
+}
+
+// roster is some cameras of one relay.
+type roster struct {
+	relay    session.Address
+	evidence evidence
+	claims   claims
+}
+
+// evidence is why a camera is believed to be on a relay. Of two, the greater holds.
+type evidence uint8
+
+const (
+	byExpectation evidence = iota
+	byIdleness             // it is not listed, whoever expects it
+	byOldClaim             // or a dry one
+	byStatement
+	byClaim
+	byOwnVideo
+)
+
+// Complete reports whether the Catalogue lacks no camera that has been live for Age.
+func (c Catalogue) Complete() bool { return !c.unaccounted && !c.Partial }
+
+// inDoubt reports whether a peer's claims may leave out a camera: they are not in sync, or one may be between two claims.
+func (d *Directory) inDoubt(now units.Instant, p *peer) bool {
+	return !d.inSync(now, p) || d.Unsettled(now)
+}
+
+// Refresh asks the peers whose word a Catalogue would need, unless they have lately been asked.
+func (n *Node) Refresh(now units.Instant) *Round {
+	// One that is Unheard expects every camera that stands by on it, and only that camera's relay can say that it is idle.
+	round, deaf, widely := newRound(), n.Deaf(now), len(n.Unheard(now)) > 0
+	for _, p := range n.list {
+		state := n.state(now, p)
+		answers := state < Alias || state > Alias && (deaf || !p.gone) && !p.said.down // or each list would wait for one that is taken for dead
+		if answers && (widely || n.inDoubt(now, p)) && p.asking[AboutCameras].older(now, askEvery) {
+			n.ask(now, p, AboutCameras, "", round)
+		}
+		if p.heardAt == 0 && p.asking[AboutAddress].settledAt == 0 { // it may be named, and be a Stranger
+			n.ask(now, p, AboutAddress, "", round)
+		}
+	}
+	return n.begin(now, round, Patience+Patience/4)
+}
+
+// Catalogue returns the cameras that are known. own is this relay's Statement.
+func (n *Node) Catalogue(now units.Instant, own Statement) Catalogue {
+	c := Catalogue{Relays: []session.Address{n.self}, Partial: !n.KnowsAllMembers() || !n.caughtUp}
+	c.rosters = append(make([]roster, 0, len(n.list)+4), roster{n.self, byOldClaim, n.roster()})
+	mine := own.kept(now)
+	for i, claim := range mine.here {
+		held, claimed := n.own[claim.Camera]
+		held.Camera, held.Video, held.Dry = claim.Camera, claim.Video, held.Dry || !claimed
+		mine.here[i] = held
+	}
+	c.rosters = append(c.rosters, roster{n.self, byOwnVideo, mine.here})
+
+	var unreached []*peer
+	doubt := n.Deaf(now) || n.Unsettled(now)
+	for _, p := range n.all {
+		if p.standing == Removed {
+			c.Removed++
+		} else if state := n.state(now, p); state != Alias {
+			doubt = doubt || state == Suspect || state == Unheard
+			if !n.enter(now, &c, p, state) {
+				unreached = append(unreached, p)
+			}
+		}
+	}
+	if doubt {
+		c.rosters = append(c.rosters, roster{n.self, byExpectation, mine.expected}, roster{n.self, byIdleness, mine.idle})
+	}
+	slices.SortStableFunc(unreached, func(a, b *peer) int { return cmp.Compare(b.Cameras, a.Cameras) })
+	c.Unreached = addresses(unreached, func(p *peer) bool { return n.state(now, p) != Stranger })
+	c.Partial = c.Partial || len(c.Unreached) < len(unreached)
+	return c
+}
+
+// enter adds a member's cameras to a Catalogue, and reports whether clients need not ask it themselves.
+func (d *Directory) enter(now units.Instant, c *Catalogue, p *peer, state State) (reached bool) {
+	add := func(by evidence, cameras claims) {
+		if len(cameras) > 0 {
+			c.rosters = append(c.rosters, roster{p.Address, by, cameras})
+		}
+	}
+	inSync, inDoubt := d.inSync(now, p), d.inDoubt(now, p)
+	stated := p.said.at != 0 && now.Sub(p.said.at) < saidFor
+	mute := inDoubt && p.failedAt > p.said.at && now.Sub(p.failedAt) < saidFor && !p.said.down
+	if stated {
+		add(byIdleness, p.said.idle)
+	}
+	if stated && inDoubt { // even if it has since fallen silent: a camera may be fleeing it, with no standby yet
+		add(byStatement, p.said.here)
+		add(byExpectation, p.said.expected)
+	}
+	switch deaf := d.Deaf(now); {
+	case state >= Lost, stated && (deaf || state == Unheard || p.said.down):
+	case deaf && !p.contact.Answers(now) && now.Sub(p.heardAt) > LostAfter: // most peers have no session, so are never found to be Lost
+	case d.current(now, p) && !deaf:
+		add(byClaim, p.claims)
+	default:
+		add(byOldClaim, p.claims)
+	}
+	if (p.usable() || state == Unheard && !p.Draining) && !mute && state != Stranger {
+		c.Relays = append(c.Relays, p.Address)
+	}
+	switch {
+	case inSync:
+		c.Age = max(c.Age, now.Sub(p.listedAt))
+	case stated && !mute:
+		c.Age = max(c.Age, now.Sub(p.said.at))
+	default:
+		c.unaccounted = true
+		return false
+	}
+	// The cameras of one that is just back may be dialling it again, which its Statement would not show.
+	justBack := p.gone && p.contact.Answers(now) && now.Sub(p.contact.RegainedAt) < sightedFor
+	return !mute && !justBack
+}
+
+// Combine makes one Catalogue of those of a relay's loops.
+func Combine(parts []Catalogue) (c Catalogue) {
+	named := map[session.Address]bool{}
+	for _, part := range parts {
+		c.rosters, c.Relays = append(c.rosters, part.rosters...), append(c.Relays, part.Relays...)
+		c.Partial, c.unaccounted = c.Partial || part.Partial, c.unaccounted || part.unaccounted
+		c.Age, c.Removed = max(c.Age, part.Age), max(c.Removed, part.Removed)
+		for _, relay := range part.Unreached {
+			if !named[relay] {
+				c.Unreached, named[relay] = append(c.Unreached, relay), true
+			}
+		}
+	}
+	slices.Sort(c.Relays)
+	c.Relays = slices.Compact(c.Relays)
+	return c
+}
+
+// Page returns at most limit of the cameras that are wanted, by name, from after a name. more says that there are others.
+func (c Catalogue) Page(after string, limit int, wanted func(name string) bool) (page []Location, more bool) {
+	type entry struct {
+		*Claim
+		*roster
+		weight evidence
+	}
+	var entries []entry
+	for i := range c.rosters {
+		r, taken := &c.rosters[i], 0
+		// What is only expected may turn out to be idle, and so cannot count toward the limit.
+		for at, _ := r.claims.search(after); at < len(r.claims) && (taken <= limit || r.evidence <= byIdleness); at++ {
+			if e := (entry{&r.claims[at], r, r.evidence}); e.Camera > after && wanted(e.Camera) {
+				if taken++; e.Dry {
+					e.weight = byOldClaim
+				}
+				entries = append(entries, e)
+			}
+		}
+	}
+	slices.SortFunc(entries, func(a, b entry) int {
+		if order := cmp.Compare(a.Camera, b.Camera); order != 0 {
+			return order
+		}
+		return cmp.Or(cmp.Compare(b.weight, a.weight), cmp.Compare(b.evidence, a.evidence), cmp.Compare(b.Epoch, a.Epoch), cmp.Compare(a.relay, b.relay))
+	})
+	entries = slices.CompactFunc(entries, func(a, b entry) bool { return a.Camera == b.Camera })
+	entries = slices.DeleteFunc(entries, func(e entry) bool { return e.evidence == byIdleness })
+	page = make([]Location, min(limit, len(entries)))
+	for i, e := range entries[:len(page)] {
+		if page[i] = (Location{*e.Claim, e.relay}); e.evidence == byOldClaim { // the rest of it may no longer hold
+			page[i].Claim = Claim{Camera: e.Camera}
+		}
+	}
+	return page, len(entries) > limit
+}

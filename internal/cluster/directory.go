@@ -1,0 +1,175 @@
+package cluster
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/control"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+)
+
+// Claim is a relay's word that a camera publishes to it.
+type Claim struct {
+	Camera string `json:"camera"`
+	// Epoch is the publisher's. It rises at each move, so a relay that wakes
+	// from a pause cannot take back a camera that has left it.
+	Epoch control.Epoch `json:"epoch,omitempty"`
+	// Door is where new viewers should go, if not to the claiming relay.
+	Door session.Address `json:"door,omitempty"`
+	// Doors is among how many relays they should be shared, from that one on, while they come too fast for one.
+	Doors int `json:"doors,omitempty"`
+	// Home is the region that the camera first reached, if it has had to leave that.
+	Home string `json:"home,omitempty"`
+	// Dry says that the camera has stopped sending. Any other claim beats it.
+	Dry bool `json:"dry,omitempty"`
+	// Stock says that its publisher cannot be called to another relay.
+	Stock bool              `json:"stock,omitempty"`
+	Video media.Description `json:"video,omitzero"`
+}
+
+// Location is the best claim on a camera, and who made it.
+type Location struct {
+	Claim
+	Relay session.Address
+}
+
+// Directory is where each camera is, and whether that can be known.
+type Directory struct {
+	Peers
+	own        map[string]Claim
+	locations  map[string]Location // claimed by peers
+	sightings  map[string]sighting
+	orphanedAt units.Instant // when a relay that is starting or leaving last withdrew a camera's only claim
+	draining   bool
+	// Moved, if set, is called when a peer claims a camera that was elsewhere.
+	Moved func(now units.Instant, camera string)
+}
+
+// maxCameras bounds the directory, at a hundred times the fleet that we plan for.
+const maxCameras = 300_000
+
+// ExpectedFor spans a failover, and the wait for a keyframe after it.
+const ExpectedFor = 5 * time.Second
+
+// Claim says that a camera publishes to this relay. Only changes are announced.
+func (n *Node) Claim(now units.Instant, claim Claim) {
+	if n.own[claim.Camera] == claim {
+		return
+	}
+	n.own[claim.Camera] = claim
+	n.next.Claims = append(n.next.Claims, claim)
+	n.Announce(now)
+	n.repeatAt = min(n.repeatAt, now.Add(repeatAfter))
+}
+
+// Repeat has the next beat say a claim again. Peers go by the best claim on a
+// camera, so they may have passed this one over for another that has since run dry.
+func (n *Node) Repeat(camera string) {
+	if claim, ok := n.own[camera]; ok && !slices.Contains(n.next.Claims, claim) {
+		n.next.Claims = append(n.next.Claims, claim)
+	}
+}
+
+// Disclaim says that a camera no longer publishes to this relay.
+func (n *Node) Disclaim(camera string) {
+	if _, ok := n.own[camera]; ok {
+		delete(n.own, camera)
+		n.beats = 0
+	}
+}
+
+// Locate returns the peer that a camera was last known to publish to.
+func (d *Directory) Locate(camera string) (Location, bool) {
+	location, ok := d.locations[camera]
+	return location, ok
+}
+
+func (d *Directory) roster() []Claim {
+	return slices.SortedFunc(maps.Values(d.own), byCamera)
+}
+
+func (d *Directory) learn(now units.Instant, p *peer, a announcement) {
+	before := p.claims
+	if a.Roster || a.Cameras == 0 {
+		p.listedAt = now
+	}
+	if a.Roster {
+		p.claims, p.rostered, p.lapsed = nil, true, false
+		// What comes first after a cut may have waited in a socket since it began.
+		p.outdated = p.outdated && now.Sub(p.backAt) < d.beat()
+	}
+	taken := a.Claims[:0]
+	for _, claim := range a.Claims {
+		if _, ok := d.locations[claim.Camera]; ok || len(d.locations) < maxCameras {
+			taken = append(taken, claim)
+			d.weigh(now, p, claim)
+		}
+	}
+	if p.claims = p.claims.with(taken); a.Roster {
+		for _, claim := range before {
+			if camera := claim.Camera; !p.claims.has(camera) {
+				d.unlocate(now, camera, p)
+				if _, located := d.locations[camera]; !located && (!a.Ready || a.Draining) {
+					d.orphanedAt = now
+				}
+			}
+		}
+	}
+}
+
+// Unsettled reports whether a camera may be between two claims, since some relay has just started or is leaving.
+func (d *Directory) Unsettled(now units.Instant) bool {
+	return d.draining || now.Sub(max(d.orphanedAt, d.started)) < ExpectedFor
+}
+
+// weigh makes a peer's claim the camera's location, unless another's is better.
+func (d *Directory) weigh(now units.Instant, p *peer, claim Claim) {
+	held, ok := d.locations[claim.Camera]
+	if ok && held.Relay != p.Address && !d.beaten(held, claim) {
+		return
+	}
+	d.locations[claim.Camera] = Location{claim, p.Address}
+	if d.Moved != nil && !claim.Dry && (held.Relay != p.Address || held.Dry) {
+		d.Moved(now, claim.Camera)
+	}
+}
+
+func (d *Directory) beaten(held Location, by Claim) bool {
+	return d.byAddress[held.Relay].gone || !by.Dry && (held.Dry || by.Epoch >= held.Epoch)
+}
+
+// withdraw drops a peer's claims, but for those on some cameras.
+func (d *Directory) withdraw(now units.Instant, p *peer, but claims) {
+	before := p.claims
+	p.claims = slices.DeleteFunc(slices.Clone(before), func(claim Claim) bool { return !but.has(claim.Camera) })
+	for _, claim := range before {
+		if !but.has(claim.Camera) {
+			d.unlocate(now, claim.Camera, p)
+		}
+	}
+}
+
+// unlocate withdraws a peer's claim. The best of those that it had beaten takes its
+// place: a camera that is restarted begins again at the lowest epoch.
+func (d *Directory) unlocate(now units.Instant, camera string, from *peer) {
+	if d.locations[camera].Relay != from.Address {
+		return
+	}
+	delete(d.locations, camera)
+	d.weighOthers(now, camera, from)
+}
+
+// weighOthers gives another chance to the claims that a peer's has beaten.
+func (d *Directory) weighOthers(now units.Instant, camera string, from *peer) {
+	if held, ok := d.locations[camera]; ok && held.Relay != from.Address {
+		return
+	}
+	for _, p := range d.list {
+		if at, ok := p.claims.search(camera); ok && p != from && !p.claims[at].Dry && d.current(now, p) {
+			d.weigh(now, p, p.claims[at])
+		}
+	}
+}

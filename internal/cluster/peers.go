@@ -1,0 +1,268 @@
+package cluster
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+)
+
+const (
+	// A peer is gone when it has missed this many beats that others did not.
+	missedBeats = 2.5
+	forgetAfter = 10 * time.Minute
+	maxPeers    = 4096
+)
+
+// peer is all that is known of another relay.
+type peer struct {
+	standing   Standing
+	standingAt units.Instant
+	beats
+	contact  Contact
+	listener Listener
+	said     said
+	failedAt units.Instant // when it was last asked for its cameras in vain
+	asking   [topics]asking
+	trips    []time.Duration
+}
+
+// beats is what a peer's announcements have told. It is forgotten after a long silence, though the peer is still a member.
+type beats struct {
+	Load
+	known    bool // it is worth dialling
+	heardAt  units.Instant
+	heardOn  time.Duration // heardAt, by Peers.busTime
+	backAt   units.Instant // when it last stopped being gone
+	listedAt units.Instant // when it last told of all its cameras
+	gone     bool          // it has missed beats that others did not
+	seed     bool
+	rostered bool
+	outdated bool   // it has been gone since its last roster
+	lapsed   bool   // it has missed a beat since its last roster, or has sent none
+	promised int    // viewers sent there that its Load may not show yet
+	claims   claims // those that others have beaten too
+}
+
+func (p *peer) usable() bool { return p.Ready && !p.Draining && !p.gone }
+
+// Peers is who belongs to the cluster, and the State of each. It holds at most maxPeers.
+type Peers struct {
+	self      session.Address
+	hearing   func() Hearing
+	byAddress map[session.Address]*peer
+	all       []*peer // by address
+	list      []*peer // those that are known
+	unheard   []*peer // those that were Unheard at the last Probe, or are paused since
+	nobody    peer
+
+	anyStranger bool
+	overflowed  bool // a member has found no space
+	joining     bool // no peer has named the members yet
+	version     uint64
+	started     units.Instant
+	lastHeard   units.Instant
+	// busTime runs only while the Bus is heard. Judged by it, nobody is gone
+	// merely because the Bus is, or because this relay was paused.
+	busTime time.Duration
+}
+
+func newPeers(now units.Instant, c Config) Peers {
+	ps := Peers{self: c.Self, hearing: c.Hearing, byAddress: map[session.Address]*peer{}, started: now, joining: c.Ask != nil}
+	for _, seed := range c.Seeds {
+		if seed == c.Self {
+			continue
+		}
+		if p := ps.note(seed, Member, onlyNamed); p != nil && !p.known {
+			ps.add(p)
+			p.seed = true
+		}
+	}
+	return ps
+}
+
+// find returns a peer, or a blank one that is not kept.
+func (ps *Peers) find(relay session.Address) *peer {
+	if p := ps.byAddress[relay]; p != nil {
+		return p
+	}
+	ps.nobody = peer{}
+	return &ps.nobody
+}
+
+func insert(peers []*peer, p *peer) []*peer {
+	at, _ := slices.BinarySearchFunc(peers, p.Address, func(p *peer, a session.Address) int { return cmp.Compare(p.Address, a) })
+	return slices.Insert(peers, at, p)
+}
+
+func addresses(peers []*peer, wanted func(*peer) bool) (relays []session.Address) {
+	for _, p := range peers {
+		if wanted(p) {
+			relays = append(relays, p.Address)
+		}
+	}
+	return relays
+}
+
+func (ps *Peers) add(p *peer) {
+	p.known, p.Ready, ps.list = true, true, insert(ps.list, p)
+	ps.version++
+}
+
+// forget stops dialling a peer. Its claims must have been withdrawn.
+func (ps *Peers) forget(p *peer) {
+	if p.known {
+		p.beats = beats{Load: Load{Address: p.Address}}
+		ps.list = slices.DeleteFunc(slices.Clone(ps.list), func(other *peer) bool { return other == p })
+		ps.version++
+	}
+}
+
+// heard records a peer's Load, and returns nil if there is no space for it.
+func (ps *Peers) heard(now units.Instant, load Load) *peer {
+	ps.busTime += min(now.Sub(ps.lastHeard), ps.beat())
+	ps.lastHeard = now
+	before := ps.Standing(load.Address)
+	p := ps.note(load.Address, standingOf(load), now)
+	if p == nil {
+		return nil
+	}
+	if !p.known {
+		ps.add(p)
+		p.outdated, p.backAt = before == Member || before == Removed, now
+	}
+	if p.gone {
+		p.backAt = now
+	}
+	p.lapsed = p.lapsed || p.heardAt == 0 || ps.overdue(now, p.heardAt)
+	was, moved := p.usable(), p.Zone != load.Zone || p.Weight != load.Weight
+	p.Load, p.heardAt, p.heardOn, p.gone, p.listener = load, now, ps.busTime, false, Unknown
+	if p.usable() != was || moved {
+		ps.version++
+	}
+	return p
+}
+
+func (ps *Peers) beat() time.Duration {
+	return max(leastBeat, time.Duration(len(ps.list))*beatPerPeer)
+}
+
+func (ps *Peers) patience() time.Duration { return time.Duration(missedBeats * float64(ps.beat())) }
+
+// expire is the work of each beat.
+func (d *Directory) expire(now units.Instant) {
+	patience := d.patience()
+	for _, p := range d.list {
+		p.promised /= 2
+		silent := d.busTime - p.heardOn
+		if !p.gone && silent > patience {
+			p.gone, p.outdated = true, true
+			for _, claim := range p.claims {
+				d.weighOthers(now, claim.Camera, p)
+			}
+			d.version++
+		}
+		if silent < forgetAfter {
+			continue
+		}
+		if d.withdraw(now, p, nil); !p.seed {
+			d.forget(p)
+		}
+	}
+}
+
+// Version changes whenever Node.Peers does, or the Zone or Weight of one.
+func (ps *Peers) Version() uint64 { return ps.version }
+
+// Peers returns the other relays: those believed to take sessions, and the
+// rest. While the Bus is down, any of the rest may have come back unnoticed.
+func (n *Node) Peers() (usable, rest []session.Address) {
+	for _, p := range n.list {
+		if p.usable() {
+			usable = append(usable, p.Address)
+		} else {
+			rest = append(rest, p.Address)
+		}
+	}
+	return usable, rest
+}
+
+// Usable reports whether a peer is believed to take sessions.
+func (ps *Peers) Usable(relay session.Address) bool {
+	p := ps.byAddress[relay]
+	return p != nil && p.usable()
+}
+
+// LastLoad returns a peer's figures as they were last heard, however long ago, or else the zero Load.
+func (ps *Peers) LastLoad(relay session.Address) Load {
+	if p := ps.byAddress[relay]; p != nil && p.known {
+		return p.Load
+	}
+	return Load{}
+}
+
+// Loads returns the figures of the peers heard lately, by address.
+func (ps *Peers) Loads(now units.Instant) []Load {
+	var loads []Load
+	for _, p := range ps.list {
+		if ps.current(now, p) {
+			loads = append(loads, p.Load)
+		}
+	}
+	return loads
+}
+
+// LastLoads returns the peers that Loads leaves out, each as it was last heard.
+func (ps *Peers) LastLoads(now units.Instant) (loads []Load) {
+	for _, p := range ps.list {
+		if !ps.current(now, p) {
+			loads = append(loads, p.Load)
+		}
+	}
+	return loads
+}
+
+func (ps *Peers) current(now units.Instant, p *peer) bool {
+	return p.heardAt != 0 && now.Sub(p.heardAt) < ps.patience()
+}
+
+// HeardAt returns when a peer was last heard, or zero.
+func (ps *Peers) HeardAt(relay session.Address) units.Instant { return ps.find(relay).heardAt }
+
+// Current reports whether a peer has been heard lately.
+func (ps *Peers) Current(now units.Instant, relay session.Address) bool {
+	p := ps.byAddress[relay]
+	return p != nil && ps.current(now, p)
+}
+
+// Room returns how many more viewers a peer welcomes. It is false if clients
+// should not be sent there at all, as when it has not been heard lately.
+func (ps *Peers) Room(now units.Instant, relay session.Address) (int, bool) {
+	p := ps.byAddress[relay]
+	if p == nil || !p.usable() || !ps.current(now, p) {
+		return 0, false
+	}
+	return p.Room - p.promised, true
+}
+
+// Promise notes that a viewer was sent to a peer. Without it, a crowd would
+// all be sent to the same one between two of its beats.
+func (ps *Peers) Promise(relay session.Address) {
+	if p := ps.byAddress[relay]; p != nil {
+		p.promised++
+	}
+}
+
+func (ps *Peers) overdue(now, heardAt units.Instant) bool { return now.Sub(heardAt) > ps.beat()*5/4 }
+
+// Knows reports whether an address is that of a peer.
+func (ps *Peers) Knows(relay session.Address) bool { return ps.find(relay).known }
+
+// Remote reports whether a peer may be serving clients though no relay can reach
+// it, and have a seat: it says so, or it has fallen silent without a goodbye.
+func (ps *Peers) Remote(now units.Instant, relay session.Address) bool {
+	p := ps.byAddress[relay]
+	return p != nil && p.Ready && (p.CutOff && p.Viewers < p.Capacity || !ps.current(now, p) && p.Room > p.promised)
+}

@@ -1,0 +1,55 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/cluster"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+)
+
+// A stock encoder's backlog outlives its session, and the Bus may not have told of it. So a relay asks its peers
+// when such an encoder calls. Those that it does not hear it also asks every second, since they may be dead by then.
+// So it does those that have an encoder behind, since only an answer shows how long word of that takes.
+// And as it starts it asks them all, since they may be restarted next while such an encoder is away.
+
+const (
+	auditEvery = time.Second
+	// For catchingUp after its start, a relay asks each peer as soon as it knows of it.
+	catchingUp = 5 * time.Second
+	// auditAwaited is the most that an encoder's answer waits for a peer. Word that comes later still counts.
+	auditAwaited = 500 * time.Millisecond
+)
+
+type audit struct {
+	nextAt units.Instant
+	asked  map[session.Address]bool // while catching up
+}
+
+// AuditCamera asks every peer about a stock encoder that has called, since the Bus may only just have failed.
+// Its answer is to wait for the round, which is of those that are known not to be heard.
+func (r *Relay) AuditCamera(now units.Instant, camera string) *cluster.Round {
+	heard := func(peer session.Address) bool { return r.hears(now, peer) }
+	r.cluster.AskAboutDelays(now, camera, 0, heard)
+	return r.cluster.AskAboutDelays(now, camera, auditAwaited, func(peer session.Address) bool { return !heard(peer) })
+}
+
+func (r *Relay) hears(now units.Instant, peer session.Address) bool {
+	return !r.cluster.Isolated(now) && r.cluster.Current(now, peer)
+}
+
+func (r *Relay) keepAuditing(now units.Instant) {
+	a := &r.audit
+	if now.Sub(r.reach.began) < catchingUp {
+		r.cluster.AskAboutDelays(now, "", 0, func(peer session.Address) (isNew bool) {
+			isNew, a.asked[peer] = !a.asked[peer], true
+			return isNew
+		})
+	}
+	if now >= a.nextAt {
+		a.nextAt = now.Add(auditEvery)
+		creditors := r.Creditors(now)
+		r.cluster.AskAboutDelays(now, "", 0, func(peer session.Address) bool { return !r.hears(now, peer) || slices.Contains(creditors, peer) })
+	}
+}

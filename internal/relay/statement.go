@@ -1,0 +1,67 @@
+package relay
+
+import (
+	"slices"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/cluster"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+)
+
+// Statement returns what this relay can say of cameras at first hand.
+func (r *Relay) Statement(now units.Instant) cluster.Statement {
+	t := cluster.Statement{Address: r.config.Address, Videos: map[string]media.Description{}}
+	for name, c := range r.cameras {
+		_, located := r.cluster.Locate(name)
+		alive := func(s *source) bool { return now.Sub(s.heard) < standbySilence }
+		expected := func(s *source) bool {
+			moved := s.epoch > 1 && alive(s) && now.Sub(s.videoAt) < cluster.ExpectedFor
+			// As a rule the Bus would have told of video at the other end.
+			return moved || s.standsBy(now) && (located || r.cluster.Unsettled(now) || !r.cluster.Current(now, s.partner))
+		}
+		switch s := c.publisher(); {
+		case (c.claimed || located) && c.origin(now) == r.config.Address && !c.forsaken(now):
+			t.Here = append(t.Here, name)
+			if video := c.video.Description(now); video != (media.Description{}) {
+				t.Videos[name] = video
+			}
+		case slices.ContainsFunc(c.sources, expected):
+			t.Expected = append(t.Expected, name)
+		case s != nil && alive(s) && !c.claimed:
+			t.Idle = append(t.Idle, name)
+		}
+	}
+	return t
+}
+
+// forsaken reports whether all that is left of a camera here is the session of a publisher that has long been silent.
+func (c *camera) forsaken(now units.Instant) bool {
+	s := c.publisher()
+	return s != nil && !c.claimed && !c.flowing(now) && now.Sub(s.heard) > disclaimAfter
+}
+
+// missing reports whether no relay that answers has a camera.
+func (r *Relay) missing(now units.Instant, name string) bool {
+	silent := func(relay session.Address) bool { return r.outOfReach(now, relay) && !r.cluster.Current(now, relay) }
+	c, origin := r.cameras[name], r.origin(now, name)
+	if c != nil && origin == r.config.Address && c.forsaken(now) {
+		location, _ := r.cluster.Locate(name)
+		origin = location.Relay
+	}
+	if c != nil && slices.ContainsFunc(c.sources, func(s *source) bool { return s.standsBy(now) && silent(s.partner) }) {
+		return false // its relay lives, beyond a cut, and a viewer who waits here has it come
+	}
+	nowhere := origin == "" || silent(origin) && (c == nil || !c.flowing(now))
+	return nowhere && !r.cluster.MayTurnUp(now, name)
+}
+
+// Deny returns the last word on a camera that Admit took for missing, once a cluster.Node.RollCall is done.
+// That is nil if some relay has the camera or expects it, and the offer may then be made again.
+func (r *Relay) Deny(now units.Instant, camera string, call *cluster.Round) *session.Refusal {
+	refusal := r.cluster.Deny(now, camera, call, r.Statement(now))
+	if relay := r.cluster.Sighted(now, camera); !r.cluster.Current(now, relay) {
+		r.neighbour(now, relay) // it was taken for dead, and may have others
+	}
+	return refusal
+}
