@@ -48,6 +48,9 @@ capacity: 600
 # One for each 600 of that, with two cores each, and the same on all relays. Each
 # loop takes the next port after udp's, and after advertise's.
 loops: 1
+# Where this relay is, as REGION/ZONE. Cameras then stay in their region, standbys go
+# to another zone, and relays take cameras in proportion to their capacity.
+#zone: eu/a
 
 # A few relays need no NATS servers but those embedded in them, joined like this...
 #bus-listen: ":6222"
@@ -56,6 +59,8 @@ loops: 1
 # ...while for a fleet, run three, and give these in place of the above.
 #nats: [tls://nats-1.example.com, tls://nats-2.example.com, tls://nats-3.example.com]
 #nats-creds: /etc/steadycast/relay.creds
+# Where no address is used twice, as under an autoscaler: leave the cluster for good at SIGTERM.
+#remove-on-stop: true
 
 ### Viewers
 

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/cluster/presence"
+	"github.com/steadycast/steadycast/internal/cluster"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/relay"
 	"github.com/steadycast/steadycast/internal/server/overview"
@@ -94,12 +94,15 @@ func (s *Server) gather(ctx context.Context, parameters url.Values) overview.Clu
 		}
 		asking.Go(func() {
 			if no := s.askPeer(ctx, peer.Address, "/peer/report", parameters, &reports[i]); no != nil {
-				reports[i] = overview.Report{Relay: overview.Relay{Load: relay.Load{Address: peer.Address}, Error: no.Detail, Retired: own.snapshot.Standings[peer.Address] == presence.Retired}}
+				reports[i] = overview.Report{Relay: overview.Relay{Load: relay.Load{Address: peer.Address, Zone: peer.Zone}, Error: no.Detail}}
 			}
 		})
 	}
 	asking.Wait()
-	// One that said goodbye is asked, since it may be back while NATS is not. But it is shown only while --peers names it.
+	for i, r := range reports {
+		reports[i].Relay.Retired = r.Relay.Error != "" && slices.Contains(own.snapshot.Down, r.Relay.Address)
+	}
+	// One that is proved to be down costs nothing, and is shown only while --peers names it.
 	reports = slices.DeleteFunc(reports, func(r overview.Report) bool {
 		return r.Relay.Retired && !slices.Contains(s.namedPeers, r.Relay.Address)
 	})
@@ -113,13 +116,17 @@ func (s *Server) knownPeers() []relay.Load {
 	peers, standings := slices.Clone(latest.snapshot.Peers), latest.snapshot.Standings
 	silent := slices.AppendSeq(slices.Clone(s.namedPeers), maps.Keys(latest.dissenters))
 	for address, standing := range standings {
-		if standing == presence.Member || lists(latest.snapshot.Unheard, address) {
+		if standing != cluster.Removed {
 			silent = append(silent, address)
 		}
 	}
 	for _, address := range silent {
-		if address != s.addrs.URL && standings[address] != presence.Removed && !lists(peers, address) {
-			peers = append(peers, relay.Load{Address: address})
+		if address != s.addrs.URL && standings[address] != cluster.Removed && !lists(peers, address) {
+			peer := relay.Load{Address: address}
+			if i := slices.IndexFunc(latest.snapshot.Unheard, func(l relay.Load) bool { return l.Address == address }); i >= 0 {
+				peer.Zone = latest.snapshot.Unheard[i].Zone
+			}
+			peers = append(peers, peer)
 		}
 	}
 	return peers

@@ -21,7 +21,7 @@ func startCamera(h *host, spec *scenario.Camera) {
 		Camera: spec.Name, Codec: media.VP8, Layers: len(spec.Layers), Rates: spec.Declared(), Relays: h.sim.nearest(&spec.Client, camerasStart),
 		RequestKeyframe: encoder.RequestKeyframe, Rand: random,
 	}, h)
-	h.machine = machine
+	h.machine, h.sim.clients.cameras = machine, append(h.sim.clients.cameras, machine)
 	h.timer.Set(camerasStart + time.Duration(random.Int64N(int64(-camerasStart/4))))
 
 	write := func(f synthetic.Frame) {
@@ -44,7 +44,7 @@ func startViewer(h *host, spec *scenario.Viewer) {
 	cameraOf := func(w scenario.Watch) string { return m.scenario.Cameras[w.Camera].Name }
 	machine := viewer.New(viewer.Config{
 		Camera: cameraOf(spec.Watches[0]), Relays: m.nearest(&spec.Client, spec.Watches[0].At), ReportsPerSecond: spec.ReportsPerSecond,
-		Rand: rand.New(rand.NewPCG(spec.Seed, 0)),
+		Scatter: m.scenario.ByName(), Rand: rand.New(rand.NewPCG(spec.Seed, 0)),
 		Deliver: func(_ units.Instant, frame media.Frame, from viewer.Source) bool {
 			m.sink.Deliver(record.Delivery{
 				At: h.Now(), Viewer: h.index, Relay: m.byAddress[from.Relay].index, Session: uint64(from.Session),
@@ -53,6 +53,7 @@ func startViewer(h *host, spec *scenario.Viewer) {
 			return true
 		},
 	}, h)
+	m.clients.viewers = append(m.clients.viewers, machine)
 	at := func(when time.Duration, f func()) { h.Post(h.Island, when, vtime.Func(f)) }
 	for i, watch := range spec.Watches {
 		at(watch.At, func() {

@@ -56,7 +56,10 @@ const checksForHello = 2
 
 // connect takes a dialled session through the exchanges that are left.
 func (e *end) connect(left []exchange) {
-	if len(left) == 0 {
+	if len(left) == 0 && e.session != nil {
+		e.joinSession()
+		return
+	} else if len(left) == 0 {
 		e.opened()
 		return
 	}
@@ -162,6 +165,9 @@ func (e *end) serveOffer(client netip.AddrPort) (bool, *session.Refusal) {
 			e.forget()
 		} else {
 			e.await()
+		}
+		if e.refusal == nil && e.request.Role == session.Publish && !e.request.Steered {
+			h.sim.relays[h.index].process.AuditCamera(h.now(), e.request.Camera)
 		}
 		h.touch()
 	}

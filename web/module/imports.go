@@ -30,17 +30,33 @@ func (b browser) Send(connection session.ID, head, body []byte) {
 	send(uint32(b), uint32(connection), lend(outbox))
 }
 
+//go:wasmimport browser spread
+func spread(id, connection uint32, datagram string)
+
+func (b browser) Spread(connection session.ID, datagram []byte) {
+	spread(uint32(b), uint32(connection), lend(datagram))
+}
+
+//go:wasmimport browser keepSubflows
+func keepSubflows(id, connection, count uint32)
+
+func (b browser) KeepSubflows(connection session.ID, count int) {
+	keepSubflows(uint32(b), uint32(connection), uint32(count))
+}
+
+var _ session.SubflowDialer = browser(0)
+
 //go:wasmimport browser close
 func hangUp(id, connection uint32)
 
 func (b browser) Close(connection session.ID) { hangUp(uint32(b), uint32(connection)) }
 
 //go:wasmimport browser decode
-func decode(id uint32, data, lines string, keyframe bool, layer int32, captured, credit float64, run uint32) bool
+func decode(id uint32, data, lines string, keyframe bool, layer int32, captured, credit float64, run, timestamp uint32) bool
 
 func (b browser) Decode(f media.Frame) bool {
 	lines := lendLines(f.Codec.String(), f.Origin.Basis.String(), f.Origin.Name)
-	return decode(uint32(b), lend(f.Data), lines, f.Keyframe, int32(f.Layer), milliseconds(f.Captured), float64(f.Credit)/1e6, f.Origin.Run)
+	return decode(uint32(b), lend(f.Data), lines, f.Keyframe, int32(f.Layer), milliseconds(f.Captured), float64(f.Credit)/1e6, f.Origin.Run, uint32(f.Timestamp))
 }
 
 //go:wasmimport browser tell
