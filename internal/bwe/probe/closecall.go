@@ -15,8 +15,10 @@ import (
 const (
 	// From so much noise on, short clusters cannot tell. Over blinding nor can a long one, and only a faster one shows room.
 	blurred, blinding = 3 * time.Millisecond, 7 * time.Millisecond
-	// A miss is narrow if the link's likely rate is between these shares of the edge. That rate errs low, by up to a tenth through such noise.
-	narrowFrom, narrowTo = 0.9, 1.25
+	// A miss is narrow if the link's likely rate is between these shares of the edge.
+	narrowFrom, narrowTo = 0.96, 1.25
+	// That rate errs low, and through such noise may be only this share of the true one.
+	lowestReading = 0.9
 	// justOver is all that a long cluster's own error takes from what it proves.
 	justOver = 1.008
 	// A bucket comes off the proof, so the cluster lasts up to so many times that, within longestClose.
@@ -25,8 +27,13 @@ const (
 
 // narrowly reports whether the link's queue puts its end about at an edge which it has not been proved to reach.
 func narrowly(edge units.Bitrate, e *capacity.Estimate, g *path.Gauge) bool {
+	return mayReach(edge, e, g) && e.Likely > edge.Times(narrowFrom)
+}
+
+// mayReach is narrowly, with the benefit of all doubt about the link's rate.
+func mayReach(edge units.Bitrate, e *capacity.Estimate, g *path.Gauge) bool {
 	return e.Limited && e.Limiter == capacity.Queue && !e.Elastic && g.Noise >= blurred && g.Noise < blinding && !g.Windowed() &&
-		e.Low < edge && e.Likely > edge.Times(narrowFrom) && e.Likely < edge.Times(narrowTo)
+		e.Low < edge && e.Likely > edge.Times(lowestReading) && e.Likely < edge.Times(narrowTo)
 }
 
 // closeCall returns the cluster that settles a question which was narrowly missed.

@@ -99,7 +99,7 @@ func (p *Prober) Advance(now units.Instant, q Question, e *capacity.Estimate, g 
 	if p.Patient(now) && q.Edge.From != 0 {
 		q.Edge = p.asked
 	}
-	affordable := p.schedule.affords(now, q.Sending) || p.schedule.owesNewcomer(now) && narrowly(q.Edge.From, e, g) ||
+	affordable := p.schedule.affords(now, q.Sending) || p.schedule.owesNewcomer(now) && mayReach(q.Edge.From, e, g) ||
 		q.Pressing || p.excess != 0 || p.Unconvinced() || p.Patient(now)
 	if q.Edge.From == 0 {
 		p.excess = 0
