@@ -26,8 +26,9 @@ const (
 	Drain         // they will not be on time by way of the next relay
 	SlowUplink    // around a handover they would queue on the camera's link
 
-	Handover // the next relay has fetched no more
-	Unproven // a picture that has stopped starts again on a layer that has worked
+	AwaitsRetest // as AwaitsTest, once the test has failed and may never pass
+	Handover     // the next relay has fetched no more
+	Unproven     // a picture that has stopped starts again on a layer that has worked
 
 	reasons = iota
 )
@@ -37,7 +38,7 @@ const (
 	// Timing are those of a layer whose keyframes lack time, though the link may have room for its rate.
 	Timing = LateKeyframes | WaningCredit | AwaitsTest | FailedTrial | Drain | SlowUplink
 	// Brief ones hold back only what is sent. The Selector keeps its layer, and need not prove it again.
-	Brief = Handover | Unproven
+	Brief = AwaitsRetest | Handover | Unproven
 	// Lasting ones bind the Selector.
 	Lasting = ^Brief
 )

@@ -19,7 +19,7 @@ func (f *Feed) Cap() media.Layer { return f.view.Ceilings.Highest(0, selector.Wi
 func (f *Feed) limitByTime(now units.Instant, slacks *slacks) {
 	f.limitLateLayer(now, slacks)
 	f.limitWaning(now)
-	f.view.Ceilings.Withhold(selector.AwaitsTest, f.awaitsTest(), units.Never)
+	f.limitUntested()
 	f.limitFailedTrial(now, slacks)
 	f.limitForDrain(now, slacks)
 	f.view.Ceilings.Withhold(selector.SlowUplink, f.slowForHandover(now, slacks), units.Never)
@@ -54,4 +54,14 @@ func (f *Feed) why() control.Why {
 		return control.Starting
 	}
 	return f.decision.Why
+}
+
+// limitUntested withholds the layer that awaitsTest names. Behind a standing queue no test will pass,
+// and a link that is not probed meanwhile is paced too slowly even for the base layer's keyframes.
+func (f *Feed) limitUntested() {
+	reason, l := selector.AwaitsTest, f.awaitsTest()
+	if f.view.Ceilings.Lift(reason); l != 0 && f.wayBack.Failing() {
+		reason = selector.AwaitsRetest
+	}
+	f.view.Ceilings.Withhold(reason, l, units.Never)
 }
