@@ -258,3 +258,16 @@ func FuzzReceive(f *testing.F) {
 		}
 	})
 }
+
+func TestAViewerWhoseAddressChangesAgainBeforeAnyVideoSpeaksUp(t *testing.T) {
+	n := newNAT(t, nil)
+	s := connect(t, startRelay(t), n.config())
+	s.works(t, 1)
+	n.rebind()
+	await(t, s.relay.moved)
+	began := time.Now()
+	if want, got := n.rebind(), await(t, s.relay.moved); got != want || time.Since(began) > consentInterval/2 {
+		t.Errorf("moved to %v after %v, want %v at once", got, time.Since(began), want)
+	}
+	s.works(t, 2)
+}

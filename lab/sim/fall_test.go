@@ -28,3 +28,24 @@ viewers:
 		}
 	}
 }
+
+// The encoder is slow, and so is the keyframe that is asked for. One of the top layer would hold the fallen link for 1.2 s.
+func TestAFallIsFoundWhileAFailoverWaitsForItsKeyframe(t *testing.T) {
+	const fall = 20 * time.Second
+	s := newStory(t, 1, `
+duration: 30s
+relays: 3
+links:
+  mast: {capacity: 12Mbps, delay: 10ms}
+  van: {capacity: 6Mbps, delay: 20ms, queue: {size: 500ms}, steps: [{at: 20s, capacity: 400kbps}]}
+cameras:
+  - {name: drone, path: [mast], encode_delay: 150ms}
+viewers:
+  - {name: crew, path: [van], watch: {cameras: drone}}
+faults:
+  - {at: 20s, do: kill, relay: busiest}
+`)
+	s.film(0)
+	s.until(fall + 6*time.Second)
+	s.darkAtMost(t, 0, fall, 1500*time.Millisecond)
+}
