@@ -1,0 +1,216 @@
+package sim_test
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/lab/check"
+	"github.com/steadycast/steadycast/lab/scenario"
+	"github.com/steadycast/steadycast/lab/sim"
+)
+
+// placed is a run, and where everybody was in each second of it.
+type placed struct {
+	*testing.T
+	*check.Result
+	at    map[int]sim.Census
+	zones map[session.Address]scenario.Place
+}
+
+// place runs a scenario on two seeds, in which every promise must hold, and has each run looked at.
+func place(t *testing.T, text string, look func(placed)) {
+	for seed := 1; seed <= 2; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			if t.Parallel(); testing.Short() {
+				t.Skip("it takes some seconds")
+			}
+			s := parse(t, fmt.Sprint("seed: ", seed, "\nbackbone: {delay: 2ms}\nlinks: {line: {capacity: 5Mbps, delay: [5ms, 30ms]}}", text))
+			p, checker := placed{T: t, at: map[int]sim.Census{}, zones: map[session.Address]scenario.Place{}}, check.New(s)
+			for i := range s.Relays {
+				p.zones[session.Address(scenario.RelayURL(i))] = s.ZoneOf(i).Name
+			}
+			if err := sim.Run(t.Context(), s, checker, sim.Options{Workers: 1, Census: func(c sim.Census) { p.at[int(c.At/time.Second)] = c }}); err != nil {
+				t.Fatal(err)
+			}
+			p.Result = checker.Finish()
+			for _, broken := range p.Broken() {
+				t.Errorf("%s broke: %v", broken, p.Promises[broken.String()].Examples)
+			}
+			look(p)
+		})
+	}
+}
+
+func (p placed) allStandByInAnotherZone(second int) {
+	p.Helper()
+	apart := func(who string, i int, active, standby session.Address) {
+		if a, b := p.zones[active], p.zones[standby]; a == b || a.Region() != b.Region() {
+			p.Fatalf("at %d s %s %d is in %q, and stands by in %q", second, who, i, a, b)
+		}
+	}
+	for i, v := range p.at[second].Viewers {
+		apart("viewer", i, v.Relay, v.Standby)
+	}
+	for i, c := range p.at[second].Cameras {
+		apart("camera", i, c.Relay, c.Standby)
+	}
+}
+
+func (p placed) camerasAreIn(region scenario.Place, second int) {
+	p.Helper()
+	for i, c := range p.at[second].Cameras {
+		if zone := p.zones[c.Relay]; zone.Region() != region {
+			p.Errorf("at %d s camera %d is in %q, not in %s", second, i, zone, region)
+		}
+	}
+}
+
+// unevenness returns how far the load of any relay is from the mean.
+func (p placed) unevenness(second int) (most float64) {
+	var viewers, seats float64
+	for _, r := range p.at[second].Relays {
+		viewers, seats = viewers+float64(r.Viewers), seats+float64(r.Capacity)
+	}
+	for _, r := range p.at[second].Relays {
+		most = max(most, math.Abs(float64(r.Viewers)/float64(r.Capacity)-viewers/seats))
+	}
+	return most
+}
+
+func (p placed) moves(second int) (n int64) {
+	for _, r := range p.at[second].Relays {
+		n += r.Counts.Moves + r.Counts.MovesGivenUp
+	}
+	return n
+}
+
+const threeZones = `
+relay_capacity: 30
+zones: [{name: eu/a, relays: 2}, {name: eu/b, relays: 2}, {name: eu/c, relays: 2}]
+cameras: [{name: cam, count: 20, path: [line], layers: [60kbps]}]
+viewers: [{name: v, count: 90, path: [line], watch: {cameras: cam, zipf: 0.5}}]`
+
+func TestAZoneIsLostWithHalfOfAllSeatsTaken(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{"kill", "pause", "isolate", "drain"} {
+		t.Run(fault, func(t *testing.T) {
+			place(t, threeZones+"\nduration: 24s\nfaults: [{at: 9s, do: "+fault+", zone: eu/a}]", func(p placed) {
+				p.allStandByInAnotherZone(8)
+				if p.Failover.Count == 0 && fault != "drain" {
+					p.Error("the fault hit nobody")
+				}
+				p.allStandByInAnotherZone(18)
+			})
+		})
+	}
+}
+
+func TestCamerasLeaveTheirRegionOnlyWhileItIsDown(t *testing.T) {
+	t.Parallel()
+	place(t, `
+duration: 50s
+zones: [{name: eu/a}, {name: eu/b}, {name: us/a}, {name: us/b}, {name: ap/a}, {name: ap/b}]
+distances: [{between: [eu, us], delay: 40ms}, {between: [us, ap], delay: 70ms}, {between: [eu, ap], delay: 100ms}]
+cameras: [{name: cam, in: eu, count: 8, path: [line], layers: [60kbps]}]
+viewers:
+  - {name: near, in: eu, count: 16, path: [line], watch: {cameras: cam}}
+  - {name: far, in: us, count: 8, path: [line], watch: {cameras: cam}}
+faults: [{at: 10s, do: kill, zone: eu, for: 14s}, {at: 20s, do: kill, zone: us/a}]`, func(p placed) {
+		p.camerasAreIn("eu", 9)
+		p.allStandByInAnotherZone(9)
+		p.camerasAreIn("us", 13)
+		p.camerasAreIn("eu", 50)
+		p.allStandByInAnotherZone(50)
+	})
+}
+
+func TestLoadEvensOutAmongNewAndUnequalRelaysAndThenRests(t *testing.T) {
+	t.Parallel()
+	place(t, `
+duration: 80s
+zones: [{name: eu/old, relays: 3, relay_capacity: 40}, {name: eu/new, relay_capacity: 120, from: 8s}]
+cameras: [{name: cam, count: 30, path: [line], layers: [60kbps]}]
+viewers: [{name: v, count: 100, path: [line], watch: {cameras: cam, zipf: 0.5}}]`, func(p placed) {
+		if before, after := p.unevenness(10), p.unevenness(60); before < 0.3 || after > 0.15 {
+			p.Errorf("loads were %.2f from the mean, and then %.2f", before, after)
+		}
+		if p.Frozen.Mean > 0 || p.moves(80) > p.moves(65) {
+			p.Errorf("%v of the time was frozen; %d moves, and then %d", p.Frozen.Mean, p.moves(65), p.moves(80))
+		}
+		p.allStandByInAnotherZone(80)
+	})
+}
+
+func TestViewersReturnToTheirCamerasAfterAllRelaysRestart(t *testing.T) {
+	t.Parallel()
+	place(t, threeZones+"\nduration: 50s\nfaults: [{at: 9s, do: kill, zone: eu, for: 1s}]", func(p placed) {
+		pulls := func(second int) (n int) {
+			for _, r := range p.at[second].Relays {
+				for _, source := range r.Sources {
+					n += source.Pulls
+				}
+			}
+			return n
+		}
+		if pulls(15) < 25 || pulls(50) > 90*15/100 {
+			p.Errorf("there were %d pulls, and then %d", pulls(15), pulls(50))
+		}
+	})
+}
+
+// The new relay's first moves begin at about 16 s.
+func TestEitherEndOfAMoveMayFail(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{"kill, zone: eu/new", "pause, zone: eu/new, for: 2s", "isolate, zone: eu/new", "kill, relay: 0", "pause, relay: 0, for: 2s"} {
+		for at := 16 * time.Second; at < 20*time.Second; at += 1300 * time.Millisecond {
+			t.Run(fmt.Sprint(fault, " at ", at), func(t *testing.T) {
+				t.Parallel()
+				place(t, fmt.Sprintf(`
+duration: 28s
+relay_capacity: 24
+zones: [{name: eu/a}, {name: eu/b}, {name: eu/new, from: 5s}]
+cameras: [{name: cam, count: 6, path: [line], layers: [60kbps]}]
+viewers: [{name: v, count: 20, path: [line], watch: {cameras: cam}, join: {over: 2s}}]
+faults: [{at: %v, do: %s}]`, at, fault), func(p placed) {
+					if !p.anyMove() && at > 18*time.Second {
+						p.Error("nothing had moved")
+					}
+				})
+			})
+		}
+	}
+}
+
+func (p placed) anyMove() bool {
+	for second := range p.at {
+		if p.moves(second) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func TestACrowdsOffersAndStandbysAreSpread(t *testing.T) {
+	t.Parallel()
+	place(t, `
+duration: 12s
+zones: [{name: eu/a, relays: 8}, {name: eu/b, relays: 8}, {name: eu/c, relays: 8}]
+cameras: [{name: cam, path: [line], layers: [40kbps], fps: 15}]
+viewers: [{name: v, count: 1500, path: [line], watch: {cameras: cam}, join: {at: 2s, over: 1500ms}}]
+faults: [{at: 7s, do: kill, relay: "camera:cam-0"}]`, func(p placed) {
+		p.allStandByInAnotherZone(7)
+		last := map[session.Address]int64{}
+		for second := range len(p.at) + 1 {
+			for _, r := range p.at[second].Relays {
+				offers := r.Counts.Admitted + r.Counts.Redirected + r.Counts.Refused
+				if offers-last[r.Address] > 300 {
+					p.Errorf("%s had %d offers in second %d", r.Address, offers-last[r.Address], second)
+				}
+				last[r.Address] = offers
+			}
+		}
+	})
+}
