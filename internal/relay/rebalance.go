@@ -19,8 +19,16 @@ const (
 
 // calm is since when the cluster has had the same relays, all in touch.
 type calm struct {
-	version uint64
-	since   units.Instant
+	version           uint64
+	changed, troubled units.Instant
+}
+
+// changedAt returns when the cluster's membership was first seen to have a version.
+func (c *calm) changedAt(now units.Instant, version uint64) units.Instant {
+	if version != c.version {
+		c.version, c.changed = version, now
+	}
+	return c.changed
 }
 
 func (r *Relay) rebalance(now units.Instant) units.Instant {
@@ -28,10 +36,10 @@ func (r *Relay) rebalance(now units.Instant) units.Instant {
 	fleet := r.fleet(now, append(r.Peers(), r.config.Address))
 	self := fleet[len(fleet)-1]
 	failing := slices.ContainsFunc(fleet, func(p placement.Relay) bool { return !p.Open && r.cluster.Usable(p.Address) })
-	if version := r.cluster.Version(); version != r.calm.version || failing || !self.Open || r.reach.cutOff || r.lag.behind() {
-		r.calm = calm{version, now}
+	if failing || !self.Open || r.reach.cutOff || r.lag.behind() {
+		r.calm.troubled = now
 	}
-	if now.Sub(r.calm.since) < calmFor {
+	if now.Sub(max(r.calm.troubled, r.calm.changedAt(now, r.cluster.Version()))) < calmFor {
 		return next
 	}
 	var movable []*camera
@@ -46,7 +54,7 @@ func (r *Relay) rebalance(now units.Instant) units.Instant {
 	// Each client that moves makes two handshakes.
 	budget, region := min(self.Weight/hotShare+1-moving, joinsPerDoor), fleet.Near(self.Zone)
 	for _, c := range movable {
-		if to := c.belongsOn(now, region); to.Open && budget > 0 {
+		if to := c.belongsOn(now, region); to.Open && to.Address != self.Address && budget > 0 {
 			c.moveTo(now, to.Address)
 			budget, moving = budget-1-c.seated, moving+1
 		}
@@ -91,7 +99,7 @@ func (c *camera) welcomeAt(to placement.Relay) bool {
 
 // level starts the move that does most to even out the region's load, and reports whether there is one.
 func (r *Relay) level(now units.Instant, self placement.Relay, region placement.Fleet, movable []*camera) bool {
-	mean, overbooked := region.Load(), region.Standbys(self).WithRoom(1).Room <= 0
+	mean, overbooked := region.Load(), region.Standbys(self).Overbooked()
 	for _, i := range r.config.Rand.Perm(len(region)) { // or all would choose the emptiest
 		var best *camera
 		to, most := region[i], 0.0

@@ -14,6 +14,9 @@ import (
 // A relay that has a zone orders its peers by region and size, and has its clients stand by in other zones.
 // Package placement decides; this file gives it the facts.
 
+// reseatTurns is over how many seconds standbys go to a zone that has come up.
+const reseatTurns = 4
+
 // regions is how far away the cluster's regions are.
 type regions struct {
 	least   map[string]time.Duration // the shortest round trip to each
@@ -99,34 +102,51 @@ func (r *Relay) failureDomain(relay session.Address) session.Address {
 
 // lastResort reports whether a standby that can be promised no seat here would do no better elsewhere.
 // It is then accepted: if less than its whole zone fails it finds a seat, and either way it can tell a dead relay from its own link.
-func (r *Relay) lastResort(now units.Instant, primary session.Address) bool {
-	return r.zoned() && r.fleet(now, r.Peers()).Standbys(r.describe(now, primary)).WithRoom(1).Room <= 0
+func (c *camera) lastResort(now units.Instant, primary session.Address) bool {
+	r := c.r
+	if !r.zoned() {
+		return false
+	}
+	standbys := r.fleet(now, append(r.Peers(), r.config.Address)).Standbys(r.describe(now, primary))
+	needed := c.backing[primary] + 1
+	return standbys.Overbooked() && (r.free() >= needed || standbys.WithRoom(needed).Free < needed)
 }
 
-// acrossZones returns a route that outlasts this relay's zone. near are the relays that have the camera, or would next.
-func (c *camera) acrossZones(now units.Instant, near []session.Address, dry bool) []session.Address {
+// acrossZones returns a route that outlasts this relay's zone. sources are the relays that have the camera, or would next.
+func (c *camera) acrossZones(now units.Instant, sources []session.Address, dry bool) []session.Address {
 	r := c.r
 	fleet, self := r.fleet(now, r.butStrangers(now, c.order())), r.describe(now, r.config.Address)
-	standbys := fleet.Standbys(self)
-	near = firstDistinct(routeLength, self.Address, slices.Clone(r.butStrangers(now, near)))
-	if c.move.to != "" {
-		c.standby = c.move.to
-	} else if c.isCopy(now) || now < c.reseatUntil && !dry {
-		if !standbys.Has(c.standby) {
-			c.standby = fleet.Twins(self).WithRoom(max(c.seated, self.Weight/hotShare)).Address
-		}
-	} else if best := r.fleet(now, near).First(func(n placement.Relay) bool {
-		apart := standbys.Has(n.Address) || n.Open && !n.Zone.Near(self.Zone) && !c.local(now)
-		return dry || c.leaving(now) || len(standbys) == 0 || apart && (n.Room > 0 || n.Address == c.standby || c.local(now))
-	}); best.Address != "" {
-		c.standby = best.Address
-	} else if !standbys.Has(c.standby) && len(standbys) > 0 {
-		c.standby = standbys.WithRoom(c.seated).Address
+	sources = firstDistinct(routeLength, self.Address, slices.Clone(r.butStrangers(now, sources)))
+	if c.standby = c.chooseStandby(now, self, fleet, r.fleet(now, sources), dry); !dry {
+		sources = nil
 	}
-	if !dry {
-		near = nil
+	return r.putFirst(append([]session.Address{c.standby}, sources...), fleet.Fallbacks(self, r.describe(now, c.standby)))
+}
+
+// chooseStandby keeps to its last choice while that will do, since a new one costs each client a handshake.
+func (c *camera) chooseStandby(now units.Instant, self placement.Relay, fleet, sources placement.Fleet, dry bool) session.Address {
+	standbys, isCopy, pressed := fleet.Standbys(self), c.isCopy(now), dry || c.leaving(now)
+	source := sources.First(func(s placement.Relay) bool {
+		apart := standbys.Has(s.Address) || s.Open && !s.Zone.Near(self.Zone) && !c.local(now)
+		return pressed || len(standbys) == 0 || apart && now >= c.reseatUntil && (s.Room > 0 || s.Address == c.standby || c.local(now))
+	})
+	switch {
+	case c.move.to != "":
+		return c.move.to
+	case source.Address != "" && !isCopy:
+		return source.Address
+	case standbys.Has(c.standby), len(standbys) == 0, c.awaitsTurn(now):
+		return c.standby
+	case isCopy:
+		return fleet.Twins(self).WithRoom(max(c.seated, self.Weight/hotShare)).Address
 	}
-	return r.putFirst(append([]session.Address{c.standby}, near...), fleet.Fallbacks(self, r.describe(now, c.standby)))
+	return standbys.WithRoom(c.seated).Address
+}
+
+// awaitsTurn reports whether standbys that work are to stay a little longer. When a zone comes up, all of them should go there, but not at once.
+func (c *camera) awaitsTurn(now units.Instant) bool {
+	turn := time.Duration(placement.Loop(c.name+string(c.r.config.Address), reseatTurns)) * time.Second
+	return now.Sub(c.r.calm.changedAt(now, c.r.cluster.Version())) < turn && c.r.describe(now, c.standby).Open
 }
 
 // chooseSentinels returns the peers to listen for. With zones they are taken from each zone of the region in turn,

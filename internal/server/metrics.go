@@ -146,6 +146,9 @@ func (m metrics) counts(counts relay.Counts) {
 	m.counters("offers_total", "Offers with a good token, by the relay's answer.", "answer", map[string]float64{
 		"admitted": float64(counts.Admitted), "redirected": float64(counts.Redirected), "refused": float64(counts.Refused),
 	})
+	m.counters("moves_total", "Moves of one camera, or of its viewers here, to another relay.", "outcome", map[string]float64{
+		"done": float64(counts.Moves), "given_up": float64(counts.MovesGivenUp),
+	})
 	m.counters("feed_bytes_total", "Bytes sent to viewers, by what for.", "kind", map[string]float64{
 		"video": float64(counts.Feeds.Video), "repair": float64(counts.Feeds.Repair), "padding": float64(counts.Feeds.Padding),
 	})

@@ -20,12 +20,20 @@ func (f Fleet) Standbys(primary Relay) Fleet {
 	return others
 }
 
-// WithRoom returns the first relay that has room for so many viewers, or else the one that has most.
-func (f Fleet) WithRoom(viewers int) Relay {
-	if r := f.First(func(r Relay) bool { return r.Room >= max(viewers, 1) }); r.Address != "" || len(f) == 0 {
-		return r
+// Overbooked reports whether the relays, together, have promised all their free seats. Some may still have room,
+// but if every client looked for those, each would get a thousand handshakes in a second.
+func (f Fleet) Overbooked() bool {
+	room := 0
+	for _, r := range f {
+		room += r.Room
 	}
-	return slices.MaxFunc(f, func(a, b Relay) int { return a.Room - b.Room })
+	return room <= 0
+}
+
+// WithRoom returns the first relay that has room for so many standbys, or else the first that could seat them if one relay alone failed.
+func (f Fleet) WithRoom(viewers int) Relay {
+	viewers, overbooked := max(viewers, 1), f.Overbooked()
+	return f.First(func(r Relay) bool { return r.Room >= viewers && !overbooked }, func(r Relay) bool { return r.Free >= viewers }, hasSeat, isOpen)
 }
 
 // Twins reorders the Standbys of a relay that carries a copy of a hot camera, given the camera's order. It begins with
@@ -53,7 +61,8 @@ func (f Fleet) Twins(primary Relay) Fleet {
 // no seat for, in a third zone if there is one. Next is the nearest other region, for the day when the whole region fails.
 func (f Fleet) Fallbacks(primary, standby Relay) []session.Address {
 	spares := f.Standbys(primary).Where(func(r Relay) bool { return r.Address != standby.Address })
-	second := spares.First(func(r Relay) bool { return hasRoom(r) && !r.Zone.FailsWith(standby.Zone) }, hasRoom, isOpen)
+	third := func(r Relay) bool { return !r.Zone.FailsWith(standby.Zone) }
+	second := append(spares.Where(third), spares.Where(func(r Relay) bool { return !third(r) })...).WithRoom(1)
 	abroad := f.Where(func(r Relay) bool { return !r.Zone.Near(primary.Zone) }).First(hasRoom, hasSeat)
-	return slices.Concat(Fleet{second, abroad}, spares.Where(hasRoom), spares, f).Addresses()
+	return slices.Concat(Fleet{second, abroad}, spares.Where(hasSeat), spares, f).Addresses()
 }
