@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 const (
 	rebalanceEvery = time.Second
 	// calmFor is how long no relay must have come or gone, and a camera must have stayed, before anything is moved.
-	calmFor = 10 * time.Second
+	calmFor = 15 * time.Second
 )
 
 // calm is since when the cluster has had the same relays, all in touch.
@@ -80,7 +81,11 @@ func (c *camera) movable(now units.Instant) bool {
 func (c *camera) belongsOn(now units.Instant, region placement.Fleet) (none placement.Relay) {
 	r := c.r
 	if c.publisher() != nil {
-		return none
+		if c.claim.Home == "" {
+			return none
+		}
+		home := r.fleet(now, c.order()).Where(func(p placement.Relay) bool { return p.Open && p.Zone.Region() == c.claim.Home && p.Free > c.seated })
+		return home.WithRoom(c.seated)
 	}
 	claim, origin := r.claimOn(c.name), r.describe(now, c.origin(now))
 	switch abroad := !origin.Zone.Near(r.config.Zone); {
@@ -90,6 +95,21 @@ func (c *camera) belongsOn(now units.Instant, region placement.Fleet) (none plac
 		return origin
 	}
 	return none
+}
+
+// reviewHome keeps track of the region that the camera first reached. Each relay learns it from the claim of the one before.
+func (c *camera) reviewHome() {
+	r, s := c.r, c.publisher()
+	switch location, located := r.cluster.Locate(c.name); {
+	case !r.zoned():
+	case s != nil && s.epoch <= 1 && (!c.claimed || !s.steered): // it has started afresh, and was not sent here by our own claim
+		c.homeRegion = ""
+	case located && !c.claimed:
+		c.homeRegion = cmp.Or(location.Home, r.zoneOf(location.Relay).Region())
+	}
+	if c.homeRegion == r.config.Zone.Region() {
+		c.homeRegion = ""
+	}
 }
 
 // welcomeAt reports whether a relay has room for the camera's viewers, or keeps seats for them already.

@@ -66,6 +66,9 @@ func (r *Relay) placeInRegion(now units.Instant, name string, door session.Addre
 	}
 	spill := order.Spill(origin)
 	if doors := spill.Doors(door, r.claimOn(name).Doors); len(doors) > 0 {
+		if len(doors) > 1 && doors[0] == origin { // it had them all until the others heard of the crowd
+			doors = doors[1:]
+		}
 		return doors[r.config.Rand.IntN(len(doors))].Address
 	}
 	return spill.Seat(order).Address

@@ -111,7 +111,7 @@ func TestAZoneIsLostWithHalfOfAllSeatsTaken(t *testing.T) {
 func TestCamerasLeaveTheirRegionOnlyWhileItIsDown(t *testing.T) {
 	t.Parallel()
 	place(t, `
-duration: 50s
+duration: 55s
 zones: [{name: eu/a}, {name: eu/b}, {name: us/a}, {name: us/b}, {name: ap/a}, {name: ap/b}]
 distances: [{between: [eu, us], delay: 40ms}, {between: [us, ap], delay: 70ms}, {between: [eu, ap], delay: 100ms}]
 cameras: [{name: cam, in: eu, count: 8, path: [line], layers: [60kbps]}]
@@ -122,8 +122,8 @@ faults: [{at: 10s, do: kill, zone: eu, for: 14s}, {at: 20s, do: kill, zone: us/a
 		p.camerasAreIn("eu", 9)
 		p.allStandByInAnotherZone(9)
 		p.camerasAreIn("us", 13)
-		p.camerasAreIn("eu", 50)
-		p.allStandByInAnotherZone(50)
+		p.camerasAreIn("eu", 55)
+		p.allStandByInAnotherZone(55)
 	})
 }
 
@@ -161,21 +161,21 @@ func TestViewersReturnToTheirCamerasAfterAllRelaysRestart(t *testing.T) {
 	})
 }
 
-// The new relay's first moves begin at about 16 s.
+// The new relay's first moves begin at about 21 s.
 func TestEitherEndOfAMoveMayFail(t *testing.T) {
 	t.Parallel()
 	for _, fault := range []string{"kill, zone: eu/new", "pause, zone: eu/new, for: 2s", "isolate, zone: eu/new", "kill, relay: 0", "pause, relay: 0, for: 2s"} {
-		for at := 16 * time.Second; at < 20*time.Second; at += 1300 * time.Millisecond {
+		for at := 21 * time.Second; at < 25*time.Second; at += 1300 * time.Millisecond {
 			t.Run(fmt.Sprint(fault, " at ", at), func(t *testing.T) {
 				t.Parallel()
 				place(t, fmt.Sprintf(`
-duration: 28s
+duration: 31s
 relay_capacity: 24
 zones: [{name: eu/a}, {name: eu/b}, {name: eu/new, from: 5s}]
 cameras: [{name: cam, count: 6, path: [line], layers: [60kbps]}]
 viewers: [{name: v, count: 20, path: [line], watch: {cameras: cam}, join: {over: 2s}}]
 faults: [{at: %v, do: %s}]`, at, fault), func(p placed) {
-					if !p.anyMove() && at > 18*time.Second {
+					if !p.anyMove() && at > 23*time.Second {
 						p.Error("nothing had moved")
 					}
 				})

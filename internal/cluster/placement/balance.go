@@ -4,7 +4,7 @@ import "math"
 
 // tolerance is how far from the mean of its region a relay's load may be before viewers are moved. Each move costs
 // its viewers a keyframe and two handshakes, so loads that merely drift are left alone.
-const tolerance = 0.1
+const tolerance = 0.12
 
 // Load returns the share of the relay's seats that would be taken, with so many more viewers.
 func (r Relay) Load(more int) float64 { return 1 - float64(r.Free-more)/float64(max(r.Weight, 1)) }
