@@ -26,6 +26,8 @@ Streams of 320×240 lost three packets each at random places, and went through t
 | H.264's CAVLC, sixteen packets | 2 | 3 | 0 |
 | JPEG, 1,400 bytes | 2 | 22 | 0 |
 
+With the real programs, and H.265 over UDP that lost sixteen packets every 2 s, `watch` saved 52 garbled frames of 288 unchecked, and none of 212 checked.
+
 The reader alone had 6,000 losses of 184, 1,400 or 2,944 bytes in each of six streams (`-losses 6000`). It missed none in two of H.265, in CABAC or in CAVLC.
 In JPEG it missed 106, and with restart markers 260, all of 184 bytes. **A wrong guess:** that this would be under one in a hundred.
 Huffman's codes fall into step again, and a loss that is smaller than one unit of a noisy picture can leave the count of units as it was. The test requires that `image/jpeg` takes each such picture for valid.
@@ -43,7 +45,7 @@ As a rule that is the next picture, which was lost anyway. By itself this took t
 ## Healthy pictures
 
 None was refused: 58 settings of x264, x265 and ffmpeg's JPEG, which the tests keep, and 115 public sample streams, which they do not (`-samples`).
-Many of those are the standards' conformance streams, with field pictures, tiles, dependent slices, PCM and modified lists. No real camera was at hand.
+Many of those are the standards' conformance streams, with field pictures, tiles, dependent slices, PCM and modified lists. Streams from openh264 and libjpeg-turbo passed too. No real camera was at hand.
 
 - x264 sets the last padding bit of a CABAC slice at random, so those bits are not checked.
 - Webcams are known to leave a few bytes before a marker, or to stop a few bits short. Forgiving that always would pass the losses that end so by chance.
@@ -64,6 +66,14 @@ A picture of 1080p, on one core of a busy machine:
 
 It grows with the bits, so a keyframe costs several times that. For the arithmetic codes about half is the decoding of bins, each of which needs the one before.
 It runs beside ffmpeg, on the copy of each packet, and a picture is judged only once its packet has been read.
+This is the median wait for a picture of such H.265, in ms, in three alternate runs on two cores:
+
+| ffmpeg | Unchecked | Checked |
+|---|---|---|
+| 5.1 | 14.8, 16.8, 16.3 | 20.4, 18.3, 19.2 |
+| 9 | 17.1, 16.5, 17.0 | 18.1, 15.5, 16.8 |
+
+So it is hidden with 9, which copies on a thread of its own, and adds about 3 ms with 5.1.
 
 ## What is left
 
