@@ -37,6 +37,21 @@ func TestThePagesTellOfRelaysThatAreDeadRetiredOrOutOfReach(t *testing.T) {
 	operator.await(`notice.textContent.includes('What is shown is from')`)
 }
 
+func TestTheOperatorsPageTurnsThroughAFleet(t *testing.T) {
+	t.Setenv("STEADYCAST_SECRET", string(token.NewSecret()))
+	first, bus := startRelayWith(t, token.NewSigner(), "--bus-listen=127.0.0.1:0")
+	for range 2 {
+		startRelayWith(t, first.signer, "--bus-listen=127.0.0.1:0", "--bus-routes="+bus)
+	}
+	operator := open(t, first.page("/cluster")+"&relays=2")
+	const shows = `relays.querySelectorAll('[data-title=State]').length === %d && figures.textContent.includes('3 of 3') && later.disabled === %t`
+	operator.await(fmt.Sprintf(shows, 2, false))
+	operator.run(`later.click()`)
+	operator.await(fmt.Sprintf(shows, 1, true))
+	operator.run(`earlier.click()`)
+	operator.await(fmt.Sprintf(shows, 2, false))
+}
+
 func TestTheInspectorsPageSaysWhatIsWrongWithAToken(t *testing.T) {
 	r := startRelay(t)
 	r.publish("a")

@@ -9,9 +9,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/server"
+	"github.com/steadycast/steadycast/internal/server/overview"
+	"github.com/steadycast/steadycast/lab/footage"
 )
 
 type cameraList struct {
@@ -109,4 +112,25 @@ func TestPagesOfCamerasAddUpToTheWholeList(t *testing.T) {
 	if page := get[cameraList](r.url+"/api/cameras?limit=2&also=a6&also=a1&also=b1", bearer); page.Next != "a2" || !slices.Equal(page.names(), strings.Fields("a1 a2 a6")) {
 		t.Errorf("with others asked for by name: %+v", page)
 	}
+}
+
+func TestPagesOfRelaysAddUpToTheWholeCluster(t *testing.T) {
+	f := newFirm(t)
+	relays, operator := f.cluster(), f.token(token.Grant{Operate: true})
+	f.publish(relays[0], "crane", footage.Pipeline())
+	f.publish(relays[0], "drone", footage.Pipeline())
+	f.watch(relays[0], "drone", client.WatchConfig{}).awaitVideo()
+	page := func(query string) overview.Cluster {
+		return get[overview.Cluster](relays[0].url+"/api/cluster?"+query, operator)
+	}
+	eventually(t, "two pages have every relay and viewer once, and each has the fleet's figures", func() bool {
+		first := page("relays=2")
+		second, fleet := page("relays=2&after="+string(first.Next)), overview.Fleet{Relays: 3, Ready: 3, Viewers: 1, Cameras: 2}
+		return len(first.Relays) == 2 && len(second.Relays) == 1 && second.Relays[0].Address > first.Relays[1].Address &&
+			second.Next == "" && *first.Fleet == fleet && *second.Fleet == fleet && first.Total+second.Total == 1
+	})
+	eventually(t, "the most watched camera is kept, and both are counted", func() bool {
+		all := page("cameras=1")
+		return all.Fleet == nil && len(all.Cameras) == 1 && all.Cameras[0].Name == "drone" && all.Omitted.Cameras == 1
+	})
 }

@@ -1,12 +1,14 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"net/http"
 	"net/url"
 	"slices"
+	"sort"
 	"strconv"
 	"sync"
 	"time"
@@ -67,26 +69,48 @@ func filterOf(parameters url.Values) overview.Filter {
 }
 
 func (s *Server) ownReport(_ context.Context, parameters url.Values) (any, *problem) {
-	return s.sample.Load().report(filterOf(parameters)), nil
+	report := s.sample.Load().report(filterOf(parameters))
+	if parameters.Get("only") == "viewers" {
+		report.Sources, report.Uplinks = nil, nil
+	}
+	return report, nil
 }
 
 func (s *Server) cluster(ctx context.Context, parameters url.Values) (any, *problem) {
-	return s.gather(ctx, parameters), nil
+	parameters.Del("only")
+	all := s.gather(ctx, parameters)
+	if n, err := strconv.Atoi(parameters.Get("cameras")); err == nil && n >= 0 {
+		all.KeepCameras(n)
+	}
+	return all, nil
 }
 
 func (s *Server) viewers(ctx context.Context, parameters url.Values) (any, *problem) {
+	parameters.Set("only", "viewers")
 	all := s.gather(ctx, parameters)
-	return map[string]any{"viewers": all.Worst, "total": all.Total}, nil
+	answer := map[string]any{"viewers": all.Worst, "total": all.Total}
+	if all.Next != "" {
+		answer["next"] = all.Next
+	}
+	return answer, nil
 }
 
-// gather asks every relay, over HTTP and only now: what operators want costs
+// gather asks every relay, or a page of them, over HTTP and only now: what operators want costs
 // nothing while none is looking, and can be had while NATS is away.
 func (s *Server) gather(ctx context.Context, parameters url.Values) overview.Cluster {
 	own, filter := s.sample.Load(), filterOf(parameters)
-	peers := s.knownPeers()
+	// One that is proved to be down costs nothing, and is shown only while --peers names it.
+	fleet := slices.DeleteFunc(append(s.knownPeers(), own.snapshot.Load), func(peer relay.Load) bool {
+		return slices.Contains(own.snapshot.Down, peer.Address) && !slices.Contains(s.namedPeers, peer.Address)
+	})
+	peers, next := pageOf(fleet, parameters)
 	reports := make([]overview.Report, len(peers))
 	var asking sync.WaitGroup
 	for i, peer := range peers {
+		if peer.Address == s.addrs.URL {
+			reports[i] = own.report(filter)
+			continue
+		}
 		// One that is heard as a peer too has been put right since.
 		if other, dissents := own.dissenters[peer.Address]; dissents && !lists(own.snapshot.Peers, peer.Address) {
 			reports[i].Relay = overview.Relay{Load: peer, Error: other.why}
@@ -102,11 +126,22 @@ func (s *Server) gather(ctx context.Context, parameters url.Values) overview.Clu
 	for i, r := range reports {
 		reports[i].Relay.Retired = r.Relay.Error != "" && slices.Contains(own.snapshot.Down, r.Relay.Address)
 	}
-	// One that is proved to be down costs nothing, and is shown only while --peers names it.
-	reports = slices.DeleteFunc(reports, func(r overview.Report) bool {
-		return r.Relay.Retired && !slices.Contains(s.namedPeers, r.Relay.Address)
-	})
-	return overview.Merge(append(reports, own.report(filter)), filter.Limit)
+	all := overview.Merge(reports, filter.Limit)
+	if all.Next = next; len(peers) < len(fleet) {
+		all.PartOf(fleet)
+	}
+	return all
+}
+
+// pageOf sorts a fleet, and returns the relays that a request asks for. next is the last of them, if more follow.
+func pageOf(fleet []relay.Load, parameters url.Values) (page []relay.Load, next session.Address) {
+	slices.SortFunc(fleet, func(a, b relay.Load) int { return cmp.Compare(a.Address, b.Address) })
+	after := session.Address(parameters.Get("after"))
+	page = fleet[sort.Search(len(fleet), func(i int) bool { return fleet[i].Address > after }):]
+	if n, _ := strconv.Atoi(parameters.Get("relays")); n > 0 && n < len(page) {
+		return page[:n], page[n-1].Address
+	}
+	return page, ""
 }
 
 // knownPeers returns the relays that are heard, and those whose silence an
@@ -120,8 +155,13 @@ func (s *Server) knownPeers() []relay.Load {
 			silent = append(silent, address)
 		}
 	}
+	listed := map[session.Address]bool{s.addrs.URL: true}
+	for _, peer := range peers {
+		listed[peer.Address] = true
+	}
 	for _, address := range silent {
-		if address != s.addrs.URL && standings[address] != cluster.Removed && !lists(peers, address) {
+		if !listed[address] && standings[address] != cluster.Removed {
+			listed[address] = true
 			peer := relay.Load{Address: address}
 			if i := slices.IndexFunc(latest.snapshot.Unheard, func(l relay.Load) bool { return l.Address == address }); i >= 0 {
 				peer.Zone = latest.snapshot.Unheard[i].Zone

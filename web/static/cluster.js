@@ -1,14 +1,16 @@
 // The operator's page: the JSON API, in tables.
 
-import { api, byId, el, formatRate, learnRelays, poll, refill } from './page.js';
+import { api, byId, el, formatRate, learnRelays, poll, refill, settings } from './page.js';
 import { LAYER_NAMES } from './player/words.js';
 import { linkPlots } from './plots.js';
 
 const MAX_ROWS = 200;
+const MAX_RELAYS = settings.get('relays') ?? 64; // on one page
 
 const drawPlots = linkPlots(byId('plots'), 120_000);
 let shown; // the relays of the last answer, and when it came
 let reach = ''; // what an empty table speaks for, if not the whole cluster
+const afters = ['']; // what each page of relays comes after, up to the one that is shown
 let chosen; // the viewer whose plots are shown
 
 const sum = (numbers) => numbers.reduce((a, b) => a + b, 0);
@@ -65,16 +67,21 @@ function ifLost(zone) {
 
 const SINCE = { capture: '', arrival: ' + camera’s delay', recorded: ', a recording' };
 
-function showCluster({ relays, zones, cameras, uplinks }) {
-  const onLayer = LAYER_NAMES.map((_, layer) => sum((cameras ?? []).map(({ viewers }) => viewers[layer])));
+function showCluster({ relays, zones, cameras, uplinks, fleet, omitted }) {
+  const onLayer = LAYER_NAMES.map((_, layer) => sum((cameras ?? []).map(({ viewers }) => viewers[layer])) + (omitted?.viewers[layer] ?? 0));
   const ready = relays.filter((r) => r.ready && !r.error).length;
   const members = relays.filter((r) => !r.retired);
   reach = members.some((r) => r.error) ? ' on the relays that answer' : '';
+  if (fleet) reach += ' on this page';
   const viewers = sum(relays.map((r) => (r.error ? 0 : r.viewers)));
   const dark = Math.max(0, viewers - sum(onLayer));
-  const figures = {
+  const figures = fleet ? {
+    'Relays ready': tinted(fleet.ready < fleet.relays ? 'bad' : '', `${fleet.ready} of ${fleet.relays}`),
+    Cameras: fleet.cameras,
+    Viewers: fleet.viewers,
+  } : {
     'Relays ready': tinted(ready < members.length ? 'bad' : '', `${ready} of ${members.length}`),
-    Cameras: (cameras ?? []).filter((c) => c.relay || sum(c.viewers)).length, // one that has gone is listed while viewers wait for it
+    Cameras: (cameras ?? []).filter((c) => c.relay || sum(c.viewers)).length + (omitted?.cameras ?? 0), // one that has gone is listed while viewers wait for it
     Viewers: viewers,
     'Sent no video': tinted(dark ? 'bad' : '', dark),
     ...Object.fromEntries(LAYER_NAMES.map((name, layer) => [`On ${name}`, onLayer[layer]])),
@@ -107,7 +114,7 @@ function showCluster({ relays, zones, cameras, uplinks }) {
     Publisher: (c) => (c.contested ? tinted('fair', `${c.publisher ?? 'One'}; ${c.rival ?? 'another'} is also sending`) : c.publisher ?? ''),
     'Age on arrival': (c) => tinted(c.late ? 'bad' : c.cause ? 'fair' : '', formatAge(c.age_ms) + (c.relay ? SINCE[c.basis] : '')),
     'Viewers on each': (c) => layerBar(c.viewers),
-  });
+  }, omitted && cameras.length + omitted.cameras);
   const delayed = (cameras ?? []).filter((c) => c.cause).toSorted((a, b) => b.age_ms - a.age_ms);
   byId('delayed').hidden = !delayed.length;
   table('delays', delayed, '', {
@@ -172,13 +179,33 @@ function showStale(error) {
   throw error;
 }
 
-poll(2000, async () => {
-  const filter = new URLSearchParams({ name: byId('name').value, camera: byId('camera').value, limit: 50 });
-  const [cluster, viewers] = await Promise.all([api('/api/cluster'), api(`/api/viewers?${filter}`), showChosen()]).catch(showStale);
+function showPages({ fleet, relays, next }) {
+  const turn = (move) => () => {
+    move();
+    byId('earlier').disabled = byId('later').disabled = true;
+    refresh().catch(() => {}); // the next poll tells of it
+  };
+  byId('pages').hidden = !fleet;
+  Object.assign(byId('earlier'), { disabled: afters.length === 1, onclick: turn(() => afters.pop()) });
+  Object.assign(byId('later'), { disabled: !next, onclick: turn(() => afters.push(next)) });
+  byId('page').textContent = `Page ${afters.length} has ${relays.length} of ${fleet?.relays} relays, with their cameras and viewers. A search for viewers covers all.`;
+}
+
+async function refresh() {
+  const page = { relays: MAX_RELAYS, after: afters.at(-1) };
+  const [name, camera] = [byId('name').value, byId('camera').value];
+  const filter = new URLSearchParams({ name, camera, limit: 50, ...(!name && !camera && page) });
+  const [cluster, viewers] = await Promise.all([
+    api(`/api/cluster?${new URLSearchParams({ ...page, cameras: MAX_ROWS, limit: 0 })}`), api(`/api/viewers?${filter}`), showChosen(),
+  ]).catch(showStale);
+  if (page.after !== afters.at(-1)) return;
   shown = { relays: cluster.relays, at: new Date() };
   document.body.classList.remove('stale');
   // Not those of the table, which has the name that a lone relay gives itself, and addresses that have passed to strangers.
   api('/api/relays').then(({ relays }) => learnRelays(relays), () => {});
   showCluster(cluster);
+  showPages(cluster);
   showViewers(viewers);
-});
+}
+
+poll(2000, refresh);

@@ -59,6 +59,11 @@ type Cluster struct {
 	Uplinks []Uplink `json:"uplinks"`         // named sites, and addresses with several viewers, the most first
 	Worst   []Viewer `json:"worst"`
 	Total   int      `json:"total"` // of the viewers that Worst was cut from
+	// Omitted is what has been cut from Cameras.
+	Omitted Omitted `json:"omitted,omitzero"`
+	// Fleet is set if all the above, but for Zones, is of only some relays. Next is the last of them, if more follow.
+	Fleet *Fleet          `json:"fleet,omitempty"`
+	Next  session.Address `json:"next,omitempty"`
 }
 
 // Merge makes one view of the reports, with at most limit viewers in it.
@@ -68,7 +73,7 @@ func Merge(reports []Report, limit int) Cluster {
 	})
 	// A relay that was renamed may still answer at its old address.
 	reports = slices.CompactFunc(reports, func(a, b Report) bool { return a.Relay.Address == b.Relay.Address })
-	var all Cluster
+	all := Cluster{Relays: []Relay{}}
 	var loads []relay.Load
 	cameras := map[string]Camera{}
 	for _, r := range reports {
