@@ -140,7 +140,9 @@ func (n *Node) Answered(now units.Instant, a Answer) {
 	case a.Topic == AboutCameras && a.OK:
 		n.takeStatement(now, p, a.asked, a.Statement)
 	case a.Topic == AboutCameras:
-		p.failedAt = max(p.failedAt, a.asked)
+		if p.failedAt = max(p.failedAt, a.asked); p.standing == Retired {
+			n.ask(now, p, AboutAddress, "", a.round)
+		}
 	}
 	if round := a.round; round != nil {
 		round.waiting--
@@ -170,14 +172,16 @@ func (n *Node) Poll(now units.Instant) {
 // lookEvery returns how often to look at what listens at a peer's address, or zero.
 func (n *Node) lookEvery(now units.Instant, p *peer) time.Duration {
 	switch {
-	case p.standing == Retired: // a list rests on the proof that it is still down
+	case p.standing == Retired && n.overdue(now, p.heardAt): // a list rests on the proof that it is still down
 		return 500 * time.Millisecond
 	case p.standing == Removed || n.current(now, p):
 		return 0
-	case p.listener == SomeRelay && n.state(now, p) < Unreachable:
-		return 30 * time.Second
+	case n.state(now, p) >= Unreachable:
+		return askEvery
+	case p.listener == SomeRelay:
+		return 30 * n.Beat()
 	}
-	return askEvery
+	return 2 * n.Beat()
 }
 
 // identify takes what listens at a peer's address. A refused connection proves that it has no cameras only

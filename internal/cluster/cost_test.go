@@ -31,7 +31,7 @@ func newFleet(relays, camerasEach int) *fleet {
 			f.launch(m)
 		}
 	}
-	f.run(3 * f.members[0].beat())
+	f.run(3 * f.members[0].Beat())
 	return f
 }
 
@@ -91,7 +91,7 @@ func TestNewsThatIsHeldBackGoesWithTheNextBeat(t *testing.T) {
 	f := newFleet(160, 2)
 	f.churn(2*time.Second, time.Second/4)
 	f.launch(f.members[1])
-	f.run(f.members[1].beat() + gather)
+	f.run(f.members[1].Beat() + gather)
 	f.members[0].finds(t, fmt.Sprint("turbine-", f.cameras), f.members[1].self, "a beat later")
 }
 

@@ -99,7 +99,7 @@ func (d *Directory) learn(now units.Instant, p *peer, a announcement) {
 	if a.Roster {
 		p.claims, p.rostered, p.lapsed = nil, true, false
 		// What comes first after a cut may have waited in a socket since it began.
-		p.outdated = p.outdated && now.Sub(p.backAt) < d.beat()
+		p.outdated = p.outdated && now.Sub(p.backAt) < d.Beat()
 	}
 	taken := a.Claims[:0]
 	for _, claim := range a.Claims {

@@ -173,7 +173,7 @@ func (n *Node) Advance(now units.Instant) units.Instant {
 		n.next.Roster = n.next.Roster || n.beats%rosterEvery == 0
 		n.next.Call = n.next.Call || !n.caughtUp
 		n.beats++
-		n.nextBeat = now.Add(n.beat())
+		n.nextBeat = now.Add(n.Beat())
 		if !n.caughtUp {
 			n.nextBeat = now.Add(recall)
 		}

@@ -122,7 +122,7 @@ func (ps *Peers) forget(p *peer) {
 
 // heard records a peer's Load, and returns nil if there is no space for it.
 func (ps *Peers) heard(now units.Instant, load Load) *peer {
-	ps.busTime += min(now.Sub(ps.lastHeard), ps.beat())
+	ps.busTime += min(now.Sub(ps.lastHeard), ps.Beat())
 	ps.lastHeard = now
 	before := ps.Standing(load.Address)
 	p := ps.note(load.Address, standingOf(load), now)
@@ -145,11 +145,12 @@ func (ps *Peers) heard(now units.Instant, load Load) *peer {
 	return p
 }
 
-func (ps *Peers) beat() time.Duration {
+// Beat is the time between two of a relay's beats. Whatever is done for each peer at this pace does not grow with the fleet.
+func (ps *Peers) Beat() time.Duration {
 	return max(leastBeat, time.Duration(len(ps.list))*beatPerPeer)
 }
 
-func (ps *Peers) patience() time.Duration { return time.Duration(missedBeats * float64(ps.beat())) }
+func (ps *Peers) patience() time.Duration { return time.Duration(missedBeats * float64(ps.Beat())) }
 
 // expire is the work of each beat.
 func (d *Directory) expire(now units.Instant) {
@@ -255,7 +256,7 @@ func (ps *Peers) Promise(relay session.Address) {
 	}
 }
 
-func (ps *Peers) overdue(now, heardAt units.Instant) bool { return now.Sub(heardAt) > ps.beat()*5/4 }
+func (ps *Peers) overdue(now, heardAt units.Instant) bool { return now.Sub(heardAt) > ps.Beat()*5/4 }
 
 // Knows reports whether an address is that of a peer.
 func (ps *Peers) Knows(relay session.Address) bool { return ps.find(relay).known }

@@ -93,9 +93,6 @@ func (n *Node) callRoll(now units.Instant) {
 		if p.standing != Removed {
 			n.ask(now, p, AboutCameras, "", n.nextCall)
 		}
-		if p.standing == Retired {
-			n.ask(now, p, AboutAddress, "", n.nextCall)
-		}
 	}
 	n.lastCall, n.nextCall = n.begin(now, n.nextCall, rollCallPatience), nil
 }

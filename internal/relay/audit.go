@@ -10,12 +10,11 @@ import (
 )
 
 // A stock encoder's backlog outlives its session, and the Bus may not have told of it. So a relay asks its peers
-// when such an encoder calls. Those that it does not hear it also asks every second, since they may be dead by then.
+// when such an encoder calls. Those that it does not hear it also asks at every beat, since they may be dead by then.
 // So it does those that have an encoder behind, since only an answer shows how long word of that takes.
 // And as it starts it asks them all, since they may be restarted next while such an encoder is away.
 
 const (
-	auditEvery = time.Second
 	// For catchingUp after its start, a relay asks each peer as soon as it knows of it.
 	catchingUp = 5 * time.Second
 	// auditAwaited is the most that an encoder's answer waits for a peer. Word that comes later still counts.
@@ -41,6 +40,9 @@ func (r *Relay) hears(now units.Instant, peer session.Address) bool {
 
 func (r *Relay) keepAuditing(now units.Instant) {
 	a := &r.audit
+	if a.asked == nil {
+		a.nextAt, a.asked = now.Add(r.cluster.Beat()), map[session.Address]bool{}
+	}
 	if now.Sub(r.reach.began) < catchingUp {
 		r.cluster.AskAboutDelays(now, "", 0, func(peer session.Address) (isNew bool) {
 			isNew, a.asked[peer] = !a.asked[peer], true
@@ -48,7 +50,7 @@ func (r *Relay) keepAuditing(now units.Instant) {
 		})
 	}
 	if now >= a.nextAt {
-		a.nextAt = now.Add(auditEvery)
+		a.nextAt = now.Add(r.cluster.Beat())
 		creditors := r.Creditors(now)
 		r.cluster.AskAboutDelays(now, "", 0, func(peer session.Address) bool { return !r.hears(now, peer) || slices.Contains(creditors, peer) })
 	}

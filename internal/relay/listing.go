@@ -1,8 +1,6 @@
 package relay
 
 import (
-	"slices"
-
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/cluster"
 	"github.com/steadycast/steadycast/internal/cluster/placement"
@@ -47,16 +45,22 @@ func Combine(siblings []Catalogue) (c Catalogue) {
 func (c Catalogue) Page(after string, limit int, wanted func(name string) bool) (listings []Listing, more bool) {
 	page, more := c.Catalogue.Page(after, limit, wanted)
 	listings = make([]Listing, len(page))
+	route := c.router()
 	for i, at := range page {
-		listings[i] = Listing{at.Camera, c.route(at), at.Video}
+		listings[i] = Listing{at.Camera, route(at), at.Video}
 	}
 	return listings, more
 }
 
-func (c Catalogue) route(at cluster.Location) []session.Address {
+// router returns what gives each camera its relays.
+func (c Catalogue) router() func(cluster.Location) []session.Address {
 	if c.fleet == nil {
-		return placement.Route(at.Camera, at.Relay, c.Relays, routeLength)
+		return func(at cluster.Location) []session.Address {
+			return placement.Route(at.Camera, at.Relay, c.Relays, routeLength)
+		}
 	}
-	order := c.fleet.Entrances(at.Camera, at.Relay, c.lister, at.Door != "" || at.Doors > 0)
-	return slices.Clone(firstDistinct(routeLength, "", order)) // or each would keep a whole order alive
+	entrances := c.fleet.Entrances(c.lister)
+	return func(at cluster.Location) []session.Address {
+		return firstDistinct(routeLength, "", entrances.Of(at.Camera, at.Relay, at.Door != "" || at.Doors > 0, routeLength))
+	}
 }

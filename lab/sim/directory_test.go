@@ -103,6 +103,7 @@ faults:
 				if camera := step/50 - 1; step%50 == 0 && camera < len(c.scenario.Cameras) {
 					c.filmAs(camera, camera, c.addresses[camera%2*random.IntN(size)])
 				}
+				c.hosts[2].side, c.hosts[2].confined = c.relays[0].side, true // so that one camera cannot leave it
 				for _, r := range c.relays {
 					if r.process != nil && r.freezes == 0 {
 						c.question(r)

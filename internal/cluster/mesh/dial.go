@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,6 +15,8 @@ const (
 	headStart = 250 * time.Millisecond
 	// Dials come less often as a peer stays away.
 	oftenestDial, seldomestDial = 250 * time.Millisecond, 5 * time.Second
+	// With mostDials peers away they come less often still, and no more than that are under way at once.
+	mostDials = 64
 	// A session has dialTimeout to open.
 	dialTimeout = 3 * time.Second
 )
@@ -56,16 +59,20 @@ func (m *Mesh) Retry(now units.Instant) {
 // dial dials the targets that have no session, and returns when to look again.
 func (m *Mesh) dial(now units.Instant) units.Instant {
 	linked, dialled := map[session.Address]bool{m.config.Self: true}, map[session.Address]bool{}
+	opening := 0
 	for _, l := range m.links {
-		linked[l.peer], dialled[l.dialled] = true, true
+		if linked[l.peer], dialled[l.dialled] = true, true; l.stream == nil {
+			opening++
+		}
 	}
-	next := units.Never
+	var due []*target
+	next, missing := units.Never, 0
 	for _, t := range m.targets {
 		if linked[t.name] {
 			t.missingSince = 0
 			continue
 		}
-		if t.missingSince == 0 {
+		if missing++; t.missingSince == 0 {
 			if t.missingSince = now; t.name < m.config.Self {
 				t.dialAt = max(t.dialAt, now.Add(headStart))
 			}
@@ -75,11 +82,18 @@ func (m *Mesh) dial(now units.Instant) units.Instant {
 		case now < t.dialAt:
 			next = min(next, t.dialAt)
 		default:
-			t.dialAt = now.Add(min(max(now.Sub(t.missingSince)/8, oftenestDial), seldomestDial))
-			l := m.add(m.config.Shell.Dial(t.address))
-			l.dialled = t.address
-			l.wake(now.Add(dialTimeout))
+			due = append(due, t)
 		}
+	}
+	if len(due) > mostDials-opening { // the rest are looked at again when a dial ends
+		slices.SortStableFunc(due, func(a, b *target) int { return cmp.Compare(a.dialAt, b.dialAt) })
+		due = due[:mostDials-opening]
+	}
+	for _, t := range due {
+		t.dialAt = now.Add(min(max(now.Sub(t.missingSince)/8, oftenestDial), seldomestDial) * time.Duration(1+missing/mostDials))
+		l := m.add(m.config.Shell.Dial(t.address))
+		l.dialled = t.address
+		l.wake(now.Add(dialTimeout))
 	}
 	return next
 }

@@ -25,26 +25,35 @@ type Fleet []Relay
 // by the hash, so that each relay comes first for cameras in proportion to its Weight (Schindelhauer and Schomaker, 2005).
 // Among equal relays that is the order of [Order], which is all that a client can work out.
 func Rank(camera string, relays Fleet, regions []string) Fleet {
+	return Best(camera, relays, regions, len(relays))
+}
+
+// Best returns the first n of Rank, and does not sort the rest.
+func Best(camera string, relays Fleet, regions []string, n int) Fleet {
 	type scored struct {
-		Relay
+		*Relay
 		region int
 		wait   float64 // exponential, at the rate of Weight
 	}
-	ranks := make([]scored, len(relays))
+	compare := func(a, b scored) int {
+		return cmp.Or(a.region-b.region, cmp.Compare(a.wait, b.wait), cmp.Compare(a.Address, b.Address))
+	}
+	ranks := make([]scored, 0, n+1)
 	for i, r := range relays {
 		region := slices.Index(regions, r.Zone.Region())
 		if region < 0 {
 			region = len(regions)
 		}
 		uniform := (float64(score(camera, r.Address)>>12) + 0.5) / (1 << 52)
-		ranks[i] = scored{r, region, -math.Log(uniform) / float64(max(r.Weight, 1))}
+		s := scored{&relays[i], region, -math.Log(uniform) / float64(max(r.Weight, 1))}
+		if len(ranks) < n || compare(s, ranks[n-1]) < 0 {
+			at, _ := slices.BinarySearchFunc(ranks, s, compare)
+			ranks = slices.Insert(ranks, at, s)[:min(len(ranks)+1, n)]
+		}
 	}
-	slices.SortFunc(ranks, func(a, b scored) int {
-		return cmp.Or(a.region-b.region, cmp.Compare(a.wait, b.wait), cmp.Compare(a.Address, b.Address))
-	})
 	order := make(Fleet, len(ranks))
 	for i, rank := range ranks {
-		order[i] = rank.Relay
+		order[i] = *rank.Relay
 	}
 	return order
 }

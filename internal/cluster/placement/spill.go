@@ -34,21 +34,3 @@ func (f Fleet) Doors(door session.Address, n int) Fleet {
 func (f Fleet) Seat(rest Fleet) Relay {
 	return slices.Concat(f, rest.Where(hasRoom), rest).First(hasSeat)
 }
-
-// Entrances returns the relays that one of the Fleet, the lister, names for a camera in a list: the camera's own, and one that outlasts
-// its zone. For a hot camera each lister begins with itself and some others of its own, so that first offers are spread as requests for lists are.
-func (f Fleet) Entrances(camera string, origin, lister session.Address, hot bool) []session.Address {
-	self := f[f.index(lister)]
-	if hot {
-		others := Rank(string(lister), f.Standbys(self), nil).Where(func(r Relay) bool { return r.Address != origin })
-		return append(append(Fleet{self}, others...).Addresses(), origin)
-	}
-	home := Relay{Address: origin, Zone: self.Zone}
-	if f.Has(origin) {
-		home = f[f.index(origin)]
-	}
-	// A client dials them in the order of the hash. One in another region would often come first, and cost a long redirect.
-	order := Rank(camera, f.Near(home.Zone), nil)
-	standbys := Rank(camera, f.Standbys(home), []string{home.Zone.Region(), self.Zone.Region()})
-	return slices.Concat(Fleet{home}, standbys[:min(len(standbys), 1)], order).Addresses()
-}

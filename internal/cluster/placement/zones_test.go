@@ -116,11 +116,11 @@ func TestAListNamesRelaysNearTheCameraOrSpreadsACrowd(t *testing.T) {
 	f := zonesOf(10, "eu/a", "eu/b", "us/a")
 	origin, firstOffers := f[0].Address, map[session.Address]int{}
 	for _, lister := range f {
-		cold := f.Entrances("cam", origin, lister.Address, false)[:4]
+		cold := f.Entrances(lister.Address).Of("cam", origin, false, 4)[:4]
 		if cold[0] != origin || !strings.HasPrefix(string(cold[1]), "eu/b") || strings.Contains(fmt.Sprint(cold), "us/") {
 			t.Errorf("%s lists %v", lister.Address, cold)
 		}
-		firstOffers[Order("cam", f.Entrances("cam", origin, lister.Address, true)[:4])[0]]++
+		firstOffers[Order("cam", f.Entrances(lister.Address).Of("cam", origin, true, 4)[:4])[0]]++
 	}
 	for relay, n := range firstOffers {
 		if n > len(f)/4 {

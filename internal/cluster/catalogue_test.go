@@ -1,0 +1,54 @@
+package cluster
+
+import (
+	"encoding/json"
+	"fmt"
+	"runtime"
+	"testing"
+
+	"github.com/steadycast/steadycast/internal/protocol/session"
+)
+
+// amongMany returns a relay that has heard the rosters of 600 others.
+func amongMany(camerasEach int) *member {
+	m := newWorld("a").members[0]
+	for i := range 600 {
+		a := announcement{Load: Load{Address: session.Address(fmt.Sprint("relay-", i)), Ready: true}, Roster: true}
+		for j := range camerasEach {
+			a.Claims = append(a.Claims, Claim{Camera: fmt.Sprint("turbine-", j, "-", i)})
+		}
+		message, _ := json.Marshal(a)
+		m.Heard(m.world.now, message)
+	}
+	return m
+}
+
+func TestTakingACatalogueCopiesNoCameraAndLaterNewsLeavesItAlone(t *testing.T) {
+	cost := func(m *member) (Catalogue, uint64) {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		c := m.Catalogue(m.world.now, Statement{})
+		runtime.ReadMemStats(&after)
+		return c, after.TotalAlloc - before.TotalAlloc
+	}
+	m := amongMany(50)
+	_, few := cost(amongMany(1))
+	c, many := cost(m)
+	if many > 2*few {
+		t.Errorf("it takes %d bytes with 600 cameras, and %d with 30,000", few, many)
+	}
+	m.Heard(m.world.now, []byte(`{"address": "relay-0", "claims": [{"camera": "new"}, {"camera": "turbine-0-0", "dry": true}]}`))
+	m.Heard(m.world.now, []byte(`{"address": "relay-1", "roster": true}`))
+	if page, more := c.Page("", 30_000, func(string) bool { return true }); len(page) != 30_000 || more || page[0].Camera != "turbine-0-0" {
+		t.Errorf("it has %d cameras, from %s, and more: %v", len(page), page[0].Camera, more)
+	}
+}
+
+// BenchmarkCatalogue is what a list costs the video loop.
+func BenchmarkCatalogue(b *testing.B) {
+	m := amongMany(50)
+	for b.Loop() {
+		m.Refresh(m.world.now)
+		m.Catalogue(m.world.now, Statement{})
+	}
+}
