@@ -266,6 +266,18 @@ func TestPlainWHEPHoldsOneFrameAndSaysSo(t *testing.T) {
 	b.await(`part('badge').textContent === 'AGE UNKNOWN'`)
 }
 
+func TestAPlayerThatCannotLoadItsControlsPlaysOnAndSaysSo(t *testing.T) {
+	t.Setenv("STEADYCAST_PLAIN_HTTP", "true")
+	first, second := startPair(t)
+	b := open(t, first.url+"/healthz")
+	embed(b, second)
+	b.run(`players()[0].relays = %q`, second.url)
+	b.await(`players()[0].shadowRoot && part('picture').firstChild`)
+	must(t, first.process.Kill())
+	second.publish("mast")
+	b.await(`liveHeight() && part('reduced').textContent.includes('Reload this page to hold')`)
+}
+
 func TestAPortalCanLookAgain(t *testing.T) {
 	r := startRelay(t)
 	b := open(t, r.url+"/healthz")

@@ -171,6 +171,7 @@ addEventListener('keydown', (event) => {
   if (event.composedPath()[0].matches?.('input, select') || pressesButton(event)) return;
   if (players.get(focused)?.press(event.key, event)) return event.preventDefault();
   if (event.repeat) return; // a held arrow would open thirty sessions a second
+  if (event.shiftKey && event.key.startsWith('Arrow')) return; // it was meant to pan, and another camera would cost this one's past
   ({ arrowleft: () => step(-1), arrowright: () => step(1), w: () => focused && toggleKept(focused), g: toggleEven })[event.key.toLowerCase()]?.();
 });
 
