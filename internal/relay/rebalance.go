@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,13 +15,21 @@ import (
 const (
 	rebalanceEvery = time.Second
 	// calmFor is how long no relay must have come or gone, and a camera must have stayed, before anything is moved.
-	calmFor = 10 * time.Second
+	calmFor = 15 * time.Second
 )
 
 // calm is since when the cluster has had the same relays, all in touch.
 type calm struct {
-	version uint64
-	since   units.Instant
+	version           uint64
+	changed, troubled units.Instant
+}
+
+// changedAt returns when the cluster's membership was first seen to have a version.
+func (c *calm) changedAt(now units.Instant, version uint64) units.Instant {
+	if version != c.version {
+		c.version, c.changed = version, now
+	}
+	return c.changed
 }
 
 func (r *Relay) rebalance(now units.Instant) units.Instant {
@@ -28,10 +37,10 @@ func (r *Relay) rebalance(now units.Instant) units.Instant {
 	fleet := r.fleet(now, append(r.Peers(), r.config.Address))
 	self := fleet[len(fleet)-1]
 	failing := slices.ContainsFunc(fleet, func(p placement.Relay) bool { return !p.Open && r.cluster.Usable(p.Address) })
-	if version := r.cluster.Version(); version != r.calm.version || failing || !self.Open || r.reach.cutOff || r.lag.behind() {
-		r.calm = calm{version, now}
+	if failing || !self.Open || r.reach.cutOff || r.lag.behind() {
+		r.calm.troubled = now
 	}
-	if now.Sub(r.calm.since) < calmFor {
+	if now.Sub(max(r.calm.troubled, r.calm.changedAt(now, r.cluster.Version()))) < calmFor {
 		return next
 	}
 	var movable []*camera
@@ -46,7 +55,7 @@ func (r *Relay) rebalance(now units.Instant) units.Instant {
 	// Each client that moves makes two handshakes.
 	budget, region := min(self.Weight/hotShare+1-moving, joinsPerDoor), fleet.Near(self.Zone)
 	for _, c := range movable {
-		if to := c.belongsOn(now, region); to.Open && budget > 0 {
+		if to := c.belongsOn(now, region); to.Open && to.Address != self.Address && budget > 0 {
 			c.moveTo(now, to.Address)
 			budget, moving = budget-1-c.seated, moving+1
 		}
@@ -72,7 +81,11 @@ func (c *camera) movable(now units.Instant) bool {
 func (c *camera) belongsOn(now units.Instant, region placement.Fleet) (none placement.Relay) {
 	r := c.r
 	if c.publisher() != nil {
-		return none
+		if c.claim.Home == "" {
+			return none
+		}
+		home := r.fleet(now, c.order()).Where(func(p placement.Relay) bool { return p.Open && p.Zone.Region() == c.claim.Home && p.Free > c.seated })
+		return home.WithRoom(c.seated)
 	}
 	claim, origin := r.claimOn(c.name), r.describe(now, c.origin(now))
 	switch abroad := !origin.Zone.Near(r.config.Zone); {
@@ -84,6 +97,21 @@ func (c *camera) belongsOn(now units.Instant, region placement.Fleet) (none plac
 	return none
 }
 
+// reviewHome keeps track of the region that the camera first reached. Each relay learns it from the claim of the one before.
+func (c *camera) reviewHome() {
+	r, s := c.r, c.publisher()
+	switch location, located := r.cluster.Locate(c.name); {
+	case !r.zoned():
+	case s != nil && s.epoch <= 1 && (!c.claimed || !s.steered): // it has started afresh, and was not sent here by our own claim
+		c.homeRegion = ""
+	case located && !c.claimed:
+		c.homeRegion = cmp.Or(location.Home, r.zoneOf(location.Relay).Region())
+	}
+	if c.homeRegion == r.config.Zone.Region() {
+		c.homeRegion = ""
+	}
+}
+
 // welcomeAt reports whether a relay has room for the camera's viewers, or keeps seats for them already.
 func (c *camera) welcomeAt(to placement.Relay) bool {
 	return to.Room >= c.seated || to.Address == c.standby && to.Free >= c.seated
@@ -91,7 +119,7 @@ func (c *camera) welcomeAt(to placement.Relay) bool {
 
 // level starts the move that does most to even out the region's load, and reports whether there is one.
 func (r *Relay) level(now units.Instant, self placement.Relay, region placement.Fleet, movable []*camera) bool {
-	mean, overbooked := region.Load(), region.Standbys(self).WithRoom(1).Room <= 0
+	mean, overbooked := region.Load(), region.Standbys(self).Overbooked()
 	for _, i := range r.config.Rand.Perm(len(region)) { // or all would choose the emptiest
 		var best *camera
 		to, most := region[i], 0.0
