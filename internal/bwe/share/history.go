@@ -14,6 +14,8 @@ const (
 	// A delay that rises by standstill between two packets, beyond twice the time between them,
 	// is no queue's doing. No generated crowd shows that, and the recorded cellular links do every few seconds.
 	standstill = 30 * time.Millisecond
+	// A limit is rough if it may be so many times the likely one. The least of many such is too low by chance.
+	rough = 1.3
 	// Each standstill excuses a link's ways for so long, and all together for no longer than the second.
 	excuse, longestExcuse = 20 * time.Second, 2 * time.Minute
 )
@@ -46,7 +48,8 @@ func (h *linkHistory) take(now units.Instant, rate, most units.Bitrate, ended bo
 	if now.Sub(h.from) > stretch {
 		h.carried, h.ended, h.from = [2]units.Bitrate{0, h.carried[0]}, [2]units.Bitrate{0, h.ended[0]}, now
 	}
-	if h.carried[0], h.widest = max(h.carried[0], rate), max(h.widest, rate); ended {
+	if h.carried[0], h.widest = max(h.carried[0], rate), max(h.widest, rate); ended && most <= rate.Times(rough) {
+		most = max(most, rate)
 		h.ended[0] = min(cmp.Or(h.ended[0], most), most)
 	}
 }
