@@ -59,8 +59,9 @@ func (f *Feed) why() control.Why {
 // limitUntested withholds the layer that awaitsTest names. Behind a standing queue no test will pass,
 // and a link that is not probed meanwhile is paced too slowly even for the base layer's keyframes.
 func (f *Feed) limitUntested() {
+	const jittery = 5 * time.Millisecond // tests then fail by chance, and probes would freeze the picture
 	reason, l := selector.AwaitsTest, f.awaitsTest()
-	if f.view.Ceilings.Lift(reason); l != 0 && f.wayBack.Failing() {
+	if f.view.Ceilings.Lift(reason); l != 0 && f.wayBack.Failing() && f.gauge.Noise < jittery {
 		reason = selector.AwaitsRetest
 	}
 	f.view.Ceilings.Withhold(reason, l, units.Never)

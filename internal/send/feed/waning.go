@@ -23,6 +23,9 @@ func (f *Feed) limitWaning(now units.Instant) {
 		f.view.Ceilings.Lift(selector.WaningCredit)
 		return
 	}
+	if r := &f.restart; f.stream.broken() && r.layer > r.proven { // it broke as soon as it was reached, and will have less time when it is again
+		f.view.Ceilings.Withhold(selector.WaningCredit, r.layer, now.Add(outgrownFor))
+	}
 	// A link that has fallen under the layer is the policy's affair. No overrun is allowed for:
 	// the room only shrinks, so keyframes that are late by a little would stay so.
 	if l := f.stream.layer; l > media.Base {
