@@ -68,9 +68,6 @@ func (f *Feed) openingUntil(now units.Instant) units.Instant {
 		return f.gauge.Reported.Add(nextReport)
 	}
 	p := f.stream.pending()
-	if o.probed > 0 && !f.stream.begun && p != nil { // the keyframe itself
-		return p.Captured.Add(media.Deadline - gateSlack - sizeRoom - o.trip - f.crossing(f.stream.layer, true))
-	}
 	if inFlight, _ := f.ledger.InFlight(); inFlight < mostUntried || p == nil || !p.First || p.Keyframe {
 		return now
 	}

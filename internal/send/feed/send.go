@@ -52,9 +52,6 @@ func (f *Feed) send(now units.Instant) units.Instant {
 		if f.stream.switching() && f.stream.trySwitch(now, f.oldestKeyframe(now, oldest), f.decision.Urgent) && f.Steered {
 			f.announce(now)
 			f.switched, f.proofChecked = true, 0
-			if until := f.openingUntil(now); until > now {
-				return until
-			}
 		}
 		due, held := f.atSeam(now)
 		if !held {
