@@ -1,26 +1,71 @@
 package camera
 
 import (
-	"bytes"
+	"cmp"
 	"regexp"
+	"time"
 )
 
 var (
 	// What ffmpeg logs of a picture that it has patched, in the words of versions 5.1 to 9.
-	patched = regexp.MustCompile(`corrupt decoded frame|error while decoding MB|cu_qp_delta .* is outside|CABAC_MAX_BIN|table is corrupted|slice segment missing|mismatching checksum|error y=\d+ x=`)
+	patched = regexp.MustCompile(`error while decoding MB|cu_qp_delta .* is outside|CABAC_MAX_BIN|table is corrupted|slice segment missing|mismatching checksum|error y=\d+ x=`)
 	// The same of one that it has left out, or that is built on such. It says so of all before a stream's first keyframe too.
 	undecoded = regexp.MustCompile(`Could not find ref|Error parsing NAL unit|undecodable NALU|Error while decoding stream|Decoding error|Error submitting packet to decoder`)
 )
 
-// lossLog takes ffmpeg's warnings.
-type lossLog struct{ *decoder }
+const (
+	// complaint stands for any of those among the pictures' timestamps.
+	complaint = "complaint\n"
+	// flagging is said once of each picture that comes out with the decoder's mark on it.
+	flagging = "corrupt decoded frame"
+)
 
-func (l lossLog) Write(text []byte) (int, error) {
-	switch {
-	case bytes.Contains(text, []byte("RTP: missed")):
-		l.lose(untold, packetsMissing)
-	case patched.Match(text), (l.decoded.Load() > 0 || l.untimed.Load()) && undecoded.Match(text):
-		l.lose(untold, decodingFailed)
+// complains takes a line of ffmpeg's log.
+func (d *decoder) complains(line string) bool {
+	return patched.MatchString(line) || (d.decoded.Load() > 0 || d.untimed.Load()) && undecoded.MatchString(line)
+}
+
+// heedComplaint takes one, which names no picture. It is not about those that have come out.
+func (d *decoder) heedComplaint() {
+	// Word of the packets may be far ahead of the decoder, or behind it. So the next pictures are counted instead:
+	// from version 7 the decoder has a thread of its own, and a queue after that.
+	const queued = 10
+	d.suspects = queued + int(max(d.reordering.Load(), d.bFrames.Load()))
+}
+
+// judge reports whether the picture that has just come out may be damaged.
+func (d *decoder) judge(stamp time.Duration) (damaged bool) {
+	if d.flagged > 0 {
+		// The mark says nothing new on those that are built on a missing picture, which all have it: in H.264 after
+		// a join, and in H.265 after any loss. If it counted, the last of them would be held against the keyframe.
+		codec := d.codec.Load()
+		d.mu.Lock()
+		expected := d.damage.Known(stamp) && (codec == "hevc" || codec == "h264" && d.doubt == joinedLate)
+		d.mu.Unlock()
+		if d.flagged--; !expected {
+			d.heedComplaint()
+		}
 	}
-	return len(text), nil
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if damaged = d.suspects > 0; damaged {
+		d.suspect(stamp)
+	}
+	return d.damage.Picture(stamp) || damaged || d.uncounted.Load()
+}
+
+// suspect takes a picture that a complaint may have been about. The lock is held.
+func (d *decoder) suspect(stamp time.Duration) {
+	if d.suspects--; !d.damage.Broken() {
+		d.doubt = decodingFailed
+	}
+	d.damage.Cut(cmp.Or(d.damage.Place(stamp), d.holding.Packets()+untold))
+}
+
+// distrust says that any picture which is in the decoder may be damaged.
+func (d *decoder) distrust(why doubt) {
+	d.lose(0, why)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.damage.Distrust()
 }

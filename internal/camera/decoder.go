@@ -52,6 +52,9 @@ type decoder struct {
 	copies        bool         // ffmpeg tells of each packet
 	lossy         bool         // see Source.lossy
 	decoded       atomic.Int64 // pictures
+	suspects      int          // pictures to come: see heedComplaint
+	flagged       int          // of those to come
+	codec         atomic.Value // ffmpeg's name for it
 	width, height int          // of the last picture, or at first of the next
 	announced     *picture     // by the filter, and yet to be read
 	buffers       buffers
@@ -75,21 +78,20 @@ type decoder struct {
 	busyness      busyness
 	stalls        stalls
 
-	mu      sync.Mutex
-	holding age.Holding
-	damage  age.Damage
-	doubt   doubt // the last
-	// When its last keyframe came, and the last hint of a loss.
-	keyframeAt, hintedAt time.Time
+	mu                   sync.Mutex
+	holding              age.Holding
+	damage               age.Damage
+	doubt                doubt     // the last
+	keyframeAt, hintedAt time.Time // when its last keyframe came, and the last hint of a loss
 }
 
 const (
 	connectPatience = 20 * time.Second // a camera's next keyframe may be ten seconds away
 	sourcePatience  = 3 * time.Second
-	// Raw video has no room for timestamps or sizes, so they come through a pipe of their own. A filter prints them, since a
+	// Raw video has no room for timestamps or sizes, so they come with the log. A filter prints them, since a
 	// muxer would hold timestamps still when they go back. The size is that of a box round all that is above the blackest black.
 	// The timestamp is doubled, and is odd if the picture is interlaced.
-	printStamps = `,metadata=delete,limiter=min=1:planes=1,bbox=min_val=0,settb=AVTB,setpts=2*PTS+INTERLACED,metadata=print:direct=1:file='pipe\:3',setpts=N*1000`
+	printStamps = `,metadata=delete,limiter=min=1:planes=1,bbox=min_val=0,settb=AVTB,setpts=2*PTS+INTERLACED,metadata=print:direct=1:file='pipe\:2',setpts=N*1000`
 	// Settling takes so many steps between timestamps, and at most so many pictures.
 	leastSteps, mostSettling = 8, 10_000
 )
@@ -106,12 +108,13 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*child), op
 		input = []string{"-i", "pipe:0"}
 	}
 	// Each picture keeps its own size, and threads to write it would hold it back.
-	args := slices.Concat(options, input, []string{"-vf", s.filters() + printStamps},
+	args := slices.Concat(strings.Fields(logWarnings), options, input, []string{"-vf", s.filters() + printStamps},
 		strings.Fields("-map 0:v:0 -noautoscale -threads 1 -f rawvideo -fps_mode passthrough -enc_time_base 1:1000 -flush_packets 1 pipe:1"))
-	if s.streamed() {
+	copies := s.streamed()
+	if copies {
 		args = append(args, strings.Fields(packetOutputs)...)
 	}
-	d := &decoder{child: newChild(ctx, connectPatience, args...), source: s, file: s.recording(), tap: t, copies: s.streamed()}
+	d := &decoder{child: newChild(ctx, connectPatience, args...), source: s, file: s.recording(), tap: t, copies: copies, lossy: s.lossy()}
 	if again != nil {
 		d.Stdin = again
 		context.AfterFunc(d.life, func() { again.Close() })
@@ -121,14 +124,14 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*child), op
 	d.holdPipe()
 	prepare(d.child)
 	pictures, picturesErr := d.StdoutPipe()
-	stamps, stampsErr := d.extraPipe()
-	packets, packetsErr := d.tellingPipe()
-	lengths, lengthsErr := d.tellingPipe()
-	keyframes, keyframesErr := d.extraPipe()
-	warnings, warningsErr := d.tellingPipe()
-	if err = errors.Join(picturesErr, stampsErr, packetsErr, lengthsErr, keyframesErr, warningsErr); err == nil {
-		d.Env, d.mute = append(d.Environ(), reportWarnings), watchWarnings(io.TeeReader(warnings, lossLog{d}))
-		d.Stderr = io.MultiWriter(d.Stderr, dropLog{d})
+	d.Stderr = nil // its last words are picked out of the rest
+	stderr, stderrErr := d.StderrPipe()
+	stamps, stamped, stampsErr := os.Pipe()
+	d.pipes = append(d.pipes, stamps, stamped)
+	if err = errors.Join(picturesErr, stderrErr, stampsErr); err == nil && d.copies {
+		err = d.watchCopies()
+	}
+	if err == nil {
 		err = d.Start()
 	}
 	for _, theirs := range d.ExtraFiles {
@@ -139,10 +142,10 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*child), op
 	if err != nil {
 		return nil, d.close(err)
 	}
-	d.lossy = d.source.lossy() // watchPackets may not copy source, which is still to change
+	warnings, warned := io.Pipe()
+	d.mute = watchWarnings(warnings)
+	go d.sortStderr(stderr, stamped, warned)
 	go d.stalls.watch(d.life)
-	go d.watchPackets(packets)
-	go d.watchKeyframes(lengths, keyframes)
 	d.pictures, d.stamps = bufio.NewReader(pictures), bufio.NewReader(stamps)
 	if err = d.announce(); err == nil {
 		_, err = d.pictures.Peek(1)
@@ -167,17 +170,32 @@ func (d *decoder) extraPipe() (io.Reader, error) {
 	return ours, err
 }
 
+// watchCopies follows the packets of a source that ffmpeg reads itself.
+func (d *decoder) watchCopies() error {
+	packets, packetsErr := d.tellingPipe()
+	lengths, lengthsErr := d.tellingPipe()
+	keyframes, keyframesErr := d.extraPipe()
+	if err := errors.Join(packetsErr, lengthsErr, keyframesErr); err != nil {
+		return err
+	}
+	go d.watchPackets(packets)
+	go d.watchKeyframes(lengths, keyframes)
+	return nil
+}
+
 func (d *decoder) close(err error) error {
-	err = d.child.close(err)
+	d.kill(err)
 	for _, t := range d.tellings {
 		t.theirs.Close()
 	}
-	d.letGo(err)
 	for _, pipe := range d.pipes {
-		defer pipe.Close()
+		pipe.Close()
 	}
+	mute := d.mute != nil && <-d.mute // by when its last words have been read
+	err = d.child.close(err)
+	d.letGo(err)
 	switch words := d.lastWords.String(); {
-	case strings.Contains(words, "dimensions not set") && <-d.mute:
+	case strings.Contains(words, "dimensions not set") && mute:
 		return errMute
 	case strings.Contains(words, "dimensions not set"):
 		return errNoKeyframe
@@ -237,6 +255,10 @@ func (d *decoder) announce() error {
 			return err
 		}
 		switch key, value, _ := strings.Cut(strings.TrimSpace(line), "="); {
+		case line == complaint:
+			d.heedComplaint()
+		case key == flagging:
+			d.flagged++
 		case key == "lavfi.bbox.w":
 			width, _ = strconv.Atoi(value)
 		case key == "lavfi.bbox.h":
@@ -247,6 +269,9 @@ func (d *decoder) announce() error {
 			}
 			stamped = true
 		}
+	}
+	if width <= 0 || max(width, height) > longestSide {
+		return fmt.Errorf("a picture is said to be %dx%d", width, height)
 	}
 	if width != d.width || height != d.height {
 		d.width, d.height, d.buffers = width, height, nil
@@ -294,8 +319,8 @@ func (d *decoder) next() (picture, error) {
 	if p.interlaced {
 		deinterlace(p.pixels.i420, d.width, d.height)
 	}
-	d.awaitTold()
-	torn := d.torn()
+	d.awaitTold(p.stamp)
+	p.damaged, p.large = d.judge(p.stamp) || d.torn(), int(d.large.Load())
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if rushed := p.arrived.Sub(d.counter.arrived) < (p.stamp-d.counter.theirs)/4; rushed {
@@ -303,7 +328,6 @@ func (d *decoder) next() (picture, error) {
 	} else {
 		p.held = d.holding.Picture(p.stamp, packets)
 	}
-	p.damaged, p.large = d.damage.Picture(p.stamp) || torn || d.uncounted.Load(), int(d.large.Load())
 	d.counter.restamp(&p)
 	return p, nil
 }

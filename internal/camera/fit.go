@@ -7,6 +7,9 @@ const fit = "scale=iw*sar:ih:interl=-1,scale='min(iw,if(gt(iw,ih),1280,720))':'m
 	":force_original_aspect_ratio=decrease:force_divisible_by=8:interl=-1," +
 	"scale=out_color_matrix=bt601:out_range=tv:interl=-1,format=yuv420p"
 
+// longestSide is the most that fit leaves.
+const longestSide = 1280
+
 // nameColours has an encoder say so, if its codec can. Players guess differently about a stream that does not.
 const nameColours = "setparams=range=tv:colorspace=smpte170m:color_primaries=bt709:color_trc=bt709"
 

@@ -6,9 +6,6 @@ import (
 	"strings"
 )
 
-// reportWarnings has ffmpeg write its warnings to a pipe of their own, so that its last words are still its errors.
-const reportWarnings = "FFREPORT=file=/dev/fd/7:level=24"
-
 // watchWarnings says, once ffmpeg has ended, whether its probe waited in vain for sound, or a second video, that the stream names.
 func watchWarnings(warnings io.Reader) <-chan bool {
 	verdict := make(chan bool, 1)

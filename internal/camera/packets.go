@@ -18,8 +18,8 @@ import (
 // The filter that does that lets a packet go only when the next has come, so each line tells of the next.
 const (
 	packetOutputs = `-map 0:v:0 -c:v copy -copyinkf -f framecrc -flush_packets 1
-		-bsf:v setts=dts=N:pts=if(eq(NEXT_PTS\,NOPTS)\,NEXT_DTS\,NEXT_PTS)+2^48:duration=NEXT_DTS+2^48 pipe:4` +
-		copied + `-f framecrc pipe:5` + copied + `-f data pipe:6`
+		-bsf:v setts=dts=N:pts=if(eq(NEXT_PTS\,NOPTS)\,NEXT_DTS\,NEXT_PTS)+2^48:duration=NEXT_DTS+2^48 pipe:3` +
+		copied + `-f framecrc pipe:4` + copied + `-f data pipe:5`
 	copied = ` -map 0:v:0 -c:v copy -copyinkf -bsf:v dump_extra -flush_packets 1 `
 	lifted = 1 << 48
 )

@@ -47,11 +47,13 @@ func TestNoPictureIsShownThatALossWithNoCountHasChanged(t *testing.T) {
 		file, encoder string
 		packet, lost  int
 	}{
-		"H.265":            {"flight.hevc", shortH265, 1400, 1},
-		"H.265 in MPEG-TS": {"flight.ts", shortH265 + " -pat_period 9 -sdt_period 9", 188, 16},
-		"CABAC":            {"flight.h264", shortH264, 1400, 1},
-		"CAVLC in MPEG-TS": {"flight.ts", shortH264 + " -coder 0 -pat_period 9 -sdt_period 9", 188, 16},
-		"JPEG":             {"flight.mjpeg", "-q 2", 1400, 1},
+		"H.265":             {"flight.hevc", shortH265, 1400, 1},
+		"H.265 in MPEG-TS":  {"flight.ts", shortH265 + " -pat_period 9 -sdt_period 9", 188, 16},
+		"CABAC":             {"flight.h264", shortH264, 1400, 1},
+		"CAVLC in MPEG-TS":  {"flight.ts", shortH264 + " -coder 0 -pat_period 9 -sdt_period 9", 188, 16},
+		"MPEG-2":            {"flight.m2v", "-g 10 -q 2", 1400, 1},
+		"MPEG-4 in MPEG-TS": {"flight.ts", "-c:v mpeg4 -g 10 -q 2 -pat_period 9 -sdt_period 9", 188, 16},
+		"JPEG":              {"flight.mjpeg", "-q 2", 1400, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			stream := testkit.Must(os.ReadFile(encodeTo(t, tc.file, tc.encoder)))

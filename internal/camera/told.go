@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// ffmpeg tells of a picture's packet, and of any error in it, by other pipes than the picture's own.
+// ffmpeg tells of a picture's packet by other pipes than the picture's own.
 // A picture is judged only once those have been read.
 
 // telling is one such pipe. We write to it too: a zero, which its reader does not see, marks how far it must get.
@@ -46,7 +46,7 @@ func (t *telling) Read(p []byte) (n int, err error) {
 }
 
 // awaitTold returns once all that ffmpeg has to say of the last picture has been heeded.
-func (d *decoder) awaitTold() {
+func (d *decoder) awaitTold(stamp time.Duration) {
 	for _, t := range d.tellings {
 		t.theirs.Write([]byte{0}) // it fails only once ffmpeg has ended
 		select {
@@ -57,20 +57,21 @@ func (d *decoder) awaitTold() {
 	// From version 7, ffmpeg writes each pipe from a thread of its own, which may be behind.
 	const patience = 250 * time.Millisecond
 	d.decoded.Add(1)
-	for end := time.Now().Add(patience); d.copies && d.packetUntold(); time.Sleep(time.Millisecond) {
+	for end := time.Now().Add(patience); d.copies && d.packetUntold(stamp); time.Sleep(time.Millisecond) {
 		if time.Now().After(end) {
-			d.lose(0, unaccounted)
+			d.distrust(unaccounted)
+			return
 		}
 	}
 }
 
 // packetUntold reports whether the last picture would pass for whole though its packet has not been heard of.
-func (d *decoder) packetUntold() bool {
+func (d *decoder) packetUntold(stamp time.Duration) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	heard := min(d.packets.Load(), int64(d.holding.Packets())+1)
 	if d.damage.Broken() {
 		d.decoded.Store(min(d.decoded.Load(), heard))
 	}
-	return d.decoded.Load() > heard
+	return d.decoded.Load() > heard || int64(d.damage.Place(stamp)) > d.packets.Load()
 }
