@@ -49,6 +49,7 @@ Two cores were too few for these beside the other work on them, as the rows say.
 | base layer | 95, 109 MB | 34, 90 | 2.1, 136 | 51, 135 | 2.9, 6.6 |
 | no limit, but at 360p by the end | 122, 130 MB (164 at most) | 50, 130 | 2.5, 379 | 35, 110 | 3.2, 18 |
 | sixteen on the base layer, of which the wall had paused eight | 326, 343 MB | 18, 43 | 1.5, 93 | 32, 98 | 1.8, 5.8 |
+| sixteen, all moving, after 50 s only | 333 MB | 19, 40 | 1.0, 149 | 30, 98 | 1.5, 7.0 |
 
 Times are the median and the worst. In every run here, the picture underneath was within its deadline at each sample, 20 ms apart, while frames were stepped through.
-No hardware decoder, Safari or real phone was tried.
+Firefox 153 was tried once, on busy cores: at 720p its first step took 1 s, a jump 0.7 s, and other steps 54 to 85 ms. No hardware decoder, Safari or real phone was tried.
