@@ -59,6 +59,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Reading a picture to its end](reading-a-picture-to-its-end.md)
 - [A picture that outran word of its packet](a-picture-that-outran-its-packet.md)
 - [A pipe was taken for a recording](a-pipe-was-taken-for-a-recording.md)
+- [Which picture is ffmpeg complaining of?](which-picture-a-complaint-is-about.md)
 - [A restarted sender was taken for a loss](a-restart-taken-for-a-loss.md)
 - [A sender that came back as MPEG-2 stayed dark](mpeg2-in-a-decoder-of-h264.md)
 - [A sender that was replaced within a connection passed for the last one](a-sender-that-is-replaced.md)
@@ -263,6 +264,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Carriers into the page](carriers-into-the-page.md)
 - [Clients that were given a balancer or an alias](clients-behind-a-balancer.md)
 - [Firefox stayed dark long after an outage](firefox-after-an-outage.md)
+- [Looking again](looking-again.md)
 - [On plain WHEP, a dead camera in focus kept the wall's others paused](a-dead-camera-paused-a-plain-wall.md)
 - [One list of ceilings](one-list-of-ceilings.md)
 - [One viewer](one-viewer.md)
