@@ -3,7 +3,6 @@ package relay
 import (
 	"slices"
 
-	"github.com/steadycast/steadycast/internal/base/prefetch"
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
@@ -42,17 +41,10 @@ func (r *round) take(watchers []*watcher) []*watcher {
 // are taken from the end, because one that closes is replaced by the last.
 func (c *camera) serve(now units.Instant) {
 	watchers, grown := c.round.take(c.watchers), c.round.layers
-	for _, w := range watchers {
-		prefetch.Of(w)
-	}
-	for _, w := range watchers {
-		if w.demand.Layers&grown != 0 {
-			w.feed.Prefetch()
-		}
-	}
+	c.r.prefetchForFrame(watchers, grown)
 	for _, w := range slices.Backward(watchers) {
 		if w.demand.Layers&grown != 0 {
-			c.r.agenda.Run(now, &w.Task)
+			w.run(now)
 		}
 	}
 }

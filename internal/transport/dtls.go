@@ -53,8 +53,7 @@ var identity = sync.OnceValue(func() certificate {
 // silent keeps Pion from logging what any stranger can cause.
 var silent = &logging.DefaultLoggerFactory{Writer: io.Discard, DefaultLogLevel: logging.LogLevelDisabled}
 
-func (e *engine) receiveDTLS(from link.Route, data []byte, arrived units.Instant) {
-	path := e.routes[from]
+func (e *engine) receiveDTLS(from link.Route, path *path, data []byte, arrived units.Instant) {
 	if path == nil {
 		e.receiveStrayRecord(from, data, arrived)
 		return

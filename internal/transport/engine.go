@@ -8,6 +8,7 @@ import (
 
 	"github.com/pion/stun/v4"
 
+	"github.com/steadycast/steadycast/internal/base/ring"
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/session"
@@ -40,15 +41,21 @@ type engine struct {
 	routes map[link.Route]*path
 	checks map[transactionID]*path // unanswered
 
-	waiting []*channel // to be advanced, soonest first
+	timers ring.Ring[channelTimer]
 
-	addressee *peer // of the last Send, and most likely of the next
+	cachedPeers  cache[peer]
+	cachedRoutes cache[path]
 
-	nextSweep      units.Instant
-	portJunk       uint64 // datagrams that a sieve could have stopped
-	searches       allowance
-	message, reply stun.Message // scratch
-	plain, wrapped []byte       // scratch
+	nextSweep units.Instant
+	portJunk  uint64 // datagrams that a sieve could have stopped
+	searches  allowance
+
+	// Scratch.
+	message, reply         stun.Message
+	plain, wrapped, record []byte
+	senders                []session.ID
+	lone                   [1][]byte
+	loneTrain              [1]link.Train
 }
 
 // OnEnd has f called on the loop whenever a session ends, whoever ended it.
@@ -85,14 +92,6 @@ func (e *engine) Close(id session.ID) {
 	}
 }
 
-// peer returns a session, which may have just closed, or nil.
-func (e *engine) peer(id session.ID) *peer {
-	if e.addressee == nil || e.addressee.id != id {
-		e.addressee = e.peers[id]
-	}
-	return e.addressee
-}
-
 // Send implements session.Sender.
 func (e *engine) Send(id session.ID, head, body []byte) {
 	p := e.peer(id)
@@ -109,7 +108,7 @@ func (e *engine) Send(id session.ID, head, body []byte) {
 	switch {
 	case len(head) < minDatagram || len(head)+len(body) > link.MaxDatagram-seal.MaxTrailer-tunnelHeader:
 		e.count.Drop(Unsendable, 1)
-	case p.Tunnel.Agreed:
+	case p.tunnelled:
 		e.sendInTunnel(p, head, body)
 	case p.wantsChannel && isControl:
 		e.sendOnChannel(p, head, body)

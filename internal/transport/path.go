@@ -58,14 +58,14 @@ func (e *engine) pathOf(p *peer, r link.Route) *path {
 	made := &path{Route: r, peer: p}
 	p.paths = append(p.paths, made)
 	if e.routes[r] == nil { // taking it from another session needs a proof
-		e.routes[r] = made
+		e.setRoute(r, made)
 	}
 	return made
 }
 
 func (e *engine) forget(path *path) {
 	if e.routes[path.Route] == path {
-		delete(e.routes, path.Route)
+		e.setRoute(path.Route, nil)
 	}
 	delete(e.checks, path.check)
 }
@@ -104,7 +104,7 @@ func (e *engine) prove(path *path) {
 			return
 		}
 	}
-	e.routes[path.Route] = path
+	e.setRoute(path.Route, path)
 	switch {
 	case p.path == nil:
 		if p.caller != nil && path.Link == p.caller.socket {
@@ -145,5 +145,6 @@ func (e *engine) write(path *path, data []byte) {
 		}
 		path.credit -= len(data)
 	}
-	path.Link.Write([]link.Train{{To: path.Addr, Datagrams: [][]byte{data}}}, units.Never)
+	e.lone[0], e.loneTrain[0] = data, link.Train{To: path.Addr, Datagrams: e.lone[:]}
+	path.Link.Write(e.loneTrain[:], units.Never)
 }

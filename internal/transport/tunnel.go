@@ -10,12 +10,16 @@ import (
 // tunnelHeader is what an audioTunnel adds to a datagram.
 const tunnelHeader = 12
 
+// Bits of an RTP header.
+const version2, marker, padded = 0x80, 0x80, 0x20
+
 // audioTunnel puts each of a session's datagrams, whole, into a packet of an audio
 // stream. A browser hands such packets to its page one by one, as they arrive,
 // and neither reorders them nor asks for them again.
 type audioTunnel struct {
-	seq       uint16
-	timestamp uint32
+	payloadType uint8 // zero if the channel carries them instead
+	seq         uint16
+	timestamp   uint32
 }
 
 // wrap appends to b the head of the packet that carries a datagram. The body is
@@ -24,7 +28,6 @@ type audioTunnel struct {
 // A packet that holds video is marked, and has its frame's timestamp. No viewer reads
 // either, but a capture of the wire then shows as much as it does of plain SRTP.
 func (t *audioTunnel) wrap(b []byte, payloadType uint8, head []byte) []byte {
-	const version2, marker, padded = 0x80, 0x80, 0x20
 	if t.seq++; !link.IsRTCP(head) && head[0]&padded == 0 {
 		t.timestamp, payloadType = binary.BigEndian.Uint32(head[4:]), payloadType|marker
 	}
@@ -35,10 +38,15 @@ func (t *audioTunnel) wrap(b []byte, payloadType uint8, head []byte) []byte {
 
 // sendInTunnel sends a datagram through a session's tunnel.
 func (e *engine) sendInTunnel(p *peer, head, body []byte) {
-	if p.Tunnel.Audio == 0 || p.caller != nil {
+	if p.audio.payloadType == 0 {
 		e.sendOnChannel(p, head, body)
 		return
 	}
-	e.wrapped = p.audio.wrap(e.wrapped[:0], p.Tunnel.Audio, head)
+	e.wrapped = p.audio.wrap(e.wrapped[:0], p.audio.payloadType, head)
 	e.outbox.Add(e.now, &p.Stream, e.wrapped, body)
+	if link.IsRTCP(head) {
+		e.piggyback(p, ackWithControl)
+	} else if head[1]&marker != 0 {
+		e.piggyback(p, ackWithFrame)
+	}
 }

@@ -29,8 +29,8 @@ const (
 )
 
 const (
-	commonHeader, chunkHeader, dataHeader, initHeader = 12, 4, 12, 16
-	flagLast, flagFirst, flagUnordered                = 1, 2, 4
+	commonHeader, chunkHeader, dataHeader, initHeader, sackSize = 12, 4, 12, 16, 12
+	flagLast, flagFirst, flagUnordered                          = 1, 2, 4
 
 	port          = 5000    // as a=sctp-port says
 	binaryMessage = 53      // a payload protocol identifier (RFC 8831 §8)
@@ -127,7 +127,7 @@ func appendData(b []byte, tsn uint32, head, body []byte) []byte {
 
 func appendSACK(b []byte, tsn uint32) []byte {
 	const noGapsOrDuplicates = 0
-	var value [12]byte
+	var value [sackSize]byte
 	return appendChunk(b, chunkSACK, appendWords(value[:0], tsn, window, noGapsOrDuplicates))
 }
 

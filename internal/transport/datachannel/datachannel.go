@@ -55,6 +55,7 @@ type Channel struct {
 	unacknowledged int    // bytes
 	fragments      []byte // of a message whose end is yet to come
 	packet         []byte // scratch
+	ack            [commonHeader + chunkHeader + sackSize]byte
 }
 
 // party is what one end says of itself in the handshake.
@@ -166,10 +167,16 @@ func (c *Channel) skipTo(tsn uint32) {
 	}
 }
 
-func (c *Channel) acknowledge() {
+// Owes reports whether anything has yet to be acknowledged.
+func (c *Channel) Owes() bool { return c.unacknowledged > 0 }
+
+// TakeAck returns an acknowledgement for the caller to send. It is valid until the next call.
+func (c *Channel) TakeAck() []byte {
 	c.unacknowledged = 0
-	c.write(appendSACK(c.begin(c.remote.tag), c.remote.tsn))
+	return seal(appendSACK(appendCommonHeader(c.ack[:0], c.remote.tag), c.remote.tsn))
 }
+
+func (c *Channel) acknowledge() { c.ends.Write(c.TakeAck()) }
 
 // assemble delivers a message that is whole, or whose fragments all came in order.
 func (c *Channel) assemble(flags byte, next bool, data []byte) {

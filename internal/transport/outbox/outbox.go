@@ -26,8 +26,7 @@ const (
 // Outbox collects what the machine sends during a turn, and gets it written.
 //
 // Each worker has a lane. Batches go to whichever is idlest, except that a
-// session keeps to a lane for as long as it has packets in it. So its packets
-// stay in order, and its keys need no lock.
+// session keeps to a lane for as long as it has packets in it. So its packets stay in order.
 type Outbox struct {
 	lanes   []lane
 	current *lane         // for sessions that are free to go anywhere
@@ -81,10 +80,32 @@ func (o *Outbox) TakeLag() (from, until units.Instant, late bool) { return o.lag
 
 // Add takes a copy of a datagram, in two parts, that was decided now.
 func (o *Outbox) Add(now units.Instant, s *Stream, head, body []byte) {
-	l := s.place.lane
-	if l == nil || !l.holds(s.place.serial) {
+	l := o.laneFor(now, s)
+	sealed, ok := s.Sealer.Seal(append(append(l.filling.room(), head...), body...))
+	if !ok {
+		o.count.Drop(link.Unsendable, 1)
+		return
+	}
+	r := l.filling.add(s.Route, sealed, true)
+	if r.departures, r.decided = &s.departures, now; l.filling.full() {
+		o.handOver(l)
+	}
+}
+
+// AddSealed takes a copy of a datagram that is not SRTP, and need not keep its order.
+func (o *Outbox) AddSealed(now units.Instant, s *Stream, datagram []byte) {
+	l := o.laneFor(now, s)
+	if l.filling.add(s.Route, append(l.filling.room(), datagram...), false); l.filling.full() {
+		o.handOver(l)
+	}
+}
+
+// laneFor returns the lane for a session's next datagram, with a batch that has room for it.
+func (o *Outbox) laneFor(now units.Instant, s *Stream) *lane {
+	l := s.lane
+	if !s.Unwritten() {
 		// Ending a batch early, between sessions, keeps their trains whole.
-		if b := o.current.filling; b != nil && len(b.packets) >= o.enough() {
+		if b := o.current.filling; b != nil && len(b.datagrams) >= o.enough() {
 			o.handOver(o.current)
 		}
 		l = o.current
@@ -95,10 +116,8 @@ func (o *Outbox) Add(now units.Instant, s *Stream, head, body []byte) {
 		l.filling.decided, l.filling.serial = now, o.serial
 		o.oldest = cmp.Or(o.oldest, now)
 	}
-	s.place.lane = l
-	if l.filling.add(now, s, head, body); l.filling.full() {
-		o.handOver(l)
-	}
+	s.lane, s.serial = l, l.filling.serial
+	return l
 }
 
 // enough returns how many packets are worth writing. The loop takes a frame or two at a time,
@@ -156,7 +175,7 @@ func (o *Outbox) handOver(l *lane) {
 		o.write(l, b)
 		return
 	}
-	if o.spare -= len(b.packets); o.spare >= 0 && l.pending.Load() == 0 {
+	if o.spare -= len(b.datagrams); o.spare >= 0 && l.pending.Load() == 0 {
 		o.writeOnLoop(l, b)
 		return
 	}
@@ -193,10 +212,10 @@ func (o *Outbox) write(l *lane, b *batch) {
 	defer b.recycle()
 	defer l.written.Store(b.serial)
 	if !o.strict {
-		b.write(units.Never, o.count)
+		b.write(units.Never)
 		return
 	}
-	b.write(b.decided.Add(session.StaleAfter), o.count)
+	b.write(b.decided.Add(session.StaleAfter))
 	if now := link.Now(); now.Sub(b.decided) > tolerableLag {
 		o.lag.add(b.decided, now)
 	}

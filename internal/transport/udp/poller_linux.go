@@ -21,7 +21,8 @@ type Poller struct {
 	epoll   int
 	sockets map[int32]*socket
 	events  [64]unix.EpollEvent
-	ready   int // of events
+	ready   int  // of events
+	rested  bool // since the last Wait
 }
 
 // NewPoller returns one with no sockets. If crowded, it keeps its thread while it sleeps.
@@ -41,10 +42,13 @@ func NewPoller(crowded bool, to Receiver, count *link.Counters) (*Poller, error)
 
 // poll reports whether any socket has something to read.
 func (p *Poller) poll() bool {
-	for err := error(unix.EINTR); err == unix.EINTR; {
-		p.ready, err = unix.EpollWait(p.epoll, p.events[:], 0)
+	for {
+		n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epoll), uintptr(unsafe.Pointer(&p.events)), uintptr(len(p.events)), 0, 0, 0)
+		if errno != unix.EINTR {
+			p.ready = int(n)
+			return p.ready > 0
+		}
 	}
-	return p.ready > 0
 }
 
 // Adopt makes a link of conn, whose datagrams then reach the loop.
@@ -73,13 +77,18 @@ func (p *Poller) forget(fd int) {
 
 // Wait returns at until, or sooner if there is something to do.
 func (p *Poller) Wait(until units.Instant) error {
-	p.ready = 0
+	if p.rested && p.poll() { // something has nearly always come meanwhile
+		p.rested = false
+		return nil
+	}
+	p.ready, p.rested = 0, false
 	return p.sleep(until)
 }
 
 // Rest returns at until, whatever there is to do, or sooner on a signal. Unlike
 // time.Sleep, it wakes no other thread, and is not rounded up to a millisecond.
 func (p *Poller) Rest(until units.Instant) {
+	p.rested = true
 	left := unix.NsecToTimespec(int64(until.Sub(link.Now())))
 	if left.Nano() <= 0 {
 		return

@@ -30,19 +30,28 @@ func (v *writeVectors) add(t link.Train, ipv6 bool) {
 	m, slot, first := &v.messages[v.nMessages], &v.slots[v.nMessages], v.nIovecs
 	v.nMessages++
 	for _, data := range t.Datagrams {
+		if last := &v.iovecs[max(v.nIovecs-1, 0)]; v.nIovecs > first && adjoins(last, data) {
+			last.SetLen(int(last.Len) + len(data))
+			continue
+		}
 		v.iovecs[v.nIovecs].Base = &data[0]
 		v.iovecs[v.nIovecs].SetLen(len(data))
 		v.nIovecs++
 	}
 	slot.train = t
 	m.Msghdr = unix.Msghdr{Name: &slot.to[0], Namelen: slot.to.set(t.To, ipv6), Iov: &v.iovecs[first]}
-	m.SetIovlen(len(t.Datagrams))
+	m.SetIovlen(v.nIovecs - first)
 	if len(t.Datagrams) > 1 {
 		slot.header.Level, slot.header.Type, slot.segment = unix.SOL_UDP, unix.UDP_SEGMENT, uint16(len(t.Datagrams[0]))
 		slot.header.SetLen(unix.CmsgLen(2))
 		m.Control = (*byte)(unsafe.Pointer(&slot.header))
 		m.SetControllen(unix.CmsgSpace(2))
 	}
+}
+
+// adjoins reports whether data lies just after a piece, so that the kernel can copy both at one go.
+func adjoins(piece *unix.Iovec, data []byte) bool {
+	return uintptr(unsafe.Pointer(piece.Base))+uintptr(piece.Len) == uintptr(unsafe.Pointer(&data[0]))
 }
 
 func (s *socket) Write(trains []link.Train, expires units.Instant) {
