@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
 
@@ -26,15 +27,15 @@ var (
 // guarded returns an error if a stranger could pass for the source, unless the operator has allowed that.
 func (s Source) guarded() error {
 	a := parseAddress(s.Name)
-	passphrase := tap.SRTPassphrase(a.rest)
+	srt, badSRT := ingest.SRTConfig(a.rest)
 	switch {
 	case len(s.Pins) > 0 && !tap.Secure(a.scheme):
 		return errors.New("--source-fingerprint takes an rtsps://, rtmps:// or https:// source, since no other shows a certificate")
 	case !s.remote():
 	case slices.Contains([]string{"tls", "dtls", "rtmpts", "gophers"}, a.scheme) || strings.HasSuffix(a.scheme, "https") && a.scheme != "https":
 		return errors.New("the certificate of such a URL cannot be checked; use rtsps://, rtmps:// or https://")
-	case a.scheme == "srt" && passphrase != "" && (len(passphrase) < 10 || len(passphrase) > 80):
-		return errors.New("SRT's passphrase has 10 to 80 characters")
+	case a.scheme == "srt" && badSRT != nil:
+		return badSRT
 	case s.Listen && a.user != "" && a.user != "@":
 		return errors.New("--listen checks no user or password; put a secret in the path instead, or for SRT in ?passphrase=")
 	case s.Open || !s.listens() || a.onLoopback():
@@ -43,7 +44,7 @@ func (s Source) guarded() error {
 			return fmt.Errorf("anybody could push to that address; end it with a secret of %d characters or more (openssl rand -hex 8), as in %s://%s/live/SECRET, or give --open", leastKey, a.scheme, a.shown())
 		}
 	case a.scheme == "srt":
-		if passphrase == "" {
+		if srt.Passphrase == "" {
 			return errors.New("anybody could push to that address; add ?passphrase=SECRET (openssl rand -hex 8) at both ends, or give --open")
 		}
 	default:

@@ -7,5 +7,5 @@ import (
 	"syscall"
 )
 
-// endsWithUs asks for nothing. A camera needs Unix for ffmpeg's pipes in any case.
+// endsWithUs asks for nothing. Here no child waits for a source by itself, so each ends as its pipes do.
 func endsWithUs(context.Context) (*syscall.SysProcAttr, error) { return nil, nil }

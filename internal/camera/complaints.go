@@ -22,11 +22,16 @@ const (
 
 // complains takes a line of ffmpeg's log.
 func (d *decoder) complains(line string) bool {
-	return patched.MatchString(line) || (d.decoded.Load() > 0 || d.untimed.Load()) && undecoded.MatchString(line)
+	return patched.MatchString(line) || (d.decoded.Load() > 0 || d.untimed.Load() || d.source.codec != "") && undecoded.MatchString(line)
 }
 
 // heedComplaint takes one, which names no picture. It is not about those that have come out.
 func (d *decoder) heedComplaint() {
+	if !d.copies { // it may be about any that has gone in
+		d.awaitVetted()
+		d.distrust(decodingFailed)
+		return
+	}
 	// Word of the packets may be far ahead of the decoder, or behind it. So the next pictures are counted instead:
 	// from version 7 the decoder has a thread of its own, and a queue after that.
 	const queued = 10

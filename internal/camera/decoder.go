@@ -66,23 +66,28 @@ type decoder struct {
 	large         atomic.Int64 // of those, the ones that ffmpeg read in parts
 	turns         atomic.Int64 // odd while a picture is awaited
 	opening       atomic.Pointer[opening]
-	named         atomic.Bool // its encoder has named its settings, since the dater last looked
-	untimed       atomic.Bool // its timestamps may only be a count
-	uncounted     atomic.Bool // its link can lose part of a picture with no sign
-	mayThread     atomic.Bool // see Source.threaded
-	headed        atomic.Bool // its container cannot be joined in mid-stream, as MPEG-TS and bare streams can
-	gradual       atomic.Bool // its last keyframe only began a refresh
-	multipart     atomic.Bool // it is MJPEG as HTTP brings it
-	awaited       atomic.Bool // its next picture is
+	named         atomic.Bool           // its encoder has named its settings, since the dater last looked
+	untimed       atomic.Bool           // its timestamps may only be a count
+	uncounted     atomic.Bool           // its link can lose part of a picture with no sign
+	mayThread     atomic.Bool           // see Source.threaded
+	headed        atomic.Bool           // its container cannot be joined in mid-stream, as MPEG-TS and bare streams can
+	gradual       atomic.Bool           // its last keyframe only began a refresh
+	multipart     atomic.Bool           // it is MJPEG as HTTP brings it
+	awaited       atomic.Bool           // its next picture is
+	unmarked      atomic.Bool           // see ingest.Unit
+	hungUp        atomic.Pointer[error] // why its stream ended, if that did before ffmpeg
+	feeding       atomic.Bool           // a unit waits for room in its pipe
 	counter       counter
 	busyness      busyness
 	stalls        stalls
 
-	mu                   sync.Mutex
-	holding              age.Holding
-	damage               age.Damage
-	doubt                doubt     // the last
-	keyframeAt, hintedAt time.Time // when its last keyframe came, and the last hint of a loss
+	vetting sync.Mutex // held while the last unit to go in is read
+
+	mu         sync.Mutex
+	holding    age.Holding
+	damage     age.Damage
+	doubt      doubt     // the last
+	keyframeAt time.Time // when the last came
 }
 
 const (
@@ -110,7 +115,7 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*child), op
 	// Each picture keeps its own size, and threads to write it would hold it back.
 	args := slices.Concat(strings.Fields(logWarnings), options, input, []string{"-vf", s.filters() + printStamps},
 		strings.Fields("-map 0:v:0 -noautoscale -threads 1 -f rawvideo -fps_mode passthrough -enc_time_base 1:1000 -flush_packets 1 pipe:1"))
-	copies := s.streamed()
+	copies := s.streamed() && s.codec == ""
 	if copies {
 		args = append(args, strings.Fields(packetOutputs)...)
 	}
@@ -128,7 +133,11 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*child), op
 	stderr, stderrErr := d.StderrPipe()
 	stamps, stamped, stampsErr := os.Pipe()
 	d.pipes = append(d.pipes, stamps, stamped)
-	if err = errors.Join(picturesErr, stderrErr, stampsErr); err == nil && d.copies {
+	var stdin io.WriteCloser
+	if err = errors.Join(picturesErr, stderrErr, stampsErr); err == nil && s.feed != nil {
+		stdin, err = d.StdinPipe()
+	}
+	if err == nil && d.copies {
 		err = d.watchCopies()
 	}
 	if err == nil {
@@ -146,6 +155,14 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*child), op
 	d.mute = watchWarnings(warnings)
 	go d.sortStderr(stderr, stamped, warned)
 	go d.stalls.watch(d.life)
+	if stdin != nil {
+		go func() {
+			defer stdin.Close()
+			if err := s.feed(d, stdin); err != nil && d.life.Err() == nil {
+				d.hungUp.Store(&err)
+			}
+		}()
+	}
 	d.pictures, d.stamps = bufio.NewReader(pictures), bufio.NewReader(stamps)
 	if err = d.announce(); err == nil {
 		_, err = d.pictures.Peek(1)
@@ -154,7 +171,6 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*child), op
 		return nil, d.close(err)
 	}
 	go d.watchBusyness()
-	d.source.mpegTS = t.Heard().MPEGTS
 	if d.fifo != nil {
 		go d.watchPipe()
 	}
@@ -172,6 +188,9 @@ func (d *decoder) extraPipe() (io.Reader, error) {
 
 // watchCopies follows the packets of a source that ffmpeg reads itself.
 func (d *decoder) watchCopies() error {
+	if !mayCopyPackets {
+		return errNeedsUnix
+	}
 	packets, packetsErr := d.tellingPipe()
 	lengths, lengthsErr := d.tellingPipe()
 	keyframes, keyframesErr := d.extraPipe()
@@ -184,6 +203,10 @@ func (d *decoder) watchCopies() error {
 }
 
 func (d *decoder) close(err error) error {
+	hungUp := d.hungUp.Load()
+	if !isEnd(err) {
+		hungUp = nil
+	}
 	d.kill(err)
 	for _, t := range d.tellings {
 		t.theirs.Close()
@@ -195,6 +218,8 @@ func (d *decoder) close(err error) error {
 	err = d.child.close(err)
 	d.letGo(err)
 	switch words := d.lastWords.String(); {
+	case hungUp != nil:
+		err = inWords(*hungUp)
 	case strings.Contains(words, "dimensions not set") && mute:
 		return errMute
 	case strings.Contains(words, "dimensions not set"):
@@ -310,6 +335,7 @@ func (d *decoder) next() (picture, error) {
 		return picture{}, err
 	}
 	runtime.Gosched()
+	d.awaitVetted()
 	d.mu.Lock()
 	packets := d.holding.Packets()
 	d.mu.Unlock()
@@ -320,14 +346,23 @@ func (d *decoder) next() (picture, error) {
 		deinterlace(p.pixels.i420, d.width, d.height)
 	}
 	d.awaitTold(p.stamp)
-	p.damaged, p.large = d.judge(p.stamp) || d.torn(), int(d.large.Load())
+	p.damaged, p.large = d.judge(p.stamp), int(d.large.Load())
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if rushed := p.arrived.Sub(d.counter.arrived) < (p.stamp-d.counter.theirs)/4; rushed {
+	if d.queued(p) {
 		p.held = d.holding.Pass(p.stamp)
 	} else {
 		p.held = d.holding.Picture(p.stamp, packets)
 	}
 	d.counter.restamp(&p)
 	return p, nil
+}
+
+// queued reports whether the packets behind a picture may only have waited for the decoder, and not it for them.
+func (d *decoder) queued(p picture) bool {
+	took, step := p.arrived.Sub(d.counter.arrived), p.stamp-d.counter.theirs
+	if d.source.codec == "" {
+		return took < step/4
+	}
+	return took < step*3/4 || p.busy > 0 || d.feeding.Load() // those that we feed it are counted as they enter its pipe
 }

@@ -2,13 +2,16 @@ package camera
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"net"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -34,8 +37,12 @@ func newDrone() *drone { return &drone{tookOff: time.Now()} }
 func (d *drone) fly(ctx context.Context, output string) {
 	const width, height = 640, 360
 	picture := bytes.Repeat([]byte{128}, width*height*3/2)
+	program := "ffmpeg"
+	if strings.Contains(output, "srt://") {
+		program = cmp.Or(srtSender(), program)
+	}
 	for ctx.Err() == nil {
-		ffmpeg := exec.CommandContext(ctx, "ffmpeg", strings.Fields(fmt.Sprintf(`-probesize 32 -f rawvideo -s %dx%d -r 30 -i -
+		ffmpeg := exec.CommandContext(ctx, program, strings.Fields(fmt.Sprintf(`-probesize 32 -f rawvideo -s %dx%d -r 30 -i -
 			-c:v libx264 -preset ultrafast -tune zerolatency -g 30 -flush_packets 1 -muxdelay 0 %s`, width, height, output))...)
 		lens := testkit.Must(ffmpeg.StdinPipe())
 		for n, err := int(time.Since(d.tookOff)/frameTime), ffmpeg.Start(); err == nil; n++ {
@@ -51,6 +58,21 @@ func (d *drone) fly(ctx context.Context, output string) {
 		}
 		ffmpeg.Wait()
 	}
+}
+
+// srtSender is the first ffmpeg in PATH that speaks SRT, if any does. The agent's need not.
+var srtSender = sync.OnceValue(func() string {
+	for _, folder := range filepath.SplitList(os.Getenv("PATH")) {
+		if program := filepath.Join(folder, "ffmpeg"); speaks(program, "srt") {
+			return program
+		}
+	}
+	return ""
+})
+
+func speaks(ffmpeg, scheme string) bool {
+	known, _ := exec.Command(ffmpeg, "-protocols").Output()
+	return strings.Contains(string(known), " "+scheme+"\n")
 }
 
 // filmed reads the time from a picture that has been cut down to one pixel for each band.

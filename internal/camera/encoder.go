@@ -3,7 +3,6 @@ package camera
 import (
 	"bufio"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -113,10 +112,7 @@ func (e *encoder) run(ctx context.Context) error {
 
 // feed writes pictures as IVF, until the encoder has gone.
 func (e *encoder) feed(ffmpeg *child, stdin io.Writer, captures chan<- time.Time) {
-	le := binary.LittleEndian
-	header := []byte("DKIF\x00\x00\x20\x00I420")
-	header = le.AppendUint16(le.AppendUint16(header, uint16(e.width)), uint16(e.height))
-	header = le.AppendUint64(le.AppendUint32(le.AppendUint32(header, ticksPerSecond), 1), 0)
+	header := ivfHeader("I420", e.width, e.height)
 	step := 2 * uint64(math.Round(ticksPerSecond/e.rate/2))
 	for stamp := uint64(0); ; stamp += step {
 		p, ok := e.await(ffmpeg, captures)
@@ -134,8 +130,7 @@ func (e *encoder) feed(ffmpeg *child, stdin io.Writer, captures chan<- time.Time
 			marked++
 		}
 		// A write fails only if ffmpeg has ended, which run is about to find.
-		stdin.Write(le.AppendUint64(le.AppendUint32(header, uint32(len(p.pixels.i420))), marked))
-		stdin.Write(p.pixels.i420)
+		writeIVF(stdin, header, int64(marked), p.pixels.i420)
 		p.pixels.release()
 		header = header[:0]
 	}

@@ -77,12 +77,19 @@ func (c *child) close(err error) error {
 		return err
 	case words != "":
 		return errors.New("ffmpeg: " + words)
-	case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):
-		return errors.New("it ended")
 	default:
-		return err
+		return inWords(err)
 	}
 }
+
+func inWords(err error) error {
+	if isEnd(err) {
+		return errors.New("it ended")
+	}
+	return err
+}
+
+func isEnd(err error) bool { return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) }
 
 // tail keeps the last lines of what is written to it.
 type tail []byte

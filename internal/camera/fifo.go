@@ -24,7 +24,7 @@ func (d *decoder) holdPipe() {
 
 // spared reports whether the source is to have no watchdog, since the next ffmpeg would have missed its header for good.
 func (d *decoder) spared() bool {
-	return (d.Stdin != nil || d.fifo != nil && mayPeek) && d.headed.Load()
+	return (d.source.standardInput() || d.fifo != nil && mayPeek) && d.headed.Load()
 }
 
 var errUnreadable = errors.New("what is written to the pipe makes no picture")
@@ -50,8 +50,8 @@ func (d *decoder) watchPipe() {
 // outwaitSilence holds ffmpeg still until something is written. It would swallow the
 // header of an encoder that has been started again, which is for the next ffmpeg.
 func (d *decoder) outwaitSilence() {
-	d.Process.Signal(syscall.SIGSTOP)
-	defer d.Process.Signal(syscall.SIGCONT)
+	d.Process.Signal(holdStill)
+	defer d.Process.Signal(goOn)
 	held, _ := d.fifo.Stat()
 	for d.pause(20 * time.Millisecond) {
 		start, silent := peek(d.fifo)

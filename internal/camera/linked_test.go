@@ -1,7 +1,6 @@
 package camera
 
 import (
-	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -31,7 +30,7 @@ func TestTheLinkOfATCPCallerAndOfRTPAndRISTIsTimed(t *testing.T) {
 }
 
 func needProtocol(t *testing.T, scheme string) {
-	if known, _ := exec.Command("ffmpeg", "-protocols").Output(); !strings.Contains(string(known), " "+scheme+"\n") {
+	if !speaks("ffmpeg", scheme) && (scheme != "srt" || srtSender() == "") {
 		t.Skip("this ffmpeg was built without", scheme)
 	}
 }

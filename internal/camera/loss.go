@@ -1,7 +1,6 @@
 package camera
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -9,15 +8,11 @@ import (
 	"time"
 )
 
-// A loss on a source's link shows in one of three ways. MPEG-TS counts its packets, and ffmpeg flags the video
-// where the count skips. But that count has four bits, so a gap in the timestamps is also taken for a loss if
-// anything else has just hinted at one. Without MPEG-TS, ffmpeg only says so in its log.
+// Package ingest says where a source's link has lost something. In MPEG-TS that ffmpeg reads, it flags the video where the count skips.
 // A loss before the container was made shows in none of those, and is left to sequence.go, gaps.go, partial.go and complaints.go.
 
 const (
-	// hintLasts covers what ffmpeg has been handed, and has yet to tell of.
-	hintLasts = 2 * time.Second
-	// untold is how many packets that is as it logs: one each in its parser and its filter.
+	// untold is how many packets ffmpeg has yet to tell of as it logs: one each in its parser and its filter.
 	untold = 2
 	// remindOfLoss is how often our log speaks of losses that go on.
 	remindOfLoss = 30 * time.Second
@@ -49,13 +44,12 @@ func flagsOf(line string) (key, corrupt bool) {
 	return flags&1 != 0, flags&2 != 0
 }
 
-// heedPacket takes a packet's line and timestamp, and whether more than the usual time lies between it and the next.
-func (d *decoder) heedPacket(line string, pts time.Duration, gap bool) {
+// heedPacket takes a packet's line and timestamp.
+func (d *decoder) heedPacket(line string, pts time.Duration) {
 	key, corrupt := flagsOf(line)
 	if key {
 		d.awaitKeyframe()
 	}
-	tapped := d.tap.Heard().Lost
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.damage.Packet(pts, key, d.gradual.Load())
@@ -65,15 +59,7 @@ func (d *decoder) heedPacket(line string, pts time.Duration, gap bool) {
 	if corrupt { // the parser puts the flag on the packet before the damaged one
 		d.damage.Lost(1)
 		d.doubt = packetsMissing
-	} else if gap && min(time.Since(tapped), time.Since(d.hintedAt)) < hintLasts {
-		d.damage.Lost(0)
-		d.doubt = packetsMissing
 	}
-}
-
-// torn reports whether a picture of pushed RTSP may be the one in which packets have just gone missing. The gap after it is heard of too late.
-func (d *decoder) torn() bool {
-	return d.source.Listen && strings.HasPrefix(d.source.Name, "rtsp") && time.Since(d.tap.Heard().Lost) < time.Second/2
 }
 
 // lose says that the stream may not be whole, up to so many packets after the last that was heard of.
@@ -86,6 +72,12 @@ func (d *decoder) lose(ahead int, why doubt) {
 	d.damage.Lost(ahead)
 }
 
+func (d *decoder) doubts(why doubt) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.doubt == why
+}
+
 // awaitKeyframe lets the next packet's bytes be read, which say what kind of keyframe it is.
 // ffmpeg has written them already, but in a burst their reader may be behind.
 func (d *decoder) awaitKeyframe() {
@@ -95,18 +87,6 @@ func (d *decoder) awaitKeyframe() {
 	for end := time.Now().Add(time.Second); int64(d.packets.Load()) <= before && time.Now().Before(end); {
 		time.Sleep(time.Millisecond)
 	}
-}
-
-// dropLog takes ffmpeg's standard error, where libsrt says that it has given packets up. They may be the sound's.
-type dropLog struct{ *decoder }
-
-func (l dropLog) Write(text []byte) (int, error) {
-	if bytes.Contains(text, []byte("RCV-DROPPED")) {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.hintedAt = time.Now()
-	}
-	return len(text), nil
 }
 
 // reviewLoss takes a picture that may be damaged. It returns an error if only a new connection would bring a keyframe.

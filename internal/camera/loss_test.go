@@ -171,7 +171,7 @@ func TestALossThatNoCountShowsIsNoticed(t *testing.T) {
 }
 
 func TestASenderThatStartsAnewWithAKeyframeIsNotDamaged(t *testing.T) {
-	d := &decoder{tap: new(tap.Tap), hintedAt: time.Now()} // its counts have started anew too
+	d := &decoder{tap: new(tap.Tap)}
 	d.packets.Store(8)
 	lines, stamps := "#tb 0: 1/30\n", []int{100, 101, 102, 103, 0, 1, 2, 3}
 	for n, next := range stamps[1:] {
@@ -209,7 +209,7 @@ func TestARefreshWhoseBytesAreReadLateDoesNotPassForAWholeKeyframe(t *testing.T)
 		d := &decoder{tap: new(tap.Tap)}
 		d.damage.Lost(0)
 		var reading sync.WaitGroup
-		reading.Go(func() { d.heedPacket("0, 0, 0, 0, 1, 0x0", 0, false) })
+		reading.Go(func() { d.heedPacket("0, 0, 0, 0, 1, 0x0", 0) })
 		time.Sleep(100 * time.Millisecond)
 		d.watchKeyframes(strings.NewReader(fmt.Sprintf("#codec_id 0: h264\n0, 0, 0, 0, %d,", len(refresh))), strings.NewReader(refresh))
 		if reading.Wait(); !d.damage.Picture(0) {

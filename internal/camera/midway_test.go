@@ -13,7 +13,6 @@ import (
 	"github.com/pion/rtp"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
-	"github.com/steadycast/steadycast/internal/camera/tap"
 )
 
 // sieve is an RTSP server that has an encoder's whole flight, and plays each client all but some of its pictures.
@@ -47,9 +46,8 @@ func (s *sieve) OnResponse(*gortsplib.ServerConn, *base.Response) {
 	}
 }
 
-// sieved returns whether each of the first pictures that come out of our decoder counts as damaged.
-// Word of a loss comes by a pipe of its own, so before one picture it waits for that.
-func sieved(t *testing.T, encoder string, noticed int, omits func(picture int) bool) (damaged []bool) {
+// sieved returns whether each picture that comes out of our decoder counts as damaged, by its number in the flight.
+func sieved(t *testing.T, encoder string, omits func(picture int) bool) map[int]bool {
 	s, address := &sieve{omits: omits}, freeAddress()
 	s.server = gortsplib.Server{Handler: s, RTSPAddress: address, WriteQueueSize: 4096}
 	testkit.Must(0, s.server.Start())
@@ -57,16 +55,21 @@ func sieved(t *testing.T, encoder string, noticed int, omits func(picture int) b
 	url := "rtsp://" + address + "/main"
 	testkit.Must(exec.Command("ffmpeg", strings.Fields("-f lavfi -i testsrc2=s=160x96:r=30 -frames:v 150 "+encoder+" -f rtsp -rtsp_transport tcp "+url)...).Output())
 	eventually(t, "the flight is recorded", s.recorded.Load)
-	d := testkit.Must(Source{Name: url}.decode(t.Context(), new(tap.Tap), func(*child) {}))
+	first := 0
+	for omits(first) {
+		first++
+	}
+	return verdictsOf(t, url, first, 100)
+}
+
+// verdictsOf reads so many pictures, and numbers them by their timestamps, from that of the first.
+func verdictsOf(t *testing.T, url string, first, pictures int) map[int]bool {
+	d := testkit.Must(Source{Name: url}.open(t.Context()))
 	defer d.close(nil)
-	for len(damaged) < 100 {
-		eventually(t, "its packet is heard of, and any loss", func() bool {
-			d.mu.Lock()
-			defer d.mu.Unlock()
-			damage := d.damage
-			return d.holding.Packets() >= len(damaged) && (len(damaged) != noticed || damage.Picture(0))
-		})
-		damaged = append(damaged, testkit.Must(d.next()).damaged)
+	damaged := map[int]bool{}
+	for origin := d.announced.stamp; len(damaged) < pictures; {
+		p := testkit.Must(d.next())
+		damaged[first+int((p.stamp-origin+frameTime/2)/frameTime)] = p.damaged
 	}
 	return damaged
 }
@@ -80,8 +83,8 @@ var eagerEncoders = map[string]string{
 func TestAStreamThatIsJoinedBetweenKeyframesIsNotShownUntilTheNext(t *testing.T) {
 	const joined, keyframe = 30, 90
 	for name, encoder := range eagerEncoders {
-		for n, is := range sieved(t, encoder, 2, func(picture int) bool { return picture < joined }) {
-			if n += joined; !is && n > joined+2 && n < keyframe || is && n > keyframe+3 {
+		for n, is := range sieved(t, encoder, func(picture int) bool { return picture < joined }) {
+			if is != (n < keyframe) {
 				t.Fatalf("%s: picture %d counts as damaged: %v", name, n, is)
 			}
 		}
@@ -90,9 +93,9 @@ func TestAStreamThatIsJoinedBetweenKeyframesIsNotShownUntilTheNext(t *testing.T)
 
 func TestPacketsThatAnRTSPServerLeavesOutAreALoss(t *testing.T) {
 	const lost, many, keyframe = 50, 10, 90
-	for n, is := range sieved(t, eagerEncoders["MPEG-4"], lost+3, func(picture int) bool { return picture >= lost && picture < lost+many }) {
-		if !is && n > lost+3 && n+many < keyframe || is && (n < lost-10 || n+many > keyframe+3) {
-			t.Fatalf("the %dth picture counts as damaged: %v", n, is)
+	for n, is := range sieved(t, eagerEncoders["MPEG-4"], func(picture int) bool { return picture >= lost && picture < lost+many }) {
+		if !is && n >= lost && n < keyframe || is && (n < lost-10 || n >= keyframe) {
+			t.Fatalf("picture %d counts as damaged: %v", n, is)
 		}
 	}
 }
@@ -102,7 +105,7 @@ func TestAGradualRefreshThatNothingMarksIsShownAfterAJoin(t *testing.T) {
 		return
 	}
 	encoder := strings.Replace(eagerEncoders["H.265"], "keyint=90", "keyint=30:intra-refresh=1:constrained-intra=1", 1)
-	if damaged := sieved(t, encoder, 2, func(picture int) bool { return picture < 10 }); damaged[len(damaged)-1] {
+	if damaged := sieved(t, encoder, func(picture int) bool { return picture < 10 }); damaged[len(damaged)-1] {
 		t.Error("three refreshes after the join, it is still dark")
 	}
 }

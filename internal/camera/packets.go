@@ -27,7 +27,7 @@ const (
 // watchPackets learns the reordering from what the framecrc muxer writes.
 func (d *decoder) watchPackets(packets io.Reader) {
 	var reordering age.Reordering
-	var ticks, seconds, n, dts, pts, last, step, own time.Duration
+	var ticks, seconds, n, dts, pts, last, own time.Duration
 	var lastRead time.Time
 	var start joining
 	var gaps gaps
@@ -58,13 +58,10 @@ func (d *decoder) watchPackets(packets io.Reader) {
 		if later && jumped(dts-last, time.Since(lastRead)) { // it may be another encoder
 			reordering = age.Reordering{}
 		}
-		d.heedPacket(lines.Text(), own, later && (dts < last || dts-last > step*3/2))
+		d.heedPacket(lines.Text(), own)
 		key, _ := flagsOf(lines.Text())
 		if predicted = predicted || !key; later && gaps.room(dts-last) > int(d.shows.Load()) && predicted {
 			d.lose(0, unexplainedGap)
-		}
-		if !later || dts > last { // or the ordinary step after a sender's restart would pass for a gap
-			step = dts - last
 		}
 		own, last, lastRead = pts, dts, time.Now()
 		d.reordering.Store(int32(reordering.Observe(dts, pts)))
@@ -124,17 +121,17 @@ func (d *decoder) watchKeyframes(lengths, packets io.Reader) {
 const largestWhole = 200_000
 
 func (d *decoder) mayBeMPEGTS() bool {
-	return !d.headed.Load() && !d.untimed.Load() && !strings.HasPrefix(parseAddress(d.source.Name).scheme, "rtsp")
+	return !d.headed.Load() && !d.untimed.Load()
 }
 
 // joining leaves out the packets before a stream's first keyframe, as our decoder does.
-// Its H.265 and MPEG-4 do not wait for one, and a stream that refreshes gradually never has another.
+// Its H.264, H.265 and MPEG-4 do not wait for one, and a stream that refreshes gradually never has another.
 type joining struct {
 	codec        string
 	keyed, begun bool
 }
 
-func (j *joining) eager() bool { return j.codec == "hevc" || j.codec == "mpeg4" }
+func (j *joining) eager() bool { return j.codec == "h264" || j.codec == "hevc" || j.codec == "mpeg4" }
 
 // midway reports whether a line is the first, and our decoder will build its picture on grey for lack of a keyframe.
 func (j *joining) midway(line string) bool {
@@ -176,7 +173,8 @@ type follower struct {
 	sequence   sequence
 	references references
 	parts      parts
-	refreshing int // pictures, until the last refresh is complete
+	keyed      bool // some picture has been a keyframe
+	refreshing int  // pictures, until the last refresh is complete
 	dts, step  int64
 }
 
@@ -184,6 +182,7 @@ func (f *follower) follow(d *decoder, start []byte, key bool, dts int64) {
 	// Some cameras leave numbers out all the time, and lose nothing. The muxer steps by one while timestamps are behind where they were.
 	gap := dts-f.dts > f.step*3/2 || dts-f.dts <= 1
 	defer d.packets.Add(1)
+	d.codec.Store(f.codec)
 	f.dts, f.step = dts, dts-f.dts
 	if f.codec == "h264" {
 		f.followRefresh(d, start, key)

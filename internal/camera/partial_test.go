@@ -80,10 +80,8 @@ func TestH265ThatLostALastFragmentBeforeAServerIsDamaged(t *testing.T) {
 	for i, p := range s.packets {
 		p.SequenceNumber = uint16(i)
 	}
-	d := testkit.Must(Source{Name: url}.open(t.Context()))
-	defer d.close(nil)
-	for n := range 100 {
-		if is := testkit.Must(d.next()).damaged; !is && n >= cut && n < 90 || is && (n < 5 || n > 93) {
+	for n, is := range verdictsOf(t, url, 0, 100) {
+		if !is && n >= cut && n < 90 || is && (n < 5 || n > 93) {
 			t.Fatalf("picture %d counts as damaged: %v", n, is)
 		}
 	}

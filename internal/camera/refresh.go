@@ -1,6 +1,10 @@
 package camera
 
-import "github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+import (
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+
+	"github.com/steadycast/steadycast/internal/camera/ingest"
+)
 
 // ffmpeg flags as a keyframe any picture of H.264 at which a decoder may start. Unless that is an IDR picture, it only
 // begins a refresh, which proves later pictures whole only if the stream says that it is exact (H.264 §D.2.8).
@@ -24,7 +28,7 @@ func readRefresh(keyframe []byte) (r refresh, gradual bool) {
 		}
 		switch h264.NALUType(unit[0] & 0x1f) {
 		case h264.NALUTypeSEI:
-			if point := recoveryPoint(h264.EmulationPreventionRemove(unit[1:])); point != nil {
+			if point := ingest.RecoveryPoint(unit); point != nil {
 				f := fields{data: point}
 				r.pictures = f.golomb()
 				r.exact = f.fixed(1) == 1
@@ -42,26 +46,6 @@ func readRefresh(keyframe []byte) (r refresh, gradual bool) {
 	return r, r.pictures > 0
 }
 
-// recoveryPoint returns the payload of that message, if it is among those of an SEI (H.264 §7.3.2.3.1).
-func recoveryPoint(messages record) []byte {
-	const kind = 6
-	number := func() (n int) {
-		for more := true; more; {
-			b := messages.take(1)[0]
-			n, more = n+int(b), b == 0xff
-		}
-		return n
-	}
-	for len(messages) > 1 {
-		if is, size := number(), number(); size > len(messages) {
-			break
-		} else if payload := messages.take(size); is == kind {
-			return payload
-		}
-	}
-	return nil
-}
-
 // followRefresh takes the start of each packet of H.264. It disowns a keyframe that is inexact, or that
 // comes before the last one's refresh is complete, so that any two which are left have a whole refresh between them.
 func (f *follower) followRefresh(d *decoder, start []byte, key bool) {
@@ -69,6 +53,10 @@ func (f *follower) followRefresh(d *decoder, start []byte, key bool) {
 		return
 	}
 	r, gradual := readRefresh(start)
+	if !f.keyed && r.exact && r.pictures == 0 && d.doubts(joinedLate) { // a stream may be joined at an intra picture, as at its start
+		gradual = false
+	}
+	f.keyed = true
 	d.gradual.Store(gradual)
 	nth := int(d.packets.Load()) + 1
 	if nth == 1 && gradual && (r.pictures > 0 || !r.exact) {

@@ -192,7 +192,6 @@ func TestAnRTMPServerIsToldItsKeyAndPassword(t *testing.T) {
 }
 
 func TestAnSRTServerIsToldItsStreamIDAndPassphrase(t *testing.T) {
-	needProtocol(t, "srt")
 	const id = "#!::r=drone-1,m=request"
 	listener := testkit.Must(srt.Listen("srt", "127.0.0.1:0", srt.DefaultConfig()))
 	background(t, func(ctx context.Context) {

@@ -40,9 +40,6 @@ func (d *decoder) sortStderr(stderr io.Reader, stamps, warnings io.WriteCloser) 
 			continue
 		}
 		line, begun = begun+line, ""
-		if strings.Contains(line, "RTP: missed") { // which the demuxer says
-			d.lose(untold, packetsMissing)
-		}
 		if io.WriteString(warnings, line); d.complains(line) {
 			io.WriteString(stamps, complaint)
 		} else if strings.Contains(line, flagging) {

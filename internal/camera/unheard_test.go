@@ -189,14 +189,15 @@ func TestTheSenderOfAnyUDPSourceIsTimed(t *testing.T) {
 			sender, from := socket("127.0.0.1:0") // whose address keeps a group's packets on this machine
 			stranger, _ := socket("127.0.0.1:0")
 			_, port, _ := net.SplitHostPort(freeAddress())
-			open := func(name string) *tap.Tap {
+			open := func(name string) (*tap.Tap, lines) {
 				b, _, err := parseAddress(strings.NewReplacer("PORT", port, "FROM", from).Replace(name)).binding(t.Context(), exampleHosts)
 				if err != nil {
 					t.Fatal(err)
 				}
-				tapped := testkit.Must(tap.OpenUDP(b))
+				passed := make(lines, 2)
+				tapped := testkit.Must(tap.OpenUDP(b, func(datagram []byte) { passed.Write(datagram) }))
 				go tapped.Carry(t.Context())
-				return tapped
+				return tapped, passed
 			}
 			switch {
 			case strings.Contains(name, "reuse"):
@@ -205,18 +206,16 @@ func TestTheSenderOfAnyUDPSourceIsTimed(t *testing.T) {
 			case strings.HasPrefix(tc.stray, "239."):
 				open("udp://" + tc.stray + ":PORT?localaddr=127.0.0.1")
 			}
-			tapped := open(name)
-			ffmpeg, _ := socket(tapped.Inner.Host)
+			tapped, passed := open(name)
 			if tc.stray != "" {
 				stranger.WriteTo([]byte("stray"), testkit.Must(net.ResolveUDPAddr("udp", tc.stray+":"+port)))
 			}
 			if _, err := sender.WriteTo([]byte("video"), testkit.Must(net.ResolveUDPAddr("udp", tc.to+":"+port))); err != nil {
 				t.Skip("this machine cannot send there:", err)
 			}
-			got := make([]byte, 10)
-			ffmpeg.SetDeadline(time.Now().Add(30 * time.Second))
-			if n, _, err := ffmpeg.ReadFrom(got); string(got[:n]) != "video" {
-				t.Fatalf("ffmpeg got %q: %v", got[:n], err)
+			eventually(t, "a datagram is passed on", func() bool { return len(passed) > 0 })
+			if got := <-passed; got != "video" {
+				t.Fatalf("it passed on %q", got)
 			}
 			eventually(t, "its link is counted", func() bool { return tapped.Heard().RoundTrip > 0 })
 		})

@@ -148,6 +148,9 @@ func (s Source) redials() bool {
 // MJPEG as a rule says where, so that wait is counted only as a margin, which must not darken a slow camera.
 func (d *dater) decoding(p picture) time.Duration {
 	const margin = 100 * time.Millisecond
+	if d.source.unmarked.Load() {
+		return d.source.source.decoding(0) + d.interval
+	}
 	if !d.source.untimed.Load() {
 		return d.source.source.decoding(d.interval)
 	}

@@ -20,16 +20,24 @@ type Access struct {
 	Refused func(from net.Addr, why string)
 }
 
-func (a Access) refuse(from net.Addr, why string) {
+// Refuse tells of a caller that is turned away.
+func (a Access) Refuse(from net.Addr, why string) {
 	if a.Refused != nil {
 		a.Refused(from, why)
 	}
 }
 
-const wrongKey = "its path or stream key is not the source's"
+// Credentials returns the URL's user and password, or nil.
+func (a Access) Credentials() *url.Userinfo {
+	user, password, _ := strings.Cut(strings.TrimSuffix(a.User, "@"), ":")
+	if user+password == "" {
+		return nil
+	}
+	return url.UserPassword(unescape(user), unescape(password))
+}
 
-// opensTo reports whether a push to u has the source's path, and its query if it has one. With neither, any push has.
-func (a Access) opensTo(u *url.URL) bool {
+// OpensTo reports whether a push to u has the source's path, and its query if it has one. With neither, any push has.
+func (a Access) OpensTo(u *url.URL) bool {
 	path, query, _ := strings.Cut(a.Rest, "?")
 	path = tidy(unescape(path))
 	return u != nil && (path == "" || same(path, tidy(u.Path))) && (query == "" || same(query, u.RawQuery))

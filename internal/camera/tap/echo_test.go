@@ -28,7 +28,7 @@ func TestAUDPSenderWhoseFirewallPassesOnlyPingsIsTimed(t *testing.T) {
 	free.Close()
 	var b Binding
 	b.Host, b.Port, _ = net.SplitHostPort(free.LocalAddr().String())
-	tap := testkit.Must(OpenUDP(b))
+	tap := testkit.Must(OpenUDP(b, func([]byte) {}))
 	go tap.Carry(t.Context())
 	firewall.WriteTo([]byte("video"), free.LocalAddr())
 	for patience := time.Now().Add(30 * time.Second); tap.Heard().RoundTrip == 0; time.Sleep(10 * time.Millisecond) {

@@ -55,7 +55,7 @@ func OpenProxy(u url.URL, access Access) (*Tap, error) {
 		listener.Close()
 		return nil, err
 	}
-	t := &Tap{Inner: url.URL{Scheme: "http", Host: listener.Addr().String()}, Trusted: trusted, Called: make(chan struct{}), outer: u, access: access}
+	t := &Tap{Inner: url.URL{Scheme: "http", Host: listener.Addr().String()}, Trusted: trusted, outer: u, access: access}
 	w := &web{Tap: t, calls: make(chan struct{}, mostCalls), authority: authority}
 	if next := anyProxy(); next != nil && next.User != nil { // ffmpeg answers only one challenge, so that must be this proxy's
 		t.Inner.User = next.User
@@ -63,7 +63,6 @@ func OpenProxy(u url.URL, access Access) (*Tap, error) {
 		t.Inner.User = url.UserPassword("ffmpeg", rand.Text())
 		w.key = basic(t.Inner.User)
 	}
-	close(t.Called)
 	t.carry = func(life context.Context) {
 		context.AfterFunc(life, func() { os.Remove(trusted); listener.Close() })
 		var waiting []func() // each ends a call, unless it has been let in
@@ -101,7 +100,7 @@ func (w *web) serve(life, turn context.Context, ffmpeg net.Conn) {
 		return
 	}
 	if Secure(w.outer.Scheme) && !r.tunnel {
-		w.note(func(h *Heard) { h.Failed = ErrDowngrade })
+		w.Note(func(h *Heard) { h.Failed = ErrDowngrade })
 		return
 	}
 	select {
@@ -112,12 +111,12 @@ func (w *web) serve(life, turn context.Context, ffmpeg net.Conn) {
 	}
 	letIn()
 	ffmpeg.SetReadDeadline(time.Time{})
-	server, next := address(url.URL{Scheme: "http", Host: r.host}), operatorsProxy(r.host)
+	server, next := Address(url.URL{Scheme: "http", Host: r.host}), operatorsProxy(r.host)
 	if next != nil {
-		server = address(*next)
+		server = Address(*next)
 	}
 	source, connecting, err := connect(call, server)
-	if w.note(func(h *Heard) { h.Failed = err }); err != nil {
+	if w.Note(func(h *Heard) { h.Failed = err }); err != nil {
 		return
 	}
 	context.AfterFunc(call, func() { source.Close() })
@@ -146,7 +145,7 @@ func basic(user *url.Userinfo) string {
 // answered takes how long a server took to connect, and to answer. The first ends at the nearest
 // proxy, and the second may be a camera's time to start, so where they differ it is asked again.
 func (w *web) answered(life context.Context, server string, connecting, answering time.Duration) {
-	w.note(func(h *Heard) {
+	w.Note(func(h *Heard) {
 		if server == w.server {
 			h.RoundTrip = min(h.RoundTrip, answering)
 			return
@@ -157,7 +156,7 @@ func (w *web) answered(life context.Context, server string, connecting, answerin
 		h.RoundTrip = connecting
 		go func() {
 			roundTrip := min(cmp.Or(ping(life, server, answering), connecting), answering)
-			w.note(func(h *Heard) {
+			w.Note(func(h *Heard) {
 				if server == w.server {
 					h.RoundTrip, h.Pending = roundTrip, false
 				}

@@ -31,7 +31,10 @@ func TestAServerIsAskedWhatFFmpegWouldHaveAskedIt(t *testing.T) {
 	}
 }
 
-const slow = 500 * ms
+const (
+	ms   = time.Millisecond
+	slow = 500 * ms
+)
 
 func answer(after time.Duration) func(net.Conn) {
 	return func(c net.Conn) {

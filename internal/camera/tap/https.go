@@ -87,7 +87,7 @@ func (w *web) tunnel(call context.Context, ffmpeg, source net.Conn, r request, n
 	host := (&url.URL{Host: r.host}).Hostname()
 	far := tls.Client(source, w.trust(host))
 	if err := far.HandshakeContext(call); err != nil {
-		w.note(func(h *Heard) { h.Failed = err })
+		w.Note(func(h *Heard) { h.Failed = err })
 		return
 	}
 	io.WriteString(ffmpeg, "HTTP/1.1 200 OK\r\n\r\n")

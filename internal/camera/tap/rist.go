@@ -29,7 +29,7 @@ func OpenRIST(b Binding, called *net.UDPAddr, buffer time.Duration, secret RISTS
 		}
 		return nil, err
 	}
-	t := &Tap{Inner: url.URL{Scheme: "rist", Host: inner.LocalAddr().String()}, Called: make(chan struct{}), heard: Heard{Latency: buffer}}
+	t := &Tap{Inner: url.URL{Scheme: "rist", Host: inner.LocalAddr().String()}, heard: Heard{Latency: buffer}}
 	var source, ffmpeg atomic.Pointer[net.UDPAddr]
 	if source.Store(called); called == nil {
 		ffmpeg.Store(free.LocalAddr().(*net.UDPAddr))

@@ -1,8 +1,6 @@
-// Package tap stands between a source and the ffmpeg that reads it, and overhears
-// what ffmpeg keeps to itself: the connection's round trip, SRT's agreed latency,
-// and RTSP's timestamps and sender reports. ffmpeg still speaks the protocols,
-// since it is what copes with odd cameras. The tap also checks who is at the far end,
-// and keeps the URL's secrets out of ffmpeg's arguments.
+// Package tap is the link to a source: it calls or listens, checks who is at the far end, and times the round trip.
+// Package ingest speaks the usual protocols over it. For HTTP and RIST, which ffmpeg speaks, it stands
+// between the two, and keeps the URL's secrets out of ffmpeg's arguments.
 package tap
 
 import (
@@ -25,18 +23,12 @@ type Heard struct {
 	RoundTrip time.Duration
 	// NewSender is when the video over udp:// last came from another socket than before.
 	NewSender time.Time
-	// Lost is when the MPEG-TS over udp:// last seemed to lack a packet, of whichever stream.
-	Lost time.Time
 	// Latency is what SRT or RIST holds back.
 	Latency time.Duration
-	// Origin is the RTP timestamp from which ffmpeg counts.
+	// Origin is the RTP timestamp from which the pictures' own are counted.
 	Origin media.Timestamp
-	// Reporting says that the video comes by RTSP, whose reports can be overheard.
+	// Reporting says that the video comes by RTSP, which can bring reports.
 	Reporting bool
-	// MPEGTS says that RTSP brings the video inside that.
-	MPEGTS bool
-	// Moved is where an RTSP server has sent us. ffmpeg is not told, or it would go there past the tap.
-	Moved string
 	// Failed is why the last call that ffmpeg made through its proxy did, which it is not told.
 	Failed error
 	// Report is the newest sender report for the video, if there has been one.
@@ -57,14 +49,10 @@ type Report struct {
 
 // Tap is one connection to a source.
 type Tap struct {
-	// Inner is the URL to give ffmpeg in place of the source's.
+	// Inner is the URL to give ffmpeg in place of the source's, if ffmpeg speaks its protocol.
 	Inner url.URL
-	// User and Rest go before and after its host, in place of those of Access. They hold no secret.
-	User, Rest string
 	// Trusted is the file of the certificate that ffmpeg is to trust, if this is its proxy.
 	Trusted string
-	// Called is closed once there is a source at the other end.
-	Called chan struct{}
 
 	outer   url.URL // the source's scheme and host
 	access  Access
@@ -74,8 +62,8 @@ type Tap struct {
 	heard   Heard
 }
 
-// keyframeRoom is how many bytes may wait in a UDP socket.
-const keyframeRoom = 4 << 20
+// KeyframeRoom is how many bytes may wait in a UDP socket.
+const KeyframeRoom = 4 << 20
 
 // usualPorts has the schemes that can be tapped. SRT and bare TCP have no usual port.
 var usualPorts = map[string]string{"rtmp": "1935", "rtmps": "443", "rtsp": "554", "rtsps": "322", "srt": "", "tcp": "", "http": "80", "https": "443"}
@@ -86,36 +74,26 @@ func Knows(scheme string) bool {
 	return ok
 }
 
-func address(u url.URL) string {
+// Address returns a URL's host and port, which may be its scheme's usual one.
+func Address(u url.URL) string {
 	return net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), usualPorts[u.Scheme]))
 }
 
-// Open calls the source at u, or listens there. Over TCP it returns once there
-// is a connection. The caller must go on to Carry.
-func Open(ctx context.Context, u url.URL, listen bool, access Access) (*Tap, error) {
-	t := &Tap{Inner: u, Called: make(chan struct{}), outer: u, access: access}
-	switch {
-	case u.Scheme == "srt":
-		return t, t.openSRT(listen)
-	case listen:
-		return t, t.answer(ctx)
-	default:
-		return t, t.call(ctx)
-	}
-}
+// New returns a tap for the source at u, which has yet to Dial or to AwaitCaller.
+func New(u url.URL, access Access) *Tap { return &Tap{outer: u, access: access} }
 
 // Carry passes bytes both ways until life ends, and closes the connection.
 func (t *Tap) Carry(life context.Context) { t.carry(life) }
 
 // Heard returns what is known by now.
 func (t *Tap) Heard() (h Heard) {
-	t.note(func(now *Heard) { h = *now })
+	t.Note(func(now *Heard) { h = *now })
 	return h
 }
 
 // TimeAgain has the link of a udp:// source timed afresh, since it may hold a queue by now.
 func (t *Tap) TimeAgain() {
-	t.note(func(h *Heard) {
+	t.Note(func(h *Heard) {
 		if h.RoundTrip > 0 {
 			h.Pending = true
 			t.doubted.Store(true)
@@ -123,14 +101,16 @@ func (t *Tap) TimeAgain() {
 	})
 }
 
-func (t *Tap) note(f func(*Heard)) {
+// Note changes what is known.
+func (t *Tap) Note(f func(*Heard)) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	f(&t.heard)
 }
 
-func (t *Tap) noteRoundTrip(sample time.Duration) {
-	t.note(func(h *Heard) { h.addRoundTrip(sample) })
+// NoteRoundTrip takes one that has been timed.
+func (t *Tap) NoteRoundTrip(sample time.Duration) {
+	t.Note(func(h *Heard) { h.addRoundTrip(sample) })
 }
 
 // addRoundTrip keeps the least of its samples.

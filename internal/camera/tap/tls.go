@@ -14,11 +14,8 @@ import (
 	"strings"
 )
 
-// inClear has the schemes that are another one inside TLS. The tap ends the TLS, or it could hear nothing.
-var inClear = map[string]string{"rtsps": "rtsp", "rtmps": "rtmp", "https": "http"}
-
 // Secure reports whether a tap checks the certificate of a URL with that scheme.
-func Secure(scheme string) bool { return inClear[scheme] != "" }
+func Secure(scheme string) bool { return scheme == "rtsps" || scheme == "rtmps" || scheme == "https" }
 
 // Fingerprint is a certificate's SHA-256.
 type Fingerprint struct{ sum [sha256.Size]byte }
@@ -78,14 +75,14 @@ func (t *Tap) trust(host string) *tls.Config {
 	return config
 }
 
-// dial calls the source at u. Over bare TCP nothing is asked, so only the connection can be timed.
-func (t *Tap) dial(ctx context.Context, u url.URL) (net.Conn, error) {
+// Dial calls the source at u. Over bare TCP nothing is asked, so only the connection can be timed.
+func (t *Tap) Dial(ctx context.Context, u url.URL) (net.Conn, error) {
 	if Secure(u.Scheme) {
-		return (&tls.Dialer{NetDialer: &net.Dialer{Timeout: dialPatience}, Config: t.trust(u.Hostname())}).DialContext(ctx, "tcp", address(u))
+		return (&tls.Dialer{NetDialer: &net.Dialer{Timeout: dialPatience}, Config: t.trust(u.Hostname())}).DialContext(ctx, "tcp", Address(u))
 	}
-	source, took, err := connect(ctx, address(u))
+	source, took, err := connect(ctx, Address(u))
 	if u.Scheme == "tcp" {
-		t.noteRoundTrip(took)
+		t.NoteRoundTrip(took)
 	}
 	return source, err
 }

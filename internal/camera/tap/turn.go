@@ -14,6 +14,11 @@ type firstTurn struct {
 	answered bool
 }
 
+// TimeFirstTurn returns conn, and tells took how long its first answer takes.
+func TimeFirstTurn(conn net.Conn, took func(time.Duration)) net.Conn {
+	return &firstTurn{Conn: conn, took: took}
+}
+
 func (f *firstTurn) Write(b []byte) (int, error) {
 	f.asked.CompareAndSwap(nil, new(time.Now()))
 	return f.Conn.Write(b)

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"net"
 	"net/netip"
-	"net/url"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -31,49 +29,31 @@ const (
 	outnumbered, mostLead, leastReign = 4, 64, time.Second
 )
 
-// OpenUDP takes the port of a udp:// source. The caller must go on to Carry.
-func OpenUDP(b Binding) (*Tap, error) { return openUDP(b, echo) }
+// OpenUDP takes the port of a udp:// source. The caller must go on to Carry, which gives pass each datagram, to be read at once.
+func OpenUDP(b Binding, pass func([]byte)) (*Tap, error) { return openUDP(b, echo, pass) }
 
 // stopwatch is a way to time a host.
 type stopwatch func(context.Context, netip.Addr) (took time.Duration, answered bool)
 
-func openUDP(b Binding, ping stopwatch) (*Tap, error) {
+func openUDP(b Binding, ping stopwatch, pass func([]byte)) (*Tap, error) {
 	source, err := b.listen()
 	if err != nil {
 		return nil, err
 	}
-	free, err := net.ListenPacket("udp", "127.0.0.1:0")
-	if err != nil {
-		source.Close()
-		return nil, err
-	}
-	defer free.Close()
-	inner, err := net.ListenPacket("udp", "127.0.0.1:0") // the source's may be of another family
-	if err != nil {
-		source.Close()
-		return nil, err
-	}
-	t := &Tap{Inner: url.URL{Scheme: "udp", Host: free.LocalAddr().String()}, Called: make(chan struct{})}
+	t := new(Tap)
 	t.carry = func(life context.Context) {
-		defer inner.Close()
 		context.AfterFunc(life, func() { source.Close() })
-		var counts continuity
-		t.passUDP(life, source.(*net.UDPConn), b, ping, func(datagram []byte, _ netip.AddrPort) {
-			if counts.skips(datagram) {
-				t.note(func(h *Heard) { h.Lost = time.Now() })
-			}
-			inner.WriteTo(datagram, free.LocalAddr()) // one that fails is a loss like any other
-		})
+		t.passUDP(life, source.(*net.UDPConn), b, ping, func(datagram []byte, _ netip.AddrPort) { pass(datagram) })
 	}
 	return t, nil
 }
 
 // passUDP hands on each datagram, with the socket of the host that is taken for the video's sender.
 func (t *Tap) passUDP(life context.Context, source *net.UDPConn, b Binding, ping stopwatch, pass func([]byte, netip.AddrPort)) {
-	source.SetReadBuffer(keyframeRoom)
+	source.SetReadBuffer(KeyframeRoom)
 	var chief chief
 	var socket socket
-	forget, called := func() {}, sync.OnceFunc(func() { close(t.Called) })
+	forget := func() {}
 	for buffer := make([]byte, 1<<16); ; {
 		n, from, err := source.ReadFromUDPAddrPort(buffer)
 		if err != nil {
@@ -82,7 +62,6 @@ func (t *Tap) passUDP(life context.Context, source *net.UDPConn, b Binding, ping
 		if !b.admits(from) {
 			continue
 		}
-		called()
 		now, host := time.Now(), from.Addr().Unmap()
 		if another := chief.becomes(now, host); another || t.doubted.Load() {
 			forget()
@@ -90,13 +69,13 @@ func (t *Tap) passUDP(life context.Context, source *net.UDPConn, b Binding, ping
 			t.doubted.Store(false)
 		}
 		if host == chief.host && socket.changes(now, from) {
-			t.note(func(h *Heard) { h.NewSender = now })
+			t.Note(func(h *Heard) { h.NewSender = now })
 		}
 		pass(buffer[:n], socket.address)
 	}
 }
 
-// chief is the host that is taken for the video's sender. ffmpeg skips what a stray one sends beside it.
+// chief is the host that is taken for the video's sender. What a stray one sends beside it is skipped as noise.
 type chief struct {
 	host  netip.Addr
 	since time.Time
@@ -139,7 +118,7 @@ func (t *Tap) timeSender(life context.Context, host netip.Addr, ping stopwatch, 
 	var probed, pinged Heard
 	var awaited bool
 	note := func(f func()) {
-		t.note(func(h *Heard) {
+		t.Note(func(h *Heard) {
 			if f(); life.Err() != nil { // it is of the sender before
 				return
 			}

@@ -12,6 +12,19 @@ import (
 	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
+type datagrams chan string
+
+func (d datagrams) take(datagram []byte) { d <- string(datagram) }
+
+func (d datagrams) first() string {
+	select {
+	case datagram := <-d:
+		return datagram
+	case <-time.After(30 * time.Second):
+		return ""
+	}
+}
+
 // One refuses the probe, as any host does. The other's firewall drops it, and pings too, which must cost it no picture.
 func TestAUDPSenderIsTimedIfItAnswersAndShownIfItDoesNot(t *testing.T) {
 	for host, answers := range map[string]bool{"127.0.0.32": true, "127.0.0.33": false} {
@@ -31,16 +44,14 @@ func TestAUDPSenderIsTimedIfItAnswersAndShownIfItDoesNot(t *testing.T) {
 		free := testkit.Must(net.ListenPacket("udp", ":0"))
 		free.Close()
 		port := free.LocalAddr().(*net.UDPAddr).Port
-		tap := testkit.Must(openUDP(Binding{Port: fmt.Sprint(port)}, func(context.Context, netip.Addr) (time.Duration, bool) { return 0, false }))
+		passed := make(datagrams, 2)
+		tap := testkit.Must(openUDP(Binding{Port: fmt.Sprint(port)}, func(context.Context, netip.Addr) (time.Duration, bool) { return 0, false }, passed.take))
 		go tap.Carry(t.Context())
-		ffmpeg := testkit.Must(net.ListenPacket("udp", tap.Inner.Host))
-		defer ffmpeg.Close()
 
 		sender.WriteTo([]byte("video"), &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: port})
-		patience, got := time.Now().Add(30*time.Second), make([]byte, 10)
-		ffmpeg.SetDeadline(patience)
-		if n, _, err := ffmpeg.ReadFrom(got); string(got[:n]) != "video" {
-			t.Fatalf("ffmpeg got %q: %v", got[:n], err)
+		patience := time.Now().Add(30 * time.Second)
+		if got := passed.first(); got != "video" {
+			t.Fatalf("it passed on %q", got)
 		}
 		settled := func(h Heard) bool { return !h.Pending && h.RoundTrip > 0 == answers }
 		for !settled(tap.Heard()) && time.Now().Before(patience) {
@@ -100,10 +111,9 @@ func TestATapPassesOnlyWhatAUDPSourcesOptionsAdmit(t *testing.T) {
 		free := testkit.Must(net.ListenPacket("udp", "127.0.0.1:0"))
 		free.Close()
 		b.Host, b.Port, _ = net.SplitHostPort(free.LocalAddr().String())
-		tap := testkit.Must(OpenUDP(b))
+		passed := make(datagrams, 2)
+		tap := testkit.Must(OpenUDP(b, passed.take))
 		go tap.Carry(t.Context())
-		ffmpeg := testkit.Must(net.ListenPacket("udp", tap.Inner.Host))
-		defer ffmpeg.Close()
 		for _, host := range []netip.Addr{unwanted, wanted} {
 			sender, err := net.ListenPacket("udp", host.String()+":0")
 			if err != nil {
@@ -112,10 +122,8 @@ func TestATapPassesOnlyWhatAUDPSourcesOptionsAdmit(t *testing.T) {
 			defer sender.Close()
 			sender.WriteTo([]byte(host.String()), free.LocalAddr())
 		}
-		got := make([]byte, 20)
-		ffmpeg.SetDeadline(time.Now().Add(30 * time.Second))
-		if n, _, err := ffmpeg.ReadFrom(got); string(got[:n]) != wanted.String() {
-			t.Errorf("with %+v, ffmpeg got %q: %v", b, got[:n], err)
+		if got := passed.first(); got != wanted.String() {
+			t.Errorf("with %+v, it passed on %q", b, got)
 		}
 	}
 }
@@ -128,7 +136,7 @@ func TestATapListensOnlyWhereAUDPSourcesOptionsSay(t *testing.T) {
 	}
 	defer other.Close()
 	_, port, _ := net.SplitHostPort(other.LocalAddr().String())
-	tap, err := OpenUDP(Binding{Host: "127.0.0.37", Port: port})
+	tap, err := OpenUDP(Binding{Host: "127.0.0.37", Port: port}, func([]byte) {})
 	if err != nil {
 		t.Fatal("it wants the port on another address too:", err)
 	}

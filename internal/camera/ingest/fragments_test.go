@@ -1,9 +1,12 @@
-package tap
+package ingest
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
+	"github.com/bluenviron/gortsplib/v5/pkg/description"
+	"github.com/bluenviron/gortsplib/v5/pkg/sdpunmarshaler"
 	"github.com/pion/rtp"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
@@ -22,12 +25,15 @@ func TestFragmentsOfH265ShowALossThatItsNumbersHide(t *testing.T) {
 		"no first fragment":       {"h265", "()--)o)", []int{2, 6}},
 		"another codec's payload": {"MP4V-ES", "(-(-)-)", nil},
 	} {
-		var n numbering
 		var got []int
-		n.describe([]byte("m=video 0 RTP/AVP 96\r\na=rtpmap:999 H265/90000\r\na=rtpmap:96 " + tc.codec + "/90000\r\n"))
+		var session description.Session
+		testkit.Must(0, session.Unmarshal2(testkit.Must(sdpunmarshaler.Unmarshal([]byte("v=0\r\ns=\r\nm=video 0 RTP/AVP 96\r\na=rtpmap:999 H265/90000\r\na=rtpmap:96 "+tc.codec+"/90000\r\n")))))
+		v := bench(t).newRTPVideo(session.Medias[0].Formats[0], reorderedOverTCP)
 		for i, kind := range tc.sent {
-			p := rtp.Packet{Header: rtp.Header{Version: 2, PayloadType: video, SequenceNumber: uint16(i)}, Payload: []byte(payloads[kind])}
-			if _, lost := n.take(testkit.Must(p.Marshal())); lost {
+			goesOn := v.ts.lost && kind != '(' && kind != 'o' // with what is left of one unit
+			v.ts.lost = false
+			v.take(&rtp.Packet{Header: rtp.Header{Version: 2, PayloadType: video, SequenceNumber: uint16(i)}, Payload: []byte(payloads[kind])}, true)
+			if joining := !strings.ContainsAny(tc.sent[:i], "(o"); v.ts.lost && !joining && !goesOn { // what comes before a stream's first unit is no loss
 				got = append(got, i)
 			}
 		}

@@ -1,0 +1,172 @@
+package camera
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/camera/age"
+	"github.com/steadycast/steadycast/internal/camera/ingest"
+)
+
+// A source that package ingest reads is fed to ffmpeg as IVF, which gives each picture's length and
+// timestamp, and takes any codec. So ffmpeg has nothing to probe for, and holds no picture back to find its end.
+
+var fourCCs = map[ingest.Codec]string{
+	ingest.H264: "H264", ingest.H265: "HEVC", ingest.AV1: "AV01", ingest.VP8: "VP80", ingest.VP9: "VP90",
+	ingest.MPEG2: "MPG2", ingest.MPEG4: "FMP4", ingest.MJPEG: "MJPG", ingest.Sorenson: "FLV1",
+}
+
+var errNoStart = fmt.Errorf("%w, and no keyframe with its parameter sets; try %s", errSilent, keyframesHelp)
+
+// decodeStream connects to a source, and starts ffmpeg once it is known what that must decode.
+func (s Source) decodeStream(ctx context.Context, config ingest.Config) (*decoder, error) {
+	stream, err := ingest.Open(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	watchdog := time.AfterFunc(connectPatience, func() { stream.Close(errNoStart) })
+	first, err := stream.Read()
+	watchdog.Stop()
+	var other ingest.OtherFormat
+	switch s.standIn = "pipe:0"; {
+	case err == nil:
+		s.codec, s.threaded = first.Codec, first.Codec != ingest.H264
+		s.probe = strings.Fields("-probesize 32 -analyzeduration 0 -f ivf")
+		if s.codec == ingest.H265 { // older versions have no tag for it
+			s.probe = append(s.probe, "-c:v", "hevc")
+		}
+		s.feed = func(d *decoder, ffmpeg io.Writer) error { return d.feed(ffmpeg, first, stream) }
+	case errors.As(err, &other):
+		s.feed = func(_ *decoder, ffmpeg io.Writer) error {
+			io.Copy(ffmpeg, other) // ffmpeg has the better account of why it ends
+			return nil
+		}
+	default:
+		stream.Close(err)
+		return nil, inWords(err)
+	}
+	d, err := s.decode(ctx, stream.Link, func(ffmpeg *child) {
+		context.AfterFunc(ffmpeg.life, func() { stream.Close(nil) })
+	})
+	if err != nil {
+		stream.Close(err)
+	}
+	return d, err
+}
+
+// feed returns why the stream ended, or nil if ffmpeg did.
+func (d *decoder) feed(ffmpeg io.Writer, u ingest.Unit, stream *ingest.Stream) (err error) {
+	v := vetting{follower: follower{codec: string(u.Codec)}}
+	d.mayThread.Store(u.Codec != ingest.H264)
+	for header := ivfHeader(fourCCs[u.Codec], 0, 0); err == nil; u, err = stream.Read() {
+		if string(u.Codec) != v.codec {
+			d.kill(errOtherCodec)
+			return nil
+		}
+		if d.awaitVetted(); u.Key {
+			d.drainDamaged()
+		}
+		d.vetting.Lock()
+		go func(u ingest.Unit) { // which takes about as long as to decode it
+			defer d.vetting.Unlock()
+			v.vet(d, u)
+		}(u)
+		d.feeding.Store(true)
+		if writeIVF(ffmpeg, header, int64(math.Round(u.PTS.Seconds()*ticksPerSecond)), u.Data) != nil {
+			return nil
+		}
+		d.feeding.Store(false)
+		header = nil
+	}
+	return err
+}
+
+// awaitVetted returns once all is known of the units that have gone in.
+func (d *decoder) awaitVetted() {
+	d.vetting.Lock()
+	defer d.vetting.Unlock()
+}
+
+// vetting tells a decoder what each unit shows.
+type vetting struct {
+	follower
+	reordering age.Reordering
+	order      decodingOrder
+	gaps       gaps
+	dts        time.Duration // the last
+	arrived    time.Time
+	predicted  bool // some picture has been built on another
+}
+
+func (v *vetting) vet(d *decoder, u ingest.Unit) {
+	later := !v.arrived.IsZero()
+	if later && jumped(u.DTS-v.dts, u.Arrived.Sub(v.arrived)) { // it may be another encoder
+		v.reordering, v.order = age.Reordering{}, decodingOrder{}
+	}
+	if u.NoDTS {
+		u.DTS = v.order.next(u.PTS, d.outOfOrder.Load() || u.Codec == ingest.MPEG4 && isBVOP(u.Data))
+	}
+	v.predicted = v.predicted || !u.Key
+	switch gap := later && v.gaps.room(u.DTS-v.dts) > int(d.shows.Load()); {
+	case !later && !u.Key:
+		d.lose(0, joinedLate)
+	case u.Lost:
+		d.lose(0, packetsMissing)
+	case gap && v.predicted:
+		d.lose(0, unexplainedGap)
+	}
+	if u.Key {
+		d.heedKeyframe(v.codec, u.Data[:min(len(u.Data), 4096)])
+	}
+	v.follow(d, u.Data, u.Key, u.DTS.Microseconds())
+	v.dts, v.arrived = u.DTS, u.Arrived
+	d.reordering.Store(int32(v.reordering.Observe(u.DTS, u.PTS)))
+	d.unmarked.Store(u.Unmarked)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.damage.Packet(u.PTS, u.Key, d.gradual.Load())
+	if d.holding.Packet(u.DTS, u.PTS); u.Key {
+		d.keyframeAt = time.Now()
+	}
+}
+
+// drainDamaged lets the decoder finish with damaged pictures before a keyframe goes in.
+// Its complaints name no picture, so they would be held against that too.
+func (d *decoder) drainDamaged() {
+	const starting, decoding = 500 * time.Millisecond, 50 * time.Millisecond
+	for turns, since := d.turns.Load(), time.Now(); ; {
+		d.mu.Lock()
+		drained := !d.damage.Broken() || d.damage.Inside() == 0
+		d.mu.Unlock()
+		if now := d.turns.Load(); now != turns || now > 0 && now%2 == 0 { // pictures come, or none is being asked for
+			turns, since = now, time.Now()
+		}
+		if idle := time.Since(since); drained || idle > starting || turns > 0 && idle > decoding || !d.pause(time.Millisecond) {
+			return
+		}
+	}
+}
+
+// decodingOrder makes up the decoding timestamps that RTP leaves out: the pictures' own, sorted.
+type decodingOrder struct {
+	lately []time.Duration // in order
+	depth  int             // the most pictures that have overtaken one
+}
+
+// next takes a picture's timestamp. Unless its stream is known to have B-frames, one that goes back is only wrong.
+func (o *decodingOrder) next(pts time.Duration, bFrames bool) time.Duration {
+	at, _ := slices.BinarySearch(o.lately, pts+1)
+	if bFrames {
+		o.depth = max(o.depth, len(o.lately)-at)
+	}
+	o.lately = slices.Insert(o.lately, at, pts)
+	dts := min(pts, o.lately[max(0, len(o.lately)-1-o.depth)])
+	o.lately = o.lately[max(0, len(o.lately)-mostReordered):]
+	return dts
+}

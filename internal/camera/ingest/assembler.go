@@ -1,0 +1,90 @@
+package ingest
+
+// assembler joins the parts that a container brings into units.
+//
+// A picture has surely ended when the next begins, which is a frame later. Containers also mark the end, but some
+// senders set that mark after every slice. So it is believed until a picture has gone on after one.
+type assembler struct {
+	track
+	emit func(Unit)
+
+	unit     Unit // being joined, or the last that was
+	open     bool
+	released bool // unit went at its mark
+	spoiled  bool // unit lacks a part
+	lost     bool // since the last that was emitted
+	misled   bool
+	unmarked int // units in a row
+}
+
+// setCodec starts on a stream, whose parameter sets may have come beside it.
+func (a *assembler) setCodec(codec Codec, sets []byte) {
+	if codec != a.codec {
+		*a = assembler{track: track{codec: codec}, emit: a.emit}
+	}
+	a.learn(a.read(sets))
+}
+
+// begin gives the timestamps of the next part. If they are the last part's, it is of the same picture.
+func (a *assembler) begin(stamps Unit) {
+	if stamps.PTS == a.unit.PTS && (a.open || a.released) {
+		return
+	}
+	a.flush(false)
+	a.unit, a.open, a.released, a.spoiled = stamps, true, false, false
+}
+
+// add takes the next bytes.
+func (a *assembler) add(part []byte) {
+	if !a.open && !a.released {
+		return
+	}
+	if a.open = true; len(a.unit.Data)+len(part) > MaxUnit {
+		a.lose()
+	}
+	if !a.spoiled {
+		a.unit.Data = append(a.unit.Data, part...)
+	}
+}
+
+// goesOn says that a part is no beginning of any kind, so that a mark just before it was false.
+func (a *assembler) goesOn() {
+	if a.released && !a.open && !a.lost {
+		a.misled = true
+		a.lose()
+	}
+}
+
+// mark says that the container takes the picture to have ended.
+func (a *assembler) mark() {
+	if !a.misled {
+		a.flush(true)
+	}
+}
+
+// lose says that something is missing here.
+func (a *assembler) lose() { a.lost, a.spoiled, a.unit.Data = true, true, nil }
+
+func (a *assembler) flush(marked bool) {
+	if !a.open || a.spoiled {
+		return
+	}
+	u, c := a.unit, a.read(a.unit.Data)
+	if a.learn(c); !c.picture { // parameter sets and SEI may come ahead, with a mark of their own
+		return
+	}
+	if !c.head {
+		a.misled = a.misled || a.released
+		a.lose()
+		return
+	}
+	if a.unmarked++; marked {
+		a.unmarked = 0
+	}
+	a.open, a.released, a.unit.Data = false, true, nil
+	// MPEG-TS lacks a mark now and then, by chance. That one is late, but the stream is not.
+	if u.Lost, u.Unmarked = a.lost, a.unmarked > 1; a.finish(&u, c) {
+		a.emit(u)
+	}
+	a.lost = false
+}

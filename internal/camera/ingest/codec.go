@@ -1,0 +1,196 @@
+package ingest
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/bits"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/av1"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/vp9"
+)
+
+// Codec is ffmpeg's name for one.
+type Codec string
+
+// The codecs that some container here can bring.
+const (
+	H264     Codec = "h264"
+	H265     Codec = "hevc"
+	AV1      Codec = "av1"
+	VP8      Codec = "vp8"
+	VP9      Codec = "vp9"
+	MPEG2    Codec = "mpeg2video" // and MPEG-1
+	MPEG4    Codec = "mpeg4"
+	MJPEG    Codec = "mjpeg"
+	Sorenson Codec = "flv1"
+)
+
+const startCode = "\x00\x00\x01"
+
+// content is what a codec's own headers say of some bytes.
+type content struct {
+	picture bool // they have some of one
+	head    bool // its first slice, before any other
+	key     bool
+	// sets are their parameter sets, with start codes. If those are complete, no earlier one is needed.
+	sets     [][]byte
+	complete bool
+}
+
+// track follows one stream's parameter sets.
+type track struct {
+	codec      Codec
+	sets       [][]byte
+	references uint32 // the most that H.264's SPS allows
+	begun      bool
+}
+
+// learn takes parameter sets.
+func (t *track) learn(c content) {
+	const most, longest = 64, 4096
+	if c.complete {
+		t.sets = nil
+	}
+	for _, set := range c.sets {
+		t.sets = slices.DeleteFunc(t.sets, func(old []byte) bool { return bytes.Equal(old, set) })
+		if len(set) <= longest {
+			t.sets = append(t.sets[max(0, len(t.sets)-most+1):], bytes.Clone(set))
+		}
+	}
+}
+
+// finish gives a unit the parameter sets that it needs, or returns false if no decoder could have started yet.
+func (t *track) finish(u *Unit, c content) bool {
+	u.Codec, u.Key = t.codec, u.Key || c.key
+	needsSets := slices.Contains([]Codec{H264, H265, MPEG2, MPEG4}, t.codec)
+	if !t.begun && (needsSets && len(t.sets) == 0 || !needsSets && !u.Key) {
+		return false
+	}
+	if (u.Key || !t.begun) && !c.complete && len(t.sets) > 0 {
+		u.Data = append(slices.Concat(t.sets...), u.Data...)
+	}
+	u.Lost, t.begun = u.Lost && t.begun, true
+	return true
+}
+
+func (t *track) read(data []byte) content {
+	whole := content{picture: len(data) > 0, head: true}
+	switch t.codec {
+	case H264, H265:
+		return t.readNALUnits(data)
+	case MPEG2: // H.262 §6.2.3
+		const intra = 1
+		c, header := readMPEG(data, "\x00", "\xb3", "\xb8")
+		c.key = len(header) > 1 && header[1]>>3&7 == intra
+		return c
+	case MPEG4: // ISO/IEC 14496-2 §6.2.5
+		c, header := readMPEG(data, "\xb6", "\x20", "\xb3")
+		c.key = len(header) > 0 && header[0]>>6 == 0
+		return c
+	case AV1:
+		var units av1.Bitstream
+		whole.key = units.Unmarshal(data) == nil && av1.IsRandomAccess2(units)
+	case VP8:
+		whole.key = whole.picture && data[0]&1 == 0 // RFC 6386 §9.1
+	case VP9:
+		var header vp9.Header
+		whole.key = header.Unmarshal(data) == nil && !header.ShowExistingFrame && !header.NonKeyFrame
+	case MJPEG:
+		whole.key = true
+	}
+	return whole
+}
+
+// readMPEG takes the codes that begin a picture, a sequence's settings and a group. It returns what follows the first too.
+func readMPEG(data []byte, picture, sequence, group string) (c content, header []byte) {
+	before, header, head := bytes.Cut(data, []byte(startCode+picture))
+	if c.complete = bytes.Contains(before, []byte(startCode+sequence)); c.complete {
+		sets, _, _ := bytes.Cut(before, []byte(startCode+group))
+		c.sets = [][]byte{sets}
+	}
+	c.picture, c.head = head || !c.complete && len(data) > 0, head
+	return c, header
+}
+
+func (t *track) readNALUnits(data []byte) (c content) {
+	var kinds uint64 // of parameter set, a bit for each
+	for unit := range bytes.SplitSeq(data, []byte(startCode)) {
+		if unit = bytes.TrimRight(unit, "\x00"); len(unit) < 2 {
+			continue
+		}
+		var slice []byte
+		var set byte
+		if t.codec == H264 {
+			switch kind := h264.NALUType(unit[0] & 0x1f); kind {
+			case h264.NALUTypeSPS, h264.NALUTypePPS:
+				if sps := new(h264.SPS); sps.Unmarshal(unit) == nil {
+					t.references = sps.MaxNumRefFrames
+				}
+				set = byte(kind)
+			case h264.NALUTypeSEI:
+				c.key = c.key || !c.picture && RecoveryPoint(unit) != nil
+			case h264.NALUTypeIDR, h264.NALUTypeNonIDR:
+				slice = unit[1:]
+				c.key = c.key || !c.picture && (kind == h264.NALUTypeIDR || t.references <= 1 && isIntra(slice))
+			}
+		} else {
+			switch kind := h265.NALUType(unit[0] >> 1 & 0x3f); {
+			case kind >= h265.NALUType_VPS_NUT && kind <= h265.NALUType_PPS_NUT:
+				set = byte(kind)
+			case kind <= h265.NALUType_CRA_NUT:
+				slice, c.key = unit[2:], c.key || !c.picture && kind >= h265.NALUType_BLA_W_LP
+			}
+		}
+		if len(slice) > 0 && !c.picture {
+			c.picture, c.head = true, slice[0]&0x80 != 0
+		}
+		if set != 0 {
+			c.sets, kinds = append(c.sets, annexB(unit)), kinds|1<<set
+		}
+	}
+	c.complete = kinds == 0b11<<h264.NALUTypeSPS || kinds == 0b111<<h265.NALUType_VPS_NUT
+	return c
+}
+
+// isIntra reads the type of a picture's first slice (H.264 §7.3.3).
+func isIntra(slice []byte) bool {
+	const intra = 2
+	at := 1 // past the number of its first macroblock
+	kind, err := bits.ReadGolombUnsigned(slice, &at)
+	return slice[0]&0x80 != 0 && err == nil && kind%5 == intra
+}
+
+// RecoveryPoint returns the payload of that message, if a unit of H.264's SEI has one (H.264 §7.3.2.3.1).
+func RecoveryPoint(sei []byte) []byte {
+	const kind = 6
+	messages := h264.EmulationPreventionRemove(sei[1:])
+	number := func() (n int) {
+		for more := true; more && len(messages) > 0; messages = messages[1:] {
+			n, more = n+int(messages[0]), messages[0] == 0xff
+		}
+		return n
+	}
+	for len(messages) > 1 {
+		is, size := number(), number()
+		if size > len(messages) {
+			break
+		}
+		if is == kind {
+			return messages[:size]
+		}
+		messages = messages[size:]
+	}
+	return nil
+}
+
+// annexB joins NAL units by start codes.
+func annexB(units ...[]byte) (data []byte) {
+	for _, unit := range units {
+		if len(unit) > 0 {
+			data = append(append(data, "\x00"+startCode...), unit...)
+		}
+	}
+	return data
+}

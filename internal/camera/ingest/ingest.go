@@ -1,0 +1,164 @@
+// Package ingest reads a live source's own video, as access units, by RTSP, RTMP, SRT, RTP, or MPEG-TS over UDP or TCP.
+// It decodes nothing. journal/reading-cameras-with-libraries.md says which library does what, and why.
+package ingest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/camera/tap"
+)
+
+// Unit is one picture, as the source encoded it. One that is known to lack a part is left out.
+type Unit struct {
+	Codec Codec
+	// Data is the reader's to keep. H.264 and H.265 have start codes. Each keyframe, and
+	// a stream's first unit, begins with the parameter sets, wherever the source sent those.
+	Data []byte
+	// PTS and DTS are the source's own timestamps, which do not wrap but may jump.
+	// RTP does not say when a picture is decoded, so there both are the same and NoDTS is set.
+	PTS, DTS time.Duration
+	NoDTS    bool
+	// Key says that a decoder may start here. In H.264 that may only begin a gradual refresh.
+	Key bool
+	// Lost says that video may be missing between the last unit and this one.
+	Lost bool
+	// Arrived is when it was known to be complete. In a stream whose pictures end Unmarked, that is only as the next begins.
+	Arrived  time.Time
+	Unmarked bool
+	// Captured is when the source's reports say that it was taken. It is zero unless that clock is Synchronised.
+	Captured time.Time
+}
+
+// Config says where a source is.
+type Config struct {
+	// URL has the scheme and the host. The rest is in Access.
+	URL url.URL
+	tap.Access
+	// Listen waits for the source to call.
+	Listen bool
+	// Binding is where udp:// and rtp:// listen.
+	Binding tap.Binding
+	// Synchronised says that the source's wall clock agrees with ours.
+	Synchronised bool
+}
+
+const (
+	// MaxUnit is the most bytes in a picture. A larger one counts as lost.
+	MaxUnit = 8 << 20
+	// queued units wait for a slow reader. After those the link does, and a loss there shows as any other.
+	queued = 16
+	// mostUnadmitted is how much a caller may say before it has given its key.
+	mostUnadmitted = 64 << 10
+
+	wrongKey = "its path or stream key is not the source's"
+)
+
+// protocols connect to a source, and return what then reads it until it fails.
+var protocols = map[string]func(*Stream) (read func() error, err error){
+	"rtsp": (*Stream).openRTSP, "rtsps": (*Stream).openRTSP, "rtmp": (*Stream).openRTMP, "rtmps": (*Stream).openRTMP,
+	"srt": (*Stream).openSRT, "udp": (*Stream).openUDP, "rtp": (*Stream).openUDP, "tcp": (*Stream).openTCP,
+}
+
+// Reads reports whether Open takes a URL's scheme.
+func Reads(scheme string) bool { return protocols[scheme] != nil }
+
+// Stream is one connection to a source, for one reader.
+type Stream struct {
+	// Link has what is known of the delay before a unit Arrived.
+	Link *tap.Tap
+
+	config Config
+	life   context.Context
+	end    context.CancelCauseFunc
+	units  chan Unit
+	ended  chan struct{}
+	failed error // once it has
+}
+
+// Open returns once the source has answered, or has called and been let in. The stream ends with ctx.
+func Open(ctx context.Context, c Config) (*Stream, error) {
+	s := &Stream{Link: tap.New(c.URL, c.Access), config: c, units: make(chan Unit, queued), ended: make(chan struct{})}
+	s.life, s.end = context.WithCancelCause(ctx)
+	read, err := protocols[c.URL.Scheme](s)
+	if err != nil {
+		s.Close(err)
+		return nil, err
+	}
+	go func() {
+		defer close(s.ended)
+		if s.failed = read(); s.life.Err() != nil {
+			s.failed = context.Cause(s.life)
+		}
+	}()
+	return s, nil
+}
+
+// Read returns the next unit in the order of decoding. Its first error may be an OtherFormat.
+func (s *Stream) Read() (Unit, error) {
+	select {
+	case u := <-s.units:
+		return u, nil
+	case <-s.ended:
+	}
+	if len(s.units) > 0 {
+		return <-s.units, nil
+	}
+	return Unit{}, s.failed
+}
+
+// Close hangs up. Read then returns why, after the units that were waiting.
+func (s *Stream) Close(why error) { s.end(why) }
+
+func (s *Stream) closesWithIt(c io.Closer) { context.AfterFunc(s.life, func() { c.Close() }) }
+
+func (s *Stream) emit(u Unit) {
+	u.Arrived = time.Now()
+	if heard := s.Link.Heard(); s.config.Synchronised && !heard.Report.Arrived.IsZero() {
+		u.Captured = heard.Report.Wall.Add(heard.Origin.Add(u.PTS).Sub(heard.Report.RTP))
+	}
+	select {
+	case s.units <- u:
+	case <-s.life.Done():
+	}
+}
+
+// OtherFormat says that a link brings neither MPEG-TS nor RTP. It has all that comes, until the stream is closed.
+type OtherFormat struct{ io.Reader }
+
+func (OtherFormat) Error() string { return "it sends neither MPEG-TS nor RTP" }
+
+// Unsupported names a codec that cannot be read from its container.
+type Unsupported string
+
+func (u Unsupported) Error() string {
+	return fmt.Sprintf("its video's codec (%s) is unsupported; set it to send H.264 or H.265", string(u))
+}
+
+// ErrNoVideo says that a source describes only other streams.
+var ErrNoVideo = errors.New("it has no video")
+
+const videoClock = 90_000 // ticks a second, in RTP and in MPEG-TS
+
+func fromTicks(ticks int64) time.Duration {
+	return time.Duration(ticks/videoClock)*time.Second + time.Duration(ticks%videoClock)*time.Second/videoClock
+}
+
+// unwrapper counts a timestamp's wraps.
+type unwrapper struct {
+	begun bool
+	last  int64
+}
+
+// unwrap returns the value nearest to the last that has those low bits.
+func (u *unwrapper) unwrap(stamp int64, bits int) int64 {
+	if u.begun {
+		stamp = u.last + (stamp-u.last)<<(64-bits)>>(64-bits)
+	}
+	u.begun, u.last = true, stamp
+	return stamp
+}

@@ -1,0 +1,271 @@
+package ingest
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/asticode/go-astits"
+)
+
+// Sections are those of ISO/IEC 13818-1. The tables are parsed by astits, as in mediacommon. Pictures are not read
+// by either, since they drop a damaged one without a word, and mediacommon waits for sound that may never come.
+
+const (
+	tsPacket, syncByte = 188, 0x47
+	// hintLasts is for how many pictures a gap in the timestamps is a loss, once another stream has had one.
+	hintLasts = 8
+)
+
+var streamTypes = map[astits.StreamType]Codec{
+	astits.StreamTypeH264Video: H264, astits.StreamTypeH265Video: H265,
+	astits.StreamTypeMPEG1Video: MPEG2, astits.StreamTypeMPEG2Video: MPEG2, astits.StreamTypeMPEG4Video: MPEG4,
+}
+
+// demuxer finds the first video in MPEG-TS, however its bytes are cut up.
+type demuxer struct {
+	assembler
+	rest   []byte         // of a packet that is yet to be completed
+	counts [1 << 13]uint8 // the next of each PID, with a high bit once it is known
+	last   [tsPacket]byte // of the video
+
+	tables          map[uint16][]byte // the packets of each, by PID
+	program, video  uint16            // the PIDs of the chosen table, and of its video
+	header          []byte            // of a PES packet, while it is incomplete
+	inHeader, inPES bool
+	left            int // of its bytes, if it says
+	clock           unwrapper
+	dts, step       time.Duration
+	// A count has four bits, and misses one loss in sixteen. But a dropout skips other streams' too, and leaves a gap in
+	// the timestamps. These say for how many more pictures each of the two would confirm the other.
+	hinted, gapped int
+}
+
+// isMPEGTS reports whether some bytes have more packets in a row than any other format has by chance.
+func isMPEGTS(data []byte) bool {
+	const enough = 5
+	for at := range len(data) - (enough-1)*tsPacket {
+		if aligned(data[at:], enough) {
+			return true
+		}
+	}
+	return false
+}
+
+// aligned reports whether so many packets begin where they should, as far as the bytes go.
+func aligned(data []byte, packets int) bool {
+	for at := 0; at < min(len(data), packets*tsPacket); at += tsPacket {
+		if data[at] != syncByte {
+			return false
+		}
+	}
+	return true
+}
+
+// write takes the next bytes.
+func (d *demuxer) write(data []byte) error {
+	spliced := len(d.rest) > 0
+	for d.rest = append(d.rest, data...); len(d.rest) > 0; {
+		// A packet that two datagrams share, or that was found by a search, needs those after it to vouch for it.
+		if d.rest[0] != syncByte || spliced && !aligned(d.rest, 3) {
+			d.rest, spliced = d.rest[1:], true
+			d.hint()
+			continue
+		}
+		if len(d.rest) < tsPacket {
+			break
+		}
+		if err := d.packet(d.rest[:tsPacket]); err != nil {
+			return err
+		}
+		d.rest, spliced = d.rest[tsPacket:], false
+	}
+	return nil
+}
+
+// interrupt says that the link has lost some bytes here.
+func (d *demuxer) interrupt() {
+	d.rest = nil
+	d.losePES()
+}
+
+func (d *demuxer) losePES() {
+	d.inHeader, d.inPES = false, false
+	d.lose()
+}
+
+func (d *demuxer) hint() {
+	if d.hinted = hintLasts; d.gapped > 0 {
+		d.lost, d.gapped = true, 0
+	}
+}
+
+// packet follows §2.4.3.2.
+func (d *demuxer) packet(p []byte) error {
+	const damaged, begins, adapted, hasPayload, restarts, stuffing, known = 0x80, 0x40, 0x20, 0x10, 0x80, 0x1fff, 0x80
+	pid, count, payload := binary.BigEndian.Uint16(p[1:])&0x1fff, p[3]&0xf, p[4:]
+	var adaptation []byte
+	if p[3]&adapted != 0 {
+		end := min(1+int(payload[0]), len(payload))
+		adaptation, payload = payload[1:end], payload[end:]
+	}
+	if len(adaptation) > 0 && adaptation[0]&restarts != 0 {
+		d.counts[pid] = 0
+	}
+	isVideo := pid == d.video && d.codec != ""
+	if pid == stuffing || p[3]&hasPayload == 0 || isVideo && [tsPacket]byte(p) == d.last { // one may be sent twice
+		return nil
+	}
+	skipped := d.counts[pid] != 0 && d.counts[pid] != known|count
+	d.counts[pid] = known | (count+1)&0xf
+	if !isVideo {
+		if skipped {
+			d.hint()
+		}
+		return d.table(pid, p[1]&begins != 0, p)
+	}
+	if d.last = [tsPacket]byte(p); skipped || p[1]&damaged != 0 {
+		d.losePES()
+	}
+	if p[1]&damaged == 0 {
+		d.pes(payload, p[1]&begins != 0, p[3]&adapted != 0 && padded(adaptation))
+	}
+	return nil
+}
+
+// padded reports whether an adaptation field fills up its packet, as that which ends a PES packet must (§2.4.3.5).
+func padded(adaptation []byte) bool {
+	const hasPCR, hasOthers, pcr = 0x10, 0x0f, 6
+	switch {
+	case len(adaptation) == 0 || adaptation[0] == 0:
+		return true
+	case adaptation[0]&hasOthers != 0:
+		return false
+	case adaptation[0]&hasPCR != 0:
+		return len(adaptation) > 1+pcr
+	}
+	return len(adaptation) > 1
+}
+
+// table takes a packet that may say where the video is.
+func (d *demuxer) table(pid uint16, begins bool, p []byte) error {
+	const longest = 6 * tsPacket
+	if _, named := d.tables[pid]; !named && pid != astits.PIDPAT {
+		return nil
+	}
+	packets := d.tables[pid]
+	if begins || len(packets) >= longest {
+		packets = nil
+	}
+	if d.tables == nil {
+		d.tables = map[uint16][]byte{}
+	}
+	d.tables[pid] = append(packets, p...)
+	if packets = d.tables[pid]; pid != astits.PIDPAT {
+		packets = slices.Concat(d.tables[astits.PIDPAT], packets)
+	}
+	parser := astits.NewDemuxer(context.Background(), bytes.NewReader(packets), astits.DemuxerOptPacketSize(tsPacket))
+	for parsed, err := parser.NextData(); err == nil; parsed, err = parser.NextData() {
+		switch {
+		case parsed.PAT != nil:
+			listed := false
+			for _, program := range parsed.PAT.Programs {
+				if _, named := d.tables[program.ProgramMapID]; !named {
+					d.tables[program.ProgramMapID] = nil
+				}
+				listed = listed || program.ProgramMapID == d.program
+			}
+			if !listed {
+				d.program = 0
+			}
+		case parsed.PMT != nil && (d.program == 0 || d.program == pid):
+			return d.choose(pid, parsed.PMT)
+		}
+	}
+	return nil
+}
+
+func (d *demuxer) choose(program uint16, table *astits.PMTData) (err error) {
+	for _, stream := range table.ElementaryStreams {
+		if codec := streamTypes[stream.StreamType]; codec != "" {
+			if d.setCodec(codec, nil); stream.ElementaryPID != d.video {
+				d.losePES()
+			}
+			d.program, d.video = program, stream.ElementaryPID
+			return nil
+		}
+		if stream.StreamType.IsVideo() {
+			err = Unsupported(stream.StreamType.String())
+		}
+	}
+	return err
+}
+
+// pes takes a payload of the video (§2.4.3.6).
+func (d *demuxer) pes(payload []byte, begins, padded bool) {
+	const fixed, lengthEnds, nearlyFull = 9, 6, 65_000
+	if begins {
+		if d.inHeader || d.inPES && d.left > 0 {
+			d.lose()
+		}
+		d.header, d.inHeader, d.inPES = d.header[:0], true, false
+	} else if d.inPES {
+		d.goesOn()
+	}
+	if d.inHeader {
+		if d.header = append(d.header, payload...); len(d.header) < fixed || len(d.header) < fixed+int(d.header[fixed-1]) {
+			return
+		}
+		if !bytes.HasPrefix(d.header, []byte(startCode)) {
+			d.losePES()
+			return
+		}
+		end := fixed + int(d.header[fixed-1])
+		payload, d.inHeader, d.inPES = d.header[end:], false, true
+		d.left = int(binary.BigEndian.Uint16(d.header[4:])) + lengthEnds - end
+		d.stamp(d.header[7]>>6, d.header[fixed:end], payload)
+	}
+	if !d.inPES {
+		return
+	}
+	d.add(payload)
+	// A picture that is too long for one PES packet goes on in the next.
+	if d.left -= len(payload); binary.BigEndian.Uint16(d.header[4:]) < nearlyFull && (d.left == 0 || d.left < 0 && padded) {
+		d.mark()
+	}
+}
+
+// stamp takes a PES packet's timestamps, and the start of its video.
+func (d *demuxer) stamp(has byte, fields, start []byte) {
+	const pts, both, size, width = 2, 3, 5, 33
+	read := func(f []byte) time.Duration {
+		return fromTicks(d.clock.unwrap(int64(f[0]>>1&7)<<30|int64(binary.BigEndian.Uint16(f[1:])>>1)<<15|int64(binary.BigEndian.Uint16(f[3:])>>1), width))
+	}
+	var u Unit
+	switch {
+	case has == both && len(fields) >= 2*size:
+		u.PTS, u.DTS = read(fields), read(fields[size:])
+	case has == pts && len(fields) >= size:
+		u.PTS = read(fields)
+		u.DTS = u.PTS
+	case bytes.HasPrefix(bytes.TrimPrefix(start, []byte{0}), []byte(startCode)) || bytes.HasPrefix(start, []byte(startCode)):
+		return // more slices, or the second field
+	default:
+		d.goesOn()
+		return
+	}
+	if d.begin(u); u.DTS == d.dts {
+		return
+	}
+	step := u.DTS - d.dts
+	if gap := d.step > 0 && (step < 0 || step > d.step*3/2); gap && d.hinted > 0 {
+		d.lost = true
+	} else if gap && step > 0 && !d.lost {
+		d.gapped = hintLasts
+	}
+	if d.dts, d.hinted, d.gapped = u.DTS, max(d.hinted-1, 0), max(d.gapped-1, 0); step > 0 {
+		d.step = step
+	}
+}

@@ -1,0 +1,206 @@
+package ingest
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"io"
+	"net"
+	"slices"
+
+	"github.com/bluenviron/gortsplib/v5/pkg/format"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
+	"github.com/pion/rtp"
+
+	"github.com/steadycast/steadycast/internal/camera/tap"
+)
+
+// UDP, TCP and SRT do not say what they carry, so that is told from their first bytes.
+
+const maxDatagram = 1 << 16
+
+// piece is a datagram, or what one read of a connection gave.
+type piece struct {
+	data []byte
+	lost bool // something before it
+}
+
+// pieces returns a link's next, which lasts until it is called again.
+type pieces func() (piece, error)
+
+// after returns pieces that begin with some which have been read.
+func (next pieces) after(read []piece) pieces {
+	return func() (p piece, err error) {
+		if len(read) == 0 {
+			return next()
+		}
+		p, read = read[0], read[1:]
+		return p, nil
+	}
+}
+
+func (s *Stream) openUDP() (read func() error, err error) {
+	const waiting = 256
+	datagrams := make(chan []byte, waiting)
+	if s.Link, err = tap.OpenUDP(s.config.Binding, func(datagram []byte) {
+		select {
+		case datagrams <- bytes.Clone(datagram):
+		case <-s.life.Done():
+		}
+	}); err != nil {
+		return nil, err
+	}
+	go s.Link.Carry(s.life)
+	next := pieces(func() (piece, error) {
+		select {
+		case datagram := <-datagrams:
+			return piece{data: datagram}, nil
+		case <-s.life.Done():
+			return piece{}, context.Cause(s.life)
+		}
+	})
+	first, err := next()
+	return func() error { return s.readPlain(next.after([]piece{first}), true) }, err
+}
+
+func (s *Stream) openTCP() (read func() error, err error) {
+	type caller struct {
+		net.Conn
+		said []piece
+	}
+	var c caller
+	if !s.config.Listen {
+		c.Conn, err = s.Link.Dial(s.life, s.config.URL)
+	} else if c, err = tap.AwaitCaller(s.life, s.config.URL, func(socket net.Conn) (caller, error) {
+		first := make([]byte, 1)
+		_, err := io.ReadFull(socket, first)
+		return caller{socket, []piece{{data: first}}}, err
+	}); err == nil {
+		s.Link.TimeCaller(s.life, c.Conn.(*net.TCPConn))
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.closesWithIt(c)
+	buffer := make([]byte, maxDatagram)
+	next := pieces(func() (piece, error) {
+		n, err := c.Read(buffer)
+		return piece{data: buffer[:n]}, err
+	})
+	return func() error { return s.readPlain(next.after(c.said), false) }, nil
+}
+
+func (s *Stream) readPlain(next pieces, datagrams bool) error {
+	const mostBytes, mostPieces = 4 << 10, 256
+	var read []piece
+	var start []byte
+	for len(start) < mostBytes && len(read) < mostPieces {
+		p, err := next()
+		if err != nil {
+			return err
+		}
+		read, start = append(read, piece{bytes.Clone(p.data), p.lost}), append(start, p.data...)
+		kind, run := endsInRTP(read)
+		switch {
+		case datagrams && run >= 3:
+			return s.readRTP(next.after(read), kind)
+		case (!datagrams || run == 0) && isMPEGTS(start):
+			return s.readMPEGTS(next.after(read))
+		case datagrams && run > 0 && len(read) < 8: // it may yet prove to be RTP, however large its packets
+			start = start[:len(start)-len(p.data)]
+		}
+	}
+	return OtherFormat{&pieceReader{next: next.after(read)}}
+}
+
+// endsInRTP returns how many of the last datagrams are RTP from one source, and their payload type.
+func endsInRTP(read []piece) (kind uint8, run int) {
+	var last rtp.Header
+	for _, p := range slices.Backward(read) {
+		var h rtp.Header
+		if _, err := h.Unmarshal(p.data); err != nil || h.Version != 2 || isRTCP(p.data) ||
+			run > 0 && (h.SSRC != last.SSRC || h.PayloadType != last.PayloadType || h.SequenceNumber == last.SequenceNumber) {
+			break
+		}
+		last, run = h, run+1
+	}
+	return last.PayloadType, run
+}
+
+func (s *Stream) readMPEGTS(next pieces) error {
+	for d := (&demuxer{assembler: assembler{emit: s.emit}}); ; {
+		p, err := next()
+		if p.lost {
+			d.interrupt()
+		}
+		if err = cmp.Or(d.write(p.data), err); err != nil {
+			return err
+		}
+	}
+}
+
+// readRTP reads what has no SDP. A dynamic payload type is known by its first sequence parameter set.
+func (s *Stream) readRTP(next pieces, kind uint8) error {
+	const kept = 8 // a VPS and SEI may come before it
+	f := map[uint8]format.Format{26: &format.MJPEG{}, 32: &format.MPEG1Video{}, 33: &format.MPEGTS{}}[kind]
+	var read []piece
+	for f == nil {
+		p, err := next()
+		if err != nil {
+			return err
+		}
+		read, f = append(read[max(0, len(read)-kept):], piece{data: bytes.Clone(p.data)}), formatOf(p.data)
+	}
+	for video, next := s.newRTPVideo(f, reorderedOverUDP), next.after(read); ; {
+		p, err := next()
+		if err != nil {
+			return err
+		}
+		video.takeBytes(bytes.Clone(p.data), true)
+	}
+}
+
+// formatOf returns what a packet proves its stream to be, or nil.
+func formatOf(datagram []byte) format.Format {
+	var p rtp.Packet
+	if isRTCP(datagram) || p.Unmarshal(datagram) != nil || len(p.Payload) == 0 {
+		return nil
+	}
+	if len(p.Payload)%tsPacket == 0 && aligned(p.Payload, len(p.Payload)) {
+		return &dynamicTS{kind: p.PayloadType}
+	}
+	for f, isSPS := range map[format.Format]func([]byte) bool{
+		&format.H264{PayloadTyp: p.PayloadType}: func(unit []byte) bool { return new(h264.SPS).Unmarshal(unit) == nil },
+		&format.H265{PayloadTyp: p.PayloadType}: func(unit []byte) bool { return new(h265.SPS).Unmarshal(unit) == nil },
+	} {
+		trial, _ := payloadOf(f)
+		units, _ := trial.unpack(&p)
+		if slices.ContainsFunc(bytes.Split(units, []byte("\x00"+startCode)), isSPS) {
+			return f
+		}
+	}
+	return nil
+}
+
+// dynamicTS is MPEG-TS under another payload type than its own.
+type dynamicTS struct {
+	format.MPEGTS
+	kind uint8
+}
+
+func (f *dynamicTS) PayloadType() uint8 { return f.kind }
+
+type pieceReader struct {
+	next pieces
+	piece
+}
+
+func (r *pieceReader) Read(b []byte) (n int, err error) {
+	for len(r.data) == 0 && err == nil {
+		r.piece, err = r.next()
+	}
+	n = copy(b, r.data)
+	r.data = r.data[n:]
+	return n, err
+}

@@ -1,0 +1,116 @@
+package ingest
+
+import (
+	"sync"
+	"time"
+
+	"github.com/bluenviron/gortsplib/v5/pkg/format"
+	"github.com/bluenviron/gortsplib/v5/pkg/ntp"
+	"github.com/pion/rtcp"
+	"github.com/pion/rtp"
+
+	"github.com/steadycast/steadycast/internal/camera/tap"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+)
+
+// rtpVideo makes units of a video's RTP packets. Each stream of a session may call it from a goroutine of its own.
+type rtpVideo struct {
+	stream    *Stream
+	kind      uint8 // its payload type
+	reporting bool
+
+	mu      sync.Mutex
+	numbers numbering
+	payload payload
+	ts      demuxer // whose assembler serves every other payload too
+	clock   unwrapper
+	count   uint16 // of packets that have been unpacked
+	begun   bool
+}
+
+// newRTPVideo takes a format that videoOf would choose.
+func (s *Stream) newRTPVideo(f format.Format, reordered int) *rtpVideo {
+	v := &rtpVideo{stream: s, kind: f.PayloadType()}
+	v.numbers, v.ts.emit = numbering{room: reordered, pass: v.unpack}, s.emit
+	v.payload, _ = payloadOf(f) // MPEG-TS has none
+	v.ts.setCodec(v.payload.codec, v.payload.sets)
+	return v
+}
+
+// take keeps a packet, which may be from the video's stream or from another of its session.
+func (v *rtpVideo) take(p *rtp.Packet, ofVideo bool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if ofVideo && p.PayloadType == v.kind {
+		v.numbers.take(p)
+	} else {
+		v.numbers.account(p.SequenceNumber)
+	}
+}
+
+// takeBytes is take for what may also be a report on the same channel (RFC 5761 §4).
+func (v *rtpVideo) takeBytes(packet []byte, ofVideo bool) {
+	if isRTCP(packet) {
+		if report := new(rtcp.SenderReport); ofVideo && v.reporting && report.Unmarshal(packet) == nil { // it comes first in a compound packet
+			v.report(report)
+		}
+	} else if p := new(rtp.Packet); p.Unmarshal(packet) == nil && p.Version == 2 {
+		v.take(p, ofVideo)
+	}
+}
+
+func isRTCP(packet []byte) bool { return len(packet) > 1 && packet[1] >= 192 && packet[1] <= 223 }
+
+func (v *rtpVideo) report(packet rtcp.Packet) {
+	if r, ok := packet.(*rtcp.SenderReport); ok {
+		v.stream.Link.Note(func(h *tap.Heard) {
+			h.Report = tap.Report{Arrived: time.Now(), RTP: media.Timestamp(r.RTPTime), Wall: ntp.Decode(r.NTPTime)}
+		})
+	}
+}
+
+func (v *rtpVideo) unpack(p *rtp.Packet, lost bool) {
+	if lost {
+		v.ts.interrupt()
+	}
+	if v.payload.unpack == nil {
+		v.unpackTS(p)
+		return
+	}
+	v.tie(0)
+	var data []byte
+	var err error
+	if len(p.Payload) > 0 {
+		renumbered := *p // the library would take another stream's numbers for a loss
+		renumbered.SequenceNumber, v.count = v.count, v.count+1
+		data, err = v.payload.unpack(&renumbered)
+	}
+	a, stamp := &v.ts.assembler, fromTicks(v.clock.unwrap(int64(p.Timestamp), 32))
+	if err == errUnfinished {
+		a.lose()
+	}
+	if a.begin(Unit{PTS: stamp, DTS: stamp, NoDTS: true}); err != nil && err != errUnfinished {
+		a.lose()
+	}
+	if a.add(data); p.Marker {
+		a.mark()
+	}
+}
+
+// unpackTS takes MPEG-TS, whose pictures go by the timestamps inside, and its reports by those outside.
+func (v *rtpVideo) unpackTS(p *rtp.Packet) {
+	if err := v.ts.write(p.Payload); err != nil {
+		v.stream.Close(err)
+	}
+	if v.ts.clock.begun {
+		v.tie(media.Timestamp(p.Timestamp).Add(-v.ts.unit.PTS))
+	}
+}
+
+// tie says, once, how the pictures' timestamps and the reports' differ.
+func (v *rtpVideo) tie(origin media.Timestamp) {
+	if !v.begun && v.reporting {
+		v.stream.Link.Note(func(h *tap.Heard) { h.Origin, h.Reporting = origin, true })
+	}
+	v.begun = true
+}

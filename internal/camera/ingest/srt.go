@@ -1,0 +1,156 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"crypto/subtle"
+	"errors"
+	"fmt"
+	"net/url"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	srt "github.com/datarhei/gosrt"
+	"github.com/datarhei/gosrt/packet"
+
+	"github.com/steadycast/steadycast/internal/camera/tap"
+)
+
+// SRTConfig reads a URL's options, which have ffmpeg's names and units. Those that only a sender heeds are ignored.
+func SRTConfig(rest string) (srt.Config, error) {
+	c := srt.DefaultConfig()
+	micros := func(to ...*time.Duration) func(uint64) {
+		return func(n uint64) {
+			for _, d := range to {
+				*d = time.Duration(n) * time.Microsecond
+			}
+		}
+	}
+	texts := map[string]*string{"passphrase": &c.Passphrase, "streamid": &c.StreamId, "srt_streamid": &c.StreamId, "packetfilter": &c.PacketFilter}
+	numbers := map[string]func(uint64){
+		"latency": micros(&c.ReceiverLatency, &c.PeerLatency), "tsbpddelay": micros(&c.ReceiverLatency, &c.PeerLatency),
+		"rcvlatency": micros(&c.ReceiverLatency), "peerlatency": micros(&c.PeerLatency),
+		"connect_timeout": func(n uint64) { c.ConnectionTimeout = time.Duration(n) * time.Millisecond },
+		"pbkeylen":        func(n uint64) { c.PBKeylen = cmp.Or(int(n), c.PBKeylen) },
+		"mss":             func(n uint64) { c.MSS, c.PayloadSize = uint32(n), uint32(n)-srt.UDP6_HEADER_SIZE-srt.SRT_HEADER_SIZE },
+		"ffs":             func(n uint64) { c.FC = uint32(n) },
+		"rcvbuf":          func(n uint64) { c.ReceiverBufferSize = uint32(n) },
+		"lossmaxttl":      func(n uint64) { c.LossMaxTTL = uint32(n) },
+		"iptos":           func(n uint64) { c.IPTOS = int(n) },
+		"ipttl":           func(n uint64) { c.IPTTL = int(n) },
+	}
+	_, options, _ := strings.Cut(rest, "?")
+	for option := range strings.SplitSeq(options, "&") {
+		key, value, _ := strings.Cut(option, "=")
+		if plain, err := url.QueryUnescape(value); err == nil {
+			value = plain
+		}
+		switch n, err := strconv.ParseUint(value, 10, 31); {
+		case texts[key] != nil:
+			*texts[key] = cmp.Or(*texts[key], value)
+		case numbers[key] == nil || value == "-1": // which is ffmpeg's word for the usual
+		case err != nil:
+			return c, fmt.Errorf("SRT's %s= takes a whole number", key)
+		default:
+			numbers[key](n)
+		}
+	}
+	if n := len(c.Passphrase); n > 0 && (n < srt.MIN_PASSPHRASE_SIZE || n > srt.MAX_PASSPHRASE_SIZE) {
+		return c, errors.New("SRT's passphrase has 10 to 80 characters")
+	}
+	if err := c.Validate(); err != nil {
+		return c, fmt.Errorf("one of SRT's options is out of range (%w)", err)
+	}
+	return c, nil
+}
+
+func (s *Stream) openSRT() (func() error, error) {
+	config, err := SRTConfig(s.config.Rest)
+	if err != nil {
+		return nil, err
+	}
+	var conn srt.Conn
+	if s.config.Listen {
+		conn, err = s.awaitSRT(config)
+	} else {
+		conn, err = srt.DialWithContext(s.life, "srt", tap.Address(s.config.URL), config)
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.closesWithIt(conn)
+	s.Link.Note(func(h *tap.Heard) { h.Pending = true })
+	timing := new(srtTiming)
+	go timing.watch(s.life, conn, s.Link)
+	var last packet.Packet
+	next := func() (piece, error) {
+		p, err := conn.ReadPacket()
+		if err != nil {
+			return piece{}, err
+		}
+		timing.delivered(time.Now(), p.Header().Timestamp)
+		lost := last != nil && !last.Header().PacketSequenceNumber.Inc().Equals(p.Header().PacketSequenceNumber)
+		if last != nil {
+			last.Decommission()
+		}
+		last = p
+		return piece{p.Data(), lost}, nil
+	}
+	return func() error { return s.readPlain(next, true) }, nil
+}
+
+func (s *Stream) awaitSRT(config srt.Config) (srt.Conn, error) {
+	config.Logger = srtRefusals{srt.NewLogger(nil), s.config.Access}
+	config.ListenerControl = func(_, _ string, socket syscall.RawConn) error { return socket.Control(unshare) }
+	listener, err := srt.Listen("srt", tap.Address(s.config.URL), config)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(s.life, listener.Close)
+	for {
+		call, err := listener.Accept2()
+		if err != nil {
+			return nil, err
+		}
+		if why, code := judgeSRT(call, config); why != "" {
+			s.config.Refuse(call.RemoteAddr(), why)
+			call.Reject(code)
+		} else if conn, err := call.Accept(); err == nil {
+			go func() { // which also repeats our answer, if the camera missed it
+				for other, err := listener.Accept2(); err == nil; other, err = listener.Accept2() {
+					other.Reject(srt.REJ_BACKLOG)
+				}
+			}()
+			return conn, nil
+		}
+	}
+}
+
+func judgeSRT(call srt.ConnRequest, config srt.Config) (refusal string, code srt.RejectionReason) {
+	switch {
+	case config.StreamId != "" && subtle.ConstantTimeCompare([]byte(call.StreamId()), []byte(config.StreamId)) != 1:
+		return "its stream id is not the source's", srt.REJ_PEER
+	case config.Passphrase == "" && call.IsEncrypted():
+		return "it has a passphrase, and the source has none", srt.REJ_UNSECURE
+	case config.Passphrase == "":
+	case !call.IsEncrypted():
+		return "it has no passphrase", srt.REJ_UNSECURE
+	case call.SetPassphrase(config.Passphrase) != nil:
+		return "its passphrase is not the source's", srt.REJ_BADSECRET
+	}
+	return "", 0
+}
+
+// srtRefusals tells of the callers that the library turns away by itself. It does not say who they are.
+type srtRefusals struct {
+	srt.Logger
+	access tap.Access
+}
+
+func (r srtRefusals) Print(topic string, _ uint32, _ int, message func() string) {
+	if topic == "handshake:recv:error" {
+		r.access.Refuse(nil, message()+"; SRT needs version 1.4.1 or later in live mode, with tlpktdrop and nakreport left on")
+	}
+}

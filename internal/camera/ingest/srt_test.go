@@ -1,0 +1,119 @@
+package ingest
+
+import (
+	"encoding/binary"
+	"net"
+	"net/url"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	srt "github.com/datarhei/gosrt"
+
+	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/tap"
+)
+
+const ms = time.Millisecond
+
+func callSRT(t *testing.T, address, options string) (drone srt.Conn) {
+	eventually(t, "it is let in", func() bool {
+		var err error
+		drone, err = srt.Dial("srt", address, testkit.Must(SRTConfig(options)))
+		return err == nil
+	})
+	t.Cleanup(func() { drone.Close() })
+	return drone
+}
+
+func srtPair(t *testing.T, address, ours, theirs string) (*Stream, srt.Conn) {
+	opened := make(chan *Stream)
+	go func() {
+		opened <- testkit.Must(Open(t.Context(), Config{URL: url.URL{Scheme: "srt", Host: address}, Access: tap.Access{Rest: ours}, Listen: true}))
+	}()
+	drone := callSRT(t, address, theirs)
+	s := <-opened
+	eventually(t, "the latency is known", func() bool { return s.Link.Heard().Latency > 0 })
+	return s, drone
+}
+
+func TestSRTsLatencyIsTheLargerOfTheTwoWishes(t *testing.T) {
+	for _, tc := range []struct {
+		rule, source, ours string
+		want               time.Duration
+	}{
+		{"the source's", "?peerlatency=500000", "", 500 * ms},
+		{"or ours", "?latency=20000", "", 120 * ms},
+		{"the other direction's is nothing to us", "?rcvlatency=900000&peerlatency=20000", "?rcvlatency=20000&peerlatency=900000", 20 * ms},
+	} {
+		if s, _ := srtPair(t, freeAddress(), tc.ours, tc.source); s.Link.Heard().Latency != tc.want {
+			t.Errorf("%s: got %v", tc.rule, s.Link.Heard().Latency)
+		}
+	}
+}
+
+func TestVersion4OfSRTSaysItsLatencyAfterTheHandshake(t *testing.T) {
+	address := freeAddress()
+	opened := listening(t, "srt://"+address)
+	drone := testkit.Must(net.Dial("udp", address))
+	defer drone.Close()
+	var answer [16]uint32
+	ask := func(words ...uint32) bool {
+		binary.Write(drone, binary.BigEndian, words)
+		drone.SetReadDeadline(time.Now().Add(time.Second))
+		return binary.Read(drone, binary.BigEndian, &answer) == nil
+	}
+	const handshake, induction, conclusion, request, socket, cookie = 0x8000_0000, 1, 0xffff_ffff, 0xffff_0001, 10, 11
+	for _, kind := range []uint32{induction, conclusion} {
+		eventually(t, "it answers", func() bool {
+			return ask(handshake, 0, 0, 0, 4, 2, 1, 1500, 8192, kind, 7, answer[cookie], 0x0100_007f, 0, 0, 0)
+		})
+	}
+	s := opened()
+	binary.Write(drone, binary.BigEndian, []uint32{request, 0, 0, answer[socket], 0x01_0203, 0x2d, 300})
+	eventually(t, "it is counted", func() bool { return s.Link.Heard().Latency == 300*ms })
+}
+
+func TestAFirstSRTPacketThatMetAQueueDelaysEveryPacket(t *testing.T) {
+	const oneWay, queue, latency = 20 * ms, 150 * ms, 120 * ms
+	var timing srtTiming
+	var held time.Duration
+	for now := oneWay + queue; now < time.Second; now += 10 * ms { // one is sent every 10 ms, and the queue is gone at once
+		at := time.Unix(1, 0).Add(now)
+		held = timing.arrived(at, uint64((now-oneWay)/(10*ms))+1)
+		if sent := now - oneWay - queue - latency; sent >= 0 {
+			timing.delivered(at, uint32(sent.Microseconds()))
+		}
+	}
+	if held != latency+queue {
+		t.Errorf("they are held for %v", held)
+	}
+}
+
+func TestAStrangerCannotTakeOverAnSRTConnection(t *testing.T) {
+	address := freeAddress()
+	s, drone := srtPair(t, address, "?latency=40000", "?latency=40000")
+	if stranger, err := srt.Dial("srt", address, testkit.Must(SRTConfig("?latency=5000000"))); err == nil {
+		stranger.Close()
+		t.Error("a second caller was let in")
+	}
+	if rival, err := srt.Listen("srt", address, srt.DefaultConfig()); err == nil {
+		rival.Close()
+		t.Error("a second listener was given the port")
+	}
+	for datagram := range slices.Chunk(encoded(x264+" -frames:v 3 -f mpegts"), 7*tsPacket) {
+		drone.Write(datagram)
+	}
+	if u, err := s.Read(); err != nil || !u.Key || s.Link.Heard().Latency != 40*ms {
+		t.Errorf("got %v, with %+v", err, s.Link.Heard())
+	}
+}
+
+func TestAnSRTOptionThatMakesNoSenseIsNamed(t *testing.T) {
+	for options, want := range map[string]string{"?latency=40ms": "latency=", "?passphrase=short": "10 to 80", "?pbkeylen=7": "16, 24, or 32"} {
+		if _, err := SRTConfig(options); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v", options, err)
+		}
+	}
+}
