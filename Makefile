@@ -52,6 +52,7 @@ lint: node_modules
 	scripts/lint-js
 	go vet ./...
 	GOOS=darwin go vet ./...
+	GOOS=windows go build -o /dev/null ./cmd/steadycast
 	go tool staticcheck ./...
 
 test-units:
@@ -97,12 +98,13 @@ survey-limits:
 # Static binaries in dist/, each packed with the licence and deploy/. Its files are
 # named, since whoever has tried compose.yaml has a signing key beside them.
 DEPLOY := $(addprefix deploy/,Dockerfile Dockerfile.dockerignore alerts.yaml alerts_test.yaml compose.yaml dashboard.json steadycast-camera@.service steadycast.service steadycast.yaml)
-PLATFORMS := linux-amd64 linux-arm64 darwin-amd64 darwin-arm64
+PLATFORMS := linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
 release:
 	go test ./web/module/build
 	rm -rf dist && mkdir dist
 	for platform in $(PLATFORMS); do \
-		CGO_ENABLED=0 GOOS=$${platform%-*} GOARCH=$${platform#*-} go build -trimpath -ldflags=-s -o dist/steadycast ./cmd/steadycast && \
-		tar -czf dist/steadycast-$$platform.tar.gz LICENSE $(DEPLOY) -C dist steadycast || exit; \
+		case $$platform in windows-*) exe=.exe;; *) exe=;; esac; \
+		CGO_ENABLED=0 GOOS=$${platform%-*} GOARCH=$${platform#*-} go build -trimpath -ldflags=-s -o dist/steadycast$$exe ./cmd/steadycast && \
+		tar -czf dist/steadycast-$$platform.tar.gz LICENSE $(DEPLOY) -C dist steadycast$$exe || exit; \
 	done
-	cd dist && rm steadycast && shasum -a 256 *.tar.gz > SHA256SUMS
+	cd dist && rm -f steadycast steadycast.exe && shasum -a 256 *.tar.gz > SHA256SUMS

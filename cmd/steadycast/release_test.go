@@ -25,7 +25,7 @@ func TestAReleaseHasTheFilesOfDeployAndNoSecretThatLiesBesideThem(t *testing.T) 
 	write("LICENSE", "")
 	write("deploy/steadycast.key", "a signing key")
 	write("deploy/.env", "the cluster's secret")
-	write("go", "#!/bin/sh\n[ $1 != build ] || touch dist/steadycast\n")
+	write("go", "#!/bin/sh\n[ $1 != build ] || touch dist/steadycast dist/steadycast.exe\n")
 	write("shasum", "#!/bin/sh\n")
 
 	pack := exec.Command("sh", "-c", `PATH=$PWD:$PATH MAKEFLAGS= make release >/dev/null && tar -tzf dist/steadycast-linux-amd64.tar.gz`)
