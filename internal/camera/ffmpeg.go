@@ -53,18 +53,6 @@ func (c *child) Start() (err error) {
 	return c.Cmd.Start()
 }
 
-// holdWatchdog stops the watchdog until from is closed, and then allows patience.
-func (c *child) holdWatchdog(from <-chan struct{}, patience time.Duration) {
-	c.watchdog.Stop()
-	go func() {
-		select {
-		case <-from:
-			c.watchdog.Reset(patience)
-		case <-c.life.Done():
-		}
-	}()
-}
-
 // close ends the child, and returns the best account of why its pipe gave err.
 func (c *child) close(err error) error {
 	c.watchdog.Stop()
