@@ -35,35 +35,34 @@ const (
 // Each relay works out the same list of changes from the same tallies, with the
 // relays in order of address, and makes those that fall to it.
 func (g *Group) allot(now units.Instant, afterRamp bool) {
-	if g.release(now); g.configured != 0 {
+	if g.configured != 0 {
 		g.giveRations(now)
 	}
+	g.count(now)
+	g.resize()
 	room, d := g.divide(now), &g.total.Demand
 	if d.Size == 0 && !g.byRate {
 		g.link = bottleneck{Ramps: g.link.Ramps, FIFO: g.link.FIFO}
 	}
-	if !g.isolated {
-		g.sizes[g.round%int64(len(g.sizes))] = d.Size
-	}
 	if room.Least == 0 {
 		return
 	}
-	tooMuch := room.Most.Times(overload)
+	urgent := d.Sending > room.Most.Times(overload)
 	if g.isolated {
-		room.Most, tooMuch = g.isolatedLimits(now, room)
+		room.Most, urgent = g.isolatedLimits(now, room)
 	}
 	// Latecomers come in runs, and leftovers take a round or two to give back. So the usual slack goes first.
 	room.Most -= d.Expected + min(d.Expected, room.Most.Times(highWater-lowWater))
 	earlier := g.tallies.before(g.self).sum().Demand
 	overfull := d.Reserved > room.Most.Times(highWater) && d.leftovers().Steps > 0
 	switch {
-	case overfull && g.holds() && !g.cut.blind(): // were they to give way now, the next ramp would read too much
+	case overfull && g.holds() && !g.blind(): // were they to give way now, the next ramp would read too much
 		g.endHold()
 		g.allot(now, afterRamp)
 		return
 	case overfull:
 		// Other relays' sums are a round old, and too high if they were made with fewer to share.
-		if urgent := d.Sending > tooMuch; urgent || g.partial || !g.grewIn(1) {
+		if urgent || g.partial() || !g.grewIn(1) {
 			g.takeBack(now, d.Reserved-room.Most.Times((lowWater+highWater)/2), &earlier, urgent)
 		}
 	case afterRamp && d.Trials.Steps > d.Rising:
@@ -86,23 +85,28 @@ func (g *Group) allot(now units.Instant, afterRamp bool) {
 // divide works out the fair share, and returns the capacity that belongs to the members that this relay knows of.
 func (g *Group) divide(now units.Instant) ramp.Span {
 	g.count(now)
-	g.countNewcomers(now)
 	room, shares := g.room(), g.shares()
 	share := room.Times(1 / shares)
 	if g.isolated {
-		share = g.isolatedShare(now, share)
+		share = g.reviewHold(now, share)
 	}
 	g.share = share
-	if g.count(now); g.partial {
+	if g.count(now); g.partial() {
 		return room.Times(g.totalWeight() / shares)
 	}
 	return room
 }
 
+// partial reports whether some who are behind the bottleneck may be in no fresh tally. Ramps then measure the fair share, and not the capacity.
+func (g *Group) partial() bool { return g.isolated || g.byRate }
+
+// perHead reports whether there is no telling how many they are. The group's capacity is then that of one share.
+func (g *Group) perHead() bool { return g.byRate || g.uncounted() }
+
 // shares returns how many the capacity is shared by.
 func (g *Group) shares() float64 {
-	if g.partial {
-		return max(g.lastSize, 1)
+	if g.perHead() {
+		return 1
 	}
 	// Tallies name nobody, so a viewer between two relays is in neither's. Its share is not given away at once.
 	return float64(max(g.total.Demand.Size+g.unremembered(), slices.Max(g.sizes[:]), 1))
@@ -110,13 +114,11 @@ func (g *Group) shares() float64 {
 
 // unremembered returns how many are failing over to a site that this relay has only just come to know. Each
 // relay counts its own a round before it hears of the others', and would give them all of a stated capacity.
-func (g *Group) unremembered() (coming int) {
+func (g *Group) unremembered() int {
 	if g.configured != 0 && slices.Min(g.sizes[:]) == 0 {
-		for i := range g.tallies {
-			coming += g.tallies[i].Coming
-		}
+		return g.total.Coming
 	}
-	return coming
+	return 0
 }
 
 // grewIn reports whether over a tenth of the members have come in the last so many rounds.
@@ -210,7 +212,7 @@ func (g *Group) moment(now units.Instant, m *Member, place int) units.Instant {
 		return now.Add(m.jitter)
 	}
 	if g.isolated {
-		return g.isolatedMoment(now, m, place)
+		return now.Add(g.turn(place))
 	}
 	return now.Add(movesTake * time.Duration(place) / time.Duration(max(2, g.total.Demand.Size/10)))
 }

@@ -145,6 +145,12 @@ func (b *bottleneck) doubt() {
 	}
 }
 
+// scale has what ramps have read be that of more or fewer shares.
+func (b *bottleneck) scale(factor float64) {
+	b.Capacity.Scale(factor)
+	b.Newest, b.Onset = min(b.Newest.Times(factor), ramp.Unlimited), b.Onset.Times(factor)
+}
+
 // learnQueue tells a fair queue from a FIFO, by whether light members were delayed along with heavy ones.
 // It takes two ramps to unlearn a FIFO, and only one to unlearn a fair queue.
 func (b *bottleneck) learnQueue(f *finding) {
@@ -169,7 +175,7 @@ func (g *Group) carriedBy(f *finding) units.Bitrate {
 	if f.full() && f.policed {
 		each = f.Passed.Times(1 / f.Policed)
 	}
-	if g.partial {
+	if g.partial() {
 		return each.Times(g.shares())
 	}
 	all := each.Times(f.Weight) + f.Idle
@@ -188,7 +194,7 @@ func (g *Group) learnCapacity(f *finding) {
 			link.Onset = g.uncapped(f).Times(g.shares())
 		}
 	}
-	if manyMissing := 100*f.readers < 85*slices.Max(g.sizes[:]); manyMissing && !g.partial && link.Quorate && carried < capacity.Rate {
+	if manyMissing := 100*f.readers < 85*slices.Max(g.sizes[:]); manyMissing && !g.partial() && link.Quorate && carried < capacity.Rate {
 		return // a relay that has just gone may have been sending too
 	}
 	if !f.conclusive {
@@ -197,7 +203,7 @@ func (g *Group) learnCapacity(f *finding) {
 		}
 		return
 	}
-	wary := link.Quorate || g.obeysOperator() || g.partial
+	wary := link.Quorate || g.obeysOperator() || g.partial()
 	if g.obeysOperator() && capacity.N == 0 {
 		capacity.Take(ramp.Reading{Level: g.configured}, false)
 	}
@@ -221,7 +227,7 @@ func (g *Group) learnCapacity(f *finding) {
 // obeysOperator reports whether the configured capacity is the one in force. Readings outvote it only if they are lower.
 func (g *Group) obeysOperator() bool {
 	c := &g.link.Capacity
-	return g.configured != 0 && (!g.partial || g.lastSize > 1 || g.cut.whole > 1) && (!c.Full || g.configured < c.Rate.Times(highWater))
+	return g.configured != 0 && !g.uncounted() && (!c.Full || g.configured < c.Rate.Times(highWater))
 }
 
 // room returns the capacity that there is to share out. Members are raised by the least
@@ -240,9 +246,18 @@ func (g *Group) room() ramp.Span {
 	if g.link.Newest.Times(ramp.Margin) < s.Least {
 		s.Least = g.link.Newest
 	}
-	if all := &g.rations.all; all.heads() > all.pooled || g.apart() && g.cut.whole <= 1 {
+	if all := &g.rations.all; all.heads() > all.pooled || g.uncounted() && g.configured != 0 {
 		left := g.leftForPool()
 		s = ramp.Span{Least: min(s.Least, left), Most: min(s.Most, left)}
 	}
 	return s
+}
+
+// second has a low reading believed if the last was low too, though they are not
+// alike. An isolated group reads every other ramp, so a third would come too late.
+func (b *bottleneck) second(carried units.Bitrate) {
+	c := &b.Capacity
+	if fell := carried < c.Rate && c.Outlier != 0 && c.Outlier < c.Rate; fell && !ramp.Near(carried, c.Rate) && !ramp.Near(carried, c.Outlier) {
+		c.Outlier = carried
+	}
 }

@@ -25,8 +25,7 @@ type membership struct {
 	countedFrom units.Instant
 	ration
 
-	counted    bool // it was in the last tally's demand
-	sized      bool // and in the last size that was taken without the Bus
+	seat       seat
 	peers      int  // in a rate group, how many read the last ramp as it did
 	dissents   int  // ramps in a row that it did not read as most did
 	agreements int  // ramps in which it found the link full where most did

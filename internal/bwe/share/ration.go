@@ -1,13 +1,11 @@
 package share
 
 import (
-	"slices"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/bwe/selector"
 	"github.com/steadycast/steadycast/internal/protocol/media"
-	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 // A stated capacity is for all the video at a site, and the pool is only those whom ramps have shown
@@ -39,30 +37,32 @@ type census struct {
 
 func (t *tally) census() census { return census{t.Claims, t.Demand.Size} }
 
-func (c *census) choosers() int { return c.pooled + c.Outside.Steps }
-func (c *census) heads() int    { return c.choosers() + c.Fixed.Steps }
+func (c census) choosers() int { return c.pooled + c.Outside.Steps }
+func (c census) heads() int    { return c.choosers() + c.Fixed.Steps }
+
+func (c *census) add(d census) {
+	c.claims.add(d.claims)
+	c.pooled += d.pooled
+}
+
+// part returns so many of its heads, of each kind in proportion.
+func (c census) part(heads int) census {
+	of := func(u upgrades) upgrades {
+		steps := u.Steps * max(heads, 0) / max(c.heads(), 1)
+		return upgrades{steps, u.Rate.Times(float64(steps) / float64(max(u.Steps, 1)))}
+	}
+	p := census{claims: claims{Fixed: of(c.Fixed), Outside: of(c.Outside), Slow: of(c.Slow)}}
+	p.pooled = max(heads, 0) - p.heads()
+	return p
+}
 
 // rations is how a group divides a stated capacity.
 type rations struct {
-	// past is the last few rounds in which the Bus was there, and own is this relay's part of the newest.
-	past [2 * rounds]census
-	own  census
-	all  census
-	// begun is how many of own had begun here.
-	begun  int
+	past   [2 * rounds]census // of the last few rounds
+	all    census
 	relays func(now units.Instant) int
-	// unheard are the claims of relays that have fallen silent, one for each.
-	unheard []unheardClaims
 	// equal is the part of each who has a choice, and most is that with what the slow ones leave.
 	equal, most units.Bitrate
-}
-
-// unheardClaims stand until the relay is heard again, the site has as many viewers as it had, or longestUnheard has passed.
-type unheardClaims struct {
-	census
-	relay session.Address
-	among int // heads at the site
-	round int64
 }
 
 // ration is what a member may have by a stated capacity, while its group allots it no layer.
@@ -77,21 +77,16 @@ type ration struct {
 }
 
 // takeCensus decides whom the capacity is for. A viewer between two relays is in no tally, so it goes by the fullest of the last rounds.
-func (g *Group) takeCensus(now units.Instant) {
-	r, own := &g.rations, g.tallies.of(g.self).census()
-	if !g.isolated {
-		copy(r.past[1:], r.past[:])
-		r.past[0], r.own = g.withUnheard(g.total.census()), own
-		r.begun, _ = g.here(now)
-	}
+func (g *Group) takeCensus() {
+	r := &g.rations
+	copy(r.past[1:], r.past[:])
+	r.past[0] = g.total.census()
+	r.past[0].add(g.unheard.census)
 	r.all = r.past[0]
 	for _, c := range r.past {
 		if c.heads() > r.all.heads() {
 			r.all = c
 		}
-	}
-	if g.isolated {
-		r.all = g.updated(now, r.all, own)
 	}
 	choosers := r.all.choosers() + g.unremembered()
 	free := max(g.configured-r.all.Fixed.Rate, 0)
@@ -99,28 +94,30 @@ func (g *Group) takeCensus(now units.Instant) {
 	r.most = max(r.equal, (free-r.all.Slow.Rate)/units.Bitrate(max(choosers-r.all.Slow.Steps, 1)))
 }
 
-// keepClaims notes a tally that is about to expire. The roll looks after the pool alone.
-func (g *Group) keepClaims(t *tally) {
-	if r, c := &g.rations, (census{claims: t.Claims}); c.heads() > 0 && len(r.unheard) < maxRelays {
-		r.unheard = append(r.unheard, unheardClaims{c, t.Relay, r.all.heads(), g.round})
+// CountRelays tells the group how to find how many relays may be serving, this one included.
+func (g *Group) CountRelays(relays func(now units.Instant) int) { g.rations.relays = relays }
+
+// setCeilings is for a relay that never had a census. Those who come to it from another have left others behind, or
+// on a third, and it cannot tell how many. So they keep to what they brought, or else to this relay's part of the capacity.
+func (g *Group) setCeilings(now units.Instant) {
+	relays := 0
+	if g.uncounted() && g.rations.relays != nil {
+		relays = g.rations.relays(now)
+	}
+	for m := range g.each {
+		if m.ceiled = relays > 1 && m.moved && m.sharing.resumed; m.ceiled {
+			m.ceiling = max(m.brought, m.layer, m.affords(g.configured/units.Bitrate(relays*len(g.members))))
+		}
 	}
 }
 
-// withUnheard adds as much of silent relays' claims as there are viewers missing.
-func (g *Group) withUnheard(all census) census {
-	r := &g.rations
-	r.unheard = slices.DeleteFunc(r.unheard, func(u unheardClaims) bool {
-		heard := slices.ContainsFunc(g.tallies, func(t tally) bool { return t.Relay == u.relay })
-		return heard || all.heads() >= u.among || time.Duration(g.round-u.round)*round > longestUnheard
-	})
-	for _, u := range r.unheard {
-		missing := min(max(u.among-all.heads(), 0), u.heads())
-		part := func(c upgrades) upgrades {
-			return upgrades{c.Steps * missing / u.heads(), c.Rate.Times(float64(missing) / float64(u.heads()))}
-		}
-		all.add(claims{Fixed: part(u.Fixed), Outside: part(u.Outside), Slow: part(u.Slow)})
+// keepToCeiling returns the member's, and plans for no layer above it.
+func (m *Member) keepToCeiling() media.Layer {
+	if !m.ceiled {
+		return media.MaxLayers - 1
 	}
-	return all
+	m.fair, m.next = min(m.fair, m.ceiling), min(m.next, m.ceiling)
+	return m.ceiling
 }
 
 // leftForPool returns what the others leave of a stated capacity. It is never zero, which would say that it is unknown.
@@ -129,12 +126,12 @@ func (g *Group) leftForPool() units.Bitrate {
 	free := g.configured - c.Fixed.Rate
 	if c.Outside.Steps > 0 {
 		counted := g.shares() / float64(max(c.pooled, 1))
-		if !g.partial { // shares go on counting, for a while, those who have just left the pool
+		if !g.perHead() { // shares go on counting, for a while, those who have just left the pool
 			counted = max(counted, 1)
 		}
 		free = min(free, (free - c.Outside.Rate).Times(counted))
 	}
-	if g.partial { // the pool may have grown since, and its size is not known
+	if g.perHead() { // the pool's size is not known
 		free = min(free, g.rations.most.Times(g.shares()))
 	}
 	return max(free, min(units.Kbps.Times(g.shares()), g.configured))
@@ -143,7 +140,7 @@ func (g *Group) leftForPool() units.Bitrate {
 // giveRations sets every member's. One who has more keeps it until others need the room, and then they take turns.
 func (g *Group) giveRations(now units.Instant) {
 	g.count(now)
-	g.takeCensus(now)
+	g.takeCensus()
 	g.setCeilings(now)
 	r, c := &g.rations, &g.total.Claims
 	pool := max(g.total.Demand.Reserved, r.equal*units.Bitrate(r.all.pooled))
