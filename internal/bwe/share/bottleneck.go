@@ -18,6 +18,8 @@ type bottleneck struct {
 	Newest units.Bitrate `json:"newest"`
 	// Split says that most did not read the last ramp alike.
 	Split bool `json:"split,omitempty"`
+	// Disputed says that they read it so before the capacity had settled. They then pad alike until they read alike.
+	Disputed bool `json:"disputed,omitempty"`
 	// Quorate says that most of the members have read a ramp alike, and not only the first few to come.
 	Quorate bool `json:"quorate,omitempty"`
 	// FIFO is the evidence that all wait in one queue: the ramps that showed it, less those that showed a fair one.
@@ -88,7 +90,7 @@ func (g *Group) conclude(number int64) {
 		return
 	}
 	if link.Ramps, link.Split = link.Ramps+1, !f.majority; f.majority {
-		link.Outrun = false
+		link.Outrun, link.Disputed = false, false
 		link.learnQueue(&f)
 		g.welcome(&f)
 		g.learnCapacity(&f)
@@ -140,7 +142,7 @@ func (g *Group) agrees(m *Member, f *finding) bool {
 func (b *bottleneck) doubt() {
 	if c := &b.Capacity; c.N < ramp.SettledAfter {
 		if c.N--; c.N <= 0 {
-			*b = bottleneck{Ramps: b.Ramps}
+			*b = bottleneck{Ramps: b.Ramps, Disputed: true}
 		}
 	}
 }

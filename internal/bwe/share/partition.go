@@ -174,14 +174,14 @@ func (g *Group) isolatedLimits(now units.Instant, room ramp.Span) (most units.Bi
 	urgent = min(d.Reserved, fitted) > most.Times(overload)
 	if unseen := g.among(now, (*Member).unseen); unseen > 0 { // every relay may have as many, so they must fit in what the others had
 		most = most.Times(float64(d.Size-unseen) / float64(d.Size))
-		urgent = urgent || min(d.Sending, fitted) > most.Times(guessedOverload)
+		urgent = urgent || min(d.Reserved, fitted) > most.Times(guessedOverload)
+		for m := range g.pool(now) {
+			if m.next < m.fair && min(d.Sending, fitted) > most.Times(guessedOverload*guessedOverload) {
+				m.moveAt = min(m.moveAt, now.Add(m.jitter))
+			}
+		}
 		if g.cut.had != 0 { // the unheard may still hold more than a share each
 			most = min(most, d.Reserved-g.tallies.of(g.self).Demand.Reserved+g.cut.had)
-		}
-	}
-	for m := range g.pool(now) {
-		if urgent && m.next < m.fair {
-			m.moveAt = min(m.moveAt, now.Add(m.jitter))
 		}
 	}
 	if g.padsAlike() || g.blind() && now >= g.cut.releaseAt {

@@ -56,7 +56,7 @@ func (m *Member) watch(now units.Instant, in *Input) {
 		m.suspect(now, g)
 	}
 	if m.new() { // a crowd that is arriving looks just like a download
-		m.startAgain(in)
+		m.startAgain(now, in)
 	} else if (in.Elastic || g.Tide.Running) && m.peers < leastPeers {
 		c.rampsLeft = 0 // a download explains it all
 	}
@@ -64,13 +64,13 @@ func (m *Member) watch(now units.Instant, in *Input) {
 
 // startAgain sends a newcomer who has met a crowd back to the lowest layer. While many hold
 // a layer that each has proved alone, every ramp reads low, or cannot be read at all.
-func (m *Member) startAgain(in *Input) {
+func (m *Member) startAgain(now units.Instant, in *Input) {
 	// Two chance losses are that share of a thin layer's packets, and their repairs make a queue. But it is served far faster than the video comes.
 	overflows := in.Congested && in.Gauge.Loss.Recent() > overloaded && in.Gauge.Busy.Rate() < m.needs[m.layer].Wire.Times(wide)
 	switch c, base := &m.sharing, m.needs.Highest(media.Base); {
 	case !c.suspected():
 		c.choseAlone = m.layer > base
-	case c.choseAlone && (c.known() || overflows):
+	case c.choseAlone && (c.known() && !m.tentative(now) || overflows):
 		m.fair, m.next, m.level, m.filled, c.choseAlone = base, base, ramp.Level{}, false, false
 	}
 }
