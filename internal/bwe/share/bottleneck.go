@@ -66,6 +66,9 @@ func (g *Group) conclude(number int64) {
 	if g.byRate && !everybodys(number) && (!f.full() || g.uncapped(&f) > max(link.Capacity.Rate, link.Onset).Times(ramp.Margin)) {
 		return // other neighbours may have sat it out
 	}
+	if g.found = (part{}); f.full() && f.carried() {
+		g.found = part{number: number, Reading: ramp.Reading{Level: f.Level, Full: true}}
+	}
 	g.judged, g.jolted = number, g.joltedIn(number)
 	f.majority, f.conclusive = g.isMajority(&f), f.full() || !g.bounded
 	f.grazed = g.bounded && link.Policed && number%recheckPolicer == 0 && !g.obeysOperator()
@@ -120,7 +123,7 @@ func (g *Group) isMajority(f *finding) bool {
 	case g.isolated: // the rest are on other relays
 		return true
 	case g.byRate:
-		return f.Agreed >= leastPeers
+		return f.Agreed >= leastPeers || g.link.Quorate && f.readers >= leastPeers
 	default:
 		return f.readers > 1 || g.configured != 0
 	}
@@ -176,6 +179,9 @@ func (g *Group) carriedBy(f *finding) units.Bitrate {
 	each := g.uncapped(f)
 	if f.full() && f.policed {
 		each = f.Passed.Times(1 / f.Policed)
+	}
+	if g.byRate && f.Heads > 0 && !f.policed { // some may be sent more than the level, which would be the others' to share
+		return (each.Times(f.Weight) + f.Idle).Times(1 / float64(f.Heads))
 	}
 	if g.partial() {
 		return each.Times(g.shares())

@@ -25,6 +25,7 @@ type membership struct {
 	countedFrom units.Instant
 	ration
 
+	merging    bool // it has come as a member of another rate group, which read as this one did
 	seat       seat
 	peers      int  // in a rate group, how many read the last ramp as it did
 	dissents   int  // ramps in a row that it did not read as most did

@@ -64,6 +64,8 @@ type outcome struct {
 	// Those who padded were sent Weight times the ramp. Idle is the video that was sent besides.
 	Weight float64       `json:"weight"`
 	Idle   units.Bitrate `json:"idle,omitempty"`
+	// Heads is how many members that is all for, in a rate group.
+	Heads int `json:"heads,omitempty"`
 	// So much of that weight stopped at its own edge, lost a packet, or met a policer. To the last, Passed got through.
 	Capped  float64       `json:"capped,omitempty"`
 	Dropped float64       `json:"dropped,omitempty"`
@@ -118,6 +120,11 @@ func (g *Group) account(now units.Instant, number int64) {
 			}
 		case m.pooled() && m.sentAt(now, found.Level):
 			own.Idle += m.needs[m.layer].Wire
+		default:
+			continue
+		}
+		if g.byRate {
+			own.Heads++
 		}
 	}
 }
@@ -146,6 +153,7 @@ func (ts tallies) outcome(number int64) outcome {
 		if t := &ts[i].Ramp; t.Number == number {
 			light, heavy, o.Planned = append(light, t.Light), append(heavy, t.Heavy), o.Planned || t.Planned
 			o.Capped, o.Dropped, o.Evidence, o.Arrived = o.Capped+t.Capped, o.Dropped+t.Dropped, o.Evidence+t.Evidence, o.Arrived+t.Arrived
+			o.Heads += t.Heads
 			o.Weight, o.Idle, o.Policed, o.Passed = o.Weight+t.Weight, o.Idle+t.Idle, o.Policed+t.Policed, o.Passed+t.Passed
 		}
 	}
