@@ -112,10 +112,20 @@ func (g *Group) estrange() {
 
 func (g *Group) populous() bool { return !g.named && !g.byRate && g.total.Members >= populous }
 
-// unproven reports whether the address may yet be a carrier's, since most of its viewers have not
-// read a ramp alike. The first few of many may do so by chance. Until then each goes by its own readings.
+// unproven reports whether the address may yet be a carrier's, since most of its viewers have not read a ramp
+// alike. The first few may do so by chance. Until then each goes by its own readings. A pair is trusted until it differs.
 func (g *Group) unproven() bool {
-	return g.populous() && !g.link.Quorate || g.link.Disputed && !g.named && !g.byRate
+	return !g.named && !g.byRate && !g.link.Quorate && (g.total.Members-g.total.Thumbnails > 2 || g.link.Disputed)
+}
+
+// undecided reports whether that is so of a few. Not even those who have read alike are then allotted layers.
+func (g *Group) undecided() bool { return g.unproven() && !g.populous() }
+
+// trusted reports whether the member is taken to be behind its group's link. Others pad at the ramp's own
+// rate: in proportion to their layers they would read alike on links of their own, or stop short of any limit.
+func (m *Member) trusted() bool {
+	g := m.group
+	return m.established() || !g.unproven() && (g.named || m.dissents == 0) && (!g.byRate || m.sharing.resumed)
 }
 
 // carrier reports whether most viewers at the address have found their links to be their own. It

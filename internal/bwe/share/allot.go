@@ -129,7 +129,7 @@ func (g *Group) grewIn(rounds int64) bool {
 // trustsItsSums reports whether the group knows its capacity and all its members, and a ramp could test a trial.
 func (g *Group) trustsItsSums() bool {
 	forming := g.byRate && g.grewIn(rounds)
-	return g.link.Capacity.Outlier == 0 && !g.isolated && !g.total.Lagging && !forming
+	return g.link.Capacity.Outlier == 0 && !g.isolated && !g.total.Lagging && !forming && !g.unproven()
 }
 
 // pool returns this relay's members who count in the sums.

@@ -42,6 +42,7 @@ type finding struct {
 	spared   bool // the light members were
 	policed  bool
 	majority bool // it is of one bottleneck, which most are behind
+	chance   bool // but they are a few, whose links may only be alike
 	grazed   bool // it went only just past where a policer used to begin dropping
 	// conclusive says that it found the link full, or was not cut short.
 	conclusive bool
@@ -71,6 +72,7 @@ func (g *Group) conclude(number int64) {
 	}
 	g.judged, g.jolted = number, g.joltedIn(number)
 	f.majority, f.conclusive = g.isMajority(&f), f.full() || !g.bounded
+	f.chance = g.undecided() && f.Agreed < g.total.Members-g.total.Thumbnails && !f.Gained && !f.policed
 	f.grazed = g.bounded && link.Policed && number%recheckPolicer == 0 && !g.obeysOperator()
 	if f.grazed && 2*f.Dropped > f.Weight && (!f.policed || f.Level.Times(ramp.Margin*g.shares()) > link.Onset) {
 		return // its bucket ran out when it always does
@@ -80,7 +82,7 @@ func (g *Group) conclude(number int64) {
 			continue
 		}
 		if g.agrees(m, &f) {
-			m.agree(f.full(), f.conclusive)
+			m.agree(f.full() && !f.chance, f.conclusive && !f.chance)
 		} else {
 			m.dissent()
 		}
@@ -218,7 +220,7 @@ func (g *Group) learnCapacity(f *finding) {
 	if g.byRate && capacity.N == 1 && carried > capacity.Rate && f.full() && !f.policed && everybodys(f.Number) {
 		wary = false // its first reading is of a link on which some still had the layers that they had taken alone
 	}
-	link.Quorate = link.Quorate || 4*f.readers >= 3*g.total.Demand.Size
+	link.Quorate = link.Quorate || 4*f.readers >= 3*g.total.Demand.Size && !f.chance
 	if g.isolated {
 		link.second(carried)
 	}

@@ -105,7 +105,7 @@ func (m *Member) pooled() bool {
 // allotted reports whether its group chooses its layer. An address is enough for that, unless it may be a carrier's.
 func (m *Member) allotted() bool {
 	g := m.group
-	if g == nil || g.alone || g.link.Outrun || !m.pooled() {
+	if g == nil || g.alone || g.link.Outrun || g.undecided() || !m.pooled() {
 		return false
 	}
 	return m.established() || g.share.Least != 0 && !g.byRate && !g.unproven()

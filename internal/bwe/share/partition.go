@@ -18,21 +18,21 @@ const (
 	roomKept = 40 * time.Second
 	// longestBlind is how long leftovers are held behind a fair queue, where they hide a link that has grown.
 	longestBlind = time.Minute
-	// guessedOverload is overload, where it rests on a guess at other relays' newcomers.
-	guessedOverload = 1.25
+	// Newcomers overload the link if they are more than one in surge.
+	surge = 2
 )
 
 // partition is what an isolated group remembers.
 type partition struct {
 	// least is the fewest shares that the capacity has had, or zero if the group never knew its size.
 	least float64
-	// peak is the most that one of them has been, and held is what it was at the start, until the hold ends.
-	peak, held units.Bitrate
+	// held is the share that the layers were given by, until the hold ends.
+	held units.Bitrate
 	// had is what this relay's members had then, with their part of what was spare, until the share grows.
 	had units.Bitrate
 	// In a blind hold light members stop at their edges. The leftovers are given back between these times.
 	releaseAt, blindUntil units.Instant
-	spoilt                int64 // the ramp in which that ended
+	spoilt                int64 // a ramp that was planned before the cut, or before a blind hold ended
 	vacated               int64 // the round in which a member last fell silent
 	// shaken says that many members have lost a layer since a ramp was last believed.
 	shaken bool
@@ -68,7 +68,7 @@ func (g *Group) isolate(now units.Instant, isolated bool, all *demand) {
 }
 
 func (g *Group) beginPartition(now units.Instant, all *demand) {
-	g.cut = partition{}
+	g.cut = partition{spoilt: g.round / rounds}
 	if (g.link.Capacity.N > 0 || g.obeysOperator()) && (len(g.tallies) > 1 || g.link.Ramps > 0) && slices.Max(g.sizes[:]) > 1 {
 		g.cut.least = g.shares()
 	}
@@ -129,7 +129,7 @@ func (g *Group) reviewHold(now units.Instant, read ramp.Span) ramp.Span {
 	if was := g.share; was.Least != 0 { // as others give way the level rises, but the fair share does not
 		kept = ramp.Span{Least: min(read.Least, max(was.Least, was.Most.Times(1/ramp.Margin))), Most: min(read.Most, was.Most)}
 	}
-	if c.peak = max(c.peak, g.share.Least); read.Least > c.peak.Times(ramp.WideMargin) {
+	if read.Least > g.share.Most.Times(ramp.WideMargin) {
 		c.had = 0
 	}
 	c.shaken = c.shaken || 4*g.among(now, func(m *Member) bool { return m.demoted }) > g.total.Demand.Size
@@ -169,14 +169,13 @@ func (g *Group) isolatedLimits(now units.Instant, room ramp.Span) (most units.Bi
 	if most = room.Most; g.cut.shaken { // that and one low reading are two witnesses
 		most = room.Least
 	}
-	// Leftovers lie unevenly on the relays, so those here may have more than a share each, and overload nothing.
-	fitted := g.cut.peak.Times(g.totalWeight())
-	urgent = min(d.Reserved, fitted) > most.Times(overload)
+	// Leftovers lie unevenly on the relays, so to have more than a share each here proves no overload.
+	urgent = g.cut.shaken && d.Sending > most.Times(overload)
 	if unseen := g.among(now, (*Member).unseen); unseen > 0 { // every relay may have as many, so they must fit in what the others had
 		most = most.Times(float64(d.Size-unseen) / float64(d.Size))
-		urgent = urgent || min(d.Reserved, fitted) > most.Times(guessedOverload)
+		urgent = urgent || surge*unseen*len(g.tallies) > g.whole()
 		for m := range g.pool(now) {
-			if m.next < m.fair && min(d.Sending, fitted) > most.Times(guessedOverload*guessedOverload) {
+			if urgent && m.next < m.fair {
 				m.moveAt = min(m.moveAt, now.Add(m.jitter))
 			}
 		}

@@ -73,6 +73,8 @@ type outcome struct {
 	Passed  units.Bitrate `json:"passed,omitempty"`
 	// Evidence is what they have between them for there being a shared bottleneck.
 	Evidence int `json:"evidence,omitempty"`
+	// Gained says that one of a few at an address has had more room alone, so their link is shared.
+	Gained bool `json:"gained,omitempty"`
 	// Arrived is how many of them are latecomers, whom the group has yet to count.
 	Arrived int `json:"arrived,omitempty"`
 	// Planned says that some padded by the group's plan, which sets their weights and where they stop.
@@ -110,6 +112,7 @@ func (g *Group) account(now units.Instant, number int64) {
 	all, own := g.tallies.outcome(number), &g.tallies.of(g.self).Ramp
 	found, _ := all.verdict(g.link.FIFO > 0, g.capped)
 	for m := range g.each {
+		own.Gained = own.Gained || g.undecided() && m.sharing.score > presumed
 		switch p := &m.last; {
 		case m.read(number) && (m.pooled() && !p.stoppedBefore(found.Level) || ramp.Near(p.Level, found.Level)):
 			if own.add(p, found.Level); m.arrived(number, found.Level) {
@@ -153,7 +156,7 @@ func (ts tallies) outcome(number int64) outcome {
 		if t := &ts[i].Ramp; t.Number == number {
 			light, heavy, o.Planned = append(light, t.Light), append(heavy, t.Heavy), o.Planned || t.Planned
 			o.Capped, o.Dropped, o.Evidence, o.Arrived = o.Capped+t.Capped, o.Dropped+t.Dropped, o.Evidence+t.Evidence, o.Arrived+t.Arrived
-			o.Heads += t.Heads
+			o.Heads, o.Gained = o.Heads+t.Heads, o.Gained || t.Gained
 			o.Weight, o.Idle, o.Policed, o.Passed = o.Weight+t.Weight, o.Idle+t.Idle, o.Policed+t.Policed, o.Passed+t.Passed
 		}
 	}

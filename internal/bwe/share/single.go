@@ -127,7 +127,7 @@ func (m *Member) test(now units.Instant, g *path.Gauge, random *rand.Rand) {
 		// To empty the bucket again takes until the next ramp has begun, and only that one can clear it.
 	case m.peers >= leastPeers: // they repeat it in place of the next
 	case everybody && r.Level >= m.edge(m.cap): // with room for all, neighbours are of no consequence
-		if !m.rationed { // but a stated capacity cuts ramps short, so none could ever speak for them
+		if !m.rationed && !(m.allotted() && m.group.link.Capacity.Full) { // but a stated or known capacity cuts ramps short, so none could ever speak for them
 			c.refute(now, 1)
 		}
 	case r.Full && m.last.number == m.ramp.Number: // the reading was believed
