@@ -1,6 +1,7 @@
 package share
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -33,5 +34,21 @@ func TestWithoutTheBusTheRoomOfThoseWhoLeftIsNotKeptForEver(t *testing.T) {
 	w.viewers = viewers[:8]
 	if w.run(roomKept + 2*ramp.Period); layers(w.viewers)[top] != len(w.viewers) {
 		t.Errorf("there is room for all on top, but they are on %v", layers(w.viewers))
+	}
+}
+
+func TestRelaysThatCannotHearEachOtherTakeTurns(t *testing.T) {
+	w, _, viewers := settledOffice()
+	w.away = true
+	w.run(2 * ramp.Period)
+	var turns []time.Duration
+	for _, g := range w.groups {
+		turns = append(turns, g.turn(0), g.turn(1), g.turn(2))
+	}
+	slices.Sort(turns)
+	for i := range turns[1:] {
+		if turns[i+1]-turns[i] != pace(len(viewers)) {
+			t.Fatalf("their turns are at %v", turns)
+		}
 	}
 }

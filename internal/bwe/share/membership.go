@@ -70,7 +70,7 @@ func (m *Member) agree(full, conclusive bool) {
 
 // dissent says that it did not.
 func (m *Member) dissent() {
-	if m.agreed, m.demoted = false, false; m.group.populous() && !m.established() {
+	if m.agreed, m.demoted = false, false; !m.established() && (m.group.populous() || m.group.undecided() && m.dissents > 0) {
 		m.sharing.doubt(known + 1)
 	}
 	if m.late && !m.proven() {

@@ -89,3 +89,47 @@ func TestOneReadingIsNotEnoughForALayerFarOverTheShareAtItsAddress(t *testing.T)
 		t.Error("nor are two")
 	}
 }
+
+// inCrowd returns a viewer who has read a ramp as a rate group did.
+func inCrowd() (*lone, *Group) {
+	l := newLone()
+	g := follower(l.world, outcome{})
+	g.Join(l.now, &l.Member)
+	l.together(full(1000))
+	l.agree(true, true)
+	return l, g
+}
+
+func TestOneOddReadingTakesNobodyOutOfItsCrowd(t *testing.T) {
+	for _, odd := range []ramp.Reading{full(500), full(9000), passed(12_000)} {
+		l, g := inCrowd()
+		if l.together(odd); l.RateGroup() != g.name() || !l.allotted() || l.next == top {
+			t.Errorf("after %+v it belongs in %q, allotted is %t, and it plans on layer %d", odd, l.RateGroup(), l.allotted(), l.next)
+		}
+	}
+}
+
+func TestAViewerTakesItsRateGroupToTheNextRelay(t *testing.T) {
+	l, g := inCrowd()
+	var moved Member
+	moved.Resume(l.now, l.Save())
+	NewGroup("address", false, 0, "there", port{world: l.world}).Join(l.now, &moved)
+	if moved.RateGroup() != g.name() || moved.sharing.score != l.sharing.score {
+		t.Errorf("it belongs in %q, with a score of %d", moved.RateGroup(), moved.sharing.score)
+	}
+	for forged := range 256 {
+		var m Member
+		if m.Resume(l.now, Proof{Sharing: int8(forged)}); m.sharing.score < 0 || m.sharing.score > certain {
+			t.Errorf("%d makes a score of %d", int8(forged), m.sharing.score)
+		}
+	}
+}
+
+func TestVideoAboveTheLevelCountsTowardARateGroupsShare(t *testing.T) {
+	read := all(20, mbps)
+	read.Number, read.Heads, read.Idle = 2, 20, 10*mbps
+	g := follower(newWorld(), read)
+	if g.conclude(2); g.link.Newest != 3*mbps/2 {
+		t.Errorf("it read %v", g.link.Newest)
+	}
+}

@@ -187,7 +187,7 @@ func (w *world) decide(v *viewer) {
 			own -= ladder[other.now].Wire
 		}
 	}
-	v.share = v.Advance(w.now, &Input{Needs: &ladder, Layer: v.now, Cap: v.highest, Own: own, Most: own, Limited: true, Congested: v.choked, Moved: v.arrived, Target: own.Times(selector.Share), Spare: media.Deadline, Gauge: &v.gauge, Clock: w}, w.random)
+	v.share = v.Advance(w.now, &Input{Needs: &ladder, Layer: v.now, Cap: v.highest, Thumbnail: v.highest == media.Base, Own: own, Most: own, Limited: true, Congested: v.choked, Moved: v.arrived, Target: own.Times(selector.Share), Spare: media.Deadline, Gauge: &v.gauge, Clock: w}, w.random)
 	layer := v.share.Layer
 	if !v.share.Crowded {
 		layer = max(v.now, v.within(own))
