@@ -19,7 +19,6 @@ var stillOpen = map[string]check.Promise{
 	"bystander-on-a-thin-link":         check.Failover,
 	"camera-cut-after-a-dip":           check.Failover,
 	"crowd-moves-without-nats":         check.NoLockstep,
-	"crowd-on-a-fair-queue":            check.NoLockstep,
 	"crowd-on-a-starved-relay":         check.BaseFlows,
 	"eight-with-no-address":            check.Steady,
 	"failover-at-a-fall":               check.Failover,
@@ -268,19 +267,29 @@ viewers:
 	}
 }
 
-// About one seed in forty breaks. Those that did come first, so that the test is short while they do.
+// About one seed in ten broke.
+func TestACrowdBehindAFairQueueTakesTurnsOnAnySeed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("whole scenarios take minutes")
+	}
+	t.Parallel()
+	holdsBeyondLuck(t, filepath.Join(root, "regressions/crowd-on-a-fair-queue.yaml"), check.NoLockstep)
+}
+
+// About one seed in forty broke, the first two among them.
 func TestNobodyInACrowdWithNoAddressTakesTooMuchOnAnySeed(t *testing.T) {
 	if testing.Short() {
 		t.Skip("whole scenarios take minutes")
 	}
-	if t.Parallel(); testkit.KnownBug(t, check.RightLayer.String()+" broke on seed") {
-		return
-	}
+	t.Parallel()
 	seeds := []uint64{7184, 7250}
 	for seed := uint64(21); seed <= 220; seed++ {
 		seeds = append(seeds, seed)
 	}
 	for _, seed := range seeds {
-		holdsOnce(t, filepath.Join(root, "regressions/latecomers-with-no-address.yaml"), scenario.Options{Seed: &seed}, check.RightLayer)
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			holdsOnce(t, filepath.Join(root, "regressions/latecomers-with-no-address.yaml"), scenario.Options{Seed: &seed}, check.RightLayer)
+		})
 	}
 }

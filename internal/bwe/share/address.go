@@ -16,6 +16,8 @@ const (
 	quiet = 400 * time.Millisecond
 	// A thumbnail has said what it is within so long of joining.
 	wishTakes = time.Second
+	// So many changes of wish are announced at once in a round. The rest wait for its tally.
+	mostWishes = 16
 )
 
 // passive reports whether the member competes with nobody: it is a thumbnail, or it has fallen silent.
@@ -61,7 +63,8 @@ func (m *Member) noticeWish(now units.Instant, thumbnail bool) {
 	if m.thumbnail = thumbnail; g == nil || g.named || g.byRate {
 		return
 	}
-	if own := g.tallies.of(g.self); changed {
+	if own := g.tallies.of(g.self); changed && g.wishes < mostWishes {
+		g.wishes++
 		own.Members, own.Thumbnails = len(g.members), 0
 		for _, n := range g.members {
 			if n.thumbnail {

@@ -107,7 +107,7 @@ func (g *Group) file(t *tally) (followed bool) {
 	if followed = len(g.tallies) == before && !last.stale(); len(g.tallies) > before {
 		last.Moved = t.Moved - min(max(t.Moved, 0), t.heads())
 	}
-	u.moved += t.Moved - last.Moved
+	u.moved += min(max(t.Moved-last.Moved, -mostMembers), mostMembers)
 	u.returned = u.returned || !followed && t.Whole > 0 && u.witness
 	*last = *t
 	last.then = g.headcount()

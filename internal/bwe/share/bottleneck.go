@@ -30,8 +30,6 @@ type bottleneck struct {
 	Deepened uint8 `json:"deepened,omitempty"`
 	// Outrun says that the ramps end too late to be added up, as on a roomy link with very fast layers. Each member then goes by its own readings.
 	Outrun bool `json:"outrun,omitempty"`
-	// Joined says that latecomers have made the shares smaller.
-	Joined bool `json:"joined,omitempty"`
 }
 
 // finding is what a group makes of one ramp.

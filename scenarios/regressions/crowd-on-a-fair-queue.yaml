@@ -1,4 +1,4 @@
-# With no fault at all, three of a crowd behind a fair queue change layer in one second, some 40 s after they joined.
+# With no fault at all, three of a crowd behind a fair queue changed layer in one second, some 40 s after they joined.
 seed: 5
 duration: 55s
 relays: 3
