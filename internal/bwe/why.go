@@ -31,7 +31,7 @@ func (p *Policy) why(now units.Instant, v *View, in *selector.Input) (why contro
 		return control.Starting, false
 	case ceiling == selector.Crowd:
 		return control.MaybeShared, false
-	case ceiling == selector.Policer:
+	case ceiling == selector.Policer, ceiling == selector.Windows:
 		return control.Link, false
 	case p.selector.Next(now, in) == media.NoLayer && p.selector.Failures()[next] > 1:
 		return control.Unsteady, false

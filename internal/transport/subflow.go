@@ -122,6 +122,16 @@ func (e *engine) SendOn(id session.ID, on session.Subflow, head, body []byte) {
 	}
 }
 
+// ResetSubflows implements session.SubflowSender.
+func (e *engine) ResetSubflows(id session.ID) {
+	for e.Subflows(id) != 0 {
+		s := e.peer(id).subflows
+		l := s.links[s.open.After(0)]
+		l.Reset()
+		s.drop(l)
+	}
+}
+
 // Spread implements session.SubflowDialer.
 func (e *engine) Spread(id session.ID, datagram []byte) {
 	if e.Subflows(id) == 0 {

@@ -1,7 +1,6 @@
 package drill
 
 import (
-	"path"
 	"strings"
 
 	"github.com/steadycast/steadycast/internal/base/units"
@@ -40,19 +39,21 @@ func (v *viewer) tapSealed(relay int, session uint64, camera int) link.Tap {
 // tapWebSocket is a Gateway's WatchUpgrade. A drill's relays have no TLS, so
 // each datagram can be read as the relay writes it.
 func (v *viewer) tapWebSocket(server, target string) link.Tap {
-	name, _, _ := strings.Cut(path.Base(target), "?")
-	relay, id, camera := v.relayAt(server).index, v.sessions.Add(1), v.cameraNamed(name)
+	relay := v.relayAt(server).index
+	whole, connection := v.connectionOf(relay, target)
+	id, camera := whole.id, whole.camera
 	var repairs [128]bool
 	for _, format := range session.WebSocketTerms().Formats {
-		repairs[format.RTX] = true
+		repairs[format.RTX], repairs[format.Parity] = true, true
 	}
 	sealed := v.tapSealed(relay, id, camera)
 	return func(at units.Instant, heading link.Heading, message []byte) {
 		switch p, isRTP := classify(message, &repairs); {
 		case message == nil && v.running(v.timeOf(at)):
-			v.sink.Send(record.Send{At: v.timeOf(at), Viewer: v.index, Relay: relay, Session: id, Camera: camera, Kind: record.Resent})
+			v.sink.Send(record.Send{At: v.timeOf(at), Viewer: v.index, Relay: relay, Session: id, Camera: camera, Kind: record.Resent, Connection: connection})
 		case isRTP && v.running(v.timeOf(at)):
-			v.sent(record.Send{At: v.timeOf(at), Relay: relay, Session: id, Camera: camera, Kind: p.kind, Stamp: p.stamp, Size: p.size})
+			whole.use(connection)
+			v.sent(record.Send{At: v.timeOf(at), Relay: relay, Session: id, Camera: camera, Kind: p.kind, Stamp: p.stamp, Size: p.size, Connection: connection})
 		case len(message) > 0 && message[0]>>6 != 2: // nor is it RTCP
 			sealed(at, heading, message)
 		}

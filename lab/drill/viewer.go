@@ -26,6 +26,7 @@ type viewer struct {
 	sender    atomic.Int64  // the relay that last sent to it
 	asked     atomic.Int64  // the camera that it last asked for
 	sessions  atomic.Uint64 // so far
+	sockets   sync.Map      // by relay, its newest *socketSession
 
 	mu       sync.Mutex // keeps its events in order
 	watching bool

@@ -33,7 +33,7 @@ func (h *host) OverTCP(id session.ID) bool { return h.socketOf(id) != nil }
 // Unsent implements feed.TCP.
 func (h *host) Unsent(id session.ID) bool {
 	for s := range h.ends[id].sockets {
-		if s.Unsent() > 0 || s.resent > 0 && s.HoldsMarked() {
+		if s.Unsent() > 0 || s.end.session == nil && s.resent > 0 && s.HoldsMarked() {
 			return true
 		}
 	}

@@ -54,7 +54,6 @@ var stillOpen = map[string]check.Promise{
 	"thin-backbone":                    check.BaseFlows,
 	"thin-way-back":                    check.BaseFlows,
 	"two-frames-a-second":              check.BaseFlows,
-	"websocket-fall-unseen":            check.BaseFlows,
 	"websocket-on-a-thin-policer":      check.RightLayer,
 	"websocket-slow-after-a-dip":       check.RightLayer,
 	"websockets-share-a-short-queue":   check.BaseFlows,
@@ -177,15 +176,11 @@ func holdsOnce(t *testing.T, file string, o scenario.Options, promise check.Prom
 	}
 }
 
-// The scenario is pinned on its own seed, where it holds by luck.
 func TestFaultsOverTCPKeepThePromisesOnAnySeed(t *testing.T) {
 	if testing.Short() {
 		t.Skip("whole scenarios take minutes")
 	}
 	t.Parallel()
-	if testkit.KnownBug(t, `seed \d+ broke`) {
-		return
-	}
 	for seed := uint64(1); seed <= 20; seed++ {
 		s := testkit.Must(scenario.Load(filepath.Join(root, "only-tcp-faults.yaml"), scenario.Options{Seed: &seed}))
 		if broken := testkit.Must(sweep.Judge(t.Context(), s, nil)).Broken(); len(broken) > 0 {
@@ -239,11 +234,11 @@ func TestChanceLossCostsWebSocketsNoMoreThanItDid(t *testing.T) {
 		t.Skip("whole scenarios take minutes")
 	}
 	t.Parallel()
-	if testkit.KnownBug(t, `the picture is good for \d`) {
-		return
-	}
 	for draw := range uint64(21) {
-		chanceLossCostsNoMore(t, draw)
+		t.Run(fmt.Sprint(draw), func(t *testing.T) {
+			t.Parallel()
+			chanceLossCostsNoMore(t, draw)
+		})
 	}
 }
 

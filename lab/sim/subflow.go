@@ -146,3 +146,12 @@ func (h *host) SendOn(id session.ID, on session.Subflow, head, body []byte) {
 		h.ends[id].subflows.all[on].sendOnSocket(head, body)
 	}
 }
+
+// ResetSubflows implements session.SubflowSender.
+func (h *host) ResetSubflows(id session.ID) {
+	for s := range h.ends[id].sockets {
+		if s.end.session != nil {
+			s.end.fail(session.Refusal{})
+		}
+	}
+}

@@ -17,6 +17,7 @@ const (
 	Site                       // its share of a capacity that an operator has stated
 	Crowd                      // its share of a link that was inferred to be shared
 	Policer                    // one was found under the next layer, over TCP
+	Windows                    // TCP's congestion windows would not let the next layer through
 	Suspect                    // the link may be shared, and that is being looked into
 
 	LateKeyframes // the next layer's have kept coming late

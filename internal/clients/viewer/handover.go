@@ -13,10 +13,11 @@ import (
 // The viewer grants its heir a lease that starts when the old relay says so.
 type handover struct {
 	control.Handover
-	heir   *failover.Line
-	ready  bool // the heir has the camera
-	sendAt units.Instant
-	lease  lease
+	heir      *failover.Line
+	ready     bool // the heir has the camera
+	sendAt    units.Instant
+	notBefore units.Instant // when its subflows should be open
+	lease     lease
 }
 
 // handOver keeps a handover going while the active relay is leaving.
@@ -38,7 +39,7 @@ func (v *Viewer) handOver(now units.Instant) units.Instant {
 		h.lease.echo(now, h.heir.Pong)
 		v.sendProof(h.heir)
 		v.lines.Send(h.heir, control.KindHandover, h.Handover)
-		if h.ready && h.heir.Fresh(now) {
+		if h.ready && h.heir.Fresh(now) && now >= h.notBefore {
 			v.lines.Send(l, control.KindHandover, h.Handover)
 		}
 	}
@@ -55,7 +56,7 @@ func (v *Viewer) beginHandover(now units.Instant) bool {
 		return false
 	}
 	length := leaseFor(heir.RTT(), v.config.ReportsPerSecond)
-	v.handover = &handover{heir: heir, lease: lease{length: length}, Handover: control.Handover{
+	v.handover = &handover{heir: heir, lease: lease{length: length}, notBefore: now.Add(v.subflows.opening(heir)), Handover: control.Handover{
 		Ticket: v.config.Rand.Uint32(), To: heir.Name(), Epoch: v.epoch + 1, LeaseMs: int(length / time.Millisecond),
 	}}
 	return true

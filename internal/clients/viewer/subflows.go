@@ -1,6 +1,8 @@
 package viewer
 
 import (
+	"time"
+
 	"github.com/steadycast/steadycast/internal/clients/failover"
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/session"
@@ -26,6 +28,15 @@ func (s *subflows) prepare(l *failover.Line) {
 	if s.wanted > 0 && s.suit(l) {
 		s.shell.KeepSubflows(l.Session, s.wanted)
 	}
+}
+
+// opening returns how long that takes: three round trips each. A drain cannot wait for all of a far viewer's.
+func (s *subflows) opening(l *failover.Line) time.Duration {
+	const longest = 2 * time.Second
+	if !s.suit(l) {
+		return 0
+	}
+	return min(time.Duration(s.wanted)*l.RTT()*7/2, longest)
 }
 
 func (s *subflows) suit(l *failover.Line) bool { return s.shell != nil && l.Terms.WebSocket }

@@ -40,6 +40,8 @@ type SubflowSender interface {
 	Ready(id ID, on Subflow) bool
 	// SendOn is Send, on a subflow.
 	SendOn(id ID, on Subflow, head, body []byte)
+	// ResetSubflows ends them all, and takes back what they have yet to deliver.
+	ResetSubflows(id ID)
 }
 
 // SubflowDialer is a viewer's shell that can open them.

@@ -52,7 +52,7 @@ func (c *collapse) reported(now units.Instant, samples []path.Sample, inFlight u
 func (f *Feed) watchForCollapse(now units.Instant, samples []path.Sample) {
 	inFlight, _ := f.ledger.InFlight()
 	f.collapse.reported(now, samples, inFlight)
-	if f.collapse.until != 0 && (f.stream.layer <= media.Base || f.view.Room < ampleRoom || f.overTCP() || f.decision.Shared || f.gauge.Tide.Running) {
+	if f.collapse.until != 0 && (f.stream.layer <= media.Base || f.view.Room < ampleRoom || f.carrier.ordered() || f.decision.Shared || f.gauge.Tide.Running) {
 		f.collapse.until = 0
 	}
 }

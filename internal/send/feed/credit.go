@@ -41,10 +41,11 @@ type pledge struct {
 func (f *Feed) Pledge(s *Surety) { f.pledge.offered = s }
 
 // renewPledge returns the Bond for a Pong sent now. One pledge must run out
-// before another can be made.
+// before another can be made. It is to stop within a quarter of a second, which
+// on TCP would break the connection at every retransmission timeout.
 func (f *Feed) renewPledge(now units.Instant, lasts time.Duration) control.Bond {
 	p := &f.pledge
-	if p.offered == nil || f.overTCP() || now.Sub(p.needed) < reliant || lasts == 0 || lasts > MaxLease || p.offered != p.surety && f.pledged() {
+	if p.offered == nil || f.carrier.lingers() || now.Sub(p.needed) < reliant || lasts == 0 || lasts > MaxLease || p.offered != p.surety && f.pledged() {
 		return 0
 	}
 	p.surety, p.until = p.offered, max(p.until, now.Add(lasts))

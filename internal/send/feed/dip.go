@@ -52,32 +52,32 @@ func (f *Feed) allowedBacklog(now units.Instant) time.Duration {
 	return min(max(left/windowFall, leastBacklog), maxBacklog)
 }
 
-// inDip reports whether the stream waits for TCP's window, on a path short enough for a
+// dips reports whether the stream waits for TCP's window, on a path short enough for a
 // keyframe to get through that in time. On a longer one it would only add to the wait.
 // On a lossy one the window will not grow back, and to ride that out only keeps a layer that is too high.
-func (f *Feed) inDip(now units.Instant) bool {
+func (c *connection) dips(now units.Instant) bool {
+	f := c.f
 	if f.gauge.Withheld == 0 || f.view.Room < ampleRoom {
 		return false
 	}
-	if now.Sub(f.gauge.Withheld) >= warning && f.TCP.Backlog(f.Session) <= burstBacklog {
+	if now.Sub(f.gauge.Withheld) >= warning && c.backlog() <= burstBacklog {
 		return false
 	}
-	f.readConnection(now)
-	return !f.resends.lossy(int64(f.connection.Resent), f.repairs.log.Head())
+	return !c.resends.lossy(int64(c.describe(now).Resent), f.repairs.log.Head())
 }
 
 // queuedInDip is queued, but in a dip no more than waits in the kernel now. The reports tell of the window at its
 // smallest, and would have a keyframe given up near its end, when no other is to be had for a while.
 func (f *Feed) queuedInDip(now units.Instant) time.Duration {
-	if f.inDip(now) {
-		return min(f.queued(now), f.TCP.Backlog(f.Session))
+	if f.carrier.dips(now) {
+		return min(f.queued(now), f.carrier.backlog())
 	}
 	return f.queued(now)
 }
 
 // foreseeDip has a keyframe asked for if p, the pending packet, is nearly too late for the window as it is.
 func (f *Feed) foreseeDip(now units.Instant, p *media.Packet) {
-	if f.inDip(now) && !p.Keyframe && f.stream.keyframeAhead() == nil && f.spare(p.Captured, now.Add(f.TCP.Backlog(f.Session))) < lastSpare {
+	if f.carrier.dips(now) && !p.Keyframe && f.stream.keyframeAhead() == nil && f.spare(p.Captured, now.Add(f.carrier.backlog())) < lastSpare {
 		f.outlook.doubt(p.Captured, now.Add(warning))
 	}
 }
@@ -85,5 +85,5 @@ func (f *Feed) foreseeDip(now units.Instant, p *media.Packet) {
 // sunkInDip reports whether a keyframe that waits should go at once. It has to go anyway,
 // and the frames before it would use up the time that it needs.
 func (f *Feed) sunkInDip(now units.Instant) bool {
-	return f.inDip(now) && f.stream.backlog(now) > farBehind
+	return f.carrier.dips(now) && f.stream.backlog(now) > farBehind
 }

@@ -38,37 +38,28 @@ func (f *Feed) transit() time.Duration {
 
 // mayCredit reports whether the path's queue can be tested. Behind a proxy it cannot: the
 // proxy's window would spread a burst out, so that a full link could pass for a narrow one with room.
-func (f *Feed) mayCredit() bool { return f.wayBack != nil && f.hasRTX() && !f.proxied() }
+// Nor can it on subflows, where some arrival times are guesses.
+func (f *Feed) mayCredit() bool {
+	return f.wayBack != nil && f.hasRTX() && !f.proxied() && f.carrier != f.subflows
+}
 
-func (f *Feed) proxied() bool { return f.overTCP() && f.gauge.RTT > f.connection.RoundTrip+proxyGap }
+func (f *Feed) proxied() bool {
+	return f.carrier.lingers() && f.gauge.RTT > f.connection.state.RoundTrip+proxyGap
+}
 
 // watchConnection keeps our own TCP from doing the same. A test counts only while each of its packets
 // leaves at once and only once, as a datagram would.
 func (f *Feed) watchConnection(now units.Instant) {
-	if f.wayBack != nil && f.wayBack.Testing() && f.overTCP() {
-		f.readConnection(now)
-	}
-}
-
-// readConnection is the only reader, since a shell tells of each wait once, and a test must hear of it.
-func (f *Feed) readConnection(now units.Instant) {
-	before := f.connection
-	if f.connection = f.TCP.Connection(f.Session); f.wayBack == nil {
-		return
-	}
-	if f.connection.Resent != before.Resent {
-		f.wayBack.Lost(now)
-	} else if f.connection.Waiting {
-		f.wayBack.Held(now)
+	if f.wayBack != nil && f.wayBack.Testing() && f.carrier.lingers() {
+		f.connection.describe(now)
 	}
 }
 
 // creditWayBack returns how long a Ping surely took to come, and notes what the viewer has been credited so far.
 func (f *Feed) creditWayBack(now, arrived units.Instant, ping control.Ping) (credit time.Duration) {
 	most := time.Duration(math.MaxInt64)
-	if f.wayBack != nil && f.overTCP() {
-		f.readConnection(now)
-		most = f.Asymmetry.Back(f.connection.RoundTrip) // what lies beyond a near proxy is untested
+	if f.wayBack != nil && f.carrier.lingers() {
+		most = f.Asymmetry.Back(f.connection.describe(now).RoundTrip) // what lies beyond a near proxy is untested
 	}
 	if f.mayCredit() {
 		credit = min(f.wayBack.Credit(arrived, ping.Sent), most)
@@ -92,7 +83,7 @@ func (f *Feed) testWayBack(now units.Instant) units.Instant {
 		f.head = h.AppendPadding(f.head[:0], f.Terms.Extensions, int(size-session.Overhead))
 		f.Counts.Padding += f.write(now, nil, path.Sent{})
 	})
-	if next != units.Never && f.overTCP() {
+	if next != units.Never && f.carrier.lingers() {
 		return min(next, now.Add(unsentRetry)) // for watchConnection
 	}
 	return next

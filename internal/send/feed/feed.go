@@ -95,25 +95,22 @@ type Feed struct {
 	silence    silence
 	hoarding   hoarding
 	collapse   collapse
-	timeout    timeout
-	awaited    bool // the kernel, when a cramped connection was last asked
 	bottleneck bottleneck
 	ledger     path.Ledger
 	gauge      path.Gauge
-	wayBack    *wayback.Bound     // nil unless the operator has stated an Asymmetry
-	credited   time.Duration      // what the viewer says that it holds of that
-	waning     bool               // and that this feed does not renew
-	told       time.Duration      // the Transit of its last Ping
-	connection session.Connection // as last read for it, over TCP
-	resends    resends
+	wayBack    *wayback.Bound // nil unless the operator has stated an Asymmetry
+	credited   time.Duration  // what the viewer says that it holds of that
+	waning     bool           // and that this feed does not renew
+	told       time.Duration  // the Transit of its last Ping
+	carrier    carrier
+	connection connection
+	subflows   *subflows // nil unless the session may have some
 
-	switched  bool // and the new layer's first frame is not all sent
-	rtxSeq    uint16
-	lastSent  units.Instant
-	drained   units.Instant // when a link that takes no more than its known rate will have served it
-	aloft     units.Instant // when it was last on a layer above the base
-	aloftRate units.Bitrate // that layer's
-	refuted   units.Bitrate // a reading of the link that has proved too low
+	switched bool // and the new layer's first frame is not all sent
+	rtxSeq   uint16
+	lastSent units.Instant
+	drained  units.Instant // when a link that takes no more than its known rate will have served it
+	refuted  units.Bitrate // a reading of the link that has proved too low
 
 	proof        string
 	proofChecked units.Instant
@@ -142,6 +139,11 @@ func New(now units.Instant, c Config) *Feed {
 	}
 	f.decision.Layer, f.demand.Keyframe = media.NoLayer, media.NoLayer
 	f.timeline.asIs = c.Steered
+	f.connection.f = f
+	if shell, ok := c.TCP.(session.SubflowSender); ok && c.Terms.WebSocket {
+		f.subflows = &subflows{datagrams: datagrams{f}, shell: shell}
+	}
+	f.chooseCarrier()
 	return f
 }
 
@@ -149,6 +151,7 @@ func New(now units.Instant, c Config) *Feed {
 // Ping and Status, takes Proof and Wish, and ignores other kinds. Call Advance
 // after it.
 func (f *Feed) Receive(now, arrived units.Instant, datagram []byte) {
+	f.chooseCarrier()
 	if kind, body, ok := control.Parse(datagram); ok {
 		f.receiveControl(now, arrived, kind, body)
 		return
@@ -160,9 +163,7 @@ func (f *Feed) Receive(now, arrived units.Instant, datagram []byte) {
 			f.receiveReport(now, arrived, packet)
 		case wire.KindNACK:
 			for seq := range wire.NACKed(packet) {
-				if !f.overTCP() { // which is mending it already; what was never written, the reports show
-					f.repairs.nacked(arrived.Add(-f.ledger.Reordering()), seq, f.gauge.RTT, f.gauge.Queue)
-				}
+				f.carrier.nacked(arrived, seq)
 				f.repeatPadding(now, seq)
 			}
 		case wire.KindPLI, wire.KindFIR:
@@ -180,6 +181,7 @@ func (f *Feed) Advance(now units.Instant) units.Instant {
 	if f.Steered && f.lease.epoch == control.Standby {
 		return units.Never
 	}
+	f.chooseCarrier()
 	f.watchConnection(now)
 	if f.timeline.follow(now, f.Camera) {
 		f.stream = f.stream.anew()
@@ -227,6 +229,7 @@ func (f *Feed) receiveReport(now, arrived units.Instant, packet []byte) {
 	ok := f.report.Parse(packet) == nil
 	room.arrivals = f.report.Arrivals
 	if ok {
+		f.carrier.read(now, &f.report)
 		room.samples, ok = f.ledger.Settle(room.samples[:0], &f.report)
 	}
 	if !ok {
@@ -244,7 +247,6 @@ func (f *Feed) receiveReport(now, arrived units.Instant, packet []byte) {
 	}
 	f.silence.reported(now, now.Sub(f.gauge.Reported), room.samples)
 	f.hoarding.reported(now, now.Sub(f.gauge.Reported))
-	f.noteCarrier(now)
 	f.gauge.Rebase(arrived, room.samples)
 	f.gauge.Take(now, arrived, room.samples)
 	f.silence.returned(arrived.Sub(f.ledger.Acked()) - f.gauge.RTT - f.gauge.Queue)
@@ -252,6 +254,7 @@ func (f *Feed) receiveReport(now, arrived units.Instant, packet []byte) {
 	f.watchForCollapse(now, room.samples)
 	f.lookBack(now, f.repairs.reported(room.samples))
 	f.protection.count(room.samples, &f.gauge, now.Sub(arrived))
+	f.carrier.learn(now, room.samples)
 	f.pacer.Reported(room.samples)
 	f.policy.Report(now, room.samples, &f.gauge)
 	f.decision.Next = now
@@ -270,7 +273,7 @@ func (f *Feed) decide(now units.Instant) {
 	v.Room = media.Deadline - f.stream.age - f.transit()
 	v.Reserved = f.protection.reserves(v.Room)
 	v.Hold = f.mayCredit() && f.wayBack.Testing() || f.Trains.Spent() || f.padding.scarce(now)
-	v.Fragile = f.timeout.recent(now)
+	v.Fragile = f.connection.timeout.recent(now)
 	v.Rationed = f.padding.outgrown
 	v.Spare = v.Room - v.Backlog - f.gauge.Queue
 	f.budgetTime(now)

@@ -50,7 +50,7 @@ func (f *Feed) blockedUntil(now units.Instant) units.Instant {
 	if g.Busy.Rate() == 0 {
 		return max(now, f.collapse.until)
 	}
-	return now.Add(f.ahead(now) - g.Usual() - f.growth())
+	return now.Add(f.ahead(now) - g.Usual() - f.carrier.growth())
 }
 
 // pace returns how fast to send, on a link that takes packets at rate.

@@ -48,7 +48,7 @@ func (f *Feed) atSeam(now units.Instant) (units.Instant, bool) {
 	}
 	if s.stopped {
 		if s.flushed == 0 {
-			if f.unsent() {
+			if !f.carrier.finish(now) {
 				return now.Add(unsentRetry), true
 			}
 			s.flushed = now

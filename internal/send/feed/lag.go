@@ -74,6 +74,9 @@ type Lateness func(id session.ID, decided units.Instant) time.Duration
 // discountLateness takes the relay's own share out of the delays. A probe fails on a
 // rise of two milliseconds, and at six the pacer gives up its clumps, which adds to the load.
 func (f *Feed) discountLateness(samples []path.Sample) {
+	if s := f.subflows; s != nil && (s.inUse || s.trailing) {
+		return // the shell times only what goes on the first connection
+	}
 	if f.Lateness == nil {
 		return
 	}

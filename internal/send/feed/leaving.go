@@ -26,7 +26,7 @@ func (f *Feed) limitForDrain(now units.Instant, slacks *slacks) {
 		return
 	}
 	needs := v.detour - wobble
-	if f.overTCP() {
+	if f.carrier.lingers() {
 		needs = v.detour
 	}
 	if f.tooFarFor(l, slacks[l], needs) {

@@ -106,6 +106,14 @@ func (g *protection) count(samples []path.Sample, gauge *path.Gauge, waited time
 	}
 }
 
+// expect takes the share of packets that a path loses, as a carrier has found whose reports showed none. A new plan is due.
+func (g *protection) expect(share float64) {
+	const worth = 300 // packets
+	if g.planned = 0; !g.known() {
+		g.packets, g.runs, g.lost = worth, worth*share, worth*share
+	}
+}
+
 // save appends the path's losses to a proof, so that the next relay need not
 // learn them from a freeze. They are rounded, or the proof would never rest.
 func (g *protection) save(proof []byte) []byte {

@@ -54,7 +54,7 @@ func (o *opening) draining(now units.Instant) bool { return o.fell != 0 && now.S
 // is a bound already, and a handover's link has carried the layer up to the last frame.
 func (f *Feed) openingUntil(now units.Instant) units.Instant {
 	o := &f.opening
-	if o.over() || f.stream.layer <= media.Base || f.seam.began || f.overTCP() {
+	if o.over() || f.stream.layer <= media.Base || f.seam.began || f.carrier.ordered() {
 		return now
 	}
 	if o.slow {
@@ -72,7 +72,7 @@ func (f *Feed) openingUntil(now units.Instant) units.Instant {
 // that have queued behind it could not wait for the first reports, so a fresh one is asked for.
 func (f *Feed) oldestToOpenWith(now units.Instant) units.Instant {
 	o := &f.opening
-	if o.over() || f.stream.wanted <= media.Base || f.seam.began || f.overTCP() {
+	if o.over() || f.stream.wanted <= media.Base || f.seam.began || f.carrier.ordered() {
 		return 0
 	}
 	return now.Add(2*o.trip - ageAndTrips)
@@ -81,6 +81,6 @@ func (f *Feed) oldestToOpenWith(now units.Instant) units.Instant {
 // behindOpening reports whether frames still wait in the queue that a first layer has left on a fallen link.
 // To go on through a doubt would keep that queue standing, and make the next keyframe late too.
 func (f *Feed) behindOpening(now units.Instant) bool {
-	return now < f.trial.ends && f.stream.layer < f.trial.layer && f.gauge.Queue > maxGrowth && !f.overTCP() &&
+	return now < f.trial.ends && f.stream.layer < f.trial.layer && f.gauge.Queue > maxGrowth && !f.carrier.ordered() &&
 		f.capacity() < f.view.Ladder[f.trial.layer].Rate/2
 }

@@ -110,7 +110,7 @@ func (f *Feed) repeatPadding(now units.Instant, seq uint16) {
 
 // write sends f.head and body as one packet, and returns its size.
 func (f *Feed) write(now units.Instant, body []byte, sent path.Sent) units.Bytes {
-	f.Out.Send(f.Session, f.head, body)
+	f.carrier.send(f.head, body)
 	size := session.Overhead + f.Terms.Framing + units.Bytes(len(f.head)+len(body))
 	if sent.At, sent.Size = now, uint16(size); f.Terms.Extensions.TransportSeq != 0 {
 		f.ledger.Add(sent)

@@ -81,6 +81,10 @@ func (f *Feed) planParity(now units.Instant) {
 	if g.known() || presumed {
 		way.Runs, way.Burst = g.estimate()
 	}
+	way, helps := f.carrier.erases(way)
+	if !helps {
+		return
+	}
 	wanted, tcp := way.Share(), false
 	switch {
 	case wanted > 0 && g.runs > max(1, stuntsTCP*g.packets) && g.waited == 0:
@@ -102,13 +106,13 @@ func (f *Feed) planParity(now units.Instant) {
 
 // canProtect reports whether the viewer takes parity, and the layer has been measured.
 func (f *Feed) canProtect(rung *media.Rung) bool {
-	return f.Terms.Formats[f.Camera.Codec].Parity != 0 && !f.Terms.WebSocket && f.hasRTX() && rung.Rate != 0 && rung.Interval != 0
+	return f.Terms.Formats[f.Camera.Codec].Parity != 0 && f.hasRTX() && rung.Rate != 0 && rung.Interval != 0
 }
 
 // pathOf describes the path that a layer takes, but for its losses.
 func (f *Feed) pathOf(rung *media.Rung) parity.Path {
 	way := parity.Path{
-		Packets: packetsPerFrame(rung) / rung.Interval.Seconds(), Interval: rung.Interval,
+		Packets: packetRate(rung), Interval: rung.Interval,
 		RTT: f.gauge.RTT + f.protection.waited, Spare: f.view.Room,
 	}
 	if capacity := f.capacity(); capacity > 0 {
@@ -120,6 +124,14 @@ func (f *Feed) pathOf(rung *media.Rung) parity.Path {
 
 func packetsPerFrame(rung *media.Rung) float64 {
 	return max(float64(rung.Rate.In(rung.Interval))/wire.MaxPayload+0.5, 1)
+}
+
+// packetRate returns a layer's packets a second, or zero if it has not been measured.
+func packetRate(rung *media.Rung) float64 {
+	if rung.Interval == 0 {
+		return 0
+	}
+	return packetsPerFrame(rung) / rung.Interval.Seconds()
 }
 
 // fit takes as much of the share that is wanted as there is room for.

@@ -173,6 +173,20 @@ func (r *repairs) done(p *sentPacket) {
 	r.queue.Pop()
 }
 
+// forgo takes off the queue all but those that have strayed.
+func (r *repairs) forgo() {
+	for range r.queue.Len() {
+		n := *r.queue.Oldest()
+		if r.queue.Pop(); r.log.At(n) == nil {
+			continue
+		}
+		p := r.log.At(n)
+		if p.queued = false; p.strayed {
+			r.enqueue(n, p)
+		}
+	}
+}
+
 // missing reports whether a packet since the last keyframe began was lost, and is not known to have been repaired.
 func (r *repairs) missing() bool {
 	for n := max(r.log.Tail(), r.keyframe); n < r.log.Head(); n++ {

@@ -17,7 +17,7 @@ const (
 // send sends all that is due, repairs first, and returns when more will be.
 func (f *Feed) send(now units.Instant) units.Instant {
 	f.tellExpiry()
-	windowOpens, stalled := f.windowOpens(now), f.stalledUntil(now)
+	windowOpens, stalled := f.carrier.opens(now)
 	for {
 		oldest, echo := f.oldestOnTime(now), f.repairs.releaseEchoes(now)
 		f.dropLate(now, oldest)
@@ -46,8 +46,8 @@ func (f *Feed) send(now units.Instant) units.Instant {
 		if stalled > now {
 			return stalled
 		}
-		if f.awaitsKernel(now) {
-			return now.Add(unsentRetry / 2)
+		if until := f.carrier.takes(now); until > now {
+			return until
 		}
 		if f.stream.switching() && f.stream.trySwitch(now, f.oldestKeyframe(now, oldest), f.decision.Urgent) && f.Steered {
 			f.announce(now)

@@ -27,15 +27,14 @@ type timeout struct {
 }
 
 // stalledUntil returns when TCP may be given more, if it may not be now.
-func (f *Feed) stalledUntil(now units.Instant) units.Instant {
-	t := &f.timeout
-	if f.stream.layer > media.Base || !f.overTCP() {
+func (c *connection) stalledUntil(now units.Instant) units.Instant {
+	f, t := c.f, &c.timeout
+	if f.stream.layer > media.Base {
 		*t = timeout{}
 		return now
 	}
 	pace := max(f.decision.Pace, leastPace/10)
-	f.readConnection(now)
-	if c := &f.connection; c.Waiting && c.Resent > 1 && c.RoundTrip > 0 && pace.In(c.RoundTrip) < segment {
+	if s := c.describe(now); s.Waiting && s.Resent > 1 && s.RoundTrip > 0 && pace.In(s.RoundTrip) < segment {
 		t.since, f.gauge.Withheld = cmp.Or(t.since, now), now
 		return now.Add(unsentRetry)
 	}

@@ -8,13 +8,20 @@ import (
 
 // Unsent reports whether some of what was written has yet to leave, or may leave again.
 func (l *Link) Unsent() bool {
+	if l.Waiting() {
+		return true
+	}
+	l.expiry.mu.Lock()
+	defer l.expiry.mu.Unlock()
+	return describe(l.conn).Resent > 0 && l.expiry.holdsVideo()
+}
+
+// Waiting reports whether some has yet to leave for the first time.
+func (l *Link) Waiting() bool {
 	waiting := l.waiting.Load() > 0 // in the order that it moves on
 	l.expiry.mu.Lock()
 	defer l.expiry.mu.Unlock()
-	if waiting || len(l.expiry.sluice.held) > 0 || unsent(l.conn) > 0 {
-		return true
-	}
-	return describe(l.conn).Resent > 0 && l.expiry.holdsVideo()
+	return waiting || len(l.expiry.sluice.held) > 0 || unsent(l.conn) > 0
 }
 
 // Backlog returns how long what waits for the window will take to leave.

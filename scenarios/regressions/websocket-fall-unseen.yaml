@@ -1,4 +1,4 @@
-# WebSockets fall to 600 kbps. Where TCP's window shrinks before the fall has been measured, it passes for a chance loss, and the layer is kept for 3 s.
+# WebSockets fall to 600 kbps. TCP's window shrinks and the link's queue goes, which must not pass for a layer that gets through.
 seed: 3
 duration: 15s
 relays: 1

@@ -1,0 +1,78 @@
+package feed
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/bwe/path"
+	"github.com/steadycast/steadycast/internal/protocol/parity"
+	"github.com/steadycast/steadycast/internal/protocol/wire"
+)
+
+// carrier is what takes a feed's packets to its viewer: datagrams, one TCP connection (connection.go),
+// or several (subflows.go). It says when to send, and what a loss means.
+type carrier interface {
+	// opens is asked before a run of packets. Until window none is sent, and no probe goes on; until stalled a probe waits too.
+	opens(now units.Instant) (window, stalled units.Instant)
+	// takes is asked before each packet, and returns when that may be sent.
+	takes(now units.Instant) units.Instant
+	// backlog returns how long it would then wait to leave.
+	backlog() time.Duration
+	// dips reports whether the stream waits for a window that will soon grow back.
+	dips(now units.Instant) bool
+	// growth returns how much queue the feed may add to a link that has slowed.
+	growth() time.Duration
+	// send sends an RTP packet, which the ledger is about to enter.
+	send(head, body []byte)
+	// finish follows the last packet of a feed that hands over, and is called until it reports that no more will leave.
+	finish(now units.Instant) bool
+
+	// read is given each report first, and leaves in it what the link did to the packets.
+	read(now units.Instant, report *wire.Report)
+	// learn is given its samples, once the gauge has taken them.
+	learn(now units.Instant, samples []path.Sample)
+	// nacked takes the viewer's word that a packet is missing.
+	nacked(arrived units.Instant, seq uint16)
+	// ordered reports whether it delivers nothing before what it has lost. One congestion window then bounds what is in flight.
+	ordered() bool
+	// erases returns what the link's losses are to parity, and false if parity can do nothing for them.
+	erases(link parity.Path) (parity.Path, bool)
+	// lingers reports whether a packet may leave, or leave again, long after it was sent.
+	lingers() bool
+}
+
+// chooseCarrier follows the shell: ICE may move a session to TCP and back, and subflows come and go.
+func (f *Feed) chooseCarrier() {
+	switch {
+	case f.TCP == nil || !f.TCP.OverTCP(f.Session):
+		f.carrier = datagrams{f}
+	case f.subflows != nil && f.subflows.suffice():
+		f.carrier = f.subflows
+	default:
+		f.carrier = &f.connection
+	}
+	if f.carrier != &f.connection {
+		f.connection.timeout = timeout{}
+	}
+}
+
+// datagrams is UDP: a packet leaves at once, and a report says just what the link did to it.
+type datagrams struct{ f *Feed }
+
+func (datagrams) opens(now units.Instant) (window, stalled units.Instant) { return now, now }
+func (datagrams) takes(now units.Instant) units.Instant                   { return now }
+func (datagrams) backlog() time.Duration                                  { return 0 }
+func (datagrams) dips(units.Instant) bool                                 { return false }
+func (datagrams) growth() time.Duration                                   { return maxGrowth }
+func (d datagrams) send(head, body []byte)                                { d.f.Out.Send(d.f.Session, head, body) }
+func (datagrams) finish(units.Instant) bool                               { return true }
+func (d datagrams) read(units.Instant, *wire.Report)                      { d.f.gauge.Ordered = false }
+func (datagrams) learn(units.Instant, []path.Sample)                      {}
+func (datagrams) ordered() bool                                           { return false }
+func (datagrams) erases(link parity.Path) (parity.Path, bool)             { return link, true }
+func (datagrams) lingers() bool                                           { return false }
+
+func (d datagrams) nacked(arrived units.Instant, seq uint16) {
+	f := d.f
+	f.repairs.nacked(arrived.Add(-f.ledger.Reordering()), seq, f.gauge.RTT, f.gauge.Queue)
+}

@@ -1,0 +1,214 @@
+package feed
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/bwe/path"
+	"github.com/steadycast/steadycast/internal/bwe/selector"
+	"github.com/steadycast/steadycast/internal/protocol/control"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+	"github.com/steadycast/steadycast/internal/protocol/parity"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/protocol/wire"
+	"github.com/steadycast/steadycast/internal/send/subflow"
+)
+
+const (
+	// With fewer than leastSubflows, one loss holds up more than parity could mend.
+	leastSubflows = 3
+	// A layer needs so much more of the windows where only parity is in time, and to be climbed to.
+	unrepaired, toClimb = 1.5, 1.3
+)
+
+// subflows is the carrier that is several TCP connections. Each packet goes to the next that will send it at once,
+// so to the rest of the feed they are datagrams, of which a loss delays several. journal/several-connections.md has the trials.
+type subflows struct {
+	datagrams
+	shell session.SubflowSender
+	rtt   time.Duration // by the kernel, which knows it before the first report
+
+	open, usual session.SubflowSet // the second are tried first
+	turn, next  session.Subflow    // that took the last packet, and will take the next
+	readyAt     units.Instant      // when that was found ready
+	probed      units.Instant      // when the first connection last carried a probe
+
+	inUse, awaited, finishing bool
+	trailing                  bool // the report in hand is partly of them, though they are no longer in use
+
+	reader  subflow.Reader
+	losses  subflow.Losses
+	need    subflow.Need
+	request subflow.Request
+}
+
+// suffice reports whether they are to carry the video now.
+func (s *subflows) suffice() bool {
+	f, was := s.f, s.inUse
+	s.open = s.shell.Subflows(f.Session)
+	if s.inUse = s.open.Len() >= leastSubflows && !s.need.Harmful(); s.inUse && !was {
+		s.rtt, f.gauge.Withheld = f.TCP.Connection(f.Session).RoundTrip, 0
+		f.protection.expect(s.losses.Share())
+	}
+	return s.inUse
+}
+
+func (*subflows) lingers() bool { return true }
+
+func (s *subflows) takes(now units.Instant) units.Instant {
+	if s.readyAt != now && !s.find(now, s.open&s.usual) && !s.find(now, s.open&^s.usual) {
+		s.awaited = true
+		s.f.noteWithheld(now)
+		return now.Add(unsentRetry)
+	}
+	if s.awaited {
+		s.awaited = false
+		s.f.pacer.Resume(now)
+	}
+	return now
+}
+
+// find looks for the next of a set that is ready.
+func (s *subflows) find(now units.Instant, set session.SubflowSet) bool {
+	s.next, s.readyAt = s.turn, 0
+	for range set.Len() {
+		if s.next = set.After(s.next); s.shell.Ready(s.f.Session, s.next) {
+			s.readyAt = now
+			return true
+		}
+	}
+	return false
+}
+
+func (s *subflows) send(head, body []byte) {
+	if s.readyAt == 0 || !s.open.Has(s.next) { // padding that draws a report does not ask
+		s.next = s.open.After(s.turn)
+	}
+	s.turn, s.readyAt = s.next, 0
+	s.reader.Sent(s.f.ledger.NextSeq(), s.turn)
+	s.shell.SendOn(s.f.Session, s.turn, head, body)
+}
+
+// No packet follows the last ones to show TCP that they were lost, and its timer would make a freeze of a handover.
+// So they are followed by parity for all that one subflow may be holding up, and TCP sends nothing again.
+func (s *subflows) finish(now units.Instant) bool {
+	f := s.f
+	for n := min(f.ledger.Unreported()/s.open.Len()+2, parity.Window); !s.finishing; n-- {
+		s.finishing = n == 0 || s.takes(now) > now || !f.sendParity(now)
+	}
+	if f.TCP.Unsent(f.Session) {
+		return false
+	}
+	s.shell.ResetSubflows(f.Session)
+	return true
+}
+
+func (s *subflows) read(_ units.Instant, report *wire.Report) {
+	s.f.gauge.Ordered = false
+	s.reader.Read(report, &s.f.ledger, s.f.gauge.RTT)
+}
+
+func (s *subflows) learn(now units.Instant, samples []path.Sample) {
+	f := s.f
+	f.repairs.forgo() // TCP is making them, and a second copy would only add to a congestion
+	s.losses.Take(now, samples, &f.gauge)
+	s.narrow()
+	s.limit(now)
+	if s.need.Take(now, samples, &f.gauge); s.need.Harmful() {
+		s.shell.ResetSubflows(f.Session) // or what they send again would keep the link full
+		f.giveUp(now)
+		f.chooseCarrier()
+	}
+	s.ask(now, s.need.Wanted(now))
+}
+
+// If TCP's repair is lost too, a small window leaves it only its timer. What is that overdue goes again on another subflow.
+func (s *subflows) nacked(arrived units.Instant, seq uint16) {
+	const noticed, lightLoss = 30 * time.Millisecond, 0.08
+	r, g := &s.f.repairs, &s.f.gauge
+	n := wire.Unwrap(r.log.Head(), seq)
+	calm := g.Loss.Recent() < lightLoss && g.Queue < 2*g.Margin()
+	if p := r.log.At(n); calm && p != nil && arrived.Sub(p.sent) > 2*g.RTT+noticed {
+		p.arrived, p.strayed = false, true
+		r.enqueue(n, p)
+	}
+}
+
+// A loss takes with it what follows on its subflow, until TCP knows of it: in the mean, half of what parity waits for.
+func (s *subflows) erases(link parity.Path) (parity.Path, bool) {
+	const parityWaits = 150 * time.Millisecond
+	rtt := cmp.Or(s.rtt, s.f.gauge.RTT) // TCP waits for no report
+	link.Burst *= 1 + min(rtt, parityWaits).Seconds()/2*link.Packets/float64(s.open.Len())
+	link.RTT = rtt * 5 / 4 // RFC 8985 §6.2
+	return link, true
+}
+
+// narrow keeps a thin stream that has no parity to a few subflows. TCP learns of a loss from the next packet on the same one.
+func (s *subflows) narrow() {
+	const soon = 25 * time.Millisecond
+	f := s.f
+	if s.usual = s.open; f.protection.share > 0 || f.stream.layer == media.NoLayer {
+		return
+	}
+	for width := max(int(packetRate(&f.view.Ladder[f.stream.layer])*soon.Seconds()), 1); s.usual.Len() > width; {
+		s.usual &= s.usual - 1
+	}
+}
+
+// limit withholds the layers whose packets the congestion windows would not let through. One that has ended is soon replaced.
+func (s *subflows) limit(now units.Instant) {
+	f, c := s.f, &s.f.view.Ceilings
+	most, was := s.losses.Packets(&f.gauge, max(s.open.Len(), s.request.Expected(now))), c.Highest(now, selector.Windows)
+	if !parity.Repairable(f.view.Room, f.gauge.RTT) {
+		most /= unrepaired
+	}
+	measured := s.losses.Measured() // a guess keeps a viewer from climbing, but takes no layer away
+	if !measured {
+		was = min(was, f.decision.Layer)
+	}
+	c.Lift(selector.Windows)
+	for l := f.view.Ladder.Above(media.Base); l != media.NoLayer; l = f.view.Ladder.Above(l) {
+		if needs := packetRate(&f.view.Ladder[l]); measured && needs > most || l > was && needs*toClimb > most {
+			c.Withhold(selector.Windows, l, units.Never)
+			return
+		}
+	}
+}
+
+// readTrail reads what is still to be reported of subflows that are no longer in use.
+func (s *subflows) readTrail(report *wire.Report) {
+	if s.trailing = s.reader.Awaits(&s.f.ledger); s.trailing {
+		s.reader.Read(report, &s.f.ledger, s.f.gauge.RTT)
+	}
+}
+
+// watchFirst takes a report of so many packets that the first connection has carried alone.
+func (s *subflows) watchFirst(now units.Instant, packets int) {
+	f := s.f
+	if f.view.Ceilings.Lift(selector.Windows); s.trailing {
+		f.repairs.forgo()
+	}
+	if f.decision.Train.ID != 0 {
+		s.probed = now
+	}
+	s.losses.TakeFirst(now, packets, &f.gauge)
+	if s.need.TakeFirst(now, &f.gauge, max(s.probed, f.stream.keyframeSent)); s.linkIsFull(now) {
+		s.need.Full(now)
+	}
+	needsCredit := f.wayBack != nil && (f.credited > 0 || f.wantsCredit()) // which only one connection can earn
+	s.ask(now, s.need.Wanted(now) && !needsCredit)
+}
+
+// linkIsFull reports whether it is the link that holds the viewer down, and not TCP. On a long path the window passes for a thin link.
+func (s *subflows) linkIsFull(now units.Instant) bool {
+	f := s.f
+	thin := f.linkIsLimit() && f.capacity() < 2*selector.Wire(f.view.Ladder[media.Base]) && f.view.Room >= ampleRoom
+	return thin || f.view.Ceilings.Holds(now, selector.Policer|selector.Crowd)
+}
+
+func (s *subflows) ask(now units.Instant, wanted bool) {
+	if count, due := s.request.Due(now, wanted, s.open.Len()); due && !s.finishing {
+		s.f.sendControl(control.AppendJSON(s.f.head[:0], control.KindSubflows, control.Subflows{Count: count}))
+	}
+}
