@@ -22,7 +22,7 @@ func (l *Link) Backlog() time.Duration {
 	l.expiry.mu.Lock()
 	defer l.expiry.mu.Unlock()
 	l.expiry.release() // or a window that has just opened would pass for one that is not in use
-	return backlog(l.conn, len(l.expiry.sluice.held))
+	return l.expiry.window.backlog(l.conn, len(l.expiry.sluice.held))
 }
 
 // Describe returns what the kernel says of the connection, and whether anything has waited since the last call.

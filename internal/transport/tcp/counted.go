@@ -12,9 +12,10 @@ import (
 // WebSocket, nothing else knows where in the stream a datagram ends.
 type countedConn struct {
 	net.Conn
-	written atomic.Int64
-	pace    atomic.Pointer[rate.Limiter] // of reading, in bytes; nil for none
-	sluiced atomic.Pointer[expiry]       // that takes its writes, and counts them; nil for none
+	accepted bool // by Counted, so that nothing is written past it
+	written  atomic.Int64
+	pace     atomic.Pointer[rate.Limiter] // of reading, in bytes; nil for none
+	sluiced  atomic.Pointer[expiry]       // that takes its writes, and counts them; nil for none
 }
 
 func (c *countedConn) Read(b []byte) (int, error) {
@@ -55,7 +56,7 @@ func (l countedListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &countedConn{Conn: conn}, nil
+	return &countedConn{Conn: conn, accepted: true}, nil
 }
 
 // beneathTLS returns the connection that the kernel knows, with its count if it has one.

@@ -74,6 +74,7 @@ type expiry struct {
 	freshness   *time.Timer
 	freshnessAt units.Instant // when that fires, or zero
 
+	window  window
 	sluice  sluice
 	sluiced bool // the video being written goes there
 	loan    loan

@@ -1,9 +1,9 @@
 package tcp
 
 import (
-	"math"
 	"net"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -22,7 +22,11 @@ func mostUnsent(conn net.Conn) int64 { return unsent(conn) }
 // backlog returns how long those, and so many that are held back, will take to leave, at a congestion window each round trip.
 func backlog(conn net.Conn, held int) time.Duration {
 	info := infoOf(conn)
-	if !windowLimited(&info) {
+	return backlogOf(&info, held)
+}
+
+func backlogOf(info *unix.TCPInfo, held int) time.Duration {
+	if !windowLimited(info) {
 		return 0
 	}
 	window := max(int64(info.Snd_cwnd)*int64(info.Snd_mss), 1)
@@ -38,19 +42,8 @@ func windowLimited(info *unix.TCPInfo) bool {
 	return 3*info.Unacked >= 2*info.Snd_cwnd || info.Snd_wnd < (info.Unacked+1)*info.Snd_mss
 }
 
-// tellsWindow reports whether windowRoom can be known. Before Linux 5.4 the receiver's window reads as zero.
+// tellsWindow reports whether the room in the window can be known. Before Linux 5.4 the receiver's window reads as zero.
 func tellsWindow(conn net.Conn) bool { return infoOf(conn).Snd_wnd > 0 }
-
-// windowRoom returns how many more bytes both windows would let leave at once.
-func windowRoom(conn net.Conn) int {
-	queued := unacknowledged(conn) // first, so that an acknowledgement between the two errs toward less
-	info := infoOf(conn)
-	if info.State != unix.BPF_TCP_ESTABLISHED && info.State != unix.BPF_TCP_CLOSE_WAIT {
-		return math.MaxInt // nothing will leave, and a write says so
-	}
-	ours := (int64(info.Snd_cwnd)-inFlight(&info))*int64(info.Snd_mss) - int64(info.Notsent_bytes)
-	return int(min(ours, int64(info.Snd_wnd)-queued))
-}
 
 // inFlight is RFC 6675's pipe, in segments.
 func inFlight(info *unix.TCPInfo) int64 {
@@ -70,11 +63,20 @@ func ready(conn net.Conn, ahead int) bool {
 // the end keeps it from holding segments back, in the hope of more.
 func sendNow(conn net.Conn, b []byte) (n int, err error) {
 	err = net.ErrClosed
-	withSocket(conn, func(fd int) { n, err = unix.SendmsgN(fd, b, nil, nil, unix.MSG_EOR|unix.MSG_NOSIGNAL) })
+	withSocket(conn, func(fd int) { n, err = transfer(unix.SYS_SENDTO, fd, b, unix.MSG_EOR|unix.MSG_NOSIGNAL) })
 	if err == unix.EAGAIN || err == unix.EINTR {
 		return 0, nil
 	}
 	return n, err
+}
+
+// transfer sends or receives without waiting, so Go's scheduler need not hear of it.
+func transfer(call uintptr, fd int, b []byte, flags uintptr) (int, error) {
+	n, _, errno := unix.RawSyscall6(call, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)), flags|unix.MSG_DONTWAIT, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), nil
 }
 
 func describe(conn net.Conn) session.Connection {
@@ -85,9 +87,8 @@ func describe(conn net.Conn) session.Connection {
 // infoOf returns zeros for a connection that is closed.
 func infoOf(conn net.Conn) (info unix.TCPInfo) {
 	withSocket(conn, func(fd int) {
-		if read, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			info = *read
-		}
+		size := uint32(unix.SizeofTCPInfo) // unix.GetsockoptTCPInfo would allocate
+		unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(fd), unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
 	})
 	return info
 }

@@ -46,9 +46,11 @@ type Link struct {
 	writer *countedConn
 	framer framer
 	count  *link.Counters
-	queue  chan waiting
+	queue  chan waiting // nil if it is written directly
 	done   chan struct{}
 	once   sync.Once
+
+	writing sync.Mutex // directly
 
 	waiting atomic.Int32                 // datagrams in the queue, or being written
 	claimed atomic.Bool                  // by a session
@@ -68,30 +70,45 @@ type waiting struct {
 // NewICE returns a link for ICE-TCP.
 func NewICE(conn net.Conn, count *link.Counters) *Link {
 	counted := &countedConn{Conn: conn}
-	return newFramedLink(counted, &lengthPrefix{in: bufio.NewReader(conn), out: counted}, count)
+	return newFramedLink(counted, &lengthPrefix{in: bufio.NewReader(conn), out: counted}, count).withQueue()
 }
 
-// NewWebSocket returns a link for a WebSocket, which is on conn. If bytes is set, it limits reading.
+// NewWebSocket returns a link for a WebSocket, which is on conn. At a relay's end bytes limits reading; at a viewer's it is nil.
 func NewWebSocket(socket *websocket.Conn, conn net.Conn, bytes *rate.Limiter, count *link.Counters) *Link {
 	counted := beneathTLS(conn)
+	if bytes == nil {
+		return newFramedLink(counted, &messages{socket: socket}, count).withQueue()
+	}
 	counted.pace.Store(bytes)
-	return newFramedLink(counted, messages{socket}, count)
+	l := newFramedLink(counted, &messages{socket: socket, unmasked: conn}, count)
+	l.expiry.mu.Lock()
+	defer l.expiry.mu.Unlock()
+	if !counted.accepted || !l.expiry.sluiceOn(counted) {
+		return l.withQueue()
+	}
+	return l
 }
 
 func newFramedLink(conn *countedConn, f framer, count *link.Counters) *Link {
-	l := &Link{conn: conn.Conn, writer: conn, framer: f, count: count, queue: make(chan waiting, maxTCPQueue), done: make(chan struct{})}
+	l := &Link{conn: conn.Conn, writer: conn, framer: f, count: count, done: make(chan struct{})}
 	l.expiry.conn, l.expiry.written, l.expiry.expire = l.conn, &conn.written, func() {
 		count.ExpiredConnections.Add(1)
 		l.Reset()
 	}
 	_, l.expiry.srtp = f.(*lengthPrefix)
+	return l
+}
+
+// withQueue gives a link whose writes may wait a goroutine for them.
+func (l *Link) withQueue() *Link {
+	l.queue = make(chan waiting, maxTCPQueue)
 	go l.writeAll()
 	return l
 }
 
 // IsWebSocket tells a WebSocket from ICE-TCP.
 func (l *Link) IsWebSocket() bool {
-	_, is := l.framer.(messages)
+	_, is := l.framer.(*messages)
 	return is
 }
 
@@ -147,6 +164,10 @@ func (l *Link) readAll(to Receiver, from link.Route) {
 
 // Write implements link.Link.
 func (l *Link) Write(trains []link.Train, expires units.Instant) {
+	if l.queue == nil {
+		l.writeDirectly(trains, expires)
+		return
+	}
 	now := link.Now()
 	expires = min(expires, now.Add(maxTCPWait))
 	for _, t := range trains {
@@ -163,8 +184,7 @@ func (l *Link) Write(trains []link.Train, expires units.Instant) {
 }
 
 func (l *Link) writeAll() {
-	defer l.framer.close()
-	defer l.expiry.close()
+	defer l.finish()
 	for {
 		var f waiting
 		select {
@@ -176,12 +196,7 @@ func (l *Link) writeAll() {
 				return
 			}
 		}
-		if link.Now() > f.expires || !l.expiry.admit(f.data) {
-			l.count.Drop(link.Stale, 1)
-		} else if l.framer.write(f.data) == nil {
-			l.expiry.wrote()
-			l.count.Sent(1, len(f.data))
-		} else {
+		if !l.write(f.data, f.expires) {
 			return
 		}
 		if link.Now().Sub(f.queued) > promptly {
@@ -191,11 +206,34 @@ func (l *Link) writeAll() {
 	}
 }
 
+// write writes or drops a datagram, and reports false if the connection has failed.
+func (l *Link) write(data []byte, expires units.Instant) bool {
+	if link.Now() > expires || !l.expiry.admit(data) {
+		l.count.Drop(link.Stale, 1)
+		return true
+	}
+	if l.framer.write(data) != nil {
+		return false
+	}
+	l.expiry.wrote()
+	l.count.Sent(1, len(data))
+	return true
+}
+
+// finish follows the last write. It may wait for as long as a lease.
+func (l *Link) finish() {
+	l.expiry.close()
+	l.framer.close()
+}
+
 // Close implements link.Link. What is queued has a moment to leave.
 func (l *Link) Close() {
 	l.once.Do(func() {
 		close(l.done)
 		_ = l.conn.SetWriteDeadline(time.Now().Add(maxTCPWait)) // fails only if it is closed already
+		if l.queue == nil {
+			go l.finishDirectly()
+		}
 	})
 }
 

@@ -3,6 +3,7 @@ package tcp
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
@@ -60,10 +61,11 @@ func (p *Perishables) Wrote(end int64, due units.Instant) {
 
 // Next returns when more must have left, given how many bytes have.
 func (p *Perishables) Next(left int64) units.Instant {
-	for len(p.writes) > 0 && p.writes[0].end <= left {
-		p.writes = p.writes[1:]
+	gone := 0
+	for gone < len(p.writes) && p.writes[gone].end <= left {
+		gone++
 	}
-	if len(p.writes) == 0 {
+	if p.writes = slices.Delete(p.writes, 0, gone); len(p.writes) == 0 {
 		return units.Never
 	}
 	return p.writes[0].due

@@ -2,6 +2,8 @@ package tcp
 
 import (
 	"errors"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
@@ -24,11 +26,21 @@ var (
 // sluice is what has been written to a connection, and waits for its window. expiry.mu guards it.
 type sluice struct {
 	held    []byte
+	buffer  *buffer      // that held began in; nil while nothing is held
+	corked  bool         // more is about to be written
 	packets []heldPacket // those of video that are not yet all the kernel's, oldest first
 	moved   units.Instant
 	timer   *time.Timer // nil if writes go straight to the kernel
 	err     error
 }
+
+// buffer is the most that is corked, and room for one more write. Connections share them,
+// so one that keeps up holds none, and a frame is put together in memory that is still cached.
+type buffer [maxCorked + 2*link.MaxDatagram]byte
+
+const maxCorked = int(session.MaxUnsent) / 2
+
+var buffers = sync.Pool{New: func() any { return new(buffer) }}
 
 // heldPacket is where a write lies among all that the connection has been given.
 type heldPacket struct {
@@ -36,10 +48,10 @@ type heldPacket struct {
 	due      units.Instant
 }
 
-// sluiceOn has all further writes wait for the window, on a system that tells of it. Hold x.mu.
-func (x *expiry) sluiceOn(conn *countedConn) {
+// sluiceOn has all further writes wait for the window, and reports false if the system does not tell of it. Hold x.mu.
+func (x *expiry) sluiceOn(conn *countedConn) bool {
 	if x.sluice.timer != nil || !tellsWindow(x.conn) {
-		return
+		return x.sluice.timer != nil
 	}
 	x.sluice.timer = time.AfterFunc(latestLook, func() {
 		x.mu.Lock()
@@ -50,6 +62,22 @@ func (x *expiry) sluiceOn(conn *countedConn) {
 		x.loan.pages = newPages()
 	}
 	conn.sluiced.Store(x)
+	return true
+}
+
+// cork keeps what is written from the kernel until uncork.
+func (x *expiry) cork() {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.sluice.corked = true
+}
+
+func (x *expiry) uncork() error {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.sluice.corked = false
+	x.release()
+	return x.sluice.err
 }
 
 // hold is the connection's Write. It never waits.
@@ -64,13 +92,16 @@ func (x *expiry) hold(b []byte) (int, error) {
 		return 0, s.err
 	}
 	if len(s.held) == 0 {
-		s.moved = link.Now()
+		s.buffer = buffers.Get().(*buffer)
+		s.held, s.moved = s.buffer[:0], link.Now()
 	}
 	s.held = append(s.held, b...)
 	if to := x.written.Add(int64(len(b))); x.writing && x.due != units.Never {
 		s.packets = append(s.packets, heldPacket{to - int64(len(b)), to, x.due})
 	}
-	x.release()
+	if !s.corked || len(s.held) >= maxCorked {
+		x.release()
+	}
 	return len(b), s.err
 }
 
@@ -84,7 +115,7 @@ func (x *expiry) release() {
 	if len(s.held) == 0 {
 		return
 	}
-	room := windowRoom(x.conn) // first, so that the clock is read last
+	room := x.window.room(x.conn, len(s.held)) // first, so that the clock is read last
 	now := link.Now()
 	if !x.takeBack(now) {
 		x.expire()
@@ -113,11 +144,17 @@ func (x *expiry) handOver(most int) bool {
 		return false
 	}
 	n, err := x.send(s.held[:most])
+	x.window.wrote()
 	if s.held = s.held[:copy(s.held, s.held[n:])]; err != nil {
 		s.held, s.packets, s.err = nil, nil, err
 	}
-	for ; len(s.packets) > 0 && s.packets[0].to <= x.handed(); s.packets = s.packets[1:] {
-		p := s.packets[0]
+	if len(s.held) == 0 {
+		buffers.Put(s.buffer)
+		s.held, s.buffer = nil, nil
+	}
+	whole := 0
+	for ; whole < len(s.packets) && s.packets[whole].to <= x.handed(); whole++ {
+		p := s.packets[whole]
 		if x.lends() {
 			x.loan.packets = append(x.loan.packets, p)
 		} else {
@@ -125,6 +162,7 @@ func (x *expiry) handOver(most int) bool {
 		}
 		x.checkFreshnessBy(p.due)
 	}
+	s.packets = slices.Delete(s.packets, 0, whole)
 	return n > 0
 }
 

@@ -6,13 +6,20 @@ import (
 	"errors"
 	"net"
 	"os"
+	"time"
 )
 
 // Only Linux says how much room a connection's window has, so elsewhere writes go straight to the kernel.
 
 func tellsWindow(net.Conn) bool { return false }
 
-func windowRoom(net.Conn) int { return 0 }
+type window struct{}
+
+func (window) room(net.Conn, int) int { return 0 }
+
+func (window) backlog(conn net.Conn, held int) time.Duration { return backlog(conn, held) }
+
+func (window) wrote() {}
 
 func sendNow(net.Conn, []byte) (int, error) { return 0, errors.ErrUnsupported }
 
