@@ -163,39 +163,57 @@ func Combine(parts []Catalogue) (c Catalogue) {
 	return c
 }
 
-// Page returns at most limit of the cameras that are wanted, by name, from after a name. more says that there are others.
-func (c Catalogue) Page(after string, limit int, wanted func(name string) bool) (page []Location, more bool) {
-	type entry struct {
-		*Claim
-		*roster
-		weight evidence
+// entry is one roster's word for a camera.
+type entry struct {
+	*Claim
+	*roster
+}
+
+func (e entry) weight() evidence {
+	if e.Dry {
+		return byOldClaim
 	}
-	var entries []entry
-	for i := range c.rosters {
-		r, taken := &c.rosters[i], 0
-		// What is only expected may turn out to be idle, and so cannot count toward the limit.
-		for at, _ := r.claims.search(after); at < len(r.claims) && (taken <= limit || r.evidence <= byIdleness); at++ {
-			if e := (entry{&r.claims[at], r, r.evidence}); e.Camera > after && wanted(e.Camera) {
-				if taken++; e.Dry {
-					e.weight = byOldClaim
-				}
-				entries = append(entries, e)
-			}
-		}
-	}
+	return e.evidence
+}
+
+// settle sorts entries by camera, and keeps the best for each.
+func settle(entries []entry) []entry {
 	slices.SortFunc(entries, func(a, b entry) int {
 		if order := cmp.Compare(a.Camera, b.Camera); order != 0 {
 			return order
 		}
-		return cmp.Or(cmp.Compare(b.weight, a.weight), cmp.Compare(b.evidence, a.evidence), cmp.Compare(b.Epoch, a.Epoch), cmp.Compare(a.relay, b.relay))
+		return cmp.Or(cmp.Compare(b.weight(), a.weight()), cmp.Compare(b.evidence, a.evidence), cmp.Compare(b.Epoch, a.Epoch), cmp.Compare(a.relay, b.relay))
 	})
-	entries = slices.CompactFunc(entries, func(a, b entry) bool { return a.Camera == b.Camera })
-	entries = slices.DeleteFunc(entries, func(e entry) bool { return e.evidence == byIdleness })
-	page = make([]Location, min(limit, len(entries)))
-	for i, e := range entries[:len(page)] {
+	return slices.CompactFunc(entries, func(a, b entry) bool { return a.Camera == b.Camera })
+}
+
+// Page returns at most limit of the cameras that are wanted, by name, from after a name. more says that there are others.
+func (c Catalogue) Page(after string, limit int, wanted func(name string) bool) (page []Location, more bool) {
+	var listed, unsure []entry // what is only expected may turn out to be idle
+	var last string            // once set, no later name can be on the page
+	for i := range c.rosters {
+		r := &c.rosters[i]
+		for at, _ := r.claims.search(after); at < len(r.claims) && (last == "" || r.claims[at].Camera <= last); at++ {
+			switch e := (entry{&r.claims[at], r}); {
+			case e.Camera == after || !wanted(e.Camera):
+			case r.evidence <= byIdleness:
+				unsure = append(unsure, e)
+			default:
+				listed = append(listed, e)
+			}
+		}
+		if len(listed)/2 > limit {
+			if listed = settle(listed); len(listed) > limit {
+				listed, last = listed[:limit+1], listed[limit].Camera
+			}
+		}
+	}
+	listed = slices.DeleteFunc(settle(append(listed, unsure...)), func(e entry) bool { return e.evidence == byIdleness })
+	page = make([]Location, min(limit, len(listed)))
+	for i, e := range listed[:len(page)] {
 		if page[i] = (Location{*e.Claim, e.relay}); e.evidence == byOldClaim { // the rest of it may no longer hold
 			page[i].Claim = Claim{Camera: e.Camera}
 		}
 	}
-	return page, len(entries) > limit
+	return page, len(listed) > limit
 }

@@ -44,6 +44,24 @@ func TestTakingACatalogueCopiesNoCameraAndLaterNewsLeavesItAlone(t *testing.T) {
 	}
 }
 
+func TestPagesOfAFleetLeaveOutNoCamera(t *testing.T) {
+	m, seen := amongMany(5), 0
+	c := m.Catalogue(m.world.now, Statement{})
+	for after, more := "", true; more; {
+		var page []Location
+		page, more = c.Page(after, 70, func(string) bool { return true })
+		for _, at := range page {
+			if at.Camera <= after {
+				t.Fatalf("%s comes after %s", at.Camera, after)
+			}
+			after, seen = at.Camera, seen+1
+		}
+	}
+	if seen != 3000 {
+		t.Errorf("they have %d", seen)
+	}
+}
+
 // BenchmarkCatalogue is what a list costs the video loop.
 func BenchmarkCatalogue(b *testing.B) {
 	m := amongMany(50)

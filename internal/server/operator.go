@@ -23,6 +23,8 @@ const (
 	// peerPatience is how long an operator waits for a relay that may be dead.
 	peerPatience           = time.Second
 	usualLimit, mostListed = 20, 1000
+	// Further relays are asked one by one, since hundreds of reports at once would keep the loops waiting for a core.
+	askedAtOnce, askedApart = 64, 2 * time.Millisecond
 )
 
 // query answers from the parameters of a request that has been let in.
@@ -115,6 +117,9 @@ func (s *Server) gather(ctx context.Context, parameters url.Values) overview.Clu
 		if other, dissents := own.dissenters[peer.Address]; dissents && !lists(own.snapshot.Peers, peer.Address) {
 			reports[i].Relay = overview.Relay{Load: peer, Error: other.why}
 			continue
+		}
+		if i >= askedAtOnce && ctx.Err() == nil {
+			time.Sleep(askedApart)
 		}
 		asking.Go(func() {
 			if no := s.askPeer(ctx, peer.Address, "/peer/report", parameters, &reports[i]); no != nil {
