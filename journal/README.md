@@ -59,6 +59,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Reading a picture to its end](reading-a-picture-to-its-end.md)
 - [A picture that outran word of its packet](a-picture-that-outran-its-packet.md)
 - [A pipe was taken for a recording](a-pipe-was-taken-for-a-recording.md)
+- [Reading cameras with libraries](reading-cameras-with-libraries.md)
 - [Which picture is ffmpeg complaining of?](which-picture-a-complaint-is-about.md)
 - [A restarted sender was taken for a loss](a-restart-taken-for-a-loss.md)
 - [A sender that came back as MPEG-2 stayed dark](mpeg2-in-a-decoder-of-h264.md)
@@ -167,6 +168,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Loss on a WebSocket passed for a policer](fades-that-pass-for-a-policer.md)
 - [One feed over TCP](one-feed-over-tcp.md)
 - [TCP sent a plain player stale frames again, and the sluice did not spare it every reset](tcp-sent-stale-frames-again.md)
+- [Several TCP connections, with parity](several-connections.md)
 - [Video on a WebSocket](websocket.md)
 - [What TCP held back behind a drop was read as the link](what-tcp-holds-back.md)
 - [When TCP's window is not the link](tcp-window.md)

@@ -53,18 +53,6 @@ func (c *child) Start() (err error) {
 	return c.Cmd.Start()
 }
 
-// holdWatchdog stops the watchdog until from is closed, and then allows patience.
-func (c *child) holdWatchdog(from <-chan struct{}, patience time.Duration) {
-	c.watchdog.Stop()
-	go func() {
-		select {
-		case <-from:
-			c.watchdog.Reset(patience)
-		case <-c.life.Done():
-		}
-	}()
-}
-
 // close ends the child, and returns the best account of why its pipe gave err.
 func (c *child) close(err error) error {
 	c.watchdog.Stop()
@@ -77,12 +65,19 @@ func (c *child) close(err error) error {
 		return err
 	case words != "":
 		return errors.New("ffmpeg: " + words)
-	case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):
-		return errors.New("it ended")
 	default:
-		return err
+		return inWords(err)
 	}
 }
+
+func inWords(err error) error {
+	if isEnd(err) {
+		return errors.New("it ended")
+	}
+	return err
+}
+
+func isEnd(err error) bool { return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) }
 
 // tail keeps the last lines of what is written to it.
 type tail []byte

@@ -19,7 +19,6 @@ var stillOpen = map[string]check.Promise{
 	"bystander-on-a-thin-link":         check.Failover,
 	"camera-cut-after-a-dip":           check.Failover,
 	"crowd-moves-without-nats":         check.NoLockstep,
-	"crowd-on-a-fair-queue":            check.NoLockstep,
 	"crowd-on-a-starved-relay":         check.BaseFlows,
 	"eight-with-no-address":            check.Steady,
 	"failover-at-a-fall":               check.Failover,
@@ -54,7 +53,6 @@ var stillOpen = map[string]check.Promise{
 	"thin-backbone":                    check.BaseFlows,
 	"thin-way-back":                    check.BaseFlows,
 	"two-frames-a-second":              check.BaseFlows,
-	"websocket-fall-unseen":            check.BaseFlows,
 	"websocket-on-a-thin-policer":      check.RightLayer,
 	"websocket-slow-after-a-dip":       check.RightLayer,
 	"websockets-share-a-short-queue":   check.BaseFlows,
@@ -177,15 +175,11 @@ func holdsOnce(t *testing.T, file string, o scenario.Options, promise check.Prom
 	}
 }
 
-// The scenario is pinned on its own seed, where it holds by luck.
 func TestFaultsOverTCPKeepThePromisesOnAnySeed(t *testing.T) {
 	if testing.Short() {
 		t.Skip("whole scenarios take minutes")
 	}
 	t.Parallel()
-	if testkit.KnownBug(t, `seed \d+ broke`) {
-		return
-	}
 	for seed := uint64(1); seed <= 20; seed++ {
 		s := testkit.Must(scenario.Load(filepath.Join(root, "only-tcp-faults.yaml"), scenario.Options{Seed: &seed}))
 		if broken := testkit.Must(sweep.Judge(t.Context(), s, nil)).Broken(); len(broken) > 0 {
@@ -239,11 +233,11 @@ func TestChanceLossCostsWebSocketsNoMoreThanItDid(t *testing.T) {
 		t.Skip("whole scenarios take minutes")
 	}
 	t.Parallel()
-	if testkit.KnownBug(t, `the picture is good for \d`) {
-		return
-	}
 	for draw := range uint64(21) {
-		chanceLossCostsNoMore(t, draw)
+		t.Run(fmt.Sprint(draw), func(t *testing.T) {
+			t.Parallel()
+			chanceLossCostsNoMore(t, draw)
+		})
 	}
 }
 
@@ -268,19 +262,29 @@ viewers:
 	}
 }
 
-// About one seed in forty breaks. Those that did come first, so that the test is short while they do.
+// About one seed in ten broke.
+func TestACrowdBehindAFairQueueTakesTurnsOnAnySeed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("whole scenarios take minutes")
+	}
+	t.Parallel()
+	holdsBeyondLuck(t, filepath.Join(root, "regressions/crowd-on-a-fair-queue.yaml"), check.NoLockstep)
+}
+
+// About one seed in forty broke, the first two among them.
 func TestNobodyInACrowdWithNoAddressTakesTooMuchOnAnySeed(t *testing.T) {
 	if testing.Short() {
 		t.Skip("whole scenarios take minutes")
 	}
-	if t.Parallel(); testkit.KnownBug(t, check.RightLayer.String()+" broke on seed") {
-		return
-	}
+	t.Parallel()
 	seeds := []uint64{7184, 7250}
 	for seed := uint64(21); seed <= 220; seed++ {
 		seeds = append(seeds, seed)
 	}
 	for _, seed := range seeds {
-		holdsOnce(t, filepath.Join(root, "regressions/latecomers-with-no-address.yaml"), scenario.Options{Seed: &seed}, check.RightLayer)
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			holdsOnce(t, filepath.Join(root, "regressions/latecomers-with-no-address.yaml"), scenario.Options{Seed: &seed}, check.RightLayer)
+		})
 	}
 }

@@ -18,6 +18,8 @@ type bottleneck struct {
 	Newest units.Bitrate `json:"newest"`
 	// Split says that most did not read the last ramp alike.
 	Split bool `json:"split,omitempty"`
+	// Disputed says that they read it so before the capacity had settled. They then pad alike until they read alike.
+	Disputed bool `json:"disputed,omitempty"`
 	// Quorate says that most of the members have read a ramp alike, and not only the first few to come.
 	Quorate bool `json:"quorate,omitempty"`
 	// FIFO is the evidence that all wait in one queue: the ramps that showed it, less those that showed a fair one.
@@ -28,8 +30,6 @@ type bottleneck struct {
 	Deepened uint8 `json:"deepened,omitempty"`
 	// Outrun says that the ramps end too late to be added up, as on a roomy link with very fast layers. Each member then goes by its own readings.
 	Outrun bool `json:"outrun,omitempty"`
-	// Joined says that latecomers have made the shares smaller.
-	Joined bool `json:"joined,omitempty"`
 }
 
 // finding is what a group makes of one ramp.
@@ -40,6 +40,7 @@ type finding struct {
 	spared   bool // the light members were
 	policed  bool
 	majority bool // it is of one bottleneck, which most are behind
+	chance   bool // but they are a few, whose links may only be alike
 	grazed   bool // it went only just past where a policer used to begin dropping
 	// conclusive says that it found the link full, or was not cut short.
 	conclusive bool
@@ -64,8 +65,12 @@ func (g *Group) conclude(number int64) {
 	if g.byRate && !everybodys(number) && (!f.full() || g.uncapped(&f) > max(link.Capacity.Rate, link.Onset).Times(ramp.Margin)) {
 		return // other neighbours may have sat it out
 	}
+	if g.found = (part{}); f.full() && f.carried() {
+		g.found = part{number: number, Reading: ramp.Reading{Level: f.Level, Full: true}}
+	}
 	g.judged, g.jolted = number, g.joltedIn(number)
 	f.majority, f.conclusive = g.isMajority(&f), f.full() || !g.bounded
+	f.chance = g.undecided() && f.Agreed < g.total.Members-g.total.Thumbnails && !f.Gained && !f.policed
 	f.grazed = g.bounded && link.Policed && number%recheckPolicer == 0 && !g.obeysOperator()
 	if f.grazed && 2*f.Dropped > f.Weight && (!f.policed || f.Level.Times(ramp.Margin*g.shares()) > link.Onset) {
 		return // its bucket ran out when it always does
@@ -75,7 +80,7 @@ func (g *Group) conclude(number int64) {
 			continue
 		}
 		if g.agrees(m, &f) {
-			m.agree(f.full(), f.conclusive)
+			m.agree(f.full() && !f.chance, f.conclusive && !f.chance)
 		} else {
 			m.dissent()
 		}
@@ -88,7 +93,7 @@ func (g *Group) conclude(number int64) {
 		return
 	}
 	if link.Ramps, link.Split = link.Ramps+1, !f.majority; f.majority {
-		link.Outrun = false
+		link.Outrun, link.Disputed = false, false
 		link.learnQueue(&f)
 		g.welcome(&f)
 		g.learnCapacity(&f)
@@ -118,7 +123,7 @@ func (g *Group) isMajority(f *finding) bool {
 	case g.isolated: // the rest are on other relays
 		return true
 	case g.byRate:
-		return f.Agreed >= leastPeers
+		return f.Agreed >= leastPeers || g.link.Quorate && f.readers >= leastPeers
 	default:
 		return f.readers > 1 || g.configured != 0
 	}
@@ -140,9 +145,15 @@ func (g *Group) agrees(m *Member, f *finding) bool {
 func (b *bottleneck) doubt() {
 	if c := &b.Capacity; c.N < ramp.SettledAfter {
 		if c.N--; c.N <= 0 {
-			*b = bottleneck{Ramps: b.Ramps}
+			*b = bottleneck{Ramps: b.Ramps, Disputed: true}
 		}
 	}
+}
+
+// scale has what ramps have read be that of more or fewer shares.
+func (b *bottleneck) scale(factor float64) {
+	b.Capacity.Scale(factor)
+	b.Newest, b.Onset = min(b.Newest.Times(factor), ramp.Unlimited), b.Onset.Times(factor)
 }
 
 // learnQueue tells a fair queue from a FIFO, by whether light members were delayed along with heavy ones.
@@ -169,7 +180,10 @@ func (g *Group) carriedBy(f *finding) units.Bitrate {
 	if f.full() && f.policed {
 		each = f.Passed.Times(1 / f.Policed)
 	}
-	if g.partial {
+	if g.byRate && f.Heads > 0 && !f.policed { // some may be sent more than the level, which would be the others' to share
+		return (each.Times(f.Weight) + f.Idle).Times(1 / float64(f.Heads))
+	}
+	if g.partial() {
 		return each.Times(g.shares())
 	}
 	all := each.Times(f.Weight) + f.Idle
@@ -188,7 +202,7 @@ func (g *Group) learnCapacity(f *finding) {
 			link.Onset = g.uncapped(f).Times(g.shares())
 		}
 	}
-	if manyMissing := 100*f.readers < 85*slices.Max(g.sizes[:]); manyMissing && !g.partial && link.Quorate && carried < capacity.Rate {
+	if manyMissing := 100*f.readers < 85*slices.Max(g.sizes[:]); manyMissing && !g.partial() && link.Quorate && carried < capacity.Rate {
 		return // a relay that has just gone may have been sending too
 	}
 	if !f.conclusive {
@@ -197,14 +211,14 @@ func (g *Group) learnCapacity(f *finding) {
 		}
 		return
 	}
-	wary := link.Quorate || g.obeysOperator() || g.partial
+	wary := link.Quorate || g.obeysOperator() || g.partial()
 	if g.obeysOperator() && capacity.N == 0 {
 		capacity.Take(ramp.Reading{Level: g.configured}, false)
 	}
 	if g.byRate && capacity.N == 1 && carried > capacity.Rate && f.full() && !f.policed && everybodys(f.Number) {
 		wary = false // its first reading is of a link on which some still had the layers that they had taken alone
 	}
-	link.Quorate = link.Quorate || 4*f.readers >= 3*g.total.Demand.Size
+	link.Quorate = link.Quorate || 4*f.readers >= 3*g.total.Demand.Size && !f.chance
 	if g.isolated {
 		link.second(carried)
 	}
@@ -221,7 +235,7 @@ func (g *Group) learnCapacity(f *finding) {
 // obeysOperator reports whether the configured capacity is the one in force. Readings outvote it only if they are lower.
 func (g *Group) obeysOperator() bool {
 	c := &g.link.Capacity
-	return g.configured != 0 && (!g.partial || g.lastSize > 1 || g.cut.whole > 1) && (!c.Full || g.configured < c.Rate.Times(highWater))
+	return g.configured != 0 && !g.uncounted() && (!c.Full || g.configured < c.Rate.Times(highWater))
 }
 
 // room returns the capacity that there is to share out. Members are raised by the least
@@ -240,9 +254,18 @@ func (g *Group) room() ramp.Span {
 	if g.link.Newest.Times(ramp.Margin) < s.Least {
 		s.Least = g.link.Newest
 	}
-	if all := &g.rations.all; all.heads() > all.pooled || g.apart() && g.cut.whole <= 1 {
+	if all := &g.rations.all; all.heads() > all.pooled || g.uncounted() && g.configured != 0 {
 		left := g.leftForPool()
 		s = ramp.Span{Least: min(s.Least, left), Most: min(s.Most, left)}
 	}
 	return s
+}
+
+// second has a low reading believed if the last was low too, though they are not
+// alike. An isolated group reads every other ramp, so a third would come too late.
+func (b *bottleneck) second(carried units.Bitrate) {
+	c := &b.Capacity
+	if fell := carried < c.Rate && c.Outlier != 0 && c.Outlier < c.Rate; fell && !ramp.Near(carried, c.Rate) && !ramp.Near(carried, c.Outlier) {
+		c.Outlier = carried
+	}
 }

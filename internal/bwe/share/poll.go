@@ -64,6 +64,8 @@ type outcome struct {
 	// Those who padded were sent Weight times the ramp. Idle is the video that was sent besides.
 	Weight float64       `json:"weight"`
 	Idle   units.Bitrate `json:"idle,omitempty"`
+	// Heads is how many members that is all for, in a rate group.
+	Heads int `json:"heads,omitempty"`
 	// So much of that weight stopped at its own edge, lost a packet, or met a policer. To the last, Passed got through.
 	Capped  float64       `json:"capped,omitempty"`
 	Dropped float64       `json:"dropped,omitempty"`
@@ -71,6 +73,8 @@ type outcome struct {
 	Passed  units.Bitrate `json:"passed,omitempty"`
 	// Evidence is what they have between them for there being a shared bottleneck.
 	Evidence int `json:"evidence,omitempty"`
+	// Gained says that one of a few at an address has had more room alone, so their link is shared.
+	Gained bool `json:"gained,omitempty"`
 	// Arrived is how many of them are latecomers, whom the group has yet to count.
 	Arrived int `json:"arrived,omitempty"`
 	// Planned says that some padded by the group's plan, which sets their weights and where they stop.
@@ -108,6 +112,7 @@ func (g *Group) account(now units.Instant, number int64) {
 	all, own := g.tallies.outcome(number), &g.tallies.of(g.self).Ramp
 	found, _ := all.verdict(g.link.FIFO > 0, g.capped)
 	for m := range g.each {
+		own.Gained = own.Gained || g.undecided() && m.sharing.score > presumed
 		switch p := &m.last; {
 		case m.read(number) && (m.pooled() && !p.stoppedBefore(found.Level) || ramp.Near(p.Level, found.Level)):
 			if own.add(p, found.Level); m.arrived(number, found.Level) {
@@ -118,6 +123,11 @@ func (g *Group) account(now units.Instant, number int64) {
 			}
 		case m.pooled() && m.sentAt(now, found.Level):
 			own.Idle += m.needs[m.layer].Wire
+		default:
+			continue
+		}
+		if g.byRate {
+			own.Heads++
 		}
 	}
 }
@@ -146,6 +156,7 @@ func (ts tallies) outcome(number int64) outcome {
 		if t := &ts[i].Ramp; t.Number == number {
 			light, heavy, o.Planned = append(light, t.Light), append(heavy, t.Heavy), o.Planned || t.Planned
 			o.Capped, o.Dropped, o.Evidence, o.Arrived = o.Capped+t.Capped, o.Dropped+t.Dropped, o.Evidence+t.Evidence, o.Arrived+t.Arrived
+			o.Heads, o.Gained = o.Heads+t.Heads, o.Gained || t.Gained
 			o.Weight, o.Idle, o.Policed, o.Passed = o.Weight+t.Weight, o.Idle+t.Idle, o.Policed+t.Policed, o.Passed+t.Passed
 		}
 	}
