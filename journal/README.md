@@ -121,6 +121,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 
 - [A belief over links, or a pair of bounds](belief-or-bounds.md)
 - [Rough readings, and waits behind others' queues](rough-readings.md)
+- [Single viewers' bugs that fresh luck uncovers](single-viewers-under-fresh-luck.md)
 - [A camera restarted while a viewer's link was too slow, and the viewer stayed dark for good](a-restart-while-a-link-is-starved.md)
 - [A far viewer is dark, and a large keyframe keeps a layer away (open)](bug-61-too-far-or-too-large.md)
 - [A far viewer keeps trying a layer that freezes it (open)](a-climb-that-is-just-too-far.md)

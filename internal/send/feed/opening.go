@@ -96,7 +96,7 @@ func (f *Feed) behindOpening(now units.Instant) bool {
 // That keyframe alone would hold a fallen link for longer than the failover has left.
 func (f *Feed) probeOpening(now units.Instant) units.Instant {
 	o, l := &f.opening, f.stream.wanted
-	if o.over() || o.probed > telling || f.stream.begun || l <= media.Base || f.view.Ladder[l].Keyframe < mostUntried || f.seam.began || f.overTCP() {
+	if o.over() || o.probed > telling || f.stream.begun || l <= media.Base || f.view.Ladder[l].Keyframe < mostUntried || f.seam.began || f.carrier.ordered() {
 		return units.Never
 	}
 	if o.asked = cmp.Or(o.asked, now); now < o.asked.Add(usualWait) {
