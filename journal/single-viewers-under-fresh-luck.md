@@ -51,7 +51,9 @@ Two moves in a row did waste time. A viewer that had answered the challenge was 
 ## Stuck after a bad spell
 
 Of spells 50001 to 52000, five were stuck: three on WebSockets, one in a crowd, and 50285. There keyframes 1.1 s apart cut short each search of a policer that had risen.
-In 50875 a far viewer was dark for minutes behind a limit that was read low, since only a near viewer could refute one, and only if it had never lost a packet. Both are mended.
+In 50875 a far viewer was dark for minutes behind a limit that was read low, since only a near viewer could refute one, and only if it had never lost a packet. Neither is stuck now, though on two other salts 50285 took 49 s and 125 s.
+
+Of spells 60001 to 62000 one is stuck, and 42 are late. In 60176 a layer takes 86% of a link behind a shaper, and is kept.
 
 ## Far viewers behind a standing queue
 
@@ -76,3 +78,8 @@ Only `steps` may be truly worse, with 9 of 130 against 3. Those that we traced a
 ## Stalls
 
 `stalls-of-every-kind` exceeds its rows on 5 draws of 20. In the four that we traced the viewer refused a frame that the relay took to have time to spare, or the ration delayed the keyframe. That is open.
+
+## What two fresh salts still turn red
+
+Of the tests above, salt 301 breaks `near-an-edge` on one seed of 200, `failover-at-a-fall`, the random faults (a new address), and spell 50285.
+Salt 302 breaks one draw of five after the dip, by 0.7 s, and spells 1470 and 50285.
