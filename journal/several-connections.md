@@ -66,8 +66,9 @@ The relay takes its own delay in writing off each sample, and for a subflow's pa
 | 1% at 100 ms | 2.2%, 298 | 0%, 1,205 |
 | 2% at 200 ms | 47%, 159 | 0%, 300 |
 | A download beside it: 5 Mbps, 0.5%, a queue of 80 ms | 3.6 Mbps | 3.6 Mbps; most subflows are closed |
+| The relay, with one camera and eight viewers on the top layer at 0.5% | 0.28 cores, 44 MB, 24 descriptors | 0.26, 48, 80 |
 
-The relay reads up to twice the true loss there, which was not traced.
+One connection was then written a packet at a time too. The relay reads up to twice the true loss there, which was not traced.
 
 ## A neighbour's download
 

@@ -41,4 +41,5 @@ func TestNoFrameIsLateWhenTwoClocksAreSlewedApart(t *testing.T) {
 func TestTCPSendsNoFrameForTheFirstTimePastItsDeadline(t *testing.T) {
 	t.Parallel()
 	keeps(t, check.Fresh, "stale-in-the-kernel.yaml", 3)
+	keeps(t, check.Fresh, "stale-on-one-connection.yaml", 3)
 }
