@@ -53,5 +53,8 @@ gortsplib refuses a whole SDP for one bad line about its sound, and JPEG with re
 
 - **That SRT's clock is set by the handshake,** as libsrt's is. gosrt sets it by the first data packet, and does not say when one arrived. So its count of packets is read every 5 ms for 30 s, which gives how long they are held.
 - **That a picture could be known by its number,** put in place of its timestamp. With B-frames ffmpeg would take such timestamps for faulty, and use its own. The source's are kept, and [each has its verdict](which-picture-a-complaint-is-about.md).
+- **That ffmpeg gives a picture its own timestamp back.** Once a loss has put a picture of a stream with B-frames out of order, it stamps all by decoding timestamps, and a damaged one took a whole one's verdict. Random losses against checksums showed it.
+  So its probe is given only a blank packet, and learns of no B-frames. And a loss also spoils the pictures that the decoder holds just then, which covers MPEG-4 and the sources that ffmpeg reads.
+- **That `corrupt decoded frame` comes in time.** The B-frames that are built on a cut picture come out before it. Heeding the decoder's errors too mended MPEG-2, and left one run in 32 of MPEG-4. `concealing`, which is logged only as information, comes in time for both.
 - **That what has gone into the pipe is in the decoder.** After a cache's burst, a second of queue was blamed on B-frames. What the decoder holds is now sampled only while it keeps pace.
 - **That a queue can be closed when its connection ends.** RTSP over UDP has other writers. The race detector found it.

@@ -8,7 +8,8 @@ import (
 
 var (
 	// What ffmpeg logs of a picture that it has patched, in the words of versions 5.1 to 9.
-	patched = regexp.MustCompile(`error while decoding MB|cu_qp_delta .* is outside|CABAC_MAX_BIN|table is corrupted|slice segment missing|mismatching checksum|error y=\d+ x=`)
+	patched = regexp.MustCompile(`error while decoding MB|cu_qp_delta .* is outside|CABAC_MAX_BIN|table is corrupted|slice segment missing|mismatching checksum|error y=\d+ x=|` +
+		`concealing \d+ DC`) // it marks that picture too, but only after the B-frames that are built on it
 	// The same of one that it has left out, or that is built on such. It says so of all before a stream's first keyframe too.
 	undecoded = regexp.MustCompile(`Could not find ref|Error parsing NAL unit|undecodable NALU|Error while decoding stream|Decoding error|Error submitting packet to decoder`)
 )
@@ -35,7 +36,7 @@ func (d *decoder) heedComplaint() {
 	// Word of the packets may be far ahead of the decoder, or behind it. So the next pictures are counted instead:
 	// from version 7 the decoder has a thread of its own, and a queue after that.
 	const queued = 10
-	d.suspects = queued + int(max(d.reordering.Load(), d.bFrames.Load()))
+	d.suspects = queued + d.reordered()
 }
 
 // judge reports whether the picture that has just come out may be damaged.

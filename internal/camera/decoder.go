@@ -366,3 +366,6 @@ func (d *decoder) queued(p picture) bool {
 	}
 	return took < step*3/4 || p.busy > 0 || d.feeding.Load() // those that we feed it are counted as they enter its pipe
 }
+
+// reordered returns by how many pictures B-frames delay the stream.
+func (d *decoder) reordered() int { return int(max(d.reordering.Load(), d.bFrames.Load())) }

@@ -22,6 +22,12 @@ var fourCCs = map[ingest.Codec]string{
 	ingest.MPEG2: "MPG2", ingest.MPEG4: "FMP4", ingest.MJPEG: "MJPG", ingest.Sorenson: "FLV1",
 }
 
+// blanks hold no picture, and are all that ffmpeg's probe is given. If that saw B-frames it would make up decoding
+// timestamps, and stamp pictures by those once a loss had put one out of order: each with another's time and verdict.
+var blanks = map[ingest.Codec]string{ingest.H264: startCode + "\x0a\x80\x80", ingest.H265: startCode + "\x48\x01", ingest.MPEG2: startCode + "\xb2\x80"}
+
+func ticks(stamp time.Duration) int64 { return int64(math.Round(stamp.Seconds() * ticksPerSecond)) }
+
 var errNoStart = fmt.Errorf("%w, and no keyframe with its parameter sets; try %s", errSilent, keyframesHelp)
 
 // decodeStream connects to a source, and starts ffmpeg once it is known what that must decode.
@@ -37,7 +43,7 @@ func (s Source) decodeStream(ctx context.Context, config ingest.Config) (*decode
 	switch s.standIn = "pipe:0"; {
 	case err == nil:
 		s.codec, s.threaded = first.Codec, first.Codec != ingest.H264
-		s.probe = strings.Fields("-probesize 32 -analyzeduration 0 -f ivf")
+		s.probe = strings.Fields("-probesize 32 -analyzeduration 0 -fflags +noparse -f ivf")
 		if s.codec == ingest.H265 { // older versions have no tag for it
 			s.probe = append(s.probe, "-c:v", "hevc")
 		}
@@ -64,7 +70,12 @@ func (s Source) decodeStream(ctx context.Context, config ingest.Config) (*decode
 func (d *decoder) feed(ffmpeg io.Writer, u ingest.Unit, stream *ingest.Stream) (err error) {
 	v := vetting{follower: follower{codec: string(u.Codec)}}
 	d.mayThread.Store(u.Codec != ingest.H264)
-	for header := ivfHeader(fourCCs[u.Codec], 0, 0); err == nil; u, err = stream.Read() {
+	header := ivfHeader(fourCCs[u.Codec], 0, 0)
+	if blank := blanks[u.Codec]; blank != "" {
+		writeIVF(ffmpeg, header, ticks(u.PTS), []byte(strings.Repeat(blank, 10))) // if that fails, so does the next
+		header = nil
+	}
+	for ; err == nil; u, err = stream.Read() {
 		if string(u.Codec) != v.codec {
 			d.kill(errOtherCodec)
 			return nil
@@ -78,7 +89,7 @@ func (d *decoder) feed(ffmpeg io.Writer, u ingest.Unit, stream *ingest.Stream) (
 			v.vet(d, u)
 		}(u)
 		d.feeding.Store(true)
-		if writeIVF(ffmpeg, header, int64(math.Round(u.PTS.Seconds()*ticksPerSecond)), u.Data) != nil {
+		if writeIVF(ffmpeg, header, ticks(u.PTS), u.Data) != nil {
 			return nil
 		}
 		d.feeding.Store(false)
@@ -130,6 +141,7 @@ func (v *vetting) vet(d *decoder, u ingest.Unit) {
 	d.unmarked.Store(u.Unmarked)
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.damage.Held = d.reordered()
 	d.damage.Packet(u.PTS, u.Key, d.gradual.Load())
 	if d.holding.Packet(u.DTS, u.PTS); u.Key {
 		d.keyframeAt = time.Now()

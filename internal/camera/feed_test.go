@@ -3,10 +3,16 @@ package camera
 import (
 	"context"
 	"hash/crc32"
+	"math/rand/v2"
+	"net"
+	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
 // Each is compared with what ffmpeg makes of the same video in a file. Those with a drop are joined between keyframes.
@@ -64,6 +70,54 @@ func TestEachCodecThatIsFedToTheDecoderIsShownFromItsFirstKeyframe(t *testing.T)
 			for n, got := range whole(source, compared) {
 				if got != want[n] {
 					t.Fatalf("picture %d differs, or was withheld", tc.from+n)
+				}
+			}
+		})
+	}
+}
+
+// The stream comes all at once, so the decoder is far behind what is known of the units. Sixteen packets leave the count as it was.
+func TestNoPictureThatIsFedAfterALossPassesForWholeThoughItDiffers(t *testing.T) {
+	for name, encoder := range map[string]string{
+		"H.264": shortH264, "B-frames": shortH264 + " -bf 3", "open groups": shortH264 + " -bf 3 -x264-params open-gop=1:b-adapt=0",
+		"H.265": shortH265, "MPEG-2": "-c:v mpeg2video -g 10 -bf 2 -q 2", "MPEG-4": "-c:v mpeg4 -g 10 -bf 2 -q 2",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			whole := func(stream []byte) map[time.Duration]uint32 {
+				server := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+				defer server.Close()
+				go func() {
+					agent := testkit.Must(server.Accept())
+					defer agent.Close()
+					agent.Write(stream)
+				}()
+				d := testkit.Must(Source{Name: "tcp://" + server.Addr().String()}.open(t.Context()))
+				defer d.close(nil)
+				checksums := map[time.Duration]uint32{}
+				for p, err := d.next(); err == nil; p, err = d.next() {
+					if !p.damaged {
+						checksums[p.stamp] = crc32.ChecksumIEEE(p.pixels.i420)
+					}
+				}
+				return checksums
+			}
+			stream := testkit.Must(os.ReadFile(encodeTo(t, "flight.ts", encoder)))
+			truth := whole(stream)
+			for seed := range uint64(4 * *spoilt) {
+				random, cut := rand.New(rand.NewPCG(seed, 0)), slices.Clone(stream)
+				for _, tenth := range []int{7, 4, 1} {
+					from := (tenth*len(stream) + random.IntN(len(stream))) / 10 / tsPacket * tsPacket
+					cut = slices.Delete(cut, from, from+[]int{1, 7, 16, 112}[random.IntN(4)]*tsPacket)
+				}
+				got := whole(cut)
+				for stamp, checksum := range got {
+					if checksum != truth[stamp] {
+						t.Errorf("seed %d: the picture at %v differs, and passes for whole", seed, stamp)
+					}
+				}
+				if len(truth) < 119 || len(got) < 40 {
+					t.Errorf("seed %d: of 120 pictures, %d pass for whole, and %d with no loss", seed, len(got), len(truth))
 				}
 			}
 		})

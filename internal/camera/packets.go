@@ -67,6 +67,7 @@ func (d *decoder) watchPackets(packets io.Reader) {
 		d.reordering.Store(int32(reordering.Observe(dts, pts)))
 		d.mu.Lock()
 		d.holding.Packet(dts, pts)
+		d.damage.Held = d.reordered()
 		d.mu.Unlock()
 	}
 }

@@ -10,7 +10,7 @@ import (
 // A decoder's standard error has its warnings, its errors, and each picture's timestamp and size. In one
 // pipe a complaint is sure to come before the picture that it is about, and Windows can give a child no other.
 
-const logWarnings = "-loglevel repeat+level+warning"
+const logWarnings = "-nostats -loglevel repeat+level+info" // one complaint is no more than that
 
 var errorLevel = regexp.MustCompile(`\[(error|fatal|panic)\] `)
 
@@ -40,6 +40,9 @@ func (d *decoder) sortStderr(stderr io.Reader, stamps, warnings io.WriteCloser) 
 			continue
 		}
 		line, begun = begun+line, ""
+		if strings.Contains(line, " drawbox=") { // the filter that finds the size logs it too
+			continue
+		}
 		if io.WriteString(warnings, line); d.complains(line) {
 			io.WriteString(stamps, complaint)
 		} else if strings.Contains(line, flagging) {

@@ -10,6 +10,9 @@ import (
 // The decoder patches what is missing with the last picture that it has, and builds the next ones on that.
 // They bear new timestamps, and show the view from before the loss until the source's next keyframe.
 type Damage struct {
+	// Held is how many pictures the decoder keeps back. After a loss, ffmpeg may give their timestamps to later ones.
+	Held int
+
 	packets, lastKey int
 	broken           bool
 	since, from      int           // the first packet that may be damaged, and the first that may mend it
@@ -44,6 +47,22 @@ func (d *Damage) lost(first, last int) {
 	}
 	d.broken, d.begun, d.from = true, false, max(d.from, last+1)
 	d.taint(func(v verdict) bool { return v.nth >= first })
+	if first <= d.packets {
+		d.taintHeld(first)
+	}
+}
+
+// taintHeld takes the pictures that are still in the decoder once the nth packet is: those that are shown last.
+func (d *Damage) taintHeld(nth int) {
+	near := func(v verdict) bool { return v.nth <= nth && v.nth > nth-deepest }
+	var stamps []time.Duration
+	for _, v := range d.verdicts {
+		if near(v) {
+			stamps = append(stamps, v.pts)
+		}
+	}
+	slices.Sort(stamps)
+	d.taint(func(v verdict) bool { return near(v) && slices.Contains(stamps[max(0, len(stamps)-d.Held):], v.pts) })
 }
 
 // Distrust says that any picture which is yet to come out may be damaged.
@@ -57,6 +76,7 @@ func (d *Damage) taint(which func(verdict) bool) {
 
 // taintUpToKey takes a loss that a keyframe has mended since.
 func (d *Damage) taintUpToKey(nth int) {
+	d.taintHeld(nth - 1)
 	d.taint(func(v verdict) bool { return v.nth >= nth-1 && (v.nth < d.lastKey || leads(v.pts, d.keyPTS)) })
 }
 
@@ -97,6 +117,9 @@ func (d *Damage) Packet(pts time.Duration, key, gradual bool) {
 	if !d.shown || (pts-d.shownPTS).Abs() > rounding { // or it is heard of after its picture
 		leading := d.mendedBy > 0 && d.packets-d.mendedBy <= deepest && leads(pts, d.mendedAt)
 		d.verdicts = append(d.verdicts[max(0, len(d.verdicts)-most+1):], verdict{d.packets, pts, d.broken && d.packets >= d.since || leading})
+	}
+	if d.broken && d.packets == d.since {
+		d.taintHeld(d.since)
 	}
 }
 

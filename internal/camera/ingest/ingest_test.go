@@ -80,19 +80,20 @@ func outline(units []Unit) string {
 func TestEachProtocolYieldsTheSourcesOwnPictures(t *testing.T) {
 	const bFrames, rtsp, jpeg = x264 + " -bf 2", "-f rtsp -rtsp_transport tcp rtsp", "-c:v mjpeg -pix_fmt yuvj420p -huffman default -force_duplicated_matrix 1"
 	for name, tc := range map[string]struct{ encoder, output, bare string }{
-		"H.264 by RTSP":                  {bFrames, rtsp, "h264"},
-		"H.265 by RTSP":                  {x265, rtsp, "hevc"},
-		"MPEG-4 by RTSP":                 {"-c:v mpeg4", rtsp, "m4v"},
-		"MPEG-2 by RTSP":                 {"-c:v mpeg2video", rtsp, "mpegvideo"},
-		"JPEG by RTSP":                   {jpeg + " -threads 1", rtsp, "mjpeg"},
-		"H.264 by RTSP over UDP":         {x264, "-f rtsp rtsp", "h264"},
-		"H.264 by RTMP":                  {bFrames, "-f flv rtmp", "h264"},
-		"RTMP with an old kind of sound": {"-f lavfi -i sine=d=2 -c:a nellymoser " + x264, "-f flv rtmp", "h264"},
-		"H.265 in MPEG-TS by TCP":        {x265, "-f mpegts tcp", "hevc"},
-		"MPEG-TS that gives lengths":     {bFrames, "-omit_video_pes_length 0 -f mpegts udp", "h264"},
-		"MPEG-TS in RTP":                 {x264, "-f rtp_mpegts rtp", "h264"},
-		"H.264 in RTP with no SDP":       {x264, "-f rtp rtp", "h264"},
-		"H.265 in RTP with no SDP":       {x265, "-f rtp rtp", "hevc"},
+		"H.264 by RTSP":                         {bFrames, rtsp, "h264"},
+		"H.265 by RTSP":                         {x265, rtsp, "hevc"},
+		"MPEG-4 by RTSP":                        {"-c:v mpeg4", rtsp, "m4v"},
+		"MPEG-2 by RTSP":                        {"-c:v mpeg2video", rtsp, "mpegvideo"},
+		"JPEG by RTSP":                          {jpeg + " -threads 1", rtsp, "mjpeg"},
+		"H.264 by RTSP over UDP":                {x264, "-f rtsp rtsp", "h264"},
+		"H.264 by RTMP":                         {bFrames, "-f flv rtmp", "h264"},
+		"RTMP with an old kind of sound":        {"-f lavfi -i sine=d=2 -c:a nellymoser " + x264, "-f flv rtmp", "h264"},
+		"RTMP whose timestamps outgrow 24 bits": {x264, "-output_ts_offset 16776.8 -f flv rtmp", "h264"},
+		"H.265 in MPEG-TS by TCP":               {x265, "-f mpegts tcp", "hevc"},
+		"MPEG-TS that gives lengths":            {bFrames, "-omit_video_pes_length 0 -f mpegts udp", "h264"},
+		"MPEG-TS in RTP":                        {x264, "-f rtp_mpegts rtp", "h264"},
+		"H.264 in RTP with no SDP":              {x264, "-f rtp rtp", "h264"},
+		"H.265 in RTP with no SDP":              {x265, "-f rtp rtp", "hevc"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
