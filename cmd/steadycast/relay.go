@@ -7,10 +7,10 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 
 	"github.com/alecthomas/kong"
 
+	"github.com/steadycast/steadycast/internal/base/headroom"
 	"github.com/steadycast/steadycast/internal/base/prefetch"
 	"github.com/steadycast/steadycast/internal/server"
 	"github.com/steadycast/steadycast/internal/server/settings"
@@ -74,12 +74,10 @@ func (c *relayCommand) Run(ctx context.Context) error {
 	log, done := openLog(c.LogFormat, c.LogLevel)
 	defer done()
 	c.Log = log
-	// Forwarding makes no garbage, so collections are rare, and Go's habit of
-	// letting the heap double between them would only waste memory.
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(40)
-	}
 	prefetch.HugePages(min(c.Capacity, 1<<15) * viewerHeap)
+	if os.Getenv("GOGC") == "" {
+		go headroom.Govern(ctx)
+	}
 	transport.Reserve(max(c.Loops, 1))
 	if cache, err := os.UserCacheDir(); err == nil {
 		c.CacheDir = filepath.Join(cache, "steadycast")

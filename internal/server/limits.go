@@ -12,7 +12,9 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/steadycast/steadycast/internal/transport"
 	"github.com/steadycast/steadycast/internal/transport/connlimit"
+	"github.com/steadycast/steadycast/internal/transport/throttle"
 )
 
 const (
@@ -48,6 +50,8 @@ type crowd struct {
 	subflows *connlimit.Table[net.Conn]
 	networks map[netip.Prefix]*network
 
+	handshakes *throttle.Slots
+
 	largeOffers, passedOn, renewalsPassedOn *rate.Limiter
 }
 
@@ -55,13 +59,15 @@ type crowd struct {
 type network struct {
 	connections, limit int
 	budget, downloads  *rate.Limiter
+	ranked             time.Time     // its newest TLS handshake
+	spacing            time.Duration // of those ranks
 }
 
 func newCrowd() *crowd {
 	return &crowd{
 		open: connlimit.New[net.Conn](connectionLimit), subflows: connlimit.New[net.Conn](subflowLimit), networks: map[netip.Prefix]*network{},
 		largeOffers: rate.NewLimiter(largeOfferRate, largeOfferBurst), passedOn: rate.NewLimiter(passOnRate, passOnBurst),
-		renewalsPassedOn: rate.NewLimiter(passOnRate, passOnBurst),
+		renewalsPassedOn: rate.NewLimiter(passOnRate, passOnBurst), handshakes: throttle.New(transport.Cores()),
 	}
 }
 
@@ -81,7 +87,8 @@ func (c *crowd) network(remote string) *network {
 	prefix := connlimit.Client(ip)
 	if c.networks[prefix] == nil {
 		c.networks[prefix] = &network{
-			limit: addressLimit, budget: rate.NewLimiter(requestRate, requestBurst), downloads: rate.NewLimiter(downloadRate, downloadBurst),
+			limit: addressLimit, spacing: handshakeSpacing,
+			budget: rate.NewLimiter(requestRate, requestBurst), downloads: rate.NewLimiter(downloadRate, downloadBurst),
 		}
 		// A proxy on this machine speaks for everybody, and must do its own limiting.
 		if isProxy(ip) {
@@ -96,6 +103,7 @@ func (c *crowd) network(remote string) *network {
 // leaves the count: it is closed at once, or is a session, which nobody may evict, or is counted as a subflow.
 func (c *crowd) track(conn net.Conn, state http.ConnState) {
 	if state == http.StateActive || state == http.StateIdle {
+		endHandshake(conn)
 		return
 	}
 	c.mu.Lock()
@@ -110,7 +118,10 @@ func (c *crowd) track(conn net.Conn, state http.ConnState) {
 	from.connections++
 	if from.connections > from.limit || !from.budget.AllowN(time.Now(), connectionCost) {
 		conn.Close()
-	} else if evicted, full := c.open.Add(conn, addressOf(remote)); full {
+		return
+	}
+	c.beginHandshake(conn, from)
+	if evicted, full := c.open.Add(conn, addressOf(remote)); full {
 		if secure, ok := evicted.(*tls.Conn); ok {
 			evicted = secure.NetConn() // TLS would wait to say goodbye
 		}

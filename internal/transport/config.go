@@ -8,6 +8,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/session/contain"
+	"github.com/steadycast/steadycast/internal/transport/throttle"
 )
 
 // Config says where an Endpoint takes sessions, and how it dials them.
@@ -39,6 +40,8 @@ type Config struct {
 	// Guard is told of a panic in reading a datagram or tending a data channel, which
 	// then ends only that session. If it is nil, the panic goes on.
 	Guard contain.Guard
+	// Handshakes, if set, bounds the CPU that accepted sessions' DTLS handshakes take.
+	Handshakes *throttle.Slots
 
 	// Signal carries the offers of Dial.
 	Signal Signal

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/pion/dtls/v3"
+	"github.com/pion/dtls/v3/pkg/crypto/elliptic"
 	"github.com/pion/dtls/v3/pkg/crypto/selfsign"
 	"github.com/pion/dtls/v3/pkg/protocol"
 	"github.com/pion/dtls/v3/pkg/protocol/recordlayer"
@@ -103,10 +104,12 @@ func (e *engine) startDTLS(p *peer) {
 	interval, doubles := flightInterval, false
 	if c := p.caller; c != nil {
 		interval, doubles = c.lag.Spacing(interval), c.lag.Doubles()
+	} else { // it has a seat, and so goes before those who are still asking for one
+		p.dtls.handshake = e.config.Handshakes.Begin(link.TimeOf(p.began).Add(-handshakeTimeout))
 	}
 	e.attend(p, func(pipe *pipe) session.Refusal {
 		conn, k, err := handshake(p, pipe, interval, doubles)
-		if err != nil {
+		if pipe.handshake.End(); err != nil {
 			pipe.Close()
 			return session.Refusal{Reason: session.Unreachable, Detail: "the DTLS handshake failed: " + err.Error()}
 		}
@@ -192,7 +195,8 @@ func handshake(p *peer, pipe *pipe, interval time.Duration, doubles bool) (conn 
 	if p.wantsChannel {
 		options = append(options, dtls.WithCipherSuites(recordSuites...))
 	}
-	var asClient []dtls.ClientOption
+	// Every WebRTC peer has P-256 (RFC 8827 §6.5). Offered X25519, a browser would choose that, which in Go costs three times as much.
+	asClient := []dtls.ClientOption{dtls.WithEllipticCurves(elliptic.P256, elliptic.P384)}
 	// A cookie would cost a round trip to do what a path's proof does.
 	asServer := []dtls.ServerOption{dtls.WithClientAuth(dtls.RequireAnyClientCert), dtls.WithInsecureSkipVerifyHello(true)}
 	for _, option := range options {

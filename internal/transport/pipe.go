@@ -9,6 +9,8 @@ import (
 
 	"github.com/pion/dtls/v3"
 	"github.com/pion/transport/v5/deadline"
+
+	"github.com/steadycast/steadycast/internal/transport/throttle"
 )
 
 // pipe is the net.PacketConn through which Pion's DTLS, on its own goroutines,
@@ -20,6 +22,8 @@ type pipe struct {
 	closed   chan struct{}
 	once     sync.Once
 	state    chan *dtls.State // as DTLS left it
+
+	handshake *throttle.Handshake // which may be nil
 }
 
 func newPipe(out func(data []byte)) *pipe {
@@ -37,8 +41,10 @@ func (p *pipe) feed(data []byte) bool {
 }
 
 func (p *pipe) ReadFrom(b []byte) (int, net.Addr, error) {
+	p.handshake.Yield()
 	select {
 	case data := <-p.in:
+		p.handshake.Step()
 		return copy(b, data), p.LocalAddr(), nil
 	case <-p.deadline.Done():
 		return 0, nil, os.ErrDeadlineExceeded
@@ -58,6 +64,7 @@ func (p *pipe) WriteTo(b []byte, _ net.Addr) (int, error) {
 }
 
 func (p *pipe) Close() error {
+	p.handshake.End()
 	p.once.Do(func() { close(p.closed) })
 	return nil
 }
@@ -68,7 +75,9 @@ var nowhere = &net.UDPAddr{}
 func (p *pipe) LocalAddr() net.Addr { return nowhere }
 
 func (p *pipe) SetReadDeadline(t time.Time) error {
-	p.deadline.Set(t)
+	if p.deadline.Set(t); !t.IsZero() { // which is how Pion stops reading
+		p.handshake.End()
+	}
 	return nil
 }
 

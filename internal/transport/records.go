@@ -1,10 +1,8 @@
 package transport
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
-	"encoding/gob"
 	"errors"
 	"slices"
 
@@ -40,19 +38,11 @@ type recordLayer struct {
 	in, out    gcm.Key
 }
 
-// newRecordLayer derives the keys that conn has (RFC 5246 §6.3). Pion gives out their sources only as a gob.
+// newRecordLayer derives the keys that conn has (RFC 5246 §6.3).
 func newRecordLayer(conn *dtls.Conn, client bool) (*recordLayer, error) {
-	var secrets struct {
-		MasterSecret              []byte
-		LocalRandom, RemoteRandom [32]byte
-	}
-	state, _ := conn.ConnectionState()
-	encoded, err := state.MarshalBinary()
-	if err == nil {
-		err = gob.NewDecoder(bytes.NewReader(encoded)).Decode(&secrets)
-	}
-	if err != nil || len(secrets.MasterSecret) == 0 {
-		return nil, errors.Join(errors.New("the master secret cannot be read"), err)
+	secrets, err := secretsOf(conn)
+	if err != nil {
+		return nil, err
 	}
 	clientRandom, serverRandom := secrets.LocalRandom, secrets.RemoteRandom
 	if !client {
