@@ -57,13 +57,9 @@ func (*lengthPrefix) close() {}
 // A page is given a message only when all of it has come, so larger ones would
 // blur the arrival times by which the link is measured.
 // The same goes for a TLS record, so each message has its own.
-type messages struct {
-	socket   *websocket.Conn
-	unmasked net.Conn // that it is on, at a relay's end
-	frame    []byte   // scratch
-}
+type messages struct{ socket *websocket.Conn }
 
-func (f *messages) read(buffer []byte) ([]byte, error) {
+func (f messages) read(buffer []byte) ([]byte, error) {
 	kind, message, err := f.socket.Reader(context.Background())
 	if err != nil {
 		return nil, err
@@ -79,20 +75,8 @@ func (f *messages) read(buffer []byte) ([]byte, error) {
 	return nil, errGarbage
 }
 
-// write frames a relay's messages itself (RFC 6455 §5.2), since the library's locks cost as much as the cipher.
-// What the library still writes, a pong or a goodbye, it writes in one call too, so they do not mingle.
-func (f *messages) write(datagram []byte) error {
-	if f.unmasked == nil {
-		return f.socket.Write(context.Background(), websocket.MessageBinary, datagram)
-	}
-	const wholeAndBinary, lengthFollows = 0x82, 126
-	f.frame = append(f.frame[:0], wholeAndBinary, byte(min(len(datagram), lengthFollows)))
-	if len(datagram) >= lengthFollows {
-		f.frame = binary.BigEndian.AppendUint16(f.frame, uint16(len(datagram)))
-	}
-	f.frame = append(f.frame, datagram...)
-	_, err := f.unmasked.Write(f.frame)
-	return err
+func (f messages) write(datagram []byte) error {
+	return f.socket.Write(context.Background(), websocket.MessageBinary, datagram)
 }
 
-func (f *messages) close() { f.socket.CloseNow() }
+func (f messages) close() { f.socket.CloseNow() }

@@ -73,14 +73,11 @@ func NewICE(conn net.Conn, count *link.Counters) *Link {
 	return newFramedLink(counted, &lengthPrefix{in: bufio.NewReader(conn), out: counted}, count).withQueue()
 }
 
-// NewWebSocket returns a link for a WebSocket, which is on conn. At a relay's end bytes limits reading; at a viewer's it is nil.
+// NewWebSocket returns a link for a WebSocket, which is on conn. If bytes is set, it limits reading.
 func NewWebSocket(socket *websocket.Conn, conn net.Conn, bytes *rate.Limiter, count *link.Counters) *Link {
 	counted := beneathTLS(conn)
-	if bytes == nil {
-		return newFramedLink(counted, &messages{socket: socket}, count).withQueue()
-	}
 	counted.pace.Store(bytes)
-	l := newFramedLink(counted, &messages{socket: socket, unmasked: conn}, count)
+	l := newFramedLink(counted, messages{socket}, count)
 	l.expiry.mu.Lock()
 	defer l.expiry.mu.Unlock()
 	if !counted.accepted || !l.expiry.sluiceOn(counted) {
@@ -108,7 +105,7 @@ func (l *Link) withQueue() *Link {
 
 // IsWebSocket tells a WebSocket from ICE-TCP.
 func (l *Link) IsWebSocket() bool {
-	_, is := l.framer.(*messages)
+	_, is := l.framer.(messages)
 	return is
 }
 
