@@ -24,6 +24,7 @@ type benchCommand struct {
 	WebSocket bool    `name:"websocket" help:"Viewers use a WebSocket, and not UDP."`
 	Secure    bool    `help:"The relay uses TLS and checks tokens."`
 	Joins     int     `placeholder:"N" help:"Measure no video, but this many joins, idle standbys and refusals, such as 2000."`
+	AtOnce    int     `placeholder:"N" help:"How many offers of --storm or --joins are open at a time (default: 32)."`
 	// Native measures Go clients, of which a core carried 507 for 492 pages, in one run each. It is off because
 	// inspectors use the page. Turn it on to compare with an older build. See journal/what-a-page-costs.md.
 	Native  bool          `help:"Viewers connect as the Go client does, and not as the page. Builds that are older than the page's tunnel need it."`
@@ -55,7 +56,7 @@ func (c *benchCommand) Run(ctx context.Context) error {
 		Ramp: cmp.Or(c.Ramp, time.Duration(c.Viewers)*time.Second/100), Settle: c.Settle, Measure: c.Measure,
 		Command: []string{cmp.Or(c.Binary, self)}, Relays: c.Relays, Cores: c.Cores, Capacity: c.Capacity,
 		Loops: cmp.Or(c.Loops, min((c.Viewers-1)/max(c.Relays, 1)/500+1, 16)),
-		Storm: c.Storm, Mix: bench.Mix(c.Mix), WebSocket: c.WebSocket, Secure: c.Secure,
+		Storm: c.Storm, AtOnce: c.AtOnce, Mix: bench.Mix(c.Mix), WebSocket: c.WebSocket, Secure: c.Secure,
 		Profile: c.Profile, Progress: os.Stderr,
 	}
 	if foreign := (bench.Foreign{WHIP: c.WHIP, WHEP: c.WHEP, PID: c.PID, Token: c.Token}); foreign != (bench.Foreign{Token: c.Token}) {

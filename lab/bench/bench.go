@@ -36,7 +36,9 @@ type Options struct {
 	Rush int
 	// Storm is how many standbys then join as fast as they can, followed by as many offers of each kind that is refused.
 	Storm int
-	Mix   Mix
+	// AtOnce is how many of a storm's offers are open at a time, if not the usual.
+	AtOnce int
+	Mix    Mix
 	// WebSocket has viewers use that carrier. Secure has the relay use TLS and check tokens.
 	WebSocket, Secure bool
 	// Native has viewers connect as the Go client does, with plain RTP and RTCP. Otherwise
@@ -74,7 +76,7 @@ const camerasFirst = 2 * time.Second
 // Check returns what is wrong with the options.
 func (o Options) Check() error {
 	switch f := o.Foreign; {
-	case o.Viewers < 1 || o.Cameras < 1 || o.Relays < 1 || o.Rush < 0 || o.Storm < 0 || o.Loops < 0 || o.Zipf < 0:
+	case o.Viewers < 1 || o.Cameras < 1 || o.Relays < 1 || o.Rush < 0 || o.Storm < 0 || o.AtOnce < 0 || o.Loops < 0 || o.Zipf < 0:
 		return errors.New("a bench needs a viewer, a camera and a relay at least, and no number below zero")
 	case o.Ramp < 0 || o.Settle < 0 || o.Measure < time.Second:
 		return errors.New("a bench must measure for a second at least")

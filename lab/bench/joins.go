@@ -18,6 +18,7 @@ import (
 // JoinsResult is what joins, idle standbys and refusals cost, as joins.json has it.
 type JoinsResult struct {
 	Offers   int             `json:"offers"` // of each kind
+	AtOnce   int             `json:"at_once"`
 	Joins    Cost            `json:"joins"`
 	Refusals map[string]Cost `json:"refusals"`
 	// IdleCPU and IdleMemory are for each standby.
@@ -38,7 +39,7 @@ func RunJoins(ctx context.Context, o Options, n int) (*JoinsResult, error) {
 		return nil, err
 	}
 	o.Viewers, o.Cameras, o.Capacity, o.Rush, o.Ramp, o.Settle, o.Mix = 1, 1, n, 0, 0, time.Hour, Base
-	r := &JoinsResult{Offers: n, Refusals: map[string]Cost{}}
+	r := &JoinsResult{Offers: n, AtOnce: stormLoops * o.eachAtOnce(), Refusals: map[string]Cost{}}
 	err := o.withRelay(ctx, r.measureStandbys)
 	// The one viewer takes the only seat, so that the relay is full.
 	if o.Capacity, o.Profile = 1, ""; err == nil {
@@ -139,7 +140,7 @@ func (b *bench) cost(ctx context.Context, clients *sync.WaitGroup, kind offer, n
 
 // Summary writes the figures for a terminal.
 func (r *JoinsResult) Summary(out io.Writer) {
-	fmt.Fprintf(out, "%d offers of each kind, %d at once\n\n", r.Offers, stormLoops*offersAtOnce)
+	fmt.Fprintf(out, "%d offers of each kind, %d at once\n\n", r.Offers, r.AtOnce)
 	line := func(name string, c Cost) {
 		fmt.Fprintf(out, "  %-19s %.0f a second per core; p99 %.1f ms\n", name, c.PerCore, c.P99)
 	}

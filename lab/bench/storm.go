@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -13,8 +14,11 @@ import (
 	"github.com/steadycast/steadycast/internal/transport"
 )
 
-// A storm comes from so many loops, each with so many offers open at once.
-const stormLoops, offersAtOnce = 2, 16
+// A storm comes from so many loops, which usually have so many offers open between them.
+const stormLoops, usuallyAtOnce = 2, 32
+
+// eachAtOnce returns how many each loop has open.
+func (o Options) eachAtOnce() int { return max(cmp.Or(o.AtOnce, usuallyAtOnce)/stormLoops, 1) }
 
 // offer is one kind of offer, and the answer that it must get.
 type offer struct {
@@ -100,7 +104,7 @@ func (c *caller) answered(now units.Instant, id session.ID) {
 func (c *caller) Receive(_, _ units.Instant, _ session.ID, _ []byte) {}
 
 func (c *caller) Advance(now units.Instant) units.Instant {
-	for ; c.left > 0 && len(c.waiting) < offersAtOnce; c.left-- {
+	for ; c.left > 0 && len(c.waiting) < c.eachAtOnce(); c.left-- {
 		request := c.kind.request
 		request.Role, request.Camera = session.Watch, fmt.Sprint(request.Camera, "-", c.left%100)
 		c.waiting[c.shell.Dial(c.relays[0], request)] = now

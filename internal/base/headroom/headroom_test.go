@@ -2,26 +2,33 @@ package headroom
 
 import "testing"
 
-func TestOnlyAStormGetsMoreRoomAndThatIsBounded(t *testing.T) {
+func TestRoomFollowsGarbageWithinBoundsAndAStormsIsGivenBack(t *testing.T) {
 	const mib = 1 << 20
 	var g governor
-	for _, step := range []struct {
-		rule          string
-		periods       int
-		garbage, live uint64
-		want          int
+	var allocated uint64
+	for _, second := range []struct {
+		rule               string
+		garbage, live      uint64
+		percent, givenBack int
 	}{
-		{"a few joins change nothing", 100, mib, 16 * mib, calmPercent},
-		{"a storm gets its room at once", 1, 10 * mib, 16 * mib, 400},
-		{"and no more as the heap grows", 1, 10 * mib, 64 * mib, 100},
-		{"nor less than in a calm", 1, 10 * mib, 1000 * mib, calmPercent},
-		{"a lull is not its end", calmPeriods - 1, 0, 64 * mib, 100},
-		{"a second is", 1, 0, 64 * mib, calmPercent},
+		{"forwarding needs none", mib / 2, 64 * mib, leastPercent, 0},
+		{"a few joins get some", 5 * mib, 64 * mib, 25, 0},
+		{"which is left for Go to give back", 0, 64 * mib, leastPercent, 0},
+		{"a storm gets no more than the most", 500 * mib, 16 * mib, 400, 0},
+		{"nor a large heap less than the least", 500 * mib, 1000 * mib, leastPercent, 0},
+		{"a lull is not its end", 5 * mib, 64 * mib, 25, 0},
+		{"a calm is, once", 0, 64 * mib, leastPercent, 1},
 	} {
-		for range step.periods {
-			if got := g.percent(g.allocated+step.garbage, step.live); got != step.want {
-				t.Fatalf("%s: GOGC is %d, want %d", step.rule, got, step.want)
+		var percent, givenBack int
+		for range looks {
+			allocated += second.garbage / looks
+			var giveBack bool
+			if percent, giveBack = g.look(allocated, second.live); giveBack {
+				givenBack++
 			}
+		}
+		if percent != second.percent || givenBack != second.givenBack {
+			t.Errorf("%s: GOGC is %d, and memory was given back %d times", second.rule, percent, givenBack)
 		}
 	}
 }
