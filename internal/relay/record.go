@@ -69,6 +69,10 @@ func (es *observations) merge(e observation) (taken bool) {
 		}
 		e.began, e.yieldsTo = min(e.began, was.began), cmp.Or(e.yieldsTo, was.yieldsTo)
 		e.relay, e.name = cmp.Or(e.relay, was.relay), cmp.Or(e.name, was.name)
+		if i == len(*es)-1 && i < min(maxEncoders, maxRivals) { // as it is for each of a lone publisher's packets
+			(*es)[i] = e
+			return true
+		}
 		*es = slices.Delete(*es, i, i+1)
 	}
 	if *es = append(*es, e); e.encoder.First != 0 && len(*es) > maxEncoders {
