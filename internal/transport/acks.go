@@ -65,8 +65,9 @@ func (e *engine) piggyback(p *peer, spacing time.Duration) {
 	}
 	c := p.channel
 	p.owesAck, p.acked = false, e.now
-	e.record = c.records.seal(e.record[:0], protocol.ContentTypeApplicationData, c.TakeAck())
-	e.outbox.AddSealed(e.now, &p.Stream, e.record)
+	if record, ok := c.seal(&protocol.ApplicationData{Data: c.TakeAck()}); ok {
+		e.outbox.AddSealed(e.now, &p.Stream, record)
+	}
 	if !c.Waiting() {
 		e.stopTimer(c)
 	}

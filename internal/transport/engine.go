@@ -51,11 +51,11 @@ type engine struct {
 	searches  allowance
 
 	// Scratch.
-	message, reply         stun.Message
-	plain, wrapped, record []byte
-	senders                []session.ID
-	lone                   [1][]byte
-	loneTrain              [1]link.Train
+	message, reply stun.Message
+	plain, wrapped []byte
+	senders        []session.ID
+	lone           [1][]byte
+	loneTrain      [1]link.Train
 }
 
 // OnEnd has f called on the loop whenever a session ends, whoever ended it.

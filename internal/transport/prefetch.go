@@ -24,7 +24,7 @@ func (e *engine) prefetch(from []netip.AddrPort) {
 		}
 	}
 	for _, path := range paths {
-		prefetch.First(path.peer, unsafe.Offsetof(path.peer.Stream)+unsafe.Offsetof(path.peer.Stream.Sealer))
+		path.peer.prefetch()
 	}
 	e.senders = e.senders[:0]
 	for _, path := range paths {
@@ -33,7 +33,11 @@ func (e *engine) prefetch(from []netip.AddrPort) {
 			prefetch.Of(p.channel)
 		} else {
 			p.opener.Prefetch()
-			prefetch.Of(&p.Sealer)
+		}
+	}
+	for _, path := range paths {
+		if c := path.peer.channel; c != nil {
+			prefetch.Of(c.records.cipher)
 		}
 	}
 	if machine, ok := e.machine.(session.Prefetcher); ok {
@@ -45,7 +49,15 @@ func (e *engine) prefetch(from []netip.AddrPort) {
 func (e *engine) Prefetch(ids []session.ID) {
 	for _, id := range ids {
 		if p := *e.cachedPeers.slot(uint64(id)); p != nil {
-			prefetch.First(p, unsafe.Offsetof(p.aside))
+			p.prefetch()
+		}
+	}
+	for _, id := range ids {
+		if p := *e.cachedPeers.slot(uint64(id)); p != nil {
+			p.Sealer.Prefetch()
 		}
 	}
 }
+
+// prefetch fetches what every packet needs.
+func (p *peer) prefetch() { prefetch.First(p, unsafe.Offsetof(p.aside)) }

@@ -3,16 +3,15 @@ package transport
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
-	"slices"
 
 	"github.com/pion/dtls/v3"
+	"github.com/pion/dtls/v3/pkg/crypto/ciphersuite"
 	"github.com/pion/dtls/v3/pkg/crypto/prf"
 	"github.com/pion/dtls/v3/pkg/protocol"
 	"github.com/pion/dtls/v3/pkg/protocol/recordlayer"
+	"github.com/pion/transport/v5/replaydetector"
 
 	"github.com/steadycast/steadycast/internal/transport/seal"
-	"github.com/steadycast/steadycast/internal/transport/seal/gcm"
 )
 
 // recordSuites are those that a recordLayer can carry on. RFC 8827 §6.5 has every browser offer the first.
@@ -25,17 +24,15 @@ const (
 	// firstRecord is far beyond any number that Pion's connection, which may yet repeat
 	// its last flight, can reach. So no nonce is used twice.
 	firstRecord = 1 << 32
-	// A record's header is its type, the version, the epoch and number, and its length. Part of the nonce follows.
-	recordHeader, numberAt, explicitNonce = recordlayer.FixedHeaderSize, 3, 8
 )
 
-// recordLayer carries a DTLS connection on once its handshake is over, without Pion's
-// goroutines: waking those for each of a page's reports cost half as much as all its video.
+// recordLayer carries a DTLS connection on once its handshake is over. It is Pion's cipher
+// and replay window without Pion's goroutines: waking those for each of a page's reports
+// cost half as much as all its video.
 type recordLayer struct {
-	next       uint64 // sequence number
-	associated [recordHeader]byte
-	replays    seal.Window
-	in, out    gcm.Key
+	cipher  *ciphersuite.GCM
+	replays replaydetector.CheckAccepter
+	next    uint64 // sequence number
 }
 
 // newRecordLayer derives the keys that conn has (RFC 5246 §6.3).
@@ -52,61 +49,59 @@ func newRecordLayer(conn *dtls.Conn, client bool) (*recordLayer, error) {
 	if err != nil {
 		return nil, err
 	}
-	clients, clientErr := gcm.New(k.ClientWriteKey, k.ClientWriteIV)
-	servers, serverErr := gcm.New(k.ServerWriteKey, k.ServerWriteIV)
-	r := &recordLayer{next: firstRecord, in: clients, out: servers}
+	r := &recordLayer{next: firstRecord, replays: replaydetector.New(seal.ReplayWindow, recordlayer.MaxSequenceNumber).(replaydetector.CheckAccepter)}
 	if client {
-		r.in, r.out = servers, clients
+		r.cipher, err = ciphersuite.NewGCM(k.ClientWriteKey, k.ClientWriteIV, k.ServerWriteKey, k.ServerWriteIV)
+	} else {
+		r.cipher, err = ciphersuite.NewGCM(k.ServerWriteKey, k.ServerWriteIV, k.ClientWriteKey, k.ClientWriteIV)
 	}
-	return r, errors.Join(clientErr, serverErr)
+	return r, err
 }
 
-// seal appends the next record to b (RFC 6347 §4.1).
-func (r *recordLayer) seal(b []byte, kind protocol.ContentType, text []byte) []byte {
-	number, size := keyedEpoch<<48|r.next, explicitNonce+len(text)+gcm.TagSize
+// seal returns the next record.
+func (r *recordLayer) seal(content protocol.Content) ([]byte, error) {
+	record := recordlayer.RecordLayer{
+		Header:  recordlayer.Header{Version: protocol.Version1_2, Epoch: keyedEpoch, SequenceNumber: r.next},
+		Content: content,
+	}
 	r.next++
-	b = slices.Grow(b, recordHeader+size)
-	record := append(b[len(b):], byte(kind), protocol.Version1_2.Major, protocol.Version1_2.Minor)
-	record = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(record, number), uint16(size))
-	record = append(binary.BigEndian.AppendUint64(record, number), text...)
-	r.out.Seal(gcm.IV{Low: number}, record[recordHeader+explicitNonce:], r.associate(record, len(text)))
-	return b[:len(b)+recordHeader+size]
+	plain, err := record.Marshal()
+	if err != nil {
+		return nil, err
+	}
+	return r.cipher.Encrypt(&record, plain)
 }
 
-// open decrypts data or an alert into buffer, unless it is forged or a replay. The record is left as it is.
+// open decrypts data or an alert in buffer, unless it is forged or a replay. The record is left as it is.
 func (r *recordLayer) open(buffer, record []byte) (text []byte, ok bool) {
-	size := len(record) - recordHeader - explicitNonce - gcm.TagSize
-	if size < 0 || !isForChannel(record) {
+	var header recordlayer.Header
+	if !isForChannel(record) || header.Unmarshal(record) != nil || header.Epoch != keyedEpoch {
 		return nil, false
 	}
-	number := binary.BigEndian.Uint64(record[numberAt:])
-	if number>>48 != keyedEpoch || !r.replays.Fresh(number) {
+	checked := r.replays.CheckSeq(header.SequenceNumber)
+	if !checked.Passed() {
 		return nil, false
 	}
-	iv := gcm.IV{Low: binary.BigEndian.Uint64(record[recordHeader:])}
-	if text, ok = r.in.Open(buffer, iv, record[recordHeader+explicitNonce:], r.associate(record, size)); ok {
-		r.replays.Add(number)
+	plain, err := r.cipher.Decrypt(header, append(buffer[:0], record...))
+	if err != nil {
+		return nil, false
 	}
-	return text, ok
+	r.replays.Accept(checked)
+	return plain[header.Size():], true
 }
 
-// associate returns what is authenticated beside a record's text of that size (RFC 5246 §6.2.3.3).
-func (r *recordLayer) associate(record []byte, size int) []byte {
-	b := append(r.associated[:0], record[numberAt:][:8]...)
-	return binary.BigEndian.AppendUint16(append(b, record[:numberAt]...), uint16(size))
-}
-
-// cutRecord returns a datagram's first record, or nil if that is not whole.
+// cutRecord returns a datagram's first record, or nil if that is not whole. Unlike Pion's way, it allocates nothing.
 func cutRecord(datagram []byte) (record, rest []byte) {
-	if len(datagram) > recordHeader {
-		if size := recordHeader + int(binary.BigEndian.Uint16(datagram[recordHeader-2:])); size <= len(datagram) {
+	const header = recordlayer.FixedHeaderSize // which ends in the record's length
+	if len(datagram) > header {
+		if size := header + int(binary.BigEndian.Uint16(datagram[header-2:])); size <= len(datagram) {
 			return datagram[:size], datagram[size:]
 		}
 	}
 	return nil, nil
 }
 
-// isForChannel tells data and alerts from the records of a handshake.
+// isForChannel tells data and alerts from the records of a handshake, some of which Pion's cipher lets through unchecked.
 func isForChannel(record []byte) bool {
 	kind := protocol.ContentType(record[0])
 	return kind == protocol.ContentTypeApplicationData || kind == protocol.ContentTypeAlert

@@ -143,7 +143,7 @@ func TestAPagesRecordsHaveABoundedShareOfTheLoop(t *testing.T) {
 	var records [][]byte
 	s.viewer.do(func(units.Instant) {
 		for range sent {
-			records = append(records, s.viewer.peers[s.atViewer.id].channel.records.seal(nil, protocol.ContentTypeApplicationData, make([]byte, 12)))
+			records = append(records, testkit.Must(s.viewer.peers[s.atViewer.id].channel.records.seal(&protocol.ApplicationData{Data: make([]byte, 12)})))
 		}
 	})
 	s.relay.do(func(now units.Instant) {

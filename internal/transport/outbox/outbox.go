@@ -13,6 +13,7 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/session/contain"
 	"github.com/steadycast/steadycast/internal/transport/link"
+	"github.com/steadycast/steadycast/internal/transport/seal"
 )
 
 const (
@@ -36,6 +37,7 @@ type Outbox struct {
 	serial  uint64
 	strict  bool // a relay's: lag is reported, and stale batches are dropped
 	lag     lag
+	headers seal.Headers
 	count   *link.Counters
 	workers sync.WaitGroup
 }
@@ -81,8 +83,8 @@ func (o *Outbox) TakeLag() (from, until units.Instant, late bool) { return o.lag
 // Add takes a copy of a datagram, in two parts, that was decided now.
 func (o *Outbox) Add(now units.Instant, s *Stream, head, body []byte) {
 	l := o.laneFor(now, s)
-	sealed, ok := s.Sealer.Seal(append(append(l.filling.room(), head...), body...))
-	if !ok {
+	sealed, err := s.Sealer.Seal(append(append(l.filling.room(), head...), body...), &o.headers)
+	if err != nil {
 		o.count.Drop(link.Unsendable, 1)
 		return
 	}

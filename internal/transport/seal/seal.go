@@ -4,20 +4,31 @@ package seal
 import (
 	"encoding/binary"
 	"errors"
-	"slices"
+	"time"
 
 	"github.com/pion/dtls/v3"
+	"github.com/pion/rtcp"
+	"github.com/pion/rtp"
 	"github.com/pion/srtp/v3"
 
+	"github.com/steadycast/steadycast/internal/base/prefetch"
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/transport/link"
-	"github.com/steadycast/steadycast/internal/transport/seal/gcm"
 )
 
-// MaxTrailer is the most that sealing adds to a datagram.
-const MaxTrailer = gcm.TagSize + rtcpIndexSize
-
-// A key must not be used beyond these (RFC 3711 §9.2).
-const lastIndex, lastRTCPIndex = 1<<48 - 1, encryptedFlag - 1
+const (
+	rtcpIndexSize = 4
+	// MaxTrailer is the most that sealing adds to a datagram.
+	MaxTrailer = 16 + rtcpIndexSize
+	// ReplayWindow spans a deadline's worth of the top layer three times over,
+	// for publishers that repair by sending the same packet again.
+	ReplayWindow, rtcpReplayWindow = 512, 64
+	// maxSources bounds what a far end can make us remember. Three layers, their
+	// repairs and audio, each with its RTCP, come to fourteen.
+	maxSources = 32
+	// resyncAfter is far less than half the sequence numbers could take to pass.
+	resyncAfter = time.Second
+)
 
 // Keys is a session's SRTP.
 type Keys struct {
@@ -36,100 +47,140 @@ func Derive(conn *dtls.Conn, active bool) (Keys, error) {
 	if err := config.ExtractSessionKeysFromDTLS(&state, active); err != nil {
 		return Keys{}, err
 	}
-	return newKeys(config.Keys)
+	return newKeys(config.Profile, config.Keys)
 }
 
-// newKeys knows the profile by the sizes of its key and its salt.
-func newKeys(k srtp.SessionKeys) (Keys, error) {
-	var errs []error
-	derive := func(key, salt []byte, label byte) *transform {
-		t, err := newTransform(key, salt, label)
-		errs = append(errs, err)
-		return &t
-	}
-	keys := Keys{
-		Sealer{rtp: *derive(k.LocalMasterKey, k.LocalMasterSalt, rtpLabel), rtcp: derive(k.LocalMasterKey, k.LocalMasterSalt, rtcpLabel)},
-		Opener{rtp: derive(k.RemoteMasterKey, k.RemoteMasterSalt, rtpLabel), rtcp: derive(k.RemoteMasterKey, k.RemoteMasterSalt, rtcpLabel)},
-	}
-	return keys, errors.Join(errs...)
+func newKeys(profile srtp.ProtectionProfile, k srtp.SessionKeys) (Keys, error) {
+	out, outErr := srtp.CreateContext(k.LocalMasterKey, k.LocalMasterSalt, profile)
+	in, inErr := srtp.CreateContext(k.RemoteMasterKey, k.RemoteMasterSalt, profile,
+		srtp.SRTPReplayProtection(ReplayWindow), srtp.SRTCPReplayProtection(rtcpReplayWindow))
+	// A profile has one kind of tag or the other. Only HMAC's follows the index.
+	aeadTag, aeadErr := profile.AEADAuthTagLen()
+	hmacTag, hmacErr := profile.AuthTagRTPLen()
+	return Keys{Sealer: Sealer{context: out, tag: aeadTag + hmacTag}, Opener: Opener{context: in, afterIndex: hmacTag}},
+		errors.Join(outErr, inErr, aeadErr, hmacErr)
 }
 
 // Sealer encrypts what a session sends. The zero sealer is a WebSocket's, and leaves that to TLS.
-// All that video needs is within it, so that it can be prefetched with its session.
 type Sealer struct {
-	rtcp   *transform
-	begun  bool
-	recent packet   // the highest of the source that was last sealed
-	others []packet // and of the rest
-	rtp    transform
+	context *srtp.Context
+	tag     int // bytes
+}
+
+// Headers is where Pion parses headers to, so that it need not allocate.
+type Headers struct {
+	rtp  rtp.Header
+	rtcp rtcp.Header
 }
 
 // Tag returns how many bytes sealing will add to an RTP packet.
-func (s *Sealer) Tag() int {
-	if s.rtcp == nil {
-		return 0
+func (s *Sealer) Tag() int { return s.tag }
+
+// Prefetch begins to bring what Seal needs into the cache.
+func (s *Sealer) Prefetch() { prefetch.Of(s.context) }
+
+// Seal encrypts a datagram where it lies, if it has the capacity for its trailer.
+func (s *Sealer) Seal(plain []byte, scratch *Headers) ([]byte, error) {
+	if s.context == nil {
+		return plain, nil
 	}
-	return s.rtp.tagSize()
+	if link.IsRTCP(plain) {
+		return s.context.EncryptRTCP(plain, plain, &scratch.rtcp)
+	}
+	return s.context.EncryptRTP(plain, plain, &scratch.rtp)
 }
 
-// Seal encrypts a datagram where it lies. It must have the capacity for its trailer.
-// It fails if the datagram is shorter than its header, or the key is used up.
-func (s *Sealer) Seal(plain []byte) (sealed []byte, ok bool) {
-	if s.rtcp == nil {
-		return plain, true
+// Opener authenticates and decrypts what a session receives.
+type Opener struct {
+	context    *srtp.Context
+	afterIndex int // bytes that follow SRTCP's index
+	sources    []source
+	scratch    Headers
+}
+
+// source is one SSRC's RTP, or its RTCP.
+type source struct {
+	ssrc  uint32
+	rtcp  bool
+	index uint32 // the newest sequence number, or SRTCP index
+	heard units.Instant
+}
+
+// Heard reports whether it has opened anything.
+func (o *Opener) Heard() bool { return len(o.sources) > 0 }
+
+// Prefetch begins to bring what Open needs into the cache.
+func (o *Opener) Prefetch() {
+	prefetch.Slice(o.sources)
+	prefetch.Of(o.context)
+}
+
+// identify reads a datagram's source from what SRTP leaves in the clear.
+func (o *Opener) identify(data []byte) (id source, known *source, ok bool) {
+	const rtpHeaderSize = 12
+	if len(data) < rtpHeaderSize+o.afterIndex {
+		return id, nil, false
 	}
-	p, ok := identify(plain)
+	if link.IsRTCP(data) {
+		const encryptedFlag = 1 << 31
+		index := binary.BigEndian.Uint32(data[len(data)-o.afterIndex-rtcpIndexSize:])
+		id = source{ssrc: binary.BigEndian.Uint32(data[4:]), rtcp: true, index: index &^ encryptedFlag}
+	} else {
+		id = source{ssrc: binary.BigEndian.Uint32(data[8:]), index: uint32(binary.BigEndian.Uint16(data[2:]))}
+	}
+	for i := range o.sources {
+		if s := &o.sources[i]; s.ssrc == id.ssrc && s.rtcp == id.rtcp {
+			return id, s, true
+		}
+	}
+	return id, nil, len(o.sources) < maxSources
+}
+
+// Expects guesses cheaply whether a datagram is this session's. Receivers often
+// share an SSRC, so for RTCP the index must follow closely too.
+func (o *Opener) Expects(data []byte) bool {
+	id, known, _ := o.identify(data)
+	return known != nil && (!id.rtcp || id.index-known.index-1 < 32)
+}
+
+// Open decrypts data into buffer, if it is authentic and no replay.
+func (o *Opener) Open(buffer, data []byte, now units.Instant) (plain []byte, ok bool) {
+	id, known, ok := o.identify(data)
 	if !ok {
 		return nil, false
 	}
-	if !s.begun || !p.sameSource(s.recent) {
-		s.turnTo(p)
-	}
-	t, last := &s.rtp, uint64(lastIndex)
-	if p.rtcp {
-		t, last, p.index = s.rtcp, lastRTCPIndex, s.recent.index+1
+	var err error
+	if id.rtcp {
+		plain, err = o.context.DecryptRTCP(buffer, data, &o.scratch.rtcp)
 	} else {
-		p.index = nearest(s.recent.index, uint16(p.index))
+		plain, err = o.context.DecryptRTP(buffer, data, &o.scratch.rtp)
+		if err != nil && known != nil && now.Sub(known.heard) > resyncAfter {
+			plain, err = o.resync(buffer, data, id.ssrc, known.index)
+		}
 	}
-	if p.index > last {
+	if err != nil {
 		return nil, false
 	}
-	s.recent.index = max(s.recent.index, p.index)
-	return t.seal(p, plain)
+	id.heard = now
+	if known == nil {
+		o.sources = append(o.sources, id)
+	} else {
+		*known = id
+	}
+	return plain, true
 }
 
-// turnTo makes p's source the recent one.
-func (s *Sealer) turnTo(p packet) {
-	if i := slices.IndexFunc(s.others, p.sameSource); i >= 0 {
-		p, s.others[i] = s.others[i], s.recent
-	} else if s.begun {
-		s.others = append(s.others, s.recent)
+// resync recovers from losing over half the sequence numbers in a row, after
+// which RFC 3711's guess of the rollover count would stay wrong for good.
+func (o *Opener) resync(buffer, data []byte, ssrc, newest uint32) (plain []byte, err error) {
+	rollovers, _ := o.context.ROC(ssrc)
+	guess := rollovers
+	if uint32(binary.BigEndian.Uint16(data[2:])) <= newest {
+		guess++
 	}
-	s.recent, s.begun = p, true
-}
-
-// identify reads a datagram's header. The index is only RTP's sequence number.
-func identify(data []byte) (p packet, ok bool) {
-	switch {
-	case len(data) >= rtcpHeaderSize && link.IsRTCP(data):
-		return packet{ssrc: binary.BigEndian.Uint32(data[4:]), rtcp: true}, true
-	case len(data) >= rtpHeaderSize:
-		return packet{ssrc: binary.BigEndian.Uint32(data[8:]), index: uint64(binary.BigEndian.Uint16(data[2:]))}, true
+	o.context.SetROC(ssrc, guess)
+	if plain, err = o.context.DecryptRTP(buffer, data, &o.scratch.rtp); err != nil {
+		o.context.SetROC(ssrc, rollovers)
 	}
-	return p, false
-}
-
-func (p packet) sameSource(q packet) bool { return p.ssrc == q.ssrc && p.rtcp == q.rtcp }
-
-// nearest returns the index that ends in seq and is closest to the highest so far (RFC 3711 §3.3.1).
-func nearest(highest uint64, seq uint16) uint64 {
-	const rollover = 1 << 16
-	switch index := highest&^(rollover-1) | uint64(seq); {
-	case index > highest+rollover/2 && index >= rollover:
-		return index - rollover
-	case index+rollover/2 < highest:
-		return index + rollover
-	default:
-		return index
-	}
+	return plain, err
 }

@@ -25,7 +25,7 @@ func eachProfile(t *testing.T, test func(*wire)) {
 		t.Run(profile.String(), func(t *testing.T) {
 			saltSize, _ := profile.SaltLen()
 			key, salt := make([]byte, 16), make([]byte, saltSize)
-			k, err := newKeys(srtp.SessionKeys{LocalMasterKey: key, LocalMasterSalt: salt, RemoteMasterKey: key, RemoteMasterSalt: salt})
+			k, err := newKeys(profile, srtp.SessionKeys{LocalMasterKey: key, LocalMasterSalt: salt, RemoteMasterKey: key, RemoteMasterSalt: salt})
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -39,9 +39,9 @@ func (w *wire) seal(plain []byte) []byte {
 	if link.IsRTCP(plain) {
 		trailer += rtcpIndexSize
 	}
-	data, ok := w.Sealer.Seal(slices.Grow(slices.Clone(plain), MaxTrailer))
-	if !ok || len(data) != len(plain)+trailer {
-		w.t.Fatalf("%d bytes were sealed into %d", len(plain), len(data))
+	data, err := w.Sealer.Seal(slices.Clone(plain), &Headers{})
+	if err != nil || len(data) != len(plain)+trailer {
+		w.t.Fatalf("%d bytes were sealed into %d: %v", len(plain), len(data), err)
 	}
 	return data
 }
