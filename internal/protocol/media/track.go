@@ -29,8 +29,8 @@ const (
 	maxSlots = 4096
 	// MaxFrameSize fits in those, with room for payload headers.
 	MaxFrameSize = 4_800_000
-	// usualRoom holds any packet of a publisher that keeps to 1,200 bytes.
-	usualRoom = 1280
+	// usualRoom holds any payload of our own publishers, and of browsers.
+	usualRoom = 1200
 )
 
 // Track is the recent packets of one layer, in order. Its writer keeps one
@@ -71,7 +71,7 @@ func (t *Track) Append(now units.Instant, p Packet) {
 	// processor finish that while it gets on with something else.
 	buffer := slot.Payload[:0]
 	if cap(buffer) < len(p.Payload) {
-		buffer = make([]byte, 0, max(len(p.Payload), usualRoom)) // append would overshoot by half
+		buffer = make([]byte, 0, (len(p.Payload)+127)&^127) // append would overshoot by half
 	}
 	*slot = p
 	slot.Payload = append(buffer, p.Payload...)
@@ -155,10 +155,17 @@ func (t *Track) Rung(now units.Instant) Rung {
 
 func (t *Track) slot(i Index) *Packet { return &t.slots[int(i)&(len(t.slots)-1)] }
 
+// grow doubles a full ring. The new slots' buffers lie side by side, which wastes
+// nothing on the allocator's size classes, and lets the processor read ahead through a frame.
 func (t *Track) grow() {
-	grown := make([]Packet, max(16, 2*len(t.slots)))
+	grown, room := make([]Packet, max(16, 2*len(t.slots))), usualRoom
 	for i := t.tail; i < t.head; i++ {
 		grown[int(i)&(len(grown)-1)] = *t.slot(i)
+		room = max(room, cap(t.slot(i).Payload))
 	}
+	buffers := make([]byte, room*(len(grown)-len(t.slots)))
 	t.slots = grown
+	for i := t.head; len(buffers) > 0; i, buffers = i+1, buffers[room:] {
+		t.slot(i).Payload = buffers[:0:room]
+	}
 }
