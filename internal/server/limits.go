@@ -52,6 +52,8 @@ type crowd struct {
 
 	handshakes *throttle.Slots
 
+	subflowPasses sync.Map // the token.Pass of each, by its net.Conn
+
 	largeOffers, passedOn, renewalsPassedOn *rate.Limiter
 }
 

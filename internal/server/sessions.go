@@ -177,6 +177,7 @@ func (ss *sessions) sweep(now time.Time, hasLapsed func(token.Pass) bool) (lapse
 
 // expire ends the sessions whose tokens have lapsed.
 func (s *Server) expire(now time.Time) {
+	s.expireSubflows(now)
 	lapsed, gone := s.sessions.sweep(now, func(pass token.Pass) bool { return s.door.lapsed(pass, now) != nil })
 	for _, r := range gone {
 		s.log.Info("session ended", r.attrs("lasted", now.Sub(r.began).Round(time.Second))...)

@@ -4,7 +4,9 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"time"
 
+	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/transport"
 	"github.com/steadycast/steadycast/internal/transport/whip"
 )
@@ -19,9 +21,9 @@ func (s *Server) getSession(w http.ResponseWriter, r *http.Request) *problem {
 		return describe(w, r)
 	}
 	found, ok := s.sessions.find(r.PathValue("key"))
-	no := noSession
+	pass, no := token.Pass{}, noSession
 	if ok {
-		_, no = s.door.admit(r, found.request)
+		pass, no = s.door.admit(r, found.request)
 	}
 	// A refusal is a greeting too. After a failed upgrade, a browser makes its next WebSocket wait, which may be a failover's.
 	greeting := whip.Greeting{Status: http.StatusCreated}
@@ -34,16 +36,17 @@ func (s *Server) getSession(w http.ResponseWriter, r *http.Request) *problem {
 	case no != nil:
 		socket.Close()
 	default:
-		socket.Hangup = s.crowd.countSubflow(socket.Conn)
+		socket.Hangup = s.crowd.countSubflow(socket.Conn, pass)
 		found.carrier.endpoint.AddSubflow(found.id, socket)
 	}
 	return nil
 }
 
 // countSubflow counts one until ended is called.
-func (c *crowd) countSubflow(conn net.Conn) (ended func()) {
+func (c *crowd) countSubflow(conn net.Conn, pass token.Pass) (ended func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.subflowPasses.Store(conn, pass)
 	if evicted, full := c.subflows.Add(conn, addressOf(conn.RemoteAddr().String())); full {
 		transport.Abandon(evicted)
 	}
@@ -51,5 +54,15 @@ func (c *crowd) countSubflow(conn net.Conn) (ended func()) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.subflows.Remove(conn)
+		c.subflowPasses.Delete(conn)
+	}
+}
+
+// expireSubflows ends each with the token that opened it. The session's renewal proves nothing of who has the subflow.
+func (s *Server) expireSubflows(now time.Time) {
+	for conn, pass := range s.crowd.subflowPasses.Range {
+		if s.door.lapsed(pass.(token.Pass), now) != nil {
+			transport.Abandon(conn.(net.Conn))
+		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/coder/websocket"
 
+	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
@@ -77,4 +78,23 @@ func TestSubflowsAreBoundedAndEndSinglyOrWithTheirSession(t *testing.T) {
 	for _, subflow := range subflows {
 		f.awaitClosed(subflow)
 	}
+}
+
+func TestASubflowEndsWithTheTokenThatOpenedIt(t *testing.T) {
+	f := newFirm(t)
+	r, bearer := f.lone(), f.token(watching("drone"))
+	first, greeting := f.openAsAPage(r.url+"/watch/drone", bearer)
+	lasting, _ := f.openAsAPage(r.url+greeting.Session, bearer)
+	brief, answer := f.openAsAPage(r.url+greeting.Session, testkit.Must(f.signer.Sign("visitor", watching("drone"), time.Now().Add(3*time.Second))))
+	if answer.Status != http.StatusCreated {
+		t.Fatalf("it was refused with %d", answer.Status)
+	}
+	ended, stamp := brief.CloseRead(t.Context()), control.Stamp(0)
+	eventually(t, "the subflow ends", func() bool {
+		gone := ended.Err() != nil
+		if stamp++; !f.pingOn(lasting, first, stamp) {
+			t.Fatal("the session, or its other subflow, has ended")
+		}
+		return gone
+	})
 }
