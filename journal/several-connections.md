@@ -70,6 +70,10 @@ The relay takes its own delay in writing off each sample, and for a subflow's pa
 
 One connection was then written a packet at a time too. The relay reads up to twice the true loss there, which was not traced.
 
+A subflow that a NAT had forgotten stayed open at the viewer, which went on sending it reports, and opened no other. Once the rest had been reset, no report arrived, and the picture stopped.
+Both real shells now go by when each subflow was last heard. The simulator cannot silence one connection, and does not.
+The relay kept such a subflow too, since each renewal of the lease fitted its timeout to an RTO that had backed off. Once paused, its kernel sent old video 1.6 s after the next relay had begun.
+
 ## A neighbour's download
 
 On 5 Mbps at 30 ms, with a download that begins after 20 s; means of four seeds in `sim`, in Mbps.

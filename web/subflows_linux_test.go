@@ -2,7 +2,9 @@ package web_test
 
 import (
 	"fmt"
+	"os/exec"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -81,6 +83,27 @@ func TestAWebSocketThatLosesPacketsOpensSubflowsAndStillHasOneFeed(t *testing.T)
 				})
 				awaitFrames()
 				t.Logf("under loss, %d connections were open, and %d carried video", w.connections(old, began, false), w.connections(old, began, true))
+
+				// A NAT forgets every subflow, and tells neither end.
+				rules, ports := "add table inet nat; add chain inet nat in { type filter hook input priority 0; }", map[uint16]bool{clean[0].client: true}
+				for _, p := range w.packets(func(p packet) bool { return p.tcp && p.relay == old && p.at.After(began) }) {
+					if !ports[p.client] {
+						ports[p.client] = true
+						rules += fmt.Sprintf("; add rule inet nat in tcp sport %[1]d drop; add rule inet nat in tcp dport %[1]d drop", p.client)
+					}
+				}
+				w.do("nft", rules)
+				eventually(t, "new subflows carry the video", func() bool {
+					return len(w.packets(func(p packet) bool {
+						return p.tcp && p.video && p.relay == old && p.at.After(began) && !ports[p.client]
+					})) > 50
+				})
+				awaitFrames()
+				eventually(t, "the relay's kernel gives up on the forgotten ones", func() bool {
+					sockets, err := exec.Command("ss", "-ti", "state", "established", fmt.Sprintf("sport = :%d", w.ports(old)[1])).Output()
+					must(t, err)
+					return !strings.Contains(string(sockets), "backoff:")
+				})
 
 				w.cutTCP(old)
 				cut := time.Now()

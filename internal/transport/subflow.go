@@ -3,6 +3,8 @@ package transport
 import (
 	"context"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -17,11 +19,16 @@ var (
 	_ session.SubflowDialer = (*Endpoint)(nil)
 )
 
+// A NAT may drop a subflow and tell nobody. So reports go only on one that has brought something within
+// heardLately, and one that has been silent for replaceAfter is replaced when the relay asks for more.
+const heardLately, replaceAfter = 500 * time.Millisecond, 5 * time.Second
+
 // subflows is the further connections of a session on a WebSocket. They are no paths: what they
 // read counts as the first connection's, against the same limits.
 type subflows struct {
 	links [session.MaxSubflows]*tcp.Link
 	open  session.SubflowSet
+	heard [session.MaxSubflows]atomic.Int64 // the Instant at which each was opened, or last read
 
 	bytes *rate.Limiter // of reading, at a relay
 
@@ -54,6 +61,16 @@ func (s *subflows) trim(count int) {
 	}
 }
 
+// heardSince returns those that are open, and have been heard since then.
+func (s *subflows) heardSince(then units.Instant) (set session.SubflowSet) {
+	for f, l := range s.links {
+		if l != nil && s.heard[f].Load() >= int64(then) {
+			set = set.With(session.Subflow(f))
+		}
+	}
+	return set
+}
+
 func (s *subflows) drop(l *tcp.Link) {
 	if f := slices.Index(s.links[:], l); f >= 0 {
 		s.links[f], s.open = nil, s.open&^(1<<f)
@@ -78,9 +95,10 @@ func (e *engine) addSubflow(p *peer, socket WebSocket) {
 	l, free := tcp.NewWebSocket(socket.Messages, socket.Conn, s.bytes, &e.count), slices.Index(s.links[:], nil)
 	s.links[free], s.open = l, s.open.With(session.Subflow(free))
 	l.PaceWith(p.Route.Link.(*tcp.Link))
+	s.heard[free].Store(int64(link.Now()))
 	l.Claim()
 	p.applyLease()
-	l.Serve(subflowIntake{e.intake, e, s, p.Route, socket})
+	l.Serve(subflowIntake{e.intake, e, s, p.Route, socket, &s.heard[free]})
 }
 
 // subflowIntake is how a subflow reaches the loop.
@@ -90,9 +108,13 @@ type subflowIntake struct {
 	of     *subflows
 	first  link.Route
 	socket WebSocket
+	heard  *atomic.Int64
 }
 
-func (in subflowIntake) Arrive(_ link.Route, data []byte) { in.Receiver.Arrive(in.first, data) }
+func (in subflowIntake) Arrive(_ link.Route, data []byte) {
+	in.heard.Store(int64(link.Now()))
+	in.Receiver.Arrive(in.first, data)
+}
 
 func (in subflowIntake) Broke(r link.Route) {
 	if in.socket.Hangup != nil {
@@ -134,19 +156,30 @@ func (e *engine) ResetSubflows(id session.ID) {
 
 // Spread implements session.SubflowDialer.
 func (e *engine) Spread(id session.ID, datagram []byte) {
-	if e.Subflows(id) == 0 {
+	var alive session.SubflowSet
+	if e.Subflows(id) != 0 {
+		alive = e.peer(id).subflows.heardSince(link.Now().Add(-heardLately))
+	}
+	if alive == 0 {
 		e.Send(id, datagram, nil)
 		return
 	}
 	s := e.peer(id).subflows
-	s.turn = s.open.After(s.turn)
+	s.turn = alive.After(s.turn)
 	e.SendOn(id, s.turn, datagram, nil)
 }
 
 // KeepSubflows implements session.SubflowDialer.
 func (e *engine) KeepSubflows(id session.ID, count int) {
 	if p := e.peers[id]; p != nil && p.subflows != nil && p.subflows.dial != nil {
-		p.subflows.wanted = count
+		s := p.subflows
+		alive := s.heardSince(link.Now().Add(-replaceAfter))
+		for f, l := range s.links {
+			if l != nil && !alive.Has(session.Subflow(f)) {
+				s.drop(l)
+			}
+		}
+		s.wanted = count
 		e.tendSubflows(p)
 	}
 }

@@ -5,6 +5,8 @@ import { Subflows } from '../static/player/subflows.js';
 
 function session(t) {
   const [sockets, received] = [[], []];
+  const clock = { now: 0 };
+  if (!performance.now.mock) t.mock.method(performance, 'now', () => clock.now);
   const dial = () => {
     const socket = { closed: false, close: () => { socket.closed = true; }, greet: (status = 201) => socket.onmessage({ data: JSON.stringify({ status }) }) };
     sockets.push(socket);
@@ -16,7 +18,7 @@ function session(t) {
     let next = sockets.length;
     for (subflows.keep(count); next < sockets.length; next++) sockets[next].greet();
   };
-  return { subflows, sockets, received, open };
+  return { subflows, sockets, received, open, clock };
 }
 
 test('subflows are dialled one at a time, take turns, and all bring datagrams', (t) => {
@@ -49,4 +51,15 @@ test('a wall of players leaves the browser WebSockets for failovers', (t) => {
   wall[19].open(7);
   assert.ok(wall[0].sockets.every(({ closed }) => closed));
   assert.equal(wall[19].sockets.length, 7);
+});
+
+test('a silent subflow gets no reports, and is replaced when the relay asks', (t) => {
+  const { subflows, sockets, open, clock } = session(t);
+  open(2);
+  clock.now = 6000;
+  assert.equal(subflows.next(), undefined);
+  sockets[1].onmessage({ data: new ArrayBuffer(1) });
+  assert.deepEqual([subflows.next(), subflows.next()], [sockets[1], sockets[1]]);
+  open(2);
+  assert.deepEqual(sockets.map(({ closed }) => closed), [true, false, false]);
 });

@@ -117,7 +117,8 @@ func queued(conn net.Conn, request uint) (bytes int64) {
 // acknowledged nothing for about a lease.
 func limitRetransmission(conn net.Conn, lease time.Duration) {
 	info := infoOf(conn)
-	timeout := UserTimeout(lease, time.Duration(info.Rtt)*time.Microsecond, time.Duration(info.Rto)*time.Microsecond)
+	// Not the RTO as it has backed off: the lease of a subflow that has gone silent is renewed by the others.
+	timeout := UserTimeout(lease, time.Duration(info.Rtt)*time.Microsecond, time.Duration(info.Rto>>info.Backoff)*time.Microsecond)
 	withSocket(conn, func(fd int) {
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 	})

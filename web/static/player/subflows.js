@@ -4,6 +4,10 @@
 // Firefox allows 200 WebSockets in all, and a failover must still find one.
 const MOST_IN_ALL = 64;
 
+// A NAT may drop a subflow and tell nobody. So reports go only on one that has brought something within
+// HEARD_LATELY, and one that has been silent for REPLACE_AFTER is replaced when the relay asks for more.
+const [HEARD_LATELY, REPLACE_AFTER] = [500, 5000]; // ms
+
 let inAll = 0;
 
 /** The subflows of one session. The Go viewer says how many to keep. */
@@ -12,6 +16,8 @@ export class Subflows {
   #open = [];
   /** @type {WebSocket | undefined} */
   #dialling;
+  /** @type {WeakMap<WebSocket, number>} */
+  #heard = new WeakMap();
   #wanted = 0;
   #dial;
   #receive;
@@ -32,6 +38,17 @@ export class Subflows {
    */
   keep(count) {
     this.#wanted = count;
+    for (const socket of this.#open.filter((open) => this.#silence(open) > REPLACE_AFTER)) this.#drop(socket);
+    this.#tend();
+  }
+
+  /** @param {WebSocket} socket */
+  #silence(socket) {
+    return performance.now() - (this.#heard.get(socket) ?? 0);
+  }
+
+  #tend() {
+    const count = this.#wanted;
     for (const socket of this.#open.slice(count)) this.#drop(socket);
     if (this.#open.length >= count) {
       if (this.#dialling) this.#drop(this.#dialling);
@@ -42,8 +59,8 @@ export class Subflows {
 
   /** @returns {WebSocket | undefined} the one whose turn it is */
   next() {
-    const socket = this.#open.shift();
-    if (socket) this.#open.push(socket);
+    const socket = this.#open.find((open) => this.#silence(open) < HEARD_LATELY);
+    if (socket) this.#open = [...this.#open.filter((other) => other !== socket), socket];
     return socket;
   }
 
@@ -54,12 +71,13 @@ export class Subflows {
     socket.binaryType = 'arraybuffer';
     socket.onclose = () => this.#drop(socket);
     socket.onmessage = ({ data }) => {
+      this.#heard.set(socket, performance.now());
       if (typeof data !== 'string') {
         this.#receive(data);
       } else if (socket === this.#dialling && JSON.parse(data).status === 201) {
         this.#dialling = undefined;
         this.#open.push(socket);
-        this.keep(this.#wanted);
+        this.#tend();
       } else {
         this.#drop(socket);
       }
