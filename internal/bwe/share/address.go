@@ -126,9 +126,10 @@ func (g *Group) undecided() bool { return g.unproven() && !g.populous() }
 
 // trusted reports whether the member is taken to be behind its group's link. Others pad at the ramp's own
 // rate: in proportion to their layers they would read alike on links of their own, or stop short of any limit.
+// Many who have read alike outweigh one dissent. Behind a fair queue, one who padded otherwise would never read as they do.
 func (m *Member) trusted() bool {
 	g := m.group
-	return m.established() || !g.unproven() && (g.named || m.dissents == 0) && (!g.byRate || m.sharing.resumed)
+	return m.established() || !g.unproven() && (g.named || g.populous() || m.dissents == 0) && (!g.byRate || m.sharing.resumed)
 }
 
 // carrier reports whether most viewers at the address have found their links to be their own. It
