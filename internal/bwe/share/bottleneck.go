@@ -137,7 +137,8 @@ func (g *Group) agrees(m *Member, f *finding) bool {
 	}
 	// One who went on past the others is somewhere else, unless a policer's luck or a fair queue explains it.
 	wentOn := f.full() && p.Level > f.Level.Times(ramp.WideMargin)
-	explained := f.policed || m.proven() || p.weight < 1 && (g.link.FIFO <= 0 || f.spared)
+	spared := p.weight < 1 && (g.link.FIFO <= 0 || f.spared) || g.link.FIFO < 0 && g.populous() && m.agreements > 0
+	explained := f.policed || m.proven() || spared
 	return !p.stoppedBefore(f.Level) && (!wentOn || explained)
 }
 
