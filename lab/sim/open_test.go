@@ -39,6 +39,7 @@ var stillOpen = map[string]check.Promise{
 	"just-under-the-base-layer":        check.Steady,
 	"large-keyframes":                  check.RightLayer,
 	"lossy-tcp":                        check.BaseFlows,
+	"narrow-with-no-address":           check.BaseFlows,
 	"no-address-grows":                 check.RightLayer,
 	"policer-after-a-failover":         check.RightLayer,
 	"policer-on-a-lossy-websocket":     check.RightLayer,
