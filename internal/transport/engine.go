@@ -24,6 +24,7 @@ type engine struct {
 	config     *Config
 	inbox      *inbox
 	intake     tcp.Receiver // of what connections read
+	webSockets *tcp.Poller  // those that the loop reads; nil unless listening
 	dialler    *dialler     // is told what happens to its sessions
 	port       link.Link    // the listener's, which sessions share; nil if there is none
 	count      link.Counters

@@ -19,6 +19,7 @@ type inbox struct {
 	wake    func()
 	stopped chan struct{}
 	leaving atomic.Bool // the machine has had its last call
+	due     atomic.Bool // to be taken in a moment, so the loop needs no waking
 
 	mu        sync.Mutex
 	closed    bool
@@ -65,7 +66,7 @@ func (in *inbox) deliver(from link.Route, data []byte) bool {
 
 func (in *inbox) admit(add func() bool) bool {
 	in.mu.Lock()
-	idle := len(in.tasks)+len(in.datagrams) == 0
+	idle := len(in.tasks)+len(in.datagrams) == 0 && !in.due.Load()
 	added := !in.closed && add()
 	in.mu.Unlock()
 	if added && idle {
@@ -79,6 +80,7 @@ func (in *inbox) take() (tasks []func(units.Instant), datagrams []datagram) {
 	defer in.mu.Unlock()
 	tasks, datagrams = in.tasks, in.datagrams
 	in.tasks, in.datagrams = nil, nil
+	in.due.Store(false)
 	return tasks, datagrams
 }
 

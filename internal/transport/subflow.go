@@ -75,7 +75,7 @@ func (e *engine) addSubflow(p *peer, socket WebSocket) {
 		return
 	}
 	s := p.subflows
-	l, free := tcp.NewWebSocket(socket.Messages, socket.Conn, s.bytes, &e.count), slices.Index(s.links[:], nil)
+	l, free := e.linkOn(socket, s.bytes), slices.Index(s.links[:], nil)
 	s.links[free], s.open = l, s.open.With(session.Subflow(free))
 	l.PaceWith(p.Route.Link.(*tcp.Link))
 	l.Claim()

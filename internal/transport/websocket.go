@@ -70,12 +70,19 @@ func (e *engine) openOn(p *peer, socket WebSocket) {
 	if p.caller == nil {
 		pace = rate.NewLimiter(webSocketRate, webSocketBurst)
 	}
-	l := tcp.NewWebSocket(socket.Messages, socket.Conn, pace, &e.count)
+	l := e.linkOn(socket, pace)
 	p.paths, p.subflows = nil, &subflows{bytes: pace, dial: socket.Subflow}
 	p.path = e.pathOf(p, link.Route{Link: l, Addr: l.Remote()})
 	p.Route = p.path.Route
 	e.open(p, keys{})
 	l.Serve(e.intake)
+}
+
+// linkOn returns a link for a WebSocket. If bytes is set, it limits reading.
+func (e *engine) linkOn(socket WebSocket, bytes *rate.Limiter) *tcp.Link {
+	l := tcp.NewWebSocket(socket.Messages, socket.Conn, bytes, &e.count)
+	e.webSockets.Adopt(l)
+	return l
 }
 
 // receiveInClear takes a datagram from a WebSocket.

@@ -16,16 +16,36 @@ type countedConn struct {
 	written  atomic.Int64
 	pace     atomic.Pointer[rate.Limiter] // of reading, in bytes; nil for none
 	sluiced  atomic.Pointer[expiry]       // that takes its writes, and counts them; nil for none
+	polled   atomic.Pointer[polled]       // that has taken Conn's place; nil for none
 }
 
 func (c *countedConn) Read(b []byte) (int, error) {
-	pace := c.pace.Load()
-	if pace == nil {
-		return c.Conn.Read(b)
+	conn, pace := c.Conn, c.pace.Load()
+	if polled := c.polled.Load(); polled != nil {
+		conn = polled
 	}
-	n, err := c.Conn.Read(b[:min(len(b), pace.Burst())])
-	time.Sleep(pace.ReserveN(time.Now(), n).Delay())
+	if pace == nil {
+		return conn.Read(b)
+	}
+	n, err := conn.Read(b[:min(len(b), pace.Burst())])
+	c.sleep(pace.ReserveN(time.Now(), n).Delay())
 	return n, err
+}
+
+// sleep holds up the connection's reader, and never a loop.
+func (c *countedConn) sleep(d time.Duration) {
+	if polled := c.polled.Load(); polled != nil && d > 0 {
+		polled.leaveLoop()
+	}
+	time.Sleep(d)
+}
+
+func (c *countedConn) Close() error {
+	err := c.Conn.Close() // first, which is how Adopt learns of it
+	if polled := c.polled.Load(); polled != nil {
+		return polled.Close()
+	}
+	return err
 }
 
 func (c *countedConn) Write(b []byte) (int, error) {

@@ -45,6 +45,9 @@ func relaysWebSocket(t *testing.T) (l *Link, viewer *websocket.Conn, far net.Con
 	if !tellsWindow(l.conn) {
 		t.Skip("this kernel does not tell of the receiver's window")
 	}
+	poller := testkit.Must(NewPoller(func(int) error { return nil }))
+	t.Cleanup(poller.Close)
+	poller.Adopt(l)
 	_ = far.SetDeadline(time.Now().Add(linktest.Patience))
 	l.Perish(0, link.Now().Add(time.Hour))
 	return l, viewer, far
@@ -69,13 +72,13 @@ func TestAFrameAndItsControlLeaveInOneWrite(t *testing.T) {
 
 func TestEachDatagramIsOneMessageWhateverItsSizeAndAmongPongs(t *testing.T) {
 	l, viewer, _ := relaysWebSocket(t)
-	l.Claim()
-	l.Serve(nobody{})
+	drain := served(l, nobody{})
 	go func() {
 		for viewer.Ping(t.Context()) == nil {
 		}
 	}()
 	for size := 12; size <= link.MaxDatagram; size++ {
+		drain()
 		sent := linktest.Video(1, size)
 		l.Write([]link.Train{{Datagrams: [][]byte{sent}}}, units.Never)
 		if kind, got, err := viewer.Read(t.Context()); kind != websocket.MessageBinary || !bytes.Equal(got, sent) {

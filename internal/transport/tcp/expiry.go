@@ -188,7 +188,7 @@ func (x *expiry) closeUnlessHolding() time.Duration {
 const discard, deliver = 0, -1
 
 func setLinger(conn net.Conn, linger int) {
-	if tcp, ok := conn.(*net.TCPConn); ok {
+	if tcp, ok := conn.(interface{ SetLinger(int) error }); ok {
 		_ = tcp.SetLinger(linger) // fails only if it is closed already
 	}
 }

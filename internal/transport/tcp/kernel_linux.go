@@ -61,13 +61,26 @@ func ready(conn net.Conn, ahead int) bool {
 
 // sendNow writes what the kernel will take without waiting. To mark
 // the end keeps it from holding segments back, in the hope of more.
-func sendNow(conn net.Conn, b []byte) (n int, err error) {
-	err = net.ErrClosed
-	withSocket(conn, func(fd int) { n, err = transfer(unix.SYS_SENDTO, fd, b, unix.MSG_EOR|unix.MSG_NOSIGNAL) })
+func sendNow(conn net.Conn, b []byte) (int, error) {
+	n, err := onSocket(conn, b, func(fd int, b []byte) (int, error) {
+		return transfer(unix.SYS_SENDTO, fd, b, unix.MSG_EOR|unix.MSG_NOSIGNAL)
+	})
 	if err == unix.EAGAIN || err == unix.EINTR {
 		return 0, nil
 	}
 	return n, err
+}
+
+// onSocket is withSocket for what is called with each frame: on a polled connection it allocates nothing.
+func onSocket[T any](conn net.Conn, b []byte, call func(fd int, b []byte) (T, error)) (T, error) {
+	if c, ok := conn.(*polled); ok {
+		result, err := *new(T), net.ErrClosed
+		c.withSocket(func(fd int) { result, err = call(fd, b) })
+		return result, err
+	}
+	result, err := *new(T), net.ErrClosed // these escape
+	withSocket(conn, func(fd int) { result, err = call(fd, b) })
+	return result, err
 }
 
 // transfer sends or receives without waiting, so Go's scheduler need not hear of it.
@@ -85,10 +98,11 @@ func describe(conn net.Conn) session.Connection {
 }
 
 // infoOf returns zeros for a connection that is closed.
-func infoOf(conn net.Conn) (info unix.TCPInfo) {
-	withSocket(conn, func(fd int) {
+func infoOf(conn net.Conn) unix.TCPInfo {
+	info, _ := onSocket(conn, nil, func(fd int, _ []byte) (info unix.TCPInfo, _ error) {
 		size := uint32(unix.SizeofTCPInfo) // unix.GetsockoptTCPInfo would allocate
 		unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(fd), unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+		return info, nil
 	})
 	return info
 }

@@ -24,7 +24,9 @@ func limitUnsent(conn net.Conn) {
 
 // withSocket calls f, unless conn is closed.
 func withSocket(conn net.Conn, f func(fd int)) {
-	if socket, ok := conn.(syscall.Conn); ok {
+	if own, ok := conn.(interface{ withSocket(func(fd int)) }); ok {
+		own.withSocket(f)
+	} else if socket, ok := conn.(syscall.Conn); ok {
 		if raw, err := socket.SyscallConn(); err == nil {
 			_ = raw.Control(func(fd uintptr) { f(int(fd)) })
 		}

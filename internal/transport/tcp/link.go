@@ -120,7 +120,7 @@ func (l *Link) Serve(to Receiver) link.Route {
 	limitUnsent(l.conn)
 	useReno(l.conn)
 	r := link.Route{Link: l, Addr: l.Remote()}
-	go func() {
+	read := func() {
 		l.readAll(to, r)
 		l.Close()
 		if l.unclaimed != nil {
@@ -129,7 +129,12 @@ func (l *Link) Serve(to Receiver) link.Route {
 		if l.leaveStrangers(); l.claimed.Load() {
 			to.Broke(r)
 		}
-	}()
+	}
+	if polled := l.writer.polled.Load(); polled != nil {
+		polled.serve(read)
+	} else {
+		go read()
+	}
 	return r
 }
 
@@ -143,7 +148,7 @@ func (l *Link) readAll(to Receiver, from link.Route) {
 	buffer := make([]byte, link.MaxDatagram+1)
 	for read := 0; read < MaxStrangerDatagrams || l.claimed.Load(); read++ {
 		if pace := l.pace.Load(); pace != nil {
-			time.Sleep(pace.Reserve().Delay())
+			l.writer.sleep(pace.Reserve().Delay())
 		}
 		data, err := l.framer.read(buffer)
 		if errors.Is(err, errGarbage) {

@@ -61,12 +61,17 @@ func (p *Poller) Adopt(conn net.PacketConn, buffer int) (link.Link, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, s.fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(s.fd)}); err != nil {
+	if err := p.WakeFor(s.fd); err != nil {
 		s.Close()
-		return nil, os.NewSyscallError("epoll_ctl", err)
+		return nil, err
 	}
 	p.sockets[int32(s.fd)] = s
 	return s, nil
+}
+
+// WakeFor has Wait also return while fd is readable.
+func (p *Poller) WakeFor(fd int) error {
+	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(fd)}))
 }
 
 // forget stops watching a socket that is about to be closed.

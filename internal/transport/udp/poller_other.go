@@ -3,6 +3,7 @@
 package udp
 
 import (
+	"errors"
 	"net"
 	"time"
 
@@ -28,6 +29,9 @@ func NewPoller(_ bool, to Receiver, count *link.Counters) (*Poller, error) {
 func (p *Poller) Adopt(conn net.PacketConn, buffer int) (link.Link, error) {
 	return newConnLink(conn, buffer, p.to, p.count), nil
 }
+
+// WakeFor is of no use here.
+func (p *Poller) WakeFor(int) error { return errors.ErrUnsupported }
 
 // Wait returns at until, or sooner if there is something to do.
 func (p *Poller) Wait(until units.Instant) error {
