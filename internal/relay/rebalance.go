@@ -16,6 +16,9 @@ const (
 	rebalanceEvery = time.Second
 	// calmFor is how long no relay must have come or gone, and a camera must have stayed, before anything is moved.
 	calmFor = 15 * time.Second
+	// A viewer with a round trip over farMs may be handed over a layer lower, and is slow to climb.
+	// Its camera is moved only for loads that are frailTolerance from the mean.
+	farMs, frailTolerance = 150, 0.3
 )
 
 // calm is since when the cluster has had the same relays, all in touch.
@@ -60,7 +63,7 @@ func (r *Relay) rebalance(now units.Instant) units.Instant {
 			budget, moving = budget-1-c.seated, moving+1
 		}
 	}
-	if moving == 0 && !r.level(now, self, region, movable) {
+	if moving == 0 && !r.level(now, self, region, movable, placement.Tolerance) && !r.level(now, self, region, movable, frailTolerance) {
 		r.reseatStandbys(now, region.Standbys(self), movable)
 	}
 	return next
@@ -91,7 +94,7 @@ func (c *camera) belongsOn(now units.Instant, region placement.Fleet) (none plac
 	switch abroad := !origin.Zone.Near(r.config.Zone); {
 	case abroad && claim.Door != "":
 		return r.describe(now, claim.Door)
-	case claim.Door == "" && c.welcomeAt(origin) && (abroad || region.Fits(origin, c.seated)):
+	case claim.Door == "" && c.welcomeAt(origin) && (abroad || region.Fits(origin, c.seated) && !c.hasFrailViewers()):
 		return origin
 	}
 	return none
@@ -117,16 +120,18 @@ func (c *camera) welcomeAt(to placement.Relay) bool {
 	return to.Room >= c.seated || to.Address == c.standby && to.Free >= c.seated
 }
 
-// level starts the move that does most to even out the region's load, and reports whether there is one.
-func (r *Relay) level(now units.Instant, self placement.Relay, region placement.Fleet, movable []*camera) bool {
+// level starts a move that evens out the region's load, and reports whether there is one.
+func (r *Relay) level(now units.Instant, self placement.Relay, region placement.Fleet, movable []*camera, tolerance float64) bool {
 	mean, overbooked := region.Load(), region.Standbys(self).Overbooked()
 	for _, i := range r.config.Rand.Perm(len(region)) { // or all would choose the emptiest
 		var best *camera
 		to, most := region[i], 0.0
+		if !placement.Uneven(self, to, mean, tolerance) {
+			continue
+		}
 		for _, c := range movable {
-			// A stock player cannot follow, and would cost a pull.
 			if gain := placement.Gain(self, to, c.seated, mean); gain > most && (overbooked || c.welcomeAt(to) || to.Zone == self.Zone) &&
-				!slices.ContainsFunc(c.watchers, func(w *watcher) bool { return !w.steered }) {
+				!c.hasStockViewers() && (tolerance > placement.Tolerance || !c.hasFrailViewers()) {
 				best, most = c, gain
 			}
 		}
@@ -136,6 +141,16 @@ func (r *Relay) level(now units.Instant, self placement.Relay, region placement.
 		}
 	}
 	return false
+}
+
+// hasStockViewers reports whether any cannot follow the camera, and so would cost a pull.
+func (c *camera) hasStockViewers() bool {
+	return slices.ContainsFunc(c.watchers, func(w *watcher) bool { return !w.steered })
+}
+
+// hasFrailViewers reports whether a handover may cost any of them a layer.
+func (c *camera) hasFrailViewers() bool {
+	return slices.ContainsFunc(c.watchers, func(w *watcher) bool { return w.terms.WebSocket || w.status().RTTMs > farMs })
 }
 
 // reseatStandbys has one camera's clients stand by elsewhere, if their standby has promised more seats than it has.

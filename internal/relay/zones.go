@@ -138,6 +138,7 @@ func (c *camera) chooseStandby(now units.Instant, self placement.Relay, fleet, s
 	case standbys.Has(c.standby), len(standbys) == 0, c.awaitsTurn(now):
 		return c.standby
 	case isCopy:
+		c.twinnedAt = now
 		return fleet.Twins(self).WithRoom(max(c.seated, self.Weight/hotShare)).Address
 	}
 	return standbys.WithRoom(c.seated).Address

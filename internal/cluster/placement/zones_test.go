@@ -143,7 +143,7 @@ func TestWhichMovesAreWorthMaking(t *testing.T) {
 		{"two relays do not just trade places", 55, 20, 35, false},
 		{"a camera that nobody watches stays", 90, 0, 0, false},
 	} {
-		if got := Gain(at(tc.from), at(tc.to), tc.viewers, 0.5); got > 0 != tc.want {
+		if got := Gain(at(tc.from), at(tc.to), tc.viewers, 0.5); (got > 0 && Uneven(at(tc.from), at(tc.to), 0.5, Tolerance)) != tc.want {
 			t.Errorf("%s: the gain is %v", tc.rule, got)
 		}
 	}
