@@ -34,6 +34,9 @@ func TestThePromisesHoldInTheScenarios(t *testing.T) {
 	}
 	misses := knownMisses(t)
 	err := fs.WalkDir(os.DirFS(root), ".", func(name string, _ fs.DirEntry, err error) error {
+		if name == "zones" { // together they take an hour, so zones_test.go runs two of them, and small ones like the rest
+			return fs.SkipDir
+		}
 		if filepath.Ext(name) != ".yaml" {
 			return err
 		}

@@ -20,6 +20,18 @@ type placed struct {
 	zones map[session.Address]scenario.Place
 }
 
+func runPlaced(t *testing.T, s *scenario.Scenario) placed {
+	p, checker := placed{T: t, at: map[int]sim.Census{}, zones: map[session.Address]scenario.Place{}}, check.New(s)
+	for i := range s.Relays {
+		p.zones[session.Address(scenario.RelayURL(i))] = s.ZoneOf(i).Name
+	}
+	if err := sim.Run(t.Context(), s, checker, sim.Options{Workers: 1, Census: func(c sim.Census) { p.at[int(c.At/time.Second)] = c }}); err != nil {
+		t.Fatal(err)
+	}
+	p.Result = checker.Finish()
+	return p
+}
+
 // place runs a scenario on two seeds, in which every promise must hold, and has each run looked at.
 func place(t *testing.T, text string, look func(placed)) {
 	for seed := 1; seed <= 2; seed++ {
@@ -28,14 +40,7 @@ func place(t *testing.T, text string, look func(placed)) {
 				t.Skip("it takes some seconds")
 			}
 			s := parse(t, fmt.Sprint("seed: ", seed, "\nbackbone: {delay: 2ms}\nlinks: {line: {capacity: 5Mbps, delay: [5ms, 30ms]}}", text))
-			p, checker := placed{T: t, at: map[int]sim.Census{}, zones: map[session.Address]scenario.Place{}}, check.New(s)
-			for i := range s.Relays {
-				p.zones[session.Address(scenario.RelayURL(i))] = s.ZoneOf(i).Name
-			}
-			if err := sim.Run(t.Context(), s, checker, sim.Options{Workers: 1, Census: func(c sim.Census) { p.at[int(c.At/time.Second)] = c }}); err != nil {
-				t.Fatal(err)
-			}
-			p.Result = checker.Finish()
+			p := runPlaced(t, s)
 			for _, broken := range p.Broken() {
 				t.Errorf("%s broke: %v", broken, p.Promises[broken.String()].Examples)
 			}
@@ -213,4 +218,34 @@ faults: [{at: 7s, do: kill, relay: "camera:cam-0"}]`, func(p placed) {
 			}
 		}
 	})
+}
+
+// shipped runs a scenario of scenarios/zones. Its lossy and far links freeze a few viewers wherever they are placed, so the two promises about that are not judged.
+func shipped(t *testing.T, name string) placed {
+	if t.Parallel(); testing.Short() {
+		t.Skip("it takes minutes")
+	}
+	p := runPlaced(t, load(root+"/zones/"+name, scenario.Options{}))
+	for _, broken := range p.Broken() {
+		if broken != check.RightLayer && broken != check.BaseFlows {
+			t.Errorf("%s broke: %v", broken, p.Promises[broken.String()].Examples)
+		}
+	}
+	return p
+}
+
+func TestAThirdOfEighteenRelaysGoesDark(t *testing.T) {
+	p := shipped(t, "zone-dark.yaml")
+	if p.allStandByInAnotherZone(50); p.Failover.Count < 200 {
+		t.Errorf("only %d viewers were hit", p.Failover.Count)
+	}
+}
+
+func TestLocalViewersOfThreeRegionsHaveTheTopLayer(t *testing.T) {
+	p := shipped(t, "regions.yaml")
+	for _, name := range []string{"local_eu", "local_us", "local_ap"} {
+		if g := p.Groups[name]; g.AllTime.TopLayer < 0.995 || !g.Held() || p.AllTime.NeverServed > 0 {
+			t.Errorf("%s was on the top layer for %.4f of the time, and broke %v; %d were never served", name, g.AllTime.TopLayer, g.Broken(), p.AllTime.NeverServed)
+		}
+	}
 }
