@@ -27,6 +27,11 @@ type move struct {
 	restUntil units.Instant
 }
 
+func (m *move) backOff(now units.Instant) {
+	rest := min(max(2*m.rest, leastRest), mostRest)
+	*m = move{rest: rest, restUntil: now.Add(rest)}
+}
+
 // departedAt returns when the camera's clients were told to leave, by a drain or a move, or zero.
 func (c *camera) departedAt() units.Instant {
 	if c.r.draining() {
@@ -65,8 +70,7 @@ func (c *camera) reviewMove(now units.Instant) {
 }
 
 func (c *camera) giveUpMove(now units.Instant) {
-	rest := min(max(2*c.move.rest, leastRest), mostRest)
-	c.move = move{rest: rest, restUntil: now.Add(rest)}
+	c.move.backOff(now)
 	c.r.counts.MovesGivenUp++
 	for _, w := range c.watchers {
 		w.feed.Staying()

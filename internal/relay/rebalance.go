@@ -153,13 +153,20 @@ func (c *camera) hasFrailViewers() bool {
 	return slices.ContainsFunc(c.watchers, func(w *watcher) bool { return w.terms.WebSocket || w.status().RTTMs > farMs })
 }
 
-// reseatStandbys has one camera's clients stand by elsewhere, if their standby has promised more seats than it has.
+// reseatStandbys has one camera's clients stand by elsewhere, if their standby has promised more seats than it has,
+// or has turned away a viewer who now stands by in this zone.
 func (r *Relay) reseatStandbys(now units.Instant, standbys placement.Fleet, movable []*camera) {
 	if len(movable) == 0 || len(standbys) == 0 {
 		return
 	}
 	c, to := movable[r.config.Rand.IntN(len(movable))], standbys[r.config.Rand.IntN(len(standbys))]
-	if c.seated > 0 && r.describe(now, c.standby).Room < 0 && to.Room >= 2*c.seated {
-		c.standby, c.reseatUntil = to.Address, now.Add(aimFor)
+	exposed := func(w *watcher) bool { return r.zoneOf(w.partner) == r.config.Zone }
+	switch {
+	case c.seated > 0 && r.describe(now, c.standby).Room < 0 && to.Room >= 2*c.seated:
+	case to.Address != c.standby && to.Zone != r.config.Zone && to.Room >= c.seated && slices.ContainsFunc(c.watchers, exposed):
+		c.move.backOff(now) // that viewer may be unable to reach any other zone
+	default:
+		return
 	}
+	c.standby, c.reseatUntil = to.Address, now.Add(aimFor)
 }

@@ -101,5 +101,5 @@ func (c *camera) isCopy(now units.Instant) bool {
 func (w *watcher) awaitsRoute(now units.Instant) bool {
 	c := w.camera
 	return c.twinnedAt != 0 && w.routeSeen > 0 && !c.departing() && !c.viewerRoute.Dry &&
-		 now.Sub(c.twinnedAt) < time.Duration(w.index)*time.Second/joinsPerDoor
+		now.Sub(c.twinnedAt) < time.Duration(w.index)*time.Second/joinsPerDoor
 }

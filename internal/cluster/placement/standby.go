@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/steadycast/steadycast/internal/protocol/session"
@@ -36,25 +37,27 @@ func (f Fleet) WithRoom(viewers int) Relay {
 	return f.First(func(r Relay) bool { return r.Room >= viewers && !overbooked }, func(r Relay) bool { return r.Free >= viewers }, hasSeat, isOpen)
 }
 
-// Twins reorders the Standbys of a relay that carries a copy of a hot camera, given the camera's order. It begins with
-// a relay that has the same rank in another zone. That one is likely to carry the camera too, and no other copy
-// begins with it, so copies that choose at the same moment do not pile on to one relay.
+// Twins reorders the Standbys of a relay that carries a copy of a hot camera, given the camera's order. The first has the same
+// rank in another zone, counted from the end, where the camera has fewest viewers. No other copy begins with it, and the rest
+// are in an order of this copy's own, so copies that choose at the same moment do not pile on to one relay.
 func (f Fleet) Twins(primary Relay) Fleet {
-	ranks, counts := map[session.Address]int{}, map[Zone]int{}
-	var zones []Zone
+	byZone := map[Zone]Fleet{}
 	for _, r := range f.Near(primary.Zone) {
-		if ranks[r.Address] = counts[r.Zone]; counts[r.Zone] == 0 {
-			zones = append(zones, r.Zone)
-		}
-		counts[r.Zone]++
+		byZone[r.Zone] = append(byZone[r.Zone], r)
 	}
-	twins, rank := f.Standbys(primary), ranks[primary.Address]
-	zone, wanted := primary.Zone, rank+1
+	zones, twins := slices.Sorted(maps.Keys(byZone)), Rank(string(primary.Address), f.Standbys(primary), nil)
+	zone, rank := primary.Zone, byZone[primary.Zone].index(primary.Address)
+	if rank < 0 {
+		return twins
+	}
 	if len(zones) > 1 { // ranks take turns at the other zones, which then share this one's loss
-		zone, wanted = zones[(slices.Index(zones, zone)+1+rank%(len(zones)-1))%len(zones)], rank
+		zone = zones[(slices.Index(zones, zone)+1+rank%(len(zones)-1))%len(zones)]
 	}
-	at := max(0, slices.IndexFunc(twins, func(r Relay) bool { return r.Zone == zone && ranks[r.Address] == wanted%max(counts[zone], 1) }))
-	return slices.Concat(twins[at:], twins[:at])
+	there := byZone[zone]
+	if i := twins.index(there[len(there)-1-rank%len(there)].Address); i > 0 {
+		twins[0], twins[i] = twins[i], twins[0]
+	}
+	return twins
 }
 
 // Fallbacks returns what follows the standby in a client's route. First comes a second standby, for a client that the first has
