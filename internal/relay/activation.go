@@ -99,9 +99,7 @@ func (w *watcher) activate(now, arrived units.Instant, ping control.Ping) {
 	w.feed.Pledge(surety)
 	w.feed.Receive(now, arrived, ping.Append(r.buffer[:0]))
 	c.askThrough(now)
-	if !w.awaitsRoute(now) {
-		c.viewerRoute.offer(r, w.id, w.routeSeen)
-	}
+	c.viewerRoute.offer(r, w.id, w.routeSeen)
 }
 
 // answer sends the Pong of a session that has no feed to do it.

@@ -27,7 +27,7 @@ type spill struct {
 	countedAt units.Instant
 	joinRate  float64 // a second
 	hotUntil  units.Instant
-	twinnedAt units.Instant // when a copy last chose where its viewers stand by
+	twinned   bool // it publishes here, and has chosen its standby as a copy does
 }
 
 // doors measures how fast viewers join a camera that publishes here, and returns among how many relays to share them, or zero for one.
@@ -95,11 +95,4 @@ func (c *camera) isCopy(now units.Instant) bool {
 		c.hotUntil = now.Add(hotFor)
 	}
 	return now < c.hotUntil && c.publisher() == nil
-}
-
-// awaitsRoute reports whether a viewer's turn to be told of a new twin has yet to come.
-func (w *watcher) awaitsRoute(now units.Instant) bool {
-	c := w.camera
-	return c.twinnedAt != 0 && w.routeSeen > 0 && !c.departing() && !c.viewerRoute.Dry &&
-		now.Sub(c.twinnedAt) < time.Duration(w.index)*time.Second/joinsPerDoor
 }

@@ -120,6 +120,10 @@ func (c *camera) acrossZones(now units.Instant, sources []session.Address, dry b
 	if c.standby = c.chooseStandby(now, self, fleet, r.fleet(now, sources), dry); !dry {
 		sources = nil
 	}
+	if c.isCopy(now) { // or all copies would have the same second choice
+		twins := fleet.Twins(self)
+		fleet = append(twins, fleet.Where(func(p placement.Relay) bool { return !twins.Has(p.Address) })...)
+	}
 	return r.putFirst(append([]session.Address{c.standby}, sources...), fleet.Fallbacks(self, r.describe(now, c.standby)))
 }
 
@@ -130,16 +134,20 @@ func (c *camera) chooseStandby(now units.Instant, self placement.Relay, fleet, s
 		apart := standbys.Has(s.Address) || s.Open && !s.Zone.Near(self.Zone) && !c.local(now)
 		return pressed || len(standbys) == 0 || apart && now >= c.reseatUntil && (s.Room > 0 || s.Address == c.standby || c.local(now))
 	})
+	twin := func() session.Address { return fleet.Twins(self).WithRoom(max(c.seated, self.Weight/hotShare)).Address }
 	switch {
 	case c.move.to != "":
 		return c.move.to
+	case c.claimed && c.claim.Doors > 2 && !c.twinned && !pressed && len(standbys) > 0:
+		// Its standby is early in the order, and so about to get a share of the crowd as well.
+		c.twinned, c.reseatUntil = true, now.Add(aimFor)
+		return twin()
 	case source.Address != "" && !isCopy:
 		return source.Address
 	case standbys.Has(c.standby), len(standbys) == 0, c.awaitsTurn(now):
 		return c.standby
 	case isCopy:
-		c.twinnedAt = now
-		return fleet.Twins(self).WithRoom(max(c.seated, self.Weight/hotShare)).Address
+		return twin()
 	}
 	return standbys.WithRoom(c.seated).Address
 }
