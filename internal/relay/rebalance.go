@@ -7,6 +7,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/cluster/placement"
+	"github.com/steadycast/steadycast/internal/protocol/control"
 )
 
 // Once a second a relay that has a zone looks for what it should move: cameras that are abroad,
@@ -150,7 +151,10 @@ func (c *camera) hasStockViewers() bool {
 
 // hasFrailViewers reports whether a handover may cost any of them a layer.
 func (c *camera) hasFrailViewers() bool {
-	return slices.ContainsFunc(c.watchers, func(w *watcher) bool { return w.terms.WebSocket || w.status().RTTMs > farMs })
+	return slices.ContainsFunc(c.watchers, func(w *watcher) bool {
+		status := w.status()
+		return w.terms.WebSocket || status.RTTMs > farMs || status.Why == control.Starting // the next relay would measure its link anew
+	})
 }
 
 // reseatStandbys has one camera's clients stand by elsewhere, if their standby has promised more seats than it has,
