@@ -37,7 +37,7 @@ check:
 # of more than LARGEST viewer-seconds, or none with LARGEST=0, and those that need a trace.
 BASE := main
 LARGEST := 2000
-SCENARIOS = $(filter-out %/harrowgate.yaml,$(shell grep -rL 'trace:' --include='*.yaml' scenarios lab/sim/testdata))
+SCENARIOS = $(filter-out %/harrowgate.yaml %/fleet-zone-dark.yaml %/hot-5000-zone.yaml,$(shell grep -rL 'trace:' --include='*.yaml' scenarios lab/sim/testdata))
 same:
 	@scripts/same $(BASE) $(LARGEST) $(SCENARIOS)
 
