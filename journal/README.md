@@ -246,6 +246,8 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [With `--loops`, a cluster with room for a failure refused standbys](seats-kept-twice-by-loops.md)
 - [Without NATS, a dead relay's cameras stayed listed](a-dead-relays-cameras-without-nats.md)
 - [Without NATS, a full relay named no other](a-full-relay-without-nats.md)
+- [Moving one camera](moving-one-camera.md)
+- [Relays that know their zone](zones.md)
 
 ## Pages and clients
 
