@@ -81,6 +81,7 @@ test-real-time:
 # need four idle cores, so make test runs them briefly and judges by counts.
 test-floods:
 	STEADYCAST_FLOODS=1 go test -count 1 -parallel 1 -v ./internal/server -run 'Dear|Boasts|LiesAboutJitter|FetchingTheModule|TrickleOfJunk|FloodOfSTUN'
+	STEADYCAST_FLOODS=1 go test -count 1 -v ./lab/bench -run StormThatComesAllAtOnce
 
 # Bad spells that make test does not try, at a quarter of a second each. Some are known to fail.
 SPELLS := 2001-4000
