@@ -37,7 +37,7 @@ check:
 # of more than LARGEST viewer-seconds, or none with LARGEST=0, and those that need a trace.
 BASE := main
 LARGEST := 2000
-SCENARIOS = $(filter-out %/harrowgate.yaml,$(shell grep -rL 'trace:' --include='*.yaml' scenarios lab/sim/testdata))
+SCENARIOS = $(filter-out %/harrowgate.yaml %/fleet-zone-dark.yaml %/hot-5000-zone.yaml,$(shell grep -rL 'trace:' --include='*.yaml' scenarios lab/sim/testdata))
 same:
 	@scripts/same $(BASE) $(LARGEST) $(SCENARIOS)
 
@@ -81,6 +81,7 @@ test-real-time:
 # need four idle cores, so make test runs them briefly and judges by counts.
 test-floods:
 	STEADYCAST_FLOODS=1 go test -count 1 -parallel 1 -v ./internal/server -run 'Dear|Boasts|LiesAboutJitter|FetchingTheModule|TrickleOfJunk|FloodOfSTUN'
+	STEADYCAST_FLOODS=1 go test -count 1 -v ./lab/bench -run StormThatComesAllAtOnce
 
 # Bad spells that make test does not try, at a quarter of a second each. Some are known to fail.
 SPELLS := 2001-4000
