@@ -121,6 +121,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 
 - [A belief over links, or a pair of bounds](belief-or-bounds.md)
 - [Rough readings, and waits behind others' queues](rough-readings.md)
+- [Single viewers' bugs that fresh luck uncovers](single-viewers-under-fresh-luck.md)
 - [A camera restarted while a viewer's link was too slow, and the viewer stayed dark for good](a-restart-while-a-link-is-starved.md)
 - [A far viewer is dark, and a large keyframe keeps a layer away (open)](bug-61-too-far-or-too-large.md)
 - [A far viewer keeps trying a layer that freezes it (open)](a-climb-that-is-just-too-far.md)
@@ -168,6 +169,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Loss on a WebSocket passed for a policer](fades-that-pass-for-a-policer.md)
 - [One feed over TCP](one-feed-over-tcp.md)
 - [TCP sent a plain player stale frames again, and the sluice did not spare it every reset](tcp-sent-stale-frames-again.md)
+- [Several TCP connections, with parity](several-connections.md)
 - [Video on a WebSocket](websocket.md)
 - [What TCP held back behind a drop was read as the link](what-tcp-holds-back.md)
 - [When TCP's window is not the link](tcp-window.md)

@@ -17,6 +17,7 @@ const (
 	Site                       // its share of a capacity that an operator has stated
 	Crowd                      // its share of a link that was inferred to be shared
 	Policer                    // one was found under the next layer, over TCP
+	Windows                    // TCP's congestion windows would not let the next layer through
 	Suspect                    // the link may be shared, and that is being looked into
 
 	LateKeyframes // the next layer's have kept coming late
@@ -26,8 +27,9 @@ const (
 	Drain         // they will not be on time by way of the next relay
 	SlowUplink    // around a handover they would queue on the camera's link
 
-	Handover // the next relay has fetched no more
-	Unproven // a picture that has stopped starts again on a layer that has worked
+	AwaitsRetest // as AwaitsTest, once the test has failed and may never pass
+	Handover     // the next relay has fetched no more
+	Unproven     // a picture that has stopped starts again on a layer that has worked
 
 	reasons = iota
 )
@@ -37,7 +39,7 @@ const (
 	// Timing are those of a layer whose keyframes lack time, though the link may have room for its rate.
 	Timing = LateKeyframes | WaningCredit | AwaitsTest | FailedTrial | Drain | SlowUplink
 	// Brief ones hold back only what is sent. The Selector keeps its layer, and need not prove it again.
-	Brief = Handover | Unproven
+	Brief = AwaitsRetest | Handover | Unproven
 	// Lasting ones bind the Selector.
 	Lasting = ^Brief
 )

@@ -25,8 +25,8 @@ type membership struct {
 	countedFrom units.Instant
 	ration
 
-	counted    bool // it was in the last tally's demand
-	sized      bool // and in the last size that was taken without the Bus
+	merging    bool // it has come as a member of another rate group, which read as this one did
+	seat       seat
 	peers      int  // in a rate group, how many read the last ramp as it did
 	dissents   int  // ramps in a row that it did not read as most did
 	agreements int  // ramps in which it found the link full where most did
@@ -70,7 +70,7 @@ func (m *Member) agree(full, conclusive bool) {
 
 // dissent says that it did not.
 func (m *Member) dissent() {
-	if m.agreed, m.demoted = false, false; m.group.populous() && !m.established() {
+	if m.agreed, m.demoted = false, false; !m.established() && (m.group.populous() || m.group.undecided() && m.dissents > 0) {
 		m.sharing.doubt(known + 1)
 	}
 	if m.late && !m.proven() {
@@ -105,7 +105,7 @@ func (m *Member) pooled() bool {
 // allotted reports whether its group chooses its layer. An address is enough for that, unless it may be a carrier's.
 func (m *Member) allotted() bool {
 	g := m.group
-	if g == nil || g.alone || g.link.Outrun || !m.pooled() {
+	if g == nil || g.alone || g.link.Outrun || g.undecided() || !m.pooled() {
 		return false
 	}
 	return m.established() || g.share.Least != 0 && !g.byRate && !g.unproven()

@@ -17,7 +17,7 @@ const (
 // send sends all that is due, repairs first, and returns when more will be.
 func (f *Feed) send(now units.Instant) units.Instant {
 	f.tellExpiry()
-	windowOpens, stalled := f.windowOpens(now), f.stalledUntil(now)
+	windowOpens, stalled := f.carrier.opens(now)
 	for {
 		oldest, echo := f.oldestOnTime(now), f.repairs.releaseEchoes(now)
 		f.dropLate(now, oldest)
@@ -46,8 +46,8 @@ func (f *Feed) send(now units.Instant) units.Instant {
 		if stalled > now {
 			return stalled
 		}
-		if f.awaitsKernel(now) {
-			return now.Add(unsentRetry / 2)
+		if until := f.carrier.takes(now); until > now {
+			return until
 		}
 		if f.stream.switching() && f.stream.trySwitch(now, f.oldestKeyframe(now, oldest), f.decision.Urgent) && f.Steered {
 			f.announce(now)
@@ -61,7 +61,7 @@ func (f *Feed) send(now units.Instant) units.Instant {
 			due = min(due, f.knock(now))
 		}
 		if due > now {
-			return min(due, echo, f.testWayBack(now))
+			return min(due, echo, f.testWayBack(now), f.probeOpening(now))
 		}
 	}
 }
@@ -186,9 +186,10 @@ func (f *Feed) spareFrame(now units.Instant, p *media.Packet) (hurry bool) {
 }
 
 // mustOutlastKeyframes reports whether the train is one to empty a policer's bucket, which takes longer than the
-// camera leaves between two keyframes. Were each to end it, a limit that holds a viewer to the base layer would never be lifted.
+// camera leaves between two keyframes. Were each to end it, a limit that holds a viewer to the base layer would never be lifted,
+// and nor would a policer that has risen be searched again.
 func (f *Feed) mustOutlastKeyframes() bool {
 	const frequent = 2 * time.Second
 	period := f.Camera.Tracks[f.stream.layer].KeyframePeriod()
-	return f.pacer.Train().Guard != 0 && f.stream.layer == f.view.Ladder.Highest(media.Base) && period != 0 && period < frequent
+	return f.pacer.Train().Guard != 0 && (f.stream.layer == f.view.Ladder.Highest(media.Base) || !f.decision.Tight) && period != 0 && period < frequent
 }
