@@ -7,6 +7,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/cluster/placement"
+	"github.com/steadycast/steadycast/internal/protocol/control"
 )
 
 // Once a second a relay that has a zone looks for what it should move: cameras that are abroad,
@@ -16,6 +17,9 @@ const (
 	rebalanceEvery = time.Second
 	// calmFor is how long no relay must have come or gone, and a camera must have stayed, before anything is moved.
 	calmFor = 15 * time.Second
+	// A viewer with a round trip over farMs may be handed over a layer lower, and is slow to climb.
+	// Its camera is moved only for loads that are frailTolerance from the mean.
+	farMs, frailTolerance = 150, 0.3
 )
 
 // calm is since when the cluster has had the same relays, all in touch.
@@ -60,7 +64,7 @@ func (r *Relay) rebalance(now units.Instant) units.Instant {
 			budget, moving = budget-1-c.seated, moving+1
 		}
 	}
-	if moving == 0 && !r.level(now, self, region, movable) {
+	if moving == 0 && !r.level(now, self, region, movable, placement.Tolerance) && !r.level(now, self, region, movable, frailTolerance) {
 		r.reseatStandbys(now, region.Standbys(self), movable)
 	}
 	return next
@@ -91,7 +95,7 @@ func (c *camera) belongsOn(now units.Instant, region placement.Fleet) (none plac
 	switch abroad := !origin.Zone.Near(r.config.Zone); {
 	case abroad && claim.Door != "":
 		return r.describe(now, claim.Door)
-	case claim.Door == "" && c.welcomeAt(origin) && (abroad || region.Fits(origin, c.seated)):
+	case claim.Door == "" && c.welcomeAt(origin) && (abroad || region.Fits(origin, c.seated) && !c.hasFrailViewers()):
 		return origin
 	}
 	return none
@@ -117,16 +121,18 @@ func (c *camera) welcomeAt(to placement.Relay) bool {
 	return to.Room >= c.seated || to.Address == c.standby && to.Free >= c.seated
 }
 
-// level starts the move that does most to even out the region's load, and reports whether there is one.
-func (r *Relay) level(now units.Instant, self placement.Relay, region placement.Fleet, movable []*camera) bool {
+// level starts a move that evens out the region's load, and reports whether there is one.
+func (r *Relay) level(now units.Instant, self placement.Relay, region placement.Fleet, movable []*camera, tolerance float64) bool {
 	mean, overbooked := region.Load(), region.Standbys(self).Overbooked()
 	for _, i := range r.config.Rand.Perm(len(region)) { // or all would choose the emptiest
 		var best *camera
 		to, most := region[i], 0.0
+		if !placement.Uneven(self, to, mean, tolerance) {
+			continue
+		}
 		for _, c := range movable {
-			// A stock player cannot follow, and would cost a pull.
 			if gain := placement.Gain(self, to, c.seated, mean); gain > most && (overbooked || c.welcomeAt(to) || to.Zone == self.Zone) &&
-				!slices.ContainsFunc(c.watchers, func(w *watcher) bool { return !w.steered }) {
+				!c.hasStockViewers() && (tolerance > placement.Tolerance || !c.hasFrailViewers()) {
 				best, most = c, gain
 			}
 		}
@@ -138,13 +144,33 @@ func (r *Relay) level(now units.Instant, self placement.Relay, region placement.
 	return false
 }
 
-// reseatStandbys has one camera's clients stand by elsewhere, if their standby has promised more seats than it has.
+// hasStockViewers reports whether any cannot follow the camera, and so would cost a pull.
+func (c *camera) hasStockViewers() bool {
+	return slices.ContainsFunc(c.watchers, func(w *watcher) bool { return !w.steered })
+}
+
+// hasFrailViewers reports whether a handover may cost any of them a layer.
+func (c *camera) hasFrailViewers() bool {
+	return slices.ContainsFunc(c.watchers, func(w *watcher) bool {
+		status := w.status()
+		return w.terms.WebSocket || status.RTTMs > farMs || status.Why == control.Starting // the next relay would measure its link anew
+	})
+}
+
+// reseatStandbys has one camera's clients stand by elsewhere, if their standby has promised more seats than it has,
+// or has turned away a viewer who now stands by in this zone.
 func (r *Relay) reseatStandbys(now units.Instant, standbys placement.Fleet, movable []*camera) {
 	if len(movable) == 0 || len(standbys) == 0 {
 		return
 	}
 	c, to := movable[r.config.Rand.IntN(len(movable))], standbys[r.config.Rand.IntN(len(standbys))]
-	if c.seated > 0 && r.describe(now, c.standby).Room < 0 && to.Room >= 2*c.seated {
-		c.standby, c.reseatUntil = to.Address, now.Add(aimFor)
+	exposed := func(w *watcher) bool { return r.zoneOf(w.partner) == r.config.Zone }
+	switch {
+	case c.seated > 0 && r.describe(now, c.standby).Room < 0 && to.Room >= 2*c.seated:
+	case to.Address != c.standby && to.Zone != r.config.Zone && to.Room >= c.seated && slices.ContainsFunc(c.watchers, exposed):
+		c.move.backOff(now) // that viewer may be unable to reach any other zone
+	default:
+		return
 	}
+	c.standby, c.reseatUntil = to.Address, now.Add(aimFor)
 }

@@ -27,6 +27,7 @@ type spill struct {
 	countedAt units.Instant
 	joinRate  float64 // a second
 	hotUntil  units.Instant
+	twinned   bool // it publishes here, and has chosen its standby as a copy does
 }
 
 // doors measures how fast viewers join a camera that publishes here, and returns among how many relays to share them, or zero for one.
