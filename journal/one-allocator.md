@@ -78,8 +78,8 @@ Its large picture had the top layer after 5.1 to 8.5 s before, and after 1.5 to 
 |---|--:|--:|
 | `search --crowds`, seeds 1001-1060: break | 12 | 7 |
 | The same: good picture; frozen | 97.6%; 0.07% | 96.6%; 0.62% |
-| `latecomers-with-no-address`, `right_layer` | 6 of 250 | 0 of 125 (seeds 9001-9125) |
-| The same, any promise | 8 of 250 | 2 of 125 |
+| `latecomers-with-no-address`, `right_layer` | 6 of 250 | 1 of 250 (seeds 9001-9250; 9187 is not traced, nor is 9261, which also breaks a promise) |
+| The same, any promise | 8 of 250 | 4 of 250 |
 
 The later build also has that day's changes to single viewers. Nearly all of the added frozen time is one crowd, now `narrow-with-no-address`: a viewer who never found the others kept the top layer, and no ramp could be read through its queue.
 On the survey's own seeds, before the two mends below, 9 crowds of 120 broke, against 8. `crowds/download` fell from 98.2% good picture to 94.1%, by one case beside BBR.
