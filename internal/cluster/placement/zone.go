@@ -1,7 +1,8 @@
 package placement
 
 import (
-	"fmt"
+	"errors"
+	"strconv"
 	"strings"
 	"unicode"
 )
@@ -19,9 +20,9 @@ func ParseZone(text string) (Zone, error) {
 	switch {
 	case text == "":
 	case len(text) > maxZone:
-		return "", fmt.Errorf("it is %d bytes long, and may be at most %d", len(text), maxZone)
+		return "", errors.New("it is " + strconv.Itoa(len(text)) + " bytes long, and may be at most " + strconv.Itoa(maxZone))
 	case !isLabel(region) || !isLabel(zone):
-		return "", fmt.Errorf("%q is not REGION/ZONE; write two names of letters, digits, '.', '_' and '-', such as eu/a", text)
+		return "", errors.New(strconv.Quote(text) + " is not REGION/ZONE; write two names of letters, digits, '.', '_' and '-', such as eu/a")
 	}
 	return Zone(text), nil
 }
