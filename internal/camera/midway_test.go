@@ -1,7 +1,9 @@
 package camera
 
 import (
+	"maps"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -105,7 +107,7 @@ func TestAGradualRefreshThatNothingMarksIsShownAfterAJoin(t *testing.T) {
 		return
 	}
 	encoder := strings.Replace(eagerEncoders["H.265"], "keyint=90", "keyint=30:intra-refresh=1:constrained-intra=1", 1)
-	if damaged := sieved(t, encoder, func(picture int) bool { return picture < 10 }); damaged[len(damaged)-1] {
+	if damaged := sieved(t, encoder, func(picture int) bool { return picture < 10 }); damaged[slices.Max(slices.Collect(maps.Keys(damaged)))] {
 		t.Error("three refreshes after the join, it is still dark")
 	}
 }
