@@ -10,7 +10,7 @@ import (
 )
 
 // ask stands in for a relay's HTTP request to a peer. It is lost in any cut, and waits for a process that is paused.
-// But it is small and rare, so it takes no room on the backbone, and its delay is fixed.
+// But it is small and rare, so it takes no room on the backbone, and its delay goes only by distance.
 func (r *relay) ask(q cluster.Question) {
 	m, asked, settled := r.sim, r.Now(), false
 	process, peer := r.process, m.byAddress[q.Peer]
@@ -35,8 +35,10 @@ func (r *relay) ask(q cluster.Question) {
 
 // request has f run on another relay, if TCP works between the two. The bus's island comes after theirs, and so may look at both.
 func (r *relay) request(to *relay, f func()) {
-	const delay = 10 * time.Millisecond
-	m := r.sim
+	m, delay := r.sim, 10*time.Millisecond
+	for _, leg := range m.scenario.Legs(r.place, to.place) {
+		delay += leg.Spec.Delay
+	}
 	open := func(h *relay) bool {
 		return !h.onlyUDP && !h.isCut(scenario.Cluster, scenario.Inbound) && !h.isCut(scenario.Cluster, scenario.Outbound)
 	}
