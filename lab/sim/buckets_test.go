@@ -35,7 +35,9 @@ viewers:
 }
 
 func TestChanceLossOnANearWebSocketIsNoPolicer(t *testing.T) {
-	comesBack(t, `
+	for _, one := range []string{"true", "false"} {
+		t.Run("one_connection="+one, func(t *testing.T) {
+			comesBack(t, `
 # calm 5s
 links:
   mast: {delay: 10ms}
@@ -43,8 +45,10 @@ links:
 cameras:
   - {name: drone, path: [mast]}
 viewers:
-  - {name: crew, path: [hotel], watch: {cameras: drone}, carrier: websocket}
+  - {name: crew, path: [hotel], watch: {cameras: drone}, carrier: websocket, one_connection: `+one+`}
 `)
+		})
+	}
 }
 
 func TestABucketThatJitterHidesProvesNoLayer(t *testing.T) {

@@ -50,3 +50,17 @@ func TestAWebSocketSeesAFallThatShrinksItsWindowOnAnySeed(t *testing.T) {
 	t.Parallel()
 	holdsBeyondLuck(t, root+"/regressions/websocket-fall-unseen.yaml", check.BaseFlows)
 }
+
+// About one seed in a hundred breaks, so the twenty of TestFaultsOverTCPKeepThePromisesOnAnySeed do not show it.
+// The one that does comes first, so that the test is short while it does.
+func TestAWebSocketNearAnEdgeIsBackOnItsLayerAfterAFaultOnAnySeed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("whole scenarios take minutes")
+	}
+	if t.Parallel(); testkit.KnownBug(t, `failover broke on seed .* its target`) {
+		return
+	}
+	for seed := uint64(452); seed < 752; seed++ {
+		holdsOnce(t, root+"/only-tcp-faults.yaml", scenario.Options{Seed: &seed}, check.Failover)
+	}
+}
