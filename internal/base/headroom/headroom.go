@@ -8,17 +8,19 @@ package headroom
 import (
 	"context"
 	"math/bits"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
 )
 
 const (
-	// The room is for up to so many seconds of garbage, between leastPercent of the heap (as GOGC) and mostRoom.
-	seconds, leastPercent, mostRoom = 4, 15, 64 << 20
-	// A storm has had mostRoom, and is over when it needs under calmRoom.
-	calmRoom = mostRoom / 4
-	looks    = 10 // a second
+	leastPercent = 15 // as GOGC
+	// Room has a price even when it has been given back: the sessions that were made among the garbage
+	// keep their pages. So it is for half a second's, but in a storm. That begins at stormRate bytes a
+	// second, which is about 300 handshakes, and ends at a quarter of it.
+	stormRate, stormRoom = 64 << 20, 64 << 20
+	looks                = 10 // a second
 )
 
 // Govern sets the collector's pace until ctx ends. It is for a program's main.
@@ -33,24 +35,29 @@ func Govern(ctx context.Context) {
 			debug.SetGCPercent(percent)
 		}
 		if set = percent; giveBack {
+			runtime.GC()         // what is in a pool outlives one collection
 			debug.FreeOSMemory() // or Go would take minutes over it
 		}
 	}
 }
 
 type governor struct {
-	allocated [looks]uint64 // at each look of the last second
-	oldest    int
-	storm     bool
+	allocated      [looks]uint64 // at each look of the last second
+	oldest         int
+	storm, swollen bool
 }
 
-// look returns GOGC, given the bytes that were ever allocated and those in use, and whether a storm has just ended.
+// look returns GOGC, given the bytes that were ever allocated and those in use, and whether there is room to give back.
 func (g *governor) look(allocated, live uint64) (percent int, giveBack bool) {
-	room := seconds * (allocated - g.allocated[g.oldest])
-	room = min(uint64(1)<<bits.Len64(room)/2, mostRoom) // a power of two, since each change stops the world
+	rate := allocated - g.allocated[g.oldest]
 	g.allocated[g.oldest], g.oldest = allocated, (g.oldest+1)%looks
-	giveBack = g.storm && room < calmRoom
-	g.storm = room == mostRoom || g.storm && !giveBack
+	room := uint64(1) << bits.Len64(rate/2) / 2 // a power of two, since each change stops the world
+	if g.storm = rate >= stormRate || g.storm && rate >= stormRate/4; g.storm {
+		room = stormRoom
+	}
 	const leastHeap = 4 << 20 // that Go reckons with
-	return max(leastPercent, int(100*room/max(live, leastHeap))), giveBack
+	percent = max(leastPercent, int(100*room/max(live, leastHeap)))
+	giveBack = g.swollen && percent == leastPercent
+	g.swollen = percent >= 2*leastPercent || g.swollen && !giveBack
+	return percent, giveBack
 }

@@ -12,12 +12,12 @@ func TestRoomFollowsGarbageWithinBoundsAndAStormsIsGivenBack(t *testing.T) {
 		percent, givenBack int
 	}{
 		{"forwarding needs none", mib / 2, 64 * mib, leastPercent, 0},
-		{"a few joins get some", 5 * mib, 64 * mib, 25, 0},
+		{"a steady stream of joins gets a little", 40 * mib, 64 * mib, 25, 0},
 		{"which is left for Go to give back", 0, 64 * mib, leastPercent, 0},
 		{"a storm gets no more than the most", 500 * mib, 16 * mib, 400, 0},
-		{"nor a large heap less than the least", 500 * mib, 1000 * mib, leastPercent, 0},
-		{"a lull is not its end", 5 * mib, 64 * mib, 25, 0},
+		{"a lull is not its end", 20 * mib, 64 * mib, 100, 0},
 		{"a calm is, once", 0, 64 * mib, leastPercent, 1},
+		{"a large heap gets no less than the least", 500 * mib, 1000 * mib, leastPercent, 0},
 	} {
 		var percent, givenBack int
 		for range looks {
