@@ -3,6 +3,7 @@ package relay
 import (
 	"slices"
 
+	"github.com/steadycast/steadycast/internal/base/prefetch"
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
@@ -41,7 +42,14 @@ func (r *round) take(watchers []*watcher) []*watcher {
 // are taken from the end, because one that closes is replaced by the last.
 func (c *camera) serve(now units.Instant) {
 	watchers, grown := c.round.take(c.watchers), c.round.layers
-	c.r.prefetchForFrame(watchers, grown)
+	for _, w := range watchers {
+		prefetch.Of(w)
+	}
+	for _, w := range watchers {
+		if w.demand.Layers&grown != 0 {
+			w.feed.Prefetch()
+		}
+	}
 	for _, w := range slices.Backward(watchers) {
 		if w.demand.Layers&grown != 0 {
 			w.run(now)

@@ -32,7 +32,7 @@ type Config struct {
 	// is off because a client would only lose the millisecond; relays and the bench turn it on. See
 	// journal/forwarding-cost.md.
 	Crowded bool
-	// Workers is how many goroutines share the sending when there is
+	// Workers is how many goroutines share encrypting and sending when there is
 	// too much for the loop alone. Zero leaves it all to the loop.
 	Workers int
 	// IDs, if set, counts the sessions of several endpoints, which then use no ID twice between them.

@@ -44,8 +44,7 @@ type engine struct {
 
 	timers ring.Ring[channelTimer]
 
-	cachedPeers  cache[peer]
-	cachedRoutes cache[path]
+	addressee *peer // of the last Send, and most likely of the next
 
 	nextSweep units.Instant
 	portJunk  uint64 // datagrams that a sieve could have stopped
@@ -54,7 +53,6 @@ type engine struct {
 	// Scratch.
 	message, reply stun.Message
 	plain, wrapped []byte
-	senders        []session.ID
 	lone           [1][]byte
 	loneTrain      [1]link.Train
 }
@@ -91,6 +89,14 @@ func (e *engine) Close(id session.ID) {
 	if p := e.peers[id]; p != nil {
 		e.remove(p)
 	}
+}
+
+// peer returns a session, which may have just closed, or nil.
+func (e *engine) peer(id session.ID) *peer {
+	if e.addressee == nil || e.addressee.id != id {
+		e.addressee = e.peers[id]
+	}
+	return e.addressee
 }
 
 // Send implements session.Sender.

@@ -18,9 +18,10 @@ func (in intake) Arrive(from link.Route, data []byte) {
 	}
 }
 
-func (in intake) Prepare(_ link.Link, from []netip.AddrPort) {
-	in.e.tick()
-	in.e.prefetch(from)
+func (in intake) Prepare(on link.Link, from []netip.AddrPort) {
+	if in.e.tick(); len(from) > 1 {
+		in.e.prefetch(on, from)
+	}
 }
 
 func (in intake) Receive(from link.Route, data []byte, arrived units.Instant) {

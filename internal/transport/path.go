@@ -58,14 +58,14 @@ func (e *engine) pathOf(p *peer, r link.Route) *path {
 	made := &path{Route: r, peer: p}
 	p.paths = append(p.paths, made)
 	if e.routes[r] == nil { // taking it from another session needs a proof
-		e.setRoute(r, made)
+		e.routes[r] = made
 	}
 	return made
 }
 
 func (e *engine) forget(path *path) {
 	if e.routes[path.Route] == path {
-		e.setRoute(path.Route, nil)
+		delete(e.routes, path.Route)
 	}
 	delete(e.checks, path.check)
 }
@@ -104,7 +104,7 @@ func (e *engine) prove(path *path) {
 			return
 		}
 	}
-	e.setRoute(path.Route, path)
+	e.routes[path.Route] = path
 	switch {
 	case p.path == nil:
 		if p.caller != nil && path.Link == p.caller.socket {

@@ -11,8 +11,10 @@ import "unsafe"
 // Of fetches the value that p points to, if any.
 func Of[T any](p *T) { lines(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
 
-// First fetches so many bytes of it. A field's address would not do as the limit: to take one, the compiler reads the value.
-func First[T any](p *T, bytes uintptr) { lines(unsafe.Pointer(p), bytes) }
+// Until fetches the value that p points to, as far as one of its fields.
+func Until[T, Field any](p *T, field *Field) {
+	lines(unsafe.Pointer(p), uintptr(unsafe.Pointer(field))-uintptr(unsafe.Pointer(p)))
+}
 
 // Pages has the processor look up each page of the value that p points to.
 func Pages[T any](p *T) {

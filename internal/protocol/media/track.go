@@ -2,7 +2,6 @@ package media
 
 import (
 	"time"
-	"unsafe"
 
 	"github.com/steadycast/steadycast/internal/base/prefetch"
 	"github.com/steadycast/steadycast/internal/base/units"
@@ -75,10 +74,6 @@ func (t *Track) Append(now units.Instant, p Packet) {
 	}
 	*slot = p
 	slot.Payload = append(buffer, p.Payload...)
-	if !p.Last {
-		prefetch.Of(t.slot(t.head + 2))
-		prefetch.Slice(t.slot(t.head).Payload)
-	}
 }
 
 // Clear empties the track and forgets its rate, for video that has nothing to
@@ -110,16 +105,7 @@ func (t *Track) JustMissed() Index {
 }
 
 // Prefetch fetches what its readers look at.
-func (t *Track) Prefetch() {
-	prefetch.First(t, unsafe.Offsetof(t.meter)+unsafe.Offsetof(t.meter.stamp))
-}
-
-// PrefetchHead fetches the slots that its writer looks at first.
-func (t *Track) PrefetchHead() {
-	for i := t.head - 1; i <= t.head+2 && len(t.slots) > 0; i++ {
-		prefetch.Of(t.slot(i))
-	}
-}
+func (t *Track) Prefetch() { prefetch.Until(t, &t.meter.stamp) }
 
 // Head returns the Index that the next packet will get.
 func (t *Track) Head() Index { return t.head }

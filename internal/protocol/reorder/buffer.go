@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/base/prefetch"
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/wire"
@@ -151,9 +150,6 @@ func (b *Buffer) Pop(now units.Instant) {
 	// A reader that wakes from a stall has the rest of the frame waiting unread.
 	b.tail.since = max(b.tail.since, now)
 }
-
-// Prefetch fetches where the next packet in order will go.
-func (b *Buffer) Prefetch() { prefetch.Slice(b.slots[len(b.slots):min(len(b.slots)+1, cap(b.slots))]) }
 
 // HasHoles reports whether a packet is missing before one that is held.
 func (b *Buffer) HasHoles() bool { return b.holes > 0 }

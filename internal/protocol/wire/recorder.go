@@ -3,7 +3,6 @@ package wire
 import (
 	"math"
 
-	"github.com/steadycast/steadycast/internal/base/prefetch"
 	"github.com/steadycast/steadycast/internal/base/units"
 )
 
@@ -50,13 +49,6 @@ func (r *Recorder) Record(seq uint16, arrived units.Instant) (gap bool) {
 		r.unreported = max(min(r.unreported, n), r.end-size)
 	}
 	return gap
-}
-
-// Prefetch fetches where the next packet in order will be noted.
-func (r *Recorder) Prefetch() {
-	if r.ticks != nil {
-		prefetch.Of(r.slot(r.end))
-	}
 }
 
 // Pending reports whether there is anything to report.

@@ -2,12 +2,10 @@ package feed
 
 import (
 	"sync"
-	"unsafe"
 
 	"github.com/steadycast/steadycast/internal/base/prefetch"
 	"github.com/steadycast/steadycast/internal/bwe"
 	"github.com/steadycast/steadycast/internal/bwe/path"
-	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/wire"
 )
 
@@ -22,8 +20,7 @@ var scratches = sync.Pool{New: func() any { return new(scratch) }}
 // near is what a Feed points to, kept within it. Looking up a page takes longer
 // than fetching from it, and these can be looked up before any pointer has come.
 type near struct {
-	fetched bool       // for the datagram that is about to come
-	policy  bwe.Policy // unused by the lab's baselines
+	policy bwe.Policy // unused by the lab's baselines
 	// Enough for the top layer on a short path.
 	ledger [128]path.Sent
 	log    [256]sentPacket
@@ -32,44 +29,24 @@ type near struct {
 // A frame of the top layer is about so many packets, and a report tells of so many.
 const frameful, reportful = 13, 26
 
-// A relay that takes one of these steps for many feeds, before the next for any, has them wait together.
-
-// Prefetch fetches the part of the feed that sending reads.
-func (f *Feed) Prefetch() { prefetch.First(f, unsafe.Offsetof(f.near)) }
-
-// PrefetchState fetches that, and the part that decides.
-func (f *Feed) PrefetchState() {
+// prefetchForReport fetches what taking a report is about to read.
+func (f *Feed) prefetchForReport() {
 	prefetch.Pages(f)
-	prefetch.First(f, unsafe.Offsetof(f.near)+unsafe.Offsetof(f.near.ledger))
-}
-
-// PrefetchForFrame follows Prefetch, and fetches the rest of what sending a frame will touch.
-func (f *Feed) PrefetchForFrame() {
-	packets := frameful >> (media.MaxLayers - 1 - f.stream.layer)
-	prefetch.Slice(f.Terms.Streams)
-	prefetch.Slice(f.head[:min(cap(f.head), 1)])
-	f.ledger.Prefetch(1, packets)
-	f.repairs.log.Prefetch(f.repairs.log.Head(), packets)
-	f.repairs.log.Prefetch(f.repairs.log.Tail(), packets)
-}
-
-// PrefetchForReport follows PrefetchState, and fetches the rest of what taking a report will read.
-func (f *Feed) PrefetchForReport() {
-	f.near.fetched = true
-	prefetch.First(f.Camera, unsafe.Offsetof(f.Camera.Tracks))
-	unreported := f.ledger.Unreported()
-	f.ledger.Prefetch(min(unreported, reportful), 0)
-	f.repairs.log.Prefetch(f.repairs.log.Head()-int64(unreported), min(unreported, reportful))
+	prefetch.Until(f, &f.near.ledger)
+	prefetch.Of(&f.Camera.Clock)
 	for l := range f.Camera.Tracks {
 		f.Camera.Tracks[l].Prefetch()
 	}
+	unreported := f.ledger.Unreported()
+	f.ledger.Prefetch(min(unreported, reportful), 0)
+	f.repairs.log.Prefetch(f.repairs.log.Head()-int64(unreported), min(unreported, reportful))
 }
 
-// prefetchForReport takes both steps, unless the relay has.
-func (f *Feed) prefetchForReport() {
-	if !f.near.fetched {
-		f.PrefetchState()
-		f.PrefetchForReport()
-	}
-	f.near.fetched = false
+// Prefetch fetches what sending a frame will touch. A relay that calls it for
+// all of a camera's feeds, before it advances any, has them wait together.
+func (f *Feed) Prefetch() {
+	prefetch.Until(f, &f.near)
+	f.ledger.Prefetch(0, frameful)
+	f.repairs.log.Prefetch(f.repairs.log.Head(), frameful)
+	f.repairs.log.Prefetch(f.repairs.log.Tail(), frameful)
 }

@@ -1,10 +1,14 @@
 package outbox
 
 import (
+	"bytes"
+	"encoding/binary"
 	"sync"
 
+	"github.com/steadycast/steadycast/internal/base/prefetch"
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/transport/link"
+	"github.com/steadycast/steadycast/internal/transport/seal"
 )
 
 const (
@@ -16,80 +20,163 @@ const (
 )
 
 // batch is datagrams that the machine has sent and the kernel has not yet had.
-// Each is copied once, to where it is sealed and from where it is written.
+// A body that goes to several viewers is held once, which spares the loop most
+// of the copying and a worker most of the fetching from another core.
 type batch struct {
-	decided   units.Instant // the machine's now for the first of them
-	serial    uint64        // differs between uses
-	datagrams [][]byte
-	runs      []run
-	trains    []link.Train // scratch
-	size      int          // of bytes
-	bytes     [batchBytes]byte
+	decided units.Instant // the machine's now for the first of them
+	serial  uint64        // differs between uses
+	size    int           // of them all, once sealed
+	packets []packet
+	runs    []run
+	parts   []byte    // their heads and bodies
+	bodies  [256]span // recent ones, by a hash of their last bytes
 }
 
-// run is consecutive datagrams of one session, which will make one train.
+// span is a part of batch.parts.
+type span struct{ start, end int32 }
+
+type packet struct {
+	head, body span
+	next       int32 // in its run
+	sealed     bool  // already
+}
+
+// run is the packets of one session that will make one train. They need not
+// have been sent one after another.
 type run struct {
-	to           link.Route
-	departures   *departures   // nil if the machine sent none of them
-	decided      units.Instant // of the last that it did
-	first, count int
+	to          link.Route
+	sealer      seal.Sealer
+	departures  *departures   // nil if all were sealed already
+	decided     units.Instant // of the last that was not
+	first, last int32
+	size        int // of each when sealed, but that the last may be shorter
+	count       int
+	ended       bool // by a shorter packet
 }
 
 // Endpoints share batches, so that an idle one holds none.
 var batches = sync.Pool{New: func() any { return new(batch) }}
 
 func (b *batch) full() bool {
-	return len(b.datagrams) == batchPackets || b.size+link.MaxDatagram > batchBytes
+	return len(b.packets) == batchPackets || b.size+link.MaxDatagram > batchBytes
 }
 
-// room returns where the next datagram is to be put.
-func (b *batch) room() []byte { return b.bytes[b.size:b.size] }
+func (b *batch) add(now units.Instant, s *Stream, head, body []byte) {
+	index, size := int32(len(b.packets)), len(head)+len(body)+s.Sealer.Trailer(head)
+	b.packets = append(b.packets, packet{head: b.keep(head), body: b.share(body)})
+	b.size += size
+	r := b.extend(s, index, size)
+	r.departures, r.decided = s.departures, now
+}
 
-// add takes the datagram that is in its room, and returns the run that it is in.
-// One that keeps no order may go before a shorter one, and so share its train.
-func (b *batch) add(to link.Route, datagram []byte, ordered bool) *run {
-	n := len(b.datagrams)
-	b.datagrams, b.size = append(b.datagrams, datagram), b.size+len(datagram)
-	if n > 0 && b.runs[len(b.runs)-1].to == to {
-		r := &b.runs[len(b.runs)-1]
-		if !ordered && r.count == 1 && len(datagram) > len(b.datagrams[r.first]) {
-			b.datagrams[r.first], b.datagrams[n] = datagram, b.datagrams[r.first]
-		}
-		if isTrain(b.datagrams[r.first:]) {
-			r.count++
-			return r
-		}
+// addSealed adds a datagram that keeps no order. So it may go before a shorter one, to share its train.
+func (b *batch) addSealed(s *Stream, datagram []byte) {
+	index, size := int32(len(b.packets)), len(datagram)
+	b.packets = append(b.packets, packet{head: b.keep(datagram), sealed: true})
+	b.size += size
+	if r := b.runOf(s); r != nil && r.count == 1 && r.size < size && r.to == s.Route {
+		b.packets[index].next = r.first
+		r.first, r.size, r.count, r.ended = index, size, 2, true
+	} else {
+		b.extend(s, index, size)
 	}
-	b.runs = append(b.runs, run{to: to, first: n, count: 1})
-	return &b.runs[len(b.runs)-1]
 }
 
-// isTrain reports whether datagrams make a link.Train, given that all but the last do.
-func isTrain(datagrams [][]byte) bool {
-	n, size := len(datagrams), len(datagrams[0])
-	return len(datagrams[n-2]) == size && len(datagrams[n-1]) <= size && n <= maxTrainPackets && n*size <= maxTrainBytes
+// extend puts a packet at the end of a session's run, or of a new one, and returns that.
+func (b *batch) extend(s *Stream, index int32, size int) *run {
+	if r := b.runOf(s); r != nil && r.takes(s.Route, size) {
+		b.packets[r.last].next = index
+		r.last, r.count, r.ended = index, r.count+1, size < r.size
+		return r
+	}
+	s.place.serial, s.place.run = b.serial, len(b.runs)
+	b.runs = append(b.runs, run{to: s.Route, sealer: s.Sealer, first: index, last: index, size: size, count: 1})
+	return &b.runs[s.place.run]
 }
 
-// write writes the batch, with one call for each change of link.
-func (b *batch) write(expires units.Instant) {
-	leaving := link.Now()
+// runOf returns a session's newest run, if that is in this batch.
+func (b *batch) runOf(s *Stream) *run {
+	if s.place.serial != b.serial {
+		return nil
+	}
+	return &b.runs[s.place.run]
+}
+
+func (r *run) takes(to link.Route, size int) bool {
+	return !r.ended && size <= r.size && r.count < maxTrainPackets && (r.count+1)*r.size <= maxTrainBytes && to == r.to
+}
+
+func (b *batch) part(s span) []byte { return b.parts[s.start:s.end] }
+
+func (b *batch) keep(part []byte) span {
+	start := len(b.parts)
+	b.parts = append(b.parts, part...)
+	return span{int32(start), int32(len(b.parts))}
+}
+
+// share is keep for a part that the batch may hold already.
+func (b *batch) share(body []byte) span {
+	if len(body) < 8 {
+		return b.keep(body)
+	}
+	const golden = 0x9e3779b97f4a7c15 // mixes all the bits into the top ones
+	known := &b.bodies[binary.LittleEndian.Uint64(body[len(body)-8:])*golden>>56]
+	if int(known.end) > len(b.parts) || !bytes.Equal(b.part(*known), body) {
+		*known = b.keep(body)
+	}
+	return *known
+}
+
+// stage is where a batch is put together and sealed.
+type stage struct {
+	bytes     [batchBytes]byte
+	datagrams [batchPackets][]byte
+	trains    []link.Train
+	headers   seal.Headers
+}
+
+var stages = sync.Pool{New: func() any { return new(stage) }}
+
+// write seals the batch and writes it, with one call for each change of link.
+func (b *batch) write(expires units.Instant, count *link.Counters) {
+	s := stages.Get().(*stage)
+	defer stages.Put(s)
 	for i := range b.runs {
-		r := &b.runs[i]
-		if r.departures != nil {
-			r.departures.add(r.decided, leaving)
-		}
-		b.trains = append(b.trains, link.Train{To: r.to.Addr, Datagrams: b.datagrams[r.first:][:r.count]})
-		if last := i+1 == len(b.runs); last || b.runs[i+1].to.Link != r.to.Link {
-			r.to.Link.Write(b.trains, expires)
-			if b.trains = b.trains[:0]; !last {
-				leaving = link.Now()
+		b.runs[i].sealer.Prefetch()
+		prefetch.Of(b.runs[i].departures)
+	}
+	free, datagrams, unwritten := s.bytes[:], s.datagrams[:0], 0
+	for i := range b.runs {
+		r, from := &b.runs[i], len(datagrams)
+		for next, left := r.first, r.count; left > 0; next, left = b.packets[next].next, left-1 {
+			p := b.packets[next]
+			sealed, err := append(append(free[:0], b.part(p.head)...), b.part(p.body)...), error(nil)
+			if !p.sealed {
+				sealed, err = r.sealer.Seal(sealed, &s.headers)
 			}
+			if err != nil {
+				count.Drop(link.Unsendable, 1)
+				continue
+			}
+			free, datagrams = free[len(sealed):], append(datagrams, sealed)
+		}
+		if len(datagrams) > from {
+			s.trains = append(s.trains, link.Train{To: r.to.Addr, Datagrams: datagrams[from:]})
+		}
+		if i+1 == len(b.runs) || b.runs[i+1].to.Link != r.to.Link {
+			for leaving := link.Now(); unwritten <= i; unwritten++ {
+				if r := &b.runs[unwritten]; r.departures != nil {
+					r.departures.add(r.decided, leaving)
+				}
+			}
+			r.to.Link.Write(s.trains, expires)
+			s.trains = s.trains[:0]
 		}
 	}
 }
 
 func (b *batch) recycle() {
 	clear(b.runs) // lets go of their sessions
-	b.size, b.datagrams, b.runs = 0, b.datagrams[:0], b.runs[:0]
+	b.size, b.packets, b.runs, b.parts = 0, b.packets[:0], b.runs[:0], b.parts[:0]
 	batches.Put(b)
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/session/contain"
 	"github.com/steadycast/steadycast/internal/transport/link"
-	"github.com/steadycast/steadycast/internal/transport/seal"
 )
 
 const (
@@ -27,7 +26,8 @@ const (
 // Outbox collects what the machine sends during a turn, and gets it written.
 //
 // Each worker has a lane. Batches go to whichever is idlest, except that a
-// session keeps to a lane for as long as it has packets in it. So its packets stay in order.
+// session keeps to a lane for as long as it has packets in it. So its packets
+// stay in order, and its keys need no lock.
 type Outbox struct {
 	lanes   []lane
 	current *lane         // for sessions that are free to go anywhere
@@ -37,7 +37,6 @@ type Outbox struct {
 	serial  uint64
 	strict  bool // a relay's: lag is reported, and stale batches are dropped
 	lag     lag
-	headers seal.Headers
 	count   *link.Counters
 	workers sync.WaitGroup
 }
@@ -83,13 +82,7 @@ func (o *Outbox) TakeLag() (from, until units.Instant, late bool) { return o.lag
 // Add takes a copy of a datagram, in two parts, that was decided now.
 func (o *Outbox) Add(now units.Instant, s *Stream, head, body []byte) {
 	l := o.laneFor(now, s)
-	sealed, err := s.Sealer.Seal(append(append(l.filling.room(), head...), body...), &o.headers)
-	if err != nil {
-		o.count.Drop(link.Unsendable, 1)
-		return
-	}
-	r := l.filling.add(s.Route, sealed, true)
-	if r.departures, r.decided = &s.departures, now; l.filling.full() {
+	if l.filling.add(now, s, head, body); l.filling.full() {
 		o.handOver(l)
 	}
 }
@@ -97,17 +90,17 @@ func (o *Outbox) Add(now units.Instant, s *Stream, head, body []byte) {
 // AddSealed takes a copy of a datagram that is not SRTP, and need not keep its order.
 func (o *Outbox) AddSealed(now units.Instant, s *Stream, datagram []byte) {
 	l := o.laneFor(now, s)
-	if l.filling.add(s.Route, append(l.filling.room(), datagram...), false); l.filling.full() {
+	if l.filling.addSealed(s, datagram); l.filling.full() {
 		o.handOver(l)
 	}
 }
 
 // laneFor returns the lane for a session's next datagram, with a batch that has room for it.
 func (o *Outbox) laneFor(now units.Instant, s *Stream) *lane {
-	l := s.lane
-	if !s.Unwritten() {
+	l := s.place.lane
+	if l == nil || !l.holds(s.place.serial) {
 		// Ending a batch early, between sessions, keeps their trains whole.
-		if b := o.current.filling; b != nil && len(b.datagrams) >= o.enough() {
+		if b := o.current.filling; b != nil && len(b.packets) >= o.enough() {
 			o.handOver(o.current)
 		}
 		l = o.current
@@ -118,7 +111,7 @@ func (o *Outbox) laneFor(now units.Instant, s *Stream) *lane {
 		l.filling.decided, l.filling.serial = now, o.serial
 		o.oldest = cmp.Or(o.oldest, now)
 	}
-	s.lane, s.serial = l, l.filling.serial
+	s.place.lane = l
 	return l
 }
 
@@ -177,7 +170,7 @@ func (o *Outbox) handOver(l *lane) {
 		o.write(l, b)
 		return
 	}
-	if o.spare -= len(b.datagrams); o.spare >= 0 && l.pending.Load() == 0 {
+	if o.spare -= len(b.packets); o.spare >= 0 && l.pending.Load() == 0 {
 		o.writeOnLoop(l, b)
 		return
 	}
@@ -214,10 +207,10 @@ func (o *Outbox) write(l *lane, b *batch) {
 	defer b.recycle()
 	defer l.written.Store(b.serial)
 	if !o.strict {
-		b.write(units.Never)
+		b.write(units.Never, o.count)
 		return
 	}
-	b.write(b.decided.Add(session.StaleAfter))
+	b.write(b.decided.Add(session.StaleAfter), o.count)
 	if now := link.Now(); now.Sub(b.decided) > tolerableLag {
 		o.lag.add(b.decided, now)
 	}

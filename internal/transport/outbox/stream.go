@@ -8,19 +8,27 @@ import (
 	"github.com/steadycast/steadycast/internal/transport/seal"
 )
 
-// Stream is what the outbox knows of one session. It belongs to the loop,
-// and needs a Route and a Sealer before anything is sent.
+// Stream is what the outbox knows of one session. It belongs to the loop.
 type Stream struct {
+	place place
 	// Route is where its packets go from now on.
 	Route      link.Route
-	lane       *lane  // where its newest packets are
-	serial     uint64 // of their batch
-	departures departures
 	Sealer     seal.Sealer
+	departures *departures
 }
 
+// place is where a session's newest packets are.
+type place struct {
+	lane   *lane
+	serial uint64 // of the batch
+	run    int
+}
+
+// NewStream returns one that needs a Route and a Sealer before anything is sent.
+func NewStream() Stream { return Stream{departures: new(departures)} }
+
 // Unwritten reports whether the outbox still holds some of its packets.
-func (s *Stream) Unwritten() bool { return s.lane != nil && s.lane.holds(s.serial) }
+func (s *Stream) Unwritten() bool { return s.place.lane != nil && s.place.lane.holds(s.place.serial) }
 
 // Lateness returns how much later than decided a packet left, at the least.
 func (s *Stream) Lateness(decided units.Instant) time.Duration { return s.departures.lateness(decided) }

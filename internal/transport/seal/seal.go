@@ -30,7 +30,8 @@ const (
 	resyncAfter = time.Second
 )
 
-// Keys is a session's SRTP.
+// Keys is a session's SRTP. The halves share nothing, so that the loop can open
+// while a worker seals.
 type Keys struct {
 	Sealer Sealer
 	Opener Opener
@@ -78,6 +79,14 @@ func (s *Sealer) Tag() int { return s.tag }
 
 // Prefetch begins to bring what Seal needs into the cache.
 func (s *Sealer) Prefetch() { prefetch.Of(s.context) }
+
+// Trailer returns how many bytes sealing will add to a datagram.
+func (s *Sealer) Trailer(datagram []byte) int {
+	if link.IsRTCP(datagram) && s.context != nil {
+		return s.tag + rtcpIndexSize
+	}
+	return s.tag
+}
 
 // Seal encrypts a datagram where it lies, if it has the capacity for its trailer.
 func (s *Sealer) Seal(plain []byte, scratch *Headers) ([]byte, error) {

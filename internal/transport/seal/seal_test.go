@@ -35,12 +35,8 @@ func eachProfile(t *testing.T, test func(*wire)) {
 }
 
 func (w *wire) seal(plain []byte) []byte {
-	trailer := w.Sealer.Tag()
-	if link.IsRTCP(plain) {
-		trailer += rtcpIndexSize
-	}
 	data, err := w.Sealer.Seal(slices.Clone(plain), &Headers{})
-	if err != nil || len(data) != len(plain)+trailer {
+	if err != nil || len(data) != len(plain)+w.Sealer.Trailer(plain) {
 		w.t.Fatalf("%d bytes were sealed into %d: %v", len(plain), len(data), err)
 	}
 	return data
