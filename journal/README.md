@@ -341,8 +341,10 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A relay takes more viewers than its cores carry](bug-55-more-viewers-than-cores.md)
 - [Several loops in one relay](several-loops.md)
 - [Splitting the endpoint](splitting-the-endpoint.md)
+- [Storms of joins](storms-of-joins.md)
 - [The WebRTC shell](webrtc-shell.md)
 - [What a page costs a relay](what-a-page-costs.md)
+- [What a WebSocket costs a relay](what-a-websocket-costs.md)
 - [What broke on a crowded relay](a-crowded-relay.md)
 - [What forwarding costs](forwarding-cost.md)
 
