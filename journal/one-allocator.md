@@ -71,6 +71,7 @@ Its large picture had the top layer after 5.1 to 8.5 s before, and after 1.5 to 
 | **All at the address must be unanimous, or one must have had more room alone** | 1 of 301 |
 
 `crowd-on-a-fair-queue` then held on 601 seeds of 601. We did not trace which step mended it.
+So it was with `fair-queue-widens-without-nats`, where relays hear each other. It broke some promise on 5 of seeds 1 to 20, and now on none of 171 to 220. `right_layer` holds on all 221. Its twin is still open.
 
 ## On seeds that nobody had run
 

@@ -39,10 +39,11 @@ var openTwins = map[string]check.Promise{
 	"regressions/last-seats.yaml":      check.Failover,
 	"regressions/rolling-upgrade.yaml": check.Failover,
 
-	"regressions/crowd-grows-fast-without-nats.yaml": check.NoLockstep,
-	"regressions/site-grows-and-nats-returns.yaml":   check.NoLockstep,
-	"regressions/site-regrows-after-a-failover.yaml": check.RightLayer,
-	"regressions/site-shrinks-and-nats-returns.yaml": check.RightLayer,
+	"regressions/crowd-grows-fast-without-nats.yaml":  check.NoLockstep,
+	"regressions/fair-queue-widens-without-nats.yaml": check.RightLayer,
+	"regressions/site-grows-and-nats-returns.yaml":    check.NoLockstep,
+	"regressions/site-regrows-after-a-failover.yaml":  check.RightLayer,
+	"regressions/site-shrinks-and-nats-returns.yaml":  check.RightLayer,
 }
 
 // pinnedVariants is variants, less the open twins.
