@@ -25,13 +25,13 @@ const (
 
 // Govern sets the collector's pace until ctx ends. It is for a program's main.
 func Govern(ctx context.Context) {
-	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/heap:bytes"}}
 	metrics.Read(samples)
 	g, before, set := governor{}, samples[0].Value.Uint64(), 0
 	for tick := time.Tick(time.Second / looks); ctx.Err() == nil; <-tick {
 		metrics.Read(samples)
 		percent, giveBack := g.look(samples[0].Value.Uint64()-before, samples[1].Value.Uint64()+samples[2].Value.Uint64())
-		if percent != set {
+		if percent = max(percent, forMarking(samples[3].Value.Uint64(), samples[1].Value.Uint64())); percent != set {
 			debug.SetGCPercent(percent)
 		}
 		if set = percent; giveBack {
@@ -39,6 +39,12 @@ func Govern(ctx context.Context) {
 			debug.FreeOSMemory() // or Go would take minutes over it
 		}
 	}
+}
+
+// forMarking returns the least GOGC for a heap of which so many bytes hold pointers, since those are what a collection
+// costs. Video holds none, but thousands of idle sessions are little else. It is rounded, so that it seldom changes.
+func forMarking(scannable, live uint64) (percent int) {
+	return 10 * int(6*min(scannable, live)/max(live, 1))
 }
 
 type governor struct {

@@ -32,3 +32,10 @@ func TestRoomFollowsGarbageWithinBoundsAndAStormsIsGivenBack(t *testing.T) {
 		}
 	}
 }
+
+func TestAHeapOfSessionsHasMoreRoomThanOneOfVideo(t *testing.T) {
+	const live = 50 << 20
+	if video, sessions := forMarking(live/4, live), forMarking(live*3/4, live); video > leastPercent || sessions < 2*leastPercent {
+		t.Errorf("video asks for %d%%, and sessions for %d%%", video, sessions)
+	}
+}
