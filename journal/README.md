@@ -346,6 +346,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [What a page costs a relay](what-a-page-costs.md)
 - [What a WebSocket costs a relay](what-a-websocket-costs.md)
 - [What broke on a crowded relay](a-crowded-relay.md)
+- [What each send costs, and what would make it cheaper](each-send.md)
 - [What forwarding costs](forwarding-cost.md)
 
 ## Saving video
