@@ -249,3 +249,31 @@ func TestLocalViewersOfThreeRegionsHaveTheTopLayer(t *testing.T) {
 		}
 	}
 }
+
+func TestNobodyStandsByInTheirOwnZoneWhileAnotherHasASeat(t *testing.T) {
+	t.Parallel()
+	for _, zone := range []string{"eu/a", "eu/b", "eu/c"} {
+		for _, cameras := range []int{5, 8, 11} {
+			t.Run(fmt.Sprint(zone, " with ", cameras), func(t *testing.T) {
+				place(t, fmt.Sprintf(`
+duration: 24s
+relay_capacity: 8
+zones: [{name: eu/a, relays: 2}, {name: eu/b, relays: 2}, {name: eu/c, relays: 2}]
+cameras: [{name: cam, count: %d, path: [line], layers: [60kbps]}]
+viewers: [{name: v, count: 29, path: [line], watch: {cameras: cam}}]
+faults: [{at: 9s, do: kill, zone: %s}]`, cameras, zone), func(p placed) {
+					free, all := map[scenario.Place]int{}, 0
+					for _, r := range p.at[24].Relays {
+						free[p.zones[r.Address]] += r.Capacity - r.Viewers
+						all += r.Capacity - r.Viewers
+					}
+					for i, v := range p.at[24].Viewers {
+						if own := p.zones[v.Relay]; all > free[own] && (v.Standby == "" || p.zones[v.Standby] == own) {
+							p.Errorf("viewer %d in %s stands by in %q, with %d seats free elsewhere", i, own, p.zones[v.Standby], all-free[own])
+						}
+					}
+				})
+			})
+		}
+	}
+}
