@@ -85,7 +85,7 @@ func (w *watcher) sit() bool {
 func (w *watcher) standBy(now units.Instant, primary session.Address) bool {
 	w.release()
 	s, domain := &w.r.seats, w.r.failureDomain(primary)
-	if w.r.promised()[domain] >= w.r.free() && !w.camera.lastResort(now, primary) {
+	if w.r.promised()[domain] >= w.r.free() && !w.r.lastResort(now, primary) {
 		return false
 	}
 	w.primary, w.domain = primary, domain

@@ -102,14 +102,8 @@ func (r *Relay) failureDomain(relay session.Address) session.Address {
 
 // lastResort reports whether a standby that can be promised no seat here would do no better elsewhere.
 // It is then accepted: if less than its whole zone fails it finds a seat, and either way it can tell a dead relay from its own link.
-func (c *camera) lastResort(now units.Instant, primary session.Address) bool {
-	r := c.r
-	if !r.zoned() {
-		return false
-	}
-	standbys := r.fleet(now, append(r.Peers(), r.config.Address)).Standbys(r.describe(now, primary))
-	needed := c.backing[primary] + 1
-	return standbys.Overbooked() && (r.free() >= needed || standbys.WithRoom(needed).Free < needed)
+func (r *Relay) lastResort(now units.Instant, primary session.Address) bool {
+	return r.zoned() && r.free() > 0 && r.fleet(now, append(r.Peers(), r.config.Address)).Standbys(r.describe(now, primary)).Overbooked()
 }
 
 // acrossZones returns a route that outlasts this relay's zone. sources are the relays that have the camera, or would next.
@@ -130,6 +124,9 @@ func (c *camera) acrossZones(now units.Instant, sources []session.Address, dry b
 // chooseStandby keeps to its last choice while that will do, since a new one costs each client a handshake.
 func (c *camera) chooseStandby(now units.Instant, self placement.Relay, fleet, sources placement.Fleet, dry bool) session.Address {
 	standbys, isCopy, pressed := fleet.Standbys(self), c.isCopy(now), dry || c.leaving(now)
+	if seated := standbys.Where(func(s placement.Relay) bool { return s.Free > 0 }); len(seated) > 0 {
+		standbys = seated // a relay that is full refuses standbys too
+	}
 	source := sources.First(func(s placement.Relay) bool {
 		apart := standbys.Has(s.Address) || s.Open && !s.Zone.Near(self.Zone) && !c.local(now)
 		return pressed || len(standbys) == 0 || apart && now >= c.reseatUntil && (s.Room > 0 || s.Address == c.standby || c.local(now))
