@@ -49,6 +49,12 @@ We made the lab do as a name does wherever there are zones, by `WatchConfig.Scat
 It costs a redirect: the median first picture of `zone-dark` went from 0.52 to 0.67 s, and in the fleet a few joins on slow cellular links take over 2 s. So it is not the client's default, and
 a cluster without zones still sends a crowd's offers and standbys to the origin.
 
+## Standbys that stayed in their own zone
+
+With 29 viewers on six real relays of eight seats, 11 of 140 stood by in their own zone long after a zone's loss. A client that has any standby tries only the first relay of its Route.
+That one could be full, or could refuse because another had a seat more, a rule of ours that was meant to keep one relay's loss warm. The rule is gone, a Route names no full relay first,
+and a relay whose viewer has stood by in its own zone for 4 s chooses another. With one thin layer, the loss of the large relay of `unequal` then takes 2.0 to 2.5 s; with three it had taken 1.6 to 2.2 s.
+
 ## What is left
 
 In `regions`, viewers 140 and 200 ms from their camera freeze on lossy links, some take over 2 s to join, and one or two stay a layer low. That is [their own path](repair-or-parity.md), on the best route.

@@ -44,12 +44,16 @@ func (r *Relay) rebalance(now units.Instant) units.Instant {
 	if failing || !self.Open || r.reach.cutOff || r.lag.behind() {
 		r.calm.troubled = now
 	}
+	cameras, standbys := r.camerasByName(), fleet.Near(self.Zone).Standbys(self)
+	for _, c := range cameras {
+		c.reviewExposure(now, standbys)
+	}
 	if now.Sub(max(r.calm.troubled, r.calm.changedAt(now, r.cluster.Version()))) < calmFor {
 		return next
 	}
 	var movable []*camera
 	moving := 0
-	for _, c := range r.camerasByName() {
+	for _, c := range cameras {
 		if c.move.to != "" {
 			moving += 1 + c.seated
 		} else if c.movable(now) {
@@ -65,7 +69,7 @@ func (r *Relay) rebalance(now units.Instant) units.Instant {
 		}
 	}
 	if moving == 0 && !r.level(now, self, region, movable, placement.Tolerance) && !r.level(now, self, region, movable, frailTolerance) {
-		r.reseatStandbys(now, region.Standbys(self), movable)
+		r.reseatStandbys(now, standbys, movable)
 	}
 	return next
 }
@@ -157,20 +161,31 @@ func (c *camera) hasFrailViewers() bool {
 	})
 }
 
-// reseatStandbys has one camera's clients stand by elsewhere, if their standby has promised more seats than it has,
-// or has turned away a viewer who now stands by in this zone.
+// reseatStandbys has one camera's clients stand by elsewhere, if their standby has promised more seats than it has.
 func (r *Relay) reseatStandbys(now units.Instant, standbys placement.Fleet, movable []*camera) {
 	if len(movable) == 0 || len(standbys) == 0 {
 		return
 	}
 	c, to := movable[r.config.Rand.IntN(len(movable))], standbys[r.config.Rand.IntN(len(standbys))]
-	exposed := func(w *watcher) bool { return r.zoneOf(w.partner) == r.config.Zone }
-	switch {
-	case c.seated > 0 && r.describe(now, c.standby).Room < 0 && to.Room >= 2*c.seated:
-	case to.Address != c.standby && to.Zone != r.config.Zone && to.Room >= c.seated && slices.ContainsFunc(c.watchers, exposed):
-		c.move.backOff(now) // that viewer may be unable to reach any other zone
-	default:
-		return
+	if c.seated > 0 && r.describe(now, c.standby).Room < 0 && to.Room >= 2*c.seated {
+		c.standby, c.reseatUntil = to.Address, now.Add(aimFor)
 	}
-	c.standby, c.reseatUntil = to.Address, now.Add(aimFor)
+}
+
+// reviewExposure chooses another standby if some viewer has long stood by in this zone. One that the first relay of its Route
+// has turned away tries no other while it has any standby. It may also be unable to reach other zones, so the waits grow.
+func (c *camera) reviewExposure(now units.Instant, standbys placement.Fleet) {
+	r := c.r
+	switch {
+	case !slices.ContainsFunc(c.watchers, func(w *watcher) bool { return r.zoneOf(w.partner) == r.config.Zone }):
+		c.exposedAt = 0
+	case c.exposedAt == 0:
+		c.exposedAt, c.exposedUntil = now, now.Add(aimFor/2)
+	case now >= c.exposedUntil && c.move.to == "":
+		others := standbys.Where(func(s placement.Relay) bool { return s.Address != c.standby && s.Zone != r.config.Zone && s.Free > 0 })
+		if len(others) > 0 {
+			c.standby = slices.MaxFunc(others, func(a, b placement.Relay) int { return a.Room - b.Room }).Address
+			c.reseatUntil, c.exposedUntil = now.Add(aimFor), now.Add(min(now.Sub(c.exposedAt), mostRest))
+		}
+	}
 }

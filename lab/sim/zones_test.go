@@ -277,3 +277,31 @@ faults: [{at: 9s, do: kill, zone: %s}]`, cameras, zone), func(p placed) {
 		}
 	}
 }
+
+func TestStandbysLeaveTheirOwnZoneOnceALostOneIsBack(t *testing.T) {
+	t.Parallel()
+	for _, zone := range []string{"eu/a", "eu/b", "eu/c"} {
+		for _, cameras := range []int{5, 8} {
+			t.Run(fmt.Sprint(zone, " with ", cameras), func(t *testing.T) {
+				place(t, fmt.Sprintf(`
+duration: 65s
+relay_capacity: 8
+zones: [{name: eu/a, relays: 2}, {name: eu/b, relays: 2}, {name: eu/c, relays: 2}]
+cameras: [{name: cam, count: %d, path: [line], layers: [60kbps]}]
+viewers: [{name: v, count: 29, path: [line], watch: {cameras: cam}}]
+faults: [{at: 9s, do: isolate, zone: %s, for: 16s}]`, cameras, zone), func(p placed) {
+					exposed := map[int]int{} // for how many seconds; a move within a zone accounts for up to ten
+					for second := 40; second <= 65; second++ {
+						for i, v := range p.at[second].Viewers {
+							if exposed[i]++; p.zones[v.Standby] != p.zones[v.Relay] {
+								exposed[i] = 0
+							} else if exposed[i] == 15 {
+								p.Errorf("at %d s viewer %d has stood by in its own zone for 15 s", second, i)
+							}
+						}
+					}
+				})
+			})
+		}
+	}
+}
