@@ -193,6 +193,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Many viewers behind one uplink](shared-uplinks.md)
 - [Named sites, and a shared budget](named-sites.md)
 - [One allocator, whose tallies carry their age](one-allocator.md)
+- [A viewer who takes its crowd for a download](stragglers.md)
 - [The bottleneck is the unit](progressive-filling.md)
 - [Two crowds that miss a promise with no fault (open)](two-crowds-with-no-fault.md)
 - [With a top layer of over 5 Mbps, viewers at one address stayed on the base layer for good](a-crowd-whose-ramps-end-too-late.md)

@@ -82,7 +82,7 @@ So it was with `fair-queue-widens-without-nats`, where relays hear each other. I
 | `latecomers-with-no-address`, `right_layer` | 6 of 250 | 1 of 250 (seeds 9001-9250; 9187 is not traced, nor is 9261, which also breaks a promise) |
 | The same, any promise | 8 of 250 | 4 of 250 |
 
-The later build also has that day's changes to single viewers. Nearly all of the added frozen time is one crowd, now `narrow-with-no-address`: a viewer who never found the others kept the top layer, and no ramp could be read through its queue.
+The later build also has that day's changes to single viewers. Nearly all of the added frozen time is one crowd, now `narrow-with-no-address`: a viewer who never found the others kept the top layer, and no ramp could be read through its queue ([since mended](stragglers.md)).
 On the survey's own seeds, before the two mends below, 9 crowds of 120 broke, against 8. `crowds/download` fell from 98.2% good picture to 94.1%, by one case beside BBR.
 
 ## What failed, and wrong guesses

@@ -74,8 +74,14 @@ func (m *Member) startAgain(now units.Instant, in *Input) {
 	case !c.suspected():
 		c.choseAlone = m.layer > base
 	case c.choseAlone && (c.known() && !m.tentative(now) || overflows):
-		m.fair, m.next, m.level, m.filled, c.choseAlone = base, base, ramp.Level{}, false, false
+		m.backToBase()
 	}
+}
+
+// backToBase gives up the layer that the viewer chose alone, and what it read of its share meanwhile.
+func (m *Member) backToBase() {
+	base := m.needs.Highest(media.Base)
+	m.fair, m.next, m.level, m.filled, m.sharing.choseAlone = base, base, ramp.Level{}, false, false
 }
 
 // shutOut reports whether a newcomer's own probes have left it on the lowest layer. Its
