@@ -170,6 +170,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [One feed over TCP](one-feed-over-tcp.md)
 - [TCP sent a plain player stale frames again, and the sluice did not spare it every reset](tcp-sent-stale-frames-again.md)
 - [Several TCP connections, with parity](several-connections.md)
+- [Searches that ended too soon](searches-that-ended-too-soon.md)
 - [Video on a WebSocket](websocket.md)
 - [What TCP held back behind a drop was read as the link](what-tcp-holds-back.md)
 - [When TCP's window is not the link](tcp-window.md)

@@ -38,6 +38,7 @@ var stillOpen = map[string]check.Promise{
 	"just-under-the-base-layer":        check.Steady,
 	"large-keyframes":                  check.RightLayer,
 	"lossy-tcp":                        check.BaseFlows,
+	"lossy-way-back":                   check.RightLayer,
 	"narrow-with-no-address":           check.BaseFlows,
 	"no-address-grows":                 check.RightLayer,
 	"policer-after-a-failover":         check.RightLayer,
