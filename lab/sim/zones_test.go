@@ -220,16 +220,14 @@ faults: [{at: 7s, do: kill, relay: "camera:cam-0"}]`, func(p placed) {
 	})
 }
 
-// shipped runs a scenario of scenarios/zones. Its lossy and far links freeze a few viewers wherever they are placed, so the two promises about that are not judged.
+// shipped runs a scenario of scenarios/zones, in which only the known misses may break.
 func shipped(t *testing.T, name string) placed {
 	if t.Parallel(); testing.Short() {
 		t.Skip("it takes minutes")
 	}
 	p := runPlaced(t, load(root+"/zones/"+name, scenario.Options{}))
-	for _, broken := range p.Broken() {
-		if broken != check.RightLayer && broken != check.BaseFlows {
-			t.Errorf("%s broke: %v", broken, p.Promises[broken.String()].Examples)
-		}
+	for _, complaint := range complaints("zones/"+name, p.Promises, knownMisses(t)) {
+		t.Error(complaint)
 	}
 	return p
 }
