@@ -129,6 +129,7 @@ func TestAPictureThatStopsWhileThePageIsBusyIsMarked(t *testing.T) {
 	b.run(`import('/static/player.js')`)
 	b.run(`document.body.replaceChildren(Object.assign(document.createElement('steadycast-player'), { camera: 'mast', token: %q, maxLayer: 0 }))`, r.token(token.Everything, time.Hour))
 	b.await(`liveHeight()`)
+	keepFilming(b)
 	screen := film(b)
 	sees(t, screen, look{green: true, coloured: true})
 
