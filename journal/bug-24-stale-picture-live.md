@@ -56,7 +56,8 @@ The cost: a quick camera that really drops to one frame a second, as some do at 
 
 On a real screen, in 30 holds each, the sign came within 255 ms in Chromium, and the plain one within 250 in Chromium and Firefox. Firefox showed the sentry's only once its canvases came straight from the page, and then in four holds of four.
 Both tests now first require the screen to be free of any mark. They also keep a strip of the page changing, since a screencast delays or omits a small change.
-`TestAPictureThatStopsWhileThePageIsBusyIsMarked` lacked that strip, and on busy cores failed about one run in ten: the last frame filmed had the sign, and still its colour. With a strip that began only after 4 s, such runs saw the grey picture at just that moment, with the page still held. So it had been drawn and not filmed, and that test has the strip too.
+`TestAPictureThatStopsWhileThePageIsBusyIsMarked` lacked that strip, and on overloaded cores failed 7 runs of 48. In five the last frame filmed had the sign and still its colour, and in two it had no sign. With a strip that began only after 4 s, one run of twelve saw the grey picture at just that moment, with the page still held: so the worker had painted it. With the strip, 36 of 36 pass.
+Most likely the screencast left the frame out. But a strip also makes the compositor draw, so a canvas that Chromium had not presented would look the same. Only a real screen, with no strip and on busy cores, can decide.
 
 Two more faults showed later:
 
