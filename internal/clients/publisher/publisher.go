@@ -29,7 +29,11 @@ type Config struct {
 	// RequestKeyframe asks the encoder to make a layer's next frame a keyframe.
 	// Requests are already merged and rationed. It must not call the Publisher.
 	RequestKeyframe func(layer media.Layer)
-	Rand            *rand.Rand
+	// MayRest are the layers that are sent only while a relay wants them.
+	MayRest media.LayerSet
+	// Rest, if set, is told which layers rest whenever that changes. None does at first. It must not call the Publisher.
+	Rest func(layers media.LayerSet)
+	Rand *rand.Rand
 }
 
 // Stats is how publishing is going.

@@ -44,6 +44,12 @@ func (s LayerSet) With(l Layer) LayerSet {
 	return s | 1<<l
 }
 
+// AllLayers has every layer.
+const AllLayers LayerSet = 1<<MaxLayers - 1
+
+// Without returns s with l taken out.
+func (s LayerSet) Without(l Layer) LayerSet { return s &^ LayerSet(0).With(l) }
+
 // Has reports whether l is in s.
 func (s LayerSet) Has(l Layer) bool { return l != NoLayer && s&(1<<l) != 0 }
 
