@@ -48,6 +48,8 @@ type Config struct {
 	// Options, if set, replaces our settings of the encoder with ffmpeg's options
 	// for a layer of that rate. The lab records other people's settings with it.
 	Options func(units.Bitrate) string
+	// Observers are shown the source's own video.
+	Observers []Observer
 }
 
 // Camera is a source and its encoders.
@@ -114,6 +116,7 @@ func (c *Camera) Run(ctx context.Context, write func(client.Frame)) (failure err
 	var swapped time.Time // when the source's file last was
 	source := c.Source
 	keepRunning(ctx, c.Log.With("source", c.Source), func() error {
+		source.observers = observers{c.Observers, source.observers.connection + 1}
 		decoder, err := source.open(ctx)
 		if err == nil {
 			err = decoder.close(c.encode(ctx, decoder, dates, write))
@@ -201,7 +204,9 @@ func (c *Camera) encodeAt(ctx context.Context, pace *frameRate, source *decoder,
 		if err != nil {
 			return err
 		}
-		live := dates.date(&p) && !dates.delay().Late() && !p.damaged
+		dated, late := dates.date(&p), dates.delay().Late()
+		source.observe(p, dated, late)
+		live := dated && !late && !p.damaged
 		if err := dates.review(p.arrived, time.Duration(baseAge.Load())); err != nil {
 			return err
 		}

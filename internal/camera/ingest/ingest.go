@@ -45,6 +45,8 @@ type Config struct {
 	Binding tap.Binding
 	// Synchronised says that the source's wall clock agrees with ours.
 	Synchronised bool
+	// Observe, if set, is shown each unit as it comes, before it waits for the reader. It must not wait itself.
+	Observe func(Unit)
 }
 
 const (
@@ -120,6 +122,9 @@ func (s *Stream) emit(u Unit) {
 	u.Arrived = time.Now()
 	if heard := s.Link.Heard(); s.config.Synchronised && !heard.Report.Arrived.IsZero() {
 		u.Captured = heard.Report.Wall.Add(heard.Origin.Add(u.PTS).Sub(heard.Report.RTP))
+	}
+	if s.config.Observe != nil {
+		s.config.Observe(u)
 	}
 	select {
 	case s.units <- u:

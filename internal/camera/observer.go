@@ -1,0 +1,61 @@
+package camera
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/camera/ingest"
+)
+
+// Observer is shown the source's own video. Its methods are called from two goroutines, and hold up the live picture, so they must not wait.
+type Observer interface {
+	// Unit is given each access unit of a source that package ingest reads, in the order of decoding, however
+	// late it is, and before the decoder is. Its Data may be kept, but is shared and must not be changed.
+	Unit(SourceID, ingest.Unit)
+	// Picture is given each picture that is decoded once its connection has settled, in the order of showing, and before any encoder is.
+	Picture(Picture)
+}
+
+// SourceID ties a picture to the newest unit that has the same. Older ones may too, since timestamps can jump back.
+type SourceID struct {
+	Connection int   // to the source, from 1
+	Ticks      int64 // its PTS, at 90 kHz
+}
+
+// Picture is what became of one of the source's frames.
+type Picture struct {
+	ID SourceID
+	// Captured is that of the frames which are made of it, on every layer. It is zero if it could not be dated.
+	Captured time.Time
+	// Damaged says that a loss may have garbled it, and Late that it is too old to send. No frame is made of either.
+	Damaged, Late bool
+	// I420 is the picture at 720p or less. It lasts only for the call.
+	I420          []byte
+	Width, Height int
+}
+
+// HasUnits reports whether package ingest reads the source. Even so it gives no units if its link brings an ingest.OtherFormat.
+func (s Source) HasUnits() bool { return s.remote() && ingest.Reads(parseAddress(s.Name).scheme) }
+
+// observers are those of one connection.
+type observers struct {
+	all        []Observer
+	connection int
+}
+
+func (o observers) unit(u ingest.Unit) {
+	for _, each := range o.all {
+		each.Unit(SourceID{o.connection, ticks(u.PTS)}, u)
+	}
+}
+
+// observe shows the decoder's last picture.
+func (d *decoder) observe(p picture, dated, late bool) {
+	o := d.source.observers
+	shown := Picture{ID: SourceID{o.connection, ticks(p.stamp)}, Damaged: p.damaged, Late: late, I420: p.pixels.i420, Width: d.width, Height: d.height}
+	if dated {
+		shown.Captured = p.captured
+	}
+	for _, each := range o.all {
+		each.Picture(shown)
+	}
+}
