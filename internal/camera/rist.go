@@ -3,12 +3,10 @@ package camera
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"net"
 	"net/netip"
 	"net/url"
-	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -34,27 +32,12 @@ func (s Source) decodeRIST(ctx context.Context, a address) (*decoder, error) {
 	} else if !b.Group.IsValid() {
 		b.Host = cmp.Or(b.Host, place.Hostname())
 	}
-	secret, rest := hideRISTSecret(rest)
-	t, err := tap.OpenRIST(b, called, ristBuffer(rest), secret)
+	t, err := tap.OpenRIST(b, called, ristBuffer(rest))
 	if err != nil {
 		return nil, err
 	}
-	s.Name = address{"rist", a.user, t.Inner.Host, strings.TrimSuffix(rest, "?")}.String()
-	return s.decode(ctx, t, func(ffmpeg *child) { go t.Carry(ffmpeg.life) })
-}
-
-var ristSecret = regexp.MustCompile(`([?&]secret=)([^&]+)`)
-
-// hideRISTSecret takes a URL's options, and returns those for ffmpeg. librist decodes no escapes in them.
-func hideRISTSecret(options string) (tap.RISTSecret, string) {
-	secret := tap.RISTSecret{StandIn: rand.Text(), Bits: 256}
-	for _, match := range ristSecret.FindAllStringSubmatch(options, -1) {
-		secret.Real = match[2]
-	}
-	if strings.Contains(options, "aes-type=128") {
-		secret.Bits = 128
-	}
-	return secret, ristSecret.ReplaceAllString(options, "${1}"+secret.StandIn)
+	inner := address{"rist", a.user, t.Inner.Host, strings.TrimSuffix(rest, "?")}
+	return s.decodeUnlisted(ctx, inner, t, func(ffmpeg *child) { go t.Carry(ffmpeg.life) })
 }
 
 // ristBuffer returns the longest that librist may hold packets back, given a URL's options. The sender has no say in it.

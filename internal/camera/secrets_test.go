@@ -103,6 +103,7 @@ func TestNoSecretIsInFFmpegsArguments(t *testing.T) {
 		"srt://AT?passphrase=hunter2hunter2&streamid=my-hunter2": "-f mpegts srt://AT?mode=listener&passphrase=hunter2hunter2",
 		"rist://@AT?buffer=90&secret=hunter2&aes-type=128":       "-f mpegts rist://AT?secret=hunter2&aes-type=128",
 		"rist://AT?buffer=90&secret=hunter2&aes-type=256":        "-f mpegts rist://@AT?secret=hunter2&aes-type=256",
+		"rist://AT?buffer=90&username=hunter2&password=hunter2":  "-f mpegts rist://@AT",
 		"rtmp://AT/live/hunter2":                                 "-listen 1 -f flv rtmp://AT/live/hunter2",
 		"rtsp://admin:%68unter2@AT/main?key=hunter2":             "-f rtsp -rtsp_transport tcp rtsp://AT/main",
 	} {

@@ -12,7 +12,7 @@ import (
 
 // OpenRIST passes datagrams both ways on the one port of RIST's main profile, and times their sender as that
 // of udp:// is. It calls the source if it is told where, and ffmpeg then calls it. The caller must go on to Carry.
-func OpenRIST(b Binding, called *net.UDPAddr, buffer time.Duration, secret RISTSecret) (*Tap, error) {
+func OpenRIST(b Binding, called *net.UDPAddr, buffer time.Duration) (*Tap, error) {
 	outer, err := b.listen()
 	if err != nil {
 		return nil, err
@@ -38,7 +38,6 @@ func OpenRIST(b Binding, called *net.UDPAddr, buffer time.Duration, secret RISTS
 	t.carry = func(life context.Context) {
 		context.AfterFunc(life, func() { outer.Close(); inner.Close() })
 		go func() {
-			swap := secret.swapper()
 			for datagram := make([]byte, 1<<16); life.Err() == nil; {
 				n, from, err := inner.ReadFromUDP(datagram)
 				if err != nil {
@@ -46,15 +45,12 @@ func OpenRIST(b Binding, called *net.UDPAddr, buffer time.Duration, secret RISTS
 				}
 				ffmpeg.CompareAndSwap(nil, from)
 				if to := source.Load(); to != nil && from.Port == ffmpeg.Load().Port {
-					swap(datagram[:n])
 					outer.WriteTo(datagram[:n], to) // one that fails is a loss like any other
 				}
 			}
 		}()
-		swap := secret.swapper()
 		t.passUDP(life, outer.(*net.UDPConn), b, echo, func(datagram []byte, sender netip.AddrPort) {
 			if source.Store(net.UDPAddrFromAddrPort(sender)); ffmpeg.Load() != nil {
-				swap(datagram)
 				inner.WriteTo(datagram, ffmpeg.Load())
 			}
 		})
