@@ -70,7 +70,7 @@ func (w *watcher) sit() bool {
 	if w.seated {
 		return true
 	}
-	if w.r.free() <= 0 {
+	if w.r.free() <= 0 && (w.primary == "" || !w.r.offers.yield()) {
 		return false
 	}
 	w.release()
@@ -84,6 +84,7 @@ func (w *watcher) sit() bool {
 // standBy promises the viewer a seat if primary fails, and reports whether it may stay.
 func (w *watcher) standBy(now units.Instant, primary session.Address) bool {
 	w.release()
+	w.r.reviewOffers(now)
 	s, domain := &w.r.seats, w.r.failureDomain(primary)
 	if w.r.promised()[domain] >= w.r.free() && !w.r.lastResort(now, primary) {
 		return false
@@ -104,6 +105,7 @@ func (w *watcher) release() {
 	s := &w.r.seats
 	if w.seated {
 		s.taken--
+		w.r.offers.settle(w)
 		w.camera.seated--
 	}
 	if w.primary != "" {
