@@ -51,7 +51,9 @@ func (d *Dialer) Upgrade(ctx context.Context, relay session.Address, request ses
 		return transport.WebSocket{}, unreachable(relay, err)
 	}
 	if request.Insist {
-		target.RawQuery = "insist=1"
+		if target.RawQuery = "insist=1"; request.Purpose == session.Standby {
+			target.RawQuery += "&standby=1"
+		}
 	}
 	renewals := d.renewals.Load()
 	socket, greeting, err := d.dialWebSocket(context.WithValue(ctx, joining{}, request.Purpose == session.Join), target.String(), request)

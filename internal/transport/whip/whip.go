@@ -32,6 +32,9 @@ func URL(relay session.Address, request session.Request) string {
 	if request.Insist {
 		query.Set("insist", "1")
 	}
+	if request.Role == session.Watch && request.Purpose == session.Standby {
+		query.Set("standby", "1")
+	}
 	if request.Run != 0 {
 		query.Set("run", strconv.FormatUint(uint64(request.Run), 10))
 		query.Set("age", strconv.FormatInt(request.Age.Milliseconds(), 10))
@@ -45,6 +48,9 @@ func URL(relay session.Address, request session.Request) string {
 // Request is the inverse of URL, given what the path said.
 func Request(role session.Role, camera string, query url.Values) session.Request {
 	request := session.Request{Role: role, Camera: camera, Steered: query.Get("steered") == "1", Insist: query.Get("insist") == "1"}
+	if role == session.Watch && request.Insist && query.Get("standby") == "1" {
+		request.Purpose = session.Standby
+	}
 	const ageBits = 39 // 17 years of milliseconds
 	run, badRun := strconv.ParseUint(query.Get("run"), 10, 32)
 	age, badAge := strconv.ParseUint(query.Get("age"), 10, ageBits)

@@ -84,3 +84,11 @@ func TestAPublishersOfferSaysWhichRunItIsAndHowOld(t *testing.T) {
 		}
 	}
 }
+
+func TestAViewersOfferSaysThatItIsForAStandby(t *testing.T) {
+	sent := session.Request{Role: session.Watch, Camera: "drone", Steered: true, Insist: true, Purpose: session.Standby}
+	target, _ := url.Parse(URL("http://relay", sent))
+	if got := Request(session.Watch, "drone", target.Query()); got != sent {
+		t.Errorf("%s was read as %+v", target, got)
+	}
+}
