@@ -31,9 +31,10 @@ type Config struct {
 	RequestKeyframe func(layer media.Layer)
 	// MayRest are the layers that are sent only while a relay wants them.
 	MayRest media.LayerSet
-	// Rest, if set, is told which layers rest whenever that changes. None does at first. It must not call the Publisher.
-	Rest func(layers media.LayerSet)
-	Rand *rand.Rand
+	// Pause, if set, is told whose encoders may pause, whenever that changes. None may at first. It reports
+	// whether they heed it: a layer that does not, and yet has no frames, has stopped. It must not call the Publisher.
+	Pause func(layers media.LayerSet) (heeded bool)
+	Rand  *rand.Rand
 }
 
 // Stats is how publishing is going.
@@ -59,6 +60,7 @@ type Publisher struct {
 	rations [media.MaxLayers]keyframe.Ration
 	meters  [media.MaxLayers]media.Meter
 	stagger stagger
+	paused  media.LayerSet // as the encoder was last told
 	// ahead is the highest keyframe lately asked for, and when it will have left.
 	ahead struct {
 		layer media.Layer
@@ -84,6 +86,7 @@ type Publisher struct {
 func New(c Config, shell session.Shell) *Publisher {
 	source := upload.NewSource(c.Codec, c.Rand)
 	source.SetBasis(c.Basis)
+	source.AllowRest(c.MayRest)
 	request := session.Request{Role: session.Publish, Camera: c.Camera, Steered: true, Codec: c.Codec, Layers: c.Layers, Run: source.Timeline()}
 	p := &Publisher{config: c, shell: shell, lines: failover.New(request, c.Relays, shell, c.Rand), source: source}
 	for l, rate := range c.Rates {
@@ -120,6 +123,9 @@ func (p *Publisher) Explain(now units.Instant, clock media.Timestamp, delay medi
 	}
 	p.source.Explain(now, clock, delay)
 }
+
+// Alive says that the camera has pictures: see [upload.Source.Alive]. Call Advance after it.
+func (p *Publisher) Alive(now units.Instant, clock media.Timestamp) { p.source.Alive(now, clock) }
 
 // Delay returns the last such account, with what the uplink adds.
 func (p *Publisher) Delay(now units.Instant) media.SourceDelay { return p.source.Delay(now) }
@@ -203,7 +209,16 @@ func (p *Publisher) Advance(now units.Instant) units.Instant {
 	for _, sender := range p.senders {
 		next = min(next, sender.Advance(now))
 	}
+	p.pauseEncoder(now)
 	return min(next, p.askEncoder(now))
+}
+
+func (p *Publisher) pauseEncoder(now units.Instant) {
+	if layers := p.source.Needless(now); layers != p.paused && p.config.Pause != nil {
+		if p.paused = layers; p.config.Pause(layers) {
+			p.source.Paused(layers)
+		}
+	}
 }
 
 func (p *Publisher) sender(id session.ID) *upload.Sender {
@@ -232,7 +247,8 @@ func (p *Publisher) askEncoder(now units.Instant) units.Instant {
 	if p.lines.Active == nil {
 		return next
 	}
-	waiting := p.sender(p.lines.Active.Session).Keyframes()
+	sender := p.sender(p.lines.Active.Session)
+	waiting := sender.Keyframes()
 	for l := range media.Layer(p.config.Layers) {
 		need := keyframe.None
 		if waiting.Has(l) {

@@ -20,7 +20,7 @@ type Ladder struct {
 	Title Title `json:"title,omitzero"`
 }
 
-// Want tells the relay that serves a Pull session which layers to send.
+// Want tells the relay that serves a Pull session which layers to send, and a publisher which must not rest.
 type Want struct {
 	Serial uint32         `json:"serial"`
 	Layers media.LayerSet `json:"layers"`

@@ -10,7 +10,9 @@ import (
 
 // Rung describes one layer to whoever chooses between them.
 type Rung struct {
-	Live bool `json:"live"` // the camera is sending it
+	Live bool `json:"live"` // it can be had
+	// Resting says of a live layer that the camera is not sending it, since nobody wants it.
+	Resting bool `json:"resting,omitempty"`
 	// Rate is the mean payload rate while the scene moves, and zero until measured.
 	// A still scene leaves some of it Unused, but may take it all with the next frame.
 	Rate     units.Bitrate `json:"rate"`

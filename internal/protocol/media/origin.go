@@ -65,10 +65,12 @@ type Description struct {
 	Publisher string `json:"publisher,omitempty"`
 	Contested bool   `json:"contested,omitempty"`
 	Rival     string `json:"rival,omitempty"`
+	// Resting says that it sends no video until somebody watches.
+	Resting bool `json:"resting,omitempty"`
 }
 
 // Description returns the camera's.
 func (c *Camera) Description(now units.Instant) Description {
 	rival := c.Rival(now)
-	return Description{Basis: c.Basis, Publisher: c.Publisher, Contested: rival.Sending, Rival: rival.Name}
+	return Description{Basis: c.Basis, Publisher: c.Publisher, Contested: rival.Sending, Rival: rival.Name, Resting: c.Tracks[Base].Rung(now).Resting}
 }

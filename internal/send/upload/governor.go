@@ -43,13 +43,19 @@ type governor struct {
 	shortage shortage
 	bare     bare
 
+	resting       media.LayerSet // as of the last report
+	reserveProved bool           // a probe has found room for a resting layer
+
 	parting int // how many layers were carried before, and are sent until partsAt
 	partsAt units.Instant
 }
 
 // load is what the camera asks of the uplink.
 type load struct {
-	needs   needs
+	needs   needs // if no layer rested
+	sent    needs // as it is
+	resting media.LayerSet
+	watched bool
 	backlog time.Duration // how long packets are waiting to be sent
 	broke   bool          // a frame has gone stale while it waited
 	// spare is how long a new packet could wait, here or on the way, and still be of use.
@@ -89,10 +95,16 @@ func (g *governor) observe(now units.Instant, r reading, f *flight, l load) (cha
 		g.shortage.resume()
 	}
 	before := g.carried()
+	if l.resting != g.resting {
+		g.resting = l.resting
+		g.shortage.interrupt()
+		g.others.loadChanged(now)
+		changed = true
+	}
 	video := l.needs[before].mean
 	if r.span == 0 || video == 0 {
 		g.shortage.interrupt()
-		return false
+		return changed
 	}
 	g.measure(now, r, f, &l)
 
@@ -102,14 +114,22 @@ func (g *governor) observe(now units.Instant, r reading, f *flight, l load) (cha
 	g.estimate = g.estimator.Capacity()
 	target, rising := g.target(now, f, estimated)
 	in := selector.Input{Target: max(target, stay), Rising: rising, Needs: &rungs, Spare: l.spare}
-	delivered, short := g.shortage.observe(r, l, l.needs[before], g.symptoms(now, f, l.needs[before]))
+	delivered, short := g.shortage.observe(r, l, l.sent[before], g.symptoms(now, f, l.sent[before]))
 	if short && video > l.needs[1].mean { // the base is sent come what may: there is nobody to make room for
 		in.Target = delivered.Times(shedMargin * selector.Share)
+		if g.rests(&l) { // to give up only that would free nothing
+			in.Target = 0
+		}
 		g.shed(now, &in, f, r.queue+l.backlog < harmfulDelay && !f.losses.overflowing)
+	} else if g.lacksReserve(now, f, &l) {
+		// A layer that flows is left for a shortage to judge.
+		in.Target = max(g.estimate.High, l.sent[before].least).Times(selector.Share)
+		g.selector.Shed(now, &in, g.random)
 	} else if g.selector.Select(now, &in, g.random); g.carried() > before {
 		g.shortage, g.policer = shortage{}, policer{}
 	}
-	if changed = g.carried() != before; changed {
+	if g.carried() != before {
+		changed = true
 		g.others.loadChanged(now)
 	}
 	g.probe(now, &in, f, &l)
@@ -123,7 +143,7 @@ func (g *governor) measure(now units.Instant, r reading, f *flight, l *load) {
 	} else if !f.losses.overflowing || now.Sub(g.probed) >= probeWake {
 		g.probeOverflow = false
 	}
-	g.others.observe(now, r.queue, f.gauge.RTT, f.bottleneck.rate(), l.needs[g.carried()].mean)
+	g.others.observe(now, r.queue, f.gauge.RTT, f.bottleneck.rate(), l.sent[g.carried()].mean)
 	if rate, ok := f.losses.limit(); ok && r.queue == 0 && f.bottleneck.rate() > 2*rate {
 		g.policer.met(now, rate, g.probeOverflow)
 	}

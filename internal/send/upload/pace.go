@@ -28,6 +28,8 @@ const (
 	probeBacklog = 40 * time.Millisecond
 	// nudgeEvery is how often a sender that is held back draws a report.
 	nudgeEvery = 100 * time.Millisecond
+	// keepAliveEvery is often enough that either end, even with one lost, takes the other to be there, as it does by video.
+	keepAliveEvery = 50 * time.Millisecond
 	// Frames further apart than sparse are followed, a moment later, by a scrap of padding,
 	// which shows a loss at their end without waiting for the next.
 	sparse, moment = 45 * time.Millisecond, 4 * time.Millisecond
@@ -113,7 +115,7 @@ func (s *Sender) sendPaced(now units.Instant, ladder *media.Ladder, video units.
 			}
 			p.Sent(now, s.sendPadding(now, int(size-session.Overhead)), s.rate)
 		default:
-			if due := s.nudgeAt(); due > now {
+			if due := s.nudgeAt(ladder); due > now {
 				return due
 			}
 			p.Sent(now, s.sendPadding(now, 0), s.rate)
@@ -123,13 +125,15 @@ func (s *Sender) sendPaced(now units.Instant, ladder *media.Ladder, video units.
 }
 
 // nudgeAt returns when to draw a report with a scrap of padding: while video is held
-// back, and after a frame whose loss would otherwise go unnoticed for long.
-func (s *Sender) nudgeAt() units.Instant {
+// back, after a frame whose loss would otherwise go unnoticed for long, and in place of a base layer that rests or is waking.
+func (s *Sender) nudgeAt(ladder *media.Ladder) units.Instant {
 	switch {
 	case s.held != 0:
 		return s.sentAt.Add(nudgeEvery)
 	case s.exposed:
 		return s.sentAt.Add(moment)
+	case ladder[media.Base].Resting, ladder[media.Base].Live && s.source.rest.allowed.Has(media.Base) && s.lanes[media.Base].adrift:
+		return s.sentAt.Add(keepAliveEvery)
 	}
 	return units.Never
 }

@@ -15,7 +15,7 @@ import (
 func (s *Sender) repair(now units.Instant, l *lane, seq uint16) {
 	spacing := 12 * time.Millisecond
 	if f := &s.flight; s.source != nil {
-		video := needsOf(s.camera.Ladder(now))[s.source.Carried()].mean
+		video := needsOf(flowing(s.source.ladder(now)))[s.source.Carried()].mean
 		tight := f.losses.overflowing || f.gauge.Queue > harmfulDelay/2 || s.room(now, video) <= video.Times(3*f.losses.share())
 		if tight || l.parity.share > 0 {
 			spacing += f.gauge.RTT + f.gauge.Queue

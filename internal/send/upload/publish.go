@@ -7,13 +7,15 @@ import (
 
 // publish is Advance for a publisher's active session.
 func (s *Sender) publish(now units.Instant) units.Instant {
-	ladder := s.camera.Ladder(now)
+	s.source.follow(now, s.wanted, s.want != 0)
+	ladder := s.source.ladder(now)
 	carried, sending := s.source.Carried(), s.source.governor.sending(now)
-	video := needsOf(ladder)[sending].mean
+	video := needsOf(flowing(ladder))[sending].mean
 	for i := range s.lanes {
 		ladder[i].Live = ladder[i].Live && i < carried
+		ladder[i].Resting = ladder[i].Resting && i < carried
 		switch l := &s.lanes[i]; {
-		case i >= sending:
+		case i >= sending, s.source.rest.resting.Has(l.layer):
 			l.on, l.asked, l.repairs = false, false, l.repairs[:0]
 		case l.on:
 			s.skipToKeyframe(l, ladder[i])
@@ -27,9 +29,9 @@ func (s *Sender) publish(now units.Instant) units.Instant {
 }
 
 func (s *Sender) receiveReport(now units.Instant, packet []byte) {
-	ladder, f := s.camera.Ladder(now), &s.flight
-	l := load{needs: needsOf(ladder), backlog: s.backlog(now)}
-	sending := max(l.needs[s.source.Carried()].mean, 100*units.Kbps)
+	ladder, f := s.source.ladder(now), &s.flight
+	l := load{needs: needsOf(ladder), sent: needsOf(flowing(ladder)), resting: s.source.rest.resting, watched: s.wanted != 0, backlog: s.backlog(now)}
+	sending := max(l.sent[s.source.Carried()].mean, 100*units.Kbps)
 	r, ok := f.read(now, packet, sending, ladder[media.Base].Interval)
 	if !ok {
 		return

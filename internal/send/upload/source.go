@@ -18,6 +18,7 @@ type Source struct {
 	camera   media.Camera
 	splitter codec.Splitter
 	governor governor
+	rest     rest
 	// Title is repeated in every session's Ladders.
 	Title control.Title
 
@@ -47,7 +48,10 @@ func (s *Source) Timeline() uint32 { return s.camera.Timeline }
 func (s *Source) SetBasis(b media.Basis) { s.camera.Basis = b }
 
 // Declare says what rate a layer's encoder is set to.
-func (s *Source) Declare(l media.Layer, rate units.Bitrate) { s.camera.Tracks[l].Declare(rate) }
+func (s *Source) Declare(l media.Layer, rate units.Bitrate) {
+	s.camera.Tracks[l].Declare(rate)
+	s.rest.layers[l].declared = rate
+}
 
 // Write takes a frame, whose Data it does not keep. Advance the senders after it.
 func (s *Source) Write(now units.Instant, frame media.Frame) {
@@ -60,6 +64,7 @@ func (s *Source) Write(now units.Instant, frame media.Frame) {
 	}
 	frame.Codec, s.encoding[frame.Layer] = s.camera.Codec, now.Sub(frame.Captured)
 	s.governor.written(now, frame.Layer)
+	s.rest.layers[frame.Layer].written(now)
 	track := &s.camera.Tracks[frame.Layer]
 	if frame.Keyframe {
 		s.keyframes[frame.Layer] = track.Head()

@@ -32,8 +32,9 @@ type Sender struct {
 	camera *media.Camera
 	lanes  []lane
 	epoch  control.Epoch
-	want   uint32 // the Serial of the newest Want
-	sent   int64  // packets
+	want   uint32         // the Serial of the newest Want
+	wanted media.LayerSet // by that, of a publisher
+	sent   int64          // packets
 
 	// A publisher has these. Between relays there is no bottleneck to respect.
 	source  *Source
@@ -85,6 +86,7 @@ func (s *Sender) Start(now units.Instant, epoch control.Epoch) {
 	s.epoch = epoch
 	s.flight.restart(now)
 	s.source.governor.interrupt(now)
+	s.source.rest.moved(now)
 }
 
 // Continue is Start for a handover. It goes on from where the source's last
@@ -204,10 +206,13 @@ func (s *Sender) receiveControl(now units.Instant, packet []byte) {
 		}
 	case control.KindWant:
 		var want control.Want
-		if s.source != nil || json.Unmarshal(body, &want) != nil || want.Serial <= s.want {
+		if json.Unmarshal(body, &want) != nil || want.Serial <= s.want {
 			return
 		}
-		s.want = want.Serial
+		if s.want = want.Serial; s.source != nil {
+			s.wanted = want.Layers
+			return
+		}
 		for i := range s.lanes {
 			if l := &s.lanes[i]; !want.Layers.Has(l.layer) {
 				l.on, l.asked = false, false
@@ -250,7 +255,7 @@ func (s *Sender) tell(now units.Instant, rungs media.Ladder) units.Instant {
 	} else if s.source != nil { // a program need not explain its delay, and may have stopped since
 		age := s.source.encoding[media.Base]
 		// One that is only just in time to set out leaves none for a keyframe.
-		stuck := age > tooOld-lastMoment && s.source.newest.Sub(s.source.sent[media.Base]).Abs() > time.Second
+		stuck := age > tooOld-lastMoment && s.source.newest.Sub(s.source.sent[media.Base]).Abs() > time.Second && !rungs[media.Base].Resting
 		delay.Stale = (stuck || age > tooOld) && s.camera.Clock.Latest(now).Sub(s.source.newest) < age+time.Second
 	}
 	var title control.Title
@@ -261,7 +266,7 @@ func (s *Sender) tell(now units.Instant, rungs media.Ladder) units.Instant {
 	changed := s.names != names || s.told.Epoch != s.epoch || s.told.Title != title || s.told.Timeline != s.camera.Timeline || s.told.Source.Late() != delay.Late()
 	for l, rung := range rungs {
 		told := s.told.Rungs[l]
-		changed = changed || rung.Live != told.Live || told.Rate > 0 && rung.Rate > told.Rate.Times(media.Risen)
+		changed = changed || rung.Live != told.Live || rung.Resting != told.Resting || told.Rate > 0 && rung.Rate > told.Rate.Times(media.Risen)
 	}
 	if changed {
 		s.tellAt, s.tellWait = now, 0
